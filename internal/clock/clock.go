@@ -1,0 +1,29 @@
+// Package clock is the shells' one source of time. The cores never read it.
+package clock
+
+import (
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/shufflefair/shufflefair/internal/coflow"
+)
+
+var start, origin = anchor()
+
+// Now reads the machine's monotonic clock. All processes on a machine agree on it, so their records can be merged.
+func Now() coflow.Time { return origin + time.Since(start) }
+
+// anchor ties Go's cheap monotonic clock to the kernel's, keeping the reading that was least disturbed.
+func anchor() (start time.Time, origin coflow.Time) {
+	best := coflow.Never
+	for range 5 {
+		var ts unix.Timespec
+		before := time.Now()
+		_ = unix.ClockGettime(unix.CLOCK_MONOTONIC, &ts) // it fails only for an unknown clock
+		if took := time.Since(before); took < best {
+			best, start, origin = took, before, coflow.Time(ts.Nano())
+		}
+	}
+	return start, origin
+}

@@ -1,0 +1,123 @@
+// Package coflow is the vocabulary that every other package speaks: who, how much, how fast and when.
+package coflow
+
+import (
+	"fmt"
+	"math"
+	"time"
+)
+
+// An ID names a coflow. The registry counts them up from 1, so a lower ID is an older coflow.
+type ID uint64
+
+// A Host is a machine with one agent, one egress port and one ingress port. Hosts are numbered from 0.
+type Host uint32
+
+// A Tenant is a team that owns coflows and has a weight.
+type Tenant uint32
+
+// A FlowID is the job's name for a flow, unique within its coflow.
+type FlowID uint64
+
+// FirstTunnelFlow starts the IDs that agents give to tunnels' flows. Jobs use those below it.
+const FirstTunnelFlow FlowID = 1 << 63
+
+// A FlowKey names one stream of bytes. A retry keeps the flow's ID and raises Attempt.
+type FlowKey struct {
+	Coflow  ID
+	Flow    FlowID
+	Attempt uint32
+}
+
+func (k FlowKey) String() string {
+	return fmt.Sprintf("coflow %d flow %d attempt %d", k.Coflow, k.Flow, k.Attempt)
+}
+
+// A Side picks one of a host's two ports.
+type Side uint8
+
+// The two sides. They index arrays of two.
+const (
+	Egress Side = iota
+	Ingress
+)
+
+func (s Side) String() string {
+	if s == Egress {
+		return "egress"
+	}
+	return "ingress"
+}
+
+// Bytes is an amount of payload, or an offset into a flow.
+type Bytes int64
+
+// Units are decimal.
+const (
+	KB Bytes = 1e3
+	MB Bytes = 1e6
+	GB Bytes = 1e9
+	TB Bytes = 1e12
+)
+
+// A Rate is in bytes a second.
+type Rate float64
+
+// Mbps is 10^6 bits a second.
+const Mbps Rate = 125_000
+
+// Over is how much r carries in d.
+func (r Rate) Over(d time.Duration) Bytes { return Bytes(float64(r) * float64(d) / 1e9) }
+
+// Time is how long r takes to carry n, rounded up.
+func (r Rate) Time(n Bytes) time.Duration {
+	return time.Duration(math.Ceil(float64(n) * 1e9 / float64(r)))
+}
+
+// Time is a reading of one machine's monotonic clock, or of a virtual one. Readings from two machines do not compare.
+type Time = time.Duration
+
+// Never is later than any Time, and safe to add a span to.
+const Never Time = math.MaxInt64 / 2
+
+// A State is a stage in a coflow's life. It only ever rises.
+type State uint8
+
+// The states, in order. A seal is no state: a coflow can be sealed while queued or active.
+const (
+	Unknown State = iota // not registered, as far as this member knows
+	Queued
+	Active
+	Complete
+	Cancelled
+	Failed
+	Forgotten // ended, and compacted since
+)
+
+// Ended reports whether the coflow can carry no more flows.
+func (s State) Ended() bool { return s >= Complete }
+
+func (s State) String() string {
+	names := [...]string{"unknown", "queued", "active", "complete", "cancelled", "failed", "forgotten"}
+	if int(s) >= len(names) {
+		return fmt.Sprintf("state(%d)", uint8(s))
+	}
+	return names[s]
+}
+
+// A Ticket is what an agent needs to know to schedule a coflow's flows before any lease mentions it.
+// Package trust signs and checks it.
+type Ticket struct {
+	Coflow    ID
+	Tenant    Tenant
+	Weight    float64
+	Width     uint32 // ports that the job stated, or 0
+	Inherited Bytes  // busiest-port service taken over from an earlier attempt of the same work
+}
+
+// A Seal closes a coflow by naming the flows that must be acknowledged for it to be complete.
+type Seal struct {
+	Flows FlowSet
+	// Tunnels adds every tunnel that an agent has taken for the coflow by the time it learns of the seal.
+	Tunnels bool
+}

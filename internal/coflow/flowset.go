@@ -1,0 +1,74 @@
+package coflow
+
+import (
+	"slices"
+	"sort"
+)
+
+// A FlowRange is the IDs from First up to, and not including, End.
+type FlowRange struct{ First, End FlowID }
+
+// A FlowSet is a set of flows, as sorted ranges that neither touch nor are empty. Jobs number their flows densely, so
+// it stays small however wide the coflow is.
+type FlowSet []FlowRange
+
+// FirstFlows is the set of flows 0 to n-1.
+func FirstFlows(n int) FlowSet {
+	if n <= 0 {
+		return nil
+	}
+	return FlowSet{{0, FlowID(n)}}
+}
+
+// Valid reports whether a set that came from outside keeps the type's invariant and names no tunnel's flow.
+func (s FlowSet) Valid() bool {
+	for i, r := range s {
+		if r.First >= r.End || r.End > FirstTunnelFlow || i > 0 && r.First <= s[i-1].End {
+			return false
+		}
+	}
+	return true
+}
+
+// Len counts the flows.
+func (s FlowSet) Len() (n uint64) {
+	for _, r := range s {
+		n += uint64(r.End - r.First)
+	}
+	return n
+}
+
+// Has reports whether id is in the set.
+func (s FlowSet) Has(id FlowID) bool { return s.holds(FlowRange{id, id + 1}) }
+
+// Covers reports whether every flow of other is in the set.
+func (s FlowSet) Covers(other FlowSet) bool {
+	for _, r := range other {
+		if !s.holds(r) {
+			return false
+		}
+	}
+	return true
+}
+
+func (s FlowSet) holds(r FlowRange) bool {
+	i := sort.Search(len(s), func(i int) bool { return s[i].End > r.First })
+	return i < len(s) && s[i].First <= r.First && r.End <= s[i].End
+}
+
+// Add puts id into the set.
+func (s *FlowSet) Add(id FlowID) { s.AddRange(FlowRange{id, id + 1}) }
+
+// AddRange puts a range into the set.
+func (s *FlowSet) AddRange(r FlowRange) {
+	if r.First >= r.End {
+		return
+	}
+	set := *s
+	from := sort.Search(len(set), func(i int) bool { return set[i].End >= r.First })
+	to := from
+	for ; to < len(set) && set[to].First <= r.End; to++ {
+		r = FlowRange{min(r.First, set[to].First), max(r.End, set[to].End)}
+	}
+	*s = slices.Replace(set, from, to, r)
+}

@@ -1,0 +1,70 @@
+package coflow
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+)
+
+// A Policy is a rule for ordering flows.
+type Policy uint8
+
+// The policies. All but Default are baselines to compare with, and promise neither progress nor a share.
+const (
+	Default Policy = iota
+	Fair
+	Aalo
+	NCDRF
+)
+
+var policyNames = []string{"default", "fair", "aalo", "ncdrf"}
+
+func (p Policy) String() string {
+	if int(p) >= len(policyNames) {
+		return fmt.Sprintf("policy(%d)", uint8(p))
+	}
+	return policyNames[p]
+}
+
+// ParsePolicy is the inverse of String.
+func ParsePolicy(name string) (Policy, error) {
+	i := slices.Index(policyNames, name)
+	if i < 0 {
+		return 0, fmt.Errorf("unknown policy %q: use one of %s", name, strings.Join(policyNames, ", "))
+	}
+	return Policy(i), nil
+}
+
+// A Variant is a set of switches that each swap one part of the default policy for a design that lost to it.
+// They exist so that the journal's comparisons can be repeated.
+type Variant uint8
+
+// Settings are the cluster-wide knobs. The registry keeps them and every lease carries them.
+type Settings struct {
+	Policy  Policy
+	Variant Variant
+	Slice   float64       // the part of every port that is reserved
+	Scale   float64       // divides the byte thresholds, for running a workload on slower links
+	Lease   time.Duration // a lease's lifetime
+}
+
+// DefaultSettings serve every workload.
+func DefaultSettings() Settings {
+	return Settings{Slice: 0.1, Scale: 1, Lease: 2 * time.Second}
+}
+
+// Validate says what is wrong with the settings, if anything.
+func (s Settings) Validate() error {
+	switch {
+	case int(s.Policy) >= len(policyNames):
+		return fmt.Errorf("unknown policy %d: use one of %s", s.Policy, strings.Join(policyNames, ", "))
+	case !(s.Slice >= 0.01 && s.Slice <= 0.4):
+		return fmt.Errorf("slice is %g: set it between 0.01 and 0.4", s.Slice)
+	case !(s.Scale >= 0.01 && s.Scale <= 1e6):
+		return fmt.Errorf("scale is %g: set it between 0.01 and 1000000, or to 1 outside tests", s.Scale)
+	case s.Lease < time.Second || s.Lease > time.Minute:
+		return fmt.Errorf("lease lifetime is %v: set it between 1s and 1m, well over a failover", s.Lease)
+	}
+	return nil
+}

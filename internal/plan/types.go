@@ -1,0 +1,85 @@
+// Package plan is the leader's core: reports go in, and leases, endings and checkpoints come out.
+// It holds nothing that agents and the registry cannot tell a new leader again.
+package plan
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/shufflefair/shufflefair/internal/coflow"
+)
+
+// Config is fixed for a planner's life, which is one leader's term.
+type Config struct {
+	Epoch, Term uint64
+	// HostTimeout is how long a host may be silent before the coflows with unfinished flows on it fail.
+	HostTimeout time.Duration
+	// StateOf asks the registry about a coflow that an agent mentions and the planner does not hold.
+	StateOf func(coflow.ID) coflow.State
+}
+
+// A Cluster is what the operator has set.
+type Cluster struct {
+	Settings coflow.Settings
+	Weights  map[coflow.Tenant]float64
+	Hosts    map[coflow.Host]coflow.Rate // every known host's capacity, or 0 to take its agent's word
+}
+
+// An Admission is an active coflow, as the registry knows it.
+type Admission struct {
+	Ticket   coflow.Ticket
+	Hosts    []coflow.Host // those that the job stated, if any
+	Idle     time.Duration // how long it may have no open flow before it counts as abandoned
+	Progress Progress      // what earlier leaders saved
+}
+
+// An Ending is the planner's finding that a coflow is over. It counts once the registry has it.
+type Ending struct {
+	Coflow  coflow.ID
+	State   coflow.State // Complete or Failed
+	Reason  string
+	Service coflow.Bytes // all that was delivered
+	Busiest coflow.Bytes // the most through one port
+}
+
+// Progress is a checkpoint of one coflow, or the part of it that has changed.
+type Progress struct {
+	Coflow coflow.ID
+	Counts []Count // sorted by host, then incarnation
+	Acked  coflow.FlowSet
+}
+
+// A Count is what one incarnation of one agent has received. Keeping them apart lets a new leader add what an agent
+// tells it again without counting it twice, or losing the bytes of an agent that has died.
+type Count struct {
+	Host        coflow.Host
+	Incarnation uint64
+	Bytes       coflow.Bytes
+}
+
+func (c Count) compare(other Count) int {
+	return cmp.Or(cmp.Compare(c.Host, other.Host), cmp.Compare(c.Incarnation, other.Incarnation))
+}
+
+// Merge folds in a checkpoint. Order and repetition do not matter.
+func (p *Progress) Merge(more Progress) {
+	for _, c := range more.Counts {
+		if i, found := slices.BinarySearchFunc(p.Counts, c, Count.compare); found {
+			p.Counts[i].Bytes = max(p.Counts[i].Bytes, c.Bytes)
+		} else {
+			p.Counts = slices.Insert(p.Counts, i, c)
+		}
+	}
+	for _, r := range more.Acked {
+		p.Acked.AddRange(r)
+	}
+}
+
+// Service is the attained service that the checkpoint vouches for.
+func (p *Progress) Service() (total coflow.Bytes) {
+	for _, c := range p.Counts {
+		total += c.Bytes
+	}
+	return total
+}

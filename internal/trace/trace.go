@@ -1,0 +1,42 @@
+// Package trace is how a host's core tells an observer what its gates did. The audit reads nothing else of it.
+package trace
+
+import "github.com/shufflefair/shufflefair/internal/coflow"
+
+// A Kind says what happened.
+type Kind uint8
+
+// The kinds.
+const (
+	// Started is an incarnation's first event. It has no lease yet. Rate and Slice are those it starts with.
+	Started Kind = iota + 1
+	// Leased says that the host took a lease that ends at Until, with ports of Rate and a slice of Slice.
+	Leased
+	// Granted says that the gate on Side let a flow have Bytes.
+	Granted
+	// Returned says that the ingress gate got Bytes of credit back unused.
+	Returned
+	// Sent says that Bytes from Offset were released to Peer.
+	Sent
+	// Received says that Bytes from Offset arrived from Peer.
+	Received
+)
+
+// An Event is one fact about one host. Fields that its Kind does not mention are zero.
+type Event struct {
+	At     coflow.Time
+	Kind   Kind
+	Side   coflow.Side
+	Peer   coflow.Host
+	Flow   coflow.FlowKey
+	Offset coflow.Bytes
+	Bytes  coflow.Bytes
+	Until  coflow.Time
+	Rate   coflow.Rate
+	Slice  float64
+}
+
+// A Sink takes one host's events in order of time. It must not block, nor keep the pointer.
+type Sink interface {
+	Trace(*Event)
+}

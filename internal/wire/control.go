@@ -1,0 +1,116 @@
+package wire
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/shufflefair/shufflefair/internal/coflow"
+)
+
+// A Report tells the leader what has changed on a host. Its counters are cumulative within an incarnation.
+type Report struct {
+	Host        coflow.Host
+	Incarnation uint64      // drawn afresh at each start of the agent
+	Seq         uint64      // counts reports, so that the leader can tell when it has missed one
+	SentAt      coflow.Time // the agent's clock, which a lease echoes
+	Lease       Fence       // of the newest lease that the agent has taken
+	Full        bool        // it holds everything, and not only changes
+	Floor       bool        // the host has no live lease
+	Capacity    coflow.Rate // of each port, as the agent was configured
+
+	Uses   []Use
+	Acks   []Acked
+	Ports  [2]PortTotals // by side
+	Shares []Share       // about once a second
+}
+
+// A Use is one coflow's presence on one host.
+type Use struct {
+	Coflow coflow.ID
+	Held   bool       // the host still takes tunnels for it
+	Ports  [2]PortUse // by side
+}
+
+// A PortUse is one coflow's presence on one port.
+type PortUse struct {
+	Bytes      coflow.Bytes // attained service
+	Largest    coflow.Bytes // the most that one flow has carried
+	Open       uint32       // unfinished flows
+	Backlogged uint32       // of those, the ones with bytes ready and a reader
+	Stalled    uint32       // of those, the ones whose reader is absent or not reading
+	Finished   uint32
+	Throttled  bool // its tenant is over its allowance here
+}
+
+// Acked says that a flow's receiving application has taken its last byte. Both of its ends say so.
+type Acked struct {
+	Coflow   coflow.ID
+	Flow     coflow.FlowID
+	Receiver coflow.Host
+}
+
+// PortTotals count everything that has passed a gate.
+type PortTotals struct{ Granted, Moved coflow.Bytes }
+
+// A Share sets what a tenant has received on the host's ingress port beside what the slice entitled it to.
+type Share struct {
+	Tenant             coflow.Tenant
+	Entitled, Received coflow.Bytes
+}
+
+// A Fence orders leases. An agent ignores any that is not above the last it took.
+type Fence struct {
+	Epoch uint64 // raised by a restore
+	Term  uint64 // the leader's
+	Seq   uint64 // counts the leases of one host in one term
+}
+
+// Compare returns -1, 0 or 1 as f is below, equal to or above other.
+func (f Fence) Compare(other Fence) int {
+	return cmp.Or(cmp.Compare(f.Epoch, other.Epoch), cmp.Compare(f.Term, other.Term), cmp.Compare(f.Seq, other.Seq))
+}
+
+// A Lease says how a host divides both of its ports, and replaces the last one whole.
+type Lease struct {
+	Host        coflow.Host
+	Incarnation uint64
+	Fence       Fence
+	Answers     coflow.Time // SentAt of the newest report that it reflects; the lifetime counts from then
+	Resync      bool        // the leader has missed a report, and wants a full one
+	ReportGap   time.Duration
+
+	Settings coflow.Settings
+	Capacity coflow.Rate // of each port
+	Tenants  []TenantTerms
+	Coflows  []CoflowTerms
+
+	// News is told once. An agent that has missed a lease sends a full report, and is told again.
+	Sealed []Sealed
+	Ended  []Ended
+}
+
+// TenantTerms give a tenant's weight, from which a gate derives its rate in the slice and its allowance.
+type TenantTerms struct {
+	Tenant coflow.Tenant
+	Weight float64
+}
+
+// CoflowTerms place a coflow in the order, and give it a rate on each of the host's ports.
+type CoflowTerms struct {
+	Coflow coflow.ID
+	Queue  uint8
+	Factor float32        // the score that a byte through one port counts for
+	Rates  [2]coflow.Rate // by side
+}
+
+// Sealed tells a host which flows a coflow may have.
+type Sealed struct {
+	Coflow coflow.ID
+	Seal   coflow.Seal
+}
+
+// Ended tells a host that a coflow's end is durable.
+type Ended struct {
+	Coflow coflow.ID
+	State  coflow.State
+}

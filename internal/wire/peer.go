@@ -1,0 +1,68 @@
+// Package wire holds the messages that nodes exchange, and their encodings.
+//
+// Between agents, a sender dials the receiver, and that link carries its flows' messages both ways, in order:
+//
+//	sender                                   receiver
+//	Open    I have a flow             ->
+//	                                  <-     Resume  a reader is there; start at this offset
+//	Ask     I could send this far     ->
+//	                                  <-     Credit  you may send this much more
+//	Data    bytes, and a new Ask      ->
+//	Return  I have no room for it     ->
+//	                                  <-     Ack     the reader holds this much
+//	                                  <-     Done    the reader has taken the last byte
+//
+// Either end may Abort. A broken link voids all credit, and the conversation starts again from Open.
+//
+// Between an agent and the leader, a Report goes up and a Lease comes down. Either may be lost, repeated or late.
+package wire
+
+import "github.com/shufflefair/shufflefair/internal/coflow"
+
+// A Kind says what a Message means.
+type Kind uint8
+
+// The kinds. Those before Resume travel from sender to receiver.
+const (
+	Open Kind = iota + 1
+	Ask
+	Data
+	Return
+	AbortSend
+	Resume
+	Credit
+	Ack
+	Done
+	AbortReceive
+)
+
+// FromSender reports whether messages of this kind travel from a flow's sender to its receiver.
+func (k Kind) FromSender() bool { return k < Resume }
+
+// Flags qualify a Message.
+type Flags uint8
+
+// The flags.
+const (
+	Fin     Flags = 1 << iota // from the sender: Ready is the flow's end
+	Stalled                   // from the receiver: its reader is not reading
+)
+
+// A Message is one step in the conversation about a flow. A Data message's payload travels beside it.
+type Message struct {
+	Key   coflow.FlowKey
+	Kind  Kind
+	Flags Flags
+	Queue uint8 // the queue in which the writer's end has the coflow
+
+	// From the sender, the offset of its next byte. In Resume, the offset of the first byte that the receiver lacks.
+	// Otherwise from the receiver, how much the reader holds, which the sender may forget.
+	Offset coflow.Bytes
+	Bytes  coflow.Bytes // of payload in Data, and of credit in Credit and Return
+	Ready  coflow.Bytes // from the sender: the offset up to which it has bytes in hand
+	Want   coflow.Bytes // from the sender: the offset up to which it asks for credit
+	Owed   coflow.Bytes // from the sender, its claim on the slice; from the receiver, the offset up to which it agrees
+	Due    coflow.Rate  // from the sender: the flow's part of the slice on the egress port
+
+	Text string // in Open, a header for the receiving shell, such as a tunnel's target; in an abort, the reason
+}
