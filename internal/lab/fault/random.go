@@ -1,0 +1,81 @@
+package fault
+
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/shufflefair/shufflefair/internal/lab/workload"
+)
+
+// catchUp is the peace that a member gets after it lost its disk. The promises cover a minority of forgetful members
+// at a time, and one stays forgetful until it has caught up.
+const catchUp = 3 * time.Second
+
+// A drawer makes the choices that a list leaves to the seed.
+type drawer struct {
+	rng     *rand.Rand
+	members int
+	load    *workload.Workload
+}
+
+// random fills a span with two sequences of faults, the coordinators' and the agents', which overlap each other freely.
+func (d drawer) random(start, length time.Duration) []Fault {
+	control := []Kind{KillCoordinators, LagPlanner, KillLeader, PauseLeader, SlowDisk}
+	if d.members >= 3 {
+		control = slices.Concat(leaderKinds, memberKinds, []Kind{KillCoordinators, LagPlanner})
+	}
+	return slices.Concat(
+		d.sequence(control, start, start+length),
+		d.sequence(append(slices.Clone(agentKinds), BreakLinks), start, start+length))
+}
+
+// sequence deals the kinds like cards, so that each comes up before any comes twice.
+func (d drawer) sequence(kinds []Kind, at, end time.Duration) (faults []Fault) {
+	var deck []int
+	for {
+		if len(deck) == 0 {
+			deck = d.rng.Perm(len(kinds))
+		}
+		// Lengths reach past a lease's lifetime, so that floors are tried too.
+		f := Fault{Kind: kinds[deck[0]], Start: at + d.millis(200, 1500), Length: d.millis(100, 3000)}
+		if f.End() > end {
+			return faults
+		}
+		f.Target = d.target(f.Kind, f.Start)
+		faults, deck, at = append(faults, f), deck[1:], f.End()
+		if f.Kind == WipeMember || f.Kind == RewindMember {
+			at += catchUp
+		}
+	}
+}
+
+func (d drawer) millis(low, high int) time.Duration {
+	return time.Duration(low+d.rng.IntN(high-low)) * time.Millisecond
+}
+
+func (d drawer) target(k Kind, at time.Duration) int {
+	switch {
+	case k.OnMember():
+		return d.rng.IntN(d.members)
+	case k.OnAgent():
+		return d.busyHost(at)
+	}
+	return 0
+}
+
+// busyHost prefers a host of a coflow that must be under way, because a fault on an idle one tests nothing.
+func (d drawer) busyHost(at time.Duration) int {
+	var running []*workload.Coflow
+	for i := range d.load.Coflows {
+		if c := &d.load.Coflows[i]; c.At <= at && at < c.At+c.Ideal(d.load.Link) {
+			running = append(running, c)
+		}
+	}
+	if len(running) == 0 {
+		return d.rng.IntN(d.load.Hosts)
+	}
+	flows := running[d.rng.IntN(len(running))].Flows
+	f := flows[d.rng.IntN(len(flows))]
+	return []int{int(f.Src), int(f.Dst)}[d.rng.IntN(2)]
+}

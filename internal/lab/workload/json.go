@@ -1,0 +1,195 @@
+package workload
+
+import (
+	"bufio"
+	"bytes"
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"math"
+	"runtime"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/shufflefair/shufflefair/internal/coflow"
+)
+
+type headerJSON struct {
+	Hosts   int                `json:"hosts"`
+	Link    float64            `json:"link_mbps"`
+	Tenants map[string]float64 `json:"tenants"`
+}
+
+type coflowJSON struct {
+	ID     string     `json:"id"`
+	Tenant string     `json:"tenant"`
+	At     *float64   `json:"at_ms"`
+	Class  string     `json:"class,omitempty"`
+	Flows  []flowJSON `json:"flows"`
+}
+
+// A flowJSON's required fields are pointers, because 0 is a fine value for each.
+type flowJSON struct {
+	Src     *int     `json:"src"`
+	Dst     *int     `json:"dst"`
+	Bytes   *float64 `json:"bytes"`
+	After   float64  `json:"after_ms,omitempty"`
+	Produce float64  `json:"produce_mbps,omitempty"`
+	RetryAt float64  `json:"retry_at_bytes,omitempty"`
+}
+
+// A line is never blank.
+type line struct {
+	number int
+	text   []byte
+}
+
+func (l line) wrap(err error) error { return fmt.Errorf("line %d: %w", l.number, err) }
+
+func splitLines(text []byte) (lines []line) {
+	number := 0
+	for l := range bytes.Lines(text) {
+		number++
+		if l = bytes.TrimSpace(l); len(l) > 0 {
+			lines = append(lines, line{number, l})
+		}
+	}
+	return lines
+}
+
+func fromMillis(ms float64) time.Duration { return time.Duration(math.Round(ms * 1e6)) }
+
+func toMillis(d time.Duration) float64 { return float64(d) / 1e6 }
+
+// readJSON decodes the lines on every core: a day's trace has millions of flows.
+func readJSON(lines []line) (*Workload, error) {
+	w, err := decodeHeader(lines[0].text)
+	if err != nil {
+		return nil, lines[0].wrap(err)
+	}
+	lines = lines[1:]
+	w.Coflows = make([]Coflow, len(lines))
+	errs := make([]error, len(lines))
+	var decoders sync.WaitGroup
+	stride := runtime.GOMAXPROCS(0)
+	for first := range stride {
+		decoders.Go(func() {
+			for i := first; i < len(lines); i += stride {
+				w.Coflows[i], errs[i] = w.decodeCoflow(lines[i].text)
+			}
+		})
+	}
+	decoders.Wait()
+	for i, err := range errs {
+		if err != nil {
+			return nil, lines[i].wrap(err)
+		}
+	}
+	return w, checkSequence(w.Coflows, lines)
+}
+
+func decodeHeader(text []byte) (*Workload, error) {
+	var h headerJSON
+	switch err := json.Unmarshal(text, &h); {
+	case err != nil:
+		return nil, err
+	case h.Hosts < 2 || h.Hosts > maxHosts:
+		return nil, fmt.Errorf("hosts is %d: the first line describes the cluster, with 2 to %d hosts", h.Hosts, maxHosts)
+	case h.Link < 0.001 || h.Link > 1e9:
+		return nil, fmt.Errorf("link_mbps is %g: give the ports' speed, such as 25000", h.Link)
+	case len(h.Tenants) == 0:
+		return nil, errors.New(`no tenants: give names and weights, such as "tenants": {"ads": 3}`)
+	}
+	w := &Workload{Hosts: h.Hosts, Link: coflow.Rate(h.Link) * coflow.Mbps, Scale: 1}
+	for _, name := range slices.Sorted(maps.Keys(h.Tenants)) {
+		if name == "" || h.Tenants[name] <= 0 {
+			return nil, fmt.Errorf("tenant %q has weight %g: each needs a name and a weight above 0", name, h.Tenants[name])
+		}
+		w.Tenants = append(w.Tenants, Tenant{name, h.Tenants[name]})
+	}
+	return w, nil
+}
+
+func (w *Workload) decodeCoflow(text []byte) (Coflow, error) {
+	var j coflowJSON
+	if err := json.Unmarshal(text, &j); err != nil {
+		return Coflow{}, err
+	}
+	tenant, known := slices.BinarySearchFunc(w.Tenants, j.Tenant, func(t Tenant, name string) int { return cmp.Compare(t.Name, name) })
+	switch {
+	case j.ID == "":
+		return Coflow{}, errors.New("the coflow has no id")
+	case !known:
+		return Coflow{}, fmt.Errorf("tenant %q is not among the tenants of the first line", j.Tenant)
+	case j.At == nil || *j.At < 0 || *j.At > maxMillis:
+		return Coflow{}, errors.New("at_ms is missing or out of range: give the milliseconds since the start")
+	case len(j.Flows) == 0:
+		return Coflow{}, errors.New("the coflow has no flows")
+	}
+	c := Coflow{ID: j.ID, Tenant: tenant, At: fromMillis(*j.At), Class: j.Class, Flows: make([]Flow, len(j.Flows))}
+	for i, f := range j.Flows {
+		if err := f.check(w.Hosts); err != nil {
+			return Coflow{}, fmt.Errorf("flow %d: %w", i, err)
+		}
+		c.Flows[i] = Flow{
+			Src: coflow.Host(*f.Src), Dst: coflow.Host(*f.Dst), Bytes: coflow.Bytes(math.Ceil(*f.Bytes)),
+			After: fromMillis(f.After), Produce: coflow.Rate(f.Produce) * coflow.Mbps, RetryAt: coflow.Bytes(math.Ceil(f.RetryAt)),
+		}
+	}
+	sortWaves(c.Flows)
+	return c, nil
+}
+
+func sortWaves(flows []Flow) {
+	slices.SortStableFunc(flows, func(a, b Flow) int { return cmp.Compare(a.After, b.After) })
+}
+
+func (f flowJSON) check(hosts int) error {
+	switch {
+	case f.Src == nil || f.Dst == nil || f.Bytes == nil:
+		return errors.New("it needs src, dst and bytes")
+	case min(*f.Src, *f.Dst) < 0 || max(*f.Src, *f.Dst) >= hosts:
+		return fmt.Errorf("it goes from host %d to host %d, but the hosts are 0 to %d", *f.Src, *f.Dst, hosts-1)
+	case *f.Src == *f.Dst:
+		return fmt.Errorf("src and dst are both %d: a flow joins two different hosts", *f.Src)
+	case *f.Bytes < 0 || *f.Bytes > maxBytes:
+		return fmt.Errorf("bytes is %g: give 0 to %g", *f.Bytes, maxBytes)
+	case f.After < 0 || f.After > maxMillis:
+		return fmt.Errorf("after_ms is %g: give 0 to %g", f.After, maxMillis)
+	case f.Produce < 0 || f.Produce > 1e9:
+		return fmt.Errorf("produce_mbps is %g: give a rate above 0, or leave it out", f.Produce)
+	case f.RetryAt < 0 || f.RetryAt > *f.Bytes:
+		return fmt.Errorf("retry_at_bytes is %g: give at most the flow's %g bytes", f.RetryAt, *f.Bytes)
+	}
+	return nil
+}
+
+// Write writes JSON Lines that Read takes back.
+func (w *Workload) Write(to io.Writer) error {
+	out := bufio.NewWriter(to)
+	enc := json.NewEncoder(out)
+	h := headerJSON{Hosts: w.Hosts, Link: float64(w.Link / coflow.Mbps), Tenants: map[string]float64{}}
+	for _, t := range w.Tenants {
+		h.Tenants[t.Name] = t.Weight
+	}
+	if err := enc.Encode(h); err != nil {
+		return err
+	}
+	for _, c := range w.Coflows {
+		j := coflowJSON{ID: c.ID, Tenant: w.Tenants[c.Tenant].Name, At: new(toMillis(c.At)), Class: c.Class}
+		for _, f := range c.Flows {
+			j.Flows = append(j.Flows, flowJSON{
+				Src: new(int(f.Src)), Dst: new(int(f.Dst)), Bytes: new(float64(f.Bytes)),
+				After: toMillis(f.After), Produce: float64(f.Produce / coflow.Mbps), RetryAt: float64(f.RetryAt),
+			})
+		}
+		if err := enc.Encode(j); err != nil {
+			return err
+		}
+	}
+	return out.Flush()
+}

@@ -1,0 +1,112 @@
+// Package workload reads, writes, scales and generates the traffic that the simulator and the benchmarks play.
+package workload
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/shufflefair/shufflefair/internal/coflow"
+)
+
+// A Workload is a cluster and the coflows offered to it.
+type Workload struct {
+	Hosts   int
+	Link    coflow.Rate // of every port
+	Scale   float64     // what sizes and rates have been divided by; 1 as read
+	Tenants []Tenant    // in order of name
+	Coflows []Coflow    // in order of arrival
+}
+
+// A Tenant owns coflows.
+type Tenant struct {
+	Name   string
+	Weight float64
+}
+
+// A Coflow is one job's shuffle.
+type Coflow struct {
+	ID     string
+	Tenant int           // an index into the workload's Tenants
+	At     time.Duration // when the job asks to register
+	Class  string        // a label for reports, which the scheduler never sees
+	Flows  []Flow        // in order of After; a flow's index is its coflow.FlowID
+}
+
+// A Flow is one stream of a coflow.
+type Flow struct {
+	Src, Dst coflow.Host // equal only in a coflow-benchmark trace
+	Bytes    coflow.Bytes
+	After    time.Duration // it opens this long after the coflow's At
+	Produce  coflow.Rate   // if not 0, its bytes are produced no faster than this
+	RetryAt  coflow.Bytes  // if not 0, attempt 0 is aborted after this many bytes and attempt 1 sends all
+}
+
+// Carried is what the flow puts on its ports, the aborted attempt included.
+func (f Flow) Carried() coflow.Bytes { return f.Bytes + f.RetryAt }
+
+// Bytes is the coflow's size, which leaves out aborted attempts.
+func (c *Coflow) Bytes() (n coflow.Bytes) {
+	for _, f := range c.Flows {
+		n += f.Bytes
+	}
+	return n
+}
+
+// FirstWave lists the hosts that the job states when it registers.
+func (c *Coflow) FirstWave() (senders, receivers []coflow.Host) {
+	for _, f := range c.Flows {
+		if f.After > c.Flows[0].After {
+			break
+		}
+		senders, receivers = append(senders, f.Src), append(receivers, f.Dst)
+	}
+	slices.Sort(senders)
+	slices.Sort(receivers)
+	return slices.Compact(senders), slices.Compact(receivers)
+}
+
+// Ideal is the completion time that physics allows the coflow alone on ports of the given rate.
+func (c *Coflow) Ideal(link coflow.Rate) (ideal time.Duration) {
+	// Going backwards, a port's sum is the bytes that open at or after the flow in hand.
+	egress, ingress := map[coflow.Host]coflow.Bytes{}, map[coflow.Host]coflow.Bytes{}
+	for _, f := range slices.Backward(c.Flows) {
+		egress[f.Src] += f.Carried()
+		ingress[f.Dst] += f.Carried()
+		ideal = max(ideal, f.After+link.Time(max(egress[f.Src], ingress[f.Dst])))
+		if f.Produce > 0 {
+			ideal = max(ideal, f.After+f.Produce.Time(f.Carried()))
+		}
+	}
+	return ideal
+}
+
+// Unit is the time that one port takes for 10 MB before scaling: the least that a slowdown divides by.
+func (w *Workload) Unit() time.Duration { return (w.Link * coflow.Rate(w.Scale)).Time(10 * coflow.MB) }
+
+// Span is when the last coflow arrives.
+func (w *Workload) Span() time.Duration {
+	if len(w.Coflows) == 0 {
+		return 0
+	}
+	return w.Coflows[len(w.Coflows)-1].At
+}
+
+// ScaleDown divides sizes and rates by factor, in place. Times stay as they are, and no flow becomes empty.
+func (w *Workload) ScaleDown(factor float64) {
+	shrink := func(n coflow.Bytes) coflow.Bytes {
+		return max(min(n, 1), coflow.Bytes(math.Round(float64(n)/factor)))
+	}
+	w.Scale *= factor
+	w.Link /= coflow.Rate(factor)
+	for _, c := range w.Coflows {
+		for i := range c.Flows {
+			f := &c.Flows[i]
+			before := f.Carried()
+			f.Bytes, f.RetryAt = shrink(f.Bytes), shrink(f.RetryAt)
+			if f.Produce > 0 && before > 0 { // by the rounded size, so that producing it takes as long as before
+				f.Produce *= coflow.Rate(f.Carried()) / coflow.Rate(before)
+			}
+		}
+	}
+}
