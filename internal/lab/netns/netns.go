@@ -1,0 +1,216 @@
+// Package netns builds a small rack on one machine: a network namespace for each host, joined by a bridge, on links
+// that the kernel shapes and counts. It shares no code with the scheduler, so it is an outside check on it.
+//
+// The calling process first moves into a namespace of its own with Isolate, and plays the switch. Nothing is named
+// or mounted and the machine's own network is never touched, so however the process ends, the kernel frees it all.
+package netns
+
+import (
+	"errors"
+	"fmt"
+	"net/netip"
+	"os"
+	"os/exec"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/shufflefair/shufflefair/internal/coflow"
+)
+
+// ErrUnavailable means that this machine, or this user, cannot make such a network.
+var ErrUnavailable = errors.New("network namespaces are not available")
+
+// isolatedEnv holds the ID of the process that Isolate has moved, so that its children are not taken for it.
+const isolatedEnv = "SHUFFLEFAIR_ISOLATED"
+
+func isolated() bool { return os.Getenv(isolatedEnv) == fmt.Sprint(os.Getpid()) }
+
+// Isolate starts this program again, with the same arguments and process ID, in an empty network namespace, and
+// returns nil there. Call it before doing anything that must not happen twice.
+func Isolate() error {
+	if isolated() {
+		return run("link set lo up", "ip", "-batch", "-")
+	}
+	for _, tool := range []string{"unshare", "nsenter", "ip", "tc"} {
+		if _, err := exec.LookPath(tool); err != nil {
+			return fmt.Errorf("%w: %s is not on the PATH: install util-linux and iproute2", ErrUnavailable, tool)
+		}
+	}
+	unshare := []string{"unshare", "--net"}
+	if os.Geteuid() != 0 {
+		unshare = append(unshare, "--map-root-user")
+	}
+	// There is no way back from exec, so find out first whether the kernel will agree.
+	const trial = "ip link add name br0 type bridge && ip link add name v0 type veth peer name v1 && " +
+		"tc qdisc add dev v0 root tbf rate 1mbit burst 32k latency 1ms"
+	if err := run(trial, append(unshare, "sh")...); err != nil {
+		return fmt.Errorf("%w: run as root, on a kernel with bridge, veth and tbf: %v", ErrUnavailable, err)
+	}
+	self, err := os.Executable()
+	if err != nil {
+		return err
+	}
+	path, _ := exec.LookPath("unshare")
+	os.Setenv(isolatedEnv, fmt.Sprint(os.Getpid()))
+	return syscall.Exec(path, append(append(unshare, self), os.Args[1:]...), os.Environ())
+}
+
+// Config describes a Network.
+type Config struct {
+	Hosts int
+	Rate  coflow.Rate   // of each link, each way, headers included; 0 leaves the links unshaped
+	Queue time.Duration // how much each end of a link buffers before it drops; 0 for 10 ms
+	MTU   int           // 0 for 1500
+}
+
+// maxHosts is how many ports a Linux bridge has.
+const maxHosts = 1023
+
+// A Network is a set of hosts on one bridge. The calling process is on the bridge too, at Hub, and is not shaped.
+type Network struct {
+	config Config
+	number uint8      // tells apart the addresses and devices of one process's networks
+	hosts  []*os.File // each keeps a namespace alive
+}
+
+var networks atomic.Uint32
+
+// New builds a network. The process must have called Isolate.
+func New(c Config) (*Network, error) {
+	if !isolated() {
+		return nil, fmt.Errorf("%w: this process has no namespace of its own", ErrUnavailable)
+	}
+	if c.Hosts < 1 || c.Hosts > maxHosts {
+		return nil, fmt.Errorf("a network of %d hosts: use 1 to %d", c.Hosts, maxHosts)
+	}
+	if c.Queue == 0 {
+		c.Queue = 10 * time.Millisecond
+	}
+	if c.MTU == 0 {
+		c.MTU = 1500
+	}
+	n := &Network{config: c, number: uint8(networks.Add(1))}
+	if err := n.build(); err != nil {
+		n.Close()
+		return nil, err
+	}
+	return n, nil
+}
+
+func (n *Network) build() error {
+	bridge := fmt.Sprintf("link add name %[1]s mtu %[2]d type bridge\naddr add %[3]s/16 dev %[1]s\nlink set %[1]s up",
+		n.bridge(), n.config.MTU, n.Hub())
+	if err := run(bridge, "ip", "-batch", "-"); err != nil {
+		return err
+	}
+	for host := range n.config.Hosts {
+		namespace, err := newNamespace()
+		if err != nil {
+			return fmt.Errorf("making a namespace for host %d: %w", host, err)
+		}
+		n.hosts = append(n.hosts, namespace)
+		outer := fmt.Sprintf("link add name %[1]s mtu %[2]d type veth peer name eth0 mtu %[2]d netns %[3]s\nlink set %[1]s master %[4]s up",
+			n.port(host), n.config.MTU, n.path(host), n.bridge())
+		inner := fmt.Sprintf("link set lo up\naddr add %s/16 dev eth0\nlink set eth0 up", n.Addr(host))
+		if err := run(outer, "ip", "-batch", "-"); err != nil {
+			return err
+		}
+		if err := run(inner, n.Wrap(host, "ip", "-batch", "-")...); err != nil {
+			return err
+		}
+		if err := n.shape(host); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// shape puts a token bucket at both ends of a host's link, since each only holds back what leaves through it.
+func (n *Network) shape(host int) error {
+	rate := n.config.Rate
+	if rate == 0 {
+		return nil
+	}
+	// A shallower bucket loses throughput whenever the kernel's timer is late.
+	burst := max(rate.Over(2*time.Millisecond), 2*coflow.Bytes(n.config.MTU+ethernetHeader))
+	bucket := fmt.Sprintf("root tbf rate %.0fbit burst %d limit %d", rate*8, burst, burst+rate.Over(n.config.Queue))
+	return errors.Join(
+		run("qdisc add dev "+n.port(host)+" "+bucket, "tc", "-batch", "-"),
+		run("qdisc add dev eth0 "+bucket, n.Wrap(host, "tc", "-batch", "-")...))
+}
+
+// Hub is the calling process's address on the network.
+func (n *Network) Hub() netip.Addr { return netip.AddrFrom4([4]byte{10, n.number, 0, 1}) }
+
+// Addr is a host's address. Hosts are numbered from 0.
+func (n *Network) Addr(host int) netip.Addr {
+	return netip.AddrFrom4([4]byte{10, n.number, byte(1 + host/250), byte(1 + host%250)})
+}
+
+// Wrap turns a command line into one that runs on a host. The program keeps the process ID that it is started with.
+func (n *Network) Wrap(host int, argv ...string) []string {
+	return append([]string{"nsenter", "--net=" + n.path(host), "--"}, argv...)
+}
+
+const (
+	ethernetHeader = 14
+	tcpIPHeaders   = 52 // with timestamps
+)
+
+// Goodput is the most TCP payload that a link carries.
+func (n *Network) Goodput() coflow.Rate {
+	return n.config.Rate * coflow.Rate(n.config.MTU-tcpIPHeaders) / coflow.Rate(n.config.MTU+ethernetHeader)
+}
+
+// Counters returns the bytes that the kernel has carried on each host's link, headers included, by coflow.Side.
+func (n *Network) Counters() ([][2]coflow.Bytes, error) {
+	table, err := os.ReadFile("/proc/thread-self/net/dev")
+	if err != nil {
+		return nil, err
+	}
+	counters := make([][2]coflow.Bytes, len(n.hosts))
+	for line := range strings.Lines(string(table)) {
+		var number uint8
+		var host int
+		var received, sent, x coflow.Bytes
+		_, err := fmt.Sscanf(strings.TrimSpace(line), portName+":%d%d%d%d%d%d%d%d%d",
+			&number, &host, &received, &x, &x, &x, &x, &x, &x, &x, &sent)
+		if err == nil && number == n.number {
+			counters[host] = [2]coflow.Bytes{coflow.Egress: received, coflow.Ingress: sent} // as the switch sees them
+		}
+	}
+	return counters, nil
+}
+
+// Close unplugs every host. A namespace lasts until the processes in it have ended.
+func (n *Network) Close() error {
+	script := "link del " + n.bridge()
+	for host := range n.hosts {
+		script += "\nlink del " + n.port(host)
+	}
+	err := run(script, "ip", "-force", "-batch", "-")
+	for _, namespace := range n.hosts {
+		namespace.Close()
+	}
+	return err
+}
+
+const portName = "n%dh%d"
+
+func (n *Network) bridge() string       { return fmt.Sprintf("bridge%d", n.number) }
+func (n *Network) port(host int) string { return fmt.Sprintf(portName, n.number, host) }
+func (n *Network) path(host int) string {
+	return fmt.Sprintf("/proc/%d/fd/%d", os.Getpid(), n.hosts[host].Fd())
+}
+
+// run gives a script to a tool.
+func run(script string, argv ...string) error {
+	cmd := exec.Command(argv[0], argv[1:]...)
+	cmd.Stdin = strings.NewReader(script + "\n")
+	if out, err := cmd.CombinedOutput(); err != nil {
+		return fmt.Errorf("%s, given %q: %w: %s", strings.Join(argv, " "), script, err, strings.TrimSpace(string(out)))
+	}
+	return nil
+}
