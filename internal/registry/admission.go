@@ -1,0 +1,198 @@
+package registry
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+	"unicode"
+	"unicode/utf8"
+
+	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/plan"
+)
+
+// Limits govern admission and how long things are kept. A zero field takes its default; see Setup.Enforced.
+type Limits struct {
+	Active       int // coflows in the cluster
+	TenantActive int // coflows of a tenant that has no limit of its own
+	TenantQueued int // likewise. There is no limit on the cluster's queue, so only a tenant's own flood gets it refused
+	Retained     int // ended coflows of one tenant
+
+	QueueFor  time.Duration // before a queued coflow fails
+	IdleFor   time.Duration // before an active one with no open flow fails, unless it asked for another time
+	RetainFor time.Duration // before an ended one is forgotten
+}
+
+// Enforced returns the limits with the defaults filled in. These grow with the cluster, whose peak load has been
+// measured at about 1.5 active coflows a host, a quarter of them the busiest tenant's.
+// They are part of the log's meaning: members that disagreed on them would diverge.
+func (s *Setup) Enforced() Limits {
+	l, hosts := s.Limits, len(s.Hosts)
+	return Limits{
+		Active:       cmp.Or(l.Active, 1024+8*hosts),
+		TenantActive: cmp.Or(l.TenantActive, 128+hosts),
+		TenantQueued: cmp.Or(l.TenantQueued, 4096+hosts),
+		Retained:     cmp.Or(l.Retained, 10_000),
+		QueueFor:     cmp.Or(l.QueueFor, 10*time.Minute),
+		IdleFor:      cmp.Or(l.IdleFor, 10*time.Minute),
+		RetainFor:    cmp.Or(l.RetainFor, 5*time.Minute),
+	}
+}
+
+// LimitsOf returns how many of the tenant's coflows may be active, and how many queued.
+func (s *Setup) LimitsOf(t Tenant) (active, queued int) {
+	l := s.Enforced()
+	return cmp.Or(t.MaxActive, l.TenantActive), cmp.Or(t.MaxQueued, l.TenantQueued)
+}
+
+// A Refusal is the error for a registration that may succeed later.
+type Refusal struct {
+	Reason     string
+	RetryAfter time.Duration
+}
+
+func (r *Refusal) Error() string {
+	return fmt.Sprintf("refused: %s; retry in %v", r.Reason, r.RetryAfter)
+}
+
+// Register admits, queues or refuses a coflow. If the tenant has one of that name, this is a retry, and gets it.
+type Register struct {
+	Tenant    coflow.Tenant
+	Name      string
+	Hosts     []coflow.Host // where the job expects to send or receive, if it knows
+	Idle      time.Duration // replaces Limits.IdleFor, unless 0
+	Continues string        // the name of a coflow whose attained service this one inherits, if it is still kept
+}
+
+// Check returns the error that applying reg would give. A leader asks first, so that refusals cost no log entry.
+func (r *Registry) Check(now coflow.Time, reg Register) error {
+	tenant, known := r.setup.Tenant(reg.Tenant)
+	switch {
+	case !known:
+		return fmt.Errorf("%w: there is no tenant %d", ErrNotFound, reg.Tenant)
+	case !validName(reg.Name) || reg.Continues != "" && !validName(reg.Continues):
+		return fmt.Errorf("%w name: give 1 to %d bytes of printable text, unique among your coflows", ErrInvalid, MaxName)
+	case reg.Idle < 0 || reg.Idle > MaxIdle:
+		return fmt.Errorf("%w idle timeout %v: give at most %v", ErrInvalid, reg.Idle, MaxIdle)
+	}
+	a := r.accounts[tenant.ID]
+	if a.named[reg.Name] != nil {
+		return nil
+	}
+	for _, id := range reg.Hosts {
+		if host, known := r.setup.Host(id); !known {
+			return fmt.Errorf("%w hosts: there is no host %d", ErrInvalid, id)
+		} else if host.Draining {
+			return &Refusal{Reason: fmt.Sprintf("host %s is draining", host.Name), RetryAfter: time.Second}
+		}
+	}
+	if _, limit := r.setup.LimitsOf(tenant); len(a.queued) >= limit {
+		// The queue's head has waited for as long as the whole queue takes to drain. Ask for a tenth of that.
+		return &Refusal{
+			Reason:     fmt.Sprintf("tenant %s has %d coflows active and its queue of %d is full", tenant.Name, a.active, limit),
+			RetryAfter: min(max((now-a.queued[0].RegisteredAt)/10, 100*time.Millisecond), 10*time.Second).Round(time.Millisecond),
+		}
+	}
+	return nil
+}
+
+func validName(name string) bool {
+	return name != "" && len(name) <= MaxName && utf8.ValidString(name) && !strings.ContainsFunc(name, unicode.IsControl)
+}
+
+func (reg Register) apply(r *Registry, now coflow.Time) (Coflow, error) {
+	if err := r.Check(now, reg); err != nil {
+		return Coflow{}, err
+	}
+	a := r.accounts[reg.Tenant]
+	if c := a.named[reg.Name]; c != nil {
+		return c.Coflow, nil
+	}
+	hosts := slices.Clone(reg.Hosts)
+	slices.Sort(hosts)
+	hosts = slices.Compact(hosts)
+	r.lastID++
+	c := &record{
+		Coflow: Coflow{ID: r.lastID, Tenant: reg.Tenant, Name: reg.Name, Width: uint32(len(hosts)), RegisteredAt: now},
+		live:   &liveState{hosts: hosts, idle: reg.Idle},
+	}
+	if earlier := a.named[reg.Continues]; earlier != nil {
+		c.Inherited = earlier.Inherited + earlier.busiestPort()
+	}
+	r.coflows[c.ID], r.live[c.ID], a.named[c.Name] = c, c, c
+	// Whenever room appears the queues take it, so a tenant with room has no queue to jump.
+	if tenant, _ := r.setup.Tenant(reg.Tenant); r.hasRoom(tenant) {
+		r.admit(now, a, c)
+	} else {
+		c.State, a.queued = coflow.Queued, append(a.queued, c)
+		r.counts.Queued++
+	}
+	return c.Coflow, nil
+}
+
+// hasRoom keeps the last quarter of the cluster's limit for tenants that hold less than their weighted part of it,
+// so that a flood leaves room for the others.
+func (r *Registry) hasRoom(t Tenant) bool {
+	own, _ := r.setup.LimitsOf(t)
+	active, all := r.accounts[t.ID].active, r.setup.Enforced().Active
+	if float64(active)*r.setup.weight >= float64(all)*t.Weight {
+		all -= all / 4
+	}
+	return active < own && r.counts.Active < all
+}
+
+// promote admits queued coflows while there is room, first for the tenant with the fewest active for its weight.
+func (r *Registry) promote(now coflow.Time) {
+	for r.counts.Queued > 0 {
+		var next *account
+		var least float64
+		for _, t := range r.setup.Tenants {
+			a := r.accounts[t.ID]
+			if len(a.queued) == 0 || !r.hasRoom(t) {
+				continue
+			}
+			if held := float64(a.active) / t.Weight; next == nil || held < least || held == least && a.queued[0].ID < next.queued[0].ID {
+				next, least = a, held
+			}
+		}
+		if next == nil {
+			return
+		}
+		c := next.queued[0]
+		r.dequeue(next, c)
+		r.admit(now, next, c)
+	}
+}
+
+func (r *Registry) dequeue(a *account, c *record) {
+	i, _ := slices.BinarySearchFunc(a.queued, c, byID)
+	a.queued = slices.Delete(a.queued, i, i+1)
+	r.counts.Queued--
+}
+
+func (r *Registry) admit(now coflow.Time, a *account, c *record) {
+	c.State, c.AdmittedAt = coflow.Active, now
+	a.active++
+	r.counts.Active++
+	r.announce(c)
+}
+
+func (r *Registry) announce(c *record) {
+	r.observer.Admit(plan.Admission{
+		Ticket:   r.setup.Ticket(c.Coflow),
+		Hosts:    c.live.hosts,
+		Idle:     cmp.Or(c.live.idle, r.setup.Enforced().IdleFor),
+		Progress: c.live.copyProgress(c.ID),
+	})
+	if c.Sealed {
+		r.observer.Seal(c.ID, c.live.seal)
+	}
+}
+
+// Ticket is what agents need to know of an active coflow.
+func (s *Setup) Ticket(c Coflow) coflow.Ticket {
+	tenant, _ := s.Tenant(c.Tenant)
+	return coflow.Ticket{Coflow: c.ID, Tenant: c.Tenant, Weight: tenant.Weight, Width: c.Width, Inherited: c.Inherited}
+}

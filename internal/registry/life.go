@@ -1,0 +1,256 @@
+package registry
+
+import (
+	"cmp"
+	"fmt"
+	"hash/crc64"
+	"slices"
+	"time"
+
+	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/plan"
+)
+
+// Bounds on what one coflow may ask the registry to hold.
+const (
+	MaxName       = 256
+	MaxReason     = 512
+	MaxSealRanges = 4096
+	MaxIdle       = 24 * time.Hour
+)
+
+// A Coflow is what anyone may be told about one. Its times are those of the commands, and zero until reached.
+type Coflow struct {
+	ID        coflow.ID
+	Tenant    coflow.Tenant
+	Name      string
+	State     coflow.State
+	Reason    string       // why it was cancelled or failed
+	Width     uint32       // how many hosts the job stated
+	Inherited coflow.Bytes // busiest-port service taken over from an earlier coflow
+	Service   coflow.Bytes // delivered bytes that a checkpoint or the ending vouches for; it never falls
+	Sealed    bool
+	Flows     uint64 // how many the seal names
+
+	RegisteredAt, AdmittedAt, EndedAt coflow.Time
+}
+
+// A record is all that is kept of a coflow. Once it has ended it never changes, so snapshots share it.
+type record struct {
+	Coflow
+	busiest coflow.Bytes // the most through one port, once ended
+	digest  uint64       // of the seal, to tell a retry from a different seal after the seal itself is dropped
+	live    *liveState   // nil once ended
+}
+
+type liveState struct {
+	hosts    []coflow.Host
+	idle     time.Duration
+	seal     coflow.Seal
+	progress plan.Progress
+}
+
+// A Caller is on whose behalf a coflow is read or changed.
+type Caller struct {
+	Tenant coflow.Tenant
+	Admin  bool // may touch any tenant's
+}
+
+func (by Caller) owns(t coflow.Tenant) bool { return by.Admin || by.Tenant == t }
+
+// find treats another tenant's coflow as one that does not exist.
+func (r *Registry) find(by Caller, id coflow.ID) (*record, error) {
+	if c := r.coflows[id]; c != nil && by.owns(c.Tenant) {
+		return c, nil
+	}
+	if r.StateOf(id) == coflow.Forgotten {
+		return nil, fmt.Errorf("%w: coflow %d has ended and is no longer kept", ErrForgotten, id)
+	}
+	return nil, fmt.Errorf("%w: you have no coflow %d", ErrNotFound, id)
+}
+
+// Seal closes a coflow to further flows. The same seal again is a retry, and succeeds.
+type Seal struct {
+	By     Caller
+	Coflow coflow.ID
+	Seal   coflow.Seal
+}
+
+var sealTable = crc64.MakeTable(crc64.ECMA)
+
+// Validate says what is wrong with the seal whichever coflow it is for.
+func (s Seal) Validate() error {
+	switch {
+	case !s.Seal.Flows.Valid():
+		return fmt.Errorf("%w seal: its ranges must be sorted, apart, not empty, and below 2^63", ErrInvalid)
+	case len(s.Seal.Flows) > MaxSealRanges:
+		return fmt.Errorf("%w seal: it has %d ranges of flows and may have %d: number the flows densely",
+			ErrInvalid, len(s.Seal.Flows), MaxSealRanges)
+	}
+	return nil
+}
+
+func (s Seal) apply(r *Registry, _ coflow.Time) (Coflow, error) {
+	if err := s.Validate(); err != nil {
+		return Coflow{}, err
+	}
+	c, err := r.find(s.By, s.Coflow)
+	if err != nil {
+		return Coflow{}, err
+	}
+	var encoded coder
+	encoded.seal(&s.Seal)
+	digest := crc64.Checksum(encoded.buf, sealTable)
+	switch {
+	case c.Sealed && c.digest == digest:
+	case c.Sealed:
+		return Coflow{}, fmt.Errorf("%w: coflow %d is already sealed with other flows", ErrConflict, c.ID)
+	case c.State.Ended():
+		return Coflow{}, fmt.Errorf("%w: coflow %d is already %v: %s", ErrConflict, c.ID, c.State, c.Reason)
+	default:
+		c.Sealed, c.Flows, c.digest, c.live.seal = true, s.Seal.Flows.Len(), digest, s.Seal
+		if c.State == coflow.Active {
+			r.observer.Seal(c.ID, s.Seal)
+		}
+	}
+	return c.Coflow, nil
+}
+
+// Cancel ends a coflow, unless it has ended already.
+type Cancel struct {
+	By     Caller
+	Coflow coflow.ID
+	Reason string
+}
+
+func (x Cancel) apply(r *Registry, now coflow.Time) (Coflow, error) {
+	c, err := r.find(x.By, x.Coflow)
+	if err != nil {
+		return Coflow{}, err
+	}
+	if !c.State.Ended() {
+		r.end(now, c, plan.Ending{State: coflow.Cancelled, Reason: cmp.Or(x.Reason, "no reason was given")})
+		r.promote(now)
+	}
+	return c.Coflow, nil
+}
+
+// End records the planner's findings. The first ending of a coflow to be applied is the only one that counts.
+type End []plan.Ending
+
+func (endings End) apply(r *Registry, now coflow.Time) (Coflow, error) {
+	for _, e := range endings {
+		c := r.coflows[e.Coflow]
+		if c != nil && c.State == coflow.Active && (e.State == coflow.Failed || e.State == coflow.Complete && c.Sealed) {
+			r.end(now, c, e)
+		}
+	}
+	r.promote(now)
+	return Coflow{}, nil
+}
+
+func (r *Registry) end(now coflow.Time, c *record, e plan.Ending) {
+	a := r.accounts[c.Tenant]
+	if c.State == coflow.Active {
+		a.active--
+		r.counts.Active--
+	} else {
+		r.dequeue(a, c)
+	}
+	c.State, c.Reason, c.EndedAt = e.State, clip(e.Reason, MaxReason), now
+	c.Service, c.busiest, c.live = max(c.Service, e.Service), max(c.busiestPort(), e.Busiest), nil
+	delete(r.live, c.ID)
+	a.ended = append(a.ended, c)
+	r.counts.Ended++
+	r.observer.End(c.ID, c.State)
+	for len(a.ended) > r.setup.Enforced().Retained {
+		r.forgetOldest(a)
+	}
+}
+
+// clip shortens a text to at most n bytes without splitting a character.
+func clip(text string, n int) string {
+	if len(text) <= n {
+		return text
+	}
+	return string([]rune(text)[:n/4])
+}
+
+// busiestPort is the most that one port is known to have carried. Checkpoints count only what hosts received.
+func (c *record) busiestPort() coflow.Bytes {
+	if c.live == nil {
+		return c.busiest
+	}
+	var most, onHost coflow.Bytes
+	for i, count := range c.live.progress.Counts {
+		if i > 0 && c.live.progress.Counts[i-1].Host != count.Host {
+			onHost = 0
+		}
+		onHost += count.Bytes
+		most = max(most, onHost)
+	}
+	return most
+}
+
+// Checkpoint saves attained service and acknowledgements, for the next leader.
+type Checkpoint []plan.Progress
+
+func (saved Checkpoint) apply(r *Registry, _ coflow.Time) (Coflow, error) {
+	for _, p := range saved {
+		if c := r.coflows[p.Coflow]; c != nil && c.State == coflow.Active {
+			c.live.progress.Merge(p)
+			c.Service = c.live.progress.Service()
+		}
+	}
+	return Coflow{}, nil
+}
+
+func (l *liveState) copyProgress(id coflow.ID) plan.Progress {
+	return plan.Progress{Coflow: id, Counts: slices.Clone(l.progress.Counts), Acked: slices.Clone(l.progress.Acked)}
+}
+
+// Expire fails coflows that have queued for too long, and forgets those that ended long enough ago.
+// Abandoned active ones are the planner's to find, since only it knows whether they have open flows.
+type Expire struct{}
+
+// Due reports whether an Expire would change anything.
+func (r *Registry) Due(now coflow.Time) bool {
+	limits := r.setup.Enforced()
+	for _, a := range r.accounts {
+		if a.waitedTooLong(now, limits) || a.keptLongEnough(now, limits) {
+			return true
+		}
+	}
+	return false
+}
+
+func (Expire) apply(r *Registry, now coflow.Time) (Coflow, error) {
+	limits := r.setup.Enforced()
+	for _, t := range r.setup.Tenants {
+		a := r.accounts[t.ID]
+		for a.waitedTooLong(now, limits) {
+			reason := fmt.Sprintf("it was not admitted within %v: register it again under a new name", limits.QueueFor)
+			r.end(now, a.queued[0], plan.Ending{State: coflow.Failed, Reason: reason})
+		}
+		for a.keptLongEnough(now, limits) {
+			r.forgetOldest(a)
+		}
+	}
+	return Coflow{}, nil
+}
+
+func (a *account) waitedTooLong(now coflow.Time, l Limits) bool {
+	return len(a.queued) > 0 && now-a.queued[0].RegisteredAt >= l.QueueFor
+}
+
+func (a *account) keptLongEnough(now coflow.Time, l Limits) bool {
+	return len(a.ended) > 0 && now-a.ended[0].EndedAt >= l.RetainFor
+}
+
+func (r *Registry) forgetOldest(a *account) {
+	c := a.ended[0]
+	a.ended[0], a.ended = nil, a.ended[1:]
+	delete(a.named, c.Name)
+	delete(r.coflows, c.ID)
+	r.counts.Ended--
+}

@@ -1,0 +1,184 @@
+// Package registry is the state machine that the coordinators replicate: what the operator has set, and the life of
+// every coflow from admission to compaction.
+//
+//	Register -> Queued -> Active -> Complete, Cancelled or Failed -> Forgotten
+//
+// It reads no clock and depends on no map's order, so the same commands with the same times give the same state on
+// every member. It is not safe for concurrent use.
+package registry
+
+import (
+	"cmp"
+	"errors"
+	"maps"
+	"slices"
+
+	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/plan"
+)
+
+// Why a command was turned down. Each comes wrapped in the details.
+var (
+	ErrInvalid   = errors.New("invalid")
+	ErrNotFound  = errors.New("not found")
+	ErrForgotten = errors.New("forgotten")
+	ErrConflict  = errors.New("conflict")
+)
+
+// A Command is one entry of the replicated log: a Register, Seal, Cancel, End, Checkpoint, Expire or Configure.
+// The registry may keep its slices.
+type Command interface {
+	apply(r *Registry, now coflow.Time) (Coflow, error)
+}
+
+// An Observer hears what a planner needs to know, from inside Apply. It may keep what it is given, and must not
+// apply commands.
+type Observer interface {
+	Configure(plan.Cluster)
+	Admit(plan.Admission)
+	Seal(coflow.ID, coflow.Seal) // only after Admit
+	End(coflow.ID, coflow.State) // also for a coflow that was never admitted
+}
+
+// A Registry holds the replicated state.
+type Registry struct {
+	setup    *Setup
+	lastID   coflow.ID
+	coflows  map[coflow.ID]*record
+	live     map[coflow.ID]*record      // those that have not ended, which are far fewer
+	accounts map[coflow.Tenant]*account // one for each tenant of setup
+	counts   Counts
+	observer Observer
+}
+
+// An account is one tenant's coflows.
+type account struct {
+	named  map[string]*record // all of them
+	active int
+	queued []*record // oldest first
+	ended  []*record // in the order in which they ended
+}
+
+// Counts say how many coflows are in each stage.
+type Counts struct{ Queued, Active, Ended int }
+
+// New returns a registry with default settings, and no tenants or hosts.
+func New() *Registry {
+	return &Registry{
+		setup:    &Setup{Settings: coflow.DefaultSettings()},
+		coflows:  map[coflow.ID]*record{},
+		live:     map[coflow.ID]*record{},
+		accounts: map[coflow.Tenant]*account{},
+		observer: nobody{},
+	}
+}
+
+// Apply carries out a command at the time that its proposer gave it, and returns the coflow that it was about, if
+// any. An error means that nothing changed.
+func (r *Registry) Apply(now coflow.Time, c Command) (Coflow, error) { return c.apply(r, now) }
+
+// Replay tells o the setup and every active coflow, oldest first, and from then on every change.
+// It replaces the last observer; nil leaves none.
+func (r *Registry) Replay(o Observer) {
+	if r.observer = o; o == nil {
+		r.observer = nobody{}
+		return
+	}
+	o.Configure(r.setup.cluster())
+	for _, c := range slices.SortedFunc(maps.Values(r.live), byID) {
+		if c.State == coflow.Active {
+			r.announce(c)
+		}
+	}
+}
+
+// Setup returns what the operator has set. It never changes, so it may be read while commands are applied.
+func (r *Registry) Setup() *Setup { return r.setup }
+
+// Counts covers the whole cluster.
+func (r *Registry) Counts() Counts { return r.counts }
+
+// CountsOf covers one tenant.
+func (r *Registry) CountsOf(t coflow.Tenant) Counts {
+	a := r.accounts[t]
+	if a == nil {
+		return Counts{}
+	}
+	return Counts{Queued: len(a.queued), Active: a.active, Ended: len(a.ended)}
+}
+
+// StateOf answers for any ID, be it compacted or not yet given out.
+func (r *Registry) StateOf(id coflow.ID) coflow.State {
+	switch c := r.coflows[id]; {
+	case c != nil:
+		return c.State
+	case id == 0 || id > r.lastID:
+		return coflow.Unknown
+	}
+	return coflow.Forgotten
+}
+
+// Get returns a coflow that the caller may see.
+func (r *Registry) Get(by Caller, id coflow.ID) (Coflow, error) {
+	c, err := r.find(by, id)
+	if err != nil {
+		return Coflow{}, err
+	}
+	return c.Coflow, nil
+}
+
+// Named returns the tenant's coflow of that name.
+func (r *Registry) Named(t coflow.Tenant, name string) (Coflow, bool) {
+	if a := r.accounts[t]; a != nil && a.named[name] != nil {
+		return a.named[name].Coflow, true
+	}
+	return Coflow{}, false
+}
+
+// A Query picks a page of coflows.
+type Query struct {
+	By     Caller
+	States []coflow.State // none for all
+	Before coflow.ID      // only lower IDs; 0 to start from the newest
+	Limit  int
+}
+
+// List returns the newest coflows that match, newest first.
+func (r *Registry) List(q Query) []Coflow {
+	// Only two pages are ever sorted, so a list of a full registry costs one pass.
+	var page []*record
+	var floor coflow.ID
+	trim := func() {
+		slices.SortFunc(page, func(a, b *record) int { return byID(b, a) })
+		if len(page) > q.Limit {
+			page, floor = page[:q.Limit], page[q.Limit].ID
+		}
+	}
+	for t, a := range r.accounts {
+		if !q.By.owns(t) {
+			continue
+		}
+		for _, c := range a.named {
+			if c.ID > floor && (q.Before == 0 || c.ID < q.Before) && (len(q.States) == 0 || slices.Contains(q.States, c.State)) {
+				if page = append(page, c); len(page) > 2*q.Limit {
+					trim()
+				}
+			}
+		}
+	}
+	trim()
+	found := make([]Coflow, len(page))
+	for i, c := range page {
+		found[i] = c.Coflow
+	}
+	return found
+}
+
+func byID(a, b *record) int { return cmp.Compare(a.ID, b.ID) }
+
+type nobody struct{}
+
+func (nobody) Configure(plan.Cluster)      {}
+func (nobody) Admit(plan.Admission)        {}
+func (nobody) Seal(coflow.ID, coflow.Seal) {}
+func (nobody) End(coflow.ID, coflow.State) {}

@@ -1,0 +1,280 @@
+package registry
+
+import (
+	"cmp"
+	"fmt"
+	"net"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/plan"
+)
+
+// A TokenHash is the SHA-256 of a bearer token. The tokens themselves are stored nowhere.
+type TokenHash = [32]byte
+
+// A Tenant is a team that registers coflows.
+type Tenant struct {
+	ID                   coflow.Tenant
+	Name                 string
+	Weight               float64
+	MaxActive, MaxQueued int // 0 for the cluster's Limits
+	Tokens               []TokenHash
+}
+
+// A Host is one entry in the directory of agents.
+type Host struct {
+	ID       coflow.Host
+	Name     string
+	Address  string      // where peers dial its agent; empty until known
+	Capacity coflow.Rate // of each port, or 0 to take the agent's word
+	Draining bool        // registrations that state it are refused
+}
+
+// A Setup is all that the operator has set. A Configure makes a new one, and never changes the old.
+type Setup struct {
+	Revision uint64 // how many Configure commands have been applied
+	Epoch    uint64 // raised by a restore
+	Settings coflow.Settings
+	Limits   Limits
+	Admins   []TokenHash
+	Tenants  []Tenant // sorted by ID
+	Hosts    []Host   // sorted by ID
+
+	// The lowest IDs above all that have ever been used, so that a newcomer is not taken for one that was removed.
+	NextTenant coflow.Tenant
+	NextHost   coflow.Host
+
+	// Derived by index.
+	weight      float64 // of all tenants
+	callers     map[TokenHash]Caller
+	tenantNames map[string]int
+	hostNames   map[string]int
+}
+
+// Tenant looks one up by number.
+func (s *Setup) Tenant(id coflow.Tenant) (Tenant, bool) { return lookUp(s.Tenants, id) }
+
+// Host looks one up by number.
+func (s *Setup) Host(id coflow.Host) (Host, bool) { return lookUp(s.Hosts, id) }
+
+// TenantNamed looks one up by name.
+func (s *Setup) TenantNamed(name string) (Tenant, bool) { return named(s.Tenants, s.tenantNames, name) }
+
+// HostNamed looks one up by name.
+func (s *Setup) HostNamed(name string) (Host, bool) { return named(s.Hosts, s.hostNames, name) }
+
+// Caller says whose token has this hash.
+func (s *Setup) Caller(token TokenHash) (Caller, bool) {
+	by, known := s.callers[token]
+	return by, known
+}
+
+func (s *Setup) cluster() plan.Cluster {
+	c := plan.Cluster{
+		Settings: s.Settings,
+		Weights:  make(map[coflow.Tenant]float64, len(s.Tenants)),
+		Hosts:    make(map[coflow.Host]coflow.Rate, len(s.Hosts)),
+	}
+	for _, t := range s.Tenants {
+		c.Weights[t.ID] = t.Weight
+	}
+	for _, h := range s.Hosts {
+		c.Hosts[h.ID] = h.Capacity
+	}
+	return c
+}
+
+// Configure changes the setup, wholly or not at all. What it leaves nil stays as it is.
+type Configure struct {
+	// Revision must be that of the setup from which the change was worked out. So of two leaders that both seed a new
+	// cluster, at revision 0, only the first succeeds.
+	Revision uint64
+	Epoch    uint64 // taken if it is higher
+	Settings *coflow.Settings
+	Limits   *Limits
+	Admins   []TokenHash
+
+	Tenants       []Tenant // added, or replaced by ID
+	Hosts         []Host   // likewise
+	RemoveTenants []coflow.Tenant
+	RemoveHosts   []coflow.Host
+}
+
+func (c Configure) apply(r *Registry, now coflow.Time) (Coflow, error) {
+	next, err := r.setup.with(c)
+	if err != nil {
+		return Coflow{}, err
+	}
+	for _, id := range c.RemoveTenants {
+		if n := r.CountsOf(id); n.Active+n.Queued > 0 {
+			return Coflow{}, fmt.Errorf("%w: the tenant has %d unfinished coflows: cancel them first", ErrConflict, n.Active+n.Queued)
+		}
+	}
+	for _, id := range c.RemoveTenants {
+		for a := r.accounts[id]; a != nil && len(a.ended) > 0; {
+			r.forgetOldest(a)
+		}
+		delete(r.accounts, id)
+	}
+	r.adopt(next)
+	r.observer.Configure(next.cluster())
+	r.promote(now)
+	return Coflow{}, nil
+}
+
+func (r *Registry) adopt(s *Setup) {
+	r.setup = s
+	for _, t := range s.Tenants {
+		if r.accounts[t.ID] == nil {
+			r.accounts[t.ID] = &account{named: map[string]*record{}}
+		}
+	}
+}
+
+func (s *Setup) with(c Configure) (*Setup, error) {
+	if c.Revision != s.Revision {
+		return nil, fmt.Errorf("%w: the setup was changed meanwhile: try again", ErrConflict)
+	}
+	next := *s
+	next.Revision++
+	next.Epoch = max(s.Epoch, c.Epoch)
+	next.Settings, next.Limits = *cmp.Or(c.Settings, &s.Settings), *cmp.Or(c.Limits, &s.Limits)
+	if len(c.Admins) > 0 {
+		next.Admins = c.Admins
+	}
+	next.Tenants = amend(s.Tenants, c.Tenants, c.RemoveTenants, &next.NextTenant)
+	next.Hosts = amend(s.Hosts, c.Hosts, c.RemoveHosts, &next.NextHost)
+	return &next, next.index()
+}
+
+// index checks the setup and builds its look-up tables.
+func (s *Setup) index() error {
+	if err := cmp.Or(s.Settings.Validate(), s.Limits.validate()); err != nil {
+		return fmt.Errorf("%w settings: %w", ErrInvalid, err)
+	}
+	var err error
+	if s.tenantNames, err = indexNames("tenant", s.Tenants); err != nil {
+		return err
+	}
+	if s.hostNames, err = indexNames("host", s.Hosts); err != nil {
+		return err
+	}
+	s.weight, s.callers = 0, map[TokenHash]Caller{}
+	for _, token := range s.Admins {
+		s.callers[token] = Caller{Admin: true}
+	}
+	for _, t := range s.Tenants {
+		s.weight += t.Weight
+		for _, token := range t.Tokens {
+			if _, taken := s.callers[token]; taken {
+				return fmt.Errorf("%w tenant %q: one of its tokens is already in use", ErrInvalid, t.Name)
+			}
+			s.callers[token] = Caller{Tenant: t.ID}
+		}
+	}
+	return nil
+}
+
+func (l Limits) validate() error {
+	if min(l.Active, l.TenantActive, l.TenantQueued, l.Retained) < 0 {
+		return fmt.Errorf("a limit is negative: set it to a count, or to 0 for the default")
+	}
+	for _, d := range []time.Duration{l.QueueFor, l.IdleFor, l.RetainFor} {
+		if d != 0 && (d < time.Second || d > MaxIdle) {
+			return fmt.Errorf("a time limit is %v: set it between 1s and %v, or to 0 for the default", d, MaxIdle)
+		}
+	}
+	return nil
+}
+
+func (t Tenant) validate() error {
+	switch {
+	case !(t.Weight >= 1e-3 && t.Weight <= 1e6):
+		return fmt.Errorf("its weight is %g: set it between 0.001 and 1000000", t.Weight)
+	case t.MaxActive < 0 || t.MaxQueued < 0:
+		return fmt.Errorf("a limit is negative: set it to a count, or to 0 for the cluster's")
+	}
+	return nil
+}
+
+func (h Host) validate() error {
+	if h.Capacity != 0 && !(h.Capacity >= coflow.Mbps/100 && h.Capacity <= 1e7*coflow.Mbps) {
+		return fmt.Errorf("its capacity is %g Mbps: set it between 0.01 and 10000000, or to 0 for the agent's own",
+			float64(h.Capacity/coflow.Mbps))
+	}
+	if _, _, err := net.SplitHostPort(h.Address); h.Address != "" && (err != nil || !validName(h.Address)) {
+		return fmt.Errorf("its address is %q: give it as host:port", h.Address)
+	}
+	return nil
+}
+
+// An entry is a Tenant or a Host.
+type entry[ID ~uint32] interface {
+	identity() (ID, string)
+	validate() error
+}
+
+func (t Tenant) identity() (coflow.Tenant, string) { return t.ID, t.Name }
+func (h Host) identity() (coflow.Host, string)     { return h.ID, h.Name }
+
+func search[ID ~uint32, E entry[ID]](sorted []E, id ID) (int, bool) {
+	return slices.BinarySearchFunc(sorted, id, func(e E, id ID) int {
+		own, _ := e.identity()
+		return cmp.Compare(own, id)
+	})
+}
+
+func lookUp[ID ~uint32, E entry[ID]](sorted []E, id ID) (e E, found bool) {
+	if i, found := search(sorted, id); found {
+		return sorted[i], true
+	}
+	return e, false
+}
+
+func named[E any](entries []E, names map[string]int, name string) (e E, found bool) {
+	if i, found := names[name]; found {
+		return entries[i], true
+	}
+	return e, false
+}
+
+// amend returns a changed copy of a sorted table, and keeps next above every ID that it adds.
+func amend[ID ~uint32, E entry[ID]](sorted, put []E, remove []ID, next *ID) []E {
+	sorted = slices.Clone(sorted)
+	for _, e := range put {
+		id, _ := e.identity()
+		*next = max(*next, id+1)
+		if i, found := search(sorted, id); found {
+			sorted[i] = e
+		} else {
+			sorted = slices.Insert(sorted, i, e)
+		}
+	}
+	for _, id := range remove {
+		if i, found := search(sorted, id); found {
+			sorted = slices.Delete(sorted, i, i+1)
+		}
+	}
+	return sorted
+}
+
+func indexNames[ID ~uint32, E entry[ID]](kind string, entries []E) (map[string]int, error) {
+	names := make(map[string]int, len(entries))
+	for i, e := range entries {
+		_, name := e.identity()
+		err := e.validate()
+		if _, taken := names[name]; taken {
+			err = fmt.Errorf("another %s has that name", kind)
+		} else if !validName(name) || strings.ContainsAny(name, " ,") {
+			err = fmt.Errorf("a name is 1 to %d printable bytes, with no spaces or commas", MaxName)
+		}
+		if err != nil {
+			return nil, fmt.Errorf("%w %s %q: %w", ErrInvalid, kind, name, err)
+		}
+		names[name] = i
+	}
+	return names, nil
+}
