@@ -8,7 +8,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"maps"
 	"math"
 	"runtime"
 	"slices"
@@ -104,12 +103,11 @@ func decodeHeader(text []byte) (*Workload, error) {
 	case len(h.Tenants) == 0:
 		return nil, errors.New(`no tenants: give names and weights, such as "tenants": {"ads": 3}`)
 	}
-	w := &Workload{Hosts: h.Hosts, Link: coflow.Rate(h.Link) * coflow.Mbps, Scale: 1}
-	for _, name := range slices.Sorted(maps.Keys(h.Tenants)) {
-		if name == "" || h.Tenants[name] <= 0 {
-			return nil, fmt.Errorf("tenant %q has weight %g: each needs a name and a weight above 0", name, h.Tenants[name])
+	w := &Workload{Hosts: h.Hosts, Link: coflow.Rate(h.Link) * coflow.Mbps, Scale: 1, Tenants: sortedTenants(h.Tenants)}
+	for _, t := range w.Tenants {
+		if t.Name == "" || t.Weight <= 0 {
+			return nil, fmt.Errorf("tenant %q has weight %g: each needs a name and a weight above 0", t.Name, t.Weight)
 		}
-		w.Tenants = append(w.Tenants, Tenant{name, h.Tenants[name]})
 	}
 	return w, nil
 }
@@ -119,7 +117,7 @@ func (w *Workload) decodeCoflow(text []byte) (Coflow, error) {
 	if err := json.Unmarshal(text, &j); err != nil {
 		return Coflow{}, err
 	}
-	tenant, known := slices.BinarySearchFunc(w.Tenants, j.Tenant, func(t Tenant, name string) int { return cmp.Compare(t.Name, name) })
+	tenant, known := w.tenantIndex(j.Tenant)
 	switch {
 	case j.ID == "":
 		return Coflow{}, errors.New("the coflow has no id")

@@ -2,6 +2,8 @@
 package workload
 
 import (
+	"cmp"
+	"maps"
 	"math"
 	"slices"
 	"time"
@@ -22,6 +24,17 @@ type Workload struct {
 type Tenant struct {
 	Name   string
 	Weight float64
+}
+
+func sortedTenants(weights map[string]float64) (tenants []Tenant) {
+	for _, name := range slices.Sorted(maps.Keys(weights)) {
+		tenants = append(tenants, Tenant{name, weights[name]})
+	}
+	return tenants
+}
+
+func (w *Workload) tenantIndex(name string) (int, bool) {
+	return slices.BinarySearchFunc(w.Tenants, name, func(t Tenant, name string) int { return cmp.Compare(t.Name, name) })
 }
 
 // A Coflow is one job's shuffle.

@@ -1,0 +1,196 @@
+package workload
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/shufflefair/shufflefair/internal/coflow"
+)
+
+// A Kind is a family of workloads.
+type Kind struct {
+	Name   string
+	About  string
+	Length time.Duration // the usual one
+	fill   func(*builder)
+}
+
+// A Shape picks one workload of a kind. The same shape always gives the same workload.
+type Shape struct {
+	Hosts  int
+	Length time.Duration // 0 for the kind's usual one
+	Seed   uint64
+}
+
+// Generate makes a workload of the named kind, on 25 Gbps ports.
+func Generate(name string, s Shape) (*Workload, error) {
+	i := slices.IndexFunc(Kinds, func(k Kind) bool { return k.Name == name })
+	switch {
+	case i < 0:
+		return nil, fmt.Errorf("unknown kind of workload %q: `shufflefair workload` alone lists them", name)
+	case s.Hosts < 4 || s.Hosts > maxHosts:
+		return nil, fmt.Errorf("%d hosts: give 4 to %d", s.Hosts, maxHosts)
+	case s.Length < 0:
+		return nil, fmt.Errorf("a length of %v: give a positive one", s.Length)
+	}
+	b := newBuilder(s.Hosts, cmp.Or(s.Length, Kinds[i].Length), s.Seed)
+	Kinds[i].fill(b)
+	return b.finish(), nil
+}
+
+const (
+	fullHosts    = 2000 // the cluster that rates and widths are stated for
+	fullWidth    = 1500
+	usualTenants = 40
+	link         = 25_000 * coflow.Mbps
+)
+
+// A builder collects coflows in any order.
+type builder struct {
+	rng     *rand.Rand
+	hosts   int
+	length  time.Duration
+	weights map[string]float64
+	coflows []Coflow
+	owners  []string      // of each coflow, since a tenant's index is known only when all are
+	lots    []coflow.Host // to draw hosts from; a busy host has three lots and the others two
+}
+
+func newBuilder(hosts int, length time.Duration, seed uint64) *builder {
+	b := &builder{rng: rand.New(rand.NewPCG(seed, 0x5f)), hosts: hosts, length: length, weights: map[string]float64{}}
+	for i := range usualTenants {
+		b.weights[usualTenant(i)] = float64(b.between(1, 8))
+	}
+	for rank, h := range b.rng.Perm(hosts) {
+		b.lots = append(b.lots, coflow.Host(h), coflow.Host(h))
+		if rank < hosts/10 {
+			b.lots = append(b.lots, coflow.Host(h))
+		}
+	}
+	return b
+}
+
+func usualTenant(i int) string { return fmt.Sprintf("t%02d", i) }
+
+// anyTenant draws one of the usual tenants. The n-th is n times less active than the first.
+func (b *builder) anyTenant() string {
+	for {
+		if i := b.rng.IntN(usualTenants); b.rng.IntN(i+1) == 0 {
+			return usualTenant(i)
+		}
+	}
+}
+
+// add takes a coflow. A tenant that has no weight yet gets 1.
+func (b *builder) add(at time.Duration, tenant, class string, flows []Flow) {
+	b.weights[tenant] = cmp.Or(b.weights[tenant], 1)
+	sortWaves(flows)
+	b.coflows = append(b.coflows, Coflow{At: at.Round(time.Microsecond), Class: class, Flows: flows})
+	b.owners = append(b.owners, tenant)
+}
+
+func (b *builder) finish() *Workload {
+	w := &Workload{Hosts: b.hosts, Link: link, Scale: 1, Tenants: sortedTenants(b.weights), Coflows: b.coflows}
+	for i, name := range b.owners {
+		w.Coflows[i].Tenant, _ = w.tenantIndex(name)
+	}
+	slices.SortStableFunc(w.Coflows, func(a, b Coflow) int { return cmp.Compare(a.At, b.At) })
+	for i := range w.Coflows {
+		w.Coflows[i].ID = "c" + strconv.Itoa(i)
+	}
+	return w
+}
+
+// part scales a count that is stated for the full cluster down to this one.
+func (b *builder) part(count float64) int { return round(count * float64(b.hosts) / fullHosts) }
+
+func (b *builder) widest() int { return min(fullWidth, b.part(fullWidth)) }
+
+func round(x float64) int { return int(math.Round(x)) }
+
+func (b *builder) between(low, high int) int { return low + b.rng.IntN(high-low+1) }
+
+func (b *builder) uniform(low, high float64) float64 { return low + (high-low)*b.rng.Float64() }
+
+func (b *builder) logNormal(sigma float64) float64 { return math.Exp(sigma * b.rng.NormFloat64()) }
+
+func (b *builder) during(from, to time.Duration) time.Duration {
+	return time.Duration(b.uniform(float64(from), float64(to)))
+}
+
+// geometric is the point that lies a fraction of the way from low to high on a logarithmic axis.
+func geometric[N ~int | ~int64](low, high N, fraction float64) N {
+	return N(math.Round(float64(low) * math.Pow(float64(high)/float64(low), fraction)))
+}
+
+// poisson yields arrival times over the whole length.
+func (b *builder) poisson(perSecond float64) (times []time.Duration) {
+	for at := time.Duration(0); ; {
+		if at += time.Duration(b.rng.ExpFloat64() / perSecond * 1e9); at >= b.length {
+			return times
+		}
+		times = append(times, at)
+	}
+}
+
+// A site is where a shuffle runs. No host is on both sides.
+type site struct{ mappers, reducers []coflow.Host }
+
+func (s site) pairs() int { return len(s.mappers) * len(s.reducers) }
+
+// place draws a site from the whole cluster.
+func (b *builder) place(mappers, reducers int) site {
+	var hosts []coflow.Host
+	for taken := map[coflow.Host]bool{}; len(hosts) < mappers+reducers; {
+		if h := b.lots[b.rng.IntN(len(b.lots))]; !taken[h] {
+			taken[h], hosts = true, append(hosts, h)
+		}
+	}
+	return site{hosts[:mappers], hosts[mappers:]}
+}
+
+// within draws a site of at most so many hosts a side from a larger one.
+func (b *builder) within(s site, most int) site {
+	some := func(hosts []coflow.Host) (picked []coflow.Host) {
+		for _, i := range b.rng.Perm(len(hosts))[:b.between(1, min(most, len(hosts)))] {
+			picked = append(picked, hosts[i])
+		}
+		return picked
+	}
+	return site{some(s.mappers), some(s.reducers)}
+}
+
+// How unevenly a shuffle's bytes fall on its reducers.
+const (
+	even   = 0.1
+	skewed = 0.5
+)
+
+// shuffle cuts size into so many flows, which are a full mesh if there is one for each of the site's pairs.
+func (b *builder) shuffle(size coflow.Bytes, s site, width int, skew float64) []Flow {
+	appetites := make([]float64, len(s.reducers))
+	for i := range appetites {
+		appetites[i] = min(2.5, b.logNormal(skew))
+	}
+	flows, shares, total := make([]Flow, width), make([]float64, width), 0.0
+	for i := range flows {
+		reducer := i * len(s.reducers) / width
+		flows[i] = Flow{Src: s.mappers[i%len(s.mappers)], Dst: s.reducers[reducer]}
+		shares[i] = appetites[reducer] * b.uniform(1-skew/2, 1+skew/2)
+		total += shares[i]
+	}
+	for i := range flows {
+		flows[i].Bytes = coflow.Bytes(math.Ceil(float64(size) * shares[i] / total))
+	}
+	return flows
+}
+
+// mesh is a shuffle with a flow between every pair.
+func (b *builder) mesh(size coflow.Bytes, s site) []Flow {
+	return b.shuffle(size, s, s.pairs(), skewed)
+}
