@@ -1,0 +1,289 @@
+package uplink
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"net"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/shufflefair/shufflefair/internal/wire"
+)
+
+const (
+	firstRedial = 50 * time.Millisecond
+	lastRedial  = time.Second // an agent is back within this long of a coordinator's return
+	dialTimeout = time.Second // then a fresh attempt is quicker than the kernel's next one
+	pathTimeout = 4 * time.Second
+	maxPages    = 1 << 16 // in one update of the directory
+)
+
+// ClientConfig sets up an agent's end.
+//
+// The callbacks are called one at a time. They may call Report, Leader and Connected.
+type ClientConfig struct {
+	Members []string    // the coordinators' addresses for agents; those in the directory are dialled too
+	TLS     *tls.Config // shows the host's certificate, and accepts only a coordinator's
+	Address string      // where peers reach this agent, for the leader to publish
+	Build   string      // the version of the software
+	// Directory is the last one that OnDirectory gave, if the agent has saved it. Only what differs is fetched.
+	Directory wire.Directory
+
+	// OnLeader is called when there is a new leader or a new connection to it, which is the time for a full report.
+	// Reports sent before it may have been dropped.
+	OnLeader func()
+	// OnLease is given a lease that is valid only in the call.
+	OnLease func(*wire.Lease)
+	// OnDirectory is given the whole directory after each change. It may keep it, but not write to it. Optional.
+	OnDirectory func(wire.Directory)
+
+	Log *slog.Logger // optional
+}
+
+// A Client is an agent's end of the link.
+type Client struct {
+	config  ClientConfig
+	ctx     context.Context
+	running sync.WaitGroup
+
+	leader    atomic.Pointer[session]
+	connected atomic.Int32
+
+	mu       sync.Mutex // held during the callbacks
+	dialing  map[string]context.CancelFunc
+	sessions []*session
+	newest   wire.Fence // the highest claim to lead that any member has made
+	replica  replica
+}
+
+// A session is one connection to a member.
+type session struct {
+	*link
+	address string
+	claim   wire.Fence                 // zero unless the member says that it leads
+	hello   atomic.Pointer[wire.Hello] // waiting to be written
+	pages   []wire.Page                // of an update that has not all arrived
+	lease   wire.Lease
+}
+
+// NewClient returns a client that does nothing until Run.
+func NewClient(config ClientConfig) *Client {
+	config.Log = cmp.Or(config.Log, slog.New(slog.DiscardHandler))
+	c := &Client{config: config, dialing: map[string]context.CancelFunc{}, replica: replica{directory: config.Directory}}
+	if config.OnDirectory != nil {
+		c.replica.digests = newEdition(config.Directory).digests
+	}
+	return c
+}
+
+// Run keeps the connections up until ctx ends. No callback follows its return.
+func (c *Client) Run(ctx context.Context) {
+	c.mu.Lock()
+	c.ctx = ctx
+	c.dialMembers()
+	c.mu.Unlock()
+	<-ctx.Done()
+	c.running.Wait()
+}
+
+// Report sends r to the leader at once, or drops it if there is none. It neither blocks nor keeps r.
+func (c *Client) Report(r *wire.Report) {
+	if s := c.leader.Load(); s != nil {
+		s.offer(frameReport, r.Append)
+	}
+}
+
+// Leader returns the address of the member that reports go to, or "" if there is none.
+func (c *Client) Leader() string {
+	if s := c.leader.Load(); s != nil {
+		return s.address
+	}
+	return ""
+}
+
+// Connected counts the members that have accepted this agent.
+func (c *Client) Connected() int { return int(c.connected.Load()) }
+
+// dialMembers keeps the configured addresses for good, since the directory's may be out of date or out of reach.
+func (c *Client) dialMembers() {
+	wanted := slices.Concat(c.config.Members, c.replica.directory.Members)
+	for address, stop := range c.dialing {
+		if !slices.Contains(wanted, address) {
+			stop()
+			delete(c.dialing, address)
+		}
+	}
+	for _, address := range wanted {
+		if c.dialing[address] == nil {
+			ctx, stop := context.WithCancel(c.ctx)
+			c.dialing[address] = stop
+			c.running.Go(func() { c.keepConnected(ctx, address) })
+		}
+	}
+}
+
+func (c *Client) keepConnected(ctx context.Context, address string) {
+	wait, logged := firstRedial, false
+	for {
+		began := time.Now()
+		accepted, err := c.converse(ctx, address)
+		if ctx.Err() != nil {
+			return
+		}
+		if accepted && time.Since(began) > lastRedial {
+			wait, logged = firstRedial, false
+		}
+		if !logged {
+			c.config.Log.Warn("no connection to a coordinator; trying again until there is", "address", address, "error", err)
+			logged = true
+		}
+		if !pause(ctx, wait/4+rand.N(wait*3/4)) {
+			return
+		}
+		wait = min(2*wait, lastRedial)
+	}
+}
+
+// converse makes one connection and serves it until it fails.
+func (c *Client) converse(ctx context.Context, address string) (accepted bool, err error) {
+	dialer := net.Dialer{
+		Timeout: dialTimeout,
+		// A member that lost power never closed its connections, and may lead by the time that it is back.
+		KeepAliveConfig: net.KeepAliveConfig{Enable: true, Idle: time.Second, Interval: time.Second},
+		Control:         func(_, _ string, socket syscall.RawConn) error { return giveUpAfter(pathTimeout, socket) },
+	}
+	raw, err := dialer.DialContext(ctx, "tcp", address)
+	if err != nil {
+		return false, err
+	}
+	s := &session{link: newLink(tls.Client(raw, c.config.TLS)), address: address}
+	defer s.close()
+	defer context.AfterFunc(ctx, s.close)()
+
+	// A client's handshake ends before the server has judged its certificate, so the first frame is the real answer.
+	_ = raw.SetDeadline(time.Now().Add(handshakeTimeout))
+	frames := wire.NewFrameReader(s.conn, maxBody)
+	frameType, body, err := frames.Next()
+	if err != nil {
+		return false, err
+	}
+	_ = raw.SetDeadline(time.Time{})
+
+	c.join(s)
+	defer c.leave(s)
+	c.running.Go(func() { s.write(s.appendHello) })
+	for err == nil {
+		if err = c.receive(s, frameType, body); err == nil {
+			frameType, body, err = frames.Next()
+		}
+	}
+	return true, err
+}
+
+func (c *Client) join(s *session) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.sessions = append(c.sessions, s)
+	c.connected.Add(1)
+}
+
+func (c *Client) leave(s *session) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.sessions = slices.DeleteFunc(c.sessions, func(other *session) bool { return other == s })
+	c.connected.Add(-1)
+	c.leader.CompareAndSwap(s, nil)
+	c.elect()
+}
+
+func (s *session) appendHello(dst []byte) []byte {
+	if hello := s.hello.Swap(nil); hello != nil {
+		return wire.AppendFrame(dst, frameHello, hello.Append)
+	}
+	return dst
+}
+
+func (c *Client) receive(s *session, frameType byte, body []byte) error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	switch {
+	case frameType == frameStanding:
+		return c.takeStanding(s, body)
+	case c.leader.Load() != s:
+		return nil
+	case frameType == frameLease:
+		if err := s.lease.Decode(body); err != nil {
+			return err
+		}
+		c.config.OnLease(&s.lease)
+	case frameType == framePage && c.config.OnDirectory != nil:
+		return c.takePage(s, body)
+	}
+	return nil
+}
+
+func (c *Client) takeStanding(s *session, body []byte) error {
+	var standing wire.Standing
+	if err := standing.Decode(body); err != nil {
+		return err
+	}
+	if standing.Protocol != wire.UplinkProtocol {
+		return fmt.Errorf("the coordinator speaks protocol %d and this agent %d: upgrade the older one",
+			standing.Protocol, wire.UplinkProtocol)
+	}
+	s.claim = wire.Fence{}
+	if standing.Leading {
+		s.claim = wire.Fence{Epoch: standing.Epoch, Term: standing.Term, Seq: 1}
+	}
+	if s.claim.Compare(c.newest) > 0 {
+		c.newest = s.claim
+		c.leader.Store(nil)
+	}
+	c.leader.CompareAndSwap(s, nil)
+	c.elect()
+	return nil
+}
+
+// elect follows the highest claim ever made, and no other. A deposed leader that is paused or cut off still claims its
+// old term, and so can neither keep the agent nor win it back.
+func (c *Client) elect() {
+	i := slices.IndexFunc(c.sessions, func(s *session) bool { return s.claim == c.newest && s.claim != wire.Fence{} })
+	if i < 0 || c.leader.Load() != nil || c.ctx.Err() != nil {
+		return
+	}
+	s := c.sessions[i]
+	s.pages = nil
+	s.hello.Store(&wire.Hello{Address: c.config.Address, Build: c.config.Build, Pages: c.replica.digests})
+	s.nudge()
+	c.leader.Store(s)
+	c.config.Log.Info("following a leader", "address", s.address, "term", s.claim.Term)
+	c.config.OnLeader()
+}
+
+func (c *Client) takePage(s *session, body []byte) error {
+	var page wire.Page
+	if err := page.Decode(body); err != nil {
+		return err
+	}
+	if s.pages = append(s.pages, page); len(s.pages) > maxPages {
+		return fmt.Errorf("%w: a directory of over %d pages", wire.ErrMalformed, maxPages)
+	}
+	if !page.Last {
+		return nil
+	}
+	next, err := c.replica.with(s.pages)
+	if err != nil {
+		return err
+	}
+	c.replica, s.pages = next, nil
+	c.dialMembers()
+	c.config.OnDirectory(next.directory)
+	return nil
+}

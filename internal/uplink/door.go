@@ -1,0 +1,115 @@
+package uplink
+
+import (
+	"container/list"
+	"context"
+	"crypto/tls"
+	"errors"
+	"net"
+	"runtime"
+	"sync"
+	"time"
+
+	"github.com/shufflefair/shufflefair/internal/wire"
+)
+
+const (
+	maxStrangers = 1024 // connections that have not yet proved a host
+	// A handshake costs about half a millisecond. Spacing them keeps a crowd from starving Raft's heartbeats.
+	handshakeGap   = 2 * time.Millisecond // divided by the cores, up to handshakeCores
+	handshakeCores = 8
+	handshakeBurst = 20 * time.Millisecond
+	agentTimeout   = 10 * time.Second
+)
+
+// The door keeps strangers from using up the server. When it is full, the one that has waited longest goes: refusing
+// the newest would let a few silent connections lock every agent out.
+type door struct {
+	mu        sync.Mutex
+	strangers list.List // of net.Conn
+	loggedAt  time.Time
+}
+
+func (d *door) enter(conn net.Conn) (leave func()) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.strangers.Len() == maxStrangers {
+		_ = d.strangers.Remove(d.strangers.Front()).(net.Conn).Close()
+	}
+	place := d.strangers.PushBack(conn)
+	return func() {
+		d.mu.Lock()
+		defer d.mu.Unlock()
+		d.strangers.Remove(place)
+	}
+}
+
+// mayLog keeps a flood of connections from becoming a flood of log lines.
+func (d *door) mayLog() bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if time.Since(d.loggedAt) < 100*time.Millisecond {
+		return false
+	}
+	d.loggedAt = time.Now()
+	return true
+}
+
+func (s *Server) accept(listener net.Listener) {
+	defer listener.Close()
+	defer context.AfterFunc(s.ctx, func() { _ = listener.Close() })()
+	gap := handshakeGap / time.Duration(min(runtime.GOMAXPROCS(0), handshakeCores))
+	var booked time.Time // handshakes have used up their time until then
+	for {
+		conn, err := listener.Accept()
+		if errors.Is(err, net.ErrClosed) || err != nil && s.ctx.Err() != nil {
+			return
+		} else if err != nil {
+			s.config.Log.Error("cannot accept agents; if files have run out, raise the limit on open files", "error", err)
+			pause(s.ctx, time.Second)
+			continue
+		}
+		leave := s.door.enter(conn)
+		s.running.Go(func() { s.admit(conn, leave) })
+		if now := time.Now(); booked.Before(now) {
+			booked = now
+		}
+		booked = booked.Add(gap)
+		if ahead := time.Until(booked); ahead > handshakeBurst {
+			pause(s.ctx, ahead-handshakeBurst/2)
+		}
+	}
+}
+
+func (s *Server) admit(conn net.Conn, leaveDoor func()) {
+	a := &agent{link: newLink(tls.Server(conn, s.config.TLS))}
+	defer a.close()
+	defer context.AfterFunc(s.ctx, a.close)()
+	err := s.identify(a)
+	leaveDoor()
+	if err == nil {
+		if err = s.converse(a); !errors.Is(err, wire.ErrMalformed) && !errors.Is(err, errRevoked) {
+			return
+		}
+	}
+	s.refused.Add(1)
+	if s.ctx.Err() == nil && s.door.mayLog() {
+		s.config.Log.Warn("refused a connection on the agents' port",
+			"from", conn.RemoteAddr().String(), "error", err, "refused_so_far", s.refused.Load())
+	}
+}
+
+func (s *Server) identify(a *agent) (err error) {
+	if tcp, ok := a.conn.NetConn().(*net.TCPConn); ok {
+		if socket, err := tcp.SyscallConn(); err == nil {
+			_ = giveUpAfter(agentTimeout, socket) // without it, keep-alives still find a dead agent
+		}
+	}
+	_ = a.conn.SetDeadline(time.Now().Add(handshakeTimeout))
+	if err := a.conn.Handshake(); err != nil {
+		return err
+	}
+	_ = a.conn.SetDeadline(time.Time{})
+	a.host, err = s.config.Identify(a.conn.ConnectionState())
+	return err
+}

@@ -1,0 +1,342 @@
+package uplink
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/wire"
+)
+
+const (
+	inboxSize = 256
+	// directoryGap is the least time between editions, which turns a thousand hosts joining into a few updates.
+	directoryGap = 50 * time.Millisecond
+	// connectionsPerHost is over one because an agent may know a member by two names, and dials both.
+	connectionsPerHost = 3
+)
+
+var errRevoked = errors.New("its certificate has been revoked")
+
+// ServerConfig sets up a coordinator's end.
+type ServerConfig struct {
+	TLS *tls.Config // shows the member's certificate, and requires and verifies an agent's
+	// Identify returns the host that a verified certificate belongs to, or why it may not connect.
+	Identify func(tls.ConnectionState) (coflow.Host, error)
+
+	// OnReports is given the reports that have arrived since its last call, in order for each host, and each from the
+	// host that it names. They are valid only in the call. While it runs, agents are pushed back on.
+	// Nothing is taken in unless the server leads, but a last call may come just after Follow.
+	OnReports func([]*wire.Report)
+	// OnHello is called when an agent starts to follow this leader. It holds up only that agent's reports. Optional.
+	OnHello func(coflow.Host, wire.Hello)
+	// Directory returns the current directory. It is called from another goroutine after Lead and DirectoryChanged.
+	Directory func() wire.Directory
+
+	Log *slog.Logger // optional
+}
+
+// Stats count from the server's start, all but Agents.
+type Stats struct {
+	Agents               int // hosts that are connected now
+	Reports, ReportBytes uint64
+	Leases               uint64
+	LeasesDropped        uint64        // made way for a newer one, or had no agent to go to
+	Refused              uint64        // connections that failed to prove a host, or broke the protocol
+	Busy                 time.Duration // spent in OnReports
+}
+
+// A Server is a coordinator's end of the link. It follows until told to lead.
+type Server struct {
+	config  ServerConfig
+	ctx     context.Context
+	running sync.WaitGroup
+	door    door
+
+	inbox    chan *wire.Report
+	spare    sync.Pool // of *wire.Report
+	outdated chan struct{}
+	standing atomic.Pointer[wire.Standing]
+	edition  atomic.Pointer[edition] // nil until this term's is made
+
+	mu      sync.RWMutex
+	agents  map[coflow.Host][]*agent // the one that leases go to is last
+	revoked map[coflow.Host]bool
+
+	reports, reportBytes, leases, leasesDropped, refused, busy atomic.Uint64
+}
+
+// An agent is one connection from a host.
+type agent struct {
+	*link
+	host  coflow.Host
+	hello atomic.Pointer[wire.Hello] // not yet seen by the writer
+
+	// The writer's own.
+	told    *wire.Standing
+	held    []wire.PageDigest
+	edition *edition // that held was last compared with
+}
+
+// NewServer returns a server that does nothing until Serve.
+func NewServer(config ServerConfig) *Server {
+	config.Log = cmp.Or(config.Log, slog.New(slog.DiscardHandler))
+	s := &Server{
+		config:   config,
+		inbox:    make(chan *wire.Report, inboxSize),
+		spare:    sync.Pool{New: func() any { return new(wire.Report) }},
+		outdated: make(chan struct{}, 1),
+		agents:   map[coflow.Host][]*agent{},
+	}
+	s.Follow()
+	return s
+}
+
+// Serve accepts agents from a TCP listener until ctx ends, and closes it. No callback follows its return.
+func (s *Server) Serve(ctx context.Context, listener net.Listener) {
+	s.ctx = ctx
+	s.running.Go(s.deliver)
+	s.running.Go(s.publish)
+	s.accept(listener)
+	s.running.Wait()
+}
+
+// Lead tells every agent that this member leads. Call it once the planner is ready for their reports.
+func (s *Server) Lead(epoch, term uint64) {
+	s.announce(wire.Standing{Leading: true, Epoch: epoch, Term: term})
+	s.DirectoryChanged()
+}
+
+// Follow tells every agent that this member does not lead.
+func (s *Server) Follow() { s.announce(wire.Standing{}) }
+
+func (s *Server) announce(standing wire.Standing) {
+	standing.Protocol = wire.UplinkProtocol
+	s.edition.Store(nil)
+	s.standing.Store(&standing)
+	s.nudgeAll()
+}
+
+func (s *Server) nudgeAll() {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	for _, agents := range s.agents {
+		for _, a := range agents {
+			a.nudge()
+		}
+	}
+}
+
+// DirectoryChanged has the directory fetched and its changes sent. It is cheap, and never blocks. Any member may
+// call it, so that followers also turn revoked hosts away.
+func (s *Server) DirectoryChanged() {
+	select {
+	case s.outdated <- struct{}{}:
+	default:
+	}
+}
+
+// Send sends a lease to its host, or drops it if the host is not connected. It neither blocks nor keeps l.
+func (s *Server) Send(l *wire.Lease) {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	s.leases.Add(1)
+	if agents := s.agents[l.Host]; len(agents) == 0 {
+		s.leasesDropped.Add(1)
+	} else if displaced := agents[len(agents)-1].offer(frameLease, l.Append); displaced > 0 {
+		s.leasesDropped.Add(uint64(displaced))
+	}
+}
+
+// Connected reports whether the host has a connection to this member.
+func (s *Server) Connected(host coflow.Host) bool {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return len(s.agents[host]) > 0
+}
+
+// Stats returns the server's counters.
+func (s *Server) Stats() Stats {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return Stats{
+		Agents: len(s.agents), Reports: s.reports.Load(), ReportBytes: s.reportBytes.Load(),
+		Leases: s.leases.Load(), LeasesDropped: s.leasesDropped.Load(), Refused: s.refused.Load(),
+		Busy: time.Duration(s.busy.Load()),
+	}
+}
+
+// deliver never waits for a batch to fill: a batch is whatever arrived during the call before.
+func (s *Server) deliver() {
+	var batch []*wire.Report
+	for {
+		select {
+		case r := <-s.inbox:
+			batch = append(batch[:0], r)
+		case <-s.ctx.Done():
+			return
+		}
+		for range len(s.inbox) {
+			batch = append(batch, <-s.inbox)
+		}
+		began := time.Now()
+		s.config.OnReports(batch)
+		s.busy.Add(uint64(time.Since(began)))
+		for _, r := range batch {
+			s.spare.Put(r)
+		}
+	}
+}
+
+func (s *Server) publish() {
+	for {
+		select {
+		case <-s.outdated:
+		case <-s.ctx.Done():
+			return
+		}
+		leading := s.standing.Load().Leading // read first: a follower's directory may be behind
+		directory := s.config.Directory()
+		s.revoke(directory.Hosts)
+		if leading {
+			s.edition.Store(newEdition(directory))
+			s.nudgeAll()
+		}
+		pause(s.ctx, directoryGap)
+	}
+}
+
+func (s *Server) revoke(hosts []wire.HostEntry) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.revoked = map[coflow.Host]bool{}
+	for _, h := range hosts {
+		if h.Revoked {
+			s.revoked[h.Host] = true
+			for _, a := range s.agents[h.Host] {
+				a.close()
+			}
+		}
+	}
+}
+
+// prefer lists a connection as the one that its host's leases go to. Beyond the limit, the least preferred is closed.
+func (s *Server) prefer(a *agent, first bool) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.revoked[a.host] {
+		return fmt.Errorf("host %d: %w", a.host, errRevoked)
+	}
+	others := slices.DeleteFunc(s.agents[a.host], func(other *agent) bool { return other == a })
+	if len(others) == connectionsPerHost {
+		others[0].close()
+		others = others[1:]
+	}
+	if first {
+		s.agents[a.host] = append(others, a)
+	} else {
+		s.agents[a.host] = slices.Insert(others, max(0, len(others)-1), a)
+	}
+	return nil
+}
+
+func (s *Server) forget(a *agent) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.agents[a.host] = slices.DeleteFunc(s.agents[a.host], func(other *agent) bool { return other == a })
+	if len(s.agents[a.host]) == 0 {
+		delete(s.agents, a.host)
+	}
+}
+
+// converse serves an agent that has proved its host, until the connection fails.
+func (s *Server) converse(a *agent) error {
+	if err := s.prefer(a, false); err != nil {
+		return err
+	}
+	defer s.forget(a)
+	s.running.Go(func() { a.write(func(dst []byte) []byte { return s.appendNews(dst, a) }) })
+	a.nudge()
+	frames := wire.NewFrameReader(a.conn, maxBody)
+	for {
+		frameType, body, err := frames.Next()
+		switch {
+		case err != nil:
+		case frameType == frameHello:
+			err = s.takeHello(a, body)
+		case frameType == frameReport && s.standing.Load().Leading:
+			err = s.takeReport(a, body)
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+func (s *Server) takeHello(a *agent, body []byte) error {
+	hello := new(wire.Hello)
+	if err := hello.Decode(body); err != nil {
+		return err
+	}
+	if err := s.prefer(a, true); err != nil {
+		return err
+	}
+	a.hello.Store(hello)
+	a.nudge()
+	if s.config.OnHello != nil && s.standing.Load().Leading {
+		s.config.OnHello(a.host, *hello)
+	}
+	return nil
+}
+
+func (s *Server) takeReport(a *agent, body []byte) error {
+	r := s.spare.Get().(*wire.Report)
+	if err := r.Decode(body); err != nil {
+		return err
+	}
+	if r.Host != a.host {
+		return fmt.Errorf("%w: host %d sent a report in the name of host %d", wire.ErrMalformed, a.host, r.Host)
+	}
+	s.reports.Add(1)
+	s.reportBytes.Add(uint64(len(body)))
+	select {
+	case s.inbox <- r:
+		return nil
+	case <-a.closed:
+		return net.ErrClosed
+	}
+}
+
+// appendNews appends what an agent has not been told of this member's standing and of the directory.
+func (s *Server) appendNews(dst []byte, a *agent) []byte {
+	if standing := s.standing.Load(); standing != a.told {
+		dst = wire.AppendFrame(dst, frameStanding, standing.Append)
+		a.told, a.held = standing, nil // if it follows, it says again what it holds
+	}
+	if hello := a.hello.Swap(nil); hello != nil {
+		a.held, a.edition = hello.Pages, nil
+	}
+	if e := s.edition.Load(); e != nil && e != a.edition && len(a.held) > 0 && a.told.Leading {
+		dst = e.appendChanges(dst, a.held)
+		a.held, a.edition = e.digests, e
+	}
+	return dst
+}
+
+// pause waits for d, and reports whether ctx is still live.
+func pause(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-time.After(d):
+	case <-ctx.Done():
+	}
+	return ctx.Err() == nil
+}

@@ -1,0 +1,114 @@
+package wire
+
+import "github.com/shufflefair/shufflefair/internal/coflow"
+
+// UplinkProtocol is raised only by a change that an older node cannot skip. New fields and frame types leave it alone.
+const UplinkProtocol = 1
+
+// A Standing is a coordinator's word on whether it leads.
+type Standing struct {
+	Protocol    uint32
+	Leading     bool
+	Epoch, Term uint64 // if leading
+}
+
+// Append appends the standing's encoding.
+func (s *Standing) Append(dst []byte) []byte { return encode(dst, s, (*Standing).walk) }
+
+// Decode overwrites the standing.
+func (s *Standing) Decode(src []byte) error { return decode(src, s, (*Standing).walk) }
+
+func (s *Standing) walk(f *fields) {
+	integer(f, 1, &s.Protocol)
+	boolean(f, 2, &s.Leading)
+	integer(f, 3, &s.Epoch)
+	integer(f, 4, &s.Term)
+}
+
+// A Hello is an agent's first word to the coordinator that it takes for the leader.
+type Hello struct {
+	Address string // where peers reach the agent
+	Build   string // the version of its software
+	// Pages names what it holds of the directory. An agent that wants no directory names nothing.
+	Pages []PageDigest
+}
+
+// A PageDigest stands for the contents of one page of the directory.
+type PageDigest struct {
+	Number uint32
+	Digest uint64
+}
+
+// Append appends the hello's encoding.
+func (h *Hello) Append(dst []byte) []byte { return encode(dst, h, (*Hello).walk) }
+
+// Decode overwrites the hello.
+func (h *Hello) Decode(src []byte) error { return decode(src, h, (*Hello).walk) }
+
+func (h *Hello) walk(f *fields) {
+	text(f, 1, &h.Address)
+	text(f, 2, &h.Build)
+	list(f, 3, &h.Pages, (*PageDigest).walk)
+}
+
+func (p *PageDigest) walk(f *fields) {
+	integer(f, 1, &p.Number)
+	integer(f, 2, &p.Digest)
+}
+
+// A Directory is what every agent needs to know of the cluster. Once shared, it is never written to.
+type Directory struct {
+	Members        []string // where agents reach the coordinators
+	TicketKeys     [][]byte // the public keys that tickets may be signed with
+	RevokedTenants []coflow.Tenant
+	Hosts          []HostEntry // sorted by number
+}
+
+// A HostEntry says who a host is and where to reach it.
+type HostEntry struct {
+	Host    coflow.Host
+	Name    string
+	Address string // of its data port
+	Drained bool   // it takes no new coflows
+	Revoked bool   // its certificate no longer counts
+}
+
+// Append appends the directory's encoding, which also suits an agent's copy on disk.
+func (d *Directory) Append(dst []byte) []byte { return encode(dst, d, (*Directory).walk) }
+
+// Decode overwrites the directory.
+func (d *Directory) Decode(src []byte) error { return decode(src, d, (*Directory).walk) }
+
+func (d *Directory) walk(f *fields) {
+	list(f, 1, &d.Members, func(address *string, f *fields) { text(f, 1, address) })
+	list(f, 2, &d.TicketKeys, func(key *[]byte, f *fields) { text(f, 1, key) })
+	list(f, 3, &d.RevokedTenants, func(t *coflow.Tenant, f *fields) { integer(f, 1, t) })
+	list(f, 4, &d.Hosts, (*HostEntry).walk)
+}
+
+func (e *HostEntry) walk(f *fields) {
+	integer(f, 1, &e.Host)
+	text(f, 2, &e.Name)
+	text(f, 3, &e.Address)
+	boolean(f, 4, &e.Drained)
+	boolean(f, 5, &e.Revoked)
+}
+
+// A Page replaces one part of an agent's directory.
+type Page struct {
+	PageDigest
+	Part []byte // an encoded Directory that holds just this page's contents
+	Last bool   // with this page the directory is up to date
+}
+
+// Append appends the page's encoding.
+func (p *Page) Append(dst []byte) []byte { return encode(dst, p, (*Page).walk) }
+
+// Decode overwrites the page.
+func (p *Page) Decode(src []byte) error { return decode(src, p, (*Page).walk) }
+
+func (p *Page) walk(f *fields) {
+	nested(f, 1, &p.PageDigest, (*PageDigest).walk)
+	text(f, 2, &p.Part)
+	boolean(f, 3, &p.Last)
+}
