@@ -1,0 +1,154 @@
+package trust
+
+import (
+	"bytes"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/shufflefair/shufflefair/internal/coflow"
+)
+
+// reloadPeriod is how stale a Node's view of its files may be.
+const reloadPeriod = time.Second
+
+// ErrImpostor marks a handshake that failed because of who the peer is, and not because of the network.
+var ErrImpostor = errors.New("peer refused")
+
+// A Node is a running coordinator's or agent's own credentials. It is safe for concurrent use.
+type Node struct {
+	dir      string // empty if the credentials never change
+	keys     atomic.Pointer[keyring]
+	lastRead atomic.Pointer[time.Time]
+}
+
+// NewNode uses credentials that are held in memory.
+func NewNode(c Credentials) (*Node, error) {
+	k, err := c.parse()
+	if err != nil {
+		return nil, err
+	}
+	n, now := &Node{}, time.Now()
+	n.keys.Store(k)
+	n.lastRead.Store(&now)
+	return n, nil
+}
+
+// LoadNode uses the credentials in dir, and follows changes to them with no restart.
+func LoadNode(dir string) (*Node, error) {
+	c, err := readCredentials(dir)
+	if err != nil {
+		return nil, fmt.Errorf("%w: copy this machine's directory from `shufflefair init`, or run `shufflefair join`", err)
+	}
+	n, err := NewNode(c)
+	if err != nil {
+		return nil, fmt.Errorf("credentials in %s: %w", dir, err)
+	}
+	n.dir = dir
+	return n, nil
+}
+
+// current looks at the files when they are needed, so an idle node does no work and a Node needs no closing.
+func (n *Node) current() *keyring {
+	last, now := n.lastRead.Load(), time.Now()
+	if n.dir != "" && now.Sub(*last) >= reloadPeriod && n.lastRead.CompareAndSwap(last, &now) {
+		if err := n.reload(); err != nil {
+			slog.Warn("keeping the credentials in use, as those on disk are unusable", "dir", n.dir, "err", err)
+		}
+	}
+	return n.keys.Load()
+}
+
+func (n *Node) reload() error {
+	old := n.keys.Load()
+	c, err := readCredentials(n.dir)
+	if err != nil || bytes.Equal(c.Roots, old.text.Roots) && bytes.Equal(c.Node, old.text.Node) && bytes.Equal(c.Authority, old.text.Authority) {
+		return err
+	}
+	k, err := c.parse()
+	if err != nil {
+		return err
+	}
+	if k.id != old.id {
+		return fmt.Errorf("they name %v, and this is %v", k.id, old.id)
+	}
+	n.keys.Store(k)
+	slog.Info("credentials reloaded", "expires", k.cert.Leaf.NotAfter, "authorities", len(k.roots))
+	return nil
+}
+
+// Identity is who this node is. It never changes.
+func (n *Node) Identity() Identity { return n.keys.Load().id }
+
+// Roots is the PEM text of the authorities that this node trusts.
+func (n *Node) Roots() []byte { return n.current().text.Roots }
+
+// Expires is when this node's certificate runs out.
+func (n *Node) Expires() time.Time { return n.current().cert.Leaf.NotAfter }
+
+// ServerTLS accepts nodes of this cluster that have one of the roles. Peer then says which one has called.
+func (n *Node) ServerTLS(roles ...Role) *tls.Config {
+	return n.mutualTLS(fmt.Sprintf("the role %v", roles), func(id Identity) bool { return slices.Contains(roles, id.Role) })
+}
+
+// CoordinatorTLS dials the named coordinator, or any coordinator if name is empty.
+func (n *Node) CoordinatorTLS(name string) *tls.Config {
+	return n.mutualTLS("coordinator "+name, func(id Identity) bool { return id.Role == Coordinator && (name == "" || id.Name == name) })
+}
+
+// AgentTLS dials the agent of one host.
+func (n *Node) AgentTLS(host coflow.Host) *tls.Config {
+	return n.mutualTLS(fmt.Sprintf("the agent of host %d", host), func(id Identity) bool { return id.Role == Agent && id.Host == host })
+}
+
+func (n *Node) mutualTLS(wanted string, accept func(Identity) bool) *tls.Config {
+	return &tls.Config{
+		MinVersion:             tls.VersionTLS13,
+		SessionTicketsDisabled: true,
+		ClientAuth:             tls.RequireAnyClientCert,
+		GetCertificate:         func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return &n.current().cert, nil },
+		GetClientCertificate:   func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return &n.current().cert, nil },
+		InsecureSkipVerify:     true, // the built-in check is of addresses, against fixed roots; VerifyConnection replaces it
+		VerifyConnection: func(state tls.ConnectionState) error {
+			id, err := n.VerifyPeer(state)
+			if err == nil && !accept(id) {
+				err = fmt.Errorf("%w: wanted %s, and found %v", ErrImpostor, wanted, id)
+			}
+			return err
+		},
+	}
+}
+
+// VerifyPeer checks the certificate that the other end of a connection has shown, and says whom it names.
+func (n *Node) VerifyPeer(state tls.ConnectionState) (Identity, error) {
+	if len(state.PeerCertificates) == 0 {
+		return Identity{}, fmt.Errorf("%w: it showed no certificate", ErrImpostor)
+	}
+	id, err := n.current().verify(state.PeerCertificates[0])
+	if err != nil {
+		return Identity{}, fmt.Errorf("%w: %w", ErrImpostor, err)
+	}
+	return id, nil
+}
+
+// APITLS serves the client API, whose callers prove themselves with tokens. `curl --cacert ca.pem` verifies it.
+func (n *Node) APITLS() *tls.Config {
+	return &tls.Config{
+		MinVersion:     tls.VersionTLS12,
+		NextProtos:     []string{"h2", "http/1.1"},
+		GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return &n.current().cert, nil },
+	}
+}
+
+// ClientTLS dials the client API of any coordinator whose authority is in roots (PEM), at any address.
+func ClientTLS(roots []byte) (*tls.Config, error) {
+	certs, err := parseRoots(roots)
+	if err != nil {
+		return nil, err
+	}
+	return &tls.Config{MinVersion: tls.VersionTLS13, RootCAs: poolOf(certs), ServerName: APIName}, nil
+}

@@ -1,0 +1,33 @@
+package trust
+
+import (
+	"crypto/rand"
+	"crypto/sha256"
+	"encoding/hex"
+	"errors"
+)
+
+// NewToken draws a secret for a tenant or an administrator. Its prefix lets scanners spot one that has leaked.
+func NewToken() string { return "sf_" + rand.Text() + rand.Text()[:14] }
+
+// A TokenHash is all that the cluster keeps of a token. A token has 200 random bits, so a plain hash cannot be searched.
+type TokenHash [sha256.Size]byte
+
+// HashToken hashes a token, for storing or for looking up.
+func HashToken(token string) TokenHash { return sha256.Sum256([]byte(token)) }
+
+// ID is a short public name for the token, by which it is listed and revoked.
+func (h TokenHash) ID() string { return hex.EncodeToString(h[:6]) }
+
+// MarshalText writes the hash in hexadecimal.
+func (h TokenHash) MarshalText() ([]byte, error) { return hex.AppendEncode(nil, h[:]), nil }
+
+// UnmarshalText reads what MarshalText wrote. Its error does not quote the text, which may be a token pasted by mistake.
+func (h *TokenHash) UnmarshalText(text []byte) error {
+	raw, err := hex.AppendDecode(nil, text)
+	if err != nil || len(raw) != len(h) {
+		return errors.New("want the token's SHA-256 hash as 64 hexadecimal digits, and not the token itself")
+	}
+	copy(h[:], raw)
+	return nil
+}
