@@ -11,7 +11,6 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"github.com/shufflefair/shufflefair/internal/wire"
@@ -21,8 +20,11 @@ const (
 	firstRedial = 50 * time.Millisecond
 	lastRedial  = time.Second // an agent is back within this long of a coordinator's return
 	dialTimeout = time.Second // then a fresh attempt is quicker than the kernel's next one
-	pathTimeout = 4 * time.Second
-	maxPages    = 1 << 16 // in one update of the directory
+	maxPages    = 1 << 16     // in one update of the directory
+
+	// Agents probe often: a member that lost power never closed its connections, and may lead soon after it is back.
+	agentProbe    = time.Second
+	agentPatience = 4 * time.Second
 )
 
 // ClientConfig sets up an agent's end.
@@ -44,7 +46,8 @@ type ClientConfig struct {
 	// OnDirectory is given the whole directory after each change. It may keep it, but not write to it. Optional.
 	OnDirectory func(wire.Directory)
 
-	Log *slog.Logger // optional
+	Dial func(ctx context.Context, network, address string) (net.Conn, error) // optional
+	Log  *slog.Logger                                                         // optional
 }
 
 // A Client is an agent's end of the link.
@@ -76,6 +79,9 @@ type session struct {
 // NewClient returns a client that does nothing until Run.
 func NewClient(config ClientConfig) *Client {
 	config.Log = cmp.Or(config.Log, slog.New(slog.DiscardHandler))
+	if config.Dial == nil {
+		config.Dial = new(net.Dialer).DialContext
+	}
 	c := &Client{config: config, dialing: map[string]context.CancelFunc{}, replica: replica{directory: config.Directory}}
 	if config.OnDirectory != nil {
 		c.replica.digests = newEdition(config.Directory).digests
@@ -153,16 +159,13 @@ func (c *Client) keepConnected(ctx context.Context, address string) {
 
 // converse makes one connection and serves it until it fails.
 func (c *Client) converse(ctx context.Context, address string) (accepted bool, err error) {
-	dialer := net.Dialer{
-		Timeout: dialTimeout,
-		// A member that lost power never closed its connections, and may lead by the time that it is back.
-		KeepAliveConfig: net.KeepAliveConfig{Enable: true, Idle: time.Second, Interval: time.Second},
-		Control:         func(_, _ string, socket syscall.RawConn) error { return giveUpAfter(pathTimeout, socket) },
-	}
-	raw, err := dialer.DialContext(ctx, "tcp", address)
+	dialCtx, cancel := context.WithTimeout(ctx, dialTimeout)
+	raw, err := c.config.Dial(dialCtx, "tcp", address)
+	cancel()
 	if err != nil {
 		return false, err
 	}
+	watchPath(raw, agentProbe, agentPatience)
 	s := &session{link: newLink(tls.Client(raw, c.config.TLS)), address: address}
 	defer s.close()
 	defer context.AfterFunc(ctx, s.close)()

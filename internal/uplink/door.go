@@ -19,7 +19,9 @@ const (
 	handshakeGap   = 2 * time.Millisecond // divided by the cores, up to handshakeCores
 	handshakeCores = 8
 	handshakeBurst = 20 * time.Millisecond
-	agentTimeout   = 10 * time.Second
+
+	memberProbe    = 5 * time.Second
+	memberPatience = 15 * time.Second
 )
 
 // The door keeps strangers from using up the server. When it is full, the one that has waited longest goes: refusing
@@ -100,11 +102,7 @@ func (s *Server) admit(conn net.Conn, leaveDoor func()) {
 }
 
 func (s *Server) identify(a *agent) (err error) {
-	if tcp, ok := a.conn.NetConn().(*net.TCPConn); ok {
-		if socket, err := tcp.SyscallConn(); err == nil {
-			_ = giveUpAfter(agentTimeout, socket) // without it, keep-alives still find a dead agent
-		}
-	}
+	watchPath(a.conn.NetConn(), memberProbe, memberPatience)
 	_ = a.conn.SetDeadline(time.Now().Add(handshakeTimeout))
 	if err := a.conn.Handshake(); err != nil {
 		return err

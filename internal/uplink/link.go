@@ -14,8 +14,8 @@ package uplink
 
 import (
 	"crypto/tls"
+	"net"
 	"sync"
-	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -114,14 +114,18 @@ func (l *link) close() {
 	})
 }
 
-// giveUpAfter has the kernel break a connection whose peer acknowledges nothing for d. Left alone, it would retry at
-// ever longer intervals, and a path that had healed would stay silent for as long again as it had been cut.
-func giveUpAfter(d time.Duration, socket syscall.RawConn) error {
-	var err error
-	if closed := socket.Control(func(fd uintptr) {
-		err = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(d.Milliseconds()))
-	}); closed != nil {
-		return closed
+// watchPath has the kernel probe an idle connection, and break one whose peer acknowledges nothing for too long. Left
+// alone it would retry at ever longer intervals, and a healed path would stay silent for as long again as it was cut.
+// The link works without these options, so errors are ignored.
+func watchPath(conn net.Conn, probe, patience time.Duration) {
+	tcp, ok := conn.(*net.TCPConn)
+	if !ok {
+		return
 	}
-	return err
+	_ = tcp.SetKeepAliveConfig(net.KeepAliveConfig{Enable: true, Idle: probe, Interval: probe})
+	if socket, err := tcp.SyscallConn(); err == nil {
+		_ = socket.Control(func(fd uintptr) {
+			_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(patience.Milliseconds()))
+		})
+	}
 }
