@@ -1,0 +1,173 @@
+package record
+
+import (
+	"compress/gzip"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"github.com/shufflefair/shufflefair/internal/coflow"
+)
+
+// An Op is something that a client asks of the coordinators.
+type Op string
+
+// The operations.
+const (
+	Register Op = "register" // one attempt, with one answer
+	Seal     Op = "seal"
+	Cancel   Op = "cancel"
+	Get      Op = "get"
+	Wait     Op = "wait"
+)
+
+// A Result is how a call came back.
+type Result string
+
+// The results.
+const (
+	Answered   Result = "answered"   // with a State; coflow.Unknown stands for "not found"
+	Refused    Result = "refused"    // with a Reason, and to no effect
+	Errored    Result = "errored"    // visibly, and it may or may not take effect
+	Unanswered Result = "unanswered" // it was still waiting at End, when the run stopped
+)
+
+// A Call is one request and what came of it. Start is read before it is sent, and End after it returns.
+type Call struct {
+	Op     Op          `json:"op"`
+	Start  coflow.Time `json:"start"`
+	End    coflow.Time `json:"end"`
+	Result Result      `json:"result"`
+
+	Tenant string    `json:"tenant,omitempty"` // of a Register
+	Name   string    `json:"name,omitempty"`   // of a Register: its idempotency key
+	Coflow coflow.ID `json:"coflow,omitempty"` // what was asked about, or what a Register got
+	Flows  int       `json:"flows,omitempty"`  // a Seal names flows 0 to Flows-1
+
+	State      coflow.State  `json:"state,omitempty"`
+	Sealed     bool          `json:"sealed,omitempty"`  // as a Get showed
+	Service    coflow.Bytes  `json:"service,omitempty"` // as a Get or a Wait showed
+	Reason     string        `json:"reason,omitempty"`  // for a refusal, an error or a failed coflow
+	RetryAfter time.Duration `json:"retry_after,omitempty"`
+}
+
+// An Effect is what a fault does, as far as the promises care.
+type Effect string
+
+// The effects. A fault with two of them is recorded twice.
+const (
+	AgentKilled  Effect = "agent-killed"
+	AgentPaused  Effect = "agent-paused"
+	AgentCut     Effect = "agent-cut"   // Hosts reach the coordinators badly or not at all, which excuses no stall
+	PathBroken   Effect = "path-broken" // between Hosts and Peers
+	PathSlow     Effect = "path-slow"   // a round trip of over 10 ms between Hosts and Peers
+	LeaderLost   Effect = "leader-lost" // at Start the leader stopped or lost its majority
+	Coordinators Effect = "coordinators"
+)
+
+// A Fault is one that was injected. Start is read just before it is done, and End once it has been undone: for a
+// process, when it is serving again. End is coflow.Never if it never was.
+type Fault struct {
+	Name   string        `json:"name"` // such as kill-leader
+	Effect Effect        `json:"effect"`
+	Start  coflow.Time   `json:"start"`
+	End    coflow.Time   `json:"end"`
+	Hosts  []coflow.Host `json:"hosts,omitempty"` // none stands for all
+	Peers  []coflow.Host `json:"peers,omitempty"` // likewise
+}
+
+// A Stall is a time in which a machine ran nothing, as a probe saw it.
+type Stall struct {
+	Start coflow.Time   `json:"start"`
+	End   coflow.Time   `json:"end"`
+	Hosts []coflow.Host `json:"hosts,omitempty"` // those on the machine; none stands for all
+}
+
+// A History is everything about a run that is not tied to one host. Its methods may be called concurrently, and in
+// any order of time.
+type History struct {
+	mu     sync.Mutex
+	Calls  []Call  `json:"calls"`
+	Faults []Fault `json:"faults"`
+	Stalls []Stall `json:"stalls"`
+}
+
+// AddCall notes a call once it has returned, or been given up on.
+func (h *History) AddCall(c Call) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.Calls = append(h.Calls, c)
+}
+
+// AddFault notes a fault once its End is known.
+func (h *History) AddFault(f Fault) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.Faults = append(h.Faults, f)
+}
+
+// StallThreshold is the longest hiccup that the promises must ride out.
+const StallThreshold = 100 * time.Millisecond
+
+// Probe notes the stalls of this machine, which carries hosts, until ctx ends. It only sleeps and reads the clock.
+func (h *History) Probe(ctx context.Context, now func() coflow.Time, hosts ...coflow.Host) {
+	const nap = 5 * time.Millisecond
+	for before := now(); ctx.Err() == nil; {
+		time.Sleep(nap)
+		after := now()
+		if due := before + nap; after-due > StallThreshold {
+			h.mu.Lock()
+			h.Stalls = append(h.Stalls, Stall{due, after, hosts})
+			h.mu.Unlock()
+		}
+		before = after
+	}
+}
+
+const historySuffix = ".history.gz"
+
+// Save writes the history into dir. Each process that has one saves it under its own name.
+func (h *History) Save(dir, name string) error {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	file, err := os.Create(filepath.Join(dir, name+historySuffix))
+	if err != nil {
+		return err
+	}
+	zipped := gzip.NewWriter(file)
+	return errors.Join(json.NewEncoder(zipped).Encode(h), zipped.Close(), file.Close())
+}
+
+// LoadHistory joins all the histories under dir.
+func LoadHistory(dir string) (*History, error) {
+	all := new(History)
+	return all, Visit(dir, historySuffix, func(r io.Reader) error {
+		zipped, err := gzip.NewReader(r)
+		if err != nil {
+			return err
+		}
+		return all.read(zipped)
+	})
+}
+
+func (h *History) read(r io.Reader) error {
+	var part History
+	if err := json.NewDecoder(r).Decode(&part); err != nil {
+		return err
+	}
+	for i, c := range part.Calls {
+		if c.End < c.Start {
+			return fmt.Errorf("call %d returns before it starts", i)
+		}
+	}
+	h.Calls = append(h.Calls, part.Calls...)
+	h.Faults = append(h.Faults, part.Faults...)
+	h.Stalls = append(h.Stalls, part.Stalls...)
+	return nil
+}

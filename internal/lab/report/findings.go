@@ -1,0 +1,93 @@
+package report
+
+import (
+	"time"
+
+	"github.com/shufflefair/shufflefair/internal/coflow"
+)
+
+// The promises' names.
+const (
+	ExactlyOnce         = "exactly_once"
+	CompleteAfterAck    = "complete_after_ack"
+	RegistrationDurable = "registration_durable"
+	ServiceRollback     = "service_rollback"
+	PortCapacity        = "port_capacity"
+	Floor               = "floor"
+	Progress            = "progress"
+	TenantShare         = "tenant_share"
+	NoSilentDrop        = "no_silent_drop"
+)
+
+// Promises lists the names in the order in which people read them.
+var Promises = []string{ExactlyOnce, CompleteAfterAck, RegistrationDurable, ServiceRollback, PortCapacity, Floor,
+	Progress, TenantShare, NoSilentDrop}
+
+// A Verdict is what the audit found of one promise. With nothing Checked, it is neither a pass nor a failure.
+type Verdict struct {
+	Held    bool  `json:"held"`
+	Checked int64 `json:"checked"`
+	// Worst is the nearest that the run came to Limit, or the farthest past it. Where a promise has no margin, it counts
+	// the violations.
+	Worst float64 `json:"worst"`
+	Limit float64 `json:"limit"`
+	Unit  string  `json:"unit"`
+
+	Void     bool        `json:"void,omitempty"`   // the machine stalled too much for the run to count
+	Waived   bool        `json:"waived,omitempty"` // the policy is a baseline, which does not make this promise
+	Note     string      `json:"note,omitempty"`   // what could not be checked, and why
+	Broken   int64       `json:"violations,omitempty"`
+	Examples []Violation `json:"examples,omitempty"` // the earliest few
+}
+
+// Fails reports whether the verdict should fail the run.
+func (v Verdict) Fails() bool { return !v.Held && !v.Waived }
+
+// A Violation is one breach of a promise.
+type Violation struct {
+	AtMS float64 `json:"at_ms"` // from the start of the run
+	What string  `json:"what"`  // names the port, coflow or tenant
+}
+
+// Excused sums up, over all coflows, the backlogged time and how much of it did not count.
+type Excused struct {
+	BacklogMS    float64 `json:"backlogged_ms"`
+	FaultMS      float64 `json:"fault_ms"`
+	StallMS      float64 `json:"machine_stall_ms"`
+	UnrecordedMS float64 `json:"unrecorded_ms"` // events were lost, as in the moment before an agent is killed
+}
+
+// A Share sets what a tenant received beside what it was guaranteed, over the whole run.
+type Share struct {
+	Entitled  coflow.Bytes `json:"entitled_bytes"`
+	Delivered coflow.Bytes `json:"delivered_bytes"`
+	// Worst is the least that it received for each byte that it was owed, on any port over any 60 s in which it was owed
+	// more than the check forgives. It is 0 if there was no such window.
+	Worst float64 `json:"worst_window"`
+}
+
+// A Series is a figure for each step of time from the start of the run.
+type Series struct {
+	StepMS float64   `json:"step_ms"`
+	Values []float64 `json:"values"`
+}
+
+// Findings are all that the audit has to say about a run.
+type Findings struct {
+	Promises    map[string]Verdict `json:"promises"`
+	Excused     Excused            `json:"excused"`
+	Shares      map[string]Share   `json:"shares,omitempty"` // by tenant
+	Utilisation Series             `json:"utilisation"`      // bytes delivered, as a part of all ports' capacity
+
+	Stalls map[coflow.ID]time.Duration `json:"-"` // the longest that each coflow was backlogged with nothing delivered
+}
+
+// Broken lists the promises that fail the run.
+func (f Findings) Broken() (names []string) {
+	for _, name := range Promises {
+		if v, ok := f.Promises[name]; ok && v.Fails() {
+			names = append(names, name)
+		}
+	}
+	return names
+}
