@@ -59,7 +59,6 @@ func (p *PageDigest) walk(f *fields) {
 // A Directory is what every agent needs to know of the cluster. Once shared, it is never written to.
 type Directory struct {
 	Members        []string // where agents reach the coordinators
-	TicketKeys     [][]byte // the public keys that tickets may be signed with
 	RevokedTenants []coflow.Tenant
 	Hosts          []HostEntry // sorted by number
 }
@@ -81,9 +80,8 @@ func (d *Directory) Decode(src []byte) error { return decode(src, d, (*Directory
 
 func (d *Directory) walk(f *fields) {
 	list(f, 1, &d.Members, func(address *string, f *fields) { text(f, 1, address) })
-	list(f, 2, &d.TicketKeys, func(key *[]byte, f *fields) { text(f, 1, key) })
-	list(f, 3, &d.RevokedTenants, func(t *coflow.Tenant, f *fields) { integer(f, 1, t) })
-	list(f, 4, &d.Hosts, (*HostEntry).walk)
+	list(f, 2, &d.RevokedTenants, func(t *coflow.Tenant, f *fields) { integer(f, 1, t) })
+	list(f, 3, &d.Hosts, (*HostEntry).walk)
 }
 
 func (e *HostEntry) walk(f *fields) {
