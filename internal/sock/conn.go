@@ -1,0 +1,174 @@
+// Package sock moves frames over a socket with as few wake-ups as it can. Frames are queued without blocking and written
+// by the goroutine that queued them, many to a system call. An idle connection holds no buffer and no writer.
+package sock
+
+import (
+	"bufio"
+	"io"
+	"net"
+	"sync"
+	"syscall"
+
+	"github.com/shufflefair/shufflefair/internal/rope"
+)
+
+const (
+	// Writing more than this takes longer than waking a goroutine, which then runs beside its caller.
+	maxInline = 96 << 10
+	// A rope has no more pieces written in one system call.
+	maxGather = 64
+)
+
+// A Socket is a TCP or Unix connection.
+type Socket interface {
+	net.Conn
+	syscall.Conn
+}
+
+// A Conn is safe for any number of writers and one reader.
+type Conn struct {
+	inbox
+	socket Socket
+
+	mu       sync.Mutex
+	idle     sync.Cond // writing has become false
+	queue    rope.Rope
+	inFlight int  // bytes taken from queue and not yet written
+	writing  bool // some goroutine owns what follows
+	failed   bool
+
+	batch  rope.Rope
+	gather gather
+	block  bool // whether writeRaw waits for room
+	err    error
+	write  func(fd uintptr) bool // writeRaw, bound once
+}
+
+// New takes over a socket. If through is not nil, such as a TLS session on that socket, all bytes pass through it.
+func New(socket Socket, through io.ReadWriter) (*Conn, error) {
+	raw, err := socket.SyscallConn()
+	if err != nil {
+		return nil, err
+	}
+	c := &Conn{socket: socket, inbox: inbox{raw: raw, through: through}}
+	c.idle.L = &c.mu
+	c.write, c.read = c.writeRaw, c.readRaw
+	return c, nil
+}
+
+// Queue adds a frame for the next Flush and returns how many bytes are waiting. It copies header and empties payload,
+// which may be nil. After a failure it drops the frame: the reader is the one to learn of it.
+func (c *Conn) Queue(header []byte, payload *rope.Rope) (waiting int) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.queue.Append(header)
+	if payload != nil {
+		payload.MoveTo(&c.queue)
+	}
+	if c.failed {
+		c.queue.Reset()
+	}
+	return c.queue.Len() + c.inFlight
+}
+
+// Flush starts writing what is queued. It never blocks.
+func (c *Conn) Flush() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.writing || c.queue.Len() == 0 {
+		return
+	}
+	c.writing = true
+	if c.through == nil && c.queue.Len() <= maxInline {
+		c.writeBatch(false)
+	}
+	if c.inFlight+c.queue.Len() > 0 {
+		go c.drain()
+		return
+	}
+	c.writing = false
+	c.idle.Broadcast()
+}
+
+func (c *Conn) drain() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for c.inFlight+c.queue.Len() > 0 {
+		c.writeBatch(true)
+	}
+	c.writing = false
+	c.idle.Broadcast()
+}
+
+// writeBatch is called with the lock held, and releases it while it writes.
+func (c *Conn) writeBatch(block bool) {
+	if c.batch.Len() == 0 {
+		c.batch, c.queue = c.queue, c.batch
+	}
+	c.inFlight, c.block = c.batch.Len(), block
+	c.mu.Unlock()
+	if c.through != nil {
+		c.err = c.writeThrough()
+	} else if err := c.raw.Write(c.write); err != nil {
+		c.err = err
+	}
+	c.mu.Lock()
+	// The socket stays open after a failure, since the peer's last words may still be unread.
+	if c.err != nil {
+		c.failed = true
+		c.batch.Reset()
+		c.queue.Reset()
+	}
+	c.inFlight = c.batch.Len()
+}
+
+func (c *Conn) writeRaw(fd uintptr) (done bool) {
+	for c.batch.Len() > 0 {
+		switch n, err := c.gather.write(fd, &c.batch); err {
+		case nil:
+			c.batch.Discard(n)
+		case syscall.EINTR:
+		case syscall.EAGAIN:
+			return !c.block
+		default:
+			c.err = err
+			return true
+		}
+	}
+	return true
+}
+
+// A header that went through TLS alone would cost a record and a system call.
+var recordWriters = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, 16<<10) }}
+
+func (c *Conn) writeThrough() error {
+	w := recordWriters.Get().(*bufio.Writer)
+	defer recordWriters.Put(w)
+	defer c.batch.Reset()
+	w.Reset(c.through)
+	for p := range c.batch.Pieces() {
+		_, _ = w.Write(p) // Flush repeats the error
+	}
+	return w.Flush()
+}
+
+// Wait returns once all that was flushed has been written, or never can be.
+func (c *Conn) Wait() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for c.writing {
+		c.idle.Wait()
+	}
+}
+
+// Close drops what is unwritten, and makes the reader fail.
+func (c *Conn) Close() {
+	_ = c.socket.Close() // nothing is left to do with a socket that fails to close
+}
+
+// Local takes over a connection between a client and its agent.
+func Local(socket *net.UnixConn) (*Conn, error) {
+	// The default holds less than one large frame, so that writer and reader would take turns.
+	_ = socket.SetWriteBuffer(1 << 20)
+	return New(socket, nil)
+}

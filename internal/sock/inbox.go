@@ -1,0 +1,131 @@
+package sock
+
+import (
+	"io"
+	"sync"
+	"syscall"
+
+	"github.com/shufflefair/shufflefair/internal/rope"
+)
+
+// MaxNext is the most that Next returns.
+const MaxNext = 32 << 10
+
+var buffers = sync.Pool{New: func() any { return new([MaxNext]byte) }}
+
+// An inbox is the reading half of a Conn.
+type inbox struct {
+	// BeforeRead, if set, is called when the bytes in hand have run out. It is the moment to act on a batch of frames.
+	BeforeRead func()
+
+	raw     syscall.RawConn
+	through io.ReadWriter
+
+	buffer *[MaxNext]byte // nil while waiting with nothing unread
+	unread []byte
+	first  [1]byte // where a read through TLS waits, since it cannot borrow a buffer at the last moment
+
+	into    []byte // where readRaw reads, or nil for a borrowed buffer
+	got     int
+	readErr error
+	read    func(fd uintptr) bool // readRaw, bound once
+}
+
+// Next returns the next n bytes, which are valid until the next read.
+func (in *inbox) Next(n int) ([]byte, error) {
+	for len(in.unread) < n {
+		if err := in.fill(); err != nil {
+			return nil, err
+		}
+	}
+	next := in.unread[:n]
+	in.unread = in.unread[n:]
+	return next, nil
+}
+
+// NextRope appends the next n bytes to dst.
+func (in *inbox) NextRope(dst *rope.Rope, n int) error {
+	for n > 0 {
+		space := dst.Grow(n)
+		n -= len(space)
+		copied := copy(space, in.unread)
+		in.unread = in.unread[copied:]
+		for space = space[copied:]; len(space) > 0; {
+			got, err := in.readInto(space)
+			if err != nil {
+				return err
+			}
+			space = space[got:]
+		}
+	}
+	return nil
+}
+
+func (in *inbox) fill() error {
+	if kept := len(in.unread); kept > 0 {
+		copy(in.buffer[:], in.unread)
+		got, err := in.readInto(in.buffer[kept:])
+		in.unread = in.buffer[:kept+got]
+		return err
+	}
+	in.giveBack()
+	if in.through == nil {
+		got, err := in.readInto(nil)
+		if err == nil {
+			in.unread = in.buffer[:got]
+		}
+		return err
+	}
+	got, err := in.readInto(in.first[:])
+	if err == nil {
+		in.buffer = buffers.Get().(*[MaxNext]byte)
+		in.unread = append(in.buffer[:0], in.first[:got]...)
+	}
+	return err
+}
+
+func (in *inbox) giveBack() {
+	if in.buffer != nil {
+		buffers.Put(in.buffer)
+		in.buffer, in.unread = nil, nil
+	}
+}
+
+func (in *inbox) readInto(p []byte) (int, error) {
+	if in.BeforeRead != nil {
+		in.BeforeRead()
+	}
+	if in.through != nil {
+		return io.ReadAtLeast(in.through, p, 1)
+	}
+	in.into = p
+	err := in.raw.Read(in.read)
+	in.into = nil
+	switch {
+	case err != nil:
+		return 0, err
+	case in.readErr != nil:
+		return 0, in.readErr
+	case in.got == 0:
+		return 0, io.EOF
+	}
+	return in.got, nil
+}
+
+func (in *inbox) readRaw(fd uintptr) (done bool) {
+	p := in.into
+	if p == nil {
+		in.buffer = buffers.Get().(*[MaxNext]byte)
+		p = in.buffer[:]
+	}
+	for in.readErr = syscall.EINTR; in.readErr == syscall.EINTR; {
+		in.got, in.readErr = read(fd, p)
+	}
+	if in.readErr != syscall.EAGAIN {
+		return true
+	}
+	if in.into == nil {
+		in.giveBack()
+	}
+	return false
+}

@@ -1,0 +1,90 @@
+package sock
+
+import (
+	"os"
+	"syscall"
+	"time"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/shufflefair/shufflefair/internal/rope"
+)
+
+// These calls never block, so they bypass the runtime. An ordinary system call wakes its monitor thread, which in a
+// process that naps thousands of times a second costs more than the call.
+
+func result(n, _ uintptr, errno syscall.Errno) (int, error) {
+	if errno != 0 {
+		return 0, errno
+	}
+	return int(n), nil
+}
+
+func read(fd uintptr, p []byte) (int, error) {
+	return result(syscall.RawSyscall6(unix.SYS_RECVFROM, fd, uintptr(unsafe.Pointer(&p[0])), uintptr(len(p)), 0, 0, 0))
+}
+
+type gather struct{ vectors []unix.Iovec }
+
+func (g *gather) write(fd uintptr, r *rope.Rope) (int, error) {
+	g.vectors = g.vectors[:0]
+	for p := range r.Pieces() {
+		v := unix.Iovec{Base: &p[0]}
+		v.SetLen(len(p))
+		if g.vectors = append(g.vectors, v); len(g.vectors) == maxGather {
+			break
+		}
+	}
+	defer clear(g.vectors)
+	message := unix.Msghdr{Iov: &g.vectors[0]}
+	message.SetIovlen(len(g.vectors))
+	return result(syscall.RawSyscall(unix.SYS_SENDMSG, fd, uintptr(unsafe.Pointer(&message)), unix.MSG_NOSIGNAL))
+}
+
+// TuneLink makes a TCP socket fail once the peer's kernel has been silent for patience. It also picks CUBIC, since
+// credit paces a link already and BBR's pacing would delay each burst again. Both are improvements and neither is a
+// need, so a kernel may refuse them.
+func TuneLink(socket syscall.RawConn, patience time.Duration) error {
+	return socket.Control(func(fd uintptr) {
+		_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(patience.Milliseconds()))
+		_ = unix.SetsockoptString(int(fd), unix.IPPROTO_TCP, unix.TCP_CONGESTION, "cubic")
+	})
+}
+
+// An Alarm is a timer that is good to tens of microseconds. Go's own round a sleep up to a millisecond.
+type Alarm struct {
+	file *os.File
+	raw  syscall.RawConn
+	spec unix.ItimerSpec
+	arm  func(fd uintptr)
+}
+
+// NewAlarm returns an alarm that is not set.
+func NewAlarm() (*Alarm, error) {
+	fd, err := unix.TimerfdCreate(unix.CLOCK_MONOTONIC, unix.TFD_NONBLOCK|unix.TFD_CLOEXEC)
+	if err != nil {
+		return nil, os.NewSyscallError("timerfd_create", err)
+	}
+	a := &Alarm{file: os.NewFile(uintptr(fd), "alarm")}
+	a.arm = func(fd uintptr) {
+		_, _, _ = syscall.RawSyscall6(unix.SYS_TIMERFD_SETTIME, fd, 0, uintptr(unsafe.Pointer(&a.spec)), 0, 0, 0)
+	}
+	a.raw, err = a.file.SyscallConn()
+	return a, err
+}
+
+// Set replaces the time at which the alarm rings. Calls must not overlap.
+func (a *Alarm) Set(after time.Duration) {
+	a.spec.Value = unix.NsecToTimespec(int64(max(after, 1)))
+	_ = a.raw.Control(a.arm) // it fails only once closed
+}
+
+// Run calls ring once, and then each time that the alarm goes off, until Close. Every expiry is a new edge to the
+// poller, so the timer is never read.
+func (a *Alarm) Run(ring func()) {
+	_ = a.raw.Read(func(uintptr) bool { ring(); return false })
+}
+
+// Close ends Run. It waits for a call to ring that is under way.
+func (a *Alarm) Close() { _ = a.file.Close() }

@@ -1,0 +1,94 @@
+package stream
+
+import (
+	"sync"
+
+	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/rope"
+	"github.com/shufflefair/shufflefair/internal/sock"
+	"github.com/shufflefair/shufflefair/internal/wire"
+)
+
+// A Flow names one attempt at one flow of the coflow that Ticket is for.
+type Flow struct {
+	Ticket  string
+	ID      coflow.FlowID
+	Attempt uint32
+}
+
+func (f Flow) request(op wire.Op) wire.Local {
+	return wire.Local{Op: op, Ticket: f.Ticket, Key: coflow.FlowKey{Flow: f.ID, Attempt: f.Attempt}}
+}
+
+// base is what all streams have in common.
+type base struct {
+	session *Session
+	number  uint64
+	flow    Flow
+
+	mu        sync.Mutex
+	changed   sync.Cond
+	conn      *sock.Conn // on which the stream was last started. What goes to a broken one is said again on the next
+	queued    bool       // conn needs a Flush
+	unwatch   func() bool
+	bytes     rope.Rope // a writer's unacknowledged ones, or a reader's unread ones
+	confirmed bool      // a reader's application has taken the last byte, which cannot be undone
+	over      bool
+	err       error // why it is over; nil for success
+}
+
+func (b *base) common() *base { return b }
+
+// Flow names the stream's flow.
+func (b *base) Flow() Flow { return b.flow }
+
+// Abort fails the flow at both ends, unless it is finished. The other end is told the reason.
+func (b *base) Abort(reason string) { b.abort(&Error{wire.Aborted, reason}) }
+
+func (b *base) abort(err error) {
+	b.mu.Lock()
+	if b.over || b.confirmed {
+		b.mu.Unlock()
+		return
+	}
+	b.tell(wire.Local{Op: wire.OpAbort, Text: err.Error()}, nil)
+	b.finish(err)
+	b.unlock()
+	b.session.forget(b.number)
+}
+
+func (b *base) start(e endpoint, how wire.Start) {
+	if !b.over {
+		e.start(how)
+	}
+}
+
+func (b *base) finish(err error) {
+	if !b.over {
+		b.over, b.err = true, err
+		b.unwatch()
+		b.bytes.Reset()
+		b.changed.Broadcast()
+	}
+}
+
+// tell queues m for the agent, and empties payload.
+func (b *base) tell(m wire.Local, payload *rope.Rope) {
+	if b.conn == nil {
+		return
+	}
+	var space [256]byte
+	m.Stream = b.number
+	b.conn.Queue(m.AppendFrame(space[:0], payload), payload)
+	b.queued = true
+}
+
+// unlock releases the stream, and sends what it has queued.
+func (b *base) unlock() {
+	conn, queued := b.conn, b.queued
+	b.queued = false
+	b.mu.Unlock()
+	if queued {
+		conn.Flush()
+	}
+}

@@ -1,0 +1,166 @@
+package stream
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/rope"
+	"github.com/shufflefair/shufflefair/internal/wire"
+)
+
+// A Reader receives one flow. It returns io.EOF only after the flow's last byte.
+type Reader struct {
+	base
+	explicit bool
+
+	held     coflow.Bytes // read, or in bytes
+	reported coflow.Bytes // how much had been read when the agent was last told
+	stride   coflow.Bytes // how much more it wants to be told of
+	whole    bool         // held is the flow's size
+}
+
+// Receive attaches to a flow, before or after its sender opens it. Reading io.EOF confirms the flow, unless explicit
+// leaves that to Confirm. The flow is aborted if ctx ends before it does.
+func (s *Session) Receive(ctx context.Context, flow Flow, explicit bool) (*Reader, error) {
+	return s.receive(ctx, flow, explicit, wire.Fresh)
+}
+
+func (s *Session) receive(ctx context.Context, flow Flow, explicit bool, how wire.Start) (*Reader, error) {
+	r := &Reader{explicit: explicit}
+	if err := s.open(ctx, r, flow, how); err != nil {
+		return nil, err
+	}
+	return r, nil
+}
+
+func (r *Reader) start(how wire.Start) {
+	if r.confirmed {
+		r.tell(r.flow.request(wire.OpReconfirm), nil)
+		return
+	}
+	m := r.flow.request(wire.OpReceive)
+	m.Start = how
+	r.report(m)
+}
+
+// report sends m with the reader's position.
+func (r *Reader) report(m wire.Local) {
+	m.Offset, m.Bytes = r.held, coflow.Bytes(r.bytes.Len())
+	r.reported = m.Offset - m.Bytes
+	r.tell(m, nil)
+}
+
+func (r *Reader) handle(m *wire.Local, payload *rope.Rope) {
+	switch {
+	case m.Op == wire.OpEnd && m.Offset == r.held:
+		r.whole = true
+	case m.Op == wire.OpData && m.Offset == r.held && !r.whole:
+		r.held, r.stride = r.held+coflow.Bytes(payload.Len()), m.Bytes
+		payload.MoveTo(&r.bytes)
+	default:
+		go r.abort(&Error{wire.Violation, fmt.Sprintf("the agent is at byte %d of the flow and its reader at %d", m.Offset, r.held)})
+		return
+	}
+	r.changed.Broadcast()
+}
+
+// await returns nil once there are bytes to read.
+func (r *Reader) await() error {
+	for r.bytes.Len() == 0 && !r.whole && !r.over {
+		r.changed.Wait()
+	}
+	switch {
+	case r.bytes.Len() > 0:
+		return nil
+	case r.err != nil && !r.confirmed:
+		return r.err
+	case !r.explicit:
+		r.confirm()
+	}
+	return io.EOF
+}
+
+func (r *Reader) consumed() {
+	if !r.whole && r.held-coflow.Bytes(r.bytes.Len())-r.reported >= max(r.stride, 1) {
+		r.report(wire.Local{Op: wire.OpTaken})
+	}
+}
+
+func (r *Reader) confirm() {
+	if !r.confirmed && !r.over {
+		r.confirmed = true
+		r.tell(wire.Local{Op: wire.OpConfirm}, nil)
+	}
+}
+
+func (r *Reader) Read(p []byte) (int, error) {
+	r.mu.Lock()
+	defer r.unlock()
+	if err := r.await(); err != nil {
+		return 0, err
+	}
+	defer r.consumed()
+	return r.bytes.Take(p), nil
+}
+
+// WriteTo writes the rest of the flow to w without copying it first.
+func (r *Reader) WriteTo(w io.Writer) (total int64, err error) {
+	var batch rope.Rope
+	defer batch.Reset()
+	for {
+		r.mu.Lock()
+		if err = r.await(); err == nil {
+			n := min(r.bytes.Len(), rope.MaxPiece)
+			r.bytes.Share(&batch, 0, n)
+			r.bytes.Discard(n)
+			r.consumed()
+		}
+		r.unlock()
+		if err == io.EOF {
+			return total, nil
+		} else if err != nil {
+			return total, err
+		}
+		for p := range batch.Pieces() {
+			n, err := w.Write(p)
+			if total += int64(n); err != nil {
+				return total, err
+			}
+		}
+		batch.Reset()
+	}
+}
+
+// Confirm acknowledges a flow that has been read to its end, and waits until the agent knows.
+func (r *Reader) Confirm(ctx context.Context) error {
+	r.mu.Lock()
+	if !r.over && (!r.whole || r.bytes.Len() > 0) {
+		r.mu.Unlock()
+		return errors.New("the flow cannot be confirmed yet: read it to io.EOF first")
+	}
+	r.confirm()
+	r.unlock()
+	defer context.AfterFunc(ctx, func() {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		r.changed.Broadcast()
+	})()
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for !r.over {
+		if ctx.Err() != nil {
+			return context.Cause(ctx)
+		}
+		r.changed.Wait()
+	}
+	return r.err
+}
+
+// Close aborts the flow, unless it has been confirmed.
+func (r *Reader) Close() error {
+	r.Abort("the reader was closed before it had confirmed the flow")
+	return nil
+}

@@ -1,0 +1,291 @@
+// Package stream is the application's end of a flow: an io.Writer or an io.Reader that talks to the agent on its host.
+// It holds all that must outlive an agent, namely the bytes that are not yet acknowledged and the flows that it has
+// confirmed, so an agent stores nothing and may restart at any moment.
+package stream
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"net"
+	"slices"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/rope"
+	"github.com/shufflefair/shufflefair/internal/sock"
+	"github.com/shufflefair/shufflefair/internal/wire"
+)
+
+const (
+	agentPatience = time.Minute // how long streams wait for their agent to come back
+	maxRedialGap  = 50 * time.Millisecond
+	closeGrace    = time.Second // for the last confirmations to leave
+)
+
+// An Error is a stream's failure. errors.Is matches it with its Cause.
+type Error struct {
+	Cause wire.Cause
+	Text  string
+}
+
+func (e *Error) Error() string { return cmp.Or(e.Text, e.Cause.Error()) }
+func (e *Error) Unwrap() error { return e.Cause }
+
+// A Dialer connects to an agent.
+type Dialer func() (*net.UnixConn, error)
+
+// Unix dials the agent that listens at path.
+func Unix(path string) Dialer {
+	return func() (*net.UnixConn, error) { return net.DialUnix("unix", nil, &net.UnixAddr{Name: path, Net: "unix"}) }
+}
+
+// A Session carries any number of streams over one connection, which it opens on demand and again whenever it breaks.
+type Session struct {
+	dial     Dialer
+	patience time.Duration
+	closed   chan struct{}
+	running  sync.WaitGroup
+
+	// A stream's lock may be taken while this one is held, and never the other way round.
+	mu        sync.Mutex
+	conn      *sock.Conn // nil while there is none
+	started   bool       // run is running
+	met       bool       // there has been a connection
+	last      uint64
+	streams   map[uint64]endpoint
+	confirmed map[coflow.ID][]Flow // to repeat to a new agent, until their coflow ends
+}
+
+// An endpoint is a Writer, a Reader or a Listener. Its methods are called with its lock held.
+type endpoint interface {
+	common() *base
+	start(wire.Start) // introduces the stream on a new connection
+	handle(m *wire.Local, payload *rope.Rope)
+}
+
+// NewSession returns a session that has not dialled yet.
+func NewSession(dial Dialer) *Session {
+	return &Session{
+		dial: dial, patience: agentPatience, closed: make(chan struct{}),
+		streams: map[uint64]endpoint{}, confirmed: map[coflow.ID][]Flow{},
+	}
+}
+
+// Close aborts the streams that are unfinished.
+func (s *Session) Close() {
+	s.mu.Lock()
+	if !s.isClosed() {
+		close(s.closed)
+	}
+	conn := s.conn
+	s.failAll(fmt.Errorf("the client was closed: %w", net.ErrClosed))
+	s.mu.Unlock()
+	if conn != nil {
+		timeout := time.AfterFunc(closeGrace, conn.Close)
+		conn.Flush()
+		conn.Wait()
+		timeout.Stop()
+		conn.Close()
+	}
+	s.running.Wait()
+}
+
+func (s *Session) isClosed() bool {
+	select {
+	case <-s.closed:
+		return true
+	default:
+		return false
+	}
+}
+
+func (s *Session) open(ctx context.Context, e endpoint, flow Flow, how wire.Start) error {
+	if ctx.Err() != nil {
+		return context.Cause(ctx)
+	}
+	s.mu.Lock()
+	if err := s.ensureStarted(); err != nil {
+		s.mu.Unlock()
+		return err
+	}
+	s.last++
+	s.streams[s.last] = e
+	b := e.common()
+	b.mu.Lock()
+	b.session, b.number, b.flow, b.conn, b.changed.L = s, s.last, flow, s.conn, &b.mu
+	s.mu.Unlock()
+	b.unwatch = context.AfterFunc(ctx, func() { b.abort(context.Cause(ctx)) })
+	b.start(e, how)
+	b.unlock()
+	return nil
+}
+
+func (s *Session) ensureStarted() error {
+	if s.isClosed() {
+		return fmt.Errorf("the client was closed: %w", net.ErrClosed)
+	}
+	if s.started {
+		return nil
+	}
+	// A socket that refuses belongs to an agent that is restarting. One that was never there is a mistake.
+	conn, err := s.connect()
+	if err != nil && !s.met && !errors.Is(err, syscall.ECONNREFUSED) && !errors.Is(err, syscall.EAGAIN) {
+		return &Error{wire.AgentLost, fmt.Sprintf("cannot reach this host's agent: %v; start it, or check the path of its socket", err)}
+	}
+	s.started, s.conn = true, conn
+	s.running.Go(func() { s.run(conn) })
+	return nil
+}
+
+func (s *Session) connect() (*sock.Conn, error) {
+	socket, err := s.dial()
+	if err != nil {
+		return nil, err
+	}
+	s.met = true
+	return sock.Local(socket)
+}
+
+func (s *Session) run(conn *sock.Conn) {
+	if conn == nil {
+		conn = s.reconnect()
+	}
+	for ; conn != nil; conn = s.reconnect() {
+		err := s.serve(conn)
+		conn.Close()
+		conn.Wait()
+		s.mu.Lock()
+		s.conn = nil
+		if refusal := new(Error); errors.As(err, &refusal) || errors.Is(err, wire.ErrBadFrame) {
+			s.failAll(err)
+		}
+		s.mu.Unlock()
+	}
+}
+
+// reconnect returns nil once nothing is left that needs an agent.
+func (s *Session) reconnect() *sock.Conn {
+	deadline := time.Now().Add(s.patience)
+	for gap := time.Millisecond; ; gap = min(2*gap, maxRedialGap) {
+		select {
+		case <-time.After(gap):
+		case <-s.closed:
+		}
+		if conn, over := s.redial(deadline); over {
+			return conn
+		}
+	}
+}
+
+func (s *Session) redial(deadline time.Time) (_ *sock.Conn, over bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if len(s.streams)+len(s.confirmed) > 0 {
+		conn, err := s.connect()
+		if err == nil {
+			s.resume(conn)
+			return conn, true
+		}
+		if time.Now().Before(deadline) {
+			return nil, false
+		}
+		s.failAll(&Error{wire.AgentLost, fmt.Sprintf("this host's agent has been gone for %v: %v", s.patience, err)})
+	}
+	s.started = false
+	return nil, true
+}
+
+// resume tells a new agent everything. Listeners go last, so that none is offered a flow that has a reader.
+func (s *Session) resume(conn *sock.Conn) {
+	s.conn = conn
+	for id, flows := range s.confirmed {
+		for _, f := range flows {
+			m := f.request(wire.OpReconfirm)
+			m.Key.Coflow = id
+			conn.Queue(m.AppendFrame(nil, nil), nil)
+		}
+	}
+	streams := slices.Collect(maps.Values(s.streams))
+	for _, listeners := range [...]bool{false, true} {
+		for _, e := range streams {
+			if _, is := e.(*Listener); is == listeners {
+				b := e.common()
+				b.mu.Lock()
+				b.conn = conn
+				b.start(e, wire.Resumed)
+				b.mu.Unlock()
+			}
+		}
+	}
+	conn.Flush()
+}
+
+func (s *Session) failAll(err error) {
+	for _, e := range s.streams {
+		b := e.common()
+		b.mu.Lock()
+		b.finish(err)
+		b.mu.Unlock()
+	}
+	clear(s.streams)
+	clear(s.confirmed)
+}
+
+func (s *Session) serve(conn *sock.Conn) error {
+	var m wire.Local
+	var payload rope.Rope
+	defer payload.Reset()
+	conn.BeforeRead = conn.Flush
+	for {
+		if err := m.ReadFrame(conn, &payload); err != nil {
+			return err
+		}
+		if m.Op == wire.OpClosed && m.Stream == 0 {
+			return &Error{m.Cause, m.Text}
+		}
+		e := s.route(&m)
+		if e == nil {
+			continue
+		}
+		b := e.common()
+		b.mu.Lock()
+		switch {
+		case b.over:
+		case m.Op != wire.OpClosed:
+			e.handle(&m, &payload)
+		case m.Cause != 0:
+			b.finish(&Error{m.Cause, m.Text})
+		default:
+			b.finish(nil)
+		}
+		b.mu.Unlock()
+	}
+}
+
+// route returns the stream that m is for, if any, and does the session's own part.
+func (s *Session) route(m *wire.Local) endpoint {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	e := s.streams[m.Stream]
+	switch m.Op {
+	case wire.OpForget:
+		delete(s.confirmed, m.Key.Coflow)
+	case wire.OpClosed:
+		delete(s.streams, m.Stream)
+		if r, ok := e.(*Reader); ok && m.Cause == 0 {
+			s.confirmed[m.Key.Coflow] = append(s.confirmed[m.Key.Coflow], r.flow)
+		}
+	}
+	return e
+}
+
+func (s *Session) forget(number uint64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	delete(s.streams, number)
+}

@@ -1,0 +1,140 @@
+package wire
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"math"
+
+	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/rope"
+)
+
+// PeerVersion numbers the protocol between agents. They compare it when a link opens.
+const PeerVersion = 1
+
+// Limits on what a frame carries.
+const (
+	MaxPayload = 4 << 20
+	MaxText    = 8 << 10
+
+	// No flow is this long, and sums of a few such numbers do not overflow.
+	maxOffset = 1 << 60
+)
+
+// A Message travels as a header, followed by its payload or its text. Numbers are little-endian. The header has a
+// checksum of its own, so that a damaged length is caught before anyone waits for that many bytes.
+//
+//	 0  CRC32C of the rest of the header    4  CRC32C of the body    8  length of the body
+//	12  Kind, Flags, Queue, 0              16  Key: coflow, flow, attempt
+//	36  Offset, Bytes, Ready, Want, Owed, Due
+const peerHeader = 84
+
+// ErrBadFrame is wrapped by every error that blames the bytes and not the connection.
+var ErrBadFrame = errors.New("bad frame")
+
+var (
+	castagnoli = crc32.MakeTable(crc32.Castagnoli)
+	little     = binary.LittleEndian
+)
+
+// A Source gives a connection's bytes in order.
+type Source interface {
+	Next(n int) ([]byte, error) // valid until the next call
+	NextRope(dst *rope.Rope, n int) error
+}
+
+func checksum(r *rope.Rope) (sum uint32) {
+	for p := range r.Pieces() {
+		sum = crc32.Update(sum, castagnoli, p)
+	}
+	return sum
+}
+
+func clip(text string) string { return text[:min(len(text), MaxText)] }
+
+func appendKey(b []byte, k coflow.FlowKey) []byte {
+	return little.AppendUint32(little.AppendUint64(little.AppendUint64(b, uint64(k.Coflow)), uint64(k.Flow)), k.Attempt)
+}
+
+func parseKey(b []byte) coflow.FlowKey {
+	return coflow.FlowKey{Coflow: coflow.ID(little.Uint64(b)), Flow: coflow.FlowID(little.Uint64(b[8:])), Attempt: little.Uint32(b[16:])}
+}
+
+func appendOffsets(b []byte, offsets ...coflow.Bytes) []byte {
+	for _, n := range offsets {
+		b = little.AppendUint64(b, uint64(n))
+	}
+	return b
+}
+
+func parseOffsets(b []byte, offsets ...*coflow.Bytes) (ok bool) {
+	var all uint64
+	for i, n := range offsets {
+		v := little.Uint64(b[8*i:])
+		*n, all = coflow.Bytes(v), all|v
+	}
+	return all < maxOffset
+}
+
+// AppendFrame appends all of m's frame but the payload, which follows it on the wire and matters only for Data.
+func (m *Message) AppendFrame(b []byte, payload *rope.Rope) []byte {
+	start, text := len(b), clip(m.Text)
+	b = append(b, make([]byte, 12)...)
+	b = appendKey(append(b, byte(m.Kind), byte(m.Flags), m.Queue, 0), m.Key)
+	b = appendOffsets(b, m.Offset, m.Bytes, m.Ready, m.Want, m.Owed)
+	b = little.AppendUint64(b, math.Float64bits(float64(m.Due)))
+	var sum, length uint32
+	if m.Kind == Data {
+		sum, length = checksum(payload), uint32(payload.Len())
+	} else {
+		b = append(b, text...)
+		sum, length = crc32.Checksum(b[start+peerHeader:], castagnoli), uint32(len(text))
+	}
+	h := b[start : start+peerHeader]
+	little.PutUint32(h[4:], sum)
+	little.PutUint32(h[8:], length)
+	little.PutUint32(h, crc32.Checksum(h[4:], castagnoli))
+	return b
+}
+
+// ReadFrame replaces m with the next message, and payload with its payload.
+func (m *Message) ReadFrame(from Source, payload *rope.Rope) error {
+	payload.Reset()
+	h, err := from.Next(peerHeader)
+	if err != nil {
+		return err
+	}
+	if crc32.Checksum(h[4:], castagnoli) != little.Uint32(h) {
+		return fmt.Errorf("%w: its header fails the checksum", ErrBadFrame)
+	}
+	sum, length := little.Uint32(h[4:]), little.Uint32(h[8:])
+	*m = Message{Kind: Kind(h[12]), Flags: Flags(h[13]), Queue: h[14], Key: parseKey(h[16:])}
+	m.Due = coflow.Rate(math.Float64frombits(little.Uint64(h[76:])))
+	switch {
+	case m.Kind < Open || m.Kind > AbortReceive:
+		return fmt.Errorf("%w: unknown kind %d", ErrBadFrame, m.Kind)
+	case !parseOffsets(h[36:], &m.Offset, &m.Bytes, &m.Ready, &m.Want, &m.Owed) || !(m.Due >= 0 && m.Due < maxOffset):
+		return fmt.Errorf("%w: an offset or a rate is out of range", ErrBadFrame)
+	case m.Kind == Data && (length > MaxPayload || coflow.Bytes(length) != m.Bytes), m.Kind != Data && length > MaxText:
+		return fmt.Errorf("%w: a body of %d bytes does not fit its header", ErrBadFrame, length)
+	}
+	var got uint32
+	if m.Kind == Data {
+		if err := from.NextRope(payload, int(length)); err != nil {
+			return err
+		}
+		got = checksum(payload)
+	} else {
+		text, err := from.Next(int(length))
+		if err != nil {
+			return err
+		}
+		m.Text, got = string(text), crc32.Checksum(text, castagnoli)
+	}
+	if got != sum {
+		return fmt.Errorf("%w: its body fails the checksum", ErrBadFrame)
+	}
+	return nil
+}
