@@ -1,0 +1,90 @@
+// Package client is how a job uses a shufflefair cluster: it registers a coflow with the coordinators, streams the
+// coflow's flows through the agents, seals it, and waits until every receiver has its bytes.
+//
+// Every call goes straight to the leader, and repeats itself through a failover until its context ends.
+// A Client is safe for concurrent use, and one is enough for a process.
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+
+	"connectrpc.com/connect"
+
+	apiv1 "github.com/shufflefair/shufflefair/proto/shufflefair/v1"
+)
+
+// Config says which cluster to use, and as whom.
+type Config struct {
+	Coordinators []string // API addresses, as host:port. One is enough, but all are needed to ride out a failover
+	Token        string   // a tenant's or an administrator's
+	CA           []byte   // the cluster's certificate authority, as PEM
+	Agent        string   // the local agent's socket; only streams need it
+
+	// Dial, if set, makes the connections to the coordinators.
+	Dial func(ctx context.Context, network, address string) (net.Conn, error)
+}
+
+// A Client calls one cluster with one token.
+type Client struct {
+	router  *router
+	token   string
+	agent   string
+	coflows apiv1.CoflowServiceClient
+	derived bool // the router is another Client's to close
+}
+
+// New checks the configuration. It connects on first use.
+func New(config Config) (*Client, error) {
+	if len(config.Coordinators) == 0 {
+		return nil, errors.New("no coordinators: set Config.Coordinators to their API addresses")
+	}
+	for _, address := range config.Coordinators {
+		if _, _, err := net.SplitHostPort(address); err != nil {
+			return nil, fmt.Errorf("coordinator %q: write it as host:port", address)
+		}
+	}
+	r, err := newRouter(config)
+	if err != nil {
+		return nil, err
+	}
+	return newClient(r, config.Token, config.Agent), nil
+}
+
+func newClient(r *router, token, agent string) *Client {
+	c := &Client{router: r, token: token, agent: agent}
+	c.coflows = Service(c, apiv1.NewCoflowServiceClient)
+	return c
+}
+
+func (c *Client) derive(token, agent string) *Client {
+	d := newClient(c.router, token, agent)
+	d.derived = true
+	return d
+}
+
+// OnHost returns a client whose streams use the agent at another socket. It shares c's connections to the
+// coordinators, so it works only until c is closed.
+func (c *Client) OnHost(agentSocket string) *Client { return c.derive(c.token, agentSocket) }
+
+// As returns a client that calls with another token. It shares c's connections like one from OnHost.
+func (c *Client) As(token string) *Client { return c.derive(token, c.agent) }
+
+// Close ends the client's calls and streams.
+func (c *Client) Close() error {
+	if !c.derived {
+		c.router.close()
+	}
+	return nil
+}
+
+// Admin returns the administrator's API, with the client's token, routing and retries.
+func (c *Client) Admin() apiv1.AdminServiceClient { return Service(c, apiv1.NewAdminServiceClient) }
+
+// Service builds any of package apiv1's generated clients on c's token, routing and retries.
+func Service[T any](c *Client, build func(connect.HTTPClient, string, ...connect.ClientOption) T) T {
+	return build(bearer{c.router, "Bearer " + c.token}, "https://leader",
+		connect.WithInterceptors(connect.UnaryInterceptorFunc(c.router.retrying)))
+}

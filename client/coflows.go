@@ -1,0 +1,215 @@
+package client
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	mathrand "math/rand/v2"
+	"time"
+
+	"google.golang.org/protobuf/types/known/durationpb"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	"github.com/shufflefair/shufflefair/internal/coflow"
+	apiv1 "github.com/shufflefair/shufflefair/proto/shufflefair/v1"
+)
+
+// An ID names a coflow.
+type ID = coflow.ID
+
+// A FlowID is the job's number for a flow, unique within its coflow and below 2^63.
+type FlowID = coflow.FlowID
+
+// A State is a stage in a coflow's life. It only ever rises; Ended reports whether it is one of the last three.
+type State = coflow.State
+
+// The states.
+const (
+	Queued    = coflow.Queued
+	Active    = coflow.Active
+	Complete  = coflow.Complete
+	Cancelled = coflow.Cancelled
+	Failed    = coflow.Failed
+)
+
+// A Coflow is what the coordinators know of one. Its times are by the leader's clock, and zero until reached.
+type Coflow struct {
+	ID        ID     `json:"id"`
+	Tenant    string `json:"tenant"`
+	Name      string `json:"name"`
+	State     State  `json:"state"`
+	Reason    string `json:"reason,omitempty"` // why it was cancelled or failed
+	Ticket    string `json:"ticket,omitempty"` // the secret that opens its flows; only while it is active, and not from List
+	Sealed    bool   `json:"sealed"`
+	Flows     uint64 `json:"flows"`           // how many the seal names
+	Width     int    `json:"width"`           // how many hosts the job stated
+	Service   int64  `json:"service_bytes"`   // delivered as of the last durable checkpoint, or in all once complete
+	Inherited int64  `json:"inherited_bytes"` // see Registration.Continues
+
+	RegisteredAt time.Time `json:"registered_at"`
+	AdmittedAt   time.Time `json:"admitted_at,omitzero"`
+	EndedAt      time.Time `json:"ended_at,omitzero"`
+}
+
+// A Registration asks for a coflow. It has no size: the scheduler is never told one.
+type Registration struct {
+	// Name is unique within the tenant, so that registering it again returns the same coflow. If empty, one is drawn.
+	Name string
+	// Hosts names where the job expects to send or receive. It is only a hint.
+	Hosts []string
+	// IdleTimeout is how long the coflow may have no open flow before it fails as abandoned; 0 for the cluster's.
+	IdleTimeout time.Duration
+	// Continues names an earlier attempt at the same work, whose place in the queues this one takes over.
+	Continues string
+	// Tenant is for an administrator, who registers on a tenant's behalf.
+	Tenant string
+}
+
+func (r Registration) request() *apiv1.RegisterRequest {
+	request := &apiv1.RegisterRequest{Name: r.Name, Hosts: r.Hosts, Continues: r.Continues, Tenant: r.Tenant}
+	if r.Name == "" {
+		request.Name = rand.Text()
+	}
+	if r.IdleTimeout != 0 {
+		request.IdleTimeout = durationpb.New(r.IdleTimeout)
+	}
+	return request
+}
+
+// Register returns an active coflow and its ticket. It waits through refusals and queueing for as long as ctx allows.
+// If the name belongs to a coflow that has ended, it returns that one, with no ticket, and an *EndedError.
+func (c *Client) Register(ctx context.Context, r Registration) (Coflow, error) {
+	request := r.request()
+	for {
+		cf, err := result(c.coflows.Register(ctx, request))
+		if refusal, refused := errors.AsType[*Refusal](err); refused {
+			select {
+			case <-time.After(refusal.RetryAfter + mathrand.N(refusal.RetryAfter/2+1)):
+				continue
+			case <-c.router.ctx.Done():
+				return cf, ErrClosed
+			case <-ctx.Done():
+				return cf, fmt.Errorf("%w, after: %w", ctx.Err(), refusal)
+			}
+		}
+		for id := cf.ID; err == nil && cf.State == Queued; {
+			cf, err = result(c.coflows.Wait(ctx, &apiv1.WaitRequest{Id: uint64(id), UntilAdmitted: true}))
+		}
+		if err == nil && cf.State.Ended() {
+			err = &EndedError{cf}
+		}
+		return cf, err
+	}
+}
+
+// TryRegister returns the leader's first answer: a coflow, which may be queued, or a *Refusal.
+func (c *Client) TryRegister(ctx context.Context, r Registration) (Coflow, error) {
+	return result(c.coflows.Register(ctx, r.request()))
+}
+
+// A Seal names the flows that must be acknowledged for a coflow to be complete. Flows is the set of their IDs;
+// Tunnels adds every tunnel that agents have taken for it.
+type Seal = coflow.Seal
+
+// FirstFlows names flows 0 to n-1.
+func FirstFlows(n int) Seal { return Seal{Flows: coflow.FirstFlows(n)} }
+
+// Flows names flows one by one, in any order.
+func Flows(ids ...FlowID) (s Seal) {
+	for _, id := range ids {
+		s.Flows.Add(id)
+	}
+	return s
+}
+
+// Seal closes a coflow to any flow that s does not name. The flows that it names need not be open yet.
+func (c *Client) Seal(ctx context.Context, id ID, s Seal) (Coflow, error) {
+	request := &apiv1.SealRequest{Id: uint64(id), Tunnels: s.Tunnels}
+	for _, r := range s.Flows {
+		request.Ranges = append(request.Ranges, &apiv1.FlowRange{First: uint64(r.First), End: uint64(r.End)})
+	}
+	return result(c.coflows.Seal(ctx, request))
+}
+
+// Cancel ends a coflow and its flows. If it has ended already, the result tells how.
+func (c *Client) Cancel(ctx context.Context, id ID, reason string) (Coflow, error) {
+	return result(c.coflows.Cancel(ctx, &apiv1.CancelRequest{Id: uint64(id), Reason: reason}))
+}
+
+// Get looks a coflow up. It reflects every change that was acknowledged before the call.
+func (c *Client) Get(ctx context.Context, id ID) (Coflow, error) {
+	return result(c.coflows.Get(ctx, &apiv1.GetRequest{Id: uint64(id)}))
+}
+
+// Find is Get by name. Only an administrator needs to name the tenant.
+func (c *Client) Find(ctx context.Context, tenant, name string) (Coflow, error) {
+	return result(c.coflows.Get(ctx, &apiv1.GetRequest{Tenant: tenant, Name: name}))
+}
+
+// Wait returns the coflow once it has ended, with an *EndedError unless it is complete.
+func (c *Client) Wait(ctx context.Context, id ID) (Coflow, error) {
+	for {
+		switch cf, err := result(c.coflows.Wait(ctx, &apiv1.WaitRequest{Id: uint64(id)})); {
+		case err != nil || cf.State == Complete:
+			return cf, err
+		case cf.State.Ended():
+			return cf, &EndedError{cf}
+		}
+	}
+}
+
+// A Filter picks coflows. The zero one picks all that the token may see.
+type Filter struct {
+	States []State
+	Tenant string // for an administrator
+	Limit  int    // 0 for no limit
+}
+
+// List returns coflows, newest first.
+func (c *Client) List(ctx context.Context, f Filter) ([]Coflow, error) {
+	const pageSize = 1000
+	request := &apiv1.ListRequest{Tenant: f.Tenant, Limit: pageSize}
+	for _, s := range f.States {
+		request.States = append(request.States, apiv1.State(s))
+	}
+	found := []Coflow{}
+	for {
+		if f.Limit > 0 {
+			request.Limit = uint32(min(f.Limit-len(found), pageSize))
+		}
+		page, err := c.coflows.List(ctx, request)
+		if err != nil {
+			return nil, translate(err)
+		}
+		for _, cf := range page.Coflows {
+			found = append(found, coflowOf(cf))
+		}
+		if request.Before = page.Next; page.Next == 0 || len(found) == f.Limit {
+			return found, nil
+		}
+	}
+}
+
+func result[Answer interface{ GetCoflow() *apiv1.Coflow }](answer Answer, err error) (Coflow, error) {
+	if err != nil {
+		return Coflow{}, translate(err)
+	}
+	return coflowOf(answer.GetCoflow()), nil
+}
+
+func coflowOf(cf *apiv1.Coflow) Coflow {
+	when := func(t *timestamppb.Timestamp) time.Time {
+		if t == nil {
+			return time.Time{}
+		}
+		return t.AsTime()
+	}
+	return Coflow{
+		ID: ID(cf.GetId()), Tenant: cf.GetTenant(), Name: cf.GetName(), State: State(cf.GetState()), Reason: cf.GetReason(),
+		Ticket: cf.GetTicket(), Sealed: cf.GetSealed(), Flows: cf.GetFlows(), Width: int(cf.GetWidth()),
+		Service: cf.GetServiceBytes(), Inherited: cf.GetInheritedBytes(),
+		RegisteredAt: when(cf.GetRegisteredAt()), AdmittedAt: when(cf.GetAdmittedAt()), EndedAt: when(cf.GetEndedAt()),
+	}
+}
+

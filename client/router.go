@@ -1,0 +1,247 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"net/http"
+	"sync"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/shufflefair/shufflefair/internal/trust"
+	apiv1 "github.com/shufflefair/shufflefair/proto/shufflefair/v1"
+)
+
+const (
+	firstPause = 5 * time.Millisecond
+	lastPause  = 250 * time.Millisecond
+	// patience is how long a connection may be silent before it is pinged, and a ping or a dial may go unanswered.
+	// It matters only when the way to a healthy leader breaks: a leader that stops is replaced much sooner.
+	patience = 2 * time.Second
+)
+
+// ErrClosed is the error of calls on a closed client.
+var ErrClosed = errors.New("the client is closed")
+
+// A router finds the leader. A paused or cut-off leader fails no call, it only never answers, so waiting for a timeout
+// would have to choose between slow failovers and false alarms. Instead the router keeps a WatchLeader call open to
+// every member, and when any of them tells of a later term it takes back the calls that are waiting on the old one.
+type router struct {
+	transport *http.Transport
+	members   []*member
+	ctx       context.Context
+	stop      context.CancelFunc
+	start     sync.Once
+	watchers  sync.WaitGroup
+
+	mu      sync.Mutex
+	changed chan struct{}
+}
+
+type member struct {
+	address string
+
+	// Under the router's lock.
+	view   *apiv1.Leadership // nil while it cannot be reached
+	err    error             // why not
+	calls  context.Context   // ends when the calls sent to it should go elsewhere
+	recall context.CancelFunc
+}
+
+func newRouter(config Config) (*router, error) {
+	security, err := trust.ClientTLS(config.CA)
+	if err != nil {
+		return nil, err
+	}
+	r := &router{changed: make(chan struct{})}
+	r.ctx, r.stop = context.WithCancel(context.Background())
+	r.transport = &http.Transport{
+		DialContext:         config.Dial,
+		TLSClientConfig:     security,
+		TLSHandshakeTimeout: 5 * patience,
+		DisableCompression:  true,
+		Protocols:           new(http.Protocols),
+		HTTP2:               &http.HTTP2Config{SendPingTimeout: patience, PingTimeout: patience},
+	}
+	r.transport.Protocols.SetHTTP2(true)
+	if config.Dial == nil {
+		r.transport.DialContext = (&net.Dialer{Timeout: patience}).DialContext
+	}
+	for _, address := range config.Coordinators {
+		m := &member{address: address}
+		m.calls, m.recall = context.WithCancel(r.ctx)
+		r.members = append(r.members, m)
+	}
+	return r, nil
+}
+
+func (r *router) close() {
+	r.stop()
+	r.start.Do(func() {})
+	r.watchers.Wait()
+	r.transport.CloseIdleConnections()
+}
+
+func (r *router) watch(m *member) {
+	api := apiv1.NewCoflowServiceClient(&http.Client{Transport: r.transport}, "https://"+m.address)
+	var known *apiv1.Leadership
+	for failures := 0; r.ctx.Err() == nil; {
+		answer, err := api.WatchLeader(r.ctx, &apiv1.WatchLeaderRequest{Known: known})
+		known = answer.GetLeadership()
+		r.learn(m, known, err)
+		if err == nil {
+			failures = 0
+			continue
+		}
+		r.pause(r.ctx, failures, nil)
+		failures++
+	}
+}
+
+// term is that of the leader whom the member knows, or 0.
+func (m *member) term() uint64 {
+	if m.view.GetLeader() == "" {
+		return 0
+	}
+	return m.view.GetTerm()
+}
+
+func (r *router) learn(from *member, view *apiv1.Leadership, err error) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	from.view, from.err = view, err
+	for _, m := range r.members {
+		if m.term() < from.term() {
+			m.recall()
+			m.calls, m.recall = context.WithCancel(r.ctx)
+		}
+	}
+	close(r.changed)
+	r.changed = make(chan struct{})
+}
+
+// A route is where to send one attempt.
+type route struct {
+	address  string
+	recalled context.Context
+	changed  <-chan struct{}
+}
+
+// pick prefers the leader of the latest term, then a member that can forward to it, then any that answers.
+// Attempts take turns among equals.
+func (r *router) pick(attempt int) (route, error) {
+	r.start.Do(func() {
+		for _, m := range r.members {
+			r.watchers.Go(func() { r.watch(m) })
+		}
+	})
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	var best *member
+	for i := range r.members {
+		m := r.members[(attempt+i)%len(r.members)]
+		if m.view != nil && (best == nil || m.term() > best.term() || m.term() == best.term() && m.view.Leading) {
+			best = m
+		}
+	}
+	if best == nil {
+		return route{changed: r.changed}, r.unreachable()
+	}
+	return route{best.address, best.calls, r.changed}, nil
+}
+
+// unreachable explains why no member answers. It is worth waiting unless all of them belong to another cluster.
+func (r *router) unreachable() error {
+	code, problem := connect.CodeFailedPrecondition, errors.New("no coordinator answers")
+	for _, m := range r.members {
+		problem = fmt.Errorf("%w; %s: %v", problem, m.address, cmp.Or(errors.Unwrap(m.err), errors.New("no answer yet")))
+		if !errors.As(m.err, new(*tls.CertificateVerificationError)) {
+			code = connect.CodeUnavailable
+		}
+	}
+	return connect.NewError(code, problem)
+}
+
+// pause backs off after some failures, or until there is news.
+func (r *router) pause(ctx context.Context, failures int, news <-chan struct{}) {
+	d := min(firstPause<<min(failures, 10), lastPause)
+	select {
+	case <-time.After(d/2 + rand.N(d/2)):
+	case <-news:
+	case <-ctx.Done():
+	case <-r.ctx.Done():
+	}
+}
+
+// persist calls try with the best route until a leader has answered, or ctx ends.
+func (r *router) persist(ctx context.Context, try func(route) error) error {
+	var last error
+	for attempt := 0; ; attempt++ {
+		to, err := r.pick(attempt)
+		if err == nil {
+			err = try(to)
+			if err == nil || connect.IsWireError(err) && connect.CodeOf(err) != connect.CodeUnavailable && !expired(ctx) {
+				return err
+			}
+		} else if connect.CodeOf(err) != connect.CodeUnavailable {
+			return err
+		}
+		if !expired(ctx) {
+			last = err
+		}
+		r.pause(ctx, attempt, to.changed)
+		switch {
+		case r.ctx.Err() != nil:
+			return ErrClosed
+		case ctx.Err() != nil && last != nil:
+			return fmt.Errorf("%w, after: %v", ctx.Err(), last)
+		case ctx.Err() != nil:
+			return ctx.Err()
+		}
+	}
+}
+
+// expired also covers the moment in which the server has seen the deadline pass and the context's timer has not.
+func expired(ctx context.Context) bool {
+	deadline, bounded := ctx.Deadline()
+	return ctx.Err() != nil || bounded && !time.Now().Before(deadline)
+}
+
+type addressKey struct{}
+
+func (r *router) retrying(call connect.UnaryFunc) connect.UnaryFunc {
+	return func(ctx context.Context, request connect.AnyRequest) (answer connect.AnyResponse, err error) {
+		err = r.persist(ctx, func(to route) error {
+			ctx, cancel := context.WithCancel(context.WithValue(ctx, addressKey{}, to.address))
+			defer cancel()
+			defer context.AfterFunc(to.recalled, cancel)()
+			answer, err = call(ctx, request)
+			return err
+		})
+		return answer, err
+	}
+}
+
+// A bearer sends requests with one token to the member that the router chose.
+type bearer struct {
+	router        *router
+	authorization string
+}
+
+func (b bearer) Do(request *http.Request) (*http.Response, error) {
+	address, chosen := request.Context().Value(addressKey{}).(string)
+	if !chosen { // a stream, which cannot be repeated
+		if err := b.router.persist(request.Context(), func(to route) error { address = to.address; return nil }); err != nil {
+			return nil, err
+		}
+	}
+	request.URL.Host, request.Host = address, address
+	request.Header.Set("Authorization", b.authorization)
+	return b.router.transport.RoundTrip(request)
+}

@@ -1,0 +1,5 @@
+// Package apiv1 is the coordinators' API, generated from the .proto files beside it. Package client is the easier way
+// to call it from Go.
+package apiv1
+
+//go:generate go -C ../.. tool -modfile=../tools/buf.mod buf generate
