@@ -212,4 +212,3 @@ func coflowOf(cf *apiv1.Coflow) Coflow {
 		RegisteredAt: when(cf.GetRegisteredAt()), AdmittedAt: when(cf.GetAdmittedAt()), EndedAt: when(cf.GetEndedAt()),
 	}
 }
-

@@ -4,6 +4,7 @@ package coflow
 import (
 	"fmt"
 	"math"
+	"slices"
 	"time"
 )
 
@@ -97,12 +98,26 @@ const (
 // Ended reports whether the coflow can carry no more flows.
 func (s State) Ended() bool { return s >= Complete }
 
+var stateNames = []string{"unknown", "queued", "active", "complete", "cancelled", "failed", "forgotten"}
+
 func (s State) String() string {
-	names := [...]string{"unknown", "queued", "active", "complete", "cancelled", "failed", "forgotten"}
-	if int(s) >= len(names) {
+	if int(s) >= len(stateNames) {
 		return fmt.Sprintf("state(%d)", uint8(s))
 	}
-	return names[s]
+	return stateNames[s]
+}
+
+// MarshalText is String.
+func (s State) MarshalText() ([]byte, error) { return []byte(s.String()), nil }
+
+// UnmarshalText is the inverse of String.
+func (s *State) UnmarshalText(name []byte) error {
+	i := slices.Index(stateNames, string(name))
+	if i < 0 {
+		return fmt.Errorf("unknown state %q: use queued, active, complete, cancelled or failed", name)
+	}
+	*s = State(i)
+	return nil
 }
 
 // A Ticket is what an agent needs to know to schedule a coflow's flows before any lease mentions it.
