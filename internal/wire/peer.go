@@ -44,8 +44,9 @@ type Flags uint8
 
 // The flags.
 const (
-	Fin     Flags = 1 << iota // from the sender: Ready is the flow's end
-	Stalled                   // from the receiver: its reader is not reading
+	Fin      Flags = 1 << iota // from the sender: Ready is the flow's end
+	Stalled                    // from the receiver: its reader is not reading
+	Starving                   // the coflow is close to a stall, so a few bytes of this flow go before all else
 )
 
 // A Message is one step in the conversation about a flow. A Data message's payload travels beside it.

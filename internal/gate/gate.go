@@ -1,0 +1,261 @@
+// Package gate is the keeper of one port. Every byte through the port is granted here and nowhere else, which makes the
+// port's capacity a local fact: a stale lease can make a gate unfair for a moment, but cannot make it grant too much.
+//
+// A gate sees a flow as a Lane, a coflow as a Member and a tenant as an Account. Its user keeps the lanes that wait for
+// something in a Line, and asks the gate who is first.
+package gate
+
+import (
+	"math/bits"
+	"time"
+
+	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/knob"
+	"github.com/shufflefair/shufflefair/internal/policy"
+)
+
+var (
+	// FrameTime is the most that one grant takes of the port, and so how long an urgent flow may have to wait for it.
+	FrameTime = knob.D("frame", 500)
+	// patience is how much of the port the top queues may take while the slice waits.
+	patience = knob.D("patience", 50000)
+)
+
+// Terms are what a lease, or the lack of one, tells a gate.
+type Terms struct {
+	Rules    *policy.Rules
+	Capacity coflow.Rate
+	Floor    bool
+	MaxFrame coflow.Bytes // or 0
+}
+
+// A Gate divides one port.
+type Gate struct {
+	terms  Terms
+	frame  coflow.Bytes
+	bucket bucket
+	ledger *ledger // only where credit comes back
+	grants uint64
+
+	members  []*Member
+	accounts []*Account
+	slice    sliceClock
+	owed     int          // lanes
+	passed   coflow.Bytes // by the top queues while lanes were owed, less what the slice has had since
+
+	resting  []*Lane // at the floor, those that have had their rate
+	nextPlan coflow.Time
+
+	shares    [policy.Levels]float64 // under Aalo, each level's service over its weight
+	lastShare float64
+
+	Granted coflow.Bytes
+}
+
+// New returns an idle gate.
+func New(now coflow.Time, side coflow.Side, t Terms) *Gate {
+	g := &Gate{nextPlan: coflow.Never}
+	if side == coflow.Ingress {
+		g.ledger = &ledger{slot: int64(now / slotTime)}
+	}
+	g.bucket.free = now - depth
+	g.Obey(now, t)
+	return g
+}
+
+// Obey replaces the gate's terms.
+func (g *Gate) Obey(now coflow.Time, t Terms) {
+	if t == g.terms {
+		return
+	}
+	g.slice.advance(now)
+	rulesChanged := t.Rules != g.terms.Rules
+	g.terms, g.slice.capacity = t, t.Capacity
+	g.bucket.rate = t.Capacity
+	if t.Floor {
+		g.bucket.rate /= 2
+	}
+	g.frame = max(1, t.Capacity.Over(FrameTime))
+	if t.MaxFrame > 0 {
+		g.frame = min(g.frame, t.MaxFrame)
+	}
+	if rulesChanged {
+		for _, m := range g.members {
+			m.queue = 0
+			g.Place(now, m, 0, m.factor, 0)
+			g.rerank(m)
+		}
+	}
+}
+
+// Frame is the largest grant.
+func (g *Gate) Frame() coflow.Bytes { return g.frame }
+
+// Capacity is the port's, whether or not the gate is at the floor.
+func (g *Gate) Capacity() coflow.Rate { return g.terms.Capacity }
+
+// First returns the lane of a line that is served next, or nil.
+func (g *Gate) First(line *Line) *Lane {
+	waiting := line.levels
+	if g.terms.Rules.Variant.Has(coflow.CentralOnly) && !g.terms.Floor {
+		waiting &= 1<<policy.Owed | 1<<policy.Planned
+	}
+	if waiting == 0 {
+		return nil
+	}
+	return line.heaps[g.pick(waiting)][0].lane
+}
+
+// Before reports whether a is served before b. Any lane is before nil.
+func (g *Gate) Before(a, b *Lane) bool {
+	switch {
+	case b == nil:
+		return true
+	case a.rank.Level == b.rank.Level:
+		return a.rank.Before(b.rank)
+	}
+	return g.pick(1<<a.rank.Level|1<<b.rank.Level) == a.rank.Level
+}
+
+// Outranks reports whether a is served before b by more than a turn.
+func (g *Gate) Outranks(a, b *Lane) bool { return !a.rank.Peers(b.rank) && g.Before(a, b) }
+
+func (g *Gate) pick(waiting uint16) policy.Level {
+	best := policy.Level(bits.TrailingZeros16(waiting))
+	if g.terms.Rules.Policy == coflow.Aalo {
+		for rest := waiting & (waiting - 1); rest != 0; rest &= rest - 1 {
+			if l := policy.Level(bits.TrailingZeros16(rest)); g.share(l) < g.share(best) {
+				best = l
+			}
+		}
+	} else if best == policy.Express && waiting&(1<<policy.Owed) != 0 && g.passed >= g.bucket.rate.Over(patience) {
+		return policy.Owed
+	}
+	return best
+}
+
+var aaloLag = knob.F("aalolag", 1)
+
+// share is a level's weighted service. A level that was away may claim only a little of what it missed.
+func (g *Gate) share(l policy.Level) float64 {
+	return max(g.shares[l], g.lastShare-aaloLag*float64(g.frame))
+}
+
+// Quota is the most that a lane may have in one grant.
+func (g *Gate) Quota(l *Lane) coflow.Bytes {
+	if m := l.member; m.queue == 0 && m.leaves-m.bytes < g.frame {
+		return max(m.leaves-m.bytes, g.frame/8, 1) // a wide coflow must not ride the top queue for a whole frame
+	}
+	return g.frame
+}
+
+// Opens returns when the port has room for n bytes of a lane. A time that is not after now means at once.
+func (g *Gate) Opens(now coflow.Time, l *Lane, n coflow.Bytes) coflow.Time {
+	at := g.bucket.opens(g.Urgent(l))
+	if g.ledger != nil && at <= now {
+		return g.ledger.opens(now, n, g.terms.Capacity, g.Urgent(l))
+	}
+	return at
+}
+
+// Idle returns when the port will have nothing left to send.
+func (g *Gate) Idle() coflow.Time { return g.bucket.free }
+
+// Urgent reports whether a lane may use the reserves that the gate keeps back from large coflows.
+func (g *Gate) Urgent(l *Lane) bool {
+	return l.rank.Level == policy.Express || l.rank.Level == policy.Owed && g.passed >= g.bucket.rate.Over(patience)
+}
+
+// Grant charges n bytes to a lane. The caller has asked Opens.
+func (g *Gate) Grant(now coflow.Time, l *Lane, n coflow.Bytes) {
+	g.grants++
+	g.Granted += n
+	g.bucket.take(now, n)
+	if g.ledger != nil {
+		g.ledger.add(n)
+	}
+	if g.terms.Floor {
+		l.wakes = max(l.wakes, now-depth) + (g.terms.Capacity * coflow.Rate(2*g.terms.Rules.Slice)).Time(n)
+		if l.wakes > now && !l.resting {
+			l.resting, g.resting = true, append(g.resting, l)
+		}
+	}
+	level := l.rank.Level
+	l.standing.Served = g.grants
+	g.charge(l, level, n)
+	if g.terms.Rules.Policy == coflow.Aalo {
+		g.lastShare = max(g.lastShare, g.share(level))
+		g.shares[level] = g.share(level) + float64(n)/level.Weight()
+	} else {
+		g.paceSlice(level, n)
+	}
+}
+
+// Refund takes back a grant that was not used. The ledger keeps it: the promise counts every grant.
+func (g *Gate) Refund(l *Lane, n coflow.Bytes) {
+	if !g.terms.Floor {
+		g.bucket.give(n)
+	}
+	if g.terms.Rules.Policy == coflow.Aalo {
+		g.shares[l.rank.Level] -= float64(n) / l.rank.Level.Weight()
+	}
+	g.charge(l, l.rank.Level, -n)
+}
+
+func (g *Gate) charge(l *Lane, level policy.Level, n coflow.Bytes) {
+	l.standing.Passed += n
+	l.balance -= float64(n)
+	m := l.member
+	m.bytes += n
+	changed := m.bytes >= m.leaves && g.demote(m)
+	if level == policy.Planned && g.terms.Rules.Policy != coflow.Aalo {
+		m.planned -= n
+		changed = changed || m.planned <= 0
+	}
+	if changed {
+		g.rerank(m)
+	}
+	if g.terms.Rules.Promises() && (level == policy.Express || level == policy.Heavy) {
+		g.spend(m.account, n)
+	}
+	g.refresh(l)
+}
+
+// Tick does what is due, and returns when it next has something to do.
+func (g *Gate) Tick(now coflow.Time) coflow.Time {
+	if now >= g.nextPlan {
+		g.payPlans(now)
+	}
+	next := g.nextPlan
+	for i := 0; i < len(g.resting); {
+		l := g.resting[i]
+		if l.wakes > now && g.terms.Floor {
+			next = min(next, l.wakes)
+			i++
+			continue
+		}
+		g.resting[i] = g.resting[len(g.resting)-1]
+		g.resting = g.resting[:len(g.resting)-1]
+		l.resting = false
+		g.refresh(l)
+	}
+	return next
+}
+
+// planPeriod is how often planned rates are paid out. Finer would have each gate reorder its lanes for every frame.
+var planPeriod time.Duration = knob.D("planperiod", 10000)
+
+func (g *Gate) payPlans(now coflow.Time) {
+	g.nextPlan = coflow.Never
+	for _, m := range g.members {
+		if m.rate == 0 {
+			continue
+		}
+		g.nextPlan = now + planPeriod
+		pay, was := m.rate.Over(planPeriod), m.planned > 0
+		m.planned = min(m.planned+pay, 2*pay)
+		if was != (m.planned > 0) {
+			g.rerank(m)
+		}
+	}
+}

@@ -1,0 +1,178 @@
+package gate
+
+import (
+	"math"
+	"slices"
+
+	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/policy"
+)
+
+// A Member is a coflow at a gate.
+type Member struct {
+	account *Account
+	lanes   []*Lane
+	index   int // in the gate's members, while it has lanes
+
+	queue  uint8
+	factor float64
+	bytes  coflow.Bytes // through this port, with any that were inherited
+	leaves coflow.Bytes // the count at which this port alone demotes it
+
+	rate    coflow.Rate
+	planned coflow.Bytes // what is left of its planned rate
+
+	backlogged int // lanes
+}
+
+// NewMember starts a coflow in the top queue, unless it has inherited service.
+func (g *Gate) NewMember(now coflow.Time, t coflow.Ticket) Member {
+	m := Member{bytes: t.Inherited}
+	g.Place(now, &m, 0, g.terms.Rules.Factor(policy.Shape{Ports: int(t.Width)}), 0)
+	return m
+}
+
+// Queue is the lower of where the leader and this port's own count put the coflow.
+func (m *Member) Queue() uint8 { return m.queue }
+
+// Backlogged reports whether any of its lanes is.
+func (m *Member) Backlogged() bool { return m.backlogged > 0 }
+
+// Throttled reports whether the coflow waits because its tenant has used its allowance.
+func (m *Member) Throttled() bool {
+	return m.account != nil && m.queue < policy.TopQueues && m.account.level == policy.Spent
+}
+
+// Lanes are the coflow's flows at the gate.
+func (m *Member) Lanes() []*Lane { return m.lanes }
+
+// Place takes the leader's view of a coflow.
+func (g *Gate) Place(now coflow.Time, m *Member, queue uint8, factor float64, rate coflow.Rate) {
+	was, wasPlanned := m.queue, m.planned > 0
+	m.queue, m.factor = min(queue, g.terms.Rules.Lowest()), max(factor, 1e-3)
+	g.demote(m)
+	if rate == 0 {
+		m.planned = 0
+	} else if m.rate == 0 {
+		m.planned = rate.Over(planPeriod)
+		g.nextPlan = min(g.nextPlan, now+planPeriod)
+	}
+	m.rate = rate
+	if m.queue != was || wasPlanned != (m.planned > 0) {
+		g.rerank(m)
+	}
+}
+
+// demote acts on the port's own count, which needs no coordinator, and reports whether the coflow fell.
+func (g *Gate) demote(m *Member) bool {
+	was := m.queue
+	m.queue = max(m.queue, g.terms.Rules.Queue(float64(m.bytes)*m.factor))
+	m.leaves = coflow.Bytes(min(math.Ceil(g.terms.Rules.Threshold(m.queue)/m.factor), 1<<62))
+	return m.queue != was
+}
+
+// A Lane is a flow at a gate.
+type Lane struct {
+	Flow any // its user's
+
+	member   *Member
+	rank     policy.Rank
+	line     *Line // the one that it waits in, if any
+	index    int   // in that line's heap, if queued
+	queued   bool
+	resting  bool
+	wakes    coflow.Time
+	standing policy.Standing
+	owedTo   coflow.Bytes // it is served from the slice until this much has passed
+
+	entitlement
+}
+
+// Joined reports whether the lane is at a gate.
+func (l *Lane) Joined() bool { return l.member != nil }
+
+// Join brings a flow to the gate, at an offset.
+func (g *Gate) Join(l *Lane, m *Member, t coflow.Ticket, key coflow.FlowKey, offset coflow.Bytes) {
+	if len(m.lanes) == 0 {
+		m.account = g.account(t)
+		m.account.members++
+		m.index, g.members = len(g.members), append(g.members, m)
+	}
+	m.lanes = append(m.lanes, l)
+	l.member, l.standing = m, policy.Standing{Key: key, Passed: offset}
+	g.refresh(l)
+}
+
+// Leave takes a flow away.
+func (g *Gate) Leave(now coflow.Time, l *Lane) {
+	g.Backlog(now, l, false)
+	g.Seek(l, l.standing.Passed)
+	g.Wait(l, nil)
+	m := l.member
+	i := slices.Index(m.lanes, l)
+	m.lanes, l.member = slices.Delete(m.lanes, i, i+1), nil
+	if len(m.lanes) == 0 {
+		m.account.members--
+		m.account, m.rate, m.planned = nil, 0, 0
+		last := len(g.members) - 1
+		g.members[m.index], g.members[last].index = g.members[last], m.index
+		g.members[last] = nil
+		g.members = g.members[:last]
+	}
+}
+
+// Seek tells the gate that a flow starts again from an offset.
+func (g *Gate) Seek(l *Lane, offset coflow.Bytes) {
+	l.standing.Passed, l.owedTo = offset, 0
+	g.refresh(l)
+}
+
+// Wait moves a lane to a line, or out of any.
+func (g *Gate) Wait(l *Lane, line *Line) {
+	if l.line == line {
+		return
+	}
+	l.dequeue()
+	l.line = line
+	l.enqueue()
+}
+
+// refresh gives a lane the place that its standing now deserves.
+func (g *Gate) refresh(l *Lane) {
+	m, s := l.member, &l.standing
+	if m == nil {
+		return
+	}
+	if owed := s.Passed < l.owedTo; owed != s.Owed {
+		s.Owed = owed
+		if g.owed--; owed {
+			g.owed += 2
+		}
+	}
+	s.Queue, s.Allowance, s.Planned = m.queue, m.account.level, m.planned > 0
+	if rank := g.terms.Rules.Rank(s); rank != l.rank || l.resting {
+		l.dequeue()
+		l.rank = rank
+	}
+	l.enqueue()
+}
+
+func (g *Gate) rerank(m *Member) {
+	for _, l := range m.lanes {
+		g.refresh(l)
+	}
+}
+
+func (l *Lane) enqueue() {
+	if l.line != nil && !l.queued && !l.resting {
+		l.queued = true
+		l.line.push(l)
+	}
+}
+
+func (l *Lane) dequeue() {
+	if l.queued {
+		l.queued = false
+		l.line.remove(l)
+	}
+}

@@ -1,0 +1,162 @@
+package gate
+
+import (
+	"time"
+
+	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/knob"
+	"github.com/shufflefair/shufflefair/internal/policy"
+)
+
+// The slice is kept as a debt and not as a standing reservation. Each end of a flow accrues what its own port owes the
+// flow, and everything that the flow moves pays that off. Only when both ends have owed it for a while is it served
+// from the slice, so the slice costs nothing where the queues already give a tenant its share.
+
+const (
+	// ReviewPeriod is how often Review must be called while a gate has lanes.
+	ReviewPeriod = 100 * time.Millisecond
+	// slack is how much more than the promised slice accrues.
+	slack = 1.2
+	// A debt is claimed after this many reviews. With credit, it stays under the 1 s that the promise forgives.
+	claimAfter = 4
+	// credit is how far a flow may get ahead of its share. Paying ahead makes for few grants, and large ones.
+	credit = 400 * time.Millisecond
+	// A debt that is older than one to two times this many reviews was the other end's to refuse, and lapses.
+	memory = 7
+)
+
+// A sliceClock counts the bytes that one unit of weight has been due of the whole port.
+type sliceClock struct {
+	capacity   coflow.Rate
+	weights    float64 // of the backlogged tenants
+	backlogged int     // tenants
+	perWeight  float64
+	at         coflow.Time
+}
+
+func (c *sliceClock) advance(now coflow.Time) {
+	if c.backlogged > 0 {
+		c.perWeight += float64(c.capacity) * (now - c.at).Seconds() / c.weights
+	}
+	c.at = now
+}
+
+// An entitlement is what a port owes a lane.
+type entitlement struct {
+	backlogged bool
+	mark       float64    // its account's perLane, when it last accrued
+	balance    float64    // accrued less passed
+	recent     [2]float64 // accrued in this stretch of memory and the last
+	reviews    uint8      // in this stretch
+	behind     uint8      // reviews in a row with a debt
+}
+
+// Backlog says whether a lane has bytes ready and a reader for them.
+func (g *Gate) Backlog(now coflow.Time, l *Lane, backlogged bool) {
+	if l.backlogged == backlogged {
+		return
+	}
+	g.accrue(now, l)
+	l.backlogged = backlogged
+	change := -1
+	if backlogged {
+		change = 1
+	}
+	a := l.member.account
+	l.member.backlogged += change
+	a.backlogged += change
+	if a.backlogged == max(change, 0) { // its first lane has come, or its last has gone
+		g.slice.backlogged += change
+		g.slice.weights += float64(change) * a.weight
+		if g.slice.backlogged == 0 {
+			g.slice.weights = 0 // rounding must not add up
+		}
+	}
+}
+
+func (g *Gate) accrue(now coflow.Time, l *Lane) {
+	a := l.member.account
+	g.settle(now, a)
+	if l.backlogged {
+		due := (a.perLane - l.mark) * g.terms.Rules.Slice * slack
+		l.balance += due
+		l.recent[0] += due
+	}
+	l.mark = a.perLane
+}
+
+// Due is a lane's part of the slice on this port, as things stand.
+func (g *Gate) Due(l *Lane) coflow.Rate {
+	if !l.backlogged {
+		return 0
+	}
+	a := l.member.account
+	return g.terms.Capacity * coflow.Rate(g.terms.Rules.Slice*a.weight/g.slice.weights/float64(a.backlogged))
+}
+
+// Claim reviews a lane, and returns its debt if that has stood for too long.
+func (g *Gate) Claim(now coflow.Time, l *Lane) coflow.Bytes {
+	debt := g.debt(now, l)
+	if l.reviews++; l.reviews == memory {
+		l.reviews, l.recent = 0, [2]float64{0, l.recent[0]}
+	}
+	if debt == 0 {
+		l.behind = 0
+		return 0
+	}
+	if l.behind = min(l.behind+1, claimAfter); l.behind < claimAfter || !l.backlogged {
+		return 0
+	}
+	l.behind = 1 // the claim is repeated sooner than it is first made, as the other end may not have agreed yet
+	return debt
+}
+
+func (g *Gate) debt(now coflow.Time, l *Lane) coflow.Bytes {
+	if !g.terms.Rules.Promises() {
+		return 0
+	}
+	g.accrue(now, l)
+	l.balance = min(max(l.balance, -float64(g.Due(l).Over(credit))), l.recent[0]+l.recent[1])
+	return coflow.Bytes(max(l.balance, 0))
+}
+
+// Agree answers the other end's claim: the lane is served from the slice for as much as both ends owe it.
+func (g *Gate) Agree(now coflow.Time, l *Lane, claim coflow.Bytes, theirDue coflow.Rate, starving bool) {
+	owed := min(claim, g.debt(now, l))
+	if owed > 0 {
+		owed += min(g.frame, min(g.Due(l), theirDue).Over(credit))
+	}
+	if starving {
+		owed = max(owed, g.frame/16, 1)
+	}
+	if owed > 0 {
+		g.Owe(l, l.standing.Passed+owed, starving && owed <= g.frame)
+	}
+}
+
+// Owe serves a lane from the slice up to an offset.
+func (g *Gate) Owe(l *Lane, upTo coflow.Bytes, starving bool) {
+	if upTo > l.owedTo {
+		l.owedTo, l.standing.Starving = upTo, starving
+		g.refresh(l)
+	}
+}
+
+// Owed returns the offset up to which a lane is served from the slice, and whether that is to prevent a stall.
+func (l *Lane) Owed() (upTo coflow.Bytes, starving bool) { return l.owedTo, l.standing.Starving }
+
+// paceSlice lets the top queues pass the slice for a while, and from then on interleaves the two so that the slice has
+// up to twice its rate, and can catch up.
+func (g *Gate) paceSlice(level policy.Level, n coflow.Bytes) {
+	switch {
+	case level == policy.Express && g.owed > 0:
+		g.passed = min(g.passed+n, g.bucket.rate.Over(2*patience))
+	case level == policy.Owed:
+		part := min(2*g.terms.Rules.Slice*float64(g.terms.Capacity/g.bucket.rate), 0.95)
+		g.passed = max(g.passed-coflow.Bytes(float64(n)*(1-part)/part), 0)
+	case level != policy.Express && g.owed == 0:
+		g.passed = max(g.passed-n, 0)
+	}
+}
+
+var _ = knob.F

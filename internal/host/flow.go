@@ -1,0 +1,65 @@
+package host
+
+import (
+	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/gate"
+)
+
+// A flow is what the two ends of a stream have in common.
+type flow struct {
+	Key   coflow.FlowKey
+	Peer  coflow.Host
+	Owner any // the shell's
+
+	use   *use
+	index int // in its flows
+	ended bool
+
+	offset  coflow.Bytes // of the next byte to send or receive
+	ready   coflow.Bytes // the sender has bytes up to here
+	want    coflow.Bytes // and asks for credit up to here
+	credit  coflow.Bytes // given, and neither used nor returned
+	fin     bool         // ready is the end
+	stalled bool         // the reader is absent or not reading
+	linked  bool         // it is open on the present link
+	stirred bool         // it has been backlogged since the last review
+	moving  bool         // what the leader is told of that
+
+	creditAt coflow.Time // since when its credit has lain unused
+	lostAt   coflow.Time // since when its other end has not been heard, or Never
+
+	lane gate.Lane
+}
+
+func (f *flow) common() *flow { return f }
+
+// flows holds one side's flows. Walking them goes by a slice, since a map's order would make runs differ.
+type flows[F interface{ common() *flow }] struct {
+	all   []F
+	byKey map[coflow.FlowKey]F
+}
+
+func newFlows[F interface{ common() *flow }]() flows[F] {
+	return flows[F]{byKey: map[coflow.FlowKey]F{}}
+}
+
+func (s *flows[F]) add(f F) {
+	f.common().index, s.all = len(s.all), append(s.all, f)
+	s.byKey[f.common().Key] = f
+}
+
+func (s *flows[F]) remove(f F) {
+	var none F
+	i, last := f.common().index, len(s.all)-1
+	s.all[i] = s.all[last]
+	s.all[i].common().index = i
+	s.all[last], s.all = none, s.all[:last]
+	delete(s.byKey, f.common().Key)
+}
+
+// each visits every flow, and lets the visitor remove the one that it is given.
+func (s *flows[F]) each(visit func(F)) {
+	for i := len(s.all) - 1; i >= 0; i-- {
+		visit(s.all[i])
+	}
+}

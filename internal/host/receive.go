@@ -1,0 +1,394 @@
+package host
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/gate"
+	"github.com/shufflefair/shufflefair/internal/knob"
+	"github.com/shufflefair/shufflefair/internal/trace"
+	"github.com/shufflefair/shufflefair/internal/wire"
+)
+
+var (
+	// What senders may release at once is the credit that they hold plus the gate's burst, and must stay under 5 ms of
+	// the port. Large coflows stop short of the cap, so that their idle credit never shuts a small one out.
+	urgentCredit = knob.D("ucredit", 3400)
+	bulkCredit   = knob.D("bcredit", 2500)
+)
+
+// expiry is how long credit may be out before it no longer counts against the cap, so that a sender that is dead,
+// paused or far away cannot pin the port. It is still honoured if the bytes come.
+const expiry = 20 * time.Millisecond
+
+// An Inbound is the receiving end of a flow.
+type Inbound struct {
+	flow
+	Header string
+
+	opened   bool // by a peer, at some time
+	reader   bool
+	held     coflow.Bytes // by the reader
+	acked    coflow.Bytes // held, as the sender last heard it
+	limit    coflow.Bytes // the reader has room up to here
+	counted  coflow.Bytes // of its credit, what has not expired
+	listed   bool         // it is among the receiver's debtors
+	finished bool         // the shell has been told
+	due      coflow.Rate  // its part of the slice at the sender
+	reviewed coflow.Bytes // offset, at the last review
+}
+
+type receiver struct {
+	inbound     flows[*Inbound]
+	asking      gate.Line
+	outstanding coflow.Bytes // credit that has not expired
+	debtors     []*Inbound   // may have such credit
+	arrived     []*Inbound   // whole, since the last step
+	nextExpiry  coflow.Time
+}
+
+// Attach gives a flow its reader, which holds the bytes below from and has room up to limit.
+func (h *Host) Attach(now coflow.Time, t coflow.Ticket, key coflow.FlowKey, from, limit coflow.Bytes) (*Inbound, error) {
+	u, in := h.ticketedUse(now, t), h.inbound.byKey[key]
+	if in == nil {
+		if err := h.admit(u, key, coflow.Ingress, len(h.inbound.all)); err != nil {
+			return nil, err
+		}
+		in = h.newInbound(u, key)
+		if from > 0 {
+			in.lostAt = now // it had a sender once, which must come back
+		}
+	} else if in.reader {
+		return nil, fmt.Errorf("%v has a reader: %w", key, ErrDuplicateFlow)
+	}
+	asked := in.offset == from
+	in.reader, in.offset, in.held, in.acked, in.reviewed, in.limit = true, from, from, from, from, limit
+	h.gates[coflow.Ingress].Join(&in.lane, &u.ports[coflow.Ingress].member, u.ticket, key, from)
+	if in.linked {
+		h.answerOpen(now, in, asked)
+	}
+	return in, nil
+}
+
+func (h *Host) newInbound(u *use, key coflow.FlowKey) *Inbound {
+	in := &Inbound{flow: flow{Key: key, use: u, lostAt: coflow.Never}}
+	in.lane.Flow = in
+	h.inbound.add(in)
+	return in
+}
+
+// Taken says that a flow's reader holds the bytes below held, and has room up to limit.
+func (h *Host) Taken(now coflow.Time, in *Inbound, held, limit coflow.Bytes) {
+	if in.ended || !in.reader {
+		return
+	}
+	in.held, in.limit = min(max(in.held, held), in.offset), max(in.limit, limit)
+	// Acknowledgements ride on credit, unless none is coming and the sender may be waiting for one.
+	drained := in.ready <= in.offset && !in.fin && in.held-in.acked >= h.gates[coflow.Ingress].Frame()
+	if in.linked && (drained || in.stalled && in.limit > in.offset) {
+		in.stalled = false
+		h.reply(in, wire.Ack, 0)
+	}
+	h.placeInbound(now, in)
+}
+
+// Confirm says that the application has taken a flow's last byte.
+func (h *Host) Confirm(now coflow.Time, in *Inbound) {
+	if in.ended || !in.finished {
+		return
+	}
+	in.held = in.offset
+	if in.linked {
+		h.reply(in, wire.Done, 0)
+	}
+	h.acknowledge(now, in.use, in.Key.Flow, h.config.Host)
+	h.endInbound(now, in, nil)
+}
+
+// Reconfirm says that an earlier incarnation of this agent had a flow confirmed.
+func (h *Host) Reconfirm(now coflow.Time, t coflow.Ticket, key coflow.FlowKey) {
+	u := h.ticketedUse(now, t)
+	if in := h.inbound.byKey[key]; in != nil {
+		in.finished, in.offset = true, 0 // its size is not known any more
+		h.Confirm(now, in)
+	} else if _, known := u.ports[coflow.Ingress].past.find(key); !known && !u.state.Ended() {
+		u.ports[coflow.Ingress].past.add(key, outcome{anyPeer: true})
+		h.acknowledge(now, u, key.Flow, h.config.Host)
+		h.reportBy(now)
+	}
+}
+
+// AbortReceive gives a flow up.
+func (h *Host) AbortReceive(now coflow.Time, in *Inbound, reason string) {
+	h.failInbound(now, in, fmt.Errorf("%w by its receiver: %s", ErrAborted, reason))
+}
+
+func (h *Host) placeInbound(now coflow.Time, in *Inbound) {
+	if !in.reader {
+		return
+	}
+	var line *gate.Line
+	if in.linked && in.offset+in.credit < min(in.want, in.limit) {
+		line = &h.asking
+	}
+	h.gates[coflow.Ingress].Wait(&in.lane, line)
+	h.backlog(now, &in.flow, coflow.Ingress, in.linked && min(in.ready, in.limit) > in.offset)
+	if in.fin && in.offset == in.ready && !in.finished {
+		in.finished, h.arrived = true, append(h.arrived, in)
+	}
+}
+
+func (h *Host) stepReceiver(now coflow.Time) coflow.Time {
+	for _, in := range h.arrived {
+		if !in.ended {
+			h.shell.Finished(in, in.offset)
+		}
+	}
+	clear(h.arrived)
+	h.arrived = h.arrived[:0]
+	if now >= h.nextExpiry {
+		h.expireCredit(now)
+	}
+	g := h.gates[coflow.Ingress]
+	g.Tick(now)
+	return min(h.giveCredit(now), g.Tick(now), h.nextExpiry)
+}
+
+// giveCredit funds flows for as long as the port has room, and returns when it will have room again.
+func (h *Host) giveCredit(now coflow.Time) coflow.Time {
+	g := h.gates[coflow.Ingress]
+	for {
+		lane := g.First(&h.asking)
+		if lane == nil {
+			return coflow.Never
+		}
+		in, most := lane.Flow.(*Inbound), bulkCredit
+		granted := in.offset + in.credit
+		n := min(in.want, in.limit, granted+g.Quota(lane)) - granted
+		if owedTo, _ := lane.Owed(); owedTo > granted {
+			n = min(n, owedTo-granted)
+		}
+		if g.Urgent(lane) {
+			most = urgentCredit
+		}
+		if h.outstanding > 0 && h.outstanding+n > h.terms.Capacity.Over(most) {
+			return coflow.Never // until some is used, returned or expires
+		}
+		if opens := g.Opens(now, lane, n); opens > now {
+			return opens
+		}
+		h.traceBytes(now, trace.Granted, coflow.Ingress, &in.flow, 0, n)
+		h.grant(now, &in.flow, coflow.Ingress, n)
+		if in.counted == 0 {
+			in.creditAt, h.nextExpiry = now, min(h.nextExpiry, now+expiry)
+		}
+		if !in.listed {
+			in.listed, h.debtors = true, append(h.debtors, in)
+		}
+		in.credit, in.counted, in.stalled = in.credit+n, in.counted+n, false
+		h.outstanding += n
+		h.reply(in, wire.Credit, n)
+		h.placeInbound(now, in)
+	}
+}
+
+func (h *Host) expireCredit(now coflow.Time) {
+	h.nextExpiry = coflow.Never
+	h.debtors = slices.DeleteFunc(h.debtors, func(in *Inbound) bool {
+		if now >= in.creditAt+expiry {
+			h.uncount(in, 0)
+		}
+		if in.listed = in.counted > 0; in.listed {
+			h.nextExpiry = min(h.nextExpiry, in.creditAt+expiry)
+		}
+		return !in.listed
+	})
+}
+
+// uncount leaves at most so much of a flow's credit counting against the cap.
+func (h *Host) uncount(in *Inbound, most coflow.Bytes) {
+	if in.counted > most {
+		h.outstanding -= in.counted - most
+		in.counted = most
+	}
+}
+
+func (h *Host) reply(in *Inbound, kind wire.Kind, n coflow.Bytes) {
+	m := &h.message
+	*m = wire.Message{Key: in.Key, Kind: kind, Offset: in.held, Bytes: n, Queue: in.use.ports[coflow.Ingress].member.Queue()}
+	in.acked = in.held
+	owedTo, starving := in.lane.Owed()
+	switch {
+	case kind == wire.Resume:
+		m.Offset = in.offset
+	case in.stalled:
+		m.Flags = wire.Stalled
+	case kind == wire.Credit && owedTo > in.offset:
+		if m.Owed = owedTo; starving {
+			m.Flags = wire.Starving
+		}
+	}
+	h.shell.Send(in.Peer, m, nil)
+}
+
+func (h *Host) hearSender(now coflow.Time, peer coflow.Host, m *wire.Message) *Inbound {
+	in := h.inbound.byKey[m.Key]
+	switch {
+	case m.Kind == wire.AbortSend:
+		h.hearAbort(now, peer, in, m)
+		return nil
+	case m.Kind == wire.Open:
+		h.hearOpen(now, peer, in, m)
+		return nil
+	case in == nil || in.Peer != peer || !in.linked:
+		return nil
+	case m.Kind != wire.Ask && (m.Offset != in.offset || m.Bytes <= 0 || m.Bytes > in.credit):
+		h.failInbound(now, in, fmt.Errorf("%w: %d bytes at offset %d, with credit for %d at %d",
+			ErrProtocol, m.Bytes, m.Offset, in.credit, in.offset))
+		return nil
+	case in.reader && m.Offset != in.offset:
+		return nil // it has not heard Resume yet
+	case m.Kind == wire.Data:
+		h.traceBytes(now, trace.Received, coflow.Ingress, &in.flow, in.offset, m.Bytes)
+		h.move(&in.flow, coflow.Ingress, m.Bytes)
+		in.creditAt = now
+	case m.Kind == wire.Return:
+		h.traceBytes(now, trace.Returned, coflow.Ingress, &in.flow, 0, m.Bytes)
+		h.gates[coflow.Ingress].Refund(&in.lane, m.Bytes)
+		in.credit -= m.Bytes
+	}
+	h.uncount(in, in.credit)
+	h.hearState(now, in, m)
+	if m.Kind != wire.Data {
+		return nil
+	}
+	return in
+}
+
+func (h *Host) hearState(now coflow.Time, in *Inbound, m *wire.Message) {
+	in.ready, in.want, in.fin, in.due = m.Ready, min(m.Want, m.Ready), m.Flags&wire.Fin != 0, m.Due
+	h.placeInbound(now, in)
+	if starving := m.Flags&wire.Starving != 0; in.reader && (m.Owed > 0 || starving) {
+		h.gates[coflow.Ingress].Agree(now, &in.lane, m.Owed, m.Due, starving)
+	}
+}
+
+func (h *Host) hearOpen(now coflow.Time, peer coflow.Host, in *Inbound, m *wire.Message) {
+	u := h.use(now, m.Key.Coflow)
+	var err error
+	if in == nil {
+		past, known := u.ports[coflow.Ingress].past.find(m.Key)
+		if known && past.err == nil && (past.peer == peer || past.anyPeer) { // our Done was lost with its link
+			h.message = wire.Message{Key: m.Key, Kind: wire.Done, Offset: past.size}
+			h.shell.Send(peer, &h.message, nil)
+			return
+		}
+		err = h.admit(u, m.Key, coflow.Ingress, len(h.inbound.all))
+	} else if in.linked || in.opened && in.Peer != peer {
+		err = ErrDuplicateFlow
+	}
+	if err != nil {
+		h.message = wire.Message{Key: m.Key, Kind: wire.AbortReceive, Text: err.Error()}
+		h.shell.Send(peer, &h.message, nil)
+		return
+	}
+	if in == nil {
+		in = h.newInbound(u, m.Key)
+	}
+	if !in.opened {
+		h.opened(now, u, coflow.Ingress)
+	}
+	in.Peer, in.Header, in.opened, in.linked, in.lostAt = peer, m.Text, true, true, coflow.Never
+	in.ready, in.want, in.fin, in.due = m.Ready, min(m.Want, m.Ready), m.Flags&wire.Fin != 0, m.Due
+	if in.reader {
+		h.answerOpen(now, in, m.Offset == in.offset)
+	} else {
+		in.offset = m.Offset
+		h.shell.Offered(in)
+	}
+}
+
+// answerOpen tells the sender where to start. If that is not where it stands, what it has asked for is void.
+func (h *Host) answerOpen(now coflow.Time, in *Inbound, asked bool) {
+	if !asked {
+		in.ready, in.want, in.fin = in.offset, in.offset, false
+	}
+	in.stalled = false
+	h.reply(in, wire.Resume, 0)
+	h.placeInbound(now, in)
+}
+
+func (h *Host) hearAbort(now coflow.Time, peer coflow.Host, in *Inbound, m *wire.Message) {
+	err := fmt.Errorf("%w: %s", ErrAborted, m.Text)
+	if in == nil { // a reader may still come for it
+		past := &h.use(now, m.Key.Coflow).ports[coflow.Ingress].past
+		if _, known := past.find(m.Key); !known {
+			past.add(m.Key, outcome{peer: peer, err: err})
+		}
+	} else if !in.opened || in.Peer == peer {
+		h.endInbound(now, in, err)
+	}
+}
+
+func (h *Host) reviewReceiver(now coflow.Time) {
+	g := h.gates[coflow.Ingress]
+	h.inbound.each(func(in *Inbound) {
+		if now-in.lostAt >= h.config.PeerTimeout && !in.finished {
+			h.failInbound(now, in, fmt.Errorf("%w: it has not come back for %v", ErrPeerLost, h.config.PeerTimeout))
+			return
+		}
+		stalled := in.linked && (!in.reader || in.limit <= in.offset && in.ready > in.offset)
+		if in.linked && (stalled != in.stalled || in.held > in.acked) {
+			in.stalled = stalled
+			h.reply(in, wire.Ack, 0)
+		}
+		h.reviewFlow(now, &in.flow, coflow.Ingress)
+		if in.reader {
+			g.Claim(now, &in.lane) // only senders claim, but the debt must be kept
+			h.tally(in, min(g.Due(&in.lane), in.due).Over(gate.ReviewPeriod))
+		}
+	})
+}
+
+func (h *Host) lostSender(now coflow.Time, peer coflow.Host) {
+	h.inbound.each(func(in *Inbound) {
+		if !in.linked || in.Peer != peer {
+			return
+		}
+		h.uncount(in, 0)
+		in.linked, in.credit, in.want, in.lostAt = false, 0, in.offset, now
+		if in.reader {
+			h.gates[coflow.Ingress].Seek(&in.lane, in.offset)
+			h.placeInbound(now, in)
+		}
+	})
+}
+
+func (h *Host) failInbound(now coflow.Time, in *Inbound, err error) {
+	if in.ended {
+		return
+	}
+	if in.linked {
+		h.message = wire.Message{Key: in.Key, Kind: wire.AbortReceive, Text: err.Error()}
+		h.shell.Send(in.Peer, &h.message, nil)
+	}
+	h.endInbound(now, in, err)
+}
+
+func (h *Host) endInbound(now coflow.Time, in *Inbound, err error) {
+	h.uncount(in, 0)
+	h.inbound.remove(in)
+	if in.reader {
+		h.tally(in, 0)
+	}
+	if !in.opened {
+		h.opened(now, in.use, coflow.Ingress)
+	}
+	h.closed(now, &in.flow, coflow.Ingress, err)
+	if err != nil {
+		err = fmt.Errorf("%v: %w", in.Key, err)
+	}
+	h.shell.ReceiveEnded(in, err)
+}

@@ -1,0 +1,113 @@
+package host
+
+import (
+	"slices"
+	"time"
+
+	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/knob"
+	"github.com/shufflefair/shufflefair/internal/wire"
+)
+
+const (
+	// Heartbeats are jittered between half of this and all of it.
+	heartbeat   = 200 * time.Millisecond
+	sharePeriod = time.Second
+)
+
+// reportGap is the least time between reports of changes that can wait, unless the leader asks for more.
+var reportGap = knob.D("gap", 10000)
+
+type reporter struct {
+	uses    map[coflow.ID]*use
+	order   []*use // the same, oldest first
+	changed []*use
+	acks    []wire.Acked // since the last report
+	shares  []wire.Share
+	moved   [2]coflow.Bytes
+
+	seq                                      uint64
+	full                                     bool // the next report is
+	gap                                      time.Duration
+	fullAt, reportedAt, sharedAt, nextReport coflow.Time
+}
+
+// LeaderChanged says that reports may have been lost, or go to someone new. The next one holds everything.
+func (h *Host) LeaderChanged(now coflow.Time) {
+	h.full = true
+	h.reportBy(now)
+}
+
+func (h *Host) touch(u *use) {
+	if !u.changed {
+		u.changed, h.changed = true, append(h.changed, u)
+	}
+}
+
+// touchSoon notes a change that the leader's order depends on.
+func (h *Host) touchSoon(now coflow.Time, u *use) {
+	h.touch(u)
+	gap := max(reportGap, h.gap)
+	h.reportBy(max(now+gap/4, h.reportedAt+gap)) // a moment's wait gathers the changes that come together
+}
+
+func (h *Host) reportBy(at coflow.Time) { h.nextReport = min(h.nextReport, at) }
+
+// acknowledge keeps a flow's acknowledgement until its coflow's end is durable. A tunnel's is named by no seal.
+func (h *Host) acknowledge(now coflow.Time, u *use, id coflow.FlowID, receiver coflow.Host) {
+	if id < coflow.FirstTunnelFlow && !u.state.Ended() {
+		ack := wire.Acked{Coflow: u.id, Flow: id, Receiver: receiver}
+		u.acks, h.acks = append(u.acks, ack), append(h.acks, ack)
+		if receiver == h.config.Host {
+			h.touchSoon(now, u)
+		}
+	}
+}
+
+// tally adds to what a flow's tenant has received on this host, and has been entitled to.
+func (h *Host) tally(in *Inbound, entitled coflow.Bytes) {
+	tenant := in.use.ticket.Tenant
+	i := slices.IndexFunc(h.shares, func(s wire.Share) bool { return s.Tenant == tenant })
+	if i < 0 {
+		i, h.shares = len(h.shares), append(h.shares, wire.Share{Tenant: tenant})
+	}
+	received := in.offset - in.reviewed
+	h.shares[i].Entitled += min(entitled, received+max(in.ready-in.offset, 0))
+	h.shares[i].Received += received
+	in.reviewed = in.offset
+}
+
+func (h *Host) report(now coflow.Time) {
+	h.seq++
+	r := &wire.Report{
+		Host: h.config.Host, Incarnation: h.config.Incarnation, Seq: h.seq, SentAt: now, Lease: h.fence,
+		Full: h.full, Floor: h.terms.Floor, Capacity: h.config.Capacity, Acks: h.acks,
+	}
+	uses := h.changed
+	if h.full {
+		uses, r.Acks, h.fullAt = h.order, nil, now
+	}
+	r.Uses = make([]wire.Use, 0, len(uses))
+	for _, u := range uses {
+		if u.state.Ended() {
+			continue
+		}
+		r.Uses = append(r.Uses, wire.Use{Coflow: u.id, Held: u.holds > 0, Ports: [2]wire.PortUse{u.ports[0].PortUse, u.ports[1].PortUse}})
+		if h.full {
+			r.Acks = append(r.Acks, u.acks...)
+		}
+	}
+	for side, g := range h.gates {
+		r.Ports[side] = wire.PortTotals{Granted: g.Granted, Moved: h.moved[side]}
+	}
+	if now-h.sharedAt >= sharePeriod {
+		r.Shares, h.sharedAt = slices.Clone(h.shares), now
+	}
+	for _, u := range h.changed {
+		u.changed = false
+	}
+	clear(h.changed)
+	h.changed, h.acks, h.full = h.changed[:0], nil, false
+	h.reportedAt, h.nextReport = now, now+heartbeat/2+time.Duration(h.jitter.Int64N(int64(heartbeat/2)))
+	h.shell.Report(r)
+}

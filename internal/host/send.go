@@ -1,0 +1,412 @@
+package host
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/gate"
+	"github.com/shufflefair/shufflefair/internal/knob"
+	"github.com/shufflefair/shufflefair/internal/trace"
+	"github.com/shufflefair/shufflefair/internal/wire"
+)
+
+// Senders and receivers pair off as in a stable matching. A sender asks only for the flows that it would serve, a
+// receiver gives credit to the best that asks, and credit that the sender has no room for goes back.
+
+var (
+	// flowWindow is how much credit a flow may ask for. It covers a round trip and a frame on the wire.
+	flowWindow = knob.D("window", 1500)
+	// firstAsk is what a large coflow's flow asks for until it has sent, since its sender may be busy by then.
+	firstAsk = knob.D("firstask", 500)
+	// hold is how long credit may lie unused before it goes back.
+	hold = knob.D("hold", 2000)
+	// Asks for parked flows may run askBurst ahead of askPace times the port's rate.
+	askBurst = knob.D("askburst", 250)
+	askPace  = coflow.Rate(knob.F("askpace", 4))
+	// spare is the credit in hand below which a sender asks for the flow whose turn is next.
+	spare     = knob.D("spare", 1000)
+	lookahead = knob.D("lookahead", 0)
+	quick     = knob.F("quick", 1)
+)
+
+const (
+	// A coflow that has sent nothing from a port for this long gets a grant before all else.
+	starvation = 500 * time.Millisecond
+	// Reopening after a broken link backs off between these.
+	minBackoff = 2 * time.Millisecond
+	maxBackoff = 200 * time.Millisecond
+)
+
+// An Outbound is the sending end of a flow.
+type Outbound struct {
+	flow
+	header   string
+	acked    coflow.Bytes
+	resumed  bool // the receiver has said where to start
+	noted    bool // it is among the sender's news
+	holding  bool // it is among the sender's holders
+	finSent  bool
+	told     coflow.Bytes // ready, as the receiver last heard it
+	reopenAt coflow.Time
+}
+
+type sender struct {
+	outbound flows[*Outbound]
+	parked   gate.Line // have bytes, and have not asked for credit
+	funded   gate.Line // have bytes and credit
+	inHand   coflow.Bytes
+	holders  []*Outbound // may have credit
+	news     []*Outbound // their receivers must hear from them in this step
+
+	askedUntil, nextReturn, nextReopen coflow.Time
+}
+
+// Open starts a flow to a host. From is 0, or after a restart of the agent the first offset that its client still holds.
+func (h *Host) Open(now coflow.Time, t coflow.Ticket, key coflow.FlowKey, to coflow.Host, from coflow.Bytes, header string) (*Outbound, error) {
+	u := h.ticketedUse(now, t)
+	if err := h.admit(u, key, coflow.Egress, len(h.outbound.all)); err != nil {
+		return nil, err
+	}
+	if h.outbound.byKey[key] != nil {
+		return nil, fmt.Errorf("%v: %w", key, ErrDuplicateFlow)
+	}
+	out := &Outbound{header: header, acked: from}
+	out.flow = flow{Key: key, Peer: to, use: u, offset: from, ready: from, want: from, lostAt: coflow.Never}
+	out.lane.Flow = out
+	h.outbound.add(out)
+	h.gates[coflow.Egress].Join(&out.lane, &u.ports[coflow.Egress].member, u.ticket, key, from)
+	h.opened(now, u, coflow.Egress)
+	h.note(out)
+	return out, nil
+}
+
+// Supply says that the shell has a flow's bytes in hand up to an offset, and whether that is the end.
+func (h *Host) Supply(now coflow.Time, out *Outbound, upTo coflow.Bytes, fin bool) {
+	if out.ended {
+		return
+	}
+	upTo = max(upTo, out.offset)
+	short := out.want == out.ready && out.want > out.offset && out.want-out.offset < h.gates[coflow.Egress].Frame()
+	out.ready, out.fin, out.want = upTo, fin, min(out.want, upTo)
+	switch {
+	case upTo > out.offset && out.told <= out.offset, fin && upTo == out.offset && !out.finSent:
+		h.note(out)
+	case short && upTo-out.offset >= 2*(out.want-out.offset) && out.linked:
+		h.ask(out, firstAsk)
+	}
+	h.placeOutbound(now, out)
+}
+
+// AbortSend gives a flow up.
+func (h *Host) AbortSend(now coflow.Time, out *Outbound, reason string) {
+	h.failOutbound(now, out, fmt.Errorf("%w by its sender: %s", ErrAborted, reason))
+}
+
+func (h *Host) note(out *Outbound) {
+	if !out.noted {
+		out.noted, h.news = true, append(h.news, out)
+	}
+}
+
+func (h *Host) placeOutbound(now coflow.Time, out *Outbound) {
+	var line *gate.Line
+	if out.ready > out.offset && out.reopenAt == 0 {
+		if out.credit > 0 {
+			line = &h.funded
+		} else if out.want <= out.offset {
+			line = &h.parked
+		}
+	}
+	g, member := h.gates[coflow.Egress], &out.use.ports[coflow.Egress].member
+	g.Wait(&out.lane, line)
+	if !member.Backlogged() {
+		out.use.sentAt = now
+	}
+	h.backlog(now, &out.flow, coflow.Egress, out.ready > out.offset && !out.stalled && out.lostAt == coflow.Never)
+}
+
+func (h *Host) stepSender(now coflow.Time) coflow.Time {
+	if now >= h.nextReopen {
+		h.reopen(now)
+	}
+	g := h.gates[coflow.Egress]
+	g.Tick(now)
+	// Credit goes back before any is used, so that a sender that was paused does not burst on all that it held.
+	if now >= h.nextReturn {
+		h.returnCredit(now, func(out *Outbound) bool { return now >= out.creditAt+hold })
+	}
+	next := h.serve(now)
+	for _, out := range h.news {
+		if out.noted && !out.ended && out.reopenAt == 0 {
+			h.tell(out, wire.Ask, 0)
+		}
+		out.noted = false
+	}
+	clear(h.news)
+	h.news = h.news[:0]
+	return min(next, g.Tick(now), h.nextReturn, h.nextReopen)
+}
+
+// serve sends and asks for as long as the port has room, and returns when it will have room again.
+func (h *Host) serve(now coflow.Time) coflow.Time {
+	g := h.gates[coflow.Egress]
+	for {
+		next := coflow.Never
+		funded, parked := g.First(&h.funded), g.First(&h.parked)
+		if parked != nil && g.Before(parked, funded) {
+			if next = h.askTime(parked, funded); next <= now {
+				h.unpark(now, parked.Flow.(*Outbound))
+				continue
+			}
+		}
+		if funded == nil {
+			return next
+		}
+		out := funded.Flow.(*Outbound)
+		n := min(out.credit, out.ready-out.offset, g.Quota(funded))
+		if opens := g.Opens(now, funded, n); opens > now {
+			return min(next, opens)
+		}
+		h.send(now, out, n)
+	}
+}
+
+// askTime returns when a parked flow that comes before all funded ones should ask for credit.
+func (h *Host) askTime(parked, funded *gate.Lane) coflow.Time {
+	g := h.gates[coflow.Egress]
+	paced := h.askedUntil - askBurst
+	switch {
+	case g.Urgent(parked) && (funded == nil || g.Outranks(parked, funded)):
+		return paced
+	case funded == nil:
+		return max(paced, g.Idle()-lookahead)
+	case g.Outranks(parked, funded) || h.inHand < g.Capacity().Over(spare):
+		return paced
+	}
+	return coflow.Never
+}
+
+func (h *Host) unpark(now coflow.Time, out *Outbound) {
+	g := h.gates[coflow.Egress]
+	if g.Urgent(&out.lane) {
+		h.ask(out, flowWindow)
+	} else {
+		h.ask(out, firstAsk)
+	}
+	h.askedUntil = max(h.askedUntil, now) + (askPace * g.Capacity()).Time(min(out.want-out.offset, g.Frame()))
+	h.placeOutbound(now, out)
+}
+
+func (h *Host) ask(out *Outbound, span time.Duration) {
+	out.want = min(out.ready, out.offset+max(1, h.terms.Capacity.Over(span)))
+	h.note(out)
+}
+
+func (h *Host) send(now coflow.Time, out *Outbound, n coflow.Bytes) {
+	g, lane := h.gates[coflow.Egress], &out.lane
+	h.traceBytes(now, trace.Granted, coflow.Egress, &out.flow, 0, n)
+	h.traceBytes(now, trace.Sent, coflow.Egress, &out.flow, out.offset, n)
+	h.grant(now, &out.flow, coflow.Egress, n)
+	h.move(&out.flow, coflow.Egress, n)
+	out.creditAt, out.use.sentAt = now, now
+	h.inHand -= n
+
+	// The flow asks for more only if it would be served again.
+	g.Wait(lane, nil)
+	streaming := g.Before(lane, g.First(&h.parked)) && g.Before(lane, g.First(&h.funded))
+	if out.want = out.offset + out.credit; streaming {
+		out.want = max(out.want, min(out.ready, out.offset+h.terms.Capacity.Over(flowWindow)))
+	}
+	h.tell(out, wire.Data, n)
+	h.placeOutbound(now, out)
+	if streaming && h.inHand > out.credit && (quick == 1 && out.credit > 0 || quick == 2) && out.ready-out.offset > 2*g.Frame() {
+		h.returnCredit(now, func(other *Outbound) bool { return other != out && g.Outranks(lane, &other.lane) })
+	}
+}
+
+// returnCredit hands back the credit of the chosen flows, and parks them.
+func (h *Host) returnCredit(now coflow.Time, chosen func(*Outbound) bool) {
+	h.nextReturn = coflow.Never
+	h.holders = slices.DeleteFunc(h.holders, func(out *Outbound) bool {
+		if n := out.credit; n > 0 && chosen(out) {
+			h.dropCredit(out)
+			h.tell(out, wire.Return, n)
+			h.placeOutbound(now, out)
+		}
+		if out.holding = out.credit > 0; out.holding {
+			h.nextReturn = min(h.nextReturn, out.creditAt+hold)
+		}
+		return !out.holding
+	})
+}
+
+func (h *Host) dropCredit(out *Outbound) {
+	h.inHand -= out.credit
+	out.credit, out.want = 0, out.offset
+}
+
+// tell sends the receiver a message with the flow's present state.
+func (h *Host) tell(out *Outbound, kind wire.Kind, n coflow.Bytes) {
+	m := h.compose(out, kind)
+	m.Bytes = n
+	if kind != wire.Data {
+		h.shell.Send(out.Peer, m, nil)
+		return
+	}
+	m.Offset -= n
+	h.shell.Send(out.Peer, m, out)
+}
+
+func (h *Host) compose(out *Outbound, kind wire.Kind) *wire.Message {
+	m := &h.message
+	*m = wire.Message{
+		Key: out.Key, Kind: kind, Queue: out.use.ports[coflow.Egress].member.Queue(),
+		Offset: out.offset, Ready: out.ready, Want: out.want, Due: h.gates[coflow.Egress].Due(&out.lane),
+	}
+	if !out.linked {
+		m.Kind, m.Text, out.linked = wire.Open, out.header, true
+	}
+	if out.fin {
+		m.Flags = wire.Fin
+	}
+	out.told, out.finSent, out.noted = out.ready, out.fin, false
+	return m
+}
+
+func (h *Host) hearReceiver(now coflow.Time, peer coflow.Host, m *wire.Message) {
+	out := h.outbound.byKey[m.Key]
+	if out == nil || out.Peer != peer || !out.linked {
+		return
+	}
+	out.lostAt, out.stalled = coflow.Never, m.Flags&wire.Stalled != 0
+	switch {
+	case m.Kind == wire.AbortReceive:
+		h.endOutbound(now, out, fmt.Errorf("%w: %s", ErrAborted, m.Text))
+		return
+	case m.Kind == wire.Done && out.fin && m.Offset != 0 && m.Offset != out.ready:
+		h.endOutbound(now, out, ErrDuplicateFlow)
+		return
+	case m.Kind == wire.Done:
+		h.acknowledge(now, out.use, out.Key.Flow, peer)
+		h.endOutbound(now, out, nil)
+		return
+	case m.Kind == wire.Resume && m.Offset < out.acked:
+		h.failOutbound(now, out, fmt.Errorf("%w: its reader has lost the bytes from %d on", ErrAborted, m.Offset))
+		return
+	case m.Kind == wire.Resume:
+		h.resume(out, m.Offset)
+	case m.Bytes < 0 || m.Kind == wire.Credit && !out.resumed || out.resumed && m.Offset > out.offset:
+		h.failOutbound(now, out, fmt.Errorf("%w: it acknowledged or funded bytes that it cannot have", ErrProtocol))
+		return
+	case m.Kind == wire.Credit:
+		h.fund(now, out, m)
+	}
+	if m.Kind != wire.Resume && out.resumed && m.Offset > out.acked {
+		out.acked = m.Offset
+		h.shell.Acked(out, m.Offset)
+	}
+	h.placeOutbound(now, out)
+}
+
+func (h *Host) resume(out *Outbound, offset coflow.Bytes) {
+	out.resumed = true
+	if offset != out.offset {
+		h.dropCredit(out)
+		out.offset, out.ready, out.want, out.told, out.fin, out.finSent = offset, offset, offset, offset, false, false
+		h.gates[coflow.Egress].Seek(&out.lane, offset)
+		h.shell.Seek(out, offset)
+	}
+}
+
+func (h *Host) fund(now coflow.Time, out *Outbound, m *wire.Message) {
+	if out.credit == 0 {
+		out.creditAt = now
+		h.nextReturn = min(h.nextReturn, now+hold)
+	}
+	if !out.holding {
+		out.holding, h.holders = true, append(h.holders, out)
+	}
+	out.credit += m.Bytes
+	h.inHand += m.Bytes
+	h.gates[coflow.Egress].Owe(&out.lane, m.Owed, m.Flags&wire.Starving != 0)
+}
+
+// reviewSender claims the slice for flows that are behind, and a grant for coflows that are close to a stall.
+func (h *Host) reviewSender(now coflow.Time) {
+	g := h.gates[coflow.Egress]
+	h.outbound.each(func(out *Outbound) {
+		if now-out.lostAt >= h.config.PeerTimeout {
+			h.failOutbound(now, out, fmt.Errorf("%w: host %d has not answered for %v", ErrPeerLost, out.Peer, h.config.PeerTimeout))
+			return
+		}
+		h.reviewFlow(now, &out.flow, coflow.Egress)
+		claim, u := g.Claim(now, &out.lane), out.use
+		if out.reopenAt != 0 || g.Due(&out.lane) == 0 {
+			return
+		}
+		// One flow speaks for a starving coflow at each review, a different one each time: its receiver may be dead.
+		starving := now-u.sentAt >= starvation && u.pleadedAt != now && h.terms.Rules.Promises() && u.pleader(out)
+		if claim == 0 && !starving {
+			return
+		}
+		out.want = max(out.want, min(out.ready, out.offset+min(claim+g.Frame()/2, h.terms.Capacity.Over(flowWindow))+1))
+		m := h.compose(out, wire.Ask)
+		if m.Owed = claim; starving {
+			m.Flags |= wire.Starving
+			u.pleadedAt, u.pleadedTo = now, append(u.pleadedTo, out.Peer)
+		}
+		h.shell.Send(out.Peer, m, nil)
+		h.placeOutbound(now, out)
+	})
+}
+
+func (h *Host) lostReceiver(now coflow.Time, peer coflow.Host) {
+	reopenAt := coflow.Time(0)
+	for _, out := range h.outbound.all {
+		if out.Peer != peer || !out.linked {
+			continue
+		}
+		h.dropCredit(out)
+		out.linked, out.resumed, out.stalled, out.lostAt = false, false, false, min(out.lostAt, now)
+		if reopenAt == 0 {
+			backoff := min(max(now-out.lostAt, minBackoff), maxBackoff)
+			reopenAt = now + backoff/2 + time.Duration(h.jitter.Int64N(int64(backoff/2)))
+		}
+		out.reopenAt, h.nextReopen = reopenAt, min(h.nextReopen, reopenAt)
+		h.gates[coflow.Egress].Seek(&out.lane, out.offset)
+		h.placeOutbound(now, out)
+	}
+}
+
+func (h *Host) reopen(now coflow.Time) {
+	h.nextReopen = coflow.Never
+	for _, out := range h.outbound.all {
+		if out.reopenAt > now {
+			h.nextReopen = min(h.nextReopen, out.reopenAt)
+		} else if out.reopenAt != 0 {
+			out.reopenAt = 0
+			h.note(out)
+			h.placeOutbound(now, out)
+		}
+	}
+}
+
+func (h *Host) failOutbound(now coflow.Time, out *Outbound, err error) {
+	if !out.ended {
+		h.message = wire.Message{Key: out.Key, Kind: wire.AbortSend, Text: err.Error()}
+		h.shell.Send(out.Peer, &h.message, nil)
+		h.endOutbound(now, out, err)
+	}
+}
+
+func (h *Host) endOutbound(now coflow.Time, out *Outbound, err error) {
+	h.dropCredit(out)
+	h.outbound.remove(out)
+	h.closed(now, &out.flow, coflow.Egress, err)
+	if err != nil {
+		err = fmt.Errorf("%v: %w", out.Key, err)
+	}
+	h.shell.SendEnded(out, err)
+}

@@ -1,0 +1,297 @@
+package host
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/gate"
+	"github.com/shufflefair/shufflefair/internal/wire"
+)
+
+const (
+	// linger is how long an ended coflow is remembered, for a last Done that a broken link has delayed.
+	linger = 5 * time.Second
+	// A coflow remembers at least this many of its flows' outcomes on a port, and at most twice as many.
+	maxOutcomes = 1 << 15
+)
+
+// A use is one coflow on this host. It lasts until the leader says that the coflow's end is durable.
+type use struct {
+	id       coflow.ID
+	ticket   coflow.Ticket
+	ticketed bool // false while only a peer has mentioned it
+	ports    [2]portUse
+	holds    int
+	acks     []wire.Acked // for a leader that has not heard them
+	changed  bool         // since the last report
+
+	seal    *coflow.Seal
+	state   coflow.State
+	endedAt coflow.Time
+	told    bool // the shell, of the end
+
+	sentAt    coflow.Time // when it last sent, or became backlogged
+	pleadedAt coflow.Time
+	pleadedTo []coflow.Host // since it last sent
+}
+
+type portUse struct {
+	wire.PortUse
+	member   gate.Member
+	past     outcomes
+	stalling uint32 // counts Stalled afresh during a review
+}
+
+// An outcome is how a flow ended.
+type outcome struct {
+	peer    coflow.Host
+	anyPeer bool
+	size    coflow.Bytes
+	err     error
+}
+
+// outcomes keeps two generations, and forgets the older when the newer is full.
+type outcomes [2]map[coflow.FlowKey]outcome
+
+func (o *outcomes) add(key coflow.FlowKey, how outcome) {
+	if o[0] == nil || len(o[0]) >= maxOutcomes {
+		o[0], o[1] = map[coflow.FlowKey]outcome{}, o[0]
+	}
+	o[0][key] = how
+}
+
+func (o *outcomes) find(key coflow.FlowKey) (how outcome, known bool) {
+	if how, known = o[0][key]; !known {
+		how, known = o[1][key]
+	}
+	return how, known
+}
+
+func (h *Host) use(now coflow.Time, id coflow.ID) *use {
+	u := h.uses[id]
+	if u == nil {
+		u = &use{id: id}
+		h.uses[id], h.order = u, append(h.order, u)
+		h.nextReview = min(h.nextReview, now+gate.ReviewPeriod)
+		h.touch(u)
+	}
+	return u
+}
+
+func (h *Host) ticketedUse(now coflow.Time, t coflow.Ticket) *use {
+	u := h.use(now, t.Coflow)
+	if !u.ticketed {
+		u.ticket, u.ticketed = t, true
+		for side, g := range h.gates {
+			u.ports[side].member = g.NewMember(now, t)
+		}
+	}
+	return u
+}
+
+// admit says why a coflow may not have a new flow on a side that has so many open, if there is a reason.
+func (h *Host) admit(u *use, key coflow.FlowKey, side coflow.Side, open int) error {
+	past, known := u.ports[side].past.find(key)
+	var err error
+	switch {
+	case known && past.err != nil && side == coflow.Ingress:
+		err = past.err
+	case u.state.Ended():
+		err = fmt.Errorf("%w: it is %v", ErrCoflowEnded, u.state)
+	case known:
+		err = ErrDuplicateFlow
+	case !u.allows(key.Flow):
+		err = ErrNotSealed
+	case open >= h.config.MaxFlows:
+		err = ErrTooManyFlows
+	default:
+		return nil
+	}
+	return fmt.Errorf("%v: %w", key, err)
+}
+
+func (u *use) allows(id coflow.FlowID) bool {
+	return u.seal == nil || u.seal.Flows.Has(id) || u.seal.Tunnels && id >= coflow.FirstTunnelFlow
+}
+
+// pleader reports whether a flow should speak for its starving coflow: one to each receiver, until something is sent.
+func (u *use) pleader(out *Outbound) bool {
+	if u.pleadedAt < u.sentAt {
+		u.pleadedTo = u.pleadedTo[:0]
+	}
+	return !slices.Contains(u.pleadedTo, out.Peer)
+}
+
+// Hold says that this host takes tunnels for a coflow, which then cannot complete until Release.
+func (h *Host) Hold(now coflow.Time, t coflow.Ticket) error {
+	u := h.ticketedUse(now, t)
+	switch {
+	case u.state.Ended():
+		return fmt.Errorf("coflow %d: %w: it is %v", u.id, ErrCoflowEnded, u.state)
+	case u.seal != nil:
+		return fmt.Errorf("coflow %d takes no more tunnels: %w", u.id, ErrNotSealed)
+	}
+	u.holds++
+	h.touchSoon(now, u)
+	return nil
+}
+
+// Release undoes one Hold.
+func (h *Host) Release(now coflow.Time, id coflow.ID) {
+	if u := h.uses[id]; u != nil && u.holds > 0 {
+		u.holds--
+		h.touchSoon(now, u)
+	}
+}
+
+func (h *Host) opened(now coflow.Time, u *use, side coflow.Side) {
+	u.ports[side].Open++
+	h.touch(u)
+	h.nextReview = min(h.nextReview, now+gate.ReviewPeriod)
+}
+
+func (h *Host) backlog(now coflow.Time, f *flow, side coflow.Side, backlogged bool) {
+	h.gates[side].Backlog(now, &f.lane, backlogged)
+	if backlogged {
+		f.stirred = true
+		h.setMoving(now, f, side, true)
+	}
+}
+
+// setMoving keeps count of the flows that make up a coflow's width. A pipelined flow, whose backlog comes and goes, is
+// one of them, and an idle tunnel is not.
+func (h *Host) setMoving(now coflow.Time, f *flow, side coflow.Side, moving bool) {
+	if f.moving == moving {
+		return
+	}
+	f.moving = moving
+	p := &f.use.ports[side]
+	if p.Backlogged--; moving {
+		p.Backlogged += 2
+	}
+	if p.Backlogged <= 1 || p.member.Queue() > 0 {
+		h.touchSoon(now, f.use)
+	} else {
+		h.touch(f.use)
+	}
+}
+
+func (h *Host) reviewFlow(now coflow.Time, f *flow, side coflow.Side) {
+	backlogged := f.lane.Joined() && h.gates[side].Due(&f.lane) > 0
+	h.setMoving(now, f, side, f.stirred || backlogged)
+	f.stirred = backlogged
+	if f.stalled {
+		f.use.ports[side].stalling++
+	}
+}
+
+func (h *Host) grant(now coflow.Time, f *flow, side coflow.Side, n coflow.Bytes) {
+	member := &f.use.ports[side].member
+	queue := member.Queue()
+	h.gates[side].Grant(now, &f.lane, n)
+	if member.Queue() != queue {
+		h.touchSoon(now, f.use)
+	}
+}
+
+// move counts bytes that have been sent or received.
+func (h *Host) move(f *flow, side coflow.Side, n coflow.Bytes) {
+	p := &f.use.ports[side]
+	f.offset, f.credit = f.offset+n, f.credit-n
+	p.Bytes, p.Largest = p.Bytes+n, max(p.Largest, f.offset)
+	h.moved[side] += n
+	h.touch(f.use)
+}
+
+func (h *Host) closed(now coflow.Time, f *flow, side coflow.Side, err error) {
+	h.setMoving(now, f, side, false)
+	if f.lane.Joined() {
+		h.gates[side].Leave(now, &f.lane)
+	}
+	f.ended = true
+	p := &f.use.ports[side]
+	p.past.add(f.Key, outcome{peer: f.Peer, size: f.offset, err: err})
+	if p.Open--; err == nil {
+		p.Finished++
+	}
+	h.touch(f.use)
+	if p.Open == 0 && side == coflow.Ingress { // this may be what completes the coflow
+		h.reportBy(max(now, h.reportedAt+h.gap/4))
+	}
+}
+
+// hear acts on a lease's news.
+func (h *Host) hear(now coflow.Time, l *wire.Lease) {
+	for _, s := range l.Sealed {
+		if u := h.uses[s.Coflow]; u != nil && u.seal == nil {
+			u.seal = &coflow.Seal{Flows: slices.Clone(s.Seal.Flows), Tunnels: s.Seal.Tunnels}
+			h.failFlows(now, u, ErrNotSealed, func(f *flow) bool { return !u.allows(f.Key.Flow) })
+			h.shell.Sealed(u.id, *u.seal)
+		}
+	}
+	for _, e := range l.Ended {
+		if u := h.uses[e.Coflow]; u != nil && !u.state.Ended() && e.State.Ended() {
+			u.state, u.endedAt, u.acks = e.State, now, nil
+			h.nextReview = min(h.nextReview, now+gate.ReviewPeriod)
+			h.wrapUp(now, u)
+		}
+	}
+}
+
+// wrapUp ends an ended coflow's flows. Those of a complete one that lack only their Done may wait for it a while.
+func (h *Host) wrapUp(now coflow.Time, u *use) {
+	if u.told {
+		return
+	}
+	patient := u.state == coflow.Complete && now < u.endedAt+linger
+	h.failFlows(now, u, fmt.Errorf("%w: it is %v", ErrCoflowEnded, u.state), func(f *flow) bool {
+		_, sending := f.lane.Flow.(*Outbound)
+		return !patient || !sending || !f.fin
+	})
+	if u.told = u.ports[coflow.Egress].Open == 0; u.told {
+		h.shell.Ended(u.id, u.state)
+	}
+}
+
+func (h *Host) failFlows(now coflow.Time, u *use, err error, chosen func(*flow) bool) {
+	if u.ports[coflow.Egress].Open > 0 {
+		h.outbound.each(func(out *Outbound) {
+			if out.use == u && chosen(&out.flow) {
+				h.failOutbound(now, out, err)
+			}
+		})
+	}
+	if p := &u.ports[coflow.Ingress]; p.Open > 0 || len(p.member.Lanes()) > 0 {
+		h.inbound.each(func(in *Inbound) {
+			if in.use == u && chosen(&in.flow) {
+				h.failInbound(now, in, err)
+			}
+		})
+	}
+}
+
+// reviewUses forgets ended coflows, and reports whether anything is left to review.
+func (h *Host) reviewUses(now coflow.Time) bool {
+	h.order = slices.DeleteFunc(h.order, func(u *use) bool {
+		for side := range u.ports {
+			p := &u.ports[side]
+			if throttled := p.member.Throttled(); p.Stalled != p.stalling || p.Throttled != throttled {
+				p.Stalled, p.Throttled = p.stalling, throttled
+				h.touch(u)
+			}
+			p.stalling = 0
+		}
+		if !u.state.Ended() {
+			return false
+		}
+		h.wrapUp(now, u)
+		if now < u.endedAt+linger {
+			return false
+		}
+		delete(h.uses, u.id)
+		return true
+	})
+	return len(h.order) > 0
+}

@@ -1,0 +1,85 @@
+package policy
+
+import "github.com/shufflefair/shufflefair/internal/coflow"
+
+// A Level is a class of traffic at a gate. Under Aalo the levels are its queues, and share a port by weight.
+// Otherwise they are served in this order.
+type Level uint8
+
+// The levels.
+const (
+	Express Level = iota // the top queues
+	Owed                 // flows that are behind their part of the slice; a gate lets them pass Express before long
+	Heavy                // the top queues of a tenant that has used half its allowance
+	Planned              // coflows within their planned rates
+	Bulk                 // the lower queues
+	Spent                // the top queues of a tenant that has used all its allowance
+
+	Levels = aaloQueues
+)
+
+// A Rank is a flow's place at a gate. Lower goes first.
+type Rank struct {
+	Level  Level
+	Coflow uint64 // orders coflows within the level
+	Turn   uint64 // orders flows within the coflow
+}
+
+// Before reports whether r is served before other, if both are in one level.
+func (r Rank) Before(other Rank) bool {
+	return r.Coflow < other.Coflow || r.Coflow == other.Coflow && r.Turn < other.Turn
+}
+
+// Peers reports whether r and other differ only in whose turn it is.
+func (r Rank) Peers(other Rank) bool { return r.Level == other.Level && r.Coflow == other.Coflow }
+
+// A Standing is what a gate knows of a flow.
+type Standing struct {
+	Key       coflow.FlowKey
+	Queue     uint8
+	Allowance Level        // where its tenant's top queues stand: Express, Heavy or Spent
+	Planned   bool         // its coflow is within its planned rate
+	Owed      bool         // it is behind its part of the slice
+	Starving  bool         // its coflow is close to a stall
+	Passed    coflow.Bytes // through this gate
+	Served    uint64       // the gate's count of grants when it last had one
+}
+
+// Rank is the one place where priority is decided.
+func (r *Rules) Rank(s *Standing) Rank {
+	switch r.Policy {
+	case coflow.Fair, coflow.NCDRF:
+		if s.Planned {
+			return Rank{Level: Planned, Turn: s.Served}
+		}
+		return Rank{Level: Bulk, Turn: s.Served}
+	case coflow.Aalo:
+		return Rank{Level(s.Queue), uint64(s.Key.Coflow), r.turn(s)}
+	}
+	level := Bulk
+	switch {
+	case s.Owed && s.Starving:
+		return Rank{Owed, 0, s.Served}
+	case s.Owed:
+		return Rank{Owed, 1, s.Served}
+	case s.Queue < TopQueues && !r.Variant.Has(coflow.CentralOnly):
+		level = s.Allowance
+	case s.Planned:
+		level = Planned
+	}
+	return Rank{level, uint64(s.Queue)<<56 | uint64(s.Key.Coflow), r.turn(s)}
+}
+
+// turn depends only on what both ends know, so that they favour the same flows. Ties are scattered: in the order of
+// their IDs, every receiver would court the same sender first.
+func (r *Rules) turn(s *Standing) uint64 {
+	scattered := (uint64(s.Key.Flow) + uint64(s.Key.Coflow)) * 0x9e3779b97f4a7c15
+	scattered = (scattered ^ scattered>>29) * 0xbf58476d1ce4e5b9
+	if byID {
+		scattered = uint64(s.Key.Flow) << 32
+	}
+	return uint64(s.Passed/r.stint)<<32 | scattered>>32
+}
+
+// Weight is a level's share of a port under Aalo.
+func (l Level) Weight() float64 { return float64(aaloQueues - l) }
