@@ -20,7 +20,8 @@ import (
 // Where the file is.
 const (
 	FileName    = "shufflefair.toml"
-	DefaultFile = "/var/lib/shufflefair/" + FileName
+	DefaultDir  = "/var/lib/shufflefair"
+	DefaultFile = DefaultDir + "/" + FileName
 )
 
 // A Cluster is the file's content. Settings, Admission, AdminTokens, Hosts and Tenants only seed a new cluster: after its
@@ -113,8 +114,8 @@ func Default(name string) *Cluster {
 	}
 }
 
-// Load reads and checks a file, and anchors its relative paths.
-func Load(path string) (*Cluster, error) {
+// Read reads and checks a file.
+func Read(path string) (*Cluster, error) {
 	text, err := os.ReadFile(path)
 	if err != nil {
 		return nil, fmt.Errorf("%w: pass --config, or write a configuration with `shufflefair init`", err)
@@ -122,6 +123,15 @@ func Load(path string) (*Cluster, error) {
 	c, err := Parse(text)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return c, nil
+}
+
+// Load is Read, with relative paths anchored at the file's directory.
+func Load(path string) (*Cluster, error) {
+	c, err := Read(path)
+	if err != nil {
+		return nil, err
 	}
 	for _, p := range []*string{&c.Paths.Credentials, &c.Paths.Data, &c.Paths.Socket} {
 		if !filepath.IsAbs(*p) {

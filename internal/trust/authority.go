@@ -4,12 +4,15 @@ import (
 	"crypto/ecdsa"
 	"crypto/elliptic"
 	"crypto/rand"
+	"crypto/sha256"
+	"crypto/tls"
 	"crypto/x509"
 	"crypto/x509/pkix"
 	"encoding/pem"
 	"errors"
 	"fmt"
 	"net"
+	"slices"
 	"time"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
@@ -39,7 +42,7 @@ func NewAuthority(cluster string) (*Authority, error) {
 	}
 	key := newKey()
 	template := &x509.Certificate{
-		Subject:   pkix.Name{Organization: []string{cluster}, CommonName: "shufflefair authority " + rand.Text()[:8]},
+		Subject:   pkix.Name{Organization: []string{cluster}, CommonName: rand.Text()[:8]},
 		NotBefore: longAgo, NotAfter: time.Now().Add(authorityLifetime),
 		KeyUsage: x509.KeyUsageCertSign | x509.KeyUsageDigitalSignature,
 		IsCA:     true, BasicConstraintsValid: true, MaxPathLenZero: true,
@@ -55,6 +58,24 @@ func NewAuthority(cluster string) (*Authority, error) {
 // Cluster is the name of the authority's cluster.
 func (a *Authority) Cluster() string { return a.cert.Subject.Organization[0] }
 
+// Name tells this authority from the cluster's earlier and later ones.
+func (a *Authority) Name() string { return a.cert.Subject.CommonName }
+
+// Secret is the authority's certificate and key, as PEM. Whoever holds it can pose as any node and any tenant's flow.
+func (a *Authority) Secret() []byte { return append(a.PEM(), keyPEM(a.key)...) }
+
+// ParseAuthority reads what Secret wrote.
+func ParseAuthority(secret []byte) (*Authority, error) {
+	pair, key, err := parsePair(secret)
+	if err != nil {
+		return nil, err
+	}
+	if !pair.Leaf.IsCA || len(pair.Leaf.Subject.Organization) != 1 {
+		return nil, errors.New("the certificate is not that of a cluster's authority")
+	}
+	return &Authority{pair.Leaf, key}, nil
+}
+
 // PEM is the authority's certificate, which is public.
 func (a *Authority) PEM() []byte { return certificatePEM(a.cert.Raw) }
 
@@ -68,7 +89,7 @@ func (a *Authority) Issue(role Role, name string, host coflow.Host, addresses ..
 	}
 	c := Credentials{Roots: a.PEM(), Node: append(certificatePEM(der), keyPEM(key)...)}
 	if role == Coordinator {
-		c.Authority = append(a.PEM(), keyPEM(a.key)...)
+		c.Authority = a.Secret()
 	}
 	return c, nil
 }
@@ -85,7 +106,9 @@ func (a *Authority) certify(id Identity, key *ecdsa.PublicKey, addresses []strin
 	}
 	template.URIs = append(template.URIs, id.uri())
 	if id.Role == Coordinator {
-		for _, address := range append([]string{APIName, "localhost", "127.0.0.1", "::1"}, addresses...) {
+		addresses = append([]string{APIName, "localhost", "127.0.0.1", "::1"}, addresses...)
+		slices.Sort(addresses)
+		for _, address := range slices.Compact(addresses) {
 			if ip := net.ParseIP(address); ip != nil {
 				template.IPAddresses = append(template.IPAddresses, ip)
 			} else {
@@ -111,6 +134,33 @@ func certificatePEM(der []byte) []byte {
 func keyPEM(key *ecdsa.PrivateKey) []byte {
 	der, _ := x509.MarshalPKCS8PrivateKey(key) // it fails only for an unknown curve
 	return pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: der})
+}
+
+// sign signs message under a label, which keeps the signature from passing for any other that the key makes.
+func sign(key *ecdsa.PrivateKey, label string, message []byte) ([]byte, error) {
+	return ecdsa.SignASN1(rand.Reader, key, digest(label, message))
+}
+
+func signedBy(cert *x509.Certificate, label string, message, signature []byte) bool {
+	public, ok := cert.PublicKey.(*ecdsa.PublicKey)
+	return ok && ecdsa.VerifyASN1(public, digest(label, message), signature)
+}
+
+func digest(label string, message []byte) []byte {
+	sum := sha256.Sum256(append([]byte(label+"\x00"), message...))
+	return sum[:]
+}
+
+func parsePair(text []byte) (tls.Certificate, *ecdsa.PrivateKey, error) {
+	pair, err := tls.X509KeyPair(text, text)
+	if err != nil {
+		return pair, nil, fmt.Errorf("want a certificate and its key: %w", err)
+	}
+	key, ok := pair.PrivateKey.(*ecdsa.PrivateKey)
+	if !ok {
+		return pair, nil, errors.New("want an ECDSA key")
+	}
+	return pair, key, nil
 }
 
 func parseRoots(text []byte) (roots []*x509.Certificate, err error) {

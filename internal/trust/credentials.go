@@ -1,6 +1,7 @@
 package trust
 
 import (
+	"bytes"
 	"crypto/ecdsa"
 	"crypto/tls"
 	"crypto/x509"
@@ -9,6 +10,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"syscall"
 )
 
 // The files in a node's directory of credentials. A key shares a file with its certificate, so one rename replaces both.
@@ -37,6 +39,50 @@ func (c Credentials) Write(dir string) error {
 	return os.WriteFile(filepath.Join(dir, AuthorityFile), c.Authority, 0o600)
 }
 
+// replace changes, from old to c, the files in dir that differ. A crash at any point leaves each file whole, and the
+// roots go first, since a certificate may depend on them.
+func (c Credentials) replace(dir string, old Credentials) error {
+	for _, file := range []struct {
+		name      string
+		text, old []byte
+		mode      fs.FileMode
+	}{{RootsFile, c.Roots, old.Roots, 0o644}, {AuthorityFile, c.Authority, old.Authority, 0o600}, {NodeFile, c.Node, old.Node, 0o600}} {
+		if !bytes.Equal(file.text, file.old) {
+			if err := replaceFile(filepath.Join(dir, file.name), file.text, file.mode); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func replaceFile(path string, text []byte, mode fs.FileMode) error {
+	dir, err := os.Open(filepath.Dir(path))
+	if err != nil {
+		return err
+	}
+	defer dir.Close()
+	draft, err := os.CreateTemp(dir.Name(), ".renewal-*")
+	if err != nil {
+		return err
+	}
+	defer os.Remove(draft.Name())
+	if old, err := os.Stat(path); err == nil && os.Geteuid() == 0 {
+		// A file that root has renewed must stay readable by the daemon's own user.
+		owner := old.Sys().(*syscall.Stat_t)
+		_ = draft.Chown(int(owner.Uid), int(owner.Gid))
+	}
+	_, err = draft.Write(text)
+	if err := errors.Join(err, draft.Chmod(mode), draft.Sync(), draft.Close()); err != nil {
+		return err
+	}
+	return errors.Join(os.Rename(draft.Name(), path), dir.Sync())
+}
+
+func (c Credentials) equal(other Credentials) bool {
+	return bytes.Equal(c.Roots, other.Roots) && bytes.Equal(c.Node, other.Node) && bytes.Equal(c.Authority, other.Authority)
+}
+
 func readCredentials(dir string) (c Credentials, err error) {
 	if c.Roots, err = os.ReadFile(filepath.Join(dir, RootsFile)); err != nil {
 		return c, err
@@ -55,6 +101,7 @@ type keyring struct {
 	text      Credentials
 	id        Identity
 	cert      tls.Certificate
+	key       *ecdsa.PrivateKey
 	roots     []*x509.Certificate
 	pool      *x509.CertPool
 	authority *Authority // nil on an agent
@@ -67,37 +114,31 @@ func (c Credentials) parse() (k *keyring, err error) {
 		return nil, err
 	}
 	k.pool = poolOf(k.roots)
-	if k.cert, err = tls.X509KeyPair(c.Node, c.Node); err != nil {
-		return nil, fmt.Errorf("%s must hold a certificate and its key: %w", NodeFile, err)
+	if k.cert, k.key, err = parsePair(c.Node); err != nil {
+		return nil, fmt.Errorf("%s: %w", NodeFile, err)
 	}
-	if k.id, err = k.verify(k.cert.Leaf); err != nil {
+	if k.id, err = verify(k.cert.Leaf, k.pool); err != nil {
 		return nil, fmt.Errorf("%s is not valid under %s: %w", NodeFile, RootsFile, err)
 	}
-	if k.id.Role == Coordinator {
-		k.authority, err = parseAuthority(c.Authority, k.pool)
+	if k.id.Role == Agent {
+		return k, nil
 	}
-	return k, err
-}
-
-func parseAuthority(text []byte, trusted *x509.CertPool) (*Authority, error) {
-	pair, err := tls.X509KeyPair(text, text)
-	if err != nil {
-		return nil, fmt.Errorf("a coordinator needs %s, with the authority's certificate and key: %w", AuthorityFile, err)
+	if k.authority, err = ParseAuthority(c.Authority); err != nil {
+		return nil, fmt.Errorf("%s, which a coordinator needs: %w", AuthorityFile, err)
 	}
-	key, ok := pair.PrivateKey.(*ecdsa.PrivateKey)
-	if _, err := pair.Leaf.Verify(x509.VerifyOptions{Roots: trusted}); err != nil || !ok || !pair.Leaf.IsCA || len(pair.Leaf.Subject.Organization) != 1 {
+	if !k.trusts(k.authority.cert) {
 		return nil, fmt.Errorf("%s is not one of the authorities in %s", AuthorityFile, RootsFile)
 	}
-	return &Authority{pair.Leaf, key}, nil
+	return k, nil
 }
 
 // verify says whom cert names, if a trusted authority signed it and it has not expired.
-func (k *keyring) verify(cert *x509.Certificate) (Identity, error) {
+func verify(cert *x509.Certificate, trusted *x509.CertPool) (Identity, error) {
 	id, err := identify(cert)
 	if err != nil {
 		return id, err
 	}
-	if _, err := cert.Verify(x509.VerifyOptions{Roots: k.pool}); err != nil {
+	if _, err := cert.Verify(x509.VerifyOptions{Roots: trusted}); err != nil {
 		return id, fmt.Errorf("the certificate of %v in cluster %q is expired or from another authority: %w", id, id.Cluster, err)
 	}
 	return id, nil

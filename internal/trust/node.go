@@ -1,7 +1,6 @@
 package trust
 
 import (
-	"bytes"
 	"crypto/tls"
 	"errors"
 	"fmt"
@@ -21,7 +20,7 @@ var ErrImpostor = errors.New("peer refused")
 
 // A Node is a running coordinator's or agent's own credentials. It is safe for concurrent use.
 type Node struct {
-	dir      string // empty if the credentials never change
+	dir      string // empty if the credentials are in memory only
 	keys     atomic.Pointer[keyring]
 	lastRead atomic.Pointer[time.Time]
 }
@@ -64,20 +63,40 @@ func (n *Node) current() *keyring {
 }
 
 func (n *Node) reload() error {
-	old := n.keys.Load()
 	c, err := readCredentials(n.dir)
-	if err != nil || bytes.Equal(c.Roots, old.text.Roots) && bytes.Equal(c.Node, old.text.Node) && bytes.Equal(c.Authority, old.text.Authority) {
+	if err != nil {
 		return err
+	}
+	return n.adopt(n.keys.Load(), c, func() error { return nil })
+}
+
+// install saves credentials and starts to use them.
+func (n *Node) install(old *keyring, c Credentials) error {
+	return n.adopt(old, c, func() error {
+		if n.dir == "" {
+			return nil
+		}
+		return c.replace(n.dir, old.text)
+	})
+}
+
+// adopt checks c before anything is saved, so that a bad answer or a wrong step cannot lock a node out.
+func (n *Node) adopt(old *keyring, c Credentials, save func() error) error {
+	if c.equal(old.text) {
+		return nil
 	}
 	k, err := c.parse()
 	if err != nil {
 		return err
 	}
 	if k.id != old.id {
-		return fmt.Errorf("they name %v, and this is %v", k.id, old.id)
+		return fmt.Errorf("the new credentials name %v, and this is %v", k.id, old.id)
+	}
+	if err := save(); err != nil {
+		return err
 	}
 	n.keys.Store(k)
-	slog.Info("credentials reloaded", "expires", k.cert.Leaf.NotAfter, "authorities", len(k.roots))
+	slog.Info("credentials changed", "expires", k.cert.Leaf.NotAfter, "signed_by", k.cert.Leaf.Issuer.CommonName, "authorities", len(k.roots))
 	return nil
 }
 
@@ -92,7 +111,17 @@ func (n *Node) Expires() time.Time { return n.current().cert.Leaf.NotAfter }
 
 // ServerTLS accepts nodes of this cluster that have one of the roles. Peer then says which one has called.
 func (n *Node) ServerTLS(roles ...Role) *tls.Config {
-	return n.mutualTLS(fmt.Sprintf("the role %v", roles), func(id Identity) bool { return slices.Contains(roles, id.Role) })
+	server := n.mutualTLS(fmt.Sprintf("the role %v", roles), func(id Identity) bool { return slices.Contains(roles, id.Role) })
+	// A probe is told which authorities this node trusts at the moment, which is how a rotation is watched.
+	server.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+		if hello.ServerName != probeName {
+			return nil, nil
+		}
+		answer := server.Clone()
+		answer.ClientCAs = n.current().pool
+		return answer, nil
+	}
+	return server
 }
 
 // CoordinatorTLS dials the named coordinator, or any coordinator if name is empty.
@@ -128,7 +157,7 @@ func (n *Node) VerifyPeer(state tls.ConnectionState) (Identity, error) {
 	if len(state.PeerCertificates) == 0 {
 		return Identity{}, fmt.Errorf("%w: it showed no certificate", ErrImpostor)
 	}
-	id, err := n.current().verify(state.PeerCertificates[0])
+	id, err := verify(state.PeerCertificates[0], n.current().pool)
 	if err != nil {
 		return Identity{}, fmt.Errorf("%w: %w", ErrImpostor, err)
 	}

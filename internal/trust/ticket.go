@@ -1,10 +1,8 @@
 package trust
 
 import (
-	"crypto/ecdsa"
 	"crypto/ed25519"
-	"crypto/rand"
-	"crypto/sha256"
+	"crypto/x509"
 	"encoding/base64"
 	"encoding/binary"
 	"errors"
@@ -31,6 +29,8 @@ const (
 	claimsSize   = 40
 	signedSize   = claimsSize + ed25519.SignatureSize
 	keySize      = ed25519.PublicKeySize + 8
+
+	endorsementLabel = "shufflefair ticket key"
 
 	// MaxTicket bounds a ticket's length.
 	MaxTicket = 320
@@ -81,7 +81,7 @@ func (n *Node) SignTicket(t coflow.Ticket, now time.Time) (string, error) {
 
 func (k *keyring) ticketKey(now time.Time) (private ed25519.PrivateKey, endorsed []byte, err error) {
 	if k.authority == nil {
-		return nil, nil, errors.New("only a coordinator signs tickets")
+		return nil, nil, errNotCoordinator
 	}
 	t := &k.tickets
 	t.mu.Lock()
@@ -89,19 +89,13 @@ func (k *keyring) ticketKey(now time.Time) (private ed25519.PrivateKey, endorsed
 	if now.Sub(t.drawn).Abs() >= ticketKeyUse {
 		public, private, _ := ed25519.GenerateKey(nil) // the system's generator cannot fail
 		key := binary.BigEndian.AppendUint64(public, uint64(now.Add(ticketKeyUse+TicketLifetime).Unix()))
-		endorsement, err := ecdsa.SignASN1(rand.Reader, k.authority.key, keyDigest(key))
+		endorsement, err := sign(k.authority.key, endorsementLabel, key)
 		if err != nil {
 			return nil, nil, err
 		}
 		t.private, t.endorsed, t.drawn = private, append(key, endorsement...), now
 	}
 	return t.private, t.endorsed, nil
-}
-
-// keyDigest is what an authority signs to endorse a key. The label keeps it from passing for anything else that it signs.
-func keyDigest(key []byte) []byte {
-	sum := sha256.Sum256(append([]byte("shufflefair ticket key\x00"), key...))
-	return sum[:]
 }
 
 // CheckTicket returns what a genuine, unexpired ticket says. It asks no one, and is cheap for a ticket that it has seen.
@@ -129,20 +123,12 @@ func (k *keyring) verifyTicket(ticket string) (claims, error) {
 		return c, err
 	}
 	key, endorsement := raw[signedSize:signedSize+keySize], raw[signedSize+keySize:]
-	if !k.endorses(key, endorsement) || !ed25519.Verify(key[:ed25519.PublicKeySize], raw[:claimsSize], raw[claimsSize:signedSize]) {
+	endorsed := slices.ContainsFunc(k.roots, func(root *x509.Certificate) bool { return signedBy(root, endorsementLabel, key, endorsement) })
+	if !endorsed || !ed25519.Verify(key[:ed25519.PublicKeySize], raw[:claimsSize], raw[claimsSize:signedSize]) {
 		return c, ErrTicketForged
 	}
 	c.Expiry = min(c.Expiry, int64(binary.BigEndian.Uint64(key[ed25519.PublicKeySize:])))
 	return c, nil
-}
-
-func (k *keyring) endorses(key, endorsement []byte) bool {
-	for _, root := range k.roots {
-		if public, ok := root.PublicKey.(*ecdsa.PublicKey); ok && ecdsa.VerifyASN1(public, keyDigest(key), endorsement) {
-			return true
-		}
-	}
-	return false
 }
 
 func (t *ticketKeys) remember(ticket string, c claims) {

@@ -1,0 +1,74 @@
+package trust
+
+import (
+	"context"
+	"crypto/tls"
+	"crypto/x509/pkix"
+	"encoding/asn1"
+	"errors"
+	"time"
+)
+
+const probeName = "probe.shufflefair.internal"
+
+// A Showing is the public part of a node's credentials.
+type Showing struct {
+	Identity Identity
+	Expires  time.Time
+	SignedBy string   // an authority's name
+	Trusts   []string // likewise
+}
+
+// Show is what a Probe of this node would see.
+func (n *Node) Show() Showing {
+	k := n.current()
+	s := Showing{Identity: k.id, Expires: k.cert.Leaf.NotAfter, SignedBy: k.cert.Leaf.Issuer.CommonName}
+	for _, root := range k.roots {
+		s.Trusts = append(s.Trusts, root.Subject.CommonName)
+	}
+	return s
+}
+
+// Probe sees who listens at address with a ServerTLS, and checks it against roots (PEM). It needs no credentials: it leaves
+// when asked for them, which the node logs as a refused connection.
+func Probe(ctx context.Context, address string, roots []byte) (s Showing, err error) {
+	certs, err := parseRoots(roots)
+	if err != nil {
+		return s, err
+	}
+	seenEnough := errors.New("seen enough")
+	dialer := tls.Dialer{Config: &tls.Config{
+		MinVersion:         tls.VersionTLS13,
+		ServerName:         probeName,
+		InsecureSkipVerify: true, // as in mutualTLS
+		VerifyConnection: func(state tls.ConnectionState) (err error) {
+			cert := state.PeerCertificates[0]
+			s.Expires, s.SignedBy = cert.NotAfter, cert.Issuer.CommonName
+			s.Identity, err = verify(cert, poolOf(certs))
+			return err
+		},
+		GetClientCertificate: func(request *tls.CertificateRequestInfo) (*tls.Certificate, error) {
+			for _, subject := range request.AcceptableCAs {
+				s.Trusts = append(s.Trusts, commonName(subject))
+			}
+			return nil, seenEnough
+		},
+	}}
+	conn, err := dialer.DialContext(ctx, "tcp", address)
+	switch {
+	case err == nil:
+		conn.Close()
+		return s, errors.New("it asks for no certificate, so it is not a port between nodes")
+	case errors.Is(err, seenEnough):
+		return s, nil
+	}
+	return s, err
+}
+
+func commonName(subject []byte) string {
+	var sequence pkix.RDNSequence
+	var name pkix.Name
+	_, _ = asn1.Unmarshal(subject, &sequence) // what cannot be read has no name
+	name.FillFromRDNSequence(&sequence)
+	return name.CommonName
+}
