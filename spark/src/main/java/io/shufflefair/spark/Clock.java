@@ -1,0 +1,44 @@
+package io.shufflefair.spark;
+
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.TimeUnit;
+
+/** Runs work that may block, now or later, off Spark's own threads. */
+final class Clock implements java.util.concurrent.Executor {
+  private static final ThreadFactory DAEMONS =
+      work -> {
+        Thread thread = new Thread(work, "shufflefair");
+        thread.setDaemon(true);
+        return thread;
+      };
+
+  private final ScheduledExecutorService timer = Executors.newScheduledThreadPool(1, DAEMONS);
+  // As large as the number of tunnels or coflows that are being set up at one moment.
+  private final ExecutorService workers = Executors.newCachedThreadPool(DAEMONS);
+
+  /** Monotonic milliseconds. */
+  static long ms() {
+    return System.nanoTime() / 1_000_000;
+  }
+
+  @Override
+  public void execute(Runnable work) {
+    workers.execute(work);
+  }
+
+  void after(long delayMs, Runnable work) {
+    timer.schedule(() -> execute(work), delayMs, TimeUnit.MILLISECONDS);
+  }
+
+  void every(long periodMs, Runnable work) {
+    timer.scheduleAtFixedRate(() -> execute(work), periodMs, periodMs, TimeUnit.MILLISECONDS);
+  }
+
+  void stop() {
+    timer.shutdownNow();
+    workers.shutdown();
+  }
+}

@@ -1,0 +1,164 @@
+package io.shufflefair.spark;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.shufflefair.spark.Trouble.Reason;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+
+/**
+ * An application's coflows: one for each stage attempt, from its first remote fetch to its end.
+ *
+ * <p>A task can outlive its stage, and a stage can sit idle until its coflow expires. It then gets
+ * a successor, which like a retried stage inherits the service attained so far.
+ */
+final class Coflows {
+  /** How long a coflow may carry nothing before it is taken for a dead driver's. */
+  private static final long IDLE_MS = TimeUnit.MINUTES.toMillis(10);
+  /** How long a successor stays open for the stragglers of a stage that has ended. */
+  private static final long STRAGGLERS_MS = 10_000;
+  /** Spark gives all plugins one thread for their messages, so it is held only this long. */
+  private static final long ANSWER_MS = 50;
+
+  private static final long RETRY_MS = 1_000;
+
+  private final Agent agent;
+  private final Clock clock;
+  private final Supplier<String> application;
+  private final Map<String, Attempt> attempts = new Recent<>();
+  private final Map<Integer, Long> latestOfStage = new Recent<>();
+  private final Set<Long> unsealed = ConcurrentHashMap.newKeySet();
+
+  private static final class Attempt {
+    int stage;
+    String name;
+    int successors;
+    long inherits;
+    long id; // 0 until admitted
+    String ticket; // null while there is none that works
+    Trouble trouble = new Trouble(Reason.NOT_ADMITTED, "the coflow is being registered");
+    boolean registering;
+    long notBefore = Long.MIN_VALUE;
+    boolean ended;
+  }
+
+  Coflows(Agent agent, Clock clock, Supplier<String> application) {
+    this.agent = agent;
+    this.clock = clock;
+    this.application = application;
+  }
+
+  /** Returns a stage attempt's ticket, other than the refused one, or says why there is none yet. */
+  synchronized String ticket(int stage, int number, String refused) throws Trouble {
+    Attempt attempt = attempt(stage, number);
+    if (refused != null && refused.equals(attempt.ticket)) {
+      attempt.ticket = null;
+    }
+    if (attempt.ticket == null && !attempt.registering && Clock.ms() >= attempt.notBefore) {
+      attempt.registering = true;
+      clock.execute(() -> register(attempt));
+      try {
+        wait(ANSWER_MS);
+      } catch (InterruptedException e) {
+        Thread.currentThread().interrupt();
+      }
+    }
+    if (attempt.ticket == null) {
+      throw attempt.trouble;
+    }
+    return attempt.ticket;
+  }
+
+  synchronized void ended(int stage, int number) {
+    Attempt attempt = attempt(stage, number);
+    attempt.ended = true;
+    long id = attempt.id;
+    clock.execute(() -> seal(id));
+  }
+
+  /** Tries once to seal what is left. What it cannot seal expires. */
+  void sealAll() {
+    try {
+      for (long id : unsealed) {
+        agent.seal(id);
+      }
+    } catch (Trouble expires) {
+      unsealed.clear();
+    }
+  }
+
+  private Attempt attempt(int stage, int number) {
+    return attempts.computeIfAbsent(
+        "stage-" + stage + "." + number,
+        name -> {
+          Attempt attempt = new Attempt();
+          attempt.stage = stage;
+          attempt.name = name;
+          attempt.inherits = latestOfStage.getOrDefault(stage, 0L);
+          return attempt;
+        });
+  }
+
+  /** Only one runs for an attempt at a time, so it reads the attempt's name without the lock. */
+  private void register(Attempt attempt) {
+    String name = attempt.name + (attempt.successors == 0 ? "" : "+" + attempt.successors);
+    try {
+      admitted(attempt, agent.register(prefix() + name, attempt.inherits, IDLE_MS));
+    } catch (Trouble trouble) {
+      if (trouble.reason != Reason.COFLOW_CLOSED) {
+        refused(attempt, trouble);
+        return;
+      }
+      succeed(attempt);
+      register(attempt);
+    }
+  }
+
+  private String prefix() {
+    String name = application.get().replaceAll("[^A-Za-z0-9._/-]+", "-");
+    return "spark/" + name.substring(Math.max(0, name.length() - 90)) + "/";
+  }
+
+  private synchronized void admitted(Attempt attempt, JsonNode coflow) {
+    long id = coflow.path("id").asLong();
+    attempt.id = id;
+    attempt.ticket = coflow.path("ticket").asText();
+    attempt.registering = false;
+    latestOfStage.put(attempt.stage, id);
+    unsealed.add(id);
+    if (attempt.ended) {
+      clock.after(STRAGGLERS_MS, () -> seal(id));
+    }
+    notifyAll();
+  }
+
+  private synchronized void refused(Attempt attempt, Trouble trouble) {
+    attempt.trouble = trouble;
+    attempt.registering = false;
+    attempt.notBefore = Clock.ms() + RETRY_MS / 4;
+    notifyAll();
+  }
+
+  private synchronized void succeed(Attempt attempt) {
+    unsealed.remove(attempt.id);
+    attempt.inherits = attempt.id;
+    attempt.successors++;
+  }
+
+  private void seal(long id) {
+    if (!unsealed.contains(id)) {
+      return;
+    }
+    try {
+      agent.seal(id);
+    } catch (Trouble trouble) {
+      if (trouble.reason == Reason.AGENT_DOWN || trouble.reason == Reason.NO_COORDINATOR) {
+        clock.after(RETRY_MS, () -> seal(id));
+        return;
+      }
+    }
+    unsealed.remove(id);
+  }
+}

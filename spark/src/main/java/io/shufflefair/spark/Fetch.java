@@ -1,0 +1,179 @@
+package io.shufflefair.spark;
+
+import io.shufflefair.spark.Settings.WhenUnavailable;
+import io.shufflefair.spark.Trouble.Reason;
+import io.shufflefair.spark.Trouble.Remedy;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.LinkedHashSet;
+import java.util.Set;
+import org.apache.spark.ExecutorDeadException;
+import org.apache.spark.network.buffer.ManagedBuffer;
+import org.apache.spark.network.shuffle.BlockFetchingListener;
+
+/**
+ * One request for blocks, seen through however many tunnels it takes. Spark hears of each block
+ * exactly once, and of a failure only if it would have failed without a tunnel too.
+ */
+final class Fetch {
+  /** Everything that a fetch needs from outside. */
+  interface Route {
+    /** Fails blocks with {@link Trouble} if the tunnel is to blame. */
+    void tunnelled(String[] ids, BlockFetchingListener outcome);
+
+    void direct(String[] ids, BlockFetchingListener outcome);
+
+    /** Reports whether the task no longer wants the blocks. */
+    boolean abandoned();
+
+    /** Asks the driver, and so may block. */
+    boolean executorIsDead();
+
+    void cancelStage(String why);
+
+    void complain(String problem);
+
+    /** Runs work on a thread that may block. */
+    void after(long delayMs, Runnable work);
+
+    long ms();
+  }
+
+  private static final long FIRST_PAUSE_MS = 10;
+  private static final long LONGEST_PAUSE_MS = 1_000;
+  /** Shorter waits are routine: a registration, an election. */
+  private static final long QUIET_MS = 2_000;
+
+  private final Route route;
+  private final Settings settings;
+  private final Metrics metrics;
+  private final BlockFetchingListener spark;
+  private final Set<String> missing;
+  private Try current;
+  private long waitedMs; // since a block last arrived
+  private long countedAt; // the time up to which waitedMs is counted
+
+  Fetch(Route route, Settings settings, Metrics metrics, String[] ids, BlockFetchingListener spark) {
+    this.route = route;
+    this.settings = settings;
+    this.metrics = metrics;
+    this.spark = spark;
+    missing = new LinkedHashSet<>(Arrays.asList(ids));
+    countedAt = route.ms();
+  }
+
+  static void fail(String[] ids, BlockFetchingListener listener, Throwable cause) {
+    for (String id : ids) {
+      listener.onBlockFetchFailure(id, cause);
+    }
+  }
+
+  void start() {
+    Try next = new Try();
+    String[] ids;
+    synchronized (this) {
+      current = next;
+      ids = missing();
+    }
+    route.tunnelled(ids, next);
+  }
+
+  /** One pass through one tunnel. Once it has broken, whatever else it brings is ignored. */
+  private final class Try implements BlockFetchingListener {
+    @Override
+    public void onBlockFetchSuccess(String id, ManagedBuffer data) {
+      if (settle(id)) {
+        spark.onBlockFetchSuccess(id, data);
+      }
+    }
+
+    @Override
+    public void onBlockFetchFailure(String id, Throwable cause) {
+      if (cause instanceof Trouble) {
+        end(() -> recover((Trouble) cause));
+      } else if (cause instanceof IOException) {
+        end(() -> giveUp(route.executorIsDead() ? dead() : cause));
+      } else if (settle(id)) {
+        spark.onBlockFetchFailure(id, cause);
+      }
+    }
+
+    private boolean settle(String id) {
+      synchronized (Fetch.this) {
+        if (current != this || !missing.remove(id)) {
+          return false;
+        }
+        waitedMs = 0;
+        countedAt = route.ms();
+        return true;
+      }
+    }
+
+    private void end(Runnable next) {
+      synchronized (Fetch.this) {
+        if (current != this) {
+          return;
+        }
+        current = null;
+      }
+      route.after(0, next);
+    }
+  }
+
+  // Between tries no other thread changes the fetch, so what follows needs no lock.
+
+  private void recover(Trouble trouble) {
+    Reason reason = trouble.reason;
+    if (missing.isEmpty()) {
+      return;
+    }
+    long now = route.ms();
+    metrics.waitMs(reason).inc(now - countedAt);
+    waitedMs += now - countedAt;
+    countedAt = now;
+    if (route.abandoned()) {
+      giveUp(trouble);
+    } else if (reason == Reason.PEER_UNREACHABLE && route.executorIsDead()) {
+      giveUp(dead());
+    } else if (reason.remedy == Remedy.RETRY) {
+      retry(trouble);
+    } else if (reason.remedy == Remedy.NONE || settings.whenUnavailable == WhenUnavailable.FAIL) {
+      cancel(trouble);
+    } else if (settings.whenUnavailable == WhenUnavailable.DIRECT) {
+      route.complain("fetching unscheduled, because " + trouble.getMessage());
+      metrics.fallbacks(reason).inc();
+      route.direct(missing(), spark);
+    } else if (waitedMs < settings.maxWaitMs) {
+      retry(trouble);
+    } else if (reason == Reason.PEER_UNREACHABLE) {
+      giveUp(trouble); // the host is gone, and Spark should compute its blocks again
+    } else {
+      cancel(trouble);
+    }
+  }
+
+  private void retry(Trouble trouble) {
+    if (waitedMs >= QUIET_MS) {
+      route.complain("fetches are waiting, because " + trouble.getMessage());
+    }
+    route.after(Math.min(FIRST_PAUSE_MS + waitedMs / 4, LONGEST_PAUSE_MS), this::start);
+  }
+
+  /** A plain failure would make Spark throw away map output that nothing is wrong with. */
+  private void cancel(Trouble trouble) {
+    route.cancelStage(trouble.getMessage());
+    route.after(LONGEST_PAUSE_MS, () -> giveUp(trouble));
+  }
+
+  private void giveUp(Throwable cause) {
+    fail(missing(), spark, cause);
+  }
+
+  private static Throwable dead() {
+    return new ExecutorDeadException("the executor that holds the blocks is dead");
+  }
+
+  private String[] missing() {
+    return missing.toArray(new String[0]);
+  }
+}

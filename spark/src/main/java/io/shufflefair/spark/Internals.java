@@ -1,0 +1,85 @@
+package io.shufflefair.spark;
+
+import java.lang.reflect.Field;
+import org.apache.spark.network.client.TransportClientFactory;
+import org.apache.spark.network.shuffle.BlockStoreClient;
+import org.apache.spark.network.util.TransportConf;
+import org.apache.spark.storage.BlockManager;
+import org.apache.spark.storage.BlockManagerMessages.IsExecutorAlive;
+import scala.reflect.ClassTag$;
+
+/** The four private fields of Spark that the plugin touches. All are looked up at start-up. */
+final class Internals {
+  private final Field client;
+  private final Field factory;
+  private final Field conf;
+  private final Field appId;
+
+  Internals(String version) {
+    if (!version.matches("(3\\.5|4\\.[0-3])\\..*")) {
+      throw unsupported(version, "this jar is for 3.5 and for 4.0 to 4.3");
+    }
+    try {
+      client = field(BlockManager.class, "blockStoreClient");
+      factory = field(BlockStoreClient.class, "clientFactory");
+      conf = field(BlockStoreClient.class, "transportConf");
+      appId = field(BlockStoreClient.class, "appId");
+    } catch (NoSuchFieldException e) {
+      throw unsupported(version, "this build has no field " + e.getMessage());
+    }
+  }
+
+  /** Every shuffle reader made from now on fetches through the given client. */
+  void replaceClient(BlockManager blocks, BlockStoreClient replacement) {
+    try {
+      client.set(blocks, replacement);
+    } catch (IllegalAccessException e) {
+      throw new CannotStart("this JVM forbids replacing Spark's shuffle client: " + e.getMessage());
+    }
+  }
+
+  TransportClientFactory factory(BlockStoreClient stock) {
+    return (TransportClientFactory) read(factory, stock);
+  }
+
+  TransportConf conf(BlockStoreClient stock) {
+    return (TransportConf) read(conf, stock);
+  }
+
+  String appId(BlockStoreClient stock) {
+    return (String) read(appId, stock);
+  }
+
+  /** Reports whether the driver has given up on the executor that would serve these blocks. */
+  static boolean isDead(BlockManager blocks, String executorId) {
+    if (blocks.externalShuffleServiceEnabled()) {
+      return false;
+    }
+    try {
+      Object question = new IsExecutorAlive(executorId);
+      return Boolean.FALSE.equals(
+          blocks.master().driverEndpoint().askSync(question, ClassTag$.MODULE$.Any()));
+    } catch (Exception noAnswer) {
+      return false;
+    }
+  }
+
+  private static Field field(Class<?> owner, String name) throws NoSuchFieldException {
+    Field field = owner.getDeclaredField(name);
+    field.setAccessible(true);
+    return field;
+  }
+
+  private static Object read(Field field, Object owner) {
+    try {
+      return field.get(owner);
+    } catch (IllegalAccessException e) {
+      throw new AssertionError("the field was made accessible", e);
+    }
+  }
+
+  private static CannotStart unsupported(String version, String why) {
+    return new CannotStart(
+        "Spark " + version + " is not supported (" + why + "): remove the plugin from spark.plugins");
+  }
+}

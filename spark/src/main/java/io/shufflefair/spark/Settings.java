@@ -1,0 +1,58 @@
+package io.shufflefair.spark;
+
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Paths;
+import java.util.Locale;
+import org.apache.spark.SparkConf;
+
+/** The {@code spark.shufflefair.*} settings. */
+final class Settings {
+  /** What a fetch does when no tunnel can be had. */
+  enum WhenUnavailable {
+    WAIT,
+    DIRECT,
+    FAIL
+  }
+
+  static final String AGENT = "spark.shufflefair.agent";
+  static final String TOKEN_FILE = "spark.shufflefair.tokenFile";
+  static final String WHEN_UNAVAILABLE = "spark.shufflefair.whenUnavailable";
+  static final String MAX_WAIT = "spark.shufflefair.maxWait";
+
+  final String agent;
+  final WhenUnavailable whenUnavailable;
+  final long maxWaitMs;
+
+  Settings(SparkConf conf) {
+    // The environment comes first because it can differ from host to host.
+    String fromHost = System.getenv("SHUFFLEFAIR_TUNNEL_API");
+    agent = fromHost != null ? fromHost : conf.get(AGENT, "127.0.0.1:7412");
+    maxWaitMs = conf.getTimeAsMs(MAX_WAIT, "10min");
+    String choice = conf.get(WHEN_UNAVAILABLE, "wait");
+    try {
+      whenUnavailable = WhenUnavailable.valueOf(choice.toUpperCase(Locale.ROOT));
+    } catch (IllegalArgumentException e) {
+      throw new CannotStart(WHEN_UNAVAILABLE + " is '" + choice + "': use wait, direct or fail");
+    }
+  }
+
+  /** The token itself is no setting, since Spark hands every setting to every executor. */
+  static String token(SparkConf conf) {
+    if (conf.contains(TOKEN_FILE)) {
+      try {
+        byte[] token = Files.readAllBytes(Paths.get(conf.get(TOKEN_FILE)));
+        return new String(token, StandardCharsets.UTF_8).trim();
+      } catch (IOException e) {
+        throw new CannotStart("the driver cannot read " + TOKEN_FILE + ": " + e);
+      }
+    }
+    String token = System.getenv("SHUFFLEFAIR_TOKEN");
+    if (token == null) {
+      throw new CannotStart(
+          "no token: set " + TOKEN_FILE + ", or SHUFFLEFAIR_TOKEN in the driver's environment");
+    }
+    return token.trim();
+  }
+}

@@ -1,0 +1,187 @@
+package io.shufflefair.spark;
+
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNull;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import com.codahale.metrics.MetricRegistry;
+import io.shufflefair.spark.Trouble.Reason;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import org.apache.spark.SparkConf;
+import org.apache.spark.network.buffer.ManagedBuffer;
+import org.apache.spark.network.client.ChunkFetchFailureException;
+import org.apache.spark.network.shuffle.BlockFetchingListener;
+import org.junit.jupiter.api.Test;
+
+/** Plays both the network and Spark to a fetch of blocks a, b and c, in virtual time. */
+class FetchTest implements Fetch.Route, BlockFetchingListener {
+  private final Metrics metrics = new Metrics(new MetricRegistry());
+  private final List<String> heard = new ArrayList<>();
+  private final Queue<Runnable> due = new ArrayDeque<>();
+  private long now;
+  private String[] asked;
+  private String[] askedDirectly;
+  private BlockFetchingListener tunnel;
+  private String cancelled;
+  private boolean dead;
+  private boolean abandoned;
+
+  @Test
+  void reissuesOnlyWhatIsMissingAndDeliversEachBlockOnce() {
+    start("wait");
+    BlockFetchingListener first = tunnel;
+    first.onBlockFetchSuccess("a", null);
+    breakTunnel(Reason.AGENT_DOWN);
+    assertArrayEquals(new String[] {"b", "c"}, asked);
+
+    first.onBlockFetchSuccess("b", null);
+    first.onBlockFetchFailure("c", new IOException("late"));
+    tunnel.onBlockFetchSuccess("b", null);
+    tunnel.onBlockFetchSuccess("c", null);
+    assertHeard("a b c");
+  }
+
+  @Test
+  void passesOnAMissingBlock() {
+    start("wait");
+    tunnel.onBlockFetchFailure("a", new ChunkFetchFailureException("no such file"));
+    assertHeard("a:ChunkFetchFailureException");
+  }
+
+  @Test
+  void leavesTheFarExecutorsFailureToSpark() {
+    start("direct");
+    tunnel.onBlockFetchSuccess("a", null);
+    Fetch.fail(asked, tunnel, new IOException("connection reset"));
+    assertHeard("a b:IOException c:IOException");
+    assertNull(askedDirectly);
+  }
+
+  @Test
+  void stopsWaitingForADeadHost() {
+    start("wait");
+    dead = true;
+    breakTunnel(Reason.PEER_UNREACHABLE);
+    assertHeard("a:ExecutorDeadException b:ExecutorDeadException c:ExecutorDeadException");
+  }
+
+  @Test
+  void stopsWaitingForAKilledTask() {
+    start("wait");
+    abandoned = true;
+    breakTunnel(Reason.NOT_ADMITTED);
+    assertHeard("a:Trouble b:Trouble c:Trouble");
+  }
+
+  @Test
+  void goesDirectOnlyWhenToldToAndCountsIt() {
+    start("direct");
+    tunnel.onBlockFetchSuccess("b", null);
+    breakTunnel(Reason.UNKNOWN_HOST);
+    assertArrayEquals(new String[] {"a", "c"}, askedDirectly);
+    assertEquals(1, metrics.fallbacks(Reason.UNKNOWN_HOST).getCount());
+  }
+
+  @Test
+  void neverGoesDirectForLackOfACoordinator() {
+    start("direct");
+    while (now < 3_600_000) {
+      breakTunnel(Reason.NO_COORDINATOR);
+    }
+    assertHeard("");
+    assertNull(askedDirectly);
+    assertTrue(metrics.waitMs(Reason.NO_COORDINATOR).getCount() > 3_590_000);
+  }
+
+  @Test
+  void failCancelsTheStageAtOnce() {
+    start("fail");
+    breakTunnel(Reason.AGENT_DOWN);
+    assertEquals("agent_down", cancelled);
+  }
+
+  @Test
+  void waitCancelsTheStageInTheEnd() {
+    start("wait");
+    while (cancelled == null && now < 3_600_000) {
+      breakTunnel(Reason.AGENT_DOWN);
+    }
+    assertEquals(10, now / 60_000);
+  }
+
+  private void start(String whenUnavailable) {
+    SparkConf conf = new SparkConf(false).set(Settings.WHEN_UNAVAILABLE, whenUnavailable);
+    new Fetch(this, new Settings(conf), metrics, new String[] {"a", "b", "c"}, this).start();
+  }
+
+  private void breakTunnel(Reason reason) {
+    Fetch.fail(asked, tunnel, new Trouble(reason, reason.code()));
+    runDue();
+  }
+
+  private void runDue() {
+    while (!due.isEmpty()) {
+      due.remove().run();
+    }
+  }
+
+  private void assertHeard(String expected) {
+    runDue();
+    assertEquals(expected, String.join(" ", heard));
+  }
+
+  @Override
+  public void onBlockFetchSuccess(String id, ManagedBuffer data) {
+    heard.add(id);
+  }
+
+  @Override
+  public void onBlockFetchFailure(String id, Throwable cause) {
+    heard.add(id + ":" + cause.getClass().getSimpleName());
+  }
+
+  @Override
+  public void tunnelled(String[] ids, BlockFetchingListener outcome) {
+    asked = ids;
+    tunnel = outcome;
+  }
+
+  @Override
+  public void direct(String[] ids, BlockFetchingListener outcome) {
+    askedDirectly = ids;
+  }
+
+  @Override
+  public boolean abandoned() {
+    return abandoned;
+  }
+
+  @Override
+  public boolean executorIsDead() {
+    return dead;
+  }
+
+  @Override
+  public void cancelStage(String why) {
+    cancelled = why;
+  }
+
+  @Override
+  public void complain(String problem) {}
+
+  @Override
+  public void after(long delayMs, Runnable work) {
+    now += delayMs;
+    due.add(work);
+  }
+
+  @Override
+  public long ms() {
+    return now;
+  }
+}
