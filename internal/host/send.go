@@ -347,7 +347,7 @@ func (h *Host) reviewSender(now coflow.Time) {
 			return
 		}
 		// One flow speaks for a starving coflow at each review, a different one each time: its receiver may be dead.
-		starving := now-u.sentAt >= starvation && u.pleadedAt != now && h.terms.Rules.Promises() && u.pleader(out)
+		starving := now-u.sentAt >= starvation && u.pleadedAt != now && h.terms.Rules.Promises() && u.pleader(now, out)
 		if claim == 0 && !starving {
 			return
 		}

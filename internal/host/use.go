@@ -116,9 +116,9 @@ func (u *use) allows(id coflow.FlowID) bool {
 	return u.seal == nil || u.seal.Flows.Has(id) || u.seal.Tunnels && id >= coflow.FirstTunnelFlow
 }
 
-// pleader reports whether a flow should speak for its starving coflow: one to each receiver, until something is sent.
-func (u *use) pleader(out *Outbound) bool {
-	if u.pleadedAt < u.sentAt {
+// pleader reports whether a flow should speak for its starving coflow: one to each receiver, and then all over again.
+func (u *use) pleader(now coflow.Time, out *Outbound) bool {
+	if u.pleadedAt < max(u.sentAt, now-2*gate.ReviewPeriod) {
 		u.pleadedTo = u.pleadedTo[:0]
 	}
 	return !slices.Contains(u.pleadedTo, out.Peer)

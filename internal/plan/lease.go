@@ -1,0 +1,66 @@
+package plan
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+
+	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/wire"
+)
+
+func (p *Planner) fence(seq uint64) wire.Fence {
+	return wire.Fence{Epoch: p.config.Epoch, Term: p.config.Term, Seq: seq}
+}
+
+func (h *host) portRate() coflow.Rate { return cmp.Or(h.capacity, h.configured) }
+
+func (p *Planner) draft(now coflow.Time, h *host) *wire.Lease {
+	h.leases++
+	p.stamp++
+	if h.probe == 0 {
+		h.probe, h.probeAt = h.leases, now
+	}
+	l := &p.lease
+	*l = wire.Lease{
+		Host: h.id, Incarnation: h.incarnation, Fence: p.fence(h.leases), Answers: h.answers,
+		Resync: !h.synced, ReportGap: p.gap, Settings: p.rules.Settings, Capacity: h.portRate(),
+		Tenants: l.Tenants[:0], Coflows: l.Coflows[:0], Sealed: h.sealed, Ended: h.ended,
+	}
+	h.sealed, h.ended = h.sealed[:0], h.ended[:0]
+	for _, u := range h.uses {
+		if u.open() == 0 {
+			continue
+		}
+		e := u.entry
+		l.Coflows = append(l.Coflows, wire.CoflowTerms{Coflow: e.ticket.Coflow, Queue: e.queue, Factor: e.factor, Rates: u.rates})
+		if *e.tenantStamp != p.stamp {
+			*e.tenantStamp = p.stamp
+			weight := cmp.Or(p.weights[e.ticket.Tenant], e.ticket.Weight)
+			l.Tenants = append(l.Tenants, wire.TenantTerms{Tenant: e.ticket.Tenant, Weight: weight})
+		}
+	}
+	return l
+}
+
+// Check says what is wrong with a lease, if anything. It shares no code with the planning, and no lease leaves without
+// passing it: a host is safer at the floor than under a plan that does not add up.
+func Check(l *wire.Lease) error {
+	if !(l.Capacity > 0) {
+		return errors.New("the ports have no capacity")
+	}
+	for _, side := range []coflow.Side{coflow.Egress, coflow.Ingress} {
+		total := l.Capacity * coflow.Rate(l.Settings.Slice)
+		for i := range l.Coflows {
+			rate := l.Coflows[i].Rates[side]
+			if !(rate >= 0) {
+				return fmt.Errorf("coflow %d has the rate %g", l.Coflows[i].Coflow, rate)
+			}
+			total += rate
+		}
+		if total > l.Capacity*(1+1e-9) {
+			return fmt.Errorf("the slice and planned rates come to %.1f%% of the %v port", 100*total/l.Capacity, side)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,188 @@
+package plan
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/wire"
+)
+
+const (
+	// CheckpointPeriod is how often Checkpoint must be called.
+	CheckpointPeriod = 50 * time.Millisecond
+	// A checkpoint covers one in so many coflows, so that no large log entry holds up a registration.
+	checkpointParts = 8
+	// auditPeriod is how often the planner looks for lost hosts and abandoned coflows, and repeats its endings.
+	auditPeriod = time.Second
+)
+
+// A life is what decides when a coflow ends, and what a later leader must know of it.
+type life struct {
+	seal     *coflow.Seal
+	sealedAt coflow.Time
+	idle     time.Duration
+	activeAt coflow.Time
+
+	past      Progress // the counts of checkpoints and retired incarnations, and every acknowledgement
+	acked     uint64   // flows in past.Acked, at least
+	retired   []Count  // since the last checkpoint
+	unsaved   bool
+	receivers map[coflow.FlowID]coflow.Host
+
+	ending *Ending // found, and not yet durable
+	ended  bool
+}
+
+// Seal tells the planner which flows complete a coflow.
+func (p *Planner) Seal(now coflow.Time, id coflow.ID, s coflow.Seal) {
+	e := p.entries[id]
+	if e == nil || e.seal != nil {
+		return
+	}
+	e.seal, e.sealedAt, e.activeAt, e.acked = &s, now, now, e.past.Acked.Len()
+	for _, u := range e.uses {
+		u.host.sealed = append(u.host.sealed, wire.Sealed{Coflow: id, Seal: s})
+		if u.held {
+			p.owe(u.host)
+		}
+	}
+	if s.Tunnels {
+		p.sealing = append(p.sealing, e)
+	} else if e.allAcked() {
+		p.end(e, coflow.Complete, "")
+	}
+}
+
+// Endings returns the endings found since the last call.
+func (p *Planner) Endings() []Ending {
+	found := p.endings
+	p.endings = nil
+	return found
+}
+
+func (p *Planner) hearAck(now coflow.Time, e *entry, ack wire.Acked) {
+	if e.receivers == nil {
+		e.receivers = map[coflow.FlowID]coflow.Host{}
+	}
+	first, known := e.receivers[ack.Flow]
+	if known {
+		// Two flows with one ID would stand for one another, and the coflow could complete with either missing.
+		if first != ack.Receiver {
+			p.end(e, coflow.Failed, fmt.Sprintf("flow %d was received by both host %d and host %d: give each flow its own ID",
+				ack.Flow, first, ack.Receiver))
+		}
+		return
+	}
+	e.receivers[ack.Flow], e.activeAt = ack.Receiver, now
+	if !e.past.Acked.Has(ack.Flow) {
+		e.past.Acked.Add(ack.Flow)
+		e.acked, e.unsaved = e.acked+1, true
+	}
+	if e.seal != nil && !e.seal.Tunnels && e.allAcked() {
+		p.end(e, coflow.Complete, "")
+	}
+}
+
+func (e *entry) allAcked() bool {
+	return e.acked >= e.seal.Flows.Len() && e.past.Acked.Covers(e.seal.Flows)
+}
+
+// finishSealing completes coflows with tunnels. No seal can name those, and a host may have one that it has not yet
+// reported, so every host that is not lost must first have reported since the seal.
+func (p *Planner) finishSealing(now coflow.Time) {
+	if len(p.sealing) == 0 {
+		return
+	}
+	fresh := coflow.Never
+	for _, h := range p.roll {
+		if !p.lost(now, h) {
+			fresh = min(fresh, h.freshAt)
+		}
+	}
+	p.sealing = slices.DeleteFunc(p.sealing, func(e *entry) bool {
+		if !e.ended && e.sealedAt < fresh && e.open == 0 && e.allAcked() {
+			p.end(e, coflow.Complete, "")
+		}
+		return e.ended || e.ending != nil
+	})
+}
+
+func (p *Planner) end(e *entry, state coflow.State, reason string) {
+	if e.ending == nil {
+		e.ending = &Ending{Coflow: e.ticket.Coflow, State: state, Reason: reason, Service: e.service, Busiest: e.busiest}
+		p.endings = append(p.endings, *e.ending)
+	}
+}
+
+func (p *Planner) lost(now coflow.Time, h *host) bool { return now-h.heardAt >= p.config.HostTimeout }
+
+// lose fails the coflows that have unfinished flows on a host.
+func (p *Planner) lose(_ coflow.Time, h *host, how string) {
+	for _, u := range h.uses {
+		if u.open() > 0 {
+			p.end(u.entry, coflow.Failed, fmt.Sprintf("host %d %s", h.id, how))
+		}
+	}
+	p.retire(h)
+	h.contact = false
+}
+
+func (p *Planner) audit(now coflow.Time) {
+	p.nextAudit = now + auditPeriod
+	for _, e := range p.active {
+		if e.ending != nil {
+			p.endings = append(p.endings, *e.ending)
+		}
+	}
+	silence := fmt.Sprintf("has been silent for %v", p.config.HostTimeout)
+	for _, h := range p.roll {
+		if h.contact && p.lost(now, h) {
+			p.lose(now, h, silence)
+		}
+	}
+	for _, e := range p.active {
+		if e.moving != [2]int{} {
+			e.activeAt = now
+		}
+		quiet := now - e.activeAt
+		if quiet >= p.config.HostTimeout { // its host may have died before this leader could hear from it
+			for _, id := range e.stated {
+				if h := p.hosts[id]; h != nil && p.lost(now, h) {
+					p.end(e, coflow.Failed, fmt.Sprintf("host %d %s", id, silence))
+				}
+			}
+		}
+		if e.idle > 0 && quiet >= e.idle {
+			p.end(e, coflow.Failed, fmt.Sprintf("abandoned: no flow has opened, moved or finished for %v", e.idle))
+		}
+	}
+}
+
+// Checkpoint returns what has changed in the next part of the coflows.
+func (p *Planner) Checkpoint(coflow.Time) []Progress {
+	p.checkpoints++
+	var part []Progress
+	for _, e := range p.active {
+		if !e.unsaved || uint64(e.ticket.Coflow)%checkpointParts != p.checkpoints%checkpointParts {
+			continue
+		}
+		changed := Progress{Coflow: e.ticket.Coflow, Counts: e.retired, Acked: slices.Clone(e.past.Acked)}
+		for _, u := range e.uses {
+			if u.counted > u.saved {
+				changed.Counts, u.saved = append(changed.Counts, Count{u.host.id, u.host.incarnation, u.counted}), u.counted
+			}
+		}
+		slices.SortFunc(changed.Counts, Count.compare)
+		part, e.retired, e.unsaved = append(part, changed), nil, false
+	}
+	return part
+}
+
+func (p *Progress) count(host coflow.Host, incarnation uint64) coflow.Bytes {
+	if i, found := slices.BinarySearchFunc(p.Counts, Count{Host: host, Incarnation: incarnation}, Count.compare); found {
+		return p.Counts[i].Bytes
+	}
+	return 0
+}

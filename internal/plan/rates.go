@@ -1,0 +1,131 @@
+package plan
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/knob"
+	"github.com/shufflefair/shufflefair/internal/policy"
+)
+
+var (
+	ratePeriod = knob.D("rateperiod", 50000)
+	ratesFrom  = uint8(knob.F("ratesfrom", 99))
+	ratePart   = knob.F("ratepart", 1)
+)
+
+// centralPeriod is the period of rates when gates follow nothing else.
+const centralPeriod = 10 * time.Millisecond
+
+// planRates gives coflows rates on their ports. Counts of flows stand in for demand, as no one knows a size.
+func (p *Planner) planRates(now coflow.Time) {
+	p.nextRates = now + ratePeriod
+	for _, h := range p.roll {
+		h.load = [2]float64{}
+	}
+	switch rules := p.rules; {
+	case rules.Policy == coflow.NCDRF:
+		p.shareDominantPorts()
+	case rules.Policy != coflow.Default || rules.Variant.Has(coflow.OrderAlone):
+		p.fillInOrder(math.MaxUint8, false)
+	case rules.Variant.Has(coflow.CentralOnly):
+		p.nextRates = now + centralPeriod
+		p.fillInOrder(0, true)
+	case rules.Variant.Has(coflow.RatesForAll):
+		p.fillInOrder(policy.TopQueues, false)
+	default:
+		p.fillInOrder(ratesFrom, false)
+	}
+}
+
+// plannable is what the slice leaves of a port.
+func (p *Planner) plannable(h *host) float64 {
+	return float64(h.portRate()) * (1 - p.rules.Slice) * ratePart
+}
+
+// fillInOrder gives each coflow from a queue on, in turn, the highest rate that all of its flows can have alike.
+// With backfill, what is then left of a port goes to the first coflow on it.
+func (p *Planner) fillInOrder(from uint8, backfill bool) {
+	var order []*entry
+	for _, e := range p.active {
+		if e.queue >= from {
+			order = append(order, e)
+		} else {
+			p.assign(e, 0)
+		}
+	}
+	slices.SortFunc(order, func(a, b *entry) int {
+		return cmp.Or(cmp.Compare(a.queue, b.queue), cmp.Compare(a.ticket.Coflow, b.ticket.Coflow))
+	})
+	for _, e := range order {
+		perFlow := math.MaxFloat64
+		e.eachPort(func(u *use, side int, flows float64) {
+			perFlow = min(perFlow, (p.plannable(u.host)-u.host.load[side])/flows)
+		})
+		p.assign(e, max(perFlow, 0))
+		e.eachPort(func(u *use, side int, _ float64) { u.host.load[side] += float64(u.rates[side]) })
+	}
+	if !backfill {
+		return
+	}
+	for _, e := range order {
+		e.eachPort(func(u *use, side int, _ float64) {
+			left := max(p.plannable(u.host)-u.host.load[side], 0)
+			u.rates[side] += coflow.Rate(left)
+			u.host.load[side] += left
+			p.owe(u.host)
+		})
+	}
+}
+
+// shareDominantPorts is NC-DRF: every coflow gets the same rate on the port where it has most flows.
+func (p *Planner) shareDominantPorts() {
+	for _, e := range p.active {
+		widest := e.widest()
+		e.eachPort(func(u *use, side int, flows float64) { u.host.load[side] += flows / widest })
+	}
+	progress := math.MaxFloat64
+	for _, h := range p.roll {
+		if load := max(h.load[coflow.Egress], h.load[coflow.Ingress]); load > 0 {
+			progress = min(progress, p.plannable(h)/load)
+		}
+	}
+	for _, e := range p.active {
+		p.assign(e, progress/e.widest())
+	}
+}
+
+// assign gives each of a coflow's backlogged flows a rate.
+func (p *Planner) assign(e *entry, perFlow float64) {
+	if perFlow == 0 && !e.planned {
+		return
+	}
+	e.planned = perFlow > 0
+	e.eachPort(func(u *use, side int, flows float64) {
+		rate := coflow.Rate(perFlow * flows)
+		if (rate == 0) != (u.rates[side] == 0) { // a lesser change can wait for the host's next report
+			p.owe(u.host)
+		}
+		u.rates[side] = rate
+	})
+}
+
+func (e *entry) widest() float64 {
+	widest := 1.0
+	e.eachPort(func(_ *use, _ int, flows float64) { widest = max(widest, flows) })
+	return widest
+}
+
+// eachPort visits the ports on which a coflow has backlogged flows.
+func (e *entry) eachPort(visit func(u *use, side int, flows float64)) {
+	for _, u := range e.uses {
+		for side := range u.ports {
+			if flows := u.ports[side].Backlogged; flows > 0 {
+				visit(u, side, float64(flows))
+			}
+		}
+	}
+}
