@@ -68,7 +68,9 @@ type Client struct {
 
 // A session is one connection to a member.
 type session struct {
-	*link
+	conn    *tls.Conn
+	outbox  outbox
+	wake    chan struct{}
 	address string
 	claim   wire.Fence                 // zero unless the member says that it leads
 	hello   atomic.Pointer[wire.Hello] // waiting to be written
@@ -102,7 +104,8 @@ func (c *Client) Run(ctx context.Context) {
 // Report sends r to the leader at once, or drops it if there is none. It neither blocks nor keeps r.
 func (c *Client) Report(r *wire.Report) {
 	if s := c.leader.Load(); s != nil {
-		s.offer(frameReport, r.Append)
+		s.outbox.offer(frameReport, r.Append)
+		signal(s.wake)
 	}
 }
 
@@ -166,9 +169,10 @@ func (c *Client) converse(ctx context.Context, address string) (accepted bool, e
 		return false, err
 	}
 	watchPath(raw, agentProbe, agentPatience)
-	s := &session{link: newLink(tls.Client(raw, c.config.TLS)), address: address}
-	defer s.close()
-	defer context.AfterFunc(ctx, s.close)()
+	s := &session{conn: tls.Client(raw, c.config.TLS), wake: make(chan struct{}, 1), address: address}
+	ctx, hangUp := context.WithCancel(ctx)
+	defer hangUp()
+	context.AfterFunc(ctx, func() { _ = raw.Close() }) // under TLS, whose farewell could block
 
 	// A client's handshake ends before the server has judged its certificate, so the first frame is the real answer.
 	_ = raw.SetDeadline(time.Now().Add(handshakeTimeout))
@@ -181,7 +185,10 @@ func (c *Client) converse(ctx context.Context, address string) (accepted bool, e
 
 	c.join(s)
 	defer c.leave(s)
-	c.running.Go(func() { s.write(s.appendHello) })
+	c.running.Go(func() {
+		defer hangUp()
+		s.write(ctx)
+	})
 	for err == nil {
 		if err = c.receive(s, frameType, body); err == nil {
 			frameType, body, err = frames.Next()
@@ -206,11 +213,21 @@ func (c *Client) leave(s *session) {
 	c.elect()
 }
 
-func (s *session) appendHello(dst []byte) []byte {
-	if hello := s.hello.Swap(nil); hello != nil {
-		return wire.AppendFrame(dst, frameHello, hello.Append)
+func (s *session) write(ctx context.Context) {
+	for out := []byte(nil); ; out = reuse(out) {
+		select {
+		case <-s.wake:
+		case <-ctx.Done():
+			return
+		}
+		if hello := s.hello.Swap(nil); hello != nil {
+			out = wire.AppendFrame(out, frameHello, hello.Append)
+		}
+		out = s.outbox.take(out)
+		if _, err := s.conn.Write(out); err != nil {
+			return
+		}
 	}
-	return dst
 }
 
 func (c *Client) receive(s *session, frameType byte, body []byte) error {
@@ -264,7 +281,7 @@ func (c *Client) elect() {
 	s := c.sessions[i]
 	s.pages = nil
 	s.hello.Store(&wire.Hello{Address: c.config.Address, Build: c.config.Build, Pages: c.replica.digests})
-	s.nudge()
+	signal(s.wake)
 	c.leader.Store(s)
 	c.config.Log.Info("following a leader", "address", s.address, "term", s.claim.Term)
 	c.config.OnLeader()

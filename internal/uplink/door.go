@@ -84,30 +84,34 @@ func (s *Server) accept(listener net.Listener) {
 }
 
 func (s *Server) admit(conn net.Conn, leaveDoor func()) {
-	a := &agent{link: newLink(tls.Server(conn, s.config.TLS))}
-	defer a.close()
-	defer context.AfterFunc(s.ctx, a.close)()
-	err := s.identify(a)
-	leaveDoor()
+	defer conn.Close() // an agent that is admitted has its own descriptor
+	defer context.AfterFunc(s.ctx, func() { _ = conn.Close() })()
+	defer leaveDoor()
+	a, err := s.identify(conn)
 	if err == nil {
-		if err = s.converse(a); !errors.Is(err, wire.ErrMalformed) && !errors.Is(err, errRevoked) {
-			return
-		}
+		err = s.shardOf(a.host).adopt(a)
 	}
-	s.refused.Add(1)
-	if s.ctx.Err() == nil && s.door.mayLog() {
-		s.config.Log.Warn("refused a connection on the agents' port",
-			"from", conn.RemoteAddr().String(), "error", err, "refused_so_far", s.refused.Load())
+	if err != nil {
+		s.refuse(conn.RemoteAddr(), err)
 	}
 }
 
-func (s *Server) identify(a *agent) (err error) {
-	watchPath(a.conn.NetConn(), memberProbe, memberPatience)
-	_ = a.conn.SetDeadline(time.Now().Add(handshakeTimeout))
+func (s *Server) identify(conn net.Conn) (a *agent, err error) {
+	watchPath(conn, memberProbe, memberPatience)
+	a = &agent{socket: socket{Conn: conn}}
+	a.conn = tls.Server(&a.socket, s.config.TLS)
+	a.frames = wire.NewFrameReader(a.conn, maxBody)
+	_ = conn.SetDeadline(time.Now().Add(handshakeTimeout))
 	if err := a.conn.Handshake(); err != nil {
-		return err
+		return nil, err
 	}
-	_ = a.conn.SetDeadline(time.Time{})
 	a.host, err = s.config.Identify(a.conn.ConnectionState())
-	return err
+	return a, err
+}
+
+func (s *Server) refuse(from net.Addr, err error) {
+	count := s.refused.Add(1)
+	if s.ctx.Err() == nil && s.door.mayLog() {
+		s.config.Log.Warn("refused a connection on the agents' port", "from", from.String(), "error", err, "refused_so_far", count)
+	}
 }

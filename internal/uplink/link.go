@@ -13,12 +13,10 @@
 package uplink
 
 import (
-	"crypto/tls"
+	"context"
 	"net"
 	"sync"
 	"time"
-
-	"golang.org/x/sys/unix"
 
 	"github.com/shufflefair/shufflefair/internal/wire"
 )
@@ -40,78 +38,60 @@ const (
 	// one because a gap costs a full report, and a writer that is merely late should not add to the load.
 	maxWaiting      = 8
 	maxWaitingBytes = 1 << 20
-	keptBuffer      = 64 << 10 // a buffer that has grown beyond this is not reused
+	keptBuffer      = 64 << 10
 )
 
-// A link is the writing half of a connection, and the means to close it.
-type link struct {
-	conn   *tls.Conn
-	wake   chan struct{}
-	closed chan struct{}
-	once   sync.Once
-
+// An outbox holds the reports or leases that wait for one connection's writer.
+type outbox struct {
 	mu      sync.Mutex
-	waiting []byte // frames that may be dropped
-	count   int    // of those frames
-}
-
-func newLink(conn *tls.Conn) *link {
-	return &link{conn: conn, wake: make(chan struct{}, 1), closed: make(chan struct{})}
+	waiting []byte
+	count   int // of frames in waiting
 }
 
 // offer queues a frame, and returns how many older ones it displaced.
-func (l *link) offer(frameType byte, appendBody func([]byte) []byte) (displaced int) {
-	l.mu.Lock()
-	if l.count == maxWaiting || len(l.waiting) > maxWaitingBytes {
-		displaced, l.waiting, l.count = l.count, l.waiting[:0], 0
+func (o *outbox) offer(frameType byte, appendBody func([]byte) []byte) (displaced int) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if o.count == maxWaiting || len(o.waiting) > maxWaitingBytes {
+		displaced, o.waiting, o.count = o.count, o.waiting[:0], 0
 	}
-	l.waiting = wire.AppendFrame(l.waiting, frameType, appendBody)
-	l.count++
-	l.mu.Unlock()
-	l.nudge()
+	o.waiting = wire.AppendFrame(o.waiting, frameType, appendBody)
+	o.count++
 	return displaced
 }
 
-// nudge has the writer look for something to write.
-func (l *link) nudge() {
+// take empties the outbox onto dst.
+func (o *outbox) take(dst []byte) []byte {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	dst = append(dst, o.waiting...)
+	o.waiting, o.count = reuse(o.waiting), 0
+	return dst
+}
+
+// reuse empties a buffer, and lets go of one that a rare large message has stretched.
+func reuse(buf []byte) []byte {
+	if cap(buf) > keptBuffer {
+		return nil
+	}
+	return buf[:0]
+}
+
+// signal wakes whoever waits on a channel of capacity 1, now or later.
+func signal(c chan<- struct{}) {
 	select {
-	case l.wake <- struct{}{}:
+	case c <- struct{}{}:
 	default:
 	}
 }
 
-// write runs until the link closes. Ahead of the waiting frames it writes whatever appendNews adds: frames that must
-// arrive, which need no queue because they are made from the latest state at the last moment.
-func (l *link) write(appendNews func([]byte) []byte) {
-	defer l.close()
-	var out, taken []byte
-	for {
-		select {
-		case <-l.wake:
-		case <-l.closed:
-			return
-		}
-		l.mu.Lock()
-		taken, l.waiting, l.count = l.waiting, taken[:0], 0
-		l.mu.Unlock()
-		if out = append(appendNews(out[:0]), taken...); len(out) == 0 {
-			continue
-		}
-		if _, err := l.conn.Write(out); err != nil {
-			return
-		}
-		if cap(out) > keptBuffer {
-			out, taken = nil, nil
-		}
+// pause waits for d, and reports whether ctx is still live.
+func pause(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-time.After(d):
+	case <-ctx.Done():
 	}
-}
-
-// close goes under TLS, whose farewell could block on a peer that is not reading.
-func (l *link) close() {
-	l.once.Do(func() {
-		close(l.closed)
-		_ = l.conn.NetConn().Close()
-	})
+	return ctx.Err() == nil
 }
 
 // watchPath has the kernel probe an idle connection, and break one whose peer acknowledges nothing for too long. Left
@@ -124,8 +104,6 @@ func watchPath(conn net.Conn, probe, patience time.Duration) {
 	}
 	_ = tcp.SetKeepAliveConfig(net.KeepAliveConfig{Enable: true, Idle: probe, Interval: probe})
 	if socket, err := tcp.SyscallConn(); err == nil {
-		_ = socket.Control(func(fd uintptr) {
-			_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(patience.Milliseconds()))
-		})
+		_ = socket.Control(func(fd uintptr) { giveUpAfter(fd, patience) })
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -18,7 +19,6 @@ import (
 )
 
 const (
-	inboxSize = 256
 	// directoryGap is the least time between editions, which turns a thousand hosts joining into a few updates.
 	directoryGap = 50 * time.Millisecond
 	// connectionsPerHost is over one because an agent may know a member by two names, and dials both.
@@ -34,10 +34,10 @@ type ServerConfig struct {
 	Identify func(tls.ConnectionState) (coflow.Host, error)
 
 	// OnReports is given the reports that have arrived since its last call, in order for each host, and each from the
-	// host that it names. They are valid only in the call. While it runs, agents are pushed back on.
+	// host that it names. They are valid only in the call. Calls never overlap, and a slow one pushes back on agents.
 	// Nothing is taken in unless the server leads, but a last call may come just after Follow.
 	OnReports func([]*wire.Report)
-	// OnHello is called when an agent starts to follow this leader. It holds up only that agent's reports. Optional.
+	// OnHello is called, in a goroutine of its own, when an agent starts to follow this leader. Optional.
 	OnHello func(coflow.Host, wire.Hello)
 	// Directory returns the current directory. It is called from another goroutine after Lead and DirectoryChanged.
 	Directory func() wire.Directory
@@ -62,11 +62,11 @@ type Server struct {
 	running sync.WaitGroup
 	door    door
 
-	inbox    chan *wire.Report
-	spare    sync.Pool // of *wire.Report
-	outdated chan struct{}
-	standing atomic.Pointer[wire.Standing]
-	edition  atomic.Pointer[edition] // nil until this term's is made
+	shards     []*shard
+	delivering sync.Mutex
+	outdated   chan struct{}
+	standing   atomic.Pointer[wire.Standing]
+	edition    atomic.Pointer[edition] // nil until this term's is made
 
 	mu      sync.RWMutex
 	agents  map[coflow.Host][]*agent // the one that leases go to is last
@@ -75,27 +75,16 @@ type Server struct {
 	reports, reportBytes, leases, leasesDropped, refused, busy atomic.Uint64
 }
 
-// An agent is one connection from a host.
-type agent struct {
-	*link
-	host  coflow.Host
-	hello atomic.Pointer[wire.Hello] // not yet seen by the writer
-
-	// The writer's own.
-	told    *wire.Standing
-	held    []wire.PageDigest
-	edition *edition // that held was last compared with
-}
-
 // NewServer returns a server that does nothing until Serve.
 func NewServer(config ServerConfig) *Server {
 	config.Log = cmp.Or(config.Log, slog.New(slog.DiscardHandler))
 	s := &Server{
 		config:   config,
-		inbox:    make(chan *wire.Report, inboxSize),
-		spare:    sync.Pool{New: func() any { return new(wire.Report) }},
 		outdated: make(chan struct{}, 1),
 		agents:   map[coflow.Host][]*agent{},
+	}
+	for range min(max(runtime.GOMAXPROCS(0)/4, 1), maxShards) {
+		s.shards = append(s.shards, &shard{server: s, wake: make(chan struct{}, 1)})
 	}
 	s.Follow()
 	return s
@@ -104,7 +93,6 @@ func NewServer(config ServerConfig) *Server {
 // Serve accepts agents from a TCP listener until ctx ends, and closes it. No callback follows its return.
 func (s *Server) Serve(ctx context.Context, listener net.Listener) {
 	s.ctx = ctx
-	s.running.Go(s.deliver)
 	s.running.Go(s.publish)
 	s.accept(listener)
 	s.running.Wait()
@@ -139,10 +127,7 @@ func (s *Server) nudgeAll() {
 // DirectoryChanged has the directory fetched and its changes sent. It is cheap, and never blocks. Any member may
 // call it, so that followers also turn revoked hosts away.
 func (s *Server) DirectoryChanged() {
-	select {
-	case s.outdated <- struct{}{}:
-	default:
-	}
+	signal(s.outdated)
 }
 
 // Send sends a lease to its host, or drops it if the host is not connected. It neither blocks nor keeps l.
@@ -150,11 +135,14 @@ func (s *Server) Send(l *wire.Lease) {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	s.leases.Add(1)
-	if agents := s.agents[l.Host]; len(agents) == 0 {
+	agents := s.agents[l.Host]
+	if len(agents) == 0 {
 		s.leasesDropped.Add(1)
-	} else if displaced := agents[len(agents)-1].offer(frameLease, l.Append); displaced > 0 {
-		s.leasesDropped.Add(uint64(displaced))
+		return
 	}
+	a := agents[len(agents)-1]
+	s.leasesDropped.Add(uint64(a.outbox.offer(frameLease, l.Append)))
+	a.nudge()
 }
 
 // Connected reports whether the host has a connection to this member.
@@ -175,26 +163,13 @@ func (s *Server) Stats() Stats {
 	}
 }
 
-// deliver never waits for a batch to fill: a batch is whatever arrived during the call before.
-func (s *Server) deliver() {
-	var batch []*wire.Report
-	for {
-		select {
-		case r := <-s.inbox:
-			batch = append(batch[:0], r)
-		case <-s.ctx.Done():
-			return
-		}
-		for range len(s.inbox) {
-			batch = append(batch, <-s.inbox)
-		}
-		began := time.Now()
-		s.config.OnReports(batch)
-		s.busy.Add(uint64(time.Since(began)))
-		for _, r := range batch {
-			s.spare.Put(r)
-		}
-	}
+func (s *Server) deliver(batch []*wire.Report) {
+	s.reports.Add(uint64(len(batch)))
+	s.delivering.Lock()
+	defer s.delivering.Unlock()
+	began := time.Now()
+	s.config.OnReports(batch)
+	s.busy.Add(uint64(time.Since(began)))
 }
 
 func (s *Server) publish() {
@@ -223,7 +198,7 @@ func (s *Server) revoke(hosts []wire.HostEntry) {
 		if h.Revoked {
 			s.revoked[h.Host] = true
 			for _, a := range s.agents[h.Host] {
-				a.close()
+				a.socket.hangUp()
 			}
 		}
 	}
@@ -238,7 +213,7 @@ func (s *Server) prefer(a *agent, first bool) error {
 	}
 	others := slices.DeleteFunc(s.agents[a.host], func(other *agent) bool { return other == a })
 	if len(others) == connectionsPerHost {
-		others[0].close()
+		others[0].socket.hangUp()
 		others = others[1:]
 	}
 	if first {
@@ -258,30 +233,6 @@ func (s *Server) forget(a *agent) {
 	}
 }
 
-// converse serves an agent that has proved its host, until the connection fails.
-func (s *Server) converse(a *agent) error {
-	if err := s.prefer(a, false); err != nil {
-		return err
-	}
-	defer s.forget(a)
-	s.running.Go(func() { a.write(func(dst []byte) []byte { return s.appendNews(dst, a) }) })
-	a.nudge()
-	frames := wire.NewFrameReader(a.conn, maxBody)
-	for {
-		frameType, body, err := frames.Next()
-		switch {
-		case err != nil:
-		case frameType == frameHello:
-			err = s.takeHello(a, body)
-		case frameType == frameReport && s.standing.Load().Leading:
-			err = s.takeReport(a, body)
-		}
-		if err != nil {
-			return err
-		}
-	}
-}
-
 func (s *Server) takeHello(a *agent, body []byte) error {
 	hello := new(wire.Hello)
 	if err := hello.Decode(body); err != nil {
@@ -292,31 +243,17 @@ func (s *Server) takeHello(a *agent, body []byte) error {
 	}
 	a.hello.Store(hello)
 	a.nudge()
-	if s.config.OnHello != nil && s.standing.Load().Leading {
-		s.config.OnHello(a.host, *hello)
+	if s.config.OnHello != nil && s.standing.Load().Leading && a.greeting.TryLock() {
+		s.running.Go(func() {
+			defer a.greeting.Unlock()
+			s.config.OnHello(a.host, *hello)
+		})
 	}
 	return nil
 }
 
-func (s *Server) takeReport(a *agent, body []byte) error {
-	r := s.spare.Get().(*wire.Report)
-	if err := r.Decode(body); err != nil {
-		return err
-	}
-	if r.Host != a.host {
-		return fmt.Errorf("%w: host %d sent a report in the name of host %d", wire.ErrMalformed, a.host, r.Host)
-	}
-	s.reports.Add(1)
-	s.reportBytes.Add(uint64(len(body)))
-	select {
-	case s.inbox <- r:
-		return nil
-	case <-a.closed:
-		return net.ErrClosed
-	}
-}
-
-// appendNews appends what an agent has not been told of this member's standing and of the directory.
+// appendNews appends what an agent has not been told of this member's standing and of the directory. These frames must
+// arrive, yet need no queue, since they are made from the latest state at the last moment.
 func (s *Server) appendNews(dst []byte, a *agent) []byte {
 	if standing := s.standing.Load(); standing != a.told {
 		dst = wire.AppendFrame(dst, frameStanding, standing.Append)
@@ -330,13 +267,4 @@ func (s *Server) appendNews(dst []byte, a *agent) []byte {
 		a.held, a.edition = e.digests, e
 	}
 	return dst
-}
-
-// pause waits for d, and reports whether ctx is still live.
-func pause(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-time.After(d):
-	case <-ctx.Done():
-	}
-	return ctx.Err() == nil
 }

@@ -248,16 +248,16 @@ func TestBusyLeaderPushesBackAndGetsTheNewestReport(t *testing.T) {
 	a := startAgent(t, ca.Agent(0), m.address)
 	next(t, a.leaders)
 	var r wire.Report
-	eventually(t, "the inbox fills", func() bool {
+	eventually(t, "the leader is stuck", func() bool {
 		r.Seq++
 		a.Report(&r)
-		return len(m.inbox) == cap(m.inbox)
+		return m.Stats().Reports > 0
 	})
 	for range 10_000 {
 		r.Seq++
 		a.Report(&r)
 	}
-	if taken := m.Stats().Reports; taken > 2*inboxSize+2 {
+	if taken := m.Stats().Reports; taken > maxBatch {
 		t.Errorf("a leader that is stuck took in %d reports", taken)
 	}
 	for last := uint64(0); last < r.Seq; {

@@ -1,0 +1,51 @@
+package uplink
+
+import (
+	"os"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// A poller says which sockets have something to read. It goes on naming one until that has been read.
+type poller struct {
+	fd     int
+	events [hostsPerShard]unix.EpollEvent
+	ready  []int
+}
+
+func newPoller() (*poller, error) {
+	fd, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
+	if err != nil {
+		return nil, os.NewSyscallError("epoll_create1", err)
+	}
+	return &poller{fd: fd}, nil
+}
+
+func (p *poller) add(fd int) error {
+	return os.NewSyscallError("epoll_ctl", unix.EpollCtl(p.fd, unix.EPOLL_CTL_ADD, fd, &unix.EpollEvent{Events: unix.EPOLLIN, Fd: int32(fd)}))
+}
+
+func (p *poller) remove(fd int) { _ = unix.EpollCtl(p.fd, unix.EPOLL_CTL_DEL, fd, nil) }
+
+func (p *poller) close() { _ = unix.Close(p.fd) }
+
+func (p *poller) wait(timeout time.Duration) []int {
+	n, _ := unix.EpollWait(p.fd, p.events[:], int(timeout.Milliseconds())) // it fails only when interrupted
+	p.ready = p.ready[:0]
+	for i := range n {
+		p.ready = append(p.ready, int(p.events[i].Fd))
+	}
+	return p.ready
+}
+
+// nap sleeps for less than the millisecond to which the runtime would round d up.
+func nap(d time.Duration) {
+	spec := unix.NsecToTimespec(int64(d))
+	_ = unix.Nanosleep(&spec, nil)
+}
+
+// giveUpAfter breaks a connection whose peer acknowledges nothing for d.
+func giveUpAfter(fd uintptr, d time.Duration) {
+	_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(d.Milliseconds()))
+}
