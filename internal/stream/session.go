@@ -163,7 +163,7 @@ func (s *Session) run(conn *sock.Conn) {
 		conn.Wait()
 		s.mu.Lock()
 		s.conn = nil
-		if refusal := new(Error); errors.As(err, &refusal) || errors.Is(err, wire.ErrBadFrame) {
+		if refusal := new(Error); errors.As(err, &refusal) || errors.Is(err, wire.ErrMalformed) {
 			s.failAll(err)
 		}
 		s.mu.Unlock()

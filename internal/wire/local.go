@@ -133,13 +133,13 @@ func (m *Local) ReadFrame(from Source, payload *rope.Rope) error {
 	length, lengths := little.Uint32(h[4:]), [...]uint16{little.Uint16(h[8:]), little.Uint16(h[10:]), little.Uint16(h[12:])}
 	switch {
 	case h[0] != localVersion:
-		return fmt.Errorf("%w: it is of version %d and not %d; use a client and an agent of the same release", ErrBadFrame, h[0], localVersion)
+		return fmt.Errorf("%w: it is of version %d and not %d; use a client and an agent of the same release", ErrMalformed, h[0], localVersion)
 	case m.Op < OpSend || m.Op > OpForget:
-		return fmt.Errorf("%w: unknown op %d", ErrBadFrame, m.Op)
+		return fmt.Errorf("%w: unknown op %d", ErrMalformed, m.Op)
 	case !parseOffsets(h[42:], &m.Offset, &m.Limit, &m.Bytes):
-		return fmt.Errorf("%w: an offset is out of range", ErrBadFrame)
+		return fmt.Errorf("%w: an offset is out of range", ErrMalformed)
 	case length > MaxPayload || length > 0 && m.Op != OpData || max(lengths[0], lengths[1], lengths[2]) > MaxText:
-		return fmt.Errorf("%w: it is too long", ErrBadFrame)
+		return fmt.Errorf("%w: it is too long", ErrMalformed)
 	}
 	for i, field := range [...]*string{&m.Ticket, &m.Peer, &m.Text} {
 		text, err := from.Next(int(lengths[i]))

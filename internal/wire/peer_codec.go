@@ -2,7 +2,6 @@ package wire
 
 import (
 	"encoding/binary"
-	"errors"
 	"fmt"
 	"hash/crc32"
 	"math"
@@ -30,9 +29,6 @@ const (
 //	12  Kind, Flags, Queue, 0              16  Key: coflow, flow, attempt
 //	36  Offset, Bytes, Ready, Want, Owed, Due
 const peerHeader = 84
-
-// ErrBadFrame is wrapped by every error that blames the bytes and not the connection.
-var ErrBadFrame = errors.New("bad frame")
 
 var (
 	castagnoli = crc32.MakeTable(crc32.Castagnoli)
@@ -107,18 +103,18 @@ func (m *Message) ReadFrame(from Source, payload *rope.Rope) error {
 		return err
 	}
 	if crc32.Checksum(h[4:], castagnoli) != little.Uint32(h) {
-		return fmt.Errorf("%w: its header fails the checksum", ErrBadFrame)
+		return fmt.Errorf("%w: its header fails the checksum", ErrMalformed)
 	}
 	sum, length := little.Uint32(h[4:]), little.Uint32(h[8:])
 	*m = Message{Kind: Kind(h[12]), Flags: Flags(h[13]), Queue: h[14], Key: parseKey(h[16:])}
 	m.Due = coflow.Rate(math.Float64frombits(little.Uint64(h[76:])))
 	switch {
 	case m.Kind < Open || m.Kind > AbortReceive:
-		return fmt.Errorf("%w: unknown kind %d", ErrBadFrame, m.Kind)
+		return fmt.Errorf("%w: unknown kind %d", ErrMalformed, m.Kind)
 	case !parseOffsets(h[36:], &m.Offset, &m.Bytes, &m.Ready, &m.Want, &m.Owed) || !(m.Due >= 0 && m.Due < maxOffset):
-		return fmt.Errorf("%w: an offset or a rate is out of range", ErrBadFrame)
+		return fmt.Errorf("%w: an offset or a rate is out of range", ErrMalformed)
 	case m.Kind == Data && (length > MaxPayload || coflow.Bytes(length) != m.Bytes), m.Kind != Data && length > MaxText:
-		return fmt.Errorf("%w: a body of %d bytes does not fit its header", ErrBadFrame, length)
+		return fmt.Errorf("%w: a body of %d bytes does not fit its header", ErrMalformed, length)
 	}
 	var got uint32
 	if m.Kind == Data {
@@ -134,7 +130,7 @@ func (m *Message) ReadFrame(from Source, payload *rope.Rope) error {
 		m.Text, got = string(text), crc32.Checksum(text, castagnoli)
 	}
 	if got != sum {
-		return fmt.Errorf("%w: its body fails the checksum", ErrBadFrame)
+		return fmt.Errorf("%w: its body fails the checksum", ErrMalformed)
 	}
 	return nil
 }

@@ -1,0 +1,276 @@
+// Package agent is the shell around a host's core: it gives it sockets, a timer and payload to move.
+//
+// Each connection has one goroutine, which reads it. That goroutine takes the agent's lock to feed the core, steps the
+// core once its frames have run out, and then writes whatever came of it. So a message crosses an agent with one wake-up.
+package agent
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"net"
+	"sync"
+	"time"
+
+	"github.com/shufflefair/shufflefair/internal/clock"
+	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/config"
+	"github.com/shufflefair/shufflefair/internal/host"
+	"github.com/shufflefair/shufflefair/internal/rope"
+	"github.com/shufflefair/shufflefair/internal/sock"
+	"github.com/shufflefair/shufflefair/internal/trace"
+	"github.com/shufflefair/shufflefair/internal/uplink"
+	"github.com/shufflefair/shufflefair/internal/wire"
+)
+
+// maxFrame keeps a frame in the processor's cache from its checksum to its write, and small ones from waiting behind it.
+const maxFrame = 512 << 10
+
+// Options are all optional.
+type Options struct {
+	Log   *slog.Logger
+	Trace trace.Sink
+	Build string // the software's version, for the coordinators to show
+	// Dial makes every outgoing connection. Those to other agents must be a sock.Socket, such as a *net.TCPConn.
+	Dial func(ctx context.Context, network, address string) (net.Conn, error)
+	// WarmLinks is to how many hosts a link is kept open before any flow needs it: 0 for the default, negative for none.
+	WarmLinks int
+}
+
+// An Agent is running. A process may hold several.
+type Agent struct {
+	node    *config.Node[config.Host]
+	options Options
+	log     *slog.Logger
+	ctx     context.Context
+	stop    context.CancelFunc
+	running sync.WaitGroup
+	uplink  *uplink.Client
+	alarm   *sock.Alarm
+	leased  chan struct{}
+
+	mu        sync.Mutex
+	core      *host.Host
+	now       coflow.Time // read on entry
+	alarmAt   coflow.Time
+	deferred  []func()  // calls into the core that came up while it was running
+	unflushed []*outlet // have had frames queued since the last step
+	frame     []byte    // scratch
+	payload   rope.Rope // scratch
+
+	directory directory
+	links     [2]map[coflow.Host]*link // by side
+	sessions  map[*session]struct{}
+	offers    map[coflow.ID]map[coflow.FlowKey]*host.Inbound // flows that have no reader
+	listeners map[coflow.ID]*listener
+	observer  Observer
+	stock     stock
+	counts    Counts
+}
+
+// Start returns once the agent listens to peers and to jobs. It needs no coordinator for that.
+func Start(node *config.Node[config.Host], o Options) (*Agent, error) {
+	if o.Dial == nil {
+		o.Dial = new(net.Dialer).DialContext
+	}
+	o.WarmLinks = cmp.Or(o.WarmLinks, defaultWarmLinks)
+	a := &Agent{
+		node: node, options: o, log: cmp.Or(o.Log, slog.New(slog.DiscardHandler)), leased: make(chan struct{}),
+		links:     [2]map[coflow.Host]*link{{}, {}},
+		sessions:  map[*session]struct{}{},
+		offers:    map[coflow.ID]map[coflow.FlowKey]*host.Inbound{},
+		listeners: map[coflow.ID]*listener{},
+	}
+	saved, err := a.loadState()
+	if err != nil {
+		return nil, err
+	}
+	peers, err := net.Listen("tcp", node.Self.Listen)
+	if err != nil {
+		return nil, fmt.Errorf("listening for other agents: %w; stop what holds that address, or pass --listen", err)
+	}
+	jobs, err := listenLocal(node.Paths.Socket)
+	if err != nil {
+		peers.Close()
+		return nil, err
+	}
+	if a.alarm, err = sock.NewAlarm(); err != nil {
+		peers.Close()
+		jobs.Close()
+		return nil, err
+	}
+
+	a.ctx, a.stop = context.WithCancel(context.Background())
+	a.directory = newDirectory(saved.Directory, node.Hosts)
+	a.core = host.New(clock.Now(), host.Config{
+		Host: node.Self.Number, Incarnation: rand.Uint64(), Capacity: saved.Capacity, Settings: saved.Settings,
+		MaxFrame: maxFrame, Trace: o.Trace,
+	}, (*shell)(a))
+	a.uplink = a.newUplink(saved.Directory)
+	a.running.Go(func() { a.alarm.Run(a.ring) })
+	a.running.Go(func() { a.uplink.Run(a.ctx) })
+	a.running.Go(func() { a.accept(peers, a.answer) })
+	a.running.Go(func() { a.accept(jobs, func(c net.Conn) { a.serveSession(c.(*net.UnixConn), false) }) })
+	a.running.Go(a.tendLinks)
+	a.running.Go(func() { a.keepState(saved) })
+	return a, nil
+}
+
+// Close stops the agent and aborts nothing: its flows resume if another takes its place soon enough.
+func (a *Agent) Close() {
+	a.mu.Lock()
+	first := a.ctx.Err() == nil
+	a.stop()
+	a.mu.Unlock()
+	if first {
+		a.alarm.Close()
+	}
+	a.running.Wait()
+}
+
+// Leased is closed when the first lease arrives.
+func (a *Agent) Leased() <-chan struct{} { return a.leased }
+
+// Name is the host's.
+func (a *Agent) Name() string { return a.node.Self.Name }
+
+// Host is the host's number.
+func (a *Agent) Host() coflow.Host { return a.node.Self.Number }
+
+func (a *Agent) newUplink(saved wire.Directory) *uplink.Client {
+	var members []string
+	for _, c := range a.node.Coordinators {
+		members = append(members, c.Agents)
+	}
+	markLeased := sync.OnceFunc(func() { close(a.leased) })
+	return uplink.NewClient(uplink.ClientConfig{
+		Members: members, TLS: a.node.Trust.CoordinatorTLS(""), Address: a.node.Self.Address, Build: a.options.Build,
+		Directory: saved, OnDirectory: a.takeDirectory, Dial: a.options.Dial, Log: a.log,
+		OnLeader: func() {
+			a.enter()
+			defer a.settle()
+			a.core.LeaderChanged(a.now)
+		},
+		OnLease: func(l *wire.Lease) {
+			a.enter()
+			a.core.Lease(a.now, l)
+			a.settle()
+			markLeased()
+		},
+	})
+}
+
+func (a *Agent) accept(listener net.Listener, serve func(net.Conn)) {
+	defer listener.Close()
+	context.AfterFunc(a.ctx, func() { listener.Close() })
+	for a.ctx.Err() == nil {
+		conn, err := listener.Accept()
+		if err == nil {
+			a.running.Go(func() { serve(conn) })
+		} else if a.pause(100 * time.Millisecond) {
+			a.log.Warn("cannot accept a connection", "address", listener.Addr(), "error", err)
+		}
+	}
+}
+
+// pause reports whether the agent is still running after d.
+func (a *Agent) pause(d time.Duration) bool {
+	select {
+	case <-time.After(d):
+		return true
+	case <-a.ctx.Done():
+		return false
+	}
+}
+
+// enter takes the lock in order to feed the core. Either settle or leave must follow.
+func (a *Agent) enter() {
+	a.mu.Lock()
+	a.now = clock.Now()
+}
+
+// leave releases the lock with the promise to settle before blocking.
+func (a *Agent) leave() {
+	a.runDeferred()
+	a.mu.Unlock()
+}
+
+// settle steps the core, releases the lock, and writes out what has been queued.
+func (a *Agent) settle() {
+	if a.ctx.Err() != nil {
+		a.mu.Unlock()
+		return
+	}
+	var next coflow.Time
+	for again := true; again; again = len(a.deferred) > 0 {
+		a.runDeferred()
+		next = a.core.Step(a.now)
+	}
+	if next != a.alarmAt {
+		a.alarmAt = next
+		a.alarm.Set(next - clock.Now())
+	}
+	conns := make([]*sock.Conn, 0, 16)
+	for _, o := range a.unflushed {
+		conns, o.unflushed = append(conns, o.conn), false
+	}
+	clear(a.unflushed)
+	a.unflushed = a.unflushed[:0]
+	a.mu.Unlock()
+	for _, c := range conns {
+		c.Flush()
+	}
+}
+
+func (a *Agent) ring() {
+	a.enter()
+	a.alarmAt = 0
+	a.settle()
+}
+
+// later runs f once the core has returned, since the core's callbacks may not call it.
+func (a *Agent) later(f func()) { a.deferred = append(a.deferred, f) }
+
+func (a *Agent) runDeferred() {
+	for i := 0; i < len(a.deferred); i++ {
+		a.deferred[i]()
+	}
+	clear(a.deferred)
+	a.deferred = a.deferred[:0]
+}
+
+// An outlet is a connection as the lock's holder writes to it.
+type outlet struct {
+	conn      *sock.Conn
+	unflushed bool
+}
+
+// queue puts a.frame and payload on o, and returns how many bytes are waiting there.
+func (a *Agent) queue(o *outlet, payload *rope.Rope) int {
+	if !o.unflushed {
+		o.unflushed = true
+		a.unflushed = append(a.unflushed, o)
+	}
+	return o.conn.Queue(a.frame, payload)
+}
+
+// pump reads a connection until it fails or the agent stops. feed takes one frame from it and gives that to the core.
+func (a *Agent) pump(conn *sock.Conn, feed func() error) error {
+	defer context.AfterFunc(a.ctx, conn.Close)()
+	fed := false
+	conn.BeforeRead = func() {
+		if fed {
+			fed = false
+			a.enter()
+			a.settle()
+		}
+	}
+	for {
+		if err := feed(); err != nil {
+			return err
+		}
+		fed = true
+	}
+}

@@ -1,0 +1,78 @@
+package agent
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/config"
+	"github.com/shufflefair/shufflefair/internal/wire"
+)
+
+var errMoved = errors.New("the host has moved or left the cluster")
+
+// A directory is the leader's last word on the cluster, or until there is one, the configuration's.
+type directory struct {
+	wire.Directory
+	byName   map[string]wire.HostEntry
+	byNumber map[coflow.Host]wire.HostEntry
+	members  []coflow.Host // in order, of those that take flows
+}
+
+func newDirectory(told wire.Directory, configured []config.Host) directory {
+	d := directory{Directory: told, byName: map[string]wire.HostEntry{}, byNumber: map[coflow.Host]wire.HostEntry{}}
+	entries, addresses := told.Hosts, map[coflow.Host]string{}
+	for _, h := range configured {
+		addresses[h.Number] = h.Address
+		if len(told.Hosts) == 0 {
+			entries = append(entries, wire.HostEntry{Host: h.Number, Name: h.Name})
+		}
+	}
+	for _, e := range entries {
+		e.Address = cmp.Or(e.Address, addresses[e.Host])
+		d.byName[e.Name], d.byNumber[e.Host] = e, e
+		if !e.Drained && !e.Revoked {
+			d.members = append(d.members, e.Host)
+		}
+	}
+	slices.Sort(d.members)
+	return d
+}
+
+// neighbours returns up to n other hosts. Each host starts from its own place, so that none is dialled by all at once.
+func (d *directory) neighbours(self coflow.Host, n int) (hosts []coflow.Host) {
+	start, _ := slices.BinarySearch(d.members, self)
+	for i := 0; i < len(d.members) && len(hosts) < n; i++ {
+		if h := d.members[(start+i)%len(d.members)]; h != self {
+			hosts = append(hosts, h)
+		}
+	}
+	return hosts
+}
+
+func (d *directory) checkDrained(hosts ...coflow.Host) error {
+	for _, h := range hosts {
+		if e := d.byNumber[h]; e.Drained {
+			return fmt.Errorf("%w: %s takes no new flows; use another host", wire.Draining, e.Name)
+		}
+	}
+	return nil
+}
+
+func (a *Agent) takeDirectory(told wire.Directory) {
+	d := newDirectory(told, a.node.Hosts)
+	a.enter()
+	defer a.settle()
+	old := a.directory
+	a.directory = d
+	for _, links := range a.links {
+		for peer, l := range links {
+			was, knew := old.byNumber[peer]
+			if is := d.byNumber[peer]; is.Revoked || knew && is.Address != was.Address {
+				a.drop(l, errMoved)
+			}
+		}
+	}
+}

@@ -1,0 +1,140 @@
+package agent
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"time"
+
+	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/sock"
+	"github.com/shufflefair/shufflefair/internal/trust"
+	"github.com/shufflefair/shufflefair/internal/wire"
+)
+
+// A link opens with mutual TLS, and inside it a greeting each way: the protocol's version, and whether that end wants
+// payload encrypted. If neither does, both step out of TLS. The caller then sends one byte, before which the other
+// says nothing, so that no frame can end up in the buffer of a TLS session that is being left.
+
+const (
+	// The kernel would repeat a lost SYN after a second and then ever more rarely; a fresh dial finds a healed path sooner.
+	connectTimeout   = 900 * time.Millisecond
+	handshakeTimeout = 10 * time.Second
+
+	// The kernels watch a link, so an idle one costs the agents nothing. The caller probes more often, being the one to redial.
+	linkPatience = 1500 * time.Millisecond
+	callerProbe  = 2 * time.Second
+	calleeProbe  = 15 * time.Second
+)
+
+var errIncompatible = errors.New("incompatible peer")
+
+// call opens a link to a peer.
+func (a *Agent) call(peer wire.HostEntry) (*sock.Conn, error) {
+	if peer.Address == "" || peer.Revoked {
+		return nil, errors.New("the host has left the cluster")
+	}
+	ctx, cancel := context.WithTimeout(a.ctx, connectTimeout)
+	defer cancel()
+	conn, err := a.options.Dial(ctx, "tcp", peer.Address)
+	if err != nil {
+		return nil, err
+	}
+	return a.handshake(tls.Client(conn, a.node.Trust.AgentTLS(peer.Host)), coflow.Egress)
+}
+
+// answer takes a link that a peer has dialled.
+func (a *Agent) answer(socket net.Conn) {
+	secure := tls.Server(socket, a.node.Trust.ServerTLS(trust.Agent))
+	conn, err := a.handshake(secure, coflow.Ingress)
+	var peer trust.Identity
+	if err == nil {
+		peer, err = trust.Peer(secure.ConnectionState())
+	}
+	a.enter()
+	defer a.settle()
+	if err == nil && a.directory.byNumber[peer.Host].Revoked {
+		err = fmt.Errorf("%w: the certificate of %v has been revoked", trust.ErrImpostor, peer)
+	}
+	if err != nil {
+		socket.Close()
+		a.logLinkFailure(err, "from", socket.RemoteAddr())
+		return
+	}
+	if old := a.links[coflow.Ingress][peer.Host]; old != nil {
+		a.drop(old, errLinkReplaced)
+	}
+	l := &link{peer: peer.Host, side: coflow.Ingress}
+	a.links[coflow.Ingress][l.peer] = l
+	a.establish(l, conn)
+}
+
+func (a *Agent) handshake(secure *tls.Conn, side coflow.Side) (conn *sock.Conn, err error) {
+	plain := secure.NetConn()
+	defer context.AfterFunc(a.ctx, func() { plain.Close() })()
+	defer func() {
+		if err != nil {
+			plain.Close()
+		}
+	}()
+	socket, ok := plain.(sock.Socket)
+	if !ok {
+		return nil, fmt.Errorf("a link cannot run over a %T", plain)
+	}
+	if err := errors.Join(watch(socket, side), socket.SetDeadline(time.Now().Add(handshakeTimeout))); err != nil {
+		return nil, err
+	}
+	encrypt, err := greet(secure, a.node.EncryptPayload)
+	if err != nil {
+		return nil, err
+	}
+	var carrier, through io.ReadWriter = socket, nil
+	if encrypt {
+		carrier, through = secure, secure
+	}
+	if side == coflow.Egress {
+		_, err = carrier.Write([]byte{0})
+	} else {
+		_, err = io.ReadFull(carrier, []byte{0})
+	}
+	if err := errors.Join(err, socket.SetDeadline(time.Time{})); err != nil {
+		return nil, err
+	}
+	return sock.New(socket, through)
+}
+
+func greet(secure io.ReadWriter, wantEncryption bool) (encrypt bool, err error) {
+	var theirs [2]byte
+	ours := [2]byte{wire.PeerVersion}
+	if wantEncryption {
+		ours[1] = 1
+	}
+	if _, err := secure.Write(ours[:]); err != nil {
+		return false, err
+	}
+	if _, err := io.ReadFull(secure, theirs[:]); err != nil {
+		return false, err
+	}
+	if theirs[0] != ours[0] {
+		return false, fmt.Errorf("%w: it speaks protocol %d and this agent %d; upgrade the older one", errIncompatible, theirs[0], ours[0])
+	}
+	return ours[1]|theirs[1] != 0, nil
+}
+
+func watch(socket sock.Socket, side coflow.Side) error {
+	tcp, ok := socket.(*net.TCPConn)
+	if !ok {
+		return nil
+	}
+	raw, err := tcp.SyscallConn()
+	if err != nil {
+		return err
+	}
+	probe := [...]time.Duration{coflow.Egress: callerProbe, coflow.Ingress: calleeProbe}[side]
+	return errors.Join(
+		tcp.SetKeepAliveConfig(net.KeepAliveConfig{Enable: true, Idle: probe, Interval: time.Second, Count: 3}),
+		sock.TuneLink(raw, linkPatience))
+}

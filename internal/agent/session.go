@@ -1,0 +1,231 @@
+package agent
+
+import (
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"path/filepath"
+	"slices"
+	"syscall"
+	"time"
+
+	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/rope"
+	"github.com/shufflefair/shufflefair/internal/sock"
+	"github.com/shufflefair/shufflefair/internal/wire"
+)
+
+const (
+	maxSessions = 2048
+	// A client whose queue grows to this has gone on asking while it reads no answers.
+	maxSessionQueue = 96 << 20
+	farewellTimeout = time.Second
+)
+
+// A session is one client's connection.
+type session struct {
+	outlet
+	agent     *Agent
+	inProcess bool // it is the tunnels', and may use their flow IDs
+	congested bool // its client is not reading, so none of its flows gets credit
+	ends      map[uint64]localEnd
+	confirmed map[coflow.ID]struct{} // the coflows for which its client remembers flows
+}
+
+// A localEnd is what a client's stream is to the agent: a source, a sink or a listener.
+type localEnd interface {
+	handle(m *wire.Local, payload *rope.Rope) error
+	abort(reason string)
+}
+
+// An address names a client's stream.
+type address struct {
+	session *session
+	number  uint64
+	key     coflow.FlowKey
+}
+
+// listenLocal lets every user of the host connect, since it takes a ticket to do anything.
+func listenLocal(path string) (net.Listener, error) {
+	if longest := len(syscall.RawSockaddrUnix{}.Path) - 1; len(path) > longest {
+		return nil, fmt.Errorf("the socket's path %s is over %d bytes long: pass a shorter one with --socket", path, longest)
+	}
+	if conn, err := net.Dial("unix", path); err == nil {
+		conn.Close()
+		return nil, fmt.Errorf("another agent listens at %s: stop it, or pass --socket", path)
+	}
+	if info, err := os.Lstat(path); err == nil && info.Mode().Type() == os.ModeSocket {
+		_ = os.Remove(path) // if this fails, so does Listen
+	}
+	if err := os.MkdirAll(filepath.Dir(path), 0o755); err != nil {
+		return nil, err
+	}
+	listener, err := net.ListenUnix("unix", &net.UnixAddr{Name: path, Net: "unix"})
+	if err != nil {
+		return nil, fmt.Errorf("listening for jobs: %w", err)
+	}
+	// A socket that stays behind tells new clients to wait for a restart.
+	listener.SetUnlinkOnClose(false)
+	if err := os.Chmod(path, 0o666); err != nil {
+		listener.Close()
+		return nil, err
+	}
+	return listener, nil
+}
+
+func (a *Agent) serveSession(socket *net.UnixConn, inProcess bool) {
+	defer socket.Close()
+	conn, err := sock.Local(socket)
+	if err != nil {
+		return
+	}
+	s := &session{outlet: outlet{conn: conn}, agent: a, inProcess: inProcess, ends: map[uint64]localEnd{}, confirmed: map[coflow.ID]struct{}{}}
+	a.mu.Lock()
+	a.sessions[s] = struct{}{}
+	crowded := len(a.sessions) > maxSessions
+	a.mu.Unlock()
+
+	if crowded {
+		err = fmt.Errorf("%w: the agent has %d clients already; share one client among a process's flows", wire.Overloaded, maxSessions)
+	} else {
+		err = s.serve()
+	}
+	_, refused := errors.AsType[wire.Cause](err)
+	a.enter()
+	if refused || errors.Is(err, wire.ErrMalformed) {
+		a.counts.ClientsRefused++
+		a.log.Warn("closing a client's connection", "error", err)
+		address{session: s}.close(err)
+	}
+	delete(a.sessions, s)
+	if a.ctx.Err() == nil {
+		for _, e := range s.ends {
+			e.abort("its client on " + a.Name() + " went away")
+		}
+	}
+	a.settle()
+	_ = socket.SetWriteDeadline(time.Now().Add(farewellTimeout))
+	conn.Wait()
+}
+
+func (s *session) serve() error {
+	a := s.agent
+	var m wire.Local
+	var payload rope.Rope
+	defer payload.Reset()
+	return a.pump(s.conn, func() error {
+		if err := m.ReadFrame(s.conn, &payload); err != nil {
+			return err
+		}
+		if m.Op <= wire.OpReconfirm {
+			return s.open(&m)
+		}
+		a.enter()
+		defer a.leave()
+		e := s.ends[m.Stream]
+		switch {
+		case e == nil: // it has just been closed
+		case m.Op == wire.OpAbort:
+			e.abort(m.Text)
+		default:
+			return e.handle(&m, &payload)
+		}
+		return nil
+	})
+}
+
+// open starts a stream. A refusal closes only that stream.
+func (s *session) open(m *wire.Local) error {
+	a := s.agent
+	ticket, err := a.checkTicket(m.Ticket)
+	a.enter()
+	defer a.leave()
+	if s.ends[m.Stream] != nil || m.Stream == 0 && m.Op != wire.OpReconfirm {
+		return fmt.Errorf("%w: stream number %d is taken", wire.ErrMalformed, m.Stream)
+	}
+	at := address{s, m.Stream, m.Key}
+	if err == nil {
+		at.key.Coflow = ticket.Coflow
+		err = s.authorize(ticket, m)
+	}
+	if err == nil {
+		switch m.Op {
+		case wire.OpSend:
+			err = a.openSource(at, ticket, m)
+		case wire.OpReceive:
+			err = a.openSink(at, ticket, m)
+		case wire.OpListen:
+			err = a.openListener(at)
+		case wire.OpReconfirm:
+			s.confirmed[ticket.Coflow] = struct{}{}
+			if m.Stream != 0 {
+				at.close(nil)
+			}
+			a.core.Reconfirm(a.now, ticket, at.key)
+		}
+	}
+	if err != nil && m.Stream == 0 {
+		at.tell(wire.Local{Op: wire.OpForget, Key: m.Key}, nil)
+	} else if err != nil {
+		a.counts.FlowsRefused++
+		at.close(err)
+	}
+	return nil
+}
+
+// checkTicket needs no lock, which is as well: the first look at a ticket verifies a signature.
+func (a *Agent) checkTicket(text string) (coflow.Ticket, error) {
+	ticket, err := a.node.Trust.CheckTicket(text, time.Now())
+	if err != nil {
+		return ticket, fmt.Errorf("%w: %w", wire.Denied, err)
+	}
+	return ticket, nil
+}
+
+func (a *Agent) checkTenant(t coflow.Ticket) error {
+	if slices.Contains(a.directory.RevokedTenants, t.Tenant) {
+		return fmt.Errorf("%w: its tenant has been revoked", wire.Denied)
+	}
+	return nil
+}
+
+func (s *session) authorize(t coflow.Ticket, m *wire.Local) error {
+	if !s.inProcess && (m.Key.Flow >= coflow.FirstTunnelFlow || m.Text != "") {
+		return fmt.Errorf("%w: flow %d is in the range of tunnels; use an ID below 2^63", wire.Violation, m.Key.Flow)
+	}
+	return s.agent.checkTenant(t)
+}
+
+// forget tells the client that it need not remember a coflow's flows any longer.
+func (s *session) forget(id coflow.ID) {
+	if _, ok := s.confirmed[id]; ok {
+		delete(s.confirmed, id)
+		address{session: s}.tell(wire.Local{Op: wire.OpForget, Key: coflow.FlowKey{Coflow: id}}, nil)
+	}
+}
+
+// tell queues m for the client, and returns how many bytes are waiting for it.
+func (at address) tell(m wire.Local, payload *rope.Rope) (waiting int) {
+	a := at.session.agent
+	m.Stream = at.number
+	a.frame = m.AppendFrame(a.frame[:0], payload)
+	if waiting = a.queue(&at.session.outlet, payload); waiting > maxSessionQueue {
+		at.session.conn.Close()
+	}
+	return waiting
+}
+
+// close is the last that the client hears of a stream.
+func (at address) close(err error) {
+	delete(at.session.ends, at.number)
+	m := wire.Local{Op: wire.OpClosed, Key: at.key}
+	if err != nil {
+		m.Cause, m.Text = causeOf(err), err.Error()
+	}
+	at.tell(m, nil)
+}
+
+func misplaced(m *wire.Local) error {
+	return fmt.Errorf("%w: op %d at offset %d has no place in stream %d", wire.ErrMalformed, m.Op, m.Offset, m.Stream)
+}

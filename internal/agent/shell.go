@@ -1,0 +1,105 @@
+package agent
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/host"
+	"github.com/shufflefair/shufflefair/internal/wire"
+)
+
+// A shell is the agent as its core sees it. All its methods are called with the lock held.
+type shell Agent
+
+func (s *shell) Send(peer coflow.Host, m *wire.Message, out *host.Outbound) {
+	a := (*Agent)(s)
+	if m.Kind == wire.Data {
+		out.Owner.(*source).release(m.Bytes, &a.payload)
+	}
+	a.sendToPeer(peer, m)
+	a.payload.Reset()
+}
+
+func (s *shell) Report(r *wire.Report) { s.uplink.Report(r) }
+
+func (s *shell) Seek(out *host.Outbound, offset coflow.Bytes) { out.Owner.(*source).seek(offset) }
+
+func (s *shell) Acked(out *host.Outbound, offset coflow.Bytes) { out.Owner.(*source).acknowledge(offset) }
+
+func (s *shell) SendEnded(out *host.Outbound, err error) { out.Owner.(*source).ended(err) }
+
+func (s *shell) Offered(in *host.Inbound) {
+	a, id := (*Agent)(s), in.Key.Coflow
+	if a.offers[id] == nil {
+		a.offers[id] = map[coflow.FlowKey]*host.Inbound{}
+	}
+	a.offers[id][in.Key] = in
+	switch {
+	case in.Key.Flow < coflow.FirstTunnelFlow:
+		if l := a.listeners[id]; l != nil {
+			l.offer(in.Key)
+		}
+	case a.observer != nil:
+		a.observer.Offered(in.Key, a.directory.byNumber[in.Peer].Name, in.Header)
+	default:
+		a.later(func() { a.refuse(in.Key, "host "+a.Name()+" takes no tunnels") })
+	}
+}
+
+func (a *Agent) withdrawOffer(key coflow.FlowKey) {
+	if delete(a.offers[key.Coflow], key); len(a.offers[key.Coflow]) == 0 {
+		delete(a.offers, key.Coflow)
+	}
+}
+
+func (s *shell) Finished(in *host.Inbound, size coflow.Bytes) { in.Owner.(*sink).finish(size) }
+
+func (s *shell) ReceiveEnded(in *host.Inbound, err error) {
+	if k, attached := in.Owner.(*sink); attached {
+		k.ended(err)
+	} else {
+		(*Agent)(s).withdrawOffer(in.Key)
+	}
+}
+
+func (s *shell) Sealed(id coflow.ID, seal coflow.Seal) {
+	if s.observer != nil {
+		s.observer.Sealed(id, seal)
+	}
+}
+
+func (s *shell) Ended(id coflow.ID, state coflow.State) {
+	if l := s.listeners[id]; l != nil {
+		l.abort("")
+		l.close(fmt.Errorf("%w: coflow %d is %v", wire.CoflowEnded, id, state))
+	}
+	for session := range s.sessions {
+		session.forget(id)
+	}
+	if s.observer != nil {
+		s.observer.Ended(id, state)
+	}
+}
+
+var causes = map[error]wire.Cause{
+	host.ErrDuplicateFlow: wire.Duplicate,
+	host.ErrNotSealed:     wire.NotSealed,
+	host.ErrCoflowEnded:   wire.CoflowEnded,
+	host.ErrTooManyFlows:  wire.Overloaded,
+	host.ErrAborted:       wire.Aborted,
+	host.ErrPeerLost:      wire.PeerLost,
+}
+
+// causeOf is how a client is told of err.
+func causeOf(err error) wire.Cause {
+	if cause, ok := errors.AsType[wire.Cause](err); ok {
+		return cause
+	}
+	for kind, cause := range causes {
+		if errors.Is(err, kind) {
+			return cause
+		}
+	}
+	return wire.Violation
+}

@@ -1,0 +1,180 @@
+package agent
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/host"
+	"github.com/shufflefair/shufflefair/internal/rope"
+	"github.com/shufflefair/shufflefair/internal/wire"
+)
+
+// Received bytes wait in the client, and not here. These bound how many, and how many wait here for a client that has
+// stopped altogether.
+const (
+	clientRoom    coflow.Bytes = 256 << 20 // shared by a client's flows
+	inProcessRoom coflow.Bytes = 48 << 20
+	leastRoom     coflow.Bytes = 16 << 10
+
+	maxCongestion    = 16 << 20 // for one client
+	maxAllCongestion = 64 << 20
+	leastCongestion  = 256 << 10
+)
+
+// A sink is a flow's receiving end.
+type sink struct {
+	address
+	in *host.Inbound
+
+	delivered coflow.Bytes // to the client's connection
+	held      coflow.Bytes // by the client
+	room      coflow.Bytes // how far ahead of the application the flow may run
+	limit     coflow.Bytes
+
+	finished, confirmed bool
+}
+
+func (a *Agent) openSink(at address, ticket coflow.Ticket, m *wire.Local) error {
+	if m.Bytes > m.Offset {
+		return misplaced(m)
+	}
+	if waiting := a.offers[at.key.Coflow][at.key] != nil; !waiting && m.Start == wire.Offered {
+		return fmt.Errorf("%w: %v was withdrawn, or went to another reader, before it was accepted", wire.Aborted, at.key)
+	} else if !waiting && m.Start == wire.Fresh {
+		if err := a.directory.checkDrained(a.Host()); err != nil {
+			return err
+		}
+	}
+	k := &sink{address: at, delivered: m.Offset}
+	k.advance(m)
+	in, err := a.core.Attach(a.now, ticket, at.key, k.held, k.allowed())
+	if err != nil {
+		return err
+	}
+	a.withdrawOffer(at.key)
+	k.in, in.Owner, at.session.ends[at.number] = in, k, k
+	return nil
+}
+
+// advance takes in the reader's position. The room grows as the application shows that it reads. It never shrinks by
+// more than half at once, so it stays above the stride that the client was last told, or the client would fall silent.
+func (k *sink) advance(m *wire.Local) {
+	_, capacity := k.session.agent.core.Terms()
+	full, shared, read := min(max(capacity.Over(5*time.Millisecond), 1<<20), 16<<20), clientRoom, m.Offset-m.Bytes
+	if k.session.inProcess {
+		shared = inProcessRoom
+	}
+	k.room = max(min(full, full/4+2*read, shared/coflow.Bytes(len(k.session.ends)+1)), k.room/2, leastRoom)
+	k.held, k.limit = m.Offset, max(k.limit, read+k.room, m.Offset)
+}
+
+func (k *sink) allowed() coflow.Bytes {
+	if k.session.congested {
+		return k.delivered
+	}
+	return k.limit
+}
+
+func (k *sink) update() {
+	a := k.session.agent
+	a.core.Taken(a.now, k.in, k.held, k.allowed())
+}
+
+func (k *sink) handle(m *wire.Local, _ *rope.Rope) error {
+	switch {
+	case m.Op == wire.OpTaken && m.Bytes <= m.Offset && k.held <= m.Offset && m.Offset <= k.delivered:
+		k.advance(m)
+		k.update()
+	case m.Op == wire.OpConfirm:
+		k.confirmed = true
+		k.confirm()
+	default:
+		return misplaced(m)
+	}
+	return nil
+}
+
+// confirm waits for both words. The client's comes first if it had the flow's end from an earlier agent.
+func (k *sink) confirm() {
+	if a := k.session.agent; k.finished && k.confirmed && k.session.ends[k.number] == localEnd(k) {
+		a.core.Confirm(a.now, k.in)
+	}
+}
+
+func (k *sink) deliver(payload *rope.Rope) {
+	if payload.Len() == 0 {
+		return
+	}
+	s, m := k.session, wire.Local{Op: wire.OpData, Offset: k.delivered, Bytes: min(k.room/4, maxStride)}
+	k.delivered += coflow.Bytes(payload.Len())
+	tolerated := max(min(maxCongestion, maxAllCongestion/max(len(s.agent.sessions), 1)), leastCongestion)
+	if k.tell(m, payload) > tolerated && !s.congested {
+		s.setCongested(true)
+		s.agent.running.Go(func() {
+			s.conn.Flush()
+			s.conn.Wait()
+			s.agent.enter()
+			defer s.agent.settle()
+			s.setCongested(false)
+		})
+	}
+}
+
+func (s *session) setCongested(congested bool) {
+	s.congested = congested
+	for _, e := range s.ends {
+		if k, ok := e.(*sink); ok {
+			k.update()
+		}
+	}
+}
+
+func (k *sink) finish(size coflow.Bytes) {
+	k.finished = true
+	k.tell(wire.Local{Op: wire.OpEnd, Offset: size}, nil)
+	if k.confirmed {
+		k.session.agent.later(k.confirm)
+	}
+}
+
+func (k *sink) abort(reason string) {
+	if a := k.session.agent; !k.confirmed {
+		a.core.AbortReceive(a.now, k.in, reason)
+	}
+}
+
+func (k *sink) ended(err error) {
+	if err == nil {
+		k.session.confirmed[k.key.Coflow] = struct{}{}
+	}
+	k.session.agent.counts.count(coflow.Ingress, err)
+	k.close(err)
+}
+
+// A listener tells a client of the flows of one coflow that arrive with no reader.
+type listener struct{ address }
+
+func (a *Agent) openListener(at address) error {
+	id := at.key.Coflow
+	if a.listeners[id] != nil {
+		return fmt.Errorf("%w: coflow %d has a listener on this host already", wire.Duplicate, id)
+	}
+	l := &listener{at}
+	a.listeners[id], at.session.ends[at.number] = l, l
+	for key := range a.offers[id] {
+		if key.Flow < coflow.FirstTunnelFlow {
+			l.offer(key)
+		}
+	}
+	return nil
+}
+
+func (l *listener) offer(key coflow.FlowKey) { l.tell(wire.Local{Op: wire.OpOffer, Key: key}, nil) }
+
+func (l *listener) handle(m *wire.Local, _ *rope.Rope) error { return misplaced(m) }
+
+func (l *listener) abort(string) {
+	delete(l.session.agent.listeners, l.key.Coflow)
+	delete(l.session.ends, l.number)
+}

@@ -1,0 +1,89 @@
+package agent
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"reflect"
+	"time"
+
+	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/durable"
+	"github.com/shufflefair/shufflefair/internal/wire"
+)
+
+const (
+	stateName   = "agent.json"
+	statePeriod = time.Second
+)
+
+// state is what an agent that restarts while there is no leader needs to find its peers and to keep to the right floor.
+type state struct {
+	Cluster    string
+	Host       coflow.Host
+	Configured coflow.Rate // the capacity in the configuration at the time
+	Capacity   coflow.Rate
+	Settings   coflow.Settings
+	Directory  wire.Directory
+}
+
+func (a *Agent) statePath() string { return filepath.Join(a.node.Paths.Data, stateName) }
+
+func (a *Agent) loadState() (state, error) {
+	capacity := coflow.Rate(a.node.Self.Capacity)
+	fresh := state{Cluster: a.node.Name, Host: a.Host(), Configured: capacity, Capacity: capacity, Settings: a.node.Settings.Core()}
+	text, err := os.ReadFile(a.statePath())
+	if errors.Is(err, fs.ErrNotExist) {
+		return fresh, os.MkdirAll(a.node.Paths.Data, 0o700)
+	} else if err != nil {
+		return fresh, err
+	}
+	saved, err := parseState(text)
+	switch {
+	case err != nil:
+		a.log.Warn("ignoring the saved state, which the coordinators will replace", "file", a.statePath(), "error", err)
+		return fresh, nil
+	case saved.Cluster != fresh.Cluster || saved.Host != fresh.Host:
+		return fresh, fmt.Errorf("%s belongs to host %d of cluster %q, and this is host %d of %q: remove it, or pass another --data-dir",
+			a.statePath(), saved.Host, saved.Cluster, fresh.Host, fresh.Cluster)
+	case saved.Configured != capacity:
+		saved.Configured, saved.Capacity = capacity, capacity
+	}
+	return saved, nil
+}
+
+func parseState(text []byte) (s state, err error) {
+	if err := json.Unmarshal(text, &s); err != nil {
+		return s, err
+	}
+	if s.Capacity <= 0 {
+		return s, errors.New("it gives no capacity")
+	}
+	return s, s.Settings.Validate()
+}
+
+// keepState saves the state after each change, off the data path.
+func (a *Agent) keepState(saved state) {
+	warned := false
+	for running := true; running; {
+		running = a.pause(statePeriod)
+		current := saved
+		a.mu.Lock()
+		current.Settings, current.Capacity = a.core.Terms()
+		current.Directory = a.directory.Directory
+		a.mu.Unlock()
+		if reflect.DeepEqual(current, saved) {
+			continue
+		}
+		text, _ := json.Marshal(current) // plain data
+		if err := durable.WriteFile(a.statePath(), text, 0o600); err == nil {
+			saved, warned = current, false
+		} else if !warned {
+			warned = true
+			a.log.Warn("cannot save the state; a restart without a leader would use the last that was saved", "error", err)
+		}
+	}
+}

@@ -1,0 +1,57 @@
+package agent
+
+import (
+	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/host"
+)
+
+// Counts run from the agent's start.
+type Counts struct {
+	FramesSent, FramesReceived uint64
+	LinksOpened, LinksClosed   uint64
+	DialsFailed                uint64
+	BadFrames                  uint64 // each broke its link
+	PeersRefused               uint64 // for their certificate or their version
+	ClientsRefused             uint64 // for breaking the protocol, or being one too many
+	FlowsRefused               uint64
+	FlowsDone, FlowsFailed     [2]uint64 // by side
+	WindowsReclaimed           uint64    // from flows that were not being served, to make room for those that were
+}
+
+func (c *Counts) count(side coflow.Side, err error) {
+	if err == nil {
+		c.FlowsDone[side]++
+	} else {
+		c.FlowsFailed[side]++
+	}
+}
+
+// Stats are a snapshot of an agent.
+type Stats struct {
+	Counts
+	Core         host.Stats
+	Links        [2]int // open, by side
+	Clients      int
+	Reserved     coflow.Bytes // of memory, for bytes that wait to be sent
+	Drained      bool
+	Leader       string // the address of the coordinator that it follows, if any
+	Coordinators int    // to which it is connected
+}
+
+// Stats takes a snapshot.
+func (a *Agent) Stats() Stats {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	s := Stats{
+		Counts: a.counts, Core: a.core.Stats(), Clients: len(a.sessions), Reserved: a.stock.reserved,
+		Drained: a.directory.byNumber[a.Host()].Drained, Leader: a.uplink.Leader(), Coordinators: a.uplink.Connected(),
+	}
+	for side, links := range a.links {
+		for _, l := range links {
+			if l.conn != nil {
+				s.Links[side]++
+			}
+		}
+	}
+	return s
+}

@@ -1,0 +1,95 @@
+package agent
+
+import (
+	"errors"
+	"net"
+	"os"
+	"syscall"
+
+	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/stream"
+)
+
+// An Observer learns what tunnels need to know. It is called with the agent's lock held, so it must neither block nor
+// call the agent or its streams.
+type Observer interface {
+	// Offered tells of a tunnel's flow that has no reader. It should be received or refused.
+	Offered(key coflow.FlowKey, from, header string)
+	Sealed(id coflow.ID, seal coflow.Seal)
+	Ended(id coflow.ID, state coflow.State)
+}
+
+// Observe sets the one observer. Without one, tunnels are refused.
+func (a *Agent) Observe(o Observer) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.observer = o
+}
+
+// Session gives code in this process the streams that a job has, and besides them headers and the flow IDs of tunnels.
+// Close it before the agent.
+func (a *Agent) Session() *stream.Session {
+	return stream.NewSession(func() (*net.UnixConn, error) {
+		a.mu.Lock()
+		defer a.mu.Unlock()
+		if a.ctx.Err() != nil {
+			return nil, net.ErrClosed
+		}
+		near, far, err := socketPair()
+		if err == nil {
+			a.running.Go(func() { a.serveSession(far, true) })
+		}
+		return near, err
+	})
+}
+
+func socketPair() (near, far *net.UnixConn, err error) {
+	fds, err := syscall.Socketpair(syscall.AF_UNIX, syscall.SOCK_STREAM, 0)
+	if err != nil {
+		return nil, nil, os.NewSyscallError("socketpair", err)
+	}
+	wrap := func(fd int) *net.UnixConn {
+		file := os.NewFile(uintptr(fd), "session")
+		defer file.Close()
+		conn, failure := net.FileConn(file)
+		unix, _ := conn.(*net.UnixConn)
+		err = errors.Join(err, failure)
+		return unix
+	}
+	near, far = wrap(fds[0]), wrap(fds[1])
+	return near, far, err
+}
+
+// Hold checks a ticket and keeps its coflow from completing until Release, since this host may yet open tunnels for it.
+func (a *Agent) Hold(ticket string) (coflow.Ticket, error) {
+	t, err := a.checkTicket(ticket)
+	if err != nil {
+		return t, err
+	}
+	a.enter()
+	defer a.settle()
+	if err := errors.Join(a.checkTenant(t), a.directory.checkDrained(a.Host())); err != nil {
+		return t, err
+	}
+	return t, a.core.Hold(a.now, t)
+}
+
+// Release undoes Hold.
+func (a *Agent) Release(id coflow.ID) {
+	a.enter()
+	defer a.settle()
+	a.core.Release(a.now, id)
+}
+
+// Refuse aborts a flow that has been offered and has no reader.
+func (a *Agent) Refuse(key coflow.FlowKey, reason string) {
+	a.enter()
+	defer a.settle()
+	a.refuse(key, reason)
+}
+
+func (a *Agent) refuse(key coflow.FlowKey, reason string) {
+	if in := a.offers[key.Coflow][key]; in != nil {
+		a.core.AbortReceive(a.now, in, reason)
+	}
+}
