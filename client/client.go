@@ -13,6 +13,7 @@ import (
 
 	"connectrpc.com/connect"
 
+	"github.com/shufflefair/shufflefair/internal/stream"
 	apiv1 "github.com/shufflefair/shufflefair/proto/shufflefair/v1"
 )
 
@@ -32,6 +33,7 @@ type Client struct {
 	router  *router
 	token   string
 	agent   string
+	session *stream.Session // nil without an agent
 	coflows apiv1.CoflowServiceClient
 	derived bool // the router is another Client's to close
 }
@@ -55,6 +57,9 @@ func New(config Config) (*Client, error) {
 
 func newClient(r *router, token, agent string) *Client {
 	c := &Client{router: r, token: token, agent: agent}
+	if agent != "" {
+		c.session = stream.NewSession(stream.Unix(agent))
+	}
 	c.coflows = Service(c, apiv1.NewCoflowServiceClient)
 	return c
 }
@@ -74,6 +79,9 @@ func (c *Client) As(token string) *Client { return c.derive(token, c.agent) }
 
 // Close ends the client's calls and streams.
 func (c *Client) Close() error {
+	if c.session != nil {
+		c.session.Close()
+	}
 	if !c.derived {
 		c.router.close()
 	}

@@ -22,6 +22,7 @@ import (
 	"github.com/shufflefair/shufflefair/internal/sock"
 	"github.com/shufflefair/shufflefair/internal/trace"
 	"github.com/shufflefair/shufflefair/internal/uplink"
+	"github.com/shufflefair/shufflefair/internal/version"
 	"github.com/shufflefair/shufflefair/internal/wire"
 )
 
@@ -30,14 +31,16 @@ const maxFrame = 512 << 10
 
 // Options are all optional.
 type Options struct {
-	Log   *slog.Logger
-	Trace trace.Sink
-	Build string // the software's version, for the coordinators to show
+	Logger *slog.Logger
+	Trace  trace.Sink
 	// Dial makes every outgoing connection. Those to other agents must be a sock.Socket, such as a *net.TCPConn.
 	Dial func(ctx context.Context, network, address string) (net.Conn, error)
 	// WarmLinks is to how many hosts a link is kept open before any flow needs it: 0 for the default, negative for none.
 	WarmLinks int
 }
+
+// Threads is how many threads an agent with ports of that capacity can keep busy. More would only hand work around.
+func Threads(capacity coflow.Rate) int { return 1 + int(capacity/(4000*coflow.Mbps)) }
 
 // An Agent is running. A process may hold several.
 type Agent struct {
@@ -48,7 +51,7 @@ type Agent struct {
 	stop    context.CancelFunc
 	running sync.WaitGroup
 	uplink  *uplink.Client
-	alarm   *sock.Alarm
+	alarm   *clock.Alarm
 	leased  chan struct{}
 
 	mu        sync.Mutex
@@ -75,9 +78,9 @@ func Start(node *config.Node[config.Host], o Options) (*Agent, error) {
 	if o.Dial == nil {
 		o.Dial = new(net.Dialer).DialContext
 	}
-	o.WarmLinks = cmp.Or(o.WarmLinks, defaultWarmLinks)
+	o.WarmLinks = cmp.Or(o.WarmLinks, DefaultWarmLinks)
 	a := &Agent{
-		node: node, options: o, log: cmp.Or(o.Log, slog.New(slog.DiscardHandler)), leased: make(chan struct{}),
+		node: node, options: o, log: cmp.Or(o.Logger, slog.New(slog.DiscardHandler)), leased: make(chan struct{}),
 		links:     [2]map[coflow.Host]*link{{}, {}},
 		sessions:  map[*session]struct{}{},
 		offers:    map[coflow.ID]map[coflow.FlowKey]*host.Inbound{},
@@ -96,7 +99,7 @@ func Start(node *config.Node[config.Host], o Options) (*Agent, error) {
 		peers.Close()
 		return nil, err
 	}
-	if a.alarm, err = sock.NewAlarm(); err != nil {
+	if a.alarm, err = clock.NewAlarm(); err != nil {
 		peers.Close()
 		jobs.Close()
 		return nil, err
@@ -119,7 +122,7 @@ func Start(node *config.Node[config.Host], o Options) (*Agent, error) {
 }
 
 // Close stops the agent and aborts nothing: its flows resume if another takes its place soon enough.
-func (a *Agent) Close() {
+func (a *Agent) Close() error {
 	a.mu.Lock()
 	first := a.ctx.Err() == nil
 	a.stop()
@@ -128,6 +131,7 @@ func (a *Agent) Close() {
 		a.alarm.Close()
 	}
 	a.running.Wait()
+	return nil
 }
 
 // Leased is closed when the first lease arrives.
@@ -146,7 +150,7 @@ func (a *Agent) newUplink(saved wire.Directory) *uplink.Client {
 	}
 	markLeased := sync.OnceFunc(func() { close(a.leased) })
 	return uplink.NewClient(uplink.ClientConfig{
-		Members: members, TLS: a.node.Trust.CoordinatorTLS(""), Address: a.node.Self.Address, Build: a.options.Build,
+		Members: members, TLS: a.node.Trust.CoordinatorTLS(""), Address: a.node.Self.Address, Build: version.String(),
 		Directory: saved, OnDirectory: a.takeDirectory, Dial: a.options.Dial, Log: a.log,
 		OnLeader: func() {
 			a.enter()

@@ -14,14 +14,16 @@ import (
 	"github.com/shufflefair/shufflefair/internal/wire"
 )
 
+// DefaultWarmLinks is the default of Options.WarmLinks.
+const DefaultWarmLinks = 256
+
 const (
 	// A handshake takes a third of a small shuffle's ideal time and an idle link a few kilobytes, so links stay long.
-	defaultWarmLinks = 256
-	idleLinkLife     = 10 * time.Minute
-	maxIdleLinks     = 4096
-	leastIdleLife    = 5 * time.Second // for those over the cap
-	tendPeriod       = 500 * time.Millisecond
-	maxWarmBackoff   = 30 * time.Second
+	idleLinkLife   = 10 * time.Minute
+	maxIdleLinks   = 4096
+	leastIdleLife  = 5 * time.Second // for those over the cap
+	tendPeriod     = 500 * time.Millisecond
+	maxWarmBackoff = 30 * time.Second
 
 	// Credit keeps a link's queue to a few milliseconds of the port, so this much means that the peer has stopped reading.
 	maxLinkQueue = 64 << 20

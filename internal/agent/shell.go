@@ -25,7 +25,9 @@ func (s *shell) Report(r *wire.Report) { s.uplink.Report(r) }
 
 func (s *shell) Seek(out *host.Outbound, offset coflow.Bytes) { out.Owner.(*source).seek(offset) }
 
-func (s *shell) Acked(out *host.Outbound, offset coflow.Bytes) { out.Owner.(*source).acknowledge(offset) }
+func (s *shell) Acked(out *host.Outbound, offset coflow.Bytes) {
+	out.Owner.(*source).acknowledge(offset)
+}
 
 func (s *shell) SendEnded(out *host.Outbound, err error) { out.Owner.(*source).ended(err) }
 

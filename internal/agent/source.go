@@ -40,7 +40,10 @@ type source struct {
 	served   coflow.Time  // when last, or when it was opened
 	widened  bool         // it has outgrown its first window
 
+	resumed bool // it began with an earlier agent
+
 	acked, toldAcked coflow.Bytes
+	flushAt          coflow.Bytes // if not 0, the client waits for sent to get here
 }
 
 func (a *Agent) openSource(at address, ticket coflow.Ticket, m *wire.Local) error {
@@ -58,7 +61,7 @@ func (a *Agent) openSource(at address, ticket coflow.Ticket, m *wire.Local) erro
 		return err
 	}
 	s := &source{address: at, out: out, sent: m.Offset, size: -1, served: a.now, acked: m.Offset, toldAcked: m.Offset}
-	out.Owner, at.session.ends[at.number] = s, s
+	out.Owner, at.session.ends[at.number], s.resumed = s, s, m.Start == wire.Resumed
 	if window := s.window(); window < wire.FirstWindow {
 		s.rewind(window)
 	} else {
@@ -76,6 +79,9 @@ func (s *source) handle(m *wire.Local, payload *rope.Rope) error {
 	case m.Op == wire.OpEnd && s.size < 0 && m.Offset >= s.end():
 		s.size = m.Offset
 		s.setLimit(s.limit)
+	case m.Op == wire.OpFlush:
+		s.flushAt = m.Offset
+		s.answerFlush()
 	default:
 		return misplaced(m)
 	}
@@ -116,6 +122,14 @@ func (s *source) release(n coflow.Bytes, payload *rope.Rope) {
 	s.setLimit(s.limit)
 	if s.widened {
 		s.refill()
+	}
+	s.answerFlush()
+}
+
+func (s *source) answerFlush() {
+	if s.flushAt > 0 && s.sent >= s.flushAt {
+		s.flushAt = 0
+		s.tell(wire.Local{Op: wire.OpFlush, Offset: s.sent}, nil)
 	}
 }
 
@@ -164,11 +178,10 @@ func (s *source) rewind(window coflow.Bytes) {
 }
 
 func (s *source) seek(offset coflow.Bytes) {
-	if offset != s.sent {
-		s.bytes.Reset()
-		s.sent = offset
-		s.rewind(s.window())
-	}
+	s.bytes.Reset()
+	s.sent = offset
+	s.rewind(s.window())
+	s.answerFlush()
 	s.session.agent.later(s.supply)
 }
 
@@ -201,6 +214,9 @@ func (s *source) abort(reason string) {
 }
 
 func (s *source) ended(err error) {
+	if err == nil && !s.resumed && s.sent != s.size {
+		err = fmt.Errorf("%v was delivered before, by another writer: %w", s.key, host.ErrDuplicateFlow)
+	}
 	s.bytes.Reset()
 	s.setLimit(s.sent)
 	s.session.agent.counts.count(coflow.Egress, err)

@@ -79,12 +79,13 @@ func (h *Host) newInbound(u *use, key coflow.FlowKey) *Inbound {
 	return in
 }
 
-// Taken says that a flow's reader holds the bytes below held, and has room up to limit.
+// Taken says that a flow's reader holds the bytes below held, and has room up to limit. A limit may fall: credit
+// that has been given is still honoured.
 func (h *Host) Taken(now coflow.Time, in *Inbound, held, limit coflow.Bytes) {
 	if in.ended || !in.reader {
 		return
 	}
-	in.held, in.limit = min(max(in.held, held), in.offset), max(in.limit, limit)
+	in.held, in.limit = min(max(in.held, held), in.offset), limit
 	// Acknowledgements ride on credit, unless none is coming and the sender may be waiting for one.
 	drained := in.ready <= in.offset && !in.fin && in.held-in.acked >= h.gates[coflow.Ingress].Frame()
 	if in.linked && (drained || in.stalled && in.limit > in.offset) {

@@ -55,6 +55,8 @@ func (r *Reader) report(m wire.Local) {
 
 func (r *Reader) handle(m *wire.Local, payload *rope.Rope) {
 	switch {
+	case m.Op == wire.OpClosed && r.confirmed:
+		r.finish(nil)
 	case m.Op == wire.OpEnd && m.Offset == r.held:
 		r.whole = true
 	case m.Op == wire.OpData && m.Offset == r.held && !r.whole:

@@ -258,12 +258,10 @@ func (s *Session) serve(conn *sock.Conn) error {
 		b.mu.Lock()
 		switch {
 		case b.over:
-		case m.Op != wire.OpClosed:
-			e.handle(&m, &payload)
 		case m.Cause != 0:
 			b.finish(&Error{m.Cause, m.Text})
 		default:
-			b.finish(nil)
+			e.handle(&m, &payload)
 		}
 		b.mu.Unlock()
 	}

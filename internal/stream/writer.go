@@ -22,6 +22,8 @@ type Writer struct {
 	written coflow.Bytes // by the application
 	ready   coflow.Bytes // written, and what a blocked Write still holds
 	limit   coflow.Bytes // up to which the agent wants bytes
+	left    coflow.Bytes // the host, as far as Flush has asked
+	flushAt coflow.Bytes // what Flush waits for
 	closed  bool
 }
 
@@ -40,6 +42,9 @@ func (w *Writer) start(how wire.Start) {
 	w.tell(m, nil)
 	w.passed, w.limit = w.acked, w.acked+wire.FirstWindow
 	w.pass()
+	if w.flushAt > w.left {
+		w.tell(wire.Local{Op: wire.OpFlush, Offset: w.flushAt}, nil)
+	}
 	if w.closed {
 		w.tell(wire.Local{Op: wire.OpEnd, Offset: w.written}, nil)
 	}
@@ -47,6 +52,18 @@ func (w *Writer) start(how wire.Start) {
 }
 
 func (w *Writer) handle(m *wire.Local, _ *rope.Rope) {
+	switch m.Op {
+	case wire.OpClosed:
+		w.succeed()
+	case wire.OpFlush:
+		w.left = m.Offset
+		w.changed.Broadcast()
+	default:
+		w.moveWindow(m)
+	}
+}
+
+func (w *Writer) moveWindow(m *wire.Local) {
 	if m.Offset > w.written || m.Op == wire.OpRewind && m.Offset < w.acked {
 		text := fmt.Sprintf("the receiver is at byte %d, and this sender holds %d to %d: another process has had this flow; raise its attempt",
 			m.Offset, w.acked, w.written)
@@ -100,6 +117,27 @@ func (w *Writer) Write(p []byte) (n int, err error) {
 	}
 }
 
+// Flush waits until all that has been written has passed the gates and left the host.
+func (w *Writer) Flush() error {
+	w.mu.Lock()
+	if w.written > w.flushAt && !w.over {
+		w.flushAt = w.written
+		w.tell(wire.Local{Op: wire.OpFlush, Offset: w.flushAt}, nil)
+	}
+	return w.await(func() bool { return w.left >= w.flushAt })
+}
+
+// await is called with the lock held. It sends what is queued, and waits for done or for the stream's end.
+func (w *Writer) await(done func() bool) error {
+	w.unlock()
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for !w.over && !done() {
+		w.changed.Wait()
+	}
+	return w.err
+}
+
 // Close ends the flow, and returns nil once the receiving application has taken its last byte.
 func (w *Writer) Close() error {
 	w.mu.Lock()
@@ -108,16 +146,17 @@ func (w *Writer) Close() error {
 		w.tell(wire.Local{Op: wire.OpEnd, Offset: w.written}, nil)
 		w.changed.Broadcast()
 	}
-	w.unlock()
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	for !w.over {
-		w.changed.Wait()
+	return w.await(func() bool { return false })
+}
+
+// succeed takes the agent's word that the receiver has the whole flow.
+func (w *Writer) succeed() {
+	if !w.closed {
+		w.finish(&Error{wire.Duplicate, "this flow was delivered before, by another writer; give a retry a higher attempt"})
+		return
 	}
-	if w.err == nil {
-		w.acked = w.written
-	}
-	return w.err
+	w.acked = w.written
+	w.finish(nil)
 }
 
 // Progress returns how many bytes the application has offered, and how many are known to have reached the reader.

@@ -10,7 +10,8 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"syscall"
+
+	"github.com/shufflefair/shufflefair/internal/durable"
 )
 
 // The files in a node's directory of credentials. A key shares a file with its certificate, so one rename replaces both.
@@ -48,35 +49,12 @@ func (c Credentials) replace(dir string, old Credentials) error {
 		mode      fs.FileMode
 	}{{RootsFile, c.Roots, old.Roots, 0o644}, {AuthorityFile, c.Authority, old.Authority, 0o600}, {NodeFile, c.Node, old.Node, 0o600}} {
 		if !bytes.Equal(file.text, file.old) {
-			if err := replaceFile(filepath.Join(dir, file.name), file.text, file.mode); err != nil {
+			if err := durable.WriteFile(filepath.Join(dir, file.name), file.text, file.mode); err != nil {
 				return err
 			}
 		}
 	}
 	return nil
-}
-
-func replaceFile(path string, text []byte, mode fs.FileMode) error {
-	dir, err := os.Open(filepath.Dir(path))
-	if err != nil {
-		return err
-	}
-	defer dir.Close()
-	draft, err := os.CreateTemp(dir.Name(), ".renewal-*")
-	if err != nil {
-		return err
-	}
-	defer os.Remove(draft.Name())
-	if old, err := os.Stat(path); err == nil && os.Geteuid() == 0 {
-		// A file that root has renewed must stay readable by the daemon's own user.
-		owner := old.Sys().(*syscall.Stat_t)
-		_ = draft.Chown(int(owner.Uid), int(owner.Gid))
-	}
-	_, err = draft.Write(text)
-	if err := errors.Join(err, draft.Chmod(mode), draft.Sync(), draft.Close()); err != nil {
-		return err
-	}
-	return errors.Join(os.Rename(draft.Name(), path), dir.Sync())
 }
 
 func (c Credentials) equal(other Credentials) bool {

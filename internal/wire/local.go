@@ -32,6 +32,7 @@ const (
 	OpReconfirm               // Ticket, Key: I confirmed this flow to an earlier agent. Stream is 0 if it had answered
 	OpData                    // payload from Offset; to a reader, Bytes is how much to read between one OpTaken and the next
 	OpEnd                     // the flow ends at Offset
+	OpFlush                   // from a writer: tell me when all up to Offset has left the host. To a writer: it has
 	OpTaken                   // the reader holds up to Offset, the last Bytes of it unread
 	OpConfirm                 // the application has taken the last byte
 	OpAbort                   // Text is the reason

@@ -1,0 +1,63 @@
+package cli
+
+import (
+	"errors"
+	"os"
+	"runtime"
+
+	"github.com/spf13/cobra"
+
+	"github.com/shufflefair/shufflefair/internal/agent"
+	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/config"
+	"github.com/shufflefair/shufflefair/internal/lab/record"
+	"github.com/shufflefair/shufflefair/internal/trust"
+)
+
+func init() { register("", newAgentCommand) }
+
+func newAgentCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:     "agent",
+		GroupID: groupOperate,
+		Short:   "Run this host's agent, which carries and schedules its flows",
+		Long: `Run this host's agent. Jobs on the host stream through its socket, and it grants every byte on the host's two ports.
+
+It stores no payload. If it is stopped and started again within a minute, flows resume at the byte where they were.
+Without a coordinator it goes on at the floor.`,
+		Args: cobra.NoArgs,
+	}
+	daemon := daemonFlags(cmd, trust.Agent)
+	var options agent.Options
+	var recordDir string
+	cmd.Flags().IntVar(&options.WarmLinks, "warm-links", agent.DefaultWarmLinks, "keep links to this many hosts open before flows need them; -1 for none")
+	cmd.Flags().StringVar(&recordDir, "record", "", "record what the gates grant in this `directory`, for the audit")
+	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {
+		if options.Logger, err = daemon.logger(cmd); err != nil {
+			return err
+		}
+		node, err := config.LoadAgent(daemon.Overrides)
+		if err != nil {
+			return badInput(err)
+		}
+		if os.Getenv("GOMAXPROCS") == "" {
+			runtime.GOMAXPROCS(min(agent.Threads(coflow.Rate(node.Self.Capacity)), runtime.GOMAXPROCS(0)))
+		}
+		if recordDir != "" {
+			gate, openErr := record.OpenGate(recordDir, node.Self.Number)
+			if openErr != nil {
+				return badInput(openErr)
+			}
+			defer func() { err = errors.Join(err, gate.Close()) }()
+			options.Trace = gate
+		}
+		a, err := agent.Start(node, options)
+		if err != nil {
+			return err
+		}
+		options.Logger.Info("agent started", "host", a.Name(), "address", node.Self.Listen, "socket", node.Paths.Socket)
+		<-cmd.Context().Done()
+		return a.Close()
+	}
+	return cmd
+}

@@ -1,0 +1,63 @@
+// Package durable replaces files so that a crash leaves either the old one or the whole of the new one.
+package durable
+
+import (
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"syscall"
+)
+
+// A Draft is a file that nobody sees at its path until Commit.
+type Draft struct {
+	*os.File
+	path string
+	mode fs.FileMode
+}
+
+// Create starts a draft beside path. Call Discard when done with it, committed or not.
+func Create(path string, mode fs.FileMode) (*Draft, error) {
+	file, err := os.CreateTemp(filepath.Dir(path), ".draft-*")
+	if err != nil {
+		return nil, err
+	}
+	if old, err := os.Stat(path); err == nil && os.Geteuid() == 0 {
+		// A file that root replaces must stay readable by the user whose it was.
+		owner := old.Sys().(*syscall.Stat_t)
+		_ = file.Chown(int(owner.Uid), int(owner.Gid))
+	}
+	return &Draft{file, path, mode}, nil
+}
+
+// Commit puts the draft at its path, and returns once that would survive a loss of power.
+func (d *Draft) Commit() error {
+	dir, err := os.Open(filepath.Dir(d.path))
+	if err != nil {
+		return err
+	}
+	defer dir.Close()
+	if err := errors.Join(d.Chmod(d.mode), d.Sync(), d.Close()); err != nil {
+		return err
+	}
+	return errors.Join(os.Rename(d.Name(), d.path), dir.Sync())
+}
+
+// Discard removes a draft that has not been committed.
+func (d *Draft) Discard() {
+	_ = d.Close()
+	_ = os.Remove(d.Name())
+}
+
+// WriteFile replaces the file at path with text.
+func WriteFile(path string, text []byte, mode fs.FileMode) error {
+	d, err := Create(path, mode)
+	if err != nil {
+		return err
+	}
+	defer d.Discard()
+	if _, err := d.Write(text); err != nil {
+		return err
+	}
+	return d.Commit()
+}
