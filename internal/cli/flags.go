@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
+	"github.com/shufflefair/shufflefair/client"
 	"github.com/shufflefair/shufflefair/internal/config"
 	"github.com/shufflefair/shufflefair/internal/trust"
 )
@@ -94,6 +95,15 @@ func (c *connection) resolve() (err error) {
 		c.Token = strings.TrimSpace(string(text))
 	}
 	return nil
+}
+
+// client connects to the cluster. The caller closes it.
+func (c *connection) client() (*client.Client, error) {
+	if err := c.resolve(); err != nil {
+		return nil, err
+	}
+	connected, err := client.New(client.Config{Coordinators: c.Coordinators, Token: c.Token, CA: c.CA, Agent: c.Agent})
+	return connected, badInput(err)
 }
 
 // daemonOptions are the flags that the coordinator and the agent share.

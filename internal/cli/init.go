@@ -28,7 +28,7 @@ type initOptions struct {
 }
 
 func newInitCommand() *cobra.Command {
-	o := initOptions{capacity: config.Rate(10_000 * coflow.Mbps)}
+	o := initOptions{capacity: config.Mbps(10_000)}
 	cmd := &cobra.Command{
 		Use:     "init DIR",
 		GroupID: groupOperate,

@@ -24,7 +24,16 @@ var rateUnits = []struct {
 	size   coflow.Rate
 }{{"Tbps", coflow.Mbps * 1e6}, {"Gbps", coflow.Mbps * 1e3}, {"Mbps", coflow.Mbps}, {"Kbps", coflow.Mbps / 1e3}}
 
+// Mbps is the rate of n megabits a second.
+func Mbps(n float64) Rate { return Rate(coflow.Rate(n) * coflow.Mbps) }
+
+// Mbps is r in megabits a second.
+func (r Rate) Mbps() float64 { return float64(coflow.Rate(r) / coflow.Mbps) }
+
 func (r Rate) String() string {
+	if r == 0 {
+		return "0"
+	}
 	unit := rateUnits[0]
 	for _, unit = range rateUnits {
 		if coflow.Rate(r) >= unit.size {

@@ -140,6 +140,7 @@ func (c *coder) configure(x *Configure) {
 	optional(c, &x.Settings, (*coder).settings)
 	optional(c, &x.Limits, (*coder).limits)
 	list(c, &x.Admins, (*coder).token)
+	optional(c, &x.Invited, (*coder).invitations)
 	list(c, &x.Tenants, (*coder).tenant)
 	list(c, &x.Hosts, (*coder).host)
 	list(c, &x.RemoveTenants, number)
@@ -179,4 +180,13 @@ func (c *coder) host(h *Host) {
 	c.text(&h.Address)
 	fraction(c, &h.Capacity)
 	c.flag(&h.Draining)
+	c.token(&h.JoinKey)
+}
+
+func (c *coder) invitations(all *[]Invitation) {
+	list(c, all, func(c *coder, i *Invitation) {
+		c.token(&i.Token)
+		c.text(&i.Host)
+		number(c, &i.Expires)
+	})
 }

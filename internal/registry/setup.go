@@ -31,6 +31,14 @@ type Host struct {
 	Address  string      // where peers dial its agent; empty until known
 	Capacity coflow.Rate // of each port, or 0 to take the agent's word
 	Draining bool        // registrations that state it are refused
+	JoinKey  TokenHash   // of the key with which it joined, if it did, so that a retry is told from a stranger
+}
+
+// An Invitation is a token with which hosts may join.
+type Invitation struct {
+	Token   TokenHash
+	Host    string // the only one, known or not; if empty, any that is new
+	Expires int64  // in Unix seconds
 }
 
 // A Setup is all that the operator has set. A Configure makes a new one, and never changes the old.
@@ -42,6 +50,7 @@ type Setup struct {
 	Admins   []TokenHash
 	Tenants  []Tenant // sorted by ID
 	Hosts    []Host   // sorted by ID
+	Invited  []Invitation
 
 	// The lowest IDs above all that have ever been used, so that a newcomer is not taken for one that was removed.
 	NextTenant coflow.Tenant
@@ -96,6 +105,7 @@ type Configure struct {
 	Settings *coflow.Settings
 	Limits   *Limits
 	Admins   []TokenHash
+	Invited  *[]Invitation
 
 	Tenants       []Tenant // added, or replaced by ID
 	Hosts         []Host   // likewise
@@ -142,6 +152,7 @@ func (s *Setup) with(c Configure) (*Setup, error) {
 	next.Revision++
 	next.Epoch = max(s.Epoch, c.Epoch)
 	next.Settings, next.Limits = *cmp.Or(c.Settings, &s.Settings), *cmp.Or(c.Limits, &s.Limits)
+	next.Invited = *cmp.Or(c.Invited, &s.Invited)
 	if len(c.Admins) > 0 {
 		next.Admins = c.Admins
 	}

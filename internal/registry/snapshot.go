@@ -107,6 +107,7 @@ func (c *coder) setup(s *Setup) {
 	c.settings(&s.Settings)
 	c.limits(&s.Limits)
 	list(c, &s.Admins, (*coder).token)
+	c.invitations(&s.Invited)
 	list(c, &s.Tenants, (*coder).tenant)
 	list(c, &s.Hosts, (*coder).host)
 	number(c, &s.NextTenant)

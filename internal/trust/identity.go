@@ -26,10 +26,10 @@ const (
 
 // An Identity is what a node's certificate says of it. Addresses are no part of it, so nodes may move or sit behind proxies.
 type Identity struct {
-	Cluster string
-	Role    Role
-	Name    string
-	Host    coflow.Host // of an agent
+	Cluster string      `json:"cluster"`
+	Role    Role        `json:"role"`
+	Name    string      `json:"name"`
+	Host    coflow.Host `json:"host"` // of an agent
 }
 
 func (id Identity) String() string {

@@ -13,10 +13,10 @@ const probeName = "probe.shufflefair.internal"
 
 // A Showing is the public part of a node's credentials.
 type Showing struct {
-	Identity Identity
-	Expires  time.Time
-	SignedBy string   // an authority's name
-	Trusts   []string // likewise
+	Identity Identity  `json:"identity"`
+	Expires  time.Time `json:"expires"`
+	SignedBy string    `json:"signed_by"` // an authority's name
+	Trusts   []string  `json:"trusts"`    // likewise
 }
 
 // Show is what a Probe of this node would see.
