@@ -93,6 +93,6 @@ func (c *Client) Admin() apiv1.AdminServiceClient { return Service(c, apiv1.NewA
 
 // Service builds any of package apiv1's generated clients on c's token, routing and retries.
 func Service[T any](c *Client, build func(connect.HTTPClient, string, ...connect.ClientOption) T) T {
-	return build(bearer{c.router, "Bearer " + c.token}, "https://leader",
+	return build(bearer{c.router, c.token}, anywhere,
 		connect.WithInterceptors(connect.UnaryInterceptorFunc(c.router.retrying)))
 }

@@ -19,6 +19,8 @@ import (
 )
 
 const (
+	anywhere = "https://coordinator" // a bearer puts in the address
+
 	firstPause = 5 * time.Millisecond
 	lastPause  = 250 * time.Millisecond
 	// patience is how long a connection may be silent before it is pinged, and a ping or a dial may go unanswered.
@@ -35,6 +37,7 @@ var ErrClosed = errors.New("the client is closed")
 type router struct {
 	transport *http.Transport
 	members   []*member
+	token     string // for the watchers
 	ctx       context.Context
 	stop      context.CancelFunc
 	start     sync.Once
@@ -59,7 +62,7 @@ func newRouter(config Config) (*router, error) {
 	if err != nil {
 		return nil, err
 	}
-	r := &router{changed: make(chan struct{})}
+	r := &router{token: config.Token, changed: make(chan struct{})}
 	r.ctx, r.stop = context.WithCancel(context.Background())
 	r.transport = &http.Transport{
 		DialContext:         config.Dial,
@@ -89,10 +92,10 @@ func (r *router) close() {
 }
 
 func (r *router) watch(m *member) {
-	api := apiv1.NewCoflowServiceClient(&http.Client{Transport: r.transport}, "https://"+m.address)
+	api, ctx := apiv1.NewCoflowServiceClient(bearer{r, r.token}, anywhere), context.WithValue(r.ctx, addressKey{}, m.address)
 	var known *apiv1.Leadership
 	for failures := 0; r.ctx.Err() == nil; {
-		answer, err := api.WatchLeader(r.ctx, &apiv1.WatchLeaderRequest{Known: known})
+		answer, err := api.WatchLeader(ctx, &apiv1.WatchLeaderRequest{Known: known})
 		known = answer.GetLeadership()
 		r.learn(m, known, err)
 		if err == nil {
@@ -230,8 +233,8 @@ func (r *router) retrying(call connect.UnaryFunc) connect.UnaryFunc {
 
 // A bearer sends requests with one token to the member that the router chose.
 type bearer struct {
-	router        *router
-	authorization string
+	router *router
+	token  string
 }
 
 func (b bearer) Do(request *http.Request) (*http.Response, error) {
@@ -242,6 +245,6 @@ func (b bearer) Do(request *http.Request) (*http.Response, error) {
 		}
 	}
 	request.URL.Host, request.Host = address, address
-	request.Header.Set("Authorization", b.authorization)
+	request.Header.Set("Authorization", "Bearer "+b.token)
 	return b.router.transport.RoundTrip(request)
 }

@@ -69,7 +69,7 @@ func (s Settings) Core() coflow.Settings {
 // Admission bounds the coflows of the whole cluster. A zero leaves the registry's default.
 type Admission struct {
 	MaxActive    int      `toml:"max_active,omitempty"`
-	MaxQueued    int      `toml:"max_queued,omitempty"`
+	MaxQueued    int      `toml:"max_queued,omitempty"`    // for each tenant, so that only its own flood gets it refused
 	AbandonAfter Duration `toml:"abandon_after,omitempty"` // a coflow that shows no life for this long fails
 	KeepEnded    Duration `toml:"keep_ended,omitempty"`    // an ended coflow stays visible for this long
 }

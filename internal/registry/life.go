@@ -63,10 +63,11 @@ func (r *Registry) find(by Caller, id coflow.ID) (*record, error) {
 	if c := r.coflows[id]; c != nil && by.owns(c.Tenant) {
 		return c, nil
 	}
-	if r.StateOf(id) == coflow.Forgotten {
-		return nil, fmt.Errorf("%w: coflow %d has ended and is no longer kept", ErrForgotten, id)
+	kind := ErrNotFound
+	if r.coflows[id] != nil {
+		kind = ErrForeign
 	}
-	return nil, fmt.Errorf("%w: you have no coflow %d", ErrNotFound, id)
+	return nil, fmt.Errorf("%w: you have no coflow %d, or it ended too long ago to be kept", kind, id)
 }
 
 // Seal closes a coflow to further flows. The same seal again is a retry, and succeeds.
@@ -78,40 +79,41 @@ type Seal struct {
 
 var sealTable = crc64.MakeTable(crc64.ECMA)
 
-// Validate says what is wrong with the seal whichever coflow it is for.
-func (s Seal) Validate() error {
+func (s Seal) digest() uint64 {
+	var encoded coder
+	encoded.seal(&s.Seal)
+	return crc64.Checksum(encoded.buf, sealTable)
+}
+
+// CheckSeal returns the error that applying s would give, or else the coflow as it is.
+func (r *Registry) CheckSeal(s Seal) (Coflow, error) {
 	switch {
 	case !s.Seal.Flows.Valid():
-		return fmt.Errorf("%w seal: its ranges must be sorted, apart, not empty, and below 2^63", ErrInvalid)
+		return Coflow{}, fmt.Errorf("%w seal: flows are numbered below 2^63, in sorted ranges that do not touch", ErrInvalid)
 	case len(s.Seal.Flows) > MaxSealRanges:
-		return fmt.Errorf("%w seal: it has %d ranges of flows and may have %d: number the flows densely",
+		return Coflow{}, fmt.Errorf("%w seal: it has %d ranges of flows and may have %d: number the flows densely",
 			ErrInvalid, len(s.Seal.Flows), MaxSealRanges)
 	}
-	return nil
+	c, err := r.find(s.By, s.Coflow)
+	switch {
+	case err != nil:
+		return Coflow{}, err
+	case c.Sealed && c.digest != s.digest():
+		return Coflow{}, fmt.Errorf("%w: coflow %d is already sealed with other flows", ErrConflict, c.ID)
+	case !c.Sealed && c.State.Ended():
+		return Coflow{}, fmt.Errorf("%w: coflow %d is already %v: %s", ErrConflict, c.ID, c.State, c.Reason)
+	}
+	return c.Coflow, nil
 }
 
 func (s Seal) apply(r *Registry, _ coflow.Time) (Coflow, error) {
-	if err := s.Validate(); err != nil {
-		return Coflow{}, err
+	if found, err := r.CheckSeal(s); err != nil || found.Sealed {
+		return found, err
 	}
-	c, err := r.find(s.By, s.Coflow)
-	if err != nil {
-		return Coflow{}, err
-	}
-	var encoded coder
-	encoded.seal(&s.Seal)
-	digest := crc64.Checksum(encoded.buf, sealTable)
-	switch {
-	case c.Sealed && c.digest == digest:
-	case c.Sealed:
-		return Coflow{}, fmt.Errorf("%w: coflow %d is already sealed with other flows", ErrConflict, c.ID)
-	case c.State.Ended():
-		return Coflow{}, fmt.Errorf("%w: coflow %d is already %v: %s", ErrConflict, c.ID, c.State, c.Reason)
-	default:
-		c.Sealed, c.Flows, c.digest, c.live.seal = true, s.Seal.Flows.Len(), digest, s.Seal
-		if c.State == coflow.Active {
-			r.observer.Seal(c.ID, s.Seal)
-		}
+	c := r.coflows[s.Coflow]
+	c.Sealed, c.Flows, c.digest, c.live.seal = true, s.Seal.Flows.Len(), s.digest(), s.Seal
+	if c.State == coflow.Active {
+		r.observer.Seal(c.ID, s.Seal)
 	}
 	return c.Coflow, nil
 }

@@ -10,6 +10,7 @@ package registry
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"maps"
 	"slices"
 
@@ -19,10 +20,11 @@ import (
 
 // Why a command was turned down. Each comes wrapped in the details.
 var (
-	ErrInvalid   = errors.New("invalid")
-	ErrNotFound  = errors.New("not found")
-	ErrForgotten = errors.New("forgotten")
-	ErrConflict  = errors.New("conflict")
+	ErrInvalid  = errors.New("invalid")
+	ErrNotFound = errors.New("not found")
+	ErrConflict = errors.New("conflict")
+	// ErrForeign is about another tenant's coflow. It is an ErrNotFound and reads the same, so the caller learns nothing.
+	ErrForeign = fmt.Errorf("%w", ErrNotFound)
 )
 
 // A Command is one entry of the replicated log: a Register, Seal, Cancel, End, Checkpoint, Expire or Configure.
@@ -76,6 +78,10 @@ func New() *Registry {
 // Apply carries out a command at the time that its proposer gave it, and returns the coflow that it was about, if
 // any. An error means that nothing changed.
 func (r *Registry) Apply(now coflow.Time, c Command) (Coflow, error) { return c.apply(r, now) }
+
+// SkipTo makes every later coflow's ID higher than id. A cluster that is restored from a backup skips those that it may
+// have given out since.
+func (r *Registry) SkipTo(id coflow.ID) { r.lastID = max(r.lastID, id) }
 
 // Replay tells o the setup and every active coflow, oldest first, and from then on every change.
 // It replaces the last observer; nil leaves none.

@@ -52,9 +52,9 @@ type Setup struct {
 	Hosts    []Host   // sorted by ID
 	Invited  []Invitation
 
-	// The lowest IDs above all that have ever been used, so that a newcomer is not taken for one that was removed.
-	NextTenant coflow.Tenant
-	NextHost   coflow.Host
+	// The IDs of those that were removed. They are never used again, since tickets and certificates still name them.
+	FormerTenants []coflow.Tenant
+	FormerHosts   []coflow.Host
 
 	// Derived by index.
 	weight      float64 // of all tenants
@@ -74,6 +74,12 @@ func (s *Setup) TenantNamed(name string) (Tenant, bool) { return named(s.Tenants
 
 // HostNamed looks one up by name.
 func (s *Setup) HostNamed(name string) (Host, bool) { return named(s.Hosts, s.hostNames, name) }
+
+// NextTenant is an ID that no tenant has had.
+func (s *Setup) NextTenant() coflow.Tenant { return unused(s.Tenants, s.FormerTenants) }
+
+// NextHost is an ID that no host has had.
+func (s *Setup) NextHost() coflow.Host { return unused(s.Hosts, s.FormerHosts) }
 
 // Caller says whose token has this hash.
 func (s *Setup) Caller(token TokenHash) (Caller, bool) {
@@ -156,8 +162,8 @@ func (s *Setup) with(c Configure) (*Setup, error) {
 	if len(c.Admins) > 0 {
 		next.Admins = c.Admins
 	}
-	next.Tenants = amend(s.Tenants, c.Tenants, c.RemoveTenants, &next.NextTenant)
-	next.Hosts = amend(s.Hosts, c.Hosts, c.RemoveHosts, &next.NextHost)
+	next.Tenants, next.FormerTenants = amend(s.Tenants, c.Tenants, c.RemoveTenants), slices.Concat(s.FormerTenants, c.RemoveTenants)
+	next.Hosts, next.FormerHosts = amend(s.Hosts, c.Hosts, c.RemoveHosts), slices.Concat(s.FormerHosts, c.RemoveHosts)
 	return &next, next.index()
 }
 
@@ -252,12 +258,22 @@ func named[E any](entries []E, names map[string]int, name string) (e E, found bo
 	return e, false
 }
 
-// amend returns a changed copy of a sorted table, and keeps next above every ID that it adds.
-func amend[ID ~uint32, E entry[ID]](sorted, put []E, remove []ID, next *ID) []E {
+func unused[ID ~uint32, E entry[ID]](sorted []E, former []ID) (next ID) {
+	if len(sorted) > 0 {
+		last, _ := sorted[len(sorted)-1].identity()
+		next = last + 1
+	}
+	for _, id := range former {
+		next = max(next, id+1)
+	}
+	return next
+}
+
+// amend returns a changed copy of a sorted table.
+func amend[ID ~uint32, E entry[ID]](sorted, put []E, remove []ID) []E {
 	sorted = slices.Clone(sorted)
 	for _, e := range put {
 		id, _ := e.identity()
-		*next = max(*next, id+1)
 		if i, found := search(sorted, id); found {
 			sorted[i] = e
 		} else {

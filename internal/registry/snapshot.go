@@ -110,8 +110,8 @@ func (c *coder) setup(s *Setup) {
 	c.invitations(&s.Invited)
 	list(c, &s.Tenants, (*coder).tenant)
 	list(c, &s.Hosts, (*coder).host)
-	number(c, &s.NextTenant)
-	number(c, &s.NextHost)
+	list(c, &s.FormerTenants, number)
+	list(c, &s.FormerHosts, number)
 }
 
 func (c *coder) record(p **record) {

@@ -34,6 +34,8 @@ const (
 const (
 	// AdminServiceGetStatusProcedure is the fully-qualified name of the AdminService's GetStatus RPC.
 	AdminServiceGetStatusProcedure = "/shufflefair.v1.AdminService/GetStatus"
+	// AdminServiceGetMemberProcedure is the fully-qualified name of the AdminService's GetMember RPC.
+	AdminServiceGetMemberProcedure = "/shufflefair.v1.AdminService/GetMember"
 	// AdminServiceUpdateSettingsProcedure is the fully-qualified name of the AdminService's
 	// UpdateSettings RPC.
 	AdminServiceUpdateSettingsProcedure = "/shufflefair.v1.AdminService/UpdateSettings"
@@ -59,6 +61,8 @@ type AdminServiceClient interface {
 	// GetStatus also takes a tenant's token, and then leaves out other tenants and the hosts' traffic.
 	// With no leader, the member that is asked answers from what it has.
 	GetStatus(context.Context, *GetStatusRequest) (*GetStatusResponse, error)
+	// GetMember describes the member that is asked, and takes any token. It is never forwarded.
+	GetMember(context.Context, *GetMemberRequest) (*GetMemberResponse, error)
 	UpdateSettings(context.Context, *UpdateSettingsRequest) (*UpdateSettingsResponse, error)
 	// PutTenant adds a tenant, or updates the one of that name.
 	PutTenant(context.Context, *PutTenantRequest) (*PutTenantResponse, error)
@@ -87,6 +91,12 @@ func NewAdminServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			httpClient,
 			baseURL+AdminServiceGetStatusProcedure,
 			connect.WithSchema(adminServiceMethods.ByName("GetStatus")),
+			connect.WithClientOptions(opts...),
+		),
+		getMember: connect.NewClient[GetMemberRequest, GetMemberResponse](
+			httpClient,
+			baseURL+AdminServiceGetMemberProcedure,
+			connect.WithSchema(adminServiceMethods.ByName("GetMember")),
 			connect.WithClientOptions(opts...),
 		),
 		updateSettings: connect.NewClient[UpdateSettingsRequest, UpdateSettingsResponse](
@@ -137,6 +147,7 @@ func NewAdminServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 // adminServiceClient implements AdminServiceClient.
 type adminServiceClient struct {
 	getStatus      *connect.Client[GetStatusRequest, GetStatusResponse]
+	getMember      *connect.Client[GetMemberRequest, GetMemberResponse]
 	updateSettings *connect.Client[UpdateSettingsRequest, UpdateSettingsResponse]
 	putTenant      *connect.Client[PutTenantRequest, PutTenantResponse]
 	removeTenant   *connect.Client[RemoveTenantRequest, RemoveTenantResponse]
@@ -149,6 +160,15 @@ type adminServiceClient struct {
 // GetStatus calls shufflefair.v1.AdminService.GetStatus.
 func (c *adminServiceClient) GetStatus(ctx context.Context, req *GetStatusRequest) (*GetStatusResponse, error) {
 	response, err := c.getStatus.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// GetMember calls shufflefair.v1.AdminService.GetMember.
+func (c *adminServiceClient) GetMember(ctx context.Context, req *GetMemberRequest) (*GetMemberResponse, error) {
+	response, err := c.getMember.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -223,6 +243,8 @@ type AdminServiceHandler interface {
 	// GetStatus also takes a tenant's token, and then leaves out other tenants and the hosts' traffic.
 	// With no leader, the member that is asked answers from what it has.
 	GetStatus(context.Context, *GetStatusRequest) (*GetStatusResponse, error)
+	// GetMember describes the member that is asked, and takes any token. It is never forwarded.
+	GetMember(context.Context, *GetMemberRequest) (*GetMemberResponse, error)
 	UpdateSettings(context.Context, *UpdateSettingsRequest) (*UpdateSettingsResponse, error)
 	// PutTenant adds a tenant, or updates the one of that name.
 	PutTenant(context.Context, *PutTenantRequest) (*PutTenantResponse, error)
@@ -247,6 +269,12 @@ func NewAdminServiceHandler(svc AdminServiceHandler, opts ...connect.HandlerOpti
 		AdminServiceGetStatusProcedure,
 		svc.GetStatus,
 		connect.WithSchema(adminServiceMethods.ByName("GetStatus")),
+		connect.WithHandlerOptions(opts...),
+	)
+	adminServiceGetMemberHandler := connect.NewUnaryHandlerSimple(
+		AdminServiceGetMemberProcedure,
+		svc.GetMember,
+		connect.WithSchema(adminServiceMethods.ByName("GetMember")),
 		connect.WithHandlerOptions(opts...),
 	)
 	adminServiceUpdateSettingsHandler := connect.NewUnaryHandlerSimple(
@@ -295,6 +323,8 @@ func NewAdminServiceHandler(svc AdminServiceHandler, opts ...connect.HandlerOpti
 		switch r.URL.Path {
 		case AdminServiceGetStatusProcedure:
 			adminServiceGetStatusHandler.ServeHTTP(w, r)
+		case AdminServiceGetMemberProcedure:
+			adminServiceGetMemberHandler.ServeHTTP(w, r)
 		case AdminServiceUpdateSettingsProcedure:
 			adminServiceUpdateSettingsHandler.ServeHTTP(w, r)
 		case AdminServicePutTenantProcedure:
@@ -320,6 +350,10 @@ type UnimplementedAdminServiceHandler struct{}
 
 func (UnimplementedAdminServiceHandler) GetStatus(context.Context, *GetStatusRequest) (*GetStatusResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("shufflefair.v1.AdminService.GetStatus is not implemented"))
+}
+
+func (UnimplementedAdminServiceHandler) GetMember(context.Context, *GetMemberRequest) (*GetMemberResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("shufflefair.v1.AdminService.GetMember is not implemented"))
 }
 
 func (UnimplementedAdminServiceHandler) UpdateSettings(context.Context, *UpdateSettingsRequest) (*UpdateSettingsResponse, error) {

@@ -450,9 +450,10 @@ func (x *Host) GetCoflows() uint32 {
 }
 
 type Member struct {
-	state   protoimpl.MessageState `protogen:"open.v1"`
-	Name    string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Address string                 `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// Where the other members reach it.
+	Address string `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
 	// leader, follower, candidate or unreachable.
 	Role string `protobuf:"bytes,3,opt,name=role,proto3" json:"role,omitempty"`
 	// The last log entry that it has applied.
@@ -530,10 +531,8 @@ func (x *Member) GetProblem() string {
 
 type GetStatusRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Do not forward to the leader: answer from what this member has, and list no other member.
-	Local bool `protobuf:"varint,1,opt,name=local,proto3" json:"local,omitempty"`
 	// List the hosts, and do not only count them.
-	Hosts         bool `protobuf:"varint,2,opt,name=hosts,proto3" json:"hosts,omitempty"`
+	Hosts         bool `protobuf:"varint,1,opt,name=hosts,proto3" json:"hosts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -566,13 +565,6 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
 	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{6}
-}
-
-func (x *GetStatusRequest) GetLocal() bool {
-	if x != nil {
-		return x.Local
-	}
-	return false
 }
 
 func (x *GetStatusRequest) GetHosts() bool {
@@ -732,6 +724,86 @@ func (x *GetStatusResponse) GetAdminTokenIds() []string {
 	return nil
 }
 
+type GetMemberRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetMemberRequest) Reset() {
+	*x = GetMemberRequest{}
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetMemberRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetMemberRequest) ProtoMessage() {}
+
+func (x *GetMemberRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetMemberRequest.ProtoReflect.Descriptor instead.
+func (*GetMemberRequest) Descriptor() ([]byte, []int) {
+	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{8}
+}
+
+type GetMemberResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Member        *Member                `protobuf:"bytes,1,opt,name=member,proto3" json:"member,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetMemberResponse) Reset() {
+	*x = GetMemberResponse{}
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetMemberResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetMemberResponse) ProtoMessage() {}
+
+func (x *GetMemberResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetMemberResponse.ProtoReflect.Descriptor instead.
+func (*GetMemberResponse) Descriptor() ([]byte, []int) {
+	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *GetMemberResponse) GetMember() *Member {
+	if x != nil {
+		return x.Member
+	}
+	return nil
+}
+
 type UpdateSettingsRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Settings      *Settings              `protobuf:"bytes,1,opt,name=settings,proto3" json:"settings,omitempty"`
@@ -742,7 +814,7 @@ type UpdateSettingsRequest struct {
 
 func (x *UpdateSettingsRequest) Reset() {
 	*x = UpdateSettingsRequest{}
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[8]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -754,7 +826,7 @@ func (x *UpdateSettingsRequest) String() string {
 func (*UpdateSettingsRequest) ProtoMessage() {}
 
 func (x *UpdateSettingsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[8]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -767,7 +839,7 @@ func (x *UpdateSettingsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateSettingsRequest.ProtoReflect.Descriptor instead.
 func (*UpdateSettingsRequest) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{8}
+	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *UpdateSettingsRequest) GetSettings() *Settings {
@@ -794,7 +866,7 @@ type UpdateSettingsResponse struct {
 
 func (x *UpdateSettingsResponse) Reset() {
 	*x = UpdateSettingsResponse{}
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[9]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -806,7 +878,7 @@ func (x *UpdateSettingsResponse) String() string {
 func (*UpdateSettingsResponse) ProtoMessage() {}
 
 func (x *UpdateSettingsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[9]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -819,7 +891,7 @@ func (x *UpdateSettingsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateSettingsResponse.ProtoReflect.Descriptor instead.
 func (*UpdateSettingsResponse) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{9}
+	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *UpdateSettingsResponse) GetSettings() *Settings {
@@ -850,7 +922,7 @@ type PutTenantRequest struct {
 
 func (x *PutTenantRequest) Reset() {
 	*x = PutTenantRequest{}
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[10]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -862,7 +934,7 @@ func (x *PutTenantRequest) String() string {
 func (*PutTenantRequest) ProtoMessage() {}
 
 func (x *PutTenantRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[10]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -875,7 +947,7 @@ func (x *PutTenantRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutTenantRequest.ProtoReflect.Descriptor instead.
 func (*PutTenantRequest) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{10}
+	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *PutTenantRequest) GetName() string {
@@ -915,7 +987,7 @@ type PutTenantResponse struct {
 
 func (x *PutTenantResponse) Reset() {
 	*x = PutTenantResponse{}
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[11]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -927,7 +999,7 @@ func (x *PutTenantResponse) String() string {
 func (*PutTenantResponse) ProtoMessage() {}
 
 func (x *PutTenantResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[11]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -940,7 +1012,7 @@ func (x *PutTenantResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutTenantResponse.ProtoReflect.Descriptor instead.
 func (*PutTenantResponse) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{11}
+	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *PutTenantResponse) GetTenant() *Tenant {
@@ -959,7 +1031,7 @@ type RemoveTenantRequest struct {
 
 func (x *RemoveTenantRequest) Reset() {
 	*x = RemoveTenantRequest{}
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[12]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -971,7 +1043,7 @@ func (x *RemoveTenantRequest) String() string {
 func (*RemoveTenantRequest) ProtoMessage() {}
 
 func (x *RemoveTenantRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[12]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -984,7 +1056,7 @@ func (x *RemoveTenantRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveTenantRequest.ProtoReflect.Descriptor instead.
 func (*RemoveTenantRequest) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{12}
+	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *RemoveTenantRequest) GetName() string {
@@ -1002,7 +1074,7 @@ type RemoveTenantResponse struct {
 
 func (x *RemoveTenantResponse) Reset() {
 	*x = RemoveTenantResponse{}
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[13]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1014,7 +1086,7 @@ func (x *RemoveTenantResponse) String() string {
 func (*RemoveTenantResponse) ProtoMessage() {}
 
 func (x *RemoveTenantResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[13]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1027,7 +1099,7 @@ func (x *RemoveTenantResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveTenantResponse.ProtoReflect.Descriptor instead.
 func (*RemoveTenantResponse) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{13}
+	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{15}
 }
 
 // Give either a tenant or admin.
@@ -1041,7 +1113,7 @@ type CreateTokenRequest struct {
 
 func (x *CreateTokenRequest) Reset() {
 	*x = CreateTokenRequest{}
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[14]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1053,7 +1125,7 @@ func (x *CreateTokenRequest) String() string {
 func (*CreateTokenRequest) ProtoMessage() {}
 
 func (x *CreateTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[14]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1066,7 +1138,7 @@ func (x *CreateTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTokenRequest.ProtoReflect.Descriptor instead.
 func (*CreateTokenRequest) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{14}
+	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *CreateTokenRequest) GetTenant() string {
@@ -1094,7 +1166,7 @@ type CreateTokenResponse struct {
 
 func (x *CreateTokenResponse) Reset() {
 	*x = CreateTokenResponse{}
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[15]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1106,7 +1178,7 @@ func (x *CreateTokenResponse) String() string {
 func (*CreateTokenResponse) ProtoMessage() {}
 
 func (x *CreateTokenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[15]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1119,7 +1191,7 @@ func (x *CreateTokenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTokenResponse.ProtoReflect.Descriptor instead.
 func (*CreateTokenResponse) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{15}
+	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *CreateTokenResponse) GetToken() string {
@@ -1145,7 +1217,7 @@ type RevokeTokenRequest struct {
 
 func (x *RevokeTokenRequest) Reset() {
 	*x = RevokeTokenRequest{}
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[16]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1157,7 +1229,7 @@ func (x *RevokeTokenRequest) String() string {
 func (*RevokeTokenRequest) ProtoMessage() {}
 
 func (x *RevokeTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[16]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1170,7 +1242,7 @@ func (x *RevokeTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeTokenRequest.ProtoReflect.Descriptor instead.
 func (*RevokeTokenRequest) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{16}
+	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *RevokeTokenRequest) GetId() string {
@@ -1188,7 +1260,7 @@ type RevokeTokenResponse struct {
 
 func (x *RevokeTokenResponse) Reset() {
 	*x = RevokeTokenResponse{}
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[17]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1200,7 +1272,7 @@ func (x *RevokeTokenResponse) String() string {
 func (*RevokeTokenResponse) ProtoMessage() {}
 
 func (x *RevokeTokenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[17]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1213,7 +1285,7 @@ func (x *RevokeTokenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeTokenResponse.ProtoReflect.Descriptor instead.
 func (*RevokeTokenResponse) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{17}
+	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{19}
 }
 
 type PutHostRequest struct {
@@ -1230,7 +1302,7 @@ type PutHostRequest struct {
 
 func (x *PutHostRequest) Reset() {
 	*x = PutHostRequest{}
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[18]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1242,7 +1314,7 @@ func (x *PutHostRequest) String() string {
 func (*PutHostRequest) ProtoMessage() {}
 
 func (x *PutHostRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[18]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1255,7 +1327,7 @@ func (x *PutHostRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutHostRequest.ProtoReflect.Descriptor instead.
 func (*PutHostRequest) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{18}
+	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *PutHostRequest) GetName() string {
@@ -1295,7 +1367,7 @@ type PutHostResponse struct {
 
 func (x *PutHostResponse) Reset() {
 	*x = PutHostResponse{}
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[19]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1307,7 +1379,7 @@ func (x *PutHostResponse) String() string {
 func (*PutHostResponse) ProtoMessage() {}
 
 func (x *PutHostResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[19]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1320,7 +1392,7 @@ func (x *PutHostResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutHostResponse.ProtoReflect.Descriptor instead.
 func (*PutHostResponse) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{19}
+	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *PutHostResponse) GetHost() *Host {
@@ -1339,7 +1411,7 @@ type RemoveHostRequest struct {
 
 func (x *RemoveHostRequest) Reset() {
 	*x = RemoveHostRequest{}
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[20]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1351,7 +1423,7 @@ func (x *RemoveHostRequest) String() string {
 func (*RemoveHostRequest) ProtoMessage() {}
 
 func (x *RemoveHostRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[20]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1364,7 +1436,7 @@ func (x *RemoveHostRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveHostRequest.ProtoReflect.Descriptor instead.
 func (*RemoveHostRequest) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{20}
+	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *RemoveHostRequest) GetName() string {
@@ -1382,7 +1454,7 @@ type RemoveHostResponse struct {
 
 func (x *RemoveHostResponse) Reset() {
 	*x = RemoveHostResponse{}
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[21]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1394,7 +1466,7 @@ func (x *RemoveHostResponse) String() string {
 func (*RemoveHostResponse) ProtoMessage() {}
 
 func (x *RemoveHostResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[21]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1407,7 +1479,7 @@ func (x *RemoveHostResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveHostResponse.ProtoReflect.Descriptor instead.
 func (*RemoveHostResponse) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{21}
+	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{23}
 }
 
 var File_shufflefair_v1_admin_proto protoreflect.FileDescriptor
@@ -1464,10 +1536,9 @@ const file_shufflefair_v1_admin_proto_rawDesc = "" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
 	"\x04role\x18\x03 \x01(\tR\x04role\x12\x18\n" +
 	"\aapplied\x18\x04 \x01(\x04R\aapplied\x12\x18\n" +
-	"\aproblem\x18\x05 \x01(\tR\aproblem\">\n" +
+	"\aproblem\x18\x05 \x01(\tR\aproblem\"(\n" +
 	"\x10GetStatusRequest\x12\x14\n" +
-	"\x05local\x18\x01 \x01(\bR\x05local\x12\x14\n" +
-	"\x05hosts\x18\x02 \x01(\bR\x05hosts\"\xa3\x04\n" +
+	"\x05hosts\x18\x01 \x01(\bR\x05hosts\"\xa3\x04\n" +
 	"\x11GetStatusResponse\x12\x16\n" +
 	"\x06member\x18\x01 \x01(\tR\x06member\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x12\n" +
@@ -1485,7 +1556,10 @@ const file_shufflefair_v1_admin_proto_rawDesc = "" +
 	"hosts_live\x18\v \x01(\rR\thostsLive\x12$\n" +
 	"\x0ehosts_at_floor\x18\f \x01(\rR\fhostsAtFloor\x12*\n" +
 	"\x05hosts\x18\r \x03(\v2\x14.shufflefair.v1.HostR\x05hosts\x12&\n" +
-	"\x0fadmin_token_ids\x18\x0e \x03(\tR\radminTokenIds\"}\n" +
+	"\x0fadmin_token_ids\x18\x0e \x03(\tR\radminTokenIds\"\x12\n" +
+	"\x10GetMemberRequest\"C\n" +
+	"\x11GetMemberResponse\x12.\n" +
+	"\x06member\x18\x01 \x01(\v2\x16.shufflefair.v1.MemberR\x06member\"}\n" +
 	"\x15UpdateSettingsRequest\x124\n" +
 	"\bsettings\x18\x01 \x01(\v2\x18.shufflefair.v1.SettingsR\bsettings\x12.\n" +
 	"\x06limits\x18\x02 \x01(\v2\x16.shufflefair.v1.LimitsR\x06limits\"~\n" +
@@ -1529,9 +1603,10 @@ const file_shufflefair_v1_admin_proto_rawDesc = "" +
 	"\x04host\x18\x01 \x01(\v2\x14.shufflefair.v1.HostR\x04host\"'\n" +
 	"\x11RemoveHostRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\"\x14\n" +
-	"\x12RemoveHostResponse2\xbf\x05\n" +
+	"\x12RemoveHostResponse2\x91\x06\n" +
 	"\fAdminService\x12P\n" +
-	"\tGetStatus\x12 .shufflefair.v1.GetStatusRequest\x1a!.shufflefair.v1.GetStatusResponse\x12_\n" +
+	"\tGetStatus\x12 .shufflefair.v1.GetStatusRequest\x1a!.shufflefair.v1.GetStatusResponse\x12P\n" +
+	"\tGetMember\x12 .shufflefair.v1.GetMemberRequest\x1a!.shufflefair.v1.GetMemberResponse\x12_\n" +
 	"\x0eUpdateSettings\x12%.shufflefair.v1.UpdateSettingsRequest\x1a&.shufflefair.v1.UpdateSettingsResponse\x12P\n" +
 	"\tPutTenant\x12 .shufflefair.v1.PutTenantRequest\x1a!.shufflefair.v1.PutTenantResponse\x12Y\n" +
 	"\fRemoveTenant\x12#.shufflefair.v1.RemoveTenantRequest\x1a$.shufflefair.v1.RemoveTenantResponse\x12V\n" +
@@ -1553,7 +1628,7 @@ func file_shufflefair_v1_admin_proto_rawDescGZIP() []byte {
 	return file_shufflefair_v1_admin_proto_rawDescData
 }
 
-var file_shufflefair_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_shufflefair_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_shufflefair_v1_admin_proto_goTypes = []any{
 	(*Settings)(nil),               // 0: shufflefair.v1.Settings
 	(*Limits)(nil),                 // 1: shufflefair.v1.Limits
@@ -1563,27 +1638,29 @@ var file_shufflefair_v1_admin_proto_goTypes = []any{
 	(*Member)(nil),                 // 5: shufflefair.v1.Member
 	(*GetStatusRequest)(nil),       // 6: shufflefair.v1.GetStatusRequest
 	(*GetStatusResponse)(nil),      // 7: shufflefair.v1.GetStatusResponse
-	(*UpdateSettingsRequest)(nil),  // 8: shufflefair.v1.UpdateSettingsRequest
-	(*UpdateSettingsResponse)(nil), // 9: shufflefair.v1.UpdateSettingsResponse
-	(*PutTenantRequest)(nil),       // 10: shufflefair.v1.PutTenantRequest
-	(*PutTenantResponse)(nil),      // 11: shufflefair.v1.PutTenantResponse
-	(*RemoveTenantRequest)(nil),    // 12: shufflefair.v1.RemoveTenantRequest
-	(*RemoveTenantResponse)(nil),   // 13: shufflefair.v1.RemoveTenantResponse
-	(*CreateTokenRequest)(nil),     // 14: shufflefair.v1.CreateTokenRequest
-	(*CreateTokenResponse)(nil),    // 15: shufflefair.v1.CreateTokenResponse
-	(*RevokeTokenRequest)(nil),     // 16: shufflefair.v1.RevokeTokenRequest
-	(*RevokeTokenResponse)(nil),    // 17: shufflefair.v1.RevokeTokenResponse
-	(*PutHostRequest)(nil),         // 18: shufflefair.v1.PutHostRequest
-	(*PutHostResponse)(nil),        // 19: shufflefair.v1.PutHostResponse
-	(*RemoveHostRequest)(nil),      // 20: shufflefair.v1.RemoveHostRequest
-	(*RemoveHostResponse)(nil),     // 21: shufflefair.v1.RemoveHostResponse
-	(*durationpb.Duration)(nil),    // 22: google.protobuf.Duration
+	(*GetMemberRequest)(nil),       // 8: shufflefair.v1.GetMemberRequest
+	(*GetMemberResponse)(nil),      // 9: shufflefair.v1.GetMemberResponse
+	(*UpdateSettingsRequest)(nil),  // 10: shufflefair.v1.UpdateSettingsRequest
+	(*UpdateSettingsResponse)(nil), // 11: shufflefair.v1.UpdateSettingsResponse
+	(*PutTenantRequest)(nil),       // 12: shufflefair.v1.PutTenantRequest
+	(*PutTenantResponse)(nil),      // 13: shufflefair.v1.PutTenantResponse
+	(*RemoveTenantRequest)(nil),    // 14: shufflefair.v1.RemoveTenantRequest
+	(*RemoveTenantResponse)(nil),   // 15: shufflefair.v1.RemoveTenantResponse
+	(*CreateTokenRequest)(nil),     // 16: shufflefair.v1.CreateTokenRequest
+	(*CreateTokenResponse)(nil),    // 17: shufflefair.v1.CreateTokenResponse
+	(*RevokeTokenRequest)(nil),     // 18: shufflefair.v1.RevokeTokenRequest
+	(*RevokeTokenResponse)(nil),    // 19: shufflefair.v1.RevokeTokenResponse
+	(*PutHostRequest)(nil),         // 20: shufflefair.v1.PutHostRequest
+	(*PutHostResponse)(nil),        // 21: shufflefair.v1.PutHostResponse
+	(*RemoveHostRequest)(nil),      // 22: shufflefair.v1.RemoveHostRequest
+	(*RemoveHostResponse)(nil),     // 23: shufflefair.v1.RemoveHostResponse
+	(*durationpb.Duration)(nil),    // 24: google.protobuf.Duration
 }
 var file_shufflefair_v1_admin_proto_depIdxs = []int32{
-	22, // 0: shufflefair.v1.Settings.lease:type_name -> google.protobuf.Duration
-	22, // 1: shufflefair.v1.Limits.queue_for:type_name -> google.protobuf.Duration
-	22, // 2: shufflefair.v1.Limits.idle_for:type_name -> google.protobuf.Duration
-	22, // 3: shufflefair.v1.Limits.retain_for:type_name -> google.protobuf.Duration
+	24, // 0: shufflefair.v1.Settings.lease:type_name -> google.protobuf.Duration
+	24, // 1: shufflefair.v1.Limits.queue_for:type_name -> google.protobuf.Duration
+	24, // 2: shufflefair.v1.Limits.idle_for:type_name -> google.protobuf.Duration
+	24, // 3: shufflefair.v1.Limits.retain_for:type_name -> google.protobuf.Duration
 	2,  // 4: shufflefair.v1.Tenant.coflows:type_name -> shufflefair.v1.Counts
 	5,  // 5: shufflefair.v1.GetStatusResponse.members:type_name -> shufflefair.v1.Member
 	0,  // 6: shufflefair.v1.GetStatusResponse.settings:type_name -> shufflefair.v1.Settings
@@ -1591,33 +1668,36 @@ var file_shufflefair_v1_admin_proto_depIdxs = []int32{
 	2,  // 8: shufflefair.v1.GetStatusResponse.coflows:type_name -> shufflefair.v1.Counts
 	3,  // 9: shufflefair.v1.GetStatusResponse.tenants:type_name -> shufflefair.v1.Tenant
 	4,  // 10: shufflefair.v1.GetStatusResponse.hosts:type_name -> shufflefair.v1.Host
-	0,  // 11: shufflefair.v1.UpdateSettingsRequest.settings:type_name -> shufflefair.v1.Settings
-	1,  // 12: shufflefair.v1.UpdateSettingsRequest.limits:type_name -> shufflefair.v1.Limits
-	0,  // 13: shufflefair.v1.UpdateSettingsResponse.settings:type_name -> shufflefair.v1.Settings
-	1,  // 14: shufflefair.v1.UpdateSettingsResponse.limits:type_name -> shufflefair.v1.Limits
-	3,  // 15: shufflefair.v1.PutTenantResponse.tenant:type_name -> shufflefair.v1.Tenant
-	4,  // 16: shufflefair.v1.PutHostResponse.host:type_name -> shufflefair.v1.Host
-	6,  // 17: shufflefair.v1.AdminService.GetStatus:input_type -> shufflefair.v1.GetStatusRequest
-	8,  // 18: shufflefair.v1.AdminService.UpdateSettings:input_type -> shufflefair.v1.UpdateSettingsRequest
-	10, // 19: shufflefair.v1.AdminService.PutTenant:input_type -> shufflefair.v1.PutTenantRequest
-	12, // 20: shufflefair.v1.AdminService.RemoveTenant:input_type -> shufflefair.v1.RemoveTenantRequest
-	14, // 21: shufflefair.v1.AdminService.CreateToken:input_type -> shufflefair.v1.CreateTokenRequest
-	16, // 22: shufflefair.v1.AdminService.RevokeToken:input_type -> shufflefair.v1.RevokeTokenRequest
-	18, // 23: shufflefair.v1.AdminService.PutHost:input_type -> shufflefair.v1.PutHostRequest
-	20, // 24: shufflefair.v1.AdminService.RemoveHost:input_type -> shufflefair.v1.RemoveHostRequest
-	7,  // 25: shufflefair.v1.AdminService.GetStatus:output_type -> shufflefair.v1.GetStatusResponse
-	9,  // 26: shufflefair.v1.AdminService.UpdateSettings:output_type -> shufflefair.v1.UpdateSettingsResponse
-	11, // 27: shufflefair.v1.AdminService.PutTenant:output_type -> shufflefair.v1.PutTenantResponse
-	13, // 28: shufflefair.v1.AdminService.RemoveTenant:output_type -> shufflefair.v1.RemoveTenantResponse
-	15, // 29: shufflefair.v1.AdminService.CreateToken:output_type -> shufflefair.v1.CreateTokenResponse
-	17, // 30: shufflefair.v1.AdminService.RevokeToken:output_type -> shufflefair.v1.RevokeTokenResponse
-	19, // 31: shufflefair.v1.AdminService.PutHost:output_type -> shufflefair.v1.PutHostResponse
-	21, // 32: shufflefair.v1.AdminService.RemoveHost:output_type -> shufflefair.v1.RemoveHostResponse
-	25, // [25:33] is the sub-list for method output_type
-	17, // [17:25] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	5,  // 11: shufflefair.v1.GetMemberResponse.member:type_name -> shufflefair.v1.Member
+	0,  // 12: shufflefair.v1.UpdateSettingsRequest.settings:type_name -> shufflefair.v1.Settings
+	1,  // 13: shufflefair.v1.UpdateSettingsRequest.limits:type_name -> shufflefair.v1.Limits
+	0,  // 14: shufflefair.v1.UpdateSettingsResponse.settings:type_name -> shufflefair.v1.Settings
+	1,  // 15: shufflefair.v1.UpdateSettingsResponse.limits:type_name -> shufflefair.v1.Limits
+	3,  // 16: shufflefair.v1.PutTenantResponse.tenant:type_name -> shufflefair.v1.Tenant
+	4,  // 17: shufflefair.v1.PutHostResponse.host:type_name -> shufflefair.v1.Host
+	6,  // 18: shufflefair.v1.AdminService.GetStatus:input_type -> shufflefair.v1.GetStatusRequest
+	8,  // 19: shufflefair.v1.AdminService.GetMember:input_type -> shufflefair.v1.GetMemberRequest
+	10, // 20: shufflefair.v1.AdminService.UpdateSettings:input_type -> shufflefair.v1.UpdateSettingsRequest
+	12, // 21: shufflefair.v1.AdminService.PutTenant:input_type -> shufflefair.v1.PutTenantRequest
+	14, // 22: shufflefair.v1.AdminService.RemoveTenant:input_type -> shufflefair.v1.RemoveTenantRequest
+	16, // 23: shufflefair.v1.AdminService.CreateToken:input_type -> shufflefair.v1.CreateTokenRequest
+	18, // 24: shufflefair.v1.AdminService.RevokeToken:input_type -> shufflefair.v1.RevokeTokenRequest
+	20, // 25: shufflefair.v1.AdminService.PutHost:input_type -> shufflefair.v1.PutHostRequest
+	22, // 26: shufflefair.v1.AdminService.RemoveHost:input_type -> shufflefair.v1.RemoveHostRequest
+	7,  // 27: shufflefair.v1.AdminService.GetStatus:output_type -> shufflefair.v1.GetStatusResponse
+	9,  // 28: shufflefair.v1.AdminService.GetMember:output_type -> shufflefair.v1.GetMemberResponse
+	11, // 29: shufflefair.v1.AdminService.UpdateSettings:output_type -> shufflefair.v1.UpdateSettingsResponse
+	13, // 30: shufflefair.v1.AdminService.PutTenant:output_type -> shufflefair.v1.PutTenantResponse
+	15, // 31: shufflefair.v1.AdminService.RemoveTenant:output_type -> shufflefair.v1.RemoveTenantResponse
+	17, // 32: shufflefair.v1.AdminService.CreateToken:output_type -> shufflefair.v1.CreateTokenResponse
+	19, // 33: shufflefair.v1.AdminService.RevokeToken:output_type -> shufflefair.v1.RevokeTokenResponse
+	21, // 34: shufflefair.v1.AdminService.PutHost:output_type -> shufflefair.v1.PutHostResponse
+	23, // 35: shufflefair.v1.AdminService.RemoveHost:output_type -> shufflefair.v1.RemoveHostResponse
+	27, // [27:36] is the sub-list for method output_type
+	18, // [18:27] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_shufflefair_v1_admin_proto_init() }
@@ -1627,15 +1707,15 @@ func file_shufflefair_v1_admin_proto_init() {
 	}
 	file_shufflefair_v1_admin_proto_msgTypes[0].OneofWrappers = []any{}
 	file_shufflefair_v1_admin_proto_msgTypes[1].OneofWrappers = []any{}
-	file_shufflefair_v1_admin_proto_msgTypes[10].OneofWrappers = []any{}
-	file_shufflefair_v1_admin_proto_msgTypes[18].OneofWrappers = []any{}
+	file_shufflefair_v1_admin_proto_msgTypes[12].OneofWrappers = []any{}
+	file_shufflefair_v1_admin_proto_msgTypes[20].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_shufflefair_v1_admin_proto_rawDesc), len(file_shufflefair_v1_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   22,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -1,0 +1,207 @@
+package coordinator
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/config"
+	"github.com/shufflefair/shufflefair/internal/registry"
+	"github.com/shufflefair/shufflefair/internal/trust"
+	apiv1 "github.com/shufflefair/shufflefair/proto/shufflefair/v1"
+)
+
+type adminService struct{ *Coordinator }
+
+// steer makes an administrator's change, and logs it.
+func (s adminService) steer(ctx context.Context, what string, edit func(*registry.Setup, *registry.Configure) error) (*registry.Setup, error) {
+	call := callOf(ctx)
+	setup, err := call.term.reconfigure(ctx, edit)
+	if err == nil {
+		s.log.Info("an administrator "+what, "from", call.from, "revision", setup.Revision)
+	}
+	return setup, err
+}
+
+// Each of these overwrites a value only if the request gives one.
+
+func update[T any](value, given *T) {
+	if given != nil {
+		*value = *given
+	}
+}
+
+func updateCount(value *int, given *uint32) {
+	if given != nil {
+		*value = int(*given)
+	}
+}
+
+func updateDuration(value *time.Duration, given *durationpb.Duration) {
+	if given != nil {
+		*value = given.AsDuration()
+	}
+}
+
+func (s adminService) UpdateSettings(ctx context.Context, request *apiv1.UpdateSettingsRequest) (*apiv1.UpdateSettingsResponse, error) {
+	setup, err := s.steer(ctx, "changed the settings", func(old *registry.Setup, change *registry.Configure) (err error) {
+		change.Settings, change.Limits = new(old.Settings), new(old.Limits)
+		if given, settings := request.Settings, change.Settings; given != nil {
+			update(&settings.Slice, given.Slice)
+			update(&settings.Scale, given.Scale)
+			updateDuration(&settings.Lease, given.Lease)
+			if given.Policy != nil {
+				if settings.Policy, err = coflow.ParsePolicy(*given.Policy); err != nil {
+					return invalid("settings: %v", err)
+				}
+			}
+		}
+		if given, limits := request.Limits, change.Limits; given != nil {
+			updateCount(&limits.Active, given.Active)
+			updateCount(&limits.TenantActive, given.TenantActive)
+			updateCount(&limits.TenantQueued, given.TenantQueued)
+			updateCount(&limits.Retained, given.Retained)
+			updateDuration(&limits.QueueFor, given.QueueFor)
+			updateDuration(&limits.IdleFor, given.IdleFor)
+			updateDuration(&limits.RetainFor, given.RetainFor)
+		}
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	return &apiv1.UpdateSettingsResponse{Settings: showSettings(setup.Settings), Limits: showLimits(setup.Enforced())}, nil
+}
+
+func (s adminService) PutTenant(ctx context.Context, request *apiv1.PutTenantRequest) (*apiv1.PutTenantResponse, error) {
+	var t registry.Tenant
+	setup, err := s.steer(ctx, "set tenant "+request.Name, func(old *registry.Setup, change *registry.Configure) error {
+		var known bool
+		if t, known = old.TenantNamed(request.Name); !known {
+			if err := trust.CheckName(request.Name); err != nil {
+				return invalid("tenant: %v", err)
+			}
+			t = registry.Tenant{ID: old.NextTenant(), Name: request.Name, Weight: 1}
+		}
+		update(&t.Weight, request.Weight)
+		updateCount(&t.MaxActive, request.MaxActive)
+		updateCount(&t.MaxQueued, request.MaxQueued)
+		change.Tenants = []registry.Tenant{t}
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	return &apiv1.PutTenantResponse{Tenant: s.showTenant(setup, t)}, nil
+}
+
+func tenantNamed(s *registry.Setup, name string) (registry.Tenant, error) {
+	t, known := s.TenantNamed(name)
+	if !known {
+		return t, fmt.Errorf("%w: there is no tenant %.64q; `shufflefair status` lists them", registry.ErrNotFound, name)
+	}
+	return t, nil
+}
+
+func (s adminService) RemoveTenant(ctx context.Context, request *apiv1.RemoveTenantRequest) (*apiv1.RemoveTenantResponse, error) {
+	_, err := s.steer(ctx, "removed tenant "+request.Name, func(old *registry.Setup, change *registry.Configure) error {
+		t, err := tenantNamed(old, request.Name)
+		change.RemoveTenants = []coflow.Tenant{t.ID}
+		return err
+	})
+	return &apiv1.RemoveTenantResponse{}, err
+}
+
+func (s adminService) CreateToken(ctx context.Context, request *apiv1.CreateTokenRequest) (*apiv1.CreateTokenResponse, error) {
+	if request.Admin == (request.Tenant != "") {
+		return nil, invalid("request: ask for either a tenant's token or an administrator's")
+	}
+	token := trust.NewToken()
+	hash := trust.HashToken(token)
+	_, err := s.steer(ctx, "created token "+hash.ID(), func(old *registry.Setup, change *registry.Configure) error {
+		if request.Admin {
+			change.Admins = append(slices.Clip(old.Admins), hash)
+			return nil
+		}
+		t, err := tenantNamed(old, request.Tenant)
+		t.Tokens = append(slices.Clip(t.Tokens), hash)
+		change.Tenants = []registry.Tenant{t}
+		return err
+	})
+	return &apiv1.CreateTokenResponse{Token: token, Id: hash.ID()}, err
+}
+
+func (s adminService) RevokeToken(ctx context.Context, request *apiv1.RevokeTokenRequest) (*apiv1.RevokeTokenResponse, error) {
+	without := func(tokens []registry.TokenHash) (rest []registry.TokenHash, found bool) {
+		rest = slices.DeleteFunc(slices.Clone(tokens), func(t registry.TokenHash) bool { return trust.TokenHash(t).ID() == request.Id })
+		return rest, len(rest) < len(tokens)
+	}
+	_, err := s.steer(ctx, "revoked token "+request.Id, func(old *registry.Setup, change *registry.Configure) error {
+		if rest, found := without(old.Admins); found && len(rest) == 0 {
+			return fmt.Errorf("%w: that is the last administrator's token: create another first", registry.ErrConflict)
+		} else if found {
+			change.Admins = rest
+			return nil
+		}
+		for _, t := range old.Tenants {
+			var found bool
+			if t.Tokens, found = without(t.Tokens); found {
+				change.Tenants = []registry.Tenant{t}
+				return nil
+			}
+		}
+		return fmt.Errorf("%w: no token has that id; `shufflefair status --json` lists them", registry.ErrNotFound)
+	})
+	return &apiv1.RevokeTokenResponse{}, err
+}
+
+func hostNamed(s *registry.Setup, name string) (registry.Host, error) {
+	h, known := s.HostNamed(name)
+	if !known {
+		return h, fmt.Errorf("%w: there is no host %.64q; `shufflefair status --hosts` lists them, and a new one needs an address", registry.ErrNotFound, name)
+	}
+	return h, nil
+}
+
+func (s adminService) PutHost(ctx context.Context, request *apiv1.PutHostRequest) (*apiv1.PutHostResponse, error) {
+	if request.Address != nil {
+		if err := config.CheckAddress(*request.Address); err != nil {
+			return nil, invalid("host: %v", err)
+		}
+	}
+	var h registry.Host
+	_, err := s.steer(ctx, "set host "+request.Name, func(old *registry.Setup, change *registry.Configure) (err error) {
+		if h, err = hostNamed(old, request.Name); err != nil {
+			if request.Address == nil {
+				return err
+			} else if err := trust.CheckName(request.Name); err != nil {
+				return invalid("host: %v", err)
+			}
+			h = registry.Host{ID: old.NextHost(), Name: request.Name}
+		}
+		update(&h.Address, request.Address)
+		update(&h.Draining, request.Draining)
+		if request.CapacityMbps != nil {
+			h.Capacity = coflow.Rate(*request.CapacityMbps) * coflow.Mbps
+		}
+		change.Hosts = []registry.Host{h}
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	return &apiv1.PutHostResponse{Host: showHost(h, s.hostViews()[h.ID])}, nil
+}
+
+func (s adminService) RemoveHost(ctx context.Context, request *apiv1.RemoveHostRequest) (*apiv1.RemoveHostResponse, error) {
+	_, err := s.steer(ctx, "removed host "+request.Name, func(old *registry.Setup, change *registry.Configure) error {
+		h, err := hostNamed(old, request.Name)
+		change.RemoveHosts = []coflow.Host{h.ID}
+		return err
+	})
+	return &apiv1.RemoveHostResponse{}, err
+}

@@ -1,0 +1,343 @@
+package coordinator
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/registry"
+	"github.com/shufflefair/shufflefair/internal/replica"
+	apiv1 "github.com/shufflefair/shufflefair/proto/shufflefair/v1"
+)
+
+const (
+	defaultWait = 30 * time.Second
+	maxWait     = 10 * time.Minute
+	defaultPage = 100
+	maxPage     = 1000
+	// maxWrites bounds one caller's proposals in flight, and so how far it can push the others back in the log.
+	maxWrites = 1024
+)
+
+type coflowService struct{ *Coordinator }
+
+// A lookUp reads the registry. If the answer takes a command, it returns that instead.
+type lookUp func(*registry.Registry) (registry.Coflow, registry.Command, error)
+
+// settle answers from the registry where it can, so that retries, refusals and mistakes cost no write. Such an answer
+// is read again once the leadership is confirmed, which makes it linearizable.
+func (c call) settle(ctx context.Context, look lookUp) (found registry.Coflow, err error) {
+	var command registry.Command
+	read := func(r *registry.Registry) { found, command, err = look(r) }
+	if c.term.machine.read(read); command == nil {
+		if err := c.term.replica.Confirm(ctx); err != nil {
+			return registry.Coflow{}, err
+		}
+		if c.term.machine.read(read); command == nil {
+			return found, err
+		}
+	}
+	leave, entered := c.term.front.callers.enter(activity{by: c.by}, maxWrites)
+	if !entered {
+		if _, registering := command.(registry.Register); registering {
+			return found, &registry.Refusal{Reason: fmt.Sprintf("you have %d calls in progress", maxWrites), RetryAfter: 100 * time.Millisecond}
+		}
+		return found, unavailable(fmt.Errorf("you have %d calls in progress", maxWrites))
+	}
+	defer leave()
+	// The place is held until the log has dealt with the entry, even if the caller has given up.
+	return c.term.propose(c.term.ctx, command)
+}
+
+// tenant finds the tenant that a call is about: the caller's own, or the one that an administrator names.
+func (c call) tenant(s *registry.Setup, name string) (coflow.Tenant, error) {
+	t, known := s.TenantNamed(name)
+	switch {
+	case c.by.Admin && name == "":
+		return 0, invalid("request: with an administrator's token, name the tenant")
+	case c.by.Admin && !known:
+		return 0, invalid("tenant: there is none named %q", name)
+	case c.by.Admin:
+		return t.ID, nil
+	case name != "" && (!known || t.ID != c.by.Tenant):
+		return 0, connect.NewError(connect.CodePermissionDenied, errors.New("only an administrator may name another tenant"))
+	}
+	return c.by.Tenant, nil
+}
+
+func (s coflowService) Register(ctx context.Context, request *apiv1.RegisterRequest) (*apiv1.RegisterResponse, error) {
+	call, began := callOf(ctx), time.Now()
+	found, err := call.settle(ctx, func(r *registry.Registry) (registry.Coflow, registry.Command, error) {
+		tenant, err := call.tenant(r.Setup(), request.Tenant)
+		if err != nil {
+			return registry.Coflow{}, nil, err
+		}
+		if found, exists := r.Named(tenant, request.Name); exists {
+			return found, nil, nil
+		}
+		reg := registry.Register{Tenant: tenant, Name: request.Name, Idle: request.IdleTimeout.AsDuration(), Continues: request.Continues}
+		if reg.Hosts, err = hostsNamed(r.Setup(), request.Hosts); err == nil {
+			err = r.Check(wallTime(), reg)
+		}
+		if err != nil {
+			return registry.Coflow{}, nil, err
+		}
+		return registry.Coflow{}, reg, nil
+	})
+	s.counts.registration(found.State, err)
+	shown, err := s.showWithTicket(found, err)
+	if err == nil {
+		s.options.Timed(Registering, time.Since(began))
+	}
+	return &apiv1.RegisterResponse{Coflow: shown}, err
+}
+
+func hostsNamed(s *registry.Setup, names []string) ([]coflow.Host, error) {
+	if len(names) > 2*len(s.Hosts) {
+		names = slices.Compact(slices.Sorted(slices.Values(names)))
+	}
+	hosts := make([]coflow.Host, len(names))
+	for i, name := range names {
+		h, known := s.HostNamed(name)
+		if !known {
+			return nil, invalid("hosts: there is none named %.64q; `shufflefair status --hosts` lists them", name)
+		}
+		hosts[i] = h.ID
+	}
+	return hosts, nil
+}
+
+func (s coflowService) Seal(ctx context.Context, request *apiv1.SealRequest) (*apiv1.SealResponse, error) {
+	call := callOf(ctx)
+	flows, err := flowsOf(request)
+	if err != nil {
+		return nil, err
+	}
+	seal := registry.Seal{By: call.by, Coflow: coflow.ID(request.Id), Seal: coflow.Seal{Flows: flows, Tunnels: request.Tunnels}}
+	shown, err := s.show(call.settle(ctx, func(r *registry.Registry) (registry.Coflow, registry.Command, error) {
+		found, err := r.CheckSeal(seal)
+		if err != nil || found.Sealed {
+			return found, nil, err
+		}
+		return found, seal, nil
+	}))
+	return &apiv1.SealResponse{Coflow: shown}, err
+}
+
+func flowsOf(request *apiv1.SealRequest) (flows coflow.FlowSet, err error) {
+	flows.AddRange(coflow.FlowRange{End: coflow.FlowID(request.FirstFlows)})
+	slices.SortFunc(request.Ranges, func(a, b *apiv1.FlowRange) int { return cmp.Compare(a.GetFirst(), b.GetFirst()) })
+	for _, r := range request.Ranges {
+		if r.GetFirst() >= r.GetEnd() {
+			return nil, invalid("seal: the range from %d to %d is empty; its end is one past its last flow", r.GetFirst(), r.GetEnd())
+		}
+		flows.AddRange(coflow.FlowRange{First: coflow.FlowID(r.First), End: coflow.FlowID(r.End)})
+	}
+	return flows, nil
+}
+
+func (s coflowService) Cancel(ctx context.Context, request *apiv1.CancelRequest) (*apiv1.CancelResponse, error) {
+	if len(request.Reason) > registry.MaxReason {
+		return nil, invalid("reason: give at most %d bytes", registry.MaxReason)
+	}
+	call := callOf(ctx)
+	cancel := registry.Cancel{By: call.by, Coflow: coflow.ID(request.Id), Reason: request.Reason}
+	shown, err := s.show(call.settle(ctx, func(r *registry.Registry) (registry.Coflow, registry.Command, error) {
+		found, err := r.Get(call.by, cancel.Coflow)
+		if err != nil || found.State.Ended() {
+			return found, nil, err
+		}
+		return found, cancel, nil
+	}))
+	return &apiv1.CancelResponse{Coflow: shown}, err
+}
+
+func (s coflowService) Get(ctx context.Context, request *apiv1.GetRequest) (*apiv1.GetResponse, error) {
+	if (request.Id == 0) == (request.Name == "") {
+		return nil, invalid("request: give either an id or a name")
+	}
+	call := callOf(ctx)
+	shown, err := s.showWithTicket(call.settle(ctx, func(r *registry.Registry) (found registry.Coflow, _ registry.Command, err error) {
+		if request.Name == "" {
+			found, err = r.Get(call.by, coflow.ID(request.Id))
+			return found, nil, err
+		}
+		tenant, err := call.tenant(r.Setup(), request.Tenant)
+		if err != nil {
+			return found, nil, err
+		}
+		found, exists := r.Named(tenant, request.Name)
+		if !exists {
+			err = fmt.Errorf("%w: no coflow named %.256q is kept", registry.ErrNotFound, request.Name)
+		}
+		return found, nil, err
+	}))
+	return &apiv1.GetResponse{Coflow: shown}, err
+}
+
+func (s coflowService) List(ctx context.Context, request *apiv1.ListRequest) (*apiv1.ListResponse, error) {
+	call := callOf(ctx)
+	if err := s.replica.Confirm(ctx); err != nil {
+		return nil, err
+	}
+	size := int(min(cmp.Or(request.Limit, defaultPage), maxPage))
+	query := registry.Query{By: call.by, Before: coflow.ID(request.Before), Limit: size + 1}
+	if request.Tenant != "" {
+		tenant, err := call.tenant(s.Setup(), request.Tenant)
+		if err != nil {
+			return nil, err
+		}
+		query.By = registry.Caller{Tenant: tenant}
+	}
+	for _, state := range request.States {
+		if state < apiv1.State_STATE_QUEUED || state > apiv1.State_STATE_FAILED {
+			return nil, invalid("state %d: use queued, active, complete, cancelled or failed", state)
+		} else if !slices.Contains(query.States, coflow.State(state)) {
+			query.States = append(query.States, coflow.State(state))
+		}
+	}
+	found, page := s.Coflows(query), new(apiv1.ListResponse)
+	if len(found) > size {
+		found, page.Next = found[:size], uint64(found[size-1].ID)
+	}
+	for _, c := range found {
+		shown, _ := s.show(c, nil)
+		page.Coflows = append(page.Coflows, shown)
+	}
+	return page, nil
+}
+
+func (s coflowService) Wait(ctx context.Context, request *apiv1.WaitRequest) (*apiv1.WaitResponse, error) {
+	call, id := callOf(ctx), coflow.ID(request.Id)
+	patience := cmp.Or(request.Timeout.AsDuration(), defaultWait)
+	if patience < 0 || patience > maxWait {
+		return nil, invalid("timeout %v: give at most %v, and call again", patience, maxWait)
+	}
+	setup := s.Setup()
+	tenant, _ := setup.Tenant(call.by.Tenant)
+	active, queued := setup.LimitsOf(tenant)
+	leave, entered := s.front.callers.enter(activity{by: call.by, waiting: true}, max(maxWrites, 2*(active+queued)))
+	if !entered {
+		return nil, unavailable(errors.New("you have too many waits in progress"))
+	}
+	defer leave()
+
+	found, err := call.await(ctx, id, request.UntilAdmitted, patience)
+	if err == nil && !found.State.Ended() { // an end is final, so it needs no confirming
+		found, err = call.settle(ctx, func(r *registry.Registry) (registry.Coflow, registry.Command, error) {
+			found, err := r.Get(call.by, id)
+			return found, nil, err
+		})
+	}
+	shown, err := s.showWithTicket(found, err)
+	return &apiv1.WaitResponse{Coflow: shown}, err
+}
+
+// await returns when there is nothing more to wait for, with the coflow as this member last saw it, if it did.
+func (c call) await(ctx context.Context, id coflow.ID, untilAdmitted bool, patience time.Duration) (found registry.Coflow, _ error) {
+	timeout := time.NewTimer(patience)
+	defer timeout.Stop()
+	for {
+		var changed <-chan struct{}
+		c.term.machine.read(func(r *registry.Registry) {
+			if found, _ = r.Get(c.by, id); found.State == coflow.Queued || found.State == coflow.Active && !untilAdmitted {
+				changed = c.term.waiters.next(id)
+			}
+		})
+		if changed == nil {
+			return found, nil
+		}
+		select {
+		case <-changed:
+		case <-timeout.C:
+			return found, nil
+		case <-c.term.ctx.Done():
+			return found, replica.ErrNotLeader
+		case <-ctx.Done():
+			return found, ctx.Err()
+		}
+	}
+}
+
+func (s coflowService) WatchLeader(ctx context.Context, request *apiv1.WatchLeaderRequest) (*apiv1.WatchLeaderResponse, error) {
+	ctx, cancel := context.WithTimeout(ctx, defaultWait)
+	defer cancel()
+	for {
+		office := s.office.Load()
+		leader, changed := s.replica.Leader()
+		view := &apiv1.Leadership{Leader: leader.Name, Term: s.replica.Status().Term}
+		if office.term != nil {
+			view = &apiv1.Leadership{Leader: s.node.Self.Name, Term: office.term.number, Leading: true}
+		}
+		if ctx.Err() != nil || !proto.Equal(view, request.Known) {
+			return &apiv1.WatchLeaderResponse{Leadership: view}, nil
+		}
+		select {
+		case <-office.replaced:
+		case <-changed:
+		case <-ctx.Done():
+		}
+	}
+}
+
+// show passes an error through, so that it can wrap a look-up.
+func (c *Coordinator) show(cf registry.Coflow, err error) (*apiv1.Coflow, error) {
+	if err != nil {
+		return nil, err
+	}
+	when := func(t coflow.Time) *timestamppb.Timestamp {
+		if t == 0 {
+			return nil
+		}
+		return timestamppb.New(time.Unix(0, int64(t)))
+	}
+	tenant, _ := c.Setup().Tenant(cf.Tenant)
+	return &apiv1.Coflow{
+		Id: uint64(cf.ID), Tenant: tenant.Name, Name: cf.Name, State: apiv1.State(cf.State), Reason: cf.Reason,
+		Sealed: cf.Sealed, Flows: cf.Flows, Width: cf.Width, ServiceBytes: int64(cf.Service), InheritedBytes: int64(cf.Inherited),
+		RegisteredAt: when(cf.RegisteredAt), AdmittedAt: when(cf.AdmittedAt), EndedAt: when(cf.EndedAt),
+	}, nil
+}
+
+func (c *Coordinator) showWithTicket(cf registry.Coflow, err error) (*apiv1.Coflow, error) {
+	shown, err := c.show(cf, err)
+	if err == nil && cf.State == coflow.Active {
+		shown.Ticket, err = c.node.Trust.SignTicket(c.Setup().Ticket(cf), time.Now())
+	}
+	return shown, err
+}
+
+// An activity is one caller's writes, or its waits. Each has its own bound, so a flood turns away only its own kind.
+type activity struct {
+	by      registry.Caller
+	waiting bool
+}
+
+// callers counts the calls in progress.
+type callers struct {
+	mu     sync.Mutex
+	active map[activity]int
+}
+
+func (c *callers) enter(a activity, bound int) (leave func(), entered bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.active[a] >= bound {
+		return nil, false
+	}
+	c.active[a]++
+	return func() {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		c.active[a]--
+	}, true
+}

@@ -1,0 +1,76 @@
+package coordinator
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	"github.com/shufflefair/shufflefair/internal/registry"
+	"github.com/shufflefair/shufflefair/internal/replica"
+	apiv1 "github.com/shufflefair/shufflefair/proto/shufflefair/v1"
+)
+
+// codes lists the errors after which nothing has changed, and repeating the call will not help.
+var codes = map[error]connect.Code{
+	registry.ErrInvalid:  connect.CodeInvalidArgument,
+	registry.ErrNotFound: connect.CodeNotFound,
+	registry.ErrConflict: connect.CodeFailedPrecondition,
+}
+
+func invalid(format string, args ...any) error {
+	return fmt.Errorf("%w %s", registry.ErrInvalid, fmt.Sprintf(format, args...))
+}
+
+func unavailable(err error) error {
+	return connect.NewError(connect.CodeUnavailable, fmt.Errorf("%w; the call is safe to repeat", err))
+}
+
+// transient reports whether err is the log's and not the registry's.
+func transient(err error) bool {
+	return errors.Is(err, replica.ErrNotLeader) || errors.Is(err, replica.ErrLeadershipLost) || errors.Is(err, replica.ErrDisk) ||
+		errors.Is(err, context.Canceled)
+}
+
+func (f *front) translating(next connect.UnaryFunc) connect.UnaryFunc {
+	return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
+		answer, err := next(ctx, request)
+		if err != nil {
+			call, _ := ctx.Value(callKey{}).(call)
+			return nil, f.translate(err, call.from)
+		}
+		return answer, nil
+	}
+}
+
+// translate gives an error its code, and logs it if it keeps someone out.
+func (f *front) translate(err error, from string) error {
+	if refusal, is := errors.AsType[*registry.Refusal](err); is {
+		answer := connect.NewError(connect.CodeResourceExhausted, err)
+		if detail, err := connect.NewErrorDetail(&apiv1.Refusal{Reason: refusal.Reason, RetryAfter: durationpb.New(refusal.RetryAfter)}); err == nil {
+			answer.AddDetail(detail)
+		}
+		answer.Meta().Set("Retry-After", fmt.Sprint(int(refusal.RetryAfter.Seconds())+1))
+		return answer
+	}
+	if code := connect.CodeOf(err); code != connect.CodeUnknown {
+		if code == connect.CodeUnauthenticated || code == connect.CodePermissionDenied {
+			f.door.refuse("refused a call", from, err)
+		}
+		return err
+	}
+	if errors.Is(err, registry.ErrForeign) {
+		f.door.refuse("refused a call about another tenant's coflow", from, err)
+	}
+	for kind, code := range codes {
+		if errors.Is(err, kind) {
+			return connect.NewError(code, err)
+		}
+	}
+	if errors.Is(err, context.DeadlineExceeded) {
+		return err
+	}
+	return unavailable(err)
+}

@@ -1,0 +1,290 @@
+package coordinator
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log"
+	"net"
+	"net/http"
+	"net/http/httputil"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/shufflefair/shufflefair/internal/registry"
+	"github.com/shufflefair/shufflefair/internal/trust"
+	apiv1 "github.com/shufflefair/shufflefair/proto/shufflefair/v1"
+)
+
+const (
+	maxRequest  = 1 << 20 // enough to name 10,000 hosts
+	maxHeaders  = 16 << 10
+	maxStreams  = 8192 // on one connection; most are waits
+	readTimeout = 10 * time.Second
+	// electionPatience is how long a call is held while there is no leader, which covers an ordinary failover.
+	electionPatience = time.Second
+	// forwardedFor names the client of a call that another member has passed on.
+	forwardedFor = "Shufflefair-Forwarded-For"
+)
+
+// A front is the HTTP server of the API. It finds out who calls, and whether this member or the leader should answer.
+type front struct {
+	*Coordinator
+	mux     *http.ServeMux
+	door    *door
+	errors  *connect.ErrorWriter
+	callers callers
+	passes  sync.Map // net.Conn to *pass
+}
+
+// A call is what the front has found out about a request.
+type call struct {
+	by   registry.Caller
+	from string
+	term *term // nil if a member that does not lead answers
+}
+
+type (
+	callKey struct{}
+	passKey struct{}
+)
+
+func callOf(ctx context.Context) call { return ctx.Value(callKey{}).(call) }
+
+// CallerOf says whose token a request that came through Handle bears.
+func CallerOf(ctx context.Context) registry.Caller { return callOf(ctx).by }
+
+// Handle serves a pattern on the API's port, at the leader, to callers with a token. Other members forward it.
+func (c *Coordinator) Handle(pattern string, h http.Handler) {
+	c.front.mux.Handle(pattern, c.front.atLeader(h, http.HandlerFunc(c.front.noLeader)))
+}
+
+// HandleLocal serves a pattern on the API's port, at whichever member is asked, to anyone. See Authenticate.
+func (c *Coordinator) HandleLocal(pattern string, h http.Handler) { c.front.mux.Handle(pattern, h) }
+
+func newFront(c *Coordinator) *front {
+	f := &front{Coordinator: c, mux: http.NewServeMux(), door: newDoor(c.log), errors: connect.NewErrorWriter()}
+	f.callers.active = map[activity]int{}
+	options := []connect.HandlerOption{
+		connect.WithReadMaxBytes(maxRequest),
+		connect.WithCompressMinBytes(16 << 10),
+		connect.WithInterceptors(connect.UnaryInterceptorFunc(f.translating)),
+	}
+	noLeader := http.HandlerFunc(f.noLeader)
+	path, coflows := apiv1.NewCoflowServiceHandler(coflowService{c}, options...)
+	f.mux.Handle(path, f.atLeader(coflows, noLeader))
+	f.mux.HandleFunc(apiv1.CoflowServiceWatchLeaderProcedure, func(w http.ResponseWriter, r *http.Request) {
+		_, _ = f.identify(r) // it tells nothing secret, and a member that is behind may not know the token
+		coflows.ServeHTTP(w, r)
+	})
+	path, admin := apiv1.NewAdminServiceHandler(adminService{c}, options...)
+	f.mux.Handle(path, f.atLeader(f.adminsOnly(admin), noLeader))
+	f.mux.Handle(apiv1.AdminServiceGetStatusProcedure, f.atLeader(admin, f.here(admin)))
+	f.mux.HandleFunc(apiv1.AdminServiceGetMemberProcedure, func(w http.ResponseWriter, r *http.Request) {
+		if forwarded(r) { // this call never is, so it is a member's own
+			admin.ServeHTTP(w, r)
+		} else {
+			f.here(admin).ServeHTTP(w, r)
+		}
+	})
+	return f
+}
+
+func (f *front) serve(clients, members net.Listener) {
+	forClients, forMembers := f.newServer(), f.newServer()
+	forClients.ConnContext = func(ctx context.Context, conn net.Conn) context.Context {
+		pass := f.door.enter(conn.(*tls.Conn).NetConn())
+		f.passes.Store(conn, pass)
+		return context.WithValue(ctx, passKey{}, pass)
+	}
+	forClients.ConnState = func(conn net.Conn, state http.ConnState) {
+		if state == http.StateClosed || state == http.StateHijacked {
+			if p, found := f.passes.LoadAndDelete(conn); found {
+				p.(*pass).leave()
+			}
+		}
+	}
+	run := func(s *http.Server, l net.Listener) {
+		if err := s.Serve(l); !errors.Is(err, http.ErrServerClosed) {
+			f.stop(fmt.Errorf("serving the API: %w", err))
+		}
+	}
+	f.running.Go(func() { run(forClients, tls.NewListener(clients, f.node.Trust.APITLS())) })
+	f.running.Go(func() { run(forMembers, members) })
+	<-f.ctx.Done()
+	_, _ = forClients.Close(), forMembers.Close()
+}
+
+func (f *front) newServer() *http.Server {
+	return &http.Server{
+		Handler:        f.mux,
+		ReadTimeout:    readTimeout,
+		WriteTimeout:   maxWait + time.Minute,
+		IdleTimeout:    2 * time.Minute,
+		MaxHeaderBytes: maxHeaders,
+		HTTP2:          &http.HTTP2Config{MaxConcurrentStreams: maxStreams, SendPingTimeout: time.Minute, WriteByteTimeout: readTimeout},
+		ErrorLog:       log.New(serverLog{f.door}, "", 0),
+	}
+}
+
+// A serverLog takes package http's complaints, which are about clients: failed handshakes and broken frames.
+type serverLog struct{ door *door }
+
+func (l serverLog) Write(line []byte) (int, error) {
+	l.door.refuse("dropped a connection to the API", "", errors.New(strings.TrimSpace(string(line))))
+	return len(line), nil
+}
+
+// forwarded reports whether the request came in on the members' port.
+func forwarded(r *http.Request) bool { return r.Context().Value(passKey{}) == nil }
+
+func origin(r *http.Request) string {
+	if forwarded(r) {
+		return r.Header.Get(forwardedFor)
+	}
+	return r.RemoteAddr
+}
+
+var (
+	errNoToken  = errors.New(`no token: send the header "Authorization: Bearer TOKEN", or give the CLI --token-file`)
+	errBadToken = errors.New("the token is unknown or has been revoked: ask an administrator for a new one")
+)
+
+func tokenOf(r *http.Request) string {
+	token, _ := strings.CutPrefix(r.Header.Get("Authorization"), "Bearer")
+	return strings.TrimSpace(token)
+}
+
+func (f *front) identify(r *http.Request) (registry.Caller, error) {
+	by, err := f.Authenticate(tokenOf(r))
+	if err == nil && !forwarded(r) {
+		r.Context().Value(passKey{}).(*pass).recognise(by)
+	}
+	return by, err
+}
+
+// Authenticate says whose token this is, as far as this member knows.
+func (c *Coordinator) Authenticate(token string) (registry.Caller, error) {
+	if token == "" {
+		return registry.Caller{}, connect.NewError(connect.CodeUnauthenticated, errNoToken)
+	}
+	by, known := c.Setup().Caller(trust.HashToken(token))
+	if !known {
+		return by, connect.NewError(connect.CodeUnauthenticated, errBadToken)
+	}
+	return by, nil
+}
+
+// atLeader has the leader answer. If none appears in time, it leaves the request to otherwise.
+func (f *front) atLeader(h, otherwise http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		var patience <-chan time.Time
+		for {
+			office := f.office.Load()
+			if office.term != nil {
+				f.answer(w, r, h, office.term)
+				return
+			}
+			leader, changed := f.replica.Leader()
+			if leader.Name != "" && leader.Name != f.node.Self.Name && !forwarded(r) {
+				f.forward(w, r, leader.Address, changed)
+				return
+			}
+			if patience == nil {
+				patience = time.After(electionPatience)
+			}
+			select {
+			case <-office.replaced:
+			case <-changed:
+			case <-patience:
+				otherwise.ServeHTTP(w, r)
+				return
+			case <-r.Context().Done():
+				return
+			}
+		}
+	})
+}
+
+func (f *front) answer(w http.ResponseWriter, r *http.Request, h http.Handler, t *term) {
+	by, err := f.identify(r)
+	if err != nil {
+		if err = f.replica.Confirm(r.Context()); err == nil { // a deposed leader would not know a new token
+			by, err = f.identify(r)
+		}
+	}
+	if err != nil {
+		f.fail(w, r, err)
+		return
+	}
+	h.ServeHTTP(w, r.WithContext(context.WithValue(r.Context(), callKey{}, call{by, origin(r), t})))
+}
+
+// here has this member answer. Until it has applied any of the log it has nothing to show but its own health, and
+// an administrator's token from the configuration file will do.
+func (f *front) here(h http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		by, err := f.identify(r)
+		if err != nil && f.Setup().Revision == 0 {
+			if !slices.Contains(f.node.AdminTokens, trust.HashToken(tokenOf(r))) {
+				f.noLeader(w, r)
+				return
+			}
+			by, err = registry.Caller{Admin: true}, nil
+		}
+		if err != nil {
+			f.fail(w, r, err)
+			return
+		}
+		h.ServeHTTP(w, r.WithContext(context.WithValue(r.Context(), callKey{}, call{by: by, from: origin(r)})))
+	})
+}
+
+func (f *front) adminsOnly(h http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if !CallerOf(r.Context()).Admin {
+			f.fail(w, r, connect.NewError(connect.CodePermissionDenied, errors.New("this takes an administrator's token")))
+			return
+		}
+		h.ServeHTTP(w, r)
+	})
+}
+
+// forward passes a request on as it is, whatever its protocol, and gives up when the leader changes.
+func (f *front) forward(w http.ResponseWriter, r *http.Request, leader string, changed <-chan struct{}) {
+	_, _ = f.identify(r) // for the door's sake; the leader decides
+	f.counts.forwarded.Add(1)
+	ctx, cancel := context.WithCancel(r.Context())
+	defer cancel()
+	go func() {
+		select {
+		case <-changed:
+			cancel()
+		case <-ctx.Done():
+		}
+	}()
+	proxy := httputil.ReverseProxy{
+		Transport: f.members,
+		Rewrite: func(p *httputil.ProxyRequest) {
+			p.Out.URL.Scheme, p.Out.URL.Host = "https", leader
+			p.Out.Header.Set(forwardedFor, r.RemoteAddr)
+		},
+		ErrorHandler: func(w http.ResponseWriter, _ *http.Request, err error) {
+			f.fail(w, r, unavailable(fmt.Errorf("lost the leader (%v)", err)))
+		},
+	}
+	proxy.ServeHTTP(w, r.WithContext(ctx))
+}
+
+func (f *front) noLeader(w http.ResponseWriter, r *http.Request) {
+	f.fail(w, r, unavailable(fmt.Errorf("coordinator %s knows of no leader, which takes a majority of the members", f.node.Self.Name)))
+}
+
+func (f *front) fail(w http.ResponseWriter, r *http.Request, err error) {
+	_ = f.errors.Write(w, r, f.translate(err, origin(r))) // the client may be gone
+}

@@ -1,0 +1,113 @@
+package coordinator
+
+import (
+	"fmt"
+	"io"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/registry"
+)
+
+// idBlock ties coflow IDs to the log: none falls below the log's index, rounded down to a multiple of it. A restore
+// skips whole blocks of the log, so it cannot give out an ID twice, and until then IDs count up from 1.
+const idBlock = 1_000_000_000
+
+// A machine is the registry behind a lock, as package replica wants it.
+type machine struct {
+	reconfigured func()
+	halt         func(error)
+	setup        atomic.Pointer[registry.Setup] // the registry's, for reading without the lock
+
+	mu       sync.RWMutex
+	registry *registry.Registry
+	broken   error // an entry could not be read, so no later one may be applied
+}
+
+// An outcome is what Apply returns.
+type outcome struct {
+	coflow registry.Coflow
+	err    error
+}
+
+func newMachine(reconfigured func(), halt func(error)) *machine {
+	m := &machine{reconfigured: reconfigured, halt: halt, registry: registry.New()}
+	m.setup.Store(m.registry.Setup())
+	return m
+}
+
+// wallTime is what commands carry. Unlike a monotonic reading, it means the same to the next leader.
+func wallTime() coflow.Time { return coflow.Time(time.Now().UnixNano()) }
+
+func (m *machine) Apply(index uint64, entry []byte) any {
+	now, command, err := registry.Decode(entry)
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if err != nil && m.broken == nil {
+		m.broken = fmt.Errorf("log entry %d: %w", index, err)
+		m.halt(m.broken)
+	}
+	if m.broken != nil {
+		return outcome{err: m.broken}
+	}
+	m.registry.SkipTo(coflow.ID(index - index%idBlock))
+	c, err := m.registry.Apply(now, command)
+	m.publishSetup()
+	return outcome{c, err}
+}
+
+func (m *machine) publishSetup() {
+	if s := m.registry.Setup(); s != m.setup.Load() {
+		m.setup.Store(s)
+		m.reconfigured()
+	}
+}
+
+func (m *machine) Snapshot() func(io.Writer) error {
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	snapshot, broken := m.registry.Snapshot(), m.broken
+	return func(w io.Writer) error {
+		if broken != nil {
+			return broken
+		}
+		_, err := w.Write(snapshot.Encode())
+		return err
+	}
+}
+
+func (m *machine) Restore(from io.Reader) error {
+	data, err := io.ReadAll(from)
+	if err != nil {
+		return err
+	}
+	restored, err := registry.Restore(data)
+	if err != nil {
+		return err
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.registry = restored
+	m.publishSetup()
+	return nil
+}
+
+// read holds up the log for as long as look takes.
+func (m *machine) read(look func(*registry.Registry)) {
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	look(m.registry)
+}
+
+func (m *machine) observe(o registry.Observer) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.registry.Replay(o)
+}
+
+func (m *machine) stateOf(id coflow.ID) (s coflow.State) {
+	m.read(func(r *registry.Registry) { s = r.StateOf(id) })
+	return s
+}

@@ -1,0 +1,125 @@
+package coordinator
+
+import (
+	"context"
+	"crypto/tls"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/config"
+	"github.com/shufflefair/shufflefair/internal/registry"
+	"github.com/shufflefair/shufflefair/internal/trust"
+	"github.com/shufflefair/shufflefair/internal/wire"
+)
+
+// seed is a new cluster's first command. Tenants are numbered in the file's order, from 0.
+func seed(file *config.Cluster) registry.Configure {
+	stored := func(hashes []trust.TokenHash) (tokens []registry.TokenHash) {
+		for _, hash := range hashes {
+			tokens = append(tokens, hash)
+		}
+		return tokens
+	}
+	c := registry.Configure{
+		Settings: new(file.Settings.Core()),
+		Limits: &registry.Limits{
+			Active: file.Admission.MaxActive, TenantQueued: file.Admission.MaxQueued,
+			IdleFor: time.Duration(file.Admission.AbandonAfter), RetainFor: time.Duration(file.Admission.KeepEnded),
+		},
+		Admins: stored(file.AdminTokens),
+	}
+	for i, t := range file.Tenants {
+		c.Tenants = append(c.Tenants, registry.Tenant{
+			ID: coflow.Tenant(i), Name: t.Name, Weight: t.Weight, MaxActive: t.MaxActive, MaxQueued: t.MaxQueued, Tokens: stored(t.Tokens),
+		})
+	}
+	for _, h := range file.Hosts {
+		c.Hosts = append(c.Hosts, registry.Host{ID: h.Number, Name: h.Name, Address: h.Address, Capacity: coflow.Rate(h.Capacity)})
+	}
+	return c
+}
+
+// reconfigure makes durable the change that edit works out from the latest setup, and returns the setup that follows.
+func (t *term) reconfigure(ctx context.Context, edit func(*registry.Setup, *registry.Configure) error) (*registry.Setup, error) {
+	t.configuring.Lock()
+	defer t.configuring.Unlock()
+	if err := t.replica.Confirm(ctx); err != nil {
+		return nil, err
+	}
+	before := t.Setup()
+	change := registry.Configure{Revision: before.Revision}
+	if err := edit(before, &change); err != nil {
+		return nil, err
+	}
+	_, err := t.propose(ctx, change)
+	return t.Setup(), err
+}
+
+// identifyAgent lets in a host that this member has not heard of, since its log may be behind. The leader ignores the
+// reports of such a host.
+func (c *Coordinator) identifyAgent(state tls.ConnectionState) (coflow.Host, error) {
+	id, err := trust.Peer(state)
+	if err != nil {
+		return 0, err
+	}
+	if h, known := c.Setup().Host(id.Host); known && h.Name != id.Name {
+		return 0, fmt.Errorf("%w: number %d belongs to host %s, and not to %s", trust.ErrImpostor, id.Host, h.Name, id.Name)
+	}
+	return id.Host, nil
+}
+
+// takeHello notes a host that has moved. Its agent's word replaces the directory's.
+func (c *Coordinator) takeHello(id coflow.Host, hello wire.Hello) {
+	h, known := c.Setup().Host(id)
+	if !known {
+		c.log.Warn("ignoring an agent whose host is not in the cluster: have it join", "host", id)
+	} else if t := c.leading(); t != nil && hello.Address != h.Address && len(hello.Address) <= registry.MaxName && config.CheckAddress(hello.Address) == nil {
+		t.moved.Store(id, hello.Address)
+	}
+}
+
+// saveAddresses records in one entry all the hosts that have moved.
+func (t *term) saveAddresses() {
+	moved := map[coflow.Host]string{}
+	for id, address := range t.moved.Range {
+		moved[id.(coflow.Host)] = address.(string)
+	}
+	if len(moved) == 0 {
+		return
+	}
+	_, err := t.reconfigure(t.ctx, func(s *registry.Setup, change *registry.Configure) error {
+		for id, address := range moved {
+			if h, known := s.Host(id); known {
+				h.Address = address
+				change.Hosts = append(change.Hosts, h)
+			}
+		}
+		return nil
+	})
+	if err != nil && !transient(err) {
+		t.log.Warn("cannot save the addresses that agents announced", "error", err)
+	} else if err != nil {
+		return
+	}
+	for id, address := range moved {
+		t.moved.CompareAndDelete(id, address)
+	}
+}
+
+func (c *Coordinator) directory() wire.Directory {
+	s := c.Setup()
+	d := wire.Directory{RevokedTenants: s.FormerTenants}
+	for _, m := range c.node.Coordinators {
+		d.Members = append(d.Members, m.Agents)
+	}
+	for _, h := range s.Hosts {
+		d.Hosts = append(d.Hosts, wire.HostEntry{Host: h.ID, Name: h.Name, Address: h.Address, Drained: h.Draining})
+	}
+	for _, id := range s.FormerHosts {
+		d.Hosts = append(d.Hosts, wire.HostEntry{Host: id, Revoked: true})
+	}
+	slices.SortFunc(d.Hosts, func(a, b wire.HostEntry) int { return int(a.Host) - int(b.Host) })
+	return d
+}

@@ -1,0 +1,151 @@
+package coordinator
+
+import (
+	"cmp"
+	"context"
+	"net/http"
+	"sync"
+	"time"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/plan"
+	"github.com/shufflefair/shufflefair/internal/registry"
+	"github.com/shufflefair/shufflefair/internal/replica"
+	"github.com/shufflefair/shufflefair/internal/trust"
+	apiv1 "github.com/shufflefair/shufflefair/proto/shufflefair/v1"
+)
+
+// memberPatience is how long a status waits for another member to describe itself.
+const memberPatience = 500 * time.Millisecond
+
+func (s adminService) GetStatus(ctx context.Context, request *apiv1.GetStatusRequest) (*apiv1.GetStatusResponse, error) {
+	call := callOf(ctx)
+	if call.term != nil {
+		if err := s.replica.Confirm(ctx); err != nil {
+			return nil, err
+		}
+	}
+	return s.Status(ctx, call.by, request.Hosts), nil
+}
+
+func (s adminService) GetMember(context.Context, *apiv1.GetMemberRequest) (*apiv1.GetMemberResponse, error) {
+	return &apiv1.GetMemberResponse{Member: s.showSelf()}, nil
+}
+
+// Status describes the cluster as this member sees it, leaving out what the caller may not know.
+func (c *Coordinator) Status(ctx context.Context, by registry.Caller, listHosts bool) *apiv1.GetStatusResponse {
+	setup, self := c.Setup(), c.replica.Status()
+	status := &apiv1.GetStatusResponse{
+		Member: c.node.Self.Name, Leader: self.Leader, Term: self.Term, Epoch: setup.Epoch, Members: c.showMembers(ctx),
+		Settings: showSettings(setup.Settings), Limits: showLimits(setup.Enforced()), HostsKnown: uint32(len(setup.Hosts)),
+	}
+	for _, t := range setup.Tenants {
+		if by.Admin || t.ID == by.Tenant {
+			status.Tenants = append(status.Tenants, c.showTenant(setup, t))
+			status.Coflows = status.Tenants[0].Coflows
+		}
+	}
+	if by.Admin {
+		status.Coflows, status.AdminTokenIds = showCounts(c.Stats().Coflows), tokenIDs(setup.Admins)
+	}
+	views := c.hostViews()
+	for _, h := range setup.Hosts {
+		shown := showHost(h, views[h.ID])
+		if shown.Live {
+			status.HostsLive++
+		}
+		if shown.AtFloor {
+			status.HostsAtFloor++
+		}
+		if !by.Admin {
+			shown.Coflows = 0
+		}
+		if listHosts {
+			status.Hosts = append(status.Hosts, shown)
+		}
+	}
+	return status
+}
+
+func (c *Coordinator) showSelf() *apiv1.Member {
+	s := c.replica.Status()
+	return &apiv1.Member{Name: c.node.Self.Name, Address: c.node.Self.Raft, Role: s.Role, Applied: s.Applied, Problem: s.Problem}
+}
+
+// showMembers asks each member, since only it knows what keeps it from doing its part.
+func (c *Coordinator) showMembers(ctx context.Context) []*apiv1.Member {
+	ctx, cancel := context.WithTimeout(ctx, memberPatience)
+	defer cancel()
+	members := c.replica.Members()
+	shown := make([]*apiv1.Member, len(members))
+	var asking sync.WaitGroup
+	for i, m := range members {
+		asking.Go(func() { shown[i] = c.showMember(ctx, m) })
+	}
+	asking.Wait()
+	return shown
+}
+
+func (c *Coordinator) showMember(ctx context.Context, m replica.Member) *apiv1.Member {
+	if m.Name == c.node.Self.Name {
+		return c.showSelf()
+	}
+	peer := apiv1.NewAdminServiceClient(&http.Client{Transport: c.members}, "https://"+m.Address)
+	answer, err := peer.GetMember(ctx, &apiv1.GetMemberRequest{})
+	if err != nil {
+		return &apiv1.Member{Name: m.Name, Address: m.Address, Role: "unreachable", Problem: connect.CodeOf(err).String()}
+	}
+	return answer.Member
+}
+
+func (c *Coordinator) hostViews() map[coflow.Host]plan.HostView {
+	views := map[coflow.Host]plan.HostView{}
+	c.Inspect(func(p *plan.Planner, now coflow.Time) {
+		for _, view := range p.Hosts(now) {
+			views[view.Host] = view
+		}
+	})
+	return views
+}
+
+func showHost(h registry.Host, view plan.HostView) *apiv1.Host {
+	return &apiv1.Host{
+		Id: uint32(h.ID), Name: h.Name, Address: h.Address, Draining: h.Draining,
+		CapacityMbps: float64(cmp.Or(h.Capacity, view.Capacity) / coflow.Mbps),
+		Live:         view.Live, AtFloor: view.Live && view.Floor, Coflows: uint32(view.Coflows),
+	}
+}
+
+func (c *Coordinator) showTenant(s *registry.Setup, t registry.Tenant) *apiv1.Tenant {
+	active, queued := s.LimitsOf(t)
+	return &apiv1.Tenant{
+		Id: uint32(t.ID), Name: t.Name, Weight: t.Weight, MaxActive: uint32(active), MaxQueued: uint32(queued),
+		TokenIds: tokenIDs(t.Tokens), Coflows: showCounts(c.CountsOf(t.ID)),
+	}
+}
+
+func tokenIDs(tokens []registry.TokenHash) (ids []string) {
+	for _, t := range tokens {
+		ids = append(ids, trust.TokenHash(t).ID())
+	}
+	return ids
+}
+
+func showCounts(n registry.Counts) *apiv1.Counts {
+	return &apiv1.Counts{Queued: uint32(n.Queued), Active: uint32(n.Active), Ended: uint32(n.Ended)}
+}
+
+func showSettings(s coflow.Settings) *apiv1.Settings {
+	return &apiv1.Settings{Policy: new(s.Policy.String()), Slice: &s.Slice, Scale: &s.Scale, Lease: durationpb.New(s.Lease)}
+}
+
+func showLimits(l registry.Limits) *apiv1.Limits {
+	return &apiv1.Limits{
+		Active: new(uint32(l.Active)), TenantActive: new(uint32(l.TenantActive)), TenantQueued: new(uint32(l.TenantQueued)),
+		Retained: new(uint32(l.Retained)),
+		QueueFor: durationpb.New(l.QueueFor), IdleFor: durationpb.New(l.IdleFor), RetainFor: durationpb.New(l.RetainFor),
+	}
+}

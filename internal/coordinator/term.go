@@ -1,0 +1,291 @@
+package coordinator
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/shufflefair/shufflefair/internal/clock"
+	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/plan"
+	"github.com/shufflefair/shufflefair/internal/registry"
+	"github.com/shufflefair/shufflefair/internal/wire"
+)
+
+const (
+	// hostTimeout outlasts a restart or an upgrade of an agent, though not of its machine.
+	hostTimeout = 30 * time.Second
+	// choresPeriod paces the work that nobody waits for.
+	choresPeriod = 250 * time.Millisecond
+	retryPause   = 50 * time.Millisecond
+
+	// Bounds on the leader's own proposals in flight. A slow disk fills them, and then the planner keeps its news.
+	maxEndings     = 4096
+	maxCheckpoints = 32
+)
+
+// A term is everything that exists only while this member leads.
+type term struct {
+	*Coordinator
+	ctx     context.Context
+	number  uint64
+	workers sync.WaitGroup
+
+	planning sync.Mutex
+	planner  *plan.Planner // nil once the term is over
+	spare    []news
+	endings  chan struct{} // holds a token for each proposal in flight
+
+	// The registry leaves news here rather than wait for a plan to finish. Whoever takes the planner passes it on
+	// first, so a coflow is always admitted before a report that mentions it.
+	inboxLock sync.Mutex
+	inbox     []news
+	urgent    chan struct{}
+
+	waiters     waiters
+	configuring sync.Mutex // one change of the setup at a time
+	moved       sync.Map   // coflow.Host to the address that its agent has announced, until that is saved
+}
+
+type news func(*plan.Planner, coflow.Time)
+
+// lead runs one term.
+func (c *Coordinator) lead(ctx context.Context, number uint64) {
+	<-c.opened
+	t := &term{Coordinator: c, ctx: ctx, number: number, endings: make(chan struct{}, maxEndings), urgent: make(chan struct{}, 1)}
+	for c.Setup().Revision == 0 {
+		if _, err := t.propose(ctx, seed(c.node.Cluster)); err != nil && ctx.Err() == nil {
+			c.log.Warn("cannot seed the cluster from its configuration", "error", err)
+			pause(ctx, time.Second)
+		}
+		if ctx.Err() != nil {
+			return
+		}
+	}
+	epoch := c.Setup().Epoch
+	t.planner = plan.New(clock.Now(), plan.Config{Epoch: epoch, Term: number, HostTimeout: hostTimeout, StateOf: c.machine.stateOf})
+	c.machine.observe(t)
+	c.install(t)
+	c.uplink.Lead(epoch, number)
+	c.log.Info("leading", "term", number)
+
+	t.workers.Go(t.checkpoint)
+	t.workers.Go(t.chores)
+	t.plan()
+
+	c.uplink.Follow()
+	c.install(nil)
+	c.machine.observe(nil)
+	t.planning.Lock()
+	t.planner = nil
+	t.planning.Unlock()
+	t.workers.Wait()
+	c.log.Info("no longer leading", "term", number)
+}
+
+// propose makes a command durable, and returns what the registry made of it.
+func (t *term) propose(ctx context.Context, command registry.Command) (registry.Coflow, error) {
+	result, err := t.replica.Propose(ctx, registry.Encode(wallTime(), command))
+	if err != nil {
+		return registry.Coflow{}, err
+	}
+	return result.(outcome).coflow, result.(outcome).err
+}
+
+// Configure, Admit, Seal and End make a term the registry's observer.
+
+func (t *term) Configure(c plan.Cluster) {
+	t.post(func(p *plan.Planner, now coflow.Time) { p.Configure(now, c) })
+}
+
+func (t *term) Admit(a plan.Admission) {
+	t.post(func(p *plan.Planner, now coflow.Time) { p.Admit(now, a) })
+	t.waiters.wake(a.Ticket.Coflow)
+}
+
+func (t *term) Seal(id coflow.ID, s coflow.Seal) {
+	t.post(func(p *plan.Planner, now coflow.Time) { p.Seal(now, id, s) })
+	select { // its flows may all be acknowledged already
+	case t.urgent <- struct{}{}:
+	default:
+	}
+}
+
+func (t *term) End(id coflow.ID, s coflow.State) {
+	t.waiters.wake(id)
+	t.post(func(p *plan.Planner, now coflow.Time) { p.End(now, id, s) })
+	t.counts.ended[s].Add(1)
+}
+
+func (t *term) post(n news) {
+	t.inboxLock.Lock()
+	defer t.inboxLock.Unlock()
+	t.inbox = append(t.inbox, n)
+}
+
+// withPlanner brings the planner up to date, lends it to use, and proposes any endings that came of it.
+func (t *term) withPlanner(use news) {
+	t.planning.Lock()
+	defer t.planning.Unlock()
+	if t.planner == nil {
+		return
+	}
+	t.inboxLock.Lock()
+	inbox := t.inbox
+	t.inbox = t.spare
+	t.inboxLock.Unlock()
+	now := clock.Now()
+	for _, n := range inbox {
+		n(t.planner, now)
+	}
+	clear(inbox)
+	t.spare = inbox[:0]
+	t.proposeEndings()
+	use(t.planner, now)
+	t.proposeEndings()
+}
+
+// proposeEndings may lose some: the planner repeats an ending that does not become durable.
+func (t *term) proposeEndings() {
+	if len(t.endings) == maxEndings {
+		return
+	}
+	endings := t.planner.Endings()
+	if len(endings) == 0 {
+		return
+	}
+	entry, began := registry.Encode(wallTime(), registry.End(endings)), time.Now()
+	t.endings <- struct{}{}
+	t.workers.Go(func() {
+		if _, err := t.replica.Propose(t.ctx, entry); err == nil {
+			t.options.Timed(Ending, time.Since(began))
+		}
+		<-t.endings
+	})
+}
+
+func (c *Coordinator) takeReports(reports []*wire.Report) {
+	t := c.leading()
+	if t == nil {
+		return
+	}
+	t.withPlanner(func(p *plan.Planner, now coflow.Time) {
+		setup := c.Setup()
+		for _, r := range reports {
+			if _, known := setup.Host(r.Host); known {
+				p.Report(now, r)
+			}
+		}
+	})
+}
+
+// plan sends leases until the term ends.
+func (t *term) plan() {
+	tick := time.NewTicker(plan.Period)
+	defer tick.Stop()
+	for {
+		select {
+		case <-tick.C:
+			t.withPlanner(func(p *plan.Planner, now coflow.Time) {
+				p.Plan(now, t.leaseSender())
+				t.options.Timed(Planning, clock.Now()-now)
+			})
+		case <-t.urgent:
+			t.withPlanner(func(*plan.Planner, coflow.Time) {})
+		case <-t.ctx.Done():
+			return
+		}
+	}
+}
+
+func (t *term) leaseSender() func(*wire.Lease) {
+	var lag time.Duration
+	if t.options.PlannerLag != nil {
+		lag = t.options.PlannerLag()
+	}
+	if lag == 0 {
+		return t.uplink.Send
+	}
+	return func(l *wire.Lease) {
+		if late := new(wire.Lease); late.Decode(l.Append(nil)) == nil {
+			time.AfterFunc(lag, func() { t.uplink.Send(late) })
+		}
+	}
+}
+
+// checkpoint saves attained service. Proposals overlap, so a slow disk delays each by one write and not by a queue of
+// them; they merge in any order. Each holds only what has changed, so it is repeated until it is durable.
+func (t *term) checkpoint() {
+	inFlight := make(chan struct{}, maxCheckpoints)
+	for pause(t.ctx, plan.CheckpointPeriod) {
+		if len(inFlight) == maxCheckpoints {
+			continue
+		}
+		var progress registry.Checkpoint
+		t.withPlanner(func(p *plan.Planner, now coflow.Time) { progress = p.Checkpoint(now) })
+		if len(progress) == 0 {
+			continue
+		}
+		entry, began := registry.Encode(wallTime(), progress), time.Now()
+		inFlight <- struct{}{}
+		t.workers.Go(func() {
+			for {
+				if _, err := t.replica.Propose(t.ctx, entry); err == nil {
+					t.options.Timed(Checkpointing, time.Since(began))
+					break
+				} else if !pause(t.ctx, retryPause) {
+					break
+				}
+			}
+			<-inFlight
+		})
+	}
+}
+
+func (t *term) chores() {
+	for pause(t.ctx, choresPeriod) {
+		var due bool
+		t.machine.read(func(r *registry.Registry) { due = r.Due(wallTime()) })
+		if due {
+			_, _ = t.propose(t.ctx, registry.Expire{}) // if it fails, it is due again
+		}
+		t.saveAddresses()
+	}
+}
+
+// pause waits for d, and reports whether ctx is still live.
+func pause(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-time.After(d):
+	case <-ctx.Done():
+	}
+	return ctx.Err() == nil
+}
+
+// waiters wakes the calls that wait for a coflow to change.
+type waiters struct {
+	mu      sync.Mutex
+	changes map[coflow.ID]chan struct{} // only of unfinished coflows, so admission bounds it
+}
+
+// next returns a channel that closes when the coflow is admitted or ends. Call it under the registry's lock.
+func (w *waiters) next(id coflow.ID) <-chan struct{} {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.changes == nil {
+		w.changes = map[coflow.ID]chan struct{}{}
+	}
+	if w.changes[id] == nil {
+		w.changes[id] = make(chan struct{})
+	}
+	return w.changes[id]
+}
+
+func (w *waiters) wake(id coflow.ID) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if changed := w.changes[id]; changed != nil {
+		close(changed)
+		delete(w.changes, id)
+	}
+}
