@@ -112,10 +112,11 @@ func (c *Coordinator) hostViews() map[coflow.Host]plan.HostView {
 }
 
 func showHost(h registry.Host, view plan.HostView) *apiv1.Host {
+	live := view.Contact && view.Silent < time.Second // several heartbeats
 	return &apiv1.Host{
 		Id: uint32(h.ID), Name: h.Name, Address: h.Address, Draining: h.Draining,
 		CapacityMbps: float64(cmp.Or(h.Capacity, view.Capacity) / coflow.Mbps),
-		Live:         view.Live, AtFloor: view.Live && view.Floor, Coflows: uint32(view.Coflows),
+		Live:         live, AtFloor: live && view.Floor, Coflows: uint32(view.Coflows),
 	}
 }
 

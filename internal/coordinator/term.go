@@ -170,11 +170,8 @@ func (c *Coordinator) takeReports(reports []*wire.Report) {
 		return
 	}
 	t.withPlanner(func(p *plan.Planner, now coflow.Time) {
-		setup := c.Setup()
 		for _, r := range reports {
-			if _, known := setup.Host(r.Host); known {
-				p.Report(now, r)
-			}
+			p.Report(now, r)
 		}
 	})
 }
