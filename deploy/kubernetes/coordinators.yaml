@@ -79,14 +79,14 @@ spec:
             - --config=/config/shufflefair.toml
             - --credentials=/var/lib/shufflefair
             - --data-dir=/var/lib/shufflefair/data
-            - --listen-metrics=:7404
+            - --listen-metrics=:7406
             - --insecure-listen
             - --log-format=json
           ports:
             - {name: api, containerPort: 7400}
             - {name: raft, containerPort: 7401}
             - {name: agents, containerPort: 7402}
-            - {name: metrics, containerPort: 7404}
+            - {name: metrics, containerPort: 7406}
           readinessProbe:
             httpGet: {path: /readyz, port: metrics}
             periodSeconds: 2

@@ -3,7 +3,7 @@ package registry
 import (
 	"cmp"
 	"fmt"
-	"net"
+	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -217,12 +217,14 @@ func (t Tenant) validate() error {
 	return nil
 }
 
+var hostAndPort = regexp.MustCompile(`^([^:\[\] ]+|\[[^\[\] ]+\]):[1-9][0-9]{0,4}$`)
+
 func (h Host) validate() error {
 	if h.Capacity != 0 && !(h.Capacity >= coflow.Mbps/100 && h.Capacity <= 1e7*coflow.Mbps) {
 		return fmt.Errorf("its capacity is %g Mbps: set it between 0.01 and 10000000, or to 0 for the agent's own",
 			float64(h.Capacity/coflow.Mbps))
 	}
-	if _, _, err := net.SplitHostPort(h.Address); h.Address != "" && (err != nil || !validName(h.Address)) {
+	if h.Address != "" && !(hostAndPort.MatchString(h.Address) && validName(h.Address)) {
 		return fmt.Errorf("its address is %q: give it as host:port", h.Address)
 	}
 	return nil
