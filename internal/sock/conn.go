@@ -33,6 +33,8 @@ type Conn struct {
 	mu       sync.Mutex
 	idle     sync.Cond // writing has become false
 	queue    rope.Rope
+	queued   int64 // bytes, ever
+	written  int64
 	inFlight int  // bytes taken from queue and not yet written
 	writing  bool // some goroutine owns what follows
 	failed   bool
@@ -62,7 +64,9 @@ func (c *Conn) Queue(header []byte, payload *rope.Rope) (waiting int) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.queue.Append(header)
+	c.queued += int64(len(header))
 	if payload != nil {
+		c.queued += int64(payload.Len())
 		payload.MoveTo(&c.queue)
 	}
 	if c.failed {
@@ -113,6 +117,7 @@ func (c *Conn) writeBatch(block bool) {
 		c.err = err
 	}
 	c.mu.Lock()
+	c.written += int64(c.inFlight - c.batch.Len())
 	// The socket stays open after a failure, since the peer's last words may still be unread.
 	if c.err != nil {
 		c.failed = true
@@ -150,6 +155,13 @@ func (c *Conn) writeThrough() error {
 		_, _ = w.Write(p) // Flush repeats the error
 	}
 	return w.Flush()
+}
+
+// Counts returns how many bytes have been queued so far, and how many of them may have reached the peer.
+func (c *Conn) Counts() (queued, written int64) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.queued, c.written + int64(c.inFlight)
 }
 
 // Wait returns once all that was flushed has been written, or never can be.

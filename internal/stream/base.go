@@ -29,6 +29,8 @@ type base struct {
 	mu        sync.Mutex
 	changed   sync.Cond
 	conn      *sock.Conn // on which the stream was last started. What goes to a broken one is said again on the next
+	how       wire.Start // it was started there
+	startedAt int64      // among conn's bytes
 	queued    bool       // conn needs a Flush
 	unwatch   func() bool
 	bytes     rope.Rope // a writer's unacknowledged ones, or a reader's unread ones
@@ -57,9 +59,16 @@ func (b *base) abort(err error) {
 	b.session.forget(b.number)
 }
 
-func (b *base) start(e endpoint, how wire.Start) {
-	if !b.over {
-		e.start(how)
+// startOn introduces the stream on conn, which may be nil. It counts as resumed only if an agent may have heard of it.
+func (b *base) startOn(conn *sock.Conn, e endpoint) {
+	if b.conn != nil {
+		if _, written := b.conn.Counts(); written > b.startedAt {
+			b.how = wire.Resumed
+		}
+	}
+	if b.conn = conn; conn != nil && !b.over {
+		b.startedAt, _ = conn.Counts()
+		e.start(b.how)
 	}
 }
 

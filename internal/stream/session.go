@@ -119,10 +119,11 @@ func (s *Session) open(ctx context.Context, e endpoint, flow Flow, how wire.Star
 	s.streams[s.last] = e
 	b := e.common()
 	b.mu.Lock()
-	b.session, b.number, b.flow, b.conn, b.changed.L = s, s.last, flow, s.conn, &b.mu
+	b.session, b.number, b.flow, b.how, b.changed.L = s, s.last, flow, how, &b.mu
+	conn := s.conn
 	s.mu.Unlock()
 	b.unwatch = context.AfterFunc(ctx, func() { b.abort(context.Cause(ctx)) })
-	b.start(e, how)
+	b.startOn(conn, e)
 	b.unlock()
 	return nil
 }
@@ -218,8 +219,7 @@ func (s *Session) resume(conn *sock.Conn) {
 			if _, is := e.(*Listener); is == listeners {
 				b := e.common()
 				b.mu.Lock()
-				b.conn = conn
-				b.start(e, wire.Resumed)
+				b.startOn(conn, e)
 				b.mu.Unlock()
 			}
 		}

@@ -1,0 +1,278 @@
+package agent
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net"
+	"os"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/config"
+	"github.com/shufflefair/shufflefair/internal/rope"
+	"github.com/shufflefair/shufflefair/internal/sock"
+	"github.com/shufflefair/shufflefair/internal/stream"
+	"github.com/shufflefair/shufflefair/internal/trust/trusttest"
+	"github.com/shufflefair/shufflefair/internal/wire"
+)
+
+func TestFlowsResumeThroughRestartsAndBrokenLinks(t *testing.T) {
+	for _, encrypt := range []bool{false, true} {
+		t.Run(fmt.Sprint("encrypt=", encrypt), func(t *testing.T) {
+			const hosts, faults = 3, 60
+			b := newTestbed(t, hosts, func(c *config.Cluster) { c.EncryptPayload = encrypt })
+			clients := []*stream.Session{b.client(0), b.client(1), b.client(2)}
+			var ids atomic.Int64
+			var calm atomic.Bool
+			var load sync.WaitGroup
+			for range 12 {
+				load.Go(func() {
+					for !calm.Load() && !t.Failed() {
+						to := rand.N(hosts)
+						b.transfer(clients[rand.N(hosts)], clients[to], fmt.Sprint("h", to), int(ids.Add(1)), rand.N(1<<rand.N(24)))
+					}
+				})
+			}
+			for range faults {
+				time.Sleep(rand.N(80 * time.Millisecond))
+				if victim := rand.N(hosts + 1); victim < hosts {
+					b.restart(victim)
+				} else {
+					b.breakLinks()
+				}
+			}
+			calm.Store(true)
+			load.Wait()
+			t.Logf("%d flows", ids.Load())
+			b.checkEmpty()
+		})
+	}
+}
+
+func TestConfirmationOutlivesTheReceivingAgent(t *testing.T) {
+	for _, when := range []string{"before it stops", "while it is down", "after it is back"} {
+		t.Run(when, func(t *testing.T) {
+			b := newTestbed(t, 2)
+			w, r := b.writer(b.client(0), 0, "h1"), must(b.client(1).Receive(b.ctx, b.flow(0), true))
+			sent := inBackground(func() error { return send(w, 1000) })
+			b.expect(verify(r, 1000), nil)
+			b.agents[0].Close() // so the sender cannot hear of it from this agent
+			confirm := func() error { return r.Confirm(b.ctx) }
+			switch when {
+			case "before it stops":
+				b.expect(confirm(), nil)
+				b.restart(1)
+			case "while it is down":
+				b.agents[1].Close()
+				confirm = inBackground(confirm)
+				b.start(1)
+			default:
+				b.restart(1)
+				b.eventually("the reader came back", func() bool { return b.agents[1].Stats().Core.Flows[coflow.Ingress] == 1 })
+				confirm = inBackground(confirm)
+			}
+			b.start(0)
+			b.expect(errors.Join(sent(), confirm()), nil)
+		})
+	}
+}
+
+func TestDamagedFrameBreaksOnlyItsLink(t *testing.T) {
+	b := newTestbed(t, 2)
+	const damageAt = 1_500_000
+	b.intercept(1, func(offset int, p []byte) {
+		if offset <= damageAt && damageAt < offset+len(p) {
+			p[damageAt-offset] ^= 0x10
+		}
+	})
+	b.transfer(b.client(0), b.client(1), "h1", 0, 4*damageAt)
+	if bad := b.agents[1].Stats().BadFrames; bad < 3 {
+		t.Errorf("%d bad frames were noticed, want one for each link", bad)
+	}
+}
+
+func TestRefusalsAreSpecificAndHarmNoOtherFlow(t *testing.T) {
+	b := newTestbed(t, 3)
+	from, to := b.client(0), b.client(1)
+	w, r := b.writer(from, 0, "h1"), b.reader(to, 0)
+	b.transfer(from, to, "h1", 1, 10)
+	sendErr := func(flow stream.Flow, to string) error {
+		return send(must(from.Send(b.ctx, flow, to, "")), 10)
+	}
+	receiveErr := func(flow stream.Flow) error { return verify(must(to.Receive(b.ctx, flow, false)), 10) }
+
+	forged := trusttest.New(t).Ticket(coflow.Ticket{Coflow: 1, Weight: 1})
+	for _, ticket := range []string{"", "nonsense", b.ticket[:100], forged} {
+		b.expect(sendErr(stream.Flow{Ticket: ticket, ID: 2}, "h1"), wire.Denied)
+		b.expect(receiveErr(stream.Flow{Ticket: ticket}), wire.Denied)
+	}
+	b.expect(sendErr(b.flow(2), "nowhere"), wire.UnknownHost)
+	b.expect(sendErr(stream.Flow{Ticket: b.ticket, ID: coflow.FirstTunnelFlow}, "h1"), wire.Violation)
+	for _, openOrFinished := range []stream.Flow{b.flow(0), b.flow(1)} {
+		b.expect(sendErr(openOrFinished, "h1"), wire.Duplicate)
+		b.expect(receiveErr(openOrFinished), wire.Duplicate)
+	}
+	if err := send(b.writer(b.client(2), 0, "h1"), 10); err == nil {
+		t.Error("a second host sent the same flow")
+	}
+	b.restart(0)
+	b.expect(sendErr(b.flow(1), "h1"), wire.Duplicate)
+
+	// The same ID under another tenant's ticket is another flow.
+	stranger := must(to.Receive(b.ctx, stream.Flow{Ticket: b.trust.Ticket(coflow.Ticket{Coflow: 2, Tenant: 1, Weight: 1})}, false))
+	stranger.Abort("not mine")
+
+	sent := inBackground(func() error { return send(w, 100_000) })
+	b.expect(errors.Join(verify(r, 100_000), sent()), nil)
+}
+
+func (b *testbed) publish(edit func(*wire.Directory)) {
+	var d wire.Directory
+	for _, n := range b.nodes {
+		d.Hosts = append(d.Hosts, wire.HostEntry{Host: n.Self.Number, Name: n.Self.Name, Address: n.Self.Address})
+	}
+	edit(&d)
+	for _, a := range b.agents {
+		a.takeDirectory(d)
+	}
+}
+
+func TestDrainedHostFinishesItsFlowsAndTakesNoMore(t *testing.T) {
+	b := newTestbed(t, 2)
+	from, to := b.client(0), b.client(1)
+	w, r := b.writer(from, 0, "h1"), b.reader(to, 0)
+	b.transfer(from, to, "h1", 1, 10)
+	b.publish(func(d *wire.Directory) { d.Hosts[1].Drained = true })
+	b.restart(0) // it must remember
+	b.restart(1)
+	b.expect(b.writer(from, 2, "h1").Close(), wire.Draining)
+	b.expect(b.writer(to, 3, "h0").Close(), wire.Draining)
+	b.expect(verify(b.reader(to, 4), 0), wire.Draining)
+	sent := inBackground(func() error { return send(w, 100_000) })
+	b.expect(errors.Join(verify(r, 100_000), sent()), nil)
+}
+
+func TestRevokedHostsAndTenantsAreRefused(t *testing.T) {
+	b := newTestbed(t, 2)
+	b.publish(func(d *wire.Directory) { d.Hosts[0].Revoked, d.RevokedTenants = true, []coflow.Tenant{7} })
+	revoked := stream.Flow{Ticket: b.trust.Ticket(coflow.Ticket{Coflow: 2, Tenant: 7, Weight: 1})}
+	b.expect(must(b.client(1).Send(b.ctx, revoked, "h1", "")).Close(), wire.Denied)
+	b.writer(b.client(0), 0, "h1")
+	b.eventually("the link was refused", func() bool { return b.agents[1].Stats().PeersRefused > 0 })
+	if s := b.agents[1].Stats(); s.FramesReceived > 0 {
+		t.Error("a revoked host was heard")
+	}
+}
+
+func TestLinkReachesOnlyTheHostThatWasMeant(t *testing.T) {
+	b := newTestbed(t, 3)
+	b.detour[b.nodes[1].Self.Address] = b.nodes[2].Self.Address
+	b.writer(b.client(0), 0, "h1")
+	b.eventually("the wrong host was refused", func() bool { return b.agents[0].Stats().PeersRefused > 0 })
+
+	b.agents[1].Close()
+	b.nodes[1].Trust = trusttest.New(t).Agent(1)
+	b.start(1)
+	if _, err := b.agents[1].call(wire.HostEntry{Host: 2, Address: b.nodes[2].Self.Address}); err == nil {
+		t.Error("an agent of another cluster got a link")
+	}
+	if s := b.agents[2].Stats(); s.LinksOpened > 0 {
+		t.Error("a link was opened")
+	}
+}
+
+func TestGarbageClosesOnlyItsConnection(t *testing.T) {
+	b := newTestbed(t, 2)
+	garbage := []byte(strings.Repeat("GET / HTTP/1.1\r\n", 20))
+	peer := must(net.Dial("tcp", b.nodes[1].Self.Address))
+	defer peer.Close()
+	must(peer.Write(garbage))
+	_, _ = io.ReadAll(peer)
+
+	job := must(sock.Local(must(stream.Unix(b.nodes[1].Paths.Socket)())))
+	defer job.Close()
+	job.Queue(garbage, nil)
+	job.Flush()
+	var m wire.Local
+	if err := m.ReadFrame(job, new(rope.Rope)); err != nil || m.Cause != wire.Violation || !strings.Contains(m.Text, "version") {
+		t.Errorf("the answer to garbage was %+v, %v", m, err)
+	}
+	b.transfer(b.client(0), b.client(1), "h1", 0, 1000)
+}
+
+func TestRandomRequestsLeaveNothingBehind(t *testing.T) {
+	b := newTestbed(t, 2)
+	offset := func() coflow.Bytes { return []coflow.Bytes{0, 0, 0, 1, 100, 70_000, 1 << 59}[rand.N(7)] }
+	for round := range 300 {
+		job := must(sock.Local(must(stream.Unix(b.nodes[0].Paths.Socket)())))
+		for range 20 {
+			m := wire.Local{
+				Op: wire.Op(1 + rand.N(int(wire.OpAbort))), Start: wire.Start(rand.N(3)), Stream: rand.Uint64N(30), Ticket: b.ticket,
+				Key: coflow.FlowKey{Flow: coflow.FlowID(round*3 + rand.N(3))}, Peer: "h0", Offset: offset(), Bytes: offset(),
+			}
+			var payload rope.Rope
+			if m.Op == wire.OpData {
+				payload.Append(make([]byte, rand.N(100_000)))
+			}
+			job.Queue(m.AppendFrame(nil, &payload), &payload)
+			job.Flush()
+		}
+		job.Wait()
+		job.Close()
+	}
+	b.transfer(b.client(0), b.client(1), "h1", 1000, 1000)
+	b.eventually("the sessions ended", func() bool { return b.agents[0].Stats().Clients == 1 })
+	b.checkEmpty()
+}
+
+func TestStartSaysWhatIsInTheWay(t *testing.T) {
+	b := newTestbed(t, 2)
+	refused := func(want string, edit func(*config.Node[config.Host])) {
+		t.Helper()
+		node, cluster := *b.nodes[1], *b.nodes[1].Cluster
+		node.Cluster = &cluster
+		edit(&node)
+		if _, err := Start(&node, Options{}); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("got %v, want a mention of %q", err, want)
+		}
+	}
+	b.publish(func(*wire.Directory) {})
+	b.agents[1].Close()
+	refused("--listen", func(n *config.Node[config.Host]) { n.Self.Listen = b.nodes[0].Self.Listen })
+	refused("another agent", func(n *config.Node[config.Host]) { n.Paths.Socket = b.nodes[0].Paths.Socket })
+	refused("shorter", func(n *config.Node[config.Host]) { n.Paths.Socket += strings.Repeat("x", 100) })
+	refused("--data-dir", func(n *config.Node[config.Host]) { n.Name = "another" })
+
+	b.expect(os.WriteFile(b.agents[1].statePath(), []byte("{half"), 0o600), nil)
+	b.start(1)
+	_, err := stream.NewSession(stream.Unix(b.nodes[0].Paths.Socket+".not")).Send(b.ctx, b.flow(0), "h1", "")
+	b.expect(err, wire.AgentLost)
+}
+
+func TestLinksAreWarmedAndIdleOnesClosed(t *testing.T) {
+	b := newTestbed(t, 4)
+	b.agents[0].Close()
+	a := must(Start(b.nodes[0], Options{WarmLinks: 2}))
+	b.agents[0] = a
+	links := func() int { return a.Stats().Links[coflow.Egress] }
+	b.eventually("two links were warm", func() bool { return links() == 2 })
+	b.transfer(b.client(0), b.client(3), "h3", 0, 10)
+	if links() != 3 {
+		t.Fatalf("%d links, want 3", links())
+	}
+	a.mu.Lock()
+	for _, l := range a.links[coflow.Egress] {
+		l.used -= 2 * idleLinkLife
+	}
+	a.mu.Unlock()
+	b.eventually("the idle link was closed", func() bool { return links() == 2 })
+	if opened := a.Stats().LinksOpened; opened != 3 {
+		t.Errorf("%d links were opened, so a warm one was closed", opened)
+	}
+}

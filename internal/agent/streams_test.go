@@ -1,0 +1,239 @@
+package agent
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/config"
+	"github.com/shufflefair/shufflefair/internal/sock"
+	"github.com/shufflefair/shufflefair/internal/stream"
+	"github.com/shufflefair/shufflefair/internal/wire"
+)
+
+func TestFlowsOfAllSizesArriveWhole(t *testing.T) {
+	for _, encrypt := range []bool{false, true} {
+		t.Run(fmt.Sprint("encrypt=", encrypt), func(t *testing.T) {
+			b := newTestbed(t, 2, func(c *config.Cluster) { c.EncryptPayload = encrypt })
+			from, to := b.client(0), b.client(1)
+			var flows sync.WaitGroup
+			window := int(wire.FirstWindow)
+			for id, size := range []int{0, 1, 1000, window - 1, window, window + 1, 1 << 20, 9_000_001} {
+				flows.Go(func() { b.transfer(from, to, "h1", id, size) })
+			}
+			flows.Go(func() { b.transfer(from, from, "h0", 100, 500_000) })
+			flows.Wait()
+			b.checkEmpty()
+		})
+	}
+}
+
+func TestPayloadIsHiddenIfEitherEndAsks(t *testing.T) {
+	secret := []byte(strings.Repeat("top secret ", 100))
+	for asker, wantSeen := range map[int]bool{-1: true, 0: false, 1: false} {
+		b := newTestbed(t, 2)
+		if asker >= 0 {
+			b.agents[asker].Close()
+			b.nodes[asker].EncryptPayload = true
+			b.start(asker)
+		}
+		var seen atomic.Bool
+		b.intercept(1, func(_ int, p []byte) { seen.CompareAndSwap(false, bytes.Contains(p, secret[:22])) })
+		w := b.writer(b.client(0), 0, "h1")
+		must(w.Write(secret))
+		closed := inBackground(w.Close)
+		if got := must(io.ReadAll(b.reader(b.client(1), 0))); !bytes.Equal(got, secret) || closed() != nil || seen.Load() != wantSeen {
+			t.Errorf("with host %d asking: %d bytes arrived, and seen on the wire is %v", asker, len(got), seen.Load())
+		}
+	}
+}
+
+func TestCloseWaitsForTheApplication(t *testing.T) {
+	b := newTestbed(t, 2)
+	from, to := b.client(0), b.client(1)
+	w, r := b.writer(from, 0, "h1"), must(to.Receive(b.ctx, b.flow(0), true))
+	b.expect(write(w, 1000), nil)
+	if r.Confirm(b.ctx) == nil {
+		t.Error("a flow was confirmed before its end")
+	}
+	var acknowledged atomic.Bool
+	closed := inBackground(func() error { defer acknowledged.Store(true); return w.Close() })
+	b.expect(verify(r, 1000), nil)
+	b.transfer(from, to, "h1", 1, 1000) // an acknowledgement would have come before this one's
+	if acknowledged.Load() {
+		t.Fatal("Close returned before Confirm")
+	}
+	b.expect(errors.Join(r.Confirm(b.ctx), closed()), nil)
+	if ready, acked := w.Progress(); ready != 1000 || acked != 1000 {
+		t.Errorf("progress is %d and %d, want 1000 for both", ready, acked)
+	}
+}
+
+func TestFlushWaitsUntilTheBytesHaveLeft(t *testing.T) {
+	b := newTestbed(t, 2)
+	w, r := b.writer(b.client(0), 0, "h1"), b.reader(b.client(1), 0)
+	read := inBackground(func() error { return verify(r, 0) })
+	b.expect(errors.Join(write(w, 3_000_000), w.Flush()), nil)
+	if moved := b.agents[0].Stats().Core.Moved[coflow.Egress]; moved != 3_000_000 {
+		t.Errorf("%d bytes had left", moved)
+	}
+	w.Abort("a retry")
+	b.expect(read(), wire.Aborted)
+}
+
+func TestEveryWayToGiveUpIsAnErrorAtBothEnds(t *testing.T) {
+	type ends struct {
+		from, to *stream.Session
+		w        *stream.Writer
+		r        *stream.Reader
+		cancel   context.CancelFunc
+	}
+	for name, giveUp := range map[string]func(ends){
+		"writer aborts":        func(e ends) { e.w.Abort("no more") },
+		"reader aborts":        func(e ends) { e.r.Abort("no more") },
+		"reader closes early":  func(e ends) { e.r.Close() },
+		"context ends":         func(e ends) { e.cancel() },
+		"writer's client dies": func(e ends) { e.from.Close() },
+		"reader's client dies": func(e ends) { e.to.Close() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			b := newTestbed(t, 2)
+			ctx, cancel := context.WithCancel(b.ctx)
+			defer cancel()
+			e := ends{from: b.client(0), to: b.client(1), cancel: cancel}
+			e.w, e.r = must(e.from.Send(ctx, b.flow(0), "h1", "")), b.reader(e.to, 0)
+			must(e.w.Write([]byte("half")))
+			must(io.ReadFull(e.r, make([]byte, 4)))
+			giveUp(e)
+			_, readErr := io.ReadAll(e.r)
+			if closeErr := e.w.Close(); readErr == nil || closeErr == nil || !errors.Is(errors.Join(readErr, closeErr), wire.Aborted) {
+				t.Errorf("the reader got %v and the writer %v", readErr, closeErr)
+			}
+			b.checkEmpty()
+		})
+	}
+}
+
+func TestSlowReaderHoldsBackOnlyItsOwnFlow(t *testing.T) {
+	b := newTestbed(t, 2)
+	from, to := b.client(0), b.client(1)
+	const size = 20_000_000
+	w, r := b.writer(from, 0, "h1"), b.reader(to, 0)
+	sent := inBackground(func() error { return send(w, size) })
+	b.transfer(from, to, "h1", 1, size)
+	if ready, _ := w.Progress(); ready > size/2 {
+		t.Errorf("%d bytes were taken from a writer whose reader reads nothing", ready)
+	}
+	b.expect(errors.Join(verify(r, size), sent()), nil)
+}
+
+func TestManyWaitingFlowsStayWithinTheBudget(t *testing.T) {
+	b := newTestbed(t, 2)
+	from, to := b.client(0), b.client(1)
+	const flows, size = 600, 300_000 // nearly four times the budget
+	var writers sync.WaitGroup
+	for id := range flows {
+		w := b.writer(from, id, "h1")
+		writers.Go(func() { b.expect(send(w, size), nil) })
+	}
+	b.transfer(from, to, "h1", flows, 5_000_000)
+	b.eventually("windows were reclaimed", func() bool {
+		b.transfer(from, to, "h1", flows+1+int(b.agents[0].Stats().FlowsDone[coflow.Egress]), 100_000)
+		return b.agents[0].Stats().WindowsReclaimed > 0
+	})
+	if reserved := b.agents[0].Stats().Reserved; reserved > stockBudget+flows*leastWindow {
+		t.Errorf("%d bytes are reserved", reserved)
+	}
+	for id := range flows {
+		writers.Go(func() { b.expect(verify(b.reader(to, id), size), nil) })
+	}
+	writers.Wait()
+	b.checkEmpty()
+}
+
+func TestStoppedClientGetsNoMoreCredit(t *testing.T) {
+	b := newTestbed(t, 2)
+	from := b.client(0)
+	stopped := must(sock.Local(must(stream.Unix(b.nodes[1].Paths.Socket)())))
+	defer stopped.Close()
+	const flows = 80
+	var writers sync.WaitGroup
+	for id := range flows {
+		m := wire.Local{Op: wire.OpReceive, Stream: uint64(1 + id), Ticket: b.ticket, Key: coflow.FlowKey{Flow: coflow.FlowID(id)}}
+		stopped.Queue(m.AppendFrame(nil, nil), nil)
+		w := b.writer(from, id, "h1")
+		writers.Go(func() { b.expect(send(w, 2_000_000), wire.Aborted) })
+	}
+	stopped.Flush()
+	received := func() coflow.Bytes { return b.agents[1].Stats().Core.Moved[coflow.Ingress] }
+	b.eventually("the client's queue filled", func() bool { return received() > maxCongestion })
+	const other = 20_000_000
+	b.transfer(from, b.client(1), "h1", flows, other)
+	if queued := received() - other; queued > maxCongestion*3/2 {
+		t.Errorf("%d bytes were taken for a client that reads nothing", queued)
+	}
+	stopped.Close()
+	writers.Wait()
+}
+
+func TestListenerAcceptsUnclaimedFlows(t *testing.T) {
+	b := newTestbed(t, 2)
+	from, to := b.client(0), b.client(1)
+	var flows sync.WaitGroup
+	open := func(id int) {
+		w := b.writer(from, id, "h1")
+		flows.Go(func() { b.expect(send(w, 1000*id), nil) })
+	}
+	open(1)
+	b.eventually("the flow was offered", func() bool { return b.agents[1].Stats().Core.Flows[coflow.Ingress] == 1 })
+	l := must(to.Listen(b.ctx, b.ticket, false))
+	open(2)
+	for range 2 {
+		r := must(l.Accept())
+		b.expect(verify(r, 1000*int(r.Flow().ID)), nil)
+	}
+	flows.Wait()
+	_, err := must(to.Listen(b.ctx, b.ticket, false)).Accept()
+	b.expect(err, wire.Duplicate)
+
+	b.restart(1)
+	open(3)
+	b.expect(verify(must(l.Accept()), 3000), nil)
+	flows.Wait()
+	l.Close()
+	_, err = l.Accept()
+	b.expect(err, net.ErrClosed)
+}
+
+type tunnelObserver chan string
+
+func (o tunnelObserver) Offered(_ coflow.FlowKey, from, header string) { o <- from + " " + header }
+func (tunnelObserver) Sealed(coflow.ID, coflow.Seal)                   {}
+func (tunnelObserver) Ended(coflow.ID, coflow.State)                   {}
+
+func TestTunnelsCarryAHeaderToTheObserver(t *testing.T) {
+	b := newTestbed(t, 2)
+	from, to := b.agents[0].Session(), b.agents[1].Session()
+	defer from.Close()
+	defer to.Close()
+	flow := stream.Flow{Ticket: b.ticket, ID: coflow.FirstTunnelFlow}
+	b.expect(must(from.Send(b.ctx, flow, "h1", "port 80")).Close(), wire.Aborted)
+
+	offers := make(tunnelObserver, 1)
+	b.agents[1].Observe(offers)
+	flow.ID++
+	w := must(from.Send(b.ctx, flow, "h1", "port 80"))
+	sent := inBackground(func() error { return send(w, 100_000) })
+	if got := <-offers; got != "h0 port 80" {
+		t.Errorf("the observer was told %q", got)
+	}
+	b.expect(errors.Join(verify(must(to.Receive(b.ctx, flow, false)), 100_000), sent()), nil)
+}
