@@ -55,6 +55,9 @@ type Call struct {
 	Service    coflow.Bytes  `json:"service,omitempty"` // as a Get or a Wait showed
 	Reason     string        `json:"reason,omitempty"`  // for a refusal, an error or a failed coflow
 	RetryAfter time.Duration `json:"retry_after,omitempty"`
+
+	// Source is set by LoadHistory. Calls with the same Source were timed by the same clock.
+	Source int `json:"-"`
 }
 
 // An Effect is what a fault does, as far as the promises care.
@@ -165,6 +168,7 @@ func (h *History) read(r io.Reader) error {
 		if c.End < c.Start {
 			return fmt.Errorf("call %d returns before it starts", i)
 		}
+		part.Calls[i].Source = len(h.Calls)
 	}
 	h.Calls = append(h.Calls, part.Calls...)
 	h.Faults = append(h.Faults, part.Faults...)

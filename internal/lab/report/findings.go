@@ -61,9 +61,10 @@ type Excused struct {
 type Share struct {
 	Entitled  coflow.Bytes `json:"entitled_bytes"`
 	Delivered coflow.Bytes `json:"delivered_bytes"`
-	// Worst is the least that it received for each byte that it was owed, on any port over any 60 s in which it was owed
-	// more than the check forgives. It is 0 if there was no such window.
-	Worst float64 `json:"worst_window"`
+	// Windows counts the ports' windows of 60 s in which it was owed more than the check forgives, and Worst is the least
+	// that it received in one of them for each byte that it was owed.
+	Windows int64   `json:"windows"`
+	Worst   float64 `json:"worst_window"`
 }
 
 // A Series is a figure for each step of time from the start of the run.

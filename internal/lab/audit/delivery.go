@@ -1,0 +1,167 @@
+package audit
+
+import (
+	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/lab/record"
+)
+
+// checkDelivery compares the two ends of each flow for exactly_once. The digests have checked each byte and its order.
+func (m *merge) checkDelivery(s *story, t *tally) {
+	endSeen := firstSeen(s.calls, coflow.State.Ended)
+	for i := range s.flows {
+		f := &s.flows[i]
+		if f.out == nil && m.missing > 0 || m.horizon(f) != coflow.Never && !f.over() {
+			continue
+		}
+		t.checked++
+		switch taken := f.taken(); {
+		case f.out == nil && (taken > 0 || f.in.clean):
+			t.breach(min(f.in.ended, max(f.in.opened, f.in.taken.last())), "host %d was given %v, which nobody sent to it", f.dst, f.key)
+		case f.out == nil:
+		case taken > f.out.ready.total:
+			t.breach(f.in.taken.last(), "host %d was given %d bytes of %v, which had only %d", f.dst, taken, f.key, f.out.ready.total)
+		case f.in != nil && f.in.clean && f.out.size < 0:
+			t.breach(f.in.ended, "%v ended cleanly on host %d after %d bytes, though its sender never closed it", f.key, f.dst, taken)
+		case f.in != nil && f.in.clean && taken != f.out.size:
+			t.breach(f.in.ended, "%v ended cleanly on host %d after %d of %d bytes", f.key, f.dst, taken, f.out.size)
+		case f.out.clean && f.wholeAt() == coflow.Never:
+			t.breach(f.out.ended, "host %d was told that %v had arrived, but host %d took only %d of its %d bytes", f.src, f.key, f.dst, taken, f.out.ready.total)
+		}
+		m.checkHanging(f, endSeen, t)
+	}
+}
+
+// checkHanging finds a live end that was never told that its flow cannot go on.
+func (m *merge) checkHanging(f *flow, coflowEnded coflow.Time, t *tally) {
+	if f.over() {
+		return
+	}
+	doomed := coflowEnded
+	if f.out != nil {
+		doomed = min(doomed, f.out.ended, m.goneAt(f.src), m.goneAt(f.dst))
+	}
+	if f.in != nil {
+		doomed = min(doomed, f.in.ended)
+	}
+	hangs := func(l life, h coflow.Host) bool {
+		return l.ended == coflow.Never && m.goneAt(h) == coflow.Never && m.outlasts(max(doomed, l.opened), m.length)
+	}
+	if f.out != nil && hangs(f.out.life, f.src) {
+		t.breach(doomed, "%v could not go on, and its sender on host %d was never told", f.key, f.src)
+	}
+	if f.in != nil && f.in.reading.overlaps(span{m.length - 1, m.length}) && hangs(f.in.life, f.dst) {
+		t.breach(doomed, "%v could not go on, and its receiver on host %d was never told", f.key, f.dst)
+	}
+}
+
+// checkCompletion checks complete_after_ack for one coflow.
+func (m *merge) checkCompletion(s *story, t *tally) {
+	sealed, named := coflow.Never, 0 // by the first seal that may have taken effect
+	for _, c := range s.calls {
+		if c.Op == record.Seal && c.Result != record.Refused {
+			sealed, named = c.Start, c.Flows
+			break
+		}
+	}
+	complete := firstSeen(s.calls, func(state coflow.State) bool { return state == coflow.Complete })
+	if complete != coflow.Never {
+		if sealed > complete+m.doubt {
+			t.breach(complete, "coflow %d was shown complete before it was sealed", s.id)
+		}
+		m.checkAcknowledged(s, named, complete, t)
+	}
+	for _, c := range s.calls {
+		switch {
+		case c.Result != record.Answered:
+		case c.Start-m.doubt > complete && c.State != coflow.Complete && c.State != coflow.Forgotten:
+			t.breach(c.End, "coflow %d was shown %v after it had been complete", s.id, c.State)
+		case c.State == coflow.Failed && c.Reason == "" && (c.Op == record.Get || c.Op == record.Wait):
+			t.breach(c.End, "coflow %d failed with no reason", s.id)
+		}
+	}
+	if firstSeen(s.calls, coflow.State.Ended) != coflow.Never {
+		t.checked++
+	} else if idle := m.idleFrom(s); s.horizon == coflow.Never && m.outlasts(idle, lastSeenLive(s.calls)) {
+		t.breach(idle, "coflow %d had nothing left to do, and had still not ended %v later", s.id, m.patience)
+	}
+}
+
+func (m *merge) checkAcknowledged(s *story, named int, complete coflow.Time, t *tally) {
+	flows := s.flows
+	for id := coflow.FlowID(0); int(id) < named; id++ {
+		whole, known := coflow.Never, m.missing == 0 // known: the record would show its arrival
+		for ; len(flows) > 0 && flows[0].key.Flow == id; flows = flows[1:] {
+			whole = min(whole, flows[0].wholeAt())
+		}
+		switch {
+		case whole == coflow.Never && known:
+			t.breach(complete, "coflow %d was shown complete, but its flow %d never arrived whole", s.id, id)
+			return
+		case whole == coflow.Never:
+			return
+		case whole > complete+m.doubt:
+			t.breach(complete, "coflow %d was shown complete %v before the last byte of its flow %d was taken", s.id, whole-complete, id)
+			return
+		}
+	}
+}
+
+// idleFrom is when an admitted coflow last showed a sign of life. It is coflow.Never if a flow can still go on.
+func (m *merge) idleFrom(s *story) coflow.Time {
+	idle := firstSeen(s.calls, func(state coflow.State) bool { return state == coflow.Active })
+	for _, c := range s.calls {
+		if c.Op == record.Seal || c.Op == record.Register {
+			idle = max(idle, c.End)
+		}
+	}
+	for i := range s.flows {
+		if f := &s.flows[i]; f.out != nil {
+			idle = max(idle, min(f.out.ended, m.goneAt(f.src), m.goneAt(f.dst)))
+		}
+	}
+	return idle
+}
+
+// firstSeen is when a client first learned that a coflow was in such a state, or coflow.Never.
+func firstSeen(calls []record.Call, such func(coflow.State) bool) coflow.Time {
+	first := coflow.Never
+	for _, c := range calls {
+		if c.Result == record.Answered && such(c.State) {
+			first = min(first, c.End)
+		}
+	}
+	return first
+}
+
+// lastSeenLive is the latest time at which, for all that a client could tell, a coflow had not ended.
+func lastSeenLive(calls []record.Call) coflow.Time {
+	last := always
+	for _, c := range calls {
+		if c.Result == record.Answered && (c.State == coflow.Queued || c.State == coflow.Active) {
+			last = max(last, c.Start)
+		} else if c.Op == record.Wait && c.Result == record.Unanswered {
+			last = max(last, c.End)
+		}
+	}
+	return last
+}
+
+func (f *flow) taken() coflow.Bytes {
+	if f.in == nil {
+		return 0
+	}
+	return f.in.taken.total
+}
+
+// wholeAt is when the receiving application had all of a flow, or coflow.Never.
+func (f *flow) wholeAt() coflow.Time {
+	if f.out == nil || f.in == nil || f.taken() != f.out.size {
+		return coflow.Never
+	}
+	return max(f.in.opened, f.in.taken.last())
+}
+
+// over reports whether both ends are recorded to their end.
+func (f *flow) over() bool {
+	return f.out != nil && f.in != nil && max(f.out.ended, f.in.ended) != coflow.Never
+}

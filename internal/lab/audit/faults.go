@@ -1,0 +1,80 @@
+package audit
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/lab/record"
+)
+
+// recovery is how long after a fault its excuse lasts.
+const recovery = time.Second
+
+func (m *merge) takeFaults(history *record.History) {
+	var trouble []span
+	for _, f := range history.Faults {
+		if f.Start -= m.run.Start; f.End < coflow.Never {
+			f.End -= m.run.Start
+		}
+		f.End = min(f.End, coflow.Never)
+		m.faults = append(m.faults, f)
+		// A host that is gone for good is what time-outs are for.
+		if f.End < coflow.Never || f.Effect == record.LeaderLost || f.Effect == record.Coordinators {
+			trouble = append(trouble, span{f.Start, f.End})
+		}
+	}
+	slices.SortStableFunc(m.faults, func(a, b record.Fault) int { return cmp.Compare(a.Start, b.Start) })
+	for _, s := range history.Stalls {
+		if s.Start, s.End = s.Start-m.run.Start, s.End-m.run.Start; s.End-s.Start > record.StallThreshold {
+			m.stalls, trouble = append(m.stalls, s), append(trouble, span{s.Start, s.End})
+		}
+	}
+	m.trouble = union(trouble)
+}
+
+// under returns when a flow was under faults with one of the effects, or recovering from them.
+func (m *merge) under(f *flow, effects ...record.Effect) spans {
+	var s spans
+	for i := range m.faults {
+		if fault := &m.faults[i]; slices.Contains(effects, fault.Effect) && touches(fault, f) {
+			s.push(span{fault.Start, fault.End + recovery}.grow(m.doubt))
+		}
+	}
+	return s
+}
+
+func touches(fault *record.Fault, f *flow) bool {
+	return among(fault.Hosts, f.src) && among(fault.Peers, f.dst) || among(fault.Hosts, f.dst) && among(fault.Peers, f.src)
+}
+
+func among(hosts []coflow.Host, h coflow.Host) bool {
+	return len(hosts) == 0 || slices.Contains(hosts, h)
+}
+
+// frozen returns when the machine at either end of a flow stalled.
+func (m *merge) frozen(f *flow) spans {
+	var all []span
+	for _, s := range m.stalls {
+		if among(s.Hosts, f.src) || among(s.Hosts, f.dst) {
+			all = append(all, span{s.Start, s.End}.grow(m.doubt))
+		}
+	}
+	return union(all)
+}
+
+// goneAt returns when a host's agent stopped for good, or coflow.Never.
+func (m *merge) goneAt(h coflow.Host) coflow.Time {
+	for _, f := range m.faults {
+		if f.End == coflow.Never && (f.Effect == record.AgentKilled || f.Effect == record.AgentPaused) && among(f.Hosts, h) {
+			return f.Start
+		}
+	}
+	return coflow.Never
+}
+
+// outlasts reports whether every time-out had the chance to run out between from and to.
+func (m *merge) outlasts(from, to coflow.Time) bool {
+	return slices.ContainsFunc(spans{{from + m.doubt, to}}.minus(m.trouble), func(calm span) bool { return calm.to > calm.from+m.patience })
+}

@@ -1,0 +1,304 @@
+package audit
+
+import (
+	"time"
+
+	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/lab/record"
+	"github.com/shufflefair/shufflefair/internal/trace"
+)
+
+// A host folds one host's events into its digest.
+type host struct {
+	digest
+	audit *Audit
+	clock record.Clock
+	ports [2]port
+
+	floorFrom coflow.Time // on the host's clock
+	blindFrom coflow.Time // coflow.Never while the gates' events are coming
+	gaps      int
+
+	senders   table[sending]
+	receivers table[receiving]
+}
+
+func newHost(a *Audit, id coflow.Host, clock record.Clock) *host {
+	h := &host{audit: a, clock: clock, floorFrom: coflow.Never, blindFrom: always}
+	h.digest = digest{host: id, grid: a.grid, appLost: coflow.Never}
+	for side := range h.ports {
+		h.ports[side] = newPort(id, coflow.Side(side), a.run.Capacity, a.run.Slice)
+	}
+	return h
+}
+
+// Trace implements trace.Sink.
+func (h *host) Trace(e *trace.Event) {
+	at := h.clock.ToRun(e.At) - h.audit.run.Start
+	if e.Kind >= record.Opened {
+		h.application(at, e)
+		return
+	}
+	if h.blindFrom != coflow.Never {
+		h.blind.push(span{h.blindFrom, at})
+		h.blindFrom = coflow.Never
+	}
+	switch e.Kind {
+	case trace.Started:
+		h.floorFrom = min(h.floorFrom, e.At+floorGrace)
+	case trace.Leased:
+		h.floorFrom = min(e.Until, e.At+h.audit.run.Lease) + floorGrace
+	case trace.Granted:
+		var p *passage
+		if e.Side == coflow.Egress {
+			p = &h.sender(e.Flow).passage
+		} else {
+			p = &h.receiver(e.Flow).passage
+			h.post(h.host, creditGranted, at, e.Bytes, p)
+		}
+		p.granted += e.Bytes
+		h.ports[e.Side].grant(e.At, at, e.Bytes, p, e.At >= h.floorFrom)
+	case trace.Returned:
+		h.post(h.host, creditReturned, at, e.Bytes, &h.receiver(e.Flow).passage)
+	case trace.Sent:
+		s := h.sender(e.Flow)
+		h.move(coflow.Egress, at, e.Bytes, &s.passage)
+		h.post(e.Peer, bytesReleased, at, e.Bytes, &s.passage)
+		if h.grid == fineGrid {
+			s.sent.add(at, e.Bytes, h.grid)
+		}
+		if e.Offset < s.next { // it starts again from further back
+			s.next = e.Offset
+			s.review(at)
+		}
+		s.next = e.Offset + e.Bytes
+		s.review(at)
+	case trace.Received:
+		h.move(coflow.Ingress, at, e.Bytes, &h.receiver(e.Flow).passage)
+	}
+}
+
+func (h *host) post(to coflow.Host, kind moveKind, at coflow.Time, n coflow.Bytes, p *passage) {
+	if funnels := h.audit.funnels; int(to) < len(funnels) {
+		funnels[to].post(kind, at, n, p)
+	}
+}
+
+// move checks that the gate had granted a flow what it now carries.
+func (h *host) move(side coflow.Side, at coflow.Time, n coflow.Bytes, p *passage) {
+	if p.moved += n; p.moved <= p.granted {
+		return
+	}
+	if p.gaps == h.gaps {
+		h.capacity.breach(at, "the %v port of host %d carried %d bytes of %v that it had not granted", side, h.host, p.moved-p.granted, p.key)
+	}
+	p.granted = p.moved
+}
+
+func (h *host) application(at coflow.Time, e *trace.Event) {
+	switch e.Kind {
+	case record.Opened:
+		s := h.sender(e.Flow)
+		s.to, s.opened = e.Peer, min(s.opened, at)
+	case record.Ready:
+		h.offer(h.sender(e.Flow), at, e.Offset)
+	case record.Closed:
+		s := h.sender(e.Flow)
+		h.offer(s, at, e.Offset)
+		s.size = e.Offset
+	case record.SendDone, record.SendFailed:
+		s := h.sender(e.Flow)
+		s.end(at, e.Kind == record.SendDone)
+		s.review(at)
+	case record.Reading:
+		r := h.receiver(e.Flow)
+		r.opened, r.readingFrom = min(r.opened, at), min(r.readingFrom, at)
+	case record.Resting:
+		h.receiver(e.Flow).rest(at)
+	case record.Took, record.Corrupt:
+		h.take(h.receiver(e.Flow), at, e)
+	case record.ReceiveDone, record.ReceiveFailed:
+		r := h.receiver(e.Flow)
+		r.opened = min(r.opened, at)
+		r.end(at, e.Kind == record.ReceiveDone)
+		r.rest(at)
+	case record.GateLost:
+		// A lease or a grant may be among what is missing.
+		h.blindFrom, h.floorFrom = min(h.blindFrom, at), coflow.Never
+		h.gaps++
+		h.post(h.host, grantsLost, at, 0, &passage{})
+	case record.AppLost:
+		h.appLost = min(h.appLost, at)
+	}
+}
+
+func (h *host) offer(s *sending, at coflow.Time, upTo coflow.Bytes) {
+	if upTo > s.ready.total {
+		s.paced = s.ready.total > 0
+		s.ready.add(at, upTo-s.ready.total, h.grid)
+		s.review(at)
+	}
+}
+
+func (h *host) take(r *receiving, at coflow.Time, e *trace.Event) {
+	switch {
+	case e.Kind == record.Corrupt:
+		h.payload.breach(at, "host %d was given wrong bytes of %v, between offsets %d and %d", h.host, r.key, e.Offset, e.Offset+e.Bytes)
+	case e.Offset != r.next:
+		h.payload.breach(at, "host %d was given offset %d of %v when %d was next", h.host, e.Offset, r.key, r.next)
+	case r.ended != coflow.Never && r.clean && e.Bytes > 0:
+		h.payload.breach(at, "host %d was given bytes of %v after its end", h.host, r.key)
+	}
+	r.next, r.opened = e.Offset+e.Bytes, min(r.opened, at)
+	if e.Bytes > 0 {
+		r.taken.add(at, e.Bytes, h.grid)
+	}
+}
+
+func (h *host) sender(key coflow.FlowKey) *sending {
+	s := h.senders.find(key)
+	if s == nil {
+		s = &sending{passage: h.account(key), life: unborn, size: -1, waitingFrom: coflow.Never}
+		h.senders.insert(key, s)
+		h.sends = append(h.sends, s)
+	}
+	return s
+}
+
+func (h *host) receiver(key coflow.FlowKey) *receiving {
+	r := h.receivers.find(key)
+	if r == nil {
+		r = &receiving{passage: h.account(key), life: unborn, readingFrom: coflow.Never}
+		h.receivers.insert(key, r)
+		h.receives = append(h.receives, r)
+	}
+	return r
+}
+
+func (h *host) account(key coflow.FlowKey) passage { return passage{key: key, gaps: h.gaps} }
+
+func (h *host) close() *digest {
+	d := h.digest
+	d.blind.push(span{h.blindFrom, coflow.Never})
+	for i := range h.ports {
+		p := &h.ports[i]
+		d.capacity.add(p.capacity.close())
+		d.floor.add(p.floor.close())
+		d.floor.add(p.flowFloor.close())
+	}
+	for _, s := range d.sends {
+		s.stopWaiting(coflow.Never)
+	}
+	for _, r := range d.receives {
+		r.rest(coflow.Never)
+	}
+	return &d
+}
+
+// A life is what an application saw of its end of a flow.
+type life struct {
+	opened, ended coflow.Time // coflow.Never if it did not
+	clean         bool
+}
+
+var unborn = life{opened: coflow.Never, ended: coflow.Never}
+
+// end keeps the first ending, unless a later one claims success: that is the claim to check.
+func (l *life) end(at coflow.Time, clean bool) { l.ended, l.clean = min(l.ended, at), l.clean || clean }
+
+// A sending is the story of a flow at its source.
+type sending struct {
+	passage
+	next        coflow.Bytes // the offset that the gate sends next
+	waitingFrom coflow.Time  // since when next has been short of what is ready, or coflow.Never
+	sent        curve        // empty in a compact digest
+	ready       curve
+	life
+	waitingBase coflow.Bytes // next, as it was at waitingFrom
+
+	to    coflow.Host
+	paced bool         // its bytes were not all ready at once
+	size  coflow.Bytes // -1 unless the sender closed it
+	waits []wait
+}
+
+// A wait is a time in which a sender had bytes ready that its gate had not sent.
+type wait struct {
+	span
+	base, top coflow.Bytes // the offsets between which those bytes lay
+	// flickers says that this stands for many waits, each too short to accrue a share and too close to the next to keep
+	// apart. The flow then crowds its ports all through, but is owed nothing.
+	flickers bool
+}
+
+const flicker = 10 * time.Millisecond
+
+// review starts or stops a wait.
+func (s *sending) review(at coflow.Time) {
+	if s.next >= s.ready.total || s.ended != coflow.Never {
+		s.stopWaiting(at)
+	} else if s.waitingFrom == coflow.Never {
+		s.waitingFrom, s.waitingBase = at, s.next
+	}
+}
+
+func (s *sending) stopWaiting(at coflow.Time) {
+	if s.waitingFrom == coflow.Never {
+		return
+	}
+	w := wait{span: span{s.waitingFrom, at}, base: s.waitingBase, top: s.ready.total}
+	s.waitingFrom = coflow.Never
+	// The newest wait stays apart, because the merge extends it until its bytes are delivered.
+	if n := len(s.waits); n >= 2 && s.waits[n-2].absorb(s.waits[n-1]) {
+		s.waits = s.waits[:n-1]
+	}
+	s.waits = append(s.waits, w)
+}
+
+func (w *wait) absorb(next wait) bool {
+	if !w.flickers && w.to-w.from >= flicker || next.to-next.from >= flicker || next.from-w.to >= flicker {
+		return false
+	}
+	w.to, w.top, w.flickers = next.to, next.top, true
+	return true
+}
+
+// A receiving is the story of a flow at its destination.
+type receiving struct {
+	passage
+	next  coflow.Bytes // the offset that the application should get next
+	taken curve
+	life
+	readingFrom coflow.Time // coflow.Never while it rests
+	reading     spans
+}
+
+func (r *receiving) rest(at coflow.Time) {
+	r.reading.push(span{r.readingFrom, at})
+	r.readingFrom = coflow.Never
+}
+
+// A table finds flows by key. A host serves few at a time, so a small cache spares most events the map.
+type table[T any] struct {
+	cache [64]struct {
+		key  coflow.FlowKey
+		flow *T
+	}
+	all map[coflow.FlowKey]*T
+}
+
+func (t *table[T]) find(key coflow.FlowKey) *T {
+	const golden = 0x9e3779b97f4a7c15
+	slot := &t.cache[(uint64(key.Coflow)<<20^uint64(key.Flow))*golden>>58]
+	if slot.flow == nil || slot.key != key {
+		slot.key, slot.flow = key, t.all[key]
+	}
+	return slot.flow
+}
+
+func (t *table[T]) insert(key coflow.FlowKey, flow *T) {
+	if t.all == nil {
+		t.all = map[coflow.FlowKey]*T{}
+	}
+	t.all[key] = flow
+}

@@ -1,0 +1,328 @@
+package audit
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/lab/record"
+	"github.com/shufflefair/shufflefair/internal/lab/report"
+)
+
+const (
+	defaultPatience = 2 * time.Minute
+	voidAbove       = 0.05                 // of the backlogged time, in stalls of the machine
+	anySkew         = 365 * 24 * time.Hour // stands for clocks that do not agree at all
+)
+
+// A merge is the second stage: every host's digest, and the history, arranged by coflow.
+type merge struct {
+	run      record.Run
+	length   time.Duration
+	grid     time.Duration
+	doubt    time.Duration // how far two machines' readings of one moment may differ
+	patience time.Duration
+
+	digests []*digest
+	missing int // hosts whose applications' events may be incomplete
+	faults  []record.Fault
+	stalls  []record.Stall
+	trouble spans // when a time-out may not have been running
+
+	registrations []*registration
+	stories       []*story // by ID
+	tenants       []string // sorted
+	weights       []float64
+
+	mu sync.Mutex
+	evidence
+	stalled map[coflow.ID]time.Duration
+}
+
+// evidence is what the checks have found so far.
+type evidence struct {
+	exactlyOnce, complete, durable, rollback, capacity, floor, progress, share, noDrop tally
+
+	undecided int           // histories that were too tangled to judge
+	lastByte  coflow.Time   // the last delivery
+	backlog   backlogCounts // summed over coflows
+}
+
+// A registration is every call about one tenant's name for a coflow, in order of start.
+type registration struct {
+	tenant, name string
+	calls        []record.Call
+}
+
+// A story is all that is known of one coflow.
+type story struct {
+	id     coflow.ID
+	tenant int           // into merge.tenants, or -1 if no recorded client registered it
+	calls  []record.Call // of its registration
+	flows  []flow        // by ID, then attempt
+	// horizon is when the record of some application that had a part in it stops, or coflow.Never.
+	horizon coflow.Time
+}
+
+// A flow joins the stories of its two ends. One of them is nil if no application there took part.
+type flow struct {
+	key      coflow.FlowKey
+	out      *sending
+	in       *receiving
+	src, dst coflow.Host // src is unknown without out
+
+	tenant  int
+	present spans   // when it may have been backlogged, for counting who crowds a port
+	claims  []claim // when it surely accrued a share
+}
+
+func newMerge(run record.Run, digests []*digest, history *record.History) *merge {
+	m := &merge{
+		run: run, length: run.End - run.Start, grid: fineGrid, doubt: 2 * run.Skew, patience: cmp.Or(run.Patience, defaultPatience),
+		digests: digests, tenants: slices.Sorted(maps.Keys(run.Weights)), stalled: map[coflow.ID]time.Duration{},
+	}
+	if run.Skew < 0 {
+		m.doubt = anySkew
+	}
+	for _, name := range m.tenants {
+		m.weights = append(m.weights, run.Weights[name])
+	}
+	m.takeFaults(history)
+
+	stories := map[coflow.ID]*story{}
+	find := func(id coflow.ID) *story {
+		if stories[id] == nil {
+			stories[id] = &story{id: id, tenant: -1, horizon: coflow.Never}
+		}
+		return stories[id]
+	}
+	m.takeCalls(history.Calls, find)
+	for _, d := range digests {
+		m.takeDigest(d, find)
+	}
+	m.stories = slices.SortedFunc(maps.Values(stories), func(a, b *story) int { return cmp.Compare(a.id, b.id) })
+	return m
+}
+
+func (m *merge) takeCalls(calls []record.Call, find func(coflow.ID) *story) {
+	calls = slices.Clone(calls)
+	slices.SortStableFunc(calls, func(a, b record.Call) int { return cmp.Compare(a.Start, b.Start) })
+	byName, byID := map[[2]string]*registration{}, map[coflow.ID]*registration{}
+	for i := range calls {
+		c := &calls[i]
+		c.Start, c.End = c.Start-m.run.Start, c.End-m.run.Start
+		if c.Op != record.Register {
+			continue
+		}
+		r := byName[[2]string{c.Tenant, c.Name}]
+		if r == nil || c.Name == "" {
+			r = &registration{tenant: c.Tenant, name: c.Name}
+			byName[[2]string{c.Tenant, c.Name}], m.registrations = r, append(m.registrations, r)
+		}
+		r.calls = append(r.calls, *c)
+		if !acknowledges(*c) {
+			continue
+		}
+		if first := byID[c.Coflow]; first == nil {
+			byID[c.Coflow] = r
+		} else if first != r {
+			m.durable.breach(c.End, "coflow %d was given to %v and to %v", c.Coflow, first, r)
+		}
+	}
+	for _, c := range calls {
+		if r := byID[c.Coflow]; r != nil && c.Op != record.Register {
+			r.calls = append(r.calls, c)
+		}
+	}
+	for id, r := range byID {
+		slices.SortStableFunc(r.calls, func(a, b record.Call) int { return cmp.Compare(a.Start, b.Start) })
+		s := find(id)
+		s.tenant = slices.Index(m.tenants, r.tenant)
+		s.calls = slices.DeleteFunc(slices.Clone(r.calls), func(c record.Call) bool { return c.Coflow != id })
+	}
+}
+
+func (r *registration) String() string { return fmt.Sprintf("%q of tenant %s", r.name, r.tenant) }
+
+func acknowledges(c record.Call) bool {
+	return c.Op == record.Register && c.Result == record.Answered && c.Coflow != 0 && c.State != coflow.Unknown
+}
+
+func (m *merge) takeDigest(d *digest, find func(coflow.ID) *story) {
+	if d == nil || d.appLost != coflow.Never {
+		m.missing++
+	}
+	if d == nil {
+		return
+	}
+	m.grid = max(m.grid, d.grid)
+	m.capacity.add(d.capacity)
+	m.floor.add(d.floor)
+	m.exactlyOnce.add(d.payload)
+	for _, out := range d.sends {
+		if out.opened != coflow.Never {
+			s := find(out.key.Coflow)
+			s.flows = append(s.flows, flow{key: out.key, out: out, src: d.host, dst: out.to})
+		}
+	}
+	for _, in := range d.receives {
+		if in.opened != coflow.Never {
+			s := find(in.key.Coflow)
+			s.flows = append(s.flows, flow{key: in.key, in: in, dst: d.host})
+		}
+	}
+}
+
+// join pairs the ends of a story's flows.
+func (m *merge) join(s *story) {
+	slices.SortStableFunc(s.flows, func(a, b flow) int {
+		return cmp.Or(cmp.Compare(a.key.Flow, b.key.Flow), cmp.Compare(a.key.Attempt, b.key.Attempt), cmp.Compare(a.dst, b.dst))
+	})
+	joined := s.flows[:0]
+	for _, f := range s.flows {
+		f.tenant, s.horizon = s.tenant, min(s.horizon, m.horizon(&f))
+		n := len(joined) - 1
+		switch {
+		case n < 0 || joined[n].key != f.key || joined[n].dst != f.dst:
+			joined = append(joined, f)
+		case f.in != nil:
+			joined[n].in = f.in
+		case joined[n].out == nil:
+			joined[n].out, joined[n].src = f.out, f.src
+		default:
+			joined = append(joined, f)
+		}
+	}
+	s.flows = slices.Clone(joined)
+}
+
+// horizon is the time up to which the applications' events about a flow are all there.
+func (m *merge) horizon(f *flow) coflow.Time {
+	switch {
+	case m.digests[f.dst] == nil:
+		return always
+	case f.out == nil:
+		return m.digests[f.dst].appLost
+	}
+	return min(m.digests[f.src].appLost, m.digests[f.dst].appLost)
+}
+
+func (m *merge) findings() report.Findings {
+	parallel(len(m.stories), func(i int) {
+		s, e := m.stories[i], new(evidence)
+		m.join(s)
+		m.checkDelivery(s, &e.exactlyOnce)
+		m.checkCompletion(s, &e.complete)
+		m.checkRollback(s, &e.rollback)
+		stall := m.checkProgress(s, e)
+		m.mu.Lock()
+		defer m.mu.Unlock()
+		m.stalled[s.id] = stall
+		m.evidence.add(e)
+	})
+	parallel(len(m.registrations), func(i int) {
+		e := new(evidence)
+		m.checkHistory(m.registrations[i], e)
+		m.mu.Lock()
+		defer m.mu.Unlock()
+		m.evidence.add(e)
+	})
+	m.checkAdmission()
+	shares := m.checkShares()
+
+	return report.Findings{
+		Promises: m.verdicts(), Shares: shares, Utilisation: m.utilisation(), Stalls: m.stalled,
+		Excused: report.Excused{
+			BacklogMS: report.MS(m.backlog.all), FaultMS: report.MS(m.backlog.fault),
+			StallMS: report.MS(m.backlog.stall), UnrecordedMS: report.MS(m.backlog.unrecorded),
+		},
+	}
+}
+
+func (e *evidence) add(more *evidence) {
+	e.exactlyOnce.add(more.exactlyOnce)
+	e.complete.add(more.complete)
+	e.durable.add(more.durable)
+	e.rollback.add(more.rollback)
+	e.progress.add(more.progress)
+	e.undecided += more.undecided
+	e.lastByte = max(e.lastByte, more.lastByte)
+	e.backlog.all += more.backlog.all
+	e.backlog.fault += more.backlog.fault
+	e.backlog.stall += more.backlog.stall
+	e.backlog.unrecorded += more.backlog.unrecorded
+}
+
+func (m *merge) verdicts() map[string]report.Verdict {
+	verdicts := map[string]report.Verdict{
+		report.ExactlyOnce:         m.exactlyOnce.verdict(0, ""),
+		report.CompleteAfterAck:    m.complete.verdict(0, ""),
+		report.RegistrationDurable: m.durable.verdict(0, ""),
+		report.ServiceRollback:     m.rollback.verdict(1, "× the new leader's count was due"),
+		report.PortCapacity:        m.capacity.verdict(capacityLimit, "× capacity"),
+		report.Floor:               m.floor.verdict(1, "× what the floor allows"),
+		report.Progress:            m.progress.verdict(stallLimit.Seconds(), "s without a byte"),
+		report.TenantShare:         m.share.verdict(forgiven.Seconds(), "s of its share short"),
+		report.NoSilentDrop:        m.noDrop.verdict(0, ""),
+	}
+	amend := func(name string, change func(*report.Verdict)) {
+		v := verdicts[name]
+		change(&v)
+		verdicts[name] = v
+	}
+	note := func(name, format string, args ...any) {
+		amend(name, func(v *report.Verdict) { v.Note = fmt.Sprintf(format, args...) })
+	}
+	if m.missing > 0 {
+		note(report.ExactlyOnce, "the applications' record is cut short or missing on %d of %d hosts", m.missing, len(m.digests))
+	}
+	if m.undecided > 0 {
+		note(report.RegistrationDurable, "%d histories were too tangled to decide, and are not counted", m.undecided)
+	}
+	if m.doubt > 0 {
+		note(report.PortCapacity, "the hosts share no clock, so what senders released was not summed by destination")
+	}
+	if m.doubt == anySkew {
+		for _, name := range []string{report.ServiceRollback, report.Progress, report.TenantShare} {
+			note(name, "it cannot be checked when the hosts' clocks do not agree")
+		}
+		note(report.CompleteAfterAck, "the hosts' clocks do not agree, so it shows that each flow arrived, but not that it arrived first")
+	}
+	for _, name := range []string{report.Progress, report.TenantShare} {
+		amend(name, func(v *report.Verdict) { v.Waived = m.run.Policy != coflow.Default.String() })
+		if stalled := float64(m.backlog.stall) / float64(m.backlog.all); stalled > voidAbove {
+			amend(name, func(v *report.Verdict) { v.Void, v.Held, v.Checked = true, true, 0 })
+			note(name, "the machine stalled for %.1f%% of the backlogged time: use a size that it can carry", 100*stalled)
+		}
+	}
+	return verdicts
+}
+
+func (m *merge) utilisation() report.Series {
+	const points = 600
+	step := (m.length/m.grid/points + 1) * m.grid
+	series := report.Series{StepMS: report.MS(step), Values: make([]float64, m.length/step+1)}
+	for _, d := range m.digests {
+		if d == nil {
+			continue
+		}
+		for _, in := range d.receives {
+			spread(&in.taken, step, series.Values)
+		}
+	}
+	for i, bytes := range series.Values {
+		series.Values[i] = report.Round(bytes / (float64(m.run.Capacity) * step.Seconds() * float64(m.run.Hosts)))
+	}
+	return series
+}
+
+// spread adds a curve's bytes to the steps of time in which they fall.
+func spread(c *curve, step time.Duration, steps []float64) {
+	for mark := range c.marks() {
+		steps[min(max(0, int(mark.from/step)), len(steps)-1)] += float64(mark.bytes)
+	}
+}

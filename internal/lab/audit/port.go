@@ -1,0 +1,137 @@
+package audit
+
+import (
+	"time"
+
+	"github.com/shufflefair/shufflefair/internal/coflow"
+)
+
+// The figures of port_capacity and floor.
+const (
+	rateWindow    = 100 * time.Millisecond
+	capacityLimit = 1.05
+	floorGrace    = 100 * time.Millisecond // from a lease's end until the floor must hold
+	floorOfPort   = 0.5
+	floorOfFlow   = 2 // times the slice
+	// bucket is the deepest that a gate's bucket can be if the gate keeps to capacityLimit.
+	bucket = 5 * time.Millisecond
+)
+
+// A passage is one flow's account with one gate.
+type passage struct {
+	key            coflow.FlowKey
+	granted, moved coflow.Bytes
+	atFloor        coflow.Bytes // granted within the window, under the floor
+	gaps           int          // how many gaps the host's record had when the account was last sure to be whole
+	credit         *credit      // at the flow's destination
+}
+
+// A port checks the grants of one gate, exactly, on the gate's own clock. The busiest sliding window always ends at a
+// grant, so it looks at one window for each.
+type port struct {
+	host         coflow.Host
+	side         coflow.Side
+	grants       ring[grant]
+	all, atFloor coflow.Bytes // the sums of grants
+
+	capacity, floor, flowFloor meter
+}
+
+type grant struct {
+	at      coflow.Time
+	bytes   coflow.Bytes
+	floored *passage // nil under a lease
+}
+
+func newPort(host coflow.Host, side coflow.Side, capacity coflow.Rate, slice float64) port {
+	window, depth := float64(capacity)*rateWindow.Seconds(), float64(capacity)*bucket.Seconds()
+	return port{
+		host: host, side: side,
+		capacity:  newMeter(window, capacityLimit),
+		floor:     newMeter(floorOfPort*window+depth, 1),
+		flowFloor: newMeter(floorOfFlow*slice*window+depth, 1),
+	}
+}
+
+// grant takes a grant that was made at local on the gate's clock, which is at on the run's.
+func (p *port) grant(local, at coflow.Time, n coflow.Bytes, to *passage, floored bool) {
+	for p.grants.size > 0 && p.grants.at(0).at <= local-rateWindow {
+		old := p.grants.pop()
+		p.all -= old.bytes
+		if old.floored != nil {
+			p.atFloor -= old.bytes
+			old.floored.atFloor -= old.bytes
+		}
+	}
+	p.all += n
+	if p.capacity.exceeded(at, p.all) {
+		p.capacity.breach(at, "the %v port of host %d granted %d bytes in 100 ms, %.1f%% of its capacity", p.side, p.host, p.all, p.capacity.percent(p.all))
+	}
+	if !floored {
+		p.grants.push(grant{local, n, nil})
+		return
+	}
+	p.grants.push(grant{local, n, to})
+	p.atFloor += n
+	to.atFloor += n
+	if p.floor.exceeded(at, p.atFloor) {
+		p.floor.breach(at, "with no lease, the %v port of host %d granted %d bytes in 100 ms, over half its capacity and a bucket", p.side, p.host, p.atFloor)
+	}
+	if p.flowFloor.exceeded(at, to.atFloor) {
+		p.flowFloor.breach(at, "with no lease, the %v port of host %d granted %d bytes in 100 ms to %v, over twice the slice and a bucket", p.side, p.host, to.atFloor, to.key)
+	}
+}
+
+// A meter watches the bytes in a sliding window.
+type meter struct {
+	tally
+	unit         float64
+	limit, most  coflow.Bytes
+	complainedAt coflow.Time
+}
+
+func newMeter(unit, limit float64) meter {
+	return meter{unit: unit, limit: coflow.Bytes(unit * limit), complainedAt: always}
+}
+
+// exceeded reports a breach once for each window's length that it lasts.
+func (m *meter) exceeded(at coflow.Time, sum coflow.Bytes) bool {
+	m.checked++
+	m.most = max(m.most, sum)
+	if sum <= m.limit || at < m.complainedAt+rateWindow {
+		return false
+	}
+	m.complainedAt = at
+	return true
+}
+
+func (m *meter) percent(sum coflow.Bytes) float64 { return 100 * float64(sum) / m.unit }
+
+func (m *meter) close() tally {
+	m.worst = float64(m.most) / m.unit
+	return m.tally
+}
+
+// A ring is a queue that allocates only to grow.
+type ring[T any] struct {
+	items      []T // a power of two of them
+	head, size int
+}
+
+func (r *ring[T]) at(i int) *T { return &r.items[(r.head+i)&(len(r.items)-1)] }
+
+func (r *ring[T]) push(item T) {
+	if r.size == len(r.items) {
+		grown := make([]T, max(16, 2*r.size))
+		copy(grown[copy(grown, r.items[r.head:]):], r.items[:r.head])
+		r.items, r.head = grown, 0
+	}
+	*r.at(r.size) = item
+	r.size++
+}
+
+func (r *ring[T]) pop() T {
+	item := r.items[r.head]
+	r.head, r.size = (r.head+1)&(len(r.items)-1), r.size-1
+	return item
+}

@@ -1,0 +1,128 @@
+package audit
+
+import (
+	"fmt"
+	"iter"
+	"time"
+
+	"github.com/shufflefair/shufflefair/internal/lab/record"
+)
+
+const (
+	stallLimit = time.Second
+	warmUp     = 10 * time.Millisecond // and two round trips, before a backlogged flow accrues its due
+	slowPath   = 10 * time.Millisecond
+)
+
+// backlogCounts split backlogged time by what excused it.
+type backlogCounts struct{ all, unrecorded, fault, stall time.Duration }
+
+// A claim is a time in which a flow accrued its due, all within one wait.
+type claim struct {
+	span
+	wait *wait
+}
+
+// checkProgress checks progress for one coflow, and returns its longest stall. Time that is excused stops the clock of
+// a stall, but only a delivery or a break in the backlog resets it. On the way it notes each flow's claims.
+func (m *merge) checkProgress(s *story, e *evidence) (longest time.Duration) {
+	var all, recorded, healthy, counted, deliveries []span
+	for i := range s.flows {
+		f := &s.flows[i]
+		if f.in == nil {
+			continue
+		}
+		var own spans
+		for mark := range f.in.taken.marks() {
+			own.push(mark.grow(m.doubt))
+		}
+		deliveries, e.lastByte = append(deliveries, own...), max(e.lastByte, f.in.taken.last())
+		if f.out == nil {
+			f.present = f.in.reading.within(span{0, m.length})
+			continue
+		}
+
+		faults, frozen := m.under(f, record.AgentKilled, record.AgentPaused, record.PathBroken), m.frozen(f)
+		slow := m.under(f, record.PathSlow)
+		for w, backlog := range m.backlogged(f) {
+			f.present.push(backlog.grow(m.doubt))
+			if w.flickers {
+				continue
+			}
+			sure := spans{backlog.grow(-m.doubt)}.within(span{0, s.horizon - m.doubt})
+			all = append(all, sure...)
+			if f.out.paced { // its waits are known only from the gate's events
+				sure = sure.minus(m.digests[f.src].blind)
+			}
+			recorded = append(recorded, sure...)
+			sure = sure.minus(faults)
+			healthy = append(healthy, sure...)
+			sure = sure.minus(frozen)
+			counted = append(counted, sure...)
+			for _, x := range sure.minus(slow) {
+				if x.from += warmUp + 2*m.run.RoundTrip; x.from < x.to && m.run.RoundTrip <= slowPath {
+					f.claims = append(f.claims, claim{x, w})
+				}
+			}
+		}
+		f.present = f.present.minus(faults).minus(frozen).minus(slow)
+	}
+
+	backlog, unexcused := union(recorded), union(counted)
+	if e.backlog.all = union(all).length(); e.backlog.all == 0 {
+		return 0
+	}
+	withoutFaults := union(healthy).length()
+	e.backlog.unrecorded = e.backlog.all - backlog.length()
+	e.backlog.fault = backlog.length() - withoutFaults
+	e.backlog.stall = withoutFaults - unexcused.length()
+	for _, gap := range backlog.minus(union(deliveries)) {
+		stall := unexcused.within(gap).length()
+		if longest = max(longest, stall); stall >= stallLimit {
+			e.progress.breach(gap.from, "coflow %d%s was backlogged for %.3f s without a byte delivered%s", s.id, m.owner(s), stall.Seconds(), waiting(s, gap))
+		}
+	}
+	if len(unexcused) > 0 {
+		e.progress.measure(longest.Seconds())
+	}
+	return longest
+}
+
+// backlogged yields the times in which a flow's sender had bytes ready and its receiver was reading.
+func (m *merge) backlogged(f *flow) iter.Seq2[*wait, span] {
+	return func(yield func(*wait, span) bool) {
+		end := min(f.out.ended, m.length)
+		if f.taken() >= f.out.ready.total {
+			end = min(end, f.in.taken.last())
+		}
+		for i := range f.out.waits {
+			w := &f.out.waits[i]
+			x := span{w.from, min(w.to, end)}
+			if i == len(f.out.waits)-1 { // bytes that have left the sender still wait, until they are delivered
+				x.to = end
+			}
+			for _, backlog := range f.in.reading.within(x) {
+				if !yield(w, backlog) {
+					return
+				}
+			}
+		}
+	}
+}
+
+func (m *merge) owner(s *story) string {
+	if s.tenant < 0 {
+		return ""
+	}
+	return " of tenant " + m.tenants[s.tenant]
+}
+
+// waiting names a flow that was backlogged in a gap.
+func waiting(s *story, gap span) string {
+	for i := range s.flows {
+		if f := &s.flows[i]; f.out != nil && f.present.overlaps(gap) {
+			return fmt.Sprintf(", such as its flow %d from host %d to host %d", f.key.Flow, f.src, f.dst)
+		}
+	}
+	return ""
+}

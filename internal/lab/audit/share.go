@@ -1,0 +1,228 @@
+package audit
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/lab/report"
+)
+
+const (
+	shareWindow = time.Minute
+	forgiven    = time.Second // of the window's largest share
+)
+
+// A crowd is the flows that used one port, and how they shared it over time.
+type crowd struct {
+	flows   []*flow // by tenant
+	changes []change
+}
+
+// A change is one flow's backlog starting or stopping on a port.
+type change struct {
+	at      coflow.Time
+	weights float64 // of the tenants backlogged from then on
+	tenant  int32
+	flows   int32 // of that tenant, backlogged from then on
+}
+
+func portOf(h coflow.Host, side coflow.Side) int { return 2*int(h) + int(side) }
+
+// checkShares checks tenant_share on every port, and sums up what each tenant was owed and got.
+func (m *merge) checkShares() map[string]report.Share {
+	crowds := make([]crowd, 2*len(m.digests))
+	for _, s := range m.stories {
+		for i := range s.flows {
+			f := &s.flows[i]
+			if f.in == nil || f.tenant < 0 {
+				continue
+			}
+			in := &crowds[portOf(f.dst, coflow.Ingress)]
+			in.flows = append(in.flows, f)
+			if out := &crowds[portOf(f.src, coflow.Egress)]; f.out != nil {
+				out.flows = append(out.flows, f)
+			}
+		}
+	}
+	parallel(len(crowds), func(p int) { crowds[p].trace(m.weights) })
+
+	shares := map[string]report.Share{}
+	parallel(len(crowds), func(p int) {
+		l := ledger{merge: m, crowds: crowds, host: coflow.Host(p / 2), side: coflow.Side(p % 2)}
+		for flows := crowds[p].flows; len(flows) > 0; {
+			tenant := flows[0].tenant
+			n, _ := slices.BinarySearchFunc(flows, tenant+1, func(f *flow, t int) int { return f.tenant - t })
+			found, share := l.check(tenant, flows[:n])
+			flows = flows[n:]
+
+			m.mu.Lock()
+			m.share.add(found)
+			sum := shares[m.tenants[tenant]]
+			if l.side == coflow.Ingress { // each byte passes two ports
+				sum.Entitled, sum.Delivered = sum.Entitled+share.Entitled, sum.Delivered+share.Delivered
+			}
+			if share.Windows > 0 && (sum.Windows == 0 || share.Worst < sum.Worst) {
+				sum.Worst = share.Worst
+			}
+			sum.Windows += share.Windows
+			shares[m.tenants[tenant]] = sum
+			m.mu.Unlock()
+		}
+	})
+	return shares
+}
+
+func (c *crowd) trace(weights []float64) {
+	slices.SortStableFunc(c.flows, func(a, b *flow) int { return a.tenant - b.tenant })
+	for _, f := range c.flows {
+		for _, x := range f.present {
+			c.changes = append(c.changes, change{at: x.from, tenant: int32(f.tenant), flows: 1}, change{at: x.to, tenant: int32(f.tenant), flows: -1})
+		}
+	}
+	slices.SortStableFunc(c.changes, func(a, b change) int { return cmp.Compare(a.at, b.at) })
+	backlogged, sum := make([]int32, len(weights)), 0.0
+	for i := range c.changes {
+		x := &c.changes[i]
+		backlogged[x.tenant] += x.flows
+		if n := backlogged[x.tenant]; n == 0 || n == 1 && x.flows > 0 {
+			sum += float64(x.flows) * weights[x.tenant]
+		}
+		x.flows, x.weights = backlogged[x.tenant], sum
+	}
+}
+
+// A cursor follows one tenant through a port's changes.
+type cursor struct {
+	ahead          []change
+	tenant         int32
+	weights, flows float64
+}
+
+// cursor starts at a time when the tenant is backlogged on the port.
+func (c *crowd) cursor(tenant int, at coflow.Time) cursor {
+	past, _ := slices.BinarySearchFunc(c.changes, at+1, func(x change, t coflow.Time) int { return cmp.Compare(x.at, t) })
+	k := cursor{ahead: c.changes[past:], tenant: int32(tenant), weights: 1, flows: 1}
+	for _, x := range slices.Backward(c.changes[:past]) {
+		if x.tenant == k.tenant {
+			k.weights, k.flows = c.changes[past-1].weights, float64(x.flows)
+			break
+		}
+	}
+	return k
+}
+
+// advance moves to a time, and returns that of the next change.
+func (k *cursor) advance(to coflow.Time) coflow.Time {
+	for ; len(k.ahead) > 0; k.ahead = k.ahead[1:] {
+		x := &k.ahead[0]
+		if x.at > to {
+			return x.at
+		}
+		if k.weights = x.weights; x.tenant == k.tenant {
+			k.flows = float64(x.flows)
+		}
+	}
+	return coflow.Never
+}
+
+// A ledger holds one tenant's account on one port, by step of the grid.
+type ledger struct {
+	*merge
+	crowds []crowd
+	host   coflow.Host
+	side   coflow.Side
+
+	owed, delivered, largest []float64 // bytes, bytes, and the largest share in bytes a second
+}
+
+func (l *ledger) check(tenant int, flows []*flow) (t tally, share report.Share) {
+	steps := int(l.length/l.grid) + 1
+	for _, column := range []*[]float64{&l.owed, &l.delivered, &l.largest} {
+		*column = append((*column)[:0], make([]float64, steps)...)
+	}
+	for _, f := range flows {
+		spread(&f.in.taken, l.grid, l.delivered)
+		l.accrue(f)
+	}
+	for i := 1; i < steps; i++ {
+		l.owed[i] += l.owed[i-1]
+		l.delivered[i] += l.delivered[i-1]
+	}
+	share.Entitled, share.Delivered = coflow.Bytes(l.owed[steps-1]), coflow.Bytes(l.delivered[steps-1])
+
+	width, margin := int(shareWindow/l.grid), int((l.doubt+l.grid-1)/l.grid)
+	var peaks []int // the window's steps that have a larger share than all after them
+	complained := -width
+	for last := range steps - 1 {
+		for len(peaks) > 0 && l.largest[peaks[len(peaks)-1]] <= l.largest[last] {
+			peaks = peaks[:len(peaks)-1]
+		}
+		if peaks = append(peaks, last); peaks[0] <= last-width {
+			peaks = peaks[1:]
+		}
+		owed := between(l.owed, last-width, last)
+		if last < width-1 || owed <= 0 {
+			continue
+		}
+		got, largest := between(l.delivered, last-width-margin, last+margin), l.largest[peaks[0]]
+		short := (owed - got) / largest
+		t.measure(short)
+		if owed > largest*forgiven.Seconds() {
+			if share.Windows++; share.Windows == 1 || got/owed < share.Worst {
+				share.Worst = report.Round(got / owed)
+			}
+		}
+		if short > forgiven.Seconds() && last >= complained+width {
+			complained = last
+			t.breach(coflow.Time(last+1)*l.grid, "in the 60 s until then, tenant %s got %.0f bytes through the %v port of host %d and was owed %.0f: %.2f s of its share short",
+				l.tenants[tenant], got, l.side, l.host, owed, short)
+		}
+	}
+	return t, share
+}
+
+// between takes a running sum, and returns what was added after step before and up to step last.
+func between(sums []float64, before, last int) float64 {
+	if before < 0 {
+		return sums[min(last, len(sums)-1)]
+	}
+	return sums[min(last, len(sums)-1)] - sums[before]
+}
+
+// accrue adds a flow's due, the smaller over its two ports of its tenant's share over its tenant's flows.
+func (l *ledger) accrue(f *flow) {
+	if len(f.claims) == 0 {
+		return
+	}
+	reserved := l.run.Slice * float64(l.run.Capacity) * l.weights[f.tenant]
+	supply := slices.Collect(f.out.ready.marks())
+	var current *wait
+	var ready, accrued float64 // the offsets up to which it has bytes, and has a claim
+	for _, c := range f.claims {
+		if c.wait != current {
+			current, accrued = c.wait, float64(c.wait.base)
+		}
+		ports := [2]cursor{
+			l.crowds[portOf(f.src, coflow.Egress)].cursor(f.tenant, c.from),
+			l.crowds[portOf(f.dst, coflow.Ingress)].cursor(f.tenant, c.from),
+		}
+		for now := c.from; now < c.to; {
+			step := now / l.grid
+			due, fewest := 0.0, ports[l.side].weights
+			for end := min(c.to, (step+1)*l.grid); now < end; {
+				next := min(end, ports[0].advance(now), ports[1].advance(now))
+				due += float64(next-now) / max(ports[0].weights*ports[0].flows, ports[1].weights*ports[1].flows)
+				now, fewest = next, min(fewest, ports[l.side].weights)
+			}
+			for ; len(supply) > 0 && supply[0].from < now; supply = supply[1:] {
+				ready += float64(supply[0].bytes)
+			}
+			due = max(0, min(reserved*due/float64(time.Second), min(ready, float64(current.top))-accrued))
+			accrued += due
+			l.owed[step] += due
+			l.largest[step] = max(l.largest[step], reserved/fewest)
+		}
+	}
+}
