@@ -50,6 +50,7 @@ func (c *Coordinator) Status(ctx context.Context, by registry.Caller, listHosts 
 	}
 	if by.Admin {
 		status.Coflows, status.AdminTokenIds = showCounts(c.Stats().Coflows), tokenIDs(setup.Admins)
+		status.Effort = c.showEffort()
 	}
 	views := c.hostViews()
 	for _, h := range setup.Hosts {

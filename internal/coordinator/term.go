@@ -34,6 +34,7 @@ type term struct {
 	planning sync.Mutex
 	planner  *plan.Planner // nil once the term is over
 	spare    []news
+	effort   effort
 	endings  chan struct{} // holds a token for each proposal in flight
 
 	// The registry leaves news here rather than wait for a plan to finish. Whoever takes the planner passes it on
@@ -63,6 +64,7 @@ func (c *Coordinator) lead(ctx context.Context, number uint64) {
 		}
 	}
 	epoch := c.Setup().Epoch
+	t.effort.since = clock.Now()
 	t.planner = plan.New(clock.Now(), plan.Config{Epoch: epoch, Term: number, HostTimeout: hostTimeout, StateOf: c.machine.stateOf})
 	c.machine.observe(t)
 	c.install(t)
@@ -143,6 +145,7 @@ func (t *term) withPlanner(use news) {
 	t.proposeEndings()
 	use(t.planner, now)
 	t.proposeEndings()
+	t.effort.busy += clock.Now() - now
 }
 
 // proposeEndings may lose some: the planner repeats an ending that does not become durable.
@@ -185,7 +188,9 @@ func (t *term) plan() {
 		case <-tick.C:
 			t.withPlanner(func(p *plan.Planner, now coflow.Time) {
 				p.Plan(now, t.leaseSender())
-				t.options.Timed(Planning, clock.Now()-now)
+				took := clock.Now() - now
+				t.effort.planned(took)
+				t.options.Timed(Planning, took)
 			})
 		case <-t.urgent:
 			t.withPlanner(func(*plan.Planner, coflow.Time) {})
@@ -246,6 +251,7 @@ func (t *term) chores() {
 		if due {
 			_, _ = t.propose(t.ctx, registry.Expire{}) // if it fails, it is due again
 		}
+		t.paceReports()
 		t.saveAddresses()
 	}
 }

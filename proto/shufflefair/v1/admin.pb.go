@@ -592,6 +592,8 @@ type GetStatusResponse struct {
 	HostsAtFloor  uint32    `protobuf:"varint,12,opt,name=hosts_at_floor,json=hostsAtFloor,proto3" json:"hosts_at_floor,omitempty"`
 	Hosts         []*Host   `protobuf:"bytes,13,rep,name=hosts,proto3" json:"hosts,omitempty"`
 	AdminTokenIds []string  `protobuf:"bytes,14,rep,name=admin_token_ids,json=adminTokenIds,proto3" json:"admin_token_ids,omitempty"`
+	// Only from the leader, to an administrator.
+	Effort        *Effort `protobuf:"bytes,15,opt,name=effort,proto3" json:"effort,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -724,6 +726,93 @@ func (x *GetStatusResponse) GetAdminTokenIds() []string {
 	return nil
 }
 
+func (x *GetStatusResponse) GetEffort() *Effort {
+	if x != nil {
+		return x.Effort
+	}
+	return nil
+}
+
+// Effort says how hard the leader works.
+type Effort struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Since the member started.
+	Reports uint64 `protobuf:"varint,1,opt,name=reports,proto3" json:"reports,omitempty"`
+	Leases  uint64 `protobuf:"varint,2,opt,name=leases,proto3" json:"leases,omitempty"`
+	// What it asks agents to leave between reports. It is zero unless the planner is overloaded.
+	ReportGap *durationpb.Duration `protobuf:"bytes,3,opt,name=report_gap,json=reportGap,proto3" json:"report_gap,omitempty"`
+	// Rounds of leases in this term, and how long the latest took, oldest first.
+	Plans            uint64   `protobuf:"varint,4,opt,name=plans,proto3" json:"plans,omitempty"`
+	RecentPlanMicros []uint32 `protobuf:"varint,5,rep,packed,name=recent_plan_micros,json=recentPlanMicros,proto3" json:"recent_plan_micros,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *Effort) Reset() {
+	*x = Effort{}
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Effort) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Effort) ProtoMessage() {}
+
+func (x *Effort) ProtoReflect() protoreflect.Message {
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Effort.ProtoReflect.Descriptor instead.
+func (*Effort) Descriptor() ([]byte, []int) {
+	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *Effort) GetReports() uint64 {
+	if x != nil {
+		return x.Reports
+	}
+	return 0
+}
+
+func (x *Effort) GetLeases() uint64 {
+	if x != nil {
+		return x.Leases
+	}
+	return 0
+}
+
+func (x *Effort) GetReportGap() *durationpb.Duration {
+	if x != nil {
+		return x.ReportGap
+	}
+	return nil
+}
+
+func (x *Effort) GetPlans() uint64 {
+	if x != nil {
+		return x.Plans
+	}
+	return 0
+}
+
+func (x *Effort) GetRecentPlanMicros() []uint32 {
+	if x != nil {
+		return x.RecentPlanMicros
+	}
+	return nil
+}
+
 type GetMemberRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -732,7 +821,7 @@ type GetMemberRequest struct {
 
 func (x *GetMemberRequest) Reset() {
 	*x = GetMemberRequest{}
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[8]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -744,7 +833,7 @@ func (x *GetMemberRequest) String() string {
 func (*GetMemberRequest) ProtoMessage() {}
 
 func (x *GetMemberRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[8]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -757,7 +846,7 @@ func (x *GetMemberRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetMemberRequest.ProtoReflect.Descriptor instead.
 func (*GetMemberRequest) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{8}
+	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{9}
 }
 
 type GetMemberResponse struct {
@@ -769,7 +858,7 @@ type GetMemberResponse struct {
 
 func (x *GetMemberResponse) Reset() {
 	*x = GetMemberResponse{}
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[9]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -781,7 +870,7 @@ func (x *GetMemberResponse) String() string {
 func (*GetMemberResponse) ProtoMessage() {}
 
 func (x *GetMemberResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[9]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -794,7 +883,7 @@ func (x *GetMemberResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetMemberResponse.ProtoReflect.Descriptor instead.
 func (*GetMemberResponse) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{9}
+	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *GetMemberResponse) GetMember() *Member {
@@ -814,7 +903,7 @@ type UpdateSettingsRequest struct {
 
 func (x *UpdateSettingsRequest) Reset() {
 	*x = UpdateSettingsRequest{}
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[10]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -826,7 +915,7 @@ func (x *UpdateSettingsRequest) String() string {
 func (*UpdateSettingsRequest) ProtoMessage() {}
 
 func (x *UpdateSettingsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[10]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -839,7 +928,7 @@ func (x *UpdateSettingsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateSettingsRequest.ProtoReflect.Descriptor instead.
 func (*UpdateSettingsRequest) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{10}
+	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *UpdateSettingsRequest) GetSettings() *Settings {
@@ -866,7 +955,7 @@ type UpdateSettingsResponse struct {
 
 func (x *UpdateSettingsResponse) Reset() {
 	*x = UpdateSettingsResponse{}
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[11]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -878,7 +967,7 @@ func (x *UpdateSettingsResponse) String() string {
 func (*UpdateSettingsResponse) ProtoMessage() {}
 
 func (x *UpdateSettingsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[11]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -891,7 +980,7 @@ func (x *UpdateSettingsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateSettingsResponse.ProtoReflect.Descriptor instead.
 func (*UpdateSettingsResponse) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{11}
+	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *UpdateSettingsResponse) GetSettings() *Settings {
@@ -922,7 +1011,7 @@ type PutTenantRequest struct {
 
 func (x *PutTenantRequest) Reset() {
 	*x = PutTenantRequest{}
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[12]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -934,7 +1023,7 @@ func (x *PutTenantRequest) String() string {
 func (*PutTenantRequest) ProtoMessage() {}
 
 func (x *PutTenantRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[12]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -947,7 +1036,7 @@ func (x *PutTenantRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutTenantRequest.ProtoReflect.Descriptor instead.
 func (*PutTenantRequest) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{12}
+	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *PutTenantRequest) GetName() string {
@@ -987,7 +1076,7 @@ type PutTenantResponse struct {
 
 func (x *PutTenantResponse) Reset() {
 	*x = PutTenantResponse{}
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[13]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -999,7 +1088,7 @@ func (x *PutTenantResponse) String() string {
 func (*PutTenantResponse) ProtoMessage() {}
 
 func (x *PutTenantResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[13]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1012,7 +1101,7 @@ func (x *PutTenantResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutTenantResponse.ProtoReflect.Descriptor instead.
 func (*PutTenantResponse) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{13}
+	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *PutTenantResponse) GetTenant() *Tenant {
@@ -1031,7 +1120,7 @@ type RemoveTenantRequest struct {
 
 func (x *RemoveTenantRequest) Reset() {
 	*x = RemoveTenantRequest{}
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[14]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1043,7 +1132,7 @@ func (x *RemoveTenantRequest) String() string {
 func (*RemoveTenantRequest) ProtoMessage() {}
 
 func (x *RemoveTenantRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[14]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1056,7 +1145,7 @@ func (x *RemoveTenantRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveTenantRequest.ProtoReflect.Descriptor instead.
 func (*RemoveTenantRequest) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{14}
+	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *RemoveTenantRequest) GetName() string {
@@ -1074,7 +1163,7 @@ type RemoveTenantResponse struct {
 
 func (x *RemoveTenantResponse) Reset() {
 	*x = RemoveTenantResponse{}
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[15]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1086,7 +1175,7 @@ func (x *RemoveTenantResponse) String() string {
 func (*RemoveTenantResponse) ProtoMessage() {}
 
 func (x *RemoveTenantResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[15]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1099,7 +1188,7 @@ func (x *RemoveTenantResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveTenantResponse.ProtoReflect.Descriptor instead.
 func (*RemoveTenantResponse) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{15}
+	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{16}
 }
 
 // Give either a tenant or admin.
@@ -1113,7 +1202,7 @@ type CreateTokenRequest struct {
 
 func (x *CreateTokenRequest) Reset() {
 	*x = CreateTokenRequest{}
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[16]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1125,7 +1214,7 @@ func (x *CreateTokenRequest) String() string {
 func (*CreateTokenRequest) ProtoMessage() {}
 
 func (x *CreateTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[16]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1138,7 +1227,7 @@ func (x *CreateTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTokenRequest.ProtoReflect.Descriptor instead.
 func (*CreateTokenRequest) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{16}
+	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *CreateTokenRequest) GetTenant() string {
@@ -1166,7 +1255,7 @@ type CreateTokenResponse struct {
 
 func (x *CreateTokenResponse) Reset() {
 	*x = CreateTokenResponse{}
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[17]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1178,7 +1267,7 @@ func (x *CreateTokenResponse) String() string {
 func (*CreateTokenResponse) ProtoMessage() {}
 
 func (x *CreateTokenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[17]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1191,7 +1280,7 @@ func (x *CreateTokenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTokenResponse.ProtoReflect.Descriptor instead.
 func (*CreateTokenResponse) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{17}
+	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *CreateTokenResponse) GetToken() string {
@@ -1217,7 +1306,7 @@ type RevokeTokenRequest struct {
 
 func (x *RevokeTokenRequest) Reset() {
 	*x = RevokeTokenRequest{}
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[18]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1229,7 +1318,7 @@ func (x *RevokeTokenRequest) String() string {
 func (*RevokeTokenRequest) ProtoMessage() {}
 
 func (x *RevokeTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[18]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1242,7 +1331,7 @@ func (x *RevokeTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeTokenRequest.ProtoReflect.Descriptor instead.
 func (*RevokeTokenRequest) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{18}
+	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *RevokeTokenRequest) GetId() string {
@@ -1260,7 +1349,7 @@ type RevokeTokenResponse struct {
 
 func (x *RevokeTokenResponse) Reset() {
 	*x = RevokeTokenResponse{}
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[19]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1272,7 +1361,7 @@ func (x *RevokeTokenResponse) String() string {
 func (*RevokeTokenResponse) ProtoMessage() {}
 
 func (x *RevokeTokenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[19]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1285,7 +1374,7 @@ func (x *RevokeTokenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeTokenResponse.ProtoReflect.Descriptor instead.
 func (*RevokeTokenResponse) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{19}
+	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{20}
 }
 
 type PutHostRequest struct {
@@ -1302,7 +1391,7 @@ type PutHostRequest struct {
 
 func (x *PutHostRequest) Reset() {
 	*x = PutHostRequest{}
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[20]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1314,7 +1403,7 @@ func (x *PutHostRequest) String() string {
 func (*PutHostRequest) ProtoMessage() {}
 
 func (x *PutHostRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[20]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1327,7 +1416,7 @@ func (x *PutHostRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutHostRequest.ProtoReflect.Descriptor instead.
 func (*PutHostRequest) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{20}
+	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *PutHostRequest) GetName() string {
@@ -1367,7 +1456,7 @@ type PutHostResponse struct {
 
 func (x *PutHostResponse) Reset() {
 	*x = PutHostResponse{}
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[21]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1379,7 +1468,7 @@ func (x *PutHostResponse) String() string {
 func (*PutHostResponse) ProtoMessage() {}
 
 func (x *PutHostResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[21]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1392,7 +1481,7 @@ func (x *PutHostResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutHostResponse.ProtoReflect.Descriptor instead.
 func (*PutHostResponse) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{21}
+	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *PutHostResponse) GetHost() *Host {
@@ -1411,7 +1500,7 @@ type RemoveHostRequest struct {
 
 func (x *RemoveHostRequest) Reset() {
 	*x = RemoveHostRequest{}
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[22]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1423,7 +1512,7 @@ func (x *RemoveHostRequest) String() string {
 func (*RemoveHostRequest) ProtoMessage() {}
 
 func (x *RemoveHostRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[22]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1436,7 +1525,7 @@ func (x *RemoveHostRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveHostRequest.ProtoReflect.Descriptor instead.
 func (*RemoveHostRequest) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{22}
+	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *RemoveHostRequest) GetName() string {
@@ -1454,7 +1543,7 @@ type RemoveHostResponse struct {
 
 func (x *RemoveHostResponse) Reset() {
 	*x = RemoveHostResponse{}
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[23]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1466,7 +1555,7 @@ func (x *RemoveHostResponse) String() string {
 func (*RemoveHostResponse) ProtoMessage() {}
 
 func (x *RemoveHostResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[23]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1479,7 +1568,7 @@ func (x *RemoveHostResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveHostResponse.ProtoReflect.Descriptor instead.
 func (*RemoveHostResponse) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{23}
+	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{24}
 }
 
 var File_shufflefair_v1_admin_proto protoreflect.FileDescriptor
@@ -1538,7 +1627,7 @@ const file_shufflefair_v1_admin_proto_rawDesc = "" +
 	"\aapplied\x18\x04 \x01(\x04R\aapplied\x12\x18\n" +
 	"\aproblem\x18\x05 \x01(\tR\aproblem\"(\n" +
 	"\x10GetStatusRequest\x12\x14\n" +
-	"\x05hosts\x18\x01 \x01(\bR\x05hosts\"\xa3\x04\n" +
+	"\x05hosts\x18\x01 \x01(\bR\x05hosts\"\xd3\x04\n" +
 	"\x11GetStatusResponse\x12\x16\n" +
 	"\x06member\x18\x01 \x01(\tR\x06member\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x12\n" +
@@ -1556,7 +1645,15 @@ const file_shufflefair_v1_admin_proto_rawDesc = "" +
 	"hosts_live\x18\v \x01(\rR\thostsLive\x12$\n" +
 	"\x0ehosts_at_floor\x18\f \x01(\rR\fhostsAtFloor\x12*\n" +
 	"\x05hosts\x18\r \x03(\v2\x14.shufflefair.v1.HostR\x05hosts\x12&\n" +
-	"\x0fadmin_token_ids\x18\x0e \x03(\tR\radminTokenIds\"\x12\n" +
+	"\x0fadmin_token_ids\x18\x0e \x03(\tR\radminTokenIds\x12.\n" +
+	"\x06effort\x18\x0f \x01(\v2\x16.shufflefair.v1.EffortR\x06effort\"\xb8\x01\n" +
+	"\x06Effort\x12\x18\n" +
+	"\areports\x18\x01 \x01(\x04R\areports\x12\x16\n" +
+	"\x06leases\x18\x02 \x01(\x04R\x06leases\x128\n" +
+	"\n" +
+	"report_gap\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\treportGap\x12\x14\n" +
+	"\x05plans\x18\x04 \x01(\x04R\x05plans\x12,\n" +
+	"\x12recent_plan_micros\x18\x05 \x03(\rR\x10recentPlanMicros\"\x12\n" +
 	"\x10GetMemberRequest\"C\n" +
 	"\x11GetMemberResponse\x12.\n" +
 	"\x06member\x18\x01 \x01(\v2\x16.shufflefair.v1.MemberR\x06member\"}\n" +
@@ -1628,7 +1725,7 @@ func file_shufflefair_v1_admin_proto_rawDescGZIP() []byte {
 	return file_shufflefair_v1_admin_proto_rawDescData
 }
 
-var file_shufflefair_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_shufflefair_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_shufflefair_v1_admin_proto_goTypes = []any{
 	(*Settings)(nil),               // 0: shufflefair.v1.Settings
 	(*Limits)(nil),                 // 1: shufflefair.v1.Limits
@@ -1638,29 +1735,30 @@ var file_shufflefair_v1_admin_proto_goTypes = []any{
 	(*Member)(nil),                 // 5: shufflefair.v1.Member
 	(*GetStatusRequest)(nil),       // 6: shufflefair.v1.GetStatusRequest
 	(*GetStatusResponse)(nil),      // 7: shufflefair.v1.GetStatusResponse
-	(*GetMemberRequest)(nil),       // 8: shufflefair.v1.GetMemberRequest
-	(*GetMemberResponse)(nil),      // 9: shufflefair.v1.GetMemberResponse
-	(*UpdateSettingsRequest)(nil),  // 10: shufflefair.v1.UpdateSettingsRequest
-	(*UpdateSettingsResponse)(nil), // 11: shufflefair.v1.UpdateSettingsResponse
-	(*PutTenantRequest)(nil),       // 12: shufflefair.v1.PutTenantRequest
-	(*PutTenantResponse)(nil),      // 13: shufflefair.v1.PutTenantResponse
-	(*RemoveTenantRequest)(nil),    // 14: shufflefair.v1.RemoveTenantRequest
-	(*RemoveTenantResponse)(nil),   // 15: shufflefair.v1.RemoveTenantResponse
-	(*CreateTokenRequest)(nil),     // 16: shufflefair.v1.CreateTokenRequest
-	(*CreateTokenResponse)(nil),    // 17: shufflefair.v1.CreateTokenResponse
-	(*RevokeTokenRequest)(nil),     // 18: shufflefair.v1.RevokeTokenRequest
-	(*RevokeTokenResponse)(nil),    // 19: shufflefair.v1.RevokeTokenResponse
-	(*PutHostRequest)(nil),         // 20: shufflefair.v1.PutHostRequest
-	(*PutHostResponse)(nil),        // 21: shufflefair.v1.PutHostResponse
-	(*RemoveHostRequest)(nil),      // 22: shufflefair.v1.RemoveHostRequest
-	(*RemoveHostResponse)(nil),     // 23: shufflefair.v1.RemoveHostResponse
-	(*durationpb.Duration)(nil),    // 24: google.protobuf.Duration
+	(*Effort)(nil),                 // 8: shufflefair.v1.Effort
+	(*GetMemberRequest)(nil),       // 9: shufflefair.v1.GetMemberRequest
+	(*GetMemberResponse)(nil),      // 10: shufflefair.v1.GetMemberResponse
+	(*UpdateSettingsRequest)(nil),  // 11: shufflefair.v1.UpdateSettingsRequest
+	(*UpdateSettingsResponse)(nil), // 12: shufflefair.v1.UpdateSettingsResponse
+	(*PutTenantRequest)(nil),       // 13: shufflefair.v1.PutTenantRequest
+	(*PutTenantResponse)(nil),      // 14: shufflefair.v1.PutTenantResponse
+	(*RemoveTenantRequest)(nil),    // 15: shufflefair.v1.RemoveTenantRequest
+	(*RemoveTenantResponse)(nil),   // 16: shufflefair.v1.RemoveTenantResponse
+	(*CreateTokenRequest)(nil),     // 17: shufflefair.v1.CreateTokenRequest
+	(*CreateTokenResponse)(nil),    // 18: shufflefair.v1.CreateTokenResponse
+	(*RevokeTokenRequest)(nil),     // 19: shufflefair.v1.RevokeTokenRequest
+	(*RevokeTokenResponse)(nil),    // 20: shufflefair.v1.RevokeTokenResponse
+	(*PutHostRequest)(nil),         // 21: shufflefair.v1.PutHostRequest
+	(*PutHostResponse)(nil),        // 22: shufflefair.v1.PutHostResponse
+	(*RemoveHostRequest)(nil),      // 23: shufflefair.v1.RemoveHostRequest
+	(*RemoveHostResponse)(nil),     // 24: shufflefair.v1.RemoveHostResponse
+	(*durationpb.Duration)(nil),    // 25: google.protobuf.Duration
 }
 var file_shufflefair_v1_admin_proto_depIdxs = []int32{
-	24, // 0: shufflefair.v1.Settings.lease:type_name -> google.protobuf.Duration
-	24, // 1: shufflefair.v1.Limits.queue_for:type_name -> google.protobuf.Duration
-	24, // 2: shufflefair.v1.Limits.idle_for:type_name -> google.protobuf.Duration
-	24, // 3: shufflefair.v1.Limits.retain_for:type_name -> google.protobuf.Duration
+	25, // 0: shufflefair.v1.Settings.lease:type_name -> google.protobuf.Duration
+	25, // 1: shufflefair.v1.Limits.queue_for:type_name -> google.protobuf.Duration
+	25, // 2: shufflefair.v1.Limits.idle_for:type_name -> google.protobuf.Duration
+	25, // 3: shufflefair.v1.Limits.retain_for:type_name -> google.protobuf.Duration
 	2,  // 4: shufflefair.v1.Tenant.coflows:type_name -> shufflefair.v1.Counts
 	5,  // 5: shufflefair.v1.GetStatusResponse.members:type_name -> shufflefair.v1.Member
 	0,  // 6: shufflefair.v1.GetStatusResponse.settings:type_name -> shufflefair.v1.Settings
@@ -1668,36 +1766,38 @@ var file_shufflefair_v1_admin_proto_depIdxs = []int32{
 	2,  // 8: shufflefair.v1.GetStatusResponse.coflows:type_name -> shufflefair.v1.Counts
 	3,  // 9: shufflefair.v1.GetStatusResponse.tenants:type_name -> shufflefair.v1.Tenant
 	4,  // 10: shufflefair.v1.GetStatusResponse.hosts:type_name -> shufflefair.v1.Host
-	5,  // 11: shufflefair.v1.GetMemberResponse.member:type_name -> shufflefair.v1.Member
-	0,  // 12: shufflefair.v1.UpdateSettingsRequest.settings:type_name -> shufflefair.v1.Settings
-	1,  // 13: shufflefair.v1.UpdateSettingsRequest.limits:type_name -> shufflefair.v1.Limits
-	0,  // 14: shufflefair.v1.UpdateSettingsResponse.settings:type_name -> shufflefair.v1.Settings
-	1,  // 15: shufflefair.v1.UpdateSettingsResponse.limits:type_name -> shufflefair.v1.Limits
-	3,  // 16: shufflefair.v1.PutTenantResponse.tenant:type_name -> shufflefair.v1.Tenant
-	4,  // 17: shufflefair.v1.PutHostResponse.host:type_name -> shufflefair.v1.Host
-	6,  // 18: shufflefair.v1.AdminService.GetStatus:input_type -> shufflefair.v1.GetStatusRequest
-	8,  // 19: shufflefair.v1.AdminService.GetMember:input_type -> shufflefair.v1.GetMemberRequest
-	10, // 20: shufflefair.v1.AdminService.UpdateSettings:input_type -> shufflefair.v1.UpdateSettingsRequest
-	12, // 21: shufflefair.v1.AdminService.PutTenant:input_type -> shufflefair.v1.PutTenantRequest
-	14, // 22: shufflefair.v1.AdminService.RemoveTenant:input_type -> shufflefair.v1.RemoveTenantRequest
-	16, // 23: shufflefair.v1.AdminService.CreateToken:input_type -> shufflefair.v1.CreateTokenRequest
-	18, // 24: shufflefair.v1.AdminService.RevokeToken:input_type -> shufflefair.v1.RevokeTokenRequest
-	20, // 25: shufflefair.v1.AdminService.PutHost:input_type -> shufflefair.v1.PutHostRequest
-	22, // 26: shufflefair.v1.AdminService.RemoveHost:input_type -> shufflefair.v1.RemoveHostRequest
-	7,  // 27: shufflefair.v1.AdminService.GetStatus:output_type -> shufflefair.v1.GetStatusResponse
-	9,  // 28: shufflefair.v1.AdminService.GetMember:output_type -> shufflefair.v1.GetMemberResponse
-	11, // 29: shufflefair.v1.AdminService.UpdateSettings:output_type -> shufflefair.v1.UpdateSettingsResponse
-	13, // 30: shufflefair.v1.AdminService.PutTenant:output_type -> shufflefair.v1.PutTenantResponse
-	15, // 31: shufflefair.v1.AdminService.RemoveTenant:output_type -> shufflefair.v1.RemoveTenantResponse
-	17, // 32: shufflefair.v1.AdminService.CreateToken:output_type -> shufflefair.v1.CreateTokenResponse
-	19, // 33: shufflefair.v1.AdminService.RevokeToken:output_type -> shufflefair.v1.RevokeTokenResponse
-	21, // 34: shufflefair.v1.AdminService.PutHost:output_type -> shufflefair.v1.PutHostResponse
-	23, // 35: shufflefair.v1.AdminService.RemoveHost:output_type -> shufflefair.v1.RemoveHostResponse
-	27, // [27:36] is the sub-list for method output_type
-	18, // [18:27] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	8,  // 11: shufflefair.v1.GetStatusResponse.effort:type_name -> shufflefair.v1.Effort
+	25, // 12: shufflefair.v1.Effort.report_gap:type_name -> google.protobuf.Duration
+	5,  // 13: shufflefair.v1.GetMemberResponse.member:type_name -> shufflefair.v1.Member
+	0,  // 14: shufflefair.v1.UpdateSettingsRequest.settings:type_name -> shufflefair.v1.Settings
+	1,  // 15: shufflefair.v1.UpdateSettingsRequest.limits:type_name -> shufflefair.v1.Limits
+	0,  // 16: shufflefair.v1.UpdateSettingsResponse.settings:type_name -> shufflefair.v1.Settings
+	1,  // 17: shufflefair.v1.UpdateSettingsResponse.limits:type_name -> shufflefair.v1.Limits
+	3,  // 18: shufflefair.v1.PutTenantResponse.tenant:type_name -> shufflefair.v1.Tenant
+	4,  // 19: shufflefair.v1.PutHostResponse.host:type_name -> shufflefair.v1.Host
+	6,  // 20: shufflefair.v1.AdminService.GetStatus:input_type -> shufflefair.v1.GetStatusRequest
+	9,  // 21: shufflefair.v1.AdminService.GetMember:input_type -> shufflefair.v1.GetMemberRequest
+	11, // 22: shufflefair.v1.AdminService.UpdateSettings:input_type -> shufflefair.v1.UpdateSettingsRequest
+	13, // 23: shufflefair.v1.AdminService.PutTenant:input_type -> shufflefair.v1.PutTenantRequest
+	15, // 24: shufflefair.v1.AdminService.RemoveTenant:input_type -> shufflefair.v1.RemoveTenantRequest
+	17, // 25: shufflefair.v1.AdminService.CreateToken:input_type -> shufflefair.v1.CreateTokenRequest
+	19, // 26: shufflefair.v1.AdminService.RevokeToken:input_type -> shufflefair.v1.RevokeTokenRequest
+	21, // 27: shufflefair.v1.AdminService.PutHost:input_type -> shufflefair.v1.PutHostRequest
+	23, // 28: shufflefair.v1.AdminService.RemoveHost:input_type -> shufflefair.v1.RemoveHostRequest
+	7,  // 29: shufflefair.v1.AdminService.GetStatus:output_type -> shufflefair.v1.GetStatusResponse
+	10, // 30: shufflefair.v1.AdminService.GetMember:output_type -> shufflefair.v1.GetMemberResponse
+	12, // 31: shufflefair.v1.AdminService.UpdateSettings:output_type -> shufflefair.v1.UpdateSettingsResponse
+	14, // 32: shufflefair.v1.AdminService.PutTenant:output_type -> shufflefair.v1.PutTenantResponse
+	16, // 33: shufflefair.v1.AdminService.RemoveTenant:output_type -> shufflefair.v1.RemoveTenantResponse
+	18, // 34: shufflefair.v1.AdminService.CreateToken:output_type -> shufflefair.v1.CreateTokenResponse
+	20, // 35: shufflefair.v1.AdminService.RevokeToken:output_type -> shufflefair.v1.RevokeTokenResponse
+	22, // 36: shufflefair.v1.AdminService.PutHost:output_type -> shufflefair.v1.PutHostResponse
+	24, // 37: shufflefair.v1.AdminService.RemoveHost:output_type -> shufflefair.v1.RemoveHostResponse
+	29, // [29:38] is the sub-list for method output_type
+	20, // [20:29] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_shufflefair_v1_admin_proto_init() }
@@ -1707,15 +1807,15 @@ func file_shufflefair_v1_admin_proto_init() {
 	}
 	file_shufflefair_v1_admin_proto_msgTypes[0].OneofWrappers = []any{}
 	file_shufflefair_v1_admin_proto_msgTypes[1].OneofWrappers = []any{}
-	file_shufflefair_v1_admin_proto_msgTypes[12].OneofWrappers = []any{}
-	file_shufflefair_v1_admin_proto_msgTypes[20].OneofWrappers = []any{}
+	file_shufflefair_v1_admin_proto_msgTypes[13].OneofWrappers = []any{}
+	file_shufflefair_v1_admin_proto_msgTypes[21].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_shufflefair_v1_admin_proto_rawDesc), len(file_shufflefair_v1_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   24,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

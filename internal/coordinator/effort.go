@@ -1,0 +1,85 @@
+package coordinator
+
+import (
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/plan"
+	apiv1 "github.com/shufflefair/shufflefair/proto/shufflefair/v1"
+)
+
+const (
+	// The planner is overloaded when it is busy for more than one part of the time, and at ease below the other.
+	// They are over a factor of two apart, since halving the gap may double the load.
+	overloaded = 0.85
+	atEase     = 0.4
+
+	firstGap = 20 * time.Millisecond // twice what agents leave by themselves
+	lastGap  = 80 * time.Millisecond // beyond this, heartbeats are most of what is left
+
+	keptPlans = 1024
+)
+
+// An effort is how hard a term's planner works. It is under the planner's lock.
+type effort struct {
+	busy  time.Duration // since the last review
+	since coflow.Time
+	gap   time.Duration // that agents are asked to leave between reports
+
+	plans  uint64
+	recent [keptPlans]uint32 // microseconds, as a ring
+}
+
+func (e *effort) planned(took time.Duration) {
+	e.recent[e.plans%keptPlans] = uint32(took.Microseconds())
+	e.plans++
+}
+
+// review returns the gap to ask for. A planner that falls behind is better served by fewer reports that each say more
+// than by a backlog of old ones.
+func (e *effort) review(now coflow.Time) time.Duration {
+	switch load := float64(e.busy) / float64(now-e.since); {
+	case load > overloaded:
+		e.gap = min(max(2*e.gap, firstGap), lastGap)
+	case load < atEase && e.gap > firstGap:
+		e.gap /= 2
+	case load < atEase:
+		e.gap = 0
+	}
+	e.busy, e.since = 0, now
+	return e.gap
+}
+
+func (t *term) paceReports() {
+	var was, gap time.Duration
+	t.withPlanner(func(p *plan.Planner, now coflow.Time) {
+		was = t.effort.gap
+		gap = t.effort.review(now)
+		p.SetReportGap(gap)
+	})
+	if was == 0 && gap > 0 {
+		t.log.Warn("the planner is overloaded, and asks agents to report less often")
+	} else if was > 0 && gap == 0 {
+		t.log.Info("the planner is no longer overloaded")
+	}
+}
+
+// showEffort returns nil unless this member leads.
+func (c *Coordinator) showEffort() (shown *apiv1.Effort) {
+	t, link := c.leading(), c.uplink.Stats()
+	if t == nil {
+		return nil
+	}
+	t.withPlanner(func(*plan.Planner, coflow.Time) {
+		e, oldest := &t.effort, t.effort.plans%keptPlans
+		recent := slices.Concat(e.recent[oldest:], e.recent[:oldest])
+		shown = &apiv1.Effort{
+			Reports: link.Reports, Leases: link.Leases, ReportGap: durationpb.New(e.gap),
+			Plans: e.plans, RecentPlanMicros: recent[keptPlans-min(e.plans, keptPlans):],
+		}
+	})
+	return shown
+}
