@@ -1,0 +1,99 @@
+package cli
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"runtime/pprof"
+	"time"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/term"
+
+	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/lab/fault"
+	"github.com/shufflefair/shufflefair/internal/lab/sim"
+	"github.com/shufflefair/shufflefair/internal/lab/workload"
+)
+
+func init() { register("", newSimCommand) }
+
+func newSimCommand() *cobra.Command {
+	var (
+		config         = sim.Config{Settings: coflow.DefaultSettings()}
+		policy, faults string
+		variants       []string
+		scale, ppm     float64
+	)
+	cmd := &cobra.Command{
+		Use:     "sim WORKLOAD",
+		GroupID: groupLab,
+		Short:   "Play a workload through the production scheduler in virtual time",
+		Long: `Sim runs the production gates, planner and registry on every frame, credit, report and lease of a workload, and audits
+every promise. One seed gives one result. WORKLOAD is a file, or - for standard input.`,
+		Example: `  shufflefair workload peak --hosts 100 | shufflefair sim -
+  shufflefair sim peak.jsonl --policy aalo --json
+  shufflefair sim peak.jsonl --faults kill-leader@13s+2s,pause-agent@20s+3s`,
+		Args: cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) (err error) {
+			if config.Settings.Policy, err = coflow.ParsePolicy(policy); err != nil {
+				return badInput(err)
+			}
+			if config.Settings.Variant, err = coflow.ParseVariant(variants); err != nil {
+				return badInput(err)
+			}
+			config.Settings.Scale, config.Drift, config.Name = scale, ppm*1e-6, filepath.Base(args[0])
+			if err := config.Validate(); err != nil {
+				return badInput(err)
+			}
+			if config.Workload, err = workload.Load(args[0]); err != nil {
+				return badInput(err)
+			}
+			config.Workload.ScaleDown(scale)
+			if config.Faults, err = fault.Parse(faults, config.Seed, sim.Members, config.Workload); err != nil {
+				return badInput(err)
+			}
+			if path := os.Getenv("K_prof"); path != "" {
+				f, _ := os.Create(path)
+				_ = pprof.StartCPUProfile(f)
+				defer pprof.StopCPUProfile()
+			}
+			return simulate(cmd, config)
+		},
+	}
+	flags := cmd.Flags()
+	flags.StringVar(&policy, "policy", "default", "default, aalo, ncdrf or fair")
+	flags.Uint64Var(&config.Seed, "seed", 1, "draws clocks, jitter and faults")
+	flags.StringVar(&config.Record, "record", "", "leave a record in this directory, for audit and compare")
+	flags.StringVar(&faults, "faults", "", "a list of what@start[+length], or random")
+	flags.DurationVar(&config.RoundTrip, "round-trip", sim.DefaultRoundTrip, "between any two nodes")
+	flags.DurationVar(&config.Commit, "commit", sim.DefaultCommit, "how long the coordinators take to make an entry durable")
+	flags.Float64Var(&ppm, "drift", sim.DefaultDrift*1e6, "how far each host's clock may be fast or slow, in parts per million")
+	flags.BoolVar(&config.Chaos, "chaos", false, "also lose, delay and repeat control messages, and stall some readers")
+	flags.BoolVar(&config.Unstated, "unstated", false, "jobs do not state their hosts when they register")
+	flags.Float64Var(&config.Settings.Slice, "slice", config.Settings.Slice, "the reserved part of every port")
+	flags.StringSliceVar(&variants, "variant", nil, "swap in a design that lost: order-alone, rates-for-all, central-only or hard-width")
+	flags.Float64Var(&scale, "scale", 1, "divide sizes, rates and thresholds by this")
+	flags.IntVar(&config.Threads, "threads", 0, "how many to use, which changes no result (default: to suit the machine)")
+	jsonFlag(cmd)
+	return cmd
+}
+
+func simulate(cmd *cobra.Command, config sim.Config) error {
+	if f, ok := cmd.ErrOrStderr().(*os.File); ok && term.IsTerminal(int(f.Fd())) {
+		config.Progress = func(virtual time.Duration, ended int) {
+			fmt.Fprintf(f, "\r%.1f s simulated, %d of %d coflows ended", virtual.Seconds(), ended, len(config.Workload.Coflows))
+		}
+	}
+	r, err := sim.Run(cmd.Context(), config)
+	if config.Progress != nil {
+		fmt.Fprint(cmd.ErrOrStderr(), "\r\033[K")
+	}
+	if err != nil {
+		return err
+	}
+	if err := emit(cmd, r, r.Print); err != nil {
+		return err
+	}
+	return r.Err()
+}

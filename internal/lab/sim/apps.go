@@ -1,0 +1,291 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/host"
+	"github.com/shufflefair/shufflefair/internal/lab/record"
+	"github.com/shufflefair/shufflefair/internal/lab/workload"
+	"github.com/shufflefair/shufflefair/internal/wire"
+)
+
+const (
+	// buffered is how much of the port a stream's buffers hold. The core sees no further ahead, and so never a size.
+	buffered = 8 * time.Millisecond
+	// A pipelined flow is produced in at least this many pieces, of at most pieceTime of the port.
+	pieces    = 16
+	pieceTime = time.Millisecond
+)
+
+// apps are the jobs' tasks on one machine, and the client library that keeps their streams across an agent's restart.
+type apps struct {
+	app       *record.App
+	sources   []*source
+	sinks     []*sink
+	confirmed map[coflow.ID][]coflow.FlowKey // kept only if the agent can die
+	reactions []func()                       // the core may not be called from its own callbacks
+	hungry    []*source
+	delivered coflow.Bytes
+	counts    [16]int
+	returned  coflow.Bytes
+}
+
+// A source is a sending task.
+type source struct {
+	spec   *workload.Flow
+	ticket coflow.Ticket
+	key    coflow.FlowKey
+	out    *host.Outbound // nil while there is no agent
+	index  int
+
+	size, written, supplied, sent, acked coflow.Bytes
+	doomed                               bool // it is the attempt that is aborted
+	over                                 bool
+}
+
+// A sink is a receiving task.
+type sink struct {
+	key     coflow.FlowKey
+	in      *host.Inbound // nil while there is no agent
+	index   int
+	taken   coflow.Bytes
+	held    coflow.Bytes // more than taken while it rests
+	resting bool
+	whole   bool
+}
+
+// react does what the core's callbacks have left to do, and reports whether the core must step again.
+func (m *machine) react() bool {
+	for _, s := range m.hungry {
+		m.supply(s)
+	}
+	again := len(m.reactions) > 0
+	m.hungry = m.hungry[:0]
+	for i := 0; i < len(m.reactions); i++ {
+		m.reactions[i]()
+	}
+	m.reactions = m.reactions[:0]
+	return again
+}
+
+func (m *machine) later(do func()) { m.reactions = append(m.reactions, do) }
+
+func (m *machine) open(s *source) {
+	s.size, s.doomed = s.spec.Bytes, s.key.Attempt == 0 && s.spec.RetryAt > 0
+	if s.doomed {
+		s.size = s.spec.RetryAt
+	}
+	s.index, m.sources = len(m.sources), append(m.sources, s)
+	m.app.Opened(s.key, s.spec.Dst)
+	m.connect(s)
+	if s.spec.Produce == 0 {
+		m.write(s, s.size)
+	} else {
+		m.produce(s)
+	}
+}
+
+func (m *machine) connect(s *source) {
+	if m.core == nil {
+		return
+	}
+	out, err := m.core.Open(m.local, s.ticket, s.key, s.spec.Dst, s.acked, "")
+	if err != nil {
+		m.endSource(s, err)
+		return
+	}
+	s.out, out.Owner, s.sent = out, s, s.acked
+	m.supply(s)
+}
+
+func (m *machine) produce(s *source) {
+	piece := min(max(s.size/pieces, 1), m.Workload.Link.Over(pieceTime), s.size-s.written)
+	m.after(s.spec.Produce.Time(piece), func() {
+		if !s.over {
+			if m.write(s, s.written+piece); s.written < s.size {
+				m.produce(s)
+			}
+		}
+	})
+}
+
+func (m *machine) write(s *source, upTo coflow.Bytes) {
+	if s.over {
+		return
+	}
+	s.written = upTo
+	m.app.Ready(s.key, upTo)
+	if upTo == s.size && !s.doomed {
+		m.app.Closed(s.key, upTo)
+	}
+	m.hungry = append(m.hungry, s)
+}
+
+func (m *machine) supply(s *source) {
+	if s.out != nil && !s.over {
+		s.supplied = min(s.written, s.sent+m.Workload.Link.Over(buffered))
+		m.core.Supply(m.local, s.out, s.supplied, s.supplied == s.size && !s.doomed)
+	}
+}
+
+func (m *machine) sent(s *source, upTo coflow.Bytes) {
+	s.sent = upTo
+	if out := s.out; s.doomed && upTo == s.size {
+		m.later(func() { m.core.AbortSend(m.local, out, "the task failed") })
+	} else if s.supplied < s.written && s.supplied-upTo < m.Workload.Link.Over(buffered*3/4) {
+		m.hungry = append(m.hungry, s)
+	}
+}
+
+func (m *machine) endSource(s *source, err error) {
+	s.over = true
+	m.app.SendEnded(s.key, err == nil)
+	last := len(m.sources) - 1
+	m.sources[s.index], m.sources[last].index = m.sources[last], s.index
+	m.sources = m.sources[:last]
+	if s.doomed {
+		retry := &source{spec: s.spec, ticket: s.ticket, key: s.key}
+		retry.key.Attempt++
+		m.later(func() { m.open(retry) })
+	}
+}
+
+// Seek implements host.Shell.
+func (m *machine) Seek(out *host.Outbound, offset coflow.Bytes) {
+	s := out.Owner.(*source)
+	m.later(func() {
+		m.sent(s, offset)
+		m.supply(s)
+	})
+}
+
+// Acked implements host.Shell.
+func (m *machine) Acked(out *host.Outbound, offset coflow.Bytes) { out.Owner.(*source).acked = offset }
+
+// SendEnded implements host.Shell.
+func (m *machine) SendEnded(out *host.Outbound, err error) { m.endSource(out.Owner.(*source), err) }
+
+// Offered implements host.Shell. The job's tasks accept whatever flows of their coflow arrive.
+func (m *machine) Offered(in *host.Inbound) {
+	if in.Owner != nil {
+		return
+	}
+	s := &sink{key: in.Key, in: in, index: len(m.sinks)}
+	m.sinks, in.Owner = append(m.sinks, s), s
+	m.app.Reading(s.key, true)
+	m.later(func() {
+		if s.in != nil {
+			m.attach(s)
+		}
+	})
+	if m.Chaos && m.dice.IntN(50) == 0 {
+		m.after(time.Duration(m.dice.Int64N(int64(50*time.Millisecond))), func() { m.rest(s) })
+	}
+}
+
+func (m *machine) attach(s *sink) {
+	in, err := m.core.Attach(m.local, m.tickets[s.key.Coflow], s.key, s.held, s.taken+m.Workload.Link.Over(buffered))
+	if err != nil {
+		m.endSink(s, err)
+		return
+	}
+	s.in, in.Owner = in, s
+}
+
+// rest makes a slow reader of a sink, for a while.
+func (m *machine) rest(s *sink) {
+	if s.index < 0 {
+		return
+	}
+	s.resting = true
+	m.app.Reading(s.key, false)
+	m.after(time.Duration(m.dice.Int64N(int64(2*time.Second))), func() {
+		if s.resting = false; s.index >= 0 {
+			m.app.Reading(s.key, true)
+			m.take(s, true)
+			m.later(func() { m.catchUp(s) })
+		}
+	})
+}
+
+func (m *machine) read(in *host.Inbound, data *wire.Message) {
+	s := in.Owner.(*sink)
+	inOrder := data.Offset == s.held // there is no payload, so this is the check of every byte
+	s.held += data.Bytes
+	m.delivered += data.Bytes
+	m.take(s, inOrder)
+	m.catchUp(s)
+}
+
+func (m *machine) take(s *sink, right bool) {
+	if (!s.resting || !right) && s.held > s.taken {
+		m.app.Took(s.key, s.taken, s.held-s.taken, right)
+		s.taken = s.held
+	}
+}
+
+// catchUp tells the core how far a sink has come.
+func (m *machine) catchUp(s *sink) {
+	if s.in == nil {
+		return
+	}
+	m.core.Taken(m.local, s.in, s.held, s.taken+m.Workload.Link.Over(buffered))
+	if s.whole && !s.resting {
+		m.core.Confirm(m.local, s.in)
+	}
+}
+
+// Finished implements host.Shell.
+func (m *machine) Finished(in *host.Inbound, _ coflow.Bytes) {
+	s := in.Owner.(*sink)
+	s.whole = true
+	m.later(func() { m.catchUp(s) })
+}
+
+// ReceiveEnded implements host.Shell.
+func (m *machine) ReceiveEnded(in *host.Inbound, err error) {
+	if s, ok := in.Owner.(*sink); ok {
+		m.endSink(s, err)
+	}
+}
+
+func (m *machine) endSink(s *sink, err error) {
+	m.app.ReceiveEnded(s.key, err == nil)
+	last := len(m.sinks) - 1
+	m.sinks[s.index], m.sinks[last].index = m.sinks[last], s.index
+	m.sinks, s.index, s.in = m.sinks[:last], -1, nil
+	if err == nil && m.confirmed != nil {
+		m.confirmed[s.key.Coflow] = append(m.confirmed[s.key.Coflow], s.key)
+	}
+}
+
+// Sealed implements host.Shell.
+func (m *machine) Sealed(coflow.ID, coflow.Seal) {}
+
+// Ended implements host.Shell.
+func (m *machine) Ended(id coflow.ID, _ coflow.State) { delete(m.confirmed, id) }
+
+func (m *machine) detach() {
+	for _, s := range m.sources {
+		s.out = nil
+	}
+	for _, s := range m.sinks {
+		s.in = nil
+	}
+}
+
+func (m *machine) reattach() {
+	for _, s := range slices.Clone(m.sources) {
+		m.connect(s)
+	}
+	for _, s := range slices.Clone(m.sinks) {
+		m.attach(s)
+	}
+	for _, id := range sortedKeys(m.confirmed) {
+		for _, key := range m.confirmed[id] {
+			m.core.Reconfirm(m.local, m.tickets[id], key)
+		}
+	}
+}

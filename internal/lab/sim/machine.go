@@ -1,0 +1,264 @@
+package sim
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/host"
+	"github.com/shufflefair/shufflefair/internal/lab/record"
+	"github.com/shufflefair/shufflefair/internal/trace"
+	"github.com/shufflefair/shufflefair/internal/wire"
+)
+
+// A machine is one host: the production core, the links that a real agent would keep, and a wire in each direction
+// that carries one frame at a time.
+type machine struct {
+	*world
+	id    coflow.Host
+	shard *shard
+	dice  *rand.Rand
+	clock record.Clock
+	sink  trace.Sink
+
+	now, local coflow.Time // true, and by its own clock
+	inbox      inbox
+	agenda     agenda
+	posted     uint64
+
+	core    *host.Host // nil while the agent is dead
+	wake    coflow.Time
+	leader  *leader
+	dead    int // faults in force
+	paused  int
+	mute    int
+	deaf    int
+	backlog []event // what came during a pause
+
+	links                   []link // by peer
+	egressFree, ingressFree coflow.Time
+
+	apps
+}
+
+// A link is this host's two connections with one peer.
+type link struct {
+	dialled, accepted uint32      // the newest of each
+	up, serving       bool        // whether that one stands
+	sentTill, gotTill coflow.Time // its messages keep their order
+}
+
+func (m *machine) deliver(e *event) { m.inbox.add(e) }
+
+func (m *machine) run(end coflow.Time) coflow.Time {
+	var e event
+	for {
+		now := min(m.inbox.next(), m.agenda.next(), m.wake)
+		if now >= end {
+			return now
+		}
+		m.now, m.local = now, m.clock.Offset+now+coflow.Time(float64(now)*m.clock.Drift)
+		stirred := m.wake <= now
+		for m.agenda.next() <= now {
+			m.agenda.doNext()
+			stirred = true
+		}
+		for m.inbox.next() <= now {
+			if m.inbox.take(&e); m.land(&e) {
+				m.handle(&e)
+				stirred = true
+			}
+		}
+		if stirred {
+			m.step()
+		}
+	}
+}
+
+func (m *machine) running() bool { return m.core != nil && m.paused == 0 }
+
+func (m *machine) step() {
+	if m.wake = coflow.Never; !m.running() {
+		return
+	}
+	m.react()
+	next := m.core.Step(m.local)
+	for m.react() {
+		next = m.core.Step(m.local)
+	}
+	m.wake = m.now + max(1, coflow.Time(float64(next-m.local)/(1+m.clock.Drift))+1)
+}
+
+// land reports whether an event has crossed the ingress link, and otherwise puts it back for when it will have.
+func (m *machine) land(e *event) bool {
+	if e.kind != peerMessage || e.landed || !e.message.Kind.FromSender() {
+		return true
+	}
+	l := &m.links[e.from]
+	at := max(e.at, l.gotTill)
+	if e.message.Kind == wire.Data {
+		m.ingressFree = max(m.ingressFree+m.Workload.Link.Time(e.message.Bytes), e.at)
+		at = max(at, m.ingressFree)
+	}
+	if l.gotTill = at; at == e.at {
+		return true
+	}
+	e.at, e.landed = at, true
+	m.inbox.add(e)
+	return false
+}
+
+func (m *machine) handle(e *event) {
+	if m.paused > 0 {
+		m.backlog = append(m.backlog, *e)
+		return
+	}
+	peer := coflow.Host(e.from)
+	switch e.kind {
+	case peerMessage:
+		if m.accepts(e) {
+			if in := m.core.Receive(m.local, peer, &e.message); in != nil {
+				m.read(in, &e.message)
+			}
+		}
+	case dialerGone:
+		if m.links[peer].accepted == e.conn {
+			m.dropAccepted(peer)
+		}
+	case listenerGone:
+		if m.links[peer].dialled == e.conn {
+			m.dropDialled(peer)
+		}
+	case other:
+		m.hear(e.body)
+	}
+}
+
+func (m *machine) hear(body any) {
+	switch body := body.(type) {
+	case *source:
+		m.open(body)
+	case *leader:
+		if m.leader == nil || body.term > m.leader.term {
+			if m.leader = body; m.core != nil {
+				m.core.LeaderChanged(m.local)
+			}
+		}
+	case *wire.Lease:
+		if m.core != nil && m.deaf == 0 {
+			m.core.Lease(m.local, body)
+		}
+	}
+}
+
+// accepts does what TCP would: only a connection that this incarnation has seen from its start delivers anything.
+func (m *machine) accepts(e *event) bool {
+	l := &m.links[e.from]
+	if !e.message.Kind.FromSender() {
+		return l.up && l.dialled == e.conn
+	}
+	if e.first && m.core != nil {
+		m.dropAccepted(coflow.Host(e.from))
+		l.accepted, l.serving = e.conn, true
+	}
+	if l.serving && l.accepted == e.conn {
+		return true
+	}
+	m.post(coflow.Host(e.from), m.now, listenerGone, e.conn)
+	return false
+}
+
+func (m *machine) dropDialled(peer coflow.Host) {
+	if l := &m.links[peer]; l.up {
+		l.up = false
+		m.post(peer, m.now, dialerGone, l.dialled)
+		m.core.LinkDown(m.local, peer, coflow.Egress)
+	}
+}
+
+func (m *machine) dropAccepted(peer coflow.Host) {
+	if l := &m.links[peer]; l.serving {
+		l.serving = false
+		m.post(peer, m.now, listenerGone, l.accepted)
+		m.core.LinkDown(m.local, peer, coflow.Ingress)
+	}
+}
+
+func (m *machine) post(to coflow.Host, leaves coflow.Time, kind eventKind, conn uint32) *event {
+	e := m.shard.post(int32(to), leaves+m.distance(m.id, to))
+	m.posted++
+	e.from, e.seq, e.kind, e.conn = int32(m.id), m.posted, kind, conn
+	return e
+}
+
+// Send implements host.Shell.
+func (m *machine) Send(peer coflow.Host, message *wire.Message, out *host.Outbound) {
+	l := &m.links[peer]
+	if !message.Kind.FromSender() {
+		if l.serving {
+			m.post(peer, m.now, peerMessage, l.accepted).message = *message
+		}
+		return
+	}
+	first := !l.up
+	if first {
+		l.up, l.dialled = true, l.dialled+1
+	}
+	l.sentTill = max(l.sentTill, m.now)
+	if out != nil {
+		m.egressFree = max(m.egressFree, m.now) + m.Workload.Link.Time(message.Bytes)
+		l.sentTill = m.egressFree
+		m.sent(out.Owner.(*source), message.Offset+message.Bytes)
+	}
+	e := m.post(peer, l.sentTill, peerMessage, l.dialled)
+	e.message, e.first = *message, first
+	m.counts[message.Kind]++
+	if message.Kind == wire.Return {
+		m.returned += message.Bytes
+	}
+}
+
+// Report implements host.Shell.
+func (m *machine) Report(r *wire.Report) {
+	if m.leader == nil || m.mute > 0 {
+		return
+	}
+	for _, delay := range m.journey(m.dice) {
+		e := m.shard.post(int32(m.Workload.Hosts), m.now+delay)
+		m.posted++
+		e.from, e.seq, e.kind, e.body = int32(m.id), m.posted, other, reportTo{m.leader, r}
+	}
+}
+
+func (m *machine) start() {
+	m.core = host.New(m.local, host.Config{
+		Host: m.id, Incarnation: m.dice.Uint64(), Capacity: m.Workload.Link, Settings: m.settings, Trace: m.sink,
+	}, m)
+	m.reattach()
+}
+
+func (m *machine) kill() {
+	m.breakLinks()
+	m.core, m.reactions = nil, m.reactions[:0]
+	m.detach()
+}
+
+func (m *machine) breakLinks() {
+	for peer := range m.links {
+		if m.dice.IntN(2) == 0 || m.dead > 0 { // either end may be the first to notice
+			m.dropAccepted(coflow.Host(peer))
+		}
+		m.dropDialled(coflow.Host(peer))
+	}
+}
+
+func (m *machine) resume() {
+	waiting := m.backlog
+	m.backlog = nil
+	for i := range waiting {
+		m.handle(&waiting[i])
+	}
+}
+
+// after schedules something for the machine's applications, which go on while its agent is down.
+func (m *machine) after(d time.Duration, do func()) { m.agenda.add(m.now+d, do) }

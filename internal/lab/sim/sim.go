@@ -1,0 +1,265 @@
+// Package sim runs the production cores in virtual time: a host.Host for every host, a plan.Planner for every leader's
+// term, and the registry. Every frame, credit, report and lease is an event. What it models, and does not run, is the
+// wire, TCP's connections, Raft and the jobs. One seed gives one result, on any number of threads.
+package sim
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"os"
+	"runtime"
+	"slices"
+	"time"
+
+	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/lab/audit"
+	"github.com/shufflefair/shufflefair/internal/lab/fault"
+	"github.com/shufflefair/shufflefair/internal/lab/record"
+	"github.com/shufflefair/shufflefair/internal/lab/report"
+	"github.com/shufflefair/shufflefair/internal/lab/workload"
+	"github.com/shufflefair/shufflefair/internal/registry"
+)
+
+// The defaults of a Config.
+const (
+	DefaultRoundTrip = 200 * time.Microsecond
+	DefaultCommit    = 2 * time.Millisecond
+	DefaultDrift     = 50e-6
+	// Members is the number of coordinators.
+	Members = 3
+)
+
+const (
+	// The workload starts after warmUp, when every agent has a lease, and the run ends coolDown after the last job.
+	warmUp   = 500 * time.Millisecond
+	coolDown = 500 * time.Millisecond
+	// A run in which nothing has moved or ended for this long is over.
+	patience  = 3 * time.Minute
+	maxProbes = 1000
+	maxDrift  = 200e-6
+	// hostsPerThread is the least work that pays for a thread's share of the waiting between windows.
+	hostsPerThread = 40
+	maxThreads     = 16
+)
+
+// Config says what to simulate.
+type Config struct {
+	Workload *workload.Workload
+	Name     string          // of the workload, for people
+	Settings coflow.Settings // the zero value stands for the defaults; Scale is always the workload's
+	Seed     uint64
+	Faults   []fault.Fault
+
+	RoundTrip time.Duration // 0 for the default
+	Commit    time.Duration // 0 for the default
+	Drift     float64       // each clock is fast or slow by up to this part; 0 for the default
+	Chaos     bool          // lose, delay and repeat control messages, lengthen some paths, and rest some readers
+	Unstated  bool          // jobs do not state their hosts
+
+	Record   string                                 // a directory for the record, if any
+	Threads  int                                    // 0 to suit the machine
+	Progress func(virtual time.Duration, ended int) // optional; called now and then
+}
+
+// Validate says what is wrong with the settings and timings, if anything.
+func (c Config) Validate() error {
+	switch {
+	case c.RoundTrip != 0 && (c.RoundTrip < 2*time.Microsecond || c.RoundTrip > time.Second):
+		return fmt.Errorf("the round trip is %v: give one from 2µs to 1s", c.RoundTrip)
+	case c.Commit < 0 || c.Commit > time.Second:
+		return fmt.Errorf("the commit time is %v: give one up to 1s", c.Commit)
+	case !(c.Drift >= 0 && c.Drift <= maxDrift):
+		return fmt.Errorf("the drift is %g ppm: give one up to %g", c.Drift*1e6, maxDrift*1e6)
+	case c.Threads < 0:
+		return fmt.Errorf("%d threads: give at least one", c.Threads)
+	}
+	return cmp.Or(c.Settings, coflow.DefaultSettings()).Validate()
+}
+
+// world is what all nodes share. Only tickets changes in a run, each before any host can hear of its coflow.
+type world struct {
+	Config
+	settings coflow.Settings
+	hop      time.Duration
+	tickets  []coflow.Ticket // by ID
+	direct   []time.Duration // a journey with no chaos
+}
+
+// distance is the one-way delay between two hosts. Under chaos some pairs are up to five times as far apart.
+func (w *world) distance(a, b coflow.Host) time.Duration {
+	if !w.Chaos {
+		return w.hop
+	}
+	return w.hop * time.Duration(1+(uint64(a^b)*0x9e3779b97f4a7c15+w.Seed)>>32%3*2)
+}
+
+// journey draws the delay of each copy of a control message that arrives.
+func (w *world) journey(dice *rand.Rand) []time.Duration {
+	if !w.Chaos {
+		return w.direct
+	}
+	late := w.hop + time.Duration(dice.ExpFloat64()*float64(30*time.Millisecond))
+	switch dice.IntN(50) {
+	case 0:
+		return nil
+	case 1:
+		return []time.Duration{late}
+	case 2:
+		return []time.Duration{w.hop, 10 * late}
+	}
+	return w.direct
+}
+
+// Run plays a workload to its end, and returns the report with the audit's verdicts.
+func Run(ctx context.Context, config Config) (*report.Report, error) {
+	s, err := newSimulation(config)
+	if err != nil {
+		return nil, err
+	}
+	s.engine.run(s.watchdog(ctx))
+	if err := ctx.Err(); err != nil {
+		return nil, err
+	}
+	return s.finish()
+}
+
+type simulation struct {
+	*world
+	engine   *engine
+	machines []*machine
+	control  *control
+	about    record.Run
+	audit    *audit.Audit
+}
+
+func newSimulation(c Config) (*simulation, error) {
+	if err := c.Validate(); err != nil {
+		return nil, err
+	}
+	c.RoundTrip, c.Commit = cmp.Or(c.RoundTrip, DefaultRoundTrip), cmp.Or(c.Commit, DefaultCommit)
+	c.Drift = cmp.Or(c.Drift, DefaultDrift)
+	hosts := c.Workload.Hosts
+	c.Threads = min(cmp.Or(c.Threads, max(1, min(runtime.GOMAXPROCS(0), hosts/hostsPerThread, maxThreads))), hosts)
+	w := &world{Config: c, settings: cmp.Or(c.Settings, coflow.DefaultSettings()), hop: c.RoundTrip / 2}
+	w.settings.Scale, w.direct = c.Workload.Scale, []time.Duration{w.hop}
+	w.tickets = make([]coflow.Ticket, 1+len(c.Workload.Coflows)+maxProbes)
+	if c.Record != "" {
+		if err := record.Prepare(c.Record); err != nil {
+			return nil, err
+		}
+	}
+	s := &simulation{world: w, engine: newEngine(hosts+1, c.Threads, w.hop), about: w.describe()}
+	s.audit = audit.New(s.about)
+	for id := range coflow.Host(hosts) {
+		s.machines = append(s.machines, s.newMachine(id))
+	}
+	return s, s.newControl()
+}
+
+func (w *world) describe() record.Run {
+	run := record.Run{
+		Kind: record.Simulated, Workload: w.Name, Policy: w.settings.Policy.String(), Seed: w.Seed,
+		Hosts: w.Workload.Hosts, Scale: w.Workload.Scale, Capacity: w.Workload.Link,
+		Slice: w.settings.Slice, Lease: w.settings.Lease, Weights: map[string]float64{}, RoundTrip: w.RoundTrip, Start: warmUp,
+	}
+	if w.Chaos {
+		run.RoundTrip *= 5
+	}
+	for _, t := range w.Workload.Tenants {
+		run.Weights[t.Name] = t.Weight
+	}
+	return run
+}
+
+func (s *simulation) newMachine(id coflow.Host) *machine {
+	m := &machine{world: s.world, id: id, dice: rand.New(rand.NewPCG(s.Seed, uint64(id)+1)), links: make([]link, s.Workload.Hosts)}
+	m.clock = record.Clock{Offset: time.Second + time.Duration(m.dice.Int64N(int64(time.Hour))), Drift: (2*m.dice.Float64() - 1) * s.Drift}
+	m.shard, m.sink = s.engine.seat(int(id), m), s.audit.Host(id, m.clock)
+	m.app = record.NewApp(m.sink, func() coflow.Time { return m.local })
+	m.wake = coflow.Never
+	m.agenda.add(time.Duration(m.dice.Int64N(int64(warmUp/2))), m.start)
+	return m
+}
+
+func (s *simulation) newControl() error {
+	c := &control{world: s.world, dice: rand.New(rand.NewPCG(s.Seed, 0)), registry: registry.New(), members: make([]member, Members)}
+	s.control, c.shard, c.waiters = c, s.engine.seat(s.Workload.Hosts, c), map[coflow.ID]*waiter{}
+	setup := registry.Configure{Settings: &s.settings}
+	for i, t := range s.Workload.Tenants {
+		setup.Tenants = append(setup.Tenants, registry.Tenant{ID: coflow.Tenant(i), Name: t.Name, Weight: t.Weight})
+	}
+	for id := range coflow.Host(s.Workload.Hosts) {
+		setup.Hosts = append(setup.Hosts, registry.Host{ID: id, Name: fmt.Sprint("h", id)})
+	}
+	if _, err := c.registry.Apply(0, setup); err != nil {
+		return err
+	}
+	for i := range s.Workload.Coflows {
+		spec := &s.Workload.Coflows[i]
+		c.outcomes = append(c.outcomes, report.Outcome{
+			Tenant: s.Workload.Tenants[spec.Tenant].Name, Class: spec.Class, Bytes: spec.Bytes(), Flows: len(spec.Flows),
+			At: spec.At, Ideal: spec.Ideal(s.Workload.Link),
+		})
+	}
+	c.agenda.add(0, c.elect)
+	c.agenda.add(warmUp, c.watch)
+	if len(c.outcomes) > 0 {
+		c.agenda.add(warmUp+c.outcomes[0].At, c.arrive)
+	}
+	for _, f := range s.Faults {
+		c.schedule(f, s.machines)
+	}
+	return nil
+}
+
+// watchdog returns the test for the end of the run.
+func (s *simulation) watchdog(ctx context.Context) func(coflow.Time) bool {
+	var looked, movedAt coflow.Time
+	var delivered coflow.Bytes
+	return func(now coflow.Time) bool {
+		if now < looked+100*time.Millisecond {
+			return false
+		}
+		looked = now
+		c, total := s.control, coflow.Bytes(0)
+		for _, m := range s.machines {
+			total += m.delivered
+		}
+		if total != delivered || c.arrived < len(c.outcomes) {
+			delivered, movedAt = total, now
+		}
+		if s.Progress != nil {
+			s.Progress(max(now-warmUp, 0), c.arrived-c.open)
+		}
+		allEnded := c.arrived == len(c.outcomes) && c.open == 0 && now >= c.endedAt+coolDown
+		return allEnded || now >= max(movedAt, c.endedAt)+patience || ctx.Err() != nil
+	}
+}
+
+func (s *simulation) finish() (*report.Report, error) {
+	s.about.End = s.engine.end
+	if os.Getenv("K_stats") != "" {
+		var counts [16]int
+		var ret, del coflow.Bytes
+		for _, m := range s.machines {
+			for i, n := range m.counts {
+				counts[i] += n
+			}
+			ret, del = ret+m.returned, del+m.delivered
+		}
+		fmt.Fprintf(os.Stderr, "open/ask/data/return %v returned %.3f reports %d leases %d ", counts[1:5], float64(ret)/float64(del), s.control.reports, s.control.leases)
+	}
+	r := report.New(s.about, s.control.outcomes, s.audit.Finish(s.about.End, &s.control.history))
+	if s.Record == "" {
+		return r, nil
+	}
+	if err := s.audit.Save(s.Record); err != nil {
+		return nil, err
+	}
+	return r, r.Save(s.Record)
+}
+
+func sortedKeys[V any](m map[coflow.ID]V) []coflow.ID { return slices.Sorted(maps.Keys(m)) }
