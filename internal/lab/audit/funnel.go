@@ -44,6 +44,11 @@ type move struct {
 	kind   moveKind
 }
 
+// before puts a grant ahead of a release at the same moment, whichever feeder came first.
+func (m *move) before(other *move) bool {
+	return m.at < other.at || m.at == other.at && m.kind < other.kind
+}
+
 type moveKind uint8
 
 const (
@@ -69,7 +74,7 @@ func (f *funnel) post(kind moveKind, at coflow.Time, n coflow.Bytes, flow *passa
 	m := move{at, n, flow.credit, kind}
 	f.waiting.push(m)
 	i := f.waiting.size - 1
-	for ; i > 0 && f.waiting.at(i-1).at > at; i-- {
+	for ; i > 0 && m.before(f.waiting.at(i-1)); i-- {
 		*f.waiting.at(i) = *f.waiting.at(i - 1)
 	}
 	*f.waiting.at(i) = m

@@ -1,0 +1,414 @@
+package audit
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/lab/record"
+	"github.com/shufflefair/shufflefair/internal/lab/report"
+	"github.com/shufflefair/shufflefair/internal/trace"
+)
+
+// A plant is a record with a fault in it, and the words in which the audit must tell of it. With no words, it is one
+// that comes close to a fault, and the audit must keep quiet.
+type plant struct {
+	name, words string
+	write       func(s *scene)
+}
+
+func catches(t *testing.T, promise string, length time.Duration, plants ...plant) {
+	t.Parallel()
+	for _, p := range plants {
+		t.Run(p.name, func(t *testing.T) {
+			s := newScene(length)
+			p.write(s)
+			v := s.audit().Promises[promise]
+			told := slices.ContainsFunc(v.Examples, func(e report.Violation) bool { return strings.Contains(e.What, p.words) })
+			if p.words == "" && !v.Held || p.words != "" && (!v.Fails() || !told) {
+				t.Errorf("want %q, got %+v", p.words, v)
+			}
+		})
+	}
+}
+
+func TestCleanRecordPasses(t *testing.T) {
+	findings := fullScene().audit()
+	for _, name := range report.Promises {
+		if v := findings.Promises[name]; !v.Held || v.Checked == 0 {
+			t.Errorf("%s: %+v", name, v)
+		}
+	}
+}
+
+func TestEmptyRecordIsNoEvidence(t *testing.T) {
+	for name, v := range newScene(70 * sec).audit().Promises {
+		if !v.Held || v.Checked != 0 {
+			t.Errorf("%s: %+v", name, v)
+		}
+	}
+}
+
+func TestExactlyOnce(t *testing.T) {
+	// half is a flow of 200 bytes, of which 100 have arrived.
+	half := func(then func(f *stream)) func(*scene) {
+		return func(s *scene) {
+			f := s.job("ads").send(10*ms, 0, 1, 200)
+			f.frame(20*ms, 100)
+			then(f)
+		}
+	}
+	catches(t, report.ExactlyOnce, 20*sec,
+		plant{"wrong byte", "wrong bytes of coflow 1 flow 0", half(func(f *stream) { f.atReceiver(30*ms, record.Corrupt, 100, 100) })},
+		plant{"duplicate", "offset 0 of coflow 1 flow 0 attempt 0 when 100 was next", half(func(f *stream) { f.atReceiver(30*ms, record.Took, 0, 100) })},
+		plant{"gap", "offset 150", half(func(f *stream) { f.atReceiver(30*ms, record.Took, 150, 50) })},
+		plant{"invented bytes", "had only 200", half(func(f *stream) { f.frame(30*ms, 101) })},
+		plant{"short clean end", "after 100 of 200 bytes", half(func(f *stream) { f.end(30*ms, false, true) })},
+		plant{"success for half a flow", "took only 100", half(func(f *stream) { f.end(30*ms, true, false) })},
+		plant{"bytes after the end", "after its end", half(func(f *stream) { f.end(30*ms, false, true); f.frame(40*ms, 100) })},
+		plant{"receiver left hanging", "receiver on host 1 was never told", half(func(f *stream) { f.atSender(sec, record.SendFailed, 0, 0) })},
+		plant{"sender left hanging", "sender on host 0 was never told", half(func(f *stream) { f.fault(record.AgentKilled, sec, coflow.Never, 1) })},
+		plant{"delivered twice", "host 2 was given coflow 1 flow 0 attempt 0, which nobody sent", half(func(f *stream) {
+			f.emit(2, 30*ms, trace.Event{Kind: record.Took, Flow: f.key, Bytes: 100})
+		})},
+		plant{"abort seen as a clean end", "never closed", func(s *scene) {
+			f := s.job("ads").open(10*ms, 0, 1)
+			f.atSender(10*ms, record.Ready, 100, 0)
+			f.frame(20*ms, 100)
+			f.end(30*ms, false, true)
+		}},
+		plant{"an error at both ends", "", half(func(f *stream) { f.end(30*ms, false, false) })},
+		plant{"an error for a whole flow", "", half(func(f *stream) { f.frame(30*ms, 100); f.end(40*ms, false, true) })},
+		plant{"a receiver whose record was cut short", "", half(func(f *stream) {
+			f.atReceiver(20*ms, record.AppLost, 0, 0)
+			f.atSender(40*ms, record.SendDone, 0, 0)
+		})},
+	)
+}
+
+func TestCompleteAfterAck(t *testing.T) {
+	// pair is a coflow with one flow that arrives at 20 ms, and one that has not begun.
+	pair := func(then func(j *job, late *stream)) func(*scene) {
+		return func(s *scene) {
+			j := s.job("ads")
+			f := j.send(10*ms, 0, 1, 100)
+			f.frame(20*ms, 100)
+			f.end(21*ms, true, true)
+			then(j, j.send(10*ms, 2, 3, 100))
+		}
+	}
+	whole := func(then func(j *job)) func(*scene) {
+		return pair(func(j *job, f *stream) { f.frame(50*ms, 100); f.end(51*ms, true, true); then(j) })
+	}
+	catches(t, report.CompleteAfterAck, 20*sec,
+		plant{"before the seal", "before it was sealed", whole(func(j *job) { j.get(60*ms, coflow.Complete, 200); j.seal(70 * ms) })},
+		plant{"before the last byte", "1ms before the last byte of its flow 1", whole(func(j *job) { j.seal(30 * ms); j.get(48*ms, coflow.Complete, 200) })},
+		plant{"with half a flow", "flow 1 never arrived whole", pair(func(j *job, f *stream) { f.frame(40*ms, 50); j.seal(30 * ms); j.get(sec, coflow.Complete, 150) })},
+		plant{"with a flow never opened", "flow 2 never arrived", whole(func(j *job) { j.flows++; j.seal(30 * ms); j.get(sec, coflow.Complete, 200) })},
+		plant{"reverts", "active after it had been complete", whole(func(j *job) { j.seal(30 * ms); j.get(sec, coflow.Complete, 200); j.get(2*sec, coflow.Active, 200) })},
+		plant{"fails with no reason", "no reason", whole(func(j *job) { j.get(sec, coflow.Failed, 200) })},
+		plant{"sealed and never ends", "still not ended", whole(func(j *job) {
+			j.seal(30 * ms)
+			j.call(40*ms, record.Call{Op: record.Wait, Coflow: j.id, End: 20 * sec, Result: record.Unanswered})
+		})},
+		plant{"abandoned and never ends", "still not ended", whole(func(j *job) { j.get(15*sec, coflow.Active, 200) })},
+		plant{"not ended for want of a majority", "", whole(func(j *job) { j.fault(record.LeaderLost, sec, 14*sec); j.get(15*sec, coflow.Active, 200) })},
+		plant{"completed by a retry", "", pair(func(j *job, f *stream) {
+			f.end(30*ms, false, false)
+			f.key.Attempt++
+			f.atSender(40*ms, record.Opened, 0, 0)
+			f.atSender(40*ms, record.Closed, 100, 0)
+			f.frame(50*ms, 100)
+			j.seal(45 * ms)
+			j.get(49*ms, coflow.Complete, 200)
+		})},
+	)
+}
+
+func TestRegistrationDurable(t *testing.T) {
+	with := func(then func(j *job)) func(*scene) { return func(s *scene) { then(s.job("ads")) } }
+	cancel := func(j *job, at coflow.Time, result record.Result) {
+		j.call(at, record.Call{Op: record.Cancel, Coflow: j.id, Result: result, State: coflow.Cancelled})
+	}
+	catches(t, report.RegistrationDurable, 5*sec,
+		plant{"lost registration", "get from 2.0000 to 2.0010 s: coflow 1 unknown", with(func(j *job) {
+			j.get(sec, coflow.Active, 0)
+			j.get(2*sec, coflow.Unknown, 0)
+		})},
+		plant{"lost seal", "no order", with(func(j *job) { j.seal(sec); j.sealed = false; j.get(2*sec, coflow.Active, 0) })},
+		plant{"lost cancel", "no order", with(func(j *job) { cancel(j, sec, record.Answered); j.get(2*sec, coflow.Active, 0) })},
+		plant{"cancelled by nobody", "no order", with(func(j *job) { j.get(sec, coflow.Cancelled, 0) })},
+		plant{"cancelled and then complete", "no order", with(func(j *job) { j.seal(ms); cancel(j, sec, record.Answered); j.get(2*sec, coflow.Complete, 0) })},
+		plant{"back in the queue", "no order", with(func(j *job) { j.get(sec, coflow.Queued, 0) })},
+		plant{"two coflows for one name", `"job1" of tenant ads`, with(func(j *job) {
+			j.call(sec, record.Call{Op: record.Register, Tenant: j.tenant, Name: j.name, Coflow: 7, State: coflow.Active})
+		})},
+		plant{"one coflow for two names", "coflow 1 was given to", with(func(j *job) { j.lastID--; j.register(sec, "search", coflow.Active) })},
+		plant{"a failed write that lands and is undone", "no order", with(func(j *job) {
+			cancel(j, sec, record.Errored)
+			j.get(2*sec, coflow.Cancelled, 0)
+			j.get(3*sec, coflow.Active, 0)
+		})},
+		plant{"a failed write that lands late", "", with(func(j *job) {
+			cancel(j, sec, record.Errored)
+			j.get(2*sec, coflow.Active, 0)
+			j.get(3*sec, coflow.Cancelled, 0)
+		})},
+		plant{"a read that overlaps a write", "", with(func(j *job) { cancel(j, sec, record.Answered); j.get(sec+ms/2, coflow.Active, 0) })},
+	)
+}
+
+func TestServiceRollback(t *testing.T) {
+	// failover has a flow of 100 bytes a millisecond, and a leader lost at 5 s. So 400,000 bytes may not be rolled back.
+	failover := func(count coflow.Bytes, more func(j *job)) func(*scene) {
+		return func(s *scene) {
+			j := s.job("ads")
+			j.send(0, 0, 1, 1e6).serve(0, 7*sec, 100)
+			s.fault(record.LeaderLost, 5*sec, 7*sec)
+			j.get(6*sec, coflow.Active, count)
+			if more != nil {
+				more(j)
+			}
+		}
+	}
+	cut := func(j *job) { j.fault(record.AgentCut, 3*sec, 9*sec, 1) }
+	catches(t, report.ServiceRollback, 10*sec,
+		plant{"under what was delivered", "400000 had been delivered", failover(399_999, nil)},
+		plant{"under what was shown", "290000 had been shown", failover(280_000, func(j *job) { cut(j); j.get(2900*ms, coflow.Active, 290_000) })},
+		plant{"an agent dies with the leader", "400000 had been delivered", failover(0, func(j *job) { j.fault(record.AgentKilled, 5*sec-ms, 9*sec, 1) })},
+		plant{"lost what an agent told before it was cut off", "200000 had been delivered", failover(100_000, cut)},
+		plant{"counted twice", "at most 625000 had been sent", failover(626_000, nil)},
+		plant{"a second exactly", "", failover(400_000, nil)},
+		plant{"an agent out of contact", "", failover(200_000, cut)},
+	)
+}
+
+func TestPortCapacity(t *testing.T) {
+	one := func(then func(f *stream)) func(*scene) {
+		return func(s *scene) { then(s.job("ads").send(0, 0, 1, 1e9)) }
+	}
+	// hoard has a sender spend 4 ms of credit late, on top of a port that is granted 102% after that.
+	hoard := func(late time.Duration) func(*scene) {
+		return func(s *scene) {
+			j := s.job("ads")
+			slow, steady := j.send(0, 0, 2, 1e9), j.send(0, 1, 2, 1e9)
+			slow.atReceiver(sec-late, trace.Granted, 0, 4000)
+			slow.spend(sec, 4000)
+			for at := sec + 8*ms; at < 2*sec; at += 10 * ms {
+				steady.frame(at, 10_200)
+			}
+		}
+	}
+	catches(t, report.PortCapacity, 3*sec,
+		plant{"egress", "egress port of host 0 granted 106000 bytes", one(func(f *stream) { f.serve(0, sec, 1060) })},
+		plant{"ingress from two senders", "ingress port of host 2 granted", func(s *scene) {
+			j := s.job("ads")
+			j.send(0, 0, 2, 1e9).serve(0, sec, 530)
+			j.send(0, 1, 2, 1e9).serve(0, sec, 530)
+		}},
+		plant{"across the edge of a fixed window", "105001 bytes", one(func(f *stream) { f.frame(50*ms, 100_000); f.frame(150*ms-1, 5001) })},
+		plant{"across a restart", "granted 120000", one(func(f *stream) {
+			f.frame(50*ms, 60_000)
+			f.atSender(60*ms, trace.Started, 0, 0)
+			f.frame(70*ms, 60_000)
+		})},
+		plant{"credit that came back still counts", "ingress port of host 1 granted 120000", one(func(f *stream) {
+			f.atReceiver(10*ms, trace.Granted, 0, 60_000)
+			f.atReceiver(20*ms, trace.Returned, 0, 60_000)
+			f.frame(30*ms, 60_000)
+		})},
+		plant{"sent with no token", "egress port of host 0 carried 1 bytes", one(func(f *stream) { f.frame(ms, 10); f.atSender(2*ms, trace.Sent, 10, 1) })},
+		plant{"received with no credit", "ingress port of host 1 carried 10 bytes", one(func(f *stream) { f.spend(ms, 10) })},
+		plant{"senders summed by destination", "senders released 106.0% of the capacity of the ingress port of host 2", hoard(5 * ms)},
+		plant{"credit held by a stalled sender", "", hoard(5*ms + 1)},
+		plant{"105% exactly", "", one(func(f *stream) { f.serve(0, sec, 1050) })},
+		plant{"a grant lost from the record", "", one(func(f *stream) { f.frame(ms, 10); f.atReceiver(ms, record.GateLost, 0, 0); f.spend(sec, 10) })},
+	)
+}
+
+func TestFloor(t *testing.T) {
+	// The last lease ends at 2 s. Each flow leaves host 0.
+	leaseless := func(from, to coflow.Time, perMS ...coflow.Bytes) func(*scene) {
+		return func(s *scene) {
+			s.outage = span{sec, 4 * sec}
+			j := s.job("ads")
+			for i, n := range perMS {
+				j.send(0, 0, coflow.Host(1+i), 1e9).serve(from, to, n)
+			}
+		}
+	}
+	catches(t, report.Floor, 5*sec,
+		plant{"one flow", "egress port of host 0 granted 26000 bytes in 100 ms to coflow 1 flow 0", leaseless(2100*ms, 2200*ms, 260)},
+		plant{"the port", "egress port of host 0 granted 55100 bytes in 100 ms, over half", leaseless(2100*ms, 2200*ms, 190, 190, 190)},
+		plant{"a lease taken for longer than its lifetime", "over half", func(s *scene) {
+			leaseless(3*sec, 4*sec, 1000)(s)
+			s.emit(0, 500*ms, trace.Event{Kind: trace.Leased, Until: epoch + time.Hour})
+			s.emit(1, 500*ms, trace.Event{Kind: trace.Leased, Until: epoch + time.Hour})
+		}},
+		plant{"a restarted agent with no lease yet", "over half", func(s *scene) {
+			s.emit(0, 1100*ms, trace.Event{Kind: trace.Started})
+			s.job("ads").send(0, 0, 1, 1e9).serve(1100*ms, 1900*ms, 1000)
+		}},
+		plant{"full speed until 100 ms after", "", leaseless(0, 2100*ms, 1000)},
+		plant{"full speed from the next lease", "", leaseless(4*sec, 5*sec, 1000)},
+		plant{"at both limits", "", leaseless(0, 4*sec, 250, 250, 50)},
+	)
+}
+
+// stalled is a flow that gets nothing between 1 s and until, and is otherwise served well.
+func stalled(until coflow.Time, more func(f *stream)) func(*scene) {
+	return func(s *scene) {
+		f := s.job("ads").send(0, 0, 1, 1e9)
+		f.serve(0, sec+ms, 100)
+		f.serve(until, 10*sec, 100)
+		if more != nil {
+			more(f)
+		}
+	}
+}
+
+func TestProgress(t *testing.T) {
+	const words = "coflow 1 of tenant ads was backlogged for 1."
+	catches(t, report.Progress, 10*sec,
+		plant{"a stall", words + "001 s without a byte delivered, such as its flow 0 from host 0 to host 1", stalled(2002*ms, nil)},
+		plant{"to the end of the run", "for 8.999 s", stalled(10*sec, nil)},
+		plant{"no coordinators", words, stalled(2100*ms, func(f *stream) { f.fault(record.LeaderLost, 0, 5*sec) })},
+		plant{"an agent cut from the coordinators", words, stalled(2100*ms, func(f *stream) { f.fault(record.AgentCut, 0, 5*sec, 0) })},
+		plant{"another host's fault", words, stalled(2100*ms, func(f *stream) { f.fault(record.AgentPaused, 0, 5*sec, 2) })},
+		plant{"a slow path", words, stalled(2100*ms, func(f *stream) { f.fault(record.PathSlow, 0, 5*sec) })},
+		plant{"a hiccup of the machine", words, stalled(2050*ms, func(f *stream) { f.stall(1100*ms, 1200*ms) })},
+		plant{"an excuse only stops the clock", words, stalled(4100*ms, func(f *stream) { f.fault(record.AgentPaused, 1500*ms, 2500*ms, 1) })},
+		plant{"sent and never delivered", "for 9.000 s", func(s *scene) {
+			s.job("ads").send(sec, 0, 1, 100).atSender(sec+ms, trace.Sent, 0, 100)
+		}},
+		plant{"flows that take turns to wait", words, func(s *scene) {
+			j := s.job("ads")
+			j.send(0, 0, 1, 100).end(700*ms, false, false)
+			j.send(600*ms, 2, 3, 100).end(1300*ms, false, false)
+		}},
+		plant{"just under a second", "", stalled(1999*ms, nil)},
+		plant{"its own agent's fault, and a second after", "", stalled(4900*ms, func(f *stream) { f.fault(record.AgentKilled, sec, 3*sec, 1) })},
+		plant{"a stall of the machine", "", stalled(2100*ms, func(f *stream) { f.stall(1100*ms, 1300*ms) })},
+		plant{"a reader at rest", "", stalled(4*sec, func(f *stream) {
+			f.atReceiver(1500*ms, record.Resting, 0, 0)
+			f.atReceiver(3500*ms, record.Reading, 0, 0)
+		})},
+		plant{"a sender with nothing ready", "", func(s *scene) {
+			f := s.job("ads").open(0, 0, 1)
+			for at := sec; at < 10*sec; at += 3 * sec {
+				f.atSender(at, record.Ready, f.offset+100, 0)
+				f.frame(at+900*ms, 100)
+			}
+		}},
+		plant{"one flow that moves is enough", "", func(s *scene) {
+			j := s.job("ads")
+			j.send(0, 0, 1, 100)
+			j.send(0, 2, 3, 1e9).serve(0, 10*sec, 1)
+		}},
+	)
+}
+
+func TestExcusedTimeIsReportedAndCanVoidARun(t *testing.T) {
+	s := newScene(10 * sec)
+	stalled(8*sec, nil)(s)
+	s.fault(record.PathBroken, sec, 2*sec)
+	s.stall(2900*ms, 3501*ms)
+	findings := s.audit()
+	if want := (report.Excused{BacklogMS: 10_000, FaultMS: 2000, StallMS: 501}); findings.Excused != want {
+		t.Errorf("excused %+v, want %+v", findings.Excused, want)
+	}
+	if v := findings.Promises[report.Progress]; !v.Void || v.Checked != 0 || findings.Err() != nil {
+		t.Errorf("over 5%% of stalls must void the check: %+v", v)
+	}
+}
+
+func TestBaselinesDoNotFailOnProgress(t *testing.T) {
+	s := newScene(10 * sec)
+	s.run.Policy = "aalo"
+	stalled(8*sec, nil)(s)
+	if findings := s.audit(); findings.Promises[report.Progress].Held || findings.Err() != nil {
+		t.Errorf("a baseline's stall must be reported and not fail the run: %+v", findings)
+	}
+}
+
+func TestTenantShare(t *testing.T) {
+	// rivals has both tenants backlogged on the ingress of host 2, where search is due 25 bytes a millisecond.
+	rivals := func(search func(j *job)) func(*scene) {
+		return func(s *scene) {
+			s.job("ads").send(0, 0, 2, 1e9).serve(0, 130*sec, 100)
+			search(s.job("search"))
+		}
+	}
+	// starved serves search at exactly its due, but not from 70 s until a time.
+	starved := func(until coflow.Time, more func(*scene)) func(*scene) {
+		return rivals(func(j *job) {
+			f := j.send(0, 1, 2, 1e9)
+			f.serve(0, 70*sec, 25)
+			f.serve(until, 130*sec, 25)
+			more(j.scene)
+		})
+	}
+	const words = "tenant search got"
+	catches(t, report.TenantShare, 130*sec,
+		plant{"4% short", "got 1440000 bytes through the ingress port of host 2 and was owed 1499750", rivals(func(j *job) { j.send(0, 1, 2, 1e9).serve(0, 130*sec, 24) })},
+		plant{"more than a second lost", words, starved(71100*ms, func(*scene) {})},
+		plant{"at the floor", words, starved(72*sec, func(s *scene) { s.outage = span{sec, 130 * sec}; s.fault(record.LeaderLost, sec, 130*sec) })},
+		plant{"early plenty does not pay for later want", words, starved(75*sec, func(s *scene) { s.job("search").send(0, 1, 2, 5e6).serve(0, 10*sec, 500) })},
+		plant{"on an egress port", "egress port of host 1", rivals(func(j *job) {
+			j.send(0, 1, 2, 1e9).serve(0, 130*sec, 1)
+			j.send(0, 3, 2, 1e9).serve(0, 130*sec, 100)
+		})},
+		plant{"a second lost", "", starved(70990*ms, func(*scene) {})},
+		plant{"its agent's fault", "", starved(80*sec, func(s *scene) { s.fault(record.AgentPaused, 70*sec, 79*sec, 1) })},
+		plant{"a slow path", "", starved(80*sec, func(s *scene) { s.fault(record.PathSlow, 70*sec, 79*sec, 1) })},
+		plant{"limited by its far end", "", rivals(func(j *job) {
+			for range 10 { // the egress of host 1 owes each 10, which the ingress of host 2 must settle for
+				j.send(0, 1, coflow.Host(2+min(j.flows, 1)), 1e9).serve(0, 130*sec, 10)
+			}
+		})},
+		plant{"owed no more than it had", "", rivals(func(j *job) { j.send(0, 1, 2, 20_000) })},
+	)
+}
+
+func TestNoWindowOfAMinuteIsNoEvidence(t *testing.T) {
+	s := newScene(59 * sec)
+	s.job("ads").send(0, 0, 1, 1e9)
+	if v := s.audit().Promises[report.TenantShare]; v.Checked != 0 {
+		t.Errorf("%+v", v)
+	}
+}
+
+func TestNoSilentDrop(t *testing.T) {
+	ask := func(c record.Call) func(*scene) {
+		c.Op, c.Tenant, c.Name = record.Register, "search", "x"
+		return func(s *scene) { s.call(sec, c) }
+	}
+	queued := func(then func(j *job)) func(*scene) {
+		return func(s *scene) { then(s.register(0, "ads", coflow.Queued)) }
+	}
+	refusal := record.Call{Result: record.Refused, Reason: "full", RetryAfter: sec}
+	flood := func(by string) func(*scene) {
+		return func(s *scene) {
+			for range 50 {
+				s.job(by)
+			}
+			ask(refusal)(s)
+		}
+	}
+	catches(t, report.NoSilentDrop, 20*sec,
+		plant{"no answer", `"x" of tenant search had no answer`, ask(record.Call{Result: record.Unanswered, End: 20 * sec})},
+		plant{"an empty answer", "neither admitted", ask(record.Call{})},
+		plant{"no reason", "without a reason", ask(record.Call{Result: record.Refused, RetryAfter: sec})},
+		plant{"no time to retry", "without a reason or a time", ask(record.Call{Result: record.Refused, Reason: "full"})},
+		plant{"dropped from the queue", "queued, and then unknown", queued(func(j *job) { j.get(sec, coflow.Unknown, 0) })},
+		plant{"forgotten in the queue", "queued, and then forgotten", queued(func(j *job) { j.get(sec, coflow.Forgotten, 0) })},
+		plant{"failed in the queue with no reason", "no reason", queued(func(j *job) { j.get(sec, coflow.Failed, 0) })},
+		plant{"left in the queue", "still queued", queued(func(j *job) { j.get(15*sec, coflow.Queued, 0) })},
+		plant{"refused for another's flood", "tenant search was refused with 0 coflows, while tenant ads had 50", flood("ads")},
+		plant{"refused for its own flood", "", flood("search")},
+		plant{"a visible error", "", ask(record.Call{Result: record.Errored, End: 20 * sec})},
+		plant{"queued behind work", "", queued(func(j *job) { j.job("ads").send(0, 0, 1, 1e9).serve(0, 9*sec, 1); j.get(15*sec, coflow.Queued, 0) })},
+	)
+}
