@@ -43,10 +43,8 @@ func applyEnvironment(flags *pflag.FlagSet) (err error) {
 
 // A connection says how a command reaches a cluster. No flag takes a token, which would show in the process list.
 type connection struct {
-	Coordinators []string
-	Token        string
-	CA           []byte
-	Agent        string
+	client.Config
+	cluster *config.Cluster // if a file was given
 
 	configFile, caFile, tokenFile string
 }
@@ -70,6 +68,7 @@ func (c *connection) resolve() (err error) {
 		if err != nil {
 			return badInput(err)
 		}
+		c.cluster = cluster
 		if len(c.Coordinators) == 0 {
 			c.Coordinators = cluster.APIAddresses()
 		}
@@ -102,7 +101,7 @@ func (c *connection) client() (*client.Client, error) {
 	if err := c.resolve(); err != nil {
 		return nil, err
 	}
-	connected, err := client.New(client.Config{Coordinators: c.Coordinators, Token: c.Token, CA: c.CA, Agent: c.Agent})
+	connected, err := client.New(c.Config)
 	return connected, badInput(err)
 }
 

@@ -1,0 +1,105 @@
+package doctor
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"os"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/shufflefair/shufflefair/client"
+	"github.com/shufflefair/shufflefair/internal/config"
+	apiv1 "github.com/shufflefair/shufflefair/proto/shufflefair/v1"
+)
+
+const (
+	pushFor   = 2 * time.Second
+	promised  = 1.05 // of capacity
+	saturated = 0.8  // below this, something other than the gate was holding the flow back
+)
+
+// shaping sends a flow from this host to itself, through both of its gates, as fast as the agent will take it.
+// Loopback has no speed of its own, so if the flow arrives at the host's capacity, the gates are what held it there.
+func (e *examination) shaping(ctx context.Context) {
+	const check = "shaping"
+	hosts := e.status.GetHosts()
+	i := slices.IndexFunc(hosts, func(h *apiv1.Host) bool { return h.Name == e.Host })
+	_, noSocket := os.Stat(e.Client.Agent)
+	switch {
+	case e.status == nil:
+		e.find(check, Skipped, "a test transfer needs a leader")
+	case e.Host == "" && noSocket != nil:
+		e.find(check, Skipped, "no agent runs here: run this on a host, for a test transfer")
+	case i < 0:
+		e.find(check, Skipped, "the cluster has no host %q: pass this one's name with --host", e.Host)
+	case len(e.status.AdminTokenIds) > 0:
+		e.find(check, Skipped, "administrators own no coflows: use a tenant's token, for a test transfer")
+	case noSocket != nil:
+		e.find(check, Failed, "%v: start the agent, or pass its socket with --agent", noSocket)
+	default:
+		mbps, err := e.transfer(ctx)
+		if err != nil {
+			e.find(check, Failed, "the test transfer failed: %v", err)
+			return
+		}
+		e.report(judgeRate(mbps, hosts[i].CapacityMbps))
+	}
+}
+
+func judgeRate(mbps, capacity float64) Finding {
+	f := Finding{"shaping", OK, fmt.Sprintf("a greedy flow got %.4g Mbps, %.0f%% of %v", mbps, 100*mbps/capacity, config.Mbps(capacity))}
+	if mbps > promised*capacity {
+		f.Verdict, f.Detail = Failed, f.Detail+": the limit is not enforced"
+	} else if mbps < saturated*capacity {
+		f.Verdict, f.Detail = Warning, f.Detail+": it never met the limit, so the host is busy, short of CPU, or given more capacity than it can carry"
+	}
+	return f
+}
+
+// transfer times the flow from before it opens until after its last byte, so no buffer can make it look too fast.
+func (e *examination) transfer(ctx context.Context) (mbps float64, err error) {
+	ctx, cancel := context.WithTimeout(ctx, pushFor+6*patience)
+	defer cancel()
+	cf, err := e.client.Register(ctx, client.Registration{Hosts: []string{e.Host}})
+	if err != nil {
+		return 0, err
+	}
+	if _, err := e.client.Seal(ctx, cf.ID, client.FirstFlows(1)); err != nil {
+		return 0, err
+	}
+	start := time.Now()
+	var sent, received int64
+	flow, flowCtx := errgroup.WithContext(ctx)
+	flow.Go(func() error {
+		w, err := e.client.Send(flowCtx, cf.Ticket, client.Flow{}, e.Host)
+		if err != nil {
+			return err
+		}
+		for chunk := make([]byte, 64<<10); time.Since(start) < pushFor; sent += int64(len(chunk)) {
+			if _, err := w.Write(chunk); err != nil {
+				return err
+			}
+		}
+		return w.Close()
+	})
+	flow.Go(func() error {
+		r, err := e.client.Receive(flowCtx, cf.Ticket, client.Flow{})
+		if err == nil {
+			received, err = io.Copy(io.Discard, r)
+		}
+		return err
+	})
+	if err := flow.Wait(); err != nil {
+		_, _ = e.client.Cancel(ctx, cf.ID, "the doctor's transfer failed") // or else it expires
+		return 0, err
+	}
+	mbps = float64(received) * 8 / 1e6 / time.Since(start).Seconds()
+	if sent != received {
+		return 0, fmt.Errorf("%d bytes were sent, and %d arrived", sent, received)
+	}
+	_, err = e.client.Wait(ctx, cf.ID)
+	return mbps, err
+}
