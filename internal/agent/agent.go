@@ -17,6 +17,7 @@ import (
 	"github.com/shufflefair/shufflefair/internal/clock"
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/config"
+	"github.com/shufflefair/shufflefair/internal/door"
 	"github.com/shufflefair/shufflefair/internal/host"
 	"github.com/shufflefair/shufflefair/internal/rope"
 	"github.com/shufflefair/shufflefair/internal/sock"
@@ -51,6 +52,7 @@ type Agent struct {
 	stop    context.CancelFunc
 	running sync.WaitGroup
 	uplink  *uplink.Client
+	door    *door.Door
 	alarm   *clock.Alarm
 	leased  chan struct{}
 
@@ -86,6 +88,7 @@ func Start(node *config.Node[config.Host], o Options) (*Agent, error) {
 		offers:    map[coflow.ID]map[coflow.FlowKey]*host.Inbound{},
 		listeners: map[coflow.ID]*listener{},
 	}
+	a.door = door.New(a.log)
 	saved, err := a.loadState()
 	if err != nil {
 		return nil, err

@@ -49,7 +49,9 @@ func (a *Agent) call(peer wire.HostEntry) (*sock.Conn, error) {
 // answer takes a link that a peer has dialled.
 func (a *Agent) answer(socket net.Conn) {
 	secure := tls.Server(socket, a.node.Trust.ServerTLS(trust.Agent))
+	pass := a.door.Enter(socket)
 	conn, err := a.handshake(secure, coflow.Ingress)
+	pass.Leave()
 	var peer trust.Identity
 	if err == nil {
 		peer, err = trust.Peer(secure.ConnectionState())
@@ -61,7 +63,10 @@ func (a *Agent) answer(socket net.Conn) {
 	}
 	if err != nil {
 		socket.Close()
-		a.logLinkFailure(err, "from", socket.RemoteAddr())
+		if a.ctx.Err() == nil {
+			a.counts.PeersRefused++
+			a.door.Refuse("refused a connection on the peers' port", socket.RemoteAddr().String(), err)
+		}
 		return
 	}
 	if old := a.links[coflow.Ingress][peer.Host]; old != nil {

@@ -149,21 +149,21 @@ func (a *Agent) drop(l *link, why error) {
 		l.conn.Close()
 	}
 	a.core.LinkDown(a.now, l.peer, l.side)
-	a.logLinkFailure(why, "peer", l.peer, "side", l.side)
+	a.logLinkFailure(l, why)
 }
 
 // logLinkFailure warns of what an operator must mend, and not of hosts that come and go.
-func (a *Agent) logLinkFailure(why error, where ...any) {
-	log := a.log.Debug
+func (a *Agent) logLinkFailure(l *link, why error) {
 	switch {
 	case errors.Is(why, wire.ErrMalformed):
 		a.counts.BadFrames++
-		log = a.log.Warn
+		a.door.Refuse("broke a link that carried a bad frame", a.directory.byNumber[l.peer].Name, why)
 	case errors.Is(why, trust.ErrImpostor), errors.Is(why, errIncompatible):
 		a.counts.PeersRefused++
-		log = a.log.Warn
+		a.door.Refuse("refused a peer that is not the agent it should be", a.directory.byNumber[l.peer].Address, why)
+	default:
+		a.log.Debug("a link between agents failed", "peer", l.peer, "side", l.side, "error", why)
 	}
-	log("a link between agents failed", append(where, "error", why)...)
 }
 
 // tendLinks opens the links that should be warm and closes those that have long been idle.

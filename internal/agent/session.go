@@ -95,7 +95,7 @@ func (a *Agent) serveSession(socket *net.UnixConn, inProcess bool) {
 	a.enter()
 	if refused || errors.Is(err, wire.ErrMalformed) {
 		a.counts.ClientsRefused++
-		a.log.Warn("closing a client's connection", "error", err)
+		a.door.Refuse("closed a client's connection", a.node.Paths.Socket, err)
 		address{session: s}.close(err)
 	}
 	delete(a.sessions, s)
@@ -169,6 +169,9 @@ func (s *session) open(m *wire.Local) error {
 		at.tell(wire.Local{Op: wire.OpForget, Key: m.Key}, nil)
 	} else if err != nil {
 		a.counts.FlowsRefused++
+		if errors.Is(err, wire.Denied) {
+			a.door.Refuse("refused a ticket", a.node.Paths.Socket, err)
+		}
 		at.close(err)
 	}
 	return nil

@@ -56,7 +56,7 @@ Without a coordinator it goes on at the floor.`,
 			return err
 		}
 		options.Logger.Info("agent started", "host", a.Name(), "address", node.Self.Listen, "socket", node.Paths.Socket)
-		<-cmd.Context().Done()
+		node.Trust.KeepRenewed(cmd.Context(), renewer(node.Cluster, node.Trust)) // until interrupted
 		return a.Close()
 	}
 	return cmd

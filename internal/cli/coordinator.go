@@ -38,6 +38,7 @@ are changed live.`,
 		if err != nil {
 			return err
 		}
+		go node.Trust.KeepRenewed(cmd.Context(), nil)
 		select {
 		case <-cmd.Context().Done():
 		case <-c.Done():

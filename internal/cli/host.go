@@ -37,20 +37,15 @@ func newHostListCommand() *cobra.Command {
 func newHostSetCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:     "set NAME",
-		Short:   "Change a host's capacity or address; running coflows follow at once",
+		Short:   "Change a host's capacity; running coflows follow at once",
 		Example: "  shufflefair host set h17 --capacity 10Gbps",
 		Args:    cobra.ExactArgs(1),
 	}
 	var capacity config.Rate
 	cmd.Flags().Var(&capacity, "capacity", "the payload that it can send, and receive, such as 25Gbps")
-	address := cmd.Flags().String("address", "", "where other agents dial it, as `HOST:PORT`")
-	cmd.MarkFlagsOneRequired("capacity", "address")
+	_ = cmd.MarkFlagRequired("capacity") // it fails only for an unknown flag
 	return adminCommand(cmd, func(ctx context.Context, c *client.Client, args []string) (proto.Message, func(io.Writer), error) {
-		host, err := changeHost(ctx, c, &apiv1.PutHostRequest{
-			Name:         args[0],
-			Address:      ifGiven(cmd, "address", *address),
-			CapacityMbps: ifGiven(cmd, "capacity", capacity.Mbps()),
-		})
+		host, err := changeHost(ctx, c, &apiv1.PutHostRequest{Name: args[0], CapacityMbps: new(capacity.Mbps())})
 		return host, func(w io.Writer) { showHosts(w, host) }, err
 	})
 }
@@ -58,7 +53,7 @@ func newHostSetCommand() *cobra.Command {
 func newHostDrainCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "drain NAME",
-		Short: "Refuse new coflows that name a host, and let its running ones finish",
+		Short: "Refuse new flows on a host, and let those that are open finish",
 		Long: `Drain prepares a host for leaving. A restart needs no drain, as flows resume where they stopped.
 The host stays drained until 'shufflefair host resume'.`,
 		Example: "  shufflefair host drain h17 --wait --timeout 1h",
@@ -110,11 +105,7 @@ func newHostRemoveCommand() *cobra.Command {
 	})
 }
 
-// changeHost looks first, since PutHost would take a mistyped name for a new host.
 func changeHost(ctx context.Context, c *client.Client, change *apiv1.PutHostRequest) (*apiv1.Host, error) {
-	if _, err := findHost(ctx, c, change.Name); err != nil {
-		return nil, err
-	}
 	answer, err := c.Admin().PutHost(ctx, change)
 	return answer.GetHost(), err
 }
@@ -126,13 +117,13 @@ func findHost(ctx context.Context, c *client.Client, name string) (*apiv1.Host, 
 	}
 	i := slices.IndexFunc(status.Hosts, func(h *apiv1.Host) bool { return h.Name == name })
 	if i < 0 {
-		return nil, badInputf("there is no host %q: see 'shufflefair host list', or add it with 'shufflefair join'", name)
+		return nil, fmt.Errorf("host %s has been removed", name)
 	}
 	return status.Hosts[i], nil
 }
 
 func showHosts(w io.Writer, hosts ...*apiv1.Host) {
-	t := newTable(w, "host", "address", "capacity", "agent", "coflows")
+	t := newTable(w, "host", "address", "capacity", "agent", "coflows", "version")
 	for _, h := range hosts {
 		state := "live"
 		if !h.Live {
@@ -143,7 +134,7 @@ func showHosts(w io.Writer, hosts ...*apiv1.Host) {
 		if h.Draining {
 			state += ", draining"
 		}
-		t.row(h.Name, h.Address, config.Mbps(h.CapacityMbps), state, h.Coflows)
+		t.row(h.Name, h.Address, config.Mbps(h.CapacityMbps), state, h.Coflows, h.Version)
 	}
 	t.flush()
 }

@@ -38,7 +38,7 @@ If the host has joined already it changes nothing, so it is safe to run before e
 	address := flags.String("address", "", "where other agents reach this host, as `HOST[:PORT]`")
 	flags.Var(&capacity, "capacity", "the payload that this host can send, and receive, such as 25Gbps")
 	fromEnvironment(flags, "capacity")
-	cobra.CheckErr(errors.Join(cmd.MarkFlagRequired("address"), cmd.MarkFlagRequired("capacity")))
+	_, _ = cmd.MarkFlagRequired("address"), cmd.MarkFlagRequired("capacity") // they fail only for an unknown flag
 	return adminCommand(cmd, func(ctx context.Context, c *client.Client, _ []string) (proto.Message, func(io.Writer), error) {
 		file, outcome := filepath.Join(*dir, config.FileName), "had joined already"
 		if _, err := os.Stat(filepath.Join(*dir, trust.NodeFile)); err != nil {

@@ -166,12 +166,25 @@ func locate(err error) error {
 	return err
 }
 
-// Write checks the cluster and saves it as a file.
-func (c *Cluster) Write(path string) error {
+// ForNewcomer is the configuration of a host that joins. The leader will tell it of the others.
+func (c *Cluster) ForNewcomer(self Host, settings coflow.Settings) *Cluster {
+	own := Default(c.Name)
+	own.EncryptPayload, own.TunnelPorts, own.Coordinators = c.EncryptPayload, c.TunnelPorts, c.Coordinators
+	own.Settings, own.Hosts = SettingsOf(settings), []Host{self}
+	return own
+}
+
+// Text checks the cluster and spells it as a file.
+func (c *Cluster) Text() ([]byte, error) {
 	if err := c.Validate(); err != nil {
-		return err
+		return nil, err
 	}
-	text, err := toml.Marshal(c)
+	return toml.Marshal(c)
+}
+
+// Write saves the cluster's Text.
+func (c *Cluster) Write(path string) error {
+	text, err := c.Text()
 	if err != nil {
 		return err
 	}

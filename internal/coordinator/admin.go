@@ -102,7 +102,7 @@ func (s adminService) PutTenant(ctx context.Context, request *apiv1.PutTenantReq
 func tenantNamed(s *registry.Setup, name string) (registry.Tenant, error) {
 	t, known := s.TenantNamed(name)
 	if !known {
-		return t, fmt.Errorf("%w: there is no tenant %.64q; `shufflefair status` lists them", registry.ErrNotFound, name)
+		return t, fmt.Errorf("%w: there is no tenant %.64q; `shufflefair tenant list` shows them", registry.ErrNotFound, name)
 	}
 	return t, nil
 }
@@ -154,7 +154,12 @@ func (s adminService) RevokeToken(ctx context.Context, request *apiv1.RevokeToke
 				return nil
 			}
 		}
-		return fmt.Errorf("%w: no token has that id; `shufflefair status --json` lists them", registry.ErrNotFound)
+		withdrawn := func(i registry.Invitation) bool { return trust.TokenHash(i.Token).ID() == request.Id }
+		if slices.ContainsFunc(old.Invited, withdrawn) {
+			change.Invited = new(slices.DeleteFunc(slices.Clone(old.Invited), withdrawn))
+			return nil
+		}
+		return fmt.Errorf("%w: no token has that id; `shufflefair token list` shows them", registry.ErrNotFound)
 	})
 	return &apiv1.RevokeTokenResponse{}, err
 }
@@ -162,7 +167,7 @@ func (s adminService) RevokeToken(ctx context.Context, request *apiv1.RevokeToke
 func hostNamed(s *registry.Setup, name string) (registry.Host, error) {
 	h, known := s.HostNamed(name)
 	if !known {
-		return h, fmt.Errorf("%w: there is no host %.64q; `shufflefair status --hosts` lists them, and a new one needs an address", registry.ErrNotFound, name)
+		return h, fmt.Errorf("%w: there is no host %.64q; `shufflefair host list` shows them", registry.ErrNotFound, name)
 	}
 	return h, nil
 }
@@ -194,7 +199,7 @@ func (s adminService) PutHost(ctx context.Context, request *apiv1.PutHostRequest
 	if err != nil {
 		return nil, err
 	}
-	return &apiv1.PutHostResponse{Host: showHost(h, s.hostViews()[h.ID])}, nil
+	return &apiv1.PutHostResponse{Host: s.showHost(h, s.hostViews()[h.ID])}, nil
 }
 
 func (s adminService) RemoveHost(ctx context.Context, request *apiv1.RemoveHostRequest) (*apiv1.RemoveHostResponse, error) {

@@ -59,6 +59,7 @@ type Coordinator struct {
 
 	office atomic.Pointer[office]
 	counts counters
+	builds sync.Map // coflow.Host to the version that its agent last announced
 }
 
 // An office is the present term, or none. A new one replaces it whole.

@@ -57,12 +57,12 @@ func (f *front) translate(err error, from string) error {
 	}
 	if code := connect.CodeOf(err); code != connect.CodeUnknown {
 		if code == connect.CodeUnauthenticated || code == connect.CodePermissionDenied {
-			f.door.refuse("refused a call", from, err)
+			f.door.Refuse("refused a call", from, err)
 		}
 		return err
 	}
 	if errors.Is(err, registry.ErrForeign) {
-		f.door.refuse("refused a call about another tenant's coflow", from, err)
+		f.door.Refuse("refused a call about another tenant's coflow", from, err)
 	}
 	for kind, code := range codes {
 		if errors.Is(err, kind) {

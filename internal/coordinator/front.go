@@ -5,10 +5,12 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"io"
 	"log"
 	"net"
 	"net/http"
 	"net/http/httputil"
+	"os"
 	"slices"
 	"strings"
 	"sync"
@@ -16,6 +18,7 @@ import (
 
 	"connectrpc.com/connect"
 
+	"github.com/shufflefair/shufflefair/internal/door"
 	"github.com/shufflefair/shufflefair/internal/registry"
 	"github.com/shufflefair/shufflefair/internal/trust"
 	apiv1 "github.com/shufflefair/shufflefair/proto/shufflefair/v1"
@@ -36,17 +39,18 @@ const (
 type front struct {
 	*Coordinator
 	mux     *http.ServeMux
-	door    *door
+	door    *door.Door
 	errors  *connect.ErrorWriter
 	callers callers
-	passes  sync.Map // net.Conn to *pass
+	passes  sync.Map // net.Conn to *door.Pass
 }
 
 // A call is what the front has found out about a request.
 type call struct {
-	by   registry.Caller
-	from string
-	term *term // nil if a member that does not lead answers
+	by    registry.Caller
+	from  string
+	term  *term           // nil if a member that does not lead answers
+	token trust.TokenHash // only where the handler has to check it
 }
 
 type (
@@ -68,7 +72,7 @@ func (c *Coordinator) Handle(pattern string, h http.Handler) {
 func (c *Coordinator) HandleLocal(pattern string, h http.Handler) { c.front.mux.Handle(pattern, h) }
 
 func newFront(c *Coordinator) *front {
-	f := &front{Coordinator: c, mux: http.NewServeMux(), door: newDoor(c.log), errors: connect.NewErrorWriter()}
+	f := &front{Coordinator: c, mux: http.NewServeMux(), door: door.New(c.log), errors: connect.NewErrorWriter()}
 	f.callers.active = map[activity]int{}
 	options := []connect.HandlerOption{
 		connect.WithReadMaxBytes(maxRequest),
@@ -92,20 +96,31 @@ func newFront(c *Coordinator) *front {
 			f.here(admin).ServeHTTP(w, r)
 		}
 	})
+	path, enrolment := apiv1.NewEnrolmentServiceHandler(enrolmentService{adminService{c}}, options...)
+	unchecked := func(w http.ResponseWriter, r *http.Request, t *term) {
+		c := call{from: origin(r), term: t, token: trust.HashToken(tokenOf(r))}
+		enrolment.ServeHTTP(w, r.WithContext(context.WithValue(r.Context(), callKey{}, c)))
+	}
+	f.mux.Handle(path, f.atLeader(f.adminsOnly(enrolment), noLeader))
+	f.mux.Handle(apiv1.EnrolmentServiceJoinProcedure, f.route(unchecked, noLeader))
+	f.mux.HandleFunc(apiv1.EnrolmentServiceRenewProcedure, func(w http.ResponseWriter, r *http.Request) { unchecked(w, r, nil) })
 	return f
 }
 
 func (f *front) serve(clients, members net.Listener) {
 	forClients, forMembers := f.newServer(), f.newServer()
 	forClients.ConnContext = func(ctx context.Context, conn net.Conn) context.Context {
-		pass := f.door.enter(conn.(*tls.Conn).NetConn())
+		pass := f.door.Enter(conn.(*tls.Conn).NetConn())
 		f.passes.Store(conn, pass)
 		return context.WithValue(ctx, passKey{}, pass)
 	}
 	forClients.ConnState = func(conn net.Conn, state http.ConnState) {
 		if state == http.StateClosed || state == http.StateHijacked {
 			if p, found := f.passes.LoadAndDelete(conn); found {
-				p.(*pass).leave()
+				pass := p.(*door.Pass)
+				if pass.Leave(); pass.Loitered(readTimeout) && f.ctx.Err() == nil {
+					f.door.Refuse("dropped a connection that never showed a token", conn.RemoteAddr().String(), nil)
+				}
 			}
 		}
 	}
@@ -122,7 +137,7 @@ func (f *front) serve(clients, members net.Listener) {
 
 func (f *front) newServer() *http.Server {
 	return &http.Server{
-		Handler:        f.mux,
+		Handler:        http.HandlerFunc(f.watchBody),
 		ReadTimeout:    readTimeout,
 		WriteTimeout:   maxWait + time.Minute,
 		IdleTimeout:    2 * time.Minute,
@@ -132,11 +147,40 @@ func (f *front) newServer() *http.Server {
 	}
 }
 
+// watchBody logs the requests that are too long or too slow, which fail before any handler of ours is called.
+func (f *front) watchBody(w http.ResponseWriter, r *http.Request) {
+	if r.ContentLength != 0 {
+		r = r.WithContext(r.Context()) // a copy: the server reads the original's Body
+		r.Body = &watchedBody{ReadCloser: r.Body, door: f.door, from: origin(r)}
+	}
+	f.mux.ServeHTTP(w, r)
+}
+
+type watchedBody struct {
+	io.ReadCloser
+	door *door.Door
+	from string
+	read int
+}
+
+func (b *watchedBody) Read(p []byte) (int, error) {
+	if b.read > maxRequest {
+		return 0, &http.MaxBytesError{Limit: maxRequest}
+	}
+	n, err := b.ReadCloser.Read(p)
+	if b.read += n; b.read > maxRequest {
+		b.door.Refuse("refused an oversized request", b.from, nil)
+	} else if errors.Is(err, os.ErrDeadlineExceeded) {
+		b.door.Refuse("dropped a slow request", b.from, err)
+	}
+	return n, err
+}
+
 // A serverLog takes package http's complaints, which are about clients: failed handshakes and broken frames.
-type serverLog struct{ door *door }
+type serverLog struct{ door *door.Door }
 
 func (l serverLog) Write(line []byte) (int, error) {
-	l.door.refuse("dropped a connection to the API", "", errors.New(strings.TrimSpace(string(line))))
+	l.door.Refuse("dropped a connection to the API", "", errors.New(strings.TrimSpace(string(line))))
 	return len(line), nil
 }
 
@@ -163,7 +207,7 @@ func tokenOf(r *http.Request) string {
 func (f *front) identify(r *http.Request) (registry.Caller, error) {
 	by, err := f.Authenticate(tokenOf(r))
 	if err == nil && !forwarded(r) {
-		r.Context().Value(passKey{}).(*pass).recognise(by)
+		r.Context().Value(passKey{}).(*door.Pass).Recognise(by)
 	}
 	return by, err
 }
@@ -180,14 +224,19 @@ func (c *Coordinator) Authenticate(token string) (registry.Caller, error) {
 	return by, nil
 }
 
-// atLeader has the leader answer. If none appears in time, it leaves the request to otherwise.
+// atLeader has the leader answer callers with a token.
 func (f *front) atLeader(h, otherwise http.Handler) http.Handler {
+	return f.route(func(w http.ResponseWriter, r *http.Request, t *term) { f.answer(w, r, h, t) }, otherwise)
+}
+
+// route takes a request to the leader. If none appears in time, it leaves the request to otherwise.
+func (f *front) route(leading func(http.ResponseWriter, *http.Request, *term), otherwise http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		var patience <-chan time.Time
 		for {
 			office := f.office.Load()
 			if office.term != nil {
-				f.answer(w, r, h, office.term)
+				leading(w, r, office.term)
 				return
 			}
 			leader, changed := f.replica.Leader()
@@ -222,7 +271,7 @@ func (f *front) answer(w http.ResponseWriter, r *http.Request, h http.Handler, t
 		f.fail(w, r, err)
 		return
 	}
-	h.ServeHTTP(w, r.WithContext(context.WithValue(r.Context(), callKey{}, call{by, origin(r), t})))
+	h.ServeHTTP(w, r.WithContext(context.WithValue(r.Context(), callKey{}, call{by: by, from: origin(r), term: t})))
 }
 
 // here has this member answer. Until it has applied any of the log it has nothing to show but its own health, and

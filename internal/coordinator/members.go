@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/shufflefair/shufflefair/internal/door"
 	"github.com/shufflefair/shufflefair/internal/replica"
 	"github.com/shufflefair/shufflefair/internal/trust"
 )
@@ -38,7 +39,7 @@ func (c *Coordinator) dialMember(ctx context.Context, to replica.Member, protoco
 	conn := tls.Client(raw, security)
 	if err := conn.HandshakeContext(ctx); err != nil {
 		if errors.Is(err, trust.ErrImpostor) {
-			c.front.door.refuse("refused a peer that is not the member it should be", to.Address, err)
+			c.front.door.Refuse("refused a peer that is not the member it should be", to.Address, err)
 		}
 		return nil, errors.Join(err, raw.Close())
 	}
@@ -63,15 +64,15 @@ func (c *Coordinator) splitMemberPort(port net.Listener) (forRaft, forFront net.
 	lanes := map[string]*lane{protocolRaft: newLane(port), protocolHTTP: newLane(port)}
 	security := c.node.Trust.ServerTLS(trust.Coordinator)
 	security.NextProtos = []string{protocolRaft, protocolHTTP}
-	door := newDoor(c.log)
-	admit := func(raw net.Conn, pass *pass) {
+	entrance := door.New(c.log)
+	admit := func(raw net.Conn, pass *door.Pass) {
 		ctx, cancel := context.WithTimeout(c.ctx, handshakeTimeout)
 		defer cancel()
 		conn := tls.Server(raw, security)
 		err := conn.HandshakeContext(ctx)
-		pass.leave()
-		if errors.Is(err, trust.ErrImpostor) {
-			door.refuse("refused a connection on the members' port", raw.RemoteAddr().String(), err)
+		pass.Leave()
+		if err != nil && c.ctx.Err() == nil {
+			c.front.door.Refuse("refused a connection on the members' port", raw.RemoteAddr().String(), err)
 		}
 		if l := lanes[conn.ConnectionState().NegotiatedProtocol]; err != nil || l == nil || !l.offer(ctx, conn) {
 			_ = raw.Close()
@@ -85,7 +86,7 @@ func (c *Coordinator) splitMemberPort(port net.Listener) (forRaft, forFront net.
 				pause(c.ctx, retryPause) // files may have run out
 				continue
 			}
-			pass := door.enter(raw)
+			pass := entrance.Enter(raw)
 			c.running.Go(func() { admit(raw, pass) })
 		}
 		_ = port.Close() // returns only once the address is free

@@ -15,6 +15,7 @@ import (
 	"github.com/shufflefair/shufflefair/internal/registry"
 	"github.com/shufflefair/shufflefair/internal/replica"
 	"github.com/shufflefair/shufflefair/internal/trust"
+	"github.com/shufflefair/shufflefair/internal/version"
 	apiv1 "github.com/shufflefair/shufflefair/proto/shufflefair/v1"
 )
 
@@ -54,7 +55,7 @@ func (c *Coordinator) Status(ctx context.Context, by registry.Caller, listHosts 
 	}
 	views := c.hostViews()
 	for _, h := range setup.Hosts {
-		shown := showHost(h, views[h.ID])
+		shown := c.showHost(h, views[h.ID])
 		if shown.Live {
 			status.HostsLive++
 		}
@@ -73,7 +74,7 @@ func (c *Coordinator) Status(ctx context.Context, by registry.Caller, listHosts 
 
 func (c *Coordinator) showSelf() *apiv1.Member {
 	s := c.replica.Status()
-	return &apiv1.Member{Name: c.node.Self.Name, Address: c.node.Self.Raft, Role: s.Role, Applied: s.Applied, Problem: s.Problem}
+	return &apiv1.Member{Name: c.node.Self.Name, Address: c.node.Self.Raft, Role: s.Role, Applied: s.Applied, Problem: s.Problem, Version: version.String()}
 }
 
 // showMembers asks each member, since only it knows what keeps it from doing its part.
@@ -112,10 +113,12 @@ func (c *Coordinator) hostViews() map[coflow.Host]plan.HostView {
 	return views
 }
 
-func showHost(h registry.Host, view plan.HostView) *apiv1.Host {
+func (c *Coordinator) showHost(h registry.Host, view plan.HostView) *apiv1.Host {
 	live := view.Contact && view.Silent < time.Second // several heartbeats
+	announced, _ := c.builds.Load(h.ID)
+	build, _ := announced.(string)
 	return &apiv1.Host{
-		Id: uint32(h.ID), Name: h.Name, Address: h.Address, Draining: h.Draining,
+		Id: uint32(h.ID), Name: h.Name, Address: h.Address, Draining: h.Draining, Version: build,
 		CapacityMbps: float64(cmp.Or(h.Capacity, view.Capacity) / coflow.Mbps),
 		Live:         live, AtFloor: live && view.Floor, Coflows: uint32(view.Coflows),
 	}

@@ -60,7 +60,7 @@ func (c *Coordinator) Stats() Stats {
 		Leading: c.leading() != nil, Replica: c.replica.Status(), Uplink: c.uplink.Stats(),
 		Admitted: n.admitted.Load(), Queued: n.queued.Load(), Refused: n.refused.Load(),
 		Complete: n.ended[coflow.Complete].Load(), Cancelled: n.ended[coflow.Cancelled].Load(), Failed: n.ended[coflow.Failed].Load(),
-		Forwarded: n.forwarded.Load(), TurnedAway: c.front.door.refused.Load(),
+		Forwarded: n.forwarded.Load(), TurnedAway: c.front.door.Refused(),
 	}
 	c.machine.read(func(r *registry.Registry) { s.Coflows = r.Counts() })
 	return s

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/door"
 	"github.com/shufflefair/shufflefair/internal/wire"
 )
 
@@ -60,7 +61,7 @@ type Server struct {
 	config  ServerConfig
 	ctx     context.Context
 	running sync.WaitGroup
-	door    door
+	door    *door.Door
 
 	shards     []*shard
 	delivering sync.Mutex
@@ -72,7 +73,7 @@ type Server struct {
 	agents  map[coflow.Host][]*agent // the one that leases go to is last
 	revoked map[coflow.Host]bool
 
-	reports, reportBytes, leases, leasesDropped, refused, busy atomic.Uint64
+	reports, reportBytes, leases, leasesDropped, busy atomic.Uint64
 }
 
 // NewServer returns a server that does nothing until Serve.
@@ -80,6 +81,7 @@ func NewServer(config ServerConfig) *Server {
 	config.Log = cmp.Or(config.Log, slog.New(slog.DiscardHandler))
 	s := &Server{
 		config:   config,
+		door:     door.New(config.Log),
 		outdated: make(chan struct{}, 1),
 		agents:   map[coflow.Host][]*agent{},
 	}
@@ -158,7 +160,7 @@ func (s *Server) Stats() Stats {
 	defer s.mu.RUnlock()
 	return Stats{
 		Agents: len(s.agents), Reports: s.reports.Load(), ReportBytes: s.reportBytes.Load(),
-		Leases: s.leases.Load(), LeasesDropped: s.leasesDropped.Load(), Refused: s.refused.Load(),
+		Leases: s.leases.Load(), LeasesDropped: s.leasesDropped.Load(), Refused: s.door.Refused(),
 		Busy: time.Duration(s.busy.Load()),
 	}
 }

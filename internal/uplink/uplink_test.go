@@ -199,19 +199,6 @@ func TestImpostorsAreRefused(t *testing.T) {
 	}
 }
 
-func TestSilentConnectionsDoNotLockAgentsOut(t *testing.T) {
-	var d door
-	var far []net.Conn
-	for range maxStrangers + 1 {
-		near, other := net.Pipe()
-		far = append(far, other)
-		defer d.enter(near)()
-	}
-	if far[0].SetDeadline(time.Now()) == nil || far[1].SetDeadline(time.Now()) != nil || d.strangers.Len() != maxStrangers {
-		t.Error("the oldest stranger, and only it, should have been closed")
-	}
-}
-
 func TestSlowAgentHarmsNoOneAndGetsTheNewestLease(t *testing.T) {
 	ca := trusttest.New(t)
 	m := startMember(t, ca, "127.0.0.1:0")

@@ -358,7 +358,9 @@ type Host struct {
 	// Its agent last said that it had no lease.
 	AtFloor bool `protobuf:"varint,7,opt,name=at_floor,json=atFloor,proto3" json:"at_floor,omitempty"`
 	// Coflows with unfinished flows here. A draining host is drained when there are none.
-	Coflows       uint32 `protobuf:"varint,8,opt,name=coflows,proto3" json:"coflows,omitempty"`
+	Coflows uint32 `protobuf:"varint,8,opt,name=coflows,proto3" json:"coflows,omitempty"`
+	// Of its agent, if the leader has heard from it.
+	Version       string `protobuf:"bytes,9,opt,name=version,proto3" json:"version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -449,6 +451,13 @@ func (x *Host) GetCoflows() uint32 {
 	return 0
 }
 
+func (x *Host) GetVersion() string {
+	if x != nil {
+		return x.Version
+	}
+	return ""
+}
+
 type Member struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -460,6 +469,7 @@ type Member struct {
 	Applied uint64 `protobuf:"varint,4,opt,name=applied,proto3" json:"applied,omitempty"`
 	// Why it cannot do its part, if it cannot.
 	Problem       string `protobuf:"bytes,5,opt,name=problem,proto3" json:"problem,omitempty"`
+	Version       string `protobuf:"bytes,6,opt,name=version,proto3" json:"version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -525,6 +535,13 @@ func (x *Member) GetApplied() uint64 {
 func (x *Member) GetProblem() string {
 	if x != nil {
 		return x.Problem
+	}
+	return ""
+}
+
+func (x *Member) GetVersion() string {
+	if x != nil {
+		return x.Version
 	}
 	return ""
 }
@@ -1610,7 +1627,7 @@ const file_shufflefair_v1_admin_proto_rawDesc = "" +
 	"\n" +
 	"max_queued\x18\x05 \x01(\rR\tmaxQueued\x12\x1b\n" +
 	"\ttoken_ids\x18\x06 \x03(\tR\btokenIds\x120\n" +
-	"\acoflows\x18\a \x01(\v2\x16.shufflefair.v1.CountsR\acoflows\"\xce\x01\n" +
+	"\acoflows\x18\a \x01(\v2\x16.shufflefair.v1.CountsR\acoflows\"\xe8\x01\n" +
 	"\x04Host\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +
@@ -1619,13 +1636,15 @@ const file_shufflefair_v1_admin_proto_rawDesc = "" +
 	"\bdraining\x18\x05 \x01(\bR\bdraining\x12\x12\n" +
 	"\x04live\x18\x06 \x01(\bR\x04live\x12\x19\n" +
 	"\bat_floor\x18\a \x01(\bR\aatFloor\x12\x18\n" +
-	"\acoflows\x18\b \x01(\rR\acoflows\"~\n" +
+	"\acoflows\x18\b \x01(\rR\acoflows\x12\x18\n" +
+	"\aversion\x18\t \x01(\tR\aversion\"\x98\x01\n" +
 	"\x06Member\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
 	"\x04role\x18\x03 \x01(\tR\x04role\x12\x18\n" +
 	"\aapplied\x18\x04 \x01(\x04R\aapplied\x12\x18\n" +
-	"\aproblem\x18\x05 \x01(\tR\aproblem\"(\n" +
+	"\aproblem\x18\x05 \x01(\tR\aproblem\x12\x18\n" +
+	"\aversion\x18\x06 \x01(\tR\aversion\"(\n" +
 	"\x10GetStatusRequest\x12\x14\n" +
 	"\x05hosts\x18\x01 \x01(\bR\x05hosts\"\xd3\x04\n" +
 	"\x11GetStatusResponse\x12\x16\n" +

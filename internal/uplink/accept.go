@@ -1,20 +1,17 @@
 package uplink
 
 import (
-	"container/list"
 	"context"
 	"crypto/tls"
 	"errors"
 	"net"
 	"runtime"
-	"sync"
 	"time"
 
 	"github.com/shufflefair/shufflefair/internal/wire"
 )
 
 const (
-	maxStrangers = 1024 // connections that have not yet proved a host
 	// A handshake costs about half a millisecond. Spacing them keeps a crowd from starving Raft's heartbeats.
 	handshakeGap   = 2 * time.Millisecond // divided by the cores, up to handshakeCores
 	handshakeCores = 8
@@ -23,39 +20,6 @@ const (
 	memberProbe    = 5 * time.Second
 	memberPatience = 15 * time.Second
 )
-
-// The door keeps strangers from using up the server. When it is full, the one that has waited longest goes: refusing
-// the newest would let a few silent connections lock every agent out.
-type door struct {
-	mu        sync.Mutex
-	strangers list.List // of net.Conn
-	loggedAt  time.Time
-}
-
-func (d *door) enter(conn net.Conn) (leave func()) {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	if d.strangers.Len() == maxStrangers {
-		_ = d.strangers.Remove(d.strangers.Front()).(net.Conn).Close()
-	}
-	place := d.strangers.PushBack(conn)
-	return func() {
-		d.mu.Lock()
-		defer d.mu.Unlock()
-		d.strangers.Remove(place)
-	}
-}
-
-// mayLog keeps a flood of connections from becoming a flood of log lines.
-func (d *door) mayLog() bool {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	if time.Since(d.loggedAt) < 100*time.Millisecond {
-		return false
-	}
-	d.loggedAt = time.Now()
-	return true
-}
 
 func (s *Server) accept(listener net.Listener) {
 	defer listener.Close()
@@ -71,7 +35,7 @@ func (s *Server) accept(listener net.Listener) {
 			pause(s.ctx, time.Second)
 			continue
 		}
-		leave := s.door.enter(conn)
+		leave := s.door.Enter(conn).Leave
 		s.running.Go(func() { s.admit(conn, leave) })
 		if now := time.Now(); booked.Before(now) {
 			booked = now
@@ -110,8 +74,7 @@ func (s *Server) identify(conn net.Conn) (a *agent, err error) {
 }
 
 func (s *Server) refuse(from net.Addr, err error) {
-	count := s.refused.Add(1)
-	if s.ctx.Err() == nil && s.door.mayLog() {
-		s.config.Log.Warn("refused a connection on the agents' port", "from", from.String(), "error", err, "refused_so_far", count)
+	if s.ctx.Err() == nil {
+		s.door.Refuse("refused a connection on the agents' port", from.String(), err)
 	}
 }

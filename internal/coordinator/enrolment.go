@@ -1,0 +1,146 @@
+package coordinator
+
+import (
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/config"
+	"github.com/shufflefair/shufflefair/internal/registry"
+	"github.com/shufflefair/shufflefair/internal/trust"
+	apiv1 "github.com/shufflefair/shufflefair/proto/shufflefair/v1"
+)
+
+const maxInvitationLife = 366 * 24 * time.Hour
+
+type enrolmentService struct{ adminService }
+
+// unexpired also drops, each time one is added, the invitations that are of no more use.
+func unexpired(s *registry.Setup) []registry.Invitation {
+	now := time.Now().Unix()
+	return slices.DeleteFunc(slices.Clone(s.Invited), func(i registry.Invitation) bool { return i.Expires < now })
+}
+
+func (s enrolmentService) Invite(ctx context.Context, request *apiv1.InviteRequest) (*apiv1.InviteResponse, error) {
+	life := request.ValidFor.AsDuration()
+	if life < time.Second || life > maxInvitationLife {
+		return nil, invalid("token: it would be valid for %v: give between 1s and %v", life, maxInvitationLife)
+	}
+	if err := trust.CheckName(request.Host); request.Host != "" && err != nil {
+		return nil, invalid("host: %v", err)
+	}
+	token := trust.NewToken()
+	hash := trust.HashToken(token)
+	_, err := s.steer(ctx, "created join token "+hash.ID(), func(old *registry.Setup, change *registry.Configure) error {
+		change.Invited = new(append(unexpired(old), registry.Invitation{Token: hash, Host: request.Host, Expires: time.Now().Add(life).Unix()}))
+		return nil
+	})
+	return &apiv1.InviteResponse{Token: token, Id: hash.ID()}, err
+}
+
+func (s enrolmentService) ListTokens(ctx context.Context, _ *apiv1.ListTokensRequest) (*apiv1.ListTokensResponse, error) {
+	if err := s.replica.Confirm(ctx); err != nil {
+		return nil, err
+	}
+	setup, answer := s.Setup(), &apiv1.ListTokensResponse{}
+	for _, id := range tokenIDs(setup.Admins) {
+		answer.Tokens = append(answer.Tokens, &apiv1.Token{Id: id, Kind: "admin"})
+	}
+	for _, t := range setup.Tenants {
+		for _, id := range tokenIDs(t.Tokens) {
+			answer.Tokens = append(answer.Tokens, &apiv1.Token{Id: id, Kind: "tenant", Name: t.Name})
+		}
+	}
+	for _, i := range unexpired(setup) {
+		answer.Tokens = append(answer.Tokens, &apiv1.Token{
+			Id: trust.TokenHash(i.Token).ID(), Kind: "join", Name: i.Host, Expires: timestamppb.New(time.Unix(i.Expires, 0)),
+		})
+	}
+	return answer, nil
+}
+
+var errNotInvited = connect.NewError(connect.CodeUnauthenticated,
+	errors.New("that is no join token, or it has expired or been revoked: make one with `shufflefair token invite`"))
+
+func invitationOf(s *registry.Setup, token trust.TokenHash) (registry.Invitation, error) {
+	for _, i := range unexpired(s) {
+		if i.Token == token {
+			return i, nil
+		}
+	}
+	return registry.Invitation{}, errNotInvited
+}
+
+func (s enrolmentService) Join(ctx context.Context, request *apiv1.JoinRequest) (*apiv1.JoinResponse, error) {
+	call := callOf(ctx)
+	if _, err := invitationOf(s.Setup(), call.token); err != nil { // so that strangers never queue for the setup's lock
+		return nil, cmp.Or(s.replica.Confirm(ctx), err)
+	}
+	self := config.Host{Name: request.Name, Address: request.Address, Capacity: config.Mbps(request.CapacityMbps)}
+	if err := errors.Join(s.node.ForNewcomer(self, s.Setup().Settings).Validate(), trust.CheckKey(request.Key)); err != nil {
+		return nil, invalid("request: %v", err)
+	}
+	setup, err := call.term.reconfigure(ctx, func(old *registry.Setup, change *registry.Configure) error {
+		h, err := admit(old, call.token, self, request.Key)
+		self.Number, change.Hosts = h.ID, []registry.Host{h}
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	grant, err := s.node.Trust.CertifyAgent(self.Name, self.Number, request.Key)
+	if err != nil {
+		return nil, err
+	}
+	text, err := s.node.ForNewcomer(self, setup.Settings).Text()
+	s.log.Info("a host joined", "host", self.Name, "number", self.Number, "from", call.from, "token", call.token.ID())
+	return &apiv1.JoinResponse{Grant: showGrant(grant), Configuration: string(text)}, err
+}
+
+// admit works out a joining host's entry. A token for any host must not let its holder become one that exists.
+func admit(s *registry.Setup, token trust.TokenHash, self config.Host, key []byte) (registry.Host, error) {
+	invitation, err := invitationOf(s, token)
+	if err != nil {
+		return registry.Host{}, err
+	}
+	h, known := s.HostNamed(self.Name)
+	switch retried := h.JoinKey == sha256.Sum256(key); {
+	case invitation.Host != "" && invitation.Host != self.Name:
+		return h, connect.NewError(connect.CodePermissionDenied, fmt.Errorf("this token admits only host %s", invitation.Host))
+	case known && invitation.Host == "" && !retried:
+		return h, connect.NewError(connect.CodePermissionDenied,
+			fmt.Errorf("the cluster has a host %[1]s: choose another name, or replace it with `shufflefair token invite --host %[1]s`", self.Name))
+	case !known:
+		h = registry.Host{ID: s.NextHost(), Name: self.Name}
+	}
+	h.Address, h.Capacity, h.JoinKey = self.Address, coflow.Rate(self.Capacity), sha256.Sum256(key)
+	return h, nil
+}
+
+func (s enrolmentService) Renew(_ context.Context, request *apiv1.RenewRequest) (*apiv1.RenewResponse, error) {
+	setup := s.Setup()
+	if setup.Revision == 0 {
+		return nil, unavailable(errors.New("this member has not yet learnt the cluster's hosts"))
+	}
+	renewal := trust.Renewal{Certificate: request.Certificate, Key: request.Key, Signature: request.Signature, Now: request.Now}
+	grant, err := s.node.Trust.AnswerRenewal(renewal, func(id trust.Identity) bool {
+		h, known := setup.Host(id.Host)
+		return known && h.Name == id.Name
+	})
+	if err != nil {
+		return nil, connect.NewError(connect.CodeUnauthenticated, err)
+	}
+	return &apiv1.RenewResponse{Grant: showGrant(grant)}, nil
+}
+
+func showGrant(g trust.Grant) *apiv1.Grant {
+	return &apiv1.Grant{Roots: g.Roots, Certificate: g.Certificate}
+}
