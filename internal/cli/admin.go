@@ -18,30 +18,48 @@ import (
 // An adminCall is the body of a command that steers a cluster. It returns the answer, and a way to show it to people.
 type adminCall func(ctx context.Context, c *client.Client, args []string) (proto.Message, func(io.Writer), error)
 
-// adminCommand completes cmd with the flags, the connection and the output that all such commands share.
-func adminCommand(cmd *cobra.Command, call adminCall) *cobra.Command {
+// defaultTimeout covers many failovers.
+const defaultTimeout = 30 * time.Second
+
+// clusterCommand completes cmd with the flags and the connection of a command that calls the coordinators.
+func clusterCommand(cmd *cobra.Command, timeout time.Duration, run func(ctx context.Context, c *client.Client, args []string) error) *cobra.Command {
 	conn := connectionFlags(cmd)
 	jsonFlag(cmd)
-	timeout := cmd.Flags().Duration("timeout", 30*time.Second, "give up after this long")
+	cmd.Flags().DurationVar(&timeout, "timeout", timeout, "give up after this long; 0 for never")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		c, err := conn.client()
 		if err != nil {
 			return err
 		}
 		defer c.Close()
-		ctx, cancel := context.WithTimeout(cmd.Context(), *timeout)
-		defer cancel()
-		answer, forPeople, err := call(ctx, c, args)
-		if err != nil {
-			return inPlainWords(err)
+		ctx := cmd.Context()
+		if timeout != 0 {
+			var cancel context.CancelFunc
+			ctx, cancel = context.WithTimeout(ctx, timeout)
+			defer cancel()
 		}
-		text, err := protojson.MarshalOptions{UseProtoNames: true, EmitDefaultValues: true}.Marshal(answer)
+		return inPlainWords(run(ctx, c, args))
+	}
+	return cmd
+}
+
+// adminCommand is a clusterCommand that prints an answer of the API.
+func adminCommand(cmd *cobra.Command, call adminCall) *cobra.Command {
+	return clusterCommand(cmd, defaultTimeout, func(ctx context.Context, c *client.Client, args []string) error {
+		answer, forPeople, err := call(ctx, c, args)
 		if err != nil {
 			return err
 		}
-		return emit(cmd, json.RawMessage(text), forPeople)
+		return emitAnswer(cmd, answer, forPeople)
+	})
+}
+
+func emitAnswer(cmd *cobra.Command, answer proto.Message, forPeople func(io.Writer)) error {
+	text, err := protojson.MarshalOptions{UseProtoNames: true, EmitDefaultValues: true}.Marshal(answer)
+	if err != nil {
+		return err
 	}
-	return cmd
+	return emit(cmd, json.RawMessage(text), forPeople)
 }
 
 // inPlainWords keeps a coordinator's reason and drops the protocol's code, which becomes the exit code.

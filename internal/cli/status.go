@@ -1,0 +1,63 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/shufflefair/shufflefair/client"
+	apiv1 "github.com/shufflefair/shufflefair/proto/shufflefair/v1"
+)
+
+func init() { register("", newStatusCommand) }
+
+func newStatusCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:     "status",
+		GroupID: groupOperate,
+		Short:   "Show the coordinators, hosts, tenants and coflows at a glance",
+		Long: `Status describes the cluster. A tenant's token shows only that tenant's coflows.
+With no leader, it shows what each coordinator says is wrong, and exits 1.`,
+		Args: cobra.NoArgs,
+	}
+	hosts := cmd.Flags().Bool("hosts", false, "list every host")
+	return clusterCommand(cmd, 10*time.Second, func(ctx context.Context, c *client.Client, _ []string) error {
+		status, err := c.Admin().GetStatus(ctx, &apiv1.GetStatusRequest{Hosts: *hosts})
+		if err != nil {
+			return err
+		}
+		if err := emitAnswer(cmd, status, func(w io.Writer) { showStatus(w, status) }); err != nil || status.Leader != "" {
+			return err
+		}
+		return errors.New("the cluster has no leader: start a majority of its coordinators")
+	})
+}
+
+func showStatus(w io.Writer, s *apiv1.GetStatusResponse) {
+	if s.Leader != "" {
+		t := newTable(w)
+		t.row("leader", fmt.Sprintf("%s, in term %d", s.Leader, s.Term))
+		t.row("policy", fmt.Sprintf("%s, with a slice of %.4g%%", s.Settings.GetPolicy(), 100*s.Settings.GetSlice()))
+		t.row("hosts", fmt.Sprintf("%d of %d live, %d at the floor", s.HostsLive, s.HostsKnown, s.HostsAtFloor))
+		t.row("coflows", fmt.Sprintf("%d active, %d queued, %d lately ended", s.Coflows.GetActive(), s.Coflows.GetQueued(), s.Coflows.GetEnded()))
+		t.flush()
+		fmt.Fprintln(w)
+	}
+	t := newTable(w, "coordinator", "address", "role", "applied", "problem")
+	for _, m := range s.Members {
+		t.row(m.Name, m.Address, m.Role, m.Applied, m.Problem)
+	}
+	t.flush()
+	if len(s.Tenants) > 0 {
+		fmt.Fprintln(w)
+		showTenants(w, s.Tenants...)
+	}
+	if len(s.Hosts) > 0 {
+		fmt.Fprintln(w)
+		showHosts(w, s.Hosts...)
+	}
+}
