@@ -61,6 +61,15 @@ const (
 	TB Bytes = 1e12
 )
 
+// Rounded writes the amount for people, with three digits and a unit.
+func (b Bytes) Rounded() string {
+	n, units := float64(b), []string{"B", "kB", "MB", "GB", "TB", "PB", "EB"}
+	for ; math.Abs(n) >= 999.5; n /= 1000 {
+		units = units[1:]
+	}
+	return fmt.Sprintf("%.3g %s", n, units[0])
+}
+
 // A Rate is in bytes a second.
 type Rate float64
 
