@@ -93,6 +93,9 @@ func (f Fault) String() string {
 	return s
 }
 
+// MarshalText is String.
+func (f Fault) MarshalText() ([]byte, error) { return []byte(f.String()), nil }
+
 // Parse reads a comma-separated list of what[:target]@start[+length], and returns the faults in order of start.
 // The seed draws the targets that the list leaves open, and what "random" or "random@start+length" stands for.
 func Parse(list string, seed uint64, members int, w *workload.Workload) ([]Fault, error) {

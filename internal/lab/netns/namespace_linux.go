@@ -7,27 +7,49 @@ import (
 	"golang.org/x/sys/unix"
 )
 
+const ownNamespace = "/proc/thread-self/ns/net"
+
 // newNamespace makes a network namespace that lives as long as the returned file is open.
 func newNamespace() (namespace *os.File, err error) {
-	done := make(chan struct{})
-	go func() {
-		defer close(done)
-		runtime.LockOSThread()
-		const own = "/proc/thread-self/ns/net"
-		var home *os.File
-		if home, err = os.Open(own); err != nil {
-			return
+	err = away(func() (err error) {
+		if err = unix.Unshare(unix.CLONE_NEWNET); err == nil {
+			namespace, err = os.Open(ownNamespace)
 		}
-		defer home.Close()
-		if err = unix.Unshare(unix.CLONE_NEWNET); err != nil {
-			return
-		}
-		namespace, err = os.Open(own)
-		// A thread that cannot go home stays locked, and so ends with this goroutine.
-		if unix.Setns(int(home.Fd()), unix.CLONE_NEWNET) == nil {
-			runtime.UnlockOSThread()
-		}
-	}()
-	<-done
+		return err
+	})
 	return namespace, err
+}
+
+// On calls f on a host. The sockets that f opens stay there.
+func (n *Network) On(host int, f func() error) error {
+	return away(func() error {
+		if err := unix.Setns(int(n.hosts[host].Fd()), unix.CLONE_NEWNET); err != nil {
+			return err
+		}
+		return f()
+	})
+}
+
+// away gives f a thread that it may move to another namespace.
+func away(f func() error) error {
+	done := make(chan error)
+	go func() {
+		runtime.LockOSThread()
+		home, err := os.Open(ownNamespace)
+		if err == nil {
+			defer home.Close()
+			err = f()
+			// A thread that cannot go home stays locked, and so ends with this goroutine.
+			if unix.Setns(int(home.Fd()), unix.CLONE_NEWNET) == nil {
+				runtime.UnlockOSThread()
+			}
+		}
+		done <- err
+	}()
+	return <-done
+}
+
+// SetCongestionControl picks a TCP socket's algorithm, such as cubic or bbr.
+func SetCongestionControl(socket uintptr, name string) error {
+	return unix.SetsockoptString(int(socket), unix.IPPROTO_TCP, unix.TCP_CONGESTION, name)
 }

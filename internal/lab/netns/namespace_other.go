@@ -5,3 +5,9 @@ package netns
 import "os"
 
 func newNamespace() (*os.File, error) { return nil, ErrUnavailable }
+
+// On calls f on a host. The sockets that f opens stay there.
+func (n *Network) On(int, func() error) error { return ErrUnavailable }
+
+// SetCongestionControl picks a TCP socket's algorithm, such as cubic or bbr.
+func SetCongestionControl(uintptr, string) error { return ErrUnavailable }

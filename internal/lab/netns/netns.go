@@ -89,7 +89,7 @@ func New(c Config) (*Network, error) {
 		c.Queue = 10 * time.Millisecond
 	}
 	if c.MTU == 0 {
-		c.MTU = 1500
+		c.MTU = usualMTU
 	}
 	n := &Network{config: c, number: uint8(networks.Add(1))}
 	if err := n.build(); err != nil {
@@ -155,6 +155,7 @@ func (n *Network) Wrap(host int, argv ...string) []string {
 }
 
 const (
+	usualMTU       = 1500
 	ethernetHeader = 14
 	tcpIPHeaders   = 52 // with timestamps
 )
@@ -162,6 +163,11 @@ const (
 // Goodput is the most TCP payload that a link carries.
 func (n *Network) Goodput() coflow.Rate {
 	return n.config.Rate * coflow.Rate(n.config.MTU-tcpIPHeaders) / coflow.Rate(n.config.MTU+ethernetHeader)
+}
+
+// RateFor is the Rate at which links with the usual MTU have the given Goodput.
+func RateFor(goodput coflow.Rate) coflow.Rate {
+	return goodput * (usualMTU + ethernetHeader) / (usualMTU - tcpIPHeaders)
 }
 
 // Counters returns the bytes that the kernel has carried on each host's link, headers included, by coflow.Side.

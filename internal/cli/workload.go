@@ -1,0 +1,42 @@
+package cli
+
+import (
+	"github.com/spf13/cobra"
+
+	"github.com/shufflefair/shufflefair/internal/lab/workload"
+)
+
+func init() { register("", newWorkloadCommand) }
+
+func newWorkloadCommand() *cobra.Command {
+	var shape workload.Shape
+	cmd := &cobra.Command{
+		Use:     "workload [KIND]",
+		GroupID: groupLab,
+		Short:   "Write a workload for sim and bench run",
+		Long: `Write a workload to standard output, as JSON Lines, for ports of 25 Gbps. With no kind, list the kinds.
+
+The same kind, hosts, length and seed always give the same file. docs/benchmarks.md describes the format.`,
+		Example: "  shufflefair workload peak --hosts 100 --seed 2 > peak.jsonl",
+		Args:    cobra.MaximumNArgs(1),
+	}
+	cmd.Flags().IntVar(&shape.Hosts, "hosts", 2000, "the cluster's size; each port is about as busy at any")
+	cmd.Flags().DurationVar(&shape.Length, "length", 0, "for how long coflows arrive (default: the kind's own)")
+	cmd.Flags().Uint64Var(&shape.Seed, "seed", 1, "picks one of many such workloads")
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		if len(args) == 0 {
+			t := newTable(cmd.OutOrStdout(), "kind", "length", "traffic")
+			for _, kind := range workload.Kinds {
+				t.row(kind.Name, kind.Length, kind.About)
+			}
+			t.flush()
+			return nil
+		}
+		w, err := workload.Generate(args[0], shape)
+		if err != nil {
+			return badInput(err)
+		}
+		return w.Write(cmd.OutOrStdout())
+	}
+	return cmd
+}

@@ -1,0 +1,243 @@
+// Package cluster runs a whole cluster on one machine, as real processes with real sockets and disks, and does it harm.
+//
+// The processes are copies of the calling program, which must therefore call RunChild first thing in main or TestMain.
+// They end when their parent does, however it ends.
+package cluster
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net/netip"
+	"os"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"strconv"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/shufflefair/shufflefair/client"
+	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/config"
+	"github.com/shufflefair/shufflefair/internal/lab/netns"
+)
+
+// Options describe a cluster. Only Hosts is needed.
+type Options struct {
+	Hosts    int
+	Members  int             // 3 if 0
+	Capacity coflow.Rate     // of every port; 1 Gbps if 0
+	Settings coflow.Settings // the defaults if zero
+	Tenants  []config.Tenant // DefaultTenant alone if empty
+
+	Dir             string                // for credentials, disks and logs; if empty, one that Close removes
+	HostsPerProcess int                   // 1 if 0
+	Network         *netns.Network        // puts each agent in a namespace; loopback if nil
+	Edit            func(*config.Cluster) // has the last word on the configuration
+	WarmLinks       int                   // as in agent.Options
+	Record          string                // a directory in which agents record what their gates did
+
+	// Faulty makes nodes dial through a wrapper that can be cut. Faults other than those of the network do not need it.
+	Faulty bool
+}
+
+// DefaultTenant is the tenant of a cluster that was given none.
+const DefaultTenant = "dev"
+
+// A Cluster is running. Its methods are safe to call concurrently.
+type Cluster struct {
+	Config  *config.Cluster
+	Layout  config.Layout
+	Secrets *config.Secrets
+	Admin   *client.Client // with the administrator's token
+
+	options   Options
+	members   []*process
+	agents    []*process       // each runs HostsPerProcess hosts
+	direct    []*client.Client // beside members
+	temporary bool
+
+	mu      sync.Mutex // held while processes are started, signalled or told their conditions
+	active  []*injury
+	clients []*client.Client
+	closed  bool
+}
+
+// HostName is what the configuration calls a host.
+func HostName(host int) string { return "h" + strconv.Itoa(host) }
+
+// MemberName is what the configuration calls a coordinator.
+func MemberName(member int) string { return "c" + strconv.Itoa(member) }
+
+// Start returns once the cluster has a leader and every agent has a lease. The context bounds only the start.
+func Start(ctx context.Context, o Options) (*Cluster, error) {
+	switch {
+	case !childrenCanRun:
+		return nil, errors.New("call cluster.RunChild first thing in main or TestMain")
+	case o.Hosts < 0 || o.Hosts > maxHosts:
+		return nil, fmt.Errorf("a cluster of %d hosts: one machine can run up to %d", o.Hosts, maxHosts)
+	case o.Network != nil && o.HostsPerProcess > 1:
+		return nil, errors.New("hosts in different network namespaces cannot share a process")
+	}
+	o.Members, o.HostsPerProcess = cmp.Or(o.Members, 3), cmp.Or(o.HostsPerProcess, 1)
+	c := &Cluster{Config: o.configure(), options: o, temporary: o.Dir == ""}
+	if c.temporary {
+		var err error
+		if o.Dir, err = os.MkdirTemp("", "shufflefair-"); err != nil {
+			return nil, err
+		}
+	}
+	dir, err := filepath.Abs(o.Dir)
+	if c.Layout = config.Layout(dir); err == nil {
+		err = c.launch(ctx)
+	}
+	if err != nil {
+		return nil, errors.Join(err, c.Close())
+	}
+	return c, nil
+}
+
+const (
+	startPatience  = 2 * time.Minute
+	hostsPerSubnet = 250
+	maxHosts       = 2500
+)
+
+// configure gives every host an address of its own. Clusters that run at once keep apart by drawing a block of loopback
+// addresses and ports at random, so no port is found free and then lost before its node binds it, or while it is down.
+func (o Options) configure() *config.Cluster {
+	block, port := byte(1+rand.N(254)), 10_000+rand.N(20_000) // below the kernel's own choices
+	hub := netip.AddrFrom4([4]byte{127, block, 0, 1})
+	hostAddr := func(h int) netip.Addr {
+		return netip.AddrFrom4([4]byte{127, block, byte(1 + h/hostsPerSubnet), byte(1 + h%hostsPerSubnet)})
+	}
+	if !wideLoopback {
+		hub = netip.AddrFrom4([4]byte{127, 0, 0, 1})
+		hostAddr = func(int) netip.Addr { return hub }
+	}
+	if o.Network != nil {
+		hub, hostAddr = o.Network.Hub(), o.Network.Addr
+	}
+	at := func(addr netip.Addr) string {
+		port++
+		return netip.AddrPortFrom(addr, uint16(port)).String()
+	}
+
+	c := config.Default("lab")
+	c.Settings = config.SettingsOf(cmp.Or(o.Settings, coflow.DefaultSettings()))
+	if c.Tenants = slices.Clone(o.Tenants); len(c.Tenants) == 0 {
+		c.Tenants = []config.Tenant{{Name: DefaultTenant, Weight: 1}}
+	}
+	for m := range o.Members {
+		c.Coordinators = append(c.Coordinators, config.Coordinator{
+			Name: MemberName(m), API: at(hub), Raft: at(hub), Agents: at(hub),
+		})
+	}
+	for h := range o.Hosts {
+		c.Hosts = append(c.Hosts, config.Host{
+			Name: HostName(h), Number: coflow.Host(h), Address: at(hostAddr(h)),
+			Capacity: config.Rate(cmp.Or(o.Capacity, 1000*coflow.Mbps)),
+		})
+	}
+	if o.Edit != nil {
+		o.Edit(c)
+	}
+	return c
+}
+
+func (c *Cluster) launch(ctx context.Context) (err error) {
+	if c.Secrets, err = config.Init(string(c.Layout), c.Config); err != nil {
+		return err
+	}
+	if err := c.connect(); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, startPatience)
+	defer cancel()
+	for _, m := range c.Config.Coordinators {
+		c.members = append(c.members, c.newProcess(true, c.Layout.Coordinator(m.Name)))
+	}
+	for hosts := range slices.Chunk(c.Config.Hosts, c.options.HostsPerProcess) {
+		var dirs []string
+		for _, h := range hosts {
+			dirs = append(dirs, c.Layout.Host(h.Name))
+		}
+		p := c.newProcess(false, dirs...)
+		if c.options.Network != nil {
+			p.argv = c.options.Network.Wrap(int(hosts[0].Number), p.argv...)
+		}
+		c.agents = append(c.agents, p)
+	}
+	if err := startAll(ctx, c.members); err != nil {
+		return err
+	}
+	if _, err := c.Leader(ctx); err != nil {
+		return err
+	}
+	if err := startAll(ctx, c.agents); err != nil {
+		return err
+	}
+	return c.AwaitLeases(ctx)
+}
+
+func startAll(ctx context.Context, processes []*process) error {
+	starts, ctx := errgroup.WithContext(ctx)
+	starts.SetLimit(runtime.GOMAXPROCS(0))
+	for _, p := range processes {
+		starts.Go(func() error { return p.start(ctx) })
+	}
+	return starts.Wait()
+}
+
+func (c *Cluster) processes() []*process { return slices.Concat(c.agents, c.members) }
+
+// Socket is where jobs reach a host's agent.
+func (c *Cluster) Socket(host int) string {
+	return filepath.Join(c.Layout.Host(c.Config.Hosts[host].Name), c.Config.Paths.Socket)
+}
+
+// MemberPID is the process ID of a coordinator, or 0 while it is down.
+func (c *Cluster) MemberPID(member int) int { return c.members[member].pid() }
+
+// AgentPID is the ID of the process that runs a host's agent, or 0 while it is down.
+func (c *Cluster) AgentPID(host int) int { return c.agentOf(host).pid() }
+
+func (c *Cluster) agentOf(host int) *process { return c.agents[host/c.options.HostsPerProcess] }
+
+// Err tells of the processes that ended though nobody asked them to, each with the end of its log.
+func (c *Cluster) Err() error {
+	var crashes []error
+	for _, p := range c.processes() {
+		if err := p.crash.Load(); err != nil && len(crashes) < 3 {
+			crashes = append(crashes, *err)
+		}
+	}
+	return errors.Join(crashes...)
+}
+
+// Close stops every process, the agents first, and returns Err.
+func (c *Cluster) Close() error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.closed = true
+	for _, made := range slices.Backward(c.clients) {
+		made.Close()
+	}
+	c.clients = nil
+	for _, group := range [][]*process{c.agents, c.members} {
+		var stops sync.WaitGroup
+		for _, p := range group {
+			stops.Go(p.stop)
+		}
+		stops.Wait()
+	}
+	if c.temporary {
+		return errors.Join(c.Err(), os.RemoveAll(string(c.Layout)))
+	}
+	return c.Err()
+}

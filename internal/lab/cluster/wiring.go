@@ -1,0 +1,162 @@
+package cluster
+
+import (
+	"context"
+	"net"
+	"os"
+	"sync"
+	"time"
+	"weak"
+)
+
+// A cut says which ways a path carries nothing, as the end that dials sees it.
+type cut uint8
+
+const (
+	cutOut cut = 1 << iota
+	cutIn
+	cutBoth = cutOut | cutIn
+)
+
+// mirrored is the same cut as the other end sees it.
+func (c cut) mirrored() cut { return c&cutOut<<1 | c&cutIn>>1 }
+
+// A wiring stands between a node and the connections that it dials. Every connection is dialled by someone, so that
+// is enough to cut any path, with no proxy and no root. As over TCP, what is sent into a cut is delayed and never lost.
+type wiring struct {
+	toCoordinator map[string]bool // the addresses whose connections can be cut; the others can be broken
+
+	mu      sync.Mutex
+	cuts    map[string]cut // by address
+	changed chan struct{}
+	links   []weak.Pointer[net.TCPConn]
+}
+
+func (w *wiring) setCuts(cuts map[string]cut) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	close(w.changed)
+	w.cuts, w.changed = cuts, make(chan struct{})
+}
+
+// breakLinks resets the connections to other agents, so that both ends find out as they would from a middlebox.
+func (w *wiring) breakLinks() {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for _, link := range w.links {
+		if conn := link.Value(); conn != nil {
+			_ = conn.SetLinger(0)
+			conn.Close()
+		}
+	}
+	w.links = nil
+}
+
+// await returns once the path to address is whole in the given ways.
+func (w *wiring) await(ctx context.Context, address string, ways cut) error {
+	for {
+		w.mu.Lock()
+		whole, changed := w.cuts[address]&ways == 0, w.changed
+		w.mu.Unlock()
+		if whole {
+			return nil
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
+	}
+}
+
+func (w *wiring) dial(ctx context.Context, network, address string) (net.Conn, error) {
+	if err := w.await(ctx, address, cutBoth); err != nil {
+		return nil, err
+	}
+	conn, err := new(net.Dialer).DialContext(ctx, network, address)
+	if err != nil {
+		return nil, err
+	}
+	if w.toCoordinator[address] {
+		c := &cuttable{Conn: conn, wiring: w, address: address}
+		c.open, c.shut = context.WithCancelCause(context.Background())
+		return c, nil
+	}
+	if tcp, ok := conn.(*net.TCPConn); ok {
+		w.mu.Lock()
+		defer w.mu.Unlock()
+		w.links = append(w.links, weak.Make(tcp))
+	}
+	return conn, nil
+}
+
+// A cuttable connection holds reads and writes back while its path is cut.
+type cuttable struct {
+	net.Conn
+	wiring  *wiring
+	address string
+	open    context.Context
+	shut    context.CancelCauseFunc
+
+	mu        sync.Mutex
+	deadlines [cutBoth]time.Time // by way
+}
+
+// pass gives the connection up if its deadline comes during a cut, since what a read had taken cannot be put back.
+func (c *cuttable) pass(way cut) error {
+	c.mu.Lock()
+	ctx, deadline := c.open, c.deadlines[way]
+	c.mu.Unlock()
+	if !deadline.IsZero() {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithDeadlineCause(ctx, deadline, os.ErrDeadlineExceeded)
+		defer cancel()
+	}
+	err := c.wiring.await(ctx, c.address, way)
+	if err != nil {
+		c.Close()
+	}
+	return err
+}
+
+func (c *cuttable) Read(p []byte) (int, error) {
+	n, err := c.Conn.Read(p)
+	if err := c.pass(cutIn); err != nil {
+		return 0, err
+	}
+	return n, err
+}
+
+func (c *cuttable) Write(p []byte) (int, error) {
+	if err := c.pass(cutOut); err != nil {
+		return 0, err
+	}
+	return c.Conn.Write(p)
+}
+
+func (c *cuttable) Close() error {
+	c.shut(net.ErrClosed)
+	return c.Conn.Close()
+}
+
+func (c *cuttable) noteDeadline(way cut, t time.Time) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.deadlines[way] = t
+}
+
+func (c *cuttable) SetReadDeadline(t time.Time) error {
+	c.noteDeadline(cutIn, t)
+	return c.Conn.SetReadDeadline(t)
+}
+
+func (c *cuttable) SetWriteDeadline(t time.Time) error {
+	c.noteDeadline(cutOut, t)
+	return c.Conn.SetWriteDeadline(t)
+}
+
+func (c *cuttable) SetDeadline(t time.Time) error {
+	c.noteDeadline(cutIn, t)
+	c.noteDeadline(cutOut, t)
+	return c.Conn.SetDeadline(t)
+}
