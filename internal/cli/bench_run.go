@@ -1,0 +1,249 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/schollz/progressbar/v3"
+	"github.com/spf13/cobra"
+	"golang.org/x/term"
+
+	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/config"
+	"github.com/shufflefair/shufflefair/internal/lab/cluster"
+	"github.com/shufflefair/shufflefair/internal/lab/fault"
+	"github.com/shufflefair/shufflefair/internal/lab/load"
+	"github.com/shufflefair/shufflefair/internal/lab/netns"
+	"github.com/shufflefair/shufflefair/internal/lab/record"
+	"github.com/shufflefair/shufflefair/internal/lab/runbench"
+	"github.com/shufflefair/shufflefair/internal/lab/workload"
+)
+
+func init() { register("bench", newBenchRunCommand) }
+
+type benchRun struct {
+	trial runbench.Trial
+	bed   runbench.Bed
+	seat  runbench.Seat
+
+	scale, links        float64
+	policy, faults, tcp string
+	attach, configure   bool
+	startAt             int64
+	cluster             *connection
+}
+
+func newBenchRunCommand() *cobra.Command {
+	b := &benchRun{trial: runbench.Trial{Settings: coflow.DefaultSettings()}}
+	cmd := &cobra.Command{
+		Use:   "run WORKLOAD",
+		Short: "Play a workload on real processes, check every byte and audit the promises",
+		Long: fmt.Sprintf(`Play a workload through the public client, open loop, and report completion times and the promises' verdicts.
+
+It starts a cluster of its own, unless --attach points it at one that runs on this machine, or --host makes it one
+host's part in a run on many machines. docs/benchmarks.md describes all three.
+
+Faults are what[:target]@start[+length], or random. The kinds are %v.`, fault.Kinds),
+		Example: `  shufflefair workload peak --hosts 20 > peak.jsonl
+  shufflefair bench run peak.jsonl --scale 250 --faults kill-leader@13s+2s`,
+		Args: cobra.ExactArgs(1),
+		RunE: b.run,
+	}
+	flags := cmd.Flags()
+	flags.SortFlags = false
+	flags.Float64Var(&b.scale, "scale", 1, "divide sizes and rates by this `factor`; 250 turns 25 Gbps into 100 Mbps")
+	flags.StringVar(&b.policy, "policy", "default", "default, aalo, ncdrf or fair")
+	flags.Float64Var(&b.trial.Settings.Slice, "slice", b.trial.Settings.Slice, "the `part` of every port that is reserved")
+	flags.StringVar(&b.faults, "faults", "", "a `list` such as kill-leader@13s+2s,pause-agent@20s+3s")
+	flags.Uint64Var(&b.trial.Seed, "seed", 1, "draws random faults and their targets")
+	flags.StringVar(&b.trial.Record, "record", "", "keep the run's record in this `directory`; with --attach or --host, the one given to the agents")
+	flags.DurationVar(&b.trial.Patience, "patience", 30*time.Second, "give up when nothing has moved for this long")
+	jsonFlag(cmd)
+
+	flags.IntVar(&b.bed.Members, "members", 3, "coordinators to start")
+	flags.IntVar(&b.bed.HostsPerProcess, "hosts-per-process", 0, "agents that share a process (default 1 up to 128 hosts)")
+	flags.StringVar(&b.bed.Dir, "dir", "", "keep the nodes' logs and disks in this `directory`")
+	flags.Float64Var(&b.links, "links", 0, "put each host in a network namespace, on a link that the kernel shapes to this `multiple` of its capacity")
+	flags.StringVar(&b.tcp, "plain-tcp", "", "use no scheduler, only TCP with this congestion `control`, such as cubic; needs --links")
+
+	flags.BoolVar(&b.attach, "attach", false, "use the running cluster that --config describes, with an administrator's token")
+	flags.BoolVar(&b.configure, "configure", false, "change the running cluster's policy, scale, tenants and capacities to the workload's")
+	flags.StringVar(&b.seat.Host, "host", "", "play only the host of this `name`, together with the same command on every other")
+	flags.StringVar(&b.seat.Out, "out", "", "with --host, the `directory` for this host's part of the record")
+	flags.Uint16Var(&b.seat.Port, "port", 7410, "with --host, the UDP port on which the hosts hand each other tickets")
+	flags.Int64Var(&b.startAt, "start-at", 0, "with --host, start no earlier than these Unix `seconds`")
+	b.cluster = connectionFlags(cmd)
+	cmd.MarkFlagsRequiredTogether("host", "out")
+	for _, own := range []string{"faults", "links", "slice", "dir"} {
+		cmd.MarkFlagsMutuallyExclusive(own, "attach", "host")
+	}
+	cmd.MarkFlagsMutuallyExclusive("plain-tcp", "faults")
+	cmd.MarkFlagsMutuallyExclusive("plain-tcp", "policy")
+	return cmd
+}
+
+func (b *benchRun) prepare(path string) (err error) {
+	t := &b.trial
+	t.Settings.Scale, t.Name = b.scale, filepath.Base(path)
+	if t.Settings.Policy, err = coflow.ParsePolicy(b.policy); err != nil {
+		return err
+	}
+	switch err := t.Settings.Validate(); {
+	case err != nil:
+		return err
+	case b.bed.Members != 1 && b.bed.Members != 3 && b.bed.Members != 5:
+		return errors.New("--members must be 1, 3 or 5")
+	case b.links < 0 || b.bed.HostsPerProcess < 0 || t.Patience <= 0:
+		return errors.New("--links, --hosts-per-process and --patience must be positive")
+	case b.tcp != "" && b.links == 0:
+		return errors.New("plain TCP on loopback has no ports to share: add --links 1")
+	}
+	if b.links > 0 {
+		if err := netns.Isolate(); err != nil {
+			return err
+		}
+	}
+	if t.Workload, err = workload.Load(path); err != nil {
+		return err
+	}
+	t.Workload.ScaleDown(b.scale)
+	if err := new(config.Rate).Set(config.Rate(t.Workload.Link).String()); err != nil {
+		return fmt.Errorf("at --scale %g: %w", b.scale, err)
+	}
+	if b.bed.Faults, err = fault.Parse(b.faults, t.Seed, b.bed.Members, t.Workload); err != nil {
+		return err
+	}
+	if t.Record != "" && !b.attach && b.seat.Host == "" {
+		return record.Prepare(t.Record)
+	}
+	return nil
+}
+
+func (b *benchRun) run(cmd *cobra.Command, args []string) (err error) {
+	if err := b.prepare(args[0]); err != nil {
+		return badInput(err)
+	}
+	if b.trial.Record == "" {
+		if b.trial.Record, err = os.MkdirTemp("", "shufflefair-record-"); err != nil {
+			return err
+		}
+		defer os.RemoveAll(b.trial.Record)
+	}
+	if b.seat.Host != "" {
+		return b.join(cmd)
+	}
+	watch := watchRun(cmd.ErrOrStderr(), &b.trial, &b.bed)
+	result, err := b.play(cmd.Context())
+	watch.close()
+	if err != nil {
+		return err
+	}
+	return errors.Join(emit(cmd, result, result.Print), result.Err())
+}
+
+func (b *benchRun) play(ctx context.Context) (*runbench.Result, error) {
+	if b.attach {
+		site, err := b.site(ctx, true)
+		if err != nil {
+			return nil, err
+		}
+		defer site.Admin.Close()
+		return runbench.Attach(ctx, b.trial, site)
+	}
+	if w := b.trial.Workload; b.links > 0 {
+		network, err := netns.New(netns.Config{Hosts: w.Hosts, Rate: netns.RateFor(w.Link * coflow.Rate(b.links))})
+		if err != nil {
+			return nil, err
+		}
+		defer network.Close()
+		b.bed.Network = network
+	}
+	if b.tcp != "" {
+		return runbench.RunTCP(ctx, b.trial, b.bed.Network, b.tcp)
+	}
+	return runbench.Run(ctx, b.trial, b.bed)
+}
+
+// site connects to a running cluster. Only the one that leads a run sees to it that the cluster fits the workload.
+func (b *benchRun) site(ctx context.Context, leads bool) (site runbench.Site, err error) {
+	conn := b.cluster
+	if site.Config, err = config.Load(cmp.Or(conn.configFile, config.DefaultFile)); err != nil {
+		return site, badInput(err)
+	}
+	conn.configFile = cmp.Or(conn.configFile, config.DefaultFile)
+	layout := config.Layout(filepath.Dir(conn.configFile))
+	if _, err := os.Stat(layout.AdminToken()); err == nil && conn.tokenFile == "" && os.Getenv("SHUFFLEFAIR_TOKEN") == "" {
+		conn.tokenFile = layout.AdminToken()
+	}
+	if site.Admin, err = conn.client(); err != nil {
+		return site, err
+	}
+	site.Socket = func(h config.Host) string {
+		if b.attach {
+			return filepath.Join(layout.Host(h.Name), filepath.Base(site.Config.Paths.Socket))
+		}
+		return conn.Agent
+	}
+	ctx, cancel := context.WithTimeout(ctx, 4*b.trial.Patience)
+	defer cancel()
+	changes, err := site.Changes(ctx, &b.trial, leads)
+	if len(changes) > 0 && !b.configure {
+		err = badInputf("the cluster does not fit the workload, for %s: pass --configure to make %d changes to it", changes[0].What, len(changes))
+	}
+	for i := 0; i < len(changes) && err == nil; i++ {
+		err = changes[i].Apply(ctx)
+	}
+	if err != nil {
+		site.Admin.Close()
+	}
+	return site, err
+}
+
+func (b *benchRun) join(cmd *cobra.Command) error {
+	file, err := config.Load(cmp.Or(b.cluster.configFile, config.DefaultFile))
+	if err != nil {
+		return badInput(err)
+	}
+	first := false
+	for _, h := range file.Hosts {
+		first = first || h.Name == b.seat.Host && h.Number == 0
+	}
+	site, err := b.site(cmd.Context(), first)
+	if err != nil {
+		return err
+	}
+	defer site.Admin.Close()
+	b.seat.Secret, b.seat.NotBefore = b.cluster.Token, time.Unix(b.startAt, 0)
+	part, err := runbench.Join(cmd.Context(), b.trial, site, b.seat)
+	if err != nil {
+		return err
+	}
+	return errors.Join(emit(cmd, part, part.Print), part.Err())
+}
+
+// A runWatch shows a bar on a terminal, and a line for each fault anywhere.
+type runWatch struct{ bar *progressbar.ProgressBar }
+
+func watchRun(stderr io.Writer, t *runbench.Trial, bed *runbench.Bed) runWatch {
+	file, isFile := stderr.(*os.File)
+	bar := progressbar.NewOptions(max(1, len(t.Workload.Coflows)), progressbar.OptionSetWriter(stderr),
+		progressbar.OptionSetVisibility(isFile && term.IsTerminal(int(file.Fd()))), progressbar.OptionShowCount(),
+		progressbar.OptionSetWidth(24), progressbar.OptionSetPredictTime(false), progressbar.OptionSetElapsedTime(false), progressbar.OptionClearOnFinish())
+	t.Show = func(elapsed time.Duration, now load.Progress) {
+		bar.Describe(fmt.Sprintf("%5.1f s %4d active %7.0f MB checked", elapsed.Seconds(), now.Started-now.Finished, float64(now.Verified)/1e6))
+		_ = bar.Set(now.Finished) // a bar that cannot be drawn stops no run
+	}
+	bed.Announce = func(s cluster.Strike) {
+		_ = bar.Clear()
+		fmt.Fprintln(stderr, " ", s)
+	}
+	return runWatch{bar}
+}
+
+func (w runWatch) close() { _ = w.bar.Clear() }

@@ -1,0 +1,146 @@
+package load
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"sync/atomic"
+	"time"
+
+	"github.com/shufflefair/shufflefair/internal/clock"
+	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/lab/record"
+	"github.com/shufflefair/shufflefair/internal/lab/workload"
+)
+
+// A station is the applications of one host.
+type station struct {
+	app      *record.App
+	verified atomic.Int64 // bytes received and found right
+}
+
+// A transfer is one attempt at one flow.
+type transfer struct {
+	Stream
+	size    coflow.Bytes
+	produce coflow.Rate
+	doomed  bool // it is to be aborted at size
+}
+
+func transfers(pass Pass, id int, f workload.Flow) []transfer {
+	whole := transfer{Stream{pass.Ticket, coflow.FlowKey{Coflow: pass.ID, Flow: coflow.FlowID(id)}, f.Src, f.Dst}, f.Bytes, f.Produce, false}
+	if f.RetryAt == 0 {
+		return []transfer{whole}
+	}
+	first := whole
+	first.size, first.doomed = f.RetryAt, true
+	whole.Key.Attempt++
+	return []transfer{first, whole}
+}
+
+// send calls opened once the flow's first attempt is open, or could not be.
+func (p *Player) send(ctx context.Context, attempts []transfer, opened func()) error {
+	from := clock.Now()
+	for _, t := range attempts {
+		app := p.stations[t.Src].app
+		app.Opened(t.Key, t.Dst)
+		w, err := p.carrier.Send(ctx, t.Stream)
+		if t.Key.Attempt == 0 {
+			opened()
+		}
+		if err == nil {
+			if err = p.fill(ctx, w, t, from); err != nil || t.doomed {
+				w.Abort("the task was stopped")
+			}
+		}
+		app.SendEnded(t.Key, err == nil && !t.doomed)
+		if err != nil {
+			return fmt.Errorf("sending %v: %w", t.Key, err)
+		}
+		from = clock.Now()
+	}
+	return nil
+}
+
+// fill writes a transfer's bytes as they are produced, and waits until they have arrived.
+func (p *Player) fill(ctx context.Context, w Sender, t transfer, from coflow.Time) error {
+	app := p.stations[t.Src].app
+	for written := coflow.Bytes(0); ; {
+		ready := t.size
+		if t.produce > 0 {
+			if ready = p.awaitOutput(ctx, t, from); ctx.Err() != nil {
+				return ctx.Err()
+			}
+		}
+		if app.Ready(t.Key, ready); ready == t.size && !t.doomed {
+			app.Closed(t.Key, ready)
+		}
+		for written < ready {
+			n, err := w.Write(payload(t.Key, written, ready))
+			if err != nil {
+				return err
+			}
+			written += coflow.Bytes(n)
+		}
+		switch {
+		case written < t.size:
+		case t.doomed:
+			return w.Flush()
+		default:
+			return w.Close()
+		}
+	}
+}
+
+// awaitOutput waits for a slow producer's next batch, and returns how much there is in all. Batches shrink towards the
+// end, so that a long flow costs few wake-ups and still little is left to send when its last byte appears.
+func (p *Player) awaitOutput(ctx context.Context, t transfer, from coflow.Time) coflow.Bytes {
+	const shortest, longest = 500 * time.Microsecond, 20 * time.Millisecond
+	now, end := clock.Now(), from+t.produce.Time(t.size)
+	p.alarms.await(ctx, min(end, now+min(max((end-now)/4, shortest), longest)))
+	if now = clock.Now(); now >= end {
+		return t.size
+	}
+	return min(t.size, t.produce.Over(now-from))
+}
+
+func (p *Player) receive(ctx context.Context, attempts []transfer) error {
+	for _, t := range attempts {
+		check := checker{station: p.stations[t.Dst], key: t.Key, size: t.size}
+		check.app.Reading(t.Key, true)
+		err := p.carrier.Receive(ctx, t.Stream, &check)
+		check.app.ReceiveEnded(t.Key, err == nil)
+		switch {
+		case err == nil && (t.doomed || check.offset < t.size):
+			return fmt.Errorf("%w: %v ended cleanly after %d bytes", ErrWrongBytes, t.Key, check.offset)
+		case err != nil && (!t.doomed || errors.Is(err, ErrWrongBytes)):
+			return fmt.Errorf("receiving %v: %w", t.Key, err)
+		}
+	}
+	return nil
+}
+
+// ErrWrongBytes means that a receiving application got something other than what was sent.
+var ErrWrongBytes = errors.New("wrong bytes arrived")
+
+// A checker is the receiving application of one transfer.
+type checker struct {
+	*station
+	key          coflow.FlowKey
+	offset, size coflow.Bytes
+}
+
+var _ io.Writer = (*checker)(nil)
+
+func (c *checker) Write(got []byte) (int, error) {
+	n := coflow.Bytes(len(got))
+	right := c.offset+n <= c.size && belongs(c.key, c.offset, got)
+	c.app.Took(c.key, c.offset, n, right)
+	if !right {
+		return 0, fmt.Errorf("%w between offsets %d and %d", ErrWrongBytes, c.offset, c.offset+n)
+	}
+	c.offset += n
+	c.verified.Add(int64(n))
+	return len(got), nil
+}

@@ -1,0 +1,260 @@
+// Package load plays a workload as its jobs would: open loop, through the public client, checking every byte.
+//
+// A Player acts for some of the hosts: all of them on one machine, or one on each of many. A coflow belongs to the
+// sender of its first flow, whose player registers it, cues the players of its other hosts, and times it.
+package load
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/shufflefair/shufflefair/internal/clock"
+	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/lab/record"
+	"github.com/shufflefair/shufflefair/internal/lab/report"
+	"github.com/shufflefair/shufflefair/internal/lab/workload"
+)
+
+// A Carrier is what moves the jobs' bytes: the scheduler, or something to compare it with.
+type Carrier interface {
+	// Admit returns once the coflow may send.
+	Admit(ctx context.Context, c *workload.Coflow) (Pass, error)
+	// Finish says that the last flow is open, and returns nil once the coflow is complete.
+	Finish(ctx context.Context, c *workload.Coflow, pass Pass) error
+	// Abandon ends a coflow that can no longer complete.
+	Abandon(ctx context.Context, c *workload.Coflow, pass Pass)
+
+	Send(ctx context.Context, s Stream) (Sender, error)
+	// Receive copies the stream to the application, and returns nil at a clean end.
+	Receive(ctx context.Context, s Stream, to io.Writer) error
+}
+
+// A Pass is what a job gets for registering.
+type Pass struct {
+	ID     coflow.ID
+	Ticket string
+}
+
+// A Stream is one attempt at a flow, as a Carrier sees it. It has no size.
+type Stream struct {
+	Ticket   string
+	Key      coflow.FlowKey
+	Src, Dst coflow.Host
+}
+
+// A Sender is a stream's sending end. Flush returns once all that was written has left, and Close once it has arrived.
+type Sender interface {
+	io.WriteCloser
+	Flush() error
+	Abort(reason string)
+}
+
+// A Player plays its hosts' part of a workload, once.
+type Player struct {
+	workload *workload.Workload
+	carrier  Carrier
+	stations []*station // by host; nil for another player's
+	cue      func(cue)  // tells the other players
+	alarms   *alarms
+
+	jobs     []job // beside the workload's coflows
+	flows    sync.WaitGroup
+	sending  atomic.Int64
+	started  atomic.Int64
+	finished atomic.Int64
+
+	mu       sync.Mutex
+	problems []error
+}
+
+// A job is the life of one coflow. Its times are 0 until they have come.
+type job struct {
+	id                            coflow.ID
+	due, asked, admitted, learned coflow.Time
+	lastByte                      atomic.Int64 // when a receiver here last finished
+}
+
+// A cue tells a player that a coflow may send.
+type cue struct {
+	Index int
+	Pass  Pass
+	Due   coflow.Time // when it arrived, by the clock of whoever holds the cue
+}
+
+// NewPlayer makes a player for the hosts in apps. A nil App plays its host and records nothing.
+func NewPlayer(w *workload.Workload, carrier Carrier, apps map[coflow.Host]*record.App) (*Player, error) {
+	alarms, err := newAlarms()
+	if err != nil {
+		return nil, err
+	}
+	p := &Player{
+		workload: w, carrier: carrier, cue: func(cue) {}, alarms: alarms,
+		stations: make([]*station, w.Hosts), jobs: make([]job, len(w.Coflows)),
+	}
+	for h, app := range apps {
+		p.stations[h] = &station{app: app}
+	}
+	noise()
+	return p, nil
+}
+
+func (p *Player) owns(c *workload.Coflow) bool { return p.stations[c.Flows[0].Src] != nil }
+
+// Play starts this player's coflows at their times, counted from origin, and returns when each has ended or ctx has.
+// Flows may outlive it until Close.
+func (p *Player) Play(ctx context.Context, origin coflow.Time) {
+	var jobs sync.WaitGroup
+	for i := range p.workload.Coflows {
+		if c := &p.workload.Coflows[i]; p.owns(c) && p.alarms.await(ctx, origin+c.At) {
+			p.jobs[i].due = origin + c.At
+			p.started.Add(1)
+			jobs.Go(func() {
+				defer p.finished.Add(1)
+				if err := p.drive(ctx, i); err != nil {
+					p.complain(ctx, fmt.Errorf("%s: %w", c.ID, err))
+				}
+			})
+		}
+	}
+	jobs.Wait()
+}
+
+func (p *Player) drive(ctx context.Context, i int) error {
+	c, j := &p.workload.Coflows[i], &p.jobs[i]
+	j.asked = clock.Now()
+	pass, err := p.carrier.Admit(ctx, c)
+	if err != nil {
+		return err
+	}
+	j.id, j.admitted = pass.ID, clock.Now()
+	p.cue(cue{i, pass, j.due})
+	p.open(ctx, cue{i, pass, j.due})
+	if err := p.carrier.Finish(ctx, c, pass); err != nil {
+		return err
+	}
+	j.learned = clock.Now()
+	return nil
+}
+
+// open starts the ends of a coflow's flows that are here, each wave at its time, and returns once the last is open.
+func (p *Player) open(ctx context.Context, q cue) {
+	c := &p.workload.Coflows[q.Index]
+	var opening sync.WaitGroup
+	defer opening.Wait()
+	for id, f := range c.Flows {
+		if f.After > 0 && !p.alarms.await(ctx, q.Due+f.After) {
+			return
+		}
+		if p.stations[f.Dst] != nil {
+			p.flows.Go(func() {
+				if err := p.receive(ctx, transfers(q.Pass, id, f)); err != nil {
+					p.complain(ctx, fmt.Errorf("%s: %w", c.ID, err))
+					p.carrier.Abandon(ctx, c, q.Pass)
+				}
+				p.jobs[q.Index].lastByte.Store(int64(clock.Now()))
+			})
+		}
+		if p.stations[f.Src] != nil {
+			opening.Add(1)
+			p.sending.Add(1)
+			p.flows.Go(func() {
+				defer p.sending.Add(-1)
+				// The flow may have arrived whole all the same, so it is for the receiver to give up.
+				if err := p.send(ctx, transfers(q.Pass, id, f), opening.Done); err != nil {
+					p.complain(ctx, fmt.Errorf("%s: %w", c.ID, err))
+				}
+			})
+		}
+	}
+}
+
+// complain keeps the first few errors, and any about wrong bytes. Those that come of stopping the run are no news.
+func (p *Player) complain(ctx context.Context, err error) {
+	const few = 5
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if ctx.Err() == nil && len(p.problems) < few || errors.Is(err, ErrWrongBytes) && len(p.problems) < 2*few {
+		p.problems = append(p.problems, err)
+	}
+}
+
+// Settle gives the senders a while to learn what the coordinators have told their jobs already.
+func (p *Player) Settle(patience time.Duration) {
+	for end := clock.Now() + patience; p.sending.Load() > 0 && clock.Now() < end; {
+		time.Sleep(time.Millisecond)
+	}
+}
+
+// Close waits for the flows that are left, which cancelling the context of Play hastens, and returns what went wrong.
+func (p *Player) Close() []error {
+	p.flows.Wait()
+	p.alarms.timer.Close()
+	return p.problems
+}
+
+// Progress is how far a player has come.
+type Progress struct {
+	Started, Finished int // of its own coflows
+	Verified          coflow.Bytes
+}
+
+// Progress may be called at any time.
+func (p *Player) Progress() Progress {
+	now := Progress{Finished: int(p.finished.Load()), Started: int(p.started.Load())}
+	for _, s := range p.stations {
+		if s != nil {
+			now.Verified += coflow.Bytes(s.verified.Load())
+		}
+	}
+	return now
+}
+
+// A Timing is what one job saw, in spans from the moment at which it was due. One that never came is 0.
+type Timing struct {
+	Index    int           `json:"i"` // among the workload's coflows
+	ID       coflow.ID     `json:"id"`
+	Asked    time.Duration `json:"asked"` // the generator's own lateness
+	Admitted time.Duration `json:"admitted"`
+	LastByte time.Duration `json:"last_byte,omitempty"` // known only if this player had every receiver
+	Complete time.Duration `json:"complete"`
+}
+
+// Timings lists this player's coflows, after Close.
+func (p *Player) Timings() (timings []Timing) {
+	for i := range p.jobs {
+		j, c := &p.jobs[i], &p.workload.Coflows[i]
+		if j.asked == 0 {
+			continue
+		}
+		since := func(t coflow.Time) time.Duration { return max(0, t-j.due) }
+		t := Timing{i, j.id, since(j.asked), since(j.admitted), since(coflow.Time(j.lastByte.Load())), since(j.learned)}
+		for _, f := range c.Flows {
+			if p.stations[f.Dst] == nil {
+				t.LastByte = 0
+			}
+		}
+		timings = append(timings, t)
+	}
+	return timings
+}
+
+// Outcomes sets the timings of all players beside the workload. A coflow without one is unfinished.
+func Outcomes(w *workload.Workload, timings []Timing) []report.Outcome {
+	outcomes := make([]report.Outcome, len(w.Coflows))
+	for i := range w.Coflows {
+		c := &w.Coflows[i]
+		outcomes[i] = report.Outcome{
+			Tenant: w.Tenants[c.Tenant].Name, Class: c.Class, Bytes: c.Bytes(), Flows: len(c.Flows), At: c.At, Ideal: c.Ideal(w.Link),
+		}
+	}
+	for _, t := range timings {
+		o := &outcomes[t.Index]
+		o.Coflow, o.CCT, o.Finished = t.ID, t.Complete, t.Complete > 0
+	}
+	return outcomes
+}

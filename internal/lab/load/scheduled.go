@@ -1,0 +1,194 @@
+package load
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/shufflefair/shufflefair/client"
+	"github.com/shufflefair/shufflefair/internal/clock"
+	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/lab/record"
+	"github.com/shufflefair/shufflefair/internal/lab/workload"
+)
+
+// Scheduled is the Carrier that uses a cluster, and notes every call to the coordinators with its answer.
+type Scheduled struct {
+	Workload *workload.Workload
+	Names    []string         // of the hosts
+	Tenants  []*client.Client // beside the workload's
+	Agents   []*client.Client // by host; only the player's own are needed
+	History  *record.History
+
+	once   sync.Once
+	prefix string // keeps this run's names apart from those of others on the same cluster
+	mu     sync.Mutex
+	active map[coflow.ID]int // each one's tenant
+	served atomic.Int64
+}
+
+// call makes one call and notes it. The client may repeat it inside, which no job would see either.
+func (s *Scheduled) call(ctx context.Context, note record.Call, ask func() (client.Coflow, error)) (client.Coflow, error) {
+	note.Start = clock.Now()
+	cf, err := ask()
+	note.End = clock.Now()
+	refusal, refused := errors.AsType[*client.Refusal](err)
+	switch {
+	case err == nil || errors.As(err, new(*client.EndedError)):
+		note.Result, note.Coflow, note.State, note.Reason = record.Answered, cf.ID, cf.State, cf.Reason
+		note.Sealed, note.Service = cf.Sealed, coflow.Bytes(cf.Service)
+	case errors.Is(err, client.ErrNotFound):
+		note.Result = record.Answered
+	case refused:
+		note.Result, note.Reason, note.RetryAfter = record.Refused, refusal.Reason, refusal.RetryAfter
+	case ctx.Err() != nil:
+		note.Result = record.Unanswered
+	default:
+		note.Result, note.Reason = record.Errored, err.Error()
+	}
+	s.History.AddCall(note)
+	return cf, err
+}
+
+func (s *Scheduled) registration(tenant int, name string) client.Registration {
+	s.once.Do(func() { s.prefix, s.active = rand.Text()[:6]+"-", map[coflow.ID]int{} })
+	return client.Registration{Name: s.prefix + name, Tenant: s.Workload.Tenants[tenant].Name}
+}
+
+func (s *Scheduled) register(ctx context.Context, r client.Registration, ask func(context.Context, client.Registration) (client.Coflow, error)) (client.Coflow, error) {
+	return s.call(ctx, record.Call{Op: record.Register, Tenant: r.Tenant, Name: r.Name}, func() (client.Coflow, error) { return ask(ctx, r) })
+}
+
+// Admit does what Register does, step by step, so that refusals and queueing are on the record.
+func (s *Scheduled) Admit(ctx context.Context, c *workload.Coflow) (Pass, error) {
+	jobs, r := s.Tenants[c.Tenant], s.registration(c.Tenant, c.ID)
+	senders, receivers := c.FirstWave()
+	for _, h := range slices.Compact(slices.Sorted(slices.Values(append(senders, receivers...)))) {
+		r.Hosts = append(r.Hosts, s.Names[h])
+	}
+	if pause := c.Flows[len(c.Flows)-1].After; pause > 10*time.Second {
+		r.IdleTimeout = 2*pause + time.Minute // a job knows that its waves are far apart
+	}
+	cf, err := s.register(ctx, r, jobs.TryRegister)
+	for refusal := new(client.Refusal); errors.As(err, &refusal) && sleep(ctx, refusal.RetryAfter); {
+		cf, err = s.register(ctx, r, jobs.TryRegister)
+	}
+	if err == nil && cf.State != client.Active {
+		cf, err = s.register(ctx, r, jobs.Register)
+	}
+	if err != nil {
+		return Pass{}, fmt.Errorf("registering: %w", err)
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.active[cf.ID] = c.Tenant
+	return Pass{cf.ID, cf.Ticket}, nil
+}
+
+// Finish seals and waits.
+func (s *Scheduled) Finish(ctx context.Context, c *workload.Coflow, pass Pass) error {
+	defer func() {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		delete(s.active, pass.ID)
+	}()
+	jobs := s.Tenants[c.Tenant]
+	if _, err := s.call(ctx, record.Call{Op: record.Seal, Coflow: pass.ID, Flows: len(c.Flows)}, func() (client.Coflow, error) {
+		return jobs.Seal(ctx, pass.ID, client.FirstFlows(len(c.Flows)))
+	}); err != nil {
+		return fmt.Errorf("sealing: %w", err)
+	}
+	_, err := s.call(ctx, record.Call{Op: record.Wait, Coflow: pass.ID}, func() (client.Coflow, error) { return jobs.Wait(ctx, pass.ID) })
+	return err
+}
+
+// Abandon cancels.
+func (s *Scheduled) Abandon(ctx context.Context, c *workload.Coflow, pass Pass) {
+	if ctx.Err() == nil {
+		s.cancel(ctx, c.Tenant, pass.ID, "one of its flows failed")
+	}
+}
+
+func (s *Scheduled) cancel(ctx context.Context, tenant int, id coflow.ID, reason string) {
+	_, _ = s.call(ctx, record.Call{Op: record.Cancel, Coflow: id}, func() (client.Coflow, error) { return s.Tenants[tenant].Cancel(ctx, id, reason) })
+}
+
+func (s *Scheduled) get(ctx context.Context, tenant int, id coflow.ID) (service int64) {
+	cf, _ := s.call(ctx, record.Call{Op: record.Get, Coflow: id}, func() (client.Coflow, error) { return s.Tenants[tenant].Get(ctx, id) })
+	return cf.Service
+}
+
+func flowOf(stream Stream) client.Flow {
+	return client.Flow{ID: uint64(stream.Key.Flow), Attempt: stream.Key.Attempt}
+}
+
+// Send opens a stream at the sender's agent.
+func (s *Scheduled) Send(ctx context.Context, stream Stream) (Sender, error) {
+	return s.Agents[stream.Src].Send(ctx, stream.Ticket, flowOf(stream), s.Names[stream.Dst])
+}
+
+// Receive reads a stream from the receiver's agent.
+func (s *Scheduled) Receive(ctx context.Context, stream Stream, to io.Writer) error {
+	r, err := s.Agents[stream.Dst].Receive(ctx, stream.Ticket, flowOf(stream))
+	if err != nil {
+		return err
+	}
+	defer r.Close()
+	_, err = io.Copy(to, r)
+	return err
+}
+
+// Watch looks up the oldest few active coflows in each period until ctx ends, which gives the audit the service counts
+// from before and after a failover.
+func (s *Scheduled) Watch(ctx context.Context, period time.Duration) {
+	const few = 5
+	for sleep(ctx, period) {
+		var lookups sync.WaitGroup
+		var served atomic.Int64
+		s.mu.Lock()
+		for _, id := range slices.Sorted(maps.Keys(s.active))[:min(few, len(s.active))] {
+			tenant := s.active[id]
+			lookups.Go(func() { served.Add(s.get(ctx, tenant, id)) })
+		}
+		s.mu.Unlock()
+		lookups.Wait()
+		s.served.Store(served.Load())
+	}
+}
+
+// Served is the service that Watch last saw. While it changes, bytes are moving somewhere.
+func (s *Scheduled) Served() coflow.Bytes { return coflow.Bytes(s.served.Load()) }
+
+// Probe makes the calls that no workload does, until ctx ends: it registers a coflow twice at once, and cancels it
+// while looking it up.
+func (s *Scheduled) Probe(ctx context.Context) {
+	for n := 0; sleep(ctx, 500*time.Millisecond); n++ {
+		tenant := n % len(s.Tenants)
+		r := s.registration(tenant, fmt.Sprint("probe-", n))
+		var calls sync.WaitGroup
+		calls.Go(func() { _, _ = s.register(ctx, r, s.Tenants[tenant].TryRegister) })
+		if cf, err := s.register(ctx, r, s.Tenants[tenant].TryRegister); err == nil {
+			calls.Go(func() { s.get(ctx, tenant, cf.ID) })
+			s.cancel(ctx, tenant, cf.ID, "it was only a probe")
+			s.get(ctx, tenant, cf.ID)
+		}
+		calls.Wait()
+	}
+}
+
+// sleep reports whether it lasted.
+func sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-time.After(d):
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}

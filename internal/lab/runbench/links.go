@@ -1,0 +1,153 @@
+package runbench
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"net/netip"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/shufflefair/shufflefair/internal/clock"
+	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/lab/load"
+	"github.com/shufflefair/shufflefair/internal/lab/netns"
+	"github.com/shufflefair/shufflefair/internal/lab/record"
+	"github.com/shufflefair/shufflefair/internal/lab/report"
+)
+
+// Kernel is what the kernel's counters say of the links. They see headers, acknowledgements and the coordinators'
+// traffic as well as payload, so they overstate what the promise is about.
+type Kernel struct {
+	LinkMbps float64 `json:"link_mbps"` // the most payload that TCP can put through a link
+	Windows  int     `json:"windows"`
+	// Busiest is the most that any link carried either way in about 100 ms, over the capacity that the agents were told.
+	Busiest float64 `json:"busiest_100ms"`
+}
+
+// watchLinks slides a window over the counters until ctx ends.
+func watchLinks(ctx context.Context, network *netns.Network, capacity coflow.Rate) *Kernel {
+	const window = 100 * time.Millisecond
+	type sample struct {
+		before, after coflow.Time // the reading took place between these
+		bytes         [][2]coflow.Bytes
+	}
+	k := &Kernel{LinkMbps: report.Round(float64(network.Goodput() / coflow.Mbps))}
+	var samples []sample
+	every(ctx, window/10, func() {
+		now := sample{before: clock.Now()}
+		var err error
+		if now.bytes, err = network.Counters(); err != nil {
+			return
+		}
+		now.after, samples = clock.Now(), append(samples, now)
+		for len(samples) > 1 && now.after-samples[1].before >= window {
+			samples = samples[1:]
+		}
+		if span := now.after - samples[0].before; span >= window {
+			for host, sides := range now.bytes {
+				for side, bytes := range sides {
+					k.Busiest = max(k.Busiest, report.Round(float64(bytes-samples[0].bytes[host][side])/float64(capacity.Over(span))))
+					k.Windows++
+				}
+			}
+		}
+	})
+	return k
+}
+
+// RunTCP plays a workload between a network's hosts with no scheduler, under the named congestion control.
+func RunTCP(ctx context.Context, t Trial, network *netns.Network, congestion string) (*Result, error) {
+	board, err := newSwitchboard(network, t.Workload.Hosts, congestion)
+	defer board.close()
+	if err != nil {
+		return nil, err
+	}
+	carrier, err := load.NewPlainTCP(t.Workload, board.connect)
+	if err != nil {
+		return nil, err
+	}
+	s := newStage(ctx, t)
+	context.AfterFunc(s.ctx, carrier.Close)
+	if err := s.cast(carrier); err != nil {
+		s.close()
+		return nil, err
+	}
+	run, r := t.describe(record.Emulated), new(Result)
+	run.Policy, run.Start = "tcp-"+congestion, clock.Now()+leadIn
+	s.aside.Go(func() { r.Kernel = watchLinks(s.ctx, network, t.Workload.Link) })
+	r.Machine = s.play(run.Start)
+	problems := s.close()
+	run.End = clock.Now()
+	return r, s.conclude(r, run, problems)
+}
+
+// A switchboard makes both ends of connections between hosts.
+type switchboard struct {
+	network   *netns.Network
+	dialer    net.Dialer
+	listeners []net.Listener
+
+	mu       sync.Mutex
+	arrivals map[[2]string]chan net.Conn // by the dialler's address and the listener's
+}
+
+func newSwitchboard(network *netns.Network, hosts int, congestion string) (*switchboard, error) {
+	b := &switchboard{network: network, arrivals: map[[2]string]chan net.Conn{}}
+	b.dialer.Control = func(_, _ string, socket syscall.RawConn) (err error) {
+		if bad := socket.Control(func(fd uintptr) { err = netns.SetCongestionControl(fd, congestion) }); bad != nil || err != nil {
+			return fmt.Errorf("choosing congestion control %q: %w", congestion, errors.Join(bad, err))
+		}
+		return nil
+	}
+	for h := range hosts {
+		var listener net.Listener
+		if err := network.On(h, func() (err error) {
+			listener, err = net.Listen("tcp", netip.AddrPortFrom(network.Addr(h), 0).String())
+			return err
+		}); err != nil {
+			return b, err
+		}
+		b.listeners = append(b.listeners, listener)
+		go func() {
+			for conn, err := listener.Accept(); err == nil; conn, err = listener.Accept() {
+				b.arrival(conn.RemoteAddr(), conn.LocalAddr()) <- conn
+			}
+		}()
+	}
+	return b, nil
+}
+
+func (b *switchboard) arrival(from, to net.Addr) chan net.Conn {
+	route := [2]string{from.String(), to.String()}
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.arrivals[route] == nil {
+		b.arrivals[route] = make(chan net.Conn, 1)
+	}
+	return b.arrivals[route]
+}
+
+func (b *switchboard) connect(src, dst coflow.Host) (sender, receiver net.Conn, err error) {
+	if err := b.network.On(int(src), func() (err error) {
+		sender, err = b.dialer.Dial("tcp", b.listeners[dst].Addr().String())
+		return err
+	}); err != nil {
+		return nil, nil, err
+	}
+	// If the handshake's last packet was dropped, the listener hears of the connection only when TCP repeats itself.
+	select {
+	case receiver = <-b.arrival(sender.LocalAddr(), sender.RemoteAddr()):
+		return sender, receiver, nil
+	case <-time.After(time.Minute):
+		return nil, nil, errors.Join(fmt.Errorf("host %d did not accept a connection", dst), sender.Close())
+	}
+}
+
+func (b *switchboard) close() {
+	for _, listener := range b.listeners {
+		listener.Close()
+	}
+}

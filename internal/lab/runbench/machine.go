@@ -1,0 +1,143 @@
+package runbench
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"runtime"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/shufflefair/shufflefair/internal/lab/cluster"
+	"github.com/shufflefair/shufflefair/internal/lab/report"
+)
+
+// Machine tells how hard the test bed was pressed. Figures that the system does not give are 0.
+type Machine struct {
+	Cores    int     `json:"cores"`
+	Busy     float64 `json:"busy"`      // the part of the cores that anything at all used, on average
+	PeakBusy float64 `json:"peak_busy"` // and in the busiest second
+	// LateMS is how long after its time the load generator asked to register a coflow. It counts towards the CCT.
+	LateMS report.Summary `json:"late_arrival_ms"`
+
+	AgentCores       float64 `json:"agent_cores,omitempty"`
+	CoordinatorCores float64 `json:"coordinator_cores,omitempty"`
+	GeneratorCores   float64 `json:"generator_cores,omitempty"`
+
+	// Limit says why the figures are those of the machine and not of the scheduler, if they are.
+	Limit string `json:"limit,omitempty"`
+}
+
+// judge compares the generator's lateness with the unit of slowdown: the agents must have been kept waiting as much.
+func (m *Machine) judge(unit time.Duration) {
+	switch {
+	case m.PeakBusy > 0.9:
+		m.Limit = fmt.Sprintf("its %d cores were %.0f%% busy in the busiest second", m.Cores, 100*m.PeakBusy)
+	case m.LateMS.P99 > report.MS(unit)/2:
+		m.Limit = fmt.Sprintf("one arrival in a hundred was woken over %s late", report.Duration(m.LateMS.P99))
+	}
+}
+
+// A meter samples the cores that this process may run on.
+type meter struct {
+	stop    context.CancelFunc
+	done    sync.WaitGroup
+	first   ticks
+	machine Machine
+}
+
+type ticks struct{ busy, all float64 }
+
+func (t ticks) since(before ticks) float64 {
+	return report.Round((t.busy - before.busy) / max(1, t.all-before.all))
+}
+
+func startMeter() *meter {
+	ctx, stop := context.WithCancel(context.Background())
+	m := &meter{stop: stop, first: readTicks(), machine: Machine{Cores: runtime.NumCPU()}}
+	last := m.first
+	m.done.Go(func() {
+		every(ctx, time.Second, func() {
+			now := readTicks()
+			m.machine.PeakBusy, last = max(m.machine.PeakBusy, now.since(last)), now
+		})
+	})
+	return m
+}
+
+func (m *meter) read() Machine {
+	m.stop()
+	m.done.Wait()
+	m.machine.Busy = readTicks().since(m.first)
+	return m.machine
+}
+
+// readTicks counts as busy what the hypervisor stole, since it was not to be had.
+func readTicks() (sum ticks) {
+	const idle, waiting, columns = 3, 4, 8
+	table, _ := os.ReadFile("/proc/stat")
+	allowed := allowedCores()
+	for line := range strings.Lines(string(table)) {
+		fields := strings.Fields(line)
+		if core, err := strconv.Atoi(strings.TrimPrefix(fields[0], "cpu")); err != nil || !allowed[core] || len(fields) <= columns {
+			continue
+		}
+		for i, field := range fields[1 : 1+columns] {
+			n, _ := strconv.ParseFloat(field, 64)
+			if sum.all += n; i != idle && i != waiting {
+				sum.busy += n
+			}
+		}
+	}
+	return sum
+}
+
+func allowedCores() map[int]bool {
+	status, _ := os.ReadFile("/proc/self/status")
+	_, list, _ := strings.Cut(string(status), "Cpus_allowed_list:")
+	list, _, _ = strings.Cut(list, "\n")
+	allowed := map[int]bool{}
+	for span := range strings.SplitSeq(list, ",") {
+		var first, last int
+		_, _ = fmt.Sscanf(span, "%d-%d", &first, &last) // a lone core leaves last at 0
+		for core := first; core <= max(first, last); core++ {
+			allowed[core] = true
+		}
+	}
+	return allowed
+}
+
+// cpu is the processor time that each live process has used, by role and process ID.
+type cpu struct{ agents, members, generator map[int]time.Duration }
+
+func cpuOf(c *cluster.Cluster) cpu {
+	read := func(count int, pid func(int) int) map[int]time.Duration {
+		const userTicks, tick = 11, 10 * time.Millisecond // the field's place after the command's name
+		times := map[int]time.Duration{}
+		for i := range count {
+			stat, _ := os.ReadFile(fmt.Sprintf("/proc/%d/stat", pid(i)))
+			if fields := strings.Fields(string(stat[strings.LastIndexByte(string(stat), ')')+1:])); len(fields) > userTicks+1 {
+				user, _ := strconv.Atoi(fields[userTicks])
+				system, _ := strconv.Atoi(fields[userTicks+1])
+				times[pid(i)] = time.Duration(user+system) * tick
+			}
+		}
+		return times
+	}
+	return cpu{read(len(c.Config.Hosts), c.AgentPID), read(len(c.Config.Coordinators), c.MemberPID), read(1, func(int) int { return os.Getpid() })}
+}
+
+// attribute leaves out what a process used before it was killed.
+func (m *Machine) attribute(before, after cpu, over time.Duration) {
+	cores := func(before, after map[int]time.Duration) float64 {
+		var sum time.Duration
+		for pid, used := range after {
+			sum += used - before[pid]
+		}
+		return report.Round(sum.Seconds() / over.Seconds())
+	}
+	m.AgentCores, m.CoordinatorCores = cores(before.agents, after.agents), cores(before.members, after.members)
+	m.GeneratorCores = cores(before.generator, after.generator)
+}

@@ -1,0 +1,168 @@
+// Package runbench measures the main job on real processes: it plays a workload, injects faults, and has the record audited.
+//
+// Run starts a cluster of its own, Attach uses one that runs on this machine, Join is one host's part in a run on many
+// machines, and RunTCP plays the same workload with no scheduler.
+package runbench
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/shufflefair/shufflefair/internal/clock"
+	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/lab/load"
+	"github.com/shufflefair/shufflefair/internal/lab/record"
+	"github.com/shufflefair/shufflefair/internal/lab/workload"
+)
+
+// A Trial is what every kind of run needs to know.
+type Trial struct {
+	Workload *workload.Workload // scaled already
+	Name     string             // of the workload, for people
+	Settings coflow.Settings
+	Seed     uint64
+	Record   string // an empty directory for the record
+
+	// Patience is how long nothing may move before the coflows that are left count as unfinished.
+	Patience time.Duration
+	// Show, if set, is told of the progress several times a second.
+	Show func(elapsed time.Duration, now load.Progress)
+}
+
+func (t Trial) describe(kind string) record.Run {
+	w := t.Workload
+	run := record.Run{
+		Kind: kind, Workload: t.Name, Policy: t.Settings.Policy.String(), Seed: t.Seed, Hosts: w.Hosts, Scale: w.Scale,
+		Capacity: w.Link, Slice: t.Settings.Slice, Lease: t.Settings.Lease, Weights: map[string]float64{},
+		RoundTrip: 200 * time.Microsecond, Patience: 15 * time.Minute, // the longest time-out is that of an idle coflow
+	}
+	for _, tenant := range w.Tenants {
+		run.Weights[tenant.Name] = tenant.Weight
+	}
+	return run
+}
+
+const (
+	leadIn = 300 * time.Millisecond  // lets what was just started settle before the first arrival
+	warmUp = 2500 * time.Millisecond // lets new agents open the links that they keep open
+)
+
+// A stage is a player with all that goes on around it.
+type stage struct {
+	Trial
+	player    *load.Player
+	scheduled *load.Scheduled // nil with no scheduler
+	history   record.History
+	hosts     []coflow.Host // the player's, or none for all
+	writers   []*record.Writer
+
+	ctx   context.Context
+	stop  context.CancelCauseFunc
+	aside sync.WaitGroup
+}
+
+func newStage(ctx context.Context, t Trial, hosts ...coflow.Host) *stage {
+	s := &stage{Trial: t, hosts: hosts}
+	s.ctx, s.stop = context.WithCancelCause(ctx)
+	return s
+}
+
+// cast makes the player, whose applications keep records if a scheduler is to be audited.
+func (s *stage) cast(carrier load.Carrier) (err error) {
+	apps := map[coflow.Host]*record.App{}
+	for h := range coflow.Host(s.Workload.Hosts) {
+		if len(s.hosts) == 0 || s.hosts[0] == h {
+			apps[h] = nil
+		}
+	}
+	if s.scheduled, _ = carrier.(*load.Scheduled); s.scheduled != nil {
+		s.scheduled.History = &s.history
+		for h := range apps {
+			w, err := record.OpenApp(s.Record, h)
+			if err != nil {
+				return err
+			}
+			s.writers, apps[h] = append(s.writers, w), record.NewApp(w, clock.Now)
+		}
+	}
+	s.player, err = load.NewPlayer(s.Workload, carrier, apps)
+	return err
+}
+
+// play returns when the player's own coflows have ended. What goes on beside it lasts until close.
+func (s *stage) play(origin coflow.Time) Machine {
+	s.aside.Go(func() { s.history.Probe(s.ctx, clock.Now, s.hosts...) })
+	s.aside.Go(func() { s.supervise(origin) })
+	if s.scheduled != nil {
+		// Each of many players looks up less, so that together they do not load the leader.
+		period := 200 * time.Millisecond * time.Duration(1+min(len(s.hosts)*s.Workload.Hosts/20, 20))
+		s.aside.Go(func() { s.scheduled.Watch(s.ctx, period) })
+		if len(s.hosts) == 0 || s.hosts[0] == 0 {
+			s.aside.Go(func() { s.scheduled.Probe(s.ctx) })
+		}
+	}
+	meter := startMeter()
+	s.player.Play(s.ctx, origin)
+	return meter.read()
+}
+
+// supervise shows the progress, and stops a run that makes none.
+func (s *stage) supervise(origin coflow.Time) {
+	var lastWave time.Duration
+	for _, c := range s.Workload.Coflows {
+		lastWave = max(lastWave, c.Flows[len(c.Flows)-1].After)
+	}
+	type sign struct {
+		finished         int
+		verified, served coflow.Bytes
+	}
+	last, since := sign{}, origin
+	every(s.ctx, 200*time.Millisecond, func() {
+		now, p := clock.Now(), s.player.Progress()
+		if s.Show != nil {
+			s.Show(max(0, now-origin), p)
+		}
+		latest := sign{finished: p.Finished, verified: p.Verified}
+		if s.scheduled != nil {
+			latest.served = s.scheduled.Served()
+		}
+		if latest != last || p.Started == p.Finished {
+			last, since = latest, now
+		} else if now-since > s.Patience+lastWave {
+			s.stop(fmt.Errorf("gave up, because nothing had moved for %v", (now - since).Round(time.Second)))
+		}
+	})
+}
+
+func every(ctx context.Context, period time.Duration, do func()) {
+	for ticks := time.Tick(period); ; do() {
+		select {
+		case <-ticks:
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// close stops everything, and returns the player's problems, with the reason if the run was cut short.
+func (s *stage) close() (problems []error) {
+	if s.ctx.Err() != nil {
+		problems = append(problems, context.Cause(s.ctx))
+	} else if s.player != nil {
+		s.player.Settle(time.Second)
+	}
+	s.stop(nil)
+	s.aside.Wait()
+	if s.player != nil {
+		problems = append(problems, s.player.Close()...)
+	}
+	for _, w := range s.writers {
+		if err := w.Close(); err != nil {
+			problems = append(problems, errors.Join(errors.New("writing the record"), err))
+		}
+	}
+	return problems
+}

@@ -1,0 +1,121 @@
+package runbench
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"time"
+
+	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/lab/audit"
+	"github.com/shufflefair/shufflefair/internal/lab/fault"
+	"github.com/shufflefair/shufflefair/internal/lab/load"
+	"github.com/shufflefair/shufflefair/internal/lab/record"
+	"github.com/shufflefair/shufflefair/internal/lab/report"
+	"github.com/shufflefair/shufflefair/internal/lab/workload"
+)
+
+// A Result is a run's report, with what only a real run has.
+type Result struct {
+	*report.Report
+	Began    time.Time     `json:"began,omitzero"` // on many machines, by the first one's calendar
+	Verified coflow.Bytes  `json:"verified_bytes"` // that receiving applications checked and found right
+	Path     Path          `json:"small_path_ms"`
+	Machine  Machine       `json:"machine"`
+	Kernel   *Kernel       `json:"kernel,omitempty"`
+	Faults   []fault.Fault `json:"faults,omitempty"` // as they really happened
+	Problems []string      `json:"problems,omitempty"`
+
+	fatal error // a crash, or wrong bytes
+}
+
+// A Path says where the small coflows' time went.
+type Path struct {
+	Register report.Summary `json:"register"`
+	// Transfer is from the ticket until the last receiver has finished, less the ideal time.
+	Transfer report.Summary `json:"transfer_over_ideal,omitzero"`
+	Complete report.Summary `json:"complete,omitzero"` // from then until the job knows
+	// LongestRegister is over coflows of every size.
+	LongestRegister float64 `json:"longest_register"`
+}
+
+// conclude has the record audited, and fills in the result.
+func (s *stage) conclude(r *Result, run record.Run, problems []error) (err error) {
+	var findings report.Findings
+	if err := errors.Join(run.Save(s.Record), s.history.Save(s.Record, "load")); err != nil {
+		return err
+	}
+	if s.scheduled != nil {
+		if findings, err = audit.Dir(s.Record); err != nil {
+			return fmt.Errorf("auditing the run: %w", err)
+		}
+	}
+	var wrong bool
+	if r.Problems, wrong = tell(problems); wrong {
+		r.fatal = errors.Join(r.fatal, load.ErrWrongBytes)
+	}
+	r.Verified = s.player.Progress().Verified
+	r.sumUp(run, s.Workload, s.player.Timings(), findings)
+	return r.Save(s.Record)
+}
+
+func tell(problems []error) (texts []string, wrongBytes bool) {
+	for _, problem := range problems {
+		texts, wrongBytes = append(texts, problem.Error()), wrongBytes || errors.Is(problem, load.ErrWrongBytes)
+	}
+	return texts, wrongBytes
+}
+
+func (r *Result) sumUp(run record.Run, w *workload.Workload, timings []load.Timing, findings report.Findings) {
+	r.Report = report.New(run, load.Outcomes(w, timings), findings)
+	var late, register, transfer, complete []float64
+	for _, t := range timings {
+		late = append(late, report.MS(t.Asked))
+		r.Path.LongestRegister = max(r.Path.LongestRegister, report.MS(t.Admitted-t.Asked))
+		if o := r.Outcomes[t.Index]; o.Finished && r.Size(o) == report.Sizes[0] {
+			if register = append(register, report.MS(t.Admitted-t.Asked)); t.LastByte > 0 {
+				transfer, complete = append(transfer, report.MS(t.LastByte-t.Admitted-o.Ideal)), append(complete, report.MS(t.Complete-t.LastByte))
+			}
+		}
+	}
+	r.Path.Register, r.Path.Transfer, r.Path.Complete = report.Summarize(register), report.Summarize(transfer), report.Summarize(complete)
+	r.Machine.LateMS = report.Summarize(late)
+	r.Machine.judge(w.Unit())
+	slices.SortFunc(r.Faults, func(a, b fault.Fault) int { return cmp.Compare(a.Start, b.Start) })
+}
+
+// Err is nil if every coflow finished, every byte was right, no node crashed and no promise broke.
+func (r *Result) Err() error { return errors.Join(r.fatal, r.Report.Err()) }
+
+// Print writes the result for people.
+func (r *Result) Print(w io.Writer) {
+	r.Report.Print(w)
+	fmt.Fprintf(w, "\nReceivers checked %s MB, byte by byte.\n", report.Figure(float64(r.Verified)/1e6))
+	span := func(s report.Summary) string { return report.Figure(s.P50) + " / " + report.Figure(s.P99) }
+	fmt.Fprintf(w, "A small coflow's milliseconds, p50 / p99: generator late %s, register %s", span(r.Machine.LateMS), span(r.Path.Register))
+	if r.Path.Complete != (report.Summary{}) {
+		fmt.Fprintf(w, ", transfer over ideal %s, complete %s", span(r.Path.Transfer), span(r.Path.Complete))
+	}
+	m := r.Machine
+	fmt.Fprintf(w, ".\nThe machine's %d cores were %.0f%% busy, and %.0f%% at most", m.Cores, 100*m.Busy, 100*m.PeakBusy)
+	if m.AgentCores > 0 {
+		fmt.Fprintf(w, ": agents used %.1f, coordinators %.1f and the load generator %.1f", m.AgentCores, m.CoordinatorCores, m.GeneratorCores)
+	}
+	fmt.Fprintln(w, ".")
+	if k := r.Kernel; k != nil {
+		fmt.Fprintf(w, "By the kernel's counters, on links of %s Mbps, the busiest 100 ms carried %.3f of a port's capacity, headers included.\n",
+			report.Figure(k.LinkMbps), k.Busiest)
+	}
+	if len(r.Faults) > 0 {
+		longest := time.Duration(r.Path.LongestRegister * 1e6).Round(time.Millisecond)
+		fmt.Fprintf(w, "Faults: %v. The longest registration took %v.\n", r.Faults, longest)
+	}
+	if m.Limit != "" {
+		fmt.Fprintf(w, "The machine was the limit, not the scheduler: %s. Use a larger --scale or fewer hosts.\n", m.Limit)
+	}
+	for _, problem := range r.Problems {
+		fmt.Fprintln(w, "Problem:", problem)
+	}
+}

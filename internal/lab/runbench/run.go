@@ -1,0 +1,146 @@
+package runbench
+
+import (
+	"context"
+	"errors"
+	"runtime"
+	"sync"
+	"time"
+
+	"github.com/shufflefair/shufflefair/internal/clock"
+	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/config"
+	"github.com/shufflefair/shufflefair/internal/lab/cluster"
+	"github.com/shufflefair/shufflefair/internal/lab/fault"
+	"github.com/shufflefair/shufflefair/internal/lab/load"
+	"github.com/shufflefair/shufflefair/internal/lab/netns"
+	"github.com/shufflefair/shufflefair/internal/lab/record"
+)
+
+// A Bed is the cluster that Run starts, and the harm that comes to it.
+type Bed struct {
+	Members         int
+	HostsPerProcess int            // 0 for one host a process up to 128 hosts, and two processes a core beyond
+	Network         *netns.Network // loopback if nil
+	Dir             string         // keeps the nodes' logs and disks, if set
+	Faults          []fault.Fault
+	// Announce, if set, is told of each fault when it begins and when it has been undone.
+	Announce func(cluster.Strike)
+}
+
+// Run plays a workload on a cluster of its own.
+func Run(ctx context.Context, t Trial, bed Bed) (*Result, error) {
+	w := t.Workload
+	o := cluster.Options{
+		Hosts: w.Hosts, Members: bed.Members, Capacity: w.Link, Settings: t.Settings, Dir: bed.Dir, Record: t.Record,
+		HostsPerProcess: bed.HostsPerProcess, Network: bed.Network,
+	}
+	if o.HostsPerProcess == 0 && w.Hosts > 128 && bed.Network == nil {
+		// A process has descriptors for only so many links.
+		o.HostsPerProcess = min(1+(w.Hosts-1)/(2*runtime.GOMAXPROCS(0)), 16)
+		o.WarmLinks = -1
+	}
+	for _, tenant := range w.Tenants {
+		o.Tenants = append(o.Tenants, config.Tenant{Name: tenant.Name, Weight: tenant.Weight})
+	}
+	longest := time.Duration(0)
+	for _, f := range bed.Faults {
+		o.Faulty, longest = o.Faulty || cluster.NeedsFaulty(f.Kind), max(longest, f.Length)
+	}
+	t.Patience += longest
+	c, err := cluster.Start(ctx, o)
+	if err != nil {
+		return nil, err
+	}
+	defer c.Close()
+
+	carrier := &load.Scheduled{Workload: w}
+	for _, tenant := range w.Tenants {
+		carrier.Tenants = append(carrier.Tenants, c.Admin.As(c.Secrets.TenantTokens[tenant.Name]))
+	}
+	for h := range w.Hosts {
+		carrier.Names, carrier.Agents = append(carrier.Names, cluster.HostName(h)), append(carrier.Agents, c.Client(w.Tenants[0].Name, h))
+	}
+	s := newStage(ctx, t)
+	if err := s.cast(carrier); err != nil {
+		s.close()
+		return nil, err
+	}
+	run, r := t.describe(record.Emulated), new(Result)
+	run.Start = clock.Now() + warmUp
+	strikes := s.strike(c, run.Start, bed)
+	s.aside.Go(func() {
+		every(s.ctx, time.Second, func() {
+			if err := c.Err(); err != nil {
+				s.stop(errors.New("a node crashed"))
+			}
+		})
+	})
+	if bed.Network != nil {
+		s.aside.Go(func() { r.Kernel = watchLinks(s.ctx, bed.Network, w.Link) })
+	}
+	time.Sleep(warmUp - leadIn)
+	spent := cpuOf(c)
+	r.Machine = s.play(run.Start)
+	r.Machine.attribute(spent, cpuOf(c), clock.Now()-run.Start)
+	problems := s.close()
+	run.End = clock.Now()
+	for _, strike := range strikes {
+		r.Faults = append(r.Faults, describe(strike, run.Start))
+		for _, f := range effects(strike) {
+			s.history.AddFault(f)
+		}
+	}
+	r.fatal = c.Close()
+	return r, s.conclude(r, run, problems)
+}
+
+// strike plays the faults beside the workload. The map is complete once the stage is closed.
+func (s *stage) strike(c *cluster.Cluster, origin coflow.Time, bed Bed) map[coflow.Time]cluster.Strike {
+	var mu sync.Mutex
+	strikes := map[coflow.Time]cluster.Strike{}
+	s.aside.Go(func() {
+		err := c.Play(s.ctx, origin, bed.Faults, func(strike cluster.Strike) {
+			mu.Lock()
+			defer mu.Unlock()
+			if strikes[strike.From] = strike; bed.Announce != nil {
+				bed.Announce(strike)
+			}
+		})
+		if err != nil {
+			s.stop(err)
+		}
+	})
+	return strikes
+}
+
+func describe(s cluster.Strike, origin coflow.Time) fault.Fault {
+	f := fault.Fault{Kind: s.Kind, Target: s.Target, Start: (s.From - origin).Round(time.Millisecond)}
+	if s.To != coflow.Never {
+		f.Length = (s.To - s.From).Round(time.Millisecond)
+	}
+	return f
+}
+
+// effects says what a strike means to the audit.
+func effects(s cluster.Strike) []record.Fault {
+	f := record.Fault{Name: string(s.Kind), Effect: record.Coordinators, Start: s.From, End: s.To}
+	for _, h := range s.Hosts {
+		f.Hosts = append(f.Hosts, coflow.Host(h))
+	}
+	switch {
+	case s.Kind == fault.KillAgent:
+		f.Effect = record.AgentKilled
+	case s.Kind == fault.PauseAgent:
+		f.Effect = record.AgentPaused
+	case s.Kind.OnAgent():
+		f.Effect = record.AgentCut
+	case s.Kind == fault.BreakLinks:
+		f.Effect = record.PathBroken
+	case s.Led && s.Kind != fault.SlowDisk:
+		lost := f
+		lost.Effect = record.LeaderLost
+		return []record.Fault{f, lost}
+	}
+	return []record.Fault{f}
+}

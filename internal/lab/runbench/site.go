@@ -1,0 +1,125 @@
+package runbench
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"slices"
+
+	"github.com/shufflefair/shufflefair/client"
+	"github.com/shufflefair/shufflefair/internal/clock"
+	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/config"
+	"github.com/shufflefair/shufflefair/internal/lab/load"
+	"github.com/shufflefair/shufflefair/internal/lab/record"
+	apiv1 "github.com/shufflefair/shufflefair/proto/shufflefair/v1"
+)
+
+// A Site is a cluster that is running already.
+type Site struct {
+	Admin  *client.Client
+	Config *config.Cluster
+	// Socket is where jobs reach the agent of a host on this machine.
+	Socket func(host config.Host) string
+}
+
+// hosts are those with the workload's numbers.
+func (site Site) hosts(count int) ([]config.Host, error) {
+	hosts := make([]config.Host, count)
+	for _, h := range site.Config.Hosts {
+		if int(h.Number) < count {
+			hosts[h.Number] = h
+		}
+	}
+	for number, h := range hosts {
+		if h.Name == "" {
+			return nil, fmt.Errorf("the workload has %d hosts, but the cluster's file has none with number %d", count, number)
+		}
+	}
+	return hosts, nil
+}
+
+// attach makes the stage for some or all of a site's hosts. Its jobs register with the administrator's token, each on
+// its tenant's behalf.
+func (site Site) attach(ctx context.Context, t Trial, hosts []config.Host, own ...coflow.Host) (*stage, error) {
+	carrier := &load.Scheduled{Workload: t.Workload, Agents: make([]*client.Client, len(hosts))}
+	for range t.Workload.Tenants {
+		carrier.Tenants = append(carrier.Tenants, site.Admin)
+	}
+	s := newStage(ctx, t, own...)
+	for _, h := range hosts {
+		if carrier.Names = append(carrier.Names, h.Name); len(own) == 0 || own[0] == h.Number {
+			jobs := site.Admin.OnHost(site.Socket(h))
+			carrier.Agents[h.Number] = jobs
+			context.AfterFunc(s.ctx, func() { jobs.Close() })
+		}
+	}
+	if err := s.cast(carrier); err != nil {
+		s.close()
+		return nil, err
+	}
+	return s, nil
+}
+
+// Attach plays a workload on a running cluster whose agents are all on this machine.
+func Attach(ctx context.Context, t Trial, site Site) (*Result, error) {
+	hosts, err := site.hosts(t.Workload.Hosts)
+	if err != nil {
+		return nil, err
+	}
+	s, err := site.attach(ctx, t, hosts)
+	if err != nil {
+		return nil, err
+	}
+	run, r := t.describe(record.Emulated), new(Result)
+	run.Start = clock.Now() + leadIn
+	r.Machine = s.play(run.Start)
+	problems := s.close()
+	run.End = clock.Now()
+	return r, s.conclude(r, run, problems)
+}
+
+// A Change is something in which a running cluster differs from what a trial needs.
+type Change struct {
+	What  string
+	Apply func(context.Context) error
+}
+
+// Changes fills in the settings that the trial leaves to the cluster, and lists the changes if asked to.
+func (site Site) Changes(ctx context.Context, t *Trial, list bool) (changes []Change, err error) {
+	admin, w := site.Admin.Admin(), t.Workload
+	status, err := admin.GetStatus(ctx, &apiv1.GetStatusRequest{Hosts: list})
+	if err != nil {
+		return nil, fmt.Errorf("asking for the cluster's status: %w", err)
+	}
+	has := status.GetSettings()
+	t.Settings.Slice, t.Settings.Lease = has.GetSlice(), has.GetLease().AsDuration()
+	if !list {
+		return nil, nil
+	}
+	if policy := t.Settings.Policy.String(); has.GetPolicy() != policy || has.GetScale() != w.Scale {
+		changes = append(changes, change(admin.UpdateSettings, &apiv1.UpdateSettingsRequest{Settings: &apiv1.Settings{Policy: &policy, Scale: &w.Scale}},
+			"its policy is %s at scale %g, not %s at scale %g", has.GetPolicy(), has.GetScale(), policy, w.Scale))
+	}
+	for _, tenant := range w.Tenants {
+		if !slices.ContainsFunc(status.Tenants, func(t *apiv1.Tenant) bool { return t.Name == tenant.Name && t.Weight == tenant.Weight }) {
+			changes = append(changes, change(admin.PutTenant, &apiv1.PutTenantRequest{Name: tenant.Name, Weight: &tenant.Weight},
+				"it has no tenant %s of weight %g", tenant.Name, tenant.Weight))
+		}
+	}
+	mbps := float64(w.Link / coflow.Mbps)
+	for _, h := range status.Hosts {
+		if int(h.Id) < w.Hosts && math.Abs(h.CapacityMbps/mbps-1) > 1e-6 {
+			changes = append(changes, change(admin.PutHost, &apiv1.PutHostRequest{Name: h.Name, CapacityMbps: &mbps},
+				"host %s has ports of %g Mbps, not %g", h.Name, h.CapacityMbps, mbps))
+		}
+	}
+	return changes, nil
+}
+
+func change[Request, Response any](call func(context.Context, Request) (Response, error), request Request, format string, args ...any) Change {
+	return Change{fmt.Sprintf(format, args...), func(ctx context.Context) error {
+		_, err := call(ctx, request)
+		return err
+	}}
+}
