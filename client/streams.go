@@ -25,7 +25,8 @@ var (
 	ErrAgentLost     error = wire.AgentLost   // this host's agent cannot be reached
 )
 
-var errNoAgent = errors.New("this client has no agent to carry streams: set Config.Agent, or use OnHost")
+// ErrNoAgent is the error of streams on a client that was given no agent.
+var ErrNoAgent = errors.New("no agent to carry the stream: give the path of its socket in Config.Agent, to OnHost, or with --agent")
 
 // A Flow names one stream of bytes in a coflow. The job picks ID, below 2^63. To send a flow again after it has failed,
 // keep its ID and raise Attempt at both ends.
@@ -45,7 +46,7 @@ type Writer struct{ w *stream.Writer }
 // aborted if ctx ends before it does.
 func (c *Client) Send(ctx context.Context, ticket string, flow Flow, to string) (*Writer, error) {
 	if c.session == nil {
-		return nil, errNoAgent
+		return nil, ErrNoAgent
 	}
 	w, err := c.session.Send(ctx, flow.in(ticket), to, "")
 	if err != nil {
@@ -84,7 +85,7 @@ type Reader struct{ r *stream.Reader }
 // refusal comes from Read. The flow is aborted if ctx ends before it does.
 func (c *Client) Receive(ctx context.Context, ticket string, flow Flow, options ...ReceiveOption) (*Reader, error) {
 	if c.session == nil {
-		return nil, errNoAgent
+		return nil, ErrNoAgent
 	}
 	return reader(c.session.Receive(ctx, flow.in(ticket), slices.Contains(options, ConfirmExplicitly)))
 }
@@ -121,7 +122,7 @@ type Listener struct{ l *stream.Listener }
 // coflow. The end of ctx closes it, and aborts the unfinished flows that it accepted.
 func (c *Client) Listen(ctx context.Context, ticket string, options ...ReceiveOption) (*Listener, error) {
 	if c.session == nil {
-		return nil, errNoAgent
+		return nil, ErrNoAgent
 	}
 	l, err := c.session.Listen(ctx, ticket, slices.Contains(options, ConfirmExplicitly))
 	if err != nil {

@@ -1,0 +1,47 @@
+package cli
+
+import (
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/config"
+	"github.com/shufflefair/shufflefair/internal/lab/linkbench"
+)
+
+func init() { register("bench", newBenchLinkCommand) }
+
+func newBenchLinkCommand() *cobra.Command {
+	o := linkbench.Options{Capacity: config.Rate(25_000 * coflow.Mbps)}
+	cmd := &cobra.Command{
+		Use:   "link",
+		Short: "Measure one pair of agents against direct TCP",
+		Long: `Starts three coordinators and two agents as processes, and measures over loopback: bulk throughput and its cost, in the
+clear and encrypted; the time of a lone 10 MB coflow; and an idle agent. Direct TCP does the same work in the same run.
+Every byte is checked.
+
+With --peers it also measures one agent's memory while it has --open streams to that many other agents.`,
+		Example: "  shufflefair bench link\n  shufflefair bench link --peers 1500 --open 5000",
+		Args:    cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			if err := o.Validate(); err != nil {
+				return badInput(err)
+			}
+			result, err := linkbench.Run(cmd.Context(), o, cmd.ErrOrStderr())
+			if err != nil {
+				return err
+			}
+			return emit(cmd, result, result.Print)
+		},
+	}
+	f := cmd.Flags()
+	f.Var(&o.Capacity, "capacity", "of each port, and the cap on direct TCP")
+	f.IntVar(&o.Streams, "streams", 8, "streams that share the link")
+	f.DurationVar(&o.Duration, "duration", 5*time.Second, "how long to measure each throughput, and idleness")
+	f.IntVar(&o.Rounds, "rounds", 200, "lone coflows to time")
+	f.IntVar(&o.Peers, "peers", 0, "agents to start for the measurement of memory")
+	f.IntVar(&o.Open, "open", 5000, "streams to spread over them")
+	jsonFlag(cmd)
+	return cmd
+}

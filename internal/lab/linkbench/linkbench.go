@@ -1,0 +1,160 @@
+// Package linkbench measures what an agent costs: one pair of them against direct TCP, and one among many peers.
+package linkbench
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/config"
+	"github.com/shufflefair/shufflefair/internal/lab/cluster"
+	"github.com/shufflefair/shufflefair/internal/lab/report"
+)
+
+// Options say what to measure.
+type Options struct {
+	Capacity config.Rate
+	Streams  int
+	Duration time.Duration
+	Rounds   int
+	Peers    int // 0 leaves out the measurement of memory
+	Open     int
+}
+
+// Validate says what is wrong with the options, if anything.
+func (o Options) Validate() error {
+	switch {
+	case o.Streams < 1 || o.Streams > 1000:
+		return fmt.Errorf("%d streams: use from 1 to 1000", o.Streams)
+	case o.Duration <= 0 || o.Rounds < 1:
+		return errors.New("the duration and the number of rounds must be above 0")
+	case o.Peers < 0 || o.Peers > 0 && o.Open < o.Peers:
+		return fmt.Errorf("%d streams cannot reach %d peers: open at least one for each", o.Open, o.Peers)
+	}
+	return nil
+}
+
+// Bulk is the throughput of a pair of agents, and the cores that each spends on it.
+type Bulk struct {
+	Gbps          float64 `json:"gbps"`
+	SenderCores   float64 `json:"sender_cores"`
+	ReceiverCores float64 `json:"receiver_cores"`
+}
+
+// A Result is what Run measured.
+type Result struct {
+	Kind         string  `json:"kind"`
+	CapacityGbps float64 `json:"capacity_gbps"`
+	Streams      int     `json:"streams"`
+	Bulk
+	Encrypted  Bulk    `json:"encrypted"`
+	DirectGbps float64 `json:"direct_gbps"`
+
+	SmallMS       report.Summary `json:"small_ms"`    // a lone 10 MB coflow, from register to complete
+	RegisterMS    report.Summary `json:"register_ms"` // the three parts of that
+	TransferMS    report.Summary `json:"transfer_ms"`
+	CompleteMS    report.Summary `json:"complete_ms"`
+	DirectSmallMS report.Summary `json:"direct_small_ms"` // connect, 10 MB with no cap, and a byte in reply
+
+	IdleCores float64 `json:"idle_cores"`
+	Crowd     *Crowd  `json:"crowd,omitempty"`
+}
+
+// Run starts its own clusters, and says on progress what it is doing.
+func Run(ctx context.Context, o Options, progress io.Writer) (*Result, error) {
+	r := &Result{Kind: "emulated", CapacityGbps: gbps(float64(o.Capacity)), Streams: o.Streams}
+	pair := cluster.Options{Hosts: 2, Capacity: coflow.Rate(o.Capacity)}
+	err := withCluster(ctx, pair, func(c *cluster.Cluster) (err error) {
+		fmt.Fprintln(progress, "Timing lone coflows...")
+		if err := r.timeSmall(ctx, c, o.Rounds); err != nil {
+			return err
+		}
+		fmt.Fprintln(progress, "Watching an idle agent...")
+		if r.IdleCores, err = idleCores(ctx, c.AgentPID(0), o.Duration); err != nil {
+			return err
+		}
+		fmt.Fprintln(progress, "Measuring throughput...")
+		r.Bulk, err = scheduledBulk(ctx, c, o)
+		return err
+	})
+	if err == nil {
+		fmt.Fprintln(progress, "Measuring direct TCP...")
+		r.DirectGbps, err = directBulk(ctx, o)
+	}
+	if err == nil {
+		fmt.Fprintln(progress, "Measuring throughput with encryption...")
+		pair.Edit = func(c *config.Cluster) { c.EncryptPayload = true }
+		err = withCluster(ctx, pair, func(c *cluster.Cluster) (err error) {
+			r.Encrypted, err = scheduledBulk(ctx, c, o)
+			return err
+		})
+	}
+	if err == nil && o.Peers > 0 {
+		fmt.Fprintf(progress, "Measuring memory among %d peers...\n", o.Peers)
+		r.Crowd, err = measureCrowd(ctx, o)
+	}
+	return r, err
+}
+
+func withCluster(ctx context.Context, o cluster.Options, use func(*cluster.Cluster) error) error {
+	c, err := cluster.Start(ctx, o)
+	if err != nil {
+		return err
+	}
+	err = use(c)
+	return errors.Join(err, c.Close())
+}
+
+func gbps(bytesPerSecond float64) float64 { return report.Round(bytesPerSecond * 8 / 1e9) }
+
+func sleep(ctx context.Context, d time.Duration) error {
+	select {
+	case <-time.After(d):
+		return nil
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+}
+
+// coresOver waits for d, and returns how many cores each process used meanwhile.
+func coresOver(ctx context.Context, d time.Duration, pids ...int) ([]float64, error) {
+	cores, began := make([]float64, len(pids)), time.Now()
+	for i, pid := range pids {
+		cores[i] = cluster.CPUTime(pid).Seconds()
+	}
+	err := sleep(ctx, d)
+	for i, pid := range pids {
+		cores[i] = (cluster.CPUTime(pid).Seconds() - cores[i]) / time.Since(began).Seconds()
+	}
+	return cores, err
+}
+
+func idleCores(ctx context.Context, pid int, d time.Duration) (float64, error) {
+	cores, err := coresOver(ctx, d, pid)
+	return report.Round(100*cores[0]) / 100, err
+}
+
+// Print writes the result for people.
+func (r *Result) Print(w io.Writer) {
+	t := report.NewTable(w)
+	fmt.Fprintf(t, "%d streams capped at %g Gbps\tGbps\tof direct\tsender cores\treceiver cores\n", r.Streams, r.CapacityGbps)
+	fmt.Fprintf(t, "direct TCP\t%.2f\t\t\t\n", r.DirectGbps)
+	for i, b := range []Bulk{r.Bulk, r.Encrypted} {
+		name := [...]string{"through the agents", "the same, encrypted"}[i]
+		fmt.Fprintf(t, "%s\t%.2f\t%.0f%%\t%.2f\t%.2f\n", name, b.Gbps, 100*b.Gbps/r.DirectGbps, b.SenderCores, b.ReceiverCores)
+	}
+	fmt.Fprintln(t, "\t\t\t\t\na lone 10 MB, in ms\tp50\tmean\tp95\tp99")
+	for i, s := range []report.Summary{r.DirectSmallMS, r.SmallMS, r.RegisterMS, r.TransferMS, r.CompleteMS} {
+		name := [...]string{"direct TCP, no cap", "as a coflow", "  registering", "  until the last byte", "  until complete"}[i]
+		fmt.Fprintf(t, "%s\t%.2f\t%.2f\t%.2f\t%.2f\n", name, s.P50, s.Mean, s.P95, s.P99)
+	}
+	t.Flush()
+	fmt.Fprintf(w, "\nAn idle agent uses %.2f%% of a core.\n", 100*r.IdleCores)
+	if c := r.Crowd; c != nil {
+		fmt.Fprintf(w, "With %d streams to %d peers it took at most %.0f MB, and afterwards %.2f%% of a core with the links open.\n",
+			c.Streams, c.Peers, c.PeakRSSMB, 100*c.IdleCores)
+	}
+}

@@ -1,0 +1,46 @@
+package linkbench
+
+import (
+	"bytes"
+	"io"
+	"os"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/config"
+	"github.com/shufflefair/shufflefair/internal/lab/cluster"
+)
+
+func TestMain(m *testing.M) {
+	cluster.RunChild()
+	os.Exit(m.Run())
+}
+
+func TestRunMeasuresEverything(t *testing.T) {
+	o := Options{Capacity: config.Rate(4000 * coflow.Mbps), Streams: 2, Duration: 500 * time.Millisecond, Rounds: 1, Peers: 2, Open: 5}
+	r, err := Run(t.Context(), o, io.Discard)
+	if err != nil {
+		t.Fatal(err)
+	}
+	figures := []float64{r.Gbps, r.SenderCores, r.ReceiverCores, r.Encrypted.Gbps, r.DirectGbps, r.SmallMS.P50, r.DirectSmallMS.P50, r.Crowd.PeakRSSMB}
+	if slices.Min(figures) <= 0 {
+		t.Errorf("a figure is missing from %+v", r)
+	}
+}
+
+func TestConsumeNoticesWrongAndMissingBytes(t *testing.T) {
+	const size = 3 * period
+	var sent bytes.Buffer
+	_ = produce(&sent, size)
+	whole := sent.Bytes()
+	if err := consumeExactly(bytes.NewReader(whole), size); err != nil {
+		t.Error(err)
+	}
+	for name, damaged := range map[string][]byte{"short": whole[:size-1], "shifted": slices.Concat(whole[:period+9], whole[period+10:], []byte{0})} {
+		if consumeExactly(bytes.NewReader(damaged), size) == nil {
+			t.Errorf("a %s stream passed", name)
+		}
+	}
+}

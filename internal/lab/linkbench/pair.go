@@ -1,0 +1,238 @@
+package linkbench
+
+import (
+	"context"
+	"errors"
+	"io"
+	"math"
+	"net"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/shufflefair/shufflefair/client"
+	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/lab/cluster"
+	"github.com/shufflefair/shufflefair/internal/lab/report"
+	"github.com/shufflefair/shufflefair/internal/sock"
+)
+
+const (
+	smallSize = 10_000_000
+	warmUp    = 5 // rounds that are not counted
+	// smallGap lets the tenant's allowance refill, so that every round is a lone coflow and not part of a flood.
+	smallGap = 12
+)
+
+// A pipe is the two ends of one stream. The context that it was opened with ends both.
+type pipe struct {
+	w io.Writer
+	r io.Reader
+}
+
+// saturate keeps the pipes full, and returns their throughput while measure runs.
+func saturate(ctx context.Context, o Options, open func(context.Context, int) (pipe, error), measure func(context.Context) error) (float64, error) {
+	ctx, stop := context.WithCancelCause(ctx)
+	var streams errgroup.Group
+	defer streams.Wait()
+	defer stop(nil)
+	var total atomic.Int64
+	for i := range o.Streams {
+		p, err := open(ctx, i)
+		if err != nil {
+			return 0, err
+		}
+		streams.Go(func() error { stop(produce(p.w, math.MaxInt)); return nil })
+		streams.Go(func() error {
+			_, err := consume(p.r, &total)
+			stop(errors.Join(errors.New("a stream ended"), err))
+			return nil
+		})
+	}
+	if err := sleep(ctx, o.Duration/5); err != nil {
+		return 0, err
+	}
+	before, began := total.Load(), time.Now()
+	err := measure(ctx)
+	return gbps(float64(total.Load()-before) / time.Since(began).Seconds()), err
+}
+
+func scheduledBulk(ctx context.Context, c *cluster.Cluster, o Options) (b Bulk, err error) {
+	from, to := c.Client(cluster.DefaultTenant, 0), c.Client(cluster.DefaultTenant, 1)
+	cf, err := from.Register(ctx, client.Registration{})
+	if err != nil {
+		return b, err
+	}
+	b.Gbps, err = saturate(ctx, o, func(ctx context.Context, i int) (pipe, error) {
+		w, sendErr := from.Send(ctx, cf.Ticket, client.Flow{ID: uint64(i)}, cluster.HostName(1))
+		r, receiveErr := to.Receive(ctx, cf.Ticket, client.Flow{ID: uint64(i)})
+		return pipe{w, r}, errors.Join(sendErr, receiveErr)
+	}, func(ctx context.Context) error {
+		cores, err := coresOver(ctx, o.Duration, c.AgentPID(0), c.AgentPID(1))
+		b.SenderCores, b.ReceiverCores = report.Round(cores[0]), report.Round(cores[1])
+		return err
+	})
+	return b, err
+}
+
+// A wire makes direct connections, with the congestion control that the agents' links have.
+type wire struct{ net.Listener }
+
+func newWire() (wire, error) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	return wire{listener}, err
+}
+
+func (w wire) connect() (near, far *net.TCPConn, err error) {
+	dialer := net.Dialer{Control: func(_, _ string, raw syscall.RawConn) error { return sock.TuneLink(raw, time.Minute) }}
+	dialed, err := dialer.Dial("tcp", w.Addr().String())
+	if err != nil {
+		return nil, nil, err
+	}
+	accepted, err := w.Accept()
+	if err != nil {
+		dialed.Close()
+		return nil, nil, err
+	}
+	return dialed.(*net.TCPConn), accepted.(*net.TCPConn), nil
+}
+
+// A pacer holds its writers, together, to a rate. It lets them catch up after a late wake-up.
+type pacer struct {
+	rate  coflow.Rate
+	began time.Time
+	given atomic.Int64
+}
+
+type paced struct {
+	io.Writer
+	*pacer
+}
+
+func (p paced) Write(b []byte) (int, error) {
+	time.Sleep(p.rate.Time(coflow.Bytes(p.given.Add(int64(len(b))))) - time.Since(p.began))
+	return p.Writer.Write(b)
+}
+
+func directBulk(ctx context.Context, o Options) (float64, error) {
+	w, err := newWire()
+	if err != nil {
+		return 0, err
+	}
+	defer w.Close()
+	pace := &pacer{rate: coflow.Rate(o.Capacity), began: time.Now()}
+	return saturate(ctx, o, func(ctx context.Context, _ int) (pipe, error) {
+		near, far, err := w.connect()
+		if err == nil {
+			context.AfterFunc(ctx, func() { near.Close(); far.Close() })
+		}
+		return pipe{paced{near, pace}, far}, err
+	}, func(ctx context.Context) error { return sleep(ctx, o.Duration) })
+}
+
+// timeSmall takes turns between the two ways, so that both meet the same machine.
+func (r *Result) timeSmall(ctx context.Context, c *cluster.Cluster, rounds int) error {
+	w, err := newWire()
+	if err != nil {
+		return err
+	}
+	defer w.Close()
+	from, to := c.Client(cluster.DefaultTenant, 0), c.Client(cluster.DefaultTenant, 1)
+	gap := smallGap * coflow.Rate(c.Config.Hosts[0].Capacity).Time(smallSize) / 2
+	var samples [5][]float64
+	for round := range warmUp + rounds {
+		marks, err := scheduledSmall(ctx, from, to)
+		if err := errors.Join(err, sleep(ctx, gap)); err != nil {
+			return err
+		}
+		direct, err := w.small()
+		if err := errors.Join(err, sleep(ctx, gap)); err != nil {
+			return err
+		}
+		for i, d := range [...]time.Duration{direct, marks.complete, marks.registered, marks.read - marks.registered, marks.complete - marks.read} {
+			if round >= warmUp {
+				samples[i] = append(samples[i], report.MS(d))
+			}
+		}
+	}
+	for i, s := range [...]*report.Summary{&r.DirectSmallMS, &r.SmallMS, &r.RegisterMS, &r.TransferMS, &r.CompleteMS} {
+		*s = report.Summarize(samples[i])
+	}
+	return nil
+}
+
+// marks are counted from the request to register.
+type marks struct{ registered, read, complete time.Duration }
+
+func scheduledSmall(ctx context.Context, from, to *client.Client) (m marks, err error) {
+	began := time.Now()
+	cf, err := from.Register(ctx, client.Registration{Hosts: []string{cluster.HostName(0), cluster.HostName(1)}})
+	if err != nil {
+		return m, err
+	}
+	m.registered = time.Since(began)
+	job, ctx := errgroup.WithContext(ctx)
+	job.Go(func() error { return send(ctx, from, cf.Ticket, 0, 1, smallSize) })
+	job.Go(func() error {
+		err := receive(ctx, to, cf.Ticket, 0, smallSize)
+		m.read = time.Since(began)
+		return err
+	})
+	job.Go(func() error {
+		err := sealAndWait(ctx, from, cf.ID, 1)
+		m.complete = time.Since(began)
+		return err
+	})
+	err = job.Wait()
+	return m, err
+}
+
+func send(ctx context.Context, c *client.Client, ticket string, flow, to, size int) error {
+	w, err := c.Send(ctx, ticket, client.Flow{ID: uint64(flow)}, cluster.HostName(to))
+	if err == nil {
+		err = produce(w, size)
+	}
+	if err == nil {
+		err = w.Close()
+	}
+	return err
+}
+
+func receive(ctx context.Context, c *client.Client, ticket string, flow, size int) error {
+	r, err := c.Receive(ctx, ticket, client.Flow{ID: uint64(flow)})
+	if err == nil {
+		err = consumeExactly(r, size)
+	}
+	return err
+}
+
+func sealAndWait(ctx context.Context, c *client.Client, id client.ID, flows int) error {
+	_, err := c.Seal(ctx, id, client.FirstFlows(flows))
+	if err == nil {
+		_, err = c.Wait(ctx, id)
+	}
+	return err
+}
+
+func (w wire) small() (time.Duration, error) {
+	began := time.Now()
+	near, far, err := w.connect()
+	if err != nil {
+		return 0, err
+	}
+	defer near.Close()
+	var receiver errgroup.Group
+	receiver.Go(func() error {
+		defer far.Close()
+		if err := consumeExactly(far, smallSize); err != nil {
+			return err
+		}
+		return produce(far, 1)
+	})
+	err = errors.Join(produce(near, smallSize), near.CloseWrite())
+	_, answered := near.Read(make([]byte, 1))
+	took := time.Since(began)
+	return took, errors.Join(receiver.Wait(), err, answered)
+}
