@@ -64,6 +64,9 @@ func (w *Writer) Flush() error { return w.w.Flush() }
 // Close ends the flow, and returns nil once the receiving application has taken its last byte.
 func (w *Writer) Close() error { return w.w.Close() }
 
+// Wait returns what Close would, without ending the flow. It tells of a failure while there is nothing to write.
+func (w *Writer) Wait() error { return w.w.Wait() }
+
 // Abort fails the flow at both ends, and tells the reader why. It does nothing to a flow that is finished.
 func (w *Writer) Abort(reason string) { w.w.Abort(reason) }
 

@@ -44,6 +44,16 @@ func (b *base) common() *base { return b }
 // Flow names the stream's flow.
 func (b *base) Flow() Flow { return b.flow }
 
+// Wait returns once the flow is over, with its failure if it had one.
+func (b *base) Wait() error {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	for !b.over {
+		b.changed.Wait()
+	}
+	return b.err
+}
+
 // Abort fails the flow at both ends, unless it is finished. The other end is told the reason.
 func (b *base) Abort(reason string) { b.abort(&Error{wire.Aborted, reason}) }
 

@@ -9,7 +9,6 @@ import (
 	"github.com/shufflefair/shufflefair/client"
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/lab/cluster"
-	"github.com/shufflefair/shufflefair/internal/lab/report"
 )
 
 const (
@@ -35,7 +34,7 @@ func measureCrowd(ctx context.Context, o Options) (*Crowd, error) {
 		perProcess--
 	}
 	hub, result := o.Peers, &Crowd{Peers: o.Peers, Streams: o.Open}
-	crowd := cluster.Options{Hosts: o.Peers + 1, HostsPerProcess: perProcess, Capacity: coflow.Rate(o.Capacity)}
+	crowd := cluster.Options{Hosts: o.Peers + 1, HostsPerProcess: perProcess, WarmLinks: -1, Capacity: coflow.Rate(o.Capacity)}
 	return result, withCluster(ctx, crowd, func(c *cluster.Cluster) error {
 		sender := c.Client(cluster.DefaultTenant, hub)
 		cf, err := sender.Register(ctx, client.Registration{})
@@ -57,7 +56,7 @@ func measureCrowd(ctx context.Context, o Options) (*Crowd, error) {
 		if err := flows.Wait(); err != nil {
 			return err
 		}
-		result.PeakRSSMB = report.Round(float64(cluster.PeakMemory(c.AgentPID(hub))) / float64(coflow.MB))
+		result.PeakRSSMB = peakMegabytes(c.AgentPID(hub))
 		result.IdleCores, err = idleCores(ctx, c.AgentPID(hub), o.Duration)
 		return err
 	})

@@ -8,6 +8,8 @@ import (
 	"io"
 	"time"
 
+	"github.com/prometheus/procfs"
+
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/config"
 	"github.com/shufflefair/shufflefair/internal/lab/cluster"
@@ -119,15 +121,28 @@ func sleep(ctx context.Context, d time.Duration) error {
 	}
 }
 
+// cpuSeconds is 0 where the system does not say.
+func cpuSeconds(pid int) float64 {
+	process, _ := procfs.NewProc(pid)
+	stat, _ := process.Stat()
+	return stat.CPUTime()
+}
+
+func peakMegabytes(pid int) float64 {
+	process, _ := procfs.NewProc(pid)
+	status, _ := process.NewStatus()
+	return report.Round(float64(status.VmHWM) / float64(coflow.MB))
+}
+
 // coresOver waits for d, and returns how many cores each process used meanwhile.
 func coresOver(ctx context.Context, d time.Duration, pids ...int) ([]float64, error) {
 	cores, began := make([]float64, len(pids)), time.Now()
 	for i, pid := range pids {
-		cores[i] = cluster.CPUTime(pid).Seconds()
+		cores[i] = cpuSeconds(pid)
 	}
 	err := sleep(ctx, d)
 	for i, pid := range pids {
-		cores[i] = (cluster.CPUTime(pid).Seconds() - cores[i]) / time.Since(began).Seconds()
+		cores[i] = (cpuSeconds(pid) - cores[i]) / time.Since(began).Seconds()
 	}
 	return cores, err
 }
