@@ -1,19 +1,32 @@
-// Package replica keeps a state machine identical on one, three or five coordinators, with Raft.
+// Package replica keeps a state machine identical on one, three or five coordinators.
+//
+// The consensus is hashicorp/raft's. This package gives it a log that it never waits for (package wal), a transport
+// that lets no promise leave before it is on disk (transport.go, serve.go), and a guard against members that have
+// lost their memory (guard.go).
 package replica
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"log/slog"
 	"net"
-	"os"
-	"path/filepath"
+	"slices"
 	"sync"
 	"time"
 
 	"github.com/hashicorp/raft"
-	raftboltdb "github.com/hashicorp/raft-boltdb/v2"
+)
+
+const (
+	// silence is how long a member goes without hearing from its leader, or a leader from a majority, before it acts.
+	silence = 250 * time.Millisecond
+	// maxProposals bounds the entries that are not yet committed.
+	maxProposals = 1024
+	// snapshotBytes is how much the log grows between snapshots.
+	snapshotBytes = 16 << 20
 )
 
 var (
@@ -23,6 +36,8 @@ var (
 	ErrLeadershipLost = errors.New("the leader changed before the entry was known to be durable")
 	// ErrDisk means that nothing was done, because the log cannot be written at present.
 	ErrDisk = errors.New("the coordinator cannot write its log")
+	// ErrRefused means that a change of members or of leader was not attempted, for the reason that follows.
+	ErrRefused = errors.New("refused")
 )
 
 // StateMachine is what the members agree on. Its methods are called one at a time.
@@ -58,171 +73,184 @@ type Config struct {
 	Lead func(ctx context.Context, term uint64)
 
 	Logger *slog.Logger
-	// TrustDisk is an operator's word that Dir is neither empty by accident nor old. It skips the guard.
+	// TrustDisk is an operator's word that Dir is current. It skips the guard, unless Dir is empty.
 	TrustDisk bool
-	// DiskFaults, for tests only, names a file that is polled for "full" or for a delay such as "200ms".
-	DiskFaults string
-}
+	// BeforeWrite, for tests, runs before each write of the log or a snapshot. It may sleep, or fail the write.
+	BeforeWrite func() error
 
-// Status is what one member knows of itself.
-type Status struct {
-	Member
-	Role      string `json:"role"` // leader, follower or candidate
-	Leader    string `json:"leader,omitempty"`
-	Term      uint64 `json:"term"`
-	LastIndex uint64 `json:"last_index"`
-	Applied   uint64 `json:"applied"`
-	CaughtUp  bool   `json:"caught_up"`         // the guard has let it vote freely
-	Problem   string `json:"problem,omitempty"` // why it cannot do its part, for people
+	snapshotBytes int64 // tests lower it
 }
 
 // Replica is a running member.
 type Replica struct {
-	cfg   Config
-	raft  *raft.Raft
-	store *raftboltdb.BoltStore
+	cfg       Config
+	dir       *directory
+	machine   *machine
+	raft      *raft.Raft
+	opened    chan struct{} // closed once raft is set, for the library's goroutines, which start sooner
+	inbox     chan raft.RPC
+	dialer    *dialer
+	guard     guard
+	tally     tally
+	proposals chan struct{} // holds a token for each call into the library that has not been answered
+
+	ctx   context.Context // ends with Close
 	stop  context.CancelFunc
-	done  sync.WaitGroup
+	tasks sync.WaitGroup
+	close func() error
 
 	mu      sync.Mutex
-	leading bool
-	changed chan struct{}
+	reign   *reign // nil or ended, unless Propose and Confirm may go ahead
+	leader  Member
+	changed chan struct{} // closed and replaced when leader changes
 }
 
-// Open starts a member. It returns without waiting for the others.
+// Open starts a member, and returns without waiting for the others. A cluster forms when all of Config.Members are
+// running and have empty directories.
 func Open(cfg Config, sm StateMachine) (*Replica, error) {
-	if err := os.MkdirAll(cfg.Dir, 0o700); err != nil {
+	if err := cfg.complete(); err != nil {
 		return nil, err
 	}
-	store, err := raftboltdb.NewBoltStore(filepath.Join(cfg.Dir, "raft.db"))
+	dir, err := openDirectory(cfg)
 	if err != nil {
 		return nil, err
 	}
-	snaps, err := raft.NewFileSnapshotStore(cfg.Dir, 2, io.Discard)
+	r := &Replica{
+		cfg:       cfg,
+		dir:       dir,
+		machine:   &machine{state: sm, beforeWrite: cfg.BeforeWrite},
+		opened:    make(chan struct{}),
+		inbox:     make(chan raft.RPC),
+		dialer:    newDialer(cfg),
+		proposals: make(chan struct{}, maxProposals),
+		changed:   make(chan struct{}),
+	}
+	r.ctx, r.stop = context.WithCancel(context.Background())
+	r.close = sync.OnceValue(r.shutDown)
+	r.raft, err = raft.NewRaft(raftConfig(cfg), r.machine, logStore{dir.log, r}, dir.log, dir.snapshots, &transport{r: r})
 	if err != nil {
-		return nil, err
+		r.stop()
+		return nil, errors.Join(fmt.Errorf("%s: %w; %s", cfg.Dir, err, mendByEmptying), dir.close())
 	}
-	rc := raft.DefaultConfig()
-	rc.LocalID, rc.LogOutput, rc.BatchApplyCh = raft.ServerID(cfg.Name), io.Discard, true
-	rc.HeartbeatTimeout, rc.ElectionTimeout, rc.LeaderLeaseTimeout = 200*time.Millisecond, 200*time.Millisecond, 200*time.Millisecond
-	trans := raft.NewNetworkTransport(streams{cfg.Listener, cfg}, 3, time.Second, io.Discard)
-	r := &Replica{cfg: cfg, store: store, changed: make(chan struct{})}
-	if r.raft, err = raft.NewRaft(rc, machine{sm}, store, store, snaps, trans); err != nil {
-		return nil, err
-	}
-	var servers []raft.Server
-	for _, m := range cfg.Members {
-		servers = append(servers, raft.Server{ID: raft.ServerID(m.Name), Address: raft.ServerAddress(m.Address)})
-	}
-	r.raft.BootstrapCluster(raft.Configuration{Servers: servers})
-	ctx, stop := context.WithCancel(context.Background())
-	r.stop = stop
-	r.done.Go(func() { r.watch(ctx) })
+	close(r.opened)
+	r.tasks.Go(r.accept)
+	r.tasks.Go(r.recollect)
+	r.tasks.Go(r.watch)
 	return r, nil
 }
 
-func (r *Replica) watch(ctx context.Context) {
-	var leader raft.ServerID
-	var term uint64
-	end := func() {}
-	for ctx.Err() == nil {
-		time.Sleep(5 * time.Millisecond)
-		_, now := r.raft.LeaderWithID()
-		if now == leader && term == r.raft.CurrentTerm() {
-			continue
-		}
-		leader, term = now, r.raft.CurrentTerm()
-		end()
-		leading := string(leader) == r.cfg.Name && r.raft.Barrier(0).Error() == nil
-		r.mu.Lock()
-		r.leading = leading
-		close(r.changed)
-		r.changed = make(chan struct{})
-		r.mu.Unlock()
-		if leading && r.cfg.Lead != nil {
-			ctx, cancel := context.WithCancel(ctx)
-			var lead sync.WaitGroup
-			lead.Go(func() { r.cfg.Lead(ctx, r.raft.CurrentTerm()) })
-			end = func() { cancel(); lead.Wait() }
+// complete checks the configuration, and fills in its defaults.
+func (c *Config) complete() error {
+	c.Logger = cmp.Or(c.Logger, slog.Default())
+	c.snapshotBytes = cmp.Or(c.snapshotBytes, snapshotBytes)
+	c.Members = sorted(slices.Clone(c.Members))
+	if _, ok := find(c.Members, c.Name); !ok {
+		return fmt.Errorf("coordinator %q is not among the configured members (%s)", c.Name, names(c.Members))
+	}
+	for i, m := range c.Members {
+		if slices.ContainsFunc(c.Members[:i], func(o Member) bool { return o.Name == m.Name || o.Address == m.Address }) {
+			return fmt.Errorf("member %q at %q repeats the name or address of another", m.Name, m.Address)
 		}
 	}
-	end()
+	return nil
 }
 
-// Propose appends entry to the log and returns what Apply made of it, once it is durable on a majority.
-// Concurrent calls share a write. After ErrLeadershipLost or the end of ctx, the entry may still take effect.
-func (r *Replica) Propose(_ context.Context, entry []byte) (any, error) {
-	f := r.raft.Apply(entry, 0)
-	if err := f.Error(); errors.Is(err, raft.ErrNotLeader) {
-		return nil, ErrNotLeader
-	} else if err != nil {
-		return nil, ErrLeadershipLost
+// Propose appends entry to the log and returns what Apply made of it, once it is durable on a majority. It keeps
+// entry. Concurrent calls share a write. After ErrLeadershipLost or the end of ctx, the entry may still take effect.
+func (r *Replica) Propose(ctx context.Context, entry []byte) (any, error) {
+	if err := r.writable(); err != nil {
+		return nil, err
 	}
-	return f.Response(), nil
+	var applied raft.ApplyFuture
+	if err := r.await(ctx, func() raft.Future { applied = r.raft.Apply(entry, 0); return applied }); err != nil {
+		return nil, err
+	}
+	return applied.Response(), nil
 }
 
 // Confirm returns nil if this member still led at some moment during the call, so that a read of its state
 // machine afterwards is linearizable. It touches no disk, and concurrent calls share a round trip.
-func (r *Replica) Confirm(context.Context) error {
-	r.mu.Lock()
-	leading := r.leading
-	r.mu.Unlock()
-	if !leading || r.raft.VerifyLeader().Error() != nil {
-		return ErrNotLeader
+func (r *Replica) Confirm(ctx context.Context) error {
+	reign, err := r.reigning()
+	if err != nil {
+		return err
 	}
-	return nil
+	began := time.Now()
+	// This only prompts heartbeats. Its verdict is not used, because it counts answers to ones that left earlier.
+	r.raft.VerifyLeader()
+	for {
+		voters := r.Members()
+		count, changed := r.tally.count(reign.term, voters, func(a answer) bool { return a.asked.After(began) })
+		if _, votes := find(voters, r.cfg.Name); votes && count+1 >= majority(len(voters)) {
+			return nil
+		}
+		select {
+		case <-changed:
+		case <-reign.ctx.Done():
+			return ErrNotLeader
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
 }
 
 // Leader returns who leads as far as this member knows (no name if nobody), and a channel that closes when that changes.
 func (r *Replica) Leader() (Member, <-chan struct{}) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	address, name := r.raft.LeaderWithID()
-	return Member{string(name), string(address)}, r.changed
+	return r.leader, r.changed
 }
 
-// Members returns the cluster's voting members.
-func (r *Replica) Members() []Member { return r.cfg.Members }
+// Close stops the member as abruptly as a crash, and waits for Lead to return. To spare the cluster an election,
+// call Transfer first.
+func (r *Replica) Close() error { return r.close() }
 
-// Status describes this member.
-func (r *Replica) Status() Status {
-	leader, _ := r.Leader()
-	role := map[raft.RaftState]string{raft.Leader: "leader", raft.Follower: "follower", raft.Candidate: "candidate"}[r.raft.State()]
-	return Status{Member: Member{Name: r.cfg.Name}, Role: role, Leader: leader.Name, Term: r.raft.CurrentTerm(),
-		LastIndex: r.raft.LastIndex(), Applied: r.raft.AppliedIndex(), CaughtUp: true}
-}
-
-// Close stops the member, and waits for Lead to return.
-func (r *Replica) Close() error {
+func (r *Replica) shutDown() error {
 	r.stop()
-	err := r.raft.Shutdown().Error()
-	r.done.Wait()
-	return errors.Join(err, r.store.Close())
-}
-
-type streams struct {
-	net.Listener
-	cfg Config
-}
-
-func (s streams) Dial(address raft.ServerAddress, timeout time.Duration) (net.Conn, error) {
-	ctx, cancel := context.WithTimeout(context.Background(), timeout)
-	defer cancel()
-	for _, m := range s.cfg.Members {
-		if m.Address == string(address) {
-			return s.cfg.Dial(ctx, m)
-		}
+	_ = r.cfg.Listener.Close() // its owner may have closed it already
+	r.tasks.Wait()
+	for range maxProposals { // a library that has shut down leaves its callers waiting for ever
+		r.proposals <- struct{}{}
 	}
-	return nil, errors.New("no member has that address")
+	err := r.raft.Shutdown().Error()
+	r.dialer.close()
+	return errors.Join(err, r.dir.close())
 }
 
-type machine struct{ StateMachine }
+// await makes a call whose future cannot be abandoned into one that can, and translates its errors.
+func (r *Replica) await(ctx context.Context, call func() raft.Future) error {
+	select {
+	case r.proposals <- struct{}{}:
+	case <-r.ctx.Done():
+		return ErrNotLeader
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	done := make(chan error, 1)
+	go func() {
+		done <- call().Error()
+		<-r.proposals
+	}()
+	select {
+	case <-ctx.Done():
+		return ctx.Err()
+	case err := <-done:
+		switch {
+		case errors.Is(err, raft.ErrNotLeader), errors.Is(err, raft.ErrLeadershipTransferInProgress):
+			return ErrNotLeader
+		case errors.Is(err, raft.ErrLeadershipLost), err != nil && r.ctx.Err() != nil:
+			return ErrLeadershipLost
+		}
+		return err
+	}
+}
 
-func (m machine) Apply(l *raft.Log) any               { return m.StateMachine.Apply(l.Index, l.Data) }
-func (m machine) Restore(r io.ReadCloser) error       { return m.StateMachine.Restore(r) }
-func (m machine) Snapshot() (raft.FSMSnapshot, error) { return capture(m.StateMachine.Snapshot()), nil }
-
-type capture func(io.Writer) error
-
-func (c capture) Persist(sink raft.SnapshotSink) error { return c(sink) }
-func (c capture) Release()                             {}
+// pause reports false if ctx ended first.
+func pause(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-time.After(d):
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}

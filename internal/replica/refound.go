@@ -1,0 +1,163 @@
+package replica
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"math"
+	"time"
+
+	"github.com/hashicorp/raft"
+)
+
+// ErrBadBackup means that a backup is damaged, or is none.
+var ErrBadBackup = errors.New("not a whole backup")
+
+// A backup is this, as a line of JSON, and then a snapshot of the state machine.
+type backupHeader struct {
+	owner
+	Taken  time.Time `json:"taken"`
+	Last   Position  `json:"last"`
+	SHA256 string    `json:"sha256"`
+}
+
+func digest(state []byte) string { return fmt.Sprintf("%x", sha256.Sum256(state)) }
+
+// Backup returns everything that was acknowledged before the call. Only the leader can, but it needs no disk.
+func (r *Replica) Backup(ctx context.Context) ([]byte, error) {
+	if err := r.Confirm(ctx); err != nil {
+		return nil, err
+	}
+	var state bytes.Buffer
+	if err := r.machine.capture()(&state); err != nil {
+		return nil, err
+	}
+	header, err := json.Marshal(backupHeader{owner{Format: format, Cluster: r.cfg.Cluster}, time.Now().UTC(), r.dir.last(), digest(state.Bytes())})
+	return append(append(header, '\n'), state.Bytes()...), err
+}
+
+func readBackup(backup []byte, cluster string) (Position, []byte, error) {
+	line, state, _ := bytes.Cut(backup, []byte("\n"))
+	var header backupHeader
+	if json.Unmarshal(line, &header) != nil || header.SHA256 == "" {
+		return Position{}, nil, fmt.Errorf("%w: its first line is not a backup's", ErrBadBackup)
+	}
+	if err := (owner{Format: format, Cluster: cluster}).accept(header.owner, "the backup"); err != nil {
+		return Position{}, nil, err
+	}
+	if header.SHA256 != digest(state) {
+		return Position{}, nil, fmt.Errorf("%w: its checksum is wrong; use another copy", ErrBadBackup)
+	}
+	return header.Last, state, nil
+}
+
+// An era is the second, counted from firstEra, in which a cluster was refounded. What was lost cannot be asked how
+// far it had come, so the clock is the bound: no cluster goes through 2^20 entries or 2^4 terms in a second.
+const (
+	eraIndexBits = 20
+	eraTermBits  = 4
+)
+
+var firstEra = time.Date(2000, 1, 1, 0, 0, 0, 0, time.UTC)
+
+// Refound makes a stopped member the only one of its cluster, with the state in backup, or with a nil backup the
+// state in its own directory. Whatever only the others knew is lost. The new log counts as newer than any of
+// theirs, so they can be added again as they are.
+//
+// Before the state is saved, renew may change sm. Its era is higher than any before, and rises by one each second.
+func Refound(ctx context.Context, cfg Config, sm StateMachine, backup []byte, renew func(era uint64) error) (err error) {
+	if err := cfg.complete(); err != nil {
+		return err
+	}
+	dir, err := openDirectory(cfg)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, dir.close()) }()
+	if err := othersStopped(ctx, cfg); err != nil {
+		return err
+	}
+	last, err := load(cfg, dir, sm, backup)
+	if err != nil {
+		return err
+	}
+	era := uint64(max(time.Since(firstEra), 0) / time.Second)
+	if previous := max(last.Index, dir.last().Index) >> eraIndexBits; era <= previous {
+		return fmt.Errorf("%w: the cluster was refounded at %v, which is not in this machine's past; wait, or set its clock",
+			ErrRefused, firstEra.Add(time.Duration(previous)*time.Second))
+	}
+	if err := renew(era); err != nil {
+		return err
+	}
+	term, _ := dir.log.GetUint64(termKey)
+	self, _ := find(cfg.Members, cfg.Name)
+	return dir.replace(ctx, Position{max(era<<eraTermBits, last.Term+1, term+1), era << eraIndexBits}, self, sm)
+}
+
+// othersStopped checks that no part of the old cluster goes on beside the new one, as far as can be seen.
+func othersStopped(ctx context.Context, cfg Config) error {
+	d := newDialer(cfg)
+	defer d.close()
+	for _, s := range d.inquire(ctx, cfg.Members, cfg.Name) {
+		if s.Role != Unreachable {
+			return fmt.Errorf("%w: %s is running, and its log ends at entry %d of term %d; stop every member first", ErrRefused, s.Name, s.Last.Index, s.Last.Term)
+		}
+	}
+	return nil
+}
+
+// load fills sm, and returns the place in the log that it stands for.
+func load(cfg Config, dir *directory, sm StateMachine, backup []byte) (Position, error) {
+	if backup != nil {
+		last, state, err := readBackup(backup, cfg.Cluster)
+		if err != nil {
+			return last, err
+		}
+		return last, sm.Restore(bytes.NewReader(state))
+	}
+	last := dir.last()
+	if last == (Position{}) {
+		return last, fmt.Errorf("%w: %s is empty; use another member, or restore a backup", ErrRefused, cfg.Dir)
+	}
+	var applied uint64
+	if newestFirst, err := dir.snapshots.List(); err != nil {
+		return last, err
+	} else if len(newestFirst) > 0 {
+		meta, state, err := dir.snapshots.Open(newestFirst[0].ID)
+		if err != nil {
+			return last, err
+		}
+		if err := errors.Join(sm.Restore(state), state.Close()); err != nil {
+			return last, err
+		}
+		applied = meta.Index
+	}
+	// Entries not known to be committed are applied too: any of them may have been acknowledged.
+	for entry := new(raft.Log); dir.log.GetLog(applied+1, entry) == nil; applied++ {
+		if entry.Type == raft.LogCommand {
+			sm.Apply(entry.Index, entry.Data)
+		}
+	}
+	return last, nil
+}
+
+// replace leaves the directory with one snapshot and no log. The snapshot's rename is the moment of change.
+func (d *directory) replace(ctx context.Context, at Position, only Member, sm StateMachine) error {
+	if err := errors.Join(d.log.SetUint64(termKey, at.Term), d.log.Sync(ctx)); err != nil {
+		return err
+	}
+	sink, err := d.snapshots.Create(raft.SnapshotVersionMax, at.Index, at.Term, configuration([]Member{only}), at.Index, new(transport))
+	if err != nil {
+		return err
+	}
+	if err := sm.Snapshot()(sink); err != nil {
+		return errors.Join(err, sink.Cancel())
+	}
+	if err := sink.Close(); err != nil {
+		return err
+	}
+	return errors.Join(d.log.DeleteRange(0, math.MaxUint64), d.log.Sync(ctx))
+}

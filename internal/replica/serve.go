@@ -1,0 +1,137 @@
+package replica
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"time"
+
+	"github.com/hashicorp/raft"
+)
+
+const (
+	helloTimeout = 2 * time.Second
+	diskTimeout  = 4 * time.Second // no caller waits longer for a write
+)
+
+func (r *Replica) accept() {
+	for {
+		conn, err := r.cfg.Listener.Accept()
+		if err == nil {
+			r.tasks.Go(func() { r.serve(conn) })
+		} else if errors.Is(err, net.ErrClosed) || !pause(r.ctx, retryPeriod) {
+			return
+		}
+	}
+}
+
+// serve answers one member's requests until it hangs up.
+func (r *Replica) serve(conn net.Conn) {
+	defer conn.Close()
+	defer context.AfterFunc(r.ctx, func() { _ = conn.Close() })()
+	l := newLink(conn)
+	var h hello
+	_ = conn.SetDeadline(time.Now().Add(helloTimeout))
+	if err := l.Decode(&h); err != nil {
+		if !errors.Is(err, io.EOF) && r.ctx.Err() == nil {
+			r.cfg.Logger.Warn("refused a connection meant for members", "from", conn.RemoteAddr(), "error", err)
+		}
+		return
+	}
+	_ = conn.SetDeadline(time.Time{})
+	unwelcome := r.welcome(h)
+	for {
+		var req request
+		if l.Decode(&req) != nil {
+			return
+		}
+		rep, err := new(reply), unwelcome
+		if err == nil {
+			err = r.answer(&req, rep)
+		}
+		if err != nil {
+			rep = &reply{Refusal: fmt.Sprintf("%s: %v", r.cfg.Name, err)}
+		}
+		if l.Encode(rep) != nil {
+			return
+		}
+	}
+}
+
+func (r *Replica) welcome(h hello) error {
+	switch {
+	case h.Protocol != protocol:
+		return fmt.Errorf("it speaks protocol %d, and %s speaks %d; run the same release on both", protocol, h.From, h.Protocol)
+	case h.Cluster != r.cfg.Cluster:
+		return fmt.Errorf("it belongs to cluster %q, not %q", r.cfg.Cluster, h.Cluster)
+	case h.To != r.cfg.Name:
+		return fmt.Errorf("it has the address that %s expects of %s", h.From, h.To)
+	}
+	return nil
+}
+
+// answer passes a request by the guard, and holds the reply until what it promises is on disk.
+func (r *Replica) answer(req *request, rep *reply) error {
+	switch {
+	case req.Append != nil:
+		a := req.Append
+		r.guard.calledBy(member(raft.ServerID(a.ID), raft.ServerAddress(a.Addr)))
+		// The library would take the leader's word for entries of its own that this request does not vouch for.
+		a.LeaderCommitIndex = min(a.LeaderCommitIndex, a.PrevLogEntry+uint64(len(a.Entries)))
+		if len(a.Entries) == 0 {
+			return deliver(r, r.guard.mayFollow(), raft.RPC{Command: a}, &rep.Append)
+		}
+		return promise(r, r.guard.mayFollow(), raft.RPC{Command: a}, &rep.Append)
+	case req.Install != nil:
+		return promise(r, r.guard.mayFollow(), raft.RPC{Command: req.Install, Reader: bytes.NewReader(req.Snapshot)}, &rep.Install)
+	case req.PreVote != nil:
+		candidate := Position{req.PreVote.LastLogTerm, req.PreVote.LastLogIndex}
+		return deliver(r, r.guard.mayBack(candidate), raft.RPC{Command: req.PreVote}, &rep.PreVote)
+	case req.Vote != nil:
+		candidate := Position{req.Vote.LastLogTerm, req.Vote.LastLogIndex}
+		return promise(r, r.guard.mayBack(candidate), raft.RPC{Command: req.Vote}, &rep.Vote)
+	case req.TimeoutNow != nil:
+		return deliver(r, r.mayLead(), raft.RPC{Command: req.TimeoutNow}, new(raft.TimeoutNowResponse))
+	}
+	rep.Status = r.Status()
+	return nil
+}
+
+// promise is deliver for a request whose answer must survive a crash.
+func promise[Response any](r *Replica, objection error, rpc raft.RPC, out *Response) error {
+	if objection == nil {
+		objection = r.diskTrouble()
+	}
+	if err := deliver(r, objection, rpc, out); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(r.ctx, diskTimeout)
+	defer cancel()
+	return r.dir.log.Sync(ctx)
+}
+
+// deliver hands a request to the library, unless there is an objection.
+func deliver[Response any](r *Replica, objection error, rpc raft.RPC, out *Response) error {
+	if objection != nil {
+		return objection
+	}
+	responses := make(chan raft.RPCResponse, 1)
+	rpc.RespChan = responses
+	select {
+	case r.inbox <- rpc:
+	case <-r.ctx.Done():
+		return raft.ErrRaftShutdown
+	}
+	select {
+	case got := <-responses:
+		if response, ok := got.Response.(*Response); ok {
+			*out = *response
+		}
+		return got.Error
+	case <-r.ctx.Done():
+		return raft.ErrRaftShutdown
+	}
+}
