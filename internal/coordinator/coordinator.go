@@ -36,9 +36,9 @@ type Options struct {
 	Timed func(Operation, time.Duration)
 
 	// The rest let tests inject faults.
-	Dial       func(ctx context.Context, network, address string) (net.Conn, error) // makes every outgoing connection
-	PlannerLag func() time.Duration                                                 // holds leases back for this long
-	DiskFaults string                                                               // see replica.Config
+	Dial        func(ctx context.Context, network, address string) (net.Conn, error) // makes every outgoing connection
+	PlannerLag  func() time.Duration                                                 // holds leases back for this long
+	BeforeWrite func() error                                                         // see replica.Config
 }
 
 // A Coordinator is one running member.
@@ -100,7 +100,7 @@ func Start(node *config.Node[config.Coordinator], options Options) (*Coordinator
 	c.replica, err = replica.Open(replica.Config{
 		Cluster: node.Name, Name: node.Self.Name, Dir: node.Paths.Data, Members: members,
 		Listener: forRaft, Dial: c.dialRaft, Lead: c.lead,
-		Logger: c.log, TrustDisk: options.TrustDisk, DiskFaults: options.DiskFaults,
+		Logger: c.log, TrustDisk: options.TrustDisk, BeforeWrite: options.BeforeWrite,
 	}, c.machine)
 	if err != nil {
 		c.stop(err)

@@ -92,6 +92,7 @@ type Replica struct {
 	dialer    *dialer
 	guard     guard
 	tally     tally
+	ballot    ballot
 	proposals chan struct{} // holds a token for each call into the library that has not been answered
 
 	ctx   context.Context // ends with Close

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -89,9 +90,11 @@ func (r *Replica) answer(req *request, rep *reply) error {
 		return promise(r, r.guard.mayFollow(), raft.RPC{Command: req.Install, Reader: bytes.NewReader(req.Snapshot)}, &rep.Install)
 	case req.PreVote != nil:
 		candidate := Position{req.PreVote.LastLogTerm, req.PreVote.LastLogIndex}
-		return deliver(r, r.guard.mayBack(candidate), raft.RPC{Command: req.PreVote}, &rep.PreVote)
+		return deliver(r, cmp.Or(r.guard.mayBack(candidate), r.ballot.settled()), raft.RPC{Command: req.PreVote}, &rep.PreVote)
 	case req.Vote != nil:
 		candidate := Position{req.Vote.LastLogTerm, req.Vote.LastLogIndex}
+		r.ballot.begin()
+		defer func() { r.ballot.end(rep.Vote.Granted) }()
 		return promise(r, r.guard.mayBack(candidate), raft.RPC{Command: req.Vote}, &rep.Vote)
 	case req.TimeoutNow != nil:
 		return deliver(r, r.mayLead(), raft.RPC{Command: req.TimeoutNow}, new(raft.TimeoutNowResponse))

@@ -1,10 +1,10 @@
 package replica
 
 import (
+	"cmp"
 	"errors"
 	"io"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/hashicorp/raft"
@@ -16,15 +16,7 @@ const (
 )
 
 // transport carries the library's requests to other members.
-type transport struct {
-	r *Replica
-
-	campaign struct {
-		sync.Mutex
-		term  uint64
-		began time.Time
-	}
-}
+type transport struct{ r *Replica }
 
 func member(id raft.ServerID, address raft.ServerAddress) Member {
 	return Member{string(id), string(address)}
@@ -142,7 +134,7 @@ func (t *transport) insist(to Member, term uint64, req request, size int) (*repl
 func (t *transport) RequestPreVote(id raft.ServerID, address raft.ServerAddress, req *raft.RequestPreVoteRequest, out *raft.RequestPreVoteResponse) error {
 	<-t.r.opened
 	for began := time.Now(); ; {
-		err := t.r.mayLead()
+		err := cmp.Or(t.r.mayLead(), t.r.ballot.settled())
 		if err == nil {
 			var rep *reply
 			if rep, err = t.r.dialer.call(t.r.ctx, member(id, address), request{PreVote: req}, callTimeout); err == nil {
@@ -160,14 +152,17 @@ func (t *transport) RequestVote(id raft.ServerID, address raft.ServerAddress, re
 	if err := t.r.mayLead(); err != nil {
 		return err
 	}
-	if err := t.r.dir.log.Sync(t.r.ctx); err != nil {
+	t.r.ballot.begin()
+	err := t.r.dir.log.Sync(t.r.ctx)
+	t.r.ballot.end(true)
+	if err != nil {
 		return err
 	}
 	window := voteWindow
 	if len(t.r.Members()) <= 3 { // the guard hears from all of these, so very slow disks can be given more time
 		window = diskTimeout
 	}
-	deadline := t.campaignBegan(req.Term).Add(window)
+	deadline := t.r.ballot.campaignBegan(req.Term).Add(window)
 	rep, err := t.r.dialer.call(t.r.ctx, member(id, address), request{Vote: req}, time.Until(deadline))
 	if err != nil {
 		return err
@@ -181,20 +176,6 @@ func (t *transport) RequestVote(id raft.ServerID, address raft.ServerAddress, re
 	}
 	*out = rep.Vote
 	return nil
-}
-
-// campaignBegan returns when the first vote of term was asked for, or the distant past if a later term has begun.
-func (t *transport) campaignBegan(term uint64) time.Time {
-	c := &t.campaign
-	c.Lock()
-	defer c.Unlock()
-	if term < c.term {
-		return time.Time{}
-	}
-	if term > c.term {
-		c.term, c.began = term, time.Now()
-	}
-	return c.began
 }
 
 func (t *transport) TimeoutNow(id raft.ServerID, address raft.ServerAddress, req *raft.TimeoutNowRequest, _ *raft.TimeoutNowResponse) error {
