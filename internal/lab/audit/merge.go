@@ -198,6 +198,21 @@ func (m *merge) join(s *story) {
 		}
 	}
 	s.flows = slices.Clone(joined)
+	for i := range s.flows {
+		if f := &s.flows[i]; m.run.Listening && f.out != nil && m.digests[f.dst] != nil {
+			f.in = listener(f)
+		}
+	}
+}
+
+// listener is a flow's receiver, as one that was waiting for it from the start.
+func listener(f *flow) *receiving {
+	if f.in == nil {
+		return &receiving{life: life{opened: f.out.opened, ended: f.out.ended}, reading: spans{{f.out.opened, f.out.ended}}}
+	}
+	in := *f.in
+	in.reading = union(append([]span{{f.out.opened, in.opened}}, in.reading...))
+	return &in
 }
 
 // horizon is the time up to which the applications' events about a flow are all there.

@@ -283,6 +283,11 @@ func TestProgress(t *testing.T) {
 		plant{"sent and never delivered", "for 9.000 s", func(s *scene) {
 			s.job("ads").send(sec, 0, 1, 100).atSender(sec+ms, trace.Sent, 0, 100)
 		}},
+		plant{"a flow that never reaches its listener", "for 9.000 s", func(s *scene) {
+			s.run.Listening = true
+			s.job("ads").send(sec, 0, 1, 100)
+			s.events = slices.DeleteFunc(s.events, func(e hostEvent) bool { return e.Kind == record.Reading })
+		}},
 		plant{"flows that take turns to wait", words, func(s *scene) {
 			j := s.job("ads")
 			j.send(0, 0, 1, 100).end(700*ms, false, false)

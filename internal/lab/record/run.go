@@ -48,6 +48,10 @@ type Run struct {
 	// for good. 0 stands for two minutes.
 	Patience time.Duration `json:"patience_ns"`
 
+	// Listening says that receivers accept whatever flows arrive, so each is reading from when its flow is opened, even
+	// though it can record that only once the flow has reached it.
+	Listening bool `json:"listening,omitempty"`
+
 	Start coflow.Time `json:"start_ns"` // the workload's time 0
 	End   coflow.Time `json:"end_ns"`
 }

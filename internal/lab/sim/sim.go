@@ -163,7 +163,7 @@ func (w *world) describe() record.Run {
 	run := record.Run{
 		Kind: record.Simulated, Workload: w.Name, Policy: w.settings.Policy.String(), Seed: w.Seed,
 		Hosts: w.Workload.Hosts, Scale: w.Workload.Scale, Capacity: w.Workload.Link,
-		Slice: w.settings.Slice, Lease: w.settings.Lease, Weights: map[string]float64{}, RoundTrip: w.RoundTrip, Start: warmUp,
+		Slice: w.settings.Slice, Lease: w.settings.Lease, Weights: map[string]float64{}, RoundTrip: w.RoundTrip, Listening: true, Start: warmUp,
 	}
 	if w.Chaos {
 		run.RoundTrip *= 5
