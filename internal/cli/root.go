@@ -13,6 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/shufflefair/shufflefair/internal/lab/cluster"
+	"github.com/shufflefair/shufflefair/internal/lab/controlbench"
 )
 
 // The exit codes.
@@ -63,6 +64,7 @@ func badInputf(format string, args ...any) error { return usageError{fmt.Errorf(
 // Main runs the process's command line and returns its exit code. A first interrupt cancels the command's context; a second kills.
 func Main() int {
 	cluster.RunChild()
+	controlbench.RunChild()
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
 	context.AfterFunc(ctx, stop)

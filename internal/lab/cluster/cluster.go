@@ -42,6 +42,8 @@ type Options struct {
 	WarmLinks       int                   // as in agent.Options
 	Record          string                // a directory in which agents record what their gates did
 
+	// NoAgents leaves it to the caller to play the hosts, with the credentials in the Layout.
+	NoAgents bool
 	// Faulty makes nodes dial through a wrapper that can be cut. Faults other than those of the network do not need it.
 	Faulty bool
 }
@@ -162,6 +164,12 @@ func (c *Cluster) launch(ctx context.Context) (err error) {
 	for _, m := range c.Config.Coordinators {
 		c.members = append(c.members, c.newProcess(true, c.Layout.Coordinator(m.Name)))
 	}
+	if err := startAll(ctx, c.members); err != nil {
+		return err
+	}
+	if _, err := c.Leader(ctx); err != nil || c.options.NoAgents {
+		return err
+	}
 	for hosts := range slices.Chunk(c.Config.Hosts, c.options.HostsPerProcess) {
 		var dirs []string
 		for _, h := range hosts {
@@ -172,12 +180,6 @@ func (c *Cluster) launch(ctx context.Context) (err error) {
 			p.argv = c.options.Network.Wrap(int(hosts[0].Number), p.argv...)
 		}
 		c.agents = append(c.agents, p)
-	}
-	if err := startAll(ctx, c.members); err != nil {
-		return err
-	}
-	if _, err := c.Leader(ctx); err != nil {
-		return err
 	}
 	if err := startAll(ctx, c.agents); err != nil {
 		return err

@@ -1,0 +1,233 @@
+package controlbench
+
+import (
+	"container/heap"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/shufflefair/shufflefair/internal/clock"
+	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/uplink"
+	"github.com/shufflefair/shufflefair/internal/wire"
+)
+
+const (
+	heartbeat = 200 * time.Millisecond
+	reportGap = 10 * time.Millisecond
+	capacity  = 25_000 * coflow.Mbps
+)
+
+// An event is a change on one port: some flows open, or one finishes, or else the coflow crosses a threshold.
+type event struct {
+	at       coflow.Time
+	use      *use
+	side     coflow.Side
+	opened   uint32
+	finishes bool
+	flow     coflow.FlowID
+	receiver coflow.Host
+}
+
+type agenda []event
+
+func (a agenda) Len() int           { return len(a) }
+func (a agenda) Less(i, j int) bool { return a[i].at < a[j].at }
+func (a agenda) Swap(i, j int)      { a[i], a[j] = a[j], a[i] }
+func (a *agenda) Push(e any)        { *a = append(*a, e.(event)) }
+func (a *agenda) Pop() any          { *a = (*a)[:len(*a)-1]; return nil }
+
+// A use is a coflow on a synthetic host.
+type use struct {
+	id         coflow.ID
+	ports      [2]port
+	script     []event // until the agent takes it
+	acks       []wire.Acked
+	listed     bool
+	changed    bool
+	reportedAt coflow.Time
+}
+
+// A port carries its part of a coflow at an even rate.
+type port struct {
+	total, largest coflow.Bytes
+	from, until    coflow.Time
+	open, finished uint32
+
+	waveAt coflow.Time // of the last opening in the script, which is at index wave
+	wave   int
+}
+
+func (p *port) at(now coflow.Time) wire.PortUse {
+	done := min(max(float64(now-p.from)/float64(p.until-p.from+1), 0), 1)
+	return wire.PortUse{
+		Bytes: coflow.Bytes(done * float64(p.total)), Largest: coflow.Bytes(done * float64(p.largest)),
+		Open: p.open, Backlogged: p.open, Finished: p.finished,
+	}
+}
+
+// A change waits for a lease that answers the report that carried it.
+type change struct{ at, reportedAt coflow.Time }
+
+// An agent moves no data, but reports and takes leases by the rules of the real one, over the real link.
+type agent struct {
+	cell *cell
+	link *uplink.Client
+	next atomic.Int64 // when step has something to do
+
+	mu         sync.Mutex
+	report     wire.Report // the next one
+	agenda     agenda
+	uses       []*use
+	changes    []change
+	nextReport coflow.Time
+	fullAt     coflow.Time
+	sharedAt   coflow.Time
+	gap        time.Duration // the leader's wish
+	leaseEnds  coflow.Time   // 0 before the first lease
+}
+
+func (a *agent) expect(u *use) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	for _, e := range u.script {
+		heap.Push(&a.agenda, e)
+	}
+	u.script = nil
+	a.reportBy(coflow.Never)
+}
+
+func (a *agent) reportBy(at coflow.Time) {
+	a.nextReport = min(a.nextReport, at)
+	next := a.nextReport
+	if len(a.agenda) > 0 {
+		next = min(next, a.agenda[0].at)
+	}
+	a.next.Store(int64(next))
+}
+
+func (a *agent) step(now coflow.Time) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	for len(a.agenda) > 0 && a.agenda[0].at <= now {
+		a.apply(a.agenda[0])
+		heap.Pop(&a.agenda)
+	}
+	if now >= a.nextReport {
+		a.send(now)
+	}
+	a.reportBy(coflow.Never)
+}
+
+func (a *agent) apply(e event) {
+	u, p := e.use, &e.use.ports[e.side]
+	if !u.listed {
+		u.listed, a.uses = true, append(a.uses, u)
+	}
+	u.changed, p.open = true, p.open+e.opened
+	a.changes = append(a.changes, change{e.at, coflow.Never})
+	gap := max(reportGap, a.gap)
+	due := max(e.at+gap/4, a.report.SentAt+gap)
+	if e.finishes {
+		p.open, p.finished = p.open-1, p.finished+1
+		ack := wire.Acked{Coflow: u.id, Flow: e.flow, Receiver: e.receiver}
+		u.acks, a.report.Acks = append(u.acks, ack), append(a.report.Acks, ack)
+		if p.open == 0 && e.side == coflow.Ingress { // this may be what completes the coflow
+			due = a.report.SentAt + a.gap/4
+		}
+	}
+	if a.cell.ReportEvery == 0 {
+		a.reportBy(due)
+	}
+}
+
+func (a *agent) send(now coflow.Time) {
+	r := &a.report
+	if r.Full {
+		r.Acks, a.fullAt = r.Acks[:0], now
+	}
+	for _, u := range a.uses {
+		// Every open coflow makes some progress between one heartbeat and the next.
+		if r.Full || u.changed || now-u.reportedAt >= heartbeat/2 && u.ports[0].open+u.ports[1].open > 0 {
+			r.Uses = append(r.Uses, wire.Use{Coflow: u.id, Ports: [2]wire.PortUse{u.ports[0].at(now), u.ports[1].at(now)}})
+			u.changed, u.reportedAt = false, now
+		}
+		if r.Full {
+			r.Acks = append(r.Acks, u.acks...)
+		}
+	}
+	moved := capacity.Over(now - a.cell.born)
+	if now-a.sharedAt >= time.Second {
+		for t := range a.cell.traffic.tenants {
+			r.Shares = append(r.Shares, wire.Share{Tenant: coflow.Tenant(t), Entitled: moved / 400, Received: moved / 40})
+		}
+		a.sharedAt = now
+	}
+	for i := len(a.changes) - 1; i >= 0 && a.changes[i].reportedAt == coflow.Never; i-- {
+		a.changes[i].reportedAt = now
+	}
+	if every := a.cell.ReportEvery; every == 0 {
+		a.nextReport = now + heartbeat/2 + rand.N(heartbeat/2)
+	} else {
+		a.nextReport = now + every - (now-a.nextReport)%every // a late report does not put off the next
+	}
+	r.Seq, r.SentAt, r.Floor = r.Seq+1, now, now >= a.leaseEnds
+	r.Ports = [2]wire.PortTotals{{Granted: moved, Moved: moved}, {Granted: moved, Moved: moved}}
+	a.link.Report(r)
+	r.Full, r.Uses, r.Acks, r.Shares = false, r.Uses[:0], r.Acks[:0], r.Shares[:0]
+}
+
+func (a *agent) leaderChanged() {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.resync(clock.Now())
+}
+
+func (a *agent) resync(now coflow.Time) {
+	a.report.Full = true
+	a.reportBy(now)
+}
+
+func (a *agent) takeLease(l *wire.Lease) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	now, last := clock.Now(), a.report.Lease
+	if l.Fence.Compare(last) <= 0 {
+		return
+	}
+	if missed := l.Fence.Seq > 1 && (l.Fence.Term != last.Term || l.Fence.Seq != last.Seq+1); missed || l.Resync && l.Answers >= a.fullAt {
+		a.resync(now)
+	}
+	if a.leaseEnds == 0 {
+		a.cell.leased.Add(1)
+	} else {
+		a.cell.renewed(now, a.leaseEnds, l.Fence.Term != last.Term)
+	}
+	a.report.Lease, a.gap, a.leaseEnds = l.Fence, l.ReportGap, l.Answers+l.Settings.Lease
+	if !l.Resync {
+		a.answer(now, l.Answers)
+	}
+	for _, ended := range l.Ended {
+		a.uses = slices.DeleteFunc(a.uses, func(u *use) bool { return u.id == ended.Coflow })
+	}
+}
+
+func (a *agent) answer(now, reportedBy coflow.Time) {
+	n := 0
+	for ; n < len(a.changes) && a.changes[n].reportedAt <= reportedBy; n++ {
+		if at := a.changes[n].at; a.cell.measuring(at) {
+			a.cell.result.Staleness.add(now - at)
+		}
+	}
+	a.changes = slices.Delete(a.changes, 0, n)
+}
+
+// finish counts what is still unanswered as answered now, which is the least that it would have waited.
+func (a *agent) finish(now coflow.Time) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.answer(now, coflow.Never)
+	a.cell.renewed(now, a.leaseEnds, false)
+}

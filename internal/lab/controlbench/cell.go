@@ -1,0 +1,327 @@
+package controlbench
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/shufflefair/shufflefair/client"
+	"github.com/shufflefair/shufflefair/internal/clock"
+	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/config"
+	"github.com/shufflefair/shufflefair/internal/lab/cluster"
+	"github.com/shufflefair/shufflefair/internal/lab/workload"
+	"github.com/shufflefair/shufflefair/internal/policy"
+	"github.com/shufflefair/shufflefair/internal/trust"
+	"github.com/shufflefair/shufflefair/internal/uplink"
+	"github.com/shufflefair/shufflefair/internal/wire"
+)
+
+const (
+	cellArgument = "control-bench-cell"
+	// agentsPerDriver share a goroutine that looks at each of them about once a millisecond.
+	agentsPerDriver = 500
+	// finishWithin is how long after the load's end a coflow whose flows have all finished may still complete.
+	finishWithin = 10 * time.Second
+)
+
+// cellOrders tell a cell what to play. The counts in Options are its own part.
+type cellOrders struct {
+	Options
+	First  coflow.Host
+	Layout config.Layout
+	Tokens map[string]string
+}
+
+// A cellResult covers the measured window, except where it says otherwise.
+type cellResult struct {
+	Staleness, Register, Complete histogram
+	Calls, Flows                  int64
+	Active                        time.Duration // the lives of all coflows together
+	LastRegistered                coflow.Time
+
+	// Of the whole run.
+	Unfinished, Expired int64
+	LeastMargin         time.Duration // that a lease had left when the next came
+	LastNewTerm         coflow.Time   // when the last agent got its first lease from a new leader
+	Failure             string        // the first
+}
+
+// A cell is a process with some agents and the jobs that run among them. Its coflows do not leave it, which costs
+// nothing in width, and spares the cells from telling each other of every coflow.
+type cell struct {
+	cellOrders
+	born    coflow.Time
+	origin  atomic.Int64 // of the measured window
+	traffic *traffic
+	rules   *policy.Rules
+	agents  []*agent
+	leased  atomic.Int64
+	clients []*client.Client // by tenant
+	names   atomic.Int64
+
+	mu     sync.Mutex // for the fields of result that are not histograms
+	result cellResult
+}
+
+// RunChild turns the process into a cell, if Run started it as one. Call it first thing in main or TestMain.
+func RunChild() {
+	if len(os.Args) != 2 || os.Args[1] != cellArgument {
+		return
+	}
+	if err := serveCell(json.NewDecoder(os.Stdin), json.NewEncoder(os.Stdout)); err != nil {
+		fmt.Fprintln(os.Stderr, "synthetic agents:", err)
+		os.Exit(1)
+	}
+	os.Exit(0)
+}
+
+// serveCell reads its orders, says when it is ready, reads when to start, and writes its result.
+func serveCell(in *json.Decoder, out *json.Encoder) error {
+	c := &cell{born: clock.Now(), rules: policy.New(coflow.DefaultSettings())}
+	c.origin.Store(int64(coflow.Never))
+	if err := in.Decode(&c.cellOrders); err != nil {
+		return err
+	}
+	origin := make(chan coflow.Time, 1)
+	go func() {
+		for at := coflow.Time(0); in.Decode(&at) == nil; {
+			origin <- at
+		}
+		os.Exit(1) // the parent has gone
+	}()
+	ctx := context.Background()
+	if err := c.prepare(ctx); err != nil {
+		return err
+	}
+	if err := out.Encode("ready"); err != nil {
+		return err
+	}
+	return out.Encode(c.play(ctx, <-origin))
+}
+
+func (c *cell) prepare(ctx context.Context) (err error) {
+	if c.traffic, err = newTraffic(c.Agents, c.Coflows, c.Wide, c.length(), c.Seed); err != nil {
+		return err
+	}
+	file, err := config.Load(c.Layout.File())
+	if err != nil {
+		return err
+	}
+	ca, err := os.ReadFile(c.Layout.CA())
+	if err != nil {
+		return err
+	}
+	shared, err := client.New(client.Config{Coordinators: file.APIAddresses(), CA: ca})
+	if err != nil {
+		return err
+	}
+	for _, t := range c.traffic.tenants {
+		c.clients = append(c.clients, shared.As(c.Tokens[t.Name]))
+	}
+	if err := c.startAgents(ctx, file); err != nil {
+		return err
+	}
+	for c.leased.Load() < int64(c.Agents) || !c.warm(len(file.Coordinators)) {
+		time.Sleep(10 * time.Millisecond)
+	}
+	var starts errgroup.Group
+	starts.SetLimit(8)
+	for _, s := range c.traffic.standing {
+		starts.Go(func() error {
+			id, _, err := c.start(ctx, s, clock.Now())
+			go c.clients[s.Tenant].Wait(ctx, id) // as its job would
+			return err
+		})
+	}
+	return starts.Wait()
+}
+
+func (c *cell) warm(members int) bool {
+	for _, a := range c.agents {
+		if a.link.Connected() < members {
+			return false
+		}
+	}
+	return true
+}
+
+// startAgents lets the first agent fetch the directory, and gives the others its copy as if they had saved one.
+func (c *cell) startAgents(ctx context.Context, file *config.Cluster) error {
+	var members []string
+	for _, m := range file.Coordinators {
+		members = append(members, m.Agents)
+	}
+	var directory wire.Directory
+	fetched := make(chan wire.Directory, 1)
+	for i, h := range file.Hosts[c.First:][:c.Agents] {
+		node, err := trust.LoadNode(c.Layout.Host(h.Name))
+		if err != nil {
+			return err
+		}
+		a := &agent{cell: c, report: wire.Report{Host: h.Number, Incarnation: rand.Uint64(), Capacity: capacity}}
+		a.sharedAt = clock.Now() - rand.N(time.Second)
+		a.link = uplink.NewClient(uplink.ClientConfig{
+			Members: members, TLS: node.CoordinatorTLS(""), Address: h.Address, Directory: directory,
+			OnLeader: a.leaderChanged, OnLease: a.takeLease,
+			OnDirectory: func(d wire.Directory) {
+				select {
+				case fetched <- d:
+				default:
+				}
+			},
+		})
+		c.agents = append(c.agents, a)
+		go a.link.Run(ctx)
+		if i == 0 {
+			directory = <-fetched
+		}
+	}
+	for from := 0; from < c.Agents; from += agentsPerDriver {
+		go drive(c.agents[from:min(from+agentsPerDriver, c.Agents)])
+	}
+	return nil
+}
+
+func drive(agents []*agent) {
+	for {
+		now := clock.Now()
+		for _, a := range agents {
+			if coflow.Time(a.next.Load()) <= now {
+				a.step(clock.Now())
+			}
+		}
+		time.Sleep(time.Millisecond - (clock.Now() - now))
+	}
+}
+
+func (c *cell) measuring(at coflow.Time) bool {
+	since := at - coflow.Time(c.origin.Load())
+	return since >= 0 && since < c.Duration
+}
+
+func (c *cell) note(change func(*cellResult)) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	change(&c.result)
+}
+
+// renewed notes the end of a lease's service.
+func (c *cell) renewed(now, leaseEnds coflow.Time, newTerm bool) {
+	c.note(func(r *cellResult) {
+		if r.LeastMargin == 0 || leaseEnds-now < r.LeastMargin {
+			r.LeastMargin = leaseEnds - now
+		}
+		if now >= leaseEnds {
+			r.Expired++
+		}
+		if newTerm {
+			r.LastNewTerm = now
+		}
+	})
+}
+
+func (c *cell) play(ctx context.Context, origin coflow.Time) *cellResult {
+	c.origin.Store(int64(origin))
+	end := origin + c.length()
+	patient, cancel := context.WithTimeout(ctx, end+finishWithin-clock.Now())
+	defer cancel()
+	var jobs sync.WaitGroup
+	run := func(at coflow.Time, job func() error) {
+		time.Sleep(at - clock.Now())
+		jobs.Go(func() {
+			if err := job(); err != nil {
+				c.note(func(r *cellResult) {
+					if r.Unfinished++; r.Failure == "" {
+						r.Failure = err.Error()
+					}
+				})
+			}
+		})
+	}
+	jobs.Go(func() {
+		for i := range int(float64(c.RegisterRate) * c.Duration.Seconds()) {
+			at := origin + time.Duration(i)*time.Second/time.Duration(c.RegisterRate)
+			run(at, func() error {
+				_, err := c.register(patient, &c.traffic.models[i%len(c.traffic.models)], at)
+				return err
+			})
+		}
+	})
+	for _, s := range c.traffic.arrivals {
+		run(origin+s.At, func() error { return c.runJob(patient, s, origin+s.At, end) })
+	}
+	jobs.Wait()
+	time.Sleep(end + settle - clock.Now())
+	for _, a := range c.agents {
+		a.finish(clock.Now())
+		a.mu.Lock() // for good, so that nothing touches the result again
+	}
+	c.result.Active += time.Duration(len(c.traffic.standing)) * c.Duration
+	return &c.result
+}
+
+func (c *cell) runJob(ctx context.Context, s shuffle, at, end coflow.Time) error {
+	id, started, err := c.start(ctx, s, at)
+	if err != nil {
+		return err
+	}
+	done := started + s.life
+	if c.measuring(at) {
+		c.note(func(r *cellResult) {
+			r.Calls, r.Flows = r.Calls+2, r.Flows+int64(len(s.Flows))
+			r.Active += min(done, coflow.Time(c.origin.Load())+c.Duration) - at
+		})
+	}
+	if done >= end {
+		go c.clients[s.Tenant].Wait(ctx, id)
+		return nil
+	}
+	if _, err := c.clients[s.Tenant].Wait(ctx, id); err != nil {
+		return fmt.Errorf("waiting for coflow %d: %w", id, err)
+	}
+	if now := clock.Now(); now < done {
+		return fmt.Errorf("coflow %d was complete %v before its last flow", id, done-now)
+	} else if c.measuring(done) {
+		c.result.Complete.add(now - done)
+	}
+	return nil
+}
+
+// start registers a shuffle, sets its flows going, and seals it.
+func (c *cell) start(ctx context.Context, s shuffle, at coflow.Time) (id coflow.ID, started coflow.Time, err error) {
+	if id, err = c.register(ctx, s.Coflow, at); err != nil {
+		return 0, 0, err
+	}
+	started = clock.Now()
+	for host, u := range s.script(id, c.First, started, started+c.length()+time.Minute, c.rules) {
+		c.agents[host].expect(u)
+	}
+	_, err = c.clients[s.Tenant].Seal(ctx, id, client.FirstFlows(len(s.Flows)))
+	return id, started, err
+}
+
+// register counts from when the job was due, so that a slow leader cannot hide by holding the load back.
+func (c *cell) register(ctx context.Context, model *workload.Coflow, due coflow.Time) (coflow.ID, error) {
+	r := client.Registration{Name: fmt.Sprintf("%d-%d", c.First, c.names.Add(1)), IdleTimeout: standingLife}
+	senders, receivers := model.FirstWave()
+	for _, h := range append(senders, receivers...) {
+		r.Hosts = append(r.Hosts, cluster.HostName(int(c.First+h)))
+	}
+	registered, err := c.clients[model.Tenant].Register(ctx, r)
+	if err != nil {
+		return 0, fmt.Errorf("registering: %w", err)
+	}
+	if now := clock.Now(); c.measuring(due) {
+		c.result.Register.add(now - due)
+		c.note(func(r *cellResult) { r.Calls, r.LastRegistered = r.Calls+1, now })
+	}
+	return registered.ID, nil
+}

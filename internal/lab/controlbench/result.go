@@ -1,0 +1,140 @@
+package controlbench
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"runtime"
+	"time"
+
+	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/lab/report"
+)
+
+// A Result holds means over the measured window, unless it says otherwise.
+type Result struct {
+	Kind          string  `json:"kind"`
+	Agents        int     `json:"agents"`
+	ActiveCoflows float64 `json:"active_coflows"`
+	FlowsPerS     float64 `json:"flows_per_s"`
+	Seconds       float64 `json:"seconds"`
+	MachineCores  int     `json:"machine_cores"`
+
+	MessagesPerS      float64 `json:"messages_per_s"` // into the leader: reports and clients' calls
+	LeasesPerS        float64 `json:"leases_per_s"`
+	RegistrationsPerS float64 `json:"registrations_per_s"`
+	ReportGapMS       float64 `json:"report_gap_ms"` // the longest that the leader was seen to ask for
+
+	LeaderCores     float64   `json:"leader_cores"`
+	LeaderPeakCores float64   `json:"leader_peak_cores"` // in the busiest second
+	FollowerCores   float64   `json:"follower_cores"`    // of one
+	LoadCores       float64   `json:"load_cores"`        // of the synthetic agents and jobs
+	LeaderRSSMB     float64   `json:"leader_rss_mb"`     // the most
+	RSSBySecond     []float64 `json:"leader_rss_mb_by_second"`
+
+	Plan      report.Summary `json:"plan_ms"`
+	Staleness report.Summary `json:"staleness_ms"` // from a change at an agent to the lease that answers its report
+	Register  report.Summary `json:"register_ms"`
+	Complete  report.Summary `json:"complete_ms"` // from a coflow's last flow until its job knows
+
+	Elections uint64 `json:"elections"`
+
+	// These cover the whole run, the failover included.
+	LeasesExpired int64   `json:"leases_expired"`
+	LeaseMarginMS float64 `json:"lease_margin_ms"`       // the least that a lease had left when the next came
+	FailoverMS    float64 `json:"failover_ms,omitempty"` // from the kill until every agent had a new leader's lease
+	Unfinished    int64   `json:"unfinished"`
+	FirstFailure  string  `json:"first_failure,omitempty"`
+}
+
+func newResult(o Options, origin coflow.Time, w *window, cells []cellResult) *Result {
+	sum := cellResult{LeastMargin: coflow.Never}
+	for i := range cells {
+		c := &cells[i]
+		sum.Staleness.merge(&c.Staleness)
+		sum.Register.merge(&c.Register)
+		sum.Complete.merge(&c.Complete)
+		sum.Calls, sum.Flows, sum.Active = sum.Calls+c.Calls, sum.Flows+c.Flows, sum.Active+c.Active
+		sum.Unfinished, sum.Expired, sum.Failure = sum.Unfinished+c.Unfinished, sum.Expired+c.Expired, cmp.Or(sum.Failure, c.Failure)
+		sum.LeastMargin, sum.LastNewTerm = min(sum.LeastMargin, c.LeastMargin), max(sum.LastNewTerm, c.LastNewTerm)
+		sum.LastRegistered = max(sum.LastRegistered, c.LastRegistered)
+	}
+	per := func(count float64, d time.Duration) float64 { return report.Round(count / d.Seconds()) }
+	r := &Result{
+		Kind: "emulated", Agents: o.Agents, Seconds: o.Duration.Seconds(), MachineCores: runtime.NumCPU(),
+		ActiveCoflows: per(sum.Active.Seconds(), o.Duration), FlowsPerS: per(float64(sum.Flows), o.Duration),
+		RegistrationsPerS: per(float64(sum.Register.count()), max(o.Duration, sum.LastRegistered-origin)),
+		Plan:              w.plans.summary(), Staleness: sum.Staleness.summary(),
+		Register: sum.Register.summary(), Complete: sum.Complete.summary(),
+		LeasesExpired: sum.Expired, LeaseMarginMS: report.MS(sum.LeastMargin), Unfinished: sum.Unfinished, FirstFailure: sum.Failure,
+	}
+	if o.Failover {
+		r.FailoverMS = report.MS(sum.LastNewTerm - w.killedAt)
+	}
+
+	// A second in which the leader changed has no meaningful differences.
+	var reports, leases, leader, followers, load float64
+	steady := time.Nanosecond
+	for i, now := range w.readings[1:] {
+		was, effort := w.readings[i], now.status.GetEffort()
+		r.LeaderRSSMB, r.RSSBySecond = max(r.LeaderRSSMB, report.Round(now.leaderMB)), append(r.RSSBySecond, float64(int(now.leaderMB)))
+		r.ReportGapMS = max(r.ReportGapMS, report.MS(effort.GetReportGap().AsDuration()))
+		if terms := now.status.GetTerm() - was.status.GetTerm(); terms > 0 {
+			r.Elections += terms
+			continue
+		}
+		steady += now.at - was.at
+		reports += float64(effort.GetReports() - was.status.GetEffort().GetReports())
+		leases += float64(effort.GetLeases() - was.status.GetEffort().GetLeases())
+		leader, followers, load = leader+now.leader-was.leader, followers+now.followers-was.followers, load+now.load-was.load
+		r.LeaderPeakCores = max(r.LeaderPeakCores, per(now.leader-was.leader, now.at-was.at))
+	}
+	r.MessagesPerS, r.LeasesPerS = report.Round(per(reports, steady)+per(float64(sum.Calls), o.Duration)), per(leases, steady)
+	r.LeaderCores, r.FollowerCores, r.LoadCores = per(leader, steady), per(followers/2, steady), per(load, steady)
+	return r
+}
+
+// Err is nil if every lease was renewed in time and every job got its answers.
+func (r *Result) Err() (err error) {
+	if r.LeasesExpired > 0 {
+		err = fmt.Errorf("%d leases expired", r.LeasesExpired)
+	}
+	if r.Unfinished > 0 {
+		err = errors.Join(err, fmt.Errorf("%d coflows did not finish; the first: %s", r.Unfinished, r.FirstFailure))
+	}
+	return err
+}
+
+// Print writes the result for people.
+func (r *Result) Print(w io.Writer) {
+	fmt.Fprintf(w, "%s: 3 real coordinators, %d synthetic agents, %.0f active coflows, %.0f flows/s, for %g s\n\n",
+		r.Kind, r.Agents, r.ActiveCoflows, r.FlowsPerS, r.Seconds)
+	t := report.NewTable(w)
+	fmt.Fprintf(t, "into the leader\t%.0f messages/s, of which %.0f registrations\n", r.MessagesPerS, r.RegistrationsPerS)
+	fmt.Fprintf(t, "leader\t%.2f cores (%.2f in its busiest second), %.0f MB\n", r.LeaderCores, r.LeaderPeakCores, r.LeaderRSSMB)
+	fmt.Fprintf(t, "each follower\t%.2f cores\n", r.FollowerCores)
+	fmt.Fprintf(t, "leases\t%.0f/s; %d expired; the closest had %s left\n", r.LeasesPerS, r.LeasesExpired, report.Duration(r.LeaseMarginMS))
+	fmt.Fprintf(t, "elections\t%d\n", r.Elections)
+	if r.ReportGapMS > 0 {
+		fmt.Fprintf(t, "overload\tthe leader asked for up to %s between reports\n", report.Duration(r.ReportGapMS))
+	}
+	if r.FailoverMS != 0 {
+		fmt.Fprintf(t, "failover\tevery agent had a new lease %s after the kill\n", report.Duration(r.FailoverMS))
+	}
+	fmt.Fprintln(t, "\nms\tmean\tp50\tp95\tp99")
+	for _, row := range []struct {
+		name string
+		report.Summary
+	}{{"plan", r.Plan}, {"staleness", r.Staleness}, {"register", r.Register}, {"complete", r.Complete}} {
+		if row.P99 > 0 {
+			fmt.Fprintf(t, "%s\t%s\t%s\t%s\t%s\n", row.name,
+				report.Figure(row.Mean), report.Figure(row.P50), report.Figure(row.P95), report.Figure(row.P99))
+		}
+	}
+	t.Flush()
+	if used := r.LeaderCores + 2*r.FollowerCores + r.LoadCores; used > 0.7*float64(r.MachineCores) {
+		fmt.Fprintf(w, "\nThe run kept %.1f of this machine's %d cores busy, %.1f of them with the load itself: the machine may be the limit.\n",
+			used, r.MachineCores, r.LoadCores)
+	}
+}

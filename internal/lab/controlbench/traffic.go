@@ -1,0 +1,162 @@
+package controlbench
+
+import (
+	"math"
+	"math/rand/v2"
+	"time"
+
+	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/lab/workload"
+	"github.com/shufflefair/shufflefair/internal/policy"
+)
+
+const (
+	// stretch is how many times its ideal time a coflow takes. Under the real scheduler, peak's mean is a little less.
+	stretch = 2
+	// standingLife is the time over which the flows of a standing coflow finish, and for which it has already run.
+	standingLife = 10 * time.Minute
+)
+
+// A shuffle is a coflow whose life is settled in advance, since no bytes move here.
+type shuffle struct {
+	*workload.Coflow
+	ends     []time.Duration // of each flow, from the coflow's start
+	life     time.Duration   // the last of those
+	standing bool            // it is registered before the measurement, and outlasts it
+}
+
+// traffic is what one cell plays.
+type traffic struct {
+	tenants  []workload.Tenant
+	standing []shuffle
+	arrivals []shuffle // in order
+	models   []workload.Coflow // for registrations that open no flow
+}
+
+// newTraffic makes peak's arrivals, and enough standing coflows of the shapes that crowd peak's burst to bring the mean
+// number of active ones to the wanted count.
+func newTraffic(hosts, coflows, wide int, length time.Duration, seed uint64) (*traffic, error) {
+	w, err := workload.Generate("peak", workload.Shape{Hosts: hosts, Length: length, Seed: seed})
+	if err != nil {
+		return nil, err
+	}
+	t, rng := &traffic{tenants: w.Tenants, models: w.Coflows}, rand.New(rand.NewPCG(seed, 0))
+	var medium []*workload.Coflow
+	var all []shuffle
+	for i := range w.Coflows {
+		c := &w.Coflows[i]
+		all = append(all, arriving(c, w.Link))
+		if size := c.Bytes(); size > coflow.GB && size <= 100*coflow.GB {
+			medium = append(medium, c)
+		}
+	}
+	keep := float64(coflows) / meanActive(all, length)
+	for _, s := range all {
+		if rng.Float64() < keep {
+			t.arrivals = append(t.arrivals, s)
+		}
+	}
+	for range coflows - int(meanActive(t.arrivals, length)) {
+		t.standing = append(t.standing, standing(medium[rng.IntN(len(medium))], rng.Perm(hosts), rng))
+	}
+	for range wide {
+		t.standing = append(t.standing, standing(mesh(38, 40, rng.IntN(len(w.Tenants))), rng.Perm(hosts), rng))
+	}
+	for range wide / 100 {
+		t.standing = append(t.standing, standing(mesh(750, 750, rng.IntN(len(w.Tenants))), rng.Perm(hosts), rng))
+	}
+	return t, nil
+}
+
+func meanActive(shuffles []shuffle, length time.Duration) (mean float64) {
+	for _, s := range shuffles {
+		mean += float64(min(s.life, length-s.At)) / float64(length)
+	}
+	return mean
+}
+
+// arriving lets a coflow's flows finish one by one, the smaller ones first, as they do when they share their ports.
+func arriving(c *workload.Coflow, link coflow.Rate) shuffle {
+	s := shuffle{Coflow: c, life: stretch * c.Ideal(link)}
+	var largest coflow.Bytes
+	for _, f := range c.Flows {
+		largest = max(largest, f.Bytes)
+	}
+	for _, f := range c.Flows {
+		s.ends = append(s.ends, f.After+time.Duration(float64(s.life-f.After)*math.Sqrt(float64(f.Bytes)/float64(largest))))
+	}
+	return s
+}
+
+// standing copies a coflow onto other hosts, as a long-lived one with all its flows open.
+func standing(model *workload.Coflow, hosts []int, rng *rand.Rand) shuffle {
+	s := shuffle{Coflow: &workload.Coflow{Tenant: model.Tenant}, life: standingLife, standing: true}
+	move := func(h coflow.Host) coflow.Host { return coflow.Host(hosts[int(h)%len(hosts)]) }
+	for _, f := range model.Flows {
+		s.Flows = append(s.Flows, workload.Flow{Src: move(f.Src), Dst: move(f.Dst), Bytes: f.Bytes})
+		s.ends = append(s.ends, time.Duration(rng.Int64N(int64(standingLife))))
+	}
+	s.ends[0] = standingLife
+	return s
+}
+
+// mesh spreads 1,500 flows evenly, no two between the same hosts.
+func mesh(senders, receivers, tenant int) *workload.Coflow {
+	c := &workload.Coflow{Tenant: tenant}
+	for i := range 1500 {
+		src := i % senders
+		c.Flows = append(c.Flows, workload.Flow{
+			Src: coflow.Host(src), Dst: coflow.Host(senders + (src+i/senders)%receivers), Bytes: coflow.GB,
+		})
+	}
+	return c
+}
+
+// script works out what each host will see of a shuffle that starts at start, leaving out what comes after horizon.
+func (s *shuffle) script(id coflow.ID, first coflow.Host, start, horizon coflow.Time, rules *policy.Rules) map[coflow.Host]*use {
+	uses := map[coflow.Host]*use{}
+	ports := 0
+	for i, f := range s.Flows {
+		opens, ends := start+f.After, start+s.ends[i]
+		for side, h := range [2]coflow.Host{f.Src, f.Dst} {
+			u := uses[h]
+			if u == nil {
+				u = &use{id: id}
+				uses[h] = u
+			}
+			p := &u.ports[side]
+			if p.total == 0 {
+				p.from, ports = opens, ports+1
+			}
+			p.total, p.largest, p.until = p.total+f.Bytes, max(p.largest, f.Bytes), max(p.until, ends)
+			if p.waveAt != opens {
+				p.waveAt, p.wave = opens, len(u.script)
+				u.script = append(u.script, event{at: opens, use: u, side: coflow.Side(side)})
+			}
+			u.script[p.wave].opened++
+			if ends < horizon {
+				u.script = append(u.script, event{
+					at: ends + 1, use: u, side: coflow.Side(side), finishes: true, flow: coflow.FlowID(i), receiver: first + f.Dst,
+				})
+			}
+		}
+	}
+	factor := rules.Factor(policy.Shape{Ports: ports, Moving: len(s.Flows)})
+	for _, u := range uses {
+		for side := range u.ports {
+			p := &u.ports[side]
+			if s.standing {
+				p.from -= standingLife
+			}
+			// An agent reports when its own count takes a coflow across a threshold.
+			score := float64(p.total) * factor
+			for queue := range rules.Queue(score) {
+				at := p.from + time.Duration(float64(p.until-p.from)*rules.Threshold(queue)/score)
+				if at > start && at < horizon {
+					u.script = append(u.script, event{at: at, use: u, side: coflow.Side(side)})
+				}
+			}
+		}
+	}
+	return uses
+}
