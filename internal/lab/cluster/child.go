@@ -173,7 +173,7 @@ func (c *child) startMember(o orders, where config.Overrides, log *slog.Logger) 
 		return err
 	}
 	member, err := coordinator.Start(node, coordinator.Options{
-		Logger: log, Dial: c.dialer(o, node.Cluster), PlannerLag: c.plannerLag,
+		Logger: log, Dial: c.dialer(o, node.Cluster), PlannerLag: c.plannerLag, BeforeWrite: c.beforeWrite,
 	})
 	if err == nil {
 		c.closers = append(c.closers, member)
