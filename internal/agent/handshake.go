@@ -92,7 +92,7 @@ func (a *Agent) handshake(secure *tls.Conn, side coflow.Side) (conn *sock.Conn, 
 	if err := errors.Join(watch(socket, side), socket.SetDeadline(time.Now().Add(handshakeTimeout))); err != nil {
 		return nil, err
 	}
-	encrypt, err := greet(secure, a.node.EncryptPayload)
+	encrypt, err := greet(secure, side, a.node.EncryptPayload)
 	if err != nil {
 		return nil, err
 	}
@@ -111,16 +111,23 @@ func (a *Agent) handshake(secure *tls.Conn, side coflow.Side) (conn *sock.Conn, 
 	return sock.New(socket, through)
 }
 
-func greet(secure io.ReadWriter, wantEncryption bool) (encrypt bool, err error) {
+// greet has the callee speak second. Otherwise the caller's byte could arrive with its greeting, and be swallowed by TLS.
+func greet(secure io.ReadWriter, side coflow.Side, wantEncryption bool) (encrypt bool, err error) {
 	var theirs [2]byte
 	ours := [2]byte{wire.PeerVersion}
 	if wantEncryption {
 		ours[1] = 1
 	}
-	if _, err := secure.Write(ours[:]); err != nil {
-		return false, err
+	if side == coflow.Egress {
+		_, err = secure.Write(ours[:])
 	}
-	if _, err := io.ReadFull(secure, theirs[:]); err != nil {
+	if err == nil {
+		_, err = io.ReadFull(secure, theirs[:])
+	}
+	if err == nil && side == coflow.Ingress {
+		_, err = secure.Write(ours[:])
+	}
+	if err != nil {
 		return false, err
 	}
 	if theirs[0] != ours[0] {

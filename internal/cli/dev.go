@@ -108,8 +108,8 @@ The cluster is up, with its logs under %s. Ctrl-C stops it. In another terminal:
 
   export SHUFFLEFAIR_CONFIG=%s SHUFFLEFAIR_TOKEN_FILE=%s
   shufflefair status
-  shufflefair recv hello --agent %s &
-  echo 'Hello!' | shufflefair send hello --to %s --agent %s
+  shufflefair recv --coflow hello --agent %s &
+  echo 'Hello!' | shufflefair send --coflow hello --seal --to %s --agent %s
 
 `, filepath.Dir(d.Config), d.Config, d.Token, to.Address, to.Name, from.Address)
 }
