@@ -2,6 +2,9 @@ package wire
 
 import (
 	"fmt"
+	"math"
+
+	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
 )
@@ -21,28 +24,39 @@ func (r *Report) walk(f *fields) {
 	boolean(f, 6, &r.Full)
 	boolean(f, 7, &r.Floor)
 	double(f, 8, &r.Capacity)
-	list(f, 9, &r.Uses, (*Use).walk)
+	rows(f, 9, &r.Uses, (*Use).pack, (*Use).unpack)
 	list(f, 10, &r.Acks, (*Acked).walk)
 	nested(f, 11, &r.Ports[coflow.Egress], (*PortTotals).walk)
 	nested(f, 12, &r.Ports[coflow.Ingress], (*PortTotals).walk)
 	list(f, 13, &r.Shares, (*Share).walk)
 }
 
-func (u *Use) walk(f *fields) {
-	integer(f, 1, &u.Coflow)
-	boolean(f, 2, &u.Held)
-	nested(f, 3, &u.Ports[coflow.Egress], (*PortUse).walk)
-	nested(f, 4, &u.Ports[coflow.Ingress], (*PortUse).walk)
+func (u *Use) pack(r *row) int {
+	r[0], r[1] = uint64(u.Coflow), protowire.EncodeBool(u.Held)
+	u.Ports[coflow.Egress].pack((*portColumns)(r[2:]))
+	u.Ports[coflow.Ingress].pack((*portColumns)(r[9:]))
+	return 16
 }
 
-func (u *PortUse) walk(f *fields) {
-	integer(f, 1, &u.Bytes)
-	integer(f, 2, &u.Largest)
-	integer(f, 3, &u.Open)
-	integer(f, 4, &u.Backlogged)
-	integer(f, 5, &u.Stalled)
-	integer(f, 6, &u.Finished)
-	boolean(f, 7, &u.Throttled)
+func (u *Use) unpack(r *row) bool {
+	u.Coflow, u.Held = coflow.ID(r[0]), r[1] != 0
+	return u.Ports[coflow.Egress].unpack((*portColumns)(r[2:])) && u.Ports[coflow.Ingress].unpack((*portColumns)(r[9:]))
+}
+
+// portColumns can never grow. A new field of PortUse takes two new columns at the end of its Use.
+type portColumns [7]uint64
+
+func (u *PortUse) pack(c *portColumns) {
+	*c = portColumns{
+		uint64(u.Bytes), uint64(u.Largest), uint64(u.Open), uint64(u.Backlogged), uint64(u.Stalled), uint64(u.Finished),
+		protowire.EncodeBool(u.Throttled),
+	}
+}
+
+func (u *PortUse) unpack(c *portColumns) bool {
+	u.Bytes, u.Largest, u.Throttled = coflow.Bytes(c[0]), coflow.Bytes(c[1]), c[6] != 0
+	u.Open, u.Backlogged, u.Stalled, u.Finished = uint32(c[2]), uint32(c[3]), uint32(c[4]), uint32(c[5])
+	return max(c[0], c[1]) <= maxSigned && c[2]|c[3]|c[4]|c[5] <= math.MaxUint32
 }
 
 func (a *Acked) walk(f *fields) {
@@ -97,8 +111,8 @@ func (l *Lease) walk(f *fields) {
 	integer(f, 6, &l.ReportGap)
 	nested(f, 7, &l.Settings, walkSettings)
 	double(f, 8, &l.Capacity)
-	list(f, 9, &l.Tenants, (*TenantTerms).walk)
-	list(f, 10, &l.Coflows, (*CoflowTerms).walk)
+	rows(f, 9, &l.Tenants, (*TenantTerms).pack, (*TenantTerms).unpack)
+	rows(f, 10, &l.Coflows, (*CoflowTerms).pack, (*CoflowTerms).unpack)
 	list(f, 11, &l.Sealed, (*Sealed).walk)
 	list(f, 12, &l.Ended, (*Ended).walk)
 }
@@ -111,17 +125,27 @@ func walkSettings(s *coflow.Settings, f *fields) {
 	integer(f, 5, &s.Lease)
 }
 
-func (t *TenantTerms) walk(f *fields) {
-	integer(f, 1, &t.Tenant)
-	double(f, 2, &t.Weight)
+func (t *TenantTerms) pack(r *row) int {
+	r[0], r[1] = uint64(t.Tenant), fromFloat(t.Weight)
+	return 2
 }
 
-func (t *CoflowTerms) walk(f *fields) {
-	integer(f, 1, &t.Coflow)
-	integer(f, 2, &t.Queue)
-	single(f, 3, &t.Factor)
-	double(f, 4, &t.Rates[coflow.Egress])
-	double(f, 5, &t.Rates[coflow.Ingress])
+func (t *TenantTerms) unpack(r *row) bool {
+	t.Tenant, t.Weight = coflow.Tenant(r[0]), toFloat(r[1])
+	return r[0] <= math.MaxUint32 && within(t.Weight, math.MaxFloat64)
+}
+
+func (t *CoflowTerms) pack(r *row) int {
+	r[0], r[1], r[2] = uint64(t.Coflow), uint64(t.Queue), fromFloat(t.Factor)
+	r[3], r[4] = fromFloat(t.Rates[coflow.Egress]), fromFloat(t.Rates[coflow.Ingress])
+	return 5
+}
+
+func (t *CoflowTerms) unpack(r *row) bool {
+	factor, egress, ingress := toFloat(r[2]), toFloat(r[3]), toFloat(r[4])
+	t.Coflow, t.Queue, t.Factor = coflow.ID(r[0]), uint8(r[1]), float32(factor)
+	t.Rates[coflow.Egress], t.Rates[coflow.Ingress] = coflow.Rate(egress), coflow.Rate(ingress)
+	return r[1] <= math.MaxUint8 && within(factor, math.MaxFloat32) && within(egress, math.MaxFloat64) && within(ingress, math.MaxFloat64)
 }
 
 func (s *Sealed) walk(f *fields) {

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"math"
 	"reflect"
+	"slices"
 	"testing"
 
 	"google.golang.org/protobuf/encoding/protowire"
@@ -59,7 +60,7 @@ func TestEveryControlFieldIsEncoded(t *testing.T) {
 	for _, sent := range fullControlMessages() {
 		got := emptyLike(sent)
 		if err := got.Decode(sent.Append(nil)); err != nil || !reflect.DeepEqual(got, sent) {
-			t.Errorf("%T: a new field needs a line in its walk method\nsent %+v\ngot  %+v\nerror %v", sent, sent, got, err)
+			t.Errorf("%T: a new field must be added to its walk method, or to pack and unpack\nsent %+v\ngot  %+v\nerror %v", sent, sent, got, err)
 		}
 	}
 }
@@ -85,10 +86,12 @@ func TestFieldsOfALaterVersionAreSkipped(t *testing.T) {
 		b = protowire.AppendVarint(protowire.AppendTag(b, 14, protowire.VarintType), 7)
 		return protowire.AppendString(protowire.AppendTag(b, 200, protowire.BytesType), "news")
 	}
-	use := later(protowire.AppendVarint(protowire.AppendTag(nil, 1, protowire.VarintType), 42))
-	report := later(protowire.AppendBytes(protowire.AppendTag(nil, 9, protowire.BytesType), use))
+	ack := later(protowire.AppendVarint(protowire.AppendTag(nil, 1, protowire.VarintType), 42))
+	use := appendRow(nil, []uint64{0: 43, 40: 1e9})
+	report := protowire.AppendBytes(protowire.AppendTag(nil, 9, protowire.BytesType), use)
+	report = later(protowire.AppendBytes(protowire.AppendTag(report, 10, protowire.BytesType), ack))
 	var got Report
-	if err := got.Decode(report); err != nil || !reflect.DeepEqual(got, Report{Uses: []Use{{Coflow: 42}}}) {
+	if err := got.Decode(report); err != nil || !reflect.DeepEqual(got, Report{Uses: []Use{{Coflow: 43}}, Acks: []Acked{{Coflow: 42}}}) {
 		t.Errorf("got %+v, error %v", got, err)
 	}
 }
@@ -101,6 +104,8 @@ func TestBadValuesAreRefused(t *testing.T) {
 		"huge bytes":      &Report{Ports: [2]PortTotals{{Moved: math.MaxInt64}}},
 		"negative time":   &Report{SentAt: -1},
 		"endless list":    &Report{Acks: make([]Acked, maxListLength+1)},
+		"endless rows":    &Report{Uses: make([]Use, maxListLength+1)},
+		"NaN weight":      &Lease{Settings: valid, Tenants: []TenantTerms{{Weight: math.NaN()}}},
 		"negative rate":   &Lease{Settings: valid, Coflows: []CoflowTerms{{Rates: [2]coflow.Rate{0, -1}}}},
 		"infinite factor": &Lease{Settings: valid, Coflows: []CoflowTerms{{Factor: float32(math.Inf(1))}}},
 		"no settings":     &Lease{},
@@ -136,13 +141,25 @@ func FuzzControlMessages(f *testing.F) {
 	})
 }
 
+// The lists are about as long as at peak.
 func BenchmarkControlMessages(b *testing.B) {
-	for _, m := range fullControlMessages()[:2] {
-		b.Run(reflect.TypeOf(m).Elem().Name(), func(b *testing.B) {
-			b.ReportAllocs()
-			var buf []byte
+	use := Use{Coflow: 1e6, Ports: [2]PortUse{{Bytes: coflow.GB, Largest: coflow.MB, Open: 4, Backlogged: 4, Finished: 1}}}
+	for name, m := range map[string]controlMessage{
+		"report": &Report{Uses: slices.Repeat([]Use{use}, 40)},
+		"lease": &Lease{
+			Settings: coflow.DefaultSettings(), Tenants: slices.Repeat([]TenantTerms{{Tenant: 9, Weight: 3}}, 20),
+			Coflows: slices.Repeat([]CoflowTerms{{Coflow: 1e6, Queue: 8, Factor: 3.3}}, 40),
+		},
+	} {
+		buf := m.Append(nil)
+		b.Run(name+"/encode", func(b *testing.B) {
 			for b.Loop() {
 				buf = m.Append(buf[:0])
+			}
+			b.ReportMetric(float64(len(buf)), "bytes")
+		})
+		b.Run(name+"/decode", func(b *testing.B) {
+			for b.Loop() {
 				if err := m.Decode(buf); err != nil {
 					b.Fatal(err)
 				}

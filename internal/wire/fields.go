@@ -26,28 +26,29 @@ type fields struct {
 	reading bool
 	buf     []byte // what has been written, or what is left to read of the innermost struct
 	err     error
+	row     row // scratch
 }
 
 var fieldsPool = sync.Pool{New: func() any { return new(fields) }}
 
 func encode[T any](dst []byte, v *T, walk func(*T, *fields)) []byte {
-	dst, _ = run(fields{buf: dst}, v, walk)
+	dst, _ = run(false, dst, v, walk)
 	return dst
 }
 
 // decode overwrites all of v, and reuses its slices.
 func decode[T any](src []byte, v *T, walk func(*T, *fields)) error {
-	_, err := run(fields{reading: true, buf: src}, v, walk)
+	_, err := run(true, src, v, walk)
 	return err
 }
 
-func run[T any](start fields, v *T, walk func(*T, *fields)) ([]byte, error) {
+func run[T any](reading bool, buf []byte, v *T, walk func(*T, *fields)) ([]byte, error) {
 	f := fieldsPool.Get().(*fields)
-	*f = start
+	f.reading, f.buf = reading, buf
 	walk(v, f)
 	f.skipRest()
 	buf, err := f.buf, f.err
-	*f = fields{}
+	f.buf, f.err = nil, nil
 	fieldsPool.Put(f)
 	return buf, err
 }
@@ -152,29 +153,10 @@ func double[T ~float64](f *fields, n protowire.Number, p *T) {
 	} else if *p = 0; f.seek(n, protowire.Fixed64Type) {
 		bits, size := protowire.ConsumeFixed64(f.buf)
 		f.advance(n, size)
-		*p = T(f.finite(n, math.Float64frombits(bits)))
-	}
-}
-
-// single refuses a value that is negative or not finite.
-func single(f *fields, n protowire.Number, p *float32) {
-	if !f.reading {
-		if *p != 0 {
-			f.tag(n, protowire.Fixed32Type)
-			f.buf = binary.LittleEndian.AppendUint32(f.buf, math.Float32bits(*p))
+		if *p = T(math.Float64frombits(bits)); !within(float64(*p), math.MaxFloat64) {
+			f.fail(n, "is negative or not finite")
 		}
-	} else if *p = 0; f.seek(n, protowire.Fixed32Type) {
-		bits, size := protowire.ConsumeFixed32(f.buf)
-		f.advance(n, size)
-		*p = float32(f.finite(n, float64(math.Float32frombits(bits))))
 	}
-}
-
-func (f *fields) finite(n protowire.Number, v float64) float64 {
-	if !(v >= 0 && v <= math.MaxFloat64) {
-		f.fail(n, "is negative or not finite")
-	}
-	return v
 }
 
 // text copies what it reads.
@@ -223,10 +205,19 @@ func list[S ~[]T, T any](f *fields, n protowire.Number, p *S, walk func(*T, *fie
 }
 
 func writeStruct[T any](f *fields, n protowire.Number, p *T, walk func(*T, *fields)) {
-	f.tag(n, protowire.BytesType)
-	f.buf = append(f.buf, 0) // nearly every length fits one byte
-	start := len(f.buf)
+	start := f.open(n)
 	walk(p, f)
+	f.close(start)
+}
+
+// open starts a field whose length is not yet known, and guesses that one byte will hold it.
+func (f *fields) open(n protowire.Number) (start int) {
+	f.tag(n, protowire.BytesType)
+	f.buf = append(f.buf, 0)
+	return len(f.buf)
+}
+
+func (f *fields) close(start int) {
 	if size := len(f.buf) - start; size < 0x80 {
 		f.buf[start-1] = byte(size)
 	} else {
