@@ -28,6 +28,8 @@ const (
 	cellArgument = "control-bench-cell"
 	// agentsPerDriver share a goroutine that looks at each of them about once a millisecond.
 	agentsPerDriver = 500
+	// agentsPerClient sets how many connections the jobs come in on. Real jobs share none.
+	agentsPerClient = 32
 	// finishWithin is how long after the load's end a coflow whose flows have all finished may still complete.
 	finishWithin = 10 * time.Second
 )
@@ -64,7 +66,7 @@ type cell struct {
 	rules   *policy.Rules
 	agents  []*agent
 	leased  atomic.Int64
-	clients []*client.Client // by tenant
+	clients [][]*client.Client // by connection, then by tenant
 	names   atomic.Int64
 
 	mu     sync.Mutex // for the fields of result that are not histograms
@@ -119,12 +121,19 @@ func (c *cell) prepare(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	shared, err := client.New(client.Config{Coordinators: file.APIAddresses(), CA: ca})
-	if err != nil {
-		return err
-	}
-	for _, t := range c.traffic.tenants {
-		c.clients = append(c.clients, shared.As(c.Tokens[t.Name]))
+	for range 1 + c.Agents/agentsPerClient {
+		process, err := client.New(client.Config{Coordinators: file.APIAddresses(), CA: ca})
+		if err != nil {
+			return err
+		}
+		var tenants []*client.Client
+		for _, t := range c.traffic.tenants {
+			tenants = append(tenants, process.As(c.Tokens[t.Name]))
+		}
+		if _, err := tenants[0].List(ctx, client.Filter{Limit: 1}); err != nil { // connects it
+			return err
+		}
+		c.clients = append(c.clients, tenants)
 	}
 	if err := c.startAgents(ctx, file); err != nil {
 		return err
@@ -137,7 +146,7 @@ func (c *cell) prepare(ctx context.Context) (err error) {
 	for _, s := range c.traffic.standing {
 		starts.Go(func() error {
 			id, _, err := c.start(ctx, s, clock.Now())
-			go c.clients[s.Tenant].Wait(ctx, id) // as its job would
+			go c.client(s.Tenant).Wait(ctx, id) // as its job would
 			return err
 		})
 	}
@@ -201,6 +210,8 @@ func drive(agents []*agent) {
 		time.Sleep(time.Millisecond - (clock.Now() - now))
 	}
 }
+
+func (c *cell) client(tenant int) *client.Client { return c.clients[rand.N(len(c.clients))][tenant] }
 
 func (c *cell) measuring(at coflow.Time) bool {
 	since := at - coflow.Time(c.origin.Load())
@@ -281,10 +292,10 @@ func (c *cell) runJob(ctx context.Context, s shuffle, at, end coflow.Time) error
 		})
 	}
 	if done >= end {
-		go c.clients[s.Tenant].Wait(ctx, id)
+		go c.client(s.Tenant).Wait(ctx, id)
 		return nil
 	}
-	if _, err := c.clients[s.Tenant].Wait(ctx, id); err != nil {
+	if _, err := c.client(s.Tenant).Wait(ctx, id); err != nil {
 		return fmt.Errorf("waiting for coflow %d: %w", id, err)
 	}
 	if now := clock.Now(); now < done {
@@ -304,7 +315,7 @@ func (c *cell) start(ctx context.Context, s shuffle, at coflow.Time) (id coflow.
 	for host, u := range s.script(id, c.First, started, started+c.length()+time.Minute, c.rules) {
 		c.agents[host].expect(u)
 	}
-	_, err = c.clients[s.Tenant].Seal(ctx, id, client.FirstFlows(len(s.Flows)))
+	_, err = c.client(s.Tenant).Seal(ctx, id, client.FirstFlows(len(s.Flows)))
 	return id, started, err
 }
 
@@ -315,7 +326,7 @@ func (c *cell) register(ctx context.Context, model *workload.Coflow, due coflow.
 	for _, h := range append(senders, receivers...) {
 		r.Hosts = append(r.Hosts, cluster.HostName(int(c.First+h)))
 	}
-	registered, err := c.clients[model.Tenant].Register(ctx, r)
+	registered, err := c.client(model.Tenant).Register(ctx, r)
 	if err != nil {
 		return 0, fmt.Errorf("registering: %w", err)
 	}

@@ -29,7 +29,7 @@ type shuffle struct {
 type traffic struct {
 	tenants  []workload.Tenant
 	standing []shuffle
-	arrivals []shuffle // in order
+	arrivals []shuffle         // in order
 	models   []workload.Coflow // for registrations that open no flow
 }
 
