@@ -77,6 +77,8 @@ func newFront(c *Coordinator) *front {
 	options := []connect.HandlerOption{
 		connect.WithReadMaxBytes(maxRequest),
 		connect.WithCompressMinBytes(16 << 10),
+		connect.WithCodec(strictJSON("json")),
+		connect.WithCodec(strictJSON("json; charset=utf-8")),
 		connect.WithInterceptors(connect.UnaryInterceptorFunc(f.translating)),
 	}
 	noLeader := http.HandlerFunc(f.noLeader)

@@ -1,0 +1,252 @@
+package coordinator_test
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/shufflefair/shufflefair/client"
+	"github.com/shufflefair/shufflefair/internal/config"
+	"github.com/shufflefair/shufflefair/internal/coordinator/coordinatortest"
+	"github.com/shufflefair/shufflefair/internal/trust"
+)
+
+func TestACoflowCompletesOnlyOnceSealedAndAcknowledged(t *testing.T) {
+	t.Parallel()
+	c, ctx := coordinatortest.New(t, 1), patient(t)
+	startAgents(t, c)
+	job := connect(t, c, "search")
+	p, payload := newPath(t, c, job), make([]byte, 300_000)
+
+	cf := must(job.Register(ctx, client.Registration{Name: "stage-1", Hosts: []string{"h0", "h1", "h0"}}))(t)
+	if ticket := must(trust.ReadTicket(cf.Ticket))(t); ticket.Coflow != cf.ID || ticket.Weight != 3 || ticket.Width != 2 {
+		t.Fatalf("the ticket says %+v", ticket)
+	}
+	must(0, p.carry(ctx, cf.Ticket, 0, payload))(t)
+	must(job.Seal(ctx, cf.ID, client.FirstFlows(2)))(t)
+	eventually(t, "a checkpoint of the first flow", func() bool { return must(job.Get(ctx, cf.ID))(t).Service == 300_000 })
+	if now := must(job.Get(ctx, cf.ID))(t); now.State != client.Active || now.Flows != 2 {
+		t.Fatalf("with one of two flows acknowledged: %+v", now)
+	}
+	must(0, p.carry(ctx, cf.Ticket, 1, payload))(t)
+	if done := must(job.Wait(ctx, cf.ID))(t); done.Service != 600_000 || done.Ticket != "" {
+		t.Fatalf("at the end: %+v", done)
+	}
+	if after := must(job.Cancel(ctx, cf.ID, "too late"))(t); after.State != client.Complete {
+		t.Fatalf("a cancel turned a complete coflow %v", after.State)
+	}
+
+	retry := must(job.Register(ctx, client.Registration{Name: "stage-1.1", Continues: "stage-1"}))(t)
+	if ticket := must(trust.ReadTicket(retry.Ticket))(t); ticket.Inherited != 600_000 {
+		t.Fatalf("the retried stage inherited %d bytes", ticket.Inherited)
+	}
+	if _, err := job.Register(ctx, client.Registration{Name: "stage-1"}); !errors.As(err, new(*client.EndedError)) {
+		t.Fatalf("registering an ended coflow's name gave %v", err)
+	}
+}
+
+func TestAnAbandonedCoflowFailsAndTheQueueMovesOn(t *testing.T) {
+	t.Parallel()
+	c, ctx := coordinatortest.New(t, 1, func(c *config.Cluster) {
+		c.Tenants[0].MaxActive, c.Admission.KeepEnded = 1, config.Duration(3*time.Second)
+	}), patient(t)
+	job := connect(t, c, "ads")
+	first := must(job.Register(ctx, client.Registration{IdleTimeout: time.Second}))(t)
+	ended := make(chan error)
+	go func() {
+		_, err := job.Wait(ctx, first.ID)
+		ended <- err
+	}()
+	if second := must(job.Register(ctx, client.Registration{}))(t); second.Ticket == "" {
+		t.Fatalf("after queueing: %+v", second)
+	}
+	if err := <-ended; !errors.As(err, new(*client.EndedError)) || !strings.Contains(err.Error(), "abandoned") {
+		t.Fatalf("the first ended with %v", err)
+	}
+	eventually(t, "the first to be forgotten", func() bool {
+		_, err := job.Get(ctx, first.ID)
+		return errors.Is(err, client.ErrNotFound)
+	})
+}
+
+func TestAFloodIsAnsweredAndBoundedAndSparesOtherTenants(t *testing.T) {
+	t.Parallel()
+	const active, queued, flooders, each = 100, 100, 50, 40 // ten times what admission allows
+	c, ctx := coordinatortest.New(t, 3, func(c *config.Cluster) {
+		c.Admission.MaxActive, c.Admission.MaxQueued = 2*active, queued
+		c.Tenants[0].MaxActive = active
+	}), patient(t)
+	flooder, other := connect(t, c, "ads"), connect(t, c, "search")
+	var answers [3]atomic.Int64 // refused, queued, admitted
+	flood := func(prefix string) {
+		var running sync.WaitGroup
+		for i := range flooders {
+			running.Go(func() {
+				for j := range each {
+					cf, err := flooder.TryRegister(ctx, client.Registration{Name: fmt.Sprint(prefix, i, "-", j)})
+					if refusal, is := errors.AsType[*client.Refusal](err); err != nil && (!is || refusal.RetryAfter <= 0 || refusal.Reason == "") {
+						t.Errorf("neither admitted, queued nor refused: %v", err)
+					}
+					answers[cf.State].Add(1)
+				}
+			})
+		}
+		for range 20 {
+			if cf := must(other.TryRegister(ctx, client.Registration{}))(t); cf.State != client.Active {
+				t.Errorf("the other tenant's coflow is %v", cf.State)
+			}
+		}
+		running.Wait()
+	}
+	flood("first")
+	if a, q, r := answers[client.Active].Load(), answers[client.Queued].Load(), answers[0].Load(); a != active || q != queued || r != flooders*each-a-q {
+		t.Fatalf("%d admitted, %d queued and %d refused", a, q, r)
+	}
+
+	before := c.Members[c.Leader(t)].Stats().Replica.LastIndex
+	flood("second")
+	after := c.Members[c.Leader(t)].Stats()
+	if wrote := after.Replica.LastIndex - before; wrote > 100 {
+		t.Errorf("%d refusals and 20 registrations took %d log entries", flooders*each, wrote)
+	}
+	if n := after.Coflows; n.Active != active+40 || n.Queued != queued || n.Ended != 0 {
+		t.Errorf("the registry holds %+v", n)
+	}
+
+	for _, cf := range must(flooder.List(ctx, client.Filter{States: []client.State{client.Active}}))(t) {
+		must(flooder.Cancel(ctx, cf.ID, ""))(t)
+	}
+	if left := must(flooder.List(ctx, client.Filter{States: []client.State{client.Queued}}))(t); len(left) > 0 {
+		t.Errorf("%d coflows are still queued although there is room", len(left))
+	}
+}
+
+func TestListPagesThroughEverything(t *testing.T) {
+	t.Parallel()
+	c, ctx := coordinatortest.New(t, 1), patient(t)
+	job := connect(t, c, "ads")
+	var registering sync.WaitGroup
+	for range 110 {
+		registering.Go(func() {
+			for range 10 {
+				if _, err := job.TryRegister(ctx, client.Registration{}); err != nil {
+					t.Error(err)
+				}
+			}
+		})
+	}
+	registering.Wait()
+	for limit, want := range map[int]int{0: 1100, 7: 7, 1000: 1000, 1001: 1001, 5000: 1100} {
+		found := must(job.List(ctx, client.Filter{Limit: limit}))(t)
+		for i, cf := range found {
+			if cf.ID != client.ID(1100-i) || cf.Ticket != "" {
+				t.Fatalf("place %d has %+v", i, cf)
+			}
+		}
+		if len(found) != want {
+			t.Errorf("a limit of %d gave %d", limit, len(found))
+		}
+	}
+}
+
+func TestBadInputGetsASpecificErrorAndChangesNothing(t *testing.T) {
+	t.Parallel()
+	c, ctx := coordinatortest.New(t, 1), patient(t)
+	job, admin := connect(t, c, "ads"), connect(t, c, "admin")
+	open, sealed, cancelled := must(job.Register(ctx, client.Registration{}))(t), must(job.Register(ctx, client.Registration{}))(t), must(job.Register(ctx, client.Registration{}))(t)
+	must(job.Seal(ctx, sealed.ID, client.FirstFlows(3)))(t)
+	must(job.Seal(ctx, sealed.ID, client.Flows(2, 0, 1)))(t)
+	must(job.Cancel(ctx, cancelled.ID, "no longer needed"))(t)
+	var sparse []uint64
+	for id := range uint64(5000) {
+		sparse = append(sparse, 2*id)
+	}
+	before := must(admin.List(ctx, client.Filter{}))(t)
+
+	refused := func(kind error, says string) func(client.Coflow, error) {
+		return func(_ client.Coflow, err error) {
+			t.Helper()
+			if !errors.Is(err, kind) || !strings.Contains(err.Error(), says) {
+				t.Errorf("got %v, want %q saying %q", err, kind, says)
+			}
+		}
+	}
+	refused(client.ErrInvalid, `none named "h9"`)(job.Register(ctx, client.Registration{Hosts: []string{"h9"}}))
+	refused(client.ErrInvalid, "printable")(job.Register(ctx, client.Registration{Name: strings.Repeat("n", 257)}))
+	refused(client.ErrInvalid, "printable")(job.Register(ctx, client.Registration{Name: "a\nb"}))
+	refused(client.ErrInvalid, "idle timeout")(job.Register(ctx, client.Registration{IdleTimeout: -1}))
+	refused(client.ErrInvalid, "name the tenant")(admin.Register(ctx, client.Registration{}))
+	refused(client.ErrInvalid, `none named "nobody"`)(admin.Register(ctx, client.Registration{Tenant: "nobody"}))
+	refused(client.ErrInvalid, "densely")(job.Seal(ctx, open.ID, client.Flows(sparse...)))
+	refused(client.ErrInvalid, "2^63")(job.Seal(ctx, open.ID, client.Flows(1<<63)))
+	refused(client.ErrConflict, "other flows")(job.Seal(ctx, sealed.ID, client.FirstFlows(4)))
+	refused(client.ErrConflict, "no longer needed")(job.Seal(ctx, cancelled.ID, client.FirstFlows(1)))
+	refused(client.ErrInvalid, "reason")(job.Cancel(ctx, open.ID, strings.Repeat("r", 513)))
+	refused(client.ErrInvalid, "either an id or a name")(job.Get(ctx, 0))
+	refused(client.ErrNotFound, "no coflow 99")(job.Wait(ctx, 99))
+	refused(client.ErrNotFound, `"missing"`)(job.Find(ctx, "", "missing"))
+
+	for i := range before {
+		before[i].Ticket = ""
+	}
+	if after := must(admin.List(ctx, client.Filter{}))(t); !slices.Equal(before, after) {
+		t.Errorf("the registry went from %+v to %+v", before, after)
+	}
+}
+
+func TestTenantsCannotTouchEachOther(t *testing.T) {
+	t.Parallel()
+	c, ctx := coordinatortest.New(t, 1), patient(t)
+	owner, thief := connect(t, c, "search"), connect(t, c, "ads")
+	cf := must(owner.Register(ctx, client.Registration{Name: "secret"}))(t)
+
+	_, absent := thief.Get(ctx, cf.ID+1)
+	want := strings.Replace(absent.Error(), "coflow 2", "coflow 1", 1)
+	hidden := func(_ client.Coflow, err error) {
+		t.Helper()
+		if !errors.Is(err, client.ErrNotFound) || err.Error() != want {
+			t.Errorf("got %v, want what a coflow that does not exist gives: %s", err, want)
+		}
+	}
+	hidden(thief.Get(ctx, cf.ID))
+	hidden(thief.Wait(ctx, cf.ID))
+	hidden(thief.Seal(ctx, cf.ID, client.FirstFlows(0)))
+	hidden(thief.Cancel(ctx, cf.ID, ""))
+	denied := func(_ any, err error) {
+		t.Helper()
+		if !errors.Is(err, client.ErrDenied) {
+			t.Errorf("got %v, want a denial", err)
+		}
+	}
+	denied(thief.Register(ctx, client.Registration{Tenant: "search"}))
+	denied(thief.Find(ctx, "search", "secret"))
+	denied(thief.List(ctx, client.Filter{Tenant: "search"}))
+	denied(thief.As("").Get(ctx, cf.ID))
+	denied(thief.As(trust.NewToken()).Get(ctx, cf.ID))
+	if found := must(thief.List(ctx, client.Filter{}))(t); len(found) > 0 {
+		t.Errorf("the list shows %+v", found)
+	}
+	if own := must(thief.Register(ctx, client.Registration{Name: "secret"}))(t); own.ID == cf.ID {
+		t.Error("a name reached another tenant's coflow")
+	}
+	if now := must(owner.Get(ctx, cf.ID))(t); now.State != client.Active || now.Sealed {
+		t.Errorf("the coflow has become %+v", now)
+	}
+
+	log := c.Log()
+	for _, line := range []string{"another tenant's coflow", "only an administrator", "no token", "unknown or has been revoked"} {
+		if !strings.Contains(log, line) {
+			t.Errorf("the log does not say %q", line)
+		}
+	}
+	for _, secret := range []string{cf.Ticket, c.TenantTokens["ads"], c.TenantTokens["search"]} {
+		if strings.Contains(log, secret) {
+			t.Error("the log holds a secret")
+		}
+	}
+}

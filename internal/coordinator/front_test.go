@@ -1,0 +1,200 @@
+package coordinator_test
+
+import (
+	"bytes"
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/json"
+	"errors"
+	"io"
+	"net"
+	"net/http"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	rpc "connectrpc.com/connect"
+
+	"github.com/shufflefair/shufflefair/client"
+	"github.com/shufflefair/shufflefair/internal/config"
+	"github.com/shufflefair/shufflefair/internal/coordinator"
+	"github.com/shufflefair/shufflefair/internal/coordinator/coordinatortest"
+	"github.com/shufflefair/shufflefair/internal/trust"
+	"github.com/shufflefair/shufflefair/internal/trust/trusttest"
+	apiv1 "github.com/shufflefair/shufflefair/proto/shufflefair/v1"
+)
+
+// A plain client knows only what curl would: the CA, an address and a token.
+type plain struct {
+	*http.Transport
+	base, token string
+}
+
+func newPlain(t *testing.T, c *cluster, member int, token string, http2 bool) plain {
+	roots := x509.NewCertPool()
+	roots.AppendCertsFromPEM(c.Authority.PEM())
+	p := plain{&http.Transport{TLSClientConfig: &tls.Config{RootCAs: roots}, ForceAttemptHTTP2: http2}, "https://" + c.Coordinators[member].API, token}
+	t.Cleanup(p.CloseIdleConnections)
+	return p
+}
+
+func (p plain) Do(r *http.Request) (*http.Response, error) {
+	r.Header.Set("Authorization", "Bearer "+p.token)
+	return p.RoundTrip(r)
+}
+
+// post repeats a call that meets an election, as the API asks.
+func (p plain) post(t *testing.T, path, body string) (status int, header http.Header, answer string) {
+	t.Helper()
+	eventually(t, "a leader", func() bool {
+		request := must(http.NewRequest(http.MethodPost, p.base+path, strings.NewReader(body)))(t)
+		request.Header.Set("Content-Type", "application/json")
+		response := must(p.Do(request))(t)
+		defer response.Body.Close()
+		status, header, answer = response.StatusCode, response.Header, string(must(io.ReadAll(response.Body))(t))
+		return status != http.StatusServiceUnavailable
+	})
+	var compact bytes.Buffer
+	if json.Compact(&compact, []byte(answer)) == nil {
+		answer = compact.String()
+	}
+	return status, header, answer
+}
+
+func TestJSONWorksAtEveryMember(t *testing.T) {
+	t.Parallel()
+	c := coordinatortest.New(t, 3, func(c *config.Cluster) { c.Tenants[0].MaxActive, c.Tenants[0].MaxQueued = 1, 1 })
+	for i, step := range []struct {
+		method, body string
+		status       int
+		says         string
+	}{
+		{"Register", `{"name": "a", "hosts": ["h0", "h1"]}`, 200, `"state":"STATE_ACTIVE","ticket":"sft1`},
+		{"Register", `{"name": "a"}`, 200, `"id":"1"`},
+		{"Register", `{"name": "b"}`, 200, `"STATE_QUEUED"`},
+		{"Register", `{"name": "c"}`, 429, `"retryAfter":`},
+		{"Register", `{}`, 400, "invalid name"},
+		{"Register", `{"name": "c", "size": 1000}`, 400, `unknown field \"size\"`},
+		{"Register", `{"name": `, 400, "invalid_argument"},
+		{"Register", `{"name": "` + strings.Repeat("n", 2<<20) + `"}`, 429, "larger than configured max"},
+		{"Wait", `{"id": 1, "timeout": "0.01s"}`, 200, `"STATE_ACTIVE"`},
+		{"Wait", `{"id": 1, "timeout": "3600s"}`, 400, "at most"},
+		{"Seal", `{"id": 1, "ranges": [{"first": 5, "end": 5}]}`, 400, "empty"},
+		{"Seal", `{"id": 1}`, 200, `"sealed":true`},
+		{"Wait", `{"id": 1}`, 200, `"STATE_COMPLETE"`},
+		{"Wait", `{"id": 2, "untilAdmitted": true}`, 200, `"ticket":"sft1`},
+		{"Cancel", `{"id": 2, "reason": "done"}`, 200, `"STATE_CANCELLED"`},
+		{"List", `{"states": ["STATE_COMPLETE"]}`, 200, `"name":"a"`},
+		{"Get", `{"id": 3}`, 404, "not_found"},
+	} {
+		p := newPlain(t, c, i%3, c.TenantTokens["ads"], i%2 == 0)
+		status, _, answer := p.post(t, "/shufflefair.v1.CoflowService/"+step.method, step.body)
+		if status != step.status || !strings.Contains(answer, step.says) {
+			t.Errorf("%s %.50s gave %d %s, want %d with %s", step.method, step.body, status, answer, step.status, step.says)
+		}
+	}
+}
+
+func TestGRPCWorksThroughAFollower(t *testing.T) {
+	t.Parallel()
+	c, ctx := coordinatortest.New(t, 3), patient(t)
+	follower := (settled(t, c) + 1) % 3
+	p := newPlain(t, c, follower, c.TenantTokens["ads"], true)
+	api := apiv1.NewCoflowServiceClient(p, p.base, rpc.WithGRPC())
+	var err error
+	var answer *apiv1.RegisterResponse
+	answered := func() bool { return rpc.CodeOf(err) != rpc.CodeUnavailable }
+	eventually(t, "an answer", func() bool { answer, err = api.Register(ctx, &apiv1.RegisterRequest{Name: "a"}); return answered() })
+	if err != nil || answer.Coflow.Ticket == "" {
+		t.Fatalf("got %v, %v", answer, err)
+	}
+	eventually(t, "an answer", func() bool { _, err = api.Get(ctx, &apiv1.GetRequest{Id: 9}); return answered() })
+	if rpc.CodeOf(err) != rpc.CodeNotFound {
+		t.Errorf("the trailers said %v", err)
+	}
+	if c.Members[follower].Stats().Forwarded == 0 {
+		t.Error("nothing was forwarded")
+	}
+}
+
+func TestAMountedHandlerRunsAtTheLeaderForCallersWithAToken(t *testing.T) {
+	t.Parallel()
+	c := coordinatortest.New(t, 3)
+	for _, m := range c.Members {
+		m.Handle("/whoami", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			_ = json.NewEncoder(w).Encode([]any{coordinator.CallerOf(r.Context()).Tenant, m.Stats().Leading})
+		}))
+	}
+	for i := range c.Members {
+		if _, _, answer := newPlain(t, c, i, c.TenantTokens["search"], false).post(t, "/whoami", ""); answer != "[1,true]" {
+			t.Errorf("member %d answered %s", i, answer)
+		}
+		if status, _, _ := newPlain(t, c, i, "", false).post(t, "/whoami", ""); status != http.StatusUnauthorized {
+			t.Errorf("with no token, member %d answered %d", i, status)
+		}
+	}
+}
+
+func TestSilentConnectionsLockNobodyOut(t *testing.T) {
+	t.Parallel()
+	c, ctx := coordinatortest.New(t, 1), patient(t)
+	var dials int
+	job := must(client.New(client.Config{Coordinators: c.APIAddresses(), Token: c.TenantTokens["ads"], CA: c.Authority.PEM()}))(t)
+	defer job.Close()
+	must(job.Register(ctx, client.Registration{}))(t)
+	var oldest net.Conn
+	for ; dials < 1100; dials++ {
+		conn := must(net.Dial("tcp", c.Coordinators[0].API))(t)
+		defer conn.Close()
+		if oldest == nil {
+			oldest = conn
+		}
+	}
+	must(connect(t, c, "search").Register(ctx, client.Registration{}))(t)
+	must(job.Register(ctx, client.Registration{}))(t)
+	if _, err := oldest.Read(make([]byte, 1)); err == nil || !strings.Contains(c.Log(), "too many connections") {
+		t.Errorf("the oldest stranger was not closed and logged: %v", err)
+	}
+}
+
+func TestOnlyCoordinatorsMayUseTheMembersPort(t *testing.T) {
+	t.Parallel()
+	c := coordinatortest.New(t, 1)
+	agent := must(trust.LoadNode(c.Host("h0")))(t)
+	for _, node := range []*trust.Node{agent, trusttest.New(t).Coordinator("c0")} {
+		security := node.CoordinatorTLS("")
+		security.NextProtos, security.VerifyConnection = []string{"h2"}, nil
+		conn := must(tls.Dial("tcp", c.Coordinators[0].Raft, security))(t)
+		defer conn.Close()
+		_ = conn.SetDeadline(time.Now().Add(time.Minute))
+		if _, err := conn.Read(make([]byte, 1)); err == nil {
+			t.Errorf("%v got an answer", node.Identity())
+		}
+	}
+	eventually(t, "both refusals in the log", func() bool { return strings.Count(c.Log(), "refused a connection on the members' port") == 2 })
+}
+
+func TestAClientOfAnotherClusterFailsAtOnce(t *testing.T) {
+	t.Parallel()
+	c := coordinatortest.New(t, 1)
+	lost := must(client.New(client.Config{Coordinators: c.APIAddresses(), CA: trusttest.New(t).PEM()}))(t)
+	defer lost.Close()
+	ctx := patient(t)
+	if _, err := lost.Get(ctx, 1); err == nil || ctx.Err() != nil || !strings.Contains(err.Error(), "certificate") {
+		t.Errorf("got %v", err)
+	}
+	_ = lost.Close()
+	if _, err := connect(t, c, "ads").Get(ctx, 1); !errors.Is(err, client.ErrNotFound) {
+		t.Errorf("afterwards, got %v", err)
+	}
+}
+
+func TestAPortInUseIsAnError(t *testing.T) {
+	t.Parallel()
+	c := coordinatortest.New(t, 1)
+	node := must(config.LoadCoordinator(config.Overrides{File: filepath.Join(c.Coordinator("c0"), config.FileName)}))(t)
+	if _, err := coordinator.Start(node, coordinator.Options{}); err == nil || !strings.Contains(err.Error(), "in use") {
+		t.Errorf("a second start gave %v", err)
+	}
+}
