@@ -18,6 +18,9 @@ import (
 // An ID names a coflow.
 type ID = coflow.ID
 
+// A FlowID is the job's number for a flow, unique within its coflow and below 2^63.
+type FlowID = coflow.FlowID
+
 // A State is a stage in a coflow's life. It only ever rises; Ended reports whether it is one of the last three.
 type State = coflow.State
 
@@ -113,9 +116,9 @@ type Seal = coflow.Seal
 func FirstFlows(n int) Seal { return Seal{Flows: coflow.FirstFlows(n)} }
 
 // Flows names flows one by one, in any order.
-func Flows(ids ...uint64) (s Seal) {
+func Flows(ids ...FlowID) (s Seal) {
 	for _, id := range ids {
-		s.Flows.Add(coflow.FlowID(id))
+		s.Flows.Add(id)
 	}
 	return s
 }

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/shufflefair/shufflefair/internal/trust"
 	apiv1 "github.com/shufflefair/shufflefair/proto/shufflefair/v1"
@@ -220,6 +221,12 @@ type addressKey struct{}
 
 func (r *router) retrying(call connect.UnaryFunc) connect.UnaryFunc {
 	return func(ctx context.Context, request connect.AnyRequest) (answer connect.AnyResponse, err error) {
+		// A request that cannot be sent would look like a broken connection, and be repeated for ever.
+		if encoded, err := proto.Marshal(request.Any().(proto.Message)); err != nil {
+			return nil, fmt.Errorf("%w: %w", ErrInvalid, err)
+		} else if len(encoded) > apiv1.MaxRequest {
+			return nil, fmt.Errorf("%w: it is too long, with %d bytes of the %d allowed", ErrInvalid, len(encoded), apiv1.MaxRequest)
+		}
 		err = r.persist(ctx, func(to route) error {
 			ctx, cancel := context.WithCancel(context.WithValue(ctx, addressKey{}, to.address))
 			defer cancel()

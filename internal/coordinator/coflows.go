@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync"
 	"time"
 
 	"connectrpc.com/connect"
@@ -24,8 +23,6 @@ const (
 	maxWait     = 10 * time.Minute
 	defaultPage = 100
 	maxPage     = 1000
-	// maxWrites bounds one caller's proposals in flight, and so how far it can push the others back in the log.
-	maxWrites = 1024
 )
 
 type coflowService struct{ *Coordinator }
@@ -46,7 +43,7 @@ func (c call) settle(ctx context.Context, look lookUp) (found registry.Coflow, e
 			return found, err
 		}
 	}
-	leave, entered := c.term.front.callers.enter(activity{by: c.by}, maxWrites)
+	leave, entered := c.term.front.callers.enter(activity{writing, c.by}, maxWrites)
 	if !entered {
 		if _, registering := command.(registry.Register); registering {
 			return found, &registry.Refusal{Reason: fmt.Sprintf("you have %d calls in progress", maxWrites), RetryAfter: 100 * time.Millisecond}
@@ -225,7 +222,7 @@ func (s coflowService) Wait(ctx context.Context, request *apiv1.WaitRequest) (*a
 	setup := s.Setup()
 	tenant, _ := setup.Tenant(call.by.Tenant)
 	active, queued := setup.LimitsOf(tenant)
-	leave, entered := s.front.callers.enter(activity{by: call.by, waiting: true}, max(maxWrites, 2*(active+queued)))
+	leave, entered := s.front.callers.enter(activity{waiting, call.by}, max(maxWrites, 2*(active+queued)))
 	if !entered {
 		return nil, unavailable(errors.New("you have too many waits in progress"))
 	}
@@ -314,30 +311,4 @@ func (c *Coordinator) showWithTicket(cf registry.Coflow, err error) (*apiv1.Cofl
 		shown.Ticket, err = c.node.Trust.SignTicket(c.Setup().Ticket(cf), time.Now())
 	}
 	return shown, err
-}
-
-// An activity is one caller's writes, or its waits. Each has its own bound, so a flood turns away only its own kind.
-type activity struct {
-	by      registry.Caller
-	waiting bool
-}
-
-// callers counts the calls in progress.
-type callers struct {
-	mu     sync.Mutex
-	active map[activity]int
-}
-
-func (c *callers) enter(a activity, bound int) (leave func(), entered bool) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if c.active[a] >= bound {
-		return nil, false
-	}
-	c.active[a]++
-	return func() {
-		c.mu.Lock()
-		defer c.mu.Unlock()
-		c.active[a]--
-	}, true
 }

@@ -162,8 +162,8 @@ func TestBadInputGetsASpecificErrorAndChangesNothing(t *testing.T) {
 	must(job.Seal(ctx, sealed.ID, client.FirstFlows(3)))(t)
 	must(job.Seal(ctx, sealed.ID, client.Flows(2, 0, 1)))(t)
 	must(job.Cancel(ctx, cancelled.ID, "no longer needed"))(t)
-	var sparse []uint64
-	for id := range uint64(5000) {
+	var sparse []client.FlowID
+	for id := range client.FlowID(5000) {
 		sparse = append(sparse, 2*id)
 	}
 	before := must(admin.List(ctx, client.Filter{}))(t)
@@ -179,6 +179,8 @@ func TestBadInputGetsASpecificErrorAndChangesNothing(t *testing.T) {
 	refused(client.ErrInvalid, `none named "h9"`)(job.Register(ctx, client.Registration{Hosts: []string{"h9"}}))
 	refused(client.ErrInvalid, "printable")(job.Register(ctx, client.Registration{Name: strings.Repeat("n", 257)}))
 	refused(client.ErrInvalid, "printable")(job.Register(ctx, client.Registration{Name: "a\nb"}))
+	refused(client.ErrInvalid, "UTF-8")(job.Register(ctx, client.Registration{Name: "\xff"}))
+	refused(client.ErrInvalid, "too long")(job.Register(ctx, client.Registration{Hosts: slices.Repeat([]string{"h0"}, 1<<20)}))
 	refused(client.ErrInvalid, "idle timeout")(job.Register(ctx, client.Registration{IdleTimeout: -1}))
 	refused(client.ErrInvalid, "name the tenant")(admin.Register(ctx, client.Registration{}))
 	refused(client.ErrInvalid, `none named "nobody"`)(admin.Register(ctx, client.Registration{Tenant: "nobody"}))

@@ -5,12 +5,10 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
-	"io"
 	"log"
 	"net"
 	"net/http"
 	"net/http/httputil"
-	"os"
 	"slices"
 	"strings"
 	"sync"
@@ -25,7 +23,6 @@ import (
 )
 
 const (
-	maxRequest  = 1 << 20 // enough to name 10,000 hosts
 	maxHeaders  = 16 << 10
 	maxStreams  = 8192 // on one connection; most are waits
 	readTimeout = 10 * time.Second
@@ -73,9 +70,8 @@ func (c *Coordinator) HandleLocal(pattern string, h http.Handler) { c.front.mux.
 
 func newFront(c *Coordinator) *front {
 	f := &front{Coordinator: c, mux: http.NewServeMux(), door: door.New(c.log), errors: connect.NewErrorWriter()}
-	f.callers.active = map[activity]int{}
 	options := []connect.HandlerOption{
-		connect.WithReadMaxBytes(maxRequest),
+		connect.WithReadMaxBytes(apiv1.MaxRequest),
 		connect.WithCompressMinBytes(16 << 10),
 		connect.WithCodec(strictJSON("json")),
 		connect.WithCodec(strictJSON("json; charset=utf-8")),
@@ -84,10 +80,8 @@ func newFront(c *Coordinator) *front {
 	noLeader := http.HandlerFunc(f.noLeader)
 	path, coflows := apiv1.NewCoflowServiceHandler(coflowService{c}, options...)
 	f.mux.Handle(path, f.atLeader(coflows, noLeader))
-	f.mux.HandleFunc(apiv1.CoflowServiceWatchLeaderProcedure, func(w http.ResponseWriter, r *http.Request) {
-		_, _ = f.identify(r) // it tells nothing secret, and a member that is behind may not know the token
-		coflows.ServeHTTP(w, r)
-	})
+	// It tells nothing secret, and a member that is behind may not know the token.
+	f.mux.Handle(apiv1.CoflowServiceWatchLeaderProcedure, coflows)
 	path, admin := apiv1.NewAdminServiceHandler(adminService{c}, options...)
 	f.mux.Handle(path, f.atLeader(f.adminsOnly(admin), noLeader))
 	f.mux.Handle(apiv1.AdminServiceGetStatusProcedure, f.atLeader(admin, f.here(admin)))
@@ -139,7 +133,7 @@ func (f *front) serve(clients, members net.Listener) {
 
 func (f *front) newServer() *http.Server {
 	return &http.Server{
-		Handler:        http.HandlerFunc(f.watchBody),
+		Handler:        http.HandlerFunc(f.bound),
 		ReadTimeout:    readTimeout,
 		WriteTimeout:   maxWait + time.Minute,
 		IdleTimeout:    2 * time.Minute,
@@ -147,35 +141,6 @@ func (f *front) newServer() *http.Server {
 		HTTP2:          &http.HTTP2Config{MaxConcurrentStreams: maxStreams, SendPingTimeout: time.Minute, WriteByteTimeout: readTimeout},
 		ErrorLog:       log.New(serverLog{f.door}, "", 0),
 	}
-}
-
-// watchBody logs the requests that are too long or too slow, which fail before any handler of ours is called.
-func (f *front) watchBody(w http.ResponseWriter, r *http.Request) {
-	if r.ContentLength != 0 {
-		r = r.WithContext(r.Context()) // a copy: the server reads the original's Body
-		r.Body = &watchedBody{ReadCloser: r.Body, door: f.door, from: origin(r)}
-	}
-	f.mux.ServeHTTP(w, r)
-}
-
-type watchedBody struct {
-	io.ReadCloser
-	door *door.Door
-	from string
-	read int
-}
-
-func (b *watchedBody) Read(p []byte) (int, error) {
-	if b.read > maxRequest {
-		return 0, &http.MaxBytesError{Limit: maxRequest}
-	}
-	n, err := b.ReadCloser.Read(p)
-	if b.read += n; b.read > maxRequest {
-		b.door.Refuse("refused an oversized request", b.from, nil)
-	} else if errors.Is(err, os.ErrDeadlineExceeded) {
-		b.door.Refuse("dropped a slow request", b.from, err)
-	}
-	return n, err
 }
 
 // A serverLog takes package http's complaints, which are about clients: failed handshakes and broken frames.
@@ -204,14 +169,6 @@ var (
 func tokenOf(r *http.Request) string {
 	token, _ := strings.CutPrefix(r.Header.Get("Authorization"), "Bearer")
 	return strings.TrimSpace(token)
-}
-
-func (f *front) identify(r *http.Request) (registry.Caller, error) {
-	by, err := f.Authenticate(tokenOf(r))
-	if err == nil && !forwarded(r) {
-		r.Context().Value(passKey{}).(*door.Pass).Recognise(by)
-	}
-	return by, err
 }
 
 // Authenticate says whose token this is, as far as this member knows.
@@ -263,10 +220,10 @@ func (f *front) route(leading func(http.ResponseWriter, *http.Request, *term), o
 }
 
 func (f *front) answer(w http.ResponseWriter, r *http.Request, h http.Handler, t *term) {
-	by, err := f.identify(r)
+	by, err := f.Authenticate(tokenOf(r))
 	if err != nil {
 		if err = f.replica.Confirm(r.Context()); err == nil { // a deposed leader would not know a new token
-			by, err = f.identify(r)
+			by, err = f.Authenticate(tokenOf(r))
 		}
 	}
 	if err != nil {
@@ -280,7 +237,7 @@ func (f *front) answer(w http.ResponseWriter, r *http.Request, h http.Handler, t
 // an administrator's token from the configuration file will do.
 func (f *front) here(h http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		by, err := f.identify(r)
+		by, err := f.Authenticate(tokenOf(r))
 		if err != nil && f.Setup().Revision == 0 {
 			if !slices.Contains(f.node.AdminTokens, trust.HashToken(tokenOf(r))) {
 				f.noLeader(w, r)
@@ -308,7 +265,6 @@ func (f *front) adminsOnly(h http.Handler) http.Handler {
 
 // forward passes a request on as it is, whatever its protocol, and gives up when the leader changes.
 func (f *front) forward(w http.ResponseWriter, r *http.Request, leader string, changed <-chan struct{}) {
-	_, _ = f.identify(r) // for the door's sake; the leader decides
 	f.counts.forwarded.Add(1)
 	ctx, cancel := context.WithCancel(r.Context())
 	defer cancel()
@@ -326,7 +282,11 @@ func (f *front) forward(w http.ResponseWriter, r *http.Request, leader string, c
 			p.Out.Header.Set(forwardedFor, r.RemoteAddr)
 		},
 		ErrorHandler: func(w http.ResponseWriter, _ *http.Request, err error) {
-			f.fail(w, r, unavailable(fmt.Errorf("lost the leader (%v)", err)))
+			if errors.As(err, new(*http.MaxBytesError)) {
+				f.fail(w, r, errTooLong)
+			} else {
+				f.fail(w, r, unavailable(fmt.Errorf("lost the leader (%v)", err)))
+			}
 		},
 	}
 	proxy.ServeHTTP(w, r.WithContext(ctx))

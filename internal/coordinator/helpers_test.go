@@ -75,7 +75,7 @@ func newPath(tb testing.TB, c *cluster, job *client.Client) path {
 }
 
 // carry moves one flow.
-func (p path) carry(ctx context.Context, ticket string, id uint64, payload []byte) error {
+func (p path) carry(ctx context.Context, ticket string, id client.FlowID, payload []byte) error {
 	r, err := p.to.Receive(ctx, ticket, client.Flow{ID: id})
 	if err != nil {
 		return err

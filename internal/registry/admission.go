@@ -91,7 +91,7 @@ func (r *Registry) Check(now coflow.Time, reg Register) error {
 	if _, limit := r.setup.LimitsOf(tenant); len(a.queued) >= limit {
 		// The queue's head has waited for as long as the whole queue takes to drain. Ask for a tenth of that.
 		return &Refusal{
-			Reason:     fmt.Sprintf("tenant %s has %d coflows active and its queue of %d is full", tenant.Name, a.active, limit),
+			Reason:     fmt.Sprintf("tenant %s has %d active, and its queue of %d is full", tenant.Name, a.active, limit),
 			RetryAfter: min(max((now-a.queued[0].RegisteredAt)/10, 100*time.Millisecond), 10*time.Second).Round(time.Millisecond),
 		}
 	}

@@ -40,6 +40,7 @@ type record struct {
 	Coflow
 	busiest coflow.Bytes // the most through one port, once ended
 	digest  uint64       // of the seal, to tell a retry from a different seal after the seal itself is dropped
+	highest coflow.ID    // once ended, no coflow of the tenant that ended earlier has a higher ID
 	live    *liveState   // nil once ended
 }
 
@@ -162,7 +163,7 @@ func (r *Registry) end(now coflow.Time, c *record, e plan.Ending) {
 	c.State, c.Reason, c.EndedAt = e.State, clip(e.Reason, MaxReason), now
 	c.Service, c.busiest, c.live = max(c.Service, e.Service), max(c.busiestPort(), e.Busiest), nil
 	delete(r.live, c.ID)
-	a.ended = append(a.ended, c)
+	a.keepEnded(c)
 	r.counts.Ended++
 	r.observer.End(c.ID, c.State)
 	for len(a.ended) > r.setup.Enforced().Retained {

@@ -61,6 +61,13 @@ type account struct {
 	ended  []*record // in the order in which they ended
 }
 
+func (a *account) keepEnded(c *record) {
+	if c.highest = c.ID; len(a.ended) > 0 {
+		c.highest = max(c.ID, a.ended[len(a.ended)-1].highest)
+	}
+	a.ended = append(a.ended, c)
+}
+
 // Counts say how many coflows are in each stage.
 type Counts struct{ Queued, Active, Ended int }
 
@@ -151,7 +158,7 @@ type Query struct {
 
 // List returns the newest coflows that match, newest first.
 func (r *Registry) List(q Query) []Coflow {
-	// Only two pages are ever sorted, so a list of a full registry costs one pass.
+	// A list holds up the log, so it sorts only two pages at a time, and skips what is too old to be on this one.
 	var page []*record
 	var floor coflow.ID
 	trim := func() {
@@ -160,15 +167,21 @@ func (r *Registry) List(q Query) []Coflow {
 			page, floor = page[:q.Limit], page[q.Limit].ID
 		}
 	}
-	for t, a := range r.accounts {
-		if !q.By.owns(t) {
-			continue
+	wanted := func(s coflow.State) bool { return len(q.States) == 0 || slices.Contains(q.States, s) }
+	offer := func(c *record) {
+		if c.ID > floor && (q.Before == 0 || c.ID < q.Before) && q.By.owns(c.Tenant) && wanted(c.State) {
+			if page = append(page, c); len(page) > 2*q.Limit {
+				trim()
+			}
 		}
-		for _, c := range a.named {
-			if c.ID > floor && (q.Before == 0 || c.ID < q.Before) && (len(q.States) == 0 || slices.Contains(q.States, c.State)) {
-				if page = append(page, c); len(page) > 2*q.Limit {
-					trim()
-				}
+	}
+	for _, c := range r.live {
+		offer(c)
+	}
+	for t, a := range r.accounts {
+		if q.By.owns(t) && (wanted(coflow.Complete) || wanted(coflow.Cancelled) || wanted(coflow.Failed)) {
+			for i := len(a.ended) - 1; i >= 0 && a.ended[i].highest > floor; i-- {
+				offer(a.ended[i])
 			}
 		}
 	}

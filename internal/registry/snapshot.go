@@ -75,7 +75,7 @@ func (r *Registry) insert(c *record) bool {
 		a.active++
 		r.counts.Active++
 	case coflow.Complete, coflow.Cancelled, coflow.Failed:
-		a.ended = append(a.ended, c)
+		a.keepEnded(c)
 		r.counts.Ended++
 	default:
 		return false

@@ -3,3 +3,6 @@
 package apiv1
 
 //go:generate go -C ../.. tool -modfile=../tools/buf.mod buf generate
+
+// MaxRequest is the most bytes that a request may have, which is enough to name 10,000 hosts.
+const MaxRequest = 1 << 20
