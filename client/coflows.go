@@ -19,7 +19,7 @@ import (
 type ID = coflow.ID
 
 // A FlowID is the job's number for a flow, unique within its coflow and below 2^63.
-type FlowID = coflow.FlowID
+type FlowID = uint64
 
 // A State is a stage in a coflow's life. It only ever rises; Ended reports whether it is one of the last three.
 type State = coflow.State
@@ -118,7 +118,7 @@ func FirstFlows(n int) Seal { return Seal{Flows: coflow.FirstFlows(n)} }
 // Flows names flows one by one, in any order.
 func Flows(ids ...FlowID) (s Seal) {
 	for _, id := range ids {
-		s.Flows.Add(id)
+		s.Flows.Add(coflow.FlowID(id))
 	}
 	return s
 }

@@ -31,7 +31,7 @@ var ErrNoAgent = errors.New("no agent to carry the stream: give the path of its 
 // A Flow names one stream of bytes in a coflow. The job picks ID, below 2^63. To send a flow again after it has failed,
 // keep its ID and raise Attempt at both ends.
 type Flow struct {
-	ID      uint64
+	ID      FlowID
 	Attempt uint32
 }
 

@@ -127,7 +127,7 @@ receiver has acknowledged the last byte. A broken link or a restarted agent only
 		}
 		ticket, id, err := t.ticket(ctx, c)
 		if err == nil && *seal {
-			_, err = c.Seal(ctx, id, client.Flows(client.FlowID(t.flow.ID)))
+			_, err = c.Seal(ctx, id, client.Flows(t.flow.ID))
 		}
 		if err != nil {
 			return err

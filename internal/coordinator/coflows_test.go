@@ -108,10 +108,10 @@ func TestAFloodIsAnsweredAndBoundedAndSparesOtherTenants(t *testing.T) {
 		t.Fatalf("%d admitted, %d queued and %d refused", a, q, r)
 	}
 
-	before := c.Members[c.Leader(t)].Stats().Replica.LastIndex
+	before := c.Members[c.Leader(t)].Stats().Replica.Applied
 	flood("second")
 	after := c.Members[c.Leader(t)].Stats()
-	if wrote := after.Replica.LastIndex - before; wrote > 100 {
+	if wrote := after.Replica.Applied - before; wrote > 100 {
 		t.Errorf("%d refusals and 20 registrations took %d log entries", flooders*each, wrote)
 	}
 	if n := after.Coflows; n.Active != active+40 || n.Queued != queued || n.Ended != 0 {
