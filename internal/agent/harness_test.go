@@ -138,7 +138,9 @@ func (b *testbed) client(host int) *stream.Session {
 	return s
 }
 
-func (b *testbed) flow(id int) stream.Flow { return stream.Flow{Ticket: b.ticket, ID: coflow.FlowID(id)} }
+func (b *testbed) flow(id int) stream.Flow {
+	return stream.Flow{Ticket: b.ticket, ID: coflow.FlowID(id)}
+}
 
 func (b *testbed) writer(s *stream.Session, id int, to string) *stream.Writer {
 	return must(s.Send(b.ctx, b.flow(id), to, ""))

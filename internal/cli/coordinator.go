@@ -1,6 +1,8 @@
 package cli
 
 import (
+	"context"
+
 	"github.com/spf13/cobra"
 
 	"github.com/shufflefair/shufflefair/internal/config"
@@ -41,6 +43,7 @@ are changed live.`,
 		go node.Trust.KeepRenewed(cmd.Context(), nil)
 		select {
 		case <-cmd.Context().Done():
+			c.Resign(context.WithoutCancel(cmd.Context()))
 		case <-c.Done():
 		}
 		return c.Close()

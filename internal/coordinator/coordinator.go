@@ -93,15 +93,9 @@ func Start(node *config.Node[config.Coordinator], options Options) (*Coordinator
 	c.front = newFront(c)
 	forRaft, forFront := c.splitMemberPort(listeners[2])
 
-	members := make([]replica.Member, len(node.Coordinators))
-	for i, m := range node.Coordinators {
-		members[i] = replica.Member{Name: m.Name, Address: m.Raft}
-	}
-	c.replica, err = replica.Open(replica.Config{
-		Cluster: node.Name, Name: node.Self.Name, Dir: node.Paths.Data, Members: members,
-		Listener: forRaft, Dial: c.dialRaft, Lead: c.lead,
-		Logger: c.log, TrustDisk: options.TrustDisk, BeforeWrite: options.BeforeWrite,
-	}, c.machine)
+	raft := c.replicaConfig()
+	raft.Listener, raft.Lead = forRaft, c.lead
+	c.replica, err = replica.Open(raft, c.machine)
 	if err != nil {
 		c.stop(err)
 		closeAll(listeners)
@@ -113,6 +107,17 @@ func Start(node *config.Node[config.Coordinator], options Options) (*Coordinator
 	c.running.Go(func() { c.front.serve(listeners[0], forFront) })
 	c.log.Info("coordinator started", "api", node.Self.ListenAPI, "agents", node.Self.ListenAgents, "raft", node.Self.ListenRaft)
 	return c, nil
+}
+
+func (c *Coordinator) replicaConfig() replica.Config {
+	members := make([]replica.Member, len(c.node.Coordinators))
+	for i, m := range c.node.Coordinators {
+		members[i] = replica.Member{Name: m.Name, Address: m.Raft}
+	}
+	return replica.Config{
+		Cluster: c.node.Name, Name: c.node.Self.Name, Dir: c.node.Paths.Data, Members: members, Dial: c.dialRaft,
+		Logger: c.log, TrustDisk: c.options.TrustDisk, BeforeWrite: c.options.BeforeWrite,
+	}
 }
 
 func listen(addresses ...string) ([]net.Listener, error) {

@@ -18,6 +18,7 @@ var codes = map[error]connect.Code{
 	registry.ErrInvalid:  connect.CodeInvalidArgument,
 	registry.ErrNotFound: connect.CodeNotFound,
 	registry.ErrConflict: connect.CodeFailedPrecondition,
+	replica.ErrRefused:   connect.CodeFailedPrecondition,
 }
 
 func invalid(format string, args ...any) error {

@@ -92,6 +92,8 @@ func newFront(c *Coordinator) *front {
 			f.here(admin).ServeHTTP(w, r)
 		}
 	})
+	path, membership := apiv1.NewMembershipServiceHandler(membershipService{adminService{c}}, options...)
+	f.mux.Handle(path, f.atLeader(f.adminsOnly(membership), noLeader))
 	path, enrolment := apiv1.NewEnrolmentServiceHandler(enrolmentService{adminService{c}}, options...)
 	unchecked := func(w http.ResponseWriter, r *http.Request, t *term) {
 		c := call{from: origin(r), term: t, token: trust.HashToken(tokenOf(r))}

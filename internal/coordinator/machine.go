@@ -11,10 +11,6 @@ import (
 	"github.com/shufflefair/shufflefair/internal/registry"
 )
 
-// idBlock ties coflow IDs to the log: none falls below the log's index, rounded down to a multiple of it. A restore
-// skips whole blocks of the log, so it cannot give out an ID twice, and until then IDs count up from 1.
-const idBlock = 1_000_000_000
-
 // A machine is the registry behind a lock, as package replica wants it.
 type machine struct {
 	reconfigured func()
@@ -52,7 +48,6 @@ func (m *machine) Apply(index uint64, entry []byte) any {
 	if m.broken != nil {
 		return outcome{err: m.broken}
 	}
-	m.registry.SkipTo(coflow.ID(index - index%idBlock))
 	c, err := m.registry.Apply(now, command)
 	m.publishSetup()
 	return outcome{c, err}

@@ -116,6 +116,11 @@ func (c *Coordinator) directory() wire.Directory {
 	for _, m := range c.node.Coordinators {
 		d.Members = append(d.Members, m.Agents)
 	}
+	for _, m := range s.Added {
+		d.Members = append(d.Members, m.Agents)
+	}
+	slices.Sort(d.Members)
+	d.Members = slices.Compact(d.Members)
 	for _, h := range s.Hosts {
 		d.Hosts = append(d.Hosts, wire.HostEntry{Host: h.ID, Name: h.Name, Address: h.Address, Drained: h.Draining})
 	}

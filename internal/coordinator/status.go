@@ -74,14 +74,17 @@ func (c *Coordinator) Status(ctx context.Context, by registry.Caller, listHosts 
 
 func (c *Coordinator) showSelf() *apiv1.Member {
 	s := c.replica.Status()
-	return &apiv1.Member{Name: c.node.Self.Name, Address: c.node.Self.Raft, Role: s.Role, Applied: s.Applied, Problem: s.Problem, Version: version.String()}
+	return &apiv1.Member{
+		Name: c.node.Self.Name, Address: c.node.Self.Raft, AgentsAddress: c.node.Self.Agents, Version: version.String(),
+		Role: s.Role, Applied: s.Applied, LastTerm: s.Last.Term, LastIndex: s.Last.Index, Problem: s.Problem,
+	}
 }
 
 // showMembers asks each member, since only it knows what keeps it from doing its part.
 func (c *Coordinator) showMembers(ctx context.Context) []*apiv1.Member {
 	ctx, cancel := context.WithTimeout(ctx, memberPatience)
 	defer cancel()
-	members := c.replica.Members()
+	members := c.replica.Roster()
 	shown := make([]*apiv1.Member, len(members))
 	var asking sync.WaitGroup
 	for i, m := range members {
@@ -98,7 +101,7 @@ func (c *Coordinator) showMember(ctx context.Context, m replica.Member) *apiv1.M
 	peer := apiv1.NewAdminServiceClient(&http.Client{Transport: c.members}, "https://"+m.Address)
 	answer, err := peer.GetMember(ctx, &apiv1.GetMemberRequest{})
 	if err != nil {
-		return &apiv1.Member{Name: m.Name, Address: m.Address, Role: "unreachable", Problem: connect.CodeOf(err).String()}
+		return &apiv1.Member{Name: m.Name, Address: m.Address, Role: replica.Unreachable, Problem: connect.CodeOf(err).String()}
 	}
 	return answer.Member
 }

@@ -141,6 +141,7 @@ func (c *coder) configure(x *Configure) {
 	optional(c, &x.Limits, (*coder).limits)
 	list(c, &x.Admins, (*coder).token)
 	optional(c, &x.Invited, (*coder).invitations)
+	optional(c, &x.Added, (*coder).members)
 	list(c, &x.Tenants, (*coder).tenant)
 	list(c, &x.Hosts, (*coder).host)
 	list(c, &x.RemoveTenants, number)
@@ -188,5 +189,12 @@ func (c *coder) invitations(all *[]Invitation) {
 		c.token(&i.Token)
 		c.text(&i.Host)
 		number(c, &i.Expires)
+	})
+}
+
+func (c *coder) members(all *[]Member) {
+	list(c, all, func(c *coder, m *Member) {
+		c.text(&m.Name)
+		c.text(&m.Agents)
 	})
 }

@@ -41,6 +41,12 @@ type Invitation struct {
 	Expires int64  // in Unix seconds
 }
 
+// A Member is a coordinator that was added to the running cluster, so that agents' configurations may not list it.
+type Member struct {
+	Name   string
+	Agents string // where agents dial it
+}
+
 // A Setup is all that the operator has set. A Configure makes a new one, and never changes the old.
 type Setup struct {
 	Revision uint64 // how many Configure commands have been applied
@@ -51,6 +57,7 @@ type Setup struct {
 	Tenants  []Tenant // sorted by ID
 	Hosts    []Host   // sorted by ID
 	Invited  []Invitation
+	Added    []Member
 
 	// The IDs of those that were removed. They are never used again, since tickets and certificates still name them.
 	FormerTenants []coflow.Tenant
@@ -112,6 +119,7 @@ type Configure struct {
 	Limits   *Limits
 	Admins   []TokenHash
 	Invited  *[]Invitation
+	Added    *[]Member
 
 	Tenants       []Tenant // added, or replaced by ID
 	Hosts         []Host   // likewise
@@ -158,7 +166,7 @@ func (s *Setup) with(c Configure) (*Setup, error) {
 	next.Revision++
 	next.Epoch = max(s.Epoch, c.Epoch)
 	next.Settings, next.Limits = *cmp.Or(c.Settings, &s.Settings), *cmp.Or(c.Limits, &s.Limits)
-	next.Invited = *cmp.Or(c.Invited, &s.Invited)
+	next.Invited, next.Added = *cmp.Or(c.Invited, &s.Invited), *cmp.Or(c.Added, &s.Added)
 	if len(c.Admins) > 0 {
 		next.Admins = c.Admins
 	}

@@ -108,6 +108,7 @@ func (c *coder) setup(s *Setup) {
 	c.limits(&s.Limits)
 	list(c, &s.Admins, (*coder).token)
 	c.invitations(&s.Invited)
+	c.members(&s.Added)
 	list(c, &s.Tenants, (*coder).tenant)
 	list(c, &s.Hosts, (*coder).host)
 	list(c, &s.FormerTenants, number)

@@ -53,8 +53,7 @@ func TestForgetfulMemberLosesAnEntryUnlessGuarded(t *testing.T) {
 func TestForgetfulMemberTurnsAwayAnOldLeader(t *testing.T) {
 	withLeader(t, 3, func(c *cluster, old *node, others []*node) {
 		stale, forgetful := old.term(), others[0]
-		_, err := old.Transfer(c.Context(), others[1].cfg.Name)
-		c.must(err)
+		c.must(old.Transfer(c.Context(), others[1].cfg.Name))
 		c.put("second")
 		c.wipe(forgetful)
 		c.mute(others[1], forgetful)

@@ -63,13 +63,8 @@ func (r *Replica) problem() string {
 // Members returns the cluster's voting members, by name. It is empty until this member has a log.
 func (r *Replica) Members() []Member { return voters(r.configuration()) }
 
-// Survey asks every member for its Status, also one that is still being added.
-func (r *Replica) Survey(ctx context.Context) []Status {
-	self := r.Status()
-	all := append(r.dialer.inquire(ctx, merge(everyone(r.configuration()), self.Members), self.Name), self)
-	slices.SortFunc(all, func(a, b Status) int { return cmp.Compare(a.Name, b.Name) })
-	return all
-}
+// Roster is Members with any that is still being added, or the configured ones until this member has a log.
+func (r *Replica) Roster() []Member { return merge(everyone(r.configuration()), r.Status().Members) }
 
 // inquire asks members for their Status, all at once, leaving out the one named except.
 func (d *dialer) inquire(ctx context.Context, members []Member, except string) []Status {
@@ -144,23 +139,23 @@ func (r *Replica) Remove(ctx context.Context, name string) error {
 }
 
 // Transfer hands the leadership to the named member, or with no name to the healthy one that is furthest ahead.
-// It returns whom it chose, once this member has stepped down.
-func (r *Replica) Transfer(ctx context.Context, name string) (Member, error) {
+// It returns once this member has stepped down.
+func (r *Replica) Transfer(ctx context.Context, name string) error {
 	if _, err := r.reigning(); err != nil {
-		return Member{}, err
+		return err
 	}
 	return r.handOver(ctx, name)
 }
 
-func (r *Replica) handOver(ctx context.Context, name string) (Member, error) {
+func (r *Replica) handOver(ctx context.Context, name string) error {
 	heirs := r.Members()
 	if name != "" {
 		heir, ok := find(heirs, name)
 		if !ok {
-			return Member{}, fmt.Errorf("%w: %q is not a member; the members are %s", ErrRefused, name, names(heirs))
+			return fmt.Errorf("%w: %q is not a member; the members are %s", ErrRefused, name, names(heirs))
 		}
 		if name == r.cfg.Name {
-			return heir, nil
+			return nil
 		}
 		heirs = []Member{heir}
 	}
@@ -174,9 +169,9 @@ func (r *Replica) handOver(ctx context.Context, name string) (Member, error) {
 		}
 	}
 	if best.Name == "" {
-		return Member{}, fmt.Errorf("%w: %s", ErrRefused, strings.Join(problems, "; "))
+		return fmt.Errorf("%w: %s", ErrRefused, strings.Join(problems, "; "))
 	}
-	return best.Member, r.await(ctx, func() raft.Future {
+	return r.await(ctx, func() raft.Future {
 		return r.raft.LeadershipTransferToServer(raft.ServerID(best.Name), raft.ServerAddress(best.Address))
 	})
 }

@@ -72,13 +72,12 @@ func TestTransfer(t *testing.T) {
 	withLeader(t, 3, func(c *cluster, leader *node, others []*node) {
 		c.stop(others[0])
 		for _, name := range []string{others[0].cfg.Name, "stranger"} {
-			if _, err := leader.Transfer(c.Context(), name); !errors.Is(err, ErrRefused) {
+			if err := leader.Transfer(c.Context(), name); !errors.Is(err, ErrRefused) {
 				c.Fatalf("transfer to %s: %v", name, err)
 			}
 		}
-		heir, err := leader.Transfer(c.Context(), "")
-		c.must(err)
-		c.within(100*time.Millisecond, "the heir leads", func() bool { return ruler(others[1]) != nil && heir == others[1].member() })
+		c.must(leader.Transfer(c.Context(), ""))
+		c.within(100*time.Millisecond, "the heir leads", func() bool { return ruler(others[1]) != nil })
 	})
 }
 

@@ -57,8 +57,8 @@ func readBackup(backup []byte, cluster string) (Position, []byte, error) {
 // An era is the second, counted from firstEra, in which a cluster was refounded. What was lost cannot be asked how
 // far it had come, so the clock is the bound: no cluster goes through 2^20 entries or 2^4 terms in a second.
 const (
-	eraIndexBits = 20
-	eraTermBits  = 4
+	EraBits     = 20 // an era's first entry has the index era<<EraBits
+	eraTermBits = 4
 )
 
 var firstEra = time.Date(2000, 1, 1, 0, 0, 0, 0, time.UTC)
@@ -85,7 +85,7 @@ func Refound(ctx context.Context, cfg Config, sm StateMachine, backup []byte, re
 		return err
 	}
 	era := uint64(max(time.Since(firstEra), 0) / time.Second)
-	if previous := max(last.Index, dir.last().Index) >> eraIndexBits; era <= previous {
+	if previous := max(last.Index, dir.last().Index) >> EraBits; era <= previous {
 		return fmt.Errorf("%w: the cluster was refounded at %v, which is not in this machine's past; wait, or set its clock",
 			ErrRefused, firstEra.Add(time.Duration(previous)*time.Second))
 	}
@@ -94,7 +94,7 @@ func Refound(ctx context.Context, cfg Config, sm StateMachine, backup []byte, re
 	}
 	term, _ := dir.log.GetUint64(termKey)
 	self, _ := find(cfg.Members, cfg.Name)
-	return dir.replace(ctx, Position{max(era<<eraTermBits, last.Term+1, term+1), era << eraIndexBits}, self, sm)
+	return dir.replace(ctx, Position{max(era<<eraTermBits, last.Term+1, term+1), era << EraBits}, self, sm)
 }
 
 // othersStopped checks that no part of the old cluster goes on beside the new one, as far as can be seen.

@@ -217,7 +217,7 @@ func TestMembersOfDifferentClustersDoNotMix(t *testing.T) {
 		c.nodes[2].cfg.Cluster = "other"
 		c.start(c.nodes...)
 		time.Sleep(3 * time.Second)
-		if s := c.nodes[0].Survey(c.Context())[2]; ruler(c.nodes...) != nil || !strings.Contains(s.Problem, `cluster "other"`) {
+		if s := c.nodes[0].dialer.statusOf(c.Context(), c.nodes[2].member()); ruler(c.nodes...) != nil || !strings.Contains(s.Problem, `cluster "other"`) {
 			c.Fatalf("the stranger appears as %+v", s)
 		}
 	})

@@ -181,7 +181,7 @@ func (w *watcher) tendDisk() {
 	}
 	if w.leading != 0 && w.diskTrouble() != nil {
 		w.alone(&w.handingOver, func() {
-			if _, err := w.handOver(w.ctx, ""); err != nil {
+			if w.handOver(w.ctx, "") != nil {
 				pause(w.ctx, silence)
 			}
 		})

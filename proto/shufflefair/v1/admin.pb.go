@@ -468,8 +468,13 @@ type Member struct {
 	// The last log entry that it has applied.
 	Applied uint64 `protobuf:"varint,4,opt,name=applied,proto3" json:"applied,omitempty"`
 	// Why it cannot do its part, if it cannot.
-	Problem       string `protobuf:"bytes,5,opt,name=problem,proto3" json:"problem,omitempty"`
-	Version       string `protobuf:"bytes,6,opt,name=version,proto3" json:"version,omitempty"`
+	Problem string `protobuf:"bytes,5,opt,name=problem,proto3" json:"problem,omitempty"`
+	Version string `protobuf:"bytes,6,opt,name=version,proto3" json:"version,omitempty"`
+	// Where its log ends. Of two logs, the one with the higher term is further, or else the one with the higher index.
+	LastTerm  uint64 `protobuf:"varint,7,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
+	LastIndex uint64 `protobuf:"varint,8,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
+	// Where agents reach it.
+	AgentsAddress string `protobuf:"bytes,9,opt,name=agents_address,json=agentsAddress,proto3" json:"agents_address,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -542,6 +547,27 @@ func (x *Member) GetProblem() string {
 func (x *Member) GetVersion() string {
 	if x != nil {
 		return x.Version
+	}
+	return ""
+}
+
+func (x *Member) GetLastTerm() uint64 {
+	if x != nil {
+		return x.LastTerm
+	}
+	return 0
+}
+
+func (x *Member) GetLastIndex() uint64 {
+	if x != nil {
+		return x.LastIndex
+	}
+	return 0
+}
+
+func (x *Member) GetAgentsAddress() string {
+	if x != nil {
+		return x.AgentsAddress
 	}
 	return ""
 }
@@ -1637,14 +1663,18 @@ const file_shufflefair_v1_admin_proto_rawDesc = "" +
 	"\x04live\x18\x06 \x01(\bR\x04live\x12\x19\n" +
 	"\bat_floor\x18\a \x01(\bR\aatFloor\x12\x18\n" +
 	"\acoflows\x18\b \x01(\rR\acoflows\x12\x18\n" +
-	"\aversion\x18\t \x01(\tR\aversion\"\x98\x01\n" +
+	"\aversion\x18\t \x01(\tR\aversion\"\xfb\x01\n" +
 	"\x06Member\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
 	"\x04role\x18\x03 \x01(\tR\x04role\x12\x18\n" +
 	"\aapplied\x18\x04 \x01(\x04R\aapplied\x12\x18\n" +
 	"\aproblem\x18\x05 \x01(\tR\aproblem\x12\x18\n" +
-	"\aversion\x18\x06 \x01(\tR\aversion\"(\n" +
+	"\aversion\x18\x06 \x01(\tR\aversion\x12\x1b\n" +
+	"\tlast_term\x18\a \x01(\x04R\blastTerm\x12\x1d\n" +
+	"\n" +
+	"last_index\x18\b \x01(\x04R\tlastIndex\x12%\n" +
+	"\x0eagents_address\x18\t \x01(\tR\ragentsAddress\"(\n" +
 	"\x10GetStatusRequest\x12\x14\n" +
 	"\x05hosts\x18\x01 \x01(\bR\x05hosts\"\xd3\x04\n" +
 	"\x11GetStatusResponse\x12\x16\n" +

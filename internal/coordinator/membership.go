@@ -1,0 +1,111 @@
+package coordinator
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"slices"
+
+	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/config"
+	"github.com/shufflefair/shufflefair/internal/registry"
+	"github.com/shufflefair/shufflefair/internal/replica"
+	"github.com/shufflefair/shufflefair/internal/trust"
+	apiv1 "github.com/shufflefair/shufflefair/proto/shufflefair/v1"
+)
+
+type membershipService struct{ adminService }
+
+func (s membershipService) AddMember(ctx context.Context, request *apiv1.AddMemberRequest) (*apiv1.AddMemberResponse, error) {
+	if err := errors.Join(trust.CheckName(request.Name), config.CheckAddress(request.Address)); err != nil {
+		return nil, invalid("member: %v", err)
+	}
+	m := replica.Member{Name: request.Name, Address: request.Address}
+	newcomer := s.showMember(ctx, m)
+	if newcomer.Name != m.Name || newcomer.AgentsAddress == "" {
+		return nil, fmt.Errorf("%w: no coordinator named %s answers at %s: start it first, and give its raft address", replica.ErrRefused, m.Name, m.Address)
+	}
+	// Agents must be able to find it before it can be elected.
+	if err := s.listMember(ctx, m.Name, newcomer.AgentsAddress, "is adding member "+m.Name); err != nil {
+		return nil, err
+	}
+	return &apiv1.AddMemberResponse{}, s.replica.Add(ctx, m)
+}
+
+func (s membershipService) RemoveMember(ctx context.Context, request *apiv1.RemoveMemberRequest) (*apiv1.RemoveMemberResponse, error) {
+	if err := s.replica.Remove(ctx, request.Name); err != nil {
+		return nil, err
+	}
+	// A leader that has removed itself fails here, and the call is repeated at the next.
+	return &apiv1.RemoveMemberResponse{}, s.listMember(ctx, request.Name, "", "removed member "+request.Name)
+}
+
+// listMember records where agents reach a member, or with no address forgets it.
+func (s membershipService) listMember(ctx context.Context, name, agents, what string) error {
+	_, err := s.steer(ctx, what, func(old *registry.Setup, change *registry.Configure) error {
+		added := slices.DeleteFunc(slices.Clone(old.Added), func(m registry.Member) bool { return m.Name == name })
+		if agents != "" {
+			added = append(added, registry.Member{Name: name, Agents: agents})
+		}
+		change.Added = &added
+		return nil
+	})
+	return err
+}
+
+func (s membershipService) MoveLeadership(ctx context.Context, request *apiv1.MoveLeadershipRequest) (*apiv1.MoveLeadershipResponse, error) {
+	if request.Name == "" { // or a call that is repeated would move it on again
+		return nil, invalid("member: name the one that should lead")
+	}
+	s.log.Info("an administrator is moving the leadership", "from", callOf(ctx).from, "to", request.Name)
+	return &apiv1.MoveLeadershipResponse{}, s.replica.Transfer(ctx, request.Name)
+}
+
+func (s membershipService) Backup(ctx context.Context, _ *apiv1.BackupRequest) (*apiv1.BackupResponse, error) {
+	backup, err := s.replica.Backup(ctx)
+	if err == nil {
+		s.log.Info("an administrator took a backup", "from", callOf(ctx).from, "bytes", len(backup))
+	}
+	return &apiv1.BackupResponse{Backup: backup}, err
+}
+
+// Resign hands the leadership to another member, if this one has it. Before Close, it spares the cluster an election.
+func (c *Coordinator) Resign(ctx context.Context) {
+	if err := c.replica.Transfer(ctx, ""); err != nil && !errors.Is(err, replica.ErrNotLeader) {
+		c.log.Info("stopping without a successor", "because", err)
+	}
+}
+
+// Refounded describes the registry with which a cluster starts again.
+type Refounded struct {
+	Member     string `json:"member"`
+	Epoch      uint64 `json:"epoch"`
+	Tenants    int    `json:"tenants"`
+	Hosts      int    `json:"hosts"`
+	Unfinished int    `json:"unfinished_coflows"`
+}
+
+// Refound makes a stopped member the only one of its cluster, with the registry in backup, or with a nil backup
+// the one in its own data directory. Leases and coflow IDs go on from above any that the lost members gave out.
+func Refound(ctx context.Context, node *config.Node[config.Coordinator], backup []byte) (Refounded, error) {
+	c := &Coordinator{node: node, options: Options{Dial: new(net.Dialer).DialContext}, log: slog.New(slog.DiscardHandler)}
+	c.machine, c.front = newMachine(func() {}, func(error) {}), newFront(c)
+	var result Refounded
+	err := replica.Refound(ctx, c.replicaConfig(), c.machine, backup, func(era uint64) error {
+		r := c.machine.registry
+		if c.machine.broken != nil {
+			return c.machine.broken
+		}
+		if r.Setup().Revision == 0 {
+			return fmt.Errorf("%w: this member never received the registry: use another, or restore a backup", replica.ErrRefused)
+		}
+		r.SkipTo(coflow.ID(era) << replica.EraBits) // each ID took an entry, and no index was this high
+		_, err := r.Apply(wallTime(), registry.Configure{Revision: r.Setup().Revision, Epoch: era})
+		setup, counts := r.Setup(), r.Counts()
+		result = Refounded{node.Self.Name, setup.Epoch, len(setup.Tenants), len(setup.Hosts), counts.Active + counts.Queued}
+		return err
+	})
+	return result, err
+}
