@@ -6,13 +6,13 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"path/filepath"
 
 	"github.com/spf13/cobra"
 
 	"github.com/shufflefair/shufflefair/client"
 	"github.com/shufflefair/shufflefair/internal/config"
 	"github.com/shufflefair/shufflefair/internal/coordinator"
+	"github.com/shufflefair/shufflefair/internal/durable"
 	"github.com/shufflefair/shufflefair/internal/replica"
 	apiv1 "github.com/shufflefair/shufflefair/proto/shufflefair/v1"
 )
@@ -55,7 +55,7 @@ tokens, but no token and no key: keep a copy of a coordinator's credentials too.
 		if err != nil {
 			return err
 		}
-		if err := saveWhole(args[0], answer.Backup); err != nil {
+		if err := durable.WriteFile(args[0], answer.Backup, 0o600); err != nil {
 			return err
 		}
 		return emit(cmd, map[string]any{"file": args[0], "bytes": len(answer.Backup)}, func(w io.Writer) {

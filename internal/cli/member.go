@@ -85,7 +85,7 @@ func moveLeadership(ctx context.Context, c *client.Client, args []string) error 
 }
 
 func showMembers(w io.Writer, members []*apiv1.Member) {
-	table := newTable(w, "MEMBER", "ADDRESS", "ROLE", "LOG (TERM:ENTRY)", "VERSION", "PROBLEM")
+	table := newTable(w, "coordinator", "address", "role", "log (term:entry)", "version", "problem")
 	for _, m := range members {
 		table.row(m.Name, m.Address, m.Role, fmt.Sprintf("%d:%d", m.LastTerm, m.LastIndex), m.Version, m.Problem)
 	}

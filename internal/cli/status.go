@@ -47,11 +47,7 @@ func showStatus(w io.Writer, s *apiv1.GetStatusResponse) {
 		t.flush()
 		fmt.Fprintln(w)
 	}
-	t := newTable(w, "coordinator", "address", "role", "applied", "problem")
-	for _, m := range s.Members {
-		t.row(m.Name, m.Address, m.Role, m.Applied, m.Problem)
-	}
-	t.flush()
+	showMembers(w, s.Members)
 	if len(s.Tenants) > 0 {
 		fmt.Fprintln(w)
 		showTenants(w, s.Tenants...)

@@ -32,15 +32,10 @@ func Create(path string, mode fs.FileMode) (*Draft, error) {
 
 // Commit puts the draft at its path, and returns once that would survive a loss of power.
 func (d *Draft) Commit() error {
-	dir, err := os.Open(filepath.Dir(d.path))
-	if err != nil {
-		return err
-	}
-	defer dir.Close()
 	if err := errors.Join(d.Chmod(d.mode), d.Sync(), d.Close()); err != nil {
 		return err
 	}
-	return errors.Join(os.Rename(d.Name(), d.path), dir.Sync())
+	return errors.Join(os.Rename(d.Name(), d.path), SyncDir(filepath.Dir(d.path)))
 }
 
 // Discard removes a draft that has not been committed.
@@ -60,4 +55,13 @@ func WriteFile(path string, text []byte, mode fs.FileMode) error {
 		return err
 	}
 	return d.Commit()
+}
+
+// SyncDir makes the names in a directory durable.
+func SyncDir(path string) error {
+	dir, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(dir.Sync(), dir.Close())
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/hashicorp/raft"
 	"golang.org/x/sys/unix"
 
+	"github.com/shufflefair/shufflefair/internal/durable"
 	"github.com/shufflefair/shufflefair/internal/replica/wal"
 )
 
@@ -101,14 +102,15 @@ func openDirectory(cfg Config) (_ *directory, err error) {
 	if d.last() == (Position{}) { // a term without a log would keep it from forming a cluster, and the guard knows better
 		_ = d.log.SetUint64(termKey, 0)
 	}
-	return d, errors.Join(d.dropOvertakenLog(), wal.SyncDir(cfg.Dir), wal.SyncDir(filepath.Dir(cfg.Dir)))
+	return d, errors.Join(d.dropOvertakenLog(), durable.SyncDir(cfg.Dir), durable.SyncDir(filepath.Dir(cfg.Dir)))
 }
 
 // claim checks who owns a directory, or else records it.
 func claim(path string, self owner) error {
 	text, err := os.ReadFile(path)
 	if errors.Is(err, os.ErrNotExist) {
-		return record(path, self)
+		text, _ = json.Marshal(self) // it has only strings and a number
+		return durable.WriteFile(path, text, 0o600)
 	} else if err != nil {
 		return err
 	}
@@ -117,17 +119,6 @@ func claim(path string, self owner) error {
 		return fmt.Errorf("%s is damaged: %w; %s", path, err, mendByEmptying)
 	}
 	return self.accept(found, filepath.Dir(path))
-}
-
-func record(path string, self owner) error {
-	file, err := os.Create(path + ".new")
-	if err != nil {
-		return err
-	}
-	if err := errors.Join(json.NewEncoder(file).Encode(self), file.Sync(), file.Close()); err != nil {
-		return err
-	}
-	return os.Rename(file.Name(), path)
 }
 
 // dropOvertakenLog empties a log that does not lead up to the snapshot, as when a crash came between the two.

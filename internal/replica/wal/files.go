@@ -11,7 +11,7 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"golang.org/x/sys/unix"
+	"github.com/shufflefair/shufflefair/internal/durable"
 )
 
 // A segment file holds frames end to end, and then zeros. It is named for its first frame's number.
@@ -146,7 +146,7 @@ func (f *files) resume(unread []byte) (err error) {
 	if _, err := f.tail.WriteAt(make([]byte, len(bytes.TrimRight(unread, "\x00"))), f.offset); err != nil {
 		return err
 	}
-	return errors.Join(f.tail.Sync(), SyncDir(f.dir))
+	return errors.Join(f.tail.Sync(), durable.SyncDir(f.dir))
 }
 
 func (f *files) append(body []byte, highest uint64) error {
@@ -156,7 +156,7 @@ func (f *files) append(body []byte, highest uint64) error {
 	if _, err := f.tail.WriteAt(f.frame, f.offset); err != nil {
 		return err
 	}
-	if err := datasync(f.tail); err != nil {
+	if err := durable.SyncData(f.tail); err != nil {
 		return err
 	}
 	f.next++
@@ -184,7 +184,7 @@ func (f *files) prepareSpare() error {
 	zeros := make([]byte, min(f.size, 128<<10))
 	for filled := int64(0); filled < f.size && err == nil; filled += int64(len(zeros)) {
 		if _, err = spare.Write(zeros); err == nil {
-			err = datasync(spare)
+			err = durable.SyncData(spare)
 		}
 	}
 	return errors.Join(err, spare.Close())
@@ -196,7 +196,7 @@ func (f *files) rotate() error {
 	if err := os.Rename(filepath.Join(f.dir, spareName), path); err != nil && !errors.Is(err, os.ErrNotExist) {
 		return err
 	}
-	if err := SyncDir(f.dir); err != nil {
+	if err := durable.SyncDir(f.dir); err != nil {
 		return err
 	}
 	tail, err := os.OpenFile(path, os.O_WRONLY, 0)
@@ -223,7 +223,7 @@ func (f *files) discard(index uint64) {
 	}
 	f.chore(func() {
 		if os.Remove(oldest) == nil {
-			_ = SyncDir(f.dir) // at worst the segment comes back
+			_ = durable.SyncDir(f.dir) // at worst the segment comes back
 		}
 	})
 }
@@ -240,20 +240,4 @@ func (f *files) chore(do func()) {
 func (f *files) close() error {
 	f.chores.Wait()
 	return f.tail.Close()
-}
-
-func datasync(file *os.File) error {
-	if err := unix.Fdatasync(int(file.Fd())); err != nil {
-		return &os.PathError{Op: "fdatasync", Path: file.Name(), Err: err}
-	}
-	return nil
-}
-
-// SyncDir makes the names in a directory durable.
-func SyncDir(dir string) error {
-	d, err := os.Open(dir)
-	if err != nil {
-		return err
-	}
-	return errors.Join(d.Sync(), d.Close())
 }
