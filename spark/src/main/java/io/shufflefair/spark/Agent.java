@@ -50,10 +50,10 @@ final class Agent {
   }
 
   /** Returns the coflow's id and ticket. It is safe to repeat. */
-  JsonNode register(String name, long inherits, long idleMs) throws Trouble {
+  JsonNode register(String name, String continues, long idleMs) throws Trouble {
     return call(
         "/v1/register",
-        JSON.createObjectNode().put("name", name).put("inherits", inherits).put("idle_ms", idleMs));
+        JSON.createObjectNode().put("name", name).put("continues", continues).put("idle_ms", idleMs));
   }
 
   void seal(long id) throws Trouble {

@@ -28,14 +28,14 @@ final class Coflows {
   private final Clock clock;
   private final Supplier<String> application;
   private final Map<String, Attempt> attempts = new Recent<>();
-  private final Map<Integer, Long> latestOfStage = new Recent<>();
+  private final Map<Integer, String> latestOfStage = new Recent<>();
   private final Set<Long> unsealed = ConcurrentHashMap.newKeySet();
 
   private static final class Attempt {
     int stage;
     String name;
     int successors;
-    long inherits;
+    String continues;
     long id; // 0 until admitted
     String ticket; // null while there is none that works
     Trouble trouble = new Trouble(Reason.NOT_ADMITTED, "the coflow is being registered");
@@ -96,37 +96,32 @@ final class Coflows {
           Attempt attempt = new Attempt();
           attempt.stage = stage;
           attempt.name = name;
-          attempt.inherits = latestOfStage.getOrDefault(stage, 0L);
+          attempt.continues = latestOfStage.getOrDefault(stage, "");
           return attempt;
         });
   }
 
   /** Only one runs for an attempt at a time, so it reads the attempt's name without the lock. */
   private void register(Attempt attempt) {
-    String name = attempt.name + (attempt.successors == 0 ? "" : "+" + attempt.successors);
+    String name = prefix() + attempt.name + (attempt.successors == 0 ? "" : "+" + attempt.successors);
     try {
-      admitted(attempt, agent.register(prefix() + name, attempt.inherits, IDLE_MS));
+      admitted(attempt, name, agent.register(name, attempt.continues, IDLE_MS));
     } catch (Trouble trouble) {
-      if (trouble.reason != Reason.COFLOW_CLOSED) {
-        refused(attempt, trouble);
-        return;
-      }
-      succeed(attempt);
-      register(attempt);
+      refused(attempt, name, trouble);
     }
   }
 
   private String prefix() {
     String name = application.get().replaceAll("[^A-Za-z0-9._/-]+", "-");
-    return "spark/" + name.substring(Math.max(0, name.length() - 90)) + "/";
+    return "spark/" + name.substring(Math.max(0, name.length() - 200)) + "/";
   }
 
-  private synchronized void admitted(Attempt attempt, JsonNode coflow) {
+  private synchronized void admitted(Attempt attempt, String name, JsonNode coflow) {
     long id = coflow.path("id").asLong();
     attempt.id = id;
     attempt.ticket = coflow.path("ticket").asText();
     attempt.registering = false;
-    latestOfStage.put(attempt.stage, id);
+    latestOfStage.put(attempt.stage, name);
     unsealed.add(id);
     if (attempt.ended) {
       clock.after(STRAGGLERS_MS, () -> seal(id));
@@ -134,17 +129,17 @@ final class Coflows {
     notifyAll();
   }
 
-  private synchronized void refused(Attempt attempt, Trouble trouble) {
+  private synchronized void refused(Attempt attempt, String name, Trouble trouble) {
     attempt.trouble = trouble;
     attempt.registering = false;
-    attempt.notBefore = Clock.ms() + RETRY_MS / 4;
+    if (trouble.reason == Reason.COFLOW_CLOSED) {
+      unsealed.remove(attempt.id);
+      attempt.continues = name;
+      attempt.successors++;
+    } else {
+      attempt.notBefore = Clock.ms() + RETRY_MS / 4;
+    }
     notifyAll();
-  }
-
-  private synchronized void succeed(Attempt attempt) {
-    unsealed.remove(attempt.id);
-    attempt.inherits = attempt.id;
-    attempt.successors++;
   }
 
   private void seal(long id) {

@@ -28,7 +28,7 @@ final class Settings {
   Settings(SparkConf conf) {
     // The environment comes first because it can differ from host to host.
     String fromHost = System.getenv("SHUFFLEFAIR_TUNNEL_API");
-    agent = fromHost != null ? fromHost : conf.get(AGENT, "127.0.0.1:7412");
+    agent = fromHost != null ? fromHost : conf.get(AGENT, "127.0.0.1:7404");
     maxWaitMs = conf.getTimeAsMs(MAX_WAIT, "10min");
     String choice = conf.get(WHEN_UNAVAILABLE, "wait");
     try {

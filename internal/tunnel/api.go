@@ -1,0 +1,204 @@
+package tunnel
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"net/netip"
+	"strings"
+	"time"
+
+	"github.com/shufflefair/shufflefair/client"
+)
+
+// A Request asks for an entrance. It lasts as long as the HTTP request that carries it.
+type Request struct {
+	Ticket  string `json:"ticket"`
+	Host    string `json:"host"` // the target's: a host's name, its address or its DNS name
+	Port    uint16 `json:"port"`
+	Listen  uint16 `json:"listen,omitempty"`   // the local port; 0 for any
+	Once    bool   `json:"once,omitempty"`     // take one connection and no more
+	AnyUser bool   `json:"any_user,omitempty"` // and not only the user who asks
+}
+
+// A Kind is a kind of Event.
+type Kind string
+
+// The kinds. Listening comes first. Each Accepted is followed by Finished or Broken, which may come after Closed.
+const (
+	Listening Kind = "listening"
+	Refused   Kind = "refused"
+	Accepted  Kind = "accepted"
+	Finished  Kind = "finished"
+	Broken    Kind = "broken"
+	Closed    Kind = "closed"
+)
+
+// An Event is one line of the answer to a Request.
+type Event struct {
+	Kind Kind   `json:"event"`
+	Host string `json:"host,omitempty"` // with Listening
+	Port int    `json:"port,omitempty"` // with Listening
+	From string `json:"from,omitempty"` // the connection's address
+	Error
+}
+
+const (
+	maxRequest   = 16 << 10
+	relayTimeout = 3 * time.Second // well over a failover
+)
+
+func (s *Service) routes() http.Handler {
+	mux := http.NewServeMux()
+	mux.HandleFunc("POST /v1/tunnel", s.serveTunnel)
+	mux.Handle("POST /v1/hello", relay(s, s.hello))
+	mux.Handle("POST /v1/register", relay(s, register))
+	mux.Handle("POST /v1/seal", relay(s, seal))
+	return mux
+}
+
+func (s *Service) serveTunnel(w http.ResponseWriter, r *http.Request) {
+	var request Request
+	if err := decode(w, r, &request); err != nil {
+		refuse(w, err)
+		return
+	}
+	caller, _ := netip.ParseAddrPort(r.RemoteAddr)
+	owner, err := userOf(caller, s.address.AddrPort())
+	if err != nil && !request.AnyUser {
+		refuse(w, &Error{BadRequest, err.Error()})
+		return
+	}
+	e, err := s.openEntrance(r.Context(), request, owner)
+	if err != nil {
+		refuse(w, err)
+		return
+	}
+	w.Header().Set("Content-Type", "application/x-ndjson")
+	local := e.listener.Addr().(*net.TCPAddr)
+	for event, more := (Event{Kind: Listening, Host: local.IP.String(), Port: local.Port}), true; more; {
+		if json.NewEncoder(w).Encode(event) != nil || http.NewResponseController(w).Flush() != nil {
+			return
+		}
+		select {
+		case event, more = <-e.events:
+		case <-r.Context().Done():
+			return
+		}
+	}
+}
+
+func decode(w http.ResponseWriter, r *http.Request, into any) error {
+	// The server watches for a caller that hangs up only once the body has been read to its end.
+	body, err := io.ReadAll(http.MaxBytesReader(w, r.Body, maxRequest))
+	if err == nil && len(body) > 0 {
+		err = json.Unmarshal(body, into)
+	}
+	if err != nil {
+		return &Error{BadRequest, "the body is not the JSON that docs/tunnels.md describes: " + err.Error()}
+	}
+	return nil
+}
+
+func refuse(w http.ResponseWriter, err error) {
+	e := blame(err)
+	w.Header().Set("Content-Type", "application/json")
+	w.WriteHeader(e.Code.status())
+	json.NewEncoder(w).Encode(e)
+}
+
+// relay serves a call that goes on to the coordinators with the caller's token, if it gave one. It spares a program
+// the cluster's addresses, its certificate and the search for its leader.
+func relay[In any](s *Service, call func(context.Context, *client.Client, In) (any, error)) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		var in In
+		if err := decode(w, r, &in); err != nil {
+			refuse(w, err)
+			return
+		}
+		var caller *client.Client
+		if token, given := strings.CutPrefix(r.Header.Get("Authorization"), "Bearer"); given {
+			caller = s.coordinators.As(strings.TrimSpace(token))
+			defer caller.Close()
+		} else if r.URL.Path != "/v1/hello" {
+			refuse(w, &Error{BadToken, "no token: send the header 'Authorization: Bearer TOKEN'"})
+			return
+		}
+		ctx, cancel := context.WithTimeout(r.Context(), relayTimeout)
+		defer cancel()
+		out, err := call(ctx, caller, in)
+		if err != nil {
+			refuse(w, relayed(err))
+			return
+		}
+		w.Header().Set("Content-Type", "application/json")
+		json.NewEncoder(w).Encode(out)
+	})
+}
+
+func relayed(err error) error {
+	switch {
+	case errors.As(err, new(*Error)):
+		return err
+	case errors.As(err, new(*client.Refusal)):
+		return &Error{NotAdmitted, err.Error()}
+	case errors.Is(err, client.ErrDenied):
+		return &Error{BadToken, "the coordinators refuse the token: " + err.Error()}
+	case errors.Is(err, client.ErrNotFound), errors.Is(err, client.ErrConflict):
+		return &Error{CoflowClosed, err.Error()}
+	case errors.Is(err, client.ErrInvalid):
+		return &Error{BadRequest, err.Error()}
+	}
+	return &Error{NoCoordinator, "no leader answers among the coordinators: " + err.Error()}
+}
+
+type object = map[string]any
+
+func (s *Service) hello(ctx context.Context, caller *client.Client, _ struct{}) (any, error) {
+	if caller != nil {
+		if _, err := caller.List(ctx, client.Filter{Limit: 1}); err != nil {
+			return nil, err
+		}
+	}
+	ports := []object{}
+	for _, r := range s.node.TunnelPorts {
+		ports = append(ports, object{"first": r.First, "last": r.Last})
+	}
+	return object{"host": s.node.Self.Name, "ports": ports}, nil
+}
+
+type registration struct {
+	Name      string `json:"name"`
+	Continues string `json:"continues"`
+	IdleMs    uint32 `json:"idle_ms"`
+}
+
+func register(ctx context.Context, caller *client.Client, r registration) (any, error) {
+	cf, err := caller.TryRegister(ctx, client.Registration{
+		Name: r.Name, Continues: r.Continues, IdleTimeout: time.Duration(r.IdleMs) * time.Millisecond,
+	})
+	switch {
+	case err != nil:
+		return nil, err
+	case cf.State == client.Cancelled:
+		return nil, &Error{Cancelled, fmt.Sprintf("coflow %d was cancelled: %s", cf.ID, cf.Reason)}
+	case cf.State.Ended() || cf.Sealed:
+		return nil, &Error{CoflowClosed, fmt.Sprintf("coflow %d takes no more tunnels: register under a new name", cf.ID)}
+	case cf.State == client.Queued:
+		return nil, &Error{NotAdmitted, fmt.Sprintf("coflow %d is queued for admission", cf.ID)}
+	}
+	return object{"id": cf.ID, "ticket": cf.Ticket}, nil
+}
+
+type sealing struct {
+	ID client.ID `json:"id"`
+}
+
+func seal(ctx context.Context, caller *client.Client, r sealing) (any, error) {
+	_, err := caller.Seal(ctx, r.ID, client.Seal{Tunnels: true})
+	return object{}, err
+}

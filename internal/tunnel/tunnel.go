@@ -1,0 +1,204 @@
+// Package tunnel carries any program's TCP connections as flows of a coflow. It runs inside an agent.
+//
+// An entrance is a loopback port. Each connection to it becomes two flows, to and from an exit on another host:
+//
+//	program --tcp--> entrance                                    exit --tcp--> target
+//	                 opens the way out: "dial PORT TICKET"  ->   checks the port, and dials
+//	                                                        <-   opens the way back: "back FLOW"
+//	                 the ID of the way back, then bytes     ->
+//	                                                        <-   bytes
+//
+// Flows outlive an agent and sockets do not. An exit that has restarted is offered the way out again, and would dial
+// again. The ID at the head of the stream ties the bytes to the first dial, so no target ever gets them twice.
+//
+// The end of a flow is a half-close. Any other ending, the agent's death included, resets both sockets.
+package tunnel
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"os"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"github.com/shufflefair/shufflefair/client"
+	"github.com/shufflefair/shufflefair/internal/agent"
+	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/config"
+	"github.com/shufflefair/shufflefair/internal/trust"
+)
+
+const (
+	// handshakeTimeout is how long one end waits for the other's agent. Opening a flow needs no turn at a gate.
+	handshakeTimeout = 10 * time.Second
+	// maxPerTenant bounds one tenant's entrances and connections on a host, so that it cannot use up the agent's files.
+	maxPerTenant = 8192
+)
+
+// A Service is one agent's entrances and exits, and the local API that opens them.
+type Service struct {
+	agent        *agent.Agent
+	node         *config.Node[config.Host]
+	coordinators *client.Client
+	log          *slog.Logger
+	names        resolver
+	api          *http.Server
+	address      *net.TCPAddr // the API's
+
+	ctx     context.Context
+	cancel  context.CancelCauseFunc
+	running sync.WaitGroup
+
+	mu        sync.Mutex // taken under the agent's lock, so never held while calling the agent
+	entrances map[coflow.ID]map[*entrance]bool
+	outward   map[coflow.FlowKey]*passage // connections that entered here, by their way out
+	exits     map[coflow.FlowKey]bool     // connections that leave here, likewise
+	used      map[coflow.Tenant]int
+}
+
+// Start serves tunnels for a running agent. Where the operator allows no ports, it only refuses them.
+func Start(a *agent.Agent, n *config.Node[config.Host], log *slog.Logger) (*Service, error) {
+	s := &Service{
+		agent: a, node: n, log: log,
+		entrances: map[coflow.ID]map[*entrance]bool{},
+		outward:   map[coflow.FlowKey]*passage{},
+		exits:     map[coflow.FlowKey]bool{},
+		used:      map[coflow.Tenant]int{},
+	}
+	s.ctx, s.cancel = context.WithCancelCause(context.Background())
+	a.Observe(observer{s})
+	if len(n.TunnelPorts) == 0 && n.Self.TunnelAPI == "" {
+		return s, nil
+	}
+	if err := s.listen(); err != nil {
+		s.Close()
+		return nil, fmt.Errorf("tunnel API: %w", err)
+	}
+	return s, nil
+}
+
+// DefaultAPI is where programs find their host's agent.
+const DefaultAPI = "127.0.0.1:7404"
+
+// AddressFile is where the agent with this socket leaves the address of its tunnel API.
+func AddressFile(agentSocket string) string { return agentSocket + ".tunnel-api" }
+
+func (s *Service) listen() error {
+	address := cmp.Or(s.node.Self.TunnelAPI, DefaultAPI)
+	if own := s.ownHost(); s.node.Self.TunnelAPI == "" && (own == "localhost" || net.ParseIP(own).IsLoopback()) {
+		address = net.JoinHostPort(own, "0") // several agents share this machine
+	}
+	var err error
+	if s.address, err = net.ResolveTCPAddr("tcp", address); err != nil || !s.address.IP.IsLoopback() {
+		return fmt.Errorf("listen_tunnel_api is %q: set it to a loopback address, such as %s", address, DefaultAPI)
+	}
+	roots, err := os.ReadFile(filepath.Join(s.node.Paths.Credentials, trust.RootsFile))
+	if err != nil {
+		return err
+	}
+	if s.coordinators, err = client.New(client.Config{Coordinators: s.node.APIAddresses(), CA: roots}); err != nil {
+		return err
+	}
+	listener, err := net.ListenTCP("tcp", s.address)
+	if err != nil {
+		return err
+	}
+	s.address = listener.Addr().(*net.TCPAddr)
+	s.api = &http.Server{
+		Handler:           s.routes(),
+		ReadHeaderTimeout: handshakeTimeout,
+		IdleTimeout:       time.Minute,
+		ErrorLog:          slog.NewLogLogger(s.log.Handler(), slog.LevelWarn),
+	}
+	s.running.Go(func() { s.api.Serve(listener) })
+	return os.WriteFile(AddressFile(s.node.Paths.Socket), []byte(s.address.String()+"\n"), 0o644)
+}
+
+// ownHost is the only machine that an exit dials: the one on which this agent takes its peers' calls.
+func (s *Service) ownHost() string {
+	host, _, _ := net.SplitHostPort(s.node.Self.Listen)
+	if host == "" || net.ParseIP(host).IsUnspecified() {
+		host, _, _ = net.SplitHostPort(s.node.Self.Address)
+	}
+	return host
+}
+
+// Close resets every connection. Call it before closing the agent.
+func (s *Service) Close() {
+	s.mu.Lock()
+	s.cancel(&Error{PeerUnreachable, "the agent of " + s.node.Self.Name + " is stopping"})
+	s.mu.Unlock()
+	if s.api != nil {
+		s.api.Close()
+	}
+	if s.coordinators != nil {
+		s.coordinators.Close()
+	}
+	s.running.Wait()
+}
+
+// spawn runs f unless the service is closing. The caller holds s.mu.
+func (s *Service) spawn(f func()) {
+	if s.ctx.Err() == nil {
+		s.running.Go(f)
+	}
+}
+
+// admit checks a ticket, and counts one more socket against its tenant until release is called.
+func (s *Service) admit(ticket string) (t coflow.Ticket, release func(), err error) {
+	if t, err = s.node.Trust.CheckTicket(ticket, time.Now()); errors.Is(err, trust.ErrTicketExpired) {
+		return t, nil, &Error{CoflowClosed, err.Error()}
+	} else if err != nil {
+		s.log.Warn("refused a tunnel", "err", err)
+		return t, nil, &Error{BadToken, err.Error()}
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.used[t.Tenant] >= maxPerTenant {
+		return t, nil, &Error{AgentFull, fmt.Sprintf("the tenant has %d tunnels on %s: close some", maxPerTenant, s.node.Self.Name)}
+	}
+	s.used[t.Tenant]++
+	return t, func() {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.used[t.Tenant]--
+	}, nil
+}
+
+// An observer hears from the agent, under the agent's lock.
+type observer struct{ *Service }
+
+func (s observer) Offered(key coflow.FlowKey, from, text string) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	switch h, err := parseHeader(text); {
+	case err != nil:
+		s.spawn(func() { s.agent.Refuse(key, err.Error()) })
+	case h.answers != 0:
+		p := s.outward[coflow.FlowKey{Coflow: key.Coflow, Flow: h.answers}]
+		if p == nil || !p.answered(key.Flow, from) {
+			s.spawn(func() { s.agent.Refuse(key, "the tunnel's entrance is gone") })
+		}
+	case !s.exits[key]:
+		s.exits[key] = true
+		s.spawn(func() { s.exit(key, from, h) })
+	}
+}
+
+func (s observer) Sealed(id coflow.ID, _ coflow.Seal) { s.closeEntrances(id, "sealed") }
+
+func (s observer) Ended(id coflow.ID, state coflow.State) { s.closeEntrances(id, state.String()) }
+
+func (s *Service) closeEntrances(id coflow.ID, state string) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for e := range s.entrances[id] {
+		e.shut(&Error{CoflowClosed, fmt.Sprintf("coflow %d is %s", id, state)})
+	}
+}
