@@ -1,0 +1,77 @@
+package cli
+
+import (
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/config"
+	"github.com/shufflefair/shufflefair/internal/lab/netns"
+	"github.com/shufflefair/shufflefair/internal/lab/spark"
+)
+
+func init() { register("bench", newBenchSparkCommand) }
+
+func newBenchSparkCommand() *cobra.Command {
+	var c spark.Comparison
+	link := config.Rate(100 * coflow.Mbps)
+	cmd := &cobra.Command{
+		Use:   "spark",
+		Short: "Compare Apache Spark with and without the plugin, on links that the kernel shapes",
+		Long: `Spark starts a cluster and a standalone Spark, with each host in a network namespace. One tenant runs a large sort, alone and
+then while another runs short queries. Stock and scheduled applications take turns. It needs Java, Python and the plugin's jar,
+and fetches Spark with pip.`,
+		Args: cobra.NoArgs,
+	}
+	flags := cmd.Flags()
+	version := flags.String("spark", spark.Versions[len(spark.Versions)-1], "the `version` of Spark")
+	flags.StringVar(&c.Jar, "jar", "spark/target/shufflefair-spark.jar", "the plugin's `file`")
+	flags.IntVar(&c.Workers, "workers", 6, "how many hosts run executors")
+	flags.Var(&link, "link", "the speed of each host's link")
+	unshaped := flags.Bool("unshaped", false, "leave the links as fast as the machine is, and tell the agents 25Gbps")
+	flags.IntVar(&c.Rounds, "rounds", 3, "how many turns each side gets")
+	sortMB := flags.Int("sort-mb", 2400, "the size of the sort")
+	flags.IntVar(&c.SortExecutors, "sort-executors", 2, "the sort's executors on each worker; the queries have one")
+	queryMB := flags.Int("query-mb", 24, "the size of a query's shuffle")
+	flags.DurationVar(&c.QueryEvery, "query-every", 2*time.Second, "the time from one query's start to the next one's")
+	cmd.MarkFlagsMutuallyExclusive("link", "unshaped")
+	jsonFlag(cmd)
+	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {
+		if c.Workers < 2 || min(c.Rounds, c.SortExecutors, *sortMB, *queryMB) < 1 || c.QueryEvery <= 0 {
+			return badInputf("use at least 2 workers, and more than 0 of everything else")
+		}
+		c.SortBytes, c.QueryBytes = coflow.Bytes(*sortMB)*coflow.MB, coflow.Bytes(*queryMB)*coflow.MB
+		if !*unshaped {
+			c.Link = coflow.Rate(link)
+		}
+		if _, err := os.Stat(c.Jar); err != nil {
+			return badInputf("%w: build the plugin with 'make spark', or pass --jar", err)
+		}
+		if c.Jar, err = filepath.Abs(c.Jar); err != nil {
+			return err
+		}
+		if c.Home, err = spark.Fetch(cmd.Context(), *version, cmd.ErrOrStderr()); err != nil {
+			return err
+		}
+		if err := netns.Isolate(); err != nil {
+			return err
+		}
+		fmt.Fprintf(cmd.ErrOrStderr(), "real Spark %s on %d workers of one machine; a turn takes a minute or two\n", *version, c.Workers)
+		turns, err := c.Run(cmd.Context(), cmd.ErrOrStderr())
+		if err != nil {
+			return err
+		}
+		verdict := spark.Judge(turns)
+		result := map[string]any{"kind": "real", "spark": *version, "setup": c, "turns": turns, "scheduled_over_stock": verdict}
+		return emit(cmd, result, func(w io.Writer) {
+			fmt.Fprintf(w, "with the plugin, the short queries' p95 is %.2f times better\n", 1/verdict.QueryP95)
+			fmt.Fprintf(w, "the sort takes %+.1f%% beside them, and %+.1f%% alone\n", 100*(verdict.Sort-1), 100*(verdict.SortAlone-1))
+		})
+	}
+	return cmd
+}

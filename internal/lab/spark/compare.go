@@ -1,0 +1,250 @@
+package spark
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"strings"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/shufflefair/shufflefair/client"
+	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/config"
+	"github.com/shufflefair/shufflefair/internal/lab/cluster"
+	"github.com/shufflefair/shufflefair/internal/lab/netns"
+	"github.com/shufflefair/shufflefair/internal/lab/report"
+)
+
+// A Comparison sets stock Spark against Spark with the plugin, on the same links, by turns. In each turn one tenant
+// sorts alone, and then again while another runs short queries on executors of its own.
+type Comparison struct {
+	Home, Jar     string       `json:"-"`
+	Workers       int          `json:"workers"`
+	Link          coflow.Rate  `json:"link_bytes_per_s"` // 0 leaves the links unshaped
+	Rounds        int          `json:"rounds"`
+	SortBytes     coflow.Bytes `json:"sort_bytes"`
+	SortExecutors int          `json:"sort_executors_per_worker"`
+	QueryBytes    coflow.Bytes `json:"query_bytes"`
+	// QueryEvery is the queries' period, so that both sides are offered the same work. A late query delays the next.
+	QueryEvery time.Duration `json:"query_every_ns"`
+}
+
+// A Turn is one side's share of a round. Times are in seconds.
+type Turn struct {
+	Scheduled    bool           `json:"scheduled"`
+	SortAlone    float64        `json:"sort_alone_s"`
+	QueriesAlone report.Summary `json:"queries_alone_s"`
+	Sort         float64        `json:"sort_s"`
+	Queries      []float64      `json:"queries_s"`
+	RemoteBytes  int64          `json:"remote_bytes"`    // by Spark's count
+	Tunnelled    int64          `json:"tunnelled_bytes"` // by the coordinators'
+	Fallbacks    int64          `json:"fallbacks"`
+}
+
+const (
+	sorters = "sorters"
+	askers  = "askers"
+
+	// fullSpeed is the port for which the queues' thresholds are meant. Slower links scale them down.
+	fullSpeed = 25_000 * coflow.Mbps
+	// headroom keeps the agents' frames, acknowledgements and Spark's control messages from queueing in the kernel.
+	headroom = 0.97
+)
+
+// Run needs netns.Isolate and cluster.RunChild to have been called. It keeps its logs only if it fails.
+func (c Comparison) Run(ctx context.Context, progress io.Writer) (turns []Turn, err error) {
+	network, err := netns.New(netns.Config{Hosts: c.Workers + 1, Rate: c.Link})
+	if err != nil {
+		return nil, err
+	}
+	defer network.Close()
+	o := cluster.Options{
+		Hosts: c.Workers + 1, Network: network, Capacity: fullSpeed, Settings: coflow.DefaultSettings(),
+		Tenants: []config.Tenant{{Name: sorters, Weight: 1}, {Name: askers, Weight: 1}},
+	}
+	if c.Link > 0 {
+		o.Capacity, o.Settings.Scale = headroom*network.Goodput(), float64(fullSpeed/c.Link)
+	}
+	if o.Dir, err = os.MkdirTemp("", "shufflefair-spark-"); err != nil {
+		return nil, err
+	}
+	starting, cancel := context.WithTimeout(ctx, 3*time.Minute)
+	defer cancel()
+	s, err := Start(starting, Options{Home: c.Home, Jar: c.Jar, Cluster: o})
+	if err != nil {
+		return nil, err
+	}
+	defer func() {
+		if err = errors.Join(err, s.Close()); err == nil || ctx.Err() != nil {
+			os.RemoveAll(o.Dir)
+		}
+	}()
+	for i := range 2 * c.Rounds {
+		turn := Turn{Scheduled: i%2 == 1}
+		if err := c.take(ctx, s, &turn); err != nil {
+			return turns, err
+		}
+		turns = append(turns, turn)
+		fmt.Fprintf(progress, "round %d, %v\n", i/2+1, turn)
+	}
+	return turns, nil
+}
+
+func (t Turn) String() string {
+	side, queries := "stock:    ", report.Summarize(t.Queries)
+	if t.Scheduled {
+		side = "scheduled:"
+	}
+	return fmt.Sprintf("%s alone: sort %.1f s, queries p50 %.2f s; together: sort %.1f s, %d queries p50 %.2f s, p95 %.2f s",
+		side, t.SortAlone, t.QueriesAlone.P50, t.Sort, len(t.Queries), queries.P50, queries.P95)
+}
+
+// take starts both applications afresh, so that no turn inherits a warmer JVM than another.
+func (c Comparison) take(ctx context.Context, s *Standalone, t *Turn) error {
+	partitions := 4 * c.SortExecutors * c.Workers
+	sort := Job{"large_sort", int(c.SortBytes / coflow.KB), partitions}
+	query := Job{"query", int(c.QueryBytes / coflow.KB), c.Workers}
+	before, err := s.Tunnelled(ctx)
+	if err != nil {
+		return err
+	}
+	var sorter, asker *App
+	defer func() {
+		for _, app := range []*App{sorter, asker} {
+			if app != nil {
+				app.Close()
+			}
+		}
+	}()
+	prepare := func(app **App, tenant string, executors int, warmUp Job, times int) func() error {
+		conf := Conf{"spark.sql.shuffle.partitions": fmt.Sprint(partitions)}
+		if t.Scheduled {
+			conf = conf.with(s.Plugin(tenant))
+		}
+		return func() (err error) {
+			if *app, err = s.Submit(ctx, tenant, executors, conf); err == nil {
+				_, err = repeat(ctx, *app, warmUp, times)
+			}
+			return err
+		}
+	}
+	var both errgroup.Group
+	both.Go(prepare(&sorter, sorters, c.SortExecutors, Job{sort.Name, sort.Rows / 20, partitions}, 2))
+	both.Go(prepare(&asker, askers, 1, query, 10))
+	if err := both.Wait(); err != nil {
+		return err
+	}
+
+	alone, err := repeat(ctx, asker, query, 9)
+	if err != nil {
+		return err
+	}
+	t.QueriesAlone = report.Summarize(alone)
+	if alone, err = repeat(ctx, sorter, sort, 1); err != nil {
+		return err
+	}
+	t.SortAlone = alone[0]
+	if err := c.together(ctx, t, sorter, sort, asker, query); err != nil {
+		return err
+	}
+	return t.count(ctx, s, before, sorter, asker)
+}
+
+func repeat(ctx context.Context, app *App, job Job, times int) (seconds []float64, err error) {
+	for range times {
+		r, err := app.Run(ctx, job)
+		if err != nil {
+			return nil, err
+		}
+		seconds = append(seconds, r.Seconds)
+	}
+	return seconds, nil
+}
+
+func (c Comparison) together(ctx context.Context, t *Turn, sorter *App, sort Job, asker *App, query Job) error {
+	sorted := make(chan error, 1)
+	go func() {
+		r, err := sorter.Run(ctx, sort)
+		t.Sort = r.Seconds
+		sorted <- err
+	}()
+	for due := time.Tick(c.QueryEvery); ; {
+		r, err := asker.Run(ctx, query)
+		if err != nil {
+			return errors.Join(err, <-sorted)
+		}
+		t.Queries = append(t.Queries, r.Seconds)
+		select {
+		case err := <-sorted:
+			return err
+		case <-due:
+		}
+	}
+}
+
+// count makes sure that a scheduled turn was one: a plugin that let bytes past would look very fast.
+func (t *Turn) count(ctx context.Context, s *Standalone, before int64, apps ...*App) error {
+	after, err := s.Tunnelled(ctx)
+	if err != nil {
+		return err
+	}
+	t.Tunnelled = after - before
+	for _, app := range apps {
+		stats, err := app.Stats(ctx)
+		if err != nil {
+			return err
+		}
+		t.RemoteBytes += stats.RemoteBytes
+		t.Fallbacks += stats.Sum("fallbacks.")
+	}
+	if t.Scheduled && (t.Fallbacks > 0 || t.Tunnelled < t.RemoteBytes) {
+		return fmt.Errorf("of %d bytes that Spark fetched, %d were tunnelled, with %d fallbacks", t.RemoteBytes, t.Tunnelled, t.Fallbacks)
+	}
+	return nil
+}
+
+// Tunnelled waits until all of Spark's coflows have ended, and returns the bytes that the agents have delivered for them all.
+func (s *Standalone) Tunnelled(ctx context.Context) (total int64, err error) {
+	ctx, cancel := context.WithTimeout(ctx, 2*time.Minute)
+	defer cancel()
+	coflows, err := s.Admin.List(ctx, client.Filter{})
+	for _, cf := range coflows {
+		if !strings.HasPrefix(cf.Name, "spark/") {
+			continue
+		}
+		ended, err := s.Admin.Wait(ctx, cf.ID)
+		if !ended.State.Ended() {
+			return 0, fmt.Errorf("waiting for the end of %s: %w", cf.Name, err)
+		}
+		total += ended.Service
+	}
+	return total, err
+}
+
+// A Verdict holds the scheduled side's figures over the stock side's: queries pooled, and sorts by their medians.
+type Verdict struct {
+	QueryP95  float64 `json:"query_p95"`
+	Sort      float64 `json:"sort"`
+	SortAlone float64 `json:"sort_alone"`
+}
+
+// Judge sums up the turns.
+func Judge(turns []Turn) Verdict {
+	ratio := func(pick func(Turn) []float64, figure func(report.Summary) float64) float64 {
+		sides := map[bool][]float64{}
+		for _, t := range turns {
+			sides[t.Scheduled] = append(sides[t.Scheduled], pick(t)...)
+		}
+		return figure(report.Summarize(sides[true])) / figure(report.Summarize(sides[false]))
+	}
+	median := func(s report.Summary) float64 { return s.P50 }
+	return Verdict{
+		QueryP95:  ratio(func(t Turn) []float64 { return t.Queries }, func(s report.Summary) float64 { return s.P95 }),
+		Sort:      ratio(func(t Turn) []float64 { return []float64{t.Sort} }, median),
+		SortAlone: ratio(func(t Turn) []float64 { return []float64{t.SortAlone} }, median),
+	}
+}

@@ -1,0 +1,118 @@
+"""A Spark application that knows nothing of shufflefair.
+
+Each line of its input names a job and its arguments, as a JSON array. It answers each with a line of JSON.
+"""
+
+import hashlib
+import json
+import os
+import sys
+import time
+import urllib.request
+
+from pyspark import TaskContext
+from pyspark.sql import SparkSession
+
+answers = os.fdopen(os.dup(1), "w")
+os.dup2(2, 1)  # the JVM inherits this, and must not write among the answers
+spark = SparkSession.builder.getOrCreate()
+context = spark.sparkContext
+
+
+def digest(rows):
+    return hashlib.sha256(repr(rows).encode()).hexdigest()[:16]
+
+
+def table(rows, partitions, salt=0):
+    """Rows of about 1 KB that cost little to make."""
+    return spark.range(0, rows, 1, partitions).selectExpr(
+        "id", f"xxhash64(id, {salt}) as key", "repeat(md5(string(id)), 30) as payload"
+    )
+
+
+def aggregate(rows, partitions):
+    groups = table(rows, partitions).groupBy("key").agg({"payload": "max"}).toDF("key", "payload")
+    return digest(groups.selectExpr("count(*)", "sum(crc32(payload))", "bit_xor(key)").collect())
+
+
+def sort(rows, partitions):
+    """The digest covers every row, and that each partition is in order and after the last."""
+    ordered = table(rows, partitions).orderBy("key")
+    placed = ordered.selectExpr("key", "crc32(payload) as crc", "monotonically_increasing_id() as place")
+    ranked = placed.selectExpr("crc", "row_number() over (order by place) as rank")
+    return digest(ranked.selectExpr("count(*)", "sum(crc * rank % 1000003)").collect())
+
+
+def skewed_join(rows, partitions):
+    facts = table(rows, partitions).selectExpr("if(id % 10 < 7, 0, id) as id", "payload")
+    names = table(rows, partitions, salt=1).selectExpr("id", "key")
+    totals = facts.join(names.hint("merge"), "id").selectExpr("count(*)", "sum(crc32(payload))", "sum(key % 1000)")
+    rows = totals.collect()
+    return digest(rows) + (" split" if "skew=true" in totals._jdf.queryExecution().toString() else "")
+
+
+def python(rows, partitions):
+    """Python on both sides of two shuffles. One task fails once, and one dawdles until it is speculated."""
+
+    def misbehave(index, pairs):
+        first = next(pairs)
+        if TaskContext.get().attemptNumber() == 0:
+            if index == 0:
+                raise RuntimeError("a task fails on purpose, in the middle of its input")
+            if index == 1:
+                time.sleep(60)
+        yield first
+        yield from pairs
+
+    pairs = context.range(rows, numSlices=partitions).map(lambda i: (i % 5000, hashlib.shake_128(b"%d" % i).digest(500)))
+    groups = pairs.groupByKey(partitions).mapPartitionsWithIndex(lambda i, it: misbehave(i, iter(it)))
+    sums = groups.map(lambda kv: (kv[0] % 100, sum(sum(v) for v in kv[1]))).reduceByKey(lambda a, b: a + b)
+    return digest(sorted(sums.collect()))
+
+
+def large_sort(rows, partitions):
+    table(rows, partitions).orderBy("key").write.format("noop").mode("overwrite").save()
+
+
+def query(rows, partitions):
+    spread = table(rows, partitions).repartition(partitions, "key")
+    return digest(spread.selectExpr("sum(crc32(payload))").collect())
+
+
+def large_blocks(rows, partitions):
+    """One reducer takes one block from each mapper."""
+    return digest(table(rows, partitions).repartition(1).selectExpr("sum(crc32(payload))").collect())
+
+
+def page(path):
+    with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(context.uiWebUrl + path) as answer:
+        return json.load(answer)
+
+
+def executors(count, _):
+    while len(page(f"/api/v1/applications/{context.applicationId}/executors")) <= count:  # the driver is listed too
+        time.sleep(0.1)
+
+
+def stats(*_):
+    context._jsc.sc().listenerBus().waitUntilEmpty()
+    stages = page(f"/api/v1/applications/{context.applicationId}/stages")
+    counters = page("/metrics/json/")["counters"]
+    plugin = "io.shufflefair.spark.Plugin."
+    return {
+        "RemoteBytes": sum(s["shuffleRemoteBytesRead"] for s in stages),
+        "StageRetries": sum(s["attemptId"] > 0 or s["status"] == "FAILED" for s in stages),
+        "FailedTasks": sum(s["numFailedTasks"] for s in stages),
+        "Counters": {name.split(plugin)[1]: c["count"] for name, c in counters.items() if plugin in name},
+    }
+
+
+for line in sys.stdin:
+    job, *arguments = json.loads(line)
+    began = time.monotonic()
+    try:
+        answer = {"Value": globals()[job](*arguments), "Seconds": time.monotonic() - began}
+    except Exception as failure:
+        answer = {"Error": str(failure)[:2000]}
+    print(json.dumps(answer), file=answers, flush=True)
+spark.stop()
