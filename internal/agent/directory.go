@@ -16,6 +16,7 @@ var errMoved = errors.New("the host has moved or left the cluster")
 // A directory is the leader's last word on the cluster, or until there is one, the configuration's.
 type directory struct {
 	wire.Directory
+	hosts    []wire.HostEntry
 	byName   map[string]wire.HostEntry
 	byNumber map[coflow.Host]wire.HostEntry
 	members  []coflow.Host // in order, of those that take flows
@@ -32,7 +33,7 @@ func newDirectory(told wire.Directory, configured []config.Host) directory {
 	}
 	for _, e := range entries {
 		e.Address = cmp.Or(e.Address, addresses[e.Host])
-		d.byName[e.Name], d.byNumber[e.Host] = e, e
+		d.hosts, d.byName[e.Name], d.byNumber[e.Host] = append(d.hosts, e), e, e
 		if !e.Drained && !e.Revoked {
 			d.members = append(d.members, e.Host)
 		}
@@ -59,6 +60,13 @@ func (d *directory) checkDrained(hosts ...coflow.Host) error {
 		}
 	}
 	return nil
+}
+
+// Hosts lists the cluster's hosts. The slice is shared, and never changes.
+func (a *Agent) Hosts() []wire.HostEntry {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.directory.hosts
 }
 
 func (a *Agent) takeDirectory(told wire.Directory) {

@@ -12,6 +12,7 @@ import (
 	"github.com/shufflefair/shufflefair/internal/config"
 	"github.com/shufflefair/shufflefair/internal/lab/record"
 	"github.com/shufflefair/shufflefair/internal/trust"
+	"github.com/shufflefair/shufflefair/internal/tunnel"
 )
 
 func init() { register("", newAgentCommand) }
@@ -55,9 +56,13 @@ Without a coordinator it goes on at the floor.`,
 		if err != nil {
 			return err
 		}
+		tunnels, err := tunnel.Start(a, node, options.Logger)
+		if err != nil {
+			return errors.Join(err, a.Close())
+		}
 		options.Logger.Info("agent started", "host", a.Name(), "address", node.Self.Listen, "socket", node.Paths.Socket)
 		node.Trust.KeepRenewed(cmd.Context(), renewer(node.Cluster, node.Trust)) // until interrupted
-		return a.Close()
+		return errors.Join(tunnels.Close(), a.Close())
 	}
 	return cmd
 }

@@ -88,12 +88,13 @@ type Coordinator struct {
 
 // A Host is one agent's machine. Other agents dial Address; Listen, if set, is what it binds.
 type Host struct {
-	Name     string      `toml:"name"`
-	Number   coflow.Host `toml:"number"`
-	Address  string      `toml:"address"`
-	Capacity Rate        `toml:"capacity"` // of each port, in payload
-	Listen   string      `toml:"listen,omitempty"`
-	Metrics  string      `toml:"listen_metrics,omitempty"`
+	Name      string      `toml:"name"`
+	Number    coflow.Host `toml:"number"`
+	Address   string      `toml:"address"`
+	Capacity  Rate        `toml:"capacity"` // of each port, in payload
+	Listen    string      `toml:"listen,omitempty"`
+	Metrics   string      `toml:"listen_metrics,omitempty"`
+	TunnelAPI string      `toml:"listen_tunnel_api,omitempty"` // on loopback
 }
 
 // A Tenant is a team. Zero limits leave the registry's default.

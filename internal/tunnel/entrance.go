@@ -206,8 +206,8 @@ func (e *entrance) carry(conn *net.TCPConn) (err error) {
 		delete(e.outward, key)
 	}()
 
-	session, ticket := e.agent.Session(), e.request.Ticket
-	out, err := session.Send(ctx, stream.Flow{Ticket: ticket, ID: key.Flow}, e.to, header{port: e.request.Port, ticket: ticket}.String())
+	ticket := e.request.Ticket
+	out, err := e.session.Send(ctx, stream.Flow{Ticket: ticket, ID: key.Flow}, e.to, header{port: e.request.Port, ticket: ticket}.String())
 	if err != nil {
 		return err
 	}
@@ -219,7 +219,7 @@ func (e *entrance) carry(conn *net.TCPConn) (err error) {
 	case <-time.After(handshakeTimeout):
 		return &Error{PeerUnreachable, "the agent of " + e.to + " does not answer"}
 	}
-	back, err := session.Receive(ctx, stream.Flow{Ticket: ticket, ID: p.wayBack}, true)
+	back, err := e.session.Receive(ctx, stream.Flow{Ticket: ticket, ID: p.wayBack}, true)
 	if err != nil {
 		return err
 	}

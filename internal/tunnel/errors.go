@@ -61,6 +61,8 @@ func blame(err error) *Error {
 	switch {
 	case errors.Is(err, wire.CoflowEnded), errors.Is(err, wire.NotSealed):
 		return &Error{CoflowClosed, err.Error()}
+	case errors.Is(err, wire.Denied):
+		return &Error{BadToken, err.Error()}
 	case errors.Is(err, wire.Overloaded):
 		return &Error{AgentFull, err.Error()}
 	}

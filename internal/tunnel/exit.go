@@ -46,13 +46,13 @@ func (s *Service) connect(ctx context.Context, cancel context.CancelCauseFunc, k
 	}
 	defer conn.Close()
 
-	session, wayBack := s.agent.Session(), newFlowID()
-	in, err := session.Receive(ctx, stream.Flow{Ticket: h.ticket, ID: key.Flow}, true)
+	wayBack := newFlowID()
+	in, err := s.session.Receive(ctx, stream.Flow{Ticket: h.ticket, ID: key.Flow}, true)
 	if err != nil {
 		return err
 	}
 	watch(in, cancel)
-	back, err := session.Send(ctx, stream.Flow{Ticket: h.ticket, ID: wayBack}, from, header{answers: key.Flow}.String())
+	back, err := s.session.Send(ctx, stream.Flow{Ticket: h.ticket, ID: wayBack}, from, header{answers: key.Flow}.String())
 	if err != nil {
 		return err
 	}

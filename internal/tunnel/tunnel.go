@@ -31,6 +31,7 @@ import (
 	"github.com/shufflefair/shufflefair/internal/agent"
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/config"
+	"github.com/shufflefair/shufflefair/internal/stream"
 	"github.com/shufflefair/shufflefair/internal/trust"
 )
 
@@ -44,6 +45,7 @@ const (
 // A Service is one agent's entrances and exits, and the local API that opens them.
 type Service struct {
 	agent        *agent.Agent
+	session      *stream.Session
 	node         *config.Node[config.Host]
 	coordinators *client.Client
 	log          *slog.Logger
@@ -65,7 +67,7 @@ type Service struct {
 // Start serves tunnels for a running agent. Where the operator allows no ports, it only refuses them.
 func Start(a *agent.Agent, n *config.Node[config.Host], log *slog.Logger) (*Service, error) {
 	s := &Service{
-		agent: a, node: n, log: log,
+		agent: a, session: a.Session(), node: n, log: log,
 		entrances: map[coflow.ID]map[*entrance]bool{},
 		outward:   map[coflow.FlowKey]*passage{},
 		exits:     map[coflow.FlowKey]bool{},
@@ -130,7 +132,7 @@ func (s *Service) ownHost() string {
 }
 
 // Close resets every connection. Call it before closing the agent.
-func (s *Service) Close() {
+func (s *Service) Close() error {
 	s.mu.Lock()
 	s.cancel(&Error{PeerUnreachable, "the agent of " + s.node.Self.Name + " is stopping"})
 	s.mu.Unlock()
@@ -141,6 +143,8 @@ func (s *Service) Close() {
 		s.coordinators.Close()
 	}
 	s.running.Wait()
+	s.session.Close()
+	return nil
 }
 
 // spawn runs f unless the service is closing. The caller holds s.mu.

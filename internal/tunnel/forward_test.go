@@ -1,0 +1,122 @@
+package tunnel_test
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"encoding/json"
+	"io"
+	"net"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/shufflefair/shufflefair/client"
+	"github.com/shufflefair/shufflefair/internal/cli"
+	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/config"
+	"github.com/shufflefair/shufflefair/internal/lab/cluster"
+)
+
+// forward runs the command. Interrupting it returns its coflow, once that is complete.
+func (b *testbed) forward() (address string, interrupt func() client.Coflow) {
+	ctx, cancel := context.WithCancel(b.ctx)
+	out, stdout := io.Pipe()
+	exit := make(chan int, 1)
+	go func() {
+		defer stdout.Close()
+		exit <- cli.Run(ctx, []string{
+			"forward", "h1:" + strconv.Itoa(allowedPort), "--json", "--name", "forwarded",
+			"--config", filepath.Join(b.Layout.Host("h0"), config.FileName), "--token-file", b.Layout.TenantToken(cluster.DefaultTenant),
+		}, nil, stdout, os.Stderr)
+	}()
+	var opened struct{ Address string }
+	if err := json.NewDecoder(out).Decode(&opened); err != nil {
+		b.Fatal(err)
+	}
+	go io.Copy(io.Discard, out)
+	b.Cleanup(cancel)
+	return opened.Address, func() client.Coflow {
+		if cancel(); <-exit != 0 {
+			b.Error("forward failed")
+		}
+		return must(b.job.Wait(b.ctx, must(b.job.Find(b.ctx, "", "forwarded")).ID))
+	}
+}
+
+func TestCurl(t *testing.T) {
+	need(t, "curl")
+	b := newTestbed(t)
+	file := noise(5 * coflow.MB)
+	go http.Serve(b.listen(allowedPort), http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		w.Write(file)
+		if r.URL.Path == "/cut" {
+			b.restart(0)
+		}
+	}))
+	address, interrupt := b.forward()
+	// In HTTP/1.0 only the connection's end marks the body's, so curl would take a clean cut for success.
+	curl := func(path string) ([]byte, error) {
+		return exec.CommandContext(b.ctx, "curl", "--silent", "--noproxy", "*", "--http1.0", "http://"+address+path).Output()
+	}
+	if got, err := curl("/"); err != nil || !bytes.Equal(got, file) {
+		t.Fatalf("curl got %d bytes, not the file: %v", len(got), err)
+	}
+	if got, err := curl("/cut"); err == nil {
+		t.Errorf("curl succeeded with %d bytes, though the agent was killed", len(got))
+	}
+	for got, err := curl("/"); err != nil || !bytes.Equal(got, file); got, err = curl("/") {
+		if time.Sleep(100 * time.Millisecond); b.ctx.Err() != nil {
+			t.Fatal("the port did not come back:", err)
+		}
+	}
+	if served := interrupt().Service; served < 2*int64(len(file)) {
+		t.Errorf("the coflow was served %d bytes, want two files or more", served)
+	}
+}
+
+func TestIperf3(t *testing.T) {
+	need(t, "iperf3")
+	b := newTestbed(t)
+	server := exec.CommandContext(b.ctx, "iperf3", "--server", "--forceflush", "--bind", b.targetIP(), "--port", strconv.Itoa(allowedPort))
+	lines := bufio.NewScanner(must(server.StdoutPipe()))
+	if err := server.Start(); err != nil {
+		t.Fatal(err)
+	}
+	defer server.Wait()
+	defer server.Process.Kill()
+	address, interrupt := b.forward()
+	host, port, _ := net.SplitHostPort(address)
+
+	var received int64
+	for _, direction := range []string{"--no-delay", "--reverse"} {
+		for lines.Scan() && !strings.HasPrefix(lines.Text(), "Server listening") {
+		}
+		out, err := exec.CommandContext(b.ctx, "iperf3", "--json", "--client", host, "--port", port, "--time", "2", "--parallel", "2", direction).Output()
+		var result struct {
+			End struct {
+				Received struct {
+					Bytes int64
+					Bps   float64 `json:"bits_per_second"`
+				} `json:"sum_received"`
+			}
+		}
+		if err != nil || json.Unmarshal(out, &result) != nil {
+			t.Fatalf("iperf3 %s: %v: %s", direction, err, out)
+		}
+		got := result.End.Received
+		t.Logf("iperf3 %s: %.1f Mbps on ports of %.0f", direction, got.Bps/1e6, capacity/coflow.Mbps)
+		if got.Bytes == 0 || coflow.Rate(got.Bps/8) > 1.05*capacity {
+			t.Error("want more than nothing, and no more than the port")
+		}
+		received += got.Bytes
+	}
+	if served := interrupt().Service; served < received {
+		t.Errorf("the coflow was served %d bytes, and iperf3 received %d", served, received)
+	}
+}
