@@ -71,7 +71,10 @@ func (a *Agent) Hold(ticket string) (coflow.Ticket, error) {
 	if err := errors.Join(a.checkTenant(t), a.directory.checkDrained(a.Host())); err != nil {
 		return t, err
 	}
-	return t, a.core.Hold(a.now, t)
+	if err := a.core.Hold(a.now, t); err != nil {
+		return t, &stream.Error{Cause: causeOf(err), Text: err.Error()}
+	}
+	return t, nil
 }
 
 // Release undoes Hold.

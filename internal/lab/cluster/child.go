@@ -22,6 +22,7 @@ import (
 	"github.com/shufflefair/shufflefair/internal/coordinator"
 	"github.com/shufflefair/shufflefair/internal/lab/fault"
 	"github.com/shufflefair/shufflefair/internal/lab/record"
+	"github.com/shufflefair/shufflefair/internal/tunnel"
 )
 
 // A child is this program with childArgument. It reads orders from standard input, the first to start with and others
@@ -195,8 +196,13 @@ func (c *child) startAgent(o orders, where config.Overrides, log *slog.Logger) e
 		options.Trace, c.closers = gate, append(c.closers, gate)
 	}
 	a, err := agent.Start(node, options)
+	if err != nil {
+		return err
+	}
+	c.closers = append(c.closers, a)
+	tunnels, err := tunnel.Start(a, node, log)
 	if err == nil {
-		c.closers = append(c.closers, a)
+		c.closers = append(c.closers, tunnels)
 	}
 	return err
 }

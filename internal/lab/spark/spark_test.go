@@ -392,7 +392,7 @@ func (r rig) hog() (stop func()) {
 	c := r.Client("hog", 0)
 	cf := must(c.Register(r.ctx, client.Registration{}))(r)
 	for from := range 2 {
-		flow := client.Flow{ID: client.FlowID(from)}
+		flow := client.Flow{ID: uint64(from)}
 		w := must(r.Client("hog", from).Send(r.ctx, cf.Ticket, flow, cluster.HostName(1-from)))(r)
 		go io.Copy(io.Discard, must(r.Client("hog", 1-from).Receive(r.ctx, cf.Ticket, flow))(r))
 		go func() {
