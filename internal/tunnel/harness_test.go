@@ -45,14 +45,9 @@ type testbed struct {
 func newTestbed(t *testing.T) *testbed {
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
 	t.Cleanup(cancel)
-	c := must(cluster.Start(ctx, cluster.Options{Hosts: 2, Members: 1, Capacity: capacity, Faulty: true, Edit: func(c *config.Cluster) {
+	c := cluster.ForTest(t, cluster.Options{Hosts: 2, Members: 1, Capacity: capacity, Faulty: true, Edit: func(c *config.Cluster) {
 		c.TunnelPorts = config.Ports{{First: allowedPort, Last: allowedPort}}
-	}}))
-	t.Cleanup(func() {
-		if err := c.Close(); err != nil {
-			t.Error(err)
-		}
-	})
+	}})
 	job := c.Client(cluster.DefaultTenant, 0)
 	return &testbed{t, c, ctx, job, must(job.Register(ctx, client.Registration{}))}
 }
