@@ -21,9 +21,10 @@ type Account struct {
 	mark       float64 // the slice clock, when it was last settled
 	perLane    float64 // the bytes that a lane of it has been due of the whole port
 
-	spent  coflow.Bytes // of its allowance
-	earned float64      // its weighted share of the port since the last review
-	level  policy.Level // of its top queues
+	spent    coflow.Bytes // of its allowance
+	earned   float64      // its weighted share of the port since the last review
+	pressing bool         // during a review: it has a backlog in the top queues
+	level    policy.Level // of its top queues
 }
 
 func (g *Gate) account(t coflow.Ticket) *Account {
@@ -32,7 +33,7 @@ func (g *Gate) account(t coflow.Ticket) *Account {
 			return a
 		}
 	}
-	a := &Account{tenant: t.Tenant, weight: t.Weight, mark: g.slice.perWeight}
+	a := &Account{tenant: t.Tenant, weight: t.Weight, mark: g.slice.perWeight, level: policy.Express}
 	g.accounts = append(g.accounts, a)
 	return a
 }
@@ -60,19 +61,26 @@ func (g *Gate) Weigh(now coflow.Time, tenant coflow.Tenant, weight float64) {
 	}
 }
 
+var sticky = knob.F("sticky", 1) > 0
 var restShare = knob.F("rest", 0.1)
 
 // Review refills the allowances, and reports whether the gate needs another review. A tenant earns its weighted share
 // of the port, so only the ratios of weights matter, and one that stays within its share never runs out.
 func (g *Gate) Review(now coflow.Time) bool {
 	rest := (g.terms.Capacity * coflow.Rate(restShare)).Over(ReviewPeriod)
+	for _, m := range g.members {
+		m.account.pressing = m.account.pressing || m.queue < policy.TopQueues && m.backlogged > 0
+	}
 	g.accounts = slices.DeleteFunc(g.accounts, func(a *Account) bool {
 		g.settle(now, a)
 		earned := coflow.Bytes(a.earned)
 		if a.backlogged == 0 {
 			earned += rest
 		}
-		a.earned = 0
+		if a.pressing && a.level != policy.Express && sticky { // it is not light again until it has let up
+			earned = min(earned, a.spent-g.terms.Capacity.Over(allowance)/2)
+		}
+		a.earned, a.pressing = 0, false
 		g.spend(a, -earned)
 		return a.members == 0 && a.spent == 0
 	})

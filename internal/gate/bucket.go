@@ -8,17 +8,23 @@ import (
 )
 
 var (
-	// depth is how much unused time a port may make up for. It covers a late timer or a round trip; more would only queue
-	// on the wire, in front of small coflows.
-	depth = knob.D("depth", 500)
+	// A bucket's depth is how much unused time it may make up for. All that it lets through early queues on the wire, in
+	// front of small coflows, so it is only as deep as late timers require.
+	minDepth = knob.D("depth", 150)
+	maxDepth = time.Millisecond
 	// advance is how far ahead of the bucket an urgent lane may run, so that it does not wait out a large coflow's frame.
-	advance = knob.D("advance", 500)
+	advance = knob.D("advance", 400)
 )
 
 // A bucket is a token bucket, kept as the time at which the port has carried all that was granted.
 type bucket struct {
-	rate coflow.Rate
-	free coflow.Time
+	rate  coflow.Rate
+	free  coflow.Time
+	depth time.Duration
+}
+
+func (b *bucket) late(by time.Duration) {
+	b.depth = min(max(b.depth-b.depth/256, minDepth+by), maxDepth)
 }
 
 func (b *bucket) opens(urgent bool) coflow.Time {
@@ -29,7 +35,7 @@ func (b *bucket) opens(urgent bool) coflow.Time {
 }
 
 func (b *bucket) take(now coflow.Time, n coflow.Bytes) {
-	b.free = max(b.free, now-depth) + b.rate.Time(n)
+	b.free = max(b.free, now-b.depth) + b.rate.Time(n)
 }
 
 func (b *bucket) give(n coflow.Bytes) { b.free -= b.rate.Time(n) - 1 }

@@ -58,7 +58,7 @@ func New(now coflow.Time, side coflow.Side, t Terms) *Gate {
 	if side == coflow.Ingress {
 		g.ledger = &ledger{slot: int64(now / slotTime)}
 	}
-	g.bucket.free = now - depth
+	g.bucket.free, g.bucket.depth = now-minDepth, minDepth
 	g.Obey(now, t)
 	return g
 }
@@ -88,6 +88,9 @@ func (g *Gate) Obey(now coflow.Time, t Terms) {
 	}
 }
 
+// Late tells the gate how late its user's timer has woken it.
+func (g *Gate) Late(by time.Duration) { g.bucket.late(by) }
+
 // Frame is the largest grant.
 func (g *Gate) Frame() coflow.Bytes { return g.frame }
 
@@ -98,7 +101,7 @@ func (g *Gate) Capacity() coflow.Rate { return g.terms.Capacity }
 func (g *Gate) First(line *Line) *Lane {
 	waiting := line.levels
 	if g.terms.Rules.Variant.Has(coflow.CentralOnly) && !g.terms.Floor {
-		waiting &= 1<<policy.Owed | 1<<policy.Planned
+		waiting &= 1<<policy.Starving | 1<<policy.Owed | 1<<policy.Planned
 	}
 	if waiting == 0 {
 		return nil
@@ -134,6 +137,7 @@ func (g *Gate) pick(waiting uint16) policy.Level {
 	return best
 }
 
+var aaloUrgent = policy.Level(knob.F("aalourgent", 1))
 var aaloLag = knob.F("aalolag", 1)
 
 // share is a level's weighted service. A level that was away may claim only a little of what it missed.
@@ -143,8 +147,13 @@ func (g *Gate) share(l policy.Level) float64 {
 
 // Quota is the most that a lane may have in one grant.
 func (g *Gate) Quota(l *Lane) coflow.Bytes {
-	if m := l.member; m.queue == 0 && m.leaves-m.bytes < g.frame {
-		return max(m.leaves-m.bytes, g.frame/8, 1) // a wide coflow must not ride the top queue for a whole frame
+	switch m := l.member; {
+	case l.standing.Starving:
+		return max(g.frame/16, 1)
+	case l.standing.Owed:
+		return min(g.frame, l.owedTo-l.standing.Passed)
+	case m.queue == 0 && m.leaves-m.bytes < g.frame: // a wide coflow must not ride the top queue for a whole frame
+		return max(m.leaves-m.bytes, g.frame/8, 1)
 	}
 	return g.frame
 }
@@ -163,7 +172,8 @@ func (g *Gate) Idle() coflow.Time { return g.bucket.free }
 
 // Urgent reports whether a lane may use the reserves that the gate keeps back from large coflows.
 func (g *Gate) Urgent(l *Lane) bool {
-	return l.rank.Level == policy.Express || l.rank.Level == policy.Owed && g.passed >= g.bucket.rate.Over(patience)
+	level := l.rank.Level
+	return g.terms.Rules.Policy == coflow.Aalo && level <= aaloUrgent || g.terms.Rules.Promises() && level <= policy.Express || level == policy.Owed && g.passed >= g.bucket.rate.Over(patience)
 }
 
 // Grant charges n bytes to a lane. The caller has asked Opens.
@@ -175,13 +185,13 @@ func (g *Gate) Grant(now coflow.Time, l *Lane, n coflow.Bytes) {
 		g.ledger.add(n)
 	}
 	if g.terms.Floor {
-		l.wakes = max(l.wakes, now-depth) + (g.terms.Capacity * coflow.Rate(2*g.terms.Rules.Slice)).Time(n)
+		l.wakes = max(l.wakes, now-g.bucket.depth) + (g.terms.Capacity * coflow.Rate(2*g.terms.Rules.Slice)).Time(n)
 		if l.wakes > now && !l.resting {
 			l.resting, g.resting = true, append(g.resting, l)
 		}
 	}
 	level := l.rank.Level
-	l.standing.Served = g.grants
+	l.standing.Served, l.standing.Starving = g.grants, false
 	g.charge(l, level, n)
 	if g.terms.Rules.Policy == coflow.Aalo {
 		g.lastShare = max(g.lastShare, g.share(level))

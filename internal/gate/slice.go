@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
-	"github.com/shufflefair/shufflefair/internal/knob"
 	"github.com/shufflefair/shufflefair/internal/policy"
 )
 
@@ -121,29 +120,31 @@ func (g *Gate) debt(now coflow.Time, l *Lane) coflow.Bytes {
 }
 
 // Agree answers the other end's claim: the lane is served from the slice for as much as both ends owe it.
-func (g *Gate) Agree(now coflow.Time, l *Lane, claim coflow.Bytes, theirDue coflow.Rate, starving bool) {
-	owed := min(claim, g.debt(now, l))
-	if owed > 0 {
-		owed += min(g.frame, min(g.Due(l), theirDue).Over(credit))
-	}
-	if starving {
-		owed = max(owed, g.frame/16, 1)
-	}
-	if owed > 0 {
-		g.Owe(l, l.standing.Passed+owed, starving && owed <= g.frame)
+func (g *Gate) Agree(now coflow.Time, l *Lane, claim coflow.Bytes, theirDue coflow.Rate) {
+	if owed := min(claim, g.debt(now, l)); owed > 0 {
+		g.Owe(l, l.standing.Passed+owed+min(g.frame, min(g.Due(l), theirDue).Over(credit)))
 	}
 }
 
 // Owe serves a lane from the slice up to an offset.
-func (g *Gate) Owe(l *Lane, upTo coflow.Bytes, starving bool) {
+func (g *Gate) Owe(l *Lane, upTo coflow.Bytes) {
 	if upTo > l.owedTo {
-		l.owedTo, l.standing.Starving = upTo, starving
+		l.owedTo = upTo
 		g.refresh(l)
 	}
 }
 
-// Owed returns the offset up to which a lane is served from the slice, and whether that is to prevent a stall.
-func (l *Lane) Owed() (upTo coflow.Bytes, starving bool) { return l.owedTo, l.standing.Starving }
+// Owed returns the offset up to which a lane is served from the slice.
+func (l *Lane) Owed() coflow.Bytes { return l.owedTo }
+
+// Rescue puts a lane before all others for one small grant, because its coflow is close to a stall.
+func (g *Gate) Rescue(l *Lane) {
+	l.standing.Starving = true
+	g.refresh(l)
+}
+
+// Starving reports whether a lane waits for that grant.
+func (l *Lane) Starving() bool { return l.standing.Starving }
 
 // paceSlice lets the top queues pass the slice for a while, and from then on interleaves the two so that the slice has
 // up to twice its rate, and can catch up.
@@ -154,9 +155,7 @@ func (g *Gate) paceSlice(level policy.Level, n coflow.Bytes) {
 	case level == policy.Owed:
 		part := min(2*g.terms.Rules.Slice*float64(g.terms.Capacity/g.bucket.rate), 0.95)
 		g.passed = max(g.passed-coflow.Bytes(float64(n)*(1-part)/part), 0)
-	case level != policy.Express && g.owed == 0:
+	case level > policy.Owed && g.owed == 0:
 		g.passed = max(g.passed-n, 0)
 	}
 }
-
-var _ = knob.F

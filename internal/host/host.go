@@ -83,7 +83,7 @@ type Host struct {
 	sender
 	receiver
 	reporter
-	nextReview coflow.Time
+	nextReview, due coflow.Time
 
 	message wire.Message // scratch, so that sending allocates nothing
 	event   trace.Event
@@ -103,6 +103,7 @@ func New(now coflow.Time, c Config, s Shell) *Host {
 		receiver:   receiver{inbound: newFlows[*Inbound](), nextExpiry: coflow.Never},
 		reporter:   reporter{uses: map[coflow.ID]*use{}, full: true, nextReport: now},
 		nextReview: coflow.Never,
+		due:        now,
 	}
 	for side := range h.gates {
 		h.gates[side] = gate.New(now, coflow.Side(side), h.terms)
@@ -113,6 +114,10 @@ func New(now coflow.Time, c Config, s Shell) *Host {
 
 // Step does all that is due, and returns when to call it next. Call it also after every batch of other calls.
 func (h *Host) Step(now coflow.Time) (next coflow.Time) {
+	if now >= h.due {
+		h.gates[coflow.Egress].Late(now - h.due)
+		h.gates[coflow.Ingress].Late(now - h.due)
+	}
 	if now >= h.leaseEnds {
 		h.leaseEnds, h.terms.Floor = coflow.Never, true
 		h.expired++
@@ -125,7 +130,8 @@ func (h *Host) Step(now coflow.Time) (next coflow.Time) {
 	if now >= h.nextReport {
 		h.report(now)
 	}
-	return min(next, h.nextReport, h.nextReview, h.leaseEnds)
+	h.due = min(next, h.nextReport, h.nextReview, h.leaseEnds)
+	return h.due
 }
 
 // review is the slow beat: it looks at every flow, for debts, stalls and peers that are gone.

@@ -15,7 +15,7 @@ import (
 var (
 	// What senders may release at once is the credit that they hold plus the gate's burst, and must stay under 5 ms of
 	// the port. Large coflows stop short of the cap, so that their idle credit never shuts a small one out.
-	urgentCredit = knob.D("ucredit", 3400)
+	urgentCredit = knob.D("ucredit", 3000)
 	bulkCredit   = knob.D("bcredit", 2500)
 )
 
@@ -90,7 +90,7 @@ func (h *Host) Taken(now coflow.Time, in *Inbound, held, limit coflow.Bytes) {
 	drained := in.ready <= in.offset && !in.fin && in.held-in.acked >= h.gates[coflow.Ingress].Frame()
 	if in.linked && (drained || in.stalled && in.limit > in.offset) {
 		in.stalled = false
-		h.reply(in, wire.Ack, 0)
+		h.reply(in, wire.Ack)
 	}
 	h.placeInbound(now, in)
 }
@@ -102,7 +102,7 @@ func (h *Host) Confirm(now coflow.Time, in *Inbound) {
 	}
 	in.held = in.offset
 	if in.linked {
-		h.reply(in, wire.Done, 0)
+		h.reply(in, wire.Done)
 	}
 	h.acknowledge(now, in.use, in.Key.Flow, h.config.Host)
 	h.endInbound(now, in, nil)
@@ -168,9 +168,6 @@ func (h *Host) giveCredit(now coflow.Time) coflow.Time {
 		in, most := lane.Flow.(*Inbound), bulkCredit
 		granted := in.offset + in.credit
 		n := min(in.want, in.limit, granted+g.Quota(lane)) - granted
-		if owedTo, _ := lane.Owed(); owedTo > granted {
-			n = min(n, owedTo-granted)
-		}
 		if g.Urgent(lane) {
 			most = urgentCredit
 		}
@@ -181,6 +178,7 @@ func (h *Host) giveCredit(now coflow.Time) coflow.Time {
 			return opens
 		}
 		h.traceBytes(now, trace.Granted, coflow.Ingress, &in.flow, 0, n)
+		starving := lane.Starving()
 		h.grant(now, &in.flow, coflow.Ingress, n)
 		if in.counted == 0 {
 			in.creditAt, h.nextExpiry = now, min(h.nextExpiry, now+expiry)
@@ -190,7 +188,11 @@ func (h *Host) giveCredit(now coflow.Time) coflow.Time {
 		}
 		in.credit, in.counted, in.stalled = in.credit+n, in.counted+n, false
 		h.outstanding += n
-		h.reply(in, wire.Credit, n)
+		m := h.answer(in, wire.Credit)
+		if m.Bytes, m.Owed = n, lane.Owed(); starving {
+			m.Flags = wire.Starving
+		}
+		h.shell.Send(in.Peer, m, nil)
 		h.placeInbound(now, in)
 	}
 }
@@ -216,22 +218,16 @@ func (h *Host) uncount(in *Inbound, most coflow.Bytes) {
 	}
 }
 
-func (h *Host) reply(in *Inbound, kind wire.Kind, n coflow.Bytes) {
+func (h *Host) reply(in *Inbound, kind wire.Kind) { h.shell.Send(in.Peer, h.answer(in, kind), nil) }
+
+func (h *Host) answer(in *Inbound, kind wire.Kind) *wire.Message {
 	m := &h.message
-	*m = wire.Message{Key: in.Key, Kind: kind, Offset: in.held, Bytes: n, Queue: in.use.ports[coflow.Ingress].member.Queue()}
+	*m = wire.Message{Key: in.Key, Kind: kind, Offset: in.held, Queue: in.use.ports[coflow.Ingress].member.Queue()}
 	in.acked = in.held
-	owedTo, starving := in.lane.Owed()
-	switch {
-	case kind == wire.Resume:
-		m.Offset = in.offset
-	case in.stalled:
+	if in.stalled {
 		m.Flags = wire.Stalled
-	case kind == wire.Credit && owedTo > in.offset:
-		if m.Owed = owedTo; starving {
-			m.Flags = wire.Starving
-		}
 	}
-	h.shell.Send(in.Peer, m, nil)
+	return m
 }
 
 func (h *Host) hearSender(now coflow.Time, peer coflow.Host, m *wire.Message) *Inbound {
@@ -271,8 +267,11 @@ func (h *Host) hearSender(now coflow.Time, peer coflow.Host, m *wire.Message) *I
 func (h *Host) hearState(now coflow.Time, in *Inbound, m *wire.Message) {
 	in.ready, in.want, in.fin, in.due = m.Ready, min(m.Want, m.Ready), m.Flags&wire.Fin != 0, m.Due
 	h.placeInbound(now, in)
-	if starving := m.Flags&wire.Starving != 0; in.reader && (m.Owed > 0 || starving) {
-		h.gates[coflow.Ingress].Agree(now, &in.lane, m.Owed, m.Due, starving)
+	if in.reader && m.Owed > 0 {
+		h.gates[coflow.Ingress].Agree(now, &in.lane, m.Owed, m.Due)
+	}
+	if in.reader && m.Flags&wire.Starving != 0 {
+		h.gates[coflow.Ingress].Rescue(&in.lane)
 	}
 }
 
@@ -317,7 +316,9 @@ func (h *Host) answerOpen(now coflow.Time, in *Inbound, asked bool) {
 		in.ready, in.want, in.fin = in.offset, in.offset, false
 	}
 	in.stalled = false
-	h.reply(in, wire.Resume, 0)
+	m := h.answer(in, wire.Resume)
+	m.Offset = in.offset
+	h.shell.Send(in.Peer, m, nil)
 	h.placeInbound(now, in)
 }
 
@@ -343,7 +344,7 @@ func (h *Host) reviewReceiver(now coflow.Time) {
 		stalled := in.linked && (!in.reader || in.limit <= in.offset && in.ready > in.offset)
 		if in.linked && (stalled != in.stalled || in.held > in.acked) {
 			in.stalled = stalled
-			h.reply(in, wire.Ack, 0)
+			h.reply(in, wire.Ack)
 		}
 		h.reviewFlow(now, &in.flow, coflow.Ingress)
 		if in.reader {

@@ -21,19 +21,21 @@ var (
 	// firstAsk is what a large coflow's flow asks for until it has sent, since its sender may be busy by then.
 	firstAsk = knob.D("firstask", 500)
 	// hold is how long credit may lie unused before it goes back.
-	hold = knob.D("hold", 2000)
+	hold = knob.D("hold", 3000)
 	// Asks for parked flows may run askBurst ahead of askPace times the port's rate.
-	askBurst = knob.D("askburst", 250)
-	askPace  = coflow.Rate(knob.F("askpace", 4))
+	askBurst = knob.D("askburst", 0)
+	askPace  = coflow.Rate(knob.F("askpace", 1.5))
 	// spare is the credit in hand below which a sender asks for the flow whose turn is next.
 	spare     = knob.D("spare", 1000)
-	lookahead = knob.D("lookahead", 0)
-	quick     = knob.F("quick", 1)
+	lookahead = knob.D("lookahead", 200)
+	quick     = knob.F("quick", 2)
+	leadFor   = knob.D("lead", 1500)
+	leadAsk   = knob.D("leadask", 600)
 )
 
 const (
 	// A coflow that has sent nothing from a port for this long gets a grant before all else.
-	starvation = 500 * time.Millisecond
+	starvation = 400 * time.Millisecond
 	// Reopening after a broken link backs off between these.
 	minBackoff = 2 * time.Millisecond
 	maxBackoff = 200 * time.Millisecond
@@ -60,6 +62,8 @@ type sender struct {
 	holders  []*Outbound // may have credit
 	news     []*Outbound // their receivers must hear from them in this step
 
+	lead                               *Outbound
+	leadAt                             coflow.Time
 	askedUntil, nextReturn, nextReopen coflow.Time
 }
 
@@ -177,6 +181,9 @@ func (h *Host) serve(now coflow.Time) coflow.Time {
 func (h *Host) askTime(parked, funded *gate.Lane) coflow.Time {
 	g := h.gates[coflow.Egress]
 	paced := h.askedUntil - askBurst
+	if l := h.lead; l != nil && !l.ended && l.want > l.offset && g.Before(&l.lane, parked) {
+		paced = max(paced, h.leadAt+leadAsk)
+	}
 	switch {
 	case g.Urgent(parked) && (funded == nil || g.Outranks(parked, funded)):
 		return paced
@@ -195,7 +202,7 @@ func (h *Host) unpark(now coflow.Time, out *Outbound) {
 	} else {
 		h.ask(out, firstAsk)
 	}
-	h.askedUntil = max(h.askedUntil, now) + (askPace * g.Capacity()).Time(min(out.want-out.offset, g.Frame()))
+	h.askedUntil = max(h.askedUntil, now) + (askPace * g.Capacity()).Time(min(out.ready-out.offset, g.Frame()))
 	h.placeOutbound(now, out)
 }
 
@@ -216,6 +223,12 @@ func (h *Host) send(now coflow.Time, out *Outbound, n coflow.Bytes) {
 	// The flow asks for more only if it would be served again.
 	g.Wait(lane, nil)
 	streaming := g.Before(lane, g.First(&h.parked)) && g.Before(lane, g.First(&h.funded))
+	if l := h.lead; l != nil && l != out && !l.ended && l.want > l.offset && now < h.leadAt+leadFor && g.Before(&l.lane, lane) {
+		streaming = false
+	}
+	if streaming {
+		h.lead, h.leadAt = out, now
+	}
 	if out.want = out.offset + out.credit; streaming {
 		out.want = max(out.want, min(out.ready, out.offset+h.terms.Capacity.Over(flowWindow)))
 	}
@@ -330,7 +343,10 @@ func (h *Host) fund(now coflow.Time, out *Outbound, m *wire.Message) {
 	}
 	out.credit += m.Bytes
 	h.inHand += m.Bytes
-	h.gates[coflow.Egress].Owe(&out.lane, m.Owed, m.Flags&wire.Starving != 0)
+	g := h.gates[coflow.Egress]
+	if g.Owe(&out.lane, m.Owed); m.Flags&wire.Starving != 0 {
+		g.Rescue(&out.lane)
+	}
 }
 
 // reviewSender claims the slice for flows that are behind, and a grant for coflows that are close to a stall.

@@ -18,14 +18,14 @@ const (
 )
 
 var (
-	firstThreshold = coflow.Bytes(knob.F("first", 10e6))
-	queues         = int(knob.F("queues", 16))
+	firstThreshold = coflow.Bytes(knob.F("first", 20e6))
+	queues         = int(knob.F("queues", 15))
 	// TopQueues are for small coflows. They go before the slice, and are metered by the allowance.
-	TopQueues = uint8(knob.F("top", 6))
+	TopQueues = uint8(knob.F("top", 5))
 	// A coflow's flows on a port take turns of one stint each. Small flows thus run one at a time, to the end, and large
 	// ones advance evenly, so that no port of a giant is left with all the work at the end.
-	stint    = coflow.Bytes(knob.F("stint", 64e6))
-	minShare = knob.F("minu", 0)
+	stint    = coflow.Bytes(knob.F("stint", 256e6))
+	minShare = knob.F("minu", 0.06)
 	widthExp = knob.F("wexp", 0.5)
 	uExp     = knob.F("uexp", 0.5)
 	byID     = knob.F("byid", 0) > 0

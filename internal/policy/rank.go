@@ -8,12 +8,13 @@ type Level uint8
 
 // The levels.
 const (
-	Express Level = iota // the top queues
-	Owed                 // flows that are behind their part of the slice; a gate lets them pass Express before long
-	Heavy                // the top queues of a tenant that has used half its allowance
-	Planned              // coflows within their planned rates
-	Bulk                 // the lower queues
-	Spent                // the top queues of a tenant that has used all its allowance
+	Starving Level = iota // coflows that are close to a stall, for a few bytes
+	Express               // the top queues
+	Owed                  // flows that are behind their part of the slice; a gate lets them pass Express before long
+	Heavy                 // the top queues of a tenant that has used half its allowance
+	Planned               // coflows within their planned rates
+	Bulk                  // the lower queues
+	Spent                 // the top queues of a tenant that has used all its allowance
 
 	Levels = aaloQueues
 )
@@ -58,10 +59,10 @@ func (r *Rules) Rank(s *Standing) Rank {
 	}
 	level := Bulk
 	switch {
-	case s.Owed && s.Starving:
-		return Rank{Owed, 0, s.Served}
+	case s.Starving:
+		return Rank{Level: Starving, Turn: s.Served}
 	case s.Owed:
-		return Rank{Owed, 1, s.Served}
+		return Rank{Level: Owed, Turn: s.Served}
 	case s.Queue < TopQueues && !r.Variant.Has(coflow.CentralOnly):
 		level = s.Allowance
 	case s.Planned:
