@@ -13,8 +13,8 @@ const (
 	floorGrace    = 100 * time.Millisecond // from a lease's end until the floor must hold
 	floorOfPort   = 0.5
 	floorOfFlow   = 2 // times the slice
-	// bucket is the deepest that a gate's bucket can be if the gate keeps to capacityLimit.
-	bucket = 5 * time.Millisecond
+	// bucket is the depth that docs/guarantees.md states, as time of the port.
+	bucket = 2 * time.Millisecond
 )
 
 // A passage is one flow's account with one gate.
