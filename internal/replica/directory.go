@@ -89,10 +89,8 @@ func openDirectory(cfg Config) (_ *directory, err error) {
 	}
 	d.log, err = wal.Open(filepath.Join(cfg.Dir, "log"), wal.Options{
 		SegmentBytes: cfg.snapshotBytes / 4,
-		// The library cannot install a snapshot on a member whose log runs past it, so the entries kept must
-		// outnumber the uncommitted ones that a deposed leader can have.
-		Keep:        maxProposals * 5 / 4,
-		BeforeWrite: cfg.BeforeWrite,
+		Keep:         maxProposals,
+		BeforeWrite:  cfg.BeforeWrite,
 	})
 	if errors.Is(err, wal.ErrCorrupt) {
 		return nil, fmt.Errorf("%w; %s", err, mendByEmptying)
@@ -131,8 +129,7 @@ func (d *directory) dropOvertakenLog() error {
 	if first > at.Index {
 		return fmt.Errorf("the log starts at entry %d, but no snapshot reaches it; %s", first, mendByEmptying)
 	}
-	var entry raft.Log
-	if d.log.GetLog(at.Index, &entry) == nil && entry.Term == at.Term {
+	if d.holds(at) {
 		return nil
 	}
 	return d.log.DeleteRange(first, math.MaxUint64)

@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -74,46 +73,47 @@ func (r *Replica) welcome(h hello) error {
 	return nil
 }
 
-// answer passes a request by the guard, and holds the reply until what it promises is on disk.
+// answer holds the reply to a request until what it promises is on disk.
 func (r *Replica) answer(req *request, rep *reply) error {
-	switch {
-	case req.Append != nil:
-		a := req.Append
-		r.guard.calledBy(member(raft.ServerID(a.ID), raft.ServerAddress(a.Addr)))
-		// The library would take the leader's word for entries of its own that this request does not vouch for.
-		a.LeaderCommitIndex = min(a.LeaderCommitIndex, a.PrevLogEntry+uint64(len(a.Entries)))
-		if len(a.Entries) == 0 {
-			return deliver(r, r.guard.mayFollow(), raft.RPC{Command: a}, &rep.Append)
-		}
-		return promise(r, r.guard.mayFollow(), raft.RPC{Command: a}, &rep.Append)
-	case req.Install != nil:
-		return promise(r, r.guard.mayFollow(), raft.RPC{Command: req.Install, Reader: bytes.NewReader(req.Snapshot)}, &rep.Install)
-	case req.PreVote != nil:
-		candidate := Position{req.PreVote.LastLogTerm, req.PreVote.LastLogIndex}
-		return deliver(r, cmp.Or(r.guard.mayBack(candidate), r.ballot.settled()), raft.RPC{Command: req.PreVote}, &rep.PreVote)
-	case req.Vote != nil:
-		candidate := Position{req.Vote.LastLogTerm, req.Vote.LastLogIndex}
+	if req.Vote != nil {
 		r.ballot.begin()
 		defer func() { r.ballot.end(rep.Vote.Granted) }()
-		return promise(r, r.guard.mayBack(candidate), raft.RPC{Command: req.Vote}, &rep.Vote)
-	case req.TimeoutNow != nil:
-		return deliver(r, r.mayLead(), raft.RPC{Command: req.TimeoutNow}, new(raft.TimeoutNowResponse))
 	}
-	rep.Status = r.Status()
-	return nil
-}
-
-// promise is deliver for a request whose answer must survive a crash.
-func promise[Response any](r *Replica, objection error, rpc raft.RPC, out *Response) error {
-	if objection == nil {
-		objection = r.diskTrouble()
+	if promises := req.Vote != nil || req.Install != nil || req.Append != nil && len(req.Append.Entries) > 0; !promises {
+		return r.consider(req, rep)
 	}
-	if err := deliver(r, objection, rpc, out); err != nil {
+	if err := r.diskTrouble(); err != nil {
+		return err
+	}
+	if err := r.consider(req, rep); err != nil {
 		return err
 	}
 	ctx, cancel := context.WithTimeout(r.ctx, diskTimeout)
 	defer cancel()
 	return r.dir.log.Sync(ctx)
+}
+
+// consider takes requests past the guard to the library, one at a time.
+func (r *Replica) consider(req *request, rep *reply) error {
+	r.floor <- struct{}{}
+	defer func() { <-r.floor }()
+	switch {
+	case req.Append != nil:
+		r.guard.calledBy(member(raft.ServerID(req.Append.ID), raft.ServerAddress(req.Append.Addr)))
+		return deliver(r, r.guard.mayFollow(), raft.RPC{Command: r.dir.align(req.Append)}, &rep.Append)
+	case req.Install != nil:
+		return r.install(req.Install, req.Snapshot, &rep.Install)
+	case req.PreVote != nil:
+		candidate := Position{req.PreVote.LastLogTerm, req.PreVote.LastLogIndex}
+		return deliver(r, cmp.Or(r.guard.mayBack(candidate), r.ballot.settled()), raft.RPC{Command: req.PreVote}, &rep.PreVote)
+	case req.Vote != nil:
+		candidate := Position{req.Vote.LastLogTerm, req.Vote.LastLogIndex}
+		return deliver(r, r.guard.mayBack(candidate), raft.RPC{Command: req.Vote}, &rep.Vote)
+	case req.TimeoutNow != nil:
+		return deliver(r, r.mayLead(), raft.RPC{Command: req.TimeoutNow}, new(raft.TimeoutNowResponse))
+	}
+	rep.Status = r.Status()
+	return nil
 }
 
 // deliver hands a request to the library, unless there is an objection.

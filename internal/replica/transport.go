@@ -56,7 +56,7 @@ func (t *transport) AppendEntries(id raft.ServerID, address raft.ServerAddress, 
 	}
 	var rep *reply
 	var err error
-	if heartbeat := req.PrevLogEntry == 0 && len(req.Entries) == 0; heartbeat {
+	if isHeartbeat(req) {
 		rep, err = t.r.dialer.call(t.r.ctx, to, request{Append: req}, callTimeout)
 	} else {
 		rep, err = t.insist(to, req.Term, request{Append: req}, size)
