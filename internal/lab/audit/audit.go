@@ -33,30 +33,42 @@ type Audit struct {
 	run     record.Run
 	grid    time.Duration
 	hosts   []*host
-	funnels []funnel  // by destination; nil unless all hosts share a clock and their events all come here
+	funnels bool      // all hosts share a clock, and all their events come here
 	digests []*digest // nil for a host of which nothing is known
 	history *record.History
 }
 
 // New starts the audit of a run, whose End need not be known yet.
 func New(run record.Run) *Audit {
-	a := &Audit{run: run, grid: fineGrid, hosts: make([]*host, run.Hosts), digests: make([]*digest, run.Hosts)}
-	if run.Skew == 0 {
-		a.funnels = make([]funnel, run.Hosts)
-		for h := range a.funnels {
-			a.funnels[h].init(coflow.Host(h), run.Capacity)
-		}
-	}
-	return a
+	return &Audit{run: run, grid: fineGrid, funnels: run.Skew == 0, hosts: make([]*host, run.Hosts), digests: make([]*digest, run.Hosts)}
 }
 
 // Host returns the sink for the events of a host's gates and applications, through all its incarnations.
-// Different hosts' sinks may be fed concurrently, if the feeders stay within 10 ms of the run's time of each other.
+// Different hosts' sinks may be fed concurrently.
 func (a *Audit) Host(h coflow.Host, clock record.Clock) trace.Sink {
 	if a.hosts[h] == nil {
 		a.hosts[h] = newHost(a, h, clock)
 	}
 	return a.hosts[h]
+}
+
+// Settle makes the one check that needs several hosts' events, on those so far. Call it when no sink is being fed and
+// none will get an earlier event. It changes no verdict, but the events take memory until then, so call it about every
+// 100 ms of the run.
+func (a *Audit) Settle() {
+	a.eachHost((*host).flush)
+	for _, h := range a.hosts {
+		if h == nil {
+			continue
+		}
+		for _, r := range h.releases {
+			if to := a.hosts[r.to]; to != nil {
+				to.funnel.releases = append(to.funnel.releases, r)
+			}
+		}
+		h.releases = h.releases[:0]
+	}
+	a.eachHost((*host).drainFunnel)
 }
 
 // Finish takes the rest of the record and gives the verdicts. No event may follow.
@@ -67,15 +79,17 @@ func (a *Audit) Finish(end coflow.Time, history *record.History) report.Findings
 }
 
 func (a *Audit) closeHosts() {
-	for i, h := range a.hosts {
-		if h != nil {
-			a.digests[i], a.hosts[i] = h.close(), nil
-			if a.funnels != nil {
-				a.digests[i].capacity.add(a.funnels[i].close())
-			}
+	a.Settle()
+	a.eachHost(func(h *host) { a.digests[h.host] = h.close() })
+	clear(a.hosts)
+}
+
+func (a *Audit) eachHost(do func(*host)) {
+	parallel(len(a.hosts), func(i int) {
+		if h := a.hosts[i]; h != nil {
+			do(h)
 		}
-	}
-	a.funnels = nil
+	})
 }
 
 // Save writes a finished audit's input into dir, with digests in place of events, for Dir to check again.
@@ -107,7 +121,7 @@ func Dir(dir string) (report.Findings, error) {
 // under out. Dir audits those of all the machines, with the run and the histories beside them.
 func Condense(run record.Run, dir string, clock record.Clock, out string) error {
 	a := New(run)
-	a.grid, a.funnels = compactGrid, nil
+	a.grid, a.funnels = compactGrid, false
 	if err := a.replay(dir, clock); err != nil {
 		return err
 	}
@@ -116,9 +130,14 @@ func Condense(run record.Run, dir string, clock record.Clock, out string) error 
 }
 
 func (a *Audit) replay(dir string, clock record.Clock) error {
+	settled := always
 	return record.Replay(dir, func(h coflow.Host, e *trace.Event) error {
 		if int(max(h, e.Peer)) >= a.run.Hosts {
 			return fmt.Errorf("it names host %d, and the run has %d hosts", max(h, e.Peer), a.run.Hosts)
+		}
+		if e.At > settled+rateWindow {
+			a.Settle()
+			settled = e.At
 		}
 		a.Host(h, clock).Trace(e)
 		return nil

@@ -86,13 +86,13 @@ func TestEveryPathGivesTheSameFindings(t *testing.T) {
 	}
 }
 
-// auditInThreads feeds each host from its own goroutine, 10 ms at a time.
+// auditInThreads feeds each host from its own goroutine, 70 ms at a time.
 func (s *scene) auditInThreads() report.Findings {
 	a, byHost := New(s.run), make([][]hostEvent, s.run.Hosts)
 	for _, e := range s.sorted() {
 		byHost[e.host] = append(byHost[e.host], e)
 	}
-	for until := epoch; until <= s.run.End; until += 10 * ms {
+	for until := epoch; until <= s.run.End; until += 70 * ms {
 		var feeders sync.WaitGroup
 		for h := range byHost {
 			feeders.Go(func() {
@@ -102,6 +102,7 @@ func (s *scene) auditInThreads() report.Findings {
 			})
 		}
 		feeders.Wait()
+		a.Settle()
 	}
 	return a.Finish(s.run.End, &s.history)
 }
@@ -277,6 +278,9 @@ func BenchmarkDigest(b *testing.B) {
 	b.ReportAllocs()
 	var e trace.Event
 	for i := range b.N / 5 {
+		if i%1600 == 0 {
+			a.Settle()
+		}
 		src, flow := coflow.Host(i%16), i/16%64
 		dst := (src + coflow.Host(flow)) % 16
 		e = trace.Event{At: time.Duration(i) * ms / 16, Flow: coflow.FlowKey{Coflow: coflow.ID(flow), Flow: coflow.FlowID(src)}, Peer: dst, Offset: coflow.Bytes(i / 1024 * 100), Bytes: 100}

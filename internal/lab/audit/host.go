@@ -15,6 +15,10 @@ type host struct {
 	clock record.Clock
 	ports [2]port
 
+	batch    []trace.Event // not folded in yet
+	releases []release     // not handed to their destinations yet
+	funnel   funnel
+
 	floorFrom coflow.Time // on the host's clock
 	blindFrom coflow.Time // coflow.Never while the gates' events are coming
 	gaps      int
@@ -29,11 +33,29 @@ func newHost(a *Audit, id coflow.Host, clock record.Clock) *host {
 	for side := range h.ports {
 		h.ports[side] = newPort(id, coflow.Side(side), a.run.Capacity, a.run.Slice)
 	}
+	h.funnel = funnel{blind: true, meter: h.ports[coflow.Ingress].capacity}
 	return h
 }
 
+// A simulator visits thousands of hosts in turn, and so finds none of one's state in the cache. A batch pays for those
+// misses once.
+const batchSize = 256
+
 // Trace implements trace.Sink.
 func (h *host) Trace(e *trace.Event) {
+	if h.batch = append(h.batch, *e); len(h.batch) == batchSize {
+		h.flush()
+	}
+}
+
+func (h *host) flush() {
+	for i := range h.batch {
+		h.fold(&h.batch[i])
+	}
+	h.batch = h.batch[:0]
+}
+
+func (h *host) fold(e *trace.Event) {
 	at := h.clock.ToRun(e.At) - h.audit.run.Start
 	if e.Kind >= record.Opened {
 		h.application(at, e)
@@ -53,17 +75,20 @@ func (h *host) Trace(e *trace.Event) {
 		if e.Side == coflow.Egress {
 			p = &h.sender(e.Flow).passage
 		} else {
-			p = &h.receiver(e.Flow).passage
-			h.post(h.host, creditGranted, at, e.Bytes, p)
+			r := h.receiver(e.Flow)
+			p = &r.passage
+			h.noteCredit(creditMove{at, e.Bytes, &r.credit})
 		}
 		p.granted += e.Bytes
 		h.ports[e.Side].grant(e.At, at, e.Bytes, p, e.At >= h.floorFrom)
 	case trace.Returned:
-		h.post(h.host, creditReturned, at, e.Bytes, &h.receiver(e.Flow).passage)
+		h.noteCredit(creditMove{at, -e.Bytes, &h.receiver(e.Flow).credit})
 	case trace.Sent:
 		s := h.sender(e.Flow)
 		h.move(coflow.Egress, at, e.Bytes, &s.passage)
-		h.post(e.Peer, bytesReleased, at, e.Bytes, &s.passage)
+		if h.audit.funnels {
+			h.releases = append(h.releases, release{at, e.Bytes, e.Flow, e.Peer})
+		}
 		if h.grid == fineGrid {
 			s.sent.add(at, e.Bytes, h.grid)
 		}
@@ -78,9 +103,10 @@ func (h *host) Trace(e *trace.Event) {
 	}
 }
 
-func (h *host) post(to coflow.Host, kind moveKind, at coflow.Time, n coflow.Bytes, p *passage) {
-	if funnels := h.audit.funnels; int(to) < len(funnels) {
-		funnels[to].post(kind, at, n, p)
+// noteCredit keeps a move for the funnel, if there is one.
+func (h *host) noteCredit(m creditMove) {
+	if h.audit.funnels {
+		h.funnel.own = append(h.funnel.own, m)
 	}
 }
 
@@ -126,7 +152,7 @@ func (h *host) application(at coflow.Time, e *trace.Event) {
 		// A lease or a grant may be among what is missing.
 		h.blindFrom, h.floorFrom = min(h.blindFrom, at), coflow.Never
 		h.gaps++
-		h.post(h.host, grantsLost, at, 0, &passage{})
+		h.noteCredit(creditMove{at: at})
 	case record.AppLost:
 		h.appLost = min(h.appLost, at)
 	}
@@ -180,6 +206,7 @@ func (h *host) account(key coflow.FlowKey) passage { return passage{key: key, ga
 func (h *host) close() *digest {
 	d := h.digest
 	d.blind.push(span{h.blindFrom, coflow.Never})
+	d.capacity.add(h.funnel.meter.close())
 	for i := range h.ports {
 		p := &h.ports[i]
 		d.capacity.add(p.capacity.close())
@@ -266,8 +293,9 @@ func (w *wait) absorb(next wait) bool {
 // A receiving is the story of a flow at its destination.
 type receiving struct {
 	passage
-	next  coflow.Bytes // the offset that the application should get next
-	taken curve
+	credit credit
+	next   coflow.Bytes // the offset that the application should get next
+	taken  curve
 	life
 	readingFrom coflow.Time // coflow.Never while it rests
 	reading     spans

@@ -23,7 +23,6 @@ type passage struct {
 	granted, moved coflow.Bytes
 	atFloor        coflow.Bytes // granted within the window, under the floor
 	gaps           int          // how many gaps the host's record had when the account was last sure to be whole
-	credit         *credit      // at the flow's destination
 }
 
 // A port checks the grants of one gate, exactly, on the gate's own clock. The busiest sliding window always ends at a
@@ -55,7 +54,7 @@ func newPort(host coflow.Host, side coflow.Side, capacity coflow.Rate, slice flo
 
 // grant takes a grant that was made at local on the gate's clock, which is at on the run's.
 func (p *port) grant(local, at coflow.Time, n coflow.Bytes, to *passage, floored bool) {
-	for p.grants.size > 0 && p.grants.at(0).at <= local-rateWindow {
+	for p.grants.size > 0 && p.grants.first().at <= local-rateWindow {
 		old := p.grants.pop()
 		p.all -= old.bytes
 		if old.floored != nil {
@@ -118,7 +117,7 @@ type ring[T any] struct {
 	head, size int
 }
 
-func (r *ring[T]) at(i int) *T { return &r.items[(r.head+i)&(len(r.items)-1)] }
+func (r *ring[T]) first() *T { return &r.items[r.head] }
 
 func (r *ring[T]) push(item T) {
 	if r.size == len(r.items) {
@@ -126,7 +125,7 @@ func (r *ring[T]) push(item T) {
 		copy(grown[copy(grown, r.items[r.head:]):], r.items[:r.head])
 		r.items, r.head = grown, 0
 	}
-	*r.at(r.size) = item
+	r.items[(r.head+r.size)&(len(r.items)-1)] = item
 	r.size++
 }
 

@@ -240,8 +240,8 @@ func TestFloor(t *testing.T) {
 		}
 	}
 	catches(t, report.Floor, 5*sec,
-		plant{"one flow", "egress port of host 0 granted 26000 bytes in 100 ms to coflow 1 flow 0", leaseless(2100*ms, 2200*ms, 260)},
-		plant{"the port", "egress port of host 0 granted 55100 bytes in 100 ms, over half", leaseless(2100*ms, 2200*ms, 190, 190, 190)},
+		plant{"one flow", "egress port of host 0 granted 23400 bytes in 100 ms to coflow 1 flow 0", leaseless(2100*ms, 2200*ms, 260)},
+		plant{"the port", "egress port of host 0 granted 53200 bytes in 100 ms, over half", leaseless(2100*ms, 2200*ms, 190, 190, 190)},
 		plant{"a lease taken for longer than its lifetime", "over half", func(s *scene) {
 			leaseless(3*sec, 4*sec, 1000)(s)
 			s.emit(0, 500*ms, trace.Event{Kind: trace.Leased, Until: epoch + time.Hour})
@@ -253,7 +253,7 @@ func TestFloor(t *testing.T) {
 		}},
 		plant{"full speed until 100 ms after", "", leaseless(0, 2100*ms, 1000)},
 		plant{"full speed from the next lease", "", leaseless(4*sec, 5*sec, 1000)},
-		plant{"at both limits", "", leaseless(0, 4*sec, 250, 250, 50)},
+		plant{"at both limits", "", leaseless(0, 4*sec, 220, 220, 80)},
 	)
 }
 

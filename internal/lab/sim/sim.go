@@ -224,6 +224,7 @@ func (s *simulation) watchdog(ctx context.Context) func(coflow.Time) bool {
 			return false
 		}
 		looked = now
+		s.audit.Settle()
 		c, total := s.control, coflow.Bytes(0)
 		for _, m := range s.machines {
 			total += m.delivered
