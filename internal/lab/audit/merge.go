@@ -277,7 +277,7 @@ func (m *merge) verdicts() map[string]report.Verdict {
 		report.ExactlyOnce:         m.exactlyOnce.verdict(0, ""),
 		report.CompleteAfterAck:    m.complete.verdict(0, ""),
 		report.RegistrationDurable: m.durable.verdict(0, ""),
-		report.ServiceRollback:     m.rollback.verdict(1, "× the new leader's count was due"),
+		report.ServiceRollback:     m.rollback.verdict(rollbackLimit.Seconds(), "s rolled back"),
 		report.PortCapacity:        m.capacity.verdict(capacityLimit, "× capacity"),
 		report.Floor:               m.floor.verdict(1, "× what the floor allows"),
 		report.Progress:            m.progress.verdict(stallLimit.Seconds(), "s without a byte"),

@@ -3,6 +3,7 @@ package audit
 import (
 	"cmp"
 	"slices"
+	"sort"
 	"time"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
@@ -21,7 +22,8 @@ func (m *merge) checkRollback(s *story, t *tally) {
 		return
 	}
 	var after []record.Call
-	delivered := map[coflow.Time]coflow.Bytes{} // by failover
+	shown := shownIn(s.calls)
+	delivered := map[coflow.Time]climb{} // by failover
 	for _, c := range s.calls {
 		// An answer may be as old as its call, unless it is final.
 		asOf := c.Start
@@ -33,23 +35,24 @@ func (m *merge) checkRollback(s *story, t *tally) {
 			continue
 		}
 		after = append(after, c)
-		due, source := shownBy(s.calls, failover-rollbackLimit-m.doubt), "shown"
+		compare := func(source string, known climb) {
+			due := known.by(failover - rollbackLimit - m.doubt)
+			if due == 0 {
+				return
+			}
+			t.measure((failover - m.doubt - known.passes(c.Service)).Seconds())
+			if c.Service < due {
+				t.breach(c.End, "coflow %d was shown with %d bytes of service, but %d had been %s 1 s before the leader was lost at %.3f s",
+					s.id, c.Service, due, source, failover.Seconds())
+			}
+		}
+		compare("shown", shown)
 		// What arrives as a coflow is cancelled or fails need never be counted.
 		if c.State <= coflow.Complete {
-			if _, known := delivered[failover]; !known {
+			if _, ok := delivered[failover]; !ok {
 				delivered[failover] = m.deliveredInContact(s, failover)
 			}
-			if delivered[failover] > due {
-				due, source = delivered[failover], "delivered"
-			}
-		}
-		if due == 0 {
-			continue
-		}
-		t.measure(float64(due) / float64(max(1, c.Service)))
-		if c.Service < due {
-			t.breach(c.End, "coflow %d was shown with %d bytes of service, but %d had been %s 1 s before the leader was lost at %.3f s",
-				s.id, c.Service, due, source, failover.Seconds())
+			compare("delivered", delivered[failover])
 		}
 	}
 	if len(after) > 0 && len(s.flows) > 0 && m.missing == 0 {
@@ -57,17 +60,50 @@ func (m *merge) checkRollback(s *story, t *tally) {
 	}
 }
 
+// A climb is a count that only rises, in order of time.
+type climb []level
+
+type level struct {
+	at    coflow.Time
+	bytes coflow.Bytes
+}
+
+// newClimb reuses levels. Combine gives the count after a level from the count before it.
+func newClimb(levels []level, combine func(before, level coflow.Bytes) coflow.Bytes) climb {
+	slices.SortFunc(levels, func(a, b level) int { return cmp.Compare(a.at, b.at) })
+	for i := 1; i < len(levels); i++ {
+		levels[i].bytes = combine(levels[i-1].bytes, levels[i].bytes)
+	}
+	return levels
+}
+
+func (c climb) by(at coflow.Time) coflow.Bytes {
+	if i := sort.Search(len(c), func(i int) bool { return c[i].at > at }); i > 0 {
+		return c[i-1].bytes
+	}
+	return 0
+}
+
+// passes is when the count first exceeded n, or coflow.Never.
+func (c climb) passes(n coflow.Bytes) coflow.Time {
+	if i := sort.Search(len(c), func(i int) bool { return c[i].bytes > n }); i < len(c) {
+		return c[i].at
+	}
+	return coflow.Never
+}
+
 func showsService(c record.Call) bool {
 	return (c.Op == record.Get || c.Op == record.Wait) && c.Result == record.Answered && c.State >= coflow.Active && c.State < coflow.Forgotten
 }
 
-func shownBy(calls []record.Call, at coflow.Time) (most coflow.Bytes) {
+func shownIn(calls []record.Call) climb {
+	var levels []level
 	for _, c := range calls {
-		if showsService(c) && c.End <= at {
-			most = max(most, c.Service)
+		if showsService(c) {
+			levels = append(levels, level{c.End, c.Service})
 		}
 	}
-	return most
+	return newClimb(levels, func(a, b coflow.Bytes) coflow.Bytes { return max(a, b) })
 }
 
 func (m *merge) failoverBefore(at coflow.Time) coflow.Time {
@@ -79,10 +115,11 @@ func (m *merge) failoverBefore(at coflow.Time) coflow.Time {
 	return always
 }
 
-// deliveredInContact sums the bytes delivered a second or more before a failover that a leader could have heard of:
+// deliveredInContact counts the bytes delivered before a failover that a leader could have heard of:
 // either their agents were in contact with one for the second after, or they lived on and were in contact for the
 // second before the failover.
-func (m *merge) deliveredInContact(s *story, failover coflow.Time) (total coflow.Bytes) {
+func (m *merge) deliveredInContact(s *story, failover coflow.Time) climb {
+	var levels []level
 	deadline, lastWord := failover-rollbackLimit-m.doubt, failover-together-m.doubt
 	for i := range s.flows {
 		f := &s.flows[i]
@@ -93,15 +130,15 @@ func (m *merge) deliveredInContact(s *story, failover coflow.Time) (total coflow
 		killed := m.under(f, record.AgentKilled)
 		heard := !apart.overlaps(span{deadline, lastWord})
 		for mark := range f.in.taken.marks() {
-			if mark.to > deadline {
+			if mark.to > failover {
 				break
 			}
 			if heard && !killed.overlaps(span{mark.from, lastWord}) || !apart.overlaps(span{mark.from, mark.to + rollbackLimit}) {
-				total += mark.bytes
+				levels = append(levels, level{mark.to, mark.bytes})
 			}
 		}
 	}
-	return total
+	return newClimb(levels, func(a, b coflow.Bytes) coflow.Bytes { return a + b })
 }
 
 // checkSent checks that no count is more than had been sent when it was shown.
