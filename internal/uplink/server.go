@@ -96,6 +96,9 @@ func NewServer(config ServerConfig) *Server {
 func (s *Server) Serve(ctx context.Context, listener net.Listener) {
 	s.ctx = ctx
 	s.running.Go(s.publish)
+	for _, sh := range s.shards {
+		s.running.Go(sh.write)
+	}
 	s.accept(listener)
 	s.running.Wait()
 }
@@ -132,19 +135,29 @@ func (s *Server) DirectoryChanged() {
 	signal(s.outdated)
 }
 
-// Send sends a lease to its host, or drops it if the host is not connected. It neither blocks nor keeps l.
-func (s *Server) Send(l *wire.Lease) {
+// Send sends a lease to its host, or drops it if the host is not connected. It only copies l, as the planner waits.
+func (s *Server) Send(l *wire.Lease) { s.shardOf(l.Host).post(l) }
+
+// sort puts leases into their agents' outboxes, and appends to due those that the writer did not know to have any.
+func (s *Server) sort(leases []wire.Lease, due []*agent) []*agent {
+	s.leases.Add(uint64(len(leases)))
 	s.mu.RLock()
 	defer s.mu.RUnlock()
-	s.leases.Add(1)
-	agents := s.agents[l.Host]
-	if len(agents) == 0 {
-		s.leasesDropped.Add(1)
-		return
+	dropped := 0
+	for i := range leases {
+		agents := s.agents[leases[i].Host]
+		if len(agents) == 0 {
+			dropped++
+			continue
+		}
+		a := agents[len(agents)-1]
+		dropped += a.outbox.offer(frameLease, leases[i].Append)
+		if !a.due.Swap(true) {
+			due = append(due, a)
+		}
 	}
-	a := agents[len(agents)-1]
-	s.leasesDropped.Add(uint64(a.outbox.offer(frameLease, l.Append)))
-	a.nudge()
+	s.leasesDropped.Add(uint64(dropped))
+	return due
 }
 
 // Connected reports whether the host has a connection to this member.

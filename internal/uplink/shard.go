@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -17,7 +18,9 @@ import (
 const (
 	hostsPerShard = 1024
 	maxShards     = 8
-	maxBatch      = 128
+	maxBatch      = 1024
+	maxBatchBytes = 1 << 20
+	maxMail       = 16 * hostsPerShard
 	readBudget    = 64 << 10 // for one agent in one round
 
 	// Waking costs more than reading a report, so a reader that has been woken roundBurst times in quick succession
@@ -58,6 +61,7 @@ type shard struct {
 	poller *poller        // nil until the first agent comes
 	agents map[int]*agent // by descriptor; nil again once the reader has stopped
 	due    []*agent
+	mail   []wire.Lease // not yet sorted; those beyond its length lend their slices
 
 	// The reader's own.
 	spare [maxBatch]wire.Report
@@ -97,7 +101,6 @@ func (sh *shard) watch(a *agent) (err error) {
 		}
 		sh.agents = map[int]*agent{}
 		sh.server.running.Go(sh.read)
-		sh.server.running.Go(sh.write)
 	}
 	if sh.agents == nil {
 		return net.ErrClosed
@@ -185,7 +188,7 @@ func (sh *shard) takeReport(a *agent, body []byte) error {
 		return fmt.Errorf("%w: host %d sent a report in the name of host %d", wire.ErrMalformed, a.host, r.Host)
 	}
 	sh.batch, sh.bytes = append(sh.batch, r), sh.bytes+len(body)
-	if len(sh.batch) == maxBatch || sh.bytes > keptBuffer {
+	if len(sh.batch) == maxBatch || sh.bytes > maxBatchBytes || len(body) > keptBuffer {
 		sh.deliver()
 	}
 	if len(body) > keptBuffer {
@@ -214,18 +217,36 @@ func (a *agent) nudge() {
 	signal(a.shard.wake)
 }
 
+func (sh *shard) post(l *wire.Lease) {
+	sh.mu.Lock()
+	waiting := len(sh.mail)
+	if waiting < maxMail {
+		sh.mail = slices.Grow(sh.mail, 1)[:waiting+1]
+		sh.mail[waiting].Set(l)
+	}
+	sh.mu.Unlock()
+	switch waiting {
+	case 0:
+		signal(sh.wake)
+	case maxMail:
+		sh.server.leasesDropped.Add(1)
+	}
+}
+
 func (sh *shard) write() {
 	var (
 		due, stuck []*agent
 		retry      <-chan time.Time
+		mail       []wire.Lease
 		out        []byte
 	)
 	for {
 		select {
 		case <-sh.wake:
 			sh.mu.Lock()
-			due, sh.due = sh.due, due[:0]
+			due, sh.due, mail, sh.mail = sh.due, due[:0], sh.mail, mail[:0]
 			sh.mu.Unlock()
+			due = sh.server.sort(mail, due)
 		case <-retry:
 			due, stuck, retry = stuck, due[:0], nil
 		case <-sh.server.ctx.Done():

@@ -102,6 +102,14 @@ func (l *Lease) Decode(src []byte) error {
 	return nil
 }
 
+// Set makes l a copy of from, reusing l's slices. Only the seals' sets of flows, which never change, are shared.
+func (l *Lease) Set(from *Lease) {
+	tenants, coflows, sealed, ended := l.Tenants[:0], l.Coflows[:0], l.Sealed[:0], l.Ended[:0]
+	*l = *from
+	l.Tenants, l.Coflows = append(tenants, from.Tenants...), append(coflows, from.Coflows...)
+	l.Sealed, l.Ended = append(sealed, from.Sealed...), append(ended, from.Ended...)
+}
+
 func (l *Lease) walk(f *fields) {
 	integer(f, 1, &l.Host)
 	integer(f, 2, &l.Incarnation)

@@ -81,6 +81,19 @@ func TestDecodingLeavesNothingOfTheLastMessage(t *testing.T) {
 	}
 }
 
+func TestSetSharesNoList(t *testing.T) {
+	from, copied := fullControlMessages()[1].(*Lease), new(Lease)
+	copied.Set(from)
+	for field, v := range reflect.ValueOf(from).Elem().Fields() {
+		if field.Type.Kind() == reflect.Slice {
+			v.Clear()
+		}
+	}
+	if want := fullControlMessages()[1]; !reflect.DeepEqual(copied, want) {
+		t.Errorf("got  %+v\nwant %+v", copied, want)
+	}
+}
+
 func TestFieldsOfALaterVersionAreSkipped(t *testing.T) {
 	later := func(b []byte) []byte {
 		b = protowire.AppendVarint(protowire.AppendTag(b, 14, protowire.VarintType), 7)
