@@ -19,6 +19,7 @@ import (
 	"github.com/shufflefair/shufflefair/internal/config"
 	"github.com/shufflefair/shufflefair/internal/door"
 	"github.com/shufflefair/shufflefair/internal/host"
+	"github.com/shufflefair/shufflefair/internal/knob"
 	"github.com/shufflefair/shufflefair/internal/rope"
 	"github.com/shufflefair/shufflefair/internal/sock"
 	"github.com/shufflefair/shufflefair/internal/trace"
@@ -28,7 +29,7 @@ import (
 )
 
 // maxFrame keeps a frame in the processor's cache from its checksum to its write, and small ones from waiting behind it.
-const maxFrame = 512 << 10
+var maxFrame = coflow.Bytes(knob.F("maxframe", 512)) << 10
 
 // Options are all optional.
 type Options struct {
@@ -281,3 +282,5 @@ func (a *Agent) pump(conn *sock.Conn, feed func() error) error {
 		fed = true
 	}
 }
+
+var presum = knob.F("presum", 1) > 0

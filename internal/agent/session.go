@@ -20,7 +20,6 @@ const (
 	maxSessions = 2048
 	// A client whose queue grows to this has gone on asking while it reads no answers.
 	maxSessionQueue = 96 << 20
-	farewellTimeout = time.Second
 )
 
 // A session is one client's connection.
@@ -75,9 +74,9 @@ func listenLocal(path string) (net.Listener, error) {
 }
 
 func (a *Agent) serveSession(socket *net.UnixConn, inProcess bool) {
-	defer socket.Close()
 	conn, err := sock.Local(socket)
 	if err != nil {
+		a.log.Warn("cannot take a client's connection", "error", err)
 		return
 	}
 	s := &session{outlet: outlet{conn: conn}, agent: a, inProcess: inProcess, ends: map[uint64]localEnd{}, confirmed: map[coflow.ID]struct{}{}}
@@ -105,8 +104,7 @@ func (a *Agent) serveSession(socket *net.UnixConn, inProcess bool) {
 		}
 	}
 	a.settle()
-	_ = socket.SetWriteDeadline(time.Now().Add(farewellTimeout))
-	conn.Wait()
+	conn.Finish()
 }
 
 func (s *session) serve() error {
@@ -120,6 +118,9 @@ func (s *session) serve() error {
 		}
 		if m.Op <= wire.OpReconfirm {
 			return s.open(&m)
+		}
+		if presum {
+			payload.Presum()
 		}
 		a.enter()
 		defer a.leave()

@@ -6,6 +6,7 @@ import (
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/host"
+	"github.com/shufflefair/shufflefair/internal/knob"
 	"github.com/shufflefair/shufflefair/internal/rope"
 	"github.com/shufflefair/shufflefair/internal/wire"
 )
@@ -137,7 +138,7 @@ func (s *source) answerFlush() {
 func (s *source) window() coflow.Bytes {
 	a := s.session.agent
 	_, capacity := a.core.Terms()
-	full := min(max(capacity.Over(4*time.Millisecond), 256<<10), 8<<20)
+	full := min(max(capacity.Over(4*time.Millisecond), minWin), maxWin)
 	if stockBudget-a.stock.reserved < stockBudget/4 && a.now-a.stock.reclaimed > staleAfter {
 		a.stock.reclaimed = a.now
 		a.later(a.reclaim)
@@ -222,3 +223,6 @@ func (s *source) ended(err error) {
 	s.session.agent.counts.count(coflow.Egress, err)
 	s.close(err)
 }
+
+var maxWin = coflow.Bytes(knob.F("maxwin", 8192)) << 10
+var minWin = coflow.Bytes(knob.F("minwin", 120)) << 10

@@ -12,6 +12,8 @@ var (
 	// front of small coflows, so it is only as deep as late timers require.
 	minDepth = knob.D("depth", 150)
 	maxDepth = time.Millisecond
+	// doze is how late a timer for a large coflow is set on purpose. A message usually comes meanwhile, and saves a wake-up.
+	doze = knob.D("doze", 0)
 	// advance is how far ahead of the bucket an urgent lane may run, so that it does not wait out a large coflow's frame.
 	advance = knob.D("advance", 400)
 )
@@ -24,7 +26,7 @@ type bucket struct {
 }
 
 func (b *bucket) late(by time.Duration) {
-	b.depth = min(max(b.depth-b.depth/256, minDepth+by), maxDepth)
+	b.depth = min(max(b.depth-b.depth/256, minDepth+doze+by), maxDepth)
 }
 
 func (b *bucket) opens(urgent bool) coflow.Time {

@@ -164,6 +164,9 @@ func (g *Gate) Opens(now coflow.Time, l *Lane, n coflow.Bytes) coflow.Time {
 	if g.ledger != nil && at <= now {
 		return g.ledger.opens(now, n, g.terms.Capacity, g.Urgent(l))
 	}
+	if at > now && !g.Urgent(l) {
+		return at + doze
+	}
 	return at
 }
 

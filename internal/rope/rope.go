@@ -24,6 +24,9 @@ const (
 type block struct {
 	buf  []byte
 	refs atomic.Int32
+
+	sums   [MaxPiece/granule + 1]uint32 // sums[n] is the checksum of the first n granules
+	summed int                          // the highest such n
 }
 
 var pools [maxShift - minShift + 1]sync.Pool
@@ -37,6 +40,7 @@ func newBlock(size int) *block {
 		b = &block{buf: make([]byte, 1<<(c+minShift))}
 	}
 	b.refs.Store(1)
+	b.summed = 0
 	return b
 }
 
@@ -50,6 +54,7 @@ func (b *block) release() {
 type piece struct {
 	bytes []byte
 	block *block
+	start int // in the block
 }
 
 // A Rope is a queue of bytes. The zero value is empty. One rope is not safe for concurrent use, but ropes that share
@@ -97,7 +102,7 @@ func (r *Rope) Grow(n int) []byte {
 	}
 	n = min(n, MaxPiece)
 	b := newBlock(max(n, min(r.length, copyBelow)))
-	r.push(piece{b.buf[:n], b})
+	r.push(piece{b.buf[:n], b, 0})
 	return b.buf[:n]
 }
 
@@ -118,7 +123,7 @@ func (r *Rope) Share(dst *Rope, from, n int) {
 		}
 		end := min(from+n, len(p.bytes))
 		p.block.refs.Add(1)
-		dst.push(piece{p.bytes[from:end:end], p.block})
+		dst.push(piece{p.bytes[from:end:end], p.block, p.start + from})
 		from, n = 0, n-(end-from)
 	}
 }
@@ -141,7 +146,7 @@ func (r *Rope) Discard(n int) {
 	for n > 0 {
 		p := &r.pieces[r.head]
 		if n < len(p.bytes) {
-			p.bytes = p.bytes[n:]
+			p.bytes, p.start = p.bytes[n:], p.start+n
 			return
 		}
 		n -= len(p.bytes)

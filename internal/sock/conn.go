@@ -8,7 +8,9 @@ import (
 	"net"
 	"sync"
 	"syscall"
+	"time"
 
+	"github.com/shufflefair/shufflefair/internal/knob"
 	"github.com/shufflefair/shufflefair/internal/rope"
 )
 
@@ -25,10 +27,16 @@ type Socket interface {
 	syscall.Conn
 }
 
+// A carrier lends out a descriptor, as a syscall.RawConn does, and can be closed under those who wait on it.
+type carrier interface {
+	Read(func(fd uintptr) (done bool)) error
+	Write(func(fd uintptr) (done bool)) error
+	Close() error
+}
+
 // A Conn is safe for any number of writers and one reader.
 type Conn struct {
 	inbox
-	socket Socket
 
 	mu       sync.Mutex
 	idle     sync.Cond // writing has become false
@@ -52,10 +60,17 @@ func New(socket Socket, through io.ReadWriter) (*Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	c := &Conn{socket: socket, inbox: inbox{raw: raw, through: through}}
+	return newConn(struct {
+		syscall.RawConn
+		io.Closer
+	}{raw, socket}, through), nil
+}
+
+func newConn(raw carrier, through io.ReadWriter) *Conn {
+	c := &Conn{inbox: inbox{raw: raw, through: through}}
 	c.idle.L = &c.mu
 	c.write, c.read = c.writeRaw, c.readRaw
-	return c, nil
+	return c
 }
 
 // Queue adds a frame for the next Flush and returns how many bytes are waiting. It copies header and empties payload,
@@ -83,7 +98,7 @@ func (c *Conn) Flush() {
 		return
 	}
 	c.writing = true
-	if c.through == nil && c.queue.Len() <= maxInline {
+	if c.through == nil && c.queue.Len() <= inl {
 		c.writeBatch(false)
 	}
 	if c.inFlight+c.queue.Len() > 0 {
@@ -173,14 +188,17 @@ func (c *Conn) Wait() {
 	}
 }
 
-// Close drops what is unwritten, and makes the reader fail.
-func (c *Conn) Close() {
-	_ = c.socket.Close() // nothing is left to do with a socket that fails to close
+// Finish closes the connection once what is queued has been written, or after a second.
+func (c *Conn) Finish() {
+	defer time.AfterFunc(time.Second, c.Close).Stop()
+	c.Flush()
+	c.Wait()
+	c.Close()
 }
 
-// Local takes over a connection between a client and its agent.
-func Local(socket *net.UnixConn) (*Conn, error) {
-	// The default holds less than one large frame, so that writer and reader would take turns.
-	_ = socket.SetWriteBuffer(1 << 20)
-	return New(socket, nil)
+// Close drops what is unwritten, and makes the reader fail.
+func (c *Conn) Close() {
+	_ = c.raw.Close() // nothing is left to do with a socket that fails to close
 }
+
+var inl = int(knob.F("inline", 96)) << 10

@@ -2,9 +2,11 @@ package sock
 
 import (
 	"io"
+	"runtime"
 	"sync"
 	"syscall"
 
+	"github.com/shufflefair/shufflefair/internal/knob"
 	"github.com/shufflefair/shufflefair/internal/rope"
 )
 
@@ -18,7 +20,7 @@ type inbox struct {
 	// BeforeRead, if set, is called when the bytes in hand have run out. It is the moment to act on a batch of frames.
 	BeforeRead func()
 
-	raw     syscall.RawConn
+	raw     carrier
 	through io.ReadWriter
 
 	buffer *[MaxNext]byte // nil while waiting with nothing unread
@@ -27,6 +29,7 @@ type inbox struct {
 
 	into    []byte // where readRaw reads, or nil for a borrowed buffer
 	got     int
+	woken   bool // by the poller, since it last yielded
 	readErr error
 	read    func(fd uintptr) bool // readRaw, bound once
 }
@@ -45,6 +48,12 @@ func (in *inbox) Next(n int) ([]byte, error) {
 
 // NextRope appends the next n bytes to dst.
 func (in *inbox) NextRope(dst *rope.Rope, n int) error {
+	// A goroutine that the poller wakes runs on the thread that was polling, and no other takes over until it blocks.
+	// Yielding gets one to, so that credit and timers do not wait behind a long read.
+	if n > maxInline && in.woken && kick == 1 {
+		in.woken = false
+		runtime.Gosched()
+	}
 	for n > 0 {
 		space := dst.Grow(n)
 		n -= len(space)
@@ -124,8 +133,10 @@ func (in *inbox) readRaw(fd uintptr) (done bool) {
 	if in.readErr != syscall.EAGAIN {
 		return true
 	}
-	if in.into == nil {
+	if in.woken = true; in.into == nil {
 		in.giveBack()
 	}
 	return false
 }
+
+var kick = knob.F("kick", 1)

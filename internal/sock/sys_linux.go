@@ -21,7 +21,7 @@ func result(n, _ uintptr, errno syscall.Errno) (int, error) {
 }
 
 func read(fd uintptr, p []byte) (int, error) {
-	return result(syscall.RawSyscall6(unix.SYS_RECVFROM, fd, uintptr(unsafe.Pointer(&p[0])), uintptr(len(p)), 0, 0, 0))
+	return result(syscall.RawSyscall6(unix.SYS_RECVFROM, fd, uintptr(unsafe.Pointer(&p[0])), uintptr(len(p)), unix.MSG_DONTWAIT, 0, 0))
 }
 
 type gather struct{ vectors []unix.Iovec }
@@ -38,7 +38,7 @@ func (g *gather) write(fd uintptr, r *rope.Rope) (int, error) {
 	defer clear(g.vectors)
 	message := unix.Msghdr{Iov: &g.vectors[0]}
 	message.SetIovlen(len(g.vectors))
-	return result(syscall.RawSyscall(unix.SYS_SENDMSG, fd, uintptr(unsafe.Pointer(&message)), unix.MSG_NOSIGNAL))
+	return result(syscall.RawSyscall(unix.SYS_SENDMSG, fd, uintptr(unsafe.Pointer(&message)), unix.MSG_DONTWAIT|unix.MSG_NOSIGNAL))
 }
 
 // TuneLink makes a TCP socket fail once the peer's kernel has been silent for patience. It also picks CUBIC, since

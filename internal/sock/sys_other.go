@@ -3,6 +3,7 @@
 package sock
 
 import (
+	"net"
 	"syscall"
 	"time"
 
@@ -19,6 +20,9 @@ func (gather) write(fd uintptr, r *rope.Rope) (int, error) {
 	}
 	return 0, nil
 }
+
+// Local takes over a connection between a client and its agent.
+func Local(socket *net.UnixConn) (*Conn, error) { return New(socket, nil) }
 
 // TuneLink does nothing here. Keep-alives find a dead link, later.
 func TuneLink(syscall.RawConn, time.Duration) error { return nil }

@@ -24,7 +24,6 @@ import (
 const (
 	agentPatience = time.Minute // how long streams wait for their agent to come back
 	maxRedialGap  = 50 * time.Millisecond
-	closeGrace    = time.Second // for the last confirmations to leave
 )
 
 // An Error is a stream's failure. errors.Is matches it with its Cause.
@@ -88,11 +87,7 @@ func (s *Session) Close() {
 	s.failAll(fmt.Errorf("the client was closed: %w", net.ErrClosed))
 	s.mu.Unlock()
 	if conn != nil {
-		timeout := time.AfterFunc(closeGrace, conn.Close)
-		conn.Flush()
-		conn.Wait()
-		timeout.Stop()
-		conn.Close()
+		conn.Finish() // the last confirmations must leave
 	}
 	s.running.Wait()
 }

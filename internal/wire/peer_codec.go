@@ -30,22 +30,12 @@ const (
 //	36  Offset, Bytes, Ready, Want, Owed, Due
 const peerHeader = 84
 
-var (
-	castagnoli = crc32.MakeTable(crc32.Castagnoli)
-	little     = binary.LittleEndian
-)
+var little = binary.LittleEndian
 
 // A Source gives a connection's bytes in order.
 type Source interface {
 	Next(n int) ([]byte, error) // valid until the next call
 	NextRope(dst *rope.Rope, n int) error
-}
-
-func checksum(r *rope.Rope) (sum uint32) {
-	for p := range r.Pieces() {
-		sum = crc32.Update(sum, castagnoli, p)
-	}
-	return sum
 }
 
 func clip(text string) string { return text[:min(len(text), MaxText)] }
@@ -83,15 +73,15 @@ func (m *Message) AppendFrame(b []byte, payload *rope.Rope) []byte {
 	b = little.AppendUint64(b, math.Float64bits(float64(m.Due)))
 	var sum, length uint32
 	if m.Kind == Data {
-		sum, length = checksum(payload), uint32(payload.Len())
+		sum, length = payload.Checksum(), uint32(payload.Len())
 	} else {
 		b = append(b, text...)
-		sum, length = crc32.Checksum(b[start+peerHeader:], castagnoli), uint32(len(text))
+		sum, length = crc32.Checksum(b[start+peerHeader:], rope.Castagnoli), uint32(len(text))
 	}
 	h := b[start : start+peerHeader]
 	little.PutUint32(h[4:], sum)
 	little.PutUint32(h[8:], length)
-	little.PutUint32(h, crc32.Checksum(h[4:], castagnoli))
+	little.PutUint32(h, crc32.Checksum(h[4:], rope.Castagnoli))
 	return b
 }
 
@@ -102,7 +92,7 @@ func (m *Message) ReadFrame(from Source, payload *rope.Rope) error {
 	if err != nil {
 		return err
 	}
-	if crc32.Checksum(h[4:], castagnoli) != little.Uint32(h) {
+	if crc32.Checksum(h[4:], rope.Castagnoli) != little.Uint32(h) {
 		return fmt.Errorf("%w: its header fails the checksum", ErrMalformed)
 	}
 	sum, length := little.Uint32(h[4:]), little.Uint32(h[8:])
@@ -121,13 +111,13 @@ func (m *Message) ReadFrame(from Source, payload *rope.Rope) error {
 		if err := from.NextRope(payload, int(length)); err != nil {
 			return err
 		}
-		got = checksum(payload)
+		got = payload.Checksum()
 	} else {
 		text, err := from.Next(int(length))
 		if err != nil {
 			return err
 		}
-		m.Text, got = string(text), crc32.Checksum(text, castagnoli)
+		m.Text, got = string(text), crc32.Checksum(text, rope.Castagnoli)
 	}
 	if got != sum {
 		return fmt.Errorf("%w: its body fails the checksum", ErrMalformed)

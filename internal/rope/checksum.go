@@ -1,0 +1,60 @@
+package rope
+
+import (
+	"hash/crc32"
+	"sync"
+)
+
+// Summing bytes is four times as fast while they are still in the processor's cache, but which of them will make a frame
+// is known only later. A CRC is linear, so the sums of a block's prefixes give that of any run of whole granules.
+const granule = 16 << 10
+
+// Castagnoli is the table of CRC32C.
+var Castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+// Presum does most of the work of any later Checksum, on this rope or on those that share its bytes. Call it before
+// the bytes are shared.
+func (r *Rope) Presum() {
+	for _, p := range r.pieces[r.head:] {
+		for b := p.block; p.start == 0 && (b.summed+1)*granule <= len(p.bytes); b.summed++ {
+			b.sums[b.summed+1] = crc32.Update(b.sums[b.summed], Castagnoli, p.bytes[b.summed*granule:][:granule])
+		}
+	}
+}
+
+// Checksum is the CRC32C of the bytes.
+func (r *Rope) Checksum() (sum uint32) {
+	for _, p := range r.pieces[r.head:] {
+		b, rest := p.block, p.bytes
+		if first, last := (p.start+granule-1)/granule, min((p.start+len(rest))/granule, b.summed); first < last {
+			sum = crc32.Update(sum, Castagnoli, rest[:first*granule-p.start])
+			sum = multiply(sum^b.sums[first], skips()[last-first]) ^ b.sums[last]
+			rest = rest[last*granule-p.start:]
+		}
+		sum = crc32.Update(sum, Castagnoli, rest)
+	}
+	return sum
+}
+
+// one is the polynomial 1, in a CRC's order of bits.
+const one = 1 << 31
+
+// skips()[n] is what a sum is multiplied by as n granules pass.
+var skips = sync.OnceValue(func() []uint32 {
+	powers, zeros := []uint32{one}, make([]byte, granule)
+	for n := range MaxPiece / granule {
+		powers = append(powers, ^crc32.Update(^powers[n], Castagnoli, zeros))
+	}
+	return powers
+})
+
+// multiply multiplies two polynomials modulo the CRC's.
+func multiply(a, b uint32) (product uint32) {
+	for ; a != 0; a <<= 1 {
+		if a&one != 0 {
+			product ^= b
+		}
+		b = b>>1 ^ b&1*crc32.Castagnoli
+	}
+	return product
+}

@@ -1,0 +1,100 @@
+package rope
+
+import (
+	"bytes"
+	"hash/crc32"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"pgregory.net/rapid"
+)
+
+// Ropes that share blocks must behave like slices that share nothing.
+func TestRopesActLikeSlices(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		var ropes [3]Rope
+		var want [3][]byte
+		noise := rand.NewChaCha8([32]byte{})
+		pick := func(t *rapid.T) (i, other int) {
+			i = rapid.IntRange(0, 2).Draw(t, "rope")
+			return i, (i + rapid.IntRange(1, 2).Draw(t, "other")) % 3
+		}
+		upTo := func(t *rapid.T, n int) int {
+			return int(rapid.Float64Range(0, 1).Draw(t, "part") * float64(n))
+		}
+		fresh := func(t *rapid.T) []byte {
+			p := make([]byte, upTo(t, rapid.SampledFrom([]int{100, 5000, 2 * MaxPiece}).Draw(t, "scale")))
+			_, _ = noise.Read(p)
+			return p
+		}
+		t.Repeat(map[string]func(*rapid.T){
+			"append": func(t *rapid.T) {
+				i, _ := pick(t)
+				p := fresh(t)
+				ropes[i].Append(p)
+				want[i] = slices.Concat(want[i], p)
+			},
+			"arrive presummed": func(t *rapid.T) {
+				i, _ := pick(t)
+				var r Rope
+				p := fresh(t)
+				r.Append(p)
+				r.Presum()
+				r.MoveTo(&ropes[i])
+				want[i] = slices.Concat(want[i], p)
+			},
+			"share": func(t *rapid.T) {
+				i, j := pick(t)
+				from := upTo(t, len(want[i]))
+				n := upTo(t, len(want[i])-from)
+				ropes[i].Share(&ropes[j], from, n)
+				want[j] = slices.Concat(want[j], want[i][from:from+n])
+			},
+			"move": func(t *rapid.T) {
+				i, j := pick(t)
+				ropes[i].MoveTo(&ropes[j])
+				want[i], want[j] = nil, slices.Concat(want[j], want[i])
+			},
+			"take": func(t *rapid.T) {
+				i, _ := pick(t)
+				p := make([]byte, upTo(t, len(want[i])+10))
+				n := ropes[i].Take(p)
+				if n != min(len(p), len(want[i])) || !bytes.Equal(p[:n], want[i][:n]) {
+					t.Fatal("Take gave the wrong bytes")
+				}
+				want[i] = want[i][n:]
+			},
+			"truncate": func(t *rapid.T) {
+				i, _ := pick(t)
+				want[i] = want[i][:upTo(t, len(want[i]))]
+				ropes[i].Truncate(len(want[i]))
+			},
+			"": func(t *rapid.T) {
+				for i := range ropes {
+					r := &ropes[i]
+					if r.Len() != len(want[i]) || !bytes.Equal(slices.Concat(slices.Collect(r.Pieces())...), want[i]) {
+						t.Fatalf("rope %d has the wrong bytes", i)
+					}
+					if r.Checksum() != crc32.Checksum(want[i], Castagnoli) {
+						t.Fatalf("rope %d has the wrong checksum", i)
+					}
+				}
+			},
+		})
+		for i := range ropes {
+			ropes[i].Reset()
+		}
+	})
+}
+
+func TestTrickleDoesNotPinABlockForEachByte(t *testing.T) {
+	var queue, drop Rope
+	for range 10_000 {
+		drop.Append([]byte{1})
+		drop.MoveTo(&queue)
+	}
+	if pieces := len(queue.pieces); pieces > 20 {
+		t.Errorf("10,000 bytes take %d pieces", pieces)
+	}
+}
