@@ -1,6 +1,9 @@
 package audit
 
 import (
+	"cmp"
+	"slices"
+
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/lab/record"
 )
@@ -81,9 +84,34 @@ func (m *merge) checkCompletion(s *story, t *tally) {
 	}
 	if firstSeen(s.calls, coflow.State.Ended) != coflow.Never {
 		t.checked++
-	} else if idle := m.idleFrom(s); s.horizon == coflow.Never && m.outlasts(idle, lastSeenLive(s.calls)) {
-		t.breach(idle, "coflow %d had nothing left to do, and had still not ended %v later", s.id, m.patience)
+		return
 	}
+	idle, grace := m.idleFrom(s), cmp.Or(m.run.Idle, defaultIdle)
+	if sealed != coflow.Never && s.arrived(named) || m.stranded(s) {
+		grace = 0 // there is no job to wait for
+	}
+	if s.horizon == coflow.Never && m.outlasts(idle+grace, lastSeenLive(s.calls)) {
+		t.breach(idle, "coflow %d had nothing left to do, and had still not ended %v later", s.id, grace+m.patience)
+	}
+}
+
+// arrived reports whether all the flows that a seal names have.
+func (s *story) arrived(named int) bool {
+	next := 0
+	for i := range s.flows {
+		if f := &s.flows[i]; f.key.Flow == coflow.FlowID(next) && f.wholeAt() != coflow.Never {
+			next++
+		}
+	}
+	return next >= named
+}
+
+// stranded reports whether a flow was under way on a host when that went for good.
+func (m *merge) stranded(s *story) bool {
+	return slices.ContainsFunc(s.flows, func(f flow) bool {
+		gone := min(m.goneAt(f.src), m.goneAt(f.dst))
+		return f.out != nil && f.out.opened < gone && gone < min(f.out.ended, f.wholeAt())
+	})
 }
 
 func (m *merge) checkAcknowledged(s *story, named int, complete coflow.Time, t *tally) {

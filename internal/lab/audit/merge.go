@@ -15,6 +15,7 @@ import (
 
 const (
 	defaultPatience = 2 * time.Minute
+	defaultIdle     = 10 * time.Minute
 	voidAbove       = 0.05                 // of the backlogged time, in stalls of the machine
 	anySkew         = 365 * 24 * time.Hour // stands for clocks that do not agree at all
 )

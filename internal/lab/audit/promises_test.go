@@ -114,6 +114,11 @@ func TestCompleteAfterAck(t *testing.T) {
 			j.call(40*ms, record.Call{Op: record.Wait, Coflow: j.id, End: 20 * sec, Result: record.Unanswered})
 		})},
 		plant{"abandoned and never ends", "still not ended", whole(func(j *job) { j.get(15*sec, coflow.Active, 200) })},
+		plant{"its host never returns, and it never ends", "still not ended 10s later", pair(func(j *job, _ *stream) {
+			j.fault(record.AgentKilled, sec, coflow.Never, 3)
+			j.get(12*sec, coflow.Active, 100)
+		})},
+		plant{"its job may yet open a flow", "", whole(func(j *job) { j.get(13*sec, coflow.Active, 200) })},
 		plant{"not ended for want of a majority", "", whole(func(j *job) { j.fault(record.LeaderLost, sec, 14*sec); j.get(15*sec, coflow.Active, 200) })},
 		plant{"completed by a retry", "", pair(func(j *job, f *stream) {
 			f.end(30*ms, false, false)

@@ -44,9 +44,11 @@ type Run struct {
 	RoundTrip time.Duration `json:"round_trip_ns"` // between agents, on a healthy path
 	// Skew bounds how far any host's idea of the run's clock is from the truth. It is 0 where hosts share a clock.
 	Skew time.Duration `json:"skew_ns"`
-	// Patience is longer than every time-out in the system. What hangs for that long, with no fault to blame, hangs
-	// for good. 0 stands for two minutes.
+	// Patience is longer than the system waits for a host or a peer. What hangs for that long, with no fault to blame,
+	// hangs for good. 0 stands for two minutes.
 	Patience time.Duration `json:"patience_ns"`
+	// Idle is how long the system waits for a job that may yet open a flow or seal. 0 stands for ten minutes.
+	Idle time.Duration `json:"idle_ns"`
 
 	// Listening says that receivers accept whatever flows arrive, so each is reading from when its flow is opened, even
 	// though it can record that only once the flow has reached it.

@@ -37,7 +37,7 @@ func (t Trial) describe(kind string) record.Run {
 	run := record.Run{
 		Kind: kind, Workload: t.Name, Policy: t.Settings.Policy.String(), Seed: t.Seed, Hosts: w.Hosts, Scale: w.Scale,
 		Capacity: w.Link, Slice: t.Settings.Slice, Lease: t.Settings.Lease, Weights: map[string]float64{},
-		RoundTrip: 200 * time.Microsecond, Patience: 15 * time.Minute, // the longest time-out is that of an idle coflow
+		RoundTrip: 200 * time.Microsecond,
 	}
 	for _, tenant := range w.Tenants {
 		run.Weights[tenant.Name] = tenant.Weight
