@@ -31,11 +31,12 @@ type Terms struct {
 
 // A Gate divides one port.
 type Gate struct {
-	terms  Terms
-	frame  coflow.Bytes
-	bucket bucket
-	ledger *ledger // only where credit comes back
-	grants uint64
+	terms     Terms
+	frame     coflow.Bytes
+	bucket    bucket
+	ledger    *ledger // only where credit comes back
+	grants    uint64
+	grantedAt coflow.Time
 
 	members  []*Member
 	accounts []*Account
@@ -138,7 +139,7 @@ func (g *Gate) pick(waiting uint16) policy.Level {
 }
 
 var aaloUrgent = policy.Level(knob.F("aalourgent", 1))
-var aaloLag = knob.F("aalolag", 1)
+var aaloLag = knob.F("aalolag", 20)
 
 // share is a level's weighted service. A level that was away may claim only a little of what it missed.
 func (g *Gate) share(l policy.Level) float64 {
@@ -149,7 +150,7 @@ func (g *Gate) share(l policy.Level) float64 {
 func (g *Gate) Quota(l *Lane) coflow.Bytes {
 	switch m := l.member; {
 	case l.standing.Starving:
-		return max(g.frame/16, 1)
+		return max(g.frame/64, 1)
 	case l.standing.Owed:
 		return min(g.frame, l.owedTo-l.standing.Passed)
 	case m.queue == 0 && m.leaves-m.bytes < g.frame: // a wide coflow must not ride the top queue for a whole frame
@@ -200,7 +201,7 @@ func (g *Gate) Grant(now coflow.Time, l *Lane, n coflow.Bytes) {
 		g.lastShare = max(g.lastShare, g.share(level))
 		g.shares[level] = g.share(level) + float64(n)/level.Weight()
 	} else {
-		g.paceSlice(level, n)
+		g.paceSlice(now, level, n)
 	}
 }
 

@@ -35,9 +35,6 @@ func (g *Gate) NewMember(now coflow.Time, t coflow.Ticket) Member {
 // Queue is the lower of where the leader and this port's own count put the coflow.
 func (m *Member) Queue() uint8 { return m.queue }
 
-// Backlogged reports whether any of its lanes is.
-func (m *Member) Backlogged() bool { return m.backlogged > 0 }
-
 // Throttled reports whether the coflow waits because its tenant has used its allowance.
 func (m *Member) Throttled() bool {
 	return m.account != nil && m.queue < policy.TopQueues && m.account.level == policy.Spent

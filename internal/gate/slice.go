@@ -16,10 +16,12 @@ const (
 	ReviewPeriod = 100 * time.Millisecond
 	// slack is how much more than the promised slice accrues.
 	slack = 1.2
+	// maxSlice bounds the two together, to what a port at the floor can pay.
+	maxSlice = 0.44
 	// A debt is claimed after this many reviews. With credit, it stays under the 1 s that the promise forgives.
 	claimAfter = 4
 	// credit is how far a flow may get ahead of its share. Paying ahead makes for few grants, and large ones.
-	credit = 400 * time.Millisecond
+	credit = 200 * time.Millisecond
 	// A debt that is older than one to two times this many reviews was the other end's to refuse, and lapses.
 	memory = 7
 )
@@ -73,11 +75,14 @@ func (g *Gate) Backlog(now coflow.Time, l *Lane, backlogged bool) {
 	}
 }
 
+// Backlogged returns what Backlog last said.
+func (l *Lane) Backlogged() bool { return l.backlogged }
+
 func (g *Gate) accrue(now coflow.Time, l *Lane) {
 	a := l.member.account
 	g.settle(now, a)
 	if l.backlogged {
-		due := (a.perLane - l.mark) * g.terms.Rules.Slice * slack
+		due := (a.perLane - l.mark) * min(g.terms.Rules.Slice*slack, maxSlice)
 		l.balance += due
 		l.recent[0] += due
 	}
@@ -148,12 +153,15 @@ func (l *Lane) Starving() bool { return l.standing.Starving }
 
 // paceSlice lets the top queues pass the slice for a while, and from then on interleaves the two so that the slice has
 // up to twice its rate, and can catch up.
-func (g *Gate) paceSlice(level policy.Level, n coflow.Bytes) {
+func (g *Gate) paceSlice(now coflow.Time, level policy.Level, n coflow.Bytes) {
+	gap := min(now-g.grantedAt, patience/10)
+	g.grantedAt = now
 	switch {
 	case level == policy.Express && g.owed > 0:
-		g.passed = min(g.passed+n, g.bucket.rate.Over(2*patience))
+		// On a long path the cap on credit keeps the port from being full, and the slice must not shrink with it.
+		g.passed = min(g.passed+max(n, g.bucket.rate.Over(gap)), g.bucket.rate.Over(2*patience))
 	case level == policy.Owed:
-		part := min(2*g.terms.Rules.Slice*float64(g.terms.Capacity/g.bucket.rate), 0.95)
+		part := min(2*g.terms.Rules.Slice*float64(g.terms.Capacity/g.bucket.rate), 0.98)
 		g.passed = max(g.passed-coflow.Bytes(float64(n)*(1-part)/part), 0)
 	case level > policy.Owed && g.owed == 0:
 		g.passed = max(g.passed-n, 0)

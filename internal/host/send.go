@@ -34,8 +34,9 @@ var (
 )
 
 const (
-	// A coflow that has sent nothing from a port for this long gets a grant before all else.
-	starvation = 400 * time.Millisecond
+	// A flow that has sent nothing for this long gets a few bytes before all else. One flow for each coflow would not do:
+	// its reader may have stopped, with room left in a buffer.
+	starvation = 650 * time.Millisecond
 	// Reopening after a broken link backs off between these.
 	minBackoff = 2 * time.Millisecond
 	maxBackoff = 200 * time.Millisecond
@@ -51,6 +52,7 @@ type Outbound struct {
 	holding  bool // it is among the sender's holders
 	finSent  bool
 	told     coflow.Bytes // ready, as the receiver last heard it
+	sentAt   coflow.Time  // or when it became backlogged
 	reopenAt coflow.Time
 }
 
@@ -123,10 +125,9 @@ func (h *Host) placeOutbound(now coflow.Time, out *Outbound) {
 			line = &h.parked
 		}
 	}
-	g, member := h.gates[coflow.Egress], &out.use.ports[coflow.Egress].member
-	g.Wait(&out.lane, line)
-	if !member.Backlogged() {
-		out.use.sentAt = now
+	h.gates[coflow.Egress].Wait(&out.lane, line)
+	if !out.lane.Backlogged() {
+		out.sentAt = now
 	}
 	h.backlog(now, &out.flow, coflow.Egress, out.ready > out.offset && !out.stalled && out.lostAt == coflow.Never)
 }
@@ -217,7 +218,7 @@ func (h *Host) send(now coflow.Time, out *Outbound, n coflow.Bytes) {
 	h.traceBytes(now, trace.Sent, coflow.Egress, &out.flow, out.offset, n)
 	h.grant(now, &out.flow, coflow.Egress, n)
 	h.move(&out.flow, coflow.Egress, n)
-	out.creditAt, out.use.sentAt = now, now
+	out.creditAt, out.sentAt = now, now
 	h.inHand -= n
 
 	// The flow asks for more only if it would be served again.
@@ -349,7 +350,7 @@ func (h *Host) fund(now coflow.Time, out *Outbound, m *wire.Message) {
 	}
 }
 
-// reviewSender claims the slice for flows that are behind, and a grant for coflows that are close to a stall.
+// reviewSender claims the slice for flows that are behind, and a grant for those that are close to a stall.
 func (h *Host) reviewSender(now coflow.Time) {
 	g := h.gates[coflow.Egress]
 	h.outbound.each(func(out *Outbound) {
@@ -358,20 +359,15 @@ func (h *Host) reviewSender(now coflow.Time) {
 			return
 		}
 		h.reviewFlow(now, &out.flow, coflow.Egress)
-		claim, u := g.Claim(now, &out.lane), out.use
-		if out.reopenAt != 0 || g.Due(&out.lane) == 0 {
-			return
-		}
-		// One flow speaks for a starving coflow at each review, a different one each time: its receiver may be dead.
-		starving := now-u.sentAt >= starvation && u.pleadedAt != now && h.terms.Rules.Promises() && u.pleader(now, out)
-		if claim == 0 && !starving {
+		claim := g.Claim(now, &out.lane)
+		starving := now-out.sentAt >= starvation && h.terms.Rules.Promises()
+		if claim == 0 && !starving || !out.lane.Backlogged() {
 			return
 		}
 		out.want = max(out.want, min(out.ready, out.offset+min(claim+g.Frame()/2, h.terms.Capacity.Over(flowWindow))+1))
 		m := h.compose(out, wire.Ask)
 		if m.Owed = claim; starving {
 			m.Flags |= wire.Starving
-			u.pleadedAt, u.pleadedTo = now, append(u.pleadedTo, out.Peer)
 		}
 		h.shell.Send(out.Peer, m, nil)
 		h.placeOutbound(now, out)

@@ -31,10 +31,6 @@ type use struct {
 	state   coflow.State
 	endedAt coflow.Time
 	told    bool // the shell, of the end
-
-	sentAt    coflow.Time // when it last sent, or became backlogged
-	pleadedAt coflow.Time
-	pleadedTo []coflow.Host // since it last sent
 }
 
 type portUse struct {
@@ -116,14 +112,6 @@ func (u *use) allows(id coflow.FlowID) bool {
 	return u.seal == nil || u.seal.Flows.Has(id) || u.seal.Tunnels && id >= coflow.FirstTunnelFlow
 }
 
-// pleader reports whether a flow should speak for its starving coflow: one to each receiver, and then all over again.
-func (u *use) pleader(now coflow.Time, out *Outbound) bool {
-	if u.pleadedAt < max(u.sentAt, now-2*gate.ReviewPeriod) {
-		u.pleadedTo = u.pleadedTo[:0]
-	}
-	return !slices.Contains(u.pleadedTo, out.Peer)
-}
-
 // Hold says that this host takes tunnels for a coflow, which then cannot complete until Release.
 func (h *Host) Hold(now coflow.Time, t coflow.Ticket) error {
 	u := h.ticketedUse(now, t)
@@ -179,7 +167,7 @@ func (h *Host) setMoving(now coflow.Time, f *flow, side coflow.Side, moving bool
 }
 
 func (h *Host) reviewFlow(now coflow.Time, f *flow, side coflow.Side) {
-	backlogged := f.lane.Joined() && h.gates[side].Due(&f.lane) > 0
+	backlogged := f.lane.Backlogged()
 	h.setMoving(now, f, side, f.stirred || backlogged)
 	f.stirred = backlogged
 	if f.stalled {

@@ -29,6 +29,7 @@ var (
 	widthExp = knob.F("wexp", 0.5)
 	uExp     = knob.F("uexp", 0.5)
 	byID     = knob.F("byid", 0) > 0
+	aaloRR   = knob.F("aalorr", 0) > 0
 	spacing  = knob.F("spacing", 2)
 )
 

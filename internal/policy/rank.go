@@ -55,6 +55,9 @@ func (r *Rules) Rank(s *Standing) Rank {
 		}
 		return Rank{Level: Bulk, Turn: s.Served}
 	case coflow.Aalo:
+		if aaloRR {
+			return Rank{Level(s.Queue), uint64(s.Key.Coflow), s.Served}
+		}
 		return Rank{Level(s.Queue), uint64(s.Key.Coflow), r.turn(s)}
 	}
 	level := Bulk

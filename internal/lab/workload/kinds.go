@@ -9,13 +9,13 @@ import (
 
 // Kinds lists the workloads that Generate makes. Rates, counts and the largest sizes follow the number of hosts, so that
 // a port is about as busy in a cluster of any size.
-var Kinds = []Kind{
+var Kinds = append([]Kind{
 	{"steady", "ordinary jobs of 40 tenants, from 10 MB to 40 TB and 1 to 1,500 flows, at half of the capacity", 30 * time.Second, steady},
 	{"peak", "steady, with a burst of scheduled jobs for a tenth of the time; load 0.7 on average", 30 * time.Second, peak},
 	{"hol", "10 MB shuffles behind a giant that has two flows on each of up to 1,500 ports", 15 * time.Second, headOfLine},
 	{"mesh", "10 MB shuffles behind a giant full mesh of up to 38 by 38 hosts", 20 * time.Second, behindMesh},
 	{"greedy", "one tenant of weight 1 floods a few ports with small coflows, which others need too", 70 * time.Second, greedy},
-}
+}, attacks...)
 
 // A band is a range of sizes, and how many such jobs the full cluster gets in a second.
 type band struct {
@@ -132,7 +132,7 @@ func (b *builder) smallOnes(s site, most, count int, windows ...time.Duration) {
 func greedy(b *builder) {
 	side := max(2, b.part(8))
 	s := b.place(side, side)
-	b.offer(s, 2, 1.15, 20*coflow.MB, 200*coflow.MB, "flood", func() string { return "greedy" })
+	b.offer(s, 2, 1.15, 20*coflow.MB, 200*coflow.MB, "flood", only("greedy"))
 	b.offer(s, 4, 0.05, 10*coflow.MB, 200*coflow.MB, "small", b.anyTenant)
 	b.offer(s, 4, 0.15, 2*coflow.GB, 20*coflow.GB, "mid", b.anyTenant)
 	for i := range 3 {
