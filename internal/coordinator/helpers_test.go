@@ -11,9 +11,13 @@ import (
 
 	"github.com/shufflefair/shufflefair/client"
 	"github.com/shufflefair/shufflefair/internal/coordinator/coordinatortest"
+	lab "github.com/shufflefair/shufflefair/internal/lab/cluster"
 )
 
-func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
+func TestMain(m *testing.M) {
+	lab.RunChild()
+	goleak.VerifyTestMain(m)
+}
 
 type cluster = coordinatortest.Cluster
 
