@@ -15,6 +15,7 @@ import (
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/shufflefair/shufflefair/internal/shuttle"
 	"github.com/shufflefair/shufflefair/internal/trust"
 	apiv1 "github.com/shufflefair/shufflefair/proto/shufflefair/v1"
 )
@@ -36,26 +37,27 @@ var ErrClosed = errors.New("the client is closed")
 // would have to choose between slow failovers and false alarms. Instead the router keeps a WatchLeader call open to
 // every member, and when any of them tells of a later term it takes back the calls that are waiting on the old one.
 type router struct {
-	transport *http.Transport
-	members   []*member
-	token     string // for the watchers
-	ctx       context.Context
-	stop      context.CancelFunc
-	start     sync.Once
-	watchers  sync.WaitGroup
+	config   Config
+	security *tls.Config
+	streams  *http.Transport // for the few calls that package shuttle cannot carry
+	members  []*member
+	ctx      context.Context
+	stop     context.CancelFunc
+	start    sync.Once
+	watchers sync.WaitGroup
 
 	mu      sync.Mutex
 	changed chan struct{}
 }
 
+// A member is one coordinator. All but its address is under the router's lock.
 type member struct {
 	address string
-
-	// Under the router's lock.
-	view   *apiv1.Leadership // nil while it cannot be reached
-	err    error             // why not
-	calls  context.Context   // ends when the calls sent to it should go elsewhere
-	recall context.CancelFunc
+	link    *shuttle.Client
+	view    *apiv1.Leadership // nil while it cannot be reached
+	err     error             // why not
+	calls   context.Context   // ends when the calls sent to it should go elsewhere
+	recall  context.CancelFunc
 }
 
 func newRouter(config Config) (*router, error) {
@@ -63,20 +65,13 @@ func newRouter(config Config) (*router, error) {
 	if err != nil {
 		return nil, err
 	}
-	r := &router{token: config.Token, changed: make(chan struct{})}
-	r.ctx, r.stop = context.WithCancel(context.Background())
-	r.transport = &http.Transport{
-		DialContext:         config.Dial,
-		TLSClientConfig:     security,
-		TLSHandshakeTimeout: 5 * patience,
-		DisableCompression:  true,
-		Protocols:           new(http.Protocols),
-		HTTP2:               &http.HTTP2Config{SendPingTimeout: patience, PingTimeout: patience},
-	}
-	r.transport.Protocols.SetHTTP2(true)
 	if config.Dial == nil {
-		r.transport.DialContext = (&net.Dialer{Timeout: patience}).DialContext
+		config.Dial = (&net.Dialer{Timeout: patience}).DialContext
 	}
+	r := &router{config: config, security: security, changed: make(chan struct{})}
+	r.streams = &http.Transport{DialContext: config.Dial, TLSClientConfig: security.Clone(), ForceAttemptHTTP2: true}
+	r.security.NextProtos = []string{shuttle.Protocol}
+	r.ctx, r.stop = context.WithCancel(context.Background())
 	for _, address := range config.Coordinators {
 		m := &member{address: address}
 		m.calls, m.recall = context.WithCancel(r.ctx)
@@ -89,23 +84,46 @@ func (r *router) close() {
 	r.stop()
 	r.start.Do(func() {})
 	r.watchers.Wait()
-	r.transport.CloseIdleConnections()
+	r.streams.CloseIdleConnections()
 }
 
+// watch keeps a connection to a member, and the member's view, up to date.
 func (r *router) watch(m *member) {
-	api, ctx := apiv1.NewCoflowServiceClient(bearer{r, r.token}, anywhere), context.WithValue(r.ctx, addressKey{}, m.address)
+	to := route{address: m.address}
+	api := apiv1.NewCoflowServiceClient(bearer{r, r.config.Token}, anywhere)
 	var known *apiv1.Leadership
 	for failures := 0; r.ctx.Err() == nil; {
-		answer, err := api.WatchLeader(ctx, &apiv1.WatchLeaderRequest{Known: known})
-		known = answer.GetLeadership()
-		r.learn(m, known, err)
-		if err == nil {
-			failures = 0
-			continue
+		var answer *apiv1.WatchLeaderResponse
+		var err error
+		if to.link == nil || to.link.Broken() {
+			to.link, err = r.connect(m.address)
 		}
-		r.pause(r.ctx, failures, nil)
-		failures++
+		if err == nil {
+			answer, err = api.WatchLeader(context.WithValue(r.ctx, routeKey{}, to), &apiv1.WatchLeaderRequest{Known: known})
+		}
+		known = answer.GetLeadership()
+		if r.learn(m, to.link, known, err); err == nil {
+			failures = 0
+		} else {
+			r.pause(r.ctx, failures, nil)
+			failures++
+		}
 	}
+}
+
+func (r *router) connect(address string) (*shuttle.Client, error) {
+	ctx, cancel := context.WithTimeout(r.ctx, 5*patience)
+	defer cancel()
+	raw, err := r.config.Dial(ctx, "tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	conn := tls.Client(raw, r.security)
+	if err := conn.HandshakeContext(ctx); err != nil {
+		_ = raw.Close()
+		return nil, err
+	}
+	return shuttle.NewClient(r.ctx, conn, patience), nil
 }
 
 // term is that of the leader whom the member knows, or 0.
@@ -116,10 +134,10 @@ func (m *member) term() uint64 {
 	return m.view.GetTerm()
 }
 
-func (r *router) learn(from *member, view *apiv1.Leadership, err error) {
+func (r *router) learn(from *member, link *shuttle.Client, view *apiv1.Leadership, err error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	from.view, from.err = view, err
+	from.link, from.view, from.err = link, view, err
 	for _, m := range r.members {
 		if m.term() < from.term() {
 			m.recall()
@@ -133,6 +151,7 @@ func (r *router) learn(from *member, view *apiv1.Leadership, err error) {
 // A route is where to send one attempt.
 type route struct {
 	address  string
+	link     *shuttle.Client
 	recalled context.Context
 	changed  <-chan struct{}
 }
@@ -157,14 +176,14 @@ func (r *router) pick(attempt int) (route, error) {
 	if best == nil {
 		return route{changed: r.changed}, r.unreachable()
 	}
-	return route{best.address, best.calls, r.changed}, nil
+	return route{best.address, best.link, best.calls, r.changed}, nil
 }
 
 // unreachable explains why no member answers. It is worth waiting unless all of them belong to another cluster.
 func (r *router) unreachable() error {
 	code, problem := connect.CodeFailedPrecondition, errors.New("no coordinator answers")
 	for _, m := range r.members {
-		problem = fmt.Errorf("%w; %s: %v", problem, m.address, cmp.Or(errors.Unwrap(m.err), errors.New("no answer yet")))
+		problem = fmt.Errorf("%w; %s: %v", problem, m.address, cmp.Or(m.err, errors.New("no answer yet")))
 		if !errors.As(m.err, new(*tls.CertificateVerificationError)) {
 			code = connect.CodeUnavailable
 		}
@@ -217,7 +236,7 @@ func expired(ctx context.Context) bool {
 	return ctx.Err() != nil || bounded && !time.Now().Before(deadline)
 }
 
-type addressKey struct{}
+type routeKey struct{}
 
 func (r *router) retrying(call connect.UnaryFunc) connect.UnaryFunc {
 	return func(ctx context.Context, request connect.AnyRequest) (answer connect.AnyResponse, err error) {
@@ -228,7 +247,7 @@ func (r *router) retrying(call connect.UnaryFunc) connect.UnaryFunc {
 			return nil, fmt.Errorf("%w: it is too long, with %d bytes of the %d allowed", ErrInvalid, len(encoded), apiv1.MaxRequest)
 		}
 		err = r.persist(ctx, func(to route) error {
-			ctx, cancel := context.WithCancel(context.WithValue(ctx, addressKey{}, to.address))
+			ctx, cancel := context.WithCancel(context.WithValue(ctx, routeKey{}, to))
 			defer cancel()
 			defer context.AfterFunc(to.recalled, cancel)()
 			answer, err = call(ctx, request)
@@ -245,13 +264,13 @@ type bearer struct {
 }
 
 func (b bearer) Do(request *http.Request) (*http.Response, error) {
-	address, chosen := request.Context().Value(addressKey{}).(string)
-	if !chosen { // a stream, which cannot be repeated
-		if err := b.router.persist(request.Context(), func(to route) error { address = to.address; return nil }); err != nil {
-			return nil, err
-		}
-	}
-	request.URL.Host, request.Host = address, address
 	request.Header.Set("Authorization", "Bearer "+b.token)
-	return b.router.transport.RoundTrip(request)
+	if to, chosen := request.Context().Value(routeKey{}).(route); chosen {
+		return to.link.RoundTrip(request)
+	}
+	// This is a stream, which cannot be repeated.
+	if err := b.router.persist(request.Context(), func(to route) error { request.URL.Host = to.address; return nil }); err != nil {
+		return nil, err
+	}
+	return b.router.streams.RoundTrip(request)
 }

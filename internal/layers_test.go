@@ -22,7 +22,7 @@ var layers = [][]string{
 	{"internal/lab", "internal/doctor"},
 	{"internal/coordinator", "internal/agent", "internal/tunnel", "internal/web", "internal/explain", "internal/metrics"},
 	{"client"},
-	{"internal/replica", "internal/uplink", "internal/stream", "internal/config"},
+	{"internal/replica", "internal/uplink", "internal/shuttle", "internal/stream", "internal/config"},
 	{"internal/trust", "internal/sock", "internal/door", "internal/durable", "internal/clock", "internal/version", "proto"},
 	{"internal/registry"},
 	{"internal/host", "internal/plan"},

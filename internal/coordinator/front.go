@@ -18,7 +18,9 @@ import (
 
 	"github.com/shufflefair/shufflefair/internal/door"
 	"github.com/shufflefair/shufflefair/internal/registry"
+	"github.com/shufflefair/shufflefair/internal/shuttle"
 	"github.com/shufflefair/shufflefair/internal/trust"
+	"github.com/shufflefair/shufflefair/internal/wire"
 	apiv1 "github.com/shufflefair/shufflefair/proto/shufflefair/v1"
 )
 
@@ -122,19 +124,33 @@ func (f *front) serve(clients, members net.Listener) {
 			}
 		}
 	}
+	security := f.node.Trust.APITLS()
+	security.NextProtos = append(security.NextProtos, shuttle.Protocol)
+	forClients.TLSNextProto = map[string]func(*http.Server, *tls.Conn, http.Handler){shuttle.Protocol: f.serveShuttle}
 	run := func(s *http.Server, l net.Listener) {
 		if err := s.Serve(l); !errors.Is(err, http.ErrServerClosed) {
 			f.stop(fmt.Errorf("serving the API: %w", err))
 		}
 	}
-	f.running.Go(func() { run(forClients, tls.NewListener(clients, f.node.Trust.APITLS())) })
+	f.running.Go(func() { run(forClients, tls.NewListener(clients, security)) })
 	f.running.Go(func() { run(forMembers, members) })
 	<-f.ctx.Done()
 	_, _ = forClients.Close(), forMembers.Close()
 }
 
+func (f *front) serveShuttle(s *http.Server, conn *tls.Conn, h http.Handler) {
+	ctx := h.(interface{ BaseContext() context.Context }).BaseContext() // the one from ConnContext, as HTTP/2 gets it
+	if err := shuttle.Serve(ctx, conn, s.Handler, apiv1.MaxRequest+maxHeaders); errors.Is(err, wire.ErrMalformed) {
+		f.door.Refuse("dropped a connection to the API", conn.RemoteAddr().String(), err)
+	}
+}
+
 func (f *front) newServer() *http.Server {
+	var protocols http.Protocols
+	protocols.SetHTTP1(true)
+	protocols.SetHTTP2(true)
 	return &http.Server{
+		Protocols:      &protocols,
 		Handler:        http.HandlerFunc(f.bound),
 		ReadTimeout:    readTimeout,
 		WriteTimeout:   maxWait + time.Minute,

@@ -1,0 +1,106 @@
+package shuttle
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"os"
+	"sync"
+	"time"
+
+	"github.com/shufflefair/shufflefair/internal/wire"
+)
+
+const maxResponse = 64 << 20
+
+// A Client makes calls on one connection.
+type Client struct {
+	*link
+
+	mu      sync.Mutex
+	lastID  uint64
+	waiting map[uint64]chan *wire.Call
+}
+
+// NewClient takes over conn until ctx ends. It pings a server that has been silent for patience, and gives up on one
+// that stays silent for as long again.
+func NewClient(ctx context.Context, conn net.Conn, patience time.Duration) *Client {
+	c := &Client{link: newLink(ctx, conn), waiting: map[uint64]chan *wire.Call{}}
+	go func() { c.fail(fmt.Errorf("the connection broke: %v", c.read(patience))) }()
+	return c
+}
+
+// Broken reports whether no call can succeed any more.
+func (c *Client) Broken() bool { return c.ctx.Err() != nil }
+
+func (c *Client) read(patience time.Duration) error {
+	frames := wire.NewFrameReader(c.conn, maxResponse)
+	for pinged := false; ; {
+		_ = c.conn.SetReadDeadline(time.Now().Add(patience))
+		frameType, body, err := frames.Next()
+		if errors.Is(err, os.ErrDeadlineExceeded) && !pinged {
+			c.send(framePing, &wire.Call{})
+			pinged = true
+			continue
+		}
+		call := new(wire.Call)
+		if pinged = false; err == nil {
+			err = call.Decode(body)
+		}
+		if err != nil {
+			return err
+		}
+		if frameType == frameResponse {
+			if answered := c.forget(call.ID); answered != nil {
+				answered <- call
+			}
+		}
+	}
+}
+
+func (c *Client) forget(id uint64) chan *wire.Call {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	answered := c.waiting[id]
+	delete(c.waiting, id)
+	return answered
+}
+
+// RoundTrip sends a POST whole, and returns the whole response.
+func (c *Client) RoundTrip(request *http.Request) (*http.Response, error) {
+	ctx, call := request.Context(), wire.Call{Path: request.URL.Path, Headers: flatten(request.Header)}
+	var err error
+	if request.Body != nil {
+		call.Body, err = io.ReadAll(request.Body)
+		err = errors.Join(err, request.Body.Close())
+	}
+	if err == nil {
+		err = c.awaitRoom(ctx)
+	}
+	if err != nil {
+		return nil, err
+	}
+	answered := make(chan *wire.Call, 1)
+	c.mu.Lock()
+	c.lastID++
+	call.ID, c.waiting[c.lastID] = c.lastID, answered
+	c.mu.Unlock()
+	c.send(frameRequest, &call)
+	select {
+	case answer := <-answered:
+		return &http.Response{
+			StatusCode: int(answer.Status), Status: http.StatusText(int(answer.Status)), ProtoMajor: 1, ProtoMinor: 1, Request: request,
+			Header: headerOf(answer), Body: io.NopCloser(bytes.NewReader(answer.Body)), ContentLength: int64(len(answer.Body)),
+		}, nil
+	case <-c.ctx.Done():
+		return nil, context.Cause(c.ctx)
+	case <-ctx.Done():
+		c.forget(call.ID)
+		c.send(frameCancel, &wire.Call{ID: call.ID})
+		return nil, ctx.Err()
+	}
+}

@@ -1,0 +1,136 @@
+// Package shuttle carries small HTTP calls, many at a time on one TLS connection, with fewer steps than HTTP/2.
+// It is only a transport: the handlers, tokens and limits on either side of it are those that curl and gRPC meet.
+//
+//	client                    server
+//	Request  id, ...    ->
+//	Cancel   id         ->             if the caller gives up
+//	                    <-    Response id, ...   in any order
+//	Ping                ->             after a silence
+//	                    <-    Ping
+//
+// A call is one frame each way, and so one write and one wake-up each way. HTTP/2 writes headers and body apart, and
+// passes each through several goroutines. The price is that nothing can be streamed.
+package shuttle
+
+import (
+	"context"
+	"net"
+	"net/http"
+	"sync"
+	"time"
+
+	"github.com/shufflefair/shufflefair/internal/wire"
+)
+
+// Protocol is the name to agree on in the TLS handshake.
+const Protocol = "shufflefair-calls-1"
+
+// The frames. Each holds a wire.Call; other types are skipped.
+const (
+	frameRequest byte = iota + 1
+	frameResponse
+	frameCancel
+	framePing
+)
+
+const (
+	// backlog is how much may wait to be written before whoever makes more work is held up.
+	backlog      = 256 << 10
+	writeTimeout = 10 * time.Second
+)
+
+// A link is the writing half of either end. Frames that pile up during one write share the next.
+type link struct {
+	conn    net.Conn
+	ctx     context.Context
+	fail    context.CancelCauseFunc
+	pending chan struct{}
+
+	mu      sync.Mutex
+	out     []byte
+	drained chan struct{} // nil unless someone waits for room
+}
+
+// newLink starts a link that lasts until ctx ends or fail is called, and then closes conn.
+func newLink(ctx context.Context, conn net.Conn) *link {
+	l := &link{conn: conn, pending: make(chan struct{}, 1)}
+	l.ctx, l.fail = context.WithCancelCause(ctx)
+	context.AfterFunc(l.ctx, func() { _ = conn.Close() })
+	go l.write()
+	return l
+}
+
+func (l *link) send(frameType byte, call *wire.Call) {
+	l.mu.Lock()
+	l.out = wire.AppendFrame(l.out, frameType, call.Append)
+	l.mu.Unlock()
+	select {
+	case l.pending <- struct{}{}:
+	default:
+	}
+}
+
+// awaitRoom returns once the backlog is small, or either context has ended.
+func (l *link) awaitRoom(ctx context.Context) error {
+	l.mu.Lock()
+	if len(l.out) < backlog {
+		l.mu.Unlock()
+		return context.Cause(l.ctx)
+	}
+	if l.drained == nil {
+		l.drained = make(chan struct{})
+	}
+	drained := l.drained
+	l.mu.Unlock()
+	select {
+	case <-drained:
+	case <-l.ctx.Done():
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	return context.Cause(l.ctx)
+}
+
+func (l *link) write() {
+	var batch []byte
+	for {
+		select {
+		case <-l.pending:
+		case <-l.ctx.Done():
+			return
+		}
+		if cap(batch) > backlog {
+			batch = nil
+		}
+		l.mu.Lock()
+		batch, l.out = l.out, batch[:0]
+		if l.drained != nil {
+			close(l.drained)
+			l.drained = nil
+		}
+		l.mu.Unlock()
+		_ = l.conn.SetWriteDeadline(time.Now().Add(writeTimeout))
+		if _, err := l.conn.Write(batch); err != nil {
+			l.fail(err)
+			return
+		}
+	}
+}
+
+func flatten(h http.Header) []wire.CallHeader {
+	flat := make([]wire.CallHeader, 0, len(h))
+	for name, values := range h {
+		for _, value := range values {
+			flat = append(flat, wire.CallHeader{Name: name, Value: value})
+		}
+	}
+	return flat
+}
+
+func headerOf(call *wire.Call) http.Header {
+	h := make(http.Header, len(call.Headers))
+	for _, field := range call.Headers {
+		h.Add(field.Name, field.Value)
+	}
+	return h
+}
