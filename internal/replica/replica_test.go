@@ -1,13 +1,18 @@
 package replica
 
 import (
+	"bytes"
 	"context"
+	"encoding/gob"
 	"errors"
+	"io"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/hashicorp/raft"
 )
 
 func TestWholeClusterComesBackAfterPowerLoss(t *testing.T) {
@@ -220,5 +225,37 @@ func TestMembersOfDifferentClustersDoNotMix(t *testing.T) {
 		if s := c.nodes[0].dialer.statusOf(c.Context(), c.nodes[2].member()); ruler(c.nodes...) != nil || !strings.Contains(s.Problem, `cluster "other"`) {
 			c.Fatalf("the stranger appears as %+v", s)
 		}
+	})
+}
+
+// FuzzServe talks to a member whose guard is closed, so that whatever decodes is refused or is an inquiry.
+func FuzzServe(f *testing.F) {
+	var seed bytes.Buffer
+	encoder := gob.NewEncoder(&seed)
+	for _, message := range []any{
+		hello{protocol, "test", "c1", "c0"},
+		request{},
+		request{Install: &raft.InstallSnapshotRequest{}},
+		request{Append: &raft.AppendEntriesRequest{Entries: []*raft.Log{{Index: 1}}}},
+	} {
+		if err := encoder.Encode(message); err != nil {
+			f.Fatal(err)
+		}
+	}
+	f.Add(seed.Bytes())
+	f.Fuzz(func(t *testing.T, input []byte) {
+		withCluster(t, 3, func(c *cluster) {
+			n := c.nodes[0]
+			c.start(n)
+			conn, err := c.net.dial(c.Context(), "c1", n.member())
+			c.must(err)
+			defer conn.Close()
+			go io.Copy(io.Discard, conn)
+			_, _ = conn.Write(input)
+			time.Sleep(100 * time.Millisecond)
+			if s := n.Status(); s.Term != 0 || s.Last != (Position{}) {
+				c.Fatalf("it became %+v", s)
+			}
+		})
 	})
 }
