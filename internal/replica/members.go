@@ -138,44 +138,6 @@ func (r *Replica) Remove(ctx context.Context, name string) error {
 	return r.await(ctx, func() raft.Future { return r.raft.RemoveServer(raft.ServerID(name), 0, 0) })
 }
 
-// Transfer hands the leadership to the named member, or with no name to the healthy one that is furthest ahead.
-// It returns once this member has stepped down.
-func (r *Replica) Transfer(ctx context.Context, name string) error {
-	if _, err := r.reigning(); err != nil {
-		return err
-	}
-	return r.handOver(ctx, name)
-}
-
-func (r *Replica) handOver(ctx context.Context, name string) error {
-	heirs := r.Members()
-	if name != "" {
-		heir, ok := find(heirs, name)
-		if !ok {
-			return fmt.Errorf("%w: %q is not a member; the members are %s", ErrRefused, name, names(heirs))
-		}
-		if name == r.cfg.Name {
-			return nil
-		}
-		heirs = []Member{heir}
-	}
-	var best Status
-	problems := []string{"no other member can lead"}
-	for _, s := range r.dialer.inquire(ctx, heirs, r.cfg.Name) {
-		if s.Problem != "" {
-			problems = append(problems, s.Name+": "+s.Problem)
-		} else if best.Last.before(s.Last) {
-			best = s
-		}
-	}
-	if best.Name == "" {
-		return fmt.Errorf("%w: %s", ErrRefused, strings.Join(problems, "; "))
-	}
-	return r.await(ctx, func() raft.Future {
-		return r.raft.LeadershipTransferToServer(raft.ServerID(best.Name), raft.ServerAddress(best.Address))
-	})
-}
-
 func (r *Replica) configuration() raft.Configuration {
 	return r.raft.GetConfiguration().Configuration()
 }

@@ -15,6 +15,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/hashicorp/raft"
@@ -83,18 +84,19 @@ type Config struct {
 
 // Replica is a running member.
 type Replica struct {
-	cfg       Config
-	dir       *directory
-	machine   *machine
-	raft      *raft.Raft
-	opened    chan struct{} // closed once raft is set, for the library's goroutines, which start sooner
-	inbox     chan raft.RPC
-	floor     chan struct{} // holds a token while another member's request is considered
-	dialer    *dialer
-	guard     guard
-	tally     tally
-	ballot    ballot
-	proposals chan struct{} // holds a token for each call into the library that has not been answered
+	cfg        Config
+	dir        *directory
+	machine    *machine
+	raft       *raft.Raft
+	opened     chan struct{} // closed once raft is set, for the library's goroutines, which start sooner
+	inbox      chan raft.RPC
+	floor      chan struct{} // holds a token while another member's request is considered
+	dialer     *dialer
+	guard      guard
+	tally      tally
+	ballot     ballot
+	proposals  chan struct{} // holds a token for each call into the library that has not been answered
+	abdicating atomic.Bool
 
 	ctx   context.Context // ends with Close
 	stop  context.CancelFunc
@@ -239,7 +241,7 @@ func (r *Replica) await(ctx context.Context, call func() raft.Future) error {
 		return ctx.Err()
 	case err := <-done:
 		switch {
-		case errors.Is(err, raft.ErrNotLeader), errors.Is(err, raft.ErrLeadershipTransferInProgress):
+		case errors.Is(err, raft.ErrNotLeader):
 			return ErrNotLeader
 		case errors.Is(err, raft.ErrLeadershipLost), err != nil && r.ctx.Err() != nil:
 			return ErrLeadershipLost

@@ -112,7 +112,9 @@ func (t *transport) InstallSnapshot(id raft.ServerID, address raft.ServerAddress
 	}
 	rep, err := t.insist(member(id, address), req.Term, request{Install: req, Snapshot: snapshot}, len(snapshot))
 	if err == nil {
-		*out = rep.Install
+		if *out = rep.Install; out.Success {
+			t.r.tally.add(req.Term, string(id), answer{stored: req.LastLogIndex})
+		}
 	}
 	return err
 }
@@ -178,7 +180,7 @@ func (t *transport) RequestVote(id raft.ServerID, address raft.ServerAddress, re
 	return nil
 }
 
-func (t *transport) TimeoutNow(id raft.ServerID, address raft.ServerAddress, req *raft.TimeoutNowRequest, _ *raft.TimeoutNowResponse) error {
-	_, err := t.r.dialer.call(t.r.ctx, member(id, address), request{TimeoutNow: req}, callTimeout)
-	return err
+// TimeoutNow is never called: see Transfer.
+func (*transport) TimeoutNow(raft.ServerID, raft.ServerAddress, *raft.TimeoutNowRequest, *raft.TimeoutNowResponse) error {
+	return errors.ErrUnsupported
 }

@@ -43,6 +43,9 @@ func (r *Replica) writable() error {
 	if _, err := r.reigning(); err != nil {
 		return err
 	}
+	if r.abdicating.Load() {
+		return ErrNotLeader
+	}
 	return r.diskTrouble()
 }
 
@@ -65,7 +68,7 @@ func (r *Replica) mayLead() error {
 type watcher struct {
 	*Replica
 	leading      uint64 // the term, or zero
-	abdicate     context.CancelFunc
+	endReign     context.CancelFunc
 	throne       chan struct{} // holds a token while Lead runs
 	ledTerm      uint64        // the last term that was seen to have a leader
 	unfit        time.Time     // when it was last seen unfit to stand
@@ -78,7 +81,7 @@ type watcher struct {
 }
 
 func (r *Replica) watch() {
-	w := &watcher{Replica: r, abdicate: func() {}, throne: make(chan struct{}, 1), ledTerm: r.raft.CurrentTerm(), snapshotAt: r.cfg.snapshotBytes}
+	w := &watcher{Replica: r, endReign: func() {}, throne: make(chan struct{}, 1), ledTerm: r.raft.CurrentTerm(), snapshotAt: r.cfg.snapshotBytes}
 	events := make(chan raft.Observation, 1)
 	r.raft.RegisterObserver(raft.NewObserver(events, false, nil))
 	ticker := time.NewTicker(watchPeriod)
@@ -99,10 +102,10 @@ func (r *Replica) watch() {
 
 func (w *watcher) followLeadership() {
 	if term := w.term(); term != w.leading && w.guard.mayStand() == nil {
-		w.abdicate()
+		w.endReign()
 		if w.leading = term; term != 0 {
 			ctx, cancel := context.WithCancel(w.ctx)
-			w.abdicate = cancel
+			w.endReign = cancel
 			w.tasks.Go(func() { w.lead(&reign{term, ctx}) })
 		}
 	}
@@ -181,7 +184,7 @@ func (w *watcher) tendDisk() {
 	}
 	if w.leading != 0 && w.diskTrouble() != nil {
 		w.alone(&w.handingOver, func() {
-			if w.handOver(w.ctx, "") != nil {
+			if w.Transfer(w.ctx, "") != nil {
 				pause(w.ctx, silence)
 			}
 		})
