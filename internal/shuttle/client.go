@@ -39,16 +39,18 @@ func (c *Client) Broken() bool { return c.ctx.Err() != nil }
 
 func (c *Client) read(patience time.Duration) error {
 	frames := wire.NewFrameReader(c.conn, maxResponse)
-	for pinged := false; ; {
+	for silent, pingedAt := false, time.Now(); ; {
+		if silent || time.Since(pingedAt) > silenceLimit/3 { // the server too must hear something, however much it says
+			c.send(framePing, &wire.Call{})
+			pingedAt = time.Now()
+		}
 		_ = c.conn.SetReadDeadline(time.Now().Add(patience))
 		frameType, body, err := frames.Next()
-		if errors.Is(err, os.ErrDeadlineExceeded) && !pinged {
-			c.send(framePing, &wire.Call{})
-			pinged = true
+		if silent = !silent && errors.Is(err, os.ErrDeadlineExceeded); silent {
 			continue
 		}
 		call := new(wire.Call)
-		if pinged = false; err == nil {
+		if err == nil {
 			err = call.Decode(body)
 		}
 		if err != nil {

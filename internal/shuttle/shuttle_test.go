@@ -141,7 +141,7 @@ func FuzzFrames(f *testing.F) {
 				go io.Copy(io.Discard, conn)
 				_, _ = conn.Write(data)
 			}
-			if <-ended == nil || !c.Broken() {
+			if time.Sleep(silenceLimit); <-ended == nil || !c.Broken() {
 				t.Error("an end outlived its silent peer")
 			}
 		})
