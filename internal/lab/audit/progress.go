@@ -27,6 +27,7 @@ type claim struct {
 // a stall, but only a delivery or a break in the backlog resets it. On the way it notes each flow's claims.
 func (m *merge) checkProgress(s *story, e *evidence) (longest time.Duration) {
 	var all, recorded, healthy, counted, deliveries []span
+	crowded := 1 << 12
 	for i := range s.flows {
 		f := &s.flows[i]
 		if f.in == nil {
@@ -37,6 +38,10 @@ func (m *merge) checkProgress(s *story, e *evidence) (longest time.Duration) {
 			own.push(mark.grow(m.doubt))
 		}
 		deliveries, e.lastByte = append(deliveries, own...), max(e.lastByte, f.in.taken.last())
+		if len(deliveries) > crowded { // a giant's flows have millions, which nearly all overlap
+			deliveries = union(deliveries)
+			crowded = max(crowded, 2*len(deliveries))
+		}
 		if f.out == nil {
 			f.present = f.in.reading.within(span{0, m.length})
 			continue
