@@ -164,11 +164,13 @@ var recordWriters = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, 
 func (c *Conn) writeThrough() error {
 	w := recordWriters.Get().(*bufio.Writer)
 	defer recordWriters.Put(w)
-	defer c.batch.Reset()
 	w.Reset(c.through)
+	written := 0
 	for p := range c.batch.Pieces() {
-		_, _ = w.Write(p) // Flush repeats the error
+		n, _ := w.Write(p) // Flush repeats the error
+		written += n
 	}
+	c.batch.Discard(written)
 	return w.Flush()
 }
 

@@ -1,0 +1,133 @@
+package stream
+
+import (
+	"errors"
+	"io"
+	"net"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"go.uber.org/goleak"
+
+	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/rope"
+	"github.com/shufflefair/shufflefair/internal/sock"
+	"github.com/shufflefair/shufflefair/internal/wire"
+)
+
+// Package agent tests streams against the real agent. These tests script one, for what a real one rarely or never does.
+
+func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
+
+type script struct {
+	*testing.T
+	listener *net.UnixListener
+	conn     *sock.Conn
+}
+
+func newScript(t *testing.T) (*script, *Session) {
+	dir := must(os.MkdirTemp("", "stream")) // the test's own may be too long for a socket
+	path := filepath.Join(dir, "s")
+	a, s := &script{T: t, listener: must(net.ListenUnix("unix", &net.UnixAddr{Name: path}))}, NewSession(Unix(path))
+	t.Cleanup(func() {
+		s.Close()
+		a.listener.Close()
+		a.hangUp()
+		os.RemoveAll(dir)
+	})
+	return a, s
+}
+
+func (a *script) hangUp() {
+	if a.conn != nil {
+		a.conn.Finish()
+		a.conn = nil
+	}
+}
+
+func (a *script) hear(op wire.Op) (m wire.Local) {
+	a.Helper()
+	if a.conn == nil {
+		a.conn = must(sock.Local(must(a.listener.AcceptUnix())))
+	}
+	if err := m.ReadFrame(a.conn, new(rope.Rope)); err != nil || m.Op != op {
+		a.Fatalf("heard %+v, %v; want op %d", m, err, op)
+	}
+	return m
+}
+
+func (a *script) say(m wire.Local, text string) {
+	var payload rope.Rope
+	payload.Append([]byte(text))
+	a.conn.Queue(m.AppendFrame(nil, &payload), &payload)
+	a.conn.Flush()
+}
+
+func TestStreamsFailWhenTheAgentStaysAway(t *testing.T) {
+	a, s := newScript(t)
+	s.patience = 20 * time.Millisecond
+	w, r := must(s.Send(t.Context(), Flow{}, "h1", "")), must(s.Receive(t.Context(), Flow{}, false))
+	a.hear(wire.OpSend)
+	a.say(wire.Local{Op: wire.OpData, Stream: 2}, "a part")
+	a.listener.Close()
+	a.hangUp()
+	if _, err := io.ReadAll(r); !errors.Is(err, wire.AgentLost) || !errors.Is(w.Close(), wire.AgentLost) {
+		t.Errorf("the reader got %v and the writer %v", err, w.Close())
+	}
+}
+
+func TestReaderTakesNoGapAndNoEarlyEnd(t *testing.T) {
+	for _, wrong := range []wire.Local{{Op: wire.OpData, Offset: 5}, {Op: wire.OpData, Offset: 3}, {Op: wire.OpEnd, Offset: 5}, {Op: wire.OpClosed}} {
+		a, s := newScript(t)
+		r := must(s.Receive(t.Context(), Flow{}, false))
+		wrong.Stream = a.hear(wire.OpReceive).Stream
+		a.say(wire.Local{Op: wire.OpData, Stream: wrong.Stream}, "four")
+		a.say(wrong, "")
+		a.say(wire.Local{Op: wire.OpEnd, Stream: wrong.Stream, Offset: 4}, "")
+		if _, err := io.ReadAll(r); !errors.Is(err, wire.Violation) {
+			t.Errorf("after %+v the reader got %v", wrong, err)
+		}
+	}
+}
+
+func TestWriterCannotGoWhereItHasNoBytes(t *testing.T) {
+	for _, offset := range []coflow.Bytes{1, 5} {
+		a, s := newScript(t)
+		w := must(s.Send(t.Context(), Flow{}, "h1", ""))
+		must(io.WriteString(w, "four"))
+		number := a.hear(wire.OpSend).Stream
+		a.say(wire.Local{Op: wire.OpWant, Stream: number, Offset: 2, Limit: 100}, "")
+		a.say(wire.Local{Op: wire.OpRewind, Stream: number, Offset: offset, Limit: 100}, "")
+		if err := w.Wait(); !errors.Is(err, wire.Duplicate) {
+			t.Errorf("a rewind to %d gave %v", offset, err)
+		}
+	}
+}
+
+func TestConfirmationsAreRepeatedUntilTheirCoflowEnds(t *testing.T) {
+	a, s := newScript(t)
+	for id := range coflow.ID(2) {
+		r := must(s.Receive(t.Context(), Flow{ID: coflow.FlowID(id)}, false))
+		number := a.hear(wire.OpReceive).Stream
+		a.say(wire.Local{Op: wire.OpEnd, Stream: number}, "")
+		must(io.ReadAll(r))
+		a.hear(wire.OpConfirm)
+		a.say(wire.Local{Op: wire.OpClosed, Stream: number, Key: coflow.FlowKey{Coflow: id}}, "")
+	}
+	must(s.Listen(t.Context(), "", false))
+	a.say(wire.Local{Op: wire.OpForget}, "")
+	a.hangUp()
+	if m := a.hear(wire.OpReconfirm); m.Key != (coflow.FlowKey{Coflow: 1, Flow: 1}) {
+		t.Errorf("%v was confirmed again", m.Key)
+	}
+	a.hear(wire.OpListen)
+}
