@@ -4,6 +4,8 @@ import (
 	"errors"
 	"sync"
 	"time"
+
+	"github.com/hashicorp/raft"
 )
 
 var errVoting = errors.New("it is waiting for the outcome of an election")
@@ -54,4 +56,14 @@ func (b *ballot) campaignBegan(term uint64) time.Time {
 		b.term, b.began = term, time.Now()
 	}
 	return b.began
+}
+
+// precedes breaks the tie between two candidates with equal logs, who would each encourage the other and then split
+// the vote. It does so only at first, because the member that it favours may be unable to win.
+func (r *Replica) precedes(rival string, log Position) error {
+	if r.cfg.Name < rival && r.raft.State() == raft.Candidate && time.Since(r.raft.LastContact()) < 2*silence &&
+		r.mayLead() == nil && r.dir.last() == log {
+		return errVoting
+	}
+	return nil
 }

@@ -105,7 +105,8 @@ func (r *Replica) consider(req *request, rep *reply) error {
 		return r.install(req.Install, req.Snapshot, &rep.Install)
 	case req.PreVote != nil:
 		candidate := Position{req.PreVote.LastLogTerm, req.PreVote.LastLogIndex}
-		return deliver(r, cmp.Or(r.guard.mayBack(candidate), r.ballot.settled()), raft.RPC{Command: req.PreVote}, &rep.PreVote)
+		objection := cmp.Or(r.guard.mayBack(candidate), r.ballot.settled(), r.precedes(string(req.PreVote.ID), candidate))
+		return deliver(r, objection, raft.RPC{Command: req.PreVote}, &rep.PreVote)
 	case req.Vote != nil:
 		candidate := Position{req.Vote.LastLogTerm, req.Vote.LastLogIndex}
 		return deliver(r, r.guard.mayBack(candidate), raft.RPC{Command: req.Vote}, &rep.Vote)
