@@ -15,6 +15,7 @@ var Kinds = append([]Kind{
 	{"hol", "10 MB shuffles behind a giant that has two flows on each of up to 1,500 ports", 15 * time.Second, headOfLine},
 	{"mesh", "10 MB shuffles behind a giant full mesh of up to 38 by 38 hosts", 20 * time.Second, behindMesh},
 	{"greedy", "one tenant of weight 1 floods a few ports with small coflows, which others need too", 70 * time.Second, greedy},
+	{"squeeze", "small coflows overfill the ports of host 0, where a few large ones have only the slice to live on", 70 * time.Second, squeeze},
 }, attacks...)
 
 // A band is a range of sizes, and how many such jobs the full cluster gets in a second.
