@@ -118,9 +118,7 @@ func TestRefusalsAreSpecificAndHarmNoOtherFlow(t *testing.T) {
 		b.expect(sendErr(openOrFinished, "h1"), wire.Duplicate)
 		b.expect(receiveErr(openOrFinished), wire.Duplicate)
 	}
-	if err := send(b.writer(b.client(2), 0, "h1"), 10); err == nil {
-		t.Error("a second host sent the same flow")
-	}
+	b.expect(send(b.writer(b.client(2), 0, "h1"), 10), wire.Duplicate)
 	b.restart(0)
 	b.expect(sendErr(b.flow(1), "h1"), wire.Duplicate)
 

@@ -73,8 +73,7 @@ func (s *shell) Sealed(id coflow.ID, seal coflow.Seal) {
 
 func (s *shell) Ended(id coflow.ID, state coflow.State) {
 	if l := s.listeners[id]; l != nil {
-		l.abort("")
-		l.close(fmt.Errorf("%w: coflow %d is %v", wire.CoflowEnded, id, state))
+		l.end(fmt.Errorf("%w: coflow %d is %v", wire.CoflowEnded, id, state))
 	}
 	for session := range s.sessions {
 		session.forget(id)

@@ -174,7 +174,9 @@ func (l *listener) offer(key coflow.FlowKey) { l.tell(wire.Local{Op: wire.OpOffe
 
 func (l *listener) handle(m *wire.Local, _ *rope.Rope) error { return misplaced(m) }
 
-func (l *listener) abort(string) {
+func (l *listener) abort(string) { l.end(wire.Aborted) }
+
+func (l *listener) end(err error) {
 	delete(l.session.agent.listeners, l.key.Coflow)
-	delete(l.session.ends, l.number)
+	l.close(err)
 }

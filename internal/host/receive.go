@@ -290,8 +290,7 @@ func (h *Host) hearOpen(now coflow.Time, peer coflow.Host, in *Inbound, m *wire.
 		err = ErrDuplicateFlow
 	}
 	if err != nil {
-		h.message = wire.Message{Key: m.Key, Kind: wire.AbortReceive, Text: err.Error()}
-		h.shell.Send(peer, &h.message, nil)
+		h.sendAbort(peer, m.Key, wire.AbortReceive, err)
 		return
 	}
 	if in == nil {
@@ -323,7 +322,7 @@ func (h *Host) answerOpen(now coflow.Time, in *Inbound, asked bool) {
 }
 
 func (h *Host) hearAbort(now coflow.Time, peer coflow.Host, in *Inbound, m *wire.Message) {
-	err := fmt.Errorf("%w: %s", ErrAborted, m.Text)
+	err := abortError(m)
 	if in == nil { // a reader may still come for it
 		past := &h.use(now, m.Key.Coflow).ports[coflow.Ingress].past
 		if _, known := past.find(m.Key); !known {
@@ -373,8 +372,7 @@ func (h *Host) failInbound(now coflow.Time, in *Inbound, err error) {
 		return
 	}
 	if in.linked {
-		h.message = wire.Message{Key: in.Key, Kind: wire.AbortReceive, Text: err.Error()}
-		h.shell.Send(in.Peer, &h.message, nil)
+		h.sendAbort(in.Peer, in.Key, wire.AbortReceive, err)
 	}
 	h.endInbound(now, in, err)
 }

@@ -297,7 +297,7 @@ func (h *Host) hearReceiver(now coflow.Time, peer coflow.Host, m *wire.Message) 
 	out.lostAt, out.stalled = coflow.Never, m.Flags&wire.Stalled != 0
 	switch {
 	case m.Kind == wire.AbortReceive:
-		h.endOutbound(now, out, fmt.Errorf("%w: %s", ErrAborted, m.Text))
+		h.endOutbound(now, out, abortError(m))
 		return
 	case m.Kind == wire.Done && out.fin && m.Offset != 0 && m.Offset != out.ready:
 		h.endOutbound(now, out, ErrDuplicateFlow)
@@ -407,8 +407,7 @@ func (h *Host) reopen(now coflow.Time) {
 
 func (h *Host) failOutbound(now coflow.Time, out *Outbound, err error) {
 	if !out.ended {
-		h.message = wire.Message{Key: out.Key, Kind: wire.AbortSend, Text: err.Error()}
-		h.shell.Send(out.Peer, &h.message, nil)
+		h.sendAbort(out.Peer, out.Key, wire.AbortSend, err)
 		h.endOutbound(now, out, err)
 	}
 }

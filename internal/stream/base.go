@@ -59,14 +59,22 @@ func (b *base) Abort(reason string) { b.abort(&Error{wire.Aborted, reason}) }
 
 func (b *base) abort(err error) {
 	b.mu.Lock()
-	if b.over || b.confirmed {
-		b.mu.Unlock()
-		return
+	defer b.unlock()
+	b.giveUp(err)
+}
+
+// giveUp ends the stream here and tells the agent, whose OpClosed then removes it from the session.
+func (b *base) giveUp(err error) {
+	if !b.over && !b.confirmed {
+		b.tell(wire.Local{Op: wire.OpAbort, Text: err.Error()}, nil)
+		b.finish(err)
 	}
-	b.tell(wire.Local{Op: wire.OpAbort, Text: err.Error()}, nil)
-	b.finish(err)
-	b.unlock()
-	b.session.forget(b.number)
+}
+
+func (b *base) isOver() bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.over
 }
 
 // startOn introduces the stream on conn, which may be nil. It counts as resumed only if an agent may have heard of it.

@@ -63,7 +63,7 @@ func (r *Reader) handle(m *wire.Local, payload *rope.Rope) {
 		r.held, r.stride = r.held+coflow.Bytes(payload.Len()), m.Bytes
 		payload.MoveTo(&r.bytes)
 	default:
-		go r.abort(&Error{wire.Violation, fmt.Sprintf("the agent is at byte %d of the flow and its reader at %d", m.Offset, r.held)})
+		r.giveUp(&Error{wire.Violation, fmt.Sprintf("the agent is at byte %d of the flow and its reader at %d", m.Offset, r.held)})
 		return
 	}
 	r.changed.Broadcast()

@@ -183,6 +183,7 @@ func (s *Session) reconnect() *sock.Conn {
 func (s *Session) redial(deadline time.Time) (_ *sock.Conn, over bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	maps.DeleteFunc(s.streams, func(_ uint64, e endpoint) bool { return e.common().isOver() })
 	if len(s.streams)+len(s.confirmed) > 0 {
 		conn, err := s.connect()
 		if err == nil {
@@ -277,10 +278,4 @@ func (s *Session) route(m *wire.Local) endpoint {
 		}
 	}
 	return e
-}
-
-func (s *Session) forget(number uint64) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	delete(s.streams, number)
 }

@@ -67,7 +67,7 @@ func (w *Writer) moveWindow(m *wire.Local) {
 	if m.Offset > w.written || m.Op == wire.OpRewind && m.Offset < w.acked {
 		text := fmt.Sprintf("the receiver is at byte %d, and this sender holds %d to %d: another process has had this flow; raise its attempt",
 			m.Offset, w.acked, w.written)
-		go w.abort(&Error{wire.Duplicate, text})
+		w.giveUp(&Error{wire.Duplicate, text})
 		return
 	}
 	if m.Op == wire.OpRewind {

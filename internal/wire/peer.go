@@ -59,7 +59,7 @@ type Message struct {
 	// From the sender, the offset of its next byte. In Resume, the offset of the first byte that the receiver lacks.
 	// Otherwise from the receiver, how much the reader holds, which the sender may forget.
 	Offset coflow.Bytes
-	Bytes  coflow.Bytes // of payload in Data, and of credit in Credit and Return
+	Bytes  coflow.Bytes // of payload in Data, and of credit in Credit and Return; in an abort, the number of its cause
 	Ready  coflow.Bytes // from the sender: the offset up to which it has bytes in hand
 	Want   coflow.Bytes // from the sender: the offset up to which it asks for credit
 	Owed   coflow.Bytes // from the sender, its claim on the slice; from the receiver, the offset up to which it agrees
