@@ -28,16 +28,19 @@ func (p *Planner) draft(now coflow.Time, h *host) *wire.Lease {
 		Tenants: l.Tenants[:0], Coflows: l.Coflows[:0], Sealed: h.sealed, Ended: h.ended,
 	}
 	h.sealed, h.ended = h.sealed[:0], h.ended[:0]
-	for _, u := range h.uses {
-		if u.open() == 0 {
+	for _, at := range h.places {
+		if !at.open {
 			continue
 		}
-		e := u.entry
-		l.Coflows = append(l.Coflows, wire.CoflowTerms{Coflow: e.ticket.Coflow, Queue: e.queue, Factor: e.factor, Rates: u.rates})
-		if *e.tenantStamp != p.stamp {
-			*e.tenantStamp = p.stamp
-			weight := cmp.Or(p.weights[e.ticket.Tenant], e.ticket.Weight)
-			l.Tenants = append(l.Tenants, wire.TenantTerms{Tenant: e.ticket.Tenant, Weight: weight})
+		e := at.entry
+		terms := wire.CoflowTerms{Coflow: at.id, Queue: e.queue, Factor: e.factor}
+		if e.planned {
+			terms.Rates = at.use.rates
+		}
+		l.Coflows = append(l.Coflows, terms)
+		if e.tenant.stamp != p.stamp {
+			e.tenant.stamp = p.stamp
+			l.Tenants = append(l.Tenants, wire.TenantTerms{Tenant: e.ticket.Tenant, Weight: cmp.Or(e.tenant.weight, e.ticket.Weight)})
 		}
 	}
 	return l

@@ -20,19 +20,18 @@ const (
 
 // A life is what decides when a coflow ends, and what a later leader must know of it.
 type life struct {
-	seal     *coflow.Seal
-	sealedAt coflow.Time
-	idle     time.Duration
-	activeAt coflow.Time
+	activeAt       coflow.Time
+	unsaved, ended bool
+	seal           *coflow.Seal
+	sealedAt       coflow.Time
+	idle           time.Duration
 
 	past      Progress // the counts of checkpoints and retired incarnations, and every acknowledgement
 	acked     uint64   // flows in past.Acked, at least
 	retired   []Count  // since the last checkpoint
-	unsaved   bool
 	receivers map[coflow.FlowID]coflow.Host
 
 	ending *Ending // found, and not yet durable
-	ended  bool
 }
 
 // Seal tells the planner which flows complete a coflow.
@@ -120,9 +119,9 @@ func (p *Planner) lost(now coflow.Time, h *host) bool { return now-h.heardAt >= 
 
 // lose fails the coflows that have unfinished flows on a host.
 func (p *Planner) lose(_ coflow.Time, h *host, how string) {
-	for _, u := range h.uses {
-		if u.open() > 0 {
-			p.end(u.entry, coflow.Failed, fmt.Sprintf("host %d %s", h.id, how))
+	for _, at := range h.places {
+		if at.open {
+			p.end(at.entry, coflow.Failed, fmt.Sprintf("host %d %s", h.id, how))
 		}
 	}
 	p.retire(h)

@@ -25,7 +25,7 @@ const (
 type Planner struct {
 	config  Config
 	rules   *policy.Rules
-	weights map[coflow.Tenant]float64
+	tenants map[coflow.Tenant]*tenant
 	gap     time.Duration
 
 	hosts   map[coflow.Host]*host
@@ -42,7 +42,14 @@ type Planner struct {
 	checkpoints          uint64
 	lease                wire.Lease // scratch
 	stamp                uint64     // counts leases, to mark the tenants that one already names
-	tenantStamps         map[coflow.Tenant]*uint64
+	found                []*use     // scratch, beside a report's uses
+	fetched              int        // the sum of reads that are made only to fill the cache
+}
+
+// A tenant is shared by its coflows.
+type tenant struct {
+	weight float64 // or 0 to take the ticket's
+	stamp  uint64  // of the last lease that named it
 }
 
 // A host is an agent, as it last reported.
@@ -61,12 +68,11 @@ type host struct {
 	totals      [2]wire.PortTotals
 	shares      []wire.Share
 
-	uses     []*use
-	byCoflow map[coflow.ID]*use
-	sealed   []wire.Sealed // news for its next lease
-	ended    []wire.Ended
-	owed     bool
-	leases   uint64
+	places []place       // sorted by coflow
+	sealed []wire.Sealed // news for its next lease
+	ended  []wire.Ended
+	owed   bool
+	leases uint64
 
 	// Its newest report was made after freshAt, on our clock: it mentioned the lease that left at probeAt.
 	freshAt, probeAt coflow.Time
@@ -75,59 +81,84 @@ type host struct {
 	load [2]float64 // scratch for planning rates
 }
 
-// An entry is an active coflow.
-type entry struct {
-	ticket      coflow.Ticket
-	stated      []coflow.Host
-	index       int // in active
-	admittedAt  coflow.Time
-	tenantStamp *uint64
+// A place holds what it takes to find a use and to name it in a lease. A host's places lie side by side, because the
+// leader's time goes into waiting for memory, and a lease should not have to visit each use.
+type place struct {
+	id    coflow.ID
+	use   *use
+	entry *entry
+	open  bool
+}
 
-	uses     []*use
+func (h *host) find(id coflow.ID) (int, bool) {
+	low, high := 0, len(h.places)
+	for low < high { // slices.BinarySearchFunc would copy each place, and call a function for it
+		if middle := (low + high) / 2; h.places[middle].id < id {
+			low = middle + 1
+		} else {
+			high = middle
+		}
+	}
+	return low, low < len(h.places) && h.places[low].id == id
+}
+
+// An entry is an active coflow. What leases read comes first, and then what reports write.
+type entry struct {
+	tenant  *tenant
+	queue   uint8
+	planned bool // it may have rates
+	factor  float32
+	ticket  coflow.Ticket
+
+	reshaped bool
+	busiest  coflow.Bytes
+	largest  coflow.Bytes
+	service  coflow.Bytes
 	ports    int    // with backlogged flows
 	open     int    // flow ends and holds
 	moving   [2]int // flows, by side
 	finished [2]int
-	busiest  coflow.Bytes
-	largest  coflow.Bytes
-	service  coflow.Bytes
 
-	queue    uint8
-	factor   float32
-	reshaped bool
-	planned  bool // it may have rates
-
+	admittedAt coflow.Time
 	life
+	uses   []*use
+	stated []coflow.Host
+	index  int // in active
 }
 
 // A use is a coflow on a host.
 type use struct {
-	entry           *entry
-	host            *host
-	ports           [2]wire.PortUse
-	held            bool
-	rates           [2]coflow.Rate
-	counted, saved  coflow.Bytes // of what it has received: in the entry's service, and in a checkpoint
-	inHost, inEntry int
+	entry          *entry
+	host           *host
+	ports          [2]wire.PortUse
+	held           bool
+	rates          [2]coflow.Rate
+	counted, saved coflow.Bytes // of what it has received: in the entry's service, and in a checkpoint
+	inEntry        int
 }
 
 // New returns a planner that knows nothing yet.
 func New(now coflow.Time, c Config) *Planner {
 	c.HostTimeout = cmp.Or(c.HostTimeout, defaultHostTimeout)
 	return &Planner{
-		config:       c,
-		rules:        policy.New(coflow.DefaultSettings()),
-		hosts:        map[coflow.Host]*host{},
-		entries:      map[coflow.ID]*entry{},
-		tenantStamps: map[coflow.Tenant]*uint64{},
-		nextAudit:    now,
-		nextRates:    now,
+		config:    c,
+		rules:     policy.New(coflow.DefaultSettings()),
+		hosts:     map[coflow.Host]*host{},
+		entries:   map[coflow.ID]*entry{},
+		tenants:   map[coflow.Tenant]*tenant{},
+		nextAudit: now,
+		nextRates: now,
 	}
 }
 
 // Configure takes the operator's settings. Hosts learn of them with their next leases, within a heartbeat.
 func (p *Planner) Configure(now coflow.Time, c Cluster) {
-	p.weights = c.Weights
+	for _, t := range p.tenants {
+		t.weight = 0
+	}
+	for id, weight := range c.Weights {
+		p.tenant(id).weight = weight
+	}
 	if c.Settings != p.rules.Settings {
 		p.rules = policy.New(c.Settings)
 		for _, e := range p.active {
@@ -145,13 +176,20 @@ func (p *Planner) Configure(now coflow.Time, c Cluster) {
 	for id, capacity := range c.Hosts {
 		h := p.hosts[id]
 		if h == nil {
-			h = &host{id: id, heardAt: now, byCoflow: map[coflow.ID]*use{}}
+			h = &host{id: id, heardAt: now}
 			p.hosts[id], p.roll = h, append(p.roll, h)
 		}
 		h.capacity = capacity
 	}
 	slices.SortFunc(p.roll, func(a, b *host) int { return cmp.Compare(a.id, b.id) })
 	p.nextRates = now // the old ones may not fit
+}
+
+func (p *Planner) tenant(id coflow.Tenant) *tenant {
+	if p.tenants[id] == nil {
+		p.tenants[id] = new(tenant)
+	}
+	return p.tenants[id]
 }
 
 // SetReportGap tells agents to leave at least d between reports, or with 0, to use their own judgement.
@@ -162,16 +200,12 @@ func (p *Planner) Admit(now coflow.Time, a Admission) {
 	if p.entries[a.Ticket.Coflow] != nil {
 		return
 	}
-	e := &entry{ticket: a.Ticket, stated: a.Hosts, index: len(p.active), admittedAt: now}
+	e := &entry{ticket: a.Ticket, tenant: p.tenant(a.Ticket.Tenant), stated: a.Hosts, index: len(p.active), admittedAt: now}
 	e.life = life{idle: a.Idle, activeAt: now}
 	e.past.Merge(a.Progress)
 	e.service = e.past.Service()
 	for _, c := range e.past.Counts {
 		e.busiest = max(e.busiest, c.Bytes)
-	}
-	if e.tenantStamp = p.tenantStamps[a.Ticket.Tenant]; e.tenantStamp == nil {
-		e.tenantStamp = new(uint64)
-		p.tenantStamps[a.Ticket.Tenant] = e.tenantStamp
 	}
 	p.entries[a.Ticket.Coflow], p.active = e, append(p.active, e)
 	p.score(now, e)
@@ -188,7 +222,7 @@ func (p *Planner) End(_ coflow.Time, id coflow.ID, state coflow.State) {
 		if u.open() > 0 {
 			p.owe(u.host)
 		}
-		u.host.drop(u)
+		u.host.drop(id)
 	}
 	last := len(p.active) - 1
 	p.active[e.index], p.active[last].index = p.active[last], e.index
@@ -197,11 +231,9 @@ func (p *Planner) End(_ coflow.Time, id coflow.ID, state coflow.State) {
 	delete(p.entries, id)
 }
 
-func (h *host) drop(u *use) {
-	last := len(h.uses) - 1
-	h.uses[u.inHost], h.uses[last].inHost = h.uses[last], u.inHost
-	h.uses[last], h.uses = nil, h.uses[:last]
-	delete(h.byCoflow, u.entry.ticket.Coflow)
+func (h *host) drop(id coflow.ID) {
+	i, _ := h.find(id)
+	h.places = slices.Delete(h.places, i, i+1)
 }
 
 // Report takes in an agent's report.
@@ -225,8 +257,8 @@ func (p *Planner) Report(now coflow.Time, r *wire.Report) {
 	if r.Full {
 		h.sealed, h.ended = h.sealed[:0], h.ended[:0]
 	}
-	for i := range r.Uses {
-		p.hearUse(now, h, &r.Uses[i], r.Full)
+	for i, u := range p.fetch(h, r.Uses) {
+		p.hearUse(now, h, u, &r.Uses[i], r.Full)
 	}
 	for _, ack := range r.Acks {
 		if e := p.entries[ack.Coflow]; e != nil {
@@ -239,10 +271,28 @@ func (p *Planner) Report(now coflow.Time, r *wire.Report) {
 	p.owe(h)
 }
 
-func (p *Planner) hearUse(now coflow.Time, h *host, told *wire.Use, full bool) {
-	u := h.byCoflow[told.Coflow]
+// fetch finds the uses that a report names, with nil for a new one. Reading a word of each here lets their cache misses
+// overlap, which they would not if each were dealt with as it was found.
+func (p *Planner) fetch(h *host, told []wire.Use) []*use {
+	p.found = p.found[:0]
+	for i := range told {
+		var u *use
+		if at, known := h.find(told[i].Coflow); known {
+			u = h.places[at].use
+			p.fetched += int(u.ports[coflow.Egress].Open) + u.inEntry + h.places[at].entry.ports
+		}
+		p.found = append(p.found, u)
+	}
+	return p.found
+}
+
+func (p *Planner) hearUse(now coflow.Time, h *host, u *use, told *wire.Use, full bool) {
 	isNew := u == nil
 	if isNew {
+		at, repeated := h.find(told.Coflow)
+		if repeated { // within this report, which no honest agent does
+			return
+		}
 		e := p.entries[told.Coflow]
 		if e == nil {
 			// A coflow that is not known to have ended may be one that a newer leader has admitted.
@@ -251,30 +301,29 @@ func (p *Planner) hearUse(now coflow.Time, h *host, told *wire.Use, full bool) {
 			}
 			return
 		}
-		u = &use{entry: e, host: h, inHost: len(h.uses), inEntry: len(e.uses)}
+		u = &use{entry: e, host: h, inEntry: len(e.uses)}
 		u.counted = e.past.count(h.id, h.incarnation)
 		u.saved = u.counted
-		h.byCoflow[told.Coflow], h.uses, e.uses = u, append(h.uses, u), append(e.uses, u)
+		h.places, e.uses = slices.Insert(h.places, at, place{id: told.Coflow, use: u, entry: e}), append(e.uses, u)
 	}
 	e := u.entry
-	if e.seal != nil && (isNew || full) {
+	if (isNew || full) && e.seal != nil {
 		h.sealed = append(h.sealed, wire.Sealed{Coflow: told.Coflow, Seal: *e.seal})
 	}
 	if told.Ports != u.ports {
 		e.activeAt = now
 	}
-	p.update(u, told.Ports, told.Held)
+	p.update(u, &told.Ports, told.Held)
 	if received := u.ports[coflow.Ingress].Bytes; received > u.counted {
 		e.service, u.counted, e.unsaved = e.service+received-u.counted, received, true
 	}
 }
 
 // update replaces what is known of a use, and keeps its coflow's sums.
-func (p *Planner) update(u *use, ports [2]wire.PortUse, held bool) {
-	e := u.entry
-	e.open -= u.open()
-	for side, now := range ports {
-		was := &u.ports[side]
+func (p *Planner) update(u *use, ports *[2]wire.PortUse, held bool) {
+	e, wasOpen := u.entry, u.open()
+	for side := range ports {
+		was, now := &u.ports[side], &ports[side]
 		e.ports += min(int(now.Backlogged), 1) - min(int(was.Backlogged), 1)
 		e.moving[side] += int(now.Backlogged) - int(was.Backlogged)
 		e.finished[side] += max(int(now.Finished)-int(was.Finished), 0)
@@ -283,8 +332,12 @@ func (p *Planner) update(u *use, ports [2]wire.PortUse, held bool) {
 			u.rates[side] = 0
 		}
 	}
-	u.ports, u.held = ports, held
-	e.open += u.open()
+	u.ports, u.held = *ports, held
+	e.open += u.open() - wasOpen
+	if open := u.open() > 0; open != (wasOpen > 0) {
+		at, _ := u.host.find(e.ticket.Coflow)
+		u.host.places[at].open = open
+	}
 	p.reshape(e)
 }
 
@@ -298,10 +351,9 @@ func (u *use) open() int {
 
 // retire forgets an incarnation of an agent, except for the bytes that it has delivered.
 func (p *Planner) retire(h *host) {
-	for len(h.uses) > 0 {
-		u := h.uses[0]
-		e := u.entry
-		p.update(u, [2]wire.PortUse{}, false)
+	for _, at := range h.places {
+		u, e := at.use, at.entry
+		p.update(u, &[2]wire.PortUse{}, false)
 		if count := (Count{h.id, h.incarnation, u.counted}); u.counted > 0 {
 			e.past.Merge(Progress{Counts: []Count{count}})
 			e.retired = append(e.retired, count)
@@ -309,9 +361,8 @@ func (p *Planner) retire(h *host) {
 		last := len(e.uses) - 1
 		e.uses[u.inEntry], e.uses[last].inEntry = e.uses[last], u.inEntry
 		e.uses = e.uses[:last]
-		h.drop(u)
 	}
-	h.sealed, h.ended, h.shares = nil, nil, nil
+	h.places, h.sealed, h.ended, h.shares = nil, nil, nil, nil
 }
 
 func (p *Planner) reshape(e *entry) {

@@ -72,6 +72,7 @@ func (p *Planner) fillInOrder(from uint8, backfill bool) {
 		return
 	}
 	for _, e := range order {
+		e.planned = true
 		e.eachPort(func(u *use, side int, _ float64) {
 			left := max(p.plannable(u.host)-u.host.load[side], 0)
 			u.rates[side] += coflow.Rate(left)

@@ -81,10 +81,13 @@ func (p *Planner) UsesOf(id coflow.ID) []UseView {
 
 // UsesOn returns each of the coflows on a host.
 func (p *Planner) UsesOn(id coflow.Host) []UseView {
+	var uses []*use
 	if h := p.hosts[id]; h != nil {
-		return viewUses(h.uses)
+		for _, at := range h.places {
+			uses = append(uses, at.use)
+		}
 	}
-	return nil
+	return viewUses(uses)
 }
 
 func viewUses(uses []*use) []UseView {
@@ -102,7 +105,7 @@ func (p *Planner) Hosts(now coflow.Time) []HostView {
 	for i, h := range p.roll {
 		views[i] = HostView{
 			Host: h.id, Contact: h.contact, Silent: now - h.heardAt, Incarnation: h.incarnation, Floor: h.floor,
-			Capacity: h.portRate(), Coflows: len(h.uses), Totals: h.totals, Shares: slices.Clone(h.shares),
+			Capacity: h.portRate(), Coflows: len(h.places), Totals: h.totals, Shares: slices.Clone(h.shares),
 		}
 	}
 	return views
