@@ -181,7 +181,7 @@ func (c *Coordinator) takeReports(reports []*wire.Report) {
 
 // plan sends leases until the term ends.
 func (t *term) plan() {
-	tick := time.NewTicker(plan.Period)
+	tick := time.NewTimer(plan.Period)
 	defer tick.Stop()
 	for {
 		select {
@@ -189,6 +189,7 @@ func (t *term) plan() {
 			t.withPlanner(func(p *plan.Planner, now coflow.Time) {
 				p.Plan(now, t.leaseSender())
 				took := clock.Now() - now
+				tick.Reset(max(plan.Period-took, took)) // however slow plans get, reports have half of the time
 				t.effort.planned(took)
 				t.options.Timed(Planning, took)
 			})
