@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/knob"
 	"github.com/shufflefair/shufflefair/internal/policy"
 	"github.com/shufflefair/shufflefair/internal/wire"
 )
@@ -68,11 +69,12 @@ type host struct {
 	totals      [2]wire.PortTotals
 	shares      []wire.Share
 
-	places []place       // sorted by coflow
-	sealed []wire.Sealed // news for its next lease
-	ended  []wire.Ended
-	owed   bool
-	leases uint64
+	places    []place       // sorted by coflow
+	sealed    []wire.Sealed // news for its next lease
+	ended     []wire.Ended
+	owed      bool
+	leaseFrom coflow.Time // an owed lease waits until then
+	leases    uint64
 
 	// Its newest report was made after freshAt, on our clock: it mentioned the lease that left at probeAt.
 	freshAt, probeAt coflow.Time
@@ -371,7 +373,14 @@ func (p *Planner) reshape(e *entry) {
 	}
 }
 
+// owe gives a host a lease in the next plan.
 func (p *Planner) owe(h *host) {
+	h.leaseFrom = 0
+	p.oweSoon(h)
+}
+
+// oweSoon gives a host a lease once its last is no longer new. A busy host reports before then, and one lease serves both.
+func (p *Planner) oweSoon(h *host) {
 	if !h.owed && h.contact {
 		h.owed, p.owing = true, append(p.owing, h)
 	}
@@ -414,7 +423,7 @@ func (p *Planner) Plan(now coflow.Time, emit func(*wire.Lease)) {
 		if e.reshaped = false; !e.ended && p.score(now, e) {
 			for _, u := range e.uses {
 				if u.ports[coflow.Egress].Backlogged+u.ports[coflow.Ingress].Backlogged > 0 {
-					p.owe(u.host)
+					p.oweSoon(u.host)
 				}
 			}
 		}
@@ -428,11 +437,16 @@ func (p *Planner) Plan(now coflow.Time, emit func(*wire.Lease)) {
 	if now >= p.nextAudit {
 		p.audit(now)
 	}
-	for _, h := range p.owing {
-		h.owed = false
+	p.owing = slices.DeleteFunc(p.owing, func(h *host) bool {
+		if now < h.leaseFrom {
+			return false
+		}
+		h.owed, h.leaseFrom = false, now+max(leaseGap, 2*p.gap)
 		if lease := p.draft(now, h); Check(lease) == nil {
 			emit(lease)
 		}
-	}
-	p.owing = p.owing[:0]
+		return true
+	})
 }
+
+var leaseGap = knob.D("leasegap", 25000)

@@ -16,7 +16,7 @@ import (
 
 const (
 	heartbeat = 200 * time.Millisecond
-	reportGap = 10 * time.Millisecond
+	reportGap = 20 * time.Millisecond
 	capacity  = 25_000 * coflow.Mbps
 )
 
