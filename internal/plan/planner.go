@@ -17,7 +17,10 @@ const (
 	// statedFor is how long the width that a job has stated stands in for the one that agents observe.
 	statedFor = 30 * time.Millisecond
 	// A factor is sent again once it has moved by this part. Less would not change any port's queue by much.
-	factorDrift        = 0.2
+	factorDrift = 0.2
+	// While only its counts change, a coflow is scored again when they have grown by this part, or to its queue's end.
+	countDrift         = 0.05
+	usesPerBlock       = 14
 	defaultHostTimeout = time.Minute
 )
 
@@ -69,7 +72,8 @@ type host struct {
 	totals      [2]wire.PortTotals
 	shares      []wire.Share
 
-	places    []place       // sorted by coflow
+	places    []place // sorted by coflow
+	spare     []*use
 	sealed    []wire.Sealed // news for its next lease
 	ended     []wire.Ended
 	owed      bool
@@ -116,10 +120,12 @@ type entry struct {
 	busiest  coflow.Bytes
 	largest  coflow.Bytes
 	service  coflow.Bytes
-	ports    int    // with backlogged flows
-	open     int    // flow ends and holds
-	moving   [2]int // flows, by side
-	finished [2]int
+	// It is scored again when either reaches its mark.
+	busiestMark, serviceMark coflow.Bytes
+	ports                    int    // with backlogged flows
+	open                     int    // flow ends and holds
+	moving                   [2]int // flows, by side
+	finished                 [2]int
 
 	admittedAt coflow.Time
 	life
@@ -233,8 +239,23 @@ func (p *Planner) End(_ coflow.Time, id coflow.ID, state coflow.State) {
 	delete(p.entries, id)
 }
 
+// newUse keeps a host's uses on few pages of memory.
+func (h *host) newUse() *use {
+	if len(h.spare) == 0 {
+		block := make([]use, usesPerBlock)
+		for i := range block {
+			h.spare = append(h.spare, &block[len(block)-1-i])
+		}
+	}
+	u := h.spare[len(h.spare)-1]
+	h.spare = h.spare[:len(h.spare)-1]
+	return u
+}
+
 func (h *host) drop(id coflow.ID) {
 	i, _ := h.find(id)
+	*h.places[i].use = use{}
+	h.spare = append(h.spare, h.places[i].use)
 	h.places = slices.Delete(h.places, i, i+1)
 }
 
@@ -303,7 +324,8 @@ func (p *Planner) hearUse(now coflow.Time, h *host, u *use, told *wire.Use, full
 			}
 			return
 		}
-		u = &use{entry: e, host: h, inEntry: len(e.uses)}
+		u = h.newUse()
+		*u = use{entry: e, host: h, inEntry: len(e.uses)}
 		u.counted = e.past.count(h.id, h.incarnation)
 		u.saved = u.counted
 		h.places, e.uses = slices.Insert(h.places, at, place{id: told.Coflow, use: u, entry: e}), append(e.uses, u)
@@ -319,6 +341,9 @@ func (p *Planner) hearUse(now coflow.Time, h *host, u *use, told *wire.Use, full
 	if received := u.ports[coflow.Ingress].Bytes; received > u.counted {
 		e.service, u.counted, e.unsaved = e.service+received-u.counted, received, true
 	}
+	if e.busiest >= e.busiestMark || e.service >= e.serviceMark {
+		p.reshape(e)
+	}
 }
 
 // update replaces what is known of a use, and keeps its coflow's sums.
@@ -326,6 +351,9 @@ func (p *Planner) update(u *use, ports *[2]wire.PortUse, held bool) {
 	e, wasOpen := u.entry, u.open()
 	for side := range ports {
 		was, now := &u.ports[side], &ports[side]
+		if now.Backlogged != was.Backlogged || now.Finished != was.Finished {
+			p.reshape(e)
+		}
 		e.ports += min(int(now.Backlogged), 1) - min(int(was.Backlogged), 1)
 		e.moving[side] += int(now.Backlogged) - int(was.Backlogged)
 		e.finished[side] += max(int(now.Finished)-int(was.Finished), 0)
@@ -340,7 +368,6 @@ func (p *Planner) update(u *use, ports *[2]wire.PortUse, held bool) {
 		at, _ := u.host.find(e.ticket.Coflow)
 		u.host.places[at].open = open
 	}
-	p.reshape(e)
 }
 
 func (u *use) open() int {
@@ -407,7 +434,11 @@ func (p *Planner) score(now coflow.Time, e *entry) bool {
 	if shape.Ports == 0 && e.factor != 0 {
 		return false // between waves it keeps its place
 	}
-	queue, factor := p.rules.Queue(p.rules.Score(shape)), float32(p.rules.Factor(shape))
+	score := p.rules.Score(shape)
+	queue, factor := p.rules.Queue(score), float32(p.rules.Factor(shape))
+	growth := min(1+countDrift, p.rules.Threshold(queue)/score)
+	e.busiestMark = coflow.Bytes(float64(shape.Busiest)*growth) - e.ticket.Inherited
+	e.serviceMark = coflow.Bytes(float64(e.service) * growth)
 	drifted := factor > e.factor*(1+factorDrift) || factor < e.factor/(1+factorDrift)
 	if queue == e.queue && !drifted {
 		return false

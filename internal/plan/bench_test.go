@@ -1,0 +1,60 @@
+package plan
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/wire"
+)
+
+// BenchmarkHeartbeat times one report and its lease, with the checkpoints that go with them. Each host has about 40
+// coflows. The clusters are large enough not to fit a processor's own caches, since that is what the time depends on.
+func BenchmarkHeartbeat(b *testing.B) {
+	for _, hosts := range []int{2000, 10_000} {
+		b.Run(fmt.Sprint(hosts, "hosts"), func(b *testing.B) {
+			p, rng := New(0, Config{}), rand.New(rand.NewPCG(1, 1))
+			cluster := Cluster{Settings: coflow.DefaultSettings(), Hosts: map[coflow.Host]coflow.Rate{}}
+			for h := range coflow.Host(hosts) {
+				cluster.Hosts[h] = 25_000 * coflow.Mbps
+			}
+			p.Configure(0, cluster)
+			coflowsOn, seq := make([][]coflow.ID, hosts), make([]uint64, hosts)
+			var r wire.Report
+			report := func(now coflow.Time, h int, ids ...coflow.ID) {
+				seq[h]++
+				r.Host, r.Seq, r.Uses = coflow.Host(h), seq[h], r.Uses[:0]
+				for _, id := range ids {
+					u := wire.Use{Coflow: id}
+					u.Ports[(int(id)+h)%2] = wire.PortUse{Bytes: coflow.GB + coflow.Bytes(seq[h]), Largest: coflow.MB, Open: 4, Backlogged: 4}
+					r.Uses = append(r.Uses, u)
+				}
+				p.Report(now, &r)
+			}
+			for id := range coflow.ID(hosts * 3 / 2) {
+				p.Admit(0, Admission{Ticket: coflow.Ticket{Coflow: id + 1, Tenant: coflow.Tenant(id % 40), Weight: 1}})
+				for range 26 {
+					h := rng.IntN(hosts)
+					coflowsOn[h] = append(coflowsOn[h], id+1)
+					report(0, h, id+1)
+				}
+			}
+			var now, planned, saved coflow.Time
+			for b.Loop() {
+				now += 150 * time.Millisecond / time.Duration(hosts)
+				h := rng.IntN(hosts)
+				report(now, h, coflowsOn[h]...)
+				if now-planned >= Period {
+					p.Plan(now, func(*wire.Lease) {})
+					planned = now
+				}
+				if now-saved >= CheckpointPeriod {
+					p.Checkpoint(now)
+					saved = now
+				}
+			}
+		})
+	}
+}
