@@ -42,6 +42,7 @@ It exits 1 if a lease expired or a coflow did not finish. Each coordinator needs
 	f := cmd.Flags()
 	f.IntVar(&o.Agents, "agents", 2000, "synthetic agents")
 	f.IntVar(&o.Coflows, "coflows", 3000, "coflows that are active on average")
+	f.Float64Var(&o.Churn, "churn", 1, "play this part of peak's arrivals, which are 1,300 a second for every 2,000 agents")
 	f.IntVar(&o.Wide, "wide", 0, "add long-lived coflows of 1,500 flows among 78 hosts, and for every 100 one on 1,500 ports")
 	f.IntVar(&o.RegisterRate, "register-rate", 0, "add this many registrations a second")
 	f.DurationVar(&o.ReportEvery, "report-every", 0, "force every agent to report this often, whatever the leader asks")

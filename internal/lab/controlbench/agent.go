@@ -112,6 +112,9 @@ func (a *agent) step(now coflow.Time) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	for len(a.agenda) > 0 && a.agenda[0].at <= now {
+		if due := a.agenda[0].at; a.cell.measuring(due) {
+			a.cell.result.Lag.add(now - due)
+		}
 		a.apply(a.agenda[0])
 		heap.Pop(&a.agenda)
 	}

@@ -36,6 +36,7 @@ const (
 type Options struct {
 	Agents       int
 	Coflows      int           // active on average, as peak's come and go; 0 for none
+	Churn        float64       // the part of peak's arrivals, which grow with the hosts, that is played
 	Wide         int           // more, which last: 1,500 flows among 78 hosts each, and 1 in 100 more on 1,500 ports
 	RegisterRate int           // more registrations a second, of coflows that open no flow
 	ReportEvery  time.Duration // forces each agent's reports, whatever the leader asks; 0 for the real agent's habits
@@ -51,6 +52,8 @@ func (o Options) Validate() error {
 		return fmt.Errorf("%d agents: give 4 to %d", o.Agents, maxAgents)
 	case min(o.Coflows, o.Wide, o.RegisterRate) < 0:
 		return errors.New("a count of coflows or registrations is negative: give 0 or more")
+	case !(o.Churn >= 0 && o.Churn <= 1):
+		return fmt.Errorf("a churn of %g: give 0 to 1", o.Churn)
 	case o.ReportEvery != 0 && (o.ReportEvery < time.Millisecond || o.ReportEvery > heartbeat):
 		return fmt.Errorf("a report every %v: give 1ms to %v", o.ReportEvery, heartbeat)
 	case o.Duration < time.Second || o.Duration > standingLife/2:
@@ -122,7 +125,7 @@ func Run(ctx context.Context, o Options, progress io.Writer) (_ *Result, err err
 }
 
 func startCoordinators(ctx context.Context, o Options) (*cluster.Cluster, error) {
-	sample, err := newTraffic(4, 0, 0, time.Second, o.Seed)
+	sample, err := newTraffic(Options{Agents: 4, Duration: time.Second, Seed: o.Seed})
 	if err != nil {
 		return nil, err
 	}

@@ -17,7 +17,7 @@ func TestMain(m *testing.M) {
 
 func TestEveryCoflowCompletesThroughAFailover(t *testing.T) {
 	r, err := Run(t.Context(), Options{
-		Agents: 20, Coflows: 30, Wide: 1, RegisterRate: 10, Failover: true, Duration: 2 * time.Second, Seed: 1,
+		Agents: 20, Coflows: 30, Churn: 1, Wide: 1, RegisterRate: 10, Failover: true, Duration: 2 * time.Second, Seed: 1,
 	}, t.Output())
 	if err != nil {
 		t.Fatal(err)
@@ -39,7 +39,7 @@ func TestEveryCoflowCompletesThroughAFailover(t *testing.T) {
 func TestTrafficHasTheWantedCoflows(t *testing.T) {
 	const length = 10 * time.Second
 	for _, want := range []int{0, 40, 600} {
-		traffic, err := newTraffic(400, want, 0, length, 1)
+		traffic, err := newTraffic(Options{Agents: 400, Coflows: want, Churn: 1, Duration: length, Seed: 1})
 		if err != nil {
 			t.Fatal(err)
 		}

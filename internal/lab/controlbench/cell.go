@@ -45,6 +45,7 @@ type cellOrders struct {
 // A cellResult covers the measured window, except where it says otherwise.
 type cellResult struct {
 	Staleness, Register, Complete histogram
+	Lag                           histogram // from when a change was due until its agent made it
 	Calls, Flows                  int64
 	Active                        time.Duration // the lives of all coflows together
 	LastRegistered                coflow.Time
@@ -110,7 +111,7 @@ func serveCell(in *json.Decoder, out *json.Encoder) error {
 }
 
 func (c *cell) prepare(ctx context.Context) (err error) {
-	if c.traffic, err = newTraffic(c.Agents, c.Coflows, c.Wide, c.length(), c.Seed); err != nil {
+	if c.traffic, err = newTraffic(c.Options); err != nil {
 		return err
 	}
 	file, err := config.Load(c.Layout.File())

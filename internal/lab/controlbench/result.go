@@ -12,6 +12,9 @@ import (
 	"github.com/shufflefair/shufflefair/internal/lab/report"
 )
 
+// maxLoadLag is several times the millisecond to which the synthetic agents keep time.
+const maxLoadLag = 10 * time.Millisecond
+
 // A Result holds means over the measured window, unless it says otherwise.
 type Result struct {
 	Kind          string  `json:"kind"`
@@ -37,6 +40,7 @@ type Result struct {
 	Staleness report.Summary `json:"staleness_ms"` // from a change at an agent to the lease that answers its report
 	Register  report.Summary `json:"register_ms"`
 	Complete  report.Summary `json:"complete_ms"` // from a coflow's last flow until its job knows
+	LoadLag   report.Summary `json:"load_lag_ms"` // how late the synthetic agents were, which is part of staleness
 
 	Elections uint64 `json:"elections"`
 
@@ -53,6 +57,7 @@ func newResult(o Options, origin coflow.Time, w *window, cells []cellResult) *Re
 	for i := range cells {
 		c := &cells[i]
 		sum.Staleness.merge(&c.Staleness)
+		sum.Lag.merge(&c.Lag)
 		sum.Register.merge(&c.Register)
 		sum.Complete.merge(&c.Complete)
 		sum.Calls, sum.Flows, sum.Active = sum.Calls+c.Calls, sum.Flows+c.Flows, sum.Active+c.Active
@@ -66,7 +71,7 @@ func newResult(o Options, origin coflow.Time, w *window, cells []cellResult) *Re
 		ActiveCoflows: per(sum.Active.Seconds(), o.Duration), FlowsPerS: per(float64(sum.Flows), o.Duration),
 		RegistrationsPerS: per(float64(sum.Register.count()), max(o.Duration, sum.LastRegistered-origin)),
 		Plan:              w.plans.summary(), Staleness: sum.Staleness.summary(),
-		Register: sum.Register.summary(), Complete: sum.Complete.summary(),
+		Register: sum.Register.summary(), Complete: sum.Complete.summary(), LoadLag: sum.Lag.summary(),
 		LeasesExpired: sum.Expired, LeaseMarginMS: report.MS(sum.LeastMargin), Unfinished: sum.Unfinished, FirstFailure: sum.Failure,
 	}
 	if o.Failover {
@@ -113,7 +118,7 @@ func (r *Result) Print(w io.Writer) {
 	t := report.NewTable(w)
 	fmt.Fprintf(t, "into the leader\t%.0f messages/s, of which %.0f registrations\n", r.MessagesPerS, r.RegistrationsPerS)
 	fmt.Fprintf(t, "leader\t%.2f cores (%.2f in its busiest second), %.0f MB\n", r.LeaderCores, r.LeaderPeakCores, r.LeaderRSSMB)
-	fmt.Fprintf(t, "each follower\t%.2f cores\n", r.FollowerCores)
+	fmt.Fprintf(t, "others\t%.2f cores in each follower, and %.1f in the load\n", r.FollowerCores, r.LoadCores)
 	fmt.Fprintf(t, "leases\t%.0f/s; %d expired; the closest had %s left\n", r.LeasesPerS, r.LeasesExpired, report.Duration(r.LeaseMarginMS))
 	fmt.Fprintf(t, "elections\t%d\n", r.Elections)
 	if r.ReportGapMS > 0 {
@@ -126,15 +131,14 @@ func (r *Result) Print(w io.Writer) {
 	for _, row := range []struct {
 		name string
 		report.Summary
-	}{{"plan", r.Plan}, {"staleness", r.Staleness}, {"register", r.Register}, {"complete", r.Complete}} {
+	}{{"plan", r.Plan}, {"staleness", r.Staleness}, {"register", r.Register}, {"complete", r.Complete}, {"load's own lag", r.LoadLag}} {
 		if row.P99 > 0 {
 			fmt.Fprintf(t, "%s\t%s\t%s\t%s\t%s\n", row.name,
 				report.Figure(row.Mean), report.Figure(row.P50), report.Figure(row.P95), report.Figure(row.P99))
 		}
 	}
 	t.Flush()
-	if used := r.LeaderCores + 2*r.FollowerCores + r.LoadCores; used > 0.7*float64(r.MachineCores) {
-		fmt.Fprintf(w, "\nThe run kept %.1f of this machine's %d cores busy, %.1f of them with the load itself: the machine may be the limit.\n",
-			used, r.MachineCores, r.LoadCores)
+	if r.LoadLag.P99 > report.MS(maxLoadLag) {
+		fmt.Fprintln(w, "\nThe load itself ran late, so this machine and not only the leader was the limit.")
 	}
 }

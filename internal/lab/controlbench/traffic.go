@@ -35,12 +35,13 @@ type traffic struct {
 
 // newTraffic makes peak's arrivals, and enough standing coflows of the shapes that crowd peak's burst to bring the mean
 // number of active ones to the wanted count.
-func newTraffic(hosts, coflows, wide int, length time.Duration, seed uint64) (*traffic, error) {
-	w, err := workload.Generate("peak", workload.Shape{Hosts: hosts, Length: length, Seed: seed})
+func newTraffic(o Options) (*traffic, error) {
+	hosts, length := o.Agents, o.length()
+	w, err := workload.Generate("peak", workload.Shape{Hosts: hosts, Length: length, Seed: o.Seed})
 	if err != nil {
 		return nil, err
 	}
-	t, rng := &traffic{tenants: w.Tenants, models: w.Coflows}, rand.New(rand.NewPCG(seed, 0))
+	t, rng := &traffic{tenants: w.Tenants, models: w.Coflows}, rand.New(rand.NewPCG(o.Seed, 0))
 	var medium []*workload.Coflow
 	var all []shuffle
 	for i := range w.Coflows {
@@ -50,19 +51,19 @@ func newTraffic(hosts, coflows, wide int, length time.Duration, seed uint64) (*t
 			medium = append(medium, c)
 		}
 	}
-	keep := float64(coflows) / meanActive(all, length)
+	keep := min(o.Churn, float64(o.Coflows)/meanActive(all, length))
 	for _, s := range all {
 		if rng.Float64() < keep {
 			t.arrivals = append(t.arrivals, s)
 		}
 	}
-	for range coflows - int(meanActive(t.arrivals, length)) {
+	for range o.Coflows - int(meanActive(t.arrivals, length)) {
 		t.standing = append(t.standing, standing(medium[rng.IntN(len(medium))], rng.Perm(hosts), rng))
 	}
-	for range wide {
+	for range o.Wide {
 		t.standing = append(t.standing, standing(mesh(38, 40, rng.IntN(len(w.Tenants))), rng.Perm(hosts), rng))
 	}
-	for range wide / 100 {
+	for range o.Wide / 100 {
 		t.standing = append(t.standing, standing(mesh(750, 750, rng.IntN(len(w.Tenants))), rng.Perm(hosts), rng))
 	}
 	return t, nil
