@@ -81,7 +81,7 @@ func Start(ctx context.Context, o Options) (*Cluster, error) {
 	switch {
 	case !childrenCanRun:
 		return nil, errors.New("call cluster.RunChild first thing in main or TestMain")
-	case o.Hosts < 0 || o.Hosts > maxHosts:
+	case o.Hosts < 0 || o.Hosts > maxHosts && !o.NoAgents:
 		return nil, fmt.Errorf("a cluster of %d hosts: one machine can run up to %d", o.Hosts, maxHosts)
 	case o.Network != nil && o.HostsPerProcess > 1:
 		return nil, errors.New("hosts in different network namespaces cannot share a process")

@@ -12,6 +12,7 @@ import (
 	"os/exec"
 	"runtime"
 	"strconv"
+	"syscall"
 	"time"
 
 	"github.com/shufflefair/shufflefair/internal/clock"
@@ -24,7 +25,7 @@ import (
 const (
 	// cellSize is the cluster that peak's widths are stated for. Its connections also fit a usual limit on open files.
 	cellSize  = 2000
-	maxAgents = 50_000
+	maxAgents = 30_000
 	// settle lets the leader answer the last changes, and digest the start before the window opens.
 	settle = time.Second
 	// failoverTail is how long the load goes on after the leader is killed.
@@ -47,9 +48,14 @@ type Options struct {
 
 // Validate says what is wrong with the options, if anything.
 func (o Options) Validate() error {
+	var files syscall.Rlimit
+	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files) // it fails only for an unknown resource
+	needed := uint64(max(o.Agents, 3*min(o.Agents, cellSize))) * 9 / 8
 	switch {
 	case o.Agents < 4 || o.Agents > maxAgents:
 		return fmt.Errorf("%d agents: give 4 to %d", o.Agents, maxAgents)
+	case needed > files.Cur:
+		return fmt.Errorf("%d agents need %d open files in one process, and the limit is %d: raise it with ulimit -n", o.Agents, needed, files.Cur)
 	case min(o.Coflows, o.Wide, o.RegisterRate) < 0:
 		return errors.New("a count of coflows or registrations is negative: give 0 or more")
 	case !(o.Churn >= 0 && o.Churn <= 1):
