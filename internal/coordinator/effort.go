@@ -12,13 +12,14 @@ import (
 )
 
 const (
-	// The planner is overloaded when it is busy for more than one part of the time, and at ease below the other.
-	// They are over a factor of two apart, since halving the gap may double the load.
-	overloaded = 0.85
-	atEase     = 0.4
+	// The planner is overloaded when it is busy for more than one part of the time, and at ease below the other. They are
+	// close because much of its work does not depend on the gap, and a gap that outstays its need only adds staleness.
+	overloaded = 0.9
+	atEase     = 0.75
 
-	firstGap = 20 * time.Millisecond // twice what agents leave by themselves
-	lastGap  = 80 * time.Millisecond // beyond this, heartbeats are most of what is left
+	gapStep  = 20 * time.Millisecond
+	firstGap = 2 * gapStep // agents leave one step by themselves
+	lastGap  = 4 * gapStep // beyond this, heartbeats are most of what is left
 
 	keptPlans = 1024
 )
@@ -43,9 +44,9 @@ func (e *effort) planned(took time.Duration) {
 func (e *effort) review(now coflow.Time) time.Duration {
 	switch load := float64(e.busy) / float64(now-e.since); {
 	case load > overloaded:
-		e.gap = min(max(2*e.gap, firstGap), lastGap)
+		e.gap = min(max(e.gap+gapStep, firstGap), lastGap)
 	case load < atEase && e.gap > firstGap:
-		e.gap /= 2
+		e.gap -= gapStep
 	case load < atEase:
 		e.gap = 0
 	}
