@@ -17,9 +17,10 @@ const (
 	overloaded = 0.9
 	atEase     = 0.75
 
-	gapStep  = 20 * time.Millisecond
-	firstGap = 2 * gapStep // agents leave one step by themselves
-	lastGap  = 4 * gapStep // beyond this, heartbeats are most of what is left
+	reviewPeriod = 100 * time.Millisecond
+	// The gap goes by steps of a half. From 100 ms on it slows heartbeats too.
+	firstGap = 32 * time.Millisecond
+	lastGap  = 243 * time.Millisecond
 
 	keptPlans = 1024
 )
@@ -44,9 +45,9 @@ func (e *effort) planned(took time.Duration) {
 func (e *effort) review(now coflow.Time) time.Duration {
 	switch load := float64(e.busy) / float64(now-e.since); {
 	case load > overloaded:
-		e.gap = min(max(e.gap+gapStep, firstGap), lastGap)
+		e.gap = min(max(e.gap*3/2, firstGap), lastGap)
 	case load < atEase && e.gap > firstGap:
-		e.gap -= gapStep
+		e.gap = e.gap * 2 / 3
 	case load < atEase:
 		e.gap = 0
 	}
@@ -54,17 +55,19 @@ func (e *effort) review(now coflow.Time) time.Duration {
 	return e.gap
 }
 
+// paceReports runs until the term ends.
 func (t *term) paceReports() {
-	var was, gap time.Duration
-	t.withPlanner(func(p *plan.Planner, now coflow.Time) {
-		was = t.effort.gap
-		gap = t.effort.review(now)
-		p.SetReportGap(gap)
-	})
-	if was == 0 && gap > 0 {
-		t.log.Warn("the planner is overloaded, and asks agents to report less often")
-	} else if was > 0 && gap == 0 {
-		t.log.Info("the planner is no longer overloaded")
+	var warned time.Time
+	for pause(t.ctx, reviewPeriod) {
+		var gap time.Duration
+		t.withPlanner(func(p *plan.Planner, now coflow.Time) {
+			gap = t.effort.review(now)
+			p.SetReportGap(gap)
+		})
+		if gap > firstGap && time.Since(warned) > time.Minute {
+			t.log.Warn("the planner is overloaded, and asks agents to report less often", "gap", gap)
+			warned = time.Now()
+		}
 	}
 }
 

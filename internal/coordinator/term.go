@@ -73,6 +73,7 @@ func (c *Coordinator) lead(ctx context.Context, number uint64) {
 
 	t.workers.Go(t.checkpoint)
 	t.workers.Go(t.chores)
+	t.workers.Go(t.paceReports)
 	t.plan()
 
 	c.uplink.Follow()
@@ -252,7 +253,6 @@ func (t *term) chores() {
 		if due {
 			_, _ = t.propose(t.ctx, registry.Expire{}) // if it fails, it is due again
 		}
-		t.paceReports()
 		t.saveAddresses()
 	}
 }

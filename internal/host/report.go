@@ -5,18 +5,10 @@ import (
 	"time"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
-	"github.com/shufflefair/shufflefair/internal/knob"
 	"github.com/shufflefair/shufflefair/internal/wire"
 )
 
-const (
-	// Heartbeats are jittered between half of this and all of it.
-	heartbeat   = 200 * time.Millisecond
-	sharePeriod = time.Second
-)
-
-// reportGap is the least time between reports of changes that can wait, unless the leader asks for more.
-var reportGap = knob.D("gap", 10000)
+const sharePeriod = time.Second
 
 type reporter struct {
 	uses    map[coflow.ID]*use
@@ -26,10 +18,10 @@ type reporter struct {
 	shares  []wire.Share
 	moved   [2]coflow.Bytes
 
-	seq                                      uint64
-	full                                     bool // the next report is
-	gap                                      time.Duration
-	fullAt, reportedAt, sharedAt, nextReport coflow.Time
+	seq                          uint64
+	full                         bool // the next report is
+	pace                         Pace
+	fullAt, sharedAt, nextReport coflow.Time
 }
 
 // LeaderChanged says that reports may have been lost, or go to someone new. The next one holds everything.
@@ -47,8 +39,7 @@ func (h *Host) touch(u *use) {
 // touchSoon notes a change that the leader's order depends on.
 func (h *Host) touchSoon(now coflow.Time, u *use) {
 	h.touch(u)
-	gap := max(reportGap, h.gap)
-	h.reportBy(max(now+gap/4, h.reportedAt+gap)) // a moment's wait gathers the changes that come together
+	h.reportBy(h.pace.Change(now))
 }
 
 func (h *Host) reportBy(at coflow.Time) { h.nextReport = min(h.nextReport, at) }
@@ -108,6 +99,7 @@ func (h *Host) report(now coflow.Time) {
 	}
 	clear(h.changed)
 	h.changed, h.acks, h.full = h.changed[:0], nil, false
-	h.reportedAt, h.nextReport = now, now+heartbeat/2+time.Duration(h.jitter.Int64N(int64(heartbeat/2)))
+	h.pace.ReportedAt = now
+	h.nextReport = h.pace.Beat(h.jitter.Float64())
 	h.shell.Report(r)
 }

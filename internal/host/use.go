@@ -206,7 +206,7 @@ func (h *Host) closed(now coflow.Time, f *flow, side coflow.Side, err error) {
 	}
 	h.touch(f.use)
 	if p.Open == 0 && side == coflow.Ingress { // this may be what completes the coflow
-		h.reportBy(max(now, h.reportedAt+h.gap/4))
+		h.reportBy(h.pace.Completion(now))
 	}
 }
 

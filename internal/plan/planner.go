@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
-	"github.com/shufflefair/shufflefair/internal/knob"
 	"github.com/shufflefair/shufflefair/internal/policy"
 	"github.com/shufflefair/shufflefair/internal/wire"
 )
@@ -14,12 +13,15 @@ import (
 const (
 	// Period is how often Plan must be called.
 	Period = 5 * time.Millisecond
+	// leaseGap is how long after a host's last lease one that answers no report may follow.
+	leaseGap = 25 * time.Millisecond
 	// statedFor is how long the width that a job has stated stands in for the one that agents observe.
 	statedFor = 30 * time.Millisecond
 	// A factor is sent again once it has moved by this part. Less would not change any port's queue by much.
 	factorDrift = 0.2
 	// While only its counts change, a coflow is scored again when they have grown by this part, or to its queue's end.
-	countDrift         = 0.05
+	countDrift = 0.05
+	// usesPerBlock fill half a page.
 	usesPerBlock       = 14
 	defaultHostTimeout = time.Minute
 )
@@ -479,5 +481,3 @@ func (p *Planner) Plan(now coflow.Time, emit func(*wire.Lease)) {
 		return true
 	})
 }
-
-var leaseGap = knob.D("leasegap", 25000)

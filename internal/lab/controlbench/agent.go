@@ -10,15 +10,12 @@ import (
 
 	"github.com/shufflefair/shufflefair/internal/clock"
 	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/host"
 	"github.com/shufflefair/shufflefair/internal/uplink"
 	"github.com/shufflefair/shufflefair/internal/wire"
 )
 
-const (
-	heartbeat = 200 * time.Millisecond
-	reportGap = 20 * time.Millisecond
-	capacity  = 25_000 * coflow.Mbps
-)
+const capacity = 25_000 * coflow.Mbps
 
 // An event is a change on one port: some flows open, or one finishes, or else the coflow crosses a threshold.
 type event struct {
@@ -85,8 +82,8 @@ type agent struct {
 	nextReport coflow.Time
 	fullAt     coflow.Time
 	sharedAt   coflow.Time
-	gap        time.Duration // the leader's wish
-	leaseEnds  coflow.Time   // 0 before the first lease
+	pace       host.Pace
+	leaseEnds  coflow.Time // 0 before the first lease
 }
 
 func (a *agent) expect(u *use) {
@@ -131,14 +128,13 @@ func (a *agent) apply(e event) {
 	}
 	u.changed, p.open = true, p.open+e.opened
 	a.changes = append(a.changes, change{e.at, coflow.Never})
-	gap := max(reportGap, a.gap)
-	due := max(e.at+gap/4, a.report.SentAt+gap)
+	due := a.pace.Change(e.at)
 	if e.finishes {
 		p.open, p.finished = p.open-1, p.finished+1
 		ack := wire.Acked{Coflow: u.id, Flow: e.flow, Receiver: e.receiver}
 		u.acks, a.report.Acks = append(u.acks, ack), append(a.report.Acks, ack)
 		if p.open == 0 && e.side == coflow.Ingress { // this may be what completes the coflow
-			due = a.report.SentAt + a.gap/4
+			due = a.pace.Completion(e.at)
 		}
 	}
 	if a.cell.ReportEvery == 0 {
@@ -153,7 +149,7 @@ func (a *agent) send(now coflow.Time) {
 	}
 	for _, u := range a.uses {
 		// Every open coflow makes some progress between one heartbeat and the next.
-		if r.Full || u.changed || now-u.reportedAt >= heartbeat/2 && u.ports[0].open+u.ports[1].open > 0 {
+		if r.Full || u.changed || now-u.reportedAt >= host.Heartbeat/2 && u.ports[0].open+u.ports[1].open > 0 {
 			r.Uses = append(r.Uses, wire.Use{Coflow: u.id, Ports: [2]wire.PortUse{u.ports[0].at(now), u.ports[1].at(now)}})
 			u.changed, u.reportedAt = false, now
 		}
@@ -171,8 +167,9 @@ func (a *agent) send(now coflow.Time) {
 	for i := len(a.changes) - 1; i >= 0 && a.changes[i].reportedAt == coflow.Never; i-- {
 		a.changes[i].reportedAt = now
 	}
+	a.pace.ReportedAt = now
 	if every := a.cell.ReportEvery; every == 0 {
-		a.nextReport = now + heartbeat/2 + rand.N(heartbeat/2)
+		a.nextReport = a.pace.Beat(rand.Float64())
 	} else {
 		a.nextReport = now + every - (now-a.nextReport)%every // a late report does not put off the next
 	}
@@ -208,7 +205,7 @@ func (a *agent) takeLease(l *wire.Lease) {
 	} else {
 		a.cell.renewed(now, a.leaseEnds, l.Fence.Term != last.Term)
 	}
-	a.report.Lease, a.gap, a.leaseEnds = l.Fence, l.ReportGap, l.Answers+l.Settings.Lease
+	a.report.Lease, a.pace.Asked, a.leaseEnds = l.Fence, l.ReportGap, l.Answers+l.Settings.Lease
 	if !l.Resync {
 		a.answer(now, l.Answers)
 	}

@@ -18,6 +18,7 @@ import (
 	"github.com/shufflefair/shufflefair/internal/clock"
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/config"
+	"github.com/shufflefair/shufflefair/internal/host"
 	"github.com/shufflefair/shufflefair/internal/lab/cluster"
 	"github.com/shufflefair/shufflefair/internal/lab/fault"
 )
@@ -60,8 +61,8 @@ func (o Options) Validate() error {
 		return errors.New("a count of coflows or registrations is negative: give 0 or more")
 	case !(o.Churn >= 0 && o.Churn <= 1):
 		return fmt.Errorf("a churn of %g: give 0 to 1", o.Churn)
-	case o.ReportEvery != 0 && (o.ReportEvery < time.Millisecond || o.ReportEvery > heartbeat):
-		return fmt.Errorf("a report every %v: give 1ms to %v", o.ReportEvery, heartbeat)
+	case o.ReportEvery != 0 && (o.ReportEvery < time.Millisecond || o.ReportEvery > host.Heartbeat):
+		return fmt.Errorf("a report every %v: give 1ms to %v", o.ReportEvery, host.Heartbeat)
 	case o.Duration < time.Second || o.Duration > standingLife/2:
 		return fmt.Errorf("a duration of %v: give 1s to %v", o.Duration, standingLife/2)
 	}
