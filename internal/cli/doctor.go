@@ -2,9 +2,9 @@ package cli
 
 import (
 	"errors"
-	"fmt"
 	"io"
 	"slices"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -28,26 +28,34 @@ capacity. Each node that it probes logs one refused connection, as it shows no c
 	conn := connectionFlags(cmd)
 	jsonFlag(cmd)
 	host := cmd.Flags().String("host", "", "this host's `name`, if you cannot read its credentials")
+	strict := cmd.Flags().Bool("strict", false, "count warnings as failures")
+	wait := cmd.Flags().Duration("wait", 0, "keep examining for up to this long, until no check fails")
+	failed := func(f doctor.Finding) bool {
+		return f.Verdict == doctor.Failed || *strict && f.Verdict == doctor.Warning
+	}
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		if err := conn.resolve(); err != nil {
 			return err
 		}
-		progress := cmd.OutOrStdout()
-		if wantsJSON(cmd) {
-			progress = cmd.ErrOrStderr()
+		patient := doctor.Patient{Config: conn.cluster, Client: conn.Config, Host: *host}
+		findings, err := doctor.Examine(cmd.Context(), patient)
+		for start := time.Now(); err == nil && slices.ContainsFunc(findings, failed) && time.Since(start) < *wait; {
+			time.Sleep(min(500*time.Millisecond+time.Since(start)/10, 5*time.Second))
+			findings, err = doctor.Examine(cmd.Context(), patient)
 		}
-		var findings []doctor.Finding
-		err := doctor.Examine(cmd.Context(), doctor.Patient{Config: conn.cluster, Client: conn.Config, Host: *host}, func(f doctor.Finding) {
-			findings = append(findings, f)
-			fmt.Fprintf(progress, "%-8s %-14s %s\n", f.Verdict, f.Check, f.Detail)
-		})
-		if err == nil {
-			err = emit(cmd, map[string]any{"findings": findings}, func(io.Writer) {})
+		if err != nil {
+			return err
 		}
-		if err == nil && slices.ContainsFunc(findings, func(f doctor.Finding) bool { return f.Verdict == doctor.Failed }) {
-			return errors.New("a check failed")
+		if slices.ContainsFunc(findings, failed) {
+			err = errors.New("a check failed")
 		}
-		return err
+		return errors.Join(err, emit(cmd, map[string]any{"findings": findings}, func(w io.Writer) {
+			t := newTable(w)
+			for _, f := range findings {
+				t.row(f.Verdict, f.Check, f.Detail)
+			}
+			t.flush()
+		}))
 	}
 	return cmd
 }

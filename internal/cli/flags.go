@@ -63,6 +63,9 @@ func connectionFlags(cmd *cobra.Command) *connection {
 
 // resolve fills the exported fields from the flags, the environment and the files that they name.
 func (c *connection) resolve() (err error) {
+	if _, err := os.Stat(config.DefaultFile); err == nil && c.configFile == "" && len(c.Coordinators) == 0 {
+		c.configFile = config.DefaultFile // this machine is one of the cluster's
+	}
 	if c.configFile != "" {
 		cluster, err := config.Load(c.configFile)
 		if err != nil {

@@ -48,19 +48,19 @@ type Patient struct {
 
 type examination struct {
 	Patient
-	report func(Finding)
-	client *client.Client
-	status *apiv1.GetStatusResponse // nil if no coordinator gave one
+	findings []Finding
+	client   *client.Client
+	status   *apiv1.GetStatusResponse // nil if no coordinator gave one
 }
 
-// Examine runs every check that it can, and reports each finding as it is made.
-func Examine(ctx context.Context, p Patient, report func(Finding)) error {
+// Examine runs every check that it can.
+func Examine(ctx context.Context, p Patient) ([]Finding, error) {
 	c, err := client.New(p.Client)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	defer c.Close()
-	e := examination{Patient: p, report: report, client: c}
+	e := examination{Patient: p, client: c}
 	e.configuration()
 	e.credentials()
 	e.coordinators(ctx)
@@ -69,11 +69,11 @@ func Examine(ctx context.Context, p Patient, report func(Finding)) error {
 	e.versions()
 	e.certificates(e.reachability(ctx))
 	e.shaping(ctx)
-	return ctx.Err()
+	return e.findings, ctx.Err()
 }
 
 func (e *examination) find(check string, v Verdict, format string, args ...any) {
-	e.report(Finding{check, v, fmt.Sprintf(format, args...)})
+	e.findings = append(e.findings, Finding{check, v, fmt.Sprintf(format, args...)})
 }
 
 // examples keeps a finding about thousands of hosts to one line.

@@ -36,7 +36,7 @@ func (e *examination) shaping(ctx context.Context) {
 	case i < 0:
 		e.find(check, Skipped, "the cluster has no host %q: pass this one's name with --host", e.Host)
 	case len(e.status.AdminTokenIds) > 0:
-		e.find(check, Skipped, "administrators own no coflows: use a tenant's token, for a test transfer")
+		e.find(check, Skipped, "a test transfer counts against a tenant: use one's token")
 	case noSocket != nil:
 		e.find(check, Failed, "%v: start the agent, or pass its socket with --agent", noSocket)
 	default:
@@ -45,7 +45,7 @@ func (e *examination) shaping(ctx context.Context) {
 			e.find(check, Failed, "the test transfer failed: %v", err)
 			return
 		}
-		e.report(judgeRate(mbps, hosts[i].CapacityMbps))
+		e.findings = append(e.findings, judgeRate(mbps, hosts[i].CapacityMbps))
 	}
 }
 
