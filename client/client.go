@@ -24,6 +24,8 @@ type Config struct {
 	CA           []byte   // the cluster's certificate authority, as PEM
 	Agent        string   // the local agent's socket; only streams need it
 
+	// CurrentCA, if set, replaces CA and is asked at each new connection, so that the client outlives a rotation of the authority.
+	CurrentCA func() []byte
 	// Dial, if set, makes the connections to the coordinators.
 	Dial func(ctx context.Context, network, address string) (net.Conn, error)
 }

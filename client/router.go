@@ -61,7 +61,10 @@ type member struct {
 }
 
 func newRouter(config Config) (*router, error) {
-	security, err := trust.ClientTLS(config.CA)
+	if config.CurrentCA == nil {
+		config.CurrentCA = func() []byte { return config.CA }
+	}
+	security, err := trust.ChangingClientTLS(config.CurrentCA)
 	if err != nil {
 		return nil, err
 	}

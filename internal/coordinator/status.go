@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"net/http"
+	"slices"
 	"sync"
 	"time"
 
@@ -108,8 +109,14 @@ func (c *Coordinator) showMember(ctx context.Context, m replica.Member) *apiv1.M
 
 func (c *Coordinator) hostViews() map[coflow.Host]plan.HostView {
 	views := map[coflow.Host]plan.HostView{}
+	setup := c.Setup()
 	c.Inspect(func(p *plan.Planner, now coflow.Time) {
 		for _, view := range p.Hosts(now) {
+			if h, _ := setup.Host(view.Host); h.Draining { // a drain need not wait for coflows that have finished here
+				view.Coflows = len(slices.DeleteFunc(p.UsesOn(view.Host), func(u plan.UseView) bool {
+					return u.Ports[coflow.Egress].Open+u.Ports[coflow.Ingress].Open == 0
+				}))
+			}
 			views[view.Host] = view
 		}
 	})

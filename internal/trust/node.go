@@ -2,6 +2,7 @@ package trust
 
 import (
 	"crypto/tls"
+	"crypto/x509"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -175,9 +176,26 @@ func (n *Node) APITLS() *tls.Config {
 
 // ClientTLS dials the client API of any coordinator whose authority is in roots (PEM), at any address.
 func ClientTLS(roots []byte) (*tls.Config, error) {
-	certs, err := parseRoots(roots)
-	if err != nil {
+	return ChangingClientTLS(func() []byte { return roots })
+}
+
+// ChangingClientTLS is a ClientTLS that asks for the roots at each handshake, and so outlives a rotation of the authority.
+func ChangingClientTLS(roots func() []byte) (*tls.Config, error) {
+	if _, err := parseRoots(roots()); err != nil {
 		return nil, err
 	}
-	return &tls.Config{MinVersion: tls.VersionTLS13, RootCAs: poolOf(certs), ServerName: APIName}, nil
+	return &tls.Config{
+		MinVersion:         tls.VersionTLS13,
+		InsecureSkipVerify: true, // as in mutualTLS
+		VerifyConnection: func(state tls.ConnectionState) error {
+			certs, err := parseRoots(roots())
+			if err != nil {
+				return err
+			}
+			if _, err := state.PeerCertificates[0].Verify(x509.VerifyOptions{Roots: poolOf(certs), DNSName: APIName}); err != nil {
+				return &tls.CertificateVerificationError{UnverifiedCertificates: state.PeerCertificates, Err: err}
+			}
+			return nil
+		},
+	}, nil
 }

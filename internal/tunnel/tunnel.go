@@ -23,7 +23,6 @@ import (
 	"net"
 	"net/http"
 	"os"
-	"path/filepath"
 	"sync"
 	"time"
 
@@ -32,7 +31,6 @@ import (
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/config"
 	"github.com/shufflefair/shufflefair/internal/stream"
-	"github.com/shufflefair/shufflefair/internal/trust"
 )
 
 const (
@@ -100,11 +98,7 @@ func (s *Service) listen() error {
 	if s.address, err = net.ResolveTCPAddr("tcp", address); err != nil || !s.address.IP.IsLoopback() {
 		return fmt.Errorf("listen_tunnel_api is %q: set it to a loopback address, such as %s", address, DefaultAPI)
 	}
-	roots, err := os.ReadFile(filepath.Join(s.node.Paths.Credentials, trust.RootsFile))
-	if err != nil {
-		return err
-	}
-	if s.coordinators, err = client.New(client.Config{Coordinators: s.node.APIAddresses(), CA: roots}); err != nil {
+	if s.coordinators, err = client.New(client.Config{Coordinators: s.node.APIAddresses(), CurrentCA: s.node.Trust.Roots}); err != nil {
 		return err
 	}
 	listener, err := net.ListenTCP("tcp", s.address)

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
@@ -13,6 +14,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/shufflefair/shufflefair/internal/trust"
 	"github.com/shufflefair/shufflefair/internal/wire"
 )
 
@@ -149,7 +151,7 @@ func (c *Client) keepConnected(ctx context.Context, address string) {
 		if accepted && time.Since(began) > lastRedial {
 			wait, logged = firstRedial, false
 		}
-		if !logged {
+		if !logged || errors.Is(err, trust.ErrImpostor) {
 			c.config.Log.Warn("no connection to a coordinator; trying again until there is", "address", address, "error", err)
 			logged = true
 		}

@@ -252,6 +252,16 @@ func pose(t *testing.T, node *trust.Node, address string) error {
 	return nil
 }
 
+// uplink connects to the leader as an agent does, which waits to be spoken to.
+func (s site) uplink(t *testing.T, node *trust.Node) net.Conn {
+	leader, err := s.Leader(t.Context())
+	check(t, err)
+	conn := dialWith(t, node, s.Config.Coordinators[leader].Agents)
+	_, err = conn.Read(make([]byte, 1))
+	check(t, err)
+	return conn
+}
+
 const reportFrame = 4 // on the link from an agent to a coordinator
 
 func TestImpostors(t *testing.T) {
@@ -264,16 +274,17 @@ func TestImpostors(t *testing.T) {
 		for name, c := range map[string]struct {
 			as              *trust.Node
 			address, logged string
-			message         []byte
 		}{
-			"an agent joins Raft":              {stolen, member.Raft, "members' port.*found agent h2", nil},
-			"another cluster's member":         {outsider.Coordinator("c1"), member.Raft, "members' port.*another authority", nil},
-			"another cluster's agent reports":  {outsider.Agent(0), member.Agents, "agents' port.*another authority", nil},
-			"another cluster's agent sends":    {outsider.Agent(0), s.Config.Hosts[1].Address, "peers' port.*another authority", nil},
-			"an agent reports as another host": {stolen, member.Agents, "host 2 sent a report in the name of host 0", wire.AppendFrame(nil, reportFrame, (&wire.Report{Host: 0, Seq: 1}).Append)},
+			"an agent joins Raft":             {stolen, member.Raft, "members' port.*found agent h2"},
+			"another cluster's member":        {outsider.Coordinator("c1"), member.Raft, "members' port.*another authority"},
+			"another cluster's agent reports": {outsider.Agent(0), member.Agents, "agents' port.*another authority"},
+			"another cluster's agent sends":   {outsider.Agent(0), s.Config.Hosts[1].Address, "peers' port.*another authority"},
 		} {
-			s.repel(t, name, c.logged, func(t *testing.T) error { return closedOn(dialWith(t, c.as, c.address), c.message) })
+			s.repel(t, name, c.logged, func(t *testing.T) error { return closedOn(dialWith(t, c.as, c.address), nil) })
 		}
+		s.repel(t, "an agent reports as another host", "host 2 sent a report in the name of host 0", func(t *testing.T) error {
+			return closedOn(s.uplink(t, stolen), wire.AppendFrame(nil, reportFrame, (&wire.Report{Host: 0, Seq: 1}).Append))
+		})
 		s.repel(t, "an agent answers as another host", "wanted the agent of host 2, and found agent h0", func(t *testing.T) error {
 			go offer(t, s.Client("bob", 1), s.register(t, "bob").Ticket, 0, "h2")
 			return pose(t, s.node(t, s.Layout.Host("h0")), s.Config.Hosts[2].Address)
@@ -309,7 +320,7 @@ func TestOversizedMessages(t *testing.T) {
 			return nil
 		})
 		s.repel(t, "to a coordinator", "a frame of 4294967295 bytes", func(t *testing.T) error {
-			return closedOn(dialWith(t, insider, s.Config.Coordinators[0].Agents), huge)
+			return closedOn(s.uplink(t, insider), huge)
 		})
 		s.repel(t, "to a peer", "bad frame.*does not fit its header", func(t *testing.T) error {
 			oversized := wire.Message{Kind: wire.Data, Key: coflow.FlowKey{Coflow: 1}, Bytes: 1 << 40}
@@ -328,12 +339,12 @@ func (s site) ports() map[string]string {
 	return map[string]string{"API": member.API, "members'": member.Raft, "agents'": member.Agents, "peers'": s.Config.Hosts[1].Address}
 }
 
-func (s site) awaitWarningAbout(t *testing.T, conn net.Conn, what string) {
+func (s site) awaitWarningAbout(t *testing.T, conn net.Conn) {
 	t.Helper()
-	warning := regexp.MustCompile("WARN.*" + what + ".*" + regexp.QuoteMeta(conn.LocalAddr().String()) + `\b`)
+	warning := regexp.MustCompile("WARN.*" + regexp.QuoteMeta(conn.LocalAddr().String()) + `\b`)
 	eventually(t, func() error {
 		if !warning.MatchString(s.logs()) {
-			return fmt.Errorf("no node logged %q about a connection to %v", what, conn.RemoteAddr())
+			return fmt.Errorf("no node logged a connection to %v", conn.RemoteAddr())
 		}
 		return nil
 	})
@@ -361,7 +372,7 @@ func TestSlowClients(t *testing.T) {
 		}
 		waiting.Wait()
 		for conn := range stalls {
-			s.awaitWarningAbout(t, conn, "")
+			s.awaitWarningAbout(t, conn)
 		}
 	})
 }

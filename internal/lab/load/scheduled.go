@@ -58,7 +58,11 @@ func (s *Scheduled) call(ctx context.Context, note record.Call, ask func() (clie
 }
 
 func (s *Scheduled) registration(tenant int, name string) client.Registration {
-	s.once.Do(func() { s.prefix, s.active = rand.Text()[:6]+"-", map[coflow.ID]int{} })
+	s.once.Do(func() {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.prefix, s.active = rand.Text()[:6]+"-", map[coflow.ID]int{}
+	})
 	return client.Registration{Name: s.prefix + name, Tenant: s.Workload.Tenants[tenant].Name}
 }
 

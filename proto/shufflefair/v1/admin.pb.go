@@ -357,7 +357,7 @@ type Host struct {
 	Live bool `protobuf:"varint,6,opt,name=live,proto3" json:"live,omitempty"`
 	// Its agent last said that it had no lease.
 	AtFloor bool `protobuf:"varint,7,opt,name=at_floor,json=atFloor,proto3" json:"at_floor,omitempty"`
-	// Coflows with unfinished flows here. A draining host is drained when there are none.
+	// Active coflows that have used it. While it drains, only those with unfinished flows here, so it is drained at 0.
 	Coflows uint32 `protobuf:"varint,8,opt,name=coflows,proto3" json:"coflows,omitempty"`
 	// Of its agent, if the leader has heard from it.
 	Version       string `protobuf:"bytes,9,opt,name=version,proto3" json:"version,omitempty"`
