@@ -267,6 +267,7 @@ type bearer struct {
 }
 
 func (b bearer) Do(request *http.Request) (*http.Response, error) {
+	request.Header = request.Header.Clone() // a retry writes to the original while the last attempt may still be reading it
 	request.Header.Set("Authorization", "Bearer "+b.token)
 	if to, chosen := request.Context().Value(routeKey{}).(route); chosen {
 		return to.link.RoundTrip(request)

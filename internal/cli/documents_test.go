@@ -12,7 +12,7 @@ import (
 
 var (
 	// A command line starts a line of code, follows a shell's punctuation, or is quoted in prose or in an error.
-	commandLine = regexp.MustCompile("(?m)(?:^\\s*|[$(;|&] ?|[`']|bin/|cmd/|ssh \\S+ )shufflefair ([a-z][^\n`'|;&#)]*)")
+	commandLine = regexp.MustCompile("(?m)(?:^\\s*|[$(;|&] ?|[`']|^\\s*bin/|=/usr/local/bin/|cmd/|ssh \\S+ )shufflefair ([a-z][^\n`'|;&#)$]*)")
 	podArgs     = regexp.MustCompile(`args:\n((?:\s+- .*\n)+)`)
 )
 

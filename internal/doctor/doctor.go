@@ -183,7 +183,7 @@ func (e *examination) agents() {
 	case len(absent) > 0:
 		e.find(check, Failed, "the leader does not hear from %s: start the agent there, or drain or remove the host", examples(absent))
 	case len(floored) > 0:
-		e.find(check, Warning, "leases do not reach %s in time, which go at the floor: look for a slow path to the leader", examples(floored))
+		e.find(check, Warning, "no lease has reached %s in time: unless the agent has just started, look for a slow path to the leader", examples(floored))
 	default:
 		e.find(check, OK, "%d of %d report to the leader, and hold a lease", e.status.HostsLive, e.status.HostsKnown)
 	}

@@ -313,8 +313,8 @@ func TestOversizedMessages(t *testing.T) {
 		_, err := s.Inject(t.Context(), fault.KillAgent, 2)
 		check(t, err)
 		s.repel(t, "to the API", "oversized request", func(t *testing.T) error {
-			body := fmt.Appendf(nil, `{"name": "big"%*s}`, 2<<20, "")
-			if status, answer := s.call(t, "POST", apiv1.CoflowServiceRegisterProcedure, s.Secrets.TenantTokens["bob"], body); status == http.StatusOK {
+			body := fmt.Appendf(nil, `{"name": "big"%s}`, strings.Repeat(" ", apiv1.MaxRequest))
+			if status, answer := s.call(t, "POST", apiv1.CoflowServiceRegisterProcedure, s.Secrets.TenantTokens["bob"], body); status != http.StatusTooManyRequests {
 				return fmt.Errorf("answered %s", answer)
 			}
 			return nil
