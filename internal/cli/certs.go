@@ -41,6 +41,7 @@ Agents follow within ` + trust.RenewalPeriod.String() + `: before each next step
 		{"show", "Show this node's certificate", func(context.Context, localNode, []string) error { return nil }},
 		{"renew", "Replace this node's key and certificate now", renewNow},
 		{"issue NAME DIR", "On a coordinator: write the directory of another coordinator that the configuration lists", issueCoordinator},
+		{"admin-token FILE", "On a coordinator: write a new administrator's token to a file, if you have lost yours", rescueAdmin},
 		{"new-authority FILE", "Draw the cluster's next authority into a secret file", newAuthority},
 		{"trust FILE", "Step 1, on each coordinator: trust the next authority too", trustAuthority},
 		{"sign-with FILE", "Step 2, on each coordinator: sign with the next authority", signWithAuthority},
@@ -95,7 +96,7 @@ func renewer(cluster *config.Cluster, node *trust.Node) trust.Renewer {
 			return trust.Grant{}, err
 		}
 		defer c.Close()
-		ctx, cancel := context.WithTimeout(ctx, 30*time.Second)
+		ctx, cancel := context.WithTimeout(ctx, defaultTimeout)
 		defer cancel()
 		answer, err := enrolment(c).Renew(ctx, &apiv1.RenewRequest{Certificate: r.Certificate, Key: r.Key, Signature: r.Signature, Now: r.Now})
 		return grantOf(answer.GetGrant()), err
@@ -133,11 +134,35 @@ func newAuthority(_ context.Context, n localNode, args []string) error {
 	if err != nil {
 		return err
 	}
-	file, err := os.OpenFile(args[0], os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	return writeSecret(args[0], authority.Secret())
+}
+
+func rescueAdmin(ctx context.Context, n localNode, args []string) error {
+	authority, err := n.Authority()
 	if err != nil {
 		return badInput(err)
 	}
-	_, err = file.Write(authority.Secret())
+	c, err := client.New(client.Config{Coordinators: n.cluster.APIAddresses(), CA: n.Roots(), Token: authority.RescueToken()})
+	if err != nil {
+		return err
+	}
+	defer c.Close()
+	ctx, cancel := context.WithTimeout(ctx, defaultTimeout)
+	defer cancel()
+	answer, err := c.Admin().CreateToken(ctx, &apiv1.CreateTokenRequest{Admin: true})
+	if err != nil {
+		return err
+	}
+	return writeSecret(args[0], []byte(answer.Token+"\n"))
+}
+
+// writeSecret never replaces a file, which might be the only copy of another secret.
+func writeSecret(path string, secret []byte) error {
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	if err != nil {
+		return badInput(err)
+	}
+	_, err = file.Write(secret)
 	return errors.Join(err, file.Close())
 }
 

@@ -194,7 +194,11 @@ func (c *Coordinator) Authenticate(token string) (registry.Caller, error) {
 	if token == "" {
 		return registry.Caller{}, connect.NewError(connect.CodeUnauthenticated, errNoToken)
 	}
-	by, known := c.Setup().Caller(trust.HashToken(token))
+	hash := trust.HashToken(token)
+	by, known := c.Setup().Caller(hash)
+	if !known && c.node.Trust.IsRescueToken(hash) {
+		return registry.Caller{Admin: true}, nil
+	}
 	if !known {
 		return by, connect.NewError(connect.CodeUnauthenticated, errBadToken)
 	}

@@ -83,6 +83,7 @@ type keyring struct {
 	roots     []*x509.Certificate
 	pool      *x509.CertPool
 	authority *Authority // nil on an agent
+	rescue    TokenHash
 	tickets   ticketKeys
 }
 
@@ -107,6 +108,7 @@ func (c Credentials) parse() (k *keyring, err error) {
 	if !k.trusts(k.authority.cert) {
 		return nil, fmt.Errorf("%s is not one of the authorities in %s", AuthorityFile, RootsFile)
 	}
+	k.rescue = HashToken(k.authority.RescueToken())
 	return k, nil
 }
 

@@ -3,12 +3,26 @@ package trust
 import (
 	"crypto/rand"
 	"crypto/sha256"
+	"encoding/base32"
 	"encoding/hex"
 	"errors"
 )
 
 // NewToken draws a secret for a tenant or an administrator. Its prefix lets scanners spot one that has leaked.
 func NewToken() string { return "sf_" + rand.Text() + rand.Text()[:14] }
+
+// RescueToken is an administrator's token that follows from the authority's key, so that whoever holds a coordinator's
+// files can never be locked out. Only a rotation revokes it, so it is used to make an ordinary one, and is never shown.
+func (a *Authority) RescueToken() string {
+	key, _ := a.key.Bytes() // it fails only for an unknown curve
+	return "sf_" + base32.StdEncoding.EncodeToString(digest("shufflefair rescue", key))[:40]
+}
+
+// IsRescueToken reports whether hash is that of this coordinator's RescueToken.
+func (n *Node) IsRescueToken(hash TokenHash) bool {
+	k := n.current()
+	return k.authority != nil && hash == k.rescue
+}
 
 // A TokenHash is all that the cluster keeps of a token. A token has 200 random bits, so a plain hash cannot be searched.
 type TokenHash [sha256.Size]byte

@@ -30,6 +30,7 @@ var shellBlock = regexp.MustCompile("(?ms)^```sh\n(.*?)^```$")
 
 // TestOperationsGuide follows docs/operations.md to the letter, on machines that testdata/machines.sh makes believe.
 func TestOperationsGuide(t *testing.T) {
+	t.Parallel()
 	for _, tool := range []string{"bash", "curl", "awk", "timeout"} {
 		if _, err := exec.LookPath(tool); err != nil {
 			t.Skipf("the guide needs %s", tool)

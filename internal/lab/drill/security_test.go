@@ -59,6 +59,7 @@ func want(got, wanted error) error {
 
 // besiege runs attacks beside an honest flow, which must come to no harm. No secret may reach a log.
 func besiege(t *testing.T, attacks func(s site)) {
+	t.Parallel()
 	s := newSite(t)
 	honest := s.pour(t, "ann", 0, 1)
 	attacks(s)
@@ -113,6 +114,7 @@ func TestTokens(t *testing.T) {
 		s.admin(t, "token revoke "+trust.HashToken(revoked).ID())
 		for name, c := range map[string]struct{ token, logged string }{
 			"none": {"", "no token"}, "guessed": {trust.NewToken(), "unknown or has been revoked"}, "revoked": {revoked, "unknown or has been revoked"},
+			"another cluster's rescue": {trusttest.New(t).RescueToken(), "unknown or has been revoked"},
 		} {
 			s.repel(t, name, c.logged, func(t *testing.T) error {
 				_, err := s.Admin.As(c.token).Register(t.Context(), client.Registration{})

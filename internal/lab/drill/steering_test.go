@@ -61,6 +61,7 @@ func TestSteeringReachesRunningCoflows(t *testing.T) {
 }
 
 func TestInvalidChangesAreRefusedWhole(t *testing.T) {
+	t.Parallel()
 	s := newSite(t)
 	state := func() string { return s.admin(t, "settings") + s.admin(t, "tenant list") + s.admin(t, "token list") }
 	before := state()
@@ -90,6 +91,7 @@ func TestInvalidChangesAreRefusedWhole(t *testing.T) {
 }
 
 func TestLimitsApplyAtOnce(t *testing.T) {
+	t.Parallel()
 	s := newSite(t)
 	s.register(t, "ann")
 	s.admin(t, "tenant set ann --max-active 1")
@@ -105,6 +107,7 @@ func TestLimitsApplyAtOnce(t *testing.T) {
 }
 
 func TestDrainWaitsForOpenFlowsAndRefusesNewOnes(t *testing.T) {
+	t.Parallel()
 	s := newSite(t)
 	open, later := s.pour(t, "ann", 0, 2), s.register(t, "bob")
 	if o := run(t, s.as(s.Layout.AdminToken(), "host drain h2 --wait --timeout 3s")); o.code != 1 {
@@ -129,6 +132,7 @@ func TestDrainWaitsForOpenFlowsAndRefusesNewOnes(t *testing.T) {
 }
 
 func TestJoinTokensAdmitOnlyWhomTheyShould(t *testing.T) {
+	t.Parallel()
 	s, dir := newSite(t), t.TempDir()
 	invite := func(flags string) string {
 		file := filepath.Join(t.TempDir(), "token")

@@ -59,6 +59,7 @@ func TestRollingRestartUnderLoad(t *testing.T) {
 
 // Between any two steps, a flow that began before the rotation still moves, and a new coflow can be carried.
 func TestAuthorityRotatesUnderLoad(t *testing.T) {
+	t.Parallel()
 	s := newSite(t)
 	long, next := s.pour(t, "ann", 0, 1), filepath.Join(t.TempDir(), "next.pem")
 	certs := func(dir, line string) { succeed(t, "certs "+line+" --config "+filepath.Join(dir, config.FileName)) }
