@@ -25,14 +25,14 @@ const (
 // A sink is a flow's receiving end.
 type sink struct {
 	address
-	in *host.Inbound
+	ticket coflow.Ticket
+	in     *host.Inbound
 
 	delivered coflow.Bytes // to the client's connection
 	held      coflow.Bytes // by the client
 	room      coflow.Bytes // how far ahead of the application the flow may run
 	limit     coflow.Bytes
-
-	finished, confirmed bool
+	finished  bool // the client has been told where the flow ends
 }
 
 func (a *Agent) openSink(at address, ticket coflow.Ticket, m *wire.Local) error {
@@ -46,7 +46,7 @@ func (a *Agent) openSink(at address, ticket coflow.Ticket, m *wire.Local) error 
 			return err
 		}
 	}
-	k := &sink{address: at, delivered: m.Offset}
+	k := &sink{address: at, ticket: ticket, delivered: m.Offset}
 	k.advance(m)
 	in, err := a.core.Attach(a.now, ticket, at.key, k.held, k.allowed())
 	if err != nil {
@@ -82,24 +82,18 @@ func (k *sink) update() {
 }
 
 func (k *sink) handle(m *wire.Local, _ *rope.Rope) error {
-	switch {
+	switch a := k.session.agent; {
 	case m.Op == wire.OpTaken && m.Bytes <= m.Offset && k.held <= m.Offset && m.Offset <= k.delivered:
 		k.advance(m)
 		k.update()
-	case m.Op == wire.OpConfirm:
-		k.confirmed = true
-		k.confirm()
+	case m.Op == wire.OpConfirm && k.finished:
+		a.core.Confirm(a.now, k.in)
+	case m.Op == wire.OpConfirm: // the client had the flow's end from an earlier agent
+		a.core.Reconfirm(a.now, k.ticket, k.key)
 	default:
 		return misplaced(m)
 	}
 	return nil
-}
-
-// confirm waits for both words. The client's comes first if it had the flow's end from an earlier agent.
-func (k *sink) confirm() {
-	if a := k.session.agent; k.finished && k.confirmed && k.session.ends[k.number] == localEnd(k) {
-		a.core.Confirm(a.now, k.in)
-	}
 }
 
 func (k *sink) deliver(payload *rope.Rope) {
@@ -133,15 +127,11 @@ func (s *session) setCongested(congested bool) {
 func (k *sink) finish(size coflow.Bytes) {
 	k.finished = true
 	k.tell(wire.Local{Op: wire.OpEnd, Offset: size}, nil)
-	if k.confirmed {
-		k.session.agent.later(k.confirm)
-	}
 }
 
 func (k *sink) abort(reason string) {
-	if a := k.session.agent; !k.confirmed {
-		a.core.AbortReceive(a.now, k.in, reason)
-	}
+	a := k.session.agent
+	a.core.AbortReceive(a.now, k.in, reason)
 }
 
 func (k *sink) ended(err error) {

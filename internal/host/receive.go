@@ -112,8 +112,9 @@ func (h *Host) Confirm(now coflow.Time, in *Inbound) {
 func (h *Host) Reconfirm(now coflow.Time, t coflow.Ticket, key coflow.FlowKey) {
 	u := h.ticketedUse(now, t)
 	if in := h.inbound.byKey[key]; in != nil {
-		in.finished, in.offset = true, 0 // its size is not known any more
+		in.finished, in.offset, in.reviewed = true, 0, 0 // its size is not known any more
 		h.Confirm(now, in)
+		u.ports[coflow.Ingress].past.add(key, outcome{peer: in.Peer, anyPeer: !in.opened})
 	} else if _, known := u.ports[coflow.Ingress].past.find(key); !known && !u.state.Ended() {
 		u.ports[coflow.Ingress].past.add(key, outcome{anyPeer: true})
 		h.acknowledge(now, u, key.Flow, h.config.Host)
