@@ -47,7 +47,8 @@ administrator's token: the first design had no way back from a lost one but a ne
   leaves six months for a clock that is ahead. Tickets last 14 days: 40 TB through a tenth of one port takes 36 hours.
 - **Renewal is signed inside the request**, and does not use mutual TLS, because an API port that asks for client
   certificates makes browsers prompt for one. Agents ask at random times, five minutes apart on average, and get the list of
-  authorities with each answer. That is all that a rotation needs from them.
+  authorities with each answer. That is all that a rotation needs from them. At first any member answered, to spare
+  the leader; a test then renewed a host that had just been removed, at a follower that had not yet heard.
 - **A rotation is watched from outside.** In a TLS handshake a server shows its certificate and names the authorities that
   it trusts, before the client has shown anything. So `doctor` learns which step each node has reached with no new message,
   and from what the node really does and not from what it reports.

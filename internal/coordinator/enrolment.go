@@ -125,11 +125,11 @@ func admit(s *registry.Setup, token trust.TokenHash, self config.Host, key []byt
 	return h, nil
 }
 
-func (s enrolmentService) Renew(_ context.Context, request *apiv1.RenewRequest) (*apiv1.RenewResponse, error) {
-	setup := s.Setup()
-	if setup.Revision == 0 {
-		return nil, unavailable(errors.New("this member has not yet learnt the cluster's hosts"))
+func (s enrolmentService) Renew(ctx context.Context, request *apiv1.RenewRequest) (*apiv1.RenewResponse, error) {
+	if err := s.replica.Confirm(ctx); err != nil { // a member that is behind would renew a host that has been removed
+		return nil, err
 	}
+	setup := s.Setup()
 	renewal := trust.Renewal{Certificate: request.Certificate, Key: request.Key, Signature: request.Signature, Now: request.Now}
 	grant, err := s.node.Trust.AnswerRenewal(renewal, func(id trust.Identity) bool {
 		h, known := setup.Host(id.Host)

@@ -103,7 +103,7 @@ func newFront(c *Coordinator) *front {
 	}
 	f.mux.Handle(path, f.atLeader(f.adminsOnly(enrolment), noLeader))
 	f.mux.Handle(apiv1.EnrolmentServiceJoinProcedure, f.route(unchecked, noLeader))
-	f.mux.HandleFunc(apiv1.EnrolmentServiceRenewProcedure, func(w http.ResponseWriter, r *http.Request) { unchecked(w, r, nil) })
+	f.mux.Handle(apiv1.EnrolmentServiceRenewProcedure, f.route(unchecked, noLeader))
 	return f
 }
 

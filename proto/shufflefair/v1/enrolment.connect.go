@@ -52,7 +52,7 @@ type EnrolmentServiceClient interface {
 	ListTokens(context.Context, *ListTokensRequest) (*ListTokensResponse, error)
 	// Join adds the calling host to the cluster. It takes a join token, which is good for nothing else.
 	Join(context.Context, *JoinRequest) (*JoinResponse, error)
-	// Renew takes no token: an agent proves itself with its present key. Any member answers it, leader or not.
+	// Renew takes no token: an agent proves itself with its present key.
 	Renew(context.Context, *RenewRequest) (*RenewResponse, error)
 }
 
@@ -147,7 +147,7 @@ type EnrolmentServiceHandler interface {
 	ListTokens(context.Context, *ListTokensRequest) (*ListTokensResponse, error)
 	// Join adds the calling host to the cluster. It takes a join token, which is good for nothing else.
 	Join(context.Context, *JoinRequest) (*JoinResponse, error)
-	// Renew takes no token: an agent proves itself with its present key. Any member answers it, leader or not.
+	// Renew takes no token: an agent proves itself with its present key.
 	Renew(context.Context, *RenewRequest) (*RenewResponse, error)
 }
 
