@@ -78,6 +78,7 @@ func (r Registration) request() *apiv1.RegisterRequest {
 }
 
 // Register returns an active coflow and its ticket. It waits through refusals and queueing for as long as ctx allows.
+// If ctx ends while the coflow is queued, it is returned with the error, and keeps its place until it is cancelled.
 // If the name belongs to a coflow that has ended, it returns that one, with no ticket, and an *EndedError.
 func (c *Client) Register(ctx context.Context, r Registration) (Coflow, error) {
 	request := r.request()
@@ -93,8 +94,10 @@ func (c *Client) Register(ctx context.Context, r Registration) (Coflow, error) {
 				return cf, fmt.Errorf("%w, after: %w", ctx.Err(), refusal)
 			}
 		}
-		for id := cf.ID; err == nil && cf.State == Queued; {
-			cf, err = result(c.coflows.Wait(ctx, &apiv1.WaitRequest{Id: uint64(id), UntilAdmitted: true}))
+		for queued := cf; cf.State == Queued; {
+			if cf, err = result(c.coflows.Wait(ctx, &apiv1.WaitRequest{Id: uint64(cf.ID), UntilAdmitted: true})); err != nil {
+				return queued, err
+			}
 		}
 		if err == nil && cf.State.Ended() {
 			err = &EndedError{cf}

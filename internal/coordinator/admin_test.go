@@ -89,11 +89,14 @@ func TestAnInvalidChangeIsRefusedWhole(t *testing.T) {
 	}
 }
 
-func TestHostsAreDrainedAndRemoved(t *testing.T) {
+func TestHostsMoveDrainAndLeave(t *testing.T) {
 	t.Parallel()
 	c, ctx := coordinatortest.New(t, 1), patient(t)
-	startAgents(t, c)
 	admin, job := connect(t, c, "admin").Admin(), connect(t, c, "ads")
+	must(admin.PutHost(ctx, &apiv1.PutHostRequest{Name: "h2", Address: new("127.0.0.1:7")}))(t)
+	startAgents(t, c)
+	eventually(t, "the agent to correct it", func() bool { return c.Members[0].Setup().Hosts[2].Address == c.Cluster.Hosts[2].Address })
+
 	must(admin.PutHost(ctx, &apiv1.PutHostRequest{Name: "h1", Draining: new(true)}))(t)
 	onDraining := client.Registration{Name: "a", Hosts: []string{"h0", "h1"}}
 	if _, err := job.TryRegister(ctx, onDraining); !errors.As(err, new(*client.Refusal)) || !strings.Contains(err.Error(), "h1 is draining") {

@@ -193,9 +193,6 @@ func TestBadInputGetsASpecificErrorAndChangesNothing(t *testing.T) {
 	refused(client.ErrNotFound, "no coflow 99")(job.Wait(ctx, 99))
 	refused(client.ErrNotFound, `"missing"`)(job.Find(ctx, "", "missing"))
 
-	for i := range before {
-		before[i].Ticket = ""
-	}
 	if after := must(admin.List(ctx, client.Filter{}))(t); !slices.Equal(before, after) {
 		t.Errorf("the registry went from %+v to %+v", before, after)
 	}

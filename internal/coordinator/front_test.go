@@ -139,12 +139,11 @@ func TestAMountedHandlerRunsAtTheLeaderForCallersWithAToken(t *testing.T) {
 func TestSilentConnectionsLockNobodyOut(t *testing.T) {
 	t.Parallel()
 	c, ctx := coordinatortest.New(t, 1), patient(t)
-	var dials int
 	job := must(client.New(client.Config{Coordinators: c.APIAddresses(), Token: c.TenantTokens["ads"], CA: c.Authority.PEM()}))(t)
 	defer job.Close()
 	must(job.Register(ctx, client.Registration{}))(t)
 	var oldest net.Conn
-	for ; dials < 1100; dials++ {
+	for range 1100 {
 		conn := must(net.Dial("tcp", c.Coordinators[0].API))(t)
 		defer conn.Close()
 		if oldest == nil {

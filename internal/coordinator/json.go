@@ -1,7 +1,7 @@
 package coordinator
 
 import (
-	"fmt"
+	"errors"
 
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
@@ -19,7 +19,7 @@ func (strictJSON) Marshal(message any) ([]byte, error) {
 
 func (strictJSON) Unmarshal(text []byte, message any) error {
 	if len(text) == 0 {
-		return fmt.Errorf("the request is empty: send a JSON object, such as {}")
+		return errors.New("the request is empty: send a JSON object, such as {}")
 	}
 	return protojson.Unmarshal(text, message.(proto.Message))
 }

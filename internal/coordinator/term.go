@@ -13,8 +13,6 @@ import (
 )
 
 const (
-	// hostTimeout outlasts a restart or an upgrade of an agent, though not of its machine.
-	hostTimeout = 30 * time.Second
 	// choresPeriod paces the work that nobody waits for.
 	choresPeriod = 250 * time.Millisecond
 	retryPause   = 50 * time.Millisecond
@@ -65,7 +63,7 @@ func (c *Coordinator) lead(ctx context.Context, number uint64) {
 	}
 	epoch := c.Setup().Epoch
 	t.effort.since = clock.Now()
-	t.planner = plan.New(clock.Now(), plan.Config{Epoch: epoch, Term: number, HostTimeout: hostTimeout, StateOf: c.machine.stateOf})
+	t.planner = plan.New(clock.Now(), plan.Config{Epoch: epoch, Term: number, StateOf: c.machine.stateOf})
 	c.machine.observe(t)
 	c.install(t)
 	c.uplink.Lead(epoch, number)

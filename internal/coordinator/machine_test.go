@@ -1,0 +1,52 @@
+package coordinator
+
+import (
+	"bytes"
+	"io"
+	"strings"
+	"testing"
+
+	"github.com/shufflefair/shufflefair/internal/registry"
+)
+
+func seededMachine(halt func(error)) *machine {
+	m := newMachine(func() {}, halt)
+	m.Apply(1, registry.Encode(0, registry.Configure{Tenants: []registry.Tenant{{Name: "ads", Weight: 1}}}))
+	return m
+}
+
+func register(m *machine, index uint64, name string) outcome {
+	return m.Apply(index, registry.Encode(0, registry.Register{Name: name})).(outcome)
+}
+
+func TestASnapshotBringsAMemberUpToDate(t *testing.T) {
+	m := seededMachine(nil)
+	register(m, 2, "saved")
+	var backup bytes.Buffer
+	if err := m.Snapshot()(&backup); err != nil {
+		t.Fatal(err)
+	}
+
+	reconfigured := false
+	restored := newMachine(func() { reconfigured = true }, nil)
+	if err := restored.Restore(&backup); err != nil || !reconfigured || len(restored.setup.Load().Tenants) != 1 {
+		t.Fatalf("restoring gave %v, and announced the setup: %v", err, reconfigured)
+	}
+	if saved, next := register(restored, 3, "saved"), register(restored, 4, "next"); saved.coflow.ID != 1 || next.coflow.ID != 2 {
+		t.Errorf("got %+v and %+v", saved, next)
+	}
+}
+
+func TestAnEntryFromANewerVersionHaltsTheMemberBeforeItCanDiverge(t *testing.T) {
+	var halted error
+	m := seededMachine(func(err error) { halted = err })
+	newer := registry.Encode(0, registry.Register{Name: "first"})
+	newer[0]++
+	m.Apply(2, newer)
+	if halted == nil || !strings.Contains(halted.Error(), "upgrade") {
+		t.Errorf("it halted with %v", halted)
+	}
+	if register(m, 3, "second").err == nil || m.Snapshot()(io.Discard) == nil {
+		t.Error("it went on without the entry")
+	}
+}
