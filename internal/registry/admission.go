@@ -13,6 +13,10 @@ import (
 	"github.com/shufflefair/shufflefair/internal/plan"
 )
 
+// crowd is how many active coflows of one tenant may state the same host, unless an operator has given the tenant a
+// limit. A limit that suits work spread over the cluster would let a flood put thousands on a few ports.
+const crowd = 256
+
 // Limits govern admission and how long things are kept. A zero field takes its default; see Setup.Enforced.
 type Limits struct {
 	Active       int // coflows in the cluster
@@ -26,13 +30,13 @@ type Limits struct {
 }
 
 // Enforced returns the limits with the defaults filled in. These grow with the cluster, whose peak load has been
-// measured at about 1.5 active coflows a host, a quarter of them the busiest tenant's.
+// measured at about 1.5 active coflows a host, and they let one tenant bring twice that alone.
 // They are part of the log's meaning: members that disagreed on them would diverge.
 func (s *Setup) Enforced() Limits {
 	l, hosts := s.Limits, len(s.Hosts)
 	return Limits{
-		Active:       cmp.Or(l.Active, 1024+8*hosts),
-		TenantActive: cmp.Or(l.TenantActive, 128+hosts),
+		Active:       cmp.Or(l.Active, 2048+8*hosts),
+		TenantActive: cmp.Or(l.TenantActive, 512+4*hosts),
 		TenantQueued: cmp.Or(l.TenantQueued, 4096+hosts),
 		Retained:     cmp.Or(l.Retained, 10_000),
 		QueueFor:     cmp.Or(l.QueueFor, 10*time.Minute),
@@ -122,8 +126,7 @@ func (reg Register) apply(r *Registry, now coflow.Time) (Coflow, error) {
 		c.Inherited = earlier.Inherited + earlier.busiestPort()
 	}
 	r.coflows[c.ID], r.live[c.ID], a.named[c.Name] = c, c, c
-	// Whenever room appears the queues take it, so a tenant with room has no queue to jump.
-	if tenant, _ := r.setup.Tenant(reg.Tenant); r.hasRoom(tenant) {
+	if tenant, _ := r.setup.Tenant(reg.Tenant); len(a.queued) == 0 && r.hasRoom(tenant, c) {
 		r.admit(now, a, c)
 	} else {
 		c.State, a.queued = coflow.Queued, append(a.queued, c)
@@ -134,13 +137,26 @@ func (reg Register) apply(r *Registry, now coflow.Time) (Coflow, error) {
 
 // hasRoom keeps the last quarter of the cluster's limit for tenants that hold less than their weighted part of it,
 // so that a flood leaves room for the others.
-func (r *Registry) hasRoom(t Tenant) bool {
+func (r *Registry) hasRoom(t Tenant, c *record) bool {
 	own, _ := r.setup.LimitsOf(t)
-	active, all := r.accounts[t.ID].active, r.setup.Enforced().Active
-	if float64(active)*r.setup.weight >= float64(all)*t.Weight {
+	a, all := r.accounts[t.ID], r.setup.Enforced().Active
+	if float64(a.active)*r.setup.weight >= float64(all)*t.Weight {
 		all -= all / 4
 	}
-	return active < own && r.counts.Active < all
+	crowded := func(h coflow.Host) bool { return a.stating[h] >= crowd }
+	return a.active < own && r.counts.Active < all &&
+		(a.active < crowd || t.MaxActive != 0 || r.setup.Limits.TenantActive != 0 || !slices.ContainsFunc(c.live.hosts, crowded))
+}
+
+// countActive adds a coflow to the active ones, or with -1 takes it away.
+func (r *Registry) countActive(a *account, c *record, change int) {
+	a.active += change
+	r.counts.Active += change
+	for _, h := range c.live.hosts {
+		if a.stating[h] += change; a.stating[h] == 0 {
+			delete(a.stating, h)
+		}
+	}
 }
 
 // promote admits queued coflows while there is room, first for the tenant with the fewest active for its weight.
@@ -150,7 +166,7 @@ func (r *Registry) promote(now coflow.Time) {
 		var least float64
 		for _, t := range r.setup.Tenants {
 			a := r.accounts[t.ID]
-			if len(a.queued) == 0 || !r.hasRoom(t) {
+			if len(a.queued) == 0 || !r.hasRoom(t, a.queued[0]) {
 				continue
 			}
 			if held := float64(a.active) / t.Weight; next == nil || held < least || held == least && a.queued[0].ID < next.queued[0].ID {
@@ -174,8 +190,7 @@ func (r *Registry) dequeue(a *account, c *record) {
 
 func (r *Registry) admit(now coflow.Time, a *account, c *record) {
 	c.State, c.AdmittedAt = coflow.Active, now
-	a.active++
-	r.counts.Active++
+	r.countActive(a, c, +1)
 	r.announce(c)
 }
 

@@ -155,8 +155,7 @@ func (endings End) apply(r *Registry, now coflow.Time) (Coflow, error) {
 func (r *Registry) end(now coflow.Time, c *record, e plan.Ending) {
 	a := r.accounts[c.Tenant]
 	if c.State == coflow.Active {
-		a.active--
-		r.counts.Active--
+		r.countActive(a, c, -1)
 	} else {
 		r.dequeue(a, c)
 	}

@@ -55,10 +55,11 @@ type Registry struct {
 
 // An account is one tenant's coflows.
 type account struct {
-	named  map[string]*record // all of them
-	active int
-	queued []*record // oldest first
-	ended  []*record // in the order in which they ended
+	named   map[string]*record // all of them
+	active  int
+	stating map[coflow.Host]int // how many of the active ones state each host
+	queued  []*record           // oldest first
+	ended   []*record           // in the order in which they ended
 }
 
 func (a *account) keepEnded(c *record) {

@@ -27,17 +27,29 @@ func flood(t *testing.T, r *Registry, tenant coflow.Tenant, n int) (refused int)
 	return refused
 }
 
-func TestTheDefaultsAdmitTwiceThePeakOfTenThousandHosts(t *testing.T) {
-	weights, harmonic := make([]float64, 40), 0.0
-	for i := range weights {
-		weights[i], harmonic = float64(1+i%8), harmonic+1/float64(i+1)
+func TestTheDefaultsAdmitTwiceThePeakOfTenThousandHostsFromOneTenant(t *testing.T) {
+	r := newCluster(t, Limits{}, 10_000, 1, 8, 8)
+	for i := range coflow.Host(30_000) {
+		apply(t, r, 0, Register{Name: fmt.Sprint(i), Hosts: []coflow.Host{i % 10_000, i * 7 % 10_000, i * 13 % 1000}})
 	}
-	r := newCluster(t, Limits{}, 10_000, weights...)
-	for i := range weights {
-		flood(t, r, coflow.Tenant(i), int(30_000/harmonic/float64(i+1)))
-	}
-	if n := r.Counts(); n.Queued > 0 || n.Active < 29_900 {
+	if n := r.Counts(); n.Queued > 0 {
 		t.Errorf("got %+v", n)
+	}
+}
+
+func TestAFloodOnOneHostQueuesUnlessTheTenantHasALimitOfItsOwn(t *testing.T) {
+	r := newCluster(t, Limits{}, 10_000, 1, 1)
+	for i := range coflow.Host(1000) {
+		apply(t, r, 0, Register{Name: fmt.Sprint(i), Hosts: []coflow.Host{5, 10 + i}})
+	}
+	apply(t, r, 0, Cancel{Coflow: 1})
+	other := apply(t, r, 0, Register{Tenant: 1, Name: "other", Hosts: []coflow.Host{5}})
+	if n := r.CountsOf(0); n.Active != crowd || r.StateOf(crowd+1) != coflow.Active || other.State != coflow.Active {
+		t.Fatalf("the flooder has %+v, and the other tenant's coflow is %v", n, other.State)
+	}
+	apply(t, r, 0, Configure{Revision: 1, Tenants: []Tenant{{Name: "t0", Weight: 1, MaxActive: 900}}})
+	if n := r.CountsOf(0); n.Active != 900 {
+		t.Errorf("with a limit of 900, it has %+v", n)
 	}
 }
 

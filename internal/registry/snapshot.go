@@ -72,8 +72,7 @@ func (r *Registry) insert(c *record) bool {
 		r.counts.Queued++
 	case coflow.Active:
 		r.live[c.ID] = c
-		a.active++
-		r.counts.Active++
+		r.countActive(a, c, +1)
 	case coflow.Complete, coflow.Cancelled, coflow.Failed:
 		a.keepEnded(c)
 		r.counts.Ended++
