@@ -80,7 +80,7 @@ func (p *process) start(ctx context.Context) error {
 	cmd.Env, cmd.Stderr = p.env, log
 	// In a group of its own it is spared the terminal's Ctrl-C, which is the parent's to act on.
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
-	dieWithParent(cmd.SysProcAttr)
+	DieWithParent(cmd.SysProcAttr)
 	l := &life{ended: make(chan struct{})}
 	if l.control, err = cmd.StdinPipe(); err != nil {
 		return err

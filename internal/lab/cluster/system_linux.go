@@ -9,8 +9,8 @@ import (
 // wideLoopback says that every address in 127/8 is this machine's.
 const wideLoopback = true
 
-// dieWithParent covers a child that is paused, and so cannot notice that its input has ended.
-func dieWithParent(attr *syscall.SysProcAttr) { attr.Pdeathsig = syscall.SIGKILL }
+// DieWithParent covers a child that is paused, and so cannot notice that its input has ended.
+func DieWithParent(attr *syscall.SysProcAttr) { attr.Pdeathsig = syscall.SIGKILL }
 
 func awaitStop(pid int) {
 	for unix.Waitid(unix.P_PID, pid, nil, unix.WSTOPPED|unix.WEXITED|unix.WNOWAIT, nil) == unix.EINTR {

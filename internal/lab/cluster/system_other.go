@@ -9,7 +9,7 @@ import (
 
 const wideLoopback = false
 
-// dieWithParent has only the end of the child's input to count on.
-func dieWithParent(*syscall.SysProcAttr) {}
+// DieWithParent has only the end of the child's input to count on.
+func DieWithParent(*syscall.SysProcAttr) {}
 
 func awaitStop(int) { time.Sleep(10 * time.Millisecond) }

@@ -178,7 +178,8 @@ func (s *Standalone) command(host int, argv ...string) *exec.Cmd {
 		"SPARK_LOCAL_DIRS="+s.dir(host), "SHUFFLEFAIR_TUNNEL_API="+s.api(h), "PYSPARK_PYTHON=python3",
 		// A pip installation does not say which Scala it has, and Spark then looks for a source tree.
 		"SPARK_SCALA_VERSION=2.13")
-	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
+	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
+	cluster.DieWithParent(cmd.SysProcAttr)
 	cmd.Cancel = func() error { return syscall.Kill(-cmd.Process.Pid, syscall.SIGKILL) }
 	return cmd
 }

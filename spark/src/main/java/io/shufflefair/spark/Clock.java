@@ -1,9 +1,12 @@
 package io.shufflefair.spark;
 
 import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.ThreadPoolExecutor.DiscardPolicy;
 import java.util.concurrent.TimeUnit;
 
 /** Runs work that may block, now or later, off Spark's own threads. */
@@ -15,9 +18,13 @@ final class Clock implements java.util.concurrent.Executor {
         return thread;
       };
 
-  private final ScheduledExecutorService timer = Executors.newScheduledThreadPool(1, DAEMONS);
+  // Work that comes after stop is dropped: Spark ends a JVM in which any thread throws.
+  private final ScheduledExecutorService timer =
+      new ScheduledThreadPoolExecutor(1, DAEMONS, new DiscardPolicy());
   // As large as the number of tunnels or coflows that are being set up at one moment.
-  private final ExecutorService workers = Executors.newCachedThreadPool(DAEMONS);
+  private final ExecutorService workers =
+      new ThreadPoolExecutor(
+          0, Integer.MAX_VALUE, 1, TimeUnit.MINUTES, new SynchronousQueue<>(), DAEMONS, new DiscardPolicy());
 
   /** Monotonic milliseconds. */
   static long ms() {

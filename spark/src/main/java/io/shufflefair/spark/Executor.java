@@ -85,7 +85,7 @@ final class Executor implements ExecutorPlugin {
   synchronized void complain(String problem) {
     if (complaints.put(problem, true) == null) {
       LOG.warn("shufflefair: {}", problem);
-      tell(Driver.COMPLAIN, "shufflefair: on " + context.hostname() + ": " + problem);
+      tell(Driver.COMPLAIN, "shufflefair: on executor " + context.executorID() + ": " + problem);
     }
   }
 
