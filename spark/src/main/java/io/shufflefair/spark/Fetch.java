@@ -8,6 +8,7 @@ import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.Set;
 import org.apache.spark.ExecutorDeadException;
+import org.apache.spark.SparkException;
 import org.apache.spark.network.buffer.ManagedBuffer;
 import org.apache.spark.network.shuffle.BlockFetchingListener;
 
@@ -120,6 +121,20 @@ final class Fetch {
     }
   }
 
+  /** Spark's own client has made its retries, so a failure must not look like one worth more. */
+  private final class Direct implements BlockFetchingListener {
+    @Override
+    public void onBlockFetchSuccess(String id, ManagedBuffer data) {
+      spark.onBlockFetchSuccess(id, data);
+    }
+
+    @Override
+    public void onBlockFetchFailure(String id, Throwable cause) {
+      spark.onBlockFetchFailure(
+          id, cause instanceof IOException ? new SparkException(cause.toString()) : cause);
+    }
+  }
+
   // Between tries no other thread changes the fetch, so what follows needs no lock.
 
   private void recover(Trouble trouble) {
@@ -142,7 +157,7 @@ final class Fetch {
     } else if (settings.whenUnavailable == WhenUnavailable.DIRECT) {
       route.complain("fetching unscheduled, because " + trouble.getMessage());
       metrics.fallbacks(reason).inc();
-      route.direct(missing(), spark);
+      route.direct(missing(), new Direct());
     } else if (waitedMs < settings.maxWaitMs) {
       retry(trouble);
     } else if (reason == Reason.PEER_UNREACHABLE) {

@@ -3,6 +3,7 @@ package io.shufflefair.spark;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.shufflefair.spark.Settings.WhenUnavailable;
 import io.shufflefair.spark.Trouble.Reason;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -25,6 +26,8 @@ final class Tunnel {
   private static final long LINGER_MS = 1_000;
   /** The shuffle service has a timeout of its own, which an executor cannot see. */
   private static final long LONGEST_PING_GAP_MS = 10_000;
+  /** Finding a far agent down takes seconds, so fetches that may go direct trust the finding. */
+  private static final long VERDICT_STANDS_MS = 30_000;
 
   private final Executor executor;
   private final TransportConf conf;
@@ -38,7 +41,8 @@ final class Tunnel {
   private long changedAt = Clock.ms(); // when it last became busy or idle
   private long pingedAt = Clock.ms();
   private boolean retired;
-  private CompletableFuture<Throwable> verdict;
+  private volatile CompletableFuture<Throwable> verdict;
+  private volatile long verdictStandsUntil = Long.MIN_VALUE;
 
   Tunnel(Executor executor, TransportConf conf, String appId) {
     this.executor = executor;
@@ -63,7 +67,7 @@ final class Tunnel {
 
   /** Keeps the tunnel open for one more call of fetch, unless it is too late for that. */
   synchronized boolean reserve() {
-    if (retired) {
+    if (retired()) {
       return false;
     }
     if (users++ == 0) {
@@ -79,7 +83,8 @@ final class Tunnel {
   }
 
   synchronized boolean retired() {
-    return retired;
+    boolean judging = verdict != null && !verdict.isDone();
+    return retired && !judging && Clock.ms() > verdictStandsUntil;
   }
 
   /** Fails blocks with {@link Trouble} if the tunnel is to blame, and else as Spark would. */
@@ -112,7 +117,7 @@ final class Tunnel {
         };
     connection.whenComplete(
         (client, cause) -> {
-          if (cause != null) {
+          if (cause != null || verdict != null) {
             broke(cause).thenAccept(blame -> Fetch.fail(ids, outcome, blame));
             return;
           }
@@ -148,6 +153,10 @@ final class Tunnel {
       return cause instanceof IOException ? cause : new IOException(cause);
     } catch (Trouble trouble) {
       executor.metrics.brokenTunnels.inc();
+      if (trouble.reason == Reason.PEER_UNREACHABLE
+          && executor.settings.whenUnavailable == WhenUnavailable.DIRECT) {
+        verdictStandsUntil = Clock.ms() + VERDICT_STANDS_MS;
+      }
       return trouble;
     } finally {
       entrance.close();
@@ -156,7 +165,7 @@ final class Tunnel {
 
   /** Closes the tunnel if it is idle, and keeps it alive if it is slow. */
   void tend() {
-    if (!connection.isDone() || connection.isCompletedExceptionally()) {
+    if (!connection.isDone() || connection.isCompletedExceptionally() || verdict != null) {
       return;
     }
     TransportClient client = connection.join();
