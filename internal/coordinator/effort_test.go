@@ -8,8 +8,8 @@ import (
 func TestReportGapFollowsTheLoad(t *testing.T) {
 	var e effort
 	for i, step := range []struct {
-		load  float64
-		gap time.Duration
+		load float64
+		gap  time.Duration
 	}{
 		{0.8, 0}, {1, 32}, {0.8, 32}, {0.95, 48}, {1, 72}, {1, 108}, {1, 162}, {1, 243}, {1, 243},
 		{0.7, 162}, {0.8, 162}, {0, 108}, {0, 72}, {0, 48}, {0, 32}, {0, 0}, {0, 0},

@@ -152,6 +152,12 @@ func (e *examination) coordinators(ctx context.Context) {
 		e.find(check, Failed, "%s leads, but %s", status.Leader, strings.Join(ailing, "; "))
 		return
 	}
+	for _, m := range status.Members {
+		if e.Config != nil && !slices.ContainsFunc(e.Config.Coordinators, func(c config.Coordinator) bool { return c.Name == m.Name }) {
+			e.find(check, Warning, "%s is a member, and this machine's configuration lacks it: add it under [[coordinators]]", m.Name)
+			return
+		}
+	}
 	e.find(check, OK, "%s leads %d members, in term %d", status.Leader, len(status.Members), status.Term)
 }
 

@@ -113,6 +113,12 @@ func TestDoctorFindsWhatIsWrong(t *testing.T) {
 	examine(0, "ok configuration", "ok credentials", "ok coordinators", "ok agents 3 of 3", "ok versions every node runs development",
 		"ok reachability 12 ports", "ok certificates", "ok shaping")
 
+	stale := *s.Config
+	stale.Coordinators = stale.Coordinators[:2]
+	check(t, stale.Write(s.Layout.File()))
+	examine(0, "warning configuration", "c2 is a member, and this machine's configuration lacks it")
+	check(t, s.Config.Write(s.Layout.File()))
+
 	s.admin(t, "settings --policy aalo")
 	s.admin(t, "host set h0 --capacity 5Tbps")
 	check(t, os.Chmod(filepath.Join(home, "node.pem"), 0o644))
