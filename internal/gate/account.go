@@ -2,29 +2,54 @@ package gate
 
 import (
 	"slices"
+	"time"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/knob"
 	"github.com/shufflefair/shufflefair/internal/policy"
 )
 
-// allowance is how much of the port a tenant's top queues may take beyond its weighted share.
-var allowance = knob.D("allowance", 250000)
+// The allowance makes splitting pointless. For each queue, a gate counts what a tenant has had in that queue and those
+// above it, beyond its weighted share of the port. The tenant's coflows in the queue rank no higher than one coflow that
+// had moved all of that excess. Its coflows in higher queues are judged by their own count, so a tenant's giant does not
+// cost it its small shuffles.
+
+var (
+	// allowance is the excess, in time of the port, that costs nothing.
+	allowance = knob.D("allowance", 125000)
+	// With an excess of maxExcess a tenant goes last, and the excess stops growing.
+	maxExcess = knob.D("maxexcess", 4000000)
+	// restShare is the least part of the port at which the excess of a tenant that has let up is forgiven.
+	restShare = knob.F("rest", 0.25)
+	// A tenant whose top queues have been backlogged at so many reviews in a row yields to other tenants' top queues.
+	standing  = int(knob.F("standing", 4))
+	freeTimes = knob.F("freetimes", 2)
+	busyShare = knob.F("busy", 0.5)
+	over = knob.F("over", 1)
+	kappa     = knob.F("kappa", 2)
+)
+
+// presence is how long a tenant that has left a port still counts when the port's shares are worked out.
+const presence = 30 * time.Second
 
 // An Account is a tenant at a gate.
 type Account struct {
 	tenant  coflow.Tenant
 	weight  float64
 	members int
+	seenAt  coflow.Time
 
 	backlogged int     // lanes
 	mark       float64 // the slice clock, when it was last settled
 	perLane    float64 // the bytes that a lane of it has been due of the whole port
 
-	spent    coflow.Bytes // of its allowance
-	earned   float64      // its weighted share of the port since the last review
-	pressing bool         // during a review: it has a backlog in the top queues
-	level    policy.Level // of its top queues
+	highest uint8 // during a review: the highest queue in which it has a backlog
+	pressed int   // reviews in a row with a backlog in the top queues
+	metered bool  // it has use or excess
+
+	ranksAs [policy.MaxQueues]uint8        // by queue, the highest queue in which its coflows are served
+	used    [policy.MaxQueues]coflow.Bytes // by queue, since the last review
+	excess  [policy.MaxQueues]coflow.Bytes
 }
 
 func (g *Gate) account(t coflow.Ticket) *Account {
@@ -33,7 +58,7 @@ func (g *Gate) account(t coflow.Ticket) *Account {
 			return a
 		}
 	}
-	a := &Account{tenant: t.Tenant, weight: t.Weight, mark: g.slice.perWeight, level: policy.Express}
+	a := &Account{tenant: t.Tenant, weight: t.Weight, mark: g.slice.perWeight, highest: policy.MaxQueues}
 	g.accounts = append(g.accounts, a)
 	return a
 }
@@ -41,9 +66,7 @@ func (g *Gate) account(t coflow.Ticket) *Account {
 func (g *Gate) settle(now coflow.Time, a *Account) {
 	g.slice.advance(now)
 	if a.backlogged > 0 {
-		share := (g.slice.perWeight - a.mark) * a.weight
-		a.earned += share
-		a.perLane += share / float64(a.backlogged)
+		a.perLane += (g.slice.perWeight - a.mark) * a.weight / float64(a.backlogged)
 	}
 	a.mark = g.slice.perWeight
 }
@@ -61,48 +84,72 @@ func (g *Gate) Weigh(now coflow.Time, tenant coflow.Tenant, weight float64) {
 	}
 }
 
-var sticky = knob.F("sticky", 1) > 0
-var restShare = knob.F("rest", 0.1)
-
-// Review refills the allowances, and reports whether the gate needs another review. A tenant earns its weighted share
-// of the port, so only the ratios of weights matter, and one that stays within its share never runs out.
+// Review brings the allowances up to date, and reports whether the gate needs another review.
+// Only the ratios of weights matter, and a tenant that stays within its share never has an excess.
 func (g *Gate) Review(now coflow.Time) bool {
-	rest := (g.terms.Capacity * coflow.Rate(restShare)).Over(ReviewPeriod)
 	for _, m := range g.members {
-		m.account.pressing = m.account.pressing || m.queue < policy.TopQueues && m.backlogged > 0
+		if m.account.seenAt = now; m.backlogged > 0 {
+			m.account.highest = min(m.account.highest, m.queue)
+		}
 	}
+	weights := 0.0
 	g.accounts = slices.DeleteFunc(g.accounts, func(a *Account) bool {
-		g.settle(now, a)
-		earned := coflow.Bytes(a.earned)
-		if a.backlogged == 0 {
-			earned += rest
+		if a.metered {
+			a.seenAt = now
 		}
-		if a.pressing && a.level != policy.Express && sticky { // it is not light again until it has let up
-			earned = min(earned, a.spent-g.terms.Capacity.Over(allowance)/2)
+		if now-a.seenAt >= presence {
+			return true
 		}
-		a.earned, a.pressing = 0, false
-		g.spend(a, -earned)
-		return a.members == 0 && a.spent == 0
+		weights += a.weight
+		return false
 	})
-	return len(g.accounts) > 0
-}
-
-// spend draws on a tenant's allowance. Past half of it, the tenant yields to others' small coflows, which therefore never
-// queue behind a flood; past all of it, to everyone.
-func (g *Gate) spend(a *Account, n coflow.Bytes) {
-	a.spent = max(a.spent+n, 0)
-	level := policy.Express
-	if whole := g.terms.Capacity.Over(allowance); a.spent >= whole {
-		level = policy.Spent
-	} else if a.spent >= whole/2 {
-		level = policy.Heavy
-	}
-	if level != a.level {
-		a.level = level
-		for _, m := range g.members {
-			if m.account == a && m.queue < policy.TopQueues {
-				g.rerank(m)
+	for _, a := range g.accounts {
+		if was := a.ranksAs; g.meter(a, a.weight/weights) != was {
+			for _, m := range g.members {
+				if m.account == a {
+					g.rerank(m)
+				}
 			}
 		}
 	}
+	return len(g.accounts) > 0
+}
+
+func (g *Gate) meter(a *Account, share float64) [policy.MaxQueues]uint8 {
+	rules, port := g.terms.Rules, g.terms.Capacity
+	highest := a.highest
+	a.highest = policy.MaxQueues
+	if a.pressed++; highest >= policy.TopQueues {
+		a.pressed = 0
+	}
+	if !a.metered && a.pressed == 0 && a.ranksAs[0] == 0 {
+		return a.ranksAs
+	}
+	a.metered = false
+	var used coflow.Bytes
+	for q := range rules.Lowest() {
+		// One coflow alone moves up to a threshold's worth in a queue and those above, and must not count as many.
+		free := max(port.Over(allowance), coflow.Bytes(freeTimes*rules.Threshold(q)))
+		most := max(port.Over(maxExcess), 4*free)
+		part := share
+		if q < highest {
+			part = max(share, restShare)
+		} else if share < 1 && a.excess[q] < most {
+			part = min(share, busyShare)
+		}
+		used, a.used[q] = used+a.used[q], 0
+		a.excess[q] = min(max(a.excess[q]+used-(port*coflow.Rate(part)).Over(ReviewPeriod), 0), most+coflow.Bytes(over*float64(most)))
+		a.metered = a.metered || a.excess[q] > 0
+		switch {
+		case a.excess[q] > most+port.Over(ReviewPeriod):
+			a.ranksAs[q] = rules.Lowest() + 1
+		case a.excess[q] > free:
+			a.ranksAs[q] = max(rules.Queue(kappa*float64(a.excess[q])), policy.TopQueues)
+		case a.pressed >= standing:
+			a.ranksAs[q] = policy.TopQueues
+		default:
+			a.ranksAs[q] = 0
+		}
+	}
+	return a.ranksAs
 }

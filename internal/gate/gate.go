@@ -221,6 +221,10 @@ func (g *Gate) charge(l *Lane, level policy.Level, n coflow.Bytes) {
 	l.balance -= float64(n)
 	m := l.member
 	m.bytes += n
+	if g.terms.Rules.Promises() {
+		m.account.used[m.queue] += n
+		m.account.metered = true
+	}
 	changed := m.bytes >= m.leaves && g.demote(m)
 	if level == policy.Planned && g.terms.Rules.Policy != coflow.Aalo {
 		m.planned -= n
@@ -228,9 +232,6 @@ func (g *Gate) charge(l *Lane, level policy.Level, n coflow.Bytes) {
 	}
 	if changed {
 		g.rerank(m)
-	}
-	if g.terms.Rules.Promises() && (level == policy.Express || level == policy.Heavy) {
-		g.spend(m.account, n)
 	}
 	g.refresh(l)
 }

@@ -37,7 +37,7 @@ func (m *Member) Queue() uint8 { return m.queue }
 
 // Throttled reports whether the coflow waits because its tenant has used its allowance.
 func (m *Member) Throttled() bool {
-	return m.account != nil && m.queue < policy.TopQueues && m.account.level == policy.Spent
+	return m.account != nil && m.account.ranksAs[m.queue] > m.queue
 }
 
 // Lanes are the coflow's flows at the gate.
@@ -146,7 +146,7 @@ func (g *Gate) refresh(l *Lane) {
 			g.owed += 2
 		}
 	}
-	s.Queue, s.Allowance, s.Planned = m.queue, m.account.level, m.planned > 0
+	s.Queue, s.RanksAs, s.Planned = m.queue, max(m.queue, m.account.ranksAs[m.queue]), m.planned > 0
 	if rank := g.terms.Rules.Rank(s); rank != l.rank || l.resting {
 		l.dequeue()
 		l.rank = rank

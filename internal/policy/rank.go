@@ -11,10 +11,8 @@ const (
 	Starving Level = iota // coflows that are close to a stall, for a few bytes
 	Express               // the top queues
 	Owed                  // flows that are behind their part of the slice; a gate lets them pass Express before long
-	Heavy                 // the top queues of a tenant that has used half its allowance
 	Planned               // coflows within their planned rates
 	Bulk                  // the lower queues
-	Spent                 // the top queues of a tenant that has used all its allowance
 
 	Levels = aaloQueues
 )
@@ -36,14 +34,14 @@ func (r Rank) Peers(other Rank) bool { return r.Level == other.Level && r.Coflow
 
 // A Standing is what a gate knows of a flow.
 type Standing struct {
-	Key       coflow.FlowKey
-	Queue     uint8
-	Allowance Level        // where its tenant's top queues stand: Express, Heavy or Spent
-	Planned   bool         // its coflow is within its planned rate
-	Owed      bool         // it is behind its part of the slice
-	Starving  bool         // its coflow is close to a stall
-	Passed    coflow.Bytes // through this gate
-	Served    uint64       // the gate's count of grants when it last had one
+	Key      coflow.FlowKey
+	Queue    uint8
+	RanksAs  uint8        // that queue, or a lower one if its tenant is over its allowance
+	Planned  bool         // its coflow is within its planned rate
+	Owed     bool         // it is behind its part of the slice
+	Starving bool         // its coflow is close to a stall
+	Passed   coflow.Bytes // through this gate
+	Served   uint64       // the gate's count of grants when it last had one
 }
 
 // Rank is the one place where priority is decided.
@@ -66,12 +64,12 @@ func (r *Rules) Rank(s *Standing) Rank {
 		return Rank{Level: Starving, Turn: s.Served}
 	case s.Owed:
 		return Rank{Level: Owed, Turn: s.Served}
-	case s.Queue < TopQueues && !r.Variant.Has(coflow.CentralOnly):
-		level = s.Allowance
-	case s.Planned:
+	case s.RanksAs < TopQueues && !r.Variant.Has(coflow.CentralOnly):
+		level = Express
+	case s.Planned && s.RanksAs == s.Queue:
 		level = Planned
 	}
-	return Rank{level, uint64(s.Queue)<<56 | uint64(s.Key.Coflow), r.turn(s)}
+	return Rank{level, uint64(s.RanksAs)<<59 | uint64(s.Queue)<<54 | uint64(s.Key.Coflow), r.turn(s)}
 }
 
 // turn depends only on what both ends know, so that they favour the same flows. Ties are scattered: in the order of

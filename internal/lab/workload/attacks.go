@@ -7,7 +7,7 @@ import (
 	"github.com/shufflefair/shufflefair/internal/coflow"
 )
 
-// attacks are shapes that the policy was not designed on. In each, three neighbours of weight 1 ask for a tenth of a
+// attacks are shapes that the policy was not designed on. In each, three neighbours of weight 1 ask for 8% of a
 // site's ports apiece, with small, mid and large coflows. The first five offer the same bytes at the same times from a
 // fourth tenant, the actor, so they show what each trick does to the neighbours.
 var attacks = []Kind{
@@ -46,7 +46,7 @@ func (b *builder) neighbours(weight float64) site {
 	} {
 		name := fmt.Sprint("neighbour", i)
 		b.weights[name] = weight
-		b.offer(s, n.most, 0.1, n.low, n.high, n.class, only(name))
+		b.offer(s, n.most, 0.08, n.low, n.high, n.class, only(name))
 	}
 	return s
 }
