@@ -24,8 +24,8 @@ var (
 	// A tenant whose top queues have been backlogged at so many reviews in a row yields to other tenants' top queues.
 	standing  = int(knob.F("standing", 4))
 	freeTimes = knob.F("freetimes", 2)
-	busyShare = knob.F("busy", 0.5)
-	over = knob.F("over", 1)
+	busyShare = knob.F("busy", 0.4)
+	over = knob.F("over", 0.1)
 	kappa     = knob.F("kappa", 2)
 )
 

@@ -196,7 +196,7 @@ func (g *Gate) Grant(now coflow.Time, l *Lane, n coflow.Bytes) {
 	}
 	level := l.rank.Level
 	l.standing.Served, l.standing.Starving = g.grants, false
-	g.charge(l, level, n)
+	g.charge(l, n)
 	if g.terms.Rules.Policy == coflow.Aalo {
 		g.lastShare = max(g.lastShare, g.share(level))
 		g.shares[level] = g.share(level) + float64(n)/level.Weight()
@@ -213,10 +213,10 @@ func (g *Gate) Refund(l *Lane, n coflow.Bytes) {
 	if g.terms.Rules.Policy == coflow.Aalo {
 		g.shares[l.rank.Level] -= float64(n) / l.rank.Level.Weight()
 	}
-	g.charge(l, l.rank.Level, -n)
+	g.charge(l, -n)
 }
 
-func (g *Gate) charge(l *Lane, level policy.Level, n coflow.Bytes) {
+func (g *Gate) charge(l *Lane, n coflow.Bytes) {
 	l.standing.Passed += n
 	l.balance -= float64(n)
 	m := l.member
@@ -226,7 +226,7 @@ func (g *Gate) charge(l *Lane, level policy.Level, n coflow.Bytes) {
 		m.account.metered = true
 	}
 	changed := m.bytes >= m.leaves && g.demote(m)
-	if level == policy.Planned && g.terms.Rules.Policy != coflow.Aalo {
+	if m.planned > 0 {
 		m.planned -= n
 		changed = changed || m.planned <= 0
 	}
@@ -258,7 +258,7 @@ func (g *Gate) Tick(now coflow.Time) coflow.Time {
 }
 
 // planPeriod is how often planned rates are paid out. Finer would have each gate reorder its lanes for every frame.
-var planPeriod time.Duration = knob.D("planperiod", 10000)
+var planPeriod time.Duration = knob.D("planperiod", 20000)
 
 func (g *Gate) payPlans(now coflow.Time) {
 	g.nextPlan = coflow.Never

@@ -223,7 +223,7 @@ func (h *Host) reply(in *Inbound, kind wire.Kind) { h.shell.Send(in.Peer, h.answ
 
 func (h *Host) answer(in *Inbound, kind wire.Kind) *wire.Message {
 	m := &h.message
-	*m = wire.Message{Key: in.Key, Kind: kind, Offset: in.held, Queue: in.use.ports[coflow.Ingress].member.Queue()}
+	*m = wire.Message{Key: in.Key, Kind: kind, Offset: in.held}
 	in.acked = in.held
 	if in.stalled {
 		m.Flags = wire.Stalled

@@ -276,7 +276,7 @@ func (h *Host) tell(out *Outbound, kind wire.Kind, n coflow.Bytes) {
 func (h *Host) compose(out *Outbound, kind wire.Kind) *wire.Message {
 	m := &h.message
 	*m = wire.Message{
-		Key: out.Key, Kind: kind, Queue: out.use.ports[coflow.Egress].member.Queue(),
+		Key: out.Key, Kind: kind,
 		Offset: out.offset, Ready: out.ready, Want: out.want, Due: h.gates[coflow.Egress].Due(&out.lane),
 	}
 	if !out.linked {

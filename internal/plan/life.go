@@ -16,6 +16,8 @@ const (
 	checkpointParts = 8
 	// auditPeriod is how often the planner looks for lost hosts and abandoned coflows, and repeats its endings.
 	auditPeriod = time.Second
+	// A coflow that needs a lost host fails once no other host has seen it change for this long.
+	stillFor = 5 * time.Second
 )
 
 // A life is what decides when a coflow ends, and what a later leader must know of it.
@@ -31,7 +33,15 @@ type life struct {
 	retired   []Count  // since the last checkpoint
 	receivers map[coflow.FlowID]coflow.Host
 
-	ending *Ending // found, and not yet durable
+	backloggedAt coflow.Time
+	missing      []absence
+	ending       *Ending // found, and not yet durable
+}
+
+// An absence is a lost host on which a coflow had unfinished flows.
+type absence struct {
+	host *host
+	how  string
 }
 
 // Seal tells the planner which flows complete a coflow.
@@ -101,7 +111,7 @@ func (p *Planner) finishSealing(now coflow.Time) {
 		}
 	}
 	p.sealing = slices.DeleteFunc(p.sealing, func(e *entry) bool {
-		if !e.ended && e.sealedAt < fresh && e.open == 0 && e.allAcked() {
+		if !e.ended && e.sealedAt < fresh && e.open == 0 && len(e.missing) == 0 && e.allAcked() {
 			p.end(e, coflow.Complete, "")
 		}
 		return e.ended || e.ending != nil
@@ -117,11 +127,11 @@ func (p *Planner) end(e *entry, state coflow.State, reason string) {
 
 func (p *Planner) lost(now coflow.Time, h *host) bool { return now-h.heardAt >= p.config.HostTimeout }
 
-// lose fails the coflows that have unfinished flows on a host.
-func (p *Planner) lose(_ coflow.Time, h *host, how string) {
+// lose gives a host up. Its coflows do not fail at once: it may be cut off only from us, and still be moving their bytes.
+func (p *Planner) lose(h *host, how string) {
 	for _, at := range h.places {
 		if at.open {
-			p.end(at.entry, coflow.Failed, fmt.Sprintf("host %d %s", h.id, how))
+			at.entry.missing = append(at.entry.missing, absence{h, how})
 		}
 	}
 	p.retire(h)
@@ -138,14 +148,18 @@ func (p *Planner) audit(now coflow.Time) {
 	silence := fmt.Sprintf("has been silent for %v", p.config.HostTimeout)
 	for _, h := range p.roll {
 		if h.contact && p.lost(now, h) {
-			p.lose(now, h, silence)
+			p.lose(h, silence)
 		}
 	}
 	for _, e := range p.active {
-		if e.moving != [2]int{} {
-			e.activeAt = now
+		e.missing = slices.DeleteFunc(e.missing, func(a absence) bool { return a.host.contact })
+		if len(e.missing) > 0 && now-e.activeAt >= stillFor {
+			p.end(e, coflow.Failed, fmt.Sprintf("host %d %s", e.missing[0].host.id, e.missing[0].how))
 		}
-		quiet := now - e.activeAt
+		if e.moving != [2]int{} {
+			e.backloggedAt = now
+		}
+		quiet := now - max(e.activeAt, e.backloggedAt)
 		if quiet >= p.config.HostTimeout { // its host may have died before this leader could hear from it
 			for _, id := range e.stated {
 				if h := p.hosts[id]; h != nil && p.lost(now, h) {

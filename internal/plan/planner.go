@@ -178,7 +178,7 @@ func (p *Planner) Configure(now coflow.Time, c Cluster) {
 	p.roll = slices.DeleteFunc(p.roll, func(h *host) bool {
 		_, kept := c.Hosts[h.id]
 		if !kept {
-			p.lose(now, h, "was removed from the cluster")
+			p.lose(h, "was removed from the cluster")
 			delete(p.hosts, h.id)
 		}
 		return !kept

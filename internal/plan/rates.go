@@ -7,15 +7,10 @@ import (
 	"time"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
-	"github.com/shufflefair/shufflefair/internal/knob"
-	"github.com/shufflefair/shufflefair/internal/policy"
 )
 
-var (
-	ratePeriod = knob.D("rateperiod", 50000)
-	ratesFrom  = uint8(knob.F("ratesfrom", 99))
-	ratePart   = knob.F("ratepart", 1)
-)
+// ratePeriod is how often rates are planned. They are for large coflows, which last far longer.
+const ratePeriod = 100 * time.Millisecond
 
 // centralPeriod is the period of rates when gates follow nothing else.
 const centralPeriod = 10 * time.Millisecond
@@ -29,21 +24,17 @@ func (p *Planner) planRates(now coflow.Time) {
 	switch rules := p.rules; {
 	case rules.Policy == coflow.NCDRF:
 		p.shareDominantPorts()
-	case rules.Policy != coflow.Default || rules.Variant.Has(coflow.OrderAlone):
-		p.fillInOrder(math.MaxUint8, false)
 	case rules.Variant.Has(coflow.CentralOnly):
 		p.nextRates = now + centralPeriod
 		p.fillInOrder(0, true)
-	case rules.Variant.Has(coflow.RatesForAll):
-		p.fillInOrder(policy.TopQueues, false)
 	default:
-		p.fillInOrder(ratesFrom, false)
+		p.fillInOrder(rules.PlannedFrom(), false)
 	}
 }
 
 // plannable is what the slice leaves of a port.
 func (p *Planner) plannable(h *host) float64 {
-	return float64(h.portRate()) * (1 - p.rules.Slice) * ratePart
+	return float64(h.portRate()) * (1 - p.rules.Slice)
 }
 
 // fillInOrder gives each coflow from a queue on, in turn, the highest rate that all of its flows can have alike.

@@ -13,7 +13,7 @@ import (
 // Config is fixed for a planner's life, which is one leader's term.
 type Config struct {
 	Epoch, Term uint64
-	// HostTimeout is how long a host may be silent before the coflows with unfinished flows on it fail.
+	// HostTimeout is how long a host may be silent before it counts as lost, and coflows that need it fail.
 	HostTimeout time.Duration
 	// StateOf asks the registry about a coflow that an agent mentions and the planner does not hold.
 	StateOf func(coflow.ID) coflow.State

@@ -29,8 +29,6 @@ var (
 	widthExp = knob.F("wexp", 0.5)
 	uExp     = knob.F("uexp", 0.5)
 	byID     = knob.F("byid", 0) > 0
-	sides = knob.F("sides",0)
-	aaloRR   = knob.F("aalorr", 0) > 0
 	spacing  = knob.F("spacing", 2)
 )
 
@@ -60,6 +58,19 @@ func New(s coflow.Settings) *Rules {
 // Promises reports whether the policy keeps a slice and an allowance. The baselines do not.
 func (r *Rules) Promises() bool { return r.Policy == coflow.Default }
 
+var plannedFrom = uint8(knob.F("from", 10))
+
+// PlannedFrom is the first queue whose coflows get planned rates.
+func (r *Rules) PlannedFrom() uint8 {
+	switch {
+	case r.Policy != coflow.Default || r.Variant.Has(coflow.OrderAlone):
+		return MaxQueues
+	case r.Variant.Has(coflow.RatesForAll):
+		return TopQueues
+	}
+	return plannedFrom
+}
+
 // Lowest is the last queue.
 func (r *Rules) Lowest() uint8 { return uint8(len(r.thresholds)) }
 
@@ -82,7 +93,6 @@ func (r *Rules) Threshold(queue uint8) float64 {
 // A Shape is all that is known of a coflow. None of it is a size: it is what has happened so far.
 type Shape struct {
 	Ports    int          // those on which it has bytes to move
-	Narrow int
 	Moving   int          // flows with bytes to move
 	Finished int          // flows
 	Total    coflow.Bytes // attained by all flows
@@ -106,11 +116,6 @@ func (r *Rules) Factor(s Shape) float64 {
 		// Finished flows count only as far as the bytes bear them out, or padding with tiny flows would buy a promotion.
 		finished := min(float64(s.Finished), float64(s.Total)/float64(s.Largest))
 		unfinished = max(minShare, float64(s.Moving)/(float64(s.Moving)+finished))
-	}
-	if n := float64(s.Narrow); n > 0 && sides == 1 {
-		return math.Sqrt(n * unfinished)
-	} else if n > 0 && sides == 2 {
-		return math.Sqrt(math.Sqrt(n*(float64(s.Ports)-n)) * unfinished)
 	}
 	return math.Pow(float64(max(s.Ports, 2))/2, widthExp) * math.Pow(unfinished, uExp)
 }

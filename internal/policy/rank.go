@@ -53,23 +53,22 @@ func (r *Rules) Rank(s *Standing) Rank {
 		}
 		return Rank{Level: Bulk, Turn: s.Served}
 	case coflow.Aalo:
-		if aaloRR {
-			return Rank{Level(s.Queue), uint64(s.Key.Coflow), s.Served}
-		}
 		return Rank{Level(s.Queue), uint64(s.Key.Coflow), r.turn(s)}
 	}
-	level := Bulk
-	switch {
+	level, place := Bulk, 2*uint64(s.RanksAs)+1
+	switch central := r.Variant.Has(coflow.CentralOnly); {
 	case s.Starving:
 		return Rank{Level: Starving, Turn: s.Served}
 	case s.Owed:
 		return Rank{Level: Owed, Turn: s.Served}
-	case s.RanksAs < TopQueues && !r.Variant.Has(coflow.CentralOnly):
-		level = Express
-	case s.Planned && s.RanksAs == s.Queue:
+	case central && s.Planned:
 		level = Planned
+	case s.RanksAs < TopQueues && !central:
+		level = Express
+	case s.Planned && s.RanksAs == s.Queue: // before all that planned queues are lent, and after the queues above them
+		place = 2 * uint64(min(s.Queue, r.PlannedFrom()))
 	}
-	return Rank{level, uint64(s.RanksAs)<<59 | uint64(s.Queue)<<54 | uint64(s.Key.Coflow), r.turn(s)}
+	return Rank{level, place<<58 | uint64(s.Queue)<<54 | uint64(s.Key.Coflow), r.turn(s)}
 }
 
 // turn depends only on what both ends know, so that they favour the same flows. Ties are scattered: in the order of

@@ -54,7 +54,6 @@ type Message struct {
 	Key   coflow.FlowKey
 	Kind  Kind
 	Flags Flags
-	Queue uint8 // the queue in which the writer's end has the coflow
 
 	// From the sender, the offset of its next byte. In Resume, the offset of the first byte that the receiver lacks.
 	// Otherwise from the receiver, how much the reader holds, which the sender may forget.

@@ -26,7 +26,7 @@ const (
 // checksum of its own, so that a damaged length is caught before anyone waits for that many bytes.
 //
 //	 0  CRC32C of the rest of the header    4  CRC32C of the body    8  length of the body
-//	12  Kind, Flags, Queue, 0              16  Key: coflow, flow, attempt
+//	12  Kind, Flags, 0, 0                  16  Key: coflow, flow, attempt
 //	36  Offset, Bytes, Ready, Want, Owed, Due
 const peerHeader = 84
 
@@ -68,7 +68,7 @@ func parseOffsets(b []byte, offsets ...*coflow.Bytes) (ok bool) {
 func (m *Message) AppendFrame(b []byte, payload *rope.Rope) []byte {
 	start, text := len(b), clip(m.Text)
 	b = append(b, make([]byte, 12)...)
-	b = appendKey(append(b, byte(m.Kind), byte(m.Flags), m.Queue, 0), m.Key)
+	b = appendKey(append(b, byte(m.Kind), byte(m.Flags), 0, 0), m.Key)
 	b = appendOffsets(b, m.Offset, m.Bytes, m.Ready, m.Want, m.Owed)
 	b = little.AppendUint64(b, math.Float64bits(float64(m.Due)))
 	var sum, length uint32
@@ -96,7 +96,7 @@ func (m *Message) ReadFrame(from Source, payload *rope.Rope) error {
 		return fmt.Errorf("%w: its header fails the checksum", ErrMalformed)
 	}
 	sum, length := little.Uint32(h[4:]), little.Uint32(h[8:])
-	*m = Message{Kind: Kind(h[12]), Flags: Flags(h[13]), Queue: h[14], Key: parseKey(h[16:])}
+	*m = Message{Kind: Kind(h[12]), Flags: Flags(h[13]), Key: parseKey(h[16:])}
 	m.Due = coflow.Rate(math.Float64frombits(little.Uint64(h[76:])))
 	switch {
 	case m.Kind < Open || m.Kind > AbortReceive:
