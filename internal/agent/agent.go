@@ -63,6 +63,8 @@ type Agent struct {
 	alarmAt   coflow.Time
 	deferred  []func()  // calls into the core that came up while it was running
 	unflushed []*outlet // have had frames queued since the last step
+	unhurried []*outlet // hold bytes that may wait for more, until hurryAt
+	hurryAt   coflow.Time
 	frame     []byte    // scratch
 	payload   rope.Rope // scratch
 
@@ -216,7 +218,7 @@ func (a *Agent) settle() {
 		a.runDeferred()
 		next = a.core.Step(a.now)
 	}
-	if next != a.alarmAt {
+	if next = min(next, a.hurry()); next != a.alarmAt {
 		a.alarmAt = next
 		a.alarm.Set(next - clock.Now())
 	}
@@ -253,15 +255,54 @@ func (a *Agent) runDeferred() {
 type outlet struct {
 	conn      *sock.Conn
 	unflushed bool
+	unhurried bool
 }
 
 // queue puts a.frame and payload on o, and returns how many bytes are waiting there.
 func (a *Agent) queue(o *outlet, payload *rope.Rope) int {
+	a.flushSoon(o)
+	return o.conn.Queue(a.frame, payload)
+}
+
+func (a *Agent) flushSoon(o *outlet) {
 	if !o.unflushed {
 		o.unflushed = true
 		a.unflushed = append(a.unflushed, o)
 	}
-	return o.conn.Queue(a.frame, payload)
+}
+
+// On a slow port frames are small, and waking a reader for each costs more than all else that is done with them.
+const (
+	worthWaking = 64 << 10
+	dawdle      = 5 * time.Millisecond
+)
+
+// queueUnhurried is queue for bytes that more will follow. They leave with those, or after dawdle at the latest.
+func (a *Agent) queueUnhurried(o *outlet, payload *rope.Rope) int {
+	waiting := o.conn.Queue(a.frame, payload)
+	if waiting >= worthWaking {
+		a.flushSoon(o)
+	} else if !o.unhurried {
+		if len(a.unhurried) == 0 {
+			a.hurryAt = a.now + dawdle
+		}
+		o.unhurried, a.unhurried = true, append(a.unhurried, o)
+	}
+	return waiting
+}
+
+// hurry sends what has waited long enough, or nearly, and returns when it must be called again.
+func (a *Agent) hurry() coflow.Time {
+	if len(a.unhurried) > 0 && a.now < a.hurryAt-dawdle/4 {
+		return a.hurryAt
+	}
+	for _, o := range a.unhurried {
+		o.unhurried = false
+		a.flushSoon(o)
+	}
+	clear(a.unhurried)
+	a.unhurried = a.unhurried[:0]
+	return coflow.Never
 }
 
 // pump reads a connection until it fails or the agent stops. feed takes one frame from it and gives that to the core.

@@ -125,7 +125,7 @@ func (a *Agent) serveLink(l *link) {
 		}
 		a.counts.FramesReceived++
 		if in := a.core.Receive(a.now, l.peer, &m); in != nil {
-			in.Owner.(*sink).deliver(&payload)
+			in.Owner.(*sink).deliver(&payload, m.Ready > m.Offset+m.Bytes)
 		}
 		return nil
 	})

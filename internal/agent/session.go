@@ -211,10 +211,14 @@ func (s *session) forget(id coflow.ID) {
 
 // tell queues m for the client, and returns how many bytes are waiting for it.
 func (at address) tell(m wire.Local, payload *rope.Rope) (waiting int) {
+	return at.tellBy(at.session.agent.queue, m, payload)
+}
+
+func (at address) tellBy(queue func(*outlet, *rope.Rope) int, m wire.Local, payload *rope.Rope) (waiting int) {
 	a := at.session.agent
 	m.Stream = at.number
 	a.frame = m.AppendFrame(a.frame[:0], payload)
-	if waiting = a.queue(&at.session.outlet, payload); waiting > maxSessionQueue {
+	if waiting = queue(&at.session.outlet, payload); waiting > maxSessionQueue {
 		at.session.conn.Close()
 	}
 	return waiting

@@ -96,14 +96,19 @@ func (k *sink) handle(m *wire.Local, _ *rope.Rope) error {
 	return nil
 }
 
-func (k *sink) deliver(payload *rope.Rope) {
+// deliver passes bytes on, at once unless their sender has more in hand.
+func (k *sink) deliver(payload *rope.Rope, more bool) {
 	if payload.Len() == 0 {
 		return
 	}
 	s, m := k.session, wire.Local{Op: wire.OpData, Offset: k.delivered, Bytes: min(k.room/4, maxStride)}
 	k.delivered += coflow.Bytes(payload.Len())
 	tolerated := max(min(maxCongestion, maxAllCongestion/max(len(s.agent.sessions), 1)), leastCongestion)
-	if k.tell(m, payload) > tolerated && !s.congested {
+	queue := s.agent.queue
+	if more {
+		queue = s.agent.queueUnhurried
+	}
+	if k.tellBy(queue, m, payload) > tolerated && !s.congested {
 		s.setCongested(true)
 		s.agent.running.Go(func() {
 			s.conn.Flush()
