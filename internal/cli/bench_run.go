@@ -69,6 +69,7 @@ Faults are what[:target]@start[+length], or random. The kinds are %v.`, fault.Ki
 
 	flags.IntVar(&b.bed.Members, "members", 3, "coordinators to start")
 	flags.IntVar(&b.bed.HostsPerProcess, "hosts-per-process", 0, "agents that share a process (default 1 up to 128 hosts)")
+	flags.BoolVar(&b.bed.Unpinned, "no-pin", false, "with more hosts than cores, do not give each agent a fixed core")
 	flags.StringVar(&b.bed.Dir, "dir", "", "keep the nodes' logs and disks in this `directory`")
 	flags.Float64Var(&b.links, "links", 0, "put each host in a network namespace, on a link that the kernel shapes to this `multiple` of its capacity")
 	flags.StringVar(&b.tcp, "plain-tcp", "", "use no scheduler, only TCP with this congestion `control`, such as cubic; needs --links")

@@ -44,6 +44,10 @@ type Options struct {
 
 	// NoAgents leaves it to the caller to play the hosts, with the credentials in the Layout.
 	NoAgents bool
+	// Pin gives each process of agents a fixed core, and keeps some for the coordinators and the caller. It pays when
+	// the machine runs nothing else and has fewer cores than hosts.
+	Pin bool
+
 	// Faulty makes nodes dial through a wrapper that can be cut. Faults other than those of the network do not need it.
 	Faulty bool
 }
@@ -63,6 +67,7 @@ type Cluster struct {
 	agents    []*process       // each runs HostsPerProcess hosts
 	direct    []*client.Client // beside members
 	temporary bool
+	seats     seating
 
 	mu      sync.Mutex // held while processes are started, signalled or told their conditions
 	active  []*injury
@@ -161,6 +166,9 @@ func (c *Cluster) launch(ctx context.Context) (err error) {
 	}
 	ctx, cancel := context.WithTimeout(ctx, startPatience)
 	defer cancel()
+	if c.options.Pin {
+		c.seats = newSeating()
+	}
 	for _, m := range c.Config.Coordinators {
 		c.members = append(c.members, c.newProcess(true, c.Layout.Coordinator(m.Name)))
 	}
@@ -184,6 +192,7 @@ func (c *Cluster) launch(ctx context.Context) (err error) {
 	if err := startAll(ctx, c.agents); err != nil {
 		return err
 	}
+	c.seats.confineCaller()
 	return c.AwaitLeases(ctx)
 }
 
@@ -231,6 +240,7 @@ func (c *Cluster) Close() error {
 		made.Close()
 	}
 	c.clients = nil
+	c.seats.release()
 	for _, group := range [][]*process{c.agents, c.members} {
 		var stops sync.WaitGroup
 		for _, p := range group {

@@ -30,6 +30,7 @@ type process struct {
 	argv   []string
 	env    []string
 	orders orders
+	seat   func() // prepares the thread that forks it
 
 	life  atomic.Pointer[life]
 	crash atomic.Pointer[error]
@@ -54,6 +55,9 @@ func (c *Cluster) newProcess(member bool, dirs ...string) *process {
 	if !member && os.Getenv("GOMAXPROCS") == "" {
 		threads := agent.Threads(coflow.Rate(c.Config.Hosts[0].Capacity) * coflow.Rate(len(dirs)))
 		p.env = append(p.env, "GOMAXPROCS="+strconv.Itoa(min(threads, runtime.GOMAXPROCS(0))))
+	}
+	if p.seat = c.seats.forAgents(len(c.agents)); member {
+		p.seat = c.seats.forOthers
 	}
 	return p
 }
@@ -104,9 +108,10 @@ func (p *process) start(ctx context.Context) error {
 }
 
 // live keeps its thread for as long as the child runs, since Pdeathsig fires when the thread that forked ends.
+// The child inherits the thread's seat, so the thread is never given back.
 func (p *process) live(cmd *exec.Cmd, l *life, started chan<- error) {
 	runtime.LockOSThread()
-	defer runtime.UnlockOSThread()
+	p.seat()
 	if err := cmd.Start(); err != nil {
 		started <- err
 		return

@@ -13,3 +13,12 @@ const wideLoopback = false
 func DieWithParent(*syscall.SysProcAttr) {}
 
 func awaitStop(int) { time.Sleep(10 * time.Millisecond) }
+
+// A seating leaves everything to the kernel.
+type seating struct{}
+
+func newSeating() seating            { return seating{} }
+func (seating) forAgents(int) func() { return func() {} }
+func (seating) forOthers()           {}
+func (seating) confineCaller()       {}
+func (seating) release()             {}

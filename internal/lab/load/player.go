@@ -56,6 +56,9 @@ type Sender interface {
 
 // A Player plays its hosts' part of a workload, once.
 type Player struct {
+	// Completed, if set before Play, is told of each coflow's completion time. It is called concurrently.
+	Completed func(c *workload.Coflow, cct time.Duration)
+
 	workload *workload.Workload
 	carrier  Carrier
 	stations []*station // by host; nil for another player's
@@ -137,7 +140,9 @@ func (p *Player) drive(ctx context.Context, i int) error {
 	if err := p.carrier.Finish(ctx, c, pass); err != nil {
 		return err
 	}
-	j.learned = clock.Now()
+	if j.learned = clock.Now(); p.Completed != nil {
+		p.Completed(c, j.learned-j.due)
+	}
 	return nil
 }
 

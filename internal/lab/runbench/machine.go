@@ -18,7 +18,8 @@ import (
 type Machine struct {
 	Cores    int     `json:"cores"`
 	Busy     float64 `json:"busy"`      // the part of the cores that anything at all used, on average
-	PeakBusy float64 `json:"peak_busy"` // and in the busiest second
+	Stolen   float64 `json:"stolen"`    // the part of Busy that a hypervisor gave to others
+	PeakBusy float64 `json:"peak_busy"` // Busy, in the busiest second
 	// LateMS is how long after its time the load generator asked to register a coflow. It counts towards the CCT.
 	LateMS report.Summary `json:"late_arrival_ms"`
 
@@ -35,6 +36,8 @@ func (m *Machine) judge(unit time.Duration) {
 	switch {
 	case m.PeakBusy > 0.9:
 		m.Limit = fmt.Sprintf("its %d cores were %.0f%% busy in the busiest second", m.Cores, 100*m.PeakBusy)
+	case m.Stolen > 0.02:
+		m.Limit = fmt.Sprintf("its hypervisor took %.0f%% of its time", 100*m.Stolen)
 	case m.LateMS.P99 > report.MS(unit)/2:
 		m.Limit = fmt.Sprintf("one arrival in a hundred was woken over %s late", report.Duration(m.LateMS.P99))
 	}
@@ -48,7 +51,7 @@ type meter struct {
 	machine Machine
 }
 
-type ticks struct{ busy, all float64 }
+type ticks struct{ busy, stolen, all float64 }
 
 func (t ticks) since(before ticks) float64 {
 	return report.Round((t.busy - before.busy) / max(1, t.all-before.all))
@@ -70,18 +73,18 @@ func startMeter() *meter {
 func (m *meter) read() Machine {
 	m.stop()
 	m.done.Wait()
-	m.machine.Busy = readTicks().since(m.first)
+	last := readTicks()
+	m.machine.Busy, m.machine.Stolen = last.since(m.first), report.Round((last.stolen-m.first.stolen)/max(1, last.all-m.first.all))
 	return m.machine
 }
 
 // readTicks counts as busy what the hypervisor stole, since it was not to be had.
 func readTicks() (sum ticks) {
-	const idle, waiting, columns = 3, 4, 8
+	const idle, waiting, stolen, columns = 3, 4, 7, 8
 	table, _ := os.ReadFile("/proc/stat")
-	allowed := allowedCores()
 	for line := range strings.Lines(string(table)) {
 		fields := strings.Fields(line)
-		if core, err := strconv.Atoi(strings.TrimPrefix(fields[0], "cpu")); err != nil || !allowed[core] || len(fields) <= columns {
+		if core, err := strconv.Atoi(strings.TrimPrefix(fields[0], "cpu")); err != nil || !allowedCores[core] || len(fields) <= columns {
 			continue
 		}
 		for i, field := range fields[1 : 1+columns] {
@@ -89,12 +92,16 @@ func readTicks() (sum ticks) {
 			if sum.all += n; i != idle && i != waiting {
 				sum.busy += n
 			}
+			if i == stolen {
+				sum.stolen += n
+			}
 		}
 	}
 	return sum
 }
 
-func allowedCores() map[int]bool {
+// allowedCores are those that the program was started with, before a cluster has divided them.
+var allowedCores = func() map[int]bool {
 	status, _ := os.ReadFile("/proc/self/status")
 	_, list, _ := strings.Cut(string(status), "Cpus_allowed_list:")
 	list, _, _ = strings.Cut(list, "\n")
@@ -107,7 +114,7 @@ func allowedCores() map[int]bool {
 		}
 	}
 	return allowed
-}
+}()
 
 // cpu is the processor time that each live process has used, by role and process ID.
 type cpu struct{ agents, members, generator map[int]time.Duration }

@@ -30,6 +30,8 @@ type Trial struct {
 	Patience time.Duration
 	// Show, if set, is told of the progress several times a second.
 	Show func(elapsed time.Duration, now load.Progress)
+	// Completed is as in load.Player.
+	Completed func(*workload.Coflow, time.Duration)
 }
 
 func (t Trial) describe(kind string) record.Run {
@@ -88,7 +90,9 @@ func (s *stage) cast(carrier load.Carrier) (err error) {
 			s.writers, apps[h] = append(s.writers, w), record.NewApp(w, clock.Now)
 		}
 	}
-	s.player, err = load.NewPlayer(s.Workload, carrier, apps)
+	if s.player, err = load.NewPlayer(s.Workload, carrier, apps); err == nil {
+		s.player.Completed = s.Completed
+	}
 	return err
 }
 

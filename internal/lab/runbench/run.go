@@ -23,6 +23,7 @@ type Bed struct {
 	HostsPerProcess int            // 0 for one host a process up to 128 hosts, and two processes a core beyond
 	Network         *netns.Network // loopback if nil
 	Dir             string         // keeps the nodes' logs and disks, if set
+	Unpinned        bool           // leaves it to the kernel where nodes run, even with more hosts than cores
 	Faults          []fault.Fault
 	// Announce, if set, is told of each fault when it begins and when it has been undone.
 	Announce func(cluster.Strike)
@@ -33,7 +34,7 @@ func Run(ctx context.Context, t Trial, bed Bed) (*Result, error) {
 	w := t.Workload
 	o := cluster.Options{
 		Hosts: w.Hosts, Members: bed.Members, Capacity: w.Link, Settings: t.Settings, Dir: bed.Dir, Record: t.Record,
-		HostsPerProcess: bed.HostsPerProcess, Network: bed.Network,
+		HostsPerProcess: bed.HostsPerProcess, Network: bed.Network, Pin: !bed.Unpinned && w.Hosts > runtime.NumCPU(),
 	}
 	if o.HostsPerProcess == 0 && w.Hosts > 128 && bed.Network == nil {
 		// A process has descriptors for only so many links.
