@@ -121,11 +121,14 @@ func sleep(ctx context.Context, d time.Duration) error {
 	}
 }
 
-// cpuSeconds is 0 where the system does not say.
-func cpuSeconds(pid int) float64 {
-	process, _ := procfs.NewProc(pid)
-	stat, _ := process.Stat()
-	return stat.CPUTime()
+// cpuSeconds adds up the scheduler's own count, since an idle agent uses less than a tick. It is 0 without /proc.
+func cpuSeconds(pid int) (seconds float64) {
+	threads, _ := procfs.AllThreads(pid)
+	for _, thread := range threads {
+		stat, _ := thread.Schedstat()
+		seconds += float64(stat.RunningNanoseconds) / 1e9
+	}
+	return seconds
 }
 
 func peakMegabytes(pid int) float64 {
