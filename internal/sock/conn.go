@@ -32,6 +32,17 @@ type carrier interface {
 	Read(func(fd uintptr) (done bool)) error
 	Write(func(fd uintptr) (done bool)) error
 	Close() error
+	// expect says that input of less than n bytes need wake nobody. It is a hint, and the reader's to give.
+	expect(fd uintptr, n int)
+}
+
+// everything is more than can ever be waiting.
+const everything = 8 << 20
+
+// A polled socket is in Go's own poller.
+type polled struct {
+	syscall.RawConn
+	io.Closer
 }
 
 // A Conn is safe for any number of writers and one reader.
@@ -60,14 +71,11 @@ func New(socket Socket, through io.ReadWriter) (*Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	return newConn(struct {
-		syscall.RawConn
-		io.Closer
-	}{raw, socket}, through), nil
+	return newConn(polled{raw, socket}, through), nil
 }
 
 func newConn(raw carrier, through io.ReadWriter) *Conn {
-	c := &Conn{inbox: inbox{raw: raw, through: through}}
+	c := &Conn{inbox: inbox{raw: raw, expected: 1, through: through}}
 	c.idle.L = &c.mu
 	c.write, c.read = c.writeRaw, c.readRaw
 	return c

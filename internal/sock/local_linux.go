@@ -19,6 +19,7 @@ type quietSocket struct {
 	socket, input       *os.File
 	socketRaw, inputRaw syscall.RawConn
 	fd                  uintptr
+	set                 int
 	closing             sync.Once
 
 	onRead, onWrite func(fd uintptr) bool // the caller's
@@ -51,7 +52,7 @@ func Local(conn *net.UnixConn) (*Conn, error) {
 	// NewFile gives the poller just those descriptors that do not block. Calls on the socket say so themselves.
 	err = errors.Join(unix.EpollCtl(set, unix.EPOLL_CTL_ADD, fd, &unix.EpollEvent{Events: unix.EPOLLIN}),
 		unix.SetNonblock(set, true), unix.SetNonblock(fd, false))
-	q := &quietSocket{socket: os.NewFile(uintptr(fd), "local"), input: os.NewFile(uintptr(set), "input"), fd: uintptr(fd)}
+	q := &quietSocket{socket: os.NewFile(uintptr(fd), "local"), input: os.NewFile(uintptr(set), "input"), fd: uintptr(fd), set: set}
 	q.socketRaw, _ = q.socket.SyscallConn() // it fails only for a nil file
 	q.inputRaw, _ = q.input.SyscallConn()
 	if err != nil {
@@ -85,4 +86,13 @@ func (q *quietSocket) Close() error {
 		_, _ = q.input.Close(), q.socket.Close()
 	})
 	return nil
+}
+
+// expect can only turn wake-ups off and on, since a Unix socket has no low-water mark.
+func (q *quietSocket) expect(fd uintptr, n int) {
+	var event unix.EpollEvent
+	if n < everything {
+		event.Events = unix.EPOLLIN
+	}
+	_ = unix.EpollCtl(q.set, unix.EPOLL_CTL_MOD, int(fd), &event)
 }

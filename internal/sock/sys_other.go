@@ -26,3 +26,5 @@ func Local(socket *net.UnixConn) (*Conn, error) { return New(socket, nil) }
 
 // TuneLink does nothing here. Keep-alives find a dead link, later.
 func TuneLink(syscall.RawConn, time.Duration) error { return nil }
+
+func (polled) expect(uintptr, int) {}
