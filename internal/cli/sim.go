@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"runtime/pprof"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -52,11 +51,6 @@ every promise. One seed gives one result. WORKLOAD is a file, or - for standard 
 			config.Workload.ScaleDown(scale)
 			if config.Faults, err = fault.Parse(faults, config.Seed, sim.Members, config.Workload); err != nil {
 				return badInput(err)
-			}
-			if path := os.Getenv("K_prof"); path != "" {
-				f, _ := os.Create(path)
-				_ = pprof.StartCPUProfile(f)
-				defer pprof.StopCPUProfile()
 			}
 			return simulate(cmd, config)
 		},

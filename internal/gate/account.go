@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
-	"github.com/shufflefair/shufflefair/internal/knob"
 	"github.com/shufflefair/shufflefair/internal/policy"
 )
 
@@ -14,23 +13,23 @@ import (
 // had moved all of that excess. Its coflows in higher queues are judged by their own count, so a tenant's giant does not
 // cost it its small shuffles.
 
-var (
-	// allowance is the excess, in time of the port, that costs nothing.
-	allowance = knob.D("allowance", 125000)
-	// With an excess of maxExcess a tenant goes last, and the excess stops growing.
-	maxExcess = knob.D("maxexcess", 4000000)
+const (
+	// allowance is the excess, in time of the port, that costs nothing. With maxExcess a tenant goes last.
+	allowance = 125 * time.Millisecond
+	maxExcess = 4 * time.Second
+	// excessFactor stands in for the width flag of the coflow that the excess is taken for.
+	excessFactor = 2
+	// While others are present, a tenant of any weight runs up an excess above busyShare of the port. That lets their
+	// mid-sized coflows pass its flood; only its true share decides whether it goes last.
+	busyShare = 0.4
 	// restShare is the least part of the port at which the excess of a tenant that has let up is forgiven.
-	restShare = knob.F("rest", 0.25)
+	restShare = 0.25
 	// A tenant whose top queues have been backlogged at so many reviews in a row yields to other tenants' top queues.
-	standing  = int(knob.F("standing", 4))
-	freeTimes = knob.F("freetimes", 2)
-	busyShare = knob.F("busy", 0.4)
-	over = knob.F("over", 0.1)
-	kappa     = knob.F("kappa", 2)
+	// It may have no excess here, being held up elsewhere, but its backlog would stand in front of every newcomer.
+	standing = 4
+	// presence is how long a tenant that has left a port still counts when the port's shares are worked out.
+	presence = 30 * time.Second
 )
-
-// presence is how long a tenant that has left a port still counts when the port's shares are worked out.
-const presence = 30 * time.Second
 
 // An Account is a tenant at a gate.
 type Account struct {
@@ -115,11 +114,17 @@ func (g *Gate) Review(now coflow.Time) bool {
 	return len(g.accounts) > 0
 }
 
+func (a *Account) use(queue uint8, n coflow.Bytes) {
+	a.used[queue] += n
+	a.metered = true
+}
+
+// meter moves a tenant's use into its excess, and returns where its queues now rank.
 func (g *Gate) meter(a *Account, share float64) [policy.MaxQueues]uint8 {
-	rules, port := g.terms.Rules, g.terms.Capacity
+	rules, period := g.terms.Rules, g.terms.Capacity.Over(ReviewPeriod)
 	highest := a.highest
 	a.highest = policy.MaxQueues
-	if a.pressed++; highest >= policy.TopQueues {
+	if a.pressed++; highest >= policy.TopQueues || !rules.Promises() {
 		a.pressed = 0
 	}
 	if !a.metered && a.pressed == 0 && a.ranksAs[0] == 0 {
@@ -129,22 +134,22 @@ func (g *Gate) meter(a *Account, share float64) [policy.MaxQueues]uint8 {
 	var used coflow.Bytes
 	for q := range rules.Lowest() {
 		// One coflow alone moves up to a threshold's worth in a queue and those above, and must not count as many.
-		free := max(port.Over(allowance), coflow.Bytes(freeTimes*rules.Threshold(q)))
-		most := max(port.Over(maxExcess), 4*free)
-		part := share
+		free := max(g.terms.Capacity.Over(allowance), coflow.Bytes(2*rules.Threshold(q)))
+		most := max(g.terms.Capacity.Over(maxExcess), 4*free)
+		earned := share
 		if q < highest {
-			part = max(share, restShare)
+			earned = max(share, restShare)
 		} else if share < 1 && a.excess[q] < most {
-			part = min(share, busyShare)
+			earned = min(share, busyShare)
 		}
 		used, a.used[q] = used+a.used[q], 0
-		a.excess[q] = min(max(a.excess[q]+used-(port*coflow.Rate(part)).Over(ReviewPeriod), 0), most+coflow.Bytes(over*float64(most)))
+		a.excess[q] = min(max(a.excess[q]+used-coflow.Bytes(earned*float64(period)), 0), most+4*period)
 		a.metered = a.metered || a.excess[q] > 0
 		switch {
-		case a.excess[q] > most+port.Over(ReviewPeriod):
+		case a.excess[q] > most+period:
 			a.ranksAs[q] = rules.Lowest() + 1
 		case a.excess[q] > free:
-			a.ranksAs[q] = max(rules.Queue(kappa*float64(a.excess[q])), policy.TopQueues)
+			a.ranksAs[q] = max(rules.Queue(excessFactor*float64(a.excess[q])), policy.TopQueues)
 		case a.pressed >= standing:
 			a.ranksAs[q] = policy.TopQueues
 		default:

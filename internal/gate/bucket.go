@@ -7,16 +7,17 @@ import (
 	"github.com/shufflefair/shufflefair/internal/knob"
 )
 
-var (
+const (
 	// A bucket's depth is how much unused time it may make up for. All that it lets through early queues on the wire, in
 	// front of small coflows, so it is only as deep as late timers require.
-	minDepth = knob.D("depth", 150)
+	minDepth = 150 * time.Microsecond
 	maxDepth = time.Millisecond
-	// doze is how late a timer for a large coflow is set on purpose. A message usually comes meanwhile, and saves a wake-up.
-	doze = knob.D("doze", 0)
 	// advance is how far ahead of the bucket an urgent lane may run, so that it does not wait out a large coflow's frame.
-	advance = knob.D("advance", 400)
+	advance = 400 * time.Microsecond
 )
+
+// doze is how late a timer for a large coflow is set on purpose. A message usually comes meanwhile, and saves a wake-up.
+var doze = knob.D("doze", 0)
 
 // A bucket is a token bucket, kept as the time at which the port has carried all that was granted.
 type bucket struct {
@@ -46,12 +47,10 @@ const (
 	window   = 100 * time.Millisecond
 	slotTime = 250 * time.Microsecond
 	slots    = int64(window/slotTime) + 1 // any window lies within this many
-)
 
-var (
 	// The promise allows 105%. Large coflows stop short of it, so that small ones never find the ledger full.
-	urgentLimit = knob.F("ulimit", 1.049)
-	bulkLimit   = knob.F("blimit", 1.04)
+	urgentLimit = 1.049
+	bulkLimit   = 1.04
 )
 
 // A ledger is the capacity promise itself. Credit that comes back refills the bucket, so that the port stays busy, but

@@ -7,6 +7,7 @@ package gate
 
 import (
 	"math/bits"
+	"slices"
 	"time"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
@@ -14,12 +15,8 @@ import (
 	"github.com/shufflefair/shufflefair/internal/policy"
 )
 
-var (
-	// FrameTime is the most that one grant takes of the port, and so how long an urgent flow may have to wait for it.
-	FrameTime = knob.D("frame", 500)
-	// patience is how much of the port the top queues may take while the slice waits.
-	patience = knob.D("patience", 50000)
-)
+// frameTime is the most that one grant takes of the port, and so how long an urgent flow may have to wait for it.
+var frameTime = knob.D("frame", 500)
 
 // Terms are what a lease, or the lack of one, tells a gate.
 type Terms struct {
@@ -47,8 +44,7 @@ type Gate struct {
 	resting  []*Lane // at the floor, those that have had their rate
 	nextPlan coflow.Time
 
-	shares    [policy.Levels]float64 // under Aalo, each level's service over its weight
-	lastShare float64
+	weighted weighted // only under Aalo
 
 	Granted coflow.Bytes
 }
@@ -76,13 +72,12 @@ func (g *Gate) Obey(now coflow.Time, t Terms) {
 	if t.Floor {
 		g.bucket.rate /= 2
 	}
-	g.frame = max(1, t.Capacity.Over(FrameTime))
+	g.frame = max(1, t.Capacity.Over(frameTime))
 	if t.MaxFrame > 0 {
 		g.frame = min(g.frame, t.MaxFrame)
 	}
 	if rulesChanged {
 		for _, m := range g.members {
-			m.queue = 0
 			g.Place(now, m, 0, m.factor, 0)
 			g.rerank(m)
 		}
@@ -126,24 +121,13 @@ func (g *Gate) Outranks(a, b *Lane) bool { return !a.rank.Peers(b.rank) && g.Bef
 
 func (g *Gate) pick(waiting uint16) policy.Level {
 	best := policy.Level(bits.TrailingZeros16(waiting))
-	if g.terms.Rules.Policy == coflow.Aalo {
-		for rest := waiting & (waiting - 1); rest != 0; rest &= rest - 1 {
-			if l := policy.Level(bits.TrailingZeros16(rest)); g.share(l) < g.share(best) {
-				best = l
-			}
-		}
-	} else if best == policy.Express && waiting&(1<<policy.Owed) != 0 && g.passed >= g.bucket.rate.Over(patience) {
+	switch {
+	case g.terms.Rules.Policy == coflow.Aalo:
+		return g.weighted.pick(waiting, g.frame)
+	case best == policy.Express && waiting&(1<<policy.Owed) != 0 && g.overdue():
 		return policy.Owed
 	}
 	return best
-}
-
-var aaloUrgent = policy.Level(knob.F("aalourgent", 1))
-var aaloLag = knob.F("aalolag", 20)
-
-// share is a level's weighted service. A level that was away may claim only a little of what it missed.
-func (g *Gate) share(l policy.Level) float64 {
-	return max(g.shares[l], g.lastShare-aaloLag*float64(g.frame))
 }
 
 // Quota is the most that a lane may have in one grant.
@@ -176,8 +160,7 @@ func (g *Gate) Idle() coflow.Time { return g.bucket.free }
 
 // Urgent reports whether a lane may use the reserves that the gate keeps back from large coflows.
 func (g *Gate) Urgent(l *Lane) bool {
-	level := l.rank.Level
-	return g.terms.Rules.Policy == coflow.Aalo && level <= aaloUrgent || g.terms.Rules.Promises() && level <= policy.Express || level == policy.Owed && g.passed >= g.bucket.rate.Over(patience)
+	return g.terms.Rules.Urgent(l.rank.Level) || l.rank.Level == policy.Owed && g.overdue()
 }
 
 // Grant charges n bytes to a lane. The caller has asked Opens.
@@ -189,17 +172,13 @@ func (g *Gate) Grant(now coflow.Time, l *Lane, n coflow.Bytes) {
 		g.ledger.add(n)
 	}
 	if g.terms.Floor {
-		l.wakes = max(l.wakes, now-g.bucket.depth) + (g.terms.Capacity * coflow.Rate(2*g.terms.Rules.Slice)).Time(n)
-		if l.wakes > now && !l.resting {
-			l.resting, g.resting = true, append(g.resting, l)
-		}
+		g.rest(now, l, n)
 	}
 	level := l.rank.Level
 	l.standing.Served, l.standing.Starving = g.grants, false
 	g.charge(l, n)
 	if g.terms.Rules.Policy == coflow.Aalo {
-		g.lastShare = max(g.lastShare, g.share(level))
-		g.shares[level] = g.share(level) + float64(n)/level.Weight()
+		g.weighted.serve(level, n, g.frame)
 	} else {
 		g.paceSlice(now, level, n)
 	}
@@ -211,7 +190,7 @@ func (g *Gate) Refund(l *Lane, n coflow.Bytes) {
 		g.bucket.give(n)
 	}
 	if g.terms.Rules.Policy == coflow.Aalo {
-		g.shares[l.rank.Level] -= float64(n) / l.rank.Level.Weight()
+		g.weighted.serve(l.rank.Level, -n, g.frame)
 	}
 	g.charge(l, -n)
 }
@@ -222,8 +201,7 @@ func (g *Gate) charge(l *Lane, n coflow.Bytes) {
 	m := l.member
 	m.bytes += n
 	if g.terms.Rules.Promises() {
-		m.account.used[m.queue] += n
-		m.account.metered = true
+		m.account.use(m.queue, n)
 	}
 	changed := m.bytes >= m.leaves && g.demote(m)
 	if m.planned > 0 {
@@ -241,24 +219,36 @@ func (g *Gate) Tick(now coflow.Time) coflow.Time {
 	if now >= g.nextPlan {
 		g.payPlans(now)
 	}
-	next := g.nextPlan
-	for i := 0; i < len(g.resting); {
-		l := g.resting[i]
-		if l.wakes > now && g.terms.Floor {
-			next = min(next, l.wakes)
-			i++
-			continue
-		}
-		g.resting[i] = g.resting[len(g.resting)-1]
-		g.resting = g.resting[:len(g.resting)-1]
-		l.resting = false
-		g.refresh(l)
+	return min(g.nextPlan, g.wake(now))
+}
+
+// rest holds a lane at the floor to twice the slice's rate.
+func (g *Gate) rest(now coflow.Time, l *Lane, n coflow.Bytes) {
+	l.wakes = max(l.wakes, now-g.bucket.depth) + (g.terms.Capacity * coflow.Rate(2*g.terms.Rules.Slice)).Time(n)
+	if l.wakes > now && !l.resting {
+		l.resting, g.resting = true, append(g.resting, l)
 	}
+}
+
+// wake puts back the lanes that have rested enough, and returns when the next will have.
+func (g *Gate) wake(now coflow.Time) coflow.Time {
+	next := coflow.Never
+	if len(g.resting) == 0 {
+		return next
+	}
+	g.resting = slices.DeleteFunc(g.resting, func(l *Lane) bool {
+		if l.resting = l.wakes > now && g.terms.Floor; l.resting {
+			next = min(next, l.wakes)
+		} else {
+			g.refresh(l)
+		}
+		return !l.resting
+	})
 	return next
 }
 
 // planPeriod is how often planned rates are paid out. Finer would have each gate reorder its lanes for every frame.
-var planPeriod time.Duration = knob.D("planperiod", 20000)
+const planPeriod = 20 * time.Millisecond
 
 func (g *Gate) payPlans(now coflow.Time) {
 	g.nextPlan = coflow.Never

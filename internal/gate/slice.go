@@ -24,6 +24,8 @@ const (
 	credit = 200 * time.Millisecond
 	// A debt that is older than one to two times this many reviews was the other end's to refuse, and lapses.
 	memory = 7
+	// patience is how much of the port the top queues may take while the slice waits.
+	patience = 50 * time.Millisecond
 )
 
 // A sliceClock counts the bytes that one unit of weight has been due of the whole port.
@@ -142,7 +144,7 @@ func (g *Gate) Owe(l *Lane, upTo coflow.Bytes) {
 // Owed returns the offset up to which a lane is served from the slice.
 func (l *Lane) Owed() coflow.Bytes { return l.owedTo }
 
-// Rescue puts a lane before all others for one small grant, because its coflow is close to a stall.
+// Rescue puts a lane before all others for one small grant, because it is close to a stall.
 func (g *Gate) Rescue(l *Lane) {
 	l.standing.Starving = true
 	g.refresh(l)
@@ -150,6 +152,9 @@ func (g *Gate) Rescue(l *Lane) {
 
 // Starving reports whether a lane waits for that grant.
 func (l *Lane) Starving() bool { return l.standing.Starving }
+
+// overdue reports whether the slice has waited for the top queues for long enough.
+func (g *Gate) overdue() bool { return g.passed >= g.bucket.rate.Over(patience) }
 
 // paceSlice lets the top queues pass the slice for a while, and from then on interleaves the two so that the slice has
 // up to twice its rate, and can catch up.

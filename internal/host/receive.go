@@ -7,16 +7,15 @@ import (
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/gate"
-	"github.com/shufflefair/shufflefair/internal/knob"
 	"github.com/shufflefair/shufflefair/internal/trace"
 	"github.com/shufflefair/shufflefair/internal/wire"
 )
 
-var (
+const (
 	// What senders may release at once is the credit that they hold plus the gate's burst, and must stay under 5 ms of
 	// the port. Large coflows stop short of the cap, so that their idle credit never shuts a small one out.
-	urgentCredit = knob.D("ucredit", 3000)
-	bulkCredit   = knob.D("bcredit", 2500)
+	urgentCredit = 3 * time.Millisecond
+	bulkCredit   = 2500 * time.Microsecond
 )
 
 // expiry is how long credit may be out before it no longer counts against the cap, so that a sender that is dead,

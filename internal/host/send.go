@@ -2,35 +2,11 @@ package host
 
 import (
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/gate"
-	"github.com/shufflefair/shufflefair/internal/knob"
-	"github.com/shufflefair/shufflefair/internal/trace"
 	"github.com/shufflefair/shufflefair/internal/wire"
-)
-
-// Senders and receivers pair off as in a stable matching. A sender asks only for the flows that it would serve, a
-// receiver gives credit to the best that asks, and credit that the sender has no room for goes back.
-
-var (
-	// flowWindow is how much credit a flow may ask for. It covers a round trip and a frame on the wire.
-	flowWindow = knob.D("window", 1500)
-	// firstAsk is what a large coflow's flow asks for until it has sent, since its sender may be busy by then.
-	firstAsk = knob.D("firstask", 500)
-	// hold is how long credit may lie unused before it goes back.
-	hold = knob.D("hold", 3000)
-	// Asks for parked flows may run askBurst ahead of askPace times the port's rate.
-	askBurst = knob.D("askburst", 0)
-	askPace  = coflow.Rate(knob.F("askpace", 1.5))
-	// spare is the credit in hand below which a sender asks for the flow whose turn is next.
-	spare     = knob.D("spare", 1000)
-	lookahead = knob.D("lookahead", 200)
-	quick     = knob.F("quick", 2)
-	leadFor   = knob.D("lead", 1500)
-	leadAsk   = knob.D("leadask", 600)
 )
 
 const (
@@ -64,8 +40,9 @@ type sender struct {
 	holders  []*Outbound // may have credit
 	news     []*Outbound // their receivers must hear from them in this step
 
-	lead                               *Outbound
-	leadAt                             coflow.Time
+	lead   *Outbound // the last flow that was sent from and asked for more
+	leadAt coflow.Time
+
 	askedUntil, nextReturn, nextReopen coflow.Time
 }
 
@@ -100,7 +77,7 @@ func (h *Host) Supply(now coflow.Time, out *Outbound, upTo coflow.Bytes, fin boo
 	case upTo > out.offset && out.told <= out.offset, fin && upTo == out.offset && !out.finSent:
 		h.note(out)
 	case short && upTo-out.offset >= 2*(out.want-out.offset) && out.linked:
-		h.ask(out, firstAsk)
+		h.ask(out, h.gates[coflow.Egress].Frame())
 	}
 	h.placeOutbound(now, out)
 }
@@ -152,108 +129,6 @@ func (h *Host) stepSender(now coflow.Time) coflow.Time {
 	clear(h.news)
 	h.news = h.news[:0]
 	return min(next, g.Tick(now), h.nextReturn, h.nextReopen)
-}
-
-// serve sends and asks for as long as the port has room, and returns when it will have room again.
-func (h *Host) serve(now coflow.Time) coflow.Time {
-	g := h.gates[coflow.Egress]
-	for {
-		next := coflow.Never
-		funded, parked := g.First(&h.funded), g.First(&h.parked)
-		if parked != nil && g.Before(parked, funded) {
-			if next = h.askTime(parked, funded); next <= now {
-				h.unpark(now, parked.Flow.(*Outbound))
-				continue
-			}
-		}
-		if funded == nil {
-			return next
-		}
-		out := funded.Flow.(*Outbound)
-		n := min(out.credit, out.ready-out.offset, g.Quota(funded))
-		if opens := g.Opens(now, funded, n); opens > now {
-			return min(next, opens)
-		}
-		h.send(now, out, n)
-	}
-}
-
-// askTime returns when a parked flow that comes before all funded ones should ask for credit.
-func (h *Host) askTime(parked, funded *gate.Lane) coflow.Time {
-	g := h.gates[coflow.Egress]
-	paced := h.askedUntil - askBurst
-	if l := h.lead; l != nil && !l.ended && l.want > l.offset && g.Before(&l.lane, parked) {
-		paced = max(paced, h.leadAt+leadAsk)
-	}
-	switch {
-	case g.Urgent(parked) && (funded == nil || g.Outranks(parked, funded)):
-		return paced
-	case funded == nil:
-		return max(paced, g.Idle()-lookahead)
-	case g.Outranks(parked, funded) || h.inHand < g.Capacity().Over(spare):
-		return paced
-	}
-	return coflow.Never
-}
-
-func (h *Host) unpark(now coflow.Time, out *Outbound) {
-	g := h.gates[coflow.Egress]
-	if g.Urgent(&out.lane) {
-		h.ask(out, flowWindow)
-	} else {
-		h.ask(out, firstAsk)
-	}
-	h.askedUntil = max(h.askedUntil, now) + (askPace * g.Capacity()).Time(min(out.ready-out.offset, g.Frame()))
-	h.placeOutbound(now, out)
-}
-
-func (h *Host) ask(out *Outbound, span time.Duration) {
-	out.want = min(out.ready, out.offset+max(1, h.terms.Capacity.Over(span)))
-	h.note(out)
-}
-
-func (h *Host) send(now coflow.Time, out *Outbound, n coflow.Bytes) {
-	g, lane := h.gates[coflow.Egress], &out.lane
-	h.traceBytes(now, trace.Granted, coflow.Egress, &out.flow, 0, n)
-	h.traceBytes(now, trace.Sent, coflow.Egress, &out.flow, out.offset, n)
-	h.grant(now, &out.flow, coflow.Egress, n)
-	h.move(&out.flow, coflow.Egress, n)
-	out.creditAt, out.sentAt = now, now
-	h.inHand -= n
-
-	// The flow asks for more only if it would be served again.
-	g.Wait(lane, nil)
-	streaming := g.Before(lane, g.First(&h.parked)) && g.Before(lane, g.First(&h.funded))
-	if l := h.lead; l != nil && l != out && !l.ended && l.want > l.offset && now < h.leadAt+leadFor && g.Before(&l.lane, lane) {
-		streaming = false
-	}
-	if streaming {
-		h.lead, h.leadAt = out, now
-	}
-	if out.want = out.offset + out.credit; streaming {
-		out.want = max(out.want, min(out.ready, out.offset+h.terms.Capacity.Over(flowWindow)))
-	}
-	h.tell(out, wire.Data, n)
-	h.placeOutbound(now, out)
-	if streaming && h.inHand > out.credit && (quick == 1 && out.credit > 0 || quick == 2) && out.ready-out.offset > 2*g.Frame() {
-		h.returnCredit(now, func(other *Outbound) bool { return other != out && g.Outranks(lane, &other.lane) })
-	}
-}
-
-// returnCredit hands back the credit of the chosen flows, and parks them.
-func (h *Host) returnCredit(now coflow.Time, chosen func(*Outbound) bool) {
-	h.nextReturn = coflow.Never
-	h.holders = slices.DeleteFunc(h.holders, func(out *Outbound) bool {
-		if n := out.credit; n > 0 && chosen(out) {
-			h.dropCredit(out)
-			h.tell(out, wire.Return, n)
-			h.placeOutbound(now, out)
-		}
-		if out.holding = out.credit > 0; out.holding {
-			h.nextReturn = min(h.nextReturn, out.creditAt+hold)
-		}
-		return !out.holding
-	})
 }
 
 func (h *Host) dropCredit(out *Outbound) {
@@ -364,7 +239,7 @@ func (h *Host) reviewSender(now coflow.Time) {
 		if claim == 0 && !starving || !out.lane.Backlogged() {
 			return
 		}
-		out.want = max(out.want, min(out.ready, out.offset+min(claim+g.Frame()/2, h.terms.Capacity.Over(flowWindow))+1))
+		out.want = max(out.want, min(out.ready, out.offset+min(claim+g.Frame()/2, h.window())+1))
 		m := h.compose(out, wire.Ask)
 		if m.Owed = claim; starving {
 			m.Flags |= wire.Starving

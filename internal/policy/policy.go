@@ -6,30 +6,28 @@ import (
 	"math"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
-	"github.com/shufflefair/shufflefair/internal/knob"
 )
 
 const (
-	// MaxQueues is the most queues that any policy has.
-	MaxQueues  = 15
-	aaloQueues = 10
-	// hardWidth is the number of ports that sends a coflow to the lowest queue under coflow.HardWidth.
-	hardWidth = 64
-)
-
-var (
-	firstThreshold = coflow.Bytes(knob.F("first", 20e6))
-	queues         = int(knob.F("queues", 15))
-	// TopQueues are for small coflows. They go before the slice, and are metered by the allowance.
-	TopQueues = uint8(knob.F("top", 5))
+	// MaxQueues is the number of queues. Their thresholds double from firstThreshold.
+	MaxQueues      = 15
+	firstThreshold = 20 * coflow.MB
+	// TopQueues are for small coflows, up to a score of 320 MB. They are served at once, and before the slice.
+	TopQueues = 5
+	// deepQueue starts the queues whose coflows, of a score over 10 GB, last long enough to follow planned rates.
+	deepQueue = 10
 	// A coflow's flows on a port take turns of one stint each. Small flows thus run one at a time, to the end, and large
 	// ones advance evenly, so that no port of a giant is left with all the work at the end.
-	stint    = coflow.Bytes(knob.F("stint", 256e6))
-	minShare = knob.F("minu", 0.06)
-	widthExp = knob.F("wexp", 0.5)
-	uExp     = knob.F("uexp", 0.5)
-	byID     = knob.F("byid", 0) > 0
-	spacing  = knob.F("spacing", 2)
+	stint = 256 * coflow.MB
+	// leastUnfinished bounds what finished flows can do for a coflow, or a long chain of flows would never fall.
+	leastUnfinished = 1.0 / 16
+
+	// Aalo's queues, as published.
+	aaloQueues  = 10
+	aaloFirst   = 10 * coflow.MB
+	aaloSpacing = 10
+	// hardWidth is the number of ports that sends a coflow to the lowest queue under coflow.HardWidth.
+	hardWidth = 64
 )
 
 // Rules are a policy, made ready for one set of settings.
@@ -42,12 +40,12 @@ type Rules struct {
 // New prepares the rules for valid settings.
 func New(s coflow.Settings) *Rules {
 	r := &Rules{Settings: s, stint: max(1, coflow.Bytes(float64(stint)/s.Scale))}
-	count, spacing, first := 1, spacing, firstThreshold
+	count, spacing, first := 1, 2.0, firstThreshold
 	switch s.Policy {
 	case coflow.Default:
-		count = queues
+		count = MaxQueues
 	case coflow.Aalo:
-		count, spacing, first = aaloQueues, 10, 10*coflow.MB
+		count, spacing, first = aaloQueues, aaloSpacing, aaloFirst
 	}
 	for t := float64(first) / s.Scale; len(r.thresholds) < count-1; t *= spacing {
 		r.thresholds = append(r.thresholds, t)
@@ -58,8 +56,6 @@ func New(s coflow.Settings) *Rules {
 // Promises reports whether the policy keeps a slice and an allowance. The baselines do not.
 func (r *Rules) Promises() bool { return r.Policy == coflow.Default }
 
-var plannedFrom = uint8(knob.F("from", 10))
-
 // PlannedFrom is the first queue whose coflows get planned rates.
 func (r *Rules) PlannedFrom() uint8 {
 	switch {
@@ -68,7 +64,7 @@ func (r *Rules) PlannedFrom() uint8 {
 	case r.Variant.Has(coflow.RatesForAll):
 		return TopQueues
 	}
-	return plannedFrom
+	return deepQueue
 }
 
 // Lowest is the last queue.
@@ -115,9 +111,9 @@ func (r *Rules) Factor(s Shape) float64 {
 	if s.Moving > 0 && s.Largest > 0 {
 		// Finished flows count only as far as the bytes bear them out, or padding with tiny flows would buy a promotion.
 		finished := min(float64(s.Finished), float64(s.Total)/float64(s.Largest))
-		unfinished = max(minShare, float64(s.Moving)/(float64(s.Moving)+finished))
+		unfinished = max(leastUnfinished, float64(s.Moving)/(float64(s.Moving)+finished))
 	}
-	return math.Pow(float64(max(s.Ports, 2))/2, widthExp) * math.Pow(unfinished, uExp)
+	return math.Sqrt(float64(max(s.Ports, 2)) / 2 * unfinished)
 }
 
 // Score is the attained service that picks a coflow's queue.

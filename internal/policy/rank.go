@@ -8,11 +8,11 @@ type Level uint8
 
 // The levels.
 const (
-	Starving Level = iota // coflows that are close to a stall, for a few bytes
+	Starving Level = iota // flows that are close to a stall, for a few bytes
 	Express               // the top queues
 	Owed                  // flows that are behind their part of the slice; a gate lets them pass Express before long
-	Planned               // coflows within their planned rates
-	Bulk                  // the lower queues
+	Planned               // coflows within their planned rates, where those come before the queues
+	Bulk                  // the lower queues, and tenants over their allowance
 
 	Levels = aaloQueues
 )
@@ -39,7 +39,7 @@ type Standing struct {
 	RanksAs  uint8        // that queue, or a lower one if its tenant is over its allowance
 	Planned  bool         // its coflow is within its planned rate
 	Owed     bool         // it is behind its part of the slice
-	Starving bool         // its coflow is close to a stall
+	Starving bool         // it is close to a stall
 	Passed   coflow.Bytes // through this gate
 	Served   uint64       // the gate's count of grants when it last had one
 }
@@ -76,10 +76,12 @@ func (r *Rules) Rank(s *Standing) Rank {
 func (r *Rules) turn(s *Standing) uint64 {
 	scattered := (uint64(s.Key.Flow) + uint64(s.Key.Coflow)) * 0x9e3779b97f4a7c15
 	scattered = (scattered ^ scattered>>29) * 0xbf58476d1ce4e5b9
-	if byID {
-		scattered = uint64(s.Key.Flow) << 32
-	}
 	return uint64(s.Passed/r.stint)<<32 | scattered>>32
+}
+
+// Urgent reports whether a level is for small coflows, which a gate serves without delay and keeps reserves for.
+func (r *Rules) Urgent(l Level) bool {
+	return l <= Express && (r.Policy == coflow.Default || r.Policy == coflow.Aalo)
 }
 
 // Weight is a level's share of a port under Aalo.

@@ -28,8 +28,6 @@ type apps struct {
 	reactions []func()                       // the core may not be called from its own callbacks
 	hungry    []*source
 	delivered coflow.Bytes
-	counts    [16]int
-	returned  coflow.Bytes
 }
 
 // A source is a sending task.

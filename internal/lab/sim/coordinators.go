@@ -31,13 +31,12 @@ type control struct {
 	agenda agenda
 	posted uint64
 
-	registry        *registry.Registry
-	members         []member
-	leader          *leader // the one that can commit, if any
-	terms           uint64
-	electing        bool
-	lagging         int // faults in force
-	reports, leases int
+	registry *registry.Registry
+	members  []member
+	leader   *leader // the one that can commit, if any
+	terms    uint64
+	electing bool
+	lagging  int // faults in force
 
 	jobs
 }
@@ -81,7 +80,6 @@ func (c *control) run(end coflow.Time) coflow.Time {
 		default:
 			c.inbox.take(&e)
 			if to := e.body.(reportTo); !to.leader.gone && !to.leader.frozen {
-				c.reports++
 				to.leader.planner.Report(c.now, to.report)
 				to.leader.proposeEndings()
 			}
@@ -192,7 +190,6 @@ func (l *leader) send(scratch *wire.Lease) {
 	lease := *scratch
 	lease.Tenants, lease.Coflows = slices.Clone(lease.Tenants), slices.Clone(lease.Coflows)
 	lease.Sealed, lease.Ended = slices.Clone(lease.Sealed), slices.Clone(lease.Ended)
-	l.c.leases++
 	for _, delay := range l.c.journey(l.c.dice) {
 		if l.c.lagging == 0 {
 			l.c.tell(lease.Host, delay, &lease)

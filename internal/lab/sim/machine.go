@@ -212,10 +212,6 @@ func (m *machine) Send(peer coflow.Host, message *wire.Message, out *host.Outbou
 	}
 	e := m.post(peer, l.sentTill, peerMessage, l.dialled)
 	e.message, e.first = *message, first
-	m.counts[message.Kind]++
-	if message.Kind == wire.Return {
-		m.returned += message.Bytes
-	}
 }
 
 // Report implements host.Shell.

@@ -9,7 +9,6 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
-	"os"
 	"runtime"
 	"slices"
 	"time"
@@ -242,17 +241,6 @@ func (s *simulation) watchdog(ctx context.Context) func(coflow.Time) bool {
 
 func (s *simulation) finish() (*report.Report, error) {
 	s.about.End = s.engine.end
-	if os.Getenv("K_stats") != "" {
-		var counts [16]int
-		var ret, del coflow.Bytes
-		for _, m := range s.machines {
-			for i, n := range m.counts {
-				counts[i] += n
-			}
-			ret, del = ret+m.returned, del+m.delivered
-		}
-		fmt.Fprintf(os.Stderr, "open/ask/data/return %v returned %.3f reports %d leases %d ", counts[1:5], float64(ret)/float64(del), s.control.reports, s.control.leases)
-	}
 	r := report.New(s.about, s.control.outcomes, s.audit.Finish(s.about.End, &s.control.history))
 	if s.Record == "" {
 		return r, nil

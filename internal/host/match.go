@@ -1,0 +1,138 @@
+package host
+
+import (
+	"slices"
+	"time"
+
+	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/gate"
+	"github.com/shufflefair/shufflefair/internal/knob"
+	"github.com/shufflefair/shufflefair/internal/trace"
+	"github.com/shufflefair/shufflefair/internal/wire"
+)
+
+// Senders and receivers pair off as in a stable matching. A sender asks only for the flows that it would serve, a
+// receiver gives credit to the best that asks, and credit that the sender has no room for goes back. Such credit still
+// counts towards the receiver's 105%, so the sender's art is to ask for little that it will not use.
+
+// flowWindow is how much credit a flow may ask for. It covers a round trip, a frame and the queues on the wire.
+var flowWindow = knob.D("window", 1500)
+
+const (
+	// hold is how long credit may lie unused before it goes back.
+	hold = 3 * time.Millisecond
+	// Parked flows ask one at a time, at askPace times the port's rate, from lookahead before the port falls idle.
+	askPace   = 1.5
+	lookahead = 200 * time.Microsecond
+	// A flow whose turn is next asks while the credit in hand is less than spareFrames.
+	spareFrames = 2
+	// The lead is likely to be between two credits, and not blocked. For leadQuiet after its last frame no worse flow
+	// asks, and for leadFor none asks for a whole window.
+	leadQuiet = 600 * time.Microsecond
+	leadFor   = 1500 * time.Microsecond
+)
+
+// serve sends and asks for as long as the port has room, and returns when it will have room again.
+func (h *Host) serve(now coflow.Time) coflow.Time {
+	g := h.gates[coflow.Egress]
+	for {
+		next := coflow.Never
+		funded, parked := g.First(&h.funded), g.First(&h.parked)
+		if parked != nil && g.Before(parked, funded) {
+			if next = h.askTime(parked, funded); next <= now {
+				h.unpark(now, parked.Flow.(*Outbound))
+				continue
+			}
+		}
+		if funded == nil {
+			return next
+		}
+		out := funded.Flow.(*Outbound)
+		n := min(out.credit, out.ready-out.offset, g.Quota(funded))
+		if opens := g.Opens(now, funded, n); opens > now {
+			return min(next, opens)
+		}
+		h.send(now, out, n)
+	}
+}
+
+// askTime returns when a parked flow that comes before all funded ones should ask for credit.
+func (h *Host) askTime(parked, funded *gate.Lane) coflow.Time {
+	g := h.gates[coflow.Egress]
+	paced := h.askedUntil
+	if h.behindLead(parked) {
+		paced = max(paced, h.leadAt+leadQuiet)
+	}
+	switch {
+	case g.Urgent(parked) && (funded == nil || g.Outranks(parked, funded)):
+		return paced
+	case funded == nil:
+		return max(paced, g.Idle()-lookahead)
+	case g.Outranks(parked, funded) || h.inHand < spareFrames*g.Frame():
+		return paced
+	}
+	return coflow.Never
+}
+
+func (h *Host) behindLead(lane *gate.Lane) bool {
+	l := h.lead
+	return l != nil && !l.ended && l.want > l.offset && &l.lane != lane && h.gates[coflow.Egress].Before(&l.lane, lane)
+}
+
+func (h *Host) unpark(now coflow.Time, out *Outbound) {
+	g := h.gates[coflow.Egress]
+	if g.Urgent(&out.lane) {
+		h.ask(out, h.window())
+	} else {
+		h.ask(out, g.Frame()) // the answer may be long in coming, and this port busy by then
+	}
+	h.askedUntil = max(h.askedUntil, now) + (askPace * g.Capacity()).Time(min(out.ready-out.offset, g.Frame()))
+	h.placeOutbound(now, out)
+}
+
+func (h *Host) window() coflow.Bytes { return max(1, h.terms.Capacity.Over(flowWindow)) }
+
+func (h *Host) ask(out *Outbound, n coflow.Bytes) {
+	out.want = min(out.ready, out.offset+n)
+	h.note(out)
+}
+
+func (h *Host) send(now coflow.Time, out *Outbound, n coflow.Bytes) {
+	g, lane := h.gates[coflow.Egress], &out.lane
+	h.traceBytes(now, trace.Granted, coflow.Egress, &out.flow, 0, n)
+	h.traceBytes(now, trace.Sent, coflow.Egress, &out.flow, out.offset, n)
+	h.grant(now, &out.flow, coflow.Egress, n)
+	h.move(&out.flow, coflow.Egress, n)
+	out.creditAt, out.sentAt = now, now
+	h.inHand -= n
+
+	// The flow asks for more only if it would be served again.
+	g.Wait(lane, nil)
+	leads := g.Before(lane, g.First(&h.parked)) && g.Before(lane, g.First(&h.funded)) &&
+		(now >= h.leadAt+leadFor || !h.behindLead(lane))
+	if out.want = out.offset + out.credit; leads {
+		h.lead, h.leadAt = out, now
+		out.want = max(out.want, min(out.ready, out.offset+h.window()))
+	}
+	h.tell(out, wire.Data, n)
+	h.placeOutbound(now, out)
+	if leads && h.inHand > out.credit && out.ready-out.offset > 2*g.Frame() {
+		h.returnCredit(now, func(other *Outbound) bool { return other != out && g.Outranks(lane, &other.lane) })
+	}
+}
+
+// returnCredit hands back the credit of the chosen flows, and parks them.
+func (h *Host) returnCredit(now coflow.Time, chosen func(*Outbound) bool) {
+	h.nextReturn = coflow.Never
+	h.holders = slices.DeleteFunc(h.holders, func(out *Outbound) bool {
+		if n := out.credit; n > 0 && chosen(out) {
+			h.dropCredit(out)
+			h.tell(out, wire.Return, n)
+			h.placeOutbound(now, out)
+		}
+		if out.holding = out.credit > 0; out.holding {
+			h.nextReturn = min(h.nextReturn, out.creditAt+hold)
+		}
+		return !out.holding
+	})
+}
