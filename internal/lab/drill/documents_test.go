@@ -28,23 +28,49 @@ func read(t *testing.T, path ...string) string {
 
 var shellBlock = regexp.MustCompile("(?ms)^```sh\n(.*?)^```$")
 
-// TestOperationsGuide follows docs/operations.md to the letter, on machines that testdata/machines.sh makes believe.
-func TestOperationsGuide(t *testing.T) {
-	t.Parallel()
-	for _, tool := range []string{"bash", "curl", "awk", "timeout"} {
+func needs(t *testing.T, tools ...string) {
+	for _, tool := range tools {
 		if _, err := exec.LookPath(tool); err != nil {
 			t.Skipf("the guide needs %s", tool)
 		}
 	}
+}
+
+// install puts a shufflefair command in dir/bin, and returns an environment that finds it.
+func install(t *testing.T, dir string) []string {
+	self, err := os.Executable()
+	check(t, err)
+	bin := filepath.Join(dir, "bin")
+	check(t, os.Mkdir(bin, 0o755))
+	check(t, os.WriteFile(filepath.Join(bin, "shufflefair"), fmt.Appendf(nil, "#!/bin/sh\n%s=1 exec %q \"$@\"\n", asBinary, self), 0o755))
+	return []string{"PATH=" + bin + ":" + os.Getenv("PATH"), "GORACE=atexit_sleep_ms=0"}
+}
+
+func TestAPIGuide(t *testing.T) {
+	t.Parallel()
+	needs(t, "bash", "curl", "jq")
+	s, script := newSite(t), "set -euo pipefail\n"
+	for _, block := range shellBlock.FindAllStringSubmatch(read(t, root, "docs", "api.md"), -1) {
+		script += block[1]
+	}
+	shell := exec.CommandContext(t.Context(), "bash", "-c", script)
+	shell.Env = append(install(t, t.TempDir()), "API="+s.Config.Coordinators[0].API, "CA="+s.Layout.CA(),
+		"SHUFFLEFAIR_CONFIG="+s.Layout.File(), "SHUFFLEFAIR_TOKEN_FILE="+s.Layout.TenantToken("ann"))
+	output, err := shell.CombinedOutput()
+	if t.Logf("%s", output); err != nil || !strings.HasSuffix(string(output), "true\n") {
+		t.Errorf("the guide ended with %v", err)
+	}
+}
+
+// TestOperationsGuide follows docs/operations.md to the letter, on machines that testdata/machines.sh makes believe.
+func TestOperationsGuide(t *testing.T) {
+	t.Parallel()
+	needs(t, "bash", "curl", "awk", "timeout")
 	world, err := os.MkdirTemp("", "drill") // short, for the sockets' sake
 	check(t, err)
 	defer os.RemoveAll(world)
-	self, err := os.Executable()
-	check(t, err)
 	desk := filepath.Join(world, "desk")
 	check(t, os.CopyFS(filepath.Join(desk, "deploy"), os.DirFS(filepath.Join(root, "deploy"))))
-	check(t, os.Mkdir(filepath.Join(desk, "bin"), 0o755))
-	check(t, os.WriteFile(filepath.Join(desk, "bin", "shufflefair"), fmt.Appendf(nil, "#!/bin/sh\n%s=1 exec %q \"$@\"\n", asBinary, self), 0o755))
 
 	script := read(t, "testdata", "machines.sh")
 	for _, block := range shellBlock.FindAllStringSubmatch(read(t, root, "docs", "operations.md"), -1) {
@@ -63,7 +89,7 @@ func TestOperationsGuide(t *testing.T) {
 	defer cancel()
 	shell := exec.CommandContext(ctx, "bash", filepath.Join(world, "guide.sh"))
 	shell.Dir, shell.Stdout, shell.Stderr = desk, output, output
-	shell.Env = []string{"WORLD=" + world, "PATH=" + filepath.Join(desk, "bin") + ":" + os.Getenv("PATH"), "GORACE=atexit_sleep_ms=0"}
+	shell.Env = append(install(t, desk), "WORLD="+world)
 	shell.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
 	check(t, shell.Start())
 	defer syscall.Kill(-shell.Process.Pid, syscall.SIGKILL)
