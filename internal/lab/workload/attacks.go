@@ -2,6 +2,7 @@ package workload
 
 import (
 	"fmt"
+	"math"
 	"time"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
@@ -72,10 +73,11 @@ func honest(flows []Flow) [][]Flow { return [][]Flow{flows} }
 func chopped(size coflow.Bytes) trick {
 	return func(flows []Flow) (coflows [][]Flow) {
 		var piece []Flow
+		diagonal := round(math.Sqrt(float64(len(flows)))) + 1 // of the mesh; it reaches every flow
 		for room, left := size, true; left; {
 			left = false
 			for i := range flows {
-				f := &flows[(i*9+len(coflows))%len(flows)]
+				f := &flows[(i*diagonal+len(coflows))%len(flows)]
 				if n := min(f.Bytes, room, size/4); n > 0 {
 					piece, f.Bytes, room = append(piece, Flow{Src: f.Src, Dst: f.Dst, Bytes: n}), f.Bytes-n, room-n
 				}

@@ -21,7 +21,7 @@ func written(t *testing.T, name string, s Shape) *bytes.Buffer {
 
 func TestEveryKindIsRepeatableAndValidAtAnySize(t *testing.T) {
 	for _, kind := range Kinds {
-		for _, s := range []Shape{{Hosts: 4}, {Hosts: 5, Length: time.Second}, {Hosts: 333, Length: 2 * time.Second}} {
+		for _, s := range []Shape{{Hosts: 4}, {Hosts: 5, Length: time.Second}, {Hosts: 6, Length: time.Second}, {Hosts: 333, Length: 2 * time.Second}} {
 			file := written(t, kind.Name, s)
 			if again := written(t, kind.Name, s); again.String() != file.String() {
 				t.Errorf("%s %+v: two calls differ", kind.Name, s)
