@@ -64,6 +64,7 @@ type ticketKeys struct {
 	endorsed []byte // the key, its expiry and the endorsement
 	drawn    time.Time
 	checked  map[string]claims
+	genuine  sync.Map // the endorsed keys that have been checked: one an hour for each coordinator
 }
 
 // SignTicket makes the ticket for a coflow, valid from now for TicketLifetime. Only a coordinator can.
@@ -122,13 +123,24 @@ func (k *keyring) verifyTicket(ticket string) (claims, error) {
 	if err != nil {
 		return c, err
 	}
-	key, endorsement := raw[signedSize:signedSize+keySize], raw[signedSize+keySize:]
-	endorsed := slices.ContainsFunc(k.roots, func(root *x509.Certificate) bool { return signedBy(root, endorsementLabel, key, endorsement) })
-	if !endorsed || !ed25519.Verify(key[:ed25519.PublicKeySize], raw[:claimsSize], raw[claimsSize:signedSize]) {
+	key := raw[signedSize : signedSize+keySize]
+	if !k.endorses(raw[signedSize:]) || !ed25519.Verify(key[:ed25519.PublicKeySize], raw[:claimsSize], raw[claimsSize:signedSize]) {
 		return c, ErrTicketForged
 	}
 	c.Expiry = min(c.Expiry, int64(binary.BigEndian.Uint64(key[ed25519.PublicKeySize:])))
 	return c, nil
+}
+
+// endorses remembers its answer, which costs more than the rest of a ticket and would delay each coflow's first byte.
+func (k *keyring) endorses(endorsed []byte) bool {
+	_, genuine := k.tickets.genuine.Load(string(endorsed))
+	if !genuine && slices.ContainsFunc(k.roots, func(root *x509.Certificate) bool {
+		return signedBy(root, endorsementLabel, endorsed[:keySize], endorsed[keySize:])
+	}) {
+		k.tickets.genuine.Store(string(endorsed), nil)
+		return true
+	}
+	return genuine
 }
 
 func (t *ticketKeys) remember(ticket string, c claims) {
