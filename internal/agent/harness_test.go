@@ -107,7 +107,9 @@ func (b *testbed) breakLinks() {
 func (b *testbed) intercept(host int, edit func(offset int, p []byte)) {
 	listener, target := must(net.Listen("tcp", "127.0.0.1:0")), b.nodes[host].Self.Address
 	b.Cleanup(func() { listener.Close() })
+	b.mu.Lock()
 	b.detour[target] = listener.Addr().String()
+	b.mu.Unlock()
 	go func() {
 		for {
 			near, err := listener.Accept()
