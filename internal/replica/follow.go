@@ -2,6 +2,7 @@ package replica
 
 import (
 	"bytes"
+	"errors"
 	"slices"
 
 	"github.com/hashicorp/raft"
@@ -65,4 +66,13 @@ func (r *Replica) install(req *raft.InstallSnapshotRequest, snapshot []byte, out
 		return err
 	}
 	return fromLeader(&raft.Log{Index: at.Index, Term: at.Term, Type: raft.LogNoop})
+}
+
+// underrated refuses a candidate that the library might back by mistake. If a snapshot of its own ends after it has
+// installed a newer one, it takes its log for shorter than it is, until the next entry comes.
+func (r *Replica) underrated(candidate Position) error {
+	if own := r.dir.last(); r.raft.LastIndex() < own.Index && candidate.before(own) {
+		return errors.New("its log is newer than the candidate's")
+	}
+	return nil
 }

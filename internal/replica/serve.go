@@ -109,7 +109,7 @@ func (r *Replica) consider(req *request, rep *reply) error {
 		return deliver(r, objection, raft.RPC{Command: req.PreVote}, &rep.PreVote)
 	case req.Vote != nil:
 		candidate := Position{req.Vote.LastLogTerm, req.Vote.LastLogIndex}
-		return deliver(r, r.guard.mayBack(candidate), raft.RPC{Command: req.Vote}, &rep.Vote)
+		return deliver(r, cmp.Or(r.guard.mayBack(candidate), r.underrated(candidate)), raft.RPC{Command: req.Vote}, &rep.Vote)
 	case req.TimeoutNow != nil:
 		return deliver(r, r.mayLead(), raft.RPC{Command: req.TimeoutNow}, new(raft.TimeoutNowResponse))
 	}
