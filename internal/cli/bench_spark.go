@@ -37,8 +37,8 @@ and fetches Spark with pip.`,
 	flags.IntVar(&c.Rounds, "rounds", 3, "how many turns each side gets")
 	sortMB := flags.Int("sort-mb", 2400, "the size of the sort")
 	flags.IntVar(&c.SortExecutors, "sort-executors", 2, "the sort's executors on each worker; the queries have one")
-	queryMB := flags.Int("query-mb", 24, "the size of a query's shuffle")
-	flags.DurationVar(&c.QueryEvery, "query-every", 2*time.Second, "the time from one query's start to the next one's")
+	queryMB := flags.Int("query-mb", 12, "the size of a query's shuffle")
+	flags.DurationVar(&c.QueryEvery, "query-every", 3*time.Second, "the time from one query's start to the next one's")
 	cmd.MarkFlagsMutuallyExclusive("link", "unshaped")
 	jsonFlag(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {

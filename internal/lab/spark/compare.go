@@ -105,8 +105,9 @@ func (t Turn) String() string {
 
 // take starts both applications afresh, so that no turn inherits a warmer JVM than another.
 func (c Comparison) take(ctx context.Context, s *Standalone, t *Turn) error {
-	partitions := 4 * c.SortExecutors * c.Workers
-	sort := Job{"large_sort", int(c.SortBytes / coflow.KB), partitions}
+	// With one map task for each executor, every host has as much to send in every turn. The reducers come in four waves.
+	mappers := c.SortExecutors * c.Workers
+	sort := Job{"large_sort", int(c.SortBytes / coflow.KB), mappers}
 	query := Job{"query", int(c.QueryBytes / coflow.KB), c.Workers}
 	before, err := s.Tunnelled(ctx)
 	if err != nil {
@@ -121,7 +122,7 @@ func (c Comparison) take(ctx context.Context, s *Standalone, t *Turn) error {
 		}
 	}()
 	prepare := func(app **App, tenant string, executors int, warmUp Job, times int) func() error {
-		conf := Conf{"spark.sql.shuffle.partitions": fmt.Sprint(partitions)}
+		conf := Conf{"spark.sql.shuffle.partitions": fmt.Sprint(4 * mappers)}
 		if t.Scheduled {
 			conf = conf.with(s.Plugin(tenant))
 		}
@@ -133,7 +134,7 @@ func (c Comparison) take(ctx context.Context, s *Standalone, t *Turn) error {
 		}
 	}
 	var both errgroup.Group
-	both.Go(prepare(&sorter, sorters, c.SortExecutors, Job{sort.Name, sort.Rows / 20, partitions}, 2))
+	both.Go(prepare(&sorter, sorters, c.SortExecutors, Job{sort.Name, sort.Rows / 20, mappers}, 2))
 	both.Go(prepare(&asker, askers, 1, query, 10))
 	if err := both.Wait(); err != nil {
 		return err
