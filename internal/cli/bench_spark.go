@@ -34,6 +34,7 @@ and fetches Spark with pip.`,
 	flags.IntVar(&c.Workers, "workers", 6, "how many hosts run executors")
 	flags.Var(&link, "link", "the speed of each host's link")
 	unshaped := flags.Bool("unshaped", false, "leave the links as fast as the machine is, and tell the agents 25Gbps")
+	flags.StringVar(&c.Congestion, "congestion", "cubic", "TCP's congestion control, on both sides")
 	flags.IntVar(&c.Rounds, "rounds", 3, "how many turns each side gets")
 	sortMB := flags.Int("sort-mb", 2400, "the size of the sort")
 	flags.IntVar(&c.SortExecutors, "sort-executors", 2, "the sort's executors on each worker; the queries have one")

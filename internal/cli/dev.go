@@ -30,6 +30,8 @@ They all stop when this command does, even if it is killed.`,
 	flags.IntVar(&o.Hosts, "hosts", 4, "agents to start, named h0, h1 and so on")
 	flags.IntVar(&o.Members, "members", 3, "coordinators to start")
 	flags.Var(&capacity, "capacity", "of every port")
+	var tunnelPorts config.Ports
+	flags.Var(&tunnelPorts, "tunnel-ports", "the ports that tunnels may reach, such as 8080,7100-7199")
 	tenants := flags.StringSlice("tenants", []string{cluster.DefaultTenant}, "tenants to make, each of weight 1")
 	flags.StringVar(&o.Dir, "dir", "", "a new `directory` for credentials, disks and logs, which is kept (default: a temporary one)")
 	flags.StringVar(&o.Record, "record", "", "have the agents record their gates in this `directory`, for bench run --attach")
@@ -39,6 +41,7 @@ They all stop when this command does, even if it is killed.`,
 			return badInputf("give at least 1 host, and 1, 3 or 5 members")
 		}
 		o.Capacity = coflow.Rate(capacity)
+		o.Edit = func(c *config.Cluster) { c.TunnelPorts = tunnelPorts }
 		for _, name := range *tenants {
 			o.Tenants = append(o.Tenants, config.Tenant{Name: name, Weight: 1})
 		}

@@ -25,6 +25,7 @@ type initOptions struct {
 	name, from                   string
 	coordinators, hosts, tenants []string
 	capacity                     config.Rate
+	tunnelPorts                  config.Ports
 }
 
 func newInitCommand() *cobra.Command {
@@ -58,8 +59,9 @@ An agent takes one (7403). More hosts can join later, with 'shufflefair join'.`,
 	flags.StringSliceVar(&o.hosts, "host", nil, "hosts that run an agent, as `NAME=HOST[:PORT]`")
 	flags.StringSliceVar(&o.tenants, "tenant", []string{"default"}, "tenants, as `NAME[=WEIGHT]`")
 	flags.Var(&o.capacity, "capacity", "the payload that each host can send, and receive")
+	flags.Var(&o.tunnelPorts, "tunnel-ports", "the ports that tunnels may reach; for Spark, 7100-7199,7337")
 	flags.StringVar(&o.from, "from", "", "describe the cluster with this configuration `file`, and not with flags")
-	for _, name := range []string{"cluster", "coordinator", "host", "tenant", "capacity"} {
+	for _, name := range []string{"cluster", "coordinator", "host", "tenant", "capacity", "tunnel-ports"} {
 		cmd.MarkFlagsMutuallyExclusive("from", name)
 	}
 	return cmd
@@ -70,6 +72,7 @@ func (o initOptions) cluster() (*config.Cluster, error) {
 		return config.Read(o.from)
 	}
 	c := config.Default(o.name)
+	c.TunnelPorts = o.tunnelPorts
 	for _, text := range o.coordinators {
 		name, address, _ := strings.Cut(text, "=")
 		c.Coordinators = append(c.Coordinators, config.Coordinator{

@@ -109,6 +109,30 @@ func (p Ports) Contains(port uint16) bool {
 	return slices.ContainsFunc(p, func(r PortRange) bool { return r.First <= port && port <= r.Last })
 }
 
+// Set adds ranges that are separated by commas, so that Ports serves as a flag's value.
+func (p *Ports) Set(text string) error {
+	for part := range strings.SplitSeq(text, ",") {
+		var r PortRange
+		if err := r.UnmarshalText([]byte(part)); err != nil {
+			return err
+		}
+		*p = append(*p, r)
+	}
+	return nil
+}
+
+func (p Ports) String() string {
+	parts := make([]string, len(p))
+	for i, r := range p {
+		text, _ := r.MarshalText() // it cannot fail
+		parts[i] = string(text)
+	}
+	return strings.Join(parts, ",")
+}
+
+// Type names the value in a flag's help.
+func (*Ports) Type() string { return "ports" }
+
 // A PortRange is written "7337" or "40000-40100", and includes both ends.
 type PortRange struct{ First, Last uint16 }
 

@@ -59,10 +59,11 @@ func Isolate() error {
 
 // Config describes a Network.
 type Config struct {
-	Hosts int
-	Rate  coflow.Rate   // of each link, each way, headers included; 0 leaves the links unshaped
-	Queue time.Duration // how much each end of a link buffers before it drops; 0 for 10 ms
-	MTU   int           // 0 for 1500
+	Hosts      int
+	Rate       coflow.Rate   // of each link, each way, headers included; 0 leaves the links unshaped
+	Queue      time.Duration // how much each end of a link buffers before it drops; 0 for 10 ms
+	MTU        int           // 0 for 1500
+	Congestion string        // the hosts' TCP congestion control, such as cubic or bbr; empty for this machine's
 }
 
 // maxHosts is how many ports a Linux bridge has.
@@ -114,6 +115,9 @@ func (n *Network) build() error {
 		outer := fmt.Sprintf("link add name %[1]s mtu %[2]d type veth peer name eth0 mtu %[2]d netns %[3]s\nlink set %[1]s master %[4]s up",
 			n.port(host), n.config.MTU, n.path(host), n.bridge())
 		inner := fmt.Sprintf("link set lo up\naddr add %s/16 dev eth0\nlink set eth0 up", n.Addr(host))
+		if n.config.Congestion != "" {
+			inner += fmt.Sprintf("\nroute change 10.%d.0.0/16 dev eth0 congctl %s", n.number, n.config.Congestion)
+		}
 		if err := run(outer, "ip", "-batch", "-"); err != nil {
 			return err
 		}

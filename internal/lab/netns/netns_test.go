@@ -54,7 +54,7 @@ func start(t *testing.T, c Config) *Network {
 
 // Only the lower bounds on time are checked: a busy machine cannot break them.
 func TestLinksAreShapedAndCountedBothWays(t *testing.T) {
-	n := start(t, Config{Hosts: 3, Rate: 100 * coflow.Mbps})
+	n := start(t, Config{Hosts: 3, Rate: 100 * coflow.Mbps, Congestion: "reno"})
 	defer n.Close()
 	listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: n.Hub().AsSlice()})
 	if err != nil {

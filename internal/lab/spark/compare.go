@@ -25,6 +25,7 @@ type Comparison struct {
 	Home, Jar     string       `json:"-"`
 	Workers       int          `json:"workers"`
 	Link          coflow.Rate  `json:"link_bytes_per_s"` // 0 leaves the links unshaped
+	Congestion    string       `json:"congestion"`
 	Rounds        int          `json:"rounds"`
 	SortBytes     coflow.Bytes `json:"sort_bytes"`
 	SortExecutors int          `json:"sort_executors_per_worker"`
@@ -57,7 +58,7 @@ const (
 
 // Run needs netns.Isolate and cluster.RunChild to have been called. It keeps its logs only if it fails.
 func (c Comparison) Run(ctx context.Context, progress io.Writer) (turns []Turn, err error) {
-	network, err := netns.New(netns.Config{Hosts: c.Workers + 1, Rate: c.Link})
+	network, err := netns.New(netns.Config{Hosts: c.Workers + 1, Rate: c.Link, Congestion: c.Congestion})
 	if err != nil {
 		return nil, err
 	}
