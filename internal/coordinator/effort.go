@@ -16,6 +16,7 @@ const (
 	// close because much of its work does not depend on the gap, and a gap that outstays its need only adds staleness.
 	overloaded = 0.9
 	atEase     = 0.75
+	crowded    = 0.1 // see term.crowded
 
 	reviewPeriod = 100 * time.Millisecond
 	// The gap goes by steps of a half. From 100 ms on it slows heartbeats too.
@@ -40,10 +41,12 @@ func (e *effort) planned(took time.Duration) {
 	e.plans++
 }
 
+func (e *effort) load(now coflow.Time) float64 { return float64(e.busy) / float64(now-e.since) }
+
 // review returns the gap to ask for. A planner that falls behind is better served by fewer reports that each say more
 // than by a backlog of old ones.
 func (e *effort) review(now coflow.Time) time.Duration {
-	switch load := float64(e.busy) / float64(now-e.since); {
+	switch load := e.load(now); {
 	case load > overloaded:
 		e.gap = min(max(e.gap*3/2, firstGap), lastGap)
 	case load < atEase && e.gap > firstGap:
@@ -59,15 +62,15 @@ func (e *effort) review(now coflow.Time) time.Duration {
 func (t *term) paceReports() {
 	var warned time.Time
 	for pause(t.ctx, reviewPeriod) {
-		var gap time.Duration
-		t.withPlanner(func(p *plan.Planner, now coflow.Time) {
-			gap = t.effort.review(now)
+		t.post(func(p *plan.Planner, now coflow.Time) {
+			t.crowded.Store(t.effort.load(now) > crowded)
+			gap := t.effort.review(now)
 			p.SetReportGap(gap)
+			if gap > firstGap && time.Since(warned) > time.Minute {
+				t.log.Warn("the planner is overloaded, and asks agents to report less often", "gap", gap)
+				warned = time.Now()
+			}
 		})
-		if gap > firstGap && time.Since(warned) > time.Minute {
-			t.log.Warn("the planner is overloaded, and asks agents to report less often", "gap", gap)
-			warned = time.Now()
-		}
 	}
 }
 

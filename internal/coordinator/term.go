@@ -2,7 +2,10 @@ package coordinator
 
 import (
 	"context"
+	"runtime"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/shufflefair/shufflefair/internal/clock"
@@ -20,6 +23,9 @@ const (
 	// Bounds on the leader's own proposals in flight. A slow disk fills them, and then the planner keeps its news.
 	maxEndings     = 4096
 	maxCheckpoints = 32
+
+	maxWaitingReports = 512
+	keptList          = 1024 // a report's slices are used again unless a rare one has stretched them beyond this
 )
 
 // A term is everything that exists only while this member leads.
@@ -31,15 +37,19 @@ type term struct {
 
 	planning sync.Mutex
 	planner  *plan.Planner // nil once the term is over
-	spare    []news
+	spare    inbox
 	effort   effort
 	endings  chan struct{} // holds a token for each proposal in flight
 
 	// The registry leaves news here rather than wait for a plan to finish. Whoever takes the planner passes it on
 	// first, so a coflow is always admitted before a report that mentions it.
 	inboxLock sync.Mutex
-	inbox     []news
-	urgent    chan struct{}
+	inbox     inbox
+	urgent    chan struct{} // has the planner's thread empty the inbox
+	emptied   chan struct{}
+	// crowded leaves reports to the planner's thread. That costs each a wake-up, but a large planner that moved from
+	// core to core with them would spend most of its time fetching its own memory.
+	crowded atomic.Bool
 
 	waiters     waiters
 	configuring sync.Mutex // one change of the setup at a time
@@ -48,10 +58,16 @@ type term struct {
 
 type news func(*plan.Planner, coflow.Time)
 
+type inbox struct {
+	news    []news
+	reports []wire.Report // those beyond its length lend their slices
+}
+
 // lead runs one term.
 func (c *Coordinator) lead(ctx context.Context, number uint64) {
 	<-c.opened
-	t := &term{Coordinator: c, ctx: ctx, number: number, endings: make(chan struct{}, maxEndings), urgent: make(chan struct{}, 1)}
+	t := &term{Coordinator: c, ctx: ctx, number: number, endings: make(chan struct{}, maxEndings)}
+	t.urgent, t.emptied = make(chan struct{}, 1), make(chan struct{}, 1)
 	for c.Setup().Revision == 0 {
 		if _, err := t.propose(ctx, seed(c.node.Cluster)); err != nil && ctx.Err() == nil {
 			c.log.Warn("cannot seed the cluster from its configuration", "error", err)
@@ -106,10 +122,7 @@ func (t *term) Admit(a plan.Admission) {
 
 func (t *term) Seal(id coflow.ID, s coflow.Seal) {
 	t.post(func(p *plan.Planner, now coflow.Time) { p.Seal(now, id, s) })
-	select { // its flows may all be acknowledged already
-	case t.urgent <- struct{}{}:
-	default:
-	}
+	signal(t.urgent) // its flows may all be acknowledged already
 }
 
 func (t *term) End(id coflow.ID, s coflow.State) {
@@ -121,7 +134,7 @@ func (t *term) End(id coflow.ID, s coflow.State) {
 func (t *term) post(n news) {
 	t.inboxLock.Lock()
 	defer t.inboxLock.Unlock()
-	t.inbox = append(t.inbox, n)
+	t.inbox.news = append(t.inbox.news, n)
 }
 
 // withPlanner brings the planner up to date, lends it to use, and proposes any endings that came of it.
@@ -132,15 +145,22 @@ func (t *term) withPlanner(use news) {
 		return
 	}
 	t.inboxLock.Lock()
-	inbox := t.inbox
+	in := t.inbox
 	t.inbox = t.spare
 	t.inboxLock.Unlock()
+	signal(t.emptied)
 	now := clock.Now()
-	for _, n := range inbox {
+	for _, n := range in.news {
 		n(t.planner, now)
 	}
-	clear(inbox)
-	t.spare = inbox[:0]
+	for i := range in.reports {
+		r := &in.reports[i]
+		if t.planner.Report(now, r); max(cap(r.Uses), cap(r.Acks), cap(r.Shares)) > keptList {
+			*r = wire.Report{}
+		}
+	}
+	clear(in.news)
+	t.spare = inbox{in.news[:0], in.reports[:0]}
 	t.proposeEndings()
 	use(t.planner, now)
 	t.proposeEndings()
@@ -171,29 +191,58 @@ func (c *Coordinator) takeReports(reports []*wire.Report) {
 	if t == nil {
 		return
 	}
-	t.withPlanner(func(p *plan.Planner, now coflow.Time) {
-		for _, r := range reports {
-			p.Report(now, r)
+	t.inboxLock.Lock()
+	from := len(t.inbox.reports)
+	waiting := slices.Grow(t.inbox.reports, len(reports))[:from+len(reports)]
+	for i, r := range reports {
+		waiting[from+i], *r = *r, waiting[from+i]
+	}
+	t.inbox.reports = waiting
+	select { // only a later emptying counts
+	case <-t.emptied:
+	default:
+	}
+	t.inboxLock.Unlock()
+
+	if !t.crowded.Load() {
+		t.catchUp()
+	} else if signal(t.urgent); len(waiting) >= maxWaitingReports {
+		select {
+		case <-t.emptied:
+		case <-t.ctx.Done():
 		}
-	})
+	}
+}
+
+func (t *term) catchUp() { t.withPlanner(func(*plan.Planner, coflow.Time) {}) }
+
+// signal wakes whoever waits on a channel of capacity 1, now or later.
+func signal(c chan<- struct{}) {
+	select {
+	case c <- struct{}{}:
+	default:
+	}
 }
 
 // plan sends leases until the term ends.
 func (t *term) plan() {
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
 	tick := time.NewTimer(plan.Period)
 	defer tick.Stop()
 	for {
 		select {
 		case <-tick.C:
 			t.withPlanner(func(p *plan.Planner, now coflow.Time) {
+				began := clock.Now()
 				p.Plan(now, t.leaseSender())
-				took := clock.Now() - now
+				took := clock.Now() - began
 				tick.Reset(max(plan.Period-took, took)) // however slow plans get, reports have half of the time
 				t.effort.planned(took)
 				t.options.Timed(Planning, took)
 			})
 		case <-t.urgent:
-			t.withPlanner(func(*plan.Planner, coflow.Time) {})
+			t.catchUp()
 		case <-t.ctx.Done():
 			return
 		}
@@ -218,13 +267,18 @@ func (t *term) leaseSender() func(*wire.Lease) {
 // checkpoint saves attained service. Proposals overlap, so a slow disk delays each by one write and not by a queue of
 // them; they merge in any order. Each holds only what has changed, so it is repeated until it is durable.
 func (t *term) checkpoint() {
-	inFlight := make(chan struct{}, maxCheckpoints)
+	inFlight, taken := make(chan struct{}, maxCheckpoints), make(chan []plan.Progress, 1)
 	for pause(t.ctx, plan.CheckpointPeriod) {
 		if len(inFlight) == maxCheckpoints {
 			continue
 		}
 		var progress registry.Checkpoint
-		t.withPlanner(func(p *plan.Planner, now coflow.Time) { progress = p.Checkpoint(now) })
+		t.post(func(p *plan.Planner, now coflow.Time) { taken <- p.Checkpoint(now) })
+		signal(t.urgent)
+		select {
+		case progress = <-taken:
+		case <-t.ctx.Done():
+		}
 		if len(progress) == 0 {
 			continue
 		}

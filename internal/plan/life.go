@@ -183,8 +183,8 @@ func (p *Planner) Checkpoint(coflow.Time) []Progress {
 		}
 		changed := Progress{Coflow: e.ticket.Coflow, Counts: e.retired, Acked: slices.Clone(e.past.Acked)}
 		for _, u := range e.uses {
-			if u.counted > u.saved {
-				changed.Counts, u.saved = append(changed.Counts, Count{u.host.id, u.host.incarnation, u.counted}), u.counted
+			if u.counted.Bytes > u.saved {
+				changed.Counts, u.saved = append(changed.Counts, u.counted), u.counted.Bytes
 			}
 		}
 		slices.SortFunc(changed.Counts, Count.compare)

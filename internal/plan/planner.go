@@ -20,9 +20,7 @@ const (
 	// A factor is sent again once it has moved by this part. Less would not change any port's queue by much.
 	factorDrift = 0.2
 	// While only its counts change, a coflow is scored again when they have grown by this part, or to its queue's end.
-	countDrift = 0.05
-	// usesPerBlock fill half a page.
-	usesPerBlock       = 14
+	countDrift         = 0.05
 	defaultHostTimeout = time.Minute
 )
 
@@ -43,6 +41,7 @@ type Planner struct {
 	owing    []*host  // to get a lease in the next plan
 	sealing  []*entry // sealed with tunnels, and waiting to hear from every host
 	endings  []Ending
+	lately   [4096]wire.Ended // by ID, modulo its length
 
 	nextAudit, nextRates coflow.Time
 	checkpoints          uint64
@@ -56,58 +55,6 @@ type Planner struct {
 type tenant struct {
 	weight float64 // or 0 to take the ticket's
 	stamp  uint64  // of the last lease that named it
-}
-
-// A host is an agent, as it last reported.
-type host struct {
-	id         coflow.Host
-	capacity   coflow.Rate // the operator's word, or 0
-	configured coflow.Rate // the agent's
-
-	incarnation uint64
-	seq         uint64
-	synced      bool        // no report has been missed since a full one
-	answers     coflow.Time // on its clock
-	heardAt     coflow.Time // on ours; at first, when we learnt of it
-	contact     bool
-	floor       bool
-	totals      [2]wire.PortTotals
-	shares      []wire.Share
-
-	places    []place // sorted by coflow
-	spare     []*use
-	sealed    []wire.Sealed // news for its next lease
-	ended     []wire.Ended
-	owed      bool
-	leaseFrom coflow.Time // an owed lease waits until then
-	leases    uint64
-
-	// Its newest report was made after freshAt, on our clock: it mentioned the lease that left at probeAt.
-	freshAt, probeAt coflow.Time
-	probe            uint64
-
-	load [2]float64 // scratch for planning rates
-}
-
-// A place holds what it takes to find a use and to name it in a lease. A host's places lie side by side, because the
-// leader's time goes into waiting for memory, and a lease should not have to visit each use.
-type place struct {
-	id    coflow.ID
-	use   *use
-	entry *entry
-	open  bool
-}
-
-func (h *host) find(id coflow.ID) (int, bool) {
-	low, high := 0, len(h.places)
-	for low < high { // slices.BinarySearchFunc would copy each place, and call a function for it
-		if middle := (low + high) / 2; h.places[middle].id < id {
-			low = middle + 1
-		} else {
-			high = middle
-		}
-	}
-	return low, low < len(h.places) && h.places[low].id == id
 }
 
 // An entry is an active coflow. What leases read comes first, and then what reports write.
@@ -138,13 +85,14 @@ type entry struct {
 
 // A use is a coflow on a host.
 type use struct {
-	entry          *entry
-	host           *host
-	ports          [2]wire.PortUse
-	held           bool
-	rates          [2]coflow.Rate
-	counted, saved coflow.Bytes // of what it has received: in the entry's service, and in a checkpoint
-	inEntry        int
+	entry   *entry
+	host    *host
+	counted Count        // what it has received, as included in the entry's service
+	saved   coflow.Bytes // of that, in a checkpoint
+	ports   [2]wire.PortUse
+	held    bool
+	rates   [2]coflow.Rate
+	inEntry int
 }
 
 // New returns a planner that knows nothing yet.
@@ -239,161 +187,15 @@ func (p *Planner) End(_ coflow.Time, id coflow.ID, state coflow.State) {
 	p.active[last], p.active = nil, p.active[:last]
 	e.uses, e.ended = nil, true
 	delete(p.entries, id)
+	p.lately[id%coflow.ID(len(p.lately))] = wire.Ended{Coflow: id, State: state}
 }
 
-// newUse keeps a host's uses on few pages of memory.
-func (h *host) newUse() *use {
-	if len(h.spare) == 0 {
-		block := make([]use, usesPerBlock)
-		for i := range block {
-			h.spare = append(h.spare, &block[len(block)-1-i])
-		}
+// stateOf seldom has to wait for the registry, although a small coflow often ends before its senders have reported it.
+func (p *Planner) stateOf(id coflow.ID) coflow.State {
+	if ended := p.lately[id%coflow.ID(len(p.lately))]; ended.Coflow == id {
+		return ended.State
 	}
-	u := h.spare[len(h.spare)-1]
-	h.spare = h.spare[:len(h.spare)-1]
-	return u
-}
-
-func (h *host) drop(id coflow.ID) {
-	i, _ := h.find(id)
-	*h.places[i].use = use{}
-	h.spare = append(h.spare, h.places[i].use)
-	h.places = slices.Delete(h.places, i, i+1)
-}
-
-// Report takes in an agent's report.
-func (p *Planner) Report(now coflow.Time, r *wire.Report) {
-	h := p.hosts[r.Host]
-	if h == nil {
-		return
-	}
-	if !h.contact || r.Incarnation != h.incarnation {
-		p.retire(h)
-		h.contact, h.incarnation, h.seq, h.synced = true, r.Incarnation, 0, false
-	}
-	if r.Seq <= h.seq {
-		return
-	}
-	h.synced = r.Full || h.synced && r.Seq == h.seq+1
-	h.seq, h.answers, h.heardAt, h.floor, h.configured, h.totals = r.Seq, r.SentAt, now, r.Floor, r.Capacity, r.Ports
-	if len(r.Shares) > 0 {
-		h.shares = append(h.shares[:0], r.Shares...)
-	}
-	if r.Full {
-		h.sealed, h.ended = h.sealed[:0], h.ended[:0]
-	}
-	for i, u := range p.fetch(h, r.Uses) {
-		p.hearUse(now, h, u, &r.Uses[i], r.Full)
-	}
-	for _, ack := range r.Acks {
-		if e := p.entries[ack.Coflow]; e != nil {
-			p.hearAck(now, e, ack)
-		}
-	}
-	if h.synced && h.probe != 0 && r.Lease.Compare(p.fence(h.probe)) >= 0 {
-		h.freshAt, h.probe = h.probeAt, 0
-	}
-	p.owe(h)
-}
-
-// fetch finds the uses that a report names, with nil for a new one. Reading a word of each here lets their cache misses
-// overlap, which they would not if each were dealt with as it was found.
-func (p *Planner) fetch(h *host, told []wire.Use) []*use {
-	p.found = p.found[:0]
-	for i := range told {
-		var u *use
-		if at, known := h.find(told[i].Coflow); known {
-			u = h.places[at].use
-			p.fetched += int(u.ports[coflow.Egress].Open) + u.inEntry + h.places[at].entry.ports
-		}
-		p.found = append(p.found, u)
-	}
-	return p.found
-}
-
-func (p *Planner) hearUse(now coflow.Time, h *host, u *use, told *wire.Use, full bool) {
-	isNew := u == nil
-	if isNew {
-		at, repeated := h.find(told.Coflow)
-		if repeated { // within this report, which no honest agent does
-			return
-		}
-		e := p.entries[told.Coflow]
-		if e == nil {
-			// A coflow that is not known to have ended may be one that a newer leader has admitted.
-			if state := p.config.StateOf(told.Coflow); state.Ended() {
-				h.ended = append(h.ended, wire.Ended{Coflow: told.Coflow, State: state})
-			}
-			return
-		}
-		u = h.newUse()
-		*u = use{entry: e, host: h, inEntry: len(e.uses)}
-		u.counted = e.past.count(h.id, h.incarnation)
-		u.saved = u.counted
-		h.places, e.uses = slices.Insert(h.places, at, place{id: told.Coflow, use: u, entry: e}), append(e.uses, u)
-	}
-	e := u.entry
-	if (isNew || full) && e.seal != nil {
-		h.sealed = append(h.sealed, wire.Sealed{Coflow: told.Coflow, Seal: *e.seal})
-	}
-	if told.Ports != u.ports {
-		e.activeAt = now
-	}
-	p.update(u, &told.Ports, told.Held)
-	if received := u.ports[coflow.Ingress].Bytes; received > u.counted {
-		e.service, u.counted, e.unsaved = e.service+received-u.counted, received, true
-	}
-	if e.busiest >= e.busiestMark || e.service >= e.serviceMark {
-		p.reshape(e)
-	}
-}
-
-// update replaces what is known of a use, and keeps its coflow's sums.
-func (p *Planner) update(u *use, ports *[2]wire.PortUse, held bool) {
-	e, wasOpen := u.entry, u.open()
-	for side := range ports {
-		was, now := &u.ports[side], &ports[side]
-		if now.Backlogged != was.Backlogged || now.Finished != was.Finished {
-			p.reshape(e)
-		}
-		e.ports += min(int(now.Backlogged), 1) - min(int(was.Backlogged), 1)
-		e.moving[side] += int(now.Backlogged) - int(was.Backlogged)
-		e.finished[side] += max(int(now.Finished)-int(was.Finished), 0)
-		e.busiest, e.largest = max(e.busiest, now.Bytes), max(e.largest, now.Largest)
-		if now.Backlogged == 0 {
-			u.rates[side] = 0
-		}
-	}
-	u.ports, u.held = *ports, held
-	e.open += u.open() - wasOpen
-	if open := u.open() > 0; open != (wasOpen > 0) {
-		at, _ := u.host.find(e.ticket.Coflow)
-		u.host.places[at].open = open
-	}
-}
-
-func (u *use) open() int {
-	n := int(u.ports[coflow.Egress].Open) + int(u.ports[coflow.Ingress].Open)
-	if u.held {
-		n++
-	}
-	return n
-}
-
-// retire forgets an incarnation of an agent, except for the bytes that it has delivered.
-func (p *Planner) retire(h *host) {
-	for _, at := range h.places {
-		u, e := at.use, at.entry
-		p.update(u, &[2]wire.PortUse{}, false)
-		if count := (Count{h.id, h.incarnation, u.counted}); u.counted > 0 {
-			e.past.Merge(Progress{Counts: []Count{count}})
-			e.retired = append(e.retired, count)
-		}
-		last := len(e.uses) - 1
-		e.uses[u.inEntry], e.uses[last].inEntry = e.uses[last], u.inEntry
-		e.uses = e.uses[:last]
-	}
-	h.places, h.sealed, h.ended, h.shares = nil, nil, nil, nil
+	return p.config.StateOf(id)
 }
 
 func (p *Planner) reshape(e *entry) {

@@ -12,6 +12,9 @@ import (
 // ratePeriod is how often rates are planned. They are for large coflows, which last far longer.
 const ratePeriod = 100 * time.Millisecond
 
+// periodPerUse stretches the period in a cluster so large that planning rates would take over a twentieth of the time.
+const periodPerUse = 4 * time.Microsecond
+
 // centralPeriod is the period of rates when gates follow nothing else.
 const centralPeriod = 10 * time.Millisecond
 
@@ -28,7 +31,8 @@ func (p *Planner) planRates(now coflow.Time) {
 		p.nextRates = now + centralPeriod
 		p.fillInOrder(0, true)
 	default:
-		p.fillInOrder(rules.PlannedFrom(), false)
+		uses := p.fillInOrder(rules.PlannedFrom(), false)
+		p.nextRates = max(p.nextRates, now+time.Duration(uses)*periodPerUse)
 	}
 }
 
@@ -38,12 +42,12 @@ func (p *Planner) plannable(h *host) float64 {
 }
 
 // fillInOrder gives each coflow from a queue on, in turn, the highest rate that all of its flows can have alike.
-// With backfill, what is then left of a port goes to the first coflow on it.
-func (p *Planner) fillInOrder(from uint8, backfill bool) {
+// With backfill, what is then left of a port goes to the first coflow on it. It counts the uses that it has visited.
+func (p *Planner) fillInOrder(from uint8, backfill bool) (uses int) {
 	var order []*entry
 	for _, e := range p.active {
 		if e.queue >= from {
-			order = append(order, e)
+			order, uses = append(order, e), uses+len(e.uses)
 		} else {
 			p.assign(e, 0)
 		}
@@ -60,7 +64,7 @@ func (p *Planner) fillInOrder(from uint8, backfill bool) {
 		e.eachPort(func(u *use, side int, _ float64) { u.host.load[side] += float64(u.rates[side]) })
 	}
 	if !backfill {
-		return
+		return uses
 	}
 	for _, e := range order {
 		e.planned = true
@@ -71,6 +75,7 @@ func (p *Planner) fillInOrder(from uint8, backfill bool) {
 			p.owe(u.host)
 		})
 	}
+	return uses
 }
 
 // shareDominantPorts is NC-DRF: every coflow gets the same rate on the port where it has most flows.

@@ -35,7 +35,8 @@ type ServerConfig struct {
 	Identify func(tls.ConnectionState) (coflow.Host, error)
 
 	// OnReports is given the reports that have arrived since its last call, in order for each host, and each from the
-	// host that it names. They are valid only in the call. Calls never overlap, and a slow one pushes back on agents.
+	// host that it names. It may swap one for another that it has done with, but keep none.
+	// Calls never overlap, and a slow one pushes back on agents.
 	// Nothing is taken in unless the server leads, but a last call may come just after Follow.
 	OnReports func([]*wire.Report)
 	// OnHello is called, in a goroutine of its own, when an agent starts to follow this leader. Optional.

@@ -16,11 +16,11 @@ import (
 )
 
 const (
-	hostsPerShard = 1024
+	hostsPerShard = 512
 	maxShards     = 8
-	maxBatch      = 1024
+	maxBatch      = 256
 	maxBatchBytes = 1 << 20
-	maxMail       = 16 * hostsPerShard
+	maxMail       = 16 << 10
 	readBudget    = 64 << 10 // for one agent in one round
 
 	// Waking costs more than reading a report, so a reader that has been woken roundBurst times in quick succession
@@ -188,11 +188,8 @@ func (sh *shard) takeReport(a *agent, body []byte) error {
 		return fmt.Errorf("%w: host %d sent a report in the name of host %d", wire.ErrMalformed, a.host, r.Host)
 	}
 	sh.batch, sh.bytes = append(sh.batch, r), sh.bytes+len(body)
-	if len(sh.batch) == maxBatch || sh.bytes > maxBatchBytes || len(body) > keptBuffer {
+	if len(sh.batch) == maxBatch || sh.bytes > maxBatchBytes {
 		sh.deliver()
-	}
-	if len(body) > keptBuffer {
-		*r = wire.Report{}
 	}
 	return nil
 }

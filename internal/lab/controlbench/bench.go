@@ -168,9 +168,10 @@ func startCells(ctx context.Context, o Options, c *cluster.Cluster, log io.Write
 		orders.RegisterRate, orders.Seed = part(o.RegisterRate), o.Seed+uint64(i)
 
 		cmd := exec.CommandContext(ctx, self, cellArgument)
-		// The load gets a part of the machine, and leaves the rest to what is measured.
-		cores := min(max(runtime.GOMAXPROCS(0)*2/3/count, 1), 8)
-		cmd.Env, cmd.Stderr = append(os.Environ(), "GOMAXPROCS="+strconv.Itoa(cores)), log
+		// The load gets a part of the machine, and leaves the rest to what is measured. Its own garbage collection
+		// would show up as staleness.
+		cores := min(max(runtime.NumCPU()*2/3/count, 1), 12)
+		cmd.Env, cmd.Stderr = append(os.Environ(), "GOMAXPROCS="+strconv.Itoa(cores), "GOGC=400"), log
 		in, inErr := cmd.StdinPipe()
 		out, outErr := cmd.StdoutPipe()
 		if err := errors.Join(inErr, outErr); err != nil {

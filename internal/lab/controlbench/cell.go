@@ -27,7 +27,7 @@ import (
 const (
 	cellArgument = "control-bench-cell"
 	// agentsPerDriver share a goroutine that looks at each of them about once a millisecond.
-	agentsPerDriver = 500
+	agentsPerDriver = 334
 	// agentsPerClient sets how many connections the jobs come in on. Real jobs share none.
 	agentsPerClient = 32
 	// finishWithin is how long after the load's end a coflow whose flows have all finished may still complete.
