@@ -32,7 +32,8 @@ type sink struct {
 	held      coflow.Bytes // by the client
 	room      coflow.Bytes // how far ahead of the application the flow may run
 	limit     coflow.Bytes
-	finished  bool // the client has been told where the flow ends
+	stride    coflow.Bytes // how much the client reads between reports
+	finished  bool         // the client has been told where the flow ends
 }
 
 func (a *Agent) openSink(at address, ticket coflow.Ticket, m *wire.Local) error {
@@ -57,15 +58,15 @@ func (a *Agent) openSink(at address, ticket coflow.Ticket, m *wire.Local) error 
 	return nil
 }
 
-// advance takes in the reader's position. The room grows as the application shows that it reads. It never shrinks by
-// more than half at once, so it stays above the stride that the client was last told, or the client would fall silent.
+// advance takes in the reader's position. The room grows as the application shows that it reads. It never falls
+// below the stride that the client was last told, or the client could read it all and say nothing.
 func (k *sink) advance(m *wire.Local) {
 	_, capacity := k.session.agent.core.Terms()
 	full, shared, read := min(max(capacity.Over(5*time.Millisecond), 1<<20), 16<<20), clientRoom, m.Offset-m.Bytes
 	if k.session.inProcess {
 		shared = inProcessRoom
 	}
-	k.room = max(min(full, full/4+2*read, shared/coflow.Bytes(len(k.session.ends)+1)), k.room/2, leastRoom)
+	k.room = max(min(full, full/4+2*read, shared/coflow.Bytes(len(k.session.ends)+1)), k.stride, leastRoom)
 	k.held, k.limit = m.Offset, max(k.limit, read+k.room, m.Offset)
 }
 
@@ -101,7 +102,8 @@ func (k *sink) deliver(payload *rope.Rope, more bool) {
 	if payload.Len() == 0 {
 		return
 	}
-	s, m := k.session, wire.Local{Op: wire.OpData, Offset: k.delivered, Bytes: min(k.room/4, maxStride)}
+	k.stride = min(k.room/4, maxStride)
+	s, m := k.session, wire.Local{Op: wire.OpData, Offset: k.delivered, Bytes: k.stride}
 	k.delivered += coflow.Bytes(payload.Len())
 	tolerated := max(min(maxCongestion, maxAllCongestion/max(len(s.agent.sessions), 1)), leastCongestion)
 	queue := s.agent.queue

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"runtime"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -97,9 +98,17 @@ func TestEveryWayToGiveUpIsAnErrorAtBothEnds(t *testing.T) {
 		cancel   context.CancelFunc
 	}
 	for name, giveUp := range map[string]func(ends){
-		"writer aborts":        func(e ends) { e.w.Abort("no more") },
-		"reader aborts":        func(e ends) { e.r.Abort("no more") },
-		"reader closes early":  func(e ends) { e.r.Close() },
+		"writer aborts":       func(e ends) { e.w.Abort("no more") },
+		"reader aborts":       func(e ends) { e.r.Abort("no more") },
+		"reader closes early": func(e ends) { e.r.Close() },
+		"closed in a write": func(e ends) {
+			go e.w.Write(make([]byte, 50<<20))
+			for ready := int64(0); ready < 50<<20; ready, _ = e.w.Progress() {
+				runtime.Gosched()
+			}
+			e.w.Close()
+		},
+		"closed after cancel":  func(e ends) { e.cancel(); go e.r.Read(nil); e.w.Close() },
 		"context ends":         func(e ends) { e.cancel() },
 		"writer's client dies": func(e ends) { e.from.Close() },
 		"reader's client dies": func(e ends) { e.to.Close() },
@@ -133,6 +142,27 @@ func TestSlowReaderHoldsBackOnlyItsOwnFlow(t *testing.T) {
 		t.Errorf("%d bytes were taken from a writer whose reader reads nothing", ready)
 	}
 	b.expect(errors.Join(verify(r, size), sent()), nil)
+}
+
+// A flow that had much room, and so reports rarely, is given little once its client has thousands of others.
+func TestShrinkingRoomNeverSilencesAReader(t *testing.T) {
+	for _, restart := range []bool{false, true} {
+		b := newTestbed(t, 2)
+		from, to := b.client(0), b.client(1)
+		const size, others = 12_000_000, 16_000
+		w, r, check := b.writer(from, 0, "h1"), b.reader(to, 0), &checker{want: content(0)}
+		sent := inBackground(func() error { return send(w, size) })
+		must(io.CopyN(check, r, 4_000_000))
+		for id := range others {
+			b.reader(to, 1+id)
+		}
+		if restart {
+			b.restart(1)
+		}
+		b.eventually("all had readers", func() bool { return b.agents[1].Stats().Core.Flows[coflow.Ingress] > others })
+		_, err := io.CopyBuffer(check, struct{ io.Reader }{r}, make([]byte, 100_000))
+		b.expect(errors.Join(err, sent()), nil)
+	}
 }
 
 func TestManyWaitingFlowsStayWithinTheBudget(t *testing.T) {

@@ -1,6 +1,7 @@
 package stream
 
 import (
+	"context"
 	"sync"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
@@ -25,6 +26,7 @@ type base struct {
 	session *Session
 	number  uint64
 	flow    Flow
+	ctx     context.Context // of its whole life
 
 	mu        sync.Mutex
 	changed   sync.Cond

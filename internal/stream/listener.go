@@ -13,14 +13,13 @@ import (
 // A Listener accepts the flows of one coflow that arrive at this host and have no reader.
 type Listener struct {
 	base
-	ctx      context.Context // for the readers that it makes
 	explicit bool
 	offers   []coflow.FlowKey
 }
 
 // Listen starts accepting a coflow's flows. A host has at most one listener for each coflow.
 func (s *Session) Listen(ctx context.Context, ticket string, explicit bool) (*Listener, error) {
-	l := &Listener{ctx: ctx, explicit: explicit}
+	l := &Listener{explicit: explicit}
 	if err := s.open(ctx, l, Flow{Ticket: ticket}, wire.Fresh); err != nil {
 		return nil, err
 	}

@@ -42,7 +42,7 @@ func (r *Reader) start(how wire.Start) {
 		return
 	}
 	m := r.flow.request(wire.OpReceive)
-	m.Start = how
+	m.Start, r.stride = how, 0 // a new agent may give less room than the old one's stride
 	r.report(m)
 }
 

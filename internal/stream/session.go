@@ -114,7 +114,7 @@ func (s *Session) open(ctx context.Context, e endpoint, flow Flow, how wire.Star
 	s.streams[s.last] = e
 	b := e.common()
 	b.mu.Lock()
-	b.session, b.number, b.flow, b.how, b.changed.L = s, s.last, flow, how, &b.mu
+	b.session, b.number, b.flow, b.ctx, b.how, b.changed.L = s, s.last, flow, ctx, how, &b.mu
 	conn := s.conn
 	s.mu.Unlock()
 	b.unwatch = context.AfterFunc(ctx, func() { b.abort(context.Cause(ctx)) })

@@ -98,7 +98,9 @@ func (w *Writer) pass() {
 func (w *Writer) Write(p []byte) (n int, err error) {
 	for {
 		w.mu.Lock()
-		w.ready = w.written + coflow.Bytes(len(p)-n)
+		if !w.closed {
+			w.ready = w.written + coflow.Bytes(len(p)-n)
+		}
 		for w.written >= w.limit && n < len(p) && !w.over && !w.closed {
 			w.changed.Wait()
 		}
@@ -141,6 +143,12 @@ func (w *Writer) await(done func() bool) error {
 // Close ends the flow, and returns nil once the receiving application has taken its last byte.
 func (w *Writer) Close() error {
 	w.mu.Lock()
+	// A deferred Close must not pass a part off as the whole, if it comes before the abort that is on its way.
+	if w.ctx.Err() != nil {
+		w.giveUp(context.Cause(w.ctx))
+	} else if w.ready > w.written {
+		w.giveUp(&Error{wire.Aborted, "the writer was closed in the middle of a Write"})
+	}
 	if !w.closed && !w.over {
 		w.closed = true
 		w.tell(wire.Local{Op: wire.OpEnd, Offset: w.written}, nil)

@@ -15,7 +15,7 @@ const PeerVersion = 1
 
 // Limits on what a frame carries.
 const (
-	MaxPayload = 4 << 20
+	MaxPayload = 512 << 10
 	MaxText    = 8 << 10
 
 	// No flow is this long, and sums of a few such numbers do not overflow.

@@ -1,0 +1,36 @@
+package agent
+
+import (
+	"errors"
+	"io"
+	"net"
+	"testing"
+
+	"golang.org/x/sys/unix"
+)
+
+// deafenLinks makes the kernel drop all that arrives on the links dialled so far, as a path that has failed does.
+func (b *testbed) deafenLinks() {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	dropAll := &unix.SockFprog{Len: 1, Filter: &unix.SockFilter{Code: unix.BPF_RET | unix.BPF_K}}
+	for _, conn := range b.dialed {
+		b.expect(must(conn.(*net.TCPConn).SyscallConn()).Control(func(fd uintptr) {
+			b.expect(unix.SetsockoptSockFprog(int(fd), unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, dropAll), nil)
+		}), nil)
+	}
+}
+
+func TestSilentLinkIsReplaced(t *testing.T) {
+	b := newTestbed(t, 2)
+	const size = 30_000_000
+	w, r, check := b.writer(b.client(0), 0, "h1"), b.reader(b.client(1), 0), &checker{want: content(0)}
+	sent := inBackground(func() error { return send(w, size) })
+	must(io.CopyN(check, r, size/10))
+	b.deafenLinks()
+	n, err := io.Copy(check, r)
+	b.expect(errors.Join(err, sent()), nil)
+	if links := b.agents[0].Stats().LinksOpened; n != size-size/10 || links < 2 {
+		t.Errorf("%d more bytes came, over %d links", n, links)
+	}
+}
