@@ -199,21 +199,22 @@ func (m *merge) join(s *story) {
 		}
 	}
 	s.flows = slices.Clone(joined)
-	for i := range s.flows {
-		if f := &s.flows[i]; m.run.Listening && f.out != nil && m.digests[f.dst] != nil {
-			f.in = listener(f)
-		}
-	}
 }
 
-// listener is a flow's receiver, as one that was waiting for it from the start.
-func listener(f *flow) *receiving {
-	if f.in == nil {
-		return &receiving{life: life{opened: f.out.opened, ended: f.out.ended}, reading: spans{{f.out.opened, f.out.ended}}}
+// listen makes each receiver one that was waiting for its flow from the start, even if the flow never reached it.
+func (m *merge) listen(s *story) {
+	for i := range s.flows {
+		f := &s.flows[i]
+		if !m.run.Listening || f.out == nil || m.digests[f.dst] == nil {
+			continue
+		}
+		in := receiving{life: unborn}
+		if f.in != nil {
+			in = *f.in
+		}
+		in.reading = union(append([]span{{f.out.opened, in.opened}}, in.reading...))
+		f.in = &in
 	}
-	in := *f.in
-	in.reading = union(append([]span{{f.out.opened, in.opened}}, in.reading...))
-	return &in
 }
 
 // horizon is the time up to which the applications' events about a flow are all there.
@@ -234,6 +235,7 @@ func (m *merge) findings() report.Findings {
 		m.checkDelivery(s, &e.exactlyOnce)
 		m.checkCompletion(s, &e.complete)
 		m.checkRollback(s, &e.rollback)
+		m.listen(s) // not before: a receiver that never learned of a flow has no end to be told of
 		stall := m.checkProgress(s, e)
 		m.mu.Lock()
 		defer m.mu.Unlock()

@@ -79,6 +79,12 @@ func TestExactlyOnce(t *testing.T) {
 			f.frame(20*ms, 100)
 			f.end(30*ms, false, true)
 		}},
+		plant{"a listener that a dead host's flow never reached", "", func(s *scene) {
+			s.run.Listening = true
+			s.fault(record.AgentKilled, ms, coflow.Never, 0)
+			s.job("ads").send(sec, 0, 1, 100)
+			s.events = slices.DeleteFunc(s.events, func(e hostEvent) bool { return e.Kind == record.Reading })
+		}},
 		plant{"an error at both ends", "", half(func(f *stream) { f.end(30*ms, false, false) })},
 		plant{"an error for a whole flow", "", half(func(f *stream) { f.frame(30*ms, 100); f.end(40*ms, false, true) })},
 		plant{"a receiver whose record was cut short", "", half(func(f *stream) {
