@@ -58,8 +58,8 @@ and a TLS handshake for each call in progress. It would also need one for each w
 A second RPC system would have meant a second copy of authentication, limits and forwarding. So `shuttle` is only a
 transport: it carries a whole HTTP request as one frame, chosen in the TLS handshake on the API's port, and calls the same
 handler that curl reaches. I hoped for 200 µs and got 370, since Connect's own work remains. The real gain was in the burst,
-where frames that pile up share a write. The target of p99 ≤ 25 ms was met in three of those six runs, and the median was
-never above 7 ms.
+where frames that pile up share a write. The target of p99 ≤ 25 ms was met in three of those six runs. Three later ones of
+10 s, at a load average near 30, gave 1.5 / 5.5, 1.5 / 8.4 and 3.8 / 33.
 
 Its first version pinged only after a silence, so a client that was only receiving answers was dropped as idle after 30 s.
 A test in virtual time found that.

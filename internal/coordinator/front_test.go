@@ -2,6 +2,7 @@ package coordinator_test
 
 import (
 	"bytes"
+	"context"
 	"crypto/tls"
 	"crypto/x509"
 	"encoding/json"
@@ -11,6 +12,7 @@ import (
 	"net/http"
 	"path/filepath"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -155,6 +157,26 @@ func TestSilentConnectionsLockNobodyOut(t *testing.T) {
 	if _, err := oldest.Read(make([]byte, 1)); err == nil || !strings.Contains(c.Log(), "too many connections") {
 		t.Errorf("the oldest stranger was not closed and logged: %v", err)
 	}
+}
+
+func TestStrangersCanHoldOnlySoManyRequests(t *testing.T) {
+	t.Parallel()
+	c := coordinatortest.New(t, 1)
+	ctx, stop := context.WithCancel(patient(t))
+	stranger := client.Service(connect(t, c, "nobody"), apiv1.NewCoflowServiceClient)
+	known := must(stranger.WatchLeader(ctx, &apiv1.WatchLeaderRequest{}))(t).Leadership
+	var watching sync.WaitGroup
+	defer watching.Wait()
+	defer stop()
+	for range 4100 {
+		watching.Go(func() {
+			for ctx.Err() == nil {
+				_, _ = stranger.WatchLeader(ctx, &apiv1.WatchLeaderRequest{Known: known})
+			}
+		})
+	}
+	eventually(t, "a refusal", func() bool { return strings.Contains(c.Log(), "too many requests") })
+	must(connect(t, c, "ads").Register(ctx, client.Registration{}))(t)
 }
 
 func TestOnlyCoordinatorsMayUseTheMembersPort(t *testing.T) {
