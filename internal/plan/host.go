@@ -27,13 +27,14 @@ type host struct {
 	totals      [2]wire.PortTotals
 	shares      []wire.Share
 
-	places    []place // sorted by coflow
-	spare     []*use
-	sealed    []wire.Sealed // news for its next lease
-	ended     []wire.Ended
-	owed      bool
-	leaseFrom coflow.Time // an owed lease waits until then
-	leases    uint64
+	places   []place // sorted by coflow
+	spare    []*use
+	sealed   []wire.Sealed // news for its next lease
+	ended    []wire.Ended
+	owed     bool
+	prompt   bool // the lease that it is owed should not wait for its next report
+	leasedAt coflow.Time
+	leases   uint64
 
 	// Its newest report was made after freshAt, on our clock: it mentioned the lease that left at probeAt.
 	freshAt, probeAt coflow.Time

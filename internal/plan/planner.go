@@ -15,6 +15,8 @@ const (
 	Period = 5 * time.Millisecond
 	// leaseGap is how long after a host's last lease one that answers no report may follow.
 	leaseGap = 25 * time.Millisecond
+	// Under overload even answers are spaced, up to this far, since agents may not heed the gap that they are asked for.
+	longestPromptGap = 40 * time.Millisecond
 	// statedFor is how long the width that a job has stated stands in for the one that agents observe.
 	statedFor = 30 * time.Millisecond
 	// A factor is sent again once it has moved by this part. Less would not change any port's queue by much.
@@ -204,9 +206,9 @@ func (p *Planner) reshape(e *entry) {
 	}
 }
 
-// owe gives a host a lease in the next plan.
+// owe gives a host a lease in the next plan, unless the planner is overloaded.
 func (p *Planner) owe(h *host) {
-	h.leaseFrom = 0
+	h.prompt = true
 	p.oweSoon(h)
 }
 
@@ -272,11 +274,12 @@ func (p *Planner) Plan(now coflow.Time, emit func(*wire.Lease)) {
 	if now >= p.nextAudit {
 		p.audit(now)
 	}
+	promptGap, otherGap := min(p.gap/2, longestPromptGap), max(leaseGap, 2*p.gap)
 	p.owing = slices.DeleteFunc(p.owing, func(h *host) bool {
-		if now < h.leaseFrom {
+		if since := now - h.leasedAt; h.leases > 0 && (since < promptGap || since < otherGap && !h.prompt) {
 			return false
 		}
-		h.owed, h.leaseFrom = false, now+max(leaseGap, 2*p.gap)
+		h.owed, h.prompt, h.leasedAt = false, false, now
 		if lease := p.draft(now, h); Check(lease) == nil {
 			emit(lease)
 		}
