@@ -78,9 +78,7 @@ func (w *wiring) dial(ctx context.Context, network, address string) (net.Conn, e
 		return nil, err
 	}
 	if w.toCoordinator[address] {
-		c := &cuttable{Conn: conn, wiring: w, address: address}
-		c.open, c.shut = context.WithCancelCause(context.Background())
-		return c, nil
+		return w.cuttable(conn, address), nil
 	}
 	if tcp, ok := conn.(*net.TCPConn); ok {
 		w.mu.Lock()
@@ -100,6 +98,12 @@ type cuttable struct {
 
 	mu        sync.Mutex
 	deadlines [cutBoth]time.Time // by way
+}
+
+func (w *wiring) cuttable(conn net.Conn, address string) net.Conn {
+	c := &cuttable{Conn: conn, wiring: w, address: address}
+	c.open, c.shut = context.WithCancelCause(context.Background())
+	return c
 }
 
 // pass gives the connection up if its deadline comes during a cut, since what a read had taken cannot be put back.

@@ -1,0 +1,174 @@
+package load
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io"
+	"net"
+	"net/netip"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/shufflefair/shufflefair/internal/clock"
+	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/lab/record"
+	"github.com/shufflefair/shufflefair/internal/lab/workload"
+)
+
+const ms = time.Millisecond
+
+var sample = &workload.Workload{Hosts: 3, Link: 1e9, Scale: 1, Tenants: []workload.Tenant{{Name: "t", Weight: 1}}, Coflows: []workload.Coflow{
+	{ID: "plain", Flows: []workload.Flow{{Src: 0, Dst: 1, Bytes: 3*pageSize + 7}, {Src: 2, Dst: 1}}},
+	{ID: "waves", At: 5 * ms, Flows: []workload.Flow{{Src: 1, Dst: 0, Bytes: 10}, {Src: 2, Dst: 0, Bytes: 10, After: 80 * ms}}},
+	{ID: "paced", At: 5 * ms, Flows: []workload.Flow{{Src: 2, Dst: 0, Bytes: 6000, Produce: 1e5}}},
+	{ID: "retried", At: 9 * ms, Flows: []workload.Flow{{Src: 1, Dst: 2, Bytes: 5000, RetryAt: 2000, Produce: 1e5}}},
+}}
+
+const sampleBytes = 3*pageSize + 7 + 20 + 6000 + 7000
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+func pipes() *PlainTCP {
+	return must(NewPlainTCP(sample, func(_, _ coflow.Host) (net.Conn, net.Conn, error) {
+		sender, receiver := net.Pipe()
+		return sender, receiver, nil
+	}))
+}
+
+func checkTimes(t *testing.T, timings []Timing) {
+	t.Helper()
+	for i, o := range Outcomes(sample, timings) {
+		if !o.Finished || o.CCT < o.Ideal && o.Ideal > 10*ms {
+			t.Errorf("%s: finished %v after %v, and physics allows no less than %v", sample.Coflows[i].ID, o.Finished, o.CCT, o.Ideal)
+		}
+	}
+}
+
+func playAll(t *testing.T, carrier Carrier, tcp *PlainTCP) (*Player, []error) {
+	p := must(NewPlayer(sample, carrier, map[coflow.Host]*record.App{0: nil, 1: nil, 2: nil}))
+	p.Play(t.Context(), clock.Now())
+	p.Settle(100 * ms)
+	tcp.Close()
+	return p, p.Close()
+}
+
+func TestPlayKeepsWavesPaceAndRetries(t *testing.T) {
+	tcp := pipes()
+	p, _ := playAll(t, tcp, tcp)
+	checkTimes(t, p.Timings())
+	if got := p.Progress(); got != (Progress{4, 4, sampleBytes}) {
+		t.Errorf("got %+v, want %d bytes", got, sampleBytes)
+	}
+}
+
+// A meddler changes the first flow's bytes on their way to the application.
+type meddler struct {
+	*PlainTCP
+	change func([]byte) []byte
+}
+
+func (m meddler) Receive(ctx context.Context, s Stream, to io.Writer) error {
+	if s.Src != 0 {
+		return m.PlainTCP.Receive(ctx, s, to)
+	}
+	var whole bytes.Buffer
+	err := m.PlainTCP.Receive(ctx, s, &whole)
+	_, wrong := to.Write(m.change(whole.Bytes()))
+	return errors.Join(err, wrong)
+}
+
+func TestReceiversCatchEveryKindOfWrongBytes(t *testing.T) {
+	for name, change := range map[string]func([]byte) []byte{
+		"a flipped bit":  func(b []byte) []byte { b[len(b)-1] ^= 1; return b },
+		"a short stream": func(b []byte) []byte { return b[:len(b)-1] },
+		"a byte more":    func(b []byte) []byte { return append(b, 0) },
+		"swapped pages":  func(b []byte) []byte { return slices.Concat(b[pageSize:2*pageSize], b[:pageSize], b[2*pageSize:]) },
+	} {
+		tcp := pipes()
+		if _, problems := playAll(t, meddler{tcp, change}, tcp); !errors.Is(errors.Join(problems...), ErrWrongBytes) {
+			t.Errorf("%s: %v", name, problems)
+		}
+	}
+}
+
+func TestPayloadDiffersByCoflowFlowAndAttempt(t *testing.T) {
+	key := coflow.FlowKey{Coflow: 1, Flow: 1, Attempt: 1}
+	for _, other := range []coflow.FlowKey{{Coflow: 2, Flow: 1, Attempt: 1}, {Coflow: 1, Attempt: 1}, {Coflow: 1, Flow: 1}} {
+		if belongs(other, 0, payload(key, 0, 16)) {
+			t.Errorf("the bytes of %v pass for those of %v", key, other)
+		}
+	}
+}
+
+// lossy relays datagrams to an address, and drops the first two of every three.
+func lossy(t *testing.T, to *netip.AddrPort, ready <-chan struct{}) netip.AddrPort {
+	conn := must(net.ListenUDP("udp", &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1)}))
+	t.Cleanup(func() { conn.Close() })
+	go func() {
+		<-ready
+		for buffer, count := make([]byte, 2048), 1; ; count++ {
+			n, err := conn.Read(buffer)
+			if err != nil {
+				return
+			}
+			if count%3 == 0 {
+				_, _ = conn.WriteToUDPAddrPort(buffer[:n], *to)
+				_, _ = conn.WriteToUDPAddrPort(buffer[:n], *to)
+			}
+		}
+	}()
+	return conn.LocalAddr().(*net.UDPAddr).AddrPort()
+}
+
+func TestCrewPlaysEachFlowOnceThoughDatagramsAreLostAndDoubled(t *testing.T) {
+	ctx, stop := context.WithTimeout(t.Context(), time.Minute)
+	defer stop()
+	tcp, ready := pipes(), make(chan struct{})
+	var listening, peers [3]netip.AddrPort
+	for h := range peers {
+		peers[h] = lossy(t, &listening[h], ready)
+	}
+	var crews [3]*Crew
+	for h := range coflow.Host(3) {
+		p := must(NewPlayer(sample, tcp, map[coflow.Host]*record.App{h: nil}))
+		crews[h] = must(NewCrew(ctx, p, Roster{Self: h, Listen: netip.MustParseAddrPort("127.0.0.1:0"), Peers: peers[:], Secret: "s"}))
+		listening[h] = crews[h].conn.LocalAddr().(*net.UDPAddr).AddrPort()
+	}
+	close(ready)
+	var hosts sync.WaitGroup
+	for _, c := range crews {
+		hosts.Go(func() {
+			origin, _, err := c.Gather(ctx)
+			if err != nil {
+				t.Error(err)
+				return
+			}
+			c.player.Play(ctx, origin)
+			c.Part(ctx)
+			if early, _ := c.Readings(); early.Offset.Abs() > early.RoundTrip/2+1 {
+				t.Errorf("host %d shares the conductor's clock, yet read %+v", c.Self, early)
+			}
+		})
+	}
+	hosts.Wait()
+	stop()
+	tcp.Close()
+	var timings []Timing
+	var verified coflow.Bytes
+	for _, c := range crews {
+		c.Close()
+		c.player.Close()
+		timings, verified = append(timings, c.player.Timings()...), verified+c.player.Progress().Verified
+	}
+	if checkTimes(t, timings); verified != sampleBytes {
+		t.Errorf("%d bytes arrived, want %d", verified, sampleBytes)
+	}
+}
