@@ -6,8 +6,6 @@ import (
 	"strconv"
 
 	"golang.org/x/sys/unix"
-
-	"github.com/shufflefair/shufflefair/internal/knob"
 )
 
 // A seating divides the machine's cores. Agents sleep and wake thousands of times a second, and left to the kernel each
@@ -27,7 +25,7 @@ func newSeating() seating {
 			cores = append(cores, core)
 		}
 	}
-	split := int(knob.F("pin", 20)) * len(cores) / 32
+	split := len(cores) * 25 / 32 // about the agents' part of the work
 	return seating{cores[:split], cores[split:]}
 }
 
@@ -46,9 +44,7 @@ func (s seating) forAgents(n int) func() {
 	return func() {
 		if len(s.agents) > 0 {
 			confine(0, s.agents[n%len(s.agents)])
-			if knob.F("batch", 1) > 0 {
-				_ = unix.SchedSetAttr(0, &unix.SchedAttr{Policy: unix.SCHED_BATCH}, 0)
-			}
+			_ = unix.SchedSetAttr(0, &unix.SchedAttr{Policy: unix.SCHED_BATCH}, 0)
 		}
 	}
 }
