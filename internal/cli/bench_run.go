@@ -72,6 +72,7 @@ Faults are what[:target]@start[+length], or random. The kinds are %v.`, fault.Ki
 	flags.BoolVar(&b.bed.Unpinned, "no-pin", false, "with more hosts than cores, do not give each agent a fixed core")
 	flags.StringVar(&b.bed.Dir, "dir", "", "keep the nodes' logs and disks in this `directory`")
 	flags.Float64Var(&b.links, "links", 0, "put each host in a network namespace, on a link that the kernel shapes to this `multiple` of its capacity")
+	flags.Float64Var(&b.bed.Headroom, "headroom", 0, "tell the agents of this `part` less than the links carry")
 	flags.StringVar(&b.tcp, "plain-tcp", "", "use no scheduler, only TCP with this congestion `control`, such as cubic; needs --links")
 
 	flags.BoolVar(&b.attach, "attach", false, "use the running cluster that --config describes, with an administrator's token")
@@ -103,6 +104,8 @@ func (b *benchRun) prepare(path string) (err error) {
 		return errors.New("--members must be 1, 3 or 5")
 	case b.links < 0 || b.bed.HostsPerProcess < 0 || t.Patience <= 0:
 		return errors.New("--links, --hosts-per-process and --patience must be positive")
+	case !(b.bed.Headroom >= 0 && b.bed.Headroom <= 0.5):
+		return errors.New("--headroom must be between 0 and 0.5")
 	case b.tcp != "" && b.links == 0:
 		return errors.New("plain TCP on loopback has no ports to share: add --links 1")
 	}

@@ -174,8 +174,10 @@ func RateFor(goodput coflow.Rate) coflow.Rate {
 	return goodput * (usualMTU + ethernetHeader) / (usualMTU - tcpIPHeaders)
 }
 
-// Counters returns the bytes that the kernel has carried on each host's link, headers included, by coflow.Side.
+// Counters returns the bytes that the kernel has carried on each host's link, by coflow.Side. Each packet's headers are
+// taken off, which leaves what programs wrote to TCP, and what TCP sent again.
 func (n *Network) Counters() ([][2]coflow.Bytes, error) {
+	const headers = ethernetHeader + tcpIPHeaders
 	table, err := os.ReadFile("/proc/thread-self/net/dev")
 	if err != nil {
 		return nil, err
@@ -184,11 +186,11 @@ func (n *Network) Counters() ([][2]coflow.Bytes, error) {
 	for line := range strings.Lines(string(table)) {
 		var number uint8
 		var host int
-		var received, sent, x coflow.Bytes
-		_, err := fmt.Sscanf(strings.TrimSpace(line), portName+":%d%d%d%d%d%d%d%d%d",
-			&number, &host, &received, &x, &x, &x, &x, &x, &x, &x, &sent)
+		var received, sent, packetsIn, packetsOut, x coflow.Bytes
+		_, err := fmt.Sscanf(strings.TrimSpace(line), portName+":%d%d%d%d%d%d%d%d%d%d",
+			&number, &host, &received, &packetsIn, &x, &x, &x, &x, &x, &x, &sent, &packetsOut)
 		if err == nil && number == n.number {
-			counters[host] = [2]coflow.Bytes{coflow.Egress: received, coflow.Ingress: sent} // as the switch sees them
+			counters[host] = [2]coflow.Bytes{coflow.Egress: received - headers*packetsIn, coflow.Ingress: sent - headers*packetsOut} // as the switch sees them
 		}
 	}
 	return counters, nil

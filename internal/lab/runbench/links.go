@@ -18,8 +18,8 @@ import (
 	"github.com/shufflefair/shufflefair/internal/lab/report"
 )
 
-// Kernel is what the kernel's counters say of the links. They see headers, acknowledgements and the coordinators'
-// traffic as well as payload, so they overstate what the promise is about.
+// Kernel is what the kernel's counters say of the links. Beside payload they see the agents' own framing and
+// credit and the coordinators' traffic, so they overstate what the promise is about.
 type Kernel struct {
 	LinkMbps float64 `json:"link_mbps"` // the most payload that TCP can put through a link
 	Windows  int     `json:"windows"`

@@ -5,10 +5,10 @@ import (
 	"fmt"
 	"os"
 	"runtime"
-	"strconv"
-	"strings"
 	"sync"
 	"time"
+
+	"github.com/prometheus/procfs"
 
 	"github.com/shufflefair/shufflefair/internal/lab/cluster"
 	"github.com/shufflefair/shufflefair/internal/lab/report"
@@ -54,7 +54,7 @@ type meter struct {
 type ticks struct{ busy, stolen, all float64 }
 
 func (t ticks) since(before ticks) float64 {
-	return report.Round((t.busy - before.busy) / max(1, t.all-before.all))
+	return report.Round((t.busy - before.busy) / max(1e-3, t.all-before.all))
 }
 
 func startMeter() *meter {
@@ -74,61 +74,39 @@ func (m *meter) read() Machine {
 	m.stop()
 	m.done.Wait()
 	last := readTicks()
-	m.machine.Busy, m.machine.Stolen = last.since(m.first), report.Round((last.stolen-m.first.stolen)/max(1, last.all-m.first.all))
+	m.machine.Busy, m.machine.Stolen = last.since(m.first), report.Round((last.stolen-m.first.stolen)/max(1e-3, last.all-m.first.all))
 	return m.machine
 }
 
+// allowedCores are those that the program was started with, before a cluster has divided them.
+var allowedCores = sync.OnceValue(func() []uint64 {
+	self, _ := procfs.Self()
+	status, _ := self.NewStatus() // with no /proc there are none, and no figures
+	return status.CpusAllowedList
+})
+
 // readTicks counts as busy what the hypervisor stole, since it was not to be had.
 func readTicks() (sum ticks) {
-	const idle, waiting, stolen, columns = 3, 4, 7, 8
-	table, _ := os.ReadFile("/proc/stat")
-	for line := range strings.Lines(string(table)) {
-		fields := strings.Fields(line)
-		if core, err := strconv.Atoi(strings.TrimPrefix(fields[0], "cpu")); err != nil || !allowedCores[core] || len(fields) <= columns {
-			continue
-		}
-		for i, field := range fields[1 : 1+columns] {
-			n, _ := strconv.ParseFloat(field, 64)
-			if sum.all += n; i != idle && i != waiting {
-				sum.busy += n
-			}
-			if i == stolen {
-				sum.stolen += n
-			}
-		}
+	proc, _ := procfs.NewDefaultFS()
+	stat, _ := proc.Stat()
+	for _, core := range allowedCores() {
+		c := stat.CPU[int64(core)]
+		busy := c.User + c.Nice + c.System + c.IRQ + c.SoftIRQ + c.Steal
+		sum = ticks{sum.busy + busy, sum.stolen + c.Steal, sum.all + busy + c.Idle + c.Iowait}
 	}
 	return sum
 }
-
-// allowedCores are those that the program was started with, before a cluster has divided them.
-var allowedCores = func() map[int]bool {
-	status, _ := os.ReadFile("/proc/self/status")
-	_, list, _ := strings.Cut(string(status), "Cpus_allowed_list:")
-	list, _, _ = strings.Cut(list, "\n")
-	allowed := map[int]bool{}
-	for span := range strings.SplitSeq(list, ",") {
-		var first, last int
-		_, _ = fmt.Sscanf(span, "%d-%d", &first, &last) // a lone core leaves last at 0
-		for core := first; core <= max(first, last); core++ {
-			allowed[core] = true
-		}
-	}
-	return allowed
-}()
 
 // cpu is the processor time that each live process has used, by role and process ID.
 type cpu struct{ agents, members, generator map[int]time.Duration }
 
 func cpuOf(c *cluster.Cluster) cpu {
 	read := func(count int, pid func(int) int) map[int]time.Duration {
-		const userTicks, tick = 11, 10 * time.Millisecond // the field's place after the command's name
 		times := map[int]time.Duration{}
 		for i := range count {
-			stat, _ := os.ReadFile(fmt.Sprintf("/proc/%d/stat", pid(i)))
-			if fields := strings.Fields(string(stat[strings.LastIndexByte(string(stat), ')')+1:])); len(fields) > userTicks+1 {
-				user, _ := strconv.Atoi(fields[userTicks])
-				system, _ := strconv.Atoi(fields[userTicks+1])
-				times[pid(i)] = time.Duration(user+system) * tick
+			if process, err := procfs.NewProc(pid(i)); err == nil {
+				stat, _ := process.Stat()
+				times[process.PID] = time.Duration(stat.CPUTime() * 1e9)
 			}
 		}
 		return times

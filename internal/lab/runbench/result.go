@@ -69,6 +69,7 @@ func tell(problems []error) (texts []string, wrongBytes bool) {
 }
 
 func (r *Result) sumUp(run record.Run, w *workload.Workload, timings []load.Timing, findings report.Findings) {
+	run.Capacity = w.Link // slowdowns count from the links' speed, whatever the agents were told
 	r.Report = report.New(run, load.Outcomes(w, timings), findings)
 	var late, register, transfer, complete []float64
 	for _, t := range timings {
@@ -105,7 +106,7 @@ func (r *Result) Print(w io.Writer) {
 	}
 	fmt.Fprintln(w, ".")
 	if k := r.Kernel; k != nil {
-		fmt.Fprintf(w, "By the kernel's counters, on links of %s Mbps, the busiest 100 ms carried %.3f of a port's capacity, headers included.\n",
+		fmt.Fprintf(w, "By the kernel's counters, on links of %s Mbps, the busiest 100 ms carried %.3f of a port's capacity, framing included.\n",
 			report.Figure(k.LinkMbps), k.Busiest)
 	}
 	if len(r.Faults) > 0 {

@@ -20,8 +20,9 @@ import (
 // A Bed is the cluster that Run starts, and the harm that comes to it.
 type Bed struct {
 	Members         int
-	HostsPerProcess int            // 0 for one host a process up to 128 hosts, and two processes a core beyond
+	HostsPerProcess int            // 0 for one host a process up to 128 hosts, and up to 8 beyond
 	Network         *netns.Network // loopback if nil
+	Headroom        float64        // the part of each link that agents are not told of, which leaves room for framing and TCP's own packets
 	Dir             string         // keeps the nodes' logs and disks, if set
 	Unpinned        bool           // leaves it to the kernel where nodes run, even with more hosts than cores
 	Faults          []fault.Fault
@@ -33,12 +34,12 @@ type Bed struct {
 func Run(ctx context.Context, t Trial, bed Bed) (*Result, error) {
 	w := t.Workload
 	o := cluster.Options{
-		Hosts: w.Hosts, Members: bed.Members, Capacity: w.Link, Settings: t.Settings, Dir: bed.Dir, Record: t.Record,
+		Hosts: w.Hosts, Members: bed.Members, Capacity: w.Link * coflow.Rate(1-bed.Headroom), Settings: t.Settings, Dir: bed.Dir, Record: t.Record,
 		HostsPerProcess: bed.HostsPerProcess, Network: bed.Network, Pin: !bed.Unpinned && w.Hosts > runtime.NumCPU(),
 	}
 	if o.HostsPerProcess == 0 && w.Hosts > 128 && bed.Network == nil {
-		// A process has descriptors for only so many links.
-		o.HostsPerProcess = min(1+(w.Hosts-1)/(2*runtime.GOMAXPROCS(0)), 16)
+		// With more, a process would run out of descriptors for its links.
+		o.HostsPerProcess = min(1+(w.Hosts-1)/128, 8)
 		o.WarmLinks = -1
 	}
 	for _, tenant := range w.Tenants {
@@ -49,6 +50,7 @@ func Run(ctx context.Context, t Trial, bed Bed) (*Result, error) {
 		o.Faulty, longest = o.Faulty || cluster.NeedsFaulty(f.Kind), max(longest, f.Length)
 	}
 	t.Patience += longest
+	allowedCores()
 	c, err := cluster.Start(ctx, o)
 	if err != nil {
 		return nil, err
@@ -68,7 +70,7 @@ func Run(ctx context.Context, t Trial, bed Bed) (*Result, error) {
 		return nil, err
 	}
 	run, r := t.describe(record.Emulated), new(Result)
-	run.Start = clock.Now() + warmUp
+	run.Capacity, run.Start = o.Capacity, clock.Now()+warmUp
 	strikes := s.strike(c, run.Start, bed)
 	s.aside.Go(func() {
 		every(s.ctx, time.Second, func() {
@@ -78,7 +80,7 @@ func Run(ctx context.Context, t Trial, bed Bed) (*Result, error) {
 		})
 	})
 	if bed.Network != nil {
-		s.aside.Go(func() { r.Kernel = watchLinks(s.ctx, bed.Network, w.Link) })
+		s.aside.Go(func() { r.Kernel = watchLinks(s.ctx, bed.Network, o.Capacity) })
 	}
 	time.Sleep(warmUp - leadIn)
 	spent := cpuOf(c)
