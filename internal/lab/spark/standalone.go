@@ -92,6 +92,7 @@ func Start(ctx context.Context, o Options) (*Standalone, error) {
 	s := &Standalone{Workers: o.Cluster.Hosts - 1, options: o}
 	o.Cluster.Edit = func(c *config.Cluster) {
 		c.TunnelPorts = tunnelPorts
+		c.Admission.KeepEnded = config.Duration(24 * time.Hour) // Tunnelled adds them all up
 		for i, h := range c.Hosts {
 			c.Hosts[i].TunnelAPI = s.api(h)
 		}
