@@ -57,5 +57,8 @@ The bugs are listed in [the guarantees](../docs/guarantees.md#bugs-found).
 - One time-out stood for all, and had to be longer than the ten minutes that an idle job is given, so no run was long enough to show
   a hang. Waiting for a job and waiting for a host are now told apart.
 
-The audit has raised one false alarm so far. Those receivers that listen all along were also expected to be told when a dead
-host's flow failed, although the flow had never reached them.
+## Where it was unjust
+
+Two of those changes raised false alarms, both in runs where a host dies for good. Receivers that listen all along were expected to be
+told that a flow had failed although it had never reached them. And a coflow was expected to fail with its host although its flow there
+was 6 ms old, so that no leader could have known; the promise is only that it ends, and the idle time-out sees to that.

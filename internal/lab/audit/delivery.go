@@ -106,11 +106,12 @@ func (s *story) arrived(named int) bool {
 	return next >= named
 }
 
-// stranded reports whether a flow was under way on a host when that went for good.
+// stranded reports whether a flow was under way on a host when that went for good, and had been for long enough that
+// a leader must know. A younger flow fails at its live end, and the coflow waits for its job like any other.
 func (m *merge) stranded(s *story) bool {
 	return slices.ContainsFunc(s.flows, func(f flow) bool {
 		gone := min(m.goneAt(f.src), m.goneAt(f.dst))
-		return f.out != nil && f.out.opened < gone && gone < min(f.out.ended, f.wholeAt())
+		return f.out != nil && f.out.opened+rollbackLimit <= gone && gone < min(f.out.ended, f.wholeAt())
 	})
 }
 

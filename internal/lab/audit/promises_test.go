@@ -121,7 +121,11 @@ func TestCompleteAfterAck(t *testing.T) {
 		})},
 		plant{"abandoned and never ends", "still not ended", whole(func(j *job) { j.get(15*sec, coflow.Active, 200) })},
 		plant{"its host never returns, and it never ends", "still not ended 10s later", pair(func(j *job, _ *stream) {
-			j.fault(record.AgentKilled, sec, coflow.Never, 3)
+			j.fault(record.AgentKilled, 2*sec, coflow.Never, 3)
+			j.get(13*sec, coflow.Active, 100)
+		})},
+		plant{"its host went before anyone could report the flow", "", pair(func(j *job, _ *stream) {
+			j.fault(record.AgentKilled, 15*ms, coflow.Never, 3)
 			j.get(12*sec, coflow.Active, 100)
 		})},
 		plant{"its job may yet open a flow", "", whole(func(j *job) { j.get(13*sec, coflow.Active, 200) })},
