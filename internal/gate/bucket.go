@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
-	"github.com/shufflefair/shufflefair/internal/knob"
 )
 
 const (
@@ -14,20 +13,21 @@ const (
 	maxDepth = time.Millisecond
 	// advance is how far ahead of the bucket an urgent lane may run, so that it does not wait out a large coflow's frame.
 	advance = 400 * time.Microsecond
+	// maxBurst bounds what senders can release at once towards one port: the credit that they hold, and the bucket.
+	maxBurst = 4900 * time.Microsecond
 )
-
-// doze is how late a timer for a large coflow is set on purpose. A message usually comes meanwhile, and saves a wake-up.
-var doze = knob.D("doze", 0)
 
 // A bucket is a token bucket, kept as the time at which the port has carried all that was granted.
 type bucket struct {
 	rate  coflow.Rate
 	free  coflow.Time
 	depth time.Duration
+	// doze is how late a large coflow's timer is set on purpose. A message usually comes meanwhile, and saves a wake-up.
+	doze time.Duration
 }
 
 func (b *bucket) late(by time.Duration) {
-	b.depth = min(max(b.depth-b.depth/256, minDepth+doze+by), maxDepth)
+	b.depth = min(max(b.depth-b.depth/256, minDepth+b.doze+by), maxDepth)
 }
 
 func (b *bucket) opens(urgent bool) coflow.Time {

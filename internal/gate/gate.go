@@ -11,12 +11,16 @@ import (
 	"time"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
-	"github.com/shufflefair/shufflefair/internal/knob"
 	"github.com/shufflefair/shufflefair/internal/policy"
 )
 
-// frameTime is the most that one grant takes of the port, and so how long an urgent flow may have to wait for it.
-var frameTime = knob.D("frame", 500)
+// A frame is the most that one grant takes of the port, and so how long an urgent flow may have to wait for it. On a slow
+// port it is longer, since an agent that wakes for a few kilobytes spends its time on waking.
+const (
+	minFrameTime = 500 * time.Microsecond
+	maxFrameTime = time.Millisecond
+	worthWaking  = 16 * coflow.KB
+)
 
 // Terms are what a lease, or the lack of one, tells a gate.
 type Terms struct {
@@ -30,6 +34,7 @@ type Terms struct {
 type Gate struct {
 	terms     Terms
 	frame     coflow.Bytes
+	frameTime time.Duration
 	bucket    bucket
 	ledger    *ledger // only where credit comes back
 	grants    uint64
@@ -72,7 +77,8 @@ func (g *Gate) Obey(now coflow.Time, t Terms) {
 	if t.Floor {
 		g.bucket.rate /= 2
 	}
-	g.frame = max(1, t.Capacity.Over(frameTime))
+	g.frameTime = min(max(t.Capacity.Time(worthWaking), minFrameTime), maxFrameTime)
+	g.frame, g.bucket.doze = max(1, t.Capacity.Over(g.frameTime)), g.frameTime-minFrameTime
 	if t.MaxFrame > 0 {
 		g.frame = min(g.frame, t.MaxFrame)
 	}
@@ -89,6 +95,20 @@ func (g *Gate) Late(by time.Duration) { g.bucket.late(by) }
 
 // Frame is the largest grant.
 func (g *Gate) Frame() coflow.Bytes { return g.frame }
+
+// Window is how much credit a flow needs to fill the port: enough for a round trip, a frame and the queues on the wire.
+func (g *Gate) Window() coflow.Bytes {
+	return max(1, g.terms.Capacity.Over(min(3*g.frameTime, g.frameTime+1500*time.Microsecond)))
+}
+
+// Outstanding tells the gate how much credit was out just now. The bucket keeps no more than leaves the two under maxBurst.
+func (g *Gate) Outstanding(now coflow.Time, credit coflow.Bytes) {
+	room := maxBurst - advance - g.frameTime - g.terms.Capacity.Time(credit)
+	g.bucket.free = max(g.bucket.free, now-max(room, 0))
+}
+
+// Slice is the reserved part of the port, with its slack.
+func (g *Gate) Slice() float64 { return min(g.terms.Rules.Slice*slack, maxSlice) }
 
 // Capacity is the port's, whether or not the gate is at the floor.
 func (g *Gate) Capacity() coflow.Rate { return g.terms.Capacity }
@@ -150,7 +170,7 @@ func (g *Gate) Opens(now coflow.Time, l *Lane, n coflow.Bytes) coflow.Time {
 		return g.ledger.opens(now, n, g.terms.Capacity, g.Urgent(l))
 	}
 	if at > now && !g.Urgent(l) {
-		return at + doze
+		return at + g.bucket.doze
 	}
 	return at
 }

@@ -84,7 +84,7 @@ func (g *Gate) accrue(now coflow.Time, l *Lane) {
 	a := l.member.account
 	g.settle(now, a)
 	if l.backlogged {
-		due := (a.perLane - l.mark) * min(g.terms.Rules.Slice*slack, maxSlice)
+		due := (a.perLane - l.mark) * g.Slice()
 		l.balance += due
 		l.recent[0] += due
 	}
@@ -140,6 +140,9 @@ func (g *Gate) Owe(l *Lane, upTo coflow.Bytes) {
 		g.refresh(l)
 	}
 }
+
+// Behind reports whether a lane is being served from the slice.
+func (l *Lane) Behind() bool { return l.standing.Owed }
 
 // Owed returns the offset up to which a lane is served from the slice.
 func (l *Lane) Owed() coflow.Bytes { return l.owedTo }

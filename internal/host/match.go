@@ -6,7 +6,6 @@ import (
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/gate"
-	"github.com/shufflefair/shufflefair/internal/knob"
 	"github.com/shufflefair/shufflefair/internal/trace"
 	"github.com/shufflefair/shufflefair/internal/wire"
 )
@@ -14,9 +13,6 @@ import (
 // Senders and receivers pair off as in a stable matching. A sender asks only for the flows that it would serve, a
 // receiver gives credit to the best that asks, and credit that the sender has no room for goes back. Such credit still
 // counts towards the receiver's 105%, so the sender's art is to ask for little that it will not use.
-
-// flowWindow is how much credit a flow may ask for. It covers a round trip, a frame and the queues on the wire.
-var flowWindow = knob.D("window", 1500)
 
 const (
 	// hold is how long credit may lie unused before it goes back.
@@ -82,15 +78,13 @@ func (h *Host) behindLead(lane *gate.Lane) bool {
 func (h *Host) unpark(now coflow.Time, out *Outbound) {
 	g := h.gates[coflow.Egress]
 	if g.Urgent(&out.lane) {
-		h.ask(out, h.window())
+		h.ask(out, g.Window())
 	} else {
 		h.ask(out, g.Frame()) // the answer may be long in coming, and this port busy by then
 	}
 	h.askedUntil = max(h.askedUntil, now) + (askPace * g.Capacity()).Time(min(out.ready-out.offset, g.Frame()))
 	h.placeOutbound(now, out)
 }
-
-func (h *Host) window() coflow.Bytes { return max(1, h.terms.Capacity.Over(flowWindow)) }
 
 func (h *Host) ask(out *Outbound, n coflow.Bytes) {
 	out.want = min(out.ready, out.offset+n)
@@ -112,8 +106,9 @@ func (h *Host) send(now coflow.Time, out *Outbound, n coflow.Bytes) {
 		(now >= h.leadAt+leadFor || !h.behindLead(lane))
 	if out.want = out.offset + out.credit; leads {
 		h.lead, h.leadAt = out, now
-		out.want = max(out.want, min(out.ready, out.offset+h.window()))
+		out.want = max(out.want, min(out.ready, out.offset+g.Window()))
 	}
+	out.want = max(out.want, min(out.ready, lane.Owed())) // the slice must not wait on round trips
 	h.tell(out, wire.Data, n)
 	h.placeOutbound(now, out)
 	if leads && h.inHand > out.credit && out.ready-out.offset > 2*g.Frame() {

@@ -12,10 +12,12 @@ import (
 )
 
 const (
-	// What senders may release at once is the credit that they hold plus the gate's burst, and must stay under 5 ms of
-	// the port. Large coflows stop short of the cap, so that their idle credit never shuts a small one out.
+	// The cap on credit that is out, in time of the port. Large coflows stop short of it, so that their idle credit never
+	// shuts a small one out.
 	urgentCredit = 3 * time.Millisecond
 	bulkCredit   = 2500 * time.Microsecond
+	// longestPath is the longest round trip over which a tenant's share is promised.
+	longestPath = 10 * time.Millisecond
 )
 
 // expiry is how long credit may be out before it no longer counts against the cap, so that a sender that is dead,
@@ -29,14 +31,16 @@ type Inbound struct {
 
 	opened   bool // by a peer, at some time
 	reader   bool
-	held     coflow.Bytes // by the reader
-	acked    coflow.Bytes // held, as the sender last heard it
-	limit    coflow.Bytes // the reader has room up to here
-	counted  coflow.Bytes // of its credit, what has not expired
-	listed   bool         // it is among the receiver's debtors
-	finished bool         // the shell has been told
-	due      coflow.Rate  // its part of the slice at the sender
-	reviewed coflow.Bytes // offset, at the last review
+	held     coflow.Bytes  // by the reader
+	acked    coflow.Bytes  // held, as the sender last heard it
+	limit    coflow.Bytes  // the reader has room up to here
+	counted  coflow.Bytes  // of its credit, what has not expired
+	listed   bool          // it is among the receiver's debtors
+	finished bool          // the shell has been told
+	due      coflow.Rate   // its part of the slice at the sender
+	trip     time.Duration // the least that credit has taken to come back as data, or 0
+	timing   bool          // creditAt is that of a first grant
+	reviewed coflow.Bytes  // offset, at the last review
 }
 
 type receiver struct {
@@ -165,13 +169,10 @@ func (h *Host) giveCredit(now coflow.Time) coflow.Time {
 		if lane == nil {
 			return coflow.Never
 		}
-		in, most := lane.Flow.(*Inbound), bulkCredit
+		in := lane.Flow.(*Inbound)
 		granted := in.offset + in.credit
 		n := min(in.want, in.limit, granted+g.Quota(lane)) - granted
-		if g.Urgent(lane) {
-			most = urgentCredit
-		}
-		if h.outstanding > 0 && h.outstanding+n > h.terms.Capacity.Over(most) {
+		if h.outstanding > 0 && h.outstanding+n > h.creditCap(in) {
 			return coflow.Never // until some is used, returned or expires
 		}
 		if opens := g.Opens(now, lane, n); opens > now {
@@ -181,7 +182,7 @@ func (h *Host) giveCredit(now coflow.Time) coflow.Time {
 		starving := lane.Starving()
 		h.grant(now, &in.flow, coflow.Ingress, n)
 		if in.counted == 0 {
-			in.creditAt, h.nextExpiry = now, min(h.nextExpiry, now+expiry)
+			in.creditAt, in.timing, h.nextExpiry = now, in.credit == 0, min(h.nextExpiry, now+expiry)
 		}
 		if !in.listed {
 			in.listed, h.debtors = true, append(h.debtors, in)
@@ -195,6 +196,18 @@ func (h *Host) giveCredit(now coflow.Time) coflow.Time {
 		h.shell.Send(in.Peer, m, nil)
 		h.placeInbound(now, in)
 	}
+}
+
+// creditCap is the most credit that may be out once a flow has had its grant.
+func (h *Host) creditCap(in *Inbound) coflow.Bytes {
+	g, span := h.gates[coflow.Ingress], bulkCredit
+	if g.Urgent(&in.lane) {
+		span = urgentCredit
+	}
+	if in.lane.Behind() { // a long path holds credit in flight, and the slice is promised on it too
+		span += time.Duration(float64(min(in.trip, longestPath)) * g.Slice())
+	}
+	return h.terms.Capacity.Over(span)
 }
 
 func (h *Host) expireCredit(now coflow.Time) {
@@ -250,7 +263,11 @@ func (h *Host) hearSender(now coflow.Time, peer coflow.Host, m *wire.Message) *I
 	case m.Kind == wire.Data:
 		h.traceBytes(now, trace.Received, coflow.Ingress, &in.flow, in.offset, m.Bytes)
 		h.move(&in.flow, coflow.Ingress, m.Bytes)
-		in.creditAt = now
+		h.gates[coflow.Ingress].Outstanding(now, min(h.outstanding, h.terms.Capacity.Over(urgentCredit)))
+		if trip := now - in.creditAt; in.timing && (in.trip == 0 || trip < in.trip) {
+			in.trip = trip
+		}
+		in.creditAt, in.timing = now, false
 	case m.Kind == wire.Return:
 		h.traceBytes(now, trace.Returned, coflow.Ingress, &in.flow, 0, m.Bytes)
 		h.gates[coflow.Ingress].Refund(&in.lane, m.Bytes)

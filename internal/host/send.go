@@ -12,7 +12,7 @@ import (
 const (
 	// A flow that has sent nothing for this long gets a few bytes before all else. One flow for each coflow would not do:
 	// its reader may have stopped, with room left in a buffer.
-	starvation = 650 * time.Millisecond
+	starvation = 600 * time.Millisecond
 	// Reopening after a broken link backs off between these.
 	minBackoff = 2 * time.Millisecond
 	maxBackoff = 200 * time.Millisecond
@@ -239,7 +239,7 @@ func (h *Host) reviewSender(now coflow.Time) {
 		if claim == 0 && !starving || !out.lane.Backlogged() {
 			return
 		}
-		out.want = max(out.want, min(out.ready, out.offset+min(claim+g.Frame()/2, h.window())+1))
+		out.want = max(out.want, min(out.ready, out.offset+min(claim+g.Frame()/2, g.Window())+1))
 		m := h.compose(out, wire.Ask)
 		if m.Owed = claim; starving {
 			m.Flags |= wire.Starving
