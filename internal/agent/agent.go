@@ -70,6 +70,7 @@ type Agent struct {
 
 	directory directory
 	links     [2]map[coflow.Host]*link // by side
+	wideLinks int
 	sessions  map[*session]struct{}
 	offers    map[coflow.ID]map[coflow.FlowKey]*host.Inbound // flows that have no reader
 	listeners map[coflow.ID]*listener
@@ -305,9 +306,8 @@ func (a *Agent) hurry() coflow.Time {
 	return coflow.Never
 }
 
-// pump reads a connection until it fails or the agent stops. feed takes one frame from it and gives that to the core.
+// pump reads a connection until it fails. feed takes one frame from it and gives that to the core.
 func (a *Agent) pump(conn *sock.Conn, feed func() error) error {
-	defer context.AfterFunc(a.ctx, conn.Close)()
 	fed := false
 	conn.BeforeRead = func() {
 		if fed {

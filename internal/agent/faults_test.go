@@ -177,7 +177,7 @@ func TestLinkReachesOnlyTheHostThatWasMeant(t *testing.T) {
 	b.agents[1].Close()
 	b.nodes[1].Trust = trusttest.New(t).Agent(1)
 	b.start(1)
-	if _, err := b.agents[1].call(wire.HostEntry{Host: 2, Address: b.nodes[2].Self.Address}); err == nil {
+	if _, err := b.agents[1].call(2, purpose{}); err == nil {
 		t.Error("an agent of another cluster got a link")
 	}
 	if s := b.agents[2].Stats(); s.LinksOpened > 0 {

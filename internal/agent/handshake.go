@@ -3,6 +3,7 @@ package agent
 import (
 	"context"
 	"crypto/tls"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
@@ -16,8 +17,8 @@ import (
 )
 
 // A link opens with mutual TLS, and inside it a greeting each way: the protocol's version, and whether that end wants
-// payload encrypted. If neither does, both step out of TLS. The caller then sends one byte, before which the other
-// says nothing, so that no frame can end up in the buffer of a TLS session that is being left.
+// payload encrypted. If neither does, both step out of TLS. The caller then states its purpose, before which the
+// other says nothing, so that no frame can end up in the buffer of a TLS session that is being left.
 
 const (
 	// The kernel would repeat a lost SYN after a second and then ever more rarely; a fresh dial finds a healed path sooner.
@@ -32,8 +33,17 @@ const (
 
 var errIncompatible = errors.New("incompatible peer")
 
-// call opens a link to a peer.
-func (a *Agent) call(peer wire.HostEntry) (*sock.Conn, error) {
+// A purpose says which link a connection belongs to.
+type purpose struct {
+	Link uint64
+	Lane uint8 // counted from 1, or 0 for the link itself
+}
+
+// call opens a connection to a peer.
+func (a *Agent) call(host coflow.Host, p purpose) (*sock.Conn, error) {
+	a.mu.Lock()
+	peer := a.directory.byNumber[host]
+	a.mu.Unlock()
 	if peer.Address == "" || peer.Revoked {
 		return nil, errors.New("the host has left the cluster")
 	}
@@ -43,14 +53,15 @@ func (a *Agent) call(peer wire.HostEntry) (*sock.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	return a.handshake(tls.Client(conn, a.node.Trust.AgentTLS(peer.Host)), coflow.Egress)
+	return a.handshake(tls.Client(conn, a.node.Trust.AgentTLS(peer.Host)), coflow.Egress, &p)
 }
 
-// answer takes a link that a peer has dialled.
+// answer takes a connection that a peer has dialled.
 func (a *Agent) answer(socket net.Conn) {
 	secure := tls.Server(socket, a.node.Trust.ServerTLS(trust.Agent))
 	pass := a.door.Enter(socket)
-	conn, err := a.handshake(secure, coflow.Ingress)
+	var p purpose
+	conn, err := a.handshake(secure, coflow.Ingress, &p)
 	pass.Leave()
 	var peer trust.Identity
 	if err == nil {
@@ -69,15 +80,25 @@ func (a *Agent) answer(socket net.Conn) {
 		}
 		return
 	}
-	if old := a.links[coflow.Ingress][peer.Host]; old != nil {
-		a.drop(old, errLinkReplaced)
+	old := a.links[coflow.Ingress][peer.Host]
+	switch {
+	case p.Lane == 0:
+		if old != nil {
+			a.drop(old, errLinkReplaced)
+		}
+		l := a.newLink(peer.Host, coflow.Ingress, p.Link)
+		for lane := range l.arrived {
+			l.arrived[lane] = make(chan carried, 1)
+		}
+		a.establish(l, conn)
+	case old != nil && old.id == p.Link && p.Lane <= maxLanes && len(old.outlets) < maxLanes:
+		a.addLane(old, conn, old.arrived[p.Lane-1])
+	default:
+		conn.Close()
 	}
-	l := &link{peer: peer.Host, side: coflow.Ingress}
-	a.links[coflow.Ingress][l.peer] = l
-	a.establish(l, conn)
 }
 
-func (a *Agent) handshake(secure *tls.Conn, side coflow.Side) (conn *sock.Conn, err error) {
+func (a *Agent) handshake(secure *tls.Conn, side coflow.Side, p *purpose) (conn *sock.Conn, err error) {
 	plain := secure.NetConn()
 	defer context.AfterFunc(a.ctx, func() { plain.Close() })()
 	defer func() {
@@ -101,9 +122,9 @@ func (a *Agent) handshake(secure *tls.Conn, side coflow.Side) (conn *sock.Conn, 
 		carrier, through = secure, secure
 	}
 	if side == coflow.Egress {
-		_, err = carrier.Write([]byte{0})
+		err = binary.Write(carrier, binary.LittleEndian, p)
 	} else {
-		_, err = io.ReadFull(carrier, []byte{0})
+		err = binary.Read(carrier, binary.LittleEndian, p)
 	}
 	if err := errors.Join(err, socket.SetDeadline(time.Time{})); err != nil {
 		return nil, err
@@ -111,7 +132,7 @@ func (a *Agent) handshake(secure *tls.Conn, side coflow.Side) (conn *sock.Conn, 
 	return sock.New(socket, through)
 }
 
-// greet has the callee speak second. Otherwise the caller's byte could arrive with its greeting, and be swallowed by TLS.
+// greet has the callee speak second. Otherwise the caller's purpose could arrive with its greeting, and be swallowed by TLS.
 func greet(secure io.ReadWriter, side coflow.Side, wantEncryption bool) (encrypt bool, err error) {
 	var theirs [2]byte
 	ours := [2]byte{wire.PeerVersion}

@@ -2,8 +2,9 @@ package agent
 
 import (
 	"cmp"
+	"context"
 	"errors"
-	"maps"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -38,11 +39,15 @@ var (
 
 // A link carries the flows from one host to another. The sender dials it.
 type link struct {
-	outlet // has no conn until the handshake is done
+	outlet           // has no conn until the handshake is done
+	early  rope.Rope // frames from before that
+	lanes
+	id     uint64 // drawn by the sender
 	peer   coflow.Host
 	side   coflow.Side
-	early  rope.Rope // frames from before that
 	used   coflow.Time
+	ctx    context.Context // its end closes the connections
+	cancel context.CancelFunc
 }
 
 func (a *Agent) sendToPeer(peer coflow.Host, m *wire.Message) {
@@ -54,15 +59,16 @@ func (a *Agent) sendToPeer(peer coflow.Host, m *wire.Message) {
 	if l == nil && side == coflow.Ingress {
 		return
 	} else if l == nil {
-		l = a.newLink(peer)
+		l = a.newLink(peer, side, rand.Uint64())
 		a.running.Go(func() { a.dial(l) })
 	}
 	l.used = a.now
 	a.counts.FramesSent++
+	way := a.route(l)
 	a.frame = m.AppendFrame(a.frame[:0], &a.payload)
 	var waiting int
 	if l.conn != nil {
-		waiting = a.queue(&l.outlet, &a.payload)
+		waiting = a.queue(way, &a.payload)
 	} else {
 		l.early.Append(a.frame)
 		a.payload.MoveTo(&l.early)
@@ -73,25 +79,23 @@ func (a *Agent) sendToPeer(peer coflow.Host, m *wire.Message) {
 	}
 }
 
-func (a *Agent) newLink(peer coflow.Host) *link {
-	l := &link{peer: peer, side: coflow.Egress, used: a.now}
-	a.links[coflow.Egress][peer] = l
+func (a *Agent) newLink(peer coflow.Host, side coflow.Side, id uint64) *link {
+	l := &link{id: id, peer: peer, side: side, used: a.now}
+	l.ctx, l.cancel = context.WithCancel(a.ctx)
+	a.links[side][peer] = l
 	return l
 }
 
 // dial brings up a link that has been entered in a.links, and reports whether it could.
 func (a *Agent) dial(l *link) bool {
-	a.mu.Lock()
-	peer := a.directory.byNumber[l.peer]
-	a.mu.Unlock()
-	conn, err := a.call(peer)
+	conn, err := a.call(l.peer, purpose{Link: l.id})
 	a.enter()
 	defer a.settle()
 	switch {
 	case err != nil:
 		a.counts.DialsFailed++
 		a.drop(l, err)
-	case a.links[l.side][l.peer] != l:
+	case l.ctx.Err() != nil:
 		conn.Close()
 	default:
 		a.establish(l, conn)
@@ -105,48 +109,61 @@ func (a *Agent) establish(l *link, conn *sock.Conn) {
 	a.counts.LinksOpened++
 	a.frame = a.frame[:0]
 	a.queue(&l.outlet, &l.early)
-	a.running.Go(func() { a.serveLink(l) })
+	a.running.Go(func() { a.serve(l, conn, func() error { return a.hearPeer(l) }) })
 }
 
-func (a *Agent) serveLink(l *link) {
-	var m wire.Message
-	var payload rope.Rope
-	err := a.pump(l.conn, func() error {
-		if err := m.ReadFrame(l.conn, &payload); err != nil {
-			return err
-		}
-		if m.Kind.FromSender() != (l.side == coflow.Ingress) {
-			return errors.Join(wire.ErrMalformed, errWrongWay)
-		}
-		a.enter()
-		defer a.leave()
-		if a.links[l.side][l.peer] != l {
-			return errLinkReplaced
-		}
-		a.counts.FramesReceived++
-		if in := a.core.Receive(a.now, l.peer, &m); in != nil {
-			in.Owner.(*sink).deliver(&payload, m.Ready > m.Offset+m.Bytes)
-		}
-		return nil
-	})
-	payload.Reset()
-	l.conn.Close()
+// serve reads one of a link's connections. The link ends with it, and it with the link.
+func (a *Agent) serve(l *link, conn *sock.Conn, read func() error) {
+	defer context.AfterFunc(l.ctx, conn.Close)()
+	err := read()
+	conn.Close()
 	a.enter()
 	a.drop(l, err)
 	a.settle()
-	l.conn.Wait()
+	conn.Wait()
+}
+
+func (a *Agent) hearPeer(l *link) error {
+	var f carried
+	defer f.payload.Reset()
+	return a.pump(l.conn, func() error {
+		err := f.ReadFrame(l.conn, &f.payload)
+		switch {
+		case err != nil:
+		case f.Kind.FromSender() != (l.side == coflow.Ingress):
+			err = errors.Join(wire.ErrMalformed, errWrongWay)
+		case f.Kind == wire.Detour:
+			err = l.follow(&f)
+		}
+		if err != nil {
+			return err
+		}
+		a.enter()
+		defer a.leave()
+		if err := l.ctx.Err(); err != nil {
+			return err
+		}
+		a.counts.FramesReceived++
+		if in := a.core.Receive(a.now, l.peer, &f.Message); in != nil {
+			in.Owner.(*sink).deliver(&f.payload, f.Ready > f.Offset+f.Bytes)
+		}
+		return nil
+	})
 }
 
 // drop ends a link, unless that has been done. Its flows resume on the next.
 func (a *Agent) drop(l *link, why error) {
-	if a.links[l.side][l.peer] != l || a.ctx.Err() != nil {
+	if l.ctx.Err() != nil {
 		return
 	}
+	l.cancel()
 	delete(a.links[l.side], l.peer)
 	l.early.Reset()
 	if l.conn != nil {
 		a.counts.LinksClosed++
-		l.conn.Close()
+	}
+	if l.wide {
+		a.wideLinks--
 	}
 	a.core.LinkDown(a.now, l.peer, l.side)
 	a.logLinkFailure(l, why)
@@ -196,7 +213,7 @@ func (a *Agent) warmUp(peer coflow.Host) bool {
 		a.leave()
 		return true
 	}
-	l := a.newLink(peer)
+	l := a.newLink(peer, coflow.Egress, rand.Uint64())
 	a.leave()
 	return a.dial(l)
 }
@@ -209,8 +226,10 @@ func (a *Agent) closeIdleLinks(warm []coflow.Host) {
 		life = leastIdleLife
 	}
 	var idle []*link
-	for l := range maps.Values(a.links[coflow.Egress]) {
-		if a.now-l.used > life && !slices.Contains(warm, l.peer) {
+	for _, l := range a.links[coflow.Egress] {
+		if l.wide && a.now-l.bulkyAt > wideLinkLife && a.now-l.used > tendPeriod {
+			a.drop(l, errLinkIdle)
+		} else if a.now-l.used > life && !slices.Contains(warm, l.peer) {
 			idle = append(idle, l)
 		}
 	}

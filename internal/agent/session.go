@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"net"
@@ -112,6 +113,7 @@ func (s *session) serve() error {
 	var m wire.Local
 	var payload rope.Rope
 	defer payload.Reset()
+	defer context.AfterFunc(a.ctx, s.conn.Close)()
 	return a.pump(s.conn, func() error {
 		if err := m.ReadFrame(s.conn, &payload); err != nil {
 			return err

@@ -29,6 +29,7 @@ const (
 	Data
 	Return
 	AbortSend
+	Detour // between shells, and about no flow: the next message is on the link's lane with the number Offset
 	Resume
 	Credit
 	Ack
