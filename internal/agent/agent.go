@@ -14,6 +14,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/shufflefair/shufflefair/internal/clock"
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/config"
@@ -57,6 +59,8 @@ type Agent struct {
 	alarm   *clock.Alarm
 	leased  chan struct{}
 
+	fastSessions *semaphore.Weighted
+
 	mu        sync.Mutex
 	core      *host.Host
 	now       coflow.Time // read on entry
@@ -87,10 +91,11 @@ func Start(node *config.Node[config.Host], o Options) (*Agent, error) {
 	o.WarmLinks = cmp.Or(o.WarmLinks, DefaultWarmLinks)
 	a := &Agent{
 		node: node, options: o, log: cmp.Or(o.Logger, slog.New(slog.DiscardHandler)), leased: make(chan struct{}),
-		links:     [2]map[coflow.Host]*link{{}, {}},
-		sessions:  map[*session]struct{}{},
-		offers:    map[coflow.ID]map[coflow.FlowKey]*host.Inbound{},
-		listeners: map[coflow.ID]*listener{},
+		fastSessions: semaphore.NewWeighted(maxFastSessions),
+		links:        [2]map[coflow.Host]*link{{}, {}},
+		sessions:     map[*session]struct{}{},
+		offers:       map[coflow.ID]map[coflow.FlowKey]*host.Inbound{},
+		listeners:    map[coflow.ID]*listener{},
 	}
 	a.door = door.New(a.log)
 	saved, err := a.loadState()

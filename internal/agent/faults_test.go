@@ -16,7 +16,6 @@ import (
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/config"
 	"github.com/shufflefair/shufflefair/internal/rope"
-	"github.com/shufflefair/shufflefair/internal/sock"
 	"github.com/shufflefair/shufflefair/internal/stream"
 	"github.com/shufflefair/shufflefair/internal/trust/trusttest"
 	"github.com/shufflefair/shufflefair/internal/wire"
@@ -81,6 +80,15 @@ func TestConfirmationOutlivesTheReceivingAgent(t *testing.T) {
 			b.expect(errors.Join(sent(), confirm()), nil)
 		})
 	}
+}
+
+func TestAbortWhileTheAgentIsDownStillArrives(t *testing.T) {
+	b := newTestbed(t, 2)
+	from, r := b.client(0), b.reader(b.client(1), 0)
+	b.agents[0].Close()
+	b.writer(from, 0, "h1").Abort("changed my mind")
+	b.start(0)
+	b.expect(verify(r, 0), wire.Aborted)
 }
 
 func TestDamagedFrameBreaksOnlyItsLink(t *testing.T) {
@@ -193,7 +201,7 @@ func TestGarbageClosesOnlyItsConnection(t *testing.T) {
 	must(peer.Write(garbage))
 	_, _ = io.ReadAll(peer)
 
-	job := must(sock.Local(must(stream.Unix(b.nodes[1].Paths.Socket)())))
+	job := b.rawClient(1)
 	defer job.Close()
 	job.Queue(garbage, nil)
 	job.Flush()
@@ -208,7 +216,7 @@ func TestRandomRequestsLeaveNothingBehind(t *testing.T) {
 	b := newTestbed(t, 2)
 	offset := func() coflow.Bytes { return []coflow.Bytes{0, 0, 0, 1, 100, 70_000, 1 << 59}[rand.N(7)] }
 	for round := range 300 {
-		job := must(sock.Local(must(stream.Unix(b.nodes[0].Paths.Socket)())))
+		job := b.rawClient(0)
 		for range 20 {
 			m := wire.Local{
 				Op: wire.Op(1 + rand.N(int(wire.OpAbort))), Start: wire.Start(rand.N(3)), Stream: rand.Uint64N(30), Ticket: b.ticket,

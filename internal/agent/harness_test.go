@@ -20,6 +20,7 @@ import (
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/config"
+	"github.com/shufflefair/shufflefair/internal/sock"
 	"github.com/shufflefair/shufflefair/internal/stream"
 	"github.com/shufflefair/shufflefair/internal/trust/trusttest"
 )
@@ -138,6 +139,10 @@ func (b *testbed) client(host int) *stream.Session {
 	s := stream.NewSession(stream.Unix(b.nodes[host].Paths.Socket))
 	b.Cleanup(s.Close)
 	return s
+}
+
+func (b *testbed) rawClient(host int) *sock.Conn {
+	return must(sock.Enter(must(stream.Unix(b.nodes[host].Paths.Socket)()), time.Minute))
 }
 
 func (b *testbed) flow(id int) stream.Flow {

@@ -19,6 +19,9 @@ import (
 
 const (
 	maxSessions = 2048
+	// On a port this fast, so many clients get 4 MB of shared memory each. The others make do with their sockets.
+	fastPort        = 4000 * coflow.Mbps
+	maxFastSessions = 16
 	// A client whose queue grows to this has gone on asking while it reads no answers.
 	maxSessionQueue = 96 << 20
 )
@@ -75,9 +78,16 @@ func listenLocal(path string) (net.Listener, error) {
 }
 
 func (a *Agent) serveSession(socket *net.UnixConn, inProcess bool) {
-	conn, err := sock.Local(socket)
+	a.mu.Lock()
+	_, capacity := a.core.Terms()
+	a.mu.Unlock()
+	fast := capacity >= fastPort && a.fastSessions.TryAcquire(1)
+	if fast {
+		defer a.fastSessions.Release(1)
+	}
+	conn, err := sock.Welcome(socket, fast)
 	if err != nil {
-		a.log.Warn("cannot take a client's connection", "error", err)
+		a.log.Debug("cannot take a client's connection", "error", err)
 		return
 	}
 	s := &session{outlet: outlet{conn: conn}, agent: a, inProcess: inProcess, ends: map[uint64]localEnd{}, confirmed: map[coflow.ID]struct{}{}}

@@ -15,7 +15,6 @@ import (
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/config"
-	"github.com/shufflefair/shufflefair/internal/sock"
 	"github.com/shufflefair/shufflefair/internal/stream"
 	"github.com/shufflefair/shufflefair/internal/wire"
 )
@@ -192,7 +191,7 @@ func TestManyWaitingFlowsStayWithinTheBudget(t *testing.T) {
 func TestStoppedClientGetsNoMoreCredit(t *testing.T) {
 	b := newTestbed(t, 2)
 	from := b.client(0)
-	stopped := must(sock.Local(must(stream.Unix(b.nodes[1].Paths.Socket)())))
+	stopped := b.rawClient(1)
 	defer stopped.Close()
 	const flows = 80
 	var writers sync.WaitGroup

@@ -32,6 +32,10 @@ type carrier interface {
 	Read(func(fd uintptr) (done bool)) error
 	Write(func(fd uintptr) (done bool)) error
 	Close() error
+
+	// These are for the functions above to call, and never block.
+	read(fd uintptr, p []byte) (int, error)
+	write(fd uintptr, from *rope.Rope) (int, error)
 	// expect says that input of less than n bytes need wake nobody. It is a hint, and the reader's to give.
 	expect(fd uintptr, n int)
 }
@@ -43,6 +47,7 @@ const everything = 8 << 20
 type polled struct {
 	syscall.RawConn
 	io.Closer
+	kernel
 }
 
 // A Conn is safe for any number of writers and one reader.
@@ -58,11 +63,10 @@ type Conn struct {
 	writing  bool // some goroutine owns what follows
 	failed   bool
 
-	batch  rope.Rope
-	gather gather
-	block  bool // whether writeRaw waits for room
-	err    error
-	write  func(fd uintptr) bool // writeRaw, bound once
+	batch rope.Rope
+	block bool // whether writeRaw waits for room
+	err   error
+	write func(fd uintptr) bool // writeRaw, bound once
 }
 
 // New takes over a socket. If through is not nil, such as a TLS session on that socket, all bytes pass through it.
@@ -71,7 +75,7 @@ func New(socket Socket, through io.ReadWriter) (*Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	return newConn(polled{raw, socket}, through), nil
+	return newConn(&polled{RawConn: raw, Closer: socket}, through), nil
 }
 
 func newConn(raw carrier, through io.ReadWriter) *Conn {
@@ -152,7 +156,7 @@ func (c *Conn) writeBatch(block bool) {
 
 func (c *Conn) writeRaw(fd uintptr) (done bool) {
 	for c.batch.Len() > 0 {
-		switch n, err := c.gather.write(fd, &c.batch); err {
+		switch n, err := c.raw.write(fd, &c.batch); err {
 		case nil:
 			c.batch.Discard(n)
 		case syscall.EINTR:

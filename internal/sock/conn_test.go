@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"sync"
 	"testing"
+	"time"
 
 	"go.uber.org/goleak"
 
@@ -29,19 +30,27 @@ func must[T any](v T, err error) T {
 func eachKind(t *testing.T, test func(t *testing.T, near, far *Conn)) {
 	dir := must(os.MkdirTemp("", "sock")) // the test's own may be too long for a socket
 	defer os.RemoveAll(dir)
+	plain := func(c net.Conn) (*Conn, error) { return New(c.(Socket), nil) }
+	through := func(c net.Conn) (*Conn, error) { return New(c.(Socket), c) }
+	enter := func(c net.Conn) (*Conn, error) { return Enter(c.(*net.UnixConn), time.Minute) }
+	welcome := func(fast bool) func(net.Conn) (*Conn, error) {
+		return func(c net.Conn) (*Conn, error) { return Welcome(c.(*net.UnixConn), fast) }
+	}
 	for _, kind := range []struct {
 		name, network, address string
-		wrap                   func(net.Conn) (*Conn, error)
+		near, far              func(net.Conn) (*Conn, error)
 	}{
-		{"tcp", "tcp", "127.0.0.1:0", func(c net.Conn) (*Conn, error) { return New(c.(Socket), nil) }},
-		{"through", "tcp", "127.0.0.1:0", func(c net.Conn) (*Conn, error) { return New(c.(Socket), c) }},
-		{"local", "unix", filepath.Join(dir, "s"), func(c net.Conn) (*Conn, error) { return Local(c.(*net.UnixConn)) }},
+		{"tcp", "tcp", "127.0.0.1:0", plain, plain},
+		{"through", "tcp", "127.0.0.1:0", through, through},
+		{"local", "unix", filepath.Join(dir, "s"), enter, welcome(false)},
+		{"shared", "unix", filepath.Join(dir, "s"), enter, welcome(true)},
 	} {
 		t.Run(kind.name, func(t *testing.T) {
 			listener := must(net.Listen(kind.network, kind.address))
 			defer listener.Close()
-			near := must(kind.wrap(must(net.Dial(kind.network, listener.Addr().String()))))
-			far := must(kind.wrap(must(listener.Accept())))
+			dialed := must(net.Dial(kind.network, listener.Addr().String()))
+			far := must(kind.far(must(listener.Accept())))
+			near := must(kind.near(dialed))
 			defer near.Close()
 			defer far.Close()
 			test(t, near, far)

@@ -135,7 +135,7 @@ func (in *inbox) readRaw(fd uintptr) (done bool) {
 		in.expect(fd, everything)
 	}
 	for in.readErr = syscall.EINTR; in.readErr == syscall.EINTR; {
-		in.got, in.readErr = read(fd, p)
+		in.got, in.readErr = in.raw.read(fd, p)
 	}
 	if in.readErr != syscall.EAGAIN {
 		return true

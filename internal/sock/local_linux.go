@@ -6,34 +6,82 @@ import (
 	"os"
 	"sync"
 	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/shufflefair/shufflefair/internal/knob"
 )
 
+// Welcome takes over an agent's end of a connection to a client. It sends the one byte that Enter waits for, and with
+// it shared memory if fast.
+func Welcome(conn *net.UnixConn, fast bool) (*Conn, error) {
+	shared, rights := -1, []byte(nil)
+	if fast && knob.F("ring", 1) > 0 {
+		if shared, _ = newSharedMemory(); shared >= 0 { // the socket alone will do
+			rights = unix.UnixRights(shared)
+		}
+	}
+	_, _, err := conn.WriteMsgUnix([]byte{0}, rights, nil)
+	return local(conn, shared, true, err)
+}
+
+// Enter takes over a client's end of a connection to its agent.
+func Enter(conn *net.UnixConn, patience time.Duration) (*Conn, error) {
+	shared, rights := -1, make([]byte, unix.CmsgSpace(4))
+	_ = conn.SetReadDeadline(time.Now().Add(patience)) // if this fails, so does the read
+	_, n, flags, _, err := conn.ReadMsgUnix([]byte{0}, rights)
+	if messages, _ := unix.ParseSocketControlMessage(rights[:max(n, 0)]); len(messages) > 0 {
+		if fds, _ := unix.ParseUnixRights(&messages[0]); len(fds) > 0 {
+			shared = fds[0]
+		}
+	}
+	if err == nil && flags&unix.MSG_CTRUNC != 0 {
+		err = errors.New("the agent's shared memory did not arrive: this process may be out of file descriptors")
+	}
+	return local(conn, shared, false, err)
+}
+
+// local closes conn and shared, having taken what it needs of them unless err says that the welcome failed.
+func local(conn *net.UnixConn, shared int, agent bool, err error) (*Conn, error) {
+	defer conn.Close()
+	if shared >= 0 {
+		defer unix.Close(shared)
+	}
+	if err != nil {
+		return nil, err
+	}
+	q, err := newQuietSocket(conn)
+	if err != nil {
+		return nil, err
+	}
+	if shared < 0 {
+		return newConn(q, nil), nil
+	}
+	s, err := newRingSocket(q, shared, agent)
+	if err != nil {
+		return nil, errors.Join(err, q.Close())
+	}
+	return newConn(s, nil), nil
+}
+
 // Go's poller always asks to hear of room to write, and a Unix socket announces room each time that its peer reads. So
 // every message would wake its writer as well as its reader. A quietSocket keeps the socket out of that poller, and puts
 // in an epoll set of its own that asks only for input.
 type quietSocket struct {
+	kernel
 	socket, input       *os.File
 	socketRaw, inputRaw syscall.RawConn
 	fd                  uintptr
-	set                 int
 	closing             sync.Once
 
-	onRead, onWrite func(fd uintptr) bool // the caller's
-	read, write     func(fd uintptr) bool // bound once
+	onRead, onWrite       func(fd uintptr) bool // the caller's
+	readBound, writeBound func(fd uintptr) bool
 }
 
-// Local takes over a connection between a client and its agent.
-func Local(conn *net.UnixConn) (*Conn, error) {
+func newQuietSocket(conn *net.UnixConn) (*quietSocket, error) {
 	// The default holds less than one large frame, so that writer and reader would take turns.
-	_ = conn.SetWriteBuffer(int(knob.F("sndbuf", 1024)) << 10)
-	if knob.F("quiet", 1) == 0 {
-		return New(conn, nil)
-	}
-	defer conn.Close()
+	_ = conn.SetWriteBuffer(1 << 20)
 	raw, err := conn.SyscallConn()
 	if err != nil {
 		return nil, err
@@ -52,24 +100,24 @@ func Local(conn *net.UnixConn) (*Conn, error) {
 	// NewFile gives the poller just those descriptors that do not block. Calls on the socket say so themselves.
 	err = errors.Join(unix.EpollCtl(set, unix.EPOLL_CTL_ADD, fd, &unix.EpollEvent{Events: unix.EPOLLIN}),
 		unix.SetNonblock(set, true), unix.SetNonblock(fd, false))
-	q := &quietSocket{socket: os.NewFile(uintptr(fd), "local"), input: os.NewFile(uintptr(set), "input"), fd: uintptr(fd), set: set}
+	q := &quietSocket{socket: os.NewFile(uintptr(fd), "local"), input: os.NewFile(uintptr(set), "input"), fd: uintptr(fd)}
 	q.socketRaw, _ = q.socket.SyscallConn() // it fails only for a nil file
 	q.inputRaw, _ = q.input.SyscallConn()
 	if err != nil {
 		return nil, errors.Join(err, q.Close())
 	}
-	q.read, q.write = func(uintptr) bool { return q.onRead(q.fd) }, q.writeWhenRoom
-	return newConn(q, nil), nil
+	q.readBound, q.writeBound = func(uintptr) bool { return q.onRead(q.fd) }, q.writeWhenRoom
+	return q, nil
 }
 
 func (q *quietSocket) Read(f func(fd uintptr) bool) error {
 	q.onRead = f
-	return q.inputRaw.Read(q.read)
+	return q.inputRaw.Read(q.readBound)
 }
 
 func (q *quietSocket) Write(f func(fd uintptr) bool) error {
 	q.onWrite = f
-	return q.socketRaw.Write(q.write)
+	return q.socketRaw.Write(q.writeBound)
 }
 
 func (q *quietSocket) writeWhenRoom(fd uintptr) bool {
@@ -79,6 +127,9 @@ func (q *quietSocket) writeWhenRoom(fd uintptr) bool {
 	return true
 }
 
+// expect has nothing to work with: a Unix socket has no low-water mark.
+func (*quietSocket) expect(uintptr, int) {}
+
 // Close wakes a writer by the shutdown. Closing input waits for the reader, which therefore never sees a reused descriptor.
 func (q *quietSocket) Close() error {
 	q.closing.Do(func() {
@@ -86,13 +137,4 @@ func (q *quietSocket) Close() error {
 		_, _ = q.input.Close(), q.socket.Close()
 	})
 	return nil
-}
-
-// expect can only turn wake-ups off and on, since a Unix socket has no low-water mark.
-func (q *quietSocket) expect(fd uintptr, n int) {
-	var event unix.EpollEvent
-	if n < everything {
-		event.Events = unix.EPOLLIN
-	}
-	_ = unix.EpollCtl(q.set, unix.EPOLL_CTL_MOD, int(fd), &event)
 }

@@ -13,6 +13,9 @@ import (
 // These calls never block, so they bypass the runtime. An ordinary system call wakes its monitor thread, which in a
 // process that naps thousands of times a second costs more than the call.
 
+// kernel moves bytes through a socket.
+type kernel struct{ vectors []unix.Iovec }
+
 func result(n, _ uintptr, errno syscall.Errno) (int, error) {
 	if errno != 0 {
 		return 0, errno
@@ -20,24 +23,22 @@ func result(n, _ uintptr, errno syscall.Errno) (int, error) {
 	return int(n), nil
 }
 
-func read(fd uintptr, p []byte) (int, error) {
+func (*kernel) read(fd uintptr, p []byte) (int, error) {
 	return result(syscall.RawSyscall6(unix.SYS_RECVFROM, fd, uintptr(unsafe.Pointer(&p[0])), uintptr(len(p)), unix.MSG_DONTWAIT, 0, 0))
 }
 
-type gather struct{ vectors []unix.Iovec }
-
-func (g *gather) write(fd uintptr, r *rope.Rope) (int, error) {
-	g.vectors = g.vectors[:0]
+func (k *kernel) write(fd uintptr, r *rope.Rope) (int, error) {
+	k.vectors = k.vectors[:0]
 	for p := range r.Pieces() {
 		v := unix.Iovec{Base: &p[0]}
 		v.SetLen(len(p))
-		if g.vectors = append(g.vectors, v); len(g.vectors) == maxGather {
+		if k.vectors = append(k.vectors, v); len(k.vectors) == maxGather {
 			break
 		}
 	}
-	defer clear(g.vectors)
-	message := unix.Msghdr{Iov: &g.vectors[0]}
-	message.SetIovlen(len(g.vectors))
+	defer clear(k.vectors)
+	message := unix.Msghdr{Iov: &k.vectors[0]}
+	message.SetIovlen(len(k.vectors))
 	return result(syscall.RawSyscall(unix.SYS_SENDMSG, fd, uintptr(unsafe.Pointer(&message)), unix.MSG_DONTWAIT|unix.MSG_NOSIGNAL))
 }
 
@@ -51,7 +52,7 @@ func TuneLink(socket syscall.RawConn, patience time.Duration) error {
 	})
 }
 
-func (polled) expect(fd uintptr, n int) {
+func (*polled) expect(fd uintptr, n int) {
 	value := int32(n)
 	_, _, _ = syscall.RawSyscall6(unix.SYS_SETSOCKOPT, fd, unix.SOL_SOCKET, unix.SO_RCVLOWAT, uintptr(unsafe.Pointer(&value)), 4, 0)
 }

@@ -10,21 +10,25 @@ import (
 	"github.com/shufflefair/shufflefair/internal/rope"
 )
 
-func read(fd uintptr, p []byte) (int, error) { return syscall.Read(int(fd), p) }
+// kernel moves bytes through a socket.
+type kernel struct{}
 
-type gather struct{}
+func (kernel) read(fd uintptr, p []byte) (int, error) { return syscall.Read(int(fd), p) }
 
-func (gather) write(fd uintptr, r *rope.Rope) (int, error) {
+func (kernel) write(fd uintptr, r *rope.Rope) (int, error) {
 	for p := range r.Pieces() {
 		return syscall.Write(int(fd), p)
 	}
 	return 0, nil
 }
 
-// Local takes over a connection between a client and its agent.
-func Local(socket *net.UnixConn) (*Conn, error) { return New(socket, nil) }
+// Welcome takes over an agent's end of a connection to a client.
+func Welcome(conn *net.UnixConn, _ bool) (*Conn, error) { return New(conn, nil) }
+
+// Enter takes over a client's end of a connection to its agent.
+func Enter(conn *net.UnixConn, _ time.Duration) (*Conn, error) { return New(conn, nil) }
 
 // TuneLink does nothing here. Keep-alives find a dead link, later.
 func TuneLink(syscall.RawConn, time.Duration) error { return nil }
 
-func (polled) expect(uintptr, int) {}
+func (*polled) expect(uintptr, int) {}

@@ -73,12 +73,6 @@ func (b *base) giveUp(err error) {
 	}
 }
 
-func (b *base) isOver() bool {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	return b.over
-}
-
 // startOn introduces the stream on conn, which may be nil. It counts as resumed only if an agent may have heard of it.
 func (b *base) startOn(conn *sock.Conn, e endpoint) {
 	if b.conn != nil {
@@ -86,9 +80,17 @@ func (b *base) startOn(conn *sock.Conn, e endpoint) {
 			b.how = wire.Resumed
 		}
 	}
-	if b.conn = conn; conn != nil && !b.over {
-		b.startedAt, _ = conn.Counts()
-		e.start(b.how)
+	if b.conn = conn; conn == nil {
+		return
+	}
+	b.startedAt, _ = conn.Counts()
+	m := e.opening()
+	m.Start = b.how
+	b.tell(m, nil)
+	if b.over { // its abort may not have left the host, and the other end would wait
+		b.tell(wire.Local{Op: wire.OpAbort, Text: b.err.Error()}, nil)
+	} else {
+		e.resend()
 	}
 }
 

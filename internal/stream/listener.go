@@ -26,10 +26,10 @@ func (s *Session) Listen(ctx context.Context, ticket string, explicit bool) (*Li
 	return l, nil
 }
 
-func (l *Listener) start(wire.Start) {
-	l.offers = nil // their senders will offer them again
-	l.tell(l.flow.request(wire.OpListen), nil)
-}
+func (l *Listener) opening() wire.Local { return l.flow.request(wire.OpListen) }
+
+// resend forgets the offers, which their senders will make again.
+func (l *Listener) resend() { l.offers = nil }
 
 func (l *Listener) handle(m *wire.Local, _ *rope.Rope) {
 	l.offers = append(l.offers, m.Key)

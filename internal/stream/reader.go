@@ -36,21 +36,21 @@ func (s *Session) receive(ctx context.Context, flow Flow, explicit bool, how wir
 	return r, nil
 }
 
-func (r *Reader) start(how wire.Start) {
+func (r *Reader) opening() wire.Local {
 	if r.confirmed {
-		r.tell(r.flow.request(wire.OpReconfirm), nil)
-		return
+		return r.flow.request(wire.OpReconfirm)
 	}
-	m := r.flow.request(wire.OpReceive)
-	m.Start, r.stride = how, 0 // a new agent may give less room than the old one's stride
-	r.report(m)
+	return r.report(r.flow.request(wire.OpReceive))
 }
 
-// report sends m with the reader's position.
-func (r *Reader) report(m wire.Local) {
+// resend forgets the stride, since a new agent may give less room than that.
+func (r *Reader) resend() { r.stride = 0 }
+
+// report adds the reader's position to m.
+func (r *Reader) report(m wire.Local) wire.Local {
 	m.Offset, m.Bytes = r.held, coflow.Bytes(r.bytes.Len())
 	r.reported = m.Offset - m.Bytes
-	r.tell(m, nil)
+	return m
 }
 
 func (r *Reader) handle(m *wire.Local, payload *rope.Rope) {
@@ -87,7 +87,7 @@ func (r *Reader) await() error {
 
 func (r *Reader) consumed() {
 	if !r.whole && r.held-coflow.Bytes(r.bytes.Len())-r.reported >= max(r.stride, 1) {
-		r.report(wire.Local{Op: wire.OpTaken})
+		r.tell(r.report(wire.Local{Op: wire.OpTaken}), nil)
 	}
 }
 

@@ -22,8 +22,9 @@ import (
 )
 
 const (
-	agentPatience = time.Minute // how long streams wait for their agent to come back
-	maxRedialGap  = 50 * time.Millisecond
+	agentPatience   = time.Minute // how long streams wait for their agent to come back
+	welcomePatience = time.Second // for one attempt; a paused agent accepts connections and says nothing
+	maxRedialGap    = 50 * time.Millisecond
 )
 
 // An Error is a stream's failure. errors.Is matches it with its Cause.
@@ -65,7 +66,8 @@ type Session struct {
 // An endpoint is a Writer, a Reader or a Listener. Its methods are called with its lock held.
 type endpoint interface {
 	common() *base
-	start(wire.Start) // introduces the stream on a new connection
+	opening() wire.Local // introduces the stream on a new connection
+	resend()             // says again what the last connection may have lost
 	handle(m *wire.Local, payload *rope.Rope)
 }
 
@@ -146,7 +148,7 @@ func (s *Session) connect() (*sock.Conn, error) {
 		return nil, err
 	}
 	s.met = true
-	return sock.Local(socket)
+	return sock.Enter(socket, welcomePatience)
 }
 
 func (s *Session) run(conn *sock.Conn) {
@@ -183,7 +185,6 @@ func (s *Session) reconnect() *sock.Conn {
 func (s *Session) redial(deadline time.Time) (_ *sock.Conn, over bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	maps.DeleteFunc(s.streams, func(_ uint64, e endpoint) bool { return e.common().isOver() })
 	if len(s.streams)+len(s.confirmed) > 0 {
 		conn, err := s.connect()
 		if err == nil {

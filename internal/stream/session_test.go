@@ -31,6 +31,7 @@ func must[T any](v T, err error) T {
 type script struct {
 	*testing.T
 	listener *net.UnixListener
+	accepted chan *sock.Conn
 	conn     *sock.Conn
 }
 
@@ -38,9 +39,19 @@ func newScript(t *testing.T) (*script, *Session) {
 	dir := must(os.MkdirTemp("", "stream")) // the test's own may be too long for a socket
 	path := filepath.Join(dir, "s")
 	a, s := &script{T: t, listener: must(net.ListenUnix("unix", &net.UnixAddr{Name: path}))}, NewSession(Unix(path))
+	a.accepted = make(chan *sock.Conn, 8)
+	go func() {
+		defer close(a.accepted)
+		for conn, err := a.listener.AcceptUnix(); err == nil; conn, err = a.listener.AcceptUnix() {
+			a.accepted <- must(sock.Welcome(conn, false))
+		}
+	}()
 	t.Cleanup(func() {
 		s.Close()
 		a.listener.Close()
+		for conn := range a.accepted {
+			conn.Close()
+		}
 		a.hangUp()
 		os.RemoveAll(dir)
 	})
@@ -57,7 +68,7 @@ func (a *script) hangUp() {
 func (a *script) hear(op wire.Op) (m wire.Local) {
 	a.Helper()
 	if a.conn == nil {
-		a.conn = must(sock.Local(must(a.listener.AcceptUnix())))
+		a.conn = <-a.accepted
 	}
 	if err := m.ReadFrame(a.conn, new(rope.Rope)); err != nil || m.Op != op {
 		a.Fatalf("heard %+v, %v; want op %d", m, err, op)

@@ -36,10 +36,13 @@ func (s *Session) Send(ctx context.Context, flow Flow, to, header string) (*Writ
 	return w, nil
 }
 
-func (w *Writer) start(how wire.Start) {
+func (w *Writer) opening() wire.Local {
 	m := w.flow.request(wire.OpSend)
-	m.Start, m.Peer, m.Text, m.Offset = how, w.to, w.header, w.acked
-	w.tell(m, nil)
+	m.Peer, m.Text, m.Offset = w.to, w.header, w.acked
+	return m
+}
+
+func (w *Writer) resend() {
 	w.passed, w.limit = w.acked, w.acked+wire.FirstWindow
 	w.pass()
 	if w.flushAt > w.left {
