@@ -49,6 +49,7 @@ It exits 1 if a lease expired or a coflow did not finish. Each coordinator needs
 	f.BoolVar(&o.Failover, "failover", false, "after the measurement, kill the leader under the same load")
 	f.DurationVar(&o.Duration, "duration", 20*time.Second, "how long to measure")
 	f.Uint64Var(&o.Seed, "seed", 1, "picks the workload")
+	f.StringVar(&o.Dir, "dir", "", "keep the coordinators' logs and disks in this new directory")
 	jsonFlag(cmd)
 	return cmd
 }

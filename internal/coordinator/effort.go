@@ -23,6 +23,8 @@ const (
 	firstGap = 32 * time.Millisecond
 	lastGap  = 243 * time.Millisecond
 
+	firstReport = 25 * time.Microsecond // about what a host's first report costs
+
 	keptPlans = 1024
 )
 
@@ -34,6 +36,16 @@ type effort struct {
 
 	plans  uint64
 	recent [keptPlans]uint32 // microseconds, as a ring
+}
+
+// begin returns the first gap. Every host is about to send a full report, and in a large cluster those who have had
+// their first lease must leave room for those who have not.
+func (e *effort) begin(now coflow.Time, hosts int) time.Duration {
+	e.since = now
+	for gap := firstGap; gap <= min(time.Duration(hosts)*firstReport, lastGap); gap = gap * 3 / 2 {
+		e.gap = gap
+	}
+	return e.gap
 }
 
 func (e *effort) planned(took time.Duration) {
@@ -63,8 +75,9 @@ func (t *term) paceReports() {
 	var warned time.Time
 	for pause(t.ctx, reviewPeriod) {
 		t.post(func(p *plan.Planner, now coflow.Time) {
-			t.crowded.Store(t.effort.load(now) > crowded)
+			load := t.effort.load(now)
 			gap := t.effort.review(now)
+			t.crowded.Store(load > crowded)
 			p.SetReportGap(gap)
 			if gap > firstGap && time.Since(warned) > time.Minute {
 				t.log.Warn("the planner is overloaded, and asks agents to report less often", "gap", gap)

@@ -51,6 +51,8 @@ func (c *Coordinator) newMemberTransport() *http.Transport {
 		DialTLSContext: func(ctx context.Context, _, address string) (net.Conn, error) {
 			return c.dialMember(ctx, replica.Member{Address: address}, protocolHTTP)
 		},
+		// Without a bound, each of the calls that were held through an election would dial the new leader for itself.
+		MaxConnsPerHost:    4,
 		DisableCompression: true,
 		Protocols:          new(http.Protocols),
 		HTTP2:              &http.HTTP2Config{SendPingTimeout: 2 * time.Second, PingTimeout: 2 * time.Second},

@@ -78,8 +78,9 @@ func (c *Coordinator) lead(ctx context.Context, number uint64) {
 		}
 	}
 	epoch := c.Setup().Epoch
-	t.effort.since = clock.Now()
 	t.planner = plan.New(clock.Now(), plan.Config{Epoch: epoch, Term: number, StateOf: c.machine.stateOf})
+	t.planner.SetReportGap(t.effort.begin(clock.Now(), len(c.Setup().Hosts)))
+	t.crowded.Store(t.effort.gap > 0)
 	c.machine.observe(t)
 	c.install(t)
 	c.uplink.Lead(epoch, number)

@@ -254,8 +254,13 @@ func (s *Server) takeHello(a *agent, body []byte) error {
 	if err := hello.Decode(body); err != nil {
 		return err
 	}
-	if err := s.prefer(a, true); err != nil {
-		return err
+	s.mu.RLock()
+	alone := len(s.agents[a.host]) == 1
+	s.mu.RUnlock()
+	if !alone { // at a failover all agents say hello at once, and should not each stop the writers
+		if err := s.prefer(a, true); err != nil {
+			return err
+		}
 	}
 	a.hello.Store(hello)
 	a.nudge()

@@ -1,6 +1,10 @@
 package wire
 
-import "github.com/shufflefair/shufflefair/internal/coflow"
+import (
+	"math"
+
+	"github.com/shufflefair/shufflefair/internal/coflow"
+)
 
 // UplinkProtocol is raised only by a change that an older node cannot skip. New fields and frame types leave it alone.
 const UplinkProtocol = 1
@@ -48,12 +52,17 @@ func (h *Hello) Decode(src []byte) error { return decode(src, h, (*Hello).walk) 
 func (h *Hello) walk(f *fields) {
 	text(f, 1, &h.Address)
 	text(f, 2, &h.Build)
-	list(f, 3, &h.Pages, (*PageDigest).walk)
+	rows(f, 3, &h.Pages, (*PageDigest).pack, (*PageDigest).unpack)
 }
 
-func (p *PageDigest) walk(f *fields) {
-	integer(f, 1, &p.Number)
-	integer(f, 2, &p.Digest)
+func (p *PageDigest) pack(r *row) int {
+	r[0], r[1] = uint64(p.Number), p.Digest
+	return 2
+}
+
+func (p *PageDigest) unpack(r *row) bool {
+	p.Number, p.Digest = uint32(r[0]), r[1]
+	return r[0] <= math.MaxUint32
 }
 
 // A Directory is what every agent needs to know of the cluster. Once shared, it is never written to.
@@ -106,7 +115,8 @@ func (p *Page) Append(dst []byte) []byte { return encode(dst, p, (*Page).walk) }
 func (p *Page) Decode(src []byte) error { return decode(src, p, (*Page).walk) }
 
 func (p *Page) walk(f *fields) {
-	nested(f, 1, &p.PageDigest, (*PageDigest).walk)
-	text(f, 2, &p.Part)
-	boolean(f, 3, &p.Last)
+	integer(f, 1, &p.Number)
+	integer(f, 2, &p.Digest)
+	text(f, 3, &p.Part)
+	boolean(f, 4, &p.Last)
 }

@@ -1,6 +1,7 @@
 package controlbench
 
 import (
+	"cmp"
 	"container/heap"
 	"math/rand/v2"
 	"slices"
@@ -83,7 +84,10 @@ type agent struct {
 	fullAt     coflow.Time
 	sharedAt   coflow.Time
 	pace       host.Pace
-	leaseEnds  coflow.Time // 0 before the first lease
+	leaseEnds  coflow.Time   // of the last lease that was live when it came, or 0
+	termAt     coflow.Time   // when the first such lease of the present term came
+	margin     time.Duration // the least that a lease has had left
+	expired    int64
 }
 
 func (a *agent) expect(u *use) {
@@ -200,12 +204,17 @@ func (a *agent) takeLease(l *wire.Lease) {
 	if missed := l.Fence.Seq > 1 && (l.Fence.Term != last.Term || l.Fence.Seq != last.Seq+1); missed || l.Resync && l.Answers >= a.fullAt {
 		a.resync(now)
 	}
-	if a.leaseEnds == 0 {
-		a.cell.leased.Add(1)
-	} else {
-		a.cell.renewed(now, a.leaseEnds, l.Fence.Term != last.Term)
+	a.report.Lease, a.pace.Asked = l.Fence, l.ReportGap
+	if l.Fence.Term != last.Term {
+		a.termAt = 0
 	}
-	a.report.Lease, a.pace.Asked, a.leaseEnds = l.Fence, l.ReportGap, l.Answers+l.Settings.Lease
+	if ends := l.Answers + l.Settings.Lease; ends > now {
+		if a.leaseEnds == 0 {
+			a.cell.leased.Add(1)
+		}
+		a.endLease(now)
+		a.leaseEnds, a.termAt = ends, cmp.Or(a.termAt, now)
+	}
 	if !l.Resync {
 		a.answer(now, l.Answers)
 	}
@@ -224,10 +233,24 @@ func (a *agent) answer(now, reportedBy coflow.Time) {
 	a.changes = slices.Delete(a.changes, 0, n)
 }
 
-// finish counts what is still unanswered as answered now, which is the least that it would have waited.
-func (a *agent) finish(now coflow.Time) {
+// endLease notes how much of the present lease was left when it was no longer needed.
+func (a *agent) endLease(now coflow.Time) {
+	if a.leaseEnds != 0 {
+		a.margin = min(a.margin, a.leaseEnds-now)
+		if now >= a.leaseEnds {
+			a.expired++
+		}
+	}
+}
+
+// finish stops the agent for good. What is still unanswered counts as answered now, the least that it would have waited.
+func (a *agent) finish(now coflow.Time, r *cellResult) {
 	a.mu.Lock()
-	defer a.mu.Unlock()
 	a.answer(now, coflow.Never)
-	a.cell.renewed(now, a.leaseEnds, false)
+	a.endLease(now)
+	r.LeastMargin, r.Expired = min(r.LeastMargin, a.margin), r.Expired+a.expired
+	if a.termAt < coflow.Time(a.cell.origin.Load())+a.cell.Duration {
+		a.termAt = now
+	}
+	r.LastNewTerm = max(r.LastNewTerm, a.termAt)
 }

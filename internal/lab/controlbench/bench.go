@@ -30,7 +30,7 @@ const (
 	// settle lets the leader answer the last changes, and digest the start before the window opens.
 	settle = time.Second
 	// failoverTail is how long the load goes on after the leader is killed.
-	failoverTail = 5 * time.Second
+	failoverTail = 4 * time.Second
 	startWithin  = 5 * time.Minute
 )
 
@@ -42,9 +42,10 @@ type Options struct {
 	Wide         int           // more, which last: 1,500 flows among 78 hosts each, and 1 in 100 more on 1,500 ports
 	RegisterRate int           // more registrations a second, of coflows that open no flow
 	ReportEvery  time.Duration // forces each agent's reports, whatever the leader asks; 0 for the real agent's habits
-	Failover     bool          // kills the leader when the window closes
+	Failover     bool          // kills the leader just after the window
 	Duration     time.Duration // of the measured window
 	Seed         uint64
+	Dir          string // keeps the coordinators' logs and disks; if empty, they are removed
 }
 
 // Validate says what is wrong with the options, if anything.
@@ -72,7 +73,7 @@ func (o Options) Validate() error {
 // length is how long the load lasts.
 func (o Options) length() time.Duration {
 	if o.Failover {
-		return o.Duration + failoverTail
+		return o.Duration + settle + failoverTail
 	}
 	return o.Duration
 }
@@ -116,6 +117,7 @@ func Run(ctx context.Context, o Options, progress io.Writer) (_ *Result, err err
 		return nil, err
 	}
 	if o.Failover {
+		time.Sleep(settle)
 		fmt.Fprintln(progress, "killing the leader")
 		w.killedAt = clock.Now()
 		if _, err := c.Inject(ctx, fault.KillLeader, 0); err != nil {
@@ -142,7 +144,7 @@ func startCoordinators(ctx context.Context, o Options) (*cluster.Cluster, error)
 		tenants = append(tenants, config.Tenant{Name: t.Name, Weight: t.Weight, MaxActive: unlimited})
 	}
 	return cluster.Start(ctx, cluster.Options{
-		Hosts: o.Agents, Capacity: capacity, Tenants: tenants, NoAgents: true,
+		Dir: o.Dir, Hosts: o.Agents, Capacity: capacity, Tenants: tenants, NoAgents: true,
 		Edit: func(c *config.Cluster) { c.Admission.MaxActive = unlimited },
 	})
 }

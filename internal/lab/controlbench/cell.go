@@ -176,7 +176,7 @@ func (c *cell) startAgents(ctx context.Context, file *config.Cluster) error {
 		if err != nil {
 			return err
 		}
-		a := &agent{cell: c, report: wire.Report{Host: h.Number, Incarnation: rand.Uint64(), Capacity: capacity}}
+		a := &agent{cell: c, margin: coflow.Never, report: wire.Report{Host: h.Number, Incarnation: rand.Uint64(), Capacity: capacity}}
 		a.sharedAt = clock.Now() - rand.N(time.Second)
 		a.link = uplink.NewClient(uplink.ClientConfig{
 			Members: members, TLS: node.CoordinatorTLS(""), Address: h.Address, Directory: directory,
@@ -225,21 +225,6 @@ func (c *cell) note(change func(*cellResult)) {
 	change(&c.result)
 }
 
-// renewed notes the end of a lease's service.
-func (c *cell) renewed(now, leaseEnds coflow.Time, newTerm bool) {
-	c.note(func(r *cellResult) {
-		if r.LeastMargin == 0 || leaseEnds-now < r.LeastMargin {
-			r.LeastMargin = leaseEnds - now
-		}
-		if now >= leaseEnds {
-			r.Expired++
-		}
-		if newTerm {
-			r.LastNewTerm = now
-		}
-	})
-}
-
 func (c *cell) play(ctx context.Context, origin coflow.Time) *cellResult {
 	c.origin.Store(int64(origin))
 	end := origin + c.length()
@@ -272,9 +257,9 @@ func (c *cell) play(ctx context.Context, origin coflow.Time) *cellResult {
 	}
 	jobs.Wait()
 	time.Sleep(end + settle - clock.Now())
+	c.result.LeastMargin = coflow.Never
 	for _, a := range c.agents {
-		a.finish(clock.Now())
-		a.mu.Lock() // for good, so that nothing touches the result again
+		a.finish(clock.Now(), &c.result)
 	}
 	c.result.Active += time.Duration(len(c.traffic.standing)) * c.Duration
 	return &c.result
