@@ -238,7 +238,7 @@ func (t *term) plan() {
 				began := clock.Now()
 				p.Plan(now, t.leaseSender())
 				took := clock.Now() - began
-				tick.Reset(max(plan.Period-took, took)) // however slow plans get, reports have half of the time
+				tick.Reset(max(plan.Period-took, min(took, 4*plan.Period))) // slow plans must leave time for reports
 				t.effort.planned(took)
 				t.options.Timed(Planning, took)
 			})

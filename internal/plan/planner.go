@@ -194,10 +194,11 @@ func (p *Planner) End(_ coflow.Time, id coflow.ID, state coflow.State) {
 
 // stateOf seldom has to wait for the registry, although a small coflow often ends before its senders have reported it.
 func (p *Planner) stateOf(id coflow.ID) coflow.State {
-	if ended := p.lately[id%coflow.ID(len(p.lately))]; ended.Coflow == id {
-		return ended.State
+	known := &p.lately[id%coflow.ID(len(p.lately))]
+	if known.Coflow != id || !known.State.Ended() {
+		*known = wire.Ended{Coflow: id, State: p.config.StateOf(id)}
 	}
-	return p.config.StateOf(id)
+	return known.State
 }
 
 func (p *Planner) reshape(e *entry) {
