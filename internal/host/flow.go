@@ -21,6 +21,7 @@ type flow struct {
 	credit  coflow.Bytes // given, and neither used nor returned
 	fin     bool         // ready is the end
 	stalled bool         // the reader is absent or not reading
+	silent  bool         // the other end would have spoken by now, if it were running
 	linked  bool         // it is open on the present link
 	stirred bool         // it has been backlogged since the last review
 	moving  bool         // what the leader is told of that

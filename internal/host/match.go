@@ -116,6 +116,14 @@ func (h *Host) send(now coflow.Time, out *Outbound, n coflow.Bytes) {
 	}
 }
 
+// holdUntil is when a flow's unused credit goes back. A port that is paying the slice as fast as it can will get to it.
+func (h *Host) holdUntil(out *Outbound) coflow.Time {
+	if out.lane.Behind() && h.gates[coflow.Egress].Urgent(&out.lane) {
+		return out.creditAt + expiry
+	}
+	return out.creditAt + hold
+}
+
 // returnCredit hands back the credit of the chosen flows, and parks them.
 func (h *Host) returnCredit(now coflow.Time, chosen func(*Outbound) bool) {
 	h.nextReturn = coflow.Never
@@ -126,7 +134,7 @@ func (h *Host) returnCredit(now coflow.Time, chosen func(*Outbound) bool) {
 			h.placeOutbound(now, out)
 		}
 		if out.holding = out.credit > 0; out.holding {
-			h.nextReturn = min(h.nextReturn, out.creditAt+hold)
+			h.nextReturn = min(h.nextReturn, h.holdUntil(out))
 		}
 		return !out.holding
 	})

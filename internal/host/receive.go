@@ -39,8 +39,9 @@ type Inbound struct {
 	finished bool          // the shell has been told
 	due      coflow.Rate   // its part of the slice at the sender
 	trip     time.Duration // the least that credit has taken to come back as data, or 0
-	timing   bool          // creditAt is that of a first grant
-	reviewed coflow.Bytes  // offset, at the last review
+	heardAt  coflow.Time
+	timing   bool         // creditAt is that of a first grant
+	reviewed coflow.Bytes // offset, at the last review
 }
 
 type receiver struct {
@@ -139,7 +140,7 @@ func (h *Host) placeInbound(now coflow.Time, in *Inbound) {
 		line = &h.asking
 	}
 	h.gates[coflow.Ingress].Wait(&in.lane, line)
-	h.backlog(now, &in.flow, coflow.Ingress, in.linked && min(in.ready, in.limit) > in.offset)
+	h.backlog(now, &in.flow, coflow.Ingress, in.linked && !in.silent && min(in.ready, in.limit) > in.offset)
 	if in.fin && in.offset == in.ready && !in.finished {
 		in.finished, h.arrived = true, append(h.arrived, in)
 	}
@@ -281,8 +282,13 @@ func (h *Host) hearSender(now coflow.Time, peer coflow.Host, m *wire.Message) *I
 	return in
 }
 
-func (h *Host) hearState(now coflow.Time, in *Inbound, m *wire.Message) {
+func (in *Inbound) take(now coflow.Time, m *wire.Message) {
 	in.ready, in.want, in.fin, in.due = m.Ready, min(m.Want, m.Ready), m.Flags&wire.Fin != 0, m.Due
+	in.heardAt, in.silent = now, false
+}
+
+func (h *Host) hearState(now coflow.Time, in *Inbound, m *wire.Message) {
+	in.take(now, m)
 	h.placeInbound(now, in)
 	if in.reader && m.Owed > 0 {
 		h.gates[coflow.Ingress].Agree(now, &in.lane, m.Owed, m.Due)
@@ -317,7 +323,7 @@ func (h *Host) hearOpen(now coflow.Time, peer coflow.Host, in *Inbound, m *wire.
 		h.opened(now, u, coflow.Ingress)
 	}
 	in.Peer, in.Header, in.opened, in.linked, in.lostAt = peer, m.Text, true, true, coflow.Never
-	in.ready, in.want, in.fin, in.due = m.Ready, min(m.Want, m.Ready), m.Flags&wire.Fin != 0, m.Due
+	in.take(now, m)
 	if in.reader {
 		h.answerOpen(now, in, m.Offset == in.offset)
 	} else {
@@ -361,6 +367,12 @@ func (h *Host) reviewReceiver(now coflow.Time) {
 		if in.linked && (stalled != in.stalled || in.held > in.acked) {
 			in.stalled = stalled
 			h.reply(in, wire.Ack)
+		}
+		if !in.lane.Backlogged() {
+			in.heardAt = now
+		} else if now-in.heardAt > starvation+2*gate.ReviewPeriod && h.terms.Rules.Promises() { // it would have pleaded
+			in.silent = true
+			h.placeInbound(now, in)
 		}
 		h.reviewFlow(now, &in.flow, coflow.Ingress)
 		if in.reader {

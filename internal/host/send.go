@@ -13,6 +13,8 @@ const (
 	// A flow that has sent nothing for this long gets a few bytes before all else. One flow for each coflow would not do:
 	// its reader may have stopped, with room left in a buffer.
 	starvation = 600 * time.Millisecond
+	// After so many pleas without a word the receiver must be paused, and the flow must not dilute the others' shares.
+	unanswered = 1
 	// Reopening after a broken link backs off between these.
 	minBackoff = 2 * time.Millisecond
 	maxBackoff = 200 * time.Millisecond
@@ -29,6 +31,7 @@ type Outbound struct {
 	finSent  bool
 	told     coflow.Bytes // ready, as the receiver last heard it
 	sentAt   coflow.Time  // or when it became backlogged
+	pleas    int          // since the receiver last spoke
 	reopenAt coflow.Time
 }
 
@@ -106,7 +109,7 @@ func (h *Host) placeOutbound(now coflow.Time, out *Outbound) {
 	if !out.lane.Backlogged() {
 		out.sentAt = now
 	}
-	h.backlog(now, &out.flow, coflow.Egress, out.ready > out.offset && !out.stalled && out.lostAt == coflow.Never)
+	h.backlog(now, &out.flow, coflow.Egress, out.ready > out.offset && !out.stalled && !out.silent && out.lostAt == coflow.Never)
 }
 
 func (h *Host) stepSender(now coflow.Time) coflow.Time {
@@ -117,7 +120,7 @@ func (h *Host) stepSender(now coflow.Time) coflow.Time {
 	g.Tick(now)
 	// Credit goes back before any is used, so that a sender that was paused does not burst on all that it held.
 	if now >= h.nextReturn {
-		h.returnCredit(now, func(out *Outbound) bool { return now >= out.creditAt+hold })
+		h.returnCredit(now, func(out *Outbound) bool { return now >= h.holdUntil(out) })
 	}
 	next := h.serve(now)
 	for _, out := range h.news {
@@ -170,6 +173,7 @@ func (h *Host) hearReceiver(now coflow.Time, peer coflow.Host, m *wire.Message) 
 		return
 	}
 	out.lostAt, out.stalled = coflow.Never, m.Flags&wire.Stalled != 0
+	out.silent, out.pleas = false, 0
 	switch {
 	case m.Kind == wire.AbortReceive:
 		h.endOutbound(now, out, abortError(m))
@@ -243,6 +247,8 @@ func (h *Host) reviewSender(now coflow.Time) {
 		m := h.compose(out, wire.Ask)
 		if m.Owed = claim; starving {
 			m.Flags |= wire.Starving
+			out.pleas++
+			out.silent = out.pleas > unanswered
 		}
 		h.shell.Send(out.Peer, m, nil)
 		h.placeOutbound(now, out)

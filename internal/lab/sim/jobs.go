@@ -14,8 +14,9 @@ import (
 )
 
 const (
-	// retryAfter is how long a client waits before it tries another member.
-	retryAfter = 100 * time.Millisecond
+	// A client that finds no leader tries again after a time between these.
+	minBackoff = 100 * time.Millisecond
+	maxBackoff = time.Second
 	// Every watchPeriod, the oldest few coflows are looked up, to give the audit counts of service to compare.
 	watchPeriod = 200 * time.Millisecond
 	watched     = 4
@@ -52,16 +53,20 @@ type request func(l *leader, answer func(registry.Coflow, error))
 
 // call makes a request until it has an answer, and records every attempt.
 func (c *control) call(call record.Call, do request, done func(registry.Coflow, error)) {
+	c.attempt(call, do, done, minBackoff)
+}
+
+func (c *control) attempt(call record.Call, do request, done func(registry.Coflow, error), backoff time.Duration) {
 	call.Start = c.now
 	answer := func(got registry.Coflow, err error) {
 		delay := c.hop
 		if errors.Is(err, errLost) {
-			delay = retryAfter
+			delay = c.between(backoff/2, backoff)
 		}
 		c.after(delay, func() {
 			again, pause := c.log(call, got, err)
 			if again {
-				c.after(pause, func() { c.call(call, do, done) })
+				c.after(pause, func() { c.attempt(call, do, done, min(2*backoff, maxBackoff)) })
 			} else if done != nil {
 				done(got, err)
 			}
