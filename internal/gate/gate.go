@@ -37,7 +37,7 @@ type Gate struct {
 	frameTime time.Duration
 	bucket    bucket
 	ledger    *ledger // only where credit comes back
-	grants    uint64
+	turns     uint64
 	grantedAt coflow.Time
 
 	members  []*Member
@@ -185,7 +185,7 @@ func (g *Gate) Urgent(l *Lane) bool {
 
 // Grant charges n bytes to a lane. The caller has asked Opens.
 func (g *Gate) Grant(now coflow.Time, l *Lane, n coflow.Bytes) {
-	g.grants++
+	g.turns++
 	g.Granted += n
 	g.bucket.take(now, n)
 	if g.ledger != nil {
@@ -195,7 +195,7 @@ func (g *Gate) Grant(now coflow.Time, l *Lane, n coflow.Bytes) {
 		g.rest(now, l, n)
 	}
 	level := l.rank.Level
-	l.standing.Served, l.standing.Starving = g.grants, false
+	l.standing.Served, l.standing.Starving = g.turns, false
 	g.charge(l, n)
 	if g.terms.Rules.Policy == coflow.Aalo {
 		g.weighted.serve(level, n, g.frame)

@@ -141,9 +141,12 @@ func (g *Gate) refresh(l *Lane) {
 		return
 	}
 	if owed := s.Passed < l.owedTo; owed != s.Owed {
-		s.Owed = owed
-		if g.owed--; owed {
-			g.owed += 2
+		g.turns++
+		s.Owed, s.OwedSince = owed, g.turns
+		if owed {
+			g.owed++
+		} else {
+			g.owed--
 		}
 	}
 	s.Queue, s.RanksAs, s.Planned = m.queue, max(m.queue, m.account.ranksAs[m.queue]), m.planned > 0

@@ -156,8 +156,10 @@ func (h *Host) setMoving(now coflow.Time, f *flow, side coflow.Side, moving bool
 	}
 	f.moving = moving
 	p := &f.use.ports[side]
-	if p.Backlogged--; moving {
-		p.Backlogged += 2
+	if moving {
+		p.Backlogged++
+	} else {
+		p.Backlogged--
 	}
 	if p.Backlogged <= 1 || p.member.Queue() > 0 {
 		h.touchSoon(now, f.use)

@@ -34,14 +34,15 @@ func (r Rank) Peers(other Rank) bool { return r.Level == other.Level && r.Coflow
 
 // A Standing is what a gate knows of a flow.
 type Standing struct {
-	Key      coflow.FlowKey
-	Queue    uint8
-	RanksAs  uint8        // that queue, or a lower one if its tenant is over its allowance
-	Planned  bool         // its coflow is within its planned rate
-	Owed     bool         // it is behind its part of the slice
-	Starving bool         // it is close to a stall
-	Passed   coflow.Bytes // through this gate
-	Served   uint64       // the gate's count of grants when it last had one
+	Key       coflow.FlowKey
+	Queue     uint8
+	RanksAs   uint8        // that queue, or a lower one if its tenant is over its allowance
+	Planned   bool         // its coflow is within its planned rate
+	Owed      bool         // it is behind its part of the slice
+	Starving  bool         // it is close to a stall
+	Passed    coflow.Bytes // through this gate
+	Served    uint64       // the gate's count of turns when it last had a grant
+	OwedSince uint64       // and when its debt was agreed
 }
 
 // Rank is the one place where priority is decided.
@@ -59,8 +60,8 @@ func (r *Rules) Rank(s *Standing) Rank {
 	switch central := r.Variant.Has(coflow.CentralOnly); {
 	case s.Starving:
 		return Rank{Level: Starving, Turn: s.Served}
-	case s.Owed:
-		return Rank{Level: Owed, Turn: s.Served}
+	case s.Owed: // each debt is paid in full in its turn: frame by frame, the credit of hundreds would wait and go back
+		return Rank{Level: Owed, Turn: s.OwedSince}
 	case central && s.Planned:
 		level = Planned
 	case s.RanksAs < TopQueues && !central:
