@@ -20,3 +20,11 @@ func TestReportGapFollowsTheLoad(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyALargeClusterBeginsWithAGap(t *testing.T) {
+	for hosts, want := range map[int]time.Duration{100: 0, 2000: 48 * time.Millisecond, 50_000: lastGap} {
+		if gap := new(effort).begin(0, hosts); gap != want {
+			t.Errorf("%d hosts begin with %v, want %v", hosts, gap, want)
+		}
+	}
+}
