@@ -88,6 +88,7 @@ func (c *control) log(call record.Call, got registry.Coflow, err error) (again b
 	switch {
 	case err == nil:
 		call.Coflow, call.State, call.Sealed, call.Service, call.Reason = got.ID, got.State, got.Sealed, got.Service, got.Reason
+	case errors.Is(err, registry.ErrNotFound): // an answer, and one that the audit must see
 	case errors.Is(err, errLost):
 		call.Result, call.Reason, again = record.Errored, err.Error(), true
 	case errors.As(err, &refusal):
