@@ -274,7 +274,7 @@ func (s *Session) route(m *wire.Local) endpoint {
 		delete(s.confirmed, m.Key.Coflow)
 	case wire.OpClosed:
 		delete(s.streams, m.Stream)
-		if r, ok := e.(*Reader); ok && m.Cause == 0 {
+		if r, ok := e.(*Reader); ok && m.Cause == 0 && r.flow.ID < coflow.FirstTunnelFlow { // tunnels die with their agent
 			s.confirmed[m.Key.Coflow] = append(s.confirmed[m.Key.Coflow], r.flow)
 		}
 	}

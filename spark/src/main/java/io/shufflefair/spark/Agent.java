@@ -15,7 +15,7 @@ import java.net.URI;
 import java.nio.charset.StandardCharsets;
 
 /** The tunnel API of the agent on this host. docs/tunnels.md describes it. */
-final class Agent {
+class Agent {
   private static final ObjectMapper JSON = new ObjectMapper();
   private static final int TIMEOUT_MS = 15_000;
   private static final long PATIENCE_AT_START_MS = 5_000;
@@ -53,7 +53,10 @@ final class Agent {
   JsonNode register(String name, String continues, long idleMs) throws Trouble {
     return call(
         "/v1/register",
-        JSON.createObjectNode().put("name", name).put("continues", continues).put("idle_ms", idleMs));
+        JSON.createObjectNode()
+            .put("name", name)
+            .put("continues", continues)
+            .put("idle_ms", idleMs));
   }
 
   void seal(long id) throws Trouble {

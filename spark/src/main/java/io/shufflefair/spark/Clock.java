@@ -24,7 +24,13 @@ final class Clock implements java.util.concurrent.Executor {
   // As large as the number of tunnels or coflows that are being set up at one moment.
   private final ExecutorService workers =
       new ThreadPoolExecutor(
-          0, Integer.MAX_VALUE, 1, TimeUnit.MINUTES, new SynchronousQueue<>(), DAEMONS, new DiscardPolicy());
+          0,
+          Integer.MAX_VALUE,
+          1,
+          TimeUnit.MINUTES,
+          new SynchronousQueue<>(),
+          DAEMONS,
+          new DiscardPolicy());
 
   /** Monotonic milliseconds. */
   static long ms() {

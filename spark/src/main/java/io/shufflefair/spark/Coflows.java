@@ -3,7 +3,6 @@ package io.shufflefair.spark;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.shufflefair.spark.Trouble.Reason;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
@@ -17,8 +16,10 @@ import java.util.function.Supplier;
 final class Coflows {
   /** How long a coflow may carry nothing before it is taken for a dead driver's. */
   private static final long IDLE_MS = TimeUnit.MINUTES.toMillis(10);
+
   /** How long a successor stays open for the stragglers of a stage that has ended. */
   private static final long STRAGGLERS_MS = 10_000;
+
   /** Spark gives all plugins one thread for their messages, so it is held only this long. */
   private static final long ANSWER_MS = 50;
 
@@ -29,14 +30,14 @@ final class Coflows {
   private final Supplier<String> application;
   private final Map<String, Attempt> attempts = new Recent<>();
   private final Map<Integer, String> latestOfStage = new Recent<>();
-  private final Set<Long> unsealed = ConcurrentHashMap.newKeySet();
+  // By attempt. Apart from attempts, since a long stage can outlast thousands of short ones.
+  private final Map<String, Long> unsealed = new ConcurrentHashMap<>();
 
   private static final class Attempt {
     int stage;
     String name;
     int successors;
     String continues;
-    long id; // 0 until admitted
     String ticket; // null while there is none that works
     Trouble trouble = new Trouble(Reason.NOT_ADMITTED, "the coflow is being registered");
     boolean registering;
@@ -50,7 +51,9 @@ final class Coflows {
     this.application = application;
   }
 
-  /** Returns a stage attempt's ticket, other than the refused one, or says why there is none yet. */
+  /**
+   * Returns a stage attempt's ticket, other than the refused one, or says why there is none yet.
+   */
   synchronized String ticket(int stage, int number, String refused) throws Trouble {
     Attempt attempt = attempt(stage, number);
     if (refused != null && refused.equals(attempt.ticket)) {
@@ -74,14 +77,16 @@ final class Coflows {
   synchronized void ended(int stage, int number) {
     Attempt attempt = attempt(stage, number);
     attempt.ended = true;
-    long id = attempt.id;
-    clock.execute(() -> seal(id));
+    Long id = unsealed.get(attempt.name);
+    if (id != null) {
+      clock.execute(() -> seal(id));
+    }
   }
 
   /** Tries once to seal what is left. What it cannot seal expires. */
   void sealAll() {
     try {
-      for (long id : unsealed) {
+      for (long id : unsealed.values()) {
         agent.seal(id);
       }
     } catch (Trouble expires) {
@@ -103,7 +108,8 @@ final class Coflows {
 
   /** Only one runs for an attempt at a time, so it reads the attempt's name without the lock. */
   private void register(Attempt attempt) {
-    String name = prefix() + attempt.name + (attempt.successors == 0 ? "" : "+" + attempt.successors);
+    String name =
+        prefix() + attempt.name + (attempt.successors == 0 ? "" : "+" + attempt.successors);
     try {
       admitted(attempt, name, agent.register(name, attempt.continues, IDLE_MS));
     } catch (Trouble trouble) {
@@ -118,11 +124,10 @@ final class Coflows {
 
   private synchronized void admitted(Attempt attempt, String name, JsonNode coflow) {
     long id = coflow.path("id").asLong();
-    attempt.id = id;
     attempt.ticket = coflow.path("ticket").asText();
     attempt.registering = false;
     latestOfStage.put(attempt.stage, name);
-    unsealed.add(id);
+    unsealed.put(attempt.name, id);
     if (attempt.ended) {
       clock.after(STRAGGLERS_MS, () -> seal(id));
     }
@@ -133,7 +138,7 @@ final class Coflows {
     attempt.trouble = trouble;
     attempt.registering = false;
     if (trouble.reason == Reason.COFLOW_CLOSED) {
-      unsealed.remove(attempt.id);
+      unsealed.remove(attempt.name);
       attempt.continues = name;
       attempt.successors++;
     } else {
@@ -143,9 +148,6 @@ final class Coflows {
   }
 
   private void seal(long id) {
-    if (!unsealed.contains(id)) {
-      return;
-    }
     try {
       agent.seal(id);
     } catch (Trouble trouble) {
@@ -154,6 +156,6 @@ final class Coflows {
         return;
       }
     }
-    unsealed.remove(id);
+    unsealed.values().remove(id);
   }
 }

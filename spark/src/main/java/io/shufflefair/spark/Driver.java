@@ -19,10 +19,13 @@ import org.slf4j.LoggerFactory;
 final class Driver implements DriverPlugin {
   /** Stage, attempt, a ticket that was refused or null. Answer: {ticket}, or {code, message}. */
   static final String TICKET = "ticket";
+
   /** Stage, reason. */
   static final String CANCEL = "cancel";
+
   /** How much each counter has grown. */
   static final String COUNT = "count";
+
   /** A problem that the user should see in the driver's log. */
   static final String COMPLAIN = "complain";
 
@@ -48,7 +51,12 @@ final class Driver implements DriverPlugin {
     }
     chooseShufflePort(spark.conf(), hello.path("ports"));
     if (conf.getBoolean("spark.shuffle.push.enabled", false)) {
-      LOG.warn("shufflefair: push-based shuffle is on: its fetches are scheduled, its pushes are not");
+      LOG.warn(
+          "shufflefair: push-based shuffle is on: its fetches are scheduled, its pushes are not");
+    }
+    String manager = conf.get("spark.shuffle.manager", "sort");
+    if (!manager.matches("(?i)(tungsten-)?sort|.*\\.SortShuffleManager")) {
+      LOG.warn("shufflefair: what {} moves without Spark's own fetcher is not scheduled", manager);
     }
     metrics = new Metrics(context.metricRegistry());
     coflows = new Coflows(agent, clock, () -> spark.appName() + "/" + spark.applicationId());

@@ -51,7 +51,8 @@ final class Executor implements ExecutorPlugin {
       return; // local mode
     }
     for (JsonNode range : allowed) {
-      if (range.path("first").asInt() <= server.port() && server.port() <= range.path("last").asInt()) {
+      if (range.path("first").asInt() <= server.port()
+          && server.port() <= range.path("last").asInt()) {
         return;
       }
     }

@@ -42,6 +42,7 @@ final class Fetch {
 
   private static final long FIRST_PAUSE_MS = 10;
   private static final long LONGEST_PAUSE_MS = 1_000;
+
   /** Shorter waits are routine: a registration, an election. */
   private static final long QUIET_MS = 2_000;
 
@@ -54,7 +55,8 @@ final class Fetch {
   private long waitedMs; // since a block last arrived
   private long countedAt; // the time up to which waitedMs is counted
 
-  Fetch(Route route, Settings settings, Metrics metrics, String[] ids, BlockFetchingListener spark) {
+  Fetch(
+      Route route, Settings settings, Metrics metrics, String[] ids, BlockFetchingListener spark) {
     this.route = route;
     this.settings = settings;
     this.metrics = metrics;

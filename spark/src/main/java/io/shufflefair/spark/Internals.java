@@ -80,6 +80,10 @@ final class Internals {
 
   private static CannotStart unsupported(String version, String why) {
     return new CannotStart(
-        "Spark " + version + " is not supported (" + why + "): remove the plugin from spark.plugins");
+        "Spark "
+            + version
+            + " is not supported ("
+            + why
+            + "): remove the plugin from spark.plugins");
   }
 }

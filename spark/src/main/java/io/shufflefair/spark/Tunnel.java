@@ -24,8 +24,10 @@ import org.apache.spark.network.util.TransportConf;
 final class Tunnel {
   /** A coflow is complete only when its tunnels have closed, so an idle one does not stay long. */
   private static final long LINGER_MS = 1_000;
+
   /** The shuffle service has a timeout of its own, which an executor cannot see. */
   private static final long LONGEST_PING_GAP_MS = 10_000;
+
   /** Finding a far agent down takes seconds, so fetches that may go direct trust the finding. */
   private static final long VERDICT_STANDS_MS = 30_000;
 
@@ -88,7 +90,8 @@ final class Tunnel {
   }
 
   /** Fails blocks with {@link Trouble} if the tunnel is to blame, and else as Spark would. */
-  void fetch(String executorId, String[] ids, BlockFetchingListener outcome, DownloadFileManager files) {
+  void fetch(
+      String executorId, String[] ids, BlockFetchingListener outcome, DownloadFileManager files) {
     this.executorId = executorId;
     AtomicInteger left = new AtomicInteger(ids.length);
     BlockFetchingListener judged =

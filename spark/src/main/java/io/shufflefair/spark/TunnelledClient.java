@@ -16,7 +16,9 @@ import org.apache.spark.network.shuffle.RetryingBlockTransferor;
 import org.apache.spark.network.shuffle.checksum.Cause;
 import org.apache.spark.storage.BlockManager;
 
-/** Stands in for Spark's shuffle client. Fetches go through tunnels, and all else to the original. */
+/**
+ * Stands in for Spark's shuffle client. Fetches go through tunnels, and all else to the original.
+ */
 final class TunnelledClient extends BlockStoreClient {
   private final Executor executor;
   private final Internals internals;
@@ -44,7 +46,12 @@ final class TunnelledClient extends BlockStoreClient {
     // A Fetch absorbs the tunnels' failures. Those of the far executor get Spark's usual retries.
     RetryingBlockTransferor.BlockTransferStarter starter =
         (ids, outcome) ->
-            new Fetch(route, executor.settings, executor.metrics, ids, (BlockFetchingListener) outcome)
+            new Fetch(
+                    route,
+                    executor.settings,
+                    executor.metrics,
+                    ids,
+                    (BlockFetchingListener) outcome)
                 .start();
     new RetryingBlockTransferor(internals.conf(stock), starter, blockIds, listener).start();
   }
@@ -155,7 +162,12 @@ final class TunnelledClient extends BlockStoreClient {
 
   @Override
   public void getMergedBlockMeta(
-      String host, int port, int shuffle, int merge, int reduce, MergedBlocksMetaListener listener) {
+      String host,
+      int port,
+      int shuffle,
+      int merge,
+      int reduce,
+      MergedBlocksMetaListener listener) {
     stock.getMergedBlockMeta(host, port, shuffle, merge, reduce, listener);
   }
 

@@ -7,7 +7,9 @@ import java.util.List;
 import java.util.Map;
 import org.apache.spark.network.shuffle.BlockStoreClient;
 
-/** An executor's tunnels: one for each stage attempt and server, as Spark has one for each server. */
+/**
+ * An executor's tunnels: one for each stage attempt and server, as Spark has one for each server.
+ */
 final class Tunnels {
   private static final long TEND_MS = 100;
 

@@ -1,0 +1,114 @@
+package io.shufflefair.spark;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import io.shufflefair.spark.Trouble.Reason;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.AtomicReference;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(60)
+class CoflowsTest {
+  private final Clock clock = new Clock();
+  private final Registry registry = new Registry();
+  private final Coflows coflows = new Coflows(registry, clock, () -> "my app/7");
+
+  /** Its tickets read "NAME after EARLIER". */
+  private static final class Registry extends Agent {
+    final List<String> names = new ArrayList<>();
+    final Map<String, Reason> refusals = new ConcurrentHashMap<>();
+    final AtomicReference<Reason> nextSeal = new AtomicReference<>();
+    final BlockingQueue<String> sealed = new LinkedBlockingQueue<>();
+
+    Registry() {
+      super("", "");
+    }
+
+    @Override
+    synchronized JsonNode register(String name, String continues, long idleMs) throws Trouble {
+      if (refusals.containsKey(name)) {
+        throw new Trouble(refusals.get(name), "refused");
+      }
+      if (!names.contains(name)) {
+        names.add(name);
+      }
+      return JsonNodeFactory.instance
+          .objectNode()
+          .put("id", names.indexOf(name))
+          .put("ticket", (name + " after " + continues).replace("spark/my-app/7/", ""));
+    }
+
+    @Override
+    synchronized void seal(long id) throws Trouble {
+      Reason failure = nextSeal.getAndSet(null);
+      if (failure != null) {
+        throw new Trouble(failure, "failed");
+      }
+      sealed.add(names.get((int) id));
+    }
+  }
+
+  @AfterEach
+  void stop() {
+    clock.stop();
+  }
+
+  @Test
+  void aRetriedStageContinuesItsLastAttempt() throws Exception {
+    assertEquals("stage-3.0 after ", ticket(3, 0, null));
+    assertEquals("stage-4.0 after ", ticket(4, 0, null));
+    assertEquals("stage-3.1 after stage-3.0", ticket(3, 1, null));
+  }
+
+  @Test
+  void anExpiredCoflowGetsOneSuccessorHoweverManyAsk() throws Exception {
+    String first = ticket(3, 0, null);
+    registry.refusals.put("spark/my-app/7/stage-3.0", Reason.COFLOW_CLOSED);
+    assertEquals("stage-3.0+1 after stage-3.0", ticket(3, 0, first));
+    assertEquals("stage-3.0+1 after stage-3.0", ticket(3, 0, first));
+    coflows.ended(3, 0);
+    assertEquals("spark/my-app/7/stage-3.0+1", registry.sealed.take());
+  }
+
+  @Test
+  void aCancelledCoflowGetsNone() throws Exception {
+    String first = ticket(3, 0, null);
+    registry.refusals.put("spark/my-app/7/stage-3.0", Reason.CANCELLED);
+    assertEquals(Reason.CANCELLED, assertThrows(Trouble.class, () -> ticket(3, 0, first)).reason);
+  }
+
+  @Test
+  void aLongStageIsSealedDespiteAnOutage() throws Exception {
+    ticket(0, 0, null);
+    for (int stage = 1; stage < 10_000; stage++) {
+      coflows.ended(stage, 0);
+    }
+    registry.nextSeal.set(Reason.NO_COORDINATOR);
+    coflows.ended(0, 0);
+    assertEquals("spark/my-app/7/stage-0.0", registry.sealed.take());
+  }
+
+  /** Asks as an executor does: again and again, until there is an answer or no hope. */
+  private String ticket(int stage, int attempt, String refused) throws Exception {
+    while (true) {
+      try {
+        return coflows.ticket(stage, attempt, refused);
+      } catch (Trouble trouble) {
+        if (trouble.reason.remedy != Trouble.Remedy.RETRY) {
+          throw trouble;
+        }
+        Thread.sleep(1);
+      }
+    }
+  }
+}
