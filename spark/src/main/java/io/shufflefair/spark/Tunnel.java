@@ -22,9 +22,6 @@ import org.apache.spark.network.util.TransportConf;
 
 /** One of Spark's own connections, authenticated and encrypted as usual, inside a tunnel. */
 final class Tunnel {
-  /** A coflow is complete only when its tunnels have closed, so an idle one does not stay long. */
-  private static final long LINGER_MS = 1_000;
-
   /** The shuffle service has a timeout of its own, which an executor cannot see. */
   private static final long LONGEST_PING_GAP_MS = 10_000;
 
@@ -32,6 +29,7 @@ final class Tunnel {
   private static final long VERDICT_STANDS_MS = 30_000;
 
   private final Executor executor;
+  private final Stage stage;
   private final TransportConf conf;
   private final String appId;
   private final CompletableFuture<TransportClient> connection = new CompletableFuture<>();
@@ -40,23 +38,24 @@ final class Tunnel {
   private volatile long heardAt = Clock.ms();
 
   private int users = 1;
-  private long changedAt = Clock.ms(); // when it last became busy or idle
+  private long busySince = Clock.ms();
   private long pingedAt = Clock.ms();
   private boolean retired;
   private volatile CompletableFuture<Throwable> verdict;
   private volatile long verdictStandsUntil = Long.MIN_VALUE;
 
-  Tunnel(Executor executor, TransportConf conf, String appId) {
+  Tunnel(Executor executor, Stage stage, TransportConf conf, String appId) {
     this.executor = executor;
+    this.stage = stage;
     this.conf = conf;
     this.appId = appId;
   }
 
-  void open(Tunnels.Ticket ticket, String host, int port, TransportClientFactory factory) {
+  void open(String host, int port, TransportClientFactory factory) {
     executor.clock.execute(
         () -> {
           try {
-            entrance = ticket.open(host, port);
+            entrance = stage.open(host, port);
             // Not from Spark's pool, which would remember the port long after it led elsewhere.
             TransportClient client = factory.createUnmanagedClient(entrance.host, entrance.port);
             client.getChannel().pipeline().addFirst(new Meter());
@@ -73,15 +72,13 @@ final class Tunnel {
       return false;
     }
     if (users++ == 0) {
-      changedAt = Clock.ms();
+      busySince = Clock.ms();
     }
     return true;
   }
 
   private synchronized void release() {
-    if (--users == 0) {
-      changedAt = Clock.ms();
-    }
+    users--;
   }
 
   synchronized boolean retired() {
@@ -181,7 +178,7 @@ final class Tunnel {
   }
 
   private synchronized boolean retireIfIdle() {
-    if (retired || users > 0 || Clock.ms() - changedAt < LINGER_MS) {
+    if (retired || users > 0 || !stage.quiet()) {
       return false;
     }
     retired = true;
@@ -191,8 +188,8 @@ final class Tunnel {
   private synchronized boolean pingIsDue() {
     long now = Clock.ms();
     long gap = Math.min(conf.connectionTimeoutMs() / 4, LONGEST_PING_GAP_MS);
-    boolean hopeless = now - Math.max(heardAt, changedAt) > executor.settings.maxWaitMs;
-    if (users == 0 || hopeless || now - Math.max(pingedAt, changedAt) < gap) {
+    boolean hopeless = now - Math.max(heardAt, busySince) > executor.settings.maxWaitMs;
+    if (users == 0 || hopeless || now - Math.max(pingedAt, busySince) < gap) {
       return false;
     }
     pingedAt = now;

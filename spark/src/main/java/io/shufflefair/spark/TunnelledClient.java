@@ -78,9 +78,7 @@ final class TunnelledClient extends BlockStoreClient {
         Fetch.fail(ids, outcome, new Trouble(Trouble.Reason.NO_TASK, "a fetch belongs to no task"));
         return;
       }
-      tunnels
-          .to(task.stageId(), task.stageAttemptNumber(), host, port)
-          .fetch(executorId, ids, outcome, files);
+      tunnels.to(task, host, port).fetch(executorId, ids, outcome, files);
     }
 
     @Override
