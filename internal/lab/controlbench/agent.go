@@ -53,7 +53,6 @@ type port struct {
 	total, largest coflow.Bytes
 	from, until    coflow.Time
 	open, finished uint32
-	demoted        bool // out of the top queue
 
 	waveAt coflow.Time // of the last opening in the script, which is at index wave
 	wave   int
@@ -132,7 +131,7 @@ func (a *agent) apply(e event) {
 		u.listed, a.uses = true, append(a.uses, u)
 	}
 	u.changed, p.open = true, p.open+e.opened
-	p.demoted = p.demoted || e.opened == 0 && !e.finishes
+	a.changes = append(a.changes, change{e.at, coflow.Never})
 	due := a.pace.Change(e.at)
 	if e.finishes {
 		p.open, p.finished = p.open-1, p.finished+1
@@ -140,11 +139,8 @@ func (a *agent) apply(e event) {
 		u.acks, a.report.Acks = append(u.acks, ack), append(a.report.Acks, ack)
 		if p.open == 0 && e.side == coflow.Ingress { // this may be what completes the coflow
 			due = a.pace.Completion(e.at)
-		} else if p.open > 1 && e.side == coflow.Egress && !p.demoted {
-			return // a real agent lets this wait, as no order depends on it
 		}
 	}
-	a.changes = append(a.changes, change{e.at, coflow.Never})
 	if a.cell.ReportEvery == 0 {
 		a.reportBy(due)
 	}
