@@ -18,8 +18,6 @@ const (
 	slack = 1.2
 	// maxSlice bounds the two together, to what a port at the floor can pay.
 	maxSlice = 0.44
-	// A debt is claimed after this many reviews. With credit, it stays under the 1 s that the promise forgives.
-	claimAfter = 4
 	// credit is how far a flow may get ahead of its share. Paying ahead makes for few grants, and large ones.
 	credit = 200 * time.Millisecond
 	// A debt that is older than one to two times this many reviews was the other end's to refuse, and lapses.
@@ -110,6 +108,8 @@ func (g *Gate) Claim(now coflow.Time, l *Lane) coflow.Bytes {
 		l.behind = 0
 		return 0
 	}
+	// Reviews before a claim. A larger slice takes longer to pay off, and all must fit in the 1 s that the promise forgives.
+	claimAfter := 4 - uint8(5*g.terms.Rules.Slice)
 	if l.behind = min(l.behind+1, claimAfter); l.behind < claimAfter || !l.backlogged {
 		return 0
 	}
