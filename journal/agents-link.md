@@ -1,0 +1,64 @@
+# The link between agents and coordinators
+
+## Who leads
+
+An agent holds a connection to every member and is told, on each, whether that member leads and in which term. It
+follows the highest claim that it has ever heard, and nothing lower even when that claim's connection is gone. The first
+version followed the highest *live* claim, which on paper lets a paused old leader win agents back for a moment whenever
+the new one's connection blinks. No timeout is involved in a failover: the new leader's claim is the signal.
+
+Timeouts are needed for two other things, and both are left to the kernel. A member that lost power never closes its
+connections and may lead a second after it is back, so agents probe idle connections once a second. And TCP doubles its
+retries without limit, so a path that was cut for 10 s could stay silent for 10 more after healing; `TCP_USER_TIMEOUT`
+breaks it after 4 s and the agent dials afresh. Pings of our own would have cost each follower 10,000 writes a second.
+
+## The directory
+
+Every agent needs every host's name and address: about 400 KB at 10,000 hosts, so 4 GB if a new leader sent it to all.
+Version numbers would have to mean the same on every member and across a restore. Instead the directory is cut into
+pages of 32 hosts, an agent names the digests of the pages that it holds, and the leader sends those that differ. A
+failover sends nothing, a change sends one page, and a copy that an agent saved a year ago is brought up to date by the
+same rule. The price is a greeting of 3 KB from each agent at 10,000 hosts.
+
+## A goroutine for each agent was five times too dear
+
+The first server was the usual one: a reader and a writer for each connection, and a channel to the planner. With 2,000
+agents on TLS and a planner that did nothing (real sockets on loopback, machine nearly idle, one run of 5 s each):
+
+| reports in, leases out, a second | goroutines | one poller for many agents |
+| --- | --- | --- |
+| 59,000, none | 3.31 cores, p99 2.1 ms | 0.57 cores, p99 0.6 ms |
+| 59,000, 57,000 | 3.99 cores, p99 2.7 ms | 1.10 cores, p99 1.2 ms |
+| 194,000, 89,000 | not run | 1.84 cores, p99 6.0 ms |
+
+A third of the profile was `futex`: reports come one at a time, and each woke several threads. Now a shard of 512 hosts
+has one reader on its own epoll and one writer. Three things made that work under `crypto/tls`:
+
+- It treats a timeout from the connection as temporary, even inside a record, so a socket that never blocks can say
+  "nothing more" that way. Writes cannot be resumed, so the socket takes all and keeps what the kernel has no room for.
+- The descriptor is duplicated and the original closed. Left in the runtime's poller, it wakes a thread for every
+  message although no goroutine waits on it.
+- A reader that is woken over 4,000 times a second slows to one round each 250 µs, as a network card does. Below that
+  rate no report waits, so the acknowledgement that completes a small shuffle is not delayed in a quiet cluster.
+
+Of what is left, most is the kernel's: 7 to 9 µs for each write, which on loopback includes the receiver's side of TCP.
+
+## Only the newest lease waits, but not at once
+
+A lease that is dropped costs a full report, since its news is told once. Had only one lease been allowed to wait, a
+writer that was 5 ms late would have caused full reports from all its agents, just when the leader could least afford
+them. So eight may wait before they make way. This was reasoned and not measured.
+
+## Encoding
+
+Each message has one function that lists its fields, and it serves for both writing and reading, so the two cannot
+disagree; a test sets every field by reflection and fails when one is missing from the list. The bytes are protobuf's,
+so unknown fields are skipped. The three long lists were too slow that way, at 3 million items a second, and became rows
+of varints behind a mask of the columns that are present. With 40 items (machine shared, so compare loosely):
+
+| | tagged fields | rows |
+| --- | --- | --- |
+| decode a report | 8.3 µs, 1,046 bytes | 1.5 µs, 649 bytes |
+| encode a lease | 1.9 µs, 808 bytes | 1.4 µs, 553 bytes |
+
+`go test ./internal/wire -run none -bench ControlMessages` gives the right-hand column. Neither allocates.
