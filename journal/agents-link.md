@@ -3,9 +3,9 @@
 ## Who leads
 
 An agent holds a connection to every member and is told, on each, whether that member leads and in which term. It
-follows the highest claim that it has ever heard, and nothing lower even when that claim's connection is gone. The first
-version followed the highest *live* claim, which on paper lets a paused old leader win agents back for a moment whenever
-the new one's connection blinks. No timeout is involved in a failover: the new leader's claim is the signal.
+follows the highest claim that it has ever heard, and nothing lower even when that claim's connection is gone. Following
+the highest *live* claim would let a paused old leader win agents back whenever the new one's connection blinked.
+No timeout is involved in a failover: the new leader's claim is the signal.
 
 Timeouts are needed for two other things, and both are left to the kernel. A member that lost power never closes its
 connections and may lead a second after it is back, so agents probe idle connections once a second. And TCP doubles its
