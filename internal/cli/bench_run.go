@@ -8,7 +8,6 @@ import (
 	"io"
 	"os"
 	"path/filepath"
-	"runtime/debug"
 	"time"
 
 	"github.com/schollz/progressbar/v3"
@@ -133,9 +132,6 @@ func (b *benchRun) prepare(path string) (err error) {
 func (b *benchRun) run(cmd *cobra.Command, args []string) (err error) {
 	if err := b.prepare(args[0]); err != nil {
 		return badInput(err)
-	}
-	if os.Getenv("GOGC") == "" {
-		debug.SetGCPercent(400) // a collection in the load generator delays the jobs that it times
 	}
 	if b.trial.Record == "" {
 		if b.trial.Record, err = os.MkdirTemp("", "shufflefair-record-"); err != nil {

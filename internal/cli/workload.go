@@ -22,6 +22,7 @@ The same kind, hosts, length and seed always give the same file. docs/benchmarks
 	}
 	cmd.Flags().IntVar(&shape.Hosts, "hosts", 2000, "the cluster's size; each port is about as busy at any")
 	cmd.Flags().DurationVar(&shape.Length, "length", 0, "for how long coflows arrive (default: the kind's own)")
+	cmd.Flags().Float64Var(&shape.Stretch, "stretch", 1, "spread the same arrivals over this many times the length, for a lighter load")
 	cmd.Flags().Uint64Var(&shape.Seed, "seed", 1, "picks one of many such workloads")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		if len(args) == 0 {

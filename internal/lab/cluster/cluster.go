@@ -167,7 +167,7 @@ func (c *Cluster) launch(ctx context.Context) (err error) {
 	ctx, cancel := context.WithTimeout(ctx, startPatience)
 	defer cancel()
 	if c.options.Pin {
-		c.seats = newSeating()
+		c.seats = newSeating(c.options.Hosts)
 	}
 	for _, m := range c.Config.Coordinators {
 		c.members = append(c.members, c.newProcess(true, c.Layout.Coordinator(m.Name)))

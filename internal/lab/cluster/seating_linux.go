@@ -14,7 +14,7 @@ import (
 // that it refuses.
 type seating struct{ agents, others []int }
 
-func newSeating() seating {
+func newSeating(hosts int) seating {
 	var allowed unix.CPUSet
 	if unix.SchedGetaffinity(os.Getpid(), &allowed) != nil || allowed.Count() < 8 {
 		return seating{}
@@ -25,7 +25,7 @@ func newSeating() seating {
 			cores = append(cores, core)
 		}
 	}
-	split := len(cores) * 25 / 32 // about the agents' part of the work
+	split := min(len(cores)*25/32, (hosts+2)/3) // three busy agents leave a core time to spare
 	return seating{cores[:split], cores[split:]}
 }
 

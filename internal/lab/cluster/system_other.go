@@ -17,7 +17,7 @@ func awaitStop(int) { time.Sleep(10 * time.Millisecond) }
 // A seating leaves everything to the kernel.
 type seating struct{}
 
-func newSeating() seating            { return seating{} }
+func newSeating(int) seating         { return seating{} }
 func (seating) forAgents(int) func() { return func() {} }
 func (seating) forOthers()           {}
 func (seating) confineCaller()       {}

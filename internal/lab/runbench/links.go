@@ -80,7 +80,6 @@ func RunTCP(ctx context.Context, t Trial, network *netns.Network, congestion str
 	s.aside.Go(func() { r.Kernel = watchLinks(s.ctx, network, t.Workload.Link) })
 	r.Machine = s.play(run.Start)
 	problems := s.close()
-	run.End = clock.Now()
 	return r, s.conclude(r, run, problems)
 }
 

@@ -8,6 +8,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"runtime"
 	"sync"
 	"time"
 
@@ -61,9 +62,11 @@ type stage struct {
 	hosts     []coflow.Host // the player's, or none for all
 	writers   []*record.Writer
 
-	ctx   context.Context
-	stop  context.CancelCauseFunc
-	aside sync.WaitGroup
+	ctx     context.Context
+	stop    context.CancelCauseFunc
+	aside   sync.WaitGroup
+	ended   coflow.Time
+	ballast []byte
 }
 
 func newStage(ctx context.Context, t Trial, hosts ...coflow.Host) *stage {
@@ -90,10 +93,25 @@ func (s *stage) cast(carrier load.Carrier) (err error) {
 			s.writers, apps[h] = append(s.writers, w), record.NewApp(w, clock.Now)
 		}
 	}
+	s.warmHeap(len(apps))
 	if s.player, err = load.NewPlayer(s.Workload, carrier, apps); err == nil {
 		s.player.Completed = s.Completed
 	}
 	return err
+}
+
+// warmHeap makes room for the buffers of so many hosts' jobs. Here they all share a heap, so that otherwise the page
+// faults and collections of one wide coflow's start would hold up every other host's jobs, and be timed as the scheduler's.
+func (s *stage) warmHeap(hosts int) {
+	const perHost, most, page = 4 << 20, 512 << 20, 4 << 10
+	size := min(hosts*perHost, most)
+	s.ballast = make([]byte, size) // never touched, it only puts collections off
+	room := make([]byte, size)
+	for i := 0; i < size; i += page {
+		room[i] = 1
+	}
+	runtime.KeepAlive(room)
+	runtime.GC()
 }
 
 // play returns when the player's own coflows have ended. What goes on beside it lasts until close.
@@ -163,6 +181,7 @@ func (s *stage) close() (problems []error) {
 	if s.player != nil {
 		problems = append(problems, s.player.Close()...)
 	}
+	s.ended, s.ballast = clock.Now(), nil
 	for _, w := range s.writers {
 		if err := w.Close(); err != nil {
 			problems = append(problems, errors.Join(errors.New("writing the record"), err))

@@ -44,6 +44,7 @@ type Path struct {
 // conclude has the record audited, and fills in the result.
 func (s *stage) conclude(r *Result, run record.Run, problems []error) (err error) {
 	var findings report.Findings
+	run.End = max(run.Start, s.ended)
 	if err := errors.Join(run.Save(s.Record), s.history.Save(s.Record, "load")); err != nil {
 		return err
 	}

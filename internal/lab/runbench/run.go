@@ -87,7 +87,6 @@ func Run(ctx context.Context, t Trial, bed Bed) (*Result, error) {
 	r.Machine = s.play(run.Start)
 	r.Machine.attribute(spent, cpuOf(c), clock.Now()-run.Start)
 	problems := s.close()
-	run.End = clock.Now()
 	for _, strike := range strikes {
 		r.Faults = append(r.Faults, describe(strike, run.Start))
 		for _, f := range effects(strike) {

@@ -75,7 +75,6 @@ func Attach(ctx context.Context, t Trial, site Site) (*Result, error) {
 	run.Start = clock.Now() + leadIn
 	r.Machine = s.play(run.Start)
 	problems := s.close()
-	run.End = clock.Now()
 	return r, s.conclude(r, run, problems)
 }
 

@@ -25,6 +25,8 @@ type Shape struct {
 	Hosts  int
 	Length time.Duration // 0 for the kind's usual one
 	Seed   uint64
+	// Stretch, if not 0, multiplies the times of arrival, and so divides the load.
+	Stretch float64
 }
 
 // Generate makes a workload of the named kind, on 25 Gbps ports.
@@ -35,11 +37,14 @@ func Generate(name string, s Shape) (*Workload, error) {
 		return nil, fmt.Errorf("unknown kind of workload %q: `shufflefair workload` alone lists them", name)
 	case s.Hosts < 4 || s.Hosts > maxHosts:
 		return nil, fmt.Errorf("%d hosts: give 4 to %d", s.Hosts, maxHosts)
-	case s.Length < 0:
-		return nil, fmt.Errorf("a length of %v: give a positive one", s.Length)
+	case s.Length < 0 || !(s.Stretch >= 0 && s.Stretch <= 1e4):
+		return nil, fmt.Errorf("a length of %v stretched by %g: give a positive length, and a factor up to 10000", s.Length, s.Stretch)
 	}
 	b := newBuilder(s.Hosts, cmp.Or(s.Length, Kinds[i].Length), s.Seed)
 	Kinds[i].fill(b)
+	for i, c := range b.coflows {
+		b.coflows[i].At = time.Duration(float64(c.At) * cmp.Or(s.Stretch, 1))
+	}
 	return b.finish(), nil
 }
 
