@@ -79,6 +79,13 @@ func NewSession(dial Dialer) *Session {
 	}
 }
 
+// Connect does now what the first stream would otherwise have to.
+func (s *Session) Connect() error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.ensureStarted()
+}
+
 // Close aborts the streams that are unfinished.
 func (s *Session) Close() {
 	s.mu.Lock()

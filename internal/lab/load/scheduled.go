@@ -34,6 +34,20 @@ type Scheduled struct {
 	served atomic.Int64
 }
 
+// Connect opens the connections that a running job would have. Opened together in mid-run, they make the kernel enlarge
+// the process's table of descriptors, which stops each of them for 10 ms or more.
+func (s *Scheduled) Connect(ctx context.Context) error {
+	for _, agent := range s.Agents {
+		if agent != nil {
+			if err := agent.ConnectAgent(); err != nil {
+				return err
+			}
+		}
+	}
+	_, err := s.Tenants[0].List(ctx, client.Filter{Limit: 1})
+	return err
+}
+
 // call makes one call and notes it. The client may repeat it inside, which no job would see either.
 func (s *Scheduled) call(ctx context.Context, note record.Call, ask func() (client.Coflow, error)) (client.Coflow, error) {
 	note.Start = clock.Now()

@@ -85,6 +85,9 @@ func (s *stage) cast(carrier load.Carrier) (err error) {
 	}
 	if s.scheduled, _ = carrier.(*load.Scheduled); s.scheduled != nil {
 		s.scheduled.History = &s.history
+		if err := s.scheduled.Connect(s.ctx); err != nil {
+			return err
+		}
 		for h := range apps {
 			w, err := record.OpenApp(s.Record, h)
 			if err != nil {
