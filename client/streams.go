@@ -41,7 +41,12 @@ func (f Flow) in(ticket string) stream.Flow {
 
 // ConnectAgent opens the connection to this host's agent ahead of the first stream, which would otherwise wait for that.
 // It is optional, and a way to learn at start-up that the agent's socket is missing.
-func (c *Client) ConnectAgent() error { return c.session.Connect() }
+func (c *Client) ConnectAgent() error {
+	if c.session == nil {
+		return ErrNoAgent
+	}
+	return c.session.Connect()
+}
 
 // A Writer sends one flow. A broken link or a restarted agent only delays it.
 type Writer struct{ w *stream.Writer }
