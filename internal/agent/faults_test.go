@@ -105,6 +105,43 @@ func TestDamagedFrameBreaksOnlyItsLink(t *testing.T) {
 	}
 }
 
+func TestLinkBreaksAndResumesWithAnyOfItsLanes(t *testing.T) {
+	b := newTestbed(t, 2)
+	from, to := b.client(0), b.client(1)
+	var ids atomic.Int64
+	var calm atomic.Bool
+	var load sync.WaitGroup
+	for range 4 {
+		load.Go(func() {
+			for !calm.Load() && !t.Failed() {
+				b.transfer(from, to, "h1", int(ids.Add(1)), 5_000_000)
+			}
+		})
+	}
+	for victim := range 1 + laneCount {
+		var conn *net.TCPConn
+		b.eventually("every lane had carried frames", func() bool {
+			a := b.agents[0]
+			a.mu.Lock()
+			defer a.mu.Unlock()
+			l := a.links[coflow.Egress][1]
+			if a.counts.LinksOpened <= uint64(victim) || l == nil || len(l.outlets) < laneCount {
+				return false
+			}
+			_, written := l.outlets[laneCount-1].conn.Counts()
+			return written > 1<<20
+		})
+		b.mu.Lock()
+		conn, b.dialed = b.dialed[victim].(*net.TCPConn), nil
+		b.mu.Unlock()
+		_ = conn.SetLinger(0)
+		conn.Close()
+	}
+	calm.Store(true)
+	load.Wait()
+	b.checkEmpty()
+}
+
 func TestRefusalsAreSpecificAndHarmNoOtherFlow(t *testing.T) {
 	b := newTestbed(t, 3)
 	from, to := b.client(0), b.client(1)
