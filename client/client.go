@@ -93,6 +93,11 @@ func (c *Client) Close() error {
 // Admin returns the administrator's API, with the client's token, routing and retries.
 func (c *Client) Admin() apiv1.AdminServiceClient { return Service(c, apiv1.NewAdminServiceClient) }
 
+// Insight returns the API that explains a coflow's speed and feeds the dashboard, likewise.
+func (c *Client) Insight() apiv1.InsightServiceClient {
+	return Service(c, apiv1.NewInsightServiceClient)
+}
+
 // Service builds any of package apiv1's generated clients on c's token, routing and retries.
 func Service[T any](c *Client, build func(connect.HTTPClient, string, ...connect.ClientOption) T) T {
 	return build(bearer{c.router, c.token}, anywhere,

@@ -20,10 +20,12 @@ var layers = [][]string{
 	{"cmd"},
 	{"internal/cli"},
 	{"internal/lab", "internal/doctor"},
-	{"internal/coordinator", "internal/agent", "internal/tunnel", "internal/web", "internal/explain", "internal/metrics"},
-	{"client"},
+	{"internal/metrics"},
+	{"internal/coordinator", "internal/agent", "internal/tunnel"},
+	{"client", "internal/web", "internal/explain"},
 	{"internal/replica", "internal/uplink", "internal/shuttle", "internal/stream", "internal/config"},
 	{"internal/trust", "internal/sock", "internal/door", "internal/durable", "internal/clock", "internal/version", "proto"},
+	{"internal/survey"},
 	{"internal/registry"},
 	{"internal/host", "internal/plan"},
 	{"internal/gate"},
@@ -32,7 +34,7 @@ var layers = [][]string{
 }
 
 // The cores are given time and messages and return decisions, which is what lets the simulator run the real ones.
-var cores = []string{"internal/registry", "internal/host", "internal/plan", "internal/gate", "internal/policy", "internal/trace", "internal/coflow"}
+var cores = []string{"internal/survey", "internal/registry", "internal/host", "internal/plan", "internal/gate", "internal/policy", "internal/trace", "internal/coflow"}
 
 var (
 	impureImports = []string{"os", "net", "syscall", "log", "sync", "context", "crypto/rand", "golang.org/x/sys"}

@@ -29,7 +29,7 @@ var errTooLong = connect.NewError(connect.CodeResourceExhausted, fmt.Errorf("the
 
 // bound comes before every handler. It limits what each caller, and all strangers together, can make a member hold.
 func (f *front) bound(w http.ResponseWriter, r *http.Request) {
-	by, err := f.Authenticate(tokenOf(r))
+	by, err := f.authenticate(tokenOf(r))
 	kind, requests, size := activity{calling, by}, maxCallerRequests, int64(apiv1.MaxRequest)
 	switch {
 	case forwarded(r): // the first member has told callers from strangers
@@ -89,6 +89,7 @@ const (
 	calling uint8 = iota
 	writing
 	waiting
+	looking
 	unidentified
 )
 

@@ -25,6 +25,7 @@ import (
 
 	"github.com/shufflefair/shufflefair/internal/config"
 	"github.com/shufflefair/shufflefair/internal/replica"
+	"github.com/shufflefair/shufflefair/internal/survey"
 	"github.com/shufflefair/shufflefair/internal/trust"
 	"github.com/shufflefair/shufflefair/internal/uplink"
 )
@@ -39,6 +40,8 @@ type Options struct {
 	TrustDisk bool
 	// Timed is told how long each operation took. It is called concurrently, and must not block.
 	Timed func(Operation, time.Duration)
+	// Completed is told, within a second or so, of each coflow that completes while this member leads.
+	Completed func(survey.Completion)
 
 	// The rest let tests inject faults.
 	Dial        func(ctx context.Context, network, address string) (net.Conn, error) // makes every outgoing connection
@@ -83,6 +86,9 @@ func Start(node *config.Node[config.Coordinator], options Options) (*Coordinator
 	}
 	if options.Timed == nil {
 		options.Timed = func(Operation, time.Duration) {}
+	}
+	if options.Completed == nil {
+		options.Completed = func(survey.Completion) {}
 	}
 	listeners, err := listen(node.Self.ListenAPI, node.Self.ListenAgents, node.Self.ListenRaft)
 	if err != nil {

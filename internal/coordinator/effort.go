@@ -76,6 +76,7 @@ func (t *term) paceReports() {
 	for pause(t.ctx, reviewPeriod) {
 		t.post(func(p *plan.Planner, now coflow.Time) {
 			load := t.effort.load(now)
+			t.counts.plannerBusy.Add(int64(t.effort.busy))
 			gap := t.effort.review(now)
 			t.crowded.Store(load > crowded)
 			p.SetReportGap(gap)

@@ -20,6 +20,7 @@ import (
 	"github.com/shufflefair/shufflefair/internal/registry"
 	"github.com/shufflefair/shufflefair/internal/shuttle"
 	"github.com/shufflefair/shufflefair/internal/trust"
+	"github.com/shufflefair/shufflefair/internal/web"
 	"github.com/shufflefair/shufflefair/internal/wire"
 	apiv1 "github.com/shufflefair/shufflefair/proto/shufflefair/v1"
 )
@@ -59,17 +60,6 @@ type (
 
 func callOf(ctx context.Context) call { return ctx.Value(callKey{}).(call) }
 
-// CallerOf says whose token a request that came through Handle bears.
-func CallerOf(ctx context.Context) registry.Caller { return callOf(ctx).by }
-
-// Handle serves a pattern on the API's port, at the leader, to callers with a token. Other members forward it.
-func (c *Coordinator) Handle(pattern string, h http.Handler) {
-	c.front.mux.Handle(pattern, c.front.atLeader(h, http.HandlerFunc(c.front.noLeader)))
-}
-
-// HandleLocal serves a pattern on the API's port, at whichever member is asked, to anyone. See Authenticate.
-func (c *Coordinator) HandleLocal(pattern string, h http.Handler) { c.front.mux.Handle(pattern, h) }
-
 func newFront(c *Coordinator) *front {
 	f := &front{Coordinator: c, mux: http.NewServeMux(), door: door.New(c.log), errors: connect.NewErrorWriter()}
 	options := []connect.HandlerOption{
@@ -104,6 +94,11 @@ func newFront(c *Coordinator) *front {
 	f.mux.Handle(path, f.atLeader(f.adminsOnly(enrolment), noLeader))
 	f.mux.Handle(apiv1.EnrolmentServiceJoinProcedure, f.route(unchecked, noLeader))
 	f.mux.Handle(apiv1.EnrolmentServiceRenewProcedure, f.route(unchecked, noLeader))
+	path, insight := apiv1.NewInsightServiceHandler(insightService{c}, options...)
+	f.mux.Handle(path, f.atLeader(insight, noLeader))
+	f.mux.Handle(apiv1.InsightServiceGetOverviewProcedure, f.atLeader(insight, f.here(insight)))
+	f.mux.Handle("/debug/pprof/", f.here(f.adminsOnly(web.Profiles())))
+	web.Mount(f.mux)
 	return f
 }
 
@@ -189,8 +184,8 @@ func tokenOf(r *http.Request) string {
 	return strings.TrimSpace(token)
 }
 
-// Authenticate says whose token this is, as far as this member knows.
-func (c *Coordinator) Authenticate(token string) (registry.Caller, error) {
+// authenticate says whose token this is, as far as this member knows.
+func (c *Coordinator) authenticate(token string) (registry.Caller, error) {
 	if token == "" {
 		return registry.Caller{}, connect.NewError(connect.CodeUnauthenticated, errNoToken)
 	}
@@ -242,10 +237,10 @@ func (f *front) route(leading func(http.ResponseWriter, *http.Request, *term), o
 }
 
 func (f *front) answer(w http.ResponseWriter, r *http.Request, h http.Handler, t *term) {
-	by, err := f.Authenticate(tokenOf(r))
+	by, err := f.authenticate(tokenOf(r))
 	if err != nil {
 		if err = f.replica.Confirm(r.Context()); err == nil { // a deposed leader would not know a new token
-			by, err = f.Authenticate(tokenOf(r))
+			by, err = f.authenticate(tokenOf(r))
 		}
 	}
 	if err != nil {
@@ -259,7 +254,7 @@ func (f *front) answer(w http.ResponseWriter, r *http.Request, h http.Handler, t
 // an administrator's token from the configuration file will do.
 func (f *front) here(h http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		by, err := f.Authenticate(tokenOf(r))
+		by, err := f.authenticate(tokenOf(r))
 		if err != nil && f.Setup().Revision == 0 {
 			if !slices.Contains(f.node.AdminTokens, trust.HashToken(tokenOf(r))) {
 				f.noLeader(w, r)
@@ -277,7 +272,7 @@ func (f *front) here(h http.Handler) http.Handler {
 
 func (f *front) adminsOnly(h http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if !CallerOf(r.Context()).Admin {
+		if !callOf(r.Context()).by.Admin {
 			f.fail(w, r, connect.NewError(connect.CodePermissionDenied, errors.New("this takes an administrator's token")))
 			return
 		}

@@ -120,24 +120,6 @@ func TestGRPCWorksThroughAFollower(t *testing.T) {
 	}
 }
 
-func TestAMountedHandlerRunsAtTheLeaderForCallersWithAToken(t *testing.T) {
-	t.Parallel()
-	c := coordinatortest.New(t, 3)
-	for _, m := range c.Members {
-		m.Handle("/whoami", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-			_ = json.NewEncoder(w).Encode([]any{coordinator.CallerOf(r.Context()).Tenant, m.Stats().Leading})
-		}))
-	}
-	for i := range c.Members {
-		if _, _, answer := newPlain(t, c, i, c.TenantTokens["search"], false).post(t, "/whoami", ""); answer != "[1,true]" {
-			t.Errorf("member %d answered %s", i, answer)
-		}
-		if status, _, _ := newPlain(t, c, i, "", false).post(t, "/whoami", ""); status != http.StatusUnauthorized {
-			t.Errorf("with no token, member %d answered %d", i, status)
-		}
-	}
-}
-
 func TestSilentConnectionsLockNobodyOut(t *testing.T) {
 	t.Parallel()
 	c, ctx := coordinatortest.New(t, 1), patient(t)

@@ -124,7 +124,7 @@ func (c *Coordinator) hostViews() map[coflow.Host]plan.HostView {
 }
 
 func (c *Coordinator) showHost(h registry.Host, view plan.HostView) *apiv1.Host {
-	live := view.Contact && view.Silent < time.Second // several heartbeats
+	live := view.Live()
 	announced, _ := c.builds.Load(h.ID)
 	build, _ := announced.(string)
 	return &apiv1.Host{

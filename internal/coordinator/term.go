@@ -12,6 +12,7 @@ import (
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/plan"
 	"github.com/shufflefair/shufflefair/internal/registry"
+	"github.com/shufflefair/shufflefair/internal/survey"
 	"github.com/shufflefair/shufflefair/internal/wire"
 )
 
@@ -51,6 +52,7 @@ type term struct {
 	// core to core with them would spend most of its time fetching its own memory.
 	crowded atomic.Bool
 
+	lookout     lookout
 	waiters     waiters
 	configuring sync.Mutex // one change of the setup at a time
 	moved       sync.Map   // coflow.Host to the address that its agent has announced, until that is saved
@@ -78,6 +80,7 @@ func (c *Coordinator) lead(ctx context.Context, number uint64) {
 		}
 	}
 	epoch := c.Setup().Epoch
+	t.lookout.picture.Store(new(survey.Picture))
 	t.planner = plan.New(clock.Now(), plan.Config{Epoch: epoch, Term: number, StateOf: c.machine.stateOf})
 	t.planner.SetReportGap(t.effort.begin(clock.Now(), len(c.Setup().Hosts)))
 	t.crowded.Store(t.effort.gap > 0)
@@ -89,6 +92,7 @@ func (c *Coordinator) lead(ctx context.Context, number uint64) {
 	t.workers.Go(t.checkpoint)
 	t.workers.Go(t.chores)
 	t.workers.Go(t.paceReports)
+	t.workers.Go(t.survey)
 	t.plan()
 
 	c.uplink.Follow()
@@ -128,7 +132,11 @@ func (t *term) Seal(id coflow.ID, s coflow.Seal) {
 
 func (t *term) End(id coflow.ID, s coflow.State) {
 	t.waiters.wake(id)
-	t.post(func(p *plan.Planner, now coflow.Time) { p.End(now, id, s) })
+	t.post(func(p *plan.Planner, now coflow.Time) {
+		if p.End(now, id, s); s == coflow.Complete {
+			t.lookout.completed = append(t.lookout.completed, id)
+		}
+	})
 	t.counts.ended[s].Add(1)
 }
 

@@ -1,15 +1,17 @@
 package coordinator
 
-// This file is what a dashboard, metrics and the lab may read of a running member. None of it is linearizable.
+// This file is what metrics and the lab may read of a running member. None of it is linearizable.
 
 import (
 	"errors"
 	"sync/atomic"
+	"time"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/plan"
 	"github.com/shufflefair/shufflefair/internal/registry"
 	"github.com/shufflefair/shufflefair/internal/replica"
+	"github.com/shufflefair/shufflefair/internal/survey"
 	"github.com/shufflefair/shufflefair/internal/uplink"
 )
 
@@ -35,10 +37,13 @@ type Stats struct {
 	Complete, Cancelled, Failed uint64 // endings while it led
 	Forwarded                   uint64 // calls passed on to the leader
 	TurnedAway                  uint64 // calls and connections to the API that had no right or no room
+
+	PlannerBusy time.Duration // under its lock, as of the last review
 }
 
 type counters struct {
 	admitted, queued, refused, forwarded atomic.Uint64
+	plannerBusy                          atomic.Int64
 	ended                                [coflow.Forgotten]atomic.Uint64 // by state
 }
 
@@ -60,7 +65,7 @@ func (c *Coordinator) Stats() Stats {
 		Leading: c.leading() != nil, Replica: c.replica.Status(), Uplink: c.uplink.Stats(),
 		Admitted: n.admitted.Load(), Queued: n.queued.Load(), Refused: n.refused.Load(),
 		Complete: n.ended[coflow.Complete].Load(), Cancelled: n.ended[coflow.Cancelled].Load(), Failed: n.ended[coflow.Failed].Load(),
-		Forwarded: n.forwarded.Load(), TurnedAway: c.front.door.Refused(),
+		Forwarded: n.forwarded.Load(), TurnedAway: c.front.door.Refused(), PlannerBusy: time.Duration(n.plannerBusy.Load()),
 	}
 	c.machine.read(func(r *registry.Registry) { s.Coflows = r.Counts() })
 	return s
@@ -75,12 +80,6 @@ func (c *Coordinator) CountsOf(t coflow.Tenant) (n registry.Counts) {
 	return n
 }
 
-// Coflow looks up a coflow that the caller may see.
-func (c *Coordinator) Coflow(by registry.Caller, id coflow.ID) (found registry.Coflow, err error) {
-	c.machine.read(func(r *registry.Registry) { found, err = r.Get(by, id) })
-	return found, err
-}
-
 // Coflows returns a page of coflows, newest first.
 func (c *Coordinator) Coflows(q registry.Query) (found []registry.Coflow) {
 	c.machine.read(func(r *registry.Registry) { found = r.List(q) })
@@ -92,4 +91,20 @@ func (c *Coordinator) Inspect(look func(p *plan.Planner, now coflow.Time)) {
 	if t := c.leading(); t != nil {
 		t.withPlanner(look)
 	}
+}
+
+// Picture returns the latest survey, or nil unless this member leads. It must not be changed.
+func (c *Coordinator) Picture() *survey.Picture {
+	if t := c.leading(); t != nil {
+		return t.lookout.picture.Load()
+	}
+	return nil
+}
+
+// Census returns the active coflows as they were at most a second ago, if this member leads. It must not be changed.
+func (c *Coordinator) Census() []plan.CoflowView {
+	if t := c.leading(); t != nil {
+		return t.census()
+	}
+	return nil
 }

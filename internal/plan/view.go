@@ -28,16 +28,22 @@ type UseView struct {
 	Tenant coflow.Tenant
 	Queue  uint8
 	Host   coflow.Host
-	Floor  bool
 	Ports  [2]wire.PortUse
 	Rates  [2]coflow.Rate
+
+	// Of the host, as of its last report.
+	At       coflow.Time
+	Floor    bool
+	Capacity coflow.Rate
+	Totals   [2]wire.PortTotals
 }
 
 // A HostView is the planner's picture of a host. Arrays are by side.
 type HostView struct {
 	Host        coflow.Host
 	Contact     bool          // it has reported to this leader, and is not lost
-	Silent      time.Duration // since its last report
+	HeardAt     coflow.Time   // when its last report came
+	Silent      time.Duration // since then
 	Incarnation uint64        // its counters start again when this changes
 	Floor       bool
 	Capacity    coflow.Rate
@@ -45,6 +51,12 @@ type HostView struct {
 	Totals      [2]wire.PortTotals
 	Shares      []wire.Share
 }
+
+// MaxSilence is several heartbeats.
+const MaxSilence = time.Second
+
+// Live reports whether the host has been heard within MaxSilence.
+func (h HostView) Live() bool { return h.Contact && h.Silent < MaxSilence }
 
 // Coflow returns the picture of one coflow, if it is active.
 func (p *Planner) Coflow(id coflow.ID) (CoflowView, bool) {
@@ -54,10 +66,12 @@ func (p *Planner) Coflow(id coflow.ID) (CoflowView, bool) {
 	return CoflowView{}, false
 }
 
-// Coflows returns the pictures of all active coflows, in no order.
-func (p *Planner) Coflows() []CoflowView {
-	views := make([]CoflowView, len(p.active))
-	for i, e := range p.active {
+// Coflows returns the pictures of up to n active coflows, after skipping some. Calls that walk them all in pieces see
+// none twice, and may miss one for each that ends meanwhile.
+func (p *Planner) Coflows(skip, n int) []CoflowView {
+	piece := p.active[min(skip, len(p.active)):min(skip+n, len(p.active))]
+	views := make([]CoflowView, len(piece))
+	for i, e := range piece {
 		views[i] = p.view(e)
 	}
 	return views
@@ -93,20 +107,29 @@ func (p *Planner) UsesOn(id coflow.Host) []UseView {
 func viewUses(uses []*use) []UseView {
 	views := make([]UseView, len(uses))
 	for i, u := range uses {
-		e := u.entry
-		views[i] = UseView{e.ticket.Coflow, e.ticket.Tenant, e.queue, u.host.id, u.host.floor, u.ports, u.rates}
+		e, h := u.entry, u.host
+		views[i] = UseView{e.ticket.Coflow, e.ticket.Tenant, e.queue, h.id, u.ports, u.rates, h.heardAt, h.floor, h.portRate(), h.totals}
 	}
 	return views
+}
+
+// Host returns the picture of one host, or an empty one if it is not known.
+func (p *Planner) Host(now coflow.Time, id coflow.Host) HostView {
+	h := p.hosts[id]
+	if h == nil {
+		return HostView{Host: id}
+	}
+	return HostView{
+		Host: h.id, Contact: h.contact, HeardAt: h.heardAt, Silent: now - h.heardAt, Incarnation: h.incarnation, Floor: h.floor,
+		Capacity: h.portRate(), Coflows: len(h.places), Totals: h.totals, Shares: slices.Clone(h.shares),
+	}
 }
 
 // Hosts returns the pictures of all known hosts, by number.
 func (p *Planner) Hosts(now coflow.Time) []HostView {
 	views := make([]HostView, len(p.roll))
 	for i, h := range p.roll {
-		views[i] = HostView{
-			Host: h.id, Contact: h.contact, Silent: now - h.heardAt, Incarnation: h.incarnation, Floor: h.floor,
-			Capacity: h.portRate(), Coflows: len(h.places), Totals: h.totals, Shares: slices.Clone(h.shares),
-		}
+		views[i] = p.Host(now, h.id)
 	}
 	return views
 }

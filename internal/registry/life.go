@@ -29,6 +29,7 @@ type Coflow struct {
 	Width     uint32       // how many hosts the job stated
 	Inherited coflow.Bytes // busiest-port service taken over from an earlier coflow
 	Service   coflow.Bytes // delivered bytes that a checkpoint or the ending vouches for; it never falls
+	Busiest   coflow.Bytes // the most through one port, once ended
 	Sealed    bool
 	Flows     uint64 // how many the seal names
 
@@ -38,10 +39,9 @@ type Coflow struct {
 // A record is all that is kept of a coflow. Once it has ended it never changes, so snapshots share it.
 type record struct {
 	Coflow
-	busiest coflow.Bytes // the most through one port, once ended
-	digest  uint64       // of the seal, to tell a retry from a different seal after the seal itself is dropped
-	highest coflow.ID    // once ended, no coflow of the tenant that ended earlier has a higher ID
-	live    *liveState   // nil once ended
+	digest  uint64     // of the seal, to tell a retry from a different seal after the seal itself is dropped
+	highest coflow.ID  // once ended, no coflow of the tenant that ended earlier has a higher ID
+	live    *liveState // nil once ended
 }
 
 type liveState struct {
@@ -57,11 +57,12 @@ type Caller struct {
 	Admin  bool // may touch any tenant's
 }
 
-func (by Caller) owns(t coflow.Tenant) bool { return by.Admin || by.Tenant == t }
+// Owns reports whether the caller may see and change what is a tenant's.
+func (by Caller) Owns(t coflow.Tenant) bool { return by.Admin || by.Tenant == t }
 
 // find treats another tenant's coflow as one that does not exist.
 func (r *Registry) find(by Caller, id coflow.ID) (*record, error) {
-	if c := r.coflows[id]; c != nil && by.owns(c.Tenant) {
+	if c := r.coflows[id]; c != nil && by.Owns(c.Tenant) {
 		return c, nil
 	}
 	kind := ErrNotFound
@@ -160,7 +161,7 @@ func (r *Registry) end(now coflow.Time, c *record, e plan.Ending) {
 		r.dequeue(a, c)
 	}
 	c.State, c.Reason, c.EndedAt = e.State, clip(e.Reason, MaxReason), now
-	c.Service, c.busiest, c.live = max(c.Service, e.Service), max(c.busiestPort(), e.Busiest), nil
+	c.Service, c.Busiest, c.live = max(c.Service, e.Service), max(c.busiestPort(), e.Busiest), nil
 	delete(r.live, c.ID)
 	a.keepEnded(c)
 	r.counts.Ended++
@@ -181,7 +182,7 @@ func clip(text string, n int) string {
 // busiestPort is the most that one port is known to have carried. Checkpoints count only what hosts received.
 func (c *record) busiestPort() coflow.Bytes {
 	if c.live == nil {
-		return c.busiest
+		return c.Busiest
 	}
 	var most, onHost coflow.Bytes
 	for i, count := range c.live.progress.Counts {

@@ -133,7 +133,7 @@ func checkBooks(t *rapid.T, r *Registry) {
 	count := func(by Caller) (n Counts) {
 		for _, c := range all {
 			switch {
-			case !by.owns(c.Tenant):
+			case !by.Owns(c.Tenant):
 			case c.State == coflow.Queued:
 				n.Queued++
 			case c.State == coflow.Active:

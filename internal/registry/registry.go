@@ -170,7 +170,7 @@ func (r *Registry) List(q Query) []Coflow {
 	}
 	wanted := func(s coflow.State) bool { return len(q.States) == 0 || slices.Contains(q.States, s) }
 	offer := func(c *record) {
-		if c.ID > floor && (q.Before == 0 || c.ID < q.Before) && q.By.owns(c.Tenant) && wanted(c.State) {
+		if c.ID > floor && (q.Before == 0 || c.ID < q.Before) && q.By.Owns(c.Tenant) && wanted(c.State) {
 			if page = append(page, c); len(page) > 2*q.Limit {
 				trim()
 			}
@@ -180,7 +180,7 @@ func (r *Registry) List(q Query) []Coflow {
 		offer(c)
 	}
 	for t, a := range r.accounts {
-		if q.By.owns(t) && (wanted(coflow.Complete) || wanted(coflow.Cancelled) || wanted(coflow.Failed)) {
+		if q.By.Owns(t) && (wanted(coflow.Complete) || wanted(coflow.Cancelled) || wanted(coflow.Failed)) {
 			for i := len(a.ended) - 1; i >= 0 && a.ended[i].highest > floor; i-- {
 				offer(a.ended[i])
 			}

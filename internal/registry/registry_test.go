@@ -172,7 +172,7 @@ func TestEveryFieldIsEncoded(t *testing.T) {
 			t.Errorf("%+v came back as %+v, %v", command, decoded, err)
 		}
 	}
-	live := &record{Coflow: filled[Coflow](), busiest: 1, digest: 2, live: &liveState{[]coflow.Host{3}, 4, filled[coflow.Seal](), filled[plan.Progress]()}}
+	live := &record{Coflow: filled[Coflow](), digest: 2, live: &liveState{[]coflow.Host{3}, 4, filled[coflow.Seal](), filled[plan.Progress]()}}
 	snapshot := &Snapshot{setup: filled[*Setup](), lastID: 5, live: []*record{live}, ended: []*record{{}}}
 	c, decoded := coder{buf: snapshot.Encode(), reading: true}, &Snapshot{setup: new(Setup)}
 	if c.snapshot(decoded); c.finish() != nil || !reflect.DeepEqual(decoded, snapshot) {

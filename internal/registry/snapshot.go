@@ -132,7 +132,7 @@ func (c *coder) record(p **record) {
 	number(c, &r.RegisteredAt)
 	number(c, &r.AdmittedAt)
 	number(c, &r.EndedAt)
-	number(c, &r.busiest)
+	number(c, &r.Busiest)
 	number(c, &r.digest)
 	optional(c, &r.live, func(c *coder, l *liveState) {
 		list(c, &l.hosts, number)

@@ -1,0 +1,178 @@
+package coordinator
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/explain"
+	"github.com/shufflefair/shufflefair/internal/plan"
+	"github.com/shufflefair/shufflefair/internal/policy"
+	"github.com/shufflefair/shufflefair/internal/registry"
+	"github.com/shufflefair/shufflefair/internal/replica"
+	"github.com/shufflefair/shufflefair/internal/survey"
+	apiv1 "github.com/shufflefair/shufflefair/proto/shufflefair/v1"
+)
+
+const (
+	// watchFor covers two heartbeats, so every host reports in between.
+	watchFor = 500 * time.Millisecond
+	// maxLooks bounds one caller's explanations and overviews in progress. Each holds its place for watchFor or lookGap
+	// at least, so this also bounds how often a caller can make the planner stop for it.
+	maxLooks = 16
+	lookGap  = 100 * time.Millisecond
+
+	maxLargest     = 12
+	maxCompletions = 600
+)
+
+type insightService struct{ *Coordinator }
+
+func (s insightService) beginLook(by registry.Caller) (end func(), err error) {
+	leave, entered := s.front.callers.enter(activity{looking, by}, maxLooks)
+	if !entered {
+		return nil, unavailable(errors.New("you have too many explanations and overviews in progress"))
+	}
+	return func() { time.AfterFunc(lookGap, leave) }, nil
+}
+
+func (s insightService) Explain(ctx context.Context, request *apiv1.ExplainRequest) (*apiv1.ExplainResponse, error) {
+	call, id := callOf(ctx), coflow.ID(request.Id)
+	end, err := s.beginLook(call.by)
+	if err != nil {
+		return nil, err
+	}
+	defer end()
+	e := explain.Evidence{By: call.by, Describe: call.describe, Neighbours: call.term.usesOn}
+	read := func(r *registry.Registry) {
+		e.Coflow, err = r.Get(call.by, id)
+		e.Setup, e.Tenant = r.Setup(), r.CountsOf(e.Coflow.Tenant)
+	}
+	if s.machine.read(read); err == nil && e.Coflow.State == coflow.Active {
+		call.term.withPlanner(func(p *plan.Planner, _ coflow.Time) { e.Before = p.UsesOf(id) })
+		if !pause(ctx, watchFor) {
+			return nil, ctx.Err()
+		}
+		call.term.withPlanner(func(p *plan.Planner, now coflow.Time) {
+			e.View, _ = p.Coflow(id)
+			e.Now, e.After = now, p.UsesOf(id)
+		})
+		s.machine.read(read)
+	}
+	if err != nil {
+		return nil, err
+	}
+	e.Picture = call.term.lookout.picture.Load()
+	answer := e.Explain()
+	if call.term.ctx.Err() != nil { // the planner may have gone, and taken the evidence with it
+		return nil, replica.ErrNotLeader
+	}
+	answer.Coflow, _ = s.show(e.Coflow, nil)
+	return answer, nil
+}
+
+func (t *term) usesOn(h coflow.Host) (uses []plan.UseView) {
+	t.withPlanner(func(p *plan.Planner, _ coflow.Time) { uses = p.UsesOn(h) })
+	return uses
+}
+
+// describe leaves out the coflows that have ended, or that the caller may not see.
+func (c call) describe(ids []coflow.ID) (shown []*apiv1.ActiveCoflow) {
+	found := c.term.lookUp(c.by, ids)
+	c.term.withPlanner(func(p *plan.Planner, _ coflow.Time) {
+		for _, cf := range found {
+			if view, active := p.Coflow(cf.ID); active {
+				tenant, _ := c.term.Setup().Tenant(cf.Tenant)
+				shown = append(shown, &apiv1.ActiveCoflow{
+					Id: uint64(cf.ID), Name: cf.Name, Tenant: tenant.Name, Queue: uint32(view.Queue), Ports: uint32(view.Shape.Ports),
+					DeliveredBytes: float64(view.Service), AgeSeconds: max(wallTime()-cf.RegisteredAt, 0).Seconds(),
+				})
+			}
+		}
+	})
+	return shown
+}
+
+func (s insightService) GetOverview(ctx context.Context, _ *apiv1.GetOverviewRequest) (*apiv1.GetOverviewResponse, error) {
+	call := callOf(ctx)
+	end, err := s.beginLook(call.by)
+	if err != nil {
+		return nil, err
+	}
+	defer end()
+	setup := s.Setup()
+	o := &apiv1.GetOverviewResponse{Cluster: s.node.Name, Members: s.showMembers(ctx), Settings: showSettings(setup.Settings)}
+	stats := s.Stats()
+	if o.Coflows = showCounts(stats.Coflows); !call.by.Admin {
+		tenant, _ := setup.Tenant(call.by.Tenant)
+		o.Tenant, o.Coflows = tenant.Name, showCounts(s.CountsOf(tenant.ID))
+	}
+	if call.term == nil {
+		return o, nil
+	}
+	picture := call.term.lookout.picture.Load()
+	o.Leader, o.Term, o.WindowSeconds = s.node.Self.Name, call.term.number, uint32(picture.Window.Seconds())
+	for _, h := range setup.Hosts {
+		o.Hosts = append(o.Hosts, showLoad(h.Name, picture.Hosts[h.ID]))
+	}
+	for _, t := range setup.Tenants {
+		if share := picture.Shares[t.ID]; call.by.Owns(t.ID) {
+			o.Shares = append(o.Shares, &apiv1.TenantShare{
+				Tenant: t.Name, Weight: t.Weight, ReceivedBytes: float64(share.Received), GuaranteedBytes: float64(share.Entitled),
+			})
+		}
+	}
+	call.showActive(o, policy.New(setup.Settings))
+	showCompletions(o, picture.At, picture.Completions(call.by))
+	return o, nil
+}
+
+func showLoad(name string, h survey.Host) *apiv1.HostLoad {
+	percent := func(r coflow.Rate) uint32 { return uint32(math.Round(float64(100 * r / max(h.Capacity, 1)))) }
+	return &apiv1.HostLoad{
+		Name: name, Live: h.Live, AtFloor: h.Floor, CapacityMbps: float64(h.Capacity / coflow.Mbps),
+		Egress: percent(h.Moved[coflow.Egress]), EgressGranted: percent(h.Granted[coflow.Egress]),
+		Ingress: percent(h.Moved[coflow.Ingress]), IngressGranted: percent(h.Granted[coflow.Ingress]),
+	}
+}
+
+func (c call) showActive(o *apiv1.GetOverviewResponse, rules *policy.Rules) {
+	for queue := range rules.Lowest() {
+		o.Queues = append(o.Queues, &apiv1.QueueLoad{ThresholdBytes: rules.Threshold(queue)})
+	}
+	o.Queues = append(o.Queues, new(apiv1.QueueLoad))
+	active := slices.DeleteFunc(slices.Clone(c.term.census()), func(v plan.CoflowView) bool { return !c.by.Owns(v.Tenant) })
+	slices.SortFunc(active, func(a, b plan.CoflowView) int {
+		return cmp.Or(cmp.Compare(b.Service, a.Service), cmp.Compare(a.ID, b.ID))
+	})
+	var largest []coflow.ID
+	for _, view := range active {
+		o.Queues[min(view.Queue, rules.Lowest())].Coflows++
+		if len(largest) < maxLargest {
+			largest = append(largest, view.ID)
+		}
+	}
+	o.Largest = c.describe(largest)
+}
+
+func showCompletions(o *apiv1.GetOverviewResponse, now coflow.Time, completions []survey.Completion) {
+	var small []float64
+	every := (len(completions) + maxCompletions - 1) / maxCompletions
+	for i, c := range completions {
+		if c.Small {
+			small = append(small, c.Slowdown)
+		}
+		if i%every == 0 {
+			o.Completions = append(o.Completions, &apiv1.Completion{
+				Id: uint64(c.ID), SecondsAgo: (now - c.At).Seconds(), Bytes: float64(c.Bytes), Slowdown: c.Slowdown, Small: c.Small,
+			})
+		}
+	}
+	if slices.Sort(small); len(small) > 0 {
+		o.SmallCount, o.SmallP50, o.SmallP99 = uint32(len(small)), small[(len(small)-1)/2], small[len(small)-1-len(small)/100]
+	}
+}

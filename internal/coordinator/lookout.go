@@ -1,0 +1,83 @@
+package coordinator
+
+import (
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/shufflefair/shufflefair/internal/clock"
+	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/plan"
+	"github.com/shufflefair/shufflefair/internal/registry"
+	"github.com/shufflefair/shufflefair/internal/survey"
+)
+
+// piece is how many hosts or coflows an onlooker copies under one hold of a lock, which then lasts some tens of microseconds.
+const piece = 64
+
+// A lookout is what a term keeps for those who watch it.
+type lookout struct {
+	picture   atomic.Pointer[survey.Picture]
+	completed []coflow.ID // since the last round; under the planner's lock
+
+	counting  sync.Mutex
+	active    []plan.CoflowView
+	countedAt coflow.Time
+}
+
+// survey draws a picture every second until the term ends. It runs with nobody watching, as shares cannot be had afterwards.
+func (t *term) survey() {
+	s := survey.New(clock.Now())
+	for live := true; live; live = pause(t.ctx, survey.Period) {
+		setup := t.Setup()
+		round := survey.Round{Scale: setup.Settings.Scale, Hosts: make([]plan.HostView, 0, len(setup.Hosts))}
+		for hosts := range slices.Chunk(setup.Hosts, piece) {
+			t.withPlanner(func(p *plan.Planner, now coflow.Time) {
+				for _, h := range hosts {
+					round.Hosts = append(round.Hosts, p.Host(now, h.ID))
+				}
+			})
+		}
+		var completed []coflow.ID
+		t.withPlanner(func(*plan.Planner, coflow.Time) { completed, t.lookout.completed = t.lookout.completed, nil })
+		round.Completed = t.lookUp(registry.Caller{Admin: true}, completed)
+		round.Now, round.Wall = clock.Now(), wallTime()
+		picture, fresh := s.Draw(round)
+		t.lookout.picture.Store(picture)
+		for _, c := range fresh {
+			t.options.Completed(c)
+		}
+	}
+}
+
+// census lists the active coflows only when asked, and at most once a period.
+func (t *term) census() []plan.CoflowView {
+	l := &t.lookout
+	l.counting.Lock()
+	defer l.counting.Unlock()
+	if l.countedAt == 0 || clock.Now()-l.countedAt >= survey.Period {
+		l.active = nil
+		for more := true; more; {
+			var views []plan.CoflowView
+			t.withPlanner(func(p *plan.Planner, _ coflow.Time) { views = p.Coflows(len(l.active), piece) })
+			l.active, more = append(l.active, views...), len(views) == piece
+		}
+		l.countedAt = clock.Now()
+	}
+	return l.active
+}
+
+// lookUp leaves out the coflows that are no longer kept, or that the caller may not see.
+func (c *Coordinator) lookUp(by registry.Caller, all []coflow.ID) []registry.Coflow {
+	found := make([]registry.Coflow, 0, len(all))
+	for ids := range slices.Chunk(all, piece) {
+		c.machine.read(func(r *registry.Registry) {
+			for _, id := range ids {
+				if cf, err := r.Get(by, id); err == nil {
+					found = append(found, cf)
+				}
+			}
+		})
+	}
+	return found
+}

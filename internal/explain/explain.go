@@ -1,0 +1,222 @@
+// Package explain answers "why is my shuffle slow?". It knows only what agents have reported, and says no more than that
+// bears out. This file finds the limit, and words.go puts it into words.
+package explain
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/plan"
+	"github.com/shufflefair/shufflefair/internal/policy"
+	"github.com/shufflefair/shufflefair/internal/registry"
+	"github.com/shufflefair/shufflefair/internal/survey"
+	"github.com/shufflefair/shufflefair/internal/wire"
+	apiv1 "github.com/shufflefair/shufflefair/proto/shufflefair/v1"
+)
+
+const (
+	// full is the part of a port's capacity from which it counts as a bottleneck. Flows that wait for their other ends
+	// leave gaps in even the busiest port.
+	full = 0.8
+	// maxSuspects bounds the full ports at which rivals are looked up.
+	maxSuspects = 8
+	maxAhead    = 5
+	maxPorts    = 32
+)
+
+// Evidence is what is known of one coflow.
+type Evidence struct {
+	By      registry.Caller
+	Coflow  registry.Coflow
+	Setup   *registry.Setup
+	Tenant  registry.Counts
+	Picture *survey.Picture
+
+	// The rest is needed only for an active coflow.
+	Now           coflow.Time // of View and After
+	View          plan.CoflowView
+	Before, After []plan.UseView // a few reports apart
+	// Neighbours returns all the coflows on a host.
+	Neighbours func(coflow.Host) []plan.UseView
+	// Describe names coflows that the caller owns.
+	Describe func([]coflow.ID) []*apiv1.ActiveCoflow
+}
+
+// A port is the coflow on one side of one host.
+type port struct {
+	wire.PortUse
+	use        plan.UseView
+	side       coflow.Side
+	name       string
+	silent     bool
+	rate, load coflow.Rate // of the coflow, and of all together
+
+	// The other coflows with a backlog here, once they have been looked up.
+	ahead          []plan.UseView
+	beside, behind int
+	foreign        bool // one that is ahead is another tenant's
+}
+
+// An inquiry is the work on one active coflow.
+type inquiry struct {
+	*Evidence
+	rules *policy.Rules
+	ports []*port // with open flows, those with the most first
+	rate  coflow.Rate
+}
+
+// Explain returns all of the answer but its Coflow.
+func (e *Evidence) Explain() *apiv1.ExplainResponse {
+	switch {
+	case e.Coflow.State == coflow.Queued:
+		return &apiv1.ExplainResponse{Limit: apiv1.Limit_LIMIT_ADMISSION, Verdict: e.queued()}
+	case e.Coflow.State.Ended():
+		return &apiv1.ExplainResponse{Limit: apiv1.Limit_LIMIT_NONE, Verdict: e.ended()}
+	}
+	q := e.inquire()
+	limit, at := q.limit()
+	shape, factor := e.View.Shape, q.rules.Factor(e.View.Shape)
+	answer := &apiv1.ExplainResponse{Limit: limit, Verdict: q.verdict(limit, at), Mbps: mbps(q.rate), Placement: &apiv1.Placement{
+		Queue: uint32(e.View.Queue), LowestQueue: uint32(q.rules.Lowest()), ScoreBytes: e.View.Score,
+		BusiestPortBytes: float64(shape.Busiest), Ports: uint32(shape.Ports), WidthFactor: factor, Wide: factor > 1,
+	}}
+	answer.DeliveredBytes = float64(e.View.Service)
+	if at != nil {
+		answer.Bottleneck, answer.AheadCount = at.show(), uint32(len(at.ahead))
+		var own []coflow.ID
+		for _, u := range at.ahead {
+			if e.By.Owns(u.Tenant) && len(own) < maxAhead {
+				own = append(own, u.Coflow)
+			}
+		}
+		answer.Ahead = e.Describe(own)
+	}
+	for _, p := range q.ports[:min(len(q.ports), maxPorts)] {
+		answer.Ports = append(answer.Ports, p.show())
+	}
+	answer.Findings = q.findings(answer, at)
+	return answer
+}
+
+func (e *Evidence) inquire() *inquiry {
+	q := &inquiry{Evidence: e, rules: policy.New(e.Setup.Settings)}
+	before := make(map[coflow.Host]plan.UseView, len(e.Before))
+	for _, u := range e.Before {
+		before[u.Host] = u
+	}
+	for _, u := range e.After {
+		entry, _ := e.Setup.Host(u.Host)
+		was, seen := before[u.Host]
+		for side, now := range u.Ports {
+			p := &port{PortUse: now, use: u, side: coflow.Side(side), name: entry.Name, silent: e.Now-u.At >= plan.MaxSilence}
+			if elapsed := coflow.Rate((u.At - was.At).Seconds()); seen && elapsed > 0 {
+				p.rate = coflow.Rate(max(now.Bytes-was.Ports[side].Bytes, 0)) / elapsed
+				p.load = coflow.Rate(max(u.Totals[side].Moved-was.Totals[side].Moved, 0)) / elapsed
+			} else { // it has only just come to this host
+				p.load = e.Picture.Hosts[u.Host].Moved[side]
+			}
+			// A slow reader is caught with a full buffer only some of the time.
+			p.Stalled = min(max(p.Stalled, was.Ports[side].Stalled), p.Open)
+			if p.side == coflow.Ingress {
+				q.rate += p.rate
+			}
+			if p.Open > 0 {
+				q.ports = append(q.ports, p)
+			}
+		}
+	}
+	slices.SortFunc(q.ports, func(a, b *port) int {
+		return cmp.Or(cmp.Compare(b.Backlogged, a.Backlogged), cmp.Compare(b.Open, a.Open), cmp.Compare(a.use.Host, b.use.Host), cmp.Compare(a.side, b.side))
+	})
+	return q
+}
+
+// limit returns what holds the coflow back most, and where.
+func (q *inquiry) limit() (apiv1.Limit, *port) {
+	if p := q.first(func(p *port) bool { return p.silent || p.use.Floor && p.Backlogged > 0 }); p != nil {
+		return apiv1.Limit_LIMIT_FLOOR, p
+	}
+	if p := q.contended(); p != nil && p.Throttled && p.foreign {
+		return apiv1.Limit_LIMIT_ALLOWANCE, p
+	} else if p != nil {
+		return apiv1.Limit_LIMIT_NETWORK, p
+	}
+	if p := q.first(func(p *port) bool { return p.Stalled > 0 }); p != nil { // a sender hears of a stall too, but is not to blame
+		return apiv1.Limit_LIMIT_RECEIVER, cmp.Or(q.first(func(p *port) bool { return p.Stalled > 0 && p.side == coflow.Ingress }), p)
+	}
+	if len(q.ports) > 0 {
+		return apiv1.Limit_LIMIT_SENDER, cmp.Or(q.first(func(p *port) bool { return p.side == coflow.Egress }), q.ports[0])
+	}
+	return apiv1.Limit_LIMIT_JOB, nil
+}
+
+func (q *inquiry) first(wanted func(*port) bool) *port {
+	if i := slices.IndexFunc(q.ports, wanted); i >= 0 {
+		return q.ports[i]
+	}
+	return nil
+}
+
+// contended returns the full port on which the coflow's flows get least, if there is one that keeps them waiting.
+func (q *inquiry) contended() *port {
+	suspects := slices.DeleteFunc(slices.Clone(q.ports), func(p *port) bool { return p.Backlogged == 0 || p.load < full*p.use.Capacity })
+	slices.SortStableFunc(suspects, func(a, b *port) int {
+		return cmp.Compare(a.rate/coflow.Rate(a.Backlogged), b.rate/coflow.Rate(b.Backlogged))
+	})
+	var filled *port
+	for _, p := range suspects[:min(len(suspects), maxSuspects)] {
+		// If those that fill the port all rank below the coflow, they are taking only what it leaves.
+		if q.meetRivals(p); len(p.ahead)+p.beside > 0 {
+			return p
+		} else if filled == nil && (p.behind == 0 || p.rate >= p.load/2) {
+			filled = p
+		}
+	}
+	return filled
+}
+
+func (q *inquiry) meetRivals(p *port) {
+	own := q.rank(p.use, p.side)
+	for _, u := range q.Neighbours(p.use.Host) {
+		if u.Coflow == q.Coflow.ID || u.Ports[p.side].Backlogged == 0 {
+			continue
+		}
+		switch order := q.compare(q.rank(u, p.side), own); {
+		case order < 0:
+			p.ahead, p.foreign = append(p.ahead, u), p.foreign || u.Tenant != q.Coflow.Tenant
+		case order == 0:
+			p.beside++
+		default:
+			p.behind++
+		}
+	}
+	slices.SortFunc(p.ahead, func(a, b plan.UseView) int { return q.compare(q.rank(a, p.side), q.rank(b, p.side)) })
+}
+
+// rank is the gate's own, but for what a report leaves out: how far down an allowance has pushed a coflow is taken to
+// be as little as it can be, and the slice and planned rates, which come and go within a second, are ignored.
+func (q *inquiry) rank(u plan.UseView, side coflow.Side) policy.Rank {
+	s := policy.Standing{Key: coflow.FlowKey{Coflow: u.Coflow}, Queue: u.Queue, RanksAs: u.Queue}
+	if u.Ports[side].Throttled {
+		s.RanksAs = max(u.Queue+1, policy.TopQueues)
+	}
+	return q.rules.Rank(&s)
+}
+
+// compare gives 0 for coflows that share a port, as Aalo's queues do.
+func (q *inquiry) compare(a, b policy.Rank) int {
+	if q.rules.Policy == coflow.Aalo && a.Level != b.Level {
+		return 0
+	}
+	return cmp.Or(cmp.Compare(a.Level, b.Level), cmp.Compare(a.Coflow, b.Coflow))
+}
+
+func (p *port) show() *apiv1.CoflowPort {
+	return &apiv1.CoflowPort{
+		Host: p.name, Side: p.side.String(), CapacityMbps: mbps(p.use.Capacity), LoadMbps: mbps(p.load), Mbps: mbps(p.rate),
+		Bytes: float64(p.Bytes), OpenFlows: p.Open, BackloggedFlows: p.Backlogged, StalledFlows: p.Stalled, OverAllowance: p.Throttled,
+	}
+}
+
+func mbps(r coflow.Rate) float64 { return float64(r / coflow.Mbps) }

@@ -1,0 +1,89 @@
+// Signs in, picks the page from the address, and keeps it up to date. The API leaves out every field that is zero.
+
+import { $ } from './draw.js';
+import { drawOverview } from './overview.js';
+import { drawCoflow } from './coflow.js';
+
+const period = 1000;
+const patience = 5000;
+let polling = new AbortController();
+
+async function call(method, request, signal) {
+  const answer = await fetch(`shufflefair.v1.InsightService/${method}`, {
+    method: 'POST',
+    headers: { 'Content-Type': 'application/json', Authorization: `Bearer ${sessionStorage.token}` },
+    body: JSON.stringify(request),
+    signal: AbortSignal.any([signal, AbortSignal.timeout(patience)]),
+  });
+  const body = await answer.json();
+  if (!answer.ok) throw Object.assign(new Error(body.message), { code: body.code });
+  return body;
+}
+
+function show(page, trouble = '') {
+  for (const id of ['signin', 'overview', 'coflow']) $(id).hidden = id !== page;
+  $('find').hidden = $('leave').hidden = page === 'signin';
+  $('health').hidden = page !== 'overview';
+  complain(trouble);
+}
+
+function complain(trouble) {
+  $('trouble').hidden = !trouble;
+  $('trouble').textContent = trouble;
+  document.body.classList.toggle('stale', Boolean(trouble));
+}
+
+function signOut(why) {
+  polling.abort();
+  delete sessionStorage.token;
+  for (const id of ['cluster', 'figures', 'shares', 'largest', 'slowdowns', 'coflow']) $(id).replaceChildren();
+  show('signin', why);
+}
+
+// refresh reports whether there is any point in asking again.
+async function refresh(id, signal) {
+  try {
+    const answer = await (id ? call('Explain', { id }, signal) : call('GetOverview', {}, signal));
+    show(id ? 'coflow' : 'overview');
+    (id ? drawCoflow : drawOverview)(answer);
+    return answer.limit !== 'LIMIT_NONE';
+  } catch (error) {
+    if (signal.aborted) return false;
+    if (error.code === 'unauthenticated') signOut(error.message);
+    else if (['not_found', 'invalid_argument'].includes(error.code)) show('', error.message);
+    else {
+      $('health').hidden = true;
+      complain(`The cluster does not answer, so this page is out of date: ${error.message}`);
+      return true;
+    }
+    return false;
+  }
+}
+
+async function follow() {
+  polling.abort();
+  const { signal } = polling = new AbortController();
+  const address = new URLSearchParams(location.hash.slice(1));
+  if (address.has('key')) {
+    sessionStorage.token = address.get('key');
+    history.replaceState(null, '', location.pathname);
+  }
+  if (!sessionStorage.token) return show('signin');
+  while (!signal.aborted && (document.hidden || await refresh(address.get('coflow'), signal))) {
+    await new Promise(wake => setTimeout(wake, period));
+  }
+}
+
+function onSubmit(form, take) {
+  form.addEventListener('submit', event => {
+    event.preventDefault();
+    take(form.elements[0].value.trim());
+    form.reset();
+  });
+}
+
+onSubmit($('signin'), token => { sessionStorage.token = token; follow(); });
+onSubmit($('find'), id => { location.hash = `coflow=${id}`; });
+$('leave').addEventListener('click', () => signOut());
+addEventListener('hashchange', follow);
+follow();

@@ -1,0 +1,32 @@
+import { $, bar, bytes, duration, html, link, rounded, speed, stretch, table, tile, whole } from './draw.js';
+
+const word = constant => constant.replace(/^[A-Z]+_/, '').toLowerCase();
+const card = (title, ...content) => html('section', { class: 'card' }, html('h2', {}, title), content);
+
+export function drawCoflow({ coflow: c, limit, verdict, findings = [], placement, mbps, deliveredBytes, ahead = [], ports = [] }) {
+  const lifetime = Math.max((c.endedAt ? new Date(c.endedAt) : new Date()) - new Date(c.registeredAt), 0) / 1000;
+  const figures = [
+    tile('State', word(c.state), `${duration(lifetime)} ${c.endedAt ? 'from start to end' : 'so far'}`),
+    tile('Delivered', bytes(deliveredBytes ?? c.serviceBytes), c.sealed ? `flows in its seal: ${whole(c.flows)}` : 'not sealed'),
+  ];
+  const cards = [];
+  if (placement) {
+    figures.push(
+      tile('Limit', word(limit), `now at ${speed(mbps)}`),
+      tile('Queue', whole(placement.queue), `of 0 to ${whole(placement.lowestQueue)}, by a score of ${bytes(placement.scoreBytes)}`),
+      tile('Width', placement.wide ? 'wide' : 'narrow', `${whole(placement.ports)} ports, a factor of ${rounded(placement.widthFactor)}`));
+    cards.push(
+      card('Why', html('dl', {}, findings.flatMap(f => [html('dt', {}, f.topic), html('dd', {}, f.text)]))),
+      card(['Its ports', html('span', { class: 'legend' }, html('i', { class: 'dot small' }), 'this coflow', html('i', { class: 'dot large' }), 'others')],
+        html('div', { class: 'scroll' }, table(['Port', '', 'Rate', 'Flows', 'Backlogged', 'Stalled'], ports.map(p => [
+          `${p.host} ${p.side}`, bar(stretch('large', (p.loadMbps ?? 0) / p.capacityMbps), stretch('small', (p.mbps ?? 0) / p.capacityMbps)),
+          speed(p.mbps), whole(p.openFlows), whole(p.backloggedFlows), whole(p.stalledFlows)])))));
+  }
+  if (ahead.length) {
+    cards.push(card('Ahead of it', table(['Coflow', 'Tenant', 'Queue', 'Delivered'], ahead.map(a => [link(a), a.tenant, whole(a.queue), bytes(a.deliveredBytes)]))));
+  }
+  $('coflow').replaceChildren(
+    html('section', { class: 'card whole' },
+      html('h1', {}, c.name ?? 'Unnamed', ' ', html('small', {}, `coflow ${c.id} of ${c.tenant}`)), html('p', { class: 'verdict' }, verdict)),
+    html('div', { class: 'tiles whole' }, figures), ...cards);
+}

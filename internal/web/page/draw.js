@@ -1,0 +1,45 @@
+// Small parts that both pages are made of. Text only ever enters the page as text, never as markup.
+
+export const $ = id => document.getElementById(id);
+
+function fill(node, attributes, children) {
+  for (const [name, value] of Object.entries(attributes)) {
+    if (name === 'style') Object.assign(node.style, value);
+    else node.setAttribute(name, value);
+  }
+  node.append(...children.flat());
+  return node;
+}
+
+export const html = (tag, attributes = {}, ...children) => fill(document.createElement(tag), attributes, children);
+export const svg = (tag, attributes = {}, ...children) => fill(document.createElementNS('http://www.w3.org/2000/svg', tag), attributes, children);
+
+export const note = text => html('p', { class: 'faint' }, text);
+export const link = c => html('a', { href: `#coflow=${c.id}` }, c.name || `coflow ${c.id}`);
+export const tile = (label, value, ...detail) => html('div', { class: 'tile' }, html('span', {}, label), html('b', {}, value), html('span', {}, ...detail));
+
+export const table = (heads, rows) => html('table', {},
+  html('tr', {}, heads.map(head => html('th', {}, head))),
+  rows.map(cells => html('tr', {}, cells.map(cell => html('td', {}, cell)))));
+
+export const percent = part => `${100 * Math.min(part, 1)}%`;
+export const bar = (...parts) => html('div', { class: 'bar' }, parts);
+export const stretch = (kind, part) => html('div', { class: kind, style: { width: percent(part) } });
+
+export const rounded = n => Number(n.toPrecision(3)).toLocaleString('en');
+export const whole = (n = 0) => Number(n).toLocaleString('en');
+
+function scaled(n, unit) {
+  const prefixes = ['', 'k', 'M', 'G', 'T', 'P', 'E'];
+  for (; n >= 999.5; n /= 1000) prefixes.shift();
+  return `${rounded(n)} ${prefixes[0]}${unit}`;
+}
+
+export const bytes = (n = 0) => scaled(Number(n), 'B');
+export const speed = (mbps = 0) => scaled(mbps * 1e6, 'bps');
+
+export function duration(seconds = 0) {
+  if (seconds < 1) return `${rounded(seconds * 1000)} ms`;
+  if (seconds < 120) return `${rounded(seconds)} s`;
+  return seconds < 7200 ? `${Math.round(seconds / 60)} min` : `${rounded(seconds / 3600)} h`;
+}

@@ -1,0 +1,77 @@
+import { $, bar, bytes, duration, html, link, note, percent, rounded, speed, stretch, svg, table, tile, whole } from './draw.js';
+import { drawPorts } from './ports.js';
+
+const sum = (items, of) => items.reduce((total, item) => total + of(item), 0);
+
+export function drawOverview(o) {
+  const { hosts = [], members = [], queues = [], completions = [], shares = [], largest = [] } = o;
+  const live = hosts.filter(host => host.live), floor = hosts.filter(host => host.atFloor), ill = members.filter(member => member.problem);
+  const capacity = sum(live, host => host.capacityMbps), moved = sum(live, host => host.capacityMbps * (host.ingress ?? 0) / 100);
+
+  let [mood, health] = ['good', 'Healthy'];
+  if (!o.leader) [mood, health] = ['bad', 'No leader: agents go on at the floor'];
+  else if (ill.length) [mood, health] = ['warn', `${ill[0].name}: ${ill[0].problem}`];
+  else if (live.length - floor.length < hosts.length) [mood, health] = ['warn', `${whole(hosts.length - live.length + floor.length)} of ${whole(hosts.length)} hosts without a lease`];
+  Object.assign($('health'), { className: `pill ${mood}`, textContent: health });
+  $('cluster').textContent = `${o.cluster}, as ${o.tenant ?? 'an administrator'}`;
+
+  // Only a leader hears the agents, and an empty chart would read as an idle cluster.
+  for (const card of $('overview').querySelectorAll('.card')) card.hidden = !o.leader;
+  if (!o.leader) return $('figures').replaceChildren(...members.map(m => tile(m.name, m.role, m.problem ?? 'waits for a majority')));
+
+  $('figures').replaceChildren(
+    tile(`Leader, in term ${o.term}`, o.leader,
+      members.map(m => html('span', { class: m.problem ? 'bad' : 'good', title: m.problem ?? m.role }, `${m.problem ? '✕' : '●'} ${m.name}`))),
+    tile('Hosts live', whole(live.length), `${whole(hosts.length - live.length)} silent, ${whole(floor.length)} at the floor`),
+    tile('Throughput', speed(moved), `${Math.round(100 * moved / (capacity || 1))}% of ${speed(capacity)}`),
+    tile('Active coflows', whole(o.coflows?.active), `${whole(o.coflows?.queued)} waiting for admission`),
+    tile('Small coflows’ p99 slowdown', o.smallCount ? `${rounded(o.smallP99)}×` : '–', o.smallCount ? `median ${rounded(o.smallP50)}×, of ${whole(o.smallCount)}` : 'none lately'),
+    tile('Policy', o.settings.policy, `${rounded(100 * o.settings.slice)}% of each port reserved`));
+
+  drawPorts(hosts);
+  $('queues').replaceChildren(queueChart(queues, $('queues').clientWidth));
+  $('slowdowns').replaceChildren(slowdownChart(completions, $('slowdowns').clientWidth));
+  $('window').textContent = `over the last ${o.windowSeconds ?? 0} s`;
+  $('shares').replaceChildren(shareTable(shares));
+  $('largest').replaceChildren(largest.length ? table(['Coflow', 'Tenant', 'Queue', 'Ports', 'Delivered', 'Age'],
+    largest.map(c => [link(c), c.tenant, whole(c.queue), whole(c.ports), bytes(c.deliveredBytes), duration(c.ageSeconds)])) : note('None is active.'));
+}
+
+const height = 170, top = 16, base = height - 20;
+
+function queueChart(queues, width) {
+  const most = Math.max(1, ...queues.map(q => q.coflows ?? 0)), step = width / queues.length;
+  return svg('svg', { height, role: 'img', 'aria-label': 'Active coflows in each queue' },
+    svg('line', { x1: 0, x2: width, y1: base, y2: base }),
+    queues.map(({ coflows = 0, thresholdBytes }, queue) => {
+      const x = step * (queue + 0.5), tall = coflows && Math.max(2, (base - top) * coflows / most), wide = Math.min(step * 0.66, 40);
+      return svg('g', {}, svg('title', {}, thresholdBytes ? `Up to a score of ${bytes(thresholdBytes)}` : 'The lowest queue'),
+        svg('rect', { class: 'small', x: x - wide / 2, y: base - tall, width: wide, height: tall, rx: 3 }),
+        svg('text', { class: 'value', x, y: base - tall - 5, 'text-anchor': 'middle' }, coflows ? whole(coflows) : ''),
+        svg('text', { x, y: height - 4, 'text-anchor': 'middle' }, queue));
+    }));
+}
+
+// The scale is logarithmic, since one starved coflow would flatten all the rest.
+function slowdownChart(completions, width) {
+  const left = 40, doublings = 3 * Math.ceil(Math.log2(Math.max(2, ...completions.map(c => c.slowdown))) / 3);
+  const x = ago => left + (width - left) * (1 - Math.min(ago, 60) / 60), y = slowdown => base - (base - top) * Math.log2(Math.max(slowdown, 1)) / doublings;
+  return svg('svg', { height, role: 'img', 'aria-label': 'The slowdowns of the coflows that completed in the last minute' },
+    [0, 1, 2, 3].map(i => 2 ** (i * doublings / 3)).flatMap(level => [
+      svg('line', { x1: left, x2: width, y1: y(level), y2: y(level) }),
+      svg('text', { x: left - 8, y: y(level) + 4, 'text-anchor': 'end' }, `${whole(level)}×`)]),
+    [[60, 'start'], [30, 'middle'], [0, 'end']].map(([ago, anchor]) => svg('text', { x: x(ago), y: height - 4, 'text-anchor': anchor }, ago ? `${ago} s ago` : 'now')),
+    completions.map(c => svg('a', { href: `#coflow=${c.id}` }, svg('title', {}, `Coflow ${c.id}: ${bytes(c.bytes)}, ${rounded(c.slowdown)}×`),
+      svg('circle', { class: c.small ? 'small' : 'large', cx: x(c.secondsAgo ?? 0), cy: y(c.slowdown), r: c.small ? 2.5 : 4 }))));
+}
+
+// Each row has its own scale, and the tenant that is nearest to its guarantee comes first.
+function shareTable(shares) {
+  const rows = shares.map(({ receivedBytes: got = 0, guaranteedBytes: due = 0, ...s }) => ({ ...s, got, due, ratio: due ? got / due : Infinity }));
+  rows.sort((a, b) => Math.min(a.ratio, 2) - Math.min(b.ratio, 2) || a.tenant.localeCompare(b.tenant));
+  return table(['Tenant', 'Weight', '', 'Received', 'Guaranteed', 'Ratio'], rows.map(({ tenant, weight, got, due, ratio }) => {
+    const scale = Math.max(got, due, 1), short = ratio < 1;
+    return [tenant, rounded(weight), bar(stretch(short ? 'floor' : 'small', got / scale), due ? html('div', { class: 'tick', style: { left: percent(due / scale) } }) : ''),
+      bytes(got), bytes(due), due ? html('b', { class: short ? 'warn' : 'good' }, `${rounded(ratio)}×`) : '–'];
+  }));
+}

@@ -1,0 +1,230 @@
+package web_test
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+
+	"connectrpc.com/connect"
+	"github.com/chromedp/chromedp"
+
+	"github.com/shufflefair/shufflefair/client"
+	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/lab/cluster"
+	"github.com/shufflefair/shufflefair/internal/lab/fault"
+	"github.com/shufflefair/shufflefair/internal/lab/sample"
+	"github.com/shufflefair/shufflefair/internal/web"
+	apiv1 "github.com/shufflefair/shufflefair/proto/shufflefair/v1"
+)
+
+func TestMain(m *testing.M) {
+	cluster.RunChild()
+	os.Exit(m.Run())
+}
+
+func check(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// A tab fails its test at any script error, and at anything that the page's policy has had to block.
+type tab struct {
+	*testing.T
+	ctx context.Context
+}
+
+func newTab(t *testing.T) tab {
+	path, err := exec.LookPath("chromium")
+	if err != nil && os.Getenv("CI") == "" {
+		t.Skip("the dashboard's tests need Chromium; on Debian: apt-get install chromium")
+	}
+	check(t, err)
+	ctx, cancel := context.WithTimeout(context.Background(), 3*time.Minute)
+	t.Cleanup(cancel)
+	ctx, cancel = chromedp.NewExecAllocator(ctx, append(chromedp.DefaultExecAllocatorOptions[:], chromedp.ExecPath(path),
+		chromedp.NoSandbox, chromedp.IgnoreCertErrors, chromedp.WSURLReadTimeout(time.Minute), chromedp.Flag("no-proxy-server", true),
+		chromedp.Flag("host-resolver-rules", "MAP * ~NOTFOUND, EXCLUDE 127.*"))...)
+	t.Cleanup(cancel)
+	ctx, cancel = chromedp.NewContext(ctx)
+	t.Cleanup(cancel)
+	b := tab{t, ctx}
+	b.do(chromedp.EmulateViewport(1360, 900))
+	return b
+}
+
+func (b tab) do(steps ...chromedp.Action[chromedp.Void]) {
+	b.Helper()
+	check(b.T, chromedp.Do(b.ctx, steps...))
+}
+
+func evaluate[T any](b tab, expression string) T {
+	b.Helper()
+	value, err := chromedp.Run(b.ctx, chromedp.Evaluate[T](expression))
+	check(b.T, err)
+	return value
+}
+
+func (b tab) open(url string) {
+	b.do(chromedp.Navigate(url))
+	evaluate[bool](b, `window.faults = [];
+		for (const kind of ['error', 'unhandledrejection', 'securitypolicyviolation']) addEventListener(kind, e => faults.push(kind + ': ' + (e.message ?? e.reason ?? e.blockedURI)));
+		true`)
+}
+
+func (b tab) text() string { return evaluate[string](b, "document.body.innerText") }
+
+func (b tab) await(condition string) {
+	b.Helper()
+	for deadline := time.Now().Add(time.Minute); !evaluate[bool](b, "Boolean("+condition+")"); time.Sleep(50 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			b.Fatalf("gave up waiting for %s, on this page:\n%s", condition, b.text())
+		}
+	}
+	if faults := evaluate[[]string](b, `faults.concat(performance.getEntriesByType('resource').map(r => r.name).filter(url => !url.startsWith(location.origin)))`); len(faults) > 0 {
+		b.Fatalf("the page has faults, or has loaded from elsewhere: %q", faults)
+	}
+}
+
+func (b tab) awaitText(text string) {
+	b.Helper()
+	b.await(fmt.Sprintf("document.body.innerText.includes(%q)", text))
+}
+
+func (b tab) enter(form, text string) { b.do(chromedp.SendKeys("#"+form+" input", text+"\r")) }
+
+// picture saves the page if $SHUFFLEFAIR_SCREENSHOTS names a directory.
+func (b tab) picture(name string) {
+	if dir := os.Getenv("SHUFFLEFAIR_SCREENSHOTS"); dir != "" {
+		image, err := chromedp.Run(b.ctx, chromedp.FullScreenshot(100))
+		check(b.T, err)
+		check(b.T, os.WriteFile(filepath.Join(dir, name+".png"), image, 0o644))
+	}
+}
+
+func TestTheDashboardOfARunningCluster(t *testing.T) {
+	b, capacity := newTab(t), 10*coflow.Mbps
+	c := cluster.ForTest(t, cluster.Options{Hosts: 4, Capacity: capacity, Settings: sample.Settings(capacity), Tenants: sample.Tenants()})
+	var playing sync.WaitGroup
+	defer playing.Wait()
+	ctx, stop := context.WithCancel(t.Context())
+	defer stop()
+	const hostile = `<img src=x onerror=alert(1)>`
+	own, err := c.Client("etl", 0).Register(ctx, client.Registration{Name: hostile})
+	check(t, err)
+	foreign, err := c.Client("reports", 0).Register(ctx, client.Registration{Name: "takeover-plans"})
+	check(t, err)
+	leader, err := c.Leader(ctx)
+	check(t, err)
+	follower := (leader + 1) % 3
+
+	b.open("https://" + c.Config.Coordinators[follower].API)
+	b.awaitText("Sign in")
+	b.enter("signin", "guess")
+	b.awaitText("the token is unknown")
+
+	b.enter("signin", c.Secrets.TenantTokens["etl"])
+	b.awaitText(hostile)
+	if text := b.text(); strings.Contains(text, "takeover") || strings.Contains(text, "reports") || !strings.Contains(text, "as etl") {
+		t.Errorf("a tenant was shown:\n%s", text)
+	}
+	b.do(chromedp.Click(fmt.Sprintf(`a[href="#coflow=%d"]`, own.ID)))
+	b.awaitText("has no flow open yet")
+	b.enter("find", fmt.Sprint(foreign.ID))
+	b.awaitText("you have no coflow")
+
+	b.do(chromedp.Click("#leave"))
+	b.enter("signin", c.Secrets.AdminToken)
+	b.awaitText("takeover-plans")
+	b.do(chromedp.Click(".brand"))
+	playing.Go(func() { sample.Play(ctx, c) })
+	b.await(`document.querySelectorAll('#slowdowns circle').length > 10 && document.querySelector('#ingress :is(.heat-3, .heat-4, .heat-5)') &&
+		document.querySelectorAll('#shares .tick').length == 3 && [...document.querySelectorAll('#queues rect')].slice(5).some(r => r.height.baseVal.value > 0)`)
+	b.picture("overview")
+	evaluate[bool](b, "location.hash = document.querySelector('#largest a').hash, true")
+	b.awaitText("where 0 goes first")
+	b.picture("coflow")
+
+	b.do(chromedp.Click(".brand"))
+	_, err = c.Inject(ctx, fault.KillAgent, 3)
+	check(t, err)
+	b.await(`document.querySelector('#egress .silent')?.innerText.startsWith('h3')`)
+	for m := range 3 {
+		if m != follower {
+			process, _ := os.FindProcess(c.MemberPID(m))
+			check(t, process.Signal(syscall.SIGSTOP))
+			defer process.Signal(syscall.SIGCONT)
+		}
+	}
+	b.awaitText("No leader")
+	b.picture("no-leader")
+}
+
+// A largeCluster makes up what the leader of 2,000 hosts would say.
+type largeCluster struct{ apiv1.InsightServiceClient }
+
+func (largeCluster) GetOverview(context.Context, *apiv1.GetOverviewRequest) (*apiv1.GetOverviewResponse, error) {
+	o := &apiv1.GetOverviewResponse{Cluster: "large", Leader: "c0", Term: 1, Settings: &apiv1.Settings{Policy: new("default"), Slice: new(0.1)}}
+	draw := rand.New(rand.NewPCG(1, 1))
+	for h := range 2000 {
+		host := &apiv1.HostLoad{Name: fmt.Sprint("h", h), Live: h != 1234, AtFloor: h/10 == 70, CapacityMbps: 25_000, Egress: draw.Uint32N(50), Ingress: draw.Uint32N(50)}
+		if h/200 == 4 {
+			host.Ingress += 50
+		}
+		o.Hosts = append(o.Hosts, host)
+	}
+	o.Hosts[1999].Ingress = 100
+	for t := range 40 {
+		o.Shares = append(o.Shares, &apiv1.TenantShare{Tenant: fmt.Sprint("team-", t), Weight: 1, ReceivedBytes: 1e12 * float64(40-t), GuaranteedBytes: 2e12})
+	}
+	return o, nil
+}
+
+func newRelay(t *testing.T) *web.Relay {
+	relay, err := web.NewRelay("127.0.0.1:0", largeCluster{})
+	check(t, err)
+	t.Cleanup(func() { _ = relay.Close() })
+	return relay
+}
+
+func TestTwoThousandHostsStayReadable(t *testing.T) {
+	b, relay := newTab(t), newRelay(t)
+	b.open(relay.URL)
+	b.awaitText("Silent: h1234. At the floor: h700, h701, h702, h703, h704, h705, and 4 more. Fullest: h1999 ingress, ")
+	b.await(`!location.href.includes('key') && document.querySelector('#shares td').innerText == 'team-39'`)
+	b.await(`document.querySelectorAll('.map i').length == 4000 && [...document.querySelectorAll('.map i')].every(cell => {
+		const box = cell.getBoundingClientRect();
+		return box.width >= 6 && box.height >= 6 && box.bottom <= innerHeight && box.right <= innerWidth })`)
+	at := evaluate[[]float64](b, `(box => [box.x + 3, box.y + 3])(document.querySelector('#ingress').lastChild.getBoundingClientRect())`)
+	b.do(chromedp.MouseClickXY(at[0], at[1]))
+	b.awaitText("h1999 ingress: 100% of 25 Gbps")
+	b.picture("large")
+
+	check(t, relay.Close())
+	b.awaitText("out of date")
+}
+
+func TestTheRelayNeedsItsKeyAndLoopback(t *testing.T) {
+	base, key, _ := strings.Cut(newRelay(t).URL, "/#key=")
+	for given, want := range map[string]connect.Code{"": connect.CodeUnauthenticated, key[1:]: connect.CodeUnauthenticated, key: 0} {
+		ctx, call := connect.NewClientContext(t.Context())
+		call.RequestHeader().Set("Authorization", "Bearer "+given)
+		_, err := apiv1.NewInsightServiceClient(http.DefaultClient, base).GetOverview(ctx, &apiv1.GetOverviewRequest{})
+		if (err == nil) != (want == 0) || err != nil && connect.CodeOf(err) != want {
+			t.Errorf("with the key %q: %v", given, err)
+		}
+	}
+	if _, err := web.NewRelay(":0", largeCluster{}); err == nil {
+		t.Error("it listens on every interface")
+	}
+}
