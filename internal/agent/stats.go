@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"github.com/shufflefair/shufflefair/internal/clock"
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/host"
 )
@@ -32,6 +33,7 @@ type Stats struct {
 	Core         host.Stats
 	Links        [2]int // open, by side
 	Clients      int
+	TurnedAway   uint64       // connections, frames and tickets that were refused
 	Reserved     coflow.Bytes // of memory, for bytes that wait to be sent
 	Drained      bool
 	Leader       string // the address of the coordinator that it follows, if any
@@ -43,7 +45,7 @@ func (a *Agent) Stats() Stats {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	s := Stats{
-		Counts: a.counts, Core: a.core.Stats(), Clients: len(a.sessions), Reserved: a.stock.reserved,
+		Counts: a.counts, Core: a.core.Stats(clock.Now()), Clients: len(a.sessions), Reserved: a.stock.reserved, TurnedAway: a.door.Refused(),
 		Drained: a.directory.byNumber[a.Host()].Drained, Leader: a.uplink.Leader(), Coordinators: a.uplink.Connected(),
 	}
 	for side, links := range a.links {

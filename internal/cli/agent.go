@@ -11,6 +11,7 @@ import (
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/config"
 	"github.com/shufflefair/shufflefair/internal/lab/record"
+	"github.com/shufflefair/shufflefair/internal/metrics"
 	"github.com/shufflefair/shufflefair/internal/trust"
 	"github.com/shufflefair/shufflefair/internal/tunnel"
 )
@@ -59,6 +60,16 @@ Without a coordinator it goes on at the floor.`,
 		tunnels, err := tunnel.Start(a, node, options.Logger)
 		if err != nil {
 			return errors.Join(err, a.Close())
+		}
+		server, err := metrics.ServeAgent(a, tunnels, node)
+		if err != nil {
+			return errors.Join(err, tunnels.Close(), a.Close())
+		}
+		defer server.Close()
+		if profiles, err := metrics.ServeProfiles(node.Paths.Data); err != nil {
+			options.Logger.Warn("cannot serve profiles", "error", err)
+		} else {
+			defer profiles.Close()
 		}
 		options.Logger.Info("agent started", "host", a.Name(), "address", node.Self.Listen, "socket", node.Paths.Socket)
 		node.Trust.KeepRenewed(cmd.Context(), renewer(node.Cluster, node.Trust)) // until interrupted

@@ -63,22 +63,30 @@ A name cannot be all digits, so that other commands can take either a name or an
 	})
 }
 
+// coflowArgument returns a way to find the coflow that an argument of cmd gives by ID or by name.
+func coflowArgument(cmd *cobra.Command) func(context.Context, *client.Client, string) (client.ID, error) {
+	tenant := cmd.Flags().String("tenant", "", "with an administrator's token, whose name it is")
+	return func(ctx context.Context, c *client.Client, given string) (client.ID, error) {
+		if id, err := strconv.ParseUint(given, 10, 64); err == nil {
+			return client.ID(id), nil
+		}
+		named, err := c.Find(ctx, *tenant, given)
+		return named.ID, err
+	}
+}
+
 // coflowCommand is a clusterCommand about one coflow, which its argument gives by ID or by name.
 // It prints any coflow that act returns, also one that comes with an error.
 func coflowCommand(cmd *cobra.Command, timeout time.Duration, show func(io.Writer, client.Coflow),
 	act func(context.Context, *client.Client, client.ID) (client.Coflow, error)) *cobra.Command {
 	cmd.GroupID, cmd.Args = groupJobs, cobra.ExactArgs(1)
-	tenant := cmd.Flags().String("tenant", "", "with an administrator's token, whose name it is")
+	find := coflowArgument(cmd)
 	return clusterCommand(cmd, timeout, func(ctx context.Context, c *client.Client, args []string) error {
-		id, err := strconv.ParseUint(args[0], 10, 64)
+		id, err := find(ctx, c, args[0])
 		if err != nil {
-			named, err := c.Find(ctx, *tenant, args[0])
-			if err != nil {
-				return err
-			}
-			id = uint64(named.ID)
+			return err
 		}
-		cf, err := act(ctx, c, client.ID(id))
+		cf, err := act(ctx, c, id)
 		if cf.ID == 0 {
 			return err
 		}

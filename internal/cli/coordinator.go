@@ -2,11 +2,13 @@ package cli
 
 import (
 	"context"
+	"errors"
 
 	"github.com/spf13/cobra"
 
 	"github.com/shufflefair/shufflefair/internal/config"
 	"github.com/shufflefair/shufflefair/internal/coordinator"
+	"github.com/shufflefair/shufflefair/internal/metrics"
 	"github.com/shufflefair/shufflefair/internal/trust"
 )
 
@@ -36,10 +38,16 @@ are changed live.`,
 		if err != nil {
 			return badInput(err)
 		}
+		measures := metrics.NewCoordinator(&options)
 		c, err := coordinator.Start(node, options)
 		if err != nil {
 			return err
 		}
+		server, err := measures.Serve(c, node)
+		if err != nil {
+			return errors.Join(err, c.Close())
+		}
+		defer server.Close()
 		go node.Trust.KeepRenewed(cmd.Context(), nil)
 		select {
 		case <-cmd.Context().Done():

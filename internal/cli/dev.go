@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"path/filepath"
+	"sync"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -12,6 +13,8 @@ import (
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/config"
 	"github.com/shufflefair/shufflefair/internal/lab/cluster"
+	"github.com/shufflefair/shufflefair/internal/lab/sample"
+	"github.com/shufflefair/shufflefair/internal/web"
 )
 
 func init() { register("", newDevCommand) }
@@ -25,7 +28,7 @@ func newDevCommand() *cobra.Command {
 They all stop when this command does, even if it is killed.`,
 		Args: cobra.NoArgs,
 	}
-	var o cluster.Options
+	o := cluster.Options{Metrics: true}
 	capacity, flags := config.Rate(1000*coflow.Mbps), cmd.Flags()
 	flags.IntVar(&o.Hosts, "hosts", 4, "agents to start, named h0, h1 and so on")
 	flags.IntVar(&o.Members, "members", 3, "coordinators to start")
@@ -35,27 +38,46 @@ They all stop when this command does, even if it is killed.`,
 	tenants := flags.StringSlice("tenants", []string{cluster.DefaultTenant}, "tenants to make, each of weight 1")
 	flags.StringVar(&o.Dir, "dir", "", "a new `directory` for credentials, disks and logs, which is kept (default: a temporary one)")
 	flags.StringVar(&o.Record, "record", "", "have the agents record their gates in this `directory`, for bench run --attach")
+	load := flags.Bool("load", false, "run a sample load to watch; unless told otherwise, for three tenants on ports of 100Mbps")
 	jsonFlag(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		if o.Hosts < 1 || o.Members != 1 && o.Members != 3 && o.Members != 5 {
 			return badInputf("give at least 1 host, and 1, 3 or 5 members")
 		}
-		o.Capacity = coflow.Rate(capacity)
+		if *load && !flags.Changed("capacity") {
+			capacity = config.Rate(100 * coflow.Mbps)
+		}
+		if o.Capacity = coflow.Rate(capacity); *load {
+			o.Settings = sample.Settings(o.Capacity)
+		}
 		o.Edit = func(c *config.Cluster) { c.TunnelPorts = tunnelPorts }
 		for _, name := range *tenants {
 			o.Tenants = append(o.Tenants, config.Tenant{Name: name, Weight: 1})
+		}
+		if *load && !flags.Changed("tenants") {
+			o.Tenants = sample.Tenants()
 		}
 		c, err := cluster.Start(cmd.Context(), o)
 		if err != nil {
 			return err
 		}
-		d := describeDev(c)
+		relay, err := web.NewRelay("127.0.0.1:0", c.Admin.Insight())
+		if err != nil {
+			return errors.Join(err, c.Close())
+		}
+		defer relay.Close()
+		d := describeDev(c, relay.URL)
 		if err := emit(cmd, d, d.print); err != nil {
 			return errors.Join(err, c.Close())
+		}
+		var playing sync.WaitGroup
+		if *load {
+			playing.Go(func() { sample.Play(cmd.Context(), c) })
 		}
 		for warned := false; ; {
 			select {
 			case <-cmd.Context().Done():
+				playing.Wait()
 				return c.Close()
 			case <-time.After(time.Second):
 			}
@@ -70,6 +92,7 @@ They all stop when this command does, even if it is killed.`,
 }
 
 type devCluster struct {
+	Dashboard    string    `json:"dashboard"`
 	Config       string    `json:"config"`
 	CA           string    `json:"ca"`
 	Token        string    `json:"token_file"`
@@ -82,24 +105,26 @@ type devNode struct {
 	Name    string `json:"name"`
 	PID     int    `json:"pid"`
 	Address string `json:"address"` // at which clients reach it
+	Metrics string `json:"metrics"`
 }
 
-func describeDev(c *cluster.Cluster) devCluster {
+func describeDev(c *cluster.Cluster, dashboard string) devCluster {
 	d := devCluster{Config: c.Layout.File(), CA: c.Layout.CA(), Token: c.Layout.TenantToken(c.Config.Tenants[0].Name), AdminToken: c.Layout.AdminToken()}
+	d.Dashboard = dashboard
 	for m, member := range c.Config.Coordinators {
-		d.Coordinators = append(d.Coordinators, devNode{member.Name, c.MemberPID(m), member.API})
+		d.Coordinators = append(d.Coordinators, devNode{member.Name, c.MemberPID(m), member.API, member.Metrics})
 	}
 	for h, host := range c.Config.Hosts {
-		d.Hosts = append(d.Hosts, devNode{host.Name, c.AgentPID(h), c.Socket(h)})
+		d.Hosts = append(d.Hosts, devNode{host.Name, c.AgentPID(h), c.Socket(h), host.Metrics})
 	}
 	return d
 }
 
 func (d devCluster) print(w io.Writer) {
 	const most = 8
-	t := newTable(w, "node", "pid", "reach it at")
+	t := newTable(w, "node", "pid", "reach it at", "metrics")
 	for _, node := range append(d.Coordinators, d.Hosts[:min(most, len(d.Hosts))]...) {
-		t.row(node.Name, node.PID, node.Address)
+		t.row(node.Name, node.PID, node.Address, "http://"+node.Metrics+"/metrics")
 	}
 	t.flush()
 	if len(d.Hosts) > most {
@@ -107,12 +132,16 @@ func (d devCluster) print(w io.Writer) {
 	}
 	from, to := d.Hosts[0], d.Hosts[min(1, len(d.Hosts)-1)]
 	fmt.Fprintf(w, `
-The cluster is up, with its logs under %s. Ctrl-C stops it. In another terminal:
+The cluster is up, with its logs under %s. Ctrl-C stops it. Its dashboard is at
+
+  %s
+
+In another terminal:
 
   export SHUFFLEFAIR_CONFIG=%s SHUFFLEFAIR_TOKEN_FILE=%s
   shufflefair status
   shufflefair recv --coflow hello --agent %s &
   echo 'Hello!' | shufflefair send --coflow hello --seal --to %s --agent %s
 
-`, filepath.Dir(d.Config), d.Config, d.Token, to.Address, to.Name, from.Address)
+`, filepath.Dir(d.Config), d.Dashboard, d.Config, d.Token, to.Address, to.Name, from.Address)
 }

@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"errors"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
@@ -83,6 +84,7 @@ type Host struct {
 	sender
 	receiver
 	reporter
+	extremes
 	nextReview, due coflow.Time
 
 	message wire.Message // scratch, so that sending allocates nothing
@@ -136,6 +138,7 @@ func (h *Host) Step(now coflow.Time) (next coflow.Time) {
 
 // review is the slow beat: it looks at every flow, for debts, stalls and peers that are gone.
 func (h *Host) review(now coflow.Time) {
+	h.reviewGrants(now)
 	h.reviewSender(now)
 	h.reviewReceiver(now)
 	busy := h.reviewUses(now)
@@ -214,20 +217,28 @@ func (h *Host) Terms() (coflow.Settings, coflow.Rate) {
 
 // Stats are a host's counters. Arrays are by side.
 type Stats struct {
+	Capacity       coflow.Rate
+	Slice          float64
 	Floor          bool
 	LeasesExpired  uint64
 	Flows          [2]int
 	Granted, Moved [2]coflow.Bytes
+	Shares         []wire.Share // of the ingress port
+	Extremes                    // of the last half minute or more
 }
 
 // Stats returns the host's counters.
-func (h *Host) Stats() Stats {
+func (h *Host) Stats(now coflow.Time) Stats {
 	return Stats{
+		Capacity:      h.terms.Capacity,
+		Slice:         h.terms.Rules.Slice,
 		Floor:         h.terms.Floor,
 		LeasesExpired: h.expired,
 		Flows:         [2]int{len(h.outbound.all), len(h.inbound.all)},
 		Granted:       [2]coflow.Bytes{h.gates[coflow.Egress].Granted, h.gates[coflow.Ingress].Granted},
 		Moved:         h.moved,
+		Shares:        slices.Clone(h.shares),
+		Extremes:      h.worst(now),
 	}
 }
 

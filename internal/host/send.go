@@ -238,6 +238,9 @@ func (h *Host) reviewSender(now coflow.Time) {
 			return
 		}
 		h.reviewFlow(now, &out.flow, coflow.Egress)
+		if out.lane.Backlogged() {
+			h.latest.Stall = max(h.latest.Stall, now-out.sentAt)
+		}
 		claim := g.Claim(now, &out.lane)
 		starving := now-out.sentAt >= starvation && h.terms.Rules.Promises()
 		if claim == 0 && !starving || !out.lane.Backlogged() {

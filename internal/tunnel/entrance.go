@@ -120,13 +120,13 @@ func (e *entrance) serve() {
 		if err := e.checkUser(conn); err != nil {
 			e.log.Warn("refused a connection to a tunnel", "coflow", e.coflow, "from", conn.RemoteAddr(), "err", err)
 			conn.Close()
-			e.tell(Refused, conn, err)
+			e.tell(Refused, conn, e.count(err))
 			continue
 		}
 		e.tell(Accepted, conn, nil)
 		connections.Go(func() {
 			defer conn.Close()
-			if err := e.carry(conn); err != nil {
+			if err := e.count(e.carry(conn)); err != nil {
 				e.tell(Broken, conn, err)
 			} else {
 				e.tell(Finished, conn, nil)

@@ -61,6 +61,7 @@ type Service struct {
 	outward   map[coflow.FlowKey]*passage // connections that entered here, by their way out
 	exits     map[coflow.FlowKey]bool     // connections that leave here, likewise
 	used      map[coflow.Tenant]int
+	outcomes  map[Code]uint64
 }
 
 // Start serves tunnels for a running agent. Where the operator allows no ports, it only refuses them.
@@ -71,6 +72,7 @@ func Start(a *agent.Agent, n *config.Node[config.Host], log *slog.Logger) (*Serv
 		outward:   map[coflow.FlowKey]*passage{},
 		exits:     map[coflow.FlowKey]bool{},
 		used:      map[coflow.Tenant]int{},
+		outcomes:  map[Code]uint64{},
 	}
 	s.ctx, s.cancel = context.WithCancelCause(context.Background())
 	a.Observe(observer{s})

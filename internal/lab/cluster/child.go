@@ -22,6 +22,7 @@ import (
 	"github.com/shufflefair/shufflefair/internal/coordinator"
 	"github.com/shufflefair/shufflefair/internal/lab/fault"
 	"github.com/shufflefair/shufflefair/internal/lab/record"
+	"github.com/shufflefair/shufflefair/internal/metrics"
 	"github.com/shufflefair/shufflefair/internal/tunnel"
 )
 
@@ -173,13 +174,14 @@ func (c *child) startMember(o orders, where config.Overrides, log *slog.Logger) 
 	if err != nil {
 		return err
 	}
-	member, err := coordinator.Start(node, coordinator.Options{
-		Logger: log, Dial: c.dialer(o, node.Cluster), PlannerLag: c.plannerLag, BeforeWrite: c.beforeWrite,
-	})
-	if err == nil {
-		c.closers = append(c.closers, member)
+	options := coordinator.Options{Logger: log, Dial: c.dialer(o, node.Cluster), PlannerLag: c.plannerLag, BeforeWrite: c.beforeWrite}
+	measures := metrics.NewCoordinator(&options)
+	member, err := coordinator.Start(node, options)
+	if err != nil {
+		return err
 	}
-	return err
+	c.closers = append(c.closers, member)
+	return c.keep(measures.Serve(member, node))
 }
 
 func (c *child) startAgent(o orders, where config.Overrides, log *slog.Logger) error {
@@ -201,8 +203,16 @@ func (c *child) startAgent(o orders, where config.Overrides, log *slog.Logger) e
 	}
 	c.closers = append(c.closers, a)
 	tunnels, err := tunnel.Start(a, node, log)
+	if err := c.keep(tunnels, err); err != nil {
+		return err
+	}
+	return c.keep(metrics.ServeAgent(a, tunnels, node))
+}
+
+// keep closes what has started when the child stops.
+func (c *child) keep(started io.Closer, err error) error {
 	if err == nil {
-		c.closers = append(c.closers, tunnels)
+		c.closers = append(c.closers, started)
 	}
 	return err
 }

@@ -42,6 +42,8 @@ type Options struct {
 	WarmLinks       int                   // as in agent.Options
 	Record          string                // a directory in which agents record what their gates did
 
+	// Metrics gives every node an address for them, unless it is in a Network.
+	Metrics bool
 	// NoAgents leaves it to the caller to play the hosts, with the credentials in the Layout.
 	NoAgents bool
 	// Pin gives each process of agents a fixed core, and keeps some for the coordinators and the caller. It pays when
@@ -150,6 +152,14 @@ func (o Options) configure() *config.Cluster {
 			Name: HostName(h), Number: coflow.Host(h), Address: at(hostAddr(h)),
 			Capacity: config.Rate(cmp.Or(o.Capacity, 1000*coflow.Mbps)),
 		})
+	}
+	if o.Metrics && o.Network == nil {
+		for m := range c.Coordinators {
+			c.Coordinators[m].Metrics = at(hub)
+		}
+		for h := range c.Hosts {
+			c.Hosts[h].Metrics = at(hostAddr(h))
+		}
 	}
 	if o.Edit != nil {
 		o.Edit(c)

@@ -1,0 +1,40 @@
+package tunnel
+
+import "maps"
+
+// Clean is how Stats count a connection that ended with no error.
+const Clean Code = "clean"
+
+// Outcomes are the ways in which a connection can end.
+var Outcomes = []Code{Clean, BadToken, CoflowClosed, AgentFull, PortNotAllowed, PeerUnreachable, TargetFailed, ClientFailed, WrongUser}
+
+// Stats are a snapshot of a service.
+type Stats struct {
+	Entrances int
+	Entering  int             // open connections that entered on this host
+	Leaving   int             // and those that leave here
+	Ended     map[Code]uint64 // of those that entered here, by outcome
+}
+
+// Stats takes a snapshot.
+func (s *Service) Stats() Stats {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	stats := Stats{Entering: len(s.outward), Leaving: len(s.exits), Ended: maps.Clone(s.outcomes)}
+	for _, entrances := range s.entrances {
+		stats.Entrances += len(entrances)
+	}
+	return stats
+}
+
+// count notes how a connection ended, and passes the error on.
+func (s *Service) count(err error) error {
+	code := Clean
+	if err != nil {
+		code = blame(err).Code
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.outcomes[code]++
+	return err
+}
