@@ -53,11 +53,11 @@ func (s insightService) Explain(ctx context.Context, request *apiv1.ExplainReque
 		e.Setup, e.Tenant = r.Setup(), r.CountsOf(e.Coflow.Tenant)
 	}
 	if s.machine.read(read); err == nil && e.Coflow.State == coflow.Active {
-		call.term.withPlanner(func(p *plan.Planner, _ coflow.Time) { e.Before = p.UsesOf(id) })
+		call.term.peek(func(p *plan.Planner, _ coflow.Time) { e.Before = p.UsesOf(id) })
 		if !pause(ctx, watchFor) {
 			return nil, ctx.Err()
 		}
-		call.term.withPlanner(func(p *plan.Planner, now coflow.Time) {
+		call.term.peek(func(p *plan.Planner, now coflow.Time) {
 			e.View, _ = p.Coflow(id)
 			e.Now, e.After = now, p.UsesOf(id)
 		})
@@ -76,14 +76,14 @@ func (s insightService) Explain(ctx context.Context, request *apiv1.ExplainReque
 }
 
 func (t *term) usesOn(h coflow.Host) (uses []plan.UseView) {
-	t.withPlanner(func(p *plan.Planner, _ coflow.Time) { uses = p.UsesOn(h) })
+	t.peek(func(p *plan.Planner, _ coflow.Time) { uses = p.UsesOn(h) })
 	return uses
 }
 
 // describe leaves out the coflows that have ended, or that the caller may not see.
 func (c call) describe(ids []coflow.ID) (shown []*apiv1.ActiveCoflow) {
 	found := c.term.lookUp(c.by, ids)
-	c.term.withPlanner(func(p *plan.Planner, _ coflow.Time) {
+	c.term.peek(func(p *plan.Planner, _ coflow.Time) {
 		for _, cf := range found {
 			if view, active := p.Coflow(cf.ID); active {
 				tenant, _ := c.term.Setup().Tenant(cf.Tenant)
@@ -117,7 +117,9 @@ func (s insightService) GetOverview(ctx context.Context, _ *apiv1.GetOverviewReq
 	picture := call.term.lookout.picture.Load()
 	o.Leader, o.Term, o.WindowSeconds = s.node.Self.Name, call.term.number, uint32(picture.Window.Seconds())
 	for _, h := range setup.Hosts {
-		o.Hosts = append(o.Hosts, showLoad(h.Name, picture.Hosts[h.ID]))
+		if load, surveyed := picture.Hosts[h.ID]; surveyed {
+			o.Hosts = append(o.Hosts, showLoad(h.Name, load))
+		}
 	}
 	for _, t := range setup.Tenants {
 		if share := picture.Shares[t.ID]; call.by.Owns(t.ID) {

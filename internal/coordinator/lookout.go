@@ -25,21 +25,31 @@ type lookout struct {
 	countedAt coflow.Time
 }
 
+// peek lends the planner as it is. Unlike withPlanner it leaves the inbox to the planner's own thread.
+func (t *term) peek(look news) {
+	t.planning.Lock()
+	defer t.planning.Unlock()
+	if now := clock.Now(); t.planner != nil {
+		look(t.planner, now)
+		t.effort.busy += clock.Now() - now
+	}
+}
+
 // survey draws a picture every second until the term ends. It runs with nobody watching, as shares cannot be had afterwards.
 func (t *term) survey() {
 	s := survey.New(clock.Now())
-	for live := true; live; live = pause(t.ctx, survey.Period) {
+	for pause(t.ctx, survey.Period) {
 		setup := t.Setup()
 		round := survey.Round{Scale: setup.Settings.Scale, Hosts: make([]plan.HostView, 0, len(setup.Hosts))}
 		for hosts := range slices.Chunk(setup.Hosts, piece) {
-			t.withPlanner(func(p *plan.Planner, now coflow.Time) {
+			t.peek(func(p *plan.Planner, now coflow.Time) {
 				for _, h := range hosts {
 					round.Hosts = append(round.Hosts, p.Host(now, h.ID))
 				}
 			})
 		}
 		var completed []coflow.ID
-		t.withPlanner(func(*plan.Planner, coflow.Time) { completed, t.lookout.completed = t.lookout.completed, nil })
+		t.peek(func(*plan.Planner, coflow.Time) { completed, t.lookout.completed = t.lookout.completed, nil })
 		round.Completed = t.lookUp(registry.Caller{Admin: true}, completed)
 		round.Now, round.Wall = clock.Now(), wallTime()
 		picture, fresh := s.Draw(round)
@@ -59,7 +69,7 @@ func (t *term) census() []plan.CoflowView {
 		l.active = nil
 		for more := true; more; {
 			var views []plan.CoflowView
-			t.withPlanner(func(p *plan.Planner, _ coflow.Time) { views = p.Coflows(len(l.active), piece) })
+			t.peek(func(p *plan.Planner, _ coflow.Time) { views = p.Coflows(len(l.active), piece) })
 			l.active, more = append(l.active, views...), len(views) == piece
 		}
 		l.countedAt = clock.Now()

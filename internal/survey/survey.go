@@ -104,8 +104,9 @@ func (s *Survey) Draw(r Round) (*Picture, []Completion) {
 			fresh = append(fresh, Completion{c.ID, c.Tenant, r.Now - (r.Wall - c.EndedAt), c.Service, float64(c.Service)*r.Scale <= float64(small), slowdown})
 		}
 	}
-	kept := s.last.completions[max(len(s.last.completions)+1-int(Span/Period), 0):]
-	p.completions = append(slices.Clone(kept), fresh)
+	p.completions = slices.DeleteFunc(append(slices.Clone(s.last.completions), fresh), func(round []Completion) bool {
+		return len(round) == 0 || r.Now-round[len(round)-1].At >= Span
+	})
 	s.readings, s.last = readings, p
 	return p, fresh
 }
