@@ -1,0 +1,33 @@
+package coflow
+
+import (
+	"testing"
+
+	"pgregory.net/rapid"
+)
+
+func TestFlowSetAgainstAMap(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		var set, other FlowSet
+		members, covered := map[FlowID]bool{}, true
+		for _, first := range rapid.SliceOf(rapid.Uint64Max(60)).Draw(t, "firsts") {
+			r := FlowRange{FlowID(first), FlowID(first + rapid.Uint64Max(5).Draw(t, "length"))}
+			set.AddRange(r)
+			for id := r.First; id < r.End; id++ {
+				members[id] = true
+			}
+		}
+		for _, id := range rapid.SliceOfN(rapid.Uint64Max(70), 0, 4).Draw(t, "others") {
+			other.Add(FlowID(id))
+			covered = covered && members[FlowID(id)]
+		}
+		if !set.Valid() || set.Len() != uint64(len(members)) || set.Covers(other) != covered {
+			t.Fatalf("%v should hold %v, and covering %v should be %v", set, members, other, covered)
+		}
+		for id := range FlowID(70) {
+			if set.Has(id) != members[id] {
+				t.Fatalf("%v is wrong about %d", set, id)
+			}
+		}
+	})
+}

@@ -1,0 +1,299 @@
+package host
+
+import (
+	"encoding/binary"
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/wire"
+)
+
+const port = 1000 * coflow.Mbps
+
+var (
+	ticket = coflow.Ticket{Coflow: 7, Weight: 1}
+	first  = coflow.FlowKey{Coflow: 7}
+)
+
+// A stage holds a few hosts whose messages arrive at the next tick.
+type stage struct {
+	t     *testing.T
+	now   coflow.Time
+	hosts []*actor
+	mail  []letter
+}
+
+type letter struct {
+	from, to coflow.Host
+	message  wire.Message
+}
+
+// An actor is a host with a shell that takes notes, and a reader that takes everything.
+type actor struct {
+	*Host
+	stage    *stage
+	id       coflow.Host
+	paused   bool
+	reports  []*wire.Report
+	ends     map[coflow.FlowKey]error
+	got      coflow.Bytes
+	sought   coflow.Bytes
+	finished []*Inbound
+	leases   uint64
+}
+
+func newStage(t *testing.T, hosts int) *stage {
+	s := &stage{t: t}
+	for id := range coflow.Host(hosts) {
+		a := &actor{stage: s, id: id}
+		a.start()
+		s.hosts = append(s.hosts, a)
+	}
+	return s
+}
+
+func (a *actor) start() {
+	a.ends, a.leases = map[coflow.FlowKey]error{}, 0
+	a.Host = New(a.stage.now, Config{Host: a.id, Capacity: port, Settings: coflow.DefaultSettings(), PeerTimeout: 3 * time.Second}, a)
+	a.lease(func(l *wire.Lease) { l.Settings.Lease = time.Minute })
+}
+
+func (a *actor) lease(edit func(*wire.Lease)) {
+	a.leases++
+	l := wire.Lease{Host: a.id, Fence: wire.Fence{Term: 2, Seq: a.leases}, Answers: a.stage.now, Settings: coflow.DefaultSettings(), Capacity: port}
+	edit(&l)
+	a.Lease(a.stage.now, &l)
+}
+
+func (a *actor) Send(peer coflow.Host, m *wire.Message, _ *Outbound) {
+	a.stage.mail = append(a.stage.mail, letter{a.id, peer, *m})
+}
+func (a *actor) Report(r *wire.Report)                 { a.reports = append(a.reports, r) }
+func (a *actor) Seek(_ *Outbound, offset coflow.Bytes) { a.sought = offset }
+func (a *actor) Acked(*Outbound, coflow.Bytes)         {}
+func (a *actor) SendEnded(out *Outbound, err error)    { a.ends[out.Key] = err }
+func (a *actor) Offered(*Inbound)                      {}
+func (a *actor) Finished(in *Inbound, _ coflow.Bytes)  { a.finished = append(a.finished, in) }
+func (a *actor) ReceiveEnded(in *Inbound, err error)   { a.ends[in.Key] = err }
+func (a *actor) Sealed(coflow.ID, coflow.Seal)         {}
+func (a *actor) Ended(coflow.ID, coflow.State)         {}
+
+func (s *stage) run(span time.Duration) {
+	for end := s.now + span; s.now < end; s.now += 100 * time.Microsecond {
+		mail := s.mail
+		s.mail = nil
+		for _, l := range mail {
+			if a := s.hosts[l.to]; a.paused {
+				s.mail = append(s.mail, l)
+			} else if in := a.Receive(s.now, l.from, &l.message); in != nil {
+				a.got += l.message.Bytes
+				a.Taken(s.now, in, in.offset, in.limit)
+			}
+		}
+		for _, a := range s.hosts {
+			if !a.paused {
+				a.Step(s.now)
+			}
+		}
+	}
+}
+
+// flow opens a flow with all its bytes ready, and gives it a reader with so much room.
+func (s *stage) flow(key coflow.FlowKey, from, to coflow.Host, size, room coflow.Bytes) *Outbound {
+	s.t.Helper()
+	t := ticket
+	t.Coflow = key.Coflow
+	out, err := s.hosts[from].Open(s.now, t, key, to, 0, "")
+	if err == nil {
+		s.hosts[from].Supply(s.now, out, size, true)
+		_, err = s.hosts[to].Attach(s.now, t, key, 0, room)
+	}
+	if err != nil {
+		s.t.Fatal(err)
+	}
+	return out
+}
+
+func (s *stage) wantEnd(host int, key coflow.FlowKey, want error) {
+	s.t.Helper()
+	if got, ended := s.hosts[host].ends[key]; !ended || !errors.Is(got, want) {
+		s.t.Fatalf("on host %d %v ended: %v, with %v; want %v", host, key, ended, got, want)
+	}
+}
+
+func (s *stage) breakLink(from, to coflow.Host) {
+	s.mail = nil
+	s.hosts[from].LinkDown(s.now, to, coflow.Egress)
+	s.hosts[to].LinkDown(s.now, from, coflow.Ingress)
+}
+
+func (a *actor) acknowledged() bool {
+	return slices.ContainsFunc(a.reports, func(r *wire.Report) bool { return len(r.Acks) > 0 })
+}
+
+func TestNoOneHearsOfAFlowsEndBeforeItsApplicationConfirms(t *testing.T) {
+	for _, size := range []coflow.Bytes{0, 1, coflow.MB} {
+		s := newStage(t, 2)
+		s.flow(first, 0, 1, size, coflow.GB)
+		s.run(time.Second)
+		receiver := s.hosts[1]
+		if receiver.got != size || len(receiver.finished) != 1 || len(s.hosts[0].ends) > 0 || receiver.acknowledged() {
+			t.Fatalf("of %d bytes %d came; ends %v, acknowledged %v", size, receiver.got, s.hosts[0].ends, receiver.acknowledged())
+		}
+		receiver.Confirm(s.now, receiver.finished[0])
+		s.run(time.Millisecond)
+		s.wantEnd(0, first, nil)
+		if !receiver.acknowledged() {
+			t.Error("the leader was not told at once")
+		}
+	}
+}
+
+func TestAFlowResumesWhereItsReceiverStands(t *testing.T) {
+	s := newStage(t, 2)
+	out := s.flow(first, 0, 1, 10*coflow.MB, coflow.GB)
+	for s.run(20 * time.Millisecond); !slices.ContainsFunc(s.mail, func(l letter) bool { return l.message.Kind == wire.Data }); {
+		s.run(1)
+	}
+	s.breakLink(0, 1) // with a frame in flight
+	s.run(10 * time.Millisecond)
+	if sought, got := s.hosts[0].sought, s.hosts[1].got; sought != got {
+		t.Fatalf("the sender went back to %d, and the receiver has %d", sought, got)
+	}
+	s.hosts[0].Supply(s.now, out, 10*coflow.MB, true)
+	s.run(100 * time.Millisecond)
+	s.hosts[1].Confirm(s.now, s.hosts[1].finished[0])
+	s.breakLink(0, 1) // and with Done
+	s.run(10 * time.Millisecond)
+	s.wantEnd(0, first, nil)
+	if s.hosts[1].got != 10*coflow.MB {
+		t.Errorf("%d bytes came", s.hosts[1].got)
+	}
+}
+
+func TestAPeerThatNeverReturnsFailsTheFlow(t *testing.T) {
+	s := newStage(t, 2)
+	s.flow(first, 0, 1, coflow.GB, coflow.GB)
+	s.run(10 * time.Millisecond)
+	for range 35 {
+		s.breakLink(0, 1)
+		s.hosts[0].Step(s.now)
+		s.hosts[1].Step(s.now)
+		s.now += 100 * time.Millisecond
+	}
+	s.wantEnd(0, first, ErrPeerLost)
+	s.wantEnd(1, first, ErrPeerLost)
+}
+
+func TestAStalledReaderOrAPausedSenderHoldsBackOnlyItself(t *testing.T) {
+	s := newStage(t, 3)
+	s.flow(coflow.FlowKey{Coflow: 1}, 0, 2, coflow.GB, coflow.KB)
+	for id := range coflow.FlowID(5) {
+		s.flow(coflow.FlowKey{Coflow: 2, Flow: id}, 1, 2, coflow.GB, coflow.GB)
+	}
+	s.run(5 * time.Millisecond)
+	s.hosts[1].paused = true // with credit in hand
+	s.flow(coflow.FlowKey{Coflow: 3}, 0, 2, coflow.GB, coflow.GB)
+	if s.run(time.Second); s.hosts[2].got < port.Over(900*time.Millisecond) {
+		t.Errorf("only %d bytes came in a second", s.hosts[2].got)
+	}
+}
+
+func TestASmallCoflowPassesAGiantAtOnce(t *testing.T) {
+	s := newStage(t, 3)
+	s.flow(coflow.FlowKey{Coflow: 1}, 0, 2, coflow.GB, coflow.GB)
+	s.run(time.Second)
+	s.flow(first, 1, 2, port.Over(3*time.Millisecond), coflow.GB)
+	if s.run(4 * time.Millisecond); len(s.hosts[2].finished) != 1 {
+		t.Error("3 ms of bytes took more than 4 ms")
+	}
+}
+
+func TestFlowsThatMayNotBe(t *testing.T) {
+	s := newStage(t, 3)
+	s.flow(first, 0, 1, coflow.GB, coflow.GB)
+	stray := coflow.FlowKey{Coflow: 7, Flow: 5}
+	s.flow(stray, 0, 1, coflow.GB, coflow.GB)
+	s.run(time.Millisecond)
+	if _, err := s.hosts[0].Open(s.now, ticket, first, 2, 0, ""); !errors.Is(err, ErrDuplicateFlow) {
+		t.Errorf("a second flow with one ID: %v", err)
+	}
+	if _, err := s.hosts[2].Open(s.now, ticket, first, 1, 0, ""); err != nil {
+		t.Fatal(err)
+	}
+	s.hosts[1].lease(func(l *wire.Lease) {
+		l.Sealed = []wire.Sealed{{Coflow: 7, Seal: coflow.Seal{Flows: coflow.FirstFlows(1)}}}
+	})
+	s.run(time.Millisecond)
+	s.wantEnd(2, first, ErrDuplicateFlow)
+	s.wantEnd(0, stray, ErrNotSealed)
+	if _, ended := s.hosts[0].ends[first]; ended {
+		t.Fatal("they harmed the rightful flow")
+	}
+	s.hosts[1].lease(func(l *wire.Lease) { l.Ended = []wire.Ended{{Coflow: 7, State: coflow.Cancelled}} })
+	s.run(time.Millisecond)
+	s.wantEnd(0, first, ErrCoflowEnded)
+}
+
+func TestBytesWithoutCreditEndTheFlow(t *testing.T) {
+	s := newStage(t, 2)
+	s.flow(first, 0, 1, coflow.GB, coflow.GB)
+	s.run(1)
+	s.mail = append(s.mail, letter{0, 1, wire.Message{Key: first, Kind: wire.Data, Bytes: coflow.MB}})
+	s.run(time.Millisecond)
+	s.wantEnd(1, first, ErrProtocol)
+}
+
+func TestLeasesAreFencedAndCountFromTheReport(t *testing.T) {
+	s := newStage(t, 1)
+	a := s.hosts[0]
+	s.run(time.Second)
+	a.lease(func(l *wire.Lease) { l.Answers -= time.Second }) // a second late, so one is left
+	for _, stale := range []func(*wire.Lease){
+		func(l *wire.Lease) { l.Fence.Term = 1 },
+		func(l *wire.Lease) { l.Fence.Seq = 1 },
+		func(l *wire.Lease) { l.Incarnation = 9 },
+		func(l *wire.Lease) { l.Answers += time.Hour },
+	} {
+		a.lease(stale)
+	}
+	if s.run(990 * time.Millisecond); a.Stats().Floor {
+		t.Error("the lease ended early")
+	}
+	if s.run(20 * time.Millisecond); !a.Stats().Floor {
+		t.Error("the lease has not ended")
+	}
+	a.lease(func(*wire.Lease) {})
+	if s.run(1); a.Stats().Floor || !a.reports[len(a.reports)-1].Full {
+		t.Error("after missing leases, a host should leave the floor and report everything")
+	}
+}
+
+// FuzzAHostilePeer has host 2 say anything about any flow. That may end its own flows, and no one else's.
+func FuzzAHostilePeer(f *testing.F) {
+	f.Add([]byte("\x01\x01\x00\x00\x00\x00\x00\xff\x00\xff\x00\x00\x00\x03\x01\x00\x00\x00\x10\x00\xff\x00\xff\x00\x00\x00"))
+	f.Add([]byte("\x06\x01\x00\x00\x00\x00\x00\x00\x00\x00\x00\x00\x00\x07\x01\x04\x00\x00\xff\xff\x00\x00\x00\x00\xff\xff"))
+	f.Fuzz(func(t *testing.T, script []byte) {
+		s := newStage(t, 3)
+		s.flow(first, 0, 1, coflow.MB, coflow.GB)
+		s.flow(coflow.FlowKey{Coflow: 7, Flow: 1}, 2, 1, coflow.MB, coflow.GB)
+		s.flow(coflow.FlowKey{Coflow: 7, Flow: 2}, 0, 2, coflow.MB, coflow.GB)
+		s.run(time.Millisecond)
+		for b := range slices.Chunk(script[:min(len(script)/13, 50)*13], 13) {
+			at := func(i int) coflow.Bytes { return coflow.Bytes(binary.LittleEndian.Uint16(b[i:])) << (b[2] >> 3) }
+			m := wire.Message{
+				Key: coflow.FlowKey{Coflow: 7, Flow: coflow.FlowID(b[1] % 4)}, Kind: wire.Open + wire.Kind(b[0]-1)%wire.AbortReceive,
+				Flags: wire.Flags(b[2] & 7), Offset: at(3), Bytes: at(5), Ready: at(7), Want: at(9), Owed: at(11),
+			}
+			s.mail = append(s.mail, letter{2, 0, m}, letter{2, 1, m})
+			s.run(200 * time.Microsecond)
+		}
+		s.run(1500 * time.Millisecond)
+		if !slices.ContainsFunc(s.hosts[1].finished, func(in *Inbound) bool { return in.Key == first && in.offset == coflow.MB }) {
+			t.Errorf("the honest flow did not arrive: %v, %v", s.hosts[0].ends, s.hosts[1].ends)
+		}
+	})
+}

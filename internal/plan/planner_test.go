@@ -1,0 +1,189 @@
+package plan
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/wire"
+)
+
+const wholePort = 25_000 * coflow.Mbps
+
+// A term is one leader with three agents and coflow 1. Coflow 2 has been cancelled.
+type term struct {
+	*Planner
+	t      *testing.T
+	now    coflow.Time
+	seq    [3]uint64
+	lives  [3]uint64
+	leases [3]wire.Lease
+	saved  Progress
+	found  []Ending
+}
+
+func newTerm(t *testing.T, saved Progress) *term {
+	l := &term{t: t, saved: saved}
+	l.Planner = New(0, Config{Term: 1, StateOf: func(id coflow.ID) coflow.State { return map[coflow.ID]coflow.State{2: coflow.Cancelled}[id] }})
+	l.Configure(0, Cluster{Settings: coflow.DefaultSettings(), Hosts: map[coflow.Host]coflow.Rate{0: wholePort, 1: wholePort, 2: wholePort}})
+	l.Admit(0, Admission{Ticket: coflow.Ticket{Coflow: 1, Weight: 1}, Idle: 10 * time.Minute, Progress: saved})
+	return l
+}
+
+func (l *term) report(h coflow.Host, r wire.Report) {
+	l.seq[h]++
+	r.Host, r.Incarnation, r.Seq, r.Full, r.Lease = h, l.lives[h], l.seq[h], l.seq[h] == 1, l.leases[h].Fence
+	l.Report(l.now, &r)
+	l.pass(Period)
+}
+
+func (l *term) pass(span time.Duration) {
+	for end := l.now + span; l.now < end; l.now += Period {
+		l.Plan(l.now, func(lease *wire.Lease) {
+			l.leases[lease.Host] = *lease
+			l.leases[lease.Host].Coflows, l.leases[lease.Host].Ended = slices.Clone(lease.Coflows), slices.Clone(lease.Ended)
+		})
+		if l.now%CheckpointPeriod == 0 {
+			for _, p := range l.Checkpoint(l.now) {
+				l.saved.Merge(p)
+			}
+		}
+		l.found = append(l.found, l.Endings()...)
+	}
+}
+
+func (l *term) want(state coflow.State, reason string) {
+	l.t.Helper()
+	got := Ending{State: coflow.Active}
+	if l.found = append(l.found, l.Endings()...); len(l.found) > 0 {
+		got = l.found[0]
+	}
+	if got.State != state || !strings.Contains(got.Reason, reason) {
+		l.t.Fatalf("the coflow is %v (%s), want %v (%s)", got.State, got.Reason, state, reason)
+	}
+}
+
+func receiving(n coflow.Bytes, open uint32) wire.Report {
+	return wire.Report{Uses: []wire.Use{{Coflow: 1, Ports: [2]wire.PortUse{coflow.Ingress: {Bytes: n, Largest: n, Open: open, Backlogged: open}}}}}
+}
+
+func ack(flow coflow.FlowID, receiver coflow.Host) wire.Report {
+	return wire.Report{Acks: []wire.Acked{{Coflow: 1, Flow: flow, Receiver: receiver}}}
+}
+
+func TestCompletionRestsOnNamesAndNotOnCounts(t *testing.T) {
+	l := newTerm(t, Progress{})
+	l.report(0, ack(0, 0))
+	l.report(1, ack(0, 0)) // its sender says so too
+	l.report(0, ack(9, 0))
+	l.want(coflow.Active, "")
+	l.Seal(l.now, 1, coflow.Seal{Flows: coflow.FirstFlows(2)})
+	l.want(coflow.Active, "")
+	l.report(2, ack(1, 2))
+	l.want(coflow.Complete, "")
+	if l.pass(1100 * time.Millisecond); len(l.found) < 2 {
+		t.Error("an ending that was not made durable is not repeated")
+	}
+}
+
+func TestOneIDAtTwoReceiversFailsTheCoflow(t *testing.T) {
+	l := newTerm(t, Progress{})
+	l.report(0, ack(0, 0))
+	l.report(1, ack(0, 1))
+	l.want(coflow.Failed, "its own ID")
+}
+
+func TestANewLeaderAddsUpLivingAndDeadAgentsOnce(t *testing.T) {
+	old := newTerm(t, Progress{})
+	old.report(0, receiving(100, 1))
+	old.report(1, receiving(50, 1))
+	old.report(0, ack(0, 0))
+	old.pass(450 * time.Millisecond)
+
+	l := newTerm(t, old.saved)
+	l.lives[0]++ // it died with the leader
+	l.report(0, receiving(7, 1))
+	l.report(1, receiving(120, 1))
+	l.report(1, receiving(120, 1))
+	if view, _ := l.Coflow(1); view.Service != 227 {
+		t.Errorf("service is %d, want 100 + 7 + 120", view.Service)
+	}
+	l.Seal(l.now, 1, coflow.Seal{Flows: coflow.FirstFlows(1)})
+	l.want(coflow.Complete, "")
+}
+
+func TestAMissedReportIsAskedForAndALateOneIgnored(t *testing.T) {
+	l := newTerm(t, Progress{})
+	l.report(0, receiving(1, 1))
+	if l.leases[0].Resync {
+		t.Fatal("nothing was missed yet")
+	}
+	l.seq[0]++
+	if l.report(0, receiving(3, 0)); !l.leases[0].Resync {
+		t.Error("the gap went unnoticed")
+	}
+	l.seq[0] = 1
+	l.report(0, receiving(2, 1))
+	if view, _ := l.Coflow(1); view.Open != 0 {
+		t.Error("a late report replaced a newer one")
+	}
+}
+
+func TestAgentsAreToldOnlyOfEndsThatAreKnown(t *testing.T) {
+	l := newTerm(t, Progress{})
+	l.report(0, wire.Report{Uses: []wire.Use{{Coflow: 2}, {Coflow: 3}}})
+	if got := l.leases[0].Ended; !slices.Equal(got, []wire.Ended{{Coflow: 2, State: coflow.Cancelled}}) {
+		t.Errorf("told %v; coflow 3 may be a newer leader's", got)
+	}
+}
+
+func TestASilentHostFailsOnlyACoflowThatHasStopped(t *testing.T) {
+	l := newTerm(t, Progress{})
+	l.report(0, receiving(1, 1))
+	for n := range coflow.Bytes(90) {
+		l.report(1, receiving(n, 1))
+		l.pass(time.Second)
+	}
+	l.want(coflow.Active, "")
+	l.pass(7 * time.Second)
+	l.want(coflow.Failed, "host 0 has been silent")
+}
+
+func TestTunnelsCompleteOnlyOnceEveryHostHasSpoken(t *testing.T) {
+	l := newTerm(t, Progress{})
+	beat := func(hosts ...coflow.Host) {
+		for range 4 {
+			for _, h := range hosts {
+				l.report(h, wire.Report{})
+			}
+		}
+	}
+	beat(0, 1, 2)
+	l.Seal(l.now, 1, coflow.Seal{Tunnels: true})
+	beat(0, 1)
+	l.want(coflow.Active, "")
+	l.report(2, wire.Report{Uses: []wire.Use{{Coflow: 1, Held: true}}}) // the seal had overtaken it
+	beat(0, 1, 2)
+	l.want(coflow.Active, "")
+	l.report(2, wire.Report{Uses: []wire.Use{{Coflow: 1}}})
+	l.want(coflow.Complete, "")
+}
+
+func TestADeepCoflowGetsRatesThatFitAndEndTogether(t *testing.T) {
+	l := newTerm(t, Progress{})
+	l.report(0, receiving(100*coflow.GB, 4))
+	l.report(1, receiving(100*coflow.GB, 1))
+	l.pass(200 * time.Millisecond)
+	for h, want := range []coflow.Rate{0.9 * wholePort, 0.9 * wholePort / 4} {
+		if got := l.leases[h].Coflows[0].Rates[coflow.Ingress]; got != want {
+			t.Errorf("host %d has the rate %g, want %g", h, got, want)
+		}
+	}
+	lease := l.leases[0]
+	lease.Coflows[0].Rates[coflow.Ingress] *= 1.01
+	if Check(&lease) == nil {
+		t.Error("a lease that does not add up passes")
+	}
+}
