@@ -6,18 +6,19 @@ import (
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/host"
-	"github.com/shufflefair/shufflefair/internal/knob"
 	"github.com/shufflefair/shufflefair/internal/rope"
 	"github.com/shufflefair/shufflefair/internal/wire"
 )
 
 // A flow that is being served needs milliseconds of the port in hand, and thousands of flows cannot all have that. But
-// the client keeps every byte until it is acknowledged, so the agent's copy is only a cache: each flow gets a part of
-// what is free, and when little is, those that are not being served give theirs back.
+// the client keeps every byte until it is acknowledged, so the agent's copy is only a cache: each flow gets up to half
+// of what is free, and when little is, those that are not being served give theirs back.
 const (
-	stockBudget coflow.Bytes = 48 << 20
-	leastWindow coflow.Bytes = 8 << 10 // which a flow always has, so that it can be served at once
-	staleAfter               = 20 * time.Millisecond
+	stockBudget     coflow.Bytes = 48 << 20
+	leastWindow     coflow.Bytes = 8 << 10              // which a flow always has, so that it can be served at once
+	inHand                       = 4 * time.Millisecond // covers the flow's credit, and the time that a client takes to send more
+	leastFullWindow coflow.Bytes = 120 << 10            // on a slow port; a waiting flow is not widened to it from its first window
+	staleAfter                   = 20 * time.Millisecond
 	// A client is asked for more, or told of acknowledgements, in steps of at most this.
 	maxStride coflow.Bytes = 1 << 20
 )
@@ -138,12 +139,13 @@ func (s *source) answerFlush() {
 func (s *source) window() coflow.Bytes {
 	a := s.session.agent
 	_, capacity := a.core.Terms()
-	full := min(max(capacity.Over(4*time.Millisecond), minWin), maxWin)
-	if stockBudget-a.stock.reserved < stockBudget/4 && a.now-a.stock.reclaimed > staleAfter {
+	full := min(max(capacity.Over(inHand), leastFullWindow), stockBudget/4)
+	share := (stockBudget - a.stock.reserved + s.reserved) / 2
+	if share < full && a.now-a.stock.reclaimed > staleAfter {
 		a.stock.reclaimed = a.now
 		a.later(a.reclaim)
 	}
-	return min(max((stockBudget-a.stock.reserved+s.reserved)/4, leastWindow), full)
+	return min(max(share, leastWindow), full)
 }
 
 func (s *source) refill() {
@@ -223,6 +225,3 @@ func (s *source) ended(err error) {
 	s.session.agent.counts.count(coflow.Egress, err)
 	s.close(err)
 }
-
-var maxWin = coflow.Bytes(knob.F("maxwin", 8192)) << 10
-var minWin = coflow.Bytes(knob.F("minwin", 120)) << 10
