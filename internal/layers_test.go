@@ -30,7 +30,7 @@ var layers = [][]string{
 	{"internal/host", "internal/plan"},
 	{"internal/gate"},
 	{"internal/policy", "internal/wire", "internal/trace"},
-	{"internal/coflow", "internal/rope", "internal/knob"},
+	{"internal/coflow", "internal/rope"},
 }
 
 // The cores are given time and messages and return decisions, which is what lets the simulator run the real ones.

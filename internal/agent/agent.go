@@ -21,7 +21,6 @@ import (
 	"github.com/shufflefair/shufflefair/internal/config"
 	"github.com/shufflefair/shufflefair/internal/door"
 	"github.com/shufflefair/shufflefair/internal/host"
-	"github.com/shufflefair/shufflefair/internal/knob"
 	"github.com/shufflefair/shufflefair/internal/rope"
 	"github.com/shufflefair/shufflefair/internal/sock"
 	"github.com/shufflefair/shufflefair/internal/trace"
@@ -29,9 +28,6 @@ import (
 	"github.com/shufflefair/shufflefair/internal/version"
 	"github.com/shufflefair/shufflefair/internal/wire"
 )
-
-// maxFrame keeps a frame in the processor's cache from its checksum to its write, and small ones from waiting behind it.
-var maxFrame = coflow.Bytes(knob.F("maxframe", 512)) << 10
 
 // Options are all optional.
 type Options struct {
@@ -121,7 +117,7 @@ func Start(node *config.Node[config.Host], o Options) (*Agent, error) {
 	a.directory = newDirectory(saved.Directory, node.Hosts)
 	a.core = host.New(clock.Now(), host.Config{
 		Host: node.Self.Number, Incarnation: rand.Uint64(), Capacity: saved.Capacity, Settings: saved.Settings,
-		MaxFrame: maxFrame, Trace: o.Trace,
+		MaxFrame: wire.MaxPayload, Trace: o.Trace,
 	}, (*shell)(a))
 	a.uplink = a.newUplink(saved.Directory)
 	a.running.Go(func() { a.alarm.Run(a.ring) })
@@ -328,5 +324,3 @@ func (a *Agent) pump(conn *sock.Conn, feed func() error) error {
 		fed = true
 	}
 }
-
-var presum = knob.F("presum", 1) > 0

@@ -91,7 +91,7 @@ func (a *Agent) answer(socket net.Conn) {
 			l.arrived[lane] = make(chan carried, 1)
 		}
 		a.establish(l, conn)
-	case old != nil && old.id == p.Link && p.Lane <= maxLanes && len(old.outlets) < maxLanes:
+	case old != nil && old.id == p.Link && p.Lane <= laneCount && len(old.outlets) < laneCount:
 		a.addLane(old, conn, old.arrived[p.Lane-1])
 	default:
 		conn.Close()

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
-	"github.com/shufflefair/shufflefair/internal/knob"
 	"github.com/shufflefair/shufflefair/internal/rope"
 	"github.com/shufflefair/shufflefair/internal/sock"
 	"github.com/shufflefair/shufflefair/internal/wire"
@@ -15,14 +14,12 @@ import (
 // link that carries much gets lanes: more connections, which take its large frames in turn. Each such frame leaves a
 // Detour in its place, so the link is still one ordered stream, and it breaks as a whole.
 const (
-	maxLanes     = 4
+	laneCount    = 4
 	largeFrame   = 64 << 10
 	widenAfter   = 32 << 20 // in large frames
 	maxWideLinks = 64
 	wideLinkLife = 10 * time.Second // after its last large frame, if it falls idle
 )
-
-var laneCount = int(knob.F("lanes", 4))
 
 // A carried frame has been read and checked.
 type carried struct {
@@ -40,7 +37,7 @@ type lanes struct {
 	turn    int
 
 	// The receiver's.
-	arrived [maxLanes]chan carried
+	arrived [laneCount]chan carried
 }
 
 // route returns where the frame with a.payload goes. If that is a lane, it says so on the link.
@@ -98,7 +95,7 @@ func (a *Agent) addLane(l *link, conn *sock.Conn, arrived chan<- carried) {
 
 // follow replaces a Detour with the frame that it stands for.
 func (l *link) follow(f *carried) error {
-	if f.Offset >= maxLanes {
+	if f.Offset >= laneCount {
 		return fmt.Errorf("%w: there is no lane %d", wire.ErrMalformed, f.Offset)
 	}
 	l.conn.BeforeRead() // since this may block, as a read would

@@ -131,9 +131,7 @@ func (s *session) serve() error {
 		if m.Op <= wire.OpReconfirm {
 			return s.open(&m)
 		}
-		if presum {
-			payload.Presum()
-		}
+		payload.Presum()
 		a.enter()
 		defer a.leave()
 		e := s.ends[m.Stream]

@@ -10,7 +10,6 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/shufflefair/shufflefair/internal/knob"
 	"github.com/shufflefair/shufflefair/internal/rope"
 )
 
@@ -36,12 +35,7 @@ type carrier interface {
 	// These are for the functions above to call, and never block.
 	read(fd uintptr, p []byte) (int, error)
 	write(fd uintptr, from *rope.Rope) (int, error)
-	// expect says that input of less than n bytes need wake nobody. It is a hint, and the reader's to give.
-	expect(fd uintptr, n int)
 }
-
-// everything is more than can ever be waiting.
-const everything = 8 << 20
 
 // A polled socket is in Go's own poller.
 type polled struct {
@@ -79,7 +73,7 @@ func New(socket Socket, through io.ReadWriter) (*Conn, error) {
 }
 
 func newConn(raw carrier, through io.ReadWriter) *Conn {
-	c := &Conn{inbox: inbox{raw: raw, expected: 1, through: through}}
+	c := &Conn{inbox: inbox{raw: raw, through: through}}
 	c.idle.L = &c.mu
 	c.write, c.read = c.writeRaw, c.readRaw
 	return c
@@ -110,7 +104,7 @@ func (c *Conn) Flush() {
 		return
 	}
 	c.writing = true
-	if c.through == nil && c.queue.Len() <= inl {
+	if c.through == nil && c.queue.Len() <= maxInline {
 		c.writeBatch(false)
 	}
 	if c.inFlight+c.queue.Len() > 0 {
@@ -214,5 +208,3 @@ func (c *Conn) Finish() {
 func (c *Conn) Close() {
 	_ = c.raw.Close() // nothing is left to do with a socket that fails to close
 }
-
-var inl = int(knob.F("inline", 96)) << 10

@@ -6,7 +6,6 @@ import (
 	"sync"
 	"syscall"
 
-	"github.com/shufflefair/shufflefair/internal/knob"
 	"github.com/shufflefair/shufflefair/internal/rope"
 )
 
@@ -27,13 +26,12 @@ type inbox struct {
 	unread []byte
 	first  [1]byte // where a read through TLS waits, since it cannot borrow a buffer at the last moment
 
-	into     []byte // where readRaw reads, or nil for a borrowed buffer
-	got      int
-	expected int  // what the carrier was last told
-	bulky    bool // the last payload was large
-	woken    bool // by the poller, since it last yielded
-	readErr  error
-	read     func(fd uintptr) bool // readRaw, bound once
+	into    []byte // where readRaw reads, or nil for a borrowed buffer
+	got     int
+	bulky   bool // the last payload was large
+	woken   bool // by the poller, since it last yielded
+	readErr error
+	read    func(fd uintptr) bool // readRaw, bound once
 }
 
 // Next returns the next n bytes, which are valid until the next read.
@@ -53,7 +51,7 @@ func (in *inbox) NextRope(dst *rope.Rope, n int) error {
 	in.bulky = n > maxInline
 	// A goroutine that the poller wakes runs on the thread that was polling, and no other takes over until it blocks.
 	// Yielding gets one to, so that credit and timers do not wait behind a long read.
-	if n > maxInline && in.woken && kick == 1 {
+	if in.bulky && in.woken {
 		in.woken = false
 		runtime.Gosched()
 	}
@@ -129,10 +127,8 @@ func (in *inbox) readRaw(fd uintptr) (done bool) {
 	if p == nil {
 		in.buffer = buffers.Get().(*[MaxNext]byte)
 		if p = in.buffer[:]; in.bulky {
-			p = p[:2<<10]
+			p = p[:2<<10] // most of what follows is payload, which would have to be copied out again
 		}
-	} else if len(p) > maxInline && mute > 0 {
-		in.expect(fd, everything)
 	}
 	for in.readErr = syscall.EINTR; in.readErr == syscall.EINTR; {
 		in.got, in.readErr = in.raw.read(fd, p)
@@ -143,21 +139,5 @@ func (in *inbox) readRaw(fd uintptr) (done bool) {
 	if in.woken = true; in.into == nil {
 		in.giveBack()
 	}
-	if in.bulky && in.into != nil && len(p) > MaxNext && mute > 1 {
-		in.expect(fd, len(p))
-	} else {
-		in.expect(fd, 1)
-	}
 	return false
 }
-
-func (in *inbox) expect(fd uintptr, n int) {
-	if n != in.expected {
-		in.expected = n
-		in.raw.expect(fd, n)
-	}
-}
-
-var mute = knob.F("mute", 2)
-
-var kick = knob.F("kick", 1)

@@ -9,15 +9,13 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
-
-	"github.com/shufflefair/shufflefair/internal/knob"
 )
 
 // Welcome takes over an agent's end of a connection to a client. It sends the one byte that Enter waits for, and with
 // it shared memory if fast.
 func Welcome(conn *net.UnixConn, fast bool) (*Conn, error) {
 	shared, rights := -1, []byte(nil)
-	if fast && knob.F("ring", 1) > 0 {
+	if fast {
 		if shared, _ = newSharedMemory(); shared >= 0 { // the socket alone will do
 			rights = unix.UnixRights(shared)
 		}
@@ -126,9 +124,6 @@ func (q *quietSocket) writeWhenRoom(fd uintptr) bool {
 	}
 	return true
 }
-
-// expect has nothing to work with: a Unix socket has no low-water mark.
-func (*quietSocket) expect(uintptr, int) {}
 
 // Close wakes a writer by the shutdown. Closing input waits for the reader, which therefore never sees a reused descriptor.
 func (q *quietSocket) Close() error {

@@ -51,8 +51,3 @@ func TuneLink(socket syscall.RawConn, patience time.Duration) error {
 		_ = unix.SetsockoptString(int(fd), unix.IPPROTO_TCP, unix.TCP_CONGESTION, "cubic")
 	})
 }
-
-func (*polled) expect(fd uintptr, n int) {
-	value := int32(n)
-	_, _, _ = syscall.RawSyscall6(unix.SYS_SETSOCKOPT, fd, unix.SOL_SOCKET, unix.SO_RCVLOWAT, uintptr(unsafe.Pointer(&value)), 4, 0)
-}
