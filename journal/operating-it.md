@@ -60,7 +60,7 @@ longest stall 306 ms. The small shuffles' p99 slowdown was 129 against a median 
 
 `doctor` wants to show that limits are enforced, from one host, with no helper on another. It sends a flow to its own host.
 Loopback has no speed of its own, so a flow that arrives at the host's capacity was held there by the gates: it measured
-99% of 20 Mbps. A flow far below proves nothing, and is reported as a warning and not as a pass. The clock starts before the
+99% of 20 Mbps, and 99% of 10 Gbps. A flow far below proves nothing, and is reported as a warning and not as a pass. The clock starts before the
 flow opens, so no buffer can make it look too fast. The other checks took 0.9 s on 2,000 agents in eight processes, with a
 handshake to each.
 

@@ -123,7 +123,7 @@ func TestTokens(t *testing.T) {
 		}
 
 		// Every method is tried, so that one added later cannot be left open by mistake.
-		open := map[string]bool{"GetStatus": true, "GetMember": true, "Renew": true, "Join": true}
+		open := map[string]bool{"GetStatus": true, "GetMember": true, "GetOverview": true, "Explain": true, "Renew": true, "Join": true}
 		for _, service := range privilegedServices() {
 			for i := range service.Methods().Len() {
 				if method := string(service.Methods().Get(i).Name()); !open[method] {
@@ -154,6 +154,18 @@ func TestTenantsAreKeptApart(t *testing.T) {
 				return want(err, client.ErrNotFound)
 			})
 		}
+		s.repel(t, "explain", "another tenant's coflow", func(t *testing.T) error {
+			if o := run(t, s.as(s.Layout.TenantToken("bob"), fmt.Sprint("explain ", hers.ID))); o.code == 0 {
+				return errors.New(o.out)
+			}
+			return nil
+		})
+		s.repel(t, "the dashboard with no token", "no token", func(t *testing.T) error {
+			if status, body := s.call(t, "POST", apiv1.InsightServiceGetOverviewProcedure, "", []byte("{}")); status != http.StatusUnauthorized {
+				return errors.New(body)
+			}
+			return nil
+		})
 		if cf, err := bob.Register(ctx, client.Registration{Tenant: "ann", Name: hers.Name}); !errors.Is(err, client.ErrDenied) {
 			t.Errorf("bob registered as ann: %+v, %v", cf, err)
 		}
@@ -306,8 +318,8 @@ func TestImpostors(t *testing.T) {
 	})
 }
 
-// greeting opens a link between agents, and asks for it to stay encrypted.
-var greeting = []byte{wire.PeerVersion, 1, 0}
+// greeting opens a link between agents: the version, a wish to stay encrypted, the link's number, and no lane.
+var greeting = []byte{wire.PeerVersion, 1, 7, 0, 0, 0, 0, 0, 0, 0, 0}
 
 func TestOversizedMessages(t *testing.T) {
 	besiege(t, func(s site) {
