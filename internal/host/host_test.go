@@ -260,14 +260,14 @@ func TestLeasesAreFencedAndCountFromTheReport(t *testing.T) {
 	} {
 		a.lease(stale)
 	}
-	if s.run(990 * time.Millisecond); a.Stats().Floor {
+	if s.run(990 * time.Millisecond); a.Stats(s.now).Floor {
 		t.Error("the lease ended early")
 	}
-	if s.run(20 * time.Millisecond); !a.Stats().Floor {
+	if s.run(20 * time.Millisecond); !a.Stats(s.now).Floor {
 		t.Error("the lease has not ended")
 	}
 	a.lease(func(*wire.Lease) {})
-	if s.run(1); a.Stats().Floor || !a.reports[len(a.reports)-1].Full {
+	if s.run(1); a.Stats(s.now).Floor || !a.reports[len(a.reports)-1].Full {
 		t.Error("after missing leases, a host should leave the floor and report everything")
 	}
 }

@@ -126,9 +126,9 @@ func TestAWideGiantLeavesTheTopQueueEarly(t *testing.T) {
 }
 
 func inTopQueue(h *host.Host, moved coflow.Bytes, latest, now time.Duration) (coflow.Bytes, time.Duration) {
-	for side, flows := range h.Stats().Flows {
+	for side, flows := range h.Stats(now).Flows {
 		if queue, known := h.Queue(1, coflow.Side(side)); flows > 0 && known && queue == 0 {
-			moved, latest = max(moved, h.Stats().Moved[side]), now
+			moved, latest = max(moved, h.Stats(now).Moved[side]), now
 		}
 	}
 	return moved, latest
