@@ -1,6 +1,7 @@
 package runbench
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"runtime"
@@ -20,7 +21,7 @@ import (
 // A Bed is the cluster that Run starts, and the harm that comes to it.
 type Bed struct {
 	Members         int
-	HostsPerProcess int            // 0 for one host a process up to 128 hosts, and up to 8 beyond
+	HostsPerProcess int            // 0 for one, or up to 16 in a crowd
 	Network         *netns.Network // loopback if nil
 	Headroom        float64        // the part of each link that agents are not told of, which leaves room for framing and TCP's own packets
 	Dir             string         // keeps the nodes' logs and disks, if set
@@ -30,18 +31,22 @@ type Bed struct {
 	Announce func(cluster.Strike)
 }
 
+// crowd is the most hosts that get a process each and warm links.
+const crowd = 128
+
 // Run plays a workload on a cluster of its own.
 func Run(ctx context.Context, t Trial, bed Bed) (*Result, error) {
 	w := t.Workload
 	o := cluster.Options{
 		Hosts: w.Hosts, Members: bed.Members, Capacity: w.Link * coflow.Rate(1-bed.Headroom), Settings: t.Settings, Dir: bed.Dir, Record: t.Record,
-		HostsPerProcess: bed.HostsPerProcess, Network: bed.Network, Pin: !bed.Unpinned && w.Hosts > runtime.NumCPU(),
+		HostsPerProcess: bed.HostsPerProcess, Network: bed.Network,
 	}
-	if o.HostsPerProcess == 0 && w.Hosts > 128 && bed.Network == nil {
-		// With more, a process would run out of descriptors for its links.
-		o.HostsPerProcess = min(1+(w.Hosts-1)/128, 8)
-		o.WarmLinks = -1
+	if w.Hosts > crowd && bed.Network == nil {
+		// With more to a process, or links opened before they are needed, it would run out of descriptors.
+		o.HostsPerProcess, o.WarmLinks = cmp.Or(o.HostsPerProcess, min(1+w.Hosts/64, 16)), -1
 	}
+	// Agents that share a process must be free to spread a storm of handshakes over idle cores.
+	o.Pin = !bed.Unpinned && w.Hosts > runtime.NumCPU() && o.HostsPerProcess <= 1
 	for _, tenant := range w.Tenants {
 		o.Tenants = append(o.Tenants, config.Tenant{Name: tenant.Name, Weight: tenant.Weight})
 	}
