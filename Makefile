@@ -27,7 +27,7 @@ test-go:
 
 test-spark:
 	@if $(HAVE_JAVA); then \
-		$(MAKE) spark && SHUFFLEFAIR_SPARK_JAR=$(CURDIR)/$(SPARK_JAR) go test -count=1 -parallel 16 -timeout 45m -v ./internal/lab/spark; \
+		$(MAKE) spark && SHUFFLEFAIR_SPARK_JAR=$(CURDIR)/$(SPARK_JAR) go test -count=1 -parallel 16 -timeout 60m -v ./internal/lab/spark; \
 	else \
 		echo "Skipping the Spark tests, which need $(NEED_JAVA)"; test -z "$$CI"; \
 	fi

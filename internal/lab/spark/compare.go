@@ -52,6 +52,8 @@ const (
 
 	// fullSpeed is the port for which the queues' thresholds are meant. Slower links scale them down.
 	fullSpeed = 25_000 * coflow.Mbps
+	// headroom leaves room on the links for the agents' own messages, and for Spark's.
+	headroom = 0.03
 )
 
 // Run needs netns.Isolate and cluster.RunChild to have been called. It keeps its logs only if it fails.
@@ -66,7 +68,7 @@ func (c Comparison) Run(ctx context.Context, progress io.Writer) (turns []Turn, 
 		Tenants: []config.Tenant{{Name: sorters, Weight: 1}, {Name: askers, Weight: 1}},
 	}
 	if c.Link > 0 {
-		o.Capacity, o.Settings.Scale = network.Goodput(), float64(fullSpeed/c.Link)
+		o.Capacity, o.Settings.Scale = (1-headroom)*network.Goodput(), float64(fullSpeed/c.Link)
 	}
 	if o.Dir, err = os.MkdirTemp("", "shufflefair-spark-"); err != nil {
 		return nil, err

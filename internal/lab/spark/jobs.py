@@ -90,8 +90,10 @@ def page(path):
 
 
 def executors(count, _):
+    """An executor is listed before its plugins have started, so it counts only once it has run a task."""
     while len(page(f"/api/v1/applications/{context.applicationId}/executors")) <= count:  # the driver is listed too
         time.sleep(0.1)
+    context.parallelize(range(count), count).barrier().mapPartitions(iter).count()
 
 
 def stats(*_):
