@@ -71,8 +71,9 @@ survivors spent about 9 s of processor time each on handshakes with one another.
 
 ## What did not work
 
-- **Fewer threads for the runtime.** `GOMAXPROCS=8` left the leader at 4.6 cores. `GOGC=200` also saved no time, but
-  its one run had the best tails of three (registration p99 23 ms against 46 and 108) for 100 MB, and we kept it.
+- **Fewer threads for the runtime.** `GOMAXPROCS=8` left the leader at 4.6 cores. `GOGC=200` saved no time either.
+  Its one run had the best tails of three, so we adopted it; three more runs had registration p99s of 11, 29 and 84 ms,
+  as scattered as before, and a long run passed 1 GB. It is gone again.
 - **Spacing registrations while the planner is swamped.** At 10,000 agents this kept the 95th percentile of staleness
   near half a second, where an earlier build had collapsed. But the planner is always busy at that size, so it also throttled a
   load that had been carried, from 1,130 to 450 registrations a second, and the tens of thousands of calls that it held

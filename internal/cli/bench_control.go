@@ -47,7 +47,7 @@ It exits 1 if a lease expired or a coflow did not finish. Each coordinator needs
 	f.IntVar(&o.RegisterRate, "register-rate", 0, "add this many registrations a second")
 	f.DurationVar(&o.ReportEvery, "report-every", 0, "force every agent to report this often, whatever the leader asks")
 	f.BoolVar(&o.Failover, "failover", false, "after the measurement, kill the leader under the same load")
-	f.DurationVar(&o.Duration, "duration", 20*time.Second, "how long to measure")
+	f.DurationVar(&o.Duration, "duration", 30*time.Second, "how long to measure; peak's burst lasts a tenth of it")
 	f.Uint64Var(&o.Seed, "seed", 1, "picks the workload")
 	f.StringVar(&o.Dir, "dir", "", "keep the coordinators' logs and disks in this new directory")
 	jsonFlag(cmd)

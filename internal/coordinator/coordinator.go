@@ -17,8 +17,6 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
-	"os"
-	"runtime/debug"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -29,9 +27,6 @@ import (
 	"github.com/shufflefair/shufflefair/internal/trust"
 	"github.com/shufflefair/shufflefair/internal/uplink"
 )
-
-// gcPercent spends memory on fewer collections, during which registrations and leases are slowest.
-const gcPercent = 200
 
 // Options are what the configuration file does not say. All are optional.
 type Options struct {
@@ -78,9 +73,6 @@ type office struct {
 
 // Start returns once the member listens. It does not wait for the others, or for a leader.
 func Start(node *config.Node[config.Coordinator], options Options) (*Coordinator, error) {
-	if os.Getenv("GOGC") == "" {
-		debug.SetGCPercent(gcPercent)
-	}
 	if options.Dial == nil {
 		options.Dial = new(net.Dialer).DialContext
 	}
