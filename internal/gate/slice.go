@@ -18,13 +18,22 @@ const (
 	slack = 1.2
 	// maxSlice bounds the two together, to what a port at the floor can pay.
 	maxSlice = 0.44
-	// credit is how far a flow may get ahead of its share. Paying ahead makes for few grants, and large ones.
-	credit = 200 * time.Millisecond
 	// A debt that is older than one to two times this many reviews was the other end's to refuse, and lapses.
 	memory = 7
 	// patience is how much of the port the top queues may take while the slice waits.
 	patience = 50 * time.Millisecond
 )
+
+// grace is how many reviews a debt may stand before it is claimed. A larger slice takes longer to pay off and has less
+// slack, and all delays together must fit in the 1 s that the promise forgives.
+func (g *Gate) grace() uint8 { return 4 - uint8(5*g.terms.Rules.Slice) }
+
+// credit is how far a flow may get ahead of its share. Paying ahead makes for few grants, and large ones.
+func (g *Gate) credit() time.Duration { return time.Duration(g.grace()) * ReviewPeriod / 2 }
+
+// Starvation is how long a flow may send nothing before it gets a few bytes ahead of all else: 600 ms at the usual slice.
+// One flow for each coflow would not do, since its reader may have stopped with room left in a buffer.
+func (g *Gate) Starvation() time.Duration { return 3 * g.credit() }
 
 // A sliceClock counts the bytes that one unit of weight has been due of the whole port.
 type sliceClock struct {
@@ -108,8 +117,7 @@ func (g *Gate) Claim(now coflow.Time, l *Lane) coflow.Bytes {
 		l.behind = 0
 		return 0
 	}
-	// Reviews before a claim. A larger slice takes longer to pay off, and all must fit in the 1 s that the promise forgives.
-	claimAfter := 4 - uint8(5*g.terms.Rules.Slice)
+	claimAfter := g.grace()
 	if l.behind = min(l.behind+1, claimAfter); l.behind < claimAfter || !l.backlogged {
 		return 0
 	}
@@ -122,14 +130,14 @@ func (g *Gate) debt(now coflow.Time, l *Lane) coflow.Bytes {
 		return 0
 	}
 	g.accrue(now, l)
-	l.balance = min(max(l.balance, -float64(g.Due(l).Over(credit))), l.recent[0]+l.recent[1])
+	l.balance = min(max(l.balance, -float64(g.Due(l).Over(g.credit()))), l.recent[0]+l.recent[1])
 	return coflow.Bytes(max(l.balance, 0))
 }
 
 // Agree answers the other end's claim: the lane is served from the slice for as much as both ends owe it.
 func (g *Gate) Agree(now coflow.Time, l *Lane, claim coflow.Bytes, theirDue coflow.Rate) {
 	if owed := min(claim, g.debt(now, l)); owed > 0 {
-		g.Owe(l, l.standing.Passed+owed+min(g.frame, min(g.Due(l), theirDue).Over(credit)))
+		g.Owe(l, l.standing.Passed+owed+min(g.frame, min(g.Due(l), theirDue).Over(g.credit())))
 	}
 }
 

@@ -370,7 +370,7 @@ func (h *Host) reviewReceiver(now coflow.Time) {
 		}
 		if !in.lane.Backlogged() {
 			in.heardAt = now
-		} else if now-in.heardAt > starvation+2*gate.ReviewPeriod && h.terms.Rules.Promises() { // it would have pleaded
+		} else if now-in.heardAt > g.Starvation()+2*gate.ReviewPeriod && h.terms.Rules.Promises() { // it would have pleaded
 			in.silent = true
 			h.placeInbound(now, in)
 		}

@@ -10,9 +10,6 @@ import (
 )
 
 const (
-	// A flow that has sent nothing for this long gets a few bytes before all else. One flow for each coflow would not do:
-	// its reader may have stopped, with room left in a buffer.
-	starvation = 600 * time.Millisecond
 	// After so many pleas without a word the receiver must be paused, and the flow must not dilute the others' shares.
 	unanswered = 1
 	// Reopening after a broken link backs off between these.
@@ -242,7 +239,7 @@ func (h *Host) reviewSender(now coflow.Time) {
 			h.latest.Stall = max(h.latest.Stall, now-out.sentAt)
 		}
 		claim := g.Claim(now, &out.lane)
-		starving := now-out.sentAt >= starvation && h.terms.Rules.Promises()
+		starving := now-out.sentAt >= g.Starvation() && h.terms.Rules.Promises()
 		if claim == 0 && !starving || !out.lane.Backlogged() {
 			return
 		}

@@ -108,16 +108,18 @@ func (c *control) healthy() (members []int) {
 	return members
 }
 
+func (c *control) quorum() bool { return len(c.healthy()) > len(c.members)/2 }
+
 // reconsider follows a change in the members' health.
 func (c *control) reconsider() {
-	quorum := len(c.healthy()) > len(c.members)/2
+	quorum := c.quorum()
 	if l := c.leader; l != nil && (!quorum || c.members[l.member].out > 0) {
 		c.depose(l)
 	}
 	if c.leader == nil && quorum && !c.electing {
 		c.electing = true
 		c.after(c.between(minElection, maxElection), func() {
-			if c.electing = false; len(c.healthy()) > len(c.members)/2 {
+			if c.electing = false; c.quorum() {
 				c.elect()
 			}
 		})

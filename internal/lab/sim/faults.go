@@ -28,9 +28,10 @@ func (c *control) schedule(f fault.Fault, machines []*machine) {
 		}
 	default:
 		c.agenda.add(start, func() {
-			led := c.leader != nil
+			led, quorum := c.leader != nil, c.quorum()
 			c.agenda.add(end, c.suffer(f))
-			if note.Effect = record.LeaderLost; led && c.leader == nil {
+			// Losing the majority during an election leaves agents without a leader just as well.
+			if note.Effect = record.LeaderLost; led && c.leader == nil || quorum && !c.quorum() {
 				c.history.AddFault(note)
 			}
 		})
