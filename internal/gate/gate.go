@@ -46,8 +46,10 @@ type Gate struct {
 	owed     int          // lanes
 	passed   coflow.Bytes // by the top queues while lanes were owed, less what the slice has had since
 
-	resting  []*Lane // at the floor, those that have had their rate
-	nextPlan coflow.Time
+	resting []*Lane // at the floor, those that have had their rate
+	paying  []*Lane // have debts that have not yet fallen due
+
+	nextPlan, nextPayment coflow.Time
 
 	weighted weighted // only under Aalo
 
@@ -56,7 +58,7 @@ type Gate struct {
 
 // New returns an idle gate.
 func New(now coflow.Time, side coflow.Side, t Terms) *Gate {
-	g := &Gate{nextPlan: coflow.Never}
+	g := &Gate{nextPlan: coflow.Never, nextPayment: coflow.Never}
 	if side == coflow.Ingress {
 		g.ledger = &ledger{slot: int64(now / slotTime)}
 	}
@@ -239,7 +241,10 @@ func (g *Gate) Tick(now coflow.Time) coflow.Time {
 	if now >= g.nextPlan {
 		g.payPlans(now)
 	}
-	return min(g.nextPlan, g.wake(now))
+	if now >= g.nextPayment {
+		g.payDebts(now)
+	}
+	return min(g.nextPlan, g.nextPayment, g.wake(now))
 }
 
 // rest holds a lane at the floor to twice the slice's rate.

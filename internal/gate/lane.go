@@ -76,11 +76,11 @@ type Lane struct {
 	rank     policy.Rank
 	line     *Line // the one that it waits in, if any
 	index    int   // in that line's heap, if queued
+	standby  bool
 	queued   bool
 	resting  bool
 	wakes    coflow.Time
 	standing policy.Standing
-	owedTo   coflow.Bytes // it is served from the slice until this much has passed
 
 	entitlement
 }
@@ -120,19 +120,25 @@ func (g *Gate) Leave(now coflow.Time, l *Lane) {
 
 // Seek tells the gate that a flow starts again from an offset.
 func (g *Gate) Seek(l *Lane, offset coflow.Bytes) {
-	l.standing.Passed, l.standing.Starving, l.owedTo = offset, false, 0
+	l.standing.Passed, l.standing.Starving, l.owedTo, l.agreedTo = offset, false, 0, 0
 	g.refresh(l)
 }
 
 // Wait moves a lane to a line, or out of any.
-func (g *Gate) Wait(l *Lane, line *Line) {
-	if l.line == line {
-		return
+func (g *Gate) Wait(l *Lane, line *Line) { l.wait(line, false) }
+
+// Standby puts a lane in a line for only such times as the slice owes it or it starves.
+func (g *Gate) Standby(l *Lane, line *Line) { l.wait(line, true) }
+
+func (l *Lane) wait(line *Line, standby bool) {
+	if l.line != line || l.standby != standby {
+		l.dequeue()
+		l.line, l.standby = line, standby
+		l.enqueue()
 	}
-	l.dequeue()
-	l.line = line
-	l.enqueue()
 }
+
+func (l *Lane) idle() bool { return l.standby && !l.standing.Owed && !l.standing.Starving }
 
 // refresh gives a lane the place that its standing now deserves.
 func (g *Gate) refresh(l *Lane) {
@@ -150,7 +156,7 @@ func (g *Gate) refresh(l *Lane) {
 		}
 	}
 	s.Queue, s.RanksAs, s.Planned = m.queue, max(m.queue, m.account.ranksAs[m.queue]), m.planned > 0
-	if rank := g.terms.Rules.Rank(s); rank != l.rank || l.resting {
+	if rank := g.terms.Rules.Rank(s); rank != l.rank || l.resting || l.idle() {
 		l.dequeue()
 		l.rank = rank
 	}
@@ -164,7 +170,7 @@ func (g *Gate) rerank(m *Member) {
 }
 
 func (l *Lane) enqueue() {
-	if l.line != nil && !l.queued && !l.resting {
+	if l.line != nil && !l.queued && !l.resting && !l.idle() {
 		l.queued = true
 		l.line.push(l)
 	}

@@ -108,7 +108,6 @@ func (h *Host) send(now coflow.Time, out *Outbound, n coflow.Bytes) {
 		h.lead, h.leadAt = out, now
 		out.want = max(out.want, min(out.ready, out.offset+g.Window()))
 	}
-	out.want = max(out.want, min(out.ready, lane.Owed())) // the slice must not wait on round trips
 	h.tell(out, wire.Data, n)
 	h.placeOutbound(now, out)
 	if leads && h.inHand > out.credit && out.ready-out.offset > 2*g.Frame() {

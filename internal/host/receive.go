@@ -39,6 +39,7 @@ type Inbound struct {
 	finished bool          // the shell has been told
 	due      coflow.Rate   // its part of the slice at the sender
 	trip     time.Duration // the least that credit has taken to come back as data, or 0
+	refused  bool          // its sender's last word was to return credit
 	heardAt  coflow.Time
 	timing   bool         // creditAt is that of a first grant
 	reviewed coflow.Bytes // offset, at the last review
@@ -135,11 +136,16 @@ func (h *Host) placeInbound(now coflow.Time, in *Inbound) {
 	if !in.reader {
 		return
 	}
-	var line *gate.Line
-	if in.linked && in.offset+in.credit < min(in.want, in.limit) {
-		line = &h.asking
+	switch g, granted := h.gates[coflow.Ingress], in.offset+in.credit; {
+	case !in.linked || granted >= min(in.ready, in.limit):
+		g.Wait(&in.lane, nil)
+	case granted < in.want:
+		g.Wait(&in.lane, &h.asking)
+	case in.refused || in.silent:
+		g.Wait(&in.lane, nil)
+	default: // the sender has claimed the slice, if it is owed any, and need not ask again
+		g.Standby(&in.lane, &h.asking)
 	}
-	h.gates[coflow.Ingress].Wait(&in.lane, line)
 	h.backlog(now, &in.flow, coflow.Ingress, in.linked && !in.silent && min(in.ready, in.limit) > in.offset)
 	if in.fin && in.offset == in.ready && !in.finished {
 		in.finished, h.arrived = true, append(h.arrived, in)
@@ -172,7 +178,10 @@ func (h *Host) giveCredit(now coflow.Time) coflow.Time {
 		}
 		in := lane.Flow.(*Inbound)
 		granted := in.offset + in.credit
-		n := min(in.want, in.limit, granted+g.Quota(lane)) - granted
+		n := min(in.ready, in.limit, granted+g.Quota(lane)) - granted
+		if !lane.Behind() && !lane.Starving() {
+			n = min(n, in.want-granted)
+		}
 		if h.outstanding > 0 && h.outstanding+n > h.creditCap(in) {
 			return coflow.Never // until some is used, returned or expires
 		}
@@ -284,7 +293,7 @@ func (h *Host) hearSender(now coflow.Time, peer coflow.Host, m *wire.Message) *I
 
 func (in *Inbound) take(now coflow.Time, m *wire.Message) {
 	in.ready, in.want, in.fin, in.due = m.Ready, min(m.Want, m.Ready), m.Flags&wire.Fin != 0, m.Due
-	in.heardAt, in.silent = now, false
+	in.heardAt, in.silent, in.refused = now, false, m.Kind == wire.Return
 }
 
 func (h *Host) hearState(now coflow.Time, in *Inbound, m *wire.Message) {

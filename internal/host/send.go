@@ -243,7 +243,6 @@ func (h *Host) reviewSender(now coflow.Time) {
 		if claim == 0 && !starving || !out.lane.Backlogged() {
 			return
 		}
-		out.want = max(out.want, min(out.ready, out.offset+min(claim+g.Frame()/2, g.Window())+1))
 		m := h.compose(out, wire.Ask)
 		if m.Owed = claim; starving {
 			m.Flags |= wire.Starving

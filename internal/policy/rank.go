@@ -60,7 +60,7 @@ func (r *Rules) Rank(s *Standing) Rank {
 	switch central := r.Variant.Has(coflow.CentralOnly); {
 	case s.Starving:
 		return Rank{Level: Starving, Turn: s.Served}
-	case s.Owed: // each debt is paid in full in its turn: frame by frame, the credit of hundreds would wait and go back
+	case s.Owed: // what has fallen due is paid in full: by turns, the credit of hundreds would wait and go back
 		return Rank{Level: Owed, Turn: s.OwedSince}
 	case central && s.Planned:
 		level = Planned
