@@ -89,9 +89,6 @@ func (g *Gate) Backlog(now coflow.Time, l *Lane, backlogged bool) {
 	}
 }
 
-// Backlogged returns what Backlog last said.
-func (l *Lane) Backlogged() bool { return l.backlogged }
-
 func (g *Gate) accrue(now coflow.Time, l *Lane) {
 	a := l.member.account
 	g.settle(now, a)

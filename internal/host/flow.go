@@ -15,16 +15,17 @@ type flow struct {
 	index int // in its flows
 	ended bool
 
-	offset  coflow.Bytes // of the next byte to send or receive
-	ready   coflow.Bytes // the sender has bytes up to here
-	want    coflow.Bytes // and asks for credit up to here
-	credit  coflow.Bytes // given, and neither used nor returned
-	fin     bool         // ready is the end
-	stalled bool         // the reader is absent or not reading
-	silent  bool         // the other end would have spoken by now, if it were running
-	linked  bool         // it is open on the present link
-	stirred bool         // it has been backlogged since the last review
-	moving  bool         // what the leader is told of that
+	offset     coflow.Bytes // of the next byte to send or receive
+	ready      coflow.Bytes // the sender has bytes up to here
+	want       coflow.Bytes // and asks for credit up to here
+	credit     coflow.Bytes // given, and neither used nor returned
+	fin        bool         // ready is the end
+	stalled    bool         // the reader is absent or not reading
+	silent     bool         // the other end would have spoken by now, if it were running
+	linked     bool         // it is open on the present link
+	backlogged bool
+	stirred    bool // it has been backlogged since the last review
+	moving     bool // what the leader is told of that
 
 	creditAt coflow.Time // since when its credit has lain unused
 	lostAt   coflow.Time // since when its other end has not been heard, or Never

@@ -84,6 +84,7 @@ type Host struct {
 	sender
 	receiver
 	reporter
+	doubts doubts
 	extremes
 	nextReview, due coflow.Time
 
@@ -141,6 +142,10 @@ func (h *Host) review(now coflow.Time) {
 	h.reviewGrants(now)
 	h.reviewSender(now)
 	h.reviewReceiver(now)
+	if h.doubts.review(now) {
+		h.outbound.each(func(out *Outbound) { h.placeOutbound(now, out) })
+		h.inbound.each(func(in *Inbound) { h.placeInbound(now, in) })
+	}
 	busy := h.reviewUses(now)
 	for _, g := range h.gates {
 		busy = g.Review(now) || busy
@@ -194,6 +199,7 @@ func (h *Host) obey(now coflow.Time) {
 
 // Receive takes a peer's message. For Data that it accepts it returns the flow, whose reader gets the payload next.
 func (h *Host) Receive(now coflow.Time, peer coflow.Host, m *wire.Message) *Inbound {
+	h.doubts.heard(now, peer)
 	if m.Kind.FromSender() {
 		return h.hearSender(now, peer, m)
 	}

@@ -377,10 +377,11 @@ func (h *Host) reviewReceiver(now coflow.Time) {
 			in.stalled = stalled
 			h.reply(in, wire.Ack)
 		}
-		if !in.lane.Backlogged() {
+		if !in.backlogged {
 			in.heardAt = now
 		} else if now-in.heardAt > g.Starvation()+2*gate.ReviewPeriod && h.terms.Rules.Promises() { // it would have pleaded
 			in.silent = true
+			h.doubts.raise(in.Peer)
 			h.placeInbound(now, in)
 		}
 		h.reviewFlow(now, &in.flow, coflow.Ingress)
@@ -396,6 +397,7 @@ func (h *Host) lostSender(now coflow.Time, peer coflow.Host) {
 		if !in.linked || in.Peer != peer {
 			return
 		}
+		h.doubts.raise(peer)
 		h.uncount(in, 0)
 		in.linked, in.credit, in.want, in.lostAt = false, 0, in.offset, now
 		if in.reader {

@@ -103,7 +103,7 @@ func (h *Host) placeOutbound(now coflow.Time, out *Outbound) {
 		}
 	}
 	h.gates[coflow.Egress].Wait(&out.lane, line)
-	if !out.lane.Backlogged() {
+	if !out.backlogged {
 		out.sentAt = now
 	}
 	h.backlog(now, &out.flow, coflow.Egress, out.ready > out.offset && !out.stalled && !out.silent && out.lostAt == coflow.Never)
@@ -235,19 +235,21 @@ func (h *Host) reviewSender(now coflow.Time) {
 			return
 		}
 		h.reviewFlow(now, &out.flow, coflow.Egress)
-		if out.lane.Backlogged() {
+		if out.backlogged {
 			h.latest.Stall = max(h.latest.Stall, now-out.sentAt)
 		}
 		claim := g.Claim(now, &out.lane)
 		starving := now-out.sentAt >= g.Starvation() && h.terms.Rules.Promises()
-		if claim == 0 && !starving || !out.lane.Backlogged() {
+		if claim == 0 && !starving || !out.backlogged {
 			return
 		}
 		m := h.compose(out, wire.Ask)
 		if m.Owed = claim; starving {
 			m.Flags |= wire.Starving
 			out.pleas++
-			out.silent = out.pleas > unanswered
+			if out.silent = out.pleas > unanswered; out.silent {
+				h.doubts.raise(out.Peer)
+			}
 		}
 		h.shell.Send(out.Peer, m, nil)
 		h.placeOutbound(now, out)
@@ -260,6 +262,7 @@ func (h *Host) lostReceiver(now coflow.Time, peer coflow.Host) {
 		if out.Peer != peer || !out.linked {
 			continue
 		}
+		h.doubts.raise(peer)
 		h.dropCredit(out)
 		out.linked, out.resumed, out.stalled, out.lostAt = false, false, false, min(out.lostAt, now)
 		if reopenAt == 0 {

@@ -141,8 +141,8 @@ func (h *Host) opened(now coflow.Time, u *use, side coflow.Side) {
 }
 
 func (h *Host) backlog(now coflow.Time, f *flow, side coflow.Side, backlogged bool) {
-	h.gates[side].Backlog(now, &f.lane, backlogged)
-	if backlogged {
+	h.gates[side].Backlog(now, &f.lane, backlogged && !h.doubts.has(f.Peer))
+	if f.backlogged = backlogged; backlogged {
 		f.stirred = true
 		h.setMoving(now, f, side, true)
 	}
@@ -169,9 +169,8 @@ func (h *Host) setMoving(now coflow.Time, f *flow, side coflow.Side, moving bool
 }
 
 func (h *Host) reviewFlow(now coflow.Time, f *flow, side coflow.Side) {
-	backlogged := f.lane.Backlogged()
-	h.setMoving(now, f, side, f.stirred || backlogged)
-	f.stirred = backlogged
+	h.setMoving(now, f, side, f.stirred || f.backlogged)
+	f.stirred = f.backlogged
 	if f.stalled {
 		f.use.ports[side].stalling++
 	}
