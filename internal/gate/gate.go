@@ -37,7 +37,7 @@ type Gate struct {
 	frameTime time.Duration
 	bucket    bucket
 	ledger    *ledger // only where credit comes back
-	turns     uint64
+	grants    uint64
 	grantedAt coflow.Time
 
 	members  []*Member
@@ -187,7 +187,7 @@ func (g *Gate) Urgent(l *Lane) bool {
 
 // Grant charges n bytes to a lane. The caller has asked Opens.
 func (g *Gate) Grant(now coflow.Time, l *Lane, n coflow.Bytes) {
-	g.turns++
+	g.grants++
 	g.Granted += n
 	g.bucket.take(now, n)
 	if g.ledger != nil {
@@ -197,7 +197,10 @@ func (g *Gate) Grant(now coflow.Time, l *Lane, n coflow.Bytes) {
 		g.rest(now, l, n)
 	}
 	level := l.rank.Level
-	l.standing.Served, l.standing.Starving = g.turns, false
+	l.standing.Served, l.standing.Starving = g.grants, false
+	if level == policy.Owed { // the oldest debt goes first, so lanes that are behind advance in proportion to their dues
+		l.standing.OwedSince += max(l.payRate, g.Due(l), coflow.Rate(n)).Time(n)
+	}
 	g.charge(l, n)
 	if g.terms.Rules.Policy == coflow.Aalo {
 		g.weighted.serve(level, n, g.frame)

@@ -147,8 +147,7 @@ func (g *Gate) refresh(l *Lane) {
 		return
 	}
 	if owed := s.Passed < l.owedTo; owed != s.Owed {
-		g.turns++
-		s.Owed, s.OwedSince = owed, g.turns
+		s.Owed = owed
 		if owed {
 			g.owed++
 		} else {

@@ -163,7 +163,7 @@ func (g *Gate) payDebts(now coflow.Time) {
 		for ; l.payAt <= now && upTo < l.agreedTo; l.payAt += l.payRate.Time(g.frame) {
 			upTo = min(upTo+g.frame, l.agreedTo)
 		}
-		g.Owe(l, upTo)
+		g.Owe(now, l, upTo)
 		if l.paying = upTo < l.agreedTo; l.paying {
 			g.nextPayment = min(g.nextPayment, l.payAt)
 		}
@@ -172,8 +172,11 @@ func (g *Gate) payDebts(now coflow.Time) {
 }
 
 // Owe serves a lane from the slice up to an offset.
-func (g *Gate) Owe(l *Lane, upTo coflow.Bytes) {
+func (g *Gate) Owe(now coflow.Time, l *Lane, upTo coflow.Bytes) {
 	if upTo > max(l.owedTo, l.standing.Passed) {
+		if !l.standing.Owed {
+			l.standing.OwedSince = now
+		}
 		l.owedTo = upTo
 		g.refresh(l)
 	}

@@ -117,7 +117,7 @@ func (h *Host) send(now coflow.Time, out *Outbound, n coflow.Bytes) {
 
 // holdUntil is when a flow's unused credit goes back. A port that is paying the slice as fast as it can will get to it.
 func (h *Host) holdUntil(out *Outbound) coflow.Time {
-	if out.lane.Behind() && h.gates[coflow.Egress].Urgent(&out.lane) {
+	if first := h.gates[coflow.Egress].First(&h.funded); out.lane.Behind() && first != nil && (first.Behind() || first.Starving()) {
 		return out.creditAt + expiry
 	}
 	return out.creditAt + hold

@@ -221,7 +221,7 @@ func (h *Host) fund(now coflow.Time, out *Outbound, m *wire.Message) {
 	out.credit += m.Bytes
 	h.inHand += m.Bytes
 	g := h.gates[coflow.Egress]
-	if g.Owe(&out.lane, m.Owed); m.Flags&wire.Starving != 0 {
+	if g.Owe(now, &out.lane, m.Owed); m.Flags&wire.Starving != 0 {
 		g.Rescue(&out.lane)
 	}
 }

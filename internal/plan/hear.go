@@ -33,7 +33,7 @@ func (p *Planner) Report(now coflow.Time, r *wire.Report) {
 	}
 	for _, ack := range r.Acks {
 		if e := p.entries[ack.Coflow]; e != nil {
-			p.hearAck(now, e, ack)
+			p.hearAck(now, r.Host, e, ack)
 		}
 	}
 	if h.synced && h.probe != 0 && r.Lease.Compare(p.fence(h.probe)) >= 0 {

@@ -18,6 +18,8 @@ const (
 	auditPeriod = time.Second
 	// A coflow that needs a lost host fails once no other host has seen it change for this long.
 	stillFor = 5 * time.Second
+	// rumourWait is long enough for a living receiver to have found a new leader, and reported.
+	rumourWait = 500 * time.Millisecond
 )
 
 // A life is what decides when a coflow ends, and what a later leader must know of it.
@@ -71,7 +73,31 @@ func (p *Planner) Endings() []Ending {
 	return found
 }
 
-func (p *Planner) hearAck(now coflow.Time, e *entry, ack wire.Acked) {
+// A rumour is an acknowledgement that only a flow's sender has reported so far.
+type rumour struct {
+	at  coflow.Time
+	ack wire.Acked
+}
+
+// hearAck takes a receiver's word at once. A sender's word stands in for it only after a wait, in case the receiver has
+// died: otherwise the coflow could complete before its last bytes had been counted.
+func (p *Planner) hearAck(now coflow.Time, from coflow.Host, e *entry, ack wire.Acked) {
+	if first, known := e.receivers[ack.Flow]; from == ack.Receiver {
+		p.acknowledge(now, e, ack)
+	} else if !known || first != ack.Receiver {
+		p.rumours = append(p.rumours, rumour{now, ack})
+	}
+}
+
+func (p *Planner) believeRumours(now coflow.Time) {
+	for ; len(p.rumours) > 0 && now-p.rumours[0].at >= rumourWait; p.rumours = p.rumours[1:] {
+		if ack := p.rumours[0].ack; p.entries[ack.Coflow] != nil {
+			p.acknowledge(now, p.entries[ack.Coflow], ack)
+		}
+	}
+}
+
+func (p *Planner) acknowledge(now coflow.Time, e *entry, ack wire.Acked) {
 	if e.receivers == nil {
 		e.receivers = map[coflow.FlowID]coflow.Host{}
 	}

@@ -42,6 +42,7 @@ type Planner struct {
 	reshaped []*entry // to be scored in the next plan
 	owing    []*host  // to get a lease in the next plan
 	sealing  []*entry // sealed with tunnels, and waiting to hear from every host
+	rumours  []rumour // oldest first
 	endings  []Ending
 	lately   [4096]wire.Ended // by ID, modulo its length
 
@@ -271,6 +272,7 @@ func (p *Planner) Plan(now coflow.Time, emit func(*wire.Lease)) {
 	if now >= p.nextRates {
 		p.planRates(now)
 	}
+	p.believeRumours(now)
 	p.finishSealing(now)
 	if now >= p.nextAudit {
 		p.audit(now)

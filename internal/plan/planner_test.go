@@ -88,6 +88,15 @@ func TestCompletionRestsOnNamesAndNotOnCounts(t *testing.T) {
 	}
 }
 
+func TestASendersWordCountsOnlyIfTheReceiverStaysSilent(t *testing.T) {
+	l := newTerm(t, Progress{})
+	l.Seal(l.now, 1, coflow.Seal{Flows: coflow.FirstFlows(1)})
+	l.report(0, ack(0, 1))
+	l.want(coflow.Active, "")
+	l.pass(rumourWait)
+	l.want(coflow.Complete, "")
+}
+
 func TestOneIDAtTwoReceiversFailsTheCoflow(t *testing.T) {
 	l := newTerm(t, Progress{})
 	l.report(0, ack(0, 0))

@@ -41,8 +41,8 @@ type Standing struct {
 	Owed      bool         // it is behind its part of the slice
 	Starving  bool         // it is close to a stall
 	Passed    coflow.Bytes // through this gate
-	Served    uint64       // the gate's count of turns when it last had a grant
-	OwedSince uint64       // and when its debt was agreed
+	Served    uint64       // the gate's count of grants when it last had one
+	OwedSince coflow.Time  // when its next byte of the slice fell due
 }
 
 // Rank is the one place where priority is decided.
@@ -60,8 +60,8 @@ func (r *Rules) Rank(s *Standing) Rank {
 	switch central := r.Variant.Has(coflow.CentralOnly); {
 	case s.Starving:
 		return Rank{Level: Starving, Turn: s.Served}
-	case s.Owed: // what has fallen due is paid in full: by turns, the credit of hundreds would wait and go back
-		return Rank{Level: Owed, Turn: s.OwedSince}
+	case s.Owed:
+		return Rank{Level: Owed, Turn: uint64(s.OwedSince)}
 	case central && s.Planned:
 		level = Planned
 	case s.RanksAs < TopQueues && !central:
