@@ -46,10 +46,8 @@ type Gate struct {
 	owed     int          // lanes
 	passed   coflow.Bytes // by the top queues while lanes were owed, less what the slice has had since
 
-	resting []*Lane // at the floor, those that have had their rate
-	paying  []*Lane // have debts that have not yet fallen due
-
-	nextPlan, nextPayment coflow.Time
+	resting  []*Lane // at the floor, those that have had their rate
+	nextPlan coflow.Time
 
 	weighted weighted // only under Aalo
 
@@ -58,7 +56,7 @@ type Gate struct {
 
 // New returns an idle gate.
 func New(now coflow.Time, side coflow.Side, t Terms) *Gate {
-	g := &Gate{nextPlan: coflow.Never, nextPayment: coflow.Never}
+	g := &Gate{nextPlan: coflow.Never}
 	if side == coflow.Ingress {
 		g.ledger = &ledger{slot: int64(now / slotTime)}
 	}
@@ -199,7 +197,7 @@ func (g *Gate) Grant(now coflow.Time, l *Lane, n coflow.Bytes) {
 	level := l.rank.Level
 	l.standing.Served, l.standing.Starving = g.grants, false
 	if level == policy.Owed { // the oldest debt goes first, so lanes that are behind advance in proportion to their dues
-		l.standing.OwedSince += max(l.payRate, g.Due(l), coflow.Rate(n)).Time(n)
+		l.standing.OwedSince += max(g.Due(l), coflow.Rate(n)).Time(n)
 	}
 	g.charge(l, n)
 	if g.terms.Rules.Policy == coflow.Aalo {
@@ -244,10 +242,7 @@ func (g *Gate) Tick(now coflow.Time) coflow.Time {
 	if now >= g.nextPlan {
 		g.payPlans(now)
 	}
-	if now >= g.nextPayment {
-		g.payDebts(now)
-	}
-	return min(g.nextPlan, g.nextPayment, g.wake(now))
+	return min(g.nextPlan, g.wake(now))
 }
 
 // rest holds a lane at the floor to twice the slice's rate.

@@ -120,7 +120,7 @@ func (g *Gate) Leave(now coflow.Time, l *Lane) {
 
 // Seek tells the gate that a flow starts again from an offset.
 func (g *Gate) Seek(l *Lane, offset coflow.Bytes) {
-	l.standing.Passed, l.standing.Starving, l.owedTo, l.agreedTo = offset, false, 0, 0
+	l.standing.Passed, l.standing.Starving, l.owedTo = offset, false, 0
 	g.refresh(l)
 }
 

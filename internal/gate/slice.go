@@ -1,7 +1,6 @@
 package gate
 
 import (
-	"slices"
 	"time"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
@@ -54,16 +53,13 @@ func (c *sliceClock) advance(now coflow.Time) {
 
 // An entitlement is what a port owes a lane.
 type entitlement struct {
-	backlogged       bool
-	mark             float64      // its account's perLane, when it last accrued
-	balance          float64      // accrued less passed
-	recent           [2]float64   // accrued in this stretch of memory and the last
-	reviews          uint8        // in this stretch
-	owedTo, agreedTo coflow.Bytes // it is served from the slice until so much has passed: now, and in the end
-	payRate          coflow.Rate
-	payAt            coflow.Time
-	paying           bool
-	behind           uint8 // reviews in a row with a debt
+	backlogged bool
+	mark       float64      // its account's perLane, when it last accrued
+	balance    float64      // accrued less passed
+	recent     [2]float64   // accrued in this stretch of memory and the last
+	reviews    uint8        // in this stretch
+	owedTo     coflow.Bytes // it is served from the slice until this much has passed
+	behind     uint8        // reviews in a row with a debt
 }
 
 // Backlog says whether a lane has bytes ready and a reader for them.
@@ -137,38 +133,10 @@ func (g *Gate) debt(now coflow.Time, l *Lane) coflow.Bytes {
 }
 
 // Agree answers the other end's claim: the lane is served from the slice for as much as both ends owe it.
-//
-// The debt falls due a frame at a time, at a rate in proportion to the lane's part of the slice. Such rates fit together
-// on every port, whereas whole debts paid at full speed would block one another.
 func (g *Gate) Agree(now coflow.Time, l *Lane, claim coflow.Bytes, theirDue coflow.Rate) {
-	owed, due := min(claim, g.debt(now, l)), min(g.Due(l), theirDue)
-	if owed <= 0 {
-		return
+	if owed := min(claim, g.debt(now, l)); owed > 0 {
+		g.Owe(now, l, l.standing.Passed+owed+min(g.frame, min(g.Due(l), theirDue).Over(g.credit())))
 	}
-	l.agreedTo = max(l.agreedTo, l.standing.Passed+owed+min(g.frame, due.Over(g.credit())))
-	l.payRate = max(due*coflow.Rate(g.catchUp()), coflow.Rate(owed)) // what a crowd has left behind is paid within a second
-	if !l.paying {
-		l.paying, l.payAt, g.paying = true, now, append(g.paying, l)
-	}
-	g.nextPayment = min(g.nextPayment, l.payAt)
-}
-
-// catchUp is how much faster than it accrues a debt is paid: twice, or as fast as a port at the floor can.
-func (g *Gate) catchUp() float64 { return min(2, 0.48/g.terms.Rules.Slice) }
-
-func (g *Gate) payDebts(now coflow.Time) {
-	g.nextPayment = coflow.Never
-	g.paying = slices.DeleteFunc(g.paying, func(l *Lane) bool {
-		upTo := max(l.owedTo, l.standing.Passed)
-		for ; l.payAt <= now && upTo < l.agreedTo; l.payAt += l.payRate.Time(g.frame) {
-			upTo = min(upTo+g.frame, l.agreedTo)
-		}
-		g.Owe(now, l, upTo)
-		if l.paying = upTo < l.agreedTo; l.paying {
-			g.nextPayment = min(g.nextPayment, l.payAt)
-		}
-		return !l.paying
-	})
 }
 
 // Owe serves a lane from the slice up to an offset.
