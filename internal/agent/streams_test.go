@@ -36,6 +36,28 @@ func TestFlowsOfAllSizesArriveWhole(t *testing.T) {
 	}
 }
 
+// A slow port has small frames, small windows and no shared memory.
+func TestFlowsArriveWholeOnSlowPorts(t *testing.T) {
+	b := newTestbed(t, 2, func(c *config.Cluster) {
+		for h := range c.Hosts {
+			c.Hosts[h].Capacity = config.Rate(100 * coflow.Mbps)
+		}
+	})
+	from, to := b.client(0), b.client(1)
+	var flows sync.WaitGroup
+	window := int(wire.FirstWindow)
+	for id, size := range []int{0, window - 1, window, window + 1, 1_500_000} {
+		flows.Go(func() { b.transfer(from, to, "h1", id, size) })
+	}
+	for range 3 {
+		moved := b.agents[0].Stats().Core.Moved[coflow.Egress]
+		b.eventually("more had moved", func() bool { return b.agents[0].Stats().Core.Moved[coflow.Egress] > moved+100_000 })
+		b.breakLinks()
+	}
+	flows.Wait()
+	b.checkEmpty()
+}
+
 func TestPayloadIsHiddenIfEitherEndAsks(t *testing.T) {
 	secret := []byte(strings.Repeat("top secret ", 100))
 	for asker, wantSeen := range map[int]bool{-1: true, 0: false, 1: false} {

@@ -15,7 +15,7 @@ const PeerVersion = 1
 
 // Limits on what a frame carries.
 const (
-	MaxPayload = 512 << 10 // stays in a processor's cache, and keeps an urgent frame waiting only briefly
+	MaxPayload = 1 << 20 // larger frames save few wake-ups, and keep an urgent one waiting
 	MaxText    = 8 << 10
 
 	// No flow is this long, and sums of a few such numbers do not overflow.
