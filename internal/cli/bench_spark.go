@@ -19,7 +19,7 @@ func init() { register("bench", newBenchSparkCommand) }
 
 func newBenchSparkCommand() *cobra.Command {
 	var c spark.Comparison
-	link := config.Rate(100 * coflow.Mbps)
+	link := config.Rate(300 * coflow.Mbps)
 	cmd := &cobra.Command{
 		Use:   "spark",
 		Short: "Compare Apache Spark with and without the plugin, on links that the kernel shapes",
@@ -36,9 +36,9 @@ and fetches Spark with pip.`,
 	unshaped := flags.Bool("unshaped", false, "leave the links as fast as the machine is, and tell the agents 25Gbps")
 	flags.StringVar(&c.Congestion, "congestion", "cubic", "TCP's congestion control, on both sides")
 	flags.IntVar(&c.Rounds, "rounds", 3, "how many turns each side gets")
-	sortMB := flags.Int("sort-mb", 2400, "the size of the sort")
+	sortMB := flags.Int("sort-mb", 6000, "the size of the sort")
 	flags.IntVar(&c.SortExecutors, "sort-executors", 2, "the sort's executors on each worker; the queries have one")
-	queryMB := flags.Int("query-mb", 12, "the size of a query's shuffle")
+	queryMB := flags.Int("query-mb", 30, "the size of a query's shuffle")
 	flags.DurationVar(&c.QueryEvery, "query-every", 3*time.Second, "the time from one query's start to the next one's")
 	cmd.MarkFlagsMutuallyExclusive("link", "unshaped")
 	jsonFlag(cmd)
