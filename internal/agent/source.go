@@ -103,10 +103,13 @@ func (s *source) take(offset coflow.Bytes, payload *rope.Rope) {
 		payload.Truncate(n)
 	}
 	payload.MoveTo(&s.bytes)
-	// Most flows fit in their first window, and their clients are never woken.
+	// Most flows fit in their first window, and their clients are never woken. On a slow port it lasts so long that
+	// more can wait until the flow is served, which spares the memory of those that wait their turn.
 	if end == s.limit && !s.widened {
 		s.widened = true
-		s.refill()
+		if _, capacity := s.session.agent.core.Terms(); capacity.Time(s.limit-s.sent) < 4*time.Millisecond {
+			s.refill()
+		}
 	}
 }
 

@@ -106,9 +106,9 @@ func (s *stage) cast(carrier load.Carrier) (err error) {
 // warmHeap makes room for the buffers of so many hosts' jobs. Here they all share a heap, so that otherwise the page
 // faults and collections of one wide coflow's start would hold up every other host's jobs, and be timed as the scheduler's.
 func (s *stage) warmHeap(hosts int) {
-	const perHost, most, page = 4 << 20, 512 << 20, 4 << 10
+	const perHost, most, page = 12 << 20, 1200 << 20, 4 << 10
 	size := min(hosts*perHost, most)
-	s.ballast = make([]byte, size) // never touched, it only puts collections off
+	s.ballast = make([]byte, 3*size) // never touched, it only puts collections off
 	room := make([]byte, size)
 	for i := 0; i < size; i += page {
 		room[i] = 1
