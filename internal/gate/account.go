@@ -21,7 +21,7 @@ const (
 	excessFactor = 2
 	// While others are present, a tenant of any weight runs up an excess above busyShare of the port. That lets their
 	// mid-sized coflows pass its flood; only its true share decides whether it goes last.
-	busyShare = 0.4
+	busyShare = 0.5
 	// restShare is the least part of the port at which the excess of a tenant that has let up is forgiven.
 	restShare = 0.25
 	// A tenant whose top queues have been backlogged at so many reviews in a row yields to other tenants' top queues.
@@ -41,6 +41,8 @@ type Account struct {
 	backlogged int     // lanes
 	mark       float64 // the slice clock, when it was last settled
 	perLane    float64 // the bytes that a lane of it has been due of the whole port
+	wanting    float64 // since the last review: several times its whole share of the slice, less all that it has had
+	content    bool    // that was negative
 
 	highest uint8 // during a review: the highest queue in which it has a backlog
 	pressed int   // reviews in a row with a backlog in the top queues
@@ -65,7 +67,9 @@ func (g *Gate) account(t coflow.Ticket) *Account {
 func (g *Gate) settle(now coflow.Time, a *Account) {
 	g.slice.advance(now)
 	if a.backlogged > 0 {
-		a.perLane += (g.slice.perWeight - a.mark) * a.weight / float64(a.backlogged)
+		share := (g.slice.perWeight - a.mark) * a.weight
+		a.perLane += share / float64(a.backlogged)
+		a.wanting += share * g.Slice() * float64(maxGrace)
 	}
 	a.mark = g.slice.perWeight
 }
@@ -103,6 +107,8 @@ func (g *Gate) Review(now coflow.Time) bool {
 		return false
 	})
 	for _, a := range g.accounts {
+		g.settle(now, a)
+		a.content, a.wanting = a.wanting < 0, 0
 		if was := a.ranksAs; g.meter(a, a.weight/weights) != was {
 			for _, m := range g.members {
 				if m.account == a {
@@ -116,6 +122,7 @@ func (g *Gate) Review(now coflow.Time) bool {
 
 func (a *Account) use(queue uint8, n coflow.Bytes) {
 	a.used[queue] += n
+	a.wanting -= float64(n)
 	a.metered = true
 }
 

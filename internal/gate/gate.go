@@ -96,9 +96,14 @@ func (g *Gate) Late(by time.Duration) { g.bucket.late(by) }
 // Frame is the largest grant.
 func (g *Gate) Frame() coflow.Bytes { return g.frame }
 
-// Window is how much credit a flow needs to fill the port: enough for a round trip, a frame and the queues on the wire.
-func (g *Gate) Window() coflow.Bytes {
-	return max(1, g.terms.Capacity.Over(min(3*g.frameTime, g.frameTime+1500*time.Microsecond)))
+// Window is how much credit a lane needs to fill the port: enough for a round trip, a frame and the queues on the wire.
+// An urgent one gets more, to see it through the queue that large coflows have left there.
+func (g *Gate) Window(l *Lane) coflow.Bytes {
+	span := g.frameTime + 1500*time.Microsecond
+	if !g.Urgent(l) {
+		span = min(span, 3*g.frameTime)
+	}
+	return max(1, g.terms.Capacity.Over(span))
 }
 
 // Outstanding tells the gate how much credit was out just now. The bucket keeps no more than leaves the two under maxBurst.

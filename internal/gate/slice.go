@@ -18,6 +18,7 @@ const (
 	slack = 1.2
 	// maxSlice bounds the two together, to what a port at the floor can pay.
 	maxSlice = 0.44
+	maxGrace = 4
 	// A debt that is older than one to two times this many reviews was the other end's to refuse, and lapses.
 	memory = 7
 	// patience is how much of the port the top queues may take while the slice waits.
@@ -26,7 +27,7 @@ const (
 
 // grace is how many reviews a debt may stand before it is claimed. A larger slice takes longer to pay off and has less
 // slack, and all delays together must fit in the 1 s that the promise forgives.
-func (g *Gate) grace() uint8 { return 4 - uint8(5*g.terms.Rules.Slice) }
+func (g *Gate) grace() uint8 { return maxGrace - uint8(5*g.terms.Rules.Slice) }
 
 // credit is how far a flow may get ahead of its share. Paying ahead makes for few grants, and large ones.
 func (g *Gate) credit() time.Duration { return time.Duration(g.grace()) * ReviewPeriod / 2 }
@@ -131,6 +132,10 @@ func (g *Gate) debt(now coflow.Time, l *Lane) coflow.Bytes {
 	l.balance = min(max(l.balance, -float64(g.Due(l).Over(g.credit()))), l.recent[0]+l.recent[1])
 	return coflow.Bytes(max(l.balance, 0))
 }
+
+// Content reports whether a lane's tenant has just had enough of this port, through whichever flows, to last until the
+// next claim. The promise is to tenants, so a flow whose tenant is content at both ends needs nothing from the slice.
+func (g *Gate) Content(l *Lane) bool { return l.member.account.content }
 
 // Agree answers the other end's claim: the lane is served from the slice for as much as both ends owe it.
 func (g *Gate) Agree(now coflow.Time, l *Lane, claim coflow.Bytes, theirDue coflow.Rate) {

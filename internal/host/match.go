@@ -78,7 +78,7 @@ func (h *Host) behindLead(lane *gate.Lane) bool {
 func (h *Host) unpark(now coflow.Time, out *Outbound) {
 	g := h.gates[coflow.Egress]
 	if g.Urgent(&out.lane) {
-		h.ask(out, g.Window())
+		h.ask(out, g.Window(&out.lane))
 	} else {
 		h.ask(out, g.Frame()) // the answer may be long in coming, and this port busy by then
 	}
@@ -106,7 +106,7 @@ func (h *Host) send(now coflow.Time, out *Outbound, n coflow.Bytes) {
 		(now >= h.leadAt+leadFor || !h.behindLead(lane))
 	if out.want = out.offset + out.credit; leads {
 		h.lead, h.leadAt = out, now
-		out.want = max(out.want, min(out.ready, out.offset+g.Window()))
+		out.want = max(out.want, min(out.ready, out.offset+g.Window(lane)))
 	}
 	h.tell(out, wire.Data, n)
 	h.placeOutbound(now, out)

@@ -299,11 +299,15 @@ func (in *Inbound) take(now coflow.Time, m *wire.Message) {
 func (h *Host) hearState(now coflow.Time, in *Inbound, m *wire.Message) {
 	in.take(now, m)
 	h.placeInbound(now, in)
-	if in.reader && m.Owed > 0 {
-		h.gates[coflow.Ingress].Agree(now, &in.lane, m.Owed, m.Due)
+	if !in.reader {
+		return
 	}
-	if in.reader && m.Flags&wire.Starving != 0 {
-		h.gates[coflow.Ingress].Rescue(&in.lane)
+	g := h.gates[coflow.Ingress]
+	if m.Owed > 0 && (m.Flags&wire.Content == 0 || !g.Content(&in.lane)) {
+		g.Agree(now, &in.lane, m.Owed, m.Due)
+	}
+	if m.Flags&wire.Starving != 0 {
+		g.Rescue(&in.lane)
 	}
 }
 

@@ -244,7 +244,10 @@ func (h *Host) reviewSender(now coflow.Time) {
 			return
 		}
 		m := h.compose(out, wire.Ask)
-		if m.Owed = claim; starving {
+		if m.Owed = claim; g.Content(&out.lane) {
+			m.Flags |= wire.Content
+		}
+		if starving {
 			m.Flags |= wire.Starving
 			out.pleas++
 			if out.silent = out.pleas > unanswered; out.silent {

@@ -47,7 +47,8 @@ type Flags uint8
 const (
 	Fin      Flags = 1 << iota // from the sender: Ready is the flow's end
 	Stalled                    // from the receiver: its reader is not reading
-	Starving                   // the coflow is close to a stall, so a few bytes of this flow go before all else
+	Starving                   // the flow is close to a stall, so a few of its bytes go before all else
+	Content                    // from the sender, with a claim: its tenant has had its share of the egress port
 )
 
 // A Message is one step in the conversation about a flow. A Data message's payload travels beside it.
