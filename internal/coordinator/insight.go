@@ -21,8 +21,8 @@ import (
 const (
 	// watchFor covers two heartbeats, so every host reports in between.
 	watchFor = 500 * time.Millisecond
-	// maxLooks bounds one caller's explanations and overviews in progress. Each holds its place for watchFor or lookGap
-	// at least, so this also bounds how often a caller can make the planner stop for it.
+	// maxLooks bounds one caller's explanations and overviews in progress. Each holds its place for lookGap after it
+	// has ended, so this also bounds how often a caller can make the planner stop for it.
 	maxLooks = 16
 	lookGap  = 100 * time.Millisecond
 
@@ -47,31 +47,41 @@ func (s insightService) Explain(ctx context.Context, request *apiv1.ExplainReque
 		return nil, err
 	}
 	defer end()
-	e := explain.Evidence{By: call.by, Describe: call.describe, Neighbours: call.term.usesOn}
+	answer, err := call.explain(ctx, id)
+	// The sender gets the blame when nothing else is found, as also happens just after the last rival has fallen behind.
+	if answer.GetLimit() == apiv1.Limit_LIMIT_SENDER {
+		return call.explain(ctx, id)
+	}
+	return answer, err
+}
+
+func (c call) explain(ctx context.Context, id coflow.ID) (_ *apiv1.ExplainResponse, err error) {
+	t := c.term
+	e := explain.Evidence{By: c.by, Describe: c.describe, Neighbours: t.usesOn}
 	read := func(r *registry.Registry) {
-		e.Coflow, err = r.Get(call.by, id)
+		e.Coflow, err = r.Get(c.by, id)
 		e.Setup, e.Tenant = r.Setup(), r.CountsOf(e.Coflow.Tenant)
 	}
-	if s.machine.read(read); err == nil && e.Coflow.State == coflow.Active {
-		call.term.peek(func(p *plan.Planner, _ coflow.Time) { e.Before = p.UsesOf(id) })
+	if t.machine.read(read); err == nil && e.Coflow.State == coflow.Active {
+		t.peek(func(p *plan.Planner, _ coflow.Time) { e.Before = p.UsesOf(id) })
 		if !pause(ctx, watchFor) {
 			return nil, ctx.Err()
 		}
-		call.term.peek(func(p *plan.Planner, now coflow.Time) {
+		t.peek(func(p *plan.Planner, now coflow.Time) {
 			e.View, _ = p.Coflow(id)
 			e.Now, e.After = now, p.UsesOf(id)
 		})
-		s.machine.read(read)
+		t.machine.read(read)
 	}
 	if err != nil {
 		return nil, err
 	}
-	e.Picture = call.term.lookout.picture.Load()
+	e.Picture = t.lookout.picture.Load()
 	answer := e.Explain()
-	if call.term.ctx.Err() != nil { // the planner may have gone, and taken the evidence with it
+	if t.ctx.Err() != nil { // the planner may have gone, and taken the evidence with it
 		return nil, replica.ErrNotLeader
 	}
-	answer.Coflow, _ = s.show(e.Coflow, nil)
+	answer.Coflow, _ = t.show(e.Coflow, nil)
 	return answer, nil
 }
 

@@ -55,7 +55,7 @@ type port struct {
 	// The other coflows with a backlog here, once they have been looked up.
 	ahead          []plan.UseView
 	beside, behind int
-	foreign        bool // one that is ahead is another tenant's
+	overtaken      bool // by one that is ahead only because of the allowance
 }
 
 // An inquiry is the work on one active coflow.
@@ -137,7 +137,7 @@ func (q *inquiry) limit() (apiv1.Limit, *port) {
 	if p := q.first(func(p *port) bool { return p.silent || p.use.Floor && p.Backlogged > 0 }); p != nil {
 		return apiv1.Limit_LIMIT_FLOOR, p
 	}
-	if p := q.contended(); p != nil && p.Throttled && p.foreign {
+	if p := q.contended(); p != nil && p.overtaken {
 		return apiv1.Limit_LIMIT_ALLOWANCE, p
 	} else if p != nil {
 		return apiv1.Limit_LIMIT_NETWORK, p
@@ -177,14 +177,17 @@ func (q *inquiry) contended() *port {
 }
 
 func (q *inquiry) meetRivals(p *port) {
-	own := q.rank(p.use, p.side)
+	free := p.use
+	free.Ports[p.side].ThrottledTo = 0
+	own, deserved := q.rank(p.use, p.side), q.rank(free, p.side)
 	for _, u := range q.Neighbours(p.use.Host) {
 		if u.Coflow == q.Coflow.ID || u.Ports[p.side].Backlogged == 0 {
 			continue
 		}
 		switch order := q.compare(q.rank(u, p.side), own); {
 		case order < 0:
-			p.ahead, p.foreign = append(p.ahead, u), p.foreign || u.Tenant != q.Coflow.Tenant
+			p.ahead = append(p.ahead, u)
+			p.overtaken = p.overtaken || u.Tenant != q.Coflow.Tenant && q.compare(q.rank(u, p.side), deserved) > 0
 		case order == 0:
 			p.beside++
 		default:
@@ -194,14 +197,11 @@ func (q *inquiry) meetRivals(p *port) {
 	slices.SortFunc(p.ahead, func(a, b plan.UseView) int { return q.compare(q.rank(a, p.side), q.rank(b, p.side)) })
 }
 
-// rank is the gate's own, but for what a report leaves out: how far down an allowance has pushed a coflow is taken to
-// be as little as it can be, and the slice and planned rates, which come and go within a second, are ignored.
+// rank is the gate's own, less the slice, which comes and goes within a second.
 func (q *inquiry) rank(u plan.UseView, side coflow.Side) policy.Rank {
-	s := policy.Standing{Key: coflow.FlowKey{Coflow: u.Coflow}, Queue: u.Queue, RanksAs: u.Queue}
-	if u.Ports[side].Throttled {
-		s.RanksAs = max(u.Queue+1, policy.TopQueues)
-	}
-	return q.rules.Rank(&s)
+	return q.rules.Rank(&policy.Standing{
+		Key: coflow.FlowKey{Coflow: u.Coflow}, Queue: u.Queue, RanksAs: max(u.Queue, u.Ports[side].ThrottledTo), Planned: u.Rates[side] > 0,
+	})
 }
 
 // compare gives 0 for coflows that share a port, as Aalo's queues do.
@@ -215,7 +215,7 @@ func (q *inquiry) compare(a, b policy.Rank) int {
 func (p *port) show() *apiv1.CoflowPort {
 	return &apiv1.CoflowPort{
 		Host: p.name, Side: p.side.String(), CapacityMbps: mbps(p.use.Capacity), LoadMbps: mbps(p.load), Mbps: mbps(p.rate),
-		Bytes: float64(p.Bytes), OpenFlows: p.Open, BackloggedFlows: p.Backlogged, StalledFlows: p.Stalled, OverAllowance: p.Throttled,
+		Bytes: float64(p.Bytes), OpenFlows: p.Open, BackloggedFlows: p.Backlogged, StalledFlows: p.Stalled, OverAllowance: p.ThrottledTo > 0,
 	}
 }
 

@@ -45,17 +45,17 @@ func (q *inquiry) verdict(limit apiv1.Limit, p *port) string {
 		return q.floor(p)
 	case apiv1.Limit_LIMIT_ALLOWANCE:
 		return fmt.Sprintf("The limit is its tenant's allowance. The tenant has lately had more than its part of %v, so its coflows there "+
-			"rank below their queues and other tenants go first. That wears off within seconds of its letting up, and splitting the work into more coflows does not help.", p)
+			"rank below their queues and other tenants go first. That wears off once it lets up, and splitting the work into more coflows does not help.", p)
 	case apiv1.Limit_LIMIT_NETWORK:
 		switch {
+		case p.rate >= full*p.load:
+			return fmt.Sprintf("The limit is the network: it fills %v, and others take little of that. Only a faster link, or spreading the work over more hosts, would help.", p)
 		case len(p.ahead) > 0:
 			return fmt.Sprintf("The limit is the network: %v is full, and it waits there behind %s.", p, count(len(p.ahead), "coflow"))
 		case p.beside > 0:
 			return fmt.Sprintf("The limit is the network: %v is full, and it shares that with %s.", p, count(p.beside, "other coflow"))
-		case p.rate < p.load/2:
-			return fmt.Sprintf("The limit is the network: %v is full, mostly of coflows that have since finished there.", p)
 		}
-		return fmt.Sprintf("The limit is the network: it fills %v, and nothing is ahead of it there. Only a faster link, or spreading the work over more hosts, would help.", p)
+		return fmt.Sprintf("The limit is the network: %v is full. Nothing is ahead of it there just now, so what it has not had went to coflows that have since finished, or to other tenants' guarantees.", p)
 	case apiv1.Limit_LIMIT_RECEIVER:
 		where := "on " + p.name
 		if p.side == coflow.Egress {
@@ -108,6 +108,11 @@ func (q *inquiry) findings(answer *apiv1.ExplainResponse, p *port) (all []*apiv1
 		topic = "bottleneck"
 	}
 	add(topic, fmt.Sprintf("On %v it gets %s. All coflows together take %s of %s.", p, speed(p.rate), speed(p.load), speed(p.use.Capacity)))
+	if p.ThrottledTo > q.rules.Lowest() {
+		add("allowance", "Its tenant is far over its allowance there, so it is served after every queue.")
+	} else if p.ThrottledTo > 0 {
+		add("allowance", fmt.Sprintf("Its tenant is over its allowance there, so it is served as if it were in queue %d.", p.ThrottledTo))
+	}
 	if len(p.ahead) > 0 {
 		add("ahead", q.ahead(p, answer.Ahead))
 		if q.rules.Promises() {

@@ -35,9 +35,12 @@ func (g *Gate) NewMember(now coflow.Time, t coflow.Ticket) Member {
 // Queue is the lower of where the leader and this port's own count put the coflow.
 func (m *Member) Queue() uint8 { return m.queue }
 
-// Throttled reports whether the coflow waits because its tenant has used its allowance.
-func (m *Member) Throttled() bool {
-	return m.account != nil && m.account.ranksAs[m.queue] > m.queue
+// ThrottledTo is the lower queue in which the coflow is served because its tenant has used its allowance, or else 0.
+func (m *Member) ThrottledTo() uint8 {
+	if m.account == nil || m.account.ranksAs[m.queue] <= m.queue {
+		return 0
+	}
+	return m.account.ranksAs[m.queue]
 }
 
 // Lanes are the coflow's flows at the gate.

@@ -266,11 +266,11 @@ func (h *Host) reviewUses(now coflow.Time) bool {
 	h.order = slices.DeleteFunc(h.order, func(u *use) bool {
 		for side := range u.ports {
 			p := &u.ports[side]
-			if throttled := p.member.Throttled(); p.Stalled != p.stalling || p.Throttled != throttled {
-				p.Stalled, p.Throttled = p.stalling, throttled
+			to := p.member.ThrottledTo()
+			if p.Stalled != p.stalling || (p.ThrottledTo == 0) != (to == 0) { // how far can wait until it next moves
 				h.touch(u)
 			}
-			p.stalling = 0
+			p.Stalled, p.ThrottledTo, p.stalling = p.stalling, to, 0
 		}
 		if !u.state.Ended() {
 			return false

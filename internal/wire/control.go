@@ -33,13 +33,13 @@ type Use struct {
 
 // A PortUse is one coflow's presence on one port.
 type PortUse struct {
-	Bytes      coflow.Bytes // attained service
-	Largest    coflow.Bytes // the most that one flow has carried
-	Open       uint32       // unfinished flows
-	Backlogged uint32       // of those, the ones with bytes ready and a reader
-	Stalled    uint32       // of those, the ones whose reader is absent or not reading
-	Finished   uint32
-	Throttled  bool // its tenant is over its allowance here
+	Bytes       coflow.Bytes // attained service
+	Largest     coflow.Bytes // the most that one flow has carried
+	Open        uint32       // unfinished flows
+	Backlogged  uint32       // of those, the ones with bytes ready and a reader
+	Stalled     uint32       // of those, the ones whose reader is absent or not reading
+	Finished    uint32
+	ThrottledTo uint8 // if its tenant is over its allowance here, the queue in which it is served instead of its own
 }
 
 // Acked says that a flow's receiving application has taken its last byte. Both of its ends say so.

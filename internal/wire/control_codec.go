@@ -49,14 +49,14 @@ type portColumns [7]uint64
 func (u *PortUse) pack(c *portColumns) {
 	*c = portColumns{
 		uint64(u.Bytes), uint64(u.Largest), uint64(u.Open), uint64(u.Backlogged), uint64(u.Stalled), uint64(u.Finished),
-		protowire.EncodeBool(u.Throttled),
+		uint64(u.ThrottledTo),
 	}
 }
 
 func (u *PortUse) unpack(c *portColumns) bool {
-	u.Bytes, u.Largest, u.Throttled = coflow.Bytes(c[0]), coflow.Bytes(c[1]), c[6] != 0
+	u.Bytes, u.Largest, u.ThrottledTo = coflow.Bytes(c[0]), coflow.Bytes(c[1]), uint8(c[6])
 	u.Open, u.Backlogged, u.Stalled, u.Finished = uint32(c[2]), uint32(c[3]), uint32(c[4]), uint32(c[5])
-	return max(c[0], c[1]) <= maxSigned && c[2]|c[3]|c[4]|c[5] <= math.MaxUint32
+	return max(c[0], c[1]) <= maxSigned && c[2]|c[3]|c[4]|c[5] <= math.MaxUint32 && c[6] <= math.MaxUint8
 }
 
 func (a *Acked) walk(f *fields) {

@@ -41,7 +41,7 @@ const (
 
 // InsightServiceClient is a client for the shufflefair.v1.InsightService service.
 type InsightServiceClient interface {
-	// Explain says why a coflow goes no faster. It watches an active one for half a second.
+	// Explain says why a coflow goes no faster. It watches an active one for up to a second.
 	Explain(context.Context, *ExplainRequest) (*ExplainResponse, error)
 	// GetOverview is what the dashboard draws. It is about a second old. With no leader it has only the members.
 	GetOverview(context.Context, *GetOverviewRequest) (*GetOverviewResponse, error)
@@ -99,7 +99,7 @@ func (c *insightServiceClient) GetOverview(ctx context.Context, req *GetOverview
 
 // InsightServiceHandler is an implementation of the shufflefair.v1.InsightService service.
 type InsightServiceHandler interface {
-	// Explain says why a coflow goes no faster. It watches an active one for half a second.
+	// Explain says why a coflow goes no faster. It watches an active one for up to a second.
 	Explain(context.Context, *ExplainRequest) (*ExplainResponse, error)
 	// GetOverview is what the dashboard draws. It is about a second old. With no leader it has only the members.
 	GetOverview(context.Context, *GetOverviewRequest) (*GetOverviewResponse, error)
