@@ -1,0 +1,67 @@
+# Seeing the cluster without slowing it
+
+Everything worth showing lies in the planner, and the planner's lock is the leader's scarcest thing: a report that completes a
+small shuffle waits for whoever holds it. The figures here are from a shared 32-core machine at a load of 45 to 95.
+
+## One survey, and any number of readers
+
+The simple design reads the planner for each request. Then ten open dashboards cost ten times as much as one, and a share
+over 60 s cannot be had at all, because agents' counters are cumulative and nobody kept the old ones. We considered:
+
+| design | why not |
+| --- | --- |
+| keep the sums up to date as reports arrive | puts work and cache misses on the path that is already the limit, for all 60,000 reports a second |
+| keep a minute of history for each host and tenant, to check the promise port by port | 2,000 × 40 × 60 samples are 77 MB on the leader, and each agent can do it for its own port with 12 |
+| let Prometheus do it, from agents' series by tenant | 160,000 series; and the dashboard must work with nothing else installed |
+
+So the leader copies its hosts once a second, 64 to each hold of the lock, and does the arithmetic outside it. With 2,000
+hosts and all 40 tenants active on each, `go test -run - -bench . ./internal/survey` gives 1.3 ms under the lock, or about
+40 µs a hold, and 3.4 ms outside. That is 0.13% of the planner's time. We did not measure the effect on slowdown from end to
+end, since it would be far below the spread between runs. Coflows are listed only while somebody asks, and at most once a second.
+
+The first version took the planner the usual way, which also works through the waiting reports. That would have dragged the
+planner's memory to the onlooker's core 32 times a second, so onlookers have a way in that does nothing else.
+
+Two traps, both now tests. A rate must be taken between two *reports*: they come up to 200 ms apart, so dividing by the time
+between two samples would make a steady port swing by a fifth. And a new leader's first sight of a host's shares may hold
+days of them, so it is only a starting point.
+
+## Explaining, and two wrong answers
+
+`explain` looks at a coflow's hosts twice, half a second apart, and ranks its rivals with the comparator that the gates use.
+To find out whether it tells the truth, we made coflows slow for six known reasons on a real cluster, and asked 30 times each:
+`go test -run - -bench . -benchtime 30x ./internal/explain`. A full port, a slow writer, a slow reader, a slow writer beside
+a giant and lost leases came out right 30 times in 30. A tenant that floods a port did not:
+
+| | blamed the allowance |
+| --- | --- |
+| reports say only *that* a coflow is throttled, and we guess one queue down | never three times running, in a minute |
+| reports say *how far* down, in the same column | 0 of 30, after a brief spell at the start |
+| ranks also count planned rates | 30 of 30 |
+
+After the second step the answer was "it waits behind its own tenant's coflows", which looked plausible. Asking about the
+other tenant's giant gave it away: that was said to wait behind 31 coflows while it had 90% of the port. We had left planned
+rates out as a detail that comes and goes, but a giant within its plan ranks as queue 10, just where the flood had been put.
+
+The other wrong answer blamed the sender, in 2 of 24 tries. The sender is what remains when nothing else is found, and nothing
+is found in the moment when the last rival has just fallen behind. That verdict now takes a second look. It is still the
+weakest: a program that writes slowly and a host that cannot carry its capacity look alike from the leader, and the answer says so.
+
+## Margins
+
+A promise is checked in full only by the audit, from a record of every grant. A metric has to be free. The gates' review
+already visits every flow ten times a second, so it keeps two maxima: the grants since the last review, and the longest wait
+of a backlogged flow. Under the sample load, on 16 real agents at 100 Mbps, the worst were 101.6% at an egress gate, 104.3% at
+an ingress gate and 0.67 s. The [operations guide](../docs/operations.md#metrics-health-and-profiles) says what each cannot see.
+
+## The page
+
+It is six small files with no library, as two charts did not justify one in a binary that must load nothing from outside. It
+holds no data, and calls the API with a token like any client, so there is one check of who may see what, and no cookie to forge.
+A browser does not trust the cluster's own authority, and clicking through its warning would hand the token to anyone in the
+middle. Hence `shufflefair dashboard`, which checks the certificate itself and gives the browser a key that is good only for looking.
+
+On the heat map every host keeps its place. Sorted by load it would be a tidy gradient in which no host can be followed and no
+rack stands out; the few that matter are named beneath it instead. At 2,000 hosts a cell is 6 pixels wide, and all fit on one
+screen. Looking at screenshots found what no assertion had: with no leader the page showed "0 of 0 hosts" and "none is active",
+which reads as an idle cluster. It now shows only the coordinators.
