@@ -31,17 +31,14 @@ days of them, so it is only a starting point.
 `explain` looks at a coflow's hosts twice, half a second apart, and ranks its rivals with the comparator that the gates use.
 To find out whether it tells the truth, we made coflows slow for six known reasons on a real cluster, and asked 30 times each:
 `go test -run - -bench . -benchtime 30x ./internal/explain`. A full port, a slow writer, a slow reader, a slow writer beside
-a giant and lost leases came out right 30 times in 30. A tenant that floods a port did not:
+a giant and lost leases came out right 30 times in 30. A tenant that floods a port was never blamed on its allowance for long.
 
-| | blamed the allowance |
-| --- | --- |
-| reports say only *that* a coflow is throttled, and we guess one queue down | never three times running, in a minute |
-| reports say *how far* down, in the same column | 0 of 30, after a brief spell at the start |
-| ranks also count planned rates | 30 of 30 |
-
-After the second step the answer was "it waits behind its own tenant's coflows", which looked plausible. Asking about the
-other tenant's giant gave it away: that was said to wait behind 31 coflows while it had 90% of the port. We had left planned
+Our first guess was that reports said too little: only *that* a coflow is throttled. They now say how far down, in the same
+column, and that was not enough. Our second was that the flood was too mild, so we gave the other tenant twenty times its
+weight, and got the allowance 0 times in 30. The answer was "it waits behind its own tenant's coflows", which looked plausible.
+Asking about the other tenant's giant gave it away: that was said to wait behind 31 coflows while it had 90% of the port. We had left planned
 rates out as a detail that comes and goes, but a giant within its plan ranks as queue 10, just where the flood had been put.
+With them counted it is 30 in 30. We did not repeat the run with equal weights.
 
 The other wrong answer blamed the sender, in 2 of 24 tries. The sender is what remains when nothing else is found, and nothing
 is found in the moment when the last rival has just fallen behind. That verdict now takes a second look. It is still the

@@ -213,7 +213,7 @@ func TestOnlyItsOwnUserCanProfileAnAgent(t *testing.T) {
 	if info, err := os.Stat(filepath.Dir(socket)); err != nil || info.Mode().Perm() != 0o700 {
 		t.Errorf("the socket's directory: %v, %v", info, err)
 	}
-	local := http.Client{Transport: &http.Transport{Dial: func(string, string) (net.Conn, error) { return net.Dial("unix", socket) }}}
+	local := http.Client{Transport: &http.Transport{DialContext: func(context.Context, string, string) (net.Conn, error) { return net.Dial("unix", socket) }}}
 	response, err := local.Get("http://agent/debug/pprof/heap")
 	check(t, err)
 	defer response.Body.Close()
