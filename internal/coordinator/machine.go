@@ -5,8 +5,8 @@ import (
 	"io"
 	"sync"
 	"sync/atomic"
-	"time"
 
+	"github.com/shufflefair/shufflefair/internal/clock"
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/registry"
 )
@@ -16,6 +16,7 @@ type machine struct {
 	reconfigured func()
 	halt         func(error)
 	setup        atomic.Pointer[registry.Setup] // the registry's, for reading without the lock
+	calendar     calendar
 
 	mu       sync.RWMutex
 	registry *registry.Registry
@@ -34,9 +35,6 @@ func newMachine(reconfigured func(), halt func(error)) *machine {
 	return m
 }
 
-// wallTime is what commands carry. Unlike a monotonic reading, it means the same to the next leader.
-func wallTime() coflow.Time { return coflow.Time(time.Now().UnixNano()) }
-
 func (m *machine) Apply(index uint64, entry []byte) any {
 	now, command, err := registry.Decode(entry)
 	m.mu.Lock()
@@ -48,6 +46,7 @@ func (m *machine) Apply(index uint64, entry []byte) any {
 	if m.broken != nil {
 		return outcome{err: m.broken}
 	}
+	m.calendar.see(now, clock.Now())
 	c, err := m.registry.Apply(now, command)
 	m.publishSetup()
 	return outcome{c, err}
@@ -94,6 +93,15 @@ func (m *machine) read(look func(*registry.Registry)) {
 	m.mu.RLock()
 	defer m.mu.RUnlock()
 	look(m.registry)
+}
+
+// due reports whether something has expired. After a leap it waits until whatever came before is truly old.
+func (m *machine) due(wall, now coflow.Time) (due bool) {
+	limits := m.setup.Load().Enforced()
+	if m.calendar.see(wall, now) >= min(limits.RetainFor, limits.QueueFor) {
+		m.read(func(r *registry.Registry) { due = r.Due(wall) })
+	}
+	return due
 }
 
 func (m *machine) observe(o registry.Observer) {

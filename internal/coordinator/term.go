@@ -309,9 +309,7 @@ func (t *term) checkpoint() {
 
 func (t *term) chores() {
 	for pause(t.ctx, choresPeriod) {
-		var due bool
-		t.machine.read(func(r *registry.Registry) { due = r.Due(wallTime()) })
-		if due {
+		if t.machine.due(wallTime(), clock.Now()) {
 			_, _ = t.propose(t.ctx, registry.Expire{}) // if it fails, it is due again
 		}
 		t.saveAddresses()
