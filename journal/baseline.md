@@ -1,0 +1,18 @@
+# The baseline
+
+Commit `c2366c4` is the first that does the main job from start to finish: three durable coordinators and an agent for each
+host as separate processes, jobs that go through the public client, every byte checked, and the promises audited.
+Later versions are measured against it, in [docs/performance.md](../docs/performance.md).
+
+Its first runs, emulated at scale 250, on 32 cores that others were using too. One run each, of `peak` with seed 1:
+
+| hosts | small slowdown, p50 / p99 | mean CCT | register, p50 | complete, p50 | promises |
+| --- | --- | --- | --- | --- | --- |
+| 20 | 1.51 / 3.51 | 1,049 ms | 3.2 ms | 2.7 ms | held |
+| 100 | 19.3 / 2,469 | 5,183 ms | 22.9 ms | 22.7 ms | `progress` void: the machine stalled for 30% of the time |
+
+Every coflow finished, and every byte was right. What it had wrong:
+
+- A commit took two syncs in a row, so registering and completing cost 6 ms between them: [commit-latency.md](commit-latency.md).
+- 100 hosts were more than the machine could wake: [wake-ups.md](wake-ups.md).
+- A race in the agents' handshake now and then held a flow for up to 10 s, and so broke `progress`: the same entry.
