@@ -1,0 +1,166 @@
+package outside
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/shufflefair/shufflefair/client"
+)
+
+// arrivedBy reports whether the receiving application had taken all of f by t.
+func (f *flow) arrivedBy(t moment) bool { return f.taken <= t && f.read.total() == f.size }
+
+func exactlyOnce(r *record) (v verdict) {
+	var verified int64
+	var failed int
+	for _, f := range r.flows {
+		v.checked++
+		verified += f.read.total()
+		v.require(!f.garbled, "%v delivered a wrong byte", f)
+		v.require(f.read.total() <= f.written.total(), "%v delivered more than was sent", f)
+		v.require(f.receiver.err != nil || f.read.total() == f.size && !f.sender.aborted, "%v ended cleanly after %d of %d bytes", f, f.read.total(), f.size)
+		v.require(f.sender.err != nil || f.arrivedBy(f.sender.at), "%v: the sender was told of success at %v, before the receiver had it all", f, f.sender.at)
+		// An end can be expected to hear of the other's failure only if the two had met, and nothing stood between them.
+		parting := span{f.life().to, max(f.sender.at, f.receiver.at)}
+		audible := f.read.total() > 0 && !r.suffered(f, parting, stopsData, time.Second)
+		v.require(!audible || !f.sender.hung && !f.receiver.hung, "%v hung at one end: sender %+v, receiver %+v", f, f.sender, f.receiver)
+		if f.sender.err != nil {
+			failed++
+		}
+	}
+	v.margin = fmt.Sprintf("%d MB compared, %d flows failed visibly", verified/1e6, failed)
+	return v
+}
+
+// flowsResume holds the documents to "a broken link or a restarted agent only delays it": a flow fails only if one of
+// its applications gives up, its coflow is ended, or its agent is down when it is opened.
+func flowsResume(r *record) (v verdict) {
+	var resumed int
+	for _, h := range r.histories() {
+		ended := slices.ContainsFunc(h.answers(), func(c call) bool { return c.answer.State == client.Cancelled || c.answer.State == client.Failed })
+		for _, f := range h.flows {
+			openedInVain := f.read.total() == 0 && r.suffered(f, span{f.opened, f.opened + tick}, restarts, time.Second)
+			if ended || openedInVain || f.sender.aborted || f.receiver.aborted {
+				continue
+			}
+			v.checked++
+			// A sender may see an error for a flow that arrived whole.
+			v.require(f.arrivedBy(never-1), "%v failed for no reason: sender %v at %v, receiver %v at %v", f, f.sender.err, f.sender.at, f.receiver.err, f.receiver.at)
+			if r.suffered(f, f.life(), stopsData, 0) {
+				resumed++
+			}
+		}
+	}
+	v.margin = fmt.Sprintf("%d lived through a fault of their own agents or path", resumed)
+	return v
+}
+
+func completeAfterAck(r *record) (v verdict) {
+	endings := map[client.State]int{}
+	for k, h := range r.histories() {
+		answers := h.answers()
+		if len(answers) == 0 {
+			continue
+		}
+		v.checked++
+		last := answers[len(answers)-1].answer
+		endings[last.State]++
+		v.require(last.State.Ended(), "%v never ended: it is %v", k, last.State)
+		v.require(last.State != client.Failed || last.Reason != "", "%v failed without a reason", k)
+		first := slices.IndexFunc(answers, func(c call) bool { return c.answer.State == client.Complete })
+		if first < 0 {
+			continue
+		}
+		seen := answers[first]
+		v.require(h.asked(seal) <= seen.to, "%v was complete at %v, before any seal", k, seen.to)
+		for id := range seen.answer.Flows {
+			arrived := slices.ContainsFunc(h.flows, func(f *flow) bool { return f.id.ID == id && f.arrivedBy(seen.to) })
+			v.require(arrived, "%v was complete at %v, before flow %d had arrived", k, seen.to, id)
+		}
+		for _, c := range answers {
+			v.require(c.from < seen.to || c.answer.State == client.Complete, "%v was complete at %v and %v at %v", k, seen.to, c.answer.State, c.to)
+		}
+	}
+	v.margin = fmt.Sprint(endings)
+	return v
+}
+
+// serviceCounts checks docs/api.md: a count never falls, never exceeds what was sent, and is whole once complete.
+func serviceCounts(r *record) (v verdict) {
+	for k, h := range r.histories() {
+		var shown curve
+		for _, c := range h.answers() {
+			v.checked++
+			var sent, arrived int64
+			for _, f := range h.flows {
+				sent += f.written.at(c.to)
+				if f.arrivedBy(c.to) && f.sender.err == nil && f.id.ID < c.answer.Flows {
+					arrived += f.size
+				}
+			}
+			count := c.answer.Service
+			v.require(count >= shown.at(c.from), "%v fell from %d to %d bytes at %v", k, shown.at(c.from), count, c.to)
+			v.require(count <= sent, "%v showed %d bytes at %v, of %d sent", k, count, c.to, sent)
+			v.require(c.answer.State != client.Complete || count >= arrived, "%v was complete at %v with %d bytes, of %d delivered", k, c.to, count, arrived)
+			shown = append(shown, point{c.to, max(count, shown.total())})
+		}
+	}
+	v.margin = "no margin"
+	return v
+}
+
+// serviceRollback compares each coflow's first answer after a leader's fall with what had been delivered before it.
+// That no count falls below one that was shown, or rises above what was sent, is left to serviceCounts.
+func serviceRollback(r *record) (v verdict) {
+	var worst time.Duration
+	histories := r.histories()
+	for _, x := range r.faults {
+		if x.effects&deposes == 0 {
+			continue
+		}
+		for k, h := range histories {
+			answers := h.answers()
+			first := slices.IndexFunc(answers, func(c call) bool { return c.to > x.sure.from+5*tick })
+			if first < 0 || slices.ContainsFunc(answers[:first+1], func(c call) bool { return c.answer.State.Ended() }) {
+				continue
+			}
+			count, lost := answers[first].answer.Service, time.Duration(0)
+			owed := r.reportable(h.flows, x.from)
+			if owed.at(x.from-time.Second) == 0 {
+				continue
+			}
+			for owed.at(x.from-lost) > count {
+				lost += tick
+			}
+			v.checked++
+			worst = max(worst, lost)
+			v.require(lost <= time.Second, "%v lost %v of service in %s at %v", k, lost, x.name, x.from)
+		}
+	}
+	v.margin = fmt.Sprintf("at worst %v rolled back, of 1s", worst)
+	return v
+}
+
+// reportable sums the deliveries that a leader who fell at t could know of: all but those that were made out of its
+// hearing, or within the second before, and then lost in an agent's restart.
+func (r *record) reportable(flows []*flow, t moment) (sum curve) {
+	for _, f := range flows {
+		var before int64
+		for _, p := range f.read {
+			if p.at > t {
+				break
+			}
+			heard := !r.suffered(f, span{p.at, min(p.at+time.Second, t-1)}, stopsData|stopsLeases|deposes, calm)
+			if heard || !r.suffered(f, span{p.at, t - 1}, restarts, 0) {
+				sum = append(sum, point{p.at, p.total - before})
+			}
+			before = p.total
+		}
+	}
+	slices.SortFunc(sum, func(a, b point) int { return int(a.at - b.at) })
+	for i := 1; i < len(sum); i++ {
+		sum[i].total += sum[i-1].total
+	}
+	return sum
+}

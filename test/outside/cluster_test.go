@@ -1,0 +1,230 @@
+package outside
+
+import (
+	"encoding/json"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/shufflefair/shufflefair/client"
+)
+
+// Each node has a loopback address of its own. It binds these ports plus behind, and a proxy has the ports themselves.
+const (
+	apiPort    = 17400
+	raftPort   = apiPort + 1
+	agentsPort = apiPort + 2
+	peersPort  = apiPort + 3
+	behind     = 100
+)
+
+// A cluster is real processes, set up with the commands of docs/operations.md.
+type cluster struct {
+	t                   *testing.T
+	binary, dir         string
+	coordinators, hosts []*node
+	network             *network
+}
+
+type node struct {
+	t         *testing.T
+	name, ip  string
+	dir       string
+	arguments []string
+	process   atomic.Pointer[exec.Cmd] // nil while it is meant to be down
+	exited    chan struct{}
+}
+
+func (n *node) address(port int) string { return fmt.Sprintf("%s:%d", n.ip, port) }
+
+func startCluster(t *testing.T, terms terms, hosts int, dir string) *cluster {
+	c := &cluster{t: t, binary: filepath.Join(dir, "shufflefair"), dir: filepath.Join(dir, "cluster")}
+	if out, err := exec.Command("go", "build", "-o", c.binary, "../../cmd/shufflefair").CombinedOutput(); err != nil {
+		t.Fatalf("%v: %s", err, out)
+	}
+	c.network = newNetwork(c.holder)
+	subnet := fmt.Sprintf("127.%d.%d", 100+rand.N(100), rand.N(256)) // not from the seed, so that runs can share a machine
+	describe := []string{"init", c.dir, "--capacity", fmt.Sprintf("%gMbps", terms.capacity*8/1e6)}
+	for i := range 3 {
+		n := c.newNode("coordinator", "coordinators", fmt.Sprint("c", i), fmt.Sprint(subnet, ".", 1+i),
+			map[string]int{"--listen-api": apiPort, "--listen-raft": raftPort, "--listen-agents": agentsPort})
+		c.coordinators = append(c.coordinators, n)
+		describe = append(describe, "--coordinator", n.name+"="+n.address(apiPort))
+	}
+	for i := range hosts {
+		n := c.newNode("agent", "hosts", hostName(i), fmt.Sprint(subnet, ".", 10+i), map[string]int{"--listen": peersPort})
+		c.hosts = append(c.hosts, n)
+		describe = append(describe, "--host", n.name+"="+n.address(peersPort))
+	}
+	for tenant, weight := range terms.weights {
+		describe = append(describe, "--tenant", fmt.Sprint(tenant, "=", weight))
+	}
+	c.must(describe...)
+	for _, n := range c.nodes() {
+		n.start()
+		t.Cleanup(n.kill)
+	}
+	c.must("doctor", "--wait", "20s")
+	c.must("settings", "--scale", fmt.Sprint(25e9/8/terms.capacity), "--slice", fmt.Sprint(terms.slice), "--lease", terms.lease.String(),
+		"--active", fmt.Sprint(maxActive), "--tenant-queued", fmt.Sprint(maxQueued), "--retain-for", "1h", "--retained", "100000")
+	return c
+}
+
+func hostName(i int) string { return fmt.Sprint("h", i) }
+
+func (c *cluster) newNode(command, folder, name, ip string, listeners map[string]int) *node {
+	n := &node{t: c.t, name: name, ip: ip, dir: filepath.Join(c.dir, folder, name)}
+	n.arguments = []string{c.binary, command, "--config", filepath.Join(n.dir, "shufflefair.toml")}
+	for flag, port := range listeners {
+		n.arguments = append(n.arguments, flag, n.address(port+behind))
+		c.network.forward(c.t, name, n.address(port), n.address(port+behind))
+	}
+	return n
+}
+
+func (c *cluster) nodes() []*node { return slices.Concat(c.coordinators, c.hosts) }
+
+// holder names the node that has a socket open. Clients have no name, so no cut applies to them.
+func (c *cluster) holder(socket string) string {
+	for _, n := range c.nodes() {
+		if p := n.process.Load(); p != nil && holds(p.Process.Pid, socket) {
+			return n.name
+		}
+	}
+	return ""
+}
+
+// command runs the binary as the administrator.
+func (c *cluster) command(arguments ...string) *exec.Cmd {
+	cmd := exec.Command(c.binary, arguments...)
+	cmd.Env = []string{"SHUFFLEFAIR_CONFIG=" + filepath.Join(c.dir, "shufflefair.toml"), "SHUFFLEFAIR_TOKEN_FILE=" + filepath.Join(c.dir, "admin.token")}
+	return cmd
+}
+
+func (c *cluster) must(arguments ...string) {
+	if out, err := c.command(arguments...).CombinedOutput(); err != nil {
+		c.t.Fatalf("shufflefair %s: %v\n%s", strings.Join(arguments, " "), err, out)
+	}
+}
+
+// settle waits until no member shows a problem, as the runbook asks between faults, and returns the leader first.
+func (c *cluster) settle() []*node {
+	var out []byte
+	for deadline := time.Now().Add(30 * time.Second); time.Now().Before(deadline); time.Sleep(100 * time.Millisecond) {
+		var list struct {
+			Members []struct{ Name, Role, Problem string }
+		}
+		out, _ = c.command("member", "list", "--json", "--timeout", "5s").Output()
+		if json.Unmarshal(out, &list) != nil {
+			continue
+		}
+		var leaders, followers []*node
+		for _, m := range list.Members {
+			n := c.coordinators[slices.IndexFunc(c.coordinators, func(n *node) bool { return n.name == m.Name })]
+			if m.Problem == "" && m.Role == "leader" {
+				leaders = append(leaders, n)
+			} else if m.Problem == "" {
+				followers = append(followers, n)
+			}
+		}
+		if len(leaders) == 1 && len(followers) == len(c.coordinators)-1 {
+			return append(leaders, followers...)
+		}
+	}
+	c.t.Fatalf("the coordinators did not come back by themselves:\n%s", out)
+	return nil
+}
+
+// A tenant has one client for the coordinators, and one on each host.
+type tenant struct {
+	*client.Client
+	on map[string]*client.Client
+}
+
+func (c *cluster) connect(name string) tenant {
+	read := func(path string) []byte {
+		content, err := os.ReadFile(filepath.Join(c.dir, path))
+		if err != nil {
+			c.t.Fatal(err)
+		}
+		return content
+	}
+	config := client.Config{CA: read("ca.pem"), Token: strings.TrimSpace(string(read("tenants/" + name + ".token")))}
+	for _, n := range c.coordinators {
+		config.Coordinators = append(config.Coordinators, n.address(apiPort))
+	}
+	root, err := client.New(config)
+	if err != nil {
+		c.t.Fatal(err)
+	}
+	c.t.Cleanup(func() { root.Close() })
+	clients := tenant{root, map[string]*client.Client{}}
+	for _, n := range c.hosts {
+		clients.on[n.name] = root.OnHost(filepath.Join(n.dir, "agent.sock"))
+	}
+	return clients
+}
+
+func (n *node) must(err error) {
+	if err != nil {
+		n.t.Fatalf("%s: %v", n.name, err)
+	}
+}
+
+func (n *node) start() {
+	log, err := os.OpenFile(filepath.Join(n.dir, "log"), os.O_CREATE|os.O_APPEND|os.O_WRONLY, 0o600)
+	n.must(err)
+	defer log.Close()
+	p := exec.Command(n.arguments[0], n.arguments[1:]...)
+	p.Stderr = log
+	p.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	n.must(p.Start())
+	n.process.Store(p)
+	exited := make(chan struct{})
+	n.exited = exited
+	go func() {
+		defer close(exited)
+		if err := p.Wait(); n.process.Load() == p {
+			log, _ := os.ReadFile(filepath.Join(n.dir, "log"))
+			n.t.Errorf("%s stopped unasked (%v):\n%s", n.name, err, log[max(0, len(log)-4000):])
+		}
+	}()
+}
+
+func (n *node) signal(s syscall.Signal) { n.must(n.process.Load().Process.Signal(s)) }
+func (n *node) pause()                  { n.signal(syscall.SIGSTOP) }
+func (n *node) resume()                 { n.signal(syscall.SIGCONT) }
+func (n *node) kill()                   { n.stop(syscall.SIGKILL) }
+
+func (n *node) stop(s syscall.Signal) {
+	if p := n.process.Swap(nil); p != nil {
+		p.Process.Signal(s)
+		<-n.exited
+	}
+}
+
+func (n *node) wipe() {
+	data := filepath.Join(n.dir, "data")
+	n.must(os.RemoveAll(data))
+	n.must(os.Mkdir(data, 0o700))
+}
+
+// remember copies the disk of a running node, for rewind.
+func (n *node) remember() {
+	n.pause()
+	defer n.resume()
+	n.must(os.CopyFS(filepath.Join(n.dir, "old"), os.DirFS(filepath.Join(n.dir, "data"))))
+}
+
+func (n *node) rewind() {
+	n.wipe()
+	n.must(os.CopyFS(filepath.Join(n.dir, "data"), os.DirFS(filepath.Join(n.dir, "old"))))
+}

@@ -1,0 +1,192 @@
+package outside
+
+import (
+	"encoding/binary"
+	"fmt"
+	"net"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"syscall"
+	"testing"
+)
+
+// A network carries every connection between nodes through a proxy, which can hold its bytes back or break it.
+type network struct {
+	dialler func(socket string) string // names the node that holds a socket
+
+	mu      sync.Mutex
+	changed *sync.Cond
+	cuts    map[*cut]bool
+	links   map[net.Conn][2]string // the two nodes of each open connection
+}
+
+// A cut picks the bytes that do not get through. Like TCP's, they arrive late once it is mended.
+type cut func(from, to string) bool
+
+func newNetwork(dialler func(socket string) string) *network {
+	n := &network{dialler: dialler, cuts: map[*cut]bool{}, links: map[net.Conn][2]string{}}
+	n.changed = sync.NewCond(&n.mu)
+	return n
+}
+
+// forward passes connections to a node's advertised address on to the one that it has bound.
+func (n *network) forward(t *testing.T, node, advertised, bound string) {
+	l, err := net.Listen("tcp", advertised)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { l.Close() })
+	go func() {
+		for {
+			near, err := l.Accept()
+			if err != nil {
+				return
+			}
+			go n.carry(near, node, bound)
+		}
+	}()
+}
+
+func (n *network) carry(near net.Conn, callee, bound string) {
+	defer near.Close()
+	far, err := net.Dial("tcp", bound)
+	if err != nil {
+		return
+	}
+	defer far.Close()
+	caller := n.dialler(farSocket(near))
+	n.change(func() { n.links[near] = [2]string{caller, callee} })
+	defer n.change(func() { delete(n.links, near) })
+	go n.copy(near, far, callee, caller)
+	n.copy(far, near, caller, callee)
+}
+
+func (n *network) copy(dst, src net.Conn, from, to string) {
+	defer dst.Close()
+	buffer := make([]byte, 32<<10)
+	for {
+		got, err := src.Read(buffer)
+		n.pass(from, to)
+		if err != nil {
+			return
+		}
+		if _, err := dst.Write(buffer[:got]); err != nil {
+			return
+		}
+	}
+}
+
+// pass waits until no cut lies between two nodes.
+func (n *network) pass(from, to string) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	for n.severed(from, to) {
+		n.changed.Wait()
+	}
+}
+
+func (n *network) severed(from, to string) bool {
+	for c := range n.cuts {
+		if (*c)(from, to) {
+			return true
+		}
+	}
+	return false
+}
+
+func (n *network) change(edit func()) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	edit()
+	n.changed.Broadcast()
+}
+
+func (n *network) sever(c cut) (mend func()) {
+	n.change(func() { n.cuts[&c] = true })
+	return func() { n.change(func() { delete(n.cuts, &c) }) }
+}
+
+// reset breaks the connections that cross c, and loses what was on its way.
+func (n *network) reset(c cut) {
+	n.change(func() {
+		for conn, nodes := range n.links {
+			if c(nodes[0], nodes[1]) {
+				conn.Close()
+			}
+		}
+	})
+}
+
+// between cuts both directions between a node and the others whose names begin with one of these letters.
+func between(node, letters string) cut {
+	among := func(other string) bool { return other != "" && strings.Contains(letters, other[:1]) }
+	return func(from, to string) bool { return from == node && among(to) || to == node && among(from) }
+}
+
+// farSocket names the other end of a local connection as /proc/PID/fd does. Nodes learn each other's addresses from
+// the cluster, so all dial the same proxy, and only the kernel can say which one has.
+func farSocket(c net.Conn) string {
+	fd, err := syscall.Socket(syscall.AF_NETLINK, syscall.SOCK_DGRAM|syscall.SOCK_CLOEXEC, syscall.NETLINK_INET_DIAG)
+	if err != nil {
+		return ""
+	}
+	defer syscall.Close(fd)
+	// The layouts are in sock_diag(7). Reading /proc/net/tcp instead takes too long on a busy machine.
+	const byFamily, inodeAt = 20, syscall.NLMSG_HDRLEN + 68
+	far, near := c.RemoteAddr().(*net.TCPAddr), c.LocalAddr().(*net.TCPAddr)
+	request, _ := binary.Append(nil, binary.NativeEndian, syscall.NlMsghdr{Len: 72, Type: byFamily, Flags: syscall.NLM_F_REQUEST})
+	request, _ = binary.Append(request, binary.BigEndian, struct {
+		family, protocol byte
+		_                [6]byte
+		farPort, port    uint16
+		farIP            [4]byte
+		_                [12]byte
+		ip               [4]byte
+		_                [16]byte
+		noCookie         int64
+	}{
+		family: syscall.AF_INET, protocol: syscall.IPPROTO_TCP, noCookie: -1,
+		farPort: uint16(far.Port), port: uint16(near.Port), farIP: [4]byte(far.IP.To4()), ip: [4]byte(near.IP.To4()),
+	})
+	if _, err := syscall.Write(fd, request); err != nil {
+		return ""
+	}
+	answer := make([]byte, 1024)
+	if _, err := syscall.Read(fd, answer); err != nil || binary.NativeEndian.Uint16(answer[4:]) != byFamily {
+		return ""
+	}
+	return fmt.Sprintf("socket:[%d]", binary.NativeEndian.Uint32(answer[inodeAt:]))
+}
+
+func holds(pid int, socket string) bool {
+	descriptors, _ := filepath.Glob(fmt.Sprintf("/proc/%d/fd/*", pid))
+	return slices.ContainsFunc(descriptors, func(fd string) bool {
+		target, err := os.Readlink(fd)
+		return err == nil && target == socket
+	})
+}
+
+// A proxy that could not tell who dialled would let every cut pass unnoticed.
+func TestProxiesKnowWhoDials(t *testing.T) {
+	l, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer l.Close()
+	far, err := net.Dial("tcp", l.Addr().String())
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer far.Close()
+	near, err := l.Accept()
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer near.Close()
+	if socket := farSocket(near); !holds(os.Getpid(), socket) {
+		t.Fatalf("the kernel names the socket %q, which this process does not hold", socket)
+	}
+}

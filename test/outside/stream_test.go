@@ -1,0 +1,136 @@
+package outside
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"time"
+
+	"github.com/shufflefair/shufflefair/client"
+)
+
+const (
+	chunk   = 4 << 10
+	endless = 1 << 50 // a flow of this size is closed when the load ends
+	// patience is how long one end may go on after the other has failed.
+	patience = 5 * time.Second
+)
+
+var errOnPurpose = errors.New("the application gave up on purpose")
+
+// A transfer is what a job wants of one flow.
+type transfer struct {
+	src, dst                   int
+	size                       int64
+	delay                      time.Duration // before it is opened
+	rest                       time.Duration // of the receiver, after every 64 KiB
+	sync                       time.Duration // between the last byte and its confirmation
+	senderQuits, receiverQuits bool          // half way through the first attempt
+}
+
+// payload depends on the coflow, the flow, the attempt and the offset.
+func payload(f *flow) *rand.ChaCha8 {
+	return rand.NewChaCha8(sha256.Sum256(fmt.Append(nil, f.coflow, f.id)))
+}
+
+// deliver repeats a flow until it has arrived or its coflow has ended.
+func (j *job) deliver(id client.FlowID, x transfer) {
+	time.Sleep(x.delay)
+	for attempt := uint32(0); j.ctx.Err() == nil && !j.ended.Load(); attempt++ {
+		if f := j.attempt(client.Flow{ID: id, Attempt: attempt}, x); f.sender.err == nil {
+			return
+		}
+		x.senderQuits, x.receiverQuits = false, false
+		time.Sleep(100 * time.Millisecond)
+	}
+}
+
+func (j *job) attempt(id client.Flow, x transfer) *flow {
+	f := &flow{coflow: j.key, id: id, src: hostName(x.src), dst: hostName(x.dst), size: x.size, opened: j.now(), taken: never}
+	ctx, giveUp := context.WithCancel(j.ctx)
+	defer giveUp()
+	done := make(chan struct{})
+	run := func(e *end, side func(context.Context, *flow, transfer) error) {
+		err := side(ctx, f, x)
+		*e = end{at: j.now(), err: err, aborted: err == errOnPurpose, hung: err != nil && ctx.Err() != nil}
+		if err != nil {
+			time.AfterFunc(patience, giveUp)
+		}
+		done <- struct{}{}
+	}
+	go run(&f.sender, j.send)
+	go run(&f.receiver, j.receive)
+	<-done
+	<-done
+	note(j.record, &j.flows, f)
+	return f
+}
+
+func (j *job) send(ctx context.Context, f *flow, x transfer) error {
+	w, err := j.on[f.src].Send(ctx, j.ticket, f.id, f.dst)
+	if err != nil {
+		return err
+	}
+	source, buffer := payload(f), make([]byte, chunk)
+	for sent := int64(0); sent < x.size && (x.size != endless || j.running()); {
+		if x.senderQuits && sent >= x.size/2 {
+			w.Abort(errOnPurpose.Error())
+			return errOnPurpose
+		}
+		p := buffer[:min(chunk, x.size-sent)]
+		source.Read(p)
+		sent += int64(len(p))
+		f.written = append(f.written, point{j.now(), sent})
+		if _, err := w.Write(p); err != nil {
+			return err
+		}
+	}
+	f.size = f.written.total()
+	return w.Close()
+}
+
+func (j *job) receive(ctx context.Context, f *flow, x transfer) error {
+	var options []client.ReceiveOption
+	if x.sync > 0 {
+		options = append(options, client.ConfirmExplicitly)
+	}
+	r, err := j.on[f.dst].Receive(ctx, j.ticket, f.id, options...)
+	if err != nil {
+		return err
+	}
+	source, got, want := payload(f), make([]byte, 8*chunk), make([]byte, 8*chunk)
+	var total, rested int64
+	for lastRead := j.now(); ; {
+		began := j.now()
+		n, err := r.Read(got)
+		if n > 0 {
+			total, lastRead = total+int64(n), began
+			f.read = append(f.read, point{j.now(), total})
+			source.Read(want[:n])
+			f.garbled = f.garbled || !bytes.Equal(got[:n], want[:n])
+		}
+		switch {
+		case err == io.EOF && x.sync > 0:
+			time.Sleep(x.sync)
+			f.taken = j.now()
+			return r.Confirm(ctx)
+		case err != nil:
+			f.taken = lastRead
+			if err == io.EOF {
+				return nil
+			}
+			return err
+		case x.receiverQuits && total >= x.size/2 && total < x.size:
+			r.Abort(errOnPurpose.Error())
+			return errOnPurpose
+		case x.rest > 0 && total-rested >= 64<<10:
+			from := j.now()
+			time.Sleep(x.rest)
+			f.rests, rested = append(f.rests, span{from, j.now()}), total
+		}
+	}
+}
