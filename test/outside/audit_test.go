@@ -21,6 +21,7 @@ var (
 )
 
 func TestPromises(t *testing.T) {
+	t.Parallel()
 	random := rand.New(rand.NewPCG(*seed, 0))
 	r := &record{terms: terms{capacity: 10e6 / 8, slice: *slice, lease: 2 * time.Second, weights: weights}}
 	hosts, rounds := 5, []round{

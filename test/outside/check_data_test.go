@@ -122,8 +122,11 @@ func serviceRollback(r *record) (v verdict) {
 		for k, h := range histories {
 			answers := h.answers()
 			first := slices.IndexFunc(answers, func(c call) bool { return c.to > x.sure.from+5*tick })
-			if first < 0 || slices.ContainsFunc(answers[:first+1], func(c call) bool { return c.answer.State.Ended() }) {
+			if first < 0 || first > 0 && answers[first-1].answer.State.Ended() {
 				continue
+			}
+			if state := answers[first].answer.State; state == client.Cancelled || state == client.Failed {
+				continue // it keeps its last checkpoint, which may be from before the fault
 			}
 			count, lost := answers[first].answer.Service, time.Duration(0)
 			owed := r.reportable(h.flows, x.from)

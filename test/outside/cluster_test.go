@@ -221,10 +221,15 @@ func (n *node) wipe() {
 func (n *node) remember() {
 	n.pause()
 	defer n.resume()
-	n.must(os.CopyFS(filepath.Join(n.dir, "old"), os.DirFS(filepath.Join(n.dir, "data"))))
+	n.copy("data", "old")
 }
 
 func (n *node) rewind() {
 	n.wipe()
-	n.must(os.CopyFS(filepath.Join(n.dir, "data"), os.DirFS(filepath.Join(n.dir, "old"))))
+	n.copy("old/.", "data")
+}
+
+// copy uses cp because a data directory holds a socket, which os.CopyFS refuses.
+func (n *node) copy(from, to string) {
+	n.must(exec.Command("cp", "-a", n.dir+"/"+from, n.dir+"/"+to).Run())
 }
