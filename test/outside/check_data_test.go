@@ -90,24 +90,33 @@ func completeAfterAck(r *record) (v verdict) {
 func serviceCounts(r *record) (v verdict) {
 	for k, h := range r.histories() {
 		var shown curve
+		var completed bool
 		for _, c := range h.answers() {
 			v.checked++
 			var sent, arrived int64
 			for _, f := range h.flows {
 				sent += f.written.at(c.to)
-				if f.arrivedBy(c.to) && f.sender.err == nil && f.id.ID < c.answer.Flows {
+				if f.arrivedBy(c.to) && f.sender.err == nil && f.id.ID < c.answer.Flows && !r.uncounted(f, c.to) {
 					arrived += f.size
 				}
 			}
 			count := c.answer.Service
 			v.require(count >= shown.at(c.from), "%v fell from %d to %d bytes at %v", k, shown.at(c.from), count, c.to)
 			v.require(count <= sent, "%v showed %d bytes at %v, of %d sent", k, count, c.to, sent)
-			v.require(c.answer.State != client.Complete || count >= arrived, "%v was complete at %v with %d bytes, of %d delivered", k, c.to, count, arrived)
+			v.require(c.answer.State != client.Complete || completed || count >= arrived, "%v was complete at %v with %d bytes, of %d delivered", k, c.to, count, arrived)
+			completed = completed || c.answer.State == client.Complete
 			shown = append(shown, point{c.to, max(count, shown.total())})
 		}
 	}
 	v.margin = "no margin"
 	return v
+}
+
+// uncounted reports whether the agent that counts f may have been unable to report all of it by t.
+func (r *record) uncounted(f *flow, t moment) bool {
+	return slices.ContainsFunc(r.faults, func(x fault) bool {
+		return x.host == f.dst && x.effects&restarts != 0 && x.overlaps(span{f.opened, t})
+	})
 }
 
 // serviceRollback compares each coflow's first answer after a leader's fall with what had been delivered before it.

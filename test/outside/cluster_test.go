@@ -39,6 +39,7 @@ type node struct {
 	name, ip  string
 	dir       string
 	arguments []string
+	ports     []int
 	process   atomic.Pointer[exec.Cmd] // nil while it is meant to be down
 	exited    chan struct{}
 }
@@ -69,6 +70,9 @@ func startCluster(t *testing.T, terms terms, hosts int, dir string) *cluster {
 	}
 	c.must(describe...)
 	for _, n := range c.nodes() {
+		for _, port := range n.ports {
+			c.network.forward(t, n.name, n.address(port), n.address(port+behind))
+		}
 		n.start()
 		t.Cleanup(n.kill)
 	}
@@ -84,8 +88,7 @@ func (c *cluster) newNode(command, folder, name, ip string, listeners map[string
 	n := &node{t: c.t, name: name, ip: ip, dir: filepath.Join(c.dir, folder, name)}
 	n.arguments = []string{c.binary, command, "--config", filepath.Join(n.dir, "shufflefair.toml")}
 	for flag, port := range listeners {
-		n.arguments = append(n.arguments, flag, n.address(port+behind))
-		c.network.forward(c.t, name, n.address(port), n.address(port+behind))
+		n.arguments, n.ports = append(n.arguments, flag, n.address(port+behind)), append(n.ports, port)
 	}
 	return n
 }
