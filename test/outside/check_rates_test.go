@@ -259,7 +259,7 @@ func tenantShare(r *record) (v verdict) {
 			}
 		}
 	}
-	leanest := math.Inf(1)
+	worst, leanest := 0.0, math.Inf(1)
 	for a := range due {
 		var owed, received float64
 		var short peak
@@ -272,14 +272,17 @@ func tenantShare(r *record) (v verdict) {
 				continue
 			}
 			v.checked++
-			leanest = min(leanest, received/owed)
+			if owed > r.slice*r.capacity {
+				leanest = min(leanest, received/owed)
+			}
 			if received < owed {
 				short.see((owed-received)/slices.Max(shares[a][i-window+1:i+1]), a, t)
 			}
 		}
+		worst = max(worst, short.value)
 		v.require(short.value <= 1, "%v fell short by %.1f s of its share in the minute to %v", a, short.value, short.at)
 	}
-	v.margin = fmt.Sprintf("the leanest minute had %.2f times its entitlement", leanest)
+	v.margin = fmt.Sprintf("at worst %.2f s of a share short, of 1 s; the leanest busy minute had %.2f times its due", worst, leanest)
 	if v.checked == 0 {
 		v.margin = "the run was shorter than a minute"
 	}

@@ -24,6 +24,9 @@ const (
 	agentsPort = apiPort + 2
 	peersPort  = apiPort + 3
 	behind     = 100
+
+	serverPort    = 17600 // the one that tunnels may reach
+	tunnelAPIPort = 17601
 )
 
 // A cluster is real processes, set up with the commands of docs/operations.md.
@@ -53,7 +56,7 @@ func startCluster(t *testing.T, terms terms, hosts int, dir string) *cluster {
 	}
 	c.network = newNetwork(c.holder)
 	subnet := fmt.Sprintf("127.%d.%d", 100+rand.N(100), rand.N(256)) // not from the seed, so that runs can share a machine
-	describe := []string{"init", c.dir, "--capacity", fmt.Sprintf("%gMbps", terms.capacity*8/1e6)}
+	describe := []string{"init", c.dir, "--tunnel-ports", fmt.Sprint(serverPort), "--capacity", fmt.Sprintf("%gMbps", terms.capacity*8/1e6)}
 	for i := range 3 {
 		n := c.newNode("coordinator", "coordinators", fmt.Sprint("c", i), fmt.Sprint(subnet, ".", 1+i),
 			map[string]int{"--listen-api": apiPort, "--listen-raft": raftPort, "--listen-agents": agentsPort})
@@ -69,6 +72,7 @@ func startCluster(t *testing.T, terms terms, hosts int, dir string) *cluster {
 		describe = append(describe, "--tenant", fmt.Sprint(tenant, "=", weight))
 	}
 	c.must(describe...)
+	c.separateTunnelAPIs()
 	for _, n := range c.nodes() {
 		for _, port := range n.ports {
 			c.network.forward(t, n.name, n.address(port), n.address(port+behind))
@@ -91,6 +95,17 @@ func (c *cluster) newNode(command, folder, name, ip string, listeners map[string
 		n.arguments, n.ports = append(n.arguments, flag, n.address(port+behind)), append(n.ports, port)
 	}
 	return n
+}
+
+// separateTunnelAPIs gives each agent an address of its own, since all share this machine's loopback.
+func (c *cluster) separateTunnelAPIs() {
+	for _, n := range c.hosts {
+		path := filepath.Join(n.dir, "shufflefair.toml")
+		config, err := os.ReadFile(path)
+		n.must(err)
+		entry := "name = '" + n.name + "'\n"
+		n.must(os.WriteFile(path, []byte(strings.Replace(string(config), entry, entry+"listen_tunnel_api = '"+n.address(tunnelAPIPort)+"'\n", 1)), 0o600))
+	}
 }
 
 func (c *cluster) nodes() []*node { return slices.Concat(c.coordinators, c.hosts) }

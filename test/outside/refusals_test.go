@@ -96,20 +96,3 @@ func TestDocumentedRefusals(t *testing.T) {
 		t.Errorf("an invalid setting beside a valid one: exit code %d, and then %s", code, after)
 	}
 }
-
-func TestAHostThatNeverReturns(t *testing.T) {
-	if !*long {
-		t.Skip("it takes over a minute: pass -long")
-	}
-	t.Parallel()
-	x := newTrial(t, 150*time.Second)
-	c := x.register("doomed")
-	x.expect("a seal", errorOf(x.Seal(x.ctx, c.ID, client.FirstFlows(1))), nil)
-	time.AfterFunc(2*time.Second, x.hosts[1].kill)
-	if err := x.move(c.Ticket, 0, "h1", 20e6); !errors.Is(err, client.ErrPeerLost) && !errors.Is(err, client.ErrCoflowEnded) {
-		t.Errorf("the sender got %v", err)
-	}
-	if c, err := x.Wait(x.ctx, c.ID); c.State != client.Failed || c.Reason == "" {
-		t.Errorf("the coflow is %v (%v), and should have failed with a reason", c.State, err)
-	}
-}

@@ -1,0 +1,152 @@
+package outside
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/shufflefair/shufflefair/client"
+)
+
+func newLongTrial(t *testing.T) trial {
+	if !*long {
+		t.Skip("it takes over a minute: pass -long")
+	}
+	t.Parallel()
+	return newTrial(t, 150*time.Second)
+}
+
+func TestAHostThatNeverReturns(t *testing.T) {
+	x := newLongTrial(t)
+	c := x.register("doomed")
+	x.expect("a seal", errorOf(x.Seal(x.ctx, c.ID, client.FirstFlows(1))), nil)
+	time.AfterFunc(2*time.Second, x.hosts[1].kill)
+	if err := x.move(c.Ticket, 0, "h1", 20e6); !errors.Is(err, client.ErrPeerLost) && !errors.Is(err, client.ErrCoflowEnded) {
+		t.Errorf("the sender got %v", err)
+	}
+	if c, err := x.Wait(x.ctx, c.ID); c.State != client.Failed || c.Reason == "" {
+		t.Errorf("the coflow is %v (%v), and should have failed with a reason", c.State, err)
+	}
+}
+
+// outlasts checks that a flow from h0 to h1 and its coflow come through a long fault of h1.
+func (x trial) outlasts(harm string, length time.Duration, size int) {
+	c := x.register("patient")
+	x.expect("a seal", errorOf(x.Seal(x.ctx, c.ID, client.FirstFlows(1))), nil)
+	sent := make(chan error, 1)
+	go func() { sent <- x.move(c.Ticket, 0, "h1", size) }()
+	time.Sleep(time.Second)
+	undo := harmsToHosts[harm].inflict(target{cluster: x.cluster, host: x.hosts[1]})
+	time.Sleep(length)
+	undo()
+	x.expect("the flow", <-sent, nil)
+	x.expect("its coflow", errorOf(x.Wait(x.ctx, c.ID)), nil)
+}
+
+func TestAnAgentThatReturnsWithinAMinute(t *testing.T) {
+	newLongTrial(t).outlasts("kill-agent", 57*time.Second, 5e6)
+}
+
+func TestAHostThatOnlyTheCoordinatorsHaveLost(t *testing.T) {
+	newLongTrial(t).outlasts("cut-leases", 80*time.Second, 30e6)
+}
+
+// launch starts a command as the tenant etl on a host.
+func (x trial) launch(host *node, arguments ...string) *exec.Cmd {
+	arguments = append(arguments, "--config", filepath.Join(host.dir, "shufflefair.toml"), "--token-file", filepath.Join(x.dir, "tenants/etl.token"))
+	cmd := exec.CommandContext(x.ctx, x.binary, arguments...)
+	host.must(cmd.Start())
+	return cmd
+}
+
+func noise(size int) []byte {
+	content := make([]byte, size)
+	rand.NewChaCha8([32]byte{}).Read(content)
+	return content
+}
+
+func TestAFileAppearsWholeOrNotAtAll(t *testing.T) {
+	x := newTrial(t, 40*time.Second)
+	content, source, copied := noise(5e6), filepath.Join(x.dir, "source"), filepath.Join(x.dir, "copy")
+	x.expect("writing the source", os.WriteFile(source, content, 0o600), nil)
+	start := func(attempt string) (send, recv *exec.Cmd) {
+		recv = x.launch(x.hosts[1], "recv", copied, "--coflow", "file", "--attempt", attempt)
+		send = x.launch(x.hosts[0], "send", source, "--coflow", "file", "--attempt", attempt, "--to", "h1", "--seal")
+		x.awaitService("file")
+		return send, recv
+	}
+	send, recv := start("0")
+	send.Process.Kill()
+	send.Wait()
+	recv.Wait()
+	if code := recv.ProcessState.ExitCode(); code != 1 {
+		t.Errorf("recv exited with %d when its sender died", code)
+	}
+	_, err := os.Stat(copied)
+	x.expect("the copy of a broken flow", err, os.ErrNotExist)
+
+	send, recv = start("1")
+	x.expect("the second send", send.Wait(), nil)
+	if got, _ := os.ReadFile(copied); !bytes.Equal(got, content) {
+		t.Errorf("send has succeeded, and the copy's %d bytes differ", len(got))
+	}
+	x.expect("the second recv", recv.Wait(), nil)
+}
+
+// awaitService returns once some bytes of a coflow have been delivered.
+func (x trial) awaitService(name string) {
+	for ; x.ctx.Err() == nil; time.Sleep(tick) {
+		if c, _ := x.Find(x.ctx, "", name); c.Service > 0 {
+			return
+		}
+	}
+}
+
+func TestATunnelEndsWholeOrWithAReset(t *testing.T) {
+	x := newTrial(t, 60*time.Second)
+	near, far, content := x.hosts[0], x.hosts[1], noise(3e6)
+	server, err := net.Listen("tcp", far.address(serverPort))
+	far.must(err)
+	defer server.Close()
+	go func() {
+		for conn, err := server.Accept(); err == nil; conn, err = server.Accept() {
+			go func() { conn.Write(content); conn.Close() }()
+		}
+	}()
+	forward := x.launch(near, "forward", fmt.Sprint("h1:", serverPort), "--listen", fmt.Sprint(serverPort))
+	defer forward.Wait()
+	defer forward.Process.Kill()
+
+	// download injects a fault after the first byte, and returns how the connection ended.
+	download := func(harm string, host *node) error {
+		conn, err := net.Dial("tcp", near.address(serverPort))
+		for ; err != nil && x.ctx.Err() == nil; conn, err = net.Dial("tcp", near.address(serverPort)) {
+			time.Sleep(tick)
+		}
+		near.must(err)
+		defer conn.Close()
+		deadline, _ := x.ctx.Deadline()
+		conn.SetDeadline(deadline)
+		first := make([]byte, 1)
+		_, err = conn.Read(first)
+		near.must(err)
+		harmsToHosts[harm].inflict(target{cluster: x.cluster, host: host})()
+		rest, err := io.ReadAll(conn)
+		if got := append(first, rest...); !bytes.HasPrefix(content, got) || err == nil && len(got) < len(content) {
+			t.Errorf("%s %s: the tunnel gave %d bytes, wrong or short, and then %v", harm, host.name, len(got), err)
+		}
+		return err
+	}
+	x.expect("a broken link", download("lose-frames", far), nil)
+	x.expect("the far agent's death", download("kill-agent", far), syscall.ECONNRESET)
+	x.expect("the near agent's death", download("kill-agent", near), syscall.ECONNRESET)
+}
