@@ -44,7 +44,7 @@ type Coflow struct {
 	Sealed    bool   `json:"sealed"`
 	Flows     uint64 `json:"flows"`           // how many the seal names
 	Width     int    `json:"width"`           // how many hosts the job stated
-	Service   int64  `json:"service_bytes"`   // delivered as of the last durable checkpoint, or in all once complete
+	Service   int64  `json:"service_bytes"`   // delivered as of the last durable checkpoint, or in all once complete; a fault can leave that short
 	Inherited int64  `json:"inherited_bytes"` // see Registration.Continues
 
 	RegisteredAt time.Time `json:"registered_at"`
@@ -58,7 +58,7 @@ type Registration struct {
 	Name string
 	// Hosts names where the job expects to send or receive. It is only a hint.
 	Hosts []string
-	// IdleTimeout is how long the coflow may have no open flow before it fails as abandoned; 0 for the cluster's.
+	// IdleTimeout is how long the coflow may go with no flow opening, moving or finishing before it fails as abandoned; 0 for the cluster's.
 	IdleTimeout time.Duration
 	// Continues names an earlier attempt at the same work, whose place in the queues this one takes over.
 	Continues string

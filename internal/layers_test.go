@@ -17,7 +17,7 @@ const module = "github.com/shufflefair/shufflefair/"
 
 // layers runs from the top down. A package may import those beside it and below it. An entry covers its subdirectories.
 var layers = [][]string{
-	{"cmd"},
+	{"cmd", "test"},
 	{"internal/cli"},
 	{"internal/lab", "internal/doctor"},
 	{"internal/metrics"},

@@ -34,7 +34,7 @@ If any value is invalid, none is changed. A limit of 0 brings back its default, 
 	flags.Uint32("tenant-queued", 0, "coflows of such a tenant that may wait for admission")
 	flags.Uint32("retained", 0, "ended coflows that are kept for each tenant")
 	flags.Duration("queue-for", 0, "how long a coflow may wait for admission")
-	flags.Duration("idle-for", 0, "how long a coflow may have no open flow")
+	flags.Duration("idle-for", 0, "how long a coflow may go with no flow opening, moving or finishing")
 	flags.Duration("retain-for", 0, "how long an ended coflow stays visible")
 	count := func(flag string) *uint32 {
 		n, _ := flags.GetUint32(flag)

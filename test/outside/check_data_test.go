@@ -112,10 +112,10 @@ func serviceCounts(r *record) (v verdict) {
 	return v
 }
 
-// uncounted reports whether the agent that counts f may have been unable to report all of it by t.
+// uncounted reports whether the receiving agent, which counts f, was restarted or out of the leader's hearing by t.
 func (r *record) uncounted(f *flow, t moment) bool {
 	return slices.ContainsFunc(r.faults, func(x fault) bool {
-		return x.host == f.dst && x.effects&restarts != 0 && x.overlaps(span{f.opened, t})
+		return x.host == f.dst && x.effects&(restarts|stopsLeases) != 0 && x.overlaps(span{f.opened - time.Second, t})
 	})
 }
 

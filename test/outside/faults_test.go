@@ -13,7 +13,7 @@ type target struct {
 	leader, follower, third, host *node
 }
 
-// A harm is a kind of fault. One whose name is in harmsToHosts strikes the target's host.
+// A harm is a kind of fault.
 type harm struct {
 	effects effect
 	inflict func(target) (undo func())
@@ -64,7 +64,7 @@ var harmsToHosts = map[string]harm{
 	"stop-agent":    {stopsData | restarts, func(x target) func() { x.host.stop(syscall.SIGTERM); return x.host.start }},
 	"wipe-agent":    {stopsData | restarts, func(x target) func() { x.host.kill(); x.host.wipe(); return x.host.start }},
 	"rewind-agent":  {stopsData | restarts, func(x target) func() { x.host.kill(); x.host.rewind(); return x.host.start }},
-	"pause-agent":   {stopsData, func(x target) func() { x.host.pause(); return x.host.resume }},
+	"pause-agent":   {stopsData | stopsLeases, func(x target) func() { x.host.pause(); return x.host.resume }},
 	"cut-leases":    {stopsLeases, func(x target) func() { return x.network.sever(between(x.host.name, "c")) }},
 	"cut-peers":     {stopsData, func(x target) func() { return x.network.sever(between(x.host.name, "h")) }},
 	"isolate-agent": {stopsData | stopsLeases, func(x target) func() { return x.network.sever(between(x.host.name, "ch")) }},

@@ -104,7 +104,7 @@ type Limits struct {
 	TenantQueued *uint32 `protobuf:"varint,3,opt,name=tenant_queued,json=tenantQueued,proto3,oneof" json:"tenant_queued,omitempty"`
 	// Ended coflows that are kept for one tenant.
 	Retained *uint32 `protobuf:"varint,4,opt,name=retained,proto3,oneof" json:"retained,omitempty"`
-	// How long a coflow may be queued, be active with no open flow, and stay visible after its end.
+	// How long a coflow may be queued, be active with no flow moving, and stay visible after its end.
 	QueueFor      *durationpb.Duration `protobuf:"bytes,5,opt,name=queue_for,json=queueFor,proto3" json:"queue_for,omitempty"`
 	IdleFor       *durationpb.Duration `protobuf:"bytes,6,opt,name=idle_for,json=idleFor,proto3" json:"idle_for,omitempty"`
 	RetainFor     *durationpb.Duration `protobuf:"bytes,7,opt,name=retain_for,json=retainFor,proto3" json:"retain_for,omitempty"`

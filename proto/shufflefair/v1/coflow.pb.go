@@ -295,7 +295,7 @@ type RegisterRequest struct {
 	Name string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	// Names of the hosts on which the job expects to send or receive. Optional: what agents observe overrides it.
 	Hosts []string `protobuf:"bytes,2,rep,name=hosts,proto3" json:"hosts,omitempty"`
-	// How long the coflow may have no open flow before it fails as abandoned. Unset for the cluster's default.
+	// How long the coflow may go with no flow opening, moving or finishing before it fails as abandoned. Unset for the cluster's default.
 	IdleTimeout *durationpb.Duration `protobuf:"bytes,3,opt,name=idle_timeout,json=idleTimeout,proto3" json:"idle_timeout,omitempty"`
 	// The name of an earlier attempt at the same work, whose attained service this one inherits if it is still kept.
 	Continues string `protobuf:"bytes,4,opt,name=continues,proto3" json:"continues,omitempty"`
