@@ -24,6 +24,7 @@ lint:
 
 test-go:
 	go test -race -p $(PACKAGES_AT_ONCE) -timeout 20m ./...
+	go test ./internal/lab/sim
 
 test-spark:
 	@if $(HAVE_JAVA); then \

@@ -42,7 +42,7 @@ weight runs up an excess, though only its true share decides whether it goes las
 | 40% | 3.0 | 19.8 |
 | 33% | 2.4 | 16.8 |
 
-We shipped 40% for an hour as a compromise without measuring it. It was the worst of both. A tenant that honestly needs over half of a port
+We shipped 40% for a while as a compromise without measuring it. It was the worst of both. A tenant that honestly needs over half of a port
 for small coflows will yield to its neighbours' mid-sized ones.
 
 ## A flood that was not over its allowance

@@ -57,7 +57,7 @@ The last was not worth its code. The window we later split: 2 ms for small coflo
 4.12 and 3.83 to 3.77, 3.73 and 3.66 on three seeds, and left the giant alone. The bucket is 0.15 ms deep, and deepens by itself
 to as much as 1 ms when its timer is seen to be late.
 
-Frames of 0.25 ms gave 3.10 / 691 and halved nothing that mattered but the agents' spare CPU. Frames of 1 ms cost 4% of mean CCT,
+Frames of 0.25 ms gave 3.10 / 691 against 3.29 / 690, for twice the messages. Frames of 1 ms cost 4% of mean CCT,
 and are used only on slow ports, where [waking up](wake-ups.md) is the greater cost.
 
 ## What it still costs

@@ -47,10 +47,10 @@ there is. About one seed in 16 failed. In the order in which we mended them:
    it went (4c172b3).
 4. **Flows to a faulty host diluted the others.** The promise does not count them, nor for a second after the fault. A gate now
    doubts a peer that has lost its link or left a plea unanswered, and for 0.7 s after it speaks again. Before that, we had shortened
-   every delay in the design for large slices, which moved the worst case from 1.17 s to 1.04 s and mended nothing. Printing what was
+   every delay in the design for large slices, which mended most of the seeds at hand and not the cause. Printing what was
    owed and delivered in each quarter of a second showed the cause in a minute, and we should have done so first.
 
-After the first three attempts, 12 of the first 10,000 seeds that we looked at still failed, all with a slice of 25% or more. The
+Halfway through this list (f854f3c) we ran 10,000 seeds, and 13 broke `tenant_share`; the twelve that we replayed all had a slice of 25% or more. The
 seeds that taught us most are in `TestRandomRuns`.
 
 ## Skipping the slice

@@ -18,6 +18,7 @@ const (
 	slack = 1.2
 	// maxSlice bounds the two together, to what a port at the floor can pay.
 	maxSlice = 0.44
+	// maxGrace is the most reviews for which a debt stands unclaimed.
 	maxGrace = 4
 	// A debt that is older than one to two times this many reviews was the other end's to refuse, and lapses.
 	memory = 7

@@ -30,7 +30,7 @@ type Cluster struct {
 type Admission struct {
 	Ticket   coflow.Ticket
 	Hosts    []coflow.Host // those that the job stated, if any
-	Idle     time.Duration // how long it may have no open flow before it counts as abandoned
+	Idle     time.Duration // how long no flow of it may open, move or finish before it counts as abandoned
 	Progress Progress      // what earlier leaders saved
 }
 

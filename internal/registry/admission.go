@@ -25,7 +25,7 @@ type Limits struct {
 	Retained     int // ended coflows of one tenant
 
 	QueueFor  time.Duration // before a queued coflow fails
-	IdleFor   time.Duration // before an active one with no open flow fails, unless it asked for another time
+	IdleFor   time.Duration // before an active one in which nothing happens fails, unless it asked for another time
 	RetainFor time.Duration // before an ended one is forgotten
 }
 

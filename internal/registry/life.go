@@ -213,7 +213,7 @@ func (l *liveState) copyProgress(id coflow.ID) plan.Progress {
 }
 
 // Expire fails coflows that have queued for too long, and forgets those that ended long enough ago.
-// Abandoned active ones are the planner's to find, since only it knows whether they have open flows.
+// Abandoned active ones are the planner's to find, since only it knows what their flows do.
 type Expire struct{}
 
 // Due reports whether an Expire would change anything.

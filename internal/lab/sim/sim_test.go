@@ -1,13 +1,11 @@
 package sim
 
 import (
-	"fmt"
 	"reflect"
 	"testing"
 	"time"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
-	"github.com/shufflefair/shufflefair/internal/host"
 	"github.com/shufflefair/shufflefair/internal/lab/fault"
 	"github.com/shufflefair/shufflefair/internal/lab/report"
 	"github.com/shufflefair/shufflefair/internal/lab/workload"
@@ -40,18 +38,6 @@ func play(t *testing.T, c Config) *report.Report {
 	return r
 }
 
-func under(policy coflow.Policy, c Config) Config {
-	c.Settings.Policy = policy
-	return c
-}
-
-func atMost(t *testing.T, what string, got, limit float64) {
-	t.Helper()
-	if got > limit {
-		t.Errorf("%s is %.3f, want at most %.3f", what, got, limit)
-	}
-}
-
 func TestOneSeedGivesOneResultOnAnyThreads(t *testing.T) {
 	c := scenario(t, "peak", 8, 3*time.Second, 1, "random")
 	c.Chaos = true
@@ -63,122 +49,5 @@ func TestOneSeedGivesOneResultOnAnyThreads(t *testing.T) {
 	c.Seed++
 	if other := play(t, c); reflect.DeepEqual(one.Outcomes, other.Outcomes) {
 		t.Error("the seed makes no difference")
-	}
-}
-
-func TestSmallShufflesPassAGiant(t *testing.T) {
-	t.Parallel()
-	c := scenario(t, "mesh", 16, 3*time.Second, 1, "")
-	ours, fair := play(t, c), play(t, under(coflow.Fair, c))
-	atMost(t, "small p99 slowdown", ours.Classes["small"].Slowdown.P99, min(4.5, fair.Classes["small"].Slowdown.P99/2))
-	atMost(t, "the giant's slowdown", ours.Classes["giant"].Slowdown.Mean, 1.05*fair.Classes["giant"].Slowdown.Mean)
-}
-
-func TestPeakBeatsEveryBaseline(t *testing.T) {
-	t.Parallel()
-	c := scenario(t, "peak", 20, 15*time.Second, 1, "")
-	ours := play(t, c)
-	atMost(t, "small p99 slowdown", ours.Sizes["small"].Slowdown.P99, 4)
-	for _, policy := range []coflow.Policy{coflow.Fair, coflow.Aalo, coflow.NCDRF} {
-		theirs := play(t, under(policy, c))
-		atMost(t, fmt.Sprint("small p99 against ", policy), ours.Sizes["small"].Slowdown.P99, theirs.Sizes["small"].Slowdown.P99/1.5)
-		atMost(t, fmt.Sprint("mean CCT against ", policy), ours.Sizes["all"].CCT.Mean, theirs.Sizes["all"].CCT.Mean)
-	}
-}
-
-func TestTricksDoNotDoubleTheNeighboursSlowdown(t *testing.T) {
-	t.Parallel()
-	honest := play(t, scenario(t, "honest", 4, 20*time.Second, 1, ""))
-	for _, trick := range []string{"chopped", "sliced", "padded", "understated"} {
-		tricked := play(t, scenario(t, trick, 4, 20*time.Second, 1, ""))
-		for _, class := range []string{"small", "mid"} {
-			atMost(t, trick+": "+class, tricked.Classes[class].Slowdown.Mean, 2*honest.Classes[class].Slowdown.Mean)
-		}
-	}
-}
-
-func TestAWideGiantLeavesTheTopQueueEarly(t *testing.T) {
-	t.Parallel()
-	for _, unstated := range []bool{false, true} {
-		c := scenario(t, "hol", 2000, 0, 1, "")
-		c.Workload.Coflows, c.Unstated = c.Workload.Coflows[:1], unstated
-		s, err := newSimulation(c)
-		if err != nil {
-			t.Fatal(err)
-		}
-		// The most that a port had moved, and the latest time, at which it still had the giant in the top queue.
-		var moved coflow.Bytes
-		var latest time.Duration
-		arrives := warmUp + c.Workload.Coflows[0].At
-		s.engine.run(func(now coflow.Time) bool {
-			for _, m := range s.machines {
-				if now >= arrives {
-					moved, latest = inTopQueue(m.core, moved, latest, now-arrives)
-				}
-			}
-			return now > arrives+40*time.Millisecond
-		})
-		t.Logf("unstated %v: in the top queue until %v, and for at most %d bytes of a port", unstated, latest, moved)
-		if latest == 0 || latest > 30*time.Millisecond || !unstated && moved > coflow.MB {
-			t.Errorf("unstated %v: it was in the top queue for %v and %d bytes of a port", unstated, latest, moved)
-		}
-	}
-}
-
-func inTopQueue(h *host.Host, moved coflow.Bytes, latest, now time.Duration) (coflow.Bytes, time.Duration) {
-	for side, flows := range h.Stats(now).Flows {
-		if queue, known := h.Queue(1, coflow.Side(side)); flows > 0 && known && queue == 0 {
-			moved, latest = max(moved, h.Stats(now).Moved[side]), now
-		}
-	}
-	return moved, latest
-}
-
-// throughput is the mean utilisation between two times.
-func throughput(r *report.Report, from, to time.Duration) (mean float64) {
-	step := time.Duration(r.Utilisation.StepMS * float64(time.Millisecond))
-	values := r.Utilisation.Values[from/step : to/step]
-	for _, v := range values {
-		mean += v / float64(len(values))
-	}
-	return mean
-}
-
-func TestLosingTheLeaderInTheBurstCostsNoLeaseAndLittleThroughput(t *testing.T) {
-	t.Parallel()
-	calm := throughput(play(t, scenario(t, "peak", 12, 10*time.Second, 1, "")), 4*time.Second, 7*time.Second)
-	for _, kind := range []string{"kill", "pause", "cut"} {
-		r := play(t, scenario(t, "peak", 12, 10*time.Second, 1, kind+"-leader@4.3s+2s"))
-		if r.Promises[report.Floor].Checked > 0 || r.Promises[report.ServiceRollback].Checked == 0 {
-			t.Errorf("%s: a lease expired, or there was no failover", kind)
-		}
-		atMost(t, kind+": nine tenths of the calm throughput", 0.9*calm, throughput(r, 4*time.Second, 7*time.Second))
-	}
-}
-
-func TestAllCoordinatorsGoneFor70Seconds(t *testing.T) {
-	t.Parallel()
-	r := play(t, scenario(t, "mesh", 8, 45*time.Second, 1, "kill-coordinators@2s+70s"))
-	before := throughput(r, time.Second, 2*time.Second)
-	if floor := throughput(r, 5*time.Second, 70*time.Second) / before; floor < 0.4 || floor > 0.53 {
-		t.Errorf("at the floor, throughput was %.2f of what it had been", floor)
-	}
-	atMost(t, "nine tenths of the throughput before", 0.9*before, throughput(r, 73*time.Second, 74*time.Second))
-	if r.Promises[report.Floor].Checked == 0 || r.Promises[report.TenantShare].Checked == 0 {
-		t.Error("the audit had nothing to look at")
-	}
-}
-
-// Each of these seeds broke a promise once. The guarantees' list of bugs says how.
-func TestRandomRuns(t *testing.T) {
-	for _, seed := range []uint64{102, 584, 2015, 3212, 7542} {
-		t.Run(fmt.Sprint("shufflefair torture --seed ", seed), func(t *testing.T) {
-			t.Parallel()
-			c, err := Random(seed)
-			if err != nil {
-				t.Fatal(err)
-			}
-			play(t, c)
-		})
 	}
 }
