@@ -18,8 +18,9 @@ const (
 	auditPeriod = time.Second
 	// A coflow that needs a lost host fails once no other host has seen it change for this long.
 	stillFor = 5 * time.Second
-	// rumourWait is long enough for a living receiver to have found a new leader, and reported.
+	// rumourWait is long enough for a living receiver to have reported, and gathering for it to have found a new leader.
 	rumourWait = 500 * time.Millisecond
+	gathering  = 3 * time.Second
 )
 
 // A life is what decides when a coflow ends, and what a later leader must know of it.
@@ -85,7 +86,7 @@ func (p *Planner) hearAck(now coflow.Time, from coflow.Host, e *entry, ack wire.
 	if first, known := e.receivers[ack.Flow]; from == ack.Receiver {
 		p.acknowledge(now, e, ack)
 	} else if !known || first != ack.Receiver {
-		p.rumours = append(p.rumours, rumour{now, ack})
+		p.rumours = append(p.rumours, rumour{max(now, p.since+gathering), ack})
 	}
 }
 

@@ -42,6 +42,7 @@ type Planner struct {
 	reshaped []*entry // to be scored in the next plan
 	owing    []*host  // to get a lease in the next plan
 	sealing  []*entry // sealed with tunnels, and waiting to hear from every host
+	since    coflow.Time
 	rumours  []rumour // oldest first
 	endings  []Ending
 	lately   [4096]wire.Ended // by ID, modulo its length
@@ -107,6 +108,7 @@ func New(now coflow.Time, c Config) *Planner {
 		hosts:     map[coflow.Host]*host{},
 		entries:   map[coflow.ID]*entry{},
 		tenants:   map[coflow.Tenant]*tenant{},
+		since:     now,
 		nextAudit: now,
 		nextRates: now,
 	}

@@ -93,6 +93,8 @@ func TestASendersWordCountsOnlyIfTheReceiverStaysSilent(t *testing.T) {
 	l.Seal(l.now, 1, coflow.Seal{Flows: coflow.FirstFlows(1)})
 	l.report(0, ack(0, 1))
 	l.want(coflow.Active, "")
+	l.pass(gathering)
+	l.want(coflow.Active, "")
 	l.pass(rumourWait)
 	l.want(coflow.Complete, "")
 }
