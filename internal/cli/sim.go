@@ -19,10 +19,10 @@ func init() { register("", newSimCommand) }
 
 func newSimCommand() *cobra.Command {
 	var (
-		config         = sim.Config{Settings: coflow.DefaultSettings()}
-		policy, faults string
-		variants       []string
-		scale, ppm     float64
+		config             = sim.Config{Settings: coflow.DefaultSettings()}
+		policy, faults     string
+		variants           []string
+		scale, faster, ppm float64
 	)
 	cmd := &cobra.Command{
 		Use:     "sim WORKLOAD",
@@ -45,10 +45,14 @@ every promise. One seed gives one result. WORKLOAD is a file, or - for standard 
 			if err := config.Validate(); err != nil {
 				return badInput(err)
 			}
+			if !(faster >= 1 && faster <= 1000) {
+				return badInputf("--faster is %g: give 1 to 1000", faster)
+			}
 			if config.Workload, err = workload.Load(args[0]); err != nil {
 				return badInput(err)
 			}
 			config.Workload.ScaleDown(scale)
+			config.Workload.SpeedUp(faster)
 			if config.Faults, err = fault.Parse(faults, config.Seed, sim.Members, config.Workload); err != nil {
 				return badInput(err)
 			}
@@ -68,6 +72,7 @@ every promise. One seed gives one result. WORKLOAD is a file, or - for standard 
 	flags.Float64Var(&config.Settings.Slice, "slice", config.Settings.Slice, "the reserved part of every port")
 	flags.StringSliceVar(&variants, "variant", nil, "swap in a design that lost: order-alone, rates-for-all, central-only or hard-width")
 	flags.Float64Var(&scale, "scale", 1, "divide sizes, rates and thresholds by this")
+	flags.Float64Var(&faster, "faster", 1, "replay on ports this many times faster, with arrivals as much closer together")
 	flags.IntVar(&config.Threads, "threads", 0, "how many to use, which changes no result (default: to suit the machine)")
 	jsonFlag(cmd)
 	return cmd

@@ -48,9 +48,10 @@ type Inbound struct {
 type receiver struct {
 	inbound     flows[*Inbound]
 	asking      gate.Line
-	outstanding coflow.Bytes // credit that has not expired
-	debtors     []*Inbound   // may have such credit
-	arrived     []*Inbound   // whole, since the last step
+	outstanding coflow.Bytes  // credit that has not expired
+	debtors     []*Inbound    // may have such credit
+	arrived     []*Inbound    // whole, since the last step
+	longestTrip time.Duration // of the flows that the slice owed at the last review
 	nextExpiry  coflow.Time
 }
 
@@ -215,7 +216,7 @@ func (h *Host) creditCap(in *Inbound) coflow.Bytes {
 		span = urgentCredit
 	}
 	if in.lane.Behind() { // a long path holds credit in flight, and the slice is promised on it too
-		span += time.Duration(float64(min(in.trip, longestPath)) * g.Slice())
+		span += time.Duration(float64(min(max(in.trip, h.longestTrip), longestPath)) * g.Slice())
 	}
 	return h.terms.Capacity.Over(span)
 }
@@ -371,7 +372,11 @@ func (h *Host) hearAbort(now coflow.Time, peer coflow.Host, in *Inbound, m *wire
 
 func (h *Host) reviewReceiver(now coflow.Time) {
 	g := h.gates[coflow.Ingress]
+	h.longestTrip = 0
 	h.inbound.each(func(in *Inbound) {
+		if in.lane.Behind() {
+			h.longestTrip = max(h.longestTrip, in.trip)
+		}
 		if now-in.lostAt >= h.config.PeerTimeout && !in.finished {
 			h.failInbound(now, in, fmt.Errorf("%w: it has not come back for %v", ErrPeerLost, h.config.PeerTimeout))
 			return

@@ -97,6 +97,19 @@ func (c *Coflow) Ideal(link coflow.Rate) (ideal time.Duration) {
 // Unit is the time that one port takes for 10 MB before scaling: the least that a slowdown divides by.
 func (w *Workload) Unit() time.Duration { return (w.Link * coflow.Rate(w.Scale)).Time(10 * coflow.MB) }
 
+// SpeedUp makes ports, arrivals and producers faster by factor, in place. Sizes and load stay as they are.
+func (w *Workload) SpeedUp(factor float64) {
+	w.Link *= coflow.Rate(factor)
+	for i := range w.Coflows {
+		c := &w.Coflows[i]
+		c.At = time.Duration(float64(c.At) / factor)
+		for j := range c.Flows {
+			f := &c.Flows[j]
+			f.After, f.Produce = time.Duration(float64(f.After)/factor), f.Produce*coflow.Rate(factor)
+		}
+	}
+}
+
 // Span is when the last coflow arrives.
 func (w *Workload) Span() time.Duration {
 	if len(w.Coflows) == 0 {
