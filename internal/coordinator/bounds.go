@@ -93,6 +93,15 @@ const (
 	unidentified
 )
 
+// writeOf charges a registration to its tenant. An administrator may register for many, and one's flood must not get
+// another refused.
+func writeOf(by registry.Caller, command registry.Command) activity {
+	if r, registering := command.(registry.Register); registering {
+		by = registry.Caller{Tenant: r.Tenant}
+	}
+	return activity{writing, by}
+}
+
 // callers counts the activities in progress.
 type callers struct {
 	mu     sync.Mutex

@@ -43,7 +43,7 @@ func (c call) settle(ctx context.Context, look lookUp) (found registry.Coflow, e
 			return found, err
 		}
 	}
-	leave, entered := c.term.front.callers.enter(activity{writing, c.by}, maxWrites)
+	leave, entered := c.term.front.callers.enter(writeOf(c.by, command), maxWrites)
 	if !entered {
 		if _, registering := command.(registry.Register); registering {
 			return found, &registry.Refusal{Reason: fmt.Sprintf("you have %d calls in progress", maxWrites), RetryAfter: 100 * time.Millisecond}
