@@ -97,6 +97,7 @@ func TestIperf3(t *testing.T) {
 	for _, direction := range []string{"--no-delay", "--reverse"} {
 		for lines.Scan() && !strings.HasPrefix(lines.Text(), "Server listening") {
 		}
+		began := time.Now() // iperf3 may start its own clock with bytes already waiting in its socket
 		out, err := exec.CommandContext(b.ctx, "iperf3", "--json", "--client", host, "--port", port, "--time", "2", "--parallel", "2", direction).Output()
 		var result struct {
 			End struct {
@@ -111,7 +112,7 @@ func TestIperf3(t *testing.T) {
 		}
 		got := result.End.Received
 		t.Logf("iperf3 %s: %.1f Mbps on ports of %.0f", direction, got.Bps/1e6, capacity/coflow.Mbps)
-		if got.Bytes == 0 || coflow.Rate(got.Bps/8) > 1.05*capacity {
+		if got.Bytes == 0 || coflow.Bytes(got.Bytes) > (1.05 * capacity).Over(time.Since(began)) {
 			t.Error("want more than nothing, and no more than the port")
 		}
 		received += got.Bytes
