@@ -38,6 +38,6 @@ weighted share. With twenty it gives 14 to 15. Sharing within its coflows frame 
 
 ## Two alarms that were the model's
 
-Seed 926 seemed to hang. Its coordinators were down for 70 s, and ten thousand simulated clients asked again every 100 ms. They back off now, as the real
-client does. And three seeds broke `service_rollback` where a majority was lost during an election: the record showed no loss of a leader, as there was
+Seed 926 seemed to hang. Its coordinators were down for 70 s, and ten thousand simulated clients asked again every 100 ms. They now wait for news of a
+leader, as the real client does. And three seeds broke `service_rollback` where a majority was lost during an election: the record showed no loss of a leader, as there was
 none to lose, and the audit took the agents to have been in contact with one. The record now shows that outage.

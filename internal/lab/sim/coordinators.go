@@ -133,6 +133,7 @@ func (c *control) elect() {
 	l.planner = plan.New(c.now, plan.Config{Term: l.term, StateOf: c.registry.StateOf})
 	c.leader = l
 	c.registry.Replay(l)
+	c.leaderElected()
 	for h := range coflow.Host(c.Workload.Hosts) {
 		spread := 5 * time.Millisecond
 		if c.Chaos {

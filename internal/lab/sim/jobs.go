@@ -14,9 +14,6 @@ import (
 )
 
 const (
-	// A client that finds no leader tries again after a time between these.
-	minBackoff = 100 * time.Millisecond
-	maxBackoff = time.Second
 	// Every watchPeriod, the oldest few coflows are looked up, to give the audit counts of service to compare.
 	watchPeriod = 200 * time.Millisecond
 	watched     = 4
@@ -33,6 +30,7 @@ type jobs struct {
 	open     int
 	probes   int
 	waiters  map[coflow.ID]*waiter
+	stranded []func()    // calls that wait for a leader
 	endedAt  coflow.Time // of the last job
 }
 
@@ -53,20 +51,12 @@ type request func(l *leader, answer func(registry.Coflow, error))
 
 // call makes a request until it has an answer, and records every attempt.
 func (c *control) call(call record.Call, do request, done func(registry.Coflow, error)) {
-	c.attempt(call, do, done, minBackoff)
-}
-
-func (c *control) attempt(call record.Call, do request, done func(registry.Coflow, error), backoff time.Duration) {
 	call.Start = c.now
 	answer := func(got registry.Coflow, err error) {
-		delay := c.hop
-		if errors.Is(err, errLost) {
-			delay = c.between(backoff/2, backoff)
-		}
-		c.after(delay, func() {
+		c.after(c.hop, func() {
 			again, pause := c.log(call, got, err)
 			if again {
-				c.after(pause, func() { c.attempt(call, do, done, min(2*backoff, maxBackoff)) })
+				c.after(pause, func() { c.whenLed(func() { c.call(call, do, done) }) })
 			} else if done != nil {
 				done(got, err)
 			}
@@ -79,6 +69,23 @@ func (c *control) attempt(call record.Call, do request, done func(registry.Coflo
 			do(c.leader, answer)
 		}
 	})
+}
+
+// whenLed waits for news of a leader, as the real client does. So a new leader meets all the retries before it has
+// heard from any agent.
+func (c *control) whenLed(retry func()) {
+	if c.leader == nil {
+		c.stranded = append(c.stranded, retry)
+	} else {
+		retry()
+	}
+}
+
+func (c *control) leaderElected() {
+	for _, retry := range c.stranded {
+		retry()
+	}
+	c.stranded = nil
 }
 
 // log records an attempt, and says whether and when to make another.
