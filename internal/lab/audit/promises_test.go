@@ -79,6 +79,11 @@ func TestExactlyOnce(t *testing.T) {
 			f.frame(20*ms, 100)
 			f.end(30*ms, false, true)
 		}},
+		plant{"a listener that a dead host's flow had reached", "receiver on host 1 was never told", func(s *scene) {
+			s.run.Listening = true
+			s.job("ads").send(10*ms, 0, 1, 100).frame(20*ms, 50)
+			s.fault(record.AgentKilled, 30*ms, coflow.Never, 0)
+		}},
 		plant{"a listener that a dead host's flow never reached", "", func(s *scene) {
 			s.run.Listening = true
 			s.fault(record.AgentKilled, ms, coflow.Never, 0)
@@ -121,8 +126,12 @@ func TestCompleteAfterAck(t *testing.T) {
 		})},
 		plant{"abandoned and never ends", "still not ended", whole(func(j *job) { j.get(15*sec, coflow.Active, 200) })},
 		plant{"its host never returns, and it never ends", "still not ended 10s later", pair(func(j *job, _ *stream) {
-			j.fault(record.AgentKilled, 2*sec, coflow.Never, 3)
-			j.get(13*sec, coflow.Active, 100)
+			j.fault(record.AgentKilled, 1010*ms, coflow.Never, 3)
+			j.get(12*sec, coflow.Active, 100)
+		})},
+		plant{"its host went at once, and not even the idle time-out ends it", "still not ended", pair(func(j *job, _ *stream) {
+			j.fault(record.AgentKilled, 15*ms, coflow.Never, 3)
+			j.get(15*sec, coflow.Active, 100)
 		})},
 		plant{"its host went before anyone could report the flow", "", pair(func(j *job, _ *stream) {
 			j.fault(record.AgentKilled, 15*ms, coflow.Never, 3)
@@ -194,6 +203,10 @@ func TestServiceRollback(t *testing.T) {
 		plant{"under what was shown", "290000 had been shown", failover(280_000, func(j *job) { cut(j); j.get(2900*ms, coflow.Active, 290_000) })},
 		plant{"an agent dies with the leader", "400000 had been delivered", failover(0, func(j *job) { j.fault(record.AgentKilled, 5*sec-ms, 9*sec, 1) })},
 		plant{"lost what an agent told before it was cut off", "200000 had been delivered", failover(100_000, cut)},
+		plant{"the majority goes too, during the election", "400000 had been delivered", failover(399_999, func(j *job) {
+			j.fault(record.AgentCut, 0, 2*sec, 1)
+			j.fault(record.LeaderLost, 5300*ms, 5500*ms)
+		})},
 		plant{"counted twice", "at most 625000 had been sent", failover(626_000, nil)},
 		plant{"a second exactly", "", failover(400_000, nil)},
 		plant{"an agent out of contact", "", failover(200_000, cut)},

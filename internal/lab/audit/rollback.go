@@ -30,29 +30,42 @@ func (m *merge) checkRollback(s *story, t *tally) {
 		if c.State == coflow.Complete {
 			asOf = c.End
 		}
-		failover := m.failoverBefore(asOf - m.doubt)
-		if !showsService(c) || failover == always {
+		failovers := m.failoversBefore(asOf - m.doubt)
+		if !showsService(c) || len(failovers) == 0 {
 			continue
 		}
 		after = append(after, c)
-		compare := func(source string, known climb) {
-			due := known.by(failover - rollbackLimit - m.doubt)
+		// A later failover, in which fewer agents were in contact, does not forgive what an earlier one had to keep.
+		compare := func(source string, knownAt func(failover coflow.Time) climb) {
+			var due coflow.Bytes
+			var lost, rolledBack coflow.Time
+			for _, failover := range failovers {
+				known := knownAt(failover)
+				if n := known.by(failover - rollbackLimit - m.doubt); n > 0 {
+					rolledBack = max(rolledBack, failover-m.doubt-known.passes(c.Service))
+					if n >= due {
+						due, lost = n, failover
+					}
+				}
+			}
 			if due == 0 {
 				return
 			}
-			t.measure((failover - m.doubt - known.passes(c.Service)).Seconds())
+			t.measure(rolledBack.Seconds())
 			if c.Service < due {
 				t.breach(c.End, "coflow %d was shown with %d bytes of service, but %d had been %s 1 s before the leader was lost at %.3f s",
-					s.id, c.Service, due, source, failover.Seconds())
+					s.id, c.Service, due, source, lost.Seconds())
 			}
 		}
-		compare("shown", shown)
+		compare("shown", func(coflow.Time) climb { return shown })
 		// What arrives as a coflow is cancelled or fails need never be counted.
 		if c.State <= coflow.Complete {
-			if _, ok := delivered[failover]; !ok {
-				delivered[failover] = m.deliveredInContact(s, failover)
-			}
-			compare("delivered", delivered[failover])
+			compare("delivered", func(failover coflow.Time) climb {
+				if _, ok := delivered[failover]; !ok {
+					delivered[failover] = m.deliveredInContact(s, failover)
+				}
+				return delivered[failover]
+			})
 		}
 	}
 	if len(after) > 0 && len(s.flows) > 0 && m.missing == 0 {
@@ -106,13 +119,13 @@ func shownIn(calls []record.Call) climb {
 	return newClimb(levels, func(a, b coflow.Bytes) coflow.Bytes { return max(a, b) })
 }
 
-func (m *merge) failoverBefore(at coflow.Time) coflow.Time {
-	for _, f := range slices.Backward(m.faults) {
+func (m *merge) failoversBefore(at coflow.Time) (starts []coflow.Time) {
+	for _, f := range m.faults {
 		if f.Effect == record.LeaderLost && f.Start <= at {
-			return f.Start
+			starts = append(starts, f.Start)
 		}
 	}
-	return always
+	return starts
 }
 
 // deliveredInContact counts the bytes delivered before a failover that a leader could have heard of:
