@@ -38,7 +38,8 @@ column, and that was not enough. Our second was that the flood was too mild, so 
 weight, and got the allowance 0 times in 30. The answer was "it waits behind its own tenant's coflows", which looked plausible.
 Asking about the other tenant's giant gave it away: that was said to wait behind 31 coflows while it had 90% of the port. We had left planned
 rates out as a detail that comes and goes, but a giant within its plan ranks as queue 10, just where the flood had been put.
-With them counted it is 30 in 30. We did not repeat the run with equal weights.
+With them counted it is 30 in 30. With equal weights there is no one right answer, since the tenant is owed half the port and goes in
+and out of its allowance: of 60 answers on a busy machine, 31 said the allowance, 26 the network, and 3, wrongly, the sender.
 
 The other wrong answer blamed the sender, in 2 of 24 tries. The sender is what remains when nothing else is found, and nothing
 is found in the moment when the last rival has just fallen behind. That verdict now takes a second look. It is still the
