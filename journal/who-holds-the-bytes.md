@@ -37,8 +37,8 @@ page faults. It is now 120 KB, and a flow that is waiting keeps only its first 6
 34,100 to 26,400.
 
 **Too small on fast ones.** We sized windows as if 8 streams shared the port at each moment, and gave each 4 MB. But the
-flows of one coflow take turns, so one of them needs the whole port, and 4 MB is less than its credit. No thread was busy and
-the link still ran at two thirds of its speed, which sent us looking for a slow copy for longer than it should have.
+flows of one coflow take turns, so one of them needs the whole port, and 4 MB is less than its credit. We found it
+by asking why a link ran at two thirds of its speed while no stage of it was more than three quarters busy.
 
 ## Bugs
 
