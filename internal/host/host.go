@@ -105,6 +105,7 @@ func New(now coflow.Time, c Config, s Shell) *Host {
 		sender:     sender{outbound: newFlows[*Outbound](), nextReturn: coflow.Never, nextReopen: coflow.Never},
 		receiver:   receiver{inbound: newFlows[*Inbound](), nextExpiry: coflow.Never},
 		reporter:   reporter{uses: map[coflow.ID]*use{}, full: true, nextReport: now},
+		doubts:     doubts{until: map[coflow.Host]coflow.Time{}, slow: map[coflow.Host]span{}},
 		nextReview: coflow.Never,
 		due:        now,
 	}

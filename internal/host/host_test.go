@@ -29,6 +29,7 @@ type stage struct {
 type letter struct {
 	from, to coflow.Host
 	message  wire.Message
+	arrives  coflow.Time
 }
 
 // An actor is a host with a shell that takes notes, and a reader that takes everything.
@@ -36,6 +37,7 @@ type actor struct {
 	*Host
 	stage    *stage
 	id       coflow.Host
+	away     time.Duration // added to each message from it or to it
 	paused   bool
 	reports  []*wire.Report
 	ends     map[coflow.FlowKey]error
@@ -69,7 +71,7 @@ func (a *actor) lease(edit func(*wire.Lease)) {
 }
 
 func (a *actor) Send(peer coflow.Host, m *wire.Message, _ *Outbound) {
-	a.stage.mail = append(a.stage.mail, letter{a.id, peer, *m})
+	a.stage.mail = append(a.stage.mail, letter{a.id, peer, *m, a.stage.now + a.away + a.stage.hosts[peer].away})
 }
 func (a *actor) Report(r *wire.Report)                 { a.reports = append(a.reports, r) }
 func (a *actor) Seek(_ *Outbound, offset coflow.Bytes) { a.sought = offset }
@@ -86,7 +88,7 @@ func (s *stage) run(span time.Duration) {
 		mail := s.mail
 		s.mail = nil
 		for _, l := range mail {
-			if a := s.hosts[l.to]; a.paused {
+			if a := s.hosts[l.to]; a.paused || l.arrives > s.now {
 				s.mail = append(s.mail, l)
 			} else if in := a.Receive(s.now, l.from, &l.message); in != nil {
 				a.got += l.message.Bytes
@@ -212,6 +214,25 @@ func TestASmallCoflowPassesAGiantAtOnce(t *testing.T) {
 	}
 }
 
+func TestFlowsOverALongPathLeaveTheSliceToTheOthers(t *testing.T) {
+	s := newStage(t, 3)
+	near := s.flow(coflow.FlowKey{Coflow: 1}, 0, 1, 100*coflow.GB, 100*coflow.GB)
+	s.flow(coflow.FlowKey{Coflow: 2}, 0, 2, 100*coflow.GB, 100*coflow.GB)
+	s.flow(coflow.FlowKey{Coflow: 3}, 2, 1, 100*coflow.GB, 100*coflow.GB)
+	for _, c := range []struct {
+		roundTrip time.Duration
+		part      coflow.Rate
+	}{{0, 0.05}, {40 * time.Millisecond, 0.1}, {10 * time.Millisecond, 0.05}} {
+		s.hosts[2].away = c.roundTrip / 2
+		s.run(1500 * time.Millisecond)
+		egress := s.hosts[0].gates[coflow.Egress].Due(&near.lane)
+		ingress := s.hosts[1].gates[coflow.Ingress].Due(&s.hosts[1].inbound.byKey[near.Key].lane)
+		if egress != c.part*port || ingress != c.part*port {
+			t.Errorf("beside paths of %v the near flow is due %g and %g of its ports, want %g", c.roundTrip, egress/port, ingress/port, c.part)
+		}
+	}
+}
+
 func TestFlowsThatMayNotBe(t *testing.T) {
 	s := newStage(t, 3)
 	s.flow(first, 0, 1, coflow.GB, coflow.GB)
@@ -242,7 +263,7 @@ func TestBytesWithoutCreditEndTheFlow(t *testing.T) {
 	s := newStage(t, 2)
 	s.flow(first, 0, 1, coflow.GB, coflow.GB)
 	s.run(1)
-	s.mail = append(s.mail, letter{0, 1, wire.Message{Key: first, Kind: wire.Data, Bytes: coflow.MB}})
+	s.mail = append(s.mail, letter{0, 1, wire.Message{Key: first, Kind: wire.Data, Bytes: coflow.MB}, 0})
 	s.run(time.Millisecond)
 	s.wantEnd(1, first, ErrProtocol)
 }
@@ -288,7 +309,7 @@ func FuzzAHostilePeer(f *testing.F) {
 				Key: coflow.FlowKey{Coflow: 7, Flow: coflow.FlowID(b[1] % 4)}, Kind: wire.Open + wire.Kind(b[0]-1)%wire.AbortReceive,
 				Flags: wire.Flags(b[2] & 7), Offset: at(3), Bytes: at(5), Ready: at(7), Want: at(9), Owed: at(11),
 			}
-			s.mail = append(s.mail, letter{2, 0, m}, letter{2, 1, m})
+			s.mail = append(s.mail, letter{2, 0, m, 0}, letter{2, 1, m, 0})
 			s.run(200 * time.Microsecond)
 		}
 		s.run(1500 * time.Millisecond)

@@ -108,7 +108,7 @@ func (h *Host) send(now coflow.Time, out *Outbound, n coflow.Bytes) {
 		h.lead, h.leadAt = out, now
 		out.want = max(out.want, min(out.ready, out.offset+g.Window(lane)))
 	}
-	h.tell(out, wire.Data, n)
+	h.tell(now, out, wire.Data, n)
 	h.placeOutbound(now, out)
 	if leads && h.inHand > out.credit && out.ready-out.offset > 2*g.Frame() {
 		h.returnCredit(now, func(other *Outbound) bool { return other != out && g.Outranks(lane, &other.lane) })
@@ -129,7 +129,7 @@ func (h *Host) returnCredit(now coflow.Time, chosen func(*Outbound) bool) {
 	h.holders = slices.DeleteFunc(h.holders, func(out *Outbound) bool {
 		if n := out.credit; n > 0 && chosen(out) {
 			h.dropCredit(out)
-			h.tell(out, wire.Return, n)
+			h.tell(now, out, wire.Return, n)
 			h.placeOutbound(now, out)
 		}
 		if out.holding = out.credit > 0; out.holding {

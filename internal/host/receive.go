@@ -1,6 +1,7 @@
 package host
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -38,10 +39,9 @@ type Inbound struct {
 	listed   bool          // it is among the receiver's debtors
 	finished bool          // the shell has been told
 	due      coflow.Rate   // its part of the slice at the sender
-	trip     time.Duration // the least that credit has taken to come back as data, or 0
+	trip     time.Duration // the path's round trip, or 0
 	refused  bool          // its sender's last word was to return credit
 	heardAt  coflow.Time
-	timing   bool         // creditAt is that of a first grant
 	reviewed coflow.Bytes // offset, at the last review
 }
 
@@ -193,7 +193,7 @@ func (h *Host) giveCredit(now coflow.Time) coflow.Time {
 		starving := lane.Starving()
 		h.grant(now, &in.flow, coflow.Ingress, n)
 		if in.counted == 0 {
-			in.creditAt, in.timing, h.nextExpiry = now, in.credit == 0, min(h.nextExpiry, now+expiry)
+			in.creditAt, h.nextExpiry = now, min(h.nextExpiry, now+expiry)
 		}
 		if !in.listed {
 			in.listed, h.debtors = true, append(h.debtors, in)
@@ -201,8 +201,8 @@ func (h *Host) giveCredit(now coflow.Time) coflow.Time {
 		in.credit, in.counted, in.stalled = in.credit+n, in.counted+n, false
 		h.outstanding += n
 		m := h.answer(in, wire.Credit)
-		if m.Bytes, m.Owed = n, lane.Owed(); starving {
-			m.Flags = wire.Starving
+		if m.Bytes, m.Owed, m.Clock = n, lane.Owed(), now; starving {
+			m.Flags |= wire.Starving
 		}
 		h.shell.Send(in.Peer, m, nil)
 		h.placeInbound(now, in)
@@ -251,6 +251,9 @@ func (h *Host) answer(in *Inbound, kind wire.Kind) *wire.Message {
 	if in.stalled {
 		m.Flags = wire.Stalled
 	}
+	if h.doubts.distant(in.Peer) {
+		m.Flags |= wire.Distant
+	}
 	return m
 }
 
@@ -275,10 +278,7 @@ func (h *Host) hearSender(now coflow.Time, peer coflow.Host, m *wire.Message) *I
 		h.traceBytes(now, trace.Received, coflow.Ingress, &in.flow, in.offset, m.Bytes)
 		h.move(&in.flow, coflow.Ingress, m.Bytes)
 		h.gates[coflow.Ingress].Outstanding(now, min(h.outstanding, h.terms.Capacity.Over(urgentCredit)))
-		if trip := now - in.creditAt; in.timing && (in.trip == 0 || trip < in.trip) {
-			in.trip = trip
-		}
-		in.creditAt, in.timing = now, false
+		in.creditAt = now
 	case m.Kind == wire.Return:
 		h.traceBytes(now, trace.Returned, coflow.Ingress, &in.flow, 0, m.Bytes)
 		h.gates[coflow.Ingress].Refund(&in.lane, m.Bytes)
@@ -298,6 +298,10 @@ func (in *Inbound) take(now coflow.Time, m *wire.Message) {
 }
 
 func (h *Host) hearState(now coflow.Time, in *Inbound, m *wire.Message) {
+	if trip := now - m.Clock; m.Clock > 0 && trip > 0 {
+		in.trip = min(trip, cmp.Or(2*in.trip, trip)) // one late message does not make a long path
+		h.doubts.time(now, in.Peer, trip)
+	}
 	in.take(now, m)
 	h.placeInbound(now, in)
 	if !in.reader {

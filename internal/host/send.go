@@ -26,9 +26,11 @@ type Outbound struct {
 	noted    bool // it is among the sender's news
 	holding  bool // it is among the sender's holders
 	finSent  bool
-	told     coflow.Bytes // ready, as the receiver last heard it
-	sentAt   coflow.Time  // or when it became backlogged
-	pleas    int          // since the receiver last spoke
+	told     coflow.Bytes  // ready, as the receiver last heard it
+	sentAt   coflow.Time   // or when it became backlogged
+	pleas    int           // since the receiver last spoke
+	skew     time.Duration // from our clock to the reading in the last credit
+	echoing  bool          // that reading has yet to go back
 	reopenAt coflow.Time
 }
 
@@ -122,7 +124,7 @@ func (h *Host) stepSender(now coflow.Time) coflow.Time {
 	next := h.serve(now)
 	for _, out := range h.news {
 		if out.noted && !out.ended && out.reopenAt == 0 {
-			h.tell(out, wire.Ask, 0)
+			h.tell(now, out, wire.Ask, 0)
 		}
 		out.noted = false
 	}
@@ -137,8 +139,8 @@ func (h *Host) dropCredit(out *Outbound) {
 }
 
 // tell sends the receiver a message with the flow's present state.
-func (h *Host) tell(out *Outbound, kind wire.Kind, n coflow.Bytes) {
-	m := h.compose(out, kind)
+func (h *Host) tell(now coflow.Time, out *Outbound, kind wire.Kind, n coflow.Bytes) {
+	m := h.compose(now, out, kind)
 	m.Bytes = n
 	if kind != wire.Data {
 		h.shell.Send(out.Peer, m, nil)
@@ -148,7 +150,7 @@ func (h *Host) tell(out *Outbound, kind wire.Kind, n coflow.Bytes) {
 	h.shell.Send(out.Peer, m, out)
 }
 
-func (h *Host) compose(out *Outbound, kind wire.Kind) *wire.Message {
+func (h *Host) compose(now coflow.Time, out *Outbound, kind wire.Kind) *wire.Message {
 	m := &h.message
 	*m = wire.Message{
 		Key: out.Key, Kind: kind,
@@ -156,6 +158,9 @@ func (h *Host) compose(out *Outbound, kind wire.Kind) *wire.Message {
 	}
 	if !out.linked {
 		m.Kind, m.Text, out.linked = wire.Open, out.header, true
+	}
+	if out.echoing {
+		m.Clock, out.echoing = now+out.skew, false
 	}
 	if out.fin {
 		m.Flags = wire.Fin
@@ -171,6 +176,9 @@ func (h *Host) hearReceiver(now coflow.Time, peer coflow.Host, m *wire.Message) 
 	}
 	out.lostAt, out.stalled = coflow.Never, m.Flags&wire.Stalled != 0
 	out.silent, out.pleas = false, 0
+	if m.Flags&wire.Distant != 0 {
+		h.doubts.raise(peer)
+	}
 	switch {
 	case m.Kind == wire.AbortReceive:
 		h.endOutbound(now, out, abortError(m))
@@ -218,6 +226,7 @@ func (h *Host) fund(now coflow.Time, out *Outbound, m *wire.Message) {
 	if !out.holding {
 		out.holding, h.holders = true, append(h.holders, out)
 	}
+	out.skew, out.echoing = m.Clock-now, true
 	out.credit += m.Bytes
 	h.inHand += m.Bytes
 	g := h.gates[coflow.Egress]
@@ -243,7 +252,7 @@ func (h *Host) reviewSender(now coflow.Time) {
 		if claim == 0 && !starving || !out.backlogged {
 			return
 		}
-		m := h.compose(out, wire.Ask)
+		m := h.compose(now, out, wire.Ask)
 		if m.Owed = claim; g.Content(&out.lane) {
 			m.Flags |= wire.Content
 		}

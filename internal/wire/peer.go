@@ -49,6 +49,7 @@ const (
 	Stalled                    // from the receiver: its reader is not reading
 	Starving                   // the flow is close to a stall, so a few of its bytes go before all else
 	Content                    // from the sender, with a claim: its tenant has had its share of the egress port
+	Distant                    // from the receiver: the path is longer than any over which a share is promised
 )
 
 // A Message is one step in the conversation about a flow. A Data message's payload travels beside it.
@@ -65,6 +66,10 @@ type Message struct {
 	Want   coflow.Bytes // from the sender: the offset up to which it asks for credit
 	Owed   coflow.Bytes // from the sender, its claim on the slice; from the receiver, the offset up to which it agrees
 	Due    coflow.Rate  // from the sender: the flow's part of the slice on the egress port
+
+	// In Credit, the receiver's clock. In the sender's next message, that reading plus the time for which it was kept,
+	// so that the receiver can time the path.
+	Clock coflow.Time
 
 	Text string // in Open, a header for the receiving shell, such as a tunnel's target; in an abort, the reason
 }

@@ -27,8 +27,8 @@ const (
 //
 //	 0  CRC32C of the rest of the header    4  CRC32C of the body    8  length of the body
 //	12  Kind, Flags, 0, 0                  16  Key: coflow, flow, attempt
-//	36  Offset, Bytes, Ready, Want, Owed, Due
-const peerHeader = 84
+//	36  Offset, Bytes, Ready, Want, Owed, Due, Clock
+const peerHeader = 92
 
 var little = binary.LittleEndian
 
@@ -71,6 +71,7 @@ func (m *Message) AppendFrame(b []byte, payload *rope.Rope) []byte {
 	b = appendKey(append(b, byte(m.Kind), byte(m.Flags), 0, 0), m.Key)
 	b = appendOffsets(b, m.Offset, m.Bytes, m.Ready, m.Want, m.Owed)
 	b = little.AppendUint64(b, math.Float64bits(float64(m.Due)))
+	b = little.AppendUint64(b, uint64(m.Clock))
 	var sum, length uint32
 	if m.Kind == Data {
 		sum, length = payload.Checksum(), uint32(payload.Len())
@@ -98,6 +99,7 @@ func (m *Message) ReadFrame(from Source, payload *rope.Rope) error {
 	sum, length := little.Uint32(h[4:]), little.Uint32(h[8:])
 	*m = Message{Kind: Kind(h[12]), Flags: Flags(h[13]), Key: parseKey(h[16:])}
 	m.Due = coflow.Rate(math.Float64frombits(little.Uint64(h[76:])))
+	m.Clock = coflow.Time(little.Uint64(h[84:]))
 	switch {
 	case m.Kind < Open || m.Kind > AbortReceive:
 		return fmt.Errorf("%w: unknown kind %d", ErrMalformed, m.Kind)
