@@ -112,7 +112,7 @@ func TestIperf3(t *testing.T) {
 		}
 		got := result.End.Received
 		t.Logf("iperf3 %s: %.1f Mbps on ports of %.0f", direction, got.Bps/1e6, capacity/coflow.Mbps)
-		if got.Bytes == 0 || coflow.Bytes(got.Bytes) > (1.05 * capacity).Over(time.Since(began)) {
+		if got.Bytes == 0 || coflow.Bytes(got.Bytes) > (1.05*capacity).Over(time.Since(began)) {
 			t.Error("want more than nothing, and no more than the port")
 		}
 		received += got.Bytes
