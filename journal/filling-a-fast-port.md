@@ -1,6 +1,6 @@
 # Filling a fast port
 
-The aim is 22.5 Gbps through a pair of agents with 2.5 cores in each. The first version moved 14. All figures are emulated,
+The aim is 22.5 Gbps through a pair of agents with 2.5 cores in each. The first version moved 14 and the last moves 19, so it is missed. All figures are emulated,
 from `bench link` with 8 streams at 25 Gbps. Two virtual machines of 32 cores appear, and they disagree: an Intel Xeon that
 was shared with other work, and an AMD EPYC that ran nothing else. On the AMD one, figures are medians of three runs.
 The final ones are in [performance.md](../docs/performance.md#the-agent).
@@ -25,8 +25,10 @@ stage also a fresh, zeroed page for each page. No single fix could give more tha
 | summing payload as it arrives | 16.9 | 2.09 + 1.89 | 5.6 |
 | lanes | 15.2 | 2.04 + 1.85 | 16.2 |
 | shared memory to the client | 17.4 | 2.06 + 1.94 | 17.5 |
+| whole windows, and frames of 1 MB | 19.2 | 2.17 + 2.14 | 18.5 |
 
-The fourth and fifth rows are from a later session than the first three, and also have the muting that is described below.
+The fourth and fifth rows were measured on a later occasion than the first three, and also have the muting that is described
+below. The last is from a third.
 
 **A quiet local socket.** Go's poller always listens for room to write, and a Unix socket announces room whenever its peer
 reads. So each message woke its writer too. The socket now sits in an epoll set of its own that asks only for input. It does
