@@ -318,3 +318,30 @@ func FuzzAHostilePeer(f *testing.F) {
 		}
 	})
 }
+
+// A report that the leader cannot decode would cost the host its lease for good, and with it every tenant's coflows.
+func TestAMillionAcknowledgementsReachANewLeader(t *testing.T) {
+	const flows = 1<<20 + 1
+	s := newStage(t, 1)
+	a := s.hosts[0]
+	for id := range coflow.FlowID(flows) {
+		a.Reconfirm(s.now, ticket, coflow.FlowKey{Coflow: ticket.Coflow, Flow: id})
+	}
+	s.run(time.Millisecond)
+	a.reports = nil
+	a.LeaderChanged(s.now)
+	s.run(time.Second)
+	var heard coflow.FlowSet
+	var r wire.Report
+	for _, sent := range a.reports {
+		if err := r.Decode(sent.Append(nil)); err != nil {
+			t.Fatal(err)
+		}
+		for _, ack := range r.Acks {
+			heard.Add(ack.Flow)
+		}
+	}
+	if heard.Len() != flows {
+		t.Errorf("the leader heard of %d flows, want %d", heard.Len(), flows)
+	}
+}

@@ -8,13 +8,17 @@ import (
 	"github.com/shufflefair/shufflefair/internal/wire"
 )
 
-const sharePeriod = time.Second
+const (
+	sharePeriod = time.Second
+	// maxAcks keeps a report far below what the leader will read, however many flows a coflow has had.
+	maxAcks = 1 << 15
+)
 
 type reporter struct {
 	uses    map[coflow.ID]*use
 	order   []*use // the same, oldest first
 	changed []*use
-	acks    []wire.Acked // since the last report
+	acks    []wire.Acked // not yet reported
 	shares  []wire.Share
 	moved   [2]coflow.Bytes
 
@@ -72,11 +76,11 @@ func (h *Host) report(now coflow.Time) {
 	h.seq++
 	r := &wire.Report{
 		Host: h.config.Host, Incarnation: h.config.Incarnation, Seq: h.seq, SentAt: now, Lease: h.fence,
-		Full: h.full, Floor: h.terms.Floor, Capacity: h.config.Capacity, Acks: h.acks,
+		Full: h.full, Floor: h.terms.Floor, Capacity: h.config.Capacity,
 	}
 	uses := h.changed
 	if h.full {
-		uses, r.Acks, h.fullAt = h.order, nil, now
+		uses, h.acks, h.fullAt = h.order, nil, now
 	}
 	r.Uses = make([]wire.Use, 0, len(uses))
 	for _, u := range uses {
@@ -85,7 +89,7 @@ func (h *Host) report(now coflow.Time) {
 		}
 		r.Uses = append(r.Uses, wire.Use{Coflow: u.id, Held: u.holds > 0, Ports: [2]wire.PortUse{u.ports[0].PortUse, u.ports[1].PortUse}})
 		if h.full {
-			r.Acks = append(r.Acks, u.acks...)
+			h.acks = append(h.acks, u.acks...)
 		}
 	}
 	for side, g := range h.gates {
@@ -98,8 +102,12 @@ func (h *Host) report(now coflow.Time) {
 		u.changed = false
 	}
 	clear(h.changed)
-	h.changed, h.acks, h.full = h.changed[:0], nil, false
+	h.changed, h.full = h.changed[:0], false
 	h.pace.ReportedAt = now
 	h.nextReport = h.pace.Beat(h.jitter.Float64())
+	if r.Acks, h.acks = h.acks, nil; len(r.Acks) > maxAcks {
+		r.Acks, h.acks = r.Acks[:maxAcks], r.Acks[maxAcks:]
+		h.reportBy(h.pace.Change(now))
+	}
 	h.shell.Report(r)
 }

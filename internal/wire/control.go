@@ -19,7 +19,7 @@ type Report struct {
 	Capacity    coflow.Rate // of each port, as the agent was configured
 
 	Uses   []Use
-	Acks   []Acked
+	Acks   []Acked       // those that do not fit follow in the next reports, even after a full one
 	Ports  [2]PortTotals // by side
 	Shares []Share       // about once a second
 }
