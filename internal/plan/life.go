@@ -31,9 +31,10 @@ type life struct {
 	sealedAt       coflow.Time
 	idle           time.Duration
 
-	past      Progress // the counts of checkpoints and retired incarnations, and every acknowledgement
-	acked     uint64   // flows in past.Acked, at least
-	retired   []Count  // since the last checkpoint
+	past      Progress       // the counts of checkpoints and retired incarnations, and every acknowledgement
+	acked     uint64         // flows in past.Acked, at least
+	retired   []Count        // since the last checkpoint
+	newAcks   coflow.FlowSet // likewise
 	receivers map[coflow.FlowID]coflow.Host
 
 	backloggedAt coflow.Time
@@ -114,6 +115,7 @@ func (p *Planner) acknowledge(now coflow.Time, e *entry, ack wire.Acked) {
 	e.receivers[ack.Flow], e.activeAt = ack.Receiver, now
 	if !e.past.Acked.Has(ack.Flow) {
 		e.past.Acked.Add(ack.Flow)
+		e.newAcks.Add(ack.Flow)
 		e.acked, e.unsaved = e.acked+1, true
 	}
 	if e.seal != nil && !e.seal.Tunnels && e.allAcked() {
@@ -208,14 +210,14 @@ func (p *Planner) Checkpoint(coflow.Time) []Progress {
 		if !e.unsaved || uint64(e.ticket.Coflow)%checkpointParts != p.checkpoints%checkpointParts {
 			continue
 		}
-		changed := Progress{Coflow: e.ticket.Coflow, Counts: e.retired, Acked: slices.Clone(e.past.Acked)}
+		changed := Progress{Coflow: e.ticket.Coflow, Counts: e.retired, Acked: e.newAcks}
 		for _, u := range e.uses {
 			if u.counted.Bytes > u.saved {
 				changed.Counts, u.saved = append(changed.Counts, u.counted), u.counted.Bytes
 			}
 		}
 		slices.SortFunc(changed.Counts, Count.compare)
-		part, e.retired, e.unsaved = append(part, changed), nil, false
+		part, e.retired, e.newAcks, e.unsaved = append(part, changed), nil, nil, false
 	}
 	return part
 }

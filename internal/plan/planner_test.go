@@ -198,3 +198,16 @@ func TestADeepCoflowGetsRatesThatFitAndEndTogether(t *testing.T) {
 		t.Error("a lease that does not add up passes")
 	}
 }
+
+// Scattered flow IDs make a set that never shrinks, and the log must not carry it again and again.
+func TestACheckpointHoldsOnlyNewAcknowledgements(t *testing.T) {
+	l := newTerm(t, Progress{})
+	for _, flow := range []coflow.FlowID{0, 2} {
+		l.saved = Progress{}
+		l.report(0, ack(flow, 0))
+		l.pass(checkpointParts * CheckpointPeriod)
+		if want := (coflow.FlowSet{{First: flow, End: flow + 1}}); !slices.Equal(l.saved.Acked, want) {
+			t.Errorf("saved %v, want %v", l.saved.Acked, want)
+		}
+	}
+}
