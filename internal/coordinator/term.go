@@ -132,8 +132,8 @@ func (t *term) Seal(id coflow.ID, s coflow.Seal) {
 
 func (t *term) End(id coflow.ID, s coflow.State) {
 	t.waiters.wake(id)
-	t.post(func(p *plan.Planner, now coflow.Time) {
-		if p.End(now, id, s); s == coflow.Complete {
+	t.post(func(p *plan.Planner, _ coflow.Time) {
+		if p.End(id, s); s == coflow.Complete {
 			t.lookout.completed = append(t.lookout.completed, id)
 		}
 	})
@@ -282,7 +282,7 @@ func (t *term) checkpoint() {
 			continue
 		}
 		var progress registry.Checkpoint
-		t.post(func(p *plan.Planner, now coflow.Time) { taken <- p.Checkpoint(now) })
+		t.post(func(p *plan.Planner, _ coflow.Time) { taken <- p.Checkpoint() })
 		signal(t.urgent)
 		select {
 		case progress = <-taken:

@@ -33,10 +33,9 @@ const (
 
 // An Account is a tenant at a gate.
 type Account struct {
-	tenant  coflow.Tenant
-	weight  float64
-	members int
-	seenAt  coflow.Time
+	tenant coflow.Tenant
+	weight float64
+	seenAt coflow.Time
 
 	backlogged int     // lanes
 	mark       float64 // the slice clock, when it was last settled

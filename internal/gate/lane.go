@@ -95,7 +95,6 @@ func (l *Lane) Joined() bool { return l.member != nil }
 func (g *Gate) Join(l *Lane, m *Member, t coflow.Ticket, key coflow.FlowKey, offset coflow.Bytes) {
 	if len(m.lanes) == 0 {
 		m.account = g.account(t)
-		m.account.members++
 		m.index, g.members = len(g.members), append(g.members, m)
 	}
 	m.lanes = append(m.lanes, l)
@@ -112,7 +111,6 @@ func (g *Gate) Leave(now coflow.Time, l *Lane) {
 	i := slices.Index(m.lanes, l)
 	m.lanes, l.member = slices.Delete(m.lanes, i, i+1), nil
 	if len(m.lanes) == 0 {
-		m.account.members--
 		m.account, m.rate, m.planned = nil, 0, 0
 		last := len(g.members) - 1
 		g.members[m.index], g.members[last].index = g.members[last], m.index

@@ -51,7 +51,7 @@ func BenchmarkHeartbeat(b *testing.B) {
 					planned = now
 				}
 				if now-saved >= CheckpointPeriod {
-					p.Checkpoint(now)
+					p.Checkpoint()
 					saved = now
 				}
 			}

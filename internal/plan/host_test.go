@@ -38,7 +38,7 @@ func TestLeasesNameExactlyTheOpenCoflows(t *testing.T) {
 				clear(open[h])
 			case 1, 2, 3:
 				id := anyCoflow.Draw(t, "ends")
-				p.End(now, id, coflow.Cancelled)
+				p.End(id, coflow.Cancelled)
 				ended[id] = true
 			}
 			r.Seq, r.Uses = r.Seq+1, nil

@@ -203,7 +203,7 @@ func (p *Planner) audit(now coflow.Time) {
 }
 
 // Checkpoint returns what has changed in the next part of the coflows.
-func (p *Planner) Checkpoint(coflow.Time) []Progress {
+func (p *Planner) Checkpoint() []Progress {
 	p.checkpoints++
 	var part []Progress
 	for _, e := range p.active {

@@ -175,7 +175,7 @@ func (p *Planner) Admit(now coflow.Time, a Admission) {
 }
 
 // End forgets a coflow whose end is durable, and lets its hosts know.
-func (p *Planner) End(_ coflow.Time, id coflow.ID, state coflow.State) {
+func (p *Planner) End(id coflow.ID, state coflow.State) {
 	e := p.entries[id]
 	if e == nil {
 		return

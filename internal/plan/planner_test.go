@@ -46,7 +46,7 @@ func (l *term) pass(span time.Duration) {
 			l.leases[lease.Host].Coflows, l.leases[lease.Host].Ended = slices.Clone(lease.Coflows), slices.Clone(lease.Ended)
 		})
 		if l.now%CheckpointPeriod == 0 {
-			for _, p := range l.Checkpoint(l.now) {
+			for _, p := range l.Checkpoint() {
 				l.saved.Merge(p)
 			}
 		}

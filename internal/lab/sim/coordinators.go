@@ -146,7 +146,7 @@ func (c *control) elect() {
 		l.proposeEndings()
 	})
 	l.every(plan.CheckpointPeriod, func() {
-		if part := l.planner.Checkpoint(c.now); len(part) > 0 {
+		if part := l.planner.Checkpoint(); len(part) > 0 {
 			l.propose(registry.Checkpoint(part), nil)
 		}
 		if c.registry.Due(c.now) {
@@ -246,6 +246,6 @@ func (l *leader) Seal(id coflow.ID, s coflow.Seal) { l.planner.Seal(l.c.now, id,
 
 // End implements registry.Observer.
 func (l *leader) End(id coflow.ID, s coflow.State) {
-	l.planner.End(l.c.now, id, s)
+	l.planner.End(id, s)
 	l.c.changed(id)
 }
