@@ -9,7 +9,7 @@ import (
 type FlowRange struct{ First, End FlowID }
 
 // A FlowSet is a set of flows, as sorted ranges that neither touch nor are empty. Jobs number their flows densely, so
-// it stays small however wide the coflow is.
+// a seal's stays small however wide the coflow is.
 type FlowSet []FlowRange
 
 // FirstFlows is the set of flows 0 to n-1.
@@ -71,4 +71,25 @@ func (s *FlowSet) AddRange(r FlowRange) {
 		r = FlowRange{min(r.First, set[to].First), max(r.End, set[to].End)}
 	}
 	*s = slices.Replace(set, from, to, r)
+}
+
+// Union returns the flows that are in either set, in one pass. Adding scattered flows one by one would move half of a
+// large set for each.
+func (s FlowSet) Union(other FlowSet) FlowSet {
+	if len(other) == 0 {
+		return s
+	}
+	all := make(FlowSet, 0, len(s)+len(other))
+	for len(s)+len(other) > 0 {
+		if len(s) == 0 || len(other) > 0 && other[0].First < s[0].First {
+			s, other = other, s
+		}
+		if last := len(all) - 1; last >= 0 && s[0].First <= all[last].End {
+			all[last].End = max(all[last].End, s[0].End)
+		} else {
+			all = append(all, s[0])
+		}
+		s = s[1:]
+	}
+	return all
 }

@@ -24,7 +24,11 @@ func TestFlowSetAgainstAMap(t *testing.T) {
 		if !set.Valid() || set.Len() != uint64(len(members)) || set.Covers(other) != covered {
 			t.Fatalf("%v should hold %v, and covering %v should be %v", set, members, other, covered)
 		}
-		for id := range FlowID(70) {
+		union := set.Union(other)
+		for id := range FlowID(72) {
+			if !union.Valid() || union.Has(id) != (members[id] || other.Has(id)) {
+				t.Fatalf("%v is not the union of %v and %v", union, set, other)
+			}
 			if set.Has(id) != members[id] {
 				t.Fatalf("%v is wrong about %d", set, id)
 			}

@@ -3,6 +3,7 @@ package plan
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -56,5 +57,31 @@ func BenchmarkHeartbeat(b *testing.B) {
 				}
 			}
 		})
+	}
+}
+
+// BenchmarkAMillionFlows has them finish in any order, as those of 1,000 hosts to 1,000 do, at 25,000 a second.
+func BenchmarkAMillionFlows(b *testing.B) {
+	const flows, perCheckpoint = 1_000_000, 1250
+	order := rand.New(rand.NewPCG(1, 2)).Perm(flows)
+	for b.Loop() {
+		p, saved := New(0, Config{}), Progress{}
+		p.Configure(0, Cluster{Settings: coflow.DefaultSettings(), Hosts: map[coflow.Host]coflow.Rate{0: wholePort}})
+		p.Admit(0, Admission{Ticket: coflow.Ticket{Coflow: 1, Weight: 1}})
+		p.Seal(0, 1, coflow.Seal{Flows: coflow.FirstFlows(flows)})
+		var r wire.Report
+		for finished := range slices.Chunk(order, perCheckpoint) {
+			r.Seq, r.Acks = r.Seq+1, r.Acks[:0]
+			for _, flow := range finished {
+				r.Acks = append(r.Acks, wire.Acked{Coflow: 1, Flow: coflow.FlowID(flow)})
+			}
+			p.Report(0, &r)
+			for _, part := range p.Checkpoint() {
+				saved.Merge(part)
+			}
+		}
+		if len(p.Endings()) != 1 {
+			b.Fatal("it did not complete")
+		}
 	}
 }

@@ -31,10 +31,10 @@ type life struct {
 	sealedAt       coflow.Time
 	idle           time.Duration
 
-	past      Progress       // the counts of checkpoints and retired incarnations, and every acknowledgement
-	acked     uint64         // flows in past.Acked, at least
+	past      Progress       // what checkpoints hold, and the counts of retired incarnations
 	retired   []Count        // since the last checkpoint
 	newAcks   coflow.FlowSet // likewise
+	acked     uint64         // flows, in past and newAcks together
 	receivers map[coflow.FlowID]coflow.Host
 
 	backloggedAt coflow.Time
@@ -54,7 +54,7 @@ func (p *Planner) Seal(now coflow.Time, id coflow.ID, s coflow.Seal) {
 	if e == nil || e.seal != nil {
 		return
 	}
-	e.seal, e.sealedAt, e.activeAt, e.acked = &s, now, now, e.past.Acked.Len()
+	e.seal, e.sealedAt, e.activeAt = &s, now, now
 	for _, u := range e.uses {
 		u.host.sealed = append(u.host.sealed, wire.Sealed{Coflow: id, Seal: s})
 		if u.held {
@@ -114,7 +114,6 @@ func (p *Planner) acknowledge(now coflow.Time, e *entry, ack wire.Acked) {
 	}
 	e.receivers[ack.Flow], e.activeAt = ack.Receiver, now
 	if !e.past.Acked.Has(ack.Flow) {
-		e.past.Acked.Add(ack.Flow)
 		e.newAcks.Add(ack.Flow)
 		e.acked, e.unsaved = e.acked+1, true
 	}
@@ -124,7 +123,7 @@ func (p *Planner) acknowledge(now coflow.Time, e *entry, ack wire.Acked) {
 }
 
 func (e *entry) allAcked() bool {
-	return e.acked >= e.seal.Flows.Len() && e.past.Acked.Covers(e.seal.Flows)
+	return e.acked >= e.seal.Flows.Len() && e.past.Acked.Union(e.newAcks).Covers(e.seal.Flows)
 }
 
 // finishSealing completes coflows with tunnels. No seal can name those, and a host may have one that it has not yet
@@ -217,6 +216,7 @@ func (p *Planner) Checkpoint() []Progress {
 			}
 		}
 		slices.SortFunc(changed.Counts, Count.compare)
+		e.past.Acked = e.past.Acked.Union(e.newAcks)
 		part, e.retired, e.newAcks, e.unsaved = append(part, changed), nil, nil, false
 	}
 	return part

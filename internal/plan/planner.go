@@ -166,7 +166,7 @@ func (p *Planner) Admit(now coflow.Time, a Admission) {
 	e := &entry{ticket: a.Ticket, tenant: p.tenant(a.Ticket.Tenant), stated: a.Hosts, index: len(p.active), admittedAt: now}
 	e.life = life{idle: a.Idle, activeAt: now}
 	e.past.Merge(a.Progress)
-	e.service = e.past.Service()
+	e.service, e.acked = e.past.Service(), e.past.Acked.Len()
 	for _, c := range e.past.Counts {
 		e.busiest = max(e.busiest, c.Bytes)
 	}

@@ -71,9 +71,7 @@ func (p *Progress) Merge(more Progress) {
 			p.Counts = slices.Insert(p.Counts, i, c)
 		}
 	}
-	for _, r := range more.Acked {
-		p.Acked.AddRange(r)
-	}
+	p.Acked = p.Acked.Union(more.Acked)
 }
 
 // Service is the attained service that the checkpoint vouches for.

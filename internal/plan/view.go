@@ -81,7 +81,7 @@ func (p *Planner) view(e *entry) CoflowView {
 	shape := e.shape(coflow.Never)
 	return CoflowView{
 		ID: e.ticket.Coflow, Tenant: e.ticket.Tenant, Service: e.service, Queue: e.queue, Factor: float64(e.factor),
-		Score: p.rules.Score(shape), Shape: shape, Open: e.open, Acked: e.past.Acked.Len(),
+		Score: p.rules.Score(shape), Shape: shape, Open: e.open, Acked: e.acked,
 	}
 }
 
