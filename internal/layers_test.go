@@ -29,7 +29,8 @@ var layers = [][]string{
 	{"internal/registry"},
 	{"internal/host", "internal/plan"},
 	{"internal/gate"},
-	{"internal/policy", "internal/wire", "internal/trace"},
+	{"internal/policy"},
+	{"internal/wire", "internal/trace"},
 	{"internal/coflow", "internal/rope"},
 }
 
