@@ -2,6 +2,7 @@
 package clock
 
 import (
+	"context"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -13,6 +14,15 @@ var start, origin = anchor()
 
 // Now reads the machine's monotonic clock. All processes on a machine agree on it, so their records can be merged.
 func Now() coflow.Time { return origin + time.Since(start) }
+
+// Pause waits for d, and reports whether ctx is still live.
+func Pause(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-time.After(d):
+	case <-ctx.Done():
+	}
+	return ctx.Err() == nil
+}
 
 // anchor ties Go's cheap monotonic clock to the kernel's, keeping the reading that was least disturbed.
 func anchor() (start time.Time, origin coflow.Time) {

@@ -6,6 +6,7 @@ import (
 
 	"google.golang.org/protobuf/types/known/durationpb"
 
+	"github.com/shufflefair/shufflefair/internal/clock"
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/plan"
 	apiv1 "github.com/shufflefair/shufflefair/proto/shufflefair/v1"
@@ -73,7 +74,7 @@ func (e *effort) review(now coflow.Time) time.Duration {
 // paceReports runs until the term ends.
 func (t *term) paceReports() {
 	var warned time.Time
-	for pause(t.ctx, reviewPeriod) {
+	for clock.Pause(t.ctx, reviewPeriod) {
 		t.post(func(p *plan.Planner, now coflow.Time) {
 			load := t.effort.load(now)
 			t.counts.plannerBusy.Add(int64(t.effort.busy))

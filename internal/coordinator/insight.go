@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/shufflefair/shufflefair/internal/clock"
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/explain"
 	"github.com/shufflefair/shufflefair/internal/plan"
@@ -64,7 +65,7 @@ func (c call) explain(ctx context.Context, id coflow.ID) (_ *apiv1.ExplainRespon
 	}
 	if t.machine.read(read); err == nil && e.Coflow.State == coflow.Active {
 		t.peek(func(p *plan.Planner, _ coflow.Time) { e.Before = p.UsesOf(id) })
-		if !pause(ctx, watchFor) {
+		if !clock.Pause(ctx, watchFor) {
 			return nil, ctx.Err()
 		}
 		t.peek(func(p *plan.Planner, now coflow.Time) {

@@ -38,7 +38,7 @@ func (t *term) peek(look news) {
 // survey draws a picture every second until the term ends. It runs with nobody watching, as shares cannot be had afterwards.
 func (t *term) survey() {
 	s := survey.New(clock.Now())
-	for pause(t.ctx, survey.Period) {
+	for clock.Pause(t.ctx, survey.Period) {
 		setup := t.Setup()
 		round := survey.Round{Scale: setup.Settings.Scale, Hosts: make([]plan.HostView, 0, len(setup.Hosts))}
 		for hosts := range slices.Chunk(setup.Hosts, piece) {

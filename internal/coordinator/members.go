@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/shufflefair/shufflefair/internal/clock"
 	"github.com/shufflefair/shufflefair/internal/door"
 	"github.com/shufflefair/shufflefair/internal/replica"
 	"github.com/shufflefair/shufflefair/internal/trust"
@@ -85,7 +86,7 @@ func (c *Coordinator) splitMemberPort(port net.Listener) (forRaft, forFront net.
 		for c.ctx.Err() == nil {
 			raw, err := port.Accept()
 			if err != nil {
-				pause(c.ctx, retryPause) // files may have run out
+				clock.Pause(c.ctx, retryPause) // files may have run out
 				continue
 			}
 			pass := entrance.Enter(raw)

@@ -73,7 +73,7 @@ func (c *Coordinator) lead(ctx context.Context, number uint64) {
 	for c.Setup().Revision == 0 {
 		if _, err := t.propose(ctx, seed(c.node.Cluster)); err != nil && ctx.Err() == nil {
 			c.log.Warn("cannot seed the cluster from its configuration", "error", err)
-			pause(ctx, time.Second)
+			clock.Pause(ctx, time.Second)
 		}
 		if ctx.Err() != nil {
 			return
@@ -277,7 +277,7 @@ func (t *term) leaseSender() func(*wire.Lease) {
 // them; they merge in any order. Each holds only what has changed, so it is repeated until it is durable.
 func (t *term) checkpoint() {
 	inFlight, taken := make(chan struct{}, maxCheckpoints), make(chan []plan.Progress, 1)
-	for pause(t.ctx, plan.CheckpointPeriod) {
+	for clock.Pause(t.ctx, plan.CheckpointPeriod) {
 		if len(inFlight) == maxCheckpoints {
 			continue
 		}
@@ -298,7 +298,7 @@ func (t *term) checkpoint() {
 				if _, err := t.replica.Propose(t.ctx, entry); err == nil {
 					t.options.Timed(Checkpointing, time.Since(began))
 					break
-				} else if !pause(t.ctx, retryPause) {
+				} else if !clock.Pause(t.ctx, retryPause) {
 					break
 				}
 			}
@@ -308,21 +308,12 @@ func (t *term) checkpoint() {
 }
 
 func (t *term) chores() {
-	for pause(t.ctx, choresPeriod) {
+	for clock.Pause(t.ctx, choresPeriod) {
 		if t.machine.due(wallTime(), clock.Now()) {
 			_, _ = t.propose(t.ctx, registry.Expire{}) // if it fails, it is due again
 		}
 		t.saveAddresses()
 	}
-}
-
-// pause waits for d, and reports whether ctx is still live.
-func pause(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-time.After(d):
-	case <-ctx.Done():
-	}
-	return ctx.Err() == nil
 }
 
 // waiters wakes the calls that wait for a coflow to change.

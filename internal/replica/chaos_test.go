@@ -9,6 +9,8 @@ import (
 	"sync"
 	"testing"
 	"time"
+
+	"github.com/shufflefair/shufflefair/internal/clock"
 )
 
 var seeds = flag.Uint64("seeds", 3, "how many schedules of faults TestRandomFaults tries at each size")
@@ -22,7 +24,7 @@ type history struct {
 
 // client writes and reads through random members until ctx ends.
 func (c *cluster) client(ctx context.Context, id int, h *history) {
-	for i := 0; pause(ctx, rand.N(20*time.Millisecond)); i++ {
+	for i := 0; clock.Pause(ctx, rand.N(20*time.Millisecond)); i++ {
 		c.mu.Lock()
 		n := c.nodes[rand.N(len(c.nodes))]
 		r, state := n.Replica, n.state

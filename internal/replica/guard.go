@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"github.com/hashicorp/raft"
+
+	"github.com/shufflefair/shufflefair/internal/clock"
 )
 
 // Raft trusts a member to remember its votes and the entries that it acknowledged. One that returns with an empty
@@ -172,7 +174,7 @@ func (r *Replica) recollect() {
 			err = r.assume(h)
 		}
 		r.guard.learn(h.last, err)
-		if !r.guard.reach(r.dir.last()) && !pause(r.ctx, retryPeriod) {
+		if !r.guard.reach(r.dir.last()) && !clock.Pause(r.ctx, retryPeriod) {
 			return
 		}
 	}

@@ -9,6 +9,8 @@ import (
 	"sync"
 
 	"github.com/hashicorp/raft"
+
+	"github.com/shufflefair/shufflefair/internal/clock"
 )
 
 // The roles of a Status.
@@ -108,7 +110,7 @@ func (r *Replica) Add(ctx context.Context, m Member) error {
 		return err
 	}
 	for goal := r.raft.CommitIndex(); !s.CaughtUp || s.Last.Index < goal; s = r.dialer.statusOf(ctx, m) {
-		if !pause(ctx, retryPeriod) {
+		if !clock.Pause(ctx, retryPeriod) {
 			return fmt.Errorf("%s has not caught up yet (%s): %w", m.Name, s.Problem, ctx.Err())
 		}
 		if err := r.writable(); err != nil {

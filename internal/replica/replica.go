@@ -249,13 +249,3 @@ func (r *Replica) await(ctx context.Context, call func() raft.Future) error {
 		return err
 	}
 }
-
-// pause reports false if ctx ended first.
-func pause(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-time.After(d):
-		return true
-	case <-ctx.Done():
-		return false
-	}
-}

@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"github.com/hashicorp/raft"
+
+	"github.com/shufflefair/shufflefair/internal/clock"
 )
 
 const (
@@ -22,7 +24,7 @@ func (r *Replica) accept() {
 		conn, err := r.cfg.Listener.Accept()
 		if err == nil {
 			r.tasks.Go(func() { r.serve(conn) })
-		} else if errors.Is(err, net.ErrClosed) || !pause(r.ctx, retryPeriod) {
+		} else if errors.Is(err, net.ErrClosed) || !clock.Pause(r.ctx, retryPeriod) {
 			return
 		}
 	}

@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/hashicorp/raft"
+
+	"github.com/shufflefair/shufflefair/internal/clock"
 )
 
 // Transfer hands the leadership to the named member, or with no name to the healthy one that is furthest ahead.
@@ -40,7 +42,7 @@ func (r *Replica) Transfer(ctx context.Context, name string) error {
 			summons := &raft.TimeoutNowRequest{RPCHeader: raft.RPCHeader{ProtocolVersion: raft.ProtocolVersionMax}}
 			_, err = r.dialer.call(ctx, heir, request{TimeoutNow: summons}, callTimeout)
 		}
-		if err != nil || !pause(ctx, time.Millisecond) {
+		if err != nil || !clock.Pause(ctx, time.Millisecond) {
 			return errors.Join(fmt.Errorf("%w: %s did not take over in time, so %s leads on", ErrRefused, heir.Name, r.cfg.Name), err)
 		}
 	}

@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/hashicorp/raft"
+
+	"github.com/shufflefair/shufflefair/internal/clock"
 )
 
 const (
@@ -125,7 +127,7 @@ func (t *transport) insist(to Member, term uint64, req request, size int) (*repl
 	timeout := 2*callTimeout + time.Duration(size)*time.Microsecond // allows for a slow disk, and 1 MB/s
 	for {
 		rep, err := t.r.dialer.call(t.r.ctx, to, req, timeout)
-		if err == nil || t.r.term() != term || !slices.Contains(everyone(t.r.configuration()), to) || !pause(t.r.ctx, retryPeriod) {
+		if err == nil || t.r.term() != term || !slices.Contains(everyone(t.r.configuration()), to) || !clock.Pause(t.r.ctx, retryPeriod) {
 			return rep, err
 		}
 	}
@@ -143,7 +145,7 @@ func (t *transport) RequestPreVote(id raft.ServerID, address raft.ServerAddress,
 				*out = rep.PreVote
 			}
 		}
-		if out.Granted || out.Term > req.Term || time.Since(began) > 2*silence || !pause(t.r.ctx, retryPeriod) || t.r.raft.State() != raft.Candidate {
+		if out.Granted || out.Term > req.Term || time.Since(began) > 2*silence || !clock.Pause(t.r.ctx, retryPeriod) || t.r.raft.State() != raft.Candidate {
 			return err
 		}
 	}

@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/hashicorp/raft"
+
+	"github.com/shufflefair/shufflefair/internal/clock"
 )
 
 const (
@@ -128,7 +130,7 @@ func (w *watcher) lead(reign *reign) {
 	w.throne <- struct{}{}
 	defer func() { <-w.throne }()
 	for w.await(reign.ctx, func() raft.Future { return w.raft.Barrier(0) }) != nil {
-		if !pause(reign.ctx, retryPeriod) {
+		if !clock.Pause(reign.ctx, retryPeriod) {
 			return
 		}
 	}
@@ -185,7 +187,7 @@ func (w *watcher) tendDisk() {
 	if w.leading != 0 && w.diskTrouble() != nil {
 		w.alone(&w.handingOver, func() {
 			if w.Transfer(w.ctx, "") != nil {
-				pause(w.ctx, silence)
+				clock.Pause(w.ctx, silence)
 			}
 		})
 	}

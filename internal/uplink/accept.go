@@ -8,6 +8,7 @@ import (
 	"runtime"
 	"time"
 
+	"github.com/shufflefair/shufflefair/internal/clock"
 	"github.com/shufflefair/shufflefair/internal/wire"
 )
 
@@ -32,7 +33,7 @@ func (s *Server) accept(listener net.Listener) {
 			return
 		} else if err != nil {
 			s.config.Log.Error("cannot accept agents; if files have run out, raise the limit on open files", "error", err)
-			pause(s.ctx, time.Second)
+			clock.Pause(s.ctx, time.Second)
 			continue
 		}
 		leave := s.door.Enter(conn).Leave
@@ -42,7 +43,7 @@ func (s *Server) accept(listener net.Listener) {
 		}
 		booked = booked.Add(gap)
 		if ahead := time.Until(booked); ahead > handshakeBurst {
-			pause(s.ctx, ahead-handshakeBurst/2)
+			clock.Pause(s.ctx, ahead-handshakeBurst/2)
 		}
 	}
 }

@@ -14,6 +14,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/shufflefair/shufflefair/internal/clock"
 	"github.com/shufflefair/shufflefair/internal/trust"
 	"github.com/shufflefair/shufflefair/internal/wire"
 )
@@ -155,7 +156,7 @@ func (c *Client) keepConnected(ctx context.Context, address string) {
 			c.config.Log.Warn("no connection to a coordinator; trying again until there is", "address", address, "error", err)
 			logged = true
 		}
-		if !pause(ctx, wait/4+rand.N(wait*3/4)) {
+		if !clock.Pause(ctx, wait/4+rand.N(wait*3/4)) {
 			return
 		}
 		wait = min(2*wait, lastRedial)

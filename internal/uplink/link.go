@@ -13,7 +13,6 @@
 package uplink
 
 import (
-	"context"
 	"net"
 	"sync"
 	"time"
@@ -83,15 +82,6 @@ func signal(c chan<- struct{}) {
 	case c <- struct{}{}:
 	default:
 	}
-}
-
-// pause waits for d, and reports whether ctx is still live.
-func pause(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-time.After(d):
-	case <-ctx.Done():
-	}
-	return ctx.Err() == nil
 }
 
 // watchPath has the kernel probe an idle connection, and break one whose peer acknowledges nothing for too long. Left

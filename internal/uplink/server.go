@@ -14,6 +14,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/shufflefair/shufflefair/internal/clock"
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/door"
 	"github.com/shufflefair/shufflefair/internal/wire"
@@ -202,7 +203,7 @@ func (s *Server) publish() {
 			s.edition.Store(newEdition(directory))
 			s.nudgeAll()
 		}
-		pause(s.ctx, directoryGap)
+		clock.Pause(s.ctx, directoryGap)
 	}
 }
 
