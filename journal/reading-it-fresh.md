@@ -1,0 +1,51 @@
+# Reading it fresh
+
+Someone who had written none of the code read it from [the architecture](../docs/architecture.md) down, and checked six tests
+that their authors had changed. The cores were read closely, the client's and the agent's ends of a stream once, and Raft's
+shell, trust, tunnels and the Spark plugin not at all.
+
+## Tests that had been changed
+
+| change | finding |
+| --- | --- |
+| The simulator records a majority lost during an election as a lost leader | Right, but **it loosened the audit**, which compared a count only with the latest failover. Fewer agents are in contact before the second of two, so what the first leader owed could lapse. The audit now compares with every earlier failover, and a planted case passes unseen without that. |
+| Simulated clients back off for up to 1 s, so that one seed would end | **Looser, and not what the real client does.** That wakes on news of a leader, so a new leader meets every retry before it has heard from any agent. The simulated ones now do the same. Seed 926 takes 23 s on a busy machine. |
+| The audit expects less of a host that dies for good | Right: a listener has no stream to be told about, and the promise sets no deadline for an ending. But the planted case had moved a second clear of the limit. It is at the limit now, and two more show that each narrowed check still fails when it should. |
+| A Spark application is ready once a barrier task has run on each executor | Right. Executors have one core, so the barrier needs them all, and no assertion changed. |
+| The outside audit excuses a final count when the receiving agent was out of hearing | Accepted. It checks a sentence of the API's guide, which now states the exception; its check of `service_rollback` is apart and did not change. It is wider than it need be, excusing a whole flow for any such fault in its life. |
+| `explain`'s test of the allowance went from equal weights to 1:20 | Not put back, since equal weights have [no one right answer](seeing-it.md). |
+
+Seeds 1 to 260 and the four that had prompted the first two changes pass under the stricter audit.
+
+## Three bugs with one cause
+
+Our workloads have at most 1,500 flows in a coflow, and so nothing had tried a million. An exchange between 1,000 hosts has that
+many, and a tenant can make them on one host. What is kept for each acknowledged flow then went wrong three ways, each
+at other tenants' expense:
+
+- A full report held all of a host's acknowledgements. Past 2²⁰ the leader refused to decode it, so after the next failover the
+  host would have had no lease for as long as the coflow lived. They now go 32,768 to a report.
+- Each checkpoint held the coflow's whole set of acknowledged flows. "Jobs number their flows densely" is true of a seal, but flows
+  finish in any order, and half way through the set has a range for every fourth flow. A checkpoint now holds only the new ones.
+- Adding a flow to that set moved half of it, in the planner and again in each member's registry. New ones are now merged in one pass.
+  `go test -run - -bench Million ./internal/plan` went from 232 s to 1.7 s, one run each on a machine with twice as much work as cores.
+
+The simulator's report on `peak` with 20 hosts is the same to the byte before and after.
+
+## The shape of the code
+
+A byte's path does read in one direction, and imports point down. The architecture's table had `survey`, `metrics`, `web` and
+`explain` in one row, though they lie in three layers, and `survey` is a core; it now matches the test. `deadcode -test` finds
+nothing. Reading found a count in the gate that nothing read, two arguments that nothing used, and one function written
+in three packages. No file but generated ones has 500 lines.
+
+## What was left
+
+- **An agent's word is taken for any coflow.** Root on one host can acknowledge flows that it never had, and so complete a coflow early,
+  or name made-up coflows to a peer, which remembers each one for good. Root is [trusted](../docs/security.md). Mending
+  either means carrying tickets between agents and in reports.
+- **A coflow's memory grows with its flows** until it ends, on its hosts and in the leader, and nothing limits their number.
+  A limit would be a new refusal in the API.
+- **`explain` can blame the sender wrongly** on a busy machine: 3 times in 60 with equal weights.
+- The log, the clients' framing and the registry's encoding are hand-made, and so is the gate's heap, which copies ranks to stay in cache.
+  They were not measured again against libraries.
