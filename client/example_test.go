@@ -67,9 +67,9 @@ func Example() {
 	text, err := io.ReadAll(r)
 	check(errors.Join(err, r.Close()))
 
-	cf, err = c.Wait(ctx, cf.ID)
+	ended, err := c.Wait(ctx, cf.ID)
 	check(err)
-	fmt.Printf("%s: %q, %d bytes\n", cf.State, text, cf.Service)
+	fmt.Printf("%s: %q, %d bytes\n", ended.State, text, ended.Service)
 	// Output: complete: "to be or not to be", 18 bytes
 }
 

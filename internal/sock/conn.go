@@ -149,6 +149,7 @@ func (c *Conn) writeBatch(block bool) {
 }
 
 func (c *Conn) writeRaw(fd uintptr) (done bool) {
+	cross()
 	for c.batch.Len() > 0 {
 		switch n, err := c.raw.write(fd, &c.batch); err {
 		case nil:

@@ -134,6 +134,7 @@ func (in *inbox) readRaw(fd uintptr) (done bool) {
 		in.got, in.readErr = in.raw.read(fd, p)
 	}
 	if in.readErr != syscall.EAGAIN {
+		cross()
 		return true
 	}
 	if in.woken = true; in.into == nil {
