@@ -12,6 +12,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"strings"
 	"sync"
@@ -195,15 +196,18 @@ func (s *Standalone) launch(cmd *exec.Cmd, name string) (<-chan struct{}, error)
 	if cmd.Stderr = log; cmd.Stdout == nil {
 		cmd.Stdout = log
 	}
-	if err := cmd.Start(); err != nil {
-		return nil, err
-	}
-	ended := make(chan struct{})
+	started, ended := make(chan error), make(chan struct{})
 	s.running.Go(func() {
-		cmd.Wait()
-		close(ended)
+		// The child dies with the thread that forked it, and a cluster that stops a node ends a thread.
+		runtime.LockOSThread()
+		defer runtime.UnlockOSThread()
+		defer close(ended)
+		err := cmd.Start()
+		if started <- err; err == nil {
+			cmd.Wait()
+		}
 	})
-	return ended, nil
+	return ended, <-started
 }
 
 // Close stops Spark, and then the cluster.
