@@ -175,8 +175,10 @@ func (a *Agent) newUplink(saved wire.Directory) *uplink.Client {
 }
 
 func (a *Agent) accept(listener net.Listener, serve func(net.Conn)) {
-	defer listener.Close()
-	context.AfterFunc(a.ctx, func() { listener.Close() })
+	a.running.Go(func() { // Close waits for this, so that the address is free once it returns
+		<-a.ctx.Done()
+		listener.Close()
+	})
 	for a.ctx.Err() == nil {
 		conn, err := listener.Accept()
 		if err == nil {

@@ -15,9 +15,14 @@ func (b *testbed) deafenLinks() {
 	defer b.mu.Unlock()
 	dropAll := &unix.SockFprog{Len: 1, Filter: &unix.SockFilter{Code: unix.BPF_RET | unix.BPF_K}}
 	for _, conn := range b.dialed {
+		var err error
 		b.expect(must(conn.(*net.TCPConn).SyscallConn()).Control(func(fd uintptr) {
-			b.expect(unix.SetsockoptSockFprog(int(fd), unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, dropAll), nil)
+			err = unix.SetsockoptSockFprog(int(fd), unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, dropAll)
 		}), nil)
+		if errors.Is(err, unix.EPERM) {
+			b.Skip("this kernel lets only root put a filter on a TCP socket")
+		}
+		b.expect(err, nil)
 	}
 }
 
