@@ -142,6 +142,12 @@ func (q *inquiry) limit() (apiv1.Limit, *port) {
 	} else if p != nil {
 		return apiv1.Limit_LIMIT_NETWORK, p
 	}
+	// A host that is short of CPU never fills its port, and the allowance still decides who gets what it does carry.
+	if p := q.first(func(p *port) bool { return p.ThrottledTo > 0 && p.Backlogged > p.Stalled && p.rate < p.load/2 }); p != nil {
+		if q.meetRivals(p); p.overtaken {
+			return apiv1.Limit_LIMIT_ALLOWANCE, p
+		}
+	}
 	if p := q.first(func(p *port) bool { return p.Stalled > 0 }); p != nil { // a sender hears of a stall too, but is not to blame
 		return apiv1.Limit_LIMIT_RECEIVER, cmp.Or(q.first(func(p *port) bool { return p.Stalled > 0 && p.side == coflow.Ingress }), p)
 	}
