@@ -71,3 +71,22 @@ Two agents step out of TLS after a greeting, and the caller then sends one byte.
 machine the caller's greeting and that byte arrived together, and TLS read both. The callee then took the first byte of the
 first frame for it, and waited for the rest of a header until the next frame came. The callee now speaks second. The audit
 had flagged it as a broken `progress` in a run without faults, which is why we did not write it off as noise.
+
+## Twice the load generator was the culprit
+
+On `mesh`, small p99 was 16.4 on an idle machine, all of it from shuffles that arrived just after the giant. We blamed the
+copying of the giant's first windows, and shrank them, to no effect. An execution trace showed the flows waiting 10 ms each for
+their host's first connection to its agent. Forty were opened at once, and we believe that the kernel was enlarging the
+process's table of descriptors. Jobs now connect beforehand, as running ones would have, and p99 fell to 7.7.
+
+One run of `peak` gave 101 with next to nothing stolen. The jobs of all hosts share one heap, which grew past a gigabyte in the
+burst, and a collection stopped them together. The generator now reserves and touches its memory beforehand, and on a slow
+port a flow that is waiting its turn keeps only its first window. The same file then gave 4.3.
+
+## A thousand hosts
+
+Pinning, which saved 100 hosts, did not suit 1,000. A wide coflow opens hundreds of links at once, each with a handshake of
+about 2 ms, and that work should spread over idle cores. With 8 agents to a pinned process, flows stalled for up to 10 s at a
+fifteenth of the load of `peak`. With 16 to an unpinned one and a thirtieth, the longest stall was 0.26 s. We changed both at once, and
+do not know how much each gave. The stall probe runs in the load generator, so it misses a starved agent: an overloaded run can
+show a broken `progress` where "void" would be fairer.
