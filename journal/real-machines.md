@@ -1,0 +1,65 @@
+# What separate machines showed
+
+One machine cannot lose power on some of its disks, drop packets one way, or disagree with itself about the time. So we
+rented small virtual machines. [The figures](../docs/performance.md#on-real-machines) are in the performance page; this is
+how we read them.
+
+## The tail belongs to the hosts' one core
+
+We expected the round trip to be the cost of real machines. It is 1 ms there, a small shuffle's unit is 3.2 ms, and a job needs
+about five trips. The simulator, given that round trip and 2 ms for a commit, predicts a median slowdown of 1.9 and a p99 of
+4.4 on the same file. The first real run gave 2.4 and **31**. So the trips explain the median, and not the tail.
+
+Next we suspected the leader. It used under a core, never asked agents to slow down, and planned in under a millisecond.
+
+Each host's part records how much of its time the hypervisor took. Sorting that run's small coflows by the worst of their hosts:
+
+| most stolen from any of its hosts | coflows | slowdown p50 | p99 |
+| --- | --- | --- | --- |
+| under 1% | 557 | 2.2 | about 8 |
+| 1 to 3% | 1,001 | 2.5 | 20 |
+| 3 to 10% | 1,608 | 2.9 | 47 |
+| over 10% | 134 | 3.3 | 29 |
+
+(The script behind this table estimates ideal times a little differently from the report. Wider coflows are likelier to
+touch a bad host, and busier hosts have more stolen, so it points at the hosts without proving which cost matters.)
+
+A host's one core runs the agent, the job, and the provider's tunnel, which handles each packet in user space and took twice
+the agent's time on the host that we watched. Six hosts were over 90% busy in the burst. A coflow ends with its slowest flow,
+so a sixth of the hosts being bad is enough to touch half of the coflows. The load generator, which only sleeps until an
+arrival is due, was itself 18 ms late once in a hundred times: a slowdown of 6 for the smallest coflows before the
+scheduler has heard of them. `aalo` shows the same tail, as it should if the order of service is not the cause.
+
+The cost per packet is ours to cut, as [wake-ups](wake-ups.md) says, and we did not cut it further. We tried to compare the
+agent's priority and the collector's pace on 150 spare machines, and spoiled the trial by giving the coordinators one core
+each: registration alone then took 50 to 140 ms at the median. That says only that they need the cores which the operations
+page asks for.
+
+## Faults
+
+Power loss, a slow disk and partitions of the coordinators held no surprise. The three findings came from elsewhere.
+
+**One tenant's flood got others refused.** The bound on writes in flight was per caller. On one machine each tenant has its own
+token; on many, the load generator registers for all of them with the administrator's, as a platform's job service would. A
+flood filled that one bound and 15 registrations of innocent tenants were refused. We could have handed the generator forty
+tokens, which would have hidden it. Registrations now count against the tenant that they are for.
+
+**A fast path lost its share to slow ones.** With 40 ms between two halves of the hosts, one flow within a half got 29 KB/s
+and was owed 150. The promise leaves flows on paths of over 10 ms out of the count, so their part of the slice falls to the
+rest. The gate still counts them. We had closed the same gap for paused peers, by noticing silence, but no end measures a
+path that merely slows. The obvious mend is to read the kernel's round trip and take such flows out of the slice. We left it:
+on these machines a healthy path also shows tens of milliseconds now and then, so it would take the slice from flows that are
+owed it, and a cluster that spans two sites would lose the slice altogether. It needs two ledgers, one for near flows and one
+for all. Until then it is a [known limit](../docs/guarantees.md#known-limits).
+
+**One link fell silent for 0.98 s with no fault in force,** while both of its hosts went on with other peers. Flows that had
+already waited up to 0.66 s for their turn thus stalled for up to 1.64 s. We do not know why. A pause in the provider's tunnel would
+look like that, and so would a reset followed by one lost dial, which takes 0.9 s. No probe watched that path, so nothing
+excuses it, and it counts as a breach. The lesson is about margins: a starving flow is served after 600 ms, so any pause of a
+path over 400 ms can break the promise.
+
+**A leap of the clock** we found by reading, while planning that fault. The registry ages coflows by the leader's wall clock,
+so setting it an hour ahead would forget every ended coflow at once, perhaps before its job had asked, and fail all queued
+ones. Counting in monotonic time would need an origin that leaders share, and would show wrong dates. Instead each member
+watches the log's times for a leap, and after one nothing expires until what came before is truly old. In the run, 4,000
+queued coflows lived through a leader's clock going an hour ahead and then a leader three hours behind.
