@@ -10,13 +10,14 @@ We expected the round trip to be the cost of real machines. It is 1 ms there, a 
 about five trips. The simulator, given that round trip and 2 ms for a commit, predicts a median slowdown of 1.9 and a p99 of
 4.4 on the same file. The first real run gave 2.4 and **31**. So the trips explain the median, and not the tail.
 
-Next we suspected the leader. It used under a core, never asked agents to slow down, and planned in under a millisecond.
+Next we suspected the leader. It used under a core, never asked agents to slow down, and planned in under 2 ms.
 
 Each host's part records how much of its time the hypervisor took. Sorting that run's small coflows by the worst of their hosts:
 
 | most stolen from any of its hosts | coflows | slowdown p50 | p99 |
 | --- | --- | --- | --- |
-| under 1% | 557 | 2.2 | about 8 |
+| under 0.2% | 49 | 2.0 | 4.9 |
+| 0.2 to 1% | 508 | 2.2 | 8.0 |
 | 1 to 3% | 1,001 | 2.5 | 20 |
 | 3 to 10% | 1,608 | 2.9 | 47 |
 | over 10% | 134 | 3.3 | 29 |
@@ -46,20 +47,27 @@ tokens, which would have hidden it. Registrations now count against the tenant t
 
 **A fast path lost its share to slow ones.** With 40 ms between two halves of the hosts, one flow within a half got 29 KB/s
 and was owed 150. The promise leaves flows on paths of over 10 ms out of the count, so their part of the slice falls to the
-rest. The gate still counts them. We had closed the same gap for paused peers, by noticing silence, but no end measures a
-path that merely slows. The obvious mend is to read the kernel's round trip and take such flows out of the slice. We left it:
-on these machines a healthy path also shows tens of milliseconds now and then, so it would take the slice from flows that are
-owed it, and a cluster that spans two sites would lose the slice altogether. It needs two ledgers, one for near flows and one
-for all. Until then it is a [known limit](../docs/guarantees.md#known-limits).
+rest. The gate still counted them. We had closed the same gap for paused peers, by noticing silence, but nothing measured a
+path that merely slowed. The kernel's own estimate would have been easy to read, but here a healthy path too shows tens of
+milliseconds now and then. So agents time their own round trips, and leave a peer out once all of them have been over 14 ms for
+150 ms. The same run then fell short by nothing. The price is that flows on long paths have no slice, only progress.
 
-**One link fell silent for 0.98 s with no fault in force,** while both of its hosts went on with other peers. Flows that had
-already waited up to 0.66 s for their turn thus stalled for up to 1.64 s. We do not know why. A pause in the provider's tunnel would
-look like that, and so would a reset followed by one lost dial, which takes 0.9 s. No probe watched that path, so nothing
-excuses it, and it counts as a breach. The lesson is about margins: a starving flow is served after 600 ms, so any pause of a
-path over 400 ms can break the promise.
+**Links pause, and `progress` has little room for that.** In the first flood one link was silent for 0.98 s with no fault in
+force, while both of its hosts went on with other peers. In the second, both links of one host were silent for a third of a
+second. Flows that had already waited up to 0.7 s for their turn thus stalled for 1.64 and 1.004 s. We do not know the cause
+of either. A pause in the provider's tunnel would look like that, and so would, for the first, a reset followed by one lost
+dial, which takes 0.9 s. The probe that excuses stalls watches the machine and not the path, and saw nothing, so both count as
+breaches, and are not mended. Serving a starving flow sooner than after 600 ms would have covered the second, and no setting
+the first. A probe of the paths is what would tell whose fault they are.
 
 **A leap of the clock** we found by reading, while planning that fault. The registry ages coflows by the leader's wall clock,
 so setting it an hour ahead would forget every ended coflow at once, perhaps before its job had asked, and fail all queued
 ones. Counting in monotonic time would need an origin that leaders share, and would show wrong dates. Instead each member
 watches the log's times for a leap, and after one nothing expires until what came before is truly old. In the run, 4,000
 queued coflows lived through a leader's clock going an hour ahead and then a leader three hours behind.
+
+## What we got wrong in running it
+
+A generator left over from that spoiled trial still held its port, so the next series never gathered, and we did not look for
+ten minutes. It cost us the first attempt at the run with destroyed machines, and the time for a thousand. Look at a series
+once it has begun.
