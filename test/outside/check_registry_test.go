@@ -85,10 +85,15 @@ func registrationDurable(r *record) (v verdict) {
 				owner, taken := owners[c.answer.ID]
 				v.require(!taken || owner == k, "%v and %v are both coflow %v", k, owner, c.answer.ID)
 				owners[c.answer.ID] = k
+				if c.verb == register || c.verb == seal { // the client may have repeated it, and then the answer is the repeat's
+					attempt := c
+					attempt.err = errors.New("an earlier attempt")
+					operations = append(operations, porcupine.Operation{Input: attempt, Call: op.Call, Return: op.Return})
+				}
 			}
 			operations = append(operations, op)
 		}
-		v.checked += len(operations)
+		v.checked += len(h.calls)
 		if result := porcupine.CheckOperationsTimeout(registry, operations, 10*time.Second); result != porcupine.Ok {
 			v.require(false, "no order explains the calls on %v (%s):%s", k, result, describe(h.calls))
 		}

@@ -76,7 +76,11 @@ func (m *merge) checkHistory(r *registration, e *evidence) {
 	case porcupine.Illegal:
 		m.blame(r, operations, &e.durable)
 	}
-	e.durable.checked += int64(len(operations))
+	for _, c := range r.calls {
+		if c.Result == record.Answered {
+			e.durable.checked++
+		}
+	}
 }
 
 func (m *merge) operations(calls []record.Call) (operations []porcupine.Operation) {
@@ -94,6 +98,12 @@ func (m *merge) operations(calls []record.Call) (operations []porcupine.Operatio
 				continue
 			}
 			op.Return, unsure = math.MaxInt64, append(unsure, c.Op)
+		} else if c.Op == record.Register || c.Op == record.Seal {
+			// A client repeats a write whose answer was lost, and the repeat shows the coflow as it is by then. The first
+			// attempt is on no record, but it too lies within the call.
+			attempt := *c
+			attempt.Result = record.Errored
+			operations = append(operations, porcupine.Operation{Input: &attempt, Call: op.Call, Return: op.Return})
 		}
 		operations = append(operations, op)
 	}

@@ -180,6 +180,16 @@ func TestRegistrationDurable(t *testing.T) {
 			j.get(2*sec, coflow.Active, 0)
 			j.get(3*sec, coflow.Cancelled, 0)
 		})},
+		plant{"a seal that is repeated after its coflow has completed", "", with(func(j *job) {
+			j.history.AddCall(record.Call{Op: record.Seal, Coflow: j.id, Start: j.run.Start + sec, End: j.run.Start + 3*sec, Result: record.Answered, State: coflow.Complete})
+			j.sealed = true
+			j.get(2*sec, coflow.Active, 0)
+		})},
+		plant{"active again after such a seal", "no order", with(func(j *job) {
+			j.history.AddCall(record.Call{Op: record.Seal, Coflow: j.id, Start: j.run.Start + sec, End: j.run.Start + 3*sec, Result: record.Answered, State: coflow.Complete})
+			j.sealed = true
+			j.get(4*sec, coflow.Active, 0)
+		})},
 		plant{"a read that overlaps a write", "", with(func(j *job) { cancel(j, sec, record.Answered); j.get(sec+ms/2, coflow.Active, 0) })},
 	)
 }
