@@ -233,6 +233,22 @@ func TestFlowsOverALongPathLeaveTheSliceToTheOthers(t *testing.T) {
 	}
 }
 
+func TestAStarvedCoflowIsServedWithHalfASecondToSpare(t *testing.T) {
+	s := newStage(t, 3)
+	var starved []*Outbound
+	for id := range coflow.ID(100) { // one in a hundred is due too little for the slice to pay it often
+		starved = append(starved, s.flow(coflow.FlowKey{Coflow: 1 + id}, 0, 1, 100*coflow.GB, 100*coflow.GB))
+	}
+	for range 300 {
+		s.run(10 * time.Millisecond)
+		for _, out := range starved {
+			if waited := s.now - out.sentAt; waited > 450*time.Millisecond {
+				t.Fatalf("%v has waited for %v", out.Key, waited)
+			}
+		}
+	}
+}
+
 func TestFlowsThatMayNotBe(t *testing.T) {
 	s := newStage(t, 3)
 	s.flow(first, 0, 1, coflow.GB, coflow.GB)

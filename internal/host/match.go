@@ -97,7 +97,7 @@ func (h *Host) send(now coflow.Time, out *Outbound, n coflow.Bytes) {
 	h.traceBytes(now, trace.Sent, coflow.Egress, &out.flow, out.offset, n)
 	h.grant(now, &out.flow, coflow.Egress, n)
 	h.move(&out.flow, coflow.Egress, n)
-	out.creditAt, out.sentAt = now, now
+	out.creditAt, out.sentAt, out.use.stirredAt = now, now, now
 	h.inHand -= n
 
 	// The flow asks for more only if it would be served again.

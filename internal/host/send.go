@@ -248,7 +248,9 @@ func (h *Host) reviewSender(now coflow.Time) {
 			h.latest.Stall = max(h.latest.Stall, now-out.sentAt)
 		}
 		claim := g.Claim(now, &out.lane)
-		starving := now-out.sentAt >= g.Starvation() && h.terms.Rules.Promises()
+		// One flow speaks early for a coflow that is still on this port, which leaves slack for a link that then pauses.
+		still := now-max(out.sentAt, out.use.stirredAt) >= g.Starvation()/2
+		starving := (still || now-out.sentAt >= g.Starvation()) && h.terms.Rules.Promises()
 		if claim == 0 && !starving || !out.backlogged {
 			return
 		}
@@ -258,7 +260,7 @@ func (h *Host) reviewSender(now coflow.Time) {
 		}
 		if starving {
 			m.Flags |= wire.Starving
-			out.pleas++
+			out.pleas, out.use.stirredAt = out.pleas+1, now
 			if out.silent = out.pleas > unanswered; out.silent {
 				h.doubts.raise(out.Peer)
 			}

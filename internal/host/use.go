@@ -19,13 +19,14 @@ const (
 
 // A use is one coflow on this host. It lasts until the leader says that the coflow's end is durable.
 type use struct {
-	id       coflow.ID
-	ticket   coflow.Ticket
-	ticketed bool // false while only a peer has mentioned it
-	ports    [2]portUse
-	holds    int
-	acks     []wire.Acked // for a leader that has not heard them
-	changed  bool         // since the last report
+	id        coflow.ID
+	ticket    coflow.Ticket
+	ticketed  bool // false while only a peer has mentioned it
+	ports     [2]portUse
+	holds     int
+	acks      []wire.Acked // for a leader that has not heard them
+	changed   bool         // since the last report
+	stirredAt coflow.Time  // when it last sent, or pleaded to
 
 	seal    *coflow.Seal
 	state   coflow.State
