@@ -98,9 +98,9 @@ func (m *merge) operations(calls []record.Call) (operations []porcupine.Operatio
 				continue
 			}
 			op.Return, unsure = math.MaxInt64, append(unsure, c.Op)
-		} else if c.Op == record.Register || c.Op == record.Seal {
+		} else if (c.Op == record.Register || c.Op == record.Seal) && m.run.Kind != record.Simulated {
 			// A client repeats a write whose answer was lost, and the repeat shows the coflow as it is by then. The first
-			// attempt is on no record, but it too lies within the call.
+			// attempt is on no record, but it too lies within the call. Only the simulator records every attempt.
 			attempt := *c
 			attempt.Result = record.Errored
 			operations = append(operations, porcupine.Operation{Input: &attempt, Call: op.Call, Return: op.Return})

@@ -156,6 +156,13 @@ func TestRegistrationDurable(t *testing.T) {
 	cancel := func(j *job, at coflow.Time, result record.Result) {
 		j.call(at, record.Call{Op: record.Cancel, Coflow: j.id, Result: result, State: coflow.Cancelled})
 	}
+	slowSeal := func(kind string, seenActive coflow.Time) func(*scene) {
+		return with(func(j *job) {
+			j.run.Kind, j.sealed = kind, true
+			j.history.AddCall(record.Call{Op: record.Seal, Coflow: j.id, Start: j.run.Start + sec, End: j.run.Start + 3*sec, Result: record.Answered, State: coflow.Complete})
+			j.get(seenActive, coflow.Active, 0)
+		})
+	}
 	catches(t, report.RegistrationDurable, 5*sec,
 		plant{"lost registration", "get from 2.0000 to 2.0010 s: coflow 1 unknown", with(func(j *job) {
 			j.get(sec, coflow.Active, 0)
@@ -180,16 +187,9 @@ func TestRegistrationDurable(t *testing.T) {
 			j.get(2*sec, coflow.Active, 0)
 			j.get(3*sec, coflow.Cancelled, 0)
 		})},
-		plant{"a seal that is repeated after its coflow has completed", "", with(func(j *job) {
-			j.history.AddCall(record.Call{Op: record.Seal, Coflow: j.id, Start: j.run.Start + sec, End: j.run.Start + 3*sec, Result: record.Answered, State: coflow.Complete})
-			j.sealed = true
-			j.get(2*sec, coflow.Active, 0)
-		})},
-		plant{"active again after such a seal", "no order", with(func(j *job) {
-			j.history.AddCall(record.Call{Op: record.Seal, Coflow: j.id, Start: j.run.Start + sec, End: j.run.Start + 3*sec, Result: record.Answered, State: coflow.Complete})
-			j.sealed = true
-			j.get(4*sec, coflow.Active, 0)
-		})},
+		plant{"a seal that is repeated after its coflow has completed", "", slowSeal(record.Real, 2*sec)},
+		plant{"active again after such a seal", "no order", slowSeal(record.Real, 4*sec)},
+		plant{"the same answers to a seal that was not repeated", "no order", slowSeal(record.Simulated, 2*sec)},
 		plant{"a read that overlaps a write", "", with(func(j *job) { cancel(j, sec, record.Answered); j.get(sec+ms/2, coflow.Active, 0) })},
 	)
 }
