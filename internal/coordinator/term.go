@@ -3,7 +3,6 @@ package coordinator
 import (
 	"context"
 	"runtime"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -24,9 +23,6 @@ const (
 	// Bounds on the leader's own proposals in flight. A slow disk fills them, and then the planner keeps its news.
 	maxEndings     = 4096
 	maxCheckpoints = 32
-
-	maxWaitingReports = 512
-	keptList          = 1024 // a report's slices are used again unless a rare one has stretched them beyond this
 )
 
 // A term is everything that exists only while this member leads.
@@ -38,16 +34,19 @@ type term struct {
 
 	planning sync.Mutex
 	planner  *plan.Planner // nil once the term is over
-	spare    inbox
+	spare    []news
+	helping  []*plan.Run
 	effort   effort
 	endings  chan struct{} // holds a token for each proposal in flight
 
 	// The registry leaves news here rather than wait for a plan to finish. Whoever takes the planner passes it on
 	// first, so a coflow is always admitted before a report that mentions it.
 	inboxLock sync.Mutex
-	inbox     inbox
-	urgent    chan struct{} // has the planner's thread empty the inbox
-	emptied   chan struct{}
+	inbox     []news
+	urgent    chan struct{} // has the planner's thread look at the inbox and the backlog
+
+	backlogLock sync.Mutex
+	backlog     plan.Backlog
 	// crowded leaves reports to the planner's thread. That costs each a wake-up, but a large planner that moved from
 	// core to core with them would spend most of its time fetching its own memory.
 	crowded atomic.Bool
@@ -60,16 +59,11 @@ type term struct {
 
 type news func(*plan.Planner, coflow.Time)
 
-type inbox struct {
-	news    []news
-	reports []wire.Report // those beyond its length lend their slices
-}
-
 // lead runs one term.
 func (c *Coordinator) lead(ctx context.Context, number uint64) {
 	<-c.opened
 	t := &term{Coordinator: c, ctx: ctx, number: number, endings: make(chan struct{}, maxEndings)}
-	t.urgent, t.emptied = make(chan struct{}, 1), make(chan struct{}, 1)
+	t.urgent = make(chan struct{}, 1)
 	for c.Setup().Revision == 0 {
 		if _, err := t.propose(ctx, seed(c.node.Cluster)); err != nil && ctx.Err() == nil {
 			c.log.Warn("cannot seed the cluster from its configuration", "error", err)
@@ -143,33 +137,34 @@ func (t *term) End(id coflow.ID, s coflow.State) {
 func (t *term) post(n news) {
 	t.inboxLock.Lock()
 	defer t.inboxLock.Unlock()
-	t.inbox.news = append(t.inbox.news, n)
+	t.inbox = append(t.inbox, n)
 }
 
-// withPlanner brings the planner up to date, lends it to use, and proposes any endings that came of it.
+// withPlanner gives the planner its news and a helping of reports, lends it to use, and proposes any endings that came of it.
 func (t *term) withPlanner(use news) {
 	t.planning.Lock()
 	defer t.planning.Unlock()
 	if t.planner == nil {
 		return
 	}
+	var more bool
+	t.backlogLock.Lock()
+	t.helping, more = t.backlog.Next(t.helping)
+	t.backlogLock.Unlock()
+	if more {
+		signal(t.urgent)
+	}
 	t.inboxLock.Lock()
 	in := t.inbox
 	t.inbox = t.spare
 	t.inboxLock.Unlock()
-	signal(t.emptied)
 	now := clock.Now()
-	for _, n := range in.news {
+	for _, n := range in {
 		n(t.planner, now)
 	}
-	for i := range in.reports {
-		r := &in.reports[i]
-		if t.planner.Report(now, r); max(cap(r.Uses), cap(r.Acks), cap(r.Shares)) > keptList {
-			*r = wire.Report{}
-		}
-	}
-	clear(in.news)
-	t.spare = inbox{in.news[:0], in.reports[:0]}
+	t.planner.Hear(now, t.helping)
+	clear(in)
+	t.spare = in[:0]
 	t.proposeEndings()
 	use(t.planner, now)
 	t.proposeEndings()
@@ -200,27 +195,24 @@ func (c *Coordinator) takeReports(reports []*wire.Report) {
 	if t == nil {
 		return
 	}
-	t.inboxLock.Lock()
-	from := len(t.inbox.reports)
-	waiting := slices.Grow(t.inbox.reports, len(reports))[:from+len(reports)]
-	for i, r := range reports {
-		waiting[from+i], *r = *r, waiting[from+i]
+	t.backlogLock.Lock()
+	for _, r := range reports {
+		t.backlog.Add(r)
 	}
-	t.inbox.reports = waiting
-	select { // only a later emptying counts
-	case <-t.emptied:
-	default:
-	}
-	t.inboxLock.Unlock()
-
-	if !t.crowded.Load() {
+	t.backlogLock.Unlock()
+	if t.crowded.Load() {
+		signal(t.urgent)
+	} else {
 		t.catchUp()
-	} else if signal(t.urgent); len(waiting) >= maxWaitingReports {
-		select {
-		case <-t.emptied:
-		case <-t.ctx.Done():
-		}
 	}
+	for t.swamped() && pause(t.ctx, plan.Period) { // which leaves reports in their sockets
+	}
+}
+
+func (t *term) swamped() bool {
+	t.backlogLock.Lock()
+	defer t.backlogLock.Unlock()
+	return t.backlog.Full()
 }
 
 func (t *term) catchUp() { t.withPlanner(func(*plan.Planner, coflow.Time) {}) }

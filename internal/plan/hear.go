@@ -8,7 +8,17 @@ import (
 )
 
 // Report takes in an agent's report.
-func (p *Planner) Report(now coflow.Time, r *wire.Report) {
+func (p *Planner) Report(now coflow.Time, r *wire.Report) { p.hear(now, r, r.Seq) }
+
+// Hear takes in reports that have waited in a Backlog.
+func (p *Planner) Hear(now coflow.Time, runs []*Run) {
+	for _, run := range runs {
+		p.hear(now, &run.report, run.first)
+	}
+}
+
+// hear takes in a report that stands for all of its agent's from the first on.
+func (p *Planner) hear(now coflow.Time, r *wire.Report, first uint64) {
 	h := p.hosts[r.Host]
 	if h == nil {
 		return
@@ -20,7 +30,7 @@ func (p *Planner) Report(now coflow.Time, r *wire.Report) {
 	if r.Seq <= h.seq {
 		return
 	}
-	h.synced = r.Full || h.synced && r.Seq == h.seq+1
+	h.synced = r.Full || h.synced && first == h.seq+1
 	h.seq, h.answers, h.heardAt, h.floor, h.configured, h.totals = r.Seq, r.SentAt, now, r.Floor, r.Capacity, r.Ports
 	if len(r.Shares) > 0 {
 		h.shares = append(h.shares[:0], r.Shares...)
@@ -32,9 +42,7 @@ func (p *Planner) Report(now coflow.Time, r *wire.Report) {
 		p.hearUse(now, h, u, &r.Uses[i], r.Full)
 	}
 	for _, ack := range r.Acks {
-		if e := p.entries[ack.Coflow]; e != nil {
-			p.hearAck(now, r.Host, e, ack)
-		}
+		p.hearAck(now, r.Host, ack)
 	}
 	if h.synced && h.probe != 0 && r.Lease.Compare(p.fence(h.probe)) >= 0 {
 		h.freshAt, h.probe = h.probeAt, 0

@@ -35,11 +35,35 @@ type life struct {
 	retired   []Count        // since the last checkpoint
 	newAcks   coflow.FlowSet // likewise
 	acked     uint64         // flows, in past and newAcks together
-	receivers map[coflow.FlowID]coflow.Host
+	receivers receivers
 
 	backloggedAt coflow.Time
 	missing      []absence
 	ending       *Ending // found, and not yet durable
+}
+
+// receivers remembers who acknowledged each flow. Jobs number their flows densely, so neighbours share an entry.
+type receivers map[coflow.FlowID]*neighbours
+
+type neighbours struct {
+	known uint16 // a bit for each
+	hosts [16]coflow.Host
+}
+
+// note returns the first host that was noted for the flow, and whether that was before this call.
+func (r *receivers) note(flow coflow.FlowID, host coflow.Host) (first coflow.Host, known bool) {
+	if *r == nil {
+		*r = receivers{}
+	}
+	n, i := (*r)[flow/16], flow%16
+	if n == nil {
+		n = new(neighbours)
+		(*r)[flow/16] = n
+	}
+	if known = n.known&(1<<i) != 0; !known {
+		n.known, n.hosts[i] = n.known|1<<i, host
+	}
+	return n.hosts[i], known
 }
 
 // An absence is a lost host on which a coflow had unfinished flows.
@@ -75,7 +99,7 @@ func (p *Planner) Endings() []Ending {
 	return found
 }
 
-// A rumour is an acknowledgement that only a flow's sender has reported so far.
+// A rumour is an acknowledgement as a flow's sender has reported it.
 type rumour struct {
 	at  coflow.Time
 	ack wire.Acked
@@ -83,27 +107,27 @@ type rumour struct {
 
 // hearAck takes a receiver's word at once. A sender's word stands in for it only after a wait, in case the receiver has
 // died: otherwise the coflow could complete before its last bytes had been counted.
-func (p *Planner) hearAck(now coflow.Time, from coflow.Host, e *entry, ack wire.Acked) {
-	if first, known := e.receivers[ack.Flow]; from == ack.Receiver {
-		p.acknowledge(now, e, ack)
-	} else if !known || first != ack.Receiver {
+// By then most coflows have ended, and there is nothing to look up.
+func (p *Planner) hearAck(now coflow.Time, from coflow.Host, ack wire.Acked) {
+	if from == ack.Receiver {
+		p.acknowledge(now, ack)
+	} else {
 		p.rumours = append(p.rumours, rumour{max(now, p.since+gathering), ack})
 	}
 }
 
 func (p *Planner) believeRumours(now coflow.Time) {
 	for ; len(p.rumours) > 0 && now-p.rumours[0].at >= rumourWait; p.rumours = p.rumours[1:] {
-		if ack := p.rumours[0].ack; p.entries[ack.Coflow] != nil {
-			p.acknowledge(now, p.entries[ack.Coflow], ack)
-		}
+		p.acknowledge(now, p.rumours[0].ack)
 	}
 }
 
-func (p *Planner) acknowledge(now coflow.Time, e *entry, ack wire.Acked) {
-	if e.receivers == nil {
-		e.receivers = map[coflow.FlowID]coflow.Host{}
+func (p *Planner) acknowledge(now coflow.Time, ack wire.Acked) {
+	e := p.entries[ack.Coflow]
+	if e == nil {
+		return
 	}
-	first, known := e.receivers[ack.Flow]
+	first, known := e.receivers.note(ack.Flow, ack.Receiver)
 	if known {
 		// Two flows with one ID would stand for one another, and the coflow could complete with either missing.
 		if first != ack.Receiver {
@@ -112,7 +136,7 @@ func (p *Planner) acknowledge(now coflow.Time, e *entry, ack wire.Acked) {
 		}
 		return
 	}
-	e.receivers[ack.Flow], e.activeAt = ack.Receiver, now
+	e.activeAt = now
 	if !e.past.Acked.Has(ack.Flow) {
 		e.newAcks.Add(ack.Flow)
 		e.acked, e.unsaved = e.acked+1, true

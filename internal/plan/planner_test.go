@@ -211,3 +211,14 @@ func TestACheckpointHoldsOnlyNewAcknowledgements(t *testing.T) {
 		}
 	}
 }
+
+func TestEachFlowKeepsItsOwnFirstReceiver(t *testing.T) {
+	var r receivers
+	for round := range coflow.Host(2) {
+		for flow := range coflow.FlowID(40) {
+			if first, known := r.note(flow, coflow.Host(flow)+round); first != coflow.Host(flow) || known != (round > 0) {
+				t.Fatalf("round %d: flow %d has the receiver %d, known %v", round, flow, first, known)
+			}
+		}
+	}
+}
