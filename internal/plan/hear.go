@@ -58,10 +58,22 @@ func (p *Planner) fetch(h *host, told []wire.Use) []*use {
 		var u *use
 		if at, known := h.find(told[i].Coflow); known {
 			u = h.places[at].use
-			p.fetched += int(u.saved) + int(u.ports[coflow.Egress].Open) + int(u.ports[coflow.Ingress].Open) + h.places[at].entry.ports
 		}
 		p.found = append(p.found, u)
 	}
+	sum := 0
+	for _, u := range p.found {
+		if u != nil {
+			sum += int(u.saved) + int(u.ports[coflow.Egress].Open) + u.inEntry
+		}
+	}
+	for _, u := range p.found {
+		if u != nil {
+			e := u.entry
+			sum += int(e.queue) + int(e.busiest) + e.ports + int(e.activeAt)
+		}
+	}
+	p.fetched = sum
 	return p.found
 }
 

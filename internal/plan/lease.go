@@ -28,6 +28,11 @@ func (p *Planner) draft(now coflow.Time, h *host) *wire.Lease {
 		Tenants: l.Tenants[:0], Coflows: l.Coflows[:0], Sealed: h.sealed, Ended: h.ended,
 	}
 	h.sealed, h.ended = h.sealed[:0], h.ended[:0]
+	sum := 0
+	for i := range h.places { // as in fetch
+		sum += int(h.places[i].entry.queue) + int(h.places[i].use.rates[0])
+	}
+	p.fetched = sum
 	for _, at := range h.places {
 		if !at.open {
 			continue
