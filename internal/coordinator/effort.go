@@ -81,6 +81,9 @@ func (t *term) paceReports() {
 			gap := t.effort.review(now)
 			t.crowded.Store(load > crowded)
 			p.SetReportGap(gap)
+			t.backlogLock.Lock()
+			p.Renew(&t.backlog)
+			t.backlogLock.Unlock()
 			if gap > firstGap && time.Since(warned) > time.Minute {
 				t.log.Warn("the planner is overloaded, and asks agents to report less often", "gap", gap)
 				warned = time.Now()

@@ -205,7 +205,7 @@ func (c *Coordinator) takeReports(reports []*wire.Report) {
 	} else {
 		t.catchUp()
 	}
-	for t.swamped() && pause(t.ctx, plan.Period) { // which leaves reports in their sockets
+	for t.swamped() && clock.Pause(t.ctx, plan.Period) { // which leaves reports in their sockets
 	}
 }
 

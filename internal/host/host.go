@@ -159,7 +159,7 @@ func (h *Host) review(now coflow.Time) {
 // Lease takes a lease, unless it is for someone else, fenced off or already over.
 func (h *Host) Lease(now coflow.Time, l *wire.Lease) {
 	if l.Host != h.config.Host || l.Incarnation != h.config.Incarnation || l.Fence.Compare(h.fence) <= 0 ||
-		l.Answers > now || l.Settings.Validate() != nil || !(l.Capacity > 0) {
+		l.Begins() > now || l.Settings.Validate() != nil || !(l.Capacity > 0) {
 		return
 	}
 	missedNews := l.Fence.Seq > 1 && l.Fence != wire.Fence{Epoch: h.fence.Epoch, Term: h.fence.Term, Seq: h.fence.Seq + 1}
@@ -170,7 +170,7 @@ func (h *Host) Lease(now coflow.Time, l *wire.Lease) {
 	h.hear(now, l)
 
 	// The lifetime counts from our own report, so a lease that was delayed is not a longer one.
-	ends := l.Answers + l.Settings.Lease
+	ends := l.Begins() + l.Settings.Lease
 	if ends <= now {
 		return
 	}

@@ -294,6 +294,7 @@ func TestLeasesAreFencedAndCountFromTheReport(t *testing.T) {
 		func(l *wire.Lease) { l.Fence.Seq = 1 },
 		func(l *wire.Lease) { l.Incarnation = 9 },
 		func(l *wire.Lease) { l.Answers += time.Hour },
+		func(l *wire.Lease) { l.Renews = l.Answers + time.Hour },
 	} {
 		a.lease(stale)
 	}
@@ -306,6 +307,19 @@ func TestLeasesAreFencedAndCountFromTheReport(t *testing.T) {
 	a.lease(func(*wire.Lease) {})
 	if s.run(1); a.Stats(s.now).Floor || !a.reports[len(a.reports)-1].Full {
 		t.Error("after missing leases, a host should leave the floor and report everything")
+	}
+}
+
+func TestALeaseCountsFromAReportThatIsStillUnread(t *testing.T) {
+	s := newStage(t, 1)
+	a := s.hosts[0]
+	s.run(3 * time.Second)
+	a.lease(func(l *wire.Lease) { l.Answers, l.Renews = 0, s.now-time.Second })
+	if s.run(990 * time.Millisecond); a.Stats(s.now).Floor {
+		t.Error("the lease ended early")
+	}
+	if s.run(20 * time.Millisecond); !a.Stats(s.now).Floor {
+		t.Error("the lease has not ended")
 	}
 }
 

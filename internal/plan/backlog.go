@@ -100,5 +100,17 @@ func (b *Backlog) Next(done []*Run) (runs []*Run, more bool) {
 	return runs, len(b.queue) > 0
 }
 
+// Renew keeps alive the leases of hosts whose reports wait. Gates go on ordering coflows under terms that are out of
+// date, whereas the floor would slow them all, and so deepen the overload. Call it several times in a lease's life.
+func (p *Planner) Renew(b *Backlog) {
+	for _, run := range b.queue {
+		r := &run.report
+		if h := p.hosts[r.Host]; h != nil && r.Incarnation == h.incarnation && r.SentAt-max(h.answers, h.renews) >= p.rules.Lease/4 {
+			h.renews = r.SentAt
+			p.owe(h)
+		}
+	}
+}
+
 // Full reports whether further reports should be left where they are.
 func (b *Backlog) Full() bool { return b.rows >= maxBacklog }

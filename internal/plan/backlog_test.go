@@ -94,3 +94,19 @@ func TestABacklogIsBoundedAndComesInHelpings(t *testing.T) {
 		t.Errorf("%d reports fitted, and a helping had %d", added, len(runs))
 	}
 }
+
+func TestALeaseIsRenewedWhileItsHostsReportWaits(t *testing.T) {
+	l := newTerm(t, Progress{})
+	var backlog Backlog
+	for h := range coflow.Host(2) {
+		l.report(h, wire.Report{SentAt: 1})
+		backlog.Add(&wire.Report{Host: h, Incarnation: uint64(h), Seq: 2, SentAt: time.Second})
+	}
+	l.Renew(&backlog)
+	if l.pass(Period); l.leases[0].Answers != 1 || l.leases[0].Begins() != time.Second {
+		t.Errorf("the lease is %+v, want one that counts from the waiting report and does not claim to reflect it", l.leases[0])
+	}
+	if l.leases[1].Renews != 0 {
+		t.Error("a restarted agent's clock renewed its predecessor's lease")
+	}
+}

@@ -30,6 +30,7 @@ func (p *Planner) hear(now coflow.Time, r *wire.Report, first uint64) {
 	if r.Seq <= h.seq {
 		return
 	}
+	h.renews = 0
 	h.synced = r.Full || h.synced && first == h.seq+1
 	h.seq, h.answers, h.heardAt, h.floor, h.configured, h.totals = r.Seq, r.SentAt, now, r.Floor, r.Capacity, r.Ports
 	if len(r.Shares) > 0 {

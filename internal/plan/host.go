@@ -21,6 +21,7 @@ type host struct {
 	seq         uint64
 	synced      bool        // no report has been missed since a full one
 	answers     coflow.Time // on its clock
+	renews      coflow.Time // likewise, of a report that is still in the backlog, or 0
 	heardAt     coflow.Time // on ours; at first, when we learnt of it
 	contact     bool
 	floor       bool

@@ -23,7 +23,7 @@ func (p *Planner) draft(now coflow.Time, h *host) *wire.Lease {
 	}
 	l := &p.lease
 	*l = wire.Lease{
-		Host: h.id, Incarnation: h.incarnation, Fence: p.fence(h.leases), Answers: h.answers,
+		Host: h.id, Incarnation: h.incarnation, Fence: p.fence(h.leases), Answers: h.answers, Renews: h.renews,
 		Resync: !h.synced, ReportGap: p.gap, Settings: p.rules.Settings, Capacity: h.portRate(),
 		Tenants: l.Tenants[:0], Coflows: l.Coflows[:0], Sealed: h.sealed, Ended: h.ended,
 	}

@@ -75,7 +75,8 @@ type Lease struct {
 	Host        coflow.Host
 	Incarnation uint64
 	Fence       Fence
-	Answers     coflow.Time // SentAt of the newest report that it reflects; the lifetime counts from then
+	Answers     coflow.Time // SentAt of the newest report that it reflects
+	Renews      coflow.Time // SentAt of a newer one that an overloaded leader has yet to read, or 0
 	Resync      bool        // the leader has missed a report, and wants a full one
 	ReportGap   time.Duration
 
@@ -88,6 +89,9 @@ type Lease struct {
 	Sealed []Sealed
 	Ended  []Ended
 }
+
+// Begins is when, on the agent's clock, the lease's lifetime counts from.
+func (l *Lease) Begins() coflow.Time { return max(l.Answers, l.Renews) }
 
 // TenantTerms give a tenant's weight, from which a gate derives its rate in the slice and its allowance.
 type TenantTerms struct {

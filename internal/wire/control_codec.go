@@ -123,6 +123,7 @@ func (l *Lease) walk(f *fields) {
 	rows(f, 10, &l.Coflows, (*CoflowTerms).pack, (*CoflowTerms).unpack)
 	list(f, 11, &l.Sealed, (*Sealed).walk)
 	list(f, 12, &l.Ended, (*Ended).walk)
+	integer(f, 13, &l.Renews)
 }
 
 func walkSettings(s *coflow.Settings, f *fields) {

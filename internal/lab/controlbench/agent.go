@@ -208,7 +208,7 @@ func (a *agent) takeLease(l *wire.Lease) {
 	if l.Fence.Term != last.Term {
 		a.termAt = 0
 	}
-	if ends := l.Answers + l.Settings.Lease; ends > now {
+	if ends := l.Begins() + l.Settings.Lease; ends > now {
 		if a.leaseEnds == 0 {
 			a.cell.leased.Add(1)
 		}
