@@ -105,7 +105,11 @@ func (b *Backlog) Next(done []*Run) (runs []*Run, more bool) {
 func (p *Planner) Renew(b *Backlog) {
 	for _, run := range b.queue {
 		r := &run.report
-		if h := p.hosts[r.Host]; h != nil && r.Incarnation == h.incarnation && r.SentAt-max(h.answers, h.renews) >= p.rules.Lease/4 {
+		h := p.hosts[r.Host]
+		if h != nil && h.leases == 0 && !h.contact { // after a failover; a lease that names no coflow leaves each where it is
+			h.incarnation, h.configured, h.renews = r.Incarnation, r.Capacity, 0
+		}
+		if h != nil && r.Incarnation == h.incarnation && r.SentAt-max(h.answers, h.renews) >= p.rules.Lease/4 {
 			h.renews = r.SentAt
 			p.owe(h)
 		}

@@ -102,11 +102,15 @@ func TestALeaseIsRenewedWhileItsHostsReportWaits(t *testing.T) {
 		l.report(h, wire.Report{SentAt: 1})
 		backlog.Add(&wire.Report{Host: h, Incarnation: uint64(h), Seq: 2, SentAt: time.Second})
 	}
+	backlog.Add(&wire.Report{Host: 2, Incarnation: 7, Seq: 9, SentAt: time.Second, Full: true})
 	l.Renew(&backlog)
 	if l.pass(Period); l.leases[0].Answers != 1 || l.leases[0].Begins() != time.Second {
 		t.Errorf("the lease is %+v, want one that counts from the waiting report and does not claim to reflect it", l.leases[0])
 	}
 	if l.leases[1].Renews != 0 {
 		t.Error("a restarted agent's clock renewed its predecessor's lease")
+	}
+	if first := l.leases[2]; first.Incarnation != 7 || first.Begins() != time.Second || l.Host(l.now, 2).Contact {
+		t.Errorf("a host whose first report waits has the lease %+v, and must not count as heard", first)
 	}
 }

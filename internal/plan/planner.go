@@ -218,7 +218,7 @@ func (p *Planner) owe(h *host) {
 
 // oweSoon gives a host a lease once its last is no longer new. A busy host reports before then, and one lease serves both.
 func (p *Planner) oweSoon(h *host) {
-	if !h.owed && h.contact {
+	if !h.owed && (h.contact || h.renews > 0) {
 		h.owed, p.owing = true, append(p.owing, h)
 	}
 }
