@@ -53,6 +53,13 @@ there is. About one seed in 16 failed. In the order in which we mended them:
 Halfway through this list (f854f3c) we ran 10,000 seeds, and 13 broke `tenant_share`; the twelve that we replayed all had a slice of 25% or more. The
 seeds that taught us most are in `TestRandomRuns`.
 
+## What real machines added
+
+A delay of 40 ms between two halves of a cluster broke the share of a flow *within* one half: the promise leaves long paths out of the crowd, and the gate did not. Timing credit
+could not tell a long path from a sender that held it, so credit now carries the receiver's clock, which comes back advanced by the time that it was held.
+
+And a link paused for 0.3 s while its coflow had already waited 0.7 s. One flow of a coflow that is still now pleads after 0.3 s, with the rescue of every flow behind it. In simulation that cost nothing.
+
 ## Skipping the slice
 
 A tenant that has a port to itself needs no slice, yet its waiting flows claimed it and disturbed those that streamed. Keeping a

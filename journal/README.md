@@ -1,0 +1,38 @@
+# The journal
+
+One entry for each key decision: the problem, what was tried with its numbers, and the guesses that were wrong. "Earlier experiments" were made before this
+code existed, with an ideal fluid model and small prototypes.
+
+**The scheduler**
+- [Matching senders to receivers without a matchmaker](credit.md)
+- [The slice is a debt, not a reservation](the-slice-as-a-debt.md)
+- [What the coordinator decides, and what it leaves to hosts](what-the-coordinator-decides.md)
+- [Attacking the policy](attacking-the-policy.md)
+- [Admission: what to count](admission.md)
+
+**The coordinators**
+- [A commit in one fsync](commit-latency.md)
+- [The path of a call](the-path-of-a-call.md)
+- [Failover in 0.3 s](failover.md), and [finding the leader](finding-the-leader.md)
+- [Members that return with an empty or old disk](forgetful-members.md)
+- [The link between agents and coordinators](agents-link.md)
+- [Following the leader's bottleneck](the-leaders-bottleneck.md)
+
+**The data path**
+- [Who holds the bytes](who-holds-the-bytes.md)
+- [The cost is in waking up](wake-ups.md)
+- [Filling a fast port](filling-a-fast-port.md)
+- [Tunnels](tunnels.md), and [getting between Spark and the network](spark-plugin.md)
+
+**Operating it**
+- [Tickets that carry their keys](trust.md)
+- [Seeing the cluster without slowing it](seeing-it.md)
+- [Testing what operators and attackers do](operating-it.md)
+
+**Knowing that it works**
+- [The baseline](baseline.md)
+- [Simulating every frame of 2,000 hosts](the-simulator.md)
+- [Auditing half a billion frames](auditing-at-scale.md), and [can the audit fail?](can-the-audit-fail.md)
+- [Faults without root, and a stopwatch that can be trusted](the-test-bed.md)
+- [What separate machines showed](real-machines.md)
+- [Reading it fresh](reading-it-fresh.md)
