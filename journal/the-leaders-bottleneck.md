@@ -69,8 +69,40 @@ much, so a long gap slows those too, to 400 ms at most; and answers are spaced a
 then forwarded them all at once, and Go's transport dials once for each request that finds no connection. The two
 survivors spent about 9 s of processor time each on handshakes with one another. It is bounded at four connections now.
 
+**8. A backlog of old news.** An overloaded leader left reports in their sockets, read every one in turn, and answered
+with leases that had expired before they left. To study that on a full machine we replayed the benchmark's agents against
+a bare planner in virtual time, charging it the processor time that it really used (simulated, with a throwaway harness;
+10,000 hosts for 8 s, one run each):
+
+| | staleness p50, p99, s | coflows completed | leases expired |
+| --- | --- | --- | --- |
+| reports read in turn | 2.3, 4.0 | 26,040 | 27,900 |
+| a host's waiting reports folded into one | 0.6, 2.4 | 42,552 | 11,148 |
+| and its lease renewed from the unread one | 0.7, 2.2 | 43,626 | 0 |
+
+We expected folding to be enough, since it bounds a round by the size of the state. But the burst brings new coflows,
+whose uses and acknowledgements do not fold, and a round still took two seconds. So a lease now has a second time,
+`Renews`, that its life counts from. Moving `Answers` forward would have been simpler, and would have hidden the staleness.
+A new leader renews in the same way before it has read the full reports. Acknowledgements do not jump the queue, or a
+coflow would complete before its last bytes were counted.
+
+On real processes the gain was smaller than the replay promised (docs/performance.md has every run). Without a failover,
+the one pair of runs that had the machine to itself went from 25,395 expired leases to none; two pairs that were short of
+processors still lost many. With a failover nothing improved, and readers that no longer stop cost up to two more
+cores. Our guess that the planner was the only limit at that size was wrong: registrations never take its lock, and wait
+13 s. We have not found why. Counts, too, are as late as the backlog is long, so overload is softened and not solved.
+
+**9. Small change.** Reading ahead for leases, a sixteenth as many map entries for acknowledgements, and looking up a
+sender's only when it is believed took the replay's planner from 6.1, 5.8 and 6.8 s to 5.5, 5.3 and 5.8. The two about
+acknowledgements, by themselves, were within the noise.
+
 ## What did not work
 
+- **Widening the gap only when reports really wait**, and not whenever the planner is 90% busy. In three replays of 2,000
+  hosts, staleness p99 went from 63, 35 and 43 ms to 53, 33 and 33, for more messages and later completions. We left it.
+- **A sender's counts only at thresholds** was not built. By the profile it would save under a fifth of the planner, and
+  `explain` takes a port's rate from successive counts. Nor was a planner on several threads: its time is spread over
+  reports (55%), plans (29%) and checkpoints (10%), so all three would have to be divided.
 - **Fewer threads for the runtime.** `GOMAXPROCS=8` left the leader at 4.6 cores. `GOGC=200` saved no time either.
   Its one run had the best tails of three, so we adopted it; three more runs had registration p99s of 11, 29 and 84 ms,
   as scattered as before, and a long run passed 1 GB. It is gone again.
