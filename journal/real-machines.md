@@ -8,7 +8,7 @@ how we read them.
 
 We expected the round trip to be the cost of real machines. It is 1 ms there, a small shuffle's unit is 3.2 ms, and a job needs
 about five trips. The simulator, given that round trip and 2 ms for a commit, predicts a median slowdown of 1.9 and a p99 of
-4.4 on the same file. The first real run gave 2.4 and **31**. So the trips explain the median, and not the tail.
+4.4 on the same file. The first real run gave 2.4 and **31**, and three on a later build 19, 19 and 26. So the trips explain the median, and not the tail.
 
 Next we suspected the leader. It used under a core, never asked agents to slow down, and planned in under 2 ms.
 
@@ -57,8 +57,9 @@ force, while both of its hosts went on with other peers. In the second, both lin
 second. Flows that had already waited up to 0.7 s for their turn thus stalled for 1.64 and 1.004 s. We do not know the cause
 of either. A pause in the provider's tunnel would look like that, and so would, for the first, a reset followed by one lost
 dial, which takes 0.9 s. The probe that excuses stalls watches the machine and not the path, and saw nothing, so both count as
-breaches, and are not mended. Serving a starving flow sooner than after 600 ms would have covered the second, and no setting
-the first. A probe of the paths is what would tell whose fault they are.
+breaches. A still coflow is now served after 300 to 400 ms, which would have covered the second and not the first. The run
+that was to show this lost the provider's tunnel to one of those same flooding hosts for good, by the provider's own account. That
+makes the tunnel the likelier cause of the pauses, but only a probe of the paths would tell.
 
 **A leap of the clock** we found by reading, while planning that fault. The registry ages coflows by the leader's wall clock,
 so setting it an hour ahead would forget every ended coflow at once, perhaps before its job had asked, and fail all queued
