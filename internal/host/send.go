@@ -10,6 +10,9 @@ import (
 )
 
 const (
+	// One flow pleads for a coflow that has been still on a port for this long, which leaves slack for a link that then
+	// pauses. Any sooner, and the pleas of hundreds would eat into a large slice at the floor.
+	stillness = 300 * time.Millisecond
 	// After so many pleas without a word the receiver must be paused, and the flow must not dilute the others' shares.
 	unanswered = 1
 	// Reopening after a broken link backs off between these.
@@ -248,8 +251,7 @@ func (h *Host) reviewSender(now coflow.Time) {
 			h.latest.Stall = max(h.latest.Stall, now-out.sentAt)
 		}
 		claim := g.Claim(now, &out.lane)
-		// One flow speaks early for a coflow that is still on this port, which leaves slack for a link that then pauses.
-		still := now-max(out.sentAt, out.use.stirredAt) >= g.Starvation()/2
+		still := now-max(out.sentAt, out.use.stirredAt) >= stillness
 		starving := (still || now-out.sentAt >= g.Starvation()) && h.terms.Rules.Promises()
 		if claim == 0 && !starving || !out.backlogged {
 			return
