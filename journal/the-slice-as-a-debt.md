@@ -58,7 +58,8 @@ seeds that taught us most are in `TestRandomRuns`.
 A delay of 40 ms between two halves of a cluster broke the share of a flow *within* one half: the promise leaves long paths out of the crowd, and the gate did not. Timing credit
 could not tell a long path from a sender that held it, so credit now carries the receiver's clock, which comes back advanced by the time that it was held.
 
-And a link paused for 0.3 s while its coflow had already waited 0.7 s. One flow of a coflow that is still now pleads after 0.3 s, with the rescue of every flow behind it. In simulation that cost nothing.
+And a link paused for 0.3 s while its coflow had already waited 0.7 s. One flow of a coflow that is still now pleads after 0.3 s, with the rescue of every flow behind it. We thought that it cost nothing, until
+one seed in 10,000 failed (7208): we had let that time shrink with a larger slice, like the others. It is fixed at 0.3 s now.
 
 ## Skipping the slice
 
