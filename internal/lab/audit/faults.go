@@ -26,9 +26,12 @@ func (m *merge) takeFaults(history *record.History) {
 		}
 	}
 	slices.SortStableFunc(m.faults, func(a, b record.Fault) int { return cmp.Compare(a.Start, b.Start) })
+	m.stalls = stalls{hosts: map[coflow.Host][]span{}, paths: map[[2]coflow.Host][]span{}}
 	for _, s := range history.Stalls {
-		if s.Start, s.End = s.Start-m.run.Start, s.End-m.run.Start; s.End-s.Start > record.StallThreshold {
-			m.stalls, trouble = append(m.stalls, s), append(trouble, span{s.Start, s.End})
+		if x := (span{s.Start - m.run.Start, s.End - m.run.Start}); x.to-x.from > record.StallThreshold {
+			if m.stalls.add(s, x.grow(m.doubt)); s.Peer == nil {
+				trouble = append(trouble, x)
+			}
 		}
 	}
 	m.trouble = union(trouble)
@@ -53,15 +56,32 @@ func among(hosts []coflow.Host, h coflow.Host) bool {
 	return len(hosts) == 0 || slices.Contains(hosts, h)
 }
 
-// frozen returns when the machine at either end of a flow stalled.
-func (m *merge) frozen(f *flow) spans {
-	var all []span
-	for _, s := range m.stalls {
-		if among(s.Hosts, f.src) || among(s.Hosts, f.dst) {
-			all = append(all, span{s.Start, s.End}.grow(m.doubt))
+// stalls are what the probes saw, by where.
+type stalls struct {
+	everywhere []span
+	hosts      map[coflow.Host][]span
+	paths      map[[2]coflow.Host][]span
+}
+
+// path is the same both ways, since data needs the one and its credit the other.
+func path(a, b coflow.Host) [2]coflow.Host { return [2]coflow.Host{min(a, b), max(a, b)} }
+
+func (s *stalls) add(where record.Stall, x span) {
+	if len(where.Hosts) == 0 && where.Peer == nil {
+		s.everywhere = append(s.everywhere, x)
+	}
+	for _, h := range where.Hosts {
+		if where.Peer == nil {
+			s.hosts[h] = append(s.hosts[h], x)
+		} else {
+			s.paths[path(h, *where.Peer)] = append(s.paths[path(h, *where.Peer)], x)
 		}
 	}
-	return union(all)
+}
+
+// of returns when the machine at either end of a flow stalled, and when the path between them did.
+func (s *stalls) of(f *flow) (machine, between spans) {
+	return union(slices.Concat(s.everywhere, s.hosts[f.src], s.hosts[f.dst])), union(slices.Clone(s.paths[path(f.src, f.dst)]))
 }
 
 // goneAt returns when a host's agent stopped for good, or coflow.Never.

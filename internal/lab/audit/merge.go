@@ -16,7 +16,7 @@ import (
 const (
 	defaultPatience = 2 * time.Minute
 	defaultIdle     = 10 * time.Minute
-	voidAbove       = 0.05                 // of the backlogged time, in stalls of the machine
+	voidAbove       = 0.05                 // of the backlogged time, in stalls of machines and paths
 	anySkew         = 365 * 24 * time.Hour // stands for clocks that do not agree at all
 )
 
@@ -31,7 +31,7 @@ type merge struct {
 	digests []*digest
 	missing int // hosts whose applications' events may be incomplete
 	faults  []record.Fault
-	stalls  []record.Stall
+	stalls  stalls
 	trouble spans // when a time-out may not have been running
 
 	registrations []*registration
@@ -256,7 +256,8 @@ func (m *merge) findings() report.Findings {
 		Promises: m.verdicts(), Shares: shares, Utilisation: m.utilisation(), Stalls: m.stalled,
 		Excused: report.Excused{
 			BacklogMS: report.MS(m.backlog.all), FaultMS: report.MS(m.backlog.fault),
-			StallMS: report.MS(m.backlog.stall), UnrecordedMS: report.MS(m.backlog.unrecorded),
+			StallMS: report.MS(m.backlog.machine), PathMS: report.MS(m.backlog.path), UnrecordedMS: report.MS(m.backlog.unrecorded),
+			FlowBacklogMS: report.MS(m.backlog.flows), FlowStallMS: report.MS(m.backlog.flowsStalled),
 		},
 	}
 }
@@ -269,10 +270,7 @@ func (e *evidence) add(more *evidence) {
 	e.progress.add(more.progress)
 	e.undecided += more.undecided
 	e.lastByte = max(e.lastByte, more.lastByte)
-	e.backlog.all += more.backlog.all
-	e.backlog.fault += more.backlog.fault
-	e.backlog.stall += more.backlog.stall
-	e.backlog.unrecorded += more.backlog.unrecorded
+	e.backlog.add(more.backlog)
 }
 
 func (m *merge) verdicts() map[string]report.Verdict {
@@ -312,9 +310,9 @@ func (m *merge) verdicts() map[string]report.Verdict {
 	}
 	for _, name := range []string{report.Progress, report.TenantShare} {
 		amend(name, func(v *report.Verdict) { v.Waived = m.run.Policy != coflow.Default.String() })
-		if stalled := float64(m.backlog.stall) / float64(m.backlog.all); stalled > voidAbove {
+		if stalled := m.backlog.stalled(); stalled > voidAbove {
 			amend(name, func(v *report.Verdict) { v.Void, v.Held, v.Checked = true, true, 0 })
-			note(name, "the machine stalled for %.1f%% of the backlogged time: use a size that it can carry", 100*stalled)
+			note(name, "machines or paths stalled for %.1f%% of the backlogged time: use a size that they can carry", 100*stalled)
 		}
 	}
 	return verdicts

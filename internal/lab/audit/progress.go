@@ -15,7 +15,22 @@ const (
 )
 
 // backlogCounts split backlogged time by what excused it.
-type backlogCounts struct{ all, unrecorded, fault, stall time.Duration }
+type backlogCounts struct {
+	all, unrecorded, fault, machine, path time.Duration // of coflows, each excused only while all its flows are
+	flows, flowsStalled                   time.Duration // of flows, by which tenant_share excuses
+}
+
+func (b *backlogCounts) add(more backlogCounts) {
+	*b = backlogCounts{
+		b.all + more.all, b.unrecorded + more.unrecorded, b.fault + more.fault, b.machine + more.machine, b.path + more.path,
+		b.flows + more.flows, b.flowsStalled + more.flowsStalled,
+	}
+}
+
+// stalled is the part of the backlogged time that stalls excused, by whichever count makes it larger.
+func (b *backlogCounts) stalled() float64 {
+	return max(float64(b.machine+b.path)/float64(max(1, b.all)), float64(b.flowsStalled)/float64(max(1, b.flows)))
+}
 
 // A claim is a time in which a flow accrued its due, all within one wait.
 type claim struct {
@@ -26,7 +41,7 @@ type claim struct {
 // checkProgress checks progress for one coflow, and returns its longest stall. Time that is excused stops the clock of
 // a stall, but only a delivery or a break in the backlog resets it. On the way it notes each flow's claims.
 func (m *merge) checkProgress(s *story, e *evidence) (longest time.Duration) {
-	var all, recorded, healthy, counted, deliveries []span
+	var all, recorded, healthy, running, counted, deliveries []span
 	crowded := 1 << 12
 	for i := range s.flows {
 		f := &s.flows[i]
@@ -47,40 +62,43 @@ func (m *merge) checkProgress(s *story, e *evidence) (longest time.Duration) {
 			continue
 		}
 
-		faults, frozen := m.under(f, record.AgentKilled, record.AgentPaused, record.PathBroken), m.frozen(f)
-		slow := m.under(f, record.PathSlow)
+		faults, slow := m.under(f, record.AgentKilled, record.AgentPaused, record.PathBroken), m.under(f, record.PathSlow)
+		frozen, blocked := m.stalls.of(f)
 		for w, backlog := range m.backlogged(f) {
 			f.present.push(backlog.grow(m.doubt))
 			if w.flickers {
 				continue
 			}
 			sure := spans{backlog.grow(-m.doubt)}.within(span{0, s.horizon - m.doubt})
-			all = append(all, sure...)
+			all, e.backlog.flows = append(all, sure...), e.backlog.flows+sure.length()
 			if f.out.paced { // its waits are known only from the gate's events
 				sure = sure.minus(m.digests[f.src].blind)
 			}
 			recorded = append(recorded, sure...)
 			sure = sure.minus(faults)
 			healthy = append(healthy, sure...)
+			before := sure.length()
 			sure = sure.minus(frozen)
-			counted = append(counted, sure...)
+			running = append(running, sure...)
+			sure = sure.minus(blocked)
+			counted, e.backlog.flowsStalled = append(counted, sure...), e.backlog.flowsStalled+before-sure.length()
 			for _, x := range sure.minus(slow) {
 				if x.from += warmUp + 2*m.run.RoundTrip; x.from < x.to && m.run.RoundTrip <= slowPath {
 					f.claims = append(f.claims, claim{x, w})
 				}
 			}
 		}
-		f.present = f.present.minus(faults).minus(frozen).minus(slow)
+		f.present = f.present.minus(faults).minus(frozen).minus(blocked).minus(slow)
 	}
 
 	backlog, unexcused := union(recorded), union(counted)
 	if e.backlog.all = union(all).length(); e.backlog.all == 0 {
 		return 0
 	}
-	withoutFaults := union(healthy).length()
+	withoutFaults, whileRunning := union(healthy).length(), union(running).length()
 	e.backlog.unrecorded = e.backlog.all - backlog.length()
 	e.backlog.fault = backlog.length() - withoutFaults
-	e.backlog.stall = withoutFaults - unexcused.length()
+	e.backlog.machine, e.backlog.path = withoutFaults-whileRunning, whileRunning-unexcused.length()
 	for _, gap := range backlog.minus(union(deliveries)) {
 		stall := unexcused.within(gap).length()
 		if longest = max(longest, stall); stall >= stallLimit {

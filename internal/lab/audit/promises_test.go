@@ -317,6 +317,14 @@ func TestProgress(t *testing.T) {
 		plant{"another host's fault", words, stalled(2100*ms, func(f *stream) { f.fault(record.AgentPaused, 0, 5*sec, 2) })},
 		plant{"a slow path", words, stalled(2100*ms, func(f *stream) { f.fault(record.PathSlow, 0, 5*sec) })},
 		plant{"a hiccup of the machine", words, stalled(2050*ms, func(f *stream) { f.stall(1100*ms, 1200*ms) })},
+		plant{"a stall of another machine", words, stalled(2100*ms, func(f *stream) { f.stall(1100*ms, 1300*ms, 2) })},
+		plant{"a stall of another path", words, stalled(2100*ms, func(f *stream) { f.stallPath(1100*ms, 1300*ms, 1, 2) })},
+		plant{"a hiccup of the path", words, stalled(2050*ms, func(f *stream) { f.stallPath(1100*ms, 1200*ms, 1, 0) })},
+		plant{"a stalled path earns no time to recover", words, stalled(2400*ms, func(f *stream) { f.stallPath(1100*ms, 1400*ms, 1, 0) })},
+		plant{"one flow had a healthy path", words, stalled(2100*ms, func(f *stream) {
+			f.stallPath(1100*ms, 1300*ms, 1, 0)
+			(&job{scene: f.scene, id: f.key.Coflow, flows: 1}).send(0, 2, 1, 100)
+		})},
 		plant{"an excuse only stops the clock", words, stalled(4100*ms, func(f *stream) { f.fault(record.AgentPaused, 1500*ms, 2500*ms, 1) })},
 		plant{"sent and never delivered", "for 9.000 s", func(s *scene) {
 			s.job("ads").send(sec, 0, 1, 100).atSender(sec+ms, trace.Sent, 0, 100)
@@ -334,6 +342,9 @@ func TestProgress(t *testing.T) {
 		plant{"just under a second", "", stalled(1999*ms, nil)},
 		plant{"its own agent's fault, and a second after", "", stalled(4900*ms, func(f *stream) { f.fault(record.AgentKilled, sec, 3*sec, 1) })},
 		plant{"a stall of the machine", "", stalled(2100*ms, func(f *stream) { f.stall(1100*ms, 1300*ms) })},
+		plant{"of the sender's alone", "", stalled(2100*ms, func(f *stream) { f.stall(1100*ms, 1300*ms, 0) })},
+		plant{"of the receiver's alone", "", stalled(2100*ms, func(f *stream) { f.stall(1100*ms, 1300*ms, 1) })},
+		plant{"of the path", "", stalled(2100*ms, func(f *stream) { f.stallPath(1100*ms, 1300*ms, 1, 0) })},
 		plant{"a reader at rest", "", stalled(4*sec, func(f *stream) {
 			f.atReceiver(1500*ms, record.Resting, 0, 0)
 			f.atReceiver(3500*ms, record.Reading, 0, 0)
@@ -359,11 +370,28 @@ func TestExcusedTimeIsReportedAndCanVoidARun(t *testing.T) {
 	s.fault(record.PathBroken, sec, 2*sec)
 	s.stall(2900*ms, 3501*ms)
 	findings := s.audit()
-	if want := (report.Excused{BacklogMS: 10_000, FaultMS: 2000, StallMS: 501}); findings.Excused != want {
+	if want := (report.Excused{BacklogMS: 10_000, FaultMS: 2000, StallMS: 501, FlowBacklogMS: 10_000, FlowStallMS: 501}); findings.Excused != want {
 		t.Errorf("excused %+v, want %+v", findings.Excused, want)
 	}
 	if v := findings.Promises[report.Progress]; !v.Void || v.Checked != 0 || findings.Err() != nil {
 		t.Errorf("over 5%% of stalls must void the check: %+v", v)
+	}
+}
+
+func TestStalledPathsAreReportedAndCanVoidARun(t *testing.T) {
+	for _, others := range []int{0, 1} {
+		s := newScene(10 * sec)
+		j := s.job("ads")
+		j.send(0, 0, 1, 1e9).serve(0, 10*sec, 100)
+		want := report.Excused{BacklogMS: 10_000, PathMS: 1100, FlowBacklogMS: 10_000, FlowStallMS: 1100}
+		for range others { // whose healthy path keeps the coflow's own time from being excused
+			j.send(0, 2, 3, 1e9).serve(0, 10*sec, 100)
+			want.PathMS, want.FlowBacklogMS = 0, 20_000
+		}
+		s.stallPath(2*sec, 3100*ms, 1, 0)
+		if findings := s.audit(); findings.Excused != want || !findings.Promises[report.Progress].Void {
+			t.Errorf("excused %+v, want %+v and a void run", findings.Excused, want)
+		}
 	}
 }
 

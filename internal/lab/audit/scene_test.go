@@ -82,8 +82,12 @@ func (s *scene) fault(effect record.Effect, from, to coflow.Time, hosts ...coflo
 	s.history.AddFault(record.Fault{Effect: effect, Start: epoch + from, End: min(epoch+to, coflow.Never), Hosts: hosts})
 }
 
-func (s *scene) stall(from, to coflow.Time) {
-	s.history.Stalls = append(s.history.Stalls, record.Stall{Start: epoch + from, End: epoch + to})
+func (s *scene) stall(from, to coflow.Time, hosts ...coflow.Host) {
+	s.history.AddStall(record.Stall{Start: epoch + from, End: epoch + to, Hosts: hosts})
+}
+
+func (s *scene) stallPath(from, to coflow.Time, host, peer coflow.Host) {
+	s.history.AddStall(record.Stall{Start: epoch + from, End: epoch + to, Hosts: []coflow.Host{host}, Peer: &peer})
 }
 
 type job struct {

@@ -18,27 +18,34 @@ import (
 
 	"github.com/shufflefair/shufflefair/internal/clock"
 	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/lab/probe"
+	"github.com/shufflefair/shufflefair/internal/lab/record"
 )
 
 // The players of a run on many machines speak in datagrams, so that a thousand of them need no million connections and
-// a cue never waits for a handshake. Datagrams carry tickets, and so are encrypted. There are two exchanges:
+// a cue never waits for a handshake. Datagrams carry tickets, and so are encrypted. There are three exchanges:
 //
 //	cue      a coflow's owner to each of its other hosts, repeated until heard
 //	call     each player to host 0, the conductor, again and again; the answer says when to start and stop, and what time it is
+//	ping     a receiver to the senders of a coflow that stands still, to learn whether the path does too
 const (
 	firstRepeat = 20 * time.Millisecond
 	lastRepeat  = 500 * time.Millisecond
 	leadIn      = 4 * time.Second // from the last player's coming until the start: many calls, should some be lost
 	// absence is how long a player or the conductor may be silent before the others finish without it.
 	absence = 30 * time.Second
+	// stillness is how long a coflow may deliver nothing to a host before its paths are probed.
+	stillness = 250 * time.Millisecond
 )
 
 type datagram struct {
 	From   coflow.Host
-	Cue    *cue    `json:",omitempty"` // its Due counts from the sending, since the clocks differ
-	Heard  *int    `json:",omitempty"` // the Index of a cue
-	Call   *call   `json:",omitempty"`
-	Answer *answer `json:",omitempty"`
+	Cue    *cue        `json:",omitempty"` // its Due counts from the sending, since the clocks differ
+	Heard  *int        `json:",omitempty"` // the Index of a cue
+	Call   *call       `json:",omitempty"`
+	Answer *answer     `json:",omitempty"`
+	Ping   coflow.Time `json:",omitempty"` // when it was sent
+	Echo   coflow.Time `json:",omitempty"` // as in the ping
 }
 
 type call struct {
@@ -59,6 +66,7 @@ type Crew struct {
 	conn   *net.UDPConn
 	cipher cipher.AEAD
 	tasks  sync.WaitGroup
+	paths  probe.Paths
 
 	mu       sync.Mutex
 	unheard  map[int]map[coflow.Host]bool // by coflow
@@ -152,6 +160,10 @@ func (c *Crew) take(ctx context.Context, d datagram, now coflow.Time) {
 			c.tasks.Go(func() { c.player.open(ctx, *d.Cue) })
 		}
 		c.post(d.From, c.seal(datagram{Heard: &d.Cue.Index}))
+	case d.Ping != 0:
+		c.post(d.From, c.seal(datagram{Echo: d.Ping}))
+	case d.Echo != 0:
+		c.paths.Echo(d.From, now-d.Echo)
 	case d.Heard != nil:
 		delete(c.unheard[*d.Heard], d.From)
 	case d.Call != nil:
@@ -209,6 +221,21 @@ func (c *Crew) keepCalling(ctx context.Context) {
 		c.mu.Unlock()
 		c.post(0, c.seal(datagram{Call: &call{clock.Now(), finished}}))
 	}
+}
+
+// ProbePaths returns the stalls of this host's paths, once ctx has ended.
+func (c *Crew) ProbePaths(ctx context.Context) []record.Stall {
+	for wait := probe.Rest; sleep(ctx, wait); {
+		now := clock.Now()
+		still := c.player.stations[c.Self].intakes.stillSince(now - stillness)
+		for _, peer := range c.paths.Next(now, still) {
+			c.post(peer, c.seal(datagram{Ping: now}))
+		}
+		if wait = probe.Rest; len(still) > 0 {
+			wait = probe.Round
+		}
+	}
+	return c.paths.Stalls(c.Self)
 }
 
 func (c *Crew) until(ctx context.Context, done func() bool) bool {

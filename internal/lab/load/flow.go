@@ -18,6 +18,7 @@ import (
 type station struct {
 	app      *record.App
 	verified atomic.Int64 // bytes received and found right
+	intakes  intakes
 }
 
 // A transfer is one attempt at one flow.
@@ -106,8 +107,11 @@ func (p *Player) awaitOutput(ctx context.Context, t transfer, from coflow.Time) 
 }
 
 func (p *Player) receive(ctx context.Context, attempts []transfer) error {
+	here := p.stations[attempts[0].Dst]
+	intake, end := here.intakes.begin(attempts[0].Key.Coflow, attempts[0].Src)
+	defer end()
 	for _, t := range attempts {
-		check := checker{station: p.stations[t.Dst], key: t.Key, size: t.size}
+		check := checker{station: here, intake: intake, key: t.Key, size: t.size}
 		check.app.Reading(t.Key, true)
 		err := p.carrier.Receive(ctx, t.Stream, &check)
 		check.app.ReceiveEnded(t.Key, err == nil)
@@ -127,6 +131,7 @@ var ErrWrongBytes = errors.New("wrong bytes arrived")
 // A checker is the receiving application of one transfer.
 type checker struct {
 	*station
+	intake       *intake
 	key          coflow.FlowKey
 	offset, size coflow.Bytes
 }
@@ -141,6 +146,7 @@ func (c *checker) Write(got []byte) (int, error) {
 		return 0, fmt.Errorf("%w between offsets %d and %d", ErrWrongBytes, c.offset, c.offset+n)
 	}
 	c.offset += n
+	c.intake.move()
 	c.verified.Add(int64(n))
 	return len(got), nil
 }

@@ -108,8 +108,8 @@ func TestPayloadDiffersByCoflowFlowAndAttempt(t *testing.T) {
 	}
 }
 
-// lossy relays datagrams to an address, and drops the first two of every three.
-func lossy(t *testing.T, to *netip.AddrPort, ready <-chan struct{}) netip.AddrPort {
+// relay passes datagrams on to an address, so many copies of each.
+func relay(t *testing.T, to *netip.AddrPort, ready <-chan struct{}, copies func(count int) int) netip.AddrPort {
 	conn := must(net.ListenUDP("udp", &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1)}))
 	t.Cleanup(func() { conn.Close() })
 	go func() {
@@ -119,8 +119,7 @@ func lossy(t *testing.T, to *netip.AddrPort, ready <-chan struct{}) netip.AddrPo
 			if err != nil {
 				return
 			}
-			if count%3 == 0 {
-				_, _ = conn.WriteToUDPAddrPort(buffer[:n], *to)
+			for range copies(count) {
 				_, _ = conn.WriteToUDPAddrPort(buffer[:n], *to)
 			}
 		}
@@ -128,21 +127,59 @@ func lossy(t *testing.T, to *netip.AddrPort, ready <-chan struct{}) netip.AddrPo
 	return conn.LocalAddr().(*net.UDPAddr).AddrPort()
 }
 
-func TestCrewPlaysEachFlowOnceThoughDatagramsAreLostAndDoubled(t *testing.T) {
-	ctx, stop := context.WithTimeout(t.Context(), time.Minute)
-	defer stop()
-	tcp, ready := pipes(), make(chan struct{})
+// crews joins a player for each of the sample's hosts, through relays.
+func crews(ctx context.Context, t *testing.T, carrier Carrier, copies func(count int) int) (crews [3]*Crew) {
+	ready := make(chan struct{})
+	defer close(ready)
 	var listening, peers [3]netip.AddrPort
 	for h := range peers {
-		peers[h] = lossy(t, &listening[h], ready)
+		peers[h] = relay(t, &listening[h], ready, copies)
 	}
-	var crews [3]*Crew
 	for h := range coflow.Host(3) {
-		p := must(NewPlayer(sample, tcp, map[coflow.Host]*record.App{h: nil}))
+		p := must(NewPlayer(sample, carrier, map[coflow.Host]*record.App{h: nil}))
 		crews[h] = must(NewCrew(ctx, p, Roster{Self: h, Listen: netip.MustParseAddrPort("127.0.0.1:0"), Peers: peers[:], Secret: "s"}))
 		listening[h] = crews[h].conn.LocalAddr().(*net.UDPAddr).AddrPort()
 	}
-	close(ready)
+	return crews
+}
+
+// A sluggard is a scheduler that never delivers.
+type sluggard struct{ Carrier }
+
+func (sluggard) Receive(ctx context.Context, _ Stream, _ io.Writer) error {
+	<-ctx.Done()
+	return ctx.Err()
+}
+
+func TestAStillFlowIsExcusedOnlyIfItsPathIsStillToo(t *testing.T) {
+	const length = 3 * time.Second
+	for _, copies := range []int{0, 1} {
+		ctx, stop := context.WithTimeout(t.Context(), length)
+		crews := crews(ctx, t, sluggard{}, func(int) int { return copies })
+		go crews[1].player.receive(ctx, transfers(Pass{}, 0, workload.Flow{Src: 2, Dst: 1}))
+		var excused time.Duration
+		for _, s := range crews[1].ProbePaths(ctx) {
+			if excused += s.End - s.Start; *s.Peer != 2 {
+				t.Errorf("host %d sends nothing, yet its path was probed", *s.Peer)
+			}
+		}
+		// A busy machine may truly stall for a moment, but with more than a second left over the audit finds a breach.
+		if healthy := copies > 0; healthy != (length-excused > 1500*ms) {
+			t.Errorf("path healthy: %v, and %v of %v excused", healthy, excused, length)
+		}
+		stop()
+		for _, c := range crews {
+			c.Close()
+			c.player.Close()
+		}
+	}
+}
+
+func TestCrewPlaysEachFlowOnceThoughDatagramsAreLostAndDoubled(t *testing.T) {
+	ctx, stop := context.WithTimeout(t.Context(), time.Minute)
+	defer stop()
+	tcp := pipes()
+	crews := crews(ctx, t, tcp, func(count int) int { return [...]int{2, 0, 0}[count%3] })
 	var hosts sync.WaitGroup
 	for _, c := range crews {
 		hosts.Go(func() {

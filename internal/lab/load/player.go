@@ -100,7 +100,7 @@ func NewPlayer(w *workload.Workload, carrier Carrier, apps map[coflow.Host]*reco
 		stations: make([]*station, w.Hosts), jobs: make([]job, len(w.Coflows)),
 	}
 	for h, app := range apps {
-		p.stations[h] = &station{app: app}
+		p.stations[h] = &station{app: app, intakes: intakes{all: map[coflow.ID]*intake{}}}
 	}
 	noise()
 	return p, nil

@@ -2,7 +2,6 @@ package record
 
 import (
 	"compress/gzip"
-	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -85,11 +84,12 @@ type Fault struct {
 	Peers  []coflow.Host `json:"peers,omitempty"` // likewise
 }
 
-// A Stall is a time in which a machine ran nothing, as a probe saw it.
+// A Stall is a time in which a machine ran nothing, or a path carried nothing, as a probe saw it.
 type Stall struct {
 	Start coflow.Time   `json:"start"`
 	End   coflow.Time   `json:"end"`
 	Hosts []coflow.Host `json:"hosts,omitempty"` // those on the machine; none stands for all
+	Peer  *coflow.Host  `json:"peer,omitempty"`  // if set, only the path between Hosts and it stalled
 }
 
 // A History is everything about a run that is not tied to one host. Its methods may be called concurrently, and in
@@ -118,19 +118,11 @@ func (h *History) AddFault(f Fault) {
 // StallThreshold is the longest hiccup that the promises must ride out.
 const StallThreshold = 100 * time.Millisecond
 
-// Probe notes the stalls of this machine, which carries hosts, until ctx ends. It only sleeps and reads the clock.
-func (h *History) Probe(ctx context.Context, now func() coflow.Time, hosts ...coflow.Host) {
-	const nap = 5 * time.Millisecond
-	for before := now(); ctx.Err() == nil; {
-		time.Sleep(nap)
-		after := now()
-		if due := before + nap; after-due > StallThreshold {
-			h.mu.Lock()
-			h.Stalls = append(h.Stalls, Stall{due, after, hosts})
-			h.mu.Unlock()
-		}
-		before = after
-	}
+// AddStall notes a stall once it is over.
+func (h *History) AddStall(s Stall) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.Stalls = append(h.Stalls, s)
 }
 
 const historySuffix = ".history.gz"

@@ -2,7 +2,6 @@ package record
 
 import (
 	"bytes"
-	"context"
 	"os"
 	"path/filepath"
 	"reflect"
@@ -91,22 +90,6 @@ func TestAWriterFlushesByItselfAndOwnsUpToDrops(t *testing.T) {
 		}
 		must(t, w.Close())
 	})
-}
-
-func TestProbeNotesOnlyLongStalls(t *testing.T) {
-	ctx, cancel := context.WithCancel(t.Context())
-	readings := []coflow.Time{0, 5e6, 105e6, 305e6, 310e6}
-	var h History
-	h.Probe(ctx, func() coflow.Time {
-		now := readings[0]
-		if readings = readings[1:]; len(readings) == 0 {
-			cancel()
-		}
-		return now
-	})
-	if want := []Stall{{Start: 110e6, End: 305e6}}; !reflect.DeepEqual(h.Stalls, want) {
-		t.Errorf("got %+v, want %+v", h.Stalls, want)
-	}
 }
 
 func TestBadRecordsAreExplained(t *testing.T) {

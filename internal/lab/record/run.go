@@ -1,7 +1,7 @@
 // Package record is what a run leaves behind for the audit. It states facts and judges none.
 //
 //	DIR/run.json            the Run
-//	DIR/NAME.history.gz     a History: the clients' calls, the injected faults and the machine's stalls
+//	DIR/NAME.history.gz     a History: the clients' calls, the injected faults and the stalls of machines and paths
 //	DIR/hosts/*.events      what one process saw on one host: its gates (OpenGate) or its applications (OpenApp)
 //
 // Events are stamped by their host's own clock. All else is on the run's clock, which on one machine is the same.

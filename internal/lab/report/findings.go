@@ -33,7 +33,7 @@ type Verdict struct {
 	Limit float64 `json:"limit"`
 	Unit  string  `json:"unit"`
 
-	Void     bool        `json:"void,omitempty"`   // the machine stalled too much for the run to count
+	Void     bool        `json:"void,omitempty"`   // machines or paths stalled too much for the run to count
 	Waived   bool        `json:"waived,omitempty"` // the policy is a baseline, which does not make this promise
 	Note     string      `json:"note,omitempty"`   // what could not be checked, and why
 	Broken   int64       `json:"violations,omitempty"`
@@ -54,7 +54,12 @@ type Excused struct {
 	BacklogMS    float64 `json:"backlogged_ms"`
 	FaultMS      float64 `json:"fault_ms"`
 	StallMS      float64 `json:"machine_stall_ms"`
+	PathMS       float64 `json:"path_stall_ms"`
 	UnrecordedMS float64 `json:"unrecorded_ms"` // events were lost, as in the moment before an agent is killed
+
+	// A coflow is excused only while all its flows are, so stalls of both kinds are summed over flows as well.
+	FlowBacklogMS float64 `json:"flows_backlogged_ms"`
+	FlowStallMS   float64 `json:"flows_stall_ms"`
 }
 
 // A Share sets what a tenant received beside what it was guaranteed, over the whole run.

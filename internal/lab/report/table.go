@@ -64,9 +64,12 @@ func (f Findings) Print(w io.Writer) {
 	}
 	t.Flush()
 
-	if e := f.Excused; e.FaultMS+e.StallMS+e.UnrecordedMS > 0 {
-		fmt.Fprintf(w, "\nOf %s of coflows' backlog, %s fell in injected faults, %s in stalls of the machine and %s in gaps of the record.\n",
-			Duration(e.BacklogMS), Duration(e.FaultMS), Duration(e.StallMS), Duration(e.UnrecordedMS))
+	if e := f.Excused; e.FaultMS+e.FlowStallMS+e.UnrecordedMS > 0 {
+		fmt.Fprintf(w, "\nOf %s of coflows' backlog, %s fell in injected faults, %s in stalls of machines, %s in stalls of paths and %s in gaps of the record.\n",
+			Duration(e.BacklogMS), Duration(e.FaultMS), Duration(e.StallMS), Duration(e.PathMS), Duration(e.UnrecordedMS))
+	}
+	if e := f.Excused; e.FlowStallMS > 0 {
+		fmt.Fprintf(w, "Counted by flows, %s of %s fell in stalls.\n", Duration(e.FlowStallMS), Duration(e.FlowBacklogMS))
 	}
 	for _, name := range Promises {
 		v := f.Promises[name]

@@ -122,6 +122,13 @@ func Join(ctx context.Context, t Trial, site Site, seat Seat) (*Part, error) {
 		return nil, err
 	}
 	part.Began = time.Now().Add(origin - clock.Now())
+	if t.Settings.Policy == coflow.Default { // a baseline needs no excuse, and its many still coflows would pay for the pings
+		s.aside.Go(func() {
+			for _, stall := range crew.ProbePaths(s.ctx) {
+				s.history.AddStall(stall)
+			}
+		})
+	}
 	part.Machine = s.play(origin)
 	crew.Part(s.ctx)
 	part.Problems, part.Wrong = tell(s.close())

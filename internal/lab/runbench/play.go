@@ -15,6 +15,7 @@ import (
 	"github.com/shufflefair/shufflefair/internal/clock"
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/lab/load"
+	"github.com/shufflefair/shufflefair/internal/lab/probe"
 	"github.com/shufflefair/shufflefair/internal/lab/record"
 	"github.com/shufflefair/shufflefair/internal/lab/workload"
 )
@@ -119,7 +120,7 @@ func (s *stage) warmHeap(hosts int) {
 
 // play returns when the player's own coflows have ended. What goes on beside it lasts until close.
 func (s *stage) play(origin coflow.Time) Machine {
-	s.aside.Go(func() { s.history.Probe(s.ctx, clock.Now, s.hosts...) })
+	s.aside.Go(func() { probe.Machine(s.ctx, clock.Now, s.history.AddStall, s.hosts...) })
 	s.aside.Go(func() { s.supervise(origin) })
 	if s.scheduled != nil {
 		// Each of many players looks up less, so that together they do not load the leader.

@@ -1,0 +1,128 @@
+package probe
+
+import (
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/lab/record"
+)
+
+const (
+	// Round is the time between pings to a peer that has not answered.
+	Round = 25 * time.Millisecond
+	// Rest is the time between pings while all are answered.
+	Rest = 4 * Round
+
+	leastMissed  = 4  // pings in a row, so that lost datagrams make no stall
+	mostPerRound = 64 // pings, so that the probe cannot sink a host that is in trouble
+)
+
+// Paths finds the stalls between one host and its peers. The caller carries the pings, which a peer echoes at once.
+//
+// A stall runs from when the first of a row of pings should have been answered until the last of them was sent, with no
+// echo at all from that peer until a round later.
+//
+// Only the senders of coflows that stand still here are pinged. A coflow is excused only while all its flows are, so one
+// sender stands for all until it falls silent. The zero Paths is ready, and may be used concurrently.
+type Paths struct {
+	mu      sync.Mutex
+	paths   map[coflow.Host]*path
+	scouted coflow.Time
+}
+
+type path struct {
+	pinged   coflow.Time
+	waiting  bool          // for any echo, since pinged
+	quickest time.Duration // of all echoes, or 0 before the first
+	silence                // the present one
+	past     []silence
+}
+
+// A silence is a row of pings that each went a round without an echo.
+type silence struct {
+	missed      int
+	first, last coflow.Time // when they were sent
+}
+
+func (p *path) endSilence() {
+	if p.missed >= leastMissed {
+		p.past = append(p.past, p.silence)
+	}
+	p.waiting, p.silence = false, silence{}
+}
+
+// Next returns whom to ping now, given the senders of each coflow that stands still. Calls must be a Round apart or more.
+func (s *Paths) Next(now coflow.Time, still [][]coflow.Host) (ping []coflow.Host) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for peer, p := range s.paths {
+		if !p.waiting {
+			continue
+		}
+		if p.last, p.missed = p.pinged, p.missed+1; p.missed == 1 {
+			p.first = p.pinged
+		}
+		if slices.ContainsFunc(still, func(senders []coflow.Host) bool { return slices.Contains(senders, peer) }) {
+			p.pinged, ping = now, append(ping, peer)
+		} else {
+			p.endSilence()
+		}
+	}
+	scout := now-s.scouted >= Rest
+	if scout {
+		s.scouted = now
+	}
+	for _, senders := range still {
+		if !slices.ContainsFunc(senders, func(peer coflow.Host) bool { return s.to(peer).missed > 1 }) {
+			if !scout {
+				continue
+			}
+			senders = senders[rand.N(len(senders)):][:1]
+		}
+		for _, peer := range senders {
+			if p := s.to(peer); now-p.pinged >= Rest && len(ping) < mostPerRound {
+				p.pinged, p.waiting, ping = now, true, append(ping, peer)
+			}
+		}
+	}
+	return ping
+}
+
+func (s *Paths) to(peer coflow.Host) *path {
+	if s.paths == nil {
+		s.paths = map[coflow.Host]*path{}
+	}
+	if s.paths[peer] == nil {
+		s.paths[peer] = new(path)
+	}
+	return s.paths[peer]
+}
+
+// Echo takes a peer's answer to any ping, and how long that took.
+func (s *Paths) Echo(peer coflow.Host, roundTrip time.Duration) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	p := s.to(peer)
+	if p.endSilence(); p.quickest == 0 || roundTrip < p.quickest {
+		p.quickest = roundTrip
+	}
+}
+
+// Stalls returns those that were seen from the host self. It waits for the end, since a path that is merely long is known
+// by its quickest echo.
+func (s *Paths) Stalls(self coflow.Host) (stalls []record.Stall) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for peer, p := range s.paths {
+		p.endSilence()
+		for _, x := range p.past {
+			if due := x.first + p.quickest; x.last-due > record.StallThreshold {
+				stalls = append(stalls, record.Stall{Start: due, End: x.last, Hosts: []coflow.Host{self}, Peer: &peer})
+			}
+		}
+	}
+	return stalls
+}

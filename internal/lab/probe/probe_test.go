@@ -1,0 +1,125 @@
+package probe
+
+import (
+	"context"
+	"math/rand/v2"
+	"reflect"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/lab/record"
+)
+
+const (
+	ms  = time.Millisecond
+	sec = time.Second
+)
+
+func TestMachineNotesOnlyLongStalls(t *testing.T) {
+	ctx, cancel := context.WithCancel(t.Context())
+	readings := []coflow.Time{0, 20 * ms, 140 * ms, 340 * ms, 360 * ms}
+	var got []record.Stall
+	Machine(ctx, func() coflow.Time {
+		now := readings[0]
+		if readings = readings[1:]; len(readings) == 0 {
+			cancel()
+		}
+		return now
+	}, func(s record.Stall) { got = append(got, s) })
+	if want := []record.Stall{{Start: 160 * ms, End: 340 * ms}}; !reflect.DeepEqual(got, want) {
+		t.Errorf("got %+v, want %+v", got, want)
+	}
+}
+
+// A network says when the echo of a ping comes back, which may be coflow.Never.
+type network func(peer coflow.Host, sent coflow.Time) coflow.Time
+
+// watch probes for a minute from 1 s on, in virtual time, while some coflows stand still.
+func watch(step time.Duration, net network, still ...[]coflow.Host) (stalls []record.Stall, pings int) {
+	type echo struct {
+		peer       coflow.Host
+		sent, back coflow.Time
+	}
+	var paths Paths
+	var flying []echo
+	for now := sec; now < 61*sec; now += step {
+		flying = slices.DeleteFunc(flying, func(e echo) bool {
+			if e.back <= now {
+				paths.Echo(e.peer, e.back-e.sent)
+			}
+			return e.back <= now || e.back == coflow.Never
+		})
+		for _, peer := range paths.Next(now, still) {
+			flying, pings = append(flying, echo{peer, now, net(peer, now)}), pings+1
+		}
+	}
+	return paths.Stalls(0), pings
+}
+
+// pause holds back or drops what is sent to some peers for a while from 10 s on.
+func pause(length time.Duration, drops bool, peers ...coflow.Host) network {
+	return func(peer coflow.Host, sent coflow.Time) coflow.Time {
+		switch {
+		case !slices.Contains(peers, peer) || sent < 10*sec || sent >= 10*sec+length:
+			return sent + ms
+		case drops:
+			return coflow.Never
+		}
+		return 10*sec + length + ms
+	}
+}
+
+func TestAPauseIsSeenOnItsOwnPathsAndNoLongerThanItLasted(t *testing.T) {
+	for _, drops := range []bool{false, true} {
+		stalls, _ := watch(Round, pause(sec, drops, 1, 2, 3), []coflow.Host{1, 2, 3}, []coflow.Host{4})
+		var peers []coflow.Host
+		for _, s := range stalls {
+			if peers = append(peers, *s.Peer); s.Start < 10*sec || s.End > 11*sec || s.End-s.Start < 750*ms {
+				t.Errorf("a pause from 10 to 11 s was seen from %v to %v", s.Start, s.End)
+			}
+		}
+		if slices.Sort(peers); !slices.Equal(peers, []coflow.Host{1, 2, 3}) {
+			t.Errorf("saw stalls towards %v", peers)
+		}
+	}
+}
+
+func TestWhatIsNoStall(t *testing.T) {
+	random, count := rand.New(rand.NewPCG(1, 1)), 0
+	losing := func(lost func() bool) network {
+		return func(_ coflow.Host, sent coflow.Time) coflow.Time {
+			if lost() {
+				return coflow.Never
+			}
+			return sent + ms
+		}
+	}
+	for name, test := range map[string]struct {
+		step time.Duration
+		net  network
+	}{
+		"a pause of 100 ms":        {Round, pause(100*ms, true, 1)},
+		"a loss of 10%":            {Round, losing(func() bool { return random.IntN(10) == 0 })},
+		"a long path":              {Round, func(_ coflow.Host, sent coflow.Time) coflow.Time { return sent + 300*ms }},
+		"few losses, slowly found": {90 * ms, losing(func() bool { count++; return count%4 != 0 })},
+	} {
+		if stalls, _ := watch(test.step, test.net, []coflow.Host{1}); len(stalls) > 0 {
+			t.Errorf("%s was taken for %d stalls", name, len(stalls))
+		}
+	}
+}
+
+func TestPingsAreFew(t *testing.T) {
+	var wide []coflow.Host
+	for peer := range coflow.Host(500) {
+		wide = append(wide, peer)
+	}
+	_, idle := watch(Round, pause(0, false))
+	_, healthy := watch(Round, pause(0, false), wide)
+	_, cutOff := watch(Round, pause(time.Hour, true, wide...), wide)
+	if idle > 0 || healthy > int(time.Minute/Rest) || cutOff > mostPerRound*int(time.Minute/Round) {
+		t.Errorf("%d pings when idle, %d for a wide coflow on healthy paths, and %d when cut off", idle, healthy, cutOff)
+	}
+}
