@@ -33,6 +33,7 @@ func Isolate() error {
 	if isolated() {
 		return run("link set lo up", "ip", "-batch", "-")
 	}
+	os.Setenv("PATH", os.Getenv("PATH")+":/usr/sbin:/sbin") // Debian keeps tc there, and leaves both off an ordinary user's
 	for _, tool := range []string{"unshare", "nsenter", "ip", "tc"} {
 		if _, err := exec.LookPath(tool); err != nil {
 			return fmt.Errorf("%w: %s is not on the PATH: install util-linux and iproute2", ErrUnavailable, tool)
