@@ -79,6 +79,7 @@ func (c *child) run(input *json.Decoder) (err error) {
 		return fmt.Errorf("%s is only for `shufflefair dev` and the benchmarks to start: %w", childArgument, err)
 	}
 	if dir := os.Getenv(ProfileEnv); dir != "" {
+		_ = os.MkdirAll(dir, 0o755) // if this fails, so does the next
 		file, err := os.Create(filepath.Join(dir, filepath.Base(o.Dirs[0])+".pprof"))
 		if err != nil || pprof.StartCPUProfile(file) != nil {
 			return fmt.Errorf("starting a profile: %w", err)
