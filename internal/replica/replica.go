@@ -90,7 +90,7 @@ type Replica struct {
 	raft       *raft.Raft
 	opened     chan struct{} // closed once raft is set, for the library's goroutines, which start sooner
 	inbox      chan raft.RPC
-	floor      chan struct{} // holds a token while another member's request is considered
+	hearing    chan struct{} // holds a token while another member's request is considered
 	dialer     *dialer
 	guard      guard
 	tally      tally
@@ -125,7 +125,7 @@ func Open(cfg Config, sm StateMachine) (*Replica, error) {
 		machine:   &machine{state: sm, beforeWrite: cfg.BeforeWrite},
 		opened:    make(chan struct{}),
 		inbox:     make(chan raft.RPC),
-		floor:     make(chan struct{}, 1),
+		hearing:   make(chan struct{}, 1),
 		dialer:    newDialer(cfg),
 		proposals: make(chan struct{}, maxProposals),
 		changed:   make(chan struct{}),

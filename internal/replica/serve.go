@@ -97,8 +97,8 @@ func (r *Replica) answer(req *request, rep *reply) error {
 
 // consider takes requests past the guard to the library, one at a time.
 func (r *Replica) consider(req *request, rep *reply) error {
-	r.floor <- struct{}{}
-	defer func() { <-r.floor }()
+	r.hearing <- struct{}{}
+	defer func() { <-r.hearing }()
 	switch {
 	case req.Append != nil:
 		r.guard.calledBy(member(raft.ServerID(req.Append.ID), raft.ServerAddress(req.Append.Addr)))
