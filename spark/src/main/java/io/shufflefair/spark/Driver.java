@@ -41,7 +41,7 @@ final class Driver implements DriverPlugin {
   public Map<String, String> init(SparkContext spark, PluginContext context) {
     this.spark = spark;
     SparkConf conf = context.conf();
-    new Internals(spark.version());
+    new Internals(spark.version()); // refuses here a Spark that every executor would
     Agent agent = new Agent(new Settings(conf).agent, Settings.token(conf));
     JsonNode hello;
     try {
