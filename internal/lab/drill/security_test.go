@@ -11,6 +11,7 @@ import (
 	"net/http"
 	"os"
 	"regexp"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -21,9 +22,11 @@ import (
 
 	"github.com/shufflefair/shufflefair/client"
 	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/config"
 	"github.com/shufflefair/shufflefair/internal/door"
 	"github.com/shufflefair/shufflefair/internal/lab/fault"
 	"github.com/shufflefair/shufflefair/internal/rope"
+	"github.com/shufflefair/shufflefair/internal/shuttle"
 	"github.com/shufflefair/shufflefair/internal/trust"
 	"github.com/shufflefair/shufflefair/internal/trust/trusttest"
 	"github.com/shufflefair/shufflefair/internal/wire"
@@ -94,16 +97,17 @@ func (s site) call(t *testing.T, method, path, token string, body []byte) (int, 
 	return response.StatusCode, string(answer)
 }
 
-func privilegedServices() (services []protoreflect.ServiceDescriptor) {
+func everyMethod() (methods []protoreflect.MethodDescriptor) {
 	protoregistry.GlobalFiles.RangeFilesByPackage("shufflefair.v1", func(file protoreflect.FileDescriptor) bool {
 		for i := range file.Services().Len() {
-			if service := file.Services().Get(i); service.FullName() != apiv1.CoflowServiceName {
-				services = append(services, service)
+			service := file.Services().Get(i)
+			for j := range service.Methods().Len() {
+				methods = append(methods, service.Methods().Get(j))
 			}
 		}
 		return true
 	})
-	return services
+	return methods
 }
 
 func TestTokens(t *testing.T) {
@@ -123,18 +127,24 @@ func TestTokens(t *testing.T) {
 		}
 
 		// Every method is tried, so that one added later cannot be left open by mistake.
-		open := map[string]bool{"GetStatus": true, "GetMember": true, "GetOverview": true, "Explain": true, "Renew": true, "Join": true}
-		for _, service := range privilegedServices() {
-			for i := range service.Methods().Len() {
-				if method := string(service.Methods().Get(i).Name()); !open[method] {
-					s.repel(t, "a tenant calls "+method, "takes an administrator's token", func(t *testing.T) error {
-						status, body := s.call(t, "POST", fmt.Sprintf("/%s/%s", service.FullName(), method), s.Secrets.TenantTokens["bob"], []byte("{}"))
-						if status != http.StatusForbidden {
-							return fmt.Errorf("status %d: %s", status, body)
-						}
-						return nil
-					})
+		tokenless := []protoreflect.Name{"Renew", "Join", "WatchLeader"} // two have proofs of their own, and one tells no secret
+		forTenants := []protoreflect.Name{"GetStatus", "GetMember", "GetOverview", "Explain"}
+		for _, method := range everyMethod() {
+			name, service := method.Name(), method.Parent().FullName()
+			refusal := func(token string, wanted int) func(*testing.T) error {
+				return func(t *testing.T) error {
+					if status, body := s.call(t, "POST", fmt.Sprintf("/%s/%s", service, name), token, []byte("{}")); status != wanted {
+						return fmt.Errorf("status %d: %s", status, body)
+					}
+					return nil
 				}
+			}
+			if slices.Contains(tokenless, name) {
+				continue
+			}
+			s.repel(t, "a stranger calls "+string(name), "no token", refusal("", http.StatusUnauthorized))
+			if service != apiv1.CoflowServiceName && !slices.Contains(forTenants, name) {
+				s.repel(t, "a tenant calls "+string(name), "takes an administrator's token", refusal(s.Secrets.TenantTokens["bob"], http.StatusForbidden))
 			}
 		}
 	})
@@ -155,17 +165,16 @@ func TestTenantsAreKeptApart(t *testing.T) {
 			})
 		}
 		s.repel(t, "explain", "another tenant's coflow", func(t *testing.T) error {
-			if o := run(t, s.as(s.Layout.TenantToken("bob"), fmt.Sprint("explain ", hers.ID))); o.code == 0 {
-				return errors.New(o.out)
-			}
-			return nil
-		})
-		s.repel(t, "the dashboard with no token", "no token", func(t *testing.T) error {
-			if status, body := s.call(t, "POST", apiv1.InsightServiceGetOverviewProcedure, "", []byte("{}")); status != http.StatusUnauthorized {
+			status, body := s.call(t, "POST", apiv1.InsightServiceExplainProcedure, s.Secrets.TenantTokens["bob"], fmt.Appendf(nil, `{"id": %d}`, hers.ID))
+			if status != http.StatusNotFound {
 				return errors.New(body)
 			}
 			return nil
 		})
+		if status, body := s.call(t, "POST", apiv1.InsightServiceGetOverviewProcedure, s.Secrets.TenantTokens["bob"], []byte("{}")); status != http.StatusOK ||
+			strings.Contains(body, `"ann"`) || strings.Contains(body, hers.Name) {
+			t.Errorf("bob's dashboard got status %d: %s", status, body)
+		}
 		if cf, err := bob.Register(ctx, client.Registration{Tenant: "ann", Name: hers.Name}); !errors.Is(err, client.ErrDenied) {
 			t.Errorf("bob registered as ann: %+v, %v", cf, err)
 		}
@@ -266,12 +275,10 @@ func pose(t *testing.T, node *trust.Node, address string) error {
 	return nil
 }
 
-// uplink connects to the leader as an agent does, which waits to be spoken to.
-func (s site) uplink(t *testing.T, node *trust.Node) net.Conn {
-	leader, err := s.Leader(t.Context())
-	check(t, err)
-	conn := dialWith(t, node, s.Config.Coordinators[leader].Agents)
-	_, err = conn.Read(make([]byte, 1))
+// uplink connects to a coordinator as an agent does, which waits to be spoken to.
+func uplink(t *testing.T, node *trust.Node, to config.Coordinator) net.Conn {
+	conn := dialWith(t, node, to.Agents)
+	_, err := conn.Read(make([]byte, 1))
 	check(t, err)
 	return conn
 }
@@ -297,7 +304,9 @@ func TestImpostors(t *testing.T) {
 			s.repel(t, name, c.logged, func(t *testing.T) error { return closedOn(dialWith(t, c.as, c.address), nil) })
 		}
 		s.repel(t, "an agent reports as another host", "host 2 sent a report in the name of host 0", func(t *testing.T) error {
-			return closedOn(s.uplink(t, stolen), wire.AppendFrame(nil, reportFrame, (&wire.Report{Host: 0, Seq: 1}).Append))
+			leader, err := s.Leader(t.Context())
+			check(t, err)
+			return closedOn(uplink(t, stolen, s.Config.Coordinators[leader]), wire.AppendFrame(nil, reportFrame, (&wire.Report{Host: 0, Seq: 1}).Append))
 		})
 		s.repel(t, "an agent answers as another host", "wanted the agent of host 2, and found agent h0", func(t *testing.T) error {
 			go offer(t, s.Client("bob", 1), s.register(t, "bob").Ticket, 0, "h2")
@@ -333,9 +342,17 @@ func TestOversizedMessages(t *testing.T) {
 			}
 			return nil
 		})
-		s.repel(t, "to a coordinator", "a frame of 4294967295 bytes", func(t *testing.T) error {
-			return closedOn(s.uplink(t, insider), huge)
+		s.repel(t, "to the API, in the Go client's framing", "connection to the API.*a frame of 4294967295 bytes", func(t *testing.T) error {
+			security, err := trust.ClientTLS(s.Secrets.Authority.PEM())
+			check(t, err)
+			security.NextProtos = []string{shuttle.Protocol}
+			return closedOn(tls.Client(dial(t, "tcp", s.Config.Coordinators[0].API), security), huge)
 		})
+		for _, member := range s.Config.Coordinators {
+			s.repel(t, "to coordinator "+member.Name, "agents' port.*a frame of 4294967295 bytes", func(t *testing.T) error {
+				return closedOn(uplink(t, insider, member), huge)
+			})
+		}
 		s.repel(t, "to a peer", "bad frame.*does not fit its header", func(t *testing.T) error {
 			oversized := wire.Message{Kind: wire.Data, Key: coflow.FlowKey{Coflow: 1}, Bytes: 1 << 40}
 			return closedOn(dialWith(t, insider, s.Config.Hosts[1].Address), oversized.AppendFrame(greeting, new(rope.Rope)))
