@@ -97,7 +97,7 @@ func TestIperf3(t *testing.T) {
 	for _, direction := range []string{"--no-delay", "--reverse"} {
 		for lines.Scan() && !strings.HasPrefix(lines.Text(), "Server listening") {
 		}
-		began := time.Now() // iperf3 may start its own clock with bytes already waiting in its socket
+		began := time.Now()
 		out, err := exec.CommandContext(b.ctx, "iperf3", "--json", "--client", host, "--port", port, "--time", "2", "--parallel", "2", direction).Output()
 		var result struct {
 			End struct {
@@ -110,10 +110,15 @@ func TestIperf3(t *testing.T) {
 		if err != nil || json.Unmarshal(out, &result) != nil {
 			t.Fatalf("iperf3 %s: %v: %s", direction, err, out)
 		}
-		got := result.End.Received
-		t.Logf("iperf3 %s: %.1f Mbps on ports of %.0f", direction, got.Bps/1e6, capacity/coflow.Mbps)
-		if got.Bytes == 0 || coflow.Bytes(got.Bytes) > (1.05*capacity).Over(time.Since(began)) {
+		got, took := result.End.Received, time.Since(began)
+		t.Logf("iperf3 %s: %.1f Mbps on ports of %.0f, and %v in all", direction, got.Bps/1e6, capacity/coflow.Mbps, took)
+		const burst = 5 * time.Millisecond // what the promise of 105% in 100 ms leaves to a gate
+		if got.Bytes == 0 || coflow.Bytes(got.Bytes) > capacity.Over(took+burst) {
 			t.Error("want more than nothing, and no more than the port")
+		}
+		// A server starts its clock before anything is sent. A client may start its own with bytes already waiting.
+		if direction != "--reverse" && coflow.Rate(got.Bps/8) > 1.05*capacity {
+			t.Error("by the server's clock, that is more than the port")
 		}
 		received += got.Bytes
 	}
