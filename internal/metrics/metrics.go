@@ -52,15 +52,7 @@ func serve(l net.Listener, h http.Handler, chores ...func(context.Context)) *Ser
 	ctx, stop := context.WithCancel(context.Background())
 	s, server := &Server{stop: stop}, &http.Server{Handler: h, ReadTimeout: timeout, IdleTimeout: 2 * time.Minute, MaxHeaderBytes: 16 << 10}
 	// Everyone is a stranger here, and a flood of them must not use up the node's files.
-	entrance, passes := door.New(slog.Default()), new(sync.Map)
-	server.ConnState = func(conn net.Conn, state http.ConnState) {
-		if state == http.StateNew {
-			passes.Store(conn, entrance.Enter(conn))
-		} else if state == http.StateClosed {
-			pass, _ := passes.LoadAndDelete(conn)
-			pass.(*door.Pass).Leave()
-		}
-	}
+	door.New(slog.Default()).Guard(server)
 	context.AfterFunc(ctx, func() { _ = server.Close() })
 	s.running.Go(func() { _ = server.Serve(l) })
 	for _, chore := range chores {

@@ -1,6 +1,7 @@
 package tunnel
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
@@ -13,6 +14,7 @@ import (
 	"time"
 
 	"github.com/shufflefair/shufflefair/client"
+	"github.com/shufflefair/shufflefair/internal/door"
 )
 
 // A Request asks for an entrance. It lasts as long as the HTTP request that carries it.
@@ -67,6 +69,9 @@ func (s *Service) serveTunnel(w http.ResponseWriter, r *http.Request) {
 		refuse(w, err)
 		return
 	}
+	// From here on the connection is either refused and closed, or counted against its tenant.
+	w.Header().Set("Connection", "close")
+	door.PassOf(r).Leave()
 	caller, _ := netip.ParseAddrPort(r.RemoteAddr)
 	owner, err := userOf(caller, s.address.AddrPort())
 	if err != nil && !request.AnyUser {
@@ -96,7 +101,9 @@ func decode(w http.ResponseWriter, r *http.Request, into any) error {
 	// The server watches for a caller that hangs up only once the body has been read to its end.
 	body, err := io.ReadAll(http.MaxBytesReader(w, r.Body, maxRequest))
 	if err == nil && len(body) > 0 {
-		err = json.Unmarshal(body, into)
+		strict := json.NewDecoder(bytes.NewReader(body))
+		strict.DisallowUnknownFields() // a misspelt "once" would leave a port open
+		err = strict.Decode(into)
 	}
 	if err != nil {
 		return &Error{BadRequest, "the body is not the JSON that docs/tunnels.md describes: " + err.Error()}

@@ -79,6 +79,9 @@ func (s *Service) list(e *entrance, listed bool) {
 
 func (e *entrance) prepare() (err error) {
 	r := e.request
+	if r.Port == 0 {
+		return &Error{BadRequest, "no port: name the one on which the target listens"}
+	}
 	if r.Listen != 0 && r.Listen < firstUserPort {
 		return &Error{BadRequest, fmt.Sprintf("local port %d is reserved for the system: use %d or above", r.Listen, firstUserPort)}
 	}

@@ -30,6 +30,7 @@ import (
 	"github.com/shufflefair/shufflefair/internal/agent"
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/config"
+	"github.com/shufflefair/shufflefair/internal/door"
 	"github.com/shufflefair/shufflefair/internal/stream"
 	"github.com/shufflefair/shufflefair/internal/trust"
 )
@@ -110,11 +111,13 @@ func (s *Service) listen() error {
 	}
 	s.address = listener.Addr().(*net.TCPAddr)
 	s.api = &http.Server{
-		Handler:           s.routes(),
-		ReadHeaderTimeout: handshakeTimeout,
-		IdleTimeout:       time.Minute,
-		ErrorLog:          slog.NewLogLogger(s.log.Handler(), slog.LevelWarn),
+		Handler:        s.routes(),
+		ReadTimeout:    handshakeTimeout,
+		IdleTimeout:    time.Minute,
+		MaxHeaderBytes: maxRequest,
+		ErrorLog:       slog.NewLogLogger(s.log.Handler(), slog.LevelWarn),
 	}
+	door.New(s.log).Guard(s.api) // any user of this host can connect, and must not use up the agent's files
 	s.running.Go(func() { s.api.Serve(listener) })
 	return os.WriteFile(AddressFile(s.node.Paths.Socket), []byte(s.address.String()+"\n"), 0o644)
 }

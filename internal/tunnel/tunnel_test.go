@@ -16,6 +16,7 @@ import (
 
 	"github.com/shufflefair/shufflefair/client"
 	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/door"
 	"github.com/shufflefair/shufflefair/internal/lab/cluster"
 	"github.com/shufflefair/shufflefair/internal/lab/fault"
 	"github.com/shufflefair/shufflefair/internal/tunnel"
@@ -221,6 +222,8 @@ func TestBadRequestsAreRefused(t *testing.T) {
 		{"hello", "guess", "", "bad_token"},
 		{"register", "", `{"name":"a"}`, "bad_token"},
 		{"register", token, `{"name":`, "bad_request"},
+		{"tunnel", "", `{"ticket":"` + b.coflow.Ticket + `","host":"h1"}`, "no port"},
+		{"tunnel", "", `{"onec":true}`, "unknown field"},
 		{"register", token, `{"name":"a"}`, `"id":2,"ticket"`},
 		{"seal", token, `{"id":2}`, "{}"},
 		{"register", token, `{"name":"a"}`, "coflow_closed"},
@@ -236,6 +239,25 @@ func TestBadRequestsAreRefused(t *testing.T) {
 		answer.Body.Close()
 	}
 	b.complete()
+}
+
+func TestStalledRequestsAreDroppedAndSpareOpenTunnels(t *testing.T) {
+	b := newTestbed(t)
+	before, target := b.open(b.request()), b.listen(allowedPort)
+	var last net.Conn
+	for range door.MaxStrangers + 10 {
+		last = b.own(must(net.Dial("tcp", b.api())))
+		must(io.WriteString(last, "POST /v1/hello HTTP/1.1\r\nHost: h0\r\nContent-Length: 2\r\n\r\n{"))
+	}
+	during := b.open(b.request())
+	if !strings.Contains(b.log("h0"), "closed the oldest of too many connections") {
+		t.Error("no connection was pushed out")
+	}
+	if _, err := io.Copy(io.Discard, last); err != nil {
+		t.Error("the last was not dropped:", err)
+	}
+	b.connect(before, target)
+	b.connect(during, target)
 }
 
 func TestOwnerThatLeavesTakesItsPortAlong(t *testing.T) {
