@@ -14,8 +14,6 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	"github.com/shufflefair/shufflefair/internal/clock"
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/config"
@@ -54,8 +52,7 @@ type Agent struct {
 	door    *door.Door
 	alarm   *clock.Alarm
 	leased  chan struct{}
-
-	fastSessions *semaphore.Weighted
+	store   sock.Store
 
 	mu        sync.Mutex
 	core      *host.Host
@@ -87,11 +84,10 @@ func Start(node *config.Node[config.Host], o Options) (*Agent, error) {
 	o.WarmLinks = cmp.Or(o.WarmLinks, DefaultWarmLinks)
 	a := &Agent{
 		node: node, options: o, log: cmp.Or(o.Logger, slog.New(slog.DiscardHandler)), leased: make(chan struct{}),
-		fastSessions: semaphore.NewWeighted(maxFastSessions),
-		links:        [2]map[coflow.Host]*link{{}, {}},
-		sessions:     map[*session]struct{}{},
-		offers:       map[coflow.ID]map[coflow.FlowKey]*host.Inbound{},
-		listeners:    map[coflow.ID]*listener{},
+		links:     [2]map[coflow.Host]*link{{}, {}},
+		sessions:  map[*session]struct{}{},
+		offers:    map[coflow.ID]map[coflow.FlowKey]*host.Inbound{},
+		listeners: map[coflow.ID]*listener{},
 	}
 	a.door = door.New(a.log)
 	saved, err := a.loadState()

@@ -50,6 +50,7 @@ func TestFlowsResumeThroughRestartsAndBrokenLinks(t *testing.T) {
 			load.Wait()
 			t.Logf("%d flows", ids.Load())
 			b.checkEmpty()
+			b.checkUnshared(clients...)
 		})
 	}
 }
@@ -91,17 +92,27 @@ func TestAbortWhileTheAgentIsDownStillArrives(t *testing.T) {
 	b.expect(verify(r, 0), wire.Aborted)
 }
 
-func TestDamagedFrameBreaksOnlyItsLink(t *testing.T) {
-	b := newTestbed(t, 2)
-	const damageAt = 1_500_000
-	b.intercept(1, func(offset int, p []byte) {
-		if offset <= damageAt && damageAt < offset+len(p) {
-			p[damageAt-offset] ^= 0x10
+// One flipped bit is nearly always in payload, and costs its flow a resume. A run of them longer than a frame reaches a
+// header too, and costs the link.
+func TestDamageIsCaughtAndSentAgain(t *testing.T) {
+	const damageEvery = 1_500_000
+	for _, run := range []int{1, 400_000} {
+		b := newTestbed(t, 2)
+		b.intercept(1, func(offset int, p []byte) {
+			for i := range p {
+				if at := offset + i; at >= damageEvery && at%damageEvery < run {
+					p[i] ^= 0x10
+				}
+			}
+		})
+		b.transfer(b.client(0), b.client(1), "h1", 0, 4*damageEvery)
+		s := b.agents[1].Stats()
+		if s.BadFrames < 3 {
+			t.Errorf("%d bad frames were noticed, want one for each damage", s.BadFrames)
 		}
-	})
-	b.transfer(b.client(0), b.client(1), "h1", 0, 4*damageAt)
-	if bad := b.agents[1].Stats().BadFrames; bad < 3 {
-		t.Errorf("%d bad frames were noticed, want one for each link", bad)
+		if run > 1 && s.LinksClosed < 3 {
+			t.Errorf("%d links broke, want one for each damaged header", s.LinksClosed)
+		}
 	}
 }
 
@@ -140,6 +151,7 @@ func TestLinkBreaksAndResumesWithAnyOfItsLanes(t *testing.T) {
 	calm.Store(true)
 	load.Wait()
 	b.checkEmpty()
+	b.checkUnshared(from, to)
 }
 
 func TestRefusalsAreSpecificAndHarmNoOtherFlow(t *testing.T) {

@@ -195,6 +195,17 @@ func (b *testbed) checkEmpty() {
 	}
 }
 
+// checkUnshared closes the clients, and fails if an agent has lost track of a block of their memory.
+func (b *testbed) checkUnshared(clients ...*stream.Session) {
+	b.Helper()
+	for _, c := range clients {
+		c.Close()
+	}
+	for _, a := range b.agents {
+		b.eventually("an agent let go of its clients' memory", func() bool { return a.store.Clients() == 0 })
+	}
+}
+
 func must[T any](v T, err error) T {
 	if err != nil {
 		panic(err)

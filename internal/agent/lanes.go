@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
-	"github.com/shufflefair/shufflefair/internal/rope"
 	"github.com/shufflefair/shufflefair/internal/sock"
 	"github.com/shufflefair/shufflefair/internal/wire"
 )
@@ -20,12 +19,6 @@ const (
 	maxWideLinks = 64
 	wideLinkLife = 10 * time.Second // after its last large frame, if it falls idle
 )
-
-// A carried frame has been read and checked.
-type carried struct {
-	wire.Message
-	payload rope.Rope
-}
 
 type lanes struct {
 	outlets []*outlet
@@ -74,22 +67,29 @@ func (a *Agent) widen(l *link) {
 }
 
 // addLane takes over conn. On the sender's side arrived is nil, and it is read only to learn of its end.
-func (a *Agent) addLane(l *link, conn *sock.Conn, arrived chan<- carried) {
+func (a *Agent) addLane(l *link, conn *sock.Conn, arrived chan carried) {
 	l.outlets = append(l.outlets, &outlet{conn: conn})
 	a.running.Go(func() {
+		f := &frameReader{Conn: conn, agent: a, peer: l.peer}
 		a.serve(l, conn, func() error {
 			for {
-				var f carried
-				if err := f.ReadFrame(conn, &f.payload); err != nil {
+				if err := f.read(); err != nil {
 					return err
 				}
 				select {
-				case arrived <- f:
+				case arrived <- f.carried:
+					f.carried = carried{}
 				case <-l.ctx.Done():
 					return l.ctx.Err()
 				}
 			}
 		})
+		f.payload.Reset() // a client's blocks come back only if they are dropped
+		select {
+		case left := <-arrived:
+			left.payload.Reset()
+		default:
+		}
 	})
 }
 

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -124,16 +125,16 @@ func (a *Agent) serve(l *link, conn *sock.Conn, read func() error) {
 }
 
 func (a *Agent) hearPeer(l *link) error {
-	var f carried
+	f := &frameReader{Conn: l.conn, agent: a, peer: l.peer}
 	defer f.payload.Reset()
 	return a.pump(l.conn, func() error {
-		err := f.ReadFrame(l.conn, &f.payload)
+		err := f.read()
 		switch {
 		case err != nil:
 		case f.Kind.FromSender() != (l.side == coflow.Ingress):
 			err = errors.Join(wire.ErrMalformed, errWrongWay)
 		case f.Kind == wire.Detour:
-			err = l.follow(&f)
+			err = l.follow(&f.carried)
 		}
 		if err != nil {
 			return err
@@ -144,7 +145,11 @@ func (a *Agent) hearPeer(l *link) error {
 			return err
 		}
 		a.counts.FramesReceived++
-		if in := a.core.Receive(a.now, l.peer, &f.Message); in != nil {
+		if f.damaged {
+			a.counts.BadFrames++
+			a.door.Refuse("asked again for payload that failed its checksum", a.directory.byNumber[l.peer].Name, fmt.Errorf("%v", f.Key))
+			a.core.Damaged(a.now, l.peer, f.Key)
+		} else if in := a.core.Receive(a.now, l.peer, &f.Message); in != nil {
 			in.Owner.(*sink).deliver(&f.payload, f.Ready > f.Offset+f.Bytes)
 		}
 		return nil

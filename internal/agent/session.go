@@ -19,9 +19,8 @@ import (
 
 const (
 	maxSessions = 2048
-	// On a port this fast, so many clients get 4 MB of shared memory each. The others make do with their sockets.
-	fastPort        = 4000 * coflow.Mbps
-	maxFastSessions = 16
+	// On a port this fast, payload passes to and from clients in shared memory.
+	fastPort = 4000 * coflow.Mbps
 	// A client whose queue grows to this has gone on asking while it reads no answers.
 	maxSessionQueue = 96 << 20
 )
@@ -81,11 +80,11 @@ func (a *Agent) serveSession(socket *net.UnixConn, inProcess bool) {
 	a.mu.Lock()
 	_, capacity := a.core.Terms()
 	a.mu.Unlock()
-	fast := capacity >= fastPort && a.fastSessions.TryAcquire(1)
-	if fast {
-		defer a.fastSessions.Release(1)
+	var store *sock.Store
+	if capacity >= fastPort {
+		store = &a.store
 	}
-	conn, err := sock.Welcome(socket, fast)
+	conn, err := sock.Welcome(socket, store)
 	if err != nil {
 		a.log.Debug("cannot take a client's connection", "error", err)
 		return
@@ -103,15 +102,17 @@ func (a *Agent) serveSession(socket *net.UnixConn, inProcess bool) {
 	}
 	_, refused := errors.AsType[wire.Cause](err)
 	a.enter()
-	if refused || errors.Is(err, wire.ErrMalformed) {
+	if refused || errors.Is(err, wire.ErrMalformed) || errors.Is(err, rope.ErrBadLoan) {
 		a.counts.ClientsRefused++
 		a.door.Refuse("closed a client's connection", a.node.Paths.Socket, err)
 		address{session: s}.close(err)
 	}
 	delete(a.sessions, s)
-	if a.ctx.Err() == nil {
-		for _, e := range s.ends {
+	for _, e := range s.ends {
+		if a.ctx.Err() == nil {
 			e.abort("its client on " + a.Name() + " went away")
+		} else if from, ok := e.(*source); ok {
+			from.bytes.Reset() // which may keep shared memory mapped
 		}
 	}
 	a.settle()

@@ -11,7 +11,7 @@ type Counts struct {
 	FramesSent, FramesReceived uint64
 	LinksOpened, LinksClosed   uint64
 	DialsFailed                uint64
-	BadFrames                  uint64 // each broke its link
+	BadFrames                  uint64 // each made its flow or its link start again
 	PeersRefused               uint64 // for their certificate or their version
 	ClientsRefused             uint64 // for breaking the protocol, or being one too many
 	FlowsRefused               uint64

@@ -43,6 +43,7 @@ type Inbound struct {
 	refused  bool          // its sender's last word was to return credit
 	heardAt  coflow.Time
 	reviewed coflow.Bytes // offset, at the last review
+	damage   damage
 }
 
 type receiver struct {
@@ -407,17 +408,21 @@ func (h *Host) reviewReceiver(now coflow.Time) {
 
 func (h *Host) lostSender(now coflow.Time, peer coflow.Host) {
 	h.inbound.each(func(in *Inbound) {
-		if !in.linked || in.Peer != peer {
-			return
-		}
-		h.doubts.raise(peer)
-		h.uncount(in, 0)
-		in.linked, in.credit, in.want, in.lostAt = false, 0, in.offset, now
-		if in.reader {
-			h.gates[coflow.Ingress].Seek(&in.lane, in.offset)
-			h.placeInbound(now, in)
+		if in.linked && in.Peer == peer {
+			h.doubts.raise(peer)
+			h.unlinkInbound(now, in)
 		}
 	})
+}
+
+// unlinkInbound voids a flow's credit, and ignores its sender until that opens it again.
+func (h *Host) unlinkInbound(now coflow.Time, in *Inbound) {
+	h.uncount(in, 0)
+	in.linked, in.credit, in.want, in.lostAt = false, 0, in.offset, now
+	if in.reader {
+		h.gates[coflow.Ingress].Seek(&in.lane, in.offset)
+		h.placeInbound(now, in)
+	}
 }
 
 func (h *Host) failInbound(now coflow.Time, in *Inbound, err error) {

@@ -186,6 +186,9 @@ func (h *Host) hearReceiver(now coflow.Time, peer coflow.Host, m *wire.Message) 
 	case m.Kind == wire.AbortReceive:
 		h.endOutbound(now, out, abortError(m))
 		return
+	case m.Kind == wire.Reopen:
+		h.unlinkOutbound(now, out, now+minBackoff)
+		return
 	case m.Kind == wire.Done && out.fin && m.Offset != 0 && m.Offset != out.ready:
 		h.endOutbound(now, out, ErrDuplicateFlow)
 		return
@@ -279,16 +282,21 @@ func (h *Host) lostReceiver(now coflow.Time, peer coflow.Host) {
 			continue
 		}
 		h.doubts.raise(peer)
-		h.dropCredit(out)
-		out.linked, out.resumed, out.stalled, out.lostAt = false, false, false, min(out.lostAt, now)
 		if reopenAt == 0 {
 			backoff := min(max(now-out.lostAt, minBackoff), maxBackoff)
 			reopenAt = now + backoff/2 + time.Duration(h.jitter.Int64N(int64(backoff/2)))
 		}
-		out.reopenAt, h.nextReopen = reopenAt, min(h.nextReopen, reopenAt)
-		h.gates[coflow.Egress].Seek(&out.lane, out.offset)
-		h.placeOutbound(now, out)
+		h.unlinkOutbound(now, out, reopenAt)
 	}
+}
+
+// unlinkOutbound voids a flow's credit, and has it opened again.
+func (h *Host) unlinkOutbound(now coflow.Time, out *Outbound, reopenAt coflow.Time) {
+	h.dropCredit(out)
+	out.linked, out.resumed, out.stalled, out.lostAt = false, false, false, min(out.lostAt, now)
+	out.reopenAt, h.nextReopen = reopenAt, min(h.nextReopen, reopenAt)
+	h.gates[coflow.Egress].Seek(&out.lane, out.offset)
+	h.placeOutbound(now, out)
 }
 
 func (h *Host) reopen(now coflow.Time) {

@@ -9,6 +9,9 @@ import (
 // is known only later. A CRC is linear, so the sums of a block's prefixes give that of any run of whole granules.
 const granule = 16 << 10
 
+// sums[n] is the checksum of a block's first n granules.
+type sums [MaxPiece/granule + 1]uint32
+
 // Castagnoli is the table of CRC32C.
 var Castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
@@ -16,9 +19,13 @@ var Castagnoli = crc32.MakeTable(crc32.Castagnoli)
 // the bytes are shared.
 func (r *Rope) Presum() {
 	for _, p := range r.pieces[r.head:] {
-		for b := p.block; p.start == 0 && (b.summed+1)*granule <= len(p.bytes); b.summed++ {
-			b.sums[b.summed+1] = crc32.Update(b.sums[b.summed], Castagnoli, p.bytes[b.summed*granule:][:granule])
-		}
+		p.presum()
+	}
+}
+
+func (p piece) presum() {
+	for b := p.block; (b.summed+1)*granule <= p.start+len(p.bytes); b.summed++ {
+		b.sums[b.summed+1] = crc32.Update(b.sums[b.summed], Castagnoli, b.buf[b.summed*granule:][:granule])
 	}
 }
 

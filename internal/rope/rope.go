@@ -20,13 +20,17 @@ const (
 	copyBelow = 2 << 10
 )
 
-// A block returns to its pool when the last piece of it is dropped.
+// A block returns to its pool or its arena when the last piece of it is dropped.
 type block struct {
 	buf  []byte
 	refs atomic.Int32
 
-	sums   [MaxPiece/granule + 1]uint32 // sums[n] is the checksum of the first n granules
-	summed int                          // the highest such n
+	sums   *sums
+	summed int // granules
+
+	arena    *Arena // or nil
+	index    int    // in it
+	borrowed bool
 }
 
 var pools [maxShift - minShift + 1]sync.Pool
@@ -37,7 +41,7 @@ func newBlock(size int) *block {
 	c := class(size)
 	b, _ := pools[c].Get().(*block)
 	if b == nil {
-		b = &block{buf: make([]byte, 1<<(c+minShift))}
+		b = &block{buf: make([]byte, 1<<(c+minShift)), sums: new(sums)}
 	}
 	b.refs.Store(1)
 	b.summed = 0
@@ -45,7 +49,11 @@ func newBlock(size int) *block {
 }
 
 func (b *block) release() {
-	if b.refs.Add(-1) == 0 {
+	switch {
+	case b.refs.Add(-1) > 0:
+	case b.arena != nil:
+		b.arena.release(b)
+	default:
 		pools[class(len(b.buf))].Put(b)
 	}
 }
@@ -90,7 +98,10 @@ func (r *Rope) push(p piece) {
 }
 
 // Grow appends between 1 and n bytes for the caller to fill, and returns them. n must be positive.
-func (r *Rope) Grow(n int) []byte {
+func (r *Rope) Grow(n int) []byte { return r.GrowIn(nil, n) }
+
+// GrowIn is Grow that takes any new block from an arena, unless that is nil or full.
+func (r *Rope) GrowIn(arena *Arena, n int) []byte {
 	if r.length > 0 {
 		tail := &r.pieces[len(r.pieces)-1]
 		if used := len(tail.bytes); used < cap(tail.bytes) {
@@ -101,15 +112,24 @@ func (r *Rope) Grow(n int) []byte {
 		}
 	}
 	n = min(n, MaxPiece)
-	b := newBlock(max(n, min(r.length, copyBelow)))
+	b := arena.vacant()
+	if b == nil {
+		b = newBlock(max(n, min(r.length, copyBelow)))
+	}
 	r.push(piece{b.buf[:n], b, 0})
 	return b.buf[:n]
 }
 
 // Append copies p to the end.
-func (r *Rope) Append(p []byte) {
+func (r *Rope) Append(p []byte) { r.AppendIn(nil, p) }
+
+// AppendIn is Append by GrowIn. It sums what it puts in an arena, so that a borrower need not read it.
+func (r *Rope) AppendIn(arena *Arena, p []byte) {
 	for len(p) > 0 {
-		p = p[copy(r.Grow(len(p)), p):]
+		p = p[copy(r.GrowIn(arena, len(p)), p):]
+		if tail := r.pieces[len(r.pieces)-1]; tail.block.arena != nil {
+			tail.presum()
+		}
 	}
 }
 

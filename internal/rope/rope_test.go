@@ -10,11 +10,24 @@ import (
 	"pgregory.net/rapid"
 )
 
+// A plain mapping is no one else's memory.
+type plain struct {
+	memory []byte
+	gone   bool
+}
+
+func (m *plain) Bytes() []byte { return m.memory }
+func (m *plain) Touch(int)     {}
+func (m *plain) Unmap()        { m.gone = true }
+
 // Ropes that share blocks must behave like slices that share nothing.
 func TestRopesActLikeSlices(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		var ropes [3]Rope
 		var want [3][]byte
+		memory := make([]byte, ArenaSize(3))
+		near, far := &plain{memory: memory}, &plain{memory: memory}
+		lender, borrower := NewArena(near), NewArena(far)
 		noise := rand.NewChaCha8([32]byte{})
 		pick := func(t *rapid.T) (i, other int) {
 			i = rapid.IntRange(0, 2).Draw(t, "rope")
@@ -43,6 +56,25 @@ func TestRopesActLikeSlices(t *testing.T) {
 				r.Presum()
 				r.MoveTo(&ropes[i])
 				want[i] = slices.Concat(want[i], p)
+			},
+			"append in the arena": func(t *rapid.T) {
+				i, _ := pick(t)
+				p := fresh(t)
+				ropes[i].AppendIn(lender, p)
+				want[i] = slices.Concat(want[i], p)
+			},
+			"lend": func(t *rapid.T) {
+				i, j := pick(t)
+				if ropes[i].Len() == 0 {
+					return
+				}
+				if place, n, lent := lender.Lend(&ropes[i]); lent {
+					ropes[i].Discard(n)
+					if lender.Unclaimed() != n || borrower.Borrow(&ropes[j], place, n) != nil || lender.Unclaimed() != 0 {
+						t.Fatal("the loan was miscounted or refused")
+					}
+					want[i], want[j] = want[i][n:], slices.Concat(want[j], want[i][:n])
+				}
 			},
 			"share": func(t *rapid.T) {
 				i, j := pick(t)
@@ -84,6 +116,19 @@ func TestRopesActLikeSlices(t *testing.T) {
 		})
 		for i := range ropes {
 			ropes[i].Reset()
+		}
+		for range 3 {
+			if ropes[0].GrowIn(lender, MaxPiece); ropes[0].pieces[len(ropes[0].pieces)-1].block.arena == nil {
+				t.Fatal("a block never came back")
+			}
+		}
+		lender.Close()
+		borrower.Close()
+		if near.gone || !far.gone {
+			t.Fatal("memory must be unmapped just when it is closed and unused")
+		}
+		if ropes[0].Reset(); !near.gone {
+			t.Fatal("the last block left its memory mapped")
 		}
 	})
 }

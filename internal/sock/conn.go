@@ -47,6 +47,7 @@ type polled struct {
 // A Conn is safe for any number of writers and one reader.
 type Conn struct {
 	inbox
+	lending *rope.Arena // nil unless the two ends share memory
 
 	mu       sync.Mutex
 	idle     sync.Cond // writing has become false
@@ -84,16 +85,18 @@ func newConn(raw carrier, through io.ReadWriter) *Conn {
 func (c *Conn) Queue(header []byte, payload *rope.Rope) (waiting int) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	before := c.queue.Len()
 	c.queue.Append(header)
-	c.queued += int64(len(header))
-	if payload != nil {
-		c.queued += int64(payload.Len())
+	if c.lending != nil {
+		waiting = c.lend(payload)
+	} else if payload != nil {
 		payload.MoveTo(&c.queue)
 	}
+	c.queued += int64(c.queue.Len() - before)
 	if c.failed {
 		c.queue.Reset()
 	}
-	return c.queue.Len() + c.inFlight
+	return waiting + c.queue.Len() + c.inFlight
 }
 
 // Flush starts writing what is queued. It never blocks.
@@ -140,7 +143,7 @@ func (c *Conn) writeBatch(block bool) {
 	c.mu.Lock()
 	c.written += int64(c.inFlight - c.batch.Len())
 	// The socket stays open after a failure, since the peer's last words may still be unread.
-	if c.err != nil {
+	if c.err != nil || c.failed {
 		c.failed = true
 		c.batch.Reset()
 		c.queue.Reset()
@@ -208,4 +211,12 @@ func (c *Conn) Finish() {
 // Close drops what is unwritten, and makes the reader fail.
 func (c *Conn) Close() {
 	_ = c.raw.Close() // nothing is left to do with a socket that fails to close
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.failed = true
+	c.queue.Reset()
+	if c.lending != nil {
+		c.lending.Close()
+		c.borrowing.Close()
+	}
 }

@@ -33,8 +33,8 @@ func eachKind(t *testing.T, test func(t *testing.T, near, far *Conn)) {
 	plain := func(c net.Conn) (*Conn, error) { return New(c.(Socket), nil) }
 	through := func(c net.Conn) (*Conn, error) { return New(c.(Socket), c) }
 	enter := func(c net.Conn) (*Conn, error) { return Enter(c.(*net.UnixConn), time.Minute) }
-	welcome := func(fast bool) func(net.Conn) (*Conn, error) {
-		return func(c net.Conn) (*Conn, error) { return Welcome(c.(*net.UnixConn), fast) }
+	welcome := func(s *Store) func(net.Conn) (*Conn, error) {
+		return func(c net.Conn) (*Conn, error) { return Welcome(c.(*net.UnixConn), s) }
 	}
 	for _, kind := range []struct {
 		name, network, address string
@@ -42,8 +42,8 @@ func eachKind(t *testing.T, test func(t *testing.T, near, far *Conn)) {
 	}{
 		{"tcp", "tcp", "127.0.0.1:0", plain, plain},
 		{"through", "tcp", "127.0.0.1:0", through, through},
-		{"local", "unix", filepath.Join(dir, "s"), enter, welcome(false)},
-		{"shared", "unix", filepath.Join(dir, "s"), enter, welcome(true)},
+		{"local", "unix", filepath.Join(dir, "s"), enter, welcome(nil)},
+		{"shared", "unix", filepath.Join(dir, "s"), enter, welcome(new(Store))},
 	} {
 		t.Run(kind.name, func(t *testing.T) {
 			listener := must(net.Listen(kind.network, kind.address))
@@ -66,7 +66,7 @@ func TestFramesOfManyWritersStayWholeAndInOrder(t *testing.T) {
 			writing.Go(func() {
 				for i := range frames {
 					var payload rope.Rope
-					payload.Append(bytes.Repeat([]byte{byte(i)}, rand.N(1<<rand.N(20))))
+					payload.AppendIn(near.Arena(), bytes.Repeat([]byte{byte(i)}, rand.N(1<<rand.N(20))))
 					near.Queue(binary.BigEndian.AppendUint32([]byte{byte(writer)}, uint32(payload.Len())), &payload)
 					near.Flush()
 				}

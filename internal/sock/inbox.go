@@ -19,8 +19,9 @@ type inbox struct {
 	// BeforeRead, if set, is called when the bytes in hand have run out. It is the moment to act on a batch of frames.
 	BeforeRead func()
 
-	raw     carrier
-	through io.ReadWriter
+	raw       carrier
+	through   io.ReadWriter
+	borrowing *rope.Arena // nil unless the two ends share memory
 
 	buffer *[MaxNext]byte // nil while waiting with nothing unread
 	unread []byte
@@ -48,6 +49,14 @@ func (in *inbox) Next(n int) ([]byte, error) {
 
 // NextRope appends the next n bytes to dst.
 func (in *inbox) NextRope(dst *rope.Rope, n int) error {
+	if in.borrowing != nil {
+		return in.borrow(dst, n)
+	}
+	return in.NextRopeIn(nil, dst, n)
+}
+
+// NextRopeIn is NextRope for a connection that shares no memory. It reads into another's Arena, if that has room.
+func (in *inbox) NextRopeIn(arena *rope.Arena, dst *rope.Rope, n int) error {
 	in.bulky = n > maxInline
 	// A goroutine that the poller wakes runs on the thread that was polling, and no other takes over until it blocks.
 	// Yielding gets one to, so that credit and timers do not wait behind a long read.
@@ -56,7 +65,7 @@ func (in *inbox) NextRope(dst *rope.Rope, n int) error {
 		runtime.Gosched()
 	}
 	for n > 0 {
-		space := dst.Grow(n)
+		space := dst.GrowIn(arena, n)
 		n -= len(space)
 		copied := copy(space, in.unread)
 		in.unread = in.unread[copied:]

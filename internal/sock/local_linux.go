@@ -12,55 +12,51 @@ import (
 )
 
 // Welcome takes over an agent's end of a connection to a client. It sends the one byte that Enter waits for, and with
-// it shared memory if fast.
-func Welcome(conn *net.UnixConn, fast bool) (*Conn, error) {
-	shared, rights := -1, []byte(nil)
-	if fast {
-		if shared, _ = newSharedMemory(); shared >= 0 { // the socket alone will do
-			rights = unix.UnixRights(shared)
-		}
+// it shared memory, unless store is nil or has no more.
+func Welcome(conn *net.UnixConn, store *Store) (*Conn, error) {
+	var rights []byte
+	memory := store.share()
+	if memory != nil {
+		rights = unix.UnixRights(int(memory.file.Fd()))
 	}
 	_, _, err := conn.WriteMsgUnix([]byte{0}, rights, nil)
-	return local(conn, shared, true, err)
+	return local(conn, memory, err)
 }
 
 // Enter takes over a client's end of a connection to its agent.
 func Enter(conn *net.UnixConn, patience time.Duration) (*Conn, error) {
-	shared, rights := -1, make([]byte, unix.CmsgSpace(4))
+	var memory *sharedMemory
+	rights := make([]byte, unix.CmsgSpace(4))
 	_ = conn.SetReadDeadline(time.Now().Add(patience)) // if this fails, so does the read
 	_, n, flags, _, err := conn.ReadMsgUnix([]byte{0}, rights)
 	if messages, _ := unix.ParseSocketControlMessage(rights[:max(n, 0)]); len(messages) > 0 {
 		if fds, _ := unix.ParseUnixRights(&messages[0]); len(fds) > 0 {
-			shared = fds[0]
+			memory, err = joinShared(os.NewFile(uintptr(fds[0]), "shared"))
 		}
 	}
 	if err == nil && flags&unix.MSG_CTRUNC != 0 {
 		err = errors.New("the agent's shared memory did not arrive: this process may be out of file descriptors")
 	}
-	return local(conn, shared, false, err)
+	return local(conn, memory, err)
 }
 
-// local closes conn and shared, having taken what it needs of them unless err says that the welcome failed.
-func local(conn *net.UnixConn, shared int, agent bool, err error) (*Conn, error) {
+// local closes conn, having taken what it needs of it unless err says that the welcome failed. memory may be nil.
+func local(conn *net.UnixConn, memory *sharedMemory, err error) (*Conn, error) {
 	defer conn.Close()
-	if shared >= 0 {
-		defer unix.Close(shared)
+	var q *quietSocket
+	if err == nil {
+		q, err = newQuietSocket(conn)
 	}
-	if err != nil {
+	switch {
+	case err != nil:
+		memory.close()
 		return nil, err
-	}
-	q, err := newQuietSocket(conn)
-	if err != nil {
-		return nil, err
-	}
-	if shared < 0 {
+	case memory == nil:
 		return newConn(q, nil), nil
 	}
-	s, err := newRingSocket(q, shared, agent)
-	if err != nil {
-		return nil, errors.Join(err, q.Close())
-	}
-	return newConn(s, nil), nil
+	c := newConn(&sealingSocket{quietSocket: q, file: memory.file, sealed: memory.file == nil}, nil)
+	c.lending, c.borrowing = memory.lending, memory.borrowing
+	return c, nil
 }
 
 // Go's poller always asks to hear of room to write, and a Unix socket announces room each time that its peer reads. So

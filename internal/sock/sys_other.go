@@ -22,8 +22,14 @@ func (kernel) write(fd uintptr, r *rope.Rope) (int, error) {
 	return 0, nil
 }
 
+// A Store has no memory to share here.
+type Store struct{}
+
+// Clients is how many have shared memory.
+func (*Store) Clients() int { return 0 }
+
 // Welcome takes over an agent's end of a connection to a client.
-func Welcome(conn *net.UnixConn, _ bool) (*Conn, error) { return New(conn, nil) }
+func Welcome(conn *net.UnixConn, _ *Store) (*Conn, error) { return New(conn, nil) }
 
 // Enter takes over a client's end of a connection to its agent.
 func Enter(conn *net.UnixConn, _ time.Duration) (*Conn, error) { return New(conn, nil) }

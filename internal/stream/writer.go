@@ -112,7 +112,7 @@ func (w *Writer) Write(p []byte) (n int, err error) {
 			return n, cmp.Or(w.err, io.ErrClosedPipe)
 		}
 		part := max(0, min(len(p)-n, int(w.limit-w.written), rope.MaxPiece))
-		w.bytes.Append(p[n : n+part])
+		w.bytes.AppendIn(w.arena(), p[n:n+part])
 		w.written += coflow.Bytes(part)
 		w.pass()
 		w.unlock()
@@ -120,6 +120,14 @@ func (w *Writer) Write(p []byte) (n int, err error) {
 			return n, nil
 		}
 	}
+}
+
+// arena is where the next bytes should be kept. A flow that fits in its first window is not worth a block of it.
+func (w *Writer) arena() *rope.Arena {
+	if w.conn == nil || w.written < wire.FirstWindow {
+		return nil
+	}
+	return w.conn.Arena()
 }
 
 // Flush waits until all that has been written has passed the gates and left the host.

@@ -101,7 +101,7 @@ type Local struct {
 //	 0  version, Op, Start, Cause    4  lengths of the payload (4 bytes), Ticket, Peer and Text (2 each)
 //	14  Stream    22  Key    42  Offset, Limit, Bytes
 const (
-	localVersion = 1
+	localVersion = 2
 	localHeader  = 66
 )
 

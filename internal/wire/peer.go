@@ -12,7 +12,8 @@
 //	                                  <-     Ack     the reader holds this much
 //	                                  <-     Done    the reader has taken the last byte
 //
-// Either end may Abort. A broken link voids all credit, and the conversation starts again from Open.
+// Either end may Abort. A broken link voids all credit, and the conversation starts again from Open. Reopen does the same
+// to one flow, whose payload has come damaged.
 //
 // Between an agent and the leader, a Report goes up and a Lease comes down. Either may be lost, repeated or late.
 package wire
@@ -35,6 +36,7 @@ const (
 	Ack
 	Done
 	AbortReceive
+	Reopen
 )
 
 // FromSender reports whether messages of this kind travel from a flow's sender to its receiver.

@@ -11,7 +11,7 @@ import (
 )
 
 // PeerVersion numbers the protocol between agents. They compare it when a link opens.
-const PeerVersion = 1
+const PeerVersion = 2
 
 // Limits on what a frame carries.
 const (
@@ -29,6 +29,9 @@ const (
 //	12  Kind, Flags, 0, 0                  16  Key: coflow, flow, attempt
 //	36  Offset, Bytes, Ready, Want, Owed, Due, Clock
 const peerHeader = 92
+
+// ErrDamaged says that a Data message is good and its payload is not. The next frame can still be read.
+var ErrDamaged = fmt.Errorf("%w: its payload fails the checksum", ErrMalformed)
 
 var little = binary.LittleEndian
 
@@ -101,28 +104,22 @@ func (m *Message) ReadFrame(from Source, payload *rope.Rope) error {
 	m.Due = coflow.Rate(math.Float64frombits(little.Uint64(h[76:])))
 	m.Clock = coflow.Time(little.Uint64(h[84:]))
 	switch {
-	case m.Kind < Open || m.Kind > AbortReceive:
+	case m.Kind < Open || m.Kind > Reopen:
 		return fmt.Errorf("%w: unknown kind %d", ErrMalformed, m.Kind)
 	case !parseOffsets(h[36:], &m.Offset, &m.Bytes, &m.Ready, &m.Want, &m.Owed) || !(m.Due >= 0 && m.Due < maxOffset):
 		return fmt.Errorf("%w: an offset or a rate is out of range", ErrMalformed)
 	case m.Kind == Data && (length > MaxPayload || coflow.Bytes(length) != m.Bytes), m.Kind != Data && length > MaxText:
 		return fmt.Errorf("%w: a body of %d bytes does not fit its header", ErrMalformed, length)
 	}
-	var got uint32
 	if m.Kind == Data {
-		if err := from.NextRope(payload, int(length)); err != nil {
-			return err
+		if err = from.NextRope(payload, int(length)); err == nil && payload.Checksum() != sum {
+			return ErrDamaged
 		}
-		got = payload.Checksum()
-	} else {
-		text, err := from.Next(int(length))
-		if err != nil {
-			return err
-		}
-		m.Text, got = string(text), crc32.Checksum(text, rope.Castagnoli)
+		return err
 	}
-	if got != sum {
-		return fmt.Errorf("%w: its body fails the checksum", ErrMalformed)
+	text, err := from.Next(int(length))
+	if m.Text = string(text); err == nil && crc32.Checksum(text, rope.Castagnoli) != sum {
+		return fmt.Errorf("%w: its text fails the checksum", ErrMalformed)
 	}
-	return nil
+	return err
 }

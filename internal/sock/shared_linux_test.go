@@ -1,0 +1,119 @@
+package sock
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"net"
+	"os"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/shufflefair/shufflefair/internal/rope"
+)
+
+func sharingPair(t testing.TB, s *Store) (client, agent *Conn) {
+	var ends [2]*net.UnixConn
+	for i, fd := range must(unix.Socketpair(unix.AF_UNIX, unix.SOCK_STREAM, 0)) {
+		file := os.NewFile(uintptr(fd), "end")
+		ends[i] = must(net.FileConn(file)).(*net.UnixConn)
+		file.Close()
+	}
+	agent = must(Welcome(ends[0], s))
+	client = must(Enter(ends[1], time.Minute))
+	t.Cleanup(func() { client.Close(); agent.Close() })
+	return client, agent
+}
+
+// pass sends n bytes that are all fill, and returns them as they arrive.
+func pass(t *testing.T, from, to *Conn, fill byte, n int) *rope.Rope {
+	var sent, got rope.Rope
+	sent.AppendIn(from.Arena(), bytes.Repeat([]byte{fill}, n))
+	from.Queue(nil, &sent)
+	from.Flush()
+	if err := to.NextRope(&got, n); err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(got.Reset)
+	return &got
+}
+
+func allAre(r *rope.Rope, fill byte) bool {
+	p := make([]byte, r.Len())
+	return bytes.Count(p[:r.Take(p)], []byte{fill}) == len(p)
+}
+
+func TestLentBytesSkipTheSocketAndOutliveIt(t *testing.T) {
+	client, agent := sharingPair(t, new(Store))
+	up, down := pass(t, client, agent, 1, 1<<20), pass(t, agent, client, 2, 1<<20)
+	for _, c := range []*Conn{client, agent} {
+		if queued, _ := c.Counts(); queued > 100 {
+			t.Errorf("%d bytes went through the socket", queued)
+		}
+		c.Close()
+	}
+	if !allAre(up, 1) || !allAre(down, 2) {
+		t.Error("the bytes changed")
+	}
+}
+
+func TestStoreBoundsClientsAndPagesAndLosesNoBytes(t *testing.T) {
+	var s Store
+	var held []*rope.Rope
+	for i := range maxSharing {
+		client, agent := sharingPair(t, &s)
+		held = append(held, pass(t, agent, client, byte(i), 2*maxResident/maxSharing*rope.MaxPiece))
+	}
+	if client, _ := sharingPair(t, &s); client.Arena() != nil || s.resident > maxResident {
+		t.Errorf("%d clients share %d blocks", s.Clients(), s.resident)
+	}
+	for i, r := range held {
+		if !allAre(r, byte(i)) {
+			t.Errorf("client %d lost its bytes", i)
+		}
+	}
+}
+
+func TestClientCanNeitherShrinkNorPunchSharedMemory(t *testing.T) {
+	client, agent := sharingPair(t, new(Store))
+	fd := must(unix.Dup(int(agent.raw.(*sealingSocket).file.Fd())))
+	defer unix.Close(fd)
+	if unix.Ftruncate(fd, 0) == nil {
+		t.Error("it was shrunk")
+	}
+	pass(t, client, agent, 1, 1)
+	if unix.Fallocate(fd, unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, 0, 1<<20) == nil {
+		t.Error("it was punched")
+	}
+}
+
+func TestClientThatBlocksTheSealIsNotHeard(t *testing.T) {
+	client, agent := sharingPair(t, new(Store))
+	if err := seal(agent.raw.(*sealingSocket).file, unix.F_SEAL_SEAL); err != nil {
+		t.Fatal(err)
+	}
+	client.Queue([]byte{1}, nil)
+	client.Flush()
+	if _, err := agent.Next(1); !errors.Is(err, unix.EPERM) {
+		t.Errorf("reading gave %v", err)
+	}
+}
+
+func FuzzLoans(f *testing.F) {
+	const size = 8192
+	for _, part := range [][2]uint32{{0, size}, {inline, 3}, {rope.MaxPiece - 1, size}, {clientBlocks * rope.MaxPiece, size}, {0, 0}, {0, size + 1}} {
+		f.Add(binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint32(nil, part[0]), part[1]))
+	}
+	f.Fuzz(func(t *testing.T, parts []byte) {
+		client, agent := sharingPair(t, new(Store))
+		client.Queue(parts[:min(len(parts), 2*size)], nil)
+		client.Finish()
+		var got rope.Rope
+		defer got.Reset()
+		if err := agent.NextRope(&got, size); err == nil && got.Take(make([]byte, 2*size)) != size {
+			t.Error("the payload has the wrong length")
+		}
+	})
+}
