@@ -36,8 +36,7 @@ type Client struct {
 	token   string
 	agent   string
 	session *stream.Session // nil without an agent
-	coflows apiv1.CoflowServiceClient
-	derived bool // the router is another Client's to close
+	derived bool            // the router is another Client's to close
 }
 
 // New checks the configuration. It connects on first use.
@@ -62,7 +61,6 @@ func newClient(r *router, token, agent string) *Client {
 	if agent != "" {
 		c.session = stream.NewSession(stream.Unix(agent))
 	}
-	c.coflows = Service(c, apiv1.NewCoflowServiceClient)
 	return c
 }
 

@@ -8,6 +8,7 @@ import (
 	mathrand "math/rand/v2"
 	"time"
 
+	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/durationpb"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
@@ -83,7 +84,7 @@ func (r Registration) request() *apiv1.RegisterRequest {
 func (c *Client) Register(ctx context.Context, r Registration) (Coflow, error) {
 	request := r.request()
 	for {
-		cf, err := result(c.coflows.Register(ctx, request))
+		cf, err := c.register(ctx, request)
 		if refusal, refused := errors.AsType[*Refusal](err); refused {
 			select {
 			case <-time.After(refusal.RetryAfter + mathrand.N(refusal.RetryAfter/2+1)):
@@ -95,7 +96,7 @@ func (c *Client) Register(ctx context.Context, r Registration) (Coflow, error) {
 			}
 		}
 		for queued := cf; cf.State == Queued; {
-			if cf, err = result(c.coflows.Wait(ctx, &apiv1.WaitRequest{Id: uint64(cf.ID), UntilAdmitted: true})); err != nil {
+			if cf, err = c.wait(ctx, cf.ID, true); err != nil {
 				return queued, err
 			}
 		}
@@ -108,7 +109,11 @@ func (c *Client) Register(ctx context.Context, r Registration) (Coflow, error) {
 
 // TryRegister returns the leader's first answer: a coflow, which may be queued, or a *Refusal.
 func (c *Client) TryRegister(ctx context.Context, r Registration) (Coflow, error) {
-	return result(c.coflows.Register(ctx, r.request()))
+	return c.register(ctx, r.request())
+}
+
+func (c *Client) register(ctx context.Context, request *apiv1.RegisterRequest) (Coflow, error) {
+	return c.ask(ctx, apiv1.CoflowServiceRegisterProcedure, request, new(apiv1.RegisterResponse))
 }
 
 // A Seal names the flows that must be acknowledged for a coflow to be complete. Flows is the set of their IDs;
@@ -132,34 +137,42 @@ func (c *Client) Seal(ctx context.Context, id ID, s Seal) (Coflow, error) {
 	for _, r := range s.Flows {
 		request.Ranges = append(request.Ranges, &apiv1.FlowRange{First: uint64(r.First), End: uint64(r.End)})
 	}
-	return result(c.coflows.Seal(ctx, request))
+	return c.ask(ctx, apiv1.CoflowServiceSealProcedure, request, new(apiv1.SealResponse))
 }
 
 // Cancel ends a coflow and its flows. If it has ended already, the result tells how.
 func (c *Client) Cancel(ctx context.Context, id ID, reason string) (Coflow, error) {
-	return result(c.coflows.Cancel(ctx, &apiv1.CancelRequest{Id: uint64(id), Reason: reason}))
+	return c.ask(ctx, apiv1.CoflowServiceCancelProcedure, &apiv1.CancelRequest{Id: uint64(id), Reason: reason}, new(apiv1.CancelResponse))
 }
 
 // Get looks a coflow up. It reflects every change that was acknowledged before the call.
 func (c *Client) Get(ctx context.Context, id ID) (Coflow, error) {
-	return result(c.coflows.Get(ctx, &apiv1.GetRequest{Id: uint64(id)}))
+	return c.ask(ctx, apiv1.CoflowServiceGetProcedure, &apiv1.GetRequest{Id: uint64(id)}, new(apiv1.GetResponse))
 }
 
 // Find is Get by name. Only an administrator needs to name the tenant.
 func (c *Client) Find(ctx context.Context, tenant, name string) (Coflow, error) {
-	return result(c.coflows.Get(ctx, &apiv1.GetRequest{Tenant: tenant, Name: name}))
+	return c.ask(ctx, apiv1.CoflowServiceGetProcedure, &apiv1.GetRequest{Tenant: tenant, Name: name}, new(apiv1.GetResponse))
 }
 
 // Wait returns the coflow once it has ended, with an *EndedError unless it is complete.
 func (c *Client) Wait(ctx context.Context, id ID) (Coflow, error) {
 	for {
-		switch cf, err := result(c.coflows.Wait(ctx, &apiv1.WaitRequest{Id: uint64(id)})); {
+		switch cf, err := c.wait(ctx, id, false); {
 		case err != nil || cf.State == Complete:
 			return cf, err
 		case cf.State.Ended():
 			return cf, &EndedError{cf}
 		}
 	}
+}
+
+// wait asks for a long and uneven timeout: the connection has its own pings, and the waits that a failover has made
+// begin together should not end together.
+func (c *Client) wait(ctx context.Context, id ID, untilAdmitted bool) (Coflow, error) {
+	const least = 2 * time.Minute
+	request := &apiv1.WaitRequest{Id: uint64(id), UntilAdmitted: untilAdmitted, Timeout: durationpb.New(least + mathrand.N(least))}
+	return c.ask(ctx, apiv1.CoflowServiceWaitProcedure, request, new(apiv1.WaitResponse))
 }
 
 // A Filter picks coflows. The zero one picks all that the token may see.
@@ -181,9 +194,9 @@ func (c *Client) List(ctx context.Context, f Filter) ([]Coflow, error) {
 		if f.Limit > 0 {
 			request.Limit = uint32(min(f.Limit-len(found), pageSize))
 		}
-		page, err := c.coflows.List(ctx, request)
-		if err != nil {
-			return nil, translate(err)
+		page := new(apiv1.ListResponse)
+		if err := c.call(ctx, apiv1.CoflowServiceListProcedure, request, page); err != nil {
+			return nil, err
 		}
 		for _, cf := range page.Coflows {
 			found = append(found, coflowOf(cf))
@@ -194,11 +207,16 @@ func (c *Client) List(ctx context.Context, f Filter) ([]Coflow, error) {
 	}
 }
 
-func result[Answer interface{ GetCoflow() *apiv1.Coflow }](answer Answer, err error) (Coflow, error) {
-	if err != nil {
-		return Coflow{}, translate(err)
+type coflowResponse interface {
+	proto.Message
+	GetCoflow() *apiv1.Coflow
+}
+
+func (c *Client) ask(ctx context.Context, procedure string, request proto.Message, response coflowResponse) (Coflow, error) {
+	if err := c.call(ctx, procedure, request, response); err != nil {
+		return Coflow{}, err
 	}
-	return coflowOf(answer.GetCoflow()), nil
+	return coflowOf(response.GetCoflow()), nil
 }
 
 func coflowOf(cf *apiv1.Coflow) Coflow {

@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/http"
+	"slices"
 	"sync"
 	"time"
 
@@ -28,6 +29,8 @@ const (
 	// patience is how long a connection may be silent before it is pinged, and a ping or a dial may go unanswered.
 	// It matters only when the way to a healthy leader breaks: a leader that stops is replaced much sooner.
 	patience = 2 * time.Second
+	// mourning is how long the followers of a leader that has gone quiet may take to say so.
+	mourning = 500 * time.Millisecond
 )
 
 // ErrClosed is the error of calls on a closed client.
@@ -48,6 +51,10 @@ type router struct {
 
 	mu      sync.Mutex
 	changed chan struct{}
+	lost    struct { // the last leader that could not be reached any more, or stepped down
+		term uint64
+		at   time.Time
+	}
 }
 
 // A member is one coordinator. All but its address is under the router's lock.
@@ -140,6 +147,9 @@ func (m *member) term() uint64 {
 func (r *router) learn(from *member, link *shuttle.Client, view *apiv1.Leadership, err error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	if from.view.GetLeading() && !view.GetLeading() {
+		r.lost.term, r.lost.at = from.view.Term, time.Now()
+	}
 	from.link, from.view, from.err = link, view, err
 	for _, m := range r.members {
 		if m.term() < from.term() {
@@ -157,6 +167,7 @@ type route struct {
 	link     *shuttle.Client
 	recalled context.Context
 	changed  <-chan struct{}
+	futile   error // why a call for the leader should wait for a better route
 }
 
 // pick prefers the leader of the latest term, then a member that can forward to it, then any that answers.
@@ -179,7 +190,27 @@ func (r *router) pick(attempt int) (route, error) {
 	if best == nil {
 		return route{changed: r.changed}, r.unreachable()
 	}
-	return route{best.address, best.link, best.calls, r.changed}, nil
+	return route{best.address, best.link, best.calls, r.changed, r.objection(best)}, nil
+}
+
+var (
+	errNoLeader = errors.New("no coordinator knows of a leader, which takes a majority of the members")
+	errFailover = errors.New("the leader is being replaced")
+)
+
+// objection keeps calls at home during a failover. Every wait in the cluster is repeated then, and to hold or forward
+// them all would swamp the very members that must elect a leader. Only one that is out of reach is worth forwarding to.
+func (r *router) objection(to *member) error {
+	isLeader := func(m *member) bool { return m.view.GetMember() == to.view.Leader }
+	switch {
+	case to.view.Leading:
+		return nil
+	case to.view.Leader == "":
+		return errNoLeader
+	case slices.ContainsFunc(r.members, isLeader), to.view.Term == r.lost.term && time.Since(r.lost.at) < mourning:
+		return errFailover
+	}
+	return nil
 }
 
 // unreachable explains why no member answers. It is worth waiting unless all of them belong to another cluster.
@@ -243,11 +274,8 @@ type routeKey struct{}
 
 func (r *router) retrying(call connect.UnaryFunc) connect.UnaryFunc {
 	return func(ctx context.Context, request connect.AnyRequest) (answer connect.AnyResponse, err error) {
-		// A request that cannot be sent would look like a broken connection, and be repeated for ever.
-		if encoded, err := proto.Marshal(request.Any().(proto.Message)); err != nil {
-			return nil, fmt.Errorf("%w: %w", ErrInvalid, err)
-		} else if len(encoded) > apiv1.MaxRequest {
-			return nil, fmt.Errorf("%w: it is too long, with %d bytes of the %d allowed", ErrInvalid, len(encoded), apiv1.MaxRequest)
+		if _, err := encode(request.Any().(proto.Message)); err != nil {
+			return nil, err
 		}
 		err = r.persist(ctx, func(to route) error {
 			ctx, cancel := context.WithCancel(context.WithValue(ctx, routeKey{}, to))

@@ -10,12 +10,12 @@ import (
 
 func TestALeapOfTheClockExpiresNothing(t *testing.T) {
 	m := newMachine(func() {}, func(err error) { t.Fatal(err) })
-	for index, command := range []registry.Command{
+	for _, command := range []registry.Command{
 		registry.Configure{Tenants: []registry.Tenant{{ID: 1, Name: "ads", Weight: 1}}},
 		registry.Register{Tenant: 1, Name: "job"},
 		registry.Cancel{By: registry.Caller{Tenant: 1}, Coflow: 1},
 	} {
-		if err := m.Apply(uint64(index), registry.Encode(wallTime(), command)).(outcome).err; err != nil {
+		if err := apply(m, registry.Encode(wallTime(), command)).err; err != nil {
 			t.Fatal(err)
 		}
 	}

@@ -30,29 +30,62 @@ type coflowService struct{ *Coordinator }
 // A lookUp reads the registry. If the answer takes a command, it returns that instead.
 type lookUp func(*registry.Registry) (registry.Coflow, registry.Command, error)
 
+// A reply takes the outcome of a call, once, on whichever goroutine has found it. It must not block or read the registry.
+type reply func(registry.Coflow, error)
+
+// A method starts a call, and does not wait for it. If giving up would free anything, it returns how.
+type method[Request any] func(call, *Request, reply) (abandon func())
+
+// await is a method for a handler, which has a goroutine to wait in.
+func await[Request any](ctx context.Context, start method[Request], request *Request) (registry.Coflow, error) {
+	done := make(chan outcome, 1)
+	abandon := start(callOf(ctx), request, func(found registry.Coflow, err error) { done <- outcome{found, err} })
+	select {
+	case o := <-done:
+		return o.coflow, o.err
+	case <-ctx.Done():
+		if abandon != nil {
+			abandon()
+		}
+		return registry.Coflow{}, ctx.Err()
+	}
+}
+
 // settle answers from the registry where it can, so that retries, refusals and mistakes cost no write. Such an answer
 // is read again once the leadership is confirmed, which makes it linearizable.
-func (c call) settle(ctx context.Context, look lookUp) (found registry.Coflow, err error) {
-	var command registry.Command
-	read := func(r *registry.Registry) { found, command, err = look(r) }
-	if c.term.machine.read(read); command == nil {
-		if err := c.term.replica.Confirm(ctx); err != nil {
-			return registry.Coflow{}, err
-		}
-		if c.term.machine.read(read); command == nil {
-			return found, err
-		}
+func (c call) settle(done reply, look lookUp) {
+	if _, command, _ := c.term.machine.lookUp(look); command != nil {
+		c.write(command, done)
+		return
 	}
+	c.term.confirmations.after(func(err error) {
+		if err != nil {
+			done(registry.Coflow{}, err)
+		} else if found, command, err := c.term.machine.lookUp(look); command == nil {
+			done(found, err)
+		} else {
+			c.write(command, done)
+		}
+	})
+}
+
+// write holds one of the caller's places until the log has dealt with the entry, even if the caller has given up.
+func (c call) write(command registry.Command, done reply) {
 	leave, entered := c.term.front.callers.enter(writeOf(c.by, command), maxWrites)
 	if !entered {
+		full := fmt.Errorf("you have %d calls in progress", maxWrites)
 		if _, registering := command.(registry.Register); registering {
-			return found, &registry.Refusal{Reason: fmt.Sprintf("you have %d calls in progress", maxWrites), RetryAfter: 100 * time.Millisecond}
+			done(registry.Coflow{}, &registry.Refusal{Reason: full.Error(), RetryAfter: 100 * time.Millisecond})
+		} else {
+			done(registry.Coflow{}, unavailable(full))
 		}
-		return found, unavailable(fmt.Errorf("you have %d calls in progress", maxWrites))
+		return
 	}
-	defer leave()
-	// The place is held until the log has dealt with the entry, even if the caller has given up.
-	return c.term.propose(c.term.ctx, command)
+	c.term.replica.Submit(replica.Proposal{Entry: registry.Encode(wallTime(), command), Done: func(result any, err error) {
+		leave()
+		o, _ := result.(outcome)
+		done(o.coflow, cmp.Or(err, o.err))
+	}})
 }
 
 // tenant finds the tenant that a call is about: the caller's own, or the one that an administrator names.
@@ -72,30 +105,41 @@ func (c call) tenant(s *registry.Setup, name string) (coflow.Tenant, error) {
 }
 
 func (s coflowService) Register(ctx context.Context, request *apiv1.RegisterRequest) (*apiv1.RegisterResponse, error) {
-	call, began := callOf(ctx), time.Now()
-	found, err := call.settle(ctx, func(r *registry.Registry) (registry.Coflow, registry.Command, error) {
-		tenant, err := call.tenant(r.Setup(), request.Tenant)
+	return s.registered(await(ctx, call.register, request))
+}
+
+func (c *Coordinator) registered(found registry.Coflow, err error) (*apiv1.RegisterResponse, error) {
+	shown, err := c.showWithTicket(found, err)
+	return &apiv1.RegisterResponse{Coflow: shown}, err
+}
+
+func (c call) register(request *apiv1.RegisterRequest, done reply) (_ func()) {
+	began := time.Now()
+	counted := func(found registry.Coflow, err error) {
+		if c.term.counts.registration(found.State, err); err == nil {
+			c.term.options.Timed(Registering, time.Since(began))
+		}
+		done(found, err)
+	}
+	hosts, unknownHost := hostsNamed(c.term.Setup(), request.Hosts) // a thousand names would hold up the log
+	c.settle(counted, func(r *registry.Registry) (registry.Coflow, registry.Command, error) {
+		tenant, err := c.tenant(r.Setup(), request.Tenant)
 		if err != nil {
 			return registry.Coflow{}, nil, err
 		}
 		if found, exists := r.Named(tenant, request.Name); exists {
 			return found, nil, nil
 		}
-		reg := registry.Register{Tenant: tenant, Name: request.Name, Idle: request.IdleTimeout.AsDuration(), Continues: request.Continues}
-		if reg.Hosts, err = hostsNamed(r.Setup(), request.Hosts); err == nil {
-			err = r.Check(wallTime(), reg)
+		if unknownHost != nil { // it may have joined since
+			hosts, unknownHost = hostsNamed(r.Setup(), request.Hosts)
 		}
-		if err != nil {
+		reg := registry.Register{Tenant: tenant, Name: request.Name, Hosts: hosts, Idle: request.IdleTimeout.AsDuration(), Continues: request.Continues}
+		if err := cmp.Or(unknownHost, r.Check(wallTime(), reg)); err != nil {
 			return registry.Coflow{}, nil, err
 		}
 		return registry.Coflow{}, reg, nil
 	})
-	s.counts.registration(found.State, err)
-	shown, err := s.showWithTicket(found, err)
-	if err == nil {
-		s.options.Timed(Registering, time.Since(began))
-	}
-	return &apiv1.RegisterResponse{Coflow: shown}, err
+	return nil
 }
 
 func hostsNamed(s *registry.Setup, names []string) ([]coflow.Host, error) {
@@ -114,20 +158,29 @@ func hostsNamed(s *registry.Setup, names []string) ([]coflow.Host, error) {
 }
 
 func (s coflowService) Seal(ctx context.Context, request *apiv1.SealRequest) (*apiv1.SealResponse, error) {
-	call := callOf(ctx)
+	return s.sealed(await(ctx, call.seal, request))
+}
+
+func (c *Coordinator) sealed(found registry.Coflow, err error) (*apiv1.SealResponse, error) {
+	shown, err := c.show(found, err)
+	return &apiv1.SealResponse{Coflow: shown}, err
+}
+
+func (c call) seal(request *apiv1.SealRequest, done reply) (_ func()) {
 	flows, err := flowsOf(request)
 	if err != nil {
-		return nil, err
+		done(registry.Coflow{}, err)
+		return nil
 	}
-	seal := registry.Seal{By: call.by, Coflow: coflow.ID(request.Id), Seal: coflow.Seal{Flows: flows, Tunnels: request.Tunnels}}
-	shown, err := s.show(call.settle(ctx, func(r *registry.Registry) (registry.Coflow, registry.Command, error) {
+	seal := registry.Seal{By: c.by, Coflow: coflow.ID(request.Id), Seal: coflow.Seal{Flows: flows, Tunnels: request.Tunnels}}
+	c.settle(done, func(r *registry.Registry) (registry.Coflow, registry.Command, error) {
 		found, err := r.CheckSeal(seal)
 		if err != nil || found.Sealed {
 			return found, nil, err
 		}
 		return found, seal, nil
-	}))
-	return &apiv1.SealResponse{Coflow: shown}, err
+	})
+	return nil
 }
 
 func flowsOf(request *apiv1.SealRequest) (flows coflow.FlowSet, err error) {
@@ -146,29 +199,37 @@ func (s coflowService) Cancel(ctx context.Context, request *apiv1.CancelRequest)
 	if len(request.Reason) > registry.MaxReason {
 		return nil, invalid("reason: give at most %d bytes", registry.MaxReason)
 	}
-	call := callOf(ctx)
-	cancel := registry.Cancel{By: call.by, Coflow: coflow.ID(request.Id), Reason: request.Reason}
-	shown, err := s.show(call.settle(ctx, func(r *registry.Registry) (registry.Coflow, registry.Command, error) {
-		found, err := r.Get(call.by, cancel.Coflow)
+	shown, err := s.show(await(ctx, call.cancel, request))
+	return &apiv1.CancelResponse{Coflow: shown}, err
+}
+
+func (c call) cancel(request *apiv1.CancelRequest, done reply) (_ func()) {
+	cancel := registry.Cancel{By: c.by, Coflow: coflow.ID(request.Id), Reason: request.Reason}
+	c.settle(done, func(r *registry.Registry) (registry.Coflow, registry.Command, error) {
+		found, err := r.Get(c.by, cancel.Coflow)
 		if err != nil || found.State.Ended() {
 			return found, nil, err
 		}
 		return found, cancel, nil
-	}))
-	return &apiv1.CancelResponse{Coflow: shown}, err
+	})
+	return nil
 }
 
 func (s coflowService) Get(ctx context.Context, request *apiv1.GetRequest) (*apiv1.GetResponse, error) {
 	if (request.Id == 0) == (request.Name == "") {
 		return nil, invalid("request: give either an id or a name")
 	}
-	call := callOf(ctx)
-	shown, err := s.showWithTicket(call.settle(ctx, func(r *registry.Registry) (found registry.Coflow, _ registry.Command, err error) {
+	shown, err := s.showWithTicket(await(ctx, call.get, request))
+	return &apiv1.GetResponse{Coflow: shown}, err
+}
+
+func (c call) get(request *apiv1.GetRequest, done reply) (_ func()) {
+	c.settle(done, func(r *registry.Registry) (found registry.Coflow, _ registry.Command, err error) {
 		if request.Name == "" {
-			found, err = r.Get(call.by, coflow.ID(request.Id))
+			found, err = r.Get(c.by, coflow.ID(request.Id))
 			return found, nil, err
 		}
-		tenant, err := call.tenant(r.Setup(), request.Tenant)
+		tenant, err := c.tenant(r.Setup(), request.Tenant)
 		if err != nil {
 			return found, nil, err
 		}
@@ -177,8 +238,8 @@ func (s coflowService) Get(ctx context.Context, request *apiv1.GetRequest) (*api
 			err = fmt.Errorf("%w: no coflow named %.256q is kept", registry.ErrNotFound, request.Name)
 		}
 		return found, nil, err
-	}))
-	return &apiv1.GetResponse{Coflow: shown}, err
+	})
+	return nil
 }
 
 func (s coflowService) List(ctx context.Context, request *apiv1.ListRequest) (*apiv1.ListResponse, error) {
@@ -214,55 +275,53 @@ func (s coflowService) List(ctx context.Context, request *apiv1.ListRequest) (*a
 }
 
 func (s coflowService) Wait(ctx context.Context, request *apiv1.WaitRequest) (*apiv1.WaitResponse, error) {
-	call, id := callOf(ctx), coflow.ID(request.Id)
-	patience := cmp.Or(request.Timeout.AsDuration(), defaultWait)
-	if patience < 0 || patience > maxWait {
-		return nil, invalid("timeout %v: give at most %v, and call again", patience, maxWait)
-	}
-	setup := s.Setup()
-	tenant, _ := setup.Tenant(call.by.Tenant)
-	active, queued := setup.LimitsOf(tenant)
-	leave, entered := s.front.callers.enter(activity{waiting, call.by}, max(maxWrites, 2*(active+queued)))
-	if !entered {
-		return nil, unavailable(errors.New("you have too many waits in progress"))
-	}
-	defer leave()
+	return s.waited(await(ctx, call.wait, request))
+}
 
-	found, err := call.await(ctx, id, request.UntilAdmitted, patience)
-	if err == nil && !found.State.Ended() { // an end is final, so it needs no confirming
-		found, err = call.settle(ctx, func(r *registry.Registry) (registry.Coflow, registry.Command, error) {
-			found, err := r.Get(call.by, id)
-			return found, nil, err
-		})
-	}
-	shown, err := s.showWithTicket(found, err)
+func (c *Coordinator) waited(found registry.Coflow, err error) (*apiv1.WaitResponse, error) {
+	shown, err := c.showWithTicket(found, err)
 	return &apiv1.WaitResponse{Coflow: shown}, err
 }
 
-// await returns when there is nothing more to wait for, with the coflow as this member last saw it, if it did.
-func (c call) await(ctx context.Context, id coflow.ID, untilAdmitted bool, patience time.Duration) (found registry.Coflow, _ error) {
-	timeout := time.NewTimer(patience)
-	defer timeout.Stop()
-	for {
-		var changed <-chan struct{}
-		c.term.machine.read(func(r *registry.Registry) {
-			if found, _ = r.Get(c.by, id); found.State == coflow.Queued || found.State == coflow.Active && !untilAdmitted {
-				changed = c.term.waiters.next(id)
-			}
-		})
-		if changed == nil {
-			return found, nil
-		}
-		select {
-		case <-changed:
-		case <-timeout.C:
-			return found, nil
-		case <-c.term.ctx.Done():
-			return found, replica.ErrNotLeader
-		case <-ctx.Done():
-			return found, ctx.Err()
-		}
+func (c call) wait(request *apiv1.WaitRequest, done reply) (abandon func()) {
+	patience := cmp.Or(request.Timeout.AsDuration(), defaultWait)
+	if patience < 0 || patience > maxWait {
+		done(registry.Coflow{}, invalid("timeout %v: give at most %v, and call again", patience, maxWait))
+		return nil
 	}
+	setup := c.term.Setup()
+	tenant, _ := setup.Tenant(c.by.Tenant)
+	active, queued := setup.LimitsOf(tenant)
+	leave, entered := c.term.front.callers.enter(activity{waiting, c.by}, max(maxWrites, 2*(active+queued)))
+	if !entered {
+		done(registry.Coflow{}, unavailable(errors.New("you have too many waits in progress")))
+		return nil
+	}
+	w := &waiter{coflow: coflow.ID(request.Id), untilAdmitted: request.UntilAdmitted}
+	w.done = func(found registry.Coflow, err error) {
+		if leave(); err != nil || found.State.Ended() { // an end is final, so it needs no confirming
+			done(found, err)
+			return
+		}
+		c.term.confirmations.after(func(err error) {
+			var found registry.Coflow
+			if err == nil {
+				c.term.machine.read(func(r *registry.Registry) { found, err = r.Get(c.by, w.coflow) })
+			}
+			done(found, err)
+		})
+	}
+	var found registry.Coflow
+	var err error
+	c.term.machine.read(func(r *registry.Registry) {
+		if found, _ = r.Get(c.by, w.coflow); !w.satisfied(found.State) {
+			err = c.term.waiters.add(w, patience)
+		}
+	})
+	if err != nil || w.satisfied(found.State) {
+		w.done(found, err)
+	}
+	return func() { c.term.waiters.release(w, context.Canceled) }
 }
 
 func (s coflowService) WatchLeader(ctx context.Context, request *apiv1.WatchLeaderRequest) (*apiv1.WatchLeaderResponse, error) {
@@ -275,7 +334,7 @@ func (s coflowService) WatchLeader(ctx context.Context, request *apiv1.WatchLead
 		if office.term != nil {
 			view = &apiv1.Leadership{Leader: s.node.Self.Name, Term: office.term.number, Leading: true}
 		}
-		if ctx.Err() != nil || !proto.Equal(view, request.Known) {
+		if view.Member = s.node.Self.Name; ctx.Err() != nil || !proto.Equal(view, request.Known) {
 			return &apiv1.WatchLeaderResponse{Leadership: view}, nil
 		}
 		select {

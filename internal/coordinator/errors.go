@@ -32,7 +32,7 @@ func unavailable(err error) error {
 // transient reports whether err is the log's and not the registry's.
 func transient(err error) bool {
 	return errors.Is(err, replica.ErrNotLeader) || errors.Is(err, replica.ErrLeadershipLost) || errors.Is(err, replica.ErrDisk) ||
-		errors.Is(err, context.Canceled)
+		errors.Is(err, replica.ErrBusy) || errors.Is(err, context.Canceled)
 }
 
 func (f *front) translating(next connect.UnaryFunc) connect.UnaryFunc {

@@ -135,7 +135,8 @@ func (f *front) serve(clients, members net.Listener) {
 
 func (f *front) serveShuttle(s *http.Server, conn *tls.Conn, h http.Handler) {
 	ctx := h.(interface{ BaseContext() context.Context }).BaseContext() // the one from ConnContext, as HTTP/2 gets it
-	if err := shuttle.Serve(ctx, conn, s.Handler, apiv1.MaxRequest+maxHeaders); errors.Is(err, wire.ErrMalformed) {
+	express := f.express(ctx.Value(passKey{}).(*door.Pass), conn.RemoteAddr().String())
+	if err := shuttle.Serve(ctx, conn, express, s.Handler, apiv1.MaxRequest+maxHeaders); errors.Is(err, wire.ErrMalformed) {
 		f.door.Refuse("dropped a connection to the API", conn.RemoteAddr().String(), err)
 	}
 }
@@ -179,9 +180,10 @@ var (
 	errBadToken = errors.New("the token is unknown or has been revoked: ask an administrator for a new one")
 )
 
-func tokenOf(r *http.Request) string {
-	token, _ := strings.CutPrefix(r.Header.Get("Authorization"), "Bearer")
-	return strings.TrimSpace(token)
+func tokenOf(r *http.Request) string { return bearerToken(r.Header.Get("Authorization")) }
+
+func bearerToken(authorization string) string {
+	return strings.TrimSpace(strings.TrimPrefix(authorization, "Bearer"))
 }
 
 // authenticate says whose token this is, as far as this member knows.

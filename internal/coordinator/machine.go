@@ -9,6 +9,7 @@ import (
 	"github.com/shufflefair/shufflefair/internal/clock"
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/registry"
+	"github.com/shufflefair/shufflefair/internal/replica"
 )
 
 // A machine is the registry behind a lock, as package replica wants it.
@@ -35,21 +36,34 @@ func newMachine(reconfigured func(), halt func(error)) *machine {
 	return m
 }
 
-func (m *machine) Apply(index uint64, entry []byte) any {
-	now, command, err := registry.Decode(entry)
+// Apply takes the lock once for all the entries. Each time that it lets go, every waiting reader goes first, and must
+// have been given a processor before the log can go on. Paid for each entry, that would slow the log as calls pile up.
+func (m *machine) Apply(entries ...replica.Entry) []any {
+	type decoded struct {
+		now     coflow.Time
+		command registry.Command
+		err     error
+	}
+	all, outcomes := make([]decoded, len(entries)), make([]any, len(entries))
+	for i, e := range entries {
+		all[i].now, all[i].command, all[i].err = registry.Decode(e.Data)
+	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if err != nil && m.broken == nil {
-		m.broken = fmt.Errorf("log entry %d: %w", index, err)
-		m.halt(m.broken)
+	for i, d := range all {
+		if d.err != nil && m.broken == nil {
+			m.broken = fmt.Errorf("log entry %d: %w", entries[i].Index, d.err)
+			m.halt(m.broken)
+		}
+		o := outcome{err: m.broken}
+		if m.broken == nil {
+			m.calendar.see(d.now, clock.Now())
+			o.coflow, o.err = m.registry.Apply(d.now, d.command)
+			m.publishSetup()
+		}
+		outcomes[i] = o
 	}
-	if m.broken != nil {
-		return outcome{err: m.broken}
-	}
-	m.calendar.see(now, clock.Now())
-	c, err := m.registry.Apply(now, command)
-	m.publishSetup()
-	return outcome{c, err}
+	return outcomes
 }
 
 func (m *machine) publishSetup() {
@@ -93,6 +107,12 @@ func (m *machine) read(look func(*registry.Registry)) {
 	m.mu.RLock()
 	defer m.mu.RUnlock()
 	look(m.registry)
+}
+
+func (m *machine) lookUp(look lookUp) (registry.Coflow, registry.Command, error) {
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	return look(m.registry)
 }
 
 // due reports whether something has expired. After a leap it waits until whatever came before is truly old.

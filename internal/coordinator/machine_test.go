@@ -7,21 +7,24 @@ import (
 	"testing"
 
 	"github.com/shufflefair/shufflefair/internal/registry"
+	"github.com/shufflefair/shufflefair/internal/replica"
 )
+
+func apply(m *machine, entry []byte) outcome { return m.Apply(replica.Entry{Data: entry})[0].(outcome) }
 
 func seededMachine(halt func(error)) *machine {
 	m := newMachine(func() {}, halt)
-	m.Apply(1, registry.Encode(0, registry.Configure{Tenants: []registry.Tenant{{Name: "ads", Weight: 1}}}))
+	apply(m, registry.Encode(0, registry.Configure{Tenants: []registry.Tenant{{Name: "ads", Weight: 1}}}))
 	return m
 }
 
-func register(m *machine, index uint64, name string) outcome {
-	return m.Apply(index, registry.Encode(0, registry.Register{Name: name})).(outcome)
+func register(m *machine, name string) outcome {
+	return apply(m, registry.Encode(0, registry.Register{Name: name}))
 }
 
 func TestASnapshotBringsAMemberUpToDate(t *testing.T) {
 	m := seededMachine(nil)
-	register(m, 2, "saved")
+	register(m, "saved")
 	var backup bytes.Buffer
 	if err := m.Snapshot()(&backup); err != nil {
 		t.Fatal(err)
@@ -32,7 +35,7 @@ func TestASnapshotBringsAMemberUpToDate(t *testing.T) {
 	if err := restored.Restore(&backup); err != nil || !reconfigured || len(restored.setup.Load().Tenants) != 1 {
 		t.Fatalf("restoring gave %v, and announced the setup: %v", err, reconfigured)
 	}
-	if saved, next := register(restored, 3, "saved"), register(restored, 4, "next"); saved.coflow.ID != 1 || next.coflow.ID != 2 {
+	if saved, next := register(restored, "saved"), register(restored, "next"); saved.coflow.ID != 1 || next.coflow.ID != 2 {
 		t.Errorf("got %+v and %+v", saved, next)
 	}
 }
@@ -42,11 +45,11 @@ func TestAnEntryFromANewerVersionHaltsTheMemberBeforeItCanDiverge(t *testing.T) 
 	m := seededMachine(func(err error) { halted = err })
 	newer := registry.Encode(0, registry.Register{Name: "first"})
 	newer[0]++
-	m.Apply(2, newer)
+	apply(m, newer)
 	if halted == nil || !strings.Contains(halted.Error(), "upgrade") {
 		t.Errorf("it halted with %v", halted)
 	}
-	if register(m, 3, "second").err == nil || m.Snapshot()(io.Discard) == nil {
+	if register(m, "second").err == nil || m.Snapshot()(io.Discard) == nil {
 		t.Error("it went on without the entry")
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/plan"
 	"github.com/shufflefair/shufflefair/internal/registry"
+	"github.com/shufflefair/shufflefair/internal/replica"
 	"github.com/shufflefair/shufflefair/internal/survey"
 	"github.com/shufflefair/shufflefair/internal/wire"
 )
@@ -51,10 +52,11 @@ type term struct {
 	// core to core with them would spend most of its time fetching its own memory.
 	crowded atomic.Bool
 
-	lookout     lookout
-	waiters     waiters
-	configuring sync.Mutex // one change of the setup at a time
-	moved       sync.Map   // coflow.Host to the address that its agent has announced, until that is saved
+	lookout       lookout
+	waiters       waiters
+	confirmations confirmations
+	configuring   sync.Mutex // one change of the setup at a time
+	moved         sync.Map   // coflow.Host to the address that its agent has announced, until that is saved
 }
 
 type news func(*plan.Planner, coflow.Time)
@@ -64,6 +66,7 @@ func (c *Coordinator) lead(ctx context.Context, number uint64) {
 	<-c.opened
 	t := &term{Coordinator: c, ctx: ctx, number: number, endings: make(chan struct{}, maxEndings)}
 	t.urgent = make(chan struct{}, 1)
+	t.confirmations.confirm = func() error { return c.replica.Confirm(ctx) }
 	for c.Setup().Revision == 0 {
 		if _, err := t.propose(ctx, seed(c.node.Cluster)); err != nil && ctx.Err() == nil {
 			c.log.Warn("cannot seed the cluster from its configuration", "error", err)
@@ -79,6 +82,7 @@ func (c *Coordinator) lead(ctx context.Context, number uint64) {
 	t.planner.SetReportGap(t.effort.begin(clock.Now(), len(c.Setup().Hosts)))
 	t.crowded.Store(t.effort.gap > 0)
 	c.machine.observe(t)
+	context.AfterFunc(ctx, t.waiters.dismiss)
 	c.install(t)
 	c.uplink.Lead(epoch, number)
 	c.log.Info("leading", "term", number)
@@ -116,7 +120,7 @@ func (t *term) Configure(c plan.Cluster) {
 
 func (t *term) Admit(a plan.Admission) {
 	t.post(func(p *plan.Planner, now coflow.Time) { p.Admit(now, a) })
-	t.waiters.wake(a.Ticket.Coflow)
+	t.wake(a.Ticket.Coflow)
 }
 
 func (t *term) Seal(id coflow.ID, s coflow.Seal) {
@@ -125,13 +129,19 @@ func (t *term) Seal(id coflow.ID, s coflow.Seal) {
 }
 
 func (t *term) End(id coflow.ID, s coflow.State) {
-	t.waiters.wake(id)
+	t.wake(id)
 	t.post(func(p *plan.Planner, _ coflow.Time) {
 		if p.End(id, s); s == coflow.Complete {
 			t.lookout.completed = append(t.lookout.completed, id)
 		}
 	})
 	t.counts.ended[s].Add(1)
+}
+
+// wake is called by the registry, and so under its lock.
+func (t *term) wake(id coflow.ID) {
+	changed, _ := t.machine.registry.Get(registry.Caller{Admin: true}, id)
+	t.waiters.wake(changed)
 }
 
 func (t *term) post(n news) {
@@ -182,12 +192,12 @@ func (t *term) proposeEndings() {
 	}
 	entry, began := registry.Encode(wallTime(), registry.End(endings)), time.Now()
 	t.endings <- struct{}{}
-	t.workers.Go(func() {
-		if _, err := t.replica.Propose(t.ctx, entry); err == nil {
+	t.replica.Submit(replica.Proposal{Entry: entry, First: true, Done: func(_ any, err error) {
+		if err == nil {
 			t.options.Timed(Ending, time.Since(began))
 		}
 		<-t.endings
-	})
+	}})
 }
 
 func (c *Coordinator) takeReports(reports []*wire.Report) {
@@ -305,33 +315,5 @@ func (t *term) chores() {
 			_, _ = t.propose(t.ctx, registry.Expire{}) // if it fails, it is due again
 		}
 		t.saveAddresses()
-	}
-}
-
-// waiters wakes the calls that wait for a coflow to change.
-type waiters struct {
-	mu      sync.Mutex
-	changes map[coflow.ID]chan struct{} // only of unfinished coflows, so admission bounds it
-}
-
-// next returns a channel that closes when the coflow is admitted or ends. Call it under the registry's lock.
-func (w *waiters) next(id coflow.ID) <-chan struct{} {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	if w.changes == nil {
-		w.changes = map[coflow.ID]chan struct{}{}
-	}
-	if w.changes[id] == nil {
-		w.changes[id] = make(chan struct{})
-	}
-	return w.changes[id]
-}
-
-func (w *waiters) wake(id coflow.ID) {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	if changed := w.changes[id]; changed != nil {
-		close(changed)
-		delete(w.changes, id)
 	}
 }

@@ -248,6 +248,11 @@ func (t Tenant) identity() (coflow.Tenant, string) { return t.ID, t.Name }
 func (h Host) identity() (coflow.Host, string)     { return h.ID, h.Name }
 
 func search[ID ~uint32, E entry[ID]](sorted []E, id ID) (int, bool) {
+	if int(id) < len(sorted) { // IDs are dense until an entry is removed
+		if own, _ := sorted[id].identity(); own == id {
+			return int(id), true
+		}
+	}
 	return slices.BinarySearchFunc(sorted, id, func(e E, id ID) int {
 		own, _ := e.identity()
 		return cmp.Compare(own, id)

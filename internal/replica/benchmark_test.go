@@ -14,7 +14,7 @@ import (
 
 type discard struct{}
 
-func (discard) Apply(uint64, []byte) any        { return nil }
+func (discard) Apply(entries ...Entry) []any    { return make([]any, len(entries)) }
 func (discard) Snapshot() func(io.Writer) error { return func(io.Writer) error { return nil } }
 func (discard) Restore(io.Reader) error         { return nil }
 

@@ -27,11 +27,14 @@ type list struct {
 	items []string
 }
 
-func (l *list) Apply(_ uint64, entry []byte) any {
+func (l *list) Apply(entries ...Entry) (lengths []any) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.items = append(l.items, string(entry))
-	return len(l.items)
+	for _, e := range entries {
+		l.items = append(l.items, string(e.Data))
+		lengths = append(lengths, len(l.items))
+	}
+	return lengths
 }
 
 func (l *list) all() []string {

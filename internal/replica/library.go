@@ -69,10 +69,25 @@ type machine struct {
 	state StateMachine
 }
 
-func (m *machine) Apply(entry *raft.Log) any {
+func (m *machine) Apply(entry *raft.Log) any { return m.ApplyBatch([]*raft.Log{entry})[0] }
+
+// ApplyBatch is also given changes of members, which are the library's own business.
+func (m *machine) ApplyBatch(batch []*raft.Log) []any {
+	entries := make([]Entry, 0, len(batch))
+	for _, e := range batch {
+		if e.Type == raft.LogCommand {
+			entries = append(entries, Entry{e.Index, e.Data})
+		}
+	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	return m.state.Apply(entry.Index, entry.Data)
+	results := m.state.Apply(entries...)
+	for i, e := range batch {
+		if e.Type != raft.LogCommand {
+			results = slices.Insert(results, i, nil)
+		}
+	}
+	return results
 }
 
 func (m *machine) Restore(snapshot io.ReadCloser) error {
@@ -90,9 +105,6 @@ func (m *machine) capture() func(io.Writer) error {
 func (m *machine) Snapshot() (raft.FSMSnapshot, error) {
 	return snapshot{m.capture(), m.beforeWrite}, nil
 }
-
-// StoreConfiguration makes the library count a change of members as applied, which a snapshot has to wait for.
-func (m *machine) StoreConfiguration(uint64, raft.Configuration) {}
 
 type snapshot struct {
 	write       func(io.Writer) error

@@ -84,7 +84,7 @@ func TestTransfer(t *testing.T) {
 func (c *cluster) refound(n *node, backup []byte) error {
 	n.off.Store(false)
 	state := new(list)
-	return Refound(c.Context(), n.cfg, state, backup, func(uint64) error { state.Apply(0, []byte("renewed")); return nil })
+	return Refound(c.Context(), n.cfg, state, backup, func(uint64) error { state.Apply(Entry{Data: []byte("renewed")}); return nil })
 }
 
 func TestRefoundingAfterALostMajority(t *testing.T) {

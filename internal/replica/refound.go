@@ -138,7 +138,7 @@ func load(cfg Config, dir *directory, sm StateMachine, backup []byte) (Position,
 	// Entries not known to be committed are applied too: any of them may have been acknowledged.
 	for entry := new(raft.Log); dir.log.GetLog(applied+1, entry) == nil; applied++ {
 		if entry.Type == raft.LogCommand {
-			sm.Apply(entry.Index, entry.Data)
+			sm.Apply(Entry{entry.Index, entry.Data})
 		}
 	}
 	return last, nil

@@ -24,7 +24,7 @@ import (
 const (
 	// silence is how long a member goes without hearing from its leader, or a leader from a majority, before it acts.
 	silence = 250 * time.Millisecond
-	// maxProposals bounds the entries that are not yet committed.
+	// maxProposals bounds the entries that are in the log and not yet applied.
 	maxProposals = 1024
 	// snapshotBytes is how much the log grows between snapshots.
 	snapshotBytes = 16 << 20
@@ -37,18 +37,26 @@ var (
 	ErrLeadershipLost = errors.New("the leader changed before the entry was known to be durable")
 	// ErrDisk means that nothing was done, because the log cannot be written at present.
 	ErrDisk = errors.New("the coordinator cannot write its log")
+	// ErrBusy means that nothing was done, because too many entries wait for the log.
+	ErrBusy = errors.New("the coordinator's log is overloaded")
 	// ErrRefused means that a change of members or of leader was not attempted, for the reason that follows.
 	ErrRefused = errors.New("refused")
 )
 
 // StateMachine is what the members agree on. Its methods are called one at a time.
 type StateMachine interface {
-	// Apply must give the same result on every member. Indexes rise, with gaps. It may keep entry, but not change it.
-	Apply(index uint64, entry []byte) any
+	// Apply must give the same result for each entry on every member, however the entries are grouped.
+	Apply(entries ...Entry) []any
 	// Snapshot captures the state. The function that it returns runs while Apply goes on.
 	Snapshot() func(io.Writer) error
 	// Restore replaces the whole state with a snapshot.
 	Restore(io.Reader) error
+}
+
+// An Entry is a committed proposal. Indexes rise, with gaps. Its data may be kept, but not changed.
+type Entry struct {
+	Index uint64
+	Data  []byte
 }
 
 // Member names a coordinator, and the address at which the others dial it.
@@ -95,6 +103,7 @@ type Replica struct {
 	guard      guard
 	tally      tally
 	ballot     ballot
+	line       line
 	proposals  chan struct{} // holds a token for each call into the library that has not been answered
 	abdicating atomic.Bool
 
@@ -127,6 +136,7 @@ func Open(cfg Config, sm StateMachine) (*Replica, error) {
 		inbox:     make(chan raft.RPC),
 		hearing:   make(chan struct{}, 1),
 		dialer:    newDialer(cfg),
+		line:      line{grown: make(chan struct{}, 1)},
 		proposals: make(chan struct{}, maxProposals),
 		changed:   make(chan struct{}),
 	}
@@ -139,6 +149,7 @@ func Open(cfg Config, sm StateMachine) (*Replica, error) {
 	}
 	close(r.opened)
 	r.tasks.Go(r.accept)
+	r.tasks.Go(r.feed)
 	r.tasks.Go(r.recollect)
 	r.tasks.Go(r.watch)
 	return r, nil
@@ -158,19 +169,6 @@ func (c *Config) complete() error {
 		}
 	}
 	return nil
-}
-
-// Propose appends entry to the log and returns what Apply made of it, once it is durable on a majority. It keeps
-// entry. Concurrent calls share a write. After ErrLeadershipLost or the end of ctx, the entry may still take effect.
-func (r *Replica) Propose(ctx context.Context, entry []byte) (any, error) {
-	if err := r.writable(); err != nil {
-		return nil, err
-	}
-	var applied raft.ApplyFuture
-	if err := r.await(ctx, func() raft.Future { applied = r.raft.Apply(entry, 0); return applied }); err != nil {
-		return nil, err
-	}
-	return applied.Response(), nil
 }
 
 // Confirm returns nil if this member still led at some moment during the call, so that a read of its state
@@ -220,32 +218,4 @@ func (r *Replica) shutDown() error {
 	err := r.raft.Shutdown().Error()
 	r.dialer.close()
 	return errors.Join(err, r.dir.close())
-}
-
-// await makes a call whose future cannot be abandoned into one that can, and translates its errors.
-func (r *Replica) await(ctx context.Context, call func() raft.Future) error {
-	select {
-	case r.proposals <- struct{}{}:
-	case <-r.ctx.Done():
-		return ErrNotLeader
-	case <-ctx.Done():
-		return ctx.Err()
-	}
-	done := make(chan error, 1)
-	go func() {
-		done <- call().Error()
-		<-r.proposals
-	}()
-	select {
-	case <-ctx.Done():
-		return ctx.Err()
-	case err := <-done:
-		switch {
-		case errors.Is(err, raft.ErrNotLeader):
-			return ErrNotLeader
-		case errors.Is(err, raft.ErrLeadershipLost), err != nil && r.ctx.Err() != nil:
-			return ErrLeadershipLost
-		}
-		return err
-	}
 }

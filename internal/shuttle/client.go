@@ -2,6 +2,7 @@ package shuttle
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -16,6 +17,8 @@ import (
 )
 
 const maxResponse = 64 << 20
+
+var errRecalled = errors.New("the call was taken back")
 
 // A Client makes calls on one connection.
 type Client struct {
@@ -72,37 +75,46 @@ func (c *Client) forget(id uint64) chan *wire.Call {
 	return answered
 }
 
-// RoundTrip sends a POST whole, and returns the whole response.
-func (c *Client) RoundTrip(request *http.Request) (*http.Response, error) {
-	ctx, call := request.Context(), wire.Call{Path: request.URL.Path, Headers: flatten(request.Header)}
-	var err error
-	if request.Body != nil {
-		call.Body, err = io.ReadAll(request.Body)
-		err = errors.Join(err, request.Body.Close())
-	}
-	if err == nil {
-		err = c.awaitRoom(ctx)
-	}
-	if err != nil {
+// Call sends a request, and returns the response. It gives up when ctx ends, or recalled is closed.
+func (c *Client) Call(ctx context.Context, recalled <-chan struct{}, request wire.Call) (*wire.Call, error) {
+	if err := c.awaitRoom(ctx, recalled); err != nil {
 		return nil, err
 	}
 	answered := make(chan *wire.Call, 1)
 	c.mu.Lock()
 	c.lastID++
-	call.ID, c.waiting[c.lastID] = c.lastID, answered
+	request.ID, c.waiting[c.lastID] = c.lastID, answered
 	c.mu.Unlock()
-	c.send(frameRequest, &call)
+	c.send(frameRequest, &request)
 	select {
 	case answer := <-answered:
-		return &http.Response{
-			StatusCode: int(answer.Status), Status: http.StatusText(int(answer.Status)), ProtoMajor: 1, ProtoMinor: 1, Request: request,
-			Header: headerOf(answer), Body: io.NopCloser(bytes.NewReader(answer.Body)), ContentLength: int64(len(answer.Body)),
-		}, nil
+		return answer, nil
 	case <-c.ctx.Done():
 		return nil, context.Cause(c.ctx)
 	case <-ctx.Done():
-		c.forget(call.ID)
-		c.send(frameCancel, &wire.Call{ID: call.ID})
-		return nil, ctx.Err()
+	case <-recalled:
 	}
+	c.forget(request.ID)
+	c.send(frameCancel, &wire.Call{ID: request.ID})
+	return nil, cmp.Or(ctx.Err(), errRecalled)
+}
+
+// RoundTrip sends a POST whole, and returns the whole response.
+func (c *Client) RoundTrip(request *http.Request) (*http.Response, error) {
+	call := wire.Call{Path: request.URL.Path, Headers: flatten(request.Header)}
+	if request.Body != nil {
+		var err error
+		call.Body, err = io.ReadAll(request.Body)
+		if err = errors.Join(err, request.Body.Close()); err != nil {
+			return nil, err
+		}
+	}
+	answer, err := c.Call(request.Context(), nil, call)
+	if err != nil {
+		return nil, err
+	}
+	return &http.Response{
+		StatusCode: int(answer.Status), Status: http.StatusText(int(answer.Status)), ProtoMajor: 1, ProtoMinor: 1, Request: request,
+		Header: headerOf(answer), Body: io.NopCloser(bytes.NewReader(answer.Body)), ContentLength: int64(len(answer.Body)),
+	}, nil
 }

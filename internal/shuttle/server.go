@@ -24,21 +24,30 @@ const (
 	silenceLimit = 30 * time.Second
 )
 
+// An Express is offered each request first, on the connection's reader, and must not block. If it takes one it must
+// call answer once, at any time. It may return a function, which is called when the client gives up or goes.
+type Express func(request *wire.Call, answer Answer) (abandon func(), taken bool)
+
+// An Answer does not block. The response is made later, by the connection's writer, or never if that has ended.
+type Answer func(response func() wire.Call)
+
 type server struct {
 	*link
+	express Express
 	handler http.Handler
 	from    string
 
 	mu    sync.Mutex
-	calls map[uint64]context.CancelFunc
+	calls map[uint64]func() // how to abandon each, or nil
 }
 
 // Serve answers a connection's calls until it breaks or ctx ends, closes it, and returns why. Their contexts derive
 // from ctx. A frame over maxFrame bytes breaks the connection.
-func Serve(ctx context.Context, conn net.Conn, handler http.Handler, maxFrame int) error {
-	s := &server{link: newLink(ctx, conn), handler: handler, from: conn.RemoteAddr().String(), calls: map[uint64]context.CancelFunc{}}
+func Serve(ctx context.Context, conn net.Conn, express Express, handler http.Handler, maxFrame int) error {
+	s := &server{link: newLink(ctx, conn), express: express, handler: handler, from: conn.RemoteAddr().String(), calls: map[uint64]func(){}}
+	defer s.abandonAll()
 	frames := wire.NewFrameReader(conn, maxFrame)
-	for s.awaitRoom(ctx) == nil {
+	for s.awaitRoom(ctx, nil) == nil {
 		_ = conn.SetReadDeadline(time.Now().Add(silenceLimit))
 		frameType, body, err := frames.Next()
 		if err == nil {
@@ -58,19 +67,13 @@ func (s *server) take(frameType byte, body []byte) error {
 	}
 	switch frameType {
 	case frameRequest:
-		s.mu.Lock()
-		defer s.mu.Unlock()
-		if s.calls[call.ID] != nil || len(s.calls) == maxCalls || len(call.Headers) > maxHeaders {
-			return fmt.Errorf("%w: call %d repeats an ID, is one too many, or has too many headers", wire.ErrMalformed, call.ID)
-		}
-		ctx, cancel := context.WithCancel(s.ctx)
-		s.calls[call.ID] = cancel
-		go s.answer(ctx, call)
+		return s.begin(call)
 	case frameCancel:
 		s.mu.Lock()
-		defer s.mu.Unlock()
-		if cancel := s.calls[call.ID]; cancel != nil {
-			cancel()
+		abandon := s.calls[call.ID]
+		s.mu.Unlock()
+		if abandon != nil {
+			abandon()
 		}
 	case framePing:
 		s.send(framePing, &wire.Call{})
@@ -78,25 +81,84 @@ func (s *server) take(frameType byte, body []byte) error {
 	return nil
 }
 
-func (s *server) answer(ctx context.Context, call *wire.Call) {
-	w := &response{header: http.Header{}}
+func (s *server) begin(call *wire.Call) error {
+	id := call.ID
+	s.mu.Lock()
+	_, repeated := s.calls[id]
+	if !repeated {
+		s.calls[id] = nil
+	}
+	inProgress := len(s.calls)
+	s.mu.Unlock()
+	if repeated || inProgress > maxCalls || len(call.Headers) > maxHeaders {
+		return fmt.Errorf("%w: call %d repeats an ID, is one too many, or has too many headers", wire.ErrMalformed, id)
+	}
+	abandon, taken := s.express(call, func(response func() wire.Call) {
+		s.forget(id)
+		s.respond(func() wire.Call {
+			made := response()
+			made.ID = id
+			return made
+		})
+	})
+	if !taken {
+		ctx, cancel := context.WithCancel(s.ctx)
+		abandon = cancel
+		go func() {
+			defer cancel()
+			response := s.handle(ctx, call)
+			response.ID = id
+			s.forget(id)
+			s.send(frameResponse, &response)
+		}()
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if _, unanswered := s.calls[id]; unanswered {
+		s.calls[id] = abandon
+	}
+	return nil
+}
+
+func (s *server) forget(id uint64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	delete(s.calls, id)
+}
+
+func (s *server) abandonAll() {
+	s.fail(nil)
+	s.mu.Lock()
+	calls := s.calls
+	s.calls = nil
+	s.mu.Unlock()
+	for _, abandon := range calls {
+		if abandon != nil {
+			abandon()
+		}
+	}
+}
+
+func (s *server) handle(ctx context.Context, call *wire.Call) (response wire.Call) {
 	defer func() {
 		if failure := recover(); failure != nil { // as in package http, only this call fails, and half an answer is none
-			if w = (&response{status: http.StatusBadGateway}); failure != http.ErrAbortHandler {
+			if response.Status = http.StatusBadGateway; failure != http.ErrAbortHandler {
 				slog.Error("a handler panicked", "path", call.Path, "panic", failure, "stack", string(debug.Stack()))
 			}
 		}
-		s.send(frameResponse, &wire.Call{ID: call.ID, Status: uint32(cmp.Or(w.status, http.StatusOK)), Headers: flatten(w.header), Body: w.body})
-		s.mu.Lock()
-		defer s.mu.Unlock()
-		s.calls[call.ID]()
-		delete(s.calls, call.ID)
 	}()
 	request := http.Request{
 		Method: http.MethodPost, URL: &url.URL{Path: call.Path}, Proto: "HTTP/1.1", ProtoMajor: 1, ProtoMinor: 1, RemoteAddr: s.from,
 		Header: headerOf(call), Body: io.NopCloser(bytes.NewReader(call.Body)), ContentLength: int64(len(call.Body)),
 	}
-	s.handler.ServeHTTP(w, request.WithContext(ctx))
+	return Record(func(w http.ResponseWriter) { s.handler.ServeHTTP(w, request.WithContext(ctx)) })
+}
+
+// Record returns the response that write makes.
+func Record(write func(http.ResponseWriter)) wire.Call {
+	w := &response{header: http.Header{}}
+	write(w)
+	return wire.Call{Status: uint32(cmp.Or(w.status, http.StatusOK)), Headers: flatten(w.header), Body: w.body}
 }
 
 type response struct {

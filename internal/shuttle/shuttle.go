@@ -1,5 +1,6 @@
 // Package shuttle carries small HTTP calls, many at a time on one TLS connection, with fewer steps than HTTP/2.
 // It is only a transport: the handlers, tokens and limits on either side of it are those that curl and gRPC meet.
+// A server may also take its commonest calls before the handler does, and answer them with no goroutine of their own.
 //
 //	client                    server
 //	Request  id, ...    ->
@@ -25,6 +26,9 @@ import (
 // Protocol is the name to agree on in the TLS handshake.
 const Protocol = "shufflefair-calls-1"
 
+// Protobuf is the header of a body in Connect's binary encoding.
+var Protobuf = wire.CallHeader{Name: "Content-Type", Value: "application/proto"}
+
 // The frames. Each holds a wire.Call; other types are skipped.
 const (
 	frameRequest byte = iota + 1
@@ -36,6 +40,7 @@ const (
 const (
 	// backlog is how much may wait to be written before whoever makes more work is held up.
 	backlog      = 256 << 10
+	answerSize   = 512 // what a response counts for until it is made
 	writeTimeout = 10 * time.Second
 )
 
@@ -48,7 +53,8 @@ type link struct {
 
 	mu      sync.Mutex
 	out     []byte
-	drained chan struct{} // nil unless someone waits for room
+	unmade  []func() wire.Call // responses
+	drained chan struct{}      // nil unless someone waits for room
 }
 
 // newLink starts a link that lasts until ctx ends or fail is called, and then closes conn.
@@ -64,16 +70,28 @@ func (l *link) send(frameType byte, call *wire.Call) {
 	l.mu.Lock()
 	l.out = wire.AppendFrame(l.out, frameType, call.Append)
 	l.mu.Unlock()
+	l.wake()
+}
+
+// respond leaves the making of a response to the writer.
+func (l *link) respond(response func() wire.Call) {
+	l.mu.Lock()
+	l.unmade = append(l.unmade, response)
+	l.mu.Unlock()
+	l.wake()
+}
+
+func (l *link) wake() {
 	select {
 	case l.pending <- struct{}{}:
 	default:
 	}
 }
 
-// awaitRoom returns once the backlog is small, or either context has ended.
-func (l *link) awaitRoom(ctx context.Context) error {
+// awaitRoom returns once the backlog is small, or the link or the call has ended.
+func (l *link) awaitRoom(ctx context.Context, recalled <-chan struct{}) error {
 	l.mu.Lock()
-	if len(l.out) < backlog {
+	if len(l.out)+len(l.unmade)*answerSize < backlog {
 		l.mu.Unlock()
 		return context.Cause(l.ctx)
 	}
@@ -87,12 +105,15 @@ func (l *link) awaitRoom(ctx context.Context) error {
 	case <-l.ctx.Done():
 	case <-ctx.Done():
 		return ctx.Err()
+	case <-recalled:
+		return errRecalled
 	}
 	return context.Cause(l.ctx)
 }
 
 func (l *link) write() {
 	var batch []byte
+	var responses []func() wire.Call
 	for {
 		select {
 		case <-l.pending:
@@ -100,15 +121,21 @@ func (l *link) write() {
 			return
 		}
 		if cap(batch) > backlog {
-			batch = nil
+			batch, responses = nil, nil
 		}
 		l.mu.Lock()
 		batch, l.out = l.out, batch[:0]
+		responses, l.unmade = l.unmade, responses[:0]
 		if l.drained != nil {
 			close(l.drained)
 			l.drained = nil
 		}
 		l.mu.Unlock()
+		for _, response := range responses {
+			call := response()
+			batch = wire.AppendFrame(batch, frameResponse, call.Append)
+		}
+		clear(responses)
 		_ = l.conn.SetWriteDeadline(time.Now().Add(writeTimeout))
 		if _, err := l.conn.Write(batch); err != nil {
 			l.fail(err)

@@ -21,9 +21,13 @@ const patience = 2 * time.Second
 
 // serve returns the client's end of a connection to a server, and how the server ends.
 func serve(t *testing.T, h http.HandlerFunc) (net.Conn, <-chan error) {
+	return serveExpress(t, func(*wire.Call, Answer) (func(), bool) { return nil, false }, h)
+}
+
+func serveExpress(t *testing.T, express Express, h http.HandlerFunc) (net.Conn, <-chan error) {
 	near, far := net.Pipe()
 	ended := make(chan error, 1)
-	go func() { ended <- Serve(t.Context(), far, h, 1<<20) }()
+	go func() { ended <- Serve(t.Context(), far, express, h, 1<<20) }()
 	return near, ended
 }
 

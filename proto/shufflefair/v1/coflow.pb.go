@@ -1022,7 +1022,9 @@ type Leadership struct {
 	Leader string `protobuf:"bytes,1,opt,name=leader,proto3" json:"leader,omitempty"`
 	Term   uint64 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
 	// The member itself leads, and is ready to serve.
-	Leading       bool `protobuf:"varint,3,opt,name=leading,proto3" json:"leading,omitempty"`
+	Leading bool `protobuf:"varint,3,opt,name=leading,proto3" json:"leading,omitempty"`
+	// Whose view this is.
+	Member        string `protobuf:"bytes,4,opt,name=member,proto3" json:"member,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1076,6 +1078,13 @@ func (x *Leadership) GetLeading() bool {
 		return x.Leading
 	}
 	return false
+}
+
+func (x *Leadership) GetMember() string {
+	if x != nil {
+		return x.Member
+	}
+	return ""
 }
 
 type WatchLeaderRequest struct {
@@ -1237,12 +1246,13 @@ const file_shufflefair_v1_coflow_proto_rawDesc = "" +
 	"\x0euntil_admitted\x18\x02 \x01(\bR\runtilAdmitted\x123\n" +
 	"\atimeout\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\atimeout\">\n" +
 	"\fWaitResponse\x12.\n" +
-	"\x06coflow\x18\x01 \x01(\v2\x16.shufflefair.v1.CoflowR\x06coflow\"R\n" +
+	"\x06coflow\x18\x01 \x01(\v2\x16.shufflefair.v1.CoflowR\x06coflow\"j\n" +
 	"\n" +
 	"Leadership\x12\x16\n" +
 	"\x06leader\x18\x01 \x01(\tR\x06leader\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x18\n" +
-	"\aleading\x18\x03 \x01(\bR\aleading\"F\n" +
+	"\aleading\x18\x03 \x01(\bR\aleading\x12\x16\n" +
+	"\x06member\x18\x04 \x01(\tR\x06member\"F\n" +
 	"\x12WatchLeaderRequest\x120\n" +
 	"\x05known\x18\x01 \x01(\v2\x1a.shufflefair.v1.LeadershipR\x05known\"Q\n" +
 	"\x13WatchLeaderResponse\x12:\n" +
