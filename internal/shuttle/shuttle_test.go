@@ -89,6 +89,41 @@ func TestGivingUpOrHangingUpEndsTheHandlersContext(t *testing.T) {
 	})
 }
 
+func TestExpressCallsAreAnsweredOrAbandoned(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var abandoned atomic.Int32
+		conn, _ := serveExpress(t, func(request *wire.Call, answer Answer) (func(), bool) {
+			echo := func() { answer(func() wire.Call { return wire.Call{Status: http.StatusAccepted, Body: request.Body} }) }
+			switch request.Path {
+			case "/now":
+				echo()
+			case "/later":
+				time.AfterFunc(time.Minute, echo)
+			case "/ordinary":
+				return nil, false
+			}
+			return func() { abandoned.Add(1); echo() }, true
+		}, func(http.ResponseWriter, *http.Request) {})
+		c := NewClient(t.Context(), conn, patience)
+		go post(t.Context(), c, "/never", "")
+		for path, want := range map[string]string{"/now": "202 []x", "/later": "202 []x", "/ordinary": "200 []"} {
+			if got, err := post(t.Context(), c, path, "x"); got != want {
+				t.Errorf("%s gave %q, %v", path, got, err)
+			}
+		}
+		recalled := make(chan struct{})
+		time.AfterFunc(time.Second, func() { close(recalled) })
+		_, err := c.Call(t.Context(), recalled, wire.Call{Path: "/never"})
+		if synctest.Wait(); err == nil || abandoned.Load() != 1 {
+			t.Fatalf("a recall gave %v, with %d abandoned", err, abandoned.Load())
+		}
+		_ = conn.Close()
+		if synctest.Wait(); abandoned.Load() != 2 {
+			t.Errorf("after hanging up, %d are abandoned", abandoned.Load())
+		}
+	})
+}
+
 func TestHalfAnAnswerIsNone(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		conn, _ := serve(t, func(w http.ResponseWriter, _ *http.Request) {
