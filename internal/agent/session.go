@@ -174,7 +174,7 @@ func (s *session) open(m *wire.Local) error {
 			if m.Stream != 0 {
 				at.close(nil)
 			}
-			a.core.Reconfirm(a.now, ticket, at.key)
+			a.core.Reconfirm(a.now, ticket, at.key, m.Offset)
 		}
 	}
 	if err != nil && m.Stream == 0 {

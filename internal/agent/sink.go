@@ -90,7 +90,7 @@ func (k *sink) handle(m *wire.Local, _ *rope.Rope) error {
 	case m.Op == wire.OpConfirm && k.finished:
 		a.core.Confirm(a.now, k.in)
 	case m.Op == wire.OpConfirm: // the client had the flow's end from an earlier agent
-		a.core.Reconfirm(a.now, k.ticket, k.key)
+		a.core.Reconfirm(a.now, k.ticket, k.key, k.held)
 	default:
 		return misplaced(m)
 	}

@@ -1,7 +1,10 @@
 package coordinator
 
 import (
+	"runtime"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/protobuf/types/known/durationpb"
@@ -17,13 +20,15 @@ const (
 	// close because much of its work does not depend on the gap, and a gap that outstays its need only adds staleness.
 	overloaded = 0.9
 	atEase     = 0.75
-	crowded    = 0.1 // see term.crowded
+	crowded    = 0.5 // see term.crowded
 
 	reviewPeriod = 100 * time.Millisecond
 	// The gap goes by steps of a half. From 100 ms on it slows heartbeats too.
 	firstGap = 32 * time.Millisecond
 	lastGap  = 243 * time.Millisecond
 
+	// gapPerHost keeps a large cluster to 160,000 reports a second, since each costs the kernel more than the planner.
+	gapPerHost  = 6 * time.Microsecond
 	firstReport = 25 * time.Microsecond // about what a host's first report costs
 
 	keptPlans = 1024
@@ -33,7 +38,8 @@ const (
 type effort struct {
 	busy  time.Duration // since the last review
 	since coflow.Time
-	gap   time.Duration // that agents are asked to leave between reports
+	gap   time.Duration // that overload calls for between reports
+	asked time.Duration // that, or what the cluster's size does
 
 	plans  uint64
 	recent [keptPlans]uint32 // microseconds, as a ring
@@ -46,7 +52,15 @@ func (e *effort) begin(now coflow.Time, hosts int) time.Duration {
 	for gap := firstGap; gap <= min(time.Duration(hosts)*firstReport, lastGap); gap = gap * 3 / 2 {
 		e.gap = gap
 	}
-	return e.gap
+	return e.ask(hosts)
+}
+
+func (e *effort) ask(hosts int) time.Duration {
+	e.asked = e.gap
+	if least := min(time.Duration(hosts)*gapPerHost, lastGap); least >= firstGap*2/3 {
+		e.asked = max(e.gap, least)
+	}
+	return e.asked
 }
 
 func (e *effort) planned(took time.Duration) {
@@ -58,17 +72,37 @@ func (e *effort) load(now coflow.Time) float64 { return float64(e.busy) / float6
 
 // review returns the gap to ask for. A planner that falls behind is better served by fewer reports that each say more
 // than by a backlog of old ones.
-func (e *effort) review(now coflow.Time) time.Duration {
+func (e *effort) review(now coflow.Time, hosts int) time.Duration {
 	switch load := e.load(now); {
 	case load > overloaded:
-		e.gap = min(max(e.gap*3/2, firstGap), lastGap)
+		e.gap = min(max(e.asked*3/2, firstGap), lastGap)
 	case load < atEase && e.gap > firstGap:
 		e.gap = e.gap * 2 / 3
 	case load < atEase:
 		e.gap = 0
 	}
 	e.busy, e.since = 0, now
-	return e.gap
+	return e.ask(hosts)
+}
+
+// spread is the planner's way to threads. Its caller works too, and does not wait for one that is slow to start.
+func spread(threads, parts int, do func(part int)) {
+	var (
+		next atomic.Int32
+		left sync.WaitGroup
+	)
+	left.Add(parts)
+	work := func() {
+		for part := int(next.Add(1)) - 1; part < parts; part = int(next.Add(1)) - 1 {
+			do(part)
+			left.Done()
+		}
+	}
+	for range min(threads, runtime.GOMAXPROCS(0)) - 1 {
+		go work()
+	}
+	work()
+	left.Wait()
 }
 
 // paceReports runs until the term ends.
@@ -78,13 +112,13 @@ func (t *term) paceReports() {
 		t.post(func(p *plan.Planner, now coflow.Time) {
 			load := t.effort.load(now)
 			t.counts.plannerBusy.Add(int64(t.effort.busy))
-			gap := t.effort.review(now)
+			gap := t.effort.review(now, len(t.Setup().Hosts))
 			t.crowded.Store(load > crowded)
 			p.SetReportGap(gap)
 			t.backlogLock.Lock()
-			p.Renew(&t.backlog)
+			p.Renew(now, &t.backlog)
 			t.backlogLock.Unlock()
-			if gap > firstGap && time.Since(warned) > time.Minute {
+			if load > overloaded && gap > firstGap && time.Since(warned) > time.Minute {
 				t.log.Warn("the planner is overloaded, and asks agents to report less often", "gap", gap)
 				warned = time.Now()
 			}
@@ -102,7 +136,7 @@ func (c *Coordinator) showEffort() (shown *apiv1.Effort) {
 		e, oldest := &t.effort, t.effort.plans%keptPlans
 		recent := slices.Concat(e.recent[oldest:], e.recent[:oldest])
 		shown = &apiv1.Effort{
-			Reports: link.Reports, Leases: link.Leases, ReportGap: durationpb.New(e.gap),
+			Reports: link.Reports, Leases: link.Leases, ReportGap: durationpb.New(e.asked),
 			Plans: e.plans, RecentPlanMicros: recent[keptPlans-min(e.plans, keptPlans):],
 		}
 	})

@@ -15,7 +15,7 @@ func TestReportGapFollowsTheLoad(t *testing.T) {
 		{0.7, 162}, {0.8, 162}, {0, 108}, {0, 72}, {0, 48}, {0, 32}, {0, 0}, {0, 0},
 	} {
 		e.busy = time.Duration(step.load * float64(reviewPeriod))
-		if gap := e.review(e.since + reviewPeriod); gap != step.gap*time.Millisecond {
+		if gap := e.review(e.since+reviewPeriod, 2000); gap != step.gap*time.Millisecond {
 			t.Fatalf("step %d, load %g: the gap is %v, want %d ms", i, step.load, gap, step.gap)
 		}
 	}

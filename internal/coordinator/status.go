@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"net/http"
-	"slices"
 	"sync"
 	"time"
 
@@ -111,11 +110,10 @@ func (c *Coordinator) hostViews() map[coflow.Host]plan.HostView {
 	views := map[coflow.Host]plan.HostView{}
 	setup := c.Setup()
 	c.Inspect(func(p *plan.Planner, now coflow.Time) {
+		unfinished := sync.OnceValue(p.Unfinished)
 		for _, view := range p.Hosts(now) {
 			if h, _ := setup.Host(view.Host); h.Draining { // a drain need not wait for coflows that have finished here
-				view.Coflows = len(slices.DeleteFunc(p.UsesOn(view.Host), func(u plan.UseView) bool {
-					return u.Ports[coflow.Egress].Open+u.Ports[coflow.Ingress].Open == 0
-				}))
+				view.Coflows = unfinished()[view.Host]
 			}
 			views[view.Host] = view
 		}

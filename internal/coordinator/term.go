@@ -2,7 +2,6 @@ package coordinator
 
 import (
 	"context"
-	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -48,8 +47,7 @@ type term struct {
 
 	backlogLock sync.Mutex
 	backlog     plan.Backlog
-	// crowded leaves reports to the planner's thread. That costs each a wake-up, but a large planner that moved from
-	// core to core with them would spend most of its time fetching its own memory.
+	// crowded leaves reports until the next plan, by when there are enough of them to spread over threads.
 	crowded atomic.Bool
 
 	lookout       lookout
@@ -78,7 +76,7 @@ func (c *Coordinator) lead(ctx context.Context, number uint64) {
 	}
 	epoch := c.Setup().Epoch
 	t.lookout.picture.Store(new(survey.Picture))
-	t.planner = plan.New(clock.Now(), plan.Config{Epoch: epoch, Term: number, StateOf: c.machine.stateOf})
+	t.planner = plan.New(clock.Now(), plan.Config{Epoch: epoch, Term: number, StateOf: c.machine.stateOf, Spread: spread})
 	t.planner.SetReportGap(t.effort.begin(clock.Now(), len(c.Setup().Hosts)))
 	t.crowded.Store(t.effort.gap > 0)
 	c.machine.observe(t)
@@ -209,13 +207,13 @@ func (c *Coordinator) takeReports(reports []*wire.Report) {
 	for _, r := range reports {
 		t.backlog.Add(r)
 	}
+	swamped := t.backlog.Full()
 	t.backlogLock.Unlock()
-	if t.crowded.Load() {
-		signal(t.urgent)
-	} else {
+	if !t.crowded.Load() {
 		t.catchUp()
 	}
-	for t.swamped() && clock.Pause(t.ctx, plan.Period) { // which leaves reports in their sockets
+	for swamped && clock.Pause(t.ctx, plan.Period) { // which leaves reports in their sockets
+		swamped = t.swamped()
 	}
 }
 
@@ -237,8 +235,6 @@ func signal(c chan<- struct{}) {
 
 // plan sends leases until the term ends.
 func (t *term) plan() {
-	runtime.LockOSThread()
-	defer runtime.UnlockOSThread()
 	tick := time.NewTimer(plan.Period)
 	defer tick.Stop()
 	for {

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/host"
 	"github.com/shufflefair/shufflefair/internal/plan"
 	"github.com/shufflefair/shufflefair/internal/policy"
 	"github.com/shufflefair/shufflefair/internal/registry"
@@ -111,7 +112,8 @@ func (e *Evidence) inquire() *inquiry {
 		for side, now := range u.Ports {
 			p := &port{PortUse: now, use: u, side: coflow.Side(side), name: entry.Name, silent: e.Now-u.At >= plan.MaxSilence}
 			if elapsed := coflow.Rate((u.At - was.At).Seconds()); seen && elapsed > 0 {
-				p.rate = coflow.Rate(max(now.Bytes-was.Ports[side].Bytes, 0)) / elapsed
+				counted := max(u.At-was.At+min(was.Older, host.Heartbeat)-min(u.Older, host.Heartbeat), host.Heartbeat/2)
+				p.rate = coflow.Rate(max(now.Bytes-was.Ports[side].Bytes, 0)) / coflow.Rate(counted.Seconds())
 				p.load = coflow.Rate(max(u.Totals[side].Moved-was.Totals[side].Moved, 0)) / elapsed
 			} else { // it has only just come to this host
 				p.load = e.Picture.Hosts[u.Host].Moved[side]

@@ -77,6 +77,7 @@ type Host struct {
 
 	terms     gate.Terms
 	gates     [2]*gate.Gate
+	weights   map[coflow.Tenant]float64 // as leases have told them
 	fence     wire.Fence
 	leaseEnds coflow.Time
 	expired   uint64
@@ -101,6 +102,7 @@ func New(now coflow.Time, c Config, s Shell) *Host {
 		shell:      s,
 		jitter:     rand.New(rand.NewPCG(c.Incarnation, uint64(c.Host))),
 		terms:      gate.Terms{Rules: policy.New(c.Settings), Capacity: c.Capacity, Floor: true, MaxFrame: c.MaxFrame},
+		weights:    map[coflow.Tenant]float64{},
 		leaseEnds:  coflow.Never,
 		sender:     sender{outbound: newFlows[*Outbound](), nextReturn: coflow.Never, nextReopen: coflow.Never},
 		receiver:   receiver{inbound: newFlows[*Inbound](), nextExpiry: coflow.Never},
@@ -180,14 +182,13 @@ func (h *Host) Lease(now coflow.Time, l *wire.Lease) {
 	h.leaseEnds, h.terms.Capacity, h.terms.Floor = ends, l.Capacity, false
 	h.obey(now)
 	h.traceTerms(now, trace.Leased, ends)
-	for side, g := range h.gates {
-		for _, t := range l.Tenants {
-			g.Weigh(now, t.Tenant, t.Weight)
+	for _, u := range h.order {
+		if !u.ticketed || u.terms.Factor == 0 || u.ports[coflow.Egress].Open+u.ports[coflow.Ingress].Open == 0 {
+			continue
 		}
-		for _, c := range l.Coflows {
-			if u := h.uses[c.Coflow]; u != nil && u.ticketed {
-				g.Place(now, &u.ports[side].member, c.Queue, float64(c.Factor), c.Rates[side])
-			}
+		for side, g := range h.gates {
+			g.Weigh(now, u.ticket.Tenant, cmp.Or(h.weights[u.ticket.Tenant], u.ticket.Weight))
+			g.Place(now, &u.ports[side].member, u.terms.Queue, float64(u.terms.Factor), u.terms.Rates[side])
 		}
 	}
 }

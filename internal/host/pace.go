@@ -7,33 +7,46 @@ import (
 )
 
 const (
-	// Heartbeat is the most time between reports, unless the leader is overloaded.
+	// Heartbeat is the most time between reports of counts, unless the leader is overloaded.
 	Heartbeat = 200 * time.Millisecond
+	// countGap is the least. A count that crosses a threshold does not wait for it, and others change no decision.
+	countGap = 130 * time.Millisecond
 	// reportGap is the least time between reports of changes that can wait. A gate demotes by itself meanwhile.
 	reportGap = 20 * time.Millisecond
 	// longestGap keeps a heartbeat and a round of checkpoints well within the second that a failover may roll back.
 	longestGap = 300 * time.Millisecond
+
+	// SendersWait is how long a sender keeps an acknowledgement to itself. The leader needs it only if the receiver has died
+	// or is cut off, and by then most coflows have ended.
+	SendersWait = 500 * time.Millisecond
 )
 
 // A Pace says when a host reports.
 type Pace struct {
-	ReportedAt coflow.Time
-	Asked      time.Duration // the gap that an overloaded leader wants
+	Asked time.Duration // the gap that the leader wants
+
+	reportedAt, countedAt coflow.Time
 }
 
-func (p Pace) asked() time.Duration { return min(p.Asked, longestGap) }
+func (p *Pace) asked() time.Duration { return min(p.Asked, longestGap) }
 
 // Change is when to report something that the leader's order depends on. A moment's wait gathers the changes that
 // come together.
-func (p Pace) Change(now coflow.Time) coflow.Time {
+func (p *Pace) Change(now coflow.Time) coflow.Time {
 	gap := max(reportGap, p.asked())
-	return max(now+gap/4, p.ReportedAt+gap)
+	return max(now+gap/4, p.reportedAt+gap)
 }
 
 // Completion is when to report an acknowledgement that may complete its coflow.
-func (p Pace) Completion(now coflow.Time) coflow.Time { return max(now, p.ReportedAt+p.asked()/4) }
+func (p *Pace) Completion(now coflow.Time) coflow.Time { return max(now, p.reportedAt+p.asked()/4) }
 
-// Beat is when to report if nothing happens. The jitter is between 0 and 1.
-func (p Pace) Beat(jitter float64) coflow.Time {
-	return p.ReportedAt + max(Heartbeat/2, p.asked()) + time.Duration(jitter*float64(Heartbeat/2))
+// Report notes that one is made now. It says whether that should carry the counts that have merely grown, and when to
+// make the next if nothing happens. The jitter is between 0 and 1.
+func (p *Pace) Report(now coflow.Time, jitter float64) (counts bool, next coflow.Time) {
+	p.reportedAt = now
+	if counts = now-p.countedAt >= max(countGap, p.asked()) || p.countedAt == 0; counts {
+		p.countedAt = now
+	}
+	const spread = Heartbeat / 10
+	return counts, p.countedAt + max(Heartbeat-spread, p.asked()) + time.Duration(jitter*float64(spread))
 }

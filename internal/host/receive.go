@@ -111,20 +111,20 @@ func (h *Host) Confirm(now coflow.Time, in *Inbound) {
 	if in.linked {
 		h.reply(in, wire.Done)
 	}
-	h.acknowledge(now, in.use, in.Key.Flow, h.config.Host)
+	h.acknowledge(now, in.use, in.Key.Flow, h.config.Host, in.offset)
 	h.endInbound(now, in, nil)
 }
 
-// Reconfirm says that an earlier incarnation of this agent had a flow confirmed.
-func (h *Host) Reconfirm(now coflow.Time, t coflow.Ticket, key coflow.FlowKey) {
+// Reconfirm says that an earlier incarnation of this agent had a flow of that size confirmed.
+func (h *Host) Reconfirm(now coflow.Time, t coflow.Ticket, key coflow.FlowKey, size coflow.Bytes) {
 	u := h.ticketedUse(now, t)
 	if in := h.inbound.byKey[key]; in != nil {
-		in.finished, in.offset, in.reviewed = true, 0, 0 // its size is not known any more
+		in.finished, in.offset, in.reviewed = true, size, size
 		h.Confirm(now, in)
-		u.ports[coflow.Ingress].past.add(key, outcome{peer: in.Peer, anyPeer: !in.opened})
+		u.ports[coflow.Ingress].past.add(key, outcome{peer: in.Peer, anyPeer: !in.opened, size: size})
 	} else if _, known := u.ports[coflow.Ingress].past.find(key); !known && !u.state.Ended() {
-		u.ports[coflow.Ingress].past.add(key, outcome{anyPeer: true})
-		h.acknowledge(now, u, key.Flow, h.config.Host)
+		u.ports[coflow.Ingress].past.add(key, outcome{anyPeer: true, size: size})
+		h.acknowledge(now, u, key.Flow, h.config.Host, size)
 		h.reportBy(now)
 	}
 }

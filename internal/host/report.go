@@ -19,6 +19,7 @@ type reporter struct {
 	order   []*use // the same, oldest first
 	changed []*use
 	acks    []wire.Acked // not yet reported
+	echoes  []echo       // likewise, oldest first
 	shares  []wire.Share
 	moved   [2]coflow.Bytes
 
@@ -26,6 +27,13 @@ type reporter struct {
 	full                         bool // the next report is
 	pace                         Pace
 	fullAt, sharedAt, nextReport coflow.Time
+}
+
+// An echo is a sender's acknowledgement.
+type echo struct {
+	due coflow.Time
+	use *use
+	ack wire.Acked
 }
 
 // LeaderChanged says that reports may have been lost, or go to someone new. The next one holds everything.
@@ -49,13 +57,21 @@ func (h *Host) touchSoon(now coflow.Time, u *use) {
 func (h *Host) reportBy(at coflow.Time) { h.nextReport = min(h.nextReport, at) }
 
 // acknowledge keeps a flow's acknowledgement until its coflow's end is durable. A tunnel's is named by no seal.
-func (h *Host) acknowledge(now coflow.Time, u *use, id coflow.FlowID, receiver coflow.Host) {
+func (h *Host) acknowledge(now coflow.Time, u *use, id coflow.FlowID, receiver coflow.Host, size coflow.Bytes) {
 	if id < coflow.FirstTunnelFlow && !u.state.Ended() {
-		ack := wire.Acked{Coflow: u.id, Flow: id, Receiver: receiver}
-		u.acks, h.acks = append(u.acks, ack), append(h.acks, ack)
-		if receiver == h.config.Host {
+		ack := wire.Acked{Coflow: u.id, Flow: id, Receiver: receiver, Bytes: size}
+		u.acks = append(u.acks, ack)
+		if h.queueAck(now, u, ack); receiver == h.config.Host {
 			h.touchSoon(now, u)
 		}
+	}
+}
+
+func (h *Host) queueAck(now coflow.Time, u *use, ack wire.Acked) {
+	if ack.Receiver == h.config.Host {
+		h.acks = append(h.acks, ack)
+	} else {
+		h.echoes = append(h.echoes, echo{now + SendersWait, u, ack})
 	}
 }
 
@@ -78,9 +94,18 @@ func (h *Host) report(now coflow.Time) {
 		Host: h.config.Host, Incarnation: h.config.Incarnation, Seq: h.seq, SentAt: now, Lease: h.fence,
 		Full: h.full, Floor: h.terms.Floor, Capacity: h.config.Capacity,
 	}
+	var counts bool
+	counts, h.nextReport = h.pace.Report(now, h.jitter.Float64())
+	if counts || h.terms.Rules.Policy == coflow.Aalo { // whose score is a sum that no gate can see
+		for _, u := range h.order {
+			if u.grown {
+				h.touch(u)
+			}
+		}
+	}
 	uses := h.changed
 	if h.full {
-		uses, h.acks, h.fullAt = h.order, nil, now
+		uses, h.acks, h.echoes, h.fullAt = h.order, nil, nil, now
 	}
 	r.Uses = make([]wire.Use, 0, len(uses))
 	for _, u := range uses {
@@ -89,7 +114,14 @@ func (h *Host) report(now coflow.Time) {
 		}
 		r.Uses = append(r.Uses, wire.Use{Coflow: u.id, Held: u.holds > 0, Ports: [2]wire.PortUse{u.ports[0].PortUse, u.ports[1].PortUse}})
 		if h.full {
-			h.acks = append(h.acks, u.acks...)
+			for _, ack := range u.acks {
+				h.queueAck(now, u, ack)
+			}
+		}
+	}
+	for ; len(h.echoes) > 0 && h.echoes[0].due <= now; h.echoes = h.echoes[1:] {
+		if e := h.echoes[0]; !e.use.state.Ended() {
+			h.acks = append(h.acks, e.ack)
 		}
 	}
 	for side, g := range h.gates {
@@ -99,12 +131,10 @@ func (h *Host) report(now coflow.Time) {
 		r.Shares, h.sharedAt = slices.Clone(h.shares), now
 	}
 	for _, u := range h.changed {
-		u.changed = false
+		u.changed, u.grown = false, false
 	}
 	clear(h.changed)
 	h.changed, h.full = h.changed[:0], false
-	h.pace.ReportedAt = now
-	h.nextReport = h.pace.Beat(h.jitter.Float64())
 	if r.Acks, h.acks = h.acks, nil; len(r.Acks) > maxAcks {
 		r.Acks, h.acks = r.Acks[:maxAcks], r.Acks[maxAcks:]
 		h.reportBy(h.pace.Change(now))

@@ -193,7 +193,7 @@ func (h *Host) hearReceiver(now coflow.Time, peer coflow.Host, m *wire.Message) 
 		h.endOutbound(now, out, ErrDuplicateFlow)
 		return
 	case m.Kind == wire.Done:
-		h.acknowledge(now, out.use, out.Key.Flow, peer)
+		h.acknowledge(now, out.use, out.Key.Flow, peer, m.Offset)
 		h.endOutbound(now, out, nil)
 		return
 	case m.Kind == wire.Resume && m.Offset < out.acked:

@@ -26,8 +26,10 @@ type use struct {
 	holds     int
 	acks      []wire.Acked // for a leader that has not heard them
 	changed   bool         // since the last report
+	grown     bool         // likewise, but only its counts
 	stirredAt coflow.Time  // when it last sent, or pleaded to
 
+	terms   wire.CoflowTerms // the leader's latest, if they have a Factor
 	seal    *coflow.Seal
 	state   coflow.State
 	endedAt coflow.Time
@@ -192,7 +194,7 @@ func (h *Host) move(f *flow, side coflow.Side, n coflow.Bytes) {
 	f.offset, f.credit = f.offset+n, f.credit-n
 	p.Bytes, p.Largest = p.Bytes+n, max(p.Largest, f.offset)
 	h.moved[side] += n
-	h.touch(f.use)
+	f.use.grown = true
 }
 
 func (h *Host) closed(now coflow.Time, f *flow, side coflow.Side, err error) {
@@ -214,6 +216,14 @@ func (h *Host) closed(now coflow.Time, f *flow, side coflow.Side, err error) {
 
 // hear acts on a lease's news.
 func (h *Host) hear(now coflow.Time, l *wire.Lease) {
+	for _, t := range l.Tenants {
+		h.weights[t.Tenant] = t.Weight
+	}
+	for _, c := range l.Coflows {
+		if u := h.uses[c.Coflow]; u != nil {
+			u.terms = c
+		}
+	}
 	for _, s := range l.Sealed {
 		if u := h.uses[s.Coflow]; u != nil && u.seal == nil {
 			u.seal = &coflow.Seal{Flows: slices.Clone(s.Seal.Flows), Tunnels: s.Seal.Tunnels}

@@ -8,8 +8,8 @@ import (
 // These count rows: a report's uses and acknowledgements, and one for the rest of it.
 const (
 	maxBacklog = 2 << 20
-	helping    = 4096 // about a millisecond of the planner's time
-	keptRows   = 1024 // a run's slices are used again unless a rare report has stretched them beyond this
+	helping    = 16 << 10 // about a millisecond for each of a few threads
+	keptRows   = 1024     // a run's slices are used again unless a rare report has stretched them beyond this
 )
 
 const keptRuns = 1024
@@ -102,7 +102,7 @@ func (b *Backlog) Next(done []*Run) (runs []*Run, more bool) {
 
 // Renew keeps alive the leases of hosts whose reports wait. Gates go on ordering coflows under terms that are out of
 // date, whereas the floor would slow them all, and so deepen the overload. Call it several times in a lease's life.
-func (p *Planner) Renew(b *Backlog) {
+func (p *Planner) Renew(now coflow.Time, b *Backlog) {
 	for _, run := range b.queue {
 		r := &run.report
 		h := p.hosts[r.Host]
@@ -111,7 +111,7 @@ func (p *Planner) Renew(b *Backlog) {
 		}
 		if h != nil && r.Incarnation == h.incarnation && r.SentAt-max(h.answers, h.renews) >= p.rules.Lease/4 {
 			h.renews = r.SentAt
-			p.owe(h)
+			p.deskOf(h).owe(now, h, atOnce)
 		}
 	}
 }

@@ -103,7 +103,7 @@ func TestALeaseIsRenewedWhileItsHostsReportWaits(t *testing.T) {
 		backlog.Add(&wire.Report{Host: h, Incarnation: uint64(h), Seq: 2, SentAt: time.Second})
 	}
 	backlog.Add(&wire.Report{Host: 2, Incarnation: 7, Seq: 9, SentAt: time.Second, Full: true})
-	l.Renew(&backlog)
+	l.Renew(l.now, &backlog)
 	if l.pass(Period); l.leases[0].Answers != 1 || l.leases[0].Begins() != time.Second {
 		t.Errorf("the lease is %+v, want one that counts from the waiting report and does not claim to reflect it", l.leases[0])
 	}

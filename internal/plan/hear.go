@@ -7,28 +7,50 @@ import (
 	"github.com/shufflefair/shufflefair/internal/wire"
 )
 
+// A mention is one use in a report, with what its book must know of the report.
+type mention struct {
+	told        *wire.Use
+	host        *host
+	incarnation uint64
+	life        uint32
+	number      coflow.Host
+	full        bool
+}
+
+// fetchAhead is as many mentions as a processor's first cache holds, with their entries and uses.
+const fetchAhead = 32
+
 // Report takes in an agent's report.
-func (p *Planner) Report(now coflow.Time, r *wire.Report) { p.hear(now, r, r.Seq) }
+func (p *Planner) Report(now coflow.Time, r *wire.Report) { p.read(now, p.deal(now, r, r.Seq)) }
 
 // Hear takes in reports that have waited in a Backlog.
 func (p *Planner) Hear(now coflow.Time, runs []*Run) {
+	rows := 0
 	for _, run := range runs {
-		p.hear(now, &run.report, run.first)
+		rows += p.deal(now, &run.report, run.first)
+	}
+	p.read(now, rows)
+}
+
+func (p *Planner) read(now coflow.Time, rows int) {
+	if rows > 0 {
+		p.spread(rows, func(part int) { p.books[part].read(now) })
 	}
 }
 
-// hear takes in a report that stands for all of its agent's from the first on.
-func (p *Planner) hear(now coflow.Time, r *wire.Report, first uint64) {
+// deal notes what a report says of its host, deals its rows out to the books, and counts them.
+// It stands for all of its agent's reports from the first on.
+func (p *Planner) deal(now coflow.Time, r *wire.Report, first uint64) (rows int) {
 	h := p.hosts[r.Host]
 	if h == nil {
-		return
+		return 0
 	}
 	if !h.contact || r.Incarnation != h.incarnation {
-		p.retire(h)
+		p.depart(h)
 		h.contact, h.incarnation, h.seq, h.synced = true, r.Incarnation, 0, false
 	}
 	if r.Seq <= h.seq {
-		return
+		return 0
 	}
 	h.renews = 0
 	h.synced = r.Full || h.synced && first == h.seq+1
@@ -36,92 +58,109 @@ func (p *Planner) hear(now coflow.Time, r *wire.Report, first uint64) {
 	if len(r.Shares) > 0 {
 		h.shares = append(h.shares[:0], r.Shares...)
 	}
-	if r.Full {
-		h.sealed, h.ended = h.sealed[:0], h.ended[:0]
-	}
-	for i, u := range p.fetch(h, r.Uses) {
-		p.hearUse(now, h, u, &r.Uses[i], r.Full)
-	}
-	for _, ack := range r.Acks {
-		p.hearAck(now, r.Host, ack)
-	}
 	if h.synced && h.probe != 0 && r.Lease.Compare(p.fence(h.probe)) >= 0 {
 		h.freshAt, h.probe = h.probeAt, 0
 	}
-	p.owe(h)
+	p.deskOf(h).owe(now, h, atOnce)
+	for i := range r.Uses {
+		b := p.bookOf(r.Uses[i].Coflow)
+		b.mentions = append(b.mentions, mention{&r.Uses[i], h, h.incarnation, h.life, h.id, r.Full})
+	}
+	for _, ack := range r.Acks {
+		b := p.bookOf(ack.Coflow)
+		b.acks = append(b.acks, ack)
+	}
+	return len(r.Uses) + len(r.Acks)
 }
 
-// fetch finds the uses that a report names, with nil for a new one. Reading a word of each here lets their cache misses
-// overlap, which they would not if each were dealt with as it was found.
-func (p *Planner) fetch(h *host, told []wire.Use) []*use {
-	p.found = p.found[:0]
-	for i := range told {
-		var u *use
-		if at, known := h.find(told[i].Coflow); known {
-			u = h.places[at].use
-		}
-		p.found = append(p.found, u)
-	}
-	sum := 0
-	for _, u := range p.found {
-		if u != nil {
-			sum += int(u.saved) + int(u.ports[coflow.Egress].Open) + u.inEntry
-		}
-	}
-	for _, u := range p.found {
-		if u != nil {
-			e := u.entry
-			sum += int(e.queue) + int(e.busiest) + e.ports + int(e.activeAt)
-		}
-	}
-	p.fetched = sum
-	return p.found
-}
-
-func (p *Planner) hearUse(now coflow.Time, h *host, u *use, told *wire.Use, full bool) {
-	isNew := u == nil
-	if isNew {
-		at, repeated := h.find(told.Coflow)
-		if repeated { // within this report, which no honest agent does
-			return
-		}
-		e := p.entries[told.Coflow]
-		if e == nil {
-			// A coflow that is not known to have ended may be one that a newer leader has admitted.
-			if state := p.stateOf(told.Coflow); state.Ended() {
-				h.ended = append(h.ended, wire.Ended{Coflow: told.Coflow, State: state})
+// read takes the counts first, so that a coflow does not complete without its last bytes.
+func (b *book) read(now coflow.Time) {
+	var found [fetchAhead]*entry
+	for mentions := range slices.Chunk(b.mentions, fetchAhead) {
+		b.fetch(mentions, found[:len(mentions)])
+		for i := range mentions {
+			if m := &mentions[i]; found[i] != nil {
+				found[i].hear(now, m)
+			} else if state := b.stateOf(m.told.Coflow); state.Ended() { // if not, a newer leader may have admitted it
+				b.notify(m.host, m.number, m.told.Coflow).ended = state
 			}
-			return
 		}
-		u = h.newUse()
-		*u = use{entry: e, host: h, inEntry: len(e.uses)}
-		u.saved = e.past.count(h.id, h.incarnation)
-		u.counted = Count{h.id, h.incarnation, u.saved}
-		h.places, e.uses = slices.Insert(h.places, at, place{id: told.Coflow, use: u, entry: e}), append(e.uses, u)
 	}
-	e := u.entry
-	if (isNew || full) && e.seal != nil {
-		h.sealed = append(h.sealed, wire.Sealed{Coflow: told.Coflow, Seal: *e.seal})
+	for _, ack := range b.acks {
+		if e := b.entries[ack.Coflow]; e != nil {
+			e.acknowledge(now, ack)
+		}
 	}
-	if told.Ports != u.ports {
+	b.mentions, b.acks = b.mentions[:0], b.acks[:0]
+}
+
+// fetch finds the entries that are mentioned, and reads a word from each line of memory that hearing them will touch.
+// That lets the cache misses overlap, which they would not if each mention were dealt with as it came.
+func (b *book) fetch(mentions []mention, found []*entry) {
+	sum := 0
+	for i := range mentions {
+		sum += int(mentions[i].told.Coflow) + int(mentions[i].told.Ports[coflow.Ingress].Finished)
+	}
+	for i := range mentions {
+		found[i] = b.entries[mentions[i].told.Coflow]
+	}
+	for _, e := range found {
+		if e != nil {
+			sum += e.uses.taken + e.ports + int(e.activeAt)
+		}
+	}
+	for i, e := range found {
+		if e != nil && e.uses.taken > 0 {
+			u := &e.uses.slots[e.uses.home(mentions[i].number)]
+			sum += int(u.counted.Host) + int(u.ports[coflow.Egress].Finished) + int(u.heardAt)
+		}
+	}
+	b.fetched = sum
+}
+
+func (e *entry) hear(now coflow.Time, m *mention) {
+	u := e.uses.claim(m.host, m.number, len(e.stated))
+	isNew := u.life != m.life || u.host != m.host
+	if isNew {
+		e.retire(u)
+		u.host, u.life, u.saved = m.host, m.life, e.past.count(m.number, m.incarnation)
+		u.counted = Count{m.number, m.incarnation, u.saved}
+	}
+	if m.told.Ports != u.ports {
 		e.activeAt = now
 	}
-	p.update(u, &told.Ports, told.Held)
+	wasOpen, rates := u.open() > 0, u.rates
+	e.update(u, &m.told.Ports, m.told.Held)
+	u.heardAt = now
 	if received := u.ports[coflow.Ingress].Bytes; received > u.counted.Bytes {
 		e.service, u.counted.Bytes, e.unsaved = e.service+received-u.counted.Bytes, received, true
 	}
 	if e.busiest >= e.busiestMark || e.service >= e.serviceMark {
-		p.reshape(e)
+		e.reshape()
+	}
+	needsTerms := u.open() > 0 && (m.full || !wasOpen) || u.rates != rates
+	if !isNew && !m.full && !needsTerms {
+		return
+	}
+	n := e.notify(u)
+	if needsTerms {
+		n.terms = e.termsOf(u)
+	}
+	if isNew || m.full {
+		n.seal = e.seal
+	}
+	if isNew {
+		n.coflows = 1
 	}
 }
 
 // update replaces what is known of a use, and keeps its coflow's sums.
-func (p *Planner) update(u *use, ports *[2]wire.PortUse, held bool) {
-	e, wasOpen := u.entry, u.open()
+func (e *entry) update(u *use, ports *[2]wire.PortUse, held bool) {
+	wasOpen := u.open()
 	for side := range ports {
 		was, now := &u.ports[side], &ports[side]
 		if now.Backlogged != was.Backlogged || now.Finished != was.Finished {
-			p.reshape(e)
+			e.reshape()
 		}
 		e.ports += min(int(now.Backlogged), 1) - min(int(was.Backlogged), 1)
 		e.moving[side] += int(now.Backlogged) - int(was.Backlogged)
@@ -133,32 +172,42 @@ func (p *Planner) update(u *use, ports *[2]wire.PortUse, held bool) {
 	}
 	u.ports, u.held = *ports, held
 	e.open += u.open() - wasOpen
-	if open := u.open() > 0; open != (wasOpen > 0) {
-		at, _ := u.host.find(e.ticket.Coflow)
-		u.host.places[at].open = open
-	}
 }
 
-func (u *use) open() int {
-	n := int(u.ports[coflow.Egress].Open) + int(u.ports[coflow.Ingress].Open)
-	if u.held {
-		n++
-	}
-	return n
+// depart ends a life of a host. Finding its uses takes a look at every coflow, so one sweep does that for many hosts.
+func (p *Planner) depart(h *host) {
+	p.departed = p.departed || h.contact
+	h.life++
+	h.contact, h.terms, h.sealed, h.ended, h.shares = false, nil, nil, nil, nil
 }
 
-// retire forgets an incarnation of an agent, except for the bytes that it has delivered.
-func (p *Planner) retire(h *host) {
-	for _, at := range h.places {
-		u, e := at.use, at.entry
-		p.update(u, &[2]wire.PortUse{}, false)
-		if count := u.counted; count.Bytes > 0 {
-			e.past.Merge(Progress{Counts: []Count{count}})
-			e.retired = append(e.retired, count)
+func (p *Planner) sweep() {
+	if !p.departed {
+		return
+	}
+	p.departed = false
+	for _, e := range p.active {
+		for u := range e.uses.all {
+			if u.life == u.host.life {
+				continue
+			}
+			if !u.host.contact && u.open() > 0 {
+				e.missing = append(e.missing, u.host)
+			}
+			e.retire(u)
 		}
-		last := len(e.uses) - 1
-		e.uses[u.inEntry], e.uses[last].inEntry = e.uses[last], u.inEntry
-		e.uses = e.uses[:last]
 	}
-	h.places, h.sealed, h.ended, h.shares = nil, nil, nil, nil
+}
+
+// retire forgets a use, except for the bytes that it has delivered.
+func (e *entry) retire(u *use) {
+	if u.life == 0 {
+		return
+	}
+	e.update(u, &[2]wire.PortUse{}, false)
+	e.notify(u).coflows, u.life = -1, 0
+	if count := u.counted; count.Bytes > 0 {
+		e.past.Merge(Progress{Counts: []Count{count}})
+		e.retired = append(e.retired, count)
+	}
 }

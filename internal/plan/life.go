@@ -1,7 +1,9 @@
 package plan
 
 import (
+	"cmp"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -12,15 +14,17 @@ import (
 const (
 	// CheckpointPeriod is how often Checkpoint must be called.
 	CheckpointPeriod = 50 * time.Millisecond
-	// A checkpoint covers one in so many coflows, so that no large log entry holds up a registration.
-	checkpointParts = 8
 	// auditPeriod is how often the planner looks for lost hosts and abandoned coflows, and repeats its endings.
 	auditPeriod = time.Second
 	// A coflow that needs a lost host fails once no other host has seen it change for this long.
 	stillFor = 5 * time.Second
-	// rumourWait is long enough for a living receiver to have reported, and gathering for it to have found a new leader.
-	rumourWait = 500 * time.Millisecond
-	gathering  = 3 * time.Second
+	// gathering is long enough for every living agent to have found a new leader, and repeated its acknowledgements.
+	gathering = 3 * time.Second
+
+	// MaxFlows bounds a coflow, since the leader and its agents remember each flow until the coflow ends.
+	MaxFlows = 1 << 24
+	// maxNeighbourhoods leaves room for the ragged ends of a seal's ranges.
+	maxNeighbourhoods = MaxFlows / 16 * 65 / 64
 )
 
 // A life is what decides when a coflow ends, and what a later leader must know of it.
@@ -35,10 +39,12 @@ type life struct {
 	retired   []Count        // since the last checkpoint
 	newAcks   coflow.FlowSet // likewise
 	acked     uint64         // flows, in past and newAcks together
+	unheard   uint64         // of those, the ones that only an earlier leader has heard of
+	flowBytes coflow.Bytes   // the sizes of the others
 	receivers receivers
 
 	backloggedAt coflow.Time
-	missing      []absence
+	missing      []*host // lost, with unfinished flows of it
 	ending       *Ending // found, and not yet durable
 }
 
@@ -66,88 +72,71 @@ func (r *receivers) note(flow coflow.FlowID, host coflow.Host) (first coflow.Hos
 	return n.hosts[i], known
 }
 
-// An absence is a lost host on which a coflow had unfinished flows.
-type absence struct {
-	host *host
-	how  string
-}
-
 // Seal tells the planner which flows complete a coflow.
 func (p *Planner) Seal(now coflow.Time, id coflow.ID, s coflow.Seal) {
-	e := p.entries[id]
+	e := p.entry(id)
 	if e == nil || e.seal != nil {
 		return
 	}
 	e.seal, e.sealedAt, e.activeAt = &s, now, now
-	for _, u := range e.uses {
-		u.host.sealed = append(u.host.sealed, wire.Sealed{Coflow: id, Seal: s})
-		if u.held {
-			p.owe(u.host)
+	for u := range e.uses.all {
+		n := e.notify(u)
+		if n.seal = e.seal; u.held {
+			n.haste = atOnce
 		}
 	}
 	if s.Tunnels {
 		p.sealing = append(p.sealing, e)
-	} else if e.allAcked() {
-		p.end(e, coflow.Complete, "")
 	}
+	e.settle(now)
 }
 
 // Endings returns the endings found since the last call.
-func (p *Planner) Endings() []Ending {
-	found := p.endings
-	p.endings = nil
+func (p *Planner) Endings() (found []Ending) {
+	for _, b := range p.books {
+		found, b.endings = append(found, b.endings...), b.endings[:0]
+	}
 	return found
 }
 
-// A rumour is an acknowledgement as a flow's sender has reported it.
-type rumour struct {
-	at  coflow.Time
-	ack wire.Acked
-}
-
-// hearAck takes a receiver's word at once. A sender's word stands in for it only after a wait, in case the receiver has
-// died: otherwise the coflow could complete before its last bytes had been counted.
-// By then most coflows have ended, and there is nothing to look up.
-func (p *Planner) hearAck(now coflow.Time, from coflow.Host, ack wire.Acked) {
-	if from == ack.Receiver {
-		p.acknowledge(now, ack)
-	} else {
-		p.rumours = append(p.rumours, rumour{max(now, p.since+gathering), ack})
-	}
-}
-
-func (p *Planner) believeRumours(now coflow.Time) {
-	for ; len(p.rumours) > 0 && now-p.rumours[0].at >= rumourWait; p.rumours = p.rumours[1:] {
-		p.acknowledge(now, p.rumours[0].ack)
-	}
-}
-
-func (p *Planner) acknowledge(now coflow.Time, ack wire.Acked) {
-	e := p.entries[ack.Coflow]
-	if e == nil {
+// acknowledge takes the word of either end. A sender gives its own late, for a receiver that has died or is cut off.
+func (e *entry) acknowledge(now coflow.Time, ack wire.Acked) {
+	if e.ending != nil {
 		return
 	}
 	first, known := e.receivers.note(ack.Flow, ack.Receiver)
 	if known {
 		// Two flows with one ID would stand for one another, and the coflow could complete with either missing.
 		if first != ack.Receiver {
-			p.end(e, coflow.Failed, fmt.Sprintf("flow %d was received by both host %d and host %d: give each flow its own ID",
+			e.end(coflow.Failed, fmt.Sprintf("flow %d was received by both host %d and host %d: give each flow its own ID",
 				ack.Flow, first, ack.Receiver))
 		}
 		return
 	}
-	e.activeAt = now
-	if !e.past.Acked.Has(ack.Flow) {
+	e.activeAt, e.flowBytes = now, min(e.flowBytes+ack.Bytes, math.MaxInt64/2)
+	if e.past.Acked.Has(ack.Flow) {
+		e.unheard--
+	} else {
 		e.newAcks.Add(ack.Flow)
 		e.acked, e.unsaved = e.acked+1, true
 	}
-	if e.seal != nil && !e.seal.Tunnels && e.allAcked() {
-		p.end(e, coflow.Complete, "")
+	if e.acked > MaxFlows || len(e.receivers) > maxNeighbourhoods {
+		e.end(coflow.Failed, fmt.Sprintf("it has too many flows: use at most %d in one coflow, and number them densely", MaxFlows))
+	}
+	e.settle(now)
+}
+
+// settle completes a coflow without tunnels, if it can.
+func (e *entry) settle(now coflow.Time) {
+	if e.seal != nil && !e.seal.Tunnels && e.allAcked(now) {
+		e.end(coflow.Complete, "")
 	}
 }
 
-func (e *entry) allAcked() bool {
-	return e.acked >= e.seal.Flows.Len() && e.past.Acked.Union(e.newAcks).Covers(e.seal.Flows)
+// allAcked gives agents a while to repeat what a checkpoint already says, since that lacks the flows' sizes.
+func (e *entry) allAcked(now coflow.Time) bool {
+	return e.acked >= e.seal.Flows.Len() && (e.unheard == 0 || now >= e.book.planner.since+gathering) &&
+		e.past.Acked.Union(e.newAcks).Covers(e.seal.Flows)
 }
 
 // finishSealing completes coflows with tunnels. No seal can name those, and a host may have one that it has not yet
@@ -163,17 +152,19 @@ func (p *Planner) finishSealing(now coflow.Time) {
 		}
 	}
 	p.sealing = slices.DeleteFunc(p.sealing, func(e *entry) bool {
-		if !e.ended && e.sealedAt < fresh && e.open == 0 && len(e.missing) == 0 && e.allAcked() {
-			p.end(e, coflow.Complete, "")
+		if !e.ended && e.sealedAt < fresh && e.open == 0 && len(e.missing) == 0 && e.allAcked(now) {
+			e.end(coflow.Complete, "")
 		}
 		return e.ended || e.ending != nil
 	})
 }
 
-func (p *Planner) end(e *entry, state coflow.State, reason string) {
+// end takes the receivers' counts, which include aborted attempts, unless the finished flows alone come to more. They do
+// when a receiver was restarted or cut off before it could report.
+func (e *entry) end(state coflow.State, reason string) {
 	if e.ending == nil {
-		e.ending = &Ending{Coflow: e.ticket.Coflow, State: state, Reason: reason, Service: e.service, Busiest: e.busiest}
-		p.endings = append(p.endings, *e.ending)
+		e.ending = &Ending{Coflow: e.ticket.Coflow, State: state, Reason: reason, Service: max(e.service, e.flowBytes), Busiest: e.busiest}
+		e.book.endings = append(e.book.endings, *e.ending)
 	}
 }
 
@@ -181,32 +172,28 @@ func (p *Planner) lost(now coflow.Time, h *host) bool { return now-h.heardAt >= 
 
 // lose gives a host up. Its coflows do not fail at once: it may be cut off only from us, and still be moving their bytes.
 func (p *Planner) lose(h *host, how string) {
-	for _, at := range h.places {
-		if at.open {
-			at.entry.missing = append(at.entry.missing, absence{h, how})
-		}
-	}
-	p.retire(h)
-	h.contact = false
+	p.depart(h)
+	h.fate = how
 }
 
 func (p *Planner) audit(now coflow.Time) {
 	p.nextAudit = now + auditPeriod
-	for _, e := range p.active {
-		if e.ending != nil {
-			p.endings = append(p.endings, *e.ending)
-		}
-	}
 	silence := fmt.Sprintf("has been silent for %v", p.config.HostTimeout)
 	for _, h := range p.roll {
 		if h.contact && p.lost(now, h) {
 			p.lose(h, silence)
 		}
 	}
+	p.sweep()
 	for _, e := range p.active {
-		e.missing = slices.DeleteFunc(e.missing, func(a absence) bool { return a.host.contact })
+		if e.ending != nil {
+			e.book.endings = append(e.book.endings, *e.ending)
+			continue
+		}
+		e.settle(now)
+		e.missing = slices.DeleteFunc(e.missing, func(h *host) bool { return h.contact })
 		if len(e.missing) > 0 && now-e.activeAt >= stillFor {
-			p.end(e, coflow.Failed, fmt.Sprintf("host %d %s", e.missing[0].host.id, e.missing[0].how))
+			e.end(coflow.Failed, fmt.Sprintf("host %d %s", e.missing[0].id, e.missing[0].fate))
 		}
 		if e.moving != [2]int{} {
 			e.backloggedAt = now
@@ -215,26 +202,26 @@ func (p *Planner) audit(now coflow.Time) {
 		if quiet >= p.config.HostTimeout { // its host may have died before this leader could hear from it
 			for _, id := range e.stated {
 				if h := p.hosts[id]; h != nil && p.lost(now, h) {
-					p.end(e, coflow.Failed, fmt.Sprintf("host %d %s", id, silence))
+					e.end(coflow.Failed, fmt.Sprintf("host %d %s", id, silence))
 				}
 			}
 		}
 		if e.idle > 0 && quiet >= e.idle {
-			p.end(e, coflow.Failed, fmt.Sprintf("abandoned: no flow has opened, moved or finished for %v", e.idle))
+			e.end(coflow.Failed, fmt.Sprintf("abandoned: no flow has opened, moved or finished for %v", e.idle))
 		}
 	}
 }
 
-// Checkpoint returns what has changed in the next part of the coflows.
+// Checkpoint returns what has changed in the next book. All of them would make a log entry that holds up registrations.
 func (p *Planner) Checkpoint() []Progress {
 	p.checkpoints++
 	var part []Progress
-	for _, e := range p.active {
-		if !e.unsaved || uint64(e.ticket.Coflow)%checkpointParts != p.checkpoints%checkpointParts {
+	for _, e := range p.books[p.checkpoints%parts].entries {
+		if !e.unsaved {
 			continue
 		}
 		changed := Progress{Coflow: e.ticket.Coflow, Counts: e.retired, Acked: e.newAcks}
-		for _, u := range e.uses {
+		for u := range e.uses.all {
 			if u.counted.Bytes > u.saved {
 				changed.Counts, u.saved = append(changed.Counts, u.counted), u.counted.Bytes
 			}
@@ -243,6 +230,7 @@ func (p *Planner) Checkpoint() []Progress {
 		e.past.Acked = e.past.Acked.Union(e.newAcks)
 		part, e.retired, e.newAcks, e.unsaved = append(part, changed), nil, nil, false
 	}
+	slices.SortFunc(part, func(a, b Progress) int { return cmp.Compare(a.Coflow, b.Coflow) })
 	return part
 }
 

@@ -10,7 +10,10 @@ import (
 	"github.com/shufflefair/shufflefair/internal/wire"
 )
 
-const wholePort = 25_000 * coflow.Mbps
+const (
+	wholePort = 25_000 * coflow.Mbps
+	flowSize  = 100
+)
 
 // A term is one leader with three agents and coflow 1. Coflow 2 has been cancelled.
 type term struct {
@@ -65,12 +68,19 @@ func (l *term) want(state coflow.State, reason string) {
 	}
 }
 
+func (l *term) wantComplete(service coflow.Bytes) {
+	l.t.Helper()
+	if l.want(coflow.Complete, ""); l.found[0].Service != service {
+		l.t.Fatalf("it completed with %d bytes, want %d", l.found[0].Service, service)
+	}
+}
+
 func receiving(n coflow.Bytes, open uint32) wire.Report {
 	return wire.Report{Uses: []wire.Use{{Coflow: 1, Ports: [2]wire.PortUse{coflow.Ingress: {Bytes: n, Largest: n, Open: open, Backlogged: open}}}}}
 }
 
 func ack(flow coflow.FlowID, receiver coflow.Host) wire.Report {
-	return wire.Report{Acks: []wire.Acked{{Coflow: 1, Flow: flow, Receiver: receiver}}}
+	return wire.Report{Acks: []wire.Acked{{Coflow: 1, Flow: flow, Receiver: receiver, Bytes: flowSize}}}
 }
 
 func TestCompletionRestsOnNamesAndNotOnCounts(t *testing.T) {
@@ -88,15 +98,57 @@ func TestCompletionRestsOnNamesAndNotOnCounts(t *testing.T) {
 	}
 }
 
-func TestASendersWordCountsOnlyIfTheReceiverStaysSilent(t *testing.T) {
-	l := newTerm(t, Progress{})
+func TestACompleteCoflowShowsAllItsBytesOnce(t *testing.T) {
+	for name, c := range map[string]struct {
+		story func(l *term)
+		want  coflow.Bytes
+	}{
+		"the receiver is cut off": {func(l *term) { l.report(0, ack(1, 1)) }, 2 * flowSize},
+		"it restarts, and counts only the rest": {func(l *term) {
+			l.lives[1]++
+			l.report(1, receiving(20, 0))
+			l.report(1, ack(1, 1))
+		}, 2 * flowSize},
+		"it counts an aborted attempt too": {func(l *term) {
+			l.report(1, receiving(2*flowSize+7, 0))
+			l.report(1, ack(1, 1))
+		}, 2*flowSize + 7},
+	} {
+		t.Run(name, func(t *testing.T) {
+			l := newTerm(t, Progress{})
+			l.Seal(l.now, 1, coflow.Seal{Flows: coflow.FirstFlows(2)})
+			l.report(1, receiving(flowSize+10, 1))
+			l.report(1, ack(0, 1))
+			l.report(0, ack(0, 1))
+			l.want(coflow.Active, "")
+			c.story(l)
+			l.wantComplete(c.want)
+		})
+	}
+}
+
+func TestANewLeaderWaitsForTheSizesThatItsCheckpointLacks(t *testing.T) {
+	old := newTerm(t, Progress{})
+	old.report(0, ack(0, 1))
+	old.pass(parts * CheckpointPeriod)
+	l := newTerm(t, old.saved)
 	l.Seal(l.now, 1, coflow.Seal{Flows: coflow.FirstFlows(1)})
+	l.pass(2 * time.Second)
+	l.want(coflow.Active, "")
 	l.report(0, ack(0, 1))
+	l.wantComplete(flowSize)
+}
+
+func TestACoflowOfTooManyFlowsFails(t *testing.T) {
+	l := newTerm(t, Progress{})
+	var r wire.Report
+	for i := range coflow.FlowID(maxNeighbourhoods) {
+		r.Acks = append(r.Acks, wire.Acked{Coflow: 1, Flow: 16 * i})
+	}
+	l.Report(0, &wire.Report{Seq: 1, Acks: r.Acks})
 	l.want(coflow.Active, "")
-	l.pass(gathering)
-	l.want(coflow.Active, "")
-	l.pass(rumourWait)
-	l.want(coflow.Complete, "")
+	l.Report(0, &wire.Report{Seq: 2, Acks: ack(1<<40, 0).Acks})
+	l.want(coflow.Failed, "too many flows")
 }
 
 func TestOneIDAtTwoReceiversFailsTheCoflow(t *testing.T) {
@@ -122,7 +174,8 @@ func TestANewLeaderAddsUpLivingAndDeadAgentsOnce(t *testing.T) {
 		t.Errorf("service is %d, want 100 + 7 + 120", view.Service)
 	}
 	l.Seal(l.now, 1, coflow.Seal{Flows: coflow.FirstFlows(1)})
-	l.want(coflow.Complete, "")
+	l.pass(gathering + auditPeriod) // nobody is left to repeat the acknowledgement
+	l.wantComplete(227)
 }
 
 func TestAMissedReportIsAskedForAndALateOneIgnored(t *testing.T) {
@@ -205,7 +258,7 @@ func TestACheckpointHoldsOnlyNewAcknowledgements(t *testing.T) {
 	for _, flow := range []coflow.FlowID{0, 2} {
 		l.saved = Progress{}
 		l.report(0, ack(flow, 0))
-		l.pass(checkpointParts * CheckpointPeriod)
+		l.pass(parts * CheckpointPeriod)
 		if want := (coflow.FlowSet{{First: flow, End: flow + 1}}); !slices.Equal(l.saved.Acked, want) {
 			t.Errorf("saved %v, want %v", l.saved.Acked, want)
 		}

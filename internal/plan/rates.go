@@ -18,6 +18,9 @@ const periodPerUse = 4 * time.Microsecond
 // centralPeriod is the period of rates when gates follow nothing else.
 const centralPeriod = 10 * time.Millisecond
 
+// leastRate, in bytes a second, is more than rounding leaves of a full port.
+const leastRate = 1
+
 // planRates gives coflows rates on their ports. Counts of flows stand in for demand, as no one knows a size.
 func (p *Planner) planRates(now coflow.Time) {
 	p.nextRates = now + ratePeriod
@@ -47,21 +50,19 @@ func (p *Planner) fillInOrder(from uint8, backfill bool) (uses int) {
 	var order []*entry
 	for _, e := range p.active {
 		if e.queue >= from {
-			order, uses = append(order, e), uses+len(e.uses)
+			order, uses = append(order, e), uses+e.uses.taken
 		} else {
-			p.assign(e, 0)
+			e.assign(0)
 		}
 	}
 	slices.SortFunc(order, func(a, b *entry) int {
 		return cmp.Or(cmp.Compare(a.queue, b.queue), cmp.Compare(a.ticket.Coflow, b.ticket.Coflow))
 	})
 	for _, e := range order {
-		perFlow := math.MaxFloat64
-		e.eachPort(func(u *use, side int, flows float64) {
-			perFlow = min(perFlow, (p.plannable(u.host)-u.host.load[side])/flows)
-		})
-		p.assign(e, max(perFlow, 0))
-		e.eachPort(func(u *use, side int, _ float64) { u.host.load[side] += float64(u.rates[side]) })
+		perFlow := p.evenRate(e)
+		if e.assign(perFlow); perFlow > 0 {
+			e.eachPort(func(u *use, side int, _ float64) { u.host.load[side] += float64(u.rates[side]) })
+		}
 	}
 	if !backfill {
 		return uses
@@ -72,10 +73,29 @@ func (p *Planner) fillInOrder(from uint8, backfill bool) (uses int) {
 			left := max(p.plannable(u.host)-u.host.load[side], 0)
 			u.rates[side] += coflow.Rate(left)
 			u.host.load[side] += left
-			p.owe(u.host)
+			e.tell(u, atOnce)
 		})
 	}
 	return uses
+}
+
+// evenRate is the highest that all of a coflow's flows can still have. Most coflows soon meet a port that is full.
+func (p *Planner) evenRate(e *entry) float64 {
+	perFlow := math.MaxFloat64
+	for u := range e.uses.all {
+		for side := range u.ports {
+			flows := u.ports[side].Backlogged
+			if flows == 0 {
+				continue
+			}
+			left := p.plannable(u.host) - u.host.load[side]
+			if left < leastRate {
+				return 0
+			}
+			perFlow = min(perFlow, left/float64(flows))
+		}
+	}
+	return perFlow
 }
 
 // shareDominantPorts is NC-DRF: every coflow gets the same rate on the port where it has most flows.
@@ -91,22 +111,23 @@ func (p *Planner) shareDominantPorts() {
 		}
 	}
 	for _, e := range p.active {
-		p.assign(e, progress/e.widest())
+		e.assign(progress / e.widest())
 	}
 }
 
 // assign gives each of a coflow's backlogged flows a rate.
-func (p *Planner) assign(e *entry, perFlow float64) {
+func (e *entry) assign(perFlow float64) {
 	if perFlow == 0 && !e.planned {
 		return
 	}
 	e.planned = perFlow > 0
 	e.eachPort(func(u *use, side int, flows float64) {
-		rate := coflow.Rate(perFlow * flows)
-		if (rate == 0) != (u.rates[side] == 0) { // a lesser change can wait for the host's next report
-			p.owe(u.host)
+		was, rate := u.rates[side], coflow.Rate(perFlow*flows)
+		if u.rates[side] = rate; (rate == 0) != (was == 0) {
+			e.tell(u, soon)
+		} else if rate != was {
+			e.tell(u, withNextLease)
 		}
-		u.rates[side] = rate
 	})
 }
 
@@ -118,7 +139,7 @@ func (e *entry) widest() float64 {
 
 // eachPort visits the ports on which a coflow has backlogged flows.
 func (e *entry) eachPort(visit func(u *use, side int, flows float64)) {
-	for _, u := range e.uses {
+	for u := range e.uses.all {
 		for side := range u.ports {
 			if flows := u.ports[side].Backlogged; flows > 0 {
 				visit(u, side, float64(flows))

@@ -17,6 +17,9 @@ type Config struct {
 	HostTimeout time.Duration
 	// StateOf asks the registry about a coflow that an agent mentions and the planner does not hold.
 	StateOf func(coflow.ID) coflow.State
+	// Spread, which is optional, calls do for each part on up to so many threads, and returns when all are done.
+	// StateOf may then be called concurrently.
+	Spread func(threads, parts int, do func(part int))
 }
 
 // A Cluster is what the operator has set.

@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -30,6 +31,7 @@ type UseView struct {
 	Host   coflow.Host
 	Ports  [2]wire.PortUse
 	Rates  [2]coflow.Rate
+	Older  time.Duration // than At, since reports leave out counts that can wait, or that have not moved
 
 	// Of the host, as of its last report.
 	At       coflow.Time
@@ -60,7 +62,7 @@ func (h HostView) Live() bool { return h.Contact && h.Silent < MaxSilence }
 
 // Coflow returns the picture of one coflow, if it is active.
 func (p *Planner) Coflow(id coflow.ID) (CoflowView, bool) {
-	if e := p.entries[id]; e != nil {
+	if e := p.entry(id); e != nil {
 		return p.view(e), true
 	}
 	return CoflowView{}, false
@@ -86,31 +88,45 @@ func (p *Planner) view(e *entry) CoflowView {
 }
 
 // UsesOf returns a coflow on each of its hosts.
-func (p *Planner) UsesOf(id coflow.ID) []UseView {
-	if e := p.entries[id]; e != nil {
-		return viewUses(e.uses)
-	}
-	return nil
-}
-
-// UsesOn returns each of the coflows on a host.
-func (p *Planner) UsesOn(id coflow.Host) []UseView {
-	var uses []*use
-	if h := p.hosts[id]; h != nil {
-		for _, at := range h.places {
-			uses = append(uses, at.use)
+func (p *Planner) UsesOf(id coflow.ID) (views []UseView) {
+	if e := p.entry(id); e != nil {
+		for u := range e.uses.all {
+			views = append(views, e.viewUse(u))
 		}
 	}
-	return viewUses(uses)
+	return views
 }
 
-func viewUses(uses []*use) []UseView {
-	views := make([]UseView, len(uses))
-	for i, u := range uses {
-		e, h := u.entry, u.host
-		views[i] = UseView{e.ticket.Coflow, e.ticket.Tenant, e.queue, h.id, u.ports, u.rates, h.heardAt, h.floor, h.portRate(), h.totals}
+// UsesOn returns each of the coflows on a host, oldest first. It has to look at every coflow.
+func (p *Planner) UsesOn(id coflow.Host) (views []UseView) {
+	for _, e := range p.active {
+		if u := e.uses.slot(id); u != nil && u.life != 0 {
+			views = append(views, e.viewUse(u))
+		}
 	}
+	slices.SortFunc(views, func(a, b UseView) int { return cmp.Compare(a.Coflow, b.Coflow) })
 	return views
+}
+
+// Unfinished counts, for each host, the coflows that have a flow open on it.
+func (p *Planner) Unfinished() map[coflow.Host]int {
+	counts := map[coflow.Host]int{}
+	for _, e := range p.active {
+		for u := range e.uses.all {
+			if u.ports[coflow.Egress].Open+u.ports[coflow.Ingress].Open > 0 {
+				counts[u.counted.Host]++
+			}
+		}
+	}
+	return counts
+}
+
+func (e *entry) viewUse(u *use) UseView {
+	h := u.host
+	return UseView{
+		Coflow: e.ticket.Coflow, Tenant: e.ticket.Tenant, Queue: e.queue, Host: h.id, Ports: u.ports, Rates: u.rates,
+		Older: h.heardAt - u.heardAt, At: h.heardAt, Floor: h.floor, Capacity: h.portRate(), Totals: h.totals,
+	}
 }
 
 // Host returns the picture of one host, or an empty one if it is not known.
@@ -121,7 +137,7 @@ func (p *Planner) Host(now coflow.Time, id coflow.Host) HostView {
 	}
 	return HostView{
 		Host: h.id, Contact: h.contact, HeardAt: h.heardAt, Silent: now - h.heardAt, Incarnation: h.incarnation, Floor: h.floor,
-		Capacity: h.portRate(), Coflows: len(h.places), Totals: h.totals, Shares: slices.Clone(h.shares),
+		Capacity: h.portRate(), Coflows: int(h.coflows), Totals: h.totals, Shares: slices.Clone(h.shares),
 	}
 }
 

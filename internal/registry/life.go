@@ -95,6 +95,9 @@ func (r *Registry) CheckSeal(s Seal) (Coflow, error) {
 	case len(s.Seal.Flows) > MaxSealRanges:
 		return Coflow{}, fmt.Errorf("%w seal: it has %d ranges of flows and may have %d: number the flows densely",
 			ErrInvalid, len(s.Seal.Flows), MaxSealRanges)
+	case s.Seal.Flows.Len() > plan.MaxFlows:
+		return Coflow{}, fmt.Errorf("%w seal: it names %d flows and may name %d: divide the work among several coflows",
+			ErrInvalid, s.Seal.Flows.Len(), plan.MaxFlows)
 	}
 	c, err := r.find(s.By, s.Coflow)
 	switch {

@@ -38,9 +38,23 @@ func (s *Session) receive(ctx context.Context, flow Flow, explicit bool, how wir
 
 func (r *Reader) opening() wire.Local {
 	if r.confirmed {
-		return r.flow.request(wire.OpReconfirm)
+		return r.confirmation().request()
 	}
 	return r.report(r.flow.request(wire.OpReceive))
+}
+
+// A confirmation is what a new agent must know of a flow that an earlier one has finished.
+type confirmation struct {
+	flow Flow
+	size coflow.Bytes
+}
+
+func (r *Reader) confirmation() confirmation { return confirmation{r.flow, r.held} }
+
+func (c confirmation) request() wire.Local {
+	m := c.flow.request(wire.OpReconfirm)
+	m.Offset = c.size
+	return m
 }
 
 // resend forgets the stride, since a new agent may give less room than that.

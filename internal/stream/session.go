@@ -60,7 +60,7 @@ type Session struct {
 	met       bool       // there has been a connection
 	last      uint64
 	streams   map[uint64]endpoint
-	confirmed map[coflow.ID][]Flow // to repeat to a new agent, until their coflow ends
+	confirmed map[coflow.ID][]confirmation // to repeat to a new agent, until their coflow ends
 }
 
 // An endpoint is a Writer, a Reader or a Listener. Its methods are called with its lock held.
@@ -75,7 +75,7 @@ type endpoint interface {
 func NewSession(dial Dialer) *Session {
 	return &Session{
 		dial: dial, patience: agentPatience, closed: make(chan struct{}),
-		streams: map[uint64]endpoint{}, confirmed: map[coflow.ID][]Flow{},
+		streams: map[uint64]endpoint{}, confirmed: map[coflow.ID][]confirmation{},
 	}
 }
 
@@ -212,7 +212,7 @@ func (s *Session) resume(conn *sock.Conn) {
 	s.conn = conn
 	for id, flows := range s.confirmed {
 		for _, f := range flows {
-			m := f.request(wire.OpReconfirm)
+			m := f.request()
 			m.Key.Coflow = id
 			conn.Queue(m.AppendFrame(nil, nil), nil)
 		}
@@ -282,7 +282,7 @@ func (s *Session) route(m *wire.Local) endpoint {
 	case wire.OpClosed:
 		delete(s.streams, m.Stream)
 		if r, ok := e.(*Reader); ok && m.Cause == 0 && r.flow.ID < coflow.FirstTunnelFlow { // tunnels die with their agent
-			s.confirmed[m.Key.Coflow] = append(s.confirmed[m.Key.Coflow], r.flow)
+			s.confirmed[m.Key.Coflow] = append(s.confirmed[m.Key.Coflow], r.confirmation())
 		}
 	}
 	return e

@@ -37,7 +37,7 @@ type ServerConfig struct {
 
 	// OnReports is given the reports that have arrived since its last call, in order for each host, and each from the
 	// host that it names. It may swap one for another that it has done with, but keep none.
-	// Calls never overlap, and a slow one pushes back on agents.
+	// Calls for different hosts may overlap, and a slow one pushes back on agents.
 	// Nothing is taken in unless the server leads, but a last call may come just after Follow.
 	OnReports func([]*wire.Report)
 	// OnHello is called, in a goroutine of its own, when an agent starts to follow this leader. Optional.
@@ -65,11 +65,10 @@ type Server struct {
 	running sync.WaitGroup
 	door    *door.Door
 
-	shards     []*shard
-	delivering sync.Mutex
-	outdated   chan struct{}
-	standing   atomic.Pointer[wire.Standing]
-	edition    atomic.Pointer[edition] // nil until this term's is made
+	shards   []*shard
+	outdated chan struct{}
+	standing atomic.Pointer[wire.Standing]
+	edition  atomic.Pointer[edition] // nil until this term's is made
 
 	mu      sync.RWMutex
 	agents  map[coflow.Host][]*agent // the one that leases go to is last
@@ -182,8 +181,6 @@ func (s *Server) Stats() Stats {
 
 func (s *Server) deliver(batch []*wire.Report) {
 	s.reports.Add(uint64(len(batch)))
-	s.delivering.Lock()
-	defer s.delivering.Unlock()
 	began := time.Now()
 	s.config.OnReports(batch)
 	s.busy.Add(uint64(time.Since(began)))

@@ -47,6 +47,7 @@ type Acked struct {
 	Coflow   coflow.ID
 	Flow     coflow.FlowID
 	Receiver coflow.Host
+	Bytes    coflow.Bytes // the flow's size
 }
 
 // PortTotals count everything that has passed a gate.
@@ -70,7 +71,7 @@ func (f Fence) Compare(other Fence) int {
 	return cmp.Or(cmp.Compare(f.Epoch, other.Epoch), cmp.Compare(f.Term, other.Term), cmp.Compare(f.Seq, other.Seq))
 }
 
-// A Lease says how a host divides both of its ports, and replaces the last one whole.
+// A Lease says how a host divides both of its ports.
 type Lease struct {
 	Host        coflow.Host
 	Incarnation uint64
@@ -82,12 +83,12 @@ type Lease struct {
 
 	Settings coflow.Settings
 	Capacity coflow.Rate // of each port
-	Tenants  []TenantTerms
-	Coflows  []CoflowTerms
 
-	// News is told once. An agent that has missed a lease sends a full report, and is told again.
-	Sealed []Sealed
-	Ended  []Ended
+	// The rest is news, and is told once. An agent that has missed a lease sends a full report, and is told again.
+	Tenants []TenantTerms // of the Coflows
+	Coflows []CoflowTerms // those whose terms have changed, and all that have rates
+	Sealed  []Sealed
+	Ended   []Ended
 }
 
 // Begins is when, on the agent's clock, the lease's lifetime counts from.

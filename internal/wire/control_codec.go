@@ -63,6 +63,7 @@ func (a *Acked) walk(f *fields) {
 	integer(f, 1, &a.Coflow)
 	integer(f, 2, &a.Flow)
 	integer(f, 3, &a.Receiver)
+	integer(f, 4, &a.Bytes)
 }
 
 func (t *PortTotals) walk(f *fields) {

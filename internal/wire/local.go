@@ -29,7 +29,7 @@ const (
 	OpSend      Op = iota + 1 // Ticket, Key, Peer, Start; Text is a header for the far agent; bytes will come from Offset
 	OpReceive                 // Ticket, Key, Start; the reader holds up to Offset, the last Bytes of it unread
 	OpListen                  // Ticket: offer me the coflow's flows that have no reader
-	OpReconfirm               // Ticket, Key: I confirmed this flow to an earlier agent. Stream is 0 if it had answered
+	OpReconfirm               // Ticket, Key: I confirmed this flow, of Offset bytes, to an earlier agent. Stream is 0 if it had answered
 	OpData                    // payload from Offset; to a reader, Bytes is how much to read between one OpTaken and the next
 	OpEnd                     // the flow ends at Offset
 	OpFlush                   // from a writer: tell me when all up to Offset has left the host. To a writer: it has

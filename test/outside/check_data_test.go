@@ -96,7 +96,7 @@ func serviceCounts(r *record) (v verdict) {
 			var sent, arrived int64
 			for _, f := range h.flows {
 				sent += f.written.at(c.to)
-				if f.arrivedBy(c.to) && f.sender.err == nil && f.id.ID < c.answer.Flows && !r.uncounted(f, c.to) {
+				if f.arrivedBy(c.to) && f.sender.err == nil && f.id.ID < c.answer.Flows {
 					arrived += f.size
 				}
 			}
@@ -110,13 +110,6 @@ func serviceCounts(r *record) (v verdict) {
 	}
 	v.margin = "no margin"
 	return v
-}
-
-// uncounted reports whether the receiving agent, which counts f, was restarted or out of the leader's hearing by t.
-func (r *record) uncounted(f *flow, t moment) bool {
-	return slices.ContainsFunc(r.faults, func(x fault) bool {
-		return x.host == f.dst && x.effects&(restarts|stopsLeases) != 0 && x.overlaps(span{f.opened - time.Second, t})
-	})
 }
 
 // serviceRollback compares each coflow's first answer after a leader's fall with what had been delivered before it.

@@ -27,6 +27,7 @@ type event struct {
 	finishes bool
 	flow     coflow.FlowID
 	receiver coflow.Host
+	size     coflow.Bytes
 }
 
 type agenda []event
@@ -39,13 +40,20 @@ func (a *agenda) Pop() any          { *a = (*a)[:len(*a)-1]; return nil }
 
 // A use is a coflow on a synthetic host.
 type use struct {
-	id         coflow.ID
-	ports      [2]port
-	script     []event // until the agent takes it
-	acks       []wire.Acked
-	listed     bool
-	changed    bool
-	reportedAt coflow.Time
+	id      coflow.ID
+	ports   [2]port
+	script  []event // until the agent takes it
+	acks    []wire.Acked
+	listed  bool
+	changed bool
+	ended   bool
+}
+
+// An echo is a sender's acknowledgement.
+type echo struct {
+	due coflow.Time
+	use *use
+	ack wire.Acked
 }
 
 // A port carries its part of a coflow at an even rate.
@@ -79,6 +87,9 @@ type agent struct {
 	report     wire.Report // the next one
 	agenda     agenda
 	uses       []*use
+	ids        []coflow.ID // of uses
+	changed    []*use
+	echoes     []echo
 	changes    []change
 	nextReport coflow.Time
 	fullAt     coflow.Time
@@ -128,15 +139,17 @@ func (a *agent) step(now coflow.Time) {
 func (a *agent) apply(e event) {
 	u, p := e.use, &e.use.ports[e.side]
 	if !u.listed {
-		u.listed, a.uses = true, append(a.uses, u)
+		u.listed, a.uses, a.ids = true, append(a.uses, u), append(a.ids, u.id)
 	}
-	u.changed, p.open = true, p.open+e.opened
+	a.touch(u)
+	p.open += e.opened
 	a.changes = append(a.changes, change{e.at, coflow.Never})
 	due := a.pace.Change(e.at)
 	if e.finishes {
 		p.open, p.finished = p.open-1, p.finished+1
-		ack := wire.Acked{Coflow: u.id, Flow: e.flow, Receiver: e.receiver}
-		u.acks, a.report.Acks = append(u.acks, ack), append(a.report.Acks, ack)
+		ack := wire.Acked{Coflow: u.id, Flow: e.flow, Receiver: e.receiver, Bytes: e.size}
+		u.acks = append(u.acks, ack)
+		a.queueAck(e.at, u, ack)
 		if p.open == 0 && e.side == coflow.Ingress { // this may be what completes the coflow
 			due = a.pace.Completion(e.at)
 		}
@@ -146,19 +159,47 @@ func (a *agent) apply(e event) {
 	}
 }
 
+func (a *agent) touch(u *use) {
+	if !u.changed {
+		u.changed, a.changed = true, append(a.changed, u)
+	}
+}
+
+func (a *agent) queueAck(now coflow.Time, u *use, ack wire.Acked) {
+	if ack.Receiver == a.report.Host {
+		a.report.Acks = append(a.report.Acks, ack)
+	} else {
+		a.echoes = append(a.echoes, echo{now + host.SendersWait, u, ack})
+	}
+}
+
 func (a *agent) send(now coflow.Time) {
 	r := &a.report
+	counts, beat := a.pace.Report(now, rand.Float64())
 	if r.Full {
-		r.Acks, a.fullAt = r.Acks[:0], now
-	}
-	for _, u := range a.uses {
-		// Every open coflow makes some progress between one heartbeat and the next.
-		if r.Full || u.changed || now-u.reportedAt >= host.Heartbeat/2 && u.ports[0].open+u.ports[1].open > 0 {
-			r.Uses = append(r.Uses, wire.Use{Coflow: u.id, Ports: [2]wire.PortUse{u.ports[0].at(now), u.ports[1].at(now)}})
-			u.changed, u.reportedAt = false, now
+		r.Acks, a.echoes, a.fullAt = r.Acks[:0], nil, now
+		for _, u := range a.uses {
+			a.touch(u)
+			for _, ack := range u.acks {
+				a.queueAck(now, u, ack)
+			}
 		}
-		if r.Full {
-			r.Acks = append(r.Acks, u.acks...)
+	} else if counts {
+		for _, u := range a.uses {
+			if u.ports[0].open+u.ports[1].open > 0 { // every open coflow makes some progress between heartbeats
+				a.touch(u)
+			}
+		}
+	}
+	for _, u := range a.changed {
+		if u.changed = false; !u.ended {
+			r.Uses = append(r.Uses, wire.Use{Coflow: u.id, Ports: [2]wire.PortUse{u.ports[0].at(now), u.ports[1].at(now)}})
+		}
+	}
+	a.changed = a.changed[:0]
+	for ; len(a.echoes) > 0 && a.echoes[0].due <= now; a.echoes = a.echoes[1:] {
+		if e := a.echoes[0]; !e.use.ended {
+			r.Acks = append(r.Acks, e.ack)
 		}
 	}
 	moved := capacity.Over(now - a.cell.born)
@@ -171,9 +212,8 @@ func (a *agent) send(now coflow.Time) {
 	for i := len(a.changes) - 1; i >= 0 && a.changes[i].reportedAt == coflow.Never; i-- {
 		a.changes[i].reportedAt = now
 	}
-	a.pace.ReportedAt = now
 	if every := a.cell.ReportEvery; every == 0 {
-		a.nextReport = a.pace.Beat(rand.Float64())
+		a.nextReport = beat
 	} else {
 		a.nextReport = now + every - (now-a.nextReport)%every // a late report does not put off the next
 	}
@@ -219,7 +259,10 @@ func (a *agent) takeLease(l *wire.Lease) {
 		a.answer(now, l.Answers)
 	}
 	for _, ended := range l.Ended {
-		a.uses = slices.DeleteFunc(a.uses, func(u *use) bool { return u.id == ended.Coflow })
+		if i := slices.Index(a.ids, ended.Coflow); i >= 0 {
+			a.uses[i].ended = true
+			a.uses, a.ids = slices.Delete(a.uses, i, i+1), slices.Delete(a.ids, i, i+1)
+		}
 	}
 }
 

@@ -137,7 +137,7 @@ func (s *shuffle) script(id coflow.ID, first coflow.Host, start, horizon coflow.
 			u.script[p.wave].opened++
 			if ends < horizon {
 				u.script = append(u.script, event{
-					at: ends + 1, use: u, side: coflow.Side(side), finishes: true, flow: coflow.FlowID(i), receiver: first + f.Dst,
+					at: ends + 1, use: u, side: coflow.Side(side), finishes: true, flow: coflow.FlowID(i), receiver: first + f.Dst, size: f.Bytes,
 				})
 			}
 		}

@@ -24,8 +24,8 @@ type apps struct {
 	app       *record.App
 	sources   []*source
 	sinks     []*sink
-	confirmed map[coflow.ID][]coflow.FlowKey // kept only if the agent can die
-	reactions []func()                       // the core may not be called from its own callbacks
+	confirmed map[coflow.ID][]*sink // kept only if the agent can die
+	reactions []func()              // the core may not be called from its own callbacks
 	hungry    []*source
 	delivered coflow.Bytes
 }
@@ -255,7 +255,7 @@ func (m *machine) endSink(s *sink, err error) {
 	m.sinks[s.index], m.sinks[last].index = m.sinks[last], s.index
 	m.sinks, s.index, s.in = m.sinks[:last], -1, nil
 	if err == nil && m.confirmed != nil {
-		m.confirmed[s.key.Coflow] = append(m.confirmed[s.key.Coflow], s.key)
+		m.confirmed[s.key.Coflow] = append(m.confirmed[s.key.Coflow], s)
 	}
 }
 
@@ -282,8 +282,8 @@ func (m *machine) reattach() {
 		m.attach(s)
 	}
 	for _, id := range sortedKeys(m.confirmed) {
-		for _, key := range m.confirmed[id] {
-			m.core.Reconfirm(m.local, m.tickets[id], key)
+		for _, s := range m.confirmed[id] {
+			m.core.Reconfirm(m.local, m.tickets[id], s.key, s.held)
 		}
 	}
 }

@@ -22,7 +22,7 @@ func (c *control) schedule(f fault.Fault, machines []*machine) {
 		m.agenda.add(end, func() { m.suffer(f.Kind, -1) })
 		note.Effect, note.Hosts = record.AgentCut, []coflow.Host{m.id}
 		if f.Kind == fault.KillAgent {
-			note.Effect, m.confirmed = record.AgentKilled, map[coflow.ID][]coflow.FlowKey{}
+			note.Effect, m.confirmed = record.AgentKilled, map[coflow.ID][]*sink{}
 		} else if f.Kind == fault.PauseAgent {
 			note.Effect = record.AgentPaused
 		}

@@ -1,0 +1,82 @@
+package host
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/wire"
+)
+
+func (a *actor) acks() (all []wire.Acked) {
+	for _, r := range a.reports {
+		all = append(all, r.Acks...)
+	}
+	return all
+}
+
+func TestASenderVouchesForAFlowOnlyIfItsCoflowLingers(t *testing.T) {
+	for _, ends := range []bool{false, true} {
+		s := newStage(t, 2)
+		s.flow(first, 0, 1, coflow.MB, coflow.GB)
+		s.run(100 * time.Millisecond)
+		sender, receiver := s.hosts[0], s.hosts[1]
+		receiver.Confirm(s.now, receiver.finished[0])
+		s.run(SendersWait)
+		want := []wire.Acked{{Coflow: first.Coflow, Receiver: 1, Bytes: coflow.MB}}
+		if !slices.Equal(receiver.acks(), want) || sender.acknowledged() {
+			t.Fatalf("the receiver has said %v and the sender %v", receiver.acks(), sender.acks())
+		}
+		if ends {
+			want = nil
+			sender.lease(func(l *wire.Lease) { l.Ended = []wire.Ended{{Coflow: first.Coflow, State: coflow.Complete}} })
+		}
+		if s.run(Heartbeat); !slices.Equal(sender.acks(), want) {
+			t.Errorf("the sender has said %v, want %v", sender.acks(), want)
+		}
+	}
+}
+
+func TestARestartedReceiverStillKnowsAFlowsSize(t *testing.T) {
+	s := newStage(t, 1)
+	s.hosts[0].Reconfirm(s.now, ticket, first, 77)
+	if s.run(time.Millisecond); !slices.Equal(s.hosts[0].acks(), []wire.Acked{{Coflow: first.Coflow, Bytes: 77}}) {
+		t.Errorf("it has said %v", s.hosts[0].acks())
+	}
+}
+
+func TestCountsAreNeverOlderThanAHeartbeatHoweverOftenAHostReports(t *testing.T) {
+	for _, every := range []time.Duration{time.Millisecond, 70 * time.Millisecond, time.Hour} {
+		var pace Pace
+		for now, countedAt := time.Second, time.Duration(0); now < 10*time.Second; {
+			counts, next := pace.Report(now, float64(now%7)/7)
+			if age := now - countedAt; countedAt > 0 && (age > Heartbeat || counts && age < countGap) {
+				t.Fatalf("with a change every %v, counts were %v old, and reported: %v", every, age, counts)
+			}
+			if counts {
+				countedAt = now
+			}
+			now = min(now+every, next)
+		}
+	}
+}
+
+func TestTermsThatAreToldOnceWaitForTheTicketAndOutliveALateLease(t *testing.T) {
+	s := newStage(t, 2)
+	if _, err := s.hosts[0].Open(s.now, ticket, first, 1, 0, ""); err != nil {
+		t.Fatal(err)
+	}
+	s.run(3 * time.Second)
+	receiver := s.hosts[1]
+	receiver.lease(func(l *wire.Lease) {
+		l.Answers, l.Coflows = 0, []wire.CoflowTerms{{Coflow: first.Coflow, Queue: 6, Factor: 1}}
+	})
+	if _, err := receiver.Attach(s.now, ticket, first, 0, coflow.GB); err != nil {
+		t.Fatal(err)
+	}
+	receiver.lease(func(*wire.Lease) {})
+	if queue, _ := receiver.Queue(first.Coflow, coflow.Ingress); queue != 6 {
+		t.Errorf("the coflow is in queue %d, want 6", queue)
+	}
+}

@@ -1,0 +1,206 @@
+package plan
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/wire"
+)
+
+const (
+	// newsWait is how long new terms wait for their host to report. A busy host does by then, and one lease serves both.
+	newsWait = 25 * time.Millisecond
+	// Under overload even answers are spaced, up to this far, since agents may not heed the gap that they are asked for.
+	longestAnswerGap = 40 * time.Millisecond
+)
+
+// A host is an agent, as it last reported. What notices touch comes first.
+type host struct {
+	terms   []terms // for its next lease, like the next two
+	sealed  []wire.Sealed
+	ended   []wire.Ended
+	due     coflow.Time // of that lease, or Never
+	coflows int32
+	contact bool
+	synced  bool // no report has been missed since a full one
+	floor   bool
+
+	id          coflow.Host
+	life        uint32 // counts its incarnations, and the times that it was given up
+	incarnation uint64
+	seq         uint64
+	answers     coflow.Time // on its clock
+	renews      coflow.Time // likewise, of a report that is still in the backlog, or 0
+	heardAt     coflow.Time // on ours; at first, when we learnt of it
+	leasedAt    coflow.Time
+	leases      uint64
+
+	// Its newest report was made after freshAt, on our clock: it mentioned the lease that left at probeAt.
+	freshAt, probeAt coflow.Time
+	probe            uint64
+
+	capacity   coflow.Rate // the operator's word, or 0
+	configured coflow.Rate // the agent's
+	load       [2]float64  // scratch for planning rates
+	totals     [2]wire.PortTotals
+	shares     []wire.Share
+	fate       string // why it was last given up
+}
+
+func (h *host) portRate() coflow.Rate { return cmp.Or(h.capacity, h.configured) }
+
+// terms are a coflow's on one host. Without a Factor they are void, and withdraw any that have not been sent.
+type terms struct {
+	wire.CoflowTerms
+	tenant wire.TenantTerms
+}
+
+// A notice is a book's news of one coflow for one host.
+type notice struct {
+	to      *host
+	terms   terms
+	seal    *coflow.Seal
+	ended   coflow.State
+	coflows int8 // the change in their number on the host
+	haste   haste
+}
+
+type haste uint8
+
+const (
+	withNextLease haste = iota
+	soon
+	atOnce
+)
+
+// A desk writes the leases of a share of the hosts. In its turn it only reads the planner.
+type desk struct {
+	planner *Planner
+	owing   []debt
+	fresh   int        // debts, since its last turn
+	lease   wire.Lease // scratch
+	fetched int        // as in a book
+}
+
+// A debt is void if its host is no longer due then.
+type debt struct {
+	host *host
+	due  coflow.Time
+}
+
+func (p *Planner) deskOf(h *host) *desk { return p.desks[h.id%parts] }
+
+func (p *Planner) fence(seq uint64) wire.Fence {
+	return wire.Fence{Epoch: p.config.Epoch, Term: p.config.Term, Seq: seq}
+}
+
+func (d *desk) owe(now coflow.Time, h *host, haste haste) {
+	due, gap := now, d.planner.gap
+	switch {
+	case haste == withNextLease || !h.contact && h.renews == 0:
+		return
+	case haste == soon:
+		due += max(newsWait, 2*gap)
+	case h.leases > 0:
+		due = max(now, h.leasedAt+min(gap/2, longestAnswerGap))
+	}
+	if due < h.due {
+		h.due, d.owing = due, append(d.owing, debt{h, due})
+		d.fresh++
+	}
+}
+
+// file puts notices with their hosts, and returns the empty tray.
+func (d *desk) file(now coflow.Time, tray []notice) []notice {
+	for notices := range slices.Chunk(tray, fetchAhead) {
+		sum := 0
+		for i := range notices {
+			sum += len(notices[i].to.terms) + int(notices[i].to.coflows)
+		}
+		d.fetched = sum
+		for i := range notices {
+			n, h := &notices[i], notices[i].to
+			if n.terms.Factor != 0 || n.coflows < 0 && len(h.terms) > 0 {
+				h.terms = append(h.terms, n.terms)
+			}
+			if n.seal != nil {
+				h.sealed = append(h.sealed, wire.Sealed{Coflow: n.terms.Coflow, Seal: *n.seal})
+			}
+			if n.ended.Ended() {
+				h.ended = append(h.ended, wire.Ended{Coflow: n.terms.Coflow, State: n.ended})
+			}
+			h.coflows += int32(n.coflows)
+			d.owe(now, h, n.haste)
+		}
+	}
+	return tray[:0]
+}
+
+func (d *desk) pay(now coflow.Time, emit func(*wire.Lease)) {
+	d.owing = slices.DeleteFunc(d.owing, func(owed debt) bool {
+		if h := owed.host; owed.due <= now && owed.due == h.due {
+			h.due, h.leasedAt = coflow.Never, now
+			if lease := d.draft(now, h); Check(lease) == nil {
+				emit(lease)
+			}
+		}
+		return owed.due <= now
+	})
+	d.fresh = 0
+}
+
+// draft names the coflows whose terms have changed, and all that have rates, so that a lease can be checked by itself.
+func (d *desk) draft(now coflow.Time, h *host) *wire.Lease {
+	h.leases++
+	if h.probe == 0 {
+		h.probe, h.probeAt = h.leases, now
+	}
+	p, l := d.planner, &d.lease
+	*l = wire.Lease{
+		Host: h.id, Incarnation: h.incarnation, Fence: p.fence(h.leases), Answers: h.answers, Renews: h.renews,
+		Resync: !h.synced, ReportGap: p.gap, Settings: p.rules.Settings, Capacity: h.portRate(),
+		Tenants: l.Tenants[:0], Coflows: l.Coflows[:0], Sealed: h.sealed, Ended: h.ended,
+	}
+	all := h.terms
+	h.terms, h.sealed, h.ended = h.terms[:0], h.sealed[:0], h.ended[:0]
+	slices.SortStableFunc(all, func(a, b terms) int { return cmp.Compare(a.Coflow, b.Coflow) })
+	for i, t := range all {
+		if outdated := i+1 < len(all) && all[i+1].Coflow == t.Coflow; outdated || t.Factor == 0 {
+			continue
+		}
+		l.Coflows = append(l.Coflows, t.CoflowTerms)
+		if t.Rates != [2]coflow.Rate{} {
+			h.terms = append(h.terms, t)
+		}
+		if !slices.ContainsFunc(l.Tenants, func(named wire.TenantTerms) bool { return named.Tenant == t.tenant.Tenant }) {
+			l.Tenants = append(l.Tenants, t.tenant)
+		}
+	}
+	return l
+}
+
+// Check says what is wrong with a lease, if anything. It shares no code with the planning, and no lease leaves without
+// passing it: a host is safer at the floor than under a plan that does not add up.
+func Check(l *wire.Lease) error {
+	if !(l.Capacity > 0) {
+		return errors.New("the ports have no capacity")
+	}
+	for _, side := range []coflow.Side{coflow.Egress, coflow.Ingress} {
+		total := l.Capacity * coflow.Rate(l.Settings.Slice)
+		for i := range l.Coflows {
+			rate := l.Coflows[i].Rates[side]
+			if !(rate >= 0) {
+				return fmt.Errorf("coflow %d has the rate %g", l.Coflows[i].Coflow, rate)
+			}
+			total += rate
+		}
+		if total > l.Capacity*(1+1e-9) {
+			return fmt.Errorf("the slice and planned rates come to %.1f%% of the %v port", 100*total/l.Capacity, side)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,177 @@
+package plan
+
+import (
+	"math/rand/v2"
+	"reflect"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/wire"
+)
+
+func plannerOfTwoHosts() *Planner {
+	p := New(0, Config{StateOf: func(coflow.ID) coflow.State { return coflow.Complete }})
+	p.Configure(0, Cluster{Settings: coflow.DefaultSettings(), Hosts: map[coflow.Host]coflow.Rate{0: 1e9, 1: 1e9}})
+	return p
+}
+
+// A crowd is a planner under random reports, with agents that add up their leases as real ones do.
+type crowd struct {
+	*Planner
+	reports [crowdSize]wire.Report
+	uses    [crowdSize]map[coflow.ID]wire.Use
+	terms   [crowdSize]map[coflow.ID]wire.CoflowTerms
+	leases  [crowdSize][]byte // all of them, encoded
+}
+
+const crowdSize = 40
+
+func runCrowd(seed uint64, spread func(threads, parts int, do func(int))) *crowd {
+	const coflows = 150
+	dice := rand.New(rand.NewPCG(seed, 0))
+	c := &crowd{Planner: New(0, Config{StateOf: func(coflow.ID) coflow.State { return coflow.Cancelled }, Spread: spread})}
+	cluster := Cluster{Settings: coflow.DefaultSettings(), Hosts: map[coflow.Host]coflow.Rate{}}
+	for h := range coflow.Host(crowdSize) {
+		cluster.Hosts[h], c.reports[h].Host = wholePort, h
+		c.uses[h], c.terms[h] = map[coflow.ID]wire.Use{}, map[coflow.ID]wire.CoflowTerms{}
+	}
+	c.Configure(0, cluster)
+	for id := range coflow.ID(coflows) {
+		c.Admit(0, Admission{Ticket: coflow.Ticket{Coflow: id + 1, Tenant: coflow.Tenant(id % 3), Weight: 1}})
+	}
+	var backlog Backlog
+	for step := range 42 {
+		now, lively := time.Duration(step)*ratePeriod/3, step < 38
+		for h := range c.reports {
+			r := &c.reports[h]
+			if r.Full = false; lively && dice.IntN(40) == 0 {
+				r.Incarnation++
+				clear(c.uses[h])
+				clear(c.terms[h])
+			} else if lively && dice.IntN(20) == 0 { // it has missed a lease
+				r.Full = true
+				clear(c.terms[h])
+			}
+			r.Seq, r.Uses = r.Seq+1, nil
+			for id := coflow.ID(1); id <= coflows; id++ {
+				changes := lively && dice.IntN(4) == 0
+				if open := dice.Uint32N(3); changes {
+					u := wire.Use{Coflow: id}
+					u.Ports[h%2] = wire.PortUse{Bytes: coflow.Bytes(id*id) * coflow.Bytes(step) * 10 * coflow.KB, Open: open, Backlogged: dice.Uint32N(open + 1)}
+					c.uses[h][id] = u
+				}
+				if u, known := c.uses[h][id]; changes || known && r.Full {
+					r.Uses = append(r.Uses, u)
+				}
+			}
+			sent := *r
+			backlog.Add(&sent)
+		}
+		for more := true; more; {
+			var runs []*Run
+			runs, more = backlog.Next(nil)
+			c.Hear(now, runs)
+		}
+		if lively {
+			c.End(coflow.ID(1+dice.IntN(coflows)), coflow.Cancelled)
+		}
+		c.Plan(now, c.take)
+	}
+	return c
+}
+
+func (c *crowd) take(l *wire.Lease) {
+	c.leases[l.Host] = l.Append(c.leases[l.Host])
+	for _, terms := range l.Coflows {
+		c.terms[l.Host][terms.Coflow] = terms
+	}
+	for _, ended := range l.Ended {
+		delete(c.uses[l.Host], ended.Coflow)
+	}
+}
+
+func TestLeasesAddUpToThePlan(t *testing.T) {
+	rated := 0
+	for seed := range uint64(4) {
+		c := runCrowd(seed, nil)
+		for h := range coflow.Host(crowdSize) {
+			views := c.UsesOn(h)
+			if counted := c.Host(0, h).Coflows; len(views) != len(c.uses[h]) || counted != len(views) {
+				t.Fatalf("seed %d: host %d has %d coflows, and the planner lists %d and counts %d", seed, h, len(c.uses[h]), len(views), counted)
+			}
+			for _, u := range views {
+				whole, _ := c.Coflow(u.Coflow)
+				want := wire.CoflowTerms{Coflow: u.Coflow, Queue: u.Queue, Factor: float32(whole.Factor), Rates: u.Rates}
+				if got := c.terms[h][u.Coflow]; u.Ports != c.uses[h][u.Coflow].Ports || u.Ports[h%2].Open > 0 && got != want {
+					t.Fatalf("seed %d: host %d has %+v with %+v, and the planner %+v with %+v", seed, h, c.uses[h][u.Coflow], got, u, want)
+				}
+				if u.Rates[h%2] > 0 {
+					rated++
+				}
+			}
+		}
+	}
+	if rated == 0 {
+		t.Error("no coflow had a rate")
+	}
+}
+
+func TestThreadsChangeNoLease(t *testing.T) {
+	turns := 0
+	spread := runCrowd(1, func(_, parts int, do func(int)) {
+		turns++
+		var all sync.WaitGroup
+		for part := range parts {
+			all.Go(func() { do(part) })
+		}
+		all.Wait()
+	})
+	if alone := runCrowd(1, nil); turns < 40 || !reflect.DeepEqual(spread.leases, alone.leases) {
+		t.Errorf("%d turns were spread; they should be many, and the leases should be the same", turns)
+	}
+}
+
+func TestALeaseRepeatsNothingButANewWeightIsTold(t *testing.T) {
+	l := newTerm(t, Progress{})
+	l.report(0, receiving(1, 1))
+	if l.report(0, receiving(2, 1)); len(l.leases[0].Coflows) > 0 {
+		t.Errorf("%v was told again", l.leases[0].Coflows)
+	}
+	l.Configure(l.now, Cluster{Settings: coflow.DefaultSettings(), Hosts: map[coflow.Host]coflow.Rate{0: wholePort}, Weights: map[coflow.Tenant]float64{0: 3}})
+	if l.pass(2 * newsWait); !slices.Equal(l.leases[0].Tenants, []wire.TenantTerms{{Weight: 3}}) {
+		t.Errorf("the host was told %v", l.leases[0].Tenants)
+	}
+}
+
+func TestAnAnswerIsPromptAndOtherNewsWaits(t *testing.T) {
+	for _, c := range []struct{ gap, answered, told time.Duration }{
+		{0, Period, (newsWait/Period + 2) * Period},
+		{100 * time.Millisecond, longestAnswerGap, 200*time.Millisecond + Period},
+	} {
+		p := plannerOfTwoHosts()
+		p.SetReportGap(c.gap)
+		p.Admit(0, Admission{Ticket: coflow.Ticket{Coflow: 1, Weight: 1}})
+		report := func(h coflow.Host, seq uint64, bytes coflow.Bytes) {
+			port := wire.PortUse{Bytes: bytes, Open: 1, Backlogged: 1}
+			p.Report(0, &wire.Report{Host: h, Seq: seq, Uses: []wire.Use{{Coflow: 1, Ports: [2]wire.PortUse{port}}}})
+		}
+		report(0, 1, 0)
+		report(1, 1, 0)
+		p.Plan(0, func(*wire.Lease) {})
+		report(0, 2, 100*coflow.MB) // which demotes the coflow on both hosts
+		var demotedAt [2]coflow.Time
+		for now := Period; now < time.Second; now += Period {
+			p.Plan(now, func(l *wire.Lease) {
+				if len(l.Coflows) > 0 && l.Coflows[0].Queue > 0 && demotedAt[l.Host] == 0 {
+					demotedAt[l.Host] = now
+				}
+			})
+		}
+		if want := [2]coflow.Time{c.answered, c.told}; demotedAt != want {
+			t.Errorf("with a gap of %v the hosts heard at %v, want %v", c.gap, demotedAt, want)
+		}
+	}
+}
