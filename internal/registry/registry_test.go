@@ -275,3 +275,13 @@ func BenchmarkHoldUp(b *testing.B) {
 		})
 	}
 }
+
+func TestASealNamesOnlySoManyFlows(t *testing.T) {
+	r := New()
+	if _, err := r.CheckSeal(Seal{Seal: coflow.Seal{Flows: coflow.FirstFlows(plan.MaxFlows + 1)}}); !errors.Is(err, ErrInvalid) {
+		t.Errorf("one too many: %v", err)
+	}
+	if _, err := r.CheckSeal(Seal{Seal: coflow.Seal{Flows: coflow.FirstFlows(plan.MaxFlows)}}); !errors.Is(err, ErrNotFound) {
+		t.Errorf("as many as may be, for no coflow: %v", err)
+	}
+}
