@@ -45,7 +45,7 @@ type Coflow struct {
 	Sealed    bool   `json:"sealed"`
 	Flows     uint64 `json:"flows"`           // how many the seal names
 	Width     int    `json:"width"`           // how many hosts the job stated
-	Service   int64  `json:"service_bytes"`   // delivered as of the last durable checkpoint, or in all once complete; a fault can leave that short
+	Service   int64  `json:"service_bytes"`   // delivered as of the last durable checkpoint, or in all once complete
 	Inherited int64  `json:"inherited_bytes"` // see Registration.Continues
 
 	RegisteredAt time.Time `json:"registered_at"`

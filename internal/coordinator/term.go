@@ -35,7 +35,7 @@ type term struct {
 	planning sync.Mutex
 	planner  *plan.Planner // nil once the term is over
 	spare    []news
-	helping  []*plan.Run
+	helping  []*wire.Report
 	effort   effort
 	endings  chan struct{} // holds a token for each proposal in flight
 
@@ -170,7 +170,7 @@ func (t *term) withPlanner(use news) {
 	for _, n := range in {
 		n(t.planner, now)
 	}
-	t.planner.Hear(now, t.helping)
+	t.planner.Hear(now, t.helping...)
 	clear(in)
 	t.spare = in[:0]
 	t.proposeEndings()

@@ -32,7 +32,7 @@ func BenchmarkHeartbeat(b *testing.B) {
 					u.Ports[(int(id)+h)%2] = wire.PortUse{Bytes: coflow.GB + coflow.Bytes(seq[h]), Largest: coflow.MB, Open: 4, Backlogged: 4}
 					r.Uses = append(r.Uses, u)
 				}
-				p.Report(now, &r)
+				p.Hear(now, &r)
 			}
 			for id := range coflow.ID(hosts * 3 / 2) {
 				p.Admit(0, Admission{Ticket: coflow.Ticket{Coflow: id + 1, Tenant: coflow.Tenant(id % 40), Weight: 1}})
@@ -75,7 +75,7 @@ func BenchmarkAMillionFlows(b *testing.B) {
 			for _, flow := range finished {
 				r.Acks = append(r.Acks, wire.Acked{Coflow: 1, Flow: coflow.FlowID(flow)})
 			}
-			p.Report(0, &r)
+			p.Hear(0, &r)
 			for _, part := range p.Checkpoint() {
 				saved.Merge(part)
 			}

@@ -15,6 +15,8 @@ const (
 	factorDrift = 0.2
 	// While only its counts change, a coflow is scored again when they have grown by this part, or to its queue's end.
 	countDrift = 0.05
+	// keptEnds cover seconds of the largest cluster's burst.
+	keptEnds = 8192
 )
 
 // A book holds a share of the coflows. In its turn it only reads the planner and the hosts.
@@ -27,7 +29,7 @@ type book struct {
 	reshaped []*entry // to be scored in the next plan
 	notices  [parts][]notice
 	endings  []Ending
-	lately   [4096]wire.Ended
+	lately   [2]map[coflow.ID]coflow.State
 	fetched  int // the sum of reads that are made only to fill the cache
 }
 
@@ -57,15 +59,26 @@ type entry struct {
 	index      int // in active
 }
 
-func (b *book) recall(id coflow.ID) *wire.Ended { return &b.lately[id/parts%coflow.ID(len(b.lately))] }
+// remember keeps two generations of ends, and forgets the older when the newer is full.
+func (b *book) remember(id coflow.ID, state coflow.State) {
+	if b.lately[0] == nil || len(b.lately[0]) == keptEnds {
+		b.lately[0], b.lately[1] = map[coflow.ID]coflow.State{}, b.lately[0]
+	}
+	b.lately[0][id] = state
+}
 
 // stateOf seldom has to wait for the registry, although a small coflow often ends before its senders have reported it.
 func (b *book) stateOf(id coflow.ID) coflow.State {
-	known := b.recall(id)
-	if known.Coflow != id || !known.State.Ended() {
-		*known = wire.Ended{Coflow: id, State: b.planner.config.StateOf(id)}
+	for _, ends := range b.lately {
+		if state, known := ends[id]; known {
+			return state
+		}
 	}
-	return known.State
+	state := b.planner.config.StateOf(id)
+	if state.Ended() {
+		b.remember(id, state)
+	}
+	return state
 }
 
 func (e *entry) reshape() {

@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	// newsWait is how long new terms wait for their host to report. A busy host does by then, and one lease serves both.
+	// newsWait is how long after a host's last lease new terms may follow. A busy host reports by then, and one lease serves both.
 	newsWait = 25 * time.Millisecond
 	// Under overload even answers are spaced, up to this far, since agents may not heed the gap that they are asked for.
 	longestAnswerGap = 40 * time.Millisecond
@@ -104,7 +104,7 @@ func (d *desk) owe(now coflow.Time, h *host, haste haste) {
 	case haste == withNextLease || !h.contact && h.renews == 0:
 		return
 	case haste == soon:
-		due += max(newsWait, 2*gap)
+		due = max(now, h.leasedAt+max(newsWait, 2*gap))
 	case h.leases > 0:
 		due = max(now, h.leasedAt+min(gap/2, longestAnswerGap))
 	}

@@ -42,9 +42,9 @@ func runCrowd(seed uint64, spread func(threads, parts int, do func(int))) *crowd
 	for id := range coflow.ID(coflows) {
 		c.Admit(0, Admission{Ticket: coflow.Ticket{Coflow: id + 1, Tenant: coflow.Tenant(id % 3), Weight: 1}})
 	}
-	var backlog Backlog
 	for step := range 42 {
 		now, lively := time.Duration(step)*ratePeriod/3, step < 38
+		var reports []*wire.Report
 		for h := range c.reports {
 			r := &c.reports[h]
 			if r.Full = false; lively && dice.IntN(40) == 0 {
@@ -67,14 +67,9 @@ func runCrowd(seed uint64, spread func(threads, parts int, do func(int))) *crowd
 					r.Uses = append(r.Uses, u)
 				}
 			}
-			sent := *r
-			backlog.Add(&sent)
+			reports = append(reports, r)
 		}
-		for more := true; more; {
-			var runs []*Run
-			runs, more = backlog.Next(nil)
-			c.Hear(now, runs)
-		}
+		c.Hear(now, reports...)
 		if lively {
 			c.End(coflow.ID(1+dice.IntN(coflows)), coflow.Cancelled)
 		}
@@ -148,15 +143,15 @@ func TestALeaseRepeatsNothingButANewWeightIsTold(t *testing.T) {
 
 func TestAnAnswerIsPromptAndOtherNewsWaits(t *testing.T) {
 	for _, c := range []struct{ gap, answered, told time.Duration }{
-		{0, Period, (newsWait/Period + 2) * Period},
-		{100 * time.Millisecond, longestAnswerGap, 200*time.Millisecond + Period},
+		{0, Period, (newsWait/Period + 1) * Period},
+		{100 * time.Millisecond, longestAnswerGap, 200 * time.Millisecond},
 	} {
 		p := plannerOfTwoHosts()
 		p.SetReportGap(c.gap)
 		p.Admit(0, Admission{Ticket: coflow.Ticket{Coflow: 1, Weight: 1}})
 		report := func(h coflow.Host, seq uint64, bytes coflow.Bytes) {
 			port := wire.PortUse{Bytes: bytes, Open: 1, Backlogged: 1}
-			p.Report(0, &wire.Report{Host: h, Seq: seq, Uses: []wire.Use{{Coflow: 1, Ports: [2]wire.PortUse{port}}}})
+			p.Hear(0, &wire.Report{Host: h, Seq: seq, Uses: []wire.Use{{Coflow: 1, Ports: [2]wire.PortUse{port}}}})
 		}
 		report(0, 1, 0)
 		report(1, 1, 0)

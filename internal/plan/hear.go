@@ -20,40 +20,37 @@ type mention struct {
 // fetchAhead is as many mentions as a processor's first cache holds, with their entries and uses.
 const fetchAhead = 32
 
-// Report takes in an agent's report.
-func (p *Planner) Report(now coflow.Time, r *wire.Report) { p.read(now, p.deal(now, r, r.Seq)) }
-
-// Hear takes in reports that have waited in a Backlog.
-func (p *Planner) Hear(now coflow.Time, runs []*Run) {
+// Hear takes in agents' reports. Many at once cost less each.
+func (p *Planner) Hear(now coflow.Time, reports ...*wire.Report) {
 	rows := 0
-	for _, run := range runs {
-		rows += p.deal(now, &run.report, run.first)
+	for _, r := range reports {
+		rows += p.deal(now, r)
 	}
-	p.read(now, rows)
-}
-
-func (p *Planner) read(now coflow.Time, rows int) {
 	if rows > 0 {
 		p.spread(rows, func(part int) { p.books[part].read(now) })
 	}
 }
 
 // deal notes what a report says of its host, deals its rows out to the books, and counts them.
-// It stands for all of its agent's reports from the first on.
-func (p *Planner) deal(now coflow.Time, r *wire.Report, first uint64) (rows int) {
+func (p *Planner) deal(now coflow.Time, r *wire.Report) (rows int) {
 	h := p.hosts[r.Host]
 	if h == nil {
 		return 0
 	}
 	if !h.contact || r.Incarnation != h.incarnation {
 		p.depart(h)
+		if r.Incarnation != h.incarnation {
+			h.renews = 0
+		}
 		h.contact, h.incarnation, h.seq, h.synced = true, r.Incarnation, 0, false
 	}
 	if r.Seq <= h.seq {
 		return 0
 	}
-	h.renews = 0
-	h.synced = r.Full || h.synced && first == h.seq+1
+	if r.SentAt >= h.renews {
+		h.renews = 0
+	}
+	h.synced = r.Full || h.synced && r.Seq == h.seq+1
 	h.seq, h.answers, h.heardAt, h.floor, h.configured, h.totals = r.Seq, r.SentAt, now, r.Floor, r.Capacity, r.Ports
 	if len(r.Shares) > 0 {
 		h.shares = append(h.shares[:0], r.Shares...)

@@ -152,7 +152,7 @@ func (p *Planner) End(id coflow.ID, state coflow.State) {
 	p.active[last], p.active = nil, p.active[:last]
 	e.uses, e.ended = roster{}, true
 	delete(e.book.entries, id)
-	*e.book.recall(id) = wire.Ended{Coflow: id, State: state}
+	e.book.remember(id, state)
 }
 
 // Plan brings the order up to date, and emits a lease for each host that has reported or whose terms have changed.

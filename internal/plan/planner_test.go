@@ -38,7 +38,7 @@ func newTerm(t *testing.T, saved Progress) *term {
 func (l *term) report(h coflow.Host, r wire.Report) {
 	l.seq[h]++
 	r.Host, r.Incarnation, r.Seq, r.Full, r.Lease = h, l.lives[h], l.seq[h], l.seq[h] == 1, l.leases[h].Fence
-	l.Report(l.now, &r)
+	l.Hear(l.now, &r)
 	l.pass(Period)
 }
 
@@ -145,9 +145,9 @@ func TestACoflowOfTooManyFlowsFails(t *testing.T) {
 	for i := range coflow.FlowID(maxNeighbourhoods) {
 		r.Acks = append(r.Acks, wire.Acked{Coflow: 1, Flow: 16 * i})
 	}
-	l.Report(0, &wire.Report{Seq: 1, Acks: r.Acks})
+	l.Hear(0, &wire.Report{Seq: 1, Acks: r.Acks})
 	l.want(coflow.Active, "")
-	l.Report(0, &wire.Report{Seq: 2, Acks: ack(1<<40, 0).Acks})
+	l.Hear(0, &wire.Report{Seq: 2, Acks: ack(1<<40, 0).Acks})
 	l.want(coflow.Failed, "too many flows")
 }
 

@@ -96,7 +96,7 @@ func BenchmarkARound(b *testing.B) {
 			report.Shares[t] = wire.Share{Tenant: coflow.Tenant(t), Received: coflow.Bytes(report.Seq)}
 		}
 		for report.Host = range cluster.Hosts {
-			p.Report(round.Now, &report)
+			p.Hear(round.Now, &report)
 		}
 		began := time.Now()
 		for h := range round.Hosts {

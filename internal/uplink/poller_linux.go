@@ -3,6 +3,7 @@ package uplink
 import (
 	"os"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -37,6 +38,19 @@ func (p *poller) wait(timeout time.Duration) []int {
 		p.ready = append(p.ready, int(p.events[i].Fd))
 	}
 	return p.ready
+}
+
+func readNow(fd int, p []byte) (int, error) { return transfer(unix.SYS_RECVFROM, fd, p) }
+
+func writeNow(fd int, p []byte) (int, error) { return transfer(unix.SYS_SENDTO, fd, p) }
+
+// transfer never blocks, and so need not tell the runtime, which would hand the thread's processor to another.
+func transfer(call uintptr, fd int, p []byte) (int, error) {
+	n, _, errno := unix.RawSyscall6(call, uintptr(fd), uintptr(unsafe.Pointer(unsafe.SliceData(p))), uintptr(len(p)), unix.MSG_DONTWAIT|unix.MSG_NOSIGNAL, 0, 0)
+	if errno != 0 {
+		return 0, errno
+	}
+	return int(n), nil
 }
 
 // nap sleeps for less than the millisecond to which the runtime would round d up.

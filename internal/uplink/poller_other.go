@@ -46,6 +46,10 @@ func (p *poller) wait(timeout time.Duration) (ready []int) {
 	return ready
 }
 
+func readNow(fd int, p []byte) (int, error) { return unix.Read(fd, p) }
+
+func writeNow(fd int, p []byte) (int, error) { return unix.Write(fd, p) }
+
 func nap(d time.Duration) { time.Sleep(d) }
 
 func giveUpAfter(uintptr, time.Duration) {}

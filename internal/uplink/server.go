@@ -66,6 +66,7 @@ type Server struct {
 	door    *door.Door
 
 	shards   []*shard
+	readers  atomic.Int32 // shards that have had an agent
 	outdated chan struct{}
 	standing atomic.Pointer[wire.Standing]
 	edition  atomic.Pointer[edition] // nil until this term's is made

@@ -23,10 +23,11 @@ const (
 	maxMail       = 16 << 10
 	readBudget    = 64 << 10 // for one agent in one round
 
-	// Waking costs more than reading a report, so a reader that has been woken roundBurst times in quick succession
-	// slows to a round each roundGap. Below 4,000 reports a second, none ever waits.
-	roundGap   = 250 * time.Microsecond
-	roundBurst = 200
+	// Waking costs more than reading a report, so a reader that has been woken in quick succession for roundBurst
+	// slows to a round each roundGap, times the number of readers. Below 4,000 reports a second, none ever waits.
+	roundGap        = 250 * time.Microsecond
+	longestRoundGap = time.Millisecond
+	roundBurst      = 50 * time.Millisecond
 
 	retryWrite = 5 * time.Millisecond
 	checkStop  = 100 * time.Millisecond
@@ -100,6 +101,7 @@ func (sh *shard) watch(a *agent) (err error) {
 			return err
 		}
 		sh.agents = map[int]*agent{}
+		sh.server.readers.Add(1)
 		sh.server.running.Go(sh.read)
 	}
 	if sh.agents == nil {
@@ -128,8 +130,8 @@ func (sh *shard) read() {
 	)
 	for sh.server.ctx.Err() == nil {
 		now := clock.Now()
-		booked = max(booked, now) + roundGap
-		if ahead := booked - now - roundBurst*roundGap; ahead > 0 {
+		booked = max(booked, now) + min(roundGap*time.Duration(sh.server.readers.Load()), longestRoundGap)
+		if ahead := booked - now - roundBurst; ahead > 0 {
 			nap(ahead)
 		}
 		fds := sh.poller.wait(checkStop)

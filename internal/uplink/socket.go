@@ -58,7 +58,7 @@ func (s *socket) Read(p []byte) (int, error) {
 	if s.dead {
 		return 0, net.ErrClosed
 	}
-	n, err := unix.Read(s.fd, p)
+	n, err := readNow(s.fd, p)
 	switch {
 	case err == unix.EAGAIN || err == unix.EINTR:
 		return 0, errDrained
@@ -102,10 +102,10 @@ func (s *socket) flush() bool {
 
 // send returns what is left of p. A failure is for the reader to find.
 func (s *socket) send(p []byte) []byte {
-	if s.dead {
+	if s.dead || len(p) == 0 {
 		return nil
 	}
-	switch n, err := unix.Write(s.fd, p); {
+	switch n, err := writeNow(s.fd, p); {
 	case err == unix.EAGAIN || err == unix.EINTR:
 		return p
 	case err != nil:

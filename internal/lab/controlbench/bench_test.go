@@ -29,6 +29,7 @@ func TestEveryCoflowCompletesThroughAFailover(t *testing.T) {
 	for name, figure := range map[string]float64{
 		"messages": r.MessagesPerS, "leases": r.LeasesPerS, "registrations": r.RegistrationsPerS, "cores": r.LeaderCores,
 		"memory": r.LeaderRSSMB, "plan": r.Plan.P50, "staleness": r.Staleness.P50, "complete": r.Complete.P50, "failover": r.FailoverMS,
+		"unsaved": r.Unsaved.P50,
 	} {
 		if !(figure > 0) {
 			t.Errorf("%s is %v", name, figure)

@@ -46,6 +46,7 @@ type cellOrders struct {
 type cellResult struct {
 	Staleness, Register, Complete histogram
 	Lag                           histogram // from when a change was due until its agent made it
+	Unsaved                       histogram // the age of durable counts
 	Calls, Flows                  int64
 	Active                        time.Duration // the lives of all coflows together
 	LastRegistered                coflow.Time
@@ -70,8 +71,9 @@ type cell struct {
 	clients [][]*client.Client // by connection, then by tenant
 	names   atomic.Int64
 
-	mu     sync.Mutex // for the fields of result that are not histograms
-	result cellResult
+	mu      sync.Mutex // for the fields of result that are not histograms, and samples until the start
+	result  cellResult
+	samples []sample
 }
 
 // RunChild turns the process into a cell, if Run started it as one. Call it first thing in main or TestMain.
@@ -252,6 +254,7 @@ func (c *cell) play(ctx context.Context, origin coflow.Time) *cellResult {
 			})
 		}
 	})
+	jobs.Go(func() { c.watchCounts(patient, origin) })
 	for _, s := range c.traffic.arrivals {
 		run(origin+s.At, func() error { return c.runJob(patient, s, origin+s.At, end) })
 	}
@@ -298,7 +301,11 @@ func (c *cell) start(ctx context.Context, s shuffle, at coflow.Time) (id coflow.
 		return 0, 0, err
 	}
 	started = clock.Now()
-	for host, u := range s.script(id, c.First, started, started+c.length()+time.Minute, c.rules) {
+	uses := s.script(id, c.First, started, started+c.length()+time.Minute, c.rules)
+	if s.standing {
+		c.keepSample(id, s.Tenant, uses)
+	}
+	for host, u := range uses {
 		c.agents[host].expect(u)
 	}
 	_, err = c.client(s.Tenant).Seal(ctx, id, client.FirstFlows(len(s.Flows)))

@@ -40,6 +40,7 @@ type Result struct {
 	Staleness report.Summary `json:"staleness_ms"` // from a change at an agent to the lease that answers its report
 	Register  report.Summary `json:"register_ms"`
 	Complete  report.Summary `json:"complete_ms"` // from a coflow's last flow until its job knows
+	Unsaved   report.Summary `json:"unsaved_ms"`  // the age of a coflow's durable count, which a failover would roll back to
 	LoadLag   report.Summary `json:"load_lag_ms"` // how late the synthetic agents were, which is part of staleness
 
 	Elections uint64 `json:"elections"`
@@ -58,6 +59,7 @@ func newResult(o Options, origin coflow.Time, w *window, cells []cellResult) *Re
 		c := &cells[i]
 		sum.Staleness.merge(&c.Staleness)
 		sum.Lag.merge(&c.Lag)
+		sum.Unsaved.merge(&c.Unsaved)
 		sum.Register.merge(&c.Register)
 		sum.Complete.merge(&c.Complete)
 		sum.Calls, sum.Flows, sum.Active = sum.Calls+c.Calls, sum.Flows+c.Flows, sum.Active+c.Active
@@ -71,7 +73,7 @@ func newResult(o Options, origin coflow.Time, w *window, cells []cellResult) *Re
 		ActiveCoflows: per(sum.Active.Seconds(), o.Duration), FlowsPerS: per(float64(sum.Flows), o.Duration),
 		RegistrationsPerS: per(float64(sum.Register.count()), max(o.Duration, sum.LastRegistered-origin)),
 		Plan:              w.plans.summary(), Staleness: sum.Staleness.summary(),
-		Register: sum.Register.summary(), Complete: sum.Complete.summary(), LoadLag: sum.Lag.summary(),
+		Register: sum.Register.summary(), Complete: sum.Complete.summary(), Unsaved: sum.Unsaved.summary(), LoadLag: sum.Lag.summary(),
 		LeasesExpired: sum.Expired, LeaseMarginMS: report.MS(sum.LeastMargin), Unfinished: sum.Unfinished, FirstFailure: sum.Failure,
 	}
 	if o.Failover {
@@ -131,7 +133,10 @@ func (r *Result) Print(w io.Writer) {
 	for _, row := range []struct {
 		name string
 		report.Summary
-	}{{"plan", r.Plan}, {"staleness", r.Staleness}, {"register", r.Register}, {"complete", r.Complete}, {"load's own lag", r.LoadLag}} {
+	}{
+		{"plan", r.Plan}, {"staleness", r.Staleness}, {"register", r.Register}, {"complete", r.Complete},
+		{"age of saved counts", r.Unsaved}, {"load's own lag", r.LoadLag},
+	} {
 		if row.P99 > 0 {
 			fmt.Fprintf(t, "%s\t%s\t%s\t%s\t%s\n", row.name,
 				report.Figure(row.Mean), report.Figure(row.P50), report.Figure(row.P95), report.Figure(row.P99))

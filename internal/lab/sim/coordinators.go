@@ -80,7 +80,7 @@ func (c *control) run(end coflow.Time) coflow.Time {
 		default:
 			c.inbox.take(&e)
 			if to := e.body.(reportTo); !to.leader.gone && !to.leader.frozen {
-				to.leader.planner.Report(c.now, to.report)
+				to.leader.planner.Hear(c.now, to.report)
 				to.leader.proposeEndings()
 			}
 		}

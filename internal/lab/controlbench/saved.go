@@ -1,0 +1,58 @@
+package controlbench
+
+import (
+	"context"
+	"sort"
+	"time"
+
+	"github.com/shufflefair/shufflefair/internal/clock"
+	"github.com/shufflefair/shufflefair/internal/coflow"
+)
+
+const (
+	maxSamples   = 64
+	samplePeriod = 20 * time.Millisecond
+)
+
+// A sample is a standing coflow whose durable count is looked up. Its ports' rates are known, so the count tells its age.
+type sample struct {
+	id      coflow.ID
+	tenant  int
+	ingress []port
+}
+
+func (c *cell) keepSample(id coflow.ID, tenant int, uses map[coflow.Host]*use) {
+	s := sample{id: id, tenant: tenant}
+	for _, u := range uses {
+		s.ingress = append(s.ingress, u.ports[coflow.Ingress])
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if len(c.samples) < maxSamples {
+		c.samples = append(c.samples, s)
+	}
+}
+
+// age is how much sending a failover now would roll back, if it left the coflow with that count.
+func (s *sample) age(now coflow.Time, count coflow.Bytes) time.Duration {
+	return time.Millisecond * time.Duration(sort.Search(int(time.Minute/time.Millisecond), func(ms int) bool {
+		var delivered coflow.Bytes
+		for i := range s.ingress {
+			delivered += s.ingress[i].at(now - time.Duration(ms)*time.Millisecond).Bytes
+		}
+		return delivered <= count
+	}))
+}
+
+// watchCounts runs through the measured window. A count is taken to be as of its answer, which can only add to its age.
+func (c *cell) watchCounts(ctx context.Context, origin coflow.Time) {
+	time.Sleep(origin - clock.Now())
+	for i := 0; len(c.samples) > 0 && clock.Now() < origin+c.Duration; i++ {
+		s := &c.samples[i%len(c.samples)]
+		if found, err := c.client(s.tenant).Get(ctx, s.id); err == nil {
+			c.result.Unsaved.add(s.age(clock.Now(), coflow.Bytes(found.Service)))
+			c.note(func(r *cellResult) { r.Calls++ })
+		}
+		time.Sleep(samplePeriod)
+	}
+}
