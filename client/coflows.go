@@ -133,7 +133,18 @@ func Flows(ids ...FlowID) (s Seal) {
 
 // Seal closes a coflow to any flow that s does not name. The flows that it names need not be open yet.
 func (c *Client) Seal(ctx context.Context, id ID, s Seal) (Coflow, error) {
-	request := &apiv1.SealRequest{Id: uint64(id), Tunnels: s.Tunnels}
+	return c.seal(ctx, id, s, nil)
+}
+
+// SealAndWait is Seal and then Wait, in one call to the coordinators, so a short shuffle learns of its end sooner.
+// After a context's error the seal may not have taken effect.
+func (c *Client) SealAndWait(ctx context.Context, id ID, s Seal) (Coflow, error) {
+	cf, err := c.seal(ctx, id, s, longWait())
+	return c.untilEnded(ctx, id, cf, err)
+}
+
+func (c *Client) seal(ctx context.Context, id ID, s Seal, wait *durationpb.Duration) (Coflow, error) {
+	request := &apiv1.SealRequest{Id: uint64(id), Tunnels: s.Tunnels, Wait: wait}
 	for _, r := range s.Flows {
 		request.Ranges = append(request.Ranges, &apiv1.FlowRange{First: uint64(r.First), End: uint64(r.End)})
 	}
@@ -157,22 +168,30 @@ func (c *Client) Find(ctx context.Context, tenant, name string) (Coflow, error) 
 
 // Wait returns the coflow once it has ended, with an *EndedError unless it is complete.
 func (c *Client) Wait(ctx context.Context, id ID) (Coflow, error) {
-	for {
-		switch cf, err := c.wait(ctx, id, false); {
-		case err != nil || cf.State == Complete:
-			return cf, err
-		case cf.State.Ended():
-			return cf, &EndedError{cf}
-		}
-	}
+	return c.untilEnded(ctx, id, Coflow{}, nil)
 }
 
-// wait asks for a long and uneven timeout: the connection has its own pings, and the waits that a failover has made
-// begin together should not end together.
+// untilEnded goes on from the last answer about a coflow.
+func (c *Client) untilEnded(ctx context.Context, id ID, cf Coflow, err error) (Coflow, error) {
+	for err == nil && !cf.State.Ended() {
+		cf, err = c.wait(ctx, id, false)
+	}
+	if err == nil && cf.State != Complete {
+		err = &EndedError{cf}
+	}
+	return cf, err
+}
+
 func (c *Client) wait(ctx context.Context, id ID, untilAdmitted bool) (Coflow, error) {
-	const least = 2 * time.Minute
-	request := &apiv1.WaitRequest{Id: uint64(id), UntilAdmitted: untilAdmitted, Timeout: durationpb.New(least + mathrand.N(least))}
+	request := &apiv1.WaitRequest{Id: uint64(id), UntilAdmitted: untilAdmitted, Timeout: longWait()}
 	return c.ask(ctx, apiv1.CoflowServiceWaitProcedure, request, new(apiv1.WaitResponse))
+}
+
+// longWait is long since the connection has its own pings, and uneven so that the waits which a failover has made begin
+// together do not end together.
+func longWait() *durationpb.Duration {
+	const least = 2 * time.Minute
+	return durationpb.New(least + mathrand.N(least))
 }
 
 // A Filter picks coflows. The zero one picks all that the token may see.

@@ -10,6 +10,7 @@ import (
 
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/durationpb"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
@@ -30,7 +31,7 @@ type coflowService struct{ *Coordinator }
 // A lookUp reads the registry. If the answer takes a command, it returns that instead.
 type lookUp func(*registry.Registry) (registry.Coflow, registry.Command, error)
 
-// A reply takes the outcome of a call, once, on whichever goroutine has found it. It must not block or read the registry.
+// A reply takes the outcome of a call, once, on whichever goroutine has found it. It must not block.
 type reply func(registry.Coflow, error)
 
 // A method starts a call, and does not wait for it. If giving up would free anything, it returns how.
@@ -166,21 +167,34 @@ func (c *Coordinator) sealed(found registry.Coflow, err error) (*apiv1.SealRespo
 	return &apiv1.SealResponse{Coflow: shown}, err
 }
 
-func (c call) seal(request *apiv1.SealRequest, done reply) (_ func()) {
+func (c call) seal(request *apiv1.SealRequest, done reply) (abandon func()) {
 	flows, err := flowsOf(request)
-	if err != nil {
+	patience, impatient := patienceOf(request.Wait)
+	if err := cmp.Or(err, impatient); err != nil {
 		done(registry.Coflow{}, err)
 		return nil
 	}
+	sealed := done
+	if request.Wait != nil {
+		w := &waiter{coflow: coflow.ID(request.Id), patience: patience}
+		abandon = func() { c.term.waiters.release(w, context.Canceled) }
+		sealed = func(found registry.Coflow, err error) { // only now: an end under another seal would prove nothing
+			if err != nil || found.State.Ended() {
+				done(found, err)
+			} else {
+				c.park(w, done)
+			}
+		}
+	}
 	seal := registry.Seal{By: c.by, Coflow: coflow.ID(request.Id), Seal: coflow.Seal{Flows: flows, Tunnels: request.Tunnels}}
-	c.settle(done, func(r *registry.Registry) (registry.Coflow, registry.Command, error) {
+	c.settle(sealed, func(r *registry.Registry) (registry.Coflow, registry.Command, error) {
 		found, err := r.CheckSeal(seal)
 		if err != nil || found.Sealed {
 			return found, nil, err
 		}
 		return found, seal, nil
 	})
-	return nil
+	return abandon
 }
 
 func flowsOf(request *apiv1.SealRequest) (flows coflow.FlowSet, err error) {
@@ -284,20 +298,34 @@ func (c *Coordinator) waited(found registry.Coflow, err error) (*apiv1.WaitRespo
 }
 
 func (c call) wait(request *apiv1.WaitRequest, done reply) (abandon func()) {
-	patience := cmp.Or(request.Timeout.AsDuration(), defaultWait)
-	if patience < 0 || patience > maxWait {
-		done(registry.Coflow{}, invalid("timeout %v: give at most %v, and call again", patience, maxWait))
+	patience, err := patienceOf(request.Timeout)
+	if err != nil {
+		done(registry.Coflow{}, err)
 		return nil
 	}
+	w := &waiter{coflow: coflow.ID(request.Id), untilAdmitted: request.UntilAdmitted, patience: patience}
+	c.park(w, done)
+	return func() { c.term.waiters.release(w, context.Canceled) }
+}
+
+func patienceOf(timeout *durationpb.Duration) (time.Duration, error) {
+	patience := cmp.Or(timeout.AsDuration(), defaultWait)
+	if patience < 0 || patience > maxWait {
+		return 0, invalid("timeout %v: give at most %v, and call again", patience, maxWait)
+	}
+	return patience, nil
+}
+
+// park answers once there is nothing more to wait for.
+func (c call) park(w *waiter, done reply) {
 	setup := c.term.Setup()
 	tenant, _ := setup.Tenant(c.by.Tenant)
 	active, queued := setup.LimitsOf(tenant)
 	leave, entered := c.term.front.callers.enter(activity{waiting, c.by}, max(maxWrites, 2*(active+queued)))
 	if !entered {
 		done(registry.Coflow{}, unavailable(errors.New("you have too many waits in progress")))
-		return nil
+		return
 	}
-	w := &waiter{coflow: coflow.ID(request.Id), untilAdmitted: request.UntilAdmitted}
 	w.done = func(found registry.Coflow, err error) {
 		if leave(); err != nil || found.State.Ended() { // an end is final, so it needs no confirming
 			done(found, err)
@@ -315,13 +343,12 @@ func (c call) wait(request *apiv1.WaitRequest, done reply) (abandon func()) {
 	var err error
 	c.term.machine.read(func(r *registry.Registry) {
 		if found, _ = r.Get(c.by, w.coflow); !w.satisfied(found.State) {
-			err = c.term.waiters.add(w, patience)
+			err = c.term.waiters.add(w)
 		}
 	})
 	if err != nil || w.satisfied(found.State) {
 		w.done(found, err)
 	}
-	return func() { c.term.waiters.release(w, context.Canceled) }
 }
 
 func (s coflowService) WatchLeader(ctx context.Context, request *apiv1.WatchLeaderRequest) (*apiv1.WatchLeaderResponse, error) {

@@ -1,8 +1,10 @@
 package coordinator_test
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"runtime"
 	"slices"
 	"strings"
 	"sync"
@@ -10,10 +12,13 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/types/known/durationpb"
+
 	"github.com/shufflefair/shufflefair/client"
 	"github.com/shufflefair/shufflefair/internal/config"
 	"github.com/shufflefair/shufflefair/internal/coordinator/coordinatortest"
 	"github.com/shufflefair/shufflefair/internal/trust"
+	apiv1 "github.com/shufflefair/shufflefair/proto/shufflefair/v1"
 )
 
 func TestACoflowCompletesOnlyOnceSealedAndAcknowledged(t *testing.T) {
@@ -48,6 +53,62 @@ func TestACoflowCompletesOnlyOnceSealedAndAcknowledged(t *testing.T) {
 	if _, err := job.Register(ctx, client.Registration{Name: "stage-1"}); !errors.As(err, new(*client.EndedError)) {
 		t.Fatalf("registering an ended coflow's name gave %v", err)
 	}
+}
+
+func TestASealThatWaitsIsAnsweredOnlyForItsOwnFlows(t *testing.T) {
+	t.Parallel()
+	c, ctx := coordinatortest.New(t, 3), patient(t)
+	startAgents(t, c)
+	job := connect(t, c, "search")
+	cf := must(job.Register(ctx, client.Registration{}))(t)
+	timedOut := must(client.Service(job, apiv1.NewCoflowServiceClient).Seal(ctx,
+		&apiv1.SealRequest{Id: uint64(cf.ID), FirstFlows: 1, Wait: durationpb.New(time.Millisecond)}))(t)
+	if got := timedOut.Coflow; !got.Sealed || got.State != apiv1.State_STATE_ACTIVE {
+		t.Fatalf("at its timeout: %v", got)
+	}
+	ended := make(chan client.Coflow, 1)
+	go func() {
+		done, _ := job.SealAndWait(ctx, cf.ID, client.FirstFlows(1))
+		ended <- done
+	}()
+	must(0, c.Stop(settled(t, c)))(t)
+	if must(job.Get(ctx, cf.ID))(t); len(ended) > 0 {
+		t.Fatalf("before its flow: %+v", <-ended)
+	}
+	must(0, newPath(t, c, job).carry(ctx, cf.Ticket, 0, []byte("all")))(t)
+	if done := <-ended; done.State != client.Complete {
+		t.Fatalf("after its flow: %+v", done)
+	}
+	if _, err := job.SealAndWait(ctx, cf.ID, client.FirstFlows(2)); !errors.Is(err, client.ErrConflict) {
+		t.Errorf("a seal that names another flow gave %v", err)
+	}
+}
+
+func TestWaitsHoldNoGoroutineAndAreGivenBack(t *testing.T) {
+	c, ctx := coordinatortest.New(t, 1, func(c *config.Cluster) { c.Tenants[0].MaxActive, c.Tenants[0].MaxQueued = 1, 1 }), patient(t)
+	job := connect(t, c, "ads")
+	cf := must(job.Register(ctx, client.Registration{}))(t)
+	api := client.Service(job, apiv1.NewCoflowServiceClient)
+	hasRoom := func() bool {
+		soon, cancel := context.WithTimeout(ctx, 200*time.Millisecond)
+		defer cancel()
+		_, err := api.Wait(soon, &apiv1.WaitRequest{Id: uint64(cf.ID), Timeout: durationpb.New(time.Millisecond)})
+		return err == nil
+	}
+	const bound = 1024 // on this tenant's waits
+	before := runtime.NumGoroutine()
+	waiting, giveUp := context.WithCancel(ctx)
+	var waits sync.WaitGroup
+	for range bound {
+		waits.Go(func() { _, _ = job.Wait(waiting, cf.ID) })
+	}
+	eventually(t, "the waits to reach their bound", func() bool { return !hasRoom() })
+	if extra := runtime.NumGoroutine() - before - bound; extra > bound/4 {
+		t.Errorf("%d waits hold %d goroutines beside their callers'", bound, extra)
+	}
+	giveUp()
+	waits.Wait()
+	eventually(t, "room for a wait", hasRoom)
 }
 
 func TestAnAbandonedCoflowFailsAndTheQueueMovesOn(t *testing.T) {

@@ -14,10 +14,12 @@ import (
 type waiter struct {
 	coflow        coflow.ID
 	untilAdmitted bool
-	done          reply // is given no coflow if patience runs out
+	patience      time.Duration
+	done          reply // may be called under the registry's lock; is given no coflow if patience runs out
 
-	timeout *time.Timer
-	place   *list.Element // nil once someone has undertaken to call done
+	timeout  *time.Timer
+	place    *list.Element // nil once someone has undertaken to call done
+	released error         // keeps it from being added
 }
 
 func (w *waiter) satisfied(s coflow.State) bool {
@@ -32,11 +34,14 @@ type waiters struct {
 }
 
 // add must be called under the registry's lock, so that no change is missed.
-func (all *waiters) add(w *waiter, patience time.Duration) error {
+func (all *waiters) add(w *waiter) error {
 	all.mu.Lock()
 	defer all.mu.Unlock()
 	if all.dismissed {
 		return replica.ErrNotLeader
+	}
+	if w.released != nil {
+		return w.released
 	}
 	if all.byCoflow == nil {
 		all.byCoflow = map[coflow.ID]*list.List{}
@@ -45,15 +50,15 @@ func (all *waiters) add(w *waiter, patience time.Duration) error {
 		all.byCoflow[w.coflow] = list.New()
 	}
 	w.place = all.byCoflow[w.coflow].PushBack(w)
-	w.timeout = time.AfterFunc(patience, func() { all.release(w, nil) })
+	w.timeout = time.AfterFunc(w.patience, func() { all.release(w, nil) })
 	return nil
 }
 
-// release ends a wait early, unless it is over.
+// release ends a wait early, even before it has begun.
 func (all *waiters) release(w *waiter, why error) {
 	all.mu.Lock()
 	waiting := w.place != nil
-	if waiting {
+	if w.released = why; waiting {
 		all.remove(w)
 	}
 	all.mu.Unlock()

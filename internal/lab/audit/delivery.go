@@ -139,8 +139,11 @@ func (m *merge) checkAcknowledged(s *story, named int, complete coflow.Time, t *
 func (m *merge) idleFrom(s *story) coflow.Time {
 	idle := firstSeen(s.calls, func(state coflow.State) bool { return state == coflow.Active })
 	for _, c := range s.calls {
-		if c.Op == record.Seal || c.Op == record.Register {
+		switch c.Op {
+		case record.Register:
 			idle = max(idle, c.End)
+		case record.Seal: // its answer may be held until the coflow ends
+			idle = max(idle, c.Start)
 		}
 	}
 	for i := range s.flows {

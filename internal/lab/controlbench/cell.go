@@ -149,6 +149,9 @@ func (c *cell) prepare(ctx context.Context) (err error) {
 	for _, s := range c.traffic.standing {
 		starts.Go(func() error {
 			id, _, err := c.start(ctx, s, clock.Now())
+			if err == nil { // the seal is durable before the measurement begins
+				_, err = c.client(s.Tenant).Seal(ctx, id, client.FirstFlows(len(s.Flows)))
+			}
 			go c.client(s.Tenant).Wait(ctx, id) // as its job would
 			return err
 		})
@@ -276,15 +279,16 @@ func (c *cell) runJob(ctx context.Context, s shuffle, at, end coflow.Time) error
 	done := started + s.life
 	if c.measuring(at) {
 		c.note(func(r *cellResult) {
-			r.Calls, r.Flows = r.Calls+2, r.Flows+int64(len(s.Flows))
+			r.Calls, r.Flows = r.Calls+1, r.Flows+int64(len(s.Flows))
 			r.Active += min(done, coflow.Time(c.origin.Load())+c.Duration) - at
 		})
 	}
+	job, seal := c.client(s.Tenant), client.FirstFlows(len(s.Flows))
 	if done >= end {
-		go c.client(s.Tenant).Wait(ctx, id)
+		go job.SealAndWait(ctx, id, seal)
 		return nil
 	}
-	if _, err := c.client(s.Tenant).Wait(ctx, id); err != nil {
+	if _, err := job.SealAndWait(ctx, id, seal); err != nil {
 		return fmt.Errorf("waiting for coflow %d: %w", id, err)
 	}
 	if now := clock.Now(); now < done {
@@ -295,7 +299,7 @@ func (c *cell) runJob(ctx context.Context, s shuffle, at, end coflow.Time) error
 	return nil
 }
 
-// start registers a shuffle, sets its flows going, and seals it.
+// start registers a shuffle, and sets its flows going.
 func (c *cell) start(ctx context.Context, s shuffle, at coflow.Time) (id coflow.ID, started coflow.Time, err error) {
 	if id, err = c.register(ctx, s.Coflow, at); err != nil {
 		return 0, 0, err
@@ -308,8 +312,7 @@ func (c *cell) start(ctx context.Context, s shuffle, at coflow.Time) (id coflow.
 	for host, u := range uses {
 		c.agents[host].expect(u)
 	}
-	_, err = c.client(s.Tenant).Seal(ctx, id, client.FirstFlows(len(s.Flows)))
-	return id, started, err
+	return id, started, nil
 }
 
 // register counts from when the job was due, so that a slow leader cannot hide by holding the load back.

@@ -209,10 +209,7 @@ func receive(ctx context.Context, c *client.Client, ticket string, flow, size in
 }
 
 func sealAndWait(ctx context.Context, c *client.Client, id client.ID, flows int) error {
-	_, err := c.Seal(ctx, id, client.FirstFlows(flows))
-	if err == nil {
-		_, err = c.Wait(ctx, id)
-	}
+	_, err := c.SealAndWait(ctx, id, client.FirstFlows(flows))
 	return err
 }
 

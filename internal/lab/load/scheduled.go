@@ -110,20 +110,18 @@ func (s *Scheduled) Admit(ctx context.Context, c *workload.Coflow) (Pass, error)
 	return Pass{cf.ID, cf.Ticket}, nil
 }
 
-// Finish seals and waits.
+// Finish seals and waits, in one call that goes on the record as both.
 func (s *Scheduled) Finish(ctx context.Context, c *workload.Coflow, pass Pass) error {
 	defer func() {
 		s.mu.Lock()
 		defer s.mu.Unlock()
 		delete(s.active, pass.ID)
 	}()
-	jobs := s.Tenants[c.Tenant]
-	if _, err := s.call(ctx, record.Call{Op: record.Seal, Coflow: pass.ID, Flows: len(c.Flows)}, func() (client.Coflow, error) {
-		return jobs.Seal(ctx, pass.ID, client.FirstFlows(len(c.Flows)))
-	}); err != nil {
-		return fmt.Errorf("sealing: %w", err)
-	}
-	_, err := s.call(ctx, record.Call{Op: record.Wait, Coflow: pass.ID}, func() (client.Coflow, error) { return jobs.Wait(ctx, pass.ID) })
+	_, err := s.call(ctx, record.Call{Op: record.Seal, Coflow: pass.ID, Flows: len(c.Flows)}, func() (client.Coflow, error) {
+		return s.call(ctx, record.Call{Op: record.Wait, Coflow: pass.ID}, func() (client.Coflow, error) {
+			return s.Tenants[c.Tenant].SealAndWait(ctx, pass.ID, client.FirstFlows(len(c.Flows)))
+		})
+	})
 	return err
 }
 

@@ -475,7 +475,9 @@ type SealRequest struct {
 	FirstFlows uint64       `protobuf:"varint,2,opt,name=first_flows,json=firstFlows,proto3" json:"first_flows,omitempty"`
 	Ranges     []*FlowRange `protobuf:"bytes,3,rep,name=ranges,proto3" json:"ranges,omitempty"`
 	// Every tunnel that an agent has taken for the coflow by the time it learns of the seal.
-	Tunnels       bool `protobuf:"varint,4,opt,name=tunnels,proto3" json:"tunnels,omitempty"`
+	Tunnels bool `protobuf:"varint,4,opt,name=tunnels,proto3" json:"tunnels,omitempty"`
+	// If set, the answer is held as Wait's is, with this timeout. That spares a short shuffle a call.
+	Wait          *durationpb.Duration `protobuf:"bytes,5,opt,name=wait,proto3" json:"wait,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -536,6 +538,13 @@ func (x *SealRequest) GetTunnels() bool {
 		return x.Tunnels
 	}
 	return false
+}
+
+func (x *SealRequest) GetWait() *durationpb.Duration {
+	if x != nil {
+		return x.Wait
+	}
+	return nil
 }
 
 type SealResponse struct {
@@ -1212,13 +1221,14 @@ const file_shufflefair_v1_coflow_proto_rawDesc = "" +
 	"\x06coflow\x18\x01 \x01(\v2\x16.shufflefair.v1.CoflowR\x06coflow\"3\n" +
 	"\tFlowRange\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x10\n" +
-	"\x03end\x18\x02 \x01(\x04R\x03end\"\x8b\x01\n" +
+	"\x03end\x18\x02 \x01(\x04R\x03end\"\xba\x01\n" +
 	"\vSealRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1f\n" +
 	"\vfirst_flows\x18\x02 \x01(\x04R\n" +
 	"firstFlows\x121\n" +
 	"\x06ranges\x18\x03 \x03(\v2\x19.shufflefair.v1.FlowRangeR\x06ranges\x12\x18\n" +
-	"\atunnels\x18\x04 \x01(\bR\atunnels\">\n" +
+	"\atunnels\x18\x04 \x01(\bR\atunnels\x12-\n" +
+	"\x04wait\x18\x05 \x01(\v2\x19.google.protobuf.DurationR\x04wait\">\n" +
 	"\fSealResponse\x12.\n" +
 	"\x06coflow\x18\x01 \x01(\v2\x16.shufflefair.v1.CoflowR\x06coflow\"7\n" +
 	"\rCancelRequest\x12\x0e\n" +
@@ -1321,34 +1331,35 @@ var file_shufflefair_v1_coflow_proto_depIdxs = []int32{
 	20, // 5: shufflefair.v1.RegisterRequest.idle_timeout:type_name -> google.protobuf.Duration
 	1,  // 6: shufflefair.v1.RegisterResponse.coflow:type_name -> shufflefair.v1.Coflow
 	5,  // 7: shufflefair.v1.SealRequest.ranges:type_name -> shufflefair.v1.FlowRange
-	1,  // 8: shufflefair.v1.SealResponse.coflow:type_name -> shufflefair.v1.Coflow
-	1,  // 9: shufflefair.v1.CancelResponse.coflow:type_name -> shufflefair.v1.Coflow
-	1,  // 10: shufflefair.v1.GetResponse.coflow:type_name -> shufflefair.v1.Coflow
-	0,  // 11: shufflefair.v1.ListRequest.states:type_name -> shufflefair.v1.State
-	1,  // 12: shufflefair.v1.ListResponse.coflows:type_name -> shufflefair.v1.Coflow
-	20, // 13: shufflefair.v1.WaitRequest.timeout:type_name -> google.protobuf.Duration
-	1,  // 14: shufflefair.v1.WaitResponse.coflow:type_name -> shufflefair.v1.Coflow
-	16, // 15: shufflefair.v1.WatchLeaderRequest.known:type_name -> shufflefair.v1.Leadership
-	16, // 16: shufflefair.v1.WatchLeaderResponse.leadership:type_name -> shufflefair.v1.Leadership
-	3,  // 17: shufflefair.v1.CoflowService.Register:input_type -> shufflefair.v1.RegisterRequest
-	6,  // 18: shufflefair.v1.CoflowService.Seal:input_type -> shufflefair.v1.SealRequest
-	8,  // 19: shufflefair.v1.CoflowService.Cancel:input_type -> shufflefair.v1.CancelRequest
-	10, // 20: shufflefair.v1.CoflowService.Get:input_type -> shufflefair.v1.GetRequest
-	12, // 21: shufflefair.v1.CoflowService.List:input_type -> shufflefair.v1.ListRequest
-	14, // 22: shufflefair.v1.CoflowService.Wait:input_type -> shufflefair.v1.WaitRequest
-	17, // 23: shufflefair.v1.CoflowService.WatchLeader:input_type -> shufflefair.v1.WatchLeaderRequest
-	4,  // 24: shufflefair.v1.CoflowService.Register:output_type -> shufflefair.v1.RegisterResponse
-	7,  // 25: shufflefair.v1.CoflowService.Seal:output_type -> shufflefair.v1.SealResponse
-	9,  // 26: shufflefair.v1.CoflowService.Cancel:output_type -> shufflefair.v1.CancelResponse
-	11, // 27: shufflefair.v1.CoflowService.Get:output_type -> shufflefair.v1.GetResponse
-	13, // 28: shufflefair.v1.CoflowService.List:output_type -> shufflefair.v1.ListResponse
-	15, // 29: shufflefair.v1.CoflowService.Wait:output_type -> shufflefair.v1.WaitResponse
-	18, // 30: shufflefair.v1.CoflowService.WatchLeader:output_type -> shufflefair.v1.WatchLeaderResponse
-	24, // [24:31] is the sub-list for method output_type
-	17, // [17:24] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	20, // 8: shufflefair.v1.SealRequest.wait:type_name -> google.protobuf.Duration
+	1,  // 9: shufflefair.v1.SealResponse.coflow:type_name -> shufflefair.v1.Coflow
+	1,  // 10: shufflefair.v1.CancelResponse.coflow:type_name -> shufflefair.v1.Coflow
+	1,  // 11: shufflefair.v1.GetResponse.coflow:type_name -> shufflefair.v1.Coflow
+	0,  // 12: shufflefair.v1.ListRequest.states:type_name -> shufflefair.v1.State
+	1,  // 13: shufflefair.v1.ListResponse.coflows:type_name -> shufflefair.v1.Coflow
+	20, // 14: shufflefair.v1.WaitRequest.timeout:type_name -> google.protobuf.Duration
+	1,  // 15: shufflefair.v1.WaitResponse.coflow:type_name -> shufflefair.v1.Coflow
+	16, // 16: shufflefair.v1.WatchLeaderRequest.known:type_name -> shufflefair.v1.Leadership
+	16, // 17: shufflefair.v1.WatchLeaderResponse.leadership:type_name -> shufflefair.v1.Leadership
+	3,  // 18: shufflefair.v1.CoflowService.Register:input_type -> shufflefair.v1.RegisterRequest
+	6,  // 19: shufflefair.v1.CoflowService.Seal:input_type -> shufflefair.v1.SealRequest
+	8,  // 20: shufflefair.v1.CoflowService.Cancel:input_type -> shufflefair.v1.CancelRequest
+	10, // 21: shufflefair.v1.CoflowService.Get:input_type -> shufflefair.v1.GetRequest
+	12, // 22: shufflefair.v1.CoflowService.List:input_type -> shufflefair.v1.ListRequest
+	14, // 23: shufflefair.v1.CoflowService.Wait:input_type -> shufflefair.v1.WaitRequest
+	17, // 24: shufflefair.v1.CoflowService.WatchLeader:input_type -> shufflefair.v1.WatchLeaderRequest
+	4,  // 25: shufflefair.v1.CoflowService.Register:output_type -> shufflefair.v1.RegisterResponse
+	7,  // 26: shufflefair.v1.CoflowService.Seal:output_type -> shufflefair.v1.SealResponse
+	9,  // 27: shufflefair.v1.CoflowService.Cancel:output_type -> shufflefair.v1.CancelResponse
+	11, // 28: shufflefair.v1.CoflowService.Get:output_type -> shufflefair.v1.GetResponse
+	13, // 29: shufflefair.v1.CoflowService.List:output_type -> shufflefair.v1.ListResponse
+	15, // 30: shufflefair.v1.CoflowService.Wait:output_type -> shufflefair.v1.WaitResponse
+	18, // 31: shufflefair.v1.CoflowService.WatchLeader:output_type -> shufflefair.v1.WatchLeaderResponse
+	25, // [25:32] is the sub-list for method output_type
+	18, // [18:25] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_shufflefair_v1_coflow_proto_init() }
