@@ -224,6 +224,9 @@ func (b *benchRun) join(cmd *cobra.Command) error {
 	}
 	defer site.Admin.Close()
 	b.seat.Secret, b.seat.NotBefore = b.cluster.Token, time.Unix(b.startAt, 0)
+	b.seat.Announce = func(at time.Time) {
+		fmt.Fprintln(cmd.ErrOrStderr(), "The run starts at", at.UTC().Format(time.RFC3339Nano))
+	}
 	part, err := runbench.Join(cmd.Context(), b.trial, site, b.seat)
 	if err != nil {
 		return err

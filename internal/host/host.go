@@ -182,6 +182,9 @@ func (h *Host) Lease(now coflow.Time, l *wire.Lease) {
 	h.leaseEnds, h.terms.Capacity, h.terms.Floor = ends, l.Capacity, false
 	h.obey(now)
 	h.traceTerms(now, trace.Leased, ends)
+	if !l.Resync {
+		h.traceTerms(now, trace.Answered, l.Answers)
+	}
 	for _, u := range h.order {
 		if !u.ticketed || u.terms.Factor == 0 || u.ports[coflow.Egress].Open+u.ports[coflow.Ingress].Open == 0 {
 			continue

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/trace"
 	"github.com/shufflefair/shufflefair/internal/wire"
 )
 
@@ -52,6 +53,7 @@ func (h *Host) touch(u *use) {
 func (h *Host) touchSoon(now coflow.Time, u *use) {
 	h.touch(u)
 	h.reportBy(h.pace.Change(now))
+	h.traceTerms(now, trace.Changed, 0)
 }
 
 func (h *Host) reportBy(at coflow.Time) { h.nextReport = min(h.nextReport, at) }

@@ -20,9 +20,13 @@ const (
 	Sent
 	// Received says that Bytes from Offset arrived from Peer.
 	Received
+	// Changed says that something changed on which the leader's order depends.
+	Changed
+	// Answered says that a lease came which reflects every change up to Until.
+	Answered
 )
 
-// An Event is one fact about one host. Fields that its Kind does not mention are zero.
+// An Event is one fact about one host. Fields that its Kind does not mention mean nothing.
 type Event struct {
 	At     coflow.Time
 	Kind   Kind

@@ -111,27 +111,31 @@ func Dir(dir string) (report.Findings, error) {
 		return report.Findings{}, err
 	}
 	a := New(run)
-	if err := errors.Join(a.replay(dir, record.Clock{}), record.Visit(dir, digestSuffix, a.load)); err != nil {
+	if err := errors.Join(a.replay(dir, record.Clock{}, always), record.Visit(dir, digestSuffix, a.load)); err != nil {
 		return report.Findings{}, err
 	}
 	return a.Finish(run.End, history), nil
 }
 
 // Condense turns the events under dir, which one machine of many has recorded by its own clock, into small digests
-// under out. Dir audits those of all the machines, with the run and the histories beside them.
-func Condense(run record.Run, dir string, clock record.Clock, out string) error {
+// under out. Dir audits those of all the machines, with the run and the histories beside them. Events from before
+// since, by that clock, are of earlier runs on the same agent.
+func Condense(run record.Run, dir string, clock record.Clock, since coflow.Time, out string) error {
 	a := New(run)
 	a.grid, a.funnels = compactGrid, false
-	if err := a.replay(dir, clock); err != nil {
+	if err := a.replay(dir, clock, since); err != nil {
 		return err
 	}
 	a.closeHosts()
 	return a.saveDigests(out)
 }
 
-func (a *Audit) replay(dir string, clock record.Clock) error {
+func (a *Audit) replay(dir string, clock record.Clock, since coflow.Time) error {
 	settled := always
 	return record.Replay(dir, func(h coflow.Host, e *trace.Event) error {
+		if e.At < since && e.Kind != trace.Started && e.Kind != trace.Leased && e.Kind != record.GateLost {
+			return nil
+		}
 		if int(max(h, e.Peer)) >= a.run.Hosts {
 			return fmt.Errorf("it names host %d, and the run has %d hosts", max(h, e.Peer), a.run.Hosts)
 		}

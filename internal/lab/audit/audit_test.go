@@ -114,7 +114,7 @@ func TestMachinesWithTheirOwnClocks(t *testing.T) {
 		for machine := range coflow.Host(s.run.Hosts) {
 			dir, offset := t.TempDir(), time.Duration(machine)*time.Hour
 			s.writeEvents(t, dir, offset, func(h coflow.Host) bool { return h == machine })
-			must(t, Condense(s.run, dir, record.Clock{Offset: offset + wrongBy*time.Duration(1-2*int(machine%2))}, all))
+			must(t, Condense(s.run, dir, record.Clock{Offset: offset + wrongBy*time.Duration(1-2*int(machine%2))}, always, all))
 		}
 		return s.auditDir(t, all)
 	}
@@ -130,6 +130,32 @@ func TestMachinesWithTheirOwnClocks(t *testing.T) {
 	wild := gather(faultyScene(), record.Unsynchronised, 10*time.Minute)
 	if !reflect.DeepEqual(wild.Broken(), []string{report.PortCapacity}) || wild.Promises[report.Progress].Checked != 0 {
 		t.Errorf("with clocks set wrong only a host's own checks can be made: %+v", wild.Promises)
+	}
+}
+
+func TestAnEarlierRunOnTheSameAgentsIsLeftOut(t *testing.T) {
+	s, dir, out := faultyScene(), t.TempDir(), t.TempDir()
+	s.writeEvents(t, dir, 0, func(coflow.Host) bool { return true })
+	later := newScene(10 * sec)
+	later.run.Start, later.run.End = s.run.End+sec, s.run.End+11*sec
+	must(t, Condense(later.run, dir, record.Clock{}, s.run.End, out))
+	for name, v := range later.auditDir(t, out).Promises {
+		if !v.Held || v.Checked != 0 {
+			t.Errorf("%s: %+v", name, v)
+		}
+	}
+}
+
+func TestStalenessEndsWithTheLeaseThatAnswers(t *testing.T) {
+	s := newScene(sec)
+	s.emit(1, 100*ms, trace.Event{Kind: trace.Changed})
+	s.emit(1, 110*ms, trace.Event{Kind: trace.Answered, Until: epoch + 99*ms})
+	s.emit(2, 120*ms, trace.Event{Kind: trace.Answered, Until: epoch + 115*ms})
+	s.emit(1, 130*ms, trace.Event{Kind: trace.Answered, Until: epoch + 105*ms})
+	s.emit(3, 200*ms, trace.Event{Kind: trace.Changed})
+	s.emit(3, 700*ms, trace.Event{Kind: trace.Answered, Until: epoch}) // and none ever answers it
+	if got := s.audit().Staleness; got.P50 < 30 || got.P50 > 31 || got.P99 < 500 || got.P99 > 505 {
+		t.Errorf("got %+v, want 30 and 500 ms", got)
 	}
 }
 

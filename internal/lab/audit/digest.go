@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/lab/report"
 )
 
 // A digest is all that the merge needs of one host.
@@ -19,6 +20,7 @@ type digest struct {
 	grid time.Duration
 
 	capacity, floor, payload tally
+	staleness                report.Histogram
 
 	blind    spans       // when the gates' events are missing
 	appLost  coflow.Time // from when the applications' may be, or coflow.Never
@@ -28,7 +30,7 @@ type digest struct {
 
 const (
 	digestSuffix = ".digest"
-	digestMagic  = "shufflefair digest 1\n"
+	digestMagic  = "shufflefair digest 2\n"
 	maxDigest    = 1 << 30
 )
 
@@ -86,6 +88,9 @@ func (d *digest) code(c *codec) {
 	number(c, sizes, &d.grid)
 	for _, t := range []*tally{&d.capacity, &d.floor, &d.payload} {
 		t.code(c)
+	}
+	for i := range d.staleness {
+		number(c, smalls, &d.staleness[i])
 	}
 	list(c, &d.blind, c.span)
 	c.time(&d.appLost)

@@ -23,6 +23,9 @@ type host struct {
 	blindFrom coflow.Time // coflow.Never while the gates' events are coming
 	gaps      int
 
+	changes []coflow.Time // that no lease has answered yet, on the host's clock
+	latest  coflow.Time   // the gates' last event, likewise
+
 	senders   table[sending]
 	receivers table[receiving]
 }
@@ -65,9 +68,13 @@ func (h *host) fold(e *trace.Event) {
 		h.blind.push(span{h.blindFrom, at})
 		h.blindFrom = coflow.Never
 	}
-	switch e.Kind {
+	switch h.latest = e.At; e.Kind {
+	case trace.Changed:
+		h.changes = append(h.changes, e.At)
+	case trace.Answered:
+		h.answer(e.At, e.Until)
 	case trace.Started:
-		h.floorFrom = min(h.floorFrom, e.At+floorGrace)
+		h.floorFrom, h.changes = min(h.floorFrom, e.At+floorGrace), nil
 	case trace.Leased:
 		h.floorFrom = min(e.Until, e.At+h.audit.run.Lease) + floorGrace
 	case trace.Granted:
@@ -100,6 +107,13 @@ func (h *host) fold(e *trace.Event) {
 		s.review(at)
 	case trace.Received:
 		h.move(coflow.Ingress, at, e.Bytes, &h.receiver(e.Flow).passage)
+	}
+}
+
+// answer measures the staleness of the changes up to a time.
+func (h *host) answer(now, upTo coflow.Time) {
+	for ; len(h.changes) > 0 && h.changes[0] <= upTo; h.changes = h.changes[1:] {
+		h.staleness.Add(now - h.changes[0])
 	}
 }
 
@@ -204,6 +218,7 @@ func (h *host) receiver(key coflow.FlowKey) *receiving {
 func (h *host) account(key coflow.FlowKey) passage { return passage{key: key, gaps: h.gaps} }
 
 func (h *host) close() *digest {
+	h.answer(h.latest, coflow.Never) // the least that they would have waited
 	d := h.digest
 	d.blind.push(span{h.blindFrom, coflow.Never})
 	d.capacity.add(h.funnel.meter.close())

@@ -28,11 +28,12 @@ type merge struct {
 	doubt    time.Duration // how far two machines' readings of one moment may differ
 	patience time.Duration
 
-	digests []*digest
-	missing int // hosts whose applications' events may be incomplete
-	faults  []record.Fault
-	stalls  stalls
-	trouble spans // when a time-out may not have been running
+	digests   []*digest
+	missing   int // hosts whose applications' events may be incomplete
+	faults    []record.Fault
+	stalls    stalls
+	staleness report.Histogram
+	trouble   spans // when a time-out may not have been running
 
 	registrations []*registration
 	stories       []*story // by ID
@@ -163,6 +164,7 @@ func (m *merge) takeDigest(d *digest, find func(coflow.ID) *story) {
 	m.grid = max(m.grid, d.grid)
 	m.capacity.add(d.capacity)
 	m.floor.add(d.floor)
+	m.staleness.Merge(&d.staleness)
 	m.exactlyOnce.add(d.payload)
 	for _, out := range d.sends {
 		if out.opened != coflow.Never {
@@ -253,7 +255,7 @@ func (m *merge) findings() report.Findings {
 	shares := m.checkShares()
 
 	return report.Findings{
-		Promises: m.verdicts(), Shares: shares, Utilisation: m.utilisation(), Stalls: m.stalled,
+		Promises: m.verdicts(), Shares: shares, Utilisation: m.utilisation(), Stalls: m.stalled, Staleness: m.staleness.Summary(),
 		Excused: report.Excused{
 			BacklogMS: report.MS(m.backlog.all), FaultMS: report.MS(m.backlog.fault),
 			StallMS: report.MS(m.backlog.machine), PathMS: report.MS(m.backlog.path), UnrecordedMS: report.MS(m.backlog.unrecorded),

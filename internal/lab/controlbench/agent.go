@@ -125,7 +125,7 @@ func (a *agent) step(now coflow.Time) {
 	defer a.mu.Unlock()
 	for len(a.agenda) > 0 && a.agenda[0].at <= now {
 		if due := a.agenda[0].at; a.cell.measuring(due) {
-			a.cell.result.Lag.add(now - due)
+			a.cell.result.Lag.Add(now - due)
 		}
 		a.apply(a.agenda[0])
 		heap.Pop(&a.agenda)
@@ -270,7 +270,7 @@ func (a *agent) answer(now, reportedBy coflow.Time) {
 	n := 0
 	for ; n < len(a.changes) && a.changes[n].reportedAt <= reportedBy; n++ {
 		if at := a.changes[n].at; a.cell.measuring(at) {
-			a.cell.result.Staleness.add(now - at)
+			a.cell.result.Staleness.Add(now - at)
 		}
 	}
 	a.changes = slices.Delete(a.changes, 0, n)

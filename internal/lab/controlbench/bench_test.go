@@ -49,16 +49,3 @@ func TestTrafficHasTheWantedCoflows(t *testing.T) {
 		}
 	}
 }
-
-func TestHistogramIsWithinOnePercent(t *testing.T) {
-	var h histogram
-	for ms := range 1000 {
-		h.add(time.Duration(ms+1) * time.Millisecond)
-	}
-	s := h.summary()
-	for want, got := range map[float64]float64{500.5: s.Mean, 500: s.P50, 950: s.P95, 990: s.P99} {
-		if got < want || got > want*bucketGrowth {
-			t.Errorf("got %v, want %v", got, want)
-		}
-	}
-}

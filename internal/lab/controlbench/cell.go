@@ -17,6 +17,7 @@ import (
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/config"
 	"github.com/shufflefair/shufflefair/internal/lab/cluster"
+	"github.com/shufflefair/shufflefair/internal/lab/report"
 	"github.com/shufflefair/shufflefair/internal/lab/workload"
 	"github.com/shufflefair/shufflefair/internal/policy"
 	"github.com/shufflefair/shufflefair/internal/trust"
@@ -44,9 +45,9 @@ type cellOrders struct {
 
 // A cellResult covers the measured window, except where it says otherwise.
 type cellResult struct {
-	Staleness, Register, Complete histogram
-	Lag                           histogram // from when a change was due until its agent made it
-	Unsaved                       histogram // the age of durable counts
+	Staleness, Register, Complete report.Histogram
+	Lag                           report.Histogram // from when a change was due until its agent made it
+	Unsaved                       report.Histogram // the age of durable counts
 	Calls, Flows                  int64
 	Active                        time.Duration // the lives of all coflows together
 	LastRegistered                coflow.Time
@@ -294,7 +295,7 @@ func (c *cell) runJob(ctx context.Context, s shuffle, at, end coflow.Time) error
 	if now := clock.Now(); now < done {
 		return fmt.Errorf("coflow %d was complete %v before its last flow", id, done-now)
 	} else if c.measuring(done) {
-		c.result.Complete.add(now - done)
+		c.result.Complete.Add(now - done)
 	}
 	return nil
 }
@@ -327,7 +328,7 @@ func (c *cell) register(ctx context.Context, model *workload.Coflow, due coflow.
 		return 0, fmt.Errorf("registering: %w", err)
 	}
 	if now := clock.Now(); c.measuring(due) {
-		c.result.Register.add(now - due)
+		c.result.Register.Add(now - due)
 		c.note(func(r *cellResult) { r.Calls, r.LastRegistered = r.Calls+1, now })
 	}
 	return registered.ID, nil

@@ -57,11 +57,11 @@ func newResult(o Options, origin coflow.Time, w *window, cells []cellResult) *Re
 	sum := cellResult{LeastMargin: coflow.Never}
 	for i := range cells {
 		c := &cells[i]
-		sum.Staleness.merge(&c.Staleness)
-		sum.Lag.merge(&c.Lag)
-		sum.Unsaved.merge(&c.Unsaved)
-		sum.Register.merge(&c.Register)
-		sum.Complete.merge(&c.Complete)
+		sum.Staleness.Merge(&c.Staleness)
+		sum.Lag.Merge(&c.Lag)
+		sum.Unsaved.Merge(&c.Unsaved)
+		sum.Register.Merge(&c.Register)
+		sum.Complete.Merge(&c.Complete)
 		sum.Calls, sum.Flows, sum.Active = sum.Calls+c.Calls, sum.Flows+c.Flows, sum.Active+c.Active
 		sum.Unfinished, sum.Expired, sum.Failure = sum.Unfinished+c.Unfinished, sum.Expired+c.Expired, cmp.Or(sum.Failure, c.Failure)
 		sum.LeastMargin, sum.LastNewTerm = min(sum.LeastMargin, c.LeastMargin), max(sum.LastNewTerm, c.LastNewTerm)
@@ -71,9 +71,9 @@ func newResult(o Options, origin coflow.Time, w *window, cells []cellResult) *Re
 	r := &Result{
 		Kind: "emulated", Agents: o.Agents, Seconds: o.Duration.Seconds(), MachineCores: runtime.NumCPU(),
 		ActiveCoflows: per(sum.Active.Seconds(), o.Duration), FlowsPerS: per(float64(sum.Flows), o.Duration),
-		RegistrationsPerS: per(float64(sum.Register.count()), max(o.Duration, sum.LastRegistered-origin)),
-		Plan:              w.plans.summary(), Staleness: sum.Staleness.summary(),
-		Register: sum.Register.summary(), Complete: sum.Complete.summary(), Unsaved: sum.Unsaved.summary(), LoadLag: sum.Lag.summary(),
+		RegistrationsPerS: per(float64(sum.Register.Count()), max(o.Duration, sum.LastRegistered-origin)),
+		Plan:              w.plans.Summary(), Staleness: sum.Staleness.Summary(),
+		Register: sum.Register.Summary(), Complete: sum.Complete.Summary(), Unsaved: sum.Unsaved.Summary(), LoadLag: sum.Lag.Summary(),
 		LeasesExpired: sum.Expired, LeaseMarginMS: report.MS(sum.LeastMargin), Unfinished: sum.Unfinished, FirstFailure: sum.Failure,
 	}
 	if o.Failover {

@@ -50,7 +50,7 @@ func (c *cell) watchCounts(ctx context.Context, origin coflow.Time) {
 	for i := 0; len(c.samples) > 0 && clock.Now() < origin+c.Duration; i++ {
 		s := &c.samples[i%len(c.samples)]
 		if found, err := c.client(s.tenant).Get(ctx, s.id); err == nil {
-			c.result.Unsaved.add(s.age(clock.Now(), coflow.Bytes(found.Service)))
+			c.result.Unsaved.Add(s.age(clock.Now(), coflow.Bytes(found.Service)))
 			c.note(func(r *cellResult) { r.Calls++ })
 		}
 		time.Sleep(samplePeriod)

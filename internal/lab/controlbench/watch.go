@@ -10,6 +10,7 @@ import (
 	"github.com/shufflefair/shufflefair/internal/clock"
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/lab/cluster"
+	"github.com/shufflefair/shufflefair/internal/lab/report"
 	apiv1 "github.com/shufflefair/shufflefair/proto/shufflefair/v1"
 )
 
@@ -24,7 +25,7 @@ type reading struct {
 // A window is what was seen of the cluster from outside.
 type window struct {
 	readings []reading // a second apart
-	plans    histogram
+	plans    report.Histogram
 	killedAt coflow.Time
 }
 
@@ -44,7 +45,7 @@ func watch(ctx context.Context, c *cluster.Cluster, cells []int, origin coflow.T
 			recent := effort.GetRecentPlanMicros()
 			fresh := min(effort.GetPlans()-w.readings[len(w.readings)-1].status.GetEffort().GetPlans(), uint64(len(recent)))
 			for _, took := range recent[len(recent)-int(fresh):] {
-				w.plans.add(time.Duration(took) * time.Microsecond)
+				w.plans.Add(time.Duration(took) * time.Microsecond)
 			}
 		}
 		if w.readings = append(w.readings, r); since == length {

@@ -79,6 +79,7 @@ type Player struct {
 type job struct {
 	id                            coflow.ID
 	due, asked, admitted, learned coflow.Time
+	cued                          coflow.Time  // when its ticket came here
 	lastByte                      atomic.Int64 // when a receiver here last finished
 }
 
@@ -149,6 +150,7 @@ func (p *Player) drive(ctx context.Context, i int) error {
 // open starts the ends of a coflow's flows that are here, each wave at its time, and returns once the last is open.
 func (p *Player) open(ctx context.Context, q cue) {
 	c := &p.workload.Coflows[q.Index]
+	p.jobs[q.Index].cued = clock.Now()
 	var opening sync.WaitGroup
 	defer opening.Wait()
 	for id, f := range c.Flows {
@@ -225,27 +227,28 @@ type Timing struct {
 	ID       coflow.ID     `json:"id"`
 	Asked    time.Duration `json:"asked"` // the generator's own lateness
 	Admitted time.Duration `json:"admitted"`
-	LastByte time.Duration `json:"last_byte,omitempty"` // known only if this player had every receiver
+	LastByte time.Duration `json:"last_byte,omitempty"` // of the receivers that this player had
 	Complete time.Duration `json:"complete"`
 }
 
 // Timings lists this player's coflows, after Close.
 func (p *Player) Timings() (timings []Timing) {
 	for i := range p.jobs {
-		j, c := &p.jobs[i], &p.workload.Coflows[i]
-		if j.asked == 0 {
-			continue
+		if j := &p.jobs[i]; j.asked != 0 {
+			since := func(t coflow.Time) time.Duration { return max(0, t-j.due) }
+			timings = append(timings, Timing{i, j.id, since(j.asked), since(j.admitted), since(coflow.Time(j.lastByte.Load())), since(j.learned)})
 		}
-		since := func(t coflow.Time) time.Duration { return max(0, t-j.due) }
-		t := Timing{i, j.id, since(j.asked), since(j.admitted), since(coflow.Time(j.lastByte.Load())), since(j.learned)}
-		for _, f := range c.Flows {
-			if p.stations[f.Dst] == nil {
-				t.LastByte = 0
-			}
-		}
-		timings = append(timings, t)
 	}
 	return timings
+}
+
+// Visits tells, after Close, of each coflow that had flows here: when its ticket came, and its last byte if any did.
+func (p *Player) Visits(visit func(index int, cued, lastByte coflow.Time)) {
+	for i := range p.jobs {
+		if j := &p.jobs[i]; j.cued != 0 {
+			visit(i, j.cued, coflow.Time(j.lastByte.Load()))
+		}
+	}
 }
 
 // Outcomes sets the timings of all players beside the workload. A coflow without one is unfinished.

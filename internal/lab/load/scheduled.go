@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"maps"
+	mathrand "math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -165,7 +166,7 @@ func (s *Scheduled) Receive(ctx context.Context, stream Stream, to io.Writer) er
 // from before and after a failover.
 func (s *Scheduled) Watch(ctx context.Context, period time.Duration) {
 	const few = 5
-	for sleep(ctx, period) {
+	for wait := mathrand.N(period); sleep(ctx, wait); wait = period { // many players must not all ask at once
 		var lookups sync.WaitGroup
 		var served atomic.Int64
 		s.mu.Lock()

@@ -15,8 +15,8 @@ import (
 )
 
 // A file of events is magic, the kind that stands for their loss (GateLost or AppLost), the host's number, the events,
-// and endMark. An event is its kind, with the side in the top bit, and its time less that of the last. Then Started and
-// Leased have Until, Rate and Slice, and all others the flow's key, Peer, Offset and Bytes. Numbers are varints.
+// and endMark. An event is its kind, with the side in the top bit, and its time less that of the last. Then Started,
+// Leased and Answered have Until, Rate and Slice, and all others the flow's key, Peer, Offset and Bytes. Numbers are varints.
 const (
 	magic        = "shufflefair events 1\n"
 	endMark      = 0
@@ -134,4 +134,6 @@ func appendNumbers(b []byte, numbers ...uint64) []byte {
 	return b
 }
 
-func hasTerms(k trace.Kind) bool { return k == trace.Started || k == trace.Leased }
+func hasTerms(k trace.Kind) bool {
+	return k == trace.Started || k == trace.Leased || k == trace.Answered
+}

@@ -84,6 +84,8 @@ type Findings struct {
 	Excused     Excused            `json:"excused"`
 	Shares      map[string]Share   `json:"shares,omitempty"` // by tenant
 	Utilisation Series             `json:"utilisation"`      // bytes delivered, as a part of all ports' capacity
+	// Staleness is from a change at an agent until a lease that reflects it arrives there.
+	Staleness Summary `json:"staleness_ms,omitzero"`
 
 	Stalls map[coflow.ID]time.Duration `json:"-"` // the longest that each coflow was backlogged with nothing delivered
 }

@@ -73,3 +73,16 @@ func TestOnlyAPromiseThatWasMadeFailsARun(t *testing.T) {
 		t.Error(table.String())
 	}
 }
+
+func TestHistogramIsWithinOnePercent(t *testing.T) {
+	var h Histogram
+	for ms := range 1000 {
+		h.Add(time.Duration(ms+1) * time.Millisecond)
+	}
+	s := h.Summary()
+	for want, got := range map[float64]float64{500.5: s.Mean, 500: s.P50, 950: s.P95, 990: s.P99} {
+		if got < want || got > want*bucketGrowth {
+			t.Errorf("got %v, want %v", got, want)
+		}
+	}
+}

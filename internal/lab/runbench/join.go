@@ -1,7 +1,6 @@
 package runbench
 
 import (
-	"cmp"
 	"compress/gzip"
 	"context"
 	"encoding/json"
@@ -19,8 +18,6 @@ import (
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/config"
 	"github.com/shufflefair/shufflefair/internal/lab/audit"
-	"github.com/shufflefair/shufflefair/internal/lab/cluster"
-	"github.com/shufflefair/shufflefair/internal/lab/fault"
 	"github.com/shufflefair/shufflefair/internal/lab/load"
 	"github.com/shufflefair/shufflefair/internal/lab/record"
 	"github.com/shufflefair/shufflefair/internal/lab/workload"
@@ -33,19 +30,32 @@ type Seat struct {
 	Secret    string
 	NotBefore time.Time
 	Out       string // takes this host's part of the record
+	// Announce, if set, is told when the run will start, just before it does.
+	Announce func(time.Time)
 }
 
 // A Part is what one host has to say of a run, beside its history and its digest.
 type Part struct {
 	Host     coflow.Host
-	Workload string     // its fingerprint
-	Run      record.Run // by the conductor's clock, with this host's Skew
-	Began    time.Time  // by this machine's calendar
+	Workload string        // its fingerprint
+	Run      record.Run    // by the conductor's clock, with this host's Skew
+	Began    time.Time     // by this machine's calendar
+	Absent   []coflow.Host `json:",omitempty"`
 	Timings  []load.Timing
+	Visits   []visit
+	Calls    int     // to the coordinators, while coflows arrived
+	Leader   *Leader `json:",omitempty"` // host 0 watches it
 	Verified coflow.Bytes
 	Machine  Machine
 	Problems []string
 	Wrong    bool // one of the problems is about wrong bytes
+}
+
+// A visit is a coflow's stay on one host, in microseconds of the run's clock since it was due.
+type visit struct {
+	Index    int   `json:"i"`
+	Cued     int64 `json:"c"`
+	LastByte int64 `json:"b,omitempty"`
 }
 
 func (p *Part) unfinished() (n int) {
@@ -59,8 +69,7 @@ func (p *Part) unfinished() (n int) {
 
 // Print writes a few lines for people. The figures come from Merge.
 func (p *Part) Print(w io.Writer) {
-	fmt.Fprintf(w, "Host %d began at %s, timed %d coflows and checked %d bytes. Its clock is known to within %v.\n",
-		p.Host, p.Began.UTC().Format(time.RFC3339Nano), len(p.Timings), p.Verified, p.Run.Skew)
+	fmt.Fprintf(w, "Host %d timed %d coflows and checked %d bytes. Its clock is known to within %v.\n", p.Host, len(p.Timings), p.Verified, p.Run.Skew)
 	for _, problem := range p.Problems {
 		fmt.Fprintln(w, "Problem:", problem)
 	}
@@ -99,7 +108,9 @@ func Join(ctx context.Context, t Trial, site Site, seat Seat) (*Part, error) {
 	if err != nil {
 		return nil, err
 	}
-	roster.Secret += fingerprint(t.Workload)
+	joined := clock.Now()
+	part := &Part{Host: roster.Self, Workload: fingerprint(t.Workload), Run: t.describe(record.Real)}
+	roster.Secret += part.Workload + part.Run.Policy
 	s, err := site.attach(ctx, t, hosts, roster.Self)
 	if err != nil {
 		return nil, err
@@ -113,15 +124,20 @@ func Join(ctx context.Context, t Trial, site Site, seat Seat) (*Part, error) {
 		<-s.ctx.Done()
 		crew.Close()
 	})
-	gathering, cancel := context.WithTimeout(s.ctx, max(0, time.Until(seat.NotBefore))+4*t.Patience)
+	gathering, cancel := context.WithTimeout(s.ctx, max(0, time.Until(seat.NotBefore))+time.Minute+4*t.Patience)
 	defer cancel()
-	part := &Part{Host: roster.Self, Workload: fingerprint(t.Workload), Run: t.describe(record.Real)}
-	var origin coflow.Time
-	if origin, part.Run.Start, err = crew.Gather(gathering); err != nil {
+	origin, start, err := crew.Gather(gathering)
+	if err != nil {
 		s.close()
 		return nil, err
 	}
-	part.Began = time.Now().Add(origin - clock.Now())
+	part.Run.Start, part.Absent, part.Began = start.Origin, start.Absent, time.Now().Add(origin-clock.Now())
+	if seat.Announce != nil {
+		seat.Announce(part.Began)
+	}
+	if roster.Self == 0 {
+		s.aside.Go(func() { part.Leader = watchLeader(s.ctx, site.Admin.Admin(), origin, origin+t.Workload.Span()) })
+	}
 	if t.Settings.Policy == coflow.Default { // a baseline needs no excuse, and its many still coflows would pay for the pings
 		s.aside.Go(func() {
 			for _, stall := range crew.ProbePaths(s.ctx) {
@@ -129,8 +145,9 @@ func Join(ctx context.Context, t Trial, site Site, seat Seat) (*Part, error) {
 			}
 		})
 	}
-	part.Machine = s.play(origin)
-	crew.Part(s.ctx)
+	spent := cpuOf(nil)
+	part.Machine = s.play(origin, func() { crew.Part(s.ctx) })
+	part.Machine.attribute(spent, cpuOf(nil), clock.Now()-origin)
 	part.Problems, part.Wrong = tell(s.close())
 	part.Timings, part.Verified = s.player.Timings(), s.player.Progress().Verified
 
@@ -139,8 +156,14 @@ func Join(ctx context.Context, t Trial, site Site, seat Seat) (*Part, error) {
 	part.Run.End = local.ToRun(clock.Now())
 	part.Run.Skew = max(early.RoundTrip, late.RoundTrip) + time.Microsecond // half for the readings, half for the line beyond them
 	part.Run.RoundTrip = max(part.Run.RoundTrip, min(early.RoundTrip, late.RoundTrip))
+	s.player.Visits(func(i int, cued, lastByte coflow.Time) {
+		since := func(at coflow.Time) int64 {
+			return max(0, local.ToRun(at)-start.Origin-t.Workload.Coflows[i].At).Microseconds()
+		}
+		part.Visits = append(part.Visits, visit{i, since(cued), since(lastByte)})
+	})
 	time.Sleep(leadIn) // for the agent's record to reach its file
-	return part, s.handIn(part, local, seat)
+	return part, s.handIn(part, local, joined, seat)
 }
 
 func (seat Seat) roster(ctx context.Context, hosts []config.Host) (load.Roster, error) {
@@ -175,9 +198,12 @@ func calibrate(early, late load.Reading) record.Clock {
 }
 
 // handIn saves the host's part, history and digest, all by the run's clock.
-func (s *stage) handIn(part *Part, local record.Clock, seat Seat) error {
+func (s *stage) handIn(part *Part, local record.Clock, joined coflow.Time, seat Seat) error {
 	for i, c := range s.history.Calls {
 		s.history.Calls[i].Start, s.history.Calls[i].End = local.ToRun(c.Start), local.ToRun(c.End)
+		if at := s.history.Calls[i].Start - part.Run.Start; at >= 0 && at <= s.Workload.Span() {
+			part.Calls++
+		}
 	}
 	for i, stall := range s.history.Stalls {
 		s.history.Stalls[i].Start, s.history.Stalls[i].End = local.ToRun(stall.Start), local.ToRun(stall.End)
@@ -191,65 +217,5 @@ func (s *stage) handIn(part *Part, local record.Clock, seat Seat) error {
 	}
 	zipped := gzip.NewWriter(file)
 	return errors.Join(json.NewEncoder(zipped).Encode(part), zipped.Close(), file.Close(),
-		s.history.Save(seat.Out, seat.Host), audit.Condense(part.Run, s.Record, local, seat.Out))
-}
-
-// LoadParts reads the parts anywhere under dir, in order of host.
-func LoadParts(dir string) (parts []*Part, err error) {
-	err = record.Visit(dir, partSuffix, func(r io.Reader) error {
-		zipped, err := gzip.NewReader(r)
-		if err != nil {
-			return err
-		}
-		parts = append(parts, new(Part))
-		return json.NewDecoder(zipped).Decode(parts[len(parts)-1])
-	})
-	if err == nil && len(parts) == 0 {
-		err = fmt.Errorf("%s holds no host's part: copy there what each host wrote to --out", dir)
-	}
-	slices.SortFunc(parts, func(a, b *Part) int { return cmp.Compare(a.Host, b.Host) })
-	return parts, err
-}
-
-// Merge makes one record and one result of the parts under dir. The faults are those that were injected from outside.
-func Merge(dir string, parts []*Part, w *workload.Workload, faults []fault.Fault) (*Result, error) {
-	run, r := parts[0].Run, &Result{Faults: faults, Began: parts[0].Began}
-	var timings []load.Timing
-	for i, part := range parts {
-		if part.Workload != fingerprint(w) || part.Run.Start != run.Start || i > 0 && part.Host == parts[i-1].Host ||
-			slices.ContainsFunc(part.Timings, func(t load.Timing) bool { return t.Index < 0 || t.Index >= len(w.Coflows) }) {
-			return nil, fmt.Errorf("the part of host %d (%s) is of another workload or run, or is there twice", part.Host, part.Workload)
-		}
-		run.End, run.Skew, run.RoundTrip = max(run.End, part.Run.End), max(run.Skew, part.Run.Skew), max(run.RoundTrip, part.Run.RoundTrip)
-		timings, r.Verified = append(timings, part.Timings...), r.Verified+part.Verified
-		if part.Machine.PeakBusy >= r.Machine.PeakBusy {
-			r.Machine = part.Machine
-		}
-		for _, problem := range part.Problems[:min(len(part.Problems), max(0, 10-len(r.Problems)))] {
-			r.Problems = append(r.Problems, fmt.Sprintf("host %d: %s", part.Host, problem))
-		}
-		if part.Wrong {
-			r.fatal = load.ErrWrongBytes
-		}
-	}
-	if missing := w.Hosts - len(parts); missing > 0 {
-		r.Problems = append(r.Problems, fmt.Sprintf("%d hosts left no part, and the coflows that they timed count as unfinished", missing))
-	}
-	var outside record.History
-	for _, f := range faults {
-		strike := cluster.Strike{Kind: f.Kind, Led: f.Kind.OnLeader() || f.Kind == fault.KillCoordinators, From: run.Start + f.Start, To: min(run.Start+f.End(), coflow.Never)}
-		if f.Kind.OnAgent() {
-			strike.Hosts = []int{f.Target}
-		}
-		outside.Faults = append(outside.Faults, effects(strike)...)
-	}
-	if err := errors.Join(run.Save(dir), outside.Save(dir, "faults")); err != nil {
-		return nil, err
-	}
-	findings, err := audit.Dir(dir)
-	if err != nil {
-		return nil, err
-	}
-	r.sumUp(run, w, timings, findings)
-	return r, r.Save(dir)
+		s.history.Save(seat.Out, seat.Host), audit.Condense(part.Run, s.Record, local, joined, seat.Out))
 }

@@ -100,6 +100,7 @@ func readTicks() (sum ticks) {
 // cpu is the processor time that each live process has used, by role and process ID.
 type cpu struct{ agents, members, generator map[int]time.Duration }
 
+// cpuOf takes nil for a cluster that is not this process's.
 func cpuOf(c *cluster.Cluster) cpu {
 	read := func(count int, pid func(int) int) map[int]time.Duration {
 		times := map[int]time.Duration{}
@@ -111,7 +112,11 @@ func cpuOf(c *cluster.Cluster) cpu {
 		}
 		return times
 	}
-	return cpu{read(len(c.Config.Hosts), c.AgentPID), read(len(c.Config.Coordinators), c.MemberPID), read(1, func(int) int { return os.Getpid() })}
+	used := cpu{generator: read(1, func(int) int { return os.Getpid() })}
+	if c != nil {
+		used.agents, used.members = read(len(c.Config.Hosts), c.AgentPID), read(len(c.Config.Coordinators), c.MemberPID)
+	}
+	return used
 }
 
 // attribute leaves out what a process used before it was killed.

@@ -118,8 +118,9 @@ func (s *stage) warmHeap(hosts int) {
 	runtime.GC()
 }
 
-// play returns when the player's own coflows have ended. What goes on beside it lasts until close.
-func (s *stage) play(origin coflow.Time) Machine {
+// play returns when the player's own coflows have ended, and then any others that it has to serve. What goes on beside
+// it lasts until close.
+func (s *stage) play(origin coflow.Time, serve ...func()) Machine {
 	s.aside.Go(func() { probe.Machine(s.ctx, clock.Now, s.history.AddStall, s.hosts...) })
 	s.aside.Go(func() { s.supervise(origin) })
 	if s.scheduled != nil {
@@ -132,6 +133,9 @@ func (s *stage) play(origin coflow.Time) Machine {
 	}
 	meter := startMeter()
 	s.player.Play(s.ctx, origin)
+	for _, others := range serve {
+		others()
+	}
 	return meter.read()
 }
 

@@ -24,6 +24,8 @@ type Result struct {
 	Verified coflow.Bytes  `json:"verified_bytes"` // that receiving applications checked and found right
 	Path     Path          `json:"small_path_ms"`
 	Machine  Machine       `json:"machine"`
+	Fleet    *Fleet        `json:"fleet,omitempty"`  // on many machines, where Machine is the busiest
+	Leader   *Leader       `json:"leader,omitempty"` // likewise
 	Kernel   *Kernel       `json:"kernel,omitempty"`
 	Faults   []fault.Fault `json:"faults,omitempty"` // as they really happened
 	Problems []string      `json:"problems,omitempty"`
@@ -91,21 +93,37 @@ func (r *Result) sumUp(run record.Run, w *workload.Workload, timings []load.Timi
 // Err is nil if every coflow finished, every byte was right, no node crashed and no promise broke.
 func (r *Result) Err() error { return errors.Join(r.fatal, r.Report.Err()) }
 
+func middleAndTail(s report.Summary, factor float64) string {
+	return report.Figure(s.P50*factor) + " / " + report.Figure(s.P99*factor)
+}
+
 // Print writes the result for people.
 func (r *Result) Print(w io.Writer) {
 	r.Report.Print(w)
 	fmt.Fprintf(w, "\nReceivers checked %s MB, byte by byte.\n", report.Figure(float64(r.Verified)/1e6))
-	span := func(s report.Summary) string { return report.Figure(s.P50) + " / " + report.Figure(s.P99) }
+	span := func(s report.Summary) string { return middleAndTail(s, 1) }
 	fmt.Fprintf(w, "A small coflow's milliseconds, p50 / p99: generator late %s, register %s", span(r.Machine.LateMS), span(r.Path.Register))
 	if r.Path.Complete != (report.Summary{}) {
 		fmt.Fprintf(w, ", transfer over ideal %s, complete %s", span(r.Path.Transfer), span(r.Path.Complete))
 	}
-	m := r.Machine
-	fmt.Fprintf(w, ".\nThe machine's %d cores were %.0f%% busy, and %.0f%% at most", m.Cores, 100*m.Busy, 100*m.PeakBusy)
+	m, which := r.Machine, "machine"
+	if r.Fleet != nil {
+		which = "busiest machine"
+	}
+	fmt.Fprintf(w, ".\nThe %s's %d cores were %.0f%% busy, and %.0f%% at most", which, m.Cores, 100*m.Busy, 100*m.PeakBusy)
 	if m.AgentCores > 0 {
 		fmt.Fprintf(w, ": agents used %.1f, coordinators %.1f and the load generator %.1f", m.AgentCores, m.CoordinatorCores, m.GeneratorCores)
 	}
 	fmt.Fprintln(w, ".")
+	if r.Fleet != nil {
+		r.Fleet.print(w)
+	}
+	if r.Leader != nil {
+		r.Leader.print(w)
+	}
+	if r.Staleness != (report.Summary{}) {
+		fmt.Fprintf(w, "From a change at an agent to the lease that reflects it took %s ms.\n", span(r.Staleness))
+	}
 	if k := r.Kernel; k != nil {
 		fmt.Fprintf(w, "By the kernel's counters, on links of %s Mbps, the busiest 100 ms carried %.3f of a port's capacity, framing included.\n",
 			report.Figure(k.LinkMbps), k.Busiest)

@@ -107,7 +107,7 @@ func TestARunThatCannotFinishSaysSo(t *testing.T) {
 
 func TestHostsPlayApartAndTheirPartsMerge(t *testing.T) {
 	t.Parallel()
-	whole, out := trial(t, 2*time.Second), t.TempDir()
+	whole, out := trial(t, 3*time.Second), t.TempDir()
 	c := cluster.ForTest(t, cluster.Options{Hosts: 3, Record: whole.Record})
 	site := Site{c.Admin, c.Config, func(h config.Host) string { return c.Socket(int(h.Number)) }}
 	for _, change := range must(site.Changes(t.Context(), &whole, true)) {
@@ -136,7 +136,11 @@ func TestHostsPlayApartAndTheirPartsMerge(t *testing.T) {
 		t.Fatal(err)
 	}
 	parts := must(LoadParts(out))
-	check(t, must(Merge(out, parts, whole.Workload, nil)), whole.Workload)
+	merged := must(Merge(out, parts, whole.Workload, nil))
+	check(t, merged, whole.Workload)
+	if merged.Staleness.P50 == 0 || merged.Leader == nil || merged.Leader.MessagesPerS <= merged.Leader.ReportsPerS || merged.Path.Complete.P99 == 0 {
+		t.Errorf("staleness %+v, leader %+v, path %+v", merged.Staleness, merged.Leader, merged.Path)
+	}
 	if r := must(Merge(out, parts[1:], whole.Workload, nil)); r.Err() == nil {
 		t.Error("a run passed without the coflows of host 0")
 	}

@@ -110,6 +110,15 @@ func (w *Workload) SpeedUp(factor float64) {
 	}
 }
 
+// LeaveOut removes the flows of some hosts, and the coflows that have no others, in place.
+func (w *Workload) LeaveOut(hosts []coflow.Host) {
+	for i := range w.Coflows {
+		c := &w.Coflows[i]
+		c.Flows = slices.DeleteFunc(c.Flows, func(f Flow) bool { return slices.Contains(hosts, f.Src) || slices.Contains(hosts, f.Dst) })
+	}
+	w.Coflows = slices.DeleteFunc(w.Coflows, func(c Coflow) bool { return len(c.Flows) == 0 })
+}
+
 // Span is when the last coflow arrives.
 func (w *Workload) Span() time.Duration {
 	if len(w.Coflows) == 0 {

@@ -1,0 +1,179 @@
+package runbench
+
+import (
+	"cmp"
+	"compress/gzip"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"time"
+
+	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/lab/audit"
+	"github.com/shufflefair/shufflefair/internal/lab/cluster"
+	"github.com/shufflefair/shufflefair/internal/lab/fault"
+	"github.com/shufflefair/shufflefair/internal/lab/load"
+	"github.com/shufflefair/shufflefair/internal/lab/record"
+	"github.com/shufflefair/shufflefair/internal/lab/report"
+	"github.com/shufflefair/shufflefair/internal/lab/workload"
+)
+
+// A Fleet tells what many machines and their load generators added to a run.
+type Fleet struct {
+	Absent []coflow.Host `json:"absent,omitempty"` // they never joined, and their flows were left out
+	// HandOverMS is how long a small coflow's ticket took to reach the last of its hosts.
+	HandOverMS report.Summary `json:"small_hand_over_ms"`
+	// Slowdown is the small coflows' with that and the generator's lateness taken off. It errs low, since the last host to
+	// get the ticket need not be the last to finish.
+	Slowdown report.Summary `json:"small_slowdown_less_generator"`
+
+	// These are over the hosts.
+	ClockMS        report.Summary `json:"clock_doubt_ms"`
+	GeneratorCores report.Summary `json:"generator_cores"`
+	PeakBusy       report.Summary `json:"peak_busy"`
+	Stolen         report.Summary `json:"stolen"`
+}
+
+func (f *Fleet) print(w io.Writer) {
+	fmt.Fprintf(w, "A small coflow's ticket reached its last host after %s ms. Less that and the generator's lateness, its slowdown would be at least %s.\n",
+		middleAndTail(f.HandOverMS, 1), middleAndTail(f.Slowdown, 1))
+	fmt.Fprintf(w, "Over the hosts, p50 / p99: busy %s%% in the busiest second, stolen %s%%, the generator %s%% of a core, clocks in doubt by %s ms.\n",
+		middleAndTail(f.PeakBusy, 100), middleAndTail(f.Stolen, 100), middleAndTail(f.GeneratorCores, 100), middleAndTail(f.ClockMS, 1))
+}
+
+// LoadParts reads the parts anywhere under dir, in order of host.
+func LoadParts(dir string) (parts []*Part, err error) {
+	err = record.Visit(dir, partSuffix, func(r io.Reader) error {
+		zipped, err := gzip.NewReader(r)
+		if err != nil {
+			return err
+		}
+		parts = append(parts, new(Part))
+		return json.NewDecoder(zipped).Decode(parts[len(parts)-1])
+	})
+	if err == nil && len(parts) == 0 {
+		err = fmt.Errorf("%s holds no host's part: copy there what each host wrote to --out", dir)
+	}
+	slices.SortFunc(parts, func(a, b *Part) int { return cmp.Compare(a.Host, b.Host) })
+	return parts, err
+}
+
+// Merge makes one record and one result of the parts under dir. The faults are those that were injected from outside.
+// It takes the flows of absent hosts out of the workload, as the run did.
+func Merge(dir string, parts []*Part, w *workload.Workload, faults []fault.Fault) (*Result, error) {
+	first, whole := parts[0], fingerprint(w)
+	run, r := first.Run, &Result{Faults: faults, Began: first.Began, Leader: first.Leader, Fleet: &Fleet{Absent: first.Absent}}
+	w.LeaveOut(first.Absent)
+	stray := func(index int) bool { return index < 0 || index >= len(w.Coflows) }
+	for i, part := range parts {
+		if part.Workload != whole || part.Run.Start != run.Start || i > 0 && part.Host == parts[i-1].Host ||
+			slices.ContainsFunc(part.Timings, func(t load.Timing) bool { return stray(t.Index) }) ||
+			slices.ContainsFunc(part.Visits, func(v visit) bool { return stray(v.Index) }) {
+			return nil, fmt.Errorf("the part of host %d (%s) is of another workload or run, or is there twice", part.Host, part.Workload)
+		}
+		run.End, run.Skew, run.RoundTrip = max(run.End, part.Run.End), max(run.Skew, part.Run.Skew), max(run.RoundTrip, part.Run.RoundTrip)
+		r.take(part)
+	}
+	r.tellOfMissing(parts, w.Hosts)
+	if err := errors.Join(run.Save(dir), injected(faults, run.Start).Save(dir, "faults")); err != nil {
+		return nil, err
+	}
+	findings, err := audit.Dir(dir)
+	if err != nil {
+		return nil, err
+	}
+	timings, handOvers := joinTimings(parts, w)
+	r.sumUp(run, w, timings, findings)
+	r.sumUpFleet(parts, timings, handOvers)
+	return r, r.Save(dir)
+}
+
+func (r *Result) take(part *Part) {
+	r.Verified += part.Verified
+	if part.Machine.PeakBusy >= r.Machine.PeakBusy {
+		r.Machine = part.Machine
+	}
+	if r.Leader != nil {
+		r.Leader.countCalls(part.Calls)
+	}
+	for _, problem := range part.Problems[:min(len(part.Problems), max(0, 10-len(r.Problems)))] {
+		r.Problems = append(r.Problems, fmt.Sprintf("host %d: %s", part.Host, problem))
+	}
+	if part.Wrong {
+		r.fatal = load.ErrWrongBytes
+	}
+}
+
+func (r *Result) tellOfMissing(parts []*Part, hosts int) {
+	var missing []coflow.Host
+	for h := range coflow.Host(hosts) {
+		if !slices.Contains(r.Fleet.Absent, h) && !slices.ContainsFunc(parts, func(p *Part) bool { return p.Host == h }) {
+			missing = append(missing, h)
+		}
+	}
+	if len(missing) > 0 {
+		r.Problems = append(r.Problems, fmt.Sprintf("hosts %v left no part, and the coflows that they timed count as unfinished", missing))
+	}
+	if len(r.Fleet.Absent) > 0 {
+		absent := fmt.Errorf("hosts %v never joined, and their flows were left out", r.Fleet.Absent)
+		r.Problems, r.fatal = append(r.Problems, absent.Error()), errors.Join(r.fatal, absent)
+	}
+}
+
+func injected(faults []fault.Fault, origin coflow.Time) *record.History {
+	history := new(record.History)
+	for _, f := range faults {
+		strike := cluster.Strike{Kind: f.Kind, Led: f.Kind.OnLeader() || f.Kind == fault.KillCoordinators, From: origin + f.Start, To: min(origin+f.End(), coflow.Never)}
+		if f.Kind.OnAgent() {
+			strike.Hosts = []int{f.Target}
+		}
+		history.Faults = append(history.Faults, effects(strike)...)
+	}
+	return history
+}
+
+// joinTimings adds to each owner's timings what the coflow's other hosts saw, which is only as exact as their clocks.
+func joinTimings(parts []*Part, w *workload.Workload) (timings []load.Timing, handOvers []time.Duration) {
+	owners, last := make([]visit, len(w.Coflows)), make([]visit, len(w.Coflows))
+	for _, part := range parts {
+		timings = append(timings, part.Timings...)
+		for _, v := range part.Visits {
+			if w.Coflows[v.Index].Flows[0].Src == part.Host {
+				owners[v.Index] = v
+			}
+			l := &last[v.Index]
+			l.Cued, l.LastByte = max(l.Cued, v.Cued), max(l.LastByte, v.LastByte)
+		}
+	}
+	for i := range timings {
+		t := &timings[i]
+		sinceTicket := func(us int64) time.Duration { return time.Duration(max(0, us-owners[t.Index].Cued)) * time.Microsecond }
+		t.LastByte, handOvers = min(t.Admitted+sinceTicket(last[t.Index].LastByte), t.Complete), append(handOvers, sinceTicket(last[t.Index].Cued))
+	}
+	return timings, handOvers
+}
+
+func (r *Result) sumUpFleet(parts []*Part, timings []load.Timing, handOvers []time.Duration) {
+	var waits, slowdowns []float64
+	for i, t := range timings {
+		if o := r.Outcomes[t.Index]; r.Size(o) == report.Sizes[0] {
+			o.CCT = max(o.Ideal, o.CCT-t.Asked-handOvers[i])
+			waits, slowdowns = append(waits, report.MS(handOvers[i])), append(slowdowns, r.Slowdown(o))
+		}
+	}
+	overHosts := func(figure func(*Part) float64) report.Summary {
+		var figures []float64
+		for _, p := range parts {
+			figures = append(figures, figure(p))
+		}
+		return report.Summarize(figures)
+	}
+	f := r.Fleet
+	f.HandOverMS, f.Slowdown = report.Summarize(waits), report.Summarize(slowdowns)
+	f.ClockMS = overHosts(func(p *Part) float64 { return report.MS(p.Run.Skew) })
+	f.GeneratorCores = overHosts(func(p *Part) float64 { return p.Machine.GeneratorCores })
+	f.PeakBusy = overHosts(func(p *Part) float64 { return p.Machine.PeakBusy })
+	f.Stolen = overHosts(func(p *Part) float64 { return p.Machine.Stolen })
+}
