@@ -28,6 +28,9 @@ const (
 	compactGrid = time.Second
 )
 
+// Grain is what Condense rounds times down to, since finer ones would be half of a digest. The run's Skew must include it.
+const Grain = 100 * time.Microsecond
+
 // An Audit takes the events of one run.
 type Audit struct {
 	run     record.Run

@@ -207,7 +207,14 @@ func (c *codec) time(p *coflow.Time) {
 		*p = coflow.Never
 		return
 	}
-	relative(c, times, p, c.now)
+	gap, unit := *p-c.now, coflow.Time(1)
+	coarse := gap%Grain == 0
+	if c.flag(&coarse); coarse {
+		unit = Grain
+	}
+	gap /= unit
+	number(c, times, &gap)
+	*p = c.now + gap*unit
 	c.now, c.failed = *p, c.failed || *p < always || *p > coflow.Never
 }
 

@@ -60,6 +60,9 @@ func (h *host) flush() {
 
 func (h *host) fold(e *trace.Event) {
 	at := h.clock.ToRun(e.At) - h.audit.run.Start
+	if h.grid == compactGrid {
+		at = floor(at, Grain)
+	}
 	if e.Kind >= record.Opened {
 		h.application(at, e)
 		return

@@ -112,13 +112,18 @@ func (c *Crew) keepCalling(ctx context.Context) {
 		if period = callPeriod(len(c.Peers)); c.origin != 0 && sent.Sent < c.origin+c.player.workload.Span() {
 			period *= 8
 		}
+		if c.Self == 0 {
+			c.hear(c.conductor.answer(0, sent, sent.Sent), sent.Sent)
+		}
 		c.mu.Unlock()
-		c.post(0, c.seal(datagram{Call: &sent}))
+		if c.Self != 0 {
+			c.post(0, c.seal(datagram{Call: &sent}))
+		}
 	}
 }
 
 func (c *Crew) until(ctx context.Context, done func() bool) bool {
-	for sleep(ctx, 100*time.Millisecond) {
+	for sleep(ctx, 250*time.Millisecond) {
 		c.mu.Lock()
 		ok := done()
 		c.mu.Unlock()

@@ -22,13 +22,14 @@ const (
 	endMark      = 0
 	eventsSuffix = ".events"
 
-	flushPeriod = 50 * time.Millisecond
-	bufferBound = 8 << 20
+	flushPeriod    = 50 * time.Millisecond
+	appFlushPeriod = time.Second // nobody kills the applications on purpose, and each wake-up costs their host
+	bufferBound    = 8 << 20
 )
 
 // A Writer is a trace.Sink that keeps one process's events about one host in a file. It never waits for the disk.
 //
-// If the process is killed, the last flushPeriod or so is lost; if the disk falls bufferBound behind, events are
+// If the process is killed, what came since the last flush is lost; if the disk falls bufferBound behind, events are
 // dropped. Either way the file shows from when, and the audit concludes nothing from the silence.
 type Writer struct {
 	file *os.File
@@ -44,13 +45,15 @@ type Writer struct {
 
 // OpenGate starts a file under dir for the gates of one incarnation of an agent.
 func OpenGate(dir string, host coflow.Host) (*Writer, error) {
-	return open(dir, host, "gate", GateLost)
+	return open(dir, host, "gate", GateLost, flushPeriod)
 }
 
 // OpenApp starts a file under dir for a host's applications. Hand it to NewApp.
-func OpenApp(dir string, host coflow.Host) (*Writer, error) { return open(dir, host, "app", AppLost) }
+func OpenApp(dir string, host coflow.Host) (*Writer, error) {
+	return open(dir, host, "app", AppLost, appFlushPeriod)
+}
 
-func open(dir string, host coflow.Host, role string, lost trace.Kind) (*Writer, error) {
+func open(dir string, host coflow.Host, role string, lost trace.Kind, period time.Duration) (*Writer, error) {
 	dir = filepath.Join(dir, "hosts")
 	if err := os.MkdirAll(dir, 0o755); err != nil {
 		return nil, err
@@ -63,7 +66,7 @@ func open(dir string, host coflow.Host, role string, lost trace.Kind) (*Writer, 
 		return nil, errors.Join(err, file.Close())
 	}
 	w := &Writer{file: file, lost: lost, stop: make(chan struct{}), done: make(chan error, 1)}
-	go func() { w.done <- w.flushUntilStopped() }()
+	go func() { w.done <- w.flushUntilStopped(period) }()
 	return w, nil
 }
 
@@ -91,8 +94,8 @@ func (w *Writer) Close() error {
 	return errors.Join(err, w.file.Close())
 }
 
-func (w *Writer) flushUntilStopped() error {
-	ticker := time.NewTicker(flushPeriod)
+func (w *Writer) flushUntilStopped(period time.Duration) error {
+	ticker := time.NewTicker(period)
 	defer ticker.Stop()
 	var spare []byte
 	for stopped := false; !stopped; {

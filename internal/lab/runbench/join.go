@@ -154,7 +154,7 @@ func Join(ctx context.Context, t Trial, site Site, seat Seat) (*Part, error) {
 	early, late := crew.Readings()
 	local := calibrate(early, late)
 	part.Run.End = local.ToRun(clock.Now())
-	part.Run.Skew = max(early.RoundTrip, late.RoundTrip) + time.Microsecond // half for the readings, half for the line beyond them
+	part.Run.Skew = max(early.RoundTrip, late.RoundTrip) + audit.Grain // half for the readings, half for the line beyond them
 	part.Run.RoundTrip = max(part.Run.RoundTrip, min(early.RoundTrip, late.RoundTrip))
 	s.player.Visits(func(i int, cued, lastByte coflow.Time) {
 		since := func(at coflow.Time) int64 {

@@ -150,7 +150,11 @@ func (s *stage) supervise(origin coflow.Time) {
 		verified, served coflow.Bytes
 	}
 	last, since := sign{}, origin
-	every(s.ctx, 200*time.Millisecond, func() {
+	period := time.Second
+	if s.Show != nil {
+		period /= 5
+	}
+	every(s.ctx, period, func() {
 		now, p := clock.Now(), s.player.Progress()
 		if s.Show != nil {
 			s.Show(max(0, now-origin), p)
