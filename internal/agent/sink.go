@@ -58,15 +58,16 @@ func (a *Agent) openSink(at address, ticket coflow.Ticket, m *wire.Local) error 
 	return nil
 }
 
-// advance takes in the reader's position. The room grows as the application shows that it reads. It never falls
-// below the stride that the client was last told, or the client could read it all and say nothing.
+// advance takes in the reader's position. The room starts at no less than a window of credit, and grows as the
+// application shows that it reads. It never falls below the stride that the client was last told, or the client
+// could read it all and say nothing.
 func (k *sink) advance(m *wire.Local) {
 	_, capacity := k.session.agent.core.Terms()
 	full, shared, read := min(max(capacity.Over(5*time.Millisecond), 1<<20), 16<<20), clientRoom, m.Offset-m.Bytes
 	if k.session.inProcess {
 		shared = inProcessRoom
 	}
-	k.room = max(min(full, full/4+2*read, shared/coflow.Bytes(len(k.session.ends)+1)), k.stride, leastRoom)
+	k.room = max(min(full, max(full/4, capacity.Over(2*time.Millisecond))+2*read, shared/coflow.Bytes(len(k.session.ends)+1)), k.stride, leastRoom)
 	k.held, k.limit = m.Offset, max(k.limit, read+k.room, m.Offset)
 }
 

@@ -375,3 +375,40 @@ func TestAMillionAcknowledgementsReachANewLeader(t *testing.T) {
 		t.Errorf("the leader heard of %d flows, want %d", heard.Len(), flows)
 	}
 }
+
+func TestAskGrowsWithItsSupply(t *testing.T) {
+	s := newStage(t, 2)
+	sender, receiver := s.hosts[0], s.hosts[1]
+	out, _ := sender.Open(s.now, ticket, first, 1, 0, "")
+	in, _ := receiver.Attach(s.now, ticket, first, 0, coflow.GB)
+	for _, ready := range []coflow.Bytes{1000, 100 * coflow.KB, 200 * coflow.KB} {
+		sender.Supply(s.now, out, ready, false)
+		sender.Step(s.now)
+	}
+	sender.paused = true
+	if s.run(time.Millisecond); in.want != 200*coflow.KB {
+		t.Errorf("before any byte had left, it asked for %d", in.want)
+	}
+}
+
+func TestDamagedFlowResumesUnlessTheSameBytesKeepFailing(t *testing.T) {
+	for times, want := range map[int]error{maxDamage - 1: nil, maxDamage: ErrAborted} {
+		s := newStage(t, 2)
+		const size, room = coflow.MB, 100 * coflow.KB
+		out, receiver := s.flow(first, 0, 1, size, room), s.hosts[1]
+		var in *Inbound
+		for range times {
+			s.run(10 * time.Millisecond)
+			in = receiver.Reading(0, first)
+			receiver.Damaged(s.now, 0, first)
+		}
+		receiver.Taken(s.now, in, room, size)
+		s.run(100 * time.Millisecond)
+		receiver.Confirm(s.now, in)
+		s.run(time.Millisecond)
+		s.wantEnd(0, first, want)
+		if want == nil && (receiver.got != size || out.offset != size) {
+			t.Errorf("%d bytes came", receiver.got)
+		}
+	}
+}

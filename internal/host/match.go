@@ -87,7 +87,7 @@ func (h *Host) unpark(now coflow.Time, out *Outbound) {
 }
 
 func (h *Host) ask(out *Outbound, n coflow.Bytes) {
-	out.want = min(out.ready, out.offset+n)
+	out.want, out.wish = min(out.ready, out.offset+n), out.offset+n
 	h.note(out)
 }
 
@@ -104,10 +104,11 @@ func (h *Host) send(now coflow.Time, out *Outbound, n coflow.Bytes) {
 	g.Wait(lane, nil)
 	leads := g.Before(lane, g.First(&h.parked)) && g.Before(lane, g.First(&h.funded)) &&
 		(now >= h.leadAt+leadFor || !h.behindLead(lane))
-	if out.want = out.offset + out.credit; leads {
+	if out.wish = out.offset + out.credit; leads {
 		h.lead, h.leadAt = out, now
-		out.want = max(out.want, min(out.ready, out.offset+g.Window(lane)))
+		out.wish = out.offset + max(out.credit, g.Window(lane))
 	}
+	out.want = max(out.offset+out.credit, min(out.ready, out.wish))
 	h.tell(now, out, wire.Data, n)
 	h.placeOutbound(now, out)
 	if leads && h.inHand > out.credit && out.ready-out.offset > 2*g.Frame() {

@@ -30,6 +30,7 @@ type Outbound struct {
 	holding  bool // it is among the sender's holders
 	finSent  bool
 	told     coflow.Bytes  // ready, as the receiver last heard it
+	wish     coflow.Bytes  // what want would be, if the bytes were ready
 	sentAt   coflow.Time   // or when it became backlogged
 	pleas    int           // since the receiver last spoke
 	skew     time.Duration // from our clock to the reading in the last credit
@@ -76,13 +77,15 @@ func (h *Host) Supply(now coflow.Time, out *Outbound, upTo coflow.Bytes, fin boo
 		return
 	}
 	upTo = max(upTo, out.offset)
-	short := out.want == out.ready && out.want > out.offset && out.want-out.offset < h.gates[coflow.Egress].Frame()
 	out.ready, out.fin, out.want = upTo, fin, min(out.want, upTo)
 	switch {
 	case upTo > out.offset && out.told <= out.offset, fin && upTo == out.offset && !out.finSent:
 		h.note(out)
-	case short && upTo-out.offset >= 2*(out.want-out.offset) && out.linked:
-		h.ask(out, h.gates[coflow.Egress].Frame())
+	case out.want > out.offset && out.linked:
+		// An ask that was cut short for lack of bytes grows as they come, or each would wait for the last frame's round trip.
+		if more := min(upTo, out.wish) - out.want; more >= min(out.want-out.offset, h.gates[coflow.Egress].Frame()/8) || more > 0 && fin {
+			h.ask(out, out.wish-out.offset)
+		}
 	}
 	h.placeOutbound(now, out)
 }

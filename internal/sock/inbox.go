@@ -76,6 +76,9 @@ func (in *inbox) NextRopeIn(arena *rope.Arena, dst *rope.Rope, n int) error {
 			}
 			space = space[got:]
 		}
+		if arena != nil {
+			dst.Presum() // while the next bytes are on their way
+		}
 	}
 	return nil
 }

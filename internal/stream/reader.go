@@ -112,14 +112,24 @@ func (r *Reader) confirm() {
 	}
 }
 
-func (r *Reader) Read(p []byte) (int, error) {
+// take moves up to n bytes to batch, from where they can be copied without holding up the session.
+func (r *Reader) take(batch *rope.Rope, n int) error {
 	r.mu.Lock()
 	defer r.unlock()
 	if err := r.await(); err != nil {
-		return 0, err
+		return err
 	}
-	defer r.consumed()
-	return r.bytes.Take(p), nil
+	n = min(n, r.bytes.Len())
+	r.bytes.Share(batch, 0, n)
+	r.bytes.Discard(n)
+	r.consumed()
+	return nil
+}
+
+func (r *Reader) Read(p []byte) (int, error) {
+	var batch rope.Rope
+	err := r.take(&batch, len(p))
+	return batch.Take(p), err
 }
 
 // WriteTo writes the rest of the flow to w without copying it first.
@@ -127,15 +137,7 @@ func (r *Reader) WriteTo(w io.Writer) (total int64, err error) {
 	var batch rope.Rope
 	defer batch.Reset()
 	for {
-		r.mu.Lock()
-		if err = r.await(); err == nil {
-			n := min(r.bytes.Len(), rope.MaxPiece)
-			r.bytes.Share(&batch, 0, n)
-			r.bytes.Discard(n)
-			r.consumed()
-		}
-		r.unlock()
-		if err == io.EOF {
+		if err := r.take(&batch, rope.MaxPiece); err == io.EOF {
 			return total, nil
 		} else if err != nil {
 			return total, err

@@ -5,16 +5,27 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"sync"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/rope"
 	"github.com/shufflefair/shufflefair/internal/wire"
 )
 
-// A Writer sends one flow. It takes bytes only as fast as the agent asks for them, which bounds what it holds.
+const (
+	// On a fast port an application can write this much while its agent checks the ticket and asks for more. A session with
+	// more than a few streams has enough to get on with.
+	headStart  = 2 << 20
+	fewStreams = 16
+
+	longCopy = 32 << 10
+)
+
+// A Writer sends one flow. After its head start it takes bytes only as fast as the agent asks for them, which bounds what it holds.
 type Writer struct {
 	base
 	to, header string
+	writing    sync.Mutex // one Write at a time
 
 	// acked <= passed <= written, and bytes holds from acked to written.
 	acked   coflow.Bytes
@@ -22,6 +33,7 @@ type Writer struct {
 	written coflow.Bytes // by the application
 	ready   coflow.Bytes // written, and what a blocked Write still holds
 	limit   coflow.Bytes // up to which the agent wants bytes
+	start   coflow.Bytes // up to which it takes them regardless
 	left    coflow.Bytes // the host, as far as Flush has asked
 	flushAt coflow.Bytes // what Flush waits for
 	closed  bool
@@ -32,6 +44,11 @@ func (s *Session) Send(ctx context.Context, flow Flow, to, header string) (*Writ
 	w := &Writer{to: to, header: header, limit: wire.FirstWindow}
 	if err := s.open(ctx, w, flow, wire.Fresh); err != nil {
 		return nil, err
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.conn != nil && s.conn.Arena() != nil && len(s.streams) <= fewStreams {
+		w.start = headStart
 	}
 	return w, nil
 }
@@ -99,22 +116,22 @@ func (w *Writer) pass() {
 
 // Write blocks while the flow has its fill of bytes waiting for their turn.
 func (w *Writer) Write(p []byte) (n int, err error) {
+	w.writing.Lock()
+	defer w.writing.Unlock()
 	for {
 		w.mu.Lock()
 		if !w.closed {
 			w.ready = w.written + coflow.Bytes(len(p)-n)
 		}
-		for w.written >= w.limit && n < len(p) && !w.over && !w.closed {
+		for w.room() <= 0 && n < len(p) && !w.over && !w.closed {
 			w.changed.Wait()
 		}
 		if w.over || w.closed {
 			defer w.mu.Unlock()
 			return n, cmp.Or(w.err, io.ErrClosedPipe)
 		}
-		part := max(0, min(len(p)-n, int(w.limit-w.written), rope.MaxPiece))
-		w.bytes.AppendIn(w.arena(), p[n:n+part])
-		w.written += coflow.Bytes(part)
-		w.pass()
+		part := max(0, min(len(p)-n, int(w.room()), rope.MaxPiece))
+		w.keep(p[n : n+part])
 		w.unlock()
 		if n += part; n == len(p) {
 			return n, nil
@@ -122,12 +139,41 @@ func (w *Writer) Write(p []byte) (n int, err error) {
 	}
 }
 
-// arena is where the next bytes should be kept. A flow that fits in its first window is not worth a block of it.
-func (w *Writer) arena() *rope.Arena {
-	if w.conn == nil || w.written < wire.FirstWindow {
-		return nil
+func (w *Writer) room() coflow.Bytes { return max(w.limit, w.start) - w.written }
+
+// keep takes p, and passes it on if it is wanted. A flow that fits in its first window is not worth shared memory.
+func (w *Writer) keep(p []byte) {
+	end := w.written + coflow.Bytes(len(p))
+	var arena *rope.Arena
+	if w.conn != nil && end > wire.FirstWindow {
+		arena = w.conn.Arena()
 	}
-	return w.conn.Arena()
+	if arena == nil || len(p) < longCopy {
+		w.bytes.AppendIn(arena, p)
+	} else {
+		w.appendUnlocked(arena, p)
+	}
+	if !w.over {
+		w.written = end
+		w.pass()
+	}
+}
+
+// appendUnlocked lets go of the lock while it copies, or one busy writer would keep the session from its other streams.
+func (w *Writer) appendUnlocked(arena *rope.Arena, p []byte) {
+	from := w.bytes.Len()
+	for n := len(p); n > 0; {
+		n -= len(w.bytes.GrowIn(arena, n))
+	}
+	var blank rope.Rope
+	w.bytes.Share(&blank, from, len(p))
+	w.mu.Unlock()
+	defer w.mu.Lock()
+	for space := range blank.Pieces() {
+		p = p[copy(space, p):]
+	}
+	blank.Presum()
+	blank.Reset()
 }
 
 // Flush waits until all that has been written has passed the gates and left the host.
