@@ -162,6 +162,10 @@ func startCells(ctx context.Context, o Options, c *cluster.Cluster, log io.Write
 	if err != nil {
 		return nil, err
 	}
+	memory, err := availableMemory()
+	if err != nil {
+		return nil, err
+	}
 	count := (o.Agents + cellSize - 1) / cellSize
 	for i := range count {
 		part := func(total int) int { return total*(i+1)/count - total*i/count }
@@ -170,10 +174,11 @@ func startCells(ctx context.Context, o Options, c *cluster.Cluster, log io.Write
 		orders.RegisterRate, orders.Seed = part(o.RegisterRate), o.Seed+uint64(i)
 
 		cmd := exec.CommandContext(ctx, self, cellArgument)
-		// The load gets a part of the machine, and leaves the rest to what is measured. Its own garbage collection
-		// would show up as staleness.
+		// The load gets a part of the machine, and leaves the rest to what is measured. Each collection of its own garbage
+		// would hold up all its agents and jobs for a tenth of a second, so it has as few as memory allows.
 		cores := min(max(runtime.NumCPU()*2/3/count, 1), 12)
-		cmd.Env, cmd.Stderr = append(os.Environ(), "GOMAXPROCS="+strconv.Itoa(cores), "GOGC=400"), log
+		cmd.Env = append(os.Environ(), "GOMAXPROCS="+strconv.Itoa(cores), "GOGC=2000", fmt.Sprintf("GOMEMLIMIT=%d", memory/2/uint64(count)))
+		cmd.Stderr = log
 		in, inErr := cmd.StdinPipe()
 		out, outErr := cmd.StdoutPipe()
 		if err := errors.Join(inErr, outErr); err != nil {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"os"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -107,6 +108,7 @@ func serveCell(in *json.Decoder, out *json.Encoder) error {
 	if err := c.prepare(ctx); err != nil {
 		return err
 	}
+	runtime.GC() // now, and not in the measured window
 	if err := out.Encode("ready"); err != nil {
 		return err
 	}

@@ -87,3 +87,15 @@ func processStat(pid int) (procfs.ProcStat, error) {
 	}
 	return process.Stat()
 }
+
+func availableMemory() (bytes uint64, err error) {
+	proc, err := procfs.NewDefaultFS()
+	if err != nil {
+		return 0, err
+	}
+	info, err := proc.Meminfo()
+	if err != nil || info.MemAvailableBytes == nil {
+		return 0, fmt.Errorf("the kernel does not say how much memory is available (%v)", err)
+	}
+	return *info.MemAvailableBytes, nil
+}
