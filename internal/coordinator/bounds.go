@@ -91,6 +91,7 @@ const (
 	waiting
 	looking
 	unidentified
+	held // for want of a leader
 )
 
 // writeOf charges a registration to its tenant. An administrator may register for many, and one's flood must not get

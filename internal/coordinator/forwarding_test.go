@@ -7,6 +7,9 @@ import (
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
+	"time"
+
+	"github.com/shufflefair/shufflefair/internal/replica"
 )
 
 func TestCallsHeldThroughAnElectionShareAFewDials(t *testing.T) {
@@ -25,6 +28,25 @@ func TestCallsHeldThroughAnElectionShareAFewDials(t *testing.T) {
 		synctest.Wait()
 		if n := dials.Load(); n == 0 || n > 10 {
 			t.Errorf("%d dials", n)
+		}
+	})
+}
+
+func TestAMemberWithoutALeaderHoldsOnlySoManyCalls(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := &front{Coordinator: &Coordinator{replica: new(replica.Replica)}}
+		f.office.Store(new(office))
+		var turnedAway atomic.Int32
+		route := f.route(nil, http.HandlerFunc(func(http.ResponseWriter, *http.Request) { turnedAway.Add(1) }))
+		for range 2 { // the places are given back
+			turnedAway.Store(0)
+			for range maxHeld + 10 {
+				go route.ServeHTTP(nil, new(http.Request))
+			}
+			if synctest.Wait(); turnedAway.Load() != 10 {
+				t.Errorf("%d were turned away at once", turnedAway.Load())
+			}
+			time.Sleep(2 * electionPatience)
 		}
 	})
 }

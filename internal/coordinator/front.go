@@ -31,6 +31,8 @@ const (
 	readTimeout = 10 * time.Second
 	// electionPatience is how long a call is held while there is no leader, which covers an ordinary failover.
 	electionPatience = time.Second
+	// maxHeld bounds those calls. They all go on at the moment when a new leader can least afford it.
+	maxHeld = 2048
 	// forwardedFor names the client of a call that another member has passed on.
 	forwardedFor = "Shufflefair-Forwarded-For"
 )
@@ -210,32 +212,46 @@ func (f *front) atLeader(h, otherwise http.Handler) http.Handler {
 // route takes a request to the leader. If none appears in time, it leaves the request to otherwise.
 func (f *front) route(leading func(http.ResponseWriter, *http.Request, *term), otherwise http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		var patience <-chan time.Time
-		for {
-			office := f.office.Load()
-			if office.term != nil {
-				leading(w, r, office.term)
-				return
-			}
-			leader, changed := f.replica.Leader()
-			if leader.Name != "" && leader.Name != f.node.Self.Name && !forwarded(r) {
-				f.forward(w, r, leader.Address, changed)
-				return
-			}
-			if patience == nil {
-				patience = time.After(electionPatience)
-			}
-			select {
-			case <-office.replaced:
-			case <-changed:
-			case <-patience:
-				otherwise.ServeHTTP(w, r)
-				return
-			case <-r.Context().Done():
-				return
-			}
+		switch t, leader, changed := f.awaitLeader(r); {
+		case t != nil:
+			leading(w, r, t)
+		case leader != "":
+			f.forward(w, r, leader, changed)
+		default:
+			otherwise.ServeHTTP(w, r)
 		}
 	})
+}
+
+// awaitLeader returns this member's term, or else the address to forward to and a channel that ends its use, or neither.
+func (f *front) awaitLeader(r *http.Request) (*term, string, <-chan struct{}) {
+	var patience <-chan time.Time
+	for {
+		office := f.office.Load()
+		if office.term != nil {
+			return office.term, "", nil
+		}
+		leader, changed := f.replica.Leader()
+		if leader.Name != "" && leader.Name != f.node.Self.Name && !forwarded(r) {
+			return nil, leader.Address, changed
+		}
+		if patience == nil {
+			leave, entered := f.callers.enter(activity{kind: held}, maxHeld)
+			if !entered {
+				return nil, "", nil
+			}
+			defer leave()
+			patience = time.After(electionPatience)
+		}
+		select {
+		case <-office.replaced:
+		case <-changed:
+		case <-patience:
+			return nil, "", nil
+		case <-r.Context().Done():
+			return nil, "", nil
+		}
+	}
 }
 
 func (f *front) answer(w http.ResponseWriter, r *http.Request, h http.Handler, t *term) {

@@ -67,12 +67,16 @@ func (c Count) compare(other Count) int {
 
 // Merge folds in a checkpoint. Order and repetition do not matter.
 func (p *Progress) Merge(more Progress) {
+	i := 0
 	for _, c := range more.Counts {
-		if i, found := slices.BinarySearchFunc(p.Counts, c, Count.compare); found {
-			p.Counts[i].Bytes = max(p.Counts[i].Bytes, c.Bytes)
-		} else {
-			p.Counts = slices.Insert(p.Counts, i, c)
+		if i == len(p.Counts) || p.Counts[i].Host != c.Host || p.Counts[i].Incarnation != c.Incarnation { // most often it is the next
+			var found bool
+			if i, found = slices.BinarySearchFunc(p.Counts, c, Count.compare); !found {
+				p.Counts = slices.Insert(p.Counts, i, c)
+			}
 		}
+		p.Counts[i].Bytes = max(p.Counts[i].Bytes, c.Bytes)
+		i++
 	}
 	p.Acked = p.Acked.Union(more.Acked)
 }

@@ -1,6 +1,8 @@
 package registry
 
 import (
+	"slices"
+
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/plan"
 )
@@ -31,6 +33,7 @@ func Encode(now coflow.Time, command Command) []byte {
 	case End:
 		write(&c, tagEnd, command, (*coder).end)
 	case Checkpoint:
+		c.buf = slices.Grow(c.buf, command.size())
 		write(&c, tagCheckpoint, command, (*coder).checkpoint)
 	case Expire:
 		c.buf = append(c.buf, tagExpire)
@@ -120,6 +123,14 @@ func (c *coder) end(endings *End) {
 		number(c, &e.Service)
 		number(c, &e.Busiest)
 	})
+}
+
+// size is a guess, to spare a long entry from growing by steps.
+func (saved Checkpoint) size() (bytes int) {
+	for _, p := range saved {
+		bytes += 8 + 18*len(p.Counts) + 4*len(p.Acked)
+	}
+	return bytes
 }
 
 func (c *coder) checkpoint(saved *Checkpoint) { list(c, saved, (*coder).progress) }
