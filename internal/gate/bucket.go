@@ -13,8 +13,6 @@ const (
 	maxDepth = time.Millisecond
 	// advance is how far ahead of the bucket an urgent lane may run, so that it does not wait out a large coflow's frame.
 	advance = 400 * time.Microsecond
-	// maxBurst bounds what senders can release at once towards one port: the credit that they hold, and the bucket.
-	maxBurst = 4900 * time.Microsecond
 )
 
 // A bucket is a token bucket, kept as the time at which the port has carried all that was granted.
@@ -22,6 +20,10 @@ type bucket struct {
 	rate  coflow.Rate
 	free  coflow.Time
 	depth time.Duration
+	// An urgent lane may also pass over the stretch of a long frame. urgentFree is free for urgent grants alone, so that
+	// this never lets them outrun the port.
+	stretch    time.Duration
+	urgentFree coflow.Time
 	// doze is how late a large coflow's timer is set on purpose. A message usually comes meanwhile, and saves a wake-up.
 	doze time.Duration
 }
@@ -32,16 +34,22 @@ func (b *bucket) late(by time.Duration) {
 
 func (b *bucket) opens(urgent bool) coflow.Time {
 	if urgent {
-		return b.free - advance
+		return max(b.free-b.stretch, b.urgentFree) - advance
 	}
 	return b.free
 }
 
-func (b *bucket) take(now coflow.Time, n coflow.Bytes) {
+func (b *bucket) take(now coflow.Time, n coflow.Bytes, urgent bool) {
 	b.free = max(b.free, now-b.depth) + b.rate.Time(n)
+	if urgent {
+		b.urgentFree = max(b.urgentFree, now-b.depth) + b.rate.Time(n)
+	}
 }
 
-func (b *bucket) give(n coflow.Bytes) { b.free -= b.rate.Time(n) - 1 }
+func (b *bucket) give(n coflow.Bytes) {
+	b.free -= b.rate.Time(n) - 1
+	b.urgentFree = min(b.urgentFree, b.free)
+}
 
 const (
 	window   = 100 * time.Millisecond
@@ -53,22 +61,26 @@ const (
 	bulkLimit   = 1.04
 )
 
-// A ledger is the capacity promise itself. Credit that comes back refills the bucket, so that the port stays busy, but
-// the ledger still counts it, and holds all grants of any 100 ms under the limit.
+// A ledger is the capacity promise itself: it holds the bytes of any 100 ms under the limit.
 type ledger struct {
-	slot    int64 // the newest
-	total   coflow.Bytes
-	granted [slots]coflow.Bytes
+	slot  int64 // the newest
+	total coflow.Bytes
+	bytes [slots]coflow.Bytes
 }
 
-func (l *ledger) opens(now coflow.Time, n coflow.Bytes, capacity coflow.Rate, urgent bool) coflow.Time {
+func (l *ledger) advance(now coflow.Time) {
 	slot := int64(now / slotTime)
 	for l.slot = max(l.slot, slot-slots); l.slot < slot; {
 		l.slot++
-		l.total -= l.granted[l.slot%slots]
-		l.granted[l.slot%slots] = 0
+		l.total -= l.bytes[l.slot%slots]
+		l.bytes[l.slot%slots] = 0
 	}
-	limit := bulkLimit
+}
+
+// opens returns when the ledger has room for n more bytes.
+func (l *ledger) opens(now coflow.Time, n coflow.Bytes, capacity coflow.Rate, urgent bool) coflow.Time {
+	l.advance(now)
+	slot, limit := l.slot, bulkLimit
 	if urgent {
 		limit = urgentLimit
 	}
@@ -78,12 +90,13 @@ func (l *ledger) opens(now coflow.Time, n coflow.Bytes, capacity coflow.Rate, ur
 	}
 	for excess > 0 && slot < l.slot+slots {
 		slot++
-		excess -= l.granted[slot%slots]
+		excess -= l.bytes[slot%slots]
 	}
 	return coflow.Time(slot) * slotTime
 }
 
-func (l *ledger) add(n coflow.Bytes) {
-	l.granted[l.slot%slots] += n
+func (l *ledger) add(now coflow.Time, n coflow.Bytes) {
+	l.advance(now)
+	l.bytes[l.slot%slots] += n
 	l.total += n
 }

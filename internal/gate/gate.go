@@ -15,11 +15,15 @@ import (
 )
 
 // A frame is the most that one grant takes of the port, and so how long an urgent flow may have to wait for it. On a slow
-// port it is longer, since an agent that wakes for a few kilobytes spends its time on waking.
+// port it is longer, since an agent that wakes for a few kilobytes spends its time on waking. A large coflow's frames are
+// stretched further there: their packets would otherwise take the processor from the jobs of small ones.
 const (
 	minFrameTime = 500 * time.Microsecond
 	maxFrameTime = time.Millisecond
 	worthWaking  = 16 * coflow.KB
+
+	maxBulkFrameTime   = 2500 * time.Microsecond
+	worthWakingForBulk = 2 * worthWaking
 )
 
 // Terms are what a lease, or the lack of one, tells a gate.
@@ -34,9 +38,10 @@ type Terms struct {
 type Gate struct {
 	terms     Terms
 	frame     coflow.Bytes
+	bulkFrame coflow.Bytes
 	frameTime time.Duration
 	bucket    bucket
-	ledger    *ledger // only where credit comes back
+	books     *books // of an ingress port
 	grants    uint64
 	grantedAt coflow.Time
 
@@ -54,11 +59,17 @@ type Gate struct {
 	Granted coflow.Bytes
 }
 
+// books keep an ingress port under the limit in the two ways that its bucket does not.
+type books struct {
+	granted ledger // counts credit that came back, which the bucket takes again so that the port stays busy
+	arrived ledger // with the credit that is out, bounds what senders can have released
+}
+
 // New returns an idle gate.
 func New(now coflow.Time, side coflow.Side, t Terms) *Gate {
 	g := &Gate{nextPlan: coflow.Never}
 	if side == coflow.Ingress {
-		g.ledger = &ledger{slot: int64(now / slotTime)}
+		g.books = new(books)
 	}
 	g.bucket.free, g.bucket.depth = now-minDepth, minDepth
 	g.Obey(now, t)
@@ -79,8 +90,13 @@ func (g *Gate) Obey(now coflow.Time, t Terms) {
 	}
 	g.frameTime = min(max(t.Capacity.Time(worthWaking), minFrameTime), maxFrameTime)
 	g.frame, g.bucket.doze = max(1, t.Capacity.Over(g.frameTime)), g.frameTime-minFrameTime
+	g.bucket.stretch = 0
+	if !t.Floor && t.Rules.Urgent(policy.Express) { // the floor is stricter, and some policies know no large coflows
+		g.bucket.stretch = max(min(t.Capacity.Time(worthWakingForBulk), maxBulkFrameTime)-g.frameTime, 0)
+	}
+	g.bulkFrame = g.frame + t.Capacity.Over(g.bucket.stretch)
 	if t.MaxFrame > 0 {
-		g.frame = min(g.frame, t.MaxFrame)
+		g.frame, g.bulkFrame = min(g.frame, t.MaxFrame), min(g.bulkFrame, t.MaxFrame)
 	}
 	if rulesChanged {
 		for _, m := range g.members {
@@ -93,8 +109,11 @@ func (g *Gate) Obey(now coflow.Time, t Terms) {
 // Late tells the gate how late its user's timer has woken it.
 func (g *Gate) Late(by time.Duration) { g.bucket.late(by) }
 
-// Frame is the largest grant.
+// Frame is the largest grant to a small coflow.
 func (g *Gate) Frame() coflow.Bytes { return g.frame }
+
+// Stretch is how much longer a large coflow's frame takes. It is 0 except on slow ports.
+func (g *Gate) Stretch() time.Duration { return g.bucket.stretch }
 
 // Window is how much credit a lane needs to fill the port: enough for a round trip, a frame and the queues on the wire.
 // An urgent one gets more, to see it through the queue that large coflows have left there.
@@ -103,14 +122,11 @@ func (g *Gate) Window(l *Lane) coflow.Bytes {
 	if !g.Urgent(l) {
 		span = min(span, 3*g.frameTime)
 	}
-	return max(1, g.terms.Capacity.Over(span))
+	return max(1, g.terms.Capacity.Over(span+g.Stretch()))
 }
 
-// Outstanding tells the gate how much credit was out just now. The bucket keeps no more than leaves the two under maxBurst.
-func (g *Gate) Outstanding(now coflow.Time, credit coflow.Bytes) {
-	room := maxBurst - advance - g.frameTime - g.terms.Capacity.Time(credit)
-	g.bucket.free = max(g.bucket.free, now-max(room, 0))
-}
+// Arrived tells an ingress gate of bytes that it had granted.
+func (g *Gate) Arrived(now coflow.Time, n coflow.Bytes) { g.books.arrived.add(now, n) }
 
 // Slice is the reserved part of the port, with its slack.
 func (g *Gate) Slice() float64 { return min(g.terms.Rules.Slice*slack, maxSlice) }
@@ -164,17 +180,21 @@ func (g *Gate) Quota(l *Lane) coflow.Bytes {
 		return min(g.frame, l.owedTo-l.standing.Passed)
 	case m.queue == 0 && m.leaves-m.bytes < g.frame: // a wide coflow must not ride the top queue for a whole frame
 		return max(m.leaves-m.bytes, g.frame/8, 1)
+	case g.Urgent(l):
+		return g.frame
 	}
-	return g.frame
+	return g.bulkFrame
 }
 
-// Opens returns when the port has room for n bytes of a lane. A time that is not after now means at once.
-func (g *Gate) Opens(now coflow.Time, l *Lane, n coflow.Bytes) coflow.Time {
-	at := g.bucket.opens(g.Urgent(l))
-	if g.ledger != nil && at <= now {
-		return g.ledger.opens(now, n, g.terms.Capacity, g.Urgent(l))
+// Opens returns when the port has room for n bytes of a lane, besides the credit that senders hold. A time that is not
+// after now means at once.
+func (g *Gate) Opens(now coflow.Time, l *Lane, n, held coflow.Bytes) coflow.Time {
+	urgent := g.Urgent(l)
+	at := g.bucket.opens(urgent)
+	if b := g.books; b != nil && at <= now {
+		return max(b.granted.opens(now, n, g.terms.Capacity, urgent), b.arrived.opens(now, held+n, g.terms.Capacity, urgent))
 	}
-	if at > now && !g.Urgent(l) {
+	if at > now && !urgent {
 		return at + g.bucket.doze
 	}
 	return at
@@ -192,9 +212,9 @@ func (g *Gate) Urgent(l *Lane) bool {
 func (g *Gate) Grant(now coflow.Time, l *Lane, n coflow.Bytes) {
 	g.grants++
 	g.Granted += n
-	g.bucket.take(now, n)
-	if g.ledger != nil {
-		g.ledger.add(n)
+	g.bucket.take(now, n, g.Urgent(l))
+	if g.books != nil {
+		g.books.granted.add(now, n)
 	}
 	if g.terms.Floor {
 		g.rest(now, l, n)

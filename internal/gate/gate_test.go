@@ -54,7 +54,7 @@ func (b *bench) run(span time.Duration, granted func(*Lane, coflow.Bytes)) {
 		next := min(b.Tick(b.now), b.reviewAt, end)
 		if l := b.First(&b.line); l != nil {
 			n := b.Quota(l)
-			if next = min(next, b.Opens(b.now, l, n)); next <= b.now {
+			if next = min(next, b.Opens(b.now, l, n, 0)); next <= b.now {
 				b.Grant(b.now, l, n)
 				b.grants = append(b.grants, grant{b.now, l, n})
 				granted(l, n)

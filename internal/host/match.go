@@ -45,7 +45,7 @@ func (h *Host) serve(now coflow.Time) coflow.Time {
 		}
 		out := funded.Flow.(*Outbound)
 		n := min(out.credit, out.ready-out.offset, g.Quota(funded))
-		if opens := g.Opens(now, funded, n); opens > now {
+		if opens := g.Opens(now, funded, n, 0); opens > now {
 			return min(next, opens)
 		}
 		h.send(now, out, n)
@@ -105,7 +105,7 @@ func (h *Host) send(now coflow.Time, out *Outbound, n coflow.Bytes) {
 	leads := g.Before(lane, g.First(&h.parked)) && g.Before(lane, g.First(&h.funded)) &&
 		(now >= h.leadAt+leadFor || !h.behindLead(lane))
 	if out.wish = out.offset + out.credit; leads {
-		h.lead, h.leadAt = out, now
+		h.lead, h.leadAt = out, now+g.Stretch()
 		out.wish = out.offset + max(out.credit, g.Window(lane))
 	}
 	out.want = max(out.offset+out.credit, min(out.ready, out.wish))

@@ -187,7 +187,7 @@ func (h *Host) giveCredit(now coflow.Time) coflow.Time {
 		if h.outstanding > 0 && h.outstanding+n > h.creditCap(in) {
 			return coflow.Never // until some is used, returned or expires
 		}
-		if opens := g.Opens(now, lane, n); opens > now {
+		if opens := g.Opens(now, lane, n, h.outstanding); opens > now {
 			return opens
 		}
 		h.traceBytes(now, trace.Granted, coflow.Ingress, &in.flow, 0, n)
@@ -212,9 +212,10 @@ func (h *Host) giveCredit(now coflow.Time) coflow.Time {
 
 // creditCap is the most credit that may be out once a flow has had its grant.
 func (h *Host) creditCap(in *Inbound) coflow.Bytes {
-	g, span := h.gates[coflow.Ingress], bulkCredit
+	g := h.gates[coflow.Ingress]
+	span := bulkCredit + 2*g.Stretch() // one long frame is on its way while the next is granted
 	if g.Urgent(&in.lane) {
-		span = urgentCredit
+		span = urgentCredit + 4*g.Stretch()
 	}
 	if in.lane.Behind() { // a long path holds credit in flight, and the slice is promised on it too
 		span += time.Duration(float64(min(max(in.trip, h.longestTrip), longestPath)) * g.Slice())
@@ -278,7 +279,7 @@ func (h *Host) hearSender(now coflow.Time, peer coflow.Host, m *wire.Message) *I
 	case m.Kind == wire.Data:
 		h.traceBytes(now, trace.Received, coflow.Ingress, &in.flow, in.offset, m.Bytes)
 		h.move(&in.flow, coflow.Ingress, m.Bytes)
-		h.gates[coflow.Ingress].Outstanding(now, min(h.outstanding, h.terms.Capacity.Over(urgentCredit)))
+		h.gates[coflow.Ingress].Arrived(now, m.Bytes)
 		in.creditAt = now
 	case m.Kind == wire.Return:
 		h.traceBytes(now, trace.Returned, coflow.Ingress, &in.flow, 0, m.Bytes)
