@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -330,4 +331,24 @@ func TestLinksAreWarmedAndIdleOnesClosed(t *testing.T) {
 	if opened := a.Stats().LinksOpened; opened != 3 {
 		t.Errorf("%d links were opened, so a warm one was closed", opened)
 	}
+}
+
+func TestDialThatIsNeverAnsweredIsOvertaken(t *testing.T) {
+	b := newTestbed(t, 2)
+	var dials atomic.Int32
+	lost := make(chan error, 1)
+	b.agents[0].Close()
+	b.agents[0] = must(Start(b.nodes[0], Options{WarmLinks: -1, Dial: func(ctx context.Context, network, address string) (net.Conn, error) {
+		if address != b.nodes[1].Self.Address || dials.Add(1) > 1 {
+			return b.dial(ctx, network, address)
+		}
+		<-ctx.Done()
+		lost <- ctx.Err()
+		return nil, ctx.Err()
+	}}))
+	w, r := b.writer(b.client(0), 0, "h1"), b.reader(b.client(1), 0)
+	sent := inBackground(func() error { return send(w, 1000) })
+	_, err := io.Copy(&checker{want: content(0)}, r)
+	b.expect(errors.Join(err, sent()), nil)
+	b.expect(<-lost, context.Canceled) // and not its deadline
 }

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"net"
 	"time"
 
@@ -21,14 +22,17 @@ import (
 // other says nothing, so that no frame can end up in the buffer of a TLS session that is being left.
 
 const (
-	// The kernel would repeat a lost SYN after a second and then ever more rarely; a fresh dial finds a healed path sooner.
-	connectTimeout   = 900 * time.Millisecond
+	// The kernel would repeat a lost SYN only after a second, which is all that a coflow may stall. So further dials join
+	// the first, at gaps that double from redialAfter.
+	redialAfter      = 50 * time.Millisecond
+	connectTimeout   = 1200 * time.Millisecond
 	handshakeTimeout = 10 * time.Second
 
-	// The kernels watch a link, so an idle one costs the agents nothing. The caller probes more often, being the one to redial.
+	// The kernels watch a link. One with flows on it is never silent for long, so probes are for idle ones, and are rare
+	// because a host has thousands of those. The caller's come first, being the one to redial.
 	linkPatience = 1500 * time.Millisecond
-	callerProbe  = 2 * time.Second
-	calleeProbe  = 15 * time.Second
+	callerProbe  = 15 * time.Second
+	calleeProbe  = 25 * time.Second
 )
 
 var errIncompatible = errors.New("incompatible peer")
@@ -47,13 +51,41 @@ func (a *Agent) call(host coflow.Host, p purpose) (*sock.Conn, error) {
 	if peer.Address == "" || peer.Revoked {
 		return nil, errors.New("the host has left the cluster")
 	}
-	ctx, cancel := context.WithTimeout(a.ctx, connectTimeout)
-	defer cancel()
-	conn, err := a.options.Dial(ctx, "tcp", peer.Address)
+	conn, err := a.connect(peer.Address)
 	if err != nil {
 		return nil, err
 	}
 	return a.handshake(tls.Client(conn, a.node.Trust.AgentTLS(peer.Host)), coflow.Egress, &p)
+}
+
+// connect returns what the first of its dials to finish has got.
+func (a *Agent) connect(address string) (net.Conn, error) {
+	type outcome struct {
+		conn net.Conn
+		err  error
+	}
+	ctx, cancel := context.WithTimeout(a.ctx, connectTimeout)
+	defer cancel()
+	first := make(chan outcome)
+	for gap := redialAfter; ; gap *= 2 {
+		a.running.Go(func() {
+			conn, err := a.options.Dial(ctx, "tcp", address)
+			select {
+			case first <- outcome{conn, err}:
+			case <-ctx.Done():
+				if err == nil {
+					conn.Close()
+				}
+			}
+		})
+		select {
+		case o := <-first:
+			return o.conn, o.err
+		case <-ctx.Done():
+			return nil, fmt.Errorf("dialling %s: %w", address, ctx.Err())
+		case <-time.After(gap):
+		}
+	}
 }
 
 // answer takes a connection that a peer has dialled.
@@ -74,7 +106,7 @@ func (a *Agent) answer(socket net.Conn) {
 	}
 	if err != nil {
 		socket.Close()
-		if a.ctx.Err() == nil {
+		if a.ctx.Err() == nil && !errors.Is(err, io.EOF) { // a dial that another overtook just hangs up
 			a.counts.PeersRefused++
 			a.door.Refuse("refused a connection on the peers' port", socket.RemoteAddr().String(), err)
 		}
@@ -167,6 +199,7 @@ func watch(socket sock.Socket, side coflow.Side) error {
 		return err
 	}
 	probe := [...]time.Duration{coflow.Egress: callerProbe, coflow.Ingress: calleeProbe}[side]
+	probe += rand.N(probe / 3) // links that were opened together must not be probed together
 	return errors.Join(
 		tcp.SetKeepAliveConfig(net.KeepAliveConfig{Enable: true, Idle: probe, Interval: time.Second, Count: 3}),
 		sock.TuneLink(raw, linkPatience))

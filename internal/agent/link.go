@@ -1,13 +1,10 @@
 package agent
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"slices"
-	"time"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/rope"
@@ -16,25 +13,12 @@ import (
 	"github.com/shufflefair/shufflefair/internal/wire"
 )
 
-// DefaultWarmLinks is the default of Options.WarmLinks.
-const DefaultWarmLinks = 256
-
-const (
-	// A handshake takes a third of a small shuffle's ideal time and an idle link a few kilobytes, so links stay long.
-	idleLinkLife   = 10 * time.Minute
-	maxIdleLinks   = 4096
-	leastIdleLife  = 5 * time.Second // for those over the cap
-	tendPeriod     = 500 * time.Millisecond
-	maxWarmBackoff = 30 * time.Second
-
-	// Credit keeps a link's queue to a few milliseconds of the port, so this much means that the peer has stopped reading.
-	maxLinkQueue = 64 << 20
-)
+// Credit keeps a link's queue to a few milliseconds of the port, so this much means that the peer has stopped reading.
+const maxLinkQueue = 64 << 20
 
 var (
 	errLinkFull     = errors.New("the peer has stopped reading")
 	errLinkReplaced = errors.New("a newer link replaced it")
-	errLinkIdle     = errors.New("it was idle")
 	errWrongWay     = errors.New("the peer sent a message of the other direction")
 )
 
@@ -87,8 +71,8 @@ func (a *Agent) newLink(peer coflow.Host, side coflow.Side, id uint64) *link {
 	return l
 }
 
-// dial brings up a link that has been entered in a.links, and reports whether it could.
-func (a *Agent) dial(l *link) bool {
+// dial brings up a link that has been entered in a.links.
+func (a *Agent) dial(l *link) {
 	conn, err := a.call(l.peer, purpose{Link: l.id})
 	a.enter()
 	defer a.settle()
@@ -101,7 +85,6 @@ func (a *Agent) dial(l *link) bool {
 	default:
 		a.establish(l, conn)
 	}
-	return err == nil
 }
 
 // establish starts a fresh goroutine to read the link, which leaves the handshake's deep stack behind.
@@ -185,64 +168,5 @@ func (a *Agent) logLinkFailure(l *link, why error) {
 		a.door.Refuse("refused a peer that is not the agent it should be", a.directory.byNumber[l.peer].Address, why)
 	default:
 		a.log.Debug("a link between agents failed", "peer", l.peer, "side", l.side, "error", why)
-	}
-}
-
-// tendLinks opens the links that should be warm and closes those that have long been idle.
-func (a *Agent) tendLinks() {
-	type retry struct{ at, gap time.Duration }
-	retries := map[coflow.Host]retry{}
-	for running := true; running; running = a.pause(tendPeriod) {
-		a.enter()
-		warm := a.directory.neighbours(a.Host(), a.options.WarmLinks)
-		a.closeIdleLinks(warm)
-		cold := slices.DeleteFunc(warm, func(peer coflow.Host) bool {
-			return a.links[coflow.Egress][peer] != nil || a.now < retries[peer].at
-		})
-		now := a.now
-		a.settle()
-		for _, peer := range cold {
-			if a.warmUp(peer) {
-				delete(retries, peer)
-			} else {
-				gap := min(max(retries[peer].gap*3/2, tendPeriod/2), maxWarmBackoff)
-				retries[peer] = retry{now + gap, gap}
-			}
-		}
-	}
-}
-
-func (a *Agent) warmUp(peer coflow.Host) bool {
-	a.enter()
-	if a.links[coflow.Egress][peer] != nil || a.ctx.Err() != nil {
-		a.leave()
-		return true
-	}
-	l := a.newLink(peer, coflow.Egress, rand.Uint64())
-	a.leave()
-	return a.dial(l)
-}
-
-// closeIdleLinks does not ask whether a link has flows. If a silent one has, they merely dial it again.
-func (a *Agent) closeIdleLinks(warm []coflow.Host) {
-	excess := len(a.links[coflow.Egress]) - maxIdleLinks
-	life := idleLinkLife
-	if excess > 0 {
-		life = leastIdleLife
-	}
-	var idle []*link
-	for _, l := range a.links[coflow.Egress] {
-		if l.wide && a.now-l.bulkyAt > wideLinkLife && a.now-l.used > tendPeriod {
-			a.drop(l, errLinkIdle)
-		} else if a.now-l.used > life && !slices.Contains(warm, l.peer) {
-			idle = append(idle, l)
-		}
-	}
-	if excess > 0 {
-		slices.SortFunc(idle, func(x, y *link) int { return cmp.Compare(x.used, y.used) })
-		idle = idle[:min(excess, len(idle))]
-	}
-	for _, l := range idle {
-		a.drop(l, errLinkIdle)
 	}
 }

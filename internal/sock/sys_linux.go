@@ -42,12 +42,19 @@ func (k *kernel) write(fd uintptr, r *rope.Rope) (int, error) {
 	return result(syscall.RawSyscall(unix.SYS_SENDMSG, fd, uintptr(unsafe.Pointer(&message)), unix.MSG_DONTWAIT|unix.MSG_NOSIGNAL))
 }
 
-// TuneLink makes a TCP socket fail once the peer's kernel has been silent for patience. It also picks CUBIC, since
-// credit paces a link already and BBR's pacing would delay each burst again. Both are improvements and neither is a
-// need, so a kernel may refuse them.
+// TuneLink makes a TCP socket fail once the peer's kernel has been silent for patience, and repeat a lost segment soon
+// and often: at 200 ms and doubling, two losses would use up a coflow's second. It also picks CUBIC, since credit paces a
+// link already and BBR's pacing would delay each burst again. These are improvements and not needs, so a kernel may
+// refuse them.
 func TuneLink(socket syscall.RawConn, patience time.Duration) error {
+	const (
+		rtoMinOption = 45                    // TCP_RTO_MIN_US, since Linux 6.15
+		rtoMin       = 50 * time.Millisecond // longer than a peer delays its acknowledgements
+	)
 	return socket.Control(func(fd uintptr) {
 		_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(patience.Milliseconds()))
+		_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, rtoMinOption, int(rtoMin.Microseconds()))
+		_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_THIN_LINEAR_TIMEOUTS, 1)
 		_ = unix.SetsockoptString(int(fd), unix.IPPROTO_TCP, unix.TCP_CONGESTION, "cubic")
 	})
 }
