@@ -19,6 +19,8 @@ const (
 	// A coflow's flows on a port take turns of one stint each. Small flows thus run one at a time, to the end, and large
 	// ones advance evenly, so that no port of a giant is left with all the work at the end.
 	stint = 256 * coflow.MB
+	// A tunnel's first bytes go before any stint. They may be requests, or a control connection's, that the rest waits for.
+	preamble = 64 * coflow.KB
 	// leastUnfinished bounds what finished flows can do for a coflow, or a long chain of flows would never fall.
 	leastUnfinished = 1.0 / 16
 

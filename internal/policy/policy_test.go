@@ -41,6 +41,7 @@ func TestWhereCoflowsQueue(t *testing.T) {
 
 func TestTheOrder(t *testing.T) {
 	key := func(id coflow.ID) coflow.FlowKey { return coflow.FlowKey{Coflow: id} }
+	tunnel := coflow.FlowKey{Coflow: 3, Flow: coflow.FirstTunnelFlow + 1}
 	order := []Standing{
 		{Key: key(9), Queue: 14, RanksAs: 14, Starving: true},
 		{Key: key(7)},
@@ -48,6 +49,8 @@ func TestTheOrder(t *testing.T) {
 		{Key: key(1), Queue: 4, RanksAs: 4},
 		{Key: key(9), Queue: 14, RanksAs: 14, Owed: true, OwedSince: 1},
 		{Key: key(2), Queue: 6, RanksAs: 6, Owed: true, OwedSince: 2},
+		{Key: tunnel, Queue: 9, RanksAs: 9, Passed: preamble - 1},
+		{Key: tunnel, Queue: 9, RanksAs: 9, Passed: preamble},
 		{Key: key(3), Queue: 9, RanksAs: 9},
 		{Key: key(3), Queue: 9, RanksAs: 9, Passed: stint}, // it has had its turn
 		{Key: key(5), Queue: 13, RanksAs: 13, Planned: true},

@@ -77,7 +77,10 @@ func (r *Rules) Rank(s *Standing) Rank {
 func (r *Rules) turn(s *Standing) uint64 {
 	scattered := (uint64(s.Key.Flow) + uint64(s.Key.Coflow)) * 0x9e3779b97f4a7c15
 	scattered = (scattered ^ scattered>>29) * 0xbf58476d1ce4e5b9
-	return uint64(s.Passed/r.stint)<<32 | scattered>>32
+	if s.Key.Flow >= coflow.FirstTunnelFlow && s.Passed < preamble {
+		return scattered >> 32
+	}
+	return uint64(1+s.Passed/r.stint)<<32 | scattered>>32
 }
 
 // Urgent reports whether a level is for small coflows, which a gate serves without delay and keeps reserves for.
