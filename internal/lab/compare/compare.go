@@ -161,7 +161,7 @@ func (c *Comparison) rows() (rows []row) {
 		add("p99 slowdown, class "+class, report.Figure, func(r Run) (float64, bool) { return p99(r.Classes, class) })
 	}
 	add("makespan", report.Duration, func(r Run) (float64, bool) { return r.MakespanMS, true })
-	add("longest stall", report.Duration, func(r Run) (float64, bool) { return r.Sizes["all"].MaxStallMS, true })
+	add("longest stall", report.Duration, func(r Run) (float64, bool) { return r.Sizes["all"].MaxStallMS, r.Audited() })
 	later := func(pick func(*Isolation) float64) func(Run) (float64, bool) {
 		return func(r Run) (float64, bool) {
 			if r.Isolation == nil {
@@ -193,7 +193,12 @@ func (c *Comparison) Print(w io.Writer) {
 	line("unfinished", func(_ int, r Run) any { return r.Unfinished })
 	for _, name := range report.Promises {
 		if slices.ContainsFunc(c.Runs, func(r Run) bool { return r.Promises[name].Checked > 0 || r.Promises[name].Void }) {
-			line(name, func(_ int, r Run) any { return r.Promises[name].Word() })
+			line(name, func(_ int, r Run) any {
+				if !r.Audited() {
+					return "–"
+				}
+				return r.Promises[name].Word()
+			})
 		}
 	}
 	t.Flush()

@@ -59,6 +59,16 @@ func TestOnlyRunsOfOneWorkloadCompare(t *testing.T) {
 	}
 }
 
+func TestARunWithNoAuditBrokeNothing(t *testing.T) {
+	plain := ran("tcp-cubic", 2)
+	plain.Promises = nil
+	c, out := compared(t, ran("default", 1), plain), new(strings.Builder)
+	c.Print(out)
+	if err := c.WriteHTML(out); err != nil || strings.Contains(out.String(), "BROKEN") || !strings.Contains(out.String(), "held") {
+		t.Errorf("%v:\n%s", err, out)
+	}
+}
+
 func TestPicturesAreWholeAndSelfContained(t *testing.T) {
 	bare := ran("fair", 1, 2, 3)
 	bare.Outcomes = nil

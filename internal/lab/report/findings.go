@@ -90,6 +90,9 @@ type Findings struct {
 	Stalls map[coflow.ID]time.Duration `json:"-"` // the longest that each coflow was backlogged with nothing delivered
 }
 
+// Audited is false for plain TCP, which makes no promises and leaves no record of its stalls.
+func (f Findings) Audited() bool { return len(f.Promises) > 0 }
+
 // Broken lists the promises that fail the run.
 func (f Findings) Broken() (names []string) {
 	for _, name := range Promises {

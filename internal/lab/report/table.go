@@ -20,8 +20,12 @@ func (r *Report) Print(w io.Writer) {
 	rows := func(prefix string, groups map[string]Group, names ...string) {
 		for _, name := range names {
 			if g, ok := groups[name]; ok {
+				stall := "–"
+				if r.Audited() {
+					stall = Duration(g.MaxStallMS)
+				}
 				fmt.Fprintf(t, "%s%s\t%d\t%s\t%s\t%s\t%s\t%s\t%s\t%s\n", prefix, name, g.Coflows, Duration(g.CCT.Mean), Duration(g.CCT.P99),
-					Figure(g.Slowdown.Mean), Figure(g.Slowdown.P50), Figure(g.Slowdown.P95), Figure(g.Slowdown.P99), Duration(g.MaxStallMS))
+					Figure(g.Slowdown.Mean), Figure(g.Slowdown.P50), Figure(g.Slowdown.P95), Figure(g.Slowdown.P99), stall)
 			}
 		}
 	}
@@ -34,7 +38,7 @@ func (r *Report) Print(w io.Writer) {
 	rows("class ", r.Classes, slices.Sorted(maps.Keys(r.Classes))...)
 	t.Flush()
 
-	if len(r.Promises) > 0 {
+	if r.Audited() {
 		fmt.Fprintln(w)
 		r.Findings.Print(w)
 	}
