@@ -12,15 +12,13 @@ import (
 	"github.com/shufflefair/shufflefair/internal/clock"
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/plan"
+	"github.com/shufflefair/shufflefair/internal/wire"
 	apiv1 "github.com/shufflefair/shufflefair/proto/shufflefair/v1"
 )
 
 const (
-	// The planner is overloaded when it is busy for more than one part of the time, and at ease below the other. They are
-	// close because much of its work does not depend on the gap, and a gap that outstays its need only adds staleness.
-	overloaded = 0.9
-	atEase     = 0.75
-	crowded    = 0.5 // see term.crowded
+	// crowded is the rows of reports a second that would keep one thread half busy. See term.crowded.
+	crowded = 1_000_000
 
 	reviewPeriod = 100 * time.Millisecond
 	// The gap goes by steps of a half. From 100 ms on it slows heartbeats too.
@@ -36,10 +34,11 @@ const (
 
 // An effort is how hard a term's planner works. It is under the planner's lock.
 type effort struct {
-	busy  time.Duration // since the last review
-	since coflow.Time
-	gap   time.Duration // that overload calls for between reports
-	asked time.Duration // that, or what the cluster's size does
+	busy           time.Duration // since the last review
+	rows           int           // of reports, likewise
+	helpings, left int           // likewise, all of them and those that left reports waiting
+	gap            time.Duration // that overload calls for between reports
+	asked          time.Duration // that, or what the cluster's size does
 
 	plans  uint64
 	recent [keptPlans]uint32 // microseconds, as a ring
@@ -47,8 +46,7 @@ type effort struct {
 
 // begin returns the first gap. Every host is about to send a full report, and in a large cluster those who have had
 // their first lease must leave room for those who have not.
-func (e *effort) begin(now coflow.Time, hosts int) time.Duration {
-	e.since = now
+func (e *effort) begin(hosts int) time.Duration {
 	for gap := firstGap; gap <= min(time.Duration(hosts)*firstReport, lastGap); gap = gap * 3 / 2 {
 		e.gap = gap
 	}
@@ -68,20 +66,31 @@ func (e *effort) planned(took time.Duration) {
 	e.plans++
 }
 
-func (e *effort) load(now coflow.Time) float64 { return float64(e.busy) / float64(now-e.since) }
+func (e *effort) took(reports []*wire.Report, more bool) {
+	for _, r := range reports {
+		e.rows += plan.Rows(r)
+	}
+	if e.helpings++; more {
+		e.left++
+	}
+}
+
+// overloaded means that the planner has not caught up once since the last review. Being busy all the time does not:
+// the longer reports wait, the more threads share them.
+func (e *effort) overloaded() bool { return e.left > 0 && e.left == e.helpings }
 
 // review returns the gap to ask for. A planner that falls behind is better served by fewer reports that each say more
 // than by a backlog of old ones.
-func (e *effort) review(now coflow.Time, hosts int) time.Duration {
-	switch load := e.load(now); {
-	case load > overloaded:
+func (e *effort) review(hosts int) time.Duration {
+	switch {
+	case e.overloaded():
 		e.gap = min(max(e.asked*3/2, firstGap), lastGap)
-	case load < atEase && e.gap > firstGap:
+	case e.left == 0 && e.gap > firstGap:
 		e.gap = e.gap * 2 / 3
-	case load < atEase:
+	case e.left == 0:
 		e.gap = 0
 	}
-	e.busy, e.since = 0, now
+	e.busy, e.rows, e.helpings, e.left = 0, 0, 0, 0
 	return e.ask(hosts)
 }
 
@@ -110,15 +119,15 @@ func (t *term) paceReports() {
 	var warned time.Time
 	for clock.Pause(t.ctx, reviewPeriod) {
 		t.post(func(p *plan.Planner, now coflow.Time) {
-			load := t.effort.load(now)
+			overloaded := t.effort.overloaded()
+			t.crowded.Store(float64(t.effort.rows) > crowded*reviewPeriod.Seconds())
 			t.counts.plannerBusy.Add(int64(t.effort.busy))
-			gap := t.effort.review(now, len(t.Setup().Hosts))
-			t.crowded.Store(load > crowded)
+			gap := t.effort.review(len(t.Setup().Hosts))
 			p.SetReportGap(gap)
 			t.backlogLock.Lock()
 			p.Renew(now, &t.backlog)
 			t.backlogLock.Unlock()
-			if load > overloaded && gap > firstGap && time.Since(warned) > time.Minute {
+			if overloaded && gap > firstGap && time.Since(warned) > time.Minute {
 				t.log.Warn("the planner is overloaded, and asks agents to report less often", "gap", gap)
 				warned = time.Now()
 			}

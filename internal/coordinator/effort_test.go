@@ -1,30 +1,48 @@
 package coordinator
 
 import (
+	"sync/atomic"
 	"testing"
 	"time"
 )
 
-func TestReportGapFollowsTheLoad(t *testing.T) {
+func TestReportGapFollowsTheBacklog(t *testing.T) {
 	var e effort
 	for i, step := range []struct {
-		load float64
+		left int // of two helpings
 		gap  time.Duration
 	}{
-		{0.8, 0}, {1, 32}, {0.8, 32}, {0.95, 48}, {1, 72}, {1, 108}, {1, 162}, {1, 243}, {1, 243},
-		{0.7, 162}, {0.8, 162}, {0, 108}, {0, 72}, {0, 48}, {0, 32}, {0, 0}, {0, 0},
+		{1, 0}, {2, 32}, {1, 32}, {2, 48}, {2, 72}, {2, 108}, {2, 162}, {2, 243}, {2, 243},
+		{0, 162}, {1, 162}, {0, 108}, {0, 72}, {0, 48}, {0, 32}, {0, 0}, {0, 0},
 	} {
-		e.busy = time.Duration(step.load * float64(reviewPeriod))
-		if gap := e.review(e.since+reviewPeriod, 2000); gap != step.gap*time.Millisecond {
-			t.Fatalf("step %d, load %g: the gap is %v, want %d ms", i, step.load, gap, step.gap)
+		e.took(nil, step.left > 0)
+		e.took(nil, step.left > 1)
+		if gap := e.review(2000); gap != step.gap*time.Millisecond {
+			t.Fatalf("step %d: the gap is %v, want %d ms", i, gap, step.gap)
 		}
 	}
 }
 
-func TestOnlyALargeClusterBeginsWithAGap(t *testing.T) {
-	for hosts, want := range map[int]time.Duration{100: 0, 2000: 48 * time.Millisecond, 50_000: lastGap} {
-		if gap := new(effort).begin(0, hosts); gap != want {
-			t.Errorf("%d hosts begin with %v, want %v", hosts, gap, want)
+func TestOnlyALargeClusterBeginsWithAGapAndOnlyAHugeOneKeepsIt(t *testing.T) {
+	const ms = time.Millisecond
+	for hosts, want := range map[int][2]time.Duration{100: {0, 0}, 2000: {48 * ms, 0}, 10_000: {lastGap, 60 * ms}} {
+		var e effort
+		got := [2]time.Duration{e.begin(hosts)}
+		for range 10 {
+			got[1] = e.review(hosts)
+		}
+		if got != want {
+			t.Errorf("%d hosts begin and end with %v, want %v", hosts, got, want)
+		}
+	}
+}
+
+func TestSpreadDoesEveryPartOnce(t *testing.T) {
+	for threads := 1; threads < 12; threads++ {
+		var done atomic.Int64
+		spread(threads, 8, func(part int) { done.Add(1 << (4 * part)) })
+		if done.Load() != 0x11111111 {
+			t.Errorf("%d threads did %08x", threads, done.Load())
 		}
 	}
 }

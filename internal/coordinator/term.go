@@ -77,7 +77,7 @@ func (c *Coordinator) lead(ctx context.Context, number uint64) {
 	epoch := c.Setup().Epoch
 	t.lookout.picture.Store(new(survey.Picture))
 	t.planner = plan.New(clock.Now(), plan.Config{Epoch: epoch, Term: number, StateOf: c.machine.stateOf, Spread: spread})
-	t.planner.SetReportGap(t.effort.begin(clock.Now(), len(c.Setup().Hosts)))
+	t.planner.SetReportGap(t.effort.begin(len(c.Setup().Hosts)))
 	t.crowded.Store(t.effort.gap > 0)
 	c.machine.observe(t)
 	context.AfterFunc(ctx, t.waiters.dismiss)
@@ -123,7 +123,9 @@ func (t *term) Admit(a plan.Admission) {
 
 func (t *term) Seal(id coflow.ID, s coflow.Seal) {
 	t.post(func(p *plan.Planner, now coflow.Time) { p.Seal(now, id, s) })
-	signal(t.urgent) // its flows may all be acknowledged already
+	if !t.crowded.Load() {
+		signal(t.urgent) // its flows may all be acknowledged already
+	}
 }
 
 func (t *term) End(id coflow.ID, s coflow.State) {
@@ -159,7 +161,7 @@ func (t *term) withPlanner(use news) {
 	t.backlogLock.Lock()
 	t.helping, more = t.backlog.Next(t.helping)
 	t.backlogLock.Unlock()
-	if more {
+	if t.effort.took(t.helping, more); more {
 		signal(t.urgent)
 	}
 	t.inboxLock.Lock()

@@ -11,7 +11,7 @@ const (
 	Heartbeat = 200 * time.Millisecond
 	// countGap is the least. A count that crosses a threshold does not wait for it, and others change no decision.
 	countGap = 130 * time.Millisecond
-	// reportGap is the least time between reports of changes that can wait. A gate demotes by itself meanwhile.
+	// reportGap is how long a change waits for its report. A gate demotes by itself meanwhile.
 	reportGap = 20 * time.Millisecond
 	// longestGap keeps a heartbeat and a round of checkpoints well within the second that a failover may roll back.
 	longestGap = 300 * time.Millisecond
@@ -30,23 +30,22 @@ type Pace struct {
 
 func (p *Pace) asked() time.Duration { return min(p.Asked, longestGap) }
 
-// Change is when to report something that the leader's order depends on. A moment's wait gathers the changes that
-// come together.
-func (p *Pace) Change(now coflow.Time) coflow.Time {
-	gap := max(reportGap, p.asked())
-	return max(now+gap/4, p.reportedAt+gap)
-}
+// Change is when to report something that the leader's order depends on. The wait gathers what comes after it.
+func (p *Pace) Change(now coflow.Time) coflow.Time { return now + max(reportGap, p.asked()) }
 
 // Completion is when to report an acknowledgement that may complete its coflow.
-func (p *Pace) Completion(now coflow.Time) coflow.Time { return max(now, p.reportedAt+p.asked()/4) }
+func (p *Pace) Completion(now coflow.Time) coflow.Time { return max(now, p.reportedAt+p.asked()/2) }
 
 // Report notes that one is made now. It says whether that should carry the counts that have merely grown, and when to
 // make the next if nothing happens. The jitter is between 0 and 1.
 func (p *Pace) Report(now coflow.Time, jitter float64) (counts bool, next coflow.Time) {
 	p.reportedAt = now
-	if counts = now-p.countedAt >= max(countGap, p.asked()) || p.countedAt == 0; counts {
+	// A leader that asks for a gap has many hosts or is overloaded, and counts are most of what it reads.
+	least := max(countGap, min(4*p.Asked, longestGap))
+	if counts = now-p.countedAt >= least || p.countedAt == 0; counts {
 		p.countedAt = now
 	}
 	const spread = Heartbeat / 10
-	return counts, p.countedAt + max(Heartbeat-spread, p.asked()) + time.Duration(jitter*float64(spread))
+	beat := min(p.countedAt+least+Heartbeat-countGap, now+max(Heartbeat, p.asked()))
+	return counts, beat - time.Duration(jitter*float64(spread))
 }

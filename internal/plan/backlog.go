@@ -23,7 +23,8 @@ type Backlog struct {
 	spare []*wire.Report
 }
 
-func rowsOf(r *wire.Report) int { return 1 + len(r.Uses) + len(r.Acks) }
+// Rows measures the work that a report makes.
+func Rows(r *wire.Report) int { return 1 + len(r.Uses) + len(r.Acks) }
 
 // Add takes a report in, and leaves another in its place, whose slices can be used again.
 func (b *Backlog) Add(r *wire.Report) {
@@ -32,7 +33,7 @@ func (b *Backlog) Add(r *wire.Report) {
 	}
 	kept := b.spare[len(b.spare)-1]
 	*kept, *r = *r, *kept
-	b.spare, b.queue, b.rows = b.spare[:len(b.spare)-1], append(b.queue, kept), b.rows+rowsOf(kept)
+	b.spare, b.queue, b.rows = b.spare[:len(b.spare)-1], append(b.queue, kept), b.rows+Rows(kept)
 }
 
 // Next takes back the last helping, and returns another of the reports that have waited longest.
@@ -45,7 +46,7 @@ func (b *Backlog) Next(done []*wire.Report) (reports []*wire.Report, more bool) 
 	clear(done)
 	n := 0
 	for before := b.rows; n < len(b.queue) && before-b.rows < helping; n++ {
-		b.rows -= rowsOf(b.queue[n])
+		b.rows -= Rows(b.queue[n])
 	}
 	reports, b.queue = append(done[:0], b.queue[:n]...), slices.Delete(b.queue, 0, n)
 	return reports, len(b.queue) > 0
@@ -61,7 +62,7 @@ func (p *Planner) Renew(now coflow.Time, b *Backlog) {
 		}
 		if h != nil && r.Incarnation == h.incarnation && r.SentAt-max(h.answers, h.renews) >= p.rules.Lease/4 {
 			h.renews = r.SentAt
-			p.deskOf(h).owe(now, h, atOnce)
+			p.deskOf(h.id).owe(now, h, atOnce)
 		}
 	}
 }

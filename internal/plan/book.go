@@ -24,9 +24,9 @@ type book struct {
 	planner *Planner
 	entries map[coflow.ID]*entry
 
-	mentions []mention // to be heard in its next turn
-	acks     []wire.Acked
-	reshaped []*entry // to be scored in the next plan
+	reshaped, sealed, ended []*entry // to be dealt with in the next plan
+
+	mentions []mention // scratch
 	notices  [parts][]notice
 	endings  []Ending
 	lately   [2]map[coflow.ID]coflow.State
@@ -87,14 +87,42 @@ func (e *entry) reshape() {
 	}
 }
 
-func (b *book) score(now coflow.Time) {
+// review tells hosts what has become of their coflows.
+func (b *book) review(now coflow.Time) {
 	for _, e := range b.reshaped {
-		if e.reshaped = false; !e.ended && e.score(now) {
-			e.tellTerms()
+		e.reshaped = false
+		switch was := e.queue; {
+		case e.ended.Ended() || !e.score(now):
+		case e.queue == was: // a new factor changes no order yet
+			e.tellTerms(withNextLease)
+		case min(e.queue, was) >= policy.TopQueues:
+			e.tellTerms(later)
+		default:
+			e.tellTerms(soon)
 		}
 	}
-	clear(b.reshaped)
-	b.reshaped = b.reshaped[:0]
+	for _, e := range b.sealed {
+		for u := range e.uses.all {
+			n := e.notify(u)
+			if n.seal = e.seal; u.held {
+				n.haste = atOnce
+			}
+		}
+	}
+	for _, e := range b.ended {
+		for u := range e.uses.all {
+			n := e.notify(u)
+			if n.ended, n.coflows = e.ended, -1; e.ended != coflow.Complete && u.open() > 0 {
+				n.haste = atOnce
+			}
+		}
+	}
+	b.reshaped, b.sealed, b.ended = emptied(b.reshaped), emptied(b.sealed), emptied(b.ended)
+}
+
+func emptied(list []*entry) []*entry {
+	clear(list)
+	return list[:0]
 }
 
 func (e *entry) shape(now coflow.Time) policy.Shape {
@@ -153,10 +181,10 @@ func (e *entry) tell(u *use, h haste) {
 }
 
 // tellTerms leaves out the hosts on which nothing is open. They are told when something is.
-func (e *entry) tellTerms() {
+func (e *entry) tellTerms(h haste) {
 	for u := range e.uses.all {
 		if u.ports[coflow.Egress].Backlogged+u.ports[coflow.Ingress].Backlogged > 0 {
-			e.tell(u, soon)
+			e.tell(u, h)
 		} else if u.open() > 0 {
 			e.tell(u, withNextLease)
 		}

@@ -14,6 +14,8 @@ import (
 const (
 	// newsWait is how long after a host's last lease new terms may follow. A busy host reports by then, and one lease serves both.
 	newsWait = 25 * time.Millisecond
+	// lesserNewsWait is for news of coflows below the top queues, which last many times as long.
+	lesserNewsWait = 60 * time.Millisecond
 	// Under overload even answers are spaced, up to this far, since agents may not heed the gap that they are asked for.
 	longestAnswerGap = 40 * time.Millisecond
 )
@@ -73,13 +75,18 @@ type haste uint8
 
 const (
 	withNextLease haste = iota
+	later
 	soon
 	atOnce
 )
 
-// A desk writes the leases of a share of the hosts. In its turn it only reads the planner.
+// A desk takes the reports of a share of the hosts, and writes their leases. In its turn it only reads the planner.
 type desk struct {
-	planner *Planner
+	planner  *Planner
+	reports  []*wire.Report // to be dealt in its next turn
+	piles    [parts]pile
+	departed bool // some uses may be of an incarnation that is gone
+
 	owing   []debt
 	fresh   int        // debts, since its last turn
 	lease   wire.Lease // scratch
@@ -92,7 +99,7 @@ type debt struct {
 	due  coflow.Time
 }
 
-func (p *Planner) deskOf(h *host) *desk { return p.desks[h.id%parts] }
+func (p *Planner) deskOf(h coflow.Host) *desk { return p.desks[h%parts] }
 
 func (p *Planner) fence(seq uint64) wire.Fence {
 	return wire.Fence{Epoch: p.config.Epoch, Term: p.config.Term, Seq: seq}
@@ -103,8 +110,10 @@ func (d *desk) owe(now coflow.Time, h *host, haste haste) {
 	switch {
 	case haste == withNextLease || !h.contact && h.renews == 0:
 		return
+	case haste == later:
+		due += max(lesserNewsWait, gap)
 	case haste == soon:
-		due = max(now, h.leasedAt+max(newsWait, 2*gap))
+		due = max(now, h.leasedAt+max(newsWait, gap*3/2))
 	case h.leases > 0:
 		due = max(now, h.leasedAt+min(gap/2, longestAnswerGap))
 	}

@@ -144,7 +144,7 @@ func TestALeaseRepeatsNothingButANewWeightIsTold(t *testing.T) {
 func TestAnAnswerIsPromptAndOtherNewsWaits(t *testing.T) {
 	for _, c := range []struct{ gap, answered, told time.Duration }{
 		{0, Period, (newsWait/Period + 1) * Period},
-		{100 * time.Millisecond, longestAnswerGap, 200 * time.Millisecond},
+		{100 * time.Millisecond, longestAnswerGap, 150 * time.Millisecond},
 	} {
 		p := plannerOfTwoHosts()
 		p.SetReportGap(c.gap)

@@ -17,35 +17,51 @@ type mention struct {
 	full        bool
 }
 
+// A pile is what one desk has dealt to one book.
+type pile struct {
+	mentions []mention
+	acks     []wire.Acked
+}
+
 // fetchAhead is as many mentions as a processor's first cache holds, with their entries and uses.
 const fetchAhead = 32
 
 // Hear takes in agents' reports. Many at once cost less each.
 func (p *Planner) Hear(now coflow.Time, reports ...*wire.Report) {
+	if len(reports) == 0 {
+		return
+	}
 	rows := 0
 	for _, r := range reports {
-		rows += p.deal(now, r)
+		d := p.deskOf(r.Host)
+		d.reports, rows = append(d.reports, r), rows+Rows(r)
 	}
-	if rows > 0 {
-		p.spread(rows, func(part int) { p.books[part].read(now) })
-	}
+	p.spread(rows/4, func(part int) {
+		d := p.desks[part]
+		for _, r := range d.reports {
+			d.deal(now, r)
+		}
+		d.reports = d.reports[:0]
+	})
+	p.spread(rows, func(part int) { p.books[part].read(now, part) })
 }
 
-// deal notes what a report says of its host, deals its rows out to the books, and counts them.
-func (p *Planner) deal(now coflow.Time, r *wire.Report) (rows int) {
+// deal notes what a report says of its host, and deals its rows out to the books.
+func (d *desk) deal(now coflow.Time, r *wire.Report) {
+	p := d.planner
 	h := p.hosts[r.Host]
 	if h == nil {
-		return 0
+		return
 	}
 	if !h.contact || r.Incarnation != h.incarnation {
-		p.depart(h)
+		d.depart(h)
 		if r.Incarnation != h.incarnation {
 			h.renews = 0
 		}
 		h.contact, h.incarnation, h.seq, h.synced = true, r.Incarnation, 0, false
 	}
 	if r.Seq <= h.seq {
-		return 0
+		return
 	}
 	if r.SentAt >= h.renews {
 		h.renews = 0
@@ -58,20 +74,23 @@ func (p *Planner) deal(now coflow.Time, r *wire.Report) (rows int) {
 	if h.synced && h.probe != 0 && r.Lease.Compare(p.fence(h.probe)) >= 0 {
 		h.freshAt, h.probe = h.probeAt, 0
 	}
-	p.deskOf(h).owe(now, h, atOnce)
+	d.owe(now, h, atOnce)
 	for i := range r.Uses {
-		b := p.bookOf(r.Uses[i].Coflow)
-		b.mentions = append(b.mentions, mention{&r.Uses[i], h, h.incarnation, h.life, h.id, r.Full})
+		pile := &d.piles[r.Uses[i].Coflow%parts]
+		pile.mentions = append(pile.mentions, mention{&r.Uses[i], h, h.incarnation, h.life, h.id, r.Full})
 	}
 	for _, ack := range r.Acks {
-		b := p.bookOf(ack.Coflow)
-		b.acks = append(b.acks, ack)
+		pile := &d.piles[ack.Coflow%parts]
+		pile.acks = append(pile.acks, ack)
 	}
-	return len(r.Uses) + len(r.Acks)
 }
 
 // read takes the counts first, so that a coflow does not complete without its last bytes.
-func (b *book) read(now coflow.Time) {
+func (b *book) read(now coflow.Time, part int) {
+	for _, d := range b.planner.desks {
+		pile := &d.piles[part]
+		b.mentions, pile.mentions = append(b.mentions, pile.mentions...), pile.mentions[:0]
+	}
 	var found [fetchAhead]*entry
 	for mentions := range slices.Chunk(b.mentions, fetchAhead) {
 		b.fetch(mentions, found[:len(mentions)])
@@ -83,12 +102,16 @@ func (b *book) read(now coflow.Time) {
 			}
 		}
 	}
-	for _, ack := range b.acks {
-		if e := b.entries[ack.Coflow]; e != nil {
-			e.acknowledge(now, ack)
+	b.mentions = b.mentions[:0]
+	for _, d := range b.planner.desks {
+		pile := &d.piles[part]
+		for _, ack := range pile.acks {
+			if e := b.entries[ack.Coflow]; e != nil {
+				e.acknowledge(now, ack)
+			}
 		}
+		pile.acks = pile.acks[:0]
 	}
-	b.mentions, b.acks = b.mentions[:0], b.acks[:0]
 }
 
 // fetch finds the entries that are mentioned, and reads a word from each line of memory that hearing them will touch.
@@ -103,20 +126,30 @@ func (b *book) fetch(mentions []mention, found []*entry) {
 	}
 	for _, e := range found {
 		if e != nil {
-			sum += e.uses.taken + e.ports + int(e.activeAt)
+			sum += len(e.uses.places) + e.ports + int(e.activeAt)
 		}
 	}
 	for i, e := range found {
-		if e != nil && e.uses.taken > 0 {
-			u := &e.uses.slots[e.uses.home(mentions[i].number)]
-			sum += int(u.counted.Host) + int(u.ports[coflow.Egress].Finished) + int(u.heardAt)
+		if e != nil && len(e.uses.table) > 0 {
+			sum += int(e.uses.table[e.uses.home(mentions[i].number)].place)
+		}
+	}
+	var uses [fetchAhead]*use
+	for i, e := range found {
+		if e != nil {
+			uses[i] = e.uses.find(mentions[i].number)
+		}
+	}
+	for _, u := range uses {
+		if u != nil {
+			sum += int(u.counted.Host) + int(u.ports[coflow.Egress].Finished) + int(u.ports[coflow.Ingress].Finished) + int(u.heardAt)
 		}
 	}
 	b.fetched = sum
 }
 
 func (e *entry) hear(now coflow.Time, m *mention) {
-	u := e.uses.claim(m.host, m.number, len(e.stated))
+	u := e.uses.claim(m.number, len(e.stated))
 	isNew := u.life != m.life || u.host != m.host
 	if isNew {
 		e.retire(u)
@@ -172,17 +205,20 @@ func (e *entry) update(u *use, ports *[2]wire.PortUse, held bool) {
 }
 
 // depart ends a life of a host. Finding its uses takes a look at every coflow, so one sweep does that for many hosts.
-func (p *Planner) depart(h *host) {
-	p.departed = p.departed || h.contact
+func (d *desk) depart(h *host) {
+	d.departed = d.departed || h.contact
 	h.life++
 	h.contact, h.terms, h.sealed, h.ended, h.shares = false, nil, nil, nil, nil
 }
 
 func (p *Planner) sweep() {
-	if !p.departed {
+	departed := false
+	for _, d := range p.desks {
+		departed, d.departed = departed || d.departed, false
+	}
+	if !departed {
 		return
 	}
-	p.departed = false
 	for _, e := range p.active {
 		for u := range e.uses.all {
 			if u.life == u.host.life {

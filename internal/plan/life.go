@@ -29,11 +29,12 @@ const (
 
 // A life is what decides when a coflow ends, and what a later leader must know of it.
 type life struct {
-	activeAt       coflow.Time
-	unsaved, ended bool
-	seal           *coflow.Seal
-	sealedAt       coflow.Time
-	idle           time.Duration
+	activeAt coflow.Time
+	unsaved  bool
+	ended    coflow.State // once that is durable
+	seal     *coflow.Seal
+	sealedAt coflow.Time
+	idle     time.Duration
 
 	past      Progress       // what checkpoints hold, and the counts of retired incarnations
 	retired   []Count        // since the last checkpoint
@@ -79,12 +80,7 @@ func (p *Planner) Seal(now coflow.Time, id coflow.ID, s coflow.Seal) {
 		return
 	}
 	e.seal, e.sealedAt, e.activeAt = &s, now, now
-	for u := range e.uses.all {
-		n := e.notify(u)
-		if n.seal = e.seal; u.held {
-			n.haste = atOnce
-		}
-	}
+	e.book.sealed = append(e.book.sealed, e)
 	if s.Tunnels {
 		p.sealing = append(p.sealing, e)
 	}
@@ -152,10 +148,10 @@ func (p *Planner) finishSealing(now coflow.Time) {
 		}
 	}
 	p.sealing = slices.DeleteFunc(p.sealing, func(e *entry) bool {
-		if !e.ended && e.sealedAt < fresh && e.open == 0 && len(e.missing) == 0 && e.allAcked(now) {
+		if !e.ended.Ended() && e.sealedAt < fresh && e.open == 0 && len(e.missing) == 0 && e.allAcked(now) {
 			e.end(coflow.Complete, "")
 		}
-		return e.ended || e.ending != nil
+		return e.ended.Ended() || e.ending != nil
 	})
 }
 
@@ -172,7 +168,7 @@ func (p *Planner) lost(now coflow.Time, h *host) bool { return now-h.heardAt >= 
 
 // lose gives a host up. Its coflows do not fail at once: it may be cut off only from us, and still be moving their bytes.
 func (p *Planner) lose(h *host, how string) {
-	p.depart(h)
+	p.deskOf(h.id).depart(h)
 	h.fate = how
 }
 
@@ -215,23 +211,34 @@ func (p *Planner) audit(now coflow.Time) {
 // Checkpoint returns what has changed in the next book. All of them would make a log entry that holds up registrations.
 func (p *Planner) Checkpoint() []Progress {
 	p.checkpoints++
-	var part []Progress
+	var unsaved []*entry
+	rows := 0
 	for _, e := range p.books[p.checkpoints%parts].entries {
-		if !e.unsaved {
-			continue
+		if e.unsaved {
+			unsaved, rows = append(unsaved, e), rows+len(e.uses.places)
 		}
-		changed := Progress{Coflow: e.ticket.Coflow, Counts: e.retired, Acked: e.newAcks}
-		for u := range e.uses.all {
-			if u.counted.Bytes > u.saved {
-				changed.Counts, u.saved = append(changed.Counts, u.counted), u.counted.Bytes
-			}
-		}
-		slices.SortFunc(changed.Counts, Count.compare)
-		e.past.Acked = e.past.Acked.Union(e.newAcks)
-		part, e.retired, e.newAcks, e.unsaved = append(part, changed), nil, nil, false
 	}
-	slices.SortFunc(part, func(a, b Progress) int { return cmp.Compare(a.Coflow, b.Coflow) })
-	return part
+	saved := make([]Progress, len(unsaved))
+	p.spread(rows/4, func(part int) {
+		for i := len(saved) * part / parts; i < len(saved)*(part+1)/parts; i++ {
+			saved[i] = unsaved[i].save()
+		}
+	})
+	slices.SortFunc(saved, func(a, b Progress) int { return cmp.Compare(a.Coflow, b.Coflow) })
+	return saved
+}
+
+func (e *entry) save() Progress {
+	changed := Progress{Coflow: e.ticket.Coflow, Counts: slices.Grow(e.retired, len(e.uses.places)/2+1), Acked: e.newAcks}
+	for u := range e.uses.all {
+		if u.counted.Bytes > u.saved {
+			changed.Counts, u.saved = append(changed.Counts, u.counted), u.counted.Bytes
+		}
+	}
+	slices.SortFunc(changed.Counts, Count.compare)
+	e.past.Acked = e.past.Acked.Union(e.newAcks)
+	e.retired, e.newAcks, e.unsaved = nil, nil, false
+	return changed
 }
 
 func (p *Progress) count(host coflow.Host, incarnation uint64) coflow.Bytes {

@@ -17,17 +17,18 @@ const (
 	parts = 8
 	// rowsPerThread take several times as long as waking a thread does.
 	rowsPerThread = 768
-	// rowsPerLease is what drafting one costs.
-	rowsPerLease       = 4
+	// These are what drafting a lease costs, and scoring a coflow or telling its hosts.
+	rowsPerLease, rowsPerCoflow = 4, 4
+
 	defaultHostTimeout = time.Minute
 )
 
 // A Planner is one leader's view of the cluster. Its methods are not safe for concurrent use.
 // Everything is updated by differences, so its cost follows the rate of change and not the size of the cluster.
 //
-// Coflows are divided among books, and hosts among desks. Books take in reports and leave notices for hosts; desks make
-// leases of the notices. No two books write to the same memory, nor do two desks, and books and desks take turns. So
-// each turn can be spread over threads without a lock, and comes out the same whether it is or not.
+// Coflows are divided among books, and hosts among desks. Desks deal reports out to books, books leave notices for
+// hosts, and desks make leases of the notices. No two books write to the same memory, nor do two desks, and books and
+// desks take turns. So each turn can be spread over threads without a lock, and comes out the same whether it is or not.
 type Planner struct {
 	config  Config
 	rules   *policy.Rules
@@ -38,11 +39,10 @@ type Planner struct {
 	books [parts]*book
 	desks [parts]*desk
 
-	hosts    map[coflow.Host]*host
-	roll     []*host  // the same, by number
-	active   []*entry // of all books, in no order
-	sealing  []*entry // sealed with tunnels, and waiting to hear from every host
-	departed bool     // some uses may be of an incarnation that is gone
+	hosts   map[coflow.Host]*host
+	roll    []*host  // the same, by number
+	active  []*entry // of all books, in no order
+	sealing []*entry // sealed with tunnels, and waiting to hear from every host
 
 	nextAudit, nextRates coflow.Time
 	checkpoints          uint64
@@ -90,7 +90,7 @@ func (p *Planner) Configure(now coflow.Time, c Cluster) {
 		if weight := p.weigh(e.ticket); newRules || weight != e.weight {
 			e.weight = weight
 			e.score(now)
-			e.tellTerms()
+			e.tellTerms(soon)
 		}
 	}
 	p.roll = slices.DeleteFunc(p.roll, func(h *host) bool {
@@ -141,16 +141,10 @@ func (p *Planner) End(id coflow.ID, state coflow.State) {
 	if e == nil {
 		return
 	}
-	for u := range e.uses.all {
-		n := e.notify(u)
-		if n.ended, n.coflows = state, -1; u.open() > 0 {
-			n.haste = atOnce
-		}
-	}
 	last := len(p.active) - 1
 	p.active[e.index], p.active[last].index = p.active[last], e.index
 	p.active[last], p.active = nil, p.active[:last]
-	e.uses, e.ended = roster{}, true
+	e.ended, e.book.ended = state, append(e.book.ended, e)
 	delete(e.book.entries, id)
 	e.book.remember(id, state)
 }
@@ -166,9 +160,9 @@ func (p *Planner) Plan(now coflow.Time, emit func(*wire.Lease)) {
 	}
 	rows := 0
 	for _, b := range p.books {
-		rows += len(b.reshaped)
+		rows += (len(b.reshaped) + len(b.sealed) + len(b.ended)) * rowsPerCoflow
 	}
-	p.spread(rows, func(part int) { p.books[part].score(now) })
+	p.spread(rows, func(part int) { p.books[part].review(now) })
 	if now >= p.nextRates {
 		p.planRates(now)
 	}

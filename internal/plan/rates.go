@@ -50,7 +50,7 @@ func (p *Planner) fillInOrder(from uint8, backfill bool) (uses int) {
 	var order []*entry
 	for _, e := range p.active {
 		if e.queue >= from {
-			order, uses = append(order, e), uses+e.uses.taken
+			order, uses = append(order, e), uses+len(e.uses.places)
 		} else {
 			e.assign(0)
 		}
@@ -79,7 +79,7 @@ func (p *Planner) fillInOrder(from uint8, backfill bool) (uses int) {
 	return uses
 }
 
-// evenRate is the highest that all of a coflow's flows can still have. Most coflows soon meet a port that is full.
+// evenRate is the highest that all of a coflow's flows can still have. Most coflows later meet a port that is full.
 func (p *Planner) evenRate(e *entry) float64 {
 	perFlow := math.MaxFloat64
 	for u := range e.uses.all {
@@ -124,7 +124,7 @@ func (e *entry) assign(perFlow float64) {
 	e.eachPort(func(u *use, side int, flows float64) {
 		was, rate := u.rates[side], coflow.Rate(perFlow*flows)
 		if u.rates[side] = rate; (rate == 0) != (was == 0) {
-			e.tell(u, soon)
+			e.tell(u, later)
 		} else if rate != was {
 			e.tell(u, withNextLease)
 		}

@@ -1,6 +1,8 @@
 package plan
 
 import (
+	"slices"
+
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/wire"
 )
@@ -25,54 +27,67 @@ func (u *use) open() int {
 	return n
 }
 
-// A roster is a coflow's uses, hashed by host. They lie in the table itself, because the leader's time goes into waiting
-// for memory: finding one takes a single wait, and visiting all of them hardly more. A slot is never given up.
+// A roster is a coflow's uses, side by side and with a small table to find them by host. The leader's time goes into
+// waiting for memory, and a map of pointers would wait for each in turn. A place is never given up.
 type roster struct {
-	slots []use
-	taken int
+	places []use
+	table  []seat // at most half full
+}
+
+// A seat is free if it has no place. Those count from 1.
+type seat struct {
+	host  coflow.Host
+	place uint32
 }
 
 // home is where the search for a host begins.
 func (r *roster) home(h coflow.Host) int {
-	return int(uint64(h*0x9e3779b9) * uint64(len(r.slots)) >> 32)
+	return int(uint64(h*0x9e3779b9) * uint64(len(r.table)) >> 32)
 }
 
-// slot returns the host's, or the free one that it would take, or nil if there are no slots.
-func (r *roster) slot(h coflow.Host) *use {
-	for i := r.home(h); len(r.slots) > 0; i++ {
-		if i == len(r.slots) {
+// seat returns the host's, or the free one that it would take.
+func (r *roster) seat(h coflow.Host) *seat {
+	for i := r.home(h); ; i++ {
+		if i == len(r.table) {
 			i = 0
 		}
-		if u := &r.slots[i]; u.host == nil || u.counted.Host == h {
-			return u
+		if s := &r.table[i]; s.place == 0 || s.host == h {
+			return s
 		}
+	}
+}
+
+func (r *roster) find(h coflow.Host) *use {
+	if len(r.table) == 0 {
+		return nil
+	}
+	if s := r.seat(h); s.place != 0 {
+		return &r.places[s.place-1]
 	}
 	return nil
 }
 
-// claim returns the host's slot, which is valid until the next claim. The table starts with room for those expected.
-func (r *roster) claim(h *host, number coflow.Host, expected int) *use {
-	u := r.slot(number)
-	if u != nil && u.host != nil {
+// claim returns the host's place, which is valid until the next claim. The first makes room for as many as are expected.
+func (r *roster) claim(h coflow.Host, expected int) *use {
+	if u := r.find(h); u != nil {
 		return u
 	}
-	if r.taken++; r.taken*5 > len(r.slots)*4 {
-		old := r.slots
-		r.slots = make([]use, max(expected*5/4+1, 2*len(old), 3))
-		for i := range old {
-			if old[i].host != nil {
-				*r.slot(old[i].counted.Host) = old[i]
-			}
+	if len(r.places) == cap(r.places) {
+		r.places = slices.Grow(r.places, max(expected-len(r.places), len(r.places), 2))
+		r.table = make([]seat, 2*cap(r.places))
+		for i := range r.places {
+			number := r.places[i].counted.Host
+			*r.seat(number) = seat{number, uint32(i + 1)}
 		}
-		u = r.slot(number)
 	}
-	u.host, u.counted.Host = h, number
-	return u
+	r.places = append(r.places, use{counted: Count{Host: h}})
+	*r.seat(h) = seat{h, uint32(len(r.places))}
+	return &r.places[len(r.places)-1]
 }
 
 func (r *roster) all(yield func(*use) bool) {
-	for i := range r.slots {
-		if u := &r.slots[i]; u.life != 0 && !yield(u) {
+	for i := range r.places {
+		if u := &r.places[i]; u.life != 0 && !yield(u) {
 			return
 		}
 	}

@@ -100,7 +100,7 @@ func (p *Planner) UsesOf(id coflow.ID) (views []UseView) {
 // UsesOn returns each of the coflows on a host, oldest first. It has to look at every coflow.
 func (p *Planner) UsesOn(id coflow.Host) (views []UseView) {
 	for _, e := range p.active {
-		if u := e.uses.slot(id); u != nil && u.life != 0 {
+		if u := e.uses.find(id); u != nil && u.life != 0 {
 			views = append(views, e.viewUse(u))
 		}
 	}
