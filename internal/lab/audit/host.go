@@ -73,7 +73,9 @@ func (h *host) fold(e *trace.Event) {
 	}
 	switch h.latest = e.At; e.Kind {
 	case trace.Changed:
-		h.changes = append(h.changes, e.At)
+		if at >= 0 {
+			h.changes = append(h.changes, e.At)
+		}
 	case trace.Answered:
 		h.answer(e.At, e.Until)
 	case trace.Started:

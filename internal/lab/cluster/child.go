@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"github.com/shufflefair/shufflefair/internal/agent"
+	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/config"
 	"github.com/shufflefair/shufflefair/internal/coordinator"
 	"github.com/shufflefair/shufflefair/internal/lab/fault"
@@ -71,6 +72,7 @@ type child struct {
 	wiring  wiring
 	now     atomic.Pointer[conditions]
 	closers []io.Closer
+	hosts   []coflow.Host
 }
 
 func (c *child) run(input *json.Decoder) (err error) {
@@ -102,6 +104,9 @@ func (c *child) run(input *json.Decoder) (err error) {
 		if err := start(o, config.Overrides{File: filepath.Join(dir, config.FileName)}, log); err != nil {
 			return err
 		}
+	}
+	if o.Record != "" && !o.Member {
+		c.closers = append(c.closers, watch(o.Record, c.hosts))
 	}
 	fmt.Println()
 	c.obey(input)
@@ -202,7 +207,7 @@ func (c *child) startAgent(o orders, where config.Overrides, log *slog.Logger) e
 	if err != nil {
 		return err
 	}
-	c.closers = append(c.closers, a)
+	c.closers, c.hosts = append(c.closers, a), append(c.hosts, node.Self.Number)
 	tunnels, err := tunnel.Start(a, node, log)
 	if err := c.keep(tunnels, err); err != nil {
 		return err

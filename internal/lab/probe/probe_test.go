@@ -4,10 +4,12 @@ import (
 	"context"
 	"math/rand/v2"
 	"reflect"
+	"runtime"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/shufflefair/shufflefair/internal/clock"
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/lab/record"
 )
@@ -33,11 +35,36 @@ func TestMachineNotesOnlyLongStalls(t *testing.T) {
 	}
 }
 
+func TestACrowdIsExcusedForWantOfAProcessorAndNotForADeadlock(t *testing.T) {
+	const length = 2 * sec
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	for name, test := range map[string]struct {
+		agent   func(context.Context)
+		starved bool
+	}{
+		"deadlocked": {func(ctx context.Context) { <-ctx.Done() }, false},
+		"all at work": {func(ctx context.Context) {
+			for ctx.Err() == nil {
+			}
+		}, true},
+	} {
+		ctx, cancel := context.WithTimeout(t.Context(), length)
+		for range 50 {
+			go test.agent(ctx)
+		}
+		var excused time.Duration
+		Crowd(ctx, clock.Now, func(s record.Stall) { excused += s.End - s.Start })
+		if cancel(); test.starved != (excused > length/2) {
+			t.Errorf("%s: %v of %v excused", name, excused, length)
+		}
+	}
+}
+
 // A network says when the echo of a ping comes back, which may be coflow.Never.
 type network func(peer coflow.Host, sent coflow.Time) coflow.Time
 
-// watch probes for a minute from 1 s on, in virtual time, while some coflows stand still.
-func watch(step time.Duration, net network, still ...[]coflow.Host) (stalls []record.Stall, pings int) {
+// survey probes for a minute from 1 s on, in virtual time, while some coflows stand still.
+func survey(step time.Duration, net network, still ...[]coflow.Host) (stalls []record.Stall, pings int) {
 	type echo struct {
 		peer       coflow.Host
 		sent, back coflow.Time
@@ -73,7 +100,7 @@ func pause(length time.Duration, drops bool, peers ...coflow.Host) network {
 
 func TestAPauseIsSeenOnItsOwnPathsAndNoLongerThanItLasted(t *testing.T) {
 	for _, drops := range []bool{false, true} {
-		stalls, _ := watch(Round, pause(sec, drops, 1, 2, 3), []coflow.Host{1, 2, 3}, []coflow.Host{4})
+		stalls, _ := survey(Round, pause(sec, drops, 1, 2, 3), []coflow.Host{1, 2, 3}, []coflow.Host{4})
 		var peers []coflow.Host
 		for _, s := range stalls {
 			if peers = append(peers, *s.Peer); s.Start < 10*sec || s.End > 11*sec || s.End-s.Start < 750*ms {
@@ -105,7 +132,7 @@ func TestWhatIsNoStall(t *testing.T) {
 		"a long path":              {Round, func(_ coflow.Host, sent coflow.Time) coflow.Time { return sent + 300*ms }},
 		"few losses, slowly found": {90 * ms, losing(func() bool { count++; return count%4 != 0 })},
 	} {
-		if stalls, _ := watch(test.step, test.net, []coflow.Host{1}); len(stalls) > 0 {
+		if stalls, _ := survey(test.step, test.net, []coflow.Host{1}); len(stalls) > 0 {
 			t.Errorf("%s was taken for %d stalls", name, len(stalls))
 		}
 	}
@@ -116,9 +143,9 @@ func TestPingsAreFew(t *testing.T) {
 	for peer := range coflow.Host(500) {
 		wide = append(wide, peer)
 	}
-	_, idle := watch(Round, pause(0, false))
-	_, healthy := watch(Round, pause(0, false), wide)
-	_, cutOff := watch(Round, pause(time.Hour, true, wide...), wide)
+	_, idle := survey(Round, pause(0, false))
+	_, healthy := survey(Round, pause(0, false), wide)
+	_, cutOff := survey(Round, pause(time.Hour, true, wide...), wide)
 	if idle > 0 || healthy > int(time.Minute/Rest) || cutOff > mostPerRound*int(time.Minute/Round) {
 		t.Errorf("%d pings when idle, %d for a wide coflow on healthy paths, and %d when cut off", idle, healthy, cutOff)
 	}

@@ -3,6 +3,7 @@ package runbench
 import (
 	"context"
 	"fmt"
+	"io"
 	"os"
 	"runtime"
 	"sync"
@@ -95,6 +96,24 @@ func readTicks() (sum ticks) {
 		sum = ticks{sum.busy + busy, sum.stolen + c.Steal, sum.all + busy + c.Idle + c.Iowait}
 	}
 	return sum
+}
+
+// warmProgram reads every page of the program, as a job that had been running would have. On a virtual machine the first
+// touch of one can take milliseconds. Without /proc it does nothing.
+func warmProgram() {
+	memory, err := os.Open("/proc/self/mem")
+	if err != nil {
+		return
+	}
+	defer memory.Close()
+	self, _ := procfs.Self()
+	program, _ := self.Executable()
+	maps, _ := self.ProcMaps()
+	for _, m := range maps {
+		if m.Pathname == program {
+			_, _ = io.Copy(io.Discard, io.NewSectionReader(memory, int64(m.StartAddr), int64(m.EndAddr-m.StartAddr)))
+		}
+	}
 }
 
 // cpu is the processor time that each live process has used, by role and process ID.

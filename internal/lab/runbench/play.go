@@ -98,6 +98,7 @@ func (s *stage) cast(carrier load.Carrier) (err error) {
 		}
 	}
 	s.warmHeap(len(apps))
+	warmProgram()
 	if s.player, err = load.NewPlayer(s.Workload, carrier, apps); err == nil {
 		s.player.Completed = s.Completed
 	}
@@ -107,8 +108,8 @@ func (s *stage) cast(carrier load.Carrier) (err error) {
 // warmHeap makes room for the buffers of so many hosts' jobs. Here they all share a heap, so that otherwise the page
 // faults and collections of one wide coflow's start would hold up every other host's jobs, and be timed as the scheduler's.
 func (s *stage) warmHeap(hosts int) {
-	const perHost, most, page = 12 << 20, 1200 << 20, 4 << 10
-	size := min(hosts*perHost, most)
+	const perHost, least, most, page = 12 << 20, 64 << 20, 1200 << 20, 4 << 10
+	size := min(max(hosts*perHost, least), most)
 	s.ballast = make([]byte, 3*size) // never touched, it only puts collections off
 	room := make([]byte, size)
 	for i := 0; i < size; i += page {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"runtime"
 	"sync"
 	"time"
@@ -45,7 +46,7 @@ func Run(ctx context.Context, t Trial, bed Bed) (*Result, error) {
 		// With more to a process, or links opened before they are needed, it would run out of descriptors.
 		o.HostsPerProcess, o.WarmLinks = cmp.Or(o.HostsPerProcess, min(1+w.Hosts/64, 16)), -1
 	}
-	// Agents that share a process must be free to spread a storm of handshakes over idle cores.
+	// A process that many agents share is seldom idle, and must be free to move to a core that is.
 	o.Pin = !bed.Unpinned && w.Hosts > runtime.NumCPU() && o.HostsPerProcess <= 1
 	for _, tenant := range w.Tenants {
 		o.Tenants = append(o.Tenants, config.Tenant{Name: tenant.Name, Weight: tenant.Weight})
@@ -68,6 +69,11 @@ func Run(ctx context.Context, t Trial, bed Bed) (*Result, error) {
 	}
 	for h := range w.Hosts {
 		carrier.Names, carrier.Agents = append(carrier.Names, cluster.HostName(h)), append(carrier.Agents, c.Client(w.Tenants[0].Name, h))
+	}
+	if o.WarmLinks < 0 {
+		if err := greet(ctx, carrier, t.Patience); err != nil {
+			return nil, fmt.Errorf("opening the links between agents: %w; use a shorter workload, or fewer --hosts-per-process", err)
+		}
 	}
 	s := newStage(ctx, t)
 	if err := s.cast(carrier); err != nil {
@@ -100,6 +106,27 @@ func Run(ctx context.Context, t Trial, bed Bed) (*Result, error) {
 	}
 	r.fatal = c.Close()
 	return r, s.conclude(r, run, problems)
+}
+
+// greet opens the links that a workload will use, which on a cluster that had been running would be open. A crowd has too
+// few descriptors for all the others, and too few cores for a wide coflow's handshakes on top of its load.
+func greet(ctx context.Context, like *load.Scheduled, patience time.Duration) error {
+	const perCore = 150 // handshakes a second, of some 2 ms each
+	w, apps := like.Workload.Greetings(perCore*runtime.NumCPU()), map[coflow.Host]*record.App{}
+	for h := range coflow.Host(w.Hosts) {
+		apps[h] = nil
+	}
+	carrier := &load.Scheduled{Workload: w, Names: like.Names, Tenants: like.Tenants, Agents: like.Agents, History: new(record.History)}
+	player, err := load.NewPlayer(w, carrier, apps)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, 2*w.Span()+patience)
+	player.Play(ctx, clock.Now())
+	player.Settle(time.Second)
+	late := ctx.Err()
+	cancel()
+	return errors.Join(append(player.Close(), late)...)
 }
 
 // strike plays the faults beside the workload. The map is complete once the stage is closed.

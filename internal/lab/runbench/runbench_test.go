@@ -95,6 +95,13 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 	}
 }
 
+func TestHostsShareProcessesInACrowd(t *testing.T) {
+	trial := trial(t, time.Second)
+	trial.Workload.Hosts = crowd + 1
+	r := must(Run(t.Context(), trial, Bed{Members: 1, HostsPerProcess: 43}))
+	check(t, r, trial.Workload, report.Progress)
+}
+
 func TestARunThatCannotFinishSaysSo(t *testing.T) {
 	t.Parallel()
 	trial := trial(t, time.Second)

@@ -3,6 +3,7 @@ package workload
 
 import (
 	"cmp"
+	"fmt"
 	"maps"
 	"math"
 	"slices"
@@ -117,6 +118,29 @@ func (w *Workload) LeaveOut(hosts []coflow.Host) {
 		c.Flows = slices.DeleteFunc(c.Flows, func(f Flow) bool { return slices.Contains(hosts, f.Src) || slices.Contains(hosts, f.Dst) })
 	}
 	w.Coflows = slices.DeleteFunc(w.Coflows, func(c Coflow) bool { return len(c.Flows) == 0 })
+}
+
+// Greetings is a workload that sends one byte between each two hosts that this one connects, so many in a second.
+func (w *Workload) Greetings(perSecond int) *Workload {
+	peers := make([][]coflow.Host, w.Hosts)
+	for _, c := range w.Coflows {
+		for _, f := range c.Flows {
+			peers[f.Src] = append(peers[f.Src], f.Dst)
+		}
+	}
+	greetings, sent := *w, 0
+	greetings.Coflows = nil
+	for src, all := range peers {
+		slices.Sort(all)
+		for some := range slices.Chunk(slices.Compact(all), 32) {
+			c := Coflow{ID: fmt.Sprint("greeting-", sent), Tenant: src % len(w.Tenants), At: time.Duration(sent) * time.Second / time.Duration(perSecond)}
+			for _, dst := range some {
+				c.Flows = append(c.Flows, Flow{Src: coflow.Host(src), Dst: dst, Bytes: 1})
+			}
+			greetings.Coflows, sent = append(greetings.Coflows, c), sent+len(some)
+		}
+	}
+	return &greetings
 }
 
 // Span is when the last coflow arrives.

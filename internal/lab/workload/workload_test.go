@@ -120,3 +120,20 @@ func FuzzRead(f *testing.F) {
 		}
 	})
 }
+
+func TestGreetingsUseEachPairOnceAndLeaveOutDropsAHost(t *testing.T) {
+	w := &Workload{Hosts: 3, Tenants: []Tenant{{"t", 1}}, Coflows: []Coflow{
+		{Flows: []Flow{{Src: 0, Dst: 1, Bytes: 9}, {Src: 2, Dst: 1}}},
+		{Flows: []Flow{{Src: 0, Dst: 1}, {Src: 0, Dst: 2}}},
+	}}
+	var got []Flow
+	for _, c := range w.Greetings(1).Coflows {
+		got = append(got, c.Flows...)
+	}
+	if want := []Flow{{Src: 0, Dst: 1, Bytes: 1}, {Src: 0, Dst: 2, Bytes: 1}, {Src: 2, Dst: 1, Bytes: 1}}; !reflect.DeepEqual(got, want) {
+		t.Errorf("greetings %+v, want %+v", got, want)
+	}
+	if w.LeaveOut([]coflow.Host{0}); !reflect.DeepEqual(w.Coflows, []Coflow{{Flows: []Flow{{Src: 2, Dst: 1}}}}) {
+		t.Errorf("without host 0 there is %+v", w.Coflows)
+	}
+}
