@@ -34,7 +34,7 @@ Working through the library's code showed three holes:
    about 10% of each other's speed, and applies only when there are more than three members and one is away.
 
 The price stays: of three members, one down and one restarted means no leader. From the outside that looks exactly like the
-case above. `--trust-disk` is the operator's way out.
+case above. `--trust-disk` is the operator's way out, and five members avoid it, so the guide recommends five.
 
 ## Catching up quickly
 

@@ -1,8 +1,8 @@
 # Reading it fresh
 
 Someone who had written none of the code read it from [the architecture](../docs/architecture.md) down, and checked six tests
-that their authors had changed. The cores were read closely, the client's and the agent's ends of a stream once, and Raft's
-shell, trust, tunnels and the Spark plugin not at all.
+that their authors had changed. The cores were read closely, the client's and the agent's ends of a stream once. Later a second
+newcomer read [the rest](#the-second-reading), and followed the documents.
 
 ## Tests that had been changed
 
@@ -49,3 +49,41 @@ in three packages. No file but generated ones has 500 lines.
 - **`explain` can blame the sender wrongly** on a busy machine: 3 times in 60 with equal weights.
 - The log, the clients' framing and the registry's encoding are hand-made, and so is the gate's heap, which copies ranks to stay in cache.
   They were not measured again against libraries.
+
+## The second reading
+
+This covered Raft's shell and log, trust, tunnels and the Spark plugin. Nothing in them was dead or written twice, apart from the hooks that put
+an HTTP server behind a `door`, which a third user now made worth sharing. A lock in `replica` was called `floor`, a word that everywhere
+else means an agent with no lease. Raft's shell, trust and the plugin gave no other finding. The tunnels gave three:
+
+- **Their local API had no bound.** Every other port stands behind a door. Here an ordinary user opened 3,000 connections, sent half a body on
+  each, and still had them all 25 s later, so any tenant could use up the agent's files. A request now has 10 s, and counts as a stranger's
+  until it is a tunnel, which its tenant's bound covers.
+- A misspelt `once` was skipped, and left a port open to more connections; a request with no port got a tunnel to nowhere. Both are refused.
+- **A small connection waited 650 ms for each answer** beside two bulk ones of its own coflow (ports of 80 Mbps, 12 exchanges in each of two runs). Flows take turns of
+  256 MB, so only the rescue of starving flows ever served it. Spark's requests are such flows. We came to it by asking why a test of 2 s
+  took up to 3.5 s, and first blamed the busy machine. Serving the least served first would undo the reason for turns, so only a tunnel's
+  first 64 KB go ahead. The median is now 1.9 ms, and the simulator's report is the same to the byte. A long conversation still meets the wait.
+
+| changed test | finding |
+| --- | --- |
+| `TestIperf3` went from iperf3's rate to bytes over the test's own time | The old bound was wrong in reverse, where the client starts its clock with bytes waiting: it read 104 Mbps on a port of 85. But **the new one was looser**, since it kept the 5% and added iperf3's start and end, then as much as 1.5 s. Forwards the old bound is back. Both ways, the test's own clock now allows 5 ms and not 5%. Agents set 5.8% too fast fail it. |
+| The drill's oversized request to the API | Stricter: it wants one status, where any failure had done. It never tried the Go client's framing, and now does. |
+| Its false report and oversized frame wait for the coordinator to speak first | As strict, since the logged reason must match. But the frame went only to the leader, and now goes to every member. |
+| Its greeting between agents grew | As strict, for the same reason. |
+| `Explain` and `GetOverview` left the list of administrators' methods | Right, as tenants may call them, but **what replaced them was looser**: any failure of `explain` passed, and nobody read the overview. Both answers are now checked, and every method but three is also called with no token. |
+
+## Following the documents
+
+As an ordinary user on Debian, in a fresh clone, on two cores.
+
+- **The agent's systemd unit let no tunnel open**, and so no Spark job start. It forbade netlink sockets, through which the agent asks who has connected. The
+  guide's test runs only the unit's command line. We then followed the whole guide, and the runbook, over real `ssh` on six virtual machines
+  under systemd, and nothing else failed. The runbook had not said how to give `--trust-disk` to a daemon that systemd starts.
+- **`--links` refused to start, and the Spark tests that need a network would have been skipped**, because `tc` is in `/usr/sbin`, which only root has on its `PATH`.
+- **`compare` said that plain TCP had broken `exactly_once`**, and never stalled, in the very command that draws the README's chart. It had read "not audited" as zeros.
+- The directory for profiles had to exist already, and `doctor` told an ordinary user that the cluster has no host "".
+
+**A change takes effect within 0.3 s.** We timed eight changes of policy, slice, weight and capacity, five times each, from the start of the command until
+the receivers of two running coflows had seen 100 ms at the new rates. That took 110 to 273 ms, those 100 included (emulated: 3 hosts at 20 Mbps, on two cores
+of a shared machine).
