@@ -32,6 +32,7 @@ type margin struct {
 func newTortureCommand() *cobra.Command {
 	var first, count uint64
 	var record string
+	var scale float64
 	cmd := &cobra.Command{
 		Use:     "torture",
 		GroupID: groupLab,
@@ -42,8 +43,8 @@ left unfinished, and then the command that replays it is printed.`,
 		Example: "  shufflefair torture --count 100\n  shufflefair torture --seed 17 --record run17",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			if count == 0 || count > 1 && record != "" {
-				return badInputf("give a --count of at least 1, and --record only with one seed")
+			if count == 0 || !(scale >= 1) || count > 1 && record != "" {
+				return badInputf("give a --count and a --scale of at least 1, and --record only with one seed")
 			}
 			sum := torment{Failed: []uint64{}, Promises: map[string]margin{}}
 			var summing sync.Mutex
@@ -56,6 +57,7 @@ left unfinished, and then the command that replays it is printed.`,
 						return err
 					}
 					config.Record = record
+					config.Workload.ScaleDown(scale)
 					r, err := sim.Run(ctx, config)
 					if err != nil {
 						return err
@@ -67,7 +69,7 @@ left unfinished, and then the command that replays it is printed.`,
 						r.Print(cmd.ErrOrStderr())
 					}
 					if err := sum.add(config, r); err != nil {
-						fmt.Fprintf(cmd.ErrOrStderr(), "%v; replay it with: shufflefair torture --seed %d\n", err, seed)
+						fmt.Fprintf(cmd.ErrOrStderr(), "%v; replay it with: shufflefair torture --seed %d --scale %g\n", err, seed, scale)
 					}
 					return nil
 				})
@@ -85,6 +87,7 @@ left unfinished, and then the command that replays it is printed.`,
 	cmd.Flags().Uint64Var(&first, "seed", 1, "the first seed")
 	cmd.Flags().Uint64Var(&count, "count", 1, "how many seeds to run")
 	cmd.Flags().StringVar(&record, "record", "", "leave the record of a single seed in this directory")
+	cmd.Flags().Float64Var(&scale, "scale", 1, "divide sizes, rates and thresholds by this; slow ports have longer frames")
 	jsonFlag(cmd)
 	return cmd
 }

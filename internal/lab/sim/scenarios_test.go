@@ -129,6 +129,20 @@ func TestAllCoordinatorsGoneFor70Seconds(t *testing.T) {
 	}
 }
 
+func TestRandomRunsOnSlowPorts(t *testing.T) {
+	for seed := range uint64(4) {
+		t.Run(fmt.Sprint("shufflefair torture --scale 250 --seed ", seed), func(t *testing.T) {
+			t.Parallel()
+			c, err := Random(seed)
+			if err != nil {
+				t.Fatal(err)
+			}
+			c.Workload.ScaleDown(250)
+			play(t, c)
+		})
+	}
+}
+
 // Each of these seeds broke a promise once. The guarantees' list of bugs says how.
 func TestRandomRuns(t *testing.T) {
 	for _, seed := range []uint64{102, 584, 2015, 3212, 7208, 7542, 10373} {
