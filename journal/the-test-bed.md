@@ -43,3 +43,22 @@ completion time, as it would for a real job.
 A ticket comes with the coflow's age and not with a time, so later waves open late by one trip and never early. For the audit,
 each host keeps asking host 0 the time, and draws a line through its quickest early and late answers. With eight hosts on one
 machine the doubt was 70 to 184 µs, and a host's record of an 11 s run was 13 KB.
+
+## One attempt on a thousand machines
+
+A run of that size is too dear to repeat, so we read the many-machines mode for what would spoil one, and rehearsed it with 300 hosts' processes on one machine.
+
+- **One host that never starts** used to stop them all. Leaving out the coflows that need it would have taken most of the giants, and so the load.
+  Its flows are left out instead, and the report says so and fails.
+- **Host 0 answered 1,000 calls a second** all through the run, which by the cost of a packet there is a tenth of its core, and it has a part in over 1% of the coflows.
+  While coflows arrive it now gets an eighth of that. Clocks are compared before and after, when the hosts are idle and the readings best.
+- **The start was converted with the first reading,** which on a cold path can take seconds. Hosts now keep reading until 2 s before it.
+- **Runs in a row mixed:** a host that had moved on took the old start from a host 0 that had not. A call now says which start its caller knows.
+- **Half of a digest was nanoseconds** that clocks in doubt by a millisecond cannot use. Times are rounded to 0.1 ms, and the doubt grows by as much.
+
+We expected the generator's cost to be in making and checking payload, and in its collector. On 60 hosts no collection fell within a run. Context switches were over
+a third of the profile, and Go's monitor thread, which wakes beside every timer, a fifth. So the probe naps for 20 ms where it was 5, and the applications' record
+is written once a second. A timer slack of 2 ms on the generator (`/proc/PID/timerslack_ns`, set in its shell) took off another third of the switches in one trial,
+and leaves arrivals exact, since they use a kernel timer. We did not build that in, because a process cannot set it for a thread that is already running without privileges.
+
+What remains is measured. Each host notes when a coflow's ticket came and when its last byte did, so the merge can say how much of a completion time was the hand-over.
