@@ -12,7 +12,7 @@ code existed, with an ideal fluid model and small prototypes.
 
 **The coordinators**
 - [A commit in one fsync](commit-latency.md)
-- [The path of a call](the-path-of-a-call.md)
+- [The path of a call](the-path-of-a-call.md), and [a crowd of them](a-crowd-of-calls.md)
 - [Failover in 0.3 s](failover.md), and [finding the leader](finding-the-leader.md)
 - [Members that return with an empty or old disk](forgetful-members.md)
 - [The link between agents and coordinators](agents-link.md)

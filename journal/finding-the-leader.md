@@ -13,7 +13,8 @@ I weighed three designs, and built and measured only the last.
   on an older one and sends it again. There is no timeout to tune, and the connection to the next leader is already warm.
 
 A member says whether it itself leads, so the client needs no addresses but those it was given. One that can reach only a
-follower stays there, and is forwarded.
+follower stays there, and is forwarded. Otherwise it sends nothing until a member leads, for a reason that showed
+[only in a crowd](a-crowd-of-calls.md).
 
 `BenchmarkFailover` times a registration that starts as the leader is lost, and then a seal and the end of a `Wait` that was
 opened before. Real processes, three members, a shared machine with a load average of 35 to 100; median and worst, in ms:

@@ -90,7 +90,7 @@ On real processes the gain was smaller than the replay promised (docs/performanc
 the one pair of runs that had the machine to itself went from 25,395 expired leases to none; two pairs that were short of
 processors still lost many. With a failover nothing improved, and readers that no longer stop cost up to two more
 cores. Our guess that the planner was the only limit at that size was wrong: registrations never take its lock, and wait
-13 s. We have not found why. Counts, too, are as late as the backlog is long, so overload is softened and not solved.
+13 s, for [a reason of their own](a-crowd-of-calls.md). Counts, too, are as late as the backlog is long, so overload is softened and not solved.
 
 **9. Small change.** Reading ahead for leases, a sixteenth as many map entries for acknowledgements, and looking up a
 sender's only when it is believed took the replay's planner from 6.1, 5.8 and 6.8 s to 5.5, 5.3 and 5.8. The two about

@@ -64,11 +64,50 @@ where frames that pile up share a write. The target of p99 ≤ 25 ms was met in 
 Its first version pinged only after a silence, so a client that was only receiving answers was dropped as idle after 30 s.
 A test in virtual time found that.
 
+## A second pass: fewer steps, and the same trips
+
+The crowd of [10,000 agents](a-crowd-of-calls.md) made us take the three common calls past Connect at both ends, with the same bytes
+on the wire. A job had also made three calls, the third only when the second was answered. A seal can now go on to wait, which
+saves its host two packets, and keeps a slow answer to the seal from delaying the news of the end.
+
+Emulated, on an otherwise idle machine of 32 cores, 1106302 and 891bd8c in turn; medians in ms. Other work landed between them too.
+
+| | before | after |
+| --- | --- | --- |
+| `BenchmarkPath`: a registration | 1.11, 1.09, 1.33 | 1.10, 1.03, 0.98 |
+| a completion | 1.20, 1.13, 1.22 | 1.28, 1.29, 1.17 |
+| `bench link`: a registration | 1.70, 1.87, 2.01 | 1.63, 1.65, 1.57 |
+| a completion | 1.47, 1.64, 1.74 | 1.50, 1.48, 1.37 |
+| `bench run`, 8 s of `peak` on 100 hosts: a registration | 1.96, 1.74, 1.90 | 1.61, 1.73, 1.56 |
+| its p99 | 3.83, 3.33, 3.86 | 3.13, 3.65, 3.14 |
+| a completion | 1.76, 1.61, 1.79 | 1.51, 1.66, 1.50 |
+| its p99 | 3.69, 3.30, 3.76 | 3.42, 3.03, 3.45 |
+
+I had expected a third, and got about a seventh in a whole run and next to nothing for a lone call. Marks of time in a throwaway build show
+why. These are medians in µs of 587 registrations in such a run, on a machine that was full:
+
+| the job to the leader | to the log's sender | to a follower | its disk | back | applied | the writer wakes | the ticket | to the job |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 154 | 83 | 125 | 428 | 101 | 47 | 31 | 54 | 181 |
+
+Four packets, each of which wakes a sleeping virtual processor, and one sync are four fifths of it. Handing work from one goroutine
+to another costs little once a second thread is awake, so the hand-overs that remain are not worth removing. To go much further,
+a trip has to go. These were weighed, and not built:
+
+- **Starting flows on a provisional ticket**, while the registration commits, would save most. But an ID would then be in use that
+  a new leader might give to another coflow, or a registration that it might refuse would already have moved bytes.
+- **Sending the last acknowledgement to every member**, each of which would save it and tell the job, takes one round trip for
+  two. It needs a second protocol beside Raft to settle a race with a cancel.
+- **A follower that answers the job** saves one packet's flight, but only if the leader syncs before it sends, which costs as much.
+- **Several rounds in flight to a follower** would spare an entry the wait for the last round, a median of 220 µs at 2,000 hosts. On one machine
+  it would wait for the follower's disk instead. Across a network of 1 ms we estimate a gain of 0.4 ms, for three times the packets.
+
 ## What did not help, and what I would not do
 
 - A lazier garbage collector (`GOGC=1600`) or `GOMAXPROCS=4`, run side by side with the default: medians of 1,284 and
   1,270 µs against 1,262, and the same tails. In the burst, `GOGC=400` gave p99 of 4.8 and 7.9 ms against 91 and 9.2, which
   this machine's noise could explain. Left as it is.
+- `O_DIRECT`, with or without `O_DSYNC`, for syncs that come milliseconds apart: medians of 226 to 259 µs against 237 and 267.
 - Answering `complete` before the ending is durable would save 700 µs. But a cancel can race with it, and the agents that
   hold the acknowledgements can die with the leader, so a new leader could decide otherwise.
 

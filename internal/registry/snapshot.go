@@ -31,7 +31,7 @@ func (r *Registry) Snapshot() *Snapshot {
 // Encode gives equal bytes for equal states.
 func (s *Snapshot) Encode() []byte {
 	slices.SortFunc(s.live, byID)
-	var c coder
+	c := coder{buf: make([]byte, 0, 80*len(s.ended)+512*len(s.live))} // about what they take
 	c.snapshot(s)
 	return c.buf
 }

@@ -26,7 +26,7 @@ const (
 	silence = 250 * time.Millisecond
 	// maxProposals bounds the entries that are in the log and not yet applied.
 	maxProposals = 1024
-	// snapshotBytes is how much the log grows between snapshots.
+	// snapshotBytes is the most that the log grows between snapshots.
 	snapshotBytes = 16 << 20
 )
 

@@ -3,6 +3,7 @@ package replica
 import (
 	"context"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -83,7 +84,7 @@ type watcher struct {
 }
 
 func (r *Replica) watch() {
-	w := &watcher{Replica: r, endReign: func() {}, throne: make(chan struct{}, 1), ledTerm: r.raft.CurrentTerm(), snapshotAt: r.cfg.snapshotBytes}
+	w := &watcher{Replica: r, endReign: func() {}, throne: make(chan struct{}, 1), ledTerm: r.raft.CurrentTerm(), snapshotAt: r.snapshotGap()}
 	events := make(chan raft.Observation, 1)
 	r.raft.RegisterObserver(raft.NewObserver(events, false, nil))
 	ticker := time.NewTicker(watchPeriod)
@@ -172,6 +173,9 @@ func (w *watcher) timeElection() {
 	}
 }
 
+// snapshotGap is uneven. The logs grow alike, and no member could cover for another if all their disks were busy at once.
+func (r *Replica) snapshotGap() int64 { return r.cfg.snapshotBytes - rand.N(r.cfg.snapshotBytes/4) }
+
 func (w *watcher) tendDisk() {
 	if grown := w.dir.log.Grown(); grown >= w.snapshotAt {
 		w.alone(&w.snapshotting, func() {
@@ -182,7 +186,7 @@ func (w *watcher) tendDisk() {
 			case <-w.ctx.Done():
 			}
 		})
-		w.snapshotAt = grown + w.cfg.snapshotBytes
+		w.snapshotAt = grown + w.snapshotGap()
 	}
 	if w.leading != 0 && w.diskTrouble() != nil {
 		w.alone(&w.handingOver, func() {
