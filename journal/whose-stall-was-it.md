@@ -40,8 +40,8 @@ flow's last byte, but nobody saw that. The probe also cannot tell a stalled path
 ## A process that many hosts share
 
 A sleeper in each process of agents is the obvious witness, and it is what a process with one agent gets. But Go runs a goroutine whose timer
-has fired ahead of all others, so it says nothing of a line of work that is a second long. The kernel's `schedstat` has the same blind spot:
-the process is running all the while.
+has fired ahead of all others, so it says nothing of a line of work that is a second long: behind 50 busy goroutines on one thread, it saw no stall at all.
+The kernel's `schedstat` would have the same blind spot, since the process is running all the while.
 
 So in a shared process the witness yields after each nap, which puts it at the back of that line. An agent that idles or is deadlocked is not in the line,
 and earns no excuse. An agent that wastes processor time would earn one, and that is why a lone agent's witness does not yield: on its own machine

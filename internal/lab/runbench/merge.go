@@ -23,6 +23,9 @@ import (
 // A Fleet tells what many machines and their load generators added to a run.
 type Fleet struct {
 	Absent []coflow.Host `json:"absent,omitempty"` // they never joined, and their flows were left out
+	Lost   []coflow.Host `json:"lost,omitempty"`   // they joined, and left no part
+	// Spared is the slowdown of the small coflows that needed none of those. The others, unfinished, soon make the report's own infinite.
+	Spared report.Summary `json:"small_slowdown_without_lost_hosts,omitzero"`
 	// HandOverMS is how long a small coflow's ticket took to reach the last of its hosts.
 	HandOverMS report.Summary `json:"small_hand_over_ms"`
 	// Slowdown is the small coflows' with that and the generator's lateness taken off. It errs low, since the last host to
@@ -41,6 +44,9 @@ func (f *Fleet) print(w io.Writer) {
 		middleAndTail(f.HandOverMS, 1), middleAndTail(f.Slowdown, 1))
 	fmt.Fprintf(w, "Over the hosts, p50 / p99: busy %s%% in the busiest second, stolen %s%%, the generator %s%% of a core, clocks in doubt by %s ms.\n",
 		middleAndTail(f.PeakBusy, 100), middleAndTail(f.Stolen, 100), middleAndTail(f.GeneratorCores, 100), middleAndTail(f.ClockMS, 1))
+	if len(f.Lost) > 0 {
+		fmt.Fprintf(w, "The small coflows that needed no lost host had a slowdown of %s.\n", middleAndTail(f.Spared, 1))
+	}
 }
 
 // LoadParts reads the parts anywhere under dir, in order of host.
@@ -87,6 +93,7 @@ func Merge(dir string, parts []*Part, w *workload.Workload, faults []fault.Fault
 	timings, handOvers := joinTimings(parts, w)
 	r.sumUp(run, w, timings, findings)
 	r.sumUpFleet(parts, timings, handOvers)
+	r.sumUpSpared(w)
 	return r, r.Save(dir)
 }
 
@@ -107,14 +114,13 @@ func (r *Result) take(part *Part) {
 }
 
 func (r *Result) tellOfMissing(parts []*Part, hosts int) {
-	var missing []coflow.Host
 	for h := range coflow.Host(hosts) {
 		if !slices.Contains(r.Fleet.Absent, h) && !slices.ContainsFunc(parts, func(p *Part) bool { return p.Host == h }) {
-			missing = append(missing, h)
+			r.Fleet.Lost = append(r.Fleet.Lost, h)
 		}
 	}
-	if len(missing) > 0 {
-		r.Problems = append(r.Problems, fmt.Sprintf("hosts %v left no part, and the coflows that they timed count as unfinished", missing))
+	if len(r.Fleet.Lost) > 0 {
+		r.Problems = append(r.Problems, fmt.Sprintf("hosts %v left no part, and the coflows that they timed count as unfinished", r.Fleet.Lost))
 	}
 	if len(r.Fleet.Absent) > 0 {
 		absent := fmt.Errorf("hosts %v never joined, and their flows were left out", r.Fleet.Absent)
@@ -176,4 +182,20 @@ func (r *Result) sumUpFleet(parts []*Part, timings []load.Timing, handOvers []ti
 	f.GeneratorCores = overHosts(func(p *Part) float64 { return p.Machine.GeneratorCores })
 	f.PeakBusy = overHosts(func(p *Part) float64 { return p.Machine.PeakBusy })
 	f.Stolen = overHosts(func(p *Part) float64 { return p.Machine.Stolen })
+}
+
+func (r *Result) sumUpSpared(w *workload.Workload) {
+	if len(r.Fleet.Lost) == 0 {
+		return
+	}
+	lost := func(f workload.Flow) bool {
+		return slices.Contains(r.Fleet.Lost, f.Src) || slices.Contains(r.Fleet.Lost, f.Dst)
+	}
+	var slowdowns []float64
+	for i, o := range r.Outcomes {
+		if r.Size(o) == report.Sizes[0] && !slices.ContainsFunc(w.Coflows[i].Flows, lost) {
+			slowdowns = append(slowdowns, r.Slowdown(o))
+		}
+	}
+	r.Fleet.Spared = report.Summarize(slowdowns)
 }

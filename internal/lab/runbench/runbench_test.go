@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -148,8 +149,8 @@ func TestHostsPlayApartAndTheirPartsMerge(t *testing.T) {
 	if merged.Staleness.P50 == 0 || merged.Leader == nil || merged.Leader.MessagesPerS <= merged.Leader.ReportsPerS || merged.Path.Complete.P99 == 0 {
 		t.Errorf("staleness %+v, leader %+v, path %+v", merged.Staleness, merged.Leader, merged.Path)
 	}
-	if r := must(Merge(out, parts[1:], whole.Workload, nil)); r.Err() == nil {
-		t.Error("a run passed without the coflows of host 0")
+	if r := must(Merge(out, parts[1:], whole.Workload, nil)); r.Err() == nil || !slices.Equal(r.Fleet.Lost, []coflow.Host{0}) {
+		t.Errorf("without the part of host 0: %v, and %v lost", r.Err(), r.Fleet.Lost)
 	}
 	if _, err := Merge(out, parts, trial(t, time.Second).Workload, nil); err == nil {
 		t.Error("the parts passed for those of another workload")
