@@ -33,6 +33,8 @@ quarter of a second to do it in.
 - **Clients keep their calls at home during a failover.** They already watched every member, and now send nothing until one
   says that it leads. They go through a follower only if the leader is out of their reach. For other clients, a member
   holds 2,048 calls while it knows of no leader, and turns the rest away.
+- **Watchers hear how an election ends**, and not of each step, unless it lasts 150 ms. The benchmark's jobs share 317
+  connections and real ones share none, so this is a precaution: it cuts three answers to every job to one.
 
 | 10,000 agents | before | after |
 | --- | --- | --- |

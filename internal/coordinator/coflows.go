@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
-	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/durationpb"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
@@ -348,27 +347,6 @@ func (c call) park(w *waiter, done reply) {
 	})
 	if err != nil || w.satisfied(found.State) {
 		w.done(found, err)
-	}
-}
-
-func (s coflowService) WatchLeader(ctx context.Context, request *apiv1.WatchLeaderRequest) (*apiv1.WatchLeaderResponse, error) {
-	ctx, cancel := context.WithTimeout(ctx, defaultWait)
-	defer cancel()
-	for {
-		office := s.office.Load()
-		leader, changed := s.replica.Leader()
-		view := &apiv1.Leadership{Leader: leader.Name, Term: s.replica.Status().Term}
-		if office.term != nil {
-			view = &apiv1.Leadership{Leader: s.node.Self.Name, Term: office.term.number, Leading: true}
-		}
-		if view.Member = s.node.Self.Name; ctx.Err() != nil || !proto.Equal(view, request.Known) {
-			return &apiv1.WatchLeaderResponse{Leadership: view}, nil
-		}
-		select {
-		case <-office.replaced:
-		case <-changed:
-		case <-ctx.Done():
-		}
 	}
 }
 

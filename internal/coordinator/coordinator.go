@@ -7,6 +7,8 @@
 //
 // Every member has a machine. Only the leader has a term, which lasts exactly as long as its leadership. The registry
 // and the planner have a lock each, and no call of the API waits for the planner's.
+//
+// A job's calls hold no goroutine while they wait: see method. The handlers lend them one, and express does not.
 package coordinator
 
 import (

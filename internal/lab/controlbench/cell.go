@@ -128,7 +128,7 @@ func (c *cell) prepare(ctx context.Context) (err error) {
 		return err
 	}
 	for range 1 + c.Agents/agentsPerClient {
-		process, err := client.New(client.Config{Coordinators: file.APIAddresses(), CA: ca})
+		process, err := client.New(client.Config{Coordinators: file.APIAddresses(), CA: ca, Token: c.Tokens[c.traffic.tenants[0].Name]})
 		if err != nil {
 			return err
 		}

@@ -1099,6 +1099,7 @@ func (x *Leadership) GetMember() string {
 type WatchLeaderRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// If set, the answer is held until the member's view differs from this, or for 30 seconds.
+	// A follower tells of an election only if it lasts, and otherwise of its outcome.
 	Known         *Leadership `protobuf:"bytes,1,opt,name=known,proto3" json:"known,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
