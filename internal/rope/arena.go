@@ -136,6 +136,21 @@ func (a *Arena) Lend(r *Rope) (place, n int, lent bool) {
 	return p.block.index*MaxPiece + p.start, len(p.bytes), true
 }
 
+// LeaveArenas replaces the bytes that are in any arena with copies.
+func (r *Rope) LeaveArenas() {
+	var kept Rope
+	for r.length > 0 {
+		p := r.pieces[r.head]
+		if p.block.arena != nil {
+			kept.Append(p.bytes)
+		} else {
+			r.Share(&kept, 0, len(p.bytes))
+		}
+		r.Discard(len(p.bytes))
+	}
+	*r = kept
+}
+
 // Unclaimed is how many bytes have been lent and are not yet borrowed.
 func (a *Arena) Unclaimed() int {
 	a.mu.Lock()

@@ -76,6 +76,13 @@ func TestRopesActLikeSlices(t *testing.T) {
 					want[i], want[j] = want[i][n:], slices.Concat(want[j], want[i][:n])
 				}
 			},
+			"leave the arena": func(t *rapid.T) {
+				i, _ := pick(t)
+				ropes[i].LeaveArenas()
+				if slices.ContainsFunc(ropes[i].pieces, func(p piece) bool { return p.block.arena != nil }) {
+					t.Fatal("a piece stayed")
+				}
+			},
 			"share": func(t *rapid.T) {
 				i, j := pick(t)
 				from := upTo(t, len(want[i]))

@@ -17,8 +17,8 @@ const (
 	clientBlocks = rope.MaxBlocks
 	agentBlocks  = 64
 	maxSharing   = 16 // clients of one agent
-	// An agent keeps no more blocks than this in its page tables, however many clients it has.
-	maxResident = 384
+	// An agent keeps no more blocks in its page tables than one client has, however many there are.
+	maxResident = clientBlocks + agentBlocks
 )
 
 var clientSize, agentSize = rope.ArenaSize(clientBlocks), rope.ArenaSize(agentBlocks)

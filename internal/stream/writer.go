@@ -16,7 +16,7 @@ const (
 	// On a fast port an application can write this much while its agent checks the ticket and asks for more. A session with
 	// more than a few streams has enough to get on with.
 	headStart  = 2 << 20
-	fewStreams = 16
+	fewStreams = 4
 
 	longCopy = 32 << 10
 )
@@ -37,6 +37,8 @@ type Writer struct {
 	left    coflow.Bytes // the host, as far as Flush has asked
 	flushAt coflow.Bytes // what Flush waits for
 	closed  bool
+
+	vacating bool
 }
 
 // Send opens a flow to the host named to. Only tunnels have a header. The flow is aborted if ctx ends before it does.
@@ -91,7 +93,10 @@ func (w *Writer) moveWindow(m *wire.Local) {
 		return
 	}
 	if m.Op == wire.OpRewind {
-		w.passed = m.Offset
+		if w.passed = m.Offset; m.Limit < w.written && w.conn.Arena() != nil && !w.vacating {
+			w.vacating = true
+			go w.vacate()
+		}
 	} else if m.Offset > w.acked {
 		w.bytes.Discard(int(m.Offset - w.acked))
 		w.acked, w.passed = m.Offset, max(w.passed, m.Offset)
@@ -100,6 +105,28 @@ func (w *Writer) moveWindow(m *wire.Local) {
 	w.pass()
 	if !w.closed {
 		w.changed.Broadcast()
+	}
+}
+
+// vacate moves the bytes of a flow that has lost its window out of shared memory, which the flows being served need.
+func (w *Writer) vacate() {
+	var moved rope.Rope
+	defer moved.Reset()
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.over {
+		return
+	}
+	from, to := w.acked, w.written
+	w.bytes.Share(&moved, 0, int(to-from))
+	w.mu.Unlock()
+	moved.LeaveArenas()
+	w.mu.Lock()
+	if w.vacating = false; !w.over && w.acked < to {
+		moved.Discard(int(w.acked - from))
+		w.bytes.Discard(moved.Len())
+		w.bytes.Share(&moved, 0, w.bytes.Len())
+		w.bytes, moved = moved, w.bytes
 	}
 }
 
