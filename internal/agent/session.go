@@ -31,6 +31,8 @@ type session struct {
 	agent     *Agent
 	inProcess bool // it is the tunnels', and may use their flow IDs
 	congested bool // its client is not reading, so none of its flows gets credit
+	crowded   bool // so much is unread that each of its flows keeps to an equal part of the room
+	unread    coflow.Bytes
 	ends      map[uint64]localEnd
 	confirmed map[coflow.ID]struct{} // the coflows for which its client remembers flows
 }
@@ -92,10 +94,10 @@ func (a *Agent) serveSession(socket *net.UnixConn, inProcess bool) {
 	s := &session{outlet: outlet{conn: conn}, agent: a, inProcess: inProcess, ends: map[uint64]localEnd{}, confirmed: map[coflow.ID]struct{}{}}
 	a.mu.Lock()
 	a.sessions[s] = struct{}{}
-	crowded := len(a.sessions) > maxSessions
+	oneTooMany := len(a.sessions) > maxSessions
 	a.mu.Unlock()
 
-	if crowded {
+	if oneTooMany {
 		err = fmt.Errorf("%w: the agent has %d clients already; share one client among a process's flows", wire.Overloaded, maxSessions)
 	} else {
 		err = s.serve()

@@ -32,6 +32,8 @@ type sink struct {
 	held      coflow.Bytes // by the client
 	room      coflow.Bytes // how far ahead of the application the flow may run
 	limit     coflow.Bytes
+	reach     coflow.Bytes // the limit while its client is not crowded
+	unread    coflow.Bytes // its part of the session's count
 	stride    coflow.Bytes // how much the client reads between reports
 	finished  bool         // the client has been told where the flow ends
 }
@@ -51,6 +53,7 @@ func (a *Agent) openSink(at address, ticket coflow.Ticket, m *wire.Local) error 
 	k.advance(m)
 	in, err := a.core.Attach(a.now, ticket, at.key, k.held, k.allowed())
 	if err != nil {
+		k.setUnread(0)
 		return err
 	}
 	a.withdrawOffer(at.key)
@@ -58,24 +61,44 @@ func (a *Agent) openSink(at address, ticket coflow.Ticket, m *wire.Local) error 
 	return nil
 }
 
-// advance takes in the reader's position. The room starts at no less than a window of credit, and grows as the
-// application shows that it reads. It never falls below the stride that the client was last told, or the client
-// could read it all and say nothing.
+// advance takes in the reader's position. A flow's reach starts at no less than a window of credit, and grows as the
+// application shows that it reads. Its room is the part of that which it has even in a crowded client. That never falls
+// below the stride that the client was last told, or the client could read it all and say nothing.
 func (k *sink) advance(m *wire.Local) {
 	_, capacity := k.session.agent.core.Terms()
-	full, shared, read := min(max(capacity.Over(5*time.Millisecond), 1<<20), 16<<20), clientRoom, m.Offset-m.Bytes
-	if k.session.inProcess {
-		shared = inProcessRoom
+	full, read := min(max(capacity.Over(5*time.Millisecond), 1<<20), 16<<20), m.Offset-m.Bytes
+	reach := min(full, max(full/4, capacity.Over(2*time.Millisecond))+2*read)
+	k.room = max(min(reach, k.session.room()/coflow.Bytes(len(k.session.ends)+1)), k.stride, leastRoom)
+	k.held, k.limit, k.reach = m.Offset, max(k.limit, read+k.room, m.Offset), read+reach
+	k.setUnread(k.delivered - read)
+}
+
+func (s *session) room() coflow.Bytes {
+	if s.inProcess {
+		return inProcessRoom
 	}
-	k.room = max(min(full, max(full/4, capacity.Over(2*time.Millisecond))+2*read, shared/coflow.Bytes(len(k.session.ends)+1)), k.stride, leastRoom)
-	k.held, k.limit = m.Offset, max(k.limit, read+k.room, m.Offset)
+	return clientRoom
+}
+
+// setUnread keeps the count of what waits in the client. Flows are served one at a time, so an equal part of the room
+// would not fill the port. While little waits, each may have its full reach.
+func (k *sink) setUnread(n coflow.Bytes) {
+	s := k.session
+	s.unread, k.unread = s.unread+n-k.unread, n
+	if crowded := s.unread > s.room()/4 || s.crowded && s.unread > s.room()/8; crowded != s.crowded {
+		s.crowded = crowded
+		s.agent.later(s.updateSinks)
+	}
 }
 
 func (k *sink) allowed() coflow.Bytes {
-	if k.session.congested {
+	switch {
+	case k.session.congested:
 		return k.delivered
+	case k.session.crowded:
+		return k.limit
 	}
-	return k.limit
+	return max(k.limit, k.reach)
 }
 
 func (k *sink) update() {
@@ -106,6 +129,7 @@ func (k *sink) deliver(payload *rope.Rope, more bool) {
 	k.stride = min(k.room/4, maxStride)
 	s, m := k.session, wire.Local{Op: wire.OpData, Offset: k.delivered, Bytes: k.stride}
 	k.delivered += coflow.Bytes(payload.Len())
+	k.setUnread(k.unread + coflow.Bytes(payload.Len()))
 	tolerated := max(min(maxCongestion, maxAllCongestion/max(len(s.agent.sessions), 1)), leastCongestion)
 	queue := s.agent.queue
 	if more {
@@ -125,6 +149,10 @@ func (k *sink) deliver(payload *rope.Rope, more bool) {
 
 func (s *session) setCongested(congested bool) {
 	s.congested = congested
+	s.updateSinks()
+}
+
+func (s *session) updateSinks() {
 	for _, e := range s.ends {
 		if k, ok := e.(*sink); ok {
 			k.update()
@@ -146,6 +174,7 @@ func (k *sink) ended(err error) {
 	if err == nil {
 		k.session.confirmed[k.key.Coflow] = struct{}{}
 	}
+	k.setUnread(0)
 	k.session.agent.counts.count(coflow.Ingress, err)
 	k.close(err)
 }

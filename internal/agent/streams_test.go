@@ -6,8 +6,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"net"
 	"runtime"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -176,6 +178,9 @@ func TestShrinkingRoomNeverSilencesAReader(t *testing.T) {
 		must(io.CopyN(check, r, 4_000_000))
 		for id := range others {
 			b.reader(to, 1+id)
+			if id == 100 {
+				b.crowd(from, 1, id)
+			}
 		}
 		if restart {
 			b.restart(1)
@@ -183,6 +188,34 @@ func TestShrinkingRoomNeverSilencesAReader(t *testing.T) {
 		b.eventually("all had readers", func() bool { return b.agents[1].Stats().Core.Flows[coflow.Ingress] > others })
 		_, err := io.CopyBuffer(check, struct{ io.Reader }{r}, make([]byte, 100_000))
 		b.expect(errors.Join(err, sent()), nil)
+	}
+}
+
+// crowd sends to a range of flows on h1 whose readers read nothing, until their client holds too much.
+func (b *testbed) crowd(from *stream.Session, first, flows int) {
+	for id := range flows {
+		w := b.writer(from, first+id, "h1")
+		go w.Write(make([]byte, 2_000_000)) // until its client is closed
+	}
+	b.eventually("the client was crowded", func() bool {
+		a := b.agents[1]
+		a.mu.Lock()
+		defer a.mu.Unlock()
+		return slices.ContainsFunc(slices.Collect(maps.Keys(a.sessions)), func(s *session) bool { return s.crowded })
+	})
+}
+
+func TestFlowRunsFurtherAheadOnlyWhileLittleIsUnread(t *testing.T) {
+	b := newTestbed(t, 2)
+	from, to := b.client(0), b.client(1)
+	const readers, flows = 8000, 200 // an equal part of the room is 34 KB, and a flow's first reach 1 MB
+	for id := range readers {
+		b.reader(to, readers-id)
+	}
+	b.crowd(from, 1, flows)
+	b.transfer(from, to, "h1", 0, 5_000_000)
+	if unread := b.agents[1].Stats().Core.Moved[coflow.Ingress] - 5_000_000; unread > clientRoom/3 {
+		t.Errorf("%d bytes wait in the client", unread)
 	}
 }
 
