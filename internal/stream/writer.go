@@ -168,11 +168,11 @@ func (w *Writer) Write(p []byte) (n int, err error) {
 
 func (w *Writer) room() coflow.Bytes { return max(w.limit, w.start) - w.written }
 
-// keep takes p, and passes it on if it is wanted. A flow that fits in its first window is not worth shared memory.
+// keep takes p, and passes it on if it is wanted. A short flow, or one with a small window, is not worth shared memory.
 func (w *Writer) keep(p []byte) {
 	end := w.written + coflow.Bytes(len(p))
 	var arena *rope.Arena
-	if w.conn != nil && end > wire.FirstWindow {
+	if w.conn != nil && end > wire.FirstWindow && max(w.limit, w.start)-w.acked >= rope.MaxPiece {
 		arena = w.conn.Arena()
 	}
 	if arena == nil || len(p) < longCopy {
