@@ -207,14 +207,15 @@ func (b *testbed) crowd(from *stream.Session, first, flows int) {
 
 func TestFlowRunsFurtherAheadOnlyWhileLittleIsUnread(t *testing.T) {
 	b := newTestbed(t, 2)
-	from, to := b.client(0), b.client(1)
-	const readers, flows = 8000, 200 // an equal part of the room is 34 KB, and a flow's first reach 1 MB
+	from, to := b.client(0), b.agents[1].Session()
+	defer to.Close()
+	const readers, flows = 1500, 40 // an equal part of the room is 34 KB, and a flow's first reach 1 MB
 	for id := range readers {
 		b.reader(to, readers-id)
 	}
 	b.crowd(from, 1, flows)
 	b.transfer(from, to, "h1", 0, 5_000_000)
-	if unread := b.agents[1].Stats().Core.Moved[coflow.Ingress] - 5_000_000; unread > clientRoom/3 {
+	if unread := b.agents[1].Stats().Core.Moved[coflow.Ingress] - 5_000_000; unread > inProcessRoom/2 {
 		t.Errorf("%d bytes wait in the client", unread)
 	}
 }

@@ -43,7 +43,7 @@ func newScript(t *testing.T) (*script, *Session) {
 	go func() {
 		defer close(a.accepted)
 		for conn, err := a.listener.AcceptUnix(); err == nil; conn, err = a.listener.AcceptUnix() {
-			a.accepted <- must(sock.Welcome(conn, nil))
+			a.accepted <- must(sock.Welcome(conn, new(sock.Store)))
 		}
 	}()
 	t.Cleanup(func() {

@@ -1,0 +1,40 @@
+package stream
+
+import (
+	"bytes"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/shufflefair/shufflefair/internal/rope"
+	"github.com/shufflefair/shufflefair/internal/wire"
+)
+
+func TestWriterThatLosesItsWindowLeavesSharedMemory(t *testing.T) {
+	a, s := newScript(t)
+	w, sent := must(s.Send(t.Context(), Flow{}, "there", "")), make([]byte, headStart)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(sent)
+	must(w.Write(sent)) // before the agent has said anything
+	a.hear(wire.OpSend)
+	a.hear(wire.OpData)
+	a.say(wire.Local{Op: wire.OpRewind, Stream: 1, Limit: 1}, "")
+	a.hear(wire.OpData)
+	for vacating := true; vacating; time.Sleep(time.Millisecond) {
+		w.mu.Lock()
+		vacating = w.vacating
+		w.mu.Unlock()
+	}
+
+	a.say(wire.Local{Op: wire.OpRewind, Stream: 1, Limit: headStart}, "")
+	got := make([]byte, headStart)
+	for n := 0; n < len(got); {
+		var payload rope.Rope
+		if err := new(wire.Local).ReadFrame(a.conn, &payload); err != nil {
+			t.Fatal(err)
+		}
+		n += payload.Take(got[n:])
+	}
+	if queued, _ := w.conn.Counts(); queued < headStart || !bytes.Equal(got, sent) {
+		t.Errorf("%d bytes came from outside shared memory; they were right: %v", queued, bytes.Equal(got, sent))
+	}
+}
