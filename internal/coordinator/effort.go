@@ -25,8 +25,6 @@ const (
 	firstGap = 32 * time.Millisecond
 	lastGap  = 243 * time.Millisecond
 
-	// gapPerHost keeps a large cluster to 160,000 reports a second, since each costs the kernel more than the planner.
-	gapPerHost  = 6 * time.Microsecond
 	firstReport = 25 * time.Microsecond // about what a host's first report costs
 
 	keptPlans = 1024
@@ -38,7 +36,6 @@ type effort struct {
 	rows           int           // of reports, likewise
 	helpings, left int           // likewise, all of them and those that left reports waiting
 	gap            time.Duration // that overload calls for between reports
-	asked          time.Duration // that, or what the cluster's size does
 
 	plans  uint64
 	recent [keptPlans]uint32 // microseconds, as a ring
@@ -50,15 +47,7 @@ func (e *effort) begin(hosts int) time.Duration {
 	for gap := firstGap; gap <= min(time.Duration(hosts)*firstReport, lastGap); gap = gap * 3 / 2 {
 		e.gap = gap
 	}
-	return e.ask(hosts)
-}
-
-func (e *effort) ask(hosts int) time.Duration {
-	e.asked = e.gap
-	if least := min(time.Duration(hosts)*gapPerHost, lastGap); least >= firstGap*2/3 {
-		e.asked = max(e.gap, least)
-	}
-	return e.asked
+	return e.gap
 }
 
 func (e *effort) planned(took time.Duration) {
@@ -81,17 +70,17 @@ func (e *effort) overloaded() bool { return e.left > 0 && e.left == e.helpings }
 
 // review returns the gap to ask for. A planner that falls behind is better served by fewer reports that each say more
 // than by a backlog of old ones.
-func (e *effort) review(hosts int) time.Duration {
+func (e *effort) review(asked time.Duration) time.Duration {
 	switch {
 	case e.overloaded():
-		e.gap = min(max(e.asked*3/2, firstGap), lastGap)
+		e.gap = min(max(asked*3/2, firstGap), lastGap)
 	case e.left == 0 && e.gap > firstGap:
 		e.gap = e.gap * 2 / 3
 	case e.left == 0:
 		e.gap = 0
 	}
 	e.busy, e.rows, e.helpings, e.left = 0, 0, 0, 0
-	return e.ask(hosts)
+	return e.gap
 }
 
 // spread is the planner's way to threads. Its caller works too, and does not wait for one that is slow to start.
@@ -122,7 +111,7 @@ func (t *term) paceReports() {
 			overloaded := t.effort.overloaded()
 			t.crowded.Store(float64(t.effort.rows) > crowded*reviewPeriod.Seconds())
 			t.counts.plannerBusy.Add(int64(t.effort.busy))
-			gap := t.effort.review(len(t.Setup().Hosts))
+			gap := t.effort.review(p.ReportGap())
 			p.SetReportGap(gap)
 			t.backlogLock.Lock()
 			p.Renew(now, &t.backlog)
@@ -141,11 +130,11 @@ func (c *Coordinator) showEffort() (shown *apiv1.Effort) {
 	if t == nil {
 		return nil
 	}
-	t.withPlanner(func(*plan.Planner, coflow.Time) {
+	t.withPlanner(func(p *plan.Planner, _ coflow.Time) {
 		e, oldest := &t.effort, t.effort.plans%keptPlans
 		recent := slices.Concat(e.recent[oldest:], e.recent[:oldest])
 		shown = &apiv1.Effort{
-			Reports: link.Reports, Leases: link.Leases, ReportGap: durationpb.New(e.asked),
+			Reports: link.Reports, Leases: link.Leases, ReportGap: durationpb.New(p.ReportGap()),
 			Plans: e.plans, RecentPlanMicros: recent[keptPlans-min(e.plans, keptPlans):],
 		}
 	})

@@ -17,22 +17,16 @@ func TestReportGapFollowsTheBacklog(t *testing.T) {
 	} {
 		e.took(nil, step.left > 0)
 		e.took(nil, step.left > 1)
-		if gap := e.review(2000); gap != step.gap*time.Millisecond {
+		if gap := e.review(e.gap); gap != step.gap*time.Millisecond {
 			t.Fatalf("step %d: the gap is %v, want %d ms", i, gap, step.gap)
 		}
 	}
 }
 
-func TestOnlyALargeClusterBeginsWithAGapAndOnlyAHugeOneKeepsIt(t *testing.T) {
-	const ms = time.Millisecond
-	for hosts, want := range map[int][2]time.Duration{100: {0, 0}, 2000: {48 * ms, 0}, 10_000: {lastGap, 60 * ms}} {
-		var e effort
-		got := [2]time.Duration{e.begin(hosts)}
-		for range 10 {
-			got[1] = e.review(hosts)
-		}
-		if got != want {
-			t.Errorf("%d hosts begin and end with %v, want %v", hosts, got, want)
+func TestOnlyALargeClusterBeginsWithAGap(t *testing.T) {
+	for hosts, want := range map[int]time.Duration{100: 0, 2000: 48 * time.Millisecond, 50_000: lastGap} {
+		if gap := new(effort).begin(hosts); gap != want {
+			t.Errorf("%d hosts begin with %v, want %v", hosts, gap, want)
 		}
 	}
 }

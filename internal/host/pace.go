@@ -11,7 +11,7 @@ const (
 	Heartbeat = 200 * time.Millisecond
 	// countGap is the least. A count that crosses a threshold does not wait for it, and others change no decision.
 	countGap = 130 * time.Millisecond
-	// reportGap is how long a change waits for its report. A gate demotes by itself meanwhile.
+	// reportGap is the least time between reports of changes that can wait. A gate demotes by itself meanwhile.
 	reportGap = 20 * time.Millisecond
 	// longestGap keeps a heartbeat and a round of checkpoints well within the second that a failover may roll back.
 	longestGap = 300 * time.Millisecond
@@ -30,17 +30,25 @@ type Pace struct {
 
 func (p *Pace) asked() time.Duration { return min(p.Asked, longestGap) }
 
-// Change is when to report something that the leader's order depends on. The wait gathers what comes after it.
-func (p *Pace) Change(now coflow.Time) coflow.Time { return now + max(reportGap, p.asked()) }
+// Change is when to report something that the leader's order depends on. A moment's wait gathers the changes that come
+// together. If the leader has asked for a gap, the wait is all of that, which saves a fifth of the reports.
+func (p *Pace) Change(now coflow.Time) coflow.Time {
+	if p.Asked > 0 {
+		return now + p.asked()
+	}
+	return max(now+reportGap/4, p.reportedAt+reportGap)
+}
 
-// Completion is when to report an acknowledgement that may complete its coflow.
-func (p *Pace) Completion(now coflow.Time) coflow.Time { return max(now, p.reportedAt+p.asked()/2) }
+// Completion is when to report an acknowledgement that may complete its coflow. Only a long gap holds it up.
+func (p *Pace) Completion(now coflow.Time) coflow.Time {
+	return max(now, p.reportedAt+(p.asked()-reportGap)*3/4)
+}
 
 // Report notes that one is made now. It says whether that should carry the counts that have merely grown, and when to
 // make the next if nothing happens. The jitter is between 0 and 1.
 func (p *Pace) Report(now coflow.Time, jitter float64) (counts bool, next coflow.Time) {
 	p.reportedAt = now
-	// A leader that asks for a gap has many hosts or is overloaded, and counts are most of what it reads.
+	// A leader that asks for a long gap has many hosts or is overloaded, and counts are most of what it reads.
 	least := max(countGap, min(4*p.Asked, longestGap))
 	if counts = now-p.countedAt >= least || p.countedAt == 0; counts {
 		p.countedAt = now

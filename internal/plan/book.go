@@ -94,7 +94,7 @@ func (b *book) review(now coflow.Time) {
 		switch was := e.queue; {
 		case e.ended.Ended() || !e.score(now):
 		case e.queue == was: // a new factor changes no order yet
-			e.tellTerms(withNextLease)
+			e.tellTerms(leisurely)
 		case min(e.queue, was) >= policy.TopQueues:
 			e.tellTerms(later)
 		default:

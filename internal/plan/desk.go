@@ -71,11 +71,13 @@ type notice struct {
 	haste   haste
 }
 
+// A haste says whether a notice deserves a lease of its own.
 type haste uint8
 
 const (
 	withNextLease haste = iota
-	later
+	leisurely           // soon, but withNextLease if there is a ReportGap
+	later               // soon, but after lesserNewsWait if there is one
 	soon
 	atOnce
 )
@@ -106,13 +108,16 @@ func (p *Planner) fence(seq uint64) wire.Fence {
 }
 
 func (d *desk) owe(now coflow.Time, h *host, haste haste) {
-	due, gap := now, d.planner.gap
-	switch {
-	case haste == withNextLease || !h.contact && h.renews == 0:
+	if !h.contact && h.renews == 0 {
 		return
-	case haste == later:
+	}
+	due, gap := now, d.planner.ReportGap()
+	switch {
+	case haste == withNextLease || haste == leisurely && gap > 0:
+		return
+	case haste == later && gap > 0:
 		due += max(lesserNewsWait, gap)
-	case haste == soon:
+	case haste != atOnce:
 		due = max(now, h.leasedAt+max(newsWait, gap*3/2))
 	case h.leases > 0:
 		due = max(now, h.leasedAt+min(gap/2, longestAnswerGap))
@@ -171,7 +176,7 @@ func (d *desk) draft(now coflow.Time, h *host) *wire.Lease {
 	p, l := d.planner, &d.lease
 	*l = wire.Lease{
 		Host: h.id, Incarnation: h.incarnation, Fence: p.fence(h.leases), Answers: h.answers, Renews: h.renews,
-		Resync: !h.synced, ReportGap: p.gap, Settings: p.rules.Settings, Capacity: h.portRate(),
+		Resync: !h.synced, ReportGap: p.ReportGap(), Settings: p.rules.Settings, Capacity: h.portRate(),
 		Tenants: l.Tenants[:0], Coflows: l.Coflows[:0], Sealed: h.sealed, Ended: h.ended,
 	}
 	all := h.terms

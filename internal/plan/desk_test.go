@@ -170,3 +170,17 @@ func TestAnAnswerIsPromptAndOtherNewsWaits(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyALargeClusterIsAskedForAGapUnlessThePlannerIsOverloaded(t *testing.T) {
+	for hosts, want := range map[coflow.Host]time.Duration{1000: 0, 2000: 18 * time.Millisecond, 10_000: 60 * time.Millisecond} {
+		p, cluster := New(0, Config{}), Cluster{Settings: coflow.DefaultSettings(), Hosts: map[coflow.Host]coflow.Rate{}}
+		for h := range hosts {
+			cluster.Hosts[h] = wholePort
+		}
+		p.Configure(0, cluster)
+		usual := p.ReportGap()
+		if p.SetReportGap(time.Second); usual != want || p.ReportGap() != time.Second {
+			t.Errorf("%d hosts are asked for %v, and under overload for %v", hosts, usual, p.ReportGap())
+		}
+	}
+}

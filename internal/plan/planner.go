@@ -20,6 +20,12 @@ const (
 	// These are what drafting a lease costs, and scoring a coflow or telling its hosts.
 	rowsPerLease, rowsPerCoflow = 4, 4
 
+	// A message costs the kernel far more than its rows cost the planner. With manyHosts, that is worth a slightly staler
+	// order, and the gap keeps any cluster to about 150,000 reports a second.
+	manyHosts  = 1500
+	leastGap   = 18 * time.Millisecond
+	gapPerHost = 6 * time.Microsecond
+
 	defaultHostTimeout = time.Minute
 )
 
@@ -115,8 +121,16 @@ func (p *Planner) Configure(now coflow.Time, c Cluster) {
 
 func (p *Planner) weigh(t coflow.Ticket) float64 { return cmp.Or(p.weights[t.Tenant], t.Weight) }
 
-// SetReportGap tells agents to leave at least d between reports, or with 0, to use their own judgement.
+// SetReportGap asks agents to let a change wait for d before they report it, or with 0, for what suits the cluster's size.
 func (p *Planner) SetReportGap(d time.Duration) { p.gap = d }
+
+// ReportGap is what leases ask for. With 0, agents use their own judgement.
+func (p *Planner) ReportGap() time.Duration {
+	if len(p.roll) < manyHosts {
+		return p.gap
+	}
+	return max(p.gap, leastGap, time.Duration(len(p.roll))*gapPerHost)
+}
 
 // Admit starts to schedule a coflow.
 func (p *Planner) Admit(now coflow.Time, a Admission) {

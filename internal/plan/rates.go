@@ -120,11 +120,15 @@ func (e *entry) assign(perFlow float64) {
 	if perFlow == 0 && !e.planned {
 		return
 	}
+	haste := atOnce
+	if e.book.planner.rules.Promises() { // its gates lend whatever a rate leaves unused
+		haste = later
+	}
 	e.planned = perFlow > 0
 	e.eachPort(func(u *use, side int, flows float64) {
 		was, rate := u.rates[side], coflow.Rate(perFlow*flows)
 		if u.rates[side] = rate; (rate == 0) != (was == 0) {
-			e.tell(u, later)
+			e.tell(u, haste)
 		} else if rate != was {
 			e.tell(u, withNextLease)
 		}

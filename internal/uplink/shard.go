@@ -25,9 +25,8 @@ const (
 
 	// Waking costs more than reading a report, so a reader that has been woken in quick succession for roundBurst
 	// slows to a round each roundGap, times the number of readers. Below 4,000 reports a second, none ever waits.
-	roundGap        = 250 * time.Microsecond
-	longestRoundGap = time.Millisecond
-	roundBurst      = 50 * time.Millisecond
+	roundGap   = 250 * time.Microsecond
+	roundBurst = 50 * time.Millisecond
 
 	retryWrite = 5 * time.Millisecond
 	checkStop  = 100 * time.Millisecond
@@ -130,7 +129,7 @@ func (sh *shard) read() {
 	)
 	for sh.server.ctx.Err() == nil {
 		now := clock.Now()
-		booked = max(booked, now) + min(roundGap*time.Duration(sh.server.readers.Load()), longestRoundGap)
+		booked = max(booked, now) + roundGap*time.Duration(sh.server.readers.Load())
 		if ahead := booked - now - roundBurst; ahead > 0 {
 			nap(ahead)
 		}

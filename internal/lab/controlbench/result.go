@@ -124,7 +124,7 @@ func (r *Result) Print(w io.Writer) {
 	fmt.Fprintf(t, "leases\t%.0f/s; %d expired; the closest had %s left\n", r.LeasesPerS, r.LeasesExpired, report.Duration(r.LeaseMarginMS))
 	fmt.Fprintf(t, "elections\t%d\n", r.Elections)
 	if r.ReportGapMS > 0 {
-		fmt.Fprintf(t, "overload\tthe leader asked for up to %s between reports\n", report.Duration(r.ReportGapMS))
+		fmt.Fprintf(t, "reports\tthe leader asked changes to wait for up to %s\n", report.Duration(r.ReportGapMS))
 	}
 	if r.FailoverMS != 0 {
 		fmt.Fprintf(t, "failover\tevery agent had a new lease %s after the kill\n", report.Duration(r.FailoverMS))

@@ -782,7 +782,7 @@ type Effort struct {
 	// Since the member started.
 	Reports uint64 `protobuf:"varint,1,opt,name=reports,proto3" json:"reports,omitempty"`
 	Leases  uint64 `protobuf:"varint,2,opt,name=leases,proto3" json:"leases,omitempty"`
-	// What it asks agents to leave between reports. It is zero unless the planner is overloaded.
+	// How long it asks agents to let a change wait. It is zero unless the cluster is large or the planner overloaded.
 	ReportGap *durationpb.Duration `protobuf:"bytes,3,opt,name=report_gap,json=reportGap,proto3" json:"report_gap,omitempty"`
 	// Rounds of leases in this term, and how long the latest took, oldest first.
 	Plans            uint64   `protobuf:"varint,4,opt,name=plans,proto3" json:"plans,omitempty"`
