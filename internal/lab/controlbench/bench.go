@@ -15,6 +15,8 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/prometheus/procfs"
+
 	"github.com/shufflefair/shufflefair/internal/clock"
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/config"
@@ -92,6 +94,9 @@ func Run(ctx context.Context, o Options, progress io.Writer) (_ *Result, err err
 		return nil, err
 	}
 	defer func() { err = errors.Join(err, c.Close()) }()
+	if err := favourMembers(c); err != nil {
+		fmt.Fprintf(progress, "the coordinators have no more priority than the load, which shows if it fills the machine: %v\n", err)
+	}
 	cells, err := startCells(ctx, o, c, progress)
 	defer func() {
 		for _, cell := range cells {
@@ -147,6 +152,23 @@ func startCoordinators(ctx context.Context, o Options) (*cluster.Cluster, error)
 		Dir: o.Dir, Hosts: o.Agents, Capacity: capacity, Tenants: tenants, NoAgents: true,
 		Edit: func(c *config.Cluster) { c.Admission.MaxActive = unlimited },
 	})
+}
+
+// favourMembers gives the coordinators the priority that their systemd unit does. That takes root.
+func favourMembers(c *cluster.Cluster) error {
+	const nice = -10
+	for m := range c.Config.Coordinators {
+		threads, err := procfs.AllThreads(c.MemberPID(m))
+		if err != nil {
+			return err
+		}
+		for _, thread := range threads { // later ones inherit it
+			if err := syscall.Setpriority(syscall.PRIO_PROCESS, thread.PID, nice); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }
 
 // A cellProcess is the parent's end of a cell.
