@@ -109,7 +109,7 @@ func (t *term) paceReports() {
 	for clock.Pause(t.ctx, reviewPeriod) {
 		t.post(func(p *plan.Planner, now coflow.Time) {
 			overloaded := t.effort.overloaded()
-			t.crowded.Store(float64(t.effort.rows) > crowded*reviewPeriod.Seconds())
+			t.crowded.Store(t.effort.left > 0 || float64(t.effort.rows) > crowded*reviewPeriod.Seconds())
 			t.counts.plannerBusy.Add(int64(t.effort.busy))
 			gap := t.effort.review(p.ReportGap())
 			p.SetReportGap(gap)

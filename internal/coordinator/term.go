@@ -154,6 +154,11 @@ func (t *term) post(n news) {
 func (t *term) withPlanner(use news) {
 	t.planning.Lock()
 	defer t.planning.Unlock()
+	t.lend(use)
+}
+
+// lend is withPlanner for one who holds the lock.
+func (t *term) lend(use news) {
 	if t.planner == nil {
 		return
 	}
@@ -176,8 +181,10 @@ func (t *term) withPlanner(use news) {
 	clear(in)
 	t.spare = in[:0]
 	t.proposeEndings()
-	use(t.planner, now)
-	t.proposeEndings()
+	if use != nil {
+		use(t.planner, clock.Now())
+		t.proposeEndings()
+	}
 	t.effort.busy += clock.Now() - now
 }
 
@@ -211,8 +218,13 @@ func (c *Coordinator) takeReports(reports []*wire.Report) {
 	}
 	swamped := t.backlog.Full()
 	t.backlogLock.Unlock()
-	if !t.crowded.Load() {
-		t.catchUp()
+	switch {
+	case t.crowded.Load():
+	case t.planning.TryLock(): // which spares an acknowledgement a wake-up
+		t.lend(nil)
+		t.planning.Unlock()
+	default:
+		signal(t.urgent)
 	}
 	for swamped && clock.Pause(t.ctx, plan.Period) { // which leaves reports in their sockets
 		swamped = t.swamped()
@@ -224,8 +236,6 @@ func (t *term) swamped() bool {
 	defer t.backlogLock.Unlock()
 	return t.backlog.Full()
 }
-
-func (t *term) catchUp() { t.withPlanner(func(*plan.Planner, coflow.Time) {}) }
 
 // signal wakes whoever waits on a channel of capacity 1, now or later.
 func signal(c chan<- struct{}) {
@@ -243,15 +253,14 @@ func (t *term) plan() {
 		select {
 		case <-tick.C:
 			t.withPlanner(func(p *plan.Planner, now coflow.Time) {
-				began := clock.Now()
 				p.Plan(now, t.leaseSender())
-				took := clock.Now() - began
+				took := clock.Now() - now
 				tick.Reset(max(plan.Period-took, min(took, 4*plan.Period))) // slow plans must leave time for reports
 				t.effort.planned(took)
 				t.options.Timed(Planning, took)
 			})
 		case <-t.urgent:
-			t.catchUp()
+			t.withPlanner(nil)
 		case <-t.ctx.Done():
 			return
 		}
@@ -290,6 +299,9 @@ func (t *term) checkpoint() {
 		}
 		if len(progress) == 0 {
 			continue
+		}
+		for i := range progress {
+			progress[i].Sort()
 		}
 		entry, began := registry.Encode(wallTime(), progress), time.Now()
 		inFlight <- struct{}{}

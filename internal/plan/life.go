@@ -219,7 +219,7 @@ func (p *Planner) Checkpoint() []Progress {
 		}
 	}
 	saved := make([]Progress, len(unsaved))
-	p.spread(rows/4, func(part int) {
+	p.spread(rows/8, func(part int) {
 		for i := len(saved) * part / parts; i < len(saved)*(part+1)/parts; i++ {
 			saved[i] = unsaved[i].save()
 		}
@@ -235,7 +235,6 @@ func (e *entry) save() Progress {
 			changed.Counts, u.saved = append(changed.Counts, u.counted), u.counted.Bytes
 		}
 	}
-	slices.SortFunc(changed.Counts, Count.compare)
 	e.past.Acked = e.past.Acked.Union(e.newAcks)
 	e.retired, e.newAcks, e.unsaved = nil, nil, false
 	return changed

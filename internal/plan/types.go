@@ -49,7 +49,7 @@ type Ending struct {
 // Progress is a checkpoint of one coflow, or the part of it that has changed.
 type Progress struct {
 	Coflow coflow.ID
-	Counts []Count // sorted by host, then incarnation
+	Counts []Count // once merged, sorted by host and then incarnation
 	Acked  coflow.FlowSet
 }
 
@@ -64,6 +64,9 @@ type Count struct {
 func (c Count) compare(other Count) int {
 	return cmp.Or(cmp.Compare(c.Host, other.Host), cmp.Compare(c.Incarnation, other.Incarnation))
 }
+
+// Sort makes a checkpoint quicker to merge. The planner leaves it to a thread that has more time.
+func (p *Progress) Sort() { slices.SortFunc(p.Counts, Count.compare) }
 
 // Merge folds in a checkpoint. Order and repetition do not matter.
 func (p *Progress) Merge(more Progress) {

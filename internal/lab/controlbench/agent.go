@@ -2,7 +2,6 @@ package controlbench
 
 import (
 	"cmp"
-	"container/heap"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -21,32 +20,48 @@ const capacity = 25_000 * coflow.Mbps
 // An event is a change on one port: some flows open, or one finishes, or else the coflow crosses a threshold.
 type event struct {
 	at       coflow.Time
-	use      *use
-	side     coflow.Side
-	opened   uint32
-	finishes bool
 	flow     coflow.FlowID
-	receiver coflow.Host
 	size     coflow.Bytes
+	receiver coflow.Host
+	opened   uint32
+	side     coflow.Side
+	finishes bool
 }
-
-type agenda []event
-
-func (a agenda) Len() int           { return len(a) }
-func (a agenda) Less(i, j int) bool { return a[i].at < a[j].at }
-func (a agenda) Swap(i, j int)      { a[i], a[j] = a[j], a[i] }
-func (a *agenda) Push(e any)        { *a = append(*a, e.(event)) }
-func (a *agenda) Pop() any          { *a = (*a)[:len(*a)-1]; return nil }
 
 // A use is a coflow on a synthetic host.
 type use struct {
-	id      coflow.ID
-	ports   [2]port
-	script  []event // until the agent takes it
-	acks    []wire.Acked
-	listed  bool
-	changed bool
-	ended   bool
+	ports  [2]port
+	script []event // what is still to come, in order
+	acks   []wire.Acked
+	ended  bool
+}
+
+// A cue is what an agent must know of a use between reports. An agent's lie side by side, so that it can look at all.
+type cue struct {
+	id            coflow.ID
+	use           *use
+	changes       coflow.Time // when its next event is, or Never
+	drains        coflow.Time // when its ingress port next has no flow left, which may be what completes the coflow
+	started, open bool
+}
+
+func (c *cue) look() {
+	u := c.use
+	c.changes, c.drains, c.open = coflow.Never, coflow.Never, u.ports[0].open+u.ports[1].open > 0
+	if len(u.script) > 0 {
+		c.changes = u.script[0].at
+	}
+	open := u.ports[coflow.Ingress].open
+	for i := range u.script {
+		if e := &u.script[i]; e.side == coflow.Ingress {
+			if open += e.opened; e.finishes {
+				if open--; open == 0 {
+					c.drains = e.at
+					return
+				}
+			}
+		}
+	}
 }
 
 // An echo is a sender's acknowledgement.
@@ -79,90 +94,59 @@ type change struct{ at, reportedAt coflow.Time }
 
 // An agent moves no data, but reports and takes leases by the rules of the real one, over the real link.
 type agent struct {
-	cell *cell
-	link *uplink.Client
-	next atomic.Int64 // when step has something to do
+	cell       *cell
+	link       *uplink.Client
+	nextReport atomic.Int64 // written under mu
 
-	mu         sync.Mutex
-	report     wire.Report // the next one
-	agenda     agenda
-	uses       []*use
-	ids        []coflow.ID // of uses
-	changed    []*use
-	echoes     []echo
-	changes    []change
-	nextReport coflow.Time
-	fullAt     coflow.Time
-	sharedAt   coflow.Time
-	pace       host.Pace
-	leaseEnds  coflow.Time   // of the last lease that was live when it came, or 0
-	termAt     coflow.Time   // when the first such lease of the present term came
-	margin     time.Duration // the least that a lease has had left
-	expired    int64
+	mu        sync.Mutex
+	report    wire.Report // the next one
+	cues      []cue
+	echoes    []echo
+	changes   []change
+	fullAt    coflow.Time
+	sharedAt  coflow.Time
+	pace      host.Pace
+	leaseEnds coflow.Time   // of the last lease that was live when it came, or 0
+	termAt    coflow.Time   // when the first such lease of the present term came
+	margin    time.Duration // the least that a lease has had left
+	expired   int64
 }
 
-func (a *agent) expect(u *use) {
+func (a *agent) expect(id coflow.ID, u *use) {
+	c := cue{id: id, use: u}
+	c.look()
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	for _, e := range u.script {
-		heap.Push(&a.agenda, e)
-	}
-	u.script = nil
-	a.reportBy(coflow.Never)
+	a.cues = append(a.cues, c)
+	a.await(c.changes, c.drains)
 }
 
-func (a *agent) reportBy(at coflow.Time) {
-	a.nextReport = min(a.nextReport, at)
-	next := a.nextReport
-	if len(a.agenda) > 0 {
-		next = min(next, a.agenda[0].at)
-	}
-	a.next.Store(int64(next))
-}
-
-func (a *agent) step(now coflow.Time) {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	for len(a.agenda) > 0 && a.agenda[0].at <= now {
-		if due := a.agenda[0].at; a.cell.measuring(due) {
-			a.cell.result.Lag.Add(now - due)
-		}
-		a.apply(a.agenda[0])
-		heap.Pop(&a.agenda)
-	}
-	if now >= a.nextReport {
-		a.send(now)
-	}
-	a.reportBy(coflow.Never)
-}
-
-func (a *agent) apply(e event) {
-	u, p := e.use, &e.use.ports[e.side]
-	if !u.listed {
-		u.listed, a.uses, a.ids = true, append(a.uses, u), append(a.ids, u.id)
-	}
-	a.touch(u)
-	p.open += e.opened
-	a.changes = append(a.changes, change{e.at, coflow.Never})
-	due := a.pace.Change(e.at)
-	if e.finishes {
-		p.open, p.finished = p.open-1, p.finished+1
-		ack := wire.Acked{Coflow: u.id, Flow: e.flow, Receiver: e.receiver, Bytes: e.size}
-		u.acks = append(u.acks, ack)
-		a.queueAck(e.at, u, ack)
-		if p.open == 0 && e.side == coflow.Ingress { // this may be what completes the coflow
-			due = a.pace.Completion(e.at)
-		}
-	}
+// await brings the next report forward, for a change and a drained port that are to come.
+func (a *agent) await(change, drain coflow.Time) {
 	if a.cell.ReportEvery == 0 {
-		a.reportBy(due)
+		a.reportBy(min(a.pace.Change(change), a.pace.Completion(drain)))
 	}
 }
 
-func (a *agent) touch(u *use) {
-	if !u.changed {
-		u.changed, a.changed = true, append(a.changed, u)
+func (a *agent) reportBy(at coflow.Time) { a.nextReport.Store(min(a.nextReport.Load(), int64(at))) }
+
+// catchUp plays a use's events until now. Nothing shows them before a report does, so they can wait for it.
+func (a *agent) catchUp(now coflow.Time, c *cue) {
+	u := c.use
+	for ; len(u.script) > 0 && u.script[0].at <= now; u.script = u.script[1:] {
+		e := &u.script[0]
+		p := &u.ports[e.side]
+		a.changes = append(a.changes, change{e.at, now})
+		if p.open += e.opened; e.finishes {
+			p.open, p.finished = p.open-1, p.finished+1
+			ack := wire.Acked{Coflow: c.id, Flow: e.flow, Receiver: e.receiver, Bytes: e.size}
+			if u.acks = append(u.acks, ack); !a.report.Full {
+				a.queueAck(e.at, u, ack)
+			}
+		}
 	}
+	c.started = true
+	c.look()
 }
 
 func (a *agent) queueAck(now coflow.Time, u *use, ack wire.Acked) {
@@ -173,30 +157,34 @@ func (a *agent) queueAck(now coflow.Time, u *use, ack wire.Acked) {
 	}
 }
 
-func (a *agent) send(now coflow.Time) {
-	r := &a.report
+func (a *agent) send() {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	r, now, due := &a.report, clock.Now(), coflow.Time(a.nextReport.Load())
+	if a.cell.measuring(due) {
+		a.cell.result.Lag.Add(now - due)
+	}
 	counts, beat := a.pace.Report(now, rand.Float64())
 	if r.Full {
-		r.Acks, a.echoes, a.fullAt = r.Acks[:0], nil, now
-		for _, u := range a.uses {
-			a.touch(u)
-			for _, ack := range u.acks {
-				a.queueAck(now, u, ack)
+		a.echoes, a.fullAt = nil, now
+	}
+	change, drain := coflow.Never, coflow.Never
+	for i := range a.cues {
+		c := &a.cues[i]
+		changed := c.changes <= now
+		if changed {
+			a.catchUp(now, c)
+		}
+		if u := c.use; changed || r.Full && c.started || counts && c.open { // every open coflow makes some progress
+			r.Uses = append(r.Uses, wire.Use{Coflow: c.id, Ports: [2]wire.PortUse{u.ports[0].at(now), u.ports[1].at(now)}})
+		}
+		if r.Full {
+			for _, ack := range c.use.acks {
+				a.queueAck(now, c.use, ack)
 			}
 		}
-	} else if counts {
-		for _, u := range a.uses {
-			if u.ports[0].open+u.ports[1].open > 0 { // every open coflow makes some progress between heartbeats
-				a.touch(u)
-			}
-		}
+		change, drain = min(change, c.changes), min(drain, c.drains)
 	}
-	for _, u := range a.changed {
-		if u.changed = false; !u.ended {
-			r.Uses = append(r.Uses, wire.Use{Coflow: u.id, Ports: [2]wire.PortUse{u.ports[0].at(now), u.ports[1].at(now)}})
-		}
-	}
-	a.changed = a.changed[:0]
 	for ; len(a.echoes) > 0 && a.echoes[0].due <= now; a.echoes = a.echoes[1:] {
 		if e := a.echoes[0]; !e.use.ended {
 			r.Acks = append(r.Acks, e.ack)
@@ -209,14 +197,11 @@ func (a *agent) send(now coflow.Time) {
 		}
 		a.sharedAt = now
 	}
-	for i := len(a.changes) - 1; i >= 0 && a.changes[i].reportedAt == coflow.Never; i-- {
-		a.changes[i].reportedAt = now
+	if every := a.cell.ReportEvery; every > 0 {
+		beat = now + every - (now-due)%every // a late report does not put off the next
 	}
-	if every := a.cell.ReportEvery; every == 0 {
-		a.nextReport = beat
-	} else {
-		a.nextReport = now + every - (now-a.nextReport)%every // a late report does not put off the next
-	}
+	a.nextReport.Store(int64(beat))
+	a.await(change, drain)
 	r.Seq, r.SentAt, r.Floor = r.Seq+1, now, now >= a.leaseEnds
 	r.Ports = [2]wire.PortTotals{{Granted: moved, Moved: moved}, {Granted: moved, Moved: moved}}
 	a.link.Report(r)
@@ -259,9 +244,11 @@ func (a *agent) takeLease(l *wire.Lease) {
 		a.answer(now, l.Answers)
 	}
 	for _, ended := range l.Ended {
-		if i := slices.Index(a.ids, ended.Coflow); i >= 0 {
-			a.uses[i].ended = true
-			a.uses, a.ids = slices.Delete(a.uses, i, i+1), slices.Delete(a.ids, i, i+1)
+		if i := slices.IndexFunc(a.cues, func(c cue) bool { return c.id == ended.Coflow }); i >= 0 {
+			a.catchUp(now, &a.cues[i]) // a change that is yet to be reported still waits for its answer
+			a.cues[i].use.ended = true
+			a.cues[i] = a.cues[len(a.cues)-1]
+			a.cues = a.cues[:len(a.cues)-1]
 		}
 	}
 }
@@ -289,6 +276,9 @@ func (a *agent) endLease(now coflow.Time) {
 // finish stops the agent for good. What is still unanswered counts as answered now, the least that it would have waited.
 func (a *agent) finish(now coflow.Time, r *cellResult) {
 	a.mu.Lock()
+	for i := range a.cues {
+		a.catchUp(now, &a.cues[i])
+	}
 	a.answer(now, coflow.Never)
 	a.endLease(now)
 	r.LeastMargin, r.Expired = min(r.LeastMargin, a.margin), r.Expired+a.expired

@@ -47,7 +47,7 @@ type cellOrders struct {
 // A cellResult covers the measured window, except where it says otherwise.
 type cellResult struct {
 	Staleness, Register, Complete report.Histogram
-	Lag                           report.Histogram // from when a change was due until its agent made it
+	Lag                           report.Histogram // from when a report was due until its agent made it
 	Unsaved                       report.Histogram // the age of durable counts
 	Calls, Flows                  int64
 	Active                        time.Duration // the lives of all coflows together
@@ -212,8 +212,8 @@ func drive(agents []*agent) {
 	for {
 		now := clock.Now()
 		for _, a := range agents {
-			if coflow.Time(a.next.Load()) <= now {
-				a.step(clock.Now())
+			if coflow.Time(a.nextReport.Load()) <= now {
+				a.send()
 			}
 		}
 		time.Sleep(time.Millisecond - (clock.Now() - now))
@@ -308,12 +308,12 @@ func (c *cell) start(ctx context.Context, s shuffle, at coflow.Time) (id coflow.
 		return 0, 0, err
 	}
 	started = clock.Now()
-	uses := s.script(id, c.First, started, started+c.length()+time.Minute, c.rules)
+	uses := s.script(c.First, started, started+c.length()+time.Minute, c.rules)
 	if s.standing {
 		c.keepSample(id, s.Tenant, uses)
 	}
 	for host, u := range uses {
-		c.agents[host].expect(u)
+		c.agents[host].expect(id, u)
 	}
 	return id, started, nil
 }

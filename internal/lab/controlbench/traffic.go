@@ -1,8 +1,10 @@
 package controlbench
 
 import (
+	"cmp"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
@@ -114,7 +116,7 @@ func mesh(senders, receivers, tenant int) *workload.Coflow {
 }
 
 // script works out what each host will see of a shuffle that starts at start, leaving out what comes after horizon.
-func (s *shuffle) script(id coflow.ID, first coflow.Host, start, horizon coflow.Time, rules *policy.Rules) map[coflow.Host]*use {
+func (s *shuffle) script(first coflow.Host, start, horizon coflow.Time, rules *policy.Rules) map[coflow.Host]*use {
 	uses := map[coflow.Host]*use{}
 	ports := 0
 	for i, f := range s.Flows {
@@ -122,7 +124,7 @@ func (s *shuffle) script(id coflow.ID, first coflow.Host, start, horizon coflow.
 		for side, h := range [2]coflow.Host{f.Src, f.Dst} {
 			u := uses[h]
 			if u == nil {
-				u = &use{id: id}
+				u = new(use)
 				uses[h] = u
 			}
 			p := &u.ports[side]
@@ -132,12 +134,12 @@ func (s *shuffle) script(id coflow.ID, first coflow.Host, start, horizon coflow.
 			p.total, p.largest, p.until = p.total+f.Bytes, max(p.largest, f.Bytes), max(p.until, ends)
 			if p.waveAt != opens {
 				p.waveAt, p.wave = opens, len(u.script)
-				u.script = append(u.script, event{at: opens, use: u, side: coflow.Side(side)})
+				u.script = append(u.script, event{at: opens, side: coflow.Side(side)})
 			}
 			u.script[p.wave].opened++
 			if ends < horizon {
 				u.script = append(u.script, event{
-					at: ends + 1, use: u, side: coflow.Side(side), finishes: true, flow: coflow.FlowID(i), receiver: first + f.Dst, size: f.Bytes,
+					at: ends + 1, side: coflow.Side(side), finishes: true, flow: coflow.FlowID(i), receiver: first + f.Dst, size: f.Bytes,
 				})
 			}
 		}
@@ -154,10 +156,11 @@ func (s *shuffle) script(id coflow.ID, first coflow.Host, start, horizon coflow.
 			for queue := range rules.Queue(score) {
 				at := p.from + time.Duration(float64(p.until-p.from)*rules.Threshold(queue)/score)
 				if at > start && at < horizon {
-					u.script = append(u.script, event{at: at, use: u, side: coflow.Side(side)})
+					u.script = append(u.script, event{at: at, side: coflow.Side(side)})
 				}
 			}
 		}
+		slices.SortFunc(u.script, func(a, b event) int { return cmp.Compare(a.at, b.at) })
 	}
 	return uses
 }
