@@ -47,6 +47,9 @@ The second run ended with a failover, which took one election and 0.13 s from it
 load average of 70. Agents need no handshake then, since they keep a connection to every member. The mend made the planner's
 trouble worse: the jam had been keeping half of the coflows from it.
 
+What is left of the tail is the burst, with 17,000 coflows a second. There, entries waited 30 ms for a place in a round, which held 256, and
+a fifth of the applier's time went into a map that counts each tenant's coflows on each host. A round now holds 512, and the counts are in pages.
+
 ## The benchmark measured itself again
 
 With marks of time at twelve points in each registration, the slowest at 2,000 agents turned out to be held between the

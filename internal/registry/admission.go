@@ -143,7 +143,7 @@ func (r *Registry) hasRoom(t Tenant, c *record) bool {
 	if float64(a.active)*r.setup.weight >= float64(all)*t.Weight {
 		all -= all / 4
 	}
-	crowded := func(h coflow.Host) bool { return a.stating[h] >= crowd }
+	crowded := func(h coflow.Host) bool { return a.stating.of(h) >= crowd }
 	return a.active < own && r.counts.Active < all &&
 		(a.active < crowd || t.MaxActive != 0 || r.setup.Limits.TenantActive != 0 || !slices.ContainsFunc(c.live.hosts, crowded))
 }
@@ -152,10 +152,30 @@ func (r *Registry) hasRoom(t Tenant, c *record) bool {
 func (r *Registry) countActive(a *account, c *record, change int) {
 	a.active += change
 	r.counts.Active += change
-	for _, h := range c.live.hosts {
-		if a.stating[h] += change; a.stating[h] == 0 {
-			delete(a.stating, h)
+	a.stating.add(c.live.hosts, change)
+}
+
+// hostCounts holds a number for each host. Pages keep it in the cache: with an entry for each host, counting was a
+// fifth of all that the log had to wait for.
+type hostCounts map[coflow.Host]*[hostsPerPage]int32
+
+const hostsPerPage = 64
+
+func (n hostCounts) of(h coflow.Host) int {
+	if page := n[h/hostsPerPage]; page != nil {
+		return int(page[h%hostsPerPage])
+	}
+	return 0
+}
+
+func (n hostCounts) add(hosts []coflow.Host, change int) {
+	for _, h := range hosts {
+		page := n[h/hostsPerPage]
+		if page == nil {
+			page = new([hostsPerPage]int32)
+			n[h/hostsPerPage] = page
 		}
+		page[h%hostsPerPage] += int32(change)
 	}
 }
 

@@ -57,9 +57,9 @@ type Registry struct {
 type account struct {
 	named   map[string]*record // all of them
 	active  int
-	stating map[coflow.Host]int // how many of the active ones state each host
-	queued  []*record           // oldest first
-	ended   []*record           // in the order in which they ended
+	stating hostCounts // how many of the active ones state each host
+	queued  []*record  // oldest first
+	ended   []*record  // in the order in which they ended
 }
 
 func (a *account) keepEnded(c *record) {

@@ -18,7 +18,7 @@ func raftConfig(cfg Config) *raft.Config {
 	c := raft.DefaultConfig()
 	c.LocalID = raft.ServerID(cfg.Name)
 	c.HeartbeatTimeout, c.ElectionTimeout, c.LeaderLeaseTimeout = silence, silence, silence
-	c.MaxAppendEntries, c.BatchApplyCh = 256, true
+	c.MaxAppendEntries, c.BatchApplyCh = maxProposals/2, true
 	c.TrailingLogs = 1 // the log spares more by itself; one tells it that compaction is not truncation
 	c.ShutdownOnRemove = false
 	c.NoLegacyTelemetry = true
