@@ -1,6 +1,6 @@
 # Filling a fast port
 
-The aim is 22.5 Gbps through a pair of agents with 2.5 cores in each. The first version moved 14 and the last moves 19, so it is missed. All figures are emulated,
+The aim is 22.5 Gbps through a pair of agents with 2.5 cores in each. This entry takes it from 14 to 19, and [the next](lending-memory.md) the rest of the way. All figures are emulated,
 from `bench link` with 8 streams at 25 Gbps. Two virtual machines of 32 cores appear, and they disagree: an Intel Xeon that
 was shared with other work, and an AMD EPYC that ran nothing else. On the AMD one, figures are medians of three runs.
 The final ones are in [performance.md](../docs/performance.md#the-agent).
@@ -48,8 +48,8 @@ connection by its hash, but one flow at a time has the whole port, so that would
 gained nothing on the AMD machine and cost a tenth more CPU. They triple the encrypted figure, and on the Intel machine the
 best runs rose from 20 to 24 Gbps only with them and the ring together.
 
-**Shared memory.** On ports of 4 Gbps and more, up to 16 clients get a ring each way in place of the socket's buffer. It
-still copies on both sides, but allocates nothing and rings once for a batch.
+**Shared memory.** On ports of 4 Gbps and more, up to 16 clients got a ring each way in place of the socket's buffer. It
+still copied on both sides, but allocated nothing and rang once for a batch. Arenas have since replaced it.
 
 **Whole windows** are described in [who-holds-the-bytes.md](who-holds-the-bytes.md). **Frames of 1 MB** in place of 512 KB took
 about 8% off the CPU for a byte, in three noisy pairs of runs. Frames of 256 KB were slower in every run on the quiet machine.
@@ -61,9 +61,9 @@ about 8% off the CPU for a byte, in three noisy pairs of runs. Frames of 256 KB 
 - **Writing large frames inline,** and **a longer credit window:** within the noise.
 - **A first window of 2 MB** for clients on fast ports. The first megabyte left 0.4 ms sooner, and the last byte arrived no
   sooner (6.7 and 6.3 ms without, 6.8 and 6.4 with). Removed.
-- **No copy at all,** with the agent sending straight from the client's memory, is what the AMD machine would need. We did not
-  build it. A tenant could then change bytes after their checksum, and a bad checksum breaks a link that other tenants share. It
-  takes a way to resume one flow alone first.
+- **No copy at all,** with the agent sending straight from the client's memory, is what the AMD machine needed. We did not
+  build it at first. A tenant could then change bytes after their checksum, and a bad checksum breaks a link that other tenants share. It
+  took a way to resume one flow alone.
 
 ## The lone 10 MB
 

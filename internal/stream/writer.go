@@ -38,7 +38,7 @@ type Writer struct {
 	flushAt coflow.Bytes // what Flush waits for
 	closed  bool
 
-	vacating bool
+	vacating bool // a goroutine is at it
 }
 
 // Send opens a flow to the host named to. Only tunnels have a header. The flow is aborted if ctx ends before it does.
