@@ -12,11 +12,15 @@ import (
 // MaxNext is the most that Next returns.
 const MaxNext = 32 << 10
 
+// Where memory is shared the port is fast, and acting on each small payload by itself would let a thousand flows clog the
+// connection. So while more is waiting, up to this much makes one batch.
+const maxBatch = 512 << 10
+
 var buffers = sync.Pool{New: func() any { return new([MaxNext]byte) }}
 
 // An inbox is the reading half of a Conn.
 type inbox struct {
-	// BeforeRead, if set, is called when the bytes in hand have run out. It is the moment to act on a batch of frames.
+	// BeforeRead, if set, is called before a read that may wait. It is the moment to act on a batch of frames.
 	BeforeRead func()
 
 	raw       carrier
@@ -29,6 +33,9 @@ type inbox struct {
 
 	into    []byte // where readRaw reads, or nil for a borrowed buffer
 	got     int
+	filled  bool // the last read got all that it had room for
+	eager   bool // this one must not wait
+	batch   int  // bytes since BeforeRead
 	bulky   bool // the last payload was large
 	woken   bool // by the poller, since it last yielded
 	readErr error
@@ -114,12 +121,21 @@ func (in *inbox) giveBack() {
 }
 
 func (in *inbox) readInto(p []byte) (int, error) {
-	if in.BeforeRead != nil {
+	if in.eager = in.borrowing != nil && in.filled && in.batch < maxBatch; in.eager {
+		if n, err := in.readOnce(p); err != syscall.EAGAIN {
+			return n, err
+		}
+	}
+	if in.eager, in.batch = false, 0; in.BeforeRead != nil {
 		in.BeforeRead()
 	}
 	if in.through != nil {
 		return io.ReadAtLeast(in.through, p, 1)
 	}
+	return in.readOnce(p)
+}
+
+func (in *inbox) readOnce(p []byte) (int, error) {
 	in.into = p
 	err := in.raw.Read(in.read)
 	in.into = nil
@@ -146,11 +162,12 @@ func (in *inbox) readRaw(fd uintptr) (done bool) {
 		in.got, in.readErr = in.raw.read(fd, p)
 	}
 	if in.readErr != syscall.EAGAIN {
+		in.filled, in.batch = in.got == len(p), in.batch+in.got
 		cross()
 		return true
 	}
 	if in.woken = true; in.into == nil {
 		in.giveBack()
 	}
-	return false
+	return in.eager
 }

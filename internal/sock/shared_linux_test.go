@@ -6,6 +6,7 @@ import (
 	"errors"
 	"net"
 	"os"
+	"slices"
 	"testing"
 	"time"
 
@@ -56,6 +57,30 @@ func TestLentBytesSkipTheSocketAndOutliveIt(t *testing.T) {
 	}
 	if !allAre(up, 1) || !allAre(down, 2) {
 		t.Error("the bytes changed")
+	}
+}
+
+func TestWaitingPayloadsMakeOneBatch(t *testing.T) {
+	client, agent := sharingPair(t, new(Store))
+	const payloads, size = 12, 8 << 10
+	for range payloads {
+		var payload rope.Rope
+		payload.Append(make([]byte, size))
+		client.Queue(nil, &payload)
+	}
+	client.Flush()
+	client.Wait()
+	var got rope.Rope
+	var batches []int
+	agent.BeforeRead = func() {
+		if batches = append(batches, got.Len()/size); got.Len() > 0 {
+			client.Close()
+		}
+	}
+	for agent.NextRope(&got, size) == nil {
+	}
+	if !slices.Equal(batches, []int{0, payloads}) {
+		t.Errorf("batches ended after %v payloads", batches)
 	}
 }
 
