@@ -81,9 +81,10 @@ That gave only 17.9, with cores to spare. A client's 256 MB of room was divided 
 It was the mistake that we had [already made once](who-holds-the-bytes.md#wrong-guesses-about-windows) on the sender's side. Now a flow keeps to its equal
 part only while much is really unread, and 200 streams move 23 Gbps.
 
-**From about 300 streams of one client there is a cliff, and we have not removed it.** At 1,000 a pair moves 1.3 to 2 Gbps, as it did before. If the best flow
+**Then came a cliff,** which had been there all along: 1,000 streams of one client moved 1.3 to 2 Gbps. If the best flow
 runs dry for a moment, the gate rightly serves the 8 KB that each of the others holds. Each then asks for more, so the best flow's bytes queue in the
-client's connection behind a thousand small answers, for 45 ms, and it stays dry. Its window is taken back before they arrive. With 500 streams a run may or may not escape: we saw 8 and 22 Gbps.
+client's connection behind a thousand small answers, for 45 ms, and it stays dry. Its window is taken back before they arrive. We took that for a question of
+who gets the windows:
 
 | tried, each on top of the last (1,000 streams, Intel, single runs) | Gbps |
 | --- | --- |
@@ -92,5 +93,7 @@ client's connection behind a thousand small answers, for 45 ms, and it stays dry
 | the others are refilled at 8,000 a second | 6.0 |
 | a flow that waits for its client is not stale | 9.6, and still rising after 2 s |
 
-We kept none of it. It was a hundred lines of heuristics, and pacing the refills could hold a tenant with many flows below its share. The cure
-is probably for the client to answer in order of rank, and not in order of asking.
+We kept none of it. It was a hundred lines of heuristics, and pacing the refills could hold a tenant with many flows below its share. The better question was
+why an answer of 8 KB took 45 µs. The agent stepped its core and woke its peer before every read, and each payload was a read. Now it reads on while more is waiting, up to 512 KB,
+and the queue drains fast enough for the best flow to get going again. That took a dozen lines. With 500 streams a pair moved 24 Gbps in place of 10. With 1,000 the cliff
+is lower but still there: runs of 1.5 s gave 23, 12 and 12.

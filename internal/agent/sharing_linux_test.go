@@ -49,6 +49,7 @@ func TestTenantThatSpoilsItsBytesHarmsOnlyItsOwnFlow(t *testing.T) {
 
 // Readers that read nothing keep all the blocks that the agent has for their client.
 func TestFlowsGoOnWhenSharedMemoryIsFull(t *testing.T) {
+	t.Parallel()
 	b := newTestbed(t, 2)
 	from, to := b.client(0), b.client(1)
 	const flows, size = 200, 600_000

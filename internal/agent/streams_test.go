@@ -169,6 +169,7 @@ func TestSlowReaderHoldsBackOnlyItsOwnFlow(t *testing.T) {
 
 // A flow that had much room, and so reports rarely, is given little once its client has thousands of others.
 func TestShrinkingRoomNeverSilencesAReader(t *testing.T) {
+	t.Parallel()
 	for _, restart := range []bool{false, true} {
 		b := newTestbed(t, 2)
 		from, to := b.client(0), b.client(1)
@@ -206,6 +207,7 @@ func (b *testbed) crowd(from *stream.Session, first, flows int) {
 }
 
 func TestFlowRunsFurtherAheadOnlyWhileLittleIsUnread(t *testing.T) {
+	t.Parallel()
 	b := newTestbed(t, 2)
 	from, to := b.client(0), b.agents[1].Session()
 	defer to.Close()
