@@ -71,7 +71,7 @@ func Run(ctx context.Context, t Trial, bed Bed) (*Result, error) {
 		carrier.Names, carrier.Agents = append(carrier.Names, cluster.HostName(h)), append(carrier.Agents, c.Client(w.Tenants[0].Name, h))
 	}
 	if o.WarmLinks < 0 {
-		if err := greet(ctx, carrier, t.Patience); err != nil {
+		if err := greet(ctx, t, carrier); err != nil {
 			return nil, fmt.Errorf("opening the links between agents: %w; use a shorter workload, or fewer --hosts-per-process", err)
 		}
 	}
@@ -106,27 +106,6 @@ func Run(ctx context.Context, t Trial, bed Bed) (*Result, error) {
 	}
 	r.fatal = c.Close()
 	return r, s.conclude(r, run, problems)
-}
-
-// greet opens the links that a workload will use, which on a cluster that had been running would be open. A crowd has too
-// few descriptors for all the others, and too few cores for a wide coflow's handshakes on top of its load.
-func greet(ctx context.Context, like *load.Scheduled, patience time.Duration) error {
-	const perCore = 150 // handshakes a second, of some 2 ms each
-	w, apps := like.Workload.Greetings(perCore*runtime.NumCPU()), map[coflow.Host]*record.App{}
-	for h := range coflow.Host(w.Hosts) {
-		apps[h] = nil
-	}
-	carrier := &load.Scheduled{Workload: w, Names: like.Names, Tenants: like.Tenants, Agents: like.Agents, History: new(record.History)}
-	player, err := load.NewPlayer(w, carrier, apps)
-	if err != nil {
-		return err
-	}
-	ctx, cancel := context.WithTimeout(ctx, 2*w.Span()+patience)
-	player.Play(ctx, clock.Now())
-	player.Settle(time.Second)
-	late := ctx.Err()
-	cancel()
-	return errors.Join(append(player.Close(), late)...)
 }
 
 // strike plays the faults beside the workload. The map is complete once the stage is closed.

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"maps"
 	"math"
+	"math/rand/v2"
+	"reflect"
 	"slices"
 	"time"
 
@@ -120,26 +122,27 @@ func (w *Workload) LeaveOut(hosts []coflow.Host) {
 	w.Coflows = slices.DeleteFunc(w.Coflows, func(c Coflow) bool { return len(c.Flows) == 0 })
 }
 
-// Greetings is a workload that sends one byte between each two hosts that this one connects, so many in a second.
-func (w *Workload) Greetings(perSecond int) *Workload {
+// Greetings is a workload that sends one byte between each two hosts that this one connects, all at once and in no order.
+func (w *Workload) Greetings() *Workload {
 	peers := make([][]coflow.Host, w.Hosts)
 	for _, c := range w.Coflows {
 		for _, f := range c.Flows {
 			peers[f.Src] = append(peers[f.Src], f.Dst)
 		}
 	}
-	greetings, sent := *w, 0
+	greetings := *w
 	greetings.Coflows = nil
 	for src, all := range peers {
 		slices.Sort(all)
-		for some := range slices.Chunk(slices.Compact(all), 32) {
-			c := Coflow{ID: fmt.Sprint("greeting-", sent), Tenant: src % len(w.Tenants), At: time.Duration(sent) * time.Second / time.Duration(perSecond)}
+		for some := range slices.Chunk(slices.Compact(all), 8) {
+			c := Coflow{ID: fmt.Sprint("greeting-", len(greetings.Coflows)), Tenant: src % len(w.Tenants)}
 			for _, dst := range some {
 				c.Flows = append(c.Flows, Flow{Src: coflow.Host(src), Dst: dst, Bytes: 1})
 			}
-			greetings.Coflows, sent = append(greetings.Coflows, c), sent+len(some)
+			greetings.Coflows = append(greetings.Coflows, c)
 		}
 	}
+	rand.Shuffle(len(greetings.Coflows), reflect.Swapper(greetings.Coflows))
 	return &greetings
 }
 

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"compress/gzip"
 	"reflect"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -127,9 +128,10 @@ func TestGreetingsUseEachPairOnceAndLeaveOutDropsAHost(t *testing.T) {
 		{Flows: []Flow{{Src: 0, Dst: 1}, {Src: 0, Dst: 2}}},
 	}}
 	var got []Flow
-	for _, c := range w.Greetings(1).Coflows {
+	for _, c := range w.Greetings().Coflows {
 		got = append(got, c.Flows...)
 	}
+	slices.SortStableFunc(got, func(a, b Flow) int { return int(a.Src) - int(b.Src) })
 	if want := []Flow{{Src: 0, Dst: 1, Bytes: 1}, {Src: 0, Dst: 2, Bytes: 1}, {Src: 2, Dst: 1, Bytes: 1}}; !reflect.DeepEqual(got, want) {
 		t.Errorf("greetings %+v, want %+v", got, want)
 	}
