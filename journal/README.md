@@ -16,7 +16,8 @@ code existed, with an ideal fluid model and small prototypes.
 - [Failover in 0.3 s](failover.md), and [finding the leader](finding-the-leader.md)
 - [Members that return with an empty or old disk](forgetful-members.md)
 - [The link between agents and coordinators](agents-link.md)
-- [Following the leader's bottleneck](the-leaders-bottleneck.md)
+- [Following the leader's bottleneck](the-leaders-bottleneck.md), and [a planner that does less, on more threads](books-and-desks.md)
+- [The last bytes of a coflow](the-final-count.md)
 
 **The data path**
 - [Who holds the bytes](who-holds-the-bytes.md)

@@ -35,6 +35,7 @@ type effort struct {
 	busy           time.Duration // since the last review
 	rows           int           // of reports, likewise
 	helpings, left int           // likewise, all of them and those that left reports waiting
+	behind         int           // reviews in a row at which that was all of them
 	gap            time.Duration // that overload calls for between reports
 
 	plans  uint64
@@ -64,19 +65,23 @@ func (e *effort) took(reports []*wire.Report, more bool) {
 	}
 }
 
-// overloaded means that the planner has not caught up once since the last review. Being busy all the time does not:
-// the longer reports wait, the more threads share them.
-func (e *effort) overloaded() bool { return e.left > 0 && e.left == e.helpings }
+// overloaded means that the planner has not caught up once in several reviews. Being busy all the time does not, since
+// the longer reports wait, the more threads share them. Nor does one pause, which a longer gap would only draw out.
+func (e *effort) overloaded() bool { return e.behind >= 3 }
 
 // review returns the gap to ask for. A planner that falls behind is better served by fewer reports that each say more
 // than by a backlog of old ones.
 func (e *effort) review(asked time.Duration) time.Duration {
+	if e.behind++; e.left < max(e.helpings, 1) {
+		e.behind = 0
+	}
 	switch {
 	case e.overloaded():
 		e.gap = min(max(asked*3/2, firstGap), lastGap)
-	case e.left == 0 && e.gap > firstGap:
+	case 2*e.left > e.helpings:
+	case e.gap > firstGap:
 		e.gap = e.gap * 2 / 3
-	case e.left == 0:
+	default:
 		e.gap = 0
 	}
 	e.busy, e.rows, e.helpings, e.left = 0, 0, 0, 0
@@ -108,7 +113,6 @@ func (t *term) paceReports() {
 	var warned time.Time
 	for clock.Pause(t.ctx, reviewPeriod) {
 		t.post(func(p *plan.Planner, now coflow.Time) {
-			overloaded := t.effort.overloaded()
 			t.crowded.Store(t.effort.left > 0 || float64(t.effort.rows) > crowded*reviewPeriod.Seconds())
 			t.counts.plannerBusy.Add(int64(t.effort.busy))
 			gap := t.effort.review(p.ReportGap())
@@ -116,7 +120,7 @@ func (t *term) paceReports() {
 			t.backlogLock.Lock()
 			p.Renew(now, &t.backlog)
 			t.backlogLock.Unlock()
-			if overloaded && gap > firstGap && time.Since(warned) > time.Minute {
+			if t.effort.overloaded() && gap > firstGap && time.Since(warned) > time.Minute {
 				t.log.Warn("the planner is overloaded, and asks agents to report less often", "gap", gap)
 				warned = time.Now()
 			}

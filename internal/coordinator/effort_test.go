@@ -9,14 +9,15 @@ import (
 func TestReportGapFollowsTheBacklog(t *testing.T) {
 	var e effort
 	for i, step := range []struct {
-		left int // of two helpings
+		left int // of three helpings
 		gap  time.Duration
 	}{
-		{1, 0}, {2, 32}, {1, 32}, {2, 48}, {2, 72}, {2, 108}, {2, 162}, {2, 243}, {2, 243},
-		{0, 162}, {1, 162}, {0, 108}, {0, 72}, {0, 48}, {0, 32}, {0, 0}, {0, 0},
+		{3, 0}, {3, 0}, {2, 0}, {3, 0}, {3, 0}, {3, 32}, {3, 48}, {3, 72}, {3, 108}, {3, 162}, {3, 243}, {3, 243},
+		{1, 162}, {2, 162}, {0, 108}, {0, 72}, {0, 48}, {0, 32}, {0, 0}, {0, 0},
 	} {
-		e.took(nil, step.left > 0)
-		e.took(nil, step.left > 1)
+		for helping := range 3 {
+			e.took(nil, helping < step.left)
+		}
 		if gap := e.review(e.gap); gap != step.gap*time.Millisecond {
 			t.Fatalf("step %d: the gap is %v, want %d ms", i, gap, step.gap)
 		}

@@ -35,7 +35,6 @@ type term struct {
 	planning sync.Mutex
 	planner  *plan.Planner // nil once the term is over
 	spare    []news
-	helping  []*wire.Report
 	effort   effort
 	endings  chan struct{} // holds a token for each proposal in flight
 
@@ -162,11 +161,10 @@ func (t *term) lend(use news) {
 	if t.planner == nil {
 		return
 	}
-	var more bool
 	t.backlogLock.Lock()
-	t.helping, more = t.backlog.Next(t.helping)
+	reports, more := t.backlog.Next()
 	t.backlogLock.Unlock()
-	if t.effort.took(t.helping, more); more {
+	if t.effort.took(reports, more); more {
 		signal(t.urgent)
 	}
 	t.inboxLock.Lock()
@@ -177,7 +175,7 @@ func (t *term) lend(use news) {
 	for _, n := range in {
 		n(t.planner, now)
 	}
-	t.planner.Hear(now, t.helping...)
+	t.planner.Hear(now, reports...)
 	clear(in)
 	t.spare = in[:0]
 	t.proposeEndings()

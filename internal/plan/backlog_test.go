@@ -13,13 +13,12 @@ func TestABacklogKeepsItsOrderAndSharesNothingWithItsReader(t *testing.T) {
 	var (
 		backlog Backlog
 		r       wire.Report // used again, as a reader does
-		taken   []*wire.Report
 		next    uint64
 	)
 	for seq := range uint64(100) {
 		r = wire.Report{Seq: seq, Uses: append(r.Uses[:0], wire.Use{Coflow: coflow.ID(seq)})}
 		if backlog.Add(&r); seq%7 == 1 {
-			taken, _ = backlog.Next(taken)
+			taken, _ := backlog.Next()
 			for _, got := range taken {
 				if got.Seq != next || got.Uses[0].Coflow != coflow.ID(next) {
 					t.Fatalf("report %d came out as %+v", next, got)
@@ -39,7 +38,7 @@ func TestABacklogIsBoundedAndComesInHelpings(t *testing.T) {
 	for ; !backlog.Full(); added++ {
 		backlog.Add(&wire.Report{Seq: 1, Acks: slices.Clip(acks)})
 	}
-	if reports, more := backlog.Next(nil); added > 2*maxBacklog/helping || len(reports) != 2 || !more || backlog.Full() {
+	if reports, more := backlog.Next(); added > 2*maxBacklog/helping || len(reports) != 2 || !more || backlog.Full() {
 		t.Errorf("%d reports fitted, and a helping had %d", added, len(reports))
 	}
 }

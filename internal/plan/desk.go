@@ -16,7 +16,7 @@ const (
 	newsWait = 25 * time.Millisecond
 	// lesserNewsWait is for news of coflows below the top queues, which last many times as long.
 	lesserNewsWait = 60 * time.Millisecond
-	// Under overload even answers are spaced, up to this far, since agents may not heed the gap that they are asked for.
+	// With a ReportGap even answers are spaced, up to this far, since agents may not heed it.
 	longestAnswerGap = 40 * time.Millisecond
 )
 
@@ -39,6 +39,7 @@ type host struct {
 	renews      coflow.Time // likewise, of a report that is still in the backlog, or 0
 	heardAt     coflow.Time // on ours; at first, when we learnt of it
 	leasedAt    coflow.Time
+	answeredAt  coflow.Time // when its last answer was due, or its next is
 	leases      uint64
 
 	// Its newest report was made after freshAt, on our clock: it mentioned the lease that left at probeAt.
@@ -119,8 +120,13 @@ func (d *desk) owe(now coflow.Time, h *host, haste haste) {
 		due += max(lesserNewsWait, gap)
 	case haste != atOnce:
 		due = max(now, h.leasedAt+max(newsWait, gap*3/2))
+	case now < h.answeredAt:
+		due = h.answeredAt
 	case h.leases > 0:
-		due = max(now, h.leasedAt+min(gap/2, longestAnswerGap))
+		due = max(now, h.answeredAt+min(gap/2, longestAnswerGap))
+		fallthrough
+	default:
+		h.answeredAt = due
 	}
 	if due < h.due {
 		h.due, d.owing = due, append(d.owing, debt{h, due})

@@ -36,7 +36,7 @@ type ServerConfig struct {
 	Identify func(tls.ConnectionState) (coflow.Host, error)
 
 	// OnReports is given the reports that have arrived since its last call, in order for each host, and each from the
-	// host that it names. It may swap one for another that it has done with, but keep none.
+	// host that it names. It may keep none.
 	// Calls for different hosts may overlap, and a slow one pushes back on agents.
 	// Nothing is taken in unless the server leads, but a last call may come just after Follow.
 	OnReports func([]*wire.Report)
@@ -87,7 +87,7 @@ func NewServer(config ServerConfig) *Server {
 		outdated: make(chan struct{}, 1),
 		agents:   map[coflow.Host][]*agent{},
 	}
-	for range min(max(runtime.GOMAXPROCS(0)/4, 1), maxShards) {
+	for range min(max(runtime.GOMAXPROCS(0)/2, 1), maxShards) {
 		s.shards = append(s.shards, &shard{server: s, wake: make(chan struct{}, 1)})
 	}
 	s.Follow()

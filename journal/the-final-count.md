@@ -1,0 +1,43 @@
+# The last bytes of a coflow
+
+A complete coflow should show all the bytes that it delivered. [The independent audit](../docs/independent-audit.md#findings)
+found one that showed 0 of 39,417. Its count was the sum of what receiving agents had reported, whereas it could complete on
+the word of senders, so that a dead receiver would not hold it up for ever. A first repair made a sender's word wait half a
+second. That left every receiver that was restarted, or paused or cut off for longer, and the audit had to exempt them.
+
+## Options
+
+- **Wait for the receiver.** A restarted agent has lost its count for good, and a job would wait a minute for one that is
+  cut off, for the sake of a statistic.
+- **Let the sender pass on the receiver's count**, which its last message to the sender could carry. That is exact for a
+  receiver that is cut off, aborted attempts included, and needs nothing new in the log. But an agent that restarts in the
+  middle of a flow takes with it what it had not reported, and nobody else knows how much of the flow that was.
+- **Add up the sizes of the acknowledged flows.** Both ends know a size, and so does the receiving client, which repeats
+  its confirmations to a restarted agent. The sum can never exceed what was sent. It leaves out aborted attempts and
+  tunnels, which the receivers' counts have.
+
+We take the larger of that sum and the receivers' counts. Adding the shortfall to the counts instead would count it twice
+when a receiver came back.
+
+## Across a failover
+
+A checkpoint names acknowledged flows, and not their sizes. A sum in it would need a new version of the log, and care:
+checkpoints merge in any order, and one can be lost while the next is kept. But agents keep their acknowledgements until a
+coflow's end is durable, and repeat them to a new leader. So that leader does not complete a coflow on a checkpoint's word
+until it has heard each flow's size, or 3 to 4 s have passed. With living agents that costs no time.
+
+What is left: the unreported bytes of an aborted attempt or a tunnel, on an agent that dies or is cut off. And, if a
+receiver has lost its count, a flow of which neither end speaks to a new leader in time. The audit's exemption is gone.
+
+## A side effect
+
+Since a sender's word now brings the bytes with it, the leader can believe it at once, and the wait moved to the sender.
+Most coflows end within that half second, and then the sender says nothing. Before, every flow was acknowledged twice.
+
+## Bounds
+
+The leader and the agents remember every flow of a coflow until it ends, and nothing limited their number. A seal may now
+name 2^24, and a coflow fails, with the reason, once it has acknowledged more or its IDs are too scattered to be sealed.
+
+A host can still acknowledge a flow that it never had. The leader could insist that the host has reported the coflow, but
+a liar would report it. It would take a seal that names each flow's receiver, which is as large as the flows are many.
