@@ -49,6 +49,10 @@ trouble worse: the jam had been keeping half of the coflows from it.
 
 What is left of the tail is the burst, with 17,000 coflows a second. There, entries waited 30 ms for a place in a round, which held 256, and
 a fifth of the applier's time went into a map that counts each tenant's coflows on each host. A round now holds 512, and the counts are in pages.
+And we had made the first mistake again. A seal that went on to wait took the read lock when it was applied, on the one goroutine that
+hands out the log's answers, so each answer behind it waited for a batch: 10 to 15 ms in the burst. The wait now starts beside the seal,
+and that step takes 2 to 5 ms. The largest part of a registration in the burst is now the 15 to 28 ms from the leader's answer to the job, in a load that is
+short of cores. At a load average near 50, p99 was 143 ms before this change and 106 after.
 
 ## The benchmark measured itself again
 

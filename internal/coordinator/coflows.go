@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
@@ -30,7 +31,7 @@ type coflowService struct{ *Coordinator }
 // A lookUp reads the registry. If the answer takes a command, it returns that instead.
 type lookUp func(*registry.Registry) (registry.Coflow, registry.Command, error)
 
-// A reply takes the outcome of a call, once, on whichever goroutine has found it. It must not block.
+// A reply takes the outcome of a call, once, on whichever goroutine has found it. It must not block or read the registry.
 type reply func(registry.Coflow, error)
 
 // A method starts a call, and does not wait for it. If giving up would free anything, it returns how.
@@ -173,20 +174,11 @@ func (c call) seal(request *apiv1.SealRequest, done reply) (abandon func()) {
 		done(registry.Coflow{}, err)
 		return nil
 	}
-	sealed := done
 	if request.Wait != nil {
-		w := &waiter{coflow: coflow.ID(request.Id), patience: patience}
-		abandon = func() { c.term.waiters.release(w, context.Canceled) }
-		sealed = func(found registry.Coflow, err error) { // only now: an end under another seal would prove nothing
-			if err != nil || found.State.Ended() {
-				done(found, err)
-			} else {
-				c.park(w, done)
-			}
-		}
+		done, abandon = c.waitBeside(&waiter{coflow: coflow.ID(request.Id), patience: patience}, done)
 	}
 	seal := registry.Seal{By: c.by, Coflow: coflow.ID(request.Id), Seal: coflow.Seal{Flows: flows, Tunnels: request.Tunnels}}
-	c.settle(sealed, func(r *registry.Registry) (registry.Coflow, registry.Command, error) {
+	c.settle(done, func(r *registry.Registry) (registry.Coflow, registry.Command, error) {
 		found, err := r.CheckSeal(seal)
 		if err != nil || found.Sealed {
 			return found, nil, err
@@ -194,6 +186,29 @@ func (c call) seal(request *apiv1.SealRequest, done reply) (abandon func()) {
 		return found, seal, nil
 	})
 	return abandon
+}
+
+// waitBeside starts a wait, and returns the reply for the seal that goes with it. The call is answered when both are
+// done. To start the wait only then would have the log's one thread of answers queue for the registry at every seal.
+func (c call) waitBeside(w *waiter, done reply) (_ reply, abandon func()) {
+	var sealed, waited outcome
+	var arrived atomic.Int32
+	join := func() {
+		switch {
+		case arrived.Add(1) < 2:
+		case sealed.err == nil && waited.err == nil && waited.coflow.Sealed: // an end under another seal would prove nothing
+			done(waited.coflow, nil)
+		default:
+			done(sealed.coflow, sealed.err)
+		}
+	}
+	abandon = c.park(w, func(found registry.Coflow, err error) { waited = outcome{found, err}; join() })
+	return func(found registry.Coflow, err error) {
+		if sealed = (outcome{found, err}); err != nil {
+			abandon()
+		}
+		join()
+	}, abandon
 }
 
 func flowsOf(request *apiv1.SealRequest) (flows coflow.FlowSet, err error) {
@@ -302,9 +317,7 @@ func (c call) wait(request *apiv1.WaitRequest, done reply) (abandon func()) {
 		done(registry.Coflow{}, err)
 		return nil
 	}
-	w := &waiter{coflow: coflow.ID(request.Id), untilAdmitted: request.UntilAdmitted, patience: patience}
-	c.park(w, done)
-	return func() { c.term.waiters.release(w, context.Canceled) }
+	return c.park(&waiter{coflow: coflow.ID(request.Id), untilAdmitted: request.UntilAdmitted, patience: patience}, done)
 }
 
 func patienceOf(timeout *durationpb.Duration) (time.Duration, error) {
@@ -316,14 +329,15 @@ func patienceOf(timeout *durationpb.Duration) (time.Duration, error) {
 }
 
 // park answers once there is nothing more to wait for.
-func (c call) park(w *waiter, done reply) {
+func (c call) park(w *waiter, done reply) (abandon func()) {
+	abandon = func() { c.term.waiters.release(w, context.Canceled) }
 	setup := c.term.Setup()
 	tenant, _ := setup.Tenant(c.by.Tenant)
 	active, queued := setup.LimitsOf(tenant)
 	leave, entered := c.term.front.callers.enter(activity{waiting, c.by}, max(maxWrites, 2*(active+queued)))
 	if !entered {
 		done(registry.Coflow{}, unavailable(errors.New("you have too many waits in progress")))
-		return
+		return abandon
 	}
 	w.done = func(found registry.Coflow, err error) {
 		if leave(); err != nil || found.State.Ended() { // an end is final, so it needs no confirming
@@ -348,6 +362,7 @@ func (c call) park(w *waiter, done reply) {
 	if err != nil || w.satisfied(found.State) {
 		w.done(found, err)
 	}
+	return abandon
 }
 
 // show passes an error through, so that it can wrap a look-up.

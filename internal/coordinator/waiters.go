@@ -17,9 +17,8 @@ type waiter struct {
 	patience      time.Duration
 	done          reply // may be called under the registry's lock; is given no coflow if patience runs out
 
-	timeout  *time.Timer
-	place    *list.Element // nil once someone has undertaken to call done
-	released error         // keeps it from being added
+	timeout *time.Timer
+	place   *list.Element // nil once someone has undertaken to call done
 }
 
 func (w *waiter) satisfied(s coflow.State) bool {
@@ -40,9 +39,6 @@ func (all *waiters) add(w *waiter) error {
 	if all.dismissed {
 		return replica.ErrNotLeader
 	}
-	if w.released != nil {
-		return w.released
-	}
 	if all.byCoflow == nil {
 		all.byCoflow = map[coflow.ID]*list.List{}
 	}
@@ -54,11 +50,11 @@ func (all *waiters) add(w *waiter) error {
 	return nil
 }
 
-// release ends a wait early, even before it has begun.
+// release ends a wait early, unless it is over.
 func (all *waiters) release(w *waiter, why error) {
 	all.mu.Lock()
 	waiting := w.place != nil
-	if w.released = why; waiting {
+	if waiting {
 		all.remove(w)
 	}
 	all.mu.Unlock()

@@ -477,6 +477,7 @@ type SealRequest struct {
 	// Every tunnel that an agent has taken for the coflow by the time it learns of the seal.
 	Tunnels bool `protobuf:"varint,4,opt,name=tunnels,proto3" json:"tunnels,omitempty"`
 	// If set, the answer is held as Wait's is, with this timeout. That spares a short shuffle a call.
+	// If the wait cannot go on, as when the leader changes, the answer is the seal's own: go on with Wait.
 	Wait          *durationpb.Duration `protobuf:"bytes,5,opt,name=wait,proto3" json:"wait,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
