@@ -21,7 +21,7 @@ const (
 	crowded = 1_000_000
 
 	reviewPeriod = 100 * time.Millisecond
-	// The gap goes by steps of a half. From 100 ms on it slows heartbeats too.
+	// The gap goes by steps of a half. The last slows heartbeats too.
 	firstGap = 32 * time.Millisecond
 	lastGap  = 243 * time.Millisecond
 

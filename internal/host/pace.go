@@ -7,9 +7,9 @@ import (
 )
 
 const (
-	// Heartbeat is the most time between reports of counts, unless the leader is overloaded.
+	// Heartbeat is the most time between reports, and between their counts, unless the leader asks for a long gap.
 	Heartbeat = 200 * time.Millisecond
-	// countGap is the least. A count that crosses a threshold does not wait for it, and others change no decision.
+	// countGap is the least between counts. One that crosses a threshold does not wait, and others change no decision.
 	countGap = 130 * time.Millisecond
 	// reportGap is the least time between reports of changes that can wait. A gate demotes by itself meanwhile.
 	reportGap = 20 * time.Millisecond

@@ -120,13 +120,11 @@ func (d *desk) owe(now coflow.Time, h *host, haste haste) {
 		due += max(lesserNewsWait, gap)
 	case haste != atOnce:
 		due = max(now, h.leasedAt+max(newsWait, gap*3/2))
-	case now < h.answeredAt:
-		due = h.answeredAt
 	case h.leases > 0:
-		due = max(now, h.answeredAt+min(gap/2, longestAnswerGap))
-		fallthrough
-	default:
-		h.answeredAt = due
+		if now >= h.answeredAt { // if not, this answer joins the one that waits
+			h.answeredAt = max(now, h.answeredAt+min(gap/2, longestAnswerGap))
+		}
+		due = h.answeredAt
 	}
 	if due < h.due {
 		h.due, d.owing = due, append(d.owing, debt{h, due})

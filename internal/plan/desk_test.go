@@ -184,3 +184,18 @@ func TestOnlyALargeClusterIsAskedForAGapUnlessThePlannerIsOverloaded(t *testing.
 		}
 	}
 }
+
+func TestAnAnswerDoesNotWaitBehindALeaseThatAnsweredNothing(t *testing.T) {
+	l := newTerm(t, Progress{})
+	l.SetReportGap(60 * time.Millisecond)
+	l.report(0, receiving(1, 1))
+	l.report(1, receiving(100*coflow.MB, 1))
+	for first := l.leases[0].Fence; l.leases[0].Fence == first; { // until host 0 hears of the demotion
+		if l.pass(Period); l.now > time.Second {
+			t.Fatal("it never heard")
+		}
+	}
+	if l.report(0, wire.Report{SentAt: 7}); l.leases[0].Answers != 7 {
+		t.Error("the answer did not leave with the next plan")
+	}
+}
