@@ -75,7 +75,8 @@ else means an agent with no lease. Raft's shell, trust and the plugin gave no ot
 
 ## Following the documents
 
-As an ordinary user on Debian, in a fresh clone, on two cores.
+As an ordinary user on Debian, in a fresh clone with empty caches, on two cores. The demo took 67 s with its build. `make test` took 38 minutes on f1e0d58 and passed,
+Spark included. On an earlier commit one test of the load generator had failed, in which host 0 never heard its own answer; it no longer sends itself datagrams.
 
 - **The agent's systemd unit let no tunnel open**, and so no Spark job start. It forbade netlink sockets, through which the agent asks who has connected. The
   guide's test runs only the unit's command line. We then followed the whole guide, and the runbook, over real `ssh` on six virtual machines
