@@ -41,7 +41,6 @@ type Gate struct {
 	bulkFrame coflow.Bytes
 	frameTime time.Duration
 	bucket    bucket
-	ease      ease
 	books     *books // of an ingress port
 	grants    uint64
 	grantedAt coflow.Time
@@ -108,10 +107,7 @@ func (g *Gate) Obey(now coflow.Time, t Terms) {
 }
 
 // Late tells the gate how late its user's timer has woken it.
-func (g *Gate) Late(now coflow.Time, by time.Duration) {
-	g.bucket.late(by)
-	g.ease.late(now, by)
-}
+func (g *Gate) Late(by time.Duration) { g.bucket.late(by) }
 
 // Frame is the largest grant to a small coflow.
 func (g *Gate) Frame() coflow.Bytes { return g.frame }
@@ -195,9 +191,6 @@ func (g *Gate) Quota(l *Lane) coflow.Bytes {
 func (g *Gate) Opens(now coflow.Time, l *Lane, n, held coflow.Bytes) coflow.Time {
 	urgent := g.Urgent(l)
 	at := g.bucket.opens(urgent)
-	if !urgent && !l.Behind() {
-		at = max(at, g.ease.until)
-	}
 	if b := g.books; b != nil && at <= now {
 		return max(b.granted.opens(now, n, g.terms.Capacity, urgent), b.arrived.opens(now, held+n, g.terms.Capacity, urgent))
 	}
@@ -220,7 +213,6 @@ func (g *Gate) Grant(now coflow.Time, l *Lane, n coflow.Bytes) {
 	g.grants++
 	g.Granted += n
 	g.bucket.take(now, n, g.Urgent(l))
-	g.ease.take(now, g.bucket.rate.Time(n))
 	if g.books != nil {
 		g.books.granted.add(now, n)
 	}
@@ -244,7 +236,6 @@ func (g *Gate) Grant(now coflow.Time, l *Lane, n coflow.Bytes) {
 func (g *Gate) Refund(l *Lane, n coflow.Bytes) {
 	if !g.terms.Floor {
 		g.bucket.give(n)
-		g.ease.until -= time.Duration((1 + g.ease.rest) * float64(g.bucket.rate.Time(n)))
 	}
 	if g.terms.Rules.Policy == coflow.Aalo {
 		g.weighted.serve(l.rank.Level, -n, g.frame)

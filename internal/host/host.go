@@ -121,8 +121,8 @@ func New(now coflow.Time, c Config, s Shell) *Host {
 // Step does all that is due, and returns when to call it next. Call it also after every batch of other calls.
 func (h *Host) Step(now coflow.Time) (next coflow.Time) {
 	if now >= h.due {
-		h.gates[coflow.Egress].Late(now, now-h.due)
-		h.gates[coflow.Ingress].Late(now, now-h.due)
+		h.gates[coflow.Egress].Late(now - h.due)
+		h.gates[coflow.Ingress].Late(now - h.due)
 	}
 	if now >= h.leaseEnds {
 		h.leaseEnds, h.terms.Floor = coflow.Never, true
