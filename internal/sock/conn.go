@@ -172,6 +172,10 @@ func (c *Conn) writeRaw(fd uintptr) (done bool) {
 var recordWriters = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, 16<<10) }}
 
 func (c *Conn) writeThrough() error {
+	if c.batch.Len() > maxInline { // or each record would be a packet, and wake its reader
+		c.cork(true)
+		defer c.cork(false)
+	}
 	w := recordWriters.Get().(*bufio.Writer)
 	defer recordWriters.Put(w)
 	w.Reset(c.through)

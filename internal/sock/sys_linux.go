@@ -58,3 +58,15 @@ func TuneLink(socket syscall.RawConn, patience time.Duration) error {
 		_ = unix.SetsockoptString(int(fd), unix.IPPROTO_TCP, unix.TCP_CONGESTION, "cubic")
 	})
 }
+
+// cork makes a TCP socket hold back part-filled segments. It is only an improvement, so it ignores errors.
+func (c *Conn) cork(on bool) {
+	value := 0
+	if on {
+		value = 1
+	}
+	_ = c.raw.Write(func(fd uintptr) bool {
+		_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_CORK, value)
+		return true
+	})
+}

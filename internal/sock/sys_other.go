@@ -36,3 +36,5 @@ func Enter(conn *net.UnixConn, _ time.Duration) (*Conn, error) { return New(conn
 
 // TuneLink does nothing here. Keep-alives find a dead link, later.
 func TuneLink(syscall.RawConn, time.Duration) error { return nil }
+
+func (*Conn) cork(bool) {}
