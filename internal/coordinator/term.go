@@ -2,6 +2,8 @@ package coordinator
 
 import (
 	"context"
+	"os"
+	"runtime/debug"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -19,6 +21,9 @@ const (
 	// choresPeriod paces the work that nobody waits for.
 	choresPeriod = 250 * time.Millisecond
 	retryPause   = 50 * time.Millisecond
+
+	// The leader of a huge cluster trades memory for fewer collections, since it falls behind during each.
+	hugeCluster, hugeGCPercent = 4000, 300
 
 	// Bounds on the leader's own proposals in flight. A slow disk fills them, and then the planner keeps its news.
 	maxEndings     = 4096
@@ -72,6 +77,9 @@ func (c *Coordinator) lead(ctx context.Context, number uint64) {
 		if ctx.Err() != nil {
 			return
 		}
+	}
+	if len(c.Setup().Hosts) >= hugeCluster && os.Getenv("GOGC") == "" {
+		defer debug.SetGCPercent(debug.SetGCPercent(hugeGCPercent))
 	}
 	epoch := c.Setup().Epoch
 	t.lookout.picture.Store(new(survey.Picture))
@@ -211,9 +219,11 @@ func (c *Coordinator) takeReports(reports []*wire.Report) {
 		return
 	}
 	t.backlogLock.Lock()
-	for _, r := range reports {
-		t.backlog.Add(r)
-	}
+	bundle := t.backlog.Spare()
+	t.backlogLock.Unlock()
+	bundle.Set(reports...)
+	t.backlogLock.Lock()
+	t.backlog.Add(bundle)
 	swamped := t.backlog.Full()
 	t.backlogLock.Unlock()
 	switch {

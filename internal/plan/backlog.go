@@ -11,43 +11,33 @@ import (
 const (
 	maxBacklog = 2 << 20
 	helping    = 32 << 10 // a few milliseconds of the planner's threads
+	keptRows   = 4096     // a bundle is used again unless rare reports have stretched it beyond this
 )
 
-const keptBundles = 8
+const keptBundles = 512
 
-// A Backlog holds the reports that wait for a planner. The zero value is empty. It is not safe for concurrent use.
-type Backlog struct {
-	queue []*bundle // only the last is less than a helping
-	rows  int
-	lent  *bundle
-	spare []*bundle
-}
-
-// A bundle keeps the rows of many reports side by side. With slices of its own for each report, a planner that fell
-// behind made so much garbage that it fell further.
-type bundle struct {
+// A Bundle is a copy of some reports, with their rows side by side. With slices of its own for each report, a planner
+// that fell behind made so much garbage that it fell further.
+type Bundle struct {
 	reports []wire.Report
 	uses    []wire.Use
 	acks    []wire.Acked
 	shares  []wire.Share
 	rows    int
-	list    []*wire.Report
 }
 
 // Rows measures the work that a report makes.
 func Rows(r *wire.Report) int { return 1 + len(r.Uses) + len(r.Acks) }
 
-// Add copies a report in.
-func (b *Backlog) Add(r *wire.Report) {
-	if len(b.queue) == 0 || b.queue[len(b.queue)-1].rows >= helping {
-		if len(b.spare) == 0 {
-			b.spare = append(b.spare, new(bundle))
-		}
-		b.queue, b.spare = append(b.queue, b.spare[len(b.spare)-1]), b.spare[:len(b.spare)-1]
+// Set replaces the bundle's reports. It may allocate, and so help the collector: hold no lock that others need.
+func (b *Bundle) Set(reports ...*wire.Report) *Bundle {
+	*b = Bundle{b.reports[:0], b.uses[:0], b.acks[:0], b.shares[:0], 0}
+	for _, r := range reports {
+		kept := *r
+		kept.Uses, kept.Acks, kept.Shares = keep(&b.uses, r.Uses), keep(&b.acks, r.Acks), keep(&b.shares, r.Shares)
+		b.reports, b.rows = append(b.reports, kept), b.rows+Rows(r)
 	}
-	last, kept := b.queue[len(b.queue)-1], *r
-	kept.Uses, kept.Acks, kept.Shares = keep(&last.uses, r.Uses), keep(&last.acks, r.Acks), keep(&last.shares, r.Shares)
-	last.reports, last.rows, b.rows = append(last.reports, kept), last.rows+Rows(r), b.rows+Rows(r)
+	return b
 }
 
 func keep[T any](store *[]T, rows []T) []T {
@@ -55,21 +45,44 @@ func keep[T any](store *[]T, rows []T) []T {
 	return (*store)[len(*store)-len(rows):]
 }
 
+// A Backlog holds the reports that wait for a planner. The zero value is empty. It is not safe for concurrent use.
+type Backlog struct {
+	queue, lent, spare []*Bundle
+	rows               int
+	list               []*wire.Report // of those lent
+}
+
+// Spare returns a bundle to be set and added.
+func (b *Backlog) Spare() *Bundle {
+	last := len(b.spare) - 1
+	if last < 0 {
+		return new(Bundle)
+	}
+	bundle := b.spare[last]
+	b.spare[last], b.spare = nil, b.spare[:last]
+	return bundle
+}
+
+// Add takes a bundle over.
+func (b *Backlog) Add(bundle *Bundle) { b.queue, b.rows = append(b.queue, bundle), b.rows+bundle.rows }
+
 // Next returns a helping of the reports that have waited longest. They are valid until the next call.
 func (b *Backlog) Next() (reports []*wire.Report, more bool) {
-	if was := b.lent; was != nil && len(b.spare) < keptBundles && was.rows < 2*helping {
-		*was = bundle{was.reports[:0], was.uses[:0], was.acks[:0], was.shares[:0], 0, was.list[:0]}
-		b.spare = append(b.spare, was)
+	for _, bundle := range b.lent {
+		if len(b.spare) < keptBundles && bundle.rows <= keptRows {
+			b.spare = append(b.spare, bundle)
+		}
 	}
-	if b.lent = nil; len(b.queue) == 0 {
-		return nil, false
+	b.lent, b.list = emptied(b.lent), emptied(b.list)
+	for before := b.rows; len(b.lent) < len(b.queue) && before-b.rows < helping; {
+		bundle := b.queue[len(b.lent)]
+		b.lent, b.rows = append(b.lent, bundle), b.rows-bundle.rows
+		for i := range bundle.reports {
+			b.list = append(b.list, &bundle.reports[i])
+		}
 	}
-	first := b.queue[0]
-	b.lent, b.queue, b.rows = first, slices.Delete(b.queue, 0, 1), b.rows-first.rows
-	for i := range first.reports {
-		first.list = append(first.list, &first.reports[i])
-	}
-	return first.list, len(b.queue) > 0
+	b.queue = slices.Delete(b.queue, 0, len(b.lent))
+	return b.list, len(b.queue) > 0
 }
 
 // Renew keeps alive the leases of hosts whose reports wait. Gates go on ordering coflows under terms that are out of

@@ -17,7 +17,7 @@ func TestABacklogKeepsItsOrderAndSharesNothingWithItsReader(t *testing.T) {
 	)
 	for seq := range uint64(100) {
 		r = wire.Report{Seq: seq, Uses: append(r.Uses[:0], wire.Use{Coflow: coflow.ID(seq)})}
-		if backlog.Add(&r); seq%7 == 1 {
+		if backlog.Add(backlog.Spare().Set(&r)); seq%7 == 1 {
 			taken, _ := backlog.Next()
 			for _, got := range taken {
 				if got.Seq != next || got.Uses[0].Coflow != coflow.ID(next) {
@@ -36,7 +36,7 @@ func TestABacklogIsBoundedAndComesInHelpings(t *testing.T) {
 	var backlog Backlog
 	acks, added := make([]wire.Acked, helping/2), 0
 	for ; !backlog.Full(); added++ {
-		backlog.Add(&wire.Report{Seq: 1, Acks: slices.Clip(acks)})
+		backlog.Add(new(Bundle).Set(&wire.Report{Seq: 1, Acks: slices.Clip(acks)}))
 	}
 	if reports, more := backlog.Next(); added > 2*maxBacklog/helping || len(reports) != 2 || !more || backlog.Full() {
 		t.Errorf("%d reports fitted, and a helping had %d", added, len(reports))
@@ -48,9 +48,9 @@ func TestALeaseIsRenewedWhileItsHostsReportWaits(t *testing.T) {
 	var backlog Backlog
 	for h := range coflow.Host(2) {
 		l.report(h, wire.Report{SentAt: 1})
-		backlog.Add(&wire.Report{Host: h, Incarnation: uint64(h), Seq: 2, SentAt: time.Second})
+		backlog.Add(new(Bundle).Set(&wire.Report{Host: h, Incarnation: uint64(h), Seq: 2, SentAt: time.Second}))
 	}
-	backlog.Add(&wire.Report{Host: 2, Incarnation: 7, Seq: 9, SentAt: time.Second, Full: true})
+	backlog.Add(new(Bundle).Set(&wire.Report{Host: 2, Incarnation: 7, Seq: 9, SentAt: time.Second, Full: true}))
 	l.Renew(l.now, &backlog)
 	if l.pass(Period); l.leases[0].Answers != 1 || l.leases[0].Begins() != time.Second {
 		t.Errorf("the lease is %+v, want one that counts from the waiting report and does not claim to reflect it", l.leases[0])

@@ -120,7 +120,7 @@ func (b *book) review(now coflow.Time) {
 	b.reshaped, b.sealed, b.ended = emptied(b.reshaped), emptied(b.sealed), emptied(b.ended)
 }
 
-func emptied(list []*entry) []*entry {
+func emptied[T any](list []*T) []*T {
 	clear(list)
 	return list[:0]
 }
