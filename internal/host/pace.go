@@ -41,7 +41,7 @@ func (p *Pace) Change(now coflow.Time) coflow.Time {
 
 // Completion is when to report an acknowledgement that may complete its coflow. Only a long gap holds it up.
 func (p *Pace) Completion(now coflow.Time) coflow.Time {
-	return max(now, p.reportedAt+(p.asked()-reportGap)*3/4)
+	return max(now, p.reportedAt+min(p.asked()-reportGap, p.asked()*3/5))
 }
 
 // Report notes that one is made now. It says whether that should carry the counts that have merely grown, and when to
@@ -49,7 +49,7 @@ func (p *Pace) Completion(now coflow.Time) coflow.Time {
 func (p *Pace) Report(now coflow.Time, jitter float64) (counts bool, next coflow.Time) {
 	p.reportedAt = now
 	// A leader that asks for a long gap has many hosts or is overloaded, and counts are most of what it reads.
-	least := max(countGap, min(4*p.Asked, longestGap))
+	least := max(countGap, min(5*p.Asked, longestGap))
 	if counts = now-p.countedAt >= least || p.countedAt == 0; counts {
 		p.countedAt = now
 	}
