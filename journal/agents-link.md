@@ -62,3 +62,14 @@ of varints behind a mask of the columns that are present. With 40 items (machine
 | encode a lease | 1.9 µs, 808 bytes | 1.4 µs, 553 bytes |
 
 `go test ./internal/wire -run none -bench ControlMessages` gives the right-hand column. Neither allocates.
+
+## When the network is the leader's limit
+
+The leader slows reports when its planner falls behind. Before renting a thousand machines we measured what one of them can take in: a plain echo server on
+two cores managed 66,000 packets a second, with a median round trip that rose from 1.2 to 10 ms on the way (real, 646 connections). A thousand hosts at `peak` would
+exchange about 57,000 messages a second with their leader, and 90,000 in the burst, before TCP's own acknowledgements. The planner would have been idle, the queue in
+front of the machine, and every registration and Raft heartbeat in that queue.
+
+An agent can see such a queue, since its answers come late. So a change now waits for six times the least of the last three delays, beyond any gap that the leader asked for. Completions do not wait. Under 3 ms
+of delay nothing changes, and `sim` gives the same figures to the digit. With every lease 100 ms late it costs up to 2% of mean CCT and 0.2 of small p99 (simulated, `peak`, 100 hosts, three seeds).
+For the same reason the economies of a large cluster begin at 800 hosts, where they had begun at 1,500.

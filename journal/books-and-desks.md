@@ -56,7 +56,7 @@ Sixteen showed that they do (simulated, `peak`, 100 hosts, means over the seeds)
 | patient news alone | 3.031 | 748.3 |
 | neither | 3.031 | 745.9 |
 
-They also took the `ncdrf` baseline's p99 from 26 to 33, which would have flattered us. So both begin only at 1,500 hosts,
+They also took the `ncdrf` baseline's p99 from 26 to 33, which would have flattered us. So both begin only at 800 hosts,
 where the leader needs them, and cost about 1% there.
 
 ## Is the load still honest?

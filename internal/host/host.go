@@ -168,7 +168,8 @@ func (h *Host) Lease(now coflow.Time, l *wire.Lease) {
 	if l.Resync && l.Answers >= h.fullAt || missedNews {
 		h.LeaderChanged(now)
 	}
-	h.fence, h.pace.Asked = l.Fence, l.ReportGap
+	h.fence = l.Fence
+	h.pace.Hear(now, l)
 	h.hear(now, l)
 
 	// The lifetime counts from our own report, so a lease that was delayed is not a longer one.

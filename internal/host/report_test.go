@@ -62,6 +62,21 @@ func TestCountsAreNeverOlderThanAHeartbeatHoweverOftenAHostReports(t *testing.T)
 	}
 }
 
+func TestChangesWaitLongerOnlyWhileAnswersStayLate(t *testing.T) {
+	const ms = time.Millisecond
+	var pace Pace
+	now := time.Second
+	for _, step := range []struct{ delay, gap time.Duration }{{90 * ms, 20 * ms}, {10 * ms, 20 * ms}, {12 * ms, 60 * ms}, {ms, 20 * ms}} {
+		now += Heartbeat
+		pace.Report(now, 0)
+		pace.Hear(now+step.delay, &wire.Lease{Answers: now})
+		pace.Hear(now+100*ms, &wire.Lease{Answers: now}) // news, which answers nothing new
+		if change, completion := pace.Change(now)-now, pace.Completion(now)-now; change != step.gap || completion != 0 {
+			t.Errorf("after a delay of %v a change waits %v, want %v; a completion waits %v", step.delay, change, step.gap, completion)
+		}
+	}
+}
+
 func TestTermsThatAreToldOnceWaitForTheTicketAndOutliveALateLease(t *testing.T) {
 	s := newStage(t, 2)
 	if _, err := s.hosts[0].Open(s.now, ticket, first, 1, 0, ""); err != nil {

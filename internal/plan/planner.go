@@ -22,7 +22,7 @@ const (
 
 	// A message costs the kernel far more than its rows cost the planner. With manyHosts, that is worth a slightly staler
 	// order, and the gap keeps any cluster to about 150,000 reports a second.
-	manyHosts  = 1500
+	manyHosts  = 800
 	leastGap   = 18 * time.Millisecond
 	gapPerHost = 5 * time.Microsecond
 

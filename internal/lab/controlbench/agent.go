@@ -229,7 +229,8 @@ func (a *agent) takeLease(l *wire.Lease) {
 	if missed := l.Fence.Seq > 1 && (l.Fence.Term != last.Term || l.Fence.Seq != last.Seq+1); missed || l.Resync && l.Answers >= a.fullAt {
 		a.resync(now)
 	}
-	a.report.Lease, a.pace.Asked = l.Fence, l.ReportGap
+	a.report.Lease = l.Fence
+	a.pace.Hear(now, l)
 	if l.Fence.Term != last.Term {
 		a.termAt = 0
 	}
