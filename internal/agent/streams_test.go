@@ -6,10 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"maps"
 	"net"
 	"runtime"
-	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -179,31 +177,19 @@ func TestShrinkingRoomNeverSilencesAReader(t *testing.T) {
 		must(io.CopyN(check, r, 4_000_000))
 		for id := range others {
 			b.reader(to, 1+id)
-			if id == 100 {
-				b.crowd(from, 1, id)
-			}
 		}
 		if restart {
 			b.restart(1)
 		}
 		b.eventually("all had readers", func() bool { return b.agents[1].Stats().Core.Flows[coflow.Ingress] > others })
+		b.agents[1].mu.Lock()
+		for s := range b.agents[1].sessions {
+			s.unread += clientRoom // as if the others had filled it, which would take long
+		}
+		b.agents[1].mu.Unlock()
 		_, err := io.CopyBuffer(check, struct{ io.Reader }{r}, make([]byte, 100_000))
 		b.expect(errors.Join(err, sent()), nil)
 	}
-}
-
-// crowd sends to a range of flows on h1 whose readers read nothing, until their client holds too much.
-func (b *testbed) crowd(from *stream.Session, first, flows int) {
-	for id := range flows {
-		w := b.writer(from, first+id, "h1")
-		go w.Write(make([]byte, 2_000_000)) // until its client is closed
-	}
-	b.eventually("the client was crowded", func() bool {
-		a := b.agents[1]
-		a.mu.Lock()
-		defer a.mu.Unlock()
-		return slices.ContainsFunc(slices.Collect(maps.Keys(a.sessions)), func(s *session) bool { return s.crowded })
-	})
 }
 
 func TestFlowRunsFurtherAheadOnlyWhileLittleIsUnread(t *testing.T) {
@@ -215,9 +201,13 @@ func TestFlowRunsFurtherAheadOnlyWhileLittleIsUnread(t *testing.T) {
 	for id := range readers {
 		b.reader(to, readers-id)
 	}
-	b.crowd(from, 1, flows)
+	for id := range flows {
+		go b.writer(from, 1+id, "h1").Write(make([]byte, 2_000_000)) // until its client is closed
+	}
+	received := func() coflow.Bytes { return b.agents[1].Stats().Core.Moved[coflow.Ingress] }
+	b.eventually("the flows had run ahead of their equal parts", func() bool { return received() > inProcessRoom/4 })
 	b.transfer(from, to, "h1", 0, 5_000_000)
-	if unread := b.agents[1].Stats().Core.Moved[coflow.Ingress] - 5_000_000; unread > inProcessRoom/2 {
+	if unread := received() - 5_000_000; unread > inProcessRoom/2 {
 		t.Errorf("%d bytes wait in the client", unread)
 	}
 }

@@ -142,3 +142,15 @@ func TestConfirmationsAreRepeatedUntilTheirCoflowEnds(t *testing.T) {
 	}
 	a.hear(wire.OpListen)
 }
+
+// A new agent may give less room than the stride that the last one asked for.
+func TestReaderReportsItsFirstReadToANewAgent(t *testing.T) {
+	a, s := newScript(t)
+	r := must(s.Receive(t.Context(), Flow{}, false))
+	a.say(wire.Local{Op: wire.OpData, Stream: a.hear(wire.OpReceive).Stream, Bytes: 1000}, "four")
+	a.hangUp()
+	a.hear(wire.OpReceive)
+	must(r.Read(make([]byte, 1)))
+	r.Abort("so that it says something")
+	a.hear(wire.OpTaken)
+}
