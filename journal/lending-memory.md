@@ -71,6 +71,11 @@ a write that spans two blocks passed on as one, the Intel machine gave 3.5 to 4.
 Smaller frames for small coflows did not pay. At 512 and 256 KB the last byte came between 0.05 and 0.5 ms sooner, which was within the noise, for up to
 half as much CPU again.
 
+## Encrypted
+
+Lending took most of a core off each agent and added no throughput: 17.6 Gbps on the AMD machine, a little less than the ring's 19. Go's TLS writes each record of 16 KB by itself, so each was a packet
+that woke its reader. Corking the socket during a large write gave 22.3 Gbps on the same CPU.
+
 ## Many streams
 
 The aim names 8 streams, but a reducer has hundreds. With 200 the arenas at first made things *worse*: 14 Gbps against the ring's 17.7 (Intel, single runs).
