@@ -28,7 +28,9 @@ the provider's tunnel in user space. A busy host handled 3,000 packets a second 
 
 Longer frames need more credit in flight, and that broke `port_capacity` at once: senders released 107% towards one port. The gate had kept
 them under 105% by arithmetic on constants, which held only while credit and bucket together were under 5 ms. It now keeps a second ledger, of
-arrivals. All that senders can have released in a window has either arrived in it or is still out as credit, so bounding that sum is exact, whatever the constants.
+arrivals. All that senders can have released in a window has either arrived in it or is still out as credit, so bounding that sum holds whatever the constants.
+At first it forgot a third case: credit that is voided, by an abort, damage or a broken link, may have been used and never arrives. A test then had senders
+release 106 to 110%. Such credit is now booked as arrived.
 
 The trial also let a small coflow run 2.4 ms ahead of the bucket, so as not to wait out a long frame. On a fast wire that had 10 MB
 arrive in less than its ideal time. It is within the promise, but no real port would do it, so we took it out: small coflows may pass over a long frame, and

@@ -244,6 +244,12 @@ func (h *Host) uncount(in *Inbound, most coflow.Bytes) {
 	}
 }
 
+// writeOff gives up on a flow's credit. Its sender may have used it, so the port counts it as if the bytes had come.
+func (h *Host) writeOff(now coflow.Time, in *Inbound) {
+	h.gates[coflow.Ingress].Arrived(now, in.counted)
+	h.uncount(in, 0)
+}
+
 func (h *Host) reply(in *Inbound, kind wire.Kind) { h.shell.Send(in.Peer, h.answer(in, kind), nil) }
 
 func (h *Host) answer(in *Inbound, kind wire.Kind) *wire.Message {
@@ -418,7 +424,7 @@ func (h *Host) lostSender(now coflow.Time, peer coflow.Host) {
 
 // unlinkInbound voids a flow's credit, and ignores its sender until that opens it again.
 func (h *Host) unlinkInbound(now coflow.Time, in *Inbound) {
-	h.uncount(in, 0)
+	h.writeOff(now, in)
 	in.linked, in.credit, in.want, in.lostAt = false, 0, in.offset, now
 	if in.reader {
 		h.gates[coflow.Ingress].Seek(&in.lane, in.offset)
@@ -437,7 +443,7 @@ func (h *Host) failInbound(now coflow.Time, in *Inbound, err error) {
 }
 
 func (h *Host) endInbound(now coflow.Time, in *Inbound, err error) {
-	h.uncount(in, 0)
+	h.writeOff(now, in)
 	h.inbound.remove(in)
 	if in.reader {
 		h.tally(in, 0)
