@@ -39,13 +39,14 @@ flow's last byte, but nobody saw that. The probe also cannot tell a stalled path
 
 ## A process that many hosts share
 
-A sleeper in each process of agents is the obvious witness, and it is what a process with one agent gets. But Go runs a goroutine whose timer
+A sleeper in each process of agents is the obvious witness. But Go runs a goroutine whose timer
 has fired ahead of all others, so it says nothing of a line of work that is a second long: behind 50 busy goroutines on one thread, it saw no stall at all.
 The kernel's `schedstat` would have the same blind spot, since the process is running all the while.
 
 So in a shared process the witness yields after each nap, which puts it at the back of that line. An agent that idles or is deadlocked is not in the line,
-and earns no excuse. An agent that wastes processor time would earn one, and that is why a lone agent's witness does not yield: on its own machine
-nobody would excuse that.
+and earns no excuse. An agent that wastes processor time would earn one, and on its own machine nobody would excuse that. Nor is a witness
+in the same process blind to the scheduler: a thread that blocks for 1.2 s in a raw system call, with no other to run on, shows as a stall of 1.2 s.
+So a lone agent has no witness, and the strictest run is one with a process for each host.
 
 Stalls were first summed only over coflows, each excused while all its flows are. A wide coflow spans many processes and is hardly ever excused
 as a whole, though `tenant_share` excuses each of its flows. One run had 1.1% of its coflows' time in stalls and 4.0% of its flows'. A run is now void if

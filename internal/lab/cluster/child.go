@@ -105,7 +105,7 @@ func (c *child) run(input *json.Decoder) (err error) {
 			return err
 		}
 	}
-	if o.Record != "" && !o.Member {
+	if o.Record != "" && len(c.hosts) > 1 {
 		c.closers = append(c.closers, watch(o.Record, c.hosts))
 	}
 	fmt.Println()

@@ -12,8 +12,9 @@ import (
 	"github.com/shufflefair/shufflefair/internal/lab/record"
 )
 
-// A witness notes when a process of agents was kept from a processor, which the load generator's probe cannot see.
-// If the process is killed, what it saw is lost and excuses nothing.
+// A witness notes when a process of several agents was kept from a processor, which the load generator's probe cannot see.
+// If the process is killed, what it saw is lost and excuses nothing. A lone agent has none, since it would be excused
+// for holding up its own thread.
 type witness struct {
 	dir     string
 	history record.History
@@ -24,11 +25,7 @@ type witness struct {
 func watch(dir string, hosts []coflow.Host) *witness {
 	ctx, stop := context.WithCancel(context.Background())
 	w := &witness{dir: dir, stop: stop}
-	look := probe.Machine // a lone agent that keeps itself from its threads has no excuse
-	if len(hosts) > 1 {
-		look = probe.Crowd
-	}
-	w.done.Go(func() { look(ctx, clock.Now, w.history.AddStall, hosts...) })
+	w.done.Go(func() { probe.Crowd(ctx, clock.Now, w.history.AddStall, hosts...) })
 	return w
 }
 
