@@ -111,18 +111,26 @@ func (s *Scheduled) Admit(ctx context.Context, c *workload.Coflow) (Pass, error)
 	return Pass{cf.ID, cf.Ticket}, nil
 }
 
-// Finish seals and waits, in one call that goes on the record as both.
+// Finish seals and waits. A small coflow does so in one call, which goes on the record as both. The others take two,
+// or the audit would never see an acknowledged seal that a failover could lose.
 func (s *Scheduled) Finish(ctx context.Context, c *workload.Coflow, pass Pass) error {
 	defer func() {
 		s.mu.Lock()
 		defer s.mu.Unlock()
 		delete(s.active, pass.ID)
 	}()
-	_, err := s.call(ctx, record.Call{Op: record.Seal, Coflow: pass.ID, Flows: len(c.Flows)}, func() (client.Coflow, error) {
-		return s.call(ctx, record.Call{Op: record.Wait, Coflow: pass.ID}, func() (client.Coflow, error) {
-			return s.Tenants[c.Tenant].SealAndWait(ctx, pass.ID, client.FirstFlows(len(c.Flows)))
+	jobs, flows := s.Tenants[c.Tenant], client.FirstFlows(len(c.Flows))
+	seal, wait := record.Call{Op: record.Seal, Coflow: pass.ID, Flows: len(c.Flows)}, record.Call{Op: record.Wait, Coflow: pass.ID}
+	if float64(c.Bytes())*s.Workload.Scale <= float64(coflow.GB) {
+		_, err := s.call(ctx, seal, func() (client.Coflow, error) {
+			return s.call(ctx, wait, func() (client.Coflow, error) { return jobs.SealAndWait(ctx, pass.ID, flows) })
 		})
-	})
+		return err
+	}
+	if _, err := s.call(ctx, seal, func() (client.Coflow, error) { return jobs.Seal(ctx, pass.ID, flows) }); err != nil {
+		return fmt.Errorf("sealing: %w", err)
+	}
+	_, err := s.call(ctx, wait, func() (client.Coflow, error) { return jobs.Wait(ctx, pass.ID) })
 	return err
 }
 
