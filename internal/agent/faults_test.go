@@ -111,8 +111,8 @@ func TestDamageIsCaughtAndSentAgain(t *testing.T) {
 		if s.BadFrames < 3 {
 			t.Errorf("%d bad frames were noticed, want one for each damage", s.BadFrames)
 		}
-		if run > 1 && s.LinksClosed < 3 {
-			t.Errorf("%d links broke, want one for each damaged header", s.LinksClosed)
+		if broke := s.LinksClosed >= 3; broke != (run > 1) {
+			t.Errorf("%d links broke with runs of %d, want one for each damaged header", s.LinksClosed, run)
 		}
 	}
 }

@@ -95,3 +95,35 @@ func TestTermsThatAreToldOnceWaitForTheTicketAndOutliveALateLease(t *testing.T) 
 		t.Errorf("the coflow is in queue %d, want 6", queue)
 	}
 }
+
+func TestASenderVouchesAgainToANewLeader(t *testing.T) {
+	s := newStage(t, 2)
+	s.flow(first, 0, 1, coflow.MB, coflow.GB)
+	s.run(100 * time.Millisecond)
+	s.hosts[1].Confirm(s.now, s.hosts[1].finished[0])
+	sender := s.hosts[0]
+	for leaders := 1; leaders <= 2; leaders++ {
+		if s.run(SendersWait + 2*Heartbeat); len(sender.acks()) != leaders {
+			t.Fatalf("%d leaders have been told %v", leaders, sender.acks())
+		}
+		sender.LeaderChanged(s.now)
+	}
+}
+
+func TestACountThatMerelyGrowsIsReportedWithinAHeartbeat(t *testing.T) {
+	s := newStage(t, 2)
+	s.flow(first, 0, 1, coflow.GB, coflow.GB)
+	receiver := s.hosts[1]
+	for range 10 {
+		delivered, reported := receiver.got, coflow.Bytes(0)
+		s.run(Heartbeat)
+		for _, r := range receiver.reports {
+			for _, u := range r.Uses {
+				reported = u.Ports[coflow.Ingress].Bytes
+			}
+		}
+		if reported < delivered {
+			t.Fatalf("%d bytes had come a heartbeat ago, and %d are reported", delivered, reported)
+		}
+	}
+}

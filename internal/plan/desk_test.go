@@ -199,3 +199,13 @@ func TestAnAnswerDoesNotWaitBehindALeaseThatAnsweredNothing(t *testing.T) {
 		t.Error("the answer did not leave with the next plan")
 	}
 }
+
+func TestEveryLeaseNamesAllTheRatesThatCheckMustAddUp(t *testing.T) {
+	l := newTerm(t, Progress{})
+	l.report(0, receiving(1000*coflow.GB, 1))
+	l.pass(2 * ratePeriod)
+	l.report(0, wire.Report{})
+	if l.report(0, wire.Report{}); len(l.leases[0].Coflows) != 1 || l.leases[0].Coflows[0].Rates[coflow.Ingress] == 0 {
+		t.Errorf("the lease names %v", l.leases[0].Coflows)
+	}
+}

@@ -275,3 +275,27 @@ func TestEachFlowKeepsItsOwnFirstReceiver(t *testing.T) {
 		}
 	}
 }
+
+func TestACheckpointKeepsWhatAnAgentReportedJustBeforeItDied(t *testing.T) {
+	l := newTerm(t, Progress{})
+	l.pass(Period) // and with it the coflow's checkpoint
+	l.report(0, receiving(100, 1))
+	l.lives[0]++
+	l.report(0, receiving(7, 1))
+	if l.pass(parts * CheckpointPeriod); l.saved.Service() != 107 {
+		t.Errorf("saved %+v, want 100 + 7", l.saved.Counts)
+	}
+}
+
+func TestASealIsToldAgainToAHostThatMissedALease(t *testing.T) {
+	l := newTerm(t, Progress{})
+	l.report(0, receiving(1, 1))
+	l.Seal(l.now, 1, coflow.Seal{Flows: coflow.FirstFlows(1)})
+	l.report(0, receiving(2, 1))
+	again := receiving(2, 1)
+	again.Seq, again.Full = 3, true
+	l.Hear(l.now, &again)
+	if l.pass(Period); l.leases[0].Fence.Seq != 3 || len(l.leases[0].Sealed) != 1 {
+		t.Errorf("the lease is %+v", l.leases[0])
+	}
+}
