@@ -62,7 +62,7 @@ func (p *Pace) Completion(now coflow.Time) coflow.Time {
 func (p *Pace) Report(now coflow.Time, jitter float64) (counts bool, next coflow.Time) {
 	p.reportedAt = now
 	// A leader that asks for a long gap has many hosts or is overloaded, and counts are most of what it reads.
-	least := max(countGap, min(5*p.asked, longestGap))
+	least := max(countGap, min(4*p.asked, longestGap))
 	if counts = now-p.countedAt >= least || p.countedAt == 0; counts {
 		p.countedAt = now
 	}

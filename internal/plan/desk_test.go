@@ -172,7 +172,7 @@ func TestAnAnswerIsPromptAndOtherNewsWaits(t *testing.T) {
 }
 
 func TestOnlyALargeClusterIsAskedForAGapUnlessThePlannerIsOverloaded(t *testing.T) {
-	for hosts, want := range map[coflow.Host]time.Duration{500: 0, 2000: 18 * time.Millisecond, 10_000: 50 * time.Millisecond} {
+	for hosts, want := range map[coflow.Host]time.Duration{500: 0, 2000: 18 * time.Millisecond, 10_000: 60 * time.Millisecond} {
 		p, cluster := New(0, Config{}), Cluster{Settings: coflow.DefaultSettings(), Hosts: map[coflow.Host]coflow.Rate{}}
 		for h := range hosts {
 			cluster.Hosts[h] = wholePort

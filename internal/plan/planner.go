@@ -24,7 +24,7 @@ const (
 	// order, and the gap keeps any cluster to about 150,000 reports a second.
 	manyHosts  = 800
 	leastGap   = 18 * time.Millisecond
-	gapPerHost = 5 * time.Microsecond
+	gapPerHost = 6 * time.Microsecond
 
 	defaultHostTimeout = time.Minute
 )
