@@ -53,7 +53,8 @@ func (c *Cluster) newProcess(member bool, dirs ...string) *process {
 		orders: orders{Member: member, Dirs: dirs, Faulty: o.Faulty, WarmLinks: o.WarmLinks, Record: o.Record},
 	}
 	if !member && os.Getenv("GOMAXPROCS") == "" {
-		threads := agent.Threads(coflow.Rate(c.Config.Hosts[0].Capacity) * coflow.Rate(len(dirs)))
+		// A second thread costs a crowd a sixth more, but spares it stalls when several of its ports are busy at once.
+		threads := agent.Threads(coflow.Rate(c.Config.Hosts[0].Capacity)*coflow.Rate(len(dirs))) + len(dirs)/16
 		p.env = append(p.env, "GOMAXPROCS="+strconv.Itoa(min(threads, runtime.GOMAXPROCS(0))))
 	}
 	if p.seat = c.seats.forAgents(len(c.agents)); member {
