@@ -88,5 +88,24 @@ port a flow that is waiting its turn keeps only its first window. The same file 
 Pinning, which saved 100 hosts, did not suit 1,000. A wide coflow opens hundreds of links at once, each with a handshake of
 about 2 ms, and that work should spread over idle cores. With 8 agents to a pinned process, flows stalled for up to 10 s at a
 fifteenth of the load of `peak`. With 16 to an unpinned one and a thirtieth, the longest stall was 0.26 s. We changed both at once, and
-do not know how much each gave. The stall probe runs in the load generator, so it misses a starved agent: an overloaded run can
-show a broken `progress` where "void" would be fairer.
+do not know how much each gave.
+
+Later we gave each such process [a witness](whose-stall-was-it.md), so that an overloaded run is void and not broken, and looked again. Unless they say otherwise, these are single runs on a machine shared with other work.
+
+**Handshakes were only a fifth of the processor time, but they came all at once.** A cluster that has been running has its links open, so the run now first sends one byte
+over each pair of hosts that its workload uses. On 2 s of `peak` stretched 10 times, small p99 fell from 96 to 15, and the agents from 12.5 cores to 9.7. We did not make the handshake cheaper: its time is in the
+signatures and the hybrid key exchange, which are its purpose.
+
+Our first version sent those bytes at a fixed rate, host by host. So every dial came from one process, which fell behind, and late dials were repeated: with 120,000 links to open, over 260,000 sockets were
+closed again and the larger runs never started. In random order, with 32 small coflows under way at a time, the same links opened in 25 s and none was closed.
+
+**Threads.** With three for 16 agents, over a quarter of their time went into Go's scheduler waking one for another. One thread saved a sixth of the cores, so we took it, and then found
+runs void while the machine was under 90% busy: a process with several busy ports cannot borrow an idle core. On 4 s stretched 6 times, in turn:
+
+| threads for 16 agents | flows' time in stalls | small p99 | agents' cores |
+| --- | --- | --- | --- |
+| 1 | 2.2%; 2.5% | 66; 69 | 10.8; 10.8 |
+| 2 | 0.1%; 0.5% | 32; 61 | 12.3; 12.8 |
+
+So it is two. With one thread, 32 agents to a process was worse than 16 (7.6% against 0 and 0.4%), and so was 8 (13% against 4.5%, on an idle machine). What is left is a system call or two for each frame, spread
+evenly over reading, writing and the timer.
