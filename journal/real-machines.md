@@ -31,7 +31,7 @@ so a sixth of the hosts being bad is enough to touch half of the coflows. The lo
 arrival is due, was itself 18 ms late once in a hundred times: a slowdown of 6 for the smallest coflows before the
 scheduler has heard of them. `aalo` shows the same tail, as it should if the order of service is not the cause.
 
-The cost per packet is ours to cut, as [wake-ups](wake-ups.md) says, and we did not cut it further. We tried to compare the
+The cost per packet is ours to cut, and [a later entry](slow-hosts.md) tells how far we got. We tried to compare the
 agent's priority and the collector's pace on 150 spare machines, and spoiled the trial by giving the coordinators one core
 each: registration alone then took 50 to 140 ms at the median. That says only that they need the cores which the operations
 page asks for.
@@ -60,6 +60,11 @@ dial, which takes 0.9 s. The probe that excuses stalls watches the machine and n
 breaches. A still coflow is now served after 300 to 400 ms, which would have covered the second and not the first. The run
 that was to show this lost the provider's tunnel to one of those same flooding hosts for good, by the provider's own account. That
 makes the tunnel the likelier cause of the pauses, but only a probe of the paths would tell.
+
+So we built [the probe](whose-stall-was-it.md), and took out the two waits that were ours. The kernel repeats a lost SYN after a second, so a second dial now joins the first
+after 50 ms, and more after that. It repeats a lost segment after 200 ms and then doubles, so that two losses in a row use up the slack; links now ask for 50 ms, not doubling.
+In the same flood again the longest stall was 0.69 s. Apart from the partitions, the probes saw only pauses of 0.10 to 0.18 s, all of the two flooding hosts, and mostly
+of the whole machine. The long pauses did not come back, so their cause remains a guess.
 
 **A leap of the clock** we found by reading, while planning that fault. The registry ages coflows by the leader's wall clock,
 so setting it an hour ahead would forget every ended coflow at once, perhaps before its job had asked, and fail all queued
