@@ -97,9 +97,9 @@ over each pair of hosts that its workload uses. On 2 s of `peak` stretched 10 ti
 signatures and the hybrid key exchange, which are its purpose.
 
 Our first version sent those bytes at a fixed rate, host by host. So every dial came from one process, which fell behind, and late dials were repeated: with 120,000 links to open, over 260,000 sockets were
-closed again and the larger runs never started. In random order, with 32 small coflows under way at a time, the same links opened in 25 s and none was closed.
+closed again and the larger runs never started. In random order, with 32 small coflows under way at a time, the same links opened in 25 s, with no such churn.
 
-**Threads.** With three for 16 agents, over a quarter of their time went into Go's scheduler waking one for another. One thread saved a sixth of the cores, so we took it, and then found
+**Threads.** With three for 16 agents, over a quarter of their time went into Go's scheduler, against an eighth with one. One thread saved a sixth of the cores, so we took it, and then found
 runs void while the machine was under 90% busy: a process with several busy ports cannot borrow an idle core. On 4 s stretched 6 times, in turn:
 
 | threads for 16 agents | flows' time in stalls | small p99 | agents' cores |
