@@ -107,5 +107,5 @@ runs void while the machine was under 90% busy: a process with several busy port
 | 1 | 2.2%; 2.5% | 66; 69 | 10.8; 10.8 |
 | 2 | 0.1%; 0.5% | 32; 61 | 12.3; 12.8 |
 
-So it is two. With one thread, 32 agents to a process was worse than 16 (7.6% against 0 and 0.4%), and so was 8 (13% against 4.5%, on an idle machine). What is left is a system call or two for each frame, spread
+So it is two, though the load generator then wakes later, and on an idle machine the edge stayed at a sixth of `peak`. With one thread, 32 agents to a process was worse than 16 (7.6% against 0 and 0.4%), and so was 8 (13% against 4.5%, on an idle machine). What is left is a system call or two for each frame, spread
 evenly over reading, writing and the timer.
