@@ -19,7 +19,7 @@ var (
 	ErrDuplicateFlow error = wire.Duplicate   // this attempt at the flow has been opened before
 	ErrNotInSeal     error = wire.NotSealed   // the coflow was sealed without this flow
 	ErrCoflowEnded   error = wire.CoflowEnded // the coflow is complete, cancelled or failed
-	ErrTooManyFlows  error = wire.Overloaded  // the agent is at its limit; try again later
+	ErrTooManyFlows  error = wire.Overloaded  // the agent is at one of its limits; try again later
 	ErrAborted       error = wire.Aborted     // one end gave up, or its process died
 	ErrPeerLost      error = wire.PeerLost    // the other host has been gone for too long
 	ErrAgentLost     error = wire.AgentLost   // this host's agent cannot be reached

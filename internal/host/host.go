@@ -21,7 +21,7 @@ var (
 	ErrDuplicateFlow = errors.New("a flow with this ID and attempt exists already; give a retry a higher attempt")
 	ErrNotSealed     = errors.New("the coflow is sealed, and its seal does not name this flow")
 	ErrCoflowEnded   = errors.New("the coflow has ended")
-	ErrTooManyFlows  = errors.New("this host has too many open flows; try again when some have finished")
+	ErrTooManyFlows  = errors.New("this host has too many flows")
 	ErrAborted       = errors.New("the flow was aborted")
 	ErrPeerLost      = errors.New("the host at the flow's other end is gone")
 	ErrProtocol      = errors.New("the host at the flow's other end broke the protocol")
@@ -29,6 +29,7 @@ var (
 
 const (
 	defaultMaxFlows    = 100_000
+	defaultMaxFinished = 1 << 21
 	defaultPeerTimeout = time.Minute
 )
 
@@ -39,6 +40,7 @@ type Config struct {
 	Capacity    coflow.Rate     // until a lease says otherwise
 	Settings    coflow.Settings // until a lease says otherwise
 	MaxFlows    int             // on each side; 0 for the default
+	MaxFinished int             // flows of one tenant's coflows that have not ended; 0 for the default
 	MaxFrame    coflow.Bytes    // an optional cap on one Data message
 	PeerTimeout time.Duration   // a flow whose other end is gone for this long fails; 0 for the default
 	Trace       trace.Sink      // optional
@@ -96,6 +98,7 @@ type Host struct {
 // New returns a host that is at the floor until it gets a lease.
 func New(now coflow.Time, c Config, s Shell) *Host {
 	c.MaxFlows = cmp.Or(c.MaxFlows, defaultMaxFlows)
+	c.MaxFinished = cmp.Or(c.MaxFinished, defaultMaxFinished)
 	c.PeerTimeout = cmp.Or(c.PeerTimeout, defaultPeerTimeout)
 	h := &Host{
 		config:     c,
@@ -106,7 +109,7 @@ func New(now coflow.Time, c Config, s Shell) *Host {
 		leaseEnds:  coflow.Never,
 		sender:     sender{outbound: newFlows[*Outbound](), nextReturn: coflow.Never, nextReopen: coflow.Never},
 		receiver:   receiver{inbound: newFlows[*Inbound](), nextExpiry: coflow.Never},
-		reporter:   reporter{uses: map[coflow.ID]*use{}, full: true, nextReport: now},
+		reporter:   reporter{uses: map[coflow.ID]*use{}, finished: map[coflow.Tenant]int{}, full: true, nextReport: now},
 		doubts:     doubts{until: map[coflow.Host]coflow.Time{}, slow: map[coflow.Host]span{}},
 		nextReview: coflow.Never,
 		due:        now,

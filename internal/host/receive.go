@@ -122,7 +122,7 @@ func (h *Host) Reconfirm(now coflow.Time, t coflow.Ticket, key coflow.FlowKey, s
 		in.finished, in.offset, in.reviewed = true, size, size
 		h.Confirm(now, in)
 		u.ports[coflow.Ingress].past.add(key, outcome{peer: in.Peer, anyPeer: !in.opened, size: size})
-	} else if _, known := u.ports[coflow.Ingress].past.find(key); !known && !u.state.Ended() {
+	} else if _, known := u.ports[coflow.Ingress].past.find(key); !known && !u.state.Ended() && !h.sated(u) {
 		u.ports[coflow.Ingress].past.add(key, outcome{anyPeer: true, size: size})
 		h.acknowledge(now, u, key.Flow, h.config.Host, size)
 		h.reportBy(now)

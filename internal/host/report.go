@@ -16,18 +16,21 @@ const (
 )
 
 type reporter struct {
-	uses    map[coflow.ID]*use
-	order   []*use // the same, oldest first
-	changed []*use
-	acks    []wire.Acked // not yet reported
-	echoes  []echo       // likewise, oldest first
-	shares  []wire.Share
-	moved   [2]coflow.Bytes
+	uses     map[coflow.ID]*use
+	order    []*use // the same, oldest first
+	changed  []*use
+	acks     []wire.Acked          // not yet reported
+	echoes   []echo                // likewise, oldest first
+	finished map[coflow.Tenant]int // how many acknowledgements its uses keep
+	shares   []wire.Share
+	moved    [2]coflow.Bytes
 
 	seq                          uint64
 	full                         bool // the next report is
 	pace                         Pace
 	fullAt, sharedAt, nextReport coflow.Time
+	// Reports as large as they may be are not hurried. They would displace each other, and every gap costs a full one.
+	restUntil coflow.Time
 }
 
 // An echo is a sender's acknowledgement.
@@ -56,17 +59,23 @@ func (h *Host) touchSoon(now coflow.Time, u *use) {
 	h.traceTerms(now, trace.Changed, 0)
 }
 
-func (h *Host) reportBy(at coflow.Time) { h.nextReport = min(h.nextReport, at) }
+func (h *Host) reportBy(at coflow.Time) { h.nextReport = min(h.nextReport, max(at, h.restUntil)) }
 
 // acknowledge keeps a flow's acknowledgement until its coflow's end is durable. A tunnel's is named by no seal.
 func (h *Host) acknowledge(now coflow.Time, u *use, id coflow.FlowID, receiver coflow.Host, size coflow.Bytes) {
 	if id < coflow.FirstTunnelFlow && !u.state.Ended() {
 		ack := wire.Acked{Coflow: u.id, Flow: id, Receiver: receiver, Bytes: size}
 		u.acks = append(u.acks, ack)
+		h.finished[u.ticket.Tenant]++
 		if h.queueAck(now, u, ack); receiver == h.config.Host {
 			h.touchSoon(now, u)
 		}
 	}
+}
+
+// sated reports whether the host keeps as many acknowledgements for a coflow's tenant as it will.
+func (h *Host) sated(u *use) bool {
+	return u.ticketed && h.finished[u.ticket.Tenant] >= h.config.MaxFinished
 }
 
 func (h *Host) queueAck(now coflow.Time, u *use, ack wire.Acked) {
@@ -139,7 +148,8 @@ func (h *Host) report(now coflow.Time) {
 	h.changed, h.full = h.changed[:0], false
 	if r.Acks, h.acks = h.acks, nil; len(r.Acks) > maxAcks {
 		r.Acks, h.acks = r.Acks[:maxAcks], r.Acks[maxAcks:]
-		h.reportBy(h.pace.Change(now))
+		h.restUntil = min(h.pace.Change(now), h.nextReport)
+		h.reportBy(now)
 	}
 	h.shell.Report(r)
 }

@@ -1,6 +1,7 @@
 package host
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -43,6 +44,49 @@ func TestARestartedReceiverStillKnowsAFlowsSize(t *testing.T) {
 	s.hosts[0].Reconfirm(s.now, ticket, first, 77)
 	if s.run(time.Millisecond); !slices.Equal(s.hosts[0].acks(), []wire.Acked{{Coflow: first.Coflow, Bytes: 77}}) {
 		t.Errorf("it has said %v", s.hosts[0].acks())
+	}
+}
+
+func TestATenantCannotMakeAHostRememberFlowsWithoutEnd(t *testing.T) {
+	const most = 3
+	s := newStage(t, 2)
+	h := s.hosts[0]
+	h.config.MaxFinished = most
+	for attempt := range uint32(10 * most) {
+		h.Reconfirm(s.now, ticket, coflow.FlowKey{Coflow: first.Coflow, Attempt: attempt}, 1)
+	}
+	if s.run(time.Millisecond); len(h.acks()) != most {
+		t.Errorf("it has kept %d acknowledgements, want %d", len(h.acks()), most)
+	}
+	open := func(id coflow.ID, tenant coflow.Tenant) error {
+		t := ticket
+		t.Coflow, t.Tenant = id, tenant
+		_, err := h.Open(s.now, t, coflow.FlowKey{Coflow: id}, 1, 0, "")
+		return err
+	}
+	if own, other := open(100, ticket.Tenant), open(101, ticket.Tenant+1); !errors.Is(own, ErrTooManyFlows) || other != nil {
+		t.Errorf("its next flow got %v, and another tenant's %v", own, other)
+	}
+	h.lease(func(l *wire.Lease) { l.Ended = []wire.Ended{{Coflow: first.Coflow, State: coflow.Complete}} })
+	if err := open(100, ticket.Tenant); err != nil {
+		t.Errorf("once the coflow has ended: %v", err)
+	}
+}
+
+func TestABacklogOfAcknowledgementsLeavesAtItsOwnPace(t *testing.T) {
+	s := newStage(t, 1)
+	h, id := s.hosts[0], coflow.FlowID(0)
+	h.reports = nil
+	for range reportGap / time.Millisecond {
+		for range maxAcks + 1 {
+			id++
+			h.Reconfirm(s.now, ticket, coflow.FlowKey{Coflow: first.Coflow, Flow: id}, 1)
+		}
+		h.LeaderChanged(s.now)
+		s.run(time.Millisecond)
+	}
+	if len(h.reports) != 1 {
+		t.Errorf("%d of the largest reports left within %v", len(h.reports), reportGap)
 	}
 }
 

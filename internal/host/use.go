@@ -104,7 +104,9 @@ func (h *Host) admit(u *use, key coflow.FlowKey, side coflow.Side, open int) err
 	case !u.allows(key.Flow):
 		err = ErrNotSealed
 	case open >= h.config.MaxFlows:
-		err = ErrTooManyFlows
+		err = fmt.Errorf("%w open; try again when some have finished", ErrTooManyFlows)
+	case h.sated(u):
+		err = fmt.Errorf("%w to remember for this tenant; try again when some of its coflows have ended", ErrTooManyFlows)
 	default:
 		return nil
 	}
@@ -233,6 +235,7 @@ func (h *Host) hear(now coflow.Time, l *wire.Lease) {
 	}
 	for _, e := range l.Ended {
 		if u := h.uses[e.Coflow]; u != nil && !u.state.Ended() && e.State.Ended() {
+			h.finished[u.ticket.Tenant] -= len(u.acks)
 			u.state, u.endedAt, u.acks = e.State, now, nil
 			h.nextReview = min(h.nextReview, now+gate.ReviewPeriod)
 			h.wrapUp(now, u)
