@@ -14,6 +14,7 @@ import (
 
 var (
 	long     = flag.Bool("long", false, "run the long form, which takes four minutes")
+	fast     = flag.Bool("fast", false, "give TestPromises ports of 4 Gbps, on which clients share memory with their agents; it needs 12 cores")
 	seed     = flag.Uint64("seed", 1, "draw the load and the faults from this `number`")
 	slice    = flag.Float64("slice", 0.1, "the reserved `part` of every port")
 	keep     = flag.String("keep", "", "leave the cluster's files and logs in this new `directory`")
@@ -28,11 +29,15 @@ func TestPromises(t *testing.T) {
 		{[]string{"rewind-leader", "kill-agent"}, time.Second},
 		{[]string{"strand-leader", "lose-frames"}, 2 * time.Second},
 		{[]string{"forgetful-majority"}, 2 * time.Second},
+		{[]string{"damage-frames"}, time.Second},
 		{[]string{"pause-leader", "pause-agent"}, 2 * time.Second},
 		{[]string{"kill-all-wipe-one"}, 6 * time.Second},
 	}
 	if *long {
 		r.capacity, hosts, rounds = 20e6/8, 6, drawRounds(random)
+	}
+	if *fast {
+		r.capacity = fastPort
 	}
 	dir := *keep
 	if dir == "" {
@@ -49,7 +54,8 @@ func TestPromises(t *testing.T) {
 	}
 	exercise(c, r, rounds, random)
 
-	t.Logf("seed %d: %.0f s, %d faults, %d calls, %d flows, %d stalls of the machine", *seed, r.length.Seconds(), len(r.faults), len(r.calls), len(r.flows), len(r.stalls))
+	t.Logf("seed %d: %.0f s, %d faults, %d calls, %d flows, %d bytes damaged, %d stalls of the machine",
+		*seed, r.length.Seconds(), len(r.faults), len(r.calls), len(r.flows), c.network.damaged.Load(), len(r.stalls))
 	for _, p := range checks {
 		v := p.check(r)
 		t.Logf("%-21s checked %7d, broken %d; %s", p.promise, v.checked, len(v.violations), v.margin)
@@ -69,12 +75,11 @@ func drawRounds(random *rand.Rand) []round {
 		random.Shuffle(len(names), func(i, j int) { names[i], names[j] = names[j], names[i] })
 		return names
 	}
-	first := slices.Concat(shuffled(harmsToCoordinators), make([]string, 5))
-	second := slices.Concat(shuffled(harmsToHosts), shuffled(harmsToHosts))
+	first, second := shuffled(harmsToCoordinators), slices.Concat(shuffled(harmsToHosts), shuffled(harmsToHosts))
 	var rounds []round
-	for i := range first {
+	for i := range second {
 		harms := []string{second[i]}
-		if first[i] != "" {
+		if i < len(first) {
 			harms = []string{first[i], second[i]}
 		}
 		rounds = append(rounds, round{harms, time.Duration(200+random.IntN(6000)) * time.Millisecond})
@@ -98,6 +103,9 @@ func exercise(c *cluster, r *record, rounds []round, random *rand.Rand) {
 	l.start()
 	c.play(r, rounds, random)
 	time.Sleep(calm)
+	if r.capacity >= fastPort {
+		c.requireSharing(c.hosts...)
+	}
 	close(l.stop)
 	defer time.AfterFunc(75*time.Second, giveUp).Stop()
 	l.workers.Wait()

@@ -57,7 +57,7 @@ func flowsResume(r *record) (v verdict) {
 }
 
 func completeAfterAck(r *record) (v verdict) {
-	endings := map[client.State]int{}
+	endings, waits := map[client.State]int{}, 0
 	for k, h := range r.histories() {
 		answers := h.answers()
 		if len(answers) == 0 {
@@ -68,6 +68,12 @@ func completeAfterAck(r *record) (v verdict) {
 		endings[last.State]++
 		v.require(last.State.Ended(), "%v never ended: it is %v", k, last.State)
 		v.require(last.State != client.Failed || last.Reason != "", "%v failed without a reason", k)
+		for _, c := range answers {
+			if c.waits {
+				waits++
+				v.require(c.answer.State.Ended(), "%v was still %v when SealAndWait returned at %v", k, c.answer.State, c.to)
+			}
+		}
 		first := slices.IndexFunc(answers, func(c call) bool { return c.answer.State == client.Complete })
 		if first < 0 {
 			continue
@@ -82,33 +88,44 @@ func completeAfterAck(r *record) (v verdict) {
 			v.require(c.from < seen.to || c.answer.State == client.Complete, "%v was complete at %v and %v at %v", k, seen.to, c.answer.State, c.to)
 		}
 	}
-	v.margin = fmt.Sprint(endings)
+	v.margin = fmt.Sprintf("%v; %d answers to SealAndWait", endings, waits)
 	return v
 }
 
-// serviceCounts checks docs/api.md: a count never falls, never exceeds what was sent, and is whole once complete.
+// serviceCounts checks docs/api.md: a count never falls, never exceeds what was sent, and is whole and final once
+// complete. So it is known to the byte if no attempt was aborted.
 func serviceCounts(r *record) (v verdict) {
+	var exact, faulted int
 	for k, h := range r.histories() {
 		var shown curve
 		var completed bool
 		for _, c := range h.answers() {
 			v.checked++
 			var sent, arrived int64
+			whole := map[client.FlowID]bool{}
 			for _, f := range h.flows {
 				sent += f.written.at(c.to)
-				if f.arrivedBy(c.to) && f.sender.err == nil && f.id.ID < c.answer.Flows {
-					arrived += f.size
+				// A flow that arrived counts even if its sender never heard so, unless another attempt stands for it.
+				if f.arrivedBy(c.to) && f.id.ID < c.answer.Flows && !whole[f.id.ID] {
+					arrived, whole[f.id.ID] = arrived+f.size, true
 				}
 			}
 			count := c.answer.Service
 			v.require(count >= shown.at(c.from), "%v fell from %d to %d bytes at %v", k, shown.at(c.from), count, c.to)
 			v.require(count <= sent, "%v showed %d bytes at %v, of %d sent", k, count, c.to, sent)
 			v.require(c.answer.State != client.Complete || completed || count >= arrived, "%v was complete at %v with %d bytes, of %d delivered", k, c.to, count, arrived)
+			v.require(!completed || c.answer.State != client.Complete || count == shown.total(), "%v changed its final count at %v", k, c.to)
+			if !completed && c.answer.State == client.Complete && sent == arrived {
+				exact++
+				if slices.ContainsFunc(h.flows, func(f *flow) bool { return r.suffered(f, span{f.opened, c.to}, ^effect(0), 0) }) {
+					faulted++
+				}
+			}
 			completed = completed || c.answer.State == client.Complete
 			shown = append(shown, point{c.to, max(count, shown.total())})
 		}
 	}
-	v.margin = "no margin"
+	v.margin = fmt.Sprintf("%d final counts were known to the byte, %d of them through a fault", exact, faulted)
 	return v
 }
 

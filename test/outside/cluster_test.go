@@ -33,6 +33,7 @@ const (
 type cluster struct {
 	t                   *testing.T
 	binary, dir         string
+	capacity            float64
 	coordinators, hosts []*node
 	network             *network
 }
@@ -50,7 +51,7 @@ type node struct {
 func (n *node) address(port int) string { return fmt.Sprintf("%s:%d", n.ip, port) }
 
 func startCluster(t *testing.T, terms terms, hosts int, dir string) *cluster {
-	c := &cluster{t: t, binary: filepath.Join(dir, "shufflefair"), dir: filepath.Join(dir, "cluster")}
+	c := &cluster{t: t, binary: filepath.Join(dir, "shufflefair"), dir: filepath.Join(dir, "cluster"), capacity: terms.capacity}
 	if out, err := exec.Command("go", "build", "-o", c.binary, "../../cmd/shufflefair").CombinedOutput(); err != nil {
 		t.Fatalf("%v: %s", err, out)
 	}

@@ -68,6 +68,9 @@ var harmsToHosts = map[string]harm{
 	"cut-leases":    {stopsLeases, func(x target) func() { return x.network.sever(between(x.host.name, "c")) }},
 	"cut-peers":     {stopsData, func(x target) func() { return x.network.sever(between(x.host.name, "h")) }},
 	"isolate-agent": {stopsData | stopsLeases, func(x target) func() { return x.network.sever(between(x.host.name, "ch")) }},
+	"damage-frames": {stopsData, func(x target) func() {
+		return x.network.damage(between(x.host.name, "h"), int(x.capacity/20))
+	}},
 	"lose-frames": {stopsData, func(x target) func() {
 		mend := x.network.sever(between(x.host.name, "h"))
 		return func() { x.network.reset(between(x.host.name, "h")); mend() }

@@ -74,6 +74,7 @@ func (l *load) start() {
 	repeat(2, "adhoc", (*job).race)
 	repeat(1, "adhoc", (*job).trickle)
 	repeat(1, flooder, (*job).flood)
+	repeat(3, "adhoc", (*job).brisk)
 }
 
 // A job is the life of one coflow.
@@ -145,6 +146,30 @@ func (j *job) uneven() {
 		transfers[i] = x
 	}
 	j.shuffle(transfers, j.random.IntN(2) == 0)
+}
+
+// brisk seals and waits in one call while its flows move. Some of these calls are cut short, or meet a cancel.
+func (j *job) brisk() {
+	if !j.admit(0) {
+		return
+	}
+	var others sync.WaitGroup
+	defer others.Wait()
+	flows := uint64(1 + j.random.IntN(3))
+	for id := range flows {
+		x := j.anywhere(j.bytes(10*time.Microsecond, 50*time.Millisecond))
+		x.sync = j.upTo(50 * time.Millisecond)
+		others.Go(func() { j.deliver(id, x) })
+	}
+	switch delay := j.upTo(30 * time.Millisecond); j.random.IntN(6) {
+	case 0:
+		ctx, stop := context.WithTimeout(j.ctx, delay)
+		defer stop()
+		j.sealAndWait(ctx, flows)
+	case 1:
+		others.Go(func() { time.Sleep(delay / 4); j.cancel(j.ctx) })
+	}
+	j.sealAndWait(j.ctx, flows)
 }
 
 // trickle opens new flows of one coflow all the time, with or without coordinators.
@@ -245,6 +270,9 @@ func (j *job) admit(idle time.Duration) bool {
 
 func (j *job) call(v verb, flows uint64, do func() (client.Coflow, error)) (client.Coflow, error) {
 	c := call{verb: v, coflow: j.key, flows: flows}
+	if v == sealAndWait {
+		c.verb, c.waits = seal, true
+	}
 	c.from = j.now()
 	c.answer, c.err = do()
 	c.to = j.now()
@@ -266,6 +294,10 @@ func (j *job) register(ctx context.Context, idle time.Duration) (client.Coflow, 
 
 func (j *job) seal(ctx context.Context, flows uint64) {
 	j.call(seal, flows, func() (client.Coflow, error) { return j.Seal(ctx, j.id, client.FirstFlows(int(flows))) })
+}
+
+func (j *job) sealAndWait(ctx context.Context, flows uint64) {
+	j.call(sealAndWait, flows, func() (client.Coflow, error) { return j.SealAndWait(ctx, j.id, client.FirstFlows(int(flows))) })
 }
 
 func (j *job) cancel(ctx context.Context) {

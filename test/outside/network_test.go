@@ -9,13 +9,16 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 )
 
-// A network carries every connection between nodes through a proxy, which can hold its bytes back or break it.
+// A network carries every connection between nodes through a proxy, which can hold its bytes back, damage them or break it.
 type network struct {
 	dialler func(socket string) string // names the node that holds a socket
+	noise   atomic.Pointer[static]
+	damaged atomic.Int64 // bytes
 
 	mu      sync.Mutex
 	changed *sync.Cond
@@ -25,6 +28,12 @@ type network struct {
 
 // A cut picks the bytes that do not get through. Like TCP's, they arrive late once it is mended.
 type cut func(from, to string) bool
+
+// Static changes one in so many of the bytes that cross a cut.
+type static struct {
+	cut
+	every int
+}
 
 func newNetwork(dialler func(socket string) string) *network {
 	n := &network{dialler: dialler, cuts: map[*cut]bool{}, links: map[net.Conn][2]string{}}
@@ -67,11 +76,17 @@ func (n *network) carry(near net.Conn, callee, bound string) {
 func (n *network) copy(dst, src net.Conn, from, to string) {
 	defer dst.Close()
 	buffer := make([]byte, 32<<10)
-	for {
+	for sound := 0; ; {
 		got, err := src.Read(buffer)
 		n.pass(from, to)
 		if err != nil {
 			return
+		}
+		if s := n.noise.Load(); s != nil && s.cut(from, to) {
+			for sound += got; sound > s.every; sound -= s.every {
+				buffer[max(0, got-(sound-s.every))] ^= 0x10
+				n.damaged.Add(1)
+			}
 		}
 		if _, err := dst.Write(buffer[:got]); err != nil {
 			return
@@ -107,6 +122,11 @@ func (n *network) change(edit func()) {
 func (n *network) sever(c cut) (mend func()) {
 	n.change(func() { n.cuts[&c] = true })
 	return func() { n.change(func() { delete(n.cuts, &c) }) }
+}
+
+func (n *network) damage(c cut, every int) (mend func()) {
+	n.noise.Store(&static{c, every})
+	return func() { n.noise.Store(nil) }
 }
 
 // reset breaks the connections that cross c, and loses what was on its way.

@@ -90,6 +90,7 @@ func TestEveryCheckFires(t *testing.T) {
 		{"complete_after_ack", "and active", func(s story) { s.say(73*second, lookUp, active) }},
 		{"complete_after_ack", "never ended", func(s story) { s.calls[2].answer.State = client.Active }},
 		{"complete_after_ack", "without a reason", func(s story) { s.calls[2].answer.State = client.Failed }},
+		{"complete_after_ack", "SealAndWait returned", func(s story) { s.calls[1].waits = true }},
 		{"registration_durable", "no order", func(s story) { s.fail(storied, lookUp, client.ErrNotFound) }},
 		{"registration_durable", "no order", func(s story) { s.calls[1].answer.ID = 2 }},
 		{"registration_durable", "no order", func(s story) { s.say(73*second, lookUp, active) }},
@@ -101,6 +102,10 @@ func TestEveryCheckFires(t *testing.T) {
 		{"service_counts", "fell", func(s story) { s.say(30*second, lookUp, active) }},
 		{"service_counts", "sent", func(s story) { s.calls[1].answer.Service = s.flow.size }},
 		{"service_counts", "delivered", func(s story) { s.calls[2].answer.Service-- }},
+		{"service_counts", "delivered", func(s story) { s.calls[2].answer.Service--; s.flow.sender.err = broken }},
+		{"service_counts", "final count", func(s story) {
+			s.say(73*second, lookUp, client.Coflow{State: client.Complete, Service: s.flow.size + 1})
+		}},
 		{"port_capacity", "in the 100ms", func(s story) { s.pace(span{second, second + period}, 1.06) }},
 		{"port_capacity", "", func(s story) { s.pace(span{second, 15 * second}, 1.04) }},
 		{"floor", "flow 0.0", func(s story) { s.pace(span{outage + 3*second, outage + 4*second}, 0.23) }},

@@ -85,6 +85,8 @@ const (
 	seal     verb = "seal"
 	cancel   verb = "cancel"
 	lookUp   verb = "look up"
+
+	sealAndWait verb = "seal and wait" // recorded as a seal that waits
 )
 
 // A call is one request to the coordinators, and its answer.
@@ -93,6 +95,7 @@ type call struct {
 	verb   verb
 	coflow key
 	flows  uint64 // that a seal names
+	waits  bool   // a seal, for the coflow's end
 	answer client.Coflow
 	err    error
 }

@@ -18,8 +18,10 @@ type trial struct {
 	ctx context.Context
 }
 
-func newTrial(t *testing.T, limit time.Duration) trial {
-	c := startCluster(t, terms{capacity: 10e6 / 8, slice: 0.1, lease: 2 * time.Second, weights: weights}, 3, t.TempDir())
+func newTrial(t *testing.T, limit time.Duration) trial { return newTrialAt(t, 10e6/8, limit) }
+
+func newTrialAt(t *testing.T, capacity float64, limit time.Duration) trial {
+	c := startCluster(t, terms{capacity: capacity, slice: 0.1, lease: 2 * time.Second, weights: weights}, 3, t.TempDir())
 	ctx, stop := context.WithTimeout(t.Context(), limit)
 	t.Cleanup(stop)
 	return trial{c, c.connect("etl"), ctx}
@@ -59,6 +61,15 @@ func (x trial) move(ticket string, id client.FlowID, to string, size int) error 
 
 func errorOf(_ client.Coflow, err error) error { return err }
 
+// scattered names n flows, no two of them neighbours.
+func scattered(n int) client.Seal {
+	ids := make([]client.FlowID, n)
+	for i := range ids {
+		ids[i] = client.FlowID(2 * i)
+	}
+	return client.Flows(ids...)
+}
+
 func TestDocumentedRefusals(t *testing.T) {
 	x := newTrial(t, 40*time.Second)
 	c, other := x.register("first"), x.connect("web")
@@ -68,6 +79,12 @@ func TestDocumentedRefusals(t *testing.T) {
 	x.expect("another tenant's cancel", errorOf(other.Cancel(x.ctx, c.ID, "spite")), client.ErrNotFound)
 	x.register(strings.Repeat("n", 256))
 	x.expect("a name of 257 bytes", errorOf(x.TryRegister(x.ctx, client.Registration{Name: strings.Repeat("n", 257)})), client.ErrInvalid)
+
+	const mostFlows, mostRanges = 1 << 24, 4096
+	x.expect("a seal of too many flows", errorOf(x.SealAndWait(x.ctx, c.ID, client.FirstFlows(mostFlows+1))), client.ErrInvalid)
+	x.expect("a seal of too many ranges", errorOf(x.Seal(x.ctx, c.ID, scattered(mostRanges+1))), client.ErrInvalid)
+	x.expect("a seal of the most flows", errorOf(x.Seal(x.ctx, x.register("most flows").ID, client.FirstFlows(mostFlows))), nil)
+	x.expect("a seal of the most ranges", errorOf(x.Seal(x.ctx, x.register("most ranges").ID, scattered(mostRanges))), nil)
 
 	middle := len(c.Ticket) / 2
 	x.expect("a damaged ticket", x.move(c.Ticket[:middle]+"AAAAAAAA"+c.Ticket[middle+8:], 0, "h1", 1), client.ErrBadTicket)

@@ -14,7 +14,6 @@ import (
 )
 
 const (
-	chunk   = 4 << 10
 	endless = 1 << 50 // a flow of this size is closed when the load ends
 	// patience is how long one end may go on after the other has failed.
 	patience = 5 * time.Second
@@ -31,6 +30,9 @@ type transfer struct {
 	sync                       time.Duration // between the last byte and its confirmation
 	senderQuits, receiverQuits bool          // half way through the first attempt
 }
+
+// chunk is the size of a write. On a fast port it is larger, or the record would be too.
+func (t terms) chunk() int64 { return max(4<<10, int64(t.capacity)/2000) }
 
 // payload depends on the coflow, the flow, the attempt and the offset.
 func payload(f *flow) *rand.ChaCha8 {
@@ -75,13 +77,13 @@ func (j *job) send(ctx context.Context, f *flow, x transfer) error {
 	if err != nil {
 		return err
 	}
-	source, buffer := payload(f), make([]byte, chunk)
+	source, buffer := payload(f), make([]byte, min(j.chunk(), x.size))
 	for sent := int64(0); sent < x.size && (x.size != endless || j.running()); {
 		if x.senderQuits && sent >= x.size/2 {
 			w.Abort(errOnPurpose.Error())
 			return errOnPurpose
 		}
-		p := buffer[:min(chunk, x.size-sent)]
+		p := buffer[:min(j.chunk(), x.size-sent)]
 		source.Read(p)
 		sent += int64(len(p))
 		f.written = append(f.written, point{j.now(), sent})
@@ -102,7 +104,8 @@ func (j *job) receive(ctx context.Context, f *flow, x transfer) error {
 	if err != nil {
 		return err
 	}
-	source, got, want := payload(f), make([]byte, 8*chunk), make([]byte, 8*chunk)
+	room := max(32<<10, min(j.chunk(), x.size))
+	source, got, want := payload(f), make([]byte, room), make([]byte, room)
 	var total, rested int64
 	for lastRead := j.now(); ; {
 		began := j.now()

@@ -10,6 +10,9 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
+	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -17,10 +20,14 @@ import (
 	"github.com/shufflefair/shufflefair/client"
 )
 
-func newLongTrial(t *testing.T) trial {
+func needLong(t *testing.T) {
 	if !*long {
-		t.Skip("it takes over a minute: pass -long")
+		t.Skip("it is slow: pass -long")
 	}
+}
+
+func newLongTrial(t *testing.T) trial {
+	needLong(t)
 	t.Parallel()
 	return newTrial(t, 150*time.Second)
 }
@@ -58,6 +65,28 @@ func TestAnAgentThatReturnsWithinAMinute(t *testing.T) {
 
 func TestAHostThatOnlyTheCoordinatorsHaveLost(t *testing.T) {
 	newLongTrial(t).outlasts("cut-leases", 80*time.Second, 30e6)
+}
+
+// Every flow is empty and has a neighbourhood of its own, which is the dearest way for a leader to remember flows.
+func TestACoflowWithTooManyFlowsFailsAlone(t *testing.T) {
+	needLong(t)
+	x := newTrialAt(t, fastPort, 5*time.Minute)
+	c, bystander := x.register("sparse"), x.register("bystander")
+	var flows atomic.Uint64
+	var movers sync.WaitGroup
+	for range 256 {
+		movers.Go(func() {
+			for x.move(c.Ticket, flows.Add(1)<<10, "h1", 0) == nil {
+			}
+		})
+	}
+	movers.Wait()
+	t.Logf("it stopped at %d flows", flows.Load())
+	if c, err := x.Get(x.ctx, c.ID); c.State != client.Failed || !strings.Contains(c.Reason, "too many flows") {
+		t.Errorf("the coflow is %v (%q, %v)", c.State, c.Reason, err)
+	}
+	x.expect("another coflow's flow", x.move(bystander.Ticket, 0, "h1", 1e6), nil)
+	x.expect("its end", errorOf(x.SealAndWait(x.ctx, bystander.ID, client.FirstFlows(1))), nil)
 }
 
 // launch starts a command as the tenant etl on a host.
