@@ -86,6 +86,14 @@ was due. The coordinators get the priority that their systemd unit gives them.
   answered nothing: 18 + 9 ms at 2,000 hosts. It now counts from the last answer.
 - **That readers' naps were dear because they go through the runtime.** A raw `nanosleep` gave 3.03 and 3.19 cores against
   3.36 and 3.20 (shared), with as many context switches, and was dropped. Readers do nap for longer when there are more of them.
+- **That shared arrays cured that.** Readers first filled them under the backlog's lock. During collections the planner was then idle for half
+  of the time while reports grew 500 ms old (shared), presumably behind a reader that was helping the collector. Each now fills its own.
+- **That a gap of 50 ms would bring 10,000 hosts under a p99 of 100.** In three pairs of runs against 60 ms, on a machine short of cores,
+  it gave 1,329, 1,621 and 317 ms against 501, 1,026 and 901, and twice lost leases. Such runs prove little, but we kept the lighter load.
+
+`GOGC=300` for the leader of 4,000 hosts or more rests on little. On the shared machine, while it was nearly quiet, 10,000 hosts without a
+failover had a staleness p99 of 293 ms without it, and 91, 129 and 101 with it. On the machine of docs/performance.md, an earlier build without it had
+199 and 193 ms, and the last one 696, 265 and 175: no gain there, for twice the memory.
 
 ## Why followers do not relay
 

@@ -13,7 +13,7 @@ second. That left every receiver that was restarted, or paused or cut off for lo
   receiver that is cut off, aborted attempts included, and needs nothing new in the log. But an agent that restarts in the
   middle of a flow takes with it what it had not reported, and nobody else knows how much of the flow that was.
 - **Add up the sizes of the acknowledged flows.** Both ends know a size, and so does the receiving client, which repeats
-  its confirmations to a restarted agent. The sum can never exceed what was sent. It leaves out aborted attempts and
+  its confirmations to a restarted agent. The sum cannot exceed what was sent, unless a client lies about its own flow. It leaves out aborted attempts and
   tunnels, which the receivers' counts have.
 
 We take the larger of that sum and the receivers' counts. Adding the shortfall to the counts instead would count it twice

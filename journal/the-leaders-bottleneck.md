@@ -2,7 +2,7 @@
 
 All figures are from `shufflefair bench control` (emulated: three real coordinators, synthetic agents) with 2,000 agents
 and 3,000 coflows unless said otherwise. They are single runs on a machine that was shared and often full, so they show
-direction only. docs/performance.md has the quiet, repeated ones.
+direction only. [A second round](books-and-desks.md) replaced the planner of items 2, 5 and 6, and the folding of item 8.
 
 ## Is the load honest?
 
@@ -86,7 +86,7 @@ whose uses and acknowledgements do not fold, and a round still took two seconds.
 A new leader renews in the same way before it has read the full reports. Acknowledgements do not jump the queue, or a
 coflow would complete before its last bytes were counted.
 
-On real processes the gain was smaller than the replay promised (docs/performance.md has every run). Without a failover,
+On real processes the gain was smaller than the replay promised. Without a failover,
 the one pair of runs that had the machine to itself went from 25,395 expired leases to none; two pairs that were short of
 processors still lost many. With a failover nothing improved, and readers that no longer stop cost up to two more
 cores. Our guess that the planner was the only limit at that size was wrong: registrations never take its lock, and wait
@@ -112,3 +112,19 @@ acknowledgements, by themselves, were within the noise.
   then fell on the next leader, which lost election after election. It would need a true measure of backlog.
 - **Batching commits** would save perhaps half a core at 2,000 hosts. We did not try: every millisecond there adds 0.3
   to a small shuffle's slowdown, twice.
+
+## Where this round ended
+
+Quiet runs, three of each, with `--duration 10s` at 2,000 agents and 8 s at 10,000:
+
+| | the first build with this benchmark (8514f00) | after item 7 (809b53f) | after item 9 (f8bf93d) |
+| --- | --- | --- | --- |
+| 2,000 agents: staleness p99, ms | 2,079; 1,845; 1,958 | 98; 83; 51 | 57; 65; 43 |
+| registration p99, ms | 454; 276; 419 | 84; 29; 11 | 11.5; 11.3; 11.7 |
+| leader's cores | 4.7; 4.5; 4.7 | 4.5; 4.6; 4.6 | 4.9; 4.8; 4.6 |
+| storm: staleness p99, ms | 2,975; 3,352; 3,319 | 81; 65; 58 | |
+| wide coflows: staleness p99, ms | 4,049; 4,172; 3,065 | 46; 45; 37 | |
+| 10,000 agents: staleness p99, s | | | 12.6; 9.7; 2.2 |
+| expired leases | | | 21,612; 11,744; 0 |
+
+After item 7, leases held through a failover up to 4,000 agents. At 6,000 it took 4.1 s, and 7,323 expired.
