@@ -209,13 +209,20 @@ func (p *Planner) audit(now coflow.Time) {
 }
 
 // Checkpoint returns what has changed in the next book. All of them would make a log entry that holds up registrations.
+// Under a long gap it takes two, since reports then use up more of the second that a failover may roll back.
 func (p *Planner) Checkpoint() []Progress {
-	p.checkpoints++
+	books := 1
+	if p.ReportGap() > 2*leastGap {
+		books = 2
+	}
 	var unsaved []*entry
 	rows := 0
-	for _, e := range p.books[p.checkpoints%parts].entries {
-		if e.unsaved {
-			unsaved, rows = append(unsaved, e), rows+len(e.uses.places)
+	for range books {
+		p.checkpoints++
+		for _, e := range p.books[p.checkpoints%parts].entries {
+			if e.unsaved {
+				unsaved, rows = append(unsaved, e), rows+len(e.uses.places)
+			}
 		}
 	}
 	saved := make([]Progress, len(unsaved))

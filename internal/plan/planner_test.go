@@ -83,6 +83,17 @@ func ack(flow coflow.FlowID, receiver coflow.Host) wire.Report {
 	return wire.Report{Acks: []wire.Acked{{Coflow: 1, Flow: flow, Receiver: receiver, Bytes: flowSize}}}
 }
 
+func TestCountsAreSavedSoonerUnderALongGap(t *testing.T) {
+	l := newTerm(t, Progress{})
+	l.SetReportGap(60 * time.Millisecond)
+	for n := range coflow.Bytes(parts) {
+		l.report(1, receiving(1+n, 1))
+		if l.pass(parts / 2 * CheckpointPeriod); l.saved.Service() != 1+n {
+			t.Fatalf("after half the usual rota %d bytes are saved, of %d", l.saved.Service(), 1+n)
+		}
+	}
+}
+
 func TestCompletionRestsOnNamesAndNotOnCounts(t *testing.T) {
 	l := newTerm(t, Progress{})
 	l.report(0, ack(0, 0))
