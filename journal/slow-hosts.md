@@ -69,3 +69,17 @@ If large coflows take the processor, treat it as congestion: when the agent's ti
 | up to 3 frames, from 2 ms late | 10.0 / 101; 7.4 / 14.7 | 3,296; 3,198 |
 
 Even at well under half the throughput the tail stayed. A virtual machine that is not being run gains little by asking for less, when its neighbours take what it leaves.
+
+## At 200 and 400, on a bad afternoon
+
+The longer frames did not carry over to the tail on 200 machines ([the figures](../docs/performance.md#on-real-machines)). Those machines were far slower than the day's first: the small coflows alone had a p99 of 20,
+and the old build, run on them for comparison, was no better than the new. Mean CCT did fall, from 2,102 ms in that one run to between 1,179 and 1,381.
+
+Two guesses were wrong. We suspected the new probe of paths, which only our policy runs, but the host that we looked at had sent 7,000 datagrams among four million segments. And when promises
+broke on 400 machines we suspected our shorter time-out for lost segments, but a host in the thick of it had repeated 1% of them.
+
+What we did find is that **the promises cost packets**. Just after the burst, up to a quarter of one host's frames had the few bytes that rescue a flow from a stall. As many again were under 4 KB, and we take most of those for payments of the slice. Aalo sends neither, and had the shorter tail.
+
+And **nothing pushes back when a host is slower than its gates**. Credit stops counting after 20 ms, so that a dead sender cannot pin a port. A host that is merely behind therefore keeps being granted more, and
+the queue in front of its tunnel grew to seconds. The jobs' own repeats and pings then add to it: one such host sent 114,000 datagrams. Holding back on late timers was the wrong signal, as it fires on every hiccup. The right one is
+probably the least round trip to *any* peer, which rises only when the queue is this host's own. We have not built that.
