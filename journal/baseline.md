@@ -16,3 +16,18 @@ Every coflow finished, and every byte was right. What it had wrong:
 - A commit took two syncs in a row, so registering and completing cost 6 ms between them: [commit-latency.md](commit-latency.md).
 - 100 hosts were more than the machine could wake: [wake-ups.md](wake-ups.md).
 - A race in the agents' handshake now and then held a flow for up to 10 s, and so broke `progress`: the same entry.
+
+## Since then
+
+Small p99 on `peak` with 100 hosts, emulated on an otherwise idle machine. The first two rows took turns, as did the second `ec45ebd` and `91480bb`.
+
+| commit | seed 1 | 2 | 3 | stolen by the hypervisor |
+| --- | --- | --- | --- | --- |
+| the baseline, stopped after the last arrival | 1,262 | 272 | 129 | |
+| `ec45ebd` | 14.1 | 5.04 | 5.66 | 17%, 4.8%, 3.2% |
+| `97b4f0f` | 4.30 | | | 0.3% |
+| `ec45ebd` | 4.98 | 4.00 | 3.63 | at most 0.6% |
+| `91480bb` | 4.90 | 4.36 | 3.96 | at most 0.6% |
+
+Much of the gain over the baseline is [in the test bed](wake-ups.md), which it overloads. One build's p99 moves more with the stolen time than it does from build to build, so
+only runs in turn can be compared. `91480bb` rescues a still coflow sooner, which cut the longest stall from 0.6 or 0.7 s to 0.4, and may be what cost it 0.3 on two seeds.
