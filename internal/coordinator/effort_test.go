@@ -24,6 +24,26 @@ func TestReportGapFollowsTheBacklog(t *testing.T) {
 	}
 }
 
+func TestAnIdlePlannerIsNotBehind(t *testing.T) {
+	e := effort{gap: firstGap}
+	for i := range 5 {
+		if gap := e.review(e.gap); gap != 0 {
+			t.Fatalf("review %d asks for %v", i, gap)
+		}
+	}
+}
+
+func TestOverloadLengthensTheGapThatALargeClusterHasAnyway(t *testing.T) {
+	var e effort
+	for range 3 {
+		e.took(nil, true)
+		e.review(60 * time.Millisecond)
+	}
+	if e.gap != 90*time.Millisecond {
+		t.Errorf("the gap is %v", e.gap)
+	}
+}
+
 func TestOnlyALargeClusterBeginsWithAGap(t *testing.T) {
 	for hosts, want := range map[int]time.Duration{100: 0, 2000: 48 * time.Millisecond, 50_000: lastGap} {
 		if gap := new(effort).begin(hosts); gap != want {

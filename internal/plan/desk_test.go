@@ -25,14 +25,18 @@ type crowd struct {
 	uses    [crowdSize]map[coflow.ID]wire.Use
 	terms   [crowdSize]map[coflow.ID]wire.CoflowTerms
 	leases  [crowdSize][]byte // all of them, encoded
+	ended   map[coflow.ID]bool
+	haunted [crowdSize]bool // it has restarted since the last sweep
+	t       *testing.T
 }
 
 const crowdSize = 40
 
-func runCrowd(seed uint64, spread func(threads, parts int, do func(int))) *crowd {
+func runCrowd(t *testing.T, seed uint64, spread func(threads, parts int, do func(int))) *crowd {
 	const coflows = 150
 	dice := rand.New(rand.NewPCG(seed, 0))
 	c := &crowd{Planner: New(0, Config{StateOf: func(coflow.ID) coflow.State { return coflow.Cancelled }, Spread: spread})}
+	c.t, c.ended = t, map[coflow.ID]bool{}
 	cluster := Cluster{Settings: coflow.DefaultSettings(), Hosts: map[coflow.Host]coflow.Rate{}}
 	for h := range coflow.Host(crowdSize) {
 		cluster.Hosts[h], c.reports[h].Host = wholePort, h
@@ -49,6 +53,7 @@ func runCrowd(seed uint64, spread func(threads, parts int, do func(int))) *crowd
 			r := &c.reports[h]
 			if r.Full = false; lively && dice.IntN(40) == 0 {
 				r.Incarnation++
+				c.haunted[h] = true
 				clear(c.uses[h])
 				clear(c.terms[h])
 			} else if lively && dice.IntN(20) == 0 { // it has missed a lease
@@ -70,28 +75,46 @@ func runCrowd(seed uint64, spread func(threads, parts int, do func(int))) *crowd
 			reports = append(reports, r)
 		}
 		c.Hear(now, reports...)
+		if now >= c.nextRates {
+			clear(c.haunted[:])
+		}
 		if lively {
-			c.End(coflow.ID(1+dice.IntN(coflows)), coflow.Cancelled)
+			id := coflow.ID(1 + dice.IntN(coflows))
+			c.End(id, coflow.Cancelled)
+			c.ended[id] = true
 		}
 		c.Plan(now, c.take)
 	}
 	return c
 }
 
+// take wants terms for every open coflow. Others may be named only to withdraw their rates, or because the agent's
+// predecessor had them: the planner finds those at its next sweep, and until then the agent ignores them.
 func (c *crowd) take(l *wire.Lease) {
 	c.leases[l.Host] = l.Append(c.leases[l.Host])
-	for _, terms := range l.Coflows {
-		c.terms[l.Host][terms.Coflow] = terms
+	isOpen := func(id coflow.ID) bool { return c.uses[l.Host][id].Ports[l.Host%2].Open > 0 }
+	for i, terms := range l.Coflows {
+		id := terms.Coflow
+		withdraws := terms.Rates == [2]coflow.Rate{} && (c.reports[l.Host].Full || terms.Rates != c.terms[l.Host][id].Rates)
+		if c.ended[id] || !isOpen(id) && !withdraws && !c.haunted[l.Host] || i > 0 && l.Coflows[i-1].Coflow >= id {
+			c.t.Errorf("host %d was told %+v, which has ended, is not open or is out of order", l.Host, terms)
+		}
+		c.terms[l.Host][id] = terms
 	}
 	for _, ended := range l.Ended {
 		delete(c.uses[l.Host], ended.Coflow)
+	}
+	for id := range c.uses[l.Host] {
+		if _, told := c.terms[l.Host][id]; isOpen(id) && !told {
+			c.t.Errorf("host %d has no terms for coflow %d", l.Host, id)
+		}
 	}
 }
 
 func TestLeasesAddUpToThePlan(t *testing.T) {
 	rated := 0
 	for seed := range uint64(4) {
-		c := runCrowd(seed, nil)
+		c := runCrowd(t, seed, nil)
 		for h := range coflow.Host(crowdSize) {
 			views := c.UsesOn(h)
 			if counted := c.Host(0, h).Coflows; len(views) != len(c.uses[h]) || counted != len(views) {
@@ -116,7 +139,7 @@ func TestLeasesAddUpToThePlan(t *testing.T) {
 
 func TestThreadsChangeNoLease(t *testing.T) {
 	turns := 0
-	spread := runCrowd(1, func(_, parts int, do func(int)) {
+	spread := runCrowd(t, 1, func(_, parts int, do func(int)) {
 		turns++
 		var all sync.WaitGroup
 		for part := range parts {
@@ -124,7 +147,7 @@ func TestThreadsChangeNoLease(t *testing.T) {
 		}
 		all.Wait()
 	})
-	if alone := runCrowd(1, nil); turns < 40 || !reflect.DeepEqual(spread.leases, alone.leases) {
+	if alone := runCrowd(t, 1, nil); turns < 40 || !reflect.DeepEqual(spread.leases, alone.leases) {
 		t.Errorf("%d turns were spread; they should be many, and the leases should be the same", turns)
 	}
 }
@@ -172,7 +195,7 @@ func TestAnAnswerIsPromptAndOtherNewsWaits(t *testing.T) {
 }
 
 func TestOnlyALargeClusterIsAskedForAGapUnlessThePlannerIsOverloaded(t *testing.T) {
-	for hosts, want := range map[coflow.Host]time.Duration{500: 0, 2000: 18 * time.Millisecond, 10_000: 60 * time.Millisecond} {
+	for hosts, want := range map[coflow.Host]time.Duration{799: 0, 800: 18 * time.Millisecond, 2000: 18 * time.Millisecond, 10_000: 60 * time.Millisecond} {
 		p, cluster := New(0, Config{}), Cluster{Settings: coflow.DefaultSettings(), Hosts: map[coflow.Host]coflow.Rate{}}
 		for h := range hosts {
 			cluster.Hosts[h] = wholePort

@@ -61,6 +61,11 @@ func (x trial) keepBusy() (stop func()) {
 				x.t.Errorf("%s: %+v", promise, v)
 			}
 		}
+		for k, h := range r.histories() { // the checks above excuse a coflow that fails with a reason
+			if answers := h.answers(); len(answers) == 0 || answers[len(answers)-1].answer.State != client.Complete {
+				x.t.Errorf("%v did not complete: %+v", k, h.calls)
+			}
+		}
 	}
 }
 
@@ -105,9 +110,10 @@ func TestVandalsInSharedMemoryHarmOnlyThemselves(t *testing.T) {
 			memory.WriteAt(junk, r[0]+spared.Load()+rand.N(int64(1)<<rand.N(23))) // mostly near the start, which is in use
 		}
 	})
+	mauled := 0
 	vandals.Go(func() {
 		for ; ctx.Err() == nil; time.Sleep(10 * tick) {
-			x.maulFile(x.hosts[0])
+			mauled += x.maulFile(x.hosts[0])
 		}
 	})
 	ticket, id, spoilt := x.register("vandal").Ticket, client.FlowID(0), 0
@@ -127,15 +133,18 @@ func TestVandalsInSharedMemoryHarmOnlyThemselves(t *testing.T) {
 	}
 	relent()
 	vandals.Wait()
+	if spoilt < 20 || mauled == 0 {
+		t.Errorf("the vandals spoilt %d flows and mauled %d files, which is no evidence", spoilt, mauled)
+	}
 	stop()
 }
 
 // maulFile takes the file that an agent offers a new client. If that could shrink, the agent would die of its next touch.
-func (x trial) maulFile(host *node) {
+func (x trial) maulFile(host *node) (files int) {
 	conn, err := net.DialUnix("unix", nil, &net.UnixAddr{Name: filepath.Join(host.dir, "agent.sock")})
 	if err != nil {
 		x.t.Error(err)
-		return
+		return 0
 	}
 	defer conn.Close()
 	rights := make([]byte, syscall.CmsgSpace(4))
@@ -149,7 +158,9 @@ func (x trial) maulFile(host *node) {
 			syscall.Fallocate(fd, punchHole, 0, 1<<30)
 			syscall.Syscall(syscall.SYS_FCNTL, uintptr(fd), addSeals, noMoreSeals)
 			syscall.Close(fd)
+			files++
 		}
 	}
 	conn.Write(noise(100))
+	return files
 }
