@@ -83,3 +83,8 @@ What we did find is that **the promises cost packets**. Just after the burst, up
 And **nothing pushes back when a host is slower than its gates**. Credit stops counting after 20 ms, so that a dead sender cannot pin a port. A host that is merely behind therefore keeps being granted more, and
 the queue in front of its tunnel grew to seconds. The jobs' own repeats and pings then add to it: one such host sent 114,000 datagrams. Holding back on late timers was the wrong signal, as it fires on every hiccup. The right one is
 probably the least round trip to *any* peer, which rises only when the queue is this host's own. We have not built that.
+
+## What the kernel's counters make of long frames
+
+With short frames, the kernel saw at most 1.047 of a port in 100 ms. With long ones it sees 1.053 to 1.063, while the gates' own records stay at 1.049 of payload. Our guess is that a port now really reaches its limit, where before a part of
+that limit was credit that came back, and that the rest is the agents' own messages. Keeping a hundredth of each window free costs 1% of mean CCT in simulation, and would not have covered the worst run. We left it, and the guess is untested.
