@@ -104,3 +104,9 @@ By that profile, followers that held the agents' connections and passed messages
 cores, and 2.5 if they passed on only leases. Both still miss the target of 2, and neither saves any work: every member must be
 sized to lead. A completing acknowledgement would take another hop, and a paused follower, which now costs nothing, would
 hold up half of the hosts. We did not build it. These are estimates, and it is the next step where a leader's cores are the limit.
+
+## Saving counts sooner
+
+At 10,000 hosts one run of three had saved counts 1.1 s old, which is more than a failover may roll back. Halving the period of checkpoints for every cluster would have put twice the entries in front of
+registrations where there is no need. So only a leader that asks for a long gap saves two books at a time. That took the age's p99 from 618 ms to about 440, and made registrations slower in the burst
+([the runs](../docs/performance.md#the-coordinator)). It is slack and no guarantee. Refusing new coflows while counts are old would be one, and is not built.

@@ -88,3 +88,12 @@ probably the least round trip to *any* peer, which rises only when the queue is 
 
 With short frames, the kernel saw at most 1.047 of a port in 100 ms. With long ones it sees 1.053 to 1.063, while the gates' own records stay at 1.049 of payload. Our guess is that a port now really reaches its limit, where before a part of
 that limit was credit that came back, and that the rest is the agents' own messages. Keeping a hundredth of each window free costs 1% of mean CCT in simulation, and would not have covered the worst run. We left it, and the guess is untested.
+
+## Links to everyone
+
+An agent kept links warm to 256 hosts, and opened others when a flow needed them. In a larger cluster that puts dozens of handshakes in front of a wide shuffle, which is what
+[limited a thousand hosts on one machine](wake-ups.md#a-thousand-hosts). With probes now rare, an idle link costs little but memory, so the default is 2,048. We did not compare the two on real machines.
+On 400 of them, the host that we looked at had all its links within half a minute of starting.
+
+Repeating a dial after 50 ms has a cost that we saw only in emulation: a process that fell behind opened over 260,000 sockets to bring up about 120,000 links. We kept it, since a lost SYN would otherwise
+take a coflow's whole second.

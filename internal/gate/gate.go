@@ -41,7 +41,7 @@ type Gate struct {
 	bulkFrame coflow.Bytes
 	frameTime time.Duration
 	bucket    bucket
-	books     *books // of an ingress port
+	ledgers   *ledgers // of an ingress port
 	grants    uint64
 	grantedAt coflow.Time
 
@@ -59,8 +59,8 @@ type Gate struct {
 	Granted coflow.Bytes
 }
 
-// books keep an ingress port under the limit in the two ways that its bucket does not.
-type books struct {
+// ledgers keep an ingress port under the limit in the two ways that its bucket does not.
+type ledgers struct {
 	granted ledger // counts credit that came back, which the bucket takes again so that the port stays busy
 	arrived ledger // with the credit that is out, bounds what senders can have released
 }
@@ -69,7 +69,7 @@ type books struct {
 func New(now coflow.Time, side coflow.Side, t Terms) *Gate {
 	g := &Gate{nextPlan: coflow.Never}
 	if side == coflow.Ingress {
-		g.books = new(books)
+		g.ledgers = new(ledgers)
 	}
 	g.bucket.free, g.bucket.depth = now-minDepth, minDepth
 	g.Obey(now, t)
@@ -126,7 +126,7 @@ func (g *Gate) Window(l *Lane) coflow.Bytes {
 }
 
 // Arrived tells an ingress gate of bytes that it had granted.
-func (g *Gate) Arrived(now coflow.Time, n coflow.Bytes) { g.books.arrived.add(now, n) }
+func (g *Gate) Arrived(now coflow.Time, n coflow.Bytes) { g.ledgers.arrived.add(now, n) }
 
 // Slice is the reserved part of the port, with its slack.
 func (g *Gate) Slice() float64 { return min(g.terms.Rules.Slice*slack, maxSlice) }
@@ -191,7 +191,7 @@ func (g *Gate) Quota(l *Lane) coflow.Bytes {
 func (g *Gate) Opens(now coflow.Time, l *Lane, n, held coflow.Bytes) coflow.Time {
 	urgent := g.Urgent(l)
 	at := g.bucket.opens(urgent)
-	if b := g.books; b != nil && at <= now {
+	if b := g.ledgers; b != nil && at <= now {
 		return max(b.granted.opens(now, n, g.terms.Capacity, urgent), b.arrived.opens(now, held+n, g.terms.Capacity, urgent))
 	}
 	if at > now && !urgent {
@@ -213,8 +213,8 @@ func (g *Gate) Grant(now coflow.Time, l *Lane, n coflow.Bytes) {
 	g.grants++
 	g.Granted += n
 	g.bucket.take(now, n, g.Urgent(l))
-	if g.books != nil {
-		g.books.granted.add(now, n)
+	if g.ledgers != nil {
+		g.ledgers.granted.add(now, n)
 	}
 	if g.terms.Floor {
 		g.rest(now, l, n)
