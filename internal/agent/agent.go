@@ -31,7 +31,7 @@ import (
 type Options struct {
 	Logger *slog.Logger
 	Trace  trace.Sink
-	// Dial makes every outgoing connection. Those to other agents must be a sock.Socket, such as a *net.TCPConn.
+	// Dial makes every outgoing connection. Those to other agents must be a sock.Socket, as sock.Dial's are.
 	Dial func(ctx context.Context, network, address string) (net.Conn, error)
 	// WarmLinks is to how many hosts a link is kept open before any flow needs it: 0 for the default, negative for none.
 	WarmLinks int
@@ -79,7 +79,7 @@ type Agent struct {
 // Start returns once the agent listens to peers and to jobs. It needs no coordinator for that.
 func Start(node *config.Node[config.Host], o Options) (*Agent, error) {
 	if o.Dial == nil {
-		o.Dial = new(net.Dialer).DialContext
+		o.Dial = sock.Dial
 	}
 	o.WarmLinks = cmp.Or(o.WarmLinks, DefaultWarmLinks)
 	a := &Agent{
@@ -94,7 +94,7 @@ func Start(node *config.Node[config.Host], o Options) (*Agent, error) {
 	if err != nil {
 		return nil, err
 	}
-	peers, err := net.Listen("tcp", node.Self.Listen)
+	peers, err := sock.Listen(node.Self.Listen)
 	if err != nil {
 		return nil, fmt.Errorf("listening for other agents: %w; stop what holds that address, or pass --listen", err)
 	}

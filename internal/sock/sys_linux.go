@@ -43,9 +43,8 @@ func (k *kernel) write(fd uintptr, r *rope.Rope) (int, error) {
 }
 
 // TuneLink makes a TCP socket fail once the peer's kernel has been silent for patience, and repeat a lost segment soon
-// and often: at 200 ms and doubling, two losses would use up a coflow's second. It also picks CUBIC, since credit paces a
-// link already and BBR's pacing would delay each burst again. These are improvements and not needs, so a kernel may
-// refuse them.
+// and often: at 200 ms and doubling, two losses would use up a coflow's second. These are improvements and not needs, so a
+// kernel may refuse them.
 func TuneLink(socket syscall.RawConn, patience time.Duration) error {
 	const (
 		rtoMinOption = 45                    // TCP_RTO_MIN_US, since Linux 6.15
@@ -55,7 +54,16 @@ func TuneLink(socket syscall.RawConn, patience time.Duration) error {
 		_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(patience.Milliseconds()))
 		_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, rtoMinOption, int(rtoMin.Microseconds()))
 		_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_THIN_LINEAR_TIMEOUTS, 1)
-		_ = unix.SetsockoptString(int(fd), unix.IPPROTO_TCP, unix.TCP_CONGESTION, "cubic")
+	})
+}
+
+// unpaced picks CUBIC, or else Reno, which every user may have. That cannot wait for the connection: BBR turns on the
+// socket's pacing as it starts, and a later choice leaves it on.
+func unpaced(_, _ string, socket syscall.RawConn) error {
+	return socket.Control(func(fd uintptr) {
+		if unix.SetsockoptString(int(fd), unix.IPPROTO_TCP, unix.TCP_CONGESTION, "cubic") != nil {
+			_ = unix.SetsockoptString(int(fd), unix.IPPROTO_TCP, unix.TCP_CONGESTION, "reno")
+		}
 	})
 }
 

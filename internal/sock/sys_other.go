@@ -37,4 +37,6 @@ func Enter(conn *net.UnixConn, _ time.Duration) (*Conn, error) { return New(conn
 // TuneLink does nothing here. Keep-alives find a dead link, later.
 func TuneLink(syscall.RawConn, time.Duration) error { return nil }
 
+func unpaced(string, string, syscall.RawConn) error { return nil }
+
 func (*Conn) cork(bool) {}

@@ -7,6 +7,8 @@ import (
 	"sync"
 	"time"
 	"weak"
+
+	"github.com/shufflefair/shufflefair/internal/sock"
 )
 
 // A cut says which ways a path carries nothing, as the end that dials sees it.
@@ -73,7 +75,7 @@ func (w *wiring) dial(ctx context.Context, network, address string) (net.Conn, e
 	if err := w.await(ctx, address, cutBoth); err != nil {
 		return nil, err
 	}
-	conn, err := new(net.Dialer).DialContext(ctx, network, address)
+	conn, err := sock.Dial(ctx, network, address)
 	if err != nil {
 		return nil, err
 	}

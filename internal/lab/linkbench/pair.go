@@ -7,7 +7,6 @@ import (
 	"math"
 	"net"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -81,13 +80,12 @@ func scheduledBulk(ctx context.Context, c *cluster.Cluster, o Options) (b Bulk, 
 type wire struct{ net.Listener }
 
 func newWire() (wire, error) {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	listener, err := sock.Listen("127.0.0.1:0")
 	return wire{listener}, err
 }
 
 func (w wire) connect() (near, far *net.TCPConn, err error) {
-	dialer := net.Dialer{Control: func(_, _ string, raw syscall.RawConn) error { return sock.TuneLink(raw, time.Minute) }}
-	dialed, err := dialer.Dial("tcp", w.Addr().String())
+	dialed, err := sock.Dial(context.Background(), "tcp", w.Addr().String())
 	if err != nil {
 		return nil, nil, err
 	}
