@@ -25,6 +25,8 @@ type Kernel struct {
 	Windows  int     `json:"windows"`
 	// Busiest is the most that any link carried either way in about 100 ms, over the capacity that the agents were told.
 	Busiest float64 `json:"busiest_100ms"`
+	Egress  float64 `json:"busiest_egress"` // Busiest, of one side
+	Ingress float64 `json:"busiest_ingress"`
 }
 
 // watchLinks slides a window over the counters until ctx ends.
@@ -35,6 +37,7 @@ func watchLinks(ctx context.Context, network *netns.Network, capacity coflow.Rat
 		bytes         [][2]coflow.Bytes
 	}
 	k := &Kernel{LinkMbps: report.Round(float64(network.Goodput() / coflow.Mbps))}
+	busiest := [2]*float64{coflow.Egress: &k.Egress, coflow.Ingress: &k.Ingress}
 	var samples []sample
 	every(ctx, window/10, func() {
 		now := sample{before: clock.Now()}
@@ -49,12 +52,13 @@ func watchLinks(ctx context.Context, network *netns.Network, capacity coflow.Rat
 		if span := now.after - samples[0].before; span >= window {
 			for host, sides := range now.bytes {
 				for side, bytes := range sides {
-					k.Busiest = max(k.Busiest, report.Round(float64(bytes-samples[0].bytes[host][side])/float64(capacity.Over(span))))
+					*busiest[side] = max(*busiest[side], report.Round(float64(bytes-samples[0].bytes[host][side])/float64(capacity.Over(span))))
 					k.Windows++
 				}
 			}
 		}
 	})
+	k.Busiest = max(k.Egress, k.Ingress)
 	return k
 }
 

@@ -125,8 +125,8 @@ func (r *Result) Print(w io.Writer) {
 		fmt.Fprintf(w, "From a change at an agent to the lease that reflects it took %s ms.\n", span(r.Staleness))
 	}
 	if k := r.Kernel; k != nil {
-		fmt.Fprintf(w, "By the kernel's counters, on links of %s Mbps, the busiest 100 ms carried %.3f of a port's capacity, framing included.\n",
-			report.Figure(k.LinkMbps), k.Busiest)
+		fmt.Fprintf(w, "By the kernel's counters, on links of %s Mbps, the busiest 100 ms carried %.3f of a port's capacity out and %.3f in, framing included.\n",
+			report.Figure(k.LinkMbps), k.Egress, k.Ingress)
 	}
 	if len(r.Faults) > 0 {
 		longest := time.Duration(r.Path.LongestRegister * 1e6).Round(time.Millisecond)
