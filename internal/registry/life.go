@@ -242,6 +242,7 @@ func (Expire) apply(r *Registry, now coflow.Time) (Coflow, error) {
 			r.forgetOldest(a)
 		}
 	}
+	r.promote(now) // the head of a queue may have held up others by waiting for a crowded host
 	return Coflow{}, nil
 }
 

@@ -53,6 +53,17 @@ func TestAFloodOnOneHostQueuesUnlessTheTenantHasALimitOfItsOwn(t *testing.T) {
 	}
 }
 
+func TestTheQueueMovesOnWhenOneThatWaitedForACrowdedHostGivesUp(t *testing.T) {
+	r := newCluster(t, Limits{QueueFor: time.Minute}, 2, 1)
+	for i := range crowd + 1 {
+		apply(t, r, 0, Register{Name: fmt.Sprint(i), Hosts: []coflow.Host{0}})
+	}
+	behind := apply(t, r, time.Second, Register{Name: "elsewhere", Hosts: []coflow.Host{1}})
+	if apply(t, r, time.Minute, Expire{}); r.StateOf(crowd+1) != coflow.Failed || r.StateOf(behind.ID) != coflow.Active {
+		t.Errorf("the head of the queue is %v, and the next %v", r.StateOf(crowd+1), r.StateOf(behind.ID))
+	}
+}
+
 func TestAFloodLeavesRoomEvenIfOnlyTheClusterHasALimit(t *testing.T) {
 	r := newCluster(t, Limits{Active: 100, TenantActive: 1000, TenantQueued: 50}, 1, 1, 1, 2)
 	if refused := flood(t, r, 0, 1000); refused != 875 || r.CountsOf(0) != (Counts{Active: 75, Queued: 50}) {
