@@ -20,6 +20,15 @@ func FirstFlows(n int) FlowSet {
 	return FlowSet{{0, FlowID(n)}}
 }
 
+// SetOf is the set of some flows. It sorts them first, since only the end of a set is cheap to add to.
+func SetOf(ids []FlowID) (s FlowSet) {
+	slices.Sort(ids)
+	for _, id := range ids {
+		s.Add(id)
+	}
+	return s
+}
+
 // Valid reports whether a set that came from outside keeps the type's invariant and names no tunnel's flow.
 func (s FlowSet) Valid() bool {
 	for i, r := range s {
@@ -39,21 +48,9 @@ func (s FlowSet) Len() (n uint64) {
 }
 
 // Has reports whether id is in the set.
-func (s FlowSet) Has(id FlowID) bool { return s.holds(FlowRange{id, id + 1}) }
-
-// Covers reports whether every flow of other is in the set.
-func (s FlowSet) Covers(other FlowSet) bool {
-	for _, r := range other {
-		if !s.holds(r) {
-			return false
-		}
-	}
-	return true
-}
-
-func (s FlowSet) holds(r FlowRange) bool {
-	i := sort.Search(len(s), func(i int) bool { return s[i].End > r.First })
-	return i < len(s) && s[i].First <= r.First && r.End <= s[i].End
+func (s FlowSet) Has(id FlowID) bool {
+	i := sort.Search(len(s), func(i int) bool { return s[i].End > id })
+	return i < len(s) && s[i].First <= id
 }
 
 // Add puts id into the set.
@@ -73,8 +70,7 @@ func (s *FlowSet) AddRange(r FlowRange) {
 	*s = slices.Replace(set, from, to, r)
 }
 
-// Union returns the flows that are in either set, in one pass. Adding scattered flows one by one would move half of a
-// large set for each.
+// Union returns the flows that are in either set, in one pass.
 func (s FlowSet) Union(other FlowSet) FlowSet {
 	if len(other) == 0 {
 		return s

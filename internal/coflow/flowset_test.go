@@ -1,6 +1,7 @@
 package coflow
 
 import (
+	"slices"
 	"testing"
 
 	"pgregory.net/rapid"
@@ -8,8 +9,8 @@ import (
 
 func TestFlowSetAgainstAMap(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		var set, other FlowSet
-		members, covered := map[FlowID]bool{}, true
+		var set FlowSet
+		members := map[FlowID]bool{}
 		for _, first := range rapid.SliceOf(rapid.Uint64Max(60)).Draw(t, "firsts") {
 			r := FlowRange{FlowID(first), FlowID(first + rapid.Uint64Max(5).Draw(t, "length"))}
 			set.AddRange(r)
@@ -17,16 +18,17 @@ func TestFlowSetAgainstAMap(t *testing.T) {
 				members[id] = true
 			}
 		}
+		var others []FlowID
 		for _, id := range rapid.SliceOfN(rapid.Uint64Max(70), 0, 4).Draw(t, "others") {
-			other.Add(FlowID(id))
-			covered = covered && members[FlowID(id)]
+			others = append(others, FlowID(id))
 		}
-		if !set.Valid() || set.Len() != uint64(len(members)) || set.Covers(other) != covered {
-			t.Fatalf("%v should hold %v, and covering %v should be %v", set, members, other, covered)
+		if !set.Valid() || set.Len() != uint64(len(members)) {
+			t.Fatalf("%v should hold %v", set, members)
 		}
+		other := SetOf(slices.Clone(others))
 		union := set.Union(other)
 		for id := range FlowID(72) {
-			if !union.Valid() || union.Has(id) != (members[id] || other.Has(id)) {
+			if !union.Valid() || union.Has(id) != (members[id] || slices.Contains(others, id)) {
 				t.Fatalf("%v is not the union of %v and %v", union, set, other)
 			}
 			if set.Has(id) != members[id] {

@@ -85,3 +85,29 @@ func BenchmarkAMillionFlows(b *testing.B) {
 		}
 	}
 }
+
+// BenchmarkSpitefulFlows is the worst order that we know: flows that no seal will name, scattered and falling, as many
+// as fit between two checkpoints of their book. Then come a few that the seal does name.
+func BenchmarkSpitefulFlows(b *testing.B) {
+	const strays, named = parts * helping, 1024
+	for b.Loop() {
+		p := plannerOfTwoHosts()
+		p.Admit(0, Admission{Ticket: coflow.Ticket{Coflow: 1, Weight: 1}})
+		r := wire.Report{Seq: 1}
+		for i := range coflow.FlowID(strays) {
+			r.Acks = append(r.Acks, wire.Acked{Coflow: 1, Flow: 1<<30 - 2*i})
+		}
+		p.Hear(0, &r)
+		for range parts {
+			p.Checkpoint()
+		}
+		p.Seal(0, 1, coflow.Seal{Flows: coflow.FirstFlows(named)})
+		r = wire.Report{Seq: 2}
+		for i := range coflow.FlowID(named) {
+			r.Acks = append(r.Acks, wire.Acked{Coflow: 1, Flow: i})
+		}
+		if p.Hear(0, &r); len(p.Endings()) != 1 {
+			b.Fatal("it did not complete")
+		}
+	}
+}

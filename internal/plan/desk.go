@@ -18,6 +18,8 @@ const (
 	lesserNewsWait = 60 * time.Millisecond
 	// With a ReportGap even answers are spaced, up to this far, since agents may not heed it.
 	longestAnswerGap = 40 * time.Millisecond
+	// A lease takes no more seals once they have this many ranges. All at once could be more than an agent will read.
+	rangesPerLease = 4096
 )
 
 // A host is an agent, as it last reported. What notices touch comes first.
@@ -149,6 +151,7 @@ func (d *desk) file(now coflow.Time, tray []notice) []notice {
 				h.sealed = append(h.sealed, wire.Sealed{Coflow: n.terms.Coflow, Seal: *n.seal})
 			}
 			if n.ended.Ended() {
+				h.sealed = slices.DeleteFunc(h.sealed, func(s wire.Sealed) bool { return s.Coflow == n.terms.Coflow })
 				h.ended = append(h.ended, wire.Ended{Coflow: n.terms.Coflow, State: n.ended})
 			}
 			h.coflows += int32(n.coflows)
@@ -181,10 +184,10 @@ func (d *desk) draft(now coflow.Time, h *host) *wire.Lease {
 	*l = wire.Lease{
 		Host: h.id, Incarnation: h.incarnation, Fence: p.fence(h.leases), Answers: h.answers, Renews: h.renews,
 		Resync: !h.synced, ReportGap: p.ReportGap(), Settings: p.rules.Settings, Capacity: h.portRate(),
-		Tenants: l.Tenants[:0], Coflows: l.Coflows[:0], Sealed: h.sealed, Ended: h.ended,
+		Tenants: l.Tenants[:0], Coflows: l.Coflows[:0], Sealed: h.takeSeals(l.Sealed[:0]), Ended: h.ended,
 	}
 	all := h.terms
-	h.terms, h.sealed, h.ended = h.terms[:0], h.sealed[:0], h.ended[:0]
+	h.terms, h.ended = h.terms[:0], h.ended[:0]
 	slices.SortStableFunc(all, func(a, b terms) int { return cmp.Compare(a.Coflow, b.Coflow) })
 	for i, t := range all {
 		if outdated := i+1 < len(all) && all[i+1].Coflow == t.Coflow; outdated || t.Factor == 0 {
@@ -199,6 +202,18 @@ func (d *desk) draft(now coflow.Time, h *host) *wire.Lease {
 		}
 	}
 	return l
+}
+
+// takeSeals appends those that fit a lease. The shortest go first, so that one tenant's long ones hold up no other's.
+func (h *host) takeSeals(seals []wire.Sealed) []wire.Sealed {
+	slices.SortStableFunc(h.sealed, func(a, b wire.Sealed) int { return cmp.Compare(len(a.Seal.Flows), len(b.Seal.Flows)) })
+	taken := 0
+	for ranges := 0; taken < len(h.sealed) && ranges < rangesPerLease; taken++ {
+		ranges += len(h.sealed[taken].Seal.Flows)
+	}
+	seals = append(seals, h.sealed[:taken]...)
+	h.sealed = slices.Delete(h.sealed, 0, taken)
+	return seals
 }
 
 // Check says what is wrong with a lease, if anything. It shares no code with the planning, and no lease leaves without

@@ -232,3 +232,54 @@ func TestEveryLeaseNamesAllTheRatesThatCheckMustAddUp(t *testing.T) {
 		t.Errorf("the lease names %v", l.leases[0].Coflows)
 	}
 }
+
+// An agent hangs up on a lease that is too long, and then asks for all of it again.
+func TestOneTenantsLongSealsNeitherSwellALeaseNorHoldUpAnothers(t *testing.T) {
+	const long = 256
+	var scattered coflow.FlowSet
+	for i := range coflow.FlowID(4096) {
+		scattered.Add(1<<62 + 2*i)
+	}
+	p, full := plannerOfTwoHosts(), wire.Report{Full: true}
+	for id := coflow.ID(1); id <= long+1; id++ {
+		p.Admit(0, Admission{Ticket: coflow.Ticket{Coflow: id, Weight: 1}})
+		if full.Uses = append(full.Uses, wire.Use{Coflow: id, Held: true}); id <= long {
+			p.Seal(0, id, coflow.Seal{Flows: scattered})
+		}
+	}
+	p.Seal(0, long+1, coflow.Seal{Flows: coflow.FirstFlows(1), Tunnels: true})
+	p.Plan(0, func(*wire.Lease) {})
+
+	told, seq := map[coflow.ID]int{}, uint64(0)
+	report := func(r wire.Report) {
+		seq++
+		r.Seq = seq
+		p.Hear(0, &r)
+		p.Plan(0, func(l *wire.Lease) {
+			if size := len(l.Append(nil)); size > 256<<10 {
+				t.Fatalf("a lease of %d bytes", size)
+			}
+			for _, s := range l.Sealed {
+				told[s.Coflow]++
+			}
+		})
+	}
+	for range 3 {
+		clear(told)
+		if report(full); told[long+1] != 1 {
+			t.Fatal("the short seal was held up")
+		}
+	}
+	p.End(long, coflow.Cancelled)
+	for range long {
+		report(wire.Report{})
+	}
+	for id := coflow.ID(1); id < long; id++ {
+		if told[id] != 1 {
+			t.Fatalf("seal %d was told %d times since the last full report", id, told[id])
+		}
+	}
+	if told[long] > 0 {
+		t.Error("the seal of a coflow that has ended went on waiting")
+	}
+}

@@ -66,6 +66,9 @@ func (d *desk) deal(now coflow.Time, r *wire.Report) {
 	if r.SentAt >= h.renews {
 		h.renews = 0
 	}
+	if r.Full { // it is told them all again
+		h.sealed = nil
+	}
 	h.synced = r.Full || h.synced && r.Seq == h.seq+1
 	h.seq, h.answers, h.heardAt, h.floor, h.configured, h.totals = r.Seq, r.SentAt, now, r.Floor, r.Capacity, r.Ports
 	if len(r.Shares) > 0 {

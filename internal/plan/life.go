@@ -36,12 +36,13 @@ type life struct {
 	sealedAt coflow.Time
 	idle     time.Duration
 
-	past      Progress       // what checkpoints hold, and the counts of retired incarnations
-	retired   []Count        // since the last checkpoint
-	newAcks   coflow.FlowSet // likewise
-	acked     uint64         // flows, in past and newAcks together
-	unheard   uint64         // of those, the ones that only an earlier leader has heard of
-	flowBytes coflow.Bytes   // the sizes of the others
+	past      Progress        // what checkpoints hold, and the counts of retired incarnations
+	retired   []Count         // since the last checkpoint
+	newAcks   []coflow.FlowID // likewise
+	acked     uint64          // flows, in past and newAcks together
+	unheard   uint64          // of those, the ones that only an earlier leader has heard of
+	flowBytes coflow.Bytes    // the sizes of the others
+	awaited   uint64          // flows that the seal names, and nobody has acknowledged
 	receivers receivers
 
 	backloggedAt coflow.Time
@@ -80,6 +81,8 @@ func (p *Planner) Seal(now coflow.Time, id coflow.ID, s coflow.Seal) {
 		return
 	}
 	e.seal, e.sealedAt, e.activeAt = &s, now, now
+	acked := e.past.Acked.Union(coflow.SetOf(e.newAcks))
+	e.awaited = acked.Union(s.Flows).Len() - acked.Len()
 	e.book.sealed = append(e.book.sealed, e)
 	if s.Tunnels {
 		p.sealing = append(p.sealing, e)
@@ -113,8 +116,10 @@ func (e *entry) acknowledge(now coflow.Time, ack wire.Acked) {
 	if e.past.Acked.Has(ack.Flow) {
 		e.unheard--
 	} else {
-		e.newAcks.Add(ack.Flow)
-		e.acked, e.unsaved = e.acked+1, true
+		e.newAcks, e.acked, e.unsaved = append(e.newAcks, ack.Flow), e.acked+1, true
+		if e.seal != nil && e.seal.Flows.Has(ack.Flow) {
+			e.awaited--
+		}
 	}
 	if e.acked > MaxFlows || len(e.receivers) > maxNeighbourhoods {
 		e.end(coflow.Failed, fmt.Sprintf("it has too many flows: use at most %d in one coflow, and number them densely", MaxFlows))
@@ -131,8 +136,7 @@ func (e *entry) settle(now coflow.Time) {
 
 // allAcked gives agents a while to repeat what a checkpoint already says, since that lacks the flows' sizes.
 func (e *entry) allAcked(now coflow.Time) bool {
-	return e.acked >= e.seal.Flows.Len() && (e.unheard == 0 || now >= e.book.planner.since+gathering) &&
-		e.past.Acked.Union(e.newAcks).Covers(e.seal.Flows)
+	return e.awaited == 0 && (e.unheard == 0 || now >= e.book.planner.since+gathering)
 }
 
 // finishSealing completes coflows with tunnels. No seal can name those, and a host may have one that it has not yet
@@ -236,13 +240,13 @@ func (p *Planner) Checkpoint() []Progress {
 }
 
 func (e *entry) save() Progress {
-	changed := Progress{Coflow: e.ticket.Coflow, Counts: slices.Grow(e.retired, len(e.uses.places)/2+1), Acked: e.newAcks}
+	changed := Progress{Coflow: e.ticket.Coflow, Counts: slices.Grow(e.retired, len(e.uses.places)/2+1), Acked: coflow.SetOf(e.newAcks)}
 	for u := range e.uses.all {
 		if u.counted.Bytes > u.saved {
 			changed.Counts, u.saved = append(changed.Counts, u.counted), u.counted.Bytes
 		}
 	}
-	e.past.Acked = e.past.Acked.Union(e.newAcks)
+	e.past.Acked = e.past.Acked.Union(changed.Acked)
 	e.retired, e.newAcks, e.unsaved = nil, nil, false
 	return changed
 }

@@ -310,3 +310,27 @@ func TestASealIsToldAgainToAHostThatMissedALease(t *testing.T) {
 		t.Errorf("the lease is %+v", l.leases[0])
 	}
 }
+
+// The planner serves every tenant, so what a flow costs it must not grow with the flows that came before.
+func TestFlowsOutsideASealMakeTheOthersNoDearer(t *testing.T) {
+	const flows = 4096
+	var before Progress
+	for i := range coflow.FlowID(flows) {
+		before.Acked.Add(1<<20 + 2*i)
+	}
+	l := newTerm(t, before)
+	l.pass(gathering)
+	l.Seal(l.now, 1, coflow.Seal{Flows: coflow.FirstFlows(flows)})
+	var r wire.Report
+	allocations := testing.AllocsPerRun(1, func() { // which runs it twice
+		r.Seq, r.Acks = r.Seq+1, r.Acks[:0]
+		for i := range coflow.FlowID(flows / 2) {
+			r.Acks = append(r.Acks, wire.Acked{Coflow: 1, Flow: 2*i + coflow.FlowID(r.Seq%2)})
+		}
+		l.want(coflow.Active, "")
+		l.Hear(l.now, &r)
+	})
+	if l.want(coflow.Complete, ""); allocations > 100 {
+		t.Errorf("%d acknowledgements took %v allocations", flows/2, allocations)
+	}
+}
