@@ -24,7 +24,8 @@ type crowd struct {
 	reports [crowdSize]wire.Report
 	uses    [crowdSize]map[coflow.ID]wire.Use
 	terms   [crowdSize]map[coflow.ID]wire.CoflowTerms
-	leases  [crowdSize][]byte // all of them, encoded
+	rated   [crowdSize]map[coflow.ID]bool // in the last lease, even if that is taken to have been missed
+	leases  [crowdSize][]byte             // all of them, encoded
 	ended   map[coflow.ID]bool
 	haunted [crowdSize]bool // it has restarted since the last sweep
 	t       *testing.T
@@ -93,9 +94,12 @@ func runCrowd(t *testing.T, seed uint64, spread func(threads, parts int, do func
 func (c *crowd) take(l *wire.Lease) {
 	c.leases[l.Host] = l.Append(c.leases[l.Host])
 	isOpen := func(id coflow.ID) bool { return c.uses[l.Host][id].Ports[l.Host%2].Open > 0 }
+	rated := c.rated[l.Host]
+	c.rated[l.Host] = map[coflow.ID]bool{}
 	for i, terms := range l.Coflows {
 		id := terms.Coflow
-		withdraws := terms.Rates == [2]coflow.Rate{} && (c.reports[l.Host].Full || terms.Rates != c.terms[l.Host][id].Rates)
+		c.rated[l.Host][id] = terms.Rates != [2]coflow.Rate{}
+		withdraws := rated[id] && !c.rated[l.Host][id]
 		if c.ended[id] || !isOpen(id) && !withdraws && !c.haunted[l.Host] || i > 0 && l.Coflows[i-1].Coflow >= id {
 			c.t.Errorf("host %d was told %+v, which has ended, is not open or is out of order", l.Host, terms)
 		}
@@ -230,6 +234,17 @@ func TestEveryLeaseNamesAllTheRatesThatCheckMustAddUp(t *testing.T) {
 	l.report(0, wire.Report{})
 	if l.report(0, wire.Report{}); len(l.leases[0].Coflows) != 1 || l.leases[0].Coflows[0].Rates[coflow.Ingress] == 0 {
 		t.Errorf("the lease names %v", l.leases[0].Coflows)
+	}
+}
+
+func TestARestartedAgentInheritsNoRates(t *testing.T) {
+	l := newTerm(t, Progress{})
+	l.report(0, receiving(1000*coflow.GB, 1))
+	l.pass(2*ratePeriod + Period)
+	before := l.leases[0]
+	l.lives[0]++
+	if l.report(0, wire.Report{}); len(before.Coflows) != 1 || len(l.leases[0].Coflows) > 0 {
+		t.Errorf("it was told %v, and its predecessor %v", l.leases[0].Coflows, before.Coflows)
 	}
 }
 

@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"pgregory.net/rapid"
+
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/wire"
 )
@@ -107,6 +109,28 @@ func TestCompletionRestsOnNamesAndNotOnCounts(t *testing.T) {
 	if l.pass(1100 * time.Millisecond); len(l.found) < 2 {
 		t.Error("an ending that was not made durable is not repeated")
 	}
+}
+
+func TestEveryFlowCountsOnceTowardsTheSealWheneverItIsHeard(t *testing.T) {
+	rapid.Check(t, func(rt *rapid.T) {
+		flows := rapid.SliceOfN(rapid.Map(rapid.IntRange(0, 7), func(i int) coflow.FlowID { return coflow.FlowID(i) }), 0, 12)
+		named, heard := flows.Draw(rt, "named"), flows.Draw(rt, "heard")
+		sealAt, l := rapid.IntRange(0, len(heard)).Draw(rt, "seal"), newTerm(t, Progress{})
+		for i := 0; ; i++ {
+			if i == sealAt {
+				l.Seal(l.now, 1, coflow.Seal{Flows: coflow.SetOf(named)})
+			}
+			l.pass(rapid.SampledFrom([]time.Duration{Period, parts * CheckpointPeriod}).Draw(rt, "pause"))
+			missing := slices.ContainsFunc(named, func(id coflow.FlowID) bool { return !slices.Contains(heard[:i], id) })
+			if complete := len(l.found) > 0; complete != (i >= sealAt && !missing) {
+				rt.Fatalf("after %v, complete is %v", heard[:i], complete)
+			}
+			if i == len(heard) {
+				return
+			}
+			l.report(0, ack(heard[i], 0))
+		}
+	})
 }
 
 func TestACompleteCoflowShowsAllItsBytesOnce(t *testing.T) {
