@@ -1,4 +1,4 @@
-// Package clock is the shells' one source of time. The cores never read it.
+// Package clock is how the shells tell the time, sleep and wake each other. The cores never read it.
 package clock
 
 import (
@@ -22,6 +22,14 @@ func Pause(ctx context.Context, d time.Duration) bool {
 	case <-ctx.Done():
 	}
 	return ctx.Err() == nil
+}
+
+// Wake ends the present or the next wait on a channel of capacity 1. It never blocks.
+func Wake(c chan<- struct{}) {
+	select {
+	case c <- struct{}{}:
+	default:
+	}
 }
 
 // anchor ties Go's cheap monotonic clock to the kernel's, keeping the reading that was least disturbed.

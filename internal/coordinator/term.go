@@ -131,7 +131,7 @@ func (t *term) Admit(a plan.Admission) {
 func (t *term) Seal(id coflow.ID, s coflow.Seal) {
 	t.post(func(p *plan.Planner, now coflow.Time) { p.Seal(now, id, s) })
 	if !t.crowded.Load() {
-		signal(t.urgent) // its flows may all be acknowledged already
+		clock.Wake(t.urgent) // its flows may all be acknowledged already
 	}
 }
 
@@ -173,7 +173,7 @@ func (t *term) lend(use news) {
 	reports, more := t.backlog.Next()
 	t.backlogLock.Unlock()
 	if t.effort.took(reports, more); more {
-		signal(t.urgent)
+		clock.Wake(t.urgent)
 	}
 	t.inboxLock.Lock()
 	in := t.inbox
@@ -232,7 +232,7 @@ func (c *Coordinator) takeReports(reports []*wire.Report) {
 		t.lend(nil)
 		t.planning.Unlock()
 	default:
-		signal(t.urgent)
+		clock.Wake(t.urgent)
 	}
 	for swamped && clock.Pause(t.ctx, plan.Period) { // which leaves reports in their sockets
 		swamped = t.swamped()
@@ -243,14 +243,6 @@ func (t *term) swamped() bool {
 	t.backlogLock.Lock()
 	defer t.backlogLock.Unlock()
 	return t.backlog.Full()
-}
-
-// signal wakes whoever waits on a channel of capacity 1, now or later.
-func signal(c chan<- struct{}) {
-	select {
-	case c <- struct{}{}:
-	default:
-	}
 }
 
 // plan sends leases until the term ends.
@@ -300,7 +292,7 @@ func (t *term) checkpoint() {
 		}
 		var progress registry.Checkpoint
 		t.post(func(p *plan.Planner, _ coflow.Time) { taken <- p.Checkpoint() })
-		signal(t.urgent)
+		clock.Wake(t.urgent)
 		select {
 		case progress = <-taken:
 		case <-t.ctx.Done():

@@ -7,6 +7,8 @@ import (
 	"sync"
 
 	"github.com/hashicorp/raft"
+
+	"github.com/shufflefair/shufflefair/internal/clock"
 )
 
 // maxWaiting bounds each line of proposals. Callers have tighter bounds of their own.
@@ -47,10 +49,7 @@ func (l *line) join(p *Proposal) error {
 		return ErrBusy
 	}
 	*among = append(*among, p)
-	select {
-	case l.grown <- struct{}{}:
-	default:
-	}
+	clock.Wake(l.grown)
 	return nil
 }
 

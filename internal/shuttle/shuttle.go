@@ -20,6 +20,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/shufflefair/shufflefair/internal/clock"
 	"github.com/shufflefair/shufflefair/internal/wire"
 )
 
@@ -70,7 +71,7 @@ func (l *link) send(frameType byte, call *wire.Call) {
 	l.mu.Lock()
 	l.out = wire.AppendFrame(l.out, frameType, call.Append)
 	l.mu.Unlock()
-	l.wake()
+	clock.Wake(l.pending)
 }
 
 // respond leaves the making of a response to the writer.
@@ -78,14 +79,7 @@ func (l *link) respond(response func() wire.Call) {
 	l.mu.Lock()
 	l.unmade = append(l.unmade, response)
 	l.mu.Unlock()
-	l.wake()
-}
-
-func (l *link) wake() {
-	select {
-	case l.pending <- struct{}{}:
-	default:
-	}
+	clock.Wake(l.pending)
 }
 
 // awaitRoom returns once the backlog is small, or the link or the call has ended.

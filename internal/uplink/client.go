@@ -108,7 +108,7 @@ func (c *Client) Run(ctx context.Context) {
 func (c *Client) Report(r *wire.Report) {
 	if s := c.leader.Load(); s != nil {
 		s.outbox.offer(frameReport, r.Append)
-		signal(s.wake)
+		clock.Wake(s.wake)
 	}
 }
 
@@ -284,7 +284,7 @@ func (c *Client) elect() {
 	s := c.sessions[i]
 	s.pages = nil
 	s.hello.Store(&wire.Hello{Address: c.config.Address, Build: c.config.Build, Pages: c.replica.digests})
-	signal(s.wake)
+	clock.Wake(s.wake)
 	c.leader.Store(s)
 	c.config.Log.Info("following a leader", "address", s.address, "term", s.claim.Term)
 	c.config.OnLeader()

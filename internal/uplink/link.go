@@ -76,14 +76,6 @@ func reuse(buf []byte) []byte {
 	return buf[:0]
 }
 
-// signal wakes whoever waits on a channel of capacity 1, now or later.
-func signal(c chan<- struct{}) {
-	select {
-	case c <- struct{}{}:
-	default:
-	}
-}
-
 // watchPath has the kernel probe an idle connection, and break one whose peer acknowledges nothing for too long. Left
 // alone it would retry at ever longer intervals, and a healed path would stay silent for as long again as it was cut.
 // The link works without these options, so errors are ignored.

@@ -134,7 +134,7 @@ func (s *Server) nudgeAll() {
 // DirectoryChanged has the directory fetched and its changes sent. It is cheap, and never blocks. Any member may
 // call it, so that followers also turn revoked hosts away.
 func (s *Server) DirectoryChanged() {
-	signal(s.outdated)
+	clock.Wake(s.outdated)
 }
 
 // Send sends a lease to its host, or drops it if the host is not connected. It only copies l, as the planner waits.

@@ -212,7 +212,7 @@ func (a *agent) nudge() {
 	a.shard.mu.Lock()
 	a.shard.due = append(a.shard.due, a)
 	a.shard.mu.Unlock()
-	signal(a.shard.wake)
+	clock.Wake(a.shard.wake)
 }
 
 func (sh *shard) post(l *wire.Lease) {
@@ -225,7 +225,7 @@ func (sh *shard) post(l *wire.Lease) {
 	sh.mu.Unlock()
 	switch waiting {
 	case 0:
-		signal(sh.wake)
+		clock.Wake(sh.wake)
 	case maxMail:
 		sh.server.leasesDropped.Add(1)
 	}

@@ -14,6 +14,8 @@ import (
 	"time"
 
 	"github.com/hashicorp/raft"
+
+	"github.com/shufflefair/shufflefair/internal/clock"
 )
 
 const (
@@ -244,10 +246,7 @@ func (l *Log) GetUint64(key []byte) (uint64, error) {
 
 func (l *Log) changed() {
 	l.changes++
-	select {
-	case l.wake <- struct{}{}:
-	default:
-	}
+	clock.Wake(l.wake)
 }
 
 // write turns whatever has changed since the last frame into the next one.
