@@ -17,11 +17,11 @@ import (
 )
 
 const (
-	// crowded is the rows of reports a second that would keep one thread half busy. See term.crowded.
-	crowded = 1_000_000
+	// crowdedRows of reports a second would keep one thread half busy. See term.crowded.
+	crowdedRows = 1_000_000
 
 	reviewPeriod = 100 * time.Millisecond
-	// The gap goes by steps of a half. The last slows heartbeats too.
+	// The gap grows by half at each step. The last is long enough to slow heartbeats too.
 	firstGap = 32 * time.Millisecond
 	lastGap  = 243 * time.Millisecond
 
@@ -113,7 +113,7 @@ func (t *term) paceReports() {
 	var warned time.Time
 	for clock.Pause(t.ctx, reviewPeriod) {
 		t.post(func(p *plan.Planner, now coflow.Time) {
-			t.crowded.Store(t.effort.left > 0 || float64(t.effort.rows) > crowded*reviewPeriod.Seconds())
+			t.crowded.Store(t.effort.left > 0 || float64(t.effort.rows) > crowdedRows*reviewPeriod.Seconds())
 			t.counts.plannerBusy.Add(int64(t.effort.busy))
 			gap := t.effort.review(p.ReportGap())
 			p.SetReportGap(gap)

@@ -93,7 +93,7 @@ func (t *term) usesOn(h coflow.Host) (uses []plan.UseView) {
 
 // describe leaves out the coflows that have ended, or that the caller may not see.
 func (c call) describe(ids []coflow.ID) (shown []*apiv1.ActiveCoflow) {
-	found := c.term.lookUp(c.by, ids)
+	found := c.term.coflowsByID(c.by, ids)
 	c.term.peek(func(p *plan.Planner, _ coflow.Time) {
 		for _, cf := range found {
 			if view, active := p.Coflow(cf.ID); active {

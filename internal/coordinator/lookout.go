@@ -50,7 +50,7 @@ func (t *term) survey() {
 		}
 		var completed []coflow.ID
 		t.peek(func(*plan.Planner, coflow.Time) { completed, t.lookout.completed = t.lookout.completed, nil })
-		round.Completed = t.lookUp(registry.Caller{Admin: true}, completed)
+		round.Completed = t.coflowsByID(registry.Caller{Admin: true}, completed)
 		round.Now, round.Wall = clock.Now(), wallTime()
 		picture, fresh := s.Draw(round)
 		t.lookout.picture.Store(picture)
@@ -77,8 +77,8 @@ func (t *term) census() []plan.CoflowView {
 	return l.active
 }
 
-// lookUp leaves out the coflows that are no longer kept, or that the caller may not see.
-func (c *Coordinator) lookUp(by registry.Caller, all []coflow.ID) []registry.Coflow {
+// coflowsByID leaves out the coflows that are no longer kept, or that the caller may not see.
+func (c *Coordinator) coflowsByID(by registry.Caller, all []coflow.ID) []registry.Coflow {
 	found := make([]registry.Coflow, 0, len(all))
 	for ids := range slices.Chunk(all, piece) {
 		c.machine.read(func(r *registry.Registry) {

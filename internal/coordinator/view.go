@@ -20,7 +20,7 @@ type Operation string
 
 // The operations.
 const (
-	Registering   Operation = "register"   // from a decoded request to a signed ticket
+	Registering   Operation = "register"   // from a decoded request until its outcome is known
 	Planning      Operation = "plan"       // one round of leases
 	Ending        Operation = "end"        // from the planner's finding until it is durable
 	Checkpointing Operation = "checkpoint" // likewise

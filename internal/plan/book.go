@@ -29,8 +29,8 @@ type book struct {
 	mentions []mention // scratch
 	notices  [parts][]notice
 	endings  []Ending
-	lately   [2]map[coflow.ID]coflow.State
-	fetched  int // the sum of reads that are made only to fill the cache
+	lately   [2]map[coflow.ID]coflow.State // how coflows have ended; see remember
+	fetched  int                           // the sum of reads that are made only to fill the cache
 }
 
 // An entry is an active coflow. What reports touch comes first.
@@ -45,7 +45,7 @@ type entry struct {
 	open                     int    // flow ends and holds
 	moving                   [2]int // flows, by side
 	finished                 [2]int
-	reshaped                 bool
+	reshaped                 bool // it waits to be scored again
 	planned                  bool // it may have rates
 	queue                    uint8
 	factor                   float32

@@ -98,7 +98,7 @@ type desk struct {
 	fetched int        // as in a book
 }
 
-// A debt is void if its host is no longer due then.
+// A debt is a lease that is owed to a host. It is void if that has since become due at another time.
 type debt struct {
 	host *host
 	due  coflow.Time
@@ -110,6 +110,7 @@ func (p *Planner) fence(seq uint64) wire.Fence {
 	return wire.Fence{Epoch: p.config.Epoch, Term: p.config.Term, Seq: seq}
 }
 
+// owe brings a host's next lease forward, as far as the haste calls for.
 func (d *desk) owe(now coflow.Time, h *host, haste haste) {
 	if !h.contact && h.renews == 0 {
 		return
@@ -161,6 +162,7 @@ func (d *desk) file(now coflow.Time, tray []notice) []notice {
 	return tray[:0]
 }
 
+// pay emits the leases that are due.
 func (d *desk) pay(now coflow.Time, emit func(*wire.Lease)) {
 	d.owing = slices.DeleteFunc(d.owing, func(owed debt) bool {
 		if h := owed.host; owed.due <= now && owed.due == h.due {

@@ -214,6 +214,7 @@ func (d *desk) depart(h *host) {
 	h.contact, h.terms, h.sealed, h.ended, h.shares = false, nil, nil, nil, nil
 }
 
+// sweep retires the uses of hosts that have departed.
 func (p *Planner) sweep() {
 	departed := false
 	for _, d := range p.desks {

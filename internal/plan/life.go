@@ -176,6 +176,7 @@ func (p *Planner) lose(h *host, how string) {
 	h.fate = how
 }
 
+// audit finds the coflows that will never complete, and repeats the endings that have not become durable.
 func (p *Planner) audit(now coflow.Time) {
 	p.nextAudit = now + auditPeriod
 	silence := fmt.Sprintf("has been silent for %v", p.config.HostTimeout)

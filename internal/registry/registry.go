@@ -161,16 +161,16 @@ type Query struct {
 func (r *Registry) List(q Query) []Coflow {
 	// A list holds up the log, so it sorts only two pages at a time, and skips what is too old to be on this one.
 	var page []*record
-	var floor coflow.ID
+	var cutoff coflow.ID
 	trim := func() {
 		slices.SortFunc(page, func(a, b *record) int { return byID(b, a) })
 		if len(page) > q.Limit {
-			page, floor = page[:q.Limit], page[q.Limit].ID
+			page, cutoff = page[:q.Limit], page[q.Limit].ID
 		}
 	}
 	wanted := func(s coflow.State) bool { return len(q.States) == 0 || slices.Contains(q.States, s) }
 	offer := func(c *record) {
-		if c.ID > floor && (q.Before == 0 || c.ID < q.Before) && q.By.Owns(c.Tenant) && wanted(c.State) {
+		if c.ID > cutoff && (q.Before == 0 || c.ID < q.Before) && q.By.Owns(c.Tenant) && wanted(c.State) {
 			if page = append(page, c); len(page) > 2*q.Limit {
 				trim()
 			}
@@ -181,7 +181,7 @@ func (r *Registry) List(q Query) []Coflow {
 	}
 	for t, a := range r.accounts {
 		if q.By.Owns(t) && (wanted(coflow.Complete) || wanted(coflow.Cancelled) || wanted(coflow.Failed)) {
-			for i := len(a.ended) - 1; i >= 0 && a.ended[i].highest > floor; i-- {
+			for i := len(a.ended) - 1; i >= 0 && a.ended[i].highest > cutoff; i-- {
 				offer(a.ended[i])
 			}
 		}

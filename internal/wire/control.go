@@ -87,7 +87,7 @@ type Lease struct {
 	// The rest is news, and is told once. An agent that has missed a lease sends a full report, and is told again.
 	Tenants []TenantTerms // of the Coflows
 	Coflows []CoflowTerms // those whose terms have changed, and all that have rates
-	Sealed  []Sealed
+	Sealed  []Sealed      // those that do not fit follow in the next leases
 	Ended   []Ended
 }
 
