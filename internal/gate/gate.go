@@ -41,7 +41,7 @@ type Gate struct {
 	bulkFrame coflow.Bytes
 	frameTime time.Duration
 	bucket    bucket
-	ledgers   *ledgers // of an ingress port
+	ledgers   ledgers
 	grants    uint64
 	grantedAt coflow.Time
 
@@ -59,18 +59,9 @@ type Gate struct {
 	Granted coflow.Bytes
 }
 
-// ledgers keep an ingress port under the limit in the two ways that its bucket does not.
-type ledgers struct {
-	granted ledger // counts credit that came back, which the bucket takes again so that the port stays busy
-	arrived ledger // with the credit that is out, bounds what senders can have released
-}
-
 // New returns an idle gate.
 func New(now coflow.Time, side coflow.Side, t Terms) *Gate {
-	g := &Gate{nextPlan: coflow.Never}
-	if side == coflow.Ingress {
-		g.ledgers = new(ledgers)
-	}
+	g := &Gate{ledgers: newLedgers(side), nextPlan: coflow.Never}
 	g.bucket.free, g.bucket.depth = now-minDepth, minDepth
 	g.Obey(now, t)
 	return g
@@ -126,7 +117,10 @@ func (g *Gate) Window(l *Lane) coflow.Bytes {
 }
 
 // Arrived tells an ingress gate of bytes that it had granted.
-func (g *Gate) Arrived(now coflow.Time, n coflow.Bytes) { g.ledgers.arrived.add(now, n) }
+func (g *Gate) Arrived(now coflow.Time, n coflow.Bytes) { g.ledgers.payload.add(now, n) }
+
+// Overhead tells a gate of bytes that have passed its port without a grant: the agents' own messages.
+func (g *Gate) Overhead(now coflow.Time, n coflow.Bytes) { g.ledgers.overhead.add(now, n) }
 
 // Slice is the reserved part of the port, with its slack.
 func (g *Gate) Slice() float64 { return min(g.terms.Rules.Slice*slack, maxSlice) }
@@ -191,10 +185,10 @@ func (g *Gate) Quota(l *Lane) coflow.Bytes {
 func (g *Gate) Opens(now coflow.Time, l *Lane, n, held coflow.Bytes) coflow.Time {
 	urgent := g.Urgent(l)
 	at := g.bucket.opens(urgent)
-	if b := g.ledgers; b != nil && at <= now {
-		return max(b.granted.opens(now, n, g.terms.Capacity, urgent), b.arrived.opens(now, held+n, g.terms.Capacity, urgent))
+	if at <= now {
+		return g.ledgers.opens(now, n, held, g.terms.Capacity, urgent)
 	}
-	if at > now && !urgent {
+	if !urgent {
 		return at + g.bucket.doze
 	}
 	return at
@@ -213,9 +207,7 @@ func (g *Gate) Grant(now coflow.Time, l *Lane, n coflow.Bytes) {
 	g.grants++
 	g.Granted += n
 	g.bucket.take(now, n, g.Urgent(l))
-	if g.ledgers != nil {
-		g.ledgers.granted.add(now, n)
-	}
+	g.ledgers.grant(now, n)
 	if g.terms.Floor {
 		g.rest(now, l, n)
 	}

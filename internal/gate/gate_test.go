@@ -132,6 +132,19 @@ func TestNoWindowPassesTheLimitHoweverMuchComesBack(t *testing.T) {
 	}
 }
 
+func TestPayloadAndOverheadTogetherKeepToTheLimit(t *testing.T) {
+	const capacity = 100 * coflow.Mbps
+	full := capacity.Over(window)
+	for _, side := range []coflow.Side{coflow.Egress, coflow.Ingress} {
+		l, overhead := newLedgers(side), full/50
+		l.overhead.add(0, overhead)
+		l.payload.add(0, full)
+		if l.opens(0, overhead, 0, capacity, true) > 0 || l.opens(0, 2*overhead, 0, capacity, true) < window+lag {
+			t.Errorf("side %v: with 102%% gone, want room for 2%% at once, and for 4%% only after a window and its lag", side)
+		}
+	}
+}
+
 func TestTheFloorNeitherBurstsNorFreezes(t *testing.T) {
 	for flows, want := range map[int]float64{1: 0.2, 2: 0.4, 9: 0.5} {
 		b := newBench(fullPort, true)

@@ -71,10 +71,21 @@ type Shell interface {
 	Ended(id coflow.ID, state coflow.State)
 }
 
+// A countingShell adds up the headers that a host has sent since its last step.
+type countingShell struct {
+	Shell
+	headers coflow.Bytes
+}
+
+func (s *countingShell) Send(peer coflow.Host, m *wire.Message, out *Outbound) {
+	s.headers += wire.PeerHeader
+	s.Shell.Send(peer, m, out)
+}
+
 // A Host is the state of one agent. Its methods are not safe for concurrent use.
 type Host struct {
 	config Config
-	shell  Shell
+	shell  countingShell
 	jitter *rand.Rand
 
 	terms     gate.Terms
@@ -102,7 +113,7 @@ func New(now coflow.Time, c Config, s Shell) *Host {
 	c.PeerTimeout = cmp.Or(c.PeerTimeout, defaultPeerTimeout)
 	h := &Host{
 		config:     c,
-		shell:      s,
+		shell:      countingShell{Shell: s},
 		jitter:     rand.New(rand.NewPCG(c.Incarnation, uint64(c.Host))),
 		terms:      gate.Terms{Rules: policy.New(c.Settings), Capacity: c.Capacity, Floor: true, MaxFrame: c.MaxFrame},
 		weights:    map[coflow.Tenant]float64{},
@@ -136,6 +147,8 @@ func (h *Host) Step(now coflow.Time) (next coflow.Time) {
 		h.review(now)
 	}
 	next = min(h.stepReceiver(now), h.stepSender(now))
+	h.gates[coflow.Egress].Overhead(now, h.shell.headers)
+	h.shell.headers = 0
 	if now >= h.nextReport {
 		h.report(now)
 	}
@@ -209,6 +222,7 @@ func (h *Host) obey(now coflow.Time) {
 // Receive takes a peer's message. For Data that it accepts it returns the flow, whose reader gets the payload next.
 func (h *Host) Receive(now coflow.Time, peer coflow.Host, m *wire.Message) *Inbound {
 	h.doubts.heard(now, peer)
+	h.gates[coflow.Ingress].Overhead(now, wire.PeerHeader)
 	if m.Kind.FromSender() {
 		return h.hearSender(now, peer, m)
 	}

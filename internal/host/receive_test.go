@@ -55,6 +55,30 @@ func TestSendersTogetherReleaseNoMoreThanThePortPromises(t *testing.T) {
 	}
 }
 
+func TestMessagesTakeRoomFromPayloadButCannotShutAPort(t *testing.T) {
+	const slow, tick, span = port / 10, 100 * time.Microsecond, 2 * time.Second
+	stray := &wire.Message{Kind: wire.Ack}
+	for name, chatter := range map[string]func(*stage){
+		"sends":    func(s *stage) { s.hosts[0].shell.Send(2, stray, nil) },
+		"receives": func(s *stage) { s.hosts[1].Receive(s.now, 2, stray) },
+	} {
+		s := newStage(t, 3)
+		for _, a := range s.hosts {
+			a.lease(func(l *wire.Lease) { l.Capacity, l.Settings.Lease = slow, time.Minute })
+		}
+		s.flow(first, 0, 1, coflow.GB, coflow.GB)
+		for s.now < span {
+			for range slow.Over(tick) / wire.PeerHeader {
+				chatter(s)
+			}
+			s.run(tick)
+		}
+		if part := float64(s.hosts[1].got) / float64(slow.Over(span)); part < 0.95 || part > 0.995 {
+			t.Errorf("a host that %s a port's worth of messages moves %.3f of its port as payload", name, part)
+		}
+	}
+}
+
 func TestOnlyAFlowsOwnSenderReachesItsReader(t *testing.T) {
 	s := newStage(t, 3)
 	s.flow(first, 0, 1, coflow.GB, coflow.GB)

@@ -101,9 +101,9 @@ func FuzzPeerFrame(f *testing.F) {
 	f.Add(frameOf(&someData, somePayload))
 	f.Fuzz(func(t *testing.T, frame []byte) {
 		// A hostile peer can compute checksums, and a fuzzer cannot guess them.
-		if frame = slices.Clone(frame); len(frame) >= peerHeader {
-			little.PutUint32(frame[4:], crc32.Checksum(frame[peerHeader:], rope.Castagnoli))
-			little.PutUint32(frame, crc32.Checksum(frame[4:peerHeader], rope.Castagnoli))
+		if frame = slices.Clone(frame); len(frame) >= PeerHeader {
+			little.PutUint32(frame[4:], crc32.Checksum(frame[PeerHeader:], rope.Castagnoli))
+			little.PutUint32(frame, crc32.Checksum(frame[4:PeerHeader], rope.Castagnoli))
 		}
 		fuzzFrames(t, new(Message), new(Message), frame)
 	})

@@ -22,13 +22,13 @@ const (
 	maxOffset = 1 << 60
 )
 
-// A Message travels as a header, followed by its payload or its text. Numbers are little-endian. The header has a
-// checksum of its own, so that a damaged length is caught before anyone waits for that many bytes.
+// PeerHeader is the length of the header that comes before a Message's payload or text. Numbers are little-endian. It has
+// a checksum of its own, so that a damaged length is caught before anyone waits for that many bytes.
 //
 //	 0  CRC32C of the rest of the header    4  CRC32C of the body    8  length of the body
 //	12  Kind, Flags, 0, 0                  16  Key: coflow, flow, attempt
 //	36  Offset, Bytes, Ready, Want, Owed, Due, Clock
-const peerHeader = 92
+const PeerHeader = 92
 
 // ErrDamaged says that a Data message is good and its payload is not. The next frame can still be read.
 var ErrDamaged = fmt.Errorf("%w: its payload fails the checksum", ErrMalformed)
@@ -80,9 +80,9 @@ func (m *Message) AppendFrame(b []byte, payload *rope.Rope) []byte {
 		sum, length = payload.Checksum(), uint32(payload.Len())
 	} else {
 		b = append(b, text...)
-		sum, length = crc32.Checksum(b[start+peerHeader:], rope.Castagnoli), uint32(len(text))
+		sum, length = crc32.Checksum(b[start+PeerHeader:], rope.Castagnoli), uint32(len(text))
 	}
-	h := b[start : start+peerHeader]
+	h := b[start : start+PeerHeader]
 	little.PutUint32(h[4:], sum)
 	little.PutUint32(h[8:], length)
 	little.PutUint32(h, crc32.Checksum(h[4:], rope.Castagnoli))
@@ -92,7 +92,7 @@ func (m *Message) AppendFrame(b []byte, payload *rope.Rope) []byte {
 // ReadFrame replaces m with the next message, and payload with its payload.
 func (m *Message) ReadFrame(from Source, payload *rope.Rope) error {
 	payload.Reset()
-	h, err := from.Next(peerHeader)
+	h, err := from.Next(PeerHeader)
 	if err != nil {
 		return err
 	}
