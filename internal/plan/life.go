@@ -25,6 +25,8 @@ const (
 	MaxFlows = 1 << 24
 	// maxNeighbourhoods leaves room for the ragged ends of a seal's ranges.
 	maxNeighbourhoods = MaxFlows / 16 * 65 / 64
+	// tenantNeighbourhoods bounds all of a tenant's coflows together, to about a gigabyte. Those with few are not counted.
+	tenantNeighbourhoods, fewNeighbourhoods = 8 * maxNeighbourhoods, 128
 )
 
 // A life is what decides when a coflow ends, and what a later leader must know of it.
@@ -209,6 +211,24 @@ func (p *Planner) audit(now coflow.Time) {
 		}
 		if e.idle > 0 && quiet >= e.idle {
 			e.end(coflow.Failed, fmt.Sprintf("abandoned: no flow has opened, moved or finished for %v", e.idle))
+		}
+	}
+	p.curb()
+}
+
+// curb fails the largest coflows of a tenant that has too many flows to remember, before they cost every tenant its leader.
+func (p *Planner) curb() {
+	var large []*entry
+	for _, e := range p.active {
+		if e.ending == nil && len(e.receivers) > fewNeighbourhoods {
+			large = append(large, e)
+		}
+	}
+	slices.SortStableFunc(large, func(a, b *entry) int { return cmp.Compare(len(a.receivers), len(b.receivers)) })
+	kept := map[coflow.Tenant]int{}
+	for _, e := range large {
+		if kept[e.ticket.Tenant] += len(e.receivers); kept[e.ticket.Tenant] > p.config.tenantNeighbourhoods {
+			e.end(coflow.Failed, "its tenant's active coflows have too many flows between them: run fewer at once, and number their flows densely")
 		}
 	}
 }

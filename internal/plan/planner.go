@@ -57,6 +57,7 @@ type Planner struct {
 // New returns a planner that knows nothing yet.
 func New(now coflow.Time, c Config) *Planner {
 	c.HostTimeout = cmp.Or(c.HostTimeout, defaultHostTimeout)
+	c.tenantNeighbourhoods = cmp.Or(c.tenantNeighbourhoods, tenantNeighbourhoods)
 	p := &Planner{
 		config:    c,
 		rules:     policy.New(coflow.DefaultSettings()),

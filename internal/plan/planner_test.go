@@ -186,6 +186,26 @@ func TestACoflowOfTooManyFlowsFails(t *testing.T) {
 	l.want(coflow.Failed, "too many flows")
 }
 
+func TestATenantWithTooManyFlowsLosesOnlyItsLargestCoflows(t *testing.T) {
+	p := plannerOfTwoHosts()
+	p.config.tenantNeighbourhoods = 1000
+	r := wire.Report{Seq: 1}
+	for id, c := range map[coflow.ID]struct {
+		tenant         coflow.Tenant
+		neighbourhoods coflow.FlowID
+	}{1: {0, 700}, 2: {0, 600}, 3: {0, 400}, 4: {0, 1}, 5: {1, 1000}} {
+		p.Admit(0, Admission{Ticket: coflow.Ticket{Coflow: id, Tenant: c.tenant, Weight: 1}})
+		for i := range c.neighbourhoods {
+			r.Acks = append(r.Acks, wire.Acked{Coflow: id, Flow: 16 * i})
+		}
+	}
+	p.Hear(0, &r)
+	p.Plan(0, func(*wire.Lease) {})
+	if found := p.Endings(); len(found) != 1 || found[0].Coflow != 1 || found[0].State != coflow.Failed {
+		t.Errorf("found %+v", found)
+	}
+}
+
 func TestOneIDAtTwoReceiversFailsTheCoflow(t *testing.T) {
 	l := newTerm(t, Progress{})
 	l.report(0, ack(0, 0))

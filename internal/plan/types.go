@@ -20,6 +20,8 @@ type Config struct {
 	// Spread, which is optional, calls do for each part on up to so many threads, and returns when all are done.
 	// StateOf may then be called concurrently.
 	Spread func(threads, parts int, do func(part int))
+
+	tenantNeighbourhoods int // tests lower it
 }
 
 // A Cluster is what the operator has set.
