@@ -88,3 +88,26 @@ Spark included. On an earlier commit one test of the load generator had failed, 
 **A change takes effect within 0.3 s.** We timed eight changes of policy, slice, weight and capacity, five times each, from the start of the command until
 the receivers of two running coflows had seen 100 ms at the new rates. That took 110 to 273 ms, those 100 included (emulated: 3 hosts at 20 Mbps, on two cores
 of a shared machine).
+
+## The third reading
+
+This covered the planner's books and desks, the coordinator's calls, the registry, proposals and the agents' link. It found no wrong answer and
+no lost data. It did find three ways for one tenant, within its limits, to take leases from the others. We shaped each from the code, and showed it in a test of the planner alone.
+
+- **A lease had no bound.** After a full report it repeated the seal of every coflow on the host. With 256 seals of 4,096 ranges it came to 23 MB, and an agent
+  hangs up at 16 MiB, reconnects and sends a full report. Reports had been cut to size in the first reading, and nobody had looked the other way. A lease now stops
+  taking seals at 4,096 ranges. The shortest go first, since in order of arrival another tenant's tunnels would wait for the long ones before they could end.
+- **Scattered flows were still quadratic, twice.** The first reading merged them into the saved set in one pass, but between checkpoints each was inserted
+  into a sorted one. And once a coflow had finished as many flows as its seal names, some of them unnamed, each further one copied the whole set to see whether
+  it covered the seal. The planner now sorts at the checkpoint, and counts down the flows that the seal awaits. `BenchmarkSpitefulFlows`, with 263,000 flows, went from 112 s to 0.08 s, and
+  `BenchmarkAMillionFlows` from 1.7 s to 0.8 (one run each, on a shared machine).
+- **Flows were bounded for a coflow and for a host, but not for the leader.** At about 100 bytes for a scattered flow, each host could make it keep 200 MB. A tenant's
+  active coflows now share a bound, of about 130 million dense flows, and the largest fail beyond it. Refusing flows would be kinder, but only agents can, and none knows the sum.
+
+A fourth was a matter of time only. When the head of a tenant's queue gave up waiting for a crowded host, those behind it stayed queued until some coflow ended.
+The simulator's report on `peak` with 100 hosts is the same to the byte after all four.
+
+Tests of leases, of the gap between reports and of vandals in shared memory had just been tightened. We broke the code in 15 ways. The tests caught 13, and 7 of those
+had passed before. Both that slipped through named a coflow to a host that did not have it open: after a full report, and after a restart. They are caught now.
+
+Left as they are: a checkpoint's size has no bound but the rate at which the planner reads, and a seal of 4,096 ranges costs every member 64 KB for as long as its coflow lives.
