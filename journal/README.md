@@ -35,6 +35,7 @@ code existed, with an ideal fluid model and small prototypes.
 - [Simulating every frame of 2,000 hosts](the-simulator.md)
 - [Auditing half a billion frames](auditing-at-scale.md), and [can the audit fail?](can-the-audit-fail.md)
 - [Faults without root, and a stopwatch that can be trusted](the-test-bed.md)
+- [Why the kernel counted more than the gates](the-kernels-count.md)
 - [Whose stall was it?](whose-stall-was-it.md)
 - [What separate machines showed](real-machines.md)
 - [Reading it fresh](reading-it-fresh.md)

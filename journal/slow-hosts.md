@@ -30,7 +30,7 @@ Longer frames need more credit in flight, and that broke `port_capacity` at once
 them under 105% by arithmetic on constants, which held only while credit and bucket together were under 5 ms. It now keeps a second ledger, of
 arrivals. All that senders can have released in a window has either arrived in it or is still out as credit, so bounding that sum holds whatever the constants.
 At first it forgot a third case: credit that is voided, by an abort, damage or a broken link, may have been used and never arrives. A test then had senders
-release 106 to 110%. Such credit is now booked as arrived.
+release 106 to 110%. Such credit is now booked as arrived. The kernel [still counted more](the-kernels-count.md), for two other reasons.
 
 The trial also let a small coflow run 2.4 ms ahead of the bucket, so as not to wait out a long frame. On a fast wire that had 10 MB
 arrive in less than its ideal time. It is within the promise, but no real port would do it, so we took it out: small coflows may pass over a long frame, and
@@ -83,11 +83,6 @@ What we did find is that **the promises cost packets**. Just after the burst, up
 And **nothing pushes back when a host is slower than its gates**. Credit stops counting after 20 ms, so that a dead sender cannot pin a port. A host that is merely behind therefore keeps being granted more, and
 the queue in front of its tunnel grew to seconds. The jobs' own repeats and pings then add to it: one such host sent 114,000 datagrams. Holding back on late timers was the wrong signal, as it fires on every hiccup. The right one is
 probably the least round trip to *any* peer, which rises only when the queue is this host's own. We have not built that.
-
-## What the kernel's counters make of long frames
-
-With short frames, the kernel saw at most 1.047 of a port in 100 ms. With long ones it sees 1.053 to 1.063, while the gates' own records stay at 1.049 of payload. Our guess is that a port now really reaches its limit, where before a part of
-that limit was credit that came back, and that the rest is the agents' own messages. Keeping a hundredth of each window free costs 1% of mean CCT in simulation, and would not have covered the worst run. We left it, and the guess is untested.
 
 ## Links to everyone
 
