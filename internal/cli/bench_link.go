@@ -19,7 +19,7 @@ func newBenchLinkCommand() *cobra.Command {
 		Short: "Measure one pair of agents against direct TCP",
 		Long: `Starts three coordinators and two agents as processes, and measures over loopback: bulk throughput and its cost, in the
 clear and encrypted; the time of a lone 10 MB coflow; and an idle agent. Direct TCP does the same work in the same run.
-Every byte is checked.
+Then one process keeps many streams busy, and times a 10 MB coflow of its own beside them. Every byte is checked.
 
 With --peers it also measures one agent's memory while it has --open streams to that many other agents.`,
 		Example: "  shufflefair bench link\n  shufflefair bench link --peers 1500 --open 5000",
@@ -38,6 +38,7 @@ With --peers it also measures one agent's memory while it has --open streams to 
 	f := cmd.Flags()
 	f.Var(&o.Capacity, "capacity", "of each port, and the cap on direct TCP")
 	f.IntVar(&o.Streams, "streams", 8, "streams that share the link")
+	f.IntSliceVar(&o.Busy, "busy", []int{100, 1000, 5000}, "numbers of busy streams of one process to measure too; 0 for none")
 	f.DurationVar(&o.Duration, "duration", 5*time.Second, "how long to measure each throughput, and idleness")
 	f.IntVar(&o.Rounds, "rounds", 200, "lone coflows to time")
 	f.IntVar(&o.Peers, "peers", 0, "agents to start for the measurement of memory")

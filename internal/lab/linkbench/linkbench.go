@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"time"
 
 	"github.com/prometheus/procfs"
@@ -20,6 +21,7 @@ import (
 type Options struct {
 	Capacity config.Rate
 	Streams  int
+	Busy     []int // larger numbers of streams, to measure too
 	Duration time.Duration
 	Rounds   int
 	Peers    int // 0 leaves out the measurement of memory
@@ -31,6 +33,8 @@ func (o Options) Validate() error {
 	switch {
 	case o.Streams < 1 || o.Streams > 1000:
 		return fmt.Errorf("%d streams: use from 1 to 1000", o.Streams)
+	case slices.ContainsFunc(o.Busy, func(n int) bool { return n < 0 || n > 50_000 }):
+		return fmt.Errorf("%v busy streams: use numbers up to 50000, or 0 for none", o.Busy)
 	case o.Duration <= 0 || o.Rounds < 1:
 		return errors.New("the duration and the number of rounds must be above 0")
 	case o.Peers < 0 || o.Peers > 0 && o.Open < o.Peers:
@@ -54,6 +58,7 @@ type Result struct {
 	Bulk
 	Encrypted  Bulk    `json:"encrypted"`
 	DirectGbps float64 `json:"direct_gbps"`
+	Busy       []Busy  `json:"busy,omitempty"`
 
 	SmallMS       report.Summary `json:"small_ms"`    // a lone 10 MB coflow, from register to complete
 	RegisterMS    report.Summary `json:"register_ms"` // the three parts of that
@@ -68,8 +73,7 @@ type Result struct {
 // Run starts its own clusters, and says on progress what it is doing.
 func Run(ctx context.Context, o Options, progress io.Writer) (*Result, error) {
 	r := &Result{Kind: "emulated", CapacityGbps: gbps(float64(o.Capacity)), Streams: o.Streams}
-	pair := cluster.Options{Hosts: 2, Capacity: coflow.Rate(o.Capacity)}
-	err := withCluster(ctx, pair, func(c *cluster.Cluster) (err error) {
+	err := withPair(ctx, o, false, func(c pair) (err error) {
 		fmt.Fprintln(progress, "Timing lone coflows...")
 		if err := r.timeSmall(ctx, c, o.Rounds); err != nil {
 			return err
@@ -88,11 +92,18 @@ func Run(ctx context.Context, o Options, progress io.Writer) (*Result, error) {
 	}
 	if err == nil {
 		fmt.Fprintln(progress, "Measuring throughput with encryption...")
-		pair.Edit = func(c *config.Cluster) { c.EncryptPayload = true }
-		err = withCluster(ctx, pair, func(c *cluster.Cluster) (err error) {
+		err = withPair(ctx, o, true, func(c pair) (err error) {
 			r.Encrypted, err = scheduledBulk(ctx, c, o)
 			return err
 		})
+	}
+	for _, streams := range o.Busy {
+		if err == nil && streams > 0 {
+			fmt.Fprintf(progress, "Measuring %d busy streams...\n", streams)
+			var b Busy
+			b, err = measureBusy(ctx, o, streams)
+			r.Busy = append(r.Busy, b)
+		}
 	}
 	if err == nil && o.Peers > 0 {
 		fmt.Fprintf(progress, "Measuring memory among %d peers...\n", o.Peers)
@@ -168,6 +179,13 @@ func (r *Result) Print(w io.Writer) {
 	for i, s := range []report.Summary{r.DirectSmallMS, r.SmallMS, r.RegisterMS, r.TransferMS, r.CompleteMS} {
 		name := [...]string{"direct TCP, no cap", "as a coflow", "  registering", "  until the last byte", "  until complete"}[i]
 		fmt.Fprintf(t, "%s\t%.2f\t%.2f\t%.2f\t%.2f\n", name, s.P50, s.Mean, s.P95, s.P99)
+	}
+	t.Flush()
+	if len(r.Busy) > 0 {
+		fmt.Fprintln(t, "\nbusy streams of one process\tGbps\tsender cores\treceiver cores\tagent's MB\t10 MB beside them, p50 ms\tp99")
+	}
+	for _, b := range r.Busy {
+		fmt.Fprintf(t, "%d\t%.2f\t%.2f\t%.2f\t%.0f\t%.2f\t%.2f\n", b.Streams, b.Gbps, b.SenderCores, b.ReceiverCores, b.PeakRSSMB, b.SmallMS.P50, b.SmallMS.P99)
 	}
 	t.Flush()
 	fmt.Fprintf(w, "\nAn idle agent uses %.2f%% of a core.\n", 100*r.IdleCores)

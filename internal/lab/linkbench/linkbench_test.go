@@ -19,12 +19,13 @@ func TestMain(m *testing.M) {
 }
 
 func TestRunMeasuresEverything(t *testing.T) {
-	o := Options{Capacity: config.Rate(4000 * coflow.Mbps), Streams: 2, Duration: 500 * time.Millisecond, Rounds: 1, Peers: 2, Open: 5}
+	o := Options{Capacity: config.Rate(4000 * coflow.Mbps), Streams: 2, Busy: []int{20}, Duration: 500 * time.Millisecond, Rounds: 1, Peers: 2, Open: 5}
 	r, err := Run(t.Context(), o, io.Discard)
 	if err != nil {
 		t.Fatal(err)
 	}
-	figures := []float64{r.Gbps, r.SenderCores, r.ReceiverCores, r.Encrypted.Gbps, r.DirectGbps, r.SmallMS.P50, r.DirectSmallMS.P50, r.Crowd.PeakRSSMB}
+	figures := []float64{r.Gbps, r.SenderCores, r.ReceiverCores, r.Encrypted.Gbps, r.DirectGbps, r.SmallMS.P50, r.DirectSmallMS.P50, r.Crowd.PeakRSSMB,
+		r.Busy[0].Gbps, r.Busy[0].PeakRSSMB, r.Busy[0].SmallMS.P50}
 	if slices.Min(figures) <= 0 {
 		t.Errorf("a figure is missing from %+v", r)
 	}

@@ -13,6 +13,7 @@ import (
 
 	"github.com/shufflefair/shufflefair/client"
 	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/config"
 	"github.com/shufflefair/shufflefair/internal/lab/cluster"
 	"github.com/shufflefair/shufflefair/internal/lab/report"
 	"github.com/shufflefair/shufflefair/internal/sock"
@@ -25,14 +26,29 @@ const (
 	smallGap = 12
 )
 
+// A pair is a cluster of two hosts, and a client on each.
+type pair struct {
+	*cluster.Cluster
+	from, to *client.Client
+}
+
+func withPair(ctx context.Context, o Options, encrypt bool, use func(pair) error) error {
+	edit := func(c *config.Cluster) { c.EncryptPayload = encrypt }
+	return withCluster(ctx, cluster.Options{Hosts: 2, Capacity: coflow.Rate(o.Capacity), Edit: edit}, func(c *cluster.Cluster) error {
+		return use(pair{c, c.Client(cluster.DefaultTenant, 0), c.Client(cluster.DefaultTenant, 1)})
+	})
+}
+
 // A pipe is the two ends of one stream. The context that it was opened with ends both.
 type pipe struct {
 	w io.Writer
 	r io.Reader
 }
 
-// saturate keeps the pipes full, and returns their throughput while measure runs.
-func saturate(ctx context.Context, o Options, open func(context.Context, int) (pipe, error), measure func(context.Context) error) (float64, error) {
+type step func(context.Context) error
+
+// saturate keeps the pipes full while measure and any further steps run, and returns their throughput during measure.
+func saturate(ctx context.Context, o Options, open func(context.Context, int) (pipe, error), measure step, further ...step) (float64, error) {
 	ctx, stop := context.WithCancelCause(ctx)
 	var streams errgroup.Group
 	defer streams.Wait()
@@ -55,24 +71,30 @@ func saturate(ctx context.Context, o Options, open func(context.Context, int) (p
 	}
 	before, began := total.Load(), time.Now()
 	err := measure(ctx)
-	return gbps(float64(total.Load()-before) / time.Since(began).Seconds()), err
+	rate := gbps(float64(total.Load()-before) / time.Since(began).Seconds())
+	for _, next := range further {
+		err = errors.Join(err, next(ctx))
+	}
+	return rate, err
 }
 
-func scheduledBulk(ctx context.Context, c *cluster.Cluster, o Options) (b Bulk, err error) {
-	from, to := c.Client(cluster.DefaultTenant, 0), c.Client(cluster.DefaultTenant, 1)
-	cf, err := from.Register(ctx, client.Registration{})
+// scheduledBulk runs any further steps after it has measured, while the streams are still busy.
+func scheduledBulk(ctx context.Context, c pair, o Options, further ...step) (b Bulk, err error) {
+	cf, err := c.from.Register(ctx, client.Registration{})
 	if err != nil {
 		return b, err
 	}
-	b.Gbps, err = saturate(ctx, o, func(ctx context.Context, i int) (pipe, error) {
-		w, sendErr := from.Send(ctx, cf.Ticket, client.Flow{ID: uint64(i)}, cluster.HostName(1))
-		r, receiveErr := to.Receive(ctx, cf.Ticket, client.Flow{ID: uint64(i)})
+	open := func(ctx context.Context, i int) (pipe, error) {
+		w, sendErr := c.from.Send(ctx, cf.Ticket, client.Flow{ID: uint64(i)}, cluster.HostName(1))
+		r, receiveErr := c.to.Receive(ctx, cf.Ticket, client.Flow{ID: uint64(i)})
 		return pipe{w, r}, errors.Join(sendErr, receiveErr)
-	}, func(ctx context.Context) error {
+	}
+	measure := func(ctx context.Context) error {
 		cores, err := coresOver(ctx, o.Duration, c.AgentPID(0), c.AgentPID(1))
 		b.SenderCores, b.ReceiverCores = report.Round(cores[0]), report.Round(cores[1])
 		return err
-	})
+	}
+	b.Gbps, err = saturate(ctx, o, open, measure, further...)
 	return b, err
 }
 
@@ -131,17 +153,16 @@ func directBulk(ctx context.Context, o Options) (float64, error) {
 }
 
 // timeSmall takes turns between the two ways, so that both meet the same machine.
-func (r *Result) timeSmall(ctx context.Context, c *cluster.Cluster, rounds int) error {
+func (r *Result) timeSmall(ctx context.Context, c pair, rounds int) error {
 	w, err := newWire()
 	if err != nil {
 		return err
 	}
 	defer w.Close()
-	from, to := c.Client(cluster.DefaultTenant, 0), c.Client(cluster.DefaultTenant, 1)
-	gap := smallGap * coflow.Rate(c.Config.Hosts[0].Capacity).Time(smallSize) / 2
+	gap := c.roundGap() / 2
 	var samples [5][]float64
 	for round := range warmUp + rounds {
-		marks, err := scheduledSmall(ctx, from, to)
+		marks, err := scheduledSmall(ctx, c.from, c.to)
 		if err := errors.Join(err, sleep(ctx, gap)); err != nil {
 			return err
 		}
@@ -159,6 +180,10 @@ func (r *Result) timeSmall(ctx context.Context, c *cluster.Cluster, rounds int) 
 		*s = report.Summarize(samples[i])
 	}
 	return nil
+}
+
+func (c pair) roundGap() time.Duration {
+	return smallGap * coflow.Rate(c.Config.Hosts[0].Capacity).Time(smallSize)
 }
 
 // marks are counted from the request to register.
