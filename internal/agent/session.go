@@ -176,7 +176,7 @@ func (s *session) open(m *wire.Local) error {
 			if m.Stream != 0 {
 				at.close(nil)
 			}
-			a.core.Reconfirm(a.now, ticket, at.key, m.Offset)
+			a.core.Reconfirm(a.now, ticket, at.key, a.receipts.proven(at.key, m))
 		}
 	}
 	if err != nil && m.Stream == 0 {

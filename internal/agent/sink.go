@@ -36,6 +36,7 @@ type sink struct {
 	unread    coflow.Bytes // its part of the session's count
 	stride    coflow.Bytes // how much the client reads between reports
 	finished  bool         // the client has been told where the flow ends
+	unproven  bool         // it began at an offset for which its client had no receipt, so it gets none and its size does not count
 }
 
 func (a *Agent) openSink(at address, ticket coflow.Ticket, m *wire.Local) error {
@@ -49,7 +50,7 @@ func (a *Agent) openSink(at address, ticket coflow.Ticket, m *wire.Local) error 
 			return err
 		}
 	}
-	k := &sink{address: at, ticket: ticket, delivered: m.Offset}
+	k := &sink{address: at, ticket: ticket, delivered: m.Offset, unproven: a.receipts.proven(at.key, m) != m.Offset}
 	k.advance(m)
 	in, err := a.core.Attach(a.now, ticket, at.key, k.held, k.allowed())
 	if err != nil {
@@ -111,6 +112,8 @@ func (k *sink) handle(m *wire.Local, _ *rope.Rope) error {
 	case m.Op == wire.OpTaken && m.Bytes <= m.Offset && k.held <= m.Offset && m.Offset <= k.delivered:
 		k.advance(m)
 		k.update()
+	case m.Op == wire.OpConfirm && k.unproven:
+		a.core.Reconfirm(a.now, k.ticket, k.key, 0)
 	case m.Op == wire.OpConfirm && k.finished:
 		a.core.Confirm(a.now, k.in)
 	case m.Op == wire.OpConfirm: // the client had the flow's end from an earlier agent
@@ -129,6 +132,9 @@ func (k *sink) deliver(payload *rope.Rope, more bool) {
 	k.stride = min(k.room/4, maxStride)
 	s, m := k.session, wire.Local{Op: wire.OpData, Offset: k.delivered, Bytes: k.stride}
 	k.delivered += coflow.Bytes(payload.Len())
+	if !k.unproven {
+		m.Receipt = s.agent.receipts.issue(k.key, k.delivered)
+	}
 	k.setUnread(k.unread + coflow.Bytes(payload.Len()))
 	tolerated := max(min(maxCongestion, maxAllCongestion/max(len(s.agent.sessions), 1)), leastCongestion)
 	queue := s.agent.queue

@@ -20,7 +20,8 @@ const (
 	statePeriod = time.Second
 )
 
-// state is what an agent that restarts while there is no leader needs to find its peers and to keep to the right floor.
+// state is what an agent that restarts while there is no leader needs to find its peers and to keep to the right floor,
+// and what any that restarts needs to check its predecessors' receipts.
 type state struct {
 	Cluster    string
 	Host       coflow.Host
@@ -28,6 +29,7 @@ type state struct {
 	Capacity   coflow.Rate
 	Settings   coflow.Settings
 	Directory  wire.Directory
+	Secret     string
 }
 
 func (a *Agent) statePath() string { return filepath.Join(a.node.Paths.Data, stateName) }
@@ -65,12 +67,13 @@ func parseState(text []byte) (s state, err error) {
 	return s, s.Settings.Validate()
 }
 
-// keepState saves the state after each change, off the data path.
-func (a *Agent) keepState(saved state) {
+// keepState saves the state at once and after each change, off the data path.
+func (a *Agent) keepState(saved state, secret string) {
 	warned := false
-	for running := true; running; {
-		running = a.pause(statePeriod)
+	for running, wait := true, time.Duration(0); running; wait = statePeriod {
+		running = a.pause(wait)
 		current := saved
+		current.Secret = secret
 		a.mu.Lock()
 		current.Settings, current.Capacity = a.core.Terms()
 		current.Directory = a.directory.Directory

@@ -17,6 +17,7 @@ type Reader struct {
 	explicit bool
 
 	held     coflow.Bytes // read, or in bytes
+	receipt  uint64       // for held
 	reported coflow.Bytes // how much had been read when the agent was last told
 	stride   coflow.Bytes // how much more it wants to be told of
 	whole    bool         // held is the flow's size
@@ -45,15 +46,16 @@ func (r *Reader) opening() wire.Local {
 
 // A confirmation is what a new agent must know of a flow that an earlier one has finished.
 type confirmation struct {
-	flow Flow
-	size coflow.Bytes
+	flow    Flow
+	size    coflow.Bytes
+	receipt uint64
 }
 
-func (r *Reader) confirmation() confirmation { return confirmation{r.flow, r.held} }
+func (r *Reader) confirmation() confirmation { return confirmation{r.flow, r.held, r.receipt} }
 
 func (c confirmation) request() wire.Local {
 	m := c.flow.request(wire.OpReconfirm)
-	m.Offset = c.size
+	m.Offset, m.Receipt = c.size, c.receipt
 	return m
 }
 
@@ -62,7 +64,7 @@ func (r *Reader) resend() { r.stride = 0 }
 
 // report adds the reader's position to m.
 func (r *Reader) report(m wire.Local) wire.Local {
-	m.Offset, m.Bytes = r.held, coflow.Bytes(r.bytes.Len())
+	m.Offset, m.Bytes, m.Receipt = r.held, coflow.Bytes(r.bytes.Len()), r.receipt
 	r.reported = m.Offset - m.Bytes
 	return m
 }
@@ -74,7 +76,7 @@ func (r *Reader) handle(m *wire.Local, payload *rope.Rope) {
 	case m.Op == wire.OpEnd && m.Offset == r.held:
 		r.whole = true
 	case m.Op == wire.OpData && m.Offset == r.held && !r.whole:
-		r.held, r.stride = r.held+coflow.Bytes(payload.Len()), m.Bytes
+		r.held, r.receipt, r.stride = r.held+coflow.Bytes(payload.Len()), m.Receipt, m.Bytes
 		payload.MoveTo(&r.bytes)
 	default:
 		r.giveUp(&Error{wire.Violation, fmt.Sprintf("the agent is at byte %d of the flow and its reader at %d", m.Offset, r.held)})

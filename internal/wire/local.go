@@ -27,10 +27,10 @@ type Op uint8
 // The ops, with the fields that they use besides Stream.
 const (
 	OpSend      Op = iota + 1 // Ticket, Key, Peer, Start; Text is a header for the far agent; bytes will come from Offset
-	OpReceive                 // Ticket, Key, Start; the reader holds up to Offset, the last Bytes of it unread
+	OpReceive                 // Ticket, Key, Start, Receipt; the reader holds up to Offset, the last Bytes of it unread
 	OpListen                  // Ticket: offer me the coflow's flows that have no reader
-	OpReconfirm               // Ticket, Key: I confirmed this flow, of Offset bytes, to an earlier agent. Stream is 0 if it had answered
-	OpData                    // payload from Offset; to a reader, Bytes is how much to read between one OpTaken and the next
+	OpReconfirm               // Ticket, Key, Receipt: I confirmed this flow, of Offset bytes, to an earlier agent. Stream is 0 if it had answered
+	OpData                    // payload from Offset; to a reader with a Receipt, and Bytes is how much to read between one OpTaken and the next
 	OpEnd                     // the flow ends at Offset
 	OpFlush                   // from a writer: tell me when all up to Offset has left the host. To a writer: it has
 	OpTaken                   // the reader holds up to Offset, the last Bytes of it unread
@@ -93,16 +93,17 @@ type Local struct {
 	Key    coflow.FlowKey // a client need not know the coflow: the agent takes it from the ticket
 
 	Offset, Limit, Bytes coflow.Bytes
+	Receipt              uint64 // an agent's proof, for its successors, of how far it has delivered the flow
 	Ticket, Peer, Text   string
 }
 
 // A Local travels as a header, then its three strings, then its payload. It never leaves the machine, so it has no checksum.
 //
 //	 0  version, Op, Start, Cause    4  lengths of the payload (4 bytes), Ticket, Peer and Text (2 each)
-//	14  Stream    22  Key    42  Offset, Limit, Bytes
+//	14  Stream    22  Key    42  Offset, Limit, Bytes    66  Receipt
 const (
-	localVersion = 2
-	localHeader  = 66
+	localVersion = 3
+	localHeader  = 74
 )
 
 // AppendFrame appends all of m's frame but the payload, which follows it on the wire and may be nil.
@@ -117,6 +118,7 @@ func (m *Local) AppendFrame(b []byte, payload *rope.Rope) []byte {
 		b = little.AppendUint16(b, uint16(len(text)))
 	}
 	b = appendOffsets(appendKey(little.AppendUint64(b, m.Stream), m.Key), m.Offset, m.Limit, m.Bytes)
+	b = little.AppendUint64(b, m.Receipt)
 	for _, text := range texts {
 		b = append(b, text...)
 	}
@@ -131,6 +133,7 @@ func (m *Local) ReadFrame(from Source, payload *rope.Rope) error {
 		return err
 	}
 	*m = Local{Op: Op(h[1]), Start: Start(h[2]), Cause: Cause(h[3]), Stream: little.Uint64(h[14:]), Key: parseKey(h[22:])}
+	m.Receipt = little.Uint64(h[66:])
 	length, lengths := little.Uint32(h[4:]), [...]uint16{little.Uint16(h[8:]), little.Uint16(h[10:]), little.Uint16(h[12:])}
 	switch {
 	case h[0] != localVersion:
