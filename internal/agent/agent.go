@@ -90,6 +90,7 @@ func Start(node *config.Node[config.Host], o Options) (*Agent, error) {
 		sessions:  map[*session]struct{}{},
 		offers:    map[coflow.ID]map[coflow.FlowKey]*host.Inbound{},
 		listeners: map[coflow.ID]*listener{},
+		stock:     stock{holders: map[*source]struct{}{}},
 	}
 	a.door = door.New(a.log)
 	saved, err := a.loadState()

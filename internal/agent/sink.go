@@ -30,6 +30,7 @@ type sink struct {
 
 	delivered coflow.Bytes // to the client's connection
 	held      coflow.Bytes // by the client
+	read      coflow.Bytes // by the application, when last reported
 	room      coflow.Bytes // how far ahead of the application the flow may run
 	limit     coflow.Bytes
 	reach     coflow.Bytes // the limit while its client is not crowded
@@ -71,7 +72,8 @@ func (k *sink) advance(m *wire.Local) {
 	reach := min(full, max(full/4, capacity.Over(2*time.Millisecond))+2*read)
 	k.room = max(min(reach, k.session.room()/coflow.Bytes(len(k.session.ends)+1)), k.stride, leastRoom)
 	k.held, k.limit, k.reach = m.Offset, max(k.limit, read+k.room, m.Offset), read+reach
-	k.setUnread(k.delivered - read)
+	k.read = read
+	k.count()
 }
 
 func (s *session) room() coflow.Bytes {
@@ -80,6 +82,10 @@ func (s *session) room() coflow.Bytes {
 	}
 	return clientRoom
 }
+
+// count leaves out the last stride, which the application may have read without a word. Thousands of those would keep a
+// client crowded for good.
+func (k *sink) count() { k.setUnread(max(k.delivered-k.read-k.stride, 0)) }
 
 // setUnread keeps the count of what waits in the client. Flows are served one at a time, so an equal part of the room
 // would not fill the port. While little waits, each may have its full reach.
@@ -135,7 +141,7 @@ func (k *sink) deliver(payload *rope.Rope, more bool) {
 	if !k.unproven {
 		m.Receipt = s.agent.receipts.issue(k.key, k.delivered)
 	}
-	k.setUnread(k.unread + coflow.Bytes(payload.Len()))
+	k.count()
 	tolerated := max(min(maxCongestion, maxAllCongestion/max(len(s.agent.sessions), 1)), leastCongestion)
 	queue := s.agent.queue
 	if more {

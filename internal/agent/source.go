@@ -10,37 +10,20 @@ import (
 	"github.com/shufflefair/shufflefair/internal/wire"
 )
 
-// A flow that is being served needs milliseconds of the port in hand, and thousands of flows cannot all have that. But
-// the client keeps every byte until it is acknowledged, so the agent's copy is only a cache: each flow gets up to half
-// of what is free, and when little is, those that are not being served give theirs back.
-const (
-	stockBudget     coflow.Bytes = 48 << 20
-	leastWindow     coflow.Bytes = 8 << 10              // which a flow always has, so that it can be served at once
-	inHand                       = 4 * time.Millisecond // covers the flow's credit, and the time that a client takes to send more
-	leastFullWindow coflow.Bytes = 120 << 10            // on a slow port; a waiting flow is not widened to it from its first window
-	staleAfter                   = 20 * time.Millisecond
-	// A client is asked for more, or told of acknowledgements, in steps of at most this.
-	maxStride coflow.Bytes = 1 << 20
-)
-
-// stock is the account of all sources' windows.
-type stock struct {
-	reserved  coflow.Bytes
-	reclaimed coflow.Time // when last
-}
+// A client is asked for more, or told of acknowledgements, in steps of at most this.
+const maxStride coflow.Bytes = 1 << 20
 
 // A source is a flow's sending end. It holds the bytes between its client and the gate.
 type source struct {
 	address
+	claim
 	out *host.Outbound
 
-	sent     coflow.Bytes // where bytes starts
-	bytes    rope.Rope
-	limit    coflow.Bytes // up to which the client has been asked
-	size     coflow.Bytes // or -1, until the client has closed the flow
-	reserved coflow.Bytes // its part of the stock
-	served   coflow.Time  // when last, or when it was opened
-	widened  bool         // it has outgrown its first window
+	sent    coflow.Bytes // where bytes starts
+	bytes   rope.Rope
+	limit   coflow.Bytes // up to which the client has been asked
+	size    coflow.Bytes // or -1, until the client has closed the flow
+	widened bool         // it has outgrown its first window
 
 	resumed bool // it began with an earlier agent
 
@@ -62,7 +45,8 @@ func (a *Agent) openSource(at address, ticket coflow.Ticket, m *wire.Local) erro
 	if err != nil {
 		return err
 	}
-	s := &source{address: at, out: out, sent: m.Offset, size: -1, served: a.now, acked: m.Offset, toldAcked: m.Offset}
+	s := &source{address: at, out: out, sent: m.Offset, size: -1, acked: m.Offset, toldAcked: m.Offset}
+	s.claim = claim{earned: wire.FirstWindow, waits: a.now}
 	out.Owner, at.session.ends[at.number], s.resumed = s, s, m.Start == wire.Resumed
 	if window := s.window(); window < wire.FirstWindow {
 		s.rewind(window)
@@ -102,7 +86,11 @@ func (s *source) take(offset coflow.Bytes, payload *rope.Rope) {
 	if n := int(end - s.end()); n < payload.Len() {
 		payload.Truncate(n)
 	}
+	if s.bytes.Len() == 0 {
+		s.waits = s.session.agent.now
+	}
 	payload.MoveTo(&s.bytes)
+	s.filled = end == s.limit
 	// Most flows fit in their first window, and their clients are never woken. On a slow port it lasts so long that
 	// more can wait until the flow is served, which spares the memory of those that wait their turn.
 	if end == s.limit && !s.widened {
@@ -121,9 +109,10 @@ func (s *source) supply() {
 
 // release moves the next n bytes to payload.
 func (s *source) release(n coflow.Bytes, payload *rope.Rope) {
+	s.earn(n)
 	s.bytes.Share(payload, 0, int(n))
 	s.bytes.Discard(int(n))
-	s.sent, s.served = s.sent+n, s.session.agent.now
+	s.sent += n
 	s.setLimit(s.limit)
 	if s.widened {
 		s.refill()
@@ -136,19 +125,6 @@ func (s *source) answerFlush() {
 		s.flushAt = 0
 		s.tell(wire.Local{Op: wire.OpFlush, Offset: s.sent}, nil)
 	}
-}
-
-// window is how much the flow should have in hand.
-func (s *source) window() coflow.Bytes {
-	a := s.session.agent
-	_, capacity := a.core.Terms()
-	full := min(max(capacity.Over(inHand), leastFullWindow), stockBudget/4)
-	share := (stockBudget - a.stock.reserved + s.reserved) / 2
-	if share < full && a.now-a.stock.reclaimed > staleAfter {
-		a.stock.reclaimed = a.now
-		a.later(a.reclaim)
-	}
-	return min(max(share, leastWindow), full)
 }
 
 func (s *source) refill() {
@@ -171,9 +147,7 @@ func (s *source) setLimit(limit coflow.Bytes) {
 	if s.size >= 0 {
 		limit = min(limit, s.size)
 	}
-	reserved := max(limit-s.sent, 0)
-	s.session.agent.stock.reserved += reserved - s.reserved
-	s.reserved = reserved
+	s.reserve(max(limit-s.sent, 0))
 }
 
 // rewind has the client go on from the end of what is in hand, with a new window.
@@ -194,23 +168,6 @@ func (s *source) seek(offset coflow.Bytes) {
 func (s *source) acknowledge(offset coflow.Bytes) {
 	if s.acked = offset; s.acked-s.toldAcked >= 2*maxStride {
 		s.want()
-	}
-}
-
-// reclaim takes back the windows of flows that are not being served, until half the budget is free.
-func (a *Agent) reclaim() {
-	for session := range a.sessions {
-		for _, e := range session.ends {
-			if a.stock.reserved <= stockBudget/2 {
-				return
-			}
-			if s, ok := e.(*source); ok && s.reserved > leastWindow && a.now-s.served > staleAfter {
-				a.counts.WindowsReclaimed++
-				s.bytes.Truncate(min(s.bytes.Len(), int(leastWindow)))
-				s.rewind(leastWindow)
-				s.supply()
-			}
-		}
 	}
 }
 

@@ -16,7 +16,7 @@ type Counts struct {
 	ClientsRefused             uint64 // for breaking the protocol, or being one too many
 	FlowsRefused               uint64
 	FlowsDone, FlowsFailed     [2]uint64 // by side
-	WindowsReclaimed           uint64    // from flows that were not being served, to make room for those that were
+	WindowsReclaimed           uint64    // to make room for flows that were being served
 }
 
 func (c *Counts) count(side coflow.Side, err error) {

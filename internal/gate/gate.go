@@ -26,6 +26,9 @@ const (
 	worthWakingForBulk = 2 * worthWaking
 )
 
+// maxRescue is the most that a starving flow gets. Thousands may starve at once, and must not all need more from their clients.
+const maxRescue coflow.Bytes = 256
+
 // Terms are what a lease, or the lack of one, tells a gate.
 type Terms struct {
 	Rules    *policy.Rules
@@ -169,7 +172,7 @@ func (g *Gate) pick(waiting uint16) policy.Level {
 func (g *Gate) Quota(l *Lane) coflow.Bytes {
 	switch m := l.member; {
 	case l.standing.Starving:
-		return max(g.frame/64, 1)
+		return min(max(g.frame/64, 1), maxRescue)
 	case l.standing.Owed:
 		return min(g.frame, l.owedTo-l.standing.Passed)
 	case m.queue == 0 && m.leaves-m.bytes < g.frame: // a wide coflow must not ride the top queue for a whole frame
@@ -214,7 +217,11 @@ func (g *Gate) Grant(now coflow.Time, l *Lane, n coflow.Bytes) {
 	level := l.rank.Level
 	l.standing.Served, l.standing.Starving = g.grants, false
 	if level == policy.Owed { // the oldest debt goes first, so lanes that are behind advance in proportion to their dues
-		l.standing.OwedSince += max(g.Due(l), coflow.Rate(n)).Time(n)
+		// They take turns by whole frames: a lane whose agent had only a few bytes in hand has just fetched more.
+		if l.paid += n; l.paid >= g.frame {
+			l.standing.OwedSince += max(g.Due(l), coflow.Rate(l.paid)).Time(l.paid)
+			l.paid = 0
+		}
 	}
 	g.charge(l, n)
 	if g.terms.Rules.Policy == coflow.Aalo {

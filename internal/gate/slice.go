@@ -61,6 +61,7 @@ type entitlement struct {
 	recent     [2]float64   // accrued in this stretch of memory and the last
 	reviews    uint8        // in this stretch
 	owedTo     coflow.Bytes // it is served from the slice until this much has passed
+	paid       coflow.Bytes // from the slice, in its present turn
 	behind     uint8        // reviews in a row with a debt
 }
 
@@ -149,7 +150,7 @@ func (g *Gate) Agree(now coflow.Time, l *Lane, claim coflow.Bytes, theirDue cofl
 func (g *Gate) Owe(now coflow.Time, l *Lane, upTo coflow.Bytes) {
 	if upTo > max(l.owedTo, l.standing.Passed) {
 		if !l.standing.Owed {
-			l.standing.OwedSince = now
+			l.standing.OwedSince, l.paid = now, 0
 		}
 		l.owedTo = upTo
 		g.refresh(l)

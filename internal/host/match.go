@@ -70,6 +70,12 @@ func (h *Host) askTime(parked, funded *gate.Lane) coflow.Time {
 	return coflow.Never
 }
 
+// Debt is how much more of a flow will be served from the slice.
+func (out *Outbound) Debt() coflow.Bytes { return max(out.lane.Owed()-out.offset, 0) }
+
+// Before reports whether this host would send from a before b, as things stand.
+func (h *Host) Before(a, b *Outbound) bool { return h.gates[coflow.Egress].Before(&a.lane, &b.lane) }
+
 func (h *Host) behindLead(lane *gate.Lane) bool {
 	l := h.lead
 	return l != nil && !l.ended && l.want > l.offset && &l.lane != lane && h.gates[coflow.Egress].Before(&l.lane, lane)

@@ -136,6 +136,19 @@ func (a *Arena) Lend(r *Rope) (place, n int, lent bool) {
 	return p.block.index*MaxPiece + p.start, len(p.bytes), true
 }
 
+// InArena reports whether the bytes end in an arena.
+func (r *Rope) InArena() bool { return r.length > 0 && r.pieces[len(r.pieces)-1].block.arena != nil }
+
+// EnterArena replaces the bytes with copies, which are in the arena as far as that has room.
+func (r *Rope) EnterArena(arena *Arena) {
+	var moved Rope
+	for p := range r.Pieces() {
+		moved.AppendIn(arena, p)
+	}
+	r.Reset()
+	*r = moved
+}
+
 // LeaveArenas replaces the bytes that are in any arena with copies.
 func (r *Rope) LeaveArenas() {
 	var kept Rope

@@ -195,6 +195,13 @@ func (c *Conn) Counts() (queued, written int64) {
 	return c.queued, c.written + int64(c.inFlight)
 }
 
+// Backlog is how many bytes have yet to be written.
+func (c *Conn) Backlog() int {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.queue.Len() + c.inFlight
+}
+
 // Wait returns once all that was flushed has been written, or never can be.
 func (c *Conn) Wait() {
 	c.mu.Lock()

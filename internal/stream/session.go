@@ -52,6 +52,7 @@ type Session struct {
 	patience time.Duration
 	closed   chan struct{}
 	running  sync.WaitGroup
+	turn     sync.Mutex // of the writers that wait for room in the socket
 
 	// A stream's lock may be taken while this one is held, and never the other way round.
 	mu        sync.Mutex

@@ -9,6 +9,7 @@ import (
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/rope"
+	"github.com/shufflefair/shufflefair/internal/sock"
 	"github.com/shufflefair/shufflefair/internal/wire"
 )
 
@@ -19,6 +20,8 @@ const (
 	fewStreams = 4
 
 	longCopy = 32 << 10
+	// Payload is not queued for the socket behind more than this, since all of the session's streams wait behind it.
+	maxBacklog = 512 << 10
 )
 
 // A Writer sends one flow. After its head start it takes bytes only as fast as the agent asks for them, which bounds what it holds.
@@ -39,6 +42,7 @@ type Writer struct {
 	closed  bool
 
 	vacating bool // a goroutine is at it
+	delayed  bool // one waits to pass more
 }
 
 // Send opens a flow to the host named to. Only tunnels have a header. The flow is aborted if ctx ends before it does.
@@ -136,9 +140,37 @@ func (w *Writer) pass() {
 		var payload rope.Rope
 		n := min(end-w.passed, rope.MaxPiece)
 		w.bytes.Share(&payload, int(w.passed-w.acked), int(n))
+		if arena := w.arena(w.passed + n); arena != nil && !payload.InArena() {
+			payload.EnterArena(arena) // the socket alone cannot fill a fast port
+		}
+		if !payload.InArena() && (w.delayed || w.conn.Backlog() > maxBacklog) {
+			payload.Reset()
+			w.delay()
+			return
+		}
 		w.tell(wire.Local{Op: wire.OpData, Offset: w.passed}, &payload)
 		w.passed += n
 	}
+}
+
+// delay passes the bytes on once the socket has room, in turn with other writers. Meanwhile the agent may change its
+// mind about them, and messages and lent bytes go ahead.
+func (w *Writer) delay() {
+	if w.delayed {
+		return
+	}
+	w.delayed = true
+	go func(conn *sock.Conn) {
+		w.session.turn.Lock()
+		defer w.session.turn.Unlock()
+		conn.Flush()
+		conn.Wait()
+		w.mu.Lock()
+		defer w.unlock()
+		if w.delayed = false; !w.over {
+			w.pass()
+		}
+	}(w.conn)
 }
 
 // Write blocks while the flow has its fill of bytes waiting for their turn.
@@ -168,14 +200,18 @@ func (w *Writer) Write(p []byte) (n int, err error) {
 
 func (w *Writer) room() coflow.Bytes { return max(w.limit, w.start) - w.written }
 
-// keep takes p, and passes it on if it is wanted. A short flow, or one with a small window, is not worth shared memory.
+// arena is where the bytes up to end belong, or nil. A short flow, or one with a small window, is not worth shared memory.
+func (w *Writer) arena(end coflow.Bytes) *rope.Arena {
+	if w.conn == nil || end <= wire.FirstWindow || max(w.limit, w.start)-w.acked < rope.MaxPiece {
+		return nil
+	}
+	return w.conn.Arena()
+}
+
+// keep takes p, and passes it on if it is wanted.
 func (w *Writer) keep(p []byte) {
 	end := w.written + coflow.Bytes(len(p))
-	var arena *rope.Arena
-	if w.conn != nil && end > wire.FirstWindow && max(w.limit, w.start)-w.acked >= rope.MaxPiece {
-		arena = w.conn.Arena()
-	}
-	if arena == nil || len(p) < longCopy {
+	if arena := w.arena(end); arena == nil || len(p) < longCopy {
 		w.bytes.AppendIn(arena, p)
 	} else {
 		w.appendUnlocked(arena, p)

@@ -10,7 +10,7 @@ import (
 	"github.com/shufflefair/shufflefair/internal/wire"
 )
 
-func TestWriterThatLosesItsWindowLeavesSharedMemory(t *testing.T) {
+func TestWriterThatLosesItsWindowLeavesSharedMemoryUntilItHasOneAgain(t *testing.T) {
 	a, s := newScript(t)
 	w, sent := must(s.Send(t.Context(), Flow{}, "there", "")), make([]byte, headStart)
 	_, _ = rand.NewChaCha8([32]byte{}).Read(sent)
@@ -21,7 +21,9 @@ func TestWriterThatLosesItsWindowLeavesSharedMemory(t *testing.T) {
 	a.hear(wire.OpData)
 	for vacating := true; vacating; time.Sleep(time.Millisecond) {
 		w.mu.Lock()
-		vacating = w.vacating
+		if vacating = w.vacating; !vacating && w.bytes.InArena() {
+			t.Error("its bytes are still in shared memory")
+		}
 		w.mu.Unlock()
 	}
 
@@ -34,7 +36,7 @@ func TestWriterThatLosesItsWindowLeavesSharedMemory(t *testing.T) {
 		}
 		n += payload.Take(got[n:])
 	}
-	if queued, _ := w.conn.Counts(); queued < headStart || !bytes.Equal(got, sent) {
+	if queued, _ := w.conn.Counts(); queued > headStart/4 || !bytes.Equal(got, sent) {
 		t.Errorf("%d bytes came from outside shared memory; they were right: %v", queued, bytes.Equal(got, sent))
 	}
 }
