@@ -3,11 +3,10 @@ package linkbench
 import (
 	"context"
 	"errors"
+	"time"
 
 	"github.com/shufflefair/shufflefair/internal/lab/report"
 )
-
-const maxBusyRounds = 40
 
 // Busy is what a pair of agents does for one process that has many backlogged streams, as a Spark executor has.
 type Busy struct {
@@ -23,7 +22,7 @@ func measureBusy(ctx context.Context, o Options, streams int) (Busy, error) {
 	err := withPair(ctx, o, false, func(c pair) (err error) {
 		var samples []float64
 		b.Bulk, err = scheduledBulk(ctx, c, o, func(ctx context.Context) error {
-			for range min(o.Rounds, maxBusyRounds) {
+			for began := time.Now(); len(samples) == 0 || len(samples) < o.Rounds && time.Since(began) < o.Duration; {
 				marks, err := scheduledSmall(ctx, c.from, c.to)
 				if err := errors.Join(err, sleep(ctx, c.roundGap())); err != nil {
 					return err
