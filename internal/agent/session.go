@@ -23,6 +23,8 @@ const (
 	fastPort = 4000 * coflow.Mbps
 	// A client whose queue grows to this has gone on asking while it reads no answers.
 	maxSessionQueue = 96 << 20
+	// The reason for an abort is remembered at both ends, and is cut to this length.
+	maxReason = 500
 )
 
 // A session is one client's connection.
@@ -141,7 +143,7 @@ func (s *session) serve() error {
 		switch {
 		case e == nil: // it has just been closed
 		case m.Op == wire.OpAbort:
-			e.abort(m.Text)
+			e.abort(fmt.Sprintf("%.*s", maxReason, m.Text))
 		default:
 			return e.handle(&m, &payload)
 		}

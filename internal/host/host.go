@@ -29,7 +29,7 @@ var (
 
 const (
 	defaultMaxFlows    = 100_000
-	defaultMaxFinished = 1 << 21
+	defaultMaxFinished = 400_000
 	defaultPeerTimeout = time.Minute
 )
 
@@ -40,7 +40,7 @@ type Config struct {
 	Capacity    coflow.Rate     // until a lease says otherwise
 	Settings    coflow.Settings // until a lease says otherwise
 	MaxFlows    int             // on each side; 0 for the default
-	MaxFinished int             // flows of one tenant's coflows that have not ended; 0 for the default
+	MaxFinished int             // flows of one tenant's coflows that have not ended, and twice as many of all; 0 for the default
 	MaxFrame    coflow.Bytes    // an optional cap on one Data message
 	PeerTimeout time.Duration   // a flow whose other end is gone for this long fails; 0 for the default
 	Trace       trace.Sink      // optional

@@ -16,14 +16,15 @@ const (
 )
 
 type reporter struct {
-	uses     map[coflow.ID]*use
-	order    []*use // the same, oldest first
-	changed  []*use
-	acks     []wire.Acked          // not yet reported
-	echoes   []echo                // likewise, oldest first
-	finished map[coflow.Tenant]int // how many acknowledgements its uses keep
-	shares   []wire.Share
-	moved    [2]coflow.Bytes
+	uses        map[coflow.ID]*use
+	order       []*use // the same, oldest first
+	changed     []*use
+	acks        []wire.Acked          // not yet reported
+	echoes      []echo                // likewise, oldest first
+	finished    map[coflow.Tenant]int // how many acknowledgements its uses keep
+	allFinished int
+	shares      []wire.Share
+	moved       [2]coflow.Bytes
 
 	seq                          uint64
 	full                         bool // the next report is
@@ -66,16 +67,22 @@ func (h *Host) acknowledge(now coflow.Time, u *use, id coflow.FlowID, receiver c
 	if id < coflow.FirstTunnelFlow && !u.state.Ended() {
 		ack := wire.Acked{Coflow: u.id, Flow: id, Receiver: receiver, Bytes: size}
 		u.acks = append(u.acks, ack)
-		h.finished[u.ticket.Tenant]++
+		h.countFinished(u, 1)
 		if h.queueAck(now, u, ack); receiver == h.config.Host {
 			h.touchSoon(now, u)
 		}
 	}
 }
 
-// sated reports whether the host keeps as many acknowledgements for a coflow's tenant as it will.
+func (h *Host) countFinished(u *use, n int) {
+	h.finished[u.ticket.Tenant] += n
+	h.allFinished += n
+}
+
+// sated reports whether the host keeps as many acknowledgements for a coflow's tenant as it will: no more than it still
+// has room for, so that some is always left for the next tenant.
 func (h *Host) sated(u *use) bool {
-	return u.ticketed && h.finished[u.ticket.Tenant] >= h.config.MaxFinished
+	return u.ticketed && h.finished[u.ticket.Tenant] >= 2*h.config.MaxFinished-h.allFinished
 }
 
 func (h *Host) queueAck(now coflow.Time, u *use, ack wire.Acked) {

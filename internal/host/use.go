@@ -10,12 +10,8 @@ import (
 	"github.com/shufflefair/shufflefair/internal/wire"
 )
 
-const (
-	// linger is how long an ended coflow is remembered, for a last Done that a broken link has delayed.
-	linger = 5 * time.Second
-	// A coflow remembers at least this many of its flows' outcomes on a port, and at most twice as many.
-	maxOutcomes = 1 << 15
-)
+// linger is how long an ended coflow is remembered, for a last Done that a broken link has delayed.
+const linger = 5 * time.Second
 
 // A use is one coflow on this host. It lasts until the leader says that the coflow's end is durable.
 type use struct {
@@ -41,31 +37,6 @@ type portUse struct {
 	member   gate.Member
 	past     outcomes
 	stalling uint32 // counts Stalled afresh during a review
-}
-
-// An outcome is how a flow ended.
-type outcome struct {
-	peer    coflow.Host
-	anyPeer bool
-	size    coflow.Bytes
-	err     error
-}
-
-// outcomes keeps two generations, and forgets the older when the newer is full.
-type outcomes [2]map[coflow.FlowKey]outcome
-
-func (o *outcomes) add(key coflow.FlowKey, how outcome) {
-	if o[0] == nil || len(o[0]) >= maxOutcomes {
-		o[0], o[1] = map[coflow.FlowKey]outcome{}, o[0]
-	}
-	o[0][key] = how
-}
-
-func (o *outcomes) find(key coflow.FlowKey) (how outcome, known bool) {
-	if how, known = o[0][key]; !known {
-		how, known = o[1][key]
-	}
-	return how, known
 }
 
 func (h *Host) use(now coflow.Time, id coflow.ID) *use {
@@ -235,7 +206,7 @@ func (h *Host) hear(now coflow.Time, l *wire.Lease) {
 	}
 	for _, e := range l.Ended {
 		if u := h.uses[e.Coflow]; u != nil && !u.state.Ended() && e.State.Ended() {
-			h.finished[u.ticket.Tenant] -= len(u.acks)
+			h.countFinished(u, -len(u.acks))
 			u.state, u.endedAt, u.acks = e.State, now, nil
 			h.nextReview = min(h.nextReview, now+gate.ReviewPeriod)
 			h.wrapUp(now, u)
@@ -296,5 +267,6 @@ func (h *Host) reviewUses(now coflow.Time) bool {
 		delete(h.uses, u.id)
 		return true
 	})
+	h.forgetOutcomes()
 	return len(h.order) > 0
 }
