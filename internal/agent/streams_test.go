@@ -212,6 +212,22 @@ func TestFlowRunsFurtherAheadOnlyWhileLittleIsUnread(t *testing.T) {
 	}
 }
 
+func TestBytesThatWereReadUnreportedDoNotCrowdAClient(t *testing.T) {
+	t.Parallel()
+	b := newTestbed(t, 2)
+	from, to := b.client(0), b.client(1)
+	w, r := b.writer(from, 0, "h1"), b.reader(to, 0)
+	must(w.Write(make([]byte, 50_000))) // less than a stride
+	must(io.CopyN(io.Discard, r, 50_000))
+	b.agents[1].mu.Lock()
+	defer b.agents[1].mu.Unlock()
+	for s := range b.agents[1].sessions {
+		if s.unread != 0 {
+			t.Errorf("%d bytes count as unread", s.unread)
+		}
+	}
+}
+
 func TestManyWaitingFlowsStayWithinTheBudget(t *testing.T) {
 	b := newTestbed(t, 2)
 	from, to := b.client(0), b.client(1)

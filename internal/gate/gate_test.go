@@ -199,6 +199,19 @@ func TestATenantsGiantDoesNotCostItItsSmallCoflows(t *testing.T) {
 	}
 }
 
+func TestAnOwedLaneKeepsItsTurnForAWholeFrame(t *testing.T) {
+	b := newBench(fullPort, false)
+	older, newer := b.add(1, 1, 0), b.add(1, 1, 0)
+	b.Owe(0, older, coflow.GB)
+	b.Owe(1, newer, coflow.GB)
+	if b.Grant(1, older, 8*coflow.KB); b.First(&b.line) != older {
+		t.Error("a few bytes cost it its turn")
+	}
+	if b.Grant(1, older, b.Frame()); b.First(&b.line) != newer {
+		t.Error("it kept its turn after a frame")
+	}
+}
+
 func TestALineGivesWhatAScanWould(t *testing.T) {
 	dice, b := rand.New(rand.NewPCG(1, 0)), newBench(fullPort, false)
 	for range 5000 {

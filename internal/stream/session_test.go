@@ -154,3 +154,22 @@ func TestReaderReportsItsFirstReadToANewAgent(t *testing.T) {
 	r.Abort("so that it says something")
 	a.hear(wire.OpTaken)
 }
+
+func TestPayloadWaitsInItsWriterWhileTheSocketIsFull(t *testing.T) {
+	a, s := newScript(t)
+	const writers = 300
+	for id := range coflow.FlowID(writers) {
+		must(must(s.Send(t.Context(), Flow{ID: id}, "there", "")).Write(make([]byte, wire.FirstWindow)))
+	}
+	if backlog := s.conn.Backlog(); backlog > 2*maxBacklog {
+		t.Errorf("a new message would wait behind %d bytes", backlog)
+	}
+	a.hear(wire.OpSend)
+	for got := 0; got < writers*int(wire.FirstWindow); {
+		var payload rope.Rope
+		if err := new(wire.Local).ReadFrame(a.conn, &payload); err != nil {
+			t.Fatal(err)
+		}
+		got += payload.Len()
+	}
+}
