@@ -29,7 +29,7 @@ var (
 
 const (
 	defaultMaxFlows    = 100_000
-	defaultMaxFinished = 400_000
+	defaultMaxFinished = 1 << 21
 	defaultPeerTimeout = time.Minute
 )
 
@@ -98,6 +98,7 @@ type Host struct {
 	sender
 	receiver
 	reporter
+	acknowledger
 	doubts doubts
 	extremes
 	nextReview, due coflow.Time
@@ -120,11 +121,12 @@ func New(now coflow.Time, c Config, s Shell) *Host {
 		leaseEnds:  coflow.Never,
 		sender:     sender{outbound: newFlows[*Outbound](), nextReturn: coflow.Never, nextReopen: coflow.Never},
 		receiver:   receiver{inbound: newFlows[*Inbound](), nextExpiry: coflow.Never},
-		reporter:   reporter{uses: map[coflow.ID]*use{}, finished: map[coflow.Tenant]int{}, full: true, nextReport: now},
+		reporter:   reporter{uses: map[coflow.ID]*use{}, full: true, nextReport: now},
 		doubts:     doubts{until: map[coflow.Host]coflow.Time{}, slow: map[coflow.Host]span{}},
 		nextReview: coflow.Never,
 		due:        now,
 	}
+	h.finished = map[coflow.Tenant]int{}
 	for side := range h.gates {
 		h.gates[side] = gate.New(now, coflow.Side(side), h.terms)
 	}

@@ -38,6 +38,7 @@ func TestAFloodOfAbortsTakesBoundedMemoryAndSparesOtherTenants(t *testing.T) {
 			_ = abort(flooder, last)
 		}
 		clear(h.ends)
+		h.reports = nil
 		s.run(gate.ReviewPeriod / 10)
 	}
 	if grown := liveHeap() - before; grown > outcomeBudget*3/2 {

@@ -9,22 +9,14 @@ import (
 	"github.com/shufflefair/shufflefair/internal/wire"
 )
 
-const (
-	sharePeriod = time.Second
-	// maxAcks keeps a report far below what the leader will read, however many flows a coflow has had.
-	maxAcks = 1 << 15
-)
+const sharePeriod = time.Second
 
 type reporter struct {
-	uses        map[coflow.ID]*use
-	order       []*use // the same, oldest first
-	changed     []*use
-	acks        []wire.Acked          // not yet reported
-	echoes      []echo                // likewise, oldest first
-	finished    map[coflow.Tenant]int // how many acknowledgements its uses keep
-	allFinished int
-	shares      []wire.Share
-	moved       [2]coflow.Bytes
+	uses    map[coflow.ID]*use
+	order   []*use // the same, oldest first
+	changed []*use
+	shares  []wire.Share
+	moved   [2]coflow.Bytes
 
 	seq                          uint64
 	full                         bool // the next report is
@@ -32,13 +24,6 @@ type reporter struct {
 	fullAt, sharedAt, nextReport coflow.Time
 	// Reports as large as they may be are not hurried. They would displace each other, and every gap costs a full one.
 	restUntil coflow.Time
-}
-
-// An echo is a sender's acknowledgement.
-type echo struct {
-	due coflow.Time
-	use *use
-	ack wire.Acked
 }
 
 // LeaderChanged says that reports may have been lost, or go to someone new. The next one holds everything.
@@ -61,37 +46,6 @@ func (h *Host) touchSoon(now coflow.Time, u *use) {
 }
 
 func (h *Host) reportBy(at coflow.Time) { h.nextReport = min(h.nextReport, max(at, h.restUntil)) }
-
-// acknowledge keeps a flow's acknowledgement until its coflow's end is durable. A tunnel's is named by no seal.
-func (h *Host) acknowledge(now coflow.Time, u *use, id coflow.FlowID, receiver coflow.Host, size coflow.Bytes) {
-	if id < coflow.FirstTunnelFlow && !u.state.Ended() {
-		ack := wire.Acked{Coflow: u.id, Flow: id, Receiver: receiver, Bytes: size}
-		u.acks = append(u.acks, ack)
-		h.countFinished(u, 1)
-		if h.queueAck(now, u, ack); receiver == h.config.Host {
-			h.touchSoon(now, u)
-		}
-	}
-}
-
-func (h *Host) countFinished(u *use, n int) {
-	h.finished[u.ticket.Tenant] += n
-	h.allFinished += n
-}
-
-// sated reports whether the host keeps as many acknowledgements for a coflow's tenant as it will: no more than it still
-// has room for, so that some is always left for the next tenant.
-func (h *Host) sated(u *use) bool {
-	return u.ticketed && h.finished[u.ticket.Tenant] >= 2*h.config.MaxFinished-h.allFinished
-}
-
-func (h *Host) queueAck(now coflow.Time, u *use, ack wire.Acked) {
-	if ack.Receiver == h.config.Host {
-		h.acks = append(h.acks, ack)
-	} else {
-		h.echoes = append(h.echoes, echo{now + SendersWait, u, ack})
-	}
-}
 
 // tally adds to what a flow's tenant has received on this host, and has been entitled to.
 func (h *Host) tally(in *Inbound, entitled coflow.Bytes) {
@@ -123,7 +77,8 @@ func (h *Host) report(now coflow.Time) {
 	}
 	uses := h.changed
 	if h.full {
-		uses, h.acks, h.echoes, h.fullAt = h.order, nil, nil, now
+		uses, h.fullAt = h.order, now
+		h.repeatAcks(now)
 	}
 	r.Uses = make([]wire.Use, 0, len(uses))
 	for _, u := range uses {
@@ -131,16 +86,6 @@ func (h *Host) report(now coflow.Time) {
 			continue
 		}
 		r.Uses = append(r.Uses, wire.Use{Coflow: u.id, Held: u.holds > 0, Ports: [2]wire.PortUse{u.ports[0].PortUse, u.ports[1].PortUse}})
-		if h.full {
-			for _, ack := range u.acks {
-				h.queueAck(now, u, ack)
-			}
-		}
-	}
-	for ; len(h.echoes) > 0 && h.echoes[0].due <= now; h.echoes = h.echoes[1:] {
-		if e := h.echoes[0]; !e.use.state.Ended() {
-			h.acks = append(h.acks, e.ack)
-		}
 	}
 	for side, g := range h.gates {
 		r.Ports[side] = wire.PortTotals{Granted: g.Granted, Moved: h.moved[side]}
@@ -153,8 +98,7 @@ func (h *Host) report(now coflow.Time) {
 	}
 	clear(h.changed)
 	h.changed, h.full = h.changed[:0], false
-	if r.Acks, h.acks = h.acks, nil; len(r.Acks) > maxAcks {
-		r.Acks, h.acks = r.Acks[:maxAcks], r.Acks[maxAcks:]
+	if r.Acks = h.takeAcks(now); len(h.untold) > 0 {
 		h.restUntil = min(h.pace.Change(now), h.nextReport)
 		h.reportBy(now)
 	}

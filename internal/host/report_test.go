@@ -171,3 +171,16 @@ func TestACountThatMerelyGrowsIsReportedWithinAHeartbeat(t *testing.T) {
 		}
 	}
 }
+
+func TestOneCoflowsBacklogOfAcknowledgementsDelaysNoOther(t *testing.T) {
+	s := newStage(t, 1)
+	h, other := s.hosts[0], ticket
+	for id := range coflow.FlowID(2 * maxAcks) {
+		h.Reconfirm(s.now, ticket, coflow.FlowKey{Coflow: ticket.Coflow, Flow: id}, 1)
+	}
+	other.Coflow++
+	h.Reconfirm(s.now, other, coflow.FlowKey{Coflow: other.Coflow, Flow: 1 << 40}, coflow.GB)
+	if s.run(time.Millisecond); len(h.reports) != 1 || !slices.Contains(h.acks(), wire.Acked{Coflow: other.Coflow, Flow: 1 << 40, Bytes: coflow.GB}) {
+		t.Errorf("%d reports have left, and the first lacks the other coflow's flow", len(h.reports))
+	}
+}

@@ -20,10 +20,10 @@ type use struct {
 	ticketed  bool // false while only a peer has mentioned it
 	ports     [2]portUse
 	holds     int
-	acks      []wire.Acked // for a leader that has not heard them
-	changed   bool         // since the last report
-	grown     bool         // likewise, but only its counts
-	stirredAt coflow.Time  // when it last sent, or pleaded to
+	acks      useAcks
+	changed   bool        // since the last report
+	grown     bool        // likewise, but only its counts
+	stirredAt coflow.Time // when it last sent, or pleaded to
 
 	terms   wire.CoflowTerms // the leader's latest, if they have a Factor
 	seal    *coflow.Seal
@@ -206,8 +206,8 @@ func (h *Host) hear(now coflow.Time, l *wire.Lease) {
 	}
 	for _, e := range l.Ended {
 		if u := h.uses[e.Coflow]; u != nil && !u.state.Ended() && e.State.Ended() {
-			h.countFinished(u, -len(u.acks))
-			u.state, u.endedAt, u.acks = e.State, now, nil
+			h.dropAcks(u)
+			u.state, u.endedAt = e.State, now
 			h.nextReview = min(h.nextReview, now+gate.ReviewPeriod)
 			h.wrapUp(now, u)
 		}
