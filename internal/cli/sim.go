@@ -68,6 +68,7 @@ every promise. One seed gives one result. WORKLOAD is a file, or - for standard 
 	flags.DurationVar(&config.Commit, "commit", sim.DefaultCommit, "how long the coordinators take to make an entry durable")
 	flags.Float64Var(&ppm, "drift", sim.DefaultDrift*1e6, "how far each host's clock may be fast or slow, in parts per million")
 	flags.BoolVar(&config.Chaos, "chaos", false, "also lose, delay and repeat control messages, and stall some readers")
+	flags.Float64Var(&config.SlowHosts, "slow-hosts", 0, "one host in ten can carry only this part of its capacity, and pays for each packet")
 	flags.BoolVar(&config.Unstated, "unstated", false, "jobs do not state their hosts when they register")
 	flags.Float64Var(&config.Settings.Slice, "slice", config.Settings.Slice, "the reserved part of every port")
 	flags.StringSliceVar(&variants, "variant", nil, "swap in a design that lost: order-alone, rates-for-all, central-only or hard-width")

@@ -37,6 +37,7 @@ type machine struct {
 
 	links                   []link // by peer
 	egressFree, ingressFree coflow.Time
+	processor               processor
 
 	apps
 }
@@ -46,6 +47,36 @@ type link struct {
 	dialled, accepted uint32      // the newest of each
 	up, serving       bool        // whether that one stands
 	sentTill, gotTill coflow.Time // its messages keep their order
+}
+
+// A processor is what holds up a slow host: one queue, for all that it sends to its peers and gets from them.
+type processor struct {
+	rate coflow.Rate // or 0, if it holds up nothing
+	free coflow.Time
+	last packet
+}
+
+// Messages that leave together for one peer share a packet.
+type packet struct {
+	at   coflow.Time
+	peer coflow.Host
+}
+
+// packetCost is the payload that costs a virtual machine as much as a packet does.
+const packetCost = 6 * coflow.KB
+
+// pass returns when a message that comes now is through.
+func (p *processor) pass(now coflow.Time, peer coflow.Host, m *wire.Message) coflow.Time {
+	if p.rate == 0 {
+		return now
+	}
+	if this := (packet{now, peer}); this != p.last {
+		p.last, p.free = this, max(p.free, now)+p.rate.Time(packetCost)
+	}
+	if m.Kind == wire.Data {
+		p.free += p.rate.Time(m.Bytes)
+	}
+	return p.free
 }
 
 func (m *machine) deliver(e *event) { m.inbox.add(e) }
@@ -91,16 +122,19 @@ func (m *machine) step() {
 
 // land reports whether an event has crossed the ingress link, and otherwise puts it back for when it will have.
 func (m *machine) land(e *event) bool {
-	if e.kind != peerMessage || e.landed || !e.message.Kind.FromSender() {
+	if e.kind != peerMessage || e.landed {
 		return true
 	}
-	l := &m.links[e.from]
-	at := max(e.at, l.gotTill)
+	at := m.processor.pass(e.at, coflow.Host(e.from), &e.message)
 	if e.message.Kind == wire.Data {
 		m.ingressFree = max(m.ingressFree+m.Workload.Link.Time(e.message.Bytes), e.at)
 		at = max(at, m.ingressFree)
 	}
-	if l.gotTill = at; at == e.at {
+	if l := &m.links[e.from]; e.message.Kind.FromSender() {
+		at = max(at, l.gotTill)
+		l.gotTill = at
+	}
+	if at == e.at {
 		return true
 	}
 	e.at, e.landed = at, true
@@ -193,10 +227,10 @@ func (m *machine) post(to coflow.Host, leaves coflow.Time, kind eventKind, conn 
 
 // Send implements host.Shell.
 func (m *machine) Send(peer coflow.Host, message *wire.Message, out *host.Outbound) {
-	l := &m.links[peer]
+	l, leaves := &m.links[peer], m.processor.pass(m.now, peer, message)
 	if !message.Kind.FromSender() {
 		if l.serving {
-			m.post(peer, m.now, peerMessage, l.accepted).message = *message
+			m.post(peer, leaves, peerMessage, l.accepted).message = *message
 		}
 		return
 	}
@@ -204,10 +238,10 @@ func (m *machine) Send(peer coflow.Host, message *wire.Message, out *host.Outbou
 	if first {
 		l.up, l.dialled = true, l.dialled+1
 	}
-	l.sentTill = max(l.sentTill, m.now)
+	l.sentTill = max(l.sentTill, leaves)
 	if out != nil {
 		m.egressFree = max(m.egressFree, m.now) + m.Workload.Link.Time(message.Bytes)
-		l.sentTill = m.egressFree
+		l.sentTill = max(l.sentTill, m.egressFree)
 		m.sent(out.Owner.(*source), message.Offset+message.Bytes)
 	}
 	e := m.post(peer, l.sentTill, peerMessage, l.dialled)

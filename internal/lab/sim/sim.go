@@ -56,6 +56,7 @@ type Config struct {
 	Commit    time.Duration // 0 for the default
 	Drift     float64       // each clock is fast or slow by up to this part; 0 for the default
 	Chaos     bool          // lose, delay and repeat control messages, lengthen some paths, and rest some readers
+	SlowHosts float64       // if not 0, one host in ten can carry only this part of its ports' capacity
 	Unstated  bool          // jobs do not state their hosts
 
 	Record   string                                 // a directory for the record, if any
@@ -72,6 +73,8 @@ func (c Config) Validate() error {
 		return fmt.Errorf("the commit time is %v: give one up to 1s", c.Commit)
 	case !(c.Drift >= 0 && c.Drift <= maxDrift):
 		return fmt.Errorf("the drift is %g ppm: give one up to %g", c.Drift*1e6, maxDrift*1e6)
+	case c.SlowHosts != 0 && !(c.SlowHosts >= 0.01 && c.SlowHosts <= 10):
+		return fmt.Errorf("slow hosts carry %g of their capacity: give a part from 0.01 to 10", c.SlowHosts)
 	case c.Threads < 0:
 		return fmt.Errorf("%d threads: give at least one", c.Threads)
 	}
@@ -178,7 +181,9 @@ func (s *simulation) newMachine(id coflow.Host) *machine {
 	m.clock = record.Clock{Offset: time.Second + time.Duration(m.dice.Int64N(int64(time.Hour))), Drift: (2*m.dice.Float64() - 1) * s.Drift}
 	m.shard, m.sink = s.engine.seat(int(id), m), s.audit.Host(id, m.clock)
 	m.app = record.NewApp(m.sink, func() coflow.Time { return m.local })
-	m.wake = coflow.Never
+	if m.wake = coflow.Never; id%10 == 0 {
+		m.processor.rate = 2 * s.Workload.Link * coflow.Rate(s.SlowHosts)
+	}
 	m.agenda.add(time.Duration(m.dice.Int64N(int64(warmUp/2))), m.start)
 	return m
 }
