@@ -11,13 +11,14 @@ import (
 )
 
 const (
-	// Round is the time between pings to a peer that has not answered.
+	// Round is the least time between pings to a peer that has not answered.
 	Round = 25 * time.Millisecond
-	// Rest is the time between pings while all are answered.
+	// Rest is the least time between pings while all are answered.
 	Rest = 4 * Round
 
 	leastMissed  = 4  // pings in a row, so that lost datagrams make no stall
-	mostPerRound = 64 // pings, so that the probe cannot sink a host that is in trouble
+	mostPerRound = 64 // pings, so that the probe cannot sink its own host when that is in trouble
+	backOff      = 8  // a silence's length over the time between its pings, so that hundreds of probes cannot sink a peer
 )
 
 // Paths finds the stalls between one host and its peers. The caller carries the pings, which a peer echoes at once.
@@ -37,6 +38,7 @@ type path struct {
 	pinged   coflow.Time
 	waiting  bool          // for any echo, since pinged
 	quickest time.Duration // of all echoes, or 0 before the first
+	latest   time.Duration // how long the last echo took
 	silence                // the present one
 	past     []silence
 }
@@ -44,8 +46,12 @@ type path struct {
 // A silence is a row of pings that each went a round without an echo.
 type silence struct {
 	missed      int
-	first, last coflow.Time // when they were sent
+	first, last coflow.Time   // when they were sent
+	usual       time.Duration // how long the echo before them took
 }
+
+// patience is how long an echo is waited for. A peer that answers late is pinged no more often than it answers.
+func (p *path) patience() time.Duration { return max(Round, p.latest, (p.last-p.first)/backOff) }
 
 func (p *path) endSilence() {
 	if p.missed >= leastMissed {
@@ -59,11 +65,11 @@ func (s *Paths) Next(now coflow.Time, still [][]coflow.Host) (ping []coflow.Host
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for peer, p := range s.paths {
-		if !p.waiting {
+		if !p.waiting || now-p.pinged < p.patience() {
 			continue
 		}
 		if p.last, p.missed = p.pinged, p.missed+1; p.missed == 1 {
-			p.first = p.pinged
+			p.first, p.usual = p.pinged, p.latest
 		}
 		if slices.ContainsFunc(still, func(senders []coflow.Host) bool { return slices.Contains(senders, peer) }) {
 			p.pinged, ping = now, append(ping, peer)
@@ -83,7 +89,7 @@ func (s *Paths) Next(now coflow.Time, still [][]coflow.Host) (ping []coflow.Host
 			senders = senders[rand.N(len(senders)):][:1]
 		}
 		for _, peer := range senders {
-			if p := s.to(peer); now-p.pinged >= Rest && len(ping) < mostPerRound {
+			if p := s.to(peer); !p.waiting && now-p.pinged >= max(Rest, 4*p.latest) && len(ping) < mostPerRound {
 				p.pinged, p.waiting, ping = now, true, append(ping, peer)
 			}
 		}
@@ -106,7 +112,8 @@ func (s *Paths) Echo(peer coflow.Host, roundTrip time.Duration) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	p := s.to(peer)
-	if p.endSilence(); p.quickest == 0 || roundTrip < p.quickest {
+	p.endSilence()
+	if p.latest = roundTrip; p.quickest == 0 || roundTrip < p.quickest {
 		p.quickest = roundTrip
 	}
 }
@@ -119,7 +126,7 @@ func (s *Paths) Stalls(self coflow.Host) (stalls []record.Stall) {
 	for peer, p := range s.paths {
 		p.endSilence()
 		for _, x := range p.past {
-			if due := x.first + p.quickest; x.last-due > record.StallThreshold {
+			if due := x.first + max(p.quickest, x.usual); x.last-due > record.StallThreshold {
 				stalls = append(stalls, record.Stall{Start: due, End: x.last, Hosts: []coflow.Host{self}, Peer: &peer})
 			}
 		}
