@@ -54,6 +54,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: 'Flows from {{ $labels.instance }} keep going for over a second without a byte.'
+      - alert: ShufflefairHostTooSlow
+        expr: shufflefair_braking_ratio > 0.75
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: '{{ $labels.instance }} keeps falling behind its ports, and holds large coflows back.'
       - alert: ShufflefairShareNotMet
         expr: shufflefair_share_shortfall_seconds > 1
         for: 2m

@@ -104,6 +104,16 @@ tests:
             exp_annotations: {summary: 'Flows from h1 keep going for over a second without a byte.'}
   - interval: 1m
     input_series:
+      - {series: 'shufflefair_braking_ratio{instance="h1"}', values: 0 0.8x5 0.4x5 0.8x15}
+    alert_rule_test:
+      - {alertname: ShufflefairHostTooSlow, eval_time: 12m}
+      - alertname: ShufflefairHostTooSlow
+        eval_time: 27m
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: h1}
+            exp_annotations: {summary: 'h1 keeps falling behind its ports, and holds large coflows back.'}
+  - interval: 1m
+    input_series:
       - {series: 'shufflefair_share_shortfall_seconds{instance="h1"}', values: 0.9x9 4x10}
     alert_rule_test:
       - {alertname: ShufflefairShareNotMet, eval_time: 9m}

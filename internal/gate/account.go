@@ -37,11 +37,9 @@ type Account struct {
 	weight float64
 	seenAt coflow.Time
 
-	backlogged int     // lanes
-	mark       float64 // the slice clock, when it was last settled
-	perLane    float64 // the bytes that a lane of it has been due of the whole port
-	wanting    float64 // since the last review: several times its whole share of the slice, less all that it has had
-	content    bool    // that was negative
+	parts   [crowds]part
+	wanting float64 // since the last review: several times its whole share of the slice, less all that it has had
+	content bool    // that was negative
 
 	highest uint8 // during a review: the highest queue in which it has a backlog
 	pressed int   // reviews in a row with a backlog in the top queues
@@ -58,19 +56,22 @@ func (g *Gate) account(t coflow.Ticket) *Account {
 			return a
 		}
 	}
-	a := &Account{tenant: t.Tenant, weight: t.Weight, mark: g.slice.perWeight, highest: policy.MaxQueues}
+	a := &Account{tenant: t.Tenant, weight: t.Weight, highest: policy.MaxQueues}
 	g.accounts = append(g.accounts, a)
 	return a
 }
 
 func (g *Gate) settle(now coflow.Time, a *Account) {
-	g.slice.advance(now)
-	if a.backlogged > 0 {
-		share := (g.slice.perWeight - a.mark) * a.weight
-		a.perLane += share / float64(a.backlogged)
-		a.wanting += share * g.Slice() * float64(maxGrace)
+	var most float64
+	for i := range g.crowds {
+		c, p := &g.crowds[i], &a.parts[i]
+		if c.advance(now); p.lanes > 0 {
+			share := (c.perWeight - p.mark) * a.weight
+			p.perLane, most = p.perLane+share/float64(p.lanes), max(most, share)
+		}
+		p.mark = c.perWeight
 	}
-	a.mark = g.slice.perWeight
+	a.wanting += most * g.Slice() * float64(maxGrace)
 }
 
 // Weigh takes the leader's word for a tenant's weight, which is newer than any ticket's.
@@ -78,8 +79,10 @@ func (g *Gate) Weigh(now coflow.Time, tenant coflow.Tenant, weight float64) {
 	for _, a := range g.accounts {
 		if a.tenant == tenant && a.weight != weight {
 			g.settle(now, a)
-			if a.backlogged > 0 {
-				g.slice.weights += weight - a.weight
+			for i, p := range a.parts {
+				if p.lanes > 0 {
+					g.crowds[i].weights += weight - a.weight
+				}
 			}
 			a.weight = weight
 		}

@@ -28,8 +28,8 @@ type bucket struct {
 	doze time.Duration
 }
 
-func (b *bucket) late(by time.Duration) {
-	b.depth = min(max(b.depth-b.depth/256, minDepth+b.doze+by), maxDepth)
+func (b *bucket) late(by, deepest time.Duration) {
+	b.depth = min(max(b.depth-b.depth/256, minDepth+b.doze+by), deepest)
 }
 
 func (b *bucket) opens(urgent bool) coflow.Time {

@@ -44,13 +44,14 @@ type Gate struct {
 	bulkFrame coflow.Bytes
 	frameTime time.Duration
 	bucket    bucket
+	brake     brake
 	ledgers   ledgers
 	grants    uint64
 	grantedAt coflow.Time
 
 	members  []*Member
 	accounts []*Account
-	slice    sliceClock
+	crowds   [crowds]crowd
 	owed     int          // lanes
 	passed   coflow.Bytes // by the top queues while lanes were owed, less what the slice has had since
 
@@ -64,7 +65,7 @@ type Gate struct {
 
 // New returns an idle gate.
 func New(now coflow.Time, side coflow.Side, t Terms) *Gate {
-	g := &Gate{ledgers: newLedgers(side), nextPlan: coflow.Never}
+	g := &Gate{ledgers: newLedgers(side), brake: brake{pace: 1}, nextPlan: coflow.Never}
 	g.bucket.free, g.bucket.depth = now-minDepth, minDepth
 	g.Obey(now, t)
 	return g
@@ -75,9 +76,12 @@ func (g *Gate) Obey(now coflow.Time, t Terms) {
 	if t == g.terms {
 		return
 	}
-	g.slice.advance(now)
+	for i := range g.crowds {
+		g.crowds[i].advance(now)
+		g.crowds[i].capacity = t.Capacity
+	}
 	rulesChanged := t.Rules != g.terms.Rules
-	g.terms, g.slice.capacity = t, t.Capacity
+	g.terms = t
 	g.bucket.rate = t.Capacity
 	if t.Floor {
 		g.bucket.rate /= 2
@@ -101,7 +105,13 @@ func (g *Gate) Obey(now coflow.Time, t Terms) {
 }
 
 // Late tells the gate how late its user's timer has woken it.
-func (g *Gate) Late(by time.Duration) { g.bucket.late(by) }
+func (g *Gate) Late(by time.Duration) {
+	deepest := maxDepth
+	if g.brake.pace < 1 && !g.terms.Floor {
+		deepest = brakedDepth
+	}
+	g.bucket.late(by, deepest)
+}
 
 // Frame is the largest grant to a small coflow.
 func (g *Gate) Frame() coflow.Bytes { return g.frame }
@@ -210,6 +220,7 @@ func (g *Gate) Grant(now coflow.Time, l *Lane, n coflow.Bytes) {
 	g.grants++
 	g.Granted += n
 	g.bucket.take(now, n, g.Urgent(l))
+	g.brake.take(now, n, g.terms.Capacity)
 	g.ledgers.grant(now, n)
 	if g.terms.Floor {
 		g.rest(now, l, n)
@@ -222,6 +233,7 @@ func (g *Gate) Grant(now coflow.Time, l *Lane, n coflow.Bytes) {
 			l.standing.OwedSince += max(g.Due(l), coflow.Rate(l.paid)).Time(l.paid)
 			l.paid = 0
 		}
+		l.behind = 0
 	}
 	g.charge(l, n)
 	if g.terms.Rules.Policy == coflow.Aalo {

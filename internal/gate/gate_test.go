@@ -39,7 +39,7 @@ func (b *bench) add(tenant coflow.Tenant, weight float64, attained coflow.Bytes)
 	ticket := coflow.Ticket{Coflow: b.coflows, Tenant: tenant, Weight: weight, Inherited: attained}
 	member, lane := b.NewMember(b.now, ticket), &Lane{}
 	b.Join(lane, &member, ticket, coflow.FlowKey{Coflow: b.coflows}, 0)
-	b.Backlog(b.now, lane, true)
+	b.Backlog(b.now, lane, Present)
 	b.Wait(lane, &b.line)
 	b.lanes = append(b.lanes, lane)
 	return lane

@@ -104,7 +104,7 @@ func (g *Gate) Join(l *Lane, m *Member, t coflow.Ticket, key coflow.FlowKey, off
 
 // Leave takes a flow away.
 func (g *Gate) Leave(now coflow.Time, l *Lane) {
-	g.Backlog(now, l, false)
+	g.Backlog(now, l, Absent)
 	g.Seek(l, l.standing.Passed)
 	g.Wait(l, nil)
 	m := l.member

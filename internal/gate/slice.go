@@ -37,75 +37,106 @@ func (g *Gate) credit() time.Duration { return time.Duration(g.grace()) * Review
 // One flow for each coflow would not do, since its reader may have stopped with room left in a buffer.
 func (g *Gate) Starvation() time.Duration { return 3 * g.credit() }
 
-// A sliceClock counts the bytes that one unit of weight has been due of the whole port.
-type sliceClock struct {
-	capacity   coflow.Rate
-	weights    float64 // of the backlogged tenants
-	backlogged int     // tenants
-	perWeight  float64
-	at         coflow.Time
+// A Presence says whether a lane has a part of the slice.
+type Presence uint8
+
+const (
+	// Absent is a lane that has no bytes ready, no reader for them, or no other end to speak of.
+	Absent Presence = iota
+	// A Guest's path is slow. If that is a fault, the others are owed the whole slice, and if it is a queue, the guest is
+	// owed its part. A gate cannot tell, so it pays both.
+	Guest
+	Present
+)
+
+// A port's slice is divided twice: among guests and those present for the guests' dues, and without them for the others'.
+// A lane is in as many of these crowds as its Presence, and is paid by the last.
+const crowds = int(Present)
+
+// A crowd counts the bytes that one unit of weight has been due of the whole port.
+type crowd struct {
+	capacity  coflow.Rate
+	tenants   int
+	weights   float64 // theirs
+	perWeight float64
+	at        coflow.Time
 }
 
-func (c *sliceClock) advance(now coflow.Time) {
-	if c.backlogged > 0 {
+func (c *crowd) advance(now coflow.Time) {
+	if c.tenants > 0 {
 		c.perWeight += float64(c.capacity) * (now - c.at).Seconds() / c.weights
 	}
 	c.at = now
 }
 
-// An entitlement is what a port owes a lane.
-type entitlement struct {
-	backlogged bool
-	mark       float64      // its account's perLane, when it last accrued
-	balance    float64      // accrued less passed
-	recent     [2]float64   // accrued in this stretch of memory and the last
-	reviews    uint8        // in this stretch
-	owedTo     coflow.Bytes // it is served from the slice until this much has passed
-	paid       coflow.Bytes // from the slice, in its present turn
-	behind     uint8        // reviews in a row with a debt
+// A part is a tenant in a crowd.
+type part struct {
+	lanes   int
+	mark    float64 // the crowd's perWeight, when it was last settled
+	perLane float64 // the bytes that each of its lanes has been due of the whole port
 }
 
-// Backlog says whether a lane has bytes ready and a reader for them.
-func (g *Gate) Backlog(now coflow.Time, l *Lane, backlogged bool) {
-	if l.backlogged == backlogged {
+// count adds a lane (1) or takes one away (-1).
+func (c *crowd) count(p *part, weight float64, change int) {
+	if p.lanes += change; p.lanes == max(change, 0) { // the tenant's first has come, or its last has gone
+		c.tenants, c.weights = c.tenants+change, c.weights+float64(change)*weight
+		if c.tenants == 0 {
+			c.weights = 0 // rounding must not add up
+		}
+	}
+}
+
+// An entitlement is what a port owes a lane.
+type entitlement struct {
+	presence Presence
+	mark     float64      // its part's perLane, when it last accrued
+	balance  float64      // accrued less passed
+	recent   [2]float64   // accrued in this stretch of memory and the last
+	reviews  uint8        // in this stretch
+	owedTo   coflow.Bytes // it is served from the slice until this much has passed
+	paid     coflow.Bytes // from the slice, in its present turn
+	behind   uint8        // reviews in a row with a debt, since it was last paid any
+}
+
+// Backlog sets a lane's presence.
+func (g *Gate) Backlog(now coflow.Time, l *Lane, presence Presence) {
+	if l.presence == presence {
 		return
 	}
 	g.accrue(now, l)
-	l.backlogged = backlogged
-	change := -1
-	if backlogged {
-		change = 1
-	}
 	a := l.member.account
-	l.member.backlogged += change
-	a.backlogged += change
-	if a.backlogged == max(change, 0) { // its first lane has come, or its last has gone
-		g.slice.backlogged += change
-		g.slice.weights += float64(change) * a.weight
-		if g.slice.backlogged == 0 {
-			g.slice.weights = 0 // rounding must not add up
-		}
+	for i := l.presence; i < presence; i++ {
+		g.crowds[i].count(&a.parts[i], a.weight, 1)
+	}
+	for i := presence; i < l.presence; i++ {
+		g.crowds[i].count(&a.parts[i], a.weight, -1)
+	}
+	l.member.backlogged += int(min(presence, 1)) - int(min(l.presence, 1))
+	if l.presence = presence; presence != Absent {
+		l.mark = a.parts[presence-1].perLane
+	}
+	l.standing.Guest = presence == Guest
+	if l.standing.Owed {
+		g.refresh(l)
 	}
 }
 
 func (g *Gate) accrue(now coflow.Time, l *Lane) {
 	a := l.member.account
-	g.settle(now, a)
-	if l.backlogged {
-		due := (a.perLane - l.mark) * g.Slice()
-		l.balance += due
-		l.recent[0] += due
+	if g.settle(now, a); l.presence != Absent {
+		perLane := a.parts[l.presence-1].perLane
+		due := (perLane - l.mark) * g.Slice()
+		l.balance, l.recent[0], l.mark = l.balance+due, l.recent[0]+due, perLane
 	}
-	l.mark = a.perLane
 }
 
 // Due is a lane's part of the slice on this port, as things stand.
 func (g *Gate) Due(l *Lane) coflow.Rate {
-	if !l.backlogged {
+	if l.presence == Absent {
 		return 0
 	}
-	a := l.member.account
-	return g.terms.Capacity * coflow.Rate(g.terms.Rules.Slice*a.weight/g.slice.weights/float64(a.backlogged))
+	a, i := l.member.account, l.presence-1
+	return g.terms.Capacity * coflow.Rate(g.terms.Rules.Slice*a.weight/g.crowds[i].weights/float64(a.parts[i].lanes))
 }
 
 // Claim reviews a lane, and returns its debt if that has stood for too long.
@@ -119,7 +150,7 @@ func (g *Gate) Claim(now coflow.Time, l *Lane) coflow.Bytes {
 		return 0
 	}
 	claimAfter := g.grace()
-	if l.behind = min(l.behind+1, claimAfter); l.behind < claimAfter || !l.backlogged {
+	if l.behind = min(l.behind+1, claimAfter); l.behind < claimAfter || l.presence == Absent {
 		return 0
 	}
 	l.behind = 1 // the claim is repeated sooner than it is first made, as the other end may not have agreed yet

@@ -6,60 +6,109 @@ import (
 	"time"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/gate"
 )
 
-// probation is how long a peer stays in doubt once it has spoken again. The promises excuse a second after a fault, and
+// probation is how long a peer stays in doubt once it is well again. The promises excuse a second after a fault, and
 // in that time they owe the whole slice to the flows between other hosts.
 const probation = 700 * time.Millisecond
 
-// A peer is distant once its round trips have all been over slowTrip for slowFor. That leaves room for a frame's time on
-// the wire, and for a hiccup of the machine.
 const (
+	// A path is slow once its round trips have all been over slowTrip for slowFor. That leaves room for a frame's time on
+	// the wire, and for a hiccup of the machine.
 	slowTrip = longestPath + 4*time.Millisecond
 	slowFor  = 150 * time.Millisecond
+	// Beyond hopelessTrip it is no better than a broken one. If a host's own queue has made it so, paying the slice would
+	// lengthen that queue until no coflow made progress.
+	hopelessTrip = 250 * time.Millisecond
 )
 
-// doubts holds the peers that have lost a link, fallen silent or become distant, and until when. Their flows take no part of the slice.
+// doubts decide what part of the slice a peer's flows have.
 type doubts struct {
+	slow suspects // their flows are guests
+	gone suspects // have lost a link, fallen silent or become hopelessly slow; their flows have no part
+}
+
+func newDoubts() doubts { return doubts{newSuspects(slowTrip), newSuspects(hopelessTrip)} }
+
+func (d *doubts) presence(peer coflow.Host) gate.Presence {
+	switch {
+	case d.gone.has(peer):
+		return gate.Absent
+	case d.slow.has(peer):
+		return gate.Guest
+	}
+	return gate.Present
+}
+
+func (d *doubts) time(now coflow.Time, peer coflow.Host, trip time.Duration) {
+	d.slow.time(now, peer, trip)
+	d.gone.time(now, peer, trip)
+}
+
+// overdue says that a peer should have spoken so long ago, and reports whether it is now taken for gone.
+func (d *doubts) overdue(peer coflow.Host, by time.Duration) (gone bool) {
+	if by > slowTrip {
+		d.slow.raise(peer)
+	}
+	if gone = by > hopelessTrip; gone {
+		d.gone.raise(peer)
+	}
+	return gone
+}
+
+func (d *doubts) heard(now coflow.Time, peer coflow.Host) {
+	d.slow.heard(now, peer)
+	d.gone.heard(now, peer)
+}
+
+// review ends probations, and reports whether any flow may have to be placed again.
+func (d *doubts) review(now coflow.Time) (changed bool) {
+	changed = d.slow.review(now)
+	return d.gone.review(now) || changed
+}
+
+// suspects are the peers under one doubt, and until when.
+type suspects struct {
 	until   map[coflow.Host]coflow.Time
-	slow    map[coflow.Host]span // the first and last of its slow round trips
+	limit   time.Duration
+	late    map[coflow.Host]span // the first and last of a row of round trips over the limit
 	changed bool                 // since the last review
 }
 
 type span struct{ from, to coflow.Time }
 
-func (d *doubts) raise(peer coflow.Host) {
-	d.changed = d.changed || !d.has(peer)
-	d.until[peer] = coflow.Never
+func newSuspects(limit time.Duration) suspects {
+	return suspects{until: map[coflow.Host]coflow.Time{}, limit: limit, late: map[coflow.Host]span{}}
 }
 
-func (d *doubts) time(now coflow.Time, peer coflow.Host, trip time.Duration) {
-	if trip > slowTrip {
-		d.slow[peer] = span{cmp.Or(d.slow[peer].from, now), now}
-	} else if len(d.slow) > 0 {
-		delete(d.slow, peer)
+func (s *suspects) has(peer coflow.Host) bool { return len(s.until) > 0 && s.until[peer] != 0 }
+
+func (s *suspects) raise(peer coflow.Host) {
+	s.changed = s.changed || !s.has(peer)
+	s.until[peer] = coflow.Never
+}
+
+func (s *suspects) time(now coflow.Time, peer coflow.Host, trip time.Duration) {
+	if trip > s.limit {
+		s.late[peer] = span{cmp.Or(s.late[peer].from, now), now}
+	} else if len(s.late) > 0 {
+		delete(s.late, peer)
 	}
 }
 
-func (d *doubts) distant(peer coflow.Host) bool {
-	return len(d.slow) > 0 && d.slow[peer].to-d.slow[peer].from >= slowFor
-}
-
-func (d *doubts) heard(now coflow.Time, peer coflow.Host) {
-	if d.distant(peer) {
-		d.raise(peer)
-	} else if len(d.until) > 0 && d.until[peer] == coflow.Never {
-		d.until[peer] = now + probation
+func (s *suspects) heard(now coflow.Time, peer coflow.Host) {
+	if len(s.late) > 0 && s.late[peer].to-s.late[peer].from >= slowFor {
+		s.raise(peer)
+	} else if len(s.until) > 0 && s.until[peer] == coflow.Never {
+		s.until[peer] = now + probation
 	}
 }
 
-func (d *doubts) has(peer coflow.Host) bool { return len(d.until) > 0 && d.until[peer] != 0 }
-
-// review ends probations, and reports whether any flow may have to be placed again.
-func (d *doubts) review(now coflow.Time) (changed bool) {
-	maps.DeleteFunc(d.slow, func(_ coflow.Host, s span) bool { return now-s.to > time.Second })
-	before := len(d.until)
-	maps.DeleteFunc(d.until, func(_ coflow.Host, until coflow.Time) bool { return until <= now })
-	changed, d.changed = d.changed || len(d.until) < before, false
+func (s *suspects) review(now coflow.Time) (changed bool) {
+	maps.DeleteFunc(s.late, func(_ coflow.Host, x span) bool { return now-x.to > time.Second })
+	before := len(s.until)
+	maps.DeleteFunc(s.until, func(_ coflow.Host, until coflow.Time) bool { return until <= now })
+	changed, s.changed = s.changed || len(s.until) < before, false
 	return changed
 }

@@ -11,8 +11,9 @@ const extremeSpan = 30 * time.Second
 
 // Extremes say how near a host has come to breaking a promise. They are taken at reviews, and so cost nothing per grant.
 type Extremes struct {
-	Grants [2]float64    // by side, the most granted between two reviews, as a part of the capacity
-	Stall  time.Duration // the longest that a backlogged flow has gone without sending
+	Grants  [2]float64    // by side, the most granted between two reviews, as a part of the capacity
+	Braking float64       // the largest part of its ports that the host gave up, because it could not keep up with them
+	Stall   time.Duration // the longest that a backlogged flow has gone without sending
 }
 
 type extremes struct {
@@ -47,5 +48,5 @@ func (e *extremes) age(now coflow.Time) {
 func (e *extremes) worst(now coflow.Time) Extremes {
 	e.age(now)
 	a, b := e.latest, e.earlier
-	return Extremes{[2]float64{max(a.Grants[0], b.Grants[0]), max(a.Grants[1], b.Grants[1])}, max(a.Stall, b.Stall)}
+	return Extremes{[2]float64{max(a.Grants[0], b.Grants[0]), max(a.Grants[1], b.Grants[1])}, max(a.Braking, b.Braking), max(a.Stall, b.Stall)}
 }

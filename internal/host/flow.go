@@ -1,8 +1,11 @@
 package host
 
 import (
+	"time"
+
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/gate"
+	"github.com/shufflefair/shufflefair/internal/wire"
 )
 
 // A flow is what the two ends of a stream have in common.
@@ -30,7 +33,27 @@ type flow struct {
 	creditAt coflow.Time // since when its credit has lain unused
 	lostAt   coflow.Time // since when its other end has not been heard, or Never
 
+	skew    wire.Stamp // from our clock to the other end's last reading
+	echoing bool       // that reading has yet to go back
+
 	lane gate.Lane
+}
+
+// stamp lets both ends time the path.
+func (f *flow) stamp(now coflow.Time, m *wire.Message) {
+	if m.Clock = wire.StampAt(now); f.echoing {
+		m.Echo, f.echoing = m.Clock+f.skew, false
+	}
+}
+
+// timing returns the round trip that a message ends, if it ends one.
+func (f *flow) timing(now coflow.Time, m *wire.Message) (trip time.Duration, ok bool) {
+	clock := wire.StampAt(now)
+	if m.Clock != 0 {
+		f.skew, f.echoing = m.Clock-clock, true
+	}
+	trip = clock.Since(m.Echo)
+	return trip, m.Echo != 0 && trip > 0
 }
 
 func (f *flow) common() *flow { return f }

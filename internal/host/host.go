@@ -100,6 +100,7 @@ type Host struct {
 	reporter
 	acknowledger
 	doubts doubts
+	strain strain
 	extremes
 	nextReview, due coflow.Time
 
@@ -119,10 +120,11 @@ func New(now coflow.Time, c Config, s Shell) *Host {
 		terms:      gate.Terms{Rules: policy.New(c.Settings), Capacity: c.Capacity, Floor: true, MaxFrame: c.MaxFrame},
 		weights:    map[coflow.Tenant]float64{},
 		leaseEnds:  coflow.Never,
-		sender:     sender{outbound: newFlows[*Outbound](), nextReturn: coflow.Never, nextReopen: coflow.Never},
+		sender:     sender{outbound: newFlows[*Outbound](), nextReturn: coflow.Never, nextReopen: coflow.Never, rota: rota{next: coflow.Never}},
 		receiver:   receiver{inbound: newFlows[*Inbound](), nextExpiry: coflow.Never},
 		reporter:   reporter{uses: map[coflow.ID]*use{}, full: true, nextReport: now},
-		doubts:     doubts{until: map[coflow.Host]coflow.Time{}, slow: map[coflow.Host]span{}},
+		doubts:     newDoubts(),
+		strain:     strain{pace: 1, shortest: map[coflow.Host]time.Duration{}},
 		nextReview: coflow.Never,
 		due:        now,
 	}

@@ -15,8 +15,9 @@ import (
 // counts towards the receiver's 105%, so the sender's art is to ask for little that it will not use.
 
 const (
-	// hold is how long credit may lie unused before it goes back.
-	hold = 3 * time.Millisecond
+	// hold is how long credit may lie unused before it goes back. A braked host keeps it for longer, since it runs in fits.
+	hold       = 3 * time.Millisecond
+	brakedHold = expiry / 2
 	// Parked flows ask one at a time, at askPace times the port's rate, from lookahead before the port falls idle.
 	askPace   = 1.5
 	lookahead = 200 * time.Microsecond
@@ -55,7 +56,7 @@ func (h *Host) serve(now coflow.Time) coflow.Time {
 // askTime returns when a parked flow that comes before all funded ones should ask for credit.
 func (h *Host) askTime(parked, funded *gate.Lane) coflow.Time {
 	g := h.gates[coflow.Egress]
-	paced := h.askedUntil
+	paced := max(h.askedUntil, g.Invites(parked))
 	if h.behindLead(parked) {
 		paced = max(paced, h.leadAt+leadQuiet)
 	}
@@ -88,7 +89,8 @@ func (h *Host) unpark(now coflow.Time, out *Outbound) {
 	} else {
 		h.ask(out, g.Frame()) // the answer may be long in coming, and this port busy by then
 	}
-	h.askedUntil = max(h.askedUntil, now) + (askPace * g.Capacity()).Time(min(out.ready-out.offset, g.Frame()))
+	usual := (askPace * g.Capacity()).Time(min(out.ready-out.offset, g.Frame()))
+	h.askedUntil = max(h.askedUntil, now) + usual + g.Braking(&out.lane)
 	h.placeOutbound(now, out)
 }
 
@@ -108,7 +110,7 @@ func (h *Host) send(now coflow.Time, out *Outbound, n coflow.Bytes) {
 
 	// The flow asks for more only if it would be served again.
 	g.Wait(lane, nil)
-	leads := g.Before(lane, g.First(&h.parked)) && g.Before(lane, g.First(&h.funded)) &&
+	leads := g.Invites(lane) <= now && g.Before(lane, g.First(&h.parked)) && g.Before(lane, g.First(&h.funded)) &&
 		(now >= h.leadAt+leadFor || !h.behindLead(lane))
 	if out.wish = out.offset + out.credit; leads {
 		h.lead, h.leadAt = out, now+g.Stretch()
@@ -117,7 +119,7 @@ func (h *Host) send(now coflow.Time, out *Outbound, n coflow.Bytes) {
 	out.want = max(out.offset+out.credit, min(out.ready, out.wish))
 	h.tell(now, out, wire.Data, n)
 	h.placeOutbound(now, out)
-	if leads && h.inHand > out.credit && out.ready-out.offset > 2*g.Frame() {
+	if leads && !h.strain.braking() && h.inHand > out.credit && out.ready-out.offset > 2*g.Frame() {
 		h.returnCredit(now, func(other *Outbound) bool { return other != out && g.Outranks(lane, &other.lane) })
 	}
 }
@@ -126,6 +128,9 @@ func (h *Host) send(now coflow.Time, out *Outbound, n coflow.Bytes) {
 func (h *Host) holdUntil(out *Outbound) coflow.Time {
 	if first := h.gates[coflow.Egress].First(&h.funded); out.lane.Behind() && first != nil && (first.Behind() || first.Starving()) {
 		return out.creditAt + expiry
+	}
+	if h.strain.braking() {
+		return out.creditAt + brakedHold
 	}
 	return out.creditAt + hold
 }

@@ -19,6 +19,8 @@ const (
 	bulkCredit   = 2500 * time.Microsecond
 	// longestPath is the longest round trip over which a tenant's share is promised.
 	longestPath = 10 * time.Millisecond
+	// Less than worthAck can wait for the next credit, if one is coming.
+	worthAck = 64 * coflow.KB
 )
 
 // expiry is how long credit may be out before it no longer counts against the cap, so that a sender that is dead,
@@ -187,7 +189,7 @@ func (h *Host) giveCredit(now coflow.Time) coflow.Time {
 		if h.outstanding > 0 && h.outstanding+n > h.creditCap(in) {
 			return coflow.Never // until some is used, returned or expires
 		}
-		if opens := g.Opens(now, lane, n, h.outstanding); opens > now {
+		if opens := max(g.Invites(lane), g.Opens(now, lane, n, h.outstanding)); opens > now {
 			return opens
 		}
 		h.traceBytes(now, trace.Granted, coflow.Ingress, &in.flow, 0, n)
@@ -202,7 +204,8 @@ func (h *Host) giveCredit(now coflow.Time) coflow.Time {
 		in.credit, in.counted, in.stalled = in.credit+n, in.counted+n, false
 		h.outstanding += n
 		m := h.answer(in, wire.Credit)
-		if m.Bytes, m.Owed, m.Clock = n, lane.Owed(), now; starving {
+		in.stamp(now, m)
+		if m.Bytes, m.Owed = n, lane.Owed(); starving {
 			m.Flags |= wire.Starving
 		}
 		h.shell.Send(in.Peer, m, nil)
@@ -259,9 +262,6 @@ func (h *Host) answer(in *Inbound, kind wire.Kind) *wire.Message {
 	if in.stalled {
 		m.Flags = wire.Stalled
 	}
-	if h.doubts.distant(in.Peer) {
-		m.Flags |= wire.Distant
-	}
 	return m
 }
 
@@ -306,9 +306,9 @@ func (in *Inbound) take(now coflow.Time, m *wire.Message) {
 }
 
 func (h *Host) hearState(now coflow.Time, in *Inbound, m *wire.Message) {
-	if trip := now - m.Clock; m.Clock > 0 && trip > 0 {
+	if trip, ok := in.timing(now, m); ok {
+		h.timed(now, in.Peer, trip)
 		in.trip = min(trip, cmp.Or(2*in.trip, trip)) // one late message does not make a long path
-		h.doubts.time(now, in.Peer, trip)
 	}
 	in.take(now, m)
 	h.placeInbound(now, in)
@@ -394,15 +394,15 @@ func (h *Host) reviewReceiver(now coflow.Time) {
 			return
 		}
 		stalled := in.linked && (!in.reader || in.limit <= in.offset && in.ready > in.offset)
-		if in.linked && (stalled != in.stalled || in.held > in.acked) {
+		unacked := in.held-in.acked >= worthAck || in.held > in.acked && !in.backlogged
+		if in.linked && (stalled != in.stalled || unacked) {
 			in.stalled = stalled
 			h.reply(in, wire.Ack)
 		}
 		if !in.backlogged {
 			in.heardAt = now
-		} else if now-in.heardAt > g.Starvation()+2*gate.ReviewPeriod && h.terms.Rules.Promises() { // it would have pleaded
-			in.silent = true
-			h.doubts.raise(in.Peer)
+		} else if late := now - in.heardAt - g.Starvation() - gate.ReviewPeriod; late > 0 && h.terms.Rules.Promises() { // it would have pleaded
+			in.silent = h.doubts.overdue(in.Peer, late)
 			h.placeInbound(now, in)
 		}
 		h.reviewFlow(now, &in.flow, coflow.Ingress)
@@ -416,7 +416,7 @@ func (h *Host) reviewReceiver(now coflow.Time) {
 func (h *Host) lostSender(now coflow.Time, peer coflow.Host) {
 	h.inbound.each(func(in *Inbound) {
 		if in.linked && in.Peer == peer {
-			h.doubts.raise(peer)
+			h.doubts.gone.raise(peer)
 			h.unlinkInbound(now, in)
 		}
 	})

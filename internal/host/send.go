@@ -9,13 +9,8 @@ import (
 	"github.com/shufflefair/shufflefair/internal/wire"
 )
 
+// Reopening after a broken link backs off between these.
 const (
-	// One flow pleads for a coflow that has been still on a port for this long, which leaves slack for a link that then
-	// pauses. Any sooner, and the pleas of hundreds would eat into a large slice at the floor.
-	stillness = 300 * time.Millisecond
-	// After so many pleas without a word the receiver must be paused, and the flow must not dilute the others' shares.
-	unanswered = 1
-	// Reopening after a broken link backs off between these.
 	minBackoff = 2 * time.Millisecond
 	maxBackoff = 200 * time.Millisecond
 )
@@ -23,19 +18,17 @@ const (
 // An Outbound is the sending end of a flow.
 type Outbound struct {
 	flow
-	header   string
-	acked    coflow.Bytes
-	resumed  bool // the receiver has said where to start
-	noted    bool // it is among the sender's news
-	holding  bool // it is among the sender's holders
-	finSent  bool
-	told     coflow.Bytes  // ready, as the receiver last heard it
-	wish     coflow.Bytes  // what want would be, if the bytes were ready
-	sentAt   coflow.Time   // or when it became backlogged
-	pleas    int           // since the receiver last spoke
-	skew     time.Duration // from our clock to the reading in the last credit
-	echoing  bool          // that reading has yet to go back
-	reopenAt coflow.Time
+	header    string
+	acked     coflow.Bytes
+	resumed   bool // the receiver has said where to start
+	noted     bool // it is among the sender's news
+	holding   bool // it is among the sender's holders
+	finSent   bool
+	told      coflow.Bytes // ready, as the receiver last heard it
+	wish      coflow.Bytes // what want would be, if the bytes were ready
+	sentAt    coflow.Time  // or when it became backlogged
+	pleadedAt coflow.Time  // or 0, if the receiver has spoken since
+	reopenAt  coflow.Time
 }
 
 type sender struct {
@@ -45,6 +38,8 @@ type sender struct {
 	inHand   coflow.Bytes
 	holders  []*Outbound // may have credit
 	news     []*Outbound // their receivers must hear from them in this step
+
+	rota rota
 
 	lead   *Outbound // the last flow that was sent from and asked for more
 	leadAt coflow.Time
@@ -65,6 +60,7 @@ func (h *Host) Open(now coflow.Time, t coflow.Ticket, key coflow.FlowKey, to cof
 	out.flow = flow{Key: key, Peer: to, use: u, offset: from, ready: from, want: from, lostAt: coflow.Never}
 	out.lane.Flow = out
 	h.outbound.add(out)
+	h.rota.join(now, out)
 	h.gates[coflow.Egress].Join(&out.lane, &u.ports[coflow.Egress].member, u.ticket, key, from)
 	h.opened(now, u, coflow.Egress)
 	h.note(out)
@@ -121,6 +117,7 @@ func (h *Host) stepSender(now coflow.Time) coflow.Time {
 	if now >= h.nextReopen {
 		h.reopen(now)
 	}
+	h.rota.due(now, h.petition)
 	g := h.gates[coflow.Egress]
 	g.Tick(now)
 	// Credit goes back before any is used, so that a sender that was paused does not burst on all that it held.
@@ -136,7 +133,7 @@ func (h *Host) stepSender(now coflow.Time) coflow.Time {
 	}
 	clear(h.news)
 	h.news = h.news[:0]
-	return min(next, g.Tick(now), h.nextReturn, h.nextReopen)
+	return min(next, g.Tick(now), h.nextReturn, h.nextReopen, h.rota.next)
 }
 
 func (h *Host) dropCredit(out *Outbound) {
@@ -147,7 +144,9 @@ func (h *Host) dropCredit(out *Outbound) {
 // tell sends the receiver a message with the flow's present state.
 func (h *Host) tell(now coflow.Time, out *Outbound, kind wire.Kind, n coflow.Bytes) {
 	m := h.compose(now, out, kind)
-	m.Bytes = n
+	if m.Bytes = n; kind != wire.Ask { // a plea may have crossed this credit, and then gets no other answer
+		out.pleadedAt = 0
+	}
 	if kind != wire.Data {
 		h.shell.Send(out.Peer, m, nil)
 		return
@@ -165,9 +164,7 @@ func (h *Host) compose(now coflow.Time, out *Outbound, kind wire.Kind) *wire.Mes
 	if !out.linked {
 		m.Kind, m.Text, out.linked = wire.Open, out.header, true
 	}
-	if out.echoing {
-		m.Clock, out.echoing = now+out.skew, false
-	}
+	out.stamp(now, m)
 	if out.fin {
 		m.Flags = wire.Fin
 	}
@@ -181,9 +178,9 @@ func (h *Host) hearReceiver(now coflow.Time, peer coflow.Host, m *wire.Message) 
 		return
 	}
 	out.lostAt, out.stalled = coflow.Never, m.Flags&wire.Stalled != 0
-	out.silent, out.pleas = false, 0
-	if m.Flags&wire.Distant != 0 {
-		h.doubts.raise(peer)
+	out.silent, out.pleadedAt = false, 0
+	if trip, ok := out.timing(now, m); ok {
+		h.timed(now, peer, trip)
 	}
 	switch {
 	case m.Kind == wire.AbortReceive:
@@ -235,7 +232,6 @@ func (h *Host) fund(now coflow.Time, out *Outbound, m *wire.Message) {
 	if !out.holding {
 		out.holding, h.holders = true, append(h.holders, out)
 	}
-	out.skew, out.echoing = m.Clock-now, true
 	out.credit += m.Bytes
 	h.inHand += m.Bytes
 	g := h.gates[coflow.Egress]
@@ -244,9 +240,7 @@ func (h *Host) fund(now coflow.Time, out *Outbound, m *wire.Message) {
 	}
 }
 
-// reviewSender claims the slice for flows that are behind, and a grant for those that are close to a stall.
 func (h *Host) reviewSender(now coflow.Time) {
-	g := h.gates[coflow.Egress]
 	h.outbound.each(func(out *Outbound) {
 		if now-out.lostAt >= h.config.PeerTimeout {
 			h.failOutbound(now, out, fmt.Errorf("%w: host %d has not answered for %v", ErrPeerLost, out.Peer, h.config.PeerTimeout))
@@ -256,25 +250,6 @@ func (h *Host) reviewSender(now coflow.Time) {
 		if out.backlogged {
 			h.latest.Stall = max(h.latest.Stall, now-out.sentAt)
 		}
-		claim := g.Claim(now, &out.lane)
-		still := now-max(out.sentAt, out.use.stirredAt) >= stillness
-		starving := (still || now-out.sentAt >= g.Starvation()) && h.terms.Rules.Promises()
-		if claim == 0 && !starving || !out.backlogged {
-			return
-		}
-		m := h.compose(now, out, wire.Ask)
-		if m.Owed = claim; g.Content(&out.lane) {
-			m.Flags |= wire.Content
-		}
-		if starving {
-			m.Flags |= wire.Starving
-			out.pleas, out.use.stirredAt = out.pleas+1, now
-			if out.silent = out.pleas > unanswered; out.silent {
-				h.doubts.raise(out.Peer)
-			}
-		}
-		h.shell.Send(out.Peer, m, nil)
-		h.placeOutbound(now, out)
 	})
 }
 
@@ -284,7 +259,7 @@ func (h *Host) lostReceiver(now coflow.Time, peer coflow.Host) {
 		if out.Peer != peer || !out.linked {
 			continue
 		}
-		h.doubts.raise(peer)
+		h.doubts.gone.raise(peer)
 		if reopenAt == 0 {
 			backoff := min(max(now-out.lostAt, minBackoff), maxBackoff)
 			reopenAt = now + backoff/2 + time.Duration(h.jitter.Int64N(int64(backoff/2)))

@@ -117,7 +117,11 @@ func (h *Host) opened(now coflow.Time, u *use, side coflow.Side) {
 }
 
 func (h *Host) backlog(now coflow.Time, f *flow, side coflow.Side, backlogged bool) {
-	h.gates[side].Backlog(now, &f.lane, backlogged && !h.doubts.has(f.Peer))
+	presence := gate.Absent
+	if backlogged {
+		presence = h.doubts.presence(f.Peer)
+	}
+	h.gates[side].Backlog(now, &f.lane, presence)
 	if f.backlogged = backlogged; backlogged {
 		f.stirred = true
 		h.setMoving(now, f, side, true)

@@ -90,6 +90,8 @@ func (s sheet) margins(a agent.Stats, shares survey.Shares) {
 	}
 	s.gauge("longest_stall_seconds", "The longest that a backlogged flow has sent nothing, in the last half minute or more. The promise is 1, for a coflow as a whole.",
 		a.Core.Stall.Seconds())
+	s.gauge("braking_ratio", "The largest part of its ports that the host kept large coflows from, in the last half minute or more, because its messages were late.",
+		a.Core.Braking)
 	var shortfall coflow.Bytes
 	for _, share := range shares {
 		shortfall = max(shortfall, share.Entitled-share.Received)

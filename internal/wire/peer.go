@@ -18,7 +18,11 @@
 // Between an agent and the leader, a Report goes up and a Lease comes down. Either may be lost, repeated or late.
 package wire
 
-import "github.com/shufflefair/shufflefair/internal/coflow"
+import (
+	"time"
+
+	"github.com/shufflefair/shufflefair/internal/coflow"
+)
 
 // A Kind says what a Message means.
 type Kind uint8
@@ -51,8 +55,18 @@ const (
 	Stalled                    // from the receiver: its reader is not reading
 	Starving                   // the flow is close to a stall, so a few of its bytes go before all else
 	Content                    // from the sender, with a claim: its tenant has had its share of the egress port
-	Distant                    // from the receiver: the path is longer than any over which a share is promised
 )
+
+// A Stamp is a clock's reading in microseconds, which wraps around. 0 stands for none.
+type Stamp uint32
+
+// StampAt reads a clock.
+func StampAt(now coflow.Time) Stamp { return Stamp(now / time.Microsecond) }
+
+// Since is the time from an earlier reading of the same clock.
+func (s Stamp) Since(earlier Stamp) time.Duration {
+	return time.Duration(int32(s-earlier)) * time.Microsecond
+}
 
 // A Message is one step in the conversation about a flow. A Data message's payload travels beside it.
 type Message struct {
@@ -69,9 +83,9 @@ type Message struct {
 	Owed   coflow.Bytes // from the sender, its claim on the slice; from the receiver, the offset up to which it agrees
 	Due    coflow.Rate  // from the sender: the flow's part of the slice on the egress port
 
-	// In Credit, the receiver's clock. In the sender's next message, that reading plus the time for which it was kept,
-	// so that the receiver can time the path.
-	Clock coflow.Time
+	// Clock is the author's. The other end's next message has that reading in Echo, plus the time for which it was
+	// kept, so that both can time the path.
+	Clock, Echo Stamp
 
 	Text string // in Open, a header for the receiving shell, such as a tunnel's target; in an abort, the reason
 }

@@ -11,7 +11,7 @@ import (
 )
 
 // PeerVersion numbers the protocol between agents. They compare it when a link opens.
-const PeerVersion = 2
+const PeerVersion = 3
 
 // Limits on what a frame carries.
 const (
@@ -27,7 +27,7 @@ const (
 //
 //	 0  CRC32C of the rest of the header    4  CRC32C of the body    8  length of the body
 //	12  Kind, Flags, 0, 0                  16  Key: coflow, flow, attempt
-//	36  Offset, Bytes, Ready, Want, Owed, Due, Clock
+//	36  Offset, Bytes, Ready, Want, Owed, Due, Clock, Echo
 const PeerHeader = 92
 
 // ErrDamaged says that a Data message is good and its payload is not. The next frame can still be read.
@@ -74,7 +74,7 @@ func (m *Message) AppendFrame(b []byte, payload *rope.Rope) []byte {
 	b = appendKey(append(b, byte(m.Kind), byte(m.Flags), 0, 0), m.Key)
 	b = appendOffsets(b, m.Offset, m.Bytes, m.Ready, m.Want, m.Owed)
 	b = little.AppendUint64(b, math.Float64bits(float64(m.Due)))
-	b = little.AppendUint64(b, uint64(m.Clock))
+	b = little.AppendUint32(little.AppendUint32(b, uint32(m.Clock)), uint32(m.Echo))
 	var sum, length uint32
 	if m.Kind == Data {
 		sum, length = payload.Checksum(), uint32(payload.Len())
@@ -102,7 +102,7 @@ func (m *Message) ReadFrame(from Source, payload *rope.Rope) error {
 	sum, length := little.Uint32(h[4:]), little.Uint32(h[8:])
 	*m = Message{Kind: Kind(h[12]), Flags: Flags(h[13]), Key: parseKey(h[16:])}
 	m.Due = coflow.Rate(math.Float64frombits(little.Uint64(h[76:])))
-	m.Clock = coflow.Time(little.Uint64(h[84:]))
+	m.Clock, m.Echo = Stamp(little.Uint32(h[84:])), Stamp(little.Uint32(h[88:]))
 	switch {
 	case m.Kind < Open || m.Kind > Reopen:
 		return fmt.Errorf("%w: unknown kind %d", ErrMalformed, m.Kind)

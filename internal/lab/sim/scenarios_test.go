@@ -46,6 +46,18 @@ func TestPeakBeatsEveryBaseline(t *testing.T) {
 	}
 }
 
+// Without the brake, the slow hosts' queues made this p99 over 30.
+func TestSmallShufflesPassLargeOnesOnHostsThatAreSlowerThanTheirPorts(t *testing.T) {
+	t.Parallel()
+	c := scenario(t, "peak", 20, 20*time.Second, 1, "")
+	c.Workload.ScaleDown(250)
+	c.RoundTrip, c.SlowHosts = time.Millisecond, 0.6
+	slowed := play(t, c).Sizes["small"].Slowdown.P99
+	if atMost(t, "small p99 slowdown", slowed, 18); slowed < 8 {
+		t.Errorf("small p99 slowdown is %.1f, so the hosts were not slow", slowed)
+	}
+}
+
 func TestTricksDoNotDoubleTheNeighboursSlowdown(t *testing.T) {
 	t.Parallel()
 	honest := play(t, scenario(t, "honest", 4, 20*time.Second, 1, ""))

@@ -1,0 +1,84 @@
+package host
+
+import (
+	"time"
+
+	"github.com/shufflefair/shufflefair/internal/coflow"
+)
+
+// A host may be slower than its ports: short of processor, or on a worse link than it was told. Its gates would then fill
+// queues in which nothing has priority. So it times its messages, and brakes the gates while many of them are late.
+// One slow peer does not count for much, since it answers so seldom.
+
+const (
+	// A round trip is late if it has queued for this long, besides a long frame's stretch. The credit that is out may
+	// queue for most of that on the wire of a port that is merely full.
+	tolerated = urgentCredit + 2*time.Millisecond
+	// A round has at least so many round trips, and lasts at least so long.
+	roundTrips = 8
+	roundTime  = 20 * time.Millisecond
+	// A hiccup makes this part of a round's trips late.
+	forgiven = 0.25
+	// A round that is all late takes backoff off the pace. One that is forgiven adds recovery for each roundTime.
+	backoff  = 0.4
+	recovery = 0.05
+	// Any slower, and flows would pile up, each with its claims and pleas.
+	leastPace = 0.2
+	// A delay that outlasts the least pace is the path's own, and is learnt in about so many round trips.
+	relearn = 64
+)
+
+// strain finds the part of its ports that a host can carry.
+type strain struct {
+	pace     float64
+	shortest map[coflow.Host]time.Duration // round trips, up to longestPath
+
+	began, firstAt coflow.Time // the round, and when its first trip ended
+	trips, late    int
+}
+
+func (s *strain) braking() bool { return s.pace < 1 }
+
+// timed takes a round trip that has just ended.
+func (h *Host) timed(now coflow.Time, peer coflow.Host, trip time.Duration) {
+	h.doubts.time(now, peer, trip)
+	late := h.strain.delay(peer, trip) > tolerated+h.gates[coflow.Ingress].Stretch()
+	if h.strain.count(now, late) {
+		h.latest.Braking = max(h.latest.Braking, 1-h.strain.pace)
+		for _, g := range h.gates {
+			g.Brake(h.strain.pace)
+		}
+	}
+}
+
+// delay is how much of a round trip was spent in queues.
+func (s *strain) delay(peer coflow.Host, trip time.Duration) time.Duration {
+	shortest, known := s.shortest[peer]
+	if !known || trip < shortest {
+		shortest = min(trip, longestPath)
+		s.shortest[peer] = shortest
+	} else if s.pace == leastPace {
+		s.shortest[peer] = min(shortest+(trip-shortest)/relearn, longestPath)
+	}
+	return trip - shortest
+}
+
+// count adds a trip to the round, and reports whether that has ended it and set the pace.
+func (s *strain) count(now coflow.Time, late bool) bool {
+	if s.trips++; s.trips == 1 {
+		s.firstAt = now
+	}
+	if late {
+		s.late++
+	}
+	if s.trips < roundTrips || now-s.firstAt < roundTime {
+		return false
+	}
+	if excess := float64(s.late)/float64(s.trips) - forgiven; excess > 0 {
+		s.pace = max(s.pace*(1-backoff*excess/(1-forgiven)), leastPace)
+	} else {
+		s.pace = min(s.pace+recovery*float64(now-s.began)/float64(roundTime), 1)
+	}
+	s.began, s.trips, s.late = now, 0, 0
+	return true
+}

@@ -1,0 +1,123 @@
+package host
+
+import (
+	"testing"
+	"time"
+
+	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/wire"
+)
+
+// giants has so many senders each send a giant to host 0.
+func giants(t *testing.T, senders int) *stage {
+	s := newStage(t, 1+senders)
+	for from := coflow.Host(1); int(from) <= senders; from++ {
+		s.flow(coflow.FlowKey{Coflow: coflow.ID(from)}, from, 0, 100*coflow.GB, 100*coflow.GB)
+	}
+	s.run(time.Second)
+	return s
+}
+
+func TestAHostBrakesOnlyWhileItsOwnMessagesAreLate(t *testing.T) {
+	const late = 15 * time.Millisecond
+	for name, c := range map[string]struct {
+		host         int
+		away, length time.Duration
+		pace         float64
+	}{
+		"it is slow":                  {0, late, time.Second, leastPace},
+		"one of its peers is":         {2, late, time.Second, 1},
+		"its paths have grown longer": {0, longestPath / 2, 3 * time.Second, 1},
+	} {
+		s := giants(t, 4)
+		s.hosts[c.host].away = c.away
+		if s.run(c.length); s.hosts[0].strain.pace != c.pace {
+			t.Errorf("when %s, its pace is %g, want %g", name, s.hosts[0].strain.pace, c.pace)
+		}
+		s.hosts[c.host].away = 0
+		if s.run(time.Second); s.hosts[0].strain.braking() {
+			t.Errorf("a second after %s, it still brakes", name)
+		}
+	}
+}
+
+func TestAHiccupBrakesNothing(t *testing.T) {
+	s := giants(t, 4)
+	s.hosts[0].paused = true
+	s.run(50 * time.Millisecond)
+	s.hosts[0].paused = false
+	if s.run(time.Second); s.hosts[0].Stats(s.now).Braking != 0 {
+		t.Errorf("it gave up %g of its ports", s.hosts[0].Stats(s.now).Braking)
+	}
+}
+
+func TestABrakeOnEitherSideHoldsGiantsAndNotSmallCoflows(t *testing.T) {
+	for side, braked := range [...]int{coflow.Egress: 1, coflow.Ingress: 0} {
+		s := giants(t, 1)
+		s.run(10 * time.Second) // by when the giant has left the top queues
+		h, before := s.hosts[braked], s.hosts[0].got
+		hold := func(span time.Duration) {
+			for end := s.now + span; s.now < end; s.run(time.Microsecond) {
+				h.gates[side].Brake(0.3)
+			}
+		}
+		hold(time.Second)
+		if part := float64(s.hosts[0].got-before) / float64(port); part < 0.2 || part > 0.33 {
+			t.Errorf("braked to 0.3, the %v port carries %.2f", coflow.Side(side), part)
+		}
+		const size = 500 * coflow.KB
+		small := coflow.FlowKey{Coflow: 9}
+		s.flow(small, 1, 0, size, size)
+		if hold(2 * port.Time(size)); len(s.hosts[0].finished) == 0 {
+			t.Errorf("the %v brake held up a small coflow", coflow.Side(side))
+		}
+	}
+}
+
+func TestAFlowOnASlowPathKeepsItsDueUntilThePathIsHopeless(t *testing.T) {
+	s := giants(t, 2)
+	far := &s.hosts[0].inbound.byKey[coflow.FlowKey{Coflow: 2}].lane
+	for _, c := range []struct {
+		roundTrip time.Duration
+		part      coflow.Rate
+	}{{40 * time.Millisecond, 0.05}, {2 * hopelessTrip, 0}, {0, 0.05}} {
+		s.hosts[2].away = c.roundTrip / 2
+		if s.run(3 * time.Second); s.hosts[0].gates[coflow.Ingress].Due(far) != c.part*port {
+			t.Errorf("over %v it is due %g of the port, want %g", c.roundTrip, s.hosts[0].gates[coflow.Ingress].Due(far)/port, c.part)
+		}
+	}
+}
+
+func TestPleasAreSpreadOutAndNotRepeated(t *testing.T) {
+	const flows = 10 * shifts
+	s := newStage(t, 2)
+	for id := range coflow.ID(flows) {
+		s.flow(coflow.FlowKey{Coflow: 1 + id}, 0, 1, coflow.GB, coflow.GB)
+	}
+	s.hosts[1].paused = true
+	s.run(2 * time.Second)
+	pleas, together := 0, map[coflow.Time]int{}
+	for _, l := range s.mail {
+		if l.message.Flags&wire.Starving != 0 {
+			pleas++
+			if together[l.arrives]++; together[l.arrives] > flows/shifts {
+				t.Fatalf("more than a shift pleaded at %v", l.arrives)
+			}
+		}
+	}
+	if pleas != 2*flows {
+		t.Errorf("%d flows pleaded %d times with a paused receiver, want each a first time and a last", flows, pleas)
+	}
+}
+
+func TestRoundTripsAreTimedAcrossTheWrapOfAStamp(t *testing.T) {
+	const wrap, kept, trip = 1 << 32 * time.Microsecond, 7 * time.Millisecond, 3 * time.Millisecond
+	var ours, theirs flow
+	var there, back wire.Message
+	ours.stamp(wrap-time.Millisecond, &there)
+	theirs.timing(time.Hour, &there)
+	theirs.stamp(time.Hour+kept, &back)
+	if got, ok := ours.timing(wrap-time.Millisecond+kept+trip, &back); !ok || got != trip {
+		t.Errorf("timed %v, %v; want %v", got, ok, trip)
+	}
+}
