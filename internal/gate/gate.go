@@ -84,7 +84,7 @@ func (g *Gate) Obey(now coflow.Time, t Terms) {
 	g.terms = t
 	g.bucket.rate = t.Capacity
 	if t.Floor {
-		g.bucket.rate /= 2
+		g.bucket.rate, g.bucket.depth = t.Capacity/2, min(g.bucket.depth, maxDepth)
 	}
 	g.frameTime = min(max(t.Capacity.Time(worthWaking), minFrameTime), maxFrameTime)
 	g.frame, g.bucket.doze = max(1, t.Capacity.Over(g.frameTime)), g.frameTime-minFrameTime
