@@ -13,7 +13,7 @@ import (
 // that are not, or that the gate would serve later.
 const (
 	stockBudget     coflow.Bytes = 48 << 20
-	leastWindow     coflow.Bytes = 8 << 10              // which a flow has besides, so that it can be served at once
+	leastWindow     coflow.Bytes = 8 << 10              // which a flow always has, so that it can be served at once
 	inHand                       = 4 * time.Millisecond // covers the flow's credit, and the time that a client takes to send more
 	leastFullWindow coflow.Bytes = 120 << 10            // on a slow port; a waiting flow is not widened to it from its first window
 	earning                      = 32                   // bytes of window for each that is sent
@@ -29,11 +29,14 @@ const (
 // stock is the account of all sources' windows.
 type stock struct {
 	reserved coflow.Bytes
-	spent    coflow.Bytes         // of the budget: what is beyond least windows
-	holders  map[*source]struct{} // of that
+	spent    coflow.Bytes         // of that, what is beyond least windows
+	holders  map[*source]struct{} // who have spent it
 }
 
-func (s *stock) free() coflow.Bytes { return stockBudget - s.spent }
+// free charges the budget for least windows too, up to half of it: the flows being served must have the rest.
+func (s *stock) free() coflow.Bytes {
+	return stockBudget - s.spent - min(s.reserved-s.spent, stockBudget/2)
+}
 
 // A claim is a source's part of the stock, and its title to more.
 type claim struct {
@@ -82,7 +85,7 @@ func (s *source) window() coflow.Bytes {
 		return full
 	}
 	if s.running() {
-		room -= stockBudget / 4 // is left for small windows
+		room -= stockBudget / 8 // is left for small windows
 	}
 	earned := min(s.earned, full)
 	for other := range a.stock.holders {
