@@ -233,7 +233,6 @@ func (g *Gate) Grant(now coflow.Time, l *Lane, n coflow.Bytes) {
 			l.standing.OwedSince += max(g.Due(l), coflow.Rate(l.paid)).Time(l.paid)
 			l.paid = 0
 		}
-		l.behind = 0
 	}
 	g.charge(l, n)
 	if g.terms.Rules.Policy == coflow.Aalo {

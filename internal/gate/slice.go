@@ -95,7 +95,7 @@ type entitlement struct {
 	reviews  uint8        // in this stretch
 	owedTo   coflow.Bytes // it is served from the slice until this much has passed
 	paid     coflow.Bytes // from the slice, in its present turn
-	behind   uint8        // reviews in a row with a debt, since it was last paid any
+	behind   uint8        // reviews in a row with a debt
 }
 
 // Backlog sets a lane's presence.
