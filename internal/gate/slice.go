@@ -183,7 +183,9 @@ func (g *Gate) Owe(now coflow.Time, l *Lane, upTo coflow.Bytes) {
 		if !l.standing.Owed {
 			l.standing.OwedSince, l.paid = now, 0
 		}
-		l.owedTo = upTo
+		if l.owedTo = upTo; l.presence == Guest { // its host may be slow, and is spared a claim in four
+			l.behind = 0
+		}
 		g.refresh(l)
 	}
 }
