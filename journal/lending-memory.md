@@ -101,4 +101,4 @@ who gets the windows:
 We kept none of it. It was a hundred lines of heuristics, and pacing the refills could hold a tenant with many flows below its share. The better question was
 why an answer of 8 KB took 45 µs. The agent stepped its core and woke its peer before every read, and each payload was a read. Now it reads on while more is waiting, up to 512 KB,
 and the queue drains fast enough for the best flow to get going again. That took a dozen lines. With 500 streams a pair moved 24 Gbps in place of 10. With 1,000 the cliff
-is lower but still there: runs of 1.5 s gave 23, 12 and 12.
+is lower but still there: runs of 1.5 s gave 23, 12 and 12. [We came back to it](a-thousand-streams.md).

@@ -13,7 +13,7 @@ second. That left every receiver that was restarted, or paused or cut off for lo
   receiver that is cut off, aborted attempts included, and needs nothing new in the log. But an agent that restarts in the
   middle of a flow takes with it what it had not reported, and nobody else knows how much of the flow that was.
 - **Add up the sizes of the acknowledged flows.** Both ends know a size, and so does the receiving client, which repeats
-  its confirmations to a restarted agent. The sum cannot exceed what was sent, unless a client lies about its own flow. It leaves out aborted attempts and
+  its confirmations to a restarted agent. The sum cannot exceed what was sent, unless a client [lies](#receipts) about its own flow. It leaves out aborted attempts and
   tunnels, which the receivers' counts have.
 
 We take the larger of that sum and the receivers' counts. Adding the shortfall to the counts instead would count it twice
@@ -29,6 +29,19 @@ until it has heard each flow's size, or 3 to 4 s have passed. With living agents
 What is left: the unreported bytes of an aborted attempt or a tunnel, on an agent that dies or is cut off. And, if a
 receiver has lost its count, a flow of which neither end speaks to a new leader in time. The audit's exemption is gone.
 
+## Receipts
+
+The audit then confirmed flows that never were, and got a complete coflow of 4.6 EB. We had written that an agent cannot tell such a claim from one about its predecessor. Checking
+confirmations would not have been enough, either: a reader and a writer that both "resume" at byte 2^50 finish a flow of that size by the ordinary path.
+
+- **Bounding a size by the port's speed and the coflow's age** leaves a lie of any plausible size.
+- **Asking the sender's agent** is asking the same tenant, once that agent has restarted too.
+- **Saving offsets in the agent** puts a disk on the path of every frame.
+
+So the client carries the proof. Each delivery comes with 64 bits of an HMAC of the flow and the offset, and a reader shows the last one to a new agent. The key is drawn once and kept in the agent's
+state. A flow whose receipt is wrong still goes on, since its host may only have lost that file, but it gets no more receipts and is acknowledged with a size of 0. The agents' own counts then stand.
+`TestAFinalCountIsWhatWasDelivered` tells both lies, and kills an honest receiver three times. It fails if every receipt is believed, and if none is.
+
 ## A side effect
 
 Since a sender's word now brings the bytes with it, the leader can believe it at once, and the wait moved to the sender.
@@ -38,6 +51,18 @@ Most coflows end within that half second, and then the sender says nothing. Befo
 
 The leader and the agents remember every flow of a coflow until it ends, and nothing limited their number. A seal may now
 name 2^24, and a coflow fails, with the reason, once it has acknowledged more or its IDs are too scattered to be sealed.
+
+An agent's bounds were by tenant and by coflow, and so were none. Floods of 12 s through its socket gave these peaks (emulated, one run each, shared machine):
+
+| flood | before | now | a neighbour's worst 100 KB, before and now |
+| --- | --- | --- | --- |
+| one tenant's confirmations | 384 MB | 81 MB | 0.69 s; 0.11 s |
+| four tenants' | 1,236 MB | 97 MB | 0.78 s; 0.11 s |
+| aborts in 200 coflows | 1,204 MB | 88 MB | 0.13 s; 0.10 s |
+
+We first lowered the limit to 400,000 flows, but a million must be able to reach a new leader, and a test said so. So the limit stayed and the cost went. An acknowledgement took 32 bytes, and again in the queue for the
+leader. Now it is three varints in its coflow's log, and the queue is an offset. Each coflow gets an equal part of a report. A tenant may keep as many as the host still has room for, which is 2 million
+for the first, 1 million for the next, and 4 million in all. The outcomes of flows share 24 MB, and the tenant that has most forgets its older ones.
 
 A host can still acknowledge a flow that it never had. The leader could insist that the host has reported the coflow, but
 a liar would report it. It would take a seal that names each flow's receiver, which is as large as the flows are many.

@@ -21,6 +21,7 @@ bytes at an offset never change, so the agent keeps whatever comes next and drop
 All flows share 48 MB. Each gets up to half of what is free, and never less than 8 KB, so that it can be served at once.
 When a flow cannot have its fill, those that have not been served for 20 ms give theirs back. With 5,000 backlogged streams
 to 1,500 peers the agent peaked at 138 MB (`bench link --peers 1500`, emulated, shared machine), before it [shared memory](lending-memory.md) with its clients.
+[Later](a-thousand-streams.md) we made flows earn their windows, since halves end up as equal parts.
 
 Received bytes wait in the client as well. The agent gives credit only for room that the reader has, so a slow reader
 stops its own flow and no other. A client that is paused reads nothing at all, and then its room is no bound on what queues
