@@ -38,8 +38,9 @@ confirmations would not have been enough, either: a reader and a writer that bot
 - **Asking the sender's agent** is asking the same tenant, once that agent has restarted too.
 - **Saving offsets in the agent** puts a disk on the path of every frame.
 
-So the client carries the proof. Each delivery comes with 64 bits of an HMAC of the flow and the offset, and a reader shows the last one to a new agent. The key is drawn once and kept in the agent's
-state. A flow whose receipt is wrong still goes on, since its host may only have lost that file, but it gets no more receipts and is acknowledged with a size of 0. The agents' own counts then stand.
+So the client carries the proof. Each delivery comes with 64 bits of an HMAC of the flow and the offset, and a reader shows the last one to a new agent. At first the secret was drawn once and kept in the agent's
+state. The [audit from outside](../docs/independent-audit.md#the-fourth-audit) wipes agents' disks, and all three of its runs then had complete coflows that showed too few bytes, one of them none.
+Now the secret follows from the host's key, which an agent cannot run without, and the state keeps only the last four, for renewals. A flow whose receipt is wrong still goes on, since its host may only have lost those, but it gets no more receipts and is acknowledged with a size of 0. The agents' own counts then stand.
 `TestAFinalCountIsWhatWasDelivered` tells both lies, and kills an honest receiver three times. It fails if every receipt is believed, and if none is.
 
 ## A side effect

@@ -7,7 +7,6 @@ package agent
 import (
 	"cmp"
 	"context"
-	cryptorand "crypto/rand"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
@@ -113,8 +112,8 @@ func Start(node *config.Node[config.Host], o Options) (*Agent, error) {
 	}
 
 	a.ctx, a.stop = context.WithCancel(context.Background())
-	secret := cmp.Or(saved.Secret, cryptorand.Text())
-	a.receipts = newReceipts(secret)
+	a.receipts = receipts{secrets: saved.Secrets}
+	a.receipts.adopt(node.Trust.Secret(receiptPurpose))
 	a.directory = newDirectory(saved.Directory, node.Hosts)
 	a.core = host.New(clock.Now(), host.Config{
 		Host: node.Self.Number, Incarnation: rand.Uint64(), Capacity: saved.Capacity, Settings: saved.Settings,
@@ -126,7 +125,7 @@ func Start(node *config.Node[config.Host], o Options) (*Agent, error) {
 	a.running.Go(func() { a.accept(peers, a.answer) })
 	a.running.Go(func() { a.accept(jobs, func(c net.Conn) { a.serveSession(c.(*net.UnixConn), false) }) })
 	a.running.Go(a.tendLinks)
-	a.running.Go(func() { a.keepState(saved, secret) })
+	a.running.Go(func() { a.keepState(saved) })
 	return a, nil
 }
 

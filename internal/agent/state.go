@@ -29,7 +29,7 @@ type state struct {
 	Capacity   coflow.Rate
 	Settings   coflow.Settings
 	Directory  wire.Directory
-	Secret     string
+	Secrets    []string
 }
 
 func (a *Agent) statePath() string { return filepath.Join(a.node.Paths.Data, stateName) }
@@ -68,13 +68,14 @@ func parseState(text []byte) (s state, err error) {
 }
 
 // keepState saves the state at once and after each change, off the data path.
-func (a *Agent) keepState(saved state, secret string) {
+func (a *Agent) keepState(saved state) {
 	warned := false
 	for running, wait := true, time.Duration(0); running; wait = statePeriod {
 		running = a.pause(wait)
-		current := saved
-		current.Secret = secret
+		current, secret := saved, a.node.Trust.Secret(receiptPurpose)
 		a.mu.Lock()
+		a.receipts.adopt(secret)
+		current.Secrets = a.receipts.secrets
 		current.Settings, current.Capacity = a.core.Terms()
 		current.Directory = a.directory.Directory
 		a.mu.Unlock()

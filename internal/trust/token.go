@@ -18,6 +18,12 @@ func (a *Authority) RescueToken() string {
 	return "sf_" + base32.StdEncoding.EncodeToString(digest("shufflefair rescue", key))[:40]
 }
 
+// Secret follows from this node's key and a purpose, so it needs no disk of its own, and changes with each renewal.
+func (n *Node) Secret(purpose string) string {
+	key, _ := n.current().key.Bytes() // it fails only for an unknown curve
+	return hex.EncodeToString(digest(purpose, key))
+}
+
 // IsRescueToken reports whether hash is that of this coordinator's RescueToken.
 func (n *Node) IsRescueToken(hash TokenHash) bool {
 	k := n.current()

@@ -321,3 +321,12 @@ func TestProbeSeesWhatANodeShows(t *testing.T) {
 		t.Error("a probe accepted a node of another cluster")
 	}
 }
+
+func TestASecretIsANodesOwnAndHasOnePurpose(t *testing.T) {
+	c := trusttest.New(t)
+	one, other := c.Agent(1), c.Agent(2)
+	secret := one.Secret("receipts")
+	if secret != one.Secret("receipts") || secret == other.Secret("receipts") || secret == one.Secret("else") {
+		t.Error("it changes by itself, or is shared")
+	}
+}

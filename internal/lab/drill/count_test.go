@@ -1,12 +1,25 @@
 package drill
 
 import (
+	"net"
 	"testing"
+	"time"
 
 	"github.com/shufflefair/shufflefair/client"
+	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/lab/fault"
+	"github.com/shufflefair/shufflefair/internal/rope"
+	"github.com/shufflefair/shufflefair/internal/sock"
 	"github.com/shufflefair/shufflefair/internal/wire"
 )
+
+func tell(t *testing.T, conn net.Conn, cf client.Coflow, messages ...wire.Local) {
+	for _, m := range messages {
+		m.Ticket = cf.Ticket
+		_, err := conn.Write(m.AppendFrame(nil, nil))
+		check(t, err)
+	}
+}
 
 func TestAFinalCountIsWhatWasDelivered(t *testing.T) {
 	t.Parallel()
@@ -29,15 +42,54 @@ func TestAFinalCountIsWhatWasDelivered(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			cf, conn := s.register(t, "bob"), dial(t, "unix", s.Socket(2))
-			for _, m := range lie {
-				m.Ticket = cf.Ticket
-				_, err := conn.Write(m.AppendFrame(nil, nil))
-				check(t, err)
-			}
+			cf := s.register(t, "bob")
+			tell(t, dial(t, "unix", s.Socket(2)), cf, lie...)
 			wantCount(t, cf.ID, 0)
 		})
 	}
+
+	const size = 1000
+	// earn has h2 deliver so many bytes of flow 0, and returns the receipt. The flow stays open.
+	earn := func(t *testing.T, cf client.Coflow) uint64 {
+		conn := dial(t, "unix", s.Socket(2))
+		tell(t, conn, cf, wire.Local{Op: wire.OpReceive, Stream: 1})
+		w, err := s.Client("bob", 0).Send(t.Context(), cf.Ticket, client.Flow{}, "h2")
+		check(t, err)
+		_, err = w.Write(make([]byte, size))
+		check(t, err)
+		answers, err := sock.Enter(conn.(*net.UnixConn), time.Minute)
+		check(t, err)
+		for m, payload := new(wire.Local), new(rope.Rope); ; {
+			if check(t, m.ReadFrame(answers, payload)); m.Offset+coflow.Bytes(payload.Len()) == size {
+				return m.Receipt
+			}
+		}
+	}
+	t.Run("a true receipt that is moved or repeated", func(t *testing.T) {
+		cf, other := s.register(t, "bob"), s.register(t, "bob")
+		receipt := earn(t, cf)
+		show := func(cf client.Coflow, key coflow.FlowKey, size coflow.Bytes) {
+			tell(t, dial(t, "unix", s.Socket(2)), cf, wire.Local{Op: wire.OpReconfirm, Key: key, Offset: size, Receipt: receipt})
+		}
+		show(other, coflow.FlowKey{Coflow: coflow.ID(cf.ID)}, size)
+		wantCount(t, other.ID, 0)
+
+		show(cf, coflow.FlowKey{Flow: 1}, size)
+		show(cf, coflow.FlowKey{Flow: 2}, claim)
+		for range 3 {
+			show(cf, coflow.FlowKey{}, size)
+		}
+		if cf, err := s.Admin.SealAndWait(t.Context(), cf.ID, client.FirstFlows(3)); err != nil || cf.Service != size {
+			t.Errorf("the coflow shows %d bytes, and delivered %d: %v", cf.Service, size, err)
+		}
+	})
+	t.Run("a true receipt for a greater size", func(t *testing.T) {
+		cf := s.register(t, "bob")
+		tell(t, dial(t, "unix", s.Socket(2)), cf, wire.Local{Op: wire.OpReconfirm, Offset: claim, Receipt: earn(t, cf)})
+		if cf, err := s.Admin.SealAndWait(t.Context(), cf.ID, client.FirstFlows(1)); err != nil || cf.Service > size {
+			t.Errorf("the coflow shows %d bytes, and delivered %d: %v", cf.Service, size, err)
+		}
+	})
 
 	t.Run("an agent that dies with bytes unreported", func(t *testing.T) {
 		honest := s.pour(t, "ann", 0, 1)
