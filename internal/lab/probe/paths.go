@@ -11,20 +11,26 @@ import (
 )
 
 const (
-	// Round is the least time between pings to a peer that has not answered.
+	// Round is the time between pings to a peer that has not answered.
 	Round = 25 * time.Millisecond
 	// Rest is the least time between pings while all are answered.
 	Rest = 4 * Round
 
 	leastMissed  = 4  // pings in a row, so that lost datagrams make no stall
 	mostPerRound = 64 // pings, so that the probe cannot sink its own host when that is in trouble
-	backOff      = 8  // a silence's length over the time between its pings, so that hundreds of probes cannot sink a peer
+
+	// Hundreds of probes must not sink a peer either. One that answers late has a single ping at a time, until that is overdue.
+	lateRest, latePatience = 2, 4 // times its delay
+	// One that has missed so many is given up until it answers, and pinged seldom.
+	mostMissed  = 80
+	givenUpRest = time.Second
 )
 
 // Paths finds the stalls between one host and its peers. The caller carries the pings, which a peer echoes at once.
 //
 // A stall runs from when the first of a row of pings should have been answered until the last of them was sent, with no
-// echo at all from that peer until a round later.
+// echo at all from that peer until a round later. Only pings that are a round apart make a row: to fewer, loss or a growing
+// queue would look like silence.
 //
 // Only the senders of coflows that stand still here are pinged. A coflow is excused only while all its flows are, so one
 // sender stands for all until it falls silent. The zero Paths is ready, and may be used concurrently.
@@ -36,9 +42,11 @@ type Paths struct {
 
 type path struct {
 	pinged   coflow.Time
-	waiting  bool          // for any echo, since pinged
+	waiting  bool // for any echo, since pinged
+	alone    bool // that ping went to a late peer, and begins no row
+	givenUp  bool
 	quickest time.Duration // of all echoes, or 0 before the first
-	latest   time.Duration // how long the last echo took
+	delay    time.Duration // of the last echo
 	silence                // the present one
 	past     []silence
 }
@@ -47,11 +55,22 @@ type path struct {
 type silence struct {
 	missed      int
 	first, last coflow.Time   // when they were sent
-	usual       time.Duration // how long the echo before them took
+	usual       time.Duration // the path's delay when it began
 }
 
-// patience is how long an echo is waited for. A peer that answers late is pinged no more often than it answers.
-func (p *path) patience() time.Duration { return max(Round, p.latest, (p.last-p.first)/backOff) }
+func (p *path) rest() time.Duration {
+	if p.givenUp {
+		return givenUpRest
+	}
+	return max(Rest, lateRest*p.delay)
+}
+
+func (p *path) miss() {
+	if p.last, p.missed = p.pinged, p.missed+1; p.missed == 1 {
+		p.first, p.usual = p.pinged, p.delay
+	}
+	p.givenUp = p.missed == mostMissed
+}
 
 func (p *path) endSilence() {
 	if p.missed >= leastMissed {
@@ -65,14 +84,14 @@ func (s *Paths) Next(now coflow.Time, still [][]coflow.Host) (ping []coflow.Host
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for peer, p := range s.paths {
-		if !p.waiting || now-p.pinged < p.patience() {
+		if !p.waiting || p.alone && now-p.pinged < latePatience*p.delay {
 			continue
 		}
-		if p.last, p.missed = p.pinged, p.missed+1; p.missed == 1 {
-			p.first, p.usual = p.pinged, p.latest
+		if !p.alone {
+			p.miss()
 		}
-		if slices.ContainsFunc(still, func(senders []coflow.Host) bool { return slices.Contains(senders, peer) }) {
-			p.pinged, ping = now, append(ping, peer)
+		if !p.givenUp && slices.ContainsFunc(still, func(senders []coflow.Host) bool { return slices.Contains(senders, peer) }) {
+			p.pinged, p.alone, ping = now, false, append(ping, peer)
 		} else {
 			p.endSilence()
 		}
@@ -89,8 +108,9 @@ func (s *Paths) Next(now coflow.Time, still [][]coflow.Host) (ping []coflow.Host
 			senders = senders[rand.N(len(senders)):][:1]
 		}
 		for _, peer := range senders {
-			if p := s.to(peer); !p.waiting && now-p.pinged >= max(Rest, 4*p.latest) && len(ping) < mostPerRound {
-				p.pinged, p.waiting, ping = now, true, append(ping, peer)
+			if p := s.to(peer); !p.waiting && now-p.pinged >= p.rest() && len(ping) < mostPerRound {
+				p.pinged, p.waiting, p.alone = now, !p.givenUp, p.delay > Round
+				ping = append(ping, peer)
 			}
 		}
 	}
@@ -113,7 +133,8 @@ func (s *Paths) Echo(peer coflow.Host, roundTrip time.Duration) {
 	defer s.mu.Unlock()
 	p := s.to(peer)
 	p.endSilence()
-	if p.latest = roundTrip; p.quickest == 0 || roundTrip < p.quickest {
+	p.givenUp, p.delay = false, roundTrip
+	if p.quickest == 0 || roundTrip < p.quickest {
 		p.quickest = roundTrip
 	}
 }
@@ -126,7 +147,8 @@ func (s *Paths) Stalls(self coflow.Host) (stalls []record.Stall) {
 	for peer, p := range s.paths {
 		p.endSilence()
 		for _, x := range p.past {
-			if due := x.first + max(p.quickest, x.usual); x.last-due > record.StallThreshold {
+			// A late peer's queue may have grown since its last echo, so the row too must be overdue.
+			if due := x.first + max(p.quickest, latePatience*x.usual); x.last-due > record.StallThreshold {
 				stalls = append(stalls, record.Stall{Start: due, End: x.last, Hosts: []coflow.Host{self}, Peer: &peer})
 			}
 		}

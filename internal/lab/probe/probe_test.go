@@ -130,6 +130,7 @@ func TestWhatIsNoStall(t *testing.T) {
 		"a pause of 100 ms":        {Round, pause(100*ms, true, 1)},
 		"a loss of 10%":            {Round, losing(func() bool { return random.IntN(10) == 0 })},
 		"a long path":              {Round, func(_ coflow.Host, sent coflow.Time) coflow.Time { return sent + 300*ms }},
+		"a queue that grows":       {Round, func(_ coflow.Host, sent coflow.Time) coflow.Time { return 2*sent - 700*ms }},
 		"few losses, slowly found": {90 * ms, losing(func() bool { count++; return count%4 != 0 })},
 	} {
 		if stalls, _ := survey(test.step, test.net, []coflow.Host{1}); len(stalls) > 0 {
@@ -148,5 +149,29 @@ func TestPingsAreFew(t *testing.T) {
 	_, cutOff := survey(Round, pause(time.Hour, true, wide...), wide)
 	if idle > 0 || healthy > int(time.Minute/Rest) || cutOff > mostPerRound*int(time.Minute/Round) {
 		t.Errorf("%d pings when idle, %d for a wide coflow on healthy paths, and %d when cut off", idle, healthy, cutOff)
+	}
+}
+
+func TestALateOrSilentPeerGetsFewPings(t *testing.T) {
+	for name, net := range map[string]network{
+		"late":   func(_ coflow.Host, sent coflow.Time) coflow.Time { return sent + 300*ms },
+		"later":  func(_ coflow.Host, sent coflow.Time) coflow.Time { return sent + sent/10 },
+		"silent": func(coflow.Host, coflow.Time) coflow.Time { return coflow.Never },
+	} {
+		if _, pings := survey(Round, net, []coflow.Host{1}); pings > 150 {
+			t.Errorf("a %s peer got %d pings in a minute", name, pings)
+		}
+	}
+}
+
+func TestAPeerThatWasGivenUpIsWatchedAgainOnceItAnswers(t *testing.T) {
+	stalls, _ := survey(Round, func(peer coflow.Host, sent coflow.Time) coflow.Time {
+		if sent < 8*sec {
+			return coflow.Never
+		}
+		return pause(sec, true, 1)(peer, sent)
+	}, []coflow.Host{1})
+	if len(stalls) != 2 || stalls[0].End > sec+mostMissed*Round || stalls[1].Start < 10*sec {
+		t.Errorf("got %+v", stalls)
 	}
 }
