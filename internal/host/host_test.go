@@ -37,7 +37,8 @@ type actor struct {
 	*Host
 	stage    *stage
 	id       coflow.Host
-	away     time.Duration // added to each message from it or to it
+	away     time.Duration               // added to each message from it or to it
+	arrivals map[coflow.Host]coflow.Time // of its last message to each peer
 	paused   bool
 	reports  []*wire.Report
 	ends     map[coflow.FlowKey]error
@@ -50,7 +51,7 @@ type actor struct {
 func newStage(t *testing.T, hosts int) *stage {
 	s := &stage{t: t}
 	for id := range coflow.Host(hosts) {
-		a := &actor{stage: s, id: id}
+		a := &actor{stage: s, id: id, arrivals: map[coflow.Host]coflow.Time{}}
 		a.start()
 		s.hosts = append(s.hosts, a)
 	}
@@ -71,7 +72,9 @@ func (a *actor) lease(edit func(*wire.Lease)) {
 }
 
 func (a *actor) Send(peer coflow.Host, m *wire.Message, _ *Outbound) {
-	a.stage.mail = append(a.stage.mail, letter{a.id, peer, *m, a.stage.now + a.away + a.stage.hosts[peer].away})
+	// A link keeps its order, also when its path grows shorter.
+	a.arrivals[peer] = max(a.arrivals[peer], a.stage.now+a.away+a.stage.hosts[peer].away)
+	a.stage.mail = append(a.stage.mail, letter{a.id, peer, *m, a.arrivals[peer]})
 }
 func (a *actor) Report(r *wire.Report)                 { a.reports = append(a.reports, r) }
 func (a *actor) Seek(_ *Outbound, offset coflow.Bytes) { a.sought = offset }
