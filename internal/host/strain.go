@@ -8,7 +8,7 @@ import (
 
 // A host may be slower than its ports: short of processor, or on a worse link than it was told. Its gates would then fill
 // queues in which nothing has priority. So it times its messages, and brakes the gates while many of them are late.
-// One slow peer does not count for much, since it answers so seldom.
+// If they are all one peer's, it is for that peer to brake.
 
 const (
 	// A round trip is late if it has queued for this long, besides a long frame's stretch. The credit that is out may
@@ -35,6 +35,8 @@ type strain struct {
 
 	began, firstAt coflow.Time // the round, and when its first trip ended
 	trips, late    int
+	latePeer       coflow.Host // the last
+	several        bool        // peers have been late
 }
 
 func (s *strain) braking() bool { return s.pace < 1 }
@@ -43,7 +45,7 @@ func (s *strain) braking() bool { return s.pace < 1 }
 func (h *Host) timed(now coflow.Time, peer coflow.Host, trip time.Duration) {
 	h.doubts.time(now, peer, trip)
 	late := h.strain.delay(peer, trip) > tolerated+h.gates[coflow.Ingress].Stretch()
-	if h.strain.count(now, late) {
+	if h.strain.count(now, peer, late) {
 		h.latest.Braking = max(h.latest.Braking, 1-h.strain.pace)
 		for _, g := range h.gates {
 			g.Brake(h.strain.pace)
@@ -64,21 +66,22 @@ func (s *strain) delay(peer coflow.Host, trip time.Duration) time.Duration {
 }
 
 // count adds a trip to the round, and reports whether that has ended it and set the pace.
-func (s *strain) count(now coflow.Time, late bool) bool {
+func (s *strain) count(now coflow.Time, peer coflow.Host, late bool) bool {
 	if s.trips++; s.trips == 1 {
 		s.firstAt = now
 	}
 	if late {
-		s.late++
+		s.several = s.several || s.late > 0 && peer != s.latePeer
+		s.late, s.latePeer = s.late+1, peer
 	}
 	if s.trips < roundTrips || now-s.firstAt < roundTime {
 		return false
 	}
-	if excess := float64(s.late)/float64(s.trips) - forgiven; excess > 0 {
+	if excess := float64(s.late)/float64(s.trips) - forgiven; excess > 0 && s.several {
 		s.pace = max(s.pace*(1-backoff*excess/(1-forgiven)), leastPace)
-	} else {
+	} else if s.late < s.trips { // or else one peer has told nothing of this host
 		s.pace = min(s.pace+recovery*float64(now-s.began)/float64(roundTime), 1)
 	}
-	s.began, s.trips, s.late = now, 0, 0
+	s.began, s.trips, s.late, s.several = now, 0, 0, false
 	return true
 }

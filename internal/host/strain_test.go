@@ -34,6 +34,9 @@ func TestAHostBrakesOnlyWhileItsOwnMessagesAreLate(t *testing.T) {
 		if s.run(c.length); s.hosts[0].strain.pace != c.pace {
 			t.Errorf("when %s, its pace is %g, want %g", name, s.hosts[0].strain.pace, c.pace)
 		}
+		if c.host != 0 && s.hosts[0].Stats(s.now).Braking > 0 {
+			t.Errorf("when %s, it brakes for a while", name)
+		}
 		s.hosts[c.host].away = 0
 		if s.run(time.Second); s.hosts[0].strain.braking() {
 			t.Errorf("a second after %s, it still brakes", name)
