@@ -151,7 +151,8 @@ func TestTheDashboardOfARunningCluster(t *testing.T) {
 	b.await(`document.querySelectorAll('#slowdowns circle').length > 10 && document.querySelector('#ingress :is(.heat-3, .heat-4, .heat-5)') &&
 		document.querySelectorAll('#shares .tick').length == 3 && [...document.querySelectorAll('#queues rect')].slice(5).some(r => r.height.baseVal.value > 0)`)
 	b.picture("overview")
-	evaluate[bool](b, "location.hash = document.querySelector('#largest a').hash, true")
+	// So early, the very largest can be a short shuffle, which would end before it is explained.
+	b.await(`(link => link && (location.hash = link.hash))([...document.querySelectorAll('#largest a')].findLast(a => a.innerText.startsWith('nightly')))`)
 	b.awaitText("where 0 goes first")
 	b.picture("coflow")
 
