@@ -26,12 +26,12 @@ func TestPromises(t *testing.T) {
 	random := rand.New(rand.NewPCG(*seed, 0))
 	r := &record{terms: terms{capacity: 10e6 / 8, slice: *slice, lease: 2 * time.Second, weights: weights}}
 	hosts, rounds := 5, []round{
-		{[]string{"rewind-leader", "kill-agent"}, time.Second},
-		{[]string{"strand-leader", "lose-frames"}, 2 * time.Second},
-		{[]string{"forgetful-majority"}, 2 * time.Second},
-		{[]string{"damage-frames"}, time.Second},
-		{[]string{"pause-leader", "pause-agent"}, 2 * time.Second},
-		{[]string{"kill-all-wipe-one"}, 6 * time.Second},
+		{[]string{"rewind-leader", "kill-agent"}, time.Second, ""},
+		{[]string{"strand-leader", "lose-frames"}, 2 * time.Second, ""},
+		{[]string{"forgetful-majority"}, 2 * time.Second, ""},
+		{[]string{"damage-frames"}, time.Second, ""},
+		{[]string{"pause-leader", "pause-agent"}, 2 * time.Second, ""},
+		{[]string{"kill-all-wipe-one"}, 6 * time.Second, ""},
 	}
 	if *long {
 		r.capacity, hosts, rounds = 20e6/8, 6, drawRounds(random)
@@ -52,8 +52,12 @@ func TestPromises(t *testing.T) {
 	for _, n := range c.nodes() {
 		n.remember()
 	}
-	exercise(c, r, rounds, random)
+	exercise(c, r, rounds, random, (*load).start)
+	judge(c, r)
+}
 
+func judge(c *cluster, r *record) {
+	t := c.t
 	t.Logf("seed %d: %.0f s, %d faults, %d calls, %d flows, %d bytes damaged, %d stalls of the machine",
 		*seed, r.length.Seconds(), len(r.faults), len(r.calls), len(r.flows), c.network.damaged.Load(), len(r.stalls))
 	for _, p := range checks {
@@ -82,15 +86,15 @@ func drawRounds(random *rand.Rand) []round {
 		if i < len(first) {
 			harms = []string{first[i], second[i]}
 		}
-		rounds = append(rounds, round{harms, time.Duration(200+random.IntN(6000)) * time.Millisecond})
+		rounds = append(rounds, round{harms, time.Duration(200+random.IntN(6000)) * time.Millisecond, ""})
 	}
 	random.Shuffle(len(rounds), func(i, j int) { rounds[i], rounds[j] = rounds[j], rounds[i] })
-	return slices.Insert(rounds, len(rounds)/2, round{[]string{"kill-all"}, 70 * time.Second})
+	return slices.Insert(rounds, len(rounds)/2, round{[]string{"kill-all"}, 70 * time.Second, ""})
 }
 
 // exercise plays the faults under load and lets the jobs finish. Then it restarts every coordinator, so that the last
 // look at each coflow is a look at their disks.
-func exercise(c *cluster, r *record, rounds []round, random *rand.Rand) {
+func exercise(c *cluster, r *record, rounds []round, random *rand.Rand, start func(*load)) {
 	ctx, giveUp := context.WithCancel(c.t.Context())
 	defer giveUp()
 	l := &load{record: r, ctx: ctx, stop: make(chan struct{}), tenants: map[string]tenant{}, hosts: len(c.hosts), seed: *seed}
@@ -100,7 +104,7 @@ func exercise(c *cluster, r *record, rounds []round, random *rand.Rand) {
 	r.began = time.Now()
 	probing := make(chan struct{})
 	go func() { probe(ctx, r); close(probing) }()
-	l.start()
+	start(l)
 	c.play(r, rounds, random)
 	time.Sleep(calm)
 	if r.capacity >= fastPort {

@@ -132,13 +132,13 @@ const (
 	backlogged          // from the tick's start to its end
 )
 
-func (r *record) standing(f *flow, t moment) standing {
+func (r *record) standing(f *flow, t moment, excuses effect) standing {
 	now, life := span{t, t + tick}, f.life()
 	resting := slices.ContainsFunc(f.rests, func(s span) bool { return s.from <= now.from && now.to <= s.to })
 	switch {
 	case resting || f.written.at(now.to) == f.read.at(now.from):
 		return idle
-	case r.suffered(f, now, stopsData, time.Second) || slices.ContainsFunc(r.stalls, now.overlaps):
+	case r.suffered(f, now, excuses, time.Second) || slices.ContainsFunc(r.stalls, now.overlaps):
 		return excused
 	case now.to > life.to || slices.ContainsFunc(f.rests, now.overlaps) || f.written.at(now.from) <= f.read.at(now.from) || f.written.at(now.to) <= f.read.at(now.to):
 		return busy
@@ -167,7 +167,7 @@ func progress(r *record) (v verdict) {
 			life := span{f.opened, min(f.life().to, h.asked(cancel))}
 			whole = span{min(whole.from, life.from), max(whole.to, life.to)}
 			for i, t := range ticks(life) {
-				standings[i] = max(standings[i], r.standing(f, t))
+				standings[i] = max(standings[i], r.standing(f, t, stopsData))
 			}
 			for _, p := range f.read {
 				delivered[int(p.at/tick)] = true
@@ -205,7 +205,7 @@ func (r *record) shares() (flows, shares series[account]) {
 	flows, shares, weight := series[account]{}, series[account]{}, series[port]{}
 	for _, f := range r.flows {
 		for i, t := range ticks(span{f.opened - tick, f.life().to}) {
-			if r.standing(f, t) < busy {
+			if r.standing(f, t, stopsData|slowsData) < busy {
 				continue
 			}
 			for _, p := range f.ports() {
@@ -242,7 +242,7 @@ func tenantShare(r *record) (v verdict) {
 		accounts := []account{{f.coflow.tenant, ports[0]}, {f.coflow.tenant, ports[1]}}
 		unbroken, left := 0, float64(f.size)
 		for i, t := range ticks(span{f.opened - tick, f.receiver.at}) {
-			if unbroken++; r.standing(f, t) != backlogged {
+			if unbroken++; r.standing(f, t, stopsData|slowsData) != backlogged {
 				unbroken = 0
 			}
 			var owed float64

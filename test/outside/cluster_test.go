@@ -27,6 +27,7 @@ const (
 
 	serverPort    = 17600 // the one that tunnels may reach
 	tunnelAPIPort = 17601
+	metricsPort   = 17602
 )
 
 // A cluster is real processes, set up with the commands of docs/operations.md.
@@ -66,6 +67,7 @@ func startCluster(t *testing.T, terms terms, hosts int, dir string) *cluster {
 	}
 	for i := range hosts {
 		n := c.newNode("agent", "hosts", hostName(i), fmt.Sprint(subnet, ".", 10+i), map[string]int{"--listen": peersPort})
+		n.arguments = append(n.arguments, "--listen-metrics", n.address(metricsPort))
 		c.hosts = append(c.hosts, n)
 		describe = append(describe, "--host", n.name+"="+n.address(peersPort))
 	}

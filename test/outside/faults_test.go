@@ -3,6 +3,8 @@ package outside
 import (
 	"context"
 	"math/rand/v2"
+	"slices"
+	"sync"
 	"syscall"
 	"time"
 )
@@ -77,6 +79,30 @@ var harmsToHosts = map[string]harm{
 	}},
 }
 
+// These last, and are not drawn at random.
+var strains = map[string]harm{
+	"delay-8ms":   {0, delay(8 * time.Millisecond)},
+	"delay-40ms":  {slowsData, delay(40 * time.Millisecond)},
+	"delay-300ms": {slowsData, delay(300 * time.Millisecond)},
+	// The agent runs for a tenth of the time, in fits.
+	"starve-agent": {stopsData, func(x target) func() {
+		ctx, relent := context.WithCancel(x.t.Context())
+		var starver sync.WaitGroup
+		starver.Go(func() {
+			for ; ctx.Err() == nil; time.Sleep(5 * time.Millisecond) {
+				x.host.pause()
+				time.Sleep(45 * time.Millisecond)
+				x.host.resume()
+			}
+		})
+		return func() { relent(); starver.Wait() }
+	}},
+}
+
+func delay(roundTrip time.Duration) func(target) func() {
+	return func(x target) func() { return x.network.delay(between(x.host.name, "h"), roundTrip) }
+}
+
 func (x target) each(do func(*node)) {
 	for _, n := range []*node{x.leader, x.follower, x.third} {
 		do(n)
@@ -87,6 +113,7 @@ func (x target) each(do func(*node)) {
 type round struct {
 	harms  []string
 	length time.Duration
+	host   string // or empty, to draw one
 }
 
 // calm separates rounds, so that every agent is in contact with the leader before the next one.
@@ -98,12 +125,18 @@ func (c *cluster) play(r *record, rounds []round, random *rand.Rand) {
 		time.Sleep(calm)
 		members := c.settle()
 		x := target{c, members[0], members[1], members[2], c.hosts[random.IntN(len(c.hosts))]}
+		if i := slices.IndexFunc(c.hosts, func(n *node) bool { return n.name == round.host }); i >= 0 {
+			x.host = c.hosts[i]
+		}
 		faults, undos := make([]fault, len(round.harms)), make([]func(), len(round.harms))
 		for i, name := range round.harms {
 			f := &faults[i]
 			h, ok := harmsToCoordinators[name]
 			if !ok {
-				h, f.host = harmsToHosts[name], x.host.name
+				if h, ok = harmsToHosts[name]; !ok {
+					h = strains[name]
+				}
+				f.host = x.host.name
 			}
 			f.name, f.effects, f.from = name, h.effects, r.now()
 			undos[i] = h.inflict(x)

@@ -1,6 +1,7 @@
 package outside
 
 import (
+	"bytes"
 	"encoding/binary"
 	"fmt"
 	"net"
@@ -12,12 +13,14 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 )
 
 // A network carries every connection between nodes through a proxy, which can hold its bytes back, damage them or break it.
 type network struct {
 	dialler func(socket string) string // names the node that holds a socket
 	noise   atomic.Pointer[static]
+	lag     atomic.Pointer[lag]
 	damaged atomic.Int64 // bytes
 
 	mu      sync.Mutex
@@ -33,6 +36,45 @@ type cut func(from, to string) bool
 type static struct {
 	cut
 	every int
+}
+
+// A lag delays the bytes that cross a cut.
+type lag struct {
+	cut
+	by time.Duration
+}
+
+// A belt writes bytes late and in order. It is not started until some must be late, since it costs a copy.
+type belt struct {
+	to      net.Conn
+	parcels chan func()
+	empty   sync.WaitGroup
+}
+
+func (b *belt) write(p []byte, delay time.Duration) error {
+	if delay == 0 && b.parcels == nil {
+		_, err := b.to.Write(p)
+		return err
+	}
+	if b.parcels == nil {
+		b.parcels = make(chan func(), 4096)
+		b.empty.Go(func() {
+			for deliver := range b.parcels {
+				deliver()
+			}
+		})
+	}
+	due, p := time.Now().Add(delay), bytes.Clone(p)
+	b.parcels <- func() { time.Sleep(time.Until(due)); b.to.Write(p) }
+	return nil
+}
+
+func (b *belt) close() {
+	if b.parcels != nil {
+		close(b.parcels)
+		b.empty.Wait()
+	}
+	b.to.Close()
 }
 
 func newNetwork(dialler func(socket string) string) *network {
@@ -74,7 +116,8 @@ func (n *network) carry(near net.Conn, callee, bound string) {
 }
 
 func (n *network) copy(dst, src net.Conn, from, to string) {
-	defer dst.Close()
+	out := &belt{to: dst}
+	defer out.close()
 	buffer := make([]byte, 32<<10)
 	for sound := 0; ; {
 		got, err := src.Read(buffer)
@@ -88,7 +131,11 @@ func (n *network) copy(dst, src net.Conn, from, to string) {
 				n.damaged.Add(1)
 			}
 		}
-		if _, err := dst.Write(buffer[:got]); err != nil {
+		var delay time.Duration
+		if l := n.lag.Load(); l != nil && l.cut(from, to) {
+			delay = l.by
+		}
+		if out.write(buffer[:got], delay) != nil {
 			return
 		}
 	}
@@ -127,6 +174,11 @@ func (n *network) sever(c cut) (mend func()) {
 func (n *network) damage(c cut, every int) (mend func()) {
 	n.noise.Store(&static{c, every})
 	return func() { n.noise.Store(nil) }
+}
+
+func (n *network) delay(c cut, roundTrip time.Duration) (mend func()) {
+	n.lag.Store(&lag{c, roundTrip / 2})
+	return func() { n.lag.Store(nil) }
 }
 
 // reset breaks the connections that cross c, and loses what was on its way.

@@ -107,6 +107,7 @@ const (
 	stopsData   effect = 1 << iota // the host's agent, or its path to the others, does not work
 	stopsLeases                    // no lease reaches the host
 	restarts                       // the host's agent loses its memory
+	slowsData                      // the host's round trips are over 10 ms, which excuses its share and not its progress
 	deposes                        // the leader stops, or loses its majority
 )
 

@@ -11,7 +11,7 @@ import (
 	"github.com/shufflefair/shufflefair/client"
 )
 
-// A trial is a quiet cluster of three hosts, for the promises that one call can test.
+// A trial is a quiet cluster, mostly of three hosts, for the promises that one call can test.
 type trial struct {
 	*cluster
 	tenant
@@ -21,7 +21,11 @@ type trial struct {
 func newTrial(t *testing.T, limit time.Duration) trial { return newTrialAt(t, 10e6/8, limit) }
 
 func newTrialAt(t *testing.T, capacity float64, limit time.Duration) trial {
-	c := startCluster(t, terms{capacity: capacity, slice: 0.1, lease: 2 * time.Second, weights: weights}, 3, t.TempDir())
+	return newTrialOf(t, capacity, 3, limit)
+}
+
+func newTrialOf(t *testing.T, capacity float64, hosts int, limit time.Duration) trial {
+	c := startCluster(t, terms{capacity: capacity, slice: 0.1, lease: 2 * time.Second, weights: weights}, hosts, t.TempDir())
 	ctx, stop := context.WithTimeout(t.Context(), limit)
 	t.Cleanup(stop)
 	return trial{c, c.connect("etl"), ctx}
@@ -42,6 +46,10 @@ func (x trial) expect(what string, got, want error) {
 
 // move sends a flow from h0, and returns how it ended for its sender.
 func (x trial) move(ticket string, id client.FlowID, to string, size int) error {
+	return x.moveFrom("h0", ticket, id, to, size)
+}
+
+func (x trial) moveFrom(from, ticket string, id client.FlowID, to string, size int) error {
 	ctx, stop := context.WithCancel(x.ctx)
 	defer stop()
 	if receiver := x.on[to]; receiver != nil {
@@ -49,7 +57,7 @@ func (x trial) move(ticket string, id client.FlowID, to string, size int) error 
 			go io.Copy(io.Discard, r)
 		}
 	}
-	w, err := x.on["h0"].Send(ctx, ticket, client.Flow{ID: id}, to)
+	w, err := x.on[from].Send(ctx, ticket, client.Flow{ID: id}, to)
 	if err != nil {
 		return err
 	}

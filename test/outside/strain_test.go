@@ -1,0 +1,94 @@
+package outside
+
+import (
+	"flag"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+)
+
+var strain = flag.Bool("strain", false, "with -long, also run the audits of slow hosts and of thousands of streams")
+
+func needStrain(t *testing.T) {
+	if needLong(t); !*strain {
+		t.Skip("it needs many cores: pass -strain")
+	}
+}
+
+// strained is TestPromises with other faults. It returns the highest of each agent's ratio of braking.
+func strained(t *testing.T, capacity float64, rounds []round, start func(*load)) (braking map[string]float64) {
+	needStrain(t)
+	t.Parallel()
+	r := &record{terms: terms{capacity: capacity, slice: *slice, lease: 2 * time.Second, weights: weights}}
+	c := startCluster(t, r.terms, 6, t.TempDir())
+	braking = map[string]float64{}
+	exercise(c, r, rounds, rand.New(rand.NewPCG(*seed, 0)), func(l *load) {
+		start(l)
+		l.workers.Go(func() {
+			for l.pause(5 * time.Second) {
+				for _, n := range c.hosts {
+					braking[n.name] = max(braking[n.name], n.metric("shufflefair_braking_ratio"))
+				}
+			}
+		})
+	})
+	judge(c, r)
+	t.Logf("braking: %.2v", braking)
+	return braking
+}
+
+// metric is 0 if the agent does not answer.
+func (n *node) metric(name string) (value float64) {
+	answer, err := (&http.Client{Timeout: time.Second}).Get("http://" + n.address(metricsPort) + "/metrics")
+	if err != nil {
+		return 0
+	}
+	defer answer.Body.Close()
+	text, _ := io.ReadAll(answer.Body)
+	_, rest, _ := strings.Cut(string(text), "\n"+name+" ")
+	fmt.Sscan(rest, &value)
+	return value
+}
+
+// One host is slow for a long time, first with coordinators and then at the floor. h0 is the crowded receiver, and h1
+// one of its senders.
+func TestSlowHosts(t *testing.T) {
+	capacity := 100e6 / 8
+	if *fast {
+		capacity = fastPort
+	}
+	for name := range strains {
+		for _, host := range []string{"h0", "h1"} {
+			t.Run(name+","+host, func(t *testing.T) {
+				strained(t, capacity, []round{{[]string{name}, 40 * time.Second, host}, {[]string{"kill-all", name}, 40 * time.Second, host}}, (*load).start)
+			})
+		}
+	}
+}
+
+// h1 has far more busy streams than its agent has buffers for, so it keeps taking bytes back and fetching them again.
+func TestThousandsOfStreams(t *testing.T) {
+	capacity := 1e9 / 8
+	if *fast {
+		capacity = fastPort
+	}
+	var rounds []round
+	for _, harm := range []string{"kill-agent", "pause-agent", "lose-frames", "damage-frames", "wipe-agent"} {
+		rounds = append(rounds, round{[]string{harm}, 2 * time.Second, "h1"}, round{[]string{harm}, 2 * time.Second, "h2"})
+	}
+	rounds = append(rounds, round{[]string{"kill-all"}, 65 * time.Second, ""})
+	strained(t, capacity, rounds, func(l *load) {
+		l.start()
+		for i := range 30 {
+			pairs := make([][2]int, 100)
+			for k := range pairs {
+				pairs[k] = [2]int{1, []int{0, 2, 3, 4, 5}[(i+k)%5]}
+			}
+			l.workers.Go(func() { l.newJob([]string{"etl", "batch", "adhoc"}[i%3], nil).giant(pairs...) })
+		}
+	})
+}
