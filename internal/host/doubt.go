@@ -14,7 +14,7 @@ import (
 const probation = 700 * time.Millisecond
 
 const (
-	// A path is slow once its round trips have all been over slowTrip for slowFor. That leaves room for a frame's time on
+	// A path is slow once its round trips have kept passing slowTrip for slowFor. That leaves room for a frame's time on
 	// the wire, and for a hiccup of the machine.
 	slowTrip = longestPath + 4*time.Millisecond
 	slowFor  = 150 * time.Millisecond
@@ -29,7 +29,7 @@ type doubts struct {
 	gone suspects // have lost a link, fallen silent or become hopelessly slow; their flows have no part
 }
 
-func newDoubts() doubts { return doubts{newSuspects(slowTrip), newSuspects(hopelessTrip)} }
+func newDoubts() doubts { return doubts{newSuspects(slowTrip, slowFor), newSuspects(hopelessTrip, 0)} }
 
 func (d *doubts) presence(peer coflow.Host) gate.Presence {
 	switch {
@@ -72,14 +72,15 @@ func (d *doubts) review(now coflow.Time) (changed bool) {
 type suspects struct {
 	until   map[coflow.Host]coflow.Time
 	limit   time.Duration
+	lull    time.Duration        // prompt trips end a row only after this, since a host that runs in fits has some
 	late    map[coflow.Host]span // the first and last of a row of round trips over the limit
 	changed bool                 // since the last review
 }
 
 type span struct{ from, to coflow.Time }
 
-func newSuspects(limit time.Duration) suspects {
-	return suspects{until: map[coflow.Host]coflow.Time{}, limit: limit, late: map[coflow.Host]span{}}
+func newSuspects(limit, lull time.Duration) suspects {
+	return suspects{until: map[coflow.Host]coflow.Time{}, limit: limit, lull: lull, late: map[coflow.Host]span{}}
 }
 
 func (s *suspects) has(peer coflow.Host) bool { return len(s.until) > 0 && s.until[peer] != 0 }
@@ -92,7 +93,7 @@ func (s *suspects) raise(peer coflow.Host) {
 func (s *suspects) time(now coflow.Time, peer coflow.Host, trip time.Duration) {
 	if trip > s.limit {
 		s.late[peer] = span{cmp.Or(s.late[peer].from, now), now}
-	} else if len(s.late) > 0 {
+	} else if len(s.late) > 0 && now-s.late[peer].to >= s.lull {
 		delete(s.late, peer)
 	}
 }

@@ -124,3 +124,19 @@ func TestRoundTripsAreTimedAcrossTheWrapOfAStamp(t *testing.T) {
 		t.Errorf("timed %v, %v; want %v", got, ok, trip)
 	}
 }
+
+func TestAPeerThatRunsInFitsLeavesTheSliceToTheOthers(t *testing.T) {
+	s := giants(t, 2)
+	healthy := &s.hosts[0].inbound.byKey[coflow.FlowKey{Coflow: 1}].lane
+	for fit := range 60 {
+		s.hosts[2].paused = true
+		s.run(45 * time.Millisecond)
+		s.hosts[2].paused = false
+		if s.run(5 * time.Millisecond); fit >= 10 && s.hosts[0].gates[coflow.Ingress].Due(healthy) != 0.1*port {
+			t.Fatalf("after %d fits the other flow is due %g of the port", fit, s.hosts[0].gates[coflow.Ingress].Due(healthy)/port)
+		}
+	}
+	if s.run(2 * time.Second); s.hosts[0].doubts.slow.has(2) {
+		t.Error("it is still in doubt, long after")
+	}
+}
