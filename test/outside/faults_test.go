@@ -81,22 +81,27 @@ var harmsToHosts = map[string]harm{
 
 // These last, and are not drawn at random.
 var strains = map[string]harm{
-	"delay-8ms":   {0, delay(8 * time.Millisecond)},
-	"delay-40ms":  {slowsData, delay(40 * time.Millisecond)},
-	"delay-300ms": {slowsData, delay(300 * time.Millisecond)},
-	// The agent runs for a tenth of the time, in fits.
-	"starve-agent": {stopsData, func(x target) func() {
+	"delay-8ms":    {0, delay(8 * time.Millisecond)},
+	"delay-40ms":   {slowsData, delay(40 * time.Millisecond)},
+	"delay-300ms":  {slowsData, delay(300 * time.Millisecond)},
+	"starve-agent": {stopsData, starve(45*time.Millisecond, 5*time.Millisecond)},
+	"pinch-agent":  {stopsData, starve(25*time.Millisecond, 75*time.Millisecond)},
+}
+
+// starve has the agent run in fits, as under a quota of processor time.
+func starve(stops, runs time.Duration) func(target) func() {
+	return func(x target) func() {
 		ctx, relent := context.WithCancel(x.t.Context())
 		var starver sync.WaitGroup
 		starver.Go(func() {
-			for ; ctx.Err() == nil; time.Sleep(5 * time.Millisecond) {
+			for ; ctx.Err() == nil; time.Sleep(runs) {
 				x.host.pause()
-				time.Sleep(45 * time.Millisecond)
+				time.Sleep(stops)
 				x.host.resume()
 			}
 		})
 		return func() { relent(); starver.Wait() }
-	}},
+	}
 }
 
 func delay(roundTrip time.Duration) func(target) func() {

@@ -11,7 +11,7 @@ import (
 	"time"
 )
 
-var strain = flag.Bool("strain", false, "with -long, also run the audits of slow hosts and of thousands of streams")
+var strain = flag.Bool("strain", false, "with -long, also run the audits of slow hosts, thousands of streams and millions of flows")
 
 func needStrain(t *testing.T) {
 	if needLong(t); !*strain {
@@ -19,13 +19,13 @@ func needStrain(t *testing.T) {
 	}
 }
 
-// strained is TestPromises with other faults. It returns the highest of each agent's ratio of braking.
-func strained(t *testing.T, capacity float64, rounds []round, start func(*load)) (braking map[string]float64) {
+// strained is TestPromises with other faults. It logs how hard each agent braked.
+func strained(t *testing.T, capacity float64, rounds []round, start func(*load)) {
 	needStrain(t)
 	t.Parallel()
 	r := &record{terms: terms{capacity: capacity, slice: *slice, lease: 2 * time.Second, weights: weights}}
 	c := startCluster(t, r.terms, 6, t.TempDir())
-	braking = map[string]float64{}
+	braking := map[string]float64{}
 	exercise(c, r, rounds, rand.New(rand.NewPCG(*seed, 0)), func(l *load) {
 		start(l)
 		l.workers.Go(func() {
@@ -38,7 +38,6 @@ func strained(t *testing.T, capacity float64, rounds []round, start func(*load))
 	})
 	judge(c, r)
 	t.Logf("braking: %.2v", braking)
-	return braking
 }
 
 // metric is 0 if the agent does not answer.
