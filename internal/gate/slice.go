@@ -46,10 +46,13 @@ const (
 	// A Guest's path is slow. If that is a fault, the others are owed the whole slice, and if it is a queue, the guest is
 	// owed its part. A gate cannot tell, so it pays both.
 	Guest
+	// A Fitful lane's other end keeps being stopped, which is as often the noise of a healthy machine. So it is paid like
+	// a guest, but before those, and they do not count against it.
+	Fitful
 	Present
 )
 
-// A port's slice is divided twice: among guests and those present for the guests' dues, and without them for the others'.
+// A port's slice is divided once for each Presence, among the lanes that have that or a better one.
 // A lane is in as many of these crowds as its Presence, and is paid by the last.
 const crowds = int(Present)
 
@@ -115,7 +118,7 @@ func (g *Gate) Backlog(now coflow.Time, l *Lane, presence Presence) {
 	if l.presence = presence; presence != Absent {
 		l.mark = a.parts[presence-1].perLane
 	}
-	l.standing.Guest = presence == Guest
+	l.standing.Doubt = uint8(Present - presence)
 	if l.standing.Owed {
 		g.refresh(l)
 	}
@@ -183,7 +186,7 @@ func (g *Gate) Owe(now coflow.Time, l *Lane, upTo coflow.Bytes) {
 		if !l.standing.Owed {
 			l.standing.OwedSince, l.paid = now, 0
 		}
-		if l.owedTo = upTo; l.presence == Guest { // its host may be slow, and is spared a claim in four
+		if l.owedTo = upTo; l.presence < Present { // its host may be slow, and is spared a claim in four
 			l.behind = 0
 		}
 		g.refresh(l)

@@ -7,6 +7,7 @@ import (
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/gate"
+	"github.com/shufflefair/shufflefair/internal/wire"
 )
 
 // probation is how long a peer stays in doubt once it is well again. The promises excuse a second after a fault, and
@@ -14,7 +15,7 @@ import (
 const probation = 700 * time.Millisecond
 
 const (
-	// A path is slow once its round trips have kept passing slowTrip for slowFor. That leaves room for a frame's time on
+	// A path is slow once its round trips have all been over slowTrip for slowFor. That leaves room for a frame's time on
 	// the wire, and for a hiccup of the machine.
 	slowTrip = longestPath + 4*time.Millisecond
 	slowFor  = 150 * time.Millisecond
@@ -25,11 +26,14 @@ const (
 
 // doubts decide what part of the slice a peer's flows have.
 type doubts struct {
-	slow suspects // their flows are guests
-	gone suspects // have lost a link, fallen silent or become hopelessly slow; their flows have no part
+	fitful suspects // say so themselves
+	slow   suspects // their flows are guests
+	gone   suspects // have lost a link, fallen silent or become hopelessly slow; their flows have no part
 }
 
-func newDoubts() doubts { return doubts{newSuspects(slowTrip, slowFor), newSuspects(hopelessTrip, 0)} }
+func newDoubts() doubts {
+	return doubts{newSuspects(0), newSuspects(slowTrip), newSuspects(hopelessTrip)}
+}
 
 func (d *doubts) presence(peer coflow.Host) gate.Presence {
 	switch {
@@ -37,6 +41,8 @@ func (d *doubts) presence(peer coflow.Host) gate.Presence {
 		return gate.Absent
 	case d.slow.has(peer):
 		return gate.Guest
+	case d.fitful.has(peer):
+		return gate.Fitful
 	}
 	return gate.Present
 }
@@ -57,14 +63,19 @@ func (d *doubts) overdue(peer coflow.Host, by time.Duration) (gone bool) {
 	return gone
 }
 
-func (d *doubts) heard(now coflow.Time, peer coflow.Host) {
+func (d *doubts) heard(now coflow.Time, peer coflow.Host, flags wire.Flags) {
+	if flags&wire.Fitful != 0 {
+		d.fitful.raise(peer)
+	}
+	d.fitful.heard(now, peer)
 	d.slow.heard(now, peer)
 	d.gone.heard(now, peer)
 }
 
 // review ends probations, and reports whether any flow may have to be placed again.
 func (d *doubts) review(now coflow.Time) (changed bool) {
-	changed = d.slow.review(now)
+	changed = d.fitful.review(now)
+	changed = d.slow.review(now) || changed
 	return d.gone.review(now) || changed
 }
 
@@ -72,15 +83,14 @@ func (d *doubts) review(now coflow.Time) (changed bool) {
 type suspects struct {
 	until   map[coflow.Host]coflow.Time
 	limit   time.Duration
-	lull    time.Duration        // prompt trips end a row only after this, since a host that runs in fits has some
 	late    map[coflow.Host]span // the first and last of a row of round trips over the limit
 	changed bool                 // since the last review
 }
 
 type span struct{ from, to coflow.Time }
 
-func newSuspects(limit, lull time.Duration) suspects {
-	return suspects{until: map[coflow.Host]coflow.Time{}, limit: limit, lull: lull, late: map[coflow.Host]span{}}
+func newSuspects(limit time.Duration) suspects {
+	return suspects{until: map[coflow.Host]coflow.Time{}, limit: limit, late: map[coflow.Host]span{}}
 }
 
 func (s *suspects) has(peer coflow.Host) bool { return len(s.until) > 0 && s.until[peer] != 0 }
@@ -93,7 +103,7 @@ func (s *suspects) raise(peer coflow.Host) {
 func (s *suspects) time(now coflow.Time, peer coflow.Host, trip time.Duration) {
 	if trip > s.limit {
 		s.late[peer] = span{cmp.Or(s.late[peer].from, now), now}
-	} else if len(s.late) > 0 && now-s.late[peer].to >= s.lull {
+	} else if len(s.late) > 0 {
 		delete(s.late, peer)
 	}
 }
@@ -112,4 +122,35 @@ func (s *suspects) review(now coflow.Time) (changed bool) {
 	maps.DeleteFunc(s.until, func(_ coflow.Host, until coflow.Time) bool { return until <= now })
 	changed, s.changed = s.changed || len(s.until) < before, false
 	return changed
+}
+
+// A host runs in fits once it has been stopped for fitLength so many times, each within betweenFits of the last. Its peers
+// could not tell, since most of its messages are prompt.
+const (
+	fitLength   = 10 * time.Millisecond
+	leastFits   = 4
+	betweenFits = 300 * time.Millisecond
+)
+
+type fits struct {
+	inARow int
+	last   coflow.Time
+}
+
+// woke says how late a timer has rung.
+func (f *fits) woke(now coflow.Time, late time.Duration) {
+	if late < fitLength {
+		return
+	}
+	if now-late-f.last > betweenFits {
+		f.inARow = 0
+	}
+	f.inARow, f.last = f.inARow+1, now
+}
+
+func (f *fits) flag(now coflow.Time) wire.Flags {
+	if f.inARow >= leastFits && now-f.last <= betweenFits {
+		return wire.Fitful
+	}
+	return 0
 }

@@ -101,6 +101,7 @@ type Host struct {
 	acknowledger
 	doubts doubts
 	strain strain
+	fits   fits
 	extremes
 	nextReview, due coflow.Time
 
@@ -139,6 +140,7 @@ func New(now coflow.Time, c Config, s Shell) *Host {
 // Step does all that is due, and returns when to call it next. Call it also after every batch of other calls.
 func (h *Host) Step(now coflow.Time) (next coflow.Time) {
 	if now >= h.due {
+		h.fits.woke(now, now-h.due)
 		h.gates[coflow.Egress].Late(now - h.due)
 		h.gates[coflow.Ingress].Late(now - h.due)
 	}
@@ -225,7 +227,7 @@ func (h *Host) obey(now coflow.Time) {
 
 // Receive takes a peer's message. For Data that it accepts it returns the flow, whose reader gets the payload next.
 func (h *Host) Receive(now coflow.Time, peer coflow.Host, m *wire.Message) *Inbound {
-	h.doubts.heard(now, peer)
+	h.doubts.heard(now, peer, m.Flags)
 	h.gates[coflow.Ingress].Overhead(now, wire.PeerHeader)
 	if m.Kind.FromSender() {
 		return h.hearSender(now, peer, m)

@@ -205,6 +205,7 @@ func (h *Host) giveCredit(now coflow.Time) coflow.Time {
 		h.outstanding += n
 		m := h.answer(in, wire.Credit)
 		in.stamp(now, m)
+		m.Flags |= h.fits.flag(now)
 		if m.Bytes, m.Owed = n, lane.Owed(); starving {
 			m.Flags |= wire.Starving
 		}

@@ -168,6 +168,7 @@ func (h *Host) compose(now coflow.Time, out *Outbound, kind wire.Kind) *wire.Mes
 	if out.fin {
 		m.Flags = wire.Fin
 	}
+	m.Flags |= h.fits.flag(now)
 	out.told, out.finSent, out.noted = out.ready, out.fin, false
 	return m
 }

@@ -55,6 +55,7 @@ const (
 	Stalled                    // from the receiver: its reader is not reading
 	Starving                   // the flow is close to a stall, so a few of its bytes go before all else
 	Content                    // from the sender, with a claim: its tenant has had its share of the egress port
+	Fitful                     // its author keeps being stopped, as under a quota of processor time
 )
 
 // A Stamp is a clock's reading in microseconds, which wraps around. 0 stands for none.
