@@ -62,6 +62,12 @@ func (s story) pace(during span, part float64) {
 	f.read = append(f.read, point{70 * second, f.size})
 }
 
+// slow has the flow deliver half of its due, while a host's paths are slow from the start.
+func (s story) slow(host string, until moment) {
+	s.pace(span{0, 70 * second}, 0.05)
+	s.faults = []fault{{span: span{0, until}, host: host, effects: slowsData}}
+}
+
 func (s story) say(at moment, v verb, answer client.Coflow) {
 	answer.ID = 1
 	s.calls = append(s.calls, call{span: span{at, at + tick}, verb: v, coflow: storied, flows: answer.Flows, answer: answer})
@@ -114,7 +120,11 @@ func TestEveryCheckFires(t *testing.T) {
 		{"progress", "got nothing", func(s story) { s.pace(span{outage, outage + second + tick}, 0) }},
 		{"progress", "", func(s story) { s.pace(span{outage, outage + second - tick}, 0) }},
 		{"progress", "", func(s story) { s.pace(span{outage, outage + 10*second}, 0); s.faults[1].effects = stopsData }},
+		{"progress", "got nothing", func(s story) { s.slow("h1", 70*second); s.pace(span{outage, outage + 2*second}, 0) }},
 		{"tenant_share", "fell short", func(s story) { s.pace(span{0, 70 * second}, 0.098) }},
+		{"tenant_share", "fell short", func(s story) { s.slow("h2", 70*second) }},
+		{"tenant_share", "fell short", func(s story) { s.slow("h1", 30*second) }},
+		{"tenant_share", "", func(s story) { s.slow("h1", 70*second) }},
 		{"tenant_share", "", func(s story) { s.pace(span{0, 70 * second}, 0.099) }},
 		{"no_silent_drop", "no answer", func(s story) { s.fail(storied, register, context.Canceled) }},
 		{"no_silent_drop", "within its limits", func(s story) { s.fail(storied, register, &client.Refusal{Reason: "full", RetryAfter: second}) }},
