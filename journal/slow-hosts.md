@@ -82,7 +82,7 @@ What we did find is that **the promises cost packets**. Just after the burst, up
 
 And **nothing pushes back when a host is slower than its gates**. Credit stops counting after 20 ms, so that a dead sender cannot pin a port. A host that is merely behind therefore keeps being granted more, and
 the queue in front of its tunnel grew to seconds. The jobs' own repeats and pings then add to it: one such host sent 114,000 datagrams. Holding back on late timers was the wrong signal, as it fires on every hiccup. The right one is
-probably the least round trip to *any* peer, which rises only when the queue is this host's own. We have not built that.
+probably the least round trip to *any* peer, which rises only when the queue is this host's own. [That guess was wrong too](the-brake.md).
 
 ## Links to everyone
 
