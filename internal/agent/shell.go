@@ -21,7 +21,15 @@ func (s *shell) Send(peer coflow.Host, m *wire.Message, out *host.Outbound) {
 	a.payload.Reset()
 }
 
-func (s *shell) Report(r *wire.Report) { s.uplink.Report(r) }
+// Report first hands over the bytes that r may count, or an agent that took this one's place would count them again.
+func (s *shell) Report(r *wire.Report) {
+	if len(r.Uses) > 0 {
+		for session := range s.sessions {
+			session.conn.Flush()
+		}
+	}
+	s.uplink.Report(r)
+}
 
 func (s *shell) Seek(out *host.Outbound, offset coflow.Bytes) { out.Owner.(*source).seek(offset) }
 

@@ -130,6 +130,8 @@ const (
 	fitLength   = 10 * time.Millisecond
 	leastFits   = 4
 	betweenFits = 300 * time.Millisecond
+	// One stop of over longFit is a fault by itself, and so is the second after it.
+	longFit = 100 * time.Millisecond
 )
 
 type fits struct {
@@ -145,7 +147,9 @@ func (f *fits) woke(now coflow.Time, late time.Duration) {
 	if now-late-f.last > betweenFits {
 		f.inARow = 0
 	}
-	f.inARow, f.last = f.inARow+1, now
+	if f.inARow, f.last = f.inARow+1, now; late > longFit {
+		f.inARow = leastFits
+	}
 }
 
 func (f *fits) flag(now coflow.Time) wire.Flags {

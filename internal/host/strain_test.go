@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/gate"
 	"github.com/shufflefair/shufflefair/internal/wire"
 )
 
@@ -136,7 +137,7 @@ func TestAPeerThatRunsInFitsLeavesTheSliceToTheOthers(t *testing.T) {
 			t.Fatalf("after %d fits the other flow is due %g of the port", fit, s.hosts[0].gates[coflow.Ingress].Due(healthy)/port)
 		}
 	}
-	if s.run(2 * time.Second); s.hosts[0].doubts.slow.has(2) {
+	if s.run(2 * time.Second); s.hosts[0].doubts.presence(2) != gate.Present {
 		t.Error("it is still in doubt, long after")
 	}
 }

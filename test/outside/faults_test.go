@@ -85,23 +85,38 @@ var strains = map[string]harm{
 	"delay-40ms":   {slowsData, delay(40 * time.Millisecond)},
 	"delay-300ms":  {slowsData, delay(300 * time.Millisecond)},
 	"starve-agent": {stopsData, starve(45*time.Millisecond, 5*time.Millisecond)},
+	"jolt-agent":   {stopsData, starve(200*time.Millisecond, 350*time.Millisecond)},
+	"kill-again":   {stopsData | restarts, keepKilling},
 	"pinch-agent":  {stopsData, starve(25*time.Millisecond, 75*time.Millisecond)},
 }
 
 // starve has the agent run in fits, as under a quota of processor time.
 func starve(stops, runs time.Duration) func(target) func() {
 	return func(x target) func() {
-		ctx, relent := context.WithCancel(x.t.Context())
-		var starver sync.WaitGroup
-		starver.Go(func() {
-			for ; ctx.Err() == nil; time.Sleep(runs) {
-				x.host.pause()
-				time.Sleep(stops)
-				x.host.resume()
-			}
+		return x.repeat(runs, func() {
+			x.host.pause()
+			time.Sleep(stops)
+			x.host.resume()
 		})
-		return func() { relent(); starver.Wait() }
 	}
+}
+
+func keepKilling(x target) func() {
+	return x.repeat(600*time.Millisecond, func() {
+		x.host.kill()
+		x.host.start()
+	})
+}
+
+func (x target) repeat(rest time.Duration, do func()) (stop func()) {
+	ctx, relent := context.WithCancel(x.t.Context())
+	var doer sync.WaitGroup
+	doer.Go(func() {
+		for ; ctx.Err() == nil; time.Sleep(rest) {
+			do()
+		}
+	})
+	return func() { relent(); doer.Wait() }
 }
 
 func delay(roundTrip time.Duration) func(target) func() {

@@ -91,3 +91,12 @@ func TestThousandsOfStreams(t *testing.T) {
 		}
 	})
 }
+
+// A count must not grow by what a killed agent had received and not yet handed over, as it holds frames on a slow port.
+func TestAReceiverThatKeepsBeingKilled(t *testing.T) {
+	strained(t, 20e6/8, []round{
+		{[]string{"kill-again"}, 75 * time.Second, "h0"},
+		{[]string{"kill-leader"}, 2 * time.Second, ""},
+		{[]string{"kill-all"}, 10 * time.Second, ""},
+	}, (*load).start)
+}
