@@ -82,3 +82,6 @@ took p99 from 61 to 36 at `--slow-hosts 0.8`, but cost one random run 0.5 s of t
 
 **What is left is that the promises cost three messages for each flow, about twice a second.** With claims and pleas switched off, p99 at `--slow-hosts 0.7` was 26 instead of 79, and at 1 it was 14 instead of 18. The promises are to tenants and coflows, of which
 such a host has a fifth as many as flows. Paying by tenant would need each end to know the other's due, and a reader to say when it has taken a byte. That is the next thing to try, and it is also [what 5,000 busy streams run into](a-thousand-streams.md).
+
+One side effect is not understood. With the whole cluster on one core beside four busy loops, `explain`'s test of the allowance used to pass, and now does not: the coflow that should be overtaken is not held back, and `explain` blames
+the hosts' speed. It came with these changes, and remains with the brake, the shifts or the lazy acknowledgements switched off. We suspect that the test relied on slow flows losing their part of the slice.

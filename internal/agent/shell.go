@@ -21,7 +21,7 @@ func (s *shell) Send(peer coflow.Host, m *wire.Message, out *host.Outbound) {
 	a.payload.Reset()
 }
 
-// Report first hands over the bytes that r may count, or an agent that took this one's place would count them again.
+// Report first starts writing the bytes that r may count. If this agent died holding them, the next would count them again.
 func (s *shell) Report(r *wire.Report) {
 	if len(r.Uses) > 0 {
 		for session := range s.sessions {
