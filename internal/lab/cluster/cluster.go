@@ -17,6 +17,7 @@ import (
 	"slices"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -117,10 +118,16 @@ const (
 	maxHosts       = 2500
 )
 
+// One process takes its blocks in turn, since Spark's clusters all use the same ports.
+var (
+	firstBlock  = rand.Uint32N(254)
+	blocksTaken atomic.Uint32
+)
+
 // configure gives every host an address of its own. Clusters that run at once keep apart by drawing a block of loopback
 // addresses and ports at random, so no port is found free and then lost before its node binds it, or while it is down.
 func (o Options) configure() *config.Cluster {
-	block, port := byte(1+rand.N(254)), 10_000+rand.N(20_000) // below the kernel's own choices
+	block, port := byte(1+(firstBlock+blocksTaken.Add(1))%254), 10_000+rand.N(20_000) // below the kernel's own choices
 	hub := netip.AddrFrom4([4]byte{127, block, 0, 1})
 	hostAddr := func(h int) netip.Addr {
 		return netip.AddrFrom4([4]byte{127, block, byte(1 + h/hostsPerSubnet), byte(1 + h%hostsPerSubnet)})
