@@ -69,6 +69,7 @@ type Agent struct {
 	links     [2]map[coflow.Host]*link // by side
 	wideLinks int
 	sessions  map[*session]struct{}
+	handing   []*session                                     // have parcels
 	offers    map[coflow.ID]map[coflow.FlowKey]*host.Inbound // flows that have no reader
 	listeners map[coflow.ID]*listener
 	observer  Observer
@@ -217,6 +218,7 @@ func (a *Agent) settle() {
 		a.mu.Unlock()
 		return
 	}
+	a.handOver()
 	var next coflow.Time
 	for again := true; again; again = len(a.deferred) > 0 {
 		a.runDeferred()

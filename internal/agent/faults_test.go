@@ -140,8 +140,7 @@ func TestLinkBreaksAndResumesWithAnyOfItsLanes(t *testing.T) {
 			if a.counts.LinksOpened <= uint64(victim) || l == nil || len(l.outlets) < laneCount {
 				return false
 			}
-			_, written := l.outlets[laneCount-1].conn.Counts()
-			return written > 1<<20
+			return l.outlets[laneCount-1].conn.Written() > 1<<20
 		})
 		b.mu.Lock()
 		conn, b.dialed = b.dialed[victim].(*net.TCPConn), nil
@@ -188,11 +187,15 @@ func TestRefusalsAreSpecificAndHarmNoOtherFlow(t *testing.T) {
 	b.expect(errors.Join(verify(r, 100_000), sent()), nil)
 }
 
-func (b *testbed) publish(edit func(*wire.Directory)) {
-	var d wire.Directory
+func (b *testbed) directory() (d wire.Directory) {
 	for _, n := range b.nodes {
 		d.Hosts = append(d.Hosts, wire.HostEntry{Host: n.Self.Number, Name: n.Self.Name, Address: n.Self.Address})
 	}
+	return d
+}
+
+func (b *testbed) publish(edit func(*wire.Directory)) {
+	d := b.directory()
 	edit(&d)
 	for _, a := range b.agents {
 		a.takeDirectory(d)

@@ -35,6 +35,7 @@ type session struct {
 	congested bool // its client is not reading, so none of its flows gets credit
 	crowded   bool // so much is unread that each of its flows keeps to an equal part of the room
 	unread    coflow.Bytes
+	parcels   []parcel // oldest first
 	ends      map[uint64]localEnd
 	confirmed map[coflow.ID]struct{} // the coflows for which its client remembers flows
 }
@@ -112,6 +113,8 @@ func (a *Agent) serveSession(socket *net.UnixConn, inProcess bool) {
 		address{session: s}.close(err)
 	}
 	delete(a.sessions, s)
+	s.handOver()
+	s.parcels = nil
 	for _, e := range s.ends {
 		if a.ctx.Err() == nil {
 			e.abort("its client on " + a.Name() + " went away")

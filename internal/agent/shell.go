@@ -21,15 +21,7 @@ func (s *shell) Send(peer coflow.Host, m *wire.Message, out *host.Outbound) {
 	a.payload.Reset()
 }
 
-// Report first starts writing the bytes that r may count. If this agent died holding them, the next would count them again.
-func (s *shell) Report(r *wire.Report) {
-	if len(r.Uses) > 0 {
-		for session := range s.sessions {
-			session.conn.Flush()
-		}
-	}
-	s.uplink.Report(r)
-}
+func (s *shell) Report(r *wire.Report) { s.uplink.Report(r) }
 
 func (s *shell) Seek(out *host.Outbound, offset coflow.Bytes) { out.Owner.(*source).seek(offset) }
 

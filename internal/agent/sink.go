@@ -132,12 +132,13 @@ func (k *sink) handle(m *wire.Local, _ *rope.Rope) error {
 
 // deliver passes bytes on, at once unless their sender has more in hand.
 func (k *sink) deliver(payload *rope.Rope, more bool) {
-	if payload.Len() == 0 {
+	n := coflow.Bytes(payload.Len())
+	if n == 0 {
 		return
 	}
 	k.stride = min(k.room/4, maxStride)
 	s, m := k.session, wire.Local{Op: wire.OpData, Offset: k.delivered, Bytes: k.stride}
-	k.delivered += coflow.Bytes(payload.Len())
+	k.delivered += n
 	if !k.unproven {
 		m.Receipt = s.agent.receipts.issue(k.key, k.delivered)
 	}
@@ -147,7 +148,9 @@ func (k *sink) deliver(payload *rope.Rope, more bool) {
 	if more {
 		queue = s.agent.queueUnhurried
 	}
-	if k.tellBy(queue, m, payload) > tolerated && !s.congested {
+	waiting := k.tellBy(queue, m, payload)
+	s.track(k.in, n)
+	if waiting > tolerated && !s.congested {
 		s.setCongested(true)
 		s.agent.running.Go(func() {
 			s.conn.Flush()

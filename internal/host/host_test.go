@@ -40,6 +40,7 @@ type actor struct {
 	away     time.Duration               // added to each message from it or to it
 	arrivals map[coflow.Host]coflow.Time // of its last message to each peer
 	paused   bool
+	clogged  bool // what it receives does not get to its readers
 	reports  []*wire.Report
 	ends     map[coflow.FlowKey]error
 	got      coflow.Bytes
@@ -95,7 +96,7 @@ func (s *stage) run(span time.Duration) {
 				s.mail = append(s.mail, l)
 			} else if in := a.Receive(s.now, l.from, &l.message); in != nil {
 				a.got += l.message.Bytes
-				a.Taken(s.now, in, in.offset, in.limit)
+				a.hand(in, l.message.Bytes)
 			}
 		}
 		for _, a := range s.hosts {
@@ -103,6 +104,13 @@ func (s *stage) run(span time.Duration) {
 				a.Step(s.now)
 			}
 		}
+	}
+}
+
+func (a *actor) hand(in *Inbound, n coflow.Bytes) {
+	if !a.clogged {
+		a.Handed(a.stage.now, in, n)
+		a.Taken(a.stage.now, in, in.offset, in.limit)
 	}
 }
 

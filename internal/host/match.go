@@ -105,6 +105,10 @@ func (h *Host) send(now coflow.Time, out *Outbound, n coflow.Bytes) {
 	h.traceBytes(now, trace.Sent, coflow.Egress, &out.flow, out.offset, n)
 	h.grant(now, &out.flow, coflow.Egress, n)
 	h.move(&out.flow, coflow.Egress, n)
+	if out.offset > out.furthest {
+		out.use.count(coflow.Egress, min(n, out.offset-out.furthest))
+		out.furthest = out.offset
+	}
 	out.creditAt, out.sentAt, out.use.stirredAt = now, now, now
 	h.inHand -= n
 

@@ -34,6 +34,7 @@ type Inbound struct {
 
 	opened   bool // by a peer, at some time
 	reader   bool
+	transit  coflow.Bytes  // received, and not yet Handed
 	held     coflow.Bytes  // by the reader
 	acked    coflow.Bytes  // held, as the sender last heard it
 	limit    coflow.Bytes  // the reader has room up to here
@@ -110,6 +111,7 @@ func (h *Host) Confirm(now coflow.Time, in *Inbound) {
 		return
 	}
 	in.held = in.offset
+	h.Handed(now, in, in.transit)
 	if in.linked {
 		h.reply(in, wire.Done)
 	}
@@ -287,7 +289,7 @@ func (h *Host) hearSender(now coflow.Time, peer coflow.Host, m *wire.Message) *I
 		h.traceBytes(now, trace.Received, coflow.Ingress, &in.flow, in.offset, m.Bytes)
 		h.move(&in.flow, coflow.Ingress, m.Bytes)
 		h.gates[coflow.Ingress].Arrived(now, m.Bytes)
-		in.creditAt = now
+		in.creditAt, in.transit = now, in.transit+m.Bytes
 	case m.Kind == wire.Return:
 		h.traceBytes(now, trace.Returned, coflow.Ingress, &in.flow, 0, m.Bytes)
 		h.gates[coflow.Ingress].Refund(&in.lane, m.Bytes)

@@ -32,6 +32,20 @@ func (h *Host) LeaderChanged(now coflow.Time) {
 	h.reportBy(now)
 }
 
+// Handed says that a flow's next n bytes will reach its reader even if this agent dies now. Only then do they count: a
+// successor goes on from what the reader holds, and the leader adds their counts up. The flow may have ended since.
+func (h *Host) Handed(now coflow.Time, in *Inbound, n coflow.Bytes) {
+	if n = min(n, in.transit); n == 0 {
+		return
+	}
+	in.transit -= n
+	in.use.count(coflow.Ingress, n)
+	if in.ended { // its coflow may be about to complete
+		h.touch(in.use)
+		h.reportBy(h.pace.Completion(now))
+	}
+}
+
 func (h *Host) touch(u *use) {
 	if !u.changed {
 		u.changed, h.changed = true, append(h.changed, u)

@@ -154,19 +154,75 @@ func TestASenderVouchesAgainToANewLeader(t *testing.T) {
 	}
 }
 
+// counted is the host's latest count, if it has only one coflow.
+func (a *actor) counted(side coflow.Side) (n coflow.Bytes) {
+	for _, r := range a.reports {
+		for _, u := range r.Uses {
+			n = u.Ports[side].Bytes
+		}
+	}
+	return n
+}
+
+func TestBytesThatDieWithTheirAgentCountOnceAtEachEnd(t *testing.T) {
+	const size = 10 * coflow.MB
+	s := newStage(t, 2)
+	out, sender, receiver := s.flow(first, 0, 1, size, coflow.GB), s.hosts[0], s.hosts[1]
+	s.run(20 * time.Millisecond)
+	held := receiver.got
+	receiver.clogged = true
+	s.run(2 * Heartbeat)
+	earlier := receiver.counted(coflow.Ingress)
+	if receiver.got != size || earlier != held {
+		t.Errorf("%d bytes came, the reader got %d, and %d are counted", receiver.got, held, earlier)
+	}
+
+	s.breakLink(0, 1)
+	receiver.start()
+	receiver.clogged = false
+	if _, err := receiver.Attach(s.now, ticket, first, held, coflow.GB); err != nil {
+		t.Fatal(err)
+	}
+	s.run(10 * time.Millisecond)
+	sender.Supply(s.now, out, size, true)
+	s.run(2 * Heartbeat)
+	if sent, received := sender.counted(coflow.Egress), earlier+receiver.counted(coflow.Ingress); sent != size || received != size {
+		t.Errorf("of %d bytes, %d count as sent and %d as received", size, sent, received)
+	}
+}
+
+func TestAFlowsLastBytesAreReportedAtOnceAndOnlyOnce(t *testing.T) {
+	for how, end := range map[string]func(*actor, *Inbound){
+		"confirmed before they were known to be handed over": func(a *actor, in *Inbound) { a.Confirm(a.stage.now, in) },
+		"handed over after an abort": func(a *actor, in *Inbound) {
+			a.AbortReceive(a.stage.now, in, "")
+			a.stage.run(time.Millisecond)
+			a.Handed(a.stage.now, in, coflow.MB)
+		},
+	} {
+		s := newStage(t, 2)
+		receiver := s.hosts[1]
+		receiver.clogged = true
+		s.flow(first, 0, 1, coflow.MB, coflow.GB)
+		s.run(50 * time.Millisecond)
+		end(receiver, receiver.finished[0])
+		s.run(time.Millisecond)
+		atOnce := receiver.counted(coflow.Ingress)
+		receiver.Handed(s.now, receiver.finished[0], coflow.MB)
+		if s.run(Heartbeat); atOnce != coflow.MB || receiver.counted(coflow.Ingress) != coflow.MB {
+			t.Errorf("%s, %d bytes were counted, and then %d", how, atOnce, receiver.counted(coflow.Ingress))
+		}
+	}
+}
+
 func TestACountThatMerelyGrowsIsReportedWithinAHeartbeat(t *testing.T) {
 	s := newStage(t, 2)
 	s.flow(first, 0, 1, coflow.GB, coflow.GB)
 	receiver := s.hosts[1]
 	for range 10 {
-		delivered, reported := receiver.got, coflow.Bytes(0)
+		delivered := receiver.got
 		s.run(Heartbeat)
-		for _, r := range receiver.reports {
-			for _, u := range r.Uses {
-				reported = u.Ports[coflow.Ingress].Bytes
-			}
-		}
-		if reported < delivered {
+		if reported := receiver.counted(coflow.Ingress); reported < delivered {
 			t.Fatalf("%d bytes had come a heartbeat ago, and %d are reported", delivered, reported)
 		}
 	}

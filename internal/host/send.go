@@ -20,9 +20,10 @@ type Outbound struct {
 	flow
 	header    string
 	acked     coflow.Bytes
-	resumed   bool // the receiver has said where to start
-	noted     bool // it is among the sender's news
-	holding   bool // it is among the sender's holders
+	furthest  coflow.Bytes // that offset has been: bytes that are sent again are not counted again
+	resumed   bool         // the receiver has said where to start
+	noted     bool         // it is among the sender's news
+	holding   bool         // it is among the sender's holders
 	finSent   bool
 	told      coflow.Bytes // ready, as the receiver last heard it
 	wish      coflow.Bytes // what want would be, if the bytes were ready

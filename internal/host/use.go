@@ -165,13 +165,18 @@ func (h *Host) grant(now coflow.Time, f *flow, side coflow.Side, n coflow.Bytes)
 	}
 }
 
-// move counts bytes that have been sent or received.
+// move takes a flow past bytes that have been sent or received.
 func (h *Host) move(f *flow, side coflow.Side, n coflow.Bytes) {
 	p := &f.use.ports[side]
 	f.offset, f.credit = f.offset+n, f.credit-n
-	p.Bytes, p.Largest = p.Bytes+n, max(p.Largest, f.offset)
+	p.Largest = max(p.Largest, f.offset)
 	h.moved[side] += n
-	f.use.grown = true
+}
+
+// count adds to a coflow's attained service.
+func (u *use) count(side coflow.Side, n coflow.Bytes) {
+	u.ports[side].Bytes += n
+	u.grown = true
 }
 
 func (h *Host) closed(now coflow.Time, f *flow, side coflow.Side, err error) {

@@ -7,6 +7,7 @@ import (
 	"io"
 	"net"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -47,15 +48,15 @@ type polled struct {
 // A Conn is safe for any number of writers and one reader.
 type Conn struct {
 	inbox
-	lending *rope.Arena // nil unless the two ends share memory
+	lending *rope.Arena  // nil unless the two ends share memory
+	written atomic.Int64 // bytes, ever. It keeps up with a batch that is stuck half way
 
 	mu       sync.Mutex
 	idle     sync.Cond // writing has become false
 	queue    rope.Rope
 	queued   int64 // bytes, ever
-	written  int64
-	inFlight int  // bytes taken from queue and not yet written
-	writing  bool // some goroutine owns what follows
+	inFlight int   // bytes taken from queue and not yet written
+	writing  bool  // some goroutine owns what follows
 	failed   bool
 
 	batch rope.Rope
@@ -141,7 +142,6 @@ func (c *Conn) writeBatch(block bool) {
 		c.err = err
 	}
 	c.mu.Lock()
-	c.written += int64(c.inFlight - c.batch.Len())
 	// The socket stays open after a failure, since the peer's last words may still be unread.
 	if c.err != nil || c.failed {
 		c.failed = true
@@ -156,7 +156,7 @@ func (c *Conn) writeRaw(fd uintptr) (done bool) {
 	for c.batch.Len() > 0 {
 		switch n, err := c.raw.write(fd, &c.batch); err {
 		case nil:
-			c.batch.Discard(n)
+			c.wrote(n)
 		case syscall.EINTR:
 		case syscall.EAGAIN:
 			return !c.block
@@ -166,6 +166,11 @@ func (c *Conn) writeRaw(fd uintptr) (done bool) {
 		}
 	}
 	return true
+}
+
+func (c *Conn) wrote(n int) {
+	c.batch.Discard(n)
+	c.written.Add(int64(n))
 }
 
 // A header that went through TLS alone would cost a record and a system call.
@@ -184,16 +189,19 @@ func (c *Conn) writeThrough() error {
 		n, _ := w.Write(p) // Flush repeats the error
 		written += n
 	}
-	c.batch.Discard(written)
+	c.wrote(written)
 	return w.Flush()
 }
 
-// Counts returns how many bytes have been queued so far, and how many of them may have reached the peer.
-func (c *Conn) Counts() (queued, written int64) {
+// Queued is how many bytes have been queued so far.
+func (c *Conn) Queued() int64 {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return c.queued, c.written + int64(c.inFlight)
+	return c.queued
 }
+
+// Written is how many of those the kernel has taken. A Unix socket's peer can read them even after this end has gone.
+func (c *Conn) Written() int64 { return c.written.Load() }
 
 // Backlog is how many bytes have yet to be written.
 func (c *Conn) Backlog() int {

@@ -99,7 +99,7 @@ func TestCloseReleasesReaderAndWriter(t *testing.T) {
 			t.Error("a closed connection was read")
 		}
 		near.Wait()
-		if queued, written := near.Counts(); written >= queued || near.Queue([]byte{1}, nil) != 0 {
+		if queued, written := near.Queued(), near.Written(); written >= queued || near.Queue([]byte{1}, nil) != 0 {
 			t.Errorf("%d bytes of %d count as written, or more are kept", written, queued)
 		}
 	})

@@ -50,7 +50,7 @@ func TestLentBytesSkipTheSocketAndOutliveIt(t *testing.T) {
 	client, agent := sharingPair(t, new(Store))
 	up, down := pass(t, client, agent, 1, 1<<20), pass(t, agent, client, 2, 1<<20)
 	for _, c := range []*Conn{client, agent} {
-		if queued, _ := c.Counts(); queued > 100 {
+		if queued := c.Queued(); queued > 100 {
 			t.Errorf("%d bytes went through the socket", queued)
 		}
 		c.Close()

@@ -75,15 +75,13 @@ func (b *base) giveUp(err error) {
 
 // startOn introduces the stream on conn, which may be nil. It counts as resumed only if an agent may have heard of it.
 func (b *base) startOn(conn *sock.Conn, e endpoint) {
-	if b.conn != nil {
-		if _, written := b.conn.Counts(); written > b.startedAt {
-			b.how = wire.Resumed
-		}
+	if b.conn != nil && b.conn.Written() > b.startedAt {
+		b.how = wire.Resumed
 	}
 	if b.conn = conn; conn == nil {
 		return
 	}
-	b.startedAt, _ = conn.Counts()
+	b.startedAt = conn.Queued()
 	m := e.opening()
 	m.Start = b.how
 	b.tell(m, nil)

@@ -243,6 +243,7 @@ func (s *Session) failAll(err error) {
 	clear(s.confirmed)
 }
 
+// serve reads conn to its end, even once its agent is known to be gone: that has counted all that it wrote.
 func (s *Session) serve(conn *sock.Conn) error {
 	var m wire.Local
 	var payload rope.Rope
@@ -263,6 +264,9 @@ func (s *Session) serve(conn *sock.Conn) error {
 		b.mu.Lock()
 		switch {
 		case b.over:
+			if r, ok := e.(*Reader); ok { // it is introduced to a new agent too, which must not count these bytes again
+				r.held += coflow.Bytes(payload.Len())
+			}
 		case m.Cause != 0:
 			b.finish(&Error{m.Cause, m.Text})
 		default:

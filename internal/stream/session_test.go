@@ -155,6 +155,30 @@ func TestReaderReportsItsFirstReadToANewAgent(t *testing.T) {
 	a.hear(wire.OpTaken)
 }
 
+// An agent has counted all that it wrote, so its successor must start no further back.
+func TestReaderResumesAfterAllThatItsAgentWrote(t *testing.T) {
+	for _, aborted := range []bool{false, true} {
+		a, s := newScript(t)
+		r := must(s.Receive(t.Context(), Flow{}, false))
+		number := a.hear(wire.OpReceive).Stream
+		if aborted {
+			r.Abort("which the agent never reads")
+		}
+		s.mu.Lock() // the session stops at its first frame
+		const frames, text = 100, "four"
+		for i := range coflow.Bytes(frames) {
+			a.say(wire.Local{Op: wire.OpData, Stream: number, Offset: i * coflow.Bytes(len(text))}, text)
+		}
+		a.hangUp()
+		s.conn.Queue([]byte("this write fails"), nil)
+		s.conn.Flush()
+		s.mu.Unlock()
+		if m := a.hear(wire.OpReceive); m.Offset != coflow.Bytes(frames*len(text)) {
+			t.Errorf("aborted %v: it resumed at %d of %d", aborted, m.Offset, frames*len(text))
+		}
+	}
+}
+
 func TestPayloadWaitsInItsWriterWhileTheSocketIsFull(t *testing.T) {
 	a, s := newScript(t)
 	const writers = 300

@@ -36,7 +36,7 @@ func TestWriterThatLosesItsWindowLeavesSharedMemoryUntilItHasOneAgain(t *testing
 		}
 		n += payload.Take(got[n:])
 	}
-	if queued, _ := w.conn.Counts(); queued > headStart/4 || !bytes.Equal(got, sent) {
+	if queued := w.conn.Queued(); queued > headStart/4 || !bytes.Equal(got, sent) {
 		t.Errorf("%d bytes came from outside shared memory; they were right: %v", queued, bytes.Equal(got, sent))
 	}
 }

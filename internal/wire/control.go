@@ -33,7 +33,7 @@ type Use struct {
 
 // A PortUse is one coflow's presence on one port.
 type PortUse struct {
-	Bytes       coflow.Bytes // attained service
+	Bytes       coflow.Bytes // attained service: each byte once, when it has been sent or is safely with its reader
 	Largest     coflow.Bytes // the most that one flow has carried
 	Open        uint32       // unfinished flows
 	Backlogged  uint32       // of those, the ones with bytes ready and a reader

@@ -50,7 +50,9 @@ type sink struct {
 	index   int
 	taken   coflow.Bytes
 	held    coflow.Bytes // more than taken while it rests
+	stuck   coflow.Bytes // in the agent, and lost if that dies
 	resting bool
+	clogged bool // it rests without even reading its socket
 	whole   bool
 }
 
@@ -197,24 +199,35 @@ func (m *machine) rest(s *sink) {
 	if s.index < 0 {
 		return
 	}
-	s.resting = true
+	s.resting, s.clogged = true, s.key.Flow%2 == 0
 	m.app.Reading(s.key, false)
 	m.after(time.Duration(m.dice.Int64N(int64(2*time.Second))), func() {
-		if s.resting = false; s.index >= 0 {
+		if s.resting, s.clogged = false, false; s.index >= 0 {
 			m.app.Reading(s.key, true)
 			m.take(s, true)
-			m.later(func() { m.catchUp(s) })
+			m.later(func() { m.hand(s, true) })
 		}
 	})
 }
 
 func (m *machine) read(in *host.Inbound, data *wire.Message) {
 	s := in.Owner.(*sink)
-	inOrder := data.Offset == s.held // there is no payload, so this is the check of every byte
-	s.held += data.Bytes
+	inOrder := data.Offset == s.held+s.stuck // there is no payload, so this is the check of every byte
+	s.stuck += data.Bytes
 	m.delivered += data.Bytes
-	m.take(s, inOrder)
-	m.catchUp(s)
+	if !s.clogged || !inOrder {
+		m.hand(s, inOrder)
+	}
+}
+
+// hand gives a sink what its agent has for it.
+func (m *machine) hand(s *sink, right bool) {
+	if s.in != nil {
+		m.core.Handed(m.local, s.in, s.stuck)
+		s.held, s.stuck = s.held+s.stuck, 0
+		m.take(s, right)
+		m.catchUp(s)
+	}
 }
 
 func (m *machine) take(s *sink, right bool) {
@@ -230,7 +243,7 @@ func (m *machine) catchUp(s *sink) {
 		return
 	}
 	m.core.Taken(m.local, s.in, s.held, s.taken+m.Workload.Link.Over(buffered))
-	if s.whole && !s.resting {
+	if s.whole && !s.resting && s.stuck == 0 {
 		m.core.Confirm(m.local, s.in)
 	}
 }
@@ -270,7 +283,7 @@ func (m *machine) detach() {
 		s.out = nil
 	}
 	for _, s := range m.sinks {
-		s.in = nil
+		s.in, s.stuck, s.whole = nil, 0, s.whole && s.stuck == 0
 	}
 }
 

@@ -1,0 +1,149 @@
+package agent
+
+import (
+	"context"
+	"crypto/tls"
+	"fmt"
+	"net"
+	"sync"
+	"testing"
+
+	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/config"
+	"github.com/shufflefair/shufflefair/internal/rope"
+	"github.com/shufflefair/shufflefair/internal/sock"
+	"github.com/shufflefair/shufflefair/internal/stream"
+	"github.com/shufflefair/shufflefair/internal/trust"
+	"github.com/shufflefair/shufflefair/internal/uplink"
+	"github.com/shufflefair/shufflefair/internal/wire"
+)
+
+// A ledger stands for the leader, and adds up what each incarnation of an agent says that it has received.
+type ledger struct {
+	mu      sync.Mutex
+	counts  map[uint64]coflow.Bytes
+	arrived coflow.Bytes // the most that had passed a gate when one of those was made
+}
+
+func (b *testbed) newLedger(listener net.Listener) *ledger {
+	l := &ledger{counts: map[uint64]coflow.Bytes{}}
+	server := uplink.NewServer(uplink.ServerConfig{
+		TLS: b.trust.Coordinator("c").ServerTLS(trust.Agent),
+		Identify: func(state tls.ConnectionState) (coflow.Host, error) {
+			id, err := trust.Peer(state)
+			return id.Host, err
+		},
+		OnReports: l.hear,
+		Directory: b.directory,
+	})
+	server.Lead(0, 1)
+	ctx, stop := context.WithCancel(b.ctx)
+	var serving sync.WaitGroup
+	serving.Go(func() { server.Serve(ctx, listener) })
+	b.Cleanup(func() { stop(); serving.Wait() })
+	return l
+}
+
+func (l *ledger) hear(reports []*wire.Report) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, r := range reports {
+		for _, u := range r.Uses {
+			l.counts[r.Incarnation] = u.Ports[coflow.Ingress].Bytes
+			l.arrived = max(l.arrived, r.Ports[coflow.Ingress].Moved)
+		}
+	}
+}
+
+func (l *ledger) totals() (counted, arrived coflow.Bytes) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, n := range l.counts {
+		counted += n
+	}
+	return counted, l.arrived
+}
+
+// A muteClient receives flows, reads its socket only when told to, and never says how far it has come.
+type muteClient struct {
+	conn  *sock.Conn
+	flows []wire.Local // each as it would be introduced now
+	held  coflow.Bytes
+}
+
+func (c *muteClient) connect(conn *sock.Conn) {
+	c.conn = conn
+	for i := range c.flows {
+		conn.Queue(c.flows[i].AppendFrame(nil, nil), nil)
+		c.flows[i].Start = wire.Resumed
+	}
+	conn.Flush()
+}
+
+func (c *muteClient) readUntil(held coflow.Bytes) error {
+	var m wire.Local
+	var payload rope.Rope
+	defer payload.Reset()
+	for c.held < held {
+		if err := m.ReadFrame(c.conn, &payload); err != nil {
+			return err
+		}
+		if f, n := &c.flows[m.Stream-1], coflow.Bytes(payload.Len()); m.Op == wire.OpData {
+			f.Offset, f.Receipt, c.held = f.Offset+n, m.Receipt, c.held+n
+		}
+	}
+	return nil
+}
+
+func TestBytesCountOnceThoughTheirAgentDiesWithAClientThatIsNotReading(t *testing.T) {
+	const flows, size = 48, 200_000 // each is within a flow's first room, and together they overfill a socket
+	const total = flows * size
+	for _, capacity := range []coflow.Rate{fastPort / 4, fastPort} {
+		t.Run(fmt.Sprint("shared memory=", capacity == fastPort), func(t *testing.T) {
+			listener := must(net.Listen("tcp", "127.0.0.1:0"))
+			b := newTestbed(t, 2, func(c *config.Cluster) {
+				c.Coordinators = []config.Coordinator{{Agents: listener.Addr().String()}}
+				c.Hosts[1].Capacity = config.Rate(capacity)
+			})
+			leader, from, to := b.newLedger(listener), b.client(0), new(muteClient)
+			for id := range flows {
+				to.flows = append(to.flows, wire.Local{Op: wire.OpReceive, Stream: uint64(1 + id), Ticket: b.ticket, Key: coflow.FlowKey{Flow: coflow.FlowID(id)}})
+				go func(w *stream.Writer) { _ = send(w, size) }(b.writer(from, id, "h1"))
+			}
+			to.connect(b.rawClient(1))
+			defer func() { to.conn.Close() }()
+			b.eventually("the leader had a count from after the last frame", func() bool {
+				a := b.agents[1]
+				a.enter()
+				a.core.LeaderChanged(a.now)
+				a.settle()
+				_, arrived := leader.totals()
+				return arrived == total
+			})
+			awaitCount := func(least coflow.Bytes) {
+				b.eventually("what the client had read was counted", func() bool {
+					counted, _ := leader.totals()
+					return counted >= least
+				})
+			}
+			b.expect(to.readUntil(total/3), nil)
+			awaitCount(to.held)
+
+			b.agents[1].Close()
+			if to.readUntil(total) == nil && capacity < fastPort {
+				t.Fatal("the agent took nothing with it")
+			}
+			to.conn.Close()
+			earlier, _ := leader.totals()
+			rest := total - to.held
+
+			b.start(1)
+			to.connect(b.rawClient(1))
+			b.expect(to.readUntil(total), nil)
+			awaitCount(earlier + rest)
+			if counted, _ := leader.totals(); counted > total {
+				t.Errorf("%d bytes were counted, of %d", counted, total)
+			}
+		})
+	}
+}
