@@ -101,8 +101,8 @@ func (h *host) fold(e *trace.Event) {
 		if h.audit.funnels {
 			h.releases = append(h.releases, release{at, e.Bytes, e.Flow, e.Peer})
 		}
-		if h.grid == fineGrid {
-			s.sent.add(at, e.Bytes, h.grid)
+		if fresh := e.Offset + e.Bytes - s.sent.total; h.grid == fineGrid && fresh > 0 {
+			s.sent.add(at, fresh, h.grid)
 		}
 		if e.Offset < s.next { // it starts again from further back
 			s.next = e.Offset
@@ -258,7 +258,7 @@ type sending struct {
 	passage
 	next        coflow.Bytes // the offset that the gate sends next
 	waitingFrom coflow.Time  // since when next has been short of what is ready, or coflow.Never
-	sent        curve        // empty in a compact digest
+	sent        curve        // each byte once; empty in a compact digest
 	ready       curve
 	life
 	waitingBase coflow.Bytes // next, as it was at waitingFrom

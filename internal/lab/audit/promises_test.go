@@ -208,6 +208,19 @@ func TestServiceRollback(t *testing.T) {
 		}
 	}
 	cut := func(j *job) { j.fault(record.AgentCut, 3*sec, 9*sec, 1) }
+	// resent has a flow's 100 bytes go out a second time, after one of its agents was killed.
+	resent := func(count coflow.Bytes, killed coflow.Host) func(*scene) {
+		return func(s *scene) {
+			j := s.job("ads")
+			f := j.send(0, 0, 1, 100)
+			f.frame(ms, 100)
+			j.fault(record.AgentKilled, sec, 2*sec, killed)
+			f.atSender(3*sec, trace.Granted, 0, 100)
+			f.atSender(3*sec, trace.Sent, 0, 100)
+			s.fault(record.LeaderLost, 5*sec, 7*sec)
+			j.get(6*sec, coflow.Active, count)
+		}
+	}
 	catches(t, report.ServiceRollback, 10*sec,
 		plant{"under what was delivered", "400000 had been delivered", failover(399_999, nil)},
 		plant{"under what was shown", "290000 had been shown", failover(280_000, func(j *job) { cut(j); j.get(2900*ms, coflow.Active, 290_000) })},
@@ -218,6 +231,9 @@ func TestServiceRollback(t *testing.T) {
 			j.fault(record.LeaderLost, 5300*ms, 5500*ms)
 		})},
 		plant{"counted twice", "at most 625000 had been sent", failover(626_000, nil)},
+		plant{"counted again by the next receiver", "at most 100 had been sent", resent(101, 1)},
+		plant{"counted again from the next sender", "at most 100 had been sent", resent(101, 0)},
+		plant{"sent again, and counted once", "", resent(100, 1)},
 		plant{"a second exactly", "", failover(400_000, nil)},
 		plant{"an agent out of contact", "", failover(200_000, cut)},
 	)

@@ -154,7 +154,7 @@ func (m *merge) deliveredInContact(s *story, failover coflow.Time) climb {
 	return newClimb(levels, func(a, b coflow.Bytes) coflow.Bytes { return a + b })
 }
 
-// checkSent checks that no count is more than had been sent when it was shown.
+// checkSent checks that no count is more than had been sent when it was shown. A byte that was sent again counts once.
 func (m *merge) checkSent(s *story, calls []record.Call, t *tally) {
 	slices.SortStableFunc(calls, func(a, b record.Call) int { return cmp.Compare(a.End, b.End) })
 	sentBefore := make([]coflow.Bytes, len(calls)+1) // each call, and after the one before
@@ -169,13 +169,14 @@ func (m *merge) checkSent(s *story, calls []record.Call, t *tally) {
 		if f.out == nil {
 			continue
 		}
-		count(&f.out.sent)
-		// Where the gate's events are missing, all that was ready may have gone, and again after each fault.
-		life := span{f.out.opened, f.out.ended}
-		if d := m.digests[f.src]; d.grid != fineGrid || d.blind.overlaps(life) {
-			for range 1 + len(m.under(f, record.AgentKilled).touching(life)) {
-				count(&f.out.ready)
-			}
+		// Where the gate's events are missing, all that was ready may have gone.
+		d := m.digests[f.src]
+		blind := d.grid != fineGrid || d.blind.overlaps(span{f.out.opened, f.out.ended})
+		if blind {
+			count(&f.out.ready)
+		}
+		if !blind || f.out.sent.total > f.out.ready.total { // the application's last events may be missing too
+			count(&f.out.sent)
 		}
 	}
 	var sent coflow.Bytes
