@@ -124,11 +124,12 @@ type Seal = coflow.Seal
 func FirstFlows(n int) Seal { return Seal{Flows: coflow.FirstFlows(n)} }
 
 // Flows names flows one by one, in any order.
-func Flows(ids ...FlowID) (s Seal) {
-	for _, id := range ids {
-		s.Flows.Add(coflow.FlowID(id))
+func Flows(ids ...FlowID) Seal {
+	own := make([]coflow.FlowID, len(ids))
+	for i, id := range ids {
+		own[i] = coflow.FlowID(id)
 	}
-	return s
+	return Seal{Flows: coflow.SetOf(own)}
 }
 
 // Seal closes a coflow to any flow that s does not name. The flows that it names need not be open yet.
