@@ -20,6 +20,8 @@ const (
 	longestAnswerGap = 40 * time.Millisecond
 	// A lease takes no more seals once they have this many ranges. All at once could be more than an agent will read.
 	rangesPerLease = 4096
+	// Seals that are left over get extra leases, unless the host's leases may be queueing for this long already.
+	longestLeaseQueue = 500 * time.Millisecond
 )
 
 // A host is an agent, as it last reported. What notices touch comes first.
@@ -91,6 +93,9 @@ type desk struct {
 	reports  []*wire.Report // to be dealt in its next turn
 	piles    [parts]pile
 	departed bool // some uses may be of an incarnation that is gone
+
+	behind  *host       // the last whose lease could not take all its seals
+	extraAt coflow.Time // when such a host may next be given an extra one
 
 	owing   []debt
 	fresh   int        // debts, since its last turn
@@ -164,6 +169,7 @@ func (d *desk) file(now coflow.Time, tray []notice) []notice {
 
 // pay emits the leases that are due.
 func (d *desk) pay(now coflow.Time, emit func(*wire.Lease)) {
+	d.hurrySeals(now)
 	d.owing = slices.DeleteFunc(d.owing, func(owed debt) bool {
 		if h := owed.host; owed.due <= now && owed.due == h.due {
 			h.due, h.leasedAt = coflow.Never, now
@@ -174,6 +180,16 @@ func (d *desk) pay(now coflow.Time, emit func(*wire.Lease)) {
 		return owed.due <= now
 	})
 	d.fresh = 0
+}
+
+// hurrySeals keeps to one pace for the whole desk, so that long seals on every host cannot swamp the leader.
+func (d *desk) hurrySeals(now coflow.Time) {
+	if h := d.behind; h != nil && now >= d.extraAt {
+		d.behind, d.extraAt = nil, now+newsWait
+		if len(h.sealed) > 0 {
+			d.owe(now, h, soon)
+		}
+	}
 }
 
 // draft names the coflows whose terms have changed, and all that have rates, so that a lease can be checked by itself.
@@ -187,6 +203,9 @@ func (d *desk) draft(now coflow.Time, h *host) *wire.Lease {
 		Host: h.id, Incarnation: h.incarnation, Fence: p.fence(h.leases), Answers: h.answers, Renews: h.renews,
 		Resync: !h.synced, ReportGap: p.ReportGap(), Settings: p.rules.Settings, Capacity: h.portRate(),
 		Tenants: l.Tenants[:0], Coflows: l.Coflows[:0], Sealed: h.takeSeals(l.Sealed[:0]), Ended: h.ended,
+	}
+	if len(h.sealed) > 0 && now-h.freshAt < longestLeaseQueue {
+		d.behind = h
 	}
 	all := h.terms
 	h.terms, h.ended = h.terms[:0], h.ended[:0]

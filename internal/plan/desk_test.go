@@ -249,12 +249,62 @@ func TestARestartedAgentInheritsNoRates(t *testing.T) {
 }
 
 // An agent hangs up on a lease that is too long, and then asks for all of it again.
-func TestOneTenantsLongSealsNeitherSwellALeaseNorHoldUpAnothers(t *testing.T) {
-	const long = 256
-	var scattered coflow.FlowSet
-	for i := range coflow.FlowID(4096) {
+func longSeal() (scattered coflow.FlowSet) {
+	for i := range coflow.FlowID(rangesPerLease) {
 		scattered.Add(1<<62 + 2*i)
 	}
+	return scattered
+}
+
+func TestLongSealsFollowOneAnotherAsFastAsLeaderAndAgentCanBear(t *testing.T) {
+	const long, span, heartbeat = 400, 12 * time.Second, 200 * time.Millisecond
+	const answers, extras = int(span / heartbeat), int(span / newsWait)
+	for name, c := range map[string]struct {
+		hosts       coflow.Host // of one desk
+		deaf        bool
+		least, most int
+	}{
+		"one host gets them all":    {1, false, long, long},
+		"many share the extras":     {10, false, 10 * answers, 10*answers + extras},
+		"one that lags is not sped": {1, true, answers, answers + int(longestLeaseQueue/newsWait)},
+	} {
+		p, cluster := plannerOfTwoHosts(), Cluster{Settings: coflow.DefaultSettings(), Hosts: map[coflow.Host]coflow.Rate{}}
+		var uses []wire.Use
+		for id, flows := coflow.ID(1), longSeal(); id <= long; id++ {
+			p.Admit(0, Admission{Ticket: coflow.Ticket{Coflow: id, Weight: 1}})
+			p.Seal(0, id, coflow.Seal{Flows: flows})
+			uses = append(uses, wire.Use{Coflow: id})
+		}
+		var reports []*wire.Report
+		for h := range c.hosts {
+			cluster.Hosts[h*parts], reports = 1e9, append(reports, &wire.Report{Host: h * parts, Full: true, Uses: uses})
+		}
+		p.Configure(0, cluster)
+		p.Plan(0, func(*wire.Lease) {})
+		told := 0
+		for now := coflow.Time(0); now < span; now += Period {
+			for _, r := range reports {
+				if now%heartbeat == 0 {
+					r.Seq, r.SentAt = r.Seq+1, now
+					p.Hear(now, r)
+					r.Full, r.Uses = false, nil
+				}
+			}
+			p.Plan(now, func(l *wire.Lease) {
+				if told += len(l.Sealed); !c.deaf {
+					reports[l.Host/parts].Lease = l.Fence
+				}
+			})
+		}
+		if told < c.least || told > c.most {
+			t.Errorf("%s: %d seals were told in %v, want %d to %d", name, told, span, c.least, c.most)
+		}
+	}
+}
+
+func TestOneTenantsLongSealsNeitherSwellALeaseNorHoldUpAnothers(t *testing.T) {
+	const long = 256
+	scattered := longSeal()
 	p, full := plannerOfTwoHosts(), wire.Report{Full: true}
 	for id := coflow.ID(1); id <= long+1; id++ {
 		p.Admit(0, Admission{Ticket: coflow.Ticket{Coflow: id, Weight: 1}})
