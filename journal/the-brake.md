@@ -83,5 +83,16 @@ took p99 from 61 to 36 at `--slow-hosts 0.8`, but cost one random run 0.5 s of t
 **What is left is that the promises cost three messages for each flow, about twice a second.** With claims and pleas switched off, p99 at `--slow-hosts 0.7` was 26 instead of 79, and at 1 it was 14 instead of 18. The promises are to tenants and coflows, of which
 such a host has a fifth as many as flows. Paying by tenant would need each end to know the other's due, and a reader to say when it has taken a byte. That is the next thing to try, and it is also [what 5,000 busy streams run into](a-thousand-streams.md).
 
-One side effect is not understood. With the whole cluster on one core beside four busy loops, `explain`'s test of the allowance used to pass, and now does not: the coflow that should be overtaken is not held back, and `explain` blames
-the hosts' speed. It came with these changes, and remains with the brake, the shifts or the lazy acknowledgements switched off. We suspect that the test relied on slow flows losing their part of the slice.
+## A test that had been winning a race
+
+With the whole cluster on one core beside four busy loops, `explain`'s test of the allowance passed before these changes (3 runs of 3) and failed after them (5 of 5), whichever one of them we switched off.
+It starts a coflow together with a flood of thirty from the same tenant, and expects it to be overtaken by another tenant's giant. We had the receiving gate print its grants four times a second.
+
+The allowance did bite: the flood ranked five queues or more below its own. But it reaches each queue only once the tenant has had more there than one coflow could, and in the first second or two the test's coflow
+had moved over 100 KB and got ahead of it. From then on it was ranked, rightly, as the lone large coflow that it was. Before, it had moved about 30 KB by then. There were two sources, and either is enough:
+
+- **The slice.** The flood's sender was doubted and the coflow's was not, so it was alone in its crowd, and was paid a tenth of the port instead of a 650th. That is what the promise asks.
+- **The deeper bucket.** A braked port makes up for its gaps, and what the flood was too slow to ask for went to the coflow: 30 to 90 KB in a third of a second, instead of about 10. The flood got no less.
+
+With no doubts the test passed once in 5 runs, and with the shallow bucket too, 5 times in 6. So the gates were right, and the test was wrong. Its coflow now starts once the flood is being held back, and both must be blamed on the allowance.
+The printout also showed [a wrong answer of `explain`](seeing-it.md#explaining-and-three-wrong-answers).

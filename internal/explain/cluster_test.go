@@ -76,9 +76,9 @@ func (s stage) explain(token string, args ...string) (code int, output string) {
 	return code, strings.Join(strings.Fields(out.String()), " ")
 }
 
-func (s stage) limit() string {
+func (s stage) limit(name string) string {
 	var answer struct{ Limit string }
-	if _, output := s.explain(s.Layout.TenantToken("ads"), "slow", "--json"); json.Unmarshal([]byte(output), &answer) != nil {
+	if _, output := s.explain(s.Layout.TenantToken("ads"), name, "--json"); json.Unmarshal([]byte(output), &answer) != nil {
 		s.Fatal(output)
 	}
 	return strings.TrimPrefix(answer.Limit, "LIMIT_")
@@ -97,10 +97,12 @@ var causes = []struct {
 	}},
 	{"a flood of its own tenant's", "ALLOWANCE", func(s stage) {
 		s.flow("search", "giant", 2, 0, 0)
-		s.flow("ads", "slow", 1, 0, 0)
 		for i := range 30 {
 			s.flow("ads", fmt.Sprint("piece-", i), 2, 0, 0)
 		}
+		// A coflow that set out with the flood could get ahead of it, into queues that the allowance has yet to reach.
+		s.await("piece-29", "ALLOWANCE")
+		s.flow("ads", "slow", 1, 0, 0)
 	}},
 	{"lost leases", "FLOOR", func(s stage) {
 		s.flow("ads", "slow", 1, 0, 0)
@@ -110,10 +112,10 @@ var causes = []struct {
 	}},
 }
 
-func (s stage) await(limit string) {
+func (s stage) await(name, limit string) {
 	inARow := 0
-	coordinatortest.Eventually(s, "the limit to be "+limit, func() bool {
-		if inARow++; s.limit() != limit {
+	coordinatortest.Eventually(s, "the limit of "+name+" to be "+limit, func() bool {
+		if inARow++; s.limit(name) != limit {
 			inARow = 0
 		}
 		return inARow == 3
@@ -126,7 +128,7 @@ func TestRealCausesAreFound(t *testing.T) {
 			t.Parallel()
 			s := newStage(t)
 			cause.set(s)
-			s.await(cause.limit)
+			s.await("slow", cause.limit)
 		})
 	}
 }
@@ -137,9 +139,9 @@ func BenchmarkHowOftenItIsRight(b *testing.B) {
 		b.Run(cause.name, func(b *testing.B) {
 			s, answers := newStage(b), map[string]float64{}
 			cause.set(s)
-			s.await(cause.limit)
+			s.await("slow", cause.limit)
 			for b.Loop() {
-				answers[s.limit()]++
+				answers[s.limit("slow")]++
 			}
 			for limit, n := range answers {
 				b.ReportMetric(n, limit)
