@@ -26,7 +26,7 @@ Two traps, both now tests. A rate must be taken between two *reports*: they come
 between two samples would make a steady port swing by a fifth. And a new leader's first sight of a host's shares may hold
 days of them, so it is only a starting point.
 
-## Explaining, and two wrong answers
+## Explaining, and three wrong answers
 
 `explain` looks at a coflow's hosts twice, half a second apart, and ranks its rivals with the comparator that the gates use.
 To find out whether it tells the truth, we made coflows slow for six known reasons on a real cluster, and asked 30 times each:
@@ -41,9 +41,15 @@ rates out as a detail that comes and goes, but a giant within its plan ranks as 
 With them counted it is 30 in 30. With equal weights there is no one right answer, since the tenant is owed half the port and goes in
 and out of its allowance: of 60 answers on a busy machine, 31 said the allowance, 26 the network, and 3, wrongly, the sender.
 
-The other wrong answer blamed the sender, in 2 of 24 tries. The sender is what remains when nothing else is found, and nothing
-is found in the moment when the last rival has just fallen behind. That verdict now takes a second look. It is still the
-weakest: a program that writes slowly and a host that cannot carry its capacity look alike from the leader, and the answer says so.
+The second wrong answer blamed the sender, in 2 of 24 tries. The sender is what remains when nothing else is found, and nothing
+is found in the moment when the last rival has just fallen behind. That verdict now takes a second look.
+
+The third blamed the sender too. On hosts that were starved of their processor, a port carried 65% of its capacity, so it did not count as full, and a coflow that got
+nothing behind 31 others was told to write faster. A lower bar for "full" would only have moved the error, to slow writers beside a busy neighbour: the two look alike
+from the leader. They do not from the receiving agent, which knows whether a flow has had bytes ready and a reader with room for half a second without a break.
+Reports now carry that bit, though none is sent for its sake, and such a coflow is told that the hosts or their path are too slow, and who is ahead of it.
+The six causes still come out right 30 times in 30. On one core beside four busy loops five did so 20 times in 20, and the flood got the allowance 10 times and the network 10, but never the sender.
+A flow that is served in bursts by a slow host can still have breaks, so the sender's verdict still names both possibilities.
 
 ## Margins
 

@@ -20,7 +20,7 @@ const (
 	// full is the part of a port's capacity from which it counts as a bottleneck. Flows that wait for their other ends
 	// leave gaps in even the busiest port.
 	full = 0.8
-	// maxSuspects bounds the full ports at which rivals are looked up.
+	// maxSuspects bounds the ports at which rivals are looked up.
 	maxSuspects = 8
 	maxAhead    = 5
 	maxPorts    = 32
@@ -139,16 +139,16 @@ func (q *inquiry) limit() (apiv1.Limit, *port) {
 	if p := q.first(func(p *port) bool { return p.silent || p.use.Floor && p.Backlogged > 0 }); p != nil {
 		return apiv1.Limit_LIMIT_FLOOR, p
 	}
-	if p := q.contended(); p != nil && p.overtaken {
-		return apiv1.Limit_LIMIT_ALLOWANCE, p
-	} else if p != nil {
-		return apiv1.Limit_LIMIT_NETWORK, p
+	busy := q.contended((*port).full)
+	// Hosts that are short of CPU never fill their ports, and the order still decides who gets what they do carry.
+	// Only a flow's receiving end knows that both of its programs are ready.
+	if busy == nil && q.first(func(p *port) bool { return p.Waiting && p.side == coflow.Ingress }) != nil {
+		busy = q.contended(func(p *port) bool { return p.Waiting && !p.full() })
 	}
-	// A host that is short of CPU never fills its port, and the allowance still decides who gets what it does carry.
-	if p := q.first(func(p *port) bool { return p.ThrottledTo > 0 && p.Backlogged > p.Stalled && p.rate < p.load/2 }); p != nil {
-		if q.meetRivals(p); p.overtaken {
-			return apiv1.Limit_LIMIT_ALLOWANCE, p
-		}
+	if busy != nil && busy.overtaken {
+		return apiv1.Limit_LIMIT_ALLOWANCE, busy
+	} else if busy != nil {
+		return apiv1.Limit_LIMIT_NETWORK, busy
 	}
 	if p := q.first(func(p *port) bool { return p.Stalled > 0 }); p != nil { // a sender hears of a stall too, but is not to blame
 		return apiv1.Limit_LIMIT_RECEIVER, cmp.Or(q.first(func(p *port) bool { return p.Stalled > 0 && p.side == coflow.Ingress }), p)
@@ -166,9 +166,11 @@ func (q *inquiry) first(wanted func(*port) bool) *port {
 	return nil
 }
 
-// contended returns the full port on which the coflow's flows get least, if there is one that keeps them waiting.
-func (q *inquiry) contended() *port {
-	suspects := slices.DeleteFunc(slices.Clone(q.ports), func(p *port) bool { return p.Backlogged == 0 || p.load < full*p.use.Capacity })
+func (p *port) full() bool { return p.load >= full*p.use.Capacity }
+
+// contended returns the suspect on which the coflow's flows get least, if there is one that keeps them waiting.
+func (q *inquiry) contended(suspect func(*port) bool) *port {
+	suspects := slices.DeleteFunc(slices.Clone(q.ports), func(p *port) bool { return p.Backlogged == 0 || !suspect(p) })
 	slices.SortStableFunc(suspects, func(a, b *port) int {
 		return cmp.Compare(a.rate/coflow.Rate(a.Backlogged), b.rate/coflow.Rate(b.Backlogged))
 	})

@@ -64,6 +64,12 @@ func (s *scene) meets(id coflow.ID, tenant coflow.Tenant, queue uint8) *wire.Por
 	return &s.rivals[len(s.rivals)-1].Ports[coflow.Ingress]
 }
 
+// waits gives the coflow a lasting backlog, on ports that are far from full.
+func (s *scene) waits() {
+	s.moves(0.01, 0.6)
+	s.sender().Waiting, s.receiver().Waiting = true, true
+}
+
 func TestWhatIsBlamed(t *testing.T) {
 	for name, test := range map[string]struct {
 		stage func(*scene)
@@ -88,6 +94,11 @@ func TestWhatIsBlamed(t *testing.T) {
 		"over it, and behind anyway":        {func(s *scene) { s.meets(11, 1, 2); s.receiver().ThrottledTo = 8 }, "NETWORK", "behind 1 coflow"},
 		"a trickle, with others taking up":  {func(s *scene) { s.meets(11, 1, 9) }, "SENDER", "the program on h0"},
 		"a trickle, past a throttled rival": {func(s *scene) { s.meets(9, 1, 7).ThrottledTo = 8 }, "SENDER", "the program on h0"},
+		"alone on slow hosts":               {func(s *scene) { s.waits() }, "NETWORK", "carries only 10 Mbps of its 1 Gbps"},
+		"behind another on slow hosts":      {func(s *scene) { s.meets(9, 1, 7); s.waits() }, "NETWORK", "ingress port of h1 carries only 600 Mbps"},
+		"overtaken on slow hosts":           {func(s *scene) { s.meets(11, 1, 9); s.waits(); s.receiver().ThrottledTo = 10 }, "ALLOWANCE", "1 coflow of other"},
+		"a trickle, on a port with room":    {func(s *scene) { s.meets(9, 1, 7); s.moves(0.01, 0.6) }, "SENDER", "the program on h0"},
+		"a slow reader, whose sender waits": {func(s *scene) { s.waits(); *s.receiver() = wire.PortUse{Open: 1, Stalled: 1} }, "RECEIVER", "1 open flow on h1"},
 		"nothing written":                   {func(s *scene) { s.meets(9, 1, 0); s.sender().Backlogged, s.receiver().Backlogged = 0, 0 }, "SENDER", "nothing written"},
 		"no sender yet":                     {func(s *scene) { *s.sender(), s.receiver().Backlogged = wire.PortUse{}, 0 }, "SENDER", "A receiver on h1 waits"},
 		"a reader that was caught resting":  {func(s *scene) { s.moves(0.3, 0.3); s.Before[1].Ports[coflow.Ingress].Stalled = 1 }, "RECEIVER", "1 open flow on h1"},

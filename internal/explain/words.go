@@ -48,6 +48,10 @@ func (q *inquiry) verdict(limit apiv1.Limit, p *port) string {
 			"rank below their queues and other tenants go first. That wears off once it lets up, and splitting the work into more coflows does not help.", p)
 	case apiv1.Limit_LIMIT_NETWORK:
 		switch {
+		case !p.full():
+			return fmt.Sprintf("The limit is the network: its senders and receivers are ready, but %v carries only %s of its %s. "+
+				"The hosts are short of processor, or their path is too slow or too long for that capacity, which `shufflefair doctor` tests.",
+				p, speed(p.load), speed(p.use.Capacity))
 		case p.rate >= full*p.load:
 			return fmt.Sprintf("The limit is the network: it fills %v, and others take little of that. Only a faster link, or spreading the work over more hosts, would help.", p)
 		case len(p.ahead) > 0:
@@ -70,7 +74,7 @@ func (q *inquiry) verdict(limit apiv1.Limit, p *port) string {
 		case p.Backlogged == 0:
 			return fmt.Sprintf("The limit is its own sender. It has %s open on %s, with nothing written to send.", count(int(p.Open), "flow"), p.name)
 		}
-		return fmt.Sprintf("The limit is on the sending side: no full port keeps it waiting, and its receivers keep up. Either the program on %s writes "+
+		return fmt.Sprintf("The limit is on the sending side: no port keeps it waiting for long, and its receivers keep up. Either the program on %s writes "+
 			"no faster, or the hosts cannot carry the capacity that they have been given, which `shufflefair doctor` tests.", p.name)
 	}
 	switch c := q.Coflow; {

@@ -30,8 +30,9 @@ type flow struct {
 	stirred    bool // it has been backlogged since the last review
 	moving     bool // what the leader is told of that
 
-	creditAt coflow.Time // since when its credit has lain unused
-	lostAt   coflow.Time // since when its other end has not been heard, or Never
+	creditAt     coflow.Time // since when its credit has lain unused
+	backloggedAt coflow.Time // since when it has been, without a break
+	lostAt       coflow.Time // since when its other end has not been heard, or Never
 
 	skew    wire.Stamp // from our clock to the other end's last reading
 	echoing bool       // that reading has yet to go back

@@ -240,3 +240,29 @@ func TestOneCoflowsBacklogOfAcknowledgementsDelaysNoOther(t *testing.T) {
 		t.Errorf("%d reports have left, and the first lacks the other coflow's flow", len(h.reports))
 	}
 }
+
+func TestOnlyAnUnbrokenBacklogIsReportedAsWaiting(t *testing.T) {
+	s := newStage(t, 2)
+	waiting := func() (bySide [2]bool) {
+		for side, a := range s.hosts {
+			for _, r := range a.reports {
+				for _, u := range r.Uses {
+					bySide[side] = u.Ports[side].Waiting
+				}
+			}
+		}
+		return bySide
+	}
+	out := s.flow(first, 0, 1, 0, coflow.GB)
+	write := func(n coflow.Bytes) { s.hosts[0].Supply(s.now, out, out.ready+n, false) }
+	for range 20 {
+		write(port.Over(45 * time.Millisecond))
+		if s.run(50 * time.Millisecond); waiting() != [2]bool{} {
+			t.Fatalf("at %v, a writer that leaves gaps is reported as waiting: %v", s.now, waiting())
+		}
+	}
+	write(port.Over(time.Second))
+	if s.run(longWait + 2*Heartbeat); waiting() != [2]bool{true, true} {
+		t.Errorf("a long backlog is reported as %v", waiting())
+	}
+}

@@ -13,6 +13,9 @@ import (
 // linger is how long an ended coflow is remembered, for a last Done that a broken link has delayed.
 const linger = 5 * time.Second
 
+// longWait is how long a backlog must last to show that a flow waits for the network, and not for its programs.
+const longWait = 500 * time.Millisecond
+
 // A use is one coflow on this host. It lasts until the leader says that the coflow's end is durable.
 type use struct {
 	id        coflow.ID
@@ -37,6 +40,7 @@ type portUse struct {
 	member   gate.Member
 	past     outcomes
 	stalling uint32 // counts Stalled afresh during a review
+	waiting  bool   // likewise
 }
 
 func (h *Host) use(now coflow.Time, id coflow.ID) *use {
@@ -122,6 +126,9 @@ func (h *Host) backlog(now coflow.Time, f *flow, side coflow.Side, backlogged bo
 		presence = h.doubts.presence(f.Peer)
 	}
 	h.gates[side].Backlog(now, &f.lane, presence)
+	if !f.backlogged {
+		f.backloggedAt = now
+	}
 	if f.backlogged = backlogged; backlogged {
 		f.stirred = true
 		h.setMoving(now, f, side, true)
@@ -151,8 +158,10 @@ func (h *Host) setMoving(now coflow.Time, f *flow, side coflow.Side, moving bool
 func (h *Host) reviewFlow(now coflow.Time, f *flow, side coflow.Side) {
 	h.setMoving(now, f, side, f.stirred || f.backlogged)
 	f.stirred = f.backlogged
+	p := &f.use.ports[side]
+	p.waiting = p.waiting || f.backlogged && now-f.backloggedAt >= longWait
 	if f.stalled {
-		f.use.ports[side].stalling++
+		p.stalling++
 	}
 }
 
@@ -265,6 +274,7 @@ func (h *Host) reviewUses(now coflow.Time) bool {
 				h.touch(u)
 			}
 			p.Stalled, p.ThrottledTo, p.stalling = p.stalling, to, 0
+			p.Waiting, p.waiting = p.waiting, false
 		}
 		if !u.state.Ended() {
 			return false

@@ -40,6 +40,7 @@ type PortUse struct {
 	Stalled     uint32       // of those, the ones whose reader is absent or not reading
 	Finished    uint32
 	ThrottledTo uint8 // if its tenant is over its allowance here, the queue in which it is served instead of its own
+	Waiting     bool  // a flow has long been backlogged without a break; this is told with the next change
 }
 
 // Acked says that a flow's receiving application has taken its last byte. Both of its ends say so.

@@ -35,11 +35,13 @@ func (u *Use) pack(r *row) int {
 	r[0], r[1] = uint64(u.Coflow), protowire.EncodeBool(u.Held)
 	u.Ports[coflow.Egress].pack((*portColumns)(r[2:]))
 	u.Ports[coflow.Ingress].pack((*portColumns)(r[9:]))
-	return 16
+	r[16], r[17] = protowire.EncodeBool(u.Ports[coflow.Egress].Waiting), protowire.EncodeBool(u.Ports[coflow.Ingress].Waiting)
+	return 18
 }
 
 func (u *Use) unpack(r *row) bool {
 	u.Coflow, u.Held = coflow.ID(r[0]), r[1] != 0
+	u.Ports[coflow.Egress].Waiting, u.Ports[coflow.Ingress].Waiting = r[16] != 0, r[17] != 0
 	return u.Ports[coflow.Egress].unpack((*portColumns)(r[2:])) && u.Ports[coflow.Ingress].unpack((*portColumns)(r[9:]))
 }
 

@@ -34,9 +34,9 @@ const (
 	Limit_LIMIT_JOB      Limit = 3
 	Limit_LIMIT_SENDER   Limit = 4
 	Limit_LIMIT_RECEIVER Limit = 5
-	// One of its ports is full.
+	// One of its ports is full, or carries all that the hosts and their path can.
 	Limit_LIMIT_NETWORK Limit = 6
-	// One of its ports is full, and its tenant has had more than its part of that port.
+	// Likewise, and its tenant has had more than its part of that port.
 	Limit_LIMIT_ALLOWANCE Limit = 7
 	// One of its hosts has no lease, or is down.
 	Limit_LIMIT_FLOOR Limit = 8
