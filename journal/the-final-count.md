@@ -43,6 +43,37 @@ state. The [audit from outside](../docs/independent-audit.md#the-fourth-audit) w
 Now the secret follows from the host's key, which an agent cannot run without, and the state keeps only the last four, for renewals. A flow whose receipt is wrong still goes on, since its host may only have lost those, but it gets no more receipts and is acknowledged with a size of 0. The agents' own counts then stand.
 `TestAFinalCountIsWhatWasDelivered` tells both lies, and kills an honest receiver three times. It fails if every receipt is believed, and if none is.
 
+## Counting a byte once
+
+The leader adds up the counts of an agent's incarnations. An agent counted a frame as it arrived, and its successor goes on from what the client holds, so whatever died with the agent was counted twice.
+[The fifth audit](../docs/independent-audit.md#the-fifth-audit) saw a few frames of that. We had the agent flush its clients before each report, and believed that little was left. But a flush only starts a write. With a client
+that has stopped reading its socket, an agent holds megabytes: counting on arrival, the test for this case gets 15.8 MB for 9.6.
+
+- **Hold the report until the write is done.** One stopped client would cost its host the lease.
+- **Count what the client says it holds.** That is never too much. But a client speaks once a stride, so a slow flow would miss the promise's second. The agent would have to ask, which wakes every client, and one that was
+  paused after its application had read would still be counted short.
+- **Let the successor skip all that its predecessor may have counted.** That loses bytes which were delivered and never counted.
+- **Count a frame when the kernel has taken the last of it.** A Unix socket keeps what was written after its writer has died, and so does shared memory.
+
+We took the last. It is the one point that both bounds agree on: an application cannot have read a byte before it, and a flow cannot resume before it, since the client dials again only when it has read its socket to the end. It costs no
+message, and the flush is gone. The agent notes where in the connection each frame ends, and compares that with what has been written each time it steps its core. Gates demote by their own grants, as before.
+
+Three details would each have spoilt it. A connection added up its writes only at the end of a batch, and a batch can be stuck half way for ever, so it now counts each system call. A reader that had been aborted ignored
+the frames still in its socket, and then introduced itself to the next agent from too far back. And a confirmation can overtake the note of its flow's last write, so it counts all that is left.
+
+A sender counted again what it sent again. Senders' counts are never added up, and only raised a coflow's busiest port, but they now count each offset once too.
+
+The simulator had no such window, because its agents handed frames over at once. Nor would its audit have objected: it took a byte that was sent twice for two. Now half of the readers that rest leave their frames in the agent,
+and the audit goes by offsets. With the old way of counting, 9 of `torture`'s first 40 seeds then fail, and with the new none. `peak` on 100 simulated hosts has the same small p99 (3.20) and mean CCT (706 ms) as before.
+
+What is left: a program that starts an attempt again from byte 0, after it and its agent have both died, is given those bytes again, and they count again.
+
+## Long seals
+
+A lease takes seals up to 4,096 ranges, and a quiet host gets five leases a second, so the last of 400 such seals took 68 to 140 s. Having the agent report sooner would pace each host by its own link, but one tenant's seals on every
+host would then multiply the leader's work tenfold. So each of the leader's eight desks gives an extra lease at most every 25 ms, and none to a host that has not answered a lease of the last half second. The same test now takes 10.6 s
+(emulated, one run, shared machine). Hosts of one desk share those leases, so on a large cluster such a tenant gains little.
+
 ## A side effect
 
 Since a sender's word now brings the bytes with it, the leader can believe it at once, and the wait moved to the sender.

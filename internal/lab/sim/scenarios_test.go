@@ -157,7 +157,7 @@ func TestRandomRunsOnSlowPorts(t *testing.T) {
 
 // Each of these seeds broke a promise once. The guarantees' list of bugs says how.
 func TestRandomRuns(t *testing.T) {
-	for _, seed := range []uint64{102, 584, 1366, 2015, 3212, 7208, 7542, 10373} {
+	for _, seed := range []uint64{4, 102, 584, 1366, 2015, 3212, 7208, 7542, 10373} {
 		t.Run(fmt.Sprint("shufflefair torture --seed ", seed), func(t *testing.T) {
 			t.Parallel()
 			c, err := Random(seed)
