@@ -43,12 +43,12 @@ type Presence uint8
 const (
 	// Absent is a lane that has no bytes ready, no reader for them, or no other end to speak of.
 	Absent Presence = iota
-	// A Guest's path is slow. If that is a fault, the others are owed the whole slice, and if it is a queue, the guest is
-	// owed its part. A gate cannot tell, so it pays both.
+	// A Guest's path or other end is probably faulty, and then the others are owed the whole slice. It may only be
+	// overloaded, and then the guest is owed its part. A gate pays both, and the guest last.
 	Guest
-	// A Fitful lane's other end keeps being stopped, which is as often the noise of a healthy machine. So it is paid like
-	// a guest, but before those, and they do not count against it.
-	Fitful
+	// A Suspect's is probably healthy. It is paid like a guest, but before those, and they do not count against it.
+	// On a port that has no room to pay both, it is Present.
+	Suspect
 	Present
 )
 
@@ -101,8 +101,19 @@ type entitlement struct {
 	behind   uint8        // reviews in a row with a debt
 }
 
+// cramped reports whether the port could not pay the slice twice over. That takes the floor, and a slice of over 22%.
+func (g *Gate) cramped() bool {
+	return g.terms.Capacity*coflow.Rate(g.Slice()+g.terms.Rules.Slice) > g.bucket.rate
+}
+
+// Wanted reports whether any lane has a part of the slice.
+func (g *Gate) Wanted() bool { return g.crowds[0].tenants > 0 }
+
 // Backlog sets a lane's presence.
 func (g *Gate) Backlog(now coflow.Time, l *Lane, presence Presence) {
+	if presence == Suspect && g.cramped() {
+		presence = Present
+	}
 	if l.presence == presence {
 		return
 	}

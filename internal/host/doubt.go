@@ -2,7 +2,6 @@ package host
 
 import (
 	"cmp"
-	"maps"
 	"time"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
@@ -10,151 +9,116 @@ import (
 	"github.com/shufflefair/shufflefair/internal/wire"
 )
 
-// probation is how long a peer stays in doubt once it is well again. The promises excuse a second after a fault, and
-// in that time they owe the whole slice to the flows between other hosts.
-const probation = 700 * time.Millisecond
+// The flows of a faulty host or of a long path do not count when the slice is divided, and no one tells a gate which
+// those are. It has two witnesses: the round trips that it times, and what each peer admits of its own stops.
 
 const (
-	// A path is slow once its round trips have all been over slowTrip for slowFor. That leaves room for a frame's time on
-	// the wire, and for a hiccup of the machine.
 	slowTrip = longestPath + 4*time.Millisecond
-	slowFor  = 150 * time.Millisecond
-	// Beyond hopelessTrip it is no better than a broken one. If a host's own queue has made it so, paying the slice would
-	// lengthen that queue until no coflow made progress.
+	// If a host's own queue has made a path this slow, paying the slice would lengthen it until no coflow made progress.
 	hopelessTrip = 250 * time.Millisecond
+	// excuse is how long after a fault the promises still owe the whole slice to the flows between other hosts.
+	excuse = time.Second
+	// probation is how long a doubt outlasts its evidence. That comes only with messages, so a recovery is seen late.
+	probation = 700 * time.Millisecond
 )
 
-// doubts decide what part of the slice a peer's flows have.
-type doubts struct {
-	fitful suspects // say so themselves
-	slow   suspects // their flows are guests
-	gone   suspects // have lost a link, fallen silent or become hopelessly slow; their flows have no part
+// signs say to what presence a peer sinks once all its round trips have been over a limit for long enough.
+// That takes longer near a healthy path's limit, which queues often cross for a while.
+var signs = [...]struct {
+	presence       gate.Presence
+	limit, lasting time.Duration
+}{
+	{gate.Suspect, longestPath, 500 * time.Millisecond},
+	{gate.Guest, longestPath + 1500*time.Microsecond, 500 * time.Millisecond}, // with room for a frame and two wake-ups
+	{gate.Guest, slowTrip, 150 * time.Millisecond},
+	{gate.Absent, hopelessTrip, 150 * time.Millisecond},
 }
 
-func newDoubts() doubts {
-	return doubts{newSuspects(0), newSuspects(slowTrip), newSuspects(hopelessTrip)}
+// doubts decide what part of the slice a peer's flows have. Healthy peers have no entry.
+type doubts map[coflow.Host]*doubt
+
+type doubt struct {
+	admits gate.Presence                              // in its last message
+	until  [gate.Present]coflow.Time                  // it has no better than each presence; Never while it is silent
+	late   [len(signs)]struct{ from, to coflow.Time } // the row of round trips over each limit
 }
 
-func (d *doubts) presence(peer coflow.Host) gate.Presence {
-	switch {
-	case d.gone.has(peer):
-		return gate.Absent
-	case d.slow.has(peer):
-		return gate.Guest
-	case d.fitful.has(peer):
-		return gate.Fitful
+func (d doubts) of(peer coflow.Host) *doubt {
+	if d[peer] == nil {
+		d[peer] = &doubt{admits: gate.Present}
 	}
-	return gate.Present
+	return d[peer]
 }
 
-func (d *doubts) time(now coflow.Time, peer coflow.Host, trip time.Duration) {
-	d.slow.time(now, peer, trip)
-	d.gone.time(now, peer, trip)
+func (d doubts) presence(peer coflow.Host) gate.Presence {
+	x := d[peer]
+	if x == nil {
+		return gate.Present
+	}
+	for p := range x.admits {
+		if x.until[p] != 0 {
+			return p
+		}
+	}
+	return x.admits
+}
+
+func (d doubts) time(now coflow.Time, peer coflow.Host, trip time.Duration) {
+	if trip <= longestPath && d[peer] == nil {
+		return
+	}
+	x := d.of(peer)
+	for i, sign := range signs {
+		if row := &x.late[i]; trip <= sign.limit {
+			row.from, row.to = 0, 0
+		} else if row.from, row.to = cmp.Or(row.from, now), now; now-row.from >= sign.lasting {
+			x.until[sign.presence] = now + probation
+		}
+	}
 }
 
 // overdue says that a peer should have spoken so long ago, and reports whether it is now taken for gone.
-func (d *doubts) overdue(peer coflow.Host, by time.Duration) (gone bool) {
-	if by > slowTrip {
-		d.slow.raise(peer)
-	}
+func (d doubts) overdue(peer coflow.Host, by time.Duration) (gone bool) {
 	if gone = by > hopelessTrip; gone {
-		d.gone.raise(peer)
+		d.lost(peer)
+	} else if by > slowTrip {
+		d.of(peer).until[gate.Guest] = coflow.Never
 	}
 	return gone
 }
 
-func (d *doubts) heard(now coflow.Time, peer coflow.Host, flags wire.Flags) {
-	if flags&wire.Fitful != 0 {
-		d.fitful.raise(peer)
-	}
-	d.fitful.heard(now, peer)
-	d.slow.heard(now, peer)
-	d.gone.heard(now, peer)
-}
+func (d doubts) lost(peer coflow.Host) { d.of(peer).until[gate.Absent] = coflow.Never }
 
-// review ends probations, and reports whether any flow may have to be placed again.
-func (d *doubts) review(now coflow.Time) (changed bool) {
-	changed = d.fitful.review(now)
-	changed = d.slow.review(now) || changed
-	return d.gone.review(now) || changed
-}
-
-// suspects are the peers under one doubt, and until when.
-type suspects struct {
-	until   map[coflow.Host]coflow.Time
-	limit   time.Duration
-	late    map[coflow.Host]span // the first and last of a row of round trips over the limit
-	changed bool                 // since the last review
-}
-
-type span struct{ from, to coflow.Time }
-
-func newSuspects(limit time.Duration) suspects {
-	return suspects{until: map[coflow.Host]coflow.Time{}, limit: limit, late: map[coflow.Host]span{}}
-}
-
-func (s *suspects) has(peer coflow.Host) bool { return len(s.until) > 0 && s.until[peer] != 0 }
-
-func (s *suspects) raise(peer coflow.Host) {
-	s.changed = s.changed || !s.has(peer)
-	s.until[peer] = coflow.Never
-}
-
-func (s *suspects) time(now coflow.Time, peer coflow.Host, trip time.Duration) {
-	if trip > s.limit {
-		s.late[peer] = span{cmp.Or(s.late[peer].from, now), now}
-	} else if len(s.late) > 0 {
-		delete(s.late, peer)
-	}
-}
-
-func (s *suspects) heard(now coflow.Time, peer coflow.Host) {
-	if len(s.late) > 0 && s.late[peer].to-s.late[peer].from >= slowFor {
-		s.raise(peer)
-	} else if len(s.until) > 0 && s.until[peer] == coflow.Never {
-		s.until[peer] = now + probation
-	}
-}
-
-func (s *suspects) review(now coflow.Time) (changed bool) {
-	maps.DeleteFunc(s.late, func(_ coflow.Host, x span) bool { return now-x.to > time.Second })
-	before := len(s.until)
-	maps.DeleteFunc(s.until, func(_ coflow.Host, until coflow.Time) bool { return until <= now })
-	changed, s.changed = s.changed || len(s.until) < before, false
-	return changed
-}
-
-// A host runs in fits once it has been stopped for fitLength so many times, each within betweenFits of the last. Its peers
-// could not tell, since most of its messages are prompt.
-const (
-	fitLength   = 10 * time.Millisecond
-	leastFits   = 4
-	betweenFits = 300 * time.Millisecond
-	// One stop of over longFit is a fault by itself, and so is the second after it.
-	longFit = 100 * time.Millisecond
-)
-
-type fits struct {
-	inARow int
-	last   coflow.Time
-}
-
-// woke says how late a timer has rung.
-func (f *fits) woke(now coflow.Time, late time.Duration) {
-	if late < fitLength {
+func (d doubts) heard(now coflow.Time, peer coflow.Host, flags wire.Flags) {
+	admits := gate.Present
+	switch {
+	case flags&wire.Fitful != 0:
+		admits = gate.Guest
+	case flags&wire.Noisy != 0:
+		admits = gate.Suspect
+	case d[peer] == nil:
 		return
 	}
-	if now-late-f.last > betweenFits {
-		f.inARow = 0
-	}
-	if f.inARow, f.last = f.inARow+1, now; late > longFit {
-		f.inARow = leastFits
+	x := d.of(peer)
+	x.admits = admits
+	for p, until := range x.until {
+		x.until[p] = min(until, now+probation)
 	}
 }
 
-func (f *fits) flag(now coflow.Time) wire.Flags {
-	if f.inARow >= leastFits && now-f.last <= betweenFits {
-		return wire.Fitful
+// review ends probations, and forgets round trips that have had no sequel.
+func (d doubts) review(now coflow.Time) {
+	for peer, x := range d {
+		for p, until := range x.until {
+			if until <= now {
+				x.until[p] = 0
+			}
+		}
+		if now-x.late[0].to > excuse {
+			clear(x.late[:])
+		}
+		if *x == (doubt{admits: gate.Present}) {
+			delete(d, peer)
+		}
 	}
-	return 0
 }

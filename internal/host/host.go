@@ -71,21 +71,23 @@ type Shell interface {
 	Ended(id coflow.ID, state coflow.State)
 }
 
-// A countingShell adds up the headers that a host has sent since its last step.
-type countingShell struct {
+// A postingShell is the way out for all of a host's messages.
+type postingShell struct {
 	Shell
-	headers coflow.Bytes
+	headers coflow.Bytes // sent since the last step
+	admits  wire.Flags   // of its stops, in each message
 }
 
-func (s *countingShell) Send(peer coflow.Host, m *wire.Message, out *Outbound) {
+func (s *postingShell) Send(peer coflow.Host, m *wire.Message, out *Outbound) {
 	s.headers += wire.PeerHeader
+	m.Flags |= s.admits
 	s.Shell.Send(peer, m, out)
 }
 
 // A Host is the state of one agent. Its methods are not safe for concurrent use.
 type Host struct {
 	config Config
-	shell  countingShell
+	shell  postingShell
 	jitter *rand.Rand
 
 	terms     gate.Terms
@@ -101,7 +103,7 @@ type Host struct {
 	acknowledger
 	doubts doubts
 	strain strain
-	fits   fits
+	stops  stops
 	extremes
 	nextReview, due coflow.Time
 
@@ -116,7 +118,7 @@ func New(now coflow.Time, c Config, s Shell) *Host {
 	c.PeerTimeout = cmp.Or(c.PeerTimeout, defaultPeerTimeout)
 	h := &Host{
 		config:     c,
-		shell:      countingShell{Shell: s},
+		shell:      postingShell{Shell: s},
 		jitter:     rand.New(rand.NewPCG(c.Incarnation, uint64(c.Host))),
 		terms:      gate.Terms{Rules: policy.New(c.Settings), Capacity: c.Capacity, Floor: true, MaxFrame: c.MaxFrame},
 		weights:    map[coflow.Tenant]float64{},
@@ -124,7 +126,8 @@ func New(now coflow.Time, c Config, s Shell) *Host {
 		sender:     sender{outbound: newFlows[*Outbound](), nextReturn: coflow.Never, nextReopen: coflow.Never, rota: rota{next: coflow.Never}},
 		receiver:   receiver{inbound: newFlows[*Inbound](), nextExpiry: coflow.Never},
 		reporter:   reporter{uses: map[coflow.ID]*use{}, full: true, nextReport: now},
-		doubts:     newDoubts(),
+		doubts:     doubts{},
+		stops:      stops{ranAt: now},
 		strain:     strain{pace: 1, shortest: map[coflow.Host]time.Duration{}},
 		nextReview: coflow.Never,
 		due:        now,
@@ -139,8 +142,8 @@ func New(now coflow.Time, c Config, s Shell) *Host {
 
 // Step does all that is due, and returns when to call it next. Call it also after every batch of other calls.
 func (h *Host) Step(now coflow.Time) (next coflow.Time) {
+	h.shell.admits = h.stops.step(now, now-h.due)
 	if now >= h.due {
-		h.fits.woke(now, now-h.due)
 		h.gates[coflow.Egress].Late(now - h.due)
 		h.gates[coflow.Ingress].Late(now - h.due)
 	}
@@ -158,6 +161,9 @@ func (h *Host) Step(now coflow.Time) (next coflow.Time) {
 	if now >= h.nextReport {
 		h.report(now)
 	}
+	if h.gates[coflow.Egress].Wanted() || h.gates[coflow.Ingress].Wanted() {
+		next = min(next, nextPulse(now))
+	}
 	h.due = min(next, h.nextReport, h.nextReview, h.leaseEnds)
 	return h.due
 }
@@ -165,12 +171,9 @@ func (h *Host) Step(now coflow.Time) (next coflow.Time) {
 // review is the slow beat: it looks at every flow, for debts, stalls and peers that are gone.
 func (h *Host) review(now coflow.Time) {
 	h.reviewGrants(now)
+	h.doubts.review(now)
 	h.reviewSender(now)
 	h.reviewReceiver(now)
-	if h.doubts.review(now) {
-		h.outbound.each(func(out *Outbound) { h.placeOutbound(now, out) })
-		h.inbound.each(func(in *Inbound) { h.placeInbound(now, in) })
-	}
 	busy := h.reviewUses(now)
 	for _, g := range h.gates {
 		busy = g.Review(now) || busy

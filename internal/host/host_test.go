@@ -24,6 +24,8 @@ type stage struct {
 	now   coflow.Time
 	hosts []*actor
 	mail  []letter
+
+	tenant coflow.Tenant // of the next flow
 }
 
 type letter struct {
@@ -118,7 +120,7 @@ func (a *actor) hand(in *Inbound, n coflow.Bytes) {
 func (s *stage) flow(key coflow.FlowKey, from, to coflow.Host, size, room coflow.Bytes) *Outbound {
 	s.t.Helper()
 	t := ticket
-	t.Coflow = key.Coflow
+	t.Coflow, t.Tenant = key.Coflow, s.tenant
 	out, err := s.hosts[from].Open(s.now, t, key, to, 0, "")
 	if err == nil {
 		s.hosts[from].Supply(s.now, out, size, true)

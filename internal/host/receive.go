@@ -207,7 +207,6 @@ func (h *Host) giveCredit(now coflow.Time) coflow.Time {
 		h.outstanding += n
 		m := h.answer(in, wire.Credit)
 		in.stamp(now, m)
-		m.Flags |= h.fits.flag(now)
 		if m.Bytes, m.Owed = n, lane.Owed(); starving {
 			m.Flags |= wire.Starving
 		}
@@ -419,7 +418,7 @@ func (h *Host) reviewReceiver(now coflow.Time) {
 func (h *Host) lostSender(now coflow.Time, peer coflow.Host) {
 	h.inbound.each(func(in *Inbound) {
 		if in.linked && in.Peer == peer {
-			h.doubts.gone.raise(peer)
+			h.doubts.lost(peer)
 			h.unlinkInbound(now, in)
 		}
 	})

@@ -169,7 +169,6 @@ func (h *Host) compose(now coflow.Time, out *Outbound, kind wire.Kind) *wire.Mes
 	if out.fin {
 		m.Flags = wire.Fin
 	}
-	m.Flags |= h.fits.flag(now)
 	out.told, out.finSent, out.noted = out.ready, out.fin, false
 	return m
 }
@@ -261,7 +260,7 @@ func (h *Host) lostReceiver(now coflow.Time, peer coflow.Host) {
 		if out.Peer != peer || !out.linked {
 			continue
 		}
-		h.doubts.gone.raise(peer)
+		h.doubts.lost(peer)
 		if reopenAt == 0 {
 			backoff := min(max(now-out.lostAt, minBackoff), maxBackoff)
 			reopenAt = now + backoff/2 + time.Duration(h.jitter.Int64N(int64(backoff/2)))

@@ -141,26 +141,3 @@ func TestAPeerThatRunsInFitsLeavesTheSliceToTheOthers(t *testing.T) {
 		t.Error("it is still in doubt, long after")
 	}
 }
-
-func TestAPeerThatRunsInFitsKeepsItsDueAndLeavesTheOthersTheirs(t *testing.T) {
-	s := giants(t, 2)
-	due := func(from coflow.ID) coflow.Rate {
-		return s.hosts[0].gates[coflow.Ingress].Due(&s.hosts[0].inbound.byKey[coflow.FlowKey{Coflow: from}].lane) / port
-	}
-	for _, c := range []struct {
-		fits    int
-		every   time.Duration
-		healthy coflow.Rate
-	}{{leastFits - 1, 100 * time.Millisecond, 0.05}, {2 * leastFits, time.Second, 0.05}, {20, 100 * time.Millisecond, 0.1}, {1, 2 * time.Second, 0.05}} {
-		for range c.fits {
-			s.hosts[2].paused = true
-			s.run(25 * time.Millisecond)
-			s.hosts[2].paused = false
-			s.run(c.every - 25*time.Millisecond)
-		}
-		if due(1) != c.healthy || due(2) != 0.05 {
-			t.Errorf("after %d fits %v apart, the flows are due %g and %g, want %g and 0.05", c.fits, c.every, due(1), due(2), c.healthy)
-		}
-		s.run(betweenFits)
-	}
-}

@@ -156,6 +156,9 @@ func (h *Host) setMoving(now coflow.Time, f *flow, side coflow.Side, moving bool
 }
 
 func (h *Host) reviewFlow(now coflow.Time, f *flow, side coflow.Side) {
+	if f.backlogged { // the doubts of its peer may have changed, or the port's room for them
+		h.gates[side].Backlog(now, &f.lane, h.doubts.presence(f.Peer))
+	}
 	h.setMoving(now, f, side, f.stirred || f.backlogged)
 	f.stirred = f.backlogged
 	p := &f.use.ports[side]

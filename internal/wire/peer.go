@@ -55,7 +55,8 @@ const (
 	Stalled                    // from the receiver: its reader is not reading
 	Starving                   // the flow is close to a stall, so a few of its bytes go before all else
 	Content                    // from the sender, with a claim: its tenant has had its share of the egress port
-	Fitful                     // its author keeps being stopped, as under a quota of processor time
+	Fitful                     // its author has just lost much time to stops, as under a quota of processor time
+	Noisy                      // its author has just been stopped briefly, as healthy machines are too
 )
 
 // A Stamp is a clock's reading in microseconds, which wraps around. 0 stands for none.

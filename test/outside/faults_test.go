@@ -82,12 +82,16 @@ var harmsToHosts = map[string]harm{
 // These last, and are not drawn at random.
 var strains = map[string]harm{
 	"delay-8ms":    {0, delay(8 * time.Millisecond)},
+	"delay-12ms":   {slowsData, delay(12 * time.Millisecond)},
 	"delay-40ms":   {slowsData, delay(40 * time.Millisecond)},
 	"delay-300ms":  {slowsData, delay(300 * time.Millisecond)},
 	"starve-agent": {stopsData, starve(45*time.Millisecond, 5*time.Millisecond)},
 	"jolt-agent":   {stopsData, starve(200*time.Millisecond, 350*time.Millisecond)},
 	"kill-again":   {stopsData | restarts, keepKilling},
 	"pinch-agent":  {stopsData, starve(25*time.Millisecond, 75*time.Millisecond)},
+	"choke-agent":  {stopsData, starve(8*time.Millisecond, 2*time.Millisecond)},
+	"nudge-agent":  {stopsData, starve(30*time.Millisecond, 770*time.Millisecond)},
+	"noisy-host":   {0, starve(20*time.Millisecond, 180*time.Millisecond)},
 }
 
 // starve has the agent run in fits, as under a quota of processor time.

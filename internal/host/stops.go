@@ -1,0 +1,53 @@
+package host
+
+import (
+	"time"
+
+	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/wire"
+)
+
+const (
+	// A host can tell that it was stopped only by a late timer, so while flows wait it sleeps for no longer than pulse.
+	pulse = 5 * time.Millisecond
+	// Timers are this late on any busy machine.
+	routineDelay = 3 * time.Millisecond
+	// A host is noisy after any stop of noticeable.
+	noticeable = 10 * time.Millisecond
+	// It is fitful when it is longestStop behind, having caught up by 1 ms for every catchUp ms that it has run.
+	// So it is after one such stop, or if it keeps losing over a sixth of its time.
+	longestStop = 100 * time.Millisecond
+	catchUp     = 5
+)
+
+// stops is what a host knows of the times when it did not run. Its peers could not tell, since most of its messages are prompt.
+type stops struct {
+	ranAt                   coflow.Time
+	behind                  time.Duration
+	noisyUntil, fitfulUntil coflow.Time
+}
+
+// step notes that the host runs, so long after it had asked to, and returns what it must admit in its messages.
+func (s *stops) step(now coflow.Time, late time.Duration) (admits wire.Flags) {
+	gap, stop := now-s.ranAt, time.Duration(0)
+	if late > routineDelay {
+		stop = min(gap, late+pulse) // it may have begun while the host slept
+	}
+	s.ranAt, s.behind = now, max(s.behind-(gap-stop)/catchUp, 0)+stop
+	if stop >= noticeable {
+		s.noisyUntil = now + excuse
+	}
+	if s.behind > longestStop {
+		s.behind, s.fitfulUntil = longestStop, now+excuse
+	}
+	switch {
+	case now < s.fitfulUntil:
+		return wire.Fitful
+	case now < s.noisyUntil:
+		return wire.Noisy
+	}
+	return 0
+}
+
+// nextPulse moves in steps, so that a busy host need not set its alarm again for each message.
+func nextPulse(now coflow.Time) coflow.Time { return (now + pulse).Truncate(pulse / 2) }
