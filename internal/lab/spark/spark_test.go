@@ -12,6 +12,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -44,29 +45,34 @@ func TestMain(m *testing.M) {
 				os.Exit(1)
 			}
 		}
+		// These JVMs end before the optimising compiler has repaid its work.
+		os.Setenv("JAVA_TOOL_OPTIONS", "-XX:TieredStopAtLevel=1 "+os.Getenv("JAVA_TOOL_OPTIONS"))
 		isolation = netns.Isolate()
 	}
 	os.Exit(m.Run())
 }
 
-func enter(t *testing.T) {
+func enter(t *testing.T) (leave func()) {
 	if jar == "" {
 		t.Skip("run 'make test-spark', which needs a JDK, Maven and Python with pip")
 	}
 	t.Parallel()
 	room <- struct{}{}
-	t.Cleanup(func() { <-room })
+	leave = sync.OnceFunc(func() { <-room })
+	t.Cleanup(leave)
+	return leave
 }
 
 // A rig is Spark on a cluster, for one test.
 type rig struct {
 	*testing.T
 	*Standalone
-	ctx context.Context
+	ctx      context.Context
+	makeRoom func() // for another test, once this one has little left to do but wait
 }
 
 func start(t *testing.T, version string, o cluster.Options, conf Conf) rig {
-	enter(t)
+	leave := enter(t)
 	ctx, cancel := context.WithTimeout(t.Context(), 15*time.Minute)
 	t.Cleanup(cancel)
 	o.Tenants = []config.Tenant{{Name: tenant, Weight: 1}, {Name: "hog", Weight: 1}}
@@ -88,7 +94,7 @@ func start(t *testing.T, version string, o cluster.Options, conf Conf) rig {
 			os.RemoveAll(o.Dir)
 		}
 	})
-	return rig{t, s, ctx}
+	return rig{t, s, ctx, leave}
 }
 
 func eachVersion(t *testing.T, test func(t *testing.T, version string)) {
@@ -358,6 +364,7 @@ func TestStageHeldInTheSlice(t *testing.T) {
 			ended <- err
 		}()
 		r.await("the stage", func() bool { return len(must(r.Admin.List(r.ctx, client.Filter{Tenant: tenant}))(r)) > 0 })
+		r.makeRoom()
 		select {
 		case err := <-ended:
 			t.Fatal("the stage was not held:", err)
