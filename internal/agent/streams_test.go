@@ -231,7 +231,8 @@ func TestBytesThatWereReadUnreportedDoNotCrowdAClient(t *testing.T) {
 func TestManyWaitingFlowsStayWithinTheBudget(t *testing.T) {
 	b := newTestbed(t, 2)
 	from, to := b.client(0), b.client(1)
-	const flows, size = 600, 300_000 // nearly four times the budget
+	// Their first windows alone exceed the budget, so it runs short however late they write.
+	const flows, size = 900, 200_000 // nearly four times the budget
 	var writers sync.WaitGroup
 	for id := range flows {
 		w := b.writer(from, id, "h1")
