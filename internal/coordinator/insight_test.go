@@ -17,14 +17,20 @@ func TestTheDashboardsCallsKeepTenantsApart(t *testing.T) {
 	startAgents(t, c)
 	search := connect(t, c, "search")
 	secret := must(search.Register(ctx, client.Registration{Name: "takeover"}))(t)
-	done := must(search.Register(ctx, client.Registration{}))(t)
-	if err := newPath(t, c, search).carry(ctx, done.Ticket, 0, make([]byte, 1000)); err != nil {
-		t.Fatal(err)
-	}
-	must(search.Seal(ctx, done.ID, client.FirstFlows(1)))(t)
+	path, term, completed := newPath(t, c, search), uint64(0), 0
 	eventually(t, "the owner to see both", func() bool {
 		o := must(search.Insight().GetOverview(ctx, &apiv1.GetOverviewRequest{}))(t)
-		return len(o.Largest) == 1 && len(o.Completions) == 1 && o.Queues[0].Coflows == 1 && o.SmallCount == 1
+		if o.Term > term { // a leader shows only what has completed under it, and a busy machine may elect another
+			term = o.Term
+			done := must(search.Register(ctx, client.Registration{}))(t)
+			if err := path.carry(ctx, done.Ticket, 0, make([]byte, 1000)); err != nil {
+				t.Fatal(err)
+			}
+			must(search.Seal(ctx, done.ID, client.FirstFlows(1)))(t)
+			completed++
+		}
+		shown := len(o.Completions)
+		return len(o.Largest) == 1 && shown > 0 && shown <= completed && o.Queues[0].Coflows == 1 && int(o.SmallCount) == shown
 	})
 
 	for member := range c.Members {
