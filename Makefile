@@ -1,8 +1,9 @@
 VERSION ?= $(shell git describe --tags --always --dirty 2>/dev/null || echo unknown)
 BUILD = CGO_ENABLED=0 go build -trimpath -ldflags "-X github.com/shufflefair/shufflefair/internal/version.stamp=$(VERSION)"
 
-# Many tests start clusters of real processes, so each package under test gets four cores to itself.
-PACKAGES_AT_ONCE ?= $(shell echo $$(( ($$(nproc 2>/dev/null || getconf _NPROCESSORS_ONLN) + 3) / 4 )))
+# Many tests start clusters of real processes, so each package under test gets four cores. But they also wait for
+# half of the time, so even a small machine takes two.
+PACKAGES_AT_ONCE ?= $(shell n=$$(nproc 2>/dev/null || getconf _NPROCESSORS_ONLN); echo $$(( n > 8 ? (n + 3) / 4 : 2 )))
 
 SPARK_JAR = spark/target/shufflefair-spark.jar
 HAVE_JAVA = command -v javac >/dev/null && command -v mvn >/dev/null && python3 -m pip --version >/dev/null 2>&1
