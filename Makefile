@@ -1,9 +1,10 @@
 VERSION ?= $(shell git describe --tags --always --dirty 2>/dev/null || echo unknown)
 BUILD = CGO_ENABLED=0 go build -trimpath -ldflags "-X github.com/shufflefair/shufflefair/internal/version.stamp=$(VERSION)"
 
-# Many tests start clusters of real processes, so each package under test gets four cores. But they also wait for
-# half of the time, so even a small machine takes two.
-PACKAGES_AT_ONCE ?= $(shell n=$$(nproc 2>/dev/null || getconf _NPROCESSORS_ONLN); echo $$(( n > 8 ? (n + 3) / 4 : 2 )))
+# Many tests start clusters of real processes, so each package under test gets four cores to itself.
+PACKAGES_AT_ONCE ?= $(shell echo $$(( ($$(nproc 2>/dev/null || getconf _NPROCESSORS_ONLN) + 3) / 4 )))
+# Most wait for half of their time, so even a small machine takes two. Not these, whose audits are void if it stalls.
+AUDITED = ./internal/lab/runbench ./test/outside
 
 SPARK_JAR = spark/target/shufflefair-spark.jar
 HAVE_JAVA = command -v javac >/dev/null && command -v mvn >/dev/null && python3 -m pip --version >/dev/null 2>&1
@@ -24,7 +25,8 @@ lint:
 	go tool -modfile=tools/lint.mod staticcheck ./...
 
 test-go:
-	go test -race -p $(PACKAGES_AT_ONCE) -timeout 45m ./...
+	go test -race -p $(patsubst 1,2,$(PACKAGES_AT_ONCE)) -timeout 45m $$(go list ./... | grep -vxF "$$(go list $(AUDITED))")
+	go test -race -p $(PACKAGES_AT_ONCE) -timeout 45m $(AUDITED)
 	go test ./internal/lab/sim
 
 test-spark:
