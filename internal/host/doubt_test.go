@@ -23,6 +23,7 @@ var ailments = map[string]struct {
 	"a path of 10.4 ms":      {ailment{roundTrip: 10400 * time.Microsecond}, gate.Suspect},
 	"a path of 12 ms":        {ailment{roundTrip: 12 * ms}, gate.Guest},
 	"stops of 3 ms in 5":     {ailment{stop: 3 * ms, every: 5 * ms}, gate.Present},
+	"stops of 5 ms in 20":    {ailment{stop: 5 * ms, every: 20 * ms}, gate.Present},
 	"stops of 8 ms in 10":    {ailment{stop: 8 * ms, every: 10 * ms}, gate.Guest},
 	"stops of 10 ms in 931":  {ailment{stop: 10 * ms, every: 931 * ms}, gate.Suspect},
 	"stops of 20 ms in 200":  {ailment{stop: 20 * ms, every: 200 * ms}, gate.Suspect},

@@ -18,6 +18,8 @@ const (
 	// So it is after one such stop, or if it keeps losing over a sixth of its time.
 	longestStop = 100 * time.Millisecond
 	catchUp     = 5
+	// A shorter stop than this counts for less. A crowded machine makes all its agents wait a few milliseconds at a time.
+	fullStop = 20 * time.Millisecond
 )
 
 // stops is what a host knows of the times when it did not run. Its peers could not tell, since most of its messages are prompt.
@@ -33,7 +35,8 @@ func (s *stops) step(now coflow.Time, late time.Duration) (admits wire.Flags) {
 	if late > routineDelay {
 		stop = min(gap, late+pulse) // it may have begun while the host slept
 	}
-	s.ranAt, s.behind = now, max(s.behind-(gap-stop)/catchUp, 0)+stop
+	lost := time.Duration(float64(stop) * min(stop.Seconds()/fullStop.Seconds(), 1))
+	s.ranAt, s.behind = now, max(s.behind-(gap-stop)/catchUp, 0)+lost
 	if stop >= noticeable {
 		s.noisyUntil = now + excuse
 	}
