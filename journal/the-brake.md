@@ -73,7 +73,7 @@ Keeping the share costs the tail: at `--slow-hosts 0.8`, p99 was 24 with no gues
 
 An agent that is stopped for 25 ms in every 100 slipped through, since most of its trips are prompt. Remembering late trips for longer mended that, and made guests of healthy hosts on a noisy machine, among whom the really distant then diluted them.
 What works is that a host knows when it has been stopped. It says so in its messages, and such flows are a third crowd, between the two.
-The next audit found three more patterns. One long stop now counts too. The other two fail only with a slice of 40%, where the floor has no room to pay two crowds, and one of them may be the price of this change: [we have no answer yet](../docs/guarantees.md#other-limits).
+The next audit found three more patterns. One long stop now counts too. The other two fail only with a slice of 40%, where the floor has no room to pay two crowds, and one of them may be the price of this change: [that is another entry](who-is-at-fault.md).
 
 ## Fewer messages
 

@@ -79,7 +79,8 @@ var harmsToHosts = map[string]harm{
 	}},
 }
 
-// These last, and are not drawn at random.
+// These last, and are not drawn at random. With a slice of 40%, nudge-agent on h1 breaks tenant_share at the floor,
+// where a gate must take it for the noise of noisy-host: see docs/guarantees.md.
 var strains = map[string]harm{
 	"delay-8ms":    {0, delay(8 * time.Millisecond)},
 	"delay-12ms":   {slowsData, delay(12 * time.Millisecond)},
