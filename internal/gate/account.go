@@ -37,9 +37,9 @@ type Account struct {
 	weight float64
 	seenAt coflow.Time
 
-	parts   [crowds]part
-	wanting float64 // since the last review: several times its whole share of the slice, less all that it has had
-	content bool    // that was negative
+	parts [crowds]part
+	debt  float64 // of the slice
+	lanes []*Lane // during Collect
 
 	highest uint8 // during a review: the highest queue in which it has a backlog
 	pressed int   // reviews in a row with a backlog in the top queues
@@ -62,16 +62,13 @@ func (g *Gate) account(t coflow.Ticket) *Account {
 }
 
 func (g *Gate) settle(now coflow.Time, a *Account) {
-	var most float64
 	for i := range g.crowds {
 		c, p := &g.crowds[i], &a.parts[i]
 		if c.advance(now); p.lanes > 0 {
-			share := (c.perWeight - p.mark) * a.weight
-			p.perLane, most = p.perLane+share/float64(p.lanes), max(most, share)
+			p.perLane += (c.perWeight - p.mark) * a.weight / float64(p.lanes)
 		}
 		p.mark = c.perWeight
 	}
-	a.wanting += most * g.Slice() * float64(maxGrace)
 }
 
 // Weigh takes the leader's word for a tenant's weight, which is newer than any ticket's.
@@ -109,8 +106,6 @@ func (g *Gate) Review(now coflow.Time) bool {
 		return false
 	})
 	for _, a := range g.accounts {
-		g.settle(now, a)
-		a.content, a.wanting = a.wanting < 0, 0
 		if was := a.ranksAs; g.meter(a, a.weight/weights) != was {
 			for _, m := range g.members {
 				if m.account == a {
@@ -124,7 +119,6 @@ func (g *Gate) Review(now coflow.Time) bool {
 
 func (a *Account) use(queue uint8, n coflow.Bytes) {
 	a.used[queue] += n
-	a.wanting -= float64(n)
 	a.metered = true
 }
 

@@ -65,8 +65,9 @@ type Gate struct {
 
 // New returns an idle gate.
 func New(now coflow.Time, side coflow.Side, t Terms) *Gate {
-	g := &Gate{ledgers: newLedgers(side), brake: brake{pace: 1}, nextPlan: coflow.Never}
+	g := &Gate{ledgers: newLedgers(side), nextPlan: coflow.Never}
 	g.bucket.free, g.bucket.depth = now-minDepth, minDepth
+	g.Brake(1)
 	g.Obey(now, t)
 	return g
 }
@@ -107,7 +108,7 @@ func (g *Gate) Obey(now coflow.Time, t Terms) {
 // Late tells the gate how late its user's timer has woken it.
 func (g *Gate) Late(by time.Duration) {
 	deepest := maxDepth
-	if g.brake.pace < 1 && !g.terms.Floor {
+	if g.brake.large.pace < 1 && !g.terms.Floor {
 		deepest = brakedDepth
 	}
 	g.bucket.late(by, deepest)
@@ -184,7 +185,7 @@ func (g *Gate) Quota(l *Lane) coflow.Bytes {
 	case l.standing.Starving:
 		return min(max(g.frame/64, 1), maxRescue)
 	case l.standing.Owed:
-		return min(g.frame, l.owedTo-l.standing.Passed)
+		return min(g.bulkFrame, l.owedTo-l.standing.Passed)
 	case m.queue == 0 && m.leaves-m.bytes < g.frame: // a wide coflow must not ride the top queue for a whole frame
 		return max(m.leaves-m.bytes, g.frame/8, 1)
 	case g.Urgent(l):
@@ -220,7 +221,8 @@ func (g *Gate) Grant(now coflow.Time, l *Lane, n coflow.Bytes) {
 	g.grants++
 	g.Granted += n
 	g.bucket.take(now, n, g.Urgent(l))
-	g.brake.take(now, n, g.terms.Capacity)
+	g.brake.large.take(now, n, g.terms.Capacity)
+	g.brake.small.take(now, n, g.terms.Capacity)
 	g.ledgers.grant(now, n)
 	if g.terms.Floor {
 		g.rest(now, l, n)
@@ -255,7 +257,6 @@ func (g *Gate) Refund(l *Lane, n coflow.Bytes) {
 
 func (g *Gate) charge(l *Lane, n coflow.Bytes) {
 	l.standing.Passed += n
-	l.balance -= float64(n)
 	m := l.member
 	m.bytes += n
 	if g.terms.Rules.Promises() {

@@ -20,6 +20,7 @@ type bench struct {
 	lanes         []*Lane
 	grants        []grant
 	coflows       coflow.ID
+	told          []*Lane // whose other ends were to hear
 }
 
 type grant struct {
@@ -40,6 +41,8 @@ func (b *bench) add(tenant coflow.Tenant, weight float64, attained coflow.Bytes)
 	member, lane := b.NewMember(b.now, ticket), &Lane{}
 	b.Join(lane, &member, ticket, coflow.FlowKey{Coflow: b.coflows}, 0)
 	b.Backlog(b.now, lane, Present)
+	b.Tell(lane)
+	b.Hear(b.now, lane, b.Capacity(), 0)
 	b.Wait(lane, &b.line)
 	b.lanes = append(b.lanes, lane)
 	return lane
@@ -56,6 +59,7 @@ func (b *bench) run(span time.Duration, granted func(*Lane, coflow.Bytes)) {
 			n := b.Quota(l)
 			if next = min(next, b.Opens(b.now, l, n, 0)); next <= b.now {
 				b.Grant(b.now, l, n)
+				l.Moved(n)
 				b.grants = append(b.grants, grant{b.now, l, n})
 				granted(l, n)
 				continue
@@ -66,11 +70,7 @@ func (b *bench) run(span time.Duration, granted func(*Lane, coflow.Bytes)) {
 }
 
 func (b *bench) review() {
-	for _, l := range b.lanes {
-		if l.Joined() {
-			b.Agree(b.now, l, b.Claim(b.now, l), b.Capacity())
-		}
-	}
+	b.Collect(b.now, func(l *Lane) { b.told = append(b.told, l); b.Tell(l) })
 	b.Review(b.now)
 	b.reviewAt = b.now + ReviewPeriod
 }
@@ -148,8 +148,8 @@ func TestPayloadAndOverheadTogetherKeepToTheLimit(t *testing.T) {
 func TestTheFloorNeitherBurstsNorFreezes(t *testing.T) {
 	for flows, want := range map[int]float64{1: 0.2, 2: 0.4, 9: 0.5} {
 		b := newBench(fullPort, true)
-		for range flows {
-			b.add(0, 1, coflow.TB)
+		for tenant := range coflow.Tenant(flows) {
+			b.add(tenant, 1, coflow.TB)
 		}
 		b.run(time.Second, func(*Lane, coflow.Bytes) {})
 		if most := b.busiest(everyLane); math.Abs(most-want) > 0.02 {
@@ -202,8 +202,8 @@ func TestATenantsGiantDoesNotCostItItsSmallCoflows(t *testing.T) {
 func TestAnOwedLaneKeepsItsTurnForAWholeFrame(t *testing.T) {
 	b := newBench(fullPort, false)
 	older, newer := b.add(1, 1, 0), b.add(1, 1, 0)
-	b.Owe(0, older, coflow.GB)
-	b.Owe(1, newer, coflow.GB)
+	b.Hear(0, older, fullPort, coflow.GB)
+	b.Hear(1, newer, fullPort, coflow.GB)
 	if b.Grant(1, older, 8*coflow.KB); b.First(&b.line) != older {
 		t.Error("a few bytes cost it its turn")
 	}

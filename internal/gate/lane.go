@@ -43,6 +43,9 @@ func (m *Member) ThrottledTo() uint8 {
 	return m.account.ranksAs[m.queue]
 }
 
+// Backlogged is how many of the coflow's lanes have a part of the slice.
+func (m *Member) Backlogged() int { return m.backlogged }
+
 // Lanes are the coflow's flows at the gate.
 func (m *Member) Lanes() []*Lane { return m.lanes }
 
@@ -98,7 +101,7 @@ func (g *Gate) Join(l *Lane, m *Member, t coflow.Ticket, key coflow.FlowKey, off
 		m.index, g.members = len(g.members), append(g.members, m)
 	}
 	m.lanes = append(m.lanes, l)
-	l.member, l.standing = m, policy.Standing{Key: key, Passed: offset}
+	l.member, l.standing, l.moved = m, policy.Standing{Key: key, Passed: offset}, offset
 	g.refresh(l)
 }
 
@@ -121,7 +124,7 @@ func (g *Gate) Leave(now coflow.Time, l *Lane) {
 
 // Seek tells the gate that a flow starts again from an offset.
 func (g *Gate) Seek(l *Lane, offset coflow.Bytes) {
-	l.standing.Passed, l.standing.Starving, l.owedTo = offset, false, 0
+	l.standing.Passed, l.standing.Starving, l.moved, l.owedTo = offset, false, offset, 0
 	g.refresh(l)
 }
 

@@ -1,15 +1,12 @@
 package gate
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/policy"
 )
-
-// The slice is kept as a debt and not as a standing reservation. Each end of a flow accrues what its own port owes the
-// flow, and everything that the flow moves pays that off. Only when both ends have owed it for a while is it served
-// from the slice, so the slice costs nothing where the queues already give a tenant its share.
 
 const (
 	// ReviewPeriod is how often Review must be called while a gate has lanes.
@@ -18,24 +15,9 @@ const (
 	slack = 1.2
 	// maxSlice bounds the two together, to what a port at the floor can pay.
 	maxSlice = 0.44
-	// maxGrace is the most reviews for which a debt stands unclaimed.
-	maxGrace = 4
-	// A debt that is older than one to two times this many reviews was the other end's to refuse, and lapses.
-	memory = 7
 	// patience is how much of the port the top queues may take while the slice waits.
 	patience = 50 * time.Millisecond
 )
-
-// grace is how many reviews a debt may stand before it is claimed. A larger slice takes longer to pay off and has less
-// slack, and all delays together must fit in the 1 s that the promise forgives.
-func (g *Gate) grace() uint8 { return maxGrace - uint8(5*g.terms.Rules.Slice) }
-
-// credit is how far a flow may get ahead of its share. Paying ahead makes for few grants, and large ones.
-func (g *Gate) credit() time.Duration { return time.Duration(g.grace()) * ReviewPeriod / 2 }
-
-// Starvation is how long a flow may send nothing before it gets a few bytes ahead of all else: 600 ms at the usual slice.
-// One flow for each coflow would not do, since its reader may have stopped with room left in a buffer.
-func (g *Gate) Starvation() time.Duration { return 3 * g.credit() }
 
 // A Presence says whether a lane has a part of the slice.
 type Presence uint8
@@ -89,18 +71,6 @@ func (c *crowd) count(p *part, weight float64, change int) {
 	}
 }
 
-// An entitlement is what a port owes a lane.
-type entitlement struct {
-	presence Presence
-	mark     float64      // its part's perLane, when it last accrued
-	balance  float64      // accrued less passed
-	recent   [2]float64   // accrued in this stretch of memory and the last
-	reviews  uint8        // in this stretch
-	owedTo   coflow.Bytes // it is served from the slice until this much has passed
-	paid     coflow.Bytes // from the slice, in its present turn
-	behind   uint8        // reviews in a row with a debt
-}
-
 // cramped reports whether the port could not pay the slice twice over. That takes the floor, and a slice of over 22%.
 func (g *Gate) cramped() bool {
 	return g.terms.Capacity*coflow.Rate(g.Slice()+g.terms.Rules.Slice) > g.bucket.rate
@@ -135,73 +105,21 @@ func (g *Gate) Backlog(now coflow.Time, l *Lane, presence Presence) {
 	}
 }
 
-func (g *Gate) accrue(now coflow.Time, l *Lane) {
-	a := l.member.account
-	if g.settle(now, a); l.presence != Absent {
-		perLane := a.parts[l.presence-1].perLane
-		due := (perLane - l.mark) * g.Slice()
-		l.balance, l.recent[0], l.mark = l.balance+due, l.recent[0]+due, perLane
-	}
-}
-
-// Due is a lane's part of the slice on this port, as things stand.
+// Due is a lane's part of the slice on this port, as things stand. For an absent lane it is what it would be.
 func (g *Gate) Due(l *Lane) coflow.Rate {
+	a, i := l.member.account, cmp.Or(l.presence, Present)-1
+	weights, lanes := g.crowds[i].weights, a.parts[i].lanes
 	if l.presence == Absent {
-		return 0
-	}
-	a, i := l.member.account, l.presence-1
-	return g.terms.Capacity * coflow.Rate(g.terms.Rules.Slice*a.weight/g.crowds[i].weights/float64(a.parts[i].lanes))
-}
-
-// Claim reviews a lane, and returns its debt if that has stood for too long.
-func (g *Gate) Claim(now coflow.Time, l *Lane) coflow.Bytes {
-	debt := g.debt(now, l)
-	if l.reviews++; l.reviews == memory {
-		l.reviews, l.recent = 0, [2]float64{0, l.recent[0]}
-	}
-	if debt == 0 {
-		l.behind = 0
-		return 0
-	}
-	claimAfter := g.grace()
-	if l.behind = min(l.behind+1, claimAfter); l.behind < claimAfter || l.presence == Absent {
-		return 0
-	}
-	l.behind = 1 // the claim is repeated sooner than it is first made, as the other end may not have agreed yet
-	return debt
-}
-
-func (g *Gate) debt(now coflow.Time, l *Lane) coflow.Bytes {
-	if !g.terms.Rules.Promises() {
-		return 0
-	}
-	g.accrue(now, l)
-	l.balance = min(max(l.balance, -float64(g.Due(l).Over(g.credit()))), l.recent[0]+l.recent[1])
-	return coflow.Bytes(max(l.balance, 0))
-}
-
-// Content reports whether a lane's tenant has just had enough of this port, through whichever flows, to last until the
-// next claim. The promise is to tenants, so a flow whose tenant is content at both ends needs nothing from the slice.
-func (g *Gate) Content(l *Lane) bool { return l.member.account.content }
-
-// Agree answers the other end's claim: the lane is served from the slice for as much as both ends owe it.
-func (g *Gate) Agree(now coflow.Time, l *Lane, claim coflow.Bytes, theirDue coflow.Rate) {
-	if owed := min(claim, g.debt(now, l)); owed > 0 {
-		g.Owe(now, l, l.standing.Passed+owed+min(g.frame, min(g.Due(l), theirDue).Over(g.credit())))
-	}
-}
-
-// Owe serves a lane from the slice up to an offset.
-func (g *Gate) Owe(now coflow.Time, l *Lane, upTo coflow.Bytes) {
-	if upTo > max(l.owedTo, l.standing.Passed) {
-		if !l.standing.Owed {
-			l.standing.OwedSince, l.paid = now, 0
+		if lanes++; lanes == 1 {
+			weights += a.weight
 		}
-		if l.owedTo = upTo; l.presence < Present { // its host may be slow, and is spared a claim in four
-			l.behind = 0
-		}
-		g.refresh(l)
 	}
+	return g.terms.Capacity * coflow.Rate(g.terms.Rules.Slice*a.weight/weights/float64(lanes))
+}
+
+// share is the least that a tenant's part of the slice may be.
+func (g *Gate) share(a *Account) coflow.Rate {
+	return g.terms.Capacity * coflow.Rate(g.terms.Rules.Slice*a.weight/max(g.crowds[0].weights, a.weight))
 }
 
 // Behind reports whether a lane is being served from the slice.

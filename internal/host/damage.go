@@ -32,7 +32,7 @@ func (h *Host) Damaged(now coflow.Time, peer coflow.Host, key coflow.FlowKey) {
 			"to memory that it shares with its agent", ErrAborted, in.offset, maxDamage))
 		return
 	}
-	h.reply(in, wire.Reopen)
+	h.reply(now, in, wire.Reopen)
 	h.unlinkInbound(now, in)
 }
 

@@ -14,8 +14,8 @@ import (
 
 const (
 	slowTrip = longestPath + 4*time.Millisecond
-	// If a host's own queue has made a path this slow, paying the slice would lengthen it until no coflow made progress.
-	hopelessTrip = 250 * time.Millisecond
+	// A peer that has owed an answer for this long is taken for gone.
+	silence = 250 * time.Millisecond
 	// excuse is how long after a fault the promises still owe the whole slice to the flows between other hosts.
 	excuse = time.Second
 	// probation is how long a doubt outlasts its evidence. That comes only with messages, so a recovery is seen late.
@@ -31,7 +31,6 @@ var signs = [...]struct {
 	{gate.Suspect, longestPath, 500 * time.Millisecond},
 	{gate.Guest, longestPath + 1500*time.Microsecond, 500 * time.Millisecond}, // with room for a frame and two wake-ups
 	{gate.Guest, slowTrip, 150 * time.Millisecond},
-	{gate.Absent, hopelessTrip, 150 * time.Millisecond},
 }
 
 // doubts decide what part of the slice a peer's flows have. Healthy peers have no entry.
@@ -63,6 +62,16 @@ func (d doubts) presence(peer coflow.Host) gate.Presence {
 	return x.admits
 }
 
+// presence is the part that a backlogged flow has. A strained host times its paths too seldom to keep a doubt alive,
+// and would pay in full whichever few flows were out of doubt just then.
+func (h *Host) presence(now coflow.Time, f *flow) gate.Presence {
+	presence := h.doubts.presence(f.Peer)
+	if f.slow && h.strain.severe(now) {
+		return min(presence, gate.Guest)
+	}
+	return presence
+}
+
 func (d doubts) time(now coflow.Time, peer coflow.Host, trip time.Duration) {
 	if trip <= longestPath && d[peer] == nil {
 		return
@@ -79,13 +88,16 @@ func (d doubts) time(now coflow.Time, peer coflow.Host, trip time.Duration) {
 
 // overdue says that a peer should have spoken so long ago, and reports whether it is now taken for gone.
 func (d doubts) overdue(peer coflow.Host, by time.Duration) (gone bool) {
-	if gone = by > hopelessTrip; gone {
+	if gone = by > silence; gone {
 		d.lost(peer)
 	} else if by > slowTrip {
 		d.of(peer).until[gate.Guest] = coflow.Never
 	}
 	return gone
 }
+
+// unheard says that a peer would have been called on by now, if it had not asked to be spared.
+func (d doubts) unheard(peer coflow.Host) { d.of(peer).until[gate.Suspect] = coflow.Never }
 
 func (d doubts) lost(peer coflow.Host) { d.of(peer).until[gate.Absent] = coflow.Never }
 

@@ -13,7 +13,7 @@ const extremeSpan = 30 * time.Second
 type Extremes struct {
 	Grants  [2]float64    // by side, the most granted between two reviews, as a part of the capacity
 	Braking float64       // the largest part of its ports that the host gave up, because it could not keep up with them
-	Stall   time.Duration // the longest that a backlogged flow has gone without sending
+	Stall   time.Duration // the longest that a coflow has gone unread, of those that one rescue did not move
 }
 
 type extremes struct {

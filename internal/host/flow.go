@@ -1,6 +1,7 @@
 package host
 
 import (
+	"math"
 	"time"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
@@ -15,6 +16,7 @@ type flow struct {
 	Owner any // the shell's
 
 	use   *use
+	side  coflow.Side
 	index int // in its flows
 	ended bool
 
@@ -34,10 +36,43 @@ type flow struct {
 	backloggedAt coflow.Time // since when it has been, without a break
 	lostAt       coflow.Time // since when its other end has not been heard, or Never
 
+	heardAt   coflow.Time
+	movedAt   coflow.Time // or when it became backlogged
+	pleadedAt coflow.Time // since when an answer has been due, or 0
+	watchedAt coflow.Time // when bytes passed whose reading will be reported, or 0
+
+	siblings, theirSiblings uint8 // as each end last said
+	strained                bool  // the other end, likewise
+
 	skew    wire.Stamp // from our clock to the other end's last reading
+	slow    bool       // its last round trip was
 	echoing bool       // that reading has yet to go back
 
 	lane gate.Lane
+}
+
+// sign adds what both ends say in every message.
+func (h *Host) sign(now coflow.Time, f *flow, m *wire.Message) {
+	f.siblings = uint8(min(f.use.ports[f.side].member.Backlogged(), math.MaxUint8))
+	m.Due, m.Owed, m.Siblings = h.gates[f.side].Tell(&f.lane), f.lane.Owed(), f.siblings
+	if h.strain.severe(now) {
+		m.Flags |= wire.Strained
+	}
+	f.stamp(now, m)
+}
+
+// heed takes that in from the other end, and returns the round trip that the message ends, if it ends one.
+func (h *Host) heed(now coflow.Time, f *flow, m *wire.Message) (trip time.Duration, timed bool) {
+	if f.silent {
+		f.silent, f.pleadedAt = false, 0
+	}
+	f.heardAt, f.theirSiblings, f.strained = now, m.Siblings, m.Flags&wire.Strained != 0
+	h.gates[f.side].Hear(now, &f.lane, m.Due, m.Owed)
+	if trip, timed = f.timing(now, m); timed {
+		f.slow = trip > slowTrip
+		h.timed(now, f.Peer, trip)
+	}
+	return trip, timed
 }
 
 // stamp lets both ends time the path.
@@ -47,7 +82,6 @@ func (f *flow) stamp(now coflow.Time, m *wire.Message) {
 	}
 }
 
-// timing returns the round trip that a message ends, if it ends one.
 func (f *flow) timing(now coflow.Time, m *wire.Message) (trip time.Duration, ok bool) {
 	clock := wire.StampAt(now)
 	if m.Clock != 0 {
@@ -57,15 +91,18 @@ func (f *flow) timing(now coflow.Time, m *wire.Message) (trip time.Duration, ok 
 	return trip, m.Echo != 0 && trip > 0
 }
 
+// An end is an Outbound or an Inbound.
+type end interface{ common() *flow }
+
 func (f *flow) common() *flow { return f }
 
 // flows holds one side's flows. Walking them goes by a slice, since a map's order would make runs differ.
-type flows[F interface{ common() *flow }] struct {
+type flows[F end] struct {
 	all   []F
 	byKey map[coflow.FlowKey]F
 }
 
-func newFlows[F interface{ common() *flow }]() flows[F] {
+func newFlows[F end]() flows[F] {
 	return flows[F]{byKey: map[coflow.FlowKey]F{}}
 }
 

@@ -104,6 +104,7 @@ type Host struct {
 	doubts doubts
 	strain strain
 	stops  stops
+	roll   map[coflow.Host]coflow.Time // scratch: when each peer was last heard
 	extremes
 	nextReview, due coflow.Time
 
@@ -123,11 +124,12 @@ func New(now coflow.Time, c Config, s Shell) *Host {
 		terms:      gate.Terms{Rules: policy.New(c.Settings), Capacity: c.Capacity, Floor: true, MaxFrame: c.MaxFrame},
 		weights:    map[coflow.Tenant]float64{},
 		leaseEnds:  coflow.Never,
-		sender:     sender{outbound: newFlows[*Outbound](), nextReturn: coflow.Never, nextReopen: coflow.Never, rota: rota{next: coflow.Never}},
+		sender:     sender{outbound: newFlows[*Outbound](), nextReturn: coflow.Never, nextReopen: coflow.Never},
 		receiver:   receiver{inbound: newFlows[*Inbound](), nextExpiry: coflow.Never},
 		reporter:   reporter{uses: map[coflow.ID]*use{}, full: true, nextReport: now},
 		doubts:     doubts{},
 		stops:      stops{ranAt: now},
+		roll:       map[coflow.Host]coflow.Time{},
 		strain:     strain{pace: 1, shortest: map[coflow.Host]time.Duration{}},
 		nextReview: coflow.Never,
 		due:        now,
@@ -172,8 +174,16 @@ func (h *Host) Step(now coflow.Time) (next coflow.Time) {
 func (h *Host) review(now coflow.Time) {
 	h.reviewGrants(now)
 	h.doubts.review(now)
+	promises := h.terms.Rules.Promises()
+	if promises { // first, so that what it finds counts in this review
+		callRoll(h, now, h.outbound.all)
+		callRoll(h, now, h.inbound.all)
+	}
 	h.reviewSender(now)
 	h.reviewReceiver(now)
+	if promises {
+		h.keepPromises(now)
+	}
 	busy := h.reviewUses(now)
 	for _, g := range h.gates {
 		busy = g.Review(now) || busy
@@ -181,6 +191,15 @@ func (h *Host) review(now coflow.Time) {
 	if h.nextReview = coflow.Never; busy {
 		h.nextReview = now + gate.ReviewPeriod
 	}
+}
+
+// keepPromises sees to each coflow's progress and each tenant's share.
+func (h *Host) keepPromises(now coflow.Time) {
+	for _, u := range h.order {
+		h.keepVigil(now, u)
+	}
+	h.gates[coflow.Egress].Collect(now, func(l *gate.Lane) { h.tellReceiver(now, l.Flow.(*Outbound)) })
+	h.gates[coflow.Ingress].Collect(now, func(l *gate.Lane) { h.tellSender(now, l.Flow.(*Inbound)) })
 }
 
 // Lease takes a lease, unless it is for someone else, fenced off or already over.

@@ -42,7 +42,9 @@ type actor struct {
 	away     time.Duration               // added to each message from it or to it
 	arrivals map[coflow.Host]coflow.Time // of its last message to each peer
 	paused   bool
-	clogged  bool // what it receives does not get to its readers
+	resting  map[coflow.FlowKey]bool // readers that leave their bytes in the buffer
+	sent     int                     // messages
+	clogged  bool                    // what it receives does not get to its readers
 	reports  []*wire.Report
 	ends     map[coflow.FlowKey]error
 	got      coflow.Bytes
@@ -75,6 +77,7 @@ func (a *actor) lease(edit func(*wire.Lease)) {
 }
 
 func (a *actor) Send(peer coflow.Host, m *wire.Message, _ *Outbound) {
+	a.sent++
 	// A link keeps its order, also when its path grows shorter.
 	a.arrivals[peer] = max(a.arrivals[peer], a.stage.now+a.away+a.stage.hosts[peer].away)
 	a.stage.mail = append(a.stage.mail, letter{a.id, peer, *m, a.arrivals[peer]})
@@ -113,6 +116,9 @@ func (a *actor) hand(in *Inbound, n coflow.Bytes) {
 	if !a.clogged {
 		a.Handed(a.stage.now, in, n)
 		a.Taken(a.stage.now, in, in.offset, in.limit)
+		if in.Watched() && !a.resting[in.Key] {
+			a.Read(a.stage.now, in)
+		}
 	}
 }
 
@@ -255,7 +261,7 @@ func TestAStarvedCoflowIsServedWithHalfASecondToSpare(t *testing.T) {
 	for range 300 {
 		s.run(10 * time.Millisecond)
 		for _, out := range starved {
-			if waited := s.now - out.sentAt; waited > 450*time.Millisecond {
+			if waited := s.now - out.movedAt; waited > 450*time.Millisecond {
 				t.Fatalf("%v has waited for %v", out.Key, waited)
 			}
 		}

@@ -103,13 +103,13 @@ func (h *Host) send(now coflow.Time, out *Outbound, n coflow.Bytes) {
 	g, lane := h.gates[coflow.Egress], &out.lane
 	h.traceBytes(now, trace.Granted, coflow.Egress, &out.flow, 0, n)
 	h.traceBytes(now, trace.Sent, coflow.Egress, &out.flow, out.offset, n)
-	h.grant(now, &out.flow, coflow.Egress, n)
-	h.move(&out.flow, coflow.Egress, n)
+	h.grant(now, &out.flow, n)
+	h.move(now, &out.flow, n)
 	if out.offset > out.furthest {
 		out.use.count(coflow.Egress, min(n, out.offset-out.furthest))
 		out.furthest = out.offset
 	}
-	out.creditAt, out.sentAt, out.use.stirredAt = now, now, now
+	out.creditAt = now
 	h.inHand -= n
 
 	// The flow asks for more only if it would be served again.

@@ -41,12 +41,12 @@ type Inbound struct {
 	counted  coflow.Bytes  // of its credit, what has not expired
 	listed   bool          // it is among the receiver's debtors
 	finished bool          // the shell has been told
-	due      coflow.Rate   // its part of the slice at the sender
 	trip     time.Duration // the path's round trip, or 0
 	refused  bool          // its sender's last word was to return credit
-	heardAt  coflow.Time
-	reviewed coflow.Bytes // offset, at the last review
+	reviewed coflow.Bytes  // offset, at the last review
 	damage   damage
+
+	senderWatches bool // and waits to hear of the next read
 }
 
 type receiver struct {
@@ -83,7 +83,7 @@ func (h *Host) Attach(now coflow.Time, t coflow.Ticket, key coflow.FlowKey, from
 }
 
 func (h *Host) newInbound(u *use, key coflow.FlowKey) *Inbound {
-	in := &Inbound{flow: flow{Key: key, use: u, lostAt: coflow.Never}}
+	in := &Inbound{flow: flow{Key: key, use: u, side: coflow.Ingress, lostAt: coflow.Never}}
 	in.lane.Flow = in
 	h.inbound.add(in)
 	return in
@@ -100,7 +100,7 @@ func (h *Host) Taken(now coflow.Time, in *Inbound, held, limit coflow.Bytes) {
 	drained := in.ready <= in.offset && !in.fin && in.held-in.acked >= h.gates[coflow.Ingress].Frame()
 	if in.linked && (drained || in.stalled && in.limit > in.offset) {
 		in.stalled = false
-		h.reply(in, wire.Ack)
+		h.reply(now, in, wire.Ack)
 	}
 	h.placeInbound(now, in)
 }
@@ -113,7 +113,7 @@ func (h *Host) Confirm(now coflow.Time, in *Inbound) {
 	in.held = in.offset
 	h.Handed(now, in, in.transit)
 	if in.linked {
-		h.reply(in, wire.Done)
+		h.reply(now, in, wire.Done)
 	}
 	h.acknowledge(now, in.use, in.Key.Flow, h.config.Host, in.offset)
 	h.endInbound(now, in, nil)
@@ -149,10 +149,10 @@ func (h *Host) placeInbound(now coflow.Time, in *Inbound) {
 		g.Wait(&in.lane, &h.asking)
 	case in.refused || in.silent:
 		g.Wait(&in.lane, nil)
-	default: // the sender has claimed the slice, if it is owed any, and need not ask again
+	default: // the slice and a rescue need no asking for
 		g.Standby(&in.lane, &h.asking)
 	}
-	h.backlog(now, &in.flow, coflow.Ingress, in.linked && !in.silent && min(in.ready, in.limit) > in.offset)
+	h.backlog(now, &in.flow, in.linked && !in.silent && min(in.ready, in.limit) > in.offset)
 	if in.fin && in.offset == in.ready && !in.finished {
 		in.finished, h.arrived = true, append(h.arrived, in)
 	}
@@ -196,7 +196,7 @@ func (h *Host) giveCredit(now coflow.Time) coflow.Time {
 		}
 		h.traceBytes(now, trace.Granted, coflow.Ingress, &in.flow, 0, n)
 		starving := lane.Starving()
-		h.grant(now, &in.flow, coflow.Ingress, n)
+		h.grant(now, &in.flow, n)
 		if in.counted == 0 {
 			in.creditAt, h.nextExpiry = now, min(h.nextExpiry, now+expiry)
 		}
@@ -205,9 +205,11 @@ func (h *Host) giveCredit(now coflow.Time) coflow.Time {
 		}
 		in.credit, in.counted, in.stalled = in.credit+n, in.counted+n, false
 		h.outstanding += n
-		m := h.answer(in, wire.Credit)
-		in.stamp(now, m)
-		if m.Bytes, m.Owed = n, lane.Owed(); starving {
+		m := h.answer(now, in, wire.Credit)
+		if lane.Owed() > granted { // other flows may be going without, so its sender must not be silent
+			in.pleadedAt = cmp.Or(in.pleadedAt, now)
+		}
+		if m.Bytes = n; starving {
 			m.Flags |= wire.Starving
 		}
 		h.shell.Send(in.Peer, m, nil)
@@ -222,8 +224,9 @@ func (h *Host) creditCap(in *Inbound) coflow.Bytes {
 	if g.Urgent(&in.lane) {
 		span = urgentCredit + 4*g.Stretch()
 	}
-	if in.lane.Behind() { // a long path holds credit in flight, and the slice is promised on it too
-		span += time.Duration(float64(min(max(in.trip, h.longestTrip), longestPath)) * g.Slice())
+	// A long path holds credit in flight, and the slice is promised on it too, perhaps to two crowds.
+	if in.lane.Behind() || in.lane.Starving() {
+		span += time.Duration(float64(min(max(in.trip, h.longestTrip), longestPath)) * 2 * g.Slice())
 	}
 	return h.terms.Capacity.Over(span)
 }
@@ -255,15 +258,28 @@ func (h *Host) writeOff(now coflow.Time, in *Inbound) {
 	h.uncount(in, 0)
 }
 
-func (h *Host) reply(in *Inbound, kind wire.Kind) { h.shell.Send(in.Peer, h.answer(in, kind), nil) }
+// tellSender passes on what the gate has to say of a flow. For one that the slice serves, its credit will.
+func (h *Host) tellSender(now coflow.Time, in *Inbound) {
+	if !in.lane.Behind() {
+		h.reply(now, in, wire.Ack)
+		return
+	}
+	in.refused = false
+	h.placeInbound(now, in)
+}
 
-func (h *Host) answer(in *Inbound, kind wire.Kind) *wire.Message {
+func (h *Host) reply(now coflow.Time, in *Inbound, kind wire.Kind) {
+	h.shell.Send(in.Peer, h.answer(now, in, kind), nil)
+}
+
+func (h *Host) answer(now coflow.Time, in *Inbound, kind wire.Kind) *wire.Message {
 	m := &h.message
 	*m = wire.Message{Key: in.Key, Kind: kind, Offset: in.held}
 	in.acked = in.held
 	if in.stalled {
 		m.Flags = wire.Stalled
 	}
+	h.sign(now, &in.flow, m)
 	return m
 }
 
@@ -286,13 +302,17 @@ func (h *Host) hearSender(now coflow.Time, peer coflow.Host, m *wire.Message) *I
 		return nil // it has not heard Resume yet
 	case m.Kind == wire.Data:
 		h.traceBytes(now, trace.Received, coflow.Ingress, &in.flow, in.offset, m.Bytes)
-		h.move(&in.flow, coflow.Ingress, m.Bytes)
+		h.move(now, &in.flow, m.Bytes)
+		if m.Flags&wire.Read != 0 {
+			in.senderWatches, in.watchedAt = true, now
+		}
+		h.watch(now, &in.flow)
 		h.gates[coflow.Ingress].Arrived(now, m.Bytes)
 		in.creditAt, in.transit = now, in.transit+m.Bytes
 	case m.Kind == wire.Return:
 		h.traceBytes(now, trace.Returned, coflow.Ingress, &in.flow, 0, m.Bytes)
 		h.gates[coflow.Ingress].Refund(&in.lane, m.Bytes)
-		in.credit -= m.Bytes
+		in.credit, in.pleadedAt = in.credit-m.Bytes, 0
 	}
 	h.uncount(in, in.credit)
 	h.hearState(now, in, m)
@@ -302,27 +322,18 @@ func (h *Host) hearSender(now coflow.Time, peer coflow.Host, m *wire.Message) *I
 	return in
 }
 
-func (in *Inbound) take(now coflow.Time, m *wire.Message) {
-	in.ready, in.want, in.fin, in.due = m.Ready, min(m.Want, m.Ready), m.Flags&wire.Fin != 0, m.Due
-	in.heardAt, in.silent, in.refused = now, false, m.Kind == wire.Return
+func (h *Host) take(now coflow.Time, in *Inbound, m *wire.Message) {
+	in.ready, in.want, in.fin, in.refused = m.Ready, min(m.Want, m.Ready), m.Flags&wire.Fin != 0, m.Kind == wire.Return
+	if trip, timed := h.heed(now, &in.flow, m); timed {
+		in.trip = min(trip, cmp.Or(2*in.trip, trip)) // one late message does not make a long path
+	}
 }
 
 func (h *Host) hearState(now coflow.Time, in *Inbound, m *wire.Message) {
-	if trip, ok := in.timing(now, m); ok {
-		h.timed(now, in.Peer, trip)
-		in.trip = min(trip, cmp.Or(2*in.trip, trip)) // one late message does not make a long path
-	}
-	in.take(now, m)
+	h.take(now, in, m)
 	h.placeInbound(now, in)
-	if !in.reader {
-		return
-	}
-	g := h.gates[coflow.Ingress]
-	if m.Owed > 0 && (m.Flags&wire.Content == 0 || !g.Content(&in.lane)) {
-		g.Agree(now, &in.lane, m.Owed, m.Due)
-	}
-	if m.Flags&wire.Starving != 0 {
-		g.Rescue(&in.lane)
+	if in.reader && m.Flags&wire.Starving != 0 {
+		h.gates[coflow.Ingress].Rescue(&in.lane)
 	}
 }
 
@@ -351,7 +362,7 @@ func (h *Host) hearOpen(now coflow.Time, peer coflow.Host, in *Inbound, m *wire.
 		h.opened(now, u, coflow.Ingress)
 	}
 	in.Peer, in.Header, in.opened, in.linked, in.lostAt = peer, m.Text, true, true, coflow.Never
-	in.take(now, m)
+	h.take(now, in, m)
 	if in.reader {
 		h.answerOpen(now, in, m.Offset == in.offset)
 	} else {
@@ -366,7 +377,7 @@ func (h *Host) answerOpen(now coflow.Time, in *Inbound, asked bool) {
 		in.ready, in.want, in.fin = in.offset, in.offset, false
 	}
 	in.stalled = false
-	m := h.answer(in, wire.Resume)
+	m := h.answer(now, in, wire.Resume)
 	m.Offset = in.offset
 	h.shell.Send(in.Peer, m, nil)
 	h.placeInbound(now, in)
@@ -399,18 +410,11 @@ func (h *Host) reviewReceiver(now coflow.Time) {
 		unacked := in.held-in.acked >= worthAck || in.held > in.acked && !in.backlogged
 		if in.linked && (stalled != in.stalled || unacked) {
 			in.stalled = stalled
-			h.reply(in, wire.Ack)
+			h.reply(now, in, wire.Ack)
 		}
-		if !in.backlogged {
-			in.heardAt = now
-		} else if late := now - in.heardAt - g.Starvation() - gate.ReviewPeriod; late > 0 && h.terms.Rules.Promises() { // it would have pleaded
-			in.silent = h.doubts.overdue(in.Peer, late)
-			h.placeInbound(now, in)
-		}
-		h.reviewFlow(now, &in.flow, coflow.Ingress)
+		h.reviewFlow(now, &in.flow)
 		if in.reader {
-			g.Claim(now, &in.lane) // only senders claim, but the debt must be kept
-			h.tally(in, min(g.Due(&in.lane), in.due).Over(gate.ReviewPeriod))
+			h.tally(in, g.Entitled(&in.lane).Over(gate.ReviewPeriod))
 		}
 	})
 }
@@ -453,7 +457,7 @@ func (h *Host) endInbound(now coflow.Time, in *Inbound, err error) {
 	if !in.opened {
 		h.opened(now, in.use, coflow.Ingress)
 	}
-	h.closed(now, &in.flow, coflow.Ingress, err)
+	h.closed(now, &in.flow, err)
 	if err != nil {
 		err = fmt.Errorf("%v: %w", in.Key, err)
 	}

@@ -18,18 +18,16 @@ const (
 // An Outbound is the sending end of a flow.
 type Outbound struct {
 	flow
-	header    string
-	acked     coflow.Bytes
-	furthest  coflow.Bytes // that offset has been: bytes that are sent again are not counted again
-	resumed   bool         // the receiver has said where to start
-	noted     bool         // it is among the sender's news
-	holding   bool         // it is among the sender's holders
-	finSent   bool
-	told      coflow.Bytes // ready, as the receiver last heard it
-	wish      coflow.Bytes // what want would be, if the bytes were ready
-	sentAt    coflow.Time  // or when it became backlogged
-	pleadedAt coflow.Time  // or 0, if the receiver has spoken since
-	reopenAt  coflow.Time
+	header   string
+	acked    coflow.Bytes
+	furthest coflow.Bytes // that offset has been: bytes that are sent again are not counted again
+	resumed  bool         // the receiver has said where to start
+	noted    bool         // it is among the sender's news
+	holding  bool         // it is among the sender's holders
+	finSent  bool
+	told     coflow.Bytes // ready, as the receiver last heard it
+	wish     coflow.Bytes // what want would be, if the bytes were ready
+	reopenAt coflow.Time
 }
 
 type sender struct {
@@ -39,8 +37,6 @@ type sender struct {
 	inHand   coflow.Bytes
 	holders  []*Outbound // may have credit
 	news     []*Outbound // their receivers must hear from them in this step
-
-	rota rota
 
 	lead   *Outbound // the last flow that was sent from and asked for more
 	leadAt coflow.Time
@@ -58,10 +54,9 @@ func (h *Host) Open(now coflow.Time, t coflow.Ticket, key coflow.FlowKey, to cof
 		return nil, fmt.Errorf("%v: %w", key, ErrDuplicateFlow)
 	}
 	out := &Outbound{header: header, acked: from}
-	out.flow = flow{Key: key, Peer: to, use: u, offset: from, ready: from, want: from, lostAt: coflow.Never}
+	out.flow = flow{Key: key, Peer: to, use: u, side: coflow.Egress, offset: from, ready: from, want: from, lostAt: coflow.Never}
 	out.lane.Flow = out
 	h.outbound.add(out)
-	h.rota.join(now, out)
 	h.gates[coflow.Egress].Join(&out.lane, &u.ports[coflow.Egress].member, u.ticket, key, from)
 	h.opened(now, u, coflow.Egress)
 	h.note(out)
@@ -108,17 +103,13 @@ func (h *Host) placeOutbound(now coflow.Time, out *Outbound) {
 		}
 	}
 	h.gates[coflow.Egress].Wait(&out.lane, line)
-	if !out.backlogged {
-		out.sentAt = now
-	}
-	h.backlog(now, &out.flow, coflow.Egress, out.ready > out.offset && !out.stalled && !out.silent && out.lostAt == coflow.Never)
+	h.backlog(now, &out.flow, out.ready > out.offset && !out.stalled && !out.silent && out.lostAt == coflow.Never)
 }
 
 func (h *Host) stepSender(now coflow.Time) coflow.Time {
 	if now >= h.nextReopen {
 		h.reopen(now)
 	}
-	h.rota.due(now, h.petition)
 	g := h.gates[coflow.Egress]
 	g.Tick(now)
 	// Credit goes back before any is used, so that a sender that was paused does not burst on all that it held.
@@ -134,7 +125,15 @@ func (h *Host) stepSender(now coflow.Time) coflow.Time {
 	}
 	clear(h.news)
 	h.news = h.news[:0]
-	return min(next, g.Tick(now), h.nextReturn, h.nextReopen, h.rota.next)
+	return min(next, g.Tick(now), h.nextReturn, h.nextReopen)
+}
+
+// tellReceiver passes on what the gate has to say of a flow. One that the slice serves asks at once, to save a message.
+func (h *Host) tellReceiver(now coflow.Time, out *Outbound) {
+	if h.note(out); out.lane.Behind() && out.want <= out.offset {
+		h.ask(out, h.gates[coflow.Egress].Frame())
+		h.placeOutbound(now, out)
+	}
 }
 
 func (h *Host) dropCredit(out *Outbound) {
@@ -152,7 +151,9 @@ func (h *Host) tell(now coflow.Time, out *Outbound, kind wire.Kind, n coflow.Byt
 		h.shell.Send(out.Peer, m, nil)
 		return
 	}
-	m.Offset -= n
+	if m.Offset -= n; h.watch(now, &out.flow) {
+		m.Flags |= wire.Read
+	}
 	h.shell.Send(out.Peer, m, out)
 }
 
@@ -160,15 +161,15 @@ func (h *Host) compose(now coflow.Time, out *Outbound, kind wire.Kind) *wire.Mes
 	m := &h.message
 	*m = wire.Message{
 		Key: out.Key, Kind: kind,
-		Offset: out.offset, Ready: out.ready, Want: out.want, Due: h.gates[coflow.Egress].Due(&out.lane),
+		Offset: out.offset, Ready: out.ready, Want: out.want,
 	}
 	if !out.linked {
 		m.Kind, m.Text, out.linked = wire.Open, out.header, true
 	}
-	out.stamp(now, m)
 	if out.fin {
 		m.Flags = wire.Fin
 	}
+	h.sign(now, &out.flow, m)
 	out.told, out.finSent, out.noted = out.ready, out.fin, false
 	return m
 }
@@ -179,9 +180,10 @@ func (h *Host) hearReceiver(now coflow.Time, peer coflow.Host, m *wire.Message) 
 		return
 	}
 	out.lostAt, out.stalled = coflow.Never, m.Flags&wire.Stalled != 0
-	out.silent, out.pleadedAt = false, 0
-	if trip, ok := out.timing(now, m); ok {
-		h.timed(now, peer, trip)
+	h.heed(now, &out.flow, m)
+	if out.pleadedAt = 0; m.Flags&wire.Read != 0 {
+		out.use.read(out.watchedAt)
+		out.watchedAt = 0
 	}
 	switch {
 	case m.Kind == wire.AbortReceive:
@@ -235,9 +237,8 @@ func (h *Host) fund(now coflow.Time, out *Outbound, m *wire.Message) {
 	}
 	out.credit += m.Bytes
 	h.inHand += m.Bytes
-	g := h.gates[coflow.Egress]
-	if g.Owe(now, &out.lane, m.Owed); m.Flags&wire.Starving != 0 {
-		g.Rescue(&out.lane)
+	if m.Flags&wire.Starving != 0 {
+		h.gates[coflow.Egress].Rescue(&out.lane)
 	}
 }
 
@@ -247,10 +248,7 @@ func (h *Host) reviewSender(now coflow.Time) {
 			h.failOutbound(now, out, fmt.Errorf("%w: host %d has not answered for %v", ErrPeerLost, out.Peer, h.config.PeerTimeout))
 			return
 		}
-		h.reviewFlow(now, &out.flow, coflow.Egress)
-		if out.backlogged {
-			h.latest.Stall = max(h.latest.Stall, now-out.sentAt)
-		}
+		h.reviewFlow(now, &out.flow)
 	})
 }
 
@@ -273,6 +271,7 @@ func (h *Host) lostReceiver(now coflow.Time, peer coflow.Host) {
 func (h *Host) unlinkOutbound(now coflow.Time, out *Outbound, reopenAt coflow.Time) {
 	h.dropCredit(out)
 	out.linked, out.resumed, out.stalled, out.lostAt = false, false, false, min(out.lostAt, now)
+	out.watchedAt = 0
 	out.reopenAt, h.nextReopen = reopenAt, min(h.nextReopen, reopenAt)
 	h.gates[coflow.Egress].Seek(&out.lane, out.offset)
 	h.placeOutbound(now, out)
@@ -301,7 +300,7 @@ func (h *Host) failOutbound(now coflow.Time, out *Outbound, err error) {
 func (h *Host) endOutbound(now coflow.Time, out *Outbound, err error) {
 	h.dropCredit(out)
 	h.outbound.remove(out)
-	h.closed(now, &out.flow, coflow.Egress, err)
+	h.closed(now, &out.flow, err)
 	if err != nil {
 		err = fmt.Errorf("%v: %w", out.Key, err)
 	}

@@ -20,18 +20,23 @@ const (
 	// A hiccup makes this part of a round's trips late.
 	forgiven = 0.25
 	// A round that is all late takes backoff off the pace. One that is forgiven adds recovery for each roundTime.
-	backoff  = 0.4
-	recovery = 0.05
-	// Any slower, and flows would pile up, each with its claims and pleas.
-	leastPace = 0.2
-	// A delay that outlasts the least pace is the path's own, and is learnt in about so many round trips.
+	backoff   = 0.4
+	recovery  = 0.05
+	leastPace = 0.04
+	// Below severePace a host bears a longer queue, in proportion, so that one whose paths are merely long does not stop.
+	// It also asks its peers for fewer messages, and goes on asking for severeFor.
+	severePace = 0.5
+	severeFor  = 2 * time.Second
+	// A delay that outlasts that is the path's own, and is learnt in about so many round trips.
 	relearn = 64
 )
 
 // strain finds the part of its ports that a host can carry.
 type strain struct {
-	pace     float64
-	shortest map[coflow.Host]time.Duration // round trips, up to longestPath
+	pace        float64
+	usualTrip   time.Duration
+	severeUntil coflow.Time
+	shortest    map[coflow.Host]time.Duration // round trips, up to longestPath
 
 	began, firstAt coflow.Time // the round, and when its first trip ended
 	trips, late    int
@@ -41,11 +46,22 @@ type strain struct {
 
 func (s *strain) braking() bool { return s.pace < 1 }
 
+func (s *strain) severe(now coflow.Time) bool { return now < s.severeUntil }
+
+// queue is how long a round trip may be expected to take, if this host is why.
+func (s *strain) queue(now coflow.Time) time.Duration {
+	if !s.severe(now) {
+		return 0
+	}
+	return s.usualTrip
+}
+
 // timed takes a round trip that has just ended.
 func (h *Host) timed(now coflow.Time, peer coflow.Host, trip time.Duration) {
 	h.doubts.time(now, peer, trip)
-	late := h.strain.delay(peer, trip) > tolerated+h.gates[coflow.Ingress].Stretch()
-	if h.strain.count(now, peer, late) {
+	h.strain.usualTrip += (min(trip, time.Second) - h.strain.usualTrip) / (2 * roundTrips)
+	borne := float64(tolerated+h.gates[coflow.Ingress].Stretch()) * max(1, severePace/h.strain.pace)
+	if h.strain.count(now, peer, h.strain.delay(peer, trip) > time.Duration(borne)) {
 		h.latest.Braking = max(h.latest.Braking, 1-h.strain.pace)
 		for _, g := range h.gates {
 			g.Brake(h.strain.pace)
@@ -59,7 +75,7 @@ func (s *strain) delay(peer coflow.Host, trip time.Duration) time.Duration {
 	if !known || trip < shortest {
 		shortest = min(trip, longestPath)
 		s.shortest[peer] = shortest
-	} else if s.pace == leastPace {
+	} else if s.pace < severePace {
 		s.shortest[peer] = min(shortest+(trip-shortest)/relearn, longestPath)
 	}
 	return trip - shortest
@@ -81,6 +97,9 @@ func (s *strain) count(now coflow.Time, peer coflow.Host, late bool) bool {
 		s.pace = max(s.pace*(1-backoff*excess/(1-forgiven)), leastPace)
 	} else if s.late < s.trips { // or else one peer has told nothing of this host
 		s.pace = min(s.pace+recovery*float64(now-s.began)/float64(roundTime), 1)
+	}
+	if s.pace < severePace {
+		s.severeUntil = now + severeFor
 	}
 	s.began, s.trips, s.late, s.several = now, 0, 0, false
 	return true

@@ -24,16 +24,17 @@ func TestAHostBrakesOnlyWhileItsOwnMessagesAreLate(t *testing.T) {
 	for name, c := range map[string]struct {
 		host         int
 		away, length time.Duration
-		pace         float64
+		least, most  float64 // pace
 	}{
-		"it is slow":                  {0, late, time.Second, leastPace},
-		"one of its peers is":         {2, late, time.Second, 1},
-		"its paths have grown longer": {0, longestPath / 2, 3 * time.Second, 1},
+		"it is slow":                  {0, late, time.Second, 0.1, 0.25},
+		"it is very slow":             {0, 6 * late, 3 * time.Second, leastPace, leastPace},
+		"one of its peers is":         {2, late, time.Second, 1, 1},
+		"its paths have grown longer": {0, longestPath / 2, 3 * time.Second, 1, 1},
 	} {
 		s := giants(t, 4)
 		s.hosts[c.host].away = c.away
-		if s.run(c.length); s.hosts[0].strain.pace != c.pace {
-			t.Errorf("when %s, its pace is %g, want %g", name, s.hosts[0].strain.pace, c.pace)
+		if s.run(c.length); s.hosts[0].strain.pace < c.least || s.hosts[0].strain.pace > c.most {
+			t.Errorf("when %s, its pace is %g, want %g to %g", name, s.hosts[0].strain.pace, c.least, c.most)
 		}
 		if c.host != 0 && s.hosts[0].Stats(s.now).Braking > 0 {
 			t.Errorf("when %s, it brakes for a while", name)
@@ -78,39 +79,33 @@ func TestABrakeOnEitherSideHoldsGiantsAndNotSmallCoflows(t *testing.T) {
 	}
 }
 
-func TestAFlowOnASlowPathKeepsItsDueUntilThePathIsHopeless(t *testing.T) {
-	s := giants(t, 2)
-	far := &s.hosts[0].inbound.byKey[coflow.FlowKey{Coflow: 2}].lane
-	for _, c := range []struct {
-		roundTrip time.Duration
-		part      coflow.Rate
-	}{{40 * time.Millisecond, 0.05}, {2 * hopelessTrip, 0}, {0, 0.05}} {
-		s.hosts[2].away = c.roundTrip / 2
-		if s.run(3 * time.Second); s.hosts[0].gates[coflow.Ingress].Due(far) != c.part*port {
-			t.Errorf("over %v it is due %g of the port, want %g", c.roundTrip, s.hosts[0].gates[coflow.Ingress].Due(far)/port, c.part)
+func TestAHardBrakeHoldsSmallCoflowsTooButNotTheSlice(t *testing.T) {
+	s := giants(t, 1)
+	s.run(10 * time.Second)
+	giant, h := s.hosts[1].outbound.all[0], s.hosts[0]
+	s.tenant = 1
+	before, small := giant.offset, s.flow(coflow.FlowKey{Coflow: 9}, 1, 0, coflow.GB, coflow.GB)
+	hold := func(span time.Duration) {
+		for end := s.now + span; s.now < end; s.run(time.Microsecond) {
+			h.gates[coflow.Ingress].Brake(leastPace)
 		}
+	}
+	if hold(200 * time.Millisecond); small.offset < port.Over(10*time.Millisecond) || small.offset > port.Over(25*time.Millisecond) {
+		t.Errorf("a small coflow moved %d bytes in 200 ms, want about a twelfth of the port", small.offset)
+	}
+	if hold(10 * time.Second); giant.offset-before < (0.05 * port).Over(10*time.Second) {
+		t.Errorf("the giant's tenant got %d bytes in 10 s, which is less than its share", giant.offset-before)
 	}
 }
 
-func TestPleasAreSpreadOutAndNotRepeated(t *testing.T) {
-	const flows = 10 * shifts
-	s := newStage(t, 2)
-	for id := range coflow.ID(flows) {
-		s.flow(coflow.FlowKey{Coflow: 1 + id}, 0, 1, coflow.GB, coflow.GB)
-	}
-	s.hosts[1].paused = true
-	s.run(2 * time.Second)
-	pleas, together := 0, map[coflow.Time]int{}
-	for _, l := range s.mail {
-		if l.message.Flags&wire.Starving != 0 {
-			pleas++
-			if together[l.arrives]++; together[l.arrives] > flows/shifts {
-				t.Fatalf("more than a shift pleaded at %v", l.arrives)
-			}
+func TestAFlowOnASlowPathKeepsItsDue(t *testing.T) {
+	s := giants(t, 2)
+	far := &s.hosts[0].inbound.byKey[coflow.FlowKey{Coflow: 2}].lane
+	for _, roundTrip := range []time.Duration{40 * time.Millisecond, silence - 50*time.Millisecond, 0} {
+		s.hosts[2].away = roundTrip / 2
+		if s.run(3 * time.Second); s.hosts[0].gates[coflow.Ingress].Entitled(far) != 0.05*port {
+			t.Errorf("over %v it is due %g of the port, want 0.05", roundTrip, s.hosts[0].gates[coflow.Ingress].Entitled(far)/port)
 		}
-	}
-	if pleas != 2*flows {
-		t.Errorf("%d flows pleaded %d times with a paused receiver, want each a first time and a last", flows, pleas)
 	}
 }
 

@@ -18,15 +18,15 @@ const longWait = 500 * time.Millisecond
 
 // A use is one coflow on this host. It lasts until the leader says that the coflow's end is durable.
 type use struct {
-	id        coflow.ID
-	ticket    coflow.Ticket
-	ticketed  bool // false while only a peer has mentioned it
-	ports     [2]portUse
-	holds     int
-	acks      useAcks
-	changed   bool        // since the last report
-	grown     bool        // likewise, but only its counts
-	stirredAt coflow.Time // when it last sent, or pleaded to
+	id       coflow.ID
+	ticket   coflow.Ticket
+	ticketed bool // false while only a peer has mentioned it
+	ports    [2]portUse
+	holds    int
+	acks     useAcks
+	changed  bool // since the last report
+	grown    bool // likewise, but only its counts
+	vigil
 
 	terms   wire.CoflowTerms // the leader's latest, if they have a Factor
 	seal    *coflow.Seal
@@ -46,7 +46,7 @@ type portUse struct {
 func (h *Host) use(now coflow.Time, id coflow.ID) *use {
 	u := h.uses[id]
 	if u == nil {
-		u = &use{id: id}
+		u = &use{id: id, vigil: vigil{readAt: now}}
 		h.uses[id], h.order = u, append(h.order, u)
 		h.nextReview = min(h.nextReview, now+gate.ReviewPeriod)
 		h.touch(u)
@@ -120,29 +120,31 @@ func (h *Host) opened(now coflow.Time, u *use, side coflow.Side) {
 	h.nextReview = min(h.nextReview, now+gate.ReviewPeriod)
 }
 
-func (h *Host) backlog(now coflow.Time, f *flow, side coflow.Side, backlogged bool) {
+func (h *Host) backlog(now coflow.Time, f *flow, backlogged bool) {
 	presence := gate.Absent
 	if backlogged {
-		presence = h.doubts.presence(f.Peer)
+		presence = h.presence(now, f)
 	}
-	h.gates[side].Backlog(now, &f.lane, presence)
-	if !f.backlogged {
-		f.backloggedAt = now
+	h.gates[f.side].Backlog(now, &f.lane, presence)
+	if backlogged && !f.backlogged {
+		f.backloggedAt, f.movedAt = now, now
+	} else if !backlogged && !f.silent {
+		f.pleadedAt = 0
 	}
 	if f.backlogged = backlogged; backlogged {
 		f.stirred = true
-		h.setMoving(now, f, side, true)
+		h.setMoving(now, f, true)
 	}
 }
 
 // setMoving keeps count of the flows that make up a coflow's width. A pipelined flow, whose backlog comes and goes, is
 // one of them, and an idle tunnel is not.
-func (h *Host) setMoving(now coflow.Time, f *flow, side coflow.Side, moving bool) {
+func (h *Host) setMoving(now coflow.Time, f *flow, moving bool) {
 	if f.moving == moving {
 		return
 	}
 	f.moving = moving
-	p := &f.use.ports[side]
+	p := &f.use.ports[f.side]
 	if moving {
 		p.Backlogged++
 	} else {
@@ -155,34 +157,36 @@ func (h *Host) setMoving(now coflow.Time, f *flow, side coflow.Side, moving bool
 	}
 }
 
-func (h *Host) reviewFlow(now coflow.Time, f *flow, side coflow.Side) {
+func (h *Host) reviewFlow(now coflow.Time, f *flow) {
 	if f.backlogged { // the doubts of its peer may have changed, or the port's room for them
-		h.gates[side].Backlog(now, &f.lane, h.doubts.presence(f.Peer))
+		h.gates[f.side].Backlog(now, &f.lane, h.presence(now, f))
 	}
-	h.setMoving(now, f, side, f.stirred || f.backlogged)
+	h.setMoving(now, f, f.stirred || f.backlogged)
 	f.stirred = f.backlogged
-	p := &f.use.ports[side]
+	p := &f.use.ports[f.side]
 	p.waiting = p.waiting || f.backlogged && now-f.backloggedAt >= longWait
 	if f.stalled {
 		p.stalling++
 	}
 }
 
-func (h *Host) grant(now coflow.Time, f *flow, side coflow.Side, n coflow.Bytes) {
-	member := &f.use.ports[side].member
+func (h *Host) grant(now coflow.Time, f *flow, n coflow.Bytes) {
+	member := &f.use.ports[f.side].member
 	queue := member.Queue()
-	h.gates[side].Grant(now, &f.lane, n)
+	h.gates[f.side].Grant(now, &f.lane, n)
 	if member.Queue() != queue {
 		h.touchSoon(now, f.use)
 	}
 }
 
 // move takes a flow past bytes that have been sent or received.
-func (h *Host) move(f *flow, side coflow.Side, n coflow.Bytes) {
-	p := &f.use.ports[side]
+func (h *Host) move(now coflow.Time, f *flow, n coflow.Bytes) {
+	f.lane.Moved(n)
+	f.movedAt, f.pleadedAt = now, 0
+	p := &f.use.ports[f.side]
 	f.offset, f.credit = f.offset+n, f.credit-n
 	p.Largest = max(p.Largest, f.offset)
-	h.moved[side] += n
+	h.moved[f.side] += n
 }
 
 // count adds to a coflow's attained service.
@@ -191,19 +195,20 @@ func (u *use) count(side coflow.Side, n coflow.Bytes) {
 	u.grown = true
 }
 
-func (h *Host) closed(now coflow.Time, f *flow, side coflow.Side, err error) {
-	h.setMoving(now, f, side, false)
+func (h *Host) closed(now coflow.Time, f *flow, err error) {
+	h.setMoving(now, f, false)
 	if f.lane.Joined() {
-		h.gates[side].Leave(now, &f.lane)
+		h.gates[f.side].Leave(now, &f.lane)
 	}
 	f.ended = true
-	p := &f.use.ports[side]
+	p := &f.use.ports[f.side]
 	p.past.add(f.Key, outcome{peer: f.Peer, size: f.offset, err: err})
 	if p.Open--; err == nil {
 		p.Finished++
+		f.use.read(f.movedAt)
 	}
 	h.touch(f.use)
-	if p.Open == 0 && side == coflow.Ingress { // this may be what completes the coflow
+	if p.Open == 0 && f.side == coflow.Ingress { // this may be what completes the coflow
 		h.reportBy(h.pace.Completion(now))
 	}
 }

@@ -20,6 +20,7 @@ type Reader struct {
 	receipt  uint64       // for held
 	reported coflow.Bytes // how much had been read when the agent was last told
 	stride   coflow.Bytes // how much more it wants to be told of
+	watched  bool         // it wants to be told of the next read
 	whole    bool         // held is the flow's size
 }
 
@@ -73,6 +74,9 @@ func (r *Reader) handle(m *wire.Local, payload *rope.Rope) {
 	switch {
 	case m.Op == wire.OpClosed && r.confirmed:
 		r.finish(nil)
+	case m.Op == wire.OpWatch:
+		r.watched = true
+		return
 	case m.Op == wire.OpEnd && m.Offset == r.held:
 		r.whole = true
 	case m.Op == wire.OpData && m.Offset == r.held && !r.whole:
@@ -102,7 +106,8 @@ func (r *Reader) await() error {
 }
 
 func (r *Reader) consumed() {
-	if !r.whole && r.held-coflow.Bytes(r.bytes.Len())-r.reported >= max(r.stride, 1) {
+	if unreported := r.held - coflow.Bytes(r.bytes.Len()) - r.reported; !r.whole && unreported > 0 && (r.watched || unreported >= r.stride) {
+		r.watched = false
 		r.tell(r.report(wire.Local{Op: wire.OpTaken}), nil)
 	}
 }

@@ -11,7 +11,7 @@ import (
 //
 //	writer                        agent        agent                        reader
 //	OpSend, OpData        ->                                        <-      OpReceive
-//	                      <-      OpWant       OpData               ->
+//	                      <-      OpWant       OpWatch, OpData      ->
 //	OpData, OpEnd         ->                                        <-      OpTaken
 //	                      <-      OpRewind     OpEnd                ->
 //	                                                                <-      OpConfirm
@@ -41,6 +41,7 @@ const (
 	OpOffer                   // to a listener: Key is waiting
 	OpClosed                  // the stream with Key is over, by Cause and Text if it failed. Stream 0 is all of them
 	OpForget                  // Key's coflow has ended, and needs no more OpReconfirm
+	OpWatch                   // to a reader: send OpTaken after the next read, however small
 )
 
 // FirstWindow is how much a writer may send before the agent has asked for any.
@@ -102,7 +103,7 @@ type Local struct {
 //	 0  version, Op, Start, Cause    4  lengths of the payload (4 bytes), Ticket, Peer and Text (2 each)
 //	14  Stream    22  Key    42  Offset, Limit, Bytes    66  Receipt
 const (
-	localVersion = 3
+	localVersion = 4
 	localHeader  = 74
 )
 
@@ -138,7 +139,7 @@ func (m *Local) ReadFrame(from Source, payload *rope.Rope) error {
 	switch {
 	case h[0] != localVersion:
 		return fmt.Errorf("%w: it is of version %d and not %d; use a client and an agent of the same release", ErrMalformed, h[0], localVersion)
-	case m.Op < OpSend || m.Op > OpForget:
+	case m.Op < OpSend || m.Op > OpWatch:
 		return fmt.Errorf("%w: unknown op %d", ErrMalformed, m.Op)
 	case !parseOffsets(h[42:], &m.Offset, &m.Limit, &m.Bytes):
 		return fmt.Errorf("%w: an offset is out of range", ErrMalformed)

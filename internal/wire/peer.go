@@ -54,9 +54,10 @@ const (
 	Fin      Flags = 1 << iota // from the sender: Ready is the flow's end
 	Stalled                    // from the receiver: its reader is not reading
 	Starving                   // the flow is close to a stall, so a few of its bytes go before all else
-	Content                    // from the sender, with a claim: its tenant has had its share of the egress port
 	Fitful                     // its author has just lost much time to stops, as under a quota of processor time
 	Noisy                      // its author has just been stopped briefly, as healthy machines are too
+	Read                       // from the sender, say when the reader has next taken a byte; from the receiver, it has
+	Strained                   // its author can carry far less than its ports, and would be spared messages
 )
 
 // A Stamp is a clock's reading in microseconds, which wraps around. 0 stands for none.
@@ -72,9 +73,10 @@ func (s Stamp) Since(earlier Stamp) time.Duration {
 
 // A Message is one step in the conversation about a flow. A Data message's payload travels beside it.
 type Message struct {
-	Key   coflow.FlowKey
-	Kind  Kind
-	Flags Flags
+	Key      coflow.FlowKey
+	Kind     Kind
+	Flags    Flags
+	Siblings uint8 // how many of the coflow's flows wait on the author's port, up to 255
 
 	// From the sender, the offset of its next byte. In Resume, the offset of the first byte that the receiver lacks.
 	// Otherwise from the receiver, how much the reader holds, which the sender may forget.
@@ -82,8 +84,8 @@ type Message struct {
 	Bytes  coflow.Bytes // of payload in Data, and of credit in Credit and Return; in an abort, the number of its cause
 	Ready  coflow.Bytes // from the sender: the offset up to which it has bytes in hand
 	Want   coflow.Bytes // from the sender: the offset up to which it asks for credit
-	Owed   coflow.Bytes // from the sender, its claim on the slice; from the receiver, the offset up to which it agrees
-	Due    coflow.Rate  // from the sender: the flow's part of the slice on the egress port
+	Owed   coflow.Bytes // the offset up to which the slice is to serve the flow
+	Due    coflow.Rate  // the flow's part of the slice on the author's port
 
 	// Clock is the author's. The other end's next message has that reading in Echo, plus the time for which it was
 	// kept, so that both can time the path.

@@ -233,7 +233,13 @@ func (m *machine) hand(s *sink, right bool) {
 func (m *machine) take(s *sink, right bool) {
 	if (!s.resting || !right) && s.held > s.taken {
 		m.app.Took(s.key, s.taken, s.held-s.taken, right)
-		s.taken = s.held
+		if s.taken = s.held; s.in != nil && s.in.Watched() {
+			m.later(func() {
+				if s.in != nil {
+					m.core.Read(m.local, s.in)
+				}
+			})
+		}
 	}
 }
 

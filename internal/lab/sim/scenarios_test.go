@@ -46,15 +46,29 @@ func TestPeakBeatsEveryBaseline(t *testing.T) {
 	}
 }
 
+func withSlowHosts(t *testing.T, hosts int, part float64) Config {
+	c := scenario(t, "peak", hosts, 20*time.Second, 1, "")
+	c.Workload.ScaleDown(250)
+	c.RoundTrip, c.SlowHosts = time.Millisecond, part
+	return c
+}
+
 // Without the brake, the slow hosts' queues made this p99 over 30.
 func TestSmallShufflesPassLargeOnesOnHostsThatAreSlowerThanTheirPorts(t *testing.T) {
 	t.Parallel()
-	c := scenario(t, "peak", 20, 20*time.Second, 1, "")
-	c.Workload.ScaleDown(250)
-	c.RoundTrip, c.SlowHosts = time.Millisecond, 0.6
-	slowed := play(t, c).Sizes["small"].Slowdown.P99
+	slowed := play(t, withSlowHosts(t, 20, 0.6)).Sizes["small"].Slowdown.P99
 	if atMost(t, "small p99 slowdown", slowed, 18); slowed < 8 {
 		t.Errorf("small p99 slowdown is %.1f, so the hosts were not slow", slowed)
+	}
+}
+
+// When each flow pleaded and claimed for itself, such a host did little else, and broke progress and tenant_share.
+func TestPromisesHoldOnHostsThatCarryHalfOfTheirPorts(t *testing.T) {
+	t.Parallel()
+	r := play(t, withSlowHosts(t, 100, 0.5))
+	atMost(t, "small p99 slowdown", r.Sizes["small"].Slowdown.P99, 150)
+	if r.Promises[report.TenantShare].Checked == 0 {
+		t.Error("the run was too short to check the share")
 	}
 }
 
@@ -157,7 +171,7 @@ func TestRandomRunsOnSlowPorts(t *testing.T) {
 
 // Each of these seeds broke a promise once. The guarantees' list of bugs says how.
 func TestRandomRuns(t *testing.T) {
-	for _, seed := range []uint64{4, 102, 584, 1366, 2015, 3212, 7208, 7542, 10373} {
+	for _, seed := range []uint64{4, 102, 529, 584, 1366, 2015, 2124, 3212, 7208, 7542, 10373} {
 		t.Run(fmt.Sprint("shufflefair torture --seed ", seed), func(t *testing.T) {
 			t.Parallel()
 			c, err := Random(seed)

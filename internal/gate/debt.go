@@ -1,0 +1,181 @@
+package gate
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/shufflefair/shufflefair/internal/coflow"
+)
+
+// The slice is kept as a debt and not as a standing reservation, and the debt is to a tenant and not to a flow. It grows by
+// what the tenant's flows are due, and all that they move pays it off, so the slice costs nothing where the queues already
+// give a tenant its share. A debt that has grown large is paid through a few of the flows, which take turns.
+
+const (
+	// A flow is paid at least so many frames, even if that puts it ahead of its tenant's other flows.
+	lumpFrames = 2
+	// Each port reckons with the due that the other last told it. It is told again once that has cost the flow understated of its due
+	// there, or has given it overstated too much.
+	understated = 150 * time.Millisecond
+	overstated  = 300 * time.Millisecond
+	// A lag of over memory is written off. It is a faulty path's, and must not swamp the port once that is mended.
+	memory = 1500 * time.Millisecond
+	// A due's peak fades by this part at each review.
+	fading = 0.02
+)
+
+// Grace is how much of its share a tenant may be owed before it is paid: 320 ms at the usual slice. A larger slice takes
+// longer to pay off and has less slack, and all delays together must fit in the 1 s that the promise forgives.
+func (g *Gate) Grace() time.Duration {
+	return 380*time.Millisecond - time.Duration(g.terms.Rules.Slice*float64(600*time.Millisecond))
+}
+
+// An entitlement is what a port owes a lane.
+type entitlement struct {
+	presence  Presence
+	mark      float64 // its part's perLane, when it last accrued
+	accruedAt coflow.Time
+
+	theirs, told coflow.Rate // its due on the other port and on this one, as each last said
+	misled       float64     // how much too little the other port has reckoned since
+
+	peak   coflow.Rate  // of what it has been entitled to
+	lag    float64      // accrued and not moved
+	moved  coflow.Bytes // the offset up to which bytes have really passed
+	owedTo coflow.Bytes // it is served from the slice until this much has been granted
+	paid   coflow.Bytes // from the slice, in its present turn
+}
+
+func (g *Gate) accrue(now coflow.Time, l *Lane) {
+	a, seconds := l.member.account, (now - l.accruedAt).Seconds()
+	l.accruedAt = now
+	if g.settle(now, a); l.presence == Absent {
+		return
+	}
+	perLane, slice := a.parts[l.presence-1].perLane, g.terms.Rules.Slice
+	ours, theirs, told := (perLane-l.mark)*slice, float64(l.theirs)*seconds, float64(l.told)*seconds
+	slack := g.Slice() / slice
+	l.mark = perLane
+	l.add(min(ours, theirs) * slack)
+	// Their due may have grown too, and then one of the two has to speak first.
+	l.misled += max(min(ours, 2*theirs)-told*slack, 0) - max(min(told, theirs)-ours*slack*slack, 0)
+}
+
+// backdate takes a due that has reached a new peak to have done so a while ago, since news of a fault or of the other port comes late.
+func (g *Gate) backdate(l *Lane) {
+	if l.presence == Absent {
+		return
+	}
+	rate := g.Entitled(l)
+	if l.peak > 0 && rate > l.peak {
+		l.add(float64((rate - l.peak).Over(g.Grace() + ReviewPeriod)))
+	}
+	l.peak = max(rate, l.peak*(1-fading))
+}
+
+func (l *Lane) add(debt float64) {
+	l.lag += debt
+	l.member.account.debt += debt
+}
+
+func (l *Lane) misleads() bool {
+	return l.misled > float64(l.theirs.Over(understated)) || -l.misled > float64(min(l.told, l.theirs).Over(overstated))
+}
+
+// Tell returns a lane's due, for a message to its other end.
+func (g *Gate) Tell(l *Lane) coflow.Rate {
+	if l.told, l.misled = 0, 0; l.Joined() {
+		l.told = g.Due(l)
+	}
+	return l.told
+}
+
+// Hear takes the other end's word on a lane: its due there, and the offset up to which the slice is to serve it.
+func (g *Gate) Hear(now coflow.Time, l *Lane, due coflow.Rate, owedTo coflow.Bytes) {
+	if l.theirs = due; l.Joined() {
+		g.owe(now, l, owedTo)
+	}
+}
+
+// Entitled is the rate that a lane is promised, as things stand.
+func (g *Gate) Entitled(l *Lane) coflow.Rate {
+	if l.presence == Absent {
+		return 0
+	}
+	return min(g.Due(l), l.theirs)
+}
+
+// Moved says that bytes which were granted have passed.
+func (l *Lane) Moved(n coflow.Bytes) {
+	l.moved += n
+	l.add(-float64(n))
+}
+
+// promised is how much is yet to pass of what the slice has been told to serve.
+func (l *Lane) promised() float64 { return float64(max(l.owedTo-l.moved, 0)) }
+
+// Collect has the slice pay the debts that have grown large, and names the lanes whose other ends must hear from this one.
+func (g *Gate) Collect(now coflow.Time, tell func(*Lane)) {
+	if !g.terms.Rules.Promises() {
+		return
+	}
+	for _, m := range g.members {
+		m.account.lanes = append(m.account.lanes, m.lanes...)
+	}
+	for _, a := range g.accounts {
+		g.collect(now, a, tell)
+		clear(a.lanes)
+		a.lanes = a.lanes[:0]
+	}
+}
+
+func (g *Gate) collect(now coflow.Time, a *Account, tell func(*Lane)) {
+	lump := lumpFrames * float64(g.bulkFrame)
+	unpaid := g.reckon(now, a, lump)
+	if unpaid > float64(g.share(a).Over(g.Grace())) {
+		slices.SortStableFunc(a.lanes, func(x, y *Lane) int { return cmp.Compare(y.lag-y.promised(), x.lag-x.promised()) })
+	} else {
+		unpaid = 0
+	}
+	for _, l := range a.lanes {
+		switch n := min(max(l.lag, lump)-l.promised(), unpaid); {
+		case l.presence == Absent:
+		case n >= 1 && l.lag > l.promised():
+			unpaid -= n
+			g.owe(now, l, l.moved+coflow.Bytes(l.promised()+n))
+			tell(l)
+		case l.misleads():
+			tell(l)
+		}
+	}
+}
+
+// reckon brings a tenant's debt up to date, and returns the part that is not being paid.
+// A surplus is forgotten, since the promise holds for a window that begins after it.
+func (g *Gate) reckon(now coflow.Time, a *Account, lump float64) float64 {
+	for _, l := range a.lanes {
+		g.accrue(now, l)
+		g.backdate(l)
+	}
+	var lags, promised float64
+	for _, l := range a.lanes {
+		// A flow that has waited while others paid the debt must not take it all for long: its other port has no room for that.
+		l.lag = min(max(l.lag, 0), max(a.debt, 0)+lump, float64(max(g.Due(l), l.peak).Over(memory))+lump)
+		if lags += l.lag; l.presence != Absent {
+			promised += l.promised()
+		}
+	}
+	a.debt = min(max(a.debt, 0), lags) // flows that have ended take their lag with them
+	return a.debt - promised
+}
+
+func (g *Gate) owe(now coflow.Time, l *Lane, upTo coflow.Bytes) {
+	if upTo > l.owedTo {
+		if !l.standing.Owed {
+			l.standing.OwedSince, l.paid = now, 0
+		}
+		l.owedTo = upTo
+		g.refresh(l)
+	}
+}
