@@ -81,7 +81,7 @@ A plea is sent once, and once more before giving up. Flows petition in eight shi
 took p99 from 61 to 36 at `--slow-hosts 0.8`, but cost one random run 0.5 s of the share's margin. Only doubted flows do so now, which keeps both.
 
 **What is left is that the promises cost three messages for each flow, about twice a second.** With claims and pleas switched off, p99 at `--slow-hosts 0.7` was 26 instead of 79, and at 1 it was 14 instead of 18. The promises are to tenants and coflows, of which
-such a host has a fifth as many as flows. Paying by tenant would need each end to know the other's due, and a reader to say when it has taken a byte. That is the next thing to try, and it is also [what 5,000 busy streams run into](a-thousand-streams.md).
+such a host has a fifth as many as flows. Paying by tenant would need each end to know the other's due, and a reader to say when it has taken a byte. That is [what we did next](paying-by-tenant.md), and it is also [what 5,000 busy streams run into](a-thousand-streams.md).
 
 ## A test that had been winning a race
 

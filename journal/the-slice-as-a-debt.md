@@ -4,7 +4,7 @@ Every tenant is promised its share of a tenth of every port, over 60 s, and ever
 the slice first. In the ideal model that takes small p99 slowdown from 1.77 to 1.90, and 2.12 with a slice of 20% (earlier
 experiments). But a promise over a minute need not be kept in every millisecond, and small shuffles live for milliseconds.
 
-All figures are simulated.
+All figures are simulated. Debts and rescues were kept for each flow then, and [no longer are](paying-by-tenant.md).
 
 ## The design
 

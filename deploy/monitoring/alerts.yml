@@ -53,7 +53,7 @@ groups:
         for: 3m
         labels: {severity: warning}
         annotations:
-          summary: 'Flows from {{ $labels.instance }} keep going for over a second without a byte.'
+          summary: 'Coflows on {{ $labels.instance }} keep going for over a second without a byte.'
       - alert: ShufflefairHostTooSlow
         expr: shufflefair_braking_ratio > 0.75
         for: 10m

@@ -101,7 +101,7 @@ tests:
         eval_time: 19m
         exp_alerts:
           - exp_labels: {severity: warning, instance: h1}
-            exp_annotations: {summary: 'Flows from h1 keep going for over a second without a byte.'}
+            exp_annotations: {summary: 'Coflows on h1 keep going for over a second without a byte.'}
   - interval: 1m
     input_series:
       - {series: 'shufflefair_braking_ratio{instance="h1"}', values: 0 0.8x5 0.4x5 0.8x15}
