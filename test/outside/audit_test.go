@@ -56,7 +56,8 @@ func TestPromises(t *testing.T) {
 	judge(c, r)
 }
 
-func judge(c *cluster, r *record) {
+// judge checks every promise. A long run must be evidence for each, except those that it is not about.
+func judge(c *cluster, r *record, notAbout ...string) {
 	t := c.t
 	t.Logf("seed %d: %.0f s, %d faults, %d calls, %d flows, %d bytes damaged, %d stalls of the machine",
 		*seed, r.length.Seconds(), len(r.faults), len(r.calls), len(r.flows), c.network.damaged.Load(), len(r.stalls))
@@ -66,7 +67,7 @@ func judge(c *cluster, r *record) {
 		for _, violation := range v.violations[:min(8, len(v.violations))] {
 			t.Errorf("%s: %s", p.promise, violation)
 		}
-		if *long && v.checked == 0 {
+		if *long && v.checked == 0 && !slices.Contains(notAbout, p.promise) {
 			t.Errorf("%s: this run is no evidence", p.promise)
 		}
 	}

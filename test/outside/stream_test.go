@@ -2,6 +2,7 @@ package outside
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -29,6 +30,10 @@ type transfer struct {
 	rest                       time.Duration // of the receiver, after every 64 KiB
 	sync                       time.Duration // between the last byte and its confirmation
 	senderQuits, receiverQuits bool          // half way through the first attempt
+
+	reads    func(moment) bool // when its receiver does, or nil for always
+	sip      int64             // the size of a read, if not the usual
+	lifetime time.Duration     // after which its sender gives up, or 0
 }
 
 // chunk is the size of a write. On a fast port it is larger, or the record would be too.
@@ -51,12 +56,17 @@ func (j *job) deliver(id client.FlowID, x transfer) {
 	}
 }
 
-func (j *job) attempt(id client.Flow, x transfer) *flow {
+func (j *job) attempt(id client.Flow, x transfer) *flow { return j.carry(id, x, j.send, j.receive) }
+
+// An application runs one end of a flow.
+type application func(context.Context, *flow, transfer) error
+
+func (j *job) carry(id client.Flow, x transfer, send, receive application) *flow {
 	f := &flow{coflow: j.key, id: id, src: hostName(x.src), dst: hostName(x.dst), size: x.size, opened: j.now(), taken: never}
 	ctx, giveUp := context.WithCancel(j.ctx)
 	defer giveUp()
 	done := make(chan struct{})
-	run := func(e *end, side func(context.Context, *flow, transfer) error) {
+	run := func(e *end, side application) {
 		err := side(ctx, f, x)
 		*e = end{at: j.now(), err: err, aborted: err == errOnPurpose, hung: err != nil && ctx.Err() != nil}
 		if err != nil {
@@ -64,8 +74,8 @@ func (j *job) attempt(id client.Flow, x transfer) *flow {
 		}
 		done <- struct{}{}
 	}
-	go run(&f.sender, j.send)
-	go run(&f.receiver, j.receive)
+	go run(&f.sender, send)
+	go run(&f.receiver, receive)
 	<-done
 	<-done
 	note(j.record, &j.flows, f)
@@ -77,6 +87,30 @@ func (j *job) send(ctx context.Context, f *flow, x transfer) error {
 	if err != nil {
 		return err
 	}
+	if x.lifetime == 0 {
+		return j.pour(w, f, x)
+	}
+	deadline := time.AfterFunc(x.lifetime, func() { w.Abort(errOnPurpose.Error()) })
+	if err = j.pour(w, f, x); !deadline.Stop() && err != nil {
+		return errOnPurpose
+	}
+	return err
+}
+
+// A writer and a reader are a flow's ends: the client's, or a tunnel's sockets.
+type (
+	writer interface {
+		io.WriteCloser
+		Abort(reason string)
+	}
+	reader interface {
+		io.Reader
+		Abort(reason string)
+		Confirm(context.Context) error
+	}
+)
+
+func (j *job) pour(w writer, f *flow, x transfer) error {
 	source, buffer := payload(f), make([]byte, min(j.chunk(), x.size))
 	for sent := int64(0); sent < x.size && (x.size != endless || j.running()); {
 		if x.senderQuits && sent >= x.size/2 {
@@ -104,10 +138,19 @@ func (j *job) receive(ctx context.Context, f *flow, x transfer) error {
 	if err != nil {
 		return err
 	}
-	room := max(32<<10, min(j.chunk(), x.size))
+	return j.drain(ctx, r, f, x)
+}
+
+func (j *job) drain(ctx context.Context, r reader, f *flow, x transfer) error {
+	room := cmp.Or(x.sip, max(32<<10, min(j.chunk(), x.size)))
 	source, got, want := payload(f), make([]byte, room), make([]byte, room)
 	var total, rested int64
 	for lastRead := j.now(); ; {
+		if from := j.now(); x.reads != nil && !x.reads(from) {
+			for j.pause(tick) && !x.reads(j.now()) {
+			}
+			f.rests = append(f.rests, span{from, j.now()})
+		}
 		began := j.now()
 		n, err := r.Read(got)
 		if n > 0 {
