@@ -76,6 +76,9 @@ func (a *actor) lease(edit func(*wire.Lease)) {
 	a.Lease(a.stage.now, &l)
 }
 
+// lapse leaves a host at the floor from its next step on.
+func (a *actor) lapse() { a.leaseEnds = a.stage.now }
+
 func (a *actor) Send(peer coflow.Host, m *wire.Message, _ *Outbound) {
 	a.sent++
 	// A link keeps its order, also when its path grows shorter.
@@ -356,7 +359,8 @@ func FuzzAHostilePeer(f *testing.F) {
 			at := func(i int) coflow.Bytes { return coflow.Bytes(binary.LittleEndian.Uint16(b[i:])) << (b[2] >> 3) }
 			m := wire.Message{
 				Key: coflow.FlowKey{Coflow: 7, Flow: coflow.FlowID(b[1] % 4)}, Kind: wire.Open + wire.Kind(b[0]-1)%wire.AbortReceive,
-				Flags: wire.Flags(b[2] & 7), Offset: at(3), Bytes: at(5), Ready: at(7), Want: at(9), Owed: at(11),
+				Flags: wire.Flags(b[2]&7 | b[1]&^7), Offset: at(3), Bytes: at(5), Ready: at(7), Want: at(9), Owed: at(11),
+				Due: coflow.Rate(at(10)), Siblings: b[4],
 			}
 			s.mail = append(s.mail, letter{2, 0, m, 0}, letter{2, 1, m, 0})
 			s.run(200 * time.Microsecond)

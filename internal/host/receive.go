@@ -147,7 +147,7 @@ func (h *Host) placeInbound(now coflow.Time, in *Inbound) {
 		g.Wait(&in.lane, nil)
 	case granted < in.want:
 		g.Wait(&in.lane, &h.asking)
-	case in.refused || in.silent:
+	case in.refused || in.silent && !in.lane.Starving(): // no sender can answer a plea that has yet to leave
 		g.Wait(&in.lane, nil)
 	default: // the slice and a rescue need no asking for
 		g.Standby(&in.lane, &h.asking)
@@ -431,7 +431,7 @@ func (h *Host) lostSender(now coflow.Time, peer coflow.Host) {
 // unlinkInbound voids a flow's credit, and ignores its sender until that opens it again.
 func (h *Host) unlinkInbound(now coflow.Time, in *Inbound) {
 	h.writeOff(now, in)
-	in.linked, in.credit, in.want, in.lostAt = false, 0, in.offset, now
+	in.linked, in.stalled, in.credit, in.want, in.lostAt = false, false, 0, in.offset, now
 	if in.reader {
 		h.gates[coflow.Ingress].Seek(&in.lane, in.offset)
 		h.placeInbound(now, in)

@@ -145,7 +145,7 @@ func (h *Host) dropCredit(out *Outbound) {
 func (h *Host) tell(now coflow.Time, out *Outbound, kind wire.Kind, n coflow.Bytes) {
 	m := h.compose(now, out, kind)
 	if m.Bytes = n; kind != wire.Ask { // a plea may have crossed this credit, and then gets no other answer
-		out.pleadedAt = 0
+		out.pleadedAt, out.silent = 0, false
 	}
 	if kind != wire.Data {
 		h.shell.Send(out.Peer, m, nil)
