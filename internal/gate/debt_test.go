@@ -28,7 +28,7 @@ func TestATenantIsPaidOnTimeThroughFewOfItsFlowsInTurn(t *testing.T) {
 	b, lanes := squeezed(100)
 	share := 0.05 * b.Capacity()
 	for b.now < 20*time.Second {
-		b.run(10*time.Millisecond, func(*Lane, coflow.Bytes) {})
+		b.pass(10 * time.Millisecond)
 		if short := share.Over(b.now) - passed(lanes...); short > share.Over(500*time.Millisecond) {
 			t.Fatalf("at %v it is %v of its share short", b.now, share.Time(short))
 		}
@@ -50,7 +50,7 @@ func TestATenantThatTheQueuesServeIsNotPaid(t *testing.T) {
 	b, _ := squeezed(100)
 	b.add(1, 1, coflow.GB)
 	b.Leave(0, b.lanes[0])
-	if b.run(10*time.Second, func(*Lane, coflow.Bytes) {}); len(b.told) > 101 { // each has heard how its due fell, once
+	if b.pass(10 * time.Second); len(b.told) > 101 { // each has heard how its due fell, once
 		t.Errorf("other ends were told %d times", len(b.told))
 	}
 }
@@ -58,10 +58,10 @@ func TestATenantThatTheQueuesServeIsNotPaid(t *testing.T) {
 func TestASurplusDoesNotExcuseALaterShortfall(t *testing.T) {
 	b, lanes := squeezed(10)
 	streaming := b.add(1, 1, 0)
-	b.run(time.Second, func(*Lane, coflow.Bytes) {})
+	b.pass(time.Second)
 	b.Leave(b.now, streaming)
 	before := passed(lanes...)
-	if b.run(time.Second, func(*Lane, coflow.Bytes) {}); passed(lanes...)-before < (0.05 * b.Capacity()).Over(500*time.Millisecond) {
+	if b.pass(time.Second); passed(lanes...)-before < (0.05 * b.Capacity()).Over(500*time.Millisecond) {
 		t.Errorf("it got %d bytes in the next second", passed(lanes...)-before)
 	}
 }
@@ -70,7 +70,7 @@ func TestAFlowIsOwedNoMoreThanItsOtherPortSays(t *testing.T) {
 	b, lanes := squeezed(1)
 	theirs := 0.005 * b.Capacity()
 	b.Hear(0, lanes[0], theirs, 0)
-	b.run(time.Minute, func(*Lane, coflow.Bytes) {})
+	b.pass(time.Minute)
 	if got := passed(lanes...); got < theirs.Over(time.Minute) || got > (slack*theirs).Over(time.Minute) || len(b.told) > 30 {
 		t.Errorf("it got %d bytes in %d payments, want about %d in a few", got, len(b.told), theirs.Over(time.Minute))
 	}
@@ -90,7 +90,7 @@ func TestTheOtherPortHearsOfADueThatHasChanged(t *testing.T) {
 		for _, other := range b.lanes[1:] {
 			b.Backlog(b.now, other, c.others)
 		}
-		if b.run(500*time.Millisecond, func(*Lane, coflow.Bytes) {}); l.told != c.due*fullPort {
+		if b.pass(500 * time.Millisecond); l.told != c.due*fullPort {
 			t.Errorf("it was last told %g of the port, want %g", l.told/fullPort, c.due)
 		}
 	}
@@ -101,7 +101,7 @@ func TestADebtThatOneFlowCannotTakeGoesToAnother(t *testing.T) {
 	for _, l := range lanes {
 		b.Wait(l, nil)
 	}
-	b.run(550*time.Millisecond, func(*Lane, coflow.Bytes) {})
+	b.pass(550 * time.Millisecond)
 	for _, l := range lanes {
 		if l.Behind() {
 			b.Backlog(b.now, l, Absent)
@@ -109,7 +109,67 @@ func TestADebtThatOneFlowCannotTakeGoesToAnother(t *testing.T) {
 			b.Wait(l, &b.line)
 		}
 	}
-	if b.run(200*time.Millisecond, func(*Lane, coflow.Bytes) {}); passed(lanes...) < (0.05 * b.Capacity()).Over(500*time.Millisecond) {
+	if b.pass(200 * time.Millisecond); passed(lanes...) < (0.05 * b.Capacity()).Over(500*time.Millisecond) {
 		t.Errorf("the others got %d bytes", passed(lanes...))
+	}
+}
+
+// Otherwise a tenant could earn a backdating each time that it made some of its flows rest.
+func TestADueIsBackdatedOnlyAboveItsRecentPeak(t *testing.T) {
+	b, lanes := squeezed(2)
+	rise := func(after time.Duration) float64 {
+		b.Backlog(b.now, lanes[1], Present)
+		b.pass(after)
+		b.Backlog(b.now, lanes[1], Absent)
+		before := lanes[0].lag
+		b.backdate(lanes[0])
+		return (lanes[0].lag - before) / float64((0.025 * b.Capacity()).Over(b.Grace()+ReviewPeriod))
+	}
+	if first, soon, later := rise(time.Second), rise(2*ReviewPeriod), rise(5*time.Second); first < 0.99 || soon > 0.15 || later < 0.99 {
+		t.Errorf("its rises were backdated by %.2f, then soon after by %.2f, and much later by %.2f", first, soon, later)
+	}
+}
+
+func TestAnOldDebtIsWrittenOff(t *testing.T) {
+	b, lanes := squeezed(1)
+	b.Wait(lanes[0], nil)
+	b.pass(10 * time.Second)
+	b.Wait(lanes[0], &b.line)
+	b.pass(time.Second)
+	if got := (0.05 * b.Capacity()).Time(passed(lanes...)); got > memory+2*time.Second {
+		t.Errorf("in a second after its path was mended, it got %v of its share", got)
+	}
+}
+
+func TestAFlowLagsNoFurtherThanItsTenant(t *testing.T) {
+	b, lanes := squeezed(1)
+	b.add(1, 1, coflow.GB)
+	if b.pass(2 * time.Second); lanes[0].lag > float64(2*lumpFrames*b.bulkFrame) {
+		t.Errorf("it lags by %.0f bytes, though another flow has had the tenant's share", lanes[0].lag)
+	}
+}
+
+func TestAFlowThatStartsAgainIsOwedFromThere(t *testing.T) {
+	for _, offset := range []coflow.Bytes{0, coflow.GB} {
+		b, lanes := squeezed(1)
+		b.pass(10 * time.Second)
+		b.Seek(lanes[0], offset)
+		b.pass(time.Second)
+		if got := (0.05 * b.Capacity()).Time(passed(lanes...) - offset); got < 500*time.Millisecond || got > 2*time.Second {
+			t.Errorf("in a second from %d it got %v of its share", offset, got)
+		}
+	}
+}
+
+func TestTheBrakeHoldsNoRescueAndNoLaneForLong(t *testing.T) {
+	b, lanes := squeezed(1)
+	b.Brake(0.1)
+	b.pass(time.Second) // which heeds no brake, like flows that have credit
+	if wait := b.Invites(b.lanes[0]) - b.now; wait <= 0 || wait > maxBrakeDebt {
+		t.Errorf("a large coflow waits for %v", wait)
+	}
+	b.Seek(lanes[0], 0)
+	if b.Rescue(lanes[0]); b.Invites(lanes[0]) > b.now {
+		t.Error("a rescue waits")
 	}
 }

@@ -69,6 +69,8 @@ func (b *bench) run(span time.Duration, granted func(*Lane, coflow.Bytes)) {
 	}
 }
 
+func (b *bench) pass(span time.Duration) { b.run(span, func(*Lane, coflow.Bytes) {}) }
+
 func (b *bench) review() {
 	b.Collect(b.now, func(l *Lane) { b.told = append(b.told, l); b.Tell(l) })
 	b.Review(b.now)
@@ -151,7 +153,7 @@ func TestTheFloorNeitherBurstsNorFreezes(t *testing.T) {
 		for tenant := range coflow.Tenant(flows) {
 			b.add(tenant, 1, coflow.TB)
 		}
-		b.run(time.Second, func(*Lane, coflow.Bytes) {})
+		b.pass(time.Second)
 		if most := b.busiest(everyLane); math.Abs(most-want) > 0.02 {
 			t.Errorf("%d flows had %.3f of the port, want %.1f", flows, most, want)
 		}
@@ -159,6 +161,20 @@ func TestTheFloorNeitherBurstsNorFreezes(t *testing.T) {
 			if most := b.busiest(func(other *Lane) bool { return other == l }); most > 0.21 || most == 0 {
 				t.Errorf("one of %d flows had %.3f of the port, want some and at most 0.2", flows, most)
 			}
+		}
+	}
+}
+
+// The host sees to it that none of them freezes.
+func TestOneTenantsFlowsKeepToTheFloorToo(t *testing.T) {
+	b := newBench(fullPort, true)
+	for range 9 {
+		b.add(0, 1, coflow.TB)
+	}
+	b.pass(time.Second)
+	for _, l := range b.lanes {
+		if all, one := b.busiest(everyLane), b.busiest(func(other *Lane) bool { return other == l }); math.Abs(all-0.5) > 0.02 || one > 0.21 {
+			t.Errorf("they had %.3f of the port and one had %.3f, want 0.5 and at most 0.2", all, one)
 		}
 	}
 }
@@ -193,7 +209,7 @@ func TestATenantsGiantDoesNotCostItItsSmallCoflows(t *testing.T) {
 	b := newBench(fullPort, false)
 	b.add(0, 1, 0)
 	b.add(1, 100, coflow.TB)
-	b.run(10*time.Second, func(*Lane, coflow.Bytes) {})
+	b.pass(10 * time.Second)
 	if small := b.add(0, 1, 0); b.First(&b.line) != small || !b.Urgent(small) {
 		t.Error("a new coflow does not go first")
 	}

@@ -101,11 +101,10 @@ func contest(t *testing.T, a ailment, terms terms, underdog coflow.Host, part fl
 	const warmUp, length = 2 * time.Second, 2 * time.Second
 	s := newStage(t, 3)
 	for _, h := range s.hosts {
-		h.lease(func(l *wire.Lease) {
-			if l.Settings.Slice, l.Settings.Lease = terms.slice, time.Minute; terms.floor {
-				l.Answers -= time.Minute - 1
-			}
-		})
+		h.lease(func(l *wire.Lease) { l.Settings.Slice, l.Settings.Lease = terms.slice, time.Minute })
+		if terms.floor {
+			h.lapse()
+		}
 	}
 	var key coflow.FlowKey
 	for _, peer := range []coflow.Host{3 - underdog, underdog} {
@@ -115,6 +114,9 @@ func contest(t *testing.T, a ailment, terms terms, underdog coflow.Host, part fl
 	}
 	s.suffer(a, warmUp, func() {})
 	h := s.hosts[0]
+	if h.terms.Floor != terms.floor {
+		t.Fatalf("it is at the floor: %t", h.terms.Floor)
+	}
 	flows := [...]*flow{coflow.Egress: &h.outbound.byKey[key].flow, coflow.Ingress: &h.inbound.byKey[coflow.FlowKey{Coflow: key.Coflow, Flow: 1}].flow}
 	before, due := [...]coflow.Bytes{flows[0].offset, flows[1].offset}, [2]coflow.Bytes{}
 	s.suffer(a, length, func() {
@@ -126,6 +128,33 @@ func contest(t *testing.T, a ailment, terms terms, underdog coflow.Host, part fl
 		whole := float64(port.Over(length))
 		if due, got := float64(due[side])/whole, float64(f.offset-before[side])/whole; min(due, got) < 0.99*part {
 			t.Errorf("host %d's tenant was due %.3f of the %v port and got %.3f, want %g", underdog, due, coflow.Side(side), got, part)
+		}
+	}
+}
+
+func TestTheSlowerAPathTheSoonerItIsDoubted(t *testing.T) {
+	for name, c := range map[string]struct {
+		trip, apart time.Duration
+		presence    gate.Presence
+	}{
+		"a very slow one":                {40 * ms, 200 * ms, gate.Guest},
+		"one that is a little slow":      {12 * ms, 200 * ms, gate.Present},
+		"one that was slow long ago too": {40 * ms, 2 * excuse, gate.Present},
+	} {
+		d := doubts{}
+		d.time(time.Second, 1, c.trip)
+		d.review(time.Second + c.apart)
+		if d.time(time.Second+c.apart, 1, c.trip); d.presence(1) != c.presence {
+			t.Errorf("%s has presence %d, want %d", name, d.presence(1), c.presence)
+		}
+	}
+}
+
+func TestRoutineDelaysAreNoStops(t *testing.T) {
+	var s stops
+	for now := time.Duration(0); now < 10*time.Second; now += pulse + routineDelay {
+		if admits := s.step(now, routineDelay); admits != 0 {
+			t.Fatalf("at %v it admits %b", now, admits)
 		}
 	}
 }

@@ -109,6 +109,18 @@ func TestAFlowOnASlowPathKeepsItsDue(t *testing.T) {
 	}
 }
 
+func TestOnePeersLateTripsSayNothingOfThisHost(t *testing.T) {
+	for peers, brakes := range map[int]bool{1: false, 2: true} {
+		s := strain{pace: 1}
+		for i := range 100 {
+			s.count(time.Duration(i)*ms, coflow.Host(i%peers), true)
+		}
+		if s.braking() != brakes {
+			t.Errorf("with %d peers late, its pace is %g", peers, s.pace)
+		}
+	}
+}
+
 func TestRoundTripsAreTimedAcrossTheWrapOfAStamp(t *testing.T) {
 	const wrap, kept, trip = 1 << 32 * time.Microsecond, 7 * time.Millisecond, 3 * time.Millisecond
 	var ours, theirs flow

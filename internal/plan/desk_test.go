@@ -248,7 +248,6 @@ func TestARestartedAgentInheritsNoRates(t *testing.T) {
 	}
 }
 
-// An agent hangs up on a lease that is too long, and then asks for all of it again.
 func longSeal() (scattered coflow.FlowSet) {
 	for i := range coflow.FlowID(rangesPerLease) {
 		scattered.Add(1<<62 + 2*i)
@@ -302,6 +301,7 @@ func TestLongSealsFollowOneAnotherAsFastAsLeaderAndAgentCanBear(t *testing.T) {
 	}
 }
 
+// An agent hangs up on a lease that is too long, and then asks for all of it again.
 func TestOneTenantsLongSealsNeitherSwellALeaseNorHoldUpAnothers(t *testing.T) {
 	const long = 256
 	scattered := longSeal()
