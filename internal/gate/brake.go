@@ -21,6 +21,7 @@ const (
 // that keep a promise do not wait for it.
 type brake struct{ large, small pacer }
 
+// A pacer says when a part of the port will have carried all that has been granted.
 type pacer struct {
 	pace float64
 	free coflow.Time
@@ -52,6 +53,7 @@ func (g *Gate) Braking(l *Lane) time.Duration {
 	return 0
 }
 
+// holding returns the pacer that a lane waits for, and the size of its frames.
 func (g *Gate) holding(l *Lane) (_ pacer, frame coflow.Bytes) {
 	switch {
 	case g.brake.large.pace == 1 || l.Behind() || l.Starving():

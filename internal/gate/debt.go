@@ -47,6 +47,7 @@ type entitlement struct {
 	paid   coflow.Bytes // from the slice, in its present turn
 }
 
+// accrue adds what a lane has been due on both of its ports since the last time, and keeps count of how far it has misled the other.
 func (g *Gate) accrue(now coflow.Time, l *Lane) {
 	a, seconds := l.member.account, (now - l.accruedAt).Seconds()
 	l.accruedAt = now
@@ -55,11 +56,11 @@ func (g *Gate) accrue(now coflow.Time, l *Lane) {
 	}
 	perLane, slice := a.parts[l.presence-1].perLane, g.terms.Rules.Slice
 	ours, theirs, told := (perLane-l.mark)*slice, float64(l.theirs)*seconds, float64(l.told)*seconds
-	slack := g.Slice() / slice
+	margin := g.Slice() / slice
 	l.mark = perLane
-	l.add(min(ours, theirs) * slack)
+	l.add(min(ours, theirs) * margin)
 	// Their due may have grown too, and then one of the two has to speak first.
-	l.misled += max(min(ours, 2*theirs)-told*slack, 0) - max(min(told, theirs)-ours*slack*slack, 0)
+	l.misled += max(min(ours, 2*theirs)-told*margin, 0) - max(min(told, theirs)-ours*margin*margin, 0)
 }
 
 // backdate takes a due that has reached a new peak to have done so a while ago, since news of a fault or of the other port comes late.
@@ -79,6 +80,7 @@ func (l *Lane) add(debt float64) {
 	l.member.account.debt += debt
 }
 
+// misleads reports whether the other port must be told the lane's due again.
 func (l *Lane) misleads() bool {
 	return l.misled > float64(l.theirs.Over(understated)) || -l.misled > float64(min(l.told, l.theirs).Over(overstated))
 }
@@ -130,6 +132,7 @@ func (g *Gate) Collect(now coflow.Time, tell func(*Lane)) {
 	}
 }
 
+// collect spreads a tenant's unpaid debt over the lanes that lag most.
 func (g *Gate) collect(now coflow.Time, a *Account, tell func(*Lane)) {
 	lump := lumpFrames * float64(g.bulkFrame)
 	unpaid := g.reckon(now, a, lump)
@@ -170,6 +173,7 @@ func (g *Gate) reckon(now coflow.Time, a *Account, lump float64) float64 {
 	return a.debt - promised
 }
 
+// owe serves a lane from the slice up to an offset.
 func (g *Gate) owe(now coflow.Time, l *Lane, upTo coflow.Bytes) {
 	if upTo > l.owedTo {
 		if !l.standing.Owed {

@@ -72,6 +72,7 @@ func (h *Host) presence(now coflow.Time, f *flow) gate.Presence {
 	return presence
 }
 
+// time takes a round trip to a peer.
 func (d doubts) time(now coflow.Time, peer coflow.Host, trip time.Duration) {
 	if trip <= longestPath && d[peer] == nil {
 		return
@@ -99,8 +100,10 @@ func (d doubts) overdue(peer coflow.Host, by time.Duration) (gone bool) {
 // unheard says that a peer would have been called on by now, if it had not asked to be spared.
 func (d doubts) unheard(peer coflow.Host) { d.of(peer).until[gate.Suspect] = coflow.Never }
 
+// lost takes a peer for gone, until it is heard again.
 func (d doubts) lost(peer coflow.Host) { d.of(peer).until[gate.Absent] = coflow.Never }
 
+// heard takes any message from a peer. A doubt that was to last while it was silent becomes a probation.
 func (d doubts) heard(now coflow.Time, peer coflow.Host, flags wire.Flags) {
 	admits := gate.Present
 	switch {

@@ -36,17 +36,17 @@ type flow struct {
 	backloggedAt coflow.Time // since when it has been, without a break
 	lostAt       coflow.Time // since when its other end has not been heard, or Never
 
-	heardAt   coflow.Time
-	movedAt   coflow.Time // or when it became backlogged
+	heardAt   coflow.Time // when its other end last spoke of it
+	movedAt   coflow.Time // when its bytes last passed, or it became backlogged
 	pleadedAt coflow.Time // since when an answer has been due, or 0
 	watchedAt coflow.Time // when bytes passed whose reading will be reported, or 0
 
-	siblings, theirSiblings uint8 // as each end last said
-	strained                bool  // the other end, likewise
+	siblings, theirSiblings uint8 // the coflow's backlogged flows on each end's port, as that last said
+	strained                bool  // the other end has asked to be spared messages
 
 	skew    wire.Stamp // from our clock to the other end's last reading
-	slow    bool       // its last round trip was
 	echoing bool       // that reading has yet to go back
+	slow    bool       // its last round trip was over slowTrip
 
 	lane gate.Lane
 }

@@ -19,6 +19,7 @@ const (
 	longestIdle = 10 * time.Second
 )
 
+// callRoll gives up on the pleas that are overdue, and then calls once on each peer that has been quiet on this side.
 func callRoll[F end](h *Host, now coflow.Time, flows []F) {
 	clear(h.roll)
 	for _, f := range flows {
@@ -34,17 +35,14 @@ func callRoll[F end](h *Host, now coflow.Time, flows []F) {
 		}
 	}
 	for _, f := range flows {
-		f := f.common()
-		if !f.backlogged || f.pleadedAt != 0 {
-			continue
-		}
-		if h.isDueACall(now, f) {
+		if f := f.common(); f.backlogged && f.pleadedAt == 0 && h.isDueACall(now, f) {
 			h.roll[f.Peer] = now
 			h.rescue(now, f)
 		}
 	}
 }
 
+// isDueACall also comes to suspect a peer that is spared a call because it is strained.
 func (h *Host) isDueACall(now coflow.Time, f *flow) bool {
 	unheard := now - max(f.movedAt, h.roll[f.Peer])
 	if f.side == coflow.Egress {
@@ -55,7 +53,7 @@ func (h *Host) isDueACall(now coflow.Time, f *flow) bool {
 		return true
 	case unheard < h.gates[f.side].Grace()+3*gate.ReviewPeriod/2:
 		return false
-	case h.strain.severe(now):
+	case h.strain.severe(now): // then it is this host that is spared
 	case f.strained:
 		h.doubts.unheard(f.Peer)
 	default:

@@ -15,6 +15,10 @@
 // Either end may Abort. A broken link voids all credit, and the conversation starts again from Open. Reopen does the same
 // to one flow, whose payload has come damaged.
 //
+// The promises need no messages of their own. Either end says Due and Owed in each one, and sends a bare Ask or Ack if it
+// has no other to say them in. An Ask or a Credit that is marked Starving is a plea, which the other end must answer soon or
+// be taken for gone.
+//
 // Between an agent and the leader, a Report goes up and a Lease comes down. Either may be lost, repeated or late.
 package wire
 
@@ -76,7 +80,7 @@ type Message struct {
 	Key      coflow.FlowKey
 	Kind     Kind
 	Flags    Flags
-	Siblings uint8 // how many of the coflow's flows wait on the author's port, up to 255
+	Siblings uint8 // how many of the coflow's flows wait on the author's port, up to 255. The end with more rescues the flow
 
 	// From the sender, the offset of its next byte. In Resume, the offset of the first byte that the receiver lacks.
 	// Otherwise from the receiver, how much the reader holds, which the sender may forget.
