@@ -68,6 +68,26 @@ and the audit goes by offsets. With the old way of counting, 9 of `torture`'s fi
 
 What is left: a program that starts an attempt again from byte 0, after it and its agent have both died, is given those bytes again, and they count again.
 
+## What a dead agent never reported
+
+A killed agent takes up to 200 ms of counting with it. We thought that the promise excused this, since those bytes were delivered as their agent died. But they are only in the client's buffer then. The audit had an application
+read them five seconds after the restart, and killed the leader five seconds later. The next one showed 132,500 bytes of 160,000.
+
+The readers know, and already show receipts to the new agent. So that adds up the offsets that are proved to it, each attempt once, and reports the sum beside its own count. What should the leader do with it?
+
+- **Raise the new incarnation's count by the shortfall.** That needs nothing new in a checkpoint. But if the dead agent's last report then turns up, perhaps at another leader, its bytes count twice, and incarnations have no order by which to refuse it.
+- **Keep one total for each host.** It would forget aborted attempts at each restart, and so could fall below what had been shown.
+- **Keep both, and take the larger.** The sum of the incarnations is never too much, and nor is one agent's count plus what was proved to it. Each only rises, so reports and checkpoints may come in any order.
+
+We took the last. The second figure is saved as the count of a reserved incarnation, so the log's layout is the same, although an older build would add it to the others. Only a coflow that has lived through a restart has one.
+For the rest the leader tests a flag that fitted into a use's padding, and a column that is not sent when it is 0.
+
+A flow must be inherited once. The agent knows a repeat by the flow's outcome, and outcomes are forgotten beyond 24 MB, so from then on it takes no more proofs for that coflow. Too few is the safer error.
+
+What is left: bytes for which nobody holds a receipt any more, such as those of an aborted attempt or of a client that has exited, are in the first figure only, and hide as much of a shortfall. We looked at three ways to close that, and built none.
+Counting them apart is unsafe, since a reader that never heard of its abort proves them too. A receipt could carry its agent's count of the whole coflow, but that misses what two clients were given at the same moment.
+And a count for each flow in the checkpoints would be exact, and as large as the flows are many. The audit used to excuse all bytes from before a restart, unless their agent lived for a second more. Now it does so only on a host where the coflow may have such bytes.
+
 ## Long seals
 
 A lease takes seals up to 4,096 ranges, and a quiet host gets five leases a second, so the last of 400 such seals took 68 to 140 s. Having the agent report sooner would pace each host by its own link, but one tenant's seals on every

@@ -59,6 +59,9 @@ func (a *Agent) openSink(at address, ticket coflow.Ticket, m *wire.Local) error 
 		k.setUnread(0)
 		return err
 	}
+	if !k.unproven {
+		a.core.Proven(in)
+	}
 	a.withdrawOffer(at.key)
 	k.in, in.Owner, at.session.ends[at.number] = in, k, k
 	return nil

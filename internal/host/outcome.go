@@ -65,6 +65,7 @@ func (h *Host) forgetOutcomes() {
 		for _, u := range h.order {
 			if u.ticket.Tenant == greediest {
 				total -= u.outcomesCharge()
+				u.forgetful = u.forgetful || u.ports[coflow.Ingress].past[1].size > 0
 				for side := range u.ports {
 					past := &u.ports[side].past
 					*past = outcomes{1: past[0]}

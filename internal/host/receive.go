@@ -123,11 +123,15 @@ func (h *Host) Confirm(now coflow.Time, in *Inbound) {
 func (h *Host) Reconfirm(now coflow.Time, t coflow.Ticket, key coflow.FlowKey, size coflow.Bytes) {
 	u := h.ticketedUse(now, t)
 	if in := h.inbound.byKey[key]; in != nil {
+		if !in.reader {
+			h.inherit(u, size)
+		}
 		in.finished, in.offset, in.reviewed = true, size, size
 		h.Confirm(now, in)
 		u.ports[coflow.Ingress].past.add(key, outcome{peer: in.Peer, anyPeer: !in.opened, size: size})
 	} else if _, known := u.ports[coflow.Ingress].past.find(key); !known && !u.state.Ended() && !h.sated(u) {
 		u.ports[coflow.Ingress].past.add(key, outcome{anyPeer: true, size: size})
+		h.inherit(u, size)
 		h.acknowledge(now, u, key.Flow, h.config.Host, size)
 		h.reportBy(now)
 	}

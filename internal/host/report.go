@@ -46,6 +46,19 @@ func (h *Host) Handed(now coflow.Time, in *Inbound, n coflow.Bytes) {
 	}
 }
 
+// Proven says that a reader which has just been attached did get what it holds from this host. The agent that gave it
+// those bytes may have died before it could report them.
+func (h *Host) Proven(in *Inbound) { h.inherit(in.use, in.held) }
+
+// inherit takes in what predecessors delivered of a flow that has had no reader here. Once outcomes have been
+// forgotten, any flow may have had one, and so have been counted.
+func (h *Host) inherit(u *use, n coflow.Bytes) {
+	if n > 0 && !u.forgetful {
+		u.earlier += n
+		h.touch(u)
+	}
+}
+
 func (h *Host) touch(u *use) {
 	if !u.changed {
 		u.changed, h.changed = true, append(h.changed, u)
@@ -99,7 +112,9 @@ func (h *Host) report(now coflow.Time) {
 		if u.state.Ended() {
 			continue
 		}
-		r.Uses = append(r.Uses, wire.Use{Coflow: u.id, Held: u.holds > 0, Ports: [2]wire.PortUse{u.ports[0].PortUse, u.ports[1].PortUse}})
+		r.Uses = append(r.Uses, wire.Use{
+			Coflow: u.id, Held: u.holds > 0, Earlier: u.earlier, Ports: [2]wire.PortUse{u.ports[0].PortUse, u.ports[1].PortUse},
+		})
 	}
 	for side, g := range h.gates {
 		r.Ports[side] = wire.PortTotals{Granted: g.Granted, Moved: h.moved[side]}

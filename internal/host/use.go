@@ -18,14 +18,16 @@ const longWait = 500 * time.Millisecond
 
 // A use is one coflow on this host. It lasts until the leader says that the coflow's end is durable.
 type use struct {
-	id       coflow.ID
-	ticket   coflow.Ticket
-	ticketed bool // false while only a peer has mentioned it
-	ports    [2]portUse
-	holds    int
-	acks     useAcks
-	changed  bool // since the last report
-	grown    bool // likewise, but only its counts
+	id        coflow.ID
+	ticket    coflow.Ticket
+	ticketed  bool // false while only a peer has mentioned it
+	ports     [2]portUse
+	holds     int
+	earlier   coflow.Bytes // delivered by this agent's predecessors, as far as readers have proved it
+	acks      useAcks
+	changed   bool // since the last report
+	grown     bool // likewise, but only its counts
+	forgetful bool // some of its received flows are no longer among the outcomes
 	vigil
 
 	terms   wire.CoflowTerms // the leader's latest, if they have a Factor

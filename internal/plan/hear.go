@@ -157,7 +157,7 @@ func (e *entry) hear(now coflow.Time, m *mention) {
 	if isNew {
 		e.retire(u)
 		u.host, u.life, u.saved = m.host, m.life, e.past.count(m.number, m.incarnation)
-		u.counted = Count{m.number, m.incarnation, u.saved}
+		u.counted, u.proven = Count{m.number, m.incarnation, u.saved}, e.past.count(m.number, allIncarnations) > 0
 	}
 	if m.told.Ports != u.ports {
 		e.activeAt = now
@@ -165,7 +165,9 @@ func (e *entry) hear(now coflow.Time, m *mention) {
 	wasOpen, rates := u.open() > 0, u.rates
 	e.update(u, &m.told.Ports, m.told.Held)
 	u.heardAt = now
-	if received := u.ports[coflow.Ingress].Bytes; received > u.counted.Bytes {
+	if received := u.ports[coflow.Ingress].Bytes; u.proven || m.told.Earlier > 0 {
+		e.recount(u, received, m.told.Earlier)
+	} else if received > u.counted.Bytes {
 		e.service, u.counted.Bytes, e.unsaved = e.service+received-u.counted.Bytes, received, true
 	}
 	if e.busiest >= e.busiestMark || e.service >= e.serviceMark {
@@ -185,6 +187,22 @@ func (e *entry) hear(now coflow.Time, m *mention) {
 	if isNew {
 		n.coflows = 1
 	}
+}
+
+// recount is for a host whose agent has restarted during the coflow. That is rare, so it is worked out in the past.
+func (e *entry) recount(u *use, received, earlier coflow.Bytes) {
+	host := u.counted.Host
+	e.past.Merge(Progress{Counts: []Count{u.counted}})
+	before := e.past.received(host)
+	if all := (Count{host, allIncarnations, earlier + received}); all.Bytes > e.past.count(host, allIncarnations) {
+		e.past.Merge(Progress{Counts: []Count{all}})
+		e.newCounts, e.unsaved, u.proven = append(e.newCounts, all), true, true
+	}
+	if received > u.counted.Bytes {
+		u.counted.Bytes, e.unsaved = received, true
+		e.past.Merge(Progress{Counts: []Count{u.counted}})
+	}
+	e.service += e.past.received(host) - before
 }
 
 // update replaces what is known of a use, and keeps its coflow's sums.
@@ -245,6 +263,6 @@ func (e *entry) retire(u *use) {
 	e.notify(u).coflows, u.life = -1, 0
 	if count := u.counted; count.Bytes > 0 {
 		e.past.Merge(Progress{Counts: []Count{count}})
-		e.retired = append(e.retired, count)
+		e.newCounts = append(e.newCounts, count)
 	}
 }

@@ -38,8 +38,8 @@ type life struct {
 	sealedAt coflow.Time
 	idle     time.Duration
 
-	past      Progress        // what checkpoints hold, and the counts of retired incarnations
-	retired   []Count         // since the last checkpoint
+	past      Progress        // what checkpoints hold, and the counts of hosts whose agents have gone or restarted
+	newCounts []Count         // of those, the ones since the last checkpoint that no use will save
 	newAcks   []coflow.FlowID // likewise
 	acked     uint64          // flows, in past and newAcks together
 	unheard   uint64          // of those, the ones that only an earlier leader has heard of
@@ -261,14 +261,14 @@ func (p *Planner) Checkpoint() []Progress {
 }
 
 func (e *entry) save() Progress {
-	changed := Progress{Coflow: e.ticket.Coflow, Counts: slices.Grow(e.retired, len(e.uses.places)/2+1), Acked: coflow.SetOf(e.newAcks)}
+	changed := Progress{Coflow: e.ticket.Coflow, Counts: slices.Grow(e.newCounts, len(e.uses.places)/2+1), Acked: coflow.SetOf(e.newAcks)}
 	for u := range e.uses.all {
 		if u.counted.Bytes > u.saved {
 			changed.Counts, u.saved = append(changed.Counts, u.counted), u.counted.Bytes
 		}
 	}
 	e.past.Acked = e.past.Acked.Union(changed.Acked)
-	e.retired, e.newAcks, e.unsaved = nil, nil, false
+	e.newCounts, e.newAcks, e.unsaved = nil, nil, false
 	return changed
 }
 

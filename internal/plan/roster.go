@@ -14,6 +14,7 @@ type use struct {
 	saved   coflow.Bytes // of that, in a checkpoint
 	life    uint32       // the host's when it was last heard, or 0 once that has been swept away
 	held    bool
+	proven  bool // the entry's past has a count of all the host's incarnations
 	ports   [2]wire.PortUse
 	rates   [2]coflow.Rate
 	heardAt coflow.Time

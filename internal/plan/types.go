@@ -4,6 +4,8 @@ package plan
 
 import (
 	"cmp"
+	"iter"
+	"math"
 	"slices"
 	"time"
 
@@ -63,6 +65,11 @@ type Count struct {
 	Bytes       coflow.Bytes
 }
 
+// allIncarnations marks a count of what a host's readers have proved to a restarted agent, together with that agent's own.
+// It has what the dead never reported, and lacks the flows of readers that are gone, so the host has received the larger
+// of it and the sum of the others. Neither is ever too much, whichever reports come late or twice.
+const allIncarnations = math.MaxUint64
+
 func (c Count) compare(other Count) int {
 	return cmp.Or(cmp.Compare(c.Host, other.Host), cmp.Compare(c.Incarnation, other.Incarnation))
 }
@@ -88,8 +95,38 @@ func (p *Progress) Merge(more Progress) {
 
 // Service is the attained service that the checkpoint vouches for.
 func (p *Progress) Service() (total coflow.Bytes) {
-	for _, c := range p.Counts {
-		total += c.Bytes
+	for received := range p.ByHost() {
+		total += received
 	}
 	return total
+}
+
+// ByHost yields what each host has received.
+func (p *Progress) ByHost() iter.Seq[coflow.Bytes] {
+	return func(yield func(coflow.Bytes) bool) {
+		for rest := p.Counts; len(rest) > 0; {
+			var received coflow.Bytes
+			if received, rest = addUp(rest, rest[0].Host); !yield(received) {
+				return
+			}
+		}
+	}
+}
+
+func (p *Progress) received(host coflow.Host) coflow.Bytes {
+	i, _ := slices.BinarySearchFunc(p.Counts, Count{Host: host}, Count.compare)
+	received, _ := addUp(p.Counts[i:], host)
+	return received
+}
+
+// addUp takes a host's counts from the front of sorted ones.
+func addUp(counts []Count, host coflow.Host) (received coflow.Bytes, rest []Count) {
+	for rest = counts; len(rest) > 0 && rest[0].Host == host; rest = rest[1:] {
+		if c := rest[0]; c.Incarnation == allIncarnations { // the last
+			received = max(received, c.Bytes)
+		} else {
+			received += c.Bytes
+		}
+	}
+	return received, rest
 }

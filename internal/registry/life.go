@@ -187,13 +187,9 @@ func (c *record) busiestPort() coflow.Bytes {
 	if c.live == nil {
 		return c.Busiest
 	}
-	var most, onHost coflow.Bytes
-	for i, count := range c.live.progress.Counts {
-		if i > 0 && c.live.progress.Counts[i-1].Host != count.Host {
-			onHost = 0
-		}
-		onHost += count.Bytes
-		most = max(most, onHost)
+	var most coflow.Bytes
+	for received := range c.live.progress.ByHost() {
+		most = max(most, received)
 	}
 	return most
 }

@@ -26,9 +26,10 @@ type Report struct {
 
 // A Use is one coflow's presence on one host.
 type Use struct {
-	Coflow coflow.ID
-	Held   bool       // the host still takes tunnels for it
-	Ports  [2]PortUse // by side
+	Coflow  coflow.ID
+	Held    bool         // the host still takes tunnels for it
+	Earlier coflow.Bytes // what the agent's earlier incarnations delivered, as far as readers have proved it
+	Ports   [2]PortUse   // by side
 }
 
 // A PortUse is one coflow's presence on one port.

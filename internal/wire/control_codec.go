@@ -36,13 +36,15 @@ func (u *Use) pack(r *row) int {
 	u.Ports[coflow.Egress].pack((*portColumns)(r[2:]))
 	u.Ports[coflow.Ingress].pack((*portColumns)(r[9:]))
 	r[16], r[17] = protowire.EncodeBool(u.Ports[coflow.Egress].Waiting), protowire.EncodeBool(u.Ports[coflow.Ingress].Waiting)
-	return 18
+	r[18] = uint64(u.Earlier)
+	return 19
 }
 
 func (u *Use) unpack(r *row) bool {
-	u.Coflow, u.Held = coflow.ID(r[0]), r[1] != 0
+	u.Coflow, u.Held, u.Earlier = coflow.ID(r[0]), r[1] != 0, coflow.Bytes(r[18])
 	u.Ports[coflow.Egress].Waiting, u.Ports[coflow.Ingress].Waiting = r[16] != 0, r[17] != 0
-	return u.Ports[coflow.Egress].unpack((*portColumns)(r[2:])) && u.Ports[coflow.Ingress].unpack((*portColumns)(r[9:]))
+	return u.Ports[coflow.Egress].unpack((*portColumns)(r[2:])) && u.Ports[coflow.Ingress].unpack((*portColumns)(r[9:])) &&
+		r[18] <= maxSigned
 }
 
 // portColumns can never grow. A new field of PortUse takes two new columns at the end of its Use.

@@ -208,6 +208,7 @@ func TestServiceRollback(t *testing.T) {
 		}
 	}
 	cut := func(j *job) { j.fault(record.AgentCut, 3*sec, 9*sec, 1) }
+	restarted := func(j *job) { j.fault(record.AgentKilled, sec, 2*sec, 1) }
 	// resent has a flow's 100 bytes go out a second time, after one of its agents was killed.
 	resent := func(count coflow.Bytes, killed coflow.Host) func(*scene) {
 		return func(s *scene) {
@@ -229,6 +230,11 @@ func TestServiceRollback(t *testing.T) {
 		plant{"the majority goes too, during the election", "400000 had been delivered", failover(399_999, func(j *job) {
 			j.fault(record.AgentCut, 0, 2*sec, 1)
 			j.fault(record.LeaderLost, 5300*ms, 5500*ms)
+		})},
+		plant{"lost with an earlier agent", "400000 had been delivered", failover(399_999, restarted)},
+		plant{"lost with an earlier agent, beside an aborted flow", "", failover(399_999, func(j *job) {
+			restarted(j)
+			j.send(0, 0, 1, 100).end(ms, false, false)
 		})},
 		plant{"counted twice", "at most 625000 had been sent", failover(626_000, nil)},
 		plant{"counted again by the next receiver", "at most 100 had been sent", resent(101, 1)},

@@ -129,18 +129,22 @@ func (m *merge) failoversBefore(at coflow.Time) (starts []coflow.Time) {
 }
 
 // deliveredInContact counts the bytes delivered before a failover that a leader could have heard of:
-// either their agents were in contact with one for the second after, or they lived on and were in contact for the
-// second before the failover.
+// either their agents were in contact with one for the second after, or they were for the second before the
+// failover. What an agent took to its grave in between is excused only if readers could not prove it to the next.
 func (m *merge) deliveredInContact(s *story, failover coflow.Time) climb {
 	var levels []level
 	deadline, lastWord := failover-rollbackLimit-m.doubt, failover-together-m.doubt
+	unprovable := s.unprovable()
 	for i := range s.flows {
 		f := &s.flows[i]
 		if f.in == nil || f.out == nil || f.in.opened > deadline {
 			continue
 		}
 		apart := m.under(f, record.AgentKilled, record.AgentPaused, record.AgentCut, record.LeaderLost)
-		killed := m.under(f, record.AgentKilled)
+		var killed spans
+		if unprovable[f.dst] {
+			killed = m.under(f, record.AgentKilled)
+		}
 		heard := !apart.overlaps(span{deadline, lastWord})
 		for mark := range f.in.taken.marks() {
 			if mark.to > failover {
@@ -152,6 +156,18 @@ func (m *merge) deliveredInContact(s *story, failover coflow.Time) climb {
 		}
 	}
 	return newClimb(levels, func(a, b coflow.Bytes) coflow.Bytes { return a + b })
+}
+
+// unprovable names the hosts that have received bytes of a coflow for which no reader may be left to show a receipt.
+func (s *story) unprovable() map[coflow.Host]bool {
+	hosts := map[coflow.Host]bool{}
+	for i := range s.flows {
+		f := &s.flows[i]
+		if f.in != nil && (f.in.ended != coflow.Never && !f.in.clean || f.key.Flow >= coflow.FirstTunnelFlow || s.horizon != coflow.Never) {
+			hosts[f.dst] = true
+		}
+	}
+	return hosts
 }
 
 // checkSent checks that no count is more than had been sent when it was shown. A byte that was sent again counts once.

@@ -191,6 +191,7 @@ func (m *machine) attach(s *sink) {
 		m.endSink(s, err)
 		return
 	}
+	m.core.Proven(in)
 	s.in, in.Owner = in, s
 }
 
