@@ -22,6 +22,7 @@ import (
 type ledger struct {
 	mu      sync.Mutex
 	counts  map[uint64]coflow.Bytes
+	earlier coflow.Bytes // the most that one has said of those before it
 	arrived coflow.Bytes // the most that had passed a gate when one of those was made
 }
 
@@ -50,7 +51,7 @@ func (l *ledger) hear(reports []*wire.Report) {
 	for _, r := range reports {
 		for _, u := range r.Uses {
 			l.counts[r.Incarnation] = u.Ports[coflow.Ingress].Bytes
-			l.arrived = max(l.arrived, r.Ports[coflow.Ingress].Moved)
+			l.earlier, l.arrived = max(l.earlier, u.Earlier), max(l.arrived, r.Ports[coflow.Ingress].Moved)
 		}
 	}
 }
@@ -144,6 +145,11 @@ func TestBytesCountOnceThoughTheirAgentDiesWithAClientThatIsNotReading(t *testin
 			if counted, _ := leader.totals(); counted > total {
 				t.Errorf("%d bytes were counted, of %d", counted, total)
 			}
+			b.eventually("the new agent had told what its client proved", func() bool {
+				leader.mu.Lock()
+				defer leader.mu.Unlock()
+				return leader.earlier == total-rest
+			})
 		})
 	}
 }
