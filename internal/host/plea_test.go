@@ -153,6 +153,16 @@ func TestAStrainedHostStillFindsAPeerGone(t *testing.T) {
 	}
 }
 
+func TestAStrainedHostIsCalledSeldomButNotNever(t *testing.T) {
+	s := besideAGiant(t, coflow.Ingress, 1)
+	h := s.hosts[0]
+	f := &h.inbound.all[0].flow
+	f.strained = true
+	if h.isDueACall(s.now+strainedQuiet/2, f) || !h.isDueACall(s.now+strainedQuiet, f) {
+		t.Errorf("the call does not come after about %v", strainedQuiet)
+	}
+}
+
 func TestAStrainedHostAllowsForItsOwnQueue(t *testing.T) {
 	const trip = 500 * ms
 	s := newFanOut(t, coflow.Egress, 2)
