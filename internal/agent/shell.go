@@ -55,6 +55,8 @@ func (a *Agent) withdrawOffer(key coflow.FlowKey) {
 	}
 }
 
+func (s *shell) Ask(in *host.Inbound) { in.Owner.(*sink).tell(wire.Local{Op: wire.OpReading}, nil) }
+
 func (s *shell) Finished(in *host.Inbound, size coflow.Bytes) { in.Owner.(*sink).finish(size) }
 
 func (s *shell) ReceiveEnded(in *host.Inbound, err error) {

@@ -36,7 +36,6 @@ type sink struct {
 	reach     coflow.Bytes // the limit while its client is not crowded
 	unread    coflow.Bytes // its part of the session's count
 	stride    coflow.Bytes // how much the client reads between reports
-	watched   bool         // the client has been asked to report its next read
 	finished  bool         // the client has been told where the flow ends
 	unproven  bool         // it began at an offset for which its client had no receipt, so it gets none and its size does not count
 }
@@ -119,11 +118,11 @@ func (k *sink) update() {
 
 func (k *sink) handle(m *wire.Local, _ *rope.Rope) error {
 	switch a := k.session.agent; {
-	case m.Op == wire.OpTaken && m.Bytes <= m.Offset && k.held <= m.Offset && m.Offset <= k.delivered:
-		k.watched = false
-		a.core.Read(a.now, k.in)
+	case (m.Op == wire.OpTaken || m.Op == wire.OpReading) && m.Bytes <= m.Offset && k.held <= m.Offset && m.Offset <= k.delivered:
 		k.advance(m)
-		k.update()
+		if k.update(); m.Op == wire.OpReading {
+			a.core.Answered(a.now, k.in, k.read)
+		}
 	case m.Op == wire.OpConfirm && k.unproven:
 		a.core.Reconfirm(a.now, k.ticket, k.key, 0)
 	case m.Op == wire.OpConfirm && k.finished:
@@ -153,10 +152,6 @@ func (k *sink) deliver(payload *rope.Rope, more bool) {
 	queue := s.agent.queue
 	if more {
 		queue = s.agent.queueUnhurried
-	}
-	if k.in.Watched() && !k.watched {
-		k.watched = true
-		k.tellBy(s.agent.queueUnhurried, wire.Local{Op: wire.OpWatch}, nil)
 	}
 	waiting := k.tellBy(queue, m, payload)
 	s.track(k.in, n)

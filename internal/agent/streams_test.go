@@ -228,33 +228,6 @@ func TestBytesThatWereReadUnreportedDoNotCrowdAClient(t *testing.T) {
 	}
 }
 
-func TestAWatchedReaderReportsASingleByte(t *testing.T) {
-	t.Parallel()
-	b := newTestbed(t, 2, func(c *config.Cluster) { c.Hosts[1].Capacity = config.Rate(10 * coflow.Mbps) })
-	w, r := b.writer(b.client(0), 0, "h1"), b.reader(b.client(1), 0)
-	const size = 600_000 // which takes a second
-	sent := inBackground(func() error { return send(w, size) })
-	theSink := func(holds func(*sink) bool) func() bool {
-		return func() (ok bool) {
-			b.agents[1].mu.Lock()
-			defer b.agents[1].mu.Unlock()
-			for s := range b.agents[1].sessions {
-				for _, e := range s.ends {
-					ok = holds(e.(*sink))
-				}
-			}
-			return ok
-		}
-	}
-	b.eventually("a flow that is not read is watched", theSink(func(k *sink) bool { return k.watched }))
-	b.eventually("the agent hears of a read", func() bool {
-		must(r.Read(make([]byte, 1)))
-		return theSink(func(k *sink) bool { return k.read > 0 && k.read < k.stride })()
-	})
-	must(io.Copy(io.Discard, r))
-	b.expect(sent(), nil)
-}
-
 func TestManyWaitingFlowsStayWithinTheBudget(t *testing.T) {
 	b := newTestbed(t, 2)
 	from, to := b.client(0), b.client(1)

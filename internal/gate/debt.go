@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/policy"
 )
 
 // The slice is kept as a debt and not as a standing reservation, and the debt is to a tenant and not to a flow. It grows by
@@ -63,16 +64,34 @@ func (g *Gate) accrue(now coflow.Time, l *Lane) {
 	l.misled += max(min(ours, 2*theirs)-told*margin, 0) - max(min(told, theirs)-ours*margin*margin, 0)
 }
 
-// backdate takes a due that has reached a new peak to have done so a while ago, since news of a fault or of the other port comes late.
-func (g *Gate) backdate(l *Lane) {
-	if l.presence == Absent {
-		return
+// backdate takes dues that have reached a new peak to have done so a while ago, since news of a fault or of the other port
+// comes late. Their tenant's total must have too, or it could gain by opening flows and giving them up.
+func (g *Gate) backdate(a *Account) {
+	var total, risen coflow.Rate
+	for _, l := range a.lanes {
+		total, risen = total+g.Entitled(l), risen+g.rise(l)
 	}
-	rate := g.Entitled(l)
-	if l.peak > 0 && rate > l.peak {
-		l.add(float64((rate - l.peak).Over(g.Grace() + ReviewPeriod)))
+	for _, l := range a.lanes {
+		if rise := g.rise(l); rise > 0 && total > a.peak {
+			l.add(float64((rise * min((total-a.peak)/risen, 1)).Over(g.Grace() + ReviewPeriod)))
+		}
+		l.peak = fade(l.peak, g.Entitled(l))
 	}
-	l.peak = max(rate, l.peak*(1-fading))
+	a.peak = fade(a.peak, total)
+}
+
+func (g *Gate) rise(l *Lane) coflow.Rate {
+	if l.peak == 0 {
+		return 0
+	}
+	return max(g.Entitled(l)-l.peak, 0)
+}
+
+func fade(peak, rate coflow.Rate) coflow.Rate {
+	if rate == 0 {
+		return peak
+	}
+	return max(rate, peak*(1-fading))
 }
 
 func (l *Lane) add(debt float64) {
@@ -108,10 +127,40 @@ func (g *Gate) Entitled(l *Lane) coflow.Rate {
 	return min(g.Due(l), l.theirs)
 }
 
-// Moved says that bytes which were granted have passed.
-func (l *Lane) Moved(n coflow.Bytes) {
-	l.moved += n
-	l.add(-float64(n))
+// Moved says that bytes which were granted have passed. They pay the debt only if someone reads them.
+func (l *Lane) Moved(n coflow.Bytes, read bool) {
+	if l.moved += n; read {
+		l.add(-float64(n))
+	}
+}
+
+// Bequeath leaves what a lane is owed to its tenant's other lanes, present or to come, because it has been given up or its
+// reader has stopped. The bytes that this left unread are owed again, as far as they can have hidden a debt.
+func (g *Gate) Bequeath(now coflow.Time, l *Lane, unread coflow.Bytes) {
+	g.accrue(now, l)
+	a := l.member.account
+	again := float64(min(max(unread, 0), g.share(a).Over(g.Grace()+ReviewPeriod)))
+	a.debt, a.estate, l.lag = a.debt+again, a.estate+again+max(l.lag, 0), 0
+}
+
+// inherit divides a tenant's estate among its lanes. Small coflows are left out, as the slice would only delay them.
+func (g *Gate) inherit(a *Account) {
+	isHeir := func(l *Lane) bool { return l.presence != Absent && l.rank.Level != policy.Express }
+	heirs := 0
+	for _, l := range a.lanes {
+		if isHeir(l) {
+			heirs++
+		}
+	}
+	if a.estate = min(a.estate, max(a.debt, 0), float64(g.share(a).Over(memory))); heirs == 0 {
+		return
+	}
+	for _, l := range a.lanes {
+		if isHeir(l) {
+			l.lag += a.estate / float64(heirs)
+		}
+	}
+	a.estate = 0
 }
 
 // promised is how much is yet to pass of what the slice has been told to serve.
@@ -159,7 +208,10 @@ func (g *Gate) collect(now coflow.Time, a *Account, tell func(*Lane)) {
 func (g *Gate) reckon(now coflow.Time, a *Account, lump float64) float64 {
 	for _, l := range a.lanes {
 		g.accrue(now, l)
-		g.backdate(l)
+	}
+	g.backdate(a)
+	if a.estate > 0 {
+		g.inherit(a)
 	}
 	var lags, promised float64
 	for _, l := range a.lanes {
@@ -169,8 +221,8 @@ func (g *Gate) reckon(now coflow.Time, a *Account, lump float64) float64 {
 			promised += l.promised()
 		}
 	}
-	a.debt = min(max(a.debt, 0), lags) // flows that have ended take their lag with them
-	return a.debt - promised
+	a.debt = min(max(a.debt, 0), lags+a.estate) // flows that have finished take their lag with them
+	return a.debt - a.estate - promised
 }
 
 // owe serves a lane from the slice up to an offset.

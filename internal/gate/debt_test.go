@@ -114,16 +114,19 @@ func TestADebtThatOneFlowCannotTakeGoesToAnother(t *testing.T) {
 	}
 }
 
-// Otherwise a tenant could earn a backdating each time that it made some of its flows rest.
+// Otherwise two tenants could earn a backdating each time that one of them made its flows rest.
 func TestADueIsBackdatedOnlyAboveItsRecentPeak(t *testing.T) {
-	b, lanes := squeezed(2)
+	b, lanes := squeezed(1)
+	other := b.add(2, 1, coflow.TB)
 	rise := func(after time.Duration) float64 {
-		b.Backlog(b.now, lanes[1], Present)
+		b.Backlog(b.now, other, Present)
 		b.pass(after)
-		b.Backlog(b.now, lanes[1], Absent)
-		before := lanes[0].lag
-		b.backdate(lanes[0])
-		return (lanes[0].lag - before) / float64((0.025 * b.Capacity()).Over(b.Grace()+ReviewPeriod))
+		b.Backlog(b.now, other, Absent)
+		before, a := lanes[0].lag, lanes[0].member.account
+		a.lanes = lanes
+		b.backdate(a)
+		a.lanes = nil
+		return (lanes[0].lag - before) / float64(((0.1/2 - 0.1/3) * b.Capacity()).Over(b.Grace()+ReviewPeriod))
 	}
 	if first, soon, later := rise(time.Second), rise(2*ReviewPeriod), rise(5*time.Second); first < 0.99 || soon > 0.15 || later < 0.99 {
 		t.Errorf("its rises were backdated by %.2f, then soon after by %.2f, and much later by %.2f", first, soon, later)
@@ -171,5 +174,28 @@ func TestTheBrakeHoldsNoRescueAndNoLaneForLong(t *testing.T) {
 	b.Seek(lanes[0], 0)
 	if b.Rescue(lanes[0]); b.Invites(lanes[0]) > b.now {
 		t.Error("a rescue waits")
+	}
+}
+
+func TestATenantThatKeepsGivingFlowsUpGetsItsShareAndNoMore(t *testing.T) {
+	for name, c := range map[string]struct{ opened, kept int }{"all of them": {1, 0}, "most of them": {20, 1}} {
+		b, _ := squeezed(c.kept)
+		giveUp := func(lanes []*Lane) {
+			for _, l := range lanes {
+				b.Bequeath(b.now, l, 0)
+				b.Leave(b.now, l)
+			}
+		}
+		for b.now < time.Minute {
+			for range c.opened {
+				b.add(1, 1, coflow.TB)
+			}
+			b.pass(250 * time.Millisecond)
+			giveUp(b.lanes[len(b.lanes)-c.opened:])
+			b.pass(time.Duration(c.kept) * 250 * time.Millisecond)
+		}
+		if part := float64(passed(b.lanes[1:]...)) / float64(b.Capacity().Over(b.now)); part < 0.05 || part > 0.065 {
+			t.Errorf("giving up %s, it got %.3f of the port, and its share is 0.05", name, part)
+		}
 	}
 }

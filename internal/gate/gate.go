@@ -27,7 +27,7 @@ const (
 )
 
 // maxRescue is the most that a starving flow gets. Thousands may starve at once, and must not all need more from their clients.
-const maxRescue coflow.Bytes = 256
+const maxRescue coflow.Bytes = 32
 
 // Terms are what a lease, or the lack of one, tells a gate.
 type Terms struct {
@@ -183,7 +183,7 @@ func (g *Gate) pick(waiting uint16) policy.Level {
 func (g *Gate) Quota(l *Lane) coflow.Bytes {
 	switch m := l.member; {
 	case l.standing.Starving:
-		return min(max(g.frame/64, 1), maxRescue)
+		return min(g.frame, maxRescue)
 	case l.standing.Owed:
 		return min(g.bulkFrame, l.owedTo-l.standing.Passed)
 	case m.queue == 0 && m.leaves-m.bytes < g.frame: // a wide coflow must not ride the top queue for a whole frame

@@ -59,7 +59,7 @@ func (b *bench) run(span time.Duration, granted func(*Lane, coflow.Bytes)) {
 			n := b.Quota(l)
 			if next = min(next, b.Opens(b.now, l, n, 0)); next <= b.now {
 				b.Grant(b.now, l, n)
-				l.Moved(n)
+				l.Moved(n, true)
 				b.grants = append(b.grants, grant{b.now, l, n})
 				granted(l, n)
 				continue

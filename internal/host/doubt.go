@@ -65,6 +65,9 @@ func (d doubts) presence(peer coflow.Host) gate.Presence {
 // presence is the part that a backlogged flow has. A strained host times its paths too seldom to keep a doubt alive,
 // and would pay in full whichever few flows were out of doubt just then.
 func (h *Host) presence(now coflow.Time, f *flow) gate.Presence {
+	if f.resting {
+		return gate.Absent
+	}
 	presence := h.doubts.presence(f.Peer)
 	if f.slow && h.strain.severe(now) {
 		return min(presence, gate.Guest)

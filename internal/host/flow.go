@@ -26,6 +26,7 @@ type flow struct {
 	credit     coflow.Bytes // given, and neither used nor returned
 	fin        bool         // ready is the end
 	stalled    bool         // the reader is absent or not reading
+	resting    bool         // the reader has room, and is not reading
 	silent     bool         // the other end would have spoken by now, if it were running
 	linked     bool         // it is open on the present link
 	backlogged bool

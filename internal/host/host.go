@@ -61,6 +61,8 @@ type Shell interface {
 	SendEnded(out *Outbound, err error)
 	// Offered says that a peer has opened a flow that has no reader yet.
 	Offered(in *Inbound)
+	// Ask wants Answered called when the application next reads or waits to, after the bytes that it has been given.
+	Ask(in *Inbound)
 	// Finished says that every byte has arrived. It may be repeated after a resume.
 	Finished(in *Inbound, size coflow.Bytes)
 	// ReceiveEnded is the last word on a flow: nil after Confirm.
@@ -130,7 +132,7 @@ func New(now coflow.Time, c Config, s Shell) *Host {
 		doubts:     doubts{},
 		stops:      stops{ranAt: now},
 		roll:       map[coflow.Host]coflow.Time{},
-		strain:     strain{pace: 1, shortest: map[coflow.Host]time.Duration{}},
+		strain:     strain{pace: 1, paths: map[coflow.Host]path{}},
 		nextReview: coflow.Never,
 		due:        now,
 	}

@@ -50,6 +50,7 @@ type actor struct {
 	got      coflow.Bytes
 	sought   coflow.Bytes
 	finished []*Inbound
+	asked    []*Inbound
 	leases   uint64
 }
 
@@ -89,6 +90,7 @@ func (a *actor) Report(r *wire.Report)                 { a.reports = append(a.re
 func (a *actor) Seek(_ *Outbound, offset coflow.Bytes) { a.sought = offset }
 func (a *actor) Acked(*Outbound, coflow.Bytes)         {}
 func (a *actor) SendEnded(out *Outbound, err error)    { a.ends[out.Key] = err }
+func (a *actor) Ask(in *Inbound)                       { a.asked = append(a.asked, in) }
 func (a *actor) Offered(*Inbound)                      {}
 func (a *actor) Finished(in *Inbound, _ coflow.Bytes)  { a.finished = append(a.finished, in) }
 func (a *actor) ReceiveEnded(in *Inbound, err error)   { a.ends[in.Key] = err }
@@ -109,19 +111,26 @@ func (s *stage) run(span time.Duration) {
 		}
 		for _, a := range s.hosts {
 			if !a.paused {
+				a.answer()
 				a.Step(s.now)
 			}
 		}
 	}
 }
 
+func (a *actor) answer() {
+	a.asked = slices.DeleteFunc(a.asked, func(in *Inbound) bool {
+		if !a.resting[in.Key] {
+			a.Answered(a.stage.now, in, in.held)
+		}
+		return !a.resting[in.Key]
+	})
+}
+
 func (a *actor) hand(in *Inbound, n coflow.Bytes) {
 	if !a.clogged {
 		a.Handed(a.stage.now, in, n)
 		a.Taken(a.stage.now, in, in.offset, in.limit)
-		if in.Watched() && !a.resting[in.Key] {
-			a.Read(a.stage.now, in)
-		}
 	}
 }
 

@@ -130,7 +130,7 @@ func (h *Host) send(now coflow.Time, out *Outbound, n coflow.Bytes) {
 
 // holdUntil is when a flow's unused credit goes back. A port that is paying the slice as fast as it can will get to it.
 func (h *Host) holdUntil(out *Outbound) coflow.Time {
-	if first := h.gates[coflow.Egress].First(&h.funded); out.lane.Behind() && first != nil && (first.Behind() || first.Starving()) {
+	if first := h.gates[coflow.Egress].First(&h.funded); out.lane.Behind() && first != nil && (first.Behind() || first.Starving()) || out.lane.Starving() {
 		return out.creditAt + expiry
 	}
 	if h.strain.braking() {

@@ -169,7 +169,7 @@ func TestAStrainedHostAllowsForItsOwnQueue(t *testing.T) {
 	h := s.hosts[0]
 	s.hosts[2].paused, s.hosts[3].paused = true, true
 	pleas := 0
-	s.messages(2*trip, func() { h.strain.severeUntil, h.strain.usualTrip = coflow.Never, trip })
+	s.messages(2*trip, func() { h.strain.severeUntil, h.strain.usualQueue = coflow.Never, trip })
 	for _, out := range s.flows {
 		if out.pleadedAt != 0 {
 			pleas++

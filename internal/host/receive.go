@@ -45,8 +45,7 @@ type Inbound struct {
 	refused  bool          // its sender's last word was to return credit
 	reviewed coflow.Bytes  // offset, at the last review
 	damage   damage
-
-	senderWatches bool // and waits to hear of the next read
+	readership
 }
 
 type receiver struct {
@@ -55,6 +54,7 @@ type receiver struct {
 	outstanding coflow.Bytes  // credit that has not expired
 	debtors     []*Inbound    // may have such credit
 	arrived     []*Inbound    // whole, since the last step
+	unasked     []*Inbound    // their readers are to be asked in this step
 	longestTrip time.Duration // of the flows that the slice owed at the last review
 	nextExpiry  coflow.Time
 }
@@ -75,6 +75,7 @@ func (h *Host) Attach(now coflow.Time, t coflow.Ticket, key coflow.FlowKey, from
 	}
 	asked := in.offset == from
 	in.reader, in.offset, in.held, in.acked, in.reviewed, in.limit = true, from, from, from, from, limit
+	in.readTo = from
 	h.gates[coflow.Ingress].Join(&in.lane, &u.ports[coflow.Ingress].member, u.ticket, key, from)
 	if in.linked {
 		h.answerOpen(now, in, asked)
@@ -170,6 +171,13 @@ func (h *Host) stepReceiver(now coflow.Time) coflow.Time {
 	}
 	clear(h.arrived)
 	h.arrived = h.arrived[:0]
+	for _, in := range h.unasked {
+		if !in.ended {
+			h.shell.Ask(in)
+		}
+	}
+	clear(h.unasked)
+	h.unasked = h.unasked[:0]
 	if now >= h.nextExpiry {
 		h.expireCredit(now)
 	}
@@ -283,6 +291,9 @@ func (h *Host) answer(now coflow.Time, in *Inbound, kind wire.Kind) *wire.Messag
 	if in.stalled {
 		m.Flags = wire.Stalled
 	}
+	if in.resting {
+		m.Flags |= wire.Resting
+	}
 	h.sign(now, &in.flow, m)
 	return m
 }
@@ -307,10 +318,7 @@ func (h *Host) hearSender(now coflow.Time, peer coflow.Host, m *wire.Message) *I
 	case m.Kind == wire.Data:
 		h.traceBytes(now, trace.Received, coflow.Ingress, &in.flow, in.offset, m.Bytes)
 		h.move(now, &in.flow, m.Bytes)
-		if m.Flags&wire.Read != 0 {
-			in.senderWatches, in.watchedAt = true, now
-		}
-		h.watch(now, &in.flow)
+		h.delivering(now, in, m)
 		h.gates[coflow.Ingress].Arrived(now, m.Bytes)
 		in.creditAt, in.transit = now, in.transit+m.Bytes
 	case m.Kind == wire.Return:
@@ -415,6 +423,9 @@ func (h *Host) reviewReceiver(now coflow.Time) {
 		if in.linked && (stalled != in.stalled || unacked) {
 			in.stalled = stalled
 			h.reply(now, in, wire.Ack)
+		}
+		if h.terms.Rules.Promises() {
+			h.reviewReader(now, in)
 		}
 		h.reviewFlow(now, &in.flow)
 		if in.reader {

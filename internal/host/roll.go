@@ -35,7 +35,7 @@ func callRoll[F end](h *Host, now coflow.Time, flows []F) {
 		}
 	}
 	for _, f := range flows {
-		if f := f.common(); f.backlogged && f.pleadedAt == 0 && h.isDueACall(now, f) {
+		if f := f.common(); f.backlogged && !f.resting && f.pleadedAt == 0 && h.isDueACall(now, f) {
 			h.roll[f.Peer] = now
 			h.rescue(now, f)
 		}

@@ -169,6 +169,9 @@ func (h *Host) compose(now coflow.Time, out *Outbound, kind wire.Kind) *wire.Mes
 	if out.fin {
 		m.Flags = wire.Fin
 	}
+	if kind == wire.Ask && out.lane.Starving() { // the credit for its rescue has gone back
+		m.Flags |= wire.Starving
+	}
 	h.sign(now, &out.flow, m)
 	out.told, out.finSent, out.noted = out.ready, out.fin, false
 	return m
@@ -181,6 +184,11 @@ func (h *Host) hearReceiver(now coflow.Time, peer coflow.Host, m *wire.Message) 
 	}
 	out.lostAt, out.stalled = coflow.Never, m.Flags&wire.Stalled != 0
 	h.heed(now, &out.flow, m)
+	if resting := m.Flags&wire.Resting != 0; resting && !out.resting && m.Kind == wire.Ack {
+		h.rest(now, &out.flow, m.Bytes)
+	} else {
+		out.resting = resting
+	}
 	if out.pleadedAt = 0; m.Flags&wire.Read != 0 {
 		out.use.read(out.watchedAt)
 		out.watchedAt = 0

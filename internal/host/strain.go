@@ -34,9 +34,9 @@ const (
 // strain finds the part of its ports that a host can carry.
 type strain struct {
 	pace        float64
-	usualTrip   time.Duration
+	usualQueue  time.Duration
 	severeUntil coflow.Time
-	shortest    map[coflow.Host]time.Duration // round trips, up to longestPath
+	paths       map[coflow.Host]path
 
 	began, firstAt coflow.Time // the round, and when its first trip ended
 	trips, late    int
@@ -44,22 +44,24 @@ type strain struct {
 	several        bool        // peers have been late
 }
 
+// A path has two lengths: the shortest round trip ever, and the one that is taken for normal, which is at most longestPath.
+type path struct{ shortest, normal time.Duration }
+
 func (s *strain) braking() bool { return s.pace < 1 }
 
 func (s *strain) severe(now coflow.Time) bool { return now < s.severeUntil }
 
-// queue is how long a round trip may be expected to take, if this host is why.
+// queue is how much longer than its path a round trip may be expected to take, if this host is why.
 func (s *strain) queue(now coflow.Time) time.Duration {
 	if !s.severe(now) {
 		return 0
 	}
-	return s.usualTrip
+	return s.usualQueue
 }
 
 // timed takes a round trip that has just ended.
 func (h *Host) timed(now coflow.Time, peer coflow.Host, trip time.Duration) {
 	h.doubts.time(now, peer, trip)
-	h.strain.usualTrip += (min(trip, time.Second) - h.strain.usualTrip) / (2 * roundTrips)
 	borne := float64(tolerated+h.gates[coflow.Ingress].Stretch()) * max(1, severePace/h.strain.pace)
 	if h.strain.count(now, peer, h.strain.delay(peer, trip) > time.Duration(borne)) {
 		h.latest.Braking = max(h.latest.Braking, 1-h.strain.pace)
@@ -71,14 +73,18 @@ func (h *Host) timed(now coflow.Time, peer coflow.Host, trip time.Duration) {
 
 // delay is how much of a round trip was spent in queues.
 func (s *strain) delay(peer coflow.Host, trip time.Duration) time.Duration {
-	shortest, known := s.shortest[peer]
-	if !known || trip < shortest {
-		shortest = min(trip, longestPath)
-		s.shortest[peer] = shortest
-	} else if s.pace < severePace {
-		s.shortest[peer] = min(shortest+(trip-shortest)/relearn, longestPath)
+	p, known := s.paths[peer]
+	if !known || trip < p.shortest {
+		p.shortest = trip
 	}
-	return trip - shortest
+	if !known || trip < p.normal {
+		p.normal = min(trip, longestPath)
+	} else if s.pace < severePace {
+		p.normal = min(p.normal+(trip-p.normal)/relearn, longestPath)
+	}
+	s.paths[peer] = p
+	s.usualQueue += (min(trip-p.shortest, time.Second) - s.usualQueue) / (2 * roundTrips)
+	return trip - p.normal
 }
 
 // count adds a trip to the round, and reports whether that has ended it and set the pace.

@@ -183,7 +183,7 @@ func (h *Host) grant(now coflow.Time, f *flow, n coflow.Bytes) {
 
 // move takes a flow past bytes that have been sent or received.
 func (h *Host) move(now coflow.Time, f *flow, n coflow.Bytes) {
-	f.lane.Moved(n)
+	f.lane.Moved(n, !f.resting)
 	f.movedAt, f.pleadedAt = now, 0
 	p := &f.use.ports[f.side]
 	f.offset, f.credit = f.offset+n, f.credit-n
@@ -200,6 +200,9 @@ func (u *use) count(side coflow.Side, n coflow.Bytes) {
 func (h *Host) closed(now coflow.Time, f *flow, err error) {
 	h.setMoving(now, f, false)
 	if f.lane.Joined() {
+		if err != nil {
+			h.gates[f.side].Bequeath(now, &f.lane, 0)
+		}
 		h.gates[f.side].Leave(now, &f.lane)
 	}
 	f.ended = true

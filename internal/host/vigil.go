@@ -35,7 +35,7 @@ func (v *vigil) read(since coflow.Time) {
 
 // minded reports whether it is for this end to rescue the flow. No one does while it has bytes that wait for its reader.
 func (f *flow) minded() bool {
-	return f.watchedAt == 0 && (f.siblings > f.theirSiblings || f.siblings == f.theirSiblings && f.side == coflow.Ingress)
+	return f.watchedAt == 0 && !f.resting && (f.siblings > f.theirSiblings || f.siblings == f.theirSiblings && f.side == coflow.Ingress)
 }
 
 // watch is told that bytes pass, and reports whether this host must now hear when they are read.
@@ -45,20 +45,6 @@ func (h *Host) watch(now coflow.Time, f *flow) bool {
 	}
 	f.watchedAt = now
 	return true
-}
-
-// Watched reports whether the shell must call Read at the application's next read, however small.
-func (in *Inbound) Watched() bool { return in.watchedAt != 0 }
-
-// Read says that the application has just taken some of a flow's bytes.
-func (h *Host) Read(now coflow.Time, in *Inbound) {
-	in.use.read(now)
-	if in.watchedAt = 0; in.senderWatches && in.linked && !in.ended {
-		in.senderWatches = false
-		m := h.answer(now, in, wire.Ack)
-		m.Flags |= wire.Read
-		h.shell.Send(in.Peer, m, nil)
-	}
 }
 
 func (h *Host) keepVigil(now coflow.Time, u *use) {

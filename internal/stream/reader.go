@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"time"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/rope"
@@ -20,8 +21,13 @@ type Reader struct {
 	receipt  uint64       // for held
 	reported coflow.Bytes // how much had been read when the agent was last told
 	stride   coflow.Bytes // how much more it wants to be told of
-	watched  bool         // it wants to be told of the next read
 	whole    bool         // held is the flow's size
+
+	asked   bool // by the agent, whether the application is reading
+	waiting int  // reads that have no bytes yet
+	onward  func() (unread bool)
+	looking bool // a timer will call that again
+	lookIn  time.Duration
 }
 
 // Receive attaches to a flow, before or after its sender opens it. Reading io.EOF confirms the flow, unless explicit
@@ -61,7 +67,7 @@ func (c confirmation) request() wire.Local {
 }
 
 // resend forgets the stride, since a new agent may give less room than that.
-func (r *Reader) resend() { r.stride = 0 }
+func (r *Reader) resend() { r.stride, r.asked = 0, false }
 
 // report adds the reader's position to m.
 func (r *Reader) report(m wire.Local) wire.Local {
@@ -74,8 +80,10 @@ func (r *Reader) handle(m *wire.Local, payload *rope.Rope) {
 	switch {
 	case m.Op == wire.OpClosed && r.confirmed:
 		r.finish(nil)
-	case m.Op == wire.OpWatch:
-		r.watched = true
+	case m.Op == wire.OpReading:
+		if r.asked = true; r.waiting > 0 && r.bytes.Len() == 0 {
+			r.answer()
+		}
 		return
 	case m.Op == wire.OpEnd && m.Offset == r.held:
 		r.whole = true
@@ -92,7 +100,14 @@ func (r *Reader) handle(m *wire.Local, payload *rope.Rope) {
 // await returns nil once there are bytes to read.
 func (r *Reader) await() error {
 	for r.bytes.Len() == 0 && !r.whole && !r.over {
-		r.changed.Wait()
+		r.waiting++
+		if r.answer(); r.queued {
+			r.unlock()
+			r.mu.Lock()
+		} else {
+			r.changed.Wait()
+		}
+		r.waiting--
 	}
 	switch {
 	case r.bytes.Len() > 0:
@@ -106,9 +121,40 @@ func (r *Reader) await() error {
 }
 
 func (r *Reader) consumed() {
-	if unreported := r.held - coflow.Bytes(r.bytes.Len()) - r.reported; !r.whole && unreported > 0 && (r.watched || unreported >= r.stride) {
-		r.watched = false
+	if r.bytes.Len() > 0 { // one that has taken the last byte may not come back for more
+		r.answer()
+	}
+	if !r.whole && r.held-coflow.Bytes(r.bytes.Len())-r.reported >= max(r.stride, 1) {
 		r.tell(r.report(wire.Local{Op: wire.OpTaken}), nil)
+	}
+}
+
+// While the agent asks, a reader that passes its bytes on looks whether they have been read, less and less often.
+const firstLook, lastLook = 5 * time.Millisecond, 100 * time.Millisecond
+
+// PassesOn says that the application only passes the bytes to another, which counts as reading while none of them are unread.
+func (r *Reader) PassesOn(unread func() bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.onward = unread
+}
+
+// answer tells the agent that the application is reading, if it has asked.
+func (r *Reader) answer() {
+	switch {
+	case !r.asked || r.whole || r.over || r.looking:
+	case r.onward != nil && r.onward():
+		r.looking, r.lookIn = true, min(max(2*r.lookIn, firstLook), lastLook)
+		time.AfterFunc(r.lookIn, func() {
+			r.mu.Lock()
+			defer r.unlock()
+			if r.looking = false; r.waiting > 0 {
+				r.answer()
+			}
+		})
+	default:
+		r.asked, r.lookIn = false, 0
+		r.tell(r.report(wire.Local{Op: wire.OpReading}), nil)
 	}
 }
 

@@ -6,6 +6,8 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -196,4 +198,50 @@ func TestPayloadWaitsInItsWriterWhileTheSocketIsFull(t *testing.T) {
 		}
 		got += payload.Len()
 	}
+}
+
+func TestAReaderSaysThatItIsReadingOnlyWhenItIs(t *testing.T) {
+	a, s := newScript(t)
+	r := must(s.Receive(t.Context(), Flow{}, false))
+	stream := a.hear(wire.OpReceive).Stream
+	ask := func() { a.say(wire.Local{Op: wire.OpReading, Stream: stream}, "") }
+	want := func(what string, offset, unread coflow.Bytes) {
+		t.Helper()
+		if m := a.hear(wire.OpReading); m.Offset != offset || m.Bytes != unread {
+			t.Fatalf("%s, it answered at %d with %d unread", what, m.Offset, m.Bytes)
+		}
+	}
+	var passedOn atomic.Bool // and not read there
+	r.PassesOn(passedOn.Load)
+
+	ask()
+	a.say(wire.Local{Op: wire.OpData, Stream: stream, Bytes: 1000}, "four")
+	r.mu.Lock()
+	for r.held == 0 {
+		r.changed.Wait()
+	}
+	r.mu.Unlock()
+	must(r.Read(make([]byte, 1)))
+	want("having rested until it read a byte", 4, 3)
+
+	must(r.Read(make([]byte, 3)))
+	var reads sync.WaitGroup
+	defer reads.Wait()
+	defer r.Close()
+	reads.Go(func() { io.Copy(io.Discard, r) })
+	ask()
+	want("waiting", 4, 0)
+
+	passedOn.Store(true)
+	ask()
+	a.say(wire.Local{Op: wire.OpData, Stream: stream, Offset: 4, Bytes: 1000}, "more")
+	r.mu.Lock()
+	for r.held == 4 || r.bytes.Len() > 0 {
+		r.mu.Unlock()
+		time.Sleep(time.Millisecond)
+		r.mu.Lock()
+	}
+	r.mu.Unlock()
+	passedOn.Store(false)
+	want("having passed its bytes to one that was slow to read them", 8, 0)
 }

@@ -99,6 +99,8 @@ func (s *socket) checkNotReset() error {
 }
 
 func (s *socket) fill(ctx context.Context, in *stream.Reader) error {
+	program, ours := s.conn.RemoteAddr().(*net.TCPAddr).AddrPort(), s.conn.LocalAddr().(*net.TCPAddr).AddrPort()
+	in.PassesOn(func() bool { return hasUnread(program, ours) })
 	if _, err := in.WriteTo(s); err != nil {
 		return err
 	}

@@ -11,7 +11,7 @@ import (
 //
 //	writer                        agent        agent                        reader
 //	OpSend, OpData        ->                                        <-      OpReceive
-//	                      <-      OpWant       OpWatch, OpData      ->
+//	                      <-      OpWant       OpData               ->
 //	OpData, OpEnd         ->                                        <-      OpTaken
 //	                      <-      OpRewind     OpEnd                ->
 //	                                                                <-      OpConfirm
@@ -41,7 +41,7 @@ const (
 	OpOffer                   // to a listener: Key is waiting
 	OpClosed                  // the stream with Key is over, by Cause and Text if it failed. Stream 0 is all of them
 	OpForget                  // Key's coflow has ended, and needs no more OpReconfirm
-	OpWatch                   // to a reader: send OpTaken after the next read, however small
+	OpReading                 // to a reader: say when the application next reads or waits to. From a reader: it does, and stands as in OpTaken
 )
 
 // FirstWindow is how much a writer may send before the agent has asked for any.
@@ -139,7 +139,7 @@ func (m *Local) ReadFrame(from Source, payload *rope.Rope) error {
 	switch {
 	case h[0] != localVersion:
 		return fmt.Errorf("%w: it is of version %d and not %d; use a client and an agent of the same release", ErrMalformed, h[0], localVersion)
-	case m.Op < OpSend || m.Op > OpWatch:
+	case m.Op < OpSend || m.Op > OpReading:
 		return fmt.Errorf("%w: unknown op %d", ErrMalformed, m.Op)
 	case !parseOffsets(h[42:], &m.Offset, &m.Limit, &m.Bytes):
 		return fmt.Errorf("%w: an offset is out of range", ErrMalformed)

@@ -62,6 +62,7 @@ const (
 	Noisy                      // its author has just been stopped briefly, as healthy machines are too
 	Read                       // from the sender, say when the reader has next taken a byte; from the receiver, it has
 	Strained                   // its author can carry far less than its ports, and would be spared messages
+	Resting                    // from the receiver: its reader has room, and is not reading. The Ack that first says so has its unread Bytes
 )
 
 // A Stamp is a clock's reading in microseconds, which wraps around. 0 stands for none.

@@ -52,6 +52,7 @@ type sink struct {
 	held    coflow.Bytes // more than taken while it rests
 	stuck   coflow.Bytes // in the agent, and lost if that dies
 	resting bool
+	asked   bool // whether it is reading
 	clogged bool // it rests without even reading its socket
 	whole   bool
 }
@@ -234,13 +235,7 @@ func (m *machine) hand(s *sink, right bool) {
 func (m *machine) take(s *sink, right bool) {
 	if (!s.resting || !right) && s.held > s.taken {
 		m.app.Took(s.key, s.taken, s.held-s.taken, right)
-		if s.taken = s.held; s.in != nil && s.in.Watched() {
-			m.later(func() {
-				if s.in != nil {
-					m.core.Read(m.local, s.in)
-				}
-			})
-		}
+		s.taken = s.held
 	}
 }
 
@@ -250,9 +245,20 @@ func (m *machine) catchUp(s *sink) {
 		return
 	}
 	m.core.Taken(m.local, s.in, s.held, s.taken+m.Workload.Link.Over(buffered))
+	if s.asked && !s.resting {
+		s.asked = false
+		m.core.Answered(m.local, s.in, s.taken)
+	}
 	if s.whole && !s.resting && s.stuck == 0 {
 		m.core.Confirm(m.local, s.in)
 	}
+}
+
+// Ask implements host.Shell.
+func (m *machine) Ask(in *host.Inbound) {
+	s := in.Owner.(*sink)
+	s.asked = true
+	m.later(func() { m.catchUp(s) })
 }
 
 // Finished implements host.Shell.

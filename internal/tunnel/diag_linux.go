@@ -25,16 +25,30 @@ type (
 		ID                  socketID
 	}
 	diagAnswer struct {
-		Header      unix.NlMsghdr
-		_           [4]uint8
-		ID          socketID
-		_           [3]uint32
-		User, Inode uint32
+		Header       unix.NlMsghdr
+		_            [4]uint8
+		ID           socketID
+		_, Unread, _ uint32
+		User, Inode  uint32
 	}
 )
 
 // userOf asks the kernel who owns the local TCP socket that is connected from one address to another.
 func userOf(from, to netip.AddrPort) (uint32, error) {
+	answer, err := lookUp(from, to)
+	if err != nil {
+		return 0, fmt.Errorf("cannot tell which user connected: %w", err)
+	}
+	return answer.User, nil
+}
+
+// hasUnread reports whether bytes are known to wait in such a socket. One in another network namespace is not found.
+func hasUnread(from, to netip.AddrPort) bool {
+	answer, err := lookUp(from, to)
+	return err == nil && answer.Unread > 0
+}
+
+func lookUp(from, to netip.AddrPort) (diagAnswer, error) {
 	request := diagRequest{Family: unix.AF_INET6, Protocol: unix.IPPROTO_TCP, States: ^uint32(0)}
 	request.Header = unix.NlMsghdr{Len: uint32(binary.Size(request)), Type: unix.SOCK_DIAG_BY_FAMILY, Flags: unix.NLM_F_REQUEST}
 	if from.Addr().Unmap().Is4() {
@@ -49,13 +63,13 @@ func userOf(from, to netip.AddrPort) (uint32, error) {
 
 	answer, err := diagnose(request)
 	if err != nil {
-		return 0, fmt.Errorf("cannot tell which user connected: sock_diag: %w", err)
+		return answer, fmt.Errorf("sock_diag: %w", err)
 	}
 	// Lacking the socket, the kernel offers a listener on its port. And it shows a closed socket as root's.
 	if answer.Header.Type != unix.SOCK_DIAG_BY_FAMILY || answer.ID.PeerPort != id.PeerPort || answer.User == 0 && answer.Inode == 0 {
-		return 0, errors.New("cannot tell which user connected: the socket has closed already")
+		return answer, errors.New("the socket has closed already")
 	}
-	return answer.User, nil
+	return answer, nil
 }
 
 func diagnose(request diagRequest) (answer diagAnswer, err error) {
