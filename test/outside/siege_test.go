@@ -59,10 +59,13 @@ var sieges = map[string]siege{
 	"in-turn":           {shuffleOf(fanIn(wide), inTurn), cutOff},
 	"in-turn-out":       {shuffleOf(fanOut(wide), inTurn), restless},
 	"resting-tenant":    {restingNeighbour, peace},
+	"sipping":           {sipping, peace},
+	"latecomers":        {latecomers, peace},
 	"come-and-go":       {comeAndGo(1, 0, 1, 300), peace},
 	"crowds":            {comeAndGo(wide, 1, 3000), cutOff},
 	"impatient":         {impatient, peace},
 	"served-afar":       {servedAfar, peace},
+	"metronome":         {metronome, peace},
 	"noisy":             {servedAfar, after("noisy-host", "h0")},
 	"choked":            {shuffleOf(fanIn(wide), steady), after("choke-agent", "h1")},
 	"distant":           {shuffleOf(fanIn(wide), inTurn), after("delay-300ms", "h0")},
@@ -107,6 +110,8 @@ func (l *load) besiege() {
 	}
 }
 
+func (l *load) besieged() bool { return l.now() >= siegeBegins && l.running() }
+
 func fanIn(flows int) (transfers []transfer) {
 	for i := range flows {
 		transfers = append(transfers, transfer{src: 1 + i%4, size: endless})
@@ -148,6 +153,29 @@ func restingNeighbour(c *cluster, l *load) {
 	shuffleOf(fanIn(1), steady)(c, l)
 	never := habit(func(int, int, moment) bool { return false })
 	l.workers.Go(func() { l.newJob(neighbour, nil).shuffle(never.on(fanIn(wide)), true) })
+}
+
+// Beside a giant that is read, others are read a byte at a time, with a rest after each.
+func sipping(_ *cluster, l *load) {
+	transfers := fanIn(wide / 2)
+	for i := range transfers[1:] {
+		var next moment
+		transfers[i].sip, transfers[i].reads = 1, func(t moment) bool {
+			if t > siegeBegins && t < next {
+				return false
+			}
+			next = t + 80*time.Millisecond
+			return true
+		}
+	}
+	l.workers.Go(func() { l.newJob(victim, nil).shuffle(transfers, true) })
+}
+
+// Beside a giant that is read, flows keep coming whose readers never begin, and are soon given up.
+func latecomers(_ *cluster, l *load) {
+	l.waves(fanIn(1)[0], 300*time.Millisecond, 8, func(i int) transfer {
+		return transfer{src: 1 + i%4, size: 100e3, lifetime: 550 * time.Millisecond, reads: func(moment) bool { return false }}
+	})
 }
 
 // comeAndGo adds to a giant, every 300 ms, a crowd of flows whose sizes take turns. They are read a byte at a time.
@@ -201,6 +229,21 @@ func servedAfar(c *cluster, l *load) {
 				crowd[i] = transfer{src: 1, dst: 2 + i%3, size: int64(l.capacity / 10 / wide)}
 			}
 			l.newJob(victim, nil).shuffle(crowd, true)
+		}
+	})
+}
+
+// Like servedAfar, but the crowds keep time, so a gate that looks at regular intervals may always find one.
+func metronome(c *cluster, l *load) {
+	const beat = 100 * time.Millisecond
+	shuffleOf(fanOut(1), steady)(c, l)
+	l.workers.Go(func() {
+		for l.pause(max(siegeBegins-l.now(), beat-l.now()%beat)) {
+			crowd := make([]transfer, wide/2)
+			for i := range crowd {
+				crowd[i] = transfer{src: 2 + i%3, dst: 1, size: int64(l.capacity * beat.Seconds() / wide)}
+			}
+			l.workers.Go(func() { l.newJob(victim, nil).shuffle(crowd, true) })
 		}
 	})
 }

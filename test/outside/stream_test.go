@@ -2,7 +2,6 @@ package outside
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -32,7 +31,7 @@ type transfer struct {
 	senderQuits, receiverQuits bool          // half way through the first attempt
 
 	reads    func(moment) bool // when its receiver does, or nil for always
-	sip      int64             // the size of a read, if not the usual
+	sip      int64             // the size of a read during a siege, if not the usual
 	lifetime time.Duration     // after which its sender gives up, or 0
 }
 
@@ -142,7 +141,7 @@ func (j *job) receive(ctx context.Context, f *flow, x transfer) error {
 }
 
 func (j *job) drain(ctx context.Context, r reader, f *flow, x transfer) error {
-	room := cmp.Or(x.sip, max(32<<10, min(j.chunk(), x.size)))
+	room := max(32<<10, min(j.chunk(), x.size))
 	source, got, want := payload(f), make([]byte, room), make([]byte, room)
 	var total, rested int64
 	for lastRead := j.now(); ; {
@@ -152,7 +151,11 @@ func (j *job) drain(ctx context.Context, r reader, f *flow, x transfer) error {
 			f.rests = append(f.rests, span{from, j.now()})
 		}
 		began := j.now()
-		n, err := r.Read(got)
+		into := got
+		if x.sip > 0 && j.besieged() {
+			into = got[:x.sip]
+		}
+		n, err := r.Read(into)
 		if n > 0 {
 			total, lastRead = total+int64(n), began
 			f.read = append(f.read, point{j.now(), total})
