@@ -13,7 +13,10 @@ import (
 const ms = time.Millisecond
 
 // An ailment is what is wrong with a host.
-type ailment struct{ roundTrip, stop, every time.Duration }
+type ailment struct {
+	roundTrip, stop, every time.Duration
+	signalled              bool // it learns that each stop was a pause, a millisecond after it has run again
+}
 
 var ailments = map[string]struct {
 	ailment
@@ -30,6 +33,8 @@ var ailments = map[string]struct {
 	"stops of 25 ms in 100":  {ailment{stop: 25 * ms, every: 100 * ms}, gate.Guest},
 	"stops of 90 ms in 700":  {ailment{stop: 90 * ms, every: 700 * ms}, gate.Suspect},
 	"stops of 200 ms in 550": {ailment{stop: 200 * ms, every: 550 * ms}, gate.Guest},
+	"pauses of 1 ms in 900":  {ailment{stop: 1 * ms, every: 900 * ms, signalled: true}, gate.Guest},
+	"pauses of 30 ms in 800": {ailment{stop: 30 * ms, every: 800 * ms, signalled: true}, gate.Guest},
 }
 
 // suffer runs the stage while host 2 ails, and looks on each millisecond.
@@ -38,6 +43,9 @@ func (s *stage) suffer(a ailment, span time.Duration, look func()) {
 	h.away = a.roundTrip / 2
 	for end := s.now + span; s.now < end; look() {
 		h.paused = a.every > 0 && s.now%a.every < a.stop
+		if a.signalled && s.now%a.every/ms == a.stop/ms+1 {
+			h.Resumed(s.now)
+		}
 		s.run(ms)
 	}
 	h.away, h.paused = 0, false
@@ -66,6 +74,28 @@ func TestAnAilmentIsGradedAndThenForgiven(t *testing.T) {
 		s.run(excuse + 500*ms)
 		if want(gate.Present, 0.05); len(h.doubts) > 0 {
 			t.Errorf("long after %s, a record of it is left", name)
+		}
+	}
+}
+
+// A sender and a receiver learn of a pause when they have nothing else to say to their peer.
+func TestAPauseIsAdmittedAtOnce(t *testing.T) {
+	s := newStage(t, 3)
+	for id := range coflow.FlowID(3) {
+		s.flow(coflow.FlowKey{Coflow: 1, Flow: id}, 1, 0, 100*coflow.GB, 100*coflow.GB)
+		s.flow(coflow.FlowKey{Coflow: 2, Flow: id}, 0, 2, 100*coflow.GB, 100*coflow.GB)
+	}
+	s.run(time.Second)
+	s.hosts[0].paused = true
+	s.run(5 * ms)
+	for _, h := range s.hosts[1:] {
+		for _, want := range []int{1, 0} { // a second pause is no news
+			s.mail = nil
+			h.Resumed(s.now)
+			h.Step(s.now)
+			if len(s.mail) != want || want > 0 && s.mail[0].message.Flags&wire.Fitful == 0 {
+				t.Fatalf("host %d sent %+v, want %d admissions", h.id, s.mail, want)
+			}
 		}
 	}
 }

@@ -8,7 +8,7 @@ import (
 )
 
 const (
-	// A host can tell that it was stopped only by a late timer, so while flows wait it sleeps for no longer than pulse.
+	// Of most stops a host can tell only by a late timer, so while flows wait it sleeps for no longer than pulse.
 	pulse = 5 * time.Millisecond
 	// Timers are this late on any busy machine.
 	routineDelay = 3 * time.Millisecond
@@ -50,6 +50,29 @@ func (s *stops) step(now coflow.Time, late time.Duration) (admits wire.Flags) {
 		return wire.Noisy
 	}
 	return 0
+}
+
+// Resumed says that the host has just been paused on purpose, and not merely kept waiting. However brief, that was a fault.
+func (h *Host) Resumed(now coflow.Time) {
+	h.stops.fitfulUntil = now + excuse
+	if h.shell.admits == wire.Fitful {
+		return
+	}
+	// What was due during the pause may have left already, admitting less, and the next message may be far off.
+	h.shell.admits = wire.Fitful
+	clear(h.roll)
+	tellEachPeer(h, now, h.outbound.all, h.note)
+	tellEachPeer(h, now, h.inbound.all, func(in *Inbound) { h.reply(now, in, wire.Ack) })
+}
+
+// tellEachPeer picks one backlogged flow for each peer that is not yet on the roll.
+func tellEachPeer[F end](h *Host, now coflow.Time, flows []F, tell func(F)) {
+	for _, flow := range flows {
+		if f := flow.common(); f.backlogged && f.linked && h.roll[f.Peer] == 0 {
+			h.roll[f.Peer] = now
+			tell(flow)
+		}
+	}
 }
 
 // nextPulse moves in steps, so that a busy host need not set its alarm again for each message.

@@ -58,7 +58,7 @@ const (
 	Fin      Flags = 1 << iota // from the sender: Ready is the flow's end
 	Stalled                    // from the receiver: its reader is not reading
 	Starving                   // the flow is close to a stall, so a few of its bytes go before all else
-	Fitful                     // its author has just lost much time to stops, as under a quota of processor time
+	Fitful                     // its author has just been paused, or lost much time to stops, as under a quota of processor time
 	Noisy                      // its author has just been stopped briefly, as healthy machines are too
 	Read                       // from the sender, say when the reader has next taken a byte; from the receiver, it has
 	Strained                   // its author can carry far less than its ports, and would be spared messages

@@ -288,6 +288,9 @@ func (m *machine) resume() {
 	for i := range waiting {
 		m.handle(&waiting[i])
 	}
+	if m.step(); m.core != nil { // the signal is handled last, as it may be in a real agent
+		m.core.Resumed(m.local)
+	}
 }
 
 // after schedules something for the machine's applications, which go on while its agent is down.
