@@ -79,8 +79,7 @@ var harmsToHosts = map[string]harm{
 	}},
 }
 
-// These last, and are not drawn at random. With a slice of 40%, nudge-agent on h1 breaks tenant_share at the floor,
-// where a gate must take it for the noise of noisy-host: see docs/guarantees.md.
+// These last, and are not drawn at random.
 var strains = map[string]harm{
 	"delay-8ms":    {0, delay(8 * time.Millisecond)},
 	"delay-12ms":   {slowsData, delay(12 * time.Millisecond)},
@@ -92,10 +91,11 @@ var strains = map[string]harm{
 	"pinch-agent":  {stopsData, starve(25*time.Millisecond, 75*time.Millisecond)},
 	"choke-agent":  {stopsData, starve(8*time.Millisecond, 2*time.Millisecond)},
 	"nudge-agent":  {stopsData, starve(30*time.Millisecond, 770*time.Millisecond)},
-	"noisy-host":   {0, starve(20*time.Millisecond, 180*time.Millisecond)},
+	"noisy-host":   {0, preempt(20*time.Millisecond, 180*time.Millisecond)},
+	"hogged-host":  {stopsData, preempt(25*time.Millisecond, 75*time.Millisecond)},
 }
 
-// starve has the agent run in fits, as under a quota of processor time.
+// starve keeps pausing the agent by signal.
 func starve(stops, runs time.Duration) func(target) func() {
 	return func(x target) func() {
 		return x.repeat(runs, func() {

@@ -63,6 +63,9 @@ func TestSlowHosts(t *testing.T) {
 	for name := range strains {
 		for _, host := range []string{"h0", "h1"} {
 			t.Run(name+","+host, func(t *testing.T) {
+				if name == "noisy-host" || name == "hogged-host" {
+					needRealTime(t)
+				}
 				strained(t, capacity, []round{{[]string{name}, 40 * time.Second, host}, {[]string{"kill-all", name}, 40 * time.Second, host}}, (*load).start)
 			})
 		}

@@ -1,0 +1,56 @@
+package outside
+
+import (
+	"fmt"
+	"os/exec"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// hog spins for $1 microseconds and rests for $2 seconds, until its input ends. It is a process of its own because
+// Go's scheduler would break up a goroutine's spin.
+const hog = `while
+	end=$((${EPOCHREALTIME/[.,]/} + $1))
+	while ((${EPOCHREALTIME/[.,]/} < end)); do :; done
+	read -t "$2"
+	(($? > 128))
+do :; done`
+
+func needRealTime(t *testing.T) {
+	if out, err := exec.Command("chrt", "--fifo", "1", "bash", "-uc", ": $EPOCHREALTIME").CombinedOutput(); err != nil {
+		t.Skipf("it needs util-linux, bash 5 and the right to real-time priority: %v: %s", err, out)
+	}
+}
+
+// preempt keeps the agent waiting for its processor, with no signal: it is tied to one core, which a real-time process keeps taking.
+func preempt(stops, runs time.Duration) func(target) func() {
+	return func(x target) func() {
+		core := nextCore(x.t)
+		x.host.must(exec.Command("taskset", "-apc", core, fmt.Sprint(x.host.process.Load().Process.Pid)).Run())
+		p := exec.Command("taskset", "-c", core, "chrt", "--fifo", "1", "bash", "-uc", hog, "hog", fmt.Sprint(stops.Microseconds()), fmt.Sprint(runs.Seconds()))
+		input, err := p.StdinPipe()
+		x.host.must(err)
+		x.host.must(p.Start())
+		return func() { input.Close(); x.host.must(p.Wait()) }
+	}
+}
+
+var coresDrawn atomic.Int64
+
+// nextCore takes this process's cores in turn, so that cases which run side by side do not add up their noise.
+func nextCore(t *testing.T) string {
+	var allowed unix.CPUSet
+	if err := unix.SchedGetaffinity(0, &allowed); err != nil {
+		t.Fatal(err)
+	}
+	var cores []int
+	for core := 0; len(cores) < allowed.Count(); core++ {
+		if allowed.IsSet(core) {
+			cores = append(cores, core)
+		}
+	}
+	return fmt.Sprint(cores[int(coresDrawn.Add(1))%len(cores)])
+}
