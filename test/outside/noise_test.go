@@ -2,6 +2,8 @@ package outside
 
 import (
 	"fmt"
+	"maps"
+	"math/rand/v2"
 	"os/exec"
 	"sync/atomic"
 	"testing"
@@ -9,6 +11,22 @@ import (
 
 	"golang.org/x/sys/unix"
 )
+
+// In TestSlowHosts every tenant also has flows between quiet hosts, which can make up for what a noisy one is denied.
+// This tenant has none. With -slice 0.4 it falls short at the floor if noise is taken for a fault.
+func TestATenantWithOnlyANoisyHost(t *testing.T) {
+	needStrain(t)
+	needRealTime(t)
+	t.Parallel()
+	r := &record{terms: terms{capacity: 100e6 / 8, slice: *slice, lease: 2 * time.Second, weights: maps.Clone(weights)}}
+	r.weights["lodger"] = 4
+	c := startCluster(t, r.terms, 6, t.TempDir())
+	exercise(c, r, []round{{[]string{"kill-all", "noisy-host"}, 65 * time.Second, "h1"}}, rand.New(rand.NewPCG(*seed, 0)), func(l *load) {
+		l.start()
+		l.workers.Go(func() { l.newJob("lodger", nil).giant([2]int{1, 0}) })
+	})
+	judge(c, r)
+}
 
 // hog spins for $1 microseconds and rests for $2 seconds, until its input ends. It is a process of its own because
 // Go's scheduler would break up a goroutine's spin.
