@@ -13,7 +13,7 @@ Real processes on one shared machine, six hosts of 100 Mbps, 40 s with leases an
 | is stopped for 20 ms of every 200 | no | 0 | **2.0** | 0 | 0 |
 | is stopped for 30 ms of every 800 | yes | **9.3** | **12.3** | 0 | **6.2** |
 
-So we had been wrong to think that only a large slice was affected.
+So we had been wrong to think that only a large slice was affected. The last figure was [mended later](#a-pause-announces-itself).
 
 ## One case has no answer
 
@@ -29,7 +29,31 @@ We thought through three other ways for that corner, and built none:
 - **Spend the floor's last 6% on the second reading.** That might have passed our one run. But pleas and catching up need that room, and a noisy machine would be without it all the time.
 - **Judge the room by how much of the slice the suspects really hold.** That would help slices of 23 to 35%, and hardly 40%. Each port would also change its mind as flows come and go.
 
-## A host can only notice a stop through a timer
+## A pause announces itself
+
+The strains of those two rows were both made with `SIGSTOP`, so we had asked the agent to tell two things apart that were the same. By the promise's words both were faults. A noisy machine sends no signal,
+and a paused process gets `SIGCONT`. The agent now passes that to its core, which admits a fault for a second, however brief the pause was.
+
+The signal reaches the core through a goroutine, after messages that were due may have left, and a starved flow may have nothing more to say for half a second. So the core then sends one message to each peer
+with which it has a backlog, unless it was admitting a fault already. The simulator delivers the signal after those first messages too.
+
+**This mends pauses by signal, which is how our fault tests inject them, and nothing else.** A brief stop by a cgroup's freezer, a quota or a hypervisor is still taken for noise, and the corner above still has no answer.
+All the timers' rules stay for those. Since four strains that used to test the rules now send a signal, `hogged-host` takes 25 ms of every 100 without one.
+
+`noisy-host` had to become real noise: the agent is tied to one core, where a real-time process spins for 20 ms of every 200. A sleeper on that core saw gaps of 21 ms, 200 ms apart.
+To see whether the strain could fail, we broke the agent so that it took every noticed stop for a fault. Real processes on a crowded machine, a slice of 40%, seconds of a share short, one figure a seed:
+
+| | before | with the signal | broken on purpose |
+| --- | --- | --- | --- |
+| paused for 30 ms of every 800 | **6.7** | 0, 0 | |
+| `noisy-host`, by signal | | | 0.45, 0.51, 0 |
+| `noisy-host`, by taking its core | | 0, 0 | 0.40, 0.57, 0 |
+| the same, with a tenant that has no other host | | 0.03 | **4.0** |
+
+So the new strain is as strict as the old, and to our surprise neither caught that mistake. The likely reason is that each tenant also has flows between quiet hosts, which make up for the rest.
+`TestATenantWithOnlyANoisyHost` is the last row.
+
+## Other stops show only through a timer
 
 A host whose flows are all waiting sleeps for up to 100 ms, and a short stop passes unseen. Treating its few timers as samples looked neat, but ten a second cannot tell a tenth from a quarter in time, and
 they keep step with any periodic stop. So a host now wakes every 5 ms while it has a backlog, unless a message has woken it. An idle host sleeps as before.
