@@ -87,6 +87,7 @@ A flow must be inherited once. The agent knows a repeat by the flow's outcome, a
 What is left: bytes for which nobody holds a receipt any more, such as those of an aborted attempt or of a client that has exited, are in the first figure only, and hide as much of a shortfall. We looked at three ways to close that, and built none.
 Counting them apart is unsafe, since a reader that never heard of its abort proves them too. A receipt could carry its agent's count of the whole coflow, but that misses what two clients were given at the same moment.
 And a count for each flow in the checkpoints would be exact, and as large as the flows are many. The audit used to excuse all bytes from before a restart, unless their agent lived for a second more. Now it does so only on a host where the coflow may have such bytes.
+Without the proofs, 5 of `torture`'s first 40 seeds then fail, and with them none of the first 150. A report from one of 10,000 hosts costs the leader 19 to 21 µs, and cost 19 to 23 before (`BenchmarkHeartbeat`, three runs each, shared machine).
 
 ## Long seals
 
