@@ -37,11 +37,12 @@ type Account struct {
 	weight float64
 	seenAt coflow.Time
 
-	parts  [crowds]part
-	debt   float64     // of the slice
-	estate float64     // of that, what no lane has to its name
-	peak   coflow.Rate // of what its lanes together have been entitled to
-	lanes  []*Lane     // during Collect
+	parts   [crowds]part
+	debt    float64     // of the slice
+	estate  float64     // of that, what no lane has to its name
+	redress float64     // unread bytes that it has lately been owed again
+	peak    coflow.Rate // of what its lanes together have been entitled to
+	lanes   []*Lane     // during Collect
 
 	highest uint8 // during a review: the highest queue in which it has a backlog
 	pressed int   // reviews in a row with a backlog in the top queues

@@ -136,10 +136,13 @@ func (l *Lane) Moved(n coflow.Bytes, read bool) {
 
 // Bequeath leaves what a lane is owed to its tenant's other lanes, present or to come, because it has been given up or its
 // reader has stopped. The bytes that this left unread are owed again, as far as they can have hidden a debt.
+// That too goes no faster than the tenant's share, or readers that nap between reads would be paid without end.
 func (g *Gate) Bequeath(now coflow.Time, l *Lane, unread coflow.Bytes) {
 	g.accrue(now, l)
 	a := l.member.account
-	again := float64(min(max(unread, 0), g.share(a).Over(g.Grace()+ReviewPeriod)))
+	share := g.share(a)
+	again := max(min(float64(min(unread, share.Over(g.Grace()+ReviewPeriod))), float64(share.Over(memory))-a.redress), 0)
+	a.redress += again
 	a.debt, a.estate, l.lag = a.debt+again, a.estate+again+max(l.lag, 0), 0
 }
 
@@ -210,6 +213,7 @@ func (g *Gate) reckon(now coflow.Time, a *Account, lump float64) float64 {
 		g.accrue(now, l)
 	}
 	g.backdate(a)
+	a.redress = max(a.redress-float64(g.share(a).Over(ReviewPeriod)), 0)
 	if a.estate > 0 {
 		g.inherit(a)
 	}
