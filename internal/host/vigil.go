@@ -27,6 +27,7 @@ type vigil struct {
 	rescuedAt coflow.Time // when the first flow was rescued after that, or 0
 }
 
+// read notes progress at or after a time.
 func (v *vigil) read(since coflow.Time) {
 	if since > v.readAt {
 		*v = vigil{readAt: since}
@@ -47,6 +48,7 @@ func (h *Host) watch(now coflow.Time, f *flow) bool {
 	return true
 }
 
+// keepVigil rescues the stillest flow of a coflow that no one has read, and after a while all that this end minds.
 func (h *Host) keepVigil(now coflow.Time, u *use) {
 	waiting, minded := false, false
 	var stillest *flow

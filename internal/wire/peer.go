@@ -17,7 +17,7 @@
 //
 // The promises need no messages of their own. Either end says Due and Owed in each one, and sends a bare Ask or Ack if it
 // has no other to say them in. An Ask or a Credit that is marked Starving is a plea, which the other end must answer soon or
-// be taken for gone.
+// be taken for gone. Data that is marked Read is answered by an Ack with that mark, once the reader has taken some of it.
 //
 // Between an agent and the leader, a Report goes up and a Lease comes down. Either may be lost, repeated or late.
 package wire
