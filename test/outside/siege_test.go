@@ -178,11 +178,15 @@ func latecomers(_ *cluster, l *load) {
 	})
 }
 
-// comeAndGo adds to a giant, every 300 ms, a crowd of flows whose sizes take turns. They are read a byte at a time.
+// comeAndGo adds to a giant, every 300 ms, a crowd of flows whose sizes take turns. The least are read a byte at a time.
 func comeAndGo(crowd int, sizes ...int64) func(*cluster, *load) {
 	return func(_ *cluster, l *load) {
 		l.waves(fanIn(1)[0], 300*time.Millisecond, crowd, func(i int) transfer {
-			return transfer{src: 1 + i%4, size: sizes[i%len(sizes)], sip: 1 + sizes[i%len(sizes)]/301*1000}
+			x := transfer{src: 1 + i%4, size: sizes[i%len(sizes)]}
+			if x.size <= 300 {
+				x.sip = 1
+			}
+			return x
 		})
 	}
 }
@@ -238,12 +242,14 @@ func metronome(c *cluster, l *load) {
 	const beat = 100 * time.Millisecond
 	shuffleOf(fanOut(1), steady)(c, l)
 	l.workers.Go(func() {
+		turns := make(chan struct{}, maxQueued) // on a machine that falls behind, more might rightly be refused
 		for l.pause(max(siegeBegins-l.now(), beat-l.now()%beat)) {
+			turns <- struct{}{}
 			crowd := make([]transfer, wide/2)
 			for i := range crowd {
 				crowd[i] = transfer{src: 2 + i%3, dst: 1, size: int64(l.capacity * beat.Seconds() / wide)}
 			}
-			l.workers.Go(func() { l.newJob(victim, nil).shuffle(crowd, true) })
+			l.workers.Go(func() { l.newJob(victim, nil).shuffle(crowd, true); <-turns })
 		}
 	})
 }
