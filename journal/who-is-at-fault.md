@@ -40,7 +40,8 @@ with which it has a backlog, unless it was admitting a fault already. The simula
 **This mends pauses by signal, which is how our fault tests inject them, and nothing else.** A brief stop by a cgroup's freezer, a quota or a hypervisor is still taken for noise, and the corner above still has no answer.
 All the timers' rules stay for those. Since four strains that used to test the rules now send a signal, `hogged-host` takes 25 ms of every 100 without one.
 
-`noisy-host` had to become real noise: the agent is tied to one core, where a real-time process spins for 20 ms of every 200. A sleeper on that core saw gaps of 21 ms, 200 ms apart.
+`noisy-host` had to become real noise: the agent is tied to one core, where a real-time process spins for 20 ms of every 200. A sleeper on that core saw gaps of 21 ms, 200 ms apart,
+and each run has such a witness. Without the right to real-time priority, which usually takes root, these strains are skipped.
 To see whether the strain could fail, we broke the agent so that it took every noticed stop for a fault. Real processes on a crowded machine, a slice of 40%, seconds of a share short, one figure a seed:
 
 | | before | with the signal | broken on purpose |

@@ -5,6 +5,8 @@ import (
 	"maps"
 	"math/rand/v2"
 	"os/exec"
+	"strconv"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -37,6 +39,15 @@ const hog = `while
 	(($? > 128))
 do :; done`
 
+// witness naps until its input ends, and prints how often it woke $1 microseconds late.
+const witness = `stops=0
+while
+	from=${EPOCHREALTIME/[.,]/}
+	read -t 0.002
+	(($? > 128))
+do ((stops += ${EPOCHREALTIME/[.,]/} - from >= $1)); done
+echo $stops`
+
 func needRealTime(t *testing.T) {
 	if out, err := exec.Command("chrt", "--fifo", "1", "bash", "-uc", ": $EPOCHREALTIME").CombinedOutput(); err != nil {
 		t.Skipf("it needs util-linux, bash 5 and the right to real-time priority: %v: %s", err, out)
@@ -48,11 +59,34 @@ func preempt(stops, runs time.Duration) func(target) func() {
 	return func(x target) func() {
 		core := nextCore(x.t)
 		x.host.must(exec.Command("taskset", "-apc", core, fmt.Sprint(x.host.process.Load().Process.Pid)).Run())
-		p := exec.Command("taskset", "-c", core, "chrt", "--fifo", "1", "bash", "-uc", hog, "hog", fmt.Sprint(stops.Microseconds()), fmt.Sprint(runs.Seconds()))
-		input, err := p.StdinPipe()
-		x.host.must(err)
-		x.host.must(p.Start())
-		return func() { input.Close(); x.host.must(p.Wait()) }
+		began := time.Now()
+		endHog := x.script(core, "--fifo", "1", hog, stops.Microseconds(), runs.Seconds())
+		endWitness := x.script(core, "--other", "0", witness, stops.Microseconds()*9/10)
+		return func() {
+			seen, _ := strconv.Atoi(endWitness())
+			endHog()
+			if planned := int(time.Since(began) / (stops + runs)); seen < planned*3/4 {
+				x.t.Errorf("this run is no evidence: another process on the agent's core saw %d of %d stops", seen, planned)
+			}
+		}
+	}
+}
+
+// script runs bash on one core. end closes its input, and returns what it printed.
+func (x target) script(core, policy, priority, text string, arguments ...any) (end func() string) {
+	p := exec.Command("taskset", "-c", core, "chrt", policy, priority, "bash", "-uc", text, "bash")
+	for _, a := range arguments {
+		p.Args = append(p.Args, fmt.Sprint(a))
+	}
+	var printed strings.Builder
+	p.Stdout = &printed
+	input, err := p.StdinPipe()
+	x.host.must(err)
+	x.host.must(p.Start())
+	return func() string {
+		input.Close()
+		x.host.must(p.Wait())
+		return strings.TrimSpace(printed.String())
 	}
 }
 
