@@ -40,6 +40,8 @@ type entitlement struct {
 
 	theirs, told coflow.Rate // its due on the other port and on this one, as each last said
 	misled       float64     // how much too little the other port has reckoned since
+	// What this port alone would have owed it, beyond the due that it last told and the one that it last heard.
+	untold, withheld float64
 
 	peak   coflow.Rate  // of what it has been entitled to
 	lag    float64      // accrued and not moved
@@ -60,6 +62,7 @@ func (g *Gate) accrue(now coflow.Time, l *Lane) {
 	margin := g.Slice() / slice
 	l.mark = perLane
 	l.add(min(ours, theirs) * margin)
+	l.untold, l.withheld = l.untold+max(ours-told*slack, 0), l.withheld+max(ours-theirs, 0)
 	// Their due may have grown too, and then one of the two has to speak first.
 	l.misled += max(min(ours, 2*theirs)-told*margin, 0) - max(min(told, theirs)-ours*margin*margin, 0)
 }
@@ -104,19 +107,32 @@ func (l *Lane) misleads() bool {
 	return l.misled > float64(l.theirs.Over(understated)) || -l.misled > float64(min(l.told, l.theirs).Over(overstated))
 }
 
-// Tell returns a lane's due, for a message to its other end.
-func (g *Gate) Tell(l *Lane) coflow.Rate {
-	if l.told, l.misled = 0, 0; l.Joined() {
-		l.told = g.Due(l)
-	}
-	return l.told
+// A Word is what one of a lane's ports tells the other.
+type Word struct {
+	Due    coflow.Rate
+	Untold coflow.Bytes // its due may have been higher in between, whatever it is at the moments of telling
+	OwedTo coflow.Bytes
 }
 
-// Hear takes the other end's word on a lane: its due there, and the offset up to which the slice is to serve it.
-func (g *Gate) Hear(now coflow.Time, l *Lane, due coflow.Rate, owedTo coflow.Bytes) {
-	if l.theirs = due; l.Joined() {
-		g.owe(now, l, owedTo)
+// Tell returns this port's word on a lane.
+func (g *Gate) Tell(now coflow.Time, l *Lane) Word {
+	if !l.Joined() {
+		return Word{}
 	}
+	g.accrue(now, l)
+	w := Word{g.Due(l), coflow.Bytes(l.untold), l.owedTo}
+	l.told, l.misled, l.untold = w.Due, 0, 0
+	return w
+}
+
+// Hear takes the other port's.
+func (g *Gate) Hear(now coflow.Time, l *Lane, w Word) {
+	if l.Joined() {
+		g.accrue(now, l)
+		l.add(min(float64(w.Untold), l.withheld))
+		g.owe(now, l, w.OwedTo)
+	}
+	l.theirs, l.withheld = w.Due, 0
 }
 
 // Entitled is the rate that a lane is promised, as things stand.

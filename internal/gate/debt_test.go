@@ -69,7 +69,7 @@ func TestASurplusDoesNotExcuseALaterShortfall(t *testing.T) {
 func TestAFlowIsOwedNoMoreThanItsOtherPortSays(t *testing.T) {
 	b, lanes := squeezed(1)
 	theirs := 0.005 * b.Capacity()
-	b.Hear(0, lanes[0], theirs, 0)
+	b.Hear(0, lanes[0], Word{Due: theirs})
 	b.pass(time.Minute)
 	if got := passed(lanes...); got < theirs.Over(time.Minute) || got > (slack*theirs).Over(time.Minute) || len(b.told) > 30 {
 		t.Errorf("it got %d bytes in %d payments, want about %d in a few", got, len(b.told), theirs.Over(time.Minute))
@@ -86,7 +86,7 @@ func TestTheOtherPortHearsOfADueThatHasChanged(t *testing.T) {
 		others Presence
 		due    coflow.Rate
 	}{{Present, 0.01}, {Absent, 0.1}, {Present, 0.01}} {
-		b.Hear(b.now, l, l.told, 0) // it may have grown there too
+		b.Hear(b.now, l, Word{Due: l.told}) // it may have grown there too
 		for _, other := range b.lanes[1:] {
 			b.Backlog(b.now, other, c.others)
 		}
@@ -197,5 +197,27 @@ func TestATenantThatKeepsGivingFlowsUpGetsItsShareAndNoMore(t *testing.T) {
 		if part := float64(passed(b.lanes[1:]...)) / float64(b.Capacity().Over(b.now)); part < 0.05 || part > 0.065 {
 			t.Errorf("giving up %s, it got %.3f of the port, and its share is 0.05", name, part)
 		}
+	}
+}
+
+func TestADueThatIsLowWheneverItIsToldIsStillPaid(t *testing.T) {
+	near, lanes := squeezed(1)
+	far := newBench(near.Capacity(), false)
+	for range 40 {
+		far.add(1, 1, 0)
+	}
+	crowd := func(p Presence) {
+		for _, l := range far.lanes[1:] {
+			far.Backlog(near.now, l, p)
+		}
+	}
+	for near.now < 20*time.Second {
+		near.Hear(near.now, lanes[0], far.Tell(near.now, far.lanes[0]))
+		crowd(Absent)
+		near.pass(ReviewPeriod)
+		crowd(Present)
+	}
+	if part := float64(passed(lanes...)) / float64(near.Capacity().Over(near.now)); part < 0.048 || part > 0.061 {
+		t.Errorf("it got %.3f of the port, and its share is 0.05", part)
 	}
 }

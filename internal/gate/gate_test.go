@@ -41,8 +41,8 @@ func (b *bench) add(tenant coflow.Tenant, weight float64, attained coflow.Bytes)
 	member, lane := b.NewMember(b.now, ticket), &Lane{}
 	b.Join(lane, &member, ticket, coflow.FlowKey{Coflow: b.coflows}, 0)
 	b.Backlog(b.now, lane, Present)
-	b.Tell(lane)
-	b.Hear(b.now, lane, b.Capacity(), 0)
+	b.Tell(b.now, lane)
+	b.Hear(b.now, lane, Word{Due: b.Capacity()})
 	b.Wait(lane, &b.line)
 	b.lanes = append(b.lanes, lane)
 	return lane
@@ -72,7 +72,7 @@ func (b *bench) run(span time.Duration, granted func(*Lane, coflow.Bytes)) {
 func (b *bench) pass(span time.Duration) { b.run(span, func(*Lane, coflow.Bytes) {}) }
 
 func (b *bench) review() {
-	b.Collect(b.now, func(l *Lane) { b.told = append(b.told, l); b.Tell(l) })
+	b.Collect(b.now, func(l *Lane) { b.told = append(b.told, l); b.Tell(b.now, l) })
 	b.Review(b.now)
 	b.reviewAt = b.now + ReviewPeriod
 }
@@ -218,8 +218,8 @@ func TestATenantsGiantDoesNotCostItItsSmallCoflows(t *testing.T) {
 func TestAnOwedLaneKeepsItsTurnForAWholeFrame(t *testing.T) {
 	b := newBench(fullPort, false)
 	older, newer := b.add(1, 1, 0), b.add(1, 1, 0)
-	b.Hear(0, older, fullPort, coflow.GB)
-	b.Hear(1, newer, fullPort, coflow.GB)
+	b.Hear(0, older, Word{Due: fullPort, OwedTo: coflow.GB})
+	b.Hear(1, newer, Word{Due: fullPort, OwedTo: coflow.GB})
 	if b.Grant(1, older, 8*coflow.KB); b.First(&b.line) != older {
 		t.Error("a few bytes cost it its turn")
 	}

@@ -37,9 +37,9 @@ type flow struct {
 	backloggedAt coflow.Time // since when it has been, without a break
 	lostAt       coflow.Time // since when its other end has not been heard, or Never
 
-	heardAt   coflow.Time // when its other end last spoke of it
-	movedAt   coflow.Time // when its bytes last passed, or it became backlogged
-	pleadedAt coflow.Time // since when an answer has been due, or 0
+	heardAt coflow.Time // when its other end last spoke of it
+	movedAt coflow.Time // when its bytes last passed, or it became backlogged
+	awaited
 	watchedAt coflow.Time // when bytes passed whose reading will be reported, or 0
 
 	siblings, theirSiblings uint8 // the coflow's backlogged flows on each end's port, as that last said
@@ -52,10 +52,17 @@ type flow struct {
 	lane gate.Lane
 }
 
+// awaited is the answer that a flow's other end owes, if any.
+type awaited struct {
+	awaitedAt coflow.Time // since when, or 0
+	pleading  bool        // it is to a rescue, and not only to credit for the slice
+}
+
 // sign adds what both ends say in every message.
 func (h *Host) sign(now coflow.Time, f *flow, m *wire.Message) {
 	f.siblings = uint8(min(f.use.ports[f.side].member.Backlogged(), math.MaxUint8))
-	m.Due, m.Owed, m.Siblings = h.gates[f.side].Tell(&f.lane), f.lane.Owed(), f.siblings
+	w := h.gates[f.side].Tell(now, &f.lane)
+	m.Due, m.Untold, m.Owed, m.Siblings = w.Due, w.Untold, w.OwedTo, f.siblings
 	if h.strain.severe(now) {
 		m.Flags |= wire.Strained
 	}
@@ -65,10 +72,10 @@ func (h *Host) sign(now coflow.Time, f *flow, m *wire.Message) {
 // heed takes that in from the other end, and returns the round trip that the message ends, if it ends one.
 func (h *Host) heed(now coflow.Time, f *flow, m *wire.Message) (trip time.Duration, timed bool) {
 	if f.silent {
-		f.silent, f.pleadedAt = false, 0
+		f.silent, f.awaited = false, awaited{}
 	}
 	f.heardAt, f.theirSiblings, f.strained = now, m.Siblings, m.Flags&wire.Strained != 0
-	h.gates[f.side].Hear(now, &f.lane, m.Due, m.Owed)
+	h.gates[f.side].Hear(now, &f.lane, gate.Word{Due: m.Due, Untold: m.Untold, OwedTo: m.Owed})
 	if trip, timed = f.timing(now, m); timed {
 		f.slow = trip > slowTrip
 		h.timed(now, f.Peer, trip)

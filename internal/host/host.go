@@ -61,7 +61,7 @@ type Shell interface {
 	SendEnded(out *Outbound, err error)
 	// Offered says that a peer has opened a flow that has no reader yet.
 	Offered(in *Inbound)
-	// Ask wants Answered called when the application next reads or waits to, after the bytes that it has been given.
+	// Ask wants Answered called when the application has read all that it has been given so far, and comes for more.
 	Ask(in *Inbound)
 	// Finished says that every byte has arrived. It may be repeated after a resume.
 	Finished(in *Inbound, size coflow.Bytes)

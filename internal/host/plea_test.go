@@ -68,8 +68,8 @@ func TestASenderWhosePleaCrossesCreditAwaitsNoOtherAnswer(t *testing.T) {
 		h.Receive(s.now, 1, credit)
 		h.rescue(s.now, &out.flow)
 		s.pause(0, stop)
-		if s.run(ms); out.pleadedAt != 0 || !out.backlogged {
-			t.Errorf("after a stop of %v it has pleaded since %v, and is backlogged: %t", stop, out.pleadedAt, out.backlogged)
+		if s.run(ms); out.awaitedAt != 0 || !out.backlogged {
+			t.Errorf("after a stop of %v it has pleaded since %v, and is backlogged: %t", stop, out.awaitedAt, out.backlogged)
 		}
 	}
 }
@@ -171,7 +171,7 @@ func TestAStrainedHostAllowsForItsOwnQueue(t *testing.T) {
 	pleas := 0
 	s.messages(2*trip, func() { h.strain.severeUntil, h.strain.usualQueue = coflow.Never, trip })
 	for _, out := range s.flows {
-		if out.pleadedAt != 0 {
+		if out.awaitedAt != 0 {
 			pleas++
 		}
 	}
@@ -184,8 +184,20 @@ func TestCreditFromTheSliceMustBeAnswered(t *testing.T) {
 	s := besideAGiant(t, coflow.Ingress, 1)
 	h := s.hosts[0]
 	in := h.inbound.all[0]
-	h.gates[coflow.Ingress].Hear(s.now, &in.lane, port, in.offset+coflow.KB)
-	if h.Step(s.now); in.credit == 0 || in.pleadedAt == 0 {
-		t.Errorf("it has credit for %d bytes, and an answer has been due since %v", in.credit, in.pleadedAt)
+	h.gates[coflow.Ingress].Hear(s.now, &in.lane, gate.Word{Due: port, OwedTo: in.offset+coflow.KB})
+	if h.Step(s.now); in.credit == 0 || in.awaitedAt == 0 {
+		t.Errorf("it has credit for %d bytes, and an answer has been due since %v", in.credit, in.awaitedAt)
 	}
+}
+
+func TestCreditForTheSliceThatIsOutDoesNotStandInForARescue(t *testing.T) {
+	s := newFanOut(t, coflow.Ingress, 1)
+	s.messages(2*time.Second, func() {
+		for _, in := range s.hosts[0].inbound.all {
+			in.awaitedAt = s.now // as if its sender kept giving such credit back
+		}
+		if s.stall(s.flows...) > 450*ms {
+			t.Fatalf("the coflow has been still for %v", s.stall(s.flows...))
+		}
+	})
 }

@@ -42,7 +42,7 @@ func (h *Host) delivering(now coflow.Time, in *Inbound, m *wire.Message) {
 	}
 }
 
-// Answered follows Shell.Ask: the application has read up to an offset, and is reading on or waiting for more.
+// Answered follows Shell.Ask: the application has read up to an offset, and has come for more.
 func (h *Host) Answered(now coflow.Time, in *Inbound, upTo coflow.Bytes) {
 	if in.ended {
 		return
@@ -51,7 +51,7 @@ func (h *Host) Answered(now coflow.Time, in *Inbound, upTo coflow.Bytes) {
 	var read wire.Flags
 	switch {
 	case in.watchedAt == 0:
-	case upTo <= in.watchedFrom && upTo >= in.held: // it was waiting, and has yet to see those bytes
+	case upTo <= in.watchedFrom: // it was asked before those bytes came
 		h.askReader(now, in)
 	default:
 		in.use.read(in.watchedAt)

@@ -219,7 +219,7 @@ func (h *Host) giveCredit(now coflow.Time) coflow.Time {
 		h.outstanding += n
 		m := h.answer(now, in, wire.Credit)
 		if lane.Owed() > granted { // other flows may be going without, so its sender must not be silent
-			in.pleadedAt = cmp.Or(in.pleadedAt, now)
+			in.awaitedAt = cmp.Or(in.awaitedAt, now)
 		}
 		if m.Bytes = n; starving {
 			m.Flags |= wire.Starving
@@ -324,7 +324,7 @@ func (h *Host) hearSender(now coflow.Time, peer coflow.Host, m *wire.Message) *I
 	case m.Kind == wire.Return:
 		h.traceBytes(now, trace.Returned, coflow.Ingress, &in.flow, 0, m.Bytes)
 		h.gates[coflow.Ingress].Refund(&in.lane, m.Bytes)
-		in.credit, in.pleadedAt = in.credit-m.Bytes, 0
+		in.credit, in.awaited = in.credit-m.Bytes, awaited{}
 	}
 	h.uncount(in, in.credit)
 	h.hearState(now, in, m)

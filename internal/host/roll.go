@@ -24,9 +24,9 @@ func callRoll[F end](h *Host, now coflow.Time, flows []F) {
 	clear(h.roll)
 	for _, f := range flows {
 		switch f := f.common(); {
-		case f.pleadedAt != 0:
+		case f.awaitedAt != 0:
 			h.roll[f.Peer] = now
-			if late := now - f.pleadedAt; !f.silent && late >= gate.ReviewPeriod/2 && h.doubts.overdue(f.Peer, late-2*h.strain.queue(now)) {
+			if late := now - f.awaitedAt; !f.silent && late >= gate.ReviewPeriod/2 && h.doubts.overdue(f.Peer, late-2*h.strain.queue(now)) {
 				f.silent = true
 				h.place(now, f)
 			}
@@ -35,7 +35,7 @@ func callRoll[F end](h *Host, now coflow.Time, flows []F) {
 		}
 	}
 	for _, f := range flows {
-		if f := f.common(); f.backlogged && !f.resting && f.pleadedAt == 0 && h.isDueACall(now, f) {
+		if f := f.common(); f.backlogged && !f.resting && !f.pleading && h.isDueACall(now, f) {
 			h.roll[f.Peer] = now
 			h.rescue(now, f)
 		}

@@ -145,7 +145,7 @@ func (h *Host) dropCredit(out *Outbound) {
 func (h *Host) tell(now coflow.Time, out *Outbound, kind wire.Kind, n coflow.Bytes) {
 	m := h.compose(now, out, kind)
 	if m.Bytes = n; kind != wire.Ask { // a plea may have crossed this credit, and then gets no other answer
-		out.pleadedAt, out.silent = 0, false
+		out.awaited, out.silent = awaited{}, false
 	}
 	if kind != wire.Data {
 		h.shell.Send(out.Peer, m, nil)
@@ -189,7 +189,8 @@ func (h *Host) hearReceiver(now coflow.Time, peer coflow.Host, m *wire.Message) 
 	} else {
 		out.resting = resting
 	}
-	if out.pleadedAt = 0; m.Flags&wire.Read != 0 {
+	out.awaited = awaited{}
+	if m.Flags&wire.Read != 0 {
 		out.use.read(out.watchedAt)
 		out.watchedAt = 0
 	}

@@ -131,7 +131,7 @@ func (h *Host) backlog(now coflow.Time, f *flow, backlogged bool) {
 	if backlogged && !f.backlogged {
 		f.backloggedAt, f.movedAt = now, now
 	} else if !backlogged && !f.silent {
-		f.pleadedAt = 0
+		f.awaited = awaited{}
 	}
 	if f.backlogged = backlogged; backlogged {
 		f.stirred = true
@@ -184,7 +184,7 @@ func (h *Host) grant(now coflow.Time, f *flow, n coflow.Bytes) {
 // move takes a flow past bytes that have been sent or received.
 func (h *Host) move(now coflow.Time, f *flow, n coflow.Bytes) {
 	f.lane.Moved(n, !f.resting)
-	f.movedAt, f.pleadedAt = now, 0
+	f.movedAt, f.awaited = now, awaited{}
 	p := &f.use.ports[f.side]
 	f.offset, f.credit = f.offset+n, f.credit-n
 	p.Largest = max(p.Largest, f.offset)

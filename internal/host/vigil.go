@@ -1,6 +1,7 @@
 package host
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
@@ -54,7 +55,7 @@ func (h *Host) keepVigil(now coflow.Time, u *use) {
 	var stillest *flow
 	for f := range u.backlog {
 		if waiting = true; f.minded() {
-			if minded = true; f.pleadedAt == 0 && (stillest == nil || f.movedAt < stillest.movedAt) {
+			if minded = true; !f.pleading && (stillest == nil || f.movedAt < stillest.movedAt) {
 				stillest = f
 			}
 		}
@@ -68,7 +69,7 @@ func (h *Host) keepVigil(now coflow.Time, u *use) {
 		h.latest.Stall = max(h.latest.Stall, stillness+now-u.rescuedAt)
 		if now-u.rescuedAt >= max(firstTry, firstTryTrips*h.strain.queue(now)) {
 			for f := range u.backlog {
-				if f.minded() && f.pleadedAt == 0 {
+				if f.minded() && !f.pleading {
 					h.rescue(now, f)
 				}
 			}
@@ -93,7 +94,7 @@ func (u *use) backlog(yield func(*flow) bool) {
 
 // rescue has a flow pass a few bytes, which its other end is bound to answer.
 func (h *Host) rescue(now coflow.Time, f *flow) {
-	f.pleadedAt = now
+	f.awaited = awaited{cmp.Or(f.awaitedAt, now), true}
 	switch f := f.lane.Flow.(type) {
 	case *Outbound:
 		m := h.compose(now, f, wire.Ask)

@@ -23,8 +23,9 @@ type Reader struct {
 	stride   coflow.Bytes // how much more it wants to be told of
 	whole    bool         // held is the flow's size
 
-	asked   bool // by the agent, whether the application is reading
-	waiting int  // reads that have no bytes yet
+	asked   bool         // by the agent, whether the application is reading
+	askedAt coflow.Bytes // what it held then
+	waiting int          // reads that have no bytes yet
 	onward  func() (unread bool)
 	looking bool // a timer will call that again
 	lookIn  time.Duration
@@ -81,7 +82,7 @@ func (r *Reader) handle(m *wire.Local, payload *rope.Rope) {
 	case m.Op == wire.OpClosed && r.confirmed:
 		r.finish(nil)
 	case m.Op == wire.OpReading:
-		if r.asked = true; r.waiting > 0 && r.bytes.Len() == 0 {
+		if r.asked, r.askedAt = true, r.held; r.waiting > 0 {
 			r.answer()
 		}
 		return
@@ -121,9 +122,6 @@ func (r *Reader) await() error {
 }
 
 func (r *Reader) consumed() {
-	if r.bytes.Len() > 0 { // one that has taken the last byte may not come back for more
-		r.answer()
-	}
 	if !r.whole && r.held-coflow.Bytes(r.bytes.Len())-r.reported >= max(r.stride, 1) {
 		r.tell(r.report(wire.Local{Op: wire.OpTaken}), nil)
 	}
@@ -139,10 +137,11 @@ func (r *Reader) PassesOn(unread func() bool) {
 	r.onward = unread
 }
 
-// answer tells the agent that the application is reading, if it has asked.
+// answer is called when the application comes for bytes. It counts as reading only once it has had all that were here when
+// the agent asked: one that is slower has a stock, and needs nothing from the slice.
 func (r *Reader) answer() {
 	switch {
-	case !r.asked || r.whole || r.over || r.looking:
+	case !r.asked || r.whole || r.over || r.looking || r.held-coflow.Bytes(r.bytes.Len()) < r.askedAt:
 	case r.onward != nil && r.onward():
 		r.looking, r.lookIn = true, min(max(2*r.lookIn, firstLook), lastLook)
 		time.AfterFunc(r.lookIn, func() {
@@ -172,6 +171,7 @@ func (r *Reader) take(batch *rope.Rope, n int) error {
 	if err := r.await(); err != nil {
 		return err
 	}
+	r.answer()
 	n = min(n, r.bytes.Len())
 	r.bytes.Share(batch, 0, n)
 	r.bytes.Discard(n)

@@ -214,17 +214,19 @@ func TestAReaderSaysThatItIsReadingOnlyWhenItIs(t *testing.T) {
 	var passedOn atomic.Bool // and not read there
 	r.PassesOn(passedOn.Load)
 
+	a.say(wire.Local{Op: wire.OpData, Stream: stream, Bytes: 1000}, "tw")
 	ask()
-	a.say(wire.Local{Op: wire.OpData, Stream: stream, Bytes: 1000}, "four")
+	a.say(wire.Local{Op: wire.OpData, Stream: stream, Offset: 2, Bytes: 1000}, "o!")
 	r.mu.Lock()
-	for r.held == 0 {
+	for r.held < 4 {
 		r.changed.Wait()
 	}
 	r.mu.Unlock()
-	must(r.Read(make([]byte, 1)))
-	want("having rested until it read a byte", 4, 3)
+	for range 4 {
+		must(r.Read(make([]byte, 1)))
+	}
+	want("having sipped what it held when it was asked", 4, 2)
 
-	must(r.Read(make([]byte, 3)))
 	var reads sync.WaitGroup
 	defer reads.Wait()
 	defer r.Close()

@@ -41,7 +41,7 @@ const (
 	OpOffer                   // to a listener: Key is waiting
 	OpClosed                  // the stream with Key is over, by Cause and Text if it failed. Stream 0 is all of them
 	OpForget                  // Key's coflow has ended, and needs no more OpReconfirm
-	OpReading                 // to a reader: say when the application next reads or waits to. From a reader: it does, and stands as in OpTaken
+	OpReading                 // to a reader: say when the application has read all this and comes for more. From a reader: it has, and stands as in OpTaken
 )
 
 // FirstWindow is how much a writer may send before the agent has asked for any.

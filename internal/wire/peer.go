@@ -91,6 +91,7 @@ type Message struct {
 	Want   coflow.Bytes // from the sender: the offset up to which it asks for credit
 	Owed   coflow.Bytes // the offset up to which the slice is to serve the flow
 	Due    coflow.Rate  // the flow's part of the slice on the author's port
+	Untold coflow.Bytes // what it has been due there since the last message, beyond the Due in that
 
 	// Clock is the author's. The other end's next message has that reading in Echo, plus the time for which it was
 	// kept, so that both can time the path.
