@@ -153,3 +153,30 @@ func TestBytesCountOnceThoughTheirAgentDiesWithAClientThatIsNotReading(t *testin
 		})
 	}
 }
+
+// Only an answer that has reached the core lets it ask again.
+func TestAReaderThatAnswersIsAskedAgain(t *testing.T) {
+	t.Parallel()
+	b := newTestbed(t, 2, func(c *config.Cluster) { c.Hosts[1].Capacity = config.Rate(10 * coflow.Mbps) })
+	conn, w := b.rawClient(1), b.writer(b.client(0), 0, "h1")
+	say := func(m wire.Local) {
+		conn.Queue(m.AppendFrame(nil, nil), nil)
+		conn.Flush()
+	}
+	say(wire.Local{Op: wire.OpReceive, Stream: 1, Ticket: b.ticket})
+	sent := inBackground(func() error { return send(w, 100_000_000) })
+	var m wire.Local
+	var payload rope.Rope
+	defer payload.Reset()
+	for held, asked := coflow.Bytes(0), 0; asked < 3; held += coflow.Bytes(payload.Len()) {
+		if err := m.ReadFrame(conn, &payload); err != nil {
+			t.Fatal(err)
+		}
+		if m.Op == wire.OpReading {
+			asked++
+			say(wire.Local{Op: wire.OpReading, Stream: 1, Offset: held})
+		}
+	}
+	conn.Close()
+	b.expect(sent(), wire.Aborted)
+}

@@ -221,3 +221,31 @@ func TestADueThatIsLowWheneverItIsToldIsStillPaid(t *testing.T) {
 		t.Errorf("it got %.3f of the port, and its share is 0.05", part)
 	}
 }
+
+func TestUnreadBytesPayNoDebtAndSmallCoflowsInheritNone(t *testing.T) {
+	b, lanes := squeezed(2)
+	resting, heir, small := lanes[0], lanes[1], b.add(1, 1, 0)
+	if resting.Moved(1000, false); resting.member.account.debt != 0 {
+		t.Errorf("unread bytes left a debt of %.0f", resting.member.account.debt)
+	}
+	b.Backlog(0, resting, Absent)
+	b.Bequeath(0, resting, 1000)
+	if b.review(); heir.lag != 1000 || small.lag != 0 {
+		t.Errorf("of 1000 unread bytes, the giant is owed %.0f and the small coflow %.0f", heir.lag, small.lag)
+	}
+}
+
+func TestDuesAreBackdatedByNoMoreThanTheirTenantsTotalHasRisen(t *testing.T) {
+	b, lanes := squeezed(10)
+	b.Hear(0, lanes[0], Word{Due: 0.004 * b.Capacity()}) // so the total is 0.049
+	b.pass(time.Second)
+	for _, l := range lanes[:9] {
+		b.Backlog(b.now, l, Absent)
+	}
+	last := lanes[9]
+	before, a := last.lag, last.member.account
+	a.lanes = lanes
+	if b.backdate(a); last.lag-before > float64((0.002 * b.Capacity()).Over(b.Grace()+ReviewPeriod)) {
+		t.Errorf("it gained %.0f bytes", last.lag-before)
+	}
+}

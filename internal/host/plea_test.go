@@ -184,7 +184,7 @@ func TestCreditFromTheSliceMustBeAnswered(t *testing.T) {
 	s := besideAGiant(t, coflow.Ingress, 1)
 	h := s.hosts[0]
 	in := h.inbound.all[0]
-	h.gates[coflow.Ingress].Hear(s.now, &in.lane, gate.Word{Due: port, OwedTo: in.offset+coflow.KB})
+	h.gates[coflow.Ingress].Hear(s.now, &in.lane, gate.Word{Due: port, OwedTo: in.offset + coflow.KB})
 	if h.Step(s.now); in.credit == 0 || in.awaitedAt == 0 {
 		t.Errorf("it has credit for %d bytes, and an answer has been due since %v", in.credit, in.awaitedAt)
 	}
@@ -200,4 +200,21 @@ func TestCreditForTheSliceThatIsOutDoesNotStandInForARescue(t *testing.T) {
 			t.Fatalf("the coflow has been still for %v", s.stall(s.flows...))
 		}
 	})
+}
+
+func TestARescuesCreditIsKeptLongerAndAskedForAgain(t *testing.T) {
+	for _, stop := range []time.Duration{2 * hold, 2 * expiry} {
+		s := besideAGiant(t, coflow.Ingress, 1)
+		h := s.hosts[0]
+		h.rescue(s.now, &h.inbound.all[0].flow)
+		h.Step(s.now)
+		s.hosts[1].Receive(s.now, 0, s.intercept(s.flows[0].Key))
+		s.pause(1, stop)
+		s.run(1)
+		if m := s.intercept(s.flows[0].Key); stop < expiry && m.Kind != wire.Data {
+			t.Errorf("after %v the credit went back", stop)
+		} else if stop > expiry && s.intercept(m.Key).Flags&wire.Starving == 0 {
+			t.Error("it asked again as any flow would")
+		}
+	}
 }

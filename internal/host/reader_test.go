@@ -144,3 +144,31 @@ func TestTimeWithoutABacklogIsNoStillness(t *testing.T) {
 		t.Errorf("it is taken to have been still for %v", s.now-out.use.readAt)
 	}
 }
+
+func TestAFlowThatIsGivenUpLeavesItsDebtToTheNext(t *testing.T) {
+	s := newStage(t, 2)
+	for _, h := range s.hosts {
+		h.lease(func(l *wire.Lease) { l.Settings.Lease, l.Settings.Variant = time.Minute, coflow.CentralOnly })
+	}
+	for id := range coflow.FlowID(40) { // none lasts until a debt of its own would be paid
+		out := s.between(coflow.Egress, coflow.FlowKey{Coflow: 1, Flow: id}, 1)
+		s.run(250 * ms)
+		s.hosts[0].AbortSend(s.now, out, "")
+	}
+	if got := s.hosts[1].got; got < (0.1 * port).Over(s.now-time.Second) {
+		t.Errorf("its tenant got %d bytes in %v", got, s.now)
+	}
+}
+
+func TestAnAnswerFromBeforeTheWatchedBytesIsNoRead(t *testing.T) {
+	s := besideAGiant(t, coflow.Ingress, 1)
+	h := s.hosts[0]
+	in := h.inbound.all[0]
+	h.clogged = true
+	for in.watchedAt == 0 && s.now < 2*time.Second {
+		s.run(ms)
+	}
+	if s.run(ms); in.watchedAt == 0 {
+		t.Error("a reader that has yet to get the bytes is taken to have read them")
+	}
+}
