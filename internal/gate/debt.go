@@ -62,7 +62,7 @@ func (g *Gate) accrue(now coflow.Time, l *Lane) {
 	margin := g.Slice() / slice
 	l.mark = perLane
 	l.add(min(ours, theirs) * margin)
-	l.untold, l.withheld = l.untold+max(ours-told*slack, 0), l.withheld+max(ours-theirs, 0)
+	l.untold, l.withheld = l.untold+max(ours-told*margin, 0), l.withheld+max(ours-theirs, 0)
 	// Their due may have grown too, and then one of the two has to speak first.
 	l.misled += max(min(ours, 2*theirs)-told*margin, 0) - max(min(told, theirs)-ours*margin*margin, 0)
 }

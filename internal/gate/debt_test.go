@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/policy"
 )
 
 // squeezed returns a port on which tenant 1 gets nothing but its half of the slice, and that tenant's lanes.
@@ -247,5 +248,20 @@ func TestDuesAreBackdatedByNoMoreThanTheirTenantsTotalHasRisen(t *testing.T) {
 	a.lanes = lanes
 	if b.backdate(a); last.lag-before > float64((0.002 * b.Capacity()).Over(b.Grace()+ReviewPeriod)) {
 		t.Errorf("it gained %.0f bytes", last.lag-before)
+	}
+}
+
+// The largest slice has less than the usual slack to cover what is not told.
+func TestWhatWasToldAndWhatWasNotAddUpToTheDue(t *testing.T) {
+	b, lanes := squeezed(2)
+	settings, terms := coflow.DefaultSettings(), b.terms
+	settings.Slice = 0.4
+	terms.Rules = policy.New(settings)
+	b.Obey(0, terms)
+	told := b.Tell(0, lanes[0]).Due
+	b.Backlog(0, lanes[1], Absent)
+	w := b.Tell(time.Second, lanes[0])
+	if paid := float64(told)*b.Slice()/settings.Slice + float64(w.Untold); paid < 0.999*float64(w.Due) {
+		t.Errorf("the other port would pay %.0f bytes for a second, of %.0f", paid, w.Due)
 	}
 }
