@@ -38,7 +38,7 @@ A host with the `fq` queue paces every socket anyway. We have not measured one.
 
 ## Ingress: messages on top of a full ledger
 
-The ledger let payload reach 104.9%. Each message has a header of 92 bytes, and at 100 Mbps those add 1 to 4%. Both gates now count the messages that pass their port, and take them off what payload may have.
+The ledger let payload reach 104.9%. Each message had a header of 92 bytes (now 100), and at 100 Mbps those add 1 to 4%. Both gates now count the messages that pass their port, and take them off what payload may have.
 They take 3% at most, or a flood of messages could shut a port and break `progress`. The bucket does not count them, so a port pays only when it is near the limit.
 
 | | the counters' busiest, in | simulated: mean CCT on 60 hosts, ms |

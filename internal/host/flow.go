@@ -44,6 +44,7 @@ type flow struct {
 
 	siblings, theirSiblings uint8 // the coflow's backlogged flows on each end's port, as that last said
 	strained                bool  // the other end has asked to be spared messages
+	handover                int8  // reviews for which this end minds it in any case
 
 	skew    wire.Stamp // from our clock to the other end's last reading
 	echoing bool       // that reading has yet to go back

@@ -109,6 +109,7 @@ func TestAFlowThatIsBeingReadIsSeldomWatched(t *testing.T) {
 func TestAReaderThatReportsNoReadsEarnsNoMoreRescues(t *testing.T) {
 	for _, side := range sides {
 		s := besideAGiant(t, side, 2)
+		s.run(time.Second) // by when only the receiver minds them
 		for _, h := range s.hosts {
 			h.resting = map[coflow.FlowKey]bool{s.flows[0].Key: true, s.flows[1].Key: true}
 		}
@@ -116,7 +117,7 @@ func TestAReaderThatReportsNoReadsEarnsNoMoreRescues(t *testing.T) {
 		if s.run(2 * time.Second); s.stall(s.flows...) < 2*time.Second {
 			t.Errorf("%v: its coflow moved %v ago", side, s.stall(s.flows...))
 		}
-		if stall := s.hosts[0].Stats(s.now).Stall; stall <= stillness || stall > 2*stillness {
+		if stall := s.hosts[s.flows[0].Peer].Stats(s.now).Stall; stall <= stillness || stall > 2*stillness {
 			t.Errorf("%v: a first rescue went unread, and the longest stall is shown as %v", side, stall)
 		}
 	}

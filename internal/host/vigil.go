@@ -20,6 +20,8 @@ const (
 	// A rescue has this long to be read, or so many of the host's round trips: if those are slow, more rescues would slow them.
 	firstTry      = 150 * time.Millisecond
 	firstTryTrips = 4
+	// An end goes on minding a flow for so many reviews after the other has taken over, which may be slow to hear of that.
+	handoverReviews = 5
 )
 
 // A vigil is what a host knows of a coflow's progress.
@@ -37,7 +39,11 @@ func (v *vigil) read(since coflow.Time) {
 
 // minded reports whether it is for this end to rescue the flow. No one does while it has bytes that wait for its reader.
 func (f *flow) minded() bool {
-	return f.watchedAt == 0 && !f.resting && (f.siblings > f.theirSiblings || f.siblings == f.theirSiblings && f.side == coflow.Ingress)
+	return f.watchedAt == 0 && !f.resting && (f.outnumbers() || f.handover > 0)
+}
+
+func (f *flow) outnumbers() bool {
+	return f.siblings > f.theirSiblings || f.siblings == f.theirSiblings && f.side == coflow.Ingress
 }
 
 // watch is told that bytes pass, and reports whether this host must now hear when they are read.
@@ -54,6 +60,9 @@ func (h *Host) keepVigil(now coflow.Time, u *use) {
 	waiting, minded := false, false
 	var stillest *flow
 	for f := range u.backlog {
+		if f.handover = max(f.handover-1, 0); f.outnumbers() {
+			f.handover = handoverReviews
+		}
 		if waiting = true; f.minded() {
 			if minded = true; !f.pleading && (stillest == nil || f.movedAt < stillest.movedAt) {
 				stillest = f

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/gate"
 	"github.com/shufflefair/shufflefair/internal/wire"
 )
 
@@ -195,4 +196,25 @@ func TestNoFlowGoesWithoutAByteForLong(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestAFlowThatChangesHandsOnASlowPathIsStillRescuedInTime(t *testing.T) {
+	for phase := 0 * ms; phase < 800*ms; phase += 100 * ms {
+		s := newFanOut(t, coflow.Ingress, 1)
+		out, receiver := s.flows[0], s.hosts[0]
+		in := receiver.inbound.byKey[out.Key]
+		for _, other := range s.flows[1:] {
+			receiver.AbortReceive(s.now, receiver.inbound.byKey[other.Key], "to leave one")
+		}
+		s.hosts[2].away, receiver.strain.severeUntil = 150*ms, coflow.Never // so that no call on the peer stands in
+		s.run(3*time.Second + phase)
+		receiver.gates[coflow.Ingress].Backlog(s.now, &in.lane, gate.Absent)
+		receiver.reply(s.now, in, wire.Ack) // which says that it has fewer flows than the sender now
+		receiver.placeInbound(s.now, in)
+		s.messages(2*time.Second, func() {
+			if s.stall(out) > 800*ms {
+				t.Fatalf("phase %v: it has been still for %v", phase, s.stall(out))
+			}
+		})
+	}
 }
