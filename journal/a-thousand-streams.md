@@ -54,6 +54,8 @@ the streams to ten hosts a third, down to about 10 Gbps. A least window of 4 KB 
 
 ## What is left
 
+The first fault below has since gone, with [the debts of single flows](paying-by-tenant.md).
+
 A tenant that gets under about half of its share of a port has each of its flows served from the slice, before anything else. For thousands of flows that is 47,000 grants of 8 KB a second,
 which is about all that the agents can do, and so the tenant stays under half. That is why the harder shapes do not fill the port. With 5,000 streams to one host, two runs of fifteen on the quiet
 machine fell into this state, at 3 Gbps. With six cores for all processes one run in six did, and every run once the machine was loaded too.

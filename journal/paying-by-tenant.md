@@ -35,12 +35,12 @@ It speaks up only when that is worth 150 ms of the due there, which for a flow b
 the delays and not by a run, and wrote the test that fails. A due that reaches a new peak is now taken to have done so 420 ms ago.
 
 **With a slice of 40%, 2 seeds of 490 then broke the share**, by 1.1 and 1.3 s. We blamed the paying ahead, and less of it did help, erratically: seed 529 went from 1.3 to anywhere between 0.2 and 3.3. We weighted payments by tenant, which did nothing, and took that out.
-Printing the debts showed a path of 10 ms whose credit was at its cap. The cap allowed for one crowd's slice, and the port was paying [two](who-is-at-fault.md). With room for both, the ten worst seeds were all under 0.25 s.
+Printing the debts showed a path of 10 ms whose credit was at its cap. The cap allowed for one crowd's slice, and the port was paying [two](who-is-at-fault.md). With room for both, and debts written off after 1.5 s, the ten worst seeds were all under 0.25 s.
 
 ## Progress
 
 [Our first design](the-slice-as-a-debt.md) had rescued one flow for each coflow, and failed when that flow's reader was resting with room in its buffer. We had said that knowing would need a report for every read. It needs one only when a coflow
-has had no known read for 200 ms: the agent then asks its client to report the next. If the rescued bytes are not read, the coflow's other flows are rescued 200 ms later.
+has had no known read for 200 ms: the agent then asks its client. If the rescued bytes are not read, the coflow's other flows are rescued 200 ms later.
 
 Who rescues? If receivers did, a slow sender of a wide coflow would answer all of them, and the other way round. So the end with more of the coflow's flows does. Both ends say that number in each message, and so agree.
 
@@ -61,14 +61,39 @@ We had set that floor because lingering flows were dear, which was no longer tru
 | and held to five times the pace | 61 | 0.92 |
 | to twice the pace | 54 | 0.61 |
 
-Bearing the longer queue from a pace of 0.75 on gave 2 to 6% better mean CCTs. But on 40 seeds of 20 hosts its p99 was 16.3 against 15.1 (17.5 before all this), and that is our number.
+Bearing the longer queue from a pace of 0.75 on gave 2 to 7% better mean CCTs. But on 40 seeds of 20 hosts its p99 was 16.3 against 15.1 (17.5 before all this), and that is our number.
 
 Two old rules turned out to be harmful. A flow on a path of over 250 ms used to lose its share, to shed load; with cheap payments that only broke the promise, by 15 s at 0.4. And a strained host now hears too seldom to keep a doubt alive,
 so whichever few flows were out of doubt were paid the whole slice, and p99 at 0.4 was 411. It now goes by each flow's last round trip.
 
+## What the audit and the review found
+
+By then 1,000 random runs were clean. [An audit from outside](../docs/independent-audit.md#the-sixth-audit) wrote workloads against the design, and broke it within ten minutes. Our random runs draw faults, and very ordinary traffic.
+Three of the breaches were as old as the slice, and five audits had missed them.
+
+| what the traffic did | how far short | old? | the mend |
+| --- | --- | --- | --- |
+| Seven readers rest with room in their buffers, and one reads. | 49 s of the share | yes | Unread bytes had paid the debt. An agent now asks its clients who is reading; the others' flows leave the slice, and what they left unread is owed again. |
+| The others sip a byte every 80 ms. | 21 s | not tried | Our first question was "do you read?". It is now "have you come back for more, having read all that you had?". |
+| Flows are given up after 250 ms, before their debt falls due. | 26 s | yes | The debt passes to the tenant's next flows. |
+| Nineteen programs behind tunnels rest, and one reads. | 7 s without a byte | no | We had written that the socket's buffer counts as delivery, which was narrowing the promise to fit the code. A tunnel now asks the kernel what its program has left unread. |
+| A crowd comes to the far port in step with its reviews. | 29 s | no | The due was always told at its lowest. We had reasoned that such errors cancel. Each message now also says what was due in between. |
+| Thousands of coflows wait at a sender on the floor. | 1.5 s without a byte | no | Rescues come in bursts, and their credit went back after 3 ms. It is kept, and they are 32 bytes. |
+| Credit for the slice keeps coming back. | 1.9 s without a byte | no | We had used one field for "an answer is due" and "a rescue is under way". |
+| Every path takes 200 ms. | 1.2 s without a byte | no | The second try waited four round trips. It now waits four *queues*: what a trip takes beyond the shortest ever. |
+
+The third old one was in [the count](the-final-count.md). On a path of 300 ms a stall of 0.98 s was also too close for us. A flow could change hands just before its rescue, so the end that gives it up now minds it for another half second.
+
+Two mends could be abused, as the review showed. A tenant that opened twenty flows and gave up nineteen had the last one's due backdated each time, and got twice its share; the tenant's total must now have risen too. And readers that napped
+between reads had every byte owed again, and took 78% of a port for a share of 5%. That is now limited to the share's own rate, **and they can still get up to four times their share** from the slice.
+
+Asking costs little, since a reader that is blocked answers once and is not asked again until it has had bytes. `peak` is as fast as before all of these.
+
 ## What it costs
 
 - A flow no longer gets a byte every 0.6 s, but every 10 s at least. Nothing promised more.
-- A coflow whose rescued reader rests waits 0.6 s for its next byte, so that is now the usual worst stall of a random run, where it was 0.4 to 0.7.
+- A coflow whose rescue goes to a dead peer waits 0.6 s for its next byte, and that is now the usual worst stall of a random run. It was 0.4 to 0.7.
 - A strained host may take 3 s to notice a dead peer to which it owes nothing.
-- For a tunnel, "read" means taken by the program's socket. A program that leaves most of its connections unread, with room in their buffers, gets a byte on the others only in their turn.
+- A tunnel cannot see into a program in another network namespace, and takes it to be reading while its socket has room.
+- A port takes its peer's word for what the slice owes a flow. It used to check that against its own debt.
+- There is more of it: the promises' part of `host` and `gate` has about doubled.
