@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"fmt"
+	"io"
 	"net"
 	"sync"
 	"testing"
@@ -23,6 +24,7 @@ type ledger struct {
 	mu      sync.Mutex
 	counts  map[uint64]coflow.Bytes
 	earlier coflow.Bytes // the most that one has said of those before it
+	spent   coflow.Bytes // the most that one has called so
 	arrived coflow.Bytes // the most that had passed a gate when one of those was made
 }
 
@@ -51,6 +53,7 @@ func (l *ledger) hear(reports []*wire.Report) {
 	for _, r := range reports {
 		for _, u := range r.Uses {
 			l.counts[r.Incarnation] = u.Ports[coflow.Ingress].Bytes
+			l.spent = max(l.spent, u.Spent)
 			l.earlier, l.arrived = max(l.earlier, u.Earlier), max(l.arrived, r.Ports[coflow.Ingress].Moved)
 		}
 	}
@@ -63,6 +66,34 @@ func (l *ledger) totals() (counted, arrived coflow.Bytes) {
 		counted += n
 	}
 	return counted, l.arrived
+}
+
+// awaitArrival has h1 report all that it knows, until that many bytes have passed its gate.
+func (b *testbed) awaitArrival(leader *ledger, total coflow.Bytes) {
+	b.eventually("the leader had a count from after the last frame", func() bool {
+		a := b.agents[1]
+		a.enter()
+		a.core.LeaderChanged(a.now)
+		a.settle()
+		_, arrived := leader.totals()
+		return arrived == total
+	})
+}
+
+func (l *ledger) spentSoFar() coflow.Bytes {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.spent
+}
+
+// newLedgerBed has two hosts that report to a ledger.
+func newLedgerBed(t *testing.T, receiver coflow.Rate) (*testbed, *ledger) {
+	listener := must(net.Listen("tcp", "127.0.0.1:0"))
+	b := newTestbed(t, 2, func(c *config.Cluster) {
+		c.Coordinators = []config.Coordinator{{Agents: listener.Addr().String()}}
+		c.Hosts[1].Capacity = config.Rate(receiver)
+	})
+	return b, b.newLedger(listener)
 }
 
 // A muteClient receives flows, reads its socket only when told to, and never says how far it has come.
@@ -101,26 +132,15 @@ func TestBytesCountOnceThoughTheirAgentDiesWithAClientThatIsNotReading(t *testin
 	const total = flows * size
 	for _, capacity := range []coflow.Rate{fastPort / 4, fastPort} {
 		t.Run(fmt.Sprint("shared memory=", capacity == fastPort), func(t *testing.T) {
-			listener := must(net.Listen("tcp", "127.0.0.1:0"))
-			b := newTestbed(t, 2, func(c *config.Cluster) {
-				c.Coordinators = []config.Coordinator{{Agents: listener.Addr().String()}}
-				c.Hosts[1].Capacity = config.Rate(capacity)
-			})
-			leader, from, to := b.newLedger(listener), b.client(0), new(muteClient)
+			b, leader := newLedgerBed(t, capacity)
+			from, to := b.client(0), new(muteClient)
 			for id := range flows {
 				to.flows = append(to.flows, wire.Local{Op: wire.OpReceive, Stream: uint64(1 + id), Ticket: b.ticket, Key: coflow.FlowKey{Flow: coflow.FlowID(id)}})
 				go func(w *stream.Writer) { _ = send(w, size) }(b.writer(from, id, "h1"))
 			}
 			to.connect(b.rawClient(1))
 			defer func() { to.conn.Close() }()
-			b.eventually("the leader had a count from after the last frame", func() bool {
-				a := b.agents[1]
-				a.enter()
-				a.core.LeaderChanged(a.now)
-				a.settle()
-				_, arrived := leader.totals()
-				return arrived == total
-			})
+			b.awaitArrival(leader, total)
 			awaitCount := func(least coflow.Bytes) {
 				b.eventually("what the client had read was counted", func() bool {
 					counted, _ := leader.totals()
@@ -179,4 +199,69 @@ func TestAReaderThatAnswersIsAskedAgain(t *testing.T) {
 	}
 	conn.Close()
 	b.expect(sent(), wire.Aborted)
+}
+
+func TestBytesAreSpentOnceTheirClientCannotComeBackWithAReceipt(t *testing.T) {
+	b, leader := newLedgerBed(t, fastPort/4)
+	from := b.client(0)
+	awaitSpent := func(want coflow.Bytes) {
+		t.Helper()
+		b.eventually(fmt.Sprint(want, " bytes were spent"), func() bool { return leader.spentSoFar() >= want })
+		if got := leader.spentSoFar(); got != want {
+			t.Fatalf("%d bytes are spent, want %d", got, want)
+		}
+	}
+	begin := func(to *stream.Session, id, size int) *stream.Reader {
+		r := b.reader(to, id)
+		b.expect(write(b.writer(from, id, "h1"), size), nil)
+		must(io.CopyN(io.Discard, r, int64(size)))
+		return r
+	}
+
+	cut := b.client(1)
+	b.transfer(from, cut, "h1", 1, 50_000)
+	a := b.agents[1]
+	a.enter()
+	for s := range a.sessions {
+		if len(s.confirmed) > 0 {
+			s.hangUp()
+		}
+	}
+	a.settle()
+	b.transfer(from, cut, "h1", 2, 60_000) // so it is back, with its confirmation
+
+	leaving := b.client(1)
+	b.transfer(from, leaving, "h1", 3, 4000)
+	begin(leaving, 4, 300)
+	begin(leaving, 5, 20).Abort("enough")
+	awaitSpent(20)
+	leaving.Close()
+	awaitSpent(4320)
+}
+
+func TestAFailedFlowIsNotSpentUntilItsReaderCanKnow(t *testing.T) {
+	const flows, size = 48, 200_000 // as above
+	b, leader := newLedgerBed(t, fastPort/4)
+	from, to := b.client(0), new(muteClient)
+	for id := range flows {
+		to.flows = append(to.flows, wire.Local{Op: wire.OpReceive, Stream: uint64(1 + id), Ticket: b.ticket, Key: coflow.FlowKey{Flow: coflow.FlowID(id)}})
+		go func(w *stream.Writer) { _ = send(w, size) }(b.writer(from, id, "h1"))
+	}
+	to.connect(b.rawClient(1))
+	defer to.conn.Close()
+	b.awaitArrival(leader, flows*size)
+	a := b.agents[1]
+	a.enter()
+	for s := range a.sessions {
+		for _, e := range s.ends {
+			e.abort("it is behind megabytes")
+		}
+	}
+	a.settle()
+	b.transfer(from, b.client(1), "h1", flows, 1)
+	if b.awaitArrival(leader, flows*size+1); leader.spentSoFar() > 0 {
+		t.Fatalf("%d bytes are spent that a successor would be shown receipts for", leader.spentSoFar())
+	}
+	b.expect(to.readUntil(flows*size), nil)
+	b.eventually("all of it was spent", func() bool { return leader.spentSoFar() == flows*size })
 }

@@ -34,10 +34,11 @@ type session struct {
 	inProcess bool // it is the tunnels', and may use their flow IDs
 	congested bool // its client is not reading, so none of its flows gets credit
 	crowded   bool // so much is unread that each of its flows keeps to an equal part of the room
+	cutOff    bool // the agent has hung up on its client
 	unread    coflow.Bytes
 	parcels   []parcel // oldest first
 	ends      map[uint64]localEnd
-	confirmed map[coflow.ID]struct{} // the coflows for which its client remembers flows
+	confirmed map[coflow.ID]coflow.Bytes // the coflows for which its client remembers flows, and what it can prove of them
 }
 
 // A localEnd is what a client's stream is to the agent: a source, a sink or a listener.
@@ -94,7 +95,7 @@ func (a *Agent) serveSession(socket *net.UnixConn, inProcess bool) {
 		a.log.Debug("cannot take a client's connection", "error", err)
 		return
 	}
-	s := &session{outlet: outlet{conn: conn}, agent: a, inProcess: inProcess, ends: map[uint64]localEnd{}, confirmed: map[coflow.ID]struct{}{}}
+	s := &session{outlet: outlet{conn: conn}, agent: a, inProcess: inProcess, ends: map[uint64]localEnd{}, confirmed: map[coflow.ID]coflow.Bytes{}}
 	a.mu.Lock()
 	a.sessions[s] = struct{}{}
 	oneTooMany := len(a.sessions) > maxSessions
@@ -113,8 +114,6 @@ func (a *Agent) serveSession(socket *net.UnixConn, inProcess bool) {
 		address{session: s}.close(err)
 	}
 	delete(a.sessions, s)
-	s.handOver()
-	s.parcels = nil
 	for _, e := range s.ends {
 		if a.ctx.Err() == nil {
 			e.abort("its client on " + a.Name() + " went away")
@@ -122,6 +121,7 @@ func (a *Agent) serveSession(socket *net.UnixConn, inProcess bool) {
 			from.bytes.Reset() // which may keep shared memory mapped
 		}
 	}
+	s.dropParcels(err)
 	a.settle()
 	conn.Finish()
 }
@@ -177,11 +177,11 @@ func (s *session) open(m *wire.Local) error {
 		case wire.OpListen:
 			err = a.openListener(at)
 		case wire.OpReconfirm:
-			s.confirmed[ticket.Coflow] = struct{}{}
 			if m.Stream != 0 {
 				at.close(nil)
 			}
-			a.core.Reconfirm(a.now, ticket, at.key, a.receipts.proven(at.key, m))
+			inherited := a.core.Reconfirm(a.now, ticket, at.key, a.receipts.proven(at.key, m))
+			s.confirmed[ticket.Coflow] += inherited
 		}
 	}
 	if err != nil && m.Stream == 0 {
@@ -237,9 +237,14 @@ func (at address) tellBy(queue func(*outlet, *rope.Rope) int, m wire.Local, payl
 	m.Stream = at.number
 	a.frame = m.AppendFrame(a.frame[:0], payload)
 	if waiting = queue(&at.session.outlet, payload); waiting > maxSessionQueue {
-		at.session.conn.Close()
+		at.session.hangUp()
 	}
 	return waiting
+}
+
+func (s *session) hangUp() {
+	s.cutOff = true
+	s.conn.Close()
 }
 
 // close is the last that the client hears of a stream.

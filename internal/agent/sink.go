@@ -191,12 +191,13 @@ func (k *sink) abort(reason string) {
 }
 
 func (k *sink) ended(err error) {
-	if err == nil {
-		k.session.confirmed[k.key.Coflow] = struct{}{}
-	}
 	k.setUnread(0)
 	k.session.agent.counts.count(coflow.Ingress, err)
-	k.close(err)
+	if k.close(err); err == nil {
+		k.session.confirmed[k.key.Coflow] += k.in.Provable()
+	} else {
+		k.session.track(k.in, 0)
+	}
 }
 
 // A listener tells a client of the flows of one coflow that arrive with no reader.

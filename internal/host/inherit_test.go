@@ -5,18 +5,22 @@ import (
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/gate"
+	"github.com/shufflefair/shufflefair/internal/wire"
 )
+
+func (a *actor) lastUse() (last wire.Use) {
+	for _, r := range a.reports {
+		for _, u := range r.Uses {
+			last = u
+		}
+	}
+	return last
+}
 
 func (a *actor) wantEarlier(want coflow.Bytes) {
 	a.stage.t.Helper()
 	a.stage.run(Heartbeat)
-	var got coflow.Bytes
-	for _, r := range a.reports {
-		for _, u := range r.Uses {
-			got = u.Earlier
-		}
-	}
-	if got != want {
+	if got := a.lastUse().Earlier; got != want {
 		a.stage.t.Fatalf("it reports %d bytes of its predecessors, want %d", got, want)
 	}
 }
@@ -54,6 +58,45 @@ func TestWhatReadersProveOfEarlierAgentsIsReportedOnce(t *testing.T) {
 	h.Confirm(s.now, h.finished[len(h.finished)-1])
 	h.Reconfirm(s.now, ticket, numbered(5), 50_000)
 	h.wantEarlier(4301)
+}
+
+func TestOnlyBytesWithoutAReceiptAreSpentAtOnce(t *testing.T) {
+	s := newStage(t, 2)
+	h := s.hosts[1]
+	receive := func(id coflow.FlowID, held, size coflow.Bytes, proven bool) *Inbound {
+		in, err := h.Attach(s.now, ticket, numbered(id), held, coflow.GB)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if proven {
+			h.Proven(in)
+		}
+		out, err := s.hosts[0].Open(s.now, ticket, numbered(id), 1, held, "")
+		if err != nil {
+			t.Fatal(err)
+		}
+		s.hosts[0].Supply(s.now, out, size, false)
+		s.run(2 * Heartbeat)
+		return in
+	}
+	wantSpent := func(want coflow.Bytes) {
+		t.Helper()
+		s.run(Heartbeat)
+		if got := h.lastUse().Spent; got != want {
+			t.Fatalf("it reports %d bytes as spent, want %d", got, want)
+		}
+	}
+	in := receive(1, 1000, 3000, true)
+	receive(2, 100, 300, false)
+	receive(coflow.FirstTunnelFlow, 0, 10, true)
+	wantSpent(210)
+	h.AbortReceive(s.now, in, "its reader may never hear of this")
+	wantSpent(210)
+	h.Spend(ticket.Coflow, in.Provable())
+	wantSpent(3210)
+
+	h.reports = nil
+	h.wantEarlier(1000) // again, since the first time may have been before any lease
 }
 
 func TestAFlowThatHasBeenForgottenIsNotInheritedAgain(t *testing.T) {

@@ -34,6 +34,8 @@ type Inbound struct {
 
 	opened   bool // by a peer, at some time
 	reader   bool
+	proven   bool          // its reader gets receipts, and may show them to this agent's successor
+	provable coflow.Bytes  // what those stand for in its coflow's counts
 	transit  coflow.Bytes  // received, and not yet Handed
 	held     coflow.Bytes  // by the reader
 	acked    coflow.Bytes  // held, as the sender last heard it
@@ -120,22 +122,24 @@ func (h *Host) Confirm(now coflow.Time, in *Inbound) {
 	h.endInbound(now, in, nil)
 }
 
-// Reconfirm says that an earlier incarnation of this agent had a flow of that size confirmed.
-func (h *Host) Reconfirm(now coflow.Time, t coflow.Ticket, key coflow.FlowKey, size coflow.Bytes) {
+// Reconfirm says that an earlier incarnation of this agent had a flow of that size confirmed. It returns how many
+// of those bytes were news.
+func (h *Host) Reconfirm(now coflow.Time, t coflow.Ticket, key coflow.FlowKey, size coflow.Bytes) (inherited coflow.Bytes) {
 	u := h.ticketedUse(now, t)
 	if in := h.inbound.byKey[key]; in != nil {
 		if !in.reader {
-			h.inherit(u, size)
+			inherited = h.inherit(u, size)
 		}
 		in.finished, in.offset, in.reviewed = true, size, size
 		h.Confirm(now, in)
 		u.ports[coflow.Ingress].past.add(key, outcome{peer: in.Peer, anyPeer: !in.opened, size: size})
 	} else if _, known := u.ports[coflow.Ingress].past.find(key); !known && !u.state.Ended() && !h.sated(u) {
 		u.ports[coflow.Ingress].past.add(key, outcome{anyPeer: true, size: size})
-		h.inherit(u, size)
+		inherited = h.inherit(u, size)
 		h.acknowledge(now, u, key.Flow, h.config.Host, size)
 		h.reportBy(now)
 	}
+	return inherited
 }
 
 // AbortReceive gives a flow up.

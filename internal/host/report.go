@@ -32,33 +32,6 @@ func (h *Host) LeaderChanged(now coflow.Time) {
 	h.reportBy(now)
 }
 
-// Handed says that a flow's next n bytes will reach its reader even if this agent dies now. Only then do they count: a
-// successor goes on from what the reader holds, and the leader adds their counts up. The flow may have ended since.
-func (h *Host) Handed(now coflow.Time, in *Inbound, n coflow.Bytes) {
-	if n = min(n, in.transit); n == 0 {
-		return
-	}
-	in.transit -= n
-	in.use.count(coflow.Ingress, n)
-	if in.ended { // its coflow may be about to complete
-		h.touch(in.use)
-		h.reportBy(h.pace.Completion(now))
-	}
-}
-
-// Proven says that a reader which has just been attached did get what it holds from this host. The agent that gave it
-// those bytes may have died before it could report them.
-func (h *Host) Proven(in *Inbound) { h.inherit(in.use, in.held) }
-
-// inherit takes in what predecessors delivered of a flow that has had no reader here. Once outcomes have been
-// forgotten, any flow may have had one, and so have been counted.
-func (h *Host) inherit(u *use, n coflow.Bytes) {
-	if n > 0 && !u.forgetful {
-		u.earlier += n
-		h.touch(u)
-	}
-}
-
 func (h *Host) touch(u *use) {
 	if !u.changed {
 		u.changed, h.changed = true, append(h.changed, u)
@@ -97,7 +70,7 @@ func (h *Host) report(now coflow.Time) {
 	counts, h.nextReport = h.pace.Report(now, h.jitter.Float64())
 	if counts || h.terms.Rules.Policy == coflow.Aalo { // whose score is a sum that no gate can see
 		for _, u := range h.order {
-			if u.grown {
+			if u.grown || u.earlier > 0 { // a proof counts in full only from a report that answers a lease
 				h.touch(u)
 			}
 		}
@@ -113,7 +86,8 @@ func (h *Host) report(now coflow.Time) {
 			continue
 		}
 		r.Uses = append(r.Uses, wire.Use{
-			Coflow: u.id, Held: u.holds > 0, Earlier: u.earlier, Ports: [2]wire.PortUse{u.ports[0].PortUse, u.ports[1].PortUse},
+			Coflow: u.id, Held: u.holds > 0, Earlier: u.earlier, Spent: u.spent,
+			Ports: [2]wire.PortUse{u.ports[0].PortUse, u.ports[1].PortUse},
 		})
 	}
 	for side, g := range h.gates {

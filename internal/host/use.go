@@ -24,6 +24,7 @@ type use struct {
 	ports     [2]portUse
 	holds     int
 	earlier   coflow.Bytes // delivered by this agent's predecessors, as far as readers have proved it
+	spent     coflow.Bytes // of those and of this agent's own, the ones that no reader can prove to a successor
 	acks      useAcks
 	changed   bool // since the last report
 	grown     bool // likewise, but only its counts

@@ -45,6 +45,7 @@ type host struct {
 	leasedAt    coflow.Time
 	answeredAt  coflow.Time // when its last answer was due, or its next is
 	leases      uint64
+	firstLease  uint64 // of this life
 
 	// Its newest report was made after freshAt, on our clock: it mentioned the lease that left at probeAt.
 	freshAt, probeAt coflow.Time

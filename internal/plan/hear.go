@@ -15,6 +15,7 @@ type mention struct {
 	life        uint32
 	number      coflow.Host
 	full        bool
+	latest      bool // every other incarnation that has been heard of came before this one
 }
 
 // A pile is what one desk has dealt to one book.
@@ -59,6 +60,7 @@ func (d *desk) deal(now coflow.Time, r *wire.Report) {
 			h.renews = 0
 		}
 		h.contact, h.incarnation, h.seq, h.synced = true, r.Incarnation, 0, false
+		h.firstLease = h.leases + 1
 	}
 	if r.Seq <= h.seq {
 		return
@@ -78,9 +80,11 @@ func (d *desk) deal(now coflow.Time, r *wire.Report) {
 		h.freshAt, h.probe = h.probeAt, 0
 	}
 	d.owe(now, h, atOnce)
+	// Incarnations have no order, and a dead one's report may come late. But one that has taken a lease was alive then.
+	latest := r.Lease == p.fence(r.Lease.Seq) && r.Lease.Seq >= h.firstLease
 	for i := range r.Uses {
 		pile := &d.piles[r.Uses[i].Coflow%parts]
-		pile.mentions = append(pile.mentions, mention{&r.Uses[i], h, h.incarnation, h.life, h.id, r.Full})
+		pile.mentions = append(pile.mentions, mention{&r.Uses[i], h, h.incarnation, h.life, h.id, r.Full, latest})
 	}
 	for _, ack := range r.Acks {
 		pile := &d.piles[ack.Coflow%parts]
@@ -158,6 +162,10 @@ func (e *entry) hear(now coflow.Time, m *mention) {
 		e.retire(u)
 		u.host, u.life, u.saved = m.host, m.life, e.past.count(m.number, m.incarnation)
 		u.counted, u.proven = Count{m.number, m.incarnation, u.saved}, e.past.count(m.number, allIncarnations) > 0
+		u.spent, u.spending = e.past.count(m.number|spentMark, m.incarnation), false
+	}
+	if m.told.Spent > u.spent {
+		u.spent, u.spending, e.unsaved = m.told.Spent, true, true
 	}
 	if m.told.Ports != u.ports {
 		e.activeAt = now
@@ -166,7 +174,7 @@ func (e *entry) hear(now coflow.Time, m *mention) {
 	e.update(u, &m.told.Ports, m.told.Held)
 	u.heardAt = now
 	if received := u.ports[coflow.Ingress].Bytes; u.proven || m.told.Earlier > 0 {
-		e.recount(u, received, m.told.Earlier)
+		e.recount(u, received, m)
 	} else if received > u.counted.Bytes {
 		e.service, u.counted.Bytes, e.unsaved = e.service+received-u.counted.Bytes, received, true
 	}
@@ -190,8 +198,11 @@ func (e *entry) hear(now coflow.Time, m *mention) {
 }
 
 // recount is for a host whose agent has restarted during the coflow. That is rare, so it is worked out in the past.
-func (e *entry) recount(u *use, received, earlier coflow.Bytes) {
-	host := u.counted.Host
+func (e *entry) recount(u *use, received coflow.Bytes, m *mention) {
+	host, earlier := m.number, m.told.Earlier
+	if m.latest { // what a later one has spent may be among these bytes
+		earlier += e.past.spentByOthers(host, m.incarnation)
+	}
 	e.past.Merge(Progress{Counts: []Count{u.counted}})
 	before := e.past.received(host)
 	if all := (Count{host, allIncarnations, earlier + received}); all.Bytes > e.past.count(host, allIncarnations) {
@@ -261,8 +272,10 @@ func (e *entry) retire(u *use) {
 	}
 	e.update(u, &[2]wire.PortUse{}, false)
 	e.notify(u).coflows, u.life = -1, 0
-	if count := u.counted; count.Bytes > 0 {
-		e.past.Merge(Progress{Counts: []Count{count}})
-		e.newCounts = append(e.newCounts, count)
+	for _, count := range [...]Count{u.counted, u.spentCount()} {
+		if count.Bytes > 0 {
+			e.past.Merge(Progress{Counts: []Count{count}})
+			e.newCounts = append(e.newCounts, count)
+		}
 	}
 }

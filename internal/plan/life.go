@@ -266,6 +266,9 @@ func (e *entry) save() Progress {
 		if u.counted.Bytes > u.saved {
 			changed.Counts, u.saved = append(changed.Counts, u.counted), u.counted.Bytes
 		}
+		if u.spending {
+			changed.Counts, u.spending = append(changed.Counts, u.spentCount()), false
+		}
 	}
 	e.past.Acked = e.past.Acked.Union(changed.Acked)
 	e.newCounts, e.newAcks, e.unsaved = nil, nil, false

@@ -9,15 +9,21 @@ import (
 
 // A use is a coflow on a host.
 type use struct {
-	host    *host
-	counted Count        // what the host's incarnation has received, as included in the entry's service
-	saved   coflow.Bytes // of that, in a checkpoint
-	life    uint32       // the host's when it was last heard, or 0 once that has been swept away
-	held    bool
-	proven  bool // the entry's past has a count of all the host's incarnations
-	ports   [2]wire.PortUse
-	rates   [2]coflow.Rate
-	heardAt coflow.Time
+	host     *host
+	counted  Count        // what the host's incarnation has received, as included in the entry's service
+	saved    coflow.Bytes // of that, in a checkpoint
+	spent    coflow.Bytes // see spentMark
+	life     uint32       // the host's when it was last heard, or 0 once that has been swept away
+	held     bool
+	proven   bool // the entry's past has a count of all the host's incarnations
+	spending bool // spent has grown since the last checkpoint
+	ports    [2]wire.PortUse
+	rates    [2]coflow.Rate
+	heardAt  coflow.Time
+}
+
+func (u *use) spentCount() Count {
+	return Count{u.counted.Host | spentMark, u.counted.Incarnation, u.spent}
 }
 
 func (u *use) open() int {

@@ -66,9 +66,13 @@ type Count struct {
 }
 
 // allIncarnations marks a count of what a host's readers have proved to a restarted agent, together with that agent's own.
-// It has what the dead never reported, and lacks the flows of readers that are gone, so the host has received the larger
-// of it and the sum of the others. Neither is ever too much, whichever reports come late or twice.
+// It has what the dead never reported, and of the flows of readers that are gone only what was called spent. So the host has
+// received the larger of it and the sum of the others. Neither is ever too much, whichever reports come late or twice.
 const allIncarnations = math.MaxUint64
+
+// spentMark is added to the host of a count that is no service itself: the bytes that an incarnation has said can never be
+// proved to a later one. Such counts sort last.
+const spentMark coflow.Host = 1 << 31
 
 func (c Count) compare(other Count) int {
 	return cmp.Or(cmp.Compare(c.Host, other.Host), cmp.Compare(c.Incarnation, other.Incarnation))
@@ -104,7 +108,7 @@ func (p *Progress) Service() (total coflow.Bytes) {
 // ByHost yields what each host has received.
 func (p *Progress) ByHost() iter.Seq[coflow.Bytes] {
 	return func(yield func(coflow.Bytes) bool) {
-		for rest := p.Counts; len(rest) > 0; {
+		for rest := p.Counts; len(rest) > 0 && rest[0].Host < spentMark; {
 			var received coflow.Bytes
 			if received, rest = addUp(rest, rest[0].Host); !yield(received) {
 				return
@@ -117,6 +121,11 @@ func (p *Progress) received(host coflow.Host) coflow.Bytes {
 	i, _ := slices.BinarySearchFunc(p.Counts, Count{Host: host}, Count.compare)
 	received, _ := addUp(p.Counts[i:], host)
 	return received
+}
+
+// spentByOthers adds up what a host's other incarnations have spent.
+func (p *Progress) spentByOthers(host coflow.Host, incarnation uint64) coflow.Bytes {
+	return p.received(host|spentMark) - p.count(host|spentMark, incarnation)
 }
 
 // addUp takes a host's counts from the front of sorted ones.

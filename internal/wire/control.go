@@ -29,6 +29,7 @@ type Use struct {
 	Coflow  coflow.ID
 	Held    bool         // the host still takes tunnels for it
 	Earlier coflow.Bytes // what the agent's earlier incarnations delivered, as far as readers have proved it
+	Spent   coflow.Bytes // of those and of its own received bytes, the ones that nobody can prove to a later incarnation
 	Ports   [2]PortUse   // by side
 }
 

@@ -36,15 +36,15 @@ func (u *Use) pack(r *row) int {
 	u.Ports[coflow.Egress].pack((*portColumns)(r[2:]))
 	u.Ports[coflow.Ingress].pack((*portColumns)(r[9:]))
 	r[16], r[17] = protowire.EncodeBool(u.Ports[coflow.Egress].Waiting), protowire.EncodeBool(u.Ports[coflow.Ingress].Waiting)
-	r[18] = uint64(u.Earlier)
-	return 19
+	r[18], r[19] = uint64(u.Earlier), uint64(u.Spent)
+	return 20
 }
 
 func (u *Use) unpack(r *row) bool {
-	u.Coflow, u.Held, u.Earlier = coflow.ID(r[0]), r[1] != 0, coflow.Bytes(r[18])
+	u.Coflow, u.Held, u.Earlier, u.Spent = coflow.ID(r[0]), r[1] != 0, coflow.Bytes(r[18]), coflow.Bytes(r[19])
 	u.Ports[coflow.Egress].Waiting, u.Ports[coflow.Ingress].Waiting = r[16] != 0, r[17] != 0
 	return u.Ports[coflow.Egress].unpack((*portColumns)(r[2:])) && u.Ports[coflow.Ingress].unpack((*portColumns)(r[9:])) &&
-		r[18] <= maxSigned
+		max(r[18], r[19]) <= maxSigned
 }
 
 // portColumns can never grow. A new field of PortUse takes two new columns at the end of its Use.

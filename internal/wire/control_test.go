@@ -115,6 +115,7 @@ func TestBadValuesAreRefused(t *testing.T) {
 		"NaN capacity":    &Report{Capacity: coflow.Rate(math.NaN())},
 		"negative bytes":  &Report{Uses: []Use{{Ports: [2]PortUse{{Bytes: -1}}}}},
 		"negative proof":  &Report{Uses: []Use{{Earlier: -1}}},
+		"negative spent":  &Report{Uses: []Use{{Spent: -1}}},
 		"huge bytes":      &Report{Ports: [2]PortTotals{{Moved: math.MaxInt64}}},
 		"negative time":   &Report{SentAt: -1},
 		"endless list":    &Report{Acks: make([]Acked, maxListLength+1)},

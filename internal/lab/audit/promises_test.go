@@ -236,6 +236,10 @@ func TestServiceRollback(t *testing.T) {
 			restarted(j)
 			j.send(0, 0, 1, 100).end(ms, false, false)
 		})},
+		plant{"lost with an earlier agent, which had had time to tell of an abort", "400000 had been delivered", failover(399_999, func(j *job) {
+			j.fault(record.AgentKilled, 1100*ms, 2*sec, 1)
+			j.send(0, 0, 1, 100).end(ms, false, false)
+		})},
 		plant{"counted twice", "at most 625000 had been sent", failover(626_000, nil)},
 		plant{"counted again by the next receiver", "at most 100 had been sent", resent(101, 1)},
 		plant{"counted again from the next sender", "at most 100 had been sent", resent(101, 0)},

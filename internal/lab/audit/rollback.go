@@ -134,13 +134,13 @@ func (m *merge) failoversBefore(at coflow.Time) (starts []coflow.Time) {
 func (m *merge) deliveredInContact(s *story, failover coflow.Time) climb {
 	var levels []level
 	deadline, lastWord := failover-rollbackLimit-m.doubt, failover-together-m.doubt
-	unprovable := s.unprovable()
+	unprovable := m.unprovable(s)
 	for i := range s.flows {
 		f := &s.flows[i]
 		if f.in == nil || f.out == nil || f.in.opened > deadline {
 			continue
 		}
-		apart := m.under(f, record.AgentKilled, record.AgentPaused, record.AgentCut, record.LeaderLost)
+		apart := m.apart(f)
 		var killed spans
 		if unprovable[f.dst] {
 			killed = m.under(f, record.AgentKilled)
@@ -158,12 +158,28 @@ func (m *merge) deliveredInContact(s *story, failover coflow.Time) climb {
 	return newClimb(levels, func(a, b coflow.Bytes) coflow.Bytes { return a + b })
 }
 
-// unprovable names the hosts that have received bytes of a coflow for which no reader may be left to show a receipt.
-func (s *story) unprovable() map[coflow.Host]bool {
+// apart is when one of a flow's agents may have had no leader to report to.
+func (m *merge) apart(f *flow) spans {
+	return m.under(f, record.AgentKilled, record.AgentPaused, record.AgentCut, record.LeaderLost)
+}
+
+// unprovable names the hosts that have received bytes of a coflow for which no reader may be left to show a receipt,
+// and that may not have had the time to tell a leader so.
+func (m *merge) unprovable(s *story) map[coflow.Host]bool {
 	hosts := map[coflow.Host]bool{}
 	for i := range s.flows {
 		f := &s.flows[i]
-		if f.in != nil && (f.in.ended != coflow.Never && !f.in.clean || f.key.Flow >= coflow.FirstTunnelFlow || s.horizon != coflow.Never) {
+		if f.in == nil {
+			continue
+		}
+		lost := span{f.in.ended, f.in.ended}
+		if f.key.Flow >= coflow.FirstTunnelFlow {
+			lost.from = f.in.opened
+		} else if f.in.clean {
+			lost.from = coflow.Never
+		}
+		lost.to = min(lost.to, coflow.Never-rollbackLimit) + rollbackLimit
+		if s.horizon != coflow.Never || lost.from != coflow.Never && m.apart(f).overlaps(lost) {
 			hosts[f.dst] = true
 		}
 	}

@@ -279,6 +279,9 @@ func (m *machine) endSink(s *sink, err error) {
 	m.app.ReceiveEnded(s.key, err == nil)
 	last := len(m.sinks) - 1
 	m.sinks[s.index], m.sinks[last].index = m.sinks[last], s.index
+	if in := s.in; err != nil && in != nil {
+		m.later(func() { m.core.Spend(s.key.Coflow, in.Provable()) })
+	}
 	m.sinks, s.index, s.in = m.sinks[:last], -1, nil
 	if err == nil && m.confirmed != nil {
 		m.confirmed[s.key.Coflow] = append(m.confirmed[s.key.Coflow], s)
