@@ -14,6 +14,9 @@ type ID uint64
 // A Host is a machine with one agent, one egress port and one ingress port. Hosts are numbered from 0.
 type Host uint32
 
+// MaxHost is the highest number that a host may have. Checkpoints use the bit above it.
+const MaxHost Host = 1<<31 - 1
+
 // A Tenant is a team that owns coflows and has a weight.
 type Tenant uint32
 

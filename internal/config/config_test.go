@@ -65,6 +65,7 @@ func TestMistakesSayHowToMendThem(t *testing.T) {
 		{`capacity = "25Gbps"`, ``, `host "h0": capacity is 0`},
 		{`"40000-40100"`, `"40100-40000"`, "not a range of ports"},
 		{`number = 1`, `number = 0`, `number 0 is taken by host "h0"`},
+		{`number = 1`, `number = 2147483648`, "at most 2147483647"},
 		{`"h1"`, `"h0"`, "is taken"},
 		{`"h1"`, `"../h1"`, "not a valid name"},
 		{`10.0.1.2:7403`, `10.0.0.1:7402`, `taken by coordinator "c1" agents`},

@@ -6,6 +6,7 @@ import (
 	"net"
 	"strconv"
 
+	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/trust"
 )
 
@@ -34,6 +35,9 @@ func (c *Cluster) Validate() error {
 	for _, host := range c.Hosts {
 		where := v.name("host", host.Name)
 		v.unique(where, fmt.Sprint("number ", host.Number))
+		if host.Number > coflow.MaxHost {
+			v.note(where, fmt.Errorf("number is %d: set it to at most %d", host.Number, coflow.MaxHost))
+		}
 		v.dialled(where+" address", host.Address)
 		v.bound(where, host.Listen, host.Metrics)
 		v.note(where, host.Capacity.check())

@@ -72,7 +72,7 @@ const allIncarnations = math.MaxUint64
 
 // spentMark is added to the host of a count that is no service itself: the bytes that an incarnation has said can never be
 // proved to a later one. Such counts sort last.
-const spentMark coflow.Host = 1 << 31
+const spentMark = coflow.MaxHost + 1
 
 func (c Count) compare(other Count) int {
 	return cmp.Or(cmp.Compare(c.Host, other.Host), cmp.Compare(c.Incarnation, other.Incarnation))

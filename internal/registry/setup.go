@@ -228,6 +228,9 @@ func (t Tenant) validate() error {
 var hostAndPort = regexp.MustCompile(`^([^:\[\] ]+|\[[^\[\] ]+\]):[1-9][0-9]{0,4}$`)
 
 func (h Host) validate() error {
+	if h.ID > coflow.MaxHost {
+		return fmt.Errorf("its number is %d: number hosts from 0, and at most up to %d", h.ID, coflow.MaxHost)
+	}
 	if h.Capacity != 0 && !(h.Capacity >= coflow.Mbps/100 && h.Capacity <= 1e7*coflow.Mbps) {
 		return fmt.Errorf("its capacity is %g Mbps: set it between 0.01 and 10000000, or to 0 for the agent's own",
 			float64(h.Capacity/coflow.Mbps))

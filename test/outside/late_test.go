@@ -1,6 +1,7 @@
 package outside
 
 import (
+	"errors"
 	"io"
 	"testing"
 	"time"
@@ -9,45 +10,82 @@ import (
 )
 
 // A receiving agent dies with bytes in its client's buffer. Its successor has been in contact with the leader for seconds
-// when the application reads them, and the leader falls seconds after that. The bytes of an aborted flow must not hide them.
+// when the application reads them, and the leader falls seconds after that. Bytes without a receipt must not hide them.
 func TestBytesThatAreReadAfterARestartSurviveAFailover(t *testing.T) {
-	t.Run("alone", func(t *testing.T) { readLate(newLongTrial(t), 0) })
-	t.Run("hidden", func(t *testing.T) { readLate(newLongTrial(t), 200_000) })
+	const id, size = 8, 200_000
+	t.Run("alone", func(t *testing.T) { readLate(newLongTrial(t), 0, nil) })
+	t.Run("hidden", func(t *testing.T) {
+		x := newLongTrial(t)
+		readLate(x, size, func(ticket string) {
+			r, _ := x.begin(x.on["h1"], ticket, id, size)
+			x.discard(r, size)
+			r.Abort(errOnPurpose.Error())
+		})
+	})
+	t.Run("exited", func(t *testing.T) {
+		x := newLongTrial(t)
+		readLate(x, size, func(ticket string) {
+			task := x.connect("etl")
+			defer task.Close()
+			r, w := x.begin(task.on["h1"], ticket, id, size)
+			closed := make(chan error)
+			go func() { closed <- w.Close() }()
+			_, err := io.Copy(io.Discard, r)
+			x.hosts[1].must(errors.Join(err, <-closed))
+		})
+	})
+	t.Run("tunnelled", func(t *testing.T) {
+		x := newLongTrial(t)
+		readLate(x, size, func(ticket string) {
+			way := openTunnel(x.hosts[1], x.hosts[0], ticket)
+			defer way.server.Close()
+			in, out := way.connect()
+			t.Cleanup(func() { in.Abort(""); out.Abort(""); way.events.Close() })
+			_, err := out.Write(make([]byte, size))
+			x.hosts[0].must(err)
+			x.discard(in, size)
+		})
+	})
 }
 
-func readLate(x trial, aborted int64) {
+// begin writes so many bytes of a flow from h0, to a client on h1.
+func (x trial) begin(to *client.Client, ticket string, id client.FlowID, size int64) (*client.Reader, *client.Writer) {
+	r, err := to.Receive(x.ctx, ticket, client.Flow{ID: id})
+	x.hosts[1].must(err)
+	w, err := x.on["h0"].Send(x.ctx, ticket, client.Flow{ID: id}, "h1")
+	x.hosts[0].must(err)
+	_, err = w.Write(make([]byte, size))
+	x.hosts[0].must(err)
+	return r, w
+}
+
+func (x trial) discard(r io.Reader, size int64) {
+	_, err := io.CopyN(io.Discard, r, size)
+	x.hosts[1].must(err)
+}
+
+// readLate first has deliver bring h1 so many earlier bytes.
+func readLate(x trial, earlier int64, deliver func(ticket string)) {
 	const flows, size = 8, 20_000
 	c, h1 := x.register("late"), x.hosts[1]
-	open := func(id client.FlowID, size int64) *client.Reader {
-		r, err := x.on["h1"].Receive(x.ctx, c.Ticket, client.Flow{ID: id})
-		h1.must(err)
-		w, err := x.on["h0"].Send(x.ctx, c.Ticket, client.Flow{ID: id}, "h1")
-		h1.must(err)
-		_, err = w.Write(make([]byte, size))
-		h1.must(err)
-		return r
-	}
-	if aborted > 0 {
-		r := open(flows, aborted)
-		_, err := io.CopyN(io.Discard, r, aborted)
-		h1.must(err)
-		r.Abort(errOnPurpose.Error())
+	if earlier > 0 {
+		deliver(c.Ticket)
 		time.Sleep(calm)
 	}
 	var readers []io.Reader
 	for id := range client.FlowID(flows) {
-		readers = append(readers, open(id, size))
+		r, _ := x.begin(x.on["h1"], c.Ticket, id, size)
+		readers = append(readers, r)
 	}
 	time.Sleep(100 * time.Millisecond) // they take 128 ms
 	harmsToHosts["kill-agent"].inflict(target{cluster: x.cluster, host: h1})()
 	time.Sleep(2 * calm)
 	for _, r := range readers {
-		_, err := io.CopyN(io.Discard, r, size)
-		h1.must(err)
+		x.discard(r, size)
 	}
 	time.Sleep(2 * calm)
 	x.settle()[0].kill()
-	if c, err := x.Get(x.ctx, c.ID); err != nil || c.Service != aborted+flows*size {
-		x.t.Errorf("the new leader shows %d bytes, of %d that were read %v before the old one fell: %v", c.Service, aborted+flows*size, 2*calm, err)
+	if c, err := x.Get(x.ctx, c.ID); err != nil || c.Service != earlier+flows*size {
+		x.t.Errorf("the new leader shows %d bytes, of %d that were read %v before the old one fell: %v", c.Service, earlier+flows*size, 2*calm, err)
 	}
 }

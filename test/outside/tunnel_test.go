@@ -27,41 +27,59 @@ func (s socket) Close() error {
 	return err
 }
 
+// A tunnel leads from an entrance on one host to a server on another, until its events are closed.
+type tunnel struct {
+	near, far *node
+	entrance  string
+	server    net.Listener
+	events    io.Closer
+}
+
+func openTunnel(near, far *node, ticket string) tunnel {
+	server, err := net.Listen("tcp", far.address(serverPort))
+	far.must(err)
+	request := fmt.Sprintf(`{"ticket": %q, "host": %q, "port": %d}`, ticket, far.name, serverPort)
+	events, err := http.Post("http://"+near.address(tunnelAPIPort)+"/v1/tunnel", "application/json", strings.NewReader(request))
+	near.must(err)
+	var entrance struct {
+		Host string
+		Port int
+	}
+	near.must(json.NewDecoder(events.Body).Decode(&entrance))
+	return tunnel{near, far, net.JoinHostPort(entrance.Host, fmt.Sprint(entrance.Port)), server, events.Body}
+}
+
+func (t tunnel) connect() (near, far socket) {
+	in, err := net.Dial("tcp", t.entrance)
+	t.near.must(err)
+	out, err := t.server.Accept()
+	t.far.must(err)
+	return socket{in.(*net.TCPConn)}, socket{out.(*net.TCPConn)}
+}
+
 // tunnels has the victim download from h1 to h0, through many connections of one coflow.
 func tunnels(h habit) func(*cluster, *load) {
 	return func(c *cluster, l *load) {
 		near, far, j := c.hosts[0], c.hosts[1], l.newJob(victim, nil)
-		server, err := net.Listen("tcp", far.address(serverPort))
-		far.must(err)
-		defer server.Close()
 		j.admit(0)
-		request := fmt.Sprintf(`{"ticket": %q, "host": %q, "port": %d}`, j.ticket, far.name, serverPort)
-		events, err := http.Post("http://"+near.address(tunnelAPIPort)+"/v1/tunnel", "application/json", strings.NewReader(request))
-		near.must(err)
-		var entrance struct {
-			Host string
-			Port int
-		}
-		near.must(json.NewDecoder(events.Body).Decode(&entrance))
+		t := openTunnel(near, far, j.ticket)
+		defer t.server.Close()
 
 		var flows sync.WaitGroup
 		for i, x := range h.on(fanIn(wide / 2)) {
-			in, err := net.Dial("tcp", net.JoinHostPort(entrance.Host, fmt.Sprint(entrance.Port)))
-			near.must(err)
-			out, err := server.Accept()
-			far.must(err)
+			in, out := t.connect()
 			x.src = 1
 			flows.Go(func() {
 				j.carry(client.Flow{ID: uint64(i)}, x,
-					func(_ context.Context, f *flow, x transfer) error { return j.pour(socket{out.(*net.TCPConn)}, f, x) },
+					func(_ context.Context, f *flow, x transfer) error { return j.pour(out, f, x) },
 					func(ctx context.Context, f *flow, x transfer) error {
-						defer in.Close()
-						return j.drain(ctx, socket{in.(*net.TCPConn)}, f, x)
+						defer in.TCPConn.Close()
+						return j.drain(ctx, in, f, x)
 					})
 			})
 		}
 		l.workers.Go(func() {
-			defer events.Body.Close()
+			defer t.events.Close()
 			flows.Wait()
 			j.cancel(j.ctx)
 		})
