@@ -84,10 +84,33 @@ For the rest the leader tests a flag that fitted into a use's padding, and a col
 
 A flow must be inherited once. The agent knows a repeat by the flow's outcome, and outcomes are forgotten beyond 24 MB, so from then on it takes no more proofs for that coflow. Too few is the safer error.
 
-What is left: bytes for which nobody holds a receipt any more, such as those of an aborted attempt or of a client that has exited, are in the first figure only, and hide as much of a shortfall. We looked at three ways to close that, and built none.
-Counting them apart is unsafe, since a reader that never heard of its abort proves them too. A receipt could carry its agent's count of the whole coflow, but that misses what two clients were given at the same moment.
-And a count for each flow in the checkpoints would be exact, and as large as the flows are many. The audit used to excuse all bytes from before a restart, unless their agent lived for a second more. Now it does so only on a host where the coflow may have such bytes.
+The audit used to excuse all bytes from before a restart, unless their agent lived for a second more. Now it seldom does.
 Without the proofs, 5 of `torture`'s first 40 seeds then fail, and with them none of the first 150. A report from one of 10,000 hosts costs the leader 19 to 21 µs, and cost 19 to 23 before (`BenchmarkHeartbeat`, three runs each, shared machine).
+
+## Bytes that nobody can prove
+
+Bytes for which nobody holds a receipt are in the first figure only, and hid as much of a shortfall. The audit showed it: abort a flow of 200,000 bytes first, and the loss above is back. We had looked at this and built nothing.
+
+- **Have the client keep the receipts of failed flows.** That does nothing for a tunnel, or for a client that has exited.
+- **Let a receipt carry its agent's count of the whole coflow.** That misses what two clients were given at the same moment.
+- **Save a count for each flow.** That is exact, and as large as the flows are many.
+- **Count such bytes apart.** We had called this unsafe, since a reader that never heard of its abort proves them too. But the agent can tell when it has heard.
+
+We took the last. An agent reports as *spent* the bytes, its own or proved to it, that no successor will be shown, and the leader adds the predecessors' to the second figure. Bytes are spent at once if their flow is a tunnel's or gets no
+receipts. Those of a failed flow are spent when the kernel has taken the word of its failure, by the argument that counts a frame. A client's confirmed flows are spent when it hangs up, which ours does only after forgetting them.
+When it is the agent that hangs up they are not, for the client may take them to the next one. We first told the two apart by the reader's error, but closing a socket can show its own reader an end of file.
+
+The hard part was the word "predecessors". A dead agent's late report includes bytes that its successor has since spent, and incarnations have no order. A counter on the agent's disk can be wiped, and clocks can step.
+But a report names the last lease that its agent took. If the leader wrote that lease after it last heard from any other incarnation, this one has outlived them all. Only such a report gets the addition. An agent's first comes before any lease,
+so it repeats its proofs with each heartbeat. Without this rule the test of late reports counts 613 bytes of 597.
+
+Spent bytes are saved like counts, since their agent may die with the leader. They go under the host's number with its top bit set, so the log's layout is again the same. An older coordinator would add them to the service,
+but older agents report none, and coordinators are upgraded first. The leader pays 8 bytes for each use and one comparison for each mention. A host on which a coflow has tunnels has two counts in a checkpoint instead of one.
+
+MEASURED
+
+[What is left](../docs/guarantees.md#known-limits) is mostly what fails or exits around the very time of the agent's death. One thing got worse: a client that is written to keep its receipts can have the same bytes spent by each agent in turn.
+Refusing that would take state that outlives an agent. It needs a restart for each repeat, and demotes only the liar's own coflow.
 
 ## Long seals
 

@@ -225,6 +225,7 @@ func TestBytesAreSpentOnceTheirClientCannotComeBackWithAReceipt(t *testing.T) {
 	for s := range a.sessions {
 		if len(s.confirmed) > 0 {
 			s.hangUp()
+			s.dropParcels(io.EOF) // as its reader may find
 		}
 	}
 	a.settle()

@@ -36,7 +36,8 @@ func TestBytesThatAreReadAfterARestartSurviveAFailover(t *testing.T) {
 	})
 	t.Run("tunnelled", func(t *testing.T) {
 		x := newLongTrial(t)
-		readLate(x, size, func(ticket string) {
+		const greeting = 8 // which the entrance sends through each connection's flow to the exit
+		readLate(x, size+greeting, func(ticket string) {
 			way := openTunnel(x.hosts[1], x.hosts[0], ticket)
 			defer way.server.Close()
 			in, out := way.connect()
@@ -64,7 +65,7 @@ func (x trial) discard(r io.Reader, size int64) {
 	x.hosts[1].must(err)
 }
 
-// readLate first has deliver bring h1 so many earlier bytes.
+// readLate first has deliver move so many earlier bytes of the coflow.
 func readLate(x trial, earlier int64, deliver func(ticket string)) {
 	const flows, size = 8, 20_000
 	c, h1 := x.register("late"), x.hosts[1]
