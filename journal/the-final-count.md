@@ -107,7 +107,9 @@ so it repeats its proofs with each heartbeat. Without this rule the test of late
 Spent bytes are saved like counts, since their agent may die with the leader. They go under the host's number with its top bit set, so the log's layout is again the same. An older coordinator would add them to the service,
 but older agents report none, and coordinators are upgraded first. The leader pays 8 bytes for each use and one comparison for each mention. A host on which a coflow has tunnels has two counts in a checkpoint instead of one.
 
-MEASURED
+The audit's test now has an aborted flow, an exited client and a tunnel. Without the addition they show 301,250, 308,750 and 296,883 bytes of 360,000, and with it every byte (emulated, one run each, shared machine).
+We had expected the tunnel's 200,000 bytes and found 200,008, for each connection begins with 8 of its own. The simulator's audit now excuses a host only if such bytes arose within a second of a fault. `torture`'s first 150 seeds pass,
+but they also pass without the addition, so they are evidence only against counting too much. `peak` on 100 simulated hosts is unchanged (3.08, 703 ms), and a report from one of 10,000 hosts costs 16 to 20 µs, against 16, 19 and a disturbed 53 before.
 
 [What is left](../docs/guarantees.md#known-limits) is mostly what fails or exits around the very time of the agent's death. One thing got worse: a client that is written to keep its receipts can have the same bytes spent by each agent in turn.
 Refusing that would take state that outlives an agent. It needs a restart for each repeat, and demotes only the liar's own coflow.

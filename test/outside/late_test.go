@@ -25,9 +25,9 @@ func TestBytesThatAreReadAfterARestartSurviveAFailover(t *testing.T) {
 	t.Run("exited", func(t *testing.T) {
 		x := newLongTrial(t)
 		readLate(x, size, func(ticket string) {
-			task := x.connect("etl")
+			task := x.connect("etl").on["h1"]
 			defer task.Close()
-			r, w := x.begin(task.on["h1"], ticket, id, size)
+			r, w := x.begin(task, ticket, id, size)
 			closed := make(chan error)
 			go func() { closed <- w.Close() }()
 			_, err := io.Copy(io.Discard, r)
