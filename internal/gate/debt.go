@@ -14,8 +14,6 @@ import (
 // give a tenant its share. A debt that has grown large is paid through a few of the flows, which take turns.
 
 const (
-	// A flow is paid at least so many frames, even if that puts it ahead of its tenant's other flows.
-	lumpFrames = 2
 	// Each port reckons with the due that the other last told it. It is told again once that has cost the flow understated of its due
 	// there, or has given it overstated too much.
 	understated = 150 * time.Millisecond
@@ -30,6 +28,13 @@ const (
 // longer to pay off and has less slack, and all delays together must fit in the 1 s that the promise forgives.
 func (g *Gate) Grace() time.Duration {
 	return 380*time.Millisecond - time.Duration(g.terms.Rules.Slice*float64(600*time.Millisecond))
+}
+
+// lump is the least that a flow is paid, even if that puts it ahead of its tenant's other flows: two frames at the usual slice.
+// Its other port may pay its own debt through other flows meanwhile, and a large slice has no room to be paid twice.
+func (g *Gate) lump() float64 {
+	room := min(0.1/g.terms.Rules.Slice, 1)
+	return 2 * room * room * float64(g.bulkFrame)
 }
 
 // An entitlement is what a port owes a lane.
@@ -202,7 +207,7 @@ func (g *Gate) Collect(now coflow.Time, tell func(*Lane)) {
 
 // collect spreads a tenant's unpaid debt over the lanes that lag most.
 func (g *Gate) collect(now coflow.Time, a *Account, tell func(*Lane)) {
-	lump := lumpFrames * float64(g.bulkFrame)
+	lump := g.lump()
 	unpaid := g.reckon(now, a, lump)
 	if unpaid > float64(g.share(a).Over(g.Grace())) {
 		slices.SortStableFunc(a.lanes, func(x, y *Lane) int { return cmp.Compare(y.lag-y.promised(), x.lag-x.promised()) })

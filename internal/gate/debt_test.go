@@ -148,7 +148,7 @@ func TestAnOldDebtIsWrittenOff(t *testing.T) {
 func TestAFlowLagsNoFurtherThanItsTenant(t *testing.T) {
 	b, lanes := squeezed(1)
 	b.add(1, 1, coflow.GB)
-	if b.pass(2 * time.Second); lanes[0].lag > float64(2*lumpFrames*b.bulkFrame) {
+	if b.pass(2 * time.Second); lanes[0].lag > 2*b.lump() {
 		t.Errorf("it lags by %.0f bytes, though another flow has had the tenant's share", lanes[0].lag)
 	}
 }

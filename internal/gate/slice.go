@@ -28,7 +28,7 @@ const (
 	// A Guest's path or other end is probably faulty, and then the others are owed the whole slice. It may only be
 	// overloaded, and then the guest is owed its part. A gate pays both, and the guest last.
 	Guest
-	// A Suspect's is probably healthy. It is paid like a guest, but before those, and they do not count against it.
+	// A Suspect's is probably healthy. Both readings of it are paid too, and alike, and guests do not count against it.
 	// On a port that has no room to pay both, it is Present.
 	Suspect
 	Present
@@ -99,7 +99,7 @@ func (g *Gate) Backlog(now coflow.Time, l *Lane, presence Presence) {
 	if l.presence = presence; presence != Absent {
 		l.mark = a.parts[presence-1].perLane
 	}
-	l.standing.Doubt = uint8(Present - presence)
+	l.standing.Doubted = presence < Suspect
 	if l.standing.Owed {
 		g.refresh(l)
 	}

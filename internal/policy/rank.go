@@ -39,7 +39,7 @@ type Standing struct {
 	RanksAs   uint8        // that queue, or a lower one if its tenant is over its allowance
 	Planned   bool         // its coflow is within its planned rate
 	Owed      bool         // it is behind its part of the slice
-	Doubt     uint8        // how likely its path is to be faulty; the slice pays the least doubted first
+	Doubted   bool         // its path is probably faulty, so the slice pays it last
 	Starving  bool         // it is close to a stall
 	Passed    coflow.Bytes // through this gate
 	Served    uint64       // the gate's count of grants when it last had one
@@ -61,8 +61,10 @@ func (r *Rules) Rank(s *Standing) Rank {
 	switch central := r.Variant.Has(coflow.CentralOnly); {
 	case s.Starving:
 		return Rank{Level: Starving, Turn: s.Served}
+	case s.Owed && s.Doubted:
+		return Rank{Level: Owed, Coflow: 1, Turn: uint64(s.OwedSince)}
 	case s.Owed:
-		return Rank{Level: Owed, Coflow: uint64(s.Doubt), Turn: uint64(s.OwedSince)}
+		return Rank{Level: Owed, Turn: uint64(s.OwedSince)}
 	case central && s.Planned:
 		level = Planned
 	case s.RanksAs < TopQueues && !central:

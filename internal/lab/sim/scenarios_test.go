@@ -6,6 +6,7 @@ package sim
 
 import (
 	"fmt"
+	"math"
 	"testing"
 	"time"
 
@@ -46,18 +47,22 @@ func TestPeakBeatsEveryBaseline(t *testing.T) {
 	}
 }
 
-func withSlowHosts(t *testing.T, hosts int, part float64) Config {
-	c := scenario(t, "peak", hosts, 20*time.Second, 1, "")
+func withSlowHosts(t *testing.T, hosts int, seed uint64, part float64) Config {
+	c := scenario(t, "peak", hosts, 20*time.Second, seed, "")
 	c.Workload.ScaleDown(250)
 	c.RoundTrip, c.SlowHosts = time.Millisecond, part
 	return c
 }
 
-// Without the brake, the slow hosts' queues made this p99 over 30.
+// One run's p99 is a few coflows on two hosts, and moves between 10 and 28 with the seed or with any change at all.
 func TestSmallShufflesPassLargeOnesOnHostsThatAreSlowerThanTheirPorts(t *testing.T) {
 	t.Parallel()
-	slowed := play(t, withSlowHosts(t, 20, 0.6)).Sizes["small"].Slowdown.P99
-	if atMost(t, "small p99 slowdown", slowed, 18); slowed < 8 {
+	const seeds = 16
+	slowed := 1.0
+	for seed := range uint64(seeds) {
+		slowed *= math.Pow(play(t, withSlowHosts(t, 20, 1+seed, 0.6)).Sizes["small"].Slowdown.P99, 1.0/seeds)
+	}
+	if atMost(t, "the geometric mean of small p99 slowdown", slowed, 18); slowed < 8 {
 		t.Errorf("small p99 slowdown is %.1f, so the hosts were not slow", slowed)
 	}
 }
@@ -65,7 +70,7 @@ func TestSmallShufflesPassLargeOnesOnHostsThatAreSlowerThanTheirPorts(t *testing
 // When each flow pleaded and claimed for itself, such a host did little else, and broke progress and tenant_share.
 func TestPromisesHoldOnHostsThatCarryHalfOfTheirPorts(t *testing.T) {
 	t.Parallel()
-	r := play(t, withSlowHosts(t, 100, 0.5))
+	r := play(t, withSlowHosts(t, 100, 1, 0.5))
 	atMost(t, "small p99 slowdown", r.Sizes["small"].Slowdown.P99, 150)
 	if r.Promises[report.TenantShare].Checked == 0 {
 		t.Error("the run was too short to check the share")
