@@ -103,6 +103,7 @@ func (s *source) take(offset coflow.Bytes, payload *rope.Rope) {
 
 func (s *source) supply() {
 	if a := s.session.agent; s.session.ends[s.number] == localEnd(s) {
+		s.out.HasMore(s.filled || s.size > s.end())
 		a.core.Supply(a.now, s.out, s.end(), s.end() == s.size)
 	}
 }

@@ -2,6 +2,7 @@ package gate
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -51,6 +52,7 @@ type entitlement struct {
 	peak   coflow.Rate  // of what it has been entitled to
 	lag    float64      // accrued and not moved
 	moved  coflow.Bytes // the offset up to which bytes have really passed
+	ends   coflow.Bytes // where its bytes are known to run out, or 0
 	owedTo coflow.Bytes // it is served from the slice until this much has been granted
 	paid   coflow.Bytes // from the slice, in its present turn
 }
@@ -187,8 +189,23 @@ func (g *Gate) inherit(a *Account) {
 	a.estate = 0
 }
 
+// Holds says up to which offset a lane has bytes, unless it has more than anyone has counted.
+func (l *Lane) Holds(upTo coflow.Bytes, more bool) {
+	if l.ends = upTo; more {
+		l.ends = 0
+	}
+}
+
+// stock is the most of a debt that a lane can take.
+func (l *Lane) stock() float64 {
+	if l.ends == 0 {
+		return math.Inf(1)
+	}
+	return float64(max(l.ends-l.moved, 0))
+}
+
 // promised is how much is yet to pass of what the slice has been told to serve.
-func (l *Lane) promised() float64 { return float64(max(l.owedTo-l.moved, 0)) }
+func (l *Lane) promised() float64 { return min(float64(max(l.owedTo-l.moved, 0)), l.stock()) }
 
 // Collect has the slice pay the debts that have grown large, and names the lanes whose other ends must hear from this one.
 func (g *Gate) Collect(now coflow.Time, tell func(*Lane)) {
@@ -215,7 +232,7 @@ func (g *Gate) collect(now coflow.Time, a *Account, tell func(*Lane)) {
 		unpaid = 0
 	}
 	for _, l := range a.lanes {
-		switch n := min(max(l.lag, lump)-l.promised(), unpaid); {
+		switch n := min(min(max(l.lag, lump), l.stock())-l.promised(), unpaid); {
 		case l.presence == Absent:
 		case n >= 1 && l.lag > l.promised():
 			unpaid -= n

@@ -24,6 +24,7 @@ type flow struct {
 	ready      coflow.Bytes // the sender has bytes up to here
 	want       coflow.Bytes // and asks for credit up to here
 	credit     coflow.Bytes // given, and neither used nor returned
+	more       bool         // the application has bytes beyond ready, which the sender had no room for
 	fin        bool         // ready is the end
 	stalled    bool         // the reader is absent or not reading
 	resting    bool         // the reader has room, and is not reading

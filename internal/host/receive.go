@@ -340,6 +340,7 @@ func (h *Host) hearSender(now coflow.Time, peer coflow.Host, m *wire.Message) *I
 
 func (h *Host) take(now coflow.Time, in *Inbound, m *wire.Message) {
 	in.ready, in.want, in.fin, in.refused = m.Ready, min(m.Want, m.Ready), m.Flags&wire.Fin != 0, m.Kind == wire.Return
+	in.more = m.Flags&wire.More != 0
 	if trip, timed := h.heed(now, &in.flow, m); timed {
 		in.trip = min(trip, cmp.Or(2*in.trip, trip)) // one late message does not make a long path
 	}

@@ -82,6 +82,9 @@ func (h *Host) Supply(now coflow.Time, out *Outbound, upTo coflow.Bytes, fin boo
 	h.placeOutbound(now, out)
 }
 
+// HasMore says whether the application has bytes beyond those that are supplied next, as far as the shell knows.
+func (out *Outbound) HasMore(more bool) { out.more = more }
+
 // AbortSend gives a flow up.
 func (h *Host) AbortSend(now coflow.Time, out *Outbound, reason string) {
 	h.failOutbound(now, out, fmt.Errorf("%w by its sender: %s", ErrAborted, reason))
@@ -168,6 +171,8 @@ func (h *Host) compose(now coflow.Time, out *Outbound, kind wire.Kind) *wire.Mes
 	}
 	if out.fin {
 		m.Flags = wire.Fin
+	} else if out.more {
+		m.Flags = wire.More
 	}
 	if kind == wire.Ask && out.lane.Starving() { // the credit for its rescue has gone back
 		m.Flags |= wire.Starving

@@ -129,6 +129,7 @@ func (h *Host) backlog(now coflow.Time, f *flow, backlogged bool) {
 		presence = h.presence(now, f)
 	}
 	h.gates[f.side].Backlog(now, &f.lane, presence)
+	f.lane.Holds(f.ready, f.more && !f.fin)
 	if backlogged && !f.backlogged {
 		f.backloggedAt, f.movedAt = now, now
 	} else if !backlogged && !f.silent {

@@ -218,3 +218,19 @@ func TestAFlowThatChangesHandsOnASlowPathIsStillRescuedInTime(t *testing.T) {
 		})
 	}
 }
+
+func TestATenantOfTinyFlowsIsPaidThroughAsManyAsItTakes(t *testing.T) {
+	const flows, size = 6000, 4 * coflow.KB
+	s := newStage(t, 2)
+	for _, h := range s.hosts {
+		h.lease(func(l *wire.Lease) { l.Settings.Lease, l.Settings.Variant = time.Minute, coflow.CentralOnly })
+	}
+	for id := range coflow.FlowID(flows) {
+		s.flow(coflow.FlowKey{Coflow: 1, Flow: id}, 0, 1, size, size)
+	}
+	for share := 0.1 * port; share.Over(s.now) < flows*size; s.run(10 * ms) {
+		if short := s.now - share.Time(s.hosts[1].got); short > 600*ms {
+			t.Fatalf("at %v it is %v of its share short", s.now, short)
+		}
+	}
+}

@@ -51,7 +51,7 @@ const (
 func (k Kind) FromSender() bool { return k < Resume }
 
 // Flags qualify a Message.
-type Flags uint8
+type Flags uint16
 
 // The flags.
 const (
@@ -63,6 +63,7 @@ const (
 	Read                       // from the sender, say when the reader has next taken a byte; from the receiver, it has
 	Strained                   // its author can carry far less than its ports, and would be spared messages
 	Resting                    // from the receiver: its reader has room, and is not reading. The Ack that first says so has its unread Bytes
+	More                       // from the sender: its application probably has bytes beyond Ready
 )
 
 // A Stamp is a clock's reading in microseconds, which wraps around. 0 stands for none.

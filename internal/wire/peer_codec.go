@@ -26,7 +26,7 @@ const (
 // a checksum of its own, so that a damaged length is caught before anyone waits for that many bytes.
 //
 //	 0  CRC32C of the rest of the header    4  CRC32C of the body    8  length of the body
-//	12  Kind, Flags, Siblings, 0           16  Key: coflow, flow, attempt
+//	12  Kind, Siblings, Flags              16  Key: coflow, flow, attempt
 //	36  Offset, Bytes, Ready, Want, Owed, Untold, Due, Clock, Echo
 const PeerHeader = 100
 
@@ -71,7 +71,7 @@ func parseOffsets(b []byte, offsets ...*coflow.Bytes) (ok bool) {
 func (m *Message) AppendFrame(b []byte, payload *rope.Rope) []byte {
 	start, text := len(b), clip(m.Text)
 	b = append(b, make([]byte, 12)...)
-	b = appendKey(append(b, byte(m.Kind), byte(m.Flags), m.Siblings, 0), m.Key)
+	b = appendKey(little.AppendUint16(append(b, byte(m.Kind), m.Siblings), uint16(m.Flags)), m.Key)
 	b = appendOffsets(b, m.Offset, m.Bytes, m.Ready, m.Want, m.Owed, m.Untold)
 	b = little.AppendUint64(b, math.Float64bits(float64(m.Due)))
 	b = little.AppendUint32(little.AppendUint32(b, uint32(m.Clock)), uint32(m.Echo))
@@ -100,7 +100,7 @@ func (m *Message) ReadFrame(from Source, payload *rope.Rope) error {
 		return fmt.Errorf("%w: its header fails the checksum", ErrMalformed)
 	}
 	sum, length := little.Uint32(h[4:]), little.Uint32(h[8:])
-	*m = Message{Kind: Kind(h[12]), Flags: Flags(h[13]), Siblings: h[14], Key: parseKey(h[16:])}
+	*m = Message{Kind: Kind(h[12]), Siblings: h[13], Flags: Flags(little.Uint16(h[14:])), Key: parseKey(h[16:])}
 	m.Due = coflow.Rate(math.Float64frombits(little.Uint64(h[84:])))
 	m.Clock, m.Echo = Stamp(little.Uint32(h[92:])), Stamp(little.Uint32(h[96:]))
 	switch {

@@ -127,6 +127,7 @@ func (m *machine) write(s *source, upTo coflow.Bytes) {
 func (m *machine) supply(s *source) {
 	if s.out != nil && !s.over {
 		s.supplied = min(s.written, s.sent+m.Workload.Link.Over(buffered))
+		s.out.HasMore(s.supplied < s.written)
 		m.core.Supply(m.local, s.out, s.supplied, s.supplied == s.size && !s.doomed)
 	}
 }
