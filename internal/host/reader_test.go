@@ -108,17 +108,27 @@ func TestAFlowThatIsBeingReadIsSeldomWatched(t *testing.T) {
 
 func TestAReaderThatReportsNoReadsEarnsNoMoreRescues(t *testing.T) {
 	for _, side := range sides {
-		s := besideAGiant(t, side, 2)
-		s.run(time.Second) // by when only the receiver minds them
-		for _, h := range s.hosts {
-			h.resting = map[coflow.FlowKey]bool{s.flows[0].Key: true, s.flows[1].Key: true}
-		}
-		s.run(time.Second)
-		if s.run(2 * time.Second); s.stall(s.flows...) < 2*time.Second {
-			t.Errorf("%v: its coflow moved %v ago", side, s.stall(s.flows...))
-		}
-		if stall := s.hosts[s.flows[0].Peer].Stats(s.now).Stall; stall <= stillness || stall > 2*stillness {
-			t.Errorf("%v: a first rescue went unread, and the longest stall is shown as %v", side, stall)
+		for _, minder := range sides {
+			s := besideAGiant(t, side, 2)
+			minding := s.flows[0].Peer
+			if minder == coflow.Egress { // the sender, once it has more of the flows
+				minding = 1 - minding
+				s.flows = append(s.flows, s.flow(coflow.FlowKey{Coflow: 2, Flow: 2}, minding, 2, coflow.TB, coflow.TB))
+			}
+			s.run(time.Second) // by when only one end minds them
+			resting := map[coflow.FlowKey]bool{}
+			for _, out := range s.flows {
+				resting[out.Key] = true
+			}
+			for _, h := range s.hosts {
+				h.resting = resting
+			}
+			if s.run(3 * time.Second); s.stall(s.flows...) < 2*time.Second {
+				t.Errorf("%v, minded at %v: its coflow moved %v ago", side, minder, s.stall(s.flows...))
+			}
+			if stall := s.hosts[minding].Stats(s.now).Stall; stall <= stillness || stall > 2*stillness {
+				t.Errorf("%v, minded at %v: a first rescue went unread, and the longest stall is shown as %v", side, minder, stall)
+			}
 		}
 	}
 }
