@@ -55,6 +55,7 @@ func withSlowHosts(t *testing.T, hosts int, seed uint64, part float64) Config {
 }
 
 // One run's p99 is a few coflows on two hosts, and moves between 10 and 28 with the seed or with any change at all.
+// The mean is about 15. It is 36 without the brake, and over 17 with one that bears three times the queue.
 func TestSmallShufflesPassLargeOnesOnHostsThatAreSlowerThanTheirPorts(t *testing.T) {
 	t.Parallel()
 	const seeds = 16
@@ -62,7 +63,7 @@ func TestSmallShufflesPassLargeOnesOnHostsThatAreSlowerThanTheirPorts(t *testing
 	for seed := range uint64(seeds) {
 		slowed *= math.Pow(play(t, withSlowHosts(t, 20, 1+seed, 0.6)).Sizes["small"].Slowdown.P99, 1.0/seeds)
 	}
-	if atMost(t, "the geometric mean of small p99 slowdown", slowed, 18); slowed < 8 {
+	if atMost(t, "the geometric mean of small p99 slowdown", slowed, 17); slowed < 8 {
 		t.Errorf("small p99 slowdown is %.1f, so the hosts were not slow", slowed)
 	}
 }
