@@ -2,6 +2,7 @@ package outside
 
 import (
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -64,6 +65,8 @@ var sieges = map[string]siege{
 	"come-and-go":       {comeAndGo(1, 0, 1, 300), peace},
 	"crowds":            {comeAndGo(wide, 1, 3000), cutOff},
 	"impatient":         {impatient, peace},
+	"swarm":             {swarm(transfer{size: 100}), peace},
+	"drips":             {swarm(transfer{size: endless, drip: 200}), peace},
 	"served-afar":       {servedAfar, peace},
 	"metronome":         {metronome, peace},
 	"noisy":             {servedAfar, after("noisy-host", "h0")},
@@ -78,7 +81,9 @@ var sieges = map[string]siege{
 func TestSieges(t *testing.T) {
 	for name, s := range sieges {
 		t.Run(name, func(t *testing.T) {
-			needStrain(t)
+			if needStrain(t); name == "noisy" {
+				needRealTime(t)
+			}
 			t.Parallel()
 			r := &record{terms: terms{capacity: 40e6 / 8, slice: *slice, lease: 2 * time.Second, weights: siegeWeights}}
 			if *fast {
@@ -89,9 +94,19 @@ func TestSieges(t *testing.T) {
 				l.besiege()
 				s.load(c, l)
 			})
-			judge(c, r, "floor", "service_rollback")
+			judge(c, r, s.notAbout()...)
 		})
 	}
+}
+
+// notAbout names the promises that none of its faults puts to the test.
+func (s siege) notAbout() (promises []string) {
+	for promise, harm := range map[string]string{"floor": "cut-leases", "service_rollback": "kill-leader"} {
+		if !slices.ContainsFunc(s.rounds, func(r round) bool { return slices.Contains(r.harms, harm) }) {
+			promises = append(promises, promise)
+		}
+	}
+	return promises
 }
 
 func (l *load) besiege() {
@@ -193,10 +208,27 @@ func comeAndGo(crowd int, sizes ...int64) func(*cluster, *load) {
 
 // The victim's flows are given up after a quarter of a second, and others take their place.
 func impatient(_ *cluster, l *load) {
-	sinker := transfer{src: 1, size: int64(l.capacity * (siegeBegins - time.Second).Seconds())}
-	l.waves(sinker, 200*time.Millisecond, 1, func(int) transfer {
+	l.waves(l.sinker(), 200*time.Millisecond, 1, func(int) transfer {
 		return transfer{src: 1, size: int64(l.capacity), lifetime: 250 * time.Millisecond}
 	})
+}
+
+// swarm keeps 600 flows open, into h0 and out of it, of which none has the bytes to take much of the victim's debt.
+func swarm(like transfer) func(*cluster, *load) {
+	return func(_ *cluster, l *load) {
+		l.waves(l.sinker(), 200*time.Millisecond, 300, func(i int) transfer {
+			x := like
+			if x.src = 1 + i/2%4; i%2 == 0 {
+				x.src, x.dst = x.dst, x.src
+			}
+			return x
+		})
+	}
+}
+
+// sinker is a flow that takes its coflow down the queues, and ends before the siege.
+func (l *load) sinker() transfer {
+	return transfer{src: 1, size: int64(l.capacity * (siegeBegins - time.Second).Seconds())}
 }
 
 // waves is one coflow of the victim, with a first flow and then, through the siege, a crowd in every period.

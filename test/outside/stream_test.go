@@ -2,6 +2,7 @@ package outside
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -17,6 +18,7 @@ const (
 	endless = 1 << 50 // a flow of this size is closed when the load ends
 	// patience is how long one end may go on after the other has failed.
 	patience = 5 * time.Second
+	dripRest = 250 * time.Millisecond
 )
 
 var errOnPurpose = errors.New("the application gave up on purpose")
@@ -32,6 +34,7 @@ type transfer struct {
 
 	reads    func(moment) bool // when its receiver does, or nil for always
 	sip      int64             // the size of a read during a siege, if not the usual
+	drip     int64             // the size of a write, if its sender rests after each
 	lifetime time.Duration     // after which its sender gives up, or 0
 }
 
@@ -110,18 +113,21 @@ type (
 )
 
 func (j *job) pour(w writer, f *flow, x transfer) error {
-	source, buffer := payload(f), make([]byte, min(j.chunk(), x.size))
+	source, buffer := payload(f), make([]byte, min(cmp.Or(x.drip, j.chunk()), x.size))
 	for sent := int64(0); sent < x.size && (x.size != endless || j.running()); {
 		if x.senderQuits && sent >= x.size/2 {
 			w.Abort(errOnPurpose.Error())
 			return errOnPurpose
 		}
-		p := buffer[:min(j.chunk(), x.size-sent)]
+		p := buffer[:min(int64(len(buffer)), x.size-sent)]
 		source.Read(p)
 		sent += int64(len(p))
 		f.written = append(f.written, point{j.now(), sent})
 		if _, err := w.Write(p); err != nil {
 			return err
+		}
+		if x.drip > 0 {
+			j.pause(dripRest)
 		}
 	}
 	f.size = f.written.total()
