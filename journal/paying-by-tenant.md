@@ -7,17 +7,17 @@ We had a simulated slow host print what it held in the burst: 200 flows, of 50 c
 
 Unless they say otherwise, figures are simulated: `peak` on 100 hosts with `--scale 250 --round-trip 1ms`, as geometric means of three seeds, with the worst stall and shortfall.
 
-| `--slow-hosts` | `5e3081c`: small p99 | mean CCT, ms | stall, s | share short, s | `5a9a183`: p99 | CCT | stall | short |
+| `--slow-hosts` | `5e3081c`: small p99 | mean CCT, ms | stall, s | share short, s | `fe8c0bc`: p99 | CCT | stall | short |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- |
-| 2 | 6.3 | 829 | 0.40 | 0 | 6.2 | 820 | 0.41 | 0 |
-| 1.2 | 12.3 | 1,007 | 0.46 | 0.1 | 11.8 | 941 | 0.44 | 0.2 |
-| 0.8 | 37 | 1,747 | 0.79 | 0.5 | 19 | 1,295 | 0.61 | 0.2 |
-| 0.6 | 171 | 2,826 | **1.4** | **1.7** | 33 | 1,839 | 0.49 | 0.3 |
-| 0.5 | 520 | 3,984 | **5.2** | **42** | 51 | 2,308 | 0.64 | 0.3 |
-| 0.4 | 1,770 | 7,670 | **13** | **50** | 96 | 3,132 | 0.94 | 0.4 |
+| 2 | 6.3 | 829 | 0.40 | 0 | 6.2 | 822 | 0.41 | 0.1 |
+| 1.2 | 12.3 | 1,007 | 0.46 | 0.1 | 11.2 | 939 | 0.46 | 0.2 |
+| 0.8 | 37 | 1,747 | 0.79 | 0.5 | 20 | 1,283 | 0.52 | 0.2 |
+| 0.6 | 171 | 2,826 | **1.4** | **1.7** | 34 | 1,834 | 0.57 | 0.4 |
+| 0.5 | 520 | 3,984 | **5.2** | **42** | 52 | 2,307 | 0.73 | 0.3 |
+| 0.4 | 1,770 | 7,670 | **13** | **50** | 110 | 3,171 | **1.4** | 0.4 |
 
-Without slow hosts nothing moved by more than 2%: at full scale, 3.08 and 716 ms before, 3.06 and 713 after. **The edge has moved from 0.7 to 0.4, and is still there.** At 0.4, variants that differed in nothing
-that should matter stalled for 0.9 to 1.1 s, and at 0.35 for 1.5 s. By then the slice, the rescues and the opening of flows are all that the host does.
+Without slow hosts nothing moved by more than 2%: at full scale, 3.08 and 716 ms before, 3.02 and 714 after. **The edge has moved from 0.7 to between 0.5 and 0.4, and is still there.** At 0.4, variants that differed in nothing
+that should matter stalled for 0.9 to 1.4 s. By then the slice, the rescues and the opening of flows are all that the host does.
 
 ## The share
 
@@ -26,7 +26,7 @@ We weighed three designs on paper, and built the last.
 1. **Pay each flow more, less often, at random phases.** The errors of a tenant's flows then mostly cancel. With the six flows that a tenant has on such a port, their spread was to be 0.3 s of the share: a promise by luck.
 2. **Keep today's scheme, and switch to a cheaper one under strain.** It risks nothing on healthy hosts, but is two mechanisms, of which the delicate one would seldom run.
 3. **One debt for each tenant on each port.** It grows by what the tenant's flows are due, and whatever any of them moves pays it off. At 320 ms of the share it is paid through the flows that have waited longest,
-   two frames each at least. Either port may do so, and the other obeys. Claims, answers to claims and the rule for a "content" tenant all went.
+   two frames each at least if they have that much. Either port may do so, and the other obeys. Claims, answers to claims and the rule for a "content" tenant all went.
 
 The price is that a port must know each flow's due at the far end, which [we had avoided](the-slice-as-a-debt.md). It rides on every message, and each end works out how wrong the other's figure has become since.
 It speaks up only when that is worth 150 ms of the due there, which for a flow between a crowded port and a quiet one is almost never.
@@ -83,6 +83,11 @@ Three of the breaches were as old as the slice, and five audits had missed them.
 | Every path takes 200 ms. | 1.2 s without a byte | no | The second try waited four round trips. It now waits four *queues*: what a trip takes beyond the shortest ever. |
 
 The third old one was in [the count](the-final-count.md). On a path of 300 ms a stall of 0.98 s was also too close for us. A flow could change hands just before its rescue, so the end that gives it up now minds it for another half second.
+
+Its last find was a slice of 40% on paths of exactly 10 ms, 2.3 s short. Both ports of a flow were paying ahead through different flows, to two crowds each, which is more than a port has; and the suspects were paid last.
+They are now paid alongside the others, and paying ahead shrinks with the square of the slice. **That has a price.** With such a slice *and* a flood aimed at a slow host, stalls went from 6 s to between 8 and 21. They had been 20 s on the one that we ran with the old design; a broken promise either way.
+
+We then ran the audit's generator on 300 new seeds. None broke, but one came to 0.94 s, so we looked. A whole debt was being handed to a flow with 100 bytes left, once in each review. A flow now takes only what it has, unless its sender says that more is waiting in the client.
 
 Two mends could be abused, as the review showed. A tenant that opened twenty flows and gave up nineteen had the last one's due backdated each time, and got twice its share; the tenant's total must now have risen too. And readers that napped
 between reads had every byte owed again, and took 78% of a port for a share of 5%. That is now limited to the share's own rate, **and they can still get up to four times their share** from the slice.
