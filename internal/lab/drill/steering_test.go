@@ -15,14 +15,15 @@ import (
 	"github.com/shufflefair/shufflefair/internal/trust"
 )
 
-// Two coflows meet at one port. The scale sinks both to the lowest queue, where ann's is first and bob's has only the
+// Two coflows share their ports. The scale sinks both to the lowest queue, where ann's is first and bob's has only the
 // slice. Each step is measured from one second after its command, and its bounds leave out the step before.
+// They have one sender, or on a noisy machine bob would be paid the whole slice whenever only ann's was suspected.
 func TestSteeringReachesRunningCoflows(t *testing.T) {
 	s := newSite(t)
 	s.admin(t, "settings --scale 1000000")
 	ann := s.pour(t, "ann", 0, 2)
 	time.Sleep(time.Second)
-	bob := s.pour(t, "bob", 1, 2)
+	bob := s.pour(t, "bob", 0, 2)
 	measure := func(command string) (bobsPart float64, total coflow.Rate) {
 		s.admin(t, command)
 		time.Sleep(time.Second)
