@@ -19,6 +19,17 @@ Unless they say otherwise, figures are simulated: `peak` on 100 hosts with `--sc
 Without slow hosts nothing moved by more than 2%: at full scale, 3.08 and 716 ms before, 3.02 and 714 after. **The edge has moved from 0.7 to between 0.5 and 0.4, and is still there.** At 0.4, variants that differed in nothing
 that should matter stalled for 0.9 to 1.4 s. By then the slice, the rescues and the opening of flows are all that the host does.
 
+**Real processes did not show this gain.** We ran `peak` on 40 emulated hosts at scale 250, with four agents on one core, of which a real-time process took 60% or 80%. The old and the new ran side by side, on a shared machine:
+
+| small p99, seeds 1 to 3 | `5e3081c` | `fe8c0bc` |
+| --- | --- | --- |
+| 60% taken | 9.8; 5.5; 4.3 | 11.9; 7.2; 4.6 |
+| again, with four clusters at once | 14.4; 18.3; 11.6 | 13.0; 19.2; 17.6 |
+| 80% taken | 15.5; 37.4; 14.9 | 16.6; 26.6; 15.9 |
+
+The new one is worse in seven pairs of nine, by 5 to 50%, and its mean CCT by up to 4%. It is clearly better only in the hardest case, where mean CCT also fell by a fifth. Neither broke a promise, so these hosts were not past the old edge. We suspect that holding small
+coflows costs more than it saves on a host that runs in fits, and have not tested that. What real processes do show is 5,000 streams that no longer collapse, and the audit's findings below.
+
 ## The share
 
 We weighed three designs on paper, and built the last.
@@ -96,6 +107,7 @@ Asking costs little, since a reader that is blocked answers once and is not aske
 
 ## What it costs
 
+- While one host is suspected, a tenant on the others is paid as if that host's tenants were gone. With a slice of 40% on a noisy machine, a tenant that was due 4% of a port had up to 34%. A test of steering found that.
 - A flow no longer gets a byte every 0.6 s, but every 10 s at least. Nothing promised more.
 - A coflow whose rescue goes to a dead peer waits 0.6 s for its next byte, and that is now the usual worst stall of a random run. It was 0.4 to 0.7.
 - A strained host may take 3 s to notice a dead peer to which it owes nothing.
