@@ -15,12 +15,13 @@ import (
 	"github.com/shufflefair/shufflefair/internal/trust"
 )
 
-// Two coflows share their ports. The scale sinks both to the lowest queue, where ann's is first and bob's has only the
+// Two coflows meet at one port. The scale sinks both to the lowest queue, where ann's is first and bob's has only the
 // slice. Each step is measured from one second after its command, and its bounds leave out the step before.
 // They have one sender, or on a noisy machine bob would be paid the whole slice whenever only ann's was suspected.
 func TestSteeringReachesRunningCoflows(t *testing.T) {
 	s := newSite(t)
 	s.admin(t, "settings --scale 1000000")
+	s.admin(t, "host set h0 --capacity 1Gbps") // so that only h2's port decides
 	ann := s.pour(t, "ann", 0, 2)
 	time.Sleep(time.Second)
 	bob := s.pour(t, "bob", 0, 2)
