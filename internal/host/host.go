@@ -127,7 +127,7 @@ func New(now coflow.Time, c Config, s Shell) *Host {
 		weights:    map[coflow.Tenant]float64{},
 		leaseEnds:  coflow.Never,
 		sender:     sender{outbound: newFlows[*Outbound](), nextReturn: coflow.Never, nextReopen: coflow.Never},
-		receiver:   receiver{inbound: newFlows[*Inbound](), nextExpiry: coflow.Never},
+		receiver:   receiver{inbound: newFlows[*Inbound](), lender: lender{arrears: map[coflow.Host]*arrears{}, nextExpiry: coflow.Never}},
 		reporter:   reporter{uses: map[coflow.ID]*use{}, full: true, nextReport: now},
 		doubts:     doubts{},
 		stops:      stops{ranAt: now},

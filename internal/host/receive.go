@@ -3,7 +3,6 @@ package host
 import (
 	"cmp"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
@@ -13,19 +12,11 @@ import (
 )
 
 const (
-	// The cap on credit that is out, in time of the port. Large coflows stop short of it, so that their idle credit never
-	// shuts a small one out.
-	urgentCredit = 3 * time.Millisecond
-	bulkCredit   = 2500 * time.Microsecond
 	// longestPath is the longest round trip over which a tenant's share is promised.
 	longestPath = 10 * time.Millisecond
 	// Less than worthAck can wait for the next credit, if one is coming.
 	worthAck = 64 * coflow.KB
 )
-
-// expiry is how long credit may be out before it no longer counts against the cap, so that a sender that is dead,
-// paused or far away cannot pin the port. It is still honoured if the bytes come.
-const expiry = 20 * time.Millisecond
 
 // An Inbound is the receiving end of a flow.
 type Inbound struct {
@@ -40,25 +31,22 @@ type Inbound struct {
 	held     coflow.Bytes  // by the reader
 	acked    coflow.Bytes  // held, as the sender last heard it
 	limit    coflow.Bytes  // the reader has room up to here
-	counted  coflow.Bytes  // of its credit, what has not expired
-	listed   bool          // it is among the receiver's debtors
 	finished bool          // the shell has been told
 	trip     time.Duration // the path's round trip, or 0
 	refused  bool          // its sender's last word was to return credit
 	reviewed coflow.Bytes  // offset, at the last review
 	damage   damage
+	loan
 	readership
 }
 
 type receiver struct {
 	inbound     flows[*Inbound]
 	asking      gate.Line
-	outstanding coflow.Bytes  // credit that has not expired
-	debtors     []*Inbound    // may have such credit
 	arrived     []*Inbound    // whole, since the last step
 	unasked     []*Inbound    // their readers are to be asked in this step
 	longestTrip time.Duration // of the flows that the slice owed at the last review
-	nextExpiry  coflow.Time
+	lender
 }
 
 // Attach gives a flow its reader, which holds the bytes below from and has room up to limit.
@@ -152,7 +140,7 @@ func (h *Host) placeInbound(now coflow.Time, in *Inbound) {
 		return
 	}
 	switch g, granted := h.gates[coflow.Ingress], in.offset+in.credit; {
-	case !in.linked || granted >= min(in.ready, in.limit):
+	case !in.linked || granted >= min(in.ready, in.limit) || in.withheld && !in.lane.Starving():
 		g.Wait(&in.lane, nil)
 	case granted < in.want:
 		g.Wait(&in.lane, &h.asking)
@@ -188,90 +176,6 @@ func (h *Host) stepReceiver(now coflow.Time) coflow.Time {
 	g := h.gates[coflow.Ingress]
 	g.Tick(now)
 	return min(h.giveCredit(now), g.Tick(now), h.nextExpiry)
-}
-
-// giveCredit funds flows for as long as the port has room, and returns when it will have room again.
-func (h *Host) giveCredit(now coflow.Time) coflow.Time {
-	g := h.gates[coflow.Ingress]
-	for {
-		lane := g.First(&h.asking)
-		if lane == nil {
-			return coflow.Never
-		}
-		in := lane.Flow.(*Inbound)
-		granted := in.offset + in.credit
-		n := min(in.ready, in.limit, granted+g.Quota(lane)) - granted
-		if !lane.Behind() && !lane.Starving() {
-			n = min(n, in.want-granted)
-		}
-		if h.outstanding > 0 && h.outstanding+n > h.creditCap(in) {
-			return coflow.Never // until some is used, returned or expires
-		}
-		if opens := max(g.Invites(lane), g.Opens(now, lane, n, h.outstanding)); opens > now {
-			return opens
-		}
-		h.traceBytes(now, trace.Granted, coflow.Ingress, &in.flow, 0, n)
-		starving := lane.Starving()
-		h.grant(now, &in.flow, n)
-		if in.counted == 0 {
-			in.creditAt, h.nextExpiry = now, min(h.nextExpiry, now+expiry)
-		}
-		if !in.listed {
-			in.listed, h.debtors = true, append(h.debtors, in)
-		}
-		in.credit, in.counted, in.stalled = in.credit+n, in.counted+n, false
-		h.outstanding += n
-		m := h.answer(now, in, wire.Credit)
-		if lane.Owed() > granted { // other flows may be going without, so its sender must not be silent
-			in.awaitedAt = cmp.Or(in.awaitedAt, now)
-		}
-		if m.Bytes = n; starving {
-			m.Flags |= wire.Starving
-		}
-		h.shell.Send(in.Peer, m, nil)
-		h.placeInbound(now, in)
-	}
-}
-
-// creditCap is the most credit that may be out once a flow has had its grant.
-func (h *Host) creditCap(in *Inbound) coflow.Bytes {
-	g := h.gates[coflow.Ingress]
-	span := bulkCredit + 2*g.Stretch() // one long frame is on its way while the next is granted
-	if g.Urgent(&in.lane) {
-		span = urgentCredit + 4*g.Stretch()
-	}
-	// A long path holds credit in flight, and the slice is promised on it too, perhaps to two crowds.
-	if in.lane.Behind() || in.lane.Starving() {
-		span += time.Duration(float64(min(max(in.trip, h.longestTrip), longestPath)) * 2 * g.Slice())
-	}
-	return h.terms.Capacity.Over(span)
-}
-
-func (h *Host) expireCredit(now coflow.Time) {
-	h.nextExpiry = coflow.Never
-	h.debtors = slices.DeleteFunc(h.debtors, func(in *Inbound) bool {
-		if now >= in.creditAt+expiry {
-			h.uncount(in, 0)
-		}
-		if in.listed = in.counted > 0; in.listed {
-			h.nextExpiry = min(h.nextExpiry, in.creditAt+expiry)
-		}
-		return !in.listed
-	})
-}
-
-// uncount leaves at most so much of a flow's credit counting against the cap.
-func (h *Host) uncount(in *Inbound, most coflow.Bytes) {
-	if in.counted > most {
-		h.outstanding -= in.counted - most
-		in.counted = most
-	}
-}
-
-// writeOff gives up on a flow's credit. Its sender may have used it, so the port counts it as if the bytes had come.
-func (h *Host) writeOff(now coflow.Time, in *Inbound) {
-	h.gates[coflow.Ingress].Arrived(now, in.counted)
-	h.uncount(in, 0)
 }
 
 // tellSender passes on what the gate has to say of a flow. For one that the slice serves, its credit will.
@@ -330,7 +234,7 @@ func (h *Host) hearSender(now coflow.Time, peer coflow.Host, m *wire.Message) *I
 		h.gates[coflow.Ingress].Refund(&in.lane, m.Bytes)
 		in.credit, in.awaited = in.credit-m.Bytes, awaited{}
 	}
-	h.uncount(in, in.credit)
+	h.uncount(now, in, in.credit)
 	h.hearState(now, in, m)
 	if m.Kind != wire.Data {
 		return nil
@@ -348,10 +252,10 @@ func (h *Host) take(now coflow.Time, in *Inbound, m *wire.Message) {
 
 func (h *Host) hearState(now coflow.Time, in *Inbound, m *wire.Message) {
 	h.take(now, in, m)
-	h.placeInbound(now, in)
 	if in.reader && m.Flags&wire.Starving != 0 {
 		h.gates[coflow.Ingress].Rescue(&in.lane)
 	}
+	h.placeInbound(now, in)
 }
 
 func (h *Host) hearOpen(now coflow.Time, peer coflow.Host, in *Inbound, m *wire.Message) {
@@ -451,7 +355,7 @@ func (h *Host) lostSender(now coflow.Time, peer coflow.Host) {
 // unlinkInbound voids a flow's credit, and ignores its sender until that opens it again.
 func (h *Host) unlinkInbound(now coflow.Time, in *Inbound) {
 	h.writeOff(now, in)
-	in.linked, in.stalled, in.credit, in.want, in.lostAt = false, false, 0, in.offset, now
+	in.linked, in.stalled, in.want, in.lostAt = false, false, in.offset, now
 	if in.reader {
 		h.gates[coflow.Ingress].Seek(&in.lane, in.offset)
 		h.placeInbound(now, in)

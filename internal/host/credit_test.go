@@ -1,0 +1,65 @@
+package host
+
+import (
+	"testing"
+	"time"
+
+	"github.com/shufflefair/shufflefair/internal/coflow"
+)
+
+// A sender with many flows is stopped just after each of them has asked for credit.
+func stoppedSender(t *testing.T) (s *stage, credit func() coflow.Bytes) {
+	s = newStage(t, 3)
+	s.hosts[0].paused = true
+	for id := range coflow.FlowID(100) {
+		s.flow(coflow.FlowKey{Coflow: 1, Flow: id}, 1, 0, coflow.GB, coflow.GB)
+	}
+	s.run(100 * time.Millisecond)
+	s.hosts[0].paused, s.hosts[1].paused = false, true
+	s.run(200 * time.Millisecond)
+	return s, func() (sum coflow.Bytes) {
+		for _, in := range s.hosts[0].inbound.all {
+			sum += in.credit
+		}
+		return sum
+	}
+}
+
+func TestCreditDoesNotPileUpAtASenderThatUsesNone(t *testing.T) {
+	s, credit := stoppedSender(t)
+	if out := credit(); out < port.Over(bulkCredit) || out > port.Over(2*urgentCredit) {
+		t.Errorf("it has credit for %v of the port", port.Time(out))
+	}
+	s.flow(coflow.FlowKey{Coflow: 2}, 2, 0, port.Over(3*time.Millisecond), coflow.GB)
+	if s.run(4 * time.Millisecond); len(s.hosts[0].finished) != 1 {
+		t.Error("another sender had to wait for it")
+	}
+}
+
+func TestFlowsThatWaitedForArrearsAllGoOn(t *testing.T) {
+	for name, settle := range map[string]func(*stage){
+		"the sender runs again": func(*stage) {},
+		"the link breaks":       func(s *stage) { s.breakLink(1, 0) },
+		"the debtors are aborted": func(s *stage) {
+			s.hosts[0].inbound.each(func(in *Inbound) {
+				if in.credit > 0 || in.Key.Flow%2 == 0 {
+					s.hosts[0].AbortReceive(s.now, in, "")
+				}
+			})
+		},
+	} {
+		s, _ := stoppedSender(t)
+		settle(s)
+		s.hosts[1].paused = false
+		s.run(20 * time.Millisecond)
+		receiver := s.hosts[0]
+		if receiver.got < port.Over(10*time.Millisecond) || len(receiver.arrears) > 0 {
+			t.Errorf("when %s, %d bytes come in 20 ms, and %d peers have arrears", name, receiver.got, len(receiver.arrears))
+		}
+		for _, in := range receiver.inbound.all {
+			if in.withheld || in.want > in.offset+in.credit && receiver.gates[coflow.Ingress].First(&receiver.asking) == nil {
+				t.Fatalf("when %s, %v is forgotten", name, in.Key)
+			}
+		}
+	}
+}
