@@ -108,10 +108,14 @@ func (e *examination) credentials() {
 	}
 	dir := e.Config.Paths.Credentials
 	node, err := trust.LoadNode(dir)
-	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, fs.ErrPermission) {
-		e.find(check, Skipped, "%s holds none that this user can read", dir)
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+		e.find(check, Skipped, "%s holds no node's: to check one, pass the file in its own directory with --config", dir)
 		return
-	} else if err != nil {
+	case errors.Is(err, fs.ErrPermission):
+		e.find(check, Skipped, "this user cannot read those in %s: to check them, run this as their owner", dir)
+		return
+	case err != nil:
 		e.find(check, Failed, "%v", err)
 		return
 	}

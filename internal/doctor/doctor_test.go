@@ -4,6 +4,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/shufflefair/shufflefair/internal/config"
 	apiv1 "github.com/shufflefair/shufflefair/proto/shufflefair/v1"
 )
 
@@ -25,5 +26,18 @@ func TestMixedVersionsFitOnALine(t *testing.T) {
 	e.versions()
 	if f := e.findings[0]; f.Verdict != Warning || !strings.HasSuffix(f.Detail, ": v1 (h, h, h and 1997 more); v2 (c0)") {
 		t.Errorf("got %+v", f)
+	}
+}
+
+func TestAbsentCredentialsAreNotBlamedOnTheUser(t *testing.T) {
+	e := examination{Patient: Patient{Config: config.Default("lab")}, status: &apiv1.GetStatusResponse{}}
+	e.Config.Paths.Credentials = t.TempDir()
+	e.Client.Agent = t.TempDir() // it has only to exist
+	e.credentials()
+	e.shaping(t.Context())
+	for i, flag := range []string{"--config", "--host"} {
+		if f := e.findings[i]; f.Verdict != Skipped || strings.Contains(f.Detail, "this user") || !strings.Contains(f.Detail, flag) {
+			t.Errorf("got %+v, want it skipped with advice to pass %s", f, flag)
+		}
 	}
 }

@@ -32,9 +32,9 @@ func (e *examination) shaping(ctx context.Context) {
 	case e.status == nil:
 		e.find(check, Skipped, "a test transfer needs a leader")
 	case e.Host == "" && noSocket != nil:
-		e.find(check, Skipped, "no agent runs here: run this on a host, for a test transfer")
+		e.find(check, Skipped, "found no agent: for a test transfer, run this on a host, or pass --agent and --host")
 	case e.Host == "":
-		e.find(check, Skipped, "this user cannot read the agent's certificate, which names this host: pass its name with --host")
+		e.find(check, Skipped, "no agent's certificate was read, to say which host this is: pass its name with --host")
 	case i < 0:
 		e.find(check, Skipped, "the cluster has no host %q: pass this one's name with --host", e.Host)
 	case len(e.status.AdminTokenIds) > 0:
