@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -23,7 +24,8 @@ var ErrImpostor = errors.New("peer refused")
 type Node struct {
 	dir      string // empty if the credentials are in memory only
 	keys     atomic.Pointer[keyring]
-	lastRead atomic.Pointer[time.Time]
+	reading  sync.Mutex
+	lastRead time.Time
 }
 
 // NewNode uses credentials that are held in memory.
@@ -32,9 +34,8 @@ func NewNode(c Credentials) (*Node, error) {
 	if err != nil {
 		return nil, err
 	}
-	n, now := &Node{}, time.Now()
+	n := &Node{lastRead: time.Now()}
 	n.keys.Store(k)
-	n.lastRead.Store(&now)
 	return n, nil
 }
 
@@ -53,9 +54,12 @@ func LoadNode(dir string) (*Node, error) {
 }
 
 // current looks at the files when they are needed, so an idle node does no work and a Node needs no closing.
+// Callers wait for one that is reading them, since after an idle spell what is in memory may be of any age.
 func (n *Node) current() *keyring {
-	last, now := n.lastRead.Load(), time.Now()
-	if n.dir != "" && now.Sub(*last) >= reloadPeriod && n.lastRead.CompareAndSwap(last, &now) {
+	n.reading.Lock()
+	defer n.reading.Unlock()
+	if n.dir != "" && time.Since(n.lastRead) >= reloadPeriod {
+		n.lastRead = time.Now()
 		if err := n.reload(); err != nil {
 			slog.Warn("keeping the credentials in use, as those on disk are unusable", "dir", n.dir, "err", err)
 		}

@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -297,6 +298,28 @@ func TestNodeFollowsItsFilesUnlessTheyAreBad(t *testing.T) {
 			if taken := node.Expires().After(first); taken != c.taken {
 				t.Errorf("taken is %v, want %v", taken, c.taken)
 			}
+		}
+	})
+}
+
+func TestNoCallerIsAnsweredFromOldFilesWhileAnotherReadsThem(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := trusttest.New(t)
+		node, dir := onDisk(t, cluster, trust.Agent, "h0")
+		for range 10 {
+			old := node.Expires()
+			time.Sleep(time.Minute)
+			check(must(cluster.Issue(trust.Agent, "h0", 0)).Write(dir))
+			time.Sleep(time.Minute)
+			var callers sync.WaitGroup
+			for range 4 {
+				callers.Go(func() {
+					if node.Expires().Equal(old) {
+						t.Error("a certificate was used a minute after it was replaced")
+					}
+				})
+			}
+			callers.Wait()
 		}
 	})
 }
