@@ -59,6 +59,7 @@ func TestAFinalCountIsWhatWasDelivered(t *testing.T) {
 		check(t, err)
 		answers, err := sock.Enter(conn.(*net.UnixConn), time.Minute)
 		check(t, err)
+		t.Cleanup(answers.Close) // it has taken over from conn, and if it were collected as garbage the flow would abort
 		for m, payload := new(wire.Local), new(rope.Rope); ; {
 			if check(t, m.ReadFrame(answers, payload)); m.Offset+coflow.Bytes(payload.Len()) == size {
 				return m.Receipt
