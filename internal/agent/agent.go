@@ -245,9 +245,11 @@ func (a *Agent) settle() {
 		a.runDeferred()
 		next = a.core.Step(a.now)
 	}
+	ended := clock.Now()
+	a.core.Stepped(ended)
 	if next = min(next, a.hurry()); next != a.alarmAt {
 		a.alarmAt = next
-		a.alarm.Set(next - clock.Now())
+		a.alarm.Set(next - ended)
 	}
 	conns := make([]*sock.Conn, 0, 16)
 	for _, o := range a.unflushed {

@@ -109,6 +109,7 @@ type Host struct {
 	roll   map[coflow.Host]coflow.Time // scratch: when each peer was last heard
 	extremes
 	nextReview, due coflow.Time
+	reviewing       bool // from a review until Stepped
 
 	message wire.Message // scratch, so that sending allocates nothing
 	event   trace.Event
@@ -172,8 +173,17 @@ func (h *Host) Step(now coflow.Time) (next coflow.Time) {
 	return h.due
 }
 
+// Stepped says when a step ended, if steps take time. A starved host's review of very many flows may outlast its period.
+// Without a rest after it, every step would be another review, and the host would move one frame in each.
+func (h *Host) Stepped(now coflow.Time) {
+	if h.reviewing {
+		h.reviewing, h.nextReview = false, max(h.nextReview, now+gate.ReviewPeriod/2)
+	}
+}
+
 // review is the slow beat: it looks at every flow, for debts, stalls and peers that are gone.
 func (h *Host) review(now coflow.Time) {
+	h.reviewing = true
 	h.reviewGrants(now)
 	h.doubts.review(now)
 	promises := h.terms.Rules.Promises()

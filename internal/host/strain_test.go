@@ -148,3 +148,22 @@ func TestAPeerThatRunsInFitsLeavesTheSliceToTheOthers(t *testing.T) {
 		t.Error("it is still in doubt, long after")
 	}
 }
+
+func TestAReviewThatOutlastsItsPeriodIsFollowedByOtherWork(t *testing.T) {
+	s := newStage(t, 2)
+	s.flow(first, 0, 1, coflow.GB, coflow.GB)
+	s.run(time.Second)
+	h, reviews := s.hosts[1], 0
+	for range 1000 {
+		due := h.nextReview
+		h.Step(s.now)
+		if s.now += time.Millisecond; h.nextReview != due {
+			reviews++
+			s.now += 3 * gate.ReviewPeriod
+		}
+		h.Stepped(s.now)
+	}
+	if reviews < 10 || reviews > 25 {
+		t.Errorf("%d of 1000 steps were reviews, want about one in 50", reviews)
+	}
+}
