@@ -41,7 +41,11 @@ func (a *Agent) openSource(at address, ticket coflow.Ticket, m *wire.Local) erro
 			return err
 		}
 	}
-	out, err := a.core.Open(a.now, ticket, at.key, to.Host, m.Offset, m.Text)
+	open := a.core.Open
+	if m.Start == wire.Resumed {
+		open = a.core.TakeOver
+	}
+	out, err := open(a.now, ticket, at.key, to.Host, m.Offset, m.Text)
 	if err != nil {
 		return err
 	}

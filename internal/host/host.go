@@ -69,7 +69,7 @@ type Shell interface {
 	ReceiveEnded(in *Inbound, err error)
 	// Sealed tells whoever holds the coflow to stop taking tunnels for it.
 	Sealed(id coflow.ID, seal coflow.Seal)
-	// Ended comes after all of the coflow's flows on this host have had their last word.
+	// Ended comes after all of the coflow's flows on this host have had their last word, but for any taken over later.
 	Ended(id coflow.ID, state coflow.State)
 }
 

@@ -2,6 +2,7 @@ package host
 
 import (
 	"testing"
+	"time"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/gate"
@@ -112,5 +113,43 @@ func TestAFlowThatHasBeenForgottenIsNotInheritedAgain(t *testing.T) {
 			h.Reconfirm(s.now, ticket, numbered(flows+id), 0)
 		}
 		s.run(2 * gate.ReviewPeriod)
+	}
+}
+
+func TestASenderThatDiedWithAFlowsDoneLearnsOfItAfterTheCoflowCompletes(t *testing.T) {
+	undelivered := coflow.FlowKey{Coflow: first.Coflow, Attempt: 1}
+	for _, c := range []struct {
+		name       string
+		key        coflow.FlowKey
+		heardFirst bool // of the coflow's end, before its client came back
+		silent     bool // the receiver
+		want       error
+	}{
+		{"its client comes back first", first, false, false, nil},
+		{"the leader's word comes first", first, true, false, nil},
+		{"another attempt was the one delivered", undelivered, true, false, ErrCoflowEnded},
+		{"the receiver never answers", first, true, true, ErrCoflowEnded},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			s := newStage(t, 2)
+			sender, receiver := s.hosts[0], s.hosts[1]
+			complete := func(l *wire.Lease) { l.Ended = []wire.Ended{{Coflow: first.Coflow, State: coflow.Complete}} }
+			s.flow(first, 0, 1, 1000, coflow.GB)
+			s.run(time.Second)
+			receiver.Confirm(s.now, receiver.finished[0])
+			receiver.lease(complete)
+			s.breakLink(0, 1)
+			sender.start()
+			sender.Reconfirm(s.now, ticket, coflow.FlowKey{Coflow: first.Coflow, Flow: 1}, 1)
+			if receiver.paused = c.silent; c.heardFirst {
+				sender.lease(complete)
+			}
+			if _, err := sender.TakeOver(s.now, ticket, c.key, 1, 0, ""); err != nil {
+				t.Fatal(err)
+			}
+			sender.lease(complete)
+			s.run(linger + time.Second)
+			s.wantEnd(0, c.key, c.want)
+		})
 	}
 }

@@ -69,13 +69,13 @@ func (h *Host) ticketedUse(now coflow.Time, t coflow.Ticket) *use {
 }
 
 // admit says why a coflow may not have a new flow on a side that has so many open, if there is a reason.
-func (h *Host) admit(u *use, key coflow.FlowKey, side coflow.Side, open int) error {
+func (h *Host) admit(u *use, key coflow.FlowKey, side coflow.Side, open int, evenIfEnded bool) error {
 	past, known := u.ports[side].past.find(key)
 	var err error
 	switch {
 	case known && past.err != nil && side == coflow.Ingress:
 		err = past.err
-	case u.state.Ended():
+	case u.state.Ended() && !evenIfEnded:
 		err = fmt.Errorf("%w: it is %v", ErrCoflowEnded, u.state)
 	case known:
 		err = ErrDuplicateFlow
@@ -247,17 +247,21 @@ func (h *Host) hear(now coflow.Time, l *wire.Lease) {
 	}
 }
 
-// wrapUp ends an ended coflow's flows. Those of a complete one that lack only their Done may wait for it a while.
+func (u *use) lingers(now coflow.Time) bool {
+	return u.state == coflow.Complete && now < u.endedAt+linger
+}
+
+// wrapUp ends an ended coflow's flows. Those of a complete one that may lack only their Done can wait for it a while.
 func (h *Host) wrapUp(now coflow.Time, u *use) {
-	if u.told {
+	if u.told && u.ports[coflow.Egress].Open == 0 {
 		return
 	}
-	patient := u.state == coflow.Complete && now < u.endedAt+linger
 	h.failFlows(now, u, fmt.Errorf("%w: it is %v", ErrCoflowEnded, u.state), func(f *flow) bool {
-		_, sending := f.lane.Flow.(*Outbound)
-		return !patient || !sending || !f.fin
+		out, sending := f.lane.Flow.(*Outbound)
+		return !u.lingers(now) || !sending || !f.fin && !out.takenOver
 	})
-	if u.told = u.ports[coflow.Egress].Open == 0; u.told {
+	if !u.told && u.ports[coflow.Egress].Open == 0 {
+		u.told = true
 		h.shell.Ended(u.id, u.state)
 	}
 }
