@@ -98,24 +98,29 @@ func TestJSONWorksAtEveryMember(t *testing.T) {
 	}
 }
 
+// Every member is asked, since on a busy machine the one that followed may have been elected by the time it is called.
 func TestGRPCWorksThroughAFollower(t *testing.T) {
 	t.Parallel()
 	c, ctx := coordinatortest.New(t, 3), patient(t)
-	follower := (settled(t, c) + 1) % 3
-	p := newPlain(t, c, follower, c.TenantTokens["ads"], true)
-	api := apiv1.NewCoflowServiceClient(p, p.base, rpc.WithGRPC())
-	var err error
-	var answer *apiv1.RegisterResponse
-	answered := func() bool { return rpc.CodeOf(err) != rpc.CodeUnavailable }
-	eventually(t, "an answer", func() bool { answer, err = api.Register(ctx, &apiv1.RegisterRequest{Name: "a"}); return answered() })
-	if err != nil || answer.Coflow.Ticket == "" {
-		t.Fatalf("got %v, %v", answer, err)
+	settled(t, c)
+	forwarded := false
+	for i, member := range c.Members {
+		p := newPlain(t, c, i, c.TenantTokens["ads"], true)
+		api := apiv1.NewCoflowServiceClient(p, p.base, rpc.WithGRPC())
+		var err error
+		var answer *apiv1.RegisterResponse
+		answered := func() bool { return rpc.CodeOf(err) != rpc.CodeUnavailable }
+		eventually(t, "an answer", func() bool { answer, err = api.Register(ctx, &apiv1.RegisterRequest{Name: "a"}); return answered() })
+		if err != nil || answer.Coflow.Ticket == "" {
+			t.Fatalf("from member %d got %v, %v", i, answer, err)
+		}
+		eventually(t, "an answer", func() bool { _, err = api.Get(ctx, &apiv1.GetRequest{Id: 9}); return answered() })
+		if rpc.CodeOf(err) != rpc.CodeNotFound {
+			t.Errorf("from member %d the trailers said %v", i, err)
+		}
+		forwarded = forwarded || member.Stats().Forwarded > 0
 	}
-	eventually(t, "an answer", func() bool { _, err = api.Get(ctx, &apiv1.GetRequest{Id: 9}); return answered() })
-	if rpc.CodeOf(err) != rpc.CodeNotFound {
-		t.Errorf("the trailers said %v", err)
-	}
-	if c.Members[follower].Stats().Forwarded == 0 {
+	if !forwarded {
 		t.Error("nothing was forwarded")
 	}
 }
