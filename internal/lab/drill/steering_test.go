@@ -25,29 +25,43 @@ func TestSteeringReachesRunningCoflows(t *testing.T) {
 	ann := s.pour(t, "ann", 0, 2)
 	time.Sleep(time.Second)
 	bob := s.pour(t, "bob", 0, 2)
-	measure := func(command string) (bobsPart float64, total coflow.Rate) {
+	rates := func(span time.Duration) (bobs, total coflow.Rate) {
+		start, a, b := time.Now(), ann.received.Load(), bob.received.Load()
+		time.Sleep(span)
+		a, b = ann.received.Load()-a, bob.received.Load()-b
+		seconds := time.Since(start).Seconds()
+		return coflow.Rate(float64(b) / seconds), coflow.Rate(float64(a+b) / seconds)
+	}
+	measure := func(command string) (bobs, total coflow.Rate) {
 		s.admin(t, command)
 		time.Sleep(time.Second)
-		start, a, b := time.Now(), ann.received.Load(), bob.received.Load()
-		time.Sleep(2 * time.Second)
-		a, b = ann.received.Load()-a, bob.received.Load()-b
-		bobsPart, total = float64(b)/float64(a+b), coflow.Rate(float64(a+b)/time.Since(start).Seconds())
-		t.Logf("after %-32s bob has %4.1f%% of %.1f Mbps", command+",", 100*bobsPart, total/coflow.Mbps)
-		return bobsPart, total
+		bobs, total = rates(2 * time.Second)
+		t.Logf("after %-32s bob has %.1f of %.1f Mbps", command+",", bobs/coflow.Mbps, total/coflow.Mbps)
+		return bobs, total
 	}
 	for _, step := range []struct {
 		command     string
-		least, most float64
+		least, most coflow.Rate
 	}{
 		{"settings --slice 0.1", 0.03, 0.13},
 		{"settings --slice 0.4", 0.16, 0.31},
 		{"tenant set bob --weight 19", 0.33, 0.60},
 		{"tenant set ann --weight 171", 0.02, 0.13},
-		{"settings --policy fair", 0.40, 0.60},
 	} {
-		if part, _ := measure(step.command); !(part >= step.least && part <= step.most) {
-			t.Errorf("after %q bob has %.2f of the port, want %.2f to %.2f", step.command, part, step.least, step.most)
+		// The slice is a part of the capacity, so the time that a busy machine loses comes out of ann's rate alone.
+		bobs, total := measure(step.command)
+		if !(bobs/total >= step.least && bobs/capacity <= step.most) {
+			t.Errorf("after %q bob has %.2f of the traffic and %.2f of the port, want %.2f to %.2f",
+				step.command, bobs/total, bobs/capacity, step.least, step.most)
 		}
+		for start := time.Now(); total < 0.75*capacity; _, total = rates(time.Second) {
+			if time.Since(start) > patience {
+				t.Fatalf("after %q ann is never given the rest: the port is %.2f full", step.command, total/capacity)
+			}
+		}
+	}
+	if bobs, total := measure("settings --policy fair"); !(bobs/total >= 0.40 && bobs/total <= 0.60) {
+		t.Errorf("with fair sharing bob has %.2f of the traffic, want 0.40 to 0.60", bobs/total)
 	}
 	if _, total := measure("host set h2 --capacity 5Mbps"); total > 6*coflow.Mbps {
 		t.Errorf("a port of 5 Mbps carries %.1f", total/coflow.Mbps)
