@@ -33,8 +33,12 @@ func (g *Gate) Grace() time.Duration {
 
 // lump is the least that a flow is paid, even if that puts it ahead of its tenant's other flows: two frames at the usual slice.
 // Its other port may pay its own debt through other flows meanwhile, and a large slice has no room to be paid twice.
+// A host that brakes has even less room for the messages of many small lumps.
 func (g *Gate) lump() float64 {
 	room := min(0.1/g.terms.Rules.Slice, 1)
+	if g.brake.large.pace < 1 {
+		room = 1
+	}
 	return 2 * room * room * float64(g.bulkFrame)
 }
 

@@ -125,6 +125,9 @@ func (g *Gate) share(a *Account) coflow.Rate {
 // Behind reports whether a lane is being served from the slice.
 func (l *Lane) Behind() bool { return l.standing.Owed }
 
+// Express reports whether a lane is in the top queues.
+func (l *Lane) Express() bool { return l.standing.RanksAs < policy.TopQueues }
+
 // Owed returns the offset up to which a lane is served from the slice.
 func (l *Lane) Owed() coflow.Bytes { return l.owedTo }
 

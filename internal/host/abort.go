@@ -20,10 +20,14 @@ type peerError struct {
 func (e peerError) Error() string { return e.text }
 func (e peerError) Unwrap() error { return e.cause }
 
-func (h *Host) sendAbort(peer coflow.Host, key coflow.FlowKey, kind wire.Kind, err error) {
+func (h *Host) sendAbort(now coflow.Time, to link, key coflow.FlowKey, err error) {
 	cause := max(0, slices.IndexFunc(causes, func(cause error) bool { return errors.Is(err, cause) }))
+	kind := wire.AbortSend
+	if to.side == coflow.Ingress {
+		kind = wire.AbortReceive
+	}
 	h.message = wire.Message{Key: key, Kind: kind, Bytes: coflow.Bytes(cause), Text: err.Error()}
-	h.shell.Send(peer, &h.message, nil)
+	h.dispatch(now, to, &h.message, nil)
 }
 
 func abortError(m *wire.Message) error {

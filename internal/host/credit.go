@@ -83,7 +83,7 @@ func (h *Host) giveCredit(now coflow.Time) coflow.Time {
 		if m.Bytes = n; starving {
 			m.Flags |= wire.Starving
 		}
-		h.shell.Send(in.Peer, m, nil)
+		h.mail(now, &in.flow, m)
 		h.placeInbound(now, in)
 	}
 }

@@ -73,23 +73,10 @@ type Shell interface {
 	Ended(id coflow.ID, state coflow.State)
 }
 
-// A postingShell is the way out for all of a host's messages.
-type postingShell struct {
-	Shell
-	headers coflow.Bytes // sent since the last step
-	admits  wire.Flags   // of its stops, in each message
-}
-
-func (s *postingShell) Send(peer coflow.Host, m *wire.Message, out *Outbound) {
-	s.headers += wire.PeerHeader
-	m.Flags |= s.admits
-	s.Shell.Send(peer, m, out)
-}
-
 // A Host is the state of one agent. Its methods are not safe for concurrent use.
 type Host struct {
 	config Config
-	shell  postingShell
+	shell  Shell
 	jitter *rand.Rand
 
 	terms     gate.Terms
@@ -99,6 +86,7 @@ type Host struct {
 	leaseEnds coflow.Time
 	expired   uint64
 
+	post
 	sender
 	receiver
 	reporter
@@ -122,11 +110,12 @@ func New(now coflow.Time, c Config, s Shell) *Host {
 	c.PeerTimeout = cmp.Or(c.PeerTimeout, defaultPeerTimeout)
 	h := &Host{
 		config:     c,
-		shell:      postingShell{Shell: s},
+		shell:      s,
 		jitter:     rand.New(rand.NewPCG(c.Incarnation, uint64(c.Host))),
 		terms:      gate.Terms{Rules: policy.New(c.Settings), Capacity: c.Capacity, Floor: true, MaxFrame: c.MaxFrame},
 		weights:    map[coflow.Tenant]float64{},
 		leaseEnds:  coflow.Never,
+		post:       post{bundles: map[link]*bundle{}, nextBundle: coflow.Never},
 		sender:     sender{outbound: newFlows[*Outbound](), nextReturn: coflow.Never, nextReopen: coflow.Never},
 		receiver:   receiver{inbound: newFlows[*Inbound](), lender: lender{arrears: map[coflow.Host]*arrears{}, nextExpiry: coflow.Never}},
 		reporter:   reporter{uses: map[coflow.ID]*use{}, full: true, nextReport: now},
@@ -147,7 +136,7 @@ func New(now coflow.Time, c Config, s Shell) *Host {
 
 // Step does all that is due, and returns when to call it next. Call it also after every batch of other calls.
 func (h *Host) Step(now coflow.Time) (next coflow.Time) {
-	h.shell.admits = h.stops.step(now, now-h.due)
+	h.admits = h.stops.step(now, now-h.due)
 	if now >= h.due {
 		h.gates[coflow.Egress].Late(now - h.due)
 		h.gates[coflow.Ingress].Late(now - h.due)
@@ -160,9 +149,9 @@ func (h *Host) Step(now coflow.Time) (next coflow.Time) {
 	if now >= h.nextReview {
 		h.review(now)
 	}
-	next = min(h.stepReceiver(now), h.stepSender(now))
-	h.gates[coflow.Egress].Overhead(now, h.shell.headers)
-	h.shell.headers = 0
+	next = min(h.stepReceiver(now), h.stepSender(now), h.sendBundles(now))
+	h.gates[coflow.Egress].Overhead(now, h.headers)
+	h.headers = 0
 	if now >= h.nextReport {
 		h.report(now)
 	}
@@ -272,6 +261,7 @@ func (h *Host) Receive(now coflow.Time, peer coflow.Host, m *wire.Message) *Inbo
 
 // LinkDown says that the link to a peer (Egress) or from it (Ingress) is gone. Nothing more may be delivered from it.
 func (h *Host) LinkDown(now coflow.Time, peer coflow.Host, side coflow.Side) {
+	h.loseBundle(link{peer, side})
 	if side == coflow.Egress {
 		h.lostReceiver(now, peer)
 	} else {

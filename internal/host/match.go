@@ -101,6 +101,7 @@ func (h *Host) ask(out *Outbound, n coflow.Bytes) {
 
 func (h *Host) send(now coflow.Time, out *Outbound, n coflow.Bytes) {
 	g, lane := h.gates[coflow.Egress], &out.lane
+	rescued := lane.Starving()
 	h.traceBytes(now, trace.Granted, coflow.Egress, &out.flow, 0, n)
 	h.traceBytes(now, trace.Sent, coflow.Egress, &out.flow, out.offset, n)
 	h.grant(now, &out.flow, n)
@@ -119,6 +120,9 @@ func (h *Host) send(now coflow.Time, out *Outbound, n coflow.Bytes) {
 	if out.wish = out.offset + out.credit; leads {
 		h.lead, h.leadAt = out, now+g.Stretch()
 		out.wish = out.offset + max(out.credit, g.Window(lane))
+	}
+	if rescued { // that was not its turn, and asking again would cost a message
+		out.wish = max(out.wish, out.want)
 	}
 	out.want = max(out.offset+out.credit, min(out.ready, out.wish))
 	h.tell(now, out, wire.Data, n)

@@ -66,7 +66,7 @@ func (h *Host) Answered(now coflow.Time, in *Inbound, upTo coflow.Bytes) {
 	if h.placeInbound(now, in); in.linked {
 		m := h.answer(now, in, wire.Ack)
 		m.Flags |= read
-		h.shell.Send(in.Peer, m, nil)
+		h.mail(now, &in.flow, m)
 	}
 }
 
@@ -82,7 +82,7 @@ func (h *Host) reviewReader(now coflow.Time, in *Inbound) {
 		h.rest(now, &in.flow, unread)
 		m := h.answer(now, in, wire.Ack)
 		m.Bytes = unread
-		h.shell.Send(in.Peer, m, nil)
+		h.mail(now, &in.flow, m)
 	}
 }
 

@@ -189,7 +189,7 @@ func (h *Host) tellSender(now coflow.Time, in *Inbound) {
 }
 
 func (h *Host) reply(now coflow.Time, in *Inbound, kind wire.Kind) {
-	h.shell.Send(in.Peer, h.answer(now, in, kind), nil)
+	h.mail(now, &in.flow, h.answer(now, in, kind))
 }
 
 func (h *Host) answer(now coflow.Time, in *Inbound, kind wire.Kind) *wire.Message {
@@ -265,7 +265,7 @@ func (h *Host) hearOpen(now coflow.Time, peer coflow.Host, in *Inbound, m *wire.
 		past, known := u.ports[coflow.Ingress].past.find(m.Key)
 		if known && past.err == nil && (past.peer == peer || past.anyPeer) { // our Done was lost with its link
 			h.message = wire.Message{Key: m.Key, Kind: wire.Done, Offset: past.size}
-			h.shell.Send(peer, &h.message, nil)
+			h.dispatch(now, link{peer, coflow.Ingress}, &h.message, nil)
 			return
 		}
 		err = h.admit(u, m.Key, coflow.Ingress, len(h.inbound.all), false)
@@ -273,7 +273,7 @@ func (h *Host) hearOpen(now coflow.Time, peer coflow.Host, in *Inbound, m *wire.
 		err = ErrDuplicateFlow
 	}
 	if err != nil {
-		h.sendAbort(peer, m.Key, wire.AbortReceive, err)
+		h.sendAbort(now, link{peer, coflow.Ingress}, m.Key, err)
 		return
 	}
 	if in == nil {
@@ -300,7 +300,7 @@ func (h *Host) answerOpen(now coflow.Time, in *Inbound, asked bool) {
 	in.stalled = false
 	m := h.answer(now, in, wire.Resume)
 	m.Offset = in.offset
-	h.shell.Send(in.Peer, m, nil)
+	h.mail(now, &in.flow, m)
 	h.placeInbound(now, in)
 }
 
@@ -367,7 +367,7 @@ func (h *Host) failInbound(now coflow.Time, in *Inbound, err error) {
 		return
 	}
 	if in.linked {
-		h.sendAbort(in.Peer, in.Key, wire.AbortReceive, err)
+		h.sendAbort(now, in.link(), in.Key, err)
 	}
 	h.endInbound(now, in, err)
 }

@@ -59,7 +59,7 @@ func TestMessagesTakeRoomFromPayloadButCannotShutAPort(t *testing.T) {
 	const slow, tick, span = port / 10, 100 * time.Microsecond, 2 * time.Second
 	stray := &wire.Message{Kind: wire.Ack}
 	for name, chatter := range map[string]func(*stage){
-		"sends":    func(s *stage) { s.hosts[0].shell.Send(2, stray, nil) },
+		"sends":    func(s *stage) { s.hosts[0].transmit(2, stray, nil) },
 		"receives": func(s *stage) { s.hosts[1].Receive(s.now, 2, stray) },
 	} {
 		s := newStage(t, 3)

@@ -163,13 +163,13 @@ func (h *Host) tell(now coflow.Time, out *Outbound, kind wire.Kind, n coflow.Byt
 		out.awaited, out.silent = awaited{}, false
 	}
 	if kind != wire.Data {
-		h.shell.Send(out.Peer, m, nil)
+		h.mail(now, &out.flow, m)
 		return
 	}
 	if m.Offset -= n; h.watch(now, &out.flow) {
 		m.Flags |= wire.Read
 	}
-	h.shell.Send(out.Peer, m, out)
+	h.dispatch(now, out.link(), m, out)
 }
 
 func (h *Host) compose(now coflow.Time, out *Outbound, kind wire.Kind) *wire.Message {
@@ -318,7 +318,7 @@ func (h *Host) reopen(now coflow.Time) {
 
 func (h *Host) failOutbound(now coflow.Time, out *Outbound, err error) {
 	if !out.ended {
-		h.sendAbort(out.Peer, out.Key, wire.AbortSend, err)
+		h.sendAbort(now, out.link(), out.Key, err)
 		h.endOutbound(now, out, err)
 	}
 }

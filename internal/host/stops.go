@@ -55,11 +55,11 @@ func (s *stops) step(now coflow.Time, late time.Duration) (admits wire.Flags) {
 // Resumed says that the host has just been paused on purpose, and not merely kept waiting. However brief, that was a fault.
 func (h *Host) Resumed(now coflow.Time) {
 	h.stops.fitfulUntil = now + excuse
-	if h.shell.admits == wire.Fitful {
+	if h.admits == wire.Fitful {
 		return
 	}
 	// What was due during the pause may have left already, admitting less, and the next message may be far off.
-	h.shell.admits = wire.Fitful
+	h.admits = wire.Fitful
 	clear(h.roll)
 	tellEachPeer(h, now, h.outbound.all, h.note)
 	tellEachPeer(h, now, h.inbound.all, func(in *Inbound) { h.reply(now, in, wire.Ack) })

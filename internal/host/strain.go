@@ -17,6 +17,7 @@ const (
 	// A round has at least so many round trips, and lasts at least so long.
 	roundTrips = 8
 	roundTime  = 20 * time.Millisecond
+	idleRound  = 10 * roundTime // one so long shows that the host has had little to do
 	// A hiccup makes this part of a round's trips late.
 	forgiven = 0.25
 	// A round that is all late takes backoff off the pace. One that is forgiven adds recovery for each roundTime.
@@ -45,7 +46,11 @@ type strain struct {
 }
 
 // A path has two lengths: the shortest round trip ever, and the one that is taken for normal, which is at most longestPath.
-type path struct{ shortest, normal time.Duration }
+type path struct {
+	shortest, normal        time.Duration
+	usualQueue, latestQueue time.Duration // over the shortest
+	timedAt                 coflow.Time
+}
 
 func (s *strain) braking() bool { return s.pace < 1 }
 
@@ -59,11 +64,19 @@ func (s *strain) queue(now coflow.Time) time.Duration {
 	return s.usualQueue
 }
 
+// queueTo is how long round trips to a peer have queued, if any has been timed lately.
+func (s *strain) queueTo(now coflow.Time, peer coflow.Host) (usual, latest time.Duration) {
+	if p := s.paths[peer]; now-p.timedAt < severeFor {
+		return p.usualQueue, p.latestQueue
+	}
+	return 0, 0
+}
+
 // timed takes a round trip that has just ended.
 func (h *Host) timed(now coflow.Time, peer coflow.Host, trip time.Duration) {
 	h.doubts.time(now, peer, trip)
 	borne := float64(tolerated+h.gates[coflow.Ingress].Stretch()) * max(1, severePace/h.strain.pace)
-	if h.strain.count(now, peer, h.strain.delay(peer, trip) > time.Duration(borne)) {
+	if h.strain.count(now, peer, h.strain.delay(now, peer, trip) > time.Duration(borne)) {
 		h.latest.Braking = max(h.latest.Braking, 1-h.strain.pace)
 		for _, g := range h.gates {
 			g.Brake(h.strain.pace)
@@ -72,7 +85,7 @@ func (h *Host) timed(now coflow.Time, peer coflow.Host, trip time.Duration) {
 }
 
 // delay is how much of a round trip was spent in queues.
-func (s *strain) delay(peer coflow.Host, trip time.Duration) time.Duration {
+func (s *strain) delay(now coflow.Time, peer coflow.Host, trip time.Duration) time.Duration {
 	p, known := s.paths[peer]
 	if !known || trip < p.shortest {
 		p.shortest = trip
@@ -82,9 +95,20 @@ func (s *strain) delay(peer coflow.Host, trip time.Duration) time.Duration {
 	} else if s.pace < severePace {
 		p.normal = min(p.normal+(trip-p.normal)/relearn, longestPath)
 	}
+	queue := min(trip-p.shortest, time.Second)
+	usual, _ := s.queueTo(now, peer)
+	p.usualQueue, p.latestQueue, p.timedAt = usual+(queue-usual)/roundTrips, queue, now
 	s.paths[peer] = p
-	s.usualQueue += (min(trip-p.shortest, time.Second) - s.usualQueue) / (2 * roundTrips)
+	s.usualQueue += (queue - s.usualQueue) / (2 * roundTrips)
 	return trip - p.normal
+}
+
+// regained is what a forgiven round adds to the pace. One that is long because its messages gathered must not make it leap.
+func regained(round time.Duration) float64 {
+	if round < idleRound {
+		round = min(round, 2*roundTime)
+	}
+	return recovery * float64(round) / float64(roundTime)
 }
 
 // count adds a trip to the round, and reports whether that has ended it and set the pace.
@@ -102,7 +126,7 @@ func (s *strain) count(now coflow.Time, peer coflow.Host, late bool) bool {
 	if excess := float64(s.late)/float64(s.trips) - forgiven; excess > 0 && s.several {
 		s.pace = max(s.pace*(1-backoff*excess/(1-forgiven)), leastPace)
 	} else if s.late < s.trips { // or else one peer has told nothing of this host
-		s.pace = min(s.pace+recovery*float64(now-s.began)/float64(roundTime), 1)
+		s.pace = min(s.pace+regained(now-s.began), 1)
 	}
 	if s.pace < severePace {
 		s.severeUntil = now + severeFor

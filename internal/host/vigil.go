@@ -108,7 +108,7 @@ func (h *Host) rescue(now coflow.Time, f *flow) {
 	case *Outbound:
 		m := h.compose(now, f, wire.Ask)
 		m.Flags |= wire.Starving
-		h.shell.Send(f.Peer, m, nil)
+		h.mail(now, &f.flow, m)
 	case *Inbound:
 		h.gates[coflow.Ingress].Rescue(&f.lane)
 		f.refused = false

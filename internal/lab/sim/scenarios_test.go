@@ -78,6 +78,17 @@ func TestPromisesHoldOnHostsThatCarryHalfOfTheirPorts(t *testing.T) {
 	}
 }
 
+// Some 2,000 coflows wait at the slow host. With a packet for each of their messages, they stalled for 9 s.
+func TestPromisesHoldUnderAFloodAtASlowHost(t *testing.T) {
+	t.Parallel()
+	c := scenario(t, "squeeze", 4, 0, 1, "")
+	c.Workload.ScaleDown(250)
+	c.SlowHosts = 0.8
+	if play(t, c).Promises[report.TenantShare].Checked == 0 {
+		t.Error("the run was too short to check the share")
+	}
+}
+
 func TestTricksDoNotDoubleTheNeighboursSlowdown(t *testing.T) {
 	t.Parallel()
 	honest := play(t, scenario(t, "honest", 4, 20*time.Second, 1, ""))
