@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/hashicorp/raft"
 
@@ -89,6 +90,9 @@ func (d *dialer) statusOf(ctx context.Context, m Member) Status {
 	return rep.Status
 }
 
+// newcomerPatience spans several calls. A process that has just started may miss one, and a refusal is not retried.
+const newcomerPatience = 3 * time.Second
+
 // Add makes a running coordinator a member, or gives a member a new address. The newcomer gets its vote only
 // when it has caught up. Add may be repeated after any error.
 func (r *Replica) Add(ctx context.Context, m Member) error {
@@ -99,6 +103,9 @@ func (r *Replica) Add(ctx context.Context, m Member) error {
 		return nil
 	}
 	s := r.dialer.statusOf(ctx, m)
+	for began := time.Now(); s.Role == Unreachable && time.Since(began) < newcomerPatience && clock.Pause(ctx, retryPeriod); {
+		s = r.dialer.statusOf(ctx, m)
+	}
 	if s.Role == Unreachable {
 		return fmt.Errorf("%w: start %s first, with an empty data directory: %s", ErrRefused, m.Name, s.Problem)
 	}

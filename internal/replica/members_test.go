@@ -27,6 +27,16 @@ func TestReplacingADeadMember(t *testing.T) {
 	})
 }
 
+func TestANewcomerThatIsSlowToAnswerIsAdded(t *testing.T) {
+	withLeader(t, 3, func(c *cluster, leader *node, _ []*node) {
+		fresh := c.configure()
+		c.start(fresh)
+		c.mute(fresh, leader)
+		time.AfterFunc(2*time.Second, c.heal)
+		c.must(leader.Add(c.Context(), fresh.member()))
+	})
+}
+
 func TestMemberMovesToANewAddress(t *testing.T) {
 	withLeader(t, 3, func(c *cluster, leader *node, others []*node) {
 		mover := others[0]
