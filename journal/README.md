@@ -22,6 +22,7 @@ code existed, with an ideal fluid model and small prototypes.
 **The data path**
 - [Who holds the bytes](who-holds-the-bytes.md)
 - [The cost is in waking up](wake-ups.md), [the tail on small, shared machines](slow-hosts.md), and [a host that is slower than its ports](the-brake.md)
+- [What a slow host's queue is made of](gathering-messages.md)
 - [Who is at fault?](who-is-at-fault.md)
 - [Filling a fast port](filling-a-fast-port.md), [lending memory](lending-memory.md), and [a thousand streams](a-thousand-streams.md)
 - [Tunnels](tunnels.md), and [getting between Spark and the network](spark-plugin.md)
