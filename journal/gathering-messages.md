@@ -57,7 +57,7 @@ What else we tried, on the floods:
 | --- | --- |
 | Whole lumps on a braked port. | Kept. With a slice of 40% it mended two floods more. |
 | A rescue leaves the flow's ask standing. It used to withdraw it, so that each rescue cost another. | Kept, for the messages; the counts moved within the noise. |
-| Rescues never wait. | Worse: 11 of 29 broke, against 8. |
+| Rescues never wait. | No better: of 29, 11 and 8 broke in two builds, against 8 and 9. |
 | No top-up of a flow's debt by less than half a lump. | No better. |
 | Waiting for the whole queue, or up to 80 ms. | No better. |
 | The measure of the queue falls at once. | A little worse, so only small coflows go by that. |
@@ -71,7 +71,7 @@ We tried a model that mends both, at 400 bytes' worth for a message. It was hars
 
 Then we starved a real agent. Emulated: 8 hosts at 100 Mbps on a shared machine, with 2,000 coflows coming to or from one whose core a real-time spinner takes. Each figure is one run's longest stall, in seconds.
 
-| the agent is left | `fe8c0bc` | with gathering |
+| the agent is left | `fe8c0bc` | a draft of gathering |
 | --- | --- | --- |
 | 7.5% of a core | 0.69, 0.70, 0.48, 0.47 | 0.75, 0.60, 0.46, 0.48 |
 | 5% | **1.8, 1.4, 1.4, 18** | **1.5, 1.05**, 0.84, **1.07** |
@@ -79,6 +79,6 @@ Then we starved a real agent. Emulated: 8 hosts at 100 Mbps on a shared machine,
 | 5%, with 240 new flows a second | 0.92, **3.2** | 0.78, **6.5** |
 
 **So on this machine it makes little difference.** A packet on the loopback is cheap, and the profile shows another limit: a third of that agent's time goes into looking at every flow ten times a second, and a seventh into leases.
-Gathering is for machines like [our real ones](the-brake.md), where a packet cost as much as 6 KB, and we could not try it there. We keep it because it does nothing on a path that does not queue, and the simulated collapse is of the kind that 400 of those machines showed.
+Gathering is for machines like [our real ones](the-brake.md), where a packet cost as much as 6 KB, and we could not try it there. We keep it because it does nothing on a path that does not queue, and the simulated collapse may be what 400 of those machines showed.
 
 What is left is the cost of the promise itself. Each waiting coflow must get a byte every second, so some host is always too slow for some number of them. Only admission could remove that, by queueing coflows that name a host in distress. We have not built it.
