@@ -40,4 +40,5 @@ code existed, with an ideal fluid model and small prototypes.
 - [Why the kernel counted more than the gates](the-kernels-count.md)
 - [Whose stall was it?](whose-stall-was-it.md)
 - [What separate machines showed](real-machines.md)
+- [What the tests found on a crowded machine](tests-on-a-crowded-machine.md)
 - [Reading it fresh](reading-it-fresh.md)
