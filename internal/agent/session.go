@@ -248,9 +248,12 @@ func (s *session) hangUp() {
 }
 
 // close is the last that the client hears of a stream.
-func (at address) close(err error) {
+func (at address) close(err error) { at.closeAfter(0, err) }
+
+// closeAfter also says how many bytes were delivered.
+func (at address) closeAfter(delivered coflow.Bytes, err error) {
 	delete(at.session.ends, at.number)
-	m := wire.Local{Op: wire.OpClosed, Key: at.key}
+	m := wire.Local{Op: wire.OpClosed, Key: at.key, Offset: delivered}
 	if err != nil {
 		m.Cause, m.Text = causeOf(err), err.Error()
 	}

@@ -65,3 +65,21 @@ func TestFlowsGoOnWhenSharedMemoryIsFull(t *testing.T) {
 	}
 	b.checkUnshared(from, to)
 }
+
+// With its head start the second writer can close while its agent has only a part, and so does not know its size.
+func TestAResumedWriterIsNotGivenAnotherWritersSuccess(t *testing.T) {
+	b := newTestbed(t, 2)
+	from := b.client(0)
+	b.transfer(from, b.client(1), "h1", 0, 10)
+	b.agents[1].Close() // so that no answer comes before the writer's agent has been replaced
+	b.restart(0)
+	b.writer(from, 1, "h1")
+	b.eventually("the client came back", func() bool { return b.agents[0].Stats().Core.Flows[coflow.Egress] == 1 })
+	second := b.writer(from, 0, "h1")
+	b.expect(write(second, 2<<20), nil)
+	closed := inBackground(second.Close)
+	b.eventually("the agent heard of it", func() bool { return b.agents[0].Stats().Core.Flows[coflow.Egress] == 2 })
+	b.restart(0)
+	b.start(1)
+	b.expect(closed(), wire.Duplicate)
+}

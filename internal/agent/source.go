@@ -188,5 +188,5 @@ func (s *source) ended(err error) {
 	s.bytes.Reset()
 	s.setLimit(s.sent)
 	s.session.agent.counts.count(coflow.Egress, err)
-	s.close(err)
+	s.closeAfter(s.out.Delivered, err)
 }

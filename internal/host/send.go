@@ -18,6 +18,8 @@ const (
 // An Outbound is the sending end of a flow.
 type Outbound struct {
 	flow
+	Delivered coflow.Bytes // the size that its receiver has confirmed, or 0 if that could not prove one
+
 	header   string
 	acked    coflow.Bytes
 	furthest coflow.Bytes // that offset has been: bytes that are sent again are not counted again
@@ -222,6 +224,7 @@ func (h *Host) hearReceiver(now coflow.Time, peer coflow.Host, m *wire.Message) 
 		h.endOutbound(now, out, ErrDuplicateFlow)
 		return
 	case m.Kind == wire.Done:
+		out.Delivered = m.Offset
 		h.acknowledge(now, out.use, out.Key.Flow, peer, m.Offset)
 		h.endOutbound(now, out, nil)
 		return

@@ -80,7 +80,7 @@ func (w *Writer) resend() {
 func (w *Writer) handle(m *wire.Local, _ *rope.Rope) {
 	switch m.Op {
 	case wire.OpClosed:
-		w.succeed()
+		w.succeed(m.Offset)
 	case wire.OpFlush:
 		w.left = m.Offset
 		w.changed.Broadcast()
@@ -277,9 +277,10 @@ func (w *Writer) Close() error {
 	return w.await(func() bool { return false })
 }
 
-// succeed takes the agent's word that the receiver has the whole flow.
-func (w *Writer) succeed() {
-	if !w.closed {
+// succeed takes the agent's word that the receiver has the whole flow. After a restart only the writer may know whether
+// the size delivered is its own.
+func (w *Writer) succeed(delivered coflow.Bytes) {
+	if !w.closed || delivered != 0 && delivered != w.written {
 		w.finish(&Error{wire.Duplicate, "this flow was delivered before, by another writer; give a retry a higher attempt"})
 		return
 	}

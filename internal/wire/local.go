@@ -39,7 +39,7 @@ const (
 	OpWant                    // send up to Limit, and forget what is below Offset
 	OpRewind                  // send from Offset up to Limit, whatever was sent or wanted before
 	OpOffer                   // to a listener: Key is waiting
-	OpClosed                  // the stream with Key is over, by Cause and Text if it failed. Stream 0 is all of them
+	OpClosed                  // the stream with Key is over, by Cause and Text if it failed. Stream 0 is all of them. To a writer, Offset is the size delivered, or 0
 	OpForget                  // Key's coflow has ended, and needs no more OpReconfirm
 	OpReading                 // to a reader: say when the application has read all this and comes for more. From a reader: it has, and stands as in OpTaken
 )
