@@ -28,7 +28,7 @@ type lender struct {
 	arrears     map[coflow.Host]*arrears
 }
 
-// A loan is a flow's part of that.
+// A loan is a flow's credit, as the lender counts it: against the cap, or once it has expired against its peer.
 type loan struct {
 	counted, expired coflow.Bytes
 	listed           bool // it is among the debtors
@@ -127,6 +127,7 @@ func (h *Host) uncount(now coflow.Time, in *Inbound, most coflow.Bytes) {
 	}
 }
 
+// addArrears changes a peer's arrears. Once they have fallen below the least of the caps, the flows that waited try again.
 func (h *Host) addArrears(now coflow.Time, peer coflow.Host, change coflow.Bytes) {
 	a := h.arrears[peer]
 	if a == nil {

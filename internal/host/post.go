@@ -15,7 +15,7 @@ import (
 const (
 	// A message waits for half of what its path's queue has over the tolerated one, and for at most longestGather.
 	longestGather = 40 * time.Millisecond
-	// A small coflow's messages bear a queue of this many times that, and stop waiting as soon as it has gone.
+	// A small coflow's messages take the queue for this many times shorter, and stop waiting as soon as it has gone.
 	expressQueue = 8
 	// So many messages are worth a packet of their own.
 	fullBundle = 512
@@ -94,7 +94,7 @@ func (h *Host) sendBundles(now coflow.Time) coflow.Time {
 	return h.nextBundle
 }
 
-// sendBundle leaves the wait out of the stamps, or it would pass for the path's and make the next wait longer.
+// sendBundle keeps the wait out of the stamps, or it would pass for the path's and make the next wait longer.
 func (h *Host) sendBundle(now coflow.Time, b *bundle) {
 	clock := wire.StampAt(now)
 	for i := range b.messages {

@@ -53,7 +53,7 @@ type receiver struct {
 func (h *Host) Attach(now coflow.Time, t coflow.Ticket, key coflow.FlowKey, from, limit coflow.Bytes) (*Inbound, error) {
 	u, in := h.ticketedUse(now, t), h.inbound.byKey[key]
 	if in == nil {
-		if err := h.admit(u, key, coflow.Ingress, len(h.inbound.all), false); err != nil {
+		if err := h.admitInbound(u, key); err != nil {
 			return nil, err
 		}
 		in = h.newInbound(u, key)
@@ -268,7 +268,7 @@ func (h *Host) hearOpen(now coflow.Time, peer coflow.Host, in *Inbound, m *wire.
 			h.dispatch(now, link{peer, coflow.Ingress}, &h.message, nil)
 			return
 		}
-		err = h.admit(u, m.Key, coflow.Ingress, len(h.inbound.all), false)
+		err = h.admitInbound(u, m.Key)
 	} else if in.linked || in.opened && in.Peer != peer {
 		err = ErrDuplicateFlow
 	}

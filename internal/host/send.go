@@ -50,25 +50,24 @@ type sender struct {
 
 // Open starts a flow to a host. From is 0, or after a restart of the agent the first offset that its client still holds.
 func (h *Host) Open(now coflow.Time, t coflow.Ticket, key coflow.FlowKey, to coflow.Host, from coflow.Bytes, header string) (*Outbound, error) {
-	return h.open(now, t, key, to, from, header, false)
+	return h.open(now, t, key, to, &Outbound{header: header, acked: from})
 }
 
 // TakeOver is Open for a flow that began with an earlier agent. That one may have died with the flow's Done, so if the
 // coflow has just completed, it is for the receiver to say how the flow ended.
 func (h *Host) TakeOver(now coflow.Time, t coflow.Ticket, key coflow.FlowKey, to coflow.Host, from coflow.Bytes, header string) (*Outbound, error) {
-	return h.open(now, t, key, to, from, header, true)
+	return h.open(now, t, key, to, &Outbound{header: header, acked: from, takenOver: true})
 }
 
-func (h *Host) open(now coflow.Time, t coflow.Ticket, key coflow.FlowKey, to coflow.Host, from coflow.Bytes, header string, takenOver bool) (*Outbound, error) {
-	u := h.ticketedUse(now, t)
-	if err := h.admit(u, key, coflow.Egress, len(h.outbound.all), takenOver && u.lingers(now)); err != nil {
+func (h *Host) open(now coflow.Time, t coflow.Ticket, key coflow.FlowKey, to coflow.Host, out *Outbound) (*Outbound, error) {
+	u, from := h.ticketedUse(now, t), out.acked
+	out.flow = flow{Key: key, Peer: to, use: u, side: coflow.Egress, offset: from, ready: from, want: from, lostAt: coflow.Never}
+	if err := h.admitOutbound(now, out); err != nil {
 		return nil, err
 	}
 	if h.outbound.byKey[key] != nil {
 		return nil, fmt.Errorf("%v: %w", key, ErrDuplicateFlow)
 	}
-	out := &Outbound{header: header, acked: from, takenOver: takenOver}
-	out.flow = flow{Key: key, Peer: to, use: u, side: coflow.Egress, offset: from, ready: from, want: from, lostAt: coflow.Never}
 	out.lane.Flow = out
 	h.outbound.add(out)
 	h.gates[coflow.Egress].Join(&out.lane, &u.ports[coflow.Egress].member, u.ticket, key, from)

@@ -68,15 +68,30 @@ func (h *Host) ticketedUse(now coflow.Time, t coflow.Ticket) *use {
 	return u
 }
 
-// admit says why a coflow may not have a new flow on a side that has so many open, if there is a reason.
-func (h *Host) admit(u *use, key coflow.FlowKey, side coflow.Side, open int, evenIfEnded bool) error {
-	past, known := u.ports[side].past.find(key)
+// admitInbound says why a flow may not come in, if there is a reason.
+func (h *Host) admitInbound(u *use, key coflow.FlowKey) error {
+	switch past, _ := u.ports[coflow.Ingress].past.find(key); {
+	case past.err != nil:
+		return fmt.Errorf("%v: %w", key, past.err)
+	case u.state.Ended():
+		return fmt.Errorf("%v: %w", key, u.endError())
+	}
+	return h.admit(u, key, coflow.Ingress, len(h.inbound.all))
+}
+
+// admitOutbound says why a flow may not go out, if there is a reason.
+func (h *Host) admitOutbound(now coflow.Time, out *Outbound) error {
+	if out.use.state.Ended() && !out.awaitsDone(now) {
+		return fmt.Errorf("%v: %w", out.Key, out.use.endError())
+	}
+	return h.admit(out.use, out.Key, coflow.Egress, len(h.outbound.all))
+}
+
+// admit has the reasons that hold on either side, which has so many flows open.
+func (h *Host) admit(u *use, key coflow.FlowKey, side coflow.Side, open int) error {
+	_, known := u.ports[side].past.find(key)
 	var err error
 	switch {
-	case known && past.err != nil && side == coflow.Ingress:
-		err = past.err
-	case u.state.Ended() && !evenIfEnded:
-		err = fmt.Errorf("%w: it is %v", ErrCoflowEnded, u.state)
 	case known:
 		err = ErrDuplicateFlow
 	case !u.allows(key.Flow):
@@ -91,6 +106,8 @@ func (h *Host) admit(u *use, key coflow.FlowKey, side coflow.Side, open int, eve
 	return fmt.Errorf("%v: %w", key, err)
 }
 
+func (u *use) endError() error { return fmt.Errorf("%w: it is %v", ErrCoflowEnded, u.state) }
+
 func (u *use) allows(id coflow.FlowID) bool {
 	return u.seal == nil || u.seal.Flows.Has(id) || u.seal.Tunnels && id >= coflow.FirstTunnelFlow
 }
@@ -100,7 +117,7 @@ func (h *Host) Hold(now coflow.Time, t coflow.Ticket) error {
 	u := h.ticketedUse(now, t)
 	switch {
 	case u.state.Ended():
-		return fmt.Errorf("coflow %d: %w: it is %v", u.id, ErrCoflowEnded, u.state)
+		return fmt.Errorf("coflow %d: %w", u.id, u.endError())
 	case u.seal != nil:
 		return fmt.Errorf("coflow %d takes no more tunnels: %w", u.id, ErrNotSealed)
 	}
@@ -247,18 +264,19 @@ func (h *Host) hear(now coflow.Time, l *wire.Lease) {
 	}
 }
 
-func (u *use) lingers(now coflow.Time) bool {
-	return u.state == coflow.Complete && now < u.endedAt+linger
+// awaitsDone reports whether a flow's coflow has just completed, and the flow may lack only its Done.
+func (out *Outbound) awaitsDone(now coflow.Time) bool {
+	return out.use.state == coflow.Complete && now < out.use.endedAt+linger && (out.fin || out.takenOver)
 }
 
-// wrapUp ends an ended coflow's flows. Those of a complete one that may lack only their Done can wait for it a while.
+// wrapUp ends an ended coflow's flows, but for those that await their Done.
 func (h *Host) wrapUp(now coflow.Time, u *use) {
 	if u.told && u.ports[coflow.Egress].Open == 0 {
 		return
 	}
-	h.failFlows(now, u, fmt.Errorf("%w: it is %v", ErrCoflowEnded, u.state), func(f *flow) bool {
+	h.failFlows(now, u, u.endError(), func(f *flow) bool {
 		out, sending := f.lane.Flow.(*Outbound)
-		return !u.lingers(now) || !sending || !f.fin && !out.takenOver
+		return !sending || !out.awaitsDone(now)
 	})
 	if !u.told && u.ports[coflow.Egress].Open == 0 {
 		u.told = true
