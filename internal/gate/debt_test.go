@@ -265,3 +265,18 @@ func TestWhatWasToldAndWhatWasNotAddUpToTheDue(t *testing.T) {
 		t.Errorf("the other port would pay %.0f bytes for a second, of %.0f", paid, w.Due)
 	}
 }
+
+func TestABrakedPortPaysALargeSliceInWholeLumps(t *testing.T) {
+	payments := func(pace float64) int {
+		b, _ := squeezed(100)
+		terms := b.terms
+		terms.Rules.Slice = 0.4
+		b.Obey(b.now, terms)
+		b.Brake(pace)
+		b.pass(10 * time.Second)
+		return len(b.told)
+	}
+	if free, braked := payments(1), payments(0.9); braked > free/2 {
+		t.Errorf("it took %d payments, and %d without the brake", braked, free)
+	}
+}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/wire"
 )
 
 // A sender with many flows is stopped just after each of them has asked for credit.
@@ -61,5 +62,37 @@ func TestFlowsThatWaitedForArrearsAllGoOn(t *testing.T) {
 				t.Fatalf("when %s, %v is forgotten", name, in.Key)
 			}
 		}
+	}
+}
+
+func TestArrearsHoldBackTheSliceButNotARescue(t *testing.T) {
+	s, _ := stoppedSender(t)
+	receiver, key := s.hosts[0], coflow.FlowKey{Coflow: 2}
+	s.flow(key, 1, 0, coflow.GB, coflow.GB)
+	in := receiver.inbound.byKey[key]
+	m := wire.Message{Key: key, Kind: wire.Open, Ready: coflow.GB, Want: coflow.MB, Owed: coflow.MB}
+	receiver.Receive(s.now, 1, &m)
+	if s.run(time.Millisecond); !in.lane.Behind() || in.credit > 0 {
+		t.Errorf("the slice owes it: %v; it has %d bytes of credit", in.lane.Behind(), in.credit)
+	}
+	m.Kind, m.Flags = wire.Ask, wire.Starving
+	receiver.Receive(s.now, 1, &m)
+	if s.run(time.Millisecond); in.credit == 0 {
+		t.Error("its rescue was given no credit")
+	}
+}
+
+func TestFlowsGoOnBeforeTheLastOfTheArrearsIsPaid(t *testing.T) {
+	s, _ := stoppedSender(t)
+	receiver := s.hosts[0]
+	owed := receiver.arrears[1]
+	waited := len(owed.waiting)
+	receiver.inbound.each(func(in *Inbound) {
+		if in.expired > 0 && in.expired < owed.bytes {
+			receiver.AbortReceive(s.now, in, "")
+		}
+	})
+	if waited == 0 || owed.bytes == 0 || len(owed.waiting) > 0 {
+		t.Errorf("of %d flows, %d still wait for arrears of %d bytes", waited, len(owed.waiting), owed.bytes)
 	}
 }

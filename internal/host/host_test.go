@@ -47,6 +47,7 @@ type actor struct {
 	clogged  bool                    // what it receives does not get to its readers
 	reports  []*wire.Report
 	ends     map[coflow.FlowKey]error
+	endings  int // of coflows
 	got      coflow.Bytes
 	sought   coflow.Bytes
 	finished []*Inbound
@@ -95,7 +96,7 @@ func (a *actor) Offered(*Inbound)                      {}
 func (a *actor) Finished(in *Inbound, _ coflow.Bytes)  { a.finished = append(a.finished, in) }
 func (a *actor) ReceiveEnded(in *Inbound, err error)   { a.ends[in.Key] = err }
 func (a *actor) Sealed(coflow.ID, coflow.Seal)         {}
-func (a *actor) Ended(coflow.ID, coflow.State)         {}
+func (a *actor) Ended(coflow.ID, coflow.State)         { a.endings++ }
 
 func (s *stage) run(span time.Duration) {
 	for end := s.now + span; s.now < end; s.now += 100 * time.Microsecond {

@@ -1,6 +1,7 @@
 package host
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -151,5 +152,23 @@ func TestASenderThatDiedWithAFlowsDoneLearnsOfItAfterTheCoflowCompletes(t *testi
 			s.run(linger + time.Second)
 			s.wantEnd(0, c.key, c.want)
 		})
+	}
+}
+
+func TestAnEndedCoflowTakesOnlyFlowsThatMayLackTheirDone(t *testing.T) {
+	for _, state := range []coflow.State{coflow.Complete, coflow.Cancelled} {
+		s := newStage(t, 2)
+		sender := s.hosts[0]
+		sender.Reconfirm(s.now, ticket, coflow.FlowKey{Coflow: first.Coflow, Flow: 1}, 1)
+		sender.lease(func(l *wire.Lease) { l.Ended = []wire.Ended{{Coflow: first.Coflow, State: state}} })
+		if _, err := sender.Open(s.now, ticket, first, 1, 0, ""); !errors.Is(err, ErrCoflowEnded) {
+			t.Errorf("a new flow of a %v coflow: %v", state, err)
+		}
+		if _, err := sender.TakeOver(s.now, ticket, first, 1, 0, ""); (err == nil) != (state == coflow.Complete) {
+			t.Errorf("an earlier agent's flow of a %v coflow: %v", state, err)
+		}
+		if s.run(linger + time.Second); sender.endings != 1 {
+			t.Errorf("the shell heard %d times that the coflow is %v", sender.endings, state)
+		}
 	}
 }

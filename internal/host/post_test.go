@@ -118,3 +118,26 @@ func TestARescueLeavesAFlowsAskStanding(t *testing.T) {
 		t.Errorf("it had asked for %d bytes, and now does for %d", asked, waiting.want)
 	}
 }
+
+func TestNothingOvertakesABundle(t *testing.T) {
+	for kind, send := range map[wire.Kind]func(s *stage, giant *Outbound){
+		wire.Data:      func(s *stage, giant *Outbound) { s.hosts[0].tell(s.now, giant, wire.Data, 1) },
+		wire.AbortSend: func(s *stage, giant *Outbound) { s.hosts[0].AbortSend(s.now, giant, "") },
+	} {
+		s, giant := queuedPath(t, time.Second)
+		s.hosts[0].ask(giant, 1)
+		if send(s, giant); len(s.mail) != 2 || s.mail[1].message.Kind != kind {
+			t.Errorf("want an ask and then a message of kind %d, got %+v", kind, s.mail)
+		}
+	}
+}
+
+func TestAHostWakesForItsBundleAndInventsNoEcho(t *testing.T) {
+	s, giant := queuedPath(t, tolerated+2*time.Millisecond)
+	sender := s.hosts[0]
+	sender.mail(s.now, &giant.flow, &wire.Message{Kind: wire.Ask, Clock: wire.StampAt(s.now)})
+	next := sender.Step(s.now)
+	if sender.Step(next); next > s.now+time.Millisecond || len(s.mail) == 0 || s.mail[0].message.Echo != 0 {
+		t.Errorf("it slept for %v, and then sent %+v", next-s.now, s.mail)
+	}
+}

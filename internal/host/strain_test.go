@@ -167,3 +167,11 @@ func TestAReviewThatOutlastsItsPeriodIsFollowedByOtherWork(t *testing.T) {
 		t.Errorf("%d of 1000 steps were reviews, want about one in 50", reviews)
 	}
 }
+
+func TestThePaceLeapsOnlyAfterAnIdleRound(t *testing.T) {
+	for round, want := range map[time.Duration]float64{roundTime: 0.05, 5 * roundTime: 0.1, idleRound: 0.5} {
+		if got := regained(round); got != want {
+			t.Errorf("a round of %v regains %g, want %g", round, got, want)
+		}
+	}
+}
