@@ -40,6 +40,7 @@ type source struct {
 
 	size, written, supplied, sent, acked coflow.Bytes
 	doomed                               bool // it is the attempt that is aborted
+	begun                                bool // with some agent
 	over                                 bool
 }
 
@@ -92,12 +93,16 @@ func (m *machine) connect(s *source) {
 	if m.core == nil {
 		return
 	}
-	out, err := m.core.Open(m.local, s.ticket, s.key, s.spec.Dst, s.acked, "")
+	open := m.core.Open
+	if s.begun {
+		open = m.core.TakeOver
+	}
+	out, err := open(m.local, s.ticket, s.key, s.spec.Dst, s.acked, "")
 	if err != nil {
 		m.endSource(s, err)
 		return
 	}
-	s.out, out.Owner, s.sent = out, s, s.acked
+	s.out, out.Owner, s.sent, s.begun = out, s, s.acked, true
 	m.supply(s)
 }
 

@@ -55,7 +55,7 @@ func withSlowHosts(t *testing.T, hosts int, seed uint64, part float64) Config {
 }
 
 // One run's p99 is a few coflows on two hosts, and moves between 10 and 28 with the seed or with any change at all.
-// The mean is about 15. It is 36 without the brake, and over 17 with one that bears three times the queue.
+// The mean is about 14. It is 23 without the brake, and 20 with one that bears six times the queue.
 func TestSmallShufflesPassLargeOnesOnHostsThatAreSlowerThanTheirPorts(t *testing.T) {
 	t.Parallel()
 	const seeds = 16
