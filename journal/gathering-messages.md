@@ -28,7 +28,8 @@ The bound on credit alone took one of those from 11 s to 2.2, and left its share
 Asks, credits and acknowledgements each left when they were ready, 3,000 packets a second, and the queue of 0.5 s made rescues overdue, which made more of them.
 
 We could have thinned each kind of message, one rule at a time. It is simpler to make them cheap together. A message without payload now waits for half of what its path's queue has over 5 ms, and for at most 40 ms, and leaves with all the others for that link.
-The longer the queue, the fewer packets, so this settles by itself. Both ends time the same path, so the healthy end holds back too, and the protocol is unchanged. Payload takes the bundle along. A small coflow's messages wait only behind a queue of over 40 ms.
+The longer the queue, the fewer packets, so this settles by itself. Both ends time the same path, so the healthy end holds back too, and the protocol is unchanged. Payload and aborts never wait, and take the bundle along. A small coflow's messages wait only behind a queue of over 40 ms.
+The queue is measured from the shortest round trip ever seen, so a path that has grown over 5 ms longer for good passes for one that queues, until the agents restart.
 
 Simulated: 48 floods that the audit's generator drew, of some thousands of coflows on 4 to 12 hosts at 100 Mbps, with slices of 1 to 40%, some with faults. Only the first 80 s were played. The generator is not in this repository.
 
@@ -62,7 +63,7 @@ What else we tried, on the floods:
 | Waiting for the whole queue, or up to 80 ms. | No better. |
 | The measure of the queue falls at once. | A little worse, so only small coflows go by that. |
 
-Gathering made the brake's rounds longer, and its pace then leapt between 0.08 and 0.42, where it had stayed under 0.25. A test noticed. A busy round now regains at most 0.1.
+Gathering made the brake's rounds longer, and its pace then leapt between 0.08 and 0.42, where it had stayed under 0.25. A test noticed. A round of under 200 ms now regains at most 0.1.
 
 ## Was it only the simulator?
 
