@@ -5,7 +5,9 @@ import (
 	"crypto/tls"
 	"fmt"
 	"io"
+	"maps"
 	"net"
+	"slices"
 	"sync"
 	"testing"
 
@@ -265,4 +267,42 @@ func TestAFailedFlowIsNotSpentUntilItsReaderCanKnow(t *testing.T) {
 	}
 	b.expect(to.readUntil(flows*size), nil)
 	b.eventually("all of it was spent", func() bool { return leader.spentSoFar() == flows*size })
+}
+
+// complete tells an agent that the coflow is, in a lease for each incarnation that has reported.
+func (l *ledger) complete(a *Agent) {
+	l.mu.Lock()
+	incarnations := slices.Collect(maps.Keys(l.counts))
+	l.mu.Unlock()
+	a.enter()
+	defer a.settle()
+	settings, capacity := a.core.Terms()
+	for _, incarnation := range incarnations {
+		a.core.Lease(a.now, &wire.Lease{
+			Host: a.Host(), Incarnation: incarnation, Fence: wire.Fence{Term: 1, Seq: 1}, Answers: a.now,
+			Settings: settings, Capacity: capacity, Ended: []wire.Ended{{Coflow: 1, State: coflow.Complete}},
+		})
+	}
+}
+
+func TestAWriterThatResumesAfterItsCoflowCompletedHearsOfItsDelivery(t *testing.T) {
+	const size = 10
+	b, leader := newLedgerBed(t, 4000*coflow.Mbps)
+	b.transfer(b.client(0), b.client(1), "h1", 0, size)
+	b.restart(0)
+	b.reader(b.client(0), 1) // so that the new agent knows of the coflow
+	b.eventually("the reader came", func() bool { return b.agents[0].Stats().Core.Flows[coflow.Ingress] == 1 })
+	b.eventually("the coflow ended", func() bool {
+		leader.complete(b.agents[0])
+		return b.agents[0].Stats().Core.Flows[coflow.Ingress] == 0
+	})
+
+	writer := b.rawClient(0)
+	defer writer.Close()
+	m := wire.Local{Op: wire.OpSend, Stream: 1, Ticket: b.ticket, Peer: "h1", Start: wire.Resumed}
+	writer.Queue(m.AppendFrame(nil, nil), nil)
+	writer.Flush()
+	if b.expect(m.ReadFrame(writer, new(rope.Rope)), nil); m.Op != wire.OpClosed || m.Cause != 0 || m.Offset != size {
+		t.Errorf("it was told %+v", m)
+	}
 }
