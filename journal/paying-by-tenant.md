@@ -27,8 +27,16 @@ that should matter stalled for 0.9 to 1.4 s. By then the slice, the rescues and 
 | again, with four clusters at once | 14.4; 18.3; 11.6 | 13.0; 19.2; 17.6 |
 | 80% taken | 15.5; 37.4; 14.9 | 16.6; 26.6; 15.9 |
 
-The new one is worse in seven pairs of nine, by 5 to 50%, and its mean CCT by up to 4%. It is clearly better only in the hardest case, where mean CCT also fell by a fifth. Neither broke a promise, so these hosts were not past the old edge. We suspect that holding small
-coflows costs more than it saves on a host that runs in fits, and have not tested that. What real processes do show is 5,000 streams that no longer collapse, and the audit's findings below.
+The new one is worse in seven pairs of nine, by 5 to 50%, and its mean CCT by up to 4%. It is clearly better only in the hardest case, where mean CCT also fell by a fifth. Neither broke a promise, so these hosts were not past the old edge. What real processes do show is 5,000 streams that no longer collapse, and the audit's findings below.
+
+We suspected that holding small coflows costs more than it saves on a host that runs in fits. **That was wrong.** We tried it later, with [gathered messages](gathering-messages.md), 80% taken, and the machine shared:
+
+| small p99, seeds 1 to 3 | `5e3081c` | with gathering | and small coflows never held |
+| --- | --- | --- | --- |
+| the other 36 hosts on 4 cores | 243; 95; 47 | 76; 113; 42 | 210; 193; 58 |
+| on 7 cores | 13.7; 89; 10.3 | 15.6; 22; 16.3 | |
+
+Against the old design that is three pairs better and three worse. The new one loses by 14 to 58%, and twice wins by a factor of three or four, where the hosts are most pressed.
 
 ## The share
 
