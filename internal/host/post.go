@@ -61,7 +61,10 @@ func (h *Host) mail(now coflow.Time, f *flow, m *wire.Message) {
 		b = &bundle{link: l, leaves: now + longestGather}
 		h.bundles[l], h.gathering = b, append(h.gathering, b)
 	}
-	b.leaves = min(b.leaves, now+(queue-tolerated)/2)
+	// A path may be long and not queued. Then progress has no time to spare for the way to a first byte or a rescued one.
+	if b.leaves = min(b.leaves, now+(queue-tolerated)/2); m.Kind == wire.Open || m.Flags&wire.Starving != 0 {
+		b.leaves = now
+	}
 	h.nextBundle = min(h.nextBundle, b.leaves)
 	if b.messages = append(b.messages, *m); len(b.messages) == fullBundle {
 		h.sendBundle(now, b)

@@ -141,3 +141,15 @@ func TestAHostWakesForItsBundleAndInventsNoEcho(t *testing.T) {
 		t.Errorf("it slept for %v, and then sent %+v", next-s.now, s.mail)
 	}
 }
+
+func TestAnOpeningAndARescueLeaveInTheirStep(t *testing.T) {
+	for _, m := range []wire.Message{{Kind: wire.Open, Offset: 2}, {Kind: wire.Ask, Flags: wire.Starving, Offset: 2}} {
+		s, giant := queuedPath(t, 300*time.Millisecond)
+		sender := s.hosts[0]
+		sender.ask(giant, 1)
+		sender.mail(s.now, &giant.flow, &m)
+		if sender.sendBundles(s.now); !slices.Equal(s.numbers(), []coflow.Bytes{1, 2}) {
+			t.Errorf("with %+v, messages %v left", m, s.numbers())
+		}
+	}
+}
