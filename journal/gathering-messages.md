@@ -28,16 +28,16 @@ The bound on credit alone took one of those from 11 s to 2.2, and left its share
 Asks, credits and acknowledgements each left when they were ready, 3,000 packets a second, and the queue of 0.5 s made rescues overdue, which made more of them.
 
 We could have thinned each kind of message, one rule at a time. It is simpler to make them cheap together. A message without payload now waits for half of what its path's queue has over 5 ms, and for at most 40 ms, and leaves with all the others for that link.
-The longer the queue, the fewer packets, so this settles by itself. Both ends time the same path, so the healthy end holds back too, and the protocol is unchanged. Payload and aborts never wait, and take the bundle along. A small coflow's messages wait only behind a queue of over 40 ms.
+The longer the queue, the fewer packets, so this settles by itself. Both ends time the same path, so the healthy end holds back too, and the protocol is unchanged. Payload, aborts, openings and rescues never wait, and take the bundle along. A small coflow's messages wait only behind a queue of over 40 ms.
 The queue is measured from the shortest round trip ever seen, so a path that has grown over 5 ms longer for good passes for one that queues, until the agents restart.
 
 Simulated: 48 floods that the audit's generator drew, of some thousands of coflows on 4 to 12 hosts at 100 Mbps, with slices of 1 to 40%, some with faults. Only the first 80 s were played. The generator is not in this repository.
 
-| the slow host carries | floods | broke a promise at `b6fc4e9` | longest stall, s | now | longest stall, s |
+| the slow host carries | floods | broke a promise at `b6fc4e9` | longest stall, s | at `a757747` | longest stall, s |
 | --- | --- | --- | --- | --- | --- |
-| 0.8 | 19 | 13 | 23 | **1** | 1.5 |
-| 0.5 | 10 | 9 | 25 | **6** | 4.9 |
-| 0.3 | 19 | 18 | 40 | **17** | 7.8 |
+| 0.8 | 19 | 13 | 23 | **3** | 1.8 |
+| 0.5 | 10 | 9 | 25 | **6** | 4.7 |
+| 0.3 | 19 | 18 | 40 | **17** | 10 |
 
 We tuned on these same floods. This one we did not tune on, and anyone can repeat it. Each cell has the longest stall and the share short, in seconds, of 1 allowed.
 
@@ -48,9 +48,10 @@ shufflefair workload squeeze --hosts 4 --seed 1 | shufflefair sim - --scale 250 
 | `--slow-hosts` | 0.8 | 0.7 | 0.5 | 0.8, with `--slice 0.4` |
 | --- | --- | --- | --- | --- |
 | `b6fc4e9` | 9.0 and 58 | 11 and 59 | 13 and 58 | 12 and 59 |
-| now | 0.73 and 0.42 | 0.98 and **10** | **2.8** and **55** | 0.93 and **21** |
+| `e3ec161`, whose rescues waited too | 0.73 and 0.42 | 0.98 and **10** | **2.8** and **55** | 0.93 and **21** |
+| `a757747` | 0.78 and 0.41 | **1.4** and **36** | **2.5** and **56** | **1.1** and **41** |
 
-`peak` on 100 simulated hosts now keeps its promises at `--slow-hosts 0.4` on three seeds, with a stall of 0.94 s where it was 1.41. It breaks at 0.35. Its small p99 is unchanged within the noise, with slow hosts and without.
+`peak` on 100 simulated hosts now keeps its promises at `--slow-hosts 0.4` on three seeds, with a stall of 0.87 s where it was 1.41. It breaks at 0.35. Its small p99 is unchanged within the noise, with slow hosts and without.
 
 What else we tried, on the floods:
 
@@ -58,10 +59,12 @@ What else we tried, on the floods:
 | --- | --- |
 | Whole lumps on a braked port. | Kept. With a slice of 40% it mended two floods more. |
 | A rescue leaves the flow's ask standing. It used to withdraw it, so that each rescue cost another. | Kept, for the messages; the counts moved within the noise. |
-| Rescues never wait. | No better: of 29, 11 and 8 broke in two builds, against 8 and 9. |
 | No top-up of a flow's debt by less than half a lump. | No better. |
 | Waiting for the whole queue, or up to 80 ms. | No better. |
 | The measure of the queue falls at once. | A little worse, so only small coflows go by that. |
+
+**At first rescues and openings waited too, and that broke a promise.** It was better on the floods: only 1 of the 19 broke. But the seventh audit let a path grow to 300 ms, which looks like a queue. A rescue there takes 0.84 s as it is, and the waits made that 1.05.
+We had thought of that path and of this very rule, and dropped the rule because the floods did not reward it. A healthy host on a long path comes before one that is configured for more than it can carry.
 
 Gathering made the brake's rounds longer, and its pace then leapt between 0.08 and 0.42, where it had stayed under 0.25. A test noticed. A round of under 200 ms now regains at most 0.1.
 
