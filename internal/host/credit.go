@@ -136,7 +136,7 @@ func (h *Host) addArrears(now coflow.Time, peer coflow.Host, change coflow.Bytes
 	}
 	if a.bytes += change; a.bytes == 0 {
 		delete(h.arrears, peer)
-	} else if change > 0 || a.bytes >= h.terms.Capacity.Over(bulkCredit) {
+	} else if change > 0 || a.bytes >= h.terms.Capacity.Over(bulkCredit) && !h.strain.far(peer) {
 		return
 	}
 	waiting := a.waiting
@@ -150,7 +150,7 @@ func (h *Host) addArrears(now coflow.Time, peer coflow.Host, change coflow.Bytes
 // withhold reports whether a flow's peer has a whole cap's worth of arrears, and if so has the flow wait for them.
 func (h *Host) withhold(in *Inbound) bool {
 	a := h.arrears[in.Peer]
-	if a == nil || a.bytes < h.creditCap(in) {
+	if a == nil || a.bytes < h.creditCap(in) || h.strain.far(in.Peer) {
 		return false
 	}
 	if !in.withheld {

@@ -96,3 +96,13 @@ func TestFlowsGoOnBeforeTheLastOfTheArrearsIsPaid(t *testing.T) {
 		t.Errorf("of %d flows, %d still wait for arrears of %d bytes", waited, len(owed.waiting), owed.bytes)
 	}
 }
+
+func TestASenderThatIsFarIsNotKeptWaitingForItsArrears(t *testing.T) {
+	s, credit := stoppedSender(t)
+	receiver := s.hosts[0]
+	receiver.strain.delay(s.now, 1, 2*farTrip)
+	receiver.addArrears(s.now, 1, -1) // a byte has come
+	if s.run(100 * time.Millisecond); credit() < port.Over(4*urgentCredit) {
+		t.Errorf("it has credit for %v of the port", port.Time(credit()))
+	}
+}

@@ -15,6 +15,7 @@ import (
 const (
 	// A message waits for half of what its path's queue has over the tolerated one, and for at most longestGather.
 	longestGather = 40 * time.Millisecond
+	farGather     = 10 * time.Millisecond // to a peer that is far
 	// A small coflow's messages take the queue for this many times shorter, and stop waiting as soon as it has gone.
 	expressQueue = 8
 	// So many messages are worth a packet of their own.
@@ -58,17 +59,25 @@ func (h *Host) mail(now coflow.Time, f *flow, m *wire.Message) {
 	}
 	b := h.bundles[l]
 	if b == nil {
-		b = &bundle{link: l, leaves: now + longestGather}
+		b = &bundle{link: l, leaves: coflow.Never}
 		h.bundles[l], h.gathering = b, append(h.gathering, b)
 	}
-	// A path may be long and not queued. Then progress has no time to spare for the way to a first byte or a rescued one.
-	if b.leaves = min(b.leaves, now+(queue-tolerated)/2); m.Kind == wire.Open || m.Flags&wire.Starving != 0 {
-		b.leaves = now
-	}
+	b.leaves = min(b.leaves, now+h.patience(f, m, queue))
 	h.nextBundle = min(h.nextBundle, b.leaves)
 	if b.messages = append(b.messages, *m); len(b.messages) == fullBundle {
 		h.sendBundle(now, b)
 	}
+}
+
+// patience is how long a message may wait behind a queue.
+func (h *Host) patience(f *flow, m *wire.Message, queue time.Duration) time.Duration {
+	switch {
+	case m.Kind == wire.Open || m.Flags&wire.Starving != 0: // progress waits for these
+		return 0
+	case h.strain.far(f.Peer):
+		return min((queue-tolerated)/2, farGather)
+	}
+	return min((queue-tolerated)/2, longestGather)
 }
 
 // dispatch sends a message at once, behind any that wait for its link.

@@ -40,7 +40,8 @@ func TestMessagesGatherForHalfOfWhatTheirPathQueuesTooLong(t *testing.T) {
 	for queue, want := range map[time.Duration]time.Duration{
 		tolerated - time.Millisecond:    0,
 		tolerated + 20*time.Millisecond: 10 * time.Millisecond,
-		time.Second:                     longestGather,
+		100 * time.Millisecond:          longestGather,
+		time.Second:                     farGather,
 	} {
 		s, giant := queuedPath(t, queue)
 		sender, began := s.hosts[0], s.now

@@ -30,6 +30,8 @@ const (
 	severeFor  = 2 * time.Second
 	// A delay that outlasts that is the path's own, and is learnt in about so many round trips.
 	relearn = 64
+	// A rescue takes a round trip and a half, and may need a second try.
+	farTrip = 150 * time.Millisecond
 )
 
 // strain finds the part of its ports that a host can carry.
@@ -70,6 +72,13 @@ func (s *strain) queueTo(now coflow.Time, peer coflow.Host) (usual, latest time.
 		return p.usualQueue, p.latestQueue
 	}
 	return 0, 0
+}
+
+// far reports whether the last round trip to a peer left progress no time to spare. That may be a queue's doing, but a
+// path that has grown longer looks the same, so such a peer is kept waiting as little as may be.
+func (s *strain) far(peer coflow.Host) bool {
+	p := s.paths[peer]
+	return p.shortest+p.latestQueue > farTrip
 }
 
 // timed takes a round trip that has just ended.
