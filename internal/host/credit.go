@@ -50,11 +50,14 @@ func (h *Host) giveCredit(now coflow.Time) coflow.Time {
 			return coflow.Never
 		}
 		in := lane.Flow.(*Inbound)
+		granted := in.offset + in.credit
 		if !lane.Starving() && h.withhold(in) {
+			if granted == 0 { // its first byte must not wait, since its path may just have grown long
+				g.Rescue(lane)
+			}
 			h.placeInbound(now, in)
 			continue
 		}
-		granted := in.offset + in.credit
 		n := min(in.ready, in.limit, granted+g.Quota(lane)) - granted
 		if !lane.Behind() && !lane.Starving() {
 			n = min(n, in.want-granted)

@@ -43,7 +43,7 @@ func TestFlowsThatWaitedForArrearsAllGoOn(t *testing.T) {
 		"the link breaks":       func(s *stage) { s.breakLink(1, 0) },
 		"the debtors are aborted": func(s *stage) {
 			s.hosts[0].inbound.each(func(in *Inbound) {
-				if in.credit > 0 || in.Key.Flow%2 == 0 {
+				if in.credit > coflow.KB || in.Key.Flow%2 == 0 {
 					s.hosts[0].AbortReceive(s.now, in, "")
 				}
 			})
@@ -72,12 +72,13 @@ func TestArrearsHoldBackTheSliceButNotARescue(t *testing.T) {
 	in := receiver.inbound.byKey[key]
 	m := wire.Message{Key: key, Kind: wire.Open, Ready: coflow.GB, Want: coflow.MB, Owed: coflow.MB}
 	receiver.Receive(s.now, 1, &m)
-	if s.run(time.Millisecond); !in.lane.Behind() || in.credit > 0 {
+	if s.run(time.Millisecond); !in.lane.Behind() || in.credit > 32 { // its first bytes
 		t.Errorf("the slice owes it: %v; it has %d bytes of credit", in.lane.Behind(), in.credit)
 	}
+	had := in.credit
 	m.Kind, m.Flags = wire.Ask, wire.Starving
 	receiver.Receive(s.now, 1, &m)
-	if s.run(time.Millisecond); in.credit == 0 {
+	if s.run(time.Millisecond); in.credit == had {
 		t.Error("its rescue was given no credit")
 	}
 }
@@ -104,5 +105,20 @@ func TestASenderThatIsFarIsNotKeptWaitingForItsArrears(t *testing.T) {
 	receiver.addArrears(s.now, 1, -1) // a byte has come
 	if s.run(100 * time.Millisecond); credit() < port.Over(4*urgentCredit) {
 		t.Errorf("it has credit for %v of the port", port.Time(credit()))
+	}
+}
+
+// Until a round trip has been timed on it, such a path looks like a sender that has stopped.
+func TestAFirstByteDoesNotWaitOnAPathThatHasJustGrownLong(t *testing.T) {
+	const oneWay = 150 * time.Millisecond
+	s := newStage(t, 2)
+	for id := range coflow.ID(30) {
+		s.flow(coflow.FlowKey{Coflow: 10 + id}, 1, 0, coflow.GB, coflow.GB)
+	}
+	s.run(1500 * time.Millisecond)
+	s.hosts[1].away, s.tenant = oneWay, 1
+	s.flow(first, 1, 0, coflow.MB, coflow.GB)
+	if s.run(3*oneWay + 20*time.Millisecond); s.hosts[0].inbound.byKey[first].offset == 0 {
+		t.Error("it has not come after a round trip and a half")
 	}
 }
