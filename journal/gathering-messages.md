@@ -18,8 +18,8 @@ A sender that is merely slow was given a new cap's worth every 20 ms, for as lon
 
 We had exempted the slice by reflex. But credit that a sender has not used for 20 ms is not what its tenant lacks.
 
-The price is that one peer gets at most two caps in a round trip: about 2% of a port on a path of 300 ms, where it could have an eighth. No share is promised there.
-The bound is for each peer, so a stopped client with many slow senders can still reach the 96 MB at which its agent hangs up on it. Its flows then end in errors.
+The price is that one peer gets at most two caps in a round trip, which matters only on paths where no share is promised.
+The bound is for each peer, and [ends at 150 ms](#a-long-path-looks-the-same). So a stopped client with many slow senders, or a very slow one, can still reach the 96 MB at which its agent hangs up on it. Its flows then end in errors.
 
 ## Packets without payload
 
@@ -33,11 +33,11 @@ The queue is measured from the shortest round trip ever seen, so a path that has
 
 Simulated: 48 floods that the audit's generator drew, of some thousands of coflows on 4 to 12 hosts at 100 Mbps, with slices of 1 to 40%, some with faults. Only the first 80 s were played. The generator is not in this repository.
 
-| the slow host carries | floods | broke a promise at `b6fc4e9` | longest stall, s | at `a757747` | longest stall, s |
+| the slow host carries | floods | broke a promise at `b6fc4e9` | longest stall, s | at `a497cd3` | longest stall, s |
 | --- | --- | --- | --- | --- | --- |
-| 0.8 | 19 | 13 | 23 | **3** | 1.8 |
-| 0.5 | 10 | 9 | 25 | **6** | 4.7 |
-| 0.3 | 19 | 18 | 40 | **17** | 10 |
+| 0.8 | 19 | 13 | 23 | **4** | 4.2 |
+| 0.5 | 10 | 9 | 25 | **6** | 5.1 |
+| 0.3 | 19 | 18 | 40 | **17** | 16 |
 
 We tuned on these same floods. This one we did not tune on, and anyone can repeat it. Each cell has the longest stall and the share short, in seconds, of 1 allowed.
 
@@ -48,10 +48,10 @@ shufflefair workload squeeze --hosts 4 --seed 1 | shufflefair sim - --scale 250 
 | `--slow-hosts` | 0.8 | 0.7 | 0.5 | 0.8, with `--slice 0.4` |
 | --- | --- | --- | --- | --- |
 | `b6fc4e9` | 9.0 and 58 | 11 and 59 | 13 and 58 | 12 and 59 |
-| `e3ec161`, whose rescues waited too | 0.73 and 0.42 | 0.98 and **10** | **2.8** and **55** | 0.93 and **21** |
-| `a757747` | 0.78 and 0.41 | **1.4** and **36** | **2.5** and **56** | **1.1** and **41** |
+| `e3ec161`, before [the long paths](#a-long-path-looks-the-same) | 0.73 and 0.42 | 0.98 and **10** | **2.8** and **55** | 0.93 and **21** |
+| `a497cd3` | 0.78 and 0.38 | **1.7** and 0.67 | **8.2** and **53** | **6.9** and **14** |
 
-`peak` on 100 simulated hosts now keeps its promises at `--slow-hosts 0.4` on three seeds, with a stall of 0.87 s where it was 1.41. It breaks at 0.35. Its small p99 is unchanged within the noise, with slow hosts and without.
+`peak` on 100 simulated hosts still breaks `progress` at `--slow-hosts 0.4`, with a stall of 1.05 s on the worst of three seeds, where it was 1.41. Its small p99 is unchanged within the noise, with slow hosts and without.
 
 What else we tried, on the floods:
 
@@ -63,10 +63,22 @@ What else we tried, on the floods:
 | Waiting for the whole queue, or up to 80 ms. | No better. |
 | The measure of the queue falls at once. | A little worse, so only small coflows go by that. |
 
-**At first rescues and openings waited too, and that broke a promise.** It was better on the floods: only 1 of the 19 broke. But the seventh audit let a path grow to 300 ms, which looks like a queue. A rescue there takes 0.84 s as it is, and the waits made that 1.05.
-We had thought of that path and of this very rule, and dropped the rule because the floods did not reward it. A healthy host on a long path comes before one that is configured for more than it can carry.
-
 Gathering made the brake's rounds longer, and its pace then leapt between 0.08 and 0.42, where it had stayed under 0.25. A test noticed. A round of under 200 ms now regains at most 0.1.
+
+## A long path looks the same
+
+Both mends broke `progress`, and the seventh audit found it. It let a healthy path grow to 300 ms, which looks like a queue. A rescue there takes 0.84 s as it is.
+
+| | longest stall on 300 ms, s | floods that broke at 0.8, of 19 |
+| --- | --- | --- |
+| as first written | **1.09** | 1 |
+| Openings and rescues never wait. We had thought of this, and dropped it because the floods did not reward it. | **1.42**, on a busier machine | 3 |
+| Beyond 150 ms, nothing gathers and no credit is withheld. | | The flood above broke again: a queue that once passes 150 ms stays there. |
+| Beyond 150 ms, no credit is withheld, and messages gather for 10 ms. | **1.01** once, at the moment when the path grew | |
+| And a flow whose credit is withheld still gets its first 32 bytes at once. Chosen. | [see the audit](../docs/independent-audit.md#the-seventh-audit) | 4 |
+
+Until a long trip has been timed, a path that has just grown cannot be told from a sender that has stopped. In virtual time a new flow's first byte then took up to 0.73 s, and takes 0.45 again. For flows that open about half a second later it can still take 0.81.
+So we gave back part of the gain on the floods. A healthy host on a long path comes before one that is configured for more than it can carry.
 
 ## Was it only the simulator?
 
