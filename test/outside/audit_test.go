@@ -61,6 +61,9 @@ func judge(c *cluster, r *record, notAbout ...string) {
 	t := c.t
 	t.Logf("seed %d: %.0f s, %d faults, %d calls, %d flows, %d bytes damaged, %d stalls of the machine",
 		*seed, r.length.Seconds(), len(r.faults), len(r.calls), len(r.flows), c.network.damaged.Load(), len(r.stalls))
+	if trip := c.network.lagged.roundTrip(); trip > 0 {
+		t.Logf("delays added %v to the mean round trip", trip)
+	}
 	for _, p := range checks {
 		v := p.check(r)
 		t.Logf("%-21s checked %7d, broken %d; %s", p.promise, v.checked, len(v.violations), v.margin)

@@ -22,6 +22,7 @@ type network struct {
 	noise   atomic.Pointer[static]
 	lag     atomic.Pointer[lag]
 	damaged atomic.Int64 // bytes
+	lagged  lateness
 
 	mu      sync.Mutex
 	changed *sync.Cond
@@ -44,9 +45,17 @@ type lag struct {
 	by time.Duration
 }
 
+// Lateness sums the delays that bytes really had, since a sleep lasts longer than was asked.
+type lateness struct{ sum, count atomic.Int64 }
+
+func (l *lateness) roundTrip() time.Duration {
+	return time.Duration(2 * l.sum.Load() / max(l.count.Load(), 1))
+}
+
 // A belt writes bytes late and in order. It is not started until some must be late, since it costs a copy.
 type belt struct {
 	to      net.Conn
+	lagged  *lateness
 	parcels chan func()
 	empty   sync.WaitGroup
 }
@@ -64,8 +73,14 @@ func (b *belt) write(p []byte, delay time.Duration) error {
 			}
 		})
 	}
-	due, p := time.Now().Add(delay), bytes.Clone(p)
-	b.parcels <- func() { time.Sleep(time.Until(due)); b.to.Write(p) }
+	came, p := time.Now(), bytes.Clone(p)
+	b.parcels <- func() {
+		if time.Sleep(delay - time.Since(came)); delay > 0 {
+			b.lagged.sum.Add(int64(time.Since(came)))
+			b.lagged.count.Add(1)
+		}
+		b.to.Write(p)
+	}
 	return nil
 }
 
@@ -116,7 +131,7 @@ func (n *network) carry(near net.Conn, callee, bound string) {
 }
 
 func (n *network) copy(dst, src net.Conn, from, to string) {
-	out := &belt{to: dst}
+	out := &belt{to: dst, lagged: &n.lagged}
 	defer out.close()
 	buffer := make([]byte, 32<<10)
 	for sound := 0; ; {

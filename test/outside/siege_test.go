@@ -3,6 +3,7 @@ package outside
 import (
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -33,6 +34,7 @@ type siege struct {
 var (
 	peace    = []round{{nil, 72 * time.Second, ""}}
 	cutOff   = after("cut-leases", "h0") // without any coordinator the besiegers could not register
+	swinging = append([]round{{nil, 6 * time.Second, ""}}, slices.Repeat([]round{{[]string{"delay-300ms"}, 2 * time.Second, "h0"}}, 14)...)
 	restless = []round{
 		{nil, 8 * time.Second, ""},
 		{[]string{"kill-agent"}, time.Second, "h0"}, {nil, 8 * time.Second, ""},
@@ -43,9 +45,9 @@ var (
 	}
 )
 
-// after lets the siege begin, and then has a harm last for the rest of it.
-func after(harm, host string) []round {
-	return []round{{nil, 6 * time.Second, ""}, {[]string{harm}, 64 * time.Second, host}}
+// after lets the siege begin, and then has some harms last for the rest of it.
+func after(harms, host string) []round {
+	return []round{{nil, 6 * time.Second, ""}, {strings.Fields(harms), 64 * time.Second, host}}
 }
 
 var sieges = map[string]siege{
@@ -74,6 +76,19 @@ var sieges = map[string]siege{
 	"distant":           {shuffleOf(fanIn(wide), inTurn), after("delay-300ms", "h0")},
 	"distant-out":       {shuffleOf(fanOut(wide), inTurn), after("delay-300ms", "h0")},
 	"distant-thousands": {shuffleOf(fanIn(3000), oneReads), after("delay-40ms", "h0")},
+	"longer-in":         {shuffleOf(fanIn(wide), steady), after("delay-8ms", "h0")},
+	"longer-out":        {shuffleOf(fanOut(wide), steady), after("delay-8ms", "h0")},
+	"longer-one":        {shuffleOf(fromOne(wide), steady), after("delay-8ms", "h1")},
+	"longer-floor":      {shuffleOf(append(fromOne(wide), fanOut(1)...), steady), after("delay-8ms cut-leases", "h0")},
+	"longer-thousands":  {shuffleOf(append(fanIn(1000), fanOut(1000)...), steady), after("delay-8ms", "h0")},
+	"longer-swarm":      {swarm(transfer{size: 100}), after("delay-8ms", "h0")},
+	"longer-noisy":      {shuffleOf(fromOne(wide), steady), after("delay-8ms noisy-host", "h1")},
+	"far-coflows":       {coflowsOf(append(fromOne(wide), fanOut(wide)...)), after("delay-300ms", "h0")},
+	"far-again":         {coflowsOf(append(fromOne(wide), fanOut(wide)...)), swinging},
+	"far-floor":         {coflowsOf(fromOne(2 * wide)), after("delay-300ms cut-leases", "h0")},
+	"far-thousands":     {shuffleOf(fromOne(3000), oneReads), after("delay-300ms", "h1")},
+	"pinched":           {coflowsOf(append(fanIn(wide), fanOut(wide)...)), after("pinch-agent", "h1")},
+	"nudged":            {shuffleOf(append(fanIn(wide), fanOut(wide)...), steady), after("nudge-agent", "h1")},
 	"tunnels":           {tunnels(steady), peace},
 	"tunnels-resting":   {tunnels(oneReads), peace},
 }
@@ -81,7 +96,7 @@ var sieges = map[string]siege{
 func TestSieges(t *testing.T) {
 	for name, s := range sieges {
 		t.Run(name, func(t *testing.T) {
-			if needStrain(t); name == "noisy" {
+			if needStrain(t); strings.HasSuffix(name, "noisy") {
 				needRealTime(t)
 			}
 			t.Parallel()
@@ -134,6 +149,9 @@ func fanIn(flows int) (transfers []transfer) {
 	return transfers
 }
 
+// fromOne has a single peer, so that all of the victim's credit counts against it.
+func fromOne(flows int) []transfer { return slices.Repeat(fanIn(1), flows) }
+
 func fanOut(flows int) []transfer {
 	transfers := fanIn(flows)
 	for i, x := range transfers {
@@ -160,6 +178,18 @@ func (h habit) on(transfers []transfer) (with []transfer) {
 func shuffleOf(transfers []transfer, h habit) func(*cluster, *load) {
 	return func(_ *cluster, l *load) {
 		l.workers.Go(func() { l.newJob(victim, nil).shuffle(h.on(transfers), true) })
+	}
+}
+
+// coflowsOf makes each flow a coflow, so that each is promised progress.
+func coflowsOf(transfers []transfer) func(*cluster, *load) {
+	return func(_ *cluster, l *load) {
+		for i, x := range transfers {
+			l.workers.Go(func() {
+				time.Sleep(time.Duration(i) * tick)
+				l.newJob(victim, nil).shuffle([]transfer{x}, true)
+			})
+		}
 	}
 }
 
