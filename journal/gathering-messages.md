@@ -27,7 +27,7 @@ The bound is for each peer, and [ends at 150 ms](#a-long-path-looks-the-same). S
 The bound on credit alone took one of those from 11 s to 2.2, and left its share 56 s short. So we counted what the host's processor did: **6% payload, and 94% packets**. Its brake was at the bottom, but a brake holds only payload.
 Asks, credits and acknowledgements each left when they were ready, 3,000 packets a second, and the queue of 0.5 s made rescues overdue, which made more of them.
 
-We could have thinned each kind of message, one rule at a time. It is simpler to make them cheap together. A message without payload now waits for half of what its path's queue has over 5 ms, and for at most 40 ms, and leaves with all the others for that link.
+We could have thinned each kind of message, one rule at a time. It is simpler to make them cheap together. A message without payload now waits for half of what its path's queue has over 5 ms, and for at most 40 ms (10 on a round trip of over 150), and leaves with all the others for that link.
 The longer the queue, the fewer packets, so this settles by itself. Both ends time the same path, so the healthy end holds back too, and the protocol is unchanged. Payload, aborts, openings and rescues never wait, and take the bundle along. A small coflow's messages wait only behind a queue of over 40 ms.
 The queue is measured from the shortest round trip ever seen, so a path that has grown over 5 ms longer for good passes for one that queues, until the agents restart.
 
@@ -95,6 +95,6 @@ Then we starved a real agent. Emulated: 8 hosts at 100 Mbps on a shared machine,
 | 5%, with 240 new flows a second | 0.92, **3.2** | 0.78, **6.5** |
 
 **So on this machine it makes little difference.** A packet on the loopback is cheap, and the profile shows another limit: a third of that agent's time goes into looking at every flow ten times a second, and a seventh into leases.
-Gathering is for machines like [our real ones](the-brake.md), where a packet cost as much as 6 KB, and we could not try it there. We keep it because it does nothing on a path that does not queue, and the simulated collapse may be what 400 of those machines showed.
+Gathering is for machines like [our real ones](the-brake.md), where a packet cost as much as 6 KB, and we could not try it there. We keep it because it does nothing on a path that neither queues nor has grown longer, and the simulated collapse may be what 400 of those machines showed.
 
 What is left is the cost of the promise itself. Each waiting coflow must get a byte every second, so some host is always too slow for some number of them. Only admission could remove that, by queueing coflows that name a host in distress. We have not built it.
