@@ -21,24 +21,34 @@ import (
 // call makes a call that only the leader can answer. It sends what a generated client would, in far fewer steps, since
 // a small shuffle waits for each of them.
 func (c *Client) call(ctx context.Context, procedure string, request, response proto.Message) error {
+	return translate(c.callNoting(ctx, procedure, request, response, func() {}))
+}
+
+// callNoting is call that leaves the error as the coordinator gave it. It calls lost for each copy of the request that
+// may yet take effect.
+func (c *Client) callNoting(ctx context.Context, procedure string, request, response proto.Message, lost func()) error {
 	body, err := encode(request)
 	if err != nil {
 		return err
 	}
 	headers := []wire.CallHeader{shuttle.Protobuf, {Name: "Authorization", Value: "Bearer " + c.token}}
-	return translate(c.router.persist(ctx, func(to route) error {
+	return c.router.persist(ctx, func(to route) error {
 		if to.futile != nil {
 			return to.futile
 		}
 		answer, err := to.link.Call(ctx, to.recalled.Done(), wire.Call{Path: procedure, Headers: headers, Body: body})
 		switch {
 		case err != nil:
-			return err
 		case answer.Status != http.StatusOK:
-			return errorIn(answer)
+			err = errorIn(answer)
+		default:
+			err = proto.Unmarshal(answer.Body, response)
 		}
-		return proto.Unmarshal(answer.Body, response)
-	}))
+		if !answered(err) {
+			lost()
+		}
+		return err
+	})
 }
 
 // encode finds the requests that cannot be sent, which would look like a broken connection and be repeated for ever.

@@ -108,12 +108,9 @@ func (c *Client) Register(ctx context.Context, r Registration) (Coflow, error) {
 }
 
 // TryRegister returns the leader's first answer: a coflow, which may be queued, or a *Refusal.
+// After a refusal the coflow does not exist, and no request that this client has sent so far can create it.
 func (c *Client) TryRegister(ctx context.Context, r Registration) (Coflow, error) {
 	return c.register(ctx, r.request())
-}
-
-func (c *Client) register(ctx context.Context, request *apiv1.RegisterRequest) (Coflow, error) {
-	return c.ask(ctx, apiv1.CoflowServiceRegisterProcedure, request, new(apiv1.RegisterResponse))
 }
 
 // A Seal names the flows that must be acknowledged for a coflow to be complete. Flows is the set of their IDs;

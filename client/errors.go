@@ -59,11 +59,8 @@ func translate(err error) error {
 	if !is || !connect.IsWireError(err) {
 		return err
 	}
-	for _, detail := range answer.Details() {
-		value, _ := detail.Value() // a detail of an unknown type is no refusal
-		if refusal, is := value.(*apiv1.Refusal); is {
-			return &Refusal{refusal.Reason, max(refusal.RetryAfter.AsDuration(), firstPause)}
-		}
+	if refusal, is := detailOf[*apiv1.Refusal](err); is {
+		return &Refusal{refusal.Reason, max(refusal.RetryAfter.AsDuration(), firstPause)}
 	}
 	return answerError{answer}
 }

@@ -49,6 +49,8 @@ type router struct {
 	start    sync.Once
 	watchers sync.WaitGroup
 
+	generations *generations
+
 	mu      sync.Mutex
 	changed chan struct{}
 	lost    struct { // the last leader that could not be reached any more, or stepped down
@@ -78,7 +80,7 @@ func newRouter(config Config) (*router, error) {
 	if config.Dial == nil {
 		config.Dial = (&net.Dialer{Timeout: patience}).DialContext
 	}
-	r := &router{config: config, security: security, changed: make(chan struct{})}
+	r := &router{config: config, security: security, changed: make(chan struct{}), generations: newGenerations()}
 	r.streams = &http.Transport{DialContext: config.Dial, TLSClientConfig: security.Clone(), ForceAttemptHTTP2: true}
 	r.security.NextProtos = []string{shuttle.Protocol}
 	r.ctx, r.stop = context.WithCancel(context.Background())
@@ -127,6 +129,10 @@ func (r *router) connect(address string) (*shuttle.Client, error) {
 	raw, err := r.config.Dial(ctx, "tcp", address)
 	if err != nil {
 		return nil, err
+	}
+	// When the connection is given up, the kernel must drop the requests that it still holds, and not deliver them late.
+	if tcp, is := raw.(*net.TCPConn); is {
+		_ = tcp.SetLinger(0)
 	}
 	conn := tls.Client(raw, r.security)
 	if err := conn.HandshakeContext(ctx); err != nil {
@@ -243,7 +249,7 @@ func (r *router) persist(ctx context.Context, try func(route) error) error {
 		to, err := r.pick(attempt)
 		if err == nil {
 			err = try(to)
-			if err == nil || connect.IsWireError(err) && connect.CodeOf(err) != connect.CodeUnavailable && !expired(ctx) {
+			if err == nil || answered(err) && !expired(ctx) {
 				return err
 			}
 		} else if connect.CodeOf(err) != connect.CodeUnavailable {
@@ -262,6 +268,11 @@ func (r *router) persist(ctx context.Context, try func(route) error) error {
 			return ctx.Err()
 		}
 	}
+}
+
+// answered reports whether a leader has dealt with an attempt that ended with err.
+func answered(err error) bool {
+	return err == nil || connect.IsWireError(err) && connect.CodeOf(err) != connect.CodeUnavailable
 }
 
 // expired also covers the moment in which the server has seen the deadline pass and the context's timer has not.

@@ -14,6 +14,7 @@ code existed, with an ideal fluid model and small prototypes.
 - [A commit in one fsync](commit-latency.md)
 - [The path of a call](the-path-of-a-call.md), and [a crowd of them](a-crowd-of-calls.md)
 - [Failover in 0.3 s](failover.md), and [finding the leader](finding-the-leader.md)
+- [Requests that arrive late](late-requests.md)
 - [Members that return with an empty or old disk](forgetful-members.md)
 - [The link between agents and coordinators](agents-link.md)
 - [Following the leader's bottleneck](the-leaders-bottleneck.md), and [a planner that does less, on more threads](books-and-desks.md)

@@ -128,13 +128,20 @@ func (c call) register(request *apiv1.RegisterRequest, done reply) (_ func()) {
 		if err != nil {
 			return registry.Coflow{}, nil, err
 		}
+		generation := coflow.Generation(request.Generation)
+		if fence, err := r.Screen(tenant, generation); fence != nil || err != nil {
+			return registry.Coflow{}, fence, err
+		}
 		if found, exists := r.Named(tenant, request.Name); exists {
 			return found, nil, nil
 		}
 		if unknownHost != nil { // it may have joined since
 			hosts, unknownHost = hostsNamed(r.Setup(), request.Hosts)
 		}
-		reg := registry.Register{Tenant: tenant, Name: request.Name, Hosts: hosts, Idle: request.IdleTimeout.AsDuration(), Continues: request.Continues}
+		reg := registry.Register{
+			Tenant: tenant, Name: request.Name, Hosts: hosts, Idle: request.IdleTimeout.AsDuration(), Continues: request.Continues,
+			Generation: generation,
+		}
 		if err := cmp.Or(unknownHost, r.Check(wallTime(), reg)); err != nil {
 			return registry.Coflow{}, nil, err
 		}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	"github.com/shufflefair/shufflefair/internal/registry"
@@ -49,12 +50,12 @@ func (f *front) translating(next connect.UnaryFunc) connect.UnaryFunc {
 // translate gives an error its code, and logs it if it keeps someone out.
 func (f *front) translate(err error, from string) error {
 	if refusal, is := errors.AsType[*registry.Refusal](err); is {
-		answer := connect.NewError(connect.CodeResourceExhausted, err)
-		if detail, err := connect.NewErrorDetail(&apiv1.Refusal{Reason: refusal.Reason, RetryAfter: durationpb.New(refusal.RetryAfter)}); err == nil {
-			answer.AddDetail(detail)
-		}
+		answer := detailed(connect.CodeResourceExhausted, err, &apiv1.Refusal{Reason: refusal.Reason, RetryAfter: durationpb.New(refusal.RetryAfter)})
 		answer.Meta().Set("Retry-After", fmt.Sprint(int(refusal.RetryAfter.Seconds())+1))
 		return answer
+	}
+	if stale, is := errors.AsType[*registry.Stale](err); is {
+		return detailed(connect.CodeAborted, err, &apiv1.Stale{Generation: uint64(stale.Current)})
 	}
 	if code := connect.CodeOf(err); code != connect.CodeUnknown {
 		if code == connect.CodeUnauthenticated || code == connect.CodePermissionDenied {
@@ -74,4 +75,12 @@ func (f *front) translate(err error, from string) error {
 		return err
 	}
 	return unavailable(err)
+}
+
+func detailed(code connect.Code, err error, detail proto.Message) *connect.Error {
+	answer := connect.NewError(code, err)
+	if encoded, err := connect.NewErrorDetail(detail); err == nil {
+		answer.AddDetail(encoded)
+	}
+	return answer
 }

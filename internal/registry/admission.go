@@ -68,10 +68,15 @@ type Register struct {
 	Hosts     []coflow.Host // where the job expects to send or receive, if it knows
 	Idle      time.Duration // replaces Limits.IdleFor, unless 0
 	Continues string        // the name of a coflow whose attained service this one inherits, if it is still kept
+
+	Generation coflow.Generation // must be the tenant's, unless it is 0
 }
 
 // Check returns the error that applying reg would give. A leader asks first, so that refusals cost no log entry.
 func (r *Registry) Check(now coflow.Time, reg Register) error {
+	if err := r.checkGeneration(reg.Tenant, reg.Generation); err != nil {
+		return err
+	}
 	tenant, known := r.setup.Tenant(reg.Tenant)
 	switch {
 	case !known:

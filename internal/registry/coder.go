@@ -8,9 +8,9 @@ import (
 	"math/bits"
 )
 
-// version opens every command and snapshot. To add a field, raise it and code the field only from that version on;
-// a leader must go on writing the old version until every member reads the new.
-const version = 1
+// version opens every command and snapshot. To add a field, raise it and code the field only since that version, so
+// that logs, snapshots and backups of earlier versions can still be read.
+const version = 2
 
 var errMalformed = errors.New("malformed registry data")
 
@@ -19,7 +19,8 @@ var errMalformed = errors.New("malformed registry data")
 type coder struct {
 	buf     []byte
 	reading bool
-	err     error // the first; from then on nothing is left to read
+	format  uint64 // the version of what is in buf
+	err     error  // the first; from then on nothing is left to read
 }
 
 func (c *coder) fail(err error) {
@@ -29,11 +30,15 @@ func (c *coder) fail(err error) {
 }
 
 func (c *coder) version() {
-	v := uint64(version)
-	if number(c, &v); v != version {
-		c.fail(fmt.Errorf("registry data has version %d, and this build reads version %d: upgrade it", v, version))
+	c.format = version
+	number(c, &c.format)
+	if c.format == 0 || c.format > version {
+		c.fail(fmt.Errorf("registry data has version %d, and this build reads up to version %d: upgrade it", c.format, version))
 	}
 }
+
+// since reports whether the data has the fields that came with version v.
+func (c *coder) since(v uint64) bool { return c.format >= v }
 
 // finish returns what went wrong in reading, counting bytes left over.
 func (c *coder) finish() error {

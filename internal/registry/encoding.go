@@ -16,6 +16,7 @@ const (
 	tagCheckpoint
 	tagExpire
 	tagConfigure
+	tagFence
 )
 
 // Encode makes a log entry of a command and the time at which to apply it.
@@ -26,6 +27,8 @@ func Encode(now coflow.Time, command Command) []byte {
 	switch command := command.(type) {
 	case Register:
 		write(&c, tagRegister, command, (*coder).register)
+	case Fence:
+		write(&c, tagFence, command, (*coder).fence)
 	case Seal:
 		write(&c, tagSeal, command, (*coder).sealCommand)
 	case Cancel:
@@ -52,6 +55,8 @@ func Decode(entry []byte) (now coflow.Time, command Command, err error) {
 	switch number(&c, &tag); tag {
 	case tagRegister:
 		command = read(&c, (*coder).register)
+	case tagFence:
+		command = read(&c, (*coder).fence)
 	case tagSeal:
 		command = read(&c, (*coder).sealCommand)
 	case tagCancel:
@@ -86,6 +91,14 @@ func (c *coder) register(r *Register) {
 	list(c, &r.Hosts, number)
 	number(c, &r.Idle)
 	c.text(&r.Continues)
+	if c.since(2) {
+		number(c, &r.Generation)
+	}
+}
+
+func (c *coder) fence(f *Fence) {
+	number(c, &f.Tenant)
+	number(c, &f.Generation)
 }
 
 func (c *coder) caller(by *Caller) {

@@ -27,7 +27,7 @@ var (
 	ErrForeign = fmt.Errorf("%w", ErrNotFound)
 )
 
-// A Command is one entry of the replicated log: a Register, Seal, Cancel, End, Checkpoint, Expire or Configure.
+// A Command is one entry of the replicated log: a Register, Fence, Seal, Cancel, End, Checkpoint, Expire or Configure.
 // The registry may keep its slices.
 type Command interface {
 	apply(r *Registry, now coflow.Time) (Coflow, error)
@@ -60,6 +60,8 @@ type account struct {
 	stating hostCounts // how many of the active ones state each host
 	queued  []*record  // oldest first
 	ended   []*record  // in the order in which they ended
+
+	generation coflow.Generation
 }
 
 func (a *account) keepEnded(c *record) {
@@ -84,7 +86,7 @@ func New() *Registry {
 }
 
 // Apply carries out a command at the time that its proposer gave it, and returns the coflow that it was about, if
-// any. An error means that nothing changed.
+// any. An error means that nothing changed, except after a Fence.
 func (r *Registry) Apply(now coflow.Time, c Command) (Coflow, error) { return c.apply(r, now) }
 
 // SkipTo makes every later coflow's ID higher than id. A cluster that is restored from a backup skips those that it may

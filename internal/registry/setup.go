@@ -153,7 +153,7 @@ func (r *Registry) adopt(s *Setup) {
 	r.setup = s
 	for _, t := range s.Tenants {
 		if r.accounts[t.ID] == nil {
-			r.accounts[t.ID] = &account{named: map[string]*record{}, stating: hostCounts{}}
+			r.accounts[t.ID] = &account{named: map[string]*record{}, stating: hostCounts{}, generation: coflow.FirstGeneration}
 		}
 	}
 }

@@ -12,6 +12,7 @@ type Snapshot struct {
 	setup       *Setup
 	lastID      coflow.ID
 	live, ended []*record
+	fences      []Fence // one for each tenant
 }
 
 // Snapshot copies the unfinished coflows, and shares the rest, which never change.
@@ -19,6 +20,7 @@ func (r *Registry) Snapshot() *Snapshot {
 	s := &Snapshot{setup: r.setup, lastID: r.lastID, ended: make([]*record, 0, r.counts.Ended)}
 	for _, t := range r.setup.Tenants {
 		s.ended = append(s.ended, r.accounts[t.ID].ended...)
+		s.fences = append(s.fences, Fence{t.ID, r.accounts[t.ID].generation})
 	}
 	for _, c := range r.live {
 		copied, live := *c, *c.live
@@ -52,6 +54,13 @@ func Restore(data []byte) (*Registry, error) {
 	r := New()
 	r.adopt(s.setup)
 	r.lastID = s.lastID
+	for _, f := range s.fences {
+		a := r.accounts[f.Tenant]
+		if a == nil {
+			return nil, fmt.Errorf("%w: it has a generation for tenant %d, which does not exist", errMalformed, f.Tenant)
+		}
+		a.generation = f.Generation
+	}
 	for _, c := range slices.Concat(s.live, s.ended) {
 		if !r.insert(c) {
 			return nil, fmt.Errorf("%w: coflow %d does not fit with the rest", errMalformed, c.ID)
@@ -98,6 +107,9 @@ func (c *coder) snapshot(s *Snapshot) {
 	number(c, &s.lastID)
 	list(c, &s.live, (*coder).record)
 	list(c, &s.ended, (*coder).record)
+	if c.since(2) {
+		list(c, &s.fences, (*coder).fence)
+	}
 }
 
 func (c *coder) setup(s *Setup) {

@@ -300,7 +300,11 @@ type RegisterRequest struct {
 	// The name of an earlier attempt at the same work, whose attained service this one inherits if it is still kept.
 	Continues string `protobuf:"bytes,4,opt,name=continues,proto3" json:"continues,omitempty"`
 	// For an administrator, the tenant on whose behalf to register.
-	Tenant        string `protobuf:"bytes,5,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	Tenant string `protobuf:"bytes,5,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	// A fencing token, which keeps a copy of this request that arrives late from taking effect. 0 does without.
+	// Start with 1. The error ABORTED, with a Stale in its details, names the generation with which to repeat the call.
+	// If a copy got no answer, ask again after the next answer, with the generation raised by one: that voids the copy.
+	Generation    uint64 `protobuf:"varint,6,opt,name=generation,proto3" json:"generation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -370,6 +374,58 @@ func (x *RegisterRequest) GetTenant() string {
 	return ""
 }
 
+func (x *RegisterRequest) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+// A Stale says that a registration was not in its tenant's generation.
+type Stale struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Generation    uint64                 `protobuf:"varint,1,opt,name=generation,proto3" json:"generation,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Stale) Reset() {
+	*x = Stale{}
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Stale) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Stale) ProtoMessage() {}
+
+func (x *Stale) ProtoReflect() protoreflect.Message {
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Stale.ProtoReflect.Descriptor instead.
+func (*Stale) Descriptor() ([]byte, []int) {
+	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Stale) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
 type RegisterResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Coflow        *Coflow                `protobuf:"bytes,1,opt,name=coflow,proto3" json:"coflow,omitempty"`
@@ -379,7 +435,7 @@ type RegisterResponse struct {
 
 func (x *RegisterResponse) Reset() {
 	*x = RegisterResponse{}
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[3]
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -391,7 +447,7 @@ func (x *RegisterResponse) String() string {
 func (*RegisterResponse) ProtoMessage() {}
 
 func (x *RegisterResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[3]
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -404,7 +460,7 @@ func (x *RegisterResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegisterResponse.ProtoReflect.Descriptor instead.
 func (*RegisterResponse) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{3}
+	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *RegisterResponse) GetCoflow() *Coflow {
@@ -425,7 +481,7 @@ type FlowRange struct {
 
 func (x *FlowRange) Reset() {
 	*x = FlowRange{}
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[4]
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -437,7 +493,7 @@ func (x *FlowRange) String() string {
 func (*FlowRange) ProtoMessage() {}
 
 func (x *FlowRange) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[4]
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -450,7 +506,7 @@ func (x *FlowRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FlowRange.ProtoReflect.Descriptor instead.
 func (*FlowRange) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{4}
+	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *FlowRange) GetFirst() uint64 {
@@ -485,7 +541,7 @@ type SealRequest struct {
 
 func (x *SealRequest) Reset() {
 	*x = SealRequest{}
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[5]
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -497,7 +553,7 @@ func (x *SealRequest) String() string {
 func (*SealRequest) ProtoMessage() {}
 
 func (x *SealRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[5]
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -510,7 +566,7 @@ func (x *SealRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SealRequest.ProtoReflect.Descriptor instead.
 func (*SealRequest) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{5}
+	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *SealRequest) GetId() uint64 {
@@ -557,7 +613,7 @@ type SealResponse struct {
 
 func (x *SealResponse) Reset() {
 	*x = SealResponse{}
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[6]
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -569,7 +625,7 @@ func (x *SealResponse) String() string {
 func (*SealResponse) ProtoMessage() {}
 
 func (x *SealResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[6]
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -582,7 +638,7 @@ func (x *SealResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SealResponse.ProtoReflect.Descriptor instead.
 func (*SealResponse) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{6}
+	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *SealResponse) GetCoflow() *Coflow {
@@ -602,7 +658,7 @@ type CancelRequest struct {
 
 func (x *CancelRequest) Reset() {
 	*x = CancelRequest{}
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[7]
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -614,7 +670,7 @@ func (x *CancelRequest) String() string {
 func (*CancelRequest) ProtoMessage() {}
 
 func (x *CancelRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[7]
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -627,7 +683,7 @@ func (x *CancelRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelRequest.ProtoReflect.Descriptor instead.
 func (*CancelRequest) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{7}
+	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *CancelRequest) GetId() uint64 {
@@ -653,7 +709,7 @@ type CancelResponse struct {
 
 func (x *CancelResponse) Reset() {
 	*x = CancelResponse{}
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[8]
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -665,7 +721,7 @@ func (x *CancelResponse) String() string {
 func (*CancelResponse) ProtoMessage() {}
 
 func (x *CancelResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[8]
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -678,7 +734,7 @@ func (x *CancelResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelResponse.ProtoReflect.Descriptor instead.
 func (*CancelResponse) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{8}
+	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *CancelResponse) GetCoflow() *Coflow {
@@ -701,7 +757,7 @@ type GetRequest struct {
 
 func (x *GetRequest) Reset() {
 	*x = GetRequest{}
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[9]
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -713,7 +769,7 @@ func (x *GetRequest) String() string {
 func (*GetRequest) ProtoMessage() {}
 
 func (x *GetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[9]
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -726,7 +782,7 @@ func (x *GetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRequest.ProtoReflect.Descriptor instead.
 func (*GetRequest) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{9}
+	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *GetRequest) GetId() uint64 {
@@ -759,7 +815,7 @@ type GetResponse struct {
 
 func (x *GetResponse) Reset() {
 	*x = GetResponse{}
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[10]
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -771,7 +827,7 @@ func (x *GetResponse) String() string {
 func (*GetResponse) ProtoMessage() {}
 
 func (x *GetResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[10]
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -784,7 +840,7 @@ func (x *GetResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetResponse.ProtoReflect.Descriptor instead.
 func (*GetResponse) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{10}
+	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *GetResponse) GetCoflow() *Coflow {
@@ -810,7 +866,7 @@ type ListRequest struct {
 
 func (x *ListRequest) Reset() {
 	*x = ListRequest{}
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[11]
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -822,7 +878,7 @@ func (x *ListRequest) String() string {
 func (*ListRequest) ProtoMessage() {}
 
 func (x *ListRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[11]
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -835,7 +891,7 @@ func (x *ListRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRequest.ProtoReflect.Descriptor instead.
 func (*ListRequest) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{11}
+	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ListRequest) GetStates() []State {
@@ -877,7 +933,7 @@ type ListResponse struct {
 
 func (x *ListResponse) Reset() {
 	*x = ListResponse{}
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[12]
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -889,7 +945,7 @@ func (x *ListResponse) String() string {
 func (*ListResponse) ProtoMessage() {}
 
 func (x *ListResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[12]
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -902,7 +958,7 @@ func (x *ListResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListResponse.ProtoReflect.Descriptor instead.
 func (*ListResponse) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{12}
+	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ListResponse) GetCoflows() []*Coflow {
@@ -932,7 +988,7 @@ type WaitRequest struct {
 
 func (x *WaitRequest) Reset() {
 	*x = WaitRequest{}
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[13]
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -944,7 +1000,7 @@ func (x *WaitRequest) String() string {
 func (*WaitRequest) ProtoMessage() {}
 
 func (x *WaitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[13]
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -957,7 +1013,7 @@ func (x *WaitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WaitRequest.ProtoReflect.Descriptor instead.
 func (*WaitRequest) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{13}
+	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *WaitRequest) GetId() uint64 {
@@ -990,7 +1046,7 @@ type WaitResponse struct {
 
 func (x *WaitResponse) Reset() {
 	*x = WaitResponse{}
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[14]
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1002,7 +1058,7 @@ func (x *WaitResponse) String() string {
 func (*WaitResponse) ProtoMessage() {}
 
 func (x *WaitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[14]
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1015,7 +1071,7 @@ func (x *WaitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WaitResponse.ProtoReflect.Descriptor instead.
 func (*WaitResponse) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{14}
+	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *WaitResponse) GetCoflow() *Coflow {
@@ -1041,7 +1097,7 @@ type Leadership struct {
 
 func (x *Leadership) Reset() {
 	*x = Leadership{}
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[15]
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1053,7 +1109,7 @@ func (x *Leadership) String() string {
 func (*Leadership) ProtoMessage() {}
 
 func (x *Leadership) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[15]
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1066,7 +1122,7 @@ func (x *Leadership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Leadership.ProtoReflect.Descriptor instead.
 func (*Leadership) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{15}
+	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Leadership) GetLeader() string {
@@ -1108,7 +1164,7 @@ type WatchLeaderRequest struct {
 
 func (x *WatchLeaderRequest) Reset() {
 	*x = WatchLeaderRequest{}
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[16]
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1120,7 +1176,7 @@ func (x *WatchLeaderRequest) String() string {
 func (*WatchLeaderRequest) ProtoMessage() {}
 
 func (x *WatchLeaderRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[16]
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1133,7 +1189,7 @@ func (x *WatchLeaderRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchLeaderRequest.ProtoReflect.Descriptor instead.
 func (*WatchLeaderRequest) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{16}
+	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *WatchLeaderRequest) GetKnown() *Leadership {
@@ -1152,7 +1208,7 @@ type WatchLeaderResponse struct {
 
 func (x *WatchLeaderResponse) Reset() {
 	*x = WatchLeaderResponse{}
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[17]
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1164,7 +1220,7 @@ func (x *WatchLeaderResponse) String() string {
 func (*WatchLeaderResponse) ProtoMessage() {}
 
 func (x *WatchLeaderResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[17]
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1177,7 +1233,7 @@ func (x *WatchLeaderResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchLeaderResponse.ProtoReflect.Descriptor instead.
 func (*WatchLeaderResponse) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{17}
+	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *WatchLeaderResponse) GetLeadership() *Leadership {
@@ -1212,13 +1268,20 @@ const file_shufflefair_v1_coflow_proto_rawDesc = "" +
 	"\aRefusal\x12\x16\n" +
 	"\x06reason\x18\x01 \x01(\tR\x06reason\x12:\n" +
 	"\vretry_after\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\n" +
-	"retryAfter\"\xaf\x01\n" +
+	"retryAfter\"\xcf\x01\n" +
 	"\x0fRegisterRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05hosts\x18\x02 \x03(\tR\x05hosts\x12<\n" +
 	"\fidle_timeout\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\vidleTimeout\x12\x1c\n" +
 	"\tcontinues\x18\x04 \x01(\tR\tcontinues\x12\x16\n" +
-	"\x06tenant\x18\x05 \x01(\tR\x06tenant\"B\n" +
+	"\x06tenant\x18\x05 \x01(\tR\x06tenant\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x06 \x01(\x04R\n" +
+	"generation\"'\n" +
+	"\x05Stale\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x01 \x01(\x04R\n" +
+	"generation\"B\n" +
 	"\x10RegisterResponse\x12.\n" +
 	"\x06coflow\x18\x01 \x01(\v2\x16.shufflefair.v1.CoflowR\x06coflow\"3\n" +
 	"\tFlowRange\x12\x14\n" +
@@ -1300,63 +1363,64 @@ func file_shufflefair_v1_coflow_proto_rawDescGZIP() []byte {
 }
 
 var file_shufflefair_v1_coflow_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_shufflefair_v1_coflow_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_shufflefair_v1_coflow_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_shufflefair_v1_coflow_proto_goTypes = []any{
 	(State)(0),                    // 0: shufflefair.v1.State
 	(*Coflow)(nil),                // 1: shufflefair.v1.Coflow
 	(*Refusal)(nil),               // 2: shufflefair.v1.Refusal
 	(*RegisterRequest)(nil),       // 3: shufflefair.v1.RegisterRequest
-	(*RegisterResponse)(nil),      // 4: shufflefair.v1.RegisterResponse
-	(*FlowRange)(nil),             // 5: shufflefair.v1.FlowRange
-	(*SealRequest)(nil),           // 6: shufflefair.v1.SealRequest
-	(*SealResponse)(nil),          // 7: shufflefair.v1.SealResponse
-	(*CancelRequest)(nil),         // 8: shufflefair.v1.CancelRequest
-	(*CancelResponse)(nil),        // 9: shufflefair.v1.CancelResponse
-	(*GetRequest)(nil),            // 10: shufflefair.v1.GetRequest
-	(*GetResponse)(nil),           // 11: shufflefair.v1.GetResponse
-	(*ListRequest)(nil),           // 12: shufflefair.v1.ListRequest
-	(*ListResponse)(nil),          // 13: shufflefair.v1.ListResponse
-	(*WaitRequest)(nil),           // 14: shufflefair.v1.WaitRequest
-	(*WaitResponse)(nil),          // 15: shufflefair.v1.WaitResponse
-	(*Leadership)(nil),            // 16: shufflefair.v1.Leadership
-	(*WatchLeaderRequest)(nil),    // 17: shufflefair.v1.WatchLeaderRequest
-	(*WatchLeaderResponse)(nil),   // 18: shufflefair.v1.WatchLeaderResponse
-	(*timestamppb.Timestamp)(nil), // 19: google.protobuf.Timestamp
-	(*durationpb.Duration)(nil),   // 20: google.protobuf.Duration
+	(*Stale)(nil),                 // 4: shufflefair.v1.Stale
+	(*RegisterResponse)(nil),      // 5: shufflefair.v1.RegisterResponse
+	(*FlowRange)(nil),             // 6: shufflefair.v1.FlowRange
+	(*SealRequest)(nil),           // 7: shufflefair.v1.SealRequest
+	(*SealResponse)(nil),          // 8: shufflefair.v1.SealResponse
+	(*CancelRequest)(nil),         // 9: shufflefair.v1.CancelRequest
+	(*CancelResponse)(nil),        // 10: shufflefair.v1.CancelResponse
+	(*GetRequest)(nil),            // 11: shufflefair.v1.GetRequest
+	(*GetResponse)(nil),           // 12: shufflefair.v1.GetResponse
+	(*ListRequest)(nil),           // 13: shufflefair.v1.ListRequest
+	(*ListResponse)(nil),          // 14: shufflefair.v1.ListResponse
+	(*WaitRequest)(nil),           // 15: shufflefair.v1.WaitRequest
+	(*WaitResponse)(nil),          // 16: shufflefair.v1.WaitResponse
+	(*Leadership)(nil),            // 17: shufflefair.v1.Leadership
+	(*WatchLeaderRequest)(nil),    // 18: shufflefair.v1.WatchLeaderRequest
+	(*WatchLeaderResponse)(nil),   // 19: shufflefair.v1.WatchLeaderResponse
+	(*timestamppb.Timestamp)(nil), // 20: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),   // 21: google.protobuf.Duration
 }
 var file_shufflefair_v1_coflow_proto_depIdxs = []int32{
 	0,  // 0: shufflefair.v1.Coflow.state:type_name -> shufflefair.v1.State
-	19, // 1: shufflefair.v1.Coflow.registered_at:type_name -> google.protobuf.Timestamp
-	19, // 2: shufflefair.v1.Coflow.admitted_at:type_name -> google.protobuf.Timestamp
-	19, // 3: shufflefair.v1.Coflow.ended_at:type_name -> google.protobuf.Timestamp
-	20, // 4: shufflefair.v1.Refusal.retry_after:type_name -> google.protobuf.Duration
-	20, // 5: shufflefair.v1.RegisterRequest.idle_timeout:type_name -> google.protobuf.Duration
+	20, // 1: shufflefair.v1.Coflow.registered_at:type_name -> google.protobuf.Timestamp
+	20, // 2: shufflefair.v1.Coflow.admitted_at:type_name -> google.protobuf.Timestamp
+	20, // 3: shufflefair.v1.Coflow.ended_at:type_name -> google.protobuf.Timestamp
+	21, // 4: shufflefair.v1.Refusal.retry_after:type_name -> google.protobuf.Duration
+	21, // 5: shufflefair.v1.RegisterRequest.idle_timeout:type_name -> google.protobuf.Duration
 	1,  // 6: shufflefair.v1.RegisterResponse.coflow:type_name -> shufflefair.v1.Coflow
-	5,  // 7: shufflefair.v1.SealRequest.ranges:type_name -> shufflefair.v1.FlowRange
-	20, // 8: shufflefair.v1.SealRequest.wait:type_name -> google.protobuf.Duration
+	6,  // 7: shufflefair.v1.SealRequest.ranges:type_name -> shufflefair.v1.FlowRange
+	21, // 8: shufflefair.v1.SealRequest.wait:type_name -> google.protobuf.Duration
 	1,  // 9: shufflefair.v1.SealResponse.coflow:type_name -> shufflefair.v1.Coflow
 	1,  // 10: shufflefair.v1.CancelResponse.coflow:type_name -> shufflefair.v1.Coflow
 	1,  // 11: shufflefair.v1.GetResponse.coflow:type_name -> shufflefair.v1.Coflow
 	0,  // 12: shufflefair.v1.ListRequest.states:type_name -> shufflefair.v1.State
 	1,  // 13: shufflefair.v1.ListResponse.coflows:type_name -> shufflefair.v1.Coflow
-	20, // 14: shufflefair.v1.WaitRequest.timeout:type_name -> google.protobuf.Duration
+	21, // 14: shufflefair.v1.WaitRequest.timeout:type_name -> google.protobuf.Duration
 	1,  // 15: shufflefair.v1.WaitResponse.coflow:type_name -> shufflefair.v1.Coflow
-	16, // 16: shufflefair.v1.WatchLeaderRequest.known:type_name -> shufflefair.v1.Leadership
-	16, // 17: shufflefair.v1.WatchLeaderResponse.leadership:type_name -> shufflefair.v1.Leadership
+	17, // 16: shufflefair.v1.WatchLeaderRequest.known:type_name -> shufflefair.v1.Leadership
+	17, // 17: shufflefair.v1.WatchLeaderResponse.leadership:type_name -> shufflefair.v1.Leadership
 	3,  // 18: shufflefair.v1.CoflowService.Register:input_type -> shufflefair.v1.RegisterRequest
-	6,  // 19: shufflefair.v1.CoflowService.Seal:input_type -> shufflefair.v1.SealRequest
-	8,  // 20: shufflefair.v1.CoflowService.Cancel:input_type -> shufflefair.v1.CancelRequest
-	10, // 21: shufflefair.v1.CoflowService.Get:input_type -> shufflefair.v1.GetRequest
-	12, // 22: shufflefair.v1.CoflowService.List:input_type -> shufflefair.v1.ListRequest
-	14, // 23: shufflefair.v1.CoflowService.Wait:input_type -> shufflefair.v1.WaitRequest
-	17, // 24: shufflefair.v1.CoflowService.WatchLeader:input_type -> shufflefair.v1.WatchLeaderRequest
-	4,  // 25: shufflefair.v1.CoflowService.Register:output_type -> shufflefair.v1.RegisterResponse
-	7,  // 26: shufflefair.v1.CoflowService.Seal:output_type -> shufflefair.v1.SealResponse
-	9,  // 27: shufflefair.v1.CoflowService.Cancel:output_type -> shufflefair.v1.CancelResponse
-	11, // 28: shufflefair.v1.CoflowService.Get:output_type -> shufflefair.v1.GetResponse
-	13, // 29: shufflefair.v1.CoflowService.List:output_type -> shufflefair.v1.ListResponse
-	15, // 30: shufflefair.v1.CoflowService.Wait:output_type -> shufflefair.v1.WaitResponse
-	18, // 31: shufflefair.v1.CoflowService.WatchLeader:output_type -> shufflefair.v1.WatchLeaderResponse
+	7,  // 19: shufflefair.v1.CoflowService.Seal:input_type -> shufflefair.v1.SealRequest
+	9,  // 20: shufflefair.v1.CoflowService.Cancel:input_type -> shufflefair.v1.CancelRequest
+	11, // 21: shufflefair.v1.CoflowService.Get:input_type -> shufflefair.v1.GetRequest
+	13, // 22: shufflefair.v1.CoflowService.List:input_type -> shufflefair.v1.ListRequest
+	15, // 23: shufflefair.v1.CoflowService.Wait:input_type -> shufflefair.v1.WaitRequest
+	18, // 24: shufflefair.v1.CoflowService.WatchLeader:input_type -> shufflefair.v1.WatchLeaderRequest
+	5,  // 25: shufflefair.v1.CoflowService.Register:output_type -> shufflefair.v1.RegisterResponse
+	8,  // 26: shufflefair.v1.CoflowService.Seal:output_type -> shufflefair.v1.SealResponse
+	10, // 27: shufflefair.v1.CoflowService.Cancel:output_type -> shufflefair.v1.CancelResponse
+	12, // 28: shufflefair.v1.CoflowService.Get:output_type -> shufflefair.v1.GetResponse
+	14, // 29: shufflefair.v1.CoflowService.List:output_type -> shufflefair.v1.ListResponse
+	16, // 30: shufflefair.v1.CoflowService.Wait:output_type -> shufflefair.v1.WaitResponse
+	19, // 31: shufflefair.v1.CoflowService.WatchLeader:output_type -> shufflefair.v1.WatchLeaderResponse
 	25, // [25:32] is the sub-list for method output_type
 	18, // [18:25] is the sub-list for method input_type
 	18, // [18:18] is the sub-list for extension type_name
@@ -1375,7 +1439,7 @@ func file_shufflefair_v1_coflow_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_shufflefair_v1_coflow_proto_rawDesc), len(file_shufflefair_v1_coflow_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   18,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
