@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"net"
 	"slices"
 	"time"
 
@@ -88,8 +89,9 @@ func (s enrolmentService) Join(ctx context.Context, request *apiv1.JoinRequest) 
 	if err := errors.Join(s.node.ForNewcomer(self, s.Setup().Settings).Validate(), trust.CheckKey(request.Key)); err != nil {
 		return nil, invalid("request: %v", err)
 	}
+	inDNS := addressesOf(ctx, self.Name)
 	setup, err := call.term.reconfigure(ctx, func(old *registry.Setup, change *registry.Configure) error {
-		h, err := admit(old, call.token, self, request.Key)
+		h, err := admit(old, call.token, self, request.Key, inDNS)
 		self.Number, change.Hosts = h.ID, []registry.Host{h}
 		return err
 	})
@@ -106,7 +108,7 @@ func (s enrolmentService) Join(ctx context.Context, request *apiv1.JoinRequest) 
 }
 
 // admit works out a joining host's entry. A token for any host must not let its holder become one that exists.
-func admit(s *registry.Setup, token trust.TokenHash, self config.Host, key []byte) (registry.Host, error) {
+func admit(s *registry.Setup, token trust.TokenHash, self config.Host, key []byte, inDNS []string) (registry.Host, error) {
 	invitation, err := invitationOf(s, token)
 	if err != nil {
 		return registry.Host{}, err
@@ -121,8 +123,42 @@ func admit(s *registry.Setup, token trust.TokenHash, self config.Host, key []byt
 	case !known:
 		h = registry.Host{ID: s.NextHost(), Name: self.Name}
 	}
+	if invitation.Host == "" {
+		if err := checkNewName(s, self, inDNS); err != nil {
+			return h, connect.NewError(connect.CodePermissionDenied, err)
+		}
+	}
 	h.Address, h.Capacity, h.JoinKey = self.Address, coflow.Rate(self.Capacity), sha256.Sum256(key)
 	return h, nil
+}
+
+// checkNewName keeps a host from taking a name by which programs know another machine, since tunnels to that machine
+// could then go to it. inDNS holds the addresses of the name.
+func checkNewName(s *registry.Setup, self config.Host, inDNS []string) error {
+	const advice = "choose another name, or have an administrator allow it with `shufflefair token invite --host %[1]s`"
+	own := machineOf(self.Address)
+	if net.ParseIP(self.Name) != nil && self.Name != own {
+		return fmt.Errorf("the name %s is not this host's address: "+advice, self.Name)
+	}
+	for _, h := range s.Hosts {
+		if other := machineOf(h.Address); other != own && (other == self.Name || slices.Contains(inDNS, other)) {
+			return fmt.Errorf("the name %[1]s stands for the machine of host %[2]s: "+advice, self.Name, h.Name)
+		}
+	}
+	return nil
+}
+
+func machineOf(address string) string {
+	machine, _, _ := net.SplitHostPort(address)
+	return machine
+}
+
+// addressesOf asks DNS briefly. Most hosts' names are unknown to it, which is no error.
+func addressesOf(ctx context.Context, name string) []string {
+	ctx, cancel := context.WithTimeout(ctx, time.Second)
+	defer cancel()
+	addresses, _ := net.DefaultResolver.LookupHost(ctx, name)
+	return addresses
 }
 
 func (s enrolmentService) Renew(ctx context.Context, request *apiv1.RenewRequest) (*apiv1.RenewResponse, error) {

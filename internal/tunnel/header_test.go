@@ -36,3 +36,21 @@ func TestResolve(t *testing.T) {
 		}
 	}
 }
+
+func TestANewcomerTakesOverNoHostsTunnels(t *testing.T) {
+	hosts := []wire.HostEntry{
+		{Host: 0, Name: "a", Address: "10.0.1.2:7403"},
+		{Host: 1, Name: "b", Address: "b.rack:7403"},
+		{Host: 2, Name: "c", Address: "localhost:7403"},
+		{Host: 3, Name: "10.0.1.2", Address: "10.0.1.3:7403"},
+		{Host: 4, Name: "b.rack", Address: "10.0.1.4:7403"},
+		{Host: 5, Name: "e", Address: "a:7403"},
+		{Host: 6, Name: "127.0.0.1", Address: "10.0.1.6:7403"},
+	}
+	var r resolver
+	for given, want := range map[string]string{"10.0.1.2": "a", "b.rack": "b", "a": "a", "127.0.0.1": "c", "10.0.1.3": "10.0.1.2"} {
+		if got, err := r.resolve(t.Context(), given, hosts); got != want {
+			t.Errorf("%q is host %q (%v), want %q", given, got, err, want)
+		}
+	}
+}

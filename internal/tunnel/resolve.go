@@ -3,12 +3,14 @@ package tunnel
 import (
 	"context"
 	"fmt"
+	"math"
 	"net"
 	"slices"
 	"strings"
 	"sync"
 	"time"
 
+	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/wire"
 )
 
@@ -25,12 +27,14 @@ const (
 )
 
 func (r *resolver) resolve(ctx context.Context, given string, hosts []wire.HostEntry) (string, error) {
-	if slices.ContainsFunc(hosts, func(h wire.HostEntry) bool { return h.Name == given }) {
-		return given, nil
-	}
-	found := matching(hosts, []string{given})
+	// A host chooses its own name when it joins, so a name that looks like an address counts only after every real one.
+	isIP := net.ParseIP(given) != nil
+	found := matching(hosts, []string{given}, !isIP)
 	if len(found) == 0 {
-		found = matching(hosts, r.lookUp(ctx, given))
+		found = matching(hosts, r.lookUp(ctx, given), isIP)
+	}
+	if len(found) == 0 {
+		found = matching(hosts, []string{given}, true)
 	}
 	switch len(found) {
 	case 0:
@@ -41,12 +45,25 @@ func (r *resolver) resolve(ctx context.Context, given string, hosts []wire.HostE
 	return "", &Error{UnknownHost, fmt.Sprintf("%d agents share %q: use a host's name, such as %s", len(found), given, found[0])}
 }
 
-func matching(hosts []wire.HostEntry, aliases []string) (names []string) {
-	for _, h := range hosts {
-		machine, _, _ := net.SplitHostPort(h.Address)
-		if slices.Contains(aliases, h.Name) || slices.Contains(aliases, machine) {
-			names = append(names, h.Name)
+// matching returns the hosts at one of the aliases, or else the one that has an alias for its name, if byName is set.
+// If both exist, the host that joined first wins, so that a newcomer cannot take over another's tunnels.
+func matching(hosts []wire.HostEntry, aliases []string, byName bool) (names []string) {
+	var named *wire.HostEntry
+	oldest := coflow.Host(math.MaxUint32)
+	for i, h := range hosts {
+		if h.Revoked {
+			continue
 		}
+		if machine, _, _ := net.SplitHostPort(h.Address); slices.Contains(aliases, machine) {
+			names = append(names, h.Name)
+			oldest = min(oldest, h.Host)
+		}
+		if byName && slices.Contains(aliases, h.Name) && (named == nil || h.Host < named.Host) {
+			named = &hosts[i]
+		}
+	}
+	if named != nil && (named.Host <= oldest || slices.Contains(names, named.Name)) {
+		return []string{named.Name}
 	}
 	return names
 }

@@ -169,6 +169,7 @@ func TestJoinTokensAdmitOnlyWhomTheyShould(t *testing.T) {
 		{"a stranger with a host's name", anyHost, "h0", "the cluster has a host h0", 0},
 		{"a stranger with a newcomer's name", anyHost, "new", "the cluster has a host new", 0},
 		{"another host's token", onlyH1, "h2", "admits only host h1", 0},
+		{"a stranger named after a machine", anyHost, "10.0.1.2", "is not this host's address", 0},
 		{"an expired token", brief, "late", "no join token", 0},
 		{"a revoked token", revoked, "late", "no join token", 0},
 		{"a tenant's token", s.Layout.TenantToken("ann"), "sly", "no join token", 0},
