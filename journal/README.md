@@ -36,7 +36,7 @@ code existed, with an ideal fluid model and small prototypes.
 **Knowing that it works**
 - [The baseline](baseline.md)
 - [Simulating every frame of 2,000 hosts](the-simulator.md)
-- [Auditing half a billion frames](auditing-at-scale.md), and [can the audit fail?](can-the-audit-fail.md)
+- [Auditing half a billion frames](auditing-at-scale.md), [can the audit fail?](can-the-audit-fail.md), and [what a verdict may say](what-a-verdict-may-say.md)
 - [Faults without root, and a stopwatch that can be trusted](the-test-bed.md)
 - [Why the kernel counted more than the gates](the-kernels-count.md)
 - [Whose stall was it?](whose-stall-was-it.md)

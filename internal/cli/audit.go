@@ -17,8 +17,9 @@ func newAuditCommand() *cobra.Command {
 nothing with the scheduler. For each promise it says how much it looked at and how near the run came to the limit, and
 for each violation the port, coflow or tenant and the time. docs/guarantees.md describes the checks.
 
-It exits 1 if a promise broke. A promise with nothing to check, such as service_rollback in a run with no failover, is
-neither a pass nor a failure.`,
+It exits 1 if a promise broke, and 3 if none did but the run is void for one: the machines stalled too much, or the record
+cannot decide. A promise with nothing to check, such as service_rollback in a run with no failover, is neither a pass nor
+a failure.`,
 		Example: `  shufflefair sim peak.jsonl --faults kill-leader@13s+2s --record run1
   shufflefair audit run1`,
 		Args: cobra.ExactArgs(1),

@@ -43,6 +43,14 @@ func TestAuditAndCompareRecordedRuns(t *testing.T) {
 	if err := json.Unmarshal(lab(t, 0, "audit", ours, "--json"), &findings); err != nil || findings.Promises[report.Progress].Checked == 0 {
 		t.Errorf("%+v, %v", findings, err)
 	}
+	var stalls record.History
+	stalls.AddStall(record.Stall{Start: 0, End: 2e9})
+	if err := stalls.Save(ours, "stalled"); err != nil {
+		t.Fatal(err)
+	}
+	if told := string(lab(t, 3, "audit", ours)); !strings.Contains(told, "void") {
+		t.Error(told)
+	}
 	var lie record.History
 	lie.AddCall(record.Call{Op: record.Get, Start: 1e12, End: 1e12, Coflow: 1, Result: record.Answered})
 	if err := lie.Save(ours, "planted"); err != nil {

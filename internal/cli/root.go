@@ -14,6 +14,7 @@ import (
 
 	"github.com/shufflefair/shufflefair/internal/lab/cluster"
 	"github.com/shufflefair/shufflefair/internal/lab/controlbench"
+	"github.com/shufflefair/shufflefair/internal/lab/report"
 )
 
 // The exit codes.
@@ -21,6 +22,7 @@ const (
 	exitOK     = 0
 	exitFailed = 1 // the work was tried, and it failed or a promise broke
 	exitUsage  = 2 // bad usage or input
+	exitVoid   = 3 // nothing broke, but the run cannot show that every promise held
 )
 
 // The sections of `shufflefair --help`, for a command's GroupID.
@@ -95,6 +97,8 @@ func Run(ctx context.Context, args []string, stdin io.Reader, stdout, stderr io.
 		return exitUsage
 	case errors.As(err, new(usageError)):
 		return exitUsage
+	case report.IsVoid(err):
+		return exitVoid
 	}
 	return exitFailed
 }
@@ -105,7 +109,8 @@ func newRoot() *cobra.Command {
 		Short: "Finish shuffles fast, blind to size, while every tenant keeps its share",
 		Long: `Shufflefair schedules the shuffles of many tenants across a cluster's network, without being told their sizes.
 
-Commands exit 0 when all went well, 1 when the work failed or a promise broke, and 2 on bad usage or input.`,
+Commands exit 0 when all went well, 1 when the work failed or a promise broke, 2 on bad usage or input, and 3 when
+nothing broke but a measured run is void for some promise.`,
 		SilenceErrors: true,
 		SilenceUsage:  true,
 	}

@@ -21,12 +21,18 @@ import (
 	"github.com/shufflefair/shufflefair/internal/trace"
 )
 
-// A digest keeps each flow's bytes by steps of a grid. Progress is checked to the millisecond on either grid, since a
-// stall of a second cannot hide inside one step; the grid is the resolution of tenant_share and service_rollback.
+// A digest keeps each flow's bytes by steps of a grid. Progress is checked to the millisecond on any grid, since a stall
+// of a second cannot hide inside one step. For tenant_share and service_rollback the grid leaves a band of doubt around
+// the limit, and a run that falls in that band is void.
 const (
-	fineGrid    = 250 * time.Millisecond
-	compactGrid = time.Second
+	fineGrid    = 10 * time.Millisecond
+	coarseGrid  = 250 * time.Millisecond // for more than fineHosts, whose fine digests would take gigabytes
+	compactGrid = time.Second            // for digests that are fetched from many machines
+	fineHosts   = 128
 )
+
+// searchLimit is how long the search for an order of one name's calls may take.
+const searchLimit = 10 * time.Second
 
 // Grain is what Condense rounds times down to, since finer ones would be half of a digest. The run's Skew must include it.
 const Grain = 100 * time.Microsecond
@@ -39,11 +45,20 @@ type Audit struct {
 	funnels bool      // all hosts share a clock, and all their events come here
 	digests []*digest // nil for a host of which nothing is known
 	history *record.History
+
+	searchLimit time.Duration
 }
 
 // New starts the audit of a run, whose End need not be known yet.
 func New(run record.Run) *Audit {
-	return &Audit{run: run, grid: fineGrid, funnels: run.Skew == 0, hosts: make([]*host, run.Hosts), digests: make([]*digest, run.Hosts)}
+	a := &Audit{
+		run: run, grid: fineGrid, funnels: run.Skew == 0, searchLimit: searchLimit,
+		hosts: make([]*host, run.Hosts), digests: make([]*digest, run.Hosts),
+	}
+	if run.Hosts > fineHosts {
+		a.grid = coarseGrid
+	}
+	return a
 }
 
 // Host returns the sink for the events of a host's gates and applications, through all its incarnations.
@@ -78,7 +93,9 @@ func (a *Audit) Settle() {
 func (a *Audit) Finish(end coflow.Time, history *record.History) report.Findings {
 	a.run.End, a.history = end, history
 	a.closeHosts()
-	return newMerge(a.run, a.digests, history).findings()
+	m := newMerge(a.run, a.digests, history)
+	m.searchLimit = a.searchLimit
+	return m.findings()
 }
 
 func (a *Audit) closeHosts() {

@@ -21,6 +21,8 @@ type digest struct {
 
 	capacity, floor, payload tally
 	staleness                report.Histogram
+	surges                   []surge      // in order of time
+	late                     []lateCredit // all that was spent within the surges' windows, in order of time
 
 	blind    spans       // when the gates' events are missing
 	appLost  coflow.Time // from when the applications' may be, or coflow.Never
@@ -30,7 +32,7 @@ type digest struct {
 
 const (
 	digestSuffix = ".digest"
-	digestMagic  = "shufflefair digest 2\n"
+	digestMagic  = "shufflefair digest 3\n"
 	maxDigest    = 1 << 30
 )
 
@@ -76,7 +78,8 @@ func decodeDigest(text []byte, hosts int) (*digest, error) {
 	d := new(digest)
 	d.code(&c)
 	stray := func(s *sending) bool { return int(s.to) >= hosts }
-	if c.failed || int(d.host) >= hosts || slices.ContainsFunc(d.sends, stray) || d.grid != fineGrid && d.grid != compactGrid {
+	knownGrid := d.grid == fineGrid || d.grid == coarseGrid || d.grid == compactGrid
+	if c.failed || int(d.host) >= hosts || slices.ContainsFunc(d.sends, stray) || !knownGrid {
 		return nil, errDigest
 	}
 	return d, nil
@@ -92,6 +95,15 @@ func (d *digest) code(c *codec) {
 	for i := range d.staleness {
 		number(c, smalls, &d.staleness[i])
 	}
+	list(c, &d.surges, func(s *surge) {
+		c.time(&s.at)
+		number(c, sizes, &s.prompt)
+	})
+	list(c, &d.late, func(l *lateCredit) {
+		c.span(&l.span)
+		number(c, names, &l.sender)
+		number(c, sizes, &l.bytes)
+	})
 	list(c, &d.blind, c.span)
 	c.time(&d.appLost)
 	list(c, &d.sends, func(s **sending) { made(s).code(c) })

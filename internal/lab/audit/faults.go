@@ -26,9 +26,11 @@ func (m *merge) takeFaults(history *record.History) {
 		}
 	}
 	slices.SortStableFunc(m.faults, func(a, b record.Fault) int { return cmp.Compare(a.Start, b.Start) })
-	m.stalls = stalls{hosts: map[coflow.Host][]span{}, paths: map[[2]coflow.Host][]span{}}
+	m.stalls, m.everyStall = newStalls(), newStalls()
 	for _, s := range history.Stalls {
-		if x := (span{s.Start - m.run.Start, s.End - m.run.Start}); x.to-x.from > record.StallThreshold {
+		x := span{s.Start - m.run.Start, s.End - m.run.Start}
+		m.everyStall.add(s, x)
+		if x.to-x.from > record.StallThreshold {
 			if m.stalls.add(s, x.grow(m.doubt)); s.Peer == nil {
 				trouble = append(trouble, x)
 			}
@@ -61,6 +63,10 @@ type stalls struct {
 	everywhere []span
 	hosts      map[coflow.Host][]span
 	paths      map[[2]coflow.Host][]span
+}
+
+func newStalls() stalls {
+	return stalls{hosts: map[coflow.Host][]span{}, paths: map[[2]coflow.Host][]span{}}
 }
 
 // path is the same both ways, since data needs the one and its credit the other.

@@ -6,12 +6,14 @@ import (
 	"time"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/lab/record"
 )
 
-// freshFor is how long after its grant credit can be spent without proving that its sender had stalled.
+// freshFor is how long credit may take from its grant until it is spent. Credit that takes longer is late, and is left
+// out of the sum only if the history shows that its sender, or the way there, stalled meanwhile.
 const freshFor = 5 * time.Millisecond
 
-// A funnel sums what all senders release to one destination, less the credit that stalled senders already held.
+// A funnel sums what all senders release to one destination, and keeps the windows that late credit took over the limit.
 // It is the one check of the first stage that sees several hosts' events, which are too many to keep for the second.
 type funnel struct {
 	// What has happened since the audit last settled.
@@ -20,16 +22,34 @@ type funnel struct {
 
 	blind   bool             // the destination's grants are missing from the record
 	recent  ring[creditMove] // grants within freshFor
-	counted ring[grant]      // releases within rateWindow
+	counted ring[grant]      // releases within rateWindow, without their late credit
 	sum     coflow.Bytes
 	meter   meter
+
+	late    ring[lateCredit] // spent within rateWindow
+	lateSum coflow.Bytes
+	unsaved int // how many of the newest are not in the digest
+}
+
+// A lateCredit is credit that a sender held through a span, and spent at its end.
+type lateCredit struct {
+	span
+	sender coflow.Host
+	bytes  coflow.Bytes
+}
+
+// A surge is a window, by its end, that keeps to the limit only if some of its late credit is excused.
+type surge struct {
+	at     coflow.Time
+	prompt coflow.Bytes // what was released in it besides late credit
 }
 
 // A credit is what one flow's sender may hold. The record does not say which grant a release used, so the funnel
-// supposes the newest, and leaves bytes out only when no fresh grant can account for them.
+// supposes the newest, and calls bytes late only when no fresh grant can account for them.
 type credit struct {
 	recent      coflow.Bytes // granted within freshFor
 	fresh, held coflow.Bytes // unspent, from those grants and from older ones
+	heldSince   coflow.Time  // when the oldest of the held credit was granted
 }
 
 // A creditMove is a grant, a return if bytes is negative, or the start of a gap in the record if credit is nil.
@@ -40,10 +60,10 @@ type creditMove struct {
 }
 
 type release struct {
-	at    coflow.Time
-	bytes coflow.Bytes
-	flow  coflow.FlowKey
-	to    coflow.Host
+	at       coflow.Time
+	bytes    coflow.Bytes
+	flow     coflow.FlowKey
+	from, to coflow.Host
 }
 
 // drainFunnel plays the destination's moves and its senders' releases in order of time.
@@ -57,20 +77,99 @@ func (h *host) drainFunnel() {
 		}
 		f.advance(r.at)
 		c := &h.receiver(r.flow).credit
-		n := r.bytes - draw(&c.held, r.bytes-draw(&c.fresh, r.bytes))
+		late := draw(&c.held, r.bytes-draw(&c.fresh, r.bytes))
 		if f.blind {
 			continue
 		}
-		f.counted.push(grant{at: r.at, bytes: n})
-		if f.sum += n; f.meter.exceeded(r.at, f.sum) {
-			f.meter.breach(r.at, "senders released %.1f%% of the capacity of the ingress port of host %d in 100 ms, besides credit that they held while stalled",
-				f.meter.percent(f.sum), h.host)
+		if late > 0 {
+			f.late.push(lateCredit{span{c.heldSince, r.at}, r.from, late})
+			f.lateSum += late
+			f.unsaved++
+		}
+		f.counted.push(grant{at: r.at, bytes: r.bytes - late})
+		f.sum += r.bytes - late
+		if f.meter.exceeded(r.at, f.sum) {
+			f.meter.breach(r.at, overReleased, f.meter.percent(f.sum), h.host)
+		}
+		if f.sum <= f.meter.limit && f.sum+f.lateSum > f.meter.limit {
+			h.saveSurge(r.at)
 		}
 	}
 	for _, m := range own {
 		f.apply(m)
 	}
 	f.own, f.releases = f.own[:0], f.releases[:0]
+}
+
+const overReleased = "senders released %.1f%% of the capacity of the ingress port of host %d in 100 ms, besides credit that they held while stalled"
+
+func (h *host) saveSurge(at coflow.Time) {
+	f := &h.funnel
+	h.surges = append(h.surges, surge{at, f.sum})
+	for i := max(0, f.late.size-f.unsaved); i < f.late.size; i++ {
+		h.late = append(h.late, *f.late.at(i))
+	}
+	f.unsaved = 0
+}
+
+// checkSurges judges a destination's surges, now that the faults and stalls are known.
+func (m *merge) checkSurges(d *digest) {
+	port := newPort(d.host, coflow.Ingress, m.run.Capacity, m.run.Slice).capacity
+	excuses := make([]excuse, len(d.late))
+	for i, l := range d.late {
+		excuses[i] = m.excuseOf(l, d.host)
+	}
+	var late [excused + 1]coflow.Bytes // in the window, by excuse
+	var first, next int                // of the window's late credit
+	for _, s := range d.surges {
+		for ; next < len(d.late) && d.late[next].to <= s.at; next++ {
+			late[excuses[next]] += d.late[next].bytes
+		}
+		for ; first < next && d.late[first].to <= s.at-rateWindow; first++ {
+			late[excuses[first]] -= d.late[first].bytes
+		}
+		sure := s.prompt + late[unexcused]
+		if port.exceeded(s.at, sure) {
+			port.breach(s.at, overReleased, port.percent(sure), d.host)
+		}
+		if sure <= port.limit && sure+late[doubtful] > port.limit {
+			port.undecided++
+		}
+	}
+	found := port.close()
+	found.checked = 0 // the funnel has counted these windows
+	m.capacity.add(found)
+}
+
+// An excuse says whether late credit was a stalled sender's.
+type excuse int
+
+const (
+	unexcused excuse = iota
+	doubtful         // a stall too brief for the probes would explain it
+	excused
+)
+
+func (m *merge) excuseOf(l lateCredit, receiver coflow.Host) excuse {
+	f := &flow{src: l.sender, dst: receiver}
+	for i := range m.faults {
+		if fault := &m.faults[i]; holdsCredit(fault.Effect) && touches(fault, f) && fault.Start < l.to && l.from < fault.End {
+			return excused
+		}
+	}
+	machine, between := m.everyStall.of(f)
+	switch {
+	case machine.overlaps(l.span) || between.overlaps(l.span):
+		return excused
+	case m.run.Kind != record.Simulated && l.to-l.from <= record.UnseenStall:
+		return doubtful
+	}
+	return unexcused
+}
+
+// holdsCredit reports whether a fault can stop a sender that has credit, or credit on its way to one.
+func holdsCredit(e record.Effect) bool {
+	return e == record.AgentPaused || e == record.AgentSlow || e == record.PathBroken || e == record.PathSlow
 }
 
 func (f *funnel) apply(m creditMove) {
@@ -91,10 +190,16 @@ func (f *funnel) advance(now coflow.Time) {
 		old := f.recent.pop()
 		c := old.credit
 		c.recent -= old.bytes
+		if c.held == 0 {
+			c.heldSince = old.at
+		}
 		c.held += draw(&c.fresh, max(0, c.fresh-c.recent))
 	}
 	for f.counted.size > 0 && f.counted.first().at <= now-rateWindow {
 		f.sum -= f.counted.pop().bytes
+	}
+	for f.late.size > 0 && f.late.first().to <= now-rateWindow {
+		f.lateSum -= f.late.pop().bytes
 	}
 }
 

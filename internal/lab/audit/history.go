@@ -13,8 +13,6 @@ import (
 	"github.com/shufflefair/shufflefair/internal/lab/record"
 )
 
-const searchLimit = 10 * time.Second
-
 // An entry is what the registry must hold for one name. The registry also admits, ends and forgets coflows with no call
 // from a client, so the model takes such a step when an answer first shows it.
 type entry struct {
@@ -69,9 +67,9 @@ func (e entry) mayBecome(state coflow.State) bool {
 // checkHistory checks registration_durable for one name: its calls must be linearizable.
 func (m *merge) checkHistory(r *registration, e *evidence) {
 	operations := m.operations(r.calls)
-	switch porcupine.CheckOperationsTimeout(registryModel, operations, searchLimit) {
+	switch porcupine.CheckOperationsTimeout(registryModel, operations, m.searchLimit) {
 	case porcupine.Unknown:
-		e.undecided++
+		e.durable.undecided++
 		return
 	case porcupine.Illegal:
 		m.blame(r, operations, &e.durable)
@@ -130,7 +128,7 @@ func (m *merge) blame(r *registration, operations []porcupine.Operation, t *tall
 				begun = append(begun, op)
 			}
 		}
-		if porcupine.CheckOperationsTimeout(registryModel, begun, searchLimit) == porcupine.Illegal {
+		if porcupine.CheckOperationsTimeout(registryModel, begun, m.searchLimit) == porcupine.Illegal {
 			return 1
 		}
 		return -1

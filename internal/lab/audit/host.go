@@ -99,9 +99,9 @@ func (h *host) fold(e *trace.Event) {
 		s := h.sender(e.Flow)
 		h.move(coflow.Egress, at, e.Bytes, &s.passage)
 		if h.audit.funnels {
-			h.releases = append(h.releases, release{at, e.Bytes, e.Flow, e.Peer})
+			h.releases = append(h.releases, release{at, e.Bytes, e.Flow, h.host, e.Peer})
 		}
-		if fresh := e.Offset + e.Bytes - s.sent.total; h.grid == fineGrid && fresh > 0 {
+		if fresh := e.Offset + e.Bytes - s.sent.total; h.grid != compactGrid && fresh > 0 {
 			s.sent.add(at, fresh, h.grid)
 		}
 		if e.Offset < s.next { // it starts again from further back

@@ -28,12 +28,15 @@ type merge struct {
 	doubt    time.Duration // how far two machines' readings of one moment may differ
 	patience time.Duration
 
-	digests   []*digest
-	missing   int // hosts whose applications' events may be incomplete
-	faults    []record.Fault
-	stalls    stalls
-	staleness report.Histogram
-	trouble   spans // when a time-out may not have been running
+	searchLimit time.Duration
+
+	digests    []*digest
+	missing    int // hosts whose applications' events may be incomplete
+	faults     []record.Fault
+	stalls     stalls // those long enough to excuse a backlog
+	everyStall stalls
+	staleness  report.Histogram
+	trouble    spans // when a time-out may not have been running
 
 	registrations []*registration
 	stories       []*story // by ID
@@ -49,9 +52,8 @@ type merge struct {
 type evidence struct {
 	exactlyOnce, complete, durable, rollback, capacity, floor, progress, share, noDrop tally
 
-	undecided int           // histories that were too tangled to judge
-	lastByte  coflow.Time   // the last delivery
-	backlog   backlogCounts // summed over coflows
+	lastByte coflow.Time   // the last delivery
+	backlog  backlogCounts // summed over coflows
 }
 
 // A registration is every call about one tenant's name for a coflow, in order of start.
@@ -163,6 +165,7 @@ func (m *merge) takeDigest(d *digest, find func(coflow.ID) *story) {
 	}
 	m.grid = max(m.grid, d.grid)
 	m.capacity.add(d.capacity)
+	m.checkSurges(d)
 	m.floor.add(d.floor)
 	m.staleness.Merge(&d.staleness)
 	m.exactlyOnce.add(d.payload)
@@ -270,7 +273,6 @@ func (e *evidence) add(more *evidence) {
 	e.durable.add(more.durable)
 	e.rollback.add(more.rollback)
 	e.progress.add(more.progress)
-	e.undecided += more.undecided
 	e.lastByte = max(e.lastByte, more.lastByte)
 	e.backlog.add(more.backlog)
 }
@@ -298,23 +300,37 @@ func (m *merge) verdicts() map[string]report.Verdict {
 	if m.missing > 0 {
 		note(report.ExactlyOnce, "the applications' record is cut short or missing on %d of %d hosts", m.missing, len(m.digests))
 	}
-	if m.undecided > 0 {
-		note(report.RegistrationDurable, "%d histories were too tangled to decide, and are not counted", m.undecided)
-	}
 	if m.doubt > 0 {
 		note(report.PortCapacity, "the hosts share no clock, so what senders released was not summed by destination")
 	}
+	void := func(name, format string, args ...any) {
+		amend(name, func(v *report.Verdict) { v.Void = true })
+		note(name, format, args...)
+	}
+	if n := m.durable.undecided; n > 0 {
+		void(report.RegistrationDurable, "%d histories were too tangled to decide in %v", n, m.searchLimit)
+	}
+	if n := m.capacity.undecided; n > 0 {
+		void(report.PortCapacity, "%d windows went over by credit that was spent late, after what may have been a stall too brief for the probes", n)
+	}
+	if n := m.rollback.undecided; n > 0 {
+		void(report.ServiceRollback, "%d counts were too near the limit for a record in steps of %v to decide", n, m.grid)
+	}
+	if n := m.share.undecided; n > 0 {
+		void(report.TenantShare, "%d windows were too near the limit for a record in steps of %v to decide", n, m.grid)
+	}
 	if m.doubt == anySkew {
 		for _, name := range []string{report.ServiceRollback, report.Progress, report.TenantShare} {
-			note(name, "it cannot be checked when the hosts' clocks do not agree")
+			void(name, "it cannot be checked when the hosts' clocks do not agree")
 		}
 		note(report.CompleteAfterAck, "the hosts' clocks do not agree, so it shows that each flow arrived, but not that it arrived first")
 	}
 	for _, name := range []string{report.Progress, report.TenantShare} {
 		amend(name, func(v *report.Verdict) { v.Waived = m.run.Policy != coflow.Default.String() })
 		if stalled := m.backlog.stalled(); stalled > voidAbove {
-			amend(name, func(v *report.Verdict) { v.Void, v.Held, v.Checked = true, true, 0 })
-			note(name, "machines or paths stalled for %.1f%% of the backlogged time: use a size that they can carry", 100*stalled)
+			// Such a run is no evidence that the promise held. Its violations stand, since stalled time is not in them.
+			amend(name, func(v *report.Verdict) { v.Checked = v.Broken })
+			void(name, "machines or paths stalled for %.1f%% of the backlogged time: use a size that they can carry", 100*stalled)
 		}
 	}
 	return verdicts
@@ -322,7 +338,8 @@ func (m *merge) verdicts() map[string]report.Verdict {
 
 func (m *merge) utilisation() report.Series {
 	const points = 600
-	step := (m.length/m.grid/points + 1) * m.grid
+	unit := max(m.grid, coarseGrid)
+	step := (m.length/unit/points + 1) * unit
 	series := report.Series{StepMS: report.MS(step), Values: make([]float64, m.length/step+1)}
 	for _, d := range m.digests {
 		if d == nil {

@@ -119,6 +119,9 @@ type ring[T any] struct {
 
 func (r *ring[T]) first() *T { return &r.items[r.head] }
 
+// at counts from the oldest item.
+func (r *ring[T]) at(i int) *T { return &r.items[(r.head+i)&(len(r.items)-1)] }
+
 func (r *ring[T]) push(item T) {
 	if r.size == len(r.items) {
 		grown := make([]T, max(16, 2*r.size))

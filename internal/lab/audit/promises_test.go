@@ -222,6 +222,18 @@ func TestServiceRollback(t *testing.T) {
 			j.get(6*sec, coflow.Active, count)
 		}
 	}
+	// ended has the flow stop when its coflow ends, which a client learns from a wait and asks again after the failover.
+	ended := func(state coflow.State, at coflow.Time, count coflow.Bytes) func(*scene) {
+		return func(s *scene) {
+			j := s.job("ads")
+			j.send(0, 0, 1, 1e6).serve(0, at, 100)
+			s.fault(record.LeaderLost, 5*sec, 7*sec)
+			j.call(ms, record.Call{Op: record.Wait, Coflow: j.id, End: at, State: state, Service: count})
+			if at < 5*sec {
+				j.get(6*sec, state, count)
+			}
+		}
+	}
 	catches(t, report.ServiceRollback, 10*sec,
 		plant{"under what was delivered", "400000 had been delivered", failover(399_999, nil)},
 		plant{"under what was shown", "290000 had been shown", failover(280_000, func(j *job) { cut(j); j.get(2900*ms, coflow.Active, 290_000) })},
@@ -240,31 +252,49 @@ func TestServiceRollback(t *testing.T) {
 			j.fault(record.AgentKilled, 1100*ms, 2*sec, 1)
 			j.send(0, 0, 1, 100).end(ms, false, false)
 		})},
-		plant{"counted twice", "at most 625000 had been sent", failover(626_000, nil)},
+		plant{"counted twice", "at most 601000 had been sent", failover(601_001, nil)},
 		plant{"counted again by the next receiver", "at most 100 had been sent", resent(101, 1)},
 		plant{"counted again from the next sender", "at most 100 had been sent", resent(101, 0)},
 		plant{"sent again, and counted once", "", resent(100, 1)},
+		plant{"1.2 s, from the middle of a step", "420000 had been delivered", func(s *scene) { rolledBack(s, 400_000) }},
+		plant{"a failed coflow", "400000 had been delivered", ended(coflow.Failed, 6*sec, 399_999)},
+		plant{"a cancelled coflow", "400000 had been delivered", ended(coflow.Cancelled, 6*sec, 399_999)},
+		plant{"a coflow that had failed under the old leader", "199000 had been delivered", ended(coflow.Failed, 3*sec, 150_000)},
+		plant{"what arrived as it failed", "", ended(coflow.Failed, 3*sec, 200_000)},
 		plant{"a second exactly", "", failover(400_000, nil)},
 		plant{"an agent out of contact", "", failover(200_000, cut)},
 	)
+}
+
+// rolledBack has a flow of 100 bytes a millisecond, and a leader lost at 5.2 s. So 420,000 bytes may not be rolled back.
+func rolledBack(s *scene, count coflow.Bytes) {
+	j := s.job("ads")
+	j.send(0, 0, 1, 1e6).serve(0, 7*sec, 100)
+	s.fault(record.LeaderLost, 5200*ms, 7*sec)
+	j.get(6*sec, coflow.Active, count)
+}
+
+// hoard has host 0 spend 4 ms of credit late, at 1 s, on top of a port that is granted 102% after that.
+func hoard(late time.Duration, more func(*scene)) func(*scene) {
+	return func(s *scene) {
+		j := s.job("ads")
+		slow, steady := j.send(500*ms, 0, 2, 1e9), j.send(sec, 1, 2, 1e9)
+		slow.atReceiver(sec-late, trace.Granted, 0, 4000)
+		slow.spend(sec, 4000)
+		for at := sec + 8*ms; at < 2*sec; at += 10 * ms {
+			steady.frame(at, 10_200)
+		}
+		if more != nil {
+			more(s)
+		}
+	}
 }
 
 func TestPortCapacity(t *testing.T) {
 	one := func(then func(f *stream)) func(*scene) {
 		return func(s *scene) { then(s.job("ads").send(0, 0, 1, 1e9)) }
 	}
-	// hoard has a sender spend 4 ms of credit late, on top of a port that is granted 102% after that.
-	hoard := func(late time.Duration) func(*scene) {
-		return func(s *scene) {
-			j := s.job("ads")
-			slow, steady := j.send(0, 0, 2, 1e9), j.send(0, 1, 2, 1e9)
-			slow.atReceiver(sec-late, trace.Granted, 0, 4000)
-			slow.spend(sec, 4000)
-			for at := sec + 8*ms; at < 2*sec; at += 10 * ms {
-				steady.frame(at, 10_200)
-			}
-		}
-	}
+	const released = "senders released 106.0% of the capacity of the ingress port of host 2"
 	catches(t, report.PortCapacity, 3*sec,
 		plant{"egress", "egress port of host 0 granted 106000 bytes", one(func(f *stream) { f.serve(0, sec, 1060) })},
 		plant{"ingress from two senders", "ingress port of host 2 granted", func(s *scene) {
@@ -285,8 +315,15 @@ func TestPortCapacity(t *testing.T) {
 		})},
 		plant{"sent with no token", "egress port of host 0 carried 1 bytes", one(func(f *stream) { f.frame(ms, 10); f.atSender(2*ms, trace.Sent, 10, 1) })},
 		plant{"received with no credit", "ingress port of host 1 carried 10 bytes", one(func(f *stream) { f.spend(ms, 10) })},
-		plant{"senders summed by destination", "senders released 106.0% of the capacity of the ingress port of host 2", hoard(5 * ms)},
-		plant{"credit held by a stalled sender", "", hoard(5*ms + 1)},
+		plant{"senders summed by destination", released, hoard(5*ms, nil)},
+		plant{"credit held by a sender that never stalled", released, hoard(50*ms, nil)},
+		plant{"another sender stalled", released, hoard(50*ms, func(s *scene) { s.fault(record.AgentPaused, 960*ms, sec, 1) })},
+		plant{"it stalled before it had the credit", released, hoard(50*ms, func(s *scene) { s.fault(record.AgentPaused, 800*ms, 900*ms, 0) })},
+		plant{"it only lost its coordinators", released, hoard(50*ms, func(s *scene) { s.fault(record.AgentCut, 0, 2*sec, 0) })},
+		plant{"held for longer than a probe can miss", released, hoard(500*ms, func(s *scene) { s.run.Kind = record.Emulated })},
+		plant{"credit held by a paused sender", "", hoard(5*ms+1, func(s *scene) { s.fault(record.AgentPaused, 996*ms, sec, 0) })},
+		plant{"credit held by a sender whose machine stalled", "", hoard(50*ms, func(s *scene) { s.stall(960*ms, sec, 0) })},
+		plant{"credit held up by a slow path", "", hoard(50*ms, func(s *scene) { s.fault(record.PathSlow, 0, 2*sec, 0) })},
 		plant{"105% exactly", "", one(func(f *stream) { f.serve(0, sec, 1050) })},
 		plant{"a grant lost from the record", "", one(func(f *stream) { f.frame(ms, 10); f.atReceiver(ms, record.GateLost, 0, 0); f.spend(sec, 10) })},
 	)
@@ -399,9 +436,61 @@ func TestExcusedTimeIsReportedAndCanVoidARun(t *testing.T) {
 	if want := (report.Excused{BacklogMS: 10_000, FaultMS: 2000, StallMS: 501, FlowBacklogMS: 10_000, FlowStallMS: 501}); findings.Excused != want {
 		t.Errorf("excused %+v, want %+v", findings.Excused, want)
 	}
-	if v := findings.Promises[report.Progress]; !v.Void || v.Checked != 0 || findings.Err() != nil {
-		t.Errorf("over 5%% of stalls must void the check: %+v", v)
+	if v := findings.Promises[report.Progress]; !v.Void || v.Held || findings.Err() == nil || report.IsVoid(findings.Err()) {
+		t.Errorf("over 5%% of stalls void the check, but what they do not excuse is still a breach: %+v", v)
 	}
+}
+
+func TestWhatTheRecordCannotDecideIsVoid(t *testing.T) {
+	large := func(s *scene) { s.run.Hosts = fineHosts + 1 }
+	for _, c := range []struct {
+		name, promise string
+		length        time.Duration
+		write         func(*scene)
+	}{
+		{"too many stalls", report.Progress, 10 * sec, stalled(2*sec, func(f *stream) { f.stall(sec, 2*sec) })},
+		{"a hiccup may have held the credit", report.PortCapacity, 1500 * ms, hoard(50*ms, func(s *scene) { s.run.Kind = record.Emulated })},
+		{"a rollback within a coarse step", report.ServiceRollback, 7 * sec, func(s *scene) { large(s); rolledBack(s, 400_000) }},
+		{"a shortfall between two coarse windows", report.TenantShare, 130 * sec, func(s *scene) { large(s); shortAtBothEdges(s) }},
+		{"clocks that do not agree", report.Progress, 10 * sec, stalled(8*sec, func(f *stream) { f.run.Skew = record.Unsynchronised })},
+		{"a search that runs out of time", report.RegistrationDurable, 5 * sec, tangled},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			t.Parallel()
+			s := newScene(c.length)
+			c.write(s)
+			a := s.feed()
+			a.searchLimit = 100 * ms
+			findings := a.Finish(s.run.End, &s.history)
+			v := findings.Promises[c.promise]
+			if !v.Void || !v.Held || v.Note == "" {
+				t.Errorf("%+v", v)
+			}
+			if !report.IsVoid(findings.Err()) {
+				t.Errorf("the run's error is %v", findings.Err())
+			}
+		})
+	}
+}
+
+// tangled loses a registration behind 60 look-ups that overlap, so that a search must try each of their subsets.
+func tangled(s *scene) {
+	j := s.job("ads")
+	for range 60 {
+		j.call(sec, record.Call{Op: record.Get, Coflow: j.id, State: coflow.Active, End: 2 * sec})
+	}
+	j.get(3*sec, coflow.Unknown, 0)
+}
+
+// shortAtBothEdges serves a flow at exactly its due, but not for the first and last 0.6 s of the minute from 10.125 s.
+// A burst just outside each edge makes up for that in every window that starts on a step of 250 ms.
+func shortAtBothEdges(s *scene) {
+	f := s.job("ads").send(0, 0, 1, 1e9)
+	f.serve(0, 10_125*ms, 100)
+	f.frame(10_121*ms, 60_000)
+	f.serve(10_725*ms, 69_525*ms, 100)
+	f.frame(70_131*ms, 60_000)
+	f.serve(70_135*ms, 130*sec, 100)
 }
 
 func TestStalledPathsAreReportedAndCanVoidARun(t *testing.T) {
@@ -451,6 +540,7 @@ func TestTenantShare(t *testing.T) {
 	catches(t, report.TenantShare, 130*sec,
 		plant{"4% short", "got 1440000 bytes through the ingress port of host 2 and was owed 1499750", rivals(func(j *job) { j.send(0, 1, 2, 1e9).serve(0, 130*sec, 24) })},
 		plant{"more than a second lost", words, starved(71100*ms, func(*scene) {})},
+		plant{"between two steps of 250 ms", "tenant ads got", shortAtBothEdges},
 		plant{"at the floor", words, starved(72*sec, func(s *scene) { s.outage = span{sec, 130 * sec}; s.fault(record.LeaderLost, sec, 130*sec) })},
 		plant{"early plenty does not pay for later want", words, starved(75*sec, func(s *scene) { s.job("search").send(0, 1, 2, 5e6).serve(0, 10*sec, 500) })},
 		plant{"on an egress port", "egress port of host 1", rivals(func(j *job) {

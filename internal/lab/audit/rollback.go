@@ -23,11 +23,11 @@ func (m *merge) checkRollback(s *story, t *tally) {
 	}
 	var after []record.Call
 	shown := shownIn(s.calls)
-	delivered := map[coflow.Time]climb{} // by failover
+	delivered := map[coflow.Time]bounds{} // by failover
 	for _, c := range s.calls {
 		// An answer may be as old as its call, unless it is final.
 		asOf := c.Start
-		if c.State == coflow.Complete {
+		if c.State.Ended() {
 			asOf = c.End
 		}
 		failovers := m.failoversBefore(asOf - m.doubt)
@@ -35,43 +35,48 @@ func (m *merge) checkRollback(s *story, t *tally) {
 			continue
 		}
 		after = append(after, c)
-		// A later failover, in which fewer agents were in contact, does not forgive what an earlier one had to keep.
-		compare := func(source string, knownAt func(failover coflow.Time) climb) {
-			var due coflow.Bytes
-			var lost, rolledBack coflow.Time
-			for _, failover := range failovers {
-				known := knownAt(failover)
-				if n := known.by(failover - rollbackLimit - m.doubt); n > 0 {
-					rolledBack = max(rolledBack, failover-m.doubt-known.passes(c.Service))
-					if n >= due {
-						due, lost = n, failover
-					}
-				}
+		m.compareCount(c, failovers, t, "shown", func(coflow.Time) bounds { return bounds{shown, shown} })
+		m.compareCount(c, failovers, t, "delivered", func(failover coflow.Time) bounds {
+			if _, ok := delivered[failover]; !ok {
+				delivered[failover] = m.deliveredInContact(s, failover)
 			}
-			if due == 0 {
-				return
-			}
-			t.measure(rolledBack.Seconds())
-			if c.Service < due {
-				t.breach(c.End, "coflow %d was shown with %d bytes of service, but %d had been %s 1 s before the leader was lost at %.3f s",
-					s.id, c.Service, due, source, lost.Seconds())
-			}
-		}
-		compare("shown", func(coflow.Time) climb { return shown })
-		// What arrives as a coflow is cancelled or fails need never be counted.
-		if c.State <= coflow.Complete {
-			compare("delivered", func(failover coflow.Time) climb {
-				if _, ok := delivered[failover]; !ok {
-					delivered[failover] = m.deliveredInContact(s, failover)
-				}
-				return delivered[failover]
-			})
-		}
+			return delivered[failover]
+		})
 	}
 	if len(after) > 0 && len(s.flows) > 0 && m.missing == 0 {
 		m.checkSent(s, after, t)
 	}
 }
+
+// compareCount sets an answer's count beside what was known before each failover. A later failover, in which fewer
+// agents were in contact, does not forgive what an earlier one had to keep.
+func (m *merge) compareCount(c record.Call, failovers []coflow.Time, t *tally, source string, knownAt func(failover coflow.Time) bounds) {
+	var due, mayBeDue coflow.Bytes
+	var lost, rolledBack coflow.Time
+	for _, failover := range failovers {
+		known, deadline := knownAt(failover), failover-rollbackLimit-m.doubt
+		mayBeDue = max(mayBeDue, known.most.by(deadline-1))
+		if n := known.least.by(deadline); n > 0 {
+			rolledBack = max(rolledBack, failover-m.doubt-known.least.passes(c.Service))
+			if n >= due {
+				due, lost = n, failover
+			}
+		}
+	}
+	if due > 0 {
+		t.measure(rolledBack.Seconds())
+	}
+	switch {
+	case c.Service < due:
+		t.breach(c.End, "coflow %d was shown with %d bytes of service, but %d had been %s 1 s before the leader was lost at %.3f s",
+			c.Coflow, c.Service, due, source, lost.Seconds())
+	case c.Service < mayBeDue:
+		t.undecided++
+	}
+}
+
+// bounds enclose a count that the record knows only by steps of its grid.
+type bounds struct{ least, most climb }
 
 // A climb is a count that only rises, in order of time.
 type climb []level
@@ -131,10 +136,10 @@ func (m *merge) failoversBefore(at coflow.Time) (starts []coflow.Time) {
 // deliveredInContact counts the bytes delivered before a failover that a leader could have heard of:
 // either their agents were in contact with one for the second after, or they were for the second before the
 // failover. What an agent took to its grave in between is excused only if readers could not prove it to the next.
-func (m *merge) deliveredInContact(s *story, failover coflow.Time) climb {
-	var levels []level
+func (m *merge) deliveredInContact(s *story, failover coflow.Time) bounds {
+	var least, most []level
 	deadline, lastWord := failover-rollbackLimit-m.doubt, failover-together-m.doubt
-	unprovable := m.unprovable(s)
+	unprovable, counted := m.unprovable(s), m.countedUntil(s)
 	for i := range s.flows {
 		f := &s.flows[i]
 		if f.in == nil || f.out == nil || f.in.opened > deadline {
@@ -146,16 +151,33 @@ func (m *merge) deliveredInContact(s *story, failover coflow.Time) climb {
 			killed = m.under(f, record.AgentKilled)
 		}
 		heard := !apart.overlaps(span{deadline, lastWord})
+		until := min(failover, counted(f))
 		for mark := range f.in.taken.marks() {
-			if mark.to > failover {
+			if mark.to > until {
 				break
 			}
 			if heard && !killed.overlaps(span{mark.from, lastWord}) || !apart.overlaps(span{mark.from, mark.to + rollbackLimit}) {
-				levels = append(levels, level{mark.to, mark.bytes})
+				least = append(least, level{mark.to, mark.bytes})
+				most = append(most, level{mark.from, mark.bytes})
 			}
 		}
 	}
-	return newClimb(levels, func(a, b coflow.Bytes) coflow.Bytes { return a + b })
+	add := func(a, b coflow.Bytes) coflow.Bytes { return a + b }
+	return bounds{newClimb(least, add), newClimb(most, add)}
+}
+
+// countedUntil tells, for each flow of a coflow, up to when its bytes belong in the count. A cancel or a failure makes
+// the count final at once, so what arrived in the second before need not be in it. No record has that moment. It came
+// after the coflow was last seen live, and no sooner than the flow's last byte unless a client had seen it by then.
+func (m *merge) countedUntil(s *story) func(*flow) coflow.Time {
+	cutShort := func(state coflow.State) bool { return state == coflow.Cancelled || state == coflow.Failed }
+	seen, live := firstSeen(s.calls, cutShort), lastSeenLive(s.calls)
+	return func(f *flow) coflow.Time {
+		if seen == coflow.Never {
+			return coflow.Never
+		}
+		return max(live, min(seen, f.in.taken.last()), 0) - rollbackLimit - m.doubt
+	}
 }
 
 // apart is when one of a flow's agents may have had no leader to report to.
@@ -203,7 +225,7 @@ func (m *merge) checkSent(s *story, calls []record.Call, t *tally) {
 		}
 		// Where the gate's events are missing, all that was ready may have gone.
 		d := m.digests[f.src]
-		blind := d.grid != fineGrid || d.blind.overlaps(span{f.out.opened, f.out.ended})
+		blind := d.grid == compactGrid || d.blind.overlaps(span{f.out.opened, f.out.ended})
 		if blind {
 			count(&f.out.ready)
 		}

@@ -174,6 +174,9 @@ func (l *ledger) check(tenant int, flows []*flow) (t tally, share report.Share) 
 				share.Worst = report.Round(got / owed)
 			}
 		}
+		if short <= forgiven.Seconds() && l.mayFallShort(last-width, last, margin, largest) {
+			t.undecided++
+		}
 		if short > forgiven.Seconds() && last >= complained+width {
 			complained = last
 			t.breach(coflow.Time(last+1)*l.grid, "in the 60 s until then, tenant %s got %.0f bytes through the %v port of host %d and was owed %.0f: %.2f s of its share short",
@@ -181,6 +184,17 @@ func (l *ledger) check(tenant int, flows []*flow) (t tally, share report.Share) 
 		}
 	}
 	return t, share
+}
+
+// mayFallShort reports whether some window that starts within a step before the given one's start could be a breach.
+// Such a window has all the steps between the two edges, and one step's worth of time from the edges themselves.
+func (l *ledger) mayFallShort(before, last, margin int, largest float64) bool {
+	if before < 0 {
+		return false
+	}
+	edges := between(l.owed, before-1, before) + between(l.owed, last-1, last)
+	owed := between(l.owed, before, last-1) + min(edges, max(largest, l.largest[before])*l.grid.Seconds())
+	return owed-between(l.delivered, before-margin, last-1+margin) > largest*forgiven.Seconds()
 }
 
 // between takes a running sum, and returns what was added after step before and up to step last.

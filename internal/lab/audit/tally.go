@@ -16,10 +16,12 @@ const maxExamples = 10
 
 // A tally gathers the evidence on one promise. The order in which it comes does not matter.
 type tally struct {
-	checked  int64
-	broken   int64
-	worst    float64
-	examples []violation // the earliest
+	checked int64
+	broken  int64
+	// undecided counts the looks at which the record could show neither a breach nor that there was none.
+	undecided int64
+	worst     float64
+	examples  []violation // the earliest
 }
 
 type violation struct {
@@ -45,6 +47,7 @@ func (t *tally) breach(at coflow.Time, format string, args ...any) {
 func (t *tally) add(more tally) {
 	t.checked += more.checked
 	t.broken += more.broken
+	t.undecided += more.undecided
 	t.worst = max(t.worst, more.worst)
 	t.keep(more.examples...)
 }
@@ -57,7 +60,10 @@ func (t *tally) keep(more ...violation) {
 
 // verdict takes a limit of 0 for a promise that has no margin.
 func (t *tally) verdict(limit float64, unit string) report.Verdict {
-	v := report.Verdict{Held: t.broken == 0, Checked: max(t.checked, t.broken), Worst: report.Round(t.worst), Limit: limit, Unit: unit, Broken: t.broken}
+	v := report.Verdict{
+		Held: t.broken == 0, Void: t.undecided > 0, Checked: max(t.checked, t.broken), Broken: t.broken,
+		Worst: report.Round(t.worst), Limit: limit, Unit: unit,
+	}
 	if limit == 0 {
 		v.Worst, v.Unit = float64(t.broken), "violations"
 	}

@@ -145,13 +145,16 @@ func conclude(out io.Writer, fair, ours *runbench.Result) error {
 	t.Flush()
 
 	for _, r := range []*runbench.Result{fair, ours} {
-		if err := r.Err(); err != nil {
+		if err := report.Failure(r.Err()); err != nil {
 			r.Print(out)
 			return err
 		}
 	}
 	fmt.Fprintf(out, "\nSmall shuffles finished %.1f times as fast. Every byte arrived, once and in order, and the audit found no promise broken.\n",
 		fair.Classes["small"].CCT.P50/ours.Classes["small"].CCT.P50)
+	if err := ours.Err(); err != nil {
+		fmt.Fprintf(out, "The audit adds that %v.\n", err)
+	}
 	if ours.Machine.Limit != "" {
 		fmt.Fprintf(out, "This machine was short of time (%s), so a quieter one will do better.\n", ours.Machine.Limit)
 	}

@@ -11,6 +11,7 @@ import (
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/config"
 	"github.com/shufflefair/shufflefair/internal/lab/fault"
+	"github.com/shufflefair/shufflefair/internal/lab/report"
 	"github.com/shufflefair/shufflefair/internal/lab/runbench"
 	"github.com/shufflefair/shufflefair/internal/lab/workload"
 )
@@ -48,10 +49,10 @@ func TestRollingRestartUnderLoad(t *testing.T) {
 	result, err := runbench.Run(t.Context(),
 		runbench.Trial{Workload: w, Settings: settings, Record: t.TempDir(), Patience: patience}, runbench.Bed{Faults: faults})
 	check(t, err)
-	var report strings.Builder
-	result.Print(&report)
-	t.Log(report.String())
-	check(t, result.Err())
+	var text strings.Builder
+	result.Print(&text)
+	t.Log(text.String())
+	check(t, report.Failure(result.Err()))
 	if result.Verified != total || len(result.Faults) != len(faults) || len(result.Problems) > 0 {
 		t.Errorf("%d of %d bytes were verified, through %d of %d restarts, with problems %q", result.Verified, total, len(result.Faults), len(faults), result.Problems)
 	}

@@ -66,6 +66,7 @@ type Effect string
 const (
 	AgentKilled  Effect = "agent-killed"
 	AgentPaused  Effect = "agent-paused"
+	AgentSlow    Effect = "agent-slow"  // Hosts lack the processor for their ports, which excuses only credit that is spent late
 	AgentCut     Effect = "agent-cut"   // Hosts reach the coordinators badly or not at all, which excuses no stall
 	PathBroken   Effect = "path-broken" // between Hosts and Peers
 	PathSlow     Effect = "path-slow"   // a round trip of over 10 ms between Hosts and Peers
@@ -117,6 +118,9 @@ func (h *History) AddFault(f Fault) {
 
 // StallThreshold is the longest hiccup that the promises must ride out.
 const StallThreshold = 100 * time.Millisecond
+
+// UnseenStall is the longest stall that a probe can miss, since it counts only from the end of its nap.
+const UnseenStall = StallThreshold + 25*time.Millisecond
 
 // AddStall notes a stall once it is over.
 func (h *History) AddStall(s Stall) {

@@ -23,7 +23,8 @@ const (
 var Promises = []string{ExactlyOnce, CompleteAfterAck, RegistrationDurable, ServiceRollback, PortCapacity, Floor,
 	Progress, TenantShare, NoSilentDrop}
 
-// A Verdict is what the audit found of one promise. With nothing Checked, it is neither a pass nor a failure.
+// A Verdict is what the audit found of one promise. Held is false whenever there is a violation, in a void run too.
+// With nothing Checked, or if it is Void, Held is no pass.
 type Verdict struct {
 	Held    bool  `json:"held"`
 	Checked int64 `json:"checked"`
@@ -33,7 +34,7 @@ type Verdict struct {
 	Limit float64 `json:"limit"`
 	Unit  string  `json:"unit"`
 
-	Void     bool        `json:"void,omitempty"`   // machines or paths stalled too much for the run to count
+	Void     bool        `json:"void,omitempty"`   // the run cannot show that the promise held, and Note says why
 	Waived   bool        `json:"waived,omitempty"` // the policy is a baseline, which does not make this promise
 	Note     string      `json:"note,omitempty"`   // what could not be checked, and why
 	Broken   int64       `json:"violations,omitempty"`
@@ -94,9 +95,16 @@ type Findings struct {
 func (f Findings) Audited() bool { return len(f.Promises) > 0 }
 
 // Broken lists the promises that fail the run.
-func (f Findings) Broken() (names []string) {
+func (f Findings) Broken() []string { return f.where(Verdict.Fails) }
+
+// Void lists the promises that the policy makes and for which the run is void.
+func (f Findings) Void() []string {
+	return f.where(func(v Verdict) bool { return v.Void && !v.Waived })
+}
+
+func (f Findings) where(such func(Verdict) bool) (names []string) {
 	for _, name := range Promises {
-		if v, ok := f.Promises[name]; ok && v.Fails() {
+		if v, ok := f.Promises[name]; ok && such(v) {
 			names = append(names, name)
 		}
 	}

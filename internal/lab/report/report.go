@@ -115,27 +115,54 @@ func New(run record.Run, outcomes []Outcome, findings Findings) *Report {
 	return r
 }
 
-// Err is nil if every coflow finished and no promise broke. Otherwise the command should exit with 1.
+// Err is nil if every coflow finished, no promise broke and the run is void for none.
 func (r *Report) Err() error {
-	var faults []string
-	if r.Unfinished > 0 {
-		faults = append(faults, fmt.Sprintf("%d of %d coflows did not finish", r.Unfinished, r.Sizes["all"].Coflows))
+	err := r.Findings.Err()
+	if r.Unfinished == 0 {
+		return err
 	}
-	if err := r.Findings.Err(); err != nil {
-		faults = append(faults, err.Error())
+	unfinished := fmt.Sprintf("%d of %d coflows did not finish", r.Unfinished, r.Sizes["all"].Coflows)
+	if err == nil {
+		return errors.New(unfinished)
 	}
-	if len(faults) == 0 {
-		return nil
-	}
-	return errors.New(strings.Join(faults, "; "))
+	return fmt.Errorf("%s; %v", unfinished, err)
 }
 
-// Err is nil if no promise broke.
+// Err is nil if no promise broke and the run is void for none. IsVoid tells the two apart.
 func (f Findings) Err() error {
 	if broken := f.Broken(); len(broken) > 0 {
 		return fmt.Errorf("promises broken: %s", strings.Join(broken, ", "))
 	}
+	if void := f.Void(); len(void) > 0 {
+		return voidError(strings.Join(void, ", "))
+	}
 	return nil
+}
+
+// A voidError names the promises for which a run is void.
+type voidError string
+
+func (e voidError) Error() string { return "no promise broke, but the run is void for " + string(e) }
+
+// IsVoid reports whether all that err has to say, through any wrapping and joining, is that runs were void.
+func IsVoid(err error) bool {
+	switch err := err.(type) {
+	case voidError:
+		return true
+	case interface{ Unwrap() error }:
+		return IsVoid(err.Unwrap())
+	case interface{ Unwrap() []error }:
+		return !slices.ContainsFunc(err.Unwrap(), func(part error) bool { return !IsVoid(part) })
+	}
+	return false
+}
+
+// Failure is err, or nil if err says only that runs were void. It suits callers that do not rest on the promises.
+func Failure(err error) error {
+	if IsVoid(err) {
+		return nil
+	}
+	return err
 }
 
 // Size names the coflow's group in Sizes.

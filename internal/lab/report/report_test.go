@@ -2,6 +2,8 @@ package report
 
 import (
 	"encoding/json"
+	"errors"
+	"fmt"
 	"reflect"
 	"strings"
 	"testing"
@@ -15,6 +17,22 @@ import (
 var run = record.Run{Kind: record.Emulated, Policy: "default", Hosts: 2, Scale: 250, Capacity: 100 * coflow.Mbps}
 
 const ms = time.Millisecond
+
+func TestAVoidRunHidesNoOtherFailure(t *testing.T) {
+	void := Findings{Promises: map[string]Verdict{Progress: {Held: true, Void: true}}}
+	if err := errors.Join(nil, fmt.Errorf("ours: %w", void.Err())); !IsVoid(err) {
+		t.Errorf("%v is not void", err)
+	}
+	for _, err := range []error{nil, errors.Join(void.Err(), errors.New("a node crashed")), (&Report{Unfinished: 1, Findings: void}).Err()} {
+		if IsVoid(err) {
+			t.Errorf("%v passes for void", err)
+		}
+	}
+	baseline := Findings{Promises: map[string]Verdict{Progress: {Held: true, Void: true, Waived: true}}}
+	if err := baseline.Err(); err != nil {
+		t.Errorf("a baseline makes no such promise: %v", err)
+	}
+}
 
 func TestFigures(t *testing.T) {
 	var outcomes []Outcome

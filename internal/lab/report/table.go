@@ -93,12 +93,12 @@ func (f Findings) Print(w io.Writer) {
 // Word puts the verdict in a word or two.
 func (v Verdict) Word() string {
 	switch {
-	case v.Void:
-		return "void"
 	case v.Fails():
 		return "BROKEN"
 	case !v.Held:
 		return "not kept (baseline)"
+	case v.Void:
+		return "void"
 	case v.Checked == 0:
 		return "nothing to check"
 	}

@@ -61,7 +61,7 @@ func check(t *testing.T, r *Result, w *workload.Workload, mustCheck ...string) {
 	for i := range w.Coflows {
 		least += w.Coflows[i].Bytes()
 	}
-	if err := r.Err(); err != nil || r.Verified < least {
+	if err := report.Failure(r.Err()); err != nil || r.Verified < least {
 		t.Errorf("%v, with %d of %d bytes checked", err, r.Verified, least)
 	}
 	for _, promise := range append(mustCheck, report.ExactlyOnce, report.CompleteAfterAck, report.RegistrationDurable, report.PortCapacity) {

@@ -213,6 +213,11 @@ func (s *simulation) newControl() error {
 	if len(c.outcomes) > 0 {
 		c.agenda.add(warmUp+c.outcomes[0].At, c.arrive)
 	}
+	for _, m := range s.machines {
+		if m.processor.rate != 0 {
+			c.history.AddFault(record.Fault{Name: "slow-hosts", Effect: record.AgentSlow, End: coflow.Never, Hosts: []coflow.Host{m.id}})
+		}
+	}
 	for _, f := range s.Faults {
 		c.schedule(f, s.machines)
 	}
