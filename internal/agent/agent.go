@@ -45,17 +45,19 @@ func Threads(capacity coflow.Rate) int { return 1 + int(capacity/(4000*coflow.Mb
 
 // An Agent is running. A process may hold several.
 type Agent struct {
-	node    *config.Node[config.Host]
-	options Options
-	log     *slog.Logger
-	ctx     context.Context
-	stop    context.CancelFunc
-	running sync.WaitGroup
-	uplink  *uplink.Client
-	door    *door.Door
-	alarm   *clock.Alarm
-	leased  chan struct{}
-	store   sock.Store
+	node        *config.Node[config.Host]
+	options     Options
+	log         *slog.Logger
+	ctx         context.Context
+	stop        context.CancelFunc
+	running     sync.WaitGroup
+	uplink      *uplink.Client
+	door        *door.Door
+	alarm       *clock.Alarm
+	leased      chan struct{}
+	caughtUp    chan struct{} // no client is heard until it is closed
+	incarnation uint64
+	store       sock.Store
 
 	mu        sync.Mutex
 	core      *host.Host
@@ -89,6 +91,7 @@ func Start(node *config.Node[config.Host], o Options) (*Agent, error) {
 	o.WarmLinks = cmp.Or(o.WarmLinks, DefaultWarmLinks)
 	a := &Agent{
 		node: node, options: o, log: cmp.Or(o.Logger, slog.New(slog.DiscardHandler)), leased: make(chan struct{}),
+		caughtUp: make(chan struct{}), incarnation: rand.Uint64(),
 		links:     [2]map[coflow.Host]*link{{}, {}},
 		sessions:  map[*session]struct{}{},
 		offers:    map[coflow.ID]map[coflow.FlowKey]*host.Inbound{},
@@ -120,14 +123,16 @@ func Start(node *config.Node[config.Host], o Options) (*Agent, error) {
 	a.receipts.adopt(node.Trust.Secret(receiptPurpose))
 	a.directory = newDirectory(saved.Directory, node.Hosts)
 	a.core = host.New(clock.Now(), host.Config{
-		Host: node.Self.Number, Incarnation: rand.Uint64(), Capacity: saved.Capacity, Settings: saved.Settings,
+		Host: node.Self.Number, Incarnation: a.incarnation, Capacity: saved.Capacity, Settings: saved.Settings, Version: saved.Version,
 		MaxFrame: wire.MaxPayload, Trace: o.Trace,
 	}, (*shell)(a))
+	a.learnSetup(clock.Now())
 	a.uplink = a.newUplink(saved.Directory)
 	a.running.Go(func() { a.alarm.Run(a.ring) })
 	a.running.Go(func() { a.uplink.Run(a.ctx) })
 	a.running.Go(func() { a.accept(peers, a.answer) })
 	a.running.Go(func() { a.accept(jobs, func(c net.Conn) { a.serveSession(c.(*net.UnixConn), false) }) })
+	a.running.Go(a.catchUp)
 	a.running.Go(a.tendLinks)
 	resumed := make(chan os.Signal, 1)
 	signal.Notify(resumed, syscall.SIGCONT)

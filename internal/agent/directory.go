@@ -8,12 +8,13 @@ import (
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/config"
+	"github.com/shufflefair/shufflefair/internal/trust"
 	"github.com/shufflefair/shufflefair/internal/wire"
 )
 
 var errMoved = errors.New("the host has moved or left the cluster")
 
-// A directory is the leader's last word on the cluster, or until there is one, the configuration's.
+// A directory is the coordinators' last word on the cluster, or until there is one, the configuration's.
 type directory struct {
 	wire.Directory
 	hosts    []wire.HostEntry
@@ -62,6 +63,13 @@ func (d *directory) checkDrained(hosts ...coflow.Host) error {
 	return nil
 }
 
+func (d *directory) checkRevoked(peer trust.Identity) error {
+	if d.byNumber[peer.Host].Revoked {
+		return fmt.Errorf("%w: the certificate of %v has been revoked", trust.ErrImpostor, peer)
+	}
+	return nil
+}
+
 // Hosts lists the cluster's hosts. The slice is shared, and never changes.
 func (a *Agent) Hosts() []wire.HostEntry {
 	a.mu.Lock()
@@ -75,6 +83,7 @@ func (a *Agent) takeDirectory(told wire.Directory) {
 	defer a.settle()
 	old := a.directory
 	a.directory = d
+	a.learnSetup(a.now)
 	for _, links := range a.links {
 		for peer, l := range links {
 			was, knew := old.byNumber[peer]

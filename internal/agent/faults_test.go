@@ -231,7 +231,9 @@ func TestRevokedHostsAndTenantsAreRefused(t *testing.T) {
 
 func TestLinkReachesOnlyTheHostThatWasMeant(t *testing.T) {
 	b := newTestbed(t, 3)
+	b.mu.Lock()
 	b.detour[b.nodes[1].Self.Address] = b.nodes[2].Self.Address
+	b.mu.Unlock()
 	b.writer(b.client(0), 0, "h1")
 	b.eventually("the wrong host was refused", func() bool { return b.agents[0].Stats().PeersRefused > 0 })
 

@@ -9,17 +9,17 @@ import (
 	"io"
 	"math/rand/v2"
 	"net"
+	"syscall"
 	"time"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/sock"
 	"github.com/shufflefair/shufflefair/internal/trust"
-	"github.com/shufflefair/shufflefair/internal/wire"
 )
 
-// A link opens with mutual TLS, and inside it a greeting each way: the protocol's version, and whether that end wants
-// payload encrypted. If neither does, both step out of TLS. The caller then states its purpose, before which the
-// other says nothing, so that no frame can end up in the buffer of a TLS session that is being left.
+// A link opens with mutual TLS and the greetings of greeting.go. If neither end wants payload encrypted, both then step
+// out of TLS. The caller states its purpose, before which the other says nothing, so that no frame can end up in the
+// buffer of a TLS session that is being left.
 
 const (
 	// The kernel would repeat a lost SYN only after a second, which is all that a coflow may stall. So further dials join
@@ -35,36 +35,61 @@ const (
 	calleeProbe  = 25 * time.Second
 )
 
-var errIncompatible = errors.New("incompatible peer")
-
 // A purpose says which link a connection belongs to.
 type purpose struct {
 	Link uint64
 	Lane uint8 // counted from 1, or 0 for the link itself
 }
 
+// A meeting is a connection on which both ends have greeted, and the caller has yet to state its purpose.
+type meeting struct {
+	secure  *tls.Conn
+	socket  sock.Socket // under secure
+	peer    trust.Identity
+	encrypt bool
+}
+
+func (m *meeting) Close() error { return m.socket.Close() }
+
 // call opens a connection to a peer.
 func (a *Agent) call(host coflow.Host, p purpose) (*sock.Conn, error) {
+	m, err := a.reach(a.ctx, host)
+	if err != nil {
+		return nil, err
+	}
+	return a.statePurpose(m, coflow.Egress, &p)
+}
+
+// visit exchanges greetings with a peer, and so directories, without opening a link.
+func (a *Agent) visit(host coflow.Host) {
+	m, err := a.reach(a.ctx, host)
+	if err == nil {
+		m.Close()
+	}
+}
+
+// reach dials a peer and exchanges greetings with it.
+func (a *Agent) reach(ctx context.Context, host coflow.Host) (*meeting, error) {
 	a.mu.Lock()
 	peer := a.directory.byNumber[host]
 	a.mu.Unlock()
 	if peer.Address == "" || peer.Revoked {
 		return nil, errors.New("the host has left the cluster")
 	}
-	conn, err := a.connect(peer.Address)
+	conn, err := a.connect(ctx, peer.Address)
 	if err != nil {
 		return nil, err
 	}
-	return a.handshake(tls.Client(conn, a.node.Trust.AgentTLS(peer.Host)), coflow.Egress, &p)
+	return a.meet(ctx, tls.Client(conn, a.node.Trust.AgentTLS(peer.Host)), coflow.Egress)
 }
 
 // connect returns what the first of its dials to finish has got.
-func (a *Agent) connect(address string) (net.Conn, error) {
+func (a *Agent) connect(ctx context.Context, address string) (net.Conn, error) {
 	type outcome struct {
 		conn net.Conn
 		err  error
 	}
-	ctx, cancel := context.WithTimeout(a.ctx, connectTimeout)
+	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
 	defer cancel()
 	first := make(chan outcome)
 	for gap := redialAfter; ; gap *= 2 {
@@ -90,28 +115,28 @@ func (a *Agent) connect(address string) (net.Conn, error) {
 
 // answer takes a connection that a peer has dialled.
 func (a *Agent) answer(socket net.Conn) {
-	secure := tls.Server(socket, a.node.Trust.ServerTLS(trust.Agent))
 	pass := a.door.Enter(socket)
 	var p purpose
-	conn, err := a.handshake(secure, coflow.Ingress, &p)
-	pass.Leave()
-	var peer trust.Identity
+	var conn *sock.Conn
+	m, err := a.meet(a.ctx, tls.Server(socket, a.node.Trust.ServerTLS(trust.Agent)), coflow.Ingress)
 	if err == nil {
-		peer, err = trust.Peer(secure.ConnectionState())
+		conn, err = a.statePurpose(m, coflow.Ingress, &p)
 	}
+	pass.Leave()
 	a.enter()
 	defer a.settle()
-	if err == nil && a.directory.byNumber[peer.Host].Revoked {
-		err = fmt.Errorf("%w: the certificate of %v has been revoked", trust.ErrImpostor, peer)
+	if err == nil {
+		err = a.directory.checkRevoked(m.peer) // again, since the directory may have changed
 	}
 	if err != nil {
 		socket.Close()
-		if a.ctx.Err() == nil && !errors.Is(err, io.EOF) { // a dial that another overtook just hangs up
+		if a.ctx.Err() == nil && !hungUp(err) {
 			a.counts.PeersRefused++
 			a.door.Refuse("refused a connection on the peers' port", socket.RemoteAddr().String(), err)
 		}
 		return
 	}
+	peer := m.peer
 	old := a.links[coflow.Ingress][peer.Host]
 	switch {
 	case p.Lane == 0:
@@ -130,9 +155,15 @@ func (a *Agent) answer(socket net.Conn) {
 	}
 }
 
-func (a *Agent) handshake(secure *tls.Conn, side coflow.Side, p *purpose) (conn *sock.Conn, err error) {
+// hungUp reports whether a caller simply left, as a visitor does, or an attempt that another has overtaken.
+func hungUp(err error) bool {
+	return errors.Is(err, io.EOF) || errors.Is(err, syscall.ECONNRESET) || errors.Is(err, syscall.EPIPE)
+}
+
+// meet takes a new connection through TLS and the greetings, or closes it.
+func (a *Agent) meet(ctx context.Context, secure *tls.Conn, side coflow.Side) (_ *meeting, err error) {
 	plain := secure.NetConn()
-	defer context.AfterFunc(a.ctx, func() { plain.Close() })()
+	defer context.AfterFunc(ctx, func() { plain.Close() })()
 	defer func() {
 		if err != nil {
 			plain.Close()
@@ -145,48 +176,37 @@ func (a *Agent) handshake(secure *tls.Conn, side coflow.Side, p *purpose) (conn 
 	if err := errors.Join(watch(socket, side), socket.SetDeadline(time.Now().Add(handshakeTimeout))); err != nil {
 		return nil, err
 	}
-	encrypt, err := greet(secure, side, a.node.EncryptPayload)
+	if err := secure.Handshake(); err != nil {
+		return nil, err
+	}
+	m := &meeting{secure: secure, socket: socket}
+	m.peer, err = trust.Peer(secure.ConnectionState())
 	if err != nil {
 		return nil, err
 	}
-	var carrier, through io.ReadWriter = socket, nil
-	if encrypt {
-		carrier, through = secure, secure
+	return m, a.greet(m, side)
+}
+
+// statePurpose writes p if this end is the caller, and otherwise reads it. That ends the handshake.
+func (a *Agent) statePurpose(m *meeting, side coflow.Side, p *purpose) (conn *sock.Conn, err error) {
+	defer context.AfterFunc(a.ctx, func() { m.Close() })()
+	var carrier, through io.ReadWriter = m.socket, nil
+	if m.encrypt {
+		carrier, through = m.secure, m.secure
 	}
 	if side == coflow.Egress {
 		err = binary.Write(carrier, binary.LittleEndian, p)
 	} else {
 		err = binary.Read(carrier, binary.LittleEndian, p)
 	}
-	if err := errors.Join(err, socket.SetDeadline(time.Time{})); err != nil {
-		return nil, err
-	}
-	return sock.New(socket, through)
-}
-
-// greet has the callee speak second. Otherwise the caller's purpose could arrive with its greeting, and be swallowed by TLS.
-func greet(secure io.ReadWriter, side coflow.Side, wantEncryption bool) (encrypt bool, err error) {
-	var theirs [2]byte
-	ours := [2]byte{wire.PeerVersion}
-	if wantEncryption {
-		ours[1] = 1
-	}
-	if side == coflow.Egress {
-		_, err = secure.Write(ours[:])
-	}
+	err = errors.Join(err, m.socket.SetDeadline(time.Time{}))
 	if err == nil {
-		_, err = io.ReadFull(secure, theirs[:])
-	}
-	if err == nil && side == coflow.Ingress {
-		_, err = secure.Write(ours[:])
+		conn, err = sock.New(m.socket, through)
 	}
 	if err != nil {
-		return false, err
+		m.Close()
 	}
-	if theirs[0] != ours[0] {
-		return false, fmt.Errorf("%w: it speaks protocol %d and this agent %d; upgrade the older one", errIncompatible, theirs[0], ours[0])
-	}
-	return ours[1]|theirs[1] != 0, nil
+	return conn, err
 }
 
 func watch(socket sock.Socket, side coflow.Side) error {

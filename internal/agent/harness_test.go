@@ -67,8 +67,12 @@ func newTestbed(t *testing.T, hosts int, edits ...func(*config.Cluster)) *testbe
 		own.Paths = config.Paths{Data: filepath.Join(dir, self.Name), Socket: filepath.Join(dir, self.Name+".sock")}
 		b.nodes = append(b.nodes, &config.Node[config.Host]{Cluster: &own, Self: self, Trust: b.trust.Agent(self.Number)})
 		b.start(h)
+		<-b.agents[h].caughtUp
 		t.Cleanup(func() { b.agents[h].Close() })
 	}
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.dialed = nil // those were visits, and are closed
 	return b
 }
 

@@ -95,6 +95,7 @@ func (a *Agent) serveSession(socket *net.UnixConn, inProcess bool) {
 		a.log.Debug("cannot take a client's connection", "error", err)
 		return
 	}
+	<-a.caughtUp
 	s := &session{outlet: outlet{conn: conn}, agent: a, inProcess: inProcess, ends: map[uint64]localEnd{}, confirmed: map[coflow.ID]coflow.Bytes{}}
 	a.mu.Lock()
 	a.sessions[s] = struct{}{}

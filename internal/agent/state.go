@@ -28,6 +28,7 @@ type state struct {
 	Configured coflow.Rate // the capacity in the configuration at the time
 	Capacity   coflow.Rate
 	Settings   coflow.Settings
+	Version    wire.Version // of those two
 	Directory  wire.Directory
 	Secrets    []string
 }
@@ -53,6 +54,7 @@ func (a *Agent) loadState() (state, error) {
 			a.statePath(), saved.Host, saved.Cluster, fresh.Host, fresh.Cluster)
 	case saved.Configured != capacity:
 		saved.Configured, saved.Capacity = capacity, capacity
+		saved.Version = wire.Version{} // so a capacity in the directory comes first, as it does in a lease
 	}
 	return saved, nil
 }
@@ -76,7 +78,8 @@ func (a *Agent) keepState(saved state) {
 		a.mu.Lock()
 		a.receipts.adopt(secret)
 		current.Secrets = a.receipts.secrets
-		current.Settings, current.Capacity = a.core.Terms()
+		setup := a.core.Setup()
+		current.Settings, current.Capacity, current.Version = setup.Settings, setup.Capacity, setup.Version
 		current.Directory = a.directory.Directory
 		a.mu.Unlock()
 		if reflect.DeepEqual(current, saved) {

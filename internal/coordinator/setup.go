@@ -112,7 +112,7 @@ func (t *term) saveAddresses() {
 
 func (c *Coordinator) directory() wire.Directory {
 	s := c.Setup()
-	d := wire.Directory{RevokedTenants: s.FormerTenants}
+	d := wire.Directory{RevokedTenants: s.FormerTenants, Version: wire.Version{Epoch: s.Epoch, Revision: s.Revision}, Settings: s.Settings}
 	for _, m := range c.node.Coordinators {
 		d.Members = append(d.Members, m.Agents)
 	}
@@ -122,11 +122,16 @@ func (c *Coordinator) directory() wire.Directory {
 	slices.Sort(d.Members)
 	d.Members = slices.Compact(d.Members)
 	for _, h := range s.Hosts {
-		d.Hosts = append(d.Hosts, wire.HostEntry{Host: h.ID, Name: h.Name, Address: h.Address, Drained: h.Draining})
+		d.Hosts = append(d.Hosts, wire.HostEntry{Host: h.ID, Name: h.Name, Address: h.Address, Drained: h.Draining, Capacity: h.Capacity})
 	}
 	for _, id := range s.FormerHosts {
 		d.Hosts = append(d.Hosts, wire.HostEntry{Host: id, Revoked: true})
 	}
 	slices.SortFunc(d.Hosts, func(a, b wire.HostEntry) int { return int(a.Host) - int(b.Host) })
+	var err error
+	d.Signature, err = c.node.Trust.SignDirectory(d.Signed())
+	if err != nil {
+		c.log.Warn("cannot sign the directory, so agents will not take it from each other", "error", err)
+	}
 	return d
 }

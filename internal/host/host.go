@@ -39,6 +39,7 @@ type Config struct {
 	Incarnation uint64          // drawn afresh at each start; it also seeds jitter
 	Capacity    coflow.Rate     // until a lease says otherwise
 	Settings    coflow.Settings // until a lease says otherwise
+	Version     wire.Version    // of the setup that those two come from
 	MaxFlows    int             // on each side; 0 for the default
 	MaxFinished int             // flows of one tenant's coflows that have not ended, and twice as many of all; 0 for the default
 	MaxFrame    coflow.Bytes    // an optional cap on one Data message
@@ -82,6 +83,8 @@ type Host struct {
 	terms     gate.Terms
 	gates     [2]*gate.Gate
 	weights   map[coflow.Tenant]float64 // as leases have told them
+	version   wire.Version              // of the setup in terms
+	learnt    Setup                     // the last that came without a lease
 	fence     wire.Fence
 	leaseEnds coflow.Time
 	expired   uint64
@@ -114,6 +117,7 @@ func New(now coflow.Time, c Config, s Shell) *Host {
 		jitter:     rand.New(rand.NewPCG(c.Incarnation, uint64(c.Host))),
 		terms:      gate.Terms{Rules: policy.New(c.Settings), Capacity: c.Capacity, Floor: true, MaxFrame: c.MaxFrame},
 		weights:    map[coflow.Tenant]float64{},
+		version:    c.Version,
 		leaseEnds:  coflow.Never,
 		post:       post{bundles: map[link]*bundle{}, nextBundle: coflow.Never},
 		sender:     sender{outbound: newFlows[*Outbound](), nextReturn: coflow.Never, nextReopen: coflow.Never},
@@ -226,6 +230,7 @@ func (h *Host) Lease(now coflow.Time, l *wire.Lease) {
 		h.terms.Rules = policy.New(l.Settings)
 	}
 	h.leaseEnds, h.terms.Capacity, h.terms.Floor = ends, l.Capacity, false
+	h.version = wire.Version{Epoch: l.Fence.Epoch, Revision: l.Revision}
 	h.obey(now)
 	h.traceTerms(now, trace.Leased, ends)
 	if !l.Resync {
@@ -239,12 +244,6 @@ func (h *Host) Lease(now coflow.Time, l *wire.Lease) {
 			g.Weigh(now, u.ticket.Tenant, cmp.Or(h.weights[u.ticket.Tenant], u.ticket.Weight))
 			g.Place(now, &u.ports[side].member, u.terms.Queue, float64(u.terms.Factor), u.terms.Rates[side])
 		}
-	}
-}
-
-func (h *Host) obey(now coflow.Time) {
-	for _, g := range h.gates {
-		g.Obey(now, h.terms)
 	}
 }
 
@@ -269,7 +268,7 @@ func (h *Host) LinkDown(now coflow.Time, peer coflow.Host, side coflow.Side) {
 	}
 }
 
-// Terms returns the newest settings and capacity, for an agent to start with next time.
+// Terms returns the settings and the capacity in force.
 func (h *Host) Terms() (coflow.Settings, coflow.Rate) {
 	return h.terms.Rules.Settings, h.terms.Capacity
 }

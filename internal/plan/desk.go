@@ -202,7 +202,7 @@ func (d *desk) draft(now coflow.Time, h *host) *wire.Lease {
 	p, l := d.planner, &d.lease
 	*l = wire.Lease{
 		Host: h.id, Incarnation: h.incarnation, Fence: p.fence(h.leases), Answers: h.answers, Renews: h.renews,
-		Resync: !h.synced, ReportGap: p.ReportGap(), Settings: p.rules.Settings, Capacity: h.portRate(),
+		Resync: !h.synced, ReportGap: p.ReportGap(), Settings: p.rules.Settings, Capacity: h.portRate(), Revision: p.revision,
 		Tenants: l.Tenants[:0], Coflows: l.Coflows[:0], Sealed: h.takeSeals(l.Sealed[:0]), Ended: h.ended,
 	}
 	if len(h.sealed) > 0 && now-h.freshAt < longestLeaseQueue {

@@ -36,11 +36,12 @@ const (
 // hosts, and desks make leases of the notices. No two books write to the same memory, nor do two desks, and books and
 // desks take turns. So each turn can be spread over threads without a lock, and comes out the same whether it is or not.
 type Planner struct {
-	config  Config
-	rules   *policy.Rules
-	weights map[coflow.Tenant]float64
-	gap     time.Duration
-	since   coflow.Time
+	config   Config
+	revision uint64 // of the setup
+	rules    *policy.Rules
+	weights  map[coflow.Tenant]float64
+	gap      time.Duration
+	since    coflow.Time
 
 	books [parts]*book
 	desks [parts]*desk
@@ -89,6 +90,7 @@ func (p *Planner) spread(rows int, do func(part int)) {
 
 // Configure takes the operator's settings. Hosts learn of them with their next leases, within a heartbeat.
 func (p *Planner) Configure(now coflow.Time, c Cluster) {
+	p.revision = c.Revision
 	newRules := c.Settings != p.rules.Settings
 	if p.weights = c.Weights; newRules {
 		p.rules = policy.New(c.Settings)

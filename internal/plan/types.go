@@ -28,6 +28,7 @@ type Config struct {
 
 // A Cluster is what the operator has set.
 type Cluster struct {
+	Revision uint64
 	Settings coflow.Settings
 	Weights  map[coflow.Tenant]float64
 	Hosts    map[coflow.Host]coflow.Rate // every known host's capacity, or 0 to take its agent's word

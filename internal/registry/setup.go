@@ -96,6 +96,7 @@ func (s *Setup) Caller(token TokenHash) (Caller, bool) {
 
 func (s *Setup) cluster() plan.Cluster {
 	c := plan.Cluster{
+		Revision: s.Revision,
 		Settings: s.Settings,
 		Weights:  make(map[coflow.Tenant]float64, len(s.Tenants)),
 		Hosts:    make(map[coflow.Host]coflow.Rate, len(s.Hosts)),

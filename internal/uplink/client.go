@@ -67,6 +67,9 @@ type Client struct {
 	sessions []*session
 	newest   wire.Fence // the highest claim to lead that any member has made
 	replica  replica
+
+	unheard  map[string]bool // the members that may have a newer directory than the agent started with
+	caughtUp chan struct{}   // closed once there are none
 }
 
 // A session is one connection to a member.
@@ -77,6 +80,8 @@ type session struct {
 	address string
 	claim   wire.Fence                 // zero unless the member says that it leads
 	hello   atomic.Pointer[wire.Hello] // waiting to be written
+	offered *wire.Version              // of the member's directory, once it has said
+	base    *replica                   // what the member's pages apply to, or nil if none are expected
 	pages   []wire.Page                // of an update that has not all arrived
 	lease   wire.Lease
 }
@@ -90,6 +95,14 @@ func NewClient(config ClientConfig) *Client {
 	c := &Client{config: config, dialing: map[string]context.CancelFunc{}, replica: replica{directory: config.Directory}}
 	if config.OnDirectory != nil {
 		c.replica.digests = newEdition(config.Directory).digests
+	}
+	c.unheard = map[string]bool{}
+	c.caughtUp = make(chan struct{})
+	for _, address := range slices.Concat(config.Members, config.Directory.Members) {
+		c.unheard[address] = true
+	}
+	if len(c.unheard) == 0 {
+		close(c.caughtUp)
 	}
 	return c
 }
@@ -125,6 +138,9 @@ func (c *Client) Connected() int { return int(c.connected.Load()) }
 
 // dialMembers keeps the configured addresses for good, since the directory's may be out of date or out of reach.
 func (c *Client) dialMembers() {
+	if c.ctx == nil || c.ctx.Err() != nil {
+		return
+	}
 	wanted := slices.Concat(c.config.Members, c.replica.directory.Members)
 	for address, stop := range c.dialing {
 		if !slices.Contains(wanted, address) {
@@ -149,6 +165,9 @@ func (c *Client) keepConnected(ctx context.Context, address string) {
 		if ctx.Err() != nil {
 			return
 		}
+		c.mu.Lock()
+		c.heard(address)
+		c.mu.Unlock()
 		if accepted && time.Since(began) > lastRedial {
 			wait, logged = firstRedial, false
 		}
@@ -214,6 +233,7 @@ func (c *Client) leave(s *session) {
 	c.connected.Add(-1)
 	c.leader.CompareAndSwap(s, nil)
 	c.elect()
+	c.consult()
 }
 
 func (s *session) write(ctx context.Context) {
@@ -239,14 +259,14 @@ func (c *Client) receive(s *session, frameType byte, body []byte) error {
 	switch {
 	case frameType == frameStanding:
 		return c.takeStanding(s, body)
-	case c.leader.Load() != s:
-		return nil
-	case frameType == frameLease:
+	case frameType == frameVersion:
+		return c.takeVersion(s, body)
+	case frameType == frameLease && c.leader.Load() == s:
 		if err := s.lease.Decode(body); err != nil {
 			return err
 		}
 		c.config.OnLease(&s.lease)
-	case frameType == framePage && c.config.OnDirectory != nil:
+	case frameType == framePage && s.base != nil && c.config.OnDirectory != nil:
 		return c.takePage(s, body)
 	}
 	return nil
@@ -262,6 +282,7 @@ func (c *Client) takeStanding(s *session, body []byte) error {
 			standing.Protocol, wire.UplinkProtocol)
 	}
 	s.claim = wire.Fence{}
+	s.base = nil // the member has forgotten any hello
 	if standing.Leading {
 		s.claim = wire.Fence{Epoch: standing.Epoch, Term: standing.Term, Seq: 1}
 	}
@@ -271,6 +292,7 @@ func (c *Client) takeStanding(s *session, body []byte) error {
 	}
 	c.leader.CompareAndSwap(s, nil)
 	c.elect()
+	c.consult()
 	return nil
 }
 
@@ -282,31 +304,8 @@ func (c *Client) elect() {
 		return
 	}
 	s := c.sessions[i]
-	s.pages = nil
-	s.hello.Store(&wire.Hello{Address: c.config.Address, Build: c.config.Build, Pages: c.replica.digests})
-	clock.Wake(s.wake)
+	c.greet(s)
 	c.leader.Store(s)
 	c.config.Log.Info("following a leader", "address", s.address, "term", s.claim.Term)
 	c.config.OnLeader()
-}
-
-func (c *Client) takePage(s *session, body []byte) error {
-	var page wire.Page
-	if err := page.Decode(body); err != nil {
-		return err
-	}
-	if s.pages = append(s.pages, page); len(s.pages) > maxPages {
-		return fmt.Errorf("%w: a directory of over %d pages", wire.ErrMalformed, maxPages)
-	}
-	if !page.Last {
-		return nil
-	}
-	next, err := c.replica.with(s.pages)
-	if err != nil {
-		return err
-	}
-	c.replica, s.pages = next, nil
-	c.dialMembers()
-	c.config.OnDirectory(next.directory)
-	return nil
 }

@@ -21,12 +21,14 @@ func pageOf(h coflow.Host) uint32 { return 1 + uint32(h)/hostsPerPage }
 
 // An edition is the directory at one moment, cut into pages. It never changes.
 type edition struct {
-	digests []wire.PageDigest // sorted by number
-	parts   [][]byte          // beside digests
+	version  wire.Version
+	standing *wire.Standing    // the member's, when it fetched the directory
+	digests  []wire.PageDigest // sorted by number
+	parts    [][]byte          // beside digests
 }
 
 func newEdition(d wire.Directory) *edition {
-	e := new(edition)
+	e := &edition{version: d.Version}
 	hosts := slices.SortedFunc(slices.Values(d.Hosts), func(a, b wire.HostEntry) int { return cmp.Compare(a.Host, b.Host) })
 	d.Hosts = nil
 	e.add(0, d)

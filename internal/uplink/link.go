@@ -3,10 +3,14 @@
 //
 //	agent                                        member
 //	                                       <-    Standing  I lead in this term, or I do not; again at each change
+//	                                       <-    Version   my directory is this new; again at each change
 //	Hello   I follow you, and hold these   ->
 //	        pages of the directory         <-    Page      each page that differs, now and whenever one changes
 //	Report                                 ->
 //	                                       <-    Lease
+//
+// An agent that has no leader also says Hello to a follower whose directory is newer than its own, and gets the pages
+// that differ once.
 //
 // Both ends prove themselves with certificates. Neither ever blocks its caller: if the other end does not keep up,
 // old reports or leases make way for the newest, and the cores notice the gap in their numbers.
@@ -27,6 +31,7 @@ const (
 	framePage
 	frameReport
 	frameLease
+	frameVersion
 )
 
 const (

@@ -42,7 +42,7 @@ type ServerConfig struct {
 	OnReports func([]*wire.Report)
 	// OnHello is called, in a goroutine of its own, when an agent starts to follow this leader. Optional.
 	OnHello func(coflow.Host, wire.Hello)
-	// Directory returns the current directory. It is called from another goroutine after Lead and DirectoryChanged.
+	// Directory returns the current directory. It is called from another goroutine after Lead, Follow and DirectoryChanged.
 	Directory func() wire.Directory
 
 	Log *slog.Logger // optional
@@ -69,7 +69,7 @@ type Server struct {
 	readers  atomic.Int32 // shards that have had an agent
 	outdated chan struct{}
 	standing atomic.Pointer[wire.Standing]
-	edition  atomic.Pointer[edition] // nil until this term's is made
+	edition  atomic.Pointer[edition] // counts only while its standing is the present one
 
 	mu      sync.RWMutex
 	agents  map[coflow.Host][]*agent // the one that leases go to is last
@@ -108,7 +108,6 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) {
 // Lead tells every agent that this member leads. Call it once the planner is ready for their reports.
 func (s *Server) Lead(epoch, term uint64) {
 	s.announce(wire.Standing{Leading: true, Epoch: epoch, Term: term})
-	s.DirectoryChanged()
 }
 
 // Follow tells every agent that this member does not lead.
@@ -116,9 +115,9 @@ func (s *Server) Follow() { s.announce(wire.Standing{}) }
 
 func (s *Server) announce(standing wire.Standing) {
 	standing.Protocol = wire.UplinkProtocol
-	s.edition.Store(nil)
 	s.standing.Store(&standing)
 	s.nudgeAll()
+	s.DirectoryChanged()
 }
 
 func (s *Server) nudgeAll() {
@@ -194,13 +193,13 @@ func (s *Server) publish() {
 		case <-s.ctx.Done():
 			return
 		}
-		leading := s.standing.Load().Leading // read first: a follower's directory may be behind
+		standing := s.standing.Load() // read first, so that a follower's directory never passes for the leader's
 		directory := s.config.Directory()
 		s.revoke(directory.Hosts)
-		if leading {
-			s.edition.Store(newEdition(directory))
-			s.nudgeAll()
-		}
+		e := newEdition(directory)
+		e.standing = standing
+		s.edition.Store(e)
+		s.nudgeAll()
 		clock.Pause(s.ctx, directoryGap)
 	}
 }
@@ -282,9 +281,20 @@ func (s *Server) appendNews(dst []byte, a *agent) []byte {
 	if hello := a.hello.Swap(nil); hello != nil {
 		a.held, a.edition = hello.Pages, nil
 	}
-	if e := s.edition.Load(); e != nil && e != a.edition && len(a.held) > 0 && a.told.Leading {
+	e := s.edition.Load()
+	if e == nil || e.standing != a.told {
+		return dst
+	}
+	if a.offered == nil || a.offered.version != e.version {
+		dst = wire.AppendFrame(dst, frameVersion, e.version.Append)
+	}
+	a.offered = e
+	if e != a.edition && len(a.held) > 0 {
 		dst = e.appendChanges(dst, a.held)
 		a.held, a.edition = e.digests, e
+		if !a.told.Leading {
+			a.held = nil
+		}
 	}
 	return dst
 }

@@ -48,6 +48,7 @@ type agent struct {
 	// The writer's own.
 	told    *wire.Standing
 	held    []wire.PageDigest
+	offered *edition // whose version it was last told
 	edition *edition // that held was last compared with
 }
 

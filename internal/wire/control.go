@@ -86,6 +86,7 @@ type Lease struct {
 
 	Settings coflow.Settings
 	Capacity coflow.Rate // of each port
+	Revision uint64      // of the setup that those two come from
 
 	// The rest is news, and is told once. An agent that has missed a lease sends a full report, and is told again.
 	Tenants []TenantTerms // of the Coflows

@@ -129,6 +129,7 @@ func (l *Lease) walk(f *fields) {
 	list(f, 11, &l.Sealed, (*Sealed).walk)
 	list(f, 12, &l.Ended, (*Ended).walk)
 	integer(f, 13, &l.Renews)
+	integer(f, 14, &l.Revision)
 }
 
 func walkSettings(s *coflow.Settings, f *fields) {

@@ -11,7 +11,7 @@ import (
 )
 
 // PeerVersion numbers the protocol between agents. They compare it when a link opens.
-const PeerVersion = 4
+const PeerVersion = 5
 
 // Limits on what a frame carries.
 const (

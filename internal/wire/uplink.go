@@ -65,11 +65,43 @@ func (p *PageDigest) unpack(r *row) bool {
 	return r[0] <= math.MaxUint32
 }
 
+// A Version orders the states of the cluster's setup. Zero stands for a node's configuration file, which any setup replaces.
+type Version struct {
+	Epoch    uint64 // raised by a restore
+	Revision uint64 // counts the changes of the setup
+}
+
+// After reports whether v is newer than other.
+func (v Version) After(other Version) bool {
+	return v.Epoch > other.Epoch || v.Epoch == other.Epoch && v.Revision > other.Revision
+}
+
+// Append appends the version's encoding.
+func (v *Version) Append(dst []byte) []byte { return encode(dst, v, (*Version).walk) }
+
+// Decode overwrites the version.
+func (v *Version) Decode(src []byte) error { return decode(src, v, (*Version).walk) }
+
+func (v *Version) walk(f *fields) {
+	integer(f, 1, &v.Epoch)
+	integer(f, 2, &v.Revision)
+}
+
 // A Directory is what every agent needs to know of the cluster. Once shared, it is never written to.
 type Directory struct {
 	Members        []string // where agents reach the coordinators
 	RevokedTenants []coflow.Tenant
 	Hosts          []HostEntry // sorted by number
+	Version        Version
+	Settings       coflow.Settings
+	// Signature is a coordinator's, over the rest. It lets agents pass a directory on without having to trust each other.
+	Signature string
+}
+
+// Signed returns the bytes that the signature covers.
+func (d Directory) Signed() []byte {
+	d.Signature = ""
+	return d.Append(nil)
 }
 
 // A HostEntry says who a host is and where to reach it.
@@ -79,6 +111,8 @@ type HostEntry struct {
 	Address string // of its data port
 	Drained bool   // it takes no new coflows
 	Revoked bool   // its certificate no longer counts
+	// Capacity is that of each port, or 0 if the operator has left it to the agent's configuration.
+	Capacity coflow.Rate
 }
 
 // Append appends the directory's encoding, which also suits an agent's copy on disk.
@@ -91,6 +125,9 @@ func (d *Directory) walk(f *fields) {
 	list(f, 1, &d.Members, func(address *string, f *fields) { text(f, 1, address) })
 	list(f, 2, &d.RevokedTenants, func(t *coflow.Tenant, f *fields) { integer(f, 1, t) })
 	list(f, 3, &d.Hosts, (*HostEntry).walk)
+	nested(f, 4, &d.Version, (*Version).walk)
+	nested(f, 5, &d.Settings, walkSettings)
+	text(f, 6, &d.Signature)
 }
 
 func (e *HostEntry) walk(f *fields) {
@@ -99,6 +136,7 @@ func (e *HostEntry) walk(f *fields) {
 	text(f, 3, &e.Address)
 	boolean(f, 4, &e.Drained)
 	boolean(f, 5, &e.Revoked)
+	double(f, 6, &e.Capacity)
 }
 
 // A Page replaces one part of an agent's directory.

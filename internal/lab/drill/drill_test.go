@@ -127,7 +127,15 @@ func (r *torrent) Write(p []byte) (int, error) {
 // pour returns once the first bytes have arrived.
 func (s site) pour(t *testing.T, tenant string, from, to int) *torrent {
 	t.Helper()
-	r := &torrent{Coflow: s.register(t, tenant), ends: make(chan error, 2)}
+	r := &torrent{Coflow: s.register(t, tenant)}
+	s.flow(t, r, tenant, from, to)
+	return r
+}
+
+// flow is pour for a coflow that has been registered.
+func (s site) flow(t *testing.T, r *torrent, tenant string, from, to int) {
+	t.Helper()
+	r.ends = make(chan error, 2)
 	writer, err := s.Client(tenant, from).Send(t.Context(), r.Ticket, client.Flow{}, cluster.HostName(to))
 	check(t, err)
 	reader, err := s.Client(tenant, to).Receive(t.Context(), r.Ticket, client.Flow{})
@@ -144,7 +152,6 @@ func (s site) pour(t *testing.T, tenant string, from, to int) *torrent {
 		r.ends <- err
 	}()
 	r.awaitMore(t)
-	return r
 }
 
 func (r *torrent) awaitMore(t *testing.T) {

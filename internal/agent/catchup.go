@@ -1,0 +1,81 @@
+package agent
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/host"
+	"github.com/shufflefair/shufflefair/internal/wire"
+)
+
+// An agent cannot tell whether its disk is current, and with an old capacity it would overrun its ports. So it serves no
+// client until it has a lease, or has asked the members and some peers for their directories and taken the newest. Every
+// later handshake compares versions again.
+
+const (
+	// witnesses is how many peers a starting agent asks.
+	witnesses = 16
+	// catchUpPatience bounds the wait for those that do not answer. It is within the second that a restart may cost.
+	catchUpPatience = 700 * time.Millisecond
+)
+
+var errForgedDirectory = errors.New("no coordinator of this cluster has signed the directory that it offered")
+
+// catchUp closes a.caughtUp once the agent may act.
+func (a *Agent) catchUp() {
+	defer close(a.caughtUp)
+	a.mu.Lock()
+	peers := a.directory.neighbours(a.Host(), witnesses)
+	a.mu.Unlock()
+	var asking sync.WaitGroup
+	for _, peer := range peers {
+		asking.Go(func() { a.visit(peer) })
+	}
+	asked := make(chan struct{})
+	a.running.Go(func() {
+		asking.Wait()
+		close(asked)
+	})
+	timeout := time.After(catchUpPatience)
+	for _, answered := range []<-chan struct{}{asked, a.uplink.CaughtUp()} {
+		select {
+		case <-answered:
+		case <-a.leased:
+			return
+		case <-timeout:
+			return
+		case <-a.ctx.Done():
+			return
+		}
+	}
+}
+
+// learnSetup gives the core what the directory says of this host.
+func (a *Agent) learnSetup(now coflow.Time) {
+	d := &a.directory
+	capacity := cmp.Or(d.byNumber[a.Host()].Capacity, coflow.Rate(a.node.Self.Capacity))
+	a.core.Learn(now, host.Setup{Version: d.Version, Settings: d.Settings, Capacity: capacity})
+}
+
+// takePeersDirectory adopts a directory that a peer has passed on, unless a leader has spoken meanwhile.
+func (a *Agent) takePeersDirectory(peer coflow.Host, encoded []byte) {
+	var d wire.Directory
+	err := d.Decode(encoded)
+	if err == nil && !a.node.Trust.IsSignedDirectory(d.Signed(), d.Signature) {
+		err = errForgedDirectory
+	}
+	if err != nil {
+		a.door.Refuse("ignored a peer's directory", fmt.Sprint("host ", peer), err)
+		return
+	}
+	a.mu.Lock()
+	leased := a.core.Leased()
+	a.mu.Unlock()
+	if !leased {
+		a.uplink.Offer(d)
+	}
+}

@@ -1,0 +1,64 @@
+package agent
+
+import (
+	"os"
+	"testing"
+
+	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/trust"
+	"github.com/shufflefair/shufflefair/internal/trust/trusttest"
+	"github.com/shufflefair/shufflefair/internal/wire"
+)
+
+// revise tells one agent of a revision in which h0 has that capacity.
+func (b *testbed) revise(host int, signer *trust.Node, revision uint64, capacity coflow.Rate) {
+	d := b.directory()
+	d.Version.Revision = revision
+	d.Settings = coflow.DefaultSettings()
+	d.Hosts[0].Capacity = capacity
+	d.Signature = must(signer.SignDirectory(d.Signed()))
+	b.agents[host].uplink.Offer(d)
+}
+
+func TestAnAgentTakesTheNewestDirectoryThatACoordinatorHasSigned(t *testing.T) {
+	b := newTestbed(t, 4)
+	coordinator := b.trust.Coordinator("c")
+	b.agents[0].Close()
+	b.expect(os.RemoveAll(b.agents[0].statePath()), nil)
+	b.revise(1, coordinator, 2, 200*coflow.Mbps)
+	b.revise(2, coordinator, 3, 300*coflow.Mbps)
+	b.revise(3, trusttest.New(t).Coordinator("c"), 4, 400*coflow.Mbps)
+	b.start(0)
+	newest := func() bool { return b.agents[0].Stats().Core.Capacity == 300*coflow.Mbps }
+	b.eventually("the newest genuine capacity was in force", newest)
+	for host := range coflow.Host(4) {
+		b.agents[0].visit(host)
+	}
+	if !newest() {
+		t.Errorf("a stale or lying peer changed the capacity to %v", b.agents[0].Stats().Core.Capacity)
+	}
+
+	b.revise(1, coordinator, 5, 500*coflow.Mbps)
+	b.transfer(b.client(1), b.client(0), "h0", 0, 10)
+	if got := b.agents[0].Stats().Core.Capacity; got != 500*coflow.Mbps {
+		t.Errorf("a caller with a newer directory left the capacity at %v", got)
+	}
+}
+
+func TestAnAgentWithAnEmptyDiskFindsHostsThatJoinedLater(t *testing.T) {
+	b := newTestbed(t, 3)
+	b.revise(1, b.trust.Coordinator("c"), 2, 0)
+	b.agents[0].Close()
+	b.expect(os.RemoveAll(b.agents[0].statePath()), nil)
+	b.nodes[0].Hosts = b.nodes[0].Hosts[:2]
+	b.start(0)
+	b.eventually("it had heard of h2", func() bool { return len(b.agents[0].Hosts()) == 3 })
+	b.transfer(b.client(0), b.client(2), "h2", 0, 10)
+
+	b.agents[1].Close()
+	b.agents[2].Close()
+	b.restart(0)
+	if got := b.agents[0].directory.Version; got != (wire.Version{Revision: 2}) {
+		t.Errorf("it came back alone with version %v", got)
+	}
+}

@@ -1,0 +1,74 @@
+package drill
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/lab/cluster"
+	"github.com/shufflefair/shufflefair/internal/lab/fault"
+)
+
+func (s site) inject(t *testing.T, kind fault.Kind, target int) (undo func()) {
+	t.Helper()
+	end, err := s.Inject(t.Context(), kind, target)
+	check(t, err)
+	return func() { check(t, end()) }
+}
+
+func (s site) agentState(host int) string {
+	return filepath.Join(s.Layout.Host(cluster.HostName(host)), s.Config.Paths.Data, "agent.json")
+}
+
+// h2's capacity is lowered to a twentieth. Then there is no leader, and h2 restarts without knowing of the change. By
+// its configuration even the floor would be four times the port.
+func TestAnAgentWithAnOldOrEmptyDiskKeepsToTheNewestCapacity(t *testing.T) {
+	const lowered = capacity / 20
+	for name, c := range map[string]struct {
+		forgetful   []int
+		oldDisk     bool
+		deadMembers int
+	}{
+		"an empty disk":                 {forgetful: []int{2}, deadMembers: 3},
+		"an old disk, and a stale peer": {forgetful: []int{0, 2}, oldDisk: true, deadMembers: 3},
+		"only a follower knows":         {forgetful: []int{0, 1, 2}, deadMembers: 2},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := newSite(t)
+			r := &torrent{Coflow: s.register(t, "ann")}
+			old := map[int][]byte{}
+			for _, host := range c.forgetful {
+				eventually(t, func() (err error) {
+					old[host], err = os.ReadFile(s.agentState(host))
+					return err
+				})
+			}
+			s.admin(t, "host set h2 --capacity 1Mbps")
+			time.Sleep(2 * time.Second) // for every node to hear of it
+			for member := range c.deadMembers {
+				s.inject(t, fault.KillMember, member)
+			}
+			var restarts []func()
+			for _, host := range c.forgetful {
+				restarts = append(restarts, s.inject(t, fault.KillAgent, host))
+				check(t, os.Remove(s.agentState(host)))
+				if c.oldDisk {
+					check(t, os.WriteFile(s.agentState(host), old[host], 0o600))
+				}
+			}
+			for _, restart := range restarts {
+				restart()
+			}
+
+			start := time.Now()
+			s.flow(t, r, "ann", 0, 2)
+			time.Sleep(2 * time.Second)
+			if rate := coflow.Rate(float64(r.received.Load()) / time.Since(start).Seconds()); rate > lowered {
+				t.Errorf("the port ran at %.0f%% of its capacity", 100*rate/lowered)
+			}
+		})
+	}
+}

@@ -1,0 +1,99 @@
+package uplink
+
+import (
+	"fmt"
+
+	"github.com/shufflefair/shufflefair/internal/clock"
+	"github.com/shufflefair/shufflefair/internal/wire"
+)
+
+// An agent takes the leader's directory whatever its version, since the cluster may have been founded anew. From
+// anyone else it takes only a newer one. Members apply nothing that is not committed, so one that is behind does no harm.
+
+// CaughtUp is closed once every member has either proved unreachable, or has no newer directory than the agent.
+func (c *Client) CaughtUp() <-chan struct{} { return c.caughtUp }
+
+// Offer replaces the directory with one that came from a peer, if that is newer. The caller must have checked its signature.
+func (c *Client) Offer(d wire.Directory) {
+	offered := replica{directory: d, digests: newEdition(d).digests}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if d.Version.After(c.replica.directory.Version) {
+		c.adopt(offered)
+	}
+}
+
+func (c *Client) adopt(r replica) {
+	c.replica = r
+	c.dialMembers()
+	c.config.OnDirectory(r.directory)
+}
+
+// greet tells a member which pages the agent holds, and so asks for the others.
+func (c *Client) greet(s *session) {
+	s.base = new(c.replica)
+	s.pages = nil
+	s.hello.Store(&wire.Hello{Address: c.config.Address, Build: c.config.Build, Pages: c.replica.digests})
+	clock.Wake(s.wake)
+}
+
+func (c *Client) takeVersion(s *session, body []byte) error {
+	s.offered = new(wire.Version)
+	err := s.offered.Decode(body)
+	if err == nil {
+		c.consult()
+	}
+	return err
+}
+
+// consult asks the followers that are ahead of the agent for their directory, unless a leader will send its own.
+func (c *Client) consult() {
+	for _, s := range c.sessions {
+		switch {
+		case s.offered == nil:
+		case !s.offered.After(c.replica.directory.Version):
+			c.heard(s.address)
+		case c.leader.Load() == nil && s.claim == wire.Fence{} && s.base == nil:
+			c.greet(s)
+		}
+	}
+}
+
+// heard notes that a member has nothing to add, or cannot be reached.
+func (c *Client) heard(address string) {
+	if !c.unheard[address] {
+		return
+	}
+	delete(c.unheard, address)
+	if len(c.unheard) == 0 {
+		close(c.caughtUp)
+	}
+}
+
+func (c *Client) takePage(s *session, body []byte) error {
+	var page wire.Page
+	if err := page.Decode(body); err != nil {
+		return err
+	}
+	s.pages = append(s.pages, page)
+	if len(s.pages) > maxPages {
+		return fmt.Errorf("%w: a directory of over %d pages", wire.ErrMalformed, maxPages)
+	}
+	if !page.Last {
+		return nil
+	}
+	next, err := s.base.with(s.pages)
+	if err != nil {
+		return err
+	}
+	s.pages = nil
+	s.base = &next
+	if s.claim == (wire.Fence{}) {
+		s.base = nil // a follower answers once
+	}
+	if c.leader.Load() == s || next.directory.Version.After(c.replica.directory.Version) {
+		c.adopt(next)
+	}
+	c.consult()
+	return nil
+}
