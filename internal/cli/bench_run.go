@@ -58,7 +58,7 @@ Faults are what[:target]@start[+length], or random. The kinds are %v.`, fault.Ki
 	flags := cmd.Flags()
 	flags.SortFlags = false
 	flags.Float64Var(&b.scale, "scale", 1, "divide sizes and rates by this `factor`; 250 turns 25 Gbps into 100 Mbps")
-	flags.StringVar(&b.policy, "policy", "default", "default, aalo, ncdrf or fair")
+	flags.StringVar(&b.policy, "policy", "default", "default, aalo, aalo-strict, ncdrf or fair")
 	flags.Float64Var(&b.trial.Settings.Slice, "slice", b.trial.Settings.Slice, "the `part` of every port that is reserved")
 	flags.StringVar(&b.faults, "faults", "", "a `list` such as kill-leader@13s+2s,pause-agent@20s+3s")
 	flags.Uint64Var(&b.trial.Seed, "seed", 1, "draws random faults and their targets")

@@ -64,7 +64,7 @@ its guarantee, utilisation over time, and how much later than under ncdrf the co
 	flags := cmd.Flags()
 	flags.StringVar(&page, "html", "compare.html", "write the page here, or nowhere if empty")
 	flags.StringVar(&picture, "svg", "", "also write a small chart of p99 slowdown and mean completion time here")
-	flags.StringSliceVar(&contest.policies, "policies", []string{"default", "aalo", "ncdrf", "fair"}, "those to simulate")
+	flags.StringSliceVar(&contest.policies, "policies", []string{"default", "aalo-strict", "aalo", "ncdrf", "fair"}, "those to simulate")
 	flags.Uint64Var(&contest.seed, "seed", 1, "as for sim")
 	flags.StringVar(&contest.faults, "faults", "", "as for sim")
 	flags.StringVar(&contest.record, "record", "", "leave each policy's record in a directory under this one")

@@ -25,7 +25,7 @@ If any value is invalid, none is changed. A limit of 0 brings back its default, 
 		Args:    cobra.NoArgs,
 	}
 	flags := cmd.Flags()
-	policy := flags.String("policy", "", "default, or a baseline that promises no share: fair, aalo or ncdrf")
+	policy := flags.String("policy", "", "default, or a baseline that promises no share: fair, aalo, aalo-strict or ncdrf")
 	slice := flags.Float64("slice", 0, "the part of every port that tenants share by weight, from 0.01 to 0.4")
 	scale := flags.Float64("scale", 0, "divide the queues' thresholds by this, to run a workload on slower links")
 	flags.Duration("lease", 0, "how long an agent follows a lease before it drops to the floor")

@@ -14,11 +14,12 @@ type Policy uint8
 const (
 	Default Policy = iota
 	Fair
-	Aalo
+	Aalo // as its paper has it: the queues share a port by weight
 	NCDRF
+	AaloStrict // as it was released: the queues are served in strict priority
 )
 
-var policyNames = []string{"default", "fair", "aalo", "ncdrf"}
+var policyNames = []string{"default", "fair", "aalo", "ncdrf", "aalo-strict"}
 
 func (p Policy) String() string {
 	if int(p) >= len(policyNames) {
@@ -26,6 +27,9 @@ func (p Policy) String() string {
 	}
 	return policyNames[p]
 }
+
+// IsAalo reports whether the policy has Aalo's queues, in which a coflow's score is all that it has sent.
+func (p Policy) IsAalo() bool { return p == Aalo || p == AaloStrict }
 
 // ParsePolicy is the inverse of String.
 func ParsePolicy(name string) (Policy, error) {

@@ -136,7 +136,7 @@ func (q *inquiry) queue() string {
 	switch {
 	case view.Shape.Ports == 0:
 		return text + "It keeps that place while it has nothing to move."
-	case q.rules.Policy == coflow.Aalo:
+	case q.rules.Policy.IsAalo():
 		text += fmt.Sprintf("Its score is all that it has delivered, %s.", score)
 	default:
 		text += fmt.Sprintf("Its score is %s: the %s through its busiest port, times %.2g for its width.", score, view.Shape.Busiest.Rounded(), q.rules.Factor(view.Shape))

@@ -68,7 +68,7 @@ func (h *Host) report(now coflow.Time) {
 	}
 	var counts bool
 	counts, h.nextReport = h.pace.Report(now, h.jitter.Float64())
-	if counts || h.terms.Rules.Policy == coflow.Aalo { // whose score is a sum that no gate can see
+	if counts || h.terms.Rules.Policy.IsAalo() { // whose score is a sum that no gate can see
 		for _, u := range h.order {
 			if u.grown || u.earlier > 0 { // a proof counts in full only from a report that answers a lease
 				h.touch(u)

@@ -18,6 +18,13 @@ const periodPerUse = 4 * time.Microsecond
 // centralPeriod is the period of rates when gates follow nothing else.
 const centralPeriod = 10 * time.Millisecond
 
+// NC-DRF has nothing but its rates to put a new coflow ahead, so it plans as often as it can afford to. Its rates fill
+// only part of a port, whatever the slice is: with more, coflows that have no rate yet stalled for seconds.
+const (
+	ncdrfPeriod = 5 * time.Millisecond
+	ncdrfFill   = 0.9
+)
+
 // leastRate, in bytes a second, is more than rounding leaves of a full port.
 const leastRate = 1
 
@@ -29,7 +36,8 @@ func (p *Planner) planRates(now coflow.Time) {
 	}
 	switch rules := p.rules; {
 	case rules.Policy == coflow.NCDRF:
-		p.shareDominantPorts()
+		uses := p.shareDominantPorts()
+		p.nextRates = now + max(ncdrfPeriod, time.Duration(uses)*periodPerUse)
 	case rules.Variant.Has(coflow.CentralOnly):
 		p.nextRates = now + centralPeriod
 		p.fillInOrder(0, true)
@@ -98,21 +106,24 @@ func (p *Planner) evenRate(e *entry) float64 {
 	return perFlow
 }
 
-// shareDominantPorts is NC-DRF: every coflow gets the same rate on the port where it has most flows.
-func (p *Planner) shareDominantPorts() {
+// shareDominantPorts is NC-DRF: every coflow gets the same rate on the port where it has most flows. It counts
+// the uses that it has visited.
+func (p *Planner) shareDominantPorts() (uses int) {
 	for _, e := range p.active {
+		uses += len(e.uses.places)
 		widest := e.widest()
 		e.eachPort(func(u *use, side int, flows float64) { u.host.load[side] += flows / widest })
 	}
 	progress := math.MaxFloat64
 	for _, h := range p.roll {
 		if load := max(h.load[coflow.Egress], h.load[coflow.Ingress]); load > 0 {
-			progress = min(progress, p.plannable(h)/load)
+			progress = min(progress, ncdrfFill*float64(h.portRate())/load)
 		}
 	}
 	for _, e := range p.active {
 		e.assign(progress / e.widest())
 	}
+	return uses
 }
 
 // assign gives each of a coflow's backlogged flows a rate.

@@ -46,7 +46,7 @@ func New(s coflow.Settings) *Rules {
 	switch s.Policy {
 	case coflow.Default:
 		count = MaxQueues
-	case coflow.Aalo:
+	case coflow.Aalo, coflow.AaloStrict:
 		count, spacing, first = aaloQueues, aaloSpacing, aaloFirst
 	}
 	for t := float64(first) / s.Scale; len(r.thresholds) < count-1; t *= spacing {
@@ -120,7 +120,7 @@ func (r *Rules) Factor(s Shape) float64 {
 
 // Score is the attained service that picks a coflow's queue.
 func (r *Rules) Score(s Shape) float64 {
-	if r.Policy == coflow.Aalo {
+	if r.Policy.IsAalo() {
 		return float64(s.Total)
 	}
 	return float64(s.Busiest) * r.Factor(s)

@@ -66,3 +66,19 @@ func TestTheOrder(t *testing.T) {
 		}
 	}
 }
+
+func TestStrictAaloServesEachQueueBeforeTheNext(t *testing.T) {
+	s := coflow.DefaultSettings()
+	s.Policy = coflow.AaloStrict
+	r := New(s)
+	if got := r.Queue(r.Score(Shape{Ports: 99, Total: coflow.GB, Busiest: coflow.MB})); got != 3 {
+		t.Errorf("a gigabyte in all is in queue %d, want 3", got)
+	}
+	for queue := range r.Lowest() {
+		young := r.Rank(&Standing{Key: coflow.FlowKey{Coflow: 1 << 40}, Queue: queue})
+		old := r.Rank(&Standing{Key: coflow.FlowKey{Coflow: 1}, Queue: queue + 1, Owed: true, Starving: true})
+		if young.Level > old.Level || young.Level == old.Level && !young.Before(old) {
+			t.Errorf("queue %d does not go before the next", queue)
+		}
+	}
+}

@@ -45,6 +45,12 @@ func TestPeakBeatsEveryBaseline(t *testing.T) {
 		atMost(t, fmt.Sprint("small p99 against ", policy), ours.Sizes["small"].Slowdown.P99, theirs.Sizes["small"].Slowdown.P99/1.5)
 		atMost(t, fmt.Sprint("mean CCT against ", policy), ours.Sizes["all"].CCT.Mean, theirs.Sizes["all"].CCT.Mean)
 	}
+	// Strict Aalo comes nearer, and pays for it by starving large coflows.
+	strict := play(t, under(coflow.AaloStrict, c))
+	atMost(t, "small p99 against strict Aalo", ours.Sizes["small"].Slowdown.P99, strict.Sizes["small"].Slowdown.P99)
+	if strict.Promises[report.Progress].Held {
+		t.Error("no coflow stalled under strict Aalo, so its queues were not strict")
+	}
 }
 
 func withSlowHosts(t *testing.T, hosts int, seed uint64, part float64) Config {

@@ -24,7 +24,7 @@ const (
 
 type Settings struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// default, fair, aalo or ncdrf.
+	// default, fair, aalo, aalo-strict or ncdrf.
 	Policy *string `protobuf:"bytes,1,opt,name=policy,proto3,oneof" json:"policy,omitempty"`
 	// The part of every port that is reserved, from 0.01 to 0.4.
 	Slice *float64 `protobuf:"fixed64,2,opt,name=slice,proto3,oneof" json:"slice,omitempty"`
