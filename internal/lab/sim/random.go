@@ -13,11 +13,18 @@ import (
 // randomLength leaves room for windows of 60 s.
 const randomLength = 70 * time.Second
 
+// randomKinds are the workloads that Random draws from. Tests replay seeds that once broke a promise, and a change to
+// this list would give each of them another run.
+var randomKinds = []string{
+	"steady", "peak", "hol", "mesh", "greedy", "squeeze", "honest", "chopped", "sliced", "padded", "understated", "busy",
+	"heavy-flood", "light-flood", "siege", "twins", "incast",
+}
+
 // Random draws a whole run on a small cluster from a seed: the workload, the settings, the network and the faults.
-// Two in three play peak or greedy, and the rest any kind.
+// Two in three play peak or greedy, and the rest any of randomKinds.
 func Random(seed uint64) (Config, error) {
 	dice := rand.New(rand.NewPCG(seed, 0x51))
-	kind := []string{"peak", "greedy", workload.Kinds[dice.IntN(len(workload.Kinds))].Name}[seed%3]
+	kind := []string{"peak", "greedy", pick(dice, randomKinds...)}[seed%3]
 	w, err := workload.Generate(kind, workload.Shape{Hosts: 4 + dice.IntN(5), Length: randomLength, Seed: seed})
 	if err != nil {
 		return Config{}, err

@@ -37,7 +37,7 @@ func TestEveryKindIsRepeatableAndValidAtAnySize(t *testing.T) {
 }
 
 func TestLoadIsTheSameAtAnySizeAndLength(t *testing.T) {
-	for name, want := range map[string]float64{"steady": 0.5, "peak": 0.7} {
+	for name, want := range map[string]float64{"steady": 0.5, "peak": 0.7, "crowded": 0.9, "habits": 0.8} {
 		for _, s := range []Shape{{Hosts: 20, Length: 30 * time.Second}, {Hosts: 100, Length: 90 * time.Second}} {
 			w, _ := Generate(name, s)
 			var offered coflow.Bytes

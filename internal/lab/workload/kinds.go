@@ -2,6 +2,7 @@ package workload
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
@@ -16,7 +17,7 @@ var Kinds = append([]Kind{
 	{"mesh", "10 MB shuffles behind a giant full mesh of up to 38 by 38 hosts", 20 * time.Second, behindMesh},
 	{"greedy", "one tenant of weight 1 floods a few ports with small coflows, which others need too", 70 * time.Second, greedy},
 	{"squeeze", "small coflows overfill the ports of host 0, where a few large ones have only the slice to live on", 70 * time.Second, squeeze},
-}, attacks...)
+}, slices.Concat(attacks, busyKinds)...)
 
 // A band is a range of sizes, and how many such jobs the full cluster gets in a second.
 type band struct {
@@ -143,8 +144,12 @@ func greedy(b *builder) {
 
 // offer loads a site's ports to a fraction of their capacity, with meshes of at most so many hosts a side.
 func (b *builder) offer(s site, most int, load float64, low, high coflow.Bytes, class string, tenant func() string) {
-	mean := float64(high-low) / math.Log(float64(high)/float64(low))
-	for _, at := range b.poisson(load * float64(link) * float64(len(s.mappers)) / mean) {
+	for _, at := range b.poisson(load * float64(link) * float64(len(s.mappers)) / logUniformMean(low, high)) {
 		b.add(at, tenant(), class, b.mesh(geometric(low, high, b.rng.Float64()), b.within(s, most)))
 	}
+}
+
+// logUniformMean is the mean of sizes that are drawn evenly on a logarithmic axis.
+func logUniformMean(low, high coflow.Bytes) float64 {
+	return float64(high-low) / math.Log(float64(high)/float64(low))
 }
