@@ -87,7 +87,7 @@ so whichever few flows were out of doubt were paid the whole slice, and p99 at 0
 
 ## What the audit and the review found
 
-By then 1,000 random runs were clean. [An audit from outside](../docs/independent-audit.md#the-sixth-audit) wrote workloads against the design, and broke it within ten minutes. Our random runs draw faults, and very ordinary traffic.
+By then 1,000 random runs were clean. [The black-box audit](../docs/black-box-audit.md#the-sixth-audit) wrote workloads against the design, and broke it within ten minutes. Our random runs draw faults, and very ordinary traffic.
 Three of the breaches were as old as the slice, and five audits had missed them.
 
 | what the traffic did | how far short | old? | the mend |

@@ -12,7 +12,7 @@ newcomer read [the rest](#the-second-reading), and followed the documents.
 | Simulated clients back off for up to 1 s, so that one seed would end | **Looser, and not what the real client does.** That wakes on news of a leader, so a new leader meets every retry before it has heard from any agent. The simulated ones now do the same. Seed 926 takes 23 s on a busy machine. |
 | The audit expects less of a host that dies for good | Right: a listener has no stream to be told about, and the promise sets no deadline for an ending. But the planted case had moved a second clear of the limit. It is at the limit now, and two more show that each narrowed check still fails when it should. |
 | A Spark application is ready once a barrier task has run on each executor | Right. Executors have one core, so the barrier needs them all, and no assertion changed. |
-| The outside audit excuses a final count when the receiving agent was out of hearing | Accepted. It checks a sentence of the API's guide, which now states the exception; its check of `service_rollback` is apart and did not change. It is wider than it need be, excusing a whole flow for any such fault in its life. |
+| The black-box audit excuses a final count when the receiving agent was out of hearing | Accepted. It checks a sentence of the API's guide, which now states the exception; its check of `service_rollback` is apart and did not change. It is wider than it need be, excusing a whole flow for any such fault in its life. |
 | `explain`'s test of the allowance went from equal weights to 1:20 | Not put back, since equal weights have [no one right answer](seeing-it.md). |
 
 Seeds 1 to 260 and the four that had prompted the first two changes pass under the stricter audit.

@@ -61,7 +61,7 @@ With 65% taken, one run each gave a p99 of 10.1 with the first brake and 17.4 wi
 ## Our probe sank the host that it watched
 
 That host got 97,000 datagrams. Everyone who found it slow pinged it 40 times a second, which on 400 machines is more than it has to give. So the earlier breaches there were probably partly the test's own.
-Our first repair pinged less and, as the review showed, excused more. [The one that stands](../docs/independent-audit.md#the-fourth-audit) excuses no more than the old.
+Our first repair pinged less and, as the review showed, excused more. [The one that stands](../docs/black-box-audit.md#the-fourth-audit) excuses no more than the old.
 
 ## Slow, or only queued?
 

@@ -2,7 +2,7 @@
 
 `tenant_share` leaves the flows of a faulty host, or of a path over 10 ms, out of their neighbours' crowd. A check knows which faults it injected. A gate has to guess, and either mistake
 breaks the promise: doubt too little and the healthy are short, doubt too much and the doubted are. [Paying both readings](the-brake.md#slow-or-only-queued) had mended the plain cases.
-[The fifth audit](../docs/independent-audit.md#the-fifth-audit) and our own reading left four, which we first wrote as tests in virtual time and then as strains of the outside audit.
+[The fifth audit](../docs/black-box-audit.md#the-fifth-audit) and our own reading left four, which we first wrote as tests in virtual time and then as strains of the black-box audit.
 
 Real processes on one shared machine, six hosts of 100 Mbps, 40 s with leases and 40 s at the floor. Seconds of a share short, of 1 allowed; one run each:
 
