@@ -33,6 +33,7 @@ func newTortureCommand() *cobra.Command {
 	var first, count uint64
 	var record string
 	var scale float64
+	var harsh bool
 	cmd := &cobra.Command{
 		Use:     "torture",
 		GroupID: groupLab,
@@ -46,13 +47,17 @@ left unfinished, and then the command that replays it is printed.`,
 			if count == 0 || !(scale >= 1) || count > 1 && record != "" {
 				return badInputf("give a --count and a --scale of at least 1, and --record only with one seed")
 			}
+			draw, flag := sim.Random, ""
+			if harsh {
+				draw, flag = sim.Harsh, " --harsh"
+			}
 			sum := torment{Failed: []uint64{}, Promises: map[string]margin{}}
 			var summing sync.Mutex
 			runs, ctx := errgroup.WithContext(cmd.Context())
 			runs.SetLimit(runtime.GOMAXPROCS(0))
 			for seed := first; seed-first < count && ctx.Err() == nil; seed++ {
 				runs.Go(func() error {
-					config, err := sim.Random(seed)
+					config, err := draw(seed)
 					if err != nil {
 						return err
 					}
@@ -69,7 +74,8 @@ left unfinished, and then the command that replays it is printed.`,
 						r.Print(cmd.ErrOrStderr())
 					}
 					if err := sum.add(config, r); err != nil {
-						fmt.Fprintf(cmd.ErrOrStderr(), "%v; replay it with: shufflefair torture --seed %d --scale %g\n", err, seed, scale)
+						printFirstBreaches(cmd.ErrOrStderr(), seed, r)
+						fmt.Fprintf(cmd.ErrOrStderr(), "%v; replay it with: shufflefair torture%s --seed %d --scale %g\n", err, flag, seed, scale)
 					}
 					return nil
 				})
@@ -88,6 +94,7 @@ left unfinished, and then the command that replays it is printed.`,
 	cmd.Flags().Uint64Var(&count, "count", 1, "how many seeds to run")
 	cmd.Flags().StringVar(&record, "record", "", "leave the record of a single seed in this directory")
 	cmd.Flags().Float64Var(&scale, "scale", 1, "divide sizes, rates and thresholds by this; slow ports have longer frames")
+	cmd.Flags().BoolVar(&harsh, "harsh", false, "add faults that outlast the time-outs, dead hosts, tunnels, retries and late requests")
 	jsonFlag(cmd)
 	return cmd
 }
@@ -111,4 +118,12 @@ func (t torment) print(w io.Writer) {
 		table.row(name, t.Promises[name].Checked, t.Promises[name].Worst)
 	}
 	table.flush()
+}
+
+func printFirstBreaches(w io.Writer, seed uint64, r *report.Report) {
+	for _, name := range r.Broken() {
+		for _, first := range r.Promises[name].Examples[:1] {
+			fmt.Fprintf(w, "seed %d, %s at %.3f s: %s\n", seed, name, first.AtMS/1000, first.What)
+		}
+	}
 }

@@ -31,6 +31,7 @@ func (m *merge) checkDelivery(s *story, t *tally) {
 			t.breach(f.out.ended, "host %d was told that %v had arrived, but host %d took only %d of its %d bytes", f.src, f.key, f.dst, taken, f.out.ready.total)
 		}
 		m.checkHanging(f, endSeen, t)
+		m.checkOrphaned(f, t)
 	}
 }
 

@@ -14,6 +14,7 @@ type host struct {
 	audit *Audit
 	clock record.Clock
 	ports [2]port
+	capacities
 
 	batch    []trace.Event // not folded in yet
 	releases []release     // not handed to their destinations yet
@@ -33,9 +34,8 @@ type host struct {
 func newHost(a *Audit, id coflow.Host, clock record.Clock) *host {
 	h := &host{audit: a, clock: clock, floorFrom: coflow.Never, blindFrom: always}
 	h.digest = digest{host: id, grid: a.grid, appLost: coflow.Never}
-	for side := range h.ports {
-		h.ports[side] = newPort(id, coflow.Side(side), a.run.Capacity, a.run.Slice)
-	}
+	h.capacities = capacities{set: a.run.Capacity, binding: a.run.Capacity}
+	h.openPorts()
 	h.funnel = funnel{blind: true, meter: h.ports[coflow.Ingress].capacity}
 	return h
 }
@@ -82,6 +82,7 @@ func (h *host) fold(e *trace.Event) {
 		h.floorFrom, h.changes = min(h.floorFrom, e.At+floorGrace), nil
 	case trace.Leased:
 		h.floorFrom = min(e.Until, e.At+h.audit.run.Lease) + floorGrace
+		h.tighten(e.Rate)
 	case trace.Granted:
 		var p *passage
 		if e.Side == coflow.Egress {
@@ -172,6 +173,8 @@ func (h *host) application(at coflow.Time, e *trace.Event) {
 		h.blindFrom, h.floorFrom = min(h.blindFrom, at), coflow.Never
 		h.gaps++
 		h.noteCredit(creditMove{at: at})
+	case record.CapacitySet:
+		h.loosen(coflow.Rate(e.Bytes))
 	case record.AppLost:
 		h.appLost = min(h.appLost, at)
 	}
@@ -224,15 +227,10 @@ func (h *host) account(key coflow.FlowKey) passage { return passage{key: key, ga
 
 func (h *host) close() *digest {
 	h.answer(h.latest, coflow.Never) // the least that they would have waited
+	h.closePorts()
 	d := h.digest
 	d.blind.push(span{h.blindFrom, coflow.Never})
 	d.capacity.add(h.funnel.meter.close())
-	for i := range h.ports {
-		p := &h.ports[i]
-		d.capacity.add(p.capacity.close())
-		d.floor.add(p.floor.close())
-		d.floor.add(p.flowFloor.close())
-	}
 	for _, s := range d.sends {
 		s.stopWaiting(coflow.Never)
 	}

@@ -138,7 +138,11 @@ func (m *merge) takeCalls(calls []record.Call, find func(coflow.ID) *story) {
 		}
 	}
 	for _, c := range calls {
-		if r := byID[c.Coflow]; r != nil && c.Op != record.Register {
+		r := byID[c.Coflow]
+		if c.Op == record.Get && c.Name != "" {
+			r = byName[[2]string{c.Tenant, c.Name}]
+		}
+		if r != nil && c.Op != record.Register {
 			r.calls = append(r.calls, c)
 		}
 	}
@@ -239,6 +243,7 @@ func (m *merge) findings() report.Findings {
 		m.join(s)
 		m.checkDelivery(s, &e.exactlyOnce)
 		m.checkCompletion(s, &e.complete)
+		m.checkEnding(s, &e.complete)
 		m.checkRollback(s, &e.rollback)
 		m.listen(s) // not before: a receiver that never learned of a flow has no end to be told of
 		stall := m.checkProgress(s, e)

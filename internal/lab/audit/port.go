@@ -54,14 +54,7 @@ func newPort(host coflow.Host, side coflow.Side, capacity coflow.Rate, slice flo
 
 // grant takes a grant that was made at local on the gate's clock, which is at on the run's.
 func (p *port) grant(local, at coflow.Time, n coflow.Bytes, to *passage, floored bool) {
-	for p.grants.size > 0 && p.grants.first().at <= local-rateWindow {
-		old := p.grants.pop()
-		p.all -= old.bytes
-		if old.floored != nil {
-			p.atFloor -= old.bytes
-			old.floored.atFloor -= old.bytes
-		}
-	}
+	p.expire(local - rateWindow)
 	p.all += n
 	if p.capacity.exceeded(at, p.all) {
 		p.capacity.breach(at, "the %v port of host %d granted %d bytes in 100 ms, %.1f%% of its capacity", p.side, p.host, p.all, p.capacity.percent(p.all))
@@ -78,6 +71,18 @@ func (p *port) grant(local, at coflow.Time, n coflow.Bytes, to *passage, floored
 	}
 	if p.flowFloor.exceeded(at, to.atFloor) {
 		p.flowFloor.breach(at, "with no lease, the %v port of host %d granted %d bytes in 100 ms to %v, over twice the slice and a bucket", p.side, p.host, to.atFloor, to.key)
+	}
+}
+
+// expire takes the grants up to a time out of the window.
+func (p *port) expire(upTo coflow.Time) {
+	for p.grants.size > 0 && p.grants.first().at <= upTo {
+		old := p.grants.pop()
+		p.all -= old.bytes
+		if old.floored != nil {
+			p.atFloor -= old.bytes
+			old.floored.atFloor -= old.bytes
+		}
 	}
 }
 

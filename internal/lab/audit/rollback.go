@@ -182,7 +182,7 @@ func (m *merge) countedUntil(s *story) func(*flow) coflow.Time {
 
 // apart is when one of a flow's agents may have had no leader to report to.
 func (m *merge) apart(f *flow) spans {
-	return m.under(f, record.AgentKilled, record.AgentPaused, record.AgentCut, record.LeaderLost)
+	return m.under(f, record.AgentKilled, record.AgentPaused, record.AgentCut, record.LeaderLost, record.LeaderIsolated)
 }
 
 // unprovable names the hosts that have received bytes of a coflow for which no reader may be left to show a receipt,
@@ -197,7 +197,7 @@ func (m *merge) unprovable(s *story) map[coflow.Host]bool {
 		lost := span{f.in.ended, f.in.ended}
 		if f.key.Flow >= coflow.FirstTunnelFlow {
 			lost.from = f.in.opened
-		} else if f.in.clean {
+		} else if f.in.clean && !m.readerLeft(f) {
 			lost.from = coflow.Never
 		}
 		lost.to = min(lost.to, coflow.Never-rollbackLimit) + rollbackLimit

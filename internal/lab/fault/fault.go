@@ -4,13 +4,13 @@ package fault
 import (
 	"cmp"
 	"fmt"
-	"math/rand/v2"
 	"slices"
 	"strconv"
 	"strings"
 	"time"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/lab/record"
 	"github.com/shufflefair/shufflefair/internal/lab/workload"
 )
 
@@ -37,6 +37,18 @@ const (
 	MuteAgent        Kind = "mute-agent"   // one way: its reports are lost
 	DeafenAgent      Kind = "deafen-agent" // one way: its leases are lost
 	BreakLinks       Kind = "break-links"  // every connection between agents is reset, and again each BreakEvery while it lasts
+
+	CutLeaderAgents Kind = "cut-leader-agents" // the member that leads is cut from every agent; members and clients still reach it
+	KillHost        Kind = "kill-host"         // the agent and the applications die together, and the host falls silent
+	RebootHost      Kind = "reboot-host"       // as kill-host, but the host is back at once if no length is given
+	RestartAgent    Kind = "restart-agent"     // the tasks that have finished exit, and the agent is stopped gracefully
+	WipeAgent       Kind = "wipe-agent"        // it is killed, and comes back with an empty disk
+	RewindAgent     Kind = "rewind-agent"      // it is killed, and comes back with its disk as it was when the run began
+	LowerCapacity   Kind = "lower-capacity"    // the operator sets a host's capacity to LoweredTo of what it was
+	RetryHere       Kind = "retry-here"        // a host's readers die, some after their last byte, and are retried on that host
+	RetryElsewhere  Kind = "retry-elsewhere"   // as retry-here, but the retries run on other hosts
+	Tunnels         Kind = "tunnels"           // jobs that arrive meanwhile use tunnels, which no seal names, instead of flows
+	LateRequests    Kind = "late-requests"     // some of the clients' requests are held up, and arrive when the fault ends
 )
 
 // How bad the faults that have a degree are.
@@ -45,25 +57,62 @@ const (
 	DiskLag    = 50 * time.Millisecond
 	RewindBy   = 2 * time.Second
 	BreakEvery = 500 * time.Millisecond
+	LoweredTo  = 0.25
 )
 
 var (
 	leaderKinds = []Kind{KillLeader, PauseLeader, CutLeader, MuteLeader, DeafenLeader}
 	memberKinds = []Kind{KillMember, WipeMember, RewindMember, FullDisk, SlowDisk}
 	agentKinds  = []Kind{KillAgent, PauseAgent, CutAgent, MuteAgent, DeafenAgent}
+	hostKinds   = []Kind{KillHost, RebootHost, RestartAgent, WipeAgent, RewindAgent, LowerCapacity, RetryHere, RetryElsewhere}
+	// instantKinds are events rather than states: without a length they are undone at once.
+	instantKinds = []Kind{WipeMember, RewindMember, BreakLinks, RebootHost, RestartAgent, WipeAgent, RewindAgent}
 
+	// briefKinds are those that the list "brief" draws.
+	briefKinds = slices.Concat(leaderKinds, []Kind{KillCoordinators, LagPlanner}, memberKinds, agentKinds, []Kind{BreakLinks})
 	// Kinds lists them all.
-	Kinds = slices.Concat(leaderKinds, []Kind{KillCoordinators, LagPlanner}, memberKinds, agentKinds, []Kind{BreakLinks})
+	Kinds = slices.Concat(briefKinds, hostKinds, []Kind{CutLeaderAgents, Tunnels, LateRequests})
 )
 
 // OnLeader reports whether the kind strikes whichever member leads when it starts.
-func (k Kind) OnLeader() bool { return slices.Contains(leaderKinds, k) }
+func (k Kind) OnLeader() bool { return k == CutLeaderAgents || slices.Contains(leaderKinds, k) }
 
 // OnMember reports whether a fault's Target is a member, counted from 0.
 func (k Kind) OnMember() bool { return slices.Contains(memberKinds, k) }
 
 // OnAgent reports whether a fault's Target is a host.
-func (k Kind) OnAgent() bool { return slices.Contains(agentKinds, k) }
+func (k Kind) OnAgent() bool { return slices.Contains(agentKinds, k) || slices.Contains(hostKinds, k) }
+
+// StopsAgent reports whether the kind ends the process of an agent.
+func (k Kind) StopsAgent() bool { return slices.Contains(k.Effects(), record.AgentKilled) }
+
+// Effects says what the kind means to the audit. A fault that costs the cluster its leader also has the effect
+// record.LeaderLost, which only whoever injects it can know.
+func (k Kind) Effects() []record.Effect {
+	switch k {
+	case KillAgent:
+		return []record.Effect{record.AgentKilled}
+	case KillHost, RebootHost:
+		return []record.Effect{record.AgentKilled, record.HostKilled}
+	case RestartAgent:
+		return []record.Effect{record.AgentKilled, record.TasksExited}
+	case WipeAgent, RewindAgent:
+		return []record.Effect{record.AgentKilled, record.DiskLost}
+	case PauseAgent:
+		return []record.Effect{record.AgentPaused}
+	case CutAgent, MuteAgent, DeafenAgent:
+		return []record.Effect{record.AgentCut}
+	case BreakLinks:
+		return []record.Effect{record.PathBroken}
+	case LowerCapacity:
+		return []record.Effect{record.CapacityLowered}
+	case CutLeaderAgents:
+		return []record.Effect{record.LeaderIsolated}
+	case RetryHere, RetryElsewhere, Tunnels:
+		return nil // they are what ordinary jobs do, and excuse nothing
+	}
+	return []record.Effect{record.Coordinators}
+}
 
 // A Fault is one thing that goes wrong in a run.
 type Fault struct {
@@ -75,10 +124,19 @@ type Fault struct {
 
 // End is when the fault is undone. One without a length stays, unless it is an event rather than a state.
 func (f Fault) End() time.Duration {
-	if f.Length == 0 && f.Kind != WipeMember && f.Kind != RewindMember && f.Kind != BreakLinks {
+	if f.Length == 0 && !slices.Contains(instantKinds, f.Kind) {
 		return coflow.Never
 	}
 	return f.Start + f.Length
+}
+
+// CostsTasks reports whether the fault may make a task on its host fail, so that its job has to retry it.
+func (f Fault) CostsTasks() bool {
+	switch f.Kind {
+	case KillHost, RebootHost, RetryHere, RetryElsewhere:
+		return true
+	}
+	return (f.Kind.StopsAgent() || f.Kind == PauseAgent) && f.End()-f.Start >= record.LongOutage
 }
 
 // String gives the form that Parse reads.
@@ -97,12 +155,13 @@ func (f Fault) String() string {
 func (f Fault) MarshalText() ([]byte, error) { return []byte(f.String()), nil }
 
 // Parse reads a comma-separated list of what[:target]@start[+length], and returns the faults in order of start.
-// The seed draws the targets that the list leaves open, and what "random" or "random@start+length" stands for.
+// The seed draws the targets that the list leaves open, and what the mixes "random" and "brief" stand for. A mix fills
+// the workload's span, unless it is given a start or a length like any fault.
 func Parse(list string, seed uint64, members int, w *workload.Workload) ([]Fault, error) {
 	if strings.TrimSpace(list) == "" {
 		return nil, nil
 	}
-	d := drawer{rand.New(rand.NewPCG(seed, 0xfa017)), members, w}
+	d := newDrawer(seed, members, w)
 	var faults []Fault
 	for item := range strings.SplitSeq(list, ",") {
 		some, err := d.parse(strings.TrimSpace(item))
@@ -111,27 +170,32 @@ func Parse(list string, seed uint64, members int, w *workload.Workload) ([]Fault
 		}
 		faults = append(faults, some...)
 	}
+	return inOrder(faults), nil
+}
+
+func inOrder(faults []Fault) []Fault {
 	slices.SortStableFunc(faults, func(a, b Fault) int { return cmp.Compare(a.Start, b.Start) })
-	return faults, nil
+	return faults
 }
 
 func (d drawer) parse(item string) ([]Fault, error) {
-	if item == "random" {
-		return d.random(0, d.load.Span()), nil
+	what, when, timed := strings.Cut(item, "@")
+	mix := mixes[what]
+	if mix != nil && !timed {
+		return mix(d, 0, d.load.Span()), nil
 	}
-	what, when, _ := strings.Cut(item, "@")
 	name, target, aimed := strings.Cut(what, ":")
 	f := Fault{Kind: Kind(name)}
-	if what != "random" && !slices.Contains(Kinds, f.Kind) {
-		return nil, fmt.Errorf("unknown kind: use random or one of %v", Kinds)
+	if mix == nil && !slices.Contains(Kinds, f.Kind) {
+		return nil, fmt.Errorf("unknown kind: use random, brief or one of %v", Kinds)
 	}
 	var err error
 	if f.Start, f.Length, err = parseTimes(when); err != nil {
 		return nil, err
 	}
 	switch {
-	case what == "random":
-		return d.random(f.Start, cmp.Or(f.Length, d.load.Span()-f.Start)), nil
+	case mix != nil:
+		return mix(d, f.Start, cmp.Or(f.Length, d.load.Span()-f.Start)), nil
 	case aimed:
 		f.Target, err = d.parseTarget(f.Kind, target)
 	default:

@@ -38,8 +38,8 @@ func TestParseErrors(t *testing.T) {
 
 func TestRandomIsRepeatableVariedAndSparesTheMajority(t *testing.T) {
 	for seed := range uint64(50) {
-		faults, _ := Parse("random", seed, 3, load)
-		if again, _ := Parse("random", seed, 3, load); !reflect.DeepEqual(faults, again) {
+		faults, _ := Parse("brief", seed, 3, load)
+		if again, _ := Parse("brief", seed, 3, load); !reflect.DeepEqual(faults, again) {
 			t.Fatalf("seed %d drew two different lists", seed)
 		}
 		seen := map[Kind]bool{}
@@ -53,7 +53,7 @@ func TestRandomIsRepeatableVariedAndSparesTheMajority(t *testing.T) {
 				forgetfulUntil = f.End() + catchUp
 			}
 		}
-		if len(seen) != len(Kinds) {
+		if len(seen) != len(briefKinds) {
 			t.Errorf("seed %d drew only %v", seed, seen)
 		}
 	}

@@ -19,8 +19,16 @@ type drawer struct {
 	load    *workload.Workload
 }
 
-// random fills a span with two sequences of faults, the coordinators' and the agents', which overlap each other freely.
-func (d drawer) random(start, length time.Duration) []Fault {
+func newDrawer(seed uint64, members int, w *workload.Workload) drawer {
+	return drawer{rand.New(rand.NewPCG(seed, 0xfa017)), members, w}
+}
+
+// mixes are the words in a list that stand for many faults.
+var mixes = map[string]func(d drawer, start, length time.Duration) []Fault{"brief": drawer.brief, "random": drawer.brief}
+
+// brief fills a span with two sequences of faults of up to 3 s, the coordinators' and the agents', which overlap each
+// other freely. Regression tests replay its draws by seed, so those must never change.
+func (d drawer) brief(start, length time.Duration) []Fault {
 	control := []Kind{KillCoordinators, LagPlanner, KillLeader, PauseLeader, SlowDisk}
 	if d.members >= 3 {
 		control = slices.Concat(leaderKinds, memberKinds, []Kind{KillCoordinators, LagPlanner})

@@ -2,6 +2,7 @@ package record
 
 import (
 	"sync"
+	"time"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/trace"
@@ -25,6 +26,9 @@ const (
 	GateLost
 	// AppLost says that the applications' process died at At or later, and that its last events may be missing.
 	AppLost
+
+	// CapacitySet says that the operator has asked for ports of Bytes a second on this host.
+	CapacitySet
 )
 
 // An App records what the applications on one host do and see. Its methods may be called concurrently.
@@ -69,6 +73,11 @@ func (a *App) Took(flow coflow.FlowKey, offset, n coflow.Bytes, right bool) {
 // ReceiveEnded says that the receiver met a clean end of stream, or that it saw an error or gave up.
 func (a *App) ReceiveEnded(flow coflow.FlowKey, clean bool) {
 	a.emit(pick(clean, ReceiveDone, ReceiveFailed), flow, 0, 0, 0)
+}
+
+// CapacitySet says that the operator is about to change the capacity of the host's ports.
+func (a *App) CapacitySet(to coflow.Rate) {
+	a.emit(CapacitySet, coflow.FlowKey{}, 0, 0, to.Over(time.Second))
 }
 
 func (a *App) emit(kind trace.Kind, flow coflow.FlowKey, peer coflow.Host, offset, n coflow.Bytes) {

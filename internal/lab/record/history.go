@@ -44,8 +44,8 @@ type Call struct {
 	End    coflow.Time `json:"end"`
 	Result Result      `json:"result"`
 
-	Tenant string    `json:"tenant,omitempty"` // of a Register
-	Name   string    `json:"name,omitempty"`   // of a Register: its idempotency key
+	Tenant string    `json:"tenant,omitempty"` // of a Register, or of a Get by name
+	Name   string    `json:"name,omitempty"`   // likewise; it is the idempotency key
 	Coflow coflow.ID `json:"coflow,omitempty"` // what was asked about, or what a Register got
 	Flows  int       `json:"flows,omitempty"`  // a Seal names flows 0 to Flows-1
 
@@ -72,7 +72,19 @@ const (
 	PathSlow     Effect = "path-slow"   // a round trip of over 10 ms between Hosts and Peers
 	LeaderLost   Effect = "leader-lost" // at Start the leader stopped or lost its majority
 	Coordinators Effect = "coordinators"
+
+	// These come with AgentKilled, and say what was lost beside the agent's memory.
+	HostKilled  Effect = "host-killed"  // the applications died too
+	TasksExited Effect = "tasks-exited" // the tasks that had finished were gone, and the agent was stopped gracefully
+	DiskLost    Effect = "disk-lost"    // the agent came back with an empty or an old disk
+
+	LeaderIsolated  Effect = "leader-isolated"  // one member, which led at Start, reached no agent
+	CapacityLowered Effect = "capacity-lowered" // the operator gave Hosts less than the run's capacity
 )
+
+// LongOutage is the shortest absence of an agent for which its tasks and its peers may give up on it. They wait for a
+// minute, and a fault is recorded a little before it bites.
+const LongOutage = 55 * time.Second
 
 // A Fault is one that was injected. Start is read just before it is done, and End once it has been undone: for a
 // process, when it is serving again. End is coflow.Never if it never was.

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"slices"
 	"time"
 
@@ -28,6 +29,9 @@ type apps struct {
 	reactions []func()              // the core may not be called from its own callbacks
 	hungry    []*source
 	delivered coflow.Bytes
+
+	deadReaders               map[coflow.FlowKey]bool // nobody accepts these flows again
+	retryHere, retryElsewhere int                     // faults in force
 }
 
 // A source is a sending task.
@@ -56,6 +60,7 @@ type sink struct {
 	asked   bool // whether it is reading
 	clogged bool // it rests without even reading its socket
 	whole   bool
+	fate    fate
 }
 
 // react does what the core's callbacks have left to do, and reports whether the core must step again.
@@ -74,8 +79,16 @@ func (m *machine) react() bool {
 
 func (m *machine) later(do func()) { m.reactions = append(m.reactions, do) }
 
+// doomed reports whether the workload has this attempt aborted, and the next opened on the same host.
+func doomed(spec *workload.Flow, key coflow.FlowKey) bool {
+	return key.Attempt == 0 && spec.RetryAt > 0 && !isTunnel(key)
+}
+
 func (m *machine) open(s *source) {
-	s.size, s.doomed = s.spec.Bytes, s.key.Attempt == 0 && s.spec.RetryAt > 0
+	if isTunnel(s.key) && !m.openTunnel(s) {
+		return
+	}
+	s.size, s.doomed = s.spec.Bytes, doomed(s.spec, s.key)
 	if s.doomed {
 		s.size = s.spec.RetryAt
 	}
@@ -152,10 +165,15 @@ func (m *machine) endSource(s *source, err error) {
 	last := len(m.sources) - 1
 	m.sources[s.index], m.sources[last].index = m.sources[last], s.index
 	m.sources = m.sources[:last]
-	if s.doomed {
+	switch {
+	case isTunnel(s.key):
+		m.later(func() { m.core.Release(m.local, s.key.Coflow) })
+	case s.doomed && m.core != nil:
 		retry := &source{spec: s.spec, ticket: s.ticket, key: s.key}
 		retry.key.Attempt++
 		m.later(func() { m.open(retry) })
+	case err != nil && !errors.Is(err, host.ErrCoflowEnded):
+		m.tellDriver(s.key, senderFailed)
 	}
 }
 
@@ -179,7 +197,13 @@ func (m *machine) Offered(in *host.Inbound) {
 	if in.Owner != nil {
 		return
 	}
-	s := &sink{key: in.Key, in: in, index: len(m.sinks)}
+	if m.deadReaders[in.Key] {
+		if isTunnel(in.Key) {
+			m.later(func() { m.core.AbortReceive(m.local, in, "the agent has restarted") })
+		}
+		return
+	}
+	s := &sink{key: in.Key, in: in, index: len(m.sinks), fate: m.drawFate(in.Key)}
 	m.sinks, in.Owner = append(m.sinks, s), s
 	m.app.Reading(s.key, true)
 	m.later(func() {
@@ -255,7 +279,10 @@ func (m *machine) catchUp(s *sink) {
 		s.asked = false
 		m.core.Answered(m.local, s.in, s.taken)
 	}
-	if s.whole && !s.resting && s.stuck == 0 {
+	finished := s.whole && !s.resting && s.stuck == 0
+	if s.fate.dies(s.taken, finished) {
+		m.killReader(s)
+	} else if finished {
 		m.core.Confirm(m.local, s.in)
 	}
 }
@@ -289,7 +316,7 @@ func (m *machine) endSink(s *sink, err error) {
 		m.later(func() { m.core.Spend(s.key.Coflow, in.Provable()) })
 	}
 	m.sinks, s.index, s.in = m.sinks[:last], -1, nil
-	if err == nil && m.confirmed != nil {
+	if err == nil && m.confirmed != nil && !isTunnel(s.key) {
 		m.confirmed[s.key.Coflow] = append(m.confirmed[s.key.Coflow], s)
 	}
 }

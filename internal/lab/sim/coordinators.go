@@ -42,7 +42,7 @@ type control struct {
 }
 
 // A member counts the faults in force on it.
-type member struct{ out, slow int }
+type member struct{ out, slow, isolated int }
 
 // A leader is one term. It may outlive its majority, and then there are two.
 type leader struct {
@@ -79,11 +79,20 @@ func (c *control) run(end coflow.Time) coflow.Time {
 			c.agenda.doNext()
 		default:
 			c.inbox.take(&e)
-			if to := e.body.(reportTo); !to.leader.gone && !to.leader.frozen {
-				to.leader.planner.Hear(c.now, to.report)
-				to.leader.proposeEndings()
-			}
+			c.hear(e.body)
 		}
+	}
+}
+
+func (c *control) hear(body any) {
+	switch body := body.(type) {
+	case reportTo:
+		if l := body.leader; !l.gone && !l.frozen && !l.isolated() {
+			l.planner.Hear(c.now, body.report)
+			l.proposeEndings()
+		}
+	case taskNews:
+		c.hearTask(body)
 	}
 }
 
@@ -134,13 +143,7 @@ func (c *control) elect() {
 	c.leader = l
 	c.registry.Replay(l)
 	c.leaderElected()
-	for h := range coflow.Host(c.Workload.Hosts) {
-		spread := 5 * time.Millisecond
-		if c.Chaos {
-			spread = 200 * time.Millisecond
-		}
-		c.tell(h, c.hop+c.between(0, spread), l)
-	}
+	l.announce()
 	l.every(plan.Period, func() {
 		l.planner.Plan(c.now, l.send)
 		l.proposeEndings()
@@ -153,6 +156,23 @@ func (c *control) elect() {
 			l.propose(registry.Expire{}, nil)
 		}
 	})
+}
+
+func (l *leader) isolated() bool { return l.c.members[l.member].isolated > 0 }
+
+// announce lets every agent find the leader, if they can reach it.
+func (l *leader) announce() {
+	if l.isolated() {
+		return
+	}
+	c := l.c
+	for h := range coflow.Host(c.Workload.Hosts) {
+		spread := 5 * time.Millisecond
+		if c.Chaos {
+			spread = 200 * time.Millisecond
+		}
+		c.tell(h, c.hop+c.between(0, spread), l)
+	}
 }
 
 // depose takes a leader's majority away. Some of what it has proposed reaches the next leader's log, unanswered.
@@ -190,6 +210,9 @@ func (l *leader) every(period time.Duration, do func()) {
 }
 
 func (l *leader) send(scratch *wire.Lease) {
+	if l.isolated() {
+		return
+	}
 	lease := *scratch
 	lease.Tenants, lease.Coflows = slices.Clone(lease.Tenants), slices.Clone(lease.Coflows)
 	lease.Sealed, lease.Ended = slices.Clone(lease.Sealed), slices.Clone(lease.Ended)

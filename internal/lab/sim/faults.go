@@ -4,9 +4,10 @@ import (
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/lab/fault"
 	"github.com/shufflefair/shufflefair/internal/lab/record"
+	"github.com/shufflefair/shufflefair/internal/registry"
 )
 
-// schedule puts a fault on the agendas of the nodes that it strikes.
+// schedule puts a fault on the agendas of the nodes that it strikes, and on the record.
 func (c *control) schedule(f fault.Fault, machines []*machine) {
 	start, end := warmUp+f.Start, min(warmUp+f.End(), coflow.Never)
 	note := record.Fault{Name: string(f.Kind), Start: start, End: end}
@@ -15,16 +16,15 @@ func (c *control) schedule(f fault.Fault, machines []*machine) {
 		for _, m := range machines {
 			m.breakAgain(start, end)
 		}
-		note.Effect = record.PathBroken
 	case f.Kind.OnAgent():
 		m := machines[f.Target]
-		m.agenda.add(start, func() { m.suffer(f.Kind, 1) })
-		m.agenda.add(end, func() { m.suffer(f.Kind, -1) })
-		note.Effect, note.Hosts = record.AgentCut, []coflow.Host{m.id}
-		if f.Kind == fault.KillAgent {
-			note.Effect, m.confirmed = record.AgentKilled, map[coflow.ID][]*sink{}
-		} else if f.Kind == fault.PauseAgent {
-			note.Effect = record.AgentPaused
+		m.agenda.add(start, func() { m.suffer(f, 1) })
+		m.agenda.add(end, func() { m.suffer(f, -1) })
+		c.agenda.add(start, func() { c.notice(f, 1) })
+		c.agenda.add(end, func() { c.notice(f, -1) })
+		note.Hosts = []coflow.Host{m.id}
+		if f.Kind.StopsAgent() {
+			m.confirmed = map[coflow.ID][]*sink{}
 		}
 	default:
 		c.agenda.add(start, func() {
@@ -35,9 +35,47 @@ func (c *control) schedule(f fault.Fault, machines []*machine) {
 				c.history.AddFault(note)
 			}
 		})
-		note.Effect = record.Coordinators
 	}
-	c.history.AddFault(note)
+	for _, note.Effect = range f.Kind.Effects() {
+		c.history.AddFault(note)
+	}
+}
+
+// notice is the part that the jobs and the operator play when a fault of a host starts (1) or ends (-1).
+func (c *control) notice(f fault.Fault, change int) {
+	h := &c.hosts[f.Target]
+	h.harmed = h.harmed || f.CostsTasks()
+	switch {
+	case f.Kind == fault.KillHost || f.Kind == fault.RebootHost:
+		h.off += change
+	case f.Kind.StopsAgent() || f.Kind == fault.PauseAgent:
+		h.agentless += change
+	case f.Kind == fault.LowerCapacity:
+		h.lowered += change
+		c.setCapacity(coflow.Host(f.Target))
+	}
+}
+
+// setCapacity changes a host's capacity as an operator would, and tries again until a leader has committed that.
+func (c *control) setCapacity(id coflow.Host) {
+	c.whenLed(func() {
+		setup := c.registry.Setup()
+		host, _ := setup.Host(id)
+		host.Capacity = c.capacity(c.hosts[id].lowered)
+		c.leader.propose(registry.Configure{Revision: setup.Revision, Hosts: []registry.Host{host}}, func(_ registry.Coflow, err error) {
+			if err != nil {
+				c.after(c.hop, func() { c.setCapacity(id) })
+			}
+		})
+	})
+}
+
+// capacity is what the operator wants of a host on which so many faults of the kind lower-capacity are in force.
+func (w *world) capacity(lowered int) coflow.Rate {
+	if lowered > 0 {
+		return w.Workload.Link * fault.LoweredTo
+	}
+	return w.Workload.Link
 }
 
 func (m *machine) breakAgain(at, end coflow.Time) {
@@ -51,15 +89,22 @@ func (m *machine) breakAgain(at, end coflow.Time) {
 	})
 }
 
-// suffer starts (1) or ends (-1) a fault of the agent.
-func (m *machine) suffer(kind fault.Kind, change int) {
-	switch kind {
-	case fault.KillAgent:
-		if m.dead += change; m.dead == 0 {
-			m.start()
-		} else if m.core != nil {
-			m.kill()
+// suffer starts (1) or ends (-1) a fault of the host.
+func (m *machine) suffer(f fault.Fault, change int) {
+	switch f.Kind {
+	case fault.KillAgent, fault.RestartAgent, fault.WipeAgent, fault.RewindAgent, fault.KillHost, fault.RebootHost:
+		if change > 0 {
+			m.goDown(f)
+		} else {
+			m.comeUp(f.Kind)
 		}
+	case fault.LowerCapacity:
+		m.lowered += change
+		m.app.CapacitySet(m.capacity(m.lowered))
+	case fault.RetryHere:
+		m.retryHere += change
+	case fault.RetryElsewhere:
+		m.retryElsewhere += change
 	case fault.PauseAgent:
 		if m.paused += change; m.paused == 0 {
 			m.resume()
@@ -80,6 +125,11 @@ func (c *control) suffer(f fault.Fault) (undo func()) {
 	case f.Kind == fault.LagPlanner:
 		c.lagging++
 		return func() { c.lagging-- }
+	case f.Kind == fault.Tunnels:
+		c.tunnelling++
+		return func() { c.tunnelling-- }
+	case f.Kind == fault.LateRequests:
+		return c.delayRequests()
 	case f.Kind == fault.SlowDisk:
 		c.members[struck[0]].slow++
 		return func() { c.members[struck[0]].slow-- }
@@ -90,6 +140,8 @@ func (c *control) suffer(f fault.Fault) (undo func()) {
 		}
 	case f.Kind.OnLeader() && l == nil:
 		return func() {}
+	case f.Kind == fault.CutLeaderAgents:
+		return c.isolate(l.member)
 	case f.Kind.OnLeader():
 		struck[0] = l.member
 	}
@@ -110,5 +162,16 @@ func (c *control) suffer(f fault.Fault) (undo func()) {
 			c.after(deposedFor, func() { l.gone = true })
 		}
 		c.reconsider()
+	}
+}
+
+// isolate cuts a member from every agent, and returns what ends that.
+func (c *control) isolate(member int) (undo func()) {
+	c.members[member].isolated++
+	return func() {
+		c.members[member].isolated--
+		if l := c.leader; l != nil && l.member == member {
+			l.announce() // the agents dial again
+		}
 	}
 }

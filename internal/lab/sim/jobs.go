@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -32,11 +33,16 @@ type jobs struct {
 	waiters  map[coflow.ID]*waiter
 	stranded []func()    // calls that wait for a leader
 	endedAt  coflow.Time // of the last job
+	drivers
+	delays
 }
 
+// A job runs one coflow of the workload. If a fault makes that fail, it runs it again under a new name.
 type job struct {
+	index   int
 	spec    *workload.Coflow
 	outcome *report.Outcome
+	runs    int
 	over    bool
 }
 
@@ -51,16 +57,32 @@ type request func(l *leader, answer func(registry.Coflow, error))
 
 // call makes a request until it has an answer, and records every attempt.
 func (c *control) call(call record.Call, do request, done func(registry.Coflow, error)) {
+	c.repeat(call, func(answer func(registry.Coflow, error)) { c.send(call.Op, do, answer) }, done)
+}
+
+// An attempt is what a client does to get one answer.
+type attempt func(answer func(registry.Coflow, error))
+
+func (c *control) repeat(call record.Call, try attempt, done func(registry.Coflow, error)) {
 	call.Start = c.now
 	answer := func(got registry.Coflow, err error) {
 		c.after(c.hop, func() {
 			again, pause := c.log(call, got, err)
 			if again {
-				c.after(pause, func() { c.whenLed(func() { c.call(call, do, done) }) })
+				c.after(pause, func() { c.whenLed(func() { c.repeat(call, try, done) }) })
 			} else if done != nil {
 				done(got, err)
 			}
 		})
+	}
+	try(answer)
+}
+
+// send carries a request to the leader.
+func (c *control) send(op record.Op, do request, answer func(registry.Coflow, error)) {
+	if c.delaying > 0 && op != record.Wait && op != record.Get && c.dice.IntN(2) == 0 {
+		c.holdBack(do, answer)
+		return
 	}
 	c.after(c.hop, func() {
 		if c.leader == nil {
@@ -147,62 +169,92 @@ func (c *control) leaderLost() {
 func (c *control) arrive() {
 	i := c.arrived
 	spec := &c.Workload.Coflows[i]
-	j := &job{spec: spec, outcome: &c.outcomes[i]}
+	j := &job{index: i, spec: spec, outcome: &c.outcomes[i]}
 	if c.arrived++; c.arrived < len(c.Workload.Coflows) {
 		c.agenda.add(warmUp+c.Workload.Coflows[c.arrived].At, c.arrive)
 	}
 	c.running, c.open = append(c.running, j), c.open+1
-	senders, receivers := spec.FirstWave()
+	c.begin(j)
+}
+
+// begin registers a run of a job.
+func (c *control) begin(j *job) {
+	r := c.newRun(j)
+	senders, receivers := r.spec.FirstWave()
 	hosts := slices.Concat(senders, receivers)
 	slices.Sort(hosts)
 	if c.Unstated {
 		hosts = nil
 	}
-	c.register(registry.Register{Tenant: coflow.Tenant(spec.Tenant), Name: fmt.Sprint("job-", i), Hosts: slices.Compact(hosts)},
-		func(got registry.Coflow, err error) { c.admitted(j, got, err) })
+	c.register(registry.Register{Tenant: coflow.Tenant(j.spec.Tenant), Name: r.name, Hosts: slices.Compact(hosts)},
+		func(got registry.Coflow, err error) { c.admitted(r, got, err) })
 }
 
 func (c *control) register(r registry.Register, done func(registry.Coflow, error)) {
 	call := record.Call{Op: record.Register, Tenant: c.Workload.Tenants[r.Tenant].Name, Name: r.Name}
-	c.call(call, func(l *leader, answer func(registry.Coflow, error)) {
-		if err := c.registry.Check(c.now, r); err != nil {
-			answer(registry.Coflow{}, err)
-		} else {
-			l.propose(r, answer)
-		}
-	}, done)
+	if c.hasLateRequests() {
+		c.repeat(call, c.fenced(r), done)
+	} else { // no copy outlives its attempt, so there is nothing to fence off
+		c.call(call, c.registration(r), done)
+	}
 }
 
-func (c *control) admitted(j *job, got registry.Coflow, err error) {
-	j.outcome.Coflow = max(j.outcome.Coflow, got.ID)
+func (c *control) registration(r registry.Register) request {
+	return func(l *leader, answer func(registry.Coflow, error)) {
+		fence, stale := c.registry.Screen(r.Tenant, r.Generation)
+		switch err := cmp.Or(stale, c.registry.Check(c.now, r)); {
+		case fence != nil:
+			l.propose(fence, answer)
+		case err != nil:
+			answer(registry.Coflow{}, err)
+		default:
+			l.propose(r, answer)
+		}
+	}
+}
+
+func (c *control) admitted(r *run, got registry.Coflow, err error) {
+	r.job.outcome.Coflow = max(r.job.outcome.Coflow, got.ID)
 	if err == nil && got.State == coflow.Queued {
 		c.wait(got.ID, record.Get, func(s coflow.State) bool { return s != coflow.Queued },
-			func(got registry.Coflow, err error) { c.admitted(j, got, err) })
+			func(got registry.Coflow, err error) { c.admitted(r, got, err) })
 		return
 	}
 	if err != nil || got.State != coflow.Active {
-		c.finish(j, false)
+		c.conclude(r, got, err)
 		return
 	}
-	c.tickets[got.ID] = c.registry.Setup().Ticket(got)
-	c.wave(j, 0)
-	c.wait(got.ID, record.Wait, coflow.State.Ended, func(got registry.Coflow, err error) {
-		c.finish(j, err == nil && got.State == coflow.Complete)
-	})
+	r.id = got.ID
+	c.runs[r.id] = r
+	c.tickets[r.id] = c.registry.Setup().Ticket(got)
+	c.wave(r)
+	c.wait(r.id, record.Wait, coflow.State.Ended, func(got registry.Coflow, err error) { c.conclude(r, got, err) })
 }
 
-// wave opens the flows whose time has come, from the first that is not open yet, and seals after the last.
-func (c *control) wave(j *job, first int) {
-	id, flows := j.outcome.Coflow, j.spec.Flows
-	for i := first; i < len(flows); i++ {
-		if opens := warmUp + j.spec.At + flows[i].After; opens > c.now {
-			c.agenda.add(opens, func() { c.wave(j, i) })
+// wave opens the flows whose time has come, and seals after the last.
+func (c *control) wave(r *run) {
+	for ; r.launched < len(r.spec.Flows); r.launched++ {
+		if opens := r.start + r.spec.Flows[r.launched].After; opens > c.now {
+			c.agenda.add(opens, func() { c.wave(r) })
 			return
 		}
-		c.tell(flows[i].Src, c.hop, &source{spec: &flows[i], ticket: c.tickets[id], key: coflow.FlowKey{Coflow: id, Flow: coflow.FlowID(i)}})
+		c.launch(r, r.launched, 0)
 	}
-	seal := registry.Seal{By: registry.Caller{Admin: true}, Coflow: id, Seal: coflow.Seal{Flows: coflow.FirstFlows(len(flows))}}
-	c.call(record.Call{Op: record.Seal, Coflow: id, Flows: len(flows)}, propose(seal), nil)
+	c.sealIfReady(r)
+}
+
+// sealIfReady seals a run once its last flow is launched. A job that uses tunnels also waits until it has connected
+// through each, since a sealed coflow takes no more of them.
+func (c *control) sealIfReady(r *run) {
+	if r.launched < len(r.spec.Flows) || r.connecting > 0 {
+		return
+	}
+	call := record.Call{Op: record.Seal, Coflow: r.id, Flows: len(r.spec.Flows)}
+	if r.tunnels {
+		call.Flows = 0
+	}
+	seal := coflow.Seal{Flows: coflow.FirstFlows(call.Flows), Tunnels: r.tunnels}
+	c.call(call, propose(registry.Seal{By: registry.Caller{Admin: true}, Coflow: r.id, Seal: seal}), nil)
 }
 
 func (c *control) finish(j *job, complete bool) {

@@ -33,7 +33,8 @@ type machine struct {
 	paused  int
 	mute    int
 	deaf    int
-	backlog []event // what came during a pause
+	backlog []event // what came during a pause, or while the host was silent
+	outage
 
 	links                   []link // by peer
 	egressFree, ingressFree coflow.Time
@@ -143,6 +144,9 @@ func (m *machine) land(e *event) bool {
 }
 
 func (m *machine) handle(e *event) {
+	if m.off > 0 && m.handleWhileOff(e) {
+		return
+	}
 	if m.paused > 0 {
 		m.backlog = append(m.backlog, *e)
 		return
@@ -173,7 +177,7 @@ func (m *machine) hear(body any) {
 	case *source:
 		m.open(body)
 	case *leader:
-		if m.leader == nil || body.term > m.leader.term {
+		if m.leader == nil || body.term >= m.leader.term {
 			if m.leader = body; m.core != nil {
 				m.core.LeaderChanged(m.local)
 			}
@@ -181,6 +185,7 @@ func (m *machine) hear(body any) {
 	case *wire.Lease:
 		if m.core != nil && m.deaf == 0 {
 			m.core.Lease(m.local, body)
+			m.saveSoon()
 		}
 	}
 }
@@ -254,23 +259,21 @@ func (m *machine) Report(r *wire.Report) {
 		return
 	}
 	for _, delay := range m.journey(m.dice) {
-		e := m.shard.post(int32(m.Workload.Hosts), m.now+delay)
-		m.posted++
-		e.from, e.seq, e.kind, e.body = int32(m.id), m.posted, other, reportTo{m.leader, r}
+		m.tellControl(delay, reportTo{m.leader, r})
 	}
+}
+
+func (m *machine) tellControl(delay time.Duration, body any) {
+	e := m.shard.post(int32(m.Workload.Hosts), m.now+delay)
+	m.posted++
+	e.from, e.seq, e.kind, e.body = int32(m.id), m.posted, other, body
 }
 
 func (m *machine) start() {
 	m.core = host.New(m.local, host.Config{
-		Host: m.id, Incarnation: m.dice.Uint64(), Capacity: m.Workload.Link, Settings: m.settings, Trace: m.sink,
+		Host: m.id, Incarnation: m.dice.Uint64(), Capacity: m.disk.capacity, Settings: m.settings, Trace: m.sink,
 	}, m)
 	m.reattach()
-}
-
-func (m *machine) kill() {
-	m.breakLinks()
-	m.core, m.reactions = nil, m.reactions[:0]
-	m.detach()
 }
 
 func (m *machine) breakLinks() {
@@ -282,12 +285,16 @@ func (m *machine) breakLinks() {
 	}
 }
 
-func (m *machine) resume() {
+func (m *machine) handleBacklog() {
 	waiting := m.backlog
 	m.backlog = nil
 	for i := range waiting {
 		m.handle(&waiting[i])
 	}
+}
+
+func (m *machine) resume() {
+	m.handleBacklog()
 	if m.step(); m.core != nil { // the signal is handled last, as it may be in a real agent
 		m.core.Resumed(m.local)
 	}

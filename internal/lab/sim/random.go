@@ -1,8 +1,10 @@
 package sim
 
 import (
+	"cmp"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
@@ -36,9 +38,37 @@ func Random(seed uint64) (Config, error) {
 		Drift:     maxDrift, Chaos: true, Unstated: dice.IntN(4) == 0, Threads: 1,
 	}
 	c.Settings.Slice = pick(dice, 0.1, 0.1, 0.1, 0.01, 0.25, 0.4)
-	list := pick(dice, "random", "random", "random", "random", "random@0s+5s,kill-coordinators@6s+70s", "random,cut-agent@3s+70s")
+	list := pick(dice, "brief", "brief", "brief", "brief", "brief@0s+5s,kill-coordinators@6s+70s", "brief,cut-agent@3s+70s")
 	c.Faults, err = fault.Parse(list, seed, Members, w)
 	return c, err
+}
+
+// Harsh draws the run that Random does, with slow coflows added, and with faults of every kind and length.
+func Harsh(seed uint64) (Config, error) {
+	c, err := Random(seed)
+	if err != nil {
+		return c, err
+	}
+	addTrickles(c.Workload, rand.New(rand.NewPCG(seed, 0x52)))
+	c.Faults = fault.Random(seed, Members, c.Workload)
+	return c, nil
+}
+
+// addTrickles adds narrow coflows that move a little at a time for minutes, so that they are still alive and healthy
+// when a time-out expires, and cost little to simulate.
+func addTrickles(w *workload.Workload, dice *rand.Rand) {
+	const gap = 3 * time.Second
+	rate := w.Link / 2000
+	for at := gap; at < randomLength; at += gap {
+		c := workload.Coflow{ID: fmt.Sprint("trickle-", at), Tenant: dice.IntN(len(w.Tenants)), At: at, Class: "trickle"}
+		length := pick(dice, 10*time.Second, 75*time.Second, 75*time.Second, 90*time.Second)
+		for range pick(dice, 1, 1, 2) {
+			hosts := dice.Perm(w.Hosts)
+			c.Flows = append(c.Flows, workload.Flow{Src: coflow.Host(hosts[0]), Dst: coflow.Host(hosts[1]), Bytes: rate.Over(length), Produce: rate})
+		}
+		w.Coflows = append(w.Coflows, c)
+	}
+	slices.SortStableFunc(w.Coflows, func(a, b workload.Coflow) int { return cmp.Compare(a.At, b.At) })
 }
 
 func pick[T any](dice *rand.Rand, from ...T) T { return from[dice.IntN(len(from))] }

@@ -36,9 +36,11 @@ const (
 	warmUp   = 500 * time.Millisecond
 	coolDown = 500 * time.Millisecond
 	// A run in which nothing has moved or ended for this long is over.
-	patience  = 3 * time.Minute
-	maxProbes = 1000
-	maxDrift  = 200e-6
+	patience = 3 * time.Minute
+	// abandonAfter is how long the registry lets a coflow be still. One whose evidence a fault has destroyed takes so long.
+	abandonAfter = 10 * time.Minute
+	maxProbes    = 1000
+	maxDrift     = 200e-6
 	// hostsPerThread is the least work that pays for a thread's share of the waiting between windows.
 	hostsPerThread = 40
 	maxThreads     = 16
@@ -147,7 +149,7 @@ func newSimulation(c Config) (*simulation, error) {
 	c.Threads = min(cmp.Or(c.Threads, max(1, min(runtime.GOMAXPROCS(0), hosts/hostsPerThread, maxThreads))), hosts)
 	w := &world{Config: c, settings: cmp.Or(c.Settings, coflow.DefaultSettings()), hop: c.RoundTrip / 2}
 	w.settings.Scale, w.direct = c.Workload.Scale, []time.Duration{w.hop}
-	w.tickets = make([]coflow.Ticket, 1+len(c.Workload.Coflows)+maxProbes)
+	w.tickets = make([]coflow.Ticket, 1+len(c.Workload.Coflows)*w.mostRuns()+maxProbes+maxTries)
 	if c.Record != "" {
 		if err := record.Prepare(c.Record); err != nil {
 			return nil, err
@@ -181,6 +183,8 @@ func (s *simulation) newMachine(id coflow.Host) *machine {
 	m.clock = record.Clock{Offset: time.Second + time.Duration(m.dice.Int64N(int64(time.Hour))), Drift: (2*m.dice.Float64() - 1) * s.Drift}
 	m.shard, m.sink = s.engine.seat(int(id), m), s.audit.Host(id, m.clock)
 	m.app = record.NewApp(m.sink, func() coflow.Time { return m.local })
+	m.disk = s.firstDisk()
+	m.deadReaders = map[coflow.FlowKey]bool{}
 	if m.wake = coflow.Never; id%10 == 0 {
 		m.processor.rate = 2 * s.Workload.Link * coflow.Rate(s.SlowHosts)
 	}
@@ -191,9 +195,13 @@ func (s *simulation) newMachine(id coflow.Host) *machine {
 func (s *simulation) newControl() error {
 	c := &control{world: s.world, dice: rand.New(rand.NewPCG(s.Seed, 0)), registry: registry.New(), members: make([]member, Members)}
 	s.control, c.shard, c.waiters = c, s.engine.seat(s.Workload.Hosts, c), map[coflow.ID]*waiter{}
+	c.drivers = drivers{hosts: make([]hostState, s.Workload.Hosts), runs: map[coflow.ID]*run{}}
 	setup := registry.Configure{Settings: &s.settings}
 	for i, t := range s.Workload.Tenants {
 		setup.Tenants = append(setup.Tenants, registry.Tenant{ID: coflow.Tenant(i), Name: t.Name, Weight: t.Weight})
+	}
+	if s.hasLateRequests() {
+		setup.Tenants = append(setup.Tenants, s.crampedTenant())
 	}
 	for id := range coflow.Host(s.Workload.Hosts) {
 		setup.Hosts = append(setup.Hosts, registry.Host{ID: id, Name: fmt.Sprint("h", id)})
@@ -228,15 +236,21 @@ func (s *simulation) newControl() error {
 func (s *simulation) watchdog(ctx context.Context) func(coflow.Time) bool {
 	var looked, movedAt coflow.Time
 	var delivered coflow.Bytes
+	harsh, patience := s.harsh(), patience
+	if harsh {
+		patience += abandonAfter
+	}
+	healedAt := s.healedAt()
 	return func(now coflow.Time) bool {
 		if now < looked+100*time.Millisecond {
 			return false
 		}
 		looked = now
 		s.audit.Settle()
-		c, total := s.control, coflow.Bytes(0)
+		c, total, tasks := s.control, coflow.Bytes(0), 0
 		for _, m := range s.machines {
 			total += m.delivered
+			tasks += len(m.sources) + len(m.sinks)
 		}
 		if total != delivered || c.arrived < len(c.outcomes) {
 			delivered, movedAt = total, now
@@ -245,8 +259,28 @@ func (s *simulation) watchdog(ctx context.Context) func(coflow.Time) bool {
 			s.Progress(max(now-warmUp, 0), c.arrived-c.open)
 		}
 		allEnded := c.arrived == len(c.outcomes) && c.open == 0 && now >= c.endedAt+coolDown
-		return allEnded || now >= max(movedAt, c.endedAt)+patience || ctx.Err() != nil
+		// A task may outlive its coflow, and then the audit must see whether it is ever told.
+		allEnded = allEnded && (tasks == 0 || !harsh)
+		return allEnded || now >= max(movedAt, c.endedAt, healedAt)+patience || ctx.Err() != nil
 	}
+}
+
+// harsh reports whether a fault may make tasks and coflows fail, so that jobs have to run them again.
+func (c Config) harsh() bool {
+	return slices.ContainsFunc(c.Faults, func(f fault.Fault) bool {
+		destroys := f.CostsTasks() || f.Kind.StopsAgent() && f.Kind != fault.KillAgent
+		return destroys || f.Kind == fault.Tunnels || f.End()-f.Start > abandonAfter/2
+	})
+}
+
+// healedAt is when the last fault that ever ends is undone.
+func (c Config) healedAt() (last coflow.Time) {
+	for _, f := range c.Faults {
+		if f.End() != coflow.Never {
+			last = max(last, warmUp+f.End())
+		}
+	}
+	return last
 }
 
 func (s *simulation) finish() (*report.Report, error) {

@@ -39,7 +39,7 @@ func play(t *testing.T, c Config) *report.Report {
 }
 
 func TestOneSeedGivesOneResultOnAnyThreads(t *testing.T) {
-	c := scenario(t, "peak", 8, 3*time.Second, 1, "random")
+	c := scenario(t, "peak", 8, 3*time.Second, 1, "brief")
 	c.Chaos = true
 	one := play(t, c)
 	c.Threads = 2

@@ -1,0 +1,203 @@
+package audit
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/lab/record"
+)
+
+const (
+	// promptly is how long a cluster in good health may take to notice what has happened. It is well over a failover
+	// and well under the minute of the time-outs, so that whatever waits for one of those is caught.
+	promptly = 15 * time.Second
+	// inFlight is how long before a coflow is seen to fail its bytes must have stopped, if it failed for being still.
+	inFlight = 5 * time.Second
+)
+
+// checkEnding checks the parts of complete_after_ack that only long faults, tunnels and retries put to the test.
+func (m *merge) checkEnding(s *story, t *tally) {
+	if s.horizon != coflow.Never || m.doubt == anySkew {
+		return
+	}
+	seal := slices.IndexFunc(s.calls, func(c record.Call) bool { return c.Op == record.Seal && c.Result != record.Refused })
+	if seal >= 0 {
+		m.checkNothingDelivers(s, s.calls[seal], t)
+		m.checkEndsPromptly(s, t)
+	}
+	m.checkFailureHasCause(s, t)
+}
+
+// checkNothingDelivers finds a coflow that was shown complete while a tunnel or a retry was still under way. The seal
+// names neither. A tunnel counts if it was opened before the seal. A retry races with the ending that its earlier
+// attempt has earned, so it counts only if a leader has had the time to hear of it first.
+func (m *merge) checkNothingDelivers(s *story, seal record.Call, t *tally) {
+	complete := firstSeen(s.calls, func(state coflow.State) bool { return state == coflow.Complete })
+	earned := max(seal.Start, s.arrivedAt(seal.Flows))
+	for i := range s.flows {
+		f := &s.flows[i]
+		if f.out == nil || f.in == nil || complete == coflow.Never || f.in.taken.last() <= complete+m.doubt {
+			continue
+		}
+		heard := span{f.in.opened, f.in.opened + rollbackLimit}
+		switch {
+		case f.isTunnel() && f.out.opened+m.doubt < seal.Start:
+			t.breach(complete, "coflow %d was shown complete while its tunnel from host %d to host %d delivered for %v more",
+				s.id, f.src, f.dst, f.in.taken.last()-complete)
+			return
+		case !f.isTunnel() && heard.to+m.doubt < min(earned, complete) && !m.apart(f).overlaps(span{heard.from, complete}):
+			t.breach(complete, "coflow %d was shown complete while %v was still delivering to host %d", s.id, f.key, f.dst)
+			return
+		}
+	}
+}
+
+// arrivedAt is when each of the flows that a seal names had arrived whole for the first time, or coflow.Never.
+func (s *story) arrivedAt(named int) coflow.Time {
+	last, flows := always, s.flows
+	for id := range coflow.FlowID(named) {
+		whole := coflow.Never
+		for ; len(flows) > 0 && flows[0].key.Flow == id; flows = flows[1:] {
+			whole = min(whole, flows[0].wholeAt())
+		}
+		last = max(last, whole)
+	}
+	return last
+}
+
+// checkEndsPromptly finds a sealed coflow that went on waiting after all of its flows had ended well, though its own
+// hosts and the coordinators were in good health, and no fault had destroyed the evidence.
+func (m *merge) checkEndsPromptly(s *story, t *tally) {
+	done, waited := coflow.Never, lastSeenLive(s.calls)
+	for _, c := range s.calls {
+		if c.Op == record.Seal && c.Result == record.Answered && s.arrived(c.Flows) {
+			done = min(done, c.End)
+		}
+		if c.Op == record.Wait && c.Result == record.Answered && c.End-c.Start > promptly {
+			waited = max(waited, c.End)
+		}
+	}
+	for i := range s.flows {
+		if f := &s.flows[i]; f.out != nil && f.in != nil {
+			done = max(done, f.out.ended, f.in.ended)
+		} else {
+			return
+		}
+	}
+	if waited-done < promptly || m.harmed(s, waited) {
+		return
+	}
+	trouble := m.troubleOf(s.flows, record.AgentKilled, record.AgentPaused, record.AgentCut, record.PathBroken, record.Coordinators)
+	if calm := m.longestCalm(span{done, waited}, trouble); calm.to-calm.from > promptly {
+		t.breach(calm.from, "coflow %d was sealed and all its flows had ended, but it was still active %v later", s.id, calm.to-calm.from)
+	}
+}
+
+// checkFailureHasCause finds a healthy coflow that was failed. A failure has a cause if a fault has harmed one of its
+// hosts, or if no leader could have seen it move for as long as the system waits for a job.
+func (m *merge) checkFailureHasCause(s *story, t *tally) {
+	failed := firstSeen(s.calls, func(state coflow.State) bool { return state == coflow.Failed })
+	if failed == coflow.Never || len(s.flows) == 0 || m.run.Policy != coflow.Default.String() {
+		return
+	}
+	var moving []span
+	for i := range s.flows {
+		if f := &s.flows[i]; f.in != nil {
+			moving = append(moving, m.seenToMove(f)...)
+		}
+	}
+	still := spans{{s.calls[0].Start, failed}}.minus(union(moving))
+	lasted := func(d time.Duration, by coflow.Time) bool {
+		return slices.ContainsFunc(still, func(x span) bool { return x.to-x.from >= d && x.to >= by })
+	}
+	abandoned := lasted(cmp.Or(m.run.Idle, defaultIdle)-inFlight, always)
+	if !abandoned && !(m.harmed(s, failed) && lasted(rollbackLimit, failed-inFlight)) {
+		i := slices.IndexFunc(s.calls, func(c record.Call) bool { return c.State == coflow.Failed })
+		t.breach(failed, "coflow %d was failed, though it was moving or nothing had harmed it: %s", s.id, s.calls[i].Reason)
+	}
+}
+
+// seenToMove is when a flow delivered bytes while both of its agents had a leader to tell.
+func (m *merge) seenToMove(f *flow) spans {
+	var moving spans
+	for mark := range f.in.taken.marks() {
+		moving.push(mark.span)
+	}
+	return moving.minus(m.apart(f))
+}
+
+// harmed reports whether, before a time, a fault may have destroyed a flow of a coflow or the evidence that one arrived.
+func (m *merge) harmed(s *story, before coflow.Time) bool {
+	for i := range m.faults {
+		fault := &m.faults[i]
+		if fault.Start > before || fault.End < s.calls[0].Start {
+			continue
+		}
+		absent := fault.Effect == record.AgentKilled || fault.Effect == record.AgentPaused
+		lasting := fault.Effect == record.HostKilled || fault.Effect == record.DiskLost || absent && min(fault.End, before)-fault.Start >= record.LongOutage
+		for j := range s.flows {
+			if f := &s.flows[j]; touches(fault, f) && (lasting || fault.Effect == record.AgentKilled && f.isTunnel()) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// checkOrphaned finds a writer that was left waiting after its reader had died with its host, and the host was back.
+func (m *merge) checkOrphaned(f *flow, t *tally) {
+	if f.out == nil || f.taken() == 0 || f.in.clean || m.doubt == anySkew {
+		return
+	}
+	for _, fault := range m.faults {
+		died := fault.Effect == record.HostKilled && among(fault.Hosts, f.dst) && fault.Start <= f.in.ended+m.doubt && f.in.ended <= fault.End
+		waited := span{fault.End, min(f.out.ended, m.length)}
+		if !died || waited.to-waited.from <= promptly {
+			continue
+		}
+		trouble := m.troubleOf([]flow{*f}, record.AgentKilled, record.AgentPaused, record.PathBroken)
+		if calm := m.longestCalm(waited, trouble); calm.to-calm.from > promptly {
+			t.breach(fault.End, "the reader of %v died with host %d, and its sender on host %d still waited %v after that was back",
+				f.key, f.dst, f.src, waited.to-waited.from)
+		}
+	}
+}
+
+// troubleOf is when any of the flows was under a stall or a fault with one of the effects. A leader that reaches no
+// agent is trouble only until it should have handed over.
+func (m *merge) troubleOf(flows []flow, effects ...record.Effect) spans {
+	var all []span
+	for _, fault := range m.faults {
+		if fault.Effect == record.LeaderIsolated {
+			all = append(all, span{fault.Start, min(fault.End, fault.Start+promptly)})
+		}
+	}
+	for i := range flows {
+		machine, path := m.stalls.of(&flows[i])
+		all = append(all, slices.Concat(m.under(&flows[i], effects...), machine, path)...)
+	}
+	return union(all)
+}
+
+// longestCalm returns the longest part of a span that is free of trouble.
+func (m *merge) longestCalm(within span, trouble spans) (longest span) {
+	for _, calm := range (spans{within.grow(-m.doubt)}).minus(trouble) {
+		if calm.to-calm.from > longest.to-longest.from {
+			longest = calm
+		}
+	}
+	return longest
+}
+
+// readerLeft reports whether the reader of a flow that has ended may since have gone, and its receipts with it.
+func (m *merge) readerLeft(f *flow) bool {
+	return slices.ContainsFunc(m.faults, func(fault record.Fault) bool {
+		gaveUp := fault.Effect == record.AgentKilled && fault.End-fault.Start >= record.LongOutage
+		gone := gaveUp || fault.Effect == record.HostKilled || fault.Effect == record.TasksExited
+		return gone && among(fault.Hosts, f.dst) && fault.End >= f.in.ended
+	})
+}
+
+func (f *flow) isTunnel() bool { return f.key.Flow >= coflow.FirstTunnelFlow }

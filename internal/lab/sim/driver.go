@@ -1,0 +1,194 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/lab/workload"
+	"github.com/shufflefair/shufflefair/internal/registry"
+)
+
+// A job's driver does what Spark's would: it places tasks on hosts that are up, retries a task that has failed with a
+// higher attempt, and runs the whole shuffle again if its coflow fails. It does so only where an injected fault explains
+// the failure. Any other failure leaves the job unfinished, and so fails the run.
+
+const (
+	// maxRuns is how often a job registers its coflow before it gives up.
+	maxRuns = 4
+	// A task is retried after a pause between these.
+	minRetryPause = time.Millisecond
+	maxRetryPause = 300 * time.Millisecond
+)
+
+// drivers hold what the jobs know of the cluster.
+type drivers struct {
+	hosts      []hostState
+	runs       map[coflow.ID]*run // those that are admitted and have not ended
+	tunnelling int                // faults in force
+}
+
+// A hostState counts the faults in force on a host.
+type hostState struct {
+	off, agentless, lowered int
+	harmed                  bool // a fault that may cost tasks has struck it
+}
+
+// A run is one coflow of a job.
+type run struct {
+	job     *job
+	name    string
+	id      coflow.ID
+	spec    *workload.Coflow // as placed when the run began
+	start   coflow.Time
+	tunnels bool
+
+	launched   int           // how many flows have had their first attempt
+	connecting int           // how many tunnels have been asked for, and are neither open nor refused yet
+	retries    map[int]retry // the newest attempt of each flow that has needed another
+}
+
+type retry struct {
+	attempt uint32
+	spec    *workload.Flow
+}
+
+// taskNews is what a host tells a job's driver of one attempt.
+type taskNews struct {
+	key  coflow.FlowKey
+	what taskEvent
+}
+
+type taskEvent uint8
+
+const (
+	senderFailed taskEvent = iota
+	neverStarted
+	readerDied  // its retry is to run on the same host
+	readerMoved // its retry is to run on another host
+	tunnelOpened
+)
+
+func (c Config) mostRuns() int {
+	if c.harsh() {
+		return maxRuns
+	}
+	return 1
+}
+
+func (c *control) newRun(j *job) *run {
+	r := &run{job: j, name: fmt.Sprint("job-", j.index), spec: j.spec, start: c.now, tunnels: c.tunnelling > 0}
+	unusable := c.isOff
+	if j.runs > 0 {
+		r.name = fmt.Sprint(r.name, "-", j.runs)
+		unusable = c.isDown
+	}
+	j.runs++
+	if slices.ContainsFunc(j.spec.Flows, func(f workload.Flow) bool { return unusable(f.Src) || unusable(f.Dst) }) {
+		placed := *j.spec
+		placed.Flows = slices.Clone(placed.Flows)
+		for i := range placed.Flows {
+			c.place(&placed.Flows[i], unusable)
+		}
+		r.spec = &placed
+	}
+	return r
+}
+
+// isOff reports whether a host runs no tasks, which a driver knows at once.
+func (c *control) isOff(h coflow.Host) bool { return c.hosts[h].off > 0 }
+
+// isDown reports whether a host's tasks cannot send, which a driver heeds only after a failure.
+func (c *control) isDown(h coflow.Host) bool { return c.isOff(h) || c.hosts[h].agentless > 0 }
+
+// place moves the ends of a flow away from unusable hosts.
+func (c *control) place(f *workload.Flow, unusable func(coflow.Host) bool) {
+	if unusable(f.Src) {
+		f.Src = c.otherHost(f.Src, f.Dst)
+	}
+	if unusable(f.Dst) {
+		f.Dst = c.otherHost(f.Dst, f.Src)
+	}
+}
+
+// otherHost returns a host that is up, for a task that leaves one. If there is none but its peer's, the task stays.
+func (c *control) otherHost(leaving, peer coflow.Host) coflow.Host {
+	first := c.dice.IntN(len(c.hosts))
+	for i := range c.hosts {
+		h := coflow.Host((first + i) % len(c.hosts))
+		if h != leaving && h != peer && !c.isDown(h) {
+			return h
+		}
+	}
+	return leaving
+}
+
+func (r *run) flow(index int) *workload.Flow {
+	if again, retried := r.retries[index]; retried {
+		return again.spec
+	}
+	return &r.spec.Flows[index]
+}
+
+// launch starts the sender of one attempt at a flow.
+func (c *control) launch(r *run, index int, attempt uint32) {
+	key := coflow.FlowKey{Coflow: r.id, Flow: coflow.FlowID(index), Attempt: attempt}
+	if r.tunnels {
+		key.Flow += coflow.FirstTunnelFlow
+		r.connecting++
+	}
+	spec := r.flow(index)
+	c.tell(spec.Src, c.hop, &source{spec: spec, ticket: c.tickets[r.id], key: key})
+}
+
+func (c *control) hearTask(news taskNews) {
+	r := c.runs[news.key.Coflow]
+	switch {
+	case r == nil:
+	case isTunnel(news.key): // what becomes of a connection is the program's business, and no driver's
+		r.connecting--
+		c.sealIfReady(r)
+	default:
+		c.retryTask(r, news)
+	}
+}
+
+func (c *control) retryTask(r *run, news taskNews) {
+	index := int(news.key.Flow)
+	spec := *r.flow(index)
+	ofReader := news.what == readerDied || news.what == readerMoved
+	switch {
+	case news.key.Attempt < r.retries[index].attempt: // the other end's news came first
+		return
+	case ofReader && doomed(&spec, news.key): // its sender opens the next attempt by itself
+		return
+	case !c.hosts[spec.Src].harmed && !c.hosts[spec.Dst].harmed:
+		return
+	}
+	if news.what == readerMoved {
+		spec.Dst = c.otherHost(spec.Dst, spec.Src)
+	}
+	c.place(&spec, c.isDown)
+	if r.retries == nil {
+		r.retries = map[int]retry{}
+	}
+	next := retry{news.key.Attempt + 1, &spec}
+	r.retries[index] = next
+	c.after(c.between(minRetryPause, maxRetryPause), func() {
+		if c.runs[r.id] == r {
+			c.launch(r, index, next.attempt)
+		}
+	})
+}
+
+// conclude takes the coordinators' last word on a run. Whether a failure had a cause is for the audit to judge.
+func (c *control) conclude(r *run, got registry.Coflow, err error) {
+	delete(c.runs, r.id)
+	complete := err == nil && got.State == coflow.Complete
+	if !complete && r.job.runs < c.mostRuns() {
+		c.begin(r.job)
+		return
+	}
+	c.finish(r.job, complete)
+}

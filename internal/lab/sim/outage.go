@@ -1,0 +1,164 @@
+package sim
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/lab/fault"
+)
+
+// These are the times of the real agent, its client and its kernel that the simulator's shell stands in for.
+const (
+	agentPatience = time.Minute             // streams wait so long for their agent to come back
+	linkPatience  = 1500 * time.Millisecond // TCP gives up on a silent host after so long
+	savePeriod    = time.Second             // an agent writes its state to disk so often
+)
+
+var errAgentLost = errors.New("this host's agent is gone")
+
+// An outage is what a machine keeps track of while its agent is down, and across its restarts.
+type outage struct {
+	off      int         // faults in force under which the whole host is down
+	offSince coflow.Time // when the host last went down
+	deaths   int         // of the agent, so that a timer can tell that it belongs to an earlier one
+	lowered  int         // faults in force on the host's capacity
+	disk     disk
+	saving   bool // the agent has something to write to disk
+}
+
+// A disk is what an agent finds when it starts.
+type disk struct{ capacity coflow.Rate }
+
+func (w *world) firstDisk() disk { return disk{w.Workload.Link} }
+
+// saveSoon writes the agent's terms to its disk at the next turn of the real agent's timer, if they have changed.
+func (m *machine) saveSoon() {
+	if _, capacity := m.core.Terms(); capacity == m.disk.capacity || m.saving {
+		return
+	}
+	m.saving = true
+	core := m.core
+	m.after(savePeriod-m.now%savePeriod, func() {
+		m.saving = false
+		if m.core == core && m.paused == 0 {
+			_, m.disk.capacity = core.Terms()
+		}
+	})
+}
+
+// goDown starts a fault that stops the agent.
+func (m *machine) goDown(f fault.Fault) {
+	m.dead++
+	kind := f.Kind
+	wholeHost := kind == fault.KillHost || kind == fault.RebootHost
+	if m.core != nil {
+		m.stopAgent(wholeHost)
+	}
+	if f.CostsTasks() {
+		m.loseAgentLater(m.deaths)
+	}
+	switch {
+	case wholeHost:
+		m.powerOff()
+	case kind == fault.RestartAgent:
+		clear(m.confirmed)
+	case kind == fault.WipeAgent || kind == fault.RewindAgent:
+		m.disk = m.firstDisk()
+	}
+}
+
+// comeUp ends what goDown started.
+func (m *machine) comeUp(kind fault.Kind) {
+	if kind == fault.KillHost || kind == fault.RebootHost {
+		m.off--
+	}
+	m.dead--
+	if m.dead == 0 {
+		m.start()
+	}
+	if m.paused == 0 {
+		m.handleBacklog()
+	}
+}
+
+// stopAgent ends the agent's process. The kernel resets its connections, unless it dies too.
+func (m *machine) stopAgent(silently bool) {
+	if silently {
+		for peer := range m.links {
+			m.abandonLink(coflow.Host(peer))
+		}
+	} else {
+		m.breakLinks()
+	}
+	m.core = nil
+	m.detach()
+	m.endTasks(isTunnel) // tunnels run inside the agent
+	m.reactions = m.reactions[:0]
+	m.deaths++
+}
+
+// abandonLink forgets both connections with a peer, which learns of that only when TCP gives up.
+func (m *machine) abandonLink(peer coflow.Host) {
+	l := &m.links[peer]
+	if l.up {
+		m.post(peer, m.now+linkPatience, dialerGone, l.dialled)
+	}
+	if l.serving {
+		m.post(peer, m.now+linkPatience, listenerGone, l.accepted)
+	}
+	l.up, l.serving = false, false
+}
+
+// loseAgentLater fails every stream, as the client library does, each time that it has waited for the agent in vain.
+func (m *machine) loseAgentLater(death int) {
+	m.after(agentPatience, func() {
+		if m.core == nil && m.deaths == death {
+			m.endAllTasks()
+			m.loseAgentLater(death)
+		}
+	})
+}
+
+func (m *machine) powerOff() {
+	m.off++
+	m.endAllTasks()
+	m.after(linkPatience, m.handleBacklog)
+	m.offSince = m.now
+}
+
+// handleWhileOff deals with an event that reaches a host which is down, and reports whether it has. Peers get no
+// answer at first, and later their connections fail as they do with a dead agent.
+func (m *machine) handleWhileOff(e *event) bool {
+	if s, isTask := e.body.(*source); isTask {
+		m.tellDriver(s.key, neverStarted)
+		return true
+	}
+	if m.now < m.offSince+linkPatience {
+		m.backlog = append(m.backlog, *e)
+		return true
+	}
+	return false
+}
+
+func (m *machine) endAllTasks() {
+	m.endTasks(func(coflow.FlowKey) bool { return true })
+	clear(m.confirmed)
+}
+
+// endTasks fails the chosen streams while there is no agent to tell of it.
+func (m *machine) endTasks(chosen func(coflow.FlowKey) bool) {
+	for _, s := range slices.Clone(m.sources) {
+		if chosen(s.key) {
+			m.endSource(s, errAgentLost)
+		}
+	}
+	for _, s := range slices.Clone(m.sinks) {
+		if chosen(s.key) {
+			m.deadReaders[s.key] = true
+			m.endSink(s, errAgentLost)
+		}
+	}
+	m.reactions = m.reactions[:0]
+}
