@@ -113,9 +113,16 @@ func (c *Client) TryRegister(ctx context.Context, r Registration) (Coflow, error
 	return c.register(ctx, r.request())
 }
 
-// A Seal names the flows that must be acknowledged for a coflow to be complete. Flows is the set of their IDs;
-// Tunnels adds every tunnel that agents have taken for it.
-type Seal = coflow.Seal
+// A Seal names the flows that must be acknowledged for a coflow to be complete.
+type Seal struct {
+	// Flows is the set of their IDs.
+	Flows coflow.FlowSet
+	// Tunnels adds every tunnel that agents have taken for the coflow.
+	Tunnels bool
+	// Hosts goes with Tunnels, and names every host on which an entrance may have been opened. Without it every host of
+	// the cluster must confirm that it has no tunnel left, so one that is down keeps the coflow from completing.
+	Hosts []string
+}
 
 // FirstFlows names flows 0 to n-1.
 func FirstFlows(n int) Seal { return Seal{Flows: coflow.FirstFlows(n)} }
@@ -142,7 +149,7 @@ func (c *Client) SealAndWait(ctx context.Context, id ID, s Seal) (Coflow, error)
 }
 
 func (c *Client) seal(ctx context.Context, id ID, s Seal, wait *durationpb.Duration) (Coflow, error) {
-	request := &apiv1.SealRequest{Id: uint64(id), Tunnels: s.Tunnels, Wait: wait}
+	request := &apiv1.SealRequest{Id: uint64(id), Tunnels: s.Tunnels, Hosts: s.Hosts, Wait: wait}
 	for _, r := range s.Flows {
 		request.Ranges = append(request.Ranges, &apiv1.FlowRange{First: uint64(r.First), End: uint64(r.End)})
 	}

@@ -52,6 +52,7 @@ type forwarder struct {
 	*connection
 	request               tunnel.Request
 	name, ticketFile, api string
+	seal                  client.Seal
 }
 
 func (f *forwarder) run(cmd *cobra.Command, args []string) error {
@@ -88,7 +89,7 @@ func (f *forwarder) run(cmd *cobra.Command, args []string) error {
 	err = f.forward(cmd)
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(cmd.Context()), 10*time.Second)
 	defer cancel()
-	if _, unsealed := c.Seal(ctx, cf.ID, client.Seal{Tunnels: true}); unsealed != nil && err == nil {
+	if _, unsealed := c.Seal(ctx, cf.ID, f.seal); unsealed != nil && err == nil {
 		return fmt.Errorf("coflow %d is not sealed, and will expire: %w", cf.ID, unsealed)
 	}
 	return err
@@ -104,6 +105,7 @@ func (f *forwarder) forward(cmd *cobra.Command) error {
 		return err
 	}
 	f.request.Listen = t.Port
+	f.seal = client.Seal{Tunnels: true, Hosts: []string{t.Entrance}}
 	emit(cmd, map[string]string{"address": t.Address}, func(w io.Writer) {
 		fmt.Fprintf(w, "%s leads to %s:%d\n", t.Address, f.request.Host, f.request.Port)
 	})

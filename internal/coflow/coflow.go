@@ -147,4 +147,7 @@ type Seal struct {
 	Flows FlowSet
 	// Tunnels adds every tunnel that an agent has taken for the coflow by the time it learns of the seal.
 	Tunnels bool
+	// Hosts are those on which a tunnel's entrance may have been opened, in order. A tunnel needs no coordinator, so the
+	// leader cannot know them by itself: if none are named, it must hear from every host of the cluster.
+	Hosts []Host
 }

@@ -177,14 +177,16 @@ func (c *Coordinator) sealed(found registry.Coflow, err error) (*apiv1.SealRespo
 func (c call) seal(request *apiv1.SealRequest, done reply) (abandon func()) {
 	flows, err := flowsOf(request)
 	patience, impatient := patienceOf(request.Wait)
-	if err := cmp.Or(err, impatient); err != nil {
+	hosts, unknownHost := hostsNamed(c.term.Setup(), request.Hosts)
+	if err := cmp.Or(err, impatient, unknownHost); err != nil {
 		done(registry.Coflow{}, err)
 		return nil
 	}
 	if request.Wait != nil {
 		done, abandon = c.waitBeside(&waiter{coflow: coflow.ID(request.Id), patience: patience}, done)
 	}
-	seal := registry.Seal{By: c.by, Coflow: coflow.ID(request.Id), Seal: coflow.Seal{Flows: flows, Tunnels: request.Tunnels}}
+	slices.Sort(hosts)
+	seal := registry.Seal{By: c.by, Coflow: coflow.ID(request.Id), Seal: coflow.Seal{Flows: flows, Tunnels: request.Tunnels, Hosts: slices.Compact(hosts)}}
 	c.settle(done, func(r *registry.Registry) (registry.Coflow, registry.Command, error) {
 		found, err := r.CheckSeal(seal)
 		if err != nil || found.Sealed {

@@ -19,7 +19,7 @@ type acknowledger struct {
 	allFinished int
 }
 
-// An ackLog is a coflow's acknowledgements. There may be millions, so each is three varints and is never queued elsewhere.
+// An ackLog is a coflow's acknowledgements. There may be millions, so each is four varints and is never queued elsewhere.
 type ackLog struct {
 	coflow    coflow.ID
 	bytes     []byte
@@ -39,13 +39,31 @@ type echo struct {
 	upTo int
 }
 
-// acknowledge ignores a tunnel's flow, which no seal names.
-func (h *Host) acknowledge(now coflow.Time, u *use, id coflow.FlowID, receiver coflow.Host, size coflow.Bytes) {
-	if id >= coflow.FirstTunnelFlow || u.state.Ended() {
+// acknowledge notes that a flow of that size has been delivered.
+func (h *Host) acknowledge(now coflow.Time, u *use, key coflow.FlowKey, receiver coflow.Host, size coflow.Bytes) {
+	h.logAck(now, u, wire.Acked{Coflow: u.id, Flow: key.Flow, Attempt: key.Attempt, Receiver: receiver, Bytes: size})
+}
+
+// noteRetry tells the leader that a later attempt has begun or failed, since its coflow waits for it meanwhile.
+func (h *Host) noteRetry(now coflow.Time, f *flow, stage wire.Stage) {
+	if f.Key.Attempt == 0 || !f.use.ticketed {
+		return
+	}
+	ack := wire.Acked{Coflow: f.Key.Coflow, Flow: f.Key.Flow, Attempt: f.Key.Attempt, Stage: stage, Receiver: f.Peer}
+	if f.side == coflow.Ingress {
+		ack.Receiver = h.config.Host
+		h.reportBy(h.pace.Completion(now))
+	}
+	h.logAck(now, f.use, ack)
+}
+
+// logAck ignores a tunnel's flow, which no seal names.
+func (h *Host) logAck(now coflow.Time, u *use, ack wire.Acked) {
+	if ack.Flow >= coflow.FirstTunnelFlow || u.state.Ended() {
 		return
 	}
 	h.countAcks(u, 1)
-	if ack := (wire.Acked{Coflow: u.id, Flow: id, Receiver: receiver, Bytes: size}); receiver == h.config.Host {
+	if ack.Receiver == h.config.Host {
 		h.fallDue(&u.acks.own, u.acks.own.add(ack))
 		h.touchSoon(now, u)
 	} else {
@@ -53,22 +71,28 @@ func (h *Host) acknowledge(now coflow.Time, u *use, id coflow.FlowID, receiver c
 	}
 }
 
+// stageBits is the room that a Stage takes below its attempt in a log.
+const stageBits = 2
+
 // add returns the log's new length.
 func (l *ackLog) add(ack wire.Acked) int {
 	l.coflow = ack.Coflow
-	for _, n := range [...]uint64{uint64(ack.Flow), uint64(ack.Receiver), uint64(ack.Bytes)} {
+	for _, n := range [...]uint64{uint64(ack.Flow), uint64(ack.Receiver), uint64(ack.Bytes), uint64(ack.Attempt)<<stageBits | uint64(ack.Stage)} {
 		l.bytes = binary.AppendUvarint(l.bytes, n)
 	}
 	return len(l.bytes)
 }
 
 func (l *ackLog) next() wire.Acked {
-	var fields [3]uint64
+	var fields [4]uint64
 	for i := range fields {
 		n, width := binary.Uvarint(l.bytes[l.told:])
 		fields[i], l.told = n, l.told+width
 	}
-	return wire.Acked{Coflow: l.coflow, Flow: coflow.FlowID(fields[0]), Receiver: coflow.Host(fields[1]), Bytes: coflow.Bytes(fields[2])}
+	return wire.Acked{
+		Coflow: l.coflow, Flow: coflow.FlowID(fields[0]), Receiver: coflow.Host(fields[1]), Bytes: coflow.Bytes(fields[2]),
+		Attempt: uint32(fields[3] >> stageBits), Stage: wire.Stage(fields[3] & (1<<stageBits - 1)),
+	}
 }
 
 func (h *Host) fallDue(l *ackLog, upTo int) {

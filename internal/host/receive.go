@@ -53,7 +53,7 @@ type receiver struct {
 func (h *Host) Attach(now coflow.Time, t coflow.Ticket, key coflow.FlowKey, from, limit coflow.Bytes) (*Inbound, error) {
 	u, in := h.ticketedUse(now, t), h.inbound.byKey[key]
 	if in == nil {
-		if err := h.admitInbound(u, key); err != nil {
+		if err := h.admitInbound(now, u, key); err != nil {
 			return nil, err
 		}
 		in = h.newInbound(u, key)
@@ -66,6 +66,7 @@ func (h *Host) Attach(now coflow.Time, t coflow.Ticket, key coflow.FlowKey, from
 	asked := in.offset == from
 	in.reader, in.offset, in.held, in.acked, in.reviewed, in.limit = true, from, from, from, from, limit
 	in.readTo = from
+	h.noteRetry(now, &in.flow, wire.Begun)
 	h.gates[coflow.Ingress].Join(&in.lane, &u.ports[coflow.Ingress].member, u.ticket, key, from)
 	if in.linked {
 		h.answerOpen(now, in, asked)
@@ -106,7 +107,7 @@ func (h *Host) Confirm(now coflow.Time, in *Inbound) {
 	if in.linked {
 		h.reply(now, in, wire.Done)
 	}
-	h.acknowledge(now, in.use, in.Key.Flow, h.config.Host, in.offset)
+	h.acknowledge(now, in.use, in.Key, h.config.Host, in.offset)
 	h.endInbound(now, in, nil)
 }
 
@@ -124,7 +125,7 @@ func (h *Host) Reconfirm(now coflow.Time, t coflow.Ticket, key coflow.FlowKey, s
 	} else if _, known := u.ports[coflow.Ingress].past.find(key); !known && !u.state.Ended() && !h.sated(u) {
 		u.ports[coflow.Ingress].past.add(key, outcome{anyPeer: true, size: size})
 		inherited = h.inherit(u, size)
-		h.acknowledge(now, u, key.Flow, h.config.Host, size)
+		h.acknowledge(now, u, key, h.config.Host, size)
 		h.reportBy(now)
 	}
 	return inherited
@@ -268,7 +269,7 @@ func (h *Host) hearOpen(now coflow.Time, peer coflow.Host, in *Inbound, m *wire.
 			h.dispatch(now, link{peer, coflow.Ingress}, &h.message, nil)
 			return
 		}
-		err = h.admitInbound(u, m.Key)
+		err = h.admitInbound(now, u, m.Key)
 	} else if in.linked || in.opened && in.Peer != peer {
 		err = ErrDuplicateFlow
 	}

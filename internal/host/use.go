@@ -1,6 +1,7 @@
 package host
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -10,8 +11,12 @@ import (
 	"github.com/shufflefair/shufflefair/internal/wire"
 )
 
-// linger is how long an ended coflow is remembered, for a last Done that a broken link has delayed.
-const linger = 5 * time.Second
+const (
+	// linger is how long an ended coflow is remembered, and how long one end of a late retry waits for the other.
+	linger = 5 * time.Second
+	// retryWindow is how long after a coflow has completed here a flow of it may still be retried.
+	retryWindow = 5 * time.Minute
+)
 
 // longWait is how long a backlog must last to show that a flow waits for the network, and not for its programs.
 const longWait = 500 * time.Millisecond
@@ -31,11 +36,12 @@ type use struct {
 	forgetful bool // some of its received flows are no longer among the outcomes
 	vigil
 
-	terms   wire.CoflowTerms // the leader's latest, if they have a Factor
-	seal    *coflow.Seal
-	state   coflow.State
-	endedAt coflow.Time
-	told    bool // the shell, of the end
+	terms     wire.CoflowTerms // the leader's latest, if they have a Factor
+	seal      *coflow.Seal
+	state     coflow.State
+	endedAt   coflow.Time
+	stirredAt coflow.Time // when it ended, or last took a retry after that
+	told      bool        // the shell, of the end
 }
 
 type portUse struct {
@@ -69,11 +75,11 @@ func (h *Host) ticketedUse(now coflow.Time, t coflow.Ticket) *use {
 }
 
 // admitInbound says why a flow may not come in, if there is a reason.
-func (h *Host) admitInbound(u *use, key coflow.FlowKey) error {
+func (h *Host) admitInbound(now coflow.Time, u *use, key coflow.FlowKey) error {
 	switch past, _ := u.ports[coflow.Ingress].past.find(key); {
 	case past.err != nil:
 		return fmt.Errorf("%v: %w", key, past.err)
-	case u.state.Ended():
+	case u.state.Ended() && !u.takeRetry(now, key):
 		return fmt.Errorf("%v: %w", key, u.endError())
 	}
 	return h.admit(u, key, coflow.Ingress, len(h.inbound.all))
@@ -81,7 +87,7 @@ func (h *Host) admitInbound(u *use, key coflow.FlowKey) error {
 
 // admitOutbound says why a flow may not go out, if there is a reason.
 func (h *Host) admitOutbound(now coflow.Time, out *Outbound) error {
-	if out.use.state.Ended() && !out.awaitsDone(now) {
+	if out.use.state.Ended() && !out.use.takeRetry(now, out.Key) && !h.awaitsDone(now, out) {
 		return fmt.Errorf("%v: %w", out.Key, out.use.endError())
 	}
 	return h.admit(out.use, out.Key, coflow.Egress, len(h.outbound.all))
@@ -227,6 +233,9 @@ func (h *Host) closed(now coflow.Time, f *flow, err error) {
 	f.ended = true
 	p := &f.use.ports[f.side]
 	p.past.add(f.Key, outcome{peer: f.Peer, size: f.offset, err: err})
+	if err != nil && !errors.Is(err, ErrDuplicateFlow) { // A refused duplicate says nothing of the attempt itself.
+		h.noteRetry(now, f, wire.Failed)
+	}
 	if p.Open--; err == nil {
 		p.Finished++
 		f.use.read(f.movedAt)
@@ -257,31 +266,56 @@ func (h *Host) hear(now coflow.Time, l *wire.Lease) {
 	for _, e := range l.Ended {
 		if u := h.uses[e.Coflow]; u != nil && !u.state.Ended() && e.State.Ended() {
 			h.dropAcks(u)
-			u.state, u.endedAt = e.State, now
+			u.state, u.endedAt, u.stirredAt = e.State, now, now
+			u.terms.Rates = [2]coflow.Rate{}
 			h.nextReview = min(h.nextReview, now+gate.ReviewPeriod)
 			h.wrapUp(now, u)
 		}
 	}
 }
 
-// awaitsDone reports whether a flow's coflow has just completed, and the flow may lack only its Done.
-func (out *Outbound) awaitsDone(now coflow.Time) bool {
-	return out.use.state == coflow.Complete && now < out.use.endedAt+linger && (out.fin || out.takenOver)
+// takeRetry lets a later attempt into a coflow that is complete. A task can die after its reader has acknowledged a
+// flow, and the coflow can complete before the job has noticed. The task's successor must still get its bytes.
+func (u *use) takeRetry(now coflow.Time, key coflow.FlowKey) bool {
+	if u.state != coflow.Complete || key.Attempt == 0 || now >= u.endedAt+retryWindow {
+		return false
+	}
+	u.stirredAt = now
+	u.told = false
+	return true
 }
 
-// wrapUp ends an ended coflow's flows, but for those that await their Done.
-func (h *Host) wrapUp(now coflow.Time, u *use) {
-	if u.told && u.ports[coflow.Egress].Open == 0 {
-		return
+// awaitsDone reports whether a flow's coflow has completed, and the flow may lack only its Done.
+func (h *Host) awaitsDone(now coflow.Time, out *Outbound) bool {
+	return out.use.state == coflow.Complete && now < out.use.endedAt+h.config.PeerTimeout && (out.fin || out.takenOver)
+}
+
+// outlives reports whether a flow goes on although its coflow has ended. It is for the receiver to give a retry up.
+func (h *Host) outlives(now coflow.Time, f *flow) bool {
+	retry := f.use.state == coflow.Complete && f.Key.Attempt > 0
+	if in, receiving := f.lane.Flow.(*Inbound); receiving {
+		return retry && (in.reader && in.opened || now < f.use.stirredAt+linger)
 	}
-	h.failFlows(now, u, u.endError(), func(f *flow) bool {
-		out, sending := f.lane.Flow.(*Outbound)
-		return !sending || !out.awaitsDone(now)
-	})
-	if !u.told && u.ports[coflow.Egress].Open == 0 {
+	return retry || h.awaitsDone(now, f.lane.Flow.(*Outbound))
+}
+
+// receiving also counts readers whose flows have not been opened yet.
+func (u *use) receiving() bool {
+	p := &u.ports[coflow.Ingress]
+	return p.Open > 0 || len(p.member.Lanes()) > 0
+}
+
+// wrapUp ends an ended coflow's flows, but for those that outlive it. It reports whether none is left.
+func (h *Host) wrapUp(now coflow.Time, u *use) bool {
+	if u.ports[coflow.Egress].Open > 0 || u.receiving() {
+		h.failFlows(now, u, u.endError(), func(f *flow) bool { return !h.outlives(now, f) })
+	}
+	empty := u.ports[coflow.Egress].Open == 0 && !u.receiving()
+	if empty && !u.told {
 		u.told = true
 		h.shell.Ended(u.id, u.state)
 	}
+	return empty
 }
 
 func (h *Host) failFlows(now coflow.Time, u *use, err error, chosen func(*flow) bool) {
@@ -292,7 +326,7 @@ func (h *Host) failFlows(now coflow.Time, u *use, err error, chosen func(*flow) 
 			}
 		})
 	}
-	if p := &u.ports[coflow.Ingress]; p.Open > 0 || len(p.member.Lanes()) > 0 {
+	if u.receiving() {
 		h.inbound.each(func(in *Inbound) {
 			if in.use == u && chosen(&in.flow) {
 				h.failInbound(now, in, err)
@@ -316,8 +350,8 @@ func (h *Host) reviewUses(now coflow.Time) bool {
 		if !u.state.Ended() {
 			return false
 		}
-		h.wrapUp(now, u)
-		if now < u.endedAt+linger {
+		empty := h.wrapUp(now, u)
+		if !empty || now < u.stirredAt+linger {
 			return false
 		}
 		delete(h.uses, u.id)

@@ -62,10 +62,13 @@ type entry struct {
 // remember keeps two generations of ends, and forgets the older when the newer is full.
 func (b *book) remember(id coflow.ID, state coflow.State) {
 	if b.lately[0] == nil || len(b.lately[0]) == keptEnds {
-		b.lately[0], b.lately[1] = map[coflow.ID]coflow.State{}, b.lately[0]
+		b.ageEnds()
 	}
 	b.lately[0][id] = state
 }
+
+// ageEnds also runs as time passes, so that agents stop taking retries of a complete coflow once the registry has forgotten it.
+func (b *book) ageEnds() { b.lately[0], b.lately[1] = map[coflow.ID]coflow.State{}, b.lately[0] }
 
 // stateOf seldom has to wait for the registry, although a small coflow often ends before its senders have reported it.
 func (b *book) stateOf(id coflow.ID) coflow.State {

@@ -56,7 +56,6 @@ type host struct {
 	load       [2]float64  // scratch for planning rates
 	totals     [2]wire.PortTotals
 	shares     []wire.Share
-	fate       string // why it was last given up
 }
 
 func (h *host) portRate() coflow.Rate { return cmp.Or(h.capacity, h.configured) }

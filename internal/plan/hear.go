@@ -110,14 +110,25 @@ func (b *book) read(now coflow.Time, part int) {
 		}
 	}
 	b.mentions = b.mentions[:0]
-	for _, d := range b.planner.desks {
-		pile := &d.piles[part]
-		for _, ack := range pile.acks {
-			if e := b.entries[ack.Coflow]; e != nil {
-				e.acknowledge(now, ack)
+	b.readAcks(now, part)
+}
+
+// readAcks takes the retries that have begun first, so that no delivery in the same reports completes their coflows.
+func (b *book) readAcks(now coflow.Time, part int) {
+	for _, begun := range [...]bool{true, false} {
+		for _, d := range b.planner.desks {
+			for _, ack := range d.piles[part].acks {
+				if (ack.Stage == wire.Begun) != begun {
+					continue
+				}
+				if e := b.entries[ack.Coflow]; e != nil {
+					e.acknowledge(now, ack)
+				}
 			}
 		}
-		pile.acks = pile.acks[:0]
+	}
+	for _, d := range b.planner.desks {
+		d.piles[part].acks = d.piles[part].acks[:0]
 	}
 }
 
@@ -159,7 +170,7 @@ func (e *entry) hear(now coflow.Time, m *mention) {
 	u := e.uses.claim(m.number, len(e.stated))
 	isNew := u.life != m.life || u.host != m.host
 	if isNew {
-		e.retire(u)
+		e.retire(now, u)
 		u.host, u.life, u.saved = m.host, m.life, e.past.count(m.number, m.incarnation)
 		u.counted, u.proven = Count{m.number, m.incarnation, u.saved}, e.past.count(m.number, allIncarnations) > 0
 		u.spent, u.spending = e.past.count(m.number|spentMark, m.incarnation), false
@@ -244,7 +255,7 @@ func (d *desk) depart(h *host) {
 }
 
 // sweep retires the uses of hosts that have departed.
-func (p *Planner) sweep() {
+func (p *Planner) sweep(now coflow.Time) {
 	departed := false
 	for _, d := range p.desks {
 		departed, d.departed = departed || d.departed, false
@@ -254,21 +265,20 @@ func (p *Planner) sweep() {
 	}
 	for _, e := range p.active {
 		for u := range e.uses.all {
-			if u.life == u.host.life {
-				continue
+			if u.life != u.host.life {
+				e.retire(now, u)
 			}
-			if !u.host.contact && u.open() > 0 {
-				e.missing = append(e.missing, u.host)
-			}
-			e.retire(u)
 		}
 	}
 }
 
 // retire forgets a use, except for the bytes that it has delivered.
-func (e *entry) retire(u *use) {
+func (e *entry) retire(now coflow.Time, u *use) {
 	if u.life == 0 {
 		return
+	}
+	if u.open() > 0 { // Forgetting its flows does not end them.
+		e.witnesses = append(e.witnesses, witness{host: u.counted.Host, since: now})
 	}
 	e.update(u, &[2]wire.PortUse{}, false)
 	e.notify(u).coflows, u.life = -1, 0

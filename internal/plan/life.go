@@ -16,8 +16,10 @@ const (
 	CheckpointPeriod = 50 * time.Millisecond
 	// auditPeriod is how often the planner looks for lost hosts and abandoned coflows, and repeats its endings.
 	auditPeriod = time.Second
-	// A coflow that needs a lost host fails once no other host has seen it change for this long.
-	stillFor = 5 * time.Second
+	// hostTimeout is how long a silent host's last report goes on counting for ranks and rates. Silence ends no coflow.
+	hostTimeout = time.Minute
+	// endsKeptFor is the number of audits after which a book asks the registry again how a coflow has ended.
+	endsKeptFor = 60
 	// gathering is long enough for every living agent to have found a new leader, and repeated its acknowledgements.
 	gathering = 3 * time.Second
 
@@ -35,7 +37,6 @@ type life struct {
 	unsaved  bool
 	ended    coflow.State // once that is durable
 	seal     *coflow.Seal
-	sealedAt coflow.Time
 	idle     time.Duration
 
 	past      Progress        // what checkpoints hold, and the counts of hosts whose agents have gone or restarted
@@ -46,9 +47,10 @@ type life struct {
 	flowBytes coflow.Bytes    // the sizes of the others
 	awaited   uint64          // flows that the seal names, and nobody has acknowledged
 	receivers receivers
+	retries   retries
+	witnesses []witness
 
 	backloggedAt coflow.Time
-	missing      []*host // lost, with unfinished flows of it
 	ending       *Ending // found, and not yet durable
 }
 
@@ -56,12 +58,19 @@ type life struct {
 type receivers map[coflow.FlowID]*neighbours
 
 type neighbours struct {
-	known uint16 // a bit for each
-	hosts [16]coflow.Host
+	known    uint16 // a bit for each
+	hosts    [16]coflow.Host
+	attempts [16]uint8 // the lowest bits are enough to tell a retry from a second use of the ID
 }
 
-// note returns the first host that was noted for the flow, and whether that was before this call.
-func (r *receivers) note(flow coflow.FlowID, host coflow.Host) (first coflow.Host, known bool) {
+// A delivery says which attempt at a flow was acknowledged, and by whom.
+type delivery struct {
+	host    coflow.Host
+	attempt uint8
+}
+
+// note returns the first delivery that was noted for the flow, and whether that was before this call.
+func (r *receivers) note(flow coflow.FlowID, d delivery) (first delivery, known bool) {
 	if *r == nil {
 		*r = receivers{}
 	}
@@ -70,10 +79,12 @@ func (r *receivers) note(flow coflow.FlowID, host coflow.Host) (first coflow.Hos
 		n = new(neighbours)
 		(*r)[flow/16] = n
 	}
-	if known = n.known&(1<<i) != 0; !known {
-		n.known, n.hosts[i] = n.known|1<<i, host
+	known = n.known&(1<<i) != 0
+	if !known {
+		n.known |= 1 << i
+		n.hosts[i], n.attempts[i] = d.host, d.attempt
 	}
-	return n.hosts[i], known
+	return delivery{n.hosts[i], n.attempts[i]}, known
 }
 
 // Seal tells the planner which flows complete a coflow.
@@ -82,11 +93,14 @@ func (p *Planner) Seal(now coflow.Time, id coflow.ID, s coflow.Seal) {
 	if e == nil || e.seal != nil {
 		return
 	}
-	e.seal, e.sealedAt, e.activeAt = &s, now, now
+	e.seal = &coflow.Seal{Flows: s.Flows, Tunnels: s.Tunnels} // Leases repeat this, and need no hosts.
+	e.activeAt = now
+	e.retries.keepTo(s.Flows)
 	acked := e.past.Acked.Union(coflow.SetOf(e.newAcks))
 	e.awaited = acked.Union(s.Flows).Len() - acked.Len()
 	e.book.sealed = append(e.book.sealed, e)
 	if s.Tunnels {
+		e.summon(now, s.Hosts)
 		p.sealing = append(p.sealing, e)
 	}
 	e.settle(now)
@@ -105,12 +119,28 @@ func (e *entry) acknowledge(now coflow.Time, ack wire.Acked) {
 	if e.ending != nil {
 		return
 	}
-	first, known := e.receivers.note(ack.Flow, ack.Receiver)
+	if ack.Attempt > 0 && (e.seal == nil || e.seal.Flows.Has(ack.Flow)) && e.retries.note(ack) {
+		e.activeAt = now
+		e.unsaved = true
+	}
+	if ack.Stage == wire.Delivered {
+		e.deliver(now, ack)
+	}
+	if e.acked > MaxFlows || e.footprint() > maxNeighbourhoods {
+		e.end(coflow.Failed, fmt.Sprintf("it has too many flows: use at most %d in one coflow, and number them densely", MaxFlows))
+	}
+	e.settle(now)
+}
+
+// deliver counts a flow towards the seal once, however many of its attempts arrive.
+func (e *entry) deliver(now coflow.Time, ack wire.Acked) {
+	this := delivery{ack.Receiver, uint8(ack.Attempt)}
+	first, known := e.receivers.note(ack.Flow, this)
 	if known {
 		// Two flows with one ID would stand for one another, and the coflow could complete with either missing.
-		if first != ack.Receiver {
-			e.end(coflow.Failed, fmt.Sprintf("flow %d was received by both host %d and host %d: give each flow its own ID",
-				ack.Flow, first, ack.Receiver))
+		if p := e.book.planner; first.attempt == this.attempt && first.host != this.host {
+			e.end(coflow.Failed, fmt.Sprintf("attempt %d of flow %d was received by both %s and %s: give each flow its own ID, and a retry a higher attempt",
+				ack.Attempt, ack.Flow, p.name(first.host), p.name(this.host)))
 		}
 		return
 	}
@@ -123,11 +153,10 @@ func (e *entry) acknowledge(now coflow.Time, ack wire.Acked) {
 			e.awaited--
 		}
 	}
-	if e.acked > MaxFlows || len(e.receivers) > maxNeighbourhoods {
-		e.end(coflow.Failed, fmt.Sprintf("it has too many flows: use at most %d in one coflow, and number them densely", MaxFlows))
-	}
-	e.settle(now)
 }
+
+// footprint measures the memory that a coflow's flows take, in neighbourhoods.
+func (e *entry) footprint() int { return len(e.receivers) + len(e.retries.byFlow) }
 
 // settle completes a coflow without tunnels, if it can.
 func (e *entry) settle(now coflow.Time) {
@@ -138,27 +167,7 @@ func (e *entry) settle(now coflow.Time) {
 
 // allAcked gives agents a while to repeat what a checkpoint already says, since that lacks the flows' sizes.
 func (e *entry) allAcked(now coflow.Time) bool {
-	return e.awaited == 0 && (e.unheard == 0 || now >= e.book.planner.since+gathering)
-}
-
-// finishSealing completes coflows with tunnels. No seal can name those, and a host may have one that it has not yet
-// reported, so every host that is not lost must first have reported since the seal.
-func (p *Planner) finishSealing(now coflow.Time) {
-	if len(p.sealing) == 0 {
-		return
-	}
-	fresh := coflow.Never
-	for _, h := range p.roll {
-		if !p.lost(now, h) {
-			fresh = min(fresh, h.freshAt)
-		}
-	}
-	p.sealing = slices.DeleteFunc(p.sealing, func(e *entry) bool {
-		if !e.ended.Ended() && e.sealedAt < fresh && e.open == 0 && len(e.missing) == 0 && e.allAcked(now) {
-			e.end(coflow.Complete, "")
-		}
-		return e.ended.Ended() || e.ending != nil
-	})
+	return e.awaited == 0 && e.retries.running == 0 && (e.unheard == 0 || now >= e.book.planner.since+gathering)
 }
 
 // end takes the receivers' counts, which include aborted attempts, unless the finished flows alone come to more. They do
@@ -170,64 +179,63 @@ func (e *entry) end(state coflow.State, reason string) {
 	}
 }
 
-func (p *Planner) lost(now coflow.Time, h *host) bool { return now-h.heardAt >= p.config.HostTimeout }
-
-// lose gives a host up. Its coflows do not fail at once: it may be cut off only from us, and still be moving their bytes.
-func (p *Planner) lose(h *host, how string) {
-	p.deskOf(h.id).depart(h)
-	h.fate = how
-}
-
-// audit finds the coflows that will never complete, and repeats the endings that have not become durable.
+// audit fails the coflows that are abandoned, and repeats the endings that have not become durable.
 func (p *Planner) audit(now coflow.Time) {
+	if overdue := now - p.nextAudit; overdue > auditPeriod {
+		p.discount(now, overdue)
+	}
 	p.nextAudit = now + auditPeriod
-	silence := fmt.Sprintf("has been silent for %v", p.config.HostTimeout)
-	for _, h := range p.roll {
-		if h.contact && p.lost(now, h) {
-			p.lose(h, silence)
+	p.audits++
+	if p.audits%endsKeptFor == 0 {
+		for _, b := range p.books {
+			b.ageEnds()
 		}
 	}
-	p.sweep()
+	for _, h := range p.roll {
+		if h.contact && now-h.heardAt >= hostTimeout {
+			p.deskOf(h.id).depart(h)
+		}
+	}
+	p.sweep(now)
 	for _, e := range p.active {
 		if e.ending != nil {
 			e.book.endings = append(e.book.endings, *e.ending)
 			continue
 		}
 		e.settle(now)
-		e.missing = slices.DeleteFunc(e.missing, func(h *host) bool { return h.contact })
-		if len(e.missing) > 0 && now-e.activeAt >= stillFor {
-			e.end(coflow.Failed, fmt.Sprintf("host %d %s", e.missing[0].id, e.missing[0].fate))
-		}
+		e.witnesses = slices.DeleteFunc(e.witnesses, p.excused)
 		if e.moving != [2]int{} {
 			e.backloggedAt = now
 		}
-		quiet := now - max(e.activeAt, e.backloggedAt)
-		if quiet >= p.config.HostTimeout { // its host may have died before this leader could hear from it
-			for _, id := range e.stated {
-				if h := p.hosts[id]; h != nil && p.lost(now, h) {
-					e.end(coflow.Failed, fmt.Sprintf("host %d %s", id, silence))
-				}
-			}
-		}
-		if e.idle > 0 && quiet >= e.idle {
-			e.end(coflow.Failed, fmt.Sprintf("abandoned: no flow has opened, moved or finished for %v", e.idle))
+		if e.idle > 0 && now-max(e.activeAt, e.backloggedAt) >= e.idle {
+			e.end(coflow.Failed, fmt.Sprintf("abandoned: no flow was seen to open, move or finish for %v%s", e.idle, e.lacks()))
 		}
 	}
 	p.curb()
+}
+
+// discount leaves out a span for which the leader itself did not run. It heard nothing then, whatever hosts and jobs did.
+func (p *Planner) discount(now coflow.Time, span time.Duration) {
+	for _, h := range p.roll {
+		h.heardAt = min(h.heardAt+span, now)
+	}
+	for _, e := range p.active {
+		e.activeAt = min(max(e.activeAt, e.backloggedAt)+span, now)
+	}
 }
 
 // curb fails the largest coflows of a tenant that has too many flows to remember, before they cost every tenant its leader.
 func (p *Planner) curb() {
 	var large []*entry
 	for _, e := range p.active {
-		if e.ending == nil && len(e.receivers) > fewNeighbourhoods {
+		if e.ending == nil && e.footprint() > fewNeighbourhoods {
 			large = append(large, e)
 		}
 	}
-	slices.SortStableFunc(large, func(a, b *entry) int { return cmp.Compare(len(a.receivers), len(b.receivers)) })
+	slices.SortStableFunc(large, func(a, b *entry) int { return cmp.Compare(a.footprint(), b.footprint()) })
 	kept := map[coflow.Tenant]int{}
 	for _, e := range large {
-		if kept[e.ticket.Tenant] += len(e.receivers); kept[e.ticket.Tenant] > p.config.tenantNeighbourhoods {
+		if kept[e.ticket.Tenant] += e.footprint(); kept[e.ticket.Tenant] > p.config.tenantNeighbourhoods {
 			e.end(coflow.Failed, "its tenant's active coflows have too many flows between them: run fewer at once, and number their flows densely")
 		}
 	}
@@ -262,6 +270,7 @@ func (p *Planner) Checkpoint() []Progress {
 
 func (e *entry) save() Progress {
 	changed := Progress{Coflow: e.ticket.Coflow, Counts: slices.Grow(e.newCounts, len(e.uses.places)/2+1), Acked: coflow.SetOf(e.newAcks)}
+	changed.Retries = e.retries.save()
 	for u := range e.uses.all {
 		if u.counted.Bytes > u.saved {
 			changed.Counts, u.saved = append(changed.Counts, u.counted), u.counted.Bytes

@@ -25,8 +25,6 @@ const (
 	manyHosts  = 800
 	leastGap   = 18 * time.Millisecond
 	gapPerHost = 6 * time.Microsecond
-
-	defaultHostTimeout = time.Minute
 )
 
 // A Planner is one leader's view of the cluster. Its methods are not safe for concurrent use.
@@ -40,6 +38,7 @@ type Planner struct {
 	revision uint64 // of the setup
 	rules    *policy.Rules
 	weights  map[coflow.Tenant]float64
+	names    map[coflow.Host]string
 	gap      time.Duration
 	since    coflow.Time
 
@@ -49,15 +48,15 @@ type Planner struct {
 	hosts   map[coflow.Host]*host
 	roll    []*host  // the same, by number
 	active  []*entry // of all books, in no order
-	sealing []*entry // sealed with tunnels, and waiting to hear from every host
+	sealing []*entry // sealed with tunnels, and waiting for their witnesses
 
 	nextAudit, nextRates coflow.Time
+	audits               uint64
 	checkpoints          uint64
 }
 
 // New returns a planner that knows nothing yet.
 func New(now coflow.Time, c Config) *Planner {
-	c.HostTimeout = cmp.Or(c.HostTimeout, defaultHostTimeout)
 	c.tenantNeighbourhoods = cmp.Or(c.tenantNeighbourhoods, tenantNeighbourhoods)
 	p := &Planner{
 		config:    c,
@@ -91,6 +90,7 @@ func (p *Planner) spread(rows int, do func(part int)) {
 // Configure takes the operator's settings. Hosts learn of them with their next leases, within a heartbeat.
 func (p *Planner) Configure(now coflow.Time, c Cluster) {
 	p.revision = c.Revision
+	p.names = c.Names
 	newRules := c.Settings != p.rules.Settings
 	if p.weights = c.Weights; newRules {
 		p.rules = policy.New(c.Settings)
@@ -105,7 +105,7 @@ func (p *Planner) Configure(now coflow.Time, c Cluster) {
 	p.roll = slices.DeleteFunc(p.roll, func(h *host) bool {
 		_, kept := c.Hosts[h.id]
 		if !kept {
-			p.lose(h, "was removed from the cluster")
+			p.deskOf(h.id).depart(h)
 			delete(p.hosts, h.id)
 		}
 		return !kept
@@ -143,7 +143,8 @@ func (p *Planner) Admit(now coflow.Time, a Admission) {
 	}
 	e := &entry{book: b, ticket: a.Ticket, weight: p.weigh(a.Ticket), stated: a.Hosts, index: len(p.active), admittedAt: now}
 	e.life = life{idle: a.Idle, activeAt: now}
-	e.past.Merge(a.Progress)
+	e.past.Merge(Progress{Counts: a.Progress.Counts, Acked: a.Progress.Acked})
+	e.retries.restore(a.Progress.Retries)
 	e.service, e.acked, e.unheard = e.past.Service(), e.past.Acked.Len(), e.past.Acked.Len()
 	for _, c := range e.past.Counts {
 		e.busiest = max(e.busiest, c.Bytes)
@@ -173,7 +174,7 @@ func (p *Planner) Plan(now coflow.Time, emit func(*wire.Lease)) {
 		p.audit(now)
 	}
 	if now >= p.nextRates {
-		p.sweep()
+		p.sweep(now)
 	}
 	rows := 0
 	for _, b := range p.books {

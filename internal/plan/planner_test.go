@@ -258,18 +258,6 @@ func TestAgentsAreToldOnlyOfEndsThatAreKnown(t *testing.T) {
 	}
 }
 
-func TestASilentHostFailsOnlyACoflowThatHasStopped(t *testing.T) {
-	l := newTerm(t, Progress{})
-	l.report(0, receiving(1, 1))
-	for n := range coflow.Bytes(90) {
-		l.report(1, receiving(n, 1))
-		l.pass(time.Second)
-	}
-	l.want(coflow.Active, "")
-	l.pass(7 * time.Second)
-	l.want(coflow.Failed, "host 0 has been silent")
-}
-
 func TestTunnelsCompleteOnlyOnceEveryHostHasSpoken(t *testing.T) {
 	l := newTerm(t, Progress{})
 	beat := func(hosts ...coflow.Host) {
@@ -324,8 +312,8 @@ func TestEachFlowKeepsItsOwnFirstReceiver(t *testing.T) {
 	var r receivers
 	for round := range coflow.Host(2) {
 		for flow := range coflow.FlowID(40) {
-			if first, known := r.note(flow, coflow.Host(flow)+round); first != coflow.Host(flow) || known != (round > 0) {
-				t.Fatalf("round %d: flow %d has the receiver %d, known %v", round, flow, first, known)
+			if first, known := r.note(flow, delivery{host: coflow.Host(flow) + round}); first.host != coflow.Host(flow) || known != (round > 0) {
+				t.Fatalf("round %d: flow %d has the receiver %d, known %v", round, flow, first.host, known)
 			}
 		}
 	}

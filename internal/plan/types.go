@@ -15,8 +15,6 @@ import (
 // Config is fixed for a planner's life, which is one leader's term.
 type Config struct {
 	Epoch, Term uint64
-	// HostTimeout is how long a host may be silent before it counts as lost, and coflows that need it fail.
-	HostTimeout time.Duration
 	// StateOf asks the registry about a coflow that an agent mentions and the planner does not hold.
 	StateOf func(coflow.ID) coflow.State
 	// Spread, which is optional, calls do for each part on up to so many threads, and returns when all are done.
@@ -32,6 +30,7 @@ type Cluster struct {
 	Settings coflow.Settings
 	Weights  map[coflow.Tenant]float64
 	Hosts    map[coflow.Host]coflow.Rate // every known host's capacity, or 0 to take its agent's word
+	Names    map[coflow.Host]string      // for the reasons why coflows fail; optional
 }
 
 // An Admission is an active coflow, as the registry knows it.
@@ -53,9 +52,10 @@ type Ending struct {
 
 // Progress is a checkpoint of one coflow, or the part of it that has changed.
 type Progress struct {
-	Coflow coflow.ID
-	Counts []Count // once merged, sorted by host and then incarnation
-	Acked  coflow.FlowSet
+	Coflow  coflow.ID
+	Counts  []Count // once merged, sorted by host and then incarnation
+	Acked   coflow.FlowSet
+	Retries []Retry // sorted by flow
 }
 
 // A Count is what one incarnation of one agent has received. Keeping them apart lets a new leader add what an agent
@@ -96,6 +96,7 @@ func (p *Progress) Merge(more Progress) {
 		i++
 	}
 	p.Acked = p.Acked.Union(more.Acked)
+	p.Retries = mergeRetries(p.Retries, more.Retries)
 }
 
 // Service is the attained service that the checkpoint vouches for.

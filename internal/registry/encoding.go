@@ -115,6 +115,9 @@ func (c *coder) sealCommand(s *Seal) {
 func (c *coder) seal(s *coflow.Seal) {
 	list(c, &s.Flows, (*coder).flowRange)
 	c.flag(&s.Tunnels)
+	if c.since(2) {
+		list(c, &s.Hosts, number)
+	}
 }
 
 func (c *coder) flowRange(r *coflow.FlowRange) {
@@ -156,6 +159,13 @@ func (c *coder) progress(p *plan.Progress) {
 		number(c, &count.Bytes)
 	})
 	list(c, &p.Acked, (*coder).flowRange)
+	if c.since(2) {
+		list(c, &p.Retries, func(c *coder, r *plan.Retry) {
+			number(c, &r.Flow)
+			number(c, &r.Begun)
+			number(c, &r.Over)
+		})
+	}
 }
 
 func (c *coder) configure(x *Configure) {

@@ -82,7 +82,10 @@ type Seal struct {
 var sealTable = crc64.MakeTable(crc64.ECMA)
 
 func (s Seal) digest() uint64 {
-	var encoded coder
+	encoded := coder{format: 1} // Seals that were made before they could name hosts keep their digests.
+	if len(s.Seal.Hosts) > 0 {
+		encoded.format = 2
+	}
 	encoded.seal(&s.Seal)
 	return crc64.Checksum(encoded.buf, sealTable)
 }
@@ -95,6 +98,8 @@ func (r *Registry) CheckSeal(s Seal) (Coflow, error) {
 	case len(s.Seal.Flows) > MaxSealRanges:
 		return Coflow{}, fmt.Errorf("%w seal: it has %d ranges of flows and may have %d: number the flows densely",
 			ErrInvalid, len(s.Seal.Flows), MaxSealRanges)
+	case len(s.Seal.Hosts) > 0 && !s.Seal.Tunnels:
+		return Coflow{}, fmt.Errorf("%w seal: its hosts say where tunnels were opened, so name them only in a seal of tunnels", ErrInvalid)
 	case s.Seal.Flows.Len() > plan.MaxFlows:
 		return Coflow{}, fmt.Errorf("%w seal: it names %d flows and may name %d: divide the work among several coflows",
 			ErrInvalid, s.Seal.Flows.Len(), plan.MaxFlows)
@@ -104,7 +109,7 @@ func (r *Registry) CheckSeal(s Seal) (Coflow, error) {
 	case err != nil:
 		return Coflow{}, err
 	case c.Sealed && c.digest != s.digest():
-		return Coflow{}, fmt.Errorf("%w: coflow %d is already sealed with other flows", ErrConflict, c.ID)
+		return Coflow{}, fmt.Errorf("%w: coflow %d is already sealed with other flows or hosts", ErrConflict, c.ID)
 	case !c.Sealed && c.State.Ended():
 		return Coflow{}, fmt.Errorf("%w: coflow %d is already %v: %s", ErrConflict, c.ID, c.State, c.Reason)
 	}
@@ -208,7 +213,7 @@ func (saved Checkpoint) apply(r *Registry, _ coflow.Time) (Coflow, error) {
 }
 
 func (l *liveState) copyProgress(id coflow.ID) plan.Progress {
-	return plan.Progress{Coflow: id, Counts: slices.Clone(l.progress.Counts), Acked: slices.Clone(l.progress.Acked)}
+	return plan.Progress{Coflow: id, Counts: slices.Clone(l.progress.Counts), Acked: slices.Clone(l.progress.Acked), Retries: l.progress.Retries}
 }
 
 // Expire fails coflows that have queued for too long, and forgets those that ended long enough ago.

@@ -100,12 +100,14 @@ func (s *Setup) cluster() plan.Cluster {
 		Settings: s.Settings,
 		Weights:  make(map[coflow.Tenant]float64, len(s.Tenants)),
 		Hosts:    make(map[coflow.Host]coflow.Rate, len(s.Hosts)),
+		Names:    make(map[coflow.Host]string, len(s.Hosts)),
 	}
 	for _, t := range s.Tenants {
 		c.Weights[t.ID] = t.Weight
 	}
 	for _, h := range s.Hosts {
 		c.Hosts[h.ID] = h.Capacity
+		c.Names[h.ID] = h.Name
 	}
 	return c
 }

@@ -45,7 +45,9 @@ type Event struct {
 	Kind Kind   `json:"event"`
 	Host string `json:"host,omitempty"` // with Listening
 	Port int    `json:"port,omitempty"` // with Listening
-	From string `json:"from,omitempty"` // the connection's address
+	// Entrance comes with Listening, and is the cluster's name for this host, which the coflow's seal should name.
+	Entrance string `json:"entrance,omitempty"`
+	From     string `json:"from,omitempty"` // the connection's address
 	Error
 }
 
@@ -59,7 +61,7 @@ func (s *Service) routes() http.Handler {
 	mux.HandleFunc("POST /v1/tunnel", s.serveTunnel)
 	mux.Handle("POST /v1/hello", relay(s, s.hello))
 	mux.Handle("POST /v1/register", relay(s, register))
-	mux.Handle("POST /v1/seal", relay(s, seal))
+	mux.Handle("POST /v1/seal", relay(s, s.seal))
 	return mux
 }
 
@@ -85,7 +87,7 @@ func (s *Service) serveTunnel(w http.ResponseWriter, r *http.Request) {
 	}
 	w.Header().Set("Content-Type", "application/x-ndjson")
 	local := e.listener.Addr().(*net.TCPAddr)
-	for event, more := (Event{Kind: Listening, Host: local.IP.String(), Port: local.Port}), true; more; {
+	for event, more := (Event{Kind: Listening, Host: local.IP.String(), Port: local.Port, Entrance: s.node.Self.Name}), true; more; {
 		if json.NewEncoder(w).Encode(event) != nil || http.NewResponseController(w).Flush() != nil {
 			return
 		}
@@ -202,10 +204,15 @@ func register(ctx context.Context, caller *client.Client, r registration) (any, 
 }
 
 type sealing struct {
-	ID client.ID `json:"id"`
+	ID    client.ID `json:"id"`
+	Hosts []string  `json:"hosts"`
 }
 
-func seal(ctx context.Context, caller *client.Client, r sealing) (any, error) {
-	_, err := caller.Seal(ctx, r.ID, client.Seal{Tunnels: true})
+// seal adds this host to a list of hosts, so that an empty list does not read as no list, which stands for all hosts.
+func (s *Service) seal(ctx context.Context, caller *client.Client, r sealing) (any, error) {
+	if r.Hosts != nil {
+		r.Hosts = append(r.Hosts, s.node.Self.Name)
+	}
+	_, err := caller.Seal(ctx, r.ID, client.Seal{Tunnels: true, Hosts: r.Hosts})
 	return object{}, err
 }

@@ -13,10 +13,11 @@ import (
 
 // A Tunnel is an entrance, as the program that asked for it sees it.
 type Tunnel struct {
-	Address string // to connect to
-	Port    uint16
-	body    io.Closer
-	events  *json.Decoder
+	Address  string // to connect to
+	Port     uint16
+	Entrance string // the name of its host
+	body     io.Closer
+	events   *json.Decoder
 }
 
 var direct = &http.Client{Transport: &http.Transport{DisableKeepAlives: true}}
@@ -36,6 +37,7 @@ func Open(ctx context.Context, api string, r Request) (*Tunnel, error) {
 	first, err := t.Next()
 	if err == nil && first.Kind == Listening {
 		t.Address, t.Port = net.JoinHostPort(first.Host, strconv.Itoa(first.Port)), uint16(first.Port)
+		t.Entrance = first.Entrance
 		return t, nil
 	}
 	t.Close()

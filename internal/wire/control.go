@@ -45,13 +45,25 @@ type PortUse struct {
 	Waiting     bool  // a flow has long been backlogged without a break; this is told with the next change
 }
 
-// Acked says that a flow's receiving application has taken its last byte. Both of its ends say so.
+// Acked tells the leader of a stage that one attempt at a flow has reached. Most say that the flow is delivered.
 type Acked struct {
 	Coflow   coflow.ID
 	Flow     coflow.FlowID
 	Receiver coflow.Host
-	Bytes    coflow.Bytes // the flow's size
+	Bytes    coflow.Bytes // the flow's size, if it is delivered
+	Attempt  uint32
+	Stage    Stage
 }
+
+// A Stage is a step in the life of an attempt. Of a first attempt only the delivery is reported.
+type Stage uint8
+
+// The stages.
+const (
+	Delivered Stage = iota // the receiving application has taken the last byte; both ends say so
+	Begun                  // a reader has asked for the flow again
+	Failed                 // the attempt has failed; both ends say so
+)
 
 // PortTotals count everything that has passed a gate.
 type PortTotals struct{ Granted, Moved coflow.Bytes }
@@ -112,7 +124,7 @@ type CoflowTerms struct {
 	Rates  [2]coflow.Rate // by side
 }
 
-// Sealed tells a host which flows a coflow may have.
+// Sealed tells a host which flows a coflow may have. The seal's Hosts concern only the leader, which leaves them out.
 type Sealed struct {
 	Coflow coflow.ID
 	Seal   coflow.Seal

@@ -68,6 +68,8 @@ func (a *Acked) walk(f *fields) {
 	integer(f, 2, &a.Flow)
 	integer(f, 3, &a.Receiver)
 	integer(f, 4, &a.Bytes)
+	integer(f, 5, &a.Attempt)
+	integer(f, 6, &a.Stage)
 }
 
 func (t *PortTotals) walk(f *fields) {
@@ -167,6 +169,7 @@ func (s *Sealed) walk(f *fields) {
 	integer(f, 1, &s.Coflow)
 	list(f, 2, &s.Seal.Flows, walkFlowRange)
 	boolean(f, 3, &s.Seal.Tunnels)
+	list(f, 4, &s.Seal.Hosts, func(h *coflow.Host, f *fields) { integer(f, 1, h) })
 }
 
 func walkFlowRange(r *coflow.FlowRange, f *fields) {

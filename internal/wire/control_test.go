@@ -71,7 +71,7 @@ func TestDecodingLeavesNothingOfTheLastMessage(t *testing.T) {
 		&Report{Uses: []Use{{}}, Acks: []Acked{}, Shares: []Share{}},
 		&Lease{
 			Settings: coflow.DefaultSettings(), Tenants: []TenantTerms{{}}, Coflows: []CoflowTerms{{}},
-			Sealed: []Sealed{{Seal: coflow.Seal{Flows: coflow.FlowSet{}}}}, Ended: []Ended{},
+			Sealed: []Sealed{{Seal: coflow.Seal{Flows: coflow.FlowSet{}, Hosts: []coflow.Host{}}}}, Ended: []Ended{},
 		},
 	}
 	for i, sent := range sparse {

@@ -34,7 +34,8 @@ func newLongTrial(t *testing.T) trial {
 
 func TestAHostThatNeverReturns(t *testing.T) {
 	x := newLongTrial(t)
-	c := x.register("doomed")
+	c, err := x.Register(x.ctx, client.Registration{Name: "doomed", IdleTimeout: 30 * time.Second})
+	x.expect("a registration", err, nil)
 	x.expect("a seal", errorOf(x.Seal(x.ctx, c.ID, client.FirstFlows(1))), nil)
 	time.AfterFunc(2*time.Second, x.hosts[1].kill)
 	if err := x.move(c.Ticket, 0, "h1", 20e6); !errors.Is(err, client.ErrPeerLost) && !errors.Is(err, client.ErrCoflowEnded) {

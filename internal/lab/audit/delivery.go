@@ -2,7 +2,6 @@ package audit
 
 import (
 	"cmp"
-	"slices"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/lab/record"
@@ -88,7 +87,7 @@ func (m *merge) checkCompletion(s *story, t *tally) {
 		return
 	}
 	idle, grace := m.idleFrom(s), cmp.Or(m.run.Idle, defaultIdle)
-	if sealed != coflow.Never && s.arrived(named) || m.stranded(s) {
+	if sealed != coflow.Never && s.arrived(named) {
 		grace = 0 // there is no job to wait for
 	}
 	if s.horizon == coflow.Never && m.outlasts(idle+grace, lastSeenLive(s.calls)) {
@@ -105,15 +104,6 @@ func (s *story) arrived(named int) bool {
 		}
 	}
 	return next >= named
-}
-
-// stranded reports whether a flow was under way on a host when that went for good, and had been for long enough that
-// a leader must know. A younger flow fails at its live end, and the coflow waits for its job like any other.
-func (m *merge) stranded(s *story) bool {
-	return slices.ContainsFunc(s.flows, func(f flow) bool {
-		gone := min(m.goneAt(f.src), m.goneAt(f.dst))
-		return f.out != nil && f.out.opened+rollbackLimit <= gone && gone < min(f.out.ended, f.wholeAt())
-	})
 }
 
 func (m *merge) checkAcknowledged(s *story, named int, complete coflow.Time, t *tally) {

@@ -125,9 +125,9 @@ func TestCompleteAfterAck(t *testing.T) {
 			j.call(40*ms, record.Call{Op: record.Wait, Coflow: j.id, End: 20 * sec, Result: record.Unanswered})
 		})},
 		plant{"abandoned and never ends", "still not ended", whole(func(j *job) { j.get(15*sec, coflow.Active, 200) })},
-		plant{"its host never returns, and it never ends", "still not ended 10s later", pair(func(j *job, _ *stream) {
+		plant{"its host never returns, and it never ends", "still not ended", pair(func(j *job, _ *stream) {
 			j.fault(record.AgentKilled, 1010*ms, coflow.Never, 3)
-			j.get(12*sec, coflow.Active, 100)
+			j.get(15*sec, coflow.Active, 100)
 		})},
 		plant{"its host went at once, and not even the idle time-out ends it", "still not ended", pair(func(j *job, _ *stream) {
 			j.fault(record.AgentKilled, 15*ms, coflow.Never, 3)

@@ -534,7 +534,10 @@ type SealRequest struct {
 	Tunnels bool `protobuf:"varint,4,opt,name=tunnels,proto3" json:"tunnels,omitempty"`
 	// If set, the answer is held as Wait's is, with this timeout. That spares a short shuffle a call.
 	// If the wait cannot go on, as when the leader changes, the answer is the seal's own: go on with Wait.
-	Wait          *durationpb.Duration `protobuf:"bytes,5,opt,name=wait,proto3" json:"wait,omitempty"`
+	Wait *durationpb.Duration `protobuf:"bytes,5,opt,name=wait,proto3" json:"wait,omitempty"`
+	// With tunnels, the name of every host on which an entrance may have been opened. Only these must then confirm that
+	// their tunnels are over. If there are none, every host of the cluster must, and one that is down holds the coflow up.
+	Hosts         []string `protobuf:"bytes,6,rep,name=hosts,proto3" json:"hosts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -600,6 +603,13 @@ func (x *SealRequest) GetTunnels() bool {
 func (x *SealRequest) GetWait() *durationpb.Duration {
 	if x != nil {
 		return x.Wait
+	}
+	return nil
+}
+
+func (x *SealRequest) GetHosts() []string {
+	if x != nil {
+		return x.Hosts
 	}
 	return nil
 }
@@ -1286,14 +1296,15 @@ const file_shufflefair_v1_coflow_proto_rawDesc = "" +
 	"\x06coflow\x18\x01 \x01(\v2\x16.shufflefair.v1.CoflowR\x06coflow\"3\n" +
 	"\tFlowRange\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x10\n" +
-	"\x03end\x18\x02 \x01(\x04R\x03end\"\xba\x01\n" +
+	"\x03end\x18\x02 \x01(\x04R\x03end\"\xd0\x01\n" +
 	"\vSealRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1f\n" +
 	"\vfirst_flows\x18\x02 \x01(\x04R\n" +
 	"firstFlows\x121\n" +
 	"\x06ranges\x18\x03 \x03(\v2\x19.shufflefair.v1.FlowRangeR\x06ranges\x12\x18\n" +
 	"\atunnels\x18\x04 \x01(\bR\atunnels\x12-\n" +
-	"\x04wait\x18\x05 \x01(\v2\x19.google.protobuf.DurationR\x04wait\">\n" +
+	"\x04wait\x18\x05 \x01(\v2\x19.google.protobuf.DurationR\x04wait\x12\x14\n" +
+	"\x05hosts\x18\x06 \x03(\tR\x05hosts\">\n" +
 	"\fSealResponse\x12.\n" +
 	"\x06coflow\x18\x01 \x01(\v2\x16.shufflefair.v1.CoflowR\x06coflow\"7\n" +
 	"\rCancelRequest\x12\x0e\n" +
