@@ -73,6 +73,7 @@ type Agent struct {
 	directory directory
 	links     [2]map[coflow.Host]*link // by side
 	wideLinks int
+	sending   map[coflow.Host]int // how many flows go to each peer that has any
 	sessions  map[*session]struct{}
 	handing   []*session                                     // have parcels
 	offers    map[coflow.ID]map[coflow.FlowKey]*host.Inbound // flows that have no reader
@@ -93,6 +94,7 @@ func Start(node *config.Node[config.Host], o Options) (*Agent, error) {
 		node: node, options: o, log: cmp.Or(o.Logger, slog.New(slog.DiscardHandler)), leased: make(chan struct{}),
 		caughtUp: make(chan struct{}), incarnation: rand.Uint64(),
 		links:     [2]map[coflow.Host]*link{{}, {}},
+		sending:   map[coflow.Host]int{},
 		sessions:  map[*session]struct{}{},
 		offers:    map[coflow.ID]map[coflow.FlowKey]*host.Inbound{},
 		listeners: map[coflow.ID]*listener{},
@@ -134,6 +136,7 @@ func Start(node *config.Node[config.Host], o Options) (*Agent, error) {
 	a.running.Go(func() { a.accept(jobs, func(c net.Conn) { a.serveSession(c.(*net.UnixConn), false) }) })
 	a.running.Go(a.catchUp)
 	a.running.Go(a.tendLinks)
+	a.running.Go(a.probeSilentLinks)
 	resumed := make(chan os.Signal, 1)
 	signal.Notify(resumed, syscall.SIGCONT)
 	a.running.Go(func() { a.admitPauses(resumed) })

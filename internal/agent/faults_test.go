@@ -357,3 +357,29 @@ func TestDialThatIsNeverAnsweredIsOvertaken(t *testing.T) {
 	b.expect(errors.Join(err, sent()), nil)
 	b.expect(<-lost, context.Canceled) // and not its deadline
 }
+
+// After a long cut the callee has given its end up, and a caller with nothing left to repeat hears no reset.
+func TestHandshakeThatIsNeverAnsweredIsOvertaken(t *testing.T) {
+	b := newTestbed(t, 2)
+	void := must(net.Listen("tcp", "127.0.0.1:0"))
+	defer void.Close()
+	target := b.nodes[1].Self.Address
+	b.mu.Lock()
+	b.detour[target] = void.Addr().String()
+	b.mu.Unlock()
+	w, r := b.writer(b.client(0), 0, "h1"), b.reader(b.client(1), 0)
+	sent := inBackground(func() error { return send(w, 1000) })
+	stuck := must(void.Accept())
+	defer stuck.Close()
+	must(stuck.Read(make([]byte, 1)))
+
+	b.mu.Lock()
+	delete(b.detour, target)
+	b.mu.Unlock()
+	healed := time.Now()
+	b.expect(errors.Join(verify(r, 1000), sent()), nil)
+	t.Logf("the flow was through %v after the heal", time.Since(healed))
+	if b.agents[0].Stats().DialsFailed > 0 {
+		t.Error("the link waited for its first handshake to time out")
+	}
+}

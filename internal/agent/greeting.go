@@ -28,9 +28,10 @@ var errIncompatible = errors.New("incompatible peer")
 
 // A greeting is what an agent says of itself. Its fields go on the wire as they stand.
 type greeting struct {
-	Encrypt   bool // it wants payload encrypted
-	Leased    bool // a leader keeps its directory current
-	Directory wire.Version
+	Encrypt     bool // it wants payload encrypted
+	Leased      bool // a leader keeps its directory current
+	Directory   wire.Version
+	Incarnation uint64
 }
 
 // needsDirectoryOf reports whether the author of g is to be sent the directory of the author of other.
@@ -42,7 +43,7 @@ func (g greeting) needsDirectoryOf(other greeting) bool {
 func (a *Agent) greet(m *meeting, side coflow.Side) error {
 	a.mu.Lock()
 	directory := a.directory.Directory
-	ours := greeting{Encrypt: a.node.EncryptPayload, Leased: a.core.Leased(), Directory: directory.Version}
+	ours := greeting{Encrypt: a.node.EncryptPayload, Leased: a.core.Leased(), Directory: directory.Version, Incarnation: a.incarnation}
 	err := a.directory.checkRevoked(m.peer)
 	a.mu.Unlock()
 	if err != nil {
@@ -53,6 +54,8 @@ func (a *Agent) greet(m *meeting, side coflow.Side) error {
 		return err
 	}
 	m.encrypt = ours.Encrypt || theirs.Encrypt
+	m.incarnation = theirs.Incarnation
+	a.dropOutlived(m.peer.Host, m.incarnation)
 	switch {
 	case theirs.needsDirectoryOf(ours):
 		return sendDirectory(m.secure, side, directory)

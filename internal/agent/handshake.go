@@ -9,6 +9,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"net"
+	"sync"
 	"syscall"
 	"time"
 
@@ -24,13 +25,17 @@ import (
 const (
 	// The kernel would repeat a lost SYN only after a second, which is all that a coflow may stall. So further dials join
 	// the first, at gaps that double from redialAfter.
-	redialAfter      = 50 * time.Millisecond
+	redialAfter = 50 * time.Millisecond
+	// A caller that waits for the callee's part of a handshake has nothing to repeat, so it would never notice that the
+	// callee gave up during a cut. While flows wait, further handshakes join the first at this gap.
+	rehandshakeAfter = 400 * time.Millisecond
 	connectTimeout   = 1200 * time.Millisecond
 	handshakeTimeout = 10 * time.Second
 
-	// The kernels watch a link. One with flows on it is never silent for long, so probes are for idle ones, and are rare
-	// because a host has thousands of those. The caller's come first, being the one to redial.
+	// The kernels watch a link. Probes of idle ones are rare, because a host has thousands of those. The caller's come
+	// first, being the one to redial. It probes often while its flows wait in silence, since the callee may have given up.
 	linkPatience = 1500 * time.Millisecond
+	waitingProbe = time.Second
 	callerProbe  = 15 * time.Second
 	calleeProbe  = 25 * time.Second
 )
@@ -43,10 +48,11 @@ type purpose struct {
 
 // A meeting is a connection on which both ends have greeted, and the caller has yet to state its purpose.
 type meeting struct {
-	secure  *tls.Conn
-	socket  sock.Socket // under secure
-	peer    trust.Identity
-	encrypt bool
+	secure      *tls.Conn
+	socket      sock.Socket // under secure
+	peer        trust.Identity
+	incarnation uint64 // the peer's
+	encrypt     bool
 }
 
 func (m *meeting) Close() error { return m.socket.Close() }
@@ -83,32 +89,54 @@ func (a *Agent) reach(ctx context.Context, host coflow.Host) (*meeting, error) {
 	return a.meet(ctx, tls.Client(conn, a.node.Trust.AgentTLS(peer.Host)), coflow.Egress)
 }
 
-// connect returns what the first of its dials to finish has got.
+// connect dials an address.
 func (a *Agent) connect(ctx context.Context, address string) (net.Conn, error) {
-	type outcome struct {
-		conn net.Conn
-		err  error
-	}
 	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
 	defer cancel()
+	gap := redialAfter
+	conn, err := hedge(ctx, &a.running, func(ctx context.Context) (net.Conn, error) {
+		return a.options.Dial(ctx, "tcp", address)
+	}, func() (wait time.Duration, another bool) {
+		gap *= 2
+		return gap / 2, true
+	})
+	if err != nil {
+		return nil, fmt.Errorf("dialling %s: %w", address, err)
+	}
+	return conn, nil
+}
+
+// hedge returns the outcome of whichever attempt ends first, and cancels the others. It asks plan at the start and after
+// each wait how long to wait next, and from the second time on whether to add an attempt.
+func hedge[C io.Closer](ctx context.Context, running *sync.WaitGroup, attempt func(context.Context) (C, error), plan func() (wait time.Duration, another bool)) (C, error) {
+	type outcome struct {
+		conn C
+		err  error
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
 	first := make(chan outcome)
-	for gap := redialAfter; ; gap *= 2 {
-		a.running.Go(func() {
-			conn, err := a.options.Dial(ctx, "tcp", address)
-			select {
-			case first <- outcome{conn, err}:
-			case <-ctx.Done():
-				if err == nil {
-					conn.Close()
-				}
+	try := func() {
+		conn, err := attempt(ctx)
+		select {
+		case first <- outcome{conn, err}:
+		case <-ctx.Done():
+			if err == nil {
+				conn.Close()
 			}
-		})
+		}
+	}
+	for round := 0; ; round++ {
+		wait, another := plan()
+		if another || round == 0 {
+			running.Go(try)
+		}
 		select {
 		case o := <-first:
 			return o.conn, o.err
 		case <-ctx.Done():
-			return nil, fmt.Errorf("dialling %s: %w", address, ctx.Err())
-		case <-time.After(gap):
+			return *new(C), ctx.Err()
+		case <-time.After(wait):
 		}
 	}
 }
@@ -147,7 +175,7 @@ func (a *Agent) answer(socket net.Conn) {
 		for lane := range l.arrived {
 			l.arrived[lane] = make(chan carried, 1)
 		}
-		a.establish(l, conn)
+		a.establish(l, m, conn)
 	case old != nil && old.id == p.Link && p.Lane <= laneCount && len(old.outlets) < laneCount:
 		a.addLane(old, conn, old.arrived[p.Lane-1])
 	default:
@@ -218,9 +246,20 @@ func watch(socket sock.Socket, side coflow.Side) error {
 	if err != nil {
 		return err
 	}
+	return errors.Join(probeAfter(socket, idleProbe(side)), sock.TuneLink(raw, linkPatience))
+}
+
+// idleProbe is uneven, because links that were opened together must not be probed together.
+func idleProbe(side coflow.Side) time.Duration {
 	probe := [...]time.Duration{coflow.Egress: callerProbe, coflow.Ingress: calleeProbe}[side]
-	probe += rand.N(probe / 3) // links that were opened together must not be probed together
-	return errors.Join(
-		tcp.SetKeepAliveConfig(net.KeepAliveConfig{Enable: true, Idle: probe, Interval: time.Second, Count: 3}),
-		sock.TuneLink(raw, linkPatience))
+	return probe + rand.N(probe/3)
+}
+
+// probeAfter has the kernel probe a connection once it has been silent for so long.
+func probeAfter(socket sock.Socket, silence time.Duration) error {
+	tcp, ok := socket.(*net.TCPConn)
+	if !ok {
+		return nil
+	}
+	return tcp.SetKeepAliveConfig(net.KeepAliveConfig{Enable: true, Idle: silence, Interval: time.Second, Count: 3})
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"time"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/rope"
@@ -19,6 +20,7 @@ const maxLinkQueue = 64 << 20
 var (
 	errLinkFull     = errors.New("the peer has stopped reading")
 	errLinkReplaced = errors.New("a newer link replaced it")
+	errRestarted    = errors.New("the peer has restarted")
 	errWrongWay     = errors.New("the peer sent a message of the other direction")
 )
 
@@ -33,6 +35,10 @@ type link struct {
 	used   coflow.Time
 	ctx    context.Context // its end closes the connections
 	cancel context.CancelFunc
+
+	socket      sock.Socket // under conn
+	incarnation uint64      // the peer's
+	probing     bool        // the kernel probes it often, because flows wait on it in silence
 }
 
 func (a *Agent) sendToPeer(peer coflow.Host, m *wire.Message) {
@@ -73,7 +79,17 @@ func (a *Agent) newLink(peer coflow.Host, side coflow.Side, id uint64) *link {
 
 // dial brings up a link that has been entered in a.links.
 func (a *Agent) dial(l *link) {
-	conn, err := a.call(l.peer, purpose{Link: l.id})
+	m, err := hedge(l.ctx, &a.running, func(ctx context.Context) (*meeting, error) {
+		return a.reach(ctx, l.peer)
+	}, func() (wait time.Duration, another bool) {
+		a.mu.Lock()
+		defer a.mu.Unlock()
+		return rehandshakeAfter, l.early.Len() > 0
+	})
+	var conn *sock.Conn
+	if err == nil { // only one attempt states the purpose, since the callee takes the last link that does
+		conn, err = a.statePurpose(m, coflow.Egress, &purpose{Link: l.id})
+	}
 	a.enter()
 	defer a.settle()
 	switch {
@@ -83,12 +99,13 @@ func (a *Agent) dial(l *link) {
 	case l.ctx.Err() != nil:
 		conn.Close()
 	default:
-		a.establish(l, conn)
+		a.establish(l, m, conn)
 	}
 }
 
 // establish starts a fresh goroutine to read the link, which leaves the handshake's deep stack behind.
-func (a *Agent) establish(l *link, conn *sock.Conn) {
+func (a *Agent) establish(l *link, m *meeting, conn *sock.Conn) {
+	l.socket, l.incarnation = m.socket, m.incarnation
 	l.conn = conn
 	a.counts.LinksOpened++
 	a.frame = a.frame[:0]
@@ -155,6 +172,17 @@ func (a *Agent) drop(l *link, why error) {
 	}
 	a.core.LinkDown(a.now, l.peer, l.side)
 	a.logLinkFailure(l, why)
+}
+
+// dropOutlived ends the links to a peer's other incarnations. A host that lost power has reset none of them.
+func (a *Agent) dropOutlived(peer coflow.Host, incarnation uint64) {
+	a.enter()
+	defer a.settle()
+	for _, links := range a.links {
+		if l := links[peer]; l != nil && l.conn != nil && l.incarnation != incarnation {
+			a.drop(l, errRestarted)
+		}
+	}
 }
 
 // logLinkFailure warns of what an operator must mend, and not of hosts that come and go.

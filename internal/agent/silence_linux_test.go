@@ -5,8 +5,11 @@ import (
 	"io"
 	"net"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/shufflefair/shufflefair/internal/coflow"
 )
 
 // deafenLinks makes the kernel drop all that arrives on the links dialled so far, as a path that has failed does.
@@ -37,5 +40,35 @@ func TestSilentLinkIsReplaced(t *testing.T) {
 	b.expect(errors.Join(err, sent()), nil)
 	if links := b.agents[0].Stats().LinksOpened; n != size-size/10 || links < 2 {
 		t.Errorf("%d more bytes came, over %d links", n, links)
+	}
+}
+
+// A host that loses power sends no reset, and a link on which nothing is said would outlive it by many seconds.
+func TestALinkIsDroppedWhenItsPeerGreetsAsANewIncarnation(t *testing.T) {
+	b := newTestbed(t, 2)
+	b.transfer(b.client(0), b.client(1), "h1", 0, 10)
+	b.deafenLinks()
+	sender := b.agents[0]
+	sender.mu.Lock()
+	old := sender.links[coflow.Egress][1]
+	sender.mu.Unlock()
+	b.restart(1)
+	b.agents[1].visit(0)
+	if old.ctx.Err() == nil {
+		t.Error("the link to the old incarnation still stands")
+	}
+}
+
+func TestAWriterThatWaitsInSilenceNoticesThatItsLinkIsDead(t *testing.T) {
+	b := newTestbed(t, 2)
+	w, r := b.writer(b.client(0), 0, "h1"), must(b.client(1).Receive(b.ctx, b.flow(0), true))
+	sent := inBackground(func() error { return send(w, 1000) })
+	b.expect(verify(r, 1000), nil)
+	time.Sleep(300 * time.Millisecond) // until the sender has nothing left to repeat
+	b.deafenLinks()
+	cut := time.Now()
+	b.expect(errors.Join(r.Confirm(b.ctx), sent()), nil)
+	if took := time.Since(cut); took > callerProbe*2/3 {
+		t.Errorf("the writer waited %v, as long as for a link with no flows", took)
 	}
 }

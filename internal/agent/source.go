@@ -50,6 +50,7 @@ func (a *Agent) openSource(at address, ticket coflow.Ticket, m *wire.Local) erro
 		return err
 	}
 	s := &source{address: at, out: out, sent: m.Offset, size: -1, acked: m.Offset, toldAcked: m.Offset}
+	a.sending[to.Host]++
 	s.claim = claim{earned: wire.FirstWindow, waits: a.now}
 	out.Owner, at.session.ends[at.number], s.resumed = s, s, m.Start == wire.Resumed
 	if window := s.window(); window < wire.FirstWindow {
@@ -187,6 +188,11 @@ func (s *source) ended(err error) {
 	}
 	s.bytes.Reset()
 	s.setLimit(s.sent)
-	s.session.agent.counts.count(coflow.Egress, err)
+	a := s.session.agent
+	a.sending[s.out.Peer]--
+	if a.sending[s.out.Peer] == 0 {
+		delete(a.sending, s.out.Peer)
+	}
+	a.counts.count(coflow.Egress, err)
 	s.closeAfter(s.out.Delivered, err)
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/sock"
 )
 
 // A handshake takes a third of a small shuffle's ideal time, and a wide one needs dozens on each host. An idle link
@@ -103,5 +104,29 @@ func (a *Agent) closeIdleLinks() {
 	}
 	for _, l := range idle {
 		a.drop(l, errLinkIdle)
+	}
+}
+
+// probeSilentLinks has the kernel probe a link often from when its flows fall silent until they have ended. They wait for
+// the receiver's word, and if that was lost in a cut, the receiver has given the link up and cannot dial it again.
+func (a *Agent) probeSilentLinks() {
+	for a.pause(tendPeriod) {
+		changes := map[sock.Socket]time.Duration{}
+		a.enter()
+		for peer, l := range a.links[coflow.Egress] {
+			switch hasFlows := a.sending[peer] > 0; {
+			case l.conn == nil:
+			case hasFlows && !l.probing && a.now-l.used >= tendPeriod:
+				l.probing = true
+				changes[l.socket] = waitingProbe
+			case !hasFlows && l.probing:
+				l.probing = false
+				changes[l.socket] = idleProbe(coflow.Egress)
+			}
+		}
+		a.leave()
+		for socket, silence := range changes {
+			_ = probeAfter(socket, silence) // it fails only if the link has just closed
+		}
 	}
 }

@@ -16,6 +16,9 @@ const (
 	longestPath = 10 * time.Millisecond
 	// Less than worthAck can wait for the next credit, if one is coming.
 	worthAck = 64 * coflow.KB
+	// readerPatience is how long a flow waits for a reader that it had under an earlier agent. A live client is back
+	// within 50 ms of the agent.
+	readerPatience = 5 * time.Second
 )
 
 // An Inbound is the receiving end of a flow.
@@ -35,6 +38,9 @@ type Inbound struct {
 	trip     time.Duration // the path's round trip, or 0
 	refused  bool          // its sender's last word was to return credit
 	reviewed coflow.Bytes  // offset, at the last review
+	// orphaned is how long it has waited for a reader to come back, or 0 if it never had one. It is counted in reviews,
+	// so that a pause of the agent is not held against the reader.
+	orphaned time.Duration
 	damage   damage
 	loan
 	readership
@@ -289,6 +295,9 @@ func (h *Host) hearOpen(now coflow.Time, peer coflow.Host, in *Inbound, m *wire.
 		h.answerOpen(now, in, m.Offset == in.offset)
 	} else {
 		in.offset = m.Offset
+		if m.Flags&wire.Attended != 0 {
+			in.orphaned += gate.ReviewPeriod
+		}
 		h.shell.Offered(in)
 	}
 }
@@ -327,6 +336,13 @@ func (h *Host) reviewReceiver(now coflow.Time) {
 		if now-in.lostAt >= h.config.PeerTimeout && !in.finished {
 			h.failInbound(now, in, fmt.Errorf("%w: it has not come back for %v", ErrPeerLost, h.config.PeerTimeout))
 			return
+		}
+		if !in.reader && in.orphaned > 0 {
+			in.orphaned += gate.ReviewPeriod
+			if in.orphaned > readerPatience {
+				h.failInbound(now, in, fmt.Errorf("%w: its agent restarted, and the reader did not come back within %v", ErrPeerLost, readerPatience))
+				return
+			}
 		}
 		stalled := in.linked && (!in.reader || in.limit <= in.offset && in.ready > in.offset)
 		unacked := in.held-in.acked >= worthAck || in.held > in.acked && !in.backlogged

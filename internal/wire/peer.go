@@ -64,6 +64,7 @@ const (
 	Strained                   // its author can carry far less than its ports, and would be spared messages
 	Resting                    // from the receiver: its reader has room, and is not reading. The Ack that first says so has its unread Bytes
 	More                       // from the sender: its application probably has bytes beyond Ready
+	Attended                   // in Open: the flow has had a reader, so if it has none now, that one must come back soon or is dead
 )
 
 // A Stamp is a clock's reading in microseconds, which wraps around. 0 stands for none.

@@ -327,9 +327,9 @@ func TestImpostors(t *testing.T) {
 	})
 }
 
-// greeting opens a link between agents: the protocol, a wish to stay encrypted, a lease, no directory, the link's number,
-// and no lane.
-var greeting = slices.Concat([]byte{wire.PeerVersion, 1, 1}, make([]byte, 16), []byte{7, 0, 0, 0, 0, 0, 0, 0, 0})
+// greeting opens a link between agents: the protocol, a wish to stay encrypted, a lease, no directory or incarnation,
+// the link's number, and no lane.
+var greeting = slices.Concat([]byte{wire.PeerVersion, 1, 1}, make([]byte, 24), []byte{7, 0, 0, 0, 0, 0, 0, 0, 0})
 
 func TestOversizedMessages(t *testing.T) {
 	besiege(t, func(s site) {

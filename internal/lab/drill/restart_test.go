@@ -1,14 +1,19 @@
 package drill
 
 import (
+	"context"
+	"errors"
+	"io"
 	"os"
 	"path/filepath"
 	"testing"
 	"time"
 
+	"github.com/shufflefair/shufflefair/client"
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/lab/cluster"
 	"github.com/shufflefair/shufflefair/internal/lab/fault"
+	"github.com/shufflefair/shufflefair/internal/wire"
 )
 
 func (s site) inject(t *testing.T, kind fault.Kind, target int) (undo func()) {
@@ -71,4 +76,29 @@ func TestAnAgentWithAnOldOrEmptyDiskKeepsToTheNewestCapacity(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAWriterIsToldThatItsReceivingHostHasRebooted(t *testing.T) {
+	t.Parallel()
+	s := newSite(t)
+	cf := s.register(t, "ann")
+	reader := dial(t, "unix", s.Socket(2))
+	tell(t, reader, cf, wire.Local{Op: wire.OpReceive, Stream: 1})
+	ctx, cancel := context.WithTimeout(t.Context(), patience/2)
+	defer cancel()
+	w, err := s.Client("ann", 0).Send(ctx, cf.Ticket, client.Flow{}, "h2")
+	check(t, err)
+	_, err = w.Write(make([]byte, 1000))
+	check(t, err)
+	_, err = io.ReadFull(reader, make([]byte, 1000))
+	check(t, err)
+
+	restart := s.inject(t, fault.KillAgent, 2)
+	reader.Close()
+	restart()
+	back := time.Now()
+	if err := w.Close(); !errors.Is(err, client.ErrPeerLost) {
+		t.Errorf("the writer got %v", err)
+	}
+	t.Logf("it took %v from the agent's return", time.Since(back))
 }

@@ -1,0 +1,58 @@
+package host
+
+import (
+	"testing"
+	"time"
+
+	"github.com/shufflefair/shufflefair/internal/coflow"
+)
+
+// rebooted returns a stage on which host 1 has just restarted, in the middle of a flow whose reader had so much room.
+func rebooted(t *testing.T, room coflow.Bytes) *stage {
+	s := newStage(t, 2)
+	s.flow(first, 0, 1, coflow.MB, room)
+	s.run(100 * time.Millisecond)
+	s.breakLink(0, 1)
+	s.hosts[1].start()
+	return s
+}
+
+func TestAWriterHearsSoonThatItsReaderWentDownWithItsHost(t *testing.T) {
+	for _, room := range []coflow.Bytes{0, 100 * coflow.KB} {
+		s := rebooted(t, room)
+		s.run(6 * time.Second)
+		s.wantEnd(0, first, ErrPeerLost)
+		s.wantEnd(1, first, ErrPeerLost)
+	}
+}
+
+func TestAReaderMayComeBackAfterItsAgentWasPaused(t *testing.T) {
+	s := rebooted(t, 100*coflow.KB)
+	receiver := s.hosts[1]
+	s.run(time.Second)
+	receiver.paused = true
+	s.run(6 * time.Second)
+	receiver.paused = false
+	s.run(time.Second)
+	if _, err := receiver.Attach(s.now, ticket, first, receiver.got, coflow.GB); err != nil {
+		t.Fatal(err)
+	}
+	s.run(6 * time.Second)
+	if receiver.got != coflow.MB || len(receiver.ends) > 0 {
+		t.Errorf("%d bytes came, and the flow ended with %v", receiver.got, receiver.ends)
+	}
+}
+
+func TestAFlowWaitsForItsFirstReaderThroughARestart(t *testing.T) {
+	s := newStage(t, 2)
+	if _, err := s.hosts[0].Open(s.now, ticket, first, 1, 0, ""); err != nil {
+		t.Fatal(err)
+	}
+	s.run(100 * time.Millisecond)
+	s.breakLink(0, 1)
+	s.hosts[1].start()
+	s.run(10 * time.Second)
+	if ends := s.hosts[0].ends; len(ends) > 0 {
+		t.Errorf("it ended with %v", ends)
+	}
+}
