@@ -41,6 +41,7 @@ type source struct {
 	key    coflow.FlowKey
 	out    *host.Outbound // nil while there is no agent
 	index  int
+	habit  *habit // or nil
 
 	size, written, supplied, sent, acked coflow.Bytes
 	doomed                               bool // it is the attempt that is aborted
@@ -60,7 +61,10 @@ type sink struct {
 	asked   bool // whether it is reading
 	clogged bool // it rests without even reading its socket
 	whole   bool
-	fate    fate
+
+	habit    *habit       // or nil
+	nextRead coflow.Bytes // the most that its habit lets it read at once, or 0
+	fate     fate
 }
 
 // react does what the core's callbacks have left to do, and reports whether the core must step again.
@@ -95,9 +99,12 @@ func (m *machine) open(s *source) {
 	s.index, m.sources = len(m.sources), append(m.sources, s)
 	m.app.Opened(s.key, s.spec.Dst)
 	m.connect(s)
-	if s.spec.Produce == 0 {
+	switch {
+	case s.habit != nil:
+		m.writeByHabit(s)
+	case s.spec.Produce == 0:
 		m.write(s, s.size)
-	} else {
+	default:
 		m.produce(s)
 	}
 }
@@ -165,9 +172,13 @@ func (m *machine) endSource(s *source, err error) {
 	last := len(m.sources) - 1
 	m.sources[s.index], m.sources[last].index = m.sources[last], s.index
 	m.sources = m.sources[:last]
+	if s.habit != nil {
+		m.tellControl(m.hop, habitNews{s.habit, err})
+	}
 	switch {
 	case isTunnel(s.key):
 		m.later(func() { m.core.Release(m.local, s.key.Coflow) })
+	case s.habit != nil: // its job decides whether to try again
 	case s.doomed && m.core != nil:
 		retry := &source{spec: s.spec, ticket: s.ticket, key: s.key}
 		retry.key.Attempt++
@@ -206,6 +217,10 @@ func (m *machine) Offered(in *host.Inbound) {
 	s := &sink{key: in.Key, in: in, index: len(m.sinks), fate: m.drawFate(in.Key)}
 	m.sinks, in.Owner = append(m.sinks, s), s
 	m.app.Reading(s.key, true)
+	s.habit = m.habits[s.key]
+	if s.habit != nil {
+		m.consultHabit(s)
+	}
 	m.later(func() {
 		if s.in != nil {
 			m.attach(s)
@@ -217,7 +232,7 @@ func (m *machine) Offered(in *host.Inbound) {
 }
 
 func (m *machine) attach(s *sink) {
-	in, err := m.core.Attach(m.local, m.tickets[s.key.Coflow], s.key, s.held, s.taken+m.Workload.Link.Over(buffered))
+	in, err := m.core.Attach(m.local, m.tickets[s.key.Coflow], s.key, s.held, m.readLimit(s))
 	if err != nil {
 		m.endSink(s, err)
 		return
@@ -263,7 +278,9 @@ func (m *machine) hand(s *sink, right bool) {
 }
 
 func (m *machine) take(s *sink, right bool) {
-	if (!s.resting || !right) && s.held > s.taken {
+	if s.habit != nil && right {
+		m.readByHabit(s)
+	} else if (!s.resting || !right) && s.held > s.taken {
 		m.app.Took(s.key, s.taken, s.held-s.taken, right)
 		s.taken = s.held
 	}
@@ -274,7 +291,7 @@ func (m *machine) catchUp(s *sink) {
 	if s.in == nil {
 		return
 	}
-	m.core.Taken(m.local, s.in, s.held, s.taken+m.Workload.Link.Over(buffered))
+	m.core.Taken(m.local, s.in, s.held, m.readLimit(s))
 	if s.asked && !s.resting {
 		s.asked = false
 		m.core.Answered(m.local, s.in, s.taken)

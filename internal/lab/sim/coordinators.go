@@ -93,6 +93,8 @@ func (c *control) hear(body any) {
 		}
 	case taskNews:
 		c.hearTask(body)
+	case habitNews:
+		body.habit.ended(body.err)
 	}
 }
 

@@ -155,9 +155,7 @@ func (m *machine) handle(e *event) {
 	switch e.kind {
 	case peerMessage:
 		if m.accepts(e) {
-			if in := m.core.Receive(m.local, peer, &e.message); in != nil {
-				m.read(in, &e.message)
-			}
+			m.receive(peer, &e.message)
 		}
 	case dialerGone:
 		if m.links[peer].accepted == e.conn {
@@ -169,6 +167,17 @@ func (m *machine) handle(e *event) {
 		}
 	case other:
 		m.hear(e.body)
+	}
+}
+
+func (m *machine) receive(peer coflow.Host, message *wire.Message) {
+	if m.damages(peer, message) {
+		m.core.Damaged(m.local, peer, message.Key)
+		return
+	}
+	in := m.core.Receive(m.local, peer, message)
+	if in != nil {
+		m.read(in, message)
 	}
 }
 
@@ -224,7 +233,7 @@ func (m *machine) dropAccepted(peer coflow.Host) {
 }
 
 func (m *machine) post(to coflow.Host, leaves coflow.Time, kind eventKind, conn uint32) *event {
-	e := m.shard.post(int32(to), leaves+m.distance(m.id, to))
+	e := m.shard.post(int32(to), m.heldUntil(leaves, m.id, to)+m.distance(m.id, to))
 	m.posted++
 	e.from, e.seq, e.kind, e.conn = int32(m.id), m.posted, kind, conn
 	return e

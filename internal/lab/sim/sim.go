@@ -64,6 +64,8 @@ type Config struct {
 	Record   string                                 // a directory for the record, if any
 	Threads  int                                    // 0 to suit the machine
 	Progress func(virtual time.Duration, ended int) // optional; called now and then
+
+	longestTrip time.Duration // of a healthy path, where an impairment makes that longer than RoundTrip
 }
 
 // Validate says what is wrong with the settings and timings, if anything.
@@ -90,6 +92,9 @@ type world struct {
 	hop      time.Duration
 	tickets  []coflow.Ticket // by ID
 	direct   []time.Duration // a journey with no chaos
+
+	impairments []impairment
+	habits      map[coflow.FlowKey]*habit
 }
 
 // distance is the one-way delay between two hosts. Under chaos some pairs are up to five times as far apart.
@@ -172,6 +177,7 @@ func (w *world) describe() record.Run {
 	if w.Chaos {
 		run.RoundTrip *= 5
 	}
+	run.RoundTrip = max(run.RoundTrip, w.longestTrip)
 	for _, t := range w.Workload.Tenants {
 		run.Weights[t.Name] = t.Weight
 	}
