@@ -77,6 +77,7 @@ func (c *Coordinator) showSelf() *apiv1.Member {
 	return &apiv1.Member{
 		Name: c.node.Self.Name, Address: c.node.Self.Raft, AgentsAddress: c.node.Self.Agents, Version: version.String(),
 		Role: s.Role, Applied: s.Applied, LastTerm: s.Last.Term, LastIndex: s.Last.Index, Problem: s.Problem,
+		HostsHeard: uint32(c.uplink.Heard()),
 	}
 }
 

@@ -52,7 +52,8 @@ type term struct {
 	backlogLock sync.Mutex
 	backlog     plan.Backlog
 	// crowded leaves reports until the next plan, by when there are enough of them to spread over threads.
-	crowded atomic.Bool
+	crowded   atomic.Bool
+	swampedAt atomic.Int64 // when reports were last left in their sockets
 
 	lookout       lookout
 	waiters       waiters
@@ -96,6 +97,7 @@ func (c *Coordinator) lead(ctx context.Context, number uint64) {
 	t.workers.Go(t.chores)
 	t.workers.Go(t.paceReports)
 	t.workers.Go(t.survey)
+	t.workers.Go(t.watchReach)
 	t.plan()
 
 	c.uplink.Follow()
@@ -235,6 +237,7 @@ func (c *Coordinator) takeReports(reports []*wire.Report) {
 		clock.Wake(t.urgent)
 	}
 	for swamped && clock.Pause(t.ctx, plan.Period) { // which leaves reports in their sockets
+		t.swampedAt.Store(int64(clock.Now()))
 		swamped = t.swamped()
 	}
 }

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/shufflefair/shufflefair/internal/clock"
+	"github.com/shufflefair/shufflefair/internal/reach"
 	"github.com/shufflefair/shufflefair/internal/trust"
 	"github.com/shufflefair/shufflefair/internal/wire"
 )
@@ -237,9 +238,13 @@ func (c *Client) leave(s *session) {
 }
 
 func (s *session) write(ctx context.Context) {
+	beat := time.NewTimer(0)
+	defer beat.Stop()
 	for out := []byte(nil); ; out = reuse(out) {
 		select {
 		case <-s.wake:
+		case <-beat.C:
+			out = wire.AppendFrame(out, frameBeat, func(empty []byte) []byte { return empty })
 		case <-ctx.Done():
 			return
 		}
@@ -250,6 +255,7 @@ func (s *session) write(ctx context.Context) {
 		if _, err := s.conn.Write(out); err != nil {
 			return
 		}
+		beat.Reset(reach.Beat)
 	}
 }
 

@@ -8,6 +8,7 @@
 //	        pages of the directory         <-    Page      each page that differs, now and whenever one changes
 //	Report                                 ->
 //	                                       <-    Lease
+//	Beat    to any member, after a silence ->
 //
 // An agent that has no leader also says Hello to a follower whose directory is newer than its own, and gets the pages
 // that differ once.
@@ -32,6 +33,7 @@ const (
 	frameReport
 	frameLease
 	frameVersion
+	frameBeat
 )
 
 const (

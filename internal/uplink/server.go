@@ -17,6 +17,7 @@ import (
 	"github.com/shufflefair/shufflefair/internal/clock"
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/door"
+	"github.com/shufflefair/shufflefair/internal/reach"
 	"github.com/shufflefair/shufflefair/internal/wire"
 )
 
@@ -166,6 +167,19 @@ func (s *Server) Connected(host coflow.Host) bool {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	return len(s.agents[host]) > 0
+}
+
+// Heard counts the hosts that have said something within reach.Window. A connection that was cut stays open for longer.
+func (s *Server) Heard() (hosts int) {
+	since := int64(max(clock.Now()-reach.Window, 0))
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	for _, agents := range s.agents {
+		if slices.ContainsFunc(agents, func(a *agent) bool { return a.heardAt.Load() > since }) {
+			hosts++
+		}
+	}
+	return hosts
 }
 
 // Stats returns the server's counters.

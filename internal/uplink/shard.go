@@ -40,6 +40,7 @@ type agent struct {
 	conn   *tls.Conn // over socket
 	frames *wire.FrameReader
 
+	heardAt  atomic.Int64 // a coflow.Time, or 0
 	outbox   outbox
 	due      atomic.Bool                // it is on one of the writer's lists
 	hello    atomic.Pointer[wire.Hello] // not yet seen by the writer
@@ -141,7 +142,9 @@ func (sh *shard) read() {
 			ready = append(ready, sh.agents[fd])
 		}
 		sh.mu.Unlock()
+		now = clock.Now()
 		for _, a := range ready {
+			a.heardAt.Store(int64(now))
 			if err := sh.readFrom(a); err != errDrained {
 				if errors.Is(err, wire.ErrMalformed) || errors.Is(err, errRevoked) {
 					sh.server.refuse(a.socket.RemoteAddr(), err)

@@ -173,12 +173,15 @@ func (c *Cluster) dialForAgent(ctx context.Context, network, address string) (ne
 // Cut parts a member from the other members. Clients and agents still reach it.
 func (c *Cluster) Cut(i int) { c.wires.sever(c.Coordinators[i].Raft) }
 
+// CutFromAgents parts a member from every agent. The other members and clients still reach it.
+func (c *Cluster) CutFromAgents(i int) { c.wires.sever(c.Coordinators[i].Agents) }
+
 // Silence makes a member look paused to everyone: its connections stay open, and nothing passes.
 func (c *Cluster) Silence(i int) {
 	c.wires.sever(c.Coordinators[i].Raft, c.Coordinators[i].API, c.Coordinators[i].Agents)
 }
 
-// Heal undoes every Cut and Silence.
+// Heal undoes every cut and Silence.
 func (c *Cluster) Heal() { c.wires.heal() }
 
 // Log returns all that the cluster has logged.

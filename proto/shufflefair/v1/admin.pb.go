@@ -475,6 +475,8 @@ type Member struct {
 	LastIndex uint64 `protobuf:"varint,8,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
 	// Where agents reach it.
 	AgentsAddress string `protobuf:"bytes,9,opt,name=agents_address,json=agentsAddress,proto3" json:"agents_address,omitempty"`
+	// How many hosts' agents it has just heard. A leader hands over to a member that hears clearly more.
+	HostsHeard    uint32 `protobuf:"varint,10,opt,name=hosts_heard,json=hostsHeard,proto3" json:"hosts_heard,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -570,6 +572,13 @@ func (x *Member) GetAgentsAddress() string {
 		return x.AgentsAddress
 	}
 	return ""
+}
+
+func (x *Member) GetHostsHeard() uint32 {
+	if x != nil {
+		return x.HostsHeard
+	}
+	return 0
 }
 
 type GetStatusRequest struct {
@@ -1663,7 +1672,7 @@ const file_shufflefair_v1_admin_proto_rawDesc = "" +
 	"\x04live\x18\x06 \x01(\bR\x04live\x12\x19\n" +
 	"\bat_floor\x18\a \x01(\bR\aatFloor\x12\x18\n" +
 	"\acoflows\x18\b \x01(\rR\acoflows\x12\x18\n" +
-	"\aversion\x18\t \x01(\tR\aversion\"\xfb\x01\n" +
+	"\aversion\x18\t \x01(\tR\aversion\"\x9c\x02\n" +
 	"\x06Member\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
@@ -1674,7 +1683,10 @@ const file_shufflefair_v1_admin_proto_rawDesc = "" +
 	"\tlast_term\x18\a \x01(\x04R\blastTerm\x12\x1d\n" +
 	"\n" +
 	"last_index\x18\b \x01(\x04R\tlastIndex\x12%\n" +
-	"\x0eagents_address\x18\t \x01(\tR\ragentsAddress\"(\n" +
+	"\x0eagents_address\x18\t \x01(\tR\ragentsAddress\x12\x1f\n" +
+	"\vhosts_heard\x18\n" +
+	" \x01(\rR\n" +
+	"hostsHeard\"(\n" +
 	"\x10GetStatusRequest\x12\x14\n" +
 	"\x05hosts\x18\x01 \x01(\bR\x05hosts\"\xd3\x04\n" +
 	"\x11GetStatusResponse\x12\x16\n" +
