@@ -20,6 +20,7 @@ code existed, with an ideal fluid model and small prototypes.
 - [Following the leader's bottleneck](the-leaders-bottleneck.md), and [a planner that does less, on more threads](books-and-desks.md)
 - [The last bytes of a coflow](the-final-count.md)
 - [An agent catches up before it acts](catching-up.md)
+- [Three faults that nobody noticed](cuts-and-reboots.md)
 
 **The data path**
 - [Who holds the bytes](who-holds-the-bytes.md)
