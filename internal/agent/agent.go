@@ -63,9 +63,10 @@ type Agent struct {
 	core      *host.Host
 	now       coflow.Time // read on entry
 	alarmAt   coflow.Time
-	deferred  []func()  // calls into the core that came up while it was running
-	unflushed []*outlet // have had frames queued since the last step
-	unhurried []*outlet // hold bytes that may wait for more, until hurryAt
+	leasedAt  coflow.Time // when the last lease came
+	deferred  []func()    // calls into the core that came up while it was running
+	unflushed []*outlet   // have had frames queued since the last step
+	unhurried []*outlet   // hold bytes that may wait for more, until hurryAt
 	hurryAt   coflow.Time
 	frame     []byte    // scratch
 	payload   rope.Rope // scratch
@@ -129,6 +130,7 @@ func Start(node *config.Node[config.Host], o Options) (*Agent, error) {
 		MaxFrame: wire.MaxPayload, Trace: o.Trace,
 	}, (*shell)(a))
 	a.learnSetup(clock.Now())
+	a.recallAcks()
 	a.uplink = a.newUplink(saved.Directory)
 	a.running.Go(func() { a.alarm.Run(a.ring) })
 	a.running.Go(func() { a.uplink.Run(a.ctx) })
@@ -137,6 +139,7 @@ func Start(node *config.Node[config.Host], o Options) (*Agent, error) {
 	a.running.Go(a.catchUp)
 	a.running.Go(a.tendLinks)
 	a.running.Go(a.probeSilentLinks)
+	a.running.Go(a.keepAcks)
 	resumed := make(chan os.Signal, 1)
 	signal.Notify(resumed, syscall.SIGCONT)
 	a.running.Go(func() { a.admitPauses(resumed) })
@@ -154,6 +157,9 @@ func (a *Agent) Close() error {
 		a.alarm.Close()
 	}
 	a.running.Wait()
+	if first {
+		_, _ = a.saveAcks(0, nil) // It logs its failure, which is no reason to go on running.
+	}
 	return nil
 }
 
@@ -183,6 +189,7 @@ func (a *Agent) newUplink(saved wire.Directory) *uplink.Client {
 		OnLease: func(l *wire.Lease) {
 			a.enter()
 			a.core.Lease(a.now, l)
+			a.leasedAt = a.now
 			a.settle()
 			markLeased()
 		},

@@ -181,7 +181,7 @@ func (s *session) open(m *wire.Local) error {
 			if m.Stream != 0 {
 				at.close(nil)
 			}
-			inherited := a.core.Reconfirm(a.now, ticket, at.key, a.receipts.proven(at.key, m))
+			inherited := a.core.Reconfirm(a.now, ticket, at.key, a.receipts.proven(at.key, m), m.Writer())
 			s.confirmed[ticket.Coflow] += inherited
 		}
 	}

@@ -63,6 +63,7 @@ func (a *Agent) openSink(at address, ticket coflow.Ticket, m *wire.Local) error 
 	}
 	a.withdrawOffer(at.key)
 	k.in, in.Owner, at.session.ends[at.number] = in, k, k
+	a.core.Recognize(a.now, in, m.Writer())
 	return nil
 }
 
@@ -124,11 +125,11 @@ func (k *sink) handle(m *wire.Local, _ *rope.Rope) error {
 			a.core.Answered(a.now, k.in, k.read)
 		}
 	case m.Op == wire.OpConfirm && k.unproven:
-		a.core.Reconfirm(a.now, k.ticket, k.key, 0)
+		a.core.Reconfirm(a.now, k.ticket, k.key, 0, k.in.Writer)
 	case m.Op == wire.OpConfirm && k.finished:
 		a.core.Confirm(a.now, k.in)
 	case m.Op == wire.OpConfirm: // the client had the flow's end from an earlier agent
-		a.core.Reconfirm(a.now, k.ticket, k.key, k.held)
+		a.core.Reconfirm(a.now, k.ticket, k.key, k.held, k.in.Writer)
 	default:
 		return misplaced(m)
 	}
@@ -143,6 +144,7 @@ func (k *sink) deliver(payload *rope.Rope, more bool) {
 	}
 	k.stride = min(k.room/4, maxStride)
 	s, m := k.session, wire.Local{Op: wire.OpData, Offset: k.delivered, Bytes: k.stride}
+	m.SetWriter(k.in.Writer)
 	k.delivered += n
 	if !k.unproven {
 		m.Receipt = s.agent.receipts.issue(k.key, k.delivered)
@@ -182,7 +184,9 @@ func (s *session) updateSinks() {
 
 func (k *sink) finish(size coflow.Bytes) {
 	k.finished = true
-	k.tell(wire.Local{Op: wire.OpEnd, Offset: size}, nil)
+	m := wire.Local{Op: wire.OpEnd, Offset: size}
+	m.SetWriter(k.in.Writer)
+	k.tell(m, nil)
 }
 
 func (k *sink) abort(reason string) {

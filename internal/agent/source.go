@@ -49,6 +49,7 @@ func (a *Agent) openSource(at address, ticket coflow.Ticket, m *wire.Local) erro
 	if err != nil {
 		return err
 	}
+	out.Writer = m.Writer()
 	s := &source{address: at, out: out, sent: m.Offset, size: -1, acked: m.Offset, toldAcked: m.Offset}
 	a.sending[to.Host]++
 	s.claim = claim{earned: wire.FirstWindow, waits: a.now}

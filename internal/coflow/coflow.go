@@ -37,6 +37,16 @@ func (k FlowKey) String() string {
 	return fmt.Sprintf("coflow %d flow %d attempt %d", k.Coflow, k.Flow, k.Attempt)
 }
 
+// A Writer tells apart two programs that send the same attempt at a flow, which is a mistake: only the first is believed.
+// Each draws a number below MaxWriter at random. 0 stands for one that is not known.
+type Writer uint64
+
+// MaxWriter lets a Writer travel in a field that is meant for an offset.
+const MaxWriter Writer = 1 << 60
+
+// Differs reports whether two writers are known, and not the same.
+func (w Writer) Differs(other Writer) bool { return w != other && w != 0 && other != 0 }
+
 // A Side picks one of a host's two ports.
 type Side uint8
 

@@ -17,6 +17,7 @@ type acknowledger struct {
 	echoes      []echo                // oldest first
 	finished    map[coflow.Tenant]int // how many acknowledgements its uses keep
 	allFinished int
+	ackVersion  uint64 // counts all that were ever kept
 }
 
 // An ackLog is a coflow's acknowledgements. There may be millions, so each is four varints and is never queued elsewhere.
@@ -63,6 +64,7 @@ func (h *Host) logAck(now coflow.Time, u *use, ack wire.Acked) {
 		return
 	}
 	h.countAcks(u, 1)
+	h.ackVersion++
 	if ack.Receiver == h.config.Host {
 		h.fallDue(&u.acks.own, u.acks.own.add(ack))
 		h.touchSoon(now, u)

@@ -11,9 +11,10 @@ import (
 
 // A flow is what the two ends of a stream have in common.
 type flow struct {
-	Key   coflow.FlowKey
-	Peer  coflow.Host
-	Owner any // the shell's
+	Key    coflow.FlowKey
+	Peer   coflow.Host
+	Owner  any           // the shell's
+	Writer coflow.Writer // a sender's shell sets it before the next Step
 
 	use   *use
 	side  coflow.Side

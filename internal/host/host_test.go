@@ -388,7 +388,7 @@ func TestAMillionAcknowledgementsReachANewLeader(t *testing.T) {
 	s := newStage(t, 1)
 	a := s.hosts[0]
 	for id := range coflow.FlowID(flows) {
-		a.Reconfirm(s.now, ticket, coflow.FlowKey{Coflow: ticket.Coflow, Flow: id}, 1)
+		a.Reconfirm(s.now, ticket, coflow.FlowKey{Coflow: ticket.Coflow, Flow: id}, 1, 0)
 	}
 	s.run(time.Millisecond)
 	a.reports = nil

@@ -43,22 +43,22 @@ func TestWhatReadersProveOfEarlierAgentsIsReportedOnce(t *testing.T) {
 	resume(2, 20) // without a receipt
 	h.wantEarlier(1)
 
-	h.Reconfirm(s.now, ticket, numbered(1), 1)
-	h.Reconfirm(s.now, ticket, numbered(3), 300)
-	h.Reconfirm(s.now, ticket, numbered(3), 300)
+	h.Reconfirm(s.now, ticket, numbered(1), 1, 0)
+	h.Reconfirm(s.now, ticket, numbered(3), 300, 0)
+	h.Reconfirm(s.now, ticket, numbered(3), 300, 0)
 	h.wantEarlier(301)
 
 	if _, err := s.hosts[0].Open(s.now, ticket, numbered(4), 1, 4000, ""); err != nil { // before its reader is back
 		t.Fatal(err)
 	}
 	s.run(gate.ReviewPeriod)
-	h.Reconfirm(s.now, ticket, numbered(4), 4000)
+	h.Reconfirm(s.now, ticket, numbered(4), 4000, 0)
 	h.wantEarlier(4301)
 
 	s.flow(numbered(5), 0, 1, 50_000, coflow.GB) // this agent has counted it itself
 	s.run(gate.ReviewPeriod)
 	h.Confirm(s.now, h.finished[len(h.finished)-1])
-	h.Reconfirm(s.now, ticket, numbered(5), 50_000)
+	h.Reconfirm(s.now, ticket, numbered(5), 50_000, 0)
 	h.wantEarlier(4301)
 }
 
@@ -107,11 +107,11 @@ func TestAFlowThatHasBeenForgottenIsNotInheritedAgain(t *testing.T) {
 	h := s.hosts[0]
 	for range 2 {
 		for id := range coflow.FlowID(flows) {
-			h.Reconfirm(s.now, ticket, numbered(id), 1)
+			h.Reconfirm(s.now, ticket, numbered(id), 1, 0)
 		}
 		h.wantEarlier(flows)
 		for id := range coflow.FlowID(flows) {
-			h.Reconfirm(s.now, ticket, numbered(flows+id), 0)
+			h.Reconfirm(s.now, ticket, numbered(flows+id), 0, 0)
 		}
 		s.run(2 * gate.ReviewPeriod)
 	}
@@ -141,7 +141,7 @@ func TestASenderThatDiedWithAFlowsDoneLearnsOfItAfterTheCoflowCompletes(t *testi
 			receiver.lease(complete)
 			s.breakLink(0, 1)
 			sender.start()
-			sender.Reconfirm(s.now, ticket, coflow.FlowKey{Coflow: first.Coflow, Flow: 1}, 1)
+			sender.Reconfirm(s.now, ticket, coflow.FlowKey{Coflow: first.Coflow, Flow: 1}, 1, 0)
 			if receiver.paused = c.silent; c.heardFirst {
 				sender.lease(complete)
 			}
@@ -159,7 +159,7 @@ func TestAnEndedCoflowTakesOnlyFlowsThatMayLackTheirDone(t *testing.T) {
 	for _, state := range []coflow.State{coflow.Complete, coflow.Cancelled} {
 		s := newStage(t, 2)
 		sender := s.hosts[0]
-		sender.Reconfirm(s.now, ticket, coflow.FlowKey{Coflow: first.Coflow, Flow: 1}, 1)
+		sender.Reconfirm(s.now, ticket, coflow.FlowKey{Coflow: first.Coflow, Flow: 1}, 1, 0)
 		sender.lease(func(l *wire.Lease) { l.Ended = []wire.Ended{{Coflow: first.Coflow, State: state}} })
 		if _, err := sender.Open(s.now, ticket, first, 1, 0, ""); !errors.Is(err, ErrCoflowEnded) {
 			t.Errorf("a new flow of a %v coflow: %v", state, err)

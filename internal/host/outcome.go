@@ -1,10 +1,15 @@
 package host
 
-import "github.com/shufflefair/shufflefair/internal/coflow"
+import (
+	"fmt"
+
+	"github.com/shufflefair/shufflefair/internal/coflow"
+)
 
 // A host remembers how flows ended, to answer a peer or a reader that comes late. These are bytes of memory.
 const (
 	outcomeBudget = 24 << 20 // for all coflows
+	retiredBudget = 4 << 20  // for each generation of the deliveries of ended coflows
 	outcomeSize   = 160      // besides an error's text
 )
 
@@ -12,6 +17,7 @@ const (
 type outcome struct {
 	peer    coflow.Host
 	anyPeer bool
+	writer  coflow.Writer
 	size    coflow.Bytes
 	err     error
 }
@@ -38,6 +44,42 @@ func (o *outcomes) find(key coflow.FlowKey) (how outcome, known bool) {
 		how, known = o[1].byKey[key]
 	}
 	return how, known
+}
+
+// deliveredBy returns a flow's outcome, if that sender has delivered it whole.
+func (h *Host) deliveredBy(u *use, key coflow.FlowKey, peer coflow.Host, writer coflow.Writer) (outcome, bool) {
+	past, known := u.ports[coflow.Ingress].past.find(key)
+	if !known {
+		past, known = h.retired.find(key)
+	}
+	return past, known && past.err == nil && (past.peer == peer || past.anyPeer) && !past.writer.Differs(writer)
+}
+
+// keepDeliveries remembers an ended coflow's flows for as long as there is room. A sender that was down or cut off
+// when its Done was sent can then still be told the truth.
+func (h *Host) keepDeliveries(u *use) {
+	for _, generation := range u.ports[coflow.Ingress].past {
+		if generation.size > retiredBudget { // One huge coflow must not displace all others.
+			continue
+		}
+		if h.retired[0].size+generation.size > retiredBudget {
+			h.retired = outcomes{1: h.retired[0]}
+		}
+		for key, how := range generation.byKey {
+			if how.err == nil && key.Flow < coflow.FirstTunnelFlow {
+				h.retired.add(key, how)
+			}
+		}
+	}
+}
+
+// Recognize says whose bytes a reader that has just been attached had from an earlier agent. No other may add to them.
+func (h *Host) Recognize(now coflow.Time, in *Inbound, writer coflow.Writer) {
+	if in.Writer.Differs(writer) {
+		h.failInbound(now, in, fmt.Errorf("a second writer has opened it: %w", ErrDuplicateFlow))
+	} else if writer != 0 {
+		in.Writer = writer
+	}
 }
 
 // outcomesCharge counts a newer generation at least twice, so that one is enough to meet the budget once it is the older.

@@ -58,7 +58,7 @@ func TestTenantsTogetherCannotMakeAHostRememberFlowsWithoutEnd(t *testing.T) {
 		t := ticket
 		t.Tenant, t.Coflow = tenant, coflow.ID(1+tenant)
 		for id := range coflow.FlowID(most) {
-			h.Reconfirm(s.now, t, coflow.FlowKey{Coflow: t.Coflow, Flow: id}, 1)
+			h.Reconfirm(s.now, t, coflow.FlowKey{Coflow: t.Coflow, Flow: id}, 1, 0)
 		}
 	}
 	s.run(Heartbeat)

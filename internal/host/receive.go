@@ -117,19 +117,24 @@ func (h *Host) Confirm(now coflow.Time, in *Inbound) {
 	h.endInbound(now, in, nil)
 }
 
-// Reconfirm says that an earlier incarnation of this agent had a flow of that size confirmed. It returns how many
+// Reconfirm says that an earlier incarnation of this agent had a flow of that size and writer confirmed. It returns how many
 // of those bytes were news.
-func (h *Host) Reconfirm(now coflow.Time, t coflow.Ticket, key coflow.FlowKey, size coflow.Bytes) (inherited coflow.Bytes) {
+func (h *Host) Reconfirm(now coflow.Time, t coflow.Ticket, key coflow.FlowKey, size coflow.Bytes, writer coflow.Writer) (inherited coflow.Bytes) {
 	u := h.ticketedUse(now, t)
 	if in := h.inbound.byKey[key]; in != nil {
 		if !in.reader {
 			inherited = h.inherit(u, size)
 		}
+		impostor := in.Writer.Differs(writer)
+		if impostor && in.linked {
+			h.sendAbort(now, in.link(), key, ErrDuplicateFlow)
+			in.linked = false
+		}
 		in.finished, in.offset, in.reviewed = true, size, size
 		h.Confirm(now, in)
-		u.ports[coflow.Ingress].past.add(key, outcome{peer: in.Peer, anyPeer: !in.opened, size: size})
+		u.ports[coflow.Ingress].past.add(key, outcome{peer: in.Peer, anyPeer: !in.opened || impostor, size: size, writer: writer})
 	} else if _, known := u.ports[coflow.Ingress].past.find(key); !known && !u.state.Ended() && !h.sated(u) {
-		u.ports[coflow.Ingress].past.add(key, outcome{anyPeer: true, size: size})
+		u.ports[coflow.Ingress].past.add(key, outcome{anyPeer: true, size: size, writer: writer})
 		inherited = h.inherit(u, size)
 		h.acknowledge(now, u, key, h.config.Host, size)
 		h.reportBy(now)
@@ -267,16 +272,16 @@ func (h *Host) hearState(now coflow.Time, in *Inbound, m *wire.Message) {
 
 func (h *Host) hearOpen(now coflow.Time, peer coflow.Host, in *Inbound, m *wire.Message) {
 	u := h.use(now, m.Key.Coflow)
+	writer := coflow.Writer(m.Bytes)
 	var err error
 	if in == nil {
-		past, known := u.ports[coflow.Ingress].past.find(m.Key)
-		if known && past.err == nil && (past.peer == peer || past.anyPeer) { // our Done was lost with its link
+		if past, ok := h.deliveredBy(u, m.Key, peer, writer); ok { // our Done was lost with its link
 			h.message = wire.Message{Key: m.Key, Kind: wire.Done, Offset: past.size}
 			h.dispatch(now, link{peer, coflow.Ingress}, &h.message, nil)
 			return
 		}
 		err = h.admitInbound(now, u, m.Key)
-	} else if in.linked || in.opened && in.Peer != peer {
+	} else if in.linked || in.opened && in.Peer != peer || in.Writer.Differs(writer) {
 		err = ErrDuplicateFlow
 	}
 	if err != nil {
@@ -290,6 +295,7 @@ func (h *Host) hearOpen(now coflow.Time, peer coflow.Host, in *Inbound, m *wire.
 		h.opened(now, u, coflow.Ingress)
 	}
 	in.Peer, in.Header, in.opened, in.linked, in.lostAt = peer, m.Text, true, true, coflow.Never
+	in.Writer = cmp.Or(in.Writer, writer)
 	h.take(now, in, m)
 	if in.reader {
 		h.answerOpen(now, in, m.Offset == in.offset)

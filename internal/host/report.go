@@ -15,6 +15,7 @@ type reporter struct {
 	uses    map[coflow.ID]*use
 	order   []*use // the same, oldest first
 	changed []*use
+	retired outcomes // deliveries of coflows that are no longer among the uses
 	shares  []wire.Share
 	moved   [2]coflow.Bytes
 

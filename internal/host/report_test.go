@@ -41,7 +41,7 @@ func TestASenderVouchesForAFlowOnlyIfItsCoflowLingers(t *testing.T) {
 
 func TestARestartedReceiverStillKnowsAFlowsSize(t *testing.T) {
 	s := newStage(t, 1)
-	s.hosts[0].Reconfirm(s.now, ticket, first, 77)
+	s.hosts[0].Reconfirm(s.now, ticket, first, 77, 0)
 	if s.run(time.Millisecond); !slices.Equal(s.hosts[0].acks(), []wire.Acked{{Coflow: first.Coflow, Bytes: 77}}) {
 		t.Errorf("it has said %v", s.hosts[0].acks())
 	}
@@ -53,7 +53,7 @@ func TestATenantCannotMakeAHostRememberFlowsWithoutEnd(t *testing.T) {
 	h := s.hosts[0]
 	h.config.MaxFinished = most
 	for attempt := range uint32(10 * most) {
-		h.Reconfirm(s.now, ticket, coflow.FlowKey{Coflow: first.Coflow, Attempt: attempt}, 1)
+		h.Reconfirm(s.now, ticket, coflow.FlowKey{Coflow: first.Coflow, Attempt: attempt}, 1, 0)
 	}
 	if s.run(time.Millisecond); len(h.acks()) != most {
 		t.Errorf("it has kept %d acknowledgements, want %d", len(h.acks()), most)
@@ -80,7 +80,7 @@ func TestABacklogOfAcknowledgementsLeavesAtItsOwnPace(t *testing.T) {
 	for range reportGap / time.Millisecond {
 		for range maxAcks + 1 {
 			id++
-			h.Reconfirm(s.now, ticket, coflow.FlowKey{Coflow: first.Coflow, Flow: id}, 1)
+			h.Reconfirm(s.now, ticket, coflow.FlowKey{Coflow: first.Coflow, Flow: id}, 1, 0)
 		}
 		h.LeaderChanged(s.now)
 		s.run(time.Millisecond)
@@ -232,10 +232,10 @@ func TestOneCoflowsBacklogOfAcknowledgementsDelaysNoOther(t *testing.T) {
 	s := newStage(t, 1)
 	h, other := s.hosts[0], ticket
 	for id := range coflow.FlowID(2 * maxAcks) {
-		h.Reconfirm(s.now, ticket, coflow.FlowKey{Coflow: ticket.Coflow, Flow: id}, 1)
+		h.Reconfirm(s.now, ticket, coflow.FlowKey{Coflow: ticket.Coflow, Flow: id}, 1, 0)
 	}
 	other.Coflow++
-	h.Reconfirm(s.now, other, coflow.FlowKey{Coflow: other.Coflow, Flow: 1 << 40}, coflow.GB)
+	h.Reconfirm(s.now, other, coflow.FlowKey{Coflow: other.Coflow, Flow: 1 << 40}, coflow.GB, 0)
 	if s.run(time.Millisecond); len(h.reports) != 1 || !slices.Contains(h.acks(), wire.Acked{Coflow: other.Coflow, Flow: 1 << 40, Bytes: coflow.GB}) {
 		t.Errorf("%d reports have left, and the first lacks the other coflow's flow", len(h.reports))
 	}

@@ -87,3 +87,36 @@ func TestALateReaderDoesNotWaitForEverForItsWriter(t *testing.T) {
 	s.run(linger + time.Second)
 	s.wantEnd(0, retry, ErrCoflowEnded)
 }
+
+func TestAWriterThatMissedItsDoneIsToldOfSuccessLongAfterItsCoflowCompleted(t *testing.T) {
+	s := newStage(t, 2)
+	sender, receiver := s.hosts[0], s.hosts[1]
+	sender.config.PeerTimeout = time.Minute
+	s.flow(first, 0, 1, 1000, coflow.GB)
+	s.run(time.Second)
+	receiver.Confirm(s.now, receiver.finished[0])
+	s.endCoflow(coflow.Complete)
+	for range 200 {
+		s.breakLink(0, 1)
+		sender.Step(s.now)
+		receiver.Step(s.now)
+		s.now += 100 * time.Millisecond
+	}
+	s.run(time.Second)
+	s.wantEnd(0, first, nil)
+}
+
+func TestAcknowledgementsOutliveTheirAgentAndDoNotPileUp(t *testing.T) {
+	s := newStage(t, 1)
+	a := s.hosts[0]
+	for range 4 {
+		a.Reconfirm(s.now, ticket, retry, 77, 0)
+		saved, _ := a.SaveAcks()
+		a.start()
+		a.RecallAcks(s.now, saved)
+	}
+	s.run(time.Millisecond)
+	if got := a.acks(); !slices.Equal(got, []wire.Acked{{Coflow: retry.Coflow, Attempt: 1, Bytes: 77}}) {
+		t.Errorf("the leader was told %+v", got)
+	}
+}

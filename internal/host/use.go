@@ -232,7 +232,7 @@ func (h *Host) closed(now coflow.Time, f *flow, err error) {
 	}
 	f.ended = true
 	p := &f.use.ports[f.side]
-	p.past.add(f.Key, outcome{peer: f.Peer, size: f.offset, err: err})
+	p.past.add(f.Key, outcome{peer: f.Peer, writer: f.Writer, size: f.offset, err: err})
 	if err != nil && !errors.Is(err, ErrDuplicateFlow) { // A refused duplicate says nothing of the attempt itself.
 		h.noteRetry(now, f, wire.Failed)
 	}
@@ -354,6 +354,7 @@ func (h *Host) reviewUses(now coflow.Time) bool {
 		if !empty || now < u.stirredAt+linger {
 			return false
 		}
+		h.keepDeliveries(u)
 		delete(h.uses, u.id)
 		return true
 	})

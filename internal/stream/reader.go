@@ -1,6 +1,7 @@
 package stream
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -17,11 +18,12 @@ type Reader struct {
 	base
 	explicit bool
 
-	held     coflow.Bytes // read, or in bytes
-	receipt  uint64       // for held
-	reported coflow.Bytes // how much had been read when the agent was last told
-	stride   coflow.Bytes // how much more it wants to be told of
-	whole    bool         // held is the flow's size
+	held     coflow.Bytes  // read, or in bytes
+	receipt  uint64        // for held
+	writer   coflow.Writer // whose bytes those are
+	reported coflow.Bytes  // how much had been read when the agent was last told
+	stride   coflow.Bytes  // how much more it wants to be told of
+	whole    bool          // held is the flow's size
 
 	asked   bool         // by the agent, whether the application is reading
 	askedAt coflow.Bytes // what it held then
@@ -49,7 +51,9 @@ func (r *Reader) opening() wire.Local {
 	if r.confirmed {
 		return r.confirmation().request()
 	}
-	return r.report(r.flow.request(wire.OpReceive))
+	m := r.flow.request(wire.OpReceive)
+	m.SetWriter(r.writer)
+	return r.report(m)
 }
 
 // A confirmation is what a new agent must know of a flow that an earlier one has finished.
@@ -57,13 +61,17 @@ type confirmation struct {
 	flow    Flow
 	size    coflow.Bytes
 	receipt uint64
+	writer  coflow.Writer
 }
 
-func (r *Reader) confirmation() confirmation { return confirmation{r.flow, r.held, r.receipt} }
+func (r *Reader) confirmation() confirmation {
+	return confirmation{r.flow, r.held, r.receipt, r.writer}
+}
 
 func (c confirmation) request() wire.Local {
 	m := c.flow.request(wire.OpReconfirm)
 	m.Offset, m.Receipt = c.size, c.receipt
+	m.SetWriter(c.writer)
 	return m
 }
 
@@ -95,6 +103,7 @@ func (r *Reader) handle(m *wire.Local, payload *rope.Rope) {
 		r.giveUp(&Error{wire.Violation, fmt.Sprintf("the agent is at byte %d of the flow and its reader at %d", m.Offset, r.held)})
 		return
 	}
+	r.writer = cmp.Or(m.Writer(), r.writer)
 	r.changed.Broadcast()
 }
 

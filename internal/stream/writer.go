@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"sync"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
@@ -28,6 +29,7 @@ const (
 type Writer struct {
 	base
 	to, header string
+	id         coflow.Writer
 	writing    sync.Mutex // one Write at a time
 
 	// acked <= passed <= written, and bytes holds from acked to written.
@@ -47,7 +49,7 @@ type Writer struct {
 
 // Send opens a flow to the host named to. Only tunnels have a header. The flow is aborted if ctx ends before it does.
 func (s *Session) Send(ctx context.Context, flow Flow, to, header string) (*Writer, error) {
-	w := &Writer{to: to, header: header, limit: wire.FirstWindow}
+	w := &Writer{to: to, header: header, id: 1 + rand.N(coflow.MaxWriter-1), limit: wire.FirstWindow}
 	if err := s.open(ctx, w, flow, wire.Fresh); err != nil {
 		return nil, err
 	}
@@ -62,6 +64,7 @@ func (s *Session) Send(ctx context.Context, flow Flow, to, header string) (*Writ
 func (w *Writer) opening() wire.Local {
 	m := w.flow.request(wire.OpSend)
 	m.Peer, m.Text, m.Offset = w.to, w.header, w.acked
+	m.SetWriter(w.id)
 	return m
 }
 

@@ -21,6 +21,9 @@ import (
 // them again. A closed connection aborts its streams, unless it was the agent that went away: then the client starts
 // them again on a new one, from where they were.
 
+// OpSend, OpReceive, OpReconfirm, and OpData and OpEnd to a reader, all name the flow's writer in Limit. So the two clients
+// remember it for agents that restart.
+
 // An Op says what a Local means.
 type Op uint8
 
@@ -97,6 +100,12 @@ type Local struct {
 	Receipt              uint64 // an agent's proof, for its successors, of how far it has delivered the flow
 	Ticket, Peer, Text   string
 }
+
+// Writer returns the flow's writer, for the ops that name it.
+func (m *Local) Writer() coflow.Writer { return coflow.Writer(m.Limit) }
+
+// SetWriter is the inverse of Writer.
+func (m *Local) SetWriter(w coflow.Writer) { m.Limit = coflow.Bytes(w) }
 
 // A Local travels as a header, then its three strings, then its payload. It never leaves the machine, so it has no checksum.
 //

@@ -88,7 +88,7 @@ type Message struct {
 	// From the sender, the offset of its next byte. In Resume, the offset of the first byte that the receiver lacks.
 	// Otherwise from the receiver, how much the reader holds, which the sender may forget.
 	Offset coflow.Bytes
-	Bytes  coflow.Bytes // of payload in Data, and of credit in Credit and Return; in an abort, the number of its cause
+	Bytes  coflow.Bytes // of payload in Data, and of credit in Credit and Return; in an abort, the number of its cause; in Open, the Writer
 	Ready  coflow.Bytes // from the sender: the offset up to which it has bytes in hand
 	Want   coflow.Bytes // from the sender: the offset up to which it asks for credit
 	Owed   coflow.Bytes // the offset up to which the slice is to serve the flow

@@ -126,3 +126,27 @@ func TestACoflowOutlastsAMinuteInWhichNeitherOfItsHostsIsHeard(t *testing.T) {
 	x.expect("the flow", <-sent, nil)
 	x.expect("its coflow", errorOf(x.SealAndWait(x.ctx, c.ID, client.FirstFlows(1))), nil)
 }
+
+func TestUnheardAcksSurviveRestarts(t *testing.T) {
+	for _, harm := range []string{"stop-agent", "kill-agent"} {
+		t.Run(harm, func(t *testing.T) {
+			t.Parallel()
+			x := newTrial(t, 45*time.Second)
+			c := x.register("unreported")
+			heal0, heal1 := x.harm("cut-leases", 0), x.harm("cut-leases", 1)
+			x.expect("the flow", x.move(c.Ticket, 0, "h1", 1000), nil)
+			x.on["h0"].Close()
+			x.on["h1"].Close()
+			if harm == "kill-agent" {
+				time.Sleep(calm)
+			}
+			x.harm(harm, 0)()
+			x.harm(harm, 1)()
+			heal0()
+			heal1()
+			if c, err := x.SealAndWait(x.ctx, c.ID, client.FirstFlows(1)); err != nil || c.Service != 1000 {
+				t.Errorf("the coflow is %v with %d bytes: %v", c.State, c.Service, err)
+			}
+		})
+	}
+}

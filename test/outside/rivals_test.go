@@ -88,7 +88,7 @@ func (j *job) rivals() {
 // On a fast port it can close with more bytes than its agent has taken.
 func TestASecondWriterIsNotToldOfSuccess(t *testing.T) {
 	needLong(t)
-	for name, sizes := range map[string][2]int{"longer": {10, 1000}, "shorter": {1000, 10}, "empty": {10, 0}, "unsent": {10, 2 << 20}} {
+	for name, sizes := range map[string][2]int{"longer": {10, 1000}, "shorter": {1000, 10}, "empty": {10, 0}, "alike": {10, 10}, "both empty": {0, 0}, "unsent": {10, 2 << 20}} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			x := newTrialAt(t, fastPort, time.Minute)

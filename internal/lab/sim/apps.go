@@ -362,7 +362,7 @@ func (m *machine) reattach() {
 	}
 	for _, id := range sortedKeys(m.confirmed) {
 		for _, s := range m.confirmed[id] {
-			m.core.Reconfirm(m.local, m.tickets[id], s.key, s.held)
+			m.core.Reconfirm(m.local, m.tickets[id], s.key, s.held, 0)
 		}
 	}
 }
