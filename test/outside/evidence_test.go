@@ -133,7 +133,9 @@ func TestUnheardAcksSurviveRestarts(t *testing.T) {
 			t.Parallel()
 			x := newTrial(t, 45*time.Second)
 			c := x.register("unreported")
-			heal0, heal1 := x.harm("cut-leases", 0), x.harm("cut-leases", 1)
+			for _, member := range x.coordinators {
+				member.kill()
+			}
 			x.expect("the flow", x.move(c.Ticket, 0, "h1", 1000), nil)
 			x.on["h0"].Close()
 			x.on["h1"].Close()
@@ -142,8 +144,9 @@ func TestUnheardAcksSurviveRestarts(t *testing.T) {
 			}
 			x.harm(harm, 0)()
 			x.harm(harm, 1)()
-			heal0()
-			heal1()
+			for _, member := range x.coordinators {
+				member.start()
+			}
 			if c, err := x.SealAndWait(x.ctx, c.ID, client.FirstFlows(1)); err != nil || c.Service != 1000 {
 				t.Errorf("the coflow is %v with %d bytes: %v", c.State, c.Service, err)
 			}
