@@ -18,11 +18,12 @@ const periodPerUse = 4 * time.Microsecond
 // centralPeriod is the period of rates when gates follow nothing else.
 const centralPeriod = 10 * time.Millisecond
 
-// NC-DRF has nothing but its rates to put a new coflow ahead, so it plans as often as it can afford to. Its rates fill
-// only part of a port, whatever the slice is: with more, coflows that have no rate yet stalled for seconds.
+// NC-DRF has nothing but its rates to put a new coflow ahead, so it plans often, and may spend half of the planner's
+// time on that. Its rates fill the same part of a port at any slice. These gave it the shortest tail that we could find.
 const (
-	ncdrfPeriod = 5 * time.Millisecond
-	ncdrfFill   = 0.9
+	ncdrfPeriod       = 5 * time.Millisecond
+	ncdrfPeriodPerUse = periodPerUse / 10
+	ncdrfFill         = 0.9
 )
 
 // leastRate, in bytes a second, is more than rounding leaves of a full port.
@@ -37,7 +38,7 @@ func (p *Planner) planRates(now coflow.Time) {
 	switch rules := p.rules; {
 	case rules.Policy == coflow.NCDRF:
 		uses := p.shareDominantPorts()
-		p.nextRates = now + max(ncdrfPeriod, time.Duration(uses)*periodPerUse)
+		p.nextRates = now + max(ncdrfPeriod, time.Duration(uses)*ncdrfPeriodPerUse)
 	case rules.Variant.Has(coflow.CentralOnly):
 		p.nextRates = now + centralPeriod
 		p.fillInOrder(0, true)
