@@ -3,6 +3,7 @@
 package sim
 
 import (
+	"math"
 	"slices"
 	"testing"
 	"time"
@@ -54,7 +55,8 @@ var sieges = map[string]struct {
 	"in-turn-out":       {oneCoflow(inTurn, fanOut(wide)), restless},
 	"resting-tenant":    {restingNeighbour, peace},
 	"sipping":           {sipping, peace},
-	"latecomers":        {latecomers, peace},
+	"latecomers":        {latecomers(17), peace},
+	"latecomers-always": {latecomers(math.MaxInt), peace},
 	"come-and-go":       {comeAndGo(1, 0, 1, 300), peace},
 	"crowds":            {comeAndGo(wide, 1, 3000), cutOff},
 	"impatient":         {impatient, peace},
@@ -224,13 +226,21 @@ func sipping(s *script) {
 	s.shuffle(victim, transfers, nothing)
 }
 
-// Beside a giant that is read, flows keep coming whose readers never begin, and are soon given up.
-func latecomers(s *script) {
-	s.waves(inbound(0, endless), 300*ms, 8, func(i int) transfer {
-		x := inbound(i, 100*coflow.KB)
-		x.lifetime = 550 * ms
-		return s.follow(never, []transfer{x})[0]
-	})
+// Beside a giant that is read, so many flows come whose readers never begin, and are soon given up. The black-box audit
+// has only 17, because each of its readers holds a place until the load stops.
+func latecomers(count int) func(*script) {
+	return func(s *script) {
+		s.admit(victim, func(j *scriptedJob) {
+			j.deliver(inbound(0, endless))
+			s.tick(siegeBegins, 300*ms, func() {
+				for range min(8, count-(j.flows-1)) {
+					x := inbound(j.flows, 100*coflow.KB)
+					x.lifetime = 550 * ms
+					j.start(s.follow(never, []transfer{x})[0], false)
+				}
+			}, func() { j.whenIdle(j.cancel) })
+		}, nothing)
+	}
 }
 
 // comeAndGo adds to a giant, every 300 ms, a crowd of flows whose sizes take turns. The least are read a byte at a time.
