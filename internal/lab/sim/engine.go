@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -11,7 +10,7 @@ import (
 
 // No message arrives sooner than one hop after it was sent. So within a window of one hop nodes cannot affect each other,
 // and run in parallel. Each node takes its events in an order of (time, sender, sender's count), and so the result does
-// not depend on the number of threads.
+// not depend on the number of threads. A thread that has nothing to do sleeps, so that runs can share a machine.
 
 // A node is a host, or the one that holds the coordinators and the jobs.
 type node interface {
@@ -39,16 +38,16 @@ type engine struct {
 	shardOf []int32 // by node
 	end     coflow.Time
 
-	window  atomic.Uint64
-	_       [64]byte
-	pending atomic.Int64
-	_       [64]byte
-	stopped atomic.Bool
+	window   atomic.Uint64
+	_        [64]byte
+	pending  atomic.Int64
+	_        [64]byte
+	finished bell // a helper has ended the window
 }
 
 // newEngine deals all nodes but the last evenly to so many shards, and gives the last one its own.
 func newEngine(nodes, threads int, hop time.Duration) *engine {
-	e := &engine{hop: hop, shardOf: make([]int32, nodes)}
+	e := &engine{hop: hop, shardOf: make([]int32, nodes), finished: make(bell, 1)}
 	for i := range threads + 1 {
 		first, end := (nodes-1)*i/threads, min((nodes-1)*(i+1)/threads, nodes)
 		if i == threads {
@@ -106,19 +105,28 @@ func (s *shard) run(index int, window uint64) {
 
 // run advances until done, which is asked between windows, and returns the time reached.
 func (e *engine) run(done func(now coflow.Time) bool) coflow.Time {
-	threads := len(e.shards) - 1
-	var workers sync.WaitGroup
-	for i := 1; i < threads; i++ {
-		workers.Go(func() { e.help(i) })
+	bells := make([]bell, len(e.shards)-2) // one for each thread but this one
+	var helpers sync.WaitGroup
+	defer helpers.Wait()
+	for i := range bells {
+		bells[i] = make(bell, 1)
+		defer close(bells[i])
+		helpers.Go(func() {
+			for bells[i].wait() {
+				e.work(i+1, e.window.Load())
+			}
+		})
 	}
-	defer workers.Wait()
-	defer e.stopped.Store(true)
 	for now := coflow.Time(0); !done(now); {
 		e.end = now + e.hop
 		e.pending.Store(int64(len(e.shards)))
-		e.work(0, e.window.Add(1))
-		for spins := 0; e.pending.Load() > 0; spins++ {
-			pause(spins)
+		window := e.window.Add(1)
+		for _, b := range bells {
+			b.ring()
+		}
+		e.work(0, window)
+		for e.pending.Load() > 0 {
+			e.finished.wait()
 		}
 		now = coflow.Never
 		for _, s := range e.shards {
@@ -128,30 +136,34 @@ func (e *engine) run(done func(now coflow.Time) bool) coflow.Time {
 	return e.end
 }
 
-func (e *engine) help(own int) {
-	for seen, spins := uint64(0), 0; !e.stopped.Load(); spins++ {
-		if window := e.window.Load(); window != seen {
-			e.work(own, window)
-			seen, spins = window, 0
-		}
-		pause(spins)
-	}
-}
-
-// work runs a thread's own shard, whose memory it has in cache, and then any that a slower thread has not begun.
+// work runs a thread's own shard, whose memory it has in cache, and then any that a slower thread has not begun. So a
+// window never waits for a thread that has no processor, unless that lost it in the middle of a shard.
 func (e *engine) work(own int, window uint64) {
 	for i := range e.shards {
 		index := (own + len(e.shards) - i) % len(e.shards)
-		if s := e.shards[index]; s.claimed.Load() == window-1 && s.claimed.CompareAndSwap(window-1, window) {
-			s.run(index, window)
-			e.pending.Add(-1)
+		s := e.shards[index]
+		if s.claimed.Load() != window-1 || !s.claimed.CompareAndSwap(window-1, window) {
+			continue
+		}
+		s.run(index, window)
+		if e.pending.Add(-1) == 0 && own != 0 {
+			e.finished.ring()
 		}
 	}
 }
 
-// pause waits for a window's end, which takes microseconds: far too short to sleep for.
-func pause(spins int) {
-	if spins&0x3fff == 0x3fff {
-		runtime.Gosched()
+// A bell wakes one thread. A ring that nobody waits for is kept, and further ones are dropped.
+type bell chan struct{}
+
+func (b bell) ring() {
+	select {
+	case b <- struct{}{}:
+	default:
 	}
+}
+
+// wait sleeps until the bell rings, and reports false once it is closed.
+func (b bell) wait() bool {
+	_, open := <-b
+	return open
 }

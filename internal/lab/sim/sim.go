@@ -41,8 +41,8 @@ const (
 	abandonAfter = 10 * time.Minute
 	maxProbes    = 1000
 	maxDrift     = 200e-6
-	// hostsPerThread is the least work that pays for a thread's share of the waiting between windows.
-	hostsPerThread = 40
+	// hostsPerThread is the least work that pays for waking a thread in each window.
+	hostsPerThread = 100
 	maxThreads     = 16
 )
 
