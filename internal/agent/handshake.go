@@ -84,6 +84,7 @@ func (a *Agent) reach(ctx context.Context, host coflow.Host) (*meeting, error) {
 	}
 	conn, err := a.connect(ctx, peer.Address)
 	if err != nil {
+		a.tellUnreachable(peer, err)
 		return nil, err
 	}
 	return a.meet(ctx, tls.Client(conn, a.node.Trust.AgentTLS(peer.Host)), coflow.Egress)

@@ -46,7 +46,7 @@ func (a *Agent) openSink(at address, ticket coflow.Ticket, m *wire.Local) error 
 	}
 	if waiting := a.offers[at.key.Coflow][at.key] != nil; !waiting && m.Start == wire.Offered {
 		return fmt.Errorf("%w: %v was withdrawn, or went to another reader, before it was accepted", wire.Aborted, at.key)
-	} else if !waiting && m.Start == wire.Fresh {
+	} else if !waiting && m.Start == wire.Fresh && !at.session.inProcess {
 		if err := a.directory.checkDrained(a.Host()); err != nil {
 			return err
 		}

@@ -36,7 +36,7 @@ func (a *Agent) openSource(at address, ticket coflow.Ticket, m *wire.Local) erro
 	if !known || to.Revoked {
 		return fmt.Errorf("%w %q: `shufflefair status` lists the cluster's hosts", wire.UnknownHost, m.Peer)
 	}
-	if m.Start == wire.Fresh {
+	if m.Start == wire.Fresh && !at.session.inProcess { // tunnels have their own rule for draining hosts
 		if err := a.directory.checkDrained(a.Host(), to.Host); err != nil {
 			return err
 		}

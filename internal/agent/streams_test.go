@@ -309,6 +309,7 @@ func TestListenerAcceptsUnclaimedFlows(t *testing.T) {
 
 type tunnelObserver chan string
 
+func (tunnelObserver) Unreachable(string, error)                       {}
 func (o tunnelObserver) Offered(_ coflow.FlowKey, from, header string) { o <- from + " " + header }
 func (tunnelObserver) Sealed(coflow.ID, coflow.Seal)                   {}
 func (tunnelObserver) Ended(coflow.ID, coflow.State)                   {}

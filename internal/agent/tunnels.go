@@ -8,6 +8,7 @@ import (
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/stream"
+	"github.com/shufflefair/shufflefair/internal/wire"
 )
 
 // An Observer learns what tunnels need to know. It is called with the agent's lock held, so it must neither block nor
@@ -17,6 +18,8 @@ type Observer interface {
 	Offered(key coflow.FlowKey, from, header string)
 	Sealed(id coflow.ID, seal coflow.Seal)
 	Ended(id coflow.ID, state coflow.State)
+	// Unreachable tells of a host whose agent has refused a connection, or has not accepted one in time.
+	Unreachable(host string, why error)
 }
 
 // Observe sets the one observer. Without one, tunnels are refused.
@@ -68,7 +71,7 @@ func (a *Agent) Hold(ticket string) (coflow.Ticket, error) {
 	}
 	a.enter()
 	defer a.settle()
-	if err := errors.Join(a.checkTenant(t), a.directory.checkDrained(a.Host())); err != nil {
+	if err := a.checkTenant(t); err != nil {
 		return t, err
 	}
 	if err := a.core.Hold(a.now, t); err != nil {
@@ -94,5 +97,15 @@ func (a *Agent) Refuse(key coflow.FlowKey, reason string) {
 func (a *Agent) refuse(key coflow.FlowKey, reason string) {
 	if in := a.offers[key.Coflow][key]; in != nil {
 		a.core.AbortReceive(a.now, in, reason)
+	}
+}
+
+// tellUnreachable passes on a failed dial, unless a link to that host is up all the same.
+func (a *Agent) tellUnreachable(peer wire.HostEntry, why error) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	l := a.links[coflow.Egress][peer.Host]
+	if a.observer != nil && (l == nil || l.conn == nil) {
+		a.observer.Unreachable(peer.Name, why)
 	}
 }

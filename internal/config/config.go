@@ -30,6 +30,7 @@ type Cluster struct {
 	Name           string            `toml:"cluster"`
 	EncryptPayload bool              `toml:"encrypt_payload" comment:"Links between agents are always authenticated. This also encrypts their payload."`
 	TunnelPorts    Ports             `toml:"tunnel_ports" comment:"The local ports that tunnels may reach on a host, such as ['7337', '40000-40100']."`
+	MaxTunnels     int               `toml:"max_tunnels,omitempty"` // of one tenant on one host, each way; 0 for the default
 	AdminTokens    []trust.TokenHash `toml:"admin_token_hashes"`
 
 	Paths        Paths         `toml:"paths" comment:"Relative paths start from this file's directory."`
@@ -171,6 +172,7 @@ func locate(err error) error {
 func (c *Cluster) ForNewcomer(self Host, settings coflow.Settings) *Cluster {
 	own := Default(c.Name)
 	own.EncryptPayload, own.TunnelPorts, own.Coordinators = c.EncryptPayload, c.TunnelPorts, c.Coordinators
+	own.MaxTunnels = c.MaxTunnels
 	own.Settings, own.Hosts = SettingsOf(settings), []Host{self}
 	return own
 }

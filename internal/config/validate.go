@@ -21,6 +21,9 @@ func (c *Cluster) Validate() error {
 	if a := c.Admission; a.MaxActive < 0 || a.MaxQueued < 0 || a.AbandonAfter < 0 || a.KeepEnded < 0 {
 		v.note("admission", errNegative)
 	}
+	if c.MaxTunnels < 0 {
+		v.note("max_tunnels", errNegative)
+	}
 	if len(c.Coordinators) == 0 {
 		v.note("coordinators", errors.New("there are none: list 3 or 5, or 1 for a trial"))
 	}

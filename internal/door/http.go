@@ -18,9 +18,12 @@ func (d *Door) Guard(s *http.Server) {
 		return context.WithValue(ctx, passKey{}, pass)
 	}
 	s.ConnState = func(conn net.Conn, state http.ConnState) {
-		if state == http.StateClosed {
+		switch state {
+		case http.StateClosed:
 			pass, _ := passes.LoadAndDelete(conn)
 			pass.(*Pass).Leave()
+		case http.StateHijacked: // Whoever took the connection must call Leave.
+			passes.Delete(conn)
 		}
 	}
 }

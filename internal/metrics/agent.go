@@ -105,6 +105,7 @@ func (s sheet) tunnels(t tunnel.Stats) {
 	s.gauge("tunnel_entrances", "Local ports that lead into tunnels.", float64(t.Entrances))
 	s.gauge("tunnel_connections", open, float64(t.Entering), "end", "entrance")
 	s.gauge("tunnel_connections", open, float64(t.Leaving), "end", "exit")
+	s.gauge("tunnel_connections_parked", "Pooled connections, at either end, that are kept warm between coflows.", float64(t.Parked))
 	for _, code := range tunnel.Outcomes {
 		s.counter("tunnel_connections_ended_total", "Connections that entered a tunnel here, by how they ended.", float64(t.Ended[code]), "outcome", string(code))
 	}

@@ -43,6 +43,7 @@ const (
 // An Event is one line of the answer to a Request.
 type Event struct {
 	Kind Kind   `json:"event"`
+	ID   uint64 `json:"id,omitempty"`   // in a pool, the connection's
 	Host string `json:"host,omitempty"` // with Listening
 	Port int    `json:"port,omitempty"` // with Listening
 	// Entrance comes with Listening, and is the cluster's name for this host, which the coflow's seal should name.
@@ -59,6 +60,7 @@ const (
 func (s *Service) routes() http.Handler {
 	mux := http.NewServeMux()
 	mux.HandleFunc("POST /v1/tunnel", s.serveTunnel)
+	mux.HandleFunc("POST /v1/pool", s.servePool)
 	mux.Handle("POST /v1/hello", relay(s, s.hello))
 	mux.Handle("POST /v1/register", relay(s, register))
 	mux.Handle("POST /v1/seal", relay(s, s.seal))
@@ -102,15 +104,25 @@ func (s *Service) serveTunnel(w http.ResponseWriter, r *http.Request) {
 func decode(w http.ResponseWriter, r *http.Request, into any) error {
 	// The server watches for a caller that hangs up only once the body has been read to its end.
 	body, err := io.ReadAll(http.MaxBytesReader(w, r.Body, maxRequest))
-	if err == nil && len(body) > 0 {
-		strict := json.NewDecoder(bytes.NewReader(body))
-		strict.DisallowUnknownFields() // a misspelt "once" would leave a port open
-		err = strict.Decode(into)
-	}
 	if err != nil {
-		return &Error{BadRequest, "the body is not the JSON that docs/tunnels.md describes: " + err.Error()}
+		return malformed(err)
+	} else if len(body) == 0 {
+		return nil
+	}
+	return decodeStrictly(body, into)
+}
+
+func decodeStrictly(text []byte, into any) error {
+	strict := json.NewDecoder(bytes.NewReader(text))
+	strict.DisallowUnknownFields() // a misspelt "once" would leave a port open
+	if err := strict.Decode(into); err != nil {
+		return malformed(err)
 	}
 	return nil
+}
+
+func malformed(err error) error {
+	return &Error{BadRequest, "this is not the JSON that docs/tunnels.md describes: " + err.Error()}
 }
 
 func refuse(w http.ResponseWriter, err error) {

@@ -55,3 +55,40 @@ func (t *Tunnel) Next() (e Event, err error) {
 
 // Close takes no more connections. Those that are open go on.
 func (t *Tunnel) Close() { t.body.Close() }
+
+// A Pool is a pool as its owner sees it.
+type Pool struct {
+	control io.ReadWriteCloser
+	events  *json.Decoder
+}
+
+// OpenPool asks the agent at api for a pool, which lasts until it is closed.
+func OpenPool(ctx context.Context, api string) (*Pool, error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, "http://"+api+"/v1/pool", nil)
+	if err != nil {
+		return nil, err
+	}
+	request.Header = http.Header{"Connection": {"Upgrade"}, "Upgrade": {PoolProtocol}}
+	answer, err := direct.Do(request)
+	if err != nil {
+		return nil, err
+	}
+	control, upgraded := answer.Body.(io.ReadWriteCloser)
+	if !upgraded {
+		answer.Body.Close()
+		return nil, fmt.Errorf("%s answered %s, and not as an agent would", api, answer.Status)
+	}
+	return &Pool{control, json.NewDecoder(control)}, nil
+}
+
+// Send gives an order, and does not wait for its effect.
+func (p *Pool) Send(o Order) error { return json.NewEncoder(p.control).Encode(o) }
+
+// Next waits for an event.
+func (p *Pool) Next() (e Event, err error) {
+	err = p.events.Decode(&e)
+	return e, err
+}
+
+// Close resets all of the pool's connections.
+func (p *Pool) Close() { p.control.Close() }

@@ -2,16 +2,15 @@ package tunnel
 
 import (
 	"context"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"net"
+	"slices"
 	"strconv"
 	"sync"
 	"time"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
-	"github.com/shufflefair/shufflefair/internal/stream"
 )
 
 // An entrance is a local port that leads to one target. It holds its coflow open until it and its connections are over.
@@ -32,7 +31,11 @@ const maxEvents = 256
 
 // openEntrance takes connections until ctx ends, or the coflow is sealed.
 func (s *Service) openEntrance(ctx context.Context, r Request, owner uint32) (_ *entrance, err error) {
-	ticket, release, err := s.admit(r.Ticket)
+	ticket, err := s.checkTicket(r.Ticket)
+	if err != nil {
+		return nil, err
+	}
+	place, err := s.reserve(ticket.Tenant, listening)
 	if err != nil {
 		return nil, err
 	}
@@ -43,7 +46,7 @@ func (s *Service) openEntrance(ctx context.Context, r Request, owner uint32) (_ 
 	forget := func() {
 		e.shut(nil)
 		s.list(e, false)
-		release()
+		place.release()
 	}
 	if err := e.prepare(); err != nil {
 		forget()
@@ -80,7 +83,7 @@ func (s *Service) list(e *entrance, listed bool) {
 func (e *entrance) prepare() (err error) {
 	r := e.request
 	if r.Port == 0 {
-		return &Error{BadRequest, "no port: name the one on which the target listens"}
+		return errNoPort
 	}
 	if r.Listen != 0 && r.Listen < firstUserPort {
 		return &Error{BadRequest, fmt.Sprintf("local port %d is reserved for the system: use %d or above", r.Listen, firstUserPort)}
@@ -88,22 +91,45 @@ func (e *entrance) prepare() (err error) {
 	if e.to, err = e.names.resolve(e.open, r.Host, e.agent.Hosts()); err != nil {
 		return err
 	}
-	address := net.JoinHostPort(e.address.IP.String(), strconv.Itoa(int(r.Listen)))
-	listener, err := (&net.ListenConfig{Control: resetOnClose}).Listen(e.ctx, "tcp", address)
-	if err != nil && r.Listen == 0 {
-		return &Error{AgentFull, err.Error()}
-	} else if err != nil {
-		return &Error{BadRequest, err.Error()}
+	if err := e.checkDrained(e.node.Self.Name); err != nil {
+		return err
+	}
+	if e.listener, err = e.listenLocally(r.Listen); err != nil {
+		return err
 	}
 	if _, err := e.agent.Hold(r.Ticket); err != nil {
-		listener.Close()
+		e.listener.Close()
 		return blame(err)
 	}
-	e.listener = listener.(*net.TCPListener)
 	return nil
 }
 
 const firstUserPort = 1024
+
+var errNoPort = &Error{BadRequest, "no port: name the one on which the target listens"}
+
+// listenLocally opens a loopback port, which is any that is free if port is 0.
+func (s *Service) listenLocally(port uint16) (*net.TCPListener, error) {
+	address := net.JoinHostPort(s.address.IP.String(), strconv.Itoa(int(port)))
+	listener, err := (&net.ListenConfig{Control: resetOnClose}).Listen(s.ctx, "tcp", address)
+	if err != nil && port == 0 {
+		return nil, &Error{AgentFull, err.Error()}
+	} else if err != nil {
+		return nil, &Error{BadRequest, err.Error()}
+	}
+	return listener.(*net.TCPListener), nil
+}
+
+// checkDrained keeps new connections off a draining host. Pools are exempt: their programs have data on that host
+// which no other has, so a refusal would stop their jobs, and with them the drain.
+func (s *Service) checkDrained(names ...string) error {
+	for _, h := range s.agent.Hosts() {
+		if h.Drained && slices.Contains(names, h.Name) {
+			return &Error{Draining, h.Name + " is draining, and takes no new tunnels: use another host"}
+		}
+	}
+	return nil
+}
 
 func (e *entrance) serve() {
 	var connections sync.WaitGroup
@@ -145,11 +171,15 @@ func (e *entrance) checkUser(conn *net.TCPConn) error {
 	if e.request.AnyUser {
 		return nil
 	}
+	return checkUser(conn, e.owner)
+}
+
+func checkUser(conn *net.TCPConn, owner uint32) error {
 	user, err := userOf(conn.RemoteAddr().(*net.TCPAddr).AddrPort(), conn.LocalAddr().(*net.TCPAddr).AddrPort())
 	if err != nil {
 		return &Error{WrongUser, err.Error()}
-	} else if user != e.owner {
-		return &Error{WrongUser, fmt.Sprintf("user %d tried a tunnel of user %d", user, e.owner)}
+	} else if user != owner {
+		return &Error{WrongUser, fmt.Sprintf("user %d tried a tunnel of user %d", user, owner)}
 	}
 	return nil
 }
@@ -168,67 +198,29 @@ func (e *entrance) tell(kind Kind, conn net.Conn, why error) {
 	}
 }
 
-// A passage is a connection that has entered, as far as the exit's answer concerns it.
-type passage struct {
-	to      string
-	wayBack coflow.FlowID // set under the service's lock, before known is closed
-	known   chan struct{}
-	cancel  context.CancelCauseFunc
-}
-
-// answered reports whether a flow is this passage's way back. A second one means that the exit has lost the first.
-func (p *passage) answered(wayBack coflow.FlowID, from string) bool {
-	switch {
-	case from != p.to:
-		return false
-	case p.wayBack == 0:
-		p.wayBack = wayBack
-		close(p.known)
-	case p.wayBack != wayBack:
-		p.cancel(&Error{PeerUnreachable, "the agent of " + p.to + " has restarted"})
-	}
-	return p.wayBack == wayBack
-}
-
 func (e *entrance) carry(conn *net.TCPConn) (err error) {
-	_, release, err := e.admit(e.request.Ticket)
+	ticket, err := e.checkTicket(e.request.Ticket)
 	if err != nil {
 		return err
 	}
-	defer release()
+	if err := e.checkDrained(e.node.Self.Name, e.to); err != nil {
+		return err
+	}
+	place, err := e.reserve(ticket.Tenant, entering)
+	if err != nil {
+		return err
+	}
+	defer place.release()
 	ctx, cancel := context.WithCancelCause(e.ctx)
-	p := &passage{to: e.to, known: make(chan struct{}), cancel: cancel}
-	key := coflow.FlowKey{Coflow: e.coflow, Flow: newFlowID()}
-	e.mu.Lock()
-	e.outward[key] = p
-	e.mu.Unlock()
-	defer func() {
-		cancel(err)
-		e.mu.Lock()
-		defer e.mu.Unlock()
-		delete(e.outward, key)
-	}()
-
-	ticket := e.request.Ticket
-	out, err := e.session.Send(ctx, stream.Flow{Ticket: ticket, ID: key.Flow}, e.to, header{port: e.request.Port, ticket: ticket}.String())
+	defer func() { cancel(err) }()
+	way, err := e.depart(ctx, cancel, e.coflow, e.to, header{verb: dial, port: e.request.Port, ticket: e.request.Ticket})
 	if err != nil {
 		return err
 	}
-	watch(out, cancel)
-	select {
-	case <-p.known:
-	case <-ctx.Done():
-		return context.Cause(ctx)
-	case <-time.After(handshakeTimeout):
-		return &Error{PeerUnreachable, "the agent of " + e.to + " does not answer"}
-	}
-	back, err := e.session.Receive(ctx, stream.Flow{Ticket: ticket, ID: p.wayBack}, true)
+	defer way.forget()
+	in, err := way.establish(handshakeTimeout)
 	if err != nil {
 		return err
 	}
-	watch(back, cancel)
-	if err := binary.Write(out, binary.BigEndian, p.wayBack); err != nil {
-		return err
-	}
-	return splice(ctx, cancel, &socket{conn: conn, fault: ClientFailed}, back, out)
+	return splice(ctx, cancel, &socket{conn: conn, fault: ClientFailed}, in, way.out)
 }

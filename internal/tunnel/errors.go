@@ -26,6 +26,8 @@ const (
 	TargetFailed    Code = "target_failed"    // the far program refused or reset the connection
 	ClientFailed    Code = "client_failed"    // the near program did
 	WrongUser       Code = "wrong_user"
+	Draining        Code = "draining"
+	Stale           Code = "stale" // a parked connection is no longer there, and a new one would do
 )
 
 func (c Code) status() int {
@@ -53,7 +55,7 @@ func blame(err error) *Error {
 	if e, is := errors.AsType[*Error](err); is {
 		return e
 	}
-	for _, code := range []Code{TargetFailed, ClientFailed, PortNotAllowed, AgentFull, CoflowClosed} {
+	for _, code := range []Code{TargetFailed, ClientFailed, PortNotAllowed, AgentFull, CoflowClosed, Stale} {
 		if _, message, found := strings.Cut(err.Error(), string(code)+": "); found {
 			return &Error{code, message}
 		}

@@ -1,6 +1,7 @@
 package tunnel
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"fmt"
@@ -11,13 +12,10 @@ import (
 	"github.com/shufflefair/shufflefair/internal/stream"
 )
 
-// exit serves a connection that another host has sent here.
-func (s *Service) exit(key coflow.FlowKey, from string, h header) {
-	ctx, cancel := context.WithCancelCause(s.ctx)
-	defer cancel(nil)
-	if err := s.connect(ctx, cancel, key, from, h); err != nil {
+// exit runs serve for a way out that another host has sent here, and tells that host if it fails.
+func (s *Service) exit(key coflow.FlowKey, from string, serve func() error) {
+	if err := serve(); err != nil {
 		s.log.Debug("a tunnel broke", "flow", key, "from", from, "err", err)
-		cancel(err)
 		s.agent.Refuse(key, err.Error())
 	}
 	s.mu.Lock()
@@ -25,19 +23,31 @@ func (s *Service) exit(key coflow.FlowKey, from string, h header) {
 	delete(s.exits, key)
 }
 
-func (s *Service) connect(ctx context.Context, cancel context.CancelCauseFunc, key coflow.FlowKey, from string, h header) error {
-	ticket, release, err := s.admit(h.ticket)
+func (s *Service) checkOffer(key coflow.FlowKey, h header) (coflow.Ticket, error) {
+	ticket, err := s.checkTicket(h.ticket)
+	if err == nil && ticket.Coflow != key.Coflow {
+		err = &Error{BadToken, "the ticket is for another coflow"}
+	}
+	return ticket, err
+}
+
+// connect dials the target, and serves the connection until it ends.
+func (s *Service) connect(key coflow.FlowKey, from string, h header) (err error) {
+	ctx, cancel := context.WithCancelCause(s.ctx)
+	defer func() { cancel(err) }()
+	ticket, err := s.checkOffer(key, h)
 	if err != nil {
 		return err
-	}
-	defer release()
-	if ticket.Coflow != key.Coflow {
-		return &Error{BadToken, "the ticket is for another coflow"}
 	}
 	if !s.node.TunnelPorts.Contains(h.port) {
 		s.log.Warn("refused a tunnel to a port that is not allowed", "port", h.port, "from", from, "tenant", ticket.Tenant, "coflow", key.Coflow)
 		return &Error{PortNotAllowed, fmt.Sprintf("%s takes no tunnels to port %d: ask the operator to add it to tunnel_ports", s.node.Self.Name, h.port)}
 	}
+	place, err := s.reserve(ticket.Tenant, leaving)
+	if err != nil {
+		return err
+	}
+	defer place.release()
 	// The dial gives up before the entrance does, so that the target gets the blame.
 	dialer := net.Dialer{Control: resetOnClose, Timeout: handshakeTimeout / 2}
 	conn, err := dialer.DialContext(ctx, "tcp", net.JoinHostPort(s.ownHost(), strconv.Itoa(int(h.port))))
@@ -46,22 +56,102 @@ func (s *Service) connect(ctx context.Context, cancel context.CancelCauseFunc, k
 	}
 	defer conn.Close()
 
+	target := &socket{conn: conn.(*net.TCPConn), fault: TargetFailed}
+	if h.verb == keep {
+		return s.keep(pooled{ctx: ctx, cancel: cancel, socket: target, slot: place}, key, from, h)
+	}
+	in, back, err := s.answer(ctx, cancel, key, from, h)
+	if err != nil {
+		return err
+	}
+	return splice(ctx, cancel, target, in, back)
+}
+
+// answer takes a way out and opens its way back. For a new connection it waits for the entrance to echo the latter's ID.
+func (s *Service) answer(ctx context.Context, cancel context.CancelCauseFunc, key coflow.FlowKey, from string, h header) (*stream.Reader, *stream.Writer, error) {
 	wayBack := newFlowID()
 	in, err := s.session.Receive(ctx, stream.Flow{Ticket: h.ticket, ID: key.Flow}, true)
 	if err != nil {
-		return err
+		return nil, nil, err
 	}
 	watch(in, cancel)
-	back, err := s.session.Send(ctx, stream.Flow{Ticket: h.ticket, ID: wayBack}, from, header{answers: key.Flow}.String())
+	out, err := s.session.Send(ctx, stream.Flow{Ticket: h.ticket, ID: wayBack}, from, header{verb: back, after: key.Flow}.String())
+	if err != nil {
+		return nil, nil, err
+	}
+	watch(out, cancel)
+	if h.verb == follow {
+		return in, out, nil
+	}
+	var meantFor coflow.FlowID
+	if err := binary.Read(in, binary.BigEndian, &meantFor); err != nil {
+		return nil, nil, err
+	} else if meantFor != wayBack {
+		return nil, nil, &Error{PeerUnreachable, "the agent of " + s.node.Self.Name + " has restarted"}
+	}
+	return in, out, nil
+}
+
+// A keeper is a pooled connection at its exit.
+type keeper struct {
+	pooled
+	from string
+	key  coflow.FlowID // the last leg's way out, by which the next leg names the connection
+}
+
+// keep takes over a connection that the exit has dialled, until it ends. The entrance may move it as soon as it has the
+// answer, so it is listed before that is sent.
+func (s *Service) keep(c pooled, key coflow.FlowKey, from string, h header) error {
+	k := &keeper{pooled: c, from: from, key: key.Flow}
+	s.mu.Lock()
+	s.kept[k.key] = k
+	first := k.nextLegLocked()
+	s.mu.Unlock()
+	defer func() {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		delete(s.kept, k.key)
+	}()
+	defer context.AfterFunc(k.ctx, func() { k.socket.conn.Close() })()
+	in, back, err := s.answer(k.ctx, k.cancel, key, from, h)
 	if err != nil {
 		return err
 	}
-	watch(back, cancel)
-	var meantFor coflow.FlowID
-	if err := binary.Read(in, binary.BigEndian, &meantFor); err != nil {
-		return err
-	} else if meantFor != wayBack {
-		return &Error{PeerUnreachable, "the agent of " + s.node.Self.Name + " has restarted"}
+	k.travel(first, func() (*stream.Reader, error) { return in, nil }, back)
+	s.mu.Lock()
+	delete(s.exits, key)
+	s.mu.Unlock()
+	<-k.ctx.Done()
+	return nil
+}
+
+var errGone = &Error{Stale, "the connection's other end has closed while it was parked"}
+
+// followLocked gives a kept connection its next leg, and returns the function that carries it. Legs take their places as
+// they are offered, which is in order.
+func (s *Service) followLocked(key coflow.FlowKey, from string, h header) func() error {
+	k := s.kept[h.after]
+	if k == nil || k.from != from || k.ctx.Err() != nil {
+		return func() error { return errGone }
 	}
-	return splice(ctx, cancel, &socket{conn: conn.(*net.TCPConn), fault: TargetFailed}, in, back)
+	delete(s.kept, k.key)
+	k.key = key.Flow
+	s.kept[k.key] = k
+	wasParked := k.slot.parking != nil
+	l := k.nextLegLocked()
+	return func() (err error) {
+		defer func() { k.failOn(err) }()
+		if wasParked && k.socket.hungUp() {
+			return errGone
+		}
+		if _, err := s.checkOffer(key, h); err != nil {
+			return err
+		}
+		in, back, err := s.answer(k.ctx, k.cancel, key, from, h)
+		if err != nil {
+			return cmp.Or(context.Cause(k.ctx), err)
+		}
+		k.travel(l, func() (*stream.Reader, error) { return in, nil }, back)
+		return nil
+	}
 }

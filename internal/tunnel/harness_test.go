@@ -42,11 +42,14 @@ type testbed struct {
 	coflow client.Coflow
 }
 
-func newTestbed(t *testing.T) *testbed {
+func newTestbed(t *testing.T) *testbed { return newLimitedTestbed(t, 0) }
+
+func newLimitedTestbed(t *testing.T, maxTunnels int) *testbed {
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
 	t.Cleanup(cancel)
 	c := cluster.ForTest(t, cluster.Options{Hosts: 2, Members: 1, Capacity: capacity, Faulty: true, Edit: func(c *config.Cluster) {
 		c.TunnelPorts = config.Ports{{First: allowedPort, Last: allowedPort}}
+		c.MaxTunnels = maxTunnels
 	}})
 	job := c.Client(cluster.DefaultTenant, 0)
 	return &testbed{t, c, ctx, job, must(job.Register(ctx, client.Registration{}))}

@@ -3,6 +3,7 @@ package tunnel
 import (
 	"errors"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"strconv"
 	"strings"
@@ -10,32 +11,54 @@ import (
 	"github.com/shufflefair/shufflefair/internal/coflow"
 )
 
+// A verb says what a flow is for.
+type verb string
+
+const (
+	dial   verb = "dial"   // "dial PORT TICKET": the way out of a new connection
+	keep   verb = "keep"   // "keep PORT TICKET": the same, for a pooled one
+	follow verb = "follow" // "follow FLOW TICKET": the way out of the leg after the one whose way out was FLOW
+	back   verb = "back"   // "back FLOW": the way back that answers FLOW
+)
+
 // A header opens one of a connection's two flows.
 type header struct {
-	port    uint16        // on the way out
-	ticket  string        // on the way out
-	answers coflow.FlowID // on the way back: the way out
+	verb   verb
+	port   uint16
+	after  coflow.FlowID
+	ticket string
 }
 
 func (h header) String() string {
-	if h.answers != 0 {
-		return fmt.Sprintf("back %d", h.answers)
+	switch h.verb {
+	case back:
+		return fmt.Sprintf("%s %d", h.verb, h.after)
+	case follow:
+		return fmt.Sprintf("%s %d %s", h.verb, h.after, h.ticket)
 	}
-	return fmt.Sprintf("dial %d %s", h.port, h.ticket)
+	return fmt.Sprintf("%s %d %s", h.verb, h.port, h.ticket)
 }
 
+var errBadHeader = errors.New("malformed tunnel header: are both agents of the same release?")
+
 func parseHeader(text string) (header, error) {
-	switch words := strings.Split(text, " "); {
-	case len(words) == 3 && words[0] == "dial":
-		if port, err := strconv.ParseUint(words[1], 10, 16); err == nil {
-			return header{port: uint16(port), ticket: words[2]}, nil
-		}
-	case len(words) == 2 && words[0] == "back":
-		if id, err := strconv.ParseUint(words[1], 10, 64); err == nil && coflow.FlowID(id) >= coflow.FirstTunnelFlow {
-			return header{answers: coflow.FlowID(id)}, nil
-		}
+	words := strings.Split(text, " ")
+	if len(words) < 2 {
+		return header{}, errBadHeader
 	}
-	return header{}, errors.New("malformed tunnel header: are both agents of the same release?")
+	v := verb(words[0])
+	number, err := strconv.ParseUint(words[1], 10, 64)
+	isFlow := coflow.FlowID(number) >= coflow.FirstTunnelFlow
+	switch {
+	case err != nil:
+	case len(words) == 3 && (v == dial || v == keep) && number <= math.MaxUint16:
+		return header{verb: v, port: uint16(number), ticket: words[2]}, nil
+	case len(words) == 3 && v == follow && isFlow:
+		return header{verb: v, after: coflow.FlowID(number), ticket: words[2]}, nil
+	case len(words) == 2 && v == back && isFlow:
+		return header{verb: v, after: coflow.FlowID(number)}, nil
+	}
+	return header{}, errBadHeader
 }
 
 // newFlowID draws 63 bits, so hosts and their restarts need not agree on anything. Among a million flows of one

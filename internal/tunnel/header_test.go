@@ -8,8 +8,10 @@ import (
 )
 
 func FuzzHeader(f *testing.F) {
-	f.Add(header{port: 7337, ticket: "sft1abc"}.String())
-	f.Add(header{answers: newFlowID()}.String())
+	f.Add(header{verb: dial, port: 7337, ticket: "sft1abc"}.String())
+	f.Add(header{verb: keep, port: 7337, ticket: "sft1abc"}.String())
+	f.Add(header{verb: follow, after: newFlowID(), ticket: "sft1abc"}.String())
+	f.Add(header{verb: back, after: newFlowID()}.String())
 	f.Add("back 0")
 	f.Add("dial 65536 x")
 	f.Fuzz(func(t *testing.T, text string) {

@@ -65,18 +65,28 @@ const (
 )
 
 func (s *socket) drain(out *stream.Writer) error {
+	err, writeErr := s.copyTo(out)
+	if writeErr != nil {
+		return writeErr
+	}
+	if err == io.EOF {
+		err = s.checkNotReset()
+	}
+	if err != nil {
+		return s.failed(err)
+	}
+	return out.Close()
+}
+
+// copyTo passes on what the program writes, until the socket or the flow gives an error.
+func (s *socket) copyTo(out *stream.Writer) (readErr, writeErr error) {
 	for buffer := make([]byte, firstBuffer); ; {
 		n, err := s.conn.Read(buffer)
-		if err == io.EOF {
-			if err = s.checkNotReset(); err == nil {
-				return out.Close()
-			}
-		}
 		if err != nil {
-			return s.failed(err)
+			return err, nil
 		}
 		if _, err := out.Write(buffer[:n]); err != nil {
-			return err
+			return nil, err
 		}
 		if n == len(buffer) && n < fullBuffer {
 			buffer = make([]byte, 4*n)
@@ -98,10 +108,16 @@ func (s *socket) checkNotReset() error {
 	return errors.Join(closed, err)
 }
 
-func (s *socket) fill(ctx context.Context, in *stream.Reader) error {
+// copyFrom gives the program a whole flow.
+func (s *socket) copyFrom(in *stream.Reader) error {
 	program, ours := s.conn.RemoteAddr().(*net.TCPAddr).AddrPort(), s.conn.LocalAddr().(*net.TCPAddr).AddrPort()
 	in.PassesOn(func() bool { return hasUnread(program, ours) })
-	if _, err := in.WriteTo(s); err != nil {
+	_, err := in.WriteTo(s)
+	return err
+}
+
+func (s *socket) fill(ctx context.Context, in *stream.Reader) error {
+	if err := s.copyFrom(in); err != nil {
 		return err
 	}
 	s.halfClosed.Store(true)

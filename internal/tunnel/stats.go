@@ -6,13 +6,14 @@ import "maps"
 const Clean Code = "clean"
 
 // Outcomes are the ways in which a connection can end.
-var Outcomes = []Code{Clean, BadToken, CoflowClosed, AgentFull, PortNotAllowed, PeerUnreachable, TargetFailed, ClientFailed, WrongUser}
+var Outcomes = []Code{Clean, BadToken, CoflowClosed, AgentFull, PortNotAllowed, PeerUnreachable, TargetFailed, ClientFailed, WrongUser, Draining, Stale}
 
 // Stats are a snapshot of a service.
 type Stats struct {
 	Entrances int
 	Entering  int             // open connections that entered on this host
 	Leaving   int             // and those that leave here
+	Parked    int             // pooled connections, at either end, that are in no coflow
 	Ended     map[Code]uint64 // of those that entered here, by outcome
 }
 
@@ -23,6 +24,9 @@ func (s *Service) Stats() Stats {
 	stats := Stats{Entering: len(s.outward), Leaving: len(s.exits), Ended: maps.Clone(s.outcomes)}
 	for _, entrances := range s.entrances {
 		stats.Entrances += len(entrances)
+	}
+	for _, q := range s.quotas {
+		stats.Parked += q.parked.Len()
 	}
 	return stats
 }

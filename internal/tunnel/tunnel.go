@@ -12,6 +12,9 @@
 // again. The ID at the head of the stream ties the bytes to the first dial, so no target ever gets them twice.
 //
 // The end of a flow is a half-close. Any other ending, the agent's death included, resets both sockets.
+//
+// A program that reuses its connections keeps them in a pool instead. A pooled connection travels in one pair of flows
+// after another, each in the coflow that its owner names, and in between it is parked.
 package tunnel
 
 import (
@@ -35,12 +38,8 @@ import (
 	"github.com/shufflefair/shufflefair/internal/trust"
 )
 
-const (
-	// handshakeTimeout is how long one end waits for the other's agent. Opening a flow needs no turn at a gate.
-	handshakeTimeout = 10 * time.Second
-	// maxPerTenant bounds one tenant's entrances and connections on a host, so that it cannot use up the agent's files.
-	maxPerTenant = 8192
-)
+// handshakeTimeout is how long one end waits for the other's agent. Opening a flow needs no turn at a gate.
+const handshakeTimeout = 10 * time.Second
 
 // A Service is one agent's entrances and exits, and the local API that opens them.
 type Service struct {
@@ -51,6 +50,7 @@ type Service struct {
 	log          *slog.Logger
 	names        resolver
 	api          *http.Server
+	door         *door.Door
 	address      *net.TCPAddr // the API's
 
 	ctx     context.Context
@@ -61,18 +61,22 @@ type Service struct {
 	entrances map[coflow.ID]map[*entrance]bool
 	outward   map[coflow.FlowKey]*passage // connections that entered here, by their way out
 	exits     map[coflow.FlowKey]bool     // connections that leave here, likewise
-	used      map[coflow.Tenant]int
+	bound     map[string]map[*member]bool // pooled connections that entered here, by the host that they lead to
+	kept      map[coflow.FlowID]*keeper   // pooled connections that leave here, by their last way out
+	quotas    map[account]*quota
 	outcomes  map[Code]uint64
 }
 
 // Start serves tunnels for a running agent. Where the operator allows no ports, it only refuses them.
 func Start(a *agent.Agent, n *config.Node[config.Host], log *slog.Logger) (*Service, error) {
 	s := &Service{
-		agent: a, session: a.Session(), node: n, log: log,
+		agent: a, session: a.Session(), node: n, log: log, door: door.New(log),
 		entrances: map[coflow.ID]map[*entrance]bool{},
 		outward:   map[coflow.FlowKey]*passage{},
 		exits:     map[coflow.FlowKey]bool{},
-		used:      map[coflow.Tenant]int{},
+		bound:     map[string]map[*member]bool{},
+		kept:      map[coflow.FlowID]*keeper{},
+		quotas:    map[account]*quota{},
 		outcomes:  map[Code]uint64{},
 	}
 	s.ctx, s.cancel = context.WithCancelCause(context.Background())
@@ -117,7 +121,7 @@ func (s *Service) listen() error {
 		MaxHeaderBytes: maxRequest,
 		ErrorLog:       slog.NewLogLogger(s.log.Handler(), slog.LevelWarn),
 	}
-	door.New(s.log).Guard(s.api) // any user of this host can connect, and must not use up the agent's files
+	s.door.Guard(s.api) // any user of this host can connect, and must not use up the agent's files
 	s.running.Go(func() { s.api.Serve(listener) })
 	return os.WriteFile(AddressFile(s.node.Paths.Socket), []byte(s.address.String()+"\n"), 0o644)
 }
@@ -147,32 +151,24 @@ func (s *Service) Close() error {
 	return nil
 }
 
-// spawn runs f unless the service is closing. The caller holds s.mu.
-func (s *Service) spawn(f func()) {
-	if s.ctx.Err() == nil {
-		s.running.Go(f)
+// spawn runs f unless the service is closing, and reports whether it did. The caller holds s.mu.
+func (s *Service) spawn(f func()) bool {
+	if s.ctx.Err() != nil {
+		return false
 	}
+	s.running.Go(f)
+	return true
 }
 
-// admit checks a ticket, and counts one more socket against its tenant until release is called.
-func (s *Service) admit(ticket string) (t coflow.Ticket, release func(), err error) {
-	if t, err = s.node.Trust.CheckTicket(ticket, time.Now()); errors.Is(err, trust.ErrTicketExpired) {
-		return t, nil, &Error{CoflowClosed, err.Error()}
+func (s *Service) checkTicket(ticket string) (coflow.Ticket, error) {
+	t, err := s.node.Trust.CheckTicket(ticket, time.Now())
+	if errors.Is(err, trust.ErrTicketExpired) {
+		return t, &Error{CoflowClosed, err.Error()}
 	} else if err != nil {
 		s.log.Warn("refused a tunnel", "err", err)
-		return t, nil, &Error{BadToken, err.Error()}
+		return t, &Error{BadToken, err.Error()}
 	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if s.used[t.Tenant] >= maxPerTenant {
-		return t, nil, &Error{AgentFull, fmt.Sprintf("the tenant has %d tunnels on %s: close some", maxPerTenant, s.node.Self.Name)}
-	}
-	s.used[t.Tenant]++
-	return t, func() {
-		s.mu.Lock()
-		defer s.mu.Unlock()
-		s.used[t.Tenant]--
-	}, nil
+	return t, nil
 }
 
 // An observer hears from the agent, under the agent's lock.
@@ -184,14 +180,18 @@ func (s observer) Offered(key coflow.FlowKey, from, text string) {
 	switch h, err := parseHeader(text); {
 	case err != nil:
 		s.spawn(func() { s.agent.Refuse(key, err.Error()) })
-	case h.answers != 0:
-		p := s.outward[coflow.FlowKey{Coflow: key.Coflow, Flow: h.answers}]
+	case h.verb == back:
+		p := s.outward[coflow.FlowKey{Coflow: key.Coflow, Flow: h.after}]
 		if p == nil || !p.answered(key.Flow, from) {
 			s.spawn(func() { s.agent.Refuse(key, "the tunnel's entrance is gone") })
 		}
 	case !s.exits[key]:
 		s.exits[key] = true
-		s.spawn(func() { s.exit(key, from, h) })
+		serve := func() error { return s.connect(key, from, h) }
+		if h.verb == follow {
+			serve = s.followLocked(key, from, h)
+		}
+		s.spawn(func() { s.exit(key, from, serve) })
 	}
 }
 

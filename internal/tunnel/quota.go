@@ -1,0 +1,101 @@
+package tunnel
+
+import (
+	"cmp"
+	"container/list"
+	"fmt"
+	"time"
+
+	"github.com/shufflefair/shufflefair/internal/coflow"
+)
+
+const (
+	// defaultMaxTunnels bounds each of a tenant's quotas on a host, so that it cannot use up the agent's files.
+	defaultMaxTunnels = 8192
+	// parkedFor is how long a pooled connection may stay parked. It also frees those whose other end has gone in silence.
+	parkedFor = 5 * time.Minute
+)
+
+// A role is what a tenant's socket does on this host. Each role has a quota of its own: with a common one, ports could
+// leave no room for their connections, and two full hosts could each hold what the other needs.
+type role string
+
+const (
+	listening role = "ports"
+	entering  role = "outgoing connections"
+	leaving   role = "incoming connections"
+)
+
+type account struct {
+	tenant coflow.Tenant
+	role   role
+}
+
+// A quota is the slots of one account. The service's lock guards it.
+type quota struct {
+	used   int
+	parked list.List // of *slot, the longest parked first
+}
+
+// A slot is one socket's place in a quota.
+type slot struct {
+	service *Service
+	quota   *quota // nil once the slot is released
+	parking *list.Element
+	expiry  *time.Timer
+	evict   func(error)
+}
+
+// reserve takes a slot. At the limit, the connection that has been parked longest gives way, so connections that carry
+// nothing never keep out one that would.
+func (s *Service) reserve(tenant coflow.Tenant, r role) (*slot, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	q := s.quotas[account{tenant, r}]
+	if q == nil {
+		q = new(quota)
+		s.quotas[account{tenant, r}] = q
+	}
+	limit := cmp.Or(s.node.MaxTunnels, defaultMaxTunnels)
+	if q.used >= limit && q.parked.Len() == 0 {
+		return nil, &Error{AgentFull, fmt.Sprintf("the tenant has %d %s in tunnels on %s: close some, or have the operator raise max_tunnels", limit, r, s.node.Self.Name)}
+	}
+	if q.used >= limit {
+		oldest := q.parked.Front().Value.(*slot)
+		oldest.evict(&Error{Stale, "the parked connection gave way to another, at the tenant's limit"})
+		oldest.releaseLocked()
+	}
+	q.used++
+	return &slot{service: s, quota: q}, nil
+}
+
+func (l *slot) release() {
+	l.service.mu.Lock()
+	defer l.service.mu.Unlock()
+	l.releaseLocked()
+}
+
+func (l *slot) releaseLocked() {
+	if l.quota != nil {
+		l.unparkLocked()
+		l.quota.used--
+		l.quota = nil
+	}
+}
+
+// parkLocked lets the slot be taken away. evict must end its connection, and not block.
+func (l *slot) parkLocked(evict func(error)) {
+	if l.quota != nil && l.parking == nil {
+		l.evict = evict
+		l.parking = l.quota.parked.PushBack(l)
+		l.expiry = time.AfterFunc(parkedFor, func() { evict(&Error{Stale, "the connection was parked for too long"}) })
+	}
+}
+
+func (l *slot) unparkLocked() {
+	if l.parking != nil {
+		l.expiry.Stop()
+		l.quota.parked.Remove(l.parking)
+		l.parking = nil
+	}
+}
