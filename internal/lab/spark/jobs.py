@@ -9,6 +9,7 @@ import os
 import sys
 import time
 import urllib.request
+from concurrent.futures import ThreadPoolExecutor
 
 from pyspark import TaskContext
 from pyspark.sql import SparkSession
@@ -82,6 +83,27 @@ def query(rows, partitions):
 def large_blocks(rows, partitions):
     """One reducer takes one block from each mapper."""
     return digest(table(rows, partitions).repartition(1).selectExpr("sum(crc32(payload))").collect())
+
+
+def queries_at_once(rows, partitions):
+    with ThreadPoolExecutor(4) as threads:
+        return digest(set(threads.map(lambda _: query(rows, partitions), range(4))))
+
+
+def overtaking(rows, partitions):
+    """A stage that has begun to fetch loses every core to a stage of an older job."""
+
+    def slowly(seconds):
+        return lambda pairs: [len(list(pairs)), time.sleep(seconds)][:1]
+
+    spread = context.range(rows, numSlices=partitions).map(lambda i: (i, i))
+    few, many = spread.partitionBy(2 * partitions), spread.partitionBy(8 * partitions)
+    few.union(many).count()
+    late = context.range(1, numSlices=1).mapPartitions(slowly(3)).map(lambda n: (n, n)).partitionBy(1)
+    with ThreadPoolExecutor(1) as threads:
+        older = threads.submit(few.union(late).count)
+        time.sleep(1)
+        return f"{many.mapPartitions(slowly(0.5)).sum()} {older.result()}"
 
 
 def page(path):

@@ -168,14 +168,22 @@ func (r rig) midShuffle(app *App, job Job, strike func(client.Coflow)) (Result, 
 		ended <- err
 	}()
 	var busy []client.Coflow
+	var blind time.Duration // the longest time between two looks
+	looked := time.Now()
 	r.await("a shuffle", func() bool {
 		busy = slices.DeleteFunc(must(r.Admin.List(r.ctx, client.Filter{Tenant: tenant}))(r), func(cf client.Coflow) bool {
 			return cf.Sealed || cf.State != client.Active || cf.Service < int64(5*coflow.MB)
 		})
+		blind = max(blind, time.Since(looked))
+		looked = time.Now()
 		return len(busy) > 0 || len(ended) > 0
 	})
 	if len(busy) == 0 {
-		r.Fatal("the job ended before the fault:", <-ended)
+		for _, cf := range must(r.Admin.List(r.ctx, client.Filter{Tenant: tenant, Limit: 3}))(r) {
+			r.Logf("%s is %v with %d bytes", cf.Name, cf.State, cf.Service)
+		}
+		err := <-ended
+		r.Fatalf("the job ended before the fault, after %.1f s with the error %v; looks were up to %v apart", result.Seconds, err, blind)
 	}
 	strike(busy[0])
 	err := <-ended

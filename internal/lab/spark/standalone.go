@@ -91,7 +91,11 @@ var tunnelPorts = config.Ports{{First: 7100, Last: 7199}, {First: 7337, Last: 73
 // Start returns once the cluster runs and Spark's master listens. The context bounds only the start.
 func Start(ctx context.Context, o Options) (*Standalone, error) {
 	s := &Standalone{Workers: o.Cluster.Hosts - 1, options: o}
+	edit := o.Cluster.Edit
 	o.Cluster.Edit = func(c *config.Cluster) {
+		if edit != nil {
+			edit(c)
+		}
 		c.TunnelPorts = tunnelPorts
 		c.Admission.KeepEnded = config.Duration(24 * time.Hour) // Tunnelled adds them all up
 		for i, h := range c.Hosts {

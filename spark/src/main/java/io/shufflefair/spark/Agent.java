@@ -4,20 +4,19 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.shufflefair.spark.Trouble.Reason;
-import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.InputStreamReader;
 import java.io.OutputStream;
 import java.net.HttpURLConnection;
+import java.net.InetSocketAddress;
 import java.net.Proxy;
 import java.net.URI;
-import java.nio.charset.StandardCharsets;
+import java.util.Collection;
 
 /** The tunnel API of the agent on this host. docs/tunnels.md describes it. */
 class Agent {
-  private static final ObjectMapper JSON = new ObjectMapper();
-  private static final int TIMEOUT_MS = 15_000;
+  static final ObjectMapper JSON = new ObjectMapper();
+  static final int TIMEOUT_MS = 15_000;
   private static final long PATIENCE_AT_START_MS = 5_000;
 
   private final String address;
@@ -29,12 +28,17 @@ class Agent {
     this.token = token;
   }
 
-  /** Returns the agent's host and allowed ports, and checks the token. It sits out a restart. */
+  /** Returns the agent's host and allowed ports, and checks the token. */
+  JsonNode hello() throws Trouble {
+    return call("/v1/hello", JSON.createObjectNode());
+  }
+
+  /** Says hello, and sits out a restart. */
   JsonNode greet() throws Trouble {
     long deadline = Clock.ms() + PATIENCE_AT_START_MS;
     while (true) {
       try {
-        return call("/v1/hello", JSON.createObjectNode());
+        return hello();
       } catch (Trouble trouble) {
         if (trouble.reason.remedy == Trouble.Remedy.NONE || Clock.ms() > deadline) {
           throw trouble;
@@ -59,70 +63,16 @@ class Agent {
             .put("idle_ms", idleMs));
   }
 
-  void seal(long id) throws Trouble {
-    call("/v1/seal", JSON.createObjectNode().put("id", id));
+  /** Seals a coflow whose ticket has gone to no hosts but these. */
+  void seal(long id, Collection<String> hosts) throws Trouble {
+    ObjectNode request = JSON.createObjectNode().put("id", id);
+    hosts.forEach(request.putArray("hosts")::add);
+    call("/v1/seal", request);
   }
 
-  /** Opens a local port that takes one connection, and carries it to a port on another host. */
-  Entrance open(String ticket, String host, int port) throws Trouble {
-    ObjectNode request = JSON.createObjectNode().put("ticket", ticket).put("once", true);
-    try {
-      return new Entrance(post("/v1/tunnel", request.put("host", host).put("port", port)));
-    } catch (IOException e) {
-      throw down(e);
-    }
-  }
-
-  /** A tunnel's local port. The agent keeps it, and tells what befalls it, until it is closed. */
-  final class Entrance {
-    final String host;
-    final int port;
-    private final HttpURLConnection http;
-    private final BufferedReader events;
-
-    private Entrance(HttpURLConnection http) throws IOException {
-      this.http = http;
-      events =
-          new BufferedReader(new InputStreamReader(http.getInputStream(), StandardCharsets.UTF_8));
-      JsonNode listening = next();
-      host = listening.path("host").asText();
-      port = listening.path("port").asInt();
-    }
-
-    /** Once the connection has ended, throws unless one of its two own ends is the cause. */
-    void checkBlameless() throws Trouble {
-      try {
-        while (true) {
-          JsonNode event = next();
-          String error = event.path("error").asText();
-          if (error.equals("target_failed") || error.equals("client_failed")) {
-            return;
-          }
-          switch (event.path("event").asText()) {
-            case "finished":
-              return;
-            case "broken":
-            case "closed":
-              throw trouble(event);
-            default:
-          }
-        }
-      } catch (IOException e) {
-        throw down(e);
-      }
-    }
-
-    void close() {
-      http.disconnect();
-    }
-
-    private JsonNode next() throws IOException {
-      String line = events.readLine();
-      if (line == null) {
-        throw new IOException("it hung up");
-      }
-      return JSON.readTree(line);
-    }
+  InetSocketAddress address() {
+    URI uri = URI.create("http://" + address);
+    return new InetSocketAddress(uri.getHost(), uri.getPort());
   }
 
   private JsonNode call(String path, ObjectNode request) throws Trouble {
@@ -162,7 +112,7 @@ class Agent {
     return new Trouble(Reason.of(error.path("error").asText()), error.path("message").asText());
   }
 
-  private Trouble down(Exception cause) {
+  Trouble down(Exception cause) {
     return new Trouble(
         Reason.AGENT_DOWN,
         String.format(

@@ -1,6 +1,7 @@
 package io.shufflefair.spark;
 
 import java.util.concurrent.ExecutorService;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.SynchronousQueue;
@@ -11,6 +12,7 @@ import java.util.concurrent.TimeUnit;
 
 /** Runs work that may block, now or later, off Spark's own threads. */
 final class Clock implements java.util.concurrent.Executor {
+  private static final int DIALERS = 32;
   private static final ThreadFactory DAEMONS =
       work -> {
         Thread thread = new Thread(work, "shufflefair");
@@ -21,7 +23,7 @@ final class Clock implements java.util.concurrent.Executor {
   // Work that comes after stop is dropped: Spark ends a JVM in which any thread throws.
   private final ScheduledExecutorService timer =
       new ScheduledThreadPoolExecutor(1, DAEMONS, new DiscardPolicy());
-  // As large as the number of tunnels or coflows that are being set up at one moment.
+  // As large as the number of calls to the agent and the driver that are under way.
   private final ExecutorService workers =
       new ThreadPoolExecutor(
           0,
@@ -31,6 +33,21 @@ final class Clock implements java.util.concurrent.Executor {
           new SynchronousQueue<>(),
           DAEMONS,
           new DiscardPolicy());
+
+  /** Spark connects and authenticates on the caller's thread, and a task may want thousands. */
+  final ThreadPoolExecutor dialers =
+      new ThreadPoolExecutor(
+          DIALERS,
+          DIALERS,
+          1,
+          TimeUnit.MINUTES,
+          new LinkedBlockingQueue<>(),
+          DAEMONS,
+          new DiscardPolicy());
+
+  Clock() {
+    dialers.allowCoreThreadTimeOut(true);
+  }
 
   /** Monotonic milliseconds. */
   static long ms() {
@@ -53,5 +70,6 @@ final class Clock implements java.util.concurrent.Executor {
   void stop() {
     timer.shutdownNow();
     workers.shutdown();
+    dialers.shutdown();
   }
 }

@@ -2,119 +2,136 @@ package io.shufflefair.spark;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.shufflefair.spark.Trouble.Reason;
+import io.shufflefair.spark.Trouble.Remedy;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 
 /**
- * An application's coflows: one for each stage attempt, from its first remote fetch to its end.
+ * An application's coflows: one for each stage attempt, for as long as it has tasks that fetch.
  *
- * <p>A task can outlive its stage, and a stage can sit idle until its coflow expires. It then gets
- * a successor, which like a retried stage inherits the service attained so far.
+ * <p>A coflow is sealed when Spark says that its stage has ended, or else once no executor has used
+ * it for a while. Spark's events can be lost. And a stage that waits for cores must not keep its
+ * place under the tenant's limit, as the tasks on those cores may be waiting for that place. A
+ * stage that fetches again gets a successor, which inherits the service attained so far.
  */
 final class Coflows {
   /** How long a coflow may carry nothing before it is taken for a dead driver's. */
   private static final long IDLE_MS = TimeUnit.MINUTES.toMillis(10);
 
-  /** How long a successor stays open for the stragglers of a stage that has ended. */
-  private static final long STRAGGLERS_MS = 10_000;
+  /** Executors say every second which coflows they use. */
+  private static final long UNUSED_MS = 5_000;
 
   /** Spark gives all plugins one thread for their messages, so it is held only this long. */
   private static final long ANSWER_MS = 50;
 
-  private static final long RETRY_MS = 1_000;
+  private static final long RETRY_MS = 250;
 
   private final Agent agent;
   private final Clock clock;
   private final Supplier<String> application;
-  private final Map<String, Attempt> attempts = new Recent<>();
+  private final Map<String, Coflow> open = new HashMap<>(); // by stage attempt
+  private final Set<Coflow> unsealed = new LinkedHashSet<>(); // closed, and owed a seal
+  private final Map<String, Integer> successors = new Recent<>(); // by stage attempt
   private final Map<Integer, String> latestOfStage = new Recent<>();
-  // By attempt. Apart from attempts, since a long stage can outlast thousands of short ones.
-  private final Map<String, Long> unsealed = new ConcurrentHashMap<>();
+  private boolean sealing;
 
-  private static final class Attempt {
+  /** One registration. Once it is closed its ticket goes to no one, so its hosts are final. */
+  private static final class Coflow {
     int stage;
+    String attempt;
     String name;
-    int successors;
     String continues;
+    final Set<String> hosts = new TreeSet<>();
+    long id; // 0 until it is admitted
     String ticket; // null while there is none that works
     Trouble trouble = new Trouble(Reason.NOT_ADMITTED, "the coflow is being registered");
     boolean registering;
-    long notBefore = Long.MIN_VALUE;
-    boolean ended;
+    long askedAt = Long.MIN_VALUE / 2;
+    long usedAt;
   }
 
   Coflows(Agent agent, Clock clock, Supplier<String> application) {
     this.agent = agent;
     this.clock = clock;
     this.application = application;
+    clock.every(RETRY_MS, this::sweep);
   }
 
-  /**
-   * Returns a stage attempt's ticket, other than the refused one, or says why there is none yet.
-   */
-  synchronized String ticket(int stage, int number, String refused) throws Trouble {
-    Attempt attempt = attempt(stage, number);
-    if (refused != null && refused.equals(attempt.ticket)) {
-      attempt.ticket = null;
+  /** Returns a stage attempt's ticket for a host, other than the refused one, or why there is none. */
+  synchronized String ticket(int stage, int number, String refused, String host) throws Trouble {
+    Coflow coflow = open.computeIfAbsent(attempt(stage, number), key -> begin(stage, key));
+    coflow.usedAt = Clock.ms();
+    if (refused != null && refused.equals(coflow.ticket)) {
+      coflow.ticket = null;
     }
-    if (attempt.ticket == null && !attempt.registering && Clock.ms() >= attempt.notBefore) {
-      attempt.registering = true;
-      clock.execute(() -> register(attempt));
-      try {
-        wait(ANSWER_MS);
-      } catch (InterruptedException e) {
-        Thread.currentThread().interrupt();
+    if (coflow.ticket == null && !coflow.registering && Clock.ms() - coflow.askedAt >= RETRY_MS) {
+      coflow.registering = true;
+      coflow.askedAt = Clock.ms();
+      clock.execute(() -> register(coflow));
+    }
+    awaitAnswer(coflow);
+    if (open.get(coflow.attempt) != coflow) {
+      throw new Trouble(Reason.COFLOW_CLOSED, coflow.name + " takes no more tunnels");
+    } else if (coflow.ticket == null) {
+      throw coflow.trouble;
+    }
+    coflow.hosts.add(host);
+    return coflow.ticket;
+  }
+
+  private void awaitAnswer(Coflow coflow) {
+    long deadline = coflow.askedAt + ANSWER_MS;
+    try {
+      while (coflow.registering && Clock.ms() < deadline) {
+        wait(Math.max(1, deadline - Clock.ms()));
       }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
     }
-    if (attempt.ticket == null) {
-      throw attempt.trouble;
+  }
+
+  synchronized void inUse(int stage, int number) {
+    Coflow coflow = open.get(attempt(stage, number));
+    if (coflow != null) {
+      coflow.usedAt = Clock.ms();
     }
-    return attempt.ticket;
   }
 
   synchronized void ended(int stage, int number) {
-    Attempt attempt = attempt(stage, number);
-    attempt.ended = true;
-    Long id = unsealed.get(attempt.name);
-    if (id != null) {
-      clock.execute(() -> seal(id));
+    Coflow coflow = open.get(attempt(stage, number));
+    if (coflow != null) {
+      close(coflow);
+      clock.execute(this::sweep);
     }
   }
 
   /** Tries once to seal what is left. What it cannot seal expires. */
   void sealAll() {
-    try {
-      for (long id : unsealed.values()) {
-        agent.seal(id);
-      }
-    } catch (Trouble expires) {
-      unsealed.clear();
+    synchronized (this) {
+      new ArrayList<>(open.values()).forEach(this::close);
     }
+    sealClosed();
   }
 
-  private Attempt attempt(int stage, int number) {
-    return attempts.computeIfAbsent(
-        "stage-" + stage + "." + number,
-        name -> {
-          Attempt attempt = new Attempt();
-          attempt.stage = stage;
-          attempt.name = name;
-          attempt.continues = latestOfStage.getOrDefault(stage, "");
-          return attempt;
-        });
+  private static String attempt(int stage, int number) {
+    return "stage-" + stage + "." + number;
   }
 
-  /** Only one runs for an attempt at a time, so it reads the attempt's name without the lock. */
-  private void register(Attempt attempt) {
-    String name =
-        prefix() + attempt.name + (attempt.successors == 0 ? "" : "+" + attempt.successors);
-    try {
-      admitted(attempt, name, agent.register(name, attempt.continues, IDLE_MS));
-    } catch (Trouble trouble) {
-      refused(attempt, name, trouble);
-    }
+  private Coflow begin(int stage, String attempt) {
+    int earlier = successors.merge(attempt, 1, Integer::sum) - 1;
+    Coflow coflow = new Coflow();
+    coflow.stage = stage;
+    coflow.attempt = attempt;
+    coflow.name = prefix() + attempt + (earlier == 0 ? "" : "+" + earlier);
+    coflow.continues = latestOfStage.getOrDefault(stage, "");
+    return coflow;
   }
 
   private String prefix() {
@@ -122,40 +139,89 @@ final class Coflows {
     return "spark/" + name.substring(Math.max(0, name.length() - 200)) + "/";
   }
 
-  private synchronized void admitted(Attempt attempt, String name, JsonNode coflow) {
-    long id = coflow.path("id").asLong();
-    attempt.ticket = coflow.path("ticket").asText();
-    attempt.registering = false;
-    latestOfStage.put(attempt.stage, name);
-    unsealed.put(attempt.name, id);
-    if (attempt.ended) {
-      clock.after(STRAGGLERS_MS, () -> seal(id));
+  private void close(Coflow coflow) {
+    if (open.remove(coflow.attempt, coflow)) {
+      unsealed.add(coflow);
     }
-    notifyAll();
   }
 
-  private synchronized void refused(Attempt attempt, String name, Trouble trouble) {
-    attempt.trouble = trouble;
-    attempt.registering = false;
-    if (trouble.reason == Reason.COFLOW_CLOSED) {
-      unsealed.remove(attempt.name);
-      attempt.continues = name;
-      attempt.successors++;
-    } else {
-      attempt.notBefore = Clock.ms() + RETRY_MS / 4;
-    }
-    notifyAll();
-  }
-
-  private void seal(long id) {
+  private void register(Coflow coflow) {
     try {
-      agent.seal(id);
+      admitted(coflow, agent.register(coflow.name, coflow.continues, IDLE_MS));
     } catch (Trouble trouble) {
-      if (trouble.reason == Reason.AGENT_DOWN || trouble.reason == Reason.NO_COORDINATOR) {
-        clock.after(RETRY_MS, () -> seal(id));
+      refused(coflow, trouble);
+    }
+  }
+
+  private synchronized void admitted(Coflow coflow, JsonNode answer) {
+    coflow.id = answer.path("id").asLong();
+    coflow.ticket = answer.path("ticket").asText();
+    coflow.registering = false;
+    coflow.askedAt -= RETRY_MS;
+    latestOfStage.put(coflow.stage, coflow.name);
+    notifyAll();
+  }
+
+  private synchronized void refused(Coflow coflow, Trouble trouble) {
+    coflow.trouble = trouble;
+    coflow.registering = false;
+    if (trouble.reason == Reason.COFLOW_CLOSED) {
+      open.remove(coflow.attempt, coflow);
+    }
+    notifyAll();
+  }
+
+  private void sweep() {
+    synchronized (this) {
+      for (Coflow coflow : new ArrayList<>(open.values())) {
+        // A cancelled coflow stays for its stage's end, or the stage would escape in a successor.
+        if (Clock.ms() - coflow.usedAt > UNUSED_MS && coflow.trouble.reason != Reason.CANCELLED) {
+          close(coflow);
+        }
+      }
+      if (sealing) {
         return;
       }
+      sealing = true;
     }
-    unsealed.values().remove(id);
+    try {
+      sealClosed();
+    } finally {
+      synchronized (this) {
+        sealing = false;
+      }
+    }
+  }
+
+  /** Stops at the first sign of an outage, so that one costs a single call at a time. */
+  private void sealClosed() {
+    List<Coflow> due;
+    synchronized (this) {
+      due = new ArrayList<>(unsealed);
+    }
+    for (Coflow coflow : due) {
+      try {
+        agent.seal(idOf(coflow), coflow.hosts);
+      } catch (Trouble trouble) {
+        if (trouble.reason == Reason.NOT_ADMITTED) {
+          continue;
+        } else if (trouble.reason.remedy != Remedy.NONE && trouble.reason != Reason.COFLOW_CLOSED) {
+          return;
+        }
+      }
+      synchronized (this) {
+        unsealed.remove(coflow);
+      }
+    }
+  }
+
+  /** A coflow that was queued, or whose answer was lost, would hold a place until it expired. */
+  private long idOf(Coflow coflow) throws Trouble {
+    synchronized (this) {
+      if (coflow.id != 0) {
+        return coflow.id;
+      }
+    }
+    return agent.register(coflow.name, coflow.continues, IDLE_MS).path("id").asLong();
   }
 }

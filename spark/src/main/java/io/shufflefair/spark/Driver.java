@@ -17,8 +17,11 @@ import org.slf4j.LoggerFactory;
  * decodes a plugin's messages with a class loader that may not know the plugin's classes.
  */
 final class Driver implements DriverPlugin {
-  /** Stage, attempt, a ticket that was refused or null. Answer: {ticket}, or {code, message}. */
+  /** Stage, attempt, a refused ticket or null, host. Answer: {ticket}, or {code, message}. */
   static final String TICKET = "ticket";
+
+  /** The pairs of stage and attempt that have tasks on the executor. */
+  static final String IN_USE = "inUse";
 
   /** Stage, reason. */
   static final String CANCEL = "cancel";
@@ -28,6 +31,9 @@ final class Driver implements DriverPlugin {
 
   /** A problem that the user should see in the driver's log. */
   static final String COMPLAIN = "complain";
+
+  /** Beyond a narrow range, so that an executor that finds it full is told why it cannot start. */
+  private static final int PORT_RETRIES = 1_000;
 
   private static final Logger LOG = LoggerFactory.getLogger(Plugin.class);
 
@@ -71,7 +77,10 @@ final class Driver implements DriverPlugin {
     return Collections.emptyMap();
   }
 
-  /** Left alone, executors serve blocks on random ports, which no agent would dial. */
+  /**
+   * Left alone, executors serve blocks on random ports, which no agent would dial. Given a port,
+   * they try only the 16 after it, though all the executors on a host need one each.
+   */
   private static void chooseShufflePort(SparkConf conf, JsonNode allowed) {
     int first = 0;
     int more = -1;
@@ -85,6 +94,7 @@ final class Driver implements DriverPlugin {
     if (first >= 1024) {
       conf.setIfMissing("spark.blockManager.port", Integer.toString(first));
     }
+    conf.setIfMissing("spark.port.maxRetries", Integer.toString(Math.max(more, PORT_RETRIES)));
   }
 
   @Override
@@ -93,10 +103,17 @@ final class Driver implements DriverPlugin {
     switch ((String) words[0]) {
       case TICKET:
         try {
-          return new String[] {coflows.ticket((int) words[1], (int) words[2], (String) words[3])};
+          return new String[] {
+            coflows.ticket((int) words[1], (int) words[2], (String) words[3], (String) words[4])
+          };
         } catch (Trouble trouble) {
           return new String[] {trouble.reason.code(), trouble.getMessage()};
         }
+      case IN_USE:
+        for (int[] attempt : (int[][]) words[1]) {
+          coflows.inUse(attempt[0], attempt[1]);
+        }
+        return null;
       case CANCEL:
         spark.cancelStage((int) words[1], "(shufflefair: " + words[2] + ")");
         return null;

@@ -6,6 +6,7 @@ import io.shufflefair.spark.Trouble.Reason;
 import java.io.IOException;
 import java.util.Map;
 import org.apache.spark.SparkEnv;
+import org.apache.spark.TaskContext;
 import org.apache.spark.api.plugin.ExecutorPlugin;
 import org.apache.spark.api.plugin.PluginContext;
 import org.apache.spark.storage.BlockManager;
@@ -23,7 +24,9 @@ final class Executor implements ExecutorPlugin {
   Metrics metrics;
   Agent agent;
   private PluginContext context;
+  private volatile String host; // the cluster's name for this one; null until its agent has answered
   private final Map<String, Boolean> complaints = new Recent<>();
+  private final Map<String, Stage> stages = new Recent<>();
 
   @Override
   public void init(PluginContext context, Map<String, String> unused) {
@@ -46,7 +49,9 @@ final class Executor implements ExecutorPlugin {
   }
 
   private void checkReachable(BlockManagerId server) throws Trouble {
-    JsonNode allowed = agent.greet().path("ports");
+    JsonNode hello = agent.greet();
+    host = hello.path("host").asText();
+    JsonNode allowed = hello.path("ports");
     if (server == null) {
       return; // local mode
     }
@@ -60,15 +65,31 @@ final class Executor implements ExecutorPlugin {
         Reason.PORT_NOT_ALLOWED,
         String.format(
             "blocks are served on port %d, and the agent dials only %s: change %s, or have the "
-                + "operator allow the port",
+                + "operator add to tunnel_ports, which needs a port for each executor on a host",
             server.port(), allowed, "spark.blockManager.port or spark.shuffle.service.port"));
   }
 
-  /** Asks the driver for a stage attempt's ticket. */
+  /** Returns the stage attempt of a task that is fetching. */
+  Stage stageOf(TaskContext task) {
+    Stage stage;
+    synchronized (stages) {
+      stage =
+          stages.computeIfAbsent(
+              task.stageId() + "." + task.stageAttemptNumber(),
+              unused -> new Stage(this, task.stageId(), task.stageAttemptNumber()));
+    }
+    stage.fetching(task);
+    return stage;
+  }
+
+  /** Asks the driver for a stage attempt's ticket. The driver names this host in the seal. */
   String ticket(int stage, int attempt, String refused) throws Trouble {
+    if (host == null) {
+      host = agent.hello().path("host").asText();
+    }
     String[] answer;
     try {
-      answer = (String[]) context.ask(new Object[] {Driver.TICKET, stage, attempt, refused});
+      answer = (String[]) context.ask(new Object[] {Driver.TICKET, stage, attempt, refused, host});
     } catch (Exception e) {
       throw new Trouble(Reason.NO_DRIVER, "the driver does not answer: " + e);
     }
@@ -94,6 +115,17 @@ final class Executor implements ExecutorPlugin {
     Map<String, Long> growth = metrics.growth();
     if (!growth.isEmpty()) {
       tell(Driver.COUNT, growth);
+    }
+    int[][] inUse;
+    synchronized (stages) {
+      inUse =
+          stages.values().stream()
+              .filter(stage -> !stage.quiet())
+              .map(stage -> new int[] {stage.id, stage.attempt})
+              .toArray(int[][]::new);
+    }
+    if (inUse.length > 0) {
+      tell(Driver.IN_USE, inUse);
     }
   }
 

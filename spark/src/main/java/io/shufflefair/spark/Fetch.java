@@ -30,6 +30,9 @@ final class Fetch {
     /** Asks the driver, and so may block. */
     boolean executorIsDead();
 
+    /** Reports whether the server could not be reached without a tunnel either. It may block. */
+    boolean serverIsGone();
+
     void cancelStage(String why);
 
     void complain(String problem);
@@ -45,6 +48,8 @@ final class Fetch {
 
   /** Shorter waits are routine: a registration, an election. */
   private static final long QUIET_MS = 2_000;
+
+  private static final long SUSPECT_MS = 1_000;
 
   private final Route route;
   private final Settings settings;
@@ -160,6 +165,9 @@ final class Fetch {
       route.complain("fetching unscheduled, because " + trouble.getMessage());
       metrics.fallbacks(reason).inc();
       route.direct(missing(), new Direct());
+    } else if (farHostIsSuspect(reason) && route.serverIsGone()) {
+      // Stock Spark would fail here too. It gets what it would have got, and makes its own retries.
+      giveUp(new IOException("the server of these blocks is gone, and " + trouble.getMessage()));
     } else if (waitedMs < settings.maxWaitMs) {
       retry(trouble);
     } else if (reason == Reason.PEER_UNREACHABLE) {
@@ -167,6 +175,12 @@ final class Fetch {
     } else {
       cancel(trouble);
     }
+  }
+
+  /** The server is looked at only once the wait is longer than an agent takes to restart. */
+  private boolean farHostIsSuspect(Reason reason) {
+    return waitedMs >= SUSPECT_MS
+        && (reason == Reason.PEER_UNREACHABLE || reason == Reason.UNKNOWN_HOST);
   }
 
   private void retry(Trouble trouble) {

@@ -11,6 +11,8 @@ import java.util.Map;
 final class Metrics {
   final Counter tunnelledBytes;
   final Counter brokenTunnels;
+  final Counter connections;
+  final Counter handOvers;
   private final MetricRegistry registry;
   private final Map<String, Long> reported = new HashMap<>();
 
@@ -18,6 +20,8 @@ final class Metrics {
     this.registry = registry;
     tunnelledBytes = registry.counter("tunnelledBytes");
     brokenTunnels = registry.counter("brokenTunnels");
+    connections = registry.counter("connections");
+    handOvers = registry.counter("handOvers");
     // Spark publishes only the counters that exist at start-up.
     for (Reason reason : Reason.values()) {
       waitMs(reason);

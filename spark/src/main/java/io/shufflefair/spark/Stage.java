@@ -1,23 +1,23 @@
 package io.shufflefair.spark;
 
-import io.shufflefair.spark.Trouble.Reason;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import org.apache.spark.TaskContext;
 import org.apache.spark.util.TaskCompletionListener;
 
-/** A stage attempt on one executor: its ticket, and whether it still needs its tunnels. */
+/** A stage attempt on one executor: its ticket, and the tasks that have fetched with it. */
 final class Stage {
   /** Bridges the gap from one task to the next. */
   private static final long LINGER_MS = 1_000;
 
+  final int id;
+  final int attempt;
   private final Executor executor;
-  private final int id;
-  private final int attempt;
   private final Set<TaskContext> tasks = ConcurrentHashMap.newKeySet();
   private volatile long busyAt = Clock.ms();
-  private String ticket;
-  private boolean refused;
+  private CompletableFuture<String> ticket;
+  private String refused;
 
   Stage(Executor executor, int id, int attempt) {
     this.executor = executor;
@@ -36,35 +36,38 @@ final class Stage {
     }
   }
 
-  /**
-   * A coflow is complete only when its tunnels have closed. But they must not close sooner than
-   * this: gates favour a coflow's least served flows, so a fresh tunnel would starve the old ones.
-   */
+  boolean running() {
+    return !tasks.isEmpty();
+  }
+
+  /** Reports whether the stage seems to be over on this executor. */
   boolean quiet() {
-    return tasks.isEmpty() && Clock.ms() - busyAt > LINGER_MS;
+    return !running() && Clock.ms() - busyAt > LINGER_MS;
   }
 
-  Agent.Entrance open(String host, int port) throws Trouble {
-    String tried = ticket();
-    try {
-      return executor.agent.open(tried, host, port);
-    } catch (Trouble trouble) {
-      if (trouble.reason == Reason.COFLOW_CLOSED) {
-        refuse(tried);
-      }
-      throw trouble;
-    }
-  }
-
-  private synchronized String ticket() throws Trouble {
-    if (ticket == null || refused) {
-      ticket = executor.ticket(id, attempt, ticket);
-      refused = false;
+  /** The result fails with a {@link Trouble}. However many fetches wait, the driver is asked once. */
+  synchronized CompletableFuture<String> ticket() {
+    if (ticket == null || ticket.isCompletedExceptionally()) {
+      CompletableFuture<String> asked = new CompletableFuture<>();
+      String stale = refused;
+      ticket = asked;
+      executor.clock.execute(
+          () -> {
+            try {
+              asked.complete(executor.ticket(id, attempt, stale));
+            } catch (Trouble trouble) {
+              asked.completeExceptionally(trouble);
+            }
+          });
     }
     return ticket;
   }
 
-  private synchronized void refuse(String tried) {
-    refused |= tried.equals(ticket);
+  /** Notes that a ticket's coflow takes no more tunnels, so that the next fetch asks for another. */
+  synchronized void refuse(String tried) {
+    if (ticket != null && !ticket.isCompletedExceptionally() && tried.equals(ticket.getNow(null))) {
+      refused = tried;
+      ticket = null;
+    }
   }
 }

@@ -20,6 +20,7 @@ final class Trouble extends Exception {
     NO_DRIVER(Remedy.RETRY),
     NOT_ADMITTED(Remedy.RETRY),
     COFLOW_CLOSED(Remedy.RETRY),
+    STALE(Remedy.RETRY),
     AGENT_DOWN(Remedy.BY_SETTING),
     AGENT_FULL(Remedy.BY_SETTING),
     UNKNOWN_HOST(Remedy.BY_SETTING),

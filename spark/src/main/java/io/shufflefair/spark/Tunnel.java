@@ -3,9 +3,9 @@ package io.shufflefair.spark;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
-import io.shufflefair.spark.Settings.WhenUnavailable;
 import io.shufflefair.spark.Trouble.Reason;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeoutException;
@@ -20,70 +20,103 @@ import org.apache.spark.network.shuffle.OneForOneBlockFetcher;
 import org.apache.spark.network.shuffle.protocol.GetLocalDirsForExecutors;
 import org.apache.spark.network.util.TransportConf;
 
-/** One of Spark's own connections, authenticated and encrypted as usual, inside a tunnel. */
+/**
+ * One of Spark's own connections, authenticated and encrypted as usual, inside a tunnel. It is in
+ * one stage's coflow at a time, or parked.
+ */
 final class Tunnel {
   /** The shuffle service has a timeout of its own, which an executor cannot see. */
   private static final long LONGEST_PING_GAP_MS = 10_000;
 
-  /** Finding a far agent down takes seconds, so fetches that may go direct trust the finding. */
-  private static final long VERDICT_STANDS_MS = 30_000;
-
   private final Executor executor;
-  private final Stage stage;
+  private final Pool.Member member;
   private final TransportConf conf;
   private final String appId;
   private final CompletableFuture<TransportClient> connection = new CompletableFuture<>();
-  private volatile Agent.Entrance entrance;
+  private final long openedAt = Clock.ms();
   private volatile String executorId;
-  private volatile long heardAt = Clock.ms();
+  private volatile long heardAt = openedAt;
 
-  private int users = 1;
-  private long busySince = Clock.ms();
-  private long pingedAt = Clock.ms();
-  private boolean retired;
-  private volatile CompletableFuture<Throwable> verdict;
-  private volatile long verdictStandsUntil = Long.MIN_VALUE;
+  private Stage stage;
+  private String ticket; // null while it is parked
+  private int users = 1; // the fetches and pings that are under way
+  private long changedAt = openedAt; // when it last became busy or idle
+  private long pingedAt = openedAt;
+  private long closedAt;
+  private CompletableFuture<Throwable> blame; // null until it is closed
 
-  Tunnel(Executor executor, Stage stage, TransportConf conf, String appId) {
+  Tunnel(
+      Executor executor,
+      Pool.Member member,
+      Stage stage,
+      String ticket,
+      TransportConf conf,
+      String appId) {
     this.executor = executor;
+    this.member = member;
     this.stage = stage;
+    this.ticket = ticket;
     this.conf = conf;
     this.appId = appId;
   }
 
-  void open(String host, int port, TransportClientFactory factory) {
-    executor.clock.execute(
-        () -> {
-          try {
-            entrance = stage.open(host, port);
-            // Not from Spark's pool, which would remember the port long after it led elsewhere.
-            TransportClient client = factory.createUnmanagedClient(entrance.host, entrance.port);
-            client.getChannel().pipeline().addFirst(new Meter());
-            connection.complete(client);
-          } catch (Throwable cause) {
-            connection.completeExceptionally(cause);
-          }
-        });
+  void connect(TransportClientFactory factory) {
+    member.entrance.thenAcceptAsync(entrance -> dial(factory, entrance), executor.clock.dialers);
+    member.verdict.thenAcceptAsync(this::close, executor.clock);
   }
 
-  /** Keeps the tunnel open for one more call of fetch, unless it is too late for that. */
-  synchronized boolean reserve() {
-    if (retired()) {
+  private void dial(TransportClientFactory factory, InetSocketAddress entrance) {
+    try {
+      // Not from Spark's pool, which would remember the port long after it led elsewhere.
+      TransportClient client =
+          factory.createUnmanagedClient(entrance.getHostString(), entrance.getPort());
+      client.getChannel().pipeline().addFirst(new Meter());
+      client.getChannel().closeFuture().addListener(closed -> close(new IOException("closed")));
+      executor.metrics.connections.inc();
+      if (!connection.complete(client)) {
+        client.getChannel().close();
+      }
+    } catch (Throwable cause) {
+      close(cause);
+    }
+  }
+
+  /** Takes one more call of fetch, if the tunnel is in that coflow already. */
+  synchronized boolean share(Stage user, String wanted) {
+    if (ended() || !wanted.equals(ticket)) {
       return false;
     }
+    stage = user;
     if (users++ == 0) {
-      busySince = Clock.ms();
+      changedAt = Clock.ms();
     }
     return true;
   }
 
-  private synchronized void release() {
-    users--;
+  /** Moves the tunnel to another coflow for a call of fetch, if no running stage is using it. */
+  synchronized boolean handOver(Stage user, String wanted) {
+    if (ended() || users > 0 || ticket != null && stage != user && stage.running()) {
+      return false;
+    }
+    ticket = wanted;
+    member.move(ticket);
+    return share(user, wanted);
   }
 
-  synchronized boolean retired() {
-    boolean judging = verdict != null && !verdict.isDone();
-    return retired && !judging && Clock.ms() > verdictStandsUntil;
+  private synchronized void release() {
+    if (--users == 0) {
+      changedAt = Clock.ms();
+    }
+  }
+
+  /** Reports whether the tunnel takes no more fetches. */
+  private boolean ended() {
+    return blame != null || member.verdict.isDone();
+  }
+
+  /** Reports whether the tunnel needs no more tending. */
+  boolean over() {
+    return member.verdict.isDone();
   }
 
   /** Fails blocks with {@link Trouble} if the tunnel is to blame, and else as Spark would. */
@@ -102,7 +135,7 @@ final class Tunnel {
           @Override
           public void onBlockFetchFailure(String id, Throwable cause) {
             if (cause instanceof IOException || cause.getCause() instanceof IOException) {
-              broke(cause).thenAccept(blame -> outcome.onBlockFetchFailure(id, blame));
+              close(cause).thenAccept(why -> outcome.onBlockFetchFailure(id, why));
             } else {
               outcome.onBlockFetchFailure(id, cause);
             }
@@ -117,8 +150,8 @@ final class Tunnel {
         };
     connection.whenComplete(
         (client, cause) -> {
-          if (cause != null || verdict != null) {
-            broke(cause).thenAccept(blame -> Fetch.fail(ids, outcome, blame));
+          if (cause != null) {
+            close(cause).thenAccept(why -> Fetch.fail(ids, outcome, why));
             return;
           }
           try {
@@ -129,71 +162,78 @@ final class Tunnel {
         });
   }
 
-  /** Finds out from the agent, once, who is to blame for the connection's end. */
-  private synchronized CompletableFuture<Throwable> broke(Throwable cause) {
-    if (verdict == null) {
-      retired = true;
-      verdict = CompletableFuture.supplyAsync(() -> judge(cause), executor.clock);
+  /** Ends the connection, and finds out from the agent, once, who is to blame. */
+  private synchronized CompletableFuture<Throwable> close(Throwable symptom) {
+    if (blame == null) {
+      boolean interrupted = users > 0 && connection.isDone();
+      closedAt = Clock.ms();
+      blame = member.verdict.thenApplyAsync(v -> judge(v, symptom, interrupted), executor.clock);
+      member.close();
+      executor.clock.execute(
+          () -> {
+            connection.completeExceptionally(symptom);
+            connection.thenAccept(client -> client.getChannel().close());
+          });
     }
-    return verdict;
+    return blame;
   }
 
-  private Throwable judge(Throwable cause) {
-    if (entrance == null) {
-      return cause;
-    }
-    try {
-      connection.thenAccept(client -> client.getChannel().close());
-      for (Throwable t = cause; t != null; t = t.getCause()) {
-        if (t instanceof TimeoutException) {
-          throw new Trouble(Reason.PEER_UNREACHABLE, "authentication through a tunnel timed out");
-        }
+  private synchronized Throwable judge(Exception verdict, Throwable symptom, boolean interrupted) {
+    if (verdict instanceof Trouble) {
+      Reason reason = ((Trouble) verdict).reason;
+      if (reason == Reason.COFLOW_CLOSED && ticket != null) {
+        stage.refuse(ticket);
       }
-      entrance.checkBlameless();
-      return cause instanceof IOException ? cause : new IOException(cause);
-    } catch (Trouble trouble) {
-      executor.metrics.brokenTunnels.inc();
-      if (trouble.reason == Reason.PEER_UNREACHABLE
-          && executor.settings.whenUnavailable == WhenUnavailable.DIRECT) {
-        verdictStandsUntil = Clock.ms() + VERDICT_STANDS_MS;
+      if (interrupted && reason != Reason.STALE) {
+        executor.metrics.brokenTunnels.inc();
       }
-      return trouble;
-    } finally {
-      entrance.close();
+      return verdict;
+    }
+    for (Throwable t = symptom; t != null; t = t.getCause()) {
+      if (t instanceof TimeoutException) {
+        return new Trouble(Reason.PEER_UNREACHABLE, "authentication through a tunnel timed out");
+      }
+    }
+    return new IOException(verdict.getMessage(), symptom);
+  }
+
+  /** Parks the tunnel if it has been idle for so long, and keeps it alive if it is slow. */
+  void tend(long idleMs) {
+    if (agentIsSilent()) {
+      member.abandonPool();
+    } else if (connection.isDone()) {
+      parkIfIdle(idleMs);
+      if (pingIsDue()) {
+        connection.thenAccept(this::ping);
+      }
     }
   }
 
-  /** Closes the tunnel if it is idle, and keeps it alive if it is slow. */
-  void tend() {
-    if (!connection.isDone() || connection.isCompletedExceptionally() || verdict != null) {
-      return;
-    }
-    TransportClient client = connection.join();
-    if (retireIfIdle()) {
-      client.getChannel().close();
-      entrance.close();
-    } else if (pingIsDue()) {
-      ping(client);
-    }
+  /** A running agent answers an order to open or to close within its own time-outs. */
+  private synchronized boolean agentIsSilent() {
+    long askedAt = blame == null ? openedAt : closedAt;
+    boolean owesAnswer = blame != null || !member.entrance.isDone();
+    return owesAnswer && !over() && Clock.ms() - askedAt > Agent.TIMEOUT_MS;
   }
 
-  private synchronized boolean retireIfIdle() {
-    if (retired || users > 0 || !stage.quiet()) {
-      return false;
+  /** Parking lets the coflow complete, and the agent take the connection away if it needs to. */
+  private synchronized void parkIfIdle(long idleMs) {
+    boolean idle = !ended() && users == 0 && ticket != null;
+    if (idle && (stage.quiet() || Clock.ms() - changedAt >= idleMs)) {
+      ticket = null;
+      member.park();
     }
-    retired = true;
-    return true;
   }
 
   private synchronized boolean pingIsDue() {
     long now = Clock.ms();
     long gap = Math.min(conf.connectionTimeoutMs() / 4, LONGEST_PING_GAP_MS);
-    boolean hopeless = now - Math.max(heardAt, busySince) > executor.settings.maxWaitMs;
-    if (users == 0 || hopeless || now - Math.max(pingedAt, busySince) < gap) {
+    boolean hopeless = now - Math.max(heardAt, changedAt) > executor.settings.maxWaitMs;
+    if (users == 0 || hopeless || now - Math.max(pingedAt, changedAt) < gap) {
       return false;
     }
     pingedAt = now;
-    return reserve();
+    return share(stage, ticket);
   }
 
   /**

@@ -25,6 +25,7 @@ final class TunnelledClient extends BlockStoreClient {
   private final BlockManager blocks;
   private final BlockStoreClient stock;
   private final Tunnels tunnels;
+  private final Probes probes = new Probes();
 
   TunnelledClient(Executor executor, Internals internals, BlockManager blocks) {
     this.executor = executor;
@@ -78,7 +79,21 @@ final class TunnelledClient extends BlockStoreClient {
         Fetch.fail(ids, outcome, new Trouble(Trouble.Reason.NO_TASK, "a fetch belongs to no task"));
         return;
       }
-      tunnels.to(task, host, port).fetch(executorId, ids, outcome, files);
+      Stage stage = executor.stageOf(task);
+      stage
+          .ticket()
+          .whenComplete(
+              (ticket, failure) -> {
+                if (failure != null) {
+                  Fetch.fail(ids, outcome, failure);
+                  return;
+                }
+                try {
+                  tunnels.to(stage, ticket, host, port).fetch(executorId, ids, outcome, files);
+                } catch (Trouble | RuntimeException e) {
+                  Fetch.fail(ids, outcome, e);
+                }
+              });
     }
 
     @Override
@@ -94,6 +109,11 @@ final class TunnelledClient extends BlockStoreClient {
     @Override
     public boolean executorIsDead() {
       return Internals.isDead(blocks, executorId);
+    }
+
+    @Override
+    public boolean serverIsGone() {
+      return probes.isGone(host, port);
     }
 
     @Override

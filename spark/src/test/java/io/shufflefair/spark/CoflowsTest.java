@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import io.shufflefair.spark.Trouble.Reason;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.BlockingQueue;
@@ -29,6 +30,7 @@ class CoflowsTest {
     final Map<String, Reason> refusals = new ConcurrentHashMap<>();
     final AtomicReference<Reason> nextSeal = new AtomicReference<>();
     final BlockingQueue<String> sealed = new LinkedBlockingQueue<>();
+    volatile String hosts; // of the last seal
 
     Registry() {
       super("", "");
@@ -44,17 +46,18 @@ class CoflowsTest {
       }
       return JsonNodeFactory.instance
           .objectNode()
-          .put("id", names.indexOf(name))
+          .put("id", names.indexOf(name) + 1)
           .put("ticket", (name + " after " + continues).replace("spark/my-app/7/", ""));
     }
 
     @Override
-    synchronized void seal(long id) throws Trouble {
+    synchronized void seal(long id, Collection<String> hosts) throws Trouble {
       Reason failure = nextSeal.getAndSet(null);
       if (failure != null) {
         throw new Trouble(failure, "failed");
       }
-      sealed.add(names.get((int) id));
+      this.hosts = hosts.toString();
+      sealed.add(names.get((int) id - 1));
     }
   }
 
@@ -98,11 +101,43 @@ class CoflowsTest {
     assertEquals("spark/my-app/7/stage-0.0", registry.sealed.take());
   }
 
+  @Test
+  void aSealNamesEveryHostThatHasTheTicketAndLaterOnesGetAnother() throws Exception {
+    ticket(3, 0, null);
+    coflows.ticket(3, 0, null, "h7");
+    coflows.ended(3, 0);
+    assertEquals("spark/my-app/7/stage-3.0", registry.sealed.take());
+    assertEquals("[h0, h7]", registry.hosts);
+    assertEquals("stage-3.0+1 after stage-3.0", ticket(3, 0, null));
+  }
+
+  @Test
+  void aStageIsSealedOnceUnusedThoughSparkNeverSaysThatItHasEnded() throws Exception {
+    ticket(1, 0, null);
+    ticket(2, 0, null);
+    while (registry.sealed.isEmpty()) {
+      coflows.inUse(1, 0);
+      Thread.sleep(10);
+    }
+    assertEquals("spark/my-app/7/stage-2.0", registry.sealed.take());
+    assertEquals("stage-1.0 after ", ticket(1, 0, null));
+  }
+
+  @Test
+  void aCoflowThatIsAdmittedAfterItsStageHasEndedIsSealed() throws Exception {
+    registry.refusals.put("spark/my-app/7/stage-3.0", Reason.NOT_ADMITTED);
+    assertThrows(Trouble.class, () -> coflows.ticket(3, 0, null, "h0"));
+    coflows.ended(3, 0);
+    Thread.sleep(500);
+    registry.refusals.clear();
+    assertEquals("spark/my-app/7/stage-3.0", registry.sealed.take());
+  }
+
   /** Asks as an executor does: again and again, until there is an answer or no hope. */
   private String ticket(int stage, int attempt, String refused) throws Exception {
     while (true) {
       try {
-        return coflows.ticket(stage, attempt, refused);
+        return coflows.ticket(stage, attempt, refused, "h0");
       } catch (Trouble trouble) {
         if (trouble.reason.remedy != Trouble.Remedy.RETRY) {
           throw trouble;

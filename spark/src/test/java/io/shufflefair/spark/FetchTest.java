@@ -29,6 +29,7 @@ class FetchTest implements Fetch.Route, BlockFetchingListener {
   private BlockFetchingListener tunnel;
   private String cancelled;
   private boolean dead;
+  private boolean gone;
   private boolean abandoned;
 
   @Test
@@ -68,6 +69,18 @@ class FetchTest implements Fetch.Route, BlockFetchingListener {
     dead = true;
     breakTunnel(Reason.PEER_UNREACHABLE);
     assertHeard("a:ExecutorDeadException b:ExecutorDeadException c:ExecutorDeadException");
+  }
+
+  @Test
+  void waitsForAFarAgentOnlyWhileItsServerIsThere() {
+    start("wait");
+    while (now < 300_000) {
+      breakTunnel(Reason.PEER_UNREACHABLE);
+    }
+    assertHeard("");
+    gone = true;
+    breakTunnel(Reason.PEER_UNREACHABLE);
+    assertHeard("a:IOException b:IOException c:IOException");
   }
 
   @Test
@@ -164,6 +177,11 @@ class FetchTest implements Fetch.Route, BlockFetchingListener {
   @Override
   public boolean executorIsDead() {
     return dead;
+  }
+
+  @Override
+  public boolean serverIsGone() {
+    return gone;
   }
 
   @Override
