@@ -35,6 +35,8 @@ type benchRun struct {
 	scale, links        float64
 	policy, faults, tcp string
 	attach, configure   bool
+	outside             []string
+	network             netns.Config
 	startAt             int64
 	cluster             *connection
 }
@@ -72,6 +74,9 @@ Faults are what[:target]@start[+length], or random. The kinds are %v.`, fault.Ki
 	flags.StringVar(&b.bed.Dir, "dir", "", "keep the nodes' logs and disks in this `directory`")
 	flags.Float64Var(&b.links, "links", 0, "put each host in a network namespace, on a link that the kernel shapes to this `multiple` of its capacity")
 	flags.Float64Var(&b.bed.Headroom, "headroom", 0, "tell the agents of this `part` less than the links carry")
+	flags.DurationVar(&b.network.Queue, "queue", 10*time.Millisecond, "how much each end of a link buffers before it drops; needs --links")
+	flags.StringVar(&b.network.Congestion, "congestion", "", "the TCP congestion `control` between agents (default: this machine's); needs --links")
+	flags.StringSliceVar(&b.outside, "outside", nil, "run an endless, unscheduled CUBIC stream between the hosts `FROM:TO`; needs --links")
 	flags.StringVar(&b.tcp, "plain-tcp", "", "use no scheduler, only TCP with this congestion `control`, such as cubic; needs --links")
 
 	flags.BoolVar(&b.attach, "attach", false, "use the running cluster that --config describes, with an administrator's token")
@@ -107,6 +112,10 @@ func (b *benchRun) prepare(path string) (err error) {
 		return errors.New("--headroom must be between 0 and 0.5")
 	case b.tcp != "" && b.links == 0:
 		return errors.New("plain TCP on loopback has no ports to share: add --links 1")
+	case b.links == 0 && (len(b.outside) > 0 || b.network.Congestion != ""):
+		return errors.New("--outside and --congestion are for shaped links: add --links 1")
+	case b.network.Queue <= 0 || b.network.Queue > time.Second:
+		return errors.New("--queue must be positive, and at most 1s")
 	}
 	if b.links > 0 {
 		if err := netns.Isolate(); err != nil {
@@ -119,6 +128,13 @@ func (b *benchRun) prepare(path string) (err error) {
 	t.Workload.ScaleDown(b.scale)
 	if err := new(config.Rate).Set(config.Rate(t.Workload.Link).String()); err != nil {
 		return fmt.Errorf("at --scale %g: %w", b.scale, err)
+	}
+	for _, text := range b.outside {
+		route, err := runbench.ParseRoute(text, t.Workload.Hosts)
+		if err != nil {
+			return err
+		}
+		b.bed.Outside = append(b.bed.Outside, route)
 	}
 	if b.bed.Faults, err = fault.Parse(b.faults, t.Seed, b.bed.Members, t.Workload); err != nil {
 		return err
@@ -161,7 +177,8 @@ func (b *benchRun) play(ctx context.Context) (*runbench.Result, error) {
 		return runbench.Attach(ctx, b.trial, site)
 	}
 	if w := b.trial.Workload; b.links > 0 {
-		network, err := netns.New(netns.Config{Hosts: w.Hosts, Rate: netns.RateFor(w.Link * coflow.Rate(b.links))})
+		b.network.Hosts, b.network.Rate = w.Hosts, netns.RateFor(w.Link*coflow.Rate(b.links))
+		network, err := netns.New(b.network)
 		if err != nil {
 			return nil, err
 		}
@@ -169,7 +186,7 @@ func (b *benchRun) play(ctx context.Context) (*runbench.Result, error) {
 		b.bed.Network = network
 	}
 	if b.tcp != "" {
-		return runbench.RunTCP(ctx, b.trial, b.bed.Network, b.tcp)
+		return runbench.RunTCP(ctx, b.trial, b.bed, b.tcp)
 	}
 	return runbench.Run(ctx, b.trial, b.bed)
 }

@@ -62,8 +62,9 @@ func watchLinks(ctx context.Context, network *netns.Network, capacity coflow.Rat
 	return k
 }
 
-// RunTCP plays a workload between a network's hosts with no scheduler, under the named congestion control.
-func RunTCP(ctx context.Context, t Trial, network *netns.Network, congestion string) (*Result, error) {
+// RunTCP plays a workload on a bed's network with no scheduler, under the named congestion control.
+func RunTCP(ctx context.Context, t Trial, bed Bed, congestion string) (*Result, error) {
+	network := bed.Network
 	board, err := newSwitchboard(network, t.Workload.Hosts, congestion)
 	defer board.close()
 	if err != nil {
@@ -73,6 +74,12 @@ func RunTCP(ctx context.Context, t Trial, network *netns.Network, congestion str
 	if err != nil {
 		return nil, err
 	}
+	outside, err := startOutsiders(network, t.Workload.Hosts, bed.Outside)
+	if err != nil {
+		carrier.Close()
+		return nil, err
+	}
+	defer outside.close()
 	s := newStage(ctx, t)
 	context.AfterFunc(s.ctx, carrier.Close)
 	if err := s.cast(carrier); err != nil {
@@ -81,8 +88,14 @@ func RunTCP(ctx context.Context, t Trial, network *netns.Network, congestion str
 	}
 	run, r := t.describe(record.Emulated), new(Result)
 	run.Policy, run.Start = "tcp-"+congestion, clock.Now()+leadIn
+	if len(bed.Outside) > 0 { // they get as long to fill the queues as they do beside agents
+		run.Start += warmUp - leadIn
+		time.Sleep(warmUp - leadIn)
+	}
 	s.aside.Go(func() { r.Kernel = watchLinks(s.ctx, network, t.Workload.Link) })
+	outsideMbps := outside.measure(run.Start)
 	r.Machine = s.play(run.Start)
+	r.OutsideMbps = outsideMbps()
 	problems := s.close()
 	return r, s.conclude(r, run, problems)
 }

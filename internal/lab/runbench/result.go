@@ -29,6 +29,8 @@ type Result struct {
 	Kernel   *Kernel       `json:"kernel,omitempty"`
 	Faults   []fault.Fault `json:"faults,omitempty"` // as they really happened
 	Problems []string      `json:"problems,omitempty"`
+	// OutsideMbps is what the outside streams got, together, while the workload played.
+	OutsideMbps float64 `json:"outside_mbps,omitempty"`
 
 	fatal error // a crash, or wrong bytes
 }
@@ -127,6 +129,9 @@ func (r *Result) Print(w io.Writer) {
 	if k := r.Kernel; k != nil {
 		fmt.Fprintf(w, "By the kernel's counters, on links of %s Mbps, the busiest 100 ms carried %.3f of a port's capacity out and %.3f in, framing included.\n",
 			report.Figure(k.LinkMbps), k.Egress, k.Ingress)
+	}
+	if r.OutsideMbps > 0 {
+		fmt.Fprintf(w, "Meanwhile the outside streams got %s Mbps.\n", report.Figure(r.OutsideMbps))
 	}
 	if len(r.Faults) > 0 {
 		longest := time.Duration(r.Path.LongestRegister * 1e6).Round(time.Millisecond)

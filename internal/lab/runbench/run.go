@@ -25,6 +25,7 @@ type Bed struct {
 	HostsPerProcess int            // 0 for one, or up to 16 in a crowd
 	Network         *netns.Network // loopback if nil
 	Headroom        float64        // the part of each link that agents are not told of, which leaves room for framing and TCP's own packets
+	Outside         []Route        // streams that share the links of Network from before the first arrival
 	Dir             string         // keeps the nodes' logs and disks, if set
 	Unpinned        bool           // leaves it to the kernel where nodes run, even with more hosts than cores
 	Faults          []fault.Fault
@@ -75,6 +76,11 @@ func Run(ctx context.Context, t Trial, bed Bed) (*Result, error) {
 			return nil, fmt.Errorf("opening the links between agents: %w; use a shorter workload, or fewer --hosts-per-process", err)
 		}
 	}
+	outside, err := startOutsiders(bed.Network, w.Hosts, bed.Outside)
+	if err != nil {
+		return nil, err
+	}
+	defer outside.close()
 	s := newStage(ctx, t)
 	if err := s.cast(carrier); err != nil {
 		s.close()
@@ -95,7 +101,9 @@ func Run(ctx context.Context, t Trial, bed Bed) (*Result, error) {
 	}
 	time.Sleep(warmUp - leadIn)
 	spent := cpuOf(c)
+	outsideMbps := outside.measure(run.Start)
 	r.Machine = s.play(run.Start)
+	r.OutsideMbps = outsideMbps()
 	r.Machine.attribute(spent, cpuOf(c), clock.Now()-run.Start)
 	problems := s.close()
 	for _, strike := range strikes {

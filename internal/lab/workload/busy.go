@@ -7,12 +7,17 @@ import (
 	"github.com/shufflefair/shufflefair/internal/coflow"
 )
 
-// busyKinds keep both ports of every host busy, so that any capacity that a scheduler loses shows as a queue. Each host
-// of a shuffle sends to all the others, as a Spark executor does.
+// busyKinds keep their ports busy, so that any capacity that a scheduler loses shows as a delay. In all but the last,
+// each host of a shuffle sends to all the others, as a Spark executor does.
 var busyKinds = []Kind{
 	{"alltoall", "one shuffle alone, in which each of up to 38 hosts sends 3 GB evenly to the others", time.Second, allToAll},
 	{"crowded", "all-to-all shuffles of 10 MB to 4 GB among 3 to 8 hosts, at 90% of the capacity", 30 * time.Second, crowded},
 	{"habits", "all-to-all shuffles of eight tenants that each repeat one size of 300 to 900 MB, at 80% of the capacity", 30 * time.Second, habits},
+	{"lone", "one flow from host 0 to host 1 that needs 2 s of the port, to measure beside outside traffic", 2 * time.Second, lone},
+}
+
+func lone(b *builder) {
+	b.add(giantArrives, usualTenant(0), "", []Flow{{Src: 0, Dst: 1, Bytes: link.Over(b.length)}})
 }
 
 func allToAll(b *builder) {
