@@ -52,6 +52,7 @@ are changed live.`,
 		select {
 		case <-cmd.Context().Done():
 			c.Resign(context.WithoutCancel(cmd.Context()))
+			c.Leave(context.WithoutCancel(cmd.Context()))
 		case <-c.Done():
 		}
 		return c.Close()

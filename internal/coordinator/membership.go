@@ -78,6 +78,10 @@ func (c *Coordinator) Resign(ctx context.Context) {
 	}
 }
 
+// Leave ends this member's part in the cluster. Between Resign and Close, it lets the member's next run rejoin while
+// another is down.
+func (c *Coordinator) Leave(ctx context.Context) { c.replica.Leave(ctx) }
+
 // Refounded describes the registry with which a cluster starts again.
 type Refounded struct {
 	Member     string `json:"member"`

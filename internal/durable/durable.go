@@ -9,6 +9,8 @@ import (
 	"syscall"
 )
 
+const draftPattern = ".draft-*"
+
 // A Draft is a file that nobody sees at its path until Commit.
 type Draft struct {
 	*os.File
@@ -18,7 +20,7 @@ type Draft struct {
 
 // Create starts a draft beside path. Call Discard when done with it, committed or not.
 func Create(path string, mode fs.FileMode) (*Draft, error) {
-	file, err := os.CreateTemp(filepath.Dir(path), ".draft-*")
+	file, err := os.CreateTemp(filepath.Dir(path), draftPattern)
 	if err != nil {
 		return nil, err
 	}
@@ -42,6 +44,14 @@ func (d *Draft) Commit() error {
 func (d *Draft) Discard() {
 	_ = d.Close()
 	_ = os.Remove(d.Name())
+}
+
+// RemoveDrafts frees the space that a crash has left taken in a directory. Nobody may be writing there.
+func RemoveDrafts(dir string) {
+	drafts, _ := filepath.Glob(filepath.Join(dir, draftPattern)) // at worst they stay
+	for _, path := range drafts {
+		_ = os.Remove(path)
+	}
 }
 
 // WriteFile replaces the file at path with text.

@@ -27,7 +27,7 @@ func loopbackLeader(b *testing.B) *Replica {
 		if err != nil {
 			b.Fatal(err)
 		}
-		listeners, members = append(listeners, l), append(members, Member{fmt.Sprint("c", i), l.Addr().String()})
+		listeners, members = append(listeners, l), append(members, Member{Name: fmt.Sprint("c", i), Address: l.Addr().String()})
 	}
 	leaders, replicas := make(chan int, 100), make([]*Replica, len(members))
 	for i, m := range members {

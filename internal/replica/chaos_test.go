@@ -53,7 +53,7 @@ func (c *cluster) client(ctx context.Context, id int, h *history) {
 	}
 }
 
-// The seed fixes the faults, but not the library's timers or the order of goroutines.
+// The seed fixes the faults, but not the delays or the order of goroutines.
 func TestRandomFaults(t *testing.T) {
 	sizes(t, func(t *testing.T, size int) {
 		for seed := range *seeds {
@@ -96,11 +96,7 @@ func (c *cluster) torment(random *rand.Rand, faults int) {
 	var forgetful []*node
 	mayForget := func(n *node) bool {
 		forgetful = slices.DeleteFunc(forgetful, func(f *node) bool {
-			if f.Replica == nil || !f.Status().CaughtUp {
-				return f == n
-			}
-			durable, _ := f.dir.log.Durable()
-			return f == n || durable >= f.guard.last.Index
+			return f == n || f.Replica != nil && f.Status().CaughtUp
 		})
 		if len(forgetful) == len(c.nodes)/2 {
 			return false

@@ -17,6 +17,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/shufflefair/shufflefair/internal/replica/consensus"
 )
 
 // The tests run whole members on real files, but on pipes and in virtual time, so their deadlines are exact.
@@ -203,7 +205,7 @@ func (c *cluster) configure() *node {
 	return n
 }
 
-func (n *node) member() Member { return Member{n.cfg.Name, n.cfg.Name + ":1"} }
+func (n *node) member() Member { return Member{Name: n.cfg.Name, Address: n.cfg.Name + ":1"} }
 
 func (c *cluster) must(err error) {
 	c.Helper()
@@ -216,7 +218,7 @@ func (c *cluster) start(nodes ...*node) {
 	c.Helper()
 	for _, n := range nodes {
 		cfg, state := n.cfg, new(list)
-		self, _ := find(cfg.Members, cfg.Name)
+		self := cfg.self()
 		cfg.Listener = c.net.listen(self.Address)
 		n.off.Store(false)
 		r, err := Open(cfg, state)
@@ -365,7 +367,12 @@ func (c *cluster) fill() {
 		})
 	}
 	clients.Wait()
-	c.within(time.Second, "compaction", func() bool { first, _ := leader.dir.log.FirstIndex(); return first > 100 })
+	c.within(time.Second, "compaction", func() bool { return leader.firstIndex() > 100 })
+}
+
+func (n *node) firstIndex() (first uint64) {
+	n.look(func(core *consensus.Node) { first = core.FirstIndex() })
+	return first
 }
 
 func sizes(t *testing.T, test func(t *testing.T, size int), all ...int) {

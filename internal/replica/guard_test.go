@@ -7,7 +7,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/hashicorp/raft"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/shufflefair/shufflefair/internal/replica/consensus"
 )
 
 // An entry is committed on a bare majority. One of them forgets it, and the rest of them are cut off. Those who
@@ -34,7 +36,7 @@ func TestForgetfulMemberLosesAnEntryUnlessGuarded(t *testing.T) {
 						forget()
 						c.start(forgetful)
 						if !guarded {
-							forgetful.guard.learn(Position{}, nil)
+							c.mislead(forgetful, c.except(remaining...)...)
 						}
 						time.Sleep(5 * time.Second)
 						c.heal()
@@ -58,18 +60,17 @@ func TestForgetfulMemberTurnsAwayAnOldLeader(t *testing.T) {
 		c.wipe(forgetful)
 		c.mute(others[1], forgetful)
 		c.start(forgetful)
-		heeded := func() bool {
-			rep, err := old.dialer.call(c.Context(), forgetful.member(), heartbeat(old, stale), time.Second)
-			return err == nil && rep.Append.Success
-		}
 		time.Sleep(100 * time.Millisecond)
-		if heeded() {
+		if heeds(forgetful, old, stale) {
 			c.Fatal("it followed before it had heard from everyone")
 		}
 		c.heal()
-		c.within(2*time.Second, "a horizon", func() bool { return forgetful.guard.mayFollow() == nil })
-		if heeded() {
+		c.within(2*time.Second, "a horizon", func() bool { return forgetful.Status().CaughtUp })
+		if heeds(forgetful, old, stale) {
 			c.Fatal("it followed the leader of an old term")
+		}
+		if !heeds(forgetful, others[1], others[1].term()) {
+			c.Fatal("it turned away the present leader too")
 		}
 	})
 }
@@ -79,7 +80,7 @@ func TestReturningMemberVotesWithinASecond(t *testing.T) {
 		withLeader(t, size, func(c *cluster, leader *node, others []*node) {
 			c.wipe(others[0])
 			c.fill()
-			time.Sleep(30 * time.Second) // long enough for the library's longest back-off
+			time.Sleep(30 * time.Second) // long enough for any back-off
 			c.start(others[0])
 			c.within(time.Second, "catching up", func() bool { return others[0].Status().CaughtUp })
 
@@ -96,7 +97,7 @@ func TestOneOfFiveReturnsWhileAnotherIsDown(t *testing.T) {
 		c.stop(others[0])
 		c.wipe(others[1])
 		c.start(others[1])
-		c.within(voteWindow*5/4, "catching up", func() bool { return others[1].Status().CaughtUp })
+		c.within(consensus.VoteWindow*5/4, "catching up", func() bool { return others[1].Status().CaughtUp })
 	})
 }
 
@@ -112,6 +113,46 @@ func TestTwoRestartedMembersWaitForTheThirdOrAnOperator(t *testing.T) {
 		others[0].cfg.TrustDisk, others[1].cfg.TrustDisk = true, true
 		c.start(others...)
 		c.expect("first")
+	})
+}
+
+func TestABareMajorityRestartsInGoodOrder(t *testing.T) {
+	sizes(t, func(t *testing.T, size int) {
+		withLeader(t, size, func(c *cluster, _ *node, others []*node) {
+			absent, want := others[:size/2], []string{"first"}
+			c.stop(absent...)
+			for i, n := range c.except(absent...) {
+				want = append(want, n.cfg.Name)
+				c.put(n.cfg.Name)
+				time.Sleep(100 * time.Millisecond)
+				n.Leave(c.Context())
+				c.stop(n)
+				if i == 1 {
+					c.wipe(n)
+				}
+				time.Sleep(time.Minute)
+				c.start(n)
+				c.within(time.Second, "a leader", func() bool { return ruler(c.nodes...) != nil })
+				c.expect(want...)
+			}
+		})
+	}, 3, 5)
+}
+
+func TestTrustingAnOldDiskStopsThatMemberAlone(t *testing.T) {
+	withLeader(t, 3, func(c *cluster, _ *node, others []*node) {
+		rewind := c.copyDisk(others[0])
+		c.converge()
+		c.put("second")
+		c.converge()
+		rewind()
+		others[0].cfg.TrustDisk = true
+		c.start(others[0])
+		c.within(time.Second, "its complaint", func() bool { return strings.Contains(others[0].Status().Problem, "without --trust-disk") })
+		c.stop(others[0])
+		others[0].cfg.TrustDisk = false
+		c.start(others[0])
+		c.expect("first", "second")
 	})
 }
 
@@ -146,35 +187,25 @@ func TestEmptyFounderRejoinsTheClusterThatOutgrewItsConfiguration(t *testing.T) 
 	})
 }
 
-func TestReckon(t *testing.T) {
-	five := []Member{{Name: "a"}, {Name: "b"}, {Name: "c"}, {Name: "d"}, {Name: "self"}}
-	status := func(name, role string, term uint64, caughtUp bool) Status {
-		return Status{Member: Member{Name: name}, Role: role, Term: term, Last: Position{term, 10 - term}, Members: five, CaughtUp: caughtUp}
-	}
-	leader, b, c := status("a", Leader, 4, true), status("b", Follower, 4, true), status("c", Follower, 3, true)
-	for name, test := range map[string]struct {
-		heard  []Status
-		uptime time.Duration
-		enough bool
-	}{
-		"three sure members with the leader":     {[]Status{leader, b, c}, time.Minute, true},
-		"while a forgotten vote may still count": {[]Status{leader, b, c}, voteWindow, false},
-		"only two":                               {[]Status{leader, b}, time.Minute, false},
-		"the leader is silent":                   {[]Status{b, c, status("d", Follower, 4, true)}, time.Minute, false},
-		"the leader is of an old term":           {[]Status{status("a", Leader, 3, true), b, c}, time.Minute, false},
-		"one of three may have forgotten too":    {[]Status{leader, b, status("c", Follower, 3, false)}, time.Minute, false},
-		"a stranger does not count":              {[]Status{leader, b, status("x", Follower, 3, true)}, time.Minute, false},
-		"everyone, however unsure": {[]Status{status("a", Follower, 4, false), status("b", Follower, 2, false),
-			status("c", Follower, 2, false), status("d", Follower, 1, false)}, 0, true},
-	} {
-		h, err := reckon(status("self", Follower, 1, false), test.heard, test.uptime)
-		if (err == nil) != test.enough || h != (horizon{4, Position{4, 6}}) {
-			t.Errorf("%s: got %+v, %v", name, h, err)
+// mislead switches the guard of n off, by telling it in the name of each of the absent that they know nothing.
+func (c *cluster) mislead(n *node, absent ...*node) {
+	for !n.Status().CaughtUp {
+		for _, a := range absent {
+			n.step(func(core *consensus.Node, now time.Duration) {
+				answer := &consensus.Answer{Status: Status{Member: a.member()}, Asked: now, Incarnation: 1}
+				core.Receive(now, consensus.Message{From: a.member(), Answer: answer})
+			})
 		}
+		time.Sleep(5 * time.Millisecond)
 	}
 }
 
-func heartbeat(from *node, term uint64) request {
-	header := raft.RPCHeader{ProtocolVersion: raft.ProtocolVersionMax, ID: []byte(from.cfg.Name), Addr: []byte(from.member().Address)}
-	return request{Append: &raft.AppendEntriesRequest{RPCHeader: header, Term: term}}
+// heeds gives n a heartbeat of a term, and reports whether it takes the sender for its leader.
+func heeds(n, sender *node, term uint64) (heeded bool) {
+	n.step(func(core *consensus.Node, now time.Duration) {
+		heartbeat := &raftpb.Message{Type: raftpb.MsgHeartbeat.Enum(), Term: &term, From: new(consensus.RaftID(sender.cfg.Name))}
+		core.Receive(now, consensus.Message{From: sender.member(), Raft: heartbeat})
+		heeded = core.Leader().Name == sender.cfg.Name
+	})
+	return heeded
 }

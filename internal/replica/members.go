@@ -1,94 +1,41 @@
 package replica
 
 import (
-	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
-	"strings"
-	"sync"
 	"time"
 
-	"github.com/hashicorp/raft"
-
 	"github.com/shufflefair/shufflefair/internal/clock"
+	"github.com/shufflefair/shufflefair/internal/replica/consensus"
 )
 
 // The roles of a Status.
 const (
-	Leader      = "leader"
-	Follower    = "follower"
-	Candidate   = "candidate"
+	Leader      = consensus.Leader
+	Follower    = consensus.Follower
+	Candidate   = consensus.Candidate
 	Unreachable = "unreachable"
 )
 
-// Status is what one member knows of itself.
-type Status struct {
-	Member
-	Role     string
-	Leader   string
-	Term     uint64
-	Last     Position
-	Applied  uint64
-	Members  []Member // the voters that its log names, or else the configured ones
-	CaughtUp bool     // the guard has let it vote freely
-	Problem  string   // why it cannot do its part, for people
-}
-
 // Status describes this member.
-func (r *Replica) Status() Status {
-	s := Status{CaughtUp: r.guard.mayStand() == nil, Role: Follower, Problem: r.problem()}
-	s.Member, _ = find(r.cfg.Members, r.cfg.Name)
-	leader, _ := r.Leader()
-	s.Leader, s.Term, s.Applied = leader.Name, r.raft.CurrentTerm(), r.raft.AppliedIndex()
-	if term := r.term(); term != 0 && term == s.Term {
-		s.Role = Leader
-	} else if r.raft.State() == raft.Candidate && s.CaughtUp {
-		s.Role = Candidate
-	}
-	s.Last = r.dir.last()
-	if s.Members = r.Members(); len(s.Members) == 0 {
-		s.Members = r.cfg.Members
-	}
+func (r *Replica) Status() (s Status) {
+	r.look(func(node *consensus.Node) { s = node.Status() })
+	s.Applied = r.applier.applied.Load()
 	return s
 }
 
-func (r *Replica) problem() string {
-	if err := cmp.Or(r.diskTrouble(), r.guard.mayStand()); err != nil {
-		return err.Error()
-	}
-	if _, votes := find(r.Members(), r.cfg.Name); !votes {
-		return "it has not been added to the cluster, or has been removed"
-	}
-	return ""
+func (r *Replica) roster() (roster consensus.Roster) {
+	r.look(func(node *consensus.Node) { roster = node.Roster() })
+	return roster
 }
 
 // Members returns the cluster's voting members, by name. It is empty until this member has a log.
-func (r *Replica) Members() []Member { return voters(r.configuration()) }
+func (r *Replica) Members() []Member { return slices.Clone(r.roster().Voters) }
 
 // Roster is Members with any that is still being added, or the configured ones until this member has a log.
-func (r *Replica) Roster() []Member { return merge(everyone(r.configuration()), r.Status().Members) }
-
-// inquire asks members for their Status, all at once, leaving out the one named except.
-func (d *dialer) inquire(ctx context.Context, members []Member, except string) []Status {
-	members = slices.DeleteFunc(slices.Clone(members), func(m Member) bool { return m.Name == except })
-	all := make([]Status, len(members))
-	var calls sync.WaitGroup
-	for i, m := range members {
-		calls.Go(func() { all[i] = d.statusOf(ctx, m) })
-	}
-	calls.Wait()
-	return all
-}
-
-func (d *dialer) statusOf(ctx context.Context, m Member) Status {
-	rep, err := d.call(ctx, m, request{}, callTimeout)
-	if err != nil {
-		return Status{Member: m, Role: Unreachable, Problem: err.Error()}
-	}
-	rep.Status.Member = m
-	return rep.Status
-}
+func (r *Replica) Roster() []Member { return consensus.Merge(r.roster().Learners, r.Status().Members) }
 
 // newcomerPatience spans several calls. A process that has just started may miss one, and a refusal is not retried.
 const newcomerPatience = 3 * time.Second
@@ -102,29 +49,28 @@ func (r *Replica) Add(ctx context.Context, m Member) error {
 	if slices.Contains(r.Members(), m) {
 		return nil
 	}
-	s := r.dialer.statusOf(ctx, m)
-	for began := time.Now(); s.Role == Unreachable && time.Since(began) < newcomerPatience && clock.Pause(ctx, retryPeriod); {
-		s = r.dialer.statusOf(ctx, m)
+	s := r.cfg.statusOf(ctx, m)
+	for began := time.Now(); s.Role == Unreachable && time.Since(began) < newcomerPatience && clock.Pause(ctx, consensus.RetryPeriod); {
+		s = r.cfg.statusOf(ctx, m)
 	}
 	if s.Role == Unreachable {
 		return fmt.Errorf("%w: start %s first, with an empty data directory: %s", ErrRefused, m.Name, s.Problem)
 	}
-	if _, knowsUs := find(s.Members, r.cfg.Name); !knowsUs && s.Role == Leader {
+	if !consensus.Includes(s.Members, r.cfg.Name) && s.Role == Leader {
 		return fmt.Errorf("%w: %s leads a cluster of its own; list all members in its configuration, and empty its data directory", ErrRefused, m.Name)
 	}
-	id, address := raft.ServerID(m.Name), raft.ServerAddress(m.Address)
-	if err := r.await(ctx, func() raft.Future { return r.raft.AddNonvoter(id, address, 0, 0) }); err != nil {
+	if err := r.reconfigure(ctx, consensus.Change{Member: m, Suffrage: consensus.Learner}); err != nil {
 		return err
 	}
-	for goal := r.raft.CommitIndex(); !s.CaughtUp || s.Last.Index < goal; s = r.dialer.statusOf(ctx, m) {
-		if !clock.Pause(ctx, retryPeriod) {
+	for goal := r.Status().Applied; s.Leader != r.cfg.Name || s.Last.Index < goal; s = r.cfg.statusOf(ctx, m) {
+		if !clock.Pause(ctx, consensus.RetryPeriod) {
 			return fmt.Errorf("%s has not caught up yet (%s): %w", m.Name, s.Problem, ctx.Err())
 		}
 		if err := r.writable(); err != nil {
 			return err
 		}
 	}
-	return r.await(ctx, func() raft.Future { return r.raft.AddVoter(id, address, 0, 0) })
+	return r.reconfigure(ctx, consensus.Change{Member: m, Suffrage: consensus.Voter})
 }
 
 // Remove takes a member out of the cluster, unless that would leave no healthy majority. It may be repeated.
@@ -132,64 +78,67 @@ func (r *Replica) Remove(ctx context.Context, name string) error {
 	if err := r.writable(); err != nil {
 		return err
 	}
-	if _, ok := find(everyone(r.configuration()), name); !ok {
+	m, listed := consensus.Find(r.roster().Everyone(), name)
+	if !listed {
 		return nil
 	}
-	rest, healthy := r.dialer.inquire(ctx, r.Members(), name), 0
+	rest, healthy := r.cfg.inquire(ctx, r.Members(), name), 0
 	for _, s := range rest {
 		if s.Problem == "" {
 			healthy++
 		}
 	}
-	if healthy < majority(len(rest)) {
+	if healthy < consensus.Majority(len(rest)) {
 		return fmt.Errorf("%w: without %s, only %d of %d members would be healthy; mend or add one first", ErrRefused, name, healthy, len(rest))
 	}
-	return r.await(ctx, func() raft.Future { return r.raft.RemoveServer(raft.ServerID(name), 0, 0) })
+	return r.reconfigure(ctx, consensus.Change{Member: m, Suffrage: consensus.Removed})
 }
 
-func (r *Replica) configuration() raft.Configuration {
-	return r.raft.GetConfiguration().Configuration()
-}
-
-func configuration(members []Member) (c raft.Configuration) {
-	for _, m := range members {
-		c.Servers = append(c.Servers, raft.Server{ID: raft.ServerID(m.Name), Address: raft.ServerAddress(m.Address)})
+// reconfigure returns once a change would outlast this leader. Members go by a change when they know that it is
+// committed, which the next entry tells them.
+func (r *Replica) reconfigure(ctx context.Context, change consensus.Change) error {
+	err := r.commitChange(ctx, change)
+	if err == nil && (change.Name != r.cfg.Name || change.Suffrage != consensus.Removed) {
+		_, err = r.Propose(ctx, nil)
 	}
-	return c
+	return err
 }
 
-func everyone(c raft.Configuration) (members []Member) {
-	for _, s := range c.Servers {
-		members = append(members, member(s.ID, s.Address))
+// commitChange waits for any earlier change of members, and then for this one.
+func (r *Replica) commitChange(ctx context.Context, change consensus.Change) error {
+	for {
+		_, err := await(ctx, func(done func(any, error)) {
+			r.step(func(node *consensus.Node, now time.Duration) {
+				if err := r.proposeChange(node, now, change, done); err != nil {
+					done(nil, err)
+				}
+			})
+		})
+		if !errors.Is(err, consensus.ErrChanging) {
+			return err
+		}
+		if !clock.Pause(ctx, consensus.RetryPeriod) {
+			return ctx.Err()
+		}
 	}
-	return sorted(members)
 }
 
-func voters(c raft.Configuration) []Member {
-	c.Servers = slices.DeleteFunc(slices.Clone(c.Servers), func(s raft.Server) bool { return s.Suffrage != raft.Voter })
-	return everyone(c)
-}
-
-func majority(voters int) int { return voters/2 + 1 }
-
-func sorted(members []Member) []Member {
-	slices.SortFunc(members, func(a, b Member) int { return cmp.Or(cmp.Compare(a.Name, b.Name), cmp.Compare(a.Address, b.Address)) })
-	return members
-}
-
-func merge(a, b []Member) []Member { return slices.Compact(sorted(slices.Concat(a, b))) }
-
-func find(members []Member, name string) (Member, bool) {
-	if i := slices.IndexFunc(members, func(m Member) bool { return m.Name == name }); i >= 0 {
-		return members[i], true
+// proposeChange judges a change by the roster as it is now, which another caller may have changed since ours looked.
+func (r *Replica) proposeChange(node *consensus.Node, now time.Duration, change consensus.Change, done func(any, error)) error {
+	if r.current == nil {
+		return ErrNotLeader
 	}
-	return Member{}, false
-}
-
-func names(members []Member) string {
-	all := make([]string, len(members))
-	for i, m := range members {
-		all[i] = m.Name
+	voters := node.Roster().Voters
+	votes := consensus.Includes(voters, change.Name)
+	switch {
+	case votes && change.Suffrage == consensus.Learner: // it only moves, and keeps its vote
+		change.Suffrage = consensus.Voter
+	case votes && change.Suffrage == consensus.Removed && len(voters) == 1:
+		return fmt.Errorf("%w: %s is the last member", ErrRefused, change.Name)
 	}
-	return strings.Join(all, ", ")
+	at, err := node.Reconfigure(now, change)
+	if err == nil {
+		r.track(at, &Proposal{Done: done})
+	}
+	return err
 }

@@ -41,7 +41,7 @@ func TestMemberMovesToANewAddress(t *testing.T) {
 	withLeader(t, 3, func(c *cluster, leader *node, others []*node) {
 		mover := others[0]
 		c.wipe(mover)
-		moved := Member{mover.cfg.Name, "elsewhere:1"}
+		moved := Member{Name: mover.cfg.Name, Address: "elsewhere:1"}
 		mover.cfg.Members = []Member{leader.member(), others[1].member(), moved}
 		c.start(mover)
 		c.must(leader.Add(c.Context(), moved))

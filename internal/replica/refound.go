@@ -7,14 +7,16 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"math"
 	"time"
 
-	"github.com/hashicorp/raft"
+	"github.com/shufflefair/shufflefair/internal/replica/consensus"
 )
 
 // ErrBadBackup means that a backup is damaged, or is none.
 var ErrBadBackup = errors.New("not a whole backup")
+
+// backupFormat numbers the layout of a backup. The state in it has a version of its own.
+const backupFormat = 1
 
 // A backup is this, as a line of JSON, and then a snapshot of the state machine.
 type backupHeader struct {
@@ -32,10 +34,10 @@ func (r *Replica) Backup(ctx context.Context) ([]byte, error) {
 		return nil, err
 	}
 	var state bytes.Buffer
-	if err := r.machine.capture()(&state); err != nil {
+	if err := r.capture()(&state); err != nil {
 		return nil, err
 	}
-	header, err := json.Marshal(backupHeader{owner{Format: format, Cluster: r.cfg.Cluster}, time.Now().UTC(), r.dir.last(), digest(state.Bytes())})
+	header, err := json.Marshal(backupHeader{owner{Format: backupFormat, Cluster: r.cfg.Cluster}, time.Now().UTC(), r.Status().Last, digest(state.Bytes())})
 	return append(append(header, '\n'), state.Bytes()...), err
 }
 
@@ -45,7 +47,7 @@ func readBackup(backup []byte, cluster string) (Position, []byte, error) {
 	if json.Unmarshal(line, &header) != nil || header.SHA256 == "" {
 		return Position{}, nil, fmt.Errorf("%w: its first line is not a backup's", ErrBadBackup)
 	}
-	if err := (owner{Format: format, Cluster: cluster}).accept(header.owner, "the backup"); err != nil {
+	if err := (owner{Format: backupFormat, Cluster: cluster}).accept(header.owner, "the backup"); err != nil {
 		return Position{}, nil, err
 	}
 	if header.SHA256 != digest(state) {
@@ -72,7 +74,7 @@ func Refound(ctx context.Context, cfg Config, sm StateMachine, backup []byte, re
 	if err := cfg.complete(); err != nil {
 		return err
 	}
-	dir, err := openDirectory(cfg)
+	dir, disk, err := openDirectory(cfg)
 	if err != nil {
 		return err
 	}
@@ -80,28 +82,33 @@ func Refound(ctx context.Context, cfg Config, sm StateMachine, backup []byte, re
 	if err := othersStopped(ctx, cfg); err != nil {
 		return err
 	}
-	last, err := load(cfg, dir, sm, backup)
+	last, err := load(cfg, disk, sm, backup)
 	if err != nil {
 		return err
 	}
 	era := uint64(max(time.Since(firstEra), 0) / time.Second)
-	if previous := max(last.Index, dir.last().Index) >> EraBits; era <= previous {
+	if previous := max(last.Index, disk.Last().Index) >> EraBits; era <= previous {
 		return fmt.Errorf("%w: the cluster was refounded at %v, which is not in this machine's past; wait, or set its clock",
 			ErrRefused, firstEra.Add(time.Duration(previous)*time.Second))
 	}
 	if err := renew(era); err != nil {
 		return err
 	}
-	term, _ := dir.log.GetUint64(termKey)
-	self, _ := find(cfg.Members, cfg.Name)
-	return dir.replace(ctx, Position{max(era<<eraTermBits, last.Term+1, term+1), era << EraBits}, self, sm)
+	var state bytes.Buffer
+	if err := sm.Snapshot()(&state); err != nil {
+		return err
+	}
+	// The snapshot's rename is the moment of change, since it overtakes the log.
+	at := Position{Term: max(era<<eraTermBits, max(last.Term, disk.Last().Term, disk.State.Term)+1), Index: era << EraBits}
+	return dir.Write(&consensus.Write{
+		Snapshot: &consensus.Snapshot{Position: at, Roster: consensus.Roster{Index: at.Index, Voters: []Member{cfg.self()}}, State: state.Bytes()},
+		State:    consensus.HardState{Term: at.Term, Commit: at.Index},
+	})
 }
 
 // othersStopped checks that no part of the old cluster goes on beside the new one, as far as can be seen.
 func othersStopped(ctx context.Context, cfg Config) error {
-	d := newDialer(cfg)
-	defer d.close()
-	for _, s := range d.inquire(ctx, cfg.Members, cfg.Name) {
+	for _, s := range cfg.inquire(ctx, cfg.Members, cfg.Name) {
 		if s.Role != Unreachable {
 			return fmt.Errorf("%w: %s is running, and its log ends at entry %d of term %d; stop every member first", ErrRefused, s.Name, s.Last.Index, s.Last.Term)
 		}
@@ -110,7 +117,7 @@ func othersStopped(ctx context.Context, cfg Config) error {
 }
 
 // load fills sm, and returns the place in the log that it stands for.
-func load(cfg Config, dir *directory, sm StateMachine, backup []byte) (Position, error) {
+func load(cfg Config, disk consensus.Disk, sm StateMachine, backup []byte) (Position, error) {
 	if backup != nil {
 		last, state, err := readBackup(backup, cfg.Cluster)
 		if err != nil {
@@ -118,46 +125,13 @@ func load(cfg Config, dir *directory, sm StateMachine, backup []byte) (Position,
 		}
 		return last, sm.Restore(bytes.NewReader(state))
 	}
-	last := dir.last()
-	if last == (Position{}) {
-		return last, fmt.Errorf("%w: %s is empty; use another member, or restore a backup", ErrRefused, cfg.Dir)
+	if disk.Last() == (Position{}) {
+		return Position{}, fmt.Errorf("%w: %s is empty; use another member, or restore a backup", ErrRefused, cfg.Dir)
 	}
-	var applied uint64
-	if newestFirst, err := dir.snapshots.List(); err != nil {
-		return last, err
-	} else if len(newestFirst) > 0 {
-		meta, state, err := dir.snapshots.Open(newestFirst[0].ID)
-		if err != nil {
-			return last, err
-		}
-		if err := errors.Join(sm.Restore(state), state.Close()); err != nil {
-			return last, err
-		}
-		applied = meta.Index
+	if err := restore(sm, &disk.Snapshot); err != nil {
+		return Position{}, err
 	}
 	// Entries not known to be committed are applied too: any of them may have been acknowledged.
-	for entry := new(raft.Log); dir.log.GetLog(applied+1, entry) == nil; applied++ {
-		if entry.Type == raft.LogCommand {
-			sm.Apply(Entry{entry.Index, entry.Data})
-		}
-	}
-	return last, nil
-}
-
-// replace leaves the directory with one snapshot and no log. The snapshot's rename is the moment of change.
-func (d *directory) replace(ctx context.Context, at Position, only Member, sm StateMachine) error {
-	if err := errors.Join(d.log.SetUint64(termKey, at.Term), d.log.Sync(ctx)); err != nil {
-		return err
-	}
-	sink, err := d.snapshots.Create(raft.SnapshotVersionMax, at.Index, at.Term, configuration([]Member{only}), at.Index, new(transport))
-	if err != nil {
-		return err
-	}
-	if err := sm.Snapshot()(sink); err != nil {
-		return errors.Join(err, sink.Cancel())
-	}
-	if err := sink.Close(); err != nil {
-		return err
-	}
-	return errors.Join(d.log.DeleteRange(0, math.MaxUint64), d.log.Sync(ctx))
+	sm.Apply(commands(disk.Entries)...)
+	return disk.Last(), nil
 }

@@ -1,8 +1,7 @@
 // Package replica keeps a state machine identical on one, three or five coordinators.
 //
-// The consensus is hashicorp/raft's. This package gives it a log that it never waits for (package wal), a transport
-// that lets no promise leave before it is on disk (transport.go, serve.go), and a guard against members that have
-// lost their memory (guard.go).
+// Package consensus makes every decision. This one is the shell that gives it a clock, a network (transport.go),
+// a disk (package wal) and a state machine (apply.go), each on goroutines of its own, so that none waits for another.
 package replica
 
 import (
@@ -12,31 +11,31 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"math/rand/v2"
 	"net"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"github.com/hashicorp/raft"
+	"github.com/shufflefair/shufflefair/internal/clock"
+	"github.com/shufflefair/shufflefair/internal/replica/consensus"
 )
 
 const (
-	// silence is how long a member goes without hearing from its leader, or a leader from a majority, before it acts.
-	silence = 250 * time.Millisecond
-	// maxProposals bounds the entries that are in the log and not yet applied.
-	maxProposals = 1024
 	// snapshotBytes is the most that the log grows between snapshots.
 	snapshotBytes = 16 << 20
+	// diskRetryPeriod paces the attempts at a write that fails.
+	diskRetryPeriod = 50 * time.Millisecond
 )
 
 var (
 	// ErrNotLeader means that nothing was done, and that the leader should be asked.
-	ErrNotLeader = errors.New("this coordinator is not the leader")
+	ErrNotLeader = consensus.ErrNotLeader
 	// ErrLeadershipLost means that the entry may or may not take effect.
 	ErrLeadershipLost = errors.New("the leader changed before the entry was known to be durable")
 	// ErrDisk means that nothing was done, because the log cannot be written at present.
-	ErrDisk = errors.New("the coordinator cannot write its log")
+	ErrDisk = consensus.ErrDisk
 	// ErrBusy means that nothing was done, because too many entries wait for the log.
 	ErrBusy = errors.New("the coordinator's log is overloaded")
 	// ErrRefused means that a change of members or of leader was not attempted, for the reason that follows.
@@ -59,11 +58,12 @@ type Entry struct {
 	Data  []byte
 }
 
-// Member names a coordinator, and the address at which the others dial it.
-type Member struct {
-	Name    string `json:"name"`
-	Address string `json:"address"`
-}
+// These are described in package consensus.
+type (
+	Member   = consensus.Member
+	Position = consensus.Position
+	Status   = consensus.Status
+)
 
 // Config describes one member.
 type Config struct {
@@ -92,28 +92,33 @@ type Config struct {
 
 // Replica is a running member.
 type Replica struct {
-	cfg        Config
-	dir        *directory
-	machine    *machine
-	raft       *raft.Raft
-	opened     chan struct{} // closed once raft is set, for the library's goroutines, which start sooner
-	inbox      chan raft.RPC
-	hearing    chan struct{} // holds a token while another member's request is considered
-	dialer     *dialer
-	guard      guard
-	tally      tally
-	ballot     ballot
-	line       line
-	proposals  chan struct{} // holds a token for each call into the library that has not been answered
-	abdicating atomic.Bool
+	cfg         Config
+	incarnation uint64
+	started     time.Time // the node's clock counts from here
+	dir         *directory
+	writes      chan *consensus.Write // the node has one write in progress at most
+	line        line
+	applier     applier
+	unapplied   atomic.Int64 // proposals that are in the log and not yet answered
 
-	ctx   context.Context // ends with Close
-	stop  context.CancelFunc
-	tasks sync.WaitGroup
-	close func() error
+	ctx     context.Context // ends with Close
+	stop    context.CancelFunc
+	tasks   sync.WaitGroup
+	close   func() error
+	tickNow chan struct{}
+	leading chan struct{} // holds a token while Lead runs
 
+	// stepping guards the node and the fields below it. It is never held while waiting. See step.
+	stepping sync.Mutex
+	node     *consensus.Node
+	tickAt   time.Duration
+	links    map[route]*link
+	current  *leadership // nil unless the node leads
+
+	// mu guards what callers read often, so that they need not wait for a step. It is taken after stepping.
 	mu      sync.Mutex
-	reign   *reign // nil or ended, unless Propose and Confirm may go ahead
+	serving *leadership // nil or ended, unless Propose and Confirm may go ahead
+	refusal error       // why the node takes no proposals
 	leader  Member
 	changed chan struct{} // closed and replaced when leader changes
 }
@@ -124,34 +129,40 @@ func Open(cfg Config, sm StateMachine) (*Replica, error) {
 	if err := cfg.complete(); err != nil {
 		return nil, err
 	}
-	dir, err := openDirectory(cfg)
+	dir, disk, err := openDirectory(cfg)
 	if err != nil {
 		return nil, err
 	}
+	if err := restore(sm, &disk.Snapshot); err != nil {
+		return nil, errors.Join(fmt.Errorf("%s: %w; %s", cfg.Dir, err, mendByEmptying), dir.close())
+	}
 	r := &Replica{
-		cfg:       cfg,
-		dir:       dir,
-		machine:   &machine{state: sm, beforeWrite: cfg.BeforeWrite},
-		opened:    make(chan struct{}),
-		inbox:     make(chan raft.RPC),
-		hearing:   make(chan struct{}, 1),
-		dialer:    newDialer(cfg),
-		line:      line{grown: make(chan struct{}, 1)},
-		proposals: make(chan struct{}, maxProposals),
-		changed:   make(chan struct{}),
+		cfg:         cfg,
+		incarnation: rand.Uint64() | 1,
+		started:     time.Now(),
+		dir:         dir,
+		writes:      make(chan *consensus.Write, 1),
+		line:        line{ready: make(chan struct{}, 1)},
+		applier:     applier{state: sm, ready: make(chan struct{}, 1)},
+		tickNow:     make(chan struct{}, 1),
+		leading:     make(chan struct{}, 1),
+		links:       map[route]*link{},
+		changed:     make(chan struct{}),
+	}
+	r.applier.applied.Store(disk.Snapshot.Index)
+	r.node = consensus.New(0, consensus.Config{
+		Self: cfg.self(), Members: cfg.Members, Incarnation: r.incarnation, TrustDisk: cfg.TrustDisk, Started: r.started,
+		// The logs grow alike, and no member could cover for another if all their disks were busy at once.
+		SnapshotBytes: cfg.snapshotBytes - rand.N(cfg.snapshotBytes/4),
+	}, disk)
+	if cfg.TrustDisk && disk.Last() != (Position{}) {
+		cfg.Logger.Warn("trusting the disk without asking the other members; do not leave this on")
 	}
 	r.ctx, r.stop = context.WithCancel(context.Background())
 	r.close = sync.OnceValue(r.shutDown)
-	r.raft, err = raft.NewRaft(raftConfig(cfg), r.machine, logStore{dir.log, r}, dir.log, dir.snapshots, &transport{r: r})
-	if err != nil {
-		r.stop()
-		return nil, errors.Join(fmt.Errorf("%s: %w; %s", cfg.Dir, err, mendByEmptying), dir.close())
+	for _, task := range []func(){r.tick, r.write, r.feed, r.apply, r.accept, r.watch} {
+		r.tasks.Go(task)
 	}
-	close(r.opened)
-	r.tasks.Go(r.accept)
-	r.tasks.Go(r.feed)
-	r.tasks.Go(r.recollect)
-	r.tasks.Go(r.watch)
 	return r, nil
 }
 
@@ -159,40 +170,102 @@ func Open(cfg Config, sm StateMachine) (*Replica, error) {
 func (c *Config) complete() error {
 	c.Logger = cmp.Or(c.Logger, slog.Default())
 	c.snapshotBytes = cmp.Or(c.snapshotBytes, snapshotBytes)
-	c.Members = sorted(slices.Clone(c.Members))
-	if _, ok := find(c.Members, c.Name); !ok {
-		return fmt.Errorf("coordinator %q is not among the configured members (%s)", c.Name, names(c.Members))
+	if !consensus.Includes(c.Members, c.Name) {
+		return fmt.Errorf("coordinator %q is not among the configured members (%s)", c.Name, consensus.Names(c.Members))
 	}
 	for i, m := range c.Members {
 		if slices.ContainsFunc(c.Members[:i], func(o Member) bool { return o.Name == m.Name || o.Address == m.Address }) {
 			return fmt.Errorf("member %q at %q repeats the name or address of another", m.Name, m.Address)
 		}
 	}
+	c.Members = consensus.Merge(c.Members)
 	return nil
 }
 
-// Confirm returns nil if this member still led at some moment during the call, so that a read of its state
-// machine afterwards is linearizable. It touches no disk, and concurrent calls share a round trip.
-func (r *Replica) Confirm(ctx context.Context) error {
-	reign, err := r.reigning()
-	if err != nil {
-		return err
-	}
-	began := time.Now()
-	// This only prompts heartbeats. Its verdict is not used, because it counts answers to ones that left earlier.
-	r.raft.VerifyLeader()
-	for {
-		voters := r.Members()
-		count, changed := r.tally.count(reign.term, voters, func(a answer) bool { return a.asked.After(began) })
-		if _, votes := find(voters, r.cfg.Name); votes && count+1 >= majority(len(voters)) {
-			return nil
+func (c *Config) self() Member {
+	self, _ := consensus.Find(c.Members, c.Name)
+	return self
+}
+
+// step lends the node to use, and then starts whatever the node wants done.
+func (r *Replica) step(use func(node *consensus.Node, now time.Duration)) {
+	r.stepping.Lock()
+	defer r.stepping.Unlock()
+	now := time.Since(r.started)
+	use(r.node, now)
+	for again := true; again; {
+		out := r.node.Output()
+		for i := range out.Messages {
+			r.send(&out.Messages[i])
 		}
+		if out.Write != nil {
+			r.writes <- out.Write
+		}
+		r.enqueueApply(out)
+		r.followLeadership()
+		again = r.current.confirm(r.node, now, out.Confirmed)
+	}
+	if r.node.Due() < r.tickAt-time.Millisecond {
+		clock.Wake(r.tickNow)
+	}
+}
+
+// look lends the node to one who only reads it.
+func (r *Replica) look(read func(*consensus.Node)) {
+	r.stepping.Lock()
+	defer r.stepping.Unlock()
+	read(r.node)
+}
+
+func (r *Replica) tick() {
+	timer := time.NewTimer(0)
+	defer timer.Stop()
+	for {
 		select {
-		case <-changed:
-		case <-reign.ctx.Done():
-			return ErrNotLeader
-		case <-ctx.Done():
-			return ctx.Err()
+		case <-timer.C:
+		case <-r.tickNow:
+		case <-r.ctx.Done():
+			return
+		}
+		r.step(func(node *consensus.Node, now time.Duration) {
+			node.Tick(now)
+			r.tickAt = node.Due()
+			timer.Reset(r.tickAt - now)
+		})
+	}
+}
+
+func (r *Replica) write() {
+	for {
+		select {
+		case w := <-r.writes:
+			failed := func(err error) { r.step(func(node *consensus.Node, _ time.Duration) { node.WriteFailed(err) }) }
+			if !r.persist(func() error { return r.dir.Write(w) }, failed, diskRetryPeriod) {
+				return
+			}
+			r.step((*consensus.Node).Written)
+		case <-r.ctx.Done():
+			return
+		}
+	}
+}
+
+// persist tries a write until it succeeds, and reports false if the member is closed first.
+func (r *Replica) persist(write func() error, failed func(error), period time.Duration) bool {
+	for {
+		var err error
+		if r.cfg.BeforeWrite != nil {
+			err = r.cfg.BeforeWrite()
+		}
+		if err == nil {
+			err = write()
+		}
+		if err == nil {
+			return true
+		}
+		failed(err)
+		if !clock.Pause(r.ctx, period) {
+			return false
 		}
 	}
 }
@@ -204,18 +277,13 @@ func (r *Replica) Leader() (Member, <-chan struct{}) {
 	return r.leader, r.changed
 }
 
-// Close stops the member as abruptly as a crash, and waits for Lead to return. To spare the cluster an election,
-// call Transfer first.
+// Close stops the member as abruptly as a crash, and waits for Lead to return. To stop in good order, call Transfer
+// and Leave first.
 func (r *Replica) Close() error { return r.close() }
 
 func (r *Replica) shutDown() error {
 	r.stop()
 	_ = r.cfg.Listener.Close() // its owner may have closed it already
 	r.tasks.Wait()
-	for range maxProposals { // a library that has shut down leaves its callers waiting for ever
-		r.proposals <- struct{}{}
-	}
-	err := r.raft.Shutdown().Error()
-	r.dialer.close()
-	return errors.Join(err, r.dir.close())
+	return r.dir.close()
 }

@@ -6,13 +6,17 @@ import (
 	"encoding/gob"
 	"errors"
 	"io"
+	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
 	"time"
 
-	"github.com/hashicorp/raft"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/shufflefair/shufflefair/internal/replica/consensus"
 )
 
 func TestWholeClusterComesBackAfterPowerLoss(t *testing.T) {
@@ -89,12 +93,12 @@ func TestNothingCommitsUntilAMajorityHasItOnDisk(t *testing.T) {
 	sizes(t, func(t *testing.T, size int) {
 		withLeader(t, size, func(c *cluster, leader *node, others []*node) {
 			for _, order := range [][]*node{append([]*node{leader}, others...), append(others, leader)} {
-				for i, n := range order[:majority(size)] {
+				for i, n := range order[:consensus.Majority(size)] {
 					n.slow.Store(int64(slow))
 					began := time.Now()
 					c.put("timed")
 					took := time.Since(began)
-					if minority := i+1 < majority(size); minority != (took < slow) || took > slow*3/2 {
+					if minority := i+1 < consensus.Majority(size); minority != (took < slow) || took > slow*3/2 {
 						c.Errorf("with %d slow disks of %d, a commit took %v", i+1, size, took)
 					}
 					time.Sleep(3 * slow)
@@ -148,7 +152,7 @@ func TestFullDisksAreNamedAndSurvived(t *testing.T) {
 	}, 1, 3)
 }
 
-// The library's own check would be satisfied by the late answer, which vouches only for an earlier moment.
+// The late answer vouches only for an earlier moment.
 func TestConfirmIgnoresAnswersToEarlierHeartbeats(t *testing.T) {
 	withLeader(t, 3, func(c *cluster, leader *node, others []*node) {
 		c.must(leader.Confirm(c.Context()))
@@ -209,12 +213,49 @@ func TestOpenRefusesWhatIsNotItsOwn(t *testing.T) {
 		refused(ErrForeign, `cluster "test"`, func(cfg *Config) { cfg.Cluster = "other" })
 		refused(ErrForeign, "belongs to member", func(cfg *Config) { cfg.Name = others[0].cfg.Name })
 		refused(nil, "not among", func(cfg *Config) { cfg.Name = "stranger" })
-		refused(nil, "repeats", func(cfg *Config) { cfg.Members = append(cfg.Members[:3:3], Member{"c9", "c0:1"}) })
+		refused(nil, "repeats", func(cfg *Config) { cfg.Members = append(cfg.Members[:3:3], Member{Name: "c9", Address: "c0:1"}) })
 		c.must(os.RemoveAll(filepath.Join(n.cfg.Dir, "snapshots")))
 		refused(nil, "no snapshot reaches it", func(*Config) {})
-		c.must(os.WriteFile(filepath.Join(n.cfg.Dir, ownerFile), []byte(`{"format":2}`), 0o600))
-		refused(ErrForeign, "format 2", func(*Config) {})
+		c.must(os.WriteFile(filepath.Join(n.cfg.Dir, ownerFile), []byte(`{"format":3}`), 0o600))
+		refused(ErrForeign, "format 3", func(*Config) {})
 	})
+}
+
+// The directory in testdata was written by the last release with format 1, with its zeros cut off.
+func TestAnEarlierFormatIsRefusedUntouched(t *testing.T) {
+	withCluster(t, 1, func(c *cluster) {
+		cfg := c.nodes[0].cfg
+		cfg.Listener = c.net.listen("unused")
+		c.must(os.CopyFS(cfg.Dir, os.DirFS("testdata/format1")))
+		refused := func(says string) {
+			before := contents(c, cfg.Dir)
+			_, opening := Open(cfg, new(list))
+			for _, err := range []error{opening, c.refound(c.nodes[0], nil)} {
+				if !errors.Is(err, ErrForeign) || !strings.Contains(err.Error(), says) {
+					c.Errorf("got %v, want: %s", err, says)
+				}
+			}
+			if after := contents(c, cfg.Dir); len(before) == 0 || !maps.Equal(before, after) {
+				c.Errorf("the files changed from %d to %d", len(before), len(after))
+			}
+		}
+		refused("restore the backup")
+		c.must(os.Remove(filepath.Join(cfg.Dir, ownerFile)))
+		refused("but no member.json")
+	})
+}
+
+func contents(c *cluster, dir string) map[string]string {
+	files := map[string]string{}
+	c.must(filepath.WalkDir(dir, func(path string, entry fs.DirEntry, err error) error {
+		if err != nil || entry.IsDir() {
+			return err
+		}
+		text, err := os.ReadFile(path)
+		files[path] = string(text)
+		return err
+	}))
+	return files
 }
 
 func TestMembersOfDifferentClustersDoNotMix(t *testing.T) {
@@ -222,7 +263,7 @@ func TestMembersOfDifferentClustersDoNotMix(t *testing.T) {
 		c.nodes[2].cfg.Cluster = "other"
 		c.start(c.nodes...)
 		time.Sleep(3 * time.Second)
-		if s := c.nodes[0].dialer.statusOf(c.Context(), c.nodes[2].member()); ruler(c.nodes...) != nil || !strings.Contains(s.Problem, `cluster "other"`) {
+		if s := c.nodes[0].cfg.statusOf(c.Context(), c.nodes[2].member()); ruler(c.nodes...) != nil || !strings.Contains(s.Problem, `cluster "other"`) {
 			c.Fatalf("the stranger appears as %+v", s)
 		}
 	})
@@ -232,15 +273,19 @@ func TestMembersOfDifferentClustersDoNotMix(t *testing.T) {
 func FuzzServe(f *testing.F) {
 	var seed bytes.Buffer
 	encoder := gob.NewEncoder(&seed)
-	for _, message := range []any{
-		hello{protocol, "test", "c1", "c0"},
-		request{},
-		request{Install: &raft.InstallSnapshotRequest{}},
-		request{Append: &raft.AppendEntriesRequest{Entries: []*raft.Log{{Index: 1}}}},
+	from := Member{Name: "c1", Address: "c1:1"}
+	err := encoder.Encode(hello{protocol, "test", "c1", "c0"})
+	for _, m := range []consensus.Message{
+		{From: from, Inquiry: new(consensus.Inquiry)},
+		{From: from, Raft: &raftpb.Message{Type: raftpb.MsgSnap.Enum()}, Snapshot: new(consensus.Snapshot)},
+		{From: from, Raft: &raftpb.Message{Type: raftpb.MsgApp.Enum(), Entries: []*raftpb.Entry{{Index: new(uint64(1))}}}},
+		{From: from, Copy: &consensus.Copy{Entries: []consensus.Entry{{Position: Position{Term: 1, Index: 1}}}}},
 	} {
-		if err := encoder.Encode(message); err != nil {
-			f.Fatal(err)
-		}
+		e, sealing := seal(&m)
+		err = errors.Join(err, sealing, encoder.Encode(e))
+	}
+	if err != nil {
+		f.Fatal(err)
 	}
 	f.Add(seed.Bytes())
 	f.Fuzz(func(t *testing.T, input []byte) {

@@ -2,21 +2,19 @@ package replica
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"strings"
 	"time"
 
-	"github.com/hashicorp/raft"
-
 	"github.com/shufflefair/shufflefair/internal/clock"
+	"github.com/shufflefair/shufflefair/internal/replica/consensus"
 )
+
+// leavePatience allows Leave a slow write, and witnesses that are slow to answer.
+const leavePatience = 2 * time.Second
 
 // Transfer hands the leadership to the named member, or with no name to the healthy one that is furthest ahead.
 // It returns once this member has stepped down. Meanwhile Propose returns ErrNotLeader.
-//
-// The library's own transfer is not used: one that finds replication stuck can hang for good, and the member then
-// refuses every entry in all its later terms.
 func (r *Replica) Transfer(ctx context.Context, name string) error {
 	term := r.term()
 	if term == 0 {
@@ -29,48 +27,43 @@ func (r *Replica) Transfer(ctx context.Context, name string) error {
 	if err != nil {
 		return err
 	}
-	if !r.abdicating.CompareAndSwap(false, true) {
-		return ErrNotLeader
+	r.step(func(node *consensus.Node, now time.Duration) { err = node.Transfer(now, heir.Name) })
+	if err != nil {
+		return err
 	}
-	defer r.abdicating.Store(false)
-
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	ctx, cancel := context.WithTimeout(ctx, consensus.TransferPatience)
 	defer cancel()
-	for summoned := false; r.term() == term; {
-		if !summoned && r.hasEverything(heir, term) {
-			summoned = true
-			summons := &raft.TimeoutNowRequest{RPCHeader: raft.RPCHeader{ProtocolVersion: raft.ProtocolVersionMax}}
-			_, err = r.dialer.call(ctx, heir, request{TimeoutNow: summons}, callTimeout)
-		}
-		if err != nil || !clock.Pause(ctx, time.Millisecond) {
-			return errors.Join(fmt.Errorf("%w: %s did not take over in time, so %s leads on", ErrRefused, heir.Name, r.cfg.Name), err)
+	for r.term() == term {
+		if !clock.Pause(ctx, time.Millisecond) {
+			return fmt.Errorf("%w: %s did not take over in time, so %s leads on", ErrRefused, heir.Name, r.cfg.Name)
 		}
 	}
 	return nil
 }
 
-// hasEverything reports whether no proposal is in flight, and a follower's log is as long as the leader's.
-func (r *Replica) hasEverything(follower Member, term uint64) bool {
-	idle, last := len(r.proposals) == 0, r.raft.LastIndex()
-	count, _ := r.tally.count(term, []Member{follower}, func(a answer) bool { return a.stored >= last })
-	return idle && count == 1
+// term returns the term that the node leads at this moment, or zero.
+func (r *Replica) term() uint64 {
+	if s := r.Status(); s.Role == Leader {
+		return s.Term
+	}
+	return 0
 }
 
 func (r *Replica) chooseHeir(ctx context.Context, name string) (Member, error) {
 	heirs := r.Members()
 	if name != "" {
-		heir, ok := find(heirs, name)
+		heir, ok := consensus.Find(heirs, name)
 		if !ok {
-			return heir, fmt.Errorf("%w: %q is not a member; the members are %s", ErrRefused, name, names(heirs))
+			return heir, fmt.Errorf("%w: %q is not a member; the members are %s", ErrRefused, name, consensus.Names(heirs))
 		}
 		heirs = []Member{heir}
 	}
 	var best Status
 	problems := []string{"no other member can lead"}
-	for _, s := range r.dialer.inquire(ctx, heirs, r.cfg.Name) {
+	for _, s := range r.cfg.inquire(ctx, heirs, r.cfg.Name) {
 		if s.Problem != "" {
 			problems = append(problems, s.Name+": "+s.Problem)
-		} else if best.Last.before(s.Last) {
+		} else if best.Last.Before(s.Last) {
 			best = s
 		}
 	}
@@ -78,4 +71,15 @@ func (r *Replica) chooseHeir(ctx context.Context, name string) (Member, error) {
 		return Member{}, fmt.Errorf("%w: %s", ErrRefused, strings.Join(problems, "; "))
 	}
 	return best.Member, nil
+}
+
+// Leave ends this member's part in the cluster for good, and must be followed by Close. If the others have no majority
+// without it, it tells them where it stopped, so that its next run need not wait for the members that are absent.
+func (r *Replica) Leave(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, leavePatience)
+	defer cancel()
+	r.step(func(node *consensus.Node, now time.Duration) { node.Leave(now, time.Now()) })
+	for left := false; !left && clock.Pause(ctx, time.Millisecond); {
+		r.look(func(node *consensus.Node) { left = node.Left() })
+	}
 }

@@ -1,188 +1,172 @@
 package replica
 
 import (
-	"cmp"
+	"bufio"
+	"context"
+	"encoding/gob"
 	"errors"
-	"io"
-	"slices"
+	"net"
+	"sync"
 	"time"
 
-	"github.com/hashicorp/raft"
-
 	"github.com/shufflefair/shufflefair/internal/clock"
+	"github.com/shufflefair/shufflefair/internal/replica/consensus"
 )
 
-const (
-	retryPeriod   = 20 * time.Millisecond
-	maxBatchBytes = 2 << 20
-)
+// maxQueued bounds the messages that wait for a connection. More are dropped, and the node repeats what matters.
+const maxQueued = 256
 
-// transport carries the library's requests to other members.
-type transport struct{ r *Replica }
-
-func member(id raft.ServerID, address raft.ServerAddress) Member {
-	return Member{string(id), string(address)}
+// A route is a connection's purpose. Large messages have their own, so that no heartbeat waits behind a snapshot.
+type route struct {
+	to    Member
+	bulky bool
 }
 
-func (t *transport) Consumer() <-chan raft.RPC { return t.r.inbox }
-
-func (t *transport) LocalAddr() raft.ServerAddress {
-	self, _ := find(t.r.cfg.Members, t.r.cfg.Name)
-	return raft.ServerAddress(self.Address)
+// A link sends the messages of one route, and dials whenever it has some and no connection.
+type link struct {
+	cfg   *Config
+	to    Member
+	queue chan *consensus.Message
 }
 
-func (*transport) EncodePeer(_ raft.ServerID, address raft.ServerAddress) []byte {
-	return []byte(address)
+// send is part of a step, and so never blocks.
+func (r *Replica) send(m *consensus.Message) {
+	if r.ctx.Err() != nil {
+		return
+	}
+	way := route{m.To, m.Bulky()}
+	l := r.links[way]
+	if l == nil {
+		l = &link{cfg: &r.cfg, to: m.To, queue: make(chan *consensus.Message, maxQueued)}
+		r.links[way] = l
+		r.tasks.Go(func() { l.run(r.ctx) })
+	}
+	select {
+	case l.queue <- m:
+	default:
+	}
 }
 
-func (*transport) DecodePeer(address []byte) raft.ServerAddress { return raft.ServerAddress(address) }
-
-// SetHeartbeatHandler declines the library's fast path, which races with its main loop. That loop never waits
-// for the log here, so heartbeats need no way around it.
-func (*transport) SetHeartbeatHandler(func(raft.RPC)) {}
-
-// AppendEntriesPipeline is declined too: entries that wait for the reply to one request share the next one's sync.
-func (*transport) AppendEntriesPipeline(raft.ServerID, raft.ServerAddress) (raft.AppendPipeline, error) {
-	return nil, raft.ErrPipelineReplicationNotSupported
-}
-
-func (t *transport) AppendEntries(id raft.ServerID, address raft.ServerAddress, req *raft.AppendEntriesRequest, out *raft.AppendEntriesResponse) error {
-	<-t.r.opened
-	to, asked := member(id, address), time.Now()
-	size := 0
-	for i, entry := range req.Entries {
-		if size += len(entry.Data); size >= maxBatchBytes {
-			req.Entries = req.Entries[:i+1] // the library reads what was sent from req
-			break
-		}
-	}
-	var rep *reply
-	var err error
-	if isHeartbeat(req) {
-		rep, err = t.r.dialer.call(t.r.ctx, to, request{Append: req}, callTimeout)
-	} else {
-		rep, err = t.insist(to, req.Term, request{Append: req}, size)
-	}
-	if err != nil {
-		return err
-	}
-	if *out = rep.Append; !out.Success {
-		return nil
-	}
-	if len(req.Entries) == 0 {
-		t.r.tally.add(req.Term, to.Name, answer{asked: asked})
-		return nil
-	}
-	t.r.tally.add(req.Term, to.Name, answer{asked, req.Entries[len(req.Entries)-1].Index})
-	return t.awaitDurable(req.Term, req.Entries)
-}
-
-// awaitDurable is what lets a leader write its log while it replicates. The library counts the leader's own copy
-// from the moment it is in memory, so a follower's acknowledgement is kept from it until that copy is on disk, or
-// until a majority has the entries on disk without the leader. Either way, no commit rests on memory.
-func (t *transport) awaitDurable(term uint64, entries []*raft.Log) error {
-	index := entries[len(entries)-1].Index
-	movesMajority := slices.ContainsFunc(entries, func(e *raft.Log) bool { return e.Type == raft.LogConfiguration })
+func (l *link) run(ctx context.Context) {
+	var refused string
 	for {
-		durable, written := t.r.dir.log.Durable()
-		if durable >= index {
-			return nil
-		}
-		voters := t.r.Members()
-		count, answered := t.r.tally.count(term, voters, func(a answer) bool { return a.stored >= index })
-		if count >= majority(len(voters)) && !movesMajority {
-			return nil
-		}
+		var first *consensus.Message
 		select {
-		case <-written:
-		case <-answered:
-		case <-time.After(silence):
-			if t.r.term() != term {
-				return ErrNotLeader
-			}
-		case <-t.r.ctx.Done():
-			return raft.ErrRaftShutdown
+		case first = <-l.queue:
+		case <-ctx.Done():
+			return
 		}
+		began := time.Now()
+		var refusal refusal
+		if errors.As(l.connect(ctx, first), &refusal) && string(refusal) != refused {
+			refused = string(refusal)
+			l.cfg.Logger.Warn("another member refuses this one", "because", refused)
+		}
+		for len(l.queue) > 0 { // they are out of date by now
+			<-l.queue
+		}
+		clock.Pause(ctx, consensus.RetryPeriod-time.Since(began))
 	}
 }
 
-func (t *transport) InstallSnapshot(id raft.ServerID, address raft.ServerAddress, req *raft.InstallSnapshotRequest, out *raft.InstallSnapshotResponse, data io.Reader) error {
-	<-t.r.opened
-	snapshot, err := io.ReadAll(data)
+// A refusal is another member's reason for not talking to this one.
+type refusal string
+
+func (r refusal) Error() string { return string(r) }
+
+// connect sends messages over one connection until that fails, and says why it did.
+func (l *link) connect(ctx context.Context, first *consensus.Message) error {
+	dialling, stopDialling := context.WithTimeout(ctx, callTimeout)
+	conn, err := l.cfg.Dial(dialling, l.to)
+	stopDialling()
 	if err != nil {
 		return err
 	}
-	rep, err := t.insist(member(id, address), req.Term, request{Install: req, Snapshot: snapshot}, len(snapshot))
-	if err == nil {
-		if *out = rep.Install; out.Success {
-			t.r.tally.add(req.Term, string(id), answer{stored: req.LastLogIndex})
-		}
-	}
-	return err
+	ctx, fail := context.WithCancelCause(ctx)
+	context.AfterFunc(ctx, func() { hangUp(conn) })
+	out := newWatchedConn(conn, func() { fail(context.DeadlineExceeded) })
+	var reading sync.WaitGroup
+	reading.Go(func() { fail(out.readReplies()) })
+	fail(l.stream(ctx, out, first))
+	reading.Wait()
+	out.deadline.Stop()
+	return context.Cause(ctx)
 }
 
-// insist repeats a request for as long as this member leads term and to is a member. If the library saw the
-// failures it would back off, up to 10 s, and a member that had been away would take that long to catch up.
-func (t *transport) insist(to Member, term uint64, req request, size int) (*reply, error) {
-	timeout := 2*callTimeout + time.Duration(size)*time.Microsecond // allows for a slow disk, and 1 MB/s
+// stream puts all the messages that wait into one write.
+func (l *link) stream(ctx context.Context, conn net.Conn, m *consensus.Message) error {
+	buffer := bufio.NewWriterSize(conn, 64<<10)
+	encoder := gob.NewEncoder(buffer)
+	if err := encoder.Encode(l.cfg.hello(l.to)); err != nil {
+		return err
+	}
 	for {
-		rep, err := t.r.dialer.call(t.r.ctx, to, req, timeout)
-		if err == nil || t.r.term() != term || !slices.Contains(everyone(t.r.configuration()), to) || !clock.Pause(t.r.ctx, retryPeriod) {
-			return rep, err
-		}
-	}
-}
-
-// RequestPreVote asks again while refused. Members notice a leader's silence moments apart, and the first would
-// otherwise sit out a whole election timeout, though it may be the only one whose log can win.
-func (t *transport) RequestPreVote(id raft.ServerID, address raft.ServerAddress, req *raft.RequestPreVoteRequest, out *raft.RequestPreVoteResponse) error {
-	<-t.r.opened
-	for began := time.Now(); ; {
-		err := cmp.Or(t.r.mayLead(), t.r.ballot.settled())
+		e, err := seal(m)
 		if err == nil {
-			var rep *reply
-			if rep, err = t.r.dialer.call(t.r.ctx, member(id, address), request{PreVote: req}, callTimeout); err == nil {
-				*out = rep.PreVote
-			}
+			err = encoder.Encode(&e)
 		}
-		if out.Granted || out.Term > req.Term || time.Since(began) > 2*silence || !clock.Pause(t.r.ctx, retryPeriod) || t.r.raft.State() != raft.Candidate {
+		if err == nil && len(l.queue) == 0 {
+			err = buffer.Flush()
+		}
+		if err != nil {
 			return err
 		}
+		select {
+		case m = <-l.queue:
+		case <-ctx.Done():
+			return nil
+		}
 	}
 }
 
-func (t *transport) RequestVote(id raft.ServerID, address raft.ServerAddress, req *raft.RequestVoteRequest, out *raft.RequestVoteResponse) error {
-	<-t.r.opened
-	if err := t.r.mayLead(); err != nil {
-		return err
-	}
-	t.r.ballot.begin()
-	err := t.r.dir.log.Sync(t.r.ctx)
-	t.r.ballot.end(true)
-	if err != nil {
-		return err
-	}
-	window := voteWindow
-	if len(t.r.Members()) <= 3 { // the guard hears from all of these, so very slow disks can be given more time
-		window = diskTimeout
-	}
-	deadline := t.r.ballot.campaignBegan(req.Term).Add(window)
-	rep, err := t.r.dialer.call(t.r.ctx, member(id, address), request{Vote: req}, time.Until(deadline))
-	if err != nil {
-		return err
-	}
-	// The library asks the others before it records its own vote, so the first Sync may have missed that.
-	if err := t.r.dir.log.Sync(t.r.ctx); err != nil {
-		return err
-	}
-	if time.Now().After(deadline) {
-		return errors.New("the vote came too late to count")
-	}
-	*out = rep.Vote
-	return nil
+// A watchedConn gives up when bytes are outstanding and none is acknowledged for callTimeout. TCP alone would take
+// minutes to notice a member that is gone, and after a partition would wait out its back-off.
+type watchedConn struct {
+	net.Conn
+	deadline *time.Timer // runs while sent exceeds acknowledged
+
+	mu                 sync.Mutex
+	sent, acknowledged int64
 }
 
-// TimeoutNow is never called: see Transfer.
-func (*transport) TimeoutNow(raft.ServerID, raft.ServerAddress, *raft.TimeoutNowRequest, *raft.TimeoutNowResponse) error {
-	return errors.ErrUnsupported
+func newWatchedConn(conn net.Conn, giveUp func()) *watchedConn {
+	return &watchedConn{Conn: conn, deadline: time.AfterFunc(callTimeout, giveUp)}
+}
+
+func (c *watchedConn) Write(b []byte) (int, error) {
+	c.mu.Lock()
+	if c.sent == c.acknowledged {
+		c.deadline.Reset(callTimeout + ackPeriod)
+	}
+	c.sent += int64(len(b))
+	c.mu.Unlock()
+	return c.Conn.Write(b)
+}
+
+func (c *watchedConn) readReplies() error {
+	decoder := gob.NewDecoder(c.Conn)
+	for {
+		var rep reply
+		if err := decoder.Decode(&rep); err != nil {
+			return err
+		}
+		if rep.Refusal != "" {
+			return refusal(rep.Refusal)
+		}
+		c.acknowledge(rep.Received)
+	}
+}
+
+func (c *watchedConn) acknowledge(received int64) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if received <= c.acknowledged {
+		return
+	}
+	c.acknowledged = received
+	if c.acknowledged == c.sent {
+		c.deadline.Stop()
+	} else {
+		c.deadline.Reset(callTimeout + ackPeriod)
+	}
 }

@@ -2,6 +2,7 @@ package wal
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"hash/crc32"
@@ -26,7 +27,10 @@ const (
 // ErrCorrupt means that something is missing or damaged which a crash cannot explain.
 var ErrCorrupt = errors.New("the log is damaged")
 
-var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+var (
+	order      = binary.LittleEndian
+	castagnoli = crc32.MakeTable(crc32.Castagnoli)
+)
 
 type segment struct {
 	path    string
@@ -42,6 +46,8 @@ type files struct {
 	offset   int64
 	next     uint64 // the next frame's number
 	frame    []byte
+	// unfinished says that an attempt to write frame number next has failed.
+	unfinished bool
 
 	// Slow chores run beside the writer, one at a time.
 	chores     sync.WaitGroup
@@ -149,7 +155,14 @@ func (f *files) resume(unread []byte) (err error) {
 	return errors.Join(f.tail.Sync(), durable.SyncDir(f.dir))
 }
 
+// append may be repeated after an error. It then stays in the same segment, where part of the frame may be.
 func (f *files) append(body []byte, highest uint64) error {
+	if !f.unfinished && f.wantsRotation() {
+		if err := f.rotate(); err != nil {
+			return err
+		}
+	}
+	f.unfinished = true
 	f.frame = order.AppendUint32(append(f.frame[:0], 0, 0, 0, 0), uint32(len(body)))
 	f.frame = append(order.AppendUint64(f.frame, f.next), body...)
 	order.PutUint32(f.frame, crc32.Checksum(f.frame[4:], castagnoli))
@@ -159,6 +172,7 @@ func (f *files) append(body []byte, highest uint64) error {
 	if err := durable.SyncData(f.tail); err != nil {
 		return err
 	}
+	f.unfinished = false
 	f.next++
 	f.offset += int64(len(f.frame))
 	s := &f.segments[len(f.segments)-1]

@@ -1,130 +1,101 @@
 package wal
 
 import (
-	"encoding/binary"
-	"errors"
 	"fmt"
-	"slices"
+	"hash/crc32"
+	"time"
 
-	"github.com/hashicorp/raft"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/shufflefair/shufflefair/internal/replica/consensus"
+	storev1 "github.com/shufflefair/shufflefair/proto/shufflefair/store/v1"
 )
 
-var order = binary.LittleEndian
+const checksumBytes = 4
 
-// A frame's body is a series of records. Numbers are uvarints, and bytes follow their length.
-const (
-	recordEntry      = 1 // index, term, kind, data
-	recordTruncation = 2 // the first index to drop
-	recordValue      = 3 // key, value
-)
-
-var errRecord = errors.New("malformed record")
-
-type entry struct {
-	term uint64
-	kind raft.LogType
-	data []byte
-}
-
-// contents is what the records add up to.
-type contents struct {
-	first   uint64 // the index of entries[0]; zero if there is none
-	entries []entry
-	values  map[string][]byte
-}
-
-func (c *contents) last() uint64 {
-	if len(c.entries) == 0 {
-		return 0
+// appendFrame encodes a write without its snapshot, which has a file of its own.
+func appendFrame(dst []byte, w *consensus.Write, restart bool) ([]byte, error) {
+	frame := &storev1.Frame{
+		Term: w.State.Term, Vote: w.State.Vote, Commit: w.State.Commit, Restart: restart,
+		Witnesses: encodeMembers(w.State.Witnesses), Entries: make([]*storev1.Entry, len(w.Entries)),
 	}
-	return c.first + uint64(len(c.entries)) - 1
+	if len(w.State.Witnesses) > 0 {
+		frame.LeftUnixMs = w.State.Left.UnixMilli()
+	}
+	for i, e := range w.Entries {
+		frame.Entries[i] = &storev1.Entry{Term: e.Term, Index: e.Index, Data: e.Data}
+		if c := e.Change; c != nil {
+			frame.Entries[i].Change = &storev1.Change{Member: encodeMember(c.Member), Suffrage: storev1.Suffrage(c.Suffrage)}
+		}
+	}
+	return proto.MarshalOptions{}.MarshalAppend(dst, frame)
 }
 
-func (c *contents) add(index uint64, e entry) error {
-	if index == 0 || len(c.entries) > 0 && index != c.last()+1 {
-		return fmt.Errorf("entry %d cannot follow entry %d", index, c.last())
+// decodeFrame returns a write whose snapshot, if it has one, is blank.
+func decodeFrame(body []byte) (*consensus.Write, error) {
+	var frame storev1.Frame
+	if err := proto.Unmarshal(body, &frame); err != nil {
+		return nil, err
 	}
-	if len(c.entries) == 0 {
-		c.first = index
+	w := &consensus.Write{State: consensus.HardState{Term: frame.Term, Vote: frame.Vote, Commit: frame.Commit}}
+	if len(frame.Witnesses) > 0 {
+		w.State.Witnesses = decodeMembers(frame.Witnesses)
+		w.State.Left = time.UnixMilli(frame.LeftUnixMs)
 	}
-	c.entries = append(c.entries, e)
-	return nil
-}
-
-func (c *contents) truncate(from uint64) {
-	if from <= c.first {
-		c.first, c.entries = 0, nil
-	} else if from <= c.last() {
-		c.entries = c.entries[:from-c.first]
+	if frame.Restart {
+		w.Snapshot = new(consensus.Snapshot)
 	}
-}
-
-// replay applies a frame's records, and returns the highest index among them.
-func (c *contents) replay(records []byte) (highest uint64, err error) {
-	for r := (reader{rest: records}); len(r.rest) > 0; {
-		switch r.number() {
-		case recordEntry:
-			index := r.number()
-			highest = max(highest, index)
-			if err := c.add(index, entry{r.number(), raft.LogType(r.number()), r.bytes()}); err != nil {
-				return 0, err
+	for _, in := range frame.Entries {
+		e := consensus.Entry{Position: consensus.Position{Term: in.Term, Index: in.Index}, Data: in.Data}
+		if c := in.Change; c != nil {
+			if _, known := storev1.Suffrage_name[int32(c.Suffrage)]; !known {
+				return nil, fmt.Errorf("entry %d gives a member the unknown part %d", e.Index, c.Suffrage)
 			}
-		case recordTruncation:
-			c.truncate(r.number())
-		case recordValue:
-			key := string(r.bytes())
-			c.values[key] = r.bytes()
-		default:
-			return 0, errRecord
+			e.Change = &consensus.Change{Member: decodeMember(c.Member), Suffrage: consensus.Suffrage(c.Suffrage)}
 		}
-		if r.short {
-			return 0, errRecord
-		}
+		w.Entries = append(w.Entries, e)
 	}
-	return highest, nil
+	return w, nil
 }
 
-func appendEntry(b []byte, index uint64, e entry) []byte {
-	return appendBytes(appendNumbers(b, recordEntry, index, e.term, uint64(e.kind)), e.data)
+func encodeSnapshot(s *consensus.Snapshot) ([]byte, error) {
+	text, err := proto.Marshal(&storev1.Snapshot{
+		Term: s.Term, Index: s.Index, State: s.State,
+		RosterIndex: s.Roster.Index, Voters: encodeMembers(s.Roster.Voters), Learners: encodeMembers(s.Roster.Learners),
+	})
+	return order.AppendUint32(text, crc32.Checksum(text, castagnoli)), err
 }
 
-func appendTruncation(b []byte, from uint64) []byte { return appendNumbers(b, recordTruncation, from) }
-
-func appendValue(b []byte, key string, value []byte) []byte {
-	return appendBytes(appendBytes(appendNumbers(b, recordValue), []byte(key)), value)
-}
-
-func appendNumbers(b []byte, numbers ...uint64) []byte {
-	for _, n := range numbers {
-		b = binary.AppendUvarint(b, n)
+func decodeSnapshot(text []byte) (consensus.Snapshot, bool) {
+	var s storev1.Snapshot
+	end := len(text) - checksumBytes
+	if end <= 0 || order.Uint32(text[end:]) != crc32.Checksum(text[:end], castagnoli) || proto.Unmarshal(text[:end], &s) != nil {
+		return consensus.Snapshot{}, false
 	}
-	return b
+	return consensus.Snapshot{
+		Position: consensus.Position{Term: s.Term, Index: s.Index}, State: s.State,
+		Roster: consensus.Roster{Index: s.RosterIndex, Voters: decodeMembers(s.Voters), Learners: decodeMembers(s.Learners)},
+	}, true
 }
 
-func appendBytes(b, data []byte) []byte { return append(appendNumbers(b, uint64(len(data))), data...) }
-
-type reader struct {
-	rest  []byte
-	short bool
+func encodeMember(m consensus.Member) *storev1.Member {
+	return &storev1.Member{Name: m.Name, Address: m.Address}
 }
 
-func (r *reader) number() uint64 {
-	n, size := binary.Uvarint(r.rest)
-	if size <= 0 {
-		r.short = true
-		return 0
+func decodeMember(m *storev1.Member) consensus.Member {
+	return consensus.Member{Name: m.GetName(), Address: m.GetAddress()}
+}
+
+func encodeMembers(members []consensus.Member) (encoded []*storev1.Member) {
+	for _, m := range members {
+		encoded = append(encoded, encodeMember(m))
 	}
-	r.rest = r.rest[size:]
-	return n
+	return encoded
 }
 
-func (r *reader) bytes() []byte {
-	n := r.number()
-	if n > uint64(len(r.rest)) {
-		r.short = true
-		return nil
+func decodeMembers(encoded []*storev1.Member) (members []consensus.Member) {
+	for _, m := range encoded {
+		members = append(members, decodeMember(m))
 	}
-	data := r.rest[:n]
-	r.rest = r.rest[n:]
-	return slices.Clone(data) // or one entry would pin its whole segment
+	return members
 }

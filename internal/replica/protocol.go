@@ -1,0 +1,209 @@
+package replica
+
+import (
+	"context"
+	"encoding/gob"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/shufflefair/shufflefair/internal/clock"
+	"github.com/shufflefair/shufflefair/internal/replica/consensus"
+)
+
+// Members talk in gob, over connections that each carry messages one way:
+//
+//	dialler:  hello, and then envelopes
+//	listener: a reply with its Status or a refusal, and then a reply for each ackPeriod in which bytes came
+//
+// One who wants only the Status hangs up after the first reply. Fields may be added freely; any other change needs a
+// new protocol number.
+const protocol = 2
+
+const (
+	helloTimeout = 2 * time.Second
+	// callTimeout is how long a member may take to answer, or to acknowledge more bytes, before its connection is given up.
+	callTimeout = 2 * consensus.Silence
+	ackPeriod   = callTimeout / 5
+)
+
+type hello struct {
+	Protocol          int
+	Cluster, From, To string
+}
+
+type reply struct {
+	Refusal  string
+	Status   *Status
+	Received int64 // bytes of the connection so far
+}
+
+// An envelope has the library's part of a message in the library's own encoding, which stays the same across its releases.
+type envelope struct {
+	Message consensus.Message
+	Raft    []byte
+}
+
+func seal(m *consensus.Message) (e envelope, err error) {
+	e.Message = *m
+	e.Message.Raft = nil
+	if m.Raft != nil {
+		e.Raft, err = proto.Marshal(m.Raft)
+	}
+	return e, err
+}
+
+func (e *envelope) open() (consensus.Message, error) {
+	if len(e.Raft) == 0 {
+		return e.Message, nil
+	}
+	e.Message.Raft = new(raftpb.Message)
+	return e.Message, proto.Unmarshal(e.Raft, e.Message.Raft)
+}
+
+func (c *Config) hello(to Member) hello { return hello{protocol, c.Cluster, c.Name, to.Name} }
+
+func (c *Config) welcome(h hello) error {
+	switch {
+	case h.Protocol != protocol:
+		return fmt.Errorf("it speaks protocol %d, and %s speaks %d; run the same release on both", protocol, h.From, h.Protocol)
+	case h.Cluster != c.Cluster:
+		return fmt.Errorf("it belongs to cluster %q, not %q", c.Cluster, h.Cluster)
+	case h.To != c.Name:
+		return fmt.Errorf("it has the address that %s expects of %s", h.From, h.To)
+	}
+	return nil
+}
+
+// inquire asks members for their Status, all at once, leaving out the one named except.
+func (c *Config) inquire(ctx context.Context, members []Member, except string) []Status {
+	members = slices.DeleteFunc(slices.Clone(members), func(m Member) bool { return m.Name == except })
+	all := make([]Status, len(members))
+	var calls sync.WaitGroup
+	for i, m := range members {
+		calls.Go(func() { all[i] = c.statusOf(ctx, m) })
+	}
+	calls.Wait()
+	return all
+}
+
+func (c *Config) statusOf(ctx context.Context, m Member) Status {
+	s, err := c.askStatus(ctx, m)
+	if err != nil {
+		s = Status{Role: Unreachable, Problem: err.Error()}
+	}
+	s.Member = m
+	return s
+}
+
+func (c *Config) askStatus(ctx context.Context, to Member) (Status, error) {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	conn, err := c.Dial(ctx, to)
+	if err != nil {
+		return Status{}, err
+	}
+	context.AfterFunc(ctx, func() { hangUp(conn) })
+	if err := gob.NewEncoder(conn).Encode(c.hello(to)); err != nil {
+		return Status{}, fmt.Errorf("writing to %s: %w", to.Name, err)
+	}
+	var rep reply
+	if err := gob.NewDecoder(conn).Decode(&rep); err != nil {
+		return Status{}, fmt.Errorf("no answer from %s: %w", to.Name, err)
+	}
+	if rep.Status == nil {
+		return Status{}, errors.New(rep.Refusal)
+	}
+	return *rep.Status, nil
+}
+
+// hangUp ends reads and writes at once, which a Close that says goodbye in TLS might not.
+func hangUp(conn net.Conn) {
+	_ = conn.SetDeadline(time.Unix(1, 0))
+	go conn.Close()
+}
+
+func (r *Replica) accept() {
+	for {
+		conn, err := r.cfg.Listener.Accept()
+		if err == nil {
+			r.tasks.Go(func() { r.serve(conn) })
+		} else if errors.Is(err, net.ErrClosed) || !clock.Pause(r.ctx, consensus.RetryPeriod) {
+			return
+		}
+	}
+}
+
+// An acknowledger counts the bytes that are read through it.
+type acknowledger struct {
+	net.Conn
+	received atomic.Int64
+	grown    chan struct{}
+}
+
+func (a *acknowledger) Read(b []byte) (int, error) {
+	n, err := a.Conn.Read(b)
+	a.received.Add(int64(n))
+	clock.Wake(a.grown)
+	return n, err
+}
+
+// run sends the first reply, and then the count whenever it has grown, until a write fails or ctx ends.
+func (a *acknowledger) run(ctx context.Context, first reply) {
+	encoder := gob.NewEncoder(a.Conn)
+	for rep := first; encoder.Encode(rep) == nil; rep = (reply{Received: a.received.Load()}) {
+		select {
+		case <-a.grown:
+		case <-ctx.Done():
+		}
+		if !clock.Pause(ctx, ackPeriod) {
+			return
+		}
+	}
+}
+
+// serve takes one member's messages until it hangs up.
+func (r *Replica) serve(conn net.Conn) {
+	ctx, cancel := context.WithCancel(r.ctx)
+	defer cancel()
+	context.AfterFunc(ctx, func() { hangUp(conn) })
+	in := &acknowledger{Conn: conn, grown: make(chan struct{}, 1)}
+	decoder := gob.NewDecoder(in)
+	var h hello
+	impatience := time.AfterFunc(helloTimeout, cancel)
+	err := decoder.Decode(&h)
+	impatience.Stop()
+	if err != nil {
+		if !errors.Is(err, io.EOF) && r.ctx.Err() == nil {
+			r.cfg.Logger.Warn("refused a connection meant for members", "from", conn.RemoteAddr(), "error", err)
+		}
+		return
+	}
+	if err := r.cfg.welcome(h); err != nil {
+		impatience.Reset(helloTimeout)
+		_ = gob.NewEncoder(conn).Encode(reply{Refusal: fmt.Sprintf("%s: %v", r.cfg.Name, err)})
+		_, _ = io.Copy(io.Discard, conn) // closing with bytes unread could lose the refusal
+		return
+	}
+	status := r.Status()
+	r.tasks.Go(func() { in.run(ctx, reply{Status: &status}) })
+	for {
+		var e envelope
+		if decoder.Decode(&e) != nil {
+			return
+		}
+		m, err := e.open()
+		if err != nil || m.From.Name != h.From {
+			return
+		}
+		r.step(func(node *consensus.Node, now time.Duration) { node.Receive(now, m) })
+	}
+}
