@@ -130,7 +130,7 @@ func TestABareMajorityRestartsInGoodOrder(t *testing.T) {
 				if i == 1 {
 					c.wipe(n)
 				}
-				time.Sleep(time.Minute)
+				time.Sleep(3 * time.Second)
 				c.start(n)
 				c.within(time.Second, "a leader", func() bool { return ruler(c.nodes...) != nil })
 				c.expect(want...)
