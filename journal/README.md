@@ -15,7 +15,8 @@ code existed, with an ideal fluid model and small prototypes.
 - [The path of a call](the-path-of-a-call.md), and [a crowd of them](a-crowd-of-calls.md)
 - [Failover in 0.3 s](failover.md), and [finding the leader](finding-the-leader.md)
 - [Requests that arrive late](late-requests.md)
-- [Members that return with an empty or old disk](forgetful-members.md)
+- [Members that return with an empty or old disk](forgetful-members.md), and [coming back without a person](coming-back.md)
+- [Changing the Raft library](the-raft-library.md)
 - [The link between agents and coordinators](agents-link.md)
 - [Following the leader's bottleneck](the-leaders-bottleneck.md), and [a planner that does less, on more threads](books-and-desks.md)
 - [The last bytes of a coflow](the-final-count.md)

@@ -1,5 +1,7 @@
 # A commit in one fsync
 
+*"The library" here is hashicorp/raft, which has since been [replaced](the-raft-library.md).*
+
 A small shuffle waits for the log twice, to register and to complete, and each millisecond adds 0.3 to the slowdown of
 10 MB. Earlier experiments put a commit at 3.0 ms with raft-boltdb and 2.0 ms with raft-wal.
 

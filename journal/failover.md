@@ -1,5 +1,7 @@
 # Failover in 0.3 s, with a timeout of 0.25 s
 
+*"The library" here is hashicorp/raft, which has since been [replaced](the-raft-library.md).*
+
 A new leader is due within 1 s, and a busy machine must not cause elections. The timeout sets both: a leader steps down, and
 followers stand, after that much silence. Earlier experiments with the library as it is gave 408 ms, and 568 at worst, for a
 timeout of 200 ms, because it looks at the silence only once in one to two timeouts. A split vote adds up to two more, which

@@ -1,5 +1,7 @@
 # Members that return with an empty or old disk
 
+*"The library" here is hashicorp/raft, which has since been [replaced](the-raft-library.md).*
+
 Raft assumes that a member remembers what it promised. Let an entry be committed on A and B, wipe B, and cut off A: B and C
 elect a leader that never saw it. `TestForgetfulMemberLosesAnEntryUnlessGuarded` does this with three members and five, and
 with an empty disk and an old one. It checks that the entry is lost without the guard, and kept with it.
