@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"reflect"
@@ -17,7 +18,7 @@ import (
 	"github.com/shufflefair/shufflefair/internal/lab/fault"
 )
 
-// oldDiskName is where, in a coordinator's directory, KeepDisk puts its copy.
+// oldDiskName is where, in a node's directory, the copy of its disk is kept.
 const oldDiskName = "old-disk"
 
 // An injury is a fault in force. What each process should be doing follows from all of them, so faults may overlap.
@@ -27,11 +28,14 @@ type injury struct {
 }
 
 var (
-	kills  = []fault.Kind{fault.KillLeader, fault.KillCoordinators, fault.KillMember, fault.WipeMember, fault.RewindMember, fault.KillAgent}
 	pauses = []fault.Kind{fault.PauseLeader, fault.PauseAgent}
 	cuts   = map[fault.Kind]cut{
 		fault.CutLeader: cutBoth, fault.MuteLeader: cutOut, fault.DeafenLeader: cutIn,
-		fault.CutAgent: cutBoth, fault.MuteAgent: cutOut, fault.DeafenAgent: cutIn,
+		fault.CutAgent: cutBoth, fault.MuteAgent: cutOut, fault.DeafenAgent: cutIn, fault.CutLeaderAgents: cutBoth,
+	}
+	kills = []fault.Kind{
+		fault.KillLeader, fault.KillCoordinators, fault.KillMember, fault.WipeMember, fault.RewindMember,
+		fault.KillAgent, fault.KillHost, fault.RebootHost, fault.WipeAgent, fault.RewindAgent,
 	}
 )
 
@@ -39,7 +43,8 @@ var (
 func NeedsFaulty(kind fault.Kind) bool { return cuts[kind] != 0 || kind == fault.BreakLinks }
 
 // Inject starts a fault now. The target is a member or a host for the kinds that have one. Undo returns once any
-// process that was killed listens again. A fault on an agent strikes all that share its process.
+// process that was killed listens again. A fault on an agent strikes all that share its process. What the kind
+// does to jobs and to the setup is left to the caller, as is KeepAgentDisk before a rewind-agent.
 func (c *Cluster) Inject(ctx context.Context, kind fault.Kind, target int) (undo func() error, err error) {
 	if NeedsFaulty(kind) && !c.options.Faulty {
 		return nil, fmt.Errorf("%s needs a cluster that was started with Faulty", kind)
@@ -75,11 +80,11 @@ func (c *Cluster) strike(kind fault.Kind, target int) (undo func() error, err er
 	if err := c.reconcile(in); err != nil {
 		return nil, err
 	}
-	if kind == fault.WipeMember || kind == fault.RewindMember {
-		err = os.RemoveAll(c.disk(target))
-	}
-	if kind == fault.RewindMember && err == nil {
-		err = os.CopyFS(c.disk(target), os.DirFS(filepath.Join(c.members[target].dir(), oldDiskName)))
+	switch kind {
+	case fault.WipeMember, fault.WipeAgent:
+		err = c.replaceDisks(in.victims[0], false)
+	case fault.RewindMember, fault.RewindAgent:
+		err = c.replaceDisks(in.victims[0], true)
 	}
 	return undo, err
 }
@@ -88,17 +93,40 @@ func (c *Cluster) disk(member int) string {
 	return filepath.Join(c.members[member].dir(), c.Config.Paths.Data)
 }
 
+// replaceDisks empties the disks of a process that is down, or puts back what keepDisks has copied.
+func (c *Cluster) replaceDisks(p *process, old bool) (err error) {
+	for _, dir := range p.orders.Dirs {
+		disk := filepath.Join(dir, c.Config.Paths.Data)
+		err = errors.Join(err, os.RemoveAll(disk))
+		if old {
+			err = errors.Join(err, os.CopyFS(disk, os.DirFS(filepath.Join(dir, oldDiskName))))
+		}
+	}
+	return err
+}
+
 // KeepDisk copies a member's disk, for a later rewind-member to go back to. The member stands still meanwhile.
-func (c *Cluster) KeepDisk(member int) error {
+func (c *Cluster) KeepDisk(member int) error { return c.keepDisks(c.members[member], true) }
+
+// KeepAgentDisk copies the disk of a host's agent, for a later rewind-agent to go back to. An agent replaces its files
+// whole, so it can go on meanwhile.
+func (c *Cluster) KeepAgentDisk(host int) error { return c.keepDisks(c.agentOf(host), false) }
+
+func (c *Cluster) keepDisks(p *process, pausing bool) (err error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	p := c.members[member]
-	if !c.suffers(p, pauses...) {
+	if pausing && !c.suffers(p, pauses...) {
 		p.pause()
 		defer p.resume()
 	}
-	kept := filepath.Join(p.dir(), oldDiskName)
-	return errors.Join(os.RemoveAll(kept), os.MkdirAll(c.disk(member), 0o700), os.CopyFS(kept, os.DirFS(c.disk(member))))
+	for _, dir := range p.orders.Dirs {
+		disk, kept := filepath.Join(dir, c.Config.Paths.Data), filepath.Join(dir, oldDiskName)
+		err = errors.Join(err, os.RemoveAll(kept), os.MkdirAll(disk, 0o700))
+		if copying := os.CopyFS(kept, os.DirFS(disk)); !errors.Is(copying, fs.ErrNotExist) { // a temporary file may vanish
+			err = errors.Join(err, copying)
+		}
+	}
+	return err
 }
 
 func (c *Cluster) suffers(p *process, kinds ...fault.Kind) bool {
@@ -130,6 +158,10 @@ func (c *Cluster) settle(p *process) error {
 		p.kill()
 		return nil
 	}
+	if c.suffers(p, fault.RestartAgent) {
+		p.stop()
+		return nil
+	}
 	if p.pid() == 0 {
 		if err := p.start(context.Background()); err != nil {
 			return errors.Join(err, c.Err())
@@ -152,6 +184,10 @@ func (c *Cluster) conditionsOf(p *process) conditions {
 		for m, member := range c.Config.Coordinators {
 			switch ways := cuts[in.Kind]; {
 			case ways == 0:
+			case in.Kind == fault.CutLeaderAgents:
+				if in.victims[0] == c.members[m] && !p.orders.Member {
+					now.Cuts[member.Agents] |= ways
+				}
 			case in.victims[0] == p && in.OnAgent():
 				now.Cuts[member.Agents] |= ways
 			case in.victims[0] == p && c.members[m] != p:
@@ -189,7 +225,7 @@ func (s Strike) String() string {
 }
 
 // Play carries out faults, with their times counted from origin, until the last is over or ctx ends. It tells of each
-// when it begins and again when it is undone.
+// when it begins and again when it is undone. Before a process is started again, tell has returned for its death.
 func (c *Cluster) Play(ctx context.Context, origin coflow.Time, faults []fault.Fault, tell func(Strike)) error {
 	var plays errgroup.Group
 	for _, f := range faults {
@@ -214,6 +250,11 @@ func (c *Cluster) play(ctx context.Context, origin coflow.Time, f fault.Fault, t
 	}
 	if f.Kind == fault.RewindMember && reach(origin+f.Start-fault.RewindBy) {
 		if err := c.KeepDisk(f.Target); err != nil {
+			return err
+		}
+	}
+	if f.Kind == fault.RewindAgent {
+		if err := c.KeepAgentDisk(f.Target); err != nil {
 			return err
 		}
 	}

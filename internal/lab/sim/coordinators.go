@@ -66,6 +66,12 @@ type reportTo struct {
 	report *wire.Report
 }
 
+// A leaseFrom is a lease with the directory, which the same connection brings whenever it has changed.
+type leaseFrom struct {
+	wire.Lease
+	directory *registry.Setup
+}
+
 func (c *control) deliver(e *event) { c.inbox.add(e) }
 
 func (c *control) run(end coflow.Time) coflow.Time {
@@ -95,6 +101,8 @@ func (c *control) hear(body any) {
 		c.hearTask(body)
 	case habitNews:
 		body.habit.ended(body.err)
+	case question:
+		c.answer(body)
 	}
 }
 
@@ -215,7 +223,7 @@ func (l *leader) send(scratch *wire.Lease) {
 	if l.isolated() {
 		return
 	}
-	lease := *scratch
+	lease := leaseFrom{*scratch, l.c.registry.Setup()}
 	lease.Tenants, lease.Coflows = slices.Clone(lease.Tenants), slices.Clone(lease.Coflows)
 	lease.Sealed, lease.Ended = slices.Clone(lease.Sealed), slices.Clone(lease.Ended)
 	for _, delay := range l.c.journey(l.c.dice) {

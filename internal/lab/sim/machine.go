@@ -7,6 +7,7 @@ import (
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/host"
 	"github.com/shufflefair/shufflefair/internal/lab/record"
+	"github.com/shufflefair/shufflefair/internal/registry"
 	"github.com/shufflefair/shufflefair/internal/trace"
 	"github.com/shufflefair/shufflefair/internal/wire"
 )
@@ -35,6 +36,7 @@ type machine struct {
 	deaf    int
 	backlog []event // what came during a pause, or while the host was silent
 	outage
+	knowledge
 
 	links                   []link // by peer
 	egressFree, ingressFree coflow.Time
@@ -191,11 +193,15 @@ func (m *machine) hear(body any) {
 				m.core.LeaderChanged(m.local)
 			}
 		}
-	case *wire.Lease:
+	case *leaseFrom:
 		if m.core != nil && m.deaf == 0 {
-			m.core.Lease(m.local, body)
-			m.saveSoon()
+			m.learn(body.directory)
+			m.core.Lease(m.local, &body.Lease)
 		}
+	case question:
+		m.answer(body)
+	case directoryAnswer:
+		m.hearAnswer(body)
 	}
 }
 
@@ -208,6 +214,7 @@ func (m *machine) accepts(e *event) bool {
 	if e.first && m.core != nil {
 		m.dropAccepted(coflow.Host(e.from))
 		l.accepted, l.serving = e.conn, true
+		m.learn(e.body.(*registry.Setup))
 	}
 	if l.serving && l.accepted == e.conn {
 		return true
@@ -260,6 +267,9 @@ func (m *machine) Send(peer coflow.Host, message *wire.Message, out *host.Outbou
 	}
 	e := m.post(peer, l.sentTill, peerMessage, l.dialled)
 	e.message, e.first = *message, first
+	if first { // a link's handshake compares directories
+		e.body = m.directory
+	}
 }
 
 // Report implements host.Shell.
@@ -279,8 +289,9 @@ func (m *machine) tellControl(delay time.Duration, body any) {
 }
 
 func (m *machine) start() {
+	setup := m.setup()
 	m.core = host.New(m.local, host.Config{
-		Host: m.id, Incarnation: m.dice.Uint64(), Capacity: m.disk.capacity, Settings: m.settings, Trace: m.sink,
+		Host: m.id, Incarnation: m.dice.Uint64(), Capacity: setup.Capacity, Settings: setup.Settings, Version: setup.Version, Trace: m.sink,
 	}, m)
 	m.reattach()
 }

@@ -13,51 +13,30 @@ import (
 const (
 	agentPatience = time.Minute             // streams wait so long for their agent to come back
 	linkPatience  = 1500 * time.Millisecond // TCP gives up on a silent host after so long
-	savePeriod    = time.Second             // an agent writes its state to disk so often
 )
 
 var errAgentLost = errors.New("this host's agent is gone")
 
 // An outage is what a machine keeps track of while its agent is down, and across its restarts.
 type outage struct {
-	off      int         // faults in force under which the whole host is down
-	offSince coflow.Time // when the host last went down
-	deaths   int         // of the agent, so that a timer can tell that it belongs to an earlier one
-	lowered  int         // faults in force on the host's capacity
-	disk     disk
-	saving   bool // the agent has something to write to disk
-}
-
-// A disk is what an agent finds when it starts.
-type disk struct{ capacity coflow.Rate }
-
-func (w *world) firstDisk() disk { return disk{w.Workload.Link} }
-
-// saveSoon writes the agent's terms to its disk at the next turn of the real agent's timer, if they have changed.
-func (m *machine) saveSoon() {
-	if _, capacity := m.core.Terms(); capacity == m.disk.capacity || m.saving {
-		return
-	}
-	m.saving = true
-	core := m.core
-	m.after(savePeriod-m.now%savePeriod, func() {
-		m.saving = false
-		if m.core == core && m.paused == 0 {
-			_, m.disk.capacity = core.Terms()
-		}
-	})
+	off       int         // faults in force under which the whole host is down
+	offSince  coflow.Time // when the host last went down
+	downSince coflow.Time // when the agent last stopped
+	deaths    int         // of the agent, so that a timer can tell that it belongs to an earlier one
+	lowered   int         // faults in force on the host's capacity
 }
 
 // goDown starts a fault that stops the agent.
 func (m *machine) goDown(f fault.Fault) {
 	m.dead++
+	m.deaths++
 	kind := f.Kind
 	wholeHost := kind == fault.KillHost || kind == fault.RebootHost
 	if m.core != nil {
 		m.stopAgent(wholeHost)
 	}
 	if f.CostsTasks() {
-		m.loseAgentLater(m.deaths)
+		m.loseAgentLater(m.now + agentPatience)
 	}
 	switch {
 	case wholeHost:
@@ -65,7 +44,7 @@ func (m *machine) goDown(f fault.Fault) {
 	case kind == fault.RestartAgent:
 		clear(m.confirmed)
 	case kind == fault.WipeAgent || kind == fault.RewindAgent:
-		m.disk = m.firstDisk()
+		m.disk = nil
 	}
 }
 
@@ -76,7 +55,7 @@ func (m *machine) comeUp(kind fault.Kind) {
 	}
 	m.dead--
 	if m.dead == 0 {
-		m.start()
+		m.restart()
 	}
 	if m.paused == 0 {
 		m.handleBacklog()
@@ -93,10 +72,10 @@ func (m *machine) stopAgent(silently bool) {
 		m.breakLinks()
 	}
 	m.core = nil
+	m.downSince = m.now
 	m.detach()
 	m.endTasks(isTunnel) // tunnels run inside the agent
 	m.reactions = m.reactions[:0]
-	m.deaths++
 }
 
 // abandonLink forgets both connections with a peer, which learns of that only when TCP gives up.
@@ -112,11 +91,11 @@ func (m *machine) abandonLink(peer coflow.Host) {
 }
 
 // loseAgentLater fails every stream, as the client library does, each time that it has waited for the agent in vain.
-func (m *machine) loseAgentLater(death int) {
-	m.after(agentPatience, func() {
-		if m.core == nil && m.deaths == death {
+func (m *machine) loseAgentLater(at coflow.Time) {
+	m.agenda.add(at, func() {
+		if m.core == nil && at-m.downSince >= agentPatience {
 			m.endAllTasks()
-			m.loseAgentLater(death)
+			m.loseAgentLater(at + agentPatience)
 		}
 	})
 }

@@ -1,0 +1,133 @@
+package sim
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/host"
+	"github.com/shufflefair/shufflefair/internal/lab/fault"
+	"github.com/shufflefair/shufflefair/internal/registry"
+	"github.com/shufflefair/shufflefair/internal/wire"
+)
+
+// These are as in the real agent.
+const (
+	savePeriod      = time.Second            // it writes its state to disk so often
+	witnesses       = 16                     // when it starts, it asks so many peers for their directories
+	catchUpPatience = 700 * time.Millisecond // and waits so long for those that do not answer
+)
+
+// knowledge is what an agent knows of the operator's setup. The registry's Setup, which never changes, stands for the
+// directory that the coordinators sign, and nil stands for the agent's configuration file.
+type knowledge struct {
+	directory, disk *registry.Setup
+	saving          bool // the directory is newer than the disk, and the agent's timer has yet to write it
+	unanswered      int  // questions of an agent that is catching up
+}
+
+// A question asks a peer or the members for their directory.
+type question struct {
+	from  coflow.Host
+	death int // which of the host's restarts asks
+}
+
+type directoryAnswer struct {
+	question
+	directory *registry.Setup
+}
+
+func revisionOf(directory *registry.Setup) uint64 {
+	if directory == nil {
+		return 0
+	}
+	return directory.Revision
+}
+
+func (c Config) changesCapacity() bool {
+	return slices.ContainsFunc(c.Faults, func(f fault.Fault) bool { return f.Kind == fault.LowerCapacity })
+}
+
+// setup is what the directory says of this host.
+func (m *machine) setup() host.Setup {
+	if m.directory == nil {
+		return host.Setup{Settings: m.settings, Capacity: m.Workload.Link}
+	}
+	entry, _ := m.directory.Host(m.id)
+	return host.Setup{
+		Version: wire.Version{Revision: m.directory.Revision}, Settings: m.settings, Capacity: cmp.Or(entry.Capacity, m.Workload.Link),
+	}
+}
+
+// learn adopts a directory if it is newer. The first revision says what the configuration file does.
+func (m *machine) learn(directory *registry.Setup) {
+	if revisionOf(directory) <= max(revisionOf(m.directory), 1) {
+		return
+	}
+	m.directory = directory
+	if m.core == nil {
+		return
+	}
+	m.core.Learn(m.local, m.setup())
+	if !m.saving {
+		m.saving = true
+		m.after(savePeriod-m.now%savePeriod, m.save)
+	}
+}
+
+func (m *machine) save() {
+	m.saving = false
+	if m.running() {
+		m.disk = m.directory
+	}
+}
+
+// restart starts the agent from its disk, once it has caught up. Until then it serves nobody, as if it were still down.
+func (m *machine) restart() {
+	m.directory = m.disk
+	if !m.changesCapacity() { // nobody could tell it anything new
+		m.start()
+		return
+	}
+	q := question{m.id, m.deaths}
+	peers := min(witnesses, m.Workload.Hosts-1)
+	for i := range peers {
+		m.post(coflow.Host((int(m.id)+1+i)%m.Workload.Hosts), m.now, other, 0).body = q
+	}
+	if m.mute+m.deaf == 0 {
+		m.tellControl(m.hop, q)
+	}
+	m.unanswered = peers + 1
+	m.after(catchUpPatience, func() { m.caughtUp(q) })
+}
+
+func (m *machine) answer(q question) {
+	if m.core != nil {
+		m.post(q.from, m.now, other, 0).body = directoryAnswer{q, m.directory}
+	}
+}
+
+func (c *control) answer(q question) {
+	if slices.ContainsFunc(c.members, func(m member) bool { return m.out == 0 && m.isolated == 0 }) {
+		c.tell(q.from, c.hop, directoryAnswer{q, c.registry.Setup()})
+	}
+}
+
+func (m *machine) hearAnswer(a directoryAnswer) {
+	if a.death != m.deaths || m.dead > 0 {
+		return
+	}
+	m.learn(a.directory)
+	m.unanswered--
+	if m.unanswered == 0 {
+		m.caughtUp(a.question)
+	}
+}
+
+func (m *machine) caughtUp(q question) {
+	if q.death == m.deaths && m.dead == 0 && m.core == nil {
+		m.start()
+		m.disk = m.directory
+	}
+}
