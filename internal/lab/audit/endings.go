@@ -15,6 +15,8 @@ const (
 	promptly = 15 * time.Second
 	// inFlight is how long before a coflow is seen to fail its bytes must have stopped, if it failed for being still.
 	inFlight = 5 * time.Second
+	// inKernel is how long a program may take to read what a tunnel's exit has written to its socket.
+	inKernel = time.Second
 )
 
 // checkEnding checks the parts of complete_after_ack that only long faults, tunnels and retries put to the test.
@@ -43,6 +45,7 @@ func (m *merge) checkNothingDelivers(s *story, seal record.Call, t *tally) {
 		}
 		heard := span{f.in.opened, f.in.opened + rollbackLimit}
 		switch {
+		case m.hiddenTunnel(f) && f.in.taken.last() <= complete+m.doubt+inKernel:
 		case f.isTunnel() && f.out.opened+m.doubt < seal.Start:
 			t.breach(complete, "coflow %d was shown complete while its tunnel from host %d to host %d delivered for %v more",
 				s.id, f.src, f.dst, f.in.taken.last()-complete)
@@ -201,3 +204,9 @@ func (m *merge) readerLeft(f *flow) bool {
 }
 
 func (f *flow) isTunnel() bool { return f.key.Flow >= coflow.FirstTunnelFlow }
+
+// hiddenTunnel reports whether a flow is a real program's connection. The gates know it by another ID, and carry a few
+// bytes of their own beside it.
+func (m *merge) hiddenTunnel(f *flow) bool {
+	return f.isTunnel() && f.out != nil && f.out.sent.total == 0 && m.run.Kind != record.Simulated
+}

@@ -223,6 +223,9 @@ func (m *merge) checkSent(s *story, calls []record.Call, t *tally) {
 		if f.out == nil {
 			continue
 		}
+		if m.hiddenTunnel(f) {
+			return
+		}
 		// Where the gate's events are missing, all that was ready may have gone.
 		d := m.digests[f.src]
 		blind := d.grid == compactGrid || d.blind.overlaps(span{f.out.opened, f.out.ended})

@@ -16,6 +16,7 @@ import (
 	"runtime"
 	"slices"
 	"strconv"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -26,6 +27,7 @@ import (
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/config"
 	"github.com/shufflefair/shufflefair/internal/lab/netns"
+	"github.com/shufflefair/shufflefair/internal/tunnel"
 )
 
 // Options describe a cluster. Only Hosts is needed.
@@ -227,6 +229,17 @@ func (c *Cluster) processes() []*process { return slices.Concat(c.agents, c.memb
 // Socket is where jobs reach a host's agent.
 func (c *Cluster) Socket(host int) string {
 	return filepath.Join(c.Layout.Host(c.Config.Hosts[host].Name), c.Config.Paths.Socket)
+}
+
+// TunnelAPI returns the address at which a host's agent takes requests for tunnels. It changes at each restart.
+func (c *Cluster) TunnelAPI(host int) (string, error) {
+	address, err := os.ReadFile(tunnel.AddressFile(c.Socket(host)))
+	return strings.TrimSpace(string(address)), err
+}
+
+// TunnelTarget returns the address, without a port, that a host's agent dials for the tunnels which end there.
+func (c *Cluster) TunnelTarget(host int) string {
+	return netip.MustParseAddrPort(c.Config.Hosts[host].Address).Addr().String()
 }
 
 // MemberPID is the process ID of a coordinator, or 0 while it is down.

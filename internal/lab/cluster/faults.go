@@ -204,6 +204,7 @@ func (c *Cluster) conditionsOf(p *process) conditions {
 
 // A Strike is a fault as it really happened.
 type Strike struct {
+	Planned  fault.Fault
 	Kind     fault.Kind
 	Target   int         // the member that led, for the kinds that aim at the leader
 	Hosts    []int       // those whose agents were hit
@@ -261,7 +262,7 @@ func (c *Cluster) play(ctx context.Context, origin coflow.Time, f fault.Fault, t
 	if !reach(origin + f.Start) {
 		return nil
 	}
-	s := Strike{Kind: f.Kind, Target: f.Target, Led: f.Kind.OnLeader() || f.Kind == fault.KillCoordinators, To: coflow.Never}
+	s := Strike{Planned: f, Kind: f.Kind, Target: f.Target, Led: f.Kind.OnLeader() || f.Kind == fault.KillCoordinators, To: coflow.Never}
 	switch {
 	case f.Kind.OnLeader():
 		if s.Target, err = c.Leader(ctx); err != nil {
@@ -269,6 +270,8 @@ func (c *Cluster) play(ctx context.Context, origin coflow.Time, f fault.Fault, t
 		}
 	case f.Kind.OnMember():
 		s.Led = c.leaderNow(ctx) == f.Target
+	case f.Kind == fault.LowerCapacity:
+		s.Hosts = []int{f.Target}
 	case f.Kind.OnAgent():
 		for i := range c.agentOf(f.Target).orders.Dirs {
 			s.Hosts = append(s.Hosts, f.Target-f.Target%c.options.HostsPerProcess+i)

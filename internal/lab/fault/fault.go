@@ -83,6 +83,9 @@ func (k Kind) OnMember() bool { return slices.Contains(memberKinds, k) }
 // OnAgent reports whether a fault's Target is a host.
 func (k Kind) OnAgent() bool { return slices.Contains(agentKinds, k) || slices.Contains(hostKinds, k) }
 
+// KillsHost reports whether the kind ends a host's applications together with its agent.
+func (k Kind) KillsHost() bool { return k == KillHost || k == RebootHost }
+
 // StopsAgent reports whether the kind ends the process of an agent.
 func (k Kind) StopsAgent() bool { return slices.Contains(k.Effects(), record.AgentKilled) }
 
@@ -138,6 +141,31 @@ func (f Fault) CostsTasks() bool {
 	}
 	return (f.Kind.StopsAgent() || f.Kind == PauseAgent) && f.End()-f.Start >= record.LongOutage
 }
+
+// Has reports whether any of the faults is of a kind.
+func Has(faults []Fault, kind Kind) bool {
+	return slices.ContainsFunc(faults, func(f Fault) bool { return f.Kind == kind })
+}
+
+// Harsh reports whether the faults need jobs that retry their tasks, run a failed coflow again and use tunnels.
+func Harsh(faults []Fault) bool {
+	return slices.ContainsFunc(faults, func(f Fault) bool {
+		destroys := f.CostsTasks() || f.Kind.StopsAgent() && f.Kind != KillAgent
+		return destroys || f.Kind == Tunnels || f.Length > abandonAfter/2
+	})
+}
+
+// Capacity is what the operator wants of a port on whose host so many faults of the kind lower-capacity are in force.
+func Capacity(normal coflow.Rate, lowered int) coflow.Rate {
+	if lowered > 0 {
+		return normal * LoweredTo
+	}
+	return normal
+}
+
+// CrampedTenant has room for two coflows. Under late-requests it keeps registering more, so that some are refused while
+// copies of them are on their way.
+const CrampedTenant = "cramped-probe"
 
 // String gives the form that Parse reads.
 func (f Fault) String() string {

@@ -8,6 +8,8 @@ import (
 	"github.com/shufflefair/shufflefair/internal/lab/workload"
 )
 
+const abandonAfter = 10 * time.Minute
+
 // timeOuts lists how long the system waits for anything, beyond the 3 s that brief faults reach. A long fault lasts a
 // little longer than one of them. The minute comes up most, since most decisions hang on it.
 var timeOuts = []time.Duration{
@@ -18,7 +20,7 @@ var timeOuts = []time.Duration{
 	time.Minute,      // a stream waits for its agent
 	time.Minute,      // the leader waits for a host
 	5 * time.Minute,  // the registry remembers an ended coflow
-	10 * time.Minute, // a still coflow is abandoned, and a queued one expires
+	abandonAfter,     // a still coflow is abandoned, and a queued one expires
 }
 
 var (

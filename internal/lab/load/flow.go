@@ -27,10 +27,16 @@ type transfer struct {
 	size    coflow.Bytes
 	produce coflow.Rate
 	doomed  bool // it is to be aborted at size
+
+	// Only a Driver sets these.
+	route  Route        // replaces the carrier
+	diesAt coflow.Bytes // if not 0, the reader dies once it has taken so many
+	took   func()       // is called whenever the reader has taken bytes
 }
 
 func transfers(pass Pass, id int, f workload.Flow) []transfer {
-	whole := transfer{Stream{pass.Ticket, coflow.FlowKey{Coflow: pass.ID, Flow: coflow.FlowID(id)}, f.Src, f.Dst}, f.Bytes, f.Produce, false}
+	key := coflow.FlowKey{Coflow: pass.ID, Flow: coflow.FlowID(id)}
+	whole := transfer{Stream: Stream{pass.Ticket, key, f.Src, f.Dst}, size: f.Bytes, produce: f.Produce}
 	if f.RetryAt == 0 {
 		return []transfer{whole}
 	}
@@ -40,13 +46,20 @@ func transfers(pass Pass, id int, f workload.Flow) []transfer {
 	return []transfer{first, whole}
 }
 
+func (p *Player) routeOf(t transfer) Route {
+	if t.route != nil {
+		return t.route
+	}
+	return p.carrier
+}
+
 // send calls opened once the flow's first attempt is open, or could not be.
 func (p *Player) send(ctx context.Context, attempts []transfer, opened func()) error {
 	from := clock.Now()
 	for _, t := range attempts {
 		app := p.stations[t.Src].app
 		app.Opened(t.Key, t.Dst)
-		w, err := p.carrier.Send(ctx, t.Stream)
+		w, err := p.routeOf(t).Send(ctx, t.Stream)
 		if t.Key.Attempt == 0 {
 			opened()
 		}
@@ -111,9 +124,9 @@ func (p *Player) receive(ctx context.Context, attempts []transfer) error {
 	intake, end := here.intakes.begin(attempts[0].Key.Coflow, attempts[0].Src)
 	defer end()
 	for _, t := range attempts {
-		check := checker{station: here, intake: intake, key: t.Key, size: t.size}
+		check := checker{station: here, intake: intake, key: t.Key, size: t.size, diesAt: t.diesAt, took: t.took}
 		check.app.Reading(t.Key, true)
-		err := p.carrier.Receive(ctx, t.Stream, &check)
+		err := p.routeOf(t).Receive(ctx, t.Stream, &check)
 		check.app.ReceiveEnded(t.Key, err == nil)
 		switch {
 		case err == nil && (t.doomed || check.offset < t.size):
@@ -134,6 +147,8 @@ type checker struct {
 	intake       *intake
 	key          coflow.FlowKey
 	offset, size coflow.Bytes
+	diesAt       coflow.Bytes
+	took         func()
 }
 
 var _ io.Writer = (*checker)(nil)
@@ -148,5 +163,11 @@ func (c *checker) Write(got []byte) (int, error) {
 	c.offset += n
 	c.intake.move()
 	c.verified.Add(int64(n))
+	if c.took != nil {
+		c.took()
+	}
+	if c.diesAt > 0 && c.offset >= c.diesAt {
+		return 0, errReaderDied
+	}
 	return len(got), nil
 }

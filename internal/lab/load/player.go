@@ -29,6 +29,11 @@ type Carrier interface {
 	// Abandon ends a coflow that can no longer complete.
 	Abandon(ctx context.Context, c *workload.Coflow, pass Pass)
 
+	Route
+}
+
+// A Route carries single streams.
+type Route interface {
 	Send(ctx context.Context, s Stream) (Sender, error)
 	// Receive copies the stream to the application, and returns nil at a clean end.
 	Receive(ctx context.Context, s Stream, to io.Writer) error
@@ -64,6 +69,7 @@ type Player struct {
 	stations []*station // by host; nil for another player's
 	cue      func(cue)  // tells the other players
 	alarms   *alarms
+	driver   *Driver // if set, it runs the jobs
 
 	jobs     []job // beside the workload's coflows
 	flows    sync.WaitGroup
@@ -129,6 +135,9 @@ func (p *Player) Play(ctx context.Context, origin coflow.Time) {
 }
 
 func (p *Player) drive(ctx context.Context, i int) error {
+	if p.driver != nil {
+		return p.driver.drive(ctx, i)
+	}
 	c, j := &p.workload.Coflows[i], &p.jobs[i]
 	j.asked = clock.Now()
 	pass, err := p.carrier.Admit(ctx, c)

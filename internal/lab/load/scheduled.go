@@ -27,12 +27,14 @@ type Scheduled struct {
 	Tenants  []*client.Client // beside the workload's
 	Agents   []*client.Client // by host; only the player's own are needed
 	History  *record.History
+	Idle     time.Duration // the cluster's idle time-out, if it is not the default
 
 	once   sync.Once
 	prefix string // keeps this run's names apart from those of others on the same cluster
 	mu     sync.Mutex
 	active map[coflow.ID]int // each one's tenant
 	served atomic.Int64
+	tries  atomic.Int64
 }
 
 // Connect opens the connections that a running job would have. Opened together in mid-run, they make the kernel enlarge
@@ -93,7 +95,7 @@ func (s *Scheduled) Admit(ctx context.Context, c *workload.Coflow) (Pass, error)
 		r.Hosts = append(r.Hosts, s.Names[h])
 	}
 	if pause := c.Flows[len(c.Flows)-1].After; pause > 10*time.Second {
-		r.IdleTimeout = 2*pause + time.Minute // a job knows that its waves are far apart
+		r.IdleTimeout = max(2*pause+time.Minute, s.Idle) // a job knows that its waves are far apart
 	}
 	cf, err := s.register(ctx, r, jobs.TryRegister)
 	for refusal := new(client.Refusal); errors.As(err, &refusal) && sleep(ctx, refusal.RetryAfter); {
@@ -114,13 +116,17 @@ func (s *Scheduled) Admit(ctx context.Context, c *workload.Coflow) (Pass, error)
 // Finish seals and waits. A small coflow does so in one call, which goes on the record as both. The others take two,
 // or the audit would never see an acknowledged seal that a failover could lose.
 func (s *Scheduled) Finish(ctx context.Context, c *workload.Coflow, pass Pass) error {
+	return s.sealAndWait(ctx, c, pass, client.FirstFlows(len(c.Flows)))
+}
+
+func (s *Scheduled) sealAndWait(ctx context.Context, c *workload.Coflow, pass Pass, flows client.Seal) error {
 	defer func() {
 		s.mu.Lock()
 		defer s.mu.Unlock()
 		delete(s.active, pass.ID)
 	}()
-	jobs, flows := s.Tenants[c.Tenant], client.FirstFlows(len(c.Flows))
-	seal, wait := record.Call{Op: record.Seal, Coflow: pass.ID, Flows: len(c.Flows)}, record.Call{Op: record.Wait, Coflow: pass.ID}
+	jobs := s.Tenants[c.Tenant]
+	seal, wait := record.Call{Op: record.Seal, Coflow: pass.ID, Flows: int(flows.Flows.Len())}, record.Call{Op: record.Wait, Coflow: pass.ID}
 	if float64(c.Bytes())*s.Workload.Scale <= float64(coflow.GB) {
 		_, err := s.call(ctx, seal, func() (client.Coflow, error) {
 			return s.call(ctx, wait, func() (client.Coflow, error) { return jobs.SealAndWait(ctx, pass.ID, flows) })
@@ -154,14 +160,29 @@ func flowOf(stream Stream) client.Flow {
 	return client.Flow{ID: uint64(stream.Key.Flow), Attempt: stream.Key.Attempt}
 }
 
+func (s *Scheduled) agent(h coflow.Host) *client.Client {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.Agents[h]
+}
+
+// replaceAgent closes a host's client, and with it all of its streams.
+func (s *Scheduled) replaceAgent(h coflow.Host, fresh *client.Client) {
+	s.mu.Lock()
+	old := s.Agents[h]
+	s.Agents[h] = fresh
+	s.mu.Unlock()
+	old.Close()
+}
+
 // Send opens a stream at the sender's agent.
 func (s *Scheduled) Send(ctx context.Context, stream Stream) (Sender, error) {
-	return s.Agents[stream.Src].Send(ctx, stream.Ticket, flowOf(stream), s.Names[stream.Dst])
+	return s.agent(stream.Src).Send(ctx, stream.Ticket, flowOf(stream), s.Names[stream.Dst])
 }
 
 // Receive reads a stream from the receiver's agent.
 func (s *Scheduled) Receive(ctx context.Context, stream Stream, to io.Writer) error {
-	r, err := s.Agents[stream.Dst].Receive(ctx, stream.Ticket, flowOf(stream))
+	r, err := s.agent(stream.Dst).Receive(ctx, stream.Ticket, flowOf(stream))
 	if err != nil {
 		return err
 	}

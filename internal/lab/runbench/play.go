@@ -62,6 +62,7 @@ type stage struct {
 	history   record.History
 	hosts     []coflow.Host // the player's, or none for all
 	writers   []*record.Writer
+	apps      map[coflow.Host]*record.App
 
 	ctx     context.Context
 	stop    context.CancelCauseFunc
@@ -79,6 +80,7 @@ func newStage(ctx context.Context, t Trial, hosts ...coflow.Host) *stage {
 // cast makes the player, whose applications keep records if a scheduler is to be audited.
 func (s *stage) cast(carrier load.Carrier) (err error) {
 	apps := map[coflow.Host]*record.App{}
+	s.apps = apps
 	for h := range coflow.Host(s.Workload.Hosts) {
 		if len(s.hosts) == 0 || s.hosts[0] == h {
 			apps[h] = nil

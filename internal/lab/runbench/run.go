@@ -52,11 +52,18 @@ func Run(ctx context.Context, t Trial, bed Bed) (*Result, error) {
 	for _, tenant := range w.Tenants {
 		o.Tenants = append(o.Tenants, config.Tenant{Name: tenant.Name, Weight: tenant.Weight})
 	}
+	bed.Faults = bed.playable()
+	provideFor(bed.Faults, &o)
 	longest := time.Duration(0)
 	for _, f := range bed.Faults {
 		o.Faulty, longest = o.Faulty || cluster.NeedsFaulty(f.Kind), max(longest, f.Length)
 	}
 	t.Patience += longest
+	carrier := &load.Scheduled{Workload: w}
+	if fault.Harsh(bed.Faults) {
+		carrier.Idle = abandonAfter(bed.Faults)
+		t.Patience += carrier.Idle
+	}
 	allowedCores()
 	c, err := cluster.Start(ctx, o)
 	if err != nil {
@@ -64,9 +71,16 @@ func Run(ctx context.Context, t Trial, bed Bed) (*Result, error) {
 	}
 	defer c.Close()
 
-	carrier := &load.Scheduled{Workload: w}
+	a := &accomplice{cluster: c, capacity: o.Capacity, lowered: map[int]int{}, stopTries: map[fault.Fault]context.CancelFunc{}}
+	jobs := c.Admin
+	if fault.Has(bed.Faults, fault.LateRequests) {
+		if jobs, a.delay, err = c.DelayedAdmin(); err != nil {
+			return nil, err
+		}
+		a.cramped = jobs.As(c.Secrets.TenantTokens[fault.CrampedTenant])
+	}
 	for _, tenant := range w.Tenants {
-		carrier.Tenants = append(carrier.Tenants, c.Admin.As(c.Secrets.TenantTokens[tenant.Name]))
+		carrier.Tenants = append(carrier.Tenants, jobs.As(c.Secrets.TenantTokens[tenant.Name]))
 	}
 	for h := range w.Hosts {
 		carrier.Names, carrier.Agents = append(carrier.Names, cluster.HostName(h)), append(carrier.Agents, c.Client(w.Tenants[0].Name, h))
@@ -88,7 +102,12 @@ func Run(ctx context.Context, t Trial, bed Bed) (*Result, error) {
 	}
 	run, r := t.describe(record.Emulated), new(Result)
 	run.Capacity, run.Start = o.Capacity, clock.Now()+warmUp
-	strikes := s.strike(c, run.Start, bed)
+	run.Idle = carrier.Idle
+	a.stage = s
+	if fault.Harsh(bed.Faults) {
+		a.driver = load.NewDriver(s.player, carrier, c)
+	}
+	strikes := a.strike(run.Start, bed)
 	s.aside.Go(func() {
 		every(s.ctx, time.Second, func() {
 			if err := c.Err(); err != nil {
@@ -117,11 +136,16 @@ func Run(ctx context.Context, t Trial, bed Bed) (*Result, error) {
 }
 
 // strike plays the faults beside the workload. The map is complete once the stage is closed.
-func (s *stage) strike(c *cluster.Cluster, origin coflow.Time, bed Bed) map[coflow.Time]cluster.Strike {
+func (a *accomplice) strike(origin coflow.Time, bed Bed) map[coflow.Time]cluster.Strike {
 	var mu sync.Mutex
 	strikes := map[coflow.Time]cluster.Strike{}
-	s.aside.Go(func() {
-		err := c.Play(s.ctx, origin, bed.Faults, func(strike cluster.Strike) {
+	a.aside.Go(func() {
+		err := a.cluster.Play(a.ctx, origin, bed.Faults, func(strike cluster.Strike) {
+			if strike.To == coflow.Never {
+				a.notice(strike, 1)
+			} else {
+				a.notice(strike, -1)
+			}
 			mu.Lock()
 			defer mu.Unlock()
 			if strikes[strike.From] = strike; bed.Announce != nil {
@@ -129,7 +153,7 @@ func (s *stage) strike(c *cluster.Cluster, origin coflow.Time, bed Bed) map[cofl
 			}
 		})
 		if err != nil {
-			s.stop(err)
+			a.stop(err)
 		}
 	})
 	return strikes
@@ -144,24 +168,17 @@ func describe(s cluster.Strike, origin coflow.Time) fault.Fault {
 }
 
 // effects says what a strike means to the audit.
-func effects(s cluster.Strike) []record.Fault {
-	f := record.Fault{Name: string(s.Kind), Effect: record.Coordinators, Start: s.From, End: s.To}
+func effects(s cluster.Strike) (faults []record.Fault) {
+	f := record.Fault{Name: string(s.Kind), Start: s.From, End: s.To}
 	for _, h := range s.Hosts {
 		f.Hosts = append(f.Hosts, coflow.Host(h))
 	}
-	switch {
-	case s.Kind == fault.KillAgent:
-		f.Effect = record.AgentKilled
-	case s.Kind == fault.PauseAgent:
-		f.Effect = record.AgentPaused
-	case s.Kind.OnAgent():
-		f.Effect = record.AgentCut
-	case s.Kind == fault.BreakLinks:
-		f.Effect = record.PathBroken
-	case s.Led && s.Kind != fault.SlowDisk:
-		lost := f
-		lost.Effect = record.LeaderLost
-		return []record.Fault{f, lost}
+	all := s.Kind.Effects()
+	if s.Led && s.Kind != fault.SlowDisk && s.Kind != fault.CutLeaderAgents {
+		all = append(all, record.LeaderLost)
 	}
-	return []record.Fault{f}
+	for _, f.Effect = range all {
+		faults = append(faults, f)
+	}
+	return faults
 }

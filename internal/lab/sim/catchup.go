@@ -45,10 +45,6 @@ func revisionOf(directory *registry.Setup) uint64 {
 	return directory.Revision
 }
 
-func (c Config) changesCapacity() bool {
-	return slices.ContainsFunc(c.Faults, func(f fault.Fault) bool { return f.Kind == fault.LowerCapacity })
-}
-
 // setup is what the directory says of this host.
 func (m *machine) setup() host.Setup {
 	if m.directory == nil {
@@ -86,7 +82,7 @@ func (m *machine) save() {
 // restart starts the agent from its disk, once it has caught up. Until then it serves nobody, as if it were still down.
 func (m *machine) restart() {
 	m.directory = m.disk
-	if !m.changesCapacity() { // nobody could tell it anything new
+	if !fault.Has(m.Faults, fault.LowerCapacity) { // nobody could tell it anything new
 		m.start()
 		return
 	}

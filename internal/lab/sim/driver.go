@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/lab/fault"
 	"github.com/shufflefair/shufflefair/internal/lab/workload"
 	"github.com/shufflefair/shufflefair/internal/registry"
 )
@@ -71,7 +72,7 @@ const (
 )
 
 func (c Config) mostRuns() int {
-	if c.harsh() {
+	if fault.Harsh(c.Faults) {
 		return maxRuns
 	}
 	return 1
@@ -102,26 +103,8 @@ func (c *control) isOff(h coflow.Host) bool { return c.hosts[h].off > 0 }
 // isDown reports whether a host's tasks cannot send, which a driver heeds only after a failure.
 func (c *control) isDown(h coflow.Host) bool { return c.isOff(h) || c.hosts[h].agentless > 0 }
 
-// place moves the ends of a flow away from unusable hosts.
 func (c *control) place(f *workload.Flow, unusable func(coflow.Host) bool) {
-	if unusable(f.Src) {
-		f.Src = c.otherHost(f.Src, f.Dst)
-	}
-	if unusable(f.Dst) {
-		f.Dst = c.otherHost(f.Dst, f.Src)
-	}
-}
-
-// otherHost returns a host that is up, for a task that leaves one. If there is none but its peer's, the task stays.
-func (c *control) otherHost(leaving, peer coflow.Host) coflow.Host {
-	first := c.dice.IntN(len(c.hosts))
-	for i := range c.hosts {
-		h := coflow.Host((first + i) % len(c.hosts))
-		if h != leaving && h != peer && !c.isDown(h) {
-			return h
-		}
-	}
-	return leaving
+	f.Place(len(c.hosts), unusable, c.dice.IntN)
 }
 
 func (r *run) flow(index int) *workload.Flow {
@@ -167,7 +150,8 @@ func (c *control) retryTask(r *run, news taskNews) {
 		return
 	}
 	if news.what == readerMoved {
-		spec.Dst = c.otherHost(spec.Dst, spec.Src)
+		left := spec.Dst
+		c.place(&spec, func(h coflow.Host) bool { return h == left || c.isDown(h) })
 	}
 	c.place(&spec, c.isDown)
 	if r.retries == nil {

@@ -46,7 +46,7 @@ func (c *control) notice(f fault.Fault, change int) {
 	h := &c.hosts[f.Target]
 	h.harmed = h.harmed || f.CostsTasks()
 	switch {
-	case f.Kind == fault.KillHost || f.Kind == fault.RebootHost:
+	case f.Kind.KillsHost():
 		h.off += change
 	case f.Kind.StopsAgent() || f.Kind == fault.PauseAgent:
 		h.agentless += change
@@ -61,21 +61,13 @@ func (c *control) setCapacity(id coflow.Host) {
 	c.whenLed(func() {
 		setup := c.registry.Setup()
 		host, _ := setup.Host(id)
-		host.Capacity = c.capacity(c.hosts[id].lowered)
+		host.Capacity = fault.Capacity(c.Workload.Link, c.hosts[id].lowered)
 		c.leader.propose(registry.Configure{Revision: setup.Revision, Hosts: []registry.Host{host}}, func(_ registry.Coflow, err error) {
 			if err != nil {
 				c.after(c.hop, func() { c.setCapacity(id) })
 			}
 		})
 	})
-}
-
-// capacity is what the operator wants of a host on which so many faults of the kind lower-capacity are in force.
-func (w *world) capacity(lowered int) coflow.Rate {
-	if lowered > 0 {
-		return w.Workload.Link * fault.LoweredTo
-	}
-	return w.Workload.Link
 }
 
 func (m *machine) breakAgain(at, end coflow.Time) {
@@ -100,7 +92,7 @@ func (m *machine) suffer(f fault.Fault, change int) {
 		}
 	case fault.LowerCapacity:
 		m.lowered += change
-		m.app.CapacitySet(m.capacity(m.lowered))
+		m.app.CapacitySet(fault.Capacity(m.Workload.Link, m.lowered))
 	case fault.RetryHere:
 		m.retryHere += change
 	case fault.RetryElsewhere:

@@ -192,7 +192,7 @@ func (c *control) begin(j *job) {
 
 func (c *control) register(r registry.Register, done func(registry.Coflow, error)) {
 	call := record.Call{Op: record.Register, Tenant: c.Workload.Tenants[r.Tenant].Name, Name: r.Name}
-	if c.hasLateRequests() {
+	if c.late {
 		c.repeat(call, c.fenced(r), done)
 	} else { // no copy outlives its attempt, so there is nothing to fence off
 		c.call(call, c.registration(r), done)
@@ -250,10 +250,11 @@ func (c *control) sealIfReady(r *run) {
 		return
 	}
 	call := record.Call{Op: record.Seal, Coflow: r.id, Flows: len(r.spec.Flows)}
+	seal := coflow.Seal{Flows: coflow.FirstFlows(call.Flows)}
 	if r.tunnels {
 		call.Flows = 0
+		seal = coflow.Seal{Tunnels: true, Hosts: r.spec.Senders()}
 	}
-	seal := coflow.Seal{Flows: coflow.FirstFlows(call.Flows), Tunnels: r.tunnels}
 	c.call(call, propose(registry.Seal{By: registry.Caller{Admin: true}, Coflow: r.id, Seal: seal}), nil)
 }
 

@@ -3,7 +3,6 @@ package sim
 import (
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
@@ -29,10 +28,6 @@ type delays struct {
 	delaying int // faults in force
 	held     []func()
 	tries    int
-}
-
-func (c Config) hasLateRequests() bool {
-	return slices.ContainsFunc(c.Faults, func(f fault.Fault) bool { return f.Kind == fault.LateRequests })
 }
 
 // fenced returns the attempts at one registration, which go on as the client's core says until an answer is final.
@@ -79,9 +74,8 @@ func (c *control) holdBack(do request, answer func(registry.Coflow, error)) {
 	c.after(clientPatience, func() { answer(registry.Coflow{}, errLost) })
 }
 
-// crampedTenant has room for two coflows, so that registrations get refused while copies of them are on their way.
 func (w *world) crampedTenant() registry.Tenant {
-	return registry.Tenant{ID: coflow.Tenant(len(w.Workload.Tenants)), Name: "cramped-probe", Weight: 1, MaxActive: 1, MaxQueued: 1}
+	return registry.Tenant{ID: coflow.Tenant(len(w.Workload.Tenants)), Name: fault.CrampedTenant, Weight: 1, MaxActive: 1, MaxQueued: 1}
 }
 
 func (c *control) keepTrying() {

@@ -31,7 +31,7 @@ func (m *machine) goDown(f fault.Fault) {
 	m.dead++
 	m.deaths++
 	kind := f.Kind
-	wholeHost := kind == fault.KillHost || kind == fault.RebootHost
+	wholeHost := kind.KillsHost()
 	if m.core != nil {
 		m.stopAgent(wholeHost)
 	}
@@ -50,7 +50,7 @@ func (m *machine) goDown(f fault.Fault) {
 
 // comeUp ends what goDown started.
 func (m *machine) comeUp(kind fault.Kind) {
-	if kind == fault.KillHost || kind == fault.RebootHost {
+	if kind.KillsHost() {
 		m.off--
 	}
 	m.dead--

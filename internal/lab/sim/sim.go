@@ -90,6 +90,7 @@ type world struct {
 	Config
 	settings coflow.Settings
 	hop      time.Duration
+	late     bool            // some requests will arrive late
 	tickets  []coflow.Ticket // by ID
 	direct   []time.Duration // a journey with no chaos
 
@@ -154,6 +155,7 @@ func newSimulation(c Config) (*simulation, error) {
 	c.Threads = min(cmp.Or(c.Threads, max(1, min(runtime.GOMAXPROCS(0), hosts/hostsPerThread, maxThreads))), hosts)
 	w := &world{Config: c, settings: cmp.Or(c.Settings, coflow.DefaultSettings()), hop: c.RoundTrip / 2}
 	w.settings.Scale, w.direct = c.Workload.Scale, []time.Duration{w.hop}
+	w.late = fault.Has(c.Faults, fault.LateRequests)
 	w.tickets = make([]coflow.Ticket, 1+len(c.Workload.Coflows)*w.mostRuns()+maxProbes+maxTries)
 	if c.Record != "" {
 		if err := record.Prepare(c.Record); err != nil {
@@ -205,7 +207,7 @@ func (s *simulation) newControl() error {
 	for i, t := range s.Workload.Tenants {
 		setup.Tenants = append(setup.Tenants, registry.Tenant{ID: coflow.Tenant(i), Name: t.Name, Weight: t.Weight})
 	}
-	if s.hasLateRequests() {
+	if s.late {
 		setup.Tenants = append(setup.Tenants, s.crampedTenant())
 	}
 	for id := range coflow.Host(s.Workload.Hosts) {
@@ -241,7 +243,7 @@ func (s *simulation) newControl() error {
 func (s *simulation) watchdog(ctx context.Context) func(coflow.Time) bool {
 	var looked, movedAt coflow.Time
 	var delivered coflow.Bytes
-	harsh, patience := s.harsh(), patience
+	harsh, patience := fault.Harsh(s.Faults), patience
 	if harsh {
 		patience += abandonAfter
 	}
@@ -268,14 +270,6 @@ func (s *simulation) watchdog(ctx context.Context) func(coflow.Time) bool {
 		allEnded = allEnded && (tasks == 0 || !harsh)
 		return allEnded || now >= max(movedAt, c.endedAt, healedAt)+patience || ctx.Err() != nil
 	}
-}
-
-// harsh reports whether a fault may make tasks and coflows fail, so that jobs have to run them again.
-func (c Config) harsh() bool {
-	return slices.ContainsFunc(c.Faults, func(f fault.Fault) bool {
-		destroys := f.CostsTasks() || f.Kind.StopsAgent() && f.Kind != fault.KillAgent
-		return destroys || f.Kind == fault.Tunnels || f.End()-f.Start > abandonAfter/2
-	})
 }
 
 // healedAt is when the last fault that ever ends is undone.

@@ -61,6 +61,25 @@ type Flow struct {
 // Carried is what the flow puts on its ports, the aborted attempt included.
 func (f Flow) Carried() coflow.Bytes { return f.Bytes + f.RetryAt }
 
+// Place moves each end of a flow that is on an unusable host to another of so many, starting the search at one that
+// draw picks. An end stays if no usable host is left but the other end's.
+func (f *Flow) Place(hosts int, unusable func(coflow.Host) bool, draw func(n int) int) {
+	move := func(end *coflow.Host, peer coflow.Host) {
+		if !unusable(*end) {
+			return
+		}
+		first := draw(hosts)
+		for i := range hosts {
+			if h := coflow.Host((first + i) % hosts); h != peer && !unusable(h) {
+				*end = h
+				return
+			}
+		}
+	}
+	move(&f.Src, f.Dst)
+	move(&f.Dst, f.Src)
+}
+
 // Bytes is the coflow's size, which leaves out aborted attempts.
 func (c *Coflow) Bytes() (n coflow.Bytes) {
 	for _, f := range c.Flows {
@@ -80,6 +99,15 @@ func (c *Coflow) FirstWave() (senders, receivers []coflow.Host) {
 	slices.Sort(senders)
 	slices.Sort(receivers)
 	return slices.Compact(senders), slices.Compact(receivers)
+}
+
+// Senders lists the hosts that send in any wave.
+func (c *Coflow) Senders() (senders []coflow.Host) {
+	for _, f := range c.Flows {
+		senders = append(senders, f.Src)
+	}
+	slices.Sort(senders)
+	return slices.Compact(senders)
 }
 
 // Ideal is the completion time that physics allows the coflow alone on ports of the given rate.

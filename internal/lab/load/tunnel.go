@@ -1,0 +1,112 @@
+package load
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+
+	"github.com/shufflefair/shufflefair/client"
+	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/lab/workload"
+	"github.com/shufflefair/shufflefair/internal/tunnel"
+)
+
+// maxTunnels keeps wider coflows on plain flows, since each tunnel takes eight sockets of this one machine.
+const maxTunnels = 64
+
+func (r *run) tunnelsSeal() client.Seal {
+	seal := client.Seal{Tunnels: true}
+	for _, h := range r.spec.Senders() {
+		seal.Hosts = append(seal.Hosts, r.scheduled.Names[h])
+	}
+	return seal
+}
+
+// runTunnel carries a flow over a TCP connection through a tunnel. The agents choose their own IDs for it, so on the
+// record it has one that no seal can name. A tunnel that a fault has broken is the program's business, and is not retried.
+func (r *run) runTunnel(ctx context.Context, id int, f workload.Flow, opened func()) error {
+	target, err := net.Listen("tcp", net.JoinHostPort(r.site.TunnelTarget(int(f.Dst)), "0"))
+	if err != nil {
+		opened()
+		return err
+	}
+	defer target.Close()
+	f.RetryAt = 0
+	t := transfers(r.pass, id, f)[0]
+	t.Key.Flow += coflow.FirstTunnelFlow
+	t.route = tunnelRoute{r.Driver, target}
+	err = r.attempt(ctx, t, opened)
+	if !errors.Is(err, ErrWrongBytes) && (r.host(f.Src).interrupted || r.host(f.Dst).interrupted || r.over.Err() != nil) {
+		return nil
+	}
+	return err
+}
+
+// A tunnelRoute is one connection to a target.
+type tunnelRoute struct {
+	*Driver
+	target net.Listener
+}
+
+// Send returns once the entrance has accepted the connection, after which a seal no longer turns it away.
+func (t tunnelRoute) Send(ctx context.Context, s Stream) (Sender, error) {
+	api, err := t.site.TunnelAPI(int(s.Src))
+	if err != nil {
+		return nil, err
+	}
+	port := uint16(t.target.Addr().(*net.TCPAddr).Port)
+	entrance, err := tunnel.Open(ctx, api, tunnel.Request{Ticket: s.Ticket, Host: t.scheduled.Names[s.Dst], Port: port, Once: true, AnyUser: true})
+	if err != nil {
+		return nil, err
+	}
+	defer entrance.Close()
+	conn, err := net.Dial("tcp", entrance.Address)
+	if err != nil {
+		return nil, err
+	}
+	w := tunnelSender{conn.(*net.TCPConn)}
+	context.AfterFunc(ctx, w.reset)
+	if event, err := entrance.Next(); err != nil || event.Kind != tunnel.Accepted {
+		return nil, errors.Join(fmt.Errorf("the entrance did not accept the connection: %s", event.Message), err)
+	}
+	return w, nil
+}
+
+// Receive closes the connection cleanly only after it has read all, which tells the sender so.
+func (t tunnelRoute) Receive(ctx context.Context, _ Stream, to io.Writer) error {
+	defer context.AfterFunc(ctx, func() { t.target.Close() })()
+	accepted, err := t.target.Accept()
+	if err != nil {
+		return err
+	}
+	conn := tunnelSender{accepted.(*net.TCPConn)}
+	defer context.AfterFunc(ctx, conn.reset)()
+	if _, err := io.Copy(to, conn); err != nil {
+		conn.reset()
+		return err
+	}
+	return conn.TCPConn.Close()
+}
+
+type tunnelSender struct{ *net.TCPConn }
+
+func (w tunnelSender) Flush() error { return nil }
+
+func (w tunnelSender) Abort(string) { w.reset() }
+
+func (w tunnelSender) reset() {
+	_ = w.SetLinger(0) // it fails only if the connection is closed already
+	w.TCPConn.Close()
+}
+
+func (w tunnelSender) Close() error {
+	if err := w.CloseWrite(); err != nil {
+		return err
+	}
+	if _, err := io.Copy(io.Discard, w.TCPConn); err != nil {
+		return err
+	}
+	return w.TCPConn.Close()
+}
