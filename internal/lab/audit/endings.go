@@ -21,7 +21,7 @@ const (
 
 // checkEnding checks the parts of complete_after_ack that only long faults, tunnels and retries put to the test.
 func (m *merge) checkEnding(s *story, t *tally) {
-	if s.horizon != coflow.Never || m.doubt == anySkew {
+	if len(s.flows) == 0 || s.horizon != coflow.Never || m.doubt == anySkew {
 		return
 	}
 	seal := slices.IndexFunc(s.calls, func(c record.Call) bool { return c.Op == record.Seal && c.Result != record.Refused })
@@ -102,7 +102,7 @@ func (m *merge) checkEndsPromptly(s *story, t *tally) {
 // hosts, or if no leader could have seen it move for as long as the system waits for a job.
 func (m *merge) checkFailureHasCause(s *story, t *tally) {
 	failed := firstSeen(s.calls, func(state coflow.State) bool { return state == coflow.Failed })
-	if failed == coflow.Never || len(s.flows) == 0 || m.run.Policy != coflow.Default.String() {
+	if failed == coflow.Never || m.run.Policy != coflow.Default.String() {
 		return
 	}
 	var moving []span

@@ -45,9 +45,10 @@ type run struct {
 	start   coflow.Time
 	tunnels bool
 
-	launched   int           // how many flows have had their first attempt
-	connecting int           // how many tunnels have been asked for, and are neither open nor refused yet
-	retries    map[int]retry // the newest attempt of each flow that has needed another
+	launched   int                  // how many flows have had their first attempt
+	connecting int                  // how many tunnels have been asked for, and are neither open nor refused yet
+	entrances  map[coflow.Host]bool // the hosts that have opened one
+	retries    map[int]retry        // the newest attempt of each flow that has needed another
 }
 
 type retry struct {
@@ -80,6 +81,9 @@ func (c Config) mostRuns() int {
 
 func (c *control) newRun(j *job) *run {
 	r := &run{job: j, name: fmt.Sprint("job-", j.index), spec: j.spec, start: c.now, tunnels: c.tunnelling > 0}
+	if r.tunnels {
+		r.entrances = map[coflow.Host]bool{}
+	}
 	unusable := c.isOff
 	if j.runs > 0 {
 		r.name = fmt.Sprint(r.name, "-", j.runs)
@@ -130,6 +134,9 @@ func (c *control) hearTask(news taskNews) {
 	switch {
 	case r == nil:
 	case isTunnel(news.key): // what becomes of a connection is the program's business, and no driver's
+		if news.what == tunnelOpened {
+			r.entrances[r.flow(int(news.key.Flow-coflow.FirstTunnelFlow)).Src] = true
+		}
 		r.connecting--
 		c.sealIfReady(r)
 	default:

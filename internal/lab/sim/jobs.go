@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -253,7 +254,7 @@ func (c *control) sealIfReady(r *run) {
 	seal := coflow.Seal{Flows: coflow.FirstFlows(call.Flows)}
 	if r.tunnels {
 		call.Flows = 0
-		seal = coflow.Seal{Tunnels: true, Hosts: r.spec.Senders()}
+		seal = coflow.Seal{Tunnels: len(r.entrances) > 0, Hosts: slices.Sorted(maps.Keys(r.entrances))}
 	}
 	c.call(call, propose(registry.Seal{By: registry.Caller{Admin: true}, Coflow: r.id, Seal: seal}), nil)
 }
