@@ -21,6 +21,8 @@ const (
 	maxRuns = 4
 	// retryPause is the longest that a driver takes to start a task again.
 	retryPause = 300 * time.Millisecond
+	// noticeLag is how long stopping an agent may take.
+	noticeLag = 3 * time.Second
 )
 
 var errReaderDied = errors.New("the reading task died")
@@ -117,6 +119,13 @@ func (d *Driver) isOff(id coflow.Host) bool { return d.host(id).off > 0 }
 
 func (d *Driver) isDown(id coflow.Host) bool { return d.isOff(id) || d.host(id).agentless > 0 }
 
+// explained reports whether one of a transfer's hosts is in a state that explains its failure. A task may fail a moment
+// before the driver hears of the fault.
+func (d *Driver) explained(ctx context.Context, t transfer, by func(hostState) bool) bool {
+	now := func() bool { return by(d.host(t.Src)) || by(d.host(t.Dst)) }
+	return now() || sleep(ctx, noticeLag) && now()
+}
+
 // drive runs a job until its coflow is complete. Whether a failure had a cause is for the audit to judge.
 func (d *Driver) drive(ctx context.Context, index int) (err error) {
 	p := d.player
@@ -202,7 +211,7 @@ func (r *run) runTask(ctx context.Context, id int, f workload.Flow, opened func(
 			return nil
 		case err != nil && (r.over.Err() != nil || errors.Is(err, client.ErrCoflowEnded)):
 			return nil // the coflow's ending says what became of it
-		case err != nil && !r.host(t.Src).harmed && !r.host(t.Dst).harmed:
+		case err != nil && !r.explained(ctx, t, func(h hostState) bool { return h.harmed }):
 			return err
 		case !t.doomed && !sleep(ctx, rand.N(retryPause)):
 			return nil

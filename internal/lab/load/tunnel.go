@@ -38,7 +38,10 @@ func (r *run) runTunnel(ctx context.Context, id int, f workload.Flow, opened fun
 	t.Key.Flow += coflow.FirstTunnelFlow
 	t.route = tunnelRoute{r.Driver, target}
 	err = r.attempt(ctx, t, opened)
-	if !errors.Is(err, ErrWrongBytes) && (r.host(f.Src).interrupted || r.host(f.Dst).interrupted || r.over.Err() != nil) {
+	switch {
+	case err == nil || errors.Is(err, ErrWrongBytes):
+		return err
+	case r.over.Err() != nil || r.explained(ctx, t, func(h hostState) bool { return h.interrupted }):
 		return nil
 	}
 	return err

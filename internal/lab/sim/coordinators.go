@@ -42,7 +42,10 @@ type control struct {
 }
 
 // A member counts the faults in force on it.
-type member struct{ out, slow, isolated int }
+type member struct {
+	out, slow, isolated int
+	isolatedAt          coflow.Time
+}
 
 // A leader is one term. It may outlive its majority, and then there are two.
 type leader struct {
@@ -147,13 +150,18 @@ func (c *control) reconsider() {
 
 func (c *control) elect() {
 	healthy := c.healthy()
+	c.lead(healthy[c.dice.IntN(len(healthy))])
+}
+
+func (c *control) lead(member int) {
 	c.terms++
-	l := &leader{c: c, term: c.terms, member: healthy[c.dice.IntN(len(healthy))]}
+	l := &leader{c: c, term: c.terms, member: member}
 	l.planner = plan.New(c.now, plan.Config{Term: l.term, StateOf: c.registry.StateOf})
 	c.leader = l
 	c.registry.Replay(l)
 	c.leaderElected()
 	l.announce()
+	l.watchReach()
 	l.every(plan.Period, func() {
 		l.planner.Plan(c.now, l.send)
 		l.proposeEndings()

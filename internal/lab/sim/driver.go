@@ -32,8 +32,8 @@ type drivers struct {
 
 // A hostState counts the faults in force on a host.
 type hostState struct {
-	off, agentless, lowered int
-	harmed                  bool // a fault that may cost tasks has struck it
+	off, agentless, muted, lowered int
+	harmed                         bool // a fault that may cost tasks has struck it
 }
 
 // A run is one coflow of a job.

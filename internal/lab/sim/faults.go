@@ -50,6 +50,8 @@ func (c *control) notice(f fault.Fault, change int) {
 		h.off += change
 	case f.Kind.StopsAgent() || f.Kind == fault.PauseAgent:
 		h.agentless += change
+	case f.Kind == fault.CutAgent || f.Kind == fault.MuteAgent:
+		h.muted += change
 	case f.Kind == fault.LowerCapacity:
 		h.lowered += change
 		c.setCapacity(coflow.Host(f.Target))
@@ -154,16 +156,5 @@ func (c *control) suffer(f fault.Fault) (undo func()) {
 			c.after(deposedFor, func() { l.gone = true })
 		}
 		c.reconsider()
-	}
-}
-
-// isolate cuts a member from every agent, and returns what ends that.
-func (c *control) isolate(member int) (undo func()) {
-	c.members[member].isolated++
-	return func() {
-		c.members[member].isolated--
-		if l := c.leader; l != nil && l.member == member {
-			l.announce() // the agents dial again
-		}
 	}
 }
