@@ -63,10 +63,11 @@ type Agent struct {
 	core      *host.Host
 	now       coflow.Time // read on entry
 	alarmAt   coflow.Time
-	leasedAt  coflow.Time // when the last lease came
-	deferred  []func()    // calls into the core that came up while it was running
-	unflushed []*outlet   // have had frames queued since the last step
-	unhurried []*outlet   // hold bytes that may wait for more, until hurryAt
+	leasedAt  coflow.Time          // when the last lease came
+	departed  map[*source]struct{} // have sent their first bytes, and their writers have not been told
+	deferred  []func()             // calls into the core that came up while it was running
+	unflushed []*outlet            // have had frames queued since the last step
+	unhurried []*outlet            // hold bytes that may wait for more, until hurryAt
 	hurryAt   coflow.Time
 	frame     []byte    // scratch
 	payload   rope.Rope // scratch
@@ -96,6 +97,7 @@ func Start(node *config.Node[config.Host], o Options) (*Agent, error) {
 		caughtUp: make(chan struct{}), incarnation: rand.Uint64(),
 		links:     [2]map[coflow.Host]*link{{}, {}},
 		sending:   map[coflow.Host]int{},
+		departed:  map[*source]struct{}{},
 		sessions:  map[*session]struct{}{},
 		offers:    map[coflow.ID]map[coflow.FlowKey]*host.Inbound{},
 		listeners: map[coflow.ID]*listener{},
@@ -140,6 +142,7 @@ func Start(node *config.Node[config.Host], o Options) (*Agent, error) {
 	a.running.Go(a.tendLinks)
 	a.running.Go(a.probeSilentLinks)
 	a.running.Go(a.keepAcks)
+	a.running.Go(a.announceDepartures)
 	resumed := make(chan os.Signal, 1)
 	signal.Notify(resumed, syscall.SIGCONT)
 	a.running.Go(func() { a.admitPauses(resumed) })

@@ -50,6 +50,9 @@ func (a *Agent) openSource(at address, ticket coflow.Ticket, m *wire.Local) erro
 		return err
 	}
 	out.Writer = m.Writer()
+	if m.Bytes > 0 {
+		out.HadReader()
+	}
 	s := &source{address: at, out: out, sent: m.Offset, size: -1, acked: m.Offset, toldAcked: m.Offset}
 	a.sending[to.Host]++
 	s.claim = claim{earned: wire.FirstWindow, waits: a.now}
@@ -117,6 +120,9 @@ func (s *source) supply() {
 // release moves the next n bytes to payload.
 func (s *source) release(n coflow.Bytes, payload *rope.Rope) {
 	s.earn(n)
+	if s.sent == 0 {
+		s.session.agent.departed[s] = struct{}{}
+	}
 	s.bytes.Share(payload, 0, int(n))
 	s.bytes.Discard(int(n))
 	s.sent += n
@@ -190,6 +196,7 @@ func (s *source) ended(err error) {
 	s.bytes.Reset()
 	s.setLimit(s.sent)
 	a := s.session.agent
+	delete(a.departed, s)
 	a.sending[s.out.Peer]--
 	if a.sending[s.out.Peer] == 0 {
 		delete(a.sending, s.out.Peer)

@@ -38,3 +38,6 @@ func (h *Host) RecallAcks(now coflow.Time, saved []SavedAcks) {
 		}
 	}
 }
+
+// HadReader says that an earlier agent has sent bytes of the flow, so that its receiver must not wait long for a reader.
+func (out *Outbound) HadReader() { out.attended = true }

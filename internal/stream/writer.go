@@ -39,7 +39,7 @@ type Writer struct {
 	ready   coflow.Bytes // written, and what a blocked Write still holds
 	limit   coflow.Bytes // up to which the agent wants bytes
 	start   coflow.Bytes // up to which it takes them regardless
-	left    coflow.Bytes // the host, as far as Flush has asked
+	left    coflow.Bytes // the host, as far as the agent has said
 	flushAt coflow.Bytes // what Flush waits for
 	closed  bool
 
@@ -64,6 +64,7 @@ func (s *Session) Send(ctx context.Context, flow Flow, to, header string) (*Writ
 func (w *Writer) opening() wire.Local {
 	m := w.flow.request(wire.OpSend)
 	m.Peer, m.Text, m.Offset = w.to, w.header, w.acked
+	m.Bytes = w.left
 	m.SetWriter(w.id)
 	return m
 }
@@ -85,7 +86,7 @@ func (w *Writer) handle(m *wire.Local, _ *rope.Rope) {
 	case wire.OpClosed:
 		w.succeed(m.Offset)
 	case wire.OpFlush:
-		w.left = m.Offset
+		w.left = max(w.left, m.Offset)
 		w.changed.Broadcast()
 	default:
 		w.moveWindow(m)

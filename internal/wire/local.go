@@ -29,13 +29,13 @@ type Op uint8
 
 // The ops, with the fields that they use besides Stream.
 const (
-	OpSend      Op = iota + 1 // Ticket, Key, Peer, Start; Text is a header for the far agent; bytes will come from Offset
+	OpSend      Op = iota + 1 // Ticket, Key, Peer, Start; Text is a header for the far agent; bytes will come from Offset; Bytes have left under earlier agents
 	OpReceive                 // Ticket, Key, Start, Receipt; the reader holds up to Offset, the last Bytes of it unread
 	OpListen                  // Ticket: offer me the coflow's flows that have no reader
 	OpReconfirm               // Ticket, Key, Receipt: I confirmed this flow, of Offset bytes, to an earlier agent. Stream is 0 if it had answered
 	OpData                    // payload from Offset; to a reader with a Receipt, and Bytes is how much to read between one OpTaken and the next
 	OpEnd                     // the flow ends at Offset
-	OpFlush                   // from a writer: tell me when all up to Offset has left the host. To a writer: it has
+	OpFlush                   // from a writer: tell me when all up to Offset has left the host. To a writer, asked or not: it has
 	OpTaken                   // the reader holds up to Offset, the last Bytes of it unread
 	OpConfirm                 // the application has taken the last byte
 	OpAbort                   // Text is the reason

@@ -80,6 +80,19 @@ func TestAnAgentWithAnOldOrEmptyDiskKeepsToTheNewestCapacity(t *testing.T) {
 
 func TestAWriterIsToldThatItsReceivingHostHasRebooted(t *testing.T) {
 	t.Parallel()
+	rebootReceiver(t, func(site) {})
+}
+
+func TestAWriterIsToldOfTheRebootThoughItsOwnAgentRestartsToo(t *testing.T) {
+	t.Parallel()
+	rebootReceiver(t, func(s site) {
+		time.Sleep(2 * time.Second) // The agent tells its writers of their readers four times a second.
+		s.inject(t, fault.KillAgent, 0)()
+	})
+}
+
+// rebootReceiver checks that a writer gets an error after its reader has died with its agent.
+func rebootReceiver(t *testing.T, whileDown func(site)) {
 	s := newSite(t)
 	cf := s.register(t, "ann")
 	reader := dial(t, "unix", s.Socket(2))
@@ -95,6 +108,7 @@ func TestAWriterIsToldThatItsReceivingHostHasRebooted(t *testing.T) {
 
 	restart := s.inject(t, fault.KillAgent, 2)
 	reader.Close()
+	whileDown(s)
 	restart()
 	back := time.Now()
 	if err := w.Close(); !errors.Is(err, client.ErrPeerLost) {
