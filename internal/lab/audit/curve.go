@@ -81,6 +81,14 @@ func (c *curve) last() coflow.Time {
 	return c.newest.to
 }
 
+// first is when the first bytes came, or coflow.Never.
+func (c *curve) first() coflow.Time {
+	for mark := range c.marks() {
+		return mark.from
+	}
+	return coflow.Never
+}
+
 func floor(t coflow.Time, step time.Duration) coflow.Time {
 	rest := t % step
 	if rest < 0 {

@@ -154,6 +154,11 @@ func (m *merge) checkOrphaned(f *flow, t *tally) {
 	if f.out == nil || f.taken() == 0 || f.in.clean || m.doubt == anySkew {
 		return
 	}
+	// The news of a reader reaches the writer through the writer's agent, which must live long enough to pass it on.
+	first := f.in.taken.first()
+	if m.under(&flow{src: f.src, dst: f.src}, record.AgentKilled, record.AgentPaused).overlaps(span{first, first + rollbackLimit}) {
+		return
+	}
 	for _, fault := range m.faults {
 		died := fault.Effect == record.HostKilled && among(fault.Hosts, f.dst) && fault.Start <= f.in.ended+m.doubt && f.in.ended <= fault.End
 		waited := span{fault.End, min(f.out.ended, m.length)}
@@ -209,4 +214,19 @@ func (f *flow) isTunnel() bool { return f.key.Flow >= coflow.FirstTunnelFlow }
 // bytes of their own beside it.
 func (m *merge) hiddenTunnel(f *flow) bool {
 	return f.isTunnel() && f.out != nil && f.out.sent.total == 0 && m.run.Kind != record.Simulated
+}
+
+// lowered is when one of a flow's hosts may have gone by a lower capacity. It does so until it has heard of the undoing.
+func (m *merge) lowered(f *flow) spans {
+	lowered := m.under(f, record.CapacityLowered)
+	if len(lowered) == 0 {
+		return nil
+	}
+	unheard := m.under(f, record.AgentKilled, record.AgentPaused, record.AgentCut, record.LeaderLost, record.LeaderIsolated)
+	for i, x := range lowered {
+		for _, apart := range unheard.touching(span{x.to - recovery, x.to}) {
+			lowered[i].to = max(lowered[i].to, apart.to)
+		}
+	}
+	return union(lowered)
 }

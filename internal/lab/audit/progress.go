@@ -82,7 +82,7 @@ func (m *merge) checkProgress(s *story, e *evidence) (longest time.Duration) {
 			running = append(running, sure...)
 			sure = sure.minus(blocked)
 			counted, e.backlog.flowsStalled = append(counted, sure...), e.backlog.flowsStalled+before-sure.length()
-			for _, x := range sure.minus(slow).minus(m.under(f, record.CapacityLowered)) {
+			for _, x := range sure.minus(slow).minus(m.lowered(f)) {
 				if x.from += warmUp + 2*m.run.RoundTrip; x.from < x.to && m.run.RoundTrip <= slowPath {
 					f.claims = append(f.claims, claim{x, w})
 				}

@@ -44,8 +44,9 @@ type source struct {
 	habit  *habit // or nil
 
 	size, written, supplied, sent, acked coflow.Bytes
-	doomed                               bool // it is the attempt that is aborted
-	begun                                bool // with some agent
+	firstSentAt                          coflow.Time // or 0
+	doomed                               bool        // it is the attempt that is aborted
+	begun                                bool        // with some agent
 	over                                 bool
 }
 
@@ -123,6 +124,9 @@ func (m *machine) connect(s *source) {
 		return
 	}
 	s.out, out.Owner, s.sent, s.begun = out, s, s.acked, true
+	if s.knowsOfReader(m.downSince) {
+		out.HadReader()
+	}
 	m.supply(s)
 }
 
@@ -159,6 +163,9 @@ func (m *machine) supply(s *source) {
 
 func (m *machine) sent(s *source, upTo coflow.Bytes) {
 	s.sent = upTo
+	if s.firstSentAt == 0 && upTo > 0 {
+		s.firstSentAt = m.now
+	}
 	if out := s.out; s.doomed && upTo == s.size {
 		m.later(func() { m.core.AbortSend(m.local, out, "the task failed") })
 	} else if s.supplied < s.written && s.supplied-upTo < m.Workload.Link.Over(buffered*3/4) {

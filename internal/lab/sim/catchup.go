@@ -22,9 +22,11 @@ const (
 // knowledge is what an agent knows of the operator's setup. The registry's Setup, which never changes, stands for the
 // directory that the coordinators sign, and nil stands for the agent's configuration file.
 type knowledge struct {
-	directory, disk *registry.Setup
-	saving          bool // the directory is newer than the disk, and the agent's timer has yet to write it
-	unanswered      int  // questions of an agent that is catching up
+	directory  *registry.Setup
+	disk       disk
+	leasedAt   coflow.Time
+	saving     bool // the directory is newer than the disk, and the agent's timer has yet to write it
+	unanswered int  // questions of an agent that is catching up
 }
 
 // A question asks a peer or the members for their directory.
@@ -75,13 +77,13 @@ func (m *machine) learn(directory *registry.Setup) {
 func (m *machine) save() {
 	m.saving = false
 	if m.running() {
-		m.disk = m.directory
+		m.disk.directory = m.directory
 	}
 }
 
 // restart starts the agent from its disk, once it has caught up. Until then it serves nobody, as if it were still down.
 func (m *machine) restart() {
-	m.directory = m.disk
+	m.directory = m.disk.directory
 	if !fault.Has(m.Faults, fault.LowerCapacity) { // nobody could tell it anything new
 		m.start()
 		return
@@ -124,6 +126,6 @@ func (m *machine) hearAnswer(a directoryAnswer) {
 func (m *machine) caughtUp(q question) {
 	if q.death == m.deaths && m.dead == 0 && m.core == nil {
 		m.start()
-		m.disk = m.directory
+		m.disk.directory = m.directory
 	}
 }

@@ -195,6 +195,7 @@ func (m *machine) hear(body any) {
 		}
 	case *leaseFrom:
 		if m.core != nil && m.deaf == 0 {
+			m.leasedAt = m.now
 			m.learn(body.directory)
 			m.core.Lease(m.local, &body.Lease)
 		}
@@ -293,6 +294,7 @@ func (m *machine) start() {
 	m.core = host.New(m.local, host.Config{
 		Host: m.id, Incarnation: m.dice.Uint64(), Capacity: setup.Capacity, Settings: setup.Settings, Version: setup.Version, Trace: m.sink,
 	}, m)
+	m.core.RecallAcks(m.local, m.disk.acks)
 	m.reattach()
 }
 

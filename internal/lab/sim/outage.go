@@ -33,6 +33,9 @@ func (m *machine) goDown(f fault.Fault) {
 	kind := f.Kind
 	wholeHost := kind.KillsHost()
 	if m.core != nil {
+		if kind == fault.RestartAgent {
+			m.saveAcks()
+		}
 		m.stopAgent(wholeHost)
 	}
 	if f.CostsTasks() {
@@ -44,7 +47,7 @@ func (m *machine) goDown(f fault.Fault) {
 	case kind == fault.RestartAgent:
 		clear(m.confirmed)
 	case kind == fault.WipeAgent || kind == fault.RewindAgent:
-		m.disk = nil
+		m.disk = disk{}
 	}
 }
 

@@ -191,6 +191,9 @@ func (s *simulation) newMachine(id coflow.Host) *machine {
 	m.clock = record.Clock{Offset: time.Second + time.Duration(m.dice.Int64N(int64(time.Hour))), Drift: (2*m.dice.Float64() - 1) * s.Drift}
 	m.shard, m.sink = s.engine.seat(int(id), m), s.audit.Host(id, m.clock)
 	m.app = record.NewApp(m.sink, func() coflow.Time { return m.local })
+	if fault.Harsh(s.Faults) { // otherwise every reader lives to confirm its flows again
+		m.agenda.add(warmUp, m.keepAcks)
+	}
 	m.deadReaders = map[coflow.FlowKey]bool{}
 	if m.wake = coflow.Never; id%10 == 0 {
 		m.processor.rate = 2 * s.Workload.Link * coflow.Rate(s.SlowHosts)
