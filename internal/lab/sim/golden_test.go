@@ -42,6 +42,7 @@ var headlines = []headline{
 	{"crowded", 16, 5 * time.Second, coflow.Default, 2 * time.Millisecond},
 	{"habits", 16, 5 * time.Second, coflow.Default, DefaultRoundTrip},
 	{"habits", 16, 5 * time.Second, coflow.Default, 2 * time.Millisecond},
+	{"lone", 4, 0, coflow.Default, DefaultRoundTrip},
 }
 
 // One seed gives one result, so any change in how the scheduler behaves shows here, and then in the diff of its commit.
@@ -86,11 +87,17 @@ func TestHeadlineFigures(t *testing.T) {
 func (h headline) row(t *testing.T) string {
 	c := under(h.policy, scenario(t, h.kind, h.hosts, h.length, 1, ""))
 	c.RoundTrip = h.roundTrip
+	name := h.kind
+	if h.kind == "lone" { // 50 MB on links of 200 Mbps
+		name += " beside outside TCP"
+		c.Workload.ScaleDown(125)
+		c.Outside = []coflow.Host{1}
+	}
 	r := play(t, c)
 	all, tail := r.Sizes["all"], "-"
 	if small, ok := r.Sizes["small"]; ok {
 		tail = report.Figure(small.Slowdown.P99)
 	}
-	return fmt.Sprintf("%s\t%d\t%v\t%v\t%s\t%s\t%s\t%s\t%s", h.kind, h.hosts, h.policy, h.roundTrip,
+	return fmt.Sprintf("%s\t%d\t%v\t%v\t%s\t%s\t%s\t%s\t%s", name, h.hosts, h.policy, h.roundTrip,
 		tail, report.Figure(all.Slowdown.Mean), report.Duration(all.CCT.Mean), report.Duration(r.MakespanMS), report.Duration(all.MaxStallMS))
 }

@@ -41,6 +41,7 @@ type machine struct {
 	links                   []link // by peer
 	egressFree, ingressFree coflow.Time
 	processor               processor
+	outsider                *outsider // or nil
 
 	apps
 }
@@ -129,6 +130,10 @@ func (m *machine) land(e *event) bool {
 		return true
 	}
 	at := m.processor.pass(e.at, coflow.Host(e.from), &e.message)
+	if m.outsider != nil {
+		m.ingressFree = m.outsider.advance(e.at, m.ingressFree, m.RoundTrip)
+		at = max(at, m.ingressFree)
+	}
 	if e.message.Kind == wire.Data {
 		m.ingressFree = max(m.ingressFree+m.Workload.Link.Time(e.message.Bytes), e.at)
 		at = max(at, m.ingressFree)

@@ -60,6 +60,7 @@ type Config struct {
 	Chaos     bool          // lose, delay and repeat control messages, lengthen some paths, and rest some readers
 	SlowHosts float64       // if not 0, one host in ten can carry only this part of its ports' capacity
 	Unstated  bool          // jobs do not state their hosts
+	Outside   []coflow.Host // those that also receive an endless TCP stream which no agent schedules
 
 	Record   string                                 // a directory for the record, if any
 	Threads  int                                    // 0 to suit the machine
@@ -195,6 +196,9 @@ func (s *simulation) newMachine(id coflow.Host) *machine {
 		m.agenda.add(warmUp, m.keepAcks)
 	}
 	m.deadReaders = map[coflow.FlowKey]bool{}
+	if slices.Contains(s.Outside, id) {
+		m.outsider = newOutsider()
+	}
 	if m.wake = coflow.Never; id%10 == 0 {
 		m.processor.rate = 2 * s.Workload.Link * coflow.Rate(s.SlowHosts)
 	}
@@ -235,6 +239,9 @@ func (s *simulation) newControl() error {
 		if m.processor.rate != 0 {
 			c.history.AddFault(record.Fault{Name: "slow-hosts", Effect: record.AgentSlow, End: coflow.Never, Hosts: []coflow.Host{m.id}})
 		}
+	}
+	if len(s.Outside) > 0 { // its queue makes every path to the host longer than tenant_share covers
+		c.history.AddFault(record.Fault{Name: "outside", Effect: record.PathSlow, End: coflow.Never, Hosts: s.Outside})
 	}
 	for _, f := range s.Faults {
 		c.schedule(f, s.machines)

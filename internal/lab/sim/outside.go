@@ -1,0 +1,50 @@
+package sim
+
+import (
+	"time"
+
+	"github.com/shufflefair/shufflefair/internal/coflow"
+)
+
+const (
+	// outsideQueue is how much a host's ingress link buffers before it drops an outside stream's packets.
+	outsideQueue = 20 * time.Millisecond
+	// outsidePacket is the link's time for one of those packets: 1,500 bytes at 200 Mbps, and alike at any scale.
+	outsidePacket = 60 * time.Microsecond
+	// At such short RTTs CUBIC does as Reno would with these two figures (RFC 9438, section 4.3).
+	outsideGrowth   = 0.53 // packets for each RTT
+	outsideDecrease = 0.7
+)
+
+// An outsider is an endless TCP stream into a host, which no agent schedules. It keeps the queue of the ingress link
+// nearly full, and every message from a peer waits in that queue. Those messages are never dropped, so the model shows
+// how much the credit lets a flow take, and would flatter a scheduler that took more than a TCP flow's part.
+type outsider struct {
+	window    float64       // in packets
+	acks      []coflow.Time // when its sender will hear of each packet in flight, in order
+	recovered coflow.Time   // losses until then belong to the one that it has already answered
+}
+
+// newOutsider returns a stream that is past its slow start.
+func newOutsider() *outsider {
+	return &outsider{window: outsideDecrease * float64(outsideQueue/outsidePacket), acks: []coflow.Time{0}}
+}
+
+// advance puts all the packets that are sent by now on a link, and returns when that will next be free.
+func (o *outsider) advance(now, free coflow.Time, roundTrip time.Duration) coflow.Time {
+	for o.acks[0] <= now {
+		at := o.acks[0]
+		o.acks = o.acks[1:]
+		o.window += outsideGrowth / o.window
+		for len(o.acks) < int(o.window) {
+			if free-at < outsideQueue {
+				free = max(free, at) + outsidePacket
+			} else if at >= o.recovered {
+				o.window = max(o.window*outsideDecrease, 2)
+				o.recovered = free + roundTrip
+			}
+			o.acks = append(o.acks, free+roundTrip)
+		}
+	}
+	return free
+}
