@@ -24,7 +24,7 @@ var layers = [][]string{
 	{"internal/coordinator", "internal/agent", "internal/tunnel"},
 	{"client", "internal/web", "internal/explain"},
 	{"internal/replica", "internal/uplink", "internal/shuttle", "internal/stream", "internal/config"},
-	{"internal/trust", "internal/sock", "internal/door", "internal/durable", "internal/clock", "internal/version", "proto"},
+	{"internal/trust", "internal/sock", "internal/door", "internal/budget", "internal/durable", "internal/clock", "internal/version", "proto"},
 	{"internal/survey"},
 	{"internal/registry"},
 	{"internal/host", "internal/plan", "internal/reach"},

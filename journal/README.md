@@ -35,6 +35,7 @@ code existed, with an ideal fluid model and small prototypes.
 **Operating it**
 - [Tickets that carry their keys](trust.md)
 - [Seeing the cluster without slowing it](seeing-it.md)
+- [Floods: a pool, and a floor for each caller](floods.md)
 - [Testing what operators and attackers do](operating-it.md)
 
 **Knowing that it works**

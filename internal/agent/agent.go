@@ -53,6 +53,7 @@ type Agent struct {
 	running     sync.WaitGroup
 	uplink      *uplink.Client
 	door        *door.Door
+	bounds      bounds
 	alarm       *clock.Alarm
 	leased      chan struct{}
 	caughtUp    chan struct{} // no client is heard until it is closed
@@ -104,6 +105,7 @@ func Start(node *config.Node[config.Host], o Options) (*Agent, error) {
 		stock:     stock{holders: map[*source]struct{}{}},
 	}
 	a.door = door.New(a.log)
+	a.bounds = newBounds(door.New(a.log))
 	saved, err := a.loadState()
 	if err != nil {
 		return nil, err
@@ -129,7 +131,7 @@ func Start(node *config.Node[config.Host], o Options) (*Agent, error) {
 	a.directory = newDirectory(saved.Directory, node.Hosts)
 	a.core = host.New(clock.Now(), host.Config{
 		Host: node.Self.Number, Incarnation: a.incarnation, Capacity: saved.Capacity, Settings: saved.Settings, Version: saved.Version,
-		MaxFrame: wire.MaxPayload, Trace: o.Trace,
+		MaxFrame: wire.MaxPayload, MaxFlows: maxFlows, Trace: o.Trace,
 	}, (*shell)(a))
 	a.learnSetup(clock.Now())
 	a.recallAcks()

@@ -196,6 +196,9 @@ func (b *testbed) checkEmpty() {
 		if s := a.Stats(); s.Reserved != 0 {
 			b.Errorf("%s still reserves %d bytes", a.Name(), s.Reserved)
 		}
+		if n := a.bounds.flows[0].Callers() + a.bounds.flows[1].Callers() + a.bounds.offers.Callers() + a.bounds.windows.Callers(); n != 0 {
+			b.Errorf("%s has %d claims left for flows", a.Name(), n)
+		}
 	}
 }
 

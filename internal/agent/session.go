@@ -18,10 +18,9 @@ import (
 )
 
 const (
-	maxSessions = 2048
 	// On a port this fast, payload passes to and from clients in shared memory.
 	fastPort = 4000 * coflow.Mbps
-	// A client whose queue grows to this has gone on asking while it reads no answers.
+	// No client's queue may grow beyond this.
 	maxSessionQueue = 96 << 20
 	// The reason for an abort is remembered at both ends, and is cut to this length.
 	maxReason = 500
@@ -30,11 +29,14 @@ const (
 // A session is one client's connection.
 type session struct {
 	outlet
+	claims
 	agent     *Agent
-	inProcess bool // it is the tunnels', and may use their flow IDs
-	congested bool // its client is not reading, so none of its flows gets credit
-	crowded   bool // so much is unread that each of its flows keeps to an equal part of the room
-	cutOff    bool // the agent has hung up on its client
+	ctx       context.Context
+	cancel    context.CancelFunc // closes the connection
+	inProcess bool               // it is the tunnels', and may use their flow IDs
+	congested bool               // its client is not reading, so none of its flows gets credit
+	crowded   bool               // so much is unread that each of its flows keeps to an equal part of the room
+	cutOff    bool               // the agent has hung up on its client
 	unread    coflow.Bytes
 	parcels   []parcel // oldest first
 	ends      map[uint64]localEnd
@@ -97,16 +99,19 @@ func (a *Agent) serveSession(socket *net.UnixConn, inProcess bool) {
 	}
 	<-a.caughtUp
 	s := &session{outlet: outlet{conn: conn}, agent: a, inProcess: inProcess, ends: map[uint64]localEnd{}, confirmed: map[coflow.ID]coflow.Bytes{}}
+	s.ctx, s.cancel = context.WithCancel(a.ctx)
+	defer s.cancel()
+	if inProcess {
+		s.claimFor(s)
+	} else {
+		s.claimFor(stranger{})
+		s.pass = a.bounds.strangers.Enter(visitor{s})
+	}
 	a.mu.Lock()
 	a.sessions[s] = struct{}{}
-	oneTooMany := len(a.sessions) > maxSessions
 	a.mu.Unlock()
 
-	if oneTooMany {
-		err = fmt.Errorf("%w: the agent has %d clients already; share one client among a process's flows", wire.Overloaded, maxSessions)
-	} else {
-		err = s.serve()
-	}
+	err = s.serve()
 	_, refused := errors.AsType[wire.Cause](err)
 	a.enter()
 	if refused || errors.Is(err, wire.ErrMalformed) || errors.Is(err, rope.ErrBadLoan) {
@@ -123,6 +128,7 @@ func (a *Agent) serveSession(socket *net.UnixConn, inProcess bool) {
 		}
 	}
 	s.dropParcels(err)
+	s.releaseClaims()
 	a.settle()
 	conn.Finish()
 }
@@ -132,9 +138,9 @@ func (s *session) serve() error {
 	var m wire.Local
 	var payload rope.Rope
 	defer payload.Reset()
-	defer context.AfterFunc(a.ctx, s.conn.Close)()
+	defer context.AfterFunc(s.ctx, s.conn.Close)()
 	return a.pump(s.conn, func() error {
-		if err := m.ReadFrame(s.conn, &payload); err != nil {
+		if err := m.ReadFrame(s, &payload); err != nil {
 			return err
 		}
 		if m.Op <= wire.OpReconfirm {
@@ -142,7 +148,7 @@ func (s *session) serve() error {
 		}
 		payload.Presum()
 		a.enter()
-		defer a.leave()
+		defer s.awaitClient()
 		e := s.ends[m.Stream]
 		switch {
 		case e == nil: // it has just been closed
@@ -160,7 +166,7 @@ func (s *session) open(m *wire.Local) error {
 	a := s.agent
 	ticket, err := a.checkTicket(m.Ticket)
 	a.enter()
-	defer a.leave()
+	defer s.awaitClient()
 	if s.ends[m.Stream] != nil || m.Stream == 0 && m.Op != wire.OpReconfirm {
 		return fmt.Errorf("%w: stream number %d is taken", wire.ErrMalformed, m.Stream)
 	}
@@ -170,6 +176,9 @@ func (s *session) open(m *wire.Local) error {
 		err = s.authorize(ticket, m)
 	}
 	if err == nil {
+		if err := s.identify(ticket.Tenant); err != nil {
+			return err
+		}
 		switch m.Op {
 		case wire.OpSend:
 			err = a.openSource(at, ticket, m)
@@ -237,7 +246,8 @@ func (at address) tellBy(queue func(*outlet, *rope.Rope) int, m wire.Local, payl
 	a := at.session.agent
 	m.Stream = at.number
 	a.frame = m.AppendFrame(a.frame[:0], payload)
-	if waiting = queue(&at.session.outlet, payload); waiting > maxSessionQueue {
+	waiting = queue(&at.session.outlet, payload)
+	if waiting > maxSessionQueue || payload == nil && !at.session.countAnswer(len(a.frame), waiting) {
 		at.session.hangUp()
 	}
 	return waiting
@@ -245,6 +255,7 @@ func (at address) tellBy(queue func(*outlet, *rope.Rope) int, m wire.Local, payl
 
 func (s *session) hangUp() {
 	s.cutOff = true
+	s.cancel()
 	s.conn.Close()
 }
 

@@ -38,6 +38,7 @@ func (s *shell) Offered(in *host.Inbound) {
 	}
 	a.offers[id][in.Key] = in
 	switch {
+	case !a.placeOffer(in):
 	case in.Key.Flow < coflow.FirstTunnelFlow:
 		if l := a.listeners[id]; l != nil {
 			l.offer(in.Key)
@@ -60,6 +61,7 @@ func (s *shell) Ask(in *host.Inbound) { in.Owner.(*sink).tell(wire.Local{Op: wir
 func (s *shell) Finished(in *host.Inbound, size coflow.Bytes) { in.Owner.(*sink).finish(size) }
 
 func (s *shell) ReceiveEnded(in *host.Inbound, err error) {
+	(*Agent)(s).freePlace(in)
 	if k, attached := in.Owner.(*sink); attached {
 		k.ended(err)
 	} else {

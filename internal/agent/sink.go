@@ -19,7 +19,7 @@ const (
 
 	maxCongestion    = 16 << 20 // for one client
 	maxAllCongestion = 64 << 20
-	leastCongestion  = 256 << 10
+	leastCongestion  = 32 << 10
 )
 
 // A sink is a flow's receiving end.
@@ -51,13 +51,19 @@ func (a *Agent) openSink(at address, ticket coflow.Ticket, m *wire.Local) error 
 			return err
 		}
 	}
+	place, err := a.placeFlow(ticket.Tenant, coflow.Ingress)
+	if err != nil {
+		return err
+	}
 	k := &sink{address: at, ticket: ticket, delivered: m.Offset, unproven: a.receipts.proven(at.key, m) != m.Offset}
 	k.advance(m)
 	in, err := a.core.Attach(a.now, ticket, at.key, k.held, k.allowed())
 	if err != nil {
 		k.setUnread(0)
+		place.Release()
 		return err
 	}
+	a.keepPlace(in, place)
 	if !k.unproven {
 		a.core.Proven(in)
 	}
@@ -150,14 +156,13 @@ func (k *sink) deliver(payload *rope.Rope, more bool) {
 		m.Receipt = s.agent.receipts.issue(k.key, k.delivered)
 	}
 	k.count()
-	tolerated := max(min(maxCongestion, maxAllCongestion/max(len(s.agent.sessions), 1)), leastCongestion)
 	queue := s.agent.queue
 	if more {
 		queue = s.agent.queueUnhurried
 	}
 	waiting := k.tellBy(queue, m, payload)
 	s.track(k.in, n)
-	if waiting > tolerated && !s.congested {
+	if waiting > leastCongestion && !s.congested && waiting > s.congestionLimit() {
 		s.setCongested(true)
 		s.agent.running.Go(func() {
 			s.conn.Flush()

@@ -4,9 +4,11 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/shufflefair/shufflefair/internal/budget"
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/host"
 	"github.com/shufflefair/shufflefair/internal/rope"
+	"github.com/shufflefair/shufflefair/internal/stream"
 	"github.com/shufflefair/shufflefair/internal/wire"
 )
 
@@ -17,7 +19,8 @@ const maxStride coflow.Bytes = 1 << 20
 type source struct {
 	address
 	claim
-	out *host.Outbound
+	out   *host.Outbound
+	place *budget.Claim // among its tenant's open flows
 
 	sent    coflow.Bytes // where bytes starts
 	bytes   rope.Rope
@@ -41,21 +44,26 @@ func (a *Agent) openSource(at address, ticket coflow.Ticket, m *wire.Local) erro
 			return err
 		}
 	}
+	place, err := a.placeFlow(ticket.Tenant, coflow.Egress)
+	if err != nil {
+		return err
+	}
 	open := a.core.Open
 	if m.Start == wire.Resumed {
 		open = a.core.TakeOver
 	}
 	out, err := open(a.now, ticket, at.key, to.Host, m.Offset, m.Text)
 	if err != nil {
+		place.Release()
 		return err
 	}
 	out.Writer = m.Writer()
 	if m.Bytes > 0 {
 		out.HadReader()
 	}
-	s := &source{address: at, out: out, sent: m.Offset, size: -1, acked: m.Offset, toldAcked: m.Offset}
+	s := &source{address: at, out: out, place: place, sent: m.Offset, size: -1, acked: m.Offset, toldAcked: m.Offset}
 	a.sending[to.Host]++
-	s.claim = claim{earned: wire.FirstWindow, waits: a.now}
+	s.claim = a.newClaim(ticket.Tenant)
 	out.Owner, at.session.ends[at.number], s.resumed = s, s, m.Start == wire.Resumed
 	if window := s.window(); window < wire.FirstWindow {
 		s.rewind(window)
@@ -119,6 +127,7 @@ func (s *source) supply() {
 
 // release moves the next n bytes to payload.
 func (s *source) release(n coflow.Bytes, payload *rope.Rope) {
+	wide := s.spent() > 0
 	s.earn(n)
 	if s.sent == 0 {
 		s.session.agent.departed[s] = struct{}{}
@@ -130,6 +139,10 @@ func (s *source) release(n coflow.Bytes, payload *rope.Rope) {
 	if s.widened {
 		s.refill()
 	}
+	if wide && s.spent() == 0 {
+		s.bytes.Truncate(s.bytes.Len()) // or its last few bytes would pin a large block, which no account covers
+	}
+	s.passAcks()
 	s.answerFlush()
 }
 
@@ -179,7 +192,21 @@ func (s *source) seek(offset coflow.Bytes) {
 }
 
 func (s *source) acknowledge(offset coflow.Bytes) {
-	if s.acked = offset; s.acked-s.toldAcked >= 2*maxStride {
+	s.acked = offset
+	s.passAcks()
+}
+
+// passAcks lets the client drop what has been acknowledged. A tunnel's bytes are in the agent's own memory, and its
+// writer may be waiting for room there.
+func (s *source) passAcks() {
+	stride := 2 * maxStride
+	if s.session.inProcess {
+		stride = maxStride / 2
+	}
+	if s.session.inProcess && s.bytes.Len() == 0 {
+		stride = stream.PromptAck
+	}
+	if s.acked-s.toldAcked >= stride {
 		s.want()
 	}
 }
@@ -195,6 +222,8 @@ func (s *source) ended(err error) {
 	}
 	s.bytes.Reset()
 	s.setLimit(s.sent)
+	s.charged.Release()
+	s.place.Release()
 	a := s.session.agent
 	delete(a.departed, s)
 	a.sending[s.out.Peer]--

@@ -45,7 +45,7 @@ func (a *Agent) Stats() Stats {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	s := Stats{
-		Counts: a.counts, Core: a.core.Stats(clock.Now()), Clients: len(a.sessions), Reserved: a.stock.reserved, TurnedAway: a.door.Refused(),
+		Counts: a.counts, Core: a.core.Stats(clock.Now()), Clients: len(a.sessions), Reserved: a.stock.reserved, TurnedAway: a.door.Refused() + a.bounds.strangers.Refused(),
 		Drained: a.directory.byNumber[a.Host()].Drained, Leader: a.uplink.Leader(), Coordinators: a.uplink.Connected(),
 	}
 	for side, links := range a.links {

@@ -3,6 +3,7 @@ package agent
 import (
 	"time"
 
+	"github.com/shufflefair/shufflefair/internal/budget"
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/wire"
 )
@@ -14,6 +15,7 @@ import (
 const (
 	stockBudget     coflow.Bytes = 48 << 20
 	leastWindow     coflow.Bytes = 8 << 10              // which a flow always has, so that it can be served at once
+	tinyWindow      coflow.Bytes = 512                  // in its place, once a tenant's least windows fill its part of the bounds
 	inHand                       = 4 * time.Millisecond // covers the flow's credit, and the time that a client takes to send more
 	leastFullWindow coflow.Bytes = 120 << 10            // on a slow port; a waiting flow is not widened to it from its first window
 	earning                      = 32                   // bytes of window for each that is sent
@@ -40,6 +42,8 @@ func (s *stock) free() coflow.Bytes {
 
 // A claim is a source's part of the stock, and its title to more.
 type claim struct {
+	least    coflow.Bytes // its least window
+	charged  budget.Claim // for that
 	reserved coflow.Bytes
 	earned   coflow.Bytes // the most that it may have while there is not enough for all
 	waits    coflow.Time  // since when, for the gate if it has bytes and otherwise for those
@@ -47,7 +51,15 @@ type claim struct {
 	owed     bool         // it is being served from the slice
 }
 
-func (c *claim) spent() coflow.Bytes { return max(c.reserved-leastWindow, 0) }
+func (a *Agent) newClaim(tenant coflow.Tenant) claim {
+	c := claim{least: leastWindow, charged: a.bounds.windows.Claim(tenant), earned: wire.FirstWindow, waits: a.now}
+	if !c.charged.Try(int(leastWindow)) {
+		c.least = tinyWindow
+	}
+	return c
+}
+
+func (c *claim) spent() coflow.Bytes { return max(c.reserved-c.least, 0) }
 
 // running tells a flow whose turn it is from one that has had a few bytes for its share, or in a gap between others'.
 func (c *claim) running() bool { return c.earned >= earning*wire.FirstWindow }
@@ -89,13 +101,13 @@ func (s *source) window() coflow.Bytes {
 	}
 	earned := min(s.earned, full)
 	for other := range a.stock.holders {
-		if room >= 2*earned || earned <= leastWindow {
+		if room >= 2*earned || earned <= s.least {
 			break
 		} else if s.displaces(other) {
 			room += other.spent()
 		}
 	}
-	return max(min(earned, room/2), leastWindow)
+	return max(min(earned, room/2), s.least)
 }
 
 func (s *source) displaces(other *source) bool {
@@ -130,8 +142,8 @@ func (s *source) reclaim() {
 				return
 			} else if chosen(other) && s.displaces(other) {
 				a.counts.WindowsReclaimed++
-				other.bytes.Truncate(min(other.bytes.Len(), int(leastWindow)))
-				other.rewind(leastWindow)
+				other.bytes.Truncate(min(other.bytes.Len(), int(other.least)))
+				other.rewind(other.least)
 				other.supply()
 			}
 		}

@@ -32,7 +32,7 @@ func (a *Agent) Observe(o Observer) {
 // Session gives code in this process the streams that a job has, and besides them headers and the flow IDs of tunnels.
 // Close it before the agent.
 func (a *Agent) Session() *stream.Session {
-	return stream.NewSession(func() (*net.UnixConn, error) {
+	s := stream.NewSession(func() (*net.UnixConn, error) {
 		a.mu.Lock()
 		defer a.mu.Unlock()
 		if a.ctx.Err() != nil {
@@ -44,6 +44,8 @@ func (a *Agent) Session() *stream.Session {
 		}
 		return near, err
 	})
+	s.Bound(a.bounds.tunnels)
+	return s
 }
 
 func socketPair() (near, far *net.UnixConn, err error) {

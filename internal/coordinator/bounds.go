@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -9,16 +10,19 @@ import (
 	"sync"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
 
+	"github.com/shufflefair/shufflefair/internal/budget"
 	"github.com/shufflefair/shufflefair/internal/door"
 	"github.com/shufflefair/shufflefair/internal/registry"
 	apiv1 "github.com/shufflefair/shufflefair/proto/shufflefair/v1"
 )
 
 const (
-	// Requests in progress at one member. A tenant may be watching for the leader from every host.
-	maxCallerRequests   = 65_536
-	maxStrangerRequests = 4096
+	// maxExpress bounds one caller's express calls in progress, which have no goroutine and take little memory.
+	maxExpress = 65_536
+	// The bodies of requests and responses share maxBodies bytes. Each may have freeBody besides, which most fit in.
+	maxBodies, freeBody = 48 << 20, 2 << 10
 	// maxWrites bounds one caller's proposals in flight, and so how far it can push the others back in the log.
 	maxWrites = 1024
 
@@ -27,24 +31,39 @@ const (
 
 var errTooLong = connect.NewError(connect.CodeResourceExhausted, fmt.Errorf("the request is too long: send at most %d bytes", apiv1.MaxRequest))
 
-// bound comes before every handler. It limits what each caller, and all strangers together, can make a member hold.
+var errTooMany = unavailable(errors.New("too many of your requests, or too large ones, are in progress"))
+
+// A stranger is any caller with no known token. All of them count as one.
+type stranger struct{}
+
+type bodyKey struct{}
+
+// resize fits the bounds on requests to the cluster, since a tenant may be watching for the leader from every host.
+func (f *front) resize(hosts int) {
+	f.requests.Resize(8192+16*max(hosts-256, 0), 256+2*hosts)
+	f.door.Expect(hosts)
+}
+
+// bound comes before every handler. It limits what each caller, and all of them together, can make a member hold.
 func (f *front) bound(w http.ResponseWriter, r *http.Request) {
 	by, err := f.authenticate(tokenOf(r))
-	kind, requests, size := activity{calling, by}, maxCallerRequests, int64(apiv1.MaxRequest)
+	caller, size := any(by), int64(apiv1.MaxRequest)
 	switch {
-	case forwarded(r): // the first member has told callers from strangers
-	case err == nil:
+	case err != nil && forwarded(r): // the first member has bounded its size
+		caller = stranger{}
+	case err != nil:
+		caller, size = stranger{}, maxStrangerBody
+	case !forwarded(r):
 		r.Context().Value(passKey{}).(*door.Pass).Recognise(by)
-	default:
-		kind, requests, size = activity{kind: unidentified}, maxStrangerRequests, maxStrangerBody
 	}
-	leave, entered := f.callers.enter(kind, requests)
-	if !entered {
+	place, body := f.requests.Claim(caller), &bodyClaim{claim: f.bodies.Claim(caller)}
+	defer place.Release()
+	defer body.close()
+	if !place.Try(1) || !body.fit(int(min(r.ContentLength, size))) {
 		f.door.Refuse("refused one of too many requests", origin(r), nil)
-		f.fail(w, r, unavailable(errors.New("too many of your requests are in progress")))
+		f.fail(w, r, errTooMany)
 		return
 	}
-	defer leave()
 	if r.ContentLength > apiv1.MaxRequest {
 		f.door.Refuse("refused an oversized request", origin(r), nil)
 		f.fail(w, r, errTooLong)
@@ -54,22 +73,73 @@ func (f *front) bound(w http.ResponseWriter, r *http.Request) {
 		f.fail(w, r, unavailable(errBadToken))
 		return
 	}
+	r = r.WithContext(context.WithValue(r.Context(), bodyKey{}, body)) // a copy: the server reads the original's Body
 	if r.ContentLength != 0 {
-		r = r.WithContext(r.Context()) // a copy: the server reads the original's Body
-		r.Body = watchedBody{http.MaxBytesReader(w, r.Body, size), f.door, origin(r)}
+		r.Body = &watchedBody{ReadCloser: http.MaxBytesReader(w, r.Body, size), claim: body, door: f.door, from: origin(r)}
 	}
 	f.mux.ServeHTTP(w, r)
 }
 
-// A watchedBody logs the requests that are too long or too slow, which fail before any method of a service is called.
-type watchedBody struct {
-	io.ReadCloser
-	door *door.Door
-	from string
+// A bodyClaim covers the largest that a call has held: its request as sent, that request decoded, or its response.
+type bodyClaim struct {
+	mu     sync.Mutex // a forwarded request's body is read by another goroutine, even after the handler has returned
+	claim  budget.Claim
+	size   int
+	closed bool
 }
 
-func (b watchedBody) Read(p []byte) (int, error) {
+func (b *bodyClaim) fit(size int) bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if size <= b.size {
+		return true
+	}
+	if b.closed || !b.claim.Try(max(size-freeBody, 0)) {
+		return false
+	}
+	b.size = size
+	return true
+}
+
+func (b *bodyClaim) close() {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.closed = true
+	b.claim.Release()
+}
+
+// charging counts a call's messages at their full size, which compression hides from bound.
+func charging(next connect.UnaryFunc) connect.UnaryFunc {
+	return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
+		body := ctx.Value(bodyKey{}).(*bodyClaim)
+		if !body.fit(proto.Size(request.Any().(proto.Message))) {
+			return nil, errTooMany
+		}
+		response, err := next(ctx, request)
+		if err == nil && !body.fit(proto.Size(response.Any().(proto.Message))) {
+			return nil, errTooMany
+		}
+		return response, err
+	}
+}
+
+// A watchedBody charges a request as it arrives. It logs those that are too long or too slow, which fail before any
+// method of a service is called.
+type watchedBody struct {
+	io.ReadCloser
+	claim *bodyClaim
+	read  int
+	door  *door.Door
+	from  string
+}
+
+func (b *watchedBody) Read(p []byte) (int, error) {
 	n, err := b.ReadCloser.Read(p)
+	b.read += n
+	if !b.claim.fit(b.read) {
+		b.door.Refuse("refused one of too many requests", b.from, nil)
+		return 0, errTooMany
+	}
 	if _, tooLong := errors.AsType[*http.MaxBytesError](err); tooLong {
 		b.door.Refuse("refused an oversized request", b.from, nil)
 	} else if errors.Is(err, os.ErrDeadlineExceeded) {
@@ -90,7 +160,6 @@ const (
 	writing
 	waiting
 	looking
-	unidentified
 	held // for want of a leader
 )
 

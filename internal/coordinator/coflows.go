@@ -176,6 +176,7 @@ func (c *Coordinator) sealed(found registry.Coflow, err error) (*apiv1.SealRespo
 
 func (c call) seal(request *apiv1.SealRequest, done reply) (abandon func()) {
 	flows, err := flowsOf(request)
+	request.Ranges = nil // they take many times their encoded size, and a wait may keep the request for minutes
 	patience, impatient := patienceOf(request.Wait)
 	hosts, unknownHost := hostsNamed(c.term.Setup(), request.Hosts)
 	if err := cmp.Or(err, impatient, unknownHost); err != nil {

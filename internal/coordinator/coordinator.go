@@ -96,7 +96,7 @@ func Start(node *config.Node[config.Coordinator], options Options) (*Coordinator
 		TLS: node.Trust.ServerTLS(trust.Agent), Log: c.log,
 		Identify: c.identifyAgent, OnReports: c.takeReports, OnHello: c.takeHello, Directory: c.directory,
 	})
-	c.machine = newMachine(c.uplink.DirectoryChanged, c.stop)
+	c.machine = newMachine(c.reconfigured, c.stop)
 	c.members = c.newMemberTransport()
 	c.front = newFront(c)
 	forRaft, forFront := c.splitMemberPort(listeners[2])
@@ -115,6 +115,12 @@ func Start(node *config.Node[config.Coordinator], options Options) (*Coordinator
 	c.running.Go(func() { c.front.serve(listeners[0], forFront) })
 	c.log.Info("coordinator started", "api", node.Self.ListenAPI, "agents", node.Self.ListenAgents, "raft", node.Self.ListenRaft)
 	return c, nil
+}
+
+// reconfigured is called by the registry, and so under its lock.
+func (c *Coordinator) reconfigured() {
+	c.uplink.DirectoryChanged()
+	c.front.resize(len(c.Setup().Hosts))
 }
 
 func (c *Coordinator) replicaConfig() replica.Config {

@@ -43,15 +43,19 @@ func expressly[Request any, Response proto.Message](
 	c call, request *wire.Call, answer shuttle.Answer, start method[Request], show func(registry.Coflow, error) (Response, error),
 ) (abandon func(), taken bool) {
 	f, decoded := c.term.front, new(Request)
-	if proto.Unmarshal(request.Body, any(decoded).(proto.Message)) != nil {
+	body := f.bodies.Claim(c.by)
+	if !body.Try(max(len(request.Body)-freeBody, 0)) || proto.Unmarshal(request.Body, any(decoded).(proto.Message)) != nil {
+		body.Release()
 		return nil, false
 	}
-	leave, entered := f.callers.enter(activity{calling, c.by}, maxCallerRequests)
+	leave, entered := f.callers.enter(activity{calling, c.by}, maxExpress)
 	if !entered {
+		body.Release()
 		return nil, false
 	}
 	return start(c, decoded, func(found registry.Coflow, err error) {
 		leave()
+		body.Release()
 		answer(func() wire.Call {
 			var body []byte
 			response, err := show(found, err)

@@ -16,6 +16,7 @@ import (
 
 	"connectrpc.com/connect"
 
+	"github.com/shufflefair/shufflefair/internal/budget"
 	"github.com/shufflefair/shufflefair/internal/door"
 	"github.com/shufflefair/shufflefair/internal/registry"
 	"github.com/shufflefair/shufflefair/internal/shuttle"
@@ -40,11 +41,14 @@ const (
 // A front is the HTTP server of the API. It finds out who calls, and whether this member or the leader should answer.
 type front struct {
 	*Coordinator
-	mux     *http.ServeMux
-	door    *door.Door
-	errors  *connect.ErrorWriter
-	callers callers
-	passes  sync.Map // net.Conn to *door.Pass
+	mux      *http.ServeMux
+	door     *door.Door
+	errors   *connect.ErrorWriter
+	callers  callers
+	requests *budget.Pool // that handlers are answering
+	bodies   *budget.Pool // bytes of those, and of express calls
+	frames   *budget.Pool // bytes of long frames in the Go client's framing
+	passes   sync.Map     // net.Conn to *door.Pass
 }
 
 // A call is what the front has found out about a request.
@@ -64,12 +68,16 @@ func callOf(ctx context.Context) call { return ctx.Value(callKey{}).(call) }
 
 func newFront(c *Coordinator) *front {
 	f := &front{Coordinator: c, mux: http.NewServeMux(), door: door.New(c.log), errors: connect.NewErrorWriter()}
+	f.requests = budget.NewPool(0, 0)
+	f.bodies = budget.NewPool(maxBodies, 2*apiv1.MaxRequest)
+	f.frames = budget.NewPool(maxBodies, 2*apiv1.MaxRequest)
+	f.resize(len(c.node.Hosts))
 	options := []connect.HandlerOption{
 		connect.WithReadMaxBytes(apiv1.MaxRequest),
 		connect.WithCompressMinBytes(16 << 10),
 		connect.WithCodec(strictJSON("json")),
 		connect.WithCodec(strictJSON("json; charset=utf-8")),
-		connect.WithInterceptors(connect.UnaryInterceptorFunc(f.translating)),
+		connect.WithInterceptors(connect.UnaryInterceptorFunc(f.translating), connect.UnaryInterceptorFunc(charging)),
 	}
 	noLeader := http.HandlerFunc(f.noLeader)
 	path, coflows := apiv1.NewCoflowServiceHandler(coflowService{c}, options...)
@@ -106,6 +114,9 @@ func newFront(c *Coordinator) *front {
 
 func (f *front) serve(clients, members net.Listener) {
 	forClients, forMembers := f.newServer(), f.newServer()
+	// These bound what a connection holds before any handler sees it. The members' few connections carry many clients' calls.
+	forClients.HTTP2.MaxReadFrameSize = 16 << 10
+	forClients.HTTP2.MaxReceiveBufferPerConnection = 128 << 10
 	forClients.ConnContext = func(ctx context.Context, conn net.Conn) context.Context {
 		pass := f.door.Enter(conn.(*tls.Conn).NetConn())
 		f.passes.Store(conn, pass)
@@ -137,8 +148,9 @@ func (f *front) serve(clients, members net.Listener) {
 
 func (f *front) serveShuttle(s *http.Server, conn *tls.Conn, h http.Handler) {
 	ctx := h.(interface{ BaseContext() context.Context }).BaseContext() // the one from ConnContext, as HTTP/2 gets it
-	express := f.express(ctx.Value(passKey{}).(*door.Pass), conn.RemoteAddr().String())
-	if err := shuttle.Serve(ctx, conn, express, s.Handler, apiv1.MaxRequest+maxHeaders); errors.Is(err, wire.ErrMalformed) {
+	pass := ctx.Value(passKey{}).(*door.Pass)
+	limits := shuttle.Limits{MaxFrame: apiv1.MaxRequest + maxHeaders, Claim: func() budget.Claim { return f.frames.Claim(pass.Caller()) }}
+	if err := shuttle.Serve(ctx, conn, f.express(pass, conn.RemoteAddr().String()), s.Handler, limits); errors.Is(err, wire.ErrMalformed) {
 		f.door.Refuse("dropped a connection to the API", conn.RemoteAddr().String(), err)
 	}
 }

@@ -68,6 +68,7 @@ func Examine(ctx context.Context, p Patient) ([]Finding, error) {
 	e.agents()
 	e.versions()
 	e.certificates(e.reachability(ctx))
+	e.localAgent()
 	e.shaping(ctx)
 	return e.findings, ctx.Err()
 }

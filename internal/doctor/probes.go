@@ -4,12 +4,14 @@ import (
 	"context"
 	"crypto/tls"
 	"fmt"
+	"os"
 	"slices"
 	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/shufflefair/shufflefair/internal/stream"
 	"github.com/shufflefair/shufflefair/internal/trust"
 )
 
@@ -75,6 +77,19 @@ func (e *examination) reachability(ctx context.Context) []*probe {
 		e.find(check, OK, "%d ports answer, each with the right certificate", len(probes)+len(e.Client.Coordinators))
 	}
 	return slices.DeleteFunc(probes, func(p *probe) bool { return p.err != nil })
+}
+
+// localAgent asks what a job's first flow would. It needs no token and no leader, unlike the test transfer.
+func (e *examination) localAgent() {
+	const check = "local agent"
+	if _, err := os.Stat(e.Client.Agent); err != nil {
+		return // the check of shaping says so
+	}
+	if err := stream.Ping(stream.Unix(e.Client.Agent), patience); err != nil {
+		e.find(check, Failed, "jobs cannot use the agent at %s (%v): see its log, or restart it", e.Client.Agent, err)
+		return
+	}
+	e.find(check, OK, "it answers a new client at %s", e.Client.Agent)
 }
 
 func (e *examination) dialAPI(ctx context.Context, address string) error {

@@ -14,8 +14,8 @@ const (
 	// MaxStrangers bounds the connections that have shown no token or certificate.
 	MaxStrangers = 1024
 
-	maxPerCaller = 16_384 // a tenant may have a client on every host
-	maxLogged    = 10     // refusals of one kind, a second
+	maxPerCaller = 2048
+	maxLogged    = 10 // refusals of one kind, a second
 )
 
 // A Door bounds the connections to a port. Strangers share one bound and each caller has its own, so a flood pushes
@@ -25,18 +25,26 @@ type Door struct {
 	refused atomic.Uint64
 
 	mu        sync.Mutex
+	hosts     int       // in the cluster, if the port takes connections from all of them
 	strangers list.List // of *Pass
 	callers   map[any]*list.List
 	second    int64
 	logged    map[string]int // in that second, by kind, so that one attack cannot hide another
 }
 
+// A Conn is what a door needs of a connection.
+type Conn interface {
+	RemoteAddr() net.Addr
+	Close() error
+}
+
 // A Pass is one connection's place.
 type Pass struct {
 	door    *Door
-	conn    net.Conn
+	conn    Conn
 	entered time.Time
 	known   atomic.Bool
+	caller  any        // once known
 	among   *list.List // nil once it has left
 	place   *list.Element
 }
@@ -46,11 +54,19 @@ func New(log *slog.Logger) *Door {
 	return &Door{log: log, callers: map[any]*list.List{}, logged: map[string]int{}}
 }
 
+// Expect raises the bounds for a port to which each of so many hosts connects: its agent with no token, and a few
+// clients of each tenant.
+func (d *Door) Expect(hosts int) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.hosts = hosts
+}
+
 // Enter counts conn among the strangers, and may close another to make room.
-func (d *Door) Enter(conn net.Conn) *Pass {
+func (d *Door) Enter(conn Conn) *Pass {
 	p := &Pass{door: d, conn: conn, entered: time.Now()}
 	d.mu.Lock()
-	evicted := p.moveTo(&d.strangers, MaxStrangers)
+	evicted := p.moveTo(&d.strangers, MaxStrangers+d.hosts)
 	d.mu.Unlock()
 	evicted.evict()
 	return p
@@ -63,14 +79,22 @@ func (p *Pass) Recognise(caller any) {
 	}
 	var evicted *Pass
 	p.door.mu.Lock()
+	p.caller = caller
 	if p.door.callers[caller] == nil {
 		p.door.callers[caller] = list.New()
 	}
 	if p.among != nil {
-		evicted = p.moveTo(p.door.callers[caller], maxPerCaller)
+		evicted = p.moveTo(p.door.callers[caller], maxPerCaller+8*p.door.hosts)
 	}
 	p.door.mu.Unlock()
 	evicted.evict()
+}
+
+// Caller is whom the connection counts against, or nil for a stranger.
+func (p *Pass) Caller() any {
+	p.door.mu.Lock()
+	defer p.door.mu.Unlock()
+	return p.caller
 }
 
 // Loitered reports whether the connection is still a stranger's after d.
@@ -92,7 +116,7 @@ func (p *Pass) unlist() {
 
 func (p *Pass) moveTo(among *list.List, bound int) (evicted *Pass) {
 	p.unlist()
-	if among.Len() == bound {
+	if among.Len() >= bound {
 		evicted = among.Front().Value.(*Pass)
 		evicted.unlist()
 	}

@@ -9,6 +9,7 @@ import (
 	"github.com/shufflefair/shufflefair/internal/clock"
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/config"
+	"github.com/shufflefair/shufflefair/internal/stream"
 	"github.com/shufflefair/shufflefair/internal/survey"
 	"github.com/shufflefair/shufflefair/internal/tunnel"
 	"github.com/shufflefair/shufflefair/internal/wire"
@@ -17,7 +18,10 @@ import (
 // sharePeriod is the step by which an agent's window of shares slides.
 const sharePeriod = 5 * time.Second
 
-// ServeAgent listens at the node's address for metrics, if it has one. An agent is ready while it has a lease.
+const pingPatience = 2 * time.Second
+
+// ServeAgent listens at the node's address for metrics, if it has one. An agent is ready while it has a lease, and
+// answers a new client.
 func ServeAgent(a *agent.Agent, tunnels *tunnel.Service, n *config.Node[config.Host]) (*Server, error) {
 	var shares atomic.Pointer[survey.Shares]
 	shares.Store(new(survey.Shares))
@@ -26,6 +30,9 @@ func ServeAgent(a *agent.Agent, tunnels *tunnel.Service, n *config.Node[config.H
 		problem: func() string {
 			if a.Stats().Core.Floor {
 				return "it has no lease, and runs at the floor"
+			}
+			if err := stream.Ping(stream.Unix(n.Paths.Socket), pingPatience); err != nil {
+				return "jobs cannot use it: " + err.Error()
 			}
 			return ""
 		},

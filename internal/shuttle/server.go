@@ -14,12 +14,15 @@ import (
 	"sync"
 	"time"
 
+	"github.com/shufflefair/shufflefair/internal/budget"
 	"github.com/shufflefair/shufflefair/internal/wire"
 )
 
 const (
 	maxCalls   = 1 << 17 // in progress on one connection; the handler has tighter bounds
 	maxHeaders = 64
+	// shortFrame is the longest that needs no claim. The bounds on connections and on calls cover those.
+	shortFrame = 16 << 10
 	// silenceLimit is far beyond the time after which a client pings.
 	silenceLimit = 30 * time.Second
 )
@@ -31,8 +34,16 @@ type Express func(request *wire.Call, answer Answer) (abandon func(), taken bool
 // An Answer does not block. The response is made later, by the connection's writer, or never if that has ended.
 type Answer func(response func() wire.Call)
 
+// Limits bound what one connection can make a server hold.
+type Limits struct {
+	MaxFrame int // a longer one breaks the connection
+	// Claim returns an empty claim on behalf of whoever uses the connection, for the bytes of a long frame.
+	Claim func() budget.Claim
+}
+
 type server struct {
 	*link
+	limits  Limits
 	express Express
 	handler http.Handler
 	from    string
@@ -42,22 +53,57 @@ type server struct {
 }
 
 // Serve answers a connection's calls until it breaks or ctx ends, closes it, and returns why. Their contexts derive
-// from ctx. A frame over maxFrame bytes breaks the connection.
-func Serve(ctx context.Context, conn net.Conn, express Express, handler http.Handler, maxFrame int) error {
-	s := &server{link: newLink(ctx, conn), express: express, handler: handler, from: conn.RemoteAddr().String(), calls: map[uint64]func(){}}
+// from ctx.
+func Serve(ctx context.Context, conn net.Conn, express Express, handler http.Handler, limits Limits) error {
+	s := &server{link: newLink(ctx, conn), limits: limits, express: express, handler: handler, from: conn.RemoteAddr().String(), calls: map[uint64]func(){}}
 	defer s.abandonAll()
-	frames := wire.NewFrameReader(conn, maxFrame)
+	frames := wire.NewFrameReader(conn, limits.MaxFrame)
 	for s.awaitRoom(ctx, nil) == nil {
-		_ = conn.SetReadDeadline(time.Now().Add(silenceLimit))
-		frameType, body, err := frames.Next()
-		if err == nil {
-			err = s.take(frameType, body)
-		}
-		if err != nil {
+		if err := s.readFrame(frames); err != nil {
 			s.fail(err)
 		}
 	}
 	return context.Cause(s.ctx)
+}
+
+// readFrame leaves a long frame in the socket until there is room for it, since a client may send most of one and stop.
+func (s *server) readFrame(frames *wire.FrameReader) error {
+	deadline := time.Now().Add(silenceLimit)
+	_ = s.conn.SetReadDeadline(deadline)
+	size, err := frames.Announced()
+	if err != nil {
+		return err
+	}
+	if size > shortFrame && size <= s.limits.MaxFrame {
+		claim := s.limits.Claim()
+		defer claim.Release()
+		ctx, cancel := context.WithDeadline(s.ctx, deadline)
+		defer cancel()
+		if err := claim.Await(ctx, size); err != nil {
+			return err
+		}
+	}
+	frameType, body, err := frames.Next()
+	if err != nil {
+		return err
+	}
+	defer frames.Trim(2 * shortFrame)
+	return s.take(frameType, body)
+}
+
+// deliver sends a handler's response. A long one counts until it has been written, since the client may not be reading.
+func (s *server) deliver(response wire.Call) {
+	if len(response.Body) <= shortFrame {
+		s.send(frameResponse, &response)
+		return
+	}
+	claim := s.limits.Claim()
+	defer claim.Release()
+	if !claim.Try(len(response.Body)) {
+		response = wire.Call{ID: response.ID, Status: http.StatusServiceUnavailable}
+	}
+	s.send(frameResponse, &response)
+	s.awaitWritten()
 }
 
 func (s *server) take(frameType byte, body []byte) error {
@@ -109,7 +155,7 @@ func (s *server) begin(call *wire.Call) error {
 			response := s.handle(ctx, call)
 			response.ID = id
 			s.forget(id)
-			s.send(frameResponse, &response)
+			s.deliver(response)
 		}()
 	}
 	s.mu.Lock()

@@ -40,7 +40,7 @@ const (
 
 const (
 	// backlog is how much may wait to be written before whoever makes more work is held up.
-	backlog      = 256 << 10
+	backlog      = 64 << 10
 	answerSize   = 512 // what a response counts for until it is made
 	writeTimeout = 10 * time.Second
 )
@@ -56,6 +56,7 @@ type link struct {
 	out     []byte
 	unmade  []func() wire.Call // responses
 	drained chan struct{}      // nil unless someone waits for room
+	written chan struct{}      // nil unless someone waits for what is in out to be written
 }
 
 // newLink starts a link that lasts until ctx ends or fail is called, and then closes conn.
@@ -105,6 +106,21 @@ func (l *link) awaitRoom(ctx context.Context, recalled <-chan struct{}) error {
 	return context.Cause(l.ctx)
 }
 
+// awaitWritten returns once all that has been sent is written, or the link has ended.
+func (l *link) awaitWritten() {
+	l.mu.Lock()
+	if l.written == nil {
+		l.written = make(chan struct{})
+	}
+	written := l.written
+	l.mu.Unlock()
+	clock.Wake(l.pending)
+	select {
+	case <-written:
+	case <-l.ctx.Done():
+	}
+}
+
 func (l *link) write() {
 	var batch []byte
 	var responses []func() wire.Call
@@ -114,10 +130,9 @@ func (l *link) write() {
 		case <-l.ctx.Done():
 			return
 		}
-		if cap(batch) > backlog {
-			batch, responses = nil, nil
-		}
 		l.mu.Lock()
+		written := l.written
+		l.written = nil
 		batch, l.out = l.out, batch[:0]
 		responses, l.unmade = l.unmade, responses[:0]
 		if l.drained != nil {
@@ -130,10 +145,18 @@ func (l *link) write() {
 			batch = wire.AppendFrame(batch, frameResponse, call.Append)
 		}
 		clear(responses)
-		_ = l.conn.SetWriteDeadline(time.Now().Add(writeTimeout))
-		if _, err := l.conn.Write(batch); err != nil {
-			l.fail(err)
-			return
+		if len(batch) > 0 {
+			_ = l.conn.SetWriteDeadline(time.Now().Add(writeTimeout))
+			if _, err := l.conn.Write(batch); err != nil {
+				l.fail(err)
+				return
+			}
+		}
+		if written != nil {
+			close(written)
+		}
+		if cap(batch) > backlog { // an idle connection must not keep a long frame's buffer
+			batch, responses = nil, nil
 		}
 	}
 }

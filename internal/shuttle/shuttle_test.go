@@ -14,6 +14,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/shufflefair/shufflefair/internal/budget"
 	"github.com/shufflefair/shufflefair/internal/wire"
 )
 
@@ -27,7 +28,9 @@ func serve(t *testing.T, h http.HandlerFunc) (net.Conn, <-chan error) {
 func serveExpress(t *testing.T, express Express, h http.HandlerFunc) (net.Conn, <-chan error) {
 	near, far := net.Pipe()
 	ended := make(chan error, 1)
-	go func() { ended <- Serve(t.Context(), far, express, h, 1<<20) }()
+	pool := budget.NewPool(16<<20, 0)
+	limits := Limits{MaxFrame: 1 << 20, Claim: func() budget.Claim { return pool.Claim(nil) }}
+	go func() { ended <- Serve(t.Context(), far, express, h, limits) }()
 	return near, ended
 }
 

@@ -52,7 +52,7 @@ type Conn struct {
 	written atomic.Int64 // bytes, ever. It keeps up with a batch that is stuck half way
 
 	mu       sync.Mutex
-	idle     sync.Cond // writing has become false
+	idle     sync.Cond // a batch has been written, or writing has become false
 	queue    rope.Rope
 	queued   int64 // bytes, ever
 	inFlight int   // bytes taken from queue and not yet written
@@ -124,6 +124,7 @@ func (c *Conn) drain() {
 	defer c.mu.Unlock()
 	for c.inFlight+c.queue.Len() > 0 {
 		c.writeBatch(true)
+		c.idle.Broadcast()
 	}
 	c.writing = false
 	c.idle.Broadcast()
@@ -215,6 +216,15 @@ func (c *Conn) Wait() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for c.writing {
+		c.idle.Wait()
+	}
+}
+
+// WaitFor is Wait for only the first n bytes, as Queued counts them.
+func (c *Conn) WaitFor(n int64) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for c.writing && c.Written() < n {
 		c.idle.Wait()
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"sync"
 
+	"github.com/shufflefair/shufflefair/internal/budget"
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/rope"
 	"github.com/shufflefair/shufflefair/internal/sock"
@@ -35,8 +36,9 @@ type base struct {
 	startedAt int64      // among conn's bytes
 	queued    bool       // conn needs a Flush
 	unwatch   func() bool
-	bytes     rope.Rope // a writer's unacknowledged ones, or a reader's unread ones
-	confirmed bool      // a reader's application has taken the last byte, which cannot be undone
+	bytes     rope.Rope     // a writer's unacknowledged ones, or a reader's unread ones
+	claim     *budget.Claim // for a writer's bytes, if the session has a budget
+	confirmed bool          // a reader's application has taken the last byte, which cannot be undone
 	over      bool
 	err       error // why it is over; nil for success
 }
@@ -97,6 +99,7 @@ func (b *base) finish(err error) {
 		b.over, b.err = true, err
 		b.unwatch()
 		b.bytes.Reset()
+		b.charge()
 		b.changed.Broadcast()
 	}
 }

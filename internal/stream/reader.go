@@ -131,7 +131,11 @@ func (r *Reader) await() error {
 }
 
 func (r *Reader) consumed() {
-	if !r.whole && r.held-coflow.Bytes(r.bytes.Len())-r.reported >= max(r.stride, 1) {
+	stride := max(r.stride, 1)
+	if r.onward != nil && r.bytes.Len() == 0 {
+		stride = min(stride, PromptAck)
+	}
+	if !r.whole && r.held-coflow.Bytes(r.bytes.Len())-r.reported >= stride {
 		r.tell(r.report(wire.Local{Op: wire.OpTaken}), nil)
 	}
 }

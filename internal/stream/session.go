@@ -15,6 +15,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/shufflefair/shufflefair/internal/budget"
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/rope"
 	"github.com/shufflefair/shufflefair/internal/sock"
@@ -50,6 +51,7 @@ func Unix(path string) Dialer {
 type Session struct {
 	dial     Dialer
 	patience time.Duration
+	pool     *budget.Pool // or nil; see Bound
 	closed   chan struct{}
 	running  sync.WaitGroup
 	turn     sync.Mutex // of the writers that wait for room in the socket

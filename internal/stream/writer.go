@@ -50,6 +50,7 @@ type Writer struct {
 // Send opens a flow to the host named to. Only tunnels have a header. The flow is aborted if ctx ends before it does.
 func (s *Session) Send(ctx context.Context, flow Flow, to, header string) (*Writer, error) {
 	w := &Writer{to: to, header: header, id: 1 + rand.N(coflow.MaxWriter-1), limit: wire.FirstWindow}
+	w.claim = s.claimFor(flow)
 	if err := s.open(ctx, w, flow, wire.Fresh); err != nil {
 		return nil, err
 	}
@@ -107,6 +108,7 @@ func (w *Writer) moveWindow(m *wire.Local) {
 		}
 	} else if m.Offset > w.acked {
 		w.bytes.Discard(int(m.Offset - w.acked))
+		w.charge()
 		w.acked, w.passed = m.Offset, max(w.passed, m.Offset)
 	}
 	w.limit = m.Limit
@@ -189,9 +191,9 @@ func (w *Writer) Write(p []byte) (n int, err error) {
 		for w.room() <= 0 && n < len(p) && !w.over && !w.closed {
 			w.changed.Wait()
 		}
-		if w.over || w.closed {
-			defer w.mu.Unlock()
-			return n, cmp.Or(w.err, io.ErrClosedPipe)
+		if err := w.failure(); err != nil {
+			w.mu.Unlock()
+			return n, err
 		}
 		part := max(0, min(len(p)-n, int(w.room()), rope.MaxPiece))
 		w.keep(p[n : n+part])
@@ -202,7 +204,21 @@ func (w *Writer) Write(p []byte) (n int, err error) {
 	}
 }
 
-func (w *Writer) room() coflow.Bytes { return max(w.limit, w.start) - w.written }
+// failure is why the writer takes no more bytes, or nil.
+func (w *Writer) failure() error {
+	if w.over || w.closed {
+		return cmp.Or(w.err, io.ErrClosedPipe)
+	}
+	return nil
+}
+
+func (w *Writer) room() coflow.Bytes {
+	wanted := max(w.limit, w.start) - w.written
+	if w.claim == nil {
+		return wanted
+	}
+	return min(wanted, w.affordable())
+}
 
 // arena is where the bytes up to end belong, or nil. A short flow, or one with a small window, is not worth shared memory.
 func (w *Writer) arena(end coflow.Bytes) *rope.Arena {
@@ -222,6 +238,7 @@ func (w *Writer) keep(p []byte) {
 	}
 	if !w.over {
 		w.written = end
+		w.charge()
 		w.pass()
 	}
 }

@@ -86,7 +86,7 @@ func (c *pooled) send(l *leg, out *stream.Writer) error {
 	}
 	conn := c.socket.conn
 	defer context.AfterFunc(l.ending, func() { conn.SetReadDeadline(time.Unix(1, 0)) })()
-	readErr, writeErr := c.socket.copyTo(out)
+	readErr, writeErr := out.Relay(c.socket.conn)
 	switch {
 	case writeErr != nil:
 		return writeErr

@@ -58,14 +58,8 @@ type socket struct {
 	halfClosed atomic.Bool
 }
 
-// A connection starts with a small buffer, since most are idle or carry only requests.
-const (
-	firstBuffer = 4 << 10
-	fullBuffer  = 256 << 10
-)
-
 func (s *socket) drain(out *stream.Writer) error {
-	err, writeErr := s.copyTo(out)
+	err, writeErr := out.Relay(s.conn)
 	if writeErr != nil {
 		return writeErr
 	}
@@ -76,22 +70,6 @@ func (s *socket) drain(out *stream.Writer) error {
 		return s.failed(err)
 	}
 	return out.Close()
-}
-
-// copyTo passes on what the program writes, until the socket or the flow gives an error.
-func (s *socket) copyTo(out *stream.Writer) (readErr, writeErr error) {
-	for buffer := make([]byte, firstBuffer); ; {
-		n, err := s.conn.Read(buffer)
-		if err != nil {
-			return err, nil
-		}
-		if _, err := out.Write(buffer[:n]); err != nil {
-			return nil, err
-		}
-		if n == len(buffer) && n < fullBuffer {
-			buffer = make([]byte, 4*n)
-		}
-	}
 }
 
 // checkNotReset tells a real end of stream from a reset. The kernel reports a reset only once, and if a write has

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"io"
+	"slices"
 )
 
 // A frame is the unit of every stream between nodes:
@@ -57,12 +58,29 @@ func (r *FrameReader) Next() (frameType byte, body []byte, err error) {
 	}
 }
 
+// Announced waits for the next frame's header, and returns the length of its body.
+func (r *FrameReader) Announced() (int, error) {
+	for len(r.buf)-r.next < frameHeader {
+		if err := r.fill(); err != nil {
+			return 0, err
+		}
+	}
+	return int(binary.BigEndian.Uint32(r.buf[r.next:])), nil
+}
+
+// Trim gives up a buffer that a long frame has grown beyond most bytes, unless it still holds that many.
+func (r *FrameReader) Trim(most int) {
+	if unread := r.buf[r.next:]; cap(r.buf) > most && len(unread) < most {
+		r.buf, r.next = slices.Clone(unread), 0
+	}
+}
+
 // fill reads some more. The buffer grows with the bytes that arrive, not with the length that a header claims.
 func (r *FrameReader) fill() error {
 	const least = 512
 	unread := r.buf[r.next:]
-	if len(unread) == cap(r.buf) {
-		r.buf = append(make([]byte, 0, max(least, 2*len(unread))), unread...)
+	if len(unread) == cap(r.buf) || cap(r.buf) < least {
+		r.buf = append(make([]byte, 0, max(least, min(2*len(unread), r.maxBody+frameHeader))), unread...)
 	} else if r.next > 0 {
 		r.buf = append(r.buf[:0], unread...)
 	}
