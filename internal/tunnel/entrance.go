@@ -26,7 +26,7 @@ type entrance struct {
 	events   chan Event // closed when all is over
 }
 
-// maxEvents is how far an owner may fall behind before it misses some. The log has every refusal.
+// maxEvents is how far an owner may fall behind before it misses some. The log has refusals too.
 const maxEvents = 256
 
 // openEntrance takes connections until ctx ends, or the coflow is sealed.
@@ -147,7 +147,7 @@ func (e *entrance) serve() {
 			continue
 		}
 		if err := e.checkUser(conn); err != nil {
-			e.log.Warn("refused a connection to a tunnel", "coflow", e.coflow, "from", conn.RemoteAddr(), "err", err)
+			e.door.Refuse("refused a connection to a tunnel", conn.RemoteAddr().String(), fmt.Errorf("coflow %d: %w", e.coflow, err))
 			conn.Close()
 			e.tell(Refused, conn, e.count(err))
 			continue

@@ -40,7 +40,7 @@ func (s *Service) connect(key coflow.FlowKey, from string, h header) (err error)
 		return err
 	}
 	if !s.node.TunnelPorts.Contains(h.port) {
-		s.log.Warn("refused a tunnel to a port that is not allowed", "port", h.port, "from", from, "tenant", ticket.Tenant, "coflow", key.Coflow)
+		s.door.Refuse("refused a tunnel to a port that is not allowed", from, fmt.Errorf("port=%d tenant=%d coflow=%d", h.port, ticket.Tenant, key.Coflow))
 		return &Error{PortNotAllowed, fmt.Sprintf("%s takes no tunnels to port %d: ask the operator to add it to tunnel_ports", s.node.Self.Name, h.port)}
 	}
 	place, err := s.reserve(ticket.Tenant, leaving)

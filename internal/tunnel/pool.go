@@ -280,7 +280,7 @@ func (p *pool) accept(m *member, id uint64) (*socket, error) {
 		if err = checkUser(conn, p.owner); err == nil {
 			return &socket{conn: conn, fault: ClientFailed}, nil
 		}
-		p.log.Warn("refused a connection to a tunnel", "from", conn.RemoteAddr(), "err", p.count(err))
+		p.door.Refuse("refused a connection to a tunnel", conn.RemoteAddr().String(), p.count(err))
 		conn.Close()
 		p.tell(Event{Kind: Refused, ID: id, From: conn.RemoteAddr().String(), Error: *blame(err)})
 	}

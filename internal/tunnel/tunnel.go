@@ -165,7 +165,7 @@ func (s *Service) checkTicket(ticket string) (coflow.Ticket, error) {
 	if errors.Is(err, trust.ErrTicketExpired) {
 		return t, &Error{CoflowClosed, err.Error()}
 	} else if err != nil {
-		s.log.Warn("refused a tunnel", "err", err)
+		s.door.Refuse("refused a tunnel", "", err)
 		return t, &Error{BadToken, err.Error()}
 	}
 	return t, nil

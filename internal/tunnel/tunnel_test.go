@@ -309,3 +309,17 @@ func TestAnotherUserCannotRide(t *testing.T) {
 	}
 	b.expect(public, tunnel.Accepted, "")
 }
+
+func TestAFloodOfBadTicketsDoesNotFloodTheLog(t *testing.T) {
+	t.Parallel()
+	b, began := newTestbed(t), time.Now()
+	for range 500 {
+		if _, err := tunnel.Open(b.ctx, b.api(), tunnel.Request{Ticket: "forged", Host: "h1", Port: allowedPort}); err == nil {
+			t.Fatal("a forged ticket opened a tunnel")
+		}
+	}
+	seconds := int(time.Since(began)/time.Second) + 2
+	if lines := strings.Count(b.log("h0"), "refused a tunnel"); lines == 0 || lines > 10*seconds {
+		t.Errorf("%d lines were logged within %d s", lines, seconds)
+	}
+}
