@@ -24,14 +24,14 @@ var layers = [][]string{
 	{"internal/coordinator", "internal/agent", "internal/tunnel"},
 	{"client", "internal/web", "internal/explain"},
 	{"internal/replica", "internal/uplink", "internal/shuttle", "internal/stream", "internal/config"},
-	{"internal/trust", "internal/sock", "internal/door", "internal/budget", "internal/durable", "internal/clock", "internal/version", "proto"},
+	{"internal/trust", "internal/sock", "internal/door", "internal/budget", "internal/durable", "internal/clock", "internal/version", "proto/shufflefair/v1"},
 	{"internal/survey"},
 	{"internal/registry"},
 	{"internal/host", "internal/plan", "internal/reach"},
 	{"internal/gate"},
 	{"internal/policy"},
 	{"internal/wire", "internal/trace"},
-	{"internal/coflow", "internal/rope"},
+	{"internal/coflow", "internal/rope", "proto/shufflefair/store"},
 }
 
 // The cores are given time and messages and return decisions, which is what lets the simulator run the real ones.

@@ -1,234 +1,229 @@
 package registry
 
 import (
-	"slices"
+	"errors"
+	"fmt"
+	"time"
+
+	"google.golang.org/protobuf/proto"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/plan"
+	storev1 "github.com/shufflefair/shufflefair/proto/shufflefair/store/v1"
 )
 
-// A log entry is the version, the time, one of these tags, and the command's fields.
+// version is the first byte of every command and snapshot, and a message of package storev1 is the rest. A later release
+// reads what an earlier one wrote without more ado. Raise the version with any new field that an earlier release must
+// not ignore: a member that meets a higher one halts, where it would otherwise come to differ from the others.
 const (
-	tagRegister uint8 = iota + 1
-	tagSeal
-	tagCancel
-	tagEnd
-	tagCheckpoint
-	tagExpire
-	tagConfigure
-	tagFence
+	version         = 3
+	firstInProtobuf = 3
 )
+
+var errMalformed = errors.New("malformed registry data")
 
 // Encode makes a log entry of a command and the time at which to apply it.
 func Encode(now coflow.Time, command Command) []byte {
-	c := coder{buf: make([]byte, 0, 128)}
-	c.version()
-	number(&c, &now)
-	switch command := command.(type) {
+	out := &storev1.Command{Time: int64(now)}
+	switch c := command.(type) {
 	case Register:
-		write(&c, tagRegister, command, (*coder).register)
+		out.Kind = &storev1.Command_Register{Register: &storev1.Register{
+			Tenant: uint32(c.Tenant), Name: c.Name, Hosts: convert[uint32](c.Hosts), Idle: int64(c.Idle),
+			Continues: c.Continues, Generation: uint64(c.Generation),
+		}}
 	case Fence:
-		write(&c, tagFence, command, (*coder).fence)
+		out.Kind = &storev1.Command_Fence{Fence: encodeFence(c)}
 	case Seal:
-		write(&c, tagSeal, command, (*coder).sealCommand)
+		out.Kind = &storev1.Command_Seal{Seal: &storev1.SealCommand{
+			Tenant: uint32(c.By.Tenant), Admin: c.By.Admin, Coflow: uint64(c.Coflow), Seal: encodeSeal(c.Seal),
+		}}
 	case Cancel:
-		write(&c, tagCancel, command, (*coder).cancel)
+		out.Kind = &storev1.Command_Cancel{Cancel: &storev1.Cancel{
+			Tenant: uint32(c.By.Tenant), Admin: c.By.Admin, Coflow: uint64(c.Coflow), Reason: c.Reason,
+		}}
 	case End:
-		write(&c, tagEnd, command, (*coder).end)
+		out.Kind = &storev1.Command_End{End: &storev1.End{Endings: each(c, encodeEnding)}}
 	case Checkpoint:
-		c.buf = slices.Grow(c.buf, command.size())
-		write(&c, tagCheckpoint, command, (*coder).checkpoint)
+		out.Kind = &storev1.Command_Checkpoint{Checkpoint: &storev1.Checkpoint{Coflows: each(c, encodeProgress)}}
 	case Expire:
-		c.buf = append(c.buf, tagExpire)
+		out.Kind = &storev1.Command_Expire{Expire: new(storev1.Expire)}
 	case Configure:
-		write(&c, tagConfigure, command, (*coder).configure)
+		out.Kind = &storev1.Command_Configure{Configure: encodeConfigure(c)}
 	}
-	return c.buf
+	return appendMessage([]byte{version}, out)
 }
 
 // Decode is the inverse of Encode. The command shares no memory with the entry.
-func Decode(entry []byte) (now coflow.Time, command Command, err error) {
-	c := coder{buf: entry, reading: true}
-	var tag uint8
-	c.version()
-	number(&c, &now)
-	switch number(&c, &tag); tag {
-	case tagRegister:
-		command = read(&c, (*coder).register)
-	case tagFence:
-		command = read(&c, (*coder).fence)
-	case tagSeal:
-		command = read(&c, (*coder).sealCommand)
-	case tagCancel:
-		command = read(&c, (*coder).cancel)
-	case tagEnd:
-		command = read(&c, (*coder).end)
-	case tagCheckpoint:
-		command = read(&c, (*coder).checkpoint)
-	case tagExpire:
-		command = Expire{}
-	case tagConfigure:
-		command = read(&c, (*coder).configure)
-	default:
-		c.fail(errMalformed)
+func Decode(entry []byte) (coflow.Time, Command, error) {
+	var in storev1.Command
+	if err := unmarshal(entry, &in); err != nil {
+		return 0, nil, err
 	}
-	return now, command, c.finish()
+	var d decoder
+	command := d.command(&in)
+	return coflow.Time(in.Time), command, d.err
 }
 
-func write[T any](c *coder, tag uint8, v T, code func(*coder, *T)) {
-	number(c, &tag)
-	code(c, &v)
+func appendMessage(dst []byte, m proto.Message) []byte {
+	dst, err := proto.MarshalOptions{}.MarshalAppend(dst, m)
+	if err != nil { // no field is required or validated
+		panic(err)
+	}
+	return dst
 }
 
-func read[T any](c *coder, code func(*coder, *T)) (v T) {
-	code(c, &v)
-	return v
+func unmarshal(data []byte, m proto.Message) error {
+	switch {
+	case len(data) == 0:
+		return errMalformed
+	case data[0] > version:
+		return fmt.Errorf("registry data has version %d, and this build reads up to version %d: upgrade it", data[0], version)
+	case data[0] < firstInProtobuf:
+		return fmt.Errorf("registry data has version %d, which this build does not read: run the release that wrote it", data[0])
+	}
+	if err := proto.Unmarshal(data[1:], m); err != nil {
+		return fmt.Errorf("%w: %w", errMalformed, err)
+	}
+	return nil
 }
 
-func (c *coder) register(r *Register) {
-	number(c, &r.Tenant)
-	c.text(&r.Name)
-	list(c, &r.Hosts, number)
-	number(c, &r.Idle)
-	c.text(&r.Continues)
-	if c.since(2) {
-		number(c, &r.Generation)
+// A decoder turns messages into the registry's types, and remembers if one did not fit.
+type decoder struct{ err error }
+
+func (d *decoder) require(fits bool) bool {
+	if !fits {
+		d.err = errMalformed
+	}
+	return fits
+}
+
+func (d *decoder) command(in *storev1.Command) Command {
+	switch kind := in.Kind.(type) {
+	case *storev1.Command_Register:
+		c := kind.Register
+		return Register{
+			Tenant: coflow.Tenant(c.Tenant), Name: c.Name, Hosts: convert[coflow.Host](c.Hosts), Idle: time.Duration(c.Idle),
+			Continues: c.Continues, Generation: coflow.Generation(c.Generation),
+		}
+	case *storev1.Command_Fence:
+		return decodeFence(kind.Fence)
+	case *storev1.Command_Seal:
+		c := kind.Seal
+		return Seal{By: Caller{coflow.Tenant(c.Tenant), c.Admin}, Coflow: coflow.ID(c.Coflow), Seal: d.seal(c.Seal)}
+	case *storev1.Command_Cancel:
+		c := kind.Cancel
+		return Cancel{By: Caller{coflow.Tenant(c.Tenant), c.Admin}, Coflow: coflow.ID(c.Coflow), Reason: c.Reason}
+	case *storev1.Command_End:
+		return End(each(kind.End.Endings, d.ending))
+	case *storev1.Command_Checkpoint:
+		return Checkpoint(each(kind.Checkpoint.Coflows, d.progress))
+	case *storev1.Command_Expire:
+		return Expire{}
+	case *storev1.Command_Configure:
+		return d.configure(kind.Configure)
+	}
+	d.require(false)
+	return nil
+}
+
+// each maps a list, and keeps an empty one nil.
+func each[From, To any](list []From, f func(From) To) []To {
+	if len(list) == 0 {
+		return nil
+	}
+	mapped := make([]To, len(list))
+	for i, v := range list {
+		mapped[i] = f(v)
+	}
+	return mapped
+}
+
+func convert[To, From ~uint32](ids []From) []To {
+	return each(ids, func(id From) To { return To(id) })
+}
+
+// narrow is for the enumerations that take one byte in memory.
+func narrow[To ~uint8](d *decoder, n uint32) To {
+	d.require(uint32(To(n)) == n)
+	return To(n)
+}
+
+func encodeFence(f Fence) *storev1.Fence {
+	return &storev1.Fence{Tenant: uint32(f.Tenant), Generation: uint64(f.Generation)}
+}
+
+func decodeFence(f *storev1.Fence) Fence {
+	return Fence{coflow.Tenant(f.Tenant), coflow.Generation(f.Generation)}
+}
+
+func encodeSeal(s coflow.Seal) *storev1.Seal {
+	return &storev1.Seal{Flows: encodeFlows(s.Flows), Tunnels: s.Tunnels, Hosts: convert[uint32](s.Hosts)}
+}
+
+func (d *decoder) seal(s *storev1.Seal) coflow.Seal {
+	return coflow.Seal{Flows: d.flows(s.GetFlows()), Tunnels: s.GetTunnels(), Hosts: convert[coflow.Host](s.GetHosts())}
+}
+
+func encodeFlows(set coflow.FlowSet) []uint64 {
+	bounds := make([]uint64, 0, 2*len(set))
+	for _, r := range set {
+		bounds = append(bounds, uint64(r.First), uint64(r.End))
+	}
+	return bounds
+}
+
+func (d *decoder) flows(bounds []uint64) coflow.FlowSet {
+	if len(bounds) == 0 || !d.require(len(bounds)%2 == 0) {
+		return nil
+	}
+	set := make(coflow.FlowSet, len(bounds)/2)
+	for i := range set {
+		set[i] = coflow.FlowRange{First: coflow.FlowID(bounds[2*i]), End: coflow.FlowID(bounds[2*i+1])}
+	}
+	return set
+}
+
+func encodeEnding(e plan.Ending) *storev1.Ending {
+	return &storev1.Ending{Coflow: uint64(e.Coflow), State: uint32(e.State), Reason: e.Reason, Service: int64(e.Service), Busiest: int64(e.Busiest)}
+}
+
+func (d *decoder) ending(e *storev1.Ending) plan.Ending {
+	return plan.Ending{
+		Coflow: coflow.ID(e.Coflow), State: narrow[coflow.State](d, e.State), Reason: e.Reason,
+		Service: coflow.Bytes(e.Service), Busiest: coflow.Bytes(e.Busiest),
 	}
 }
 
-func (c *coder) fence(f *Fence) {
-	number(c, &f.Tenant)
-	number(c, &f.Generation)
-}
-
-func (c *coder) caller(by *Caller) {
-	number(c, &by.Tenant)
-	c.flag(&by.Admin)
-}
-
-func (c *coder) sealCommand(s *Seal) {
-	c.caller(&s.By)
-	number(c, &s.Coflow)
-	c.seal(&s.Seal)
-}
-
-func (c *coder) seal(s *coflow.Seal) {
-	list(c, &s.Flows, (*coder).flowRange)
-	c.flag(&s.Tunnels)
-	if c.since(2) {
-		list(c, &s.Hosts, number)
+func encodeProgress(p plan.Progress) *storev1.Progress {
+	counts := make([]uint64, 0, 3*len(p.Counts))
+	for _, c := range p.Counts {
+		counts = append(counts, uint64(c.Host), c.Incarnation, uint64(c.Bytes))
+	}
+	return &storev1.Progress{
+		Coflow: uint64(p.Coflow), Counts: counts, Acked: encodeFlows(p.Acked),
+		Retries: each(p.Retries, func(r plan.Retry) *storev1.Retry {
+			return &storev1.Retry{Flow: uint64(r.Flow), Begun: r.Begun, Over: r.Over}
+		}),
 	}
 }
 
-func (c *coder) flowRange(r *coflow.FlowRange) {
-	number(c, &r.First)
-	number(c, &r.End)
-}
-
-func (c *coder) cancel(x *Cancel) {
-	c.caller(&x.By)
-	number(c, &x.Coflow)
-	c.text(&x.Reason)
-}
-
-func (c *coder) end(endings *End) {
-	list(c, endings, func(c *coder, e *plan.Ending) {
-		number(c, &e.Coflow)
-		number(c, &e.State)
-		c.text(&e.Reason)
-		number(c, &e.Service)
-		number(c, &e.Busiest)
-	})
-}
-
-// size is a guess, to spare a long entry from growing by steps.
-func (saved Checkpoint) size() (bytes int) {
-	for _, p := range saved {
-		bytes += 8 + 18*len(p.Counts) + 4*len(p.Acked)
-	}
-	return bytes
-}
-
-func (c *coder) checkpoint(saved *Checkpoint) { list(c, saved, (*coder).progress) }
-
-func (c *coder) progress(p *plan.Progress) {
-	number(c, &p.Coflow)
-	list(c, &p.Counts, func(c *coder, count *plan.Count) {
-		number(c, &count.Host)
-		number(c, &count.Incarnation)
-		number(c, &count.Bytes)
-	})
-	list(c, &p.Acked, (*coder).flowRange)
-	if c.since(2) {
-		list(c, &p.Retries, func(c *coder, r *plan.Retry) {
-			number(c, &r.Flow)
-			number(c, &r.Begun)
-			number(c, &r.Over)
-		})
+func (d *decoder) progress(p *storev1.Progress) plan.Progress {
+	return plan.Progress{
+		Coflow: coflow.ID(p.GetCoflow()), Counts: d.counts(p.GetCounts()), Acked: d.flows(p.GetAcked()),
+		Retries: each(p.GetRetries(), func(r *storev1.Retry) plan.Retry {
+			return plan.Retry{Flow: coflow.FlowID(r.Flow), Begun: r.Begun, Over: r.Over}
+		}),
 	}
 }
 
-func (c *coder) configure(x *Configure) {
-	number(c, &x.Revision)
-	number(c, &x.Epoch)
-	optional(c, &x.Settings, (*coder).settings)
-	optional(c, &x.Limits, (*coder).limits)
-	list(c, &x.Admins, (*coder).token)
-	optional(c, &x.Invited, (*coder).invitations)
-	optional(c, &x.Added, (*coder).members)
-	list(c, &x.Tenants, (*coder).tenant)
-	list(c, &x.Hosts, (*coder).host)
-	list(c, &x.RemoveTenants, number)
-	list(c, &x.RemoveHosts, number)
-}
-
-func (c *coder) settings(s *coflow.Settings) {
-	number(c, &s.Policy)
-	number(c, &s.Variant)
-	fraction(c, &s.Slice)
-	fraction(c, &s.Scale)
-	number(c, &s.Lease)
-}
-
-func (c *coder) limits(l *Limits) {
-	number(c, &l.Active)
-	number(c, &l.TenantActive)
-	number(c, &l.TenantQueued)
-	number(c, &l.Retained)
-	number(c, &l.QueueFor)
-	number(c, &l.IdleFor)
-	number(c, &l.RetainFor)
-}
-
-func (c *coder) tenant(t *Tenant) {
-	number(c, &t.ID)
-	c.text(&t.Name)
-	fraction(c, &t.Weight)
-	number(c, &t.MaxActive)
-	number(c, &t.MaxQueued)
-	list(c, &t.Tokens, (*coder).token)
-}
-
-func (c *coder) host(h *Host) {
-	number(c, &h.ID)
-	c.text(&h.Name)
-	c.text(&h.Address)
-	fraction(c, &h.Capacity)
-	c.flag(&h.Draining)
-	c.token(&h.JoinKey)
-}
-
-func (c *coder) invitations(all *[]Invitation) {
-	list(c, all, func(c *coder, i *Invitation) {
-		c.token(&i.Token)
-		c.text(&i.Host)
-		number(c, &i.Expires)
-	})
-}
-
-func (c *coder) members(all *[]Member) {
-	list(c, all, func(c *coder, m *Member) {
-		c.text(&m.Name)
-		c.text(&m.Agents)
-	})
+func (d *decoder) counts(numbers []uint64) []plan.Count {
+	if len(numbers) == 0 || !d.require(len(numbers)%3 == 0) {
+		return nil
+	}
+	counts := make([]plan.Count, len(numbers)/3)
+	for i := range counts {
+		counts[i] = plan.Count{Host: coflow.Host(numbers[3*i]), Incarnation: numbers[3*i+1], Bytes: coflow.Bytes(numbers[3*i+2])}
+		d.require(uint64(counts[i].Host) == numbers[3*i])
+	}
+	return counts
 }

@@ -82,10 +82,3 @@ func TestNoCopyOverturnsAFinalAnswer(t *testing.T) {
 		}
 	})
 }
-
-func TestAnEntryOfTheFirstVersionIsStillRead(t *testing.T) {
-	_, command, err := Decode([]byte{1, 0, tagRegister, 7, 1, 'x', 0, 0, 0})
-	if reg, _ := command.(Register); err != nil || reg.Tenant != 7 || reg.Name != "x" || reg.Generation != 0 {
-		t.Errorf("got %+v, %v", command, err)
-	}
-}

@@ -2,6 +2,7 @@ package registry
 
 import (
 	"cmp"
+	"encoding/binary"
 	"fmt"
 	"hash/crc64"
 	"slices"
@@ -81,13 +82,22 @@ type Seal struct {
 
 var sealTable = crc64.MakeTable(crc64.ECMA)
 
+// digest is kept on disk, so it must stay the same for every seal that an earlier release could make. Protobuf does not
+// promise equal bytes across releases.
 func (s Seal) digest() uint64 {
-	encoded := coder{format: 1} // Seals that were made before they could name hosts keep their digests.
-	if len(s.Seal.Hosts) > 0 {
-		encoded.format = 2
+	text := binary.AppendUvarint(nil, uint64(len(s.Seal.Flows)))
+	for _, bound := range encodeFlows(s.Seal.Flows) {
+		text = binary.AppendUvarint(text, bound)
 	}
-	encoded.seal(&s.Seal)
-	return crc64.Checksum(encoded.buf, sealTable)
+	if s.Seal.Tunnels {
+		text = append(text, 1)
+	} else {
+		text = append(text, 0)
+	}
+	for _, h := range s.Seal.Hosts {
+		text = binary.AppendUvarint(text, uint64(h))
+	}
+	return crc64.Checksum(text, sealTable)
 }
 
 // CheckSeal returns the error that applying s would give, or else the coflow as it is.

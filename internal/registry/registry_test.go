@@ -3,6 +3,7 @@ package registry
 import (
 	"errors"
 	"fmt"
+	"os"
 	"reflect"
 	"strings"
 	"testing"
@@ -184,10 +185,53 @@ func TestEveryFieldIsEncoded(t *testing.T) {
 		}
 	}
 	live := &record{Coflow: filled[Coflow](), digest: 2, live: &liveState{[]coflow.Host{3}, 4, filled[coflow.Seal](), filled[plan.Progress]()}}
-	snapshot := &Snapshot{setup: filled[*Setup](), lastID: 5, live: []*record{live}, ended: []*record{{}}}
-	c, decoded := coder{buf: snapshot.Encode(), reading: true}, &Snapshot{setup: new(Setup)}
-	if c.snapshot(decoded); c.finish() != nil || !reflect.DeepEqual(decoded, snapshot) {
-		t.Errorf("the snapshot came back as %+v, %v", decoded.setup, c.err)
+	snapshot := &Snapshot{setup: filled[*Setup](), lastID: 5, live: []*record{live}, ended: []*record{{}}, fences: filled[[]Fence]()}
+	if decoded, err := decodeSnapshot(snapshot.Encode()); err != nil || !reflect.DeepEqual(decoded, snapshot) {
+		t.Errorf("the snapshot came back as %+v, %v", decoded, err)
+	}
+}
+
+// The file was written by release 0.1.0, from a snapshot in which every field has a value of its own.
+func TestASnapshotOfVersion1IsRead(t *testing.T) {
+	data, err := os.ReadFile("testdata/version1.snapshot")
+	if err != nil {
+		t.Fatal(err)
+	}
+	seal := Seal{Seal: coflow.Seal{Flows: coflow.FlowSet{{First: 50, End: 510}}, Tunnels: true}}
+	want := &Snapshot{
+		setup: &Setup{
+			Revision: 1, Epoch: 2, Settings: coflow.Settings{Policy: 3, Slice: 0.4, Scale: 5, Lease: 6}, Limits: Limits{7, 8, 9, 10, 11, 12, 13},
+			Admins: []TokenHash{{14}}, Invited: []Invitation{{TokenHash{15}, "16", 17}}, Added: []Member{{"18", "19"}},
+			Tenants:       []Tenant{{ID: 20, Name: "21", Weight: 22, MaxActive: 23, MaxQueued: 24, Tokens: []TokenHash{{25}}}},
+			Hosts:         []Host{{ID: 26, Name: "27", Address: "28", Capacity: 29, Draining: true, JoinKey: TokenHash{30}}},
+			FormerTenants: []coflow.Tenant{31}, FormerHosts: []coflow.Host{32},
+		},
+		lastID: 33,
+		live: []*record{{
+			Coflow: Coflow{
+				ID: 34, Tenant: 35, Name: "36", State: 37, Reason: "38", Width: 39, Inherited: 40, Service: 41, Busiest: 42,
+				Sealed: true, Flows: 43, RegisteredAt: 44, AdmittedAt: 45, EndedAt: 46,
+			},
+			digest: seal.digest(),
+			live: &liveState{hosts: []coflow.Host{48}, idle: 49, seal: seal.Seal, progress: plan.Progress{
+				Coflow: 52, Counts: []plan.Count{{Host: 53, Incarnation: 54, Bytes: 55}}, Acked: coflow.FlowSet{{First: 56, End: 57}},
+			}},
+		}},
+		ended: []*record{{Coflow: Coflow{ID: 58}}},
+	}
+	if got, err := decodeSnapshot(data); err != nil || !reflect.DeepEqual(got, want) {
+		t.Errorf("got %+v, %v", got, err)
+	}
+	for n := range data {
+		if _, err := decodeSnapshot(data[:n]); err == nil {
+			t.Errorf("%d bytes of it were accepted", n)
+		}
+	}
+}
+
+func TestAReasonNeedNotBeText(t *testing.T) {
+	if _, got, err := Decode(Encode(0, Cancel{Reason: "\xff"})); err != nil || got != (Cancel{Reason: "\xff"}) {
+		t.Errorf("got %+v, %v", got, err)
 	}
 }
 
@@ -236,6 +280,8 @@ func FuzzDecode(f *testing.F) {
 
 func FuzzRestore(f *testing.F) {
 	f.Add(busy(f).Snapshot().Encode())
+	old, _ := os.ReadFile("testdata/version1.snapshot")
+	f.Add(old)
 	f.Fuzz(func(t *testing.T, data []byte) {
 		r, err := Restore(data)
 		if err != nil {
@@ -263,6 +309,23 @@ func BenchmarkLife(b *testing.B) {
 		step(Seal{Coflow: id, Seal: coflow.Seal{Flows: coflow.FirstFlows(9)}})
 		step(End{{Coflow: id, State: coflow.Complete}})
 	}
+}
+
+// BenchmarkCheckpoint is the encoding and decoding of 1,000 coflows' progress on 30 hosts each.
+func BenchmarkCheckpoint(b *testing.B) {
+	saved := make(Checkpoint, 1000)
+	for i := range saved {
+		saved[i] = plan.Progress{Coflow: coflow.ID(i), Acked: coflow.FirstFlows(i)}
+		for h := range coflow.Host(30) {
+			saved[i].Counts = append(saved[i].Counts, plan.Count{Host: 60 * h, Incarnation: 1 << 60, Bytes: 1 << 30})
+		}
+	}
+	for b.Loop() {
+		if _, _, err := Decode(Encode(0, saved)); err != nil {
+			b.Fatal(err)
+		}
+	}
+	b.ReportMetric(float64(len(Encode(0, saved))), "bytes")
 }
 
 // BenchmarkHoldUp is what keeps the log from being applied, with as many ended coflows as a busy cluster keeps.

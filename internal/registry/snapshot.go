@@ -3,8 +3,10 @@ package registry
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
+	storev1 "github.com/shufflefair/shufflefair/proto/shufflefair/store/v1"
 )
 
 // A Snapshot is the registry at one moment. It may be encoded while further commands are applied.
@@ -33,16 +35,21 @@ func (r *Registry) Snapshot() *Snapshot {
 // Encode gives equal bytes for equal states.
 func (s *Snapshot) Encode() []byte {
 	slices.SortFunc(s.live, byID)
-	c := coder{buf: make([]byte, 0, 80*len(s.ended)+512*len(s.live))} // about what they take
-	c.snapshot(s)
-	return c.buf
+	data := append(make([]byte, 0, 100*len(s.ended)+512*len(s.live)), version) // about what they take
+	data = appendMessage(data, &storev1.Registry{
+		Setup: encodeSetup(s.setup), LastId: uint64(s.lastID), Fences: each(s.fences, encodeFence), Live: each(s.live, encodeRecord),
+	})
+	// Messages that are laid end to end merge, so the many ended coflows need not all be converted at once.
+	for some := range slices.Chunk(s.ended, 256) {
+		data = appendMessage(data, &storev1.Registry{Ended: each(some, encodeRecord)})
+	}
+	return data
 }
 
 // Restore makes a registry from an encoded snapshot.
 func Restore(data []byte) (*Registry, error) {
-	c, s := coder{buf: data, reading: true}, Snapshot{setup: new(Setup)}
-	c.snapshot(&s)
-	if err := c.finish(); err != nil {
+	s, err := decodeSnapshot(data)
+	if err != nil {
 		return nil, err
 	}
 	if !ascending(s.setup.Tenants) || !ascending(s.setup.Hosts) || !slices.IsSortedFunc(s.live, byID) {
@@ -101,55 +108,45 @@ func ascending[ID ~uint32, E entry[ID]](entries []E) bool {
 	return true
 }
 
-func (c *coder) snapshot(s *Snapshot) {
-	c.version()
-	c.setup(s.setup)
-	number(c, &s.lastID)
-	list(c, &s.live, (*coder).record)
-	list(c, &s.ended, (*coder).record)
-	if c.since(2) {
-		list(c, &s.fences, (*coder).fence)
+func decodeSnapshot(data []byte) (*Snapshot, error) {
+	if len(data) > 0 && data[0] == 1 {
+		return decodeVersion1(data)
 	}
+	var in storev1.Registry
+	if err := unmarshal(data, &in); err != nil {
+		return nil, err
+	}
+	var d decoder
+	s := &Snapshot{
+		setup: d.setup(in.Setup), lastID: coflow.ID(in.LastId), fences: each(in.Fences, decodeFence),
+		live: each(in.Live, d.record), ended: each(in.Ended, d.record),
+	}
+	return s, d.err
 }
 
-func (c *coder) setup(s *Setup) {
-	number(c, &s.Revision)
-	number(c, &s.Epoch)
-	c.settings(&s.Settings)
-	c.limits(&s.Limits)
-	list(c, &s.Admins, (*coder).token)
-	c.invitations(&s.Invited)
-	c.members(&s.Added)
-	list(c, &s.Tenants, (*coder).tenant)
-	list(c, &s.Hosts, (*coder).host)
-	list(c, &s.FormerTenants, number)
-	list(c, &s.FormerHosts, number)
+func encodeRecord(r *record) *storev1.Coflow {
+	out := &storev1.Coflow{
+		Id: uint64(r.ID), Tenant: uint32(r.Tenant), Name: r.Name, State: uint32(r.State), Reason: r.Reason, Width: r.Width,
+		Inherited: int64(r.Inherited), Service: int64(r.Service), Busiest: int64(r.Busiest), Sealed: r.Sealed, Flows: r.Flows,
+		RegisteredAt: int64(r.RegisteredAt), AdmittedAt: int64(r.AdmittedAt), EndedAt: int64(r.EndedAt), SealDigest: r.digest,
+	}
+	if l := r.live; l != nil {
+		out.Unfinished = &storev1.Unfinished{
+			Hosts: convert[uint32](l.hosts), Idle: int64(l.idle), Seal: encodeSeal(l.seal), Progress: encodeProgress(l.progress),
+		}
+	}
+	return out
 }
 
-func (c *coder) record(p **record) {
-	if c.reading {
-		*p = new(record)
+func (d *decoder) record(in *storev1.Coflow) *record {
+	r := &record{digest: in.SealDigest, Coflow: Coflow{
+		ID: coflow.ID(in.Id), Tenant: coflow.Tenant(in.Tenant), Name: in.Name, State: narrow[coflow.State](d, in.State),
+		Reason: in.Reason, Width: in.Width, Sealed: in.Sealed, Flows: in.Flows,
+		Inherited: coflow.Bytes(in.Inherited), Service: coflow.Bytes(in.Service), Busiest: coflow.Bytes(in.Busiest),
+		RegisteredAt: coflow.Time(in.RegisteredAt), AdmittedAt: coflow.Time(in.AdmittedAt), EndedAt: coflow.Time(in.EndedAt),
+	}}
+	if u := in.Unfinished; u != nil {
+		r.live = &liveState{hosts: convert[coflow.Host](u.Hosts), idle: time.Duration(u.Idle), seal: d.seal(u.Seal), progress: d.progress(u.Progress)}
 	}
-	r := *p
-	number(c, &r.ID)
-	number(c, &r.Tenant)
-	c.text(&r.Name)
-	number(c, &r.State)
-	c.text(&r.Reason)
-	number(c, &r.Width)
-	number(c, &r.Inherited)
-	number(c, &r.Service)
-	c.flag(&r.Sealed)
-	number(c, &r.Flows)
-	number(c, &r.RegisteredAt)
-	number(c, &r.AdmittedAt)
-	number(c, &r.EndedAt)
-	number(c, &r.Busiest)
-	number(c, &r.digest)
-	optional(c, &r.live, func(c *coder, l *liveState) {
-		list(c, &l.hosts, number)
-		number(c, &l.idle)
-		c.seal(&l.seal)
-		c.progress(&l.progress)
-	})
+	return r
 }

@@ -1,0 +1,116 @@
+package registry
+
+import (
+	"time"
+
+	"github.com/shufflefair/shufflefair/internal/coflow"
+	storev1 "github.com/shufflefair/shufflefair/proto/shufflefair/store/v1"
+)
+
+func encodeConfigure(c Configure) *storev1.Configure {
+	out := &storev1.Configure{
+		Revision: c.Revision, Epoch: c.Epoch, Admins: each(c.Admins, encodeToken),
+		Tenants: each(c.Tenants, encodeTenant), Hosts: each(c.Hosts, encodeHost),
+		RemoveTenants: convert[uint32](c.RemoveTenants), RemoveHosts: convert[uint32](c.RemoveHosts),
+	}
+	if s := c.Settings; s != nil {
+		out.Settings = &storev1.Settings{Policy: uint32(s.Policy), Slice: s.Slice, Scale: s.Scale, Lease: int64(s.Lease)}
+		out.Settings.Variant = uint32(s.Variant)
+	}
+	if l := c.Limits; l != nil {
+		out.Limits = &storev1.Limits{
+			Active: int64(l.Active), TenantActive: int64(l.TenantActive), TenantQueued: int64(l.TenantQueued), Retained: int64(l.Retained),
+			QueueFor: int64(l.QueueFor), IdleFor: int64(l.IdleFor), RetainFor: int64(l.RetainFor),
+		}
+	}
+	if c.Invited != nil {
+		out.Invited = &storev1.Invitations{All: each(*c.Invited, func(i Invitation) *storev1.Invitation {
+			return &storev1.Invitation{Token: encodeToken(i.Token), Host: i.Host, Expires: i.Expires}
+		})}
+	}
+	if c.Added != nil {
+		out.Added = &storev1.AddedMembers{All: each(*c.Added, func(m Member) *storev1.AddedMember {
+			return &storev1.AddedMember{Name: m.Name, Agents: m.Agents}
+		})}
+	}
+	return out
+}
+
+func (d *decoder) configure(in *storev1.Configure) Configure {
+	c := Configure{
+		Revision: in.Revision, Epoch: in.Epoch, Admins: each(in.Admins, d.token),
+		Tenants: each(in.Tenants, d.tenant), Hosts: each(in.Hosts, d.host),
+		RemoveTenants: convert[coflow.Tenant](in.RemoveTenants), RemoveHosts: convert[coflow.Host](in.RemoveHosts),
+	}
+	if s := in.Settings; s != nil {
+		c.Settings = &coflow.Settings{Policy: narrow[coflow.Policy](d, s.Policy), Slice: s.Slice, Scale: s.Scale, Lease: time.Duration(s.Lease)}
+		c.Settings.Variant = narrow[coflow.Variant](d, s.Variant)
+	}
+	if l := in.Limits; l != nil {
+		c.Limits = &Limits{
+			Active: int(l.Active), TenantActive: int(l.TenantActive), TenantQueued: int(l.TenantQueued), Retained: int(l.Retained),
+			QueueFor: time.Duration(l.QueueFor), IdleFor: time.Duration(l.IdleFor), RetainFor: time.Duration(l.RetainFor),
+		}
+	}
+	if in.Invited != nil {
+		c.Invited = new(each(in.Invited.All, func(i *storev1.Invitation) Invitation {
+			return Invitation{Token: d.token(i.Token), Host: i.Host, Expires: i.Expires}
+		}))
+	}
+	if in.Added != nil {
+		c.Added = new(each(in.Added.All, func(m *storev1.AddedMember) Member { return Member{Name: m.Name, Agents: m.Agents} }))
+	}
+	return c
+}
+
+func encodeSetup(s *Setup) *storev1.Configure {
+	return encodeConfigure(Configure{
+		Revision: s.Revision, Epoch: s.Epoch, Settings: &s.Settings, Limits: &s.Limits, Admins: s.Admins, Invited: &s.Invited, Added: &s.Added,
+		Tenants: s.Tenants, Hosts: s.Hosts, RemoveTenants: s.FormerTenants, RemoveHosts: s.FormerHosts,
+	})
+}
+
+func (d *decoder) setup(in *storev1.Configure) *Setup {
+	if !d.require(in.GetSettings() != nil && in.Limits != nil && in.Invited != nil && in.Added != nil) {
+		return nil
+	}
+	c := d.configure(in)
+	return &Setup{
+		Revision: c.Revision, Epoch: c.Epoch, Settings: *c.Settings, Limits: *c.Limits, Admins: c.Admins, Invited: *c.Invited, Added: *c.Added,
+		Tenants: c.Tenants, Hosts: c.Hosts, FormerTenants: c.RemoveTenants, FormerHosts: c.RemoveHosts,
+	}
+}
+
+func encodeToken(t TokenHash) []byte { return t[:] }
+
+func (d *decoder) token(text []byte) (t TokenHash) {
+	d.require(len(text) == len(t))
+	copy(t[:], text)
+	return t
+}
+
+func encodeTenant(t Tenant) *storev1.Tenant {
+	return &storev1.Tenant{
+		Id: uint32(t.ID), Name: t.Name, Weight: t.Weight,
+		MaxActive: int64(t.MaxActive), MaxQueued: int64(t.MaxQueued), Tokens: each(t.Tokens, encodeToken),
+	}
+}
+
+func (d *decoder) tenant(t *storev1.Tenant) Tenant {
+	return Tenant{
+		ID: coflow.Tenant(t.Id), Name: t.Name, Weight: t.Weight,
+		MaxActive: int(t.MaxActive), MaxQueued: int(t.MaxQueued), Tokens: each(t.Tokens, d.token),
+	}
+}
+
+func encodeHost(h Host) *storev1.Host {
+	return &storev1.Host{
+		Id: uint32(h.ID), Name: h.Name, Address: h.Address, Capacity: float64(h.Capacity), Draining: h.Draining, JoinKey: encodeToken(h.JoinKey),
+	}
+}
+
+func (d *decoder) host(h *storev1.Host) Host {
+	return Host{
+		ID: coflow.Host(h.Id), Name: h.Name, Address: h.Address, Capacity: coflow.Rate(h.Capacity), Draining: h.Draining, JoinKey: d.token(h.JoinKey),
+	}
+}
