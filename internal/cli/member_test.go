@@ -9,6 +9,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -144,6 +145,45 @@ func TestRunbookReplacesAMember(t *testing.T) {
 	d.must(err)
 	if status.Leader != "c3" || len(status.Members) != 3 || !d.remembers(before) {
 		t.Fatalf("the cluster is %v", status)
+	}
+}
+
+func TestRunbookRestartsAMemberWhileAnotherIsDown(t *testing.T) {
+	d := newDrill(t)
+	start := func() (interrupt func()) {
+		ctx, cancel := context.WithCancel(d.ctx)
+		var daemon sync.WaitGroup
+		daemon.Go(func() { Run(ctx, d.on("c1", "coordinator"), nil, io.Discard, d.Output()) })
+		interrupt = func() {
+			cancel()
+			daemon.Wait()
+		}
+		d.Cleanup(interrupt)
+		return interrupt
+	}
+	before := d.shuffle("before")
+	d.strike(fault.KillMember, 1)
+	interrupt := start()
+	d.awaitHealth()
+	d.strike(fault.KillMember, 0)
+	during := d.shuffle("during")
+	interrupt()
+	start()
+	d.shuffle("after")
+	if !d.remembers(before) || !d.remembers(during) {
+		t.Fatal("a coflow was lost")
+	}
+}
+
+// awaitHealth returns once no member shows a problem.
+func (d drill) awaitHealth() {
+	for {
+		status, err := d.Admin.Admin().GetStatus(d.ctx, &apiv1.GetStatusRequest{})
+		d.must(err)
+		if !slices.ContainsFunc(status.Members, func(m *apiv1.Member) bool { return m.Problem != "" }) {
+			return
+		}
+		time.Sleep(10 * time.Millisecond)
 	}
 }
 
