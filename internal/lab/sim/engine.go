@@ -12,6 +12,9 @@ import (
 // and run in parallel. Each node takes its events in an order of (time, sender, sender's count), and so the result does
 // not depend on the number of threads. A thread that has nothing to do sleeps, so that runs can share a machine.
 
+// nodesPerThread is how many nodes must have work in a window for it to be worth waking one more thread.
+const nodesPerThread = 200
+
 // A node is a host, or the one that holds the coordinators and the jobs.
 type node interface {
 	// deliver takes an event that lies in the future.
@@ -28,6 +31,7 @@ type shard struct {
 	next    []coflow.Time // by node
 	mail    [2][][]event  // to each shard; one set is written while the other is read
 	soonest coflow.Time   // of its nodes and its mail
+	ran     int           // how many of its nodes had something to do in the last window
 	claimed atomic.Uint64 // the last window in which a thread took it
 	_       [64]byte      // keeps neighbours off its cache line
 }
@@ -38,6 +42,8 @@ type engine struct {
 	shardOf []int32 // by node
 	end     coflow.Time
 
+	nodesPerThread int
+
 	window   atomic.Uint64
 	_        [64]byte
 	pending  atomic.Int64
@@ -47,7 +53,7 @@ type engine struct {
 
 // newEngine deals all nodes but the last evenly to so many shards, and gives the last one its own.
 func newEngine(nodes, threads int, hop time.Duration) *engine {
-	e := &engine{hop: hop, shardOf: make([]int32, nodes), finished: make(bell, 1)}
+	e := &engine{hop: hop, shardOf: make([]int32, nodes), finished: make(bell, 1), nodesPerThread: nodesPerThread}
 	for i := range threads + 1 {
 		first, end := (nodes-1)*i/threads, min((nodes-1)*(i+1)/threads, nodes)
 		if i == threads {
@@ -93,11 +99,13 @@ func (s *shard) run(index int, window uint64) {
 		*box = (*box)[:0]
 	}
 	s.soonest = coflow.Never
+	s.ran = 0
 	end := s.engine.end
 	for n, next := range s.next {
 		if next < end {
 			next = s.nodes[n].run(end)
 			s.next[n] = next
+			s.ran++
 		}
 		s.soonest = min(s.soonest, next)
 	}
@@ -117,19 +125,21 @@ func (e *engine) run(done func(now coflow.Time) bool) coflow.Time {
 			}
 		})
 	}
+	ran := 0 // nodes, in the last window
 	for now := coflow.Time(0); !done(now); {
 		e.end = now + e.hop
 		e.pending.Store(int64(len(e.shards)))
 		window := e.window.Add(1)
-		for _, b := range bells {
+		for _, b := range bells[:min(ran/e.nodesPerThread, len(bells))] {
 			b.ring()
 		}
 		e.work(0, window)
 		for e.pending.Load() > 0 {
 			e.finished.wait()
 		}
-		now = coflow.Never
+		now, ran = coflow.Never, 0
 		for _, s := range e.shards {
+			ran += s.ran
 			now = min(now, s.soonest)
 		}
 	}

@@ -41,9 +41,7 @@ const (
 	abandonAfter = 10 * time.Minute
 	maxProbes    = 1000
 	maxDrift     = 200e-6
-	// hostsPerThread is the least work that pays for waking a thread in each window.
-	hostsPerThread = 100
-	maxThreads     = 16
+	maxThreads   = 16
 )
 
 // Config says what to simulate.
@@ -67,6 +65,7 @@ type Config struct {
 	Progress func(virtual time.Duration, ended int) // optional; called now and then
 
 	longestTrip time.Duration // of a healthy path, where an impairment makes that longer than RoundTrip
+	eager       bool          // every thread is woken for every window, however little there is to do
 }
 
 // Validate says what is wrong with the settings and timings, if anything.
@@ -153,7 +152,7 @@ func newSimulation(c Config) (*simulation, error) {
 	c.RoundTrip, c.Commit = cmp.Or(c.RoundTrip, DefaultRoundTrip), cmp.Or(c.Commit, DefaultCommit)
 	c.Drift = cmp.Or(c.Drift, DefaultDrift)
 	hosts := c.Workload.Hosts
-	c.Threads = min(cmp.Or(c.Threads, max(1, min(runtime.GOMAXPROCS(0), hosts/hostsPerThread, maxThreads))), hosts)
+	c.Threads = min(cmp.Or(c.Threads, max(1, min(runtime.GOMAXPROCS(0), hosts/nodesPerThread, maxThreads))), hosts)
 	w := &world{Config: c, settings: cmp.Or(c.Settings, coflow.DefaultSettings()), hop: c.RoundTrip / 2}
 	w.settings.Scale, w.direct = c.Workload.Scale, []time.Duration{w.hop}
 	w.late = fault.Has(c.Faults, fault.LateRequests)
@@ -164,6 +163,9 @@ func newSimulation(c Config) (*simulation, error) {
 		}
 	}
 	s := &simulation{world: w, engine: newEngine(hosts+1, c.Threads, w.hop), about: w.describe()}
+	if c.eager {
+		s.engine.nodesPerThread = 1
+	}
 	s.audit = audit.New(s.about)
 	for id := range coflow.Host(hosts) {
 		s.machines = append(s.machines, s.newMachine(id))

@@ -42,7 +42,7 @@ func TestOneSeedGivesOneResultOnAnyThreads(t *testing.T) {
 	c := scenario(t, "peak", 8, 3*time.Second, 1, "brief")
 	c.Chaos = true
 	one := play(t, c)
-	c.Threads = 2
+	c.Threads, c.eager = 2, true
 	if two := play(t, c); !reflect.DeepEqual(one.Outcomes, two.Outcomes) {
 		t.Error("two threads gave another result")
 	}
