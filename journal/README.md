@@ -39,8 +39,8 @@ code existed, with an ideal fluid model and small prototypes.
 - [Testing what operators and attackers do](operating-it.md)
 
 **Knowing that it works**
-- [The baseline](baseline.md)
-- [Simulating every frame of 2,000 hosts](the-simulator.md)
+- [The baseline](baseline.md), and [the other policies at their best](honest-baselines.md)
+- [Simulating every frame of 2,000 hosts](the-simulator.md), and [sieges in virtual time](sieges-in-virtual-time.md)
 - [Auditing half a billion frames](auditing-at-scale.md), [can the audit fail?](can-the-audit-fail.md), and [what a verdict may say](what-a-verdict-may-say.md)
 - [Faults without root, and a stopwatch that can be trusted](the-test-bed.md)
 - [Why the kernel counted more than the gates](the-kernels-count.md)

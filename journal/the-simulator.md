@@ -11,7 +11,7 @@ meet. Each host takes its events in the order of (time, sender, sender's count),
 
 A window is some tens of microseconds of work, far too short to sleep between, so threads spin. A thread that finishes takes any shard that no one
 has begun, which keeps a descheduled thread from stopping the rest unless it is in the middle of one. On a machine with more runnable
-threads than cores it still is often enough, and `--threads 1` is then faster.
+threads than cores it still is often enough, and `--threads 1` is then faster. ([They now sleep](sieges-in-virtual-time.md#threads-that-sleep).)
 
 On a virtual machine of 8 cores, 2,000 hosts took 130 and 149 s, and 6.9 GB with the audit. 400 hosts take 55 to 85 s on one thread.
 
