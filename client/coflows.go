@@ -48,6 +48,10 @@ type Coflow struct {
 	Service   int64  `json:"service_bytes"`   // delivered as of the last durable checkpoint, or in all once complete
 	Inherited int64  `json:"inherited_bytes"` // see Registration.Continues
 
+	// Provisional says that the registration is not yet durable; see Registration.Provisional and Durable.
+	Provisional bool `json:"provisional,omitempty"`
+	redemption  *redemption
+
 	RegisteredAt time.Time `json:"registered_at"`
 	AdmittedAt   time.Time `json:"admitted_at,omitzero"`
 	EndedAt      time.Time `json:"ended_at,omitzero"`
@@ -65,10 +69,14 @@ type Registration struct {
 	Continues string
 	// Tenant is for an administrator, who registers on a tenant's behalf.
 	Tenant string
+	// Provisional lets the answer come before the registration is durable, so that a small shuffle need not wait for a
+	// commit. Such a coflow is admitted, and its ticket and ID can be used at once. This client makes it durable in the
+	// background, through a failover too, so keep the client open until then. Coflow.Durable waits for that.
+	Provisional bool
 }
 
 func (r Registration) request() *apiv1.RegisterRequest {
-	request := &apiv1.RegisterRequest{Name: r.Name, Hosts: r.Hosts, Continues: r.Continues, Tenant: r.Tenant}
+	request := &apiv1.RegisterRequest{Name: r.Name, Hosts: r.Hosts, Continues: r.Continues, Tenant: r.Tenant, Provisional: r.Provisional}
 	if r.Name == "" {
 		request.Name = rand.Text()
 	}
@@ -153,17 +161,17 @@ func (c *Client) seal(ctx context.Context, id ID, s Seal, wait *durationpb.Durat
 	for _, r := range s.Flows {
 		request.Ranges = append(request.Ranges, &apiv1.FlowRange{First: uint64(r.First), End: uint64(r.End)})
 	}
-	return c.ask(ctx, apiv1.CoflowServiceSealProcedure, request, new(apiv1.SealResponse))
+	return c.askAbout(ctx, id, apiv1.CoflowServiceSealProcedure, request, new(apiv1.SealResponse))
 }
 
 // Cancel ends a coflow and its flows. If it has ended already, the result tells how.
 func (c *Client) Cancel(ctx context.Context, id ID, reason string) (Coflow, error) {
-	return c.ask(ctx, apiv1.CoflowServiceCancelProcedure, &apiv1.CancelRequest{Id: uint64(id), Reason: reason}, new(apiv1.CancelResponse))
+	return c.askAbout(ctx, id, apiv1.CoflowServiceCancelProcedure, &apiv1.CancelRequest{Id: uint64(id), Reason: reason}, new(apiv1.CancelResponse))
 }
 
 // Get looks a coflow up. It reflects every change that was acknowledged before the call.
 func (c *Client) Get(ctx context.Context, id ID) (Coflow, error) {
-	return c.ask(ctx, apiv1.CoflowServiceGetProcedure, &apiv1.GetRequest{Id: uint64(id)}, new(apiv1.GetResponse))
+	return c.askAbout(ctx, id, apiv1.CoflowServiceGetProcedure, &apiv1.GetRequest{Id: uint64(id)}, new(apiv1.GetResponse))
 }
 
 // Find is Get by name. Only an administrator needs to name the tenant.
@@ -189,7 +197,7 @@ func (c *Client) untilEnded(ctx context.Context, id ID, cf Coflow, err error) (C
 
 func (c *Client) wait(ctx context.Context, id ID, untilAdmitted bool) (Coflow, error) {
 	request := &apiv1.WaitRequest{Id: uint64(id), UntilAdmitted: untilAdmitted, Timeout: longWait()}
-	return c.ask(ctx, apiv1.CoflowServiceWaitProcedure, request, new(apiv1.WaitResponse))
+	return c.askAbout(ctx, id, apiv1.CoflowServiceWaitProcedure, request, new(apiv1.WaitResponse))
 }
 
 // longWait is long since the connection has its own pings, and uneven so that the waits which a failover has made begin
@@ -252,7 +260,7 @@ func coflowOf(cf *apiv1.Coflow) Coflow {
 	}
 	return Coflow{
 		ID: ID(cf.GetId()), Tenant: cf.GetTenant(), Name: cf.GetName(), State: State(cf.GetState()), Reason: cf.GetReason(),
-		Ticket: cf.GetTicket(), Sealed: cf.GetSealed(), Flows: cf.GetFlows(), Width: int(cf.GetWidth()),
+		Provisional: cf.GetProvisional(), Ticket: cf.GetTicket(), Sealed: cf.GetSealed(), Flows: cf.GetFlows(), Width: int(cf.GetWidth()),
 		Service: cf.GetServiceBytes(), Inherited: cf.GetInheritedBytes(),
 		RegisteredAt: when(cf.GetRegisteredAt()), AdmittedAt: when(cf.GetAdmittedAt()), EndedAt: when(cf.GetEndedAt()),
 	}

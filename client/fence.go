@@ -80,7 +80,11 @@ func (c *Client) register(ctx context.Context, request *apiv1.RegisterRequest) (
 		case final && err != nil:
 			return Coflow{}, translate(err)
 		case final:
-			return coflowOf(response.Coflow), nil
+			cf := coflowOf(response.Coflow)
+			if cf.Provisional {
+				cf.redemption = c.redeem(request, cf)
+			}
+			return cf, nil
 		}
 	}
 }

@@ -50,6 +50,7 @@ type router struct {
 	watchers sync.WaitGroup
 
 	generations *generations
+	redemptions sync.Map // from the ID of each provisional coflow to its *redemption
 
 	mu      sync.Mutex
 	changed chan struct{}

@@ -152,6 +152,9 @@ type Ticket struct {
 	Inherited Bytes  // busiest-port service taken over from an earlier attempt of the same work
 }
 
+// PromiseLifetime is how long a provisional ticket can be redeemed after the leader that gave it out is gone.
+const PromiseLifetime = 10 * time.Minute
+
 // A Seal closes a coflow by naming the flows that must be acknowledged for it to be complete.
 type Seal struct {
 	Flows FlowSet

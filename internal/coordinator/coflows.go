@@ -16,6 +16,7 @@ import (
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/registry"
 	"github.com/shufflefair/shufflefair/internal/replica"
+	"github.com/shufflefair/shufflefair/internal/trust"
 	apiv1 "github.com/shufflefair/shufflefair/proto/shufflefair/v1"
 )
 
@@ -75,18 +76,43 @@ func (c call) write(command registry.Command, done reply) {
 	leave, entered := c.term.front.callers.enter(writeOf(c.by, command), maxWrites)
 	if !entered {
 		full := fmt.Errorf("you have %d calls in progress", maxWrites)
-		if _, registering := command.(registry.Register); registering {
+		if reg, registering := command.(registry.Register); registering && reg.ID == 0 { // A promise is never refused.
 			done(registry.Coflow{}, &registry.Refusal{Reason: full.Error(), RetryAfter: 100 * time.Millisecond})
 		} else {
 			done(registry.Coflow{}, unavailable(full))
 		}
 		return
 	}
-	c.term.replica.Submit(replica.Proposal{Entry: registry.Encode(wallTime(), command), Done: func(result any, err error) {
+	if reg, registering := command.(registry.Register); registering {
+		c.writeRegistration(reg, leave, done)
+		return
+	}
+	c.submit(command, func(found registry.Coflow, err error) {
 		leave()
+		done(found, err)
+	})
+}
+
+func (c call) submit(command registry.Command, done reply) {
+	c.term.replica.Submit(replica.Proposal{Entry: registry.Encode(wallTime(), command), Done: func(result any, err error) {
 		o, _ := result.(outcome)
 		done(o.coflow, cmp.Or(err, o.err))
 	}})
+}
+
+// writeRegistration answers with a promise if it can. It submits the entry first, so that the client's seal follows it in the log.
+func (c call) writeRegistration(reg registry.Register, leave func(), done reply) {
+	reg, promise, applied := c.term.promises.propose(c.term.machine, reg, c.provisional)
+	c.submit(reg, func(found registry.Coflow, err error) {
+		leave()
+		applied(found, err)
+		if promise == nil {
+			done(found, err)
+		}
+	})
+	if promise != nil {
+		done(*promise, nil)
+	}
 }
 
 // tenant finds the tenant that a call is about: the caller's own, or the one that an administrator names.
@@ -117,13 +143,41 @@ func (c *Coordinator) registered(found registry.Coflow, err error) (*apiv1.Regis
 func (c call) register(request *apiv1.RegisterRequest, done reply) (_ func()) {
 	began := time.Now()
 	counted := func(found registry.Coflow, err error) {
-		if c.term.counts.registration(found.State, err); err == nil {
+		if !found.Provisional() { // A provisional one counts when it is redeemed.
+			c.term.counts.registration(found.State, err)
+		}
+		if !found.Provisional() && err == nil {
 			c.term.options.Timed(Registering, time.Since(began))
 		}
 		done(found, err)
 	}
+	if request.ProvisionalTicket != "" {
+		c.redeem(request, counted)
+	} else {
+		c.provisional = request.Provisional
+		c.admit(request, counted)
+	}
+	return nil
+}
+
+// redeem makes a promise durable. Most often this leader made it, and its entry is on its way already.
+func (c call) redeem(request *apiv1.RegisterRequest, done reply) {
+	claims, _ := trust.ReadTicket(request.ProvisionalTicket) // A bad one is found out if it comes to a write.
+	following := c.term.promises.follow(c.by, claims.Coflow, func(found registry.Coflow, err error) {
+		if err == nil {
+			done(found, nil)
+		} else {
+			go c.admit(request, done)
+		}
+	})
+	if !following {
+		c.admit(request, done)
+	}
+}
+
+func (c call) admit(request *apiv1.RegisterRequest, done reply) {
 	hosts, unknownHost := hostsNamed(c.term.Setup(), request.Hosts) // a thousand names would hold up the log
-	c.settle(counted, func(r *registry.Registry) (registry.Coflow, registry.Command, error) {
+	c.settle(done, func(r *registry.Registry) (registry.Coflow, registry.Command, error) {
 		tenant, err := c.tenant(r.Setup(), request.Tenant)
 		if err != nil {
 			return registry.Coflow{}, nil, err
@@ -142,12 +196,15 @@ func (c call) register(request *apiv1.RegisterRequest, done reply) (_ func()) {
 			Tenant: tenant, Name: request.Name, Hosts: hosts, Idle: request.IdleTimeout.AsDuration(), Continues: request.Continues,
 			Generation: generation,
 		}
-		if err := cmp.Or(unknownHost, r.Check(wallTime(), reg)); err != nil {
+		err = unknownHost
+		if request.ProvisionalTicket != "" { // The promise holds even if a hinted host has left since.
+			reg.ID, err = c.promisedID(request.ProvisionalTicket, tenant)
+		}
+		if err := cmp.Or(err, r.Check(wallTime(), reg)); err != nil {
 			return registry.Coflow{}, nil, err
 		}
 		return registry.Coflow{}, reg, nil
 	})
-	return nil
 }
 
 func hostsNamed(s *registry.Setup, names []string) ([]coflow.Host, error) {
@@ -183,13 +240,17 @@ func (c call) seal(request *apiv1.SealRequest, done reply) (abandon func()) {
 		done(registry.Coflow{}, err)
 		return nil
 	}
+	promised := c.term.promises.holds(c.by, coflow.ID(request.Id))
 	if request.Wait != nil {
-		done, abandon = c.waitBeside(&waiter{coflow: coflow.ID(request.Id), patience: patience}, done)
+		done, abandon = c.waitBeside(&waiter{coflow: coflow.ID(request.Id), promised: promised, patience: patience}, done)
 	}
 	slices.Sort(hosts)
 	seal := registry.Seal{By: c.by, Coflow: coflow.ID(request.Id), Seal: coflow.Seal{Flows: flows, Tunnels: request.Tunnels, Hosts: slices.Compact(hosts)}}
 	c.settle(done, func(r *registry.Registry) (registry.Coflow, registry.Command, error) {
 		found, err := r.CheckSeal(seal)
+		if promised && errors.Is(err, registry.ErrNotFound) { // Its registration is ahead of it in the log.
+			return found, seal, nil
+		}
 		if err != nil || found.Sealed {
 			return found, nil, err
 		}
@@ -365,7 +426,11 @@ func (c call) park(w *waiter, done reply) (abandon func()) {
 	var found registry.Coflow
 	var err error
 	c.term.machine.read(func(r *registry.Registry) {
-		if found, _ = r.Get(c.by, w.coflow); !w.satisfied(found.State) {
+		found, _ = r.Get(c.by, w.coflow)
+		if w.promised && found.State == coflow.Unknown {
+			found.State = coflow.Active
+		}
+		if !w.satisfied(found.State) {
 			err = c.term.waiters.add(w)
 		}
 	})
@@ -381,7 +446,7 @@ func (c *Coordinator) show(cf registry.Coflow, err error) (*apiv1.Coflow, error)
 		return nil, err
 	}
 	when := func(t coflow.Time) *timestamppb.Timestamp {
-		if t == 0 {
+		if t == 0 || t == coflow.Never {
 			return nil
 		}
 		return timestamppb.New(time.Unix(0, int64(t)))
@@ -389,7 +454,7 @@ func (c *Coordinator) show(cf registry.Coflow, err error) (*apiv1.Coflow, error)
 	tenant, _ := c.Setup().Tenant(cf.Tenant)
 	return &apiv1.Coflow{
 		Id: uint64(cf.ID), Tenant: tenant.Name, Name: cf.Name, State: apiv1.State(cf.State), Reason: cf.Reason,
-		Sealed: cf.Sealed, Flows: cf.Flows, Width: cf.Width, ServiceBytes: int64(cf.Service), InheritedBytes: int64(cf.Inherited),
+		Provisional: cf.Provisional(), Sealed: cf.Sealed, Flows: cf.Flows, Width: cf.Width, ServiceBytes: int64(cf.Service), InheritedBytes: int64(cf.Inherited),
 		RegisteredAt: when(cf.RegisteredAt), AdmittedAt: when(cf.AdmittedAt), EndedAt: when(cf.EndedAt),
 	}, nil
 }

@@ -53,10 +53,11 @@ type front struct {
 
 // A call is what the front has found out about a request.
 type call struct {
-	by    registry.Caller
-	from  string
-	term  *term           // nil if a member that does not lead answers
-	token trust.TokenHash // only where the handler has to check it
+	by          registry.Caller
+	from        string
+	term        *term           // nil if a member that does not lead answers
+	token       trust.TokenHash // only where the handler has to check it
+	provisional bool            // a registration may be answered before it is durable
 }
 
 type (

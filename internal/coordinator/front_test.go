@@ -67,31 +67,38 @@ func (p plain) post(t *testing.T, path, body string) (status int, header http.He
 func TestJSONWorksAtEveryMember(t *testing.T) {
 	t.Parallel()
 	c := coordinatortest.New(t, 3, func(c *config.Cluster) { c.Tenants[0].MaxActive, c.Tenants[0].MaxQueued = 1, 1 })
+	ids := map[string]string{} // by name, since an election makes the numbers skip
 	for i, step := range []struct {
 		method, body string
 		status       int
 		says         string
 	}{
 		{"Register", `{"name": "a", "hosts": ["h0", "h1"]}`, 200, `"state":"STATE_ACTIVE","ticket":"sft1`},
-		{"Register", `{"name": "a"}`, 200, `"id":"1"`},
+		{"Register", `{"name": "a"}`, 200, `"id":"$a"`},
 		{"Register", `{"name": "b"}`, 200, `"STATE_QUEUED"`},
 		{"Register", `{"name": "c"}`, 429, `"retryAfter":`},
 		{"Register", `{}`, 400, "invalid name"},
 		{"Register", `{"name": "c", "size": 1000}`, 400, `unknown field \"size\"`},
 		{"Register", `{"name": `, 400, "invalid_argument"},
 		{"Register", `{"name": "` + strings.Repeat("n", 2<<20) + `"}`, 429, "too long"},
-		{"Wait", `{"id": 1, "timeout": "0.01s"}`, 200, `"STATE_ACTIVE"`},
-		{"Wait", `{"id": 1, "timeout": "3600s"}`, 400, "at most"},
-		{"Seal", `{"id": 1, "ranges": [{"first": 5, "end": 5}]}`, 400, "empty"},
-		{"Seal", `{"id": 1}`, 200, `"sealed":true`},
-		{"Wait", `{"id": 1}`, 200, `"STATE_COMPLETE"`},
-		{"Wait", `{"id": 2, "untilAdmitted": true}`, 200, `"ticket":"sft1`},
-		{"Cancel", `{"id": 2, "reason": "done"}`, 200, `"STATE_CANCELLED"`},
+		{"Wait", `{"id": $a, "timeout": "0.01s"}`, 200, `"STATE_ACTIVE"`},
+		{"Wait", `{"id": $a, "timeout": "3600s"}`, 400, "at most"},
+		{"Seal", `{"id": $a, "ranges": [{"first": 5, "end": 5}]}`, 400, "empty"},
+		{"Seal", `{"id": $a}`, 200, `"sealed":true`},
+		{"Wait", `{"id": $a}`, 200, `"STATE_COMPLETE"`},
+		{"Wait", `{"id": $b, "untilAdmitted": true}`, 200, `"ticket":"sft1`},
+		{"Cancel", `{"id": $b, "reason": "done"}`, 200, `"STATE_CANCELLED"`},
 		{"List", `{"states": ["STATE_COMPLETE"]}`, 200, `"name":"a"`},
-		{"Get", `{"id": 3}`, 404, "not_found"},
+		{"Get", `{"id": 99999}`, 404, "not_found"},
 	} {
 		p := newPlain(t, c, i%3, c.TenantTokens["ads"], i%2 == 0)
+		withIDs := strings.NewReplacer("$a", ids["a"], "$b", ids["b"])
+		step.body, step.says = withIDs.Replace(step.body), withIDs.Replace(step.says)
 		status, _, answer := p.post(t, "/shufflefair.v1.CoflowService/"+step.method, step.body)
+		var shown struct{ Coflow struct{ ID, Name string } }
+		if json.Unmarshal([]byte(answer), &shown) == nil && ids[shown.Coflow.Name] == "" {
+			ids[shown.Coflow.Name] = shown.Coflow.ID
+		}
 		if status != step.status || !strings.Contains(answer, step.says) {
 			t.Errorf("%s %.50s gave %d %s, want %d with %s", step.method, step.body, status, answer, step.status, step.says)
 		}

@@ -134,3 +134,8 @@ func (m *machine) stateOf(id coflow.ID) (s coflow.State) {
 	m.read(func(r *registry.Registry) { s = r.StateOf(id) })
 	return s
 }
+
+func (m *machine) expects(id coflow.ID) (expected bool) {
+	m.read(func(r *registry.Registry) { expected = r.Expects(id) })
+	return expected
+}

@@ -57,6 +57,7 @@ type term struct {
 
 	lookout       lookout
 	waiters       waiters
+	promises      promises
 	confirmations confirmations
 	configuring   sync.Mutex // one change of the setup at a time
 	moved         sync.Map   // coflow.Host to the address that its agent has announced, until that is saved
@@ -84,11 +85,12 @@ func (c *Coordinator) lead(ctx context.Context, number uint64) {
 	}
 	epoch := c.Setup().Epoch
 	t.lookout.picture.Store(new(survey.Picture))
-	t.planner = plan.New(clock.Now(), plan.Config{Epoch: epoch, Term: number, StateOf: c.machine.stateOf, Spread: spread})
+	t.planner = plan.New(clock.Now(), plan.Config{Epoch: epoch, Term: number, StateOf: c.machine.stateOf, Expects: c.machine.expects, Spread: spread})
 	t.planner.SetReportGap(t.effort.begin(len(c.Setup().Hosts)))
 	t.crowded.Store(t.effort.gap > 0)
 	c.machine.observe(t)
 	context.AfterFunc(ctx, t.waiters.dismiss)
+	t.startPromising()
 	c.install(t)
 	c.uplink.Lead(epoch, number)
 	c.log.Info("leading", "term", number)

@@ -14,6 +14,7 @@ import (
 type waiter struct {
 	coflow        coflow.ID
 	untilAdmitted bool
+	promised      bool // the coflow is the caller's, and may not be in the registry yet
 	patience      time.Duration
 	done          reply // may be called under the registry's lock; is given no coflow if patience runs out
 

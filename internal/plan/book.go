@@ -23,6 +23,7 @@ const (
 type book struct {
 	planner *Planner
 	entries map[coflow.ID]*entry
+	early   map[coflow.ID]*earlyNews
 
 	reshaped, sealed, ended []*entry // to be dealt with in the next plan
 

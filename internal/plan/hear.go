@@ -104,8 +104,10 @@ func (b *book) read(now coflow.Time, part int) {
 		for i := range mentions {
 			if m := &mentions[i]; found[i] != nil {
 				found[i].hear(now, m)
-			} else if state := b.stateOf(m.told.Coflow); state.Ended() { // if not, a newer leader may have admitted it
+			} else if state := b.stateOf(m.told.Coflow); state.Ended() {
 				b.notify(m.host, m.number, m.told.Coflow).ended = state
+			} else { // It may be provisional, or a newer leader may have admitted it.
+				b.keepMention(*m)
 			}
 		}
 	}
@@ -123,6 +125,8 @@ func (b *book) readAcks(now coflow.Time, part int) {
 				}
 				if e := b.entries[ack.Coflow]; e != nil {
 					e.acknowledge(now, ack)
+				} else {
+					b.keepAck(ack)
 				}
 			}
 		}

@@ -186,8 +186,9 @@ func (p *Planner) audit(now coflow.Time) {
 	}
 	p.nextAudit = now + auditPeriod
 	p.audits++
-	if p.audits%endsKeptFor == 0 {
-		for _, b := range p.books {
+	for _, b := range p.books {
+		b.dropEarlyNews()
+		if p.audits%endsKeptFor == 0 {
 			b.ageEnds()
 		}
 	}

@@ -151,6 +151,7 @@ func (p *Planner) Admit(now coflow.Time, a Admission) {
 	}
 	b.entries[a.Ticket.Coflow], p.active = e, append(p.active, e)
 	e.score(now)
+	e.catchUp(now)
 }
 
 // End forgets a coflow whose end is durable, and lets its hosts know.

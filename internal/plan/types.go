@@ -17,6 +17,8 @@ type Config struct {
 	Epoch, Term uint64
 	// StateOf asks the registry about a coflow that an agent mentions and the planner does not hold.
 	StateOf func(coflow.ID) coflow.State
+	// Expects, which is optional, asks whether such a coflow may be about to be admitted. It is called as StateOf is.
+	Expects func(coflow.ID) bool
 	// Spread, which is optional, calls do for each part on up to so many threads, and returns when all are done.
 	// StateOf may then be called concurrently.
 	Spread func(threads, parts int, do func(part int))

@@ -70,6 +70,14 @@ type Register struct {
 	Continues string        // the name of a coflow whose attained service this one inherits, if it is still kept
 
 	Generation coflow.Generation // must be the tenant's, unless it is 0
+
+	// ID is the one that a leader has promised, or 0. A coflow that has one is admitted whatever the limits say.
+	ID      coflow.ID
+	Reserve Reserve // takes effect first, even if the rest does not
+}
+
+func (reg Register) hostSet() []coflow.Host {
+	return slices.Compact(slices.Sorted(slices.Values(reg.Hosts)))
 }
 
 // Check returns the error that applying reg would give. A leader asks first, so that refusals cost no log entry.
@@ -87,7 +95,7 @@ func (r *Registry) Check(now coflow.Time, reg Register) error {
 		return fmt.Errorf("%w idle timeout %v: give at most %v", ErrInvalid, reg.Idle, MaxIdle)
 	}
 	a := r.accounts[tenant.ID]
-	if a.named[reg.Name] != nil {
+	if a.named[reg.Name] != nil || reg.ID != 0 {
 		return nil
 	}
 	for _, id := range reg.Hosts {
@@ -112,6 +120,7 @@ func validName(name string) bool {
 }
 
 func (reg Register) apply(r *Registry, now coflow.Time) (Coflow, error) {
+	_, _ = reg.Reserve.apply(r, now) // That cannot fail.
 	if err := r.Check(now, reg); err != nil {
 		return Coflow{}, err
 	}
@@ -119,19 +128,23 @@ func (reg Register) apply(r *Registry, now coflow.Time) (Coflow, error) {
 	if c := a.named[reg.Name]; c != nil {
 		return c.Coflow, nil
 	}
-	hosts := slices.Clone(reg.Hosts)
-	slices.Sort(hosts)
-	hosts = slices.Compact(hosts)
-	r.lastID++
+	id := reg.ID
+	if id == 0 {
+		r.lastID++
+		id = r.lastID
+	} else if err := r.claim(id); err != nil {
+		return Coflow{}, err
+	}
+	hosts := reg.hostSet()
 	c := &record{
-		Coflow: Coflow{ID: r.lastID, Tenant: reg.Tenant, Name: reg.Name, Width: uint32(len(hosts)), RegisteredAt: now},
+		Coflow: Coflow{ID: id, Tenant: reg.Tenant, Name: reg.Name, Width: uint32(len(hosts)), RegisteredAt: now},
 		live:   &liveState{hosts: hosts, idle: reg.Idle},
 	}
 	if earlier := a.named[reg.Continues]; earlier != nil {
 		c.Inherited = earlier.Inherited + earlier.busiestPort()
 	}
 	r.coflows[c.ID], r.live[c.ID], a.named[c.Name] = c, c, c
-	if tenant, _ := r.setup.Tenant(reg.Tenant); len(a.queued) == 0 && r.hasRoom(tenant, c) {
+	if tenant, _ := r.setup.Tenant(reg.Tenant); reg.ID != 0 || len(a.queued) == 0 && r.hasRoom(tenant, hosts, 0) {
 		r.admit(now, a, c)
 	} else {
 		c.State, a.queued = coflow.Queued, append(a.queued, c)
@@ -141,16 +154,17 @@ func (reg Register) apply(r *Registry, now coflow.Time) (Coflow, error) {
 }
 
 // hasRoom keeps the last quarter of the cluster's limit for tenants that hold less than their weighted part of it,
-// so that a flood leaves room for the others.
-func (r *Registry) hasRoom(t Tenant, c *record) bool {
+// so that a flood leaves room for the others. It reckons with so many coflows that may be admitted ahead of this one.
+func (r *Registry) hasRoom(t Tenant, hosts []coflow.Host, ahead int) bool {
 	own, _ := r.setup.LimitsOf(t)
 	a, all := r.accounts[t.ID], r.setup.Enforced().Active
-	if float64(a.active)*r.setup.weight >= float64(all)*t.Weight {
+	active := a.active + ahead
+	if float64(active)*r.setup.weight >= float64(all)*t.Weight {
 		all -= all / 4
 	}
-	crowded := func(h coflow.Host) bool { return a.stating.of(h) >= crowd }
-	return a.active < own && r.counts.Active < all &&
-		(a.active < crowd || t.MaxActive != 0 || r.setup.Limits.TenantActive != 0 || !slices.ContainsFunc(c.live.hosts, crowded))
+	crowded := func(h coflow.Host) bool { return a.stating.of(h)+ahead >= crowd }
+	return active < own && r.counts.Active+ahead < all &&
+		(active < crowd || t.MaxActive != 0 || r.setup.Limits.TenantActive != 0 || !slices.ContainsFunc(hosts, crowded))
 }
 
 // countActive adds a coflow to the active ones, or with -1 takes it away.
@@ -191,7 +205,7 @@ func (r *Registry) promote(now coflow.Time) {
 		var least float64
 		for _, t := range r.setup.Tenants {
 			a := r.accounts[t.ID]
-			if len(a.queued) == 0 || !r.hasRoom(t, a.queued[0]) {
+			if len(a.queued) == 0 || !r.hasRoom(t, a.queued[0].live.hosts, 0) {
 				continue
 			}
 			if held := float64(a.active) / t.Weight; next == nil || held < least || held == least && a.queued[0].ID < next.queued[0].ID {

@@ -29,8 +29,10 @@ func Encode(now coflow.Time, command Command) []byte {
 	case Register:
 		out.Kind = &storev1.Command_Register{Register: &storev1.Register{
 			Tenant: uint32(c.Tenant), Name: c.Name, Hosts: convert[uint32](c.Hosts), Idle: int64(c.Idle),
-			Continues: c.Continues, Generation: uint64(c.Generation),
+			Continues: c.Continues, Generation: uint64(c.Generation), Id: uint64(c.ID), Reserve: encodeReserve(c.Reserve),
 		}}
+	case Reserve:
+		out.Kind = &storev1.Command_Reserve{Reserve: encodeReserve(c)}
 	case Fence:
 		out.Kind = &storev1.Command_Fence{Fence: encodeFence(c)}
 	case Seal:
@@ -103,8 +105,10 @@ func (d *decoder) command(in *storev1.Command) Command {
 		c := kind.Register
 		return Register{
 			Tenant: coflow.Tenant(c.Tenant), Name: c.Name, Hosts: convert[coflow.Host](c.Hosts), Idle: time.Duration(c.Idle),
-			Continues: c.Continues, Generation: coflow.Generation(c.Generation),
+			Continues: c.Continues, Generation: coflow.Generation(c.Generation), ID: coflow.ID(c.Id), Reserve: decodeReserve(c.Reserve),
 		}
+	case *storev1.Command_Reserve:
+		return decodeReserve(kind.Reserve)
 	case *storev1.Command_Fence:
 		return decodeFence(kind.Fence)
 	case *storev1.Command_Seal:
@@ -138,7 +142,7 @@ func each[From, To any](list []From, f func(From) To) []To {
 	return mapped
 }
 
-func convert[To, From ~uint32](ids []From) []To {
+func convert[To, From ~uint32 | ~uint64](ids []From) []To {
 	return each(ids, func(id From) To { return To(id) })
 }
 
@@ -154,6 +158,14 @@ func encodeFence(f Fence) *storev1.Fence {
 
 func decodeFence(f *storev1.Fence) Fence {
 	return Fence{coflow.Tenant(f.Tenant), coflow.Generation(f.Generation)}
+}
+
+func encodeReserve(x Reserve) *storev1.Reserve {
+	return &storev1.Reserve{Term: x.Term, Ids: convert[uint64](x.IDs)}
+}
+
+func decodeReserve(x *storev1.Reserve) Reserve {
+	return Reserve{Term: x.GetTerm(), IDs: convert[coflow.ID](x.GetIds())}
 }
 
 func encodeSeal(s coflow.Seal) *storev1.Seal {

@@ -37,6 +37,9 @@ type Coflow struct {
 	RegisteredAt, AdmittedAt, EndedAt coflow.Time
 }
 
+// Provisional reports whether c is only a promise. The registry holds no such coflow.
+func (c Coflow) Provisional() bool { return c.RegisteredAt == coflow.Never }
+
 // A record is all that is kept of a coflow. Once it has ended it never changes, so snapshots share it.
 type record struct {
 	Coflow
@@ -238,7 +241,7 @@ func (r *Registry) Due(now coflow.Time) bool {
 			return true
 		}
 	}
-	return false
+	return r.reservedTooLong(now)
 }
 
 func (Expire) apply(r *Registry, now coflow.Time) (Coflow, error) {
@@ -252,6 +255,9 @@ func (Expire) apply(r *Registry, now coflow.Time) (Coflow, error) {
 		for a.keptLongEnough(now, limits) {
 			r.forgetOldest(a)
 		}
+	}
+	for r.reservedTooLong(now) {
+		r.reserved = r.reserved[1:]
 	}
 	r.promote(now) // the head of a queue may have held up others by waiting for a crowded host
 	return Coflow{}, nil

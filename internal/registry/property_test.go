@@ -150,7 +150,7 @@ func checkBooks(t *rapid.T, r *Registry) {
 	for _, tenant := range r.setup.Tenants {
 		if n := count(Caller{Tenant: tenant.ID}); n != r.CountsOf(tenant.ID) || r.accounts[tenant.ID].stating.of(0) != n.Active {
 			t.Fatalf("tenant %d has %+v, and the books say %+v", tenant.ID, n, r.accounts[tenant.ID])
-		} else if n.Queued > 0 && r.hasRoom(tenant, r.accounts[tenant.ID].queued[0]) {
+		} else if n.Queued > 0 && r.hasRoom(tenant, r.accounts[tenant.ID].queued[0].live.hosts, 0) {
 			t.Fatalf("tenant %d queues although it has room", tenant.ID)
 		}
 	}

@@ -27,7 +27,7 @@ var (
 	ErrForeign = fmt.Errorf("%w", ErrNotFound)
 )
 
-// A Command is one entry of the replicated log: a Register, Fence, Seal, Cancel, End, Checkpoint, Expire or Configure.
+// A Command is one entry of the replicated log: a Register, Fence, Reserve, Seal, Cancel, End, Checkpoint, Expire or Configure.
 // The registry may keep its slices.
 type Command interface {
 	apply(r *Registry, now coflow.Time) (Coflow, error)
@@ -46,6 +46,8 @@ type Observer interface {
 type Registry struct {
 	setup    *Setup
 	lastID   coflow.ID
+	reserved []reservation // in order
+	promiser uint64        // the term of the last leader that could make promises
 	coflows  map[coflow.ID]*record
 	live     map[coflow.ID]*record      // those that have not ended, which are far fewer
 	accounts map[coflow.Tenant]*account // one for each tenant of setup
@@ -129,6 +131,9 @@ func (r *Registry) StateOf(id coflow.ID) coflow.State {
 	case c != nil:
 		return c.State
 	case id == 0 || id > r.lastID:
+		return coflow.Unknown
+	}
+	if _, reserved := r.reservationOf(id); reserved {
 		return coflow.Unknown
 	}
 	return coflow.Forgotten

@@ -13,13 +13,15 @@ import (
 type Snapshot struct {
 	setup       *Setup
 	lastID      coflow.ID
+	reserved    []reservation
+	promiser    uint64
 	live, ended []*record
 	fences      []Fence // one for each tenant
 }
 
 // Snapshot copies the unfinished coflows, and shares the rest, which never change.
 func (r *Registry) Snapshot() *Snapshot {
-	s := &Snapshot{setup: r.setup, lastID: r.lastID, ended: make([]*record, 0, r.counts.Ended)}
+	s := &Snapshot{setup: r.setup, lastID: r.lastID, reserved: slices.Clone(r.reserved), promiser: r.promiser, ended: make([]*record, 0, r.counts.Ended)}
 	for _, t := range r.setup.Tenants {
 		s.ended = append(s.ended, r.accounts[t.ID].ended...)
 		s.fences = append(s.fences, Fence{t.ID, r.accounts[t.ID].generation})
@@ -38,6 +40,7 @@ func (s *Snapshot) Encode() []byte {
 	data := append(make([]byte, 0, 100*len(s.ended)+512*len(s.live)), version) // about what they take
 	data = appendMessage(data, &storev1.Registry{
 		Setup: encodeSetup(s.setup), LastId: uint64(s.lastID), Fences: each(s.fences, encodeFence), Live: each(s.live, encodeRecord),
+		Promiser: s.promiser, Reserved: each(s.reserved, encodeReservation),
 	})
 	// Messages that are laid end to end merge, so the many ended coflows need not all be converted at once.
 	for some := range slices.Chunk(s.ended, 256) {
@@ -61,6 +64,8 @@ func Restore(data []byte) (*Registry, error) {
 	r := New()
 	r.adopt(s.setup)
 	r.lastID = s.lastID
+	r.reserved = s.reserved
+	r.promiser = s.promiser
 	for _, f := range s.fences {
 		a := r.accounts[f.Tenant]
 		if a == nil {
@@ -120,8 +125,17 @@ func decodeSnapshot(data []byte) (*Snapshot, error) {
 	s := &Snapshot{
 		setup: d.setup(in.Setup), lastID: coflow.ID(in.LastId), fences: each(in.Fences, decodeFence),
 		live: each(in.Live, d.record), ended: each(in.Ended, d.record),
+		promiser: in.Promiser, reserved: each(in.Reserved, decodeReservation),
 	}
 	return s, d.err
+}
+
+func encodeReservation(x reservation) *storev1.Reservation {
+	return &storev1.Reservation{Id: uint64(x.id), At: int64(x.at)}
+}
+
+func decodeReservation(x *storev1.Reservation) reservation {
+	return reservation{coflow.ID(x.Id), coflow.Time(x.At)}
 }
 
 func encodeRecord(r *record) *storev1.Coflow {

@@ -191,7 +191,7 @@ type marks struct{ registered, read, complete time.Duration }
 
 func scheduledSmall(ctx context.Context, from, to *client.Client) (m marks, err error) {
 	began := time.Now()
-	cf, err := from.Register(ctx, client.Registration{Hosts: []string{cluster.HostName(0), cluster.HostName(1)}})
+	cf, err := from.Register(ctx, client.Registration{Hosts: []string{cluster.HostName(0), cluster.HostName(1)}, Provisional: true})
 	if err != nil {
 		return m, err
 	}

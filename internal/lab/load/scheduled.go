@@ -55,6 +55,18 @@ func (s *Scheduled) Connect(ctx context.Context) error {
 func (s *Scheduled) call(ctx context.Context, note record.Call, ask func() (client.Coflow, error)) (client.Coflow, error) {
 	note.Start = clock.Now()
 	cf, err := ask()
+	if cf.Provisional { // The call goes on the record once it is durable, since it acknowledges nothing before.
+		go func() {
+			durable, err := cf.Durable(ctx)
+			s.record(ctx, note, durable, err)
+		}()
+	} else {
+		s.record(ctx, note, cf, err)
+	}
+	return cf, err
+}
+
+func (s *Scheduled) record(ctx context.Context, note record.Call, cf client.Coflow, err error) {
 	note.End = clock.Now()
 	refusal, refused := errors.AsType[*client.Refusal](err)
 	switch {
@@ -71,7 +83,6 @@ func (s *Scheduled) call(ctx context.Context, note record.Call, ask func() (clie
 		note.Result, note.Reason = record.Errored, err.Error()
 	}
 	s.History.AddCall(note)
-	return cf, err
 }
 
 func (s *Scheduled) registration(tenant int, name string) client.Registration {
@@ -90,6 +101,7 @@ func (s *Scheduled) register(ctx context.Context, r client.Registration, ask fun
 // Admit does what Register does, step by step, so that refusals and queueing are on the record.
 func (s *Scheduled) Admit(ctx context.Context, c *workload.Coflow) (Pass, error) {
 	jobs, r := s.Tenants[c.Tenant], s.registration(c.Tenant, c.ID)
+	r.Provisional = true
 	senders, receivers := c.FirstWave()
 	for _, h := range slices.Compact(slices.Sorted(slices.Values(append(senders, receivers...)))) {
 		r.Hosts = append(r.Hosts, s.Names[h])

@@ -239,7 +239,7 @@ func (m *machine) Offered(in *host.Inbound) {
 }
 
 func (m *machine) attach(s *sink) {
-	in, err := m.core.Attach(m.local, m.tickets[s.key.Coflow], s.key, s.held, m.readLimit(s))
+	in, err := m.core.Attach(m.local, m.tickets.of(s.key.Coflow), s.key, s.held, m.readLimit(s))
 	if err != nil {
 		m.endSink(s, err)
 		return
@@ -369,7 +369,7 @@ func (m *machine) reattach() {
 	}
 	for _, id := range sortedKeys(m.confirmed) {
 		for _, s := range m.confirmed[id] {
-			m.core.Reconfirm(m.local, m.tickets[id], s.key, s.held, 0)
+			m.core.Reconfirm(m.local, m.tickets.of(id), s.key, s.held, 0)
 		}
 	}
 }

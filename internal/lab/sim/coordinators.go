@@ -53,7 +53,9 @@ type leader struct {
 	term     uint64
 	member   int
 	planner  *plan.Planner
-	frozen   bool // paused
+	promiser *registry.Promiser
+	promised map[coflow.ID]func(registry.Coflow, error) // who waits for each promise that is not yet applied
+	frozen   bool                                       // paused
 	gone     bool
 	proposed []*proposal
 	lastAt   coflow.Time // of a commit
@@ -156,9 +158,13 @@ func (c *control) elect() {
 func (c *control) lead(member int) {
 	c.terms++
 	l := &leader{c: c, term: c.terms, member: member}
-	l.planner = plan.New(c.now, plan.Config{Term: l.term, StateOf: c.registry.StateOf})
+	l.planner = plan.New(c.now, plan.Config{Term: l.term, StateOf: c.registry.StateOf, Expects: c.registry.Expects})
 	c.leader = l
 	c.registry.Replay(l)
+	promiser, reserve := registry.NewPromiser(l.term)
+	l.promiser = promiser
+	l.promised = map[coflow.ID]func(registry.Coflow, error){}
+	l.propose(reserve, nil)
 	c.leaderElected()
 	l.announce()
 	l.watchReach()

@@ -45,6 +45,9 @@ type run struct {
 	start   coflow.Time
 	tunnels bool
 
+	provisional   bool // its registration is not yet known to be durable
+	sealedTooSoon bool // a leader that did not know it has turned its seal down
+
 	launched   int                  // how many flows have had their first attempt
 	connecting int                  // how many tunnels have been asked for, and are neither open nor refused yet
 	entrances  map[coflow.Host]bool // the hosts that have opened one
@@ -126,7 +129,7 @@ func (c *control) launch(r *run, index int, attempt uint32) {
 		r.connecting++
 	}
 	spec := r.flow(index)
-	c.tell(spec.Src, c.hop, &source{spec: spec, ticket: c.tickets[r.id], key: key})
+	c.tell(spec.Src, c.hop, &source{spec: spec, ticket: c.tickets.of(r.id), key: key})
 }
 
 func (c *control) hearTask(news taskNews) {

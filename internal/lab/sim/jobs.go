@@ -116,6 +116,8 @@ func (c *control) log(call record.Call, got registry.Coflow, err error) (again b
 	call.End, call.Result = c.now, record.Answered
 	var refusal *registry.Refusal
 	switch {
+	case got.Provisional(): // It acknowledges nothing, and may take effect at any later time.
+		call.Result, call.Reason = record.Errored, "provisional"
 	case err == nil:
 		call.Coflow, call.State, call.Sealed, call.Service, call.Reason = got.ID, got.State, got.Sealed, got.Service, got.Reason
 	case errors.Is(err, registry.ErrNotFound): // an answer, and one that the audit must see
@@ -187,31 +189,92 @@ func (c *control) begin(j *job) {
 	if c.Unstated {
 		hosts = nil
 	}
-	c.register(registry.Register{Tenant: coflow.Tenant(j.spec.Tenant), Name: r.name, Hosts: slices.Compact(hosts)},
-		func(got registry.Coflow, err error) { c.admitted(r, got, err) })
+	reg := registry.Register{Tenant: coflow.Tenant(j.spec.Tenant), Name: r.name, Hosts: slices.Compact(hosts)}
+	c.apply(application{reg, true}, func(got registry.Coflow, err error) {
+		if got.Provisional() {
+			c.redeem(r, reg, got)
+		} else {
+			c.admitted(r, got, err)
+		}
+	})
+}
+
+// An application is a client's request to register.
+type application struct {
+	registry.Register
+	provisional bool // it may be answered with a promise
 }
 
 func (c *control) register(r registry.Register, done func(registry.Coflow, error)) {
-	call := record.Call{Op: record.Register, Tenant: c.Workload.Tenants[r.Tenant].Name, Name: r.Name}
-	if c.late {
-		c.repeat(call, c.fenced(r), done)
-	} else { // no copy outlives its attempt, so there is nothing to fence off
-		c.call(call, c.registration(r), done)
+	c.apply(application{Register: r}, done)
+}
+
+func (c *control) apply(a application, done func(registry.Coflow, error)) {
+	call := record.Call{Op: record.Register, Tenant: c.Workload.Tenants[a.Tenant].Name, Name: a.Name}
+	if c.late && a.ID == 0 {
+		c.repeat(call, c.fenced(a), done)
+	} else { // no copy outlives its attempt, or none can be refused, so there is nothing to fence off
+		c.call(call, c.registration(a), done)
 	}
 }
 
-func (c *control) registration(r registry.Register) request {
+func (c *control) registration(a application) request {
 	return func(l *leader, answer func(registry.Coflow, error)) {
-		fence, stale := c.registry.Screen(r.Tenant, r.Generation)
-		switch err := cmp.Or(stale, c.registry.Check(c.now, r)); {
+		fence, stale := c.registry.Screen(a.Tenant, a.Generation)
+		switch err := cmp.Or(stale, c.registry.Check(c.now, a.Register)); {
 		case fence != nil:
 			l.propose(fence, answer)
 		case err != nil:
 			answer(registry.Coflow{}, err)
 		default:
-			l.propose(r, answer)
+			l.register(a, answer)
 		}
 	}
+}
+
+// register proposes a registration, unless it redeems a promise whose entry is on its way.
+func (l *leader) register(a application, answer func(registry.Coflow, error)) {
+	if _, pending := l.promised[a.ID]; pending {
+		l.promised[a.ID] = func(got registry.Coflow, err error) {
+			if _, stale := errors.AsType[*registry.Stale](err); stale {
+				l.register(a, answer)
+			} else {
+				answer(got, err)
+			}
+		}
+		return
+	}
+	reg, promise := l.promiser.Propose(l.c.registry, l.c.now, a.Register, a.provisional)
+	if promise != nil {
+		l.promised[reg.ID] = func(registry.Coflow, error) {}
+		answer(*promise, nil)
+	}
+	l.propose(reg, func(got registry.Coflow, err error) {
+		l.promiser.Done(reg)
+		if promise != nil {
+			answer = l.promised[reg.ID]
+			delete(l.promised, reg.ID)
+		}
+		answer(got, err)
+	})
+}
+
+// redeem starts a run's flows on a provisional ticket, and makes the registration durable meanwhile.
+func (c *control) redeem(r *run, reg registry.Register, promise registry.Coflow) {
+	reg.ID = promise.ID
+	r.provisional = true
+	c.apply(application{Register: reg}, func(got registry.Coflow, err error) {
+		r.provisional = false
+		if err != nil || got.ID != r.id {
+			c.conclude(r, registry.Coflow{}, err)
+			return
+		}
+		if r.sealedTooSoon {
+			c.sealIfReady(r)
+		}
+		c.awaitEnd(r)
+	})
+	c.launchRun(r, promise)
 }
 
 func (c *control) admitted(r *run, got registry.Coflow, err error) {
@@ -225,10 +288,19 @@ func (c *control) admitted(r *run, got registry.Coflow, err error) {
 		c.conclude(r, got, err)
 		return
 	}
+	c.launchRun(r, got)
+	c.awaitEnd(r)
+}
+
+func (c *control) launchRun(r *run, got registry.Coflow) {
 	r.id = got.ID
+	r.job.outcome.Coflow = max(r.job.outcome.Coflow, r.id)
 	c.runs[r.id] = r
-	c.tickets[r.id] = c.registry.Setup().Ticket(got)
+	c.tickets.add(c.registry.Setup().Ticket(got))
 	c.wave(r)
+}
+
+func (c *control) awaitEnd(r *run) {
 	c.wait(r.id, record.Wait, coflow.State.Ended, func(got registry.Coflow, err error) { c.conclude(r, got, err) })
 }
 
@@ -256,7 +328,16 @@ func (c *control) sealIfReady(r *run) {
 		call.Flows = 0
 		seal = coflow.Seal{Tunnels: len(r.entrances) > 0, Hosts: slices.Sorted(maps.Keys(r.entrances))}
 	}
-	c.call(call, propose(registry.Seal{By: registry.Caller{Admin: true}, Coflow: r.id, Seal: seal}), nil)
+	provisional := r.provisional
+	c.call(call, propose(registry.Seal{By: registry.Caller{Admin: true}, Coflow: r.id, Seal: seal}), func(_ registry.Coflow, err error) {
+		switch {
+		case !provisional || !errors.Is(err, registry.ErrNotFound):
+		case r.provisional: // Its registration was lost with a leader, and the client repeats the seal after that.
+			r.sealedTooSoon = true
+		default:
+			c.sealIfReady(r)
+		}
+	})
 }
 
 func (c *control) finish(j *job, complete bool) {

@@ -326,10 +326,7 @@ func (s *script) admit(tenant string, then func(*scriptedJob), ended func()) {
 		if err != nil || got.State != coflow.Active {
 			return // unless it is queued, it stays open and fails the test
 		}
-		for int(got.ID) >= len(s.tickets) {
-			s.tickets = append(s.tickets, coflow.Ticket{})
-		}
-		s.tickets[got.ID] = s.registry.Setup().Ticket(got)
+		s.tickets.add(s.registry.Setup().Ticket(got))
 		j := &scriptedJob{script: s, id: got.ID, idle: nothing}
 		s.wait(j.id, record.Wait, coflow.State.Ended, func(got registry.Coflow, err error) {
 			j.over = true
@@ -425,5 +422,5 @@ func (j *scriptedJob) attempt(key coflow.FlowKey, x transfer, retry bool) {
 		}
 	}
 	j.habits[key] = &h
-	j.tell(x.src, j.hop, &source{spec: spec, ticket: j.tickets[j.id], key: key, habit: &h})
+	j.tell(x.src, j.hop, &source{spec: spec, ticket: j.tickets.of(j.id), key: key, habit: &h})
 }

@@ -90,13 +90,28 @@ type world struct {
 	Config
 	settings coflow.Settings
 	hop      time.Duration
-	late     bool            // some requests will arrive late
-	tickets  []coflow.Ticket // by ID
+	late     bool // some requests will arrive late
+	tickets  tickets
 	direct   []time.Duration // a journey with no chaos
 
 	impairments []impairment
 	habits      map[coflow.FlowKey]*habit
 }
+
+// tickets holds the coflows' tickets by ID. Hosts read it on their own threads, so it grows by pages that never move.
+type tickets [1 << 14]*[ticketsPerPage]coflow.Ticket
+
+const ticketsPerPage = 1 << 10
+
+func (all *tickets) add(t coflow.Ticket) {
+	page := &all[t.Coflow/ticketsPerPage]
+	if *page == nil {
+		*page = new([ticketsPerPage]coflow.Ticket)
+	}
+	(*page)[t.Coflow%ticketsPerPage] = t
+}
+
+func (all *tickets) of(id coflow.ID) coflow.Ticket { return all[id/ticketsPerPage][id%ticketsPerPage] }
 
 // distance is the one-way delay between two hosts. Under chaos some pairs are up to five times as far apart.
 func (w *world) distance(a, b coflow.Host) time.Duration {
@@ -156,7 +171,6 @@ func newSimulation(c Config) (*simulation, error) {
 	w := &world{Config: c, settings: cmp.Or(c.Settings, coflow.DefaultSettings()), hop: c.RoundTrip / 2}
 	w.settings.Scale, w.direct = c.Workload.Scale, []time.Duration{w.hop}
 	w.late = fault.Has(c.Faults, fault.LateRequests)
-	w.tickets = make([]coflow.Ticket, 1+len(c.Workload.Coflows)*w.mostRuns()+maxProbes+maxTries)
 	if c.Record != "" {
 		if err := record.Prepare(c.Record); err != nil {
 			return nil, err

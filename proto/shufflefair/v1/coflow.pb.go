@@ -104,8 +104,10 @@ type Coflow struct {
 	RegisteredAt   *timestamppb.Timestamp `protobuf:"bytes,12,opt,name=registered_at,json=registeredAt,proto3" json:"registered_at,omitempty"`
 	AdmittedAt     *timestamppb.Timestamp `protobuf:"bytes,13,opt,name=admitted_at,json=admittedAt,proto3" json:"admitted_at,omitempty"`
 	EndedAt        *timestamppb.Timestamp `protobuf:"bytes,14,opt,name=ended_at,json=endedAt,proto3" json:"ended_at,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The registration is not yet durable. Only a Register that allows it gives such an answer.
+	Provisional   bool `protobuf:"varint,15,opt,name=provisional,proto3" json:"provisional,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Coflow) Reset() {
@@ -236,6 +238,13 @@ func (x *Coflow) GetEndedAt() *timestamppb.Timestamp {
 	return nil
 }
 
+func (x *Coflow) GetProvisional() bool {
+	if x != nil {
+		return x.Provisional
+	}
+	return false
+}
+
 // A Refusal says why a registration was turned away for now.
 type Refusal struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -304,9 +313,15 @@ type RegisterRequest struct {
 	// A fencing token, which keeps a copy of this request that arrives late from taking effect. 0 does without.
 	// Start with 1. The error ABORTED, with a Stale in its details, names the generation with which to repeat the call.
 	// If a copy got no answer, ask again after the next answer, with the generation raised by one: that voids the copy.
-	Generation    uint64 `protobuf:"varint,6,opt,name=generation,proto3" json:"generation,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Generation uint64 `protobuf:"varint,6,opt,name=generation,proto3" json:"generation,omitempty"`
+	// Allows an answer before the registration is durable, so that flows can start while it commits. The leader gives one
+	// only for a coflow that it will admit, and marks it provisional. Repeat the call at once with provisional_ticket.
+	Provisional bool `protobuf:"varint,7,opt,name=provisional,proto3" json:"provisional,omitempty"`
+	// The ticket of a provisional answer. The call returns once the coflow is durable, under the same id, even if the
+	// leader has changed. If the answer has another id, the name was taken meanwhile and the ticket is void.
+	ProvisionalTicket string `protobuf:"bytes,8,opt,name=provisional_ticket,json=provisionalTicket,proto3" json:"provisional_ticket,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *RegisterRequest) Reset() {
@@ -379,6 +394,20 @@ func (x *RegisterRequest) GetGeneration() uint64 {
 		return x.Generation
 	}
 	return 0
+}
+
+func (x *RegisterRequest) GetProvisional() bool {
+	if x != nil {
+		return x.Provisional
+	}
+	return false
+}
+
+func (x *RegisterRequest) GetProvisionalTicket() string {
+	if x != nil {
+		return x.ProvisionalTicket
+	}
+	return ""
 }
 
 // A Stale says that a registration was not in its tenant's generation.
@@ -1257,7 +1286,7 @@ var File_shufflefair_v1_coflow_proto protoreflect.FileDescriptor
 
 const file_shufflefair_v1_coflow_proto_rawDesc = "" +
 	"\n" +
-	"\x1bshufflefair/v1/coflow.proto\x12\x0eshufflefair.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xe8\x03\n" +
+	"\x1bshufflefair/v1/coflow.proto\x12\x0eshufflefair.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\x8a\x04\n" +
 	"\x06Coflow\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x12\x12\n" +
@@ -1274,11 +1303,12 @@ const file_shufflefair_v1_coflow_proto_rawDesc = "" +
 	"\rregistered_at\x18\f \x01(\v2\x1a.google.protobuf.TimestampR\fregisteredAt\x12;\n" +
 	"\vadmitted_at\x18\r \x01(\v2\x1a.google.protobuf.TimestampR\n" +
 	"admittedAt\x125\n" +
-	"\bended_at\x18\x0e \x01(\v2\x1a.google.protobuf.TimestampR\aendedAt\"]\n" +
+	"\bended_at\x18\x0e \x01(\v2\x1a.google.protobuf.TimestampR\aendedAt\x12 \n" +
+	"\vprovisional\x18\x0f \x01(\bR\vprovisional\"]\n" +
 	"\aRefusal\x12\x16\n" +
 	"\x06reason\x18\x01 \x01(\tR\x06reason\x12:\n" +
 	"\vretry_after\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\n" +
-	"retryAfter\"\xcf\x01\n" +
+	"retryAfter\"\xa0\x02\n" +
 	"\x0fRegisterRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05hosts\x18\x02 \x03(\tR\x05hosts\x12<\n" +
@@ -1287,7 +1317,9 @@ const file_shufflefair_v1_coflow_proto_rawDesc = "" +
 	"\x06tenant\x18\x05 \x01(\tR\x06tenant\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x06 \x01(\x04R\n" +
-	"generation\"'\n" +
+	"generation\x12 \n" +
+	"\vprovisional\x18\a \x01(\bR\vprovisional\x12-\n" +
+	"\x12provisional_ticket\x18\b \x01(\tR\x11provisionalTicket\"'\n" +
 	"\x05Stale\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +

@@ -35,6 +35,7 @@ type Command struct {
 	//	*Command_Expire
 	//	*Command_Configure
 	//	*Command_Fence
+	//	*Command_Reserve
 	Kind          isCommand_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -156,6 +157,15 @@ func (x *Command) GetFence() *Fence {
 	return nil
 }
 
+func (x *Command) GetReserve() *Reserve {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_Reserve); ok {
+			return x.Reserve
+		}
+	}
+	return nil
+}
+
 type isCommand_Kind interface {
 	isCommand_Kind()
 }
@@ -192,6 +202,10 @@ type Command_Fence struct {
 	Fence *Fence `protobuf:"bytes,9,opt,name=fence,oneof"`
 }
 
+type Command_Reserve struct {
+	Reserve *Reserve `protobuf:"bytes,10,opt,name=reserve,oneof"`
+}
+
 func (*Command_Register) isCommand_Kind() {}
 
 func (*Command_Seal) isCommand_Kind() {}
@@ -208,6 +222,8 @@ func (*Command_Configure) isCommand_Kind() {}
 
 func (*Command_Fence) isCommand_Kind() {}
 
+func (*Command_Reserve) isCommand_Kind() {}
+
 type Register struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Tenant        uint32                 `protobuf:"varint,1,opt,name=tenant" json:"tenant,omitempty"`
@@ -216,6 +232,8 @@ type Register struct {
 	Idle          int64                  `protobuf:"varint,4,opt,name=idle" json:"idle,omitempty"`
 	Continues     string                 `protobuf:"bytes,5,opt,name=continues" json:"continues,omitempty"`
 	Generation    uint64                 `protobuf:"varint,6,opt,name=generation" json:"generation,omitempty"`
+	Id            uint64                 `protobuf:"varint,7,opt,name=id" json:"id,omitempty"`
+	Reserve       *Reserve               `protobuf:"bytes,8,opt,name=reserve" json:"reserve,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -292,6 +310,124 @@ func (x *Register) GetGeneration() uint64 {
 	return 0
 }
 
+func (x *Register) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *Register) GetReserve() *Reserve {
+	if x != nil {
+		return x.Reserve
+	}
+	return nil
+}
+
+type Reserve struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Term          uint64                 `protobuf:"varint,1,opt,name=term" json:"term,omitempty"`
+	Ids           []uint64               `protobuf:"varint,2,rep,packed,name=ids" json:"ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Reserve) Reset() {
+	*x = Reserve{}
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Reserve) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Reserve) ProtoMessage() {}
+
+func (x *Reserve) ProtoReflect() protoreflect.Message {
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Reserve.ProtoReflect.Descriptor instead.
+func (*Reserve) Descriptor() ([]byte, []int) {
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Reserve) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *Reserve) GetIds() []uint64 {
+	if x != nil {
+		return x.Ids
+	}
+	return nil
+}
+
+type Reservation struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            uint64                 `protobuf:"varint,1,opt,name=id" json:"id,omitempty"`
+	At            int64                  `protobuf:"varint,2,opt,name=at" json:"at,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Reservation) Reset() {
+	*x = Reservation{}
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Reservation) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Reservation) ProtoMessage() {}
+
+func (x *Reservation) ProtoReflect() protoreflect.Message {
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Reservation.ProtoReflect.Descriptor instead.
+func (*Reservation) Descriptor() ([]byte, []int) {
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Reservation) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *Reservation) GetAt() int64 {
+	if x != nil {
+		return x.At
+	}
+	return 0
+}
+
 type Fence struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Tenant        uint32                 `protobuf:"varint,1,opt,name=tenant" json:"tenant,omitempty"`
@@ -302,7 +438,7 @@ type Fence struct {
 
 func (x *Fence) Reset() {
 	*x = Fence{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[2]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -314,7 +450,7 @@ func (x *Fence) String() string {
 func (*Fence) ProtoMessage() {}
 
 func (x *Fence) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[2]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -327,7 +463,7 @@ func (x *Fence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fence.ProtoReflect.Descriptor instead.
 func (*Fence) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{2}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Fence) GetTenant() uint32 {
@@ -356,7 +492,7 @@ type SealCommand struct {
 
 func (x *SealCommand) Reset() {
 	*x = SealCommand{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[3]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -368,7 +504,7 @@ func (x *SealCommand) String() string {
 func (*SealCommand) ProtoMessage() {}
 
 func (x *SealCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[3]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -381,7 +517,7 @@ func (x *SealCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SealCommand.ProtoReflect.Descriptor instead.
 func (*SealCommand) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{3}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *SealCommand) GetTenant() uint32 {
@@ -424,7 +560,7 @@ type Seal struct {
 
 func (x *Seal) Reset() {
 	*x = Seal{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[4]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -436,7 +572,7 @@ func (x *Seal) String() string {
 func (*Seal) ProtoMessage() {}
 
 func (x *Seal) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[4]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -449,7 +585,7 @@ func (x *Seal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seal.ProtoReflect.Descriptor instead.
 func (*Seal) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{4}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Seal) GetFlows() []uint64 {
@@ -485,7 +621,7 @@ type Cancel struct {
 
 func (x *Cancel) Reset() {
 	*x = Cancel{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[5]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -497,7 +633,7 @@ func (x *Cancel) String() string {
 func (*Cancel) ProtoMessage() {}
 
 func (x *Cancel) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[5]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -510,7 +646,7 @@ func (x *Cancel) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cancel.ProtoReflect.Descriptor instead.
 func (*Cancel) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{5}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Cancel) GetTenant() uint32 {
@@ -550,7 +686,7 @@ type End struct {
 
 func (x *End) Reset() {
 	*x = End{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[6]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -562,7 +698,7 @@ func (x *End) String() string {
 func (*End) ProtoMessage() {}
 
 func (x *End) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[6]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -575,7 +711,7 @@ func (x *End) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use End.ProtoReflect.Descriptor instead.
 func (*End) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{6}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *End) GetEndings() []*Ending {
@@ -599,7 +735,7 @@ type Ending struct {
 
 func (x *Ending) Reset() {
 	*x = Ending{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[7]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -611,7 +747,7 @@ func (x *Ending) String() string {
 func (*Ending) ProtoMessage() {}
 
 func (x *Ending) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[7]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -624,7 +760,7 @@ func (x *Ending) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ending.ProtoReflect.Descriptor instead.
 func (*Ending) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{7}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Ending) GetCoflow() uint64 {
@@ -671,7 +807,7 @@ type Checkpoint struct {
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[8]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -683,7 +819,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[8]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -696,7 +832,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{8}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Checkpoint) GetCoflows() []*Progress {
@@ -720,7 +856,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[9]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -732,7 +868,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[9]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -745,7 +881,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{9}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Progress) GetCoflow() uint64 {
@@ -787,7 +923,7 @@ type Retry struct {
 
 func (x *Retry) Reset() {
 	*x = Retry{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[10]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -799,7 +935,7 @@ func (x *Retry) String() string {
 func (*Retry) ProtoMessage() {}
 
 func (x *Retry) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[10]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -812,7 +948,7 @@ func (x *Retry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Retry.ProtoReflect.Descriptor instead.
 func (*Retry) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{10}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Retry) GetFlow() uint64 {
@@ -844,7 +980,7 @@ type Expire struct {
 
 func (x *Expire) Reset() {
 	*x = Expire{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[11]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -856,7 +992,7 @@ func (x *Expire) String() string {
 func (*Expire) ProtoMessage() {}
 
 func (x *Expire) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[11]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -869,7 +1005,7 @@ func (x *Expire) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Expire.ProtoReflect.Descriptor instead.
 func (*Expire) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{11}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{13}
 }
 
 // Configure leaves as it is whatever it lacks.
@@ -892,7 +1028,7 @@ type Configure struct {
 
 func (x *Configure) Reset() {
 	*x = Configure{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[12]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -904,7 +1040,7 @@ func (x *Configure) String() string {
 func (*Configure) ProtoMessage() {}
 
 func (x *Configure) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[12]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -917,7 +1053,7 @@ func (x *Configure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Configure.ProtoReflect.Descriptor instead.
 func (*Configure) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{12}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Configure) GetRevision() uint64 {
@@ -1010,7 +1146,7 @@ type Settings struct {
 
 func (x *Settings) Reset() {
 	*x = Settings{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[13]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1022,7 +1158,7 @@ func (x *Settings) String() string {
 func (*Settings) ProtoMessage() {}
 
 func (x *Settings) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[13]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1035,7 +1171,7 @@ func (x *Settings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settings.ProtoReflect.Descriptor instead.
 func (*Settings) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{13}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Settings) GetPolicy() uint32 {
@@ -1088,7 +1224,7 @@ type Limits struct {
 
 func (x *Limits) Reset() {
 	*x = Limits{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[14]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1100,7 +1236,7 @@ func (x *Limits) String() string {
 func (*Limits) ProtoMessage() {}
 
 func (x *Limits) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[14]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1113,7 +1249,7 @@ func (x *Limits) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Limits.ProtoReflect.Descriptor instead.
 func (*Limits) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{14}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Limits) GetActive() int64 {
@@ -1179,7 +1315,7 @@ type Tenant struct {
 
 func (x *Tenant) Reset() {
 	*x = Tenant{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[15]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1191,7 +1327,7 @@ func (x *Tenant) String() string {
 func (*Tenant) ProtoMessage() {}
 
 func (x *Tenant) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[15]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1204,7 +1340,7 @@ func (x *Tenant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tenant.ProtoReflect.Descriptor instead.
 func (*Tenant) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{15}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Tenant) GetId() uint32 {
@@ -1264,7 +1400,7 @@ type Host struct {
 
 func (x *Host) Reset() {
 	*x = Host{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[16]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1276,7 +1412,7 @@ func (x *Host) String() string {
 func (*Host) ProtoMessage() {}
 
 func (x *Host) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[16]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1289,7 +1425,7 @@ func (x *Host) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Host.ProtoReflect.Descriptor instead.
 func (*Host) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{16}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Host) GetId() uint32 {
@@ -1343,7 +1479,7 @@ type Invitations struct {
 
 func (x *Invitations) Reset() {
 	*x = Invitations{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[17]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1355,7 +1491,7 @@ func (x *Invitations) String() string {
 func (*Invitations) ProtoMessage() {}
 
 func (x *Invitations) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[17]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1368,7 +1504,7 @@ func (x *Invitations) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Invitations.ProtoReflect.Descriptor instead.
 func (*Invitations) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{17}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Invitations) GetAll() []*Invitation {
@@ -1390,7 +1526,7 @@ type Invitation struct {
 
 func (x *Invitation) Reset() {
 	*x = Invitation{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[18]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1402,7 +1538,7 @@ func (x *Invitation) String() string {
 func (*Invitation) ProtoMessage() {}
 
 func (x *Invitation) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[18]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1415,7 +1551,7 @@ func (x *Invitation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Invitation.ProtoReflect.Descriptor instead.
 func (*Invitation) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{18}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Invitation) GetToken() []byte {
@@ -1448,7 +1584,7 @@ type AddedMembers struct {
 
 func (x *AddedMembers) Reset() {
 	*x = AddedMembers{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[19]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1460,7 +1596,7 @@ func (x *AddedMembers) String() string {
 func (*AddedMembers) ProtoMessage() {}
 
 func (x *AddedMembers) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[19]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1473,7 +1609,7 @@ func (x *AddedMembers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddedMembers.ProtoReflect.Descriptor instead.
 func (*AddedMembers) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{19}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *AddedMembers) GetAll() []*AddedMember {
@@ -1493,7 +1629,7 @@ type AddedMember struct {
 
 func (x *AddedMember) Reset() {
 	*x = AddedMember{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[20]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1505,7 +1641,7 @@ func (x *AddedMember) String() string {
 func (*AddedMember) ProtoMessage() {}
 
 func (x *AddedMember) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[20]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1518,7 +1654,7 @@ func (x *AddedMember) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddedMember.ProtoReflect.Descriptor instead.
 func (*AddedMember) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{20}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *AddedMember) GetName() string {
@@ -1539,18 +1675,20 @@ func (x *AddedMember) GetAgents() string {
 type Registry struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The whole setup, as the command that would make it. What it removes are the former tenants and hosts.
-	Setup         *Configure `protobuf:"bytes,1,opt,name=setup" json:"setup,omitempty"`
-	LastId        uint64     `protobuf:"varint,2,opt,name=last_id,json=lastId" json:"last_id,omitempty"`
-	Fences        []*Fence   `protobuf:"bytes,3,rep,name=fences" json:"fences,omitempty"`
-	Live          []*Coflow  `protobuf:"bytes,4,rep,name=live" json:"live,omitempty"`
-	Ended         []*Coflow  `protobuf:"bytes,5,rep,name=ended" json:"ended,omitempty"`
+	Setup         *Configure     `protobuf:"bytes,1,opt,name=setup" json:"setup,omitempty"`
+	LastId        uint64         `protobuf:"varint,2,opt,name=last_id,json=lastId" json:"last_id,omitempty"`
+	Fences        []*Fence       `protobuf:"bytes,3,rep,name=fences" json:"fences,omitempty"`
+	Live          []*Coflow      `protobuf:"bytes,4,rep,name=live" json:"live,omitempty"`
+	Ended         []*Coflow      `protobuf:"bytes,5,rep,name=ended" json:"ended,omitempty"`
+	Promiser      uint64         `protobuf:"varint,6,opt,name=promiser" json:"promiser,omitempty"`
+	Reserved      []*Reservation `protobuf:"bytes,7,rep,name=reserved" json:"reserved,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Registry) Reset() {
 	*x = Registry{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[21]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1562,7 +1700,7 @@ func (x *Registry) String() string {
 func (*Registry) ProtoMessage() {}
 
 func (x *Registry) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[21]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1575,7 +1713,7 @@ func (x *Registry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Registry.ProtoReflect.Descriptor instead.
 func (*Registry) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{21}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Registry) GetSetup() *Configure {
@@ -1613,6 +1751,20 @@ func (x *Registry) GetEnded() []*Coflow {
 	return nil
 }
 
+func (x *Registry) GetPromiser() uint64 {
+	if x != nil {
+		return x.Promiser
+	}
+	return 0
+}
+
+func (x *Registry) GetReserved() []*Reservation {
+	if x != nil {
+		return x.Reserved
+	}
+	return nil
+}
+
 type Coflow struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Id     uint64                 `protobuf:"varint,1,opt,name=id" json:"id,omitempty"`
@@ -1639,7 +1791,7 @@ type Coflow struct {
 
 func (x *Coflow) Reset() {
 	*x = Coflow{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[22]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1651,7 +1803,7 @@ func (x *Coflow) String() string {
 func (*Coflow) ProtoMessage() {}
 
 func (x *Coflow) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[22]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1664,7 +1816,7 @@ func (x *Coflow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Coflow.ProtoReflect.Descriptor instead.
 func (*Coflow) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{22}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Coflow) GetId() uint64 {
@@ -1791,7 +1943,7 @@ type Unfinished struct {
 
 func (x *Unfinished) Reset() {
 	*x = Unfinished{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[23]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1803,7 +1955,7 @@ func (x *Unfinished) String() string {
 func (*Unfinished) ProtoMessage() {}
 
 func (x *Unfinished) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[23]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1816,7 +1968,7 @@ func (x *Unfinished) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unfinished.ProtoReflect.Descriptor instead.
 func (*Unfinished) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{23}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Unfinished) GetHosts() []uint32 {
@@ -1851,7 +2003,7 @@ var File_shufflefair_store_v1_registry_proto protoreflect.FileDescriptor
 
 const file_shufflefair_store_v1_registry_proto_rawDesc = "" +
 	"\n" +
-	"#shufflefair/store/v1/registry.proto\x12\x14shufflefair.store.v1\"\xf5\x03\n" +
+	"#shufflefair/store/v1/registry.proto\x12\x14shufflefair.store.v1\"\xb0\x04\n" +
 	"\aCommand\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x12<\n" +
 	"\bregister\x18\x02 \x01(\v2\x1e.shufflefair.store.v1.RegisterH\x00R\bregister\x127\n" +
@@ -1863,8 +2015,10 @@ const file_shufflefair_store_v1_registry_proto_rawDesc = "" +
 	"checkpoint\x126\n" +
 	"\x06expire\x18\a \x01(\v2\x1c.shufflefair.store.v1.ExpireH\x00R\x06expire\x12?\n" +
 	"\tconfigure\x18\b \x01(\v2\x1f.shufflefair.store.v1.ConfigureH\x00R\tconfigure\x123\n" +
-	"\x05fence\x18\t \x01(\v2\x1b.shufflefair.store.v1.FenceH\x00R\x05fenceB\x06\n" +
-	"\x04kind\"\x9e\x01\n" +
+	"\x05fence\x18\t \x01(\v2\x1b.shufflefair.store.v1.FenceH\x00R\x05fence\x129\n" +
+	"\areserve\x18\n" +
+	" \x01(\v2\x1d.shufflefair.store.v1.ReserveH\x00R\areserveB\x06\n" +
+	"\x04kind\"\xe7\x01\n" +
 	"\bRegister\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\rR\x06tenant\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x14\n" +
@@ -1873,7 +2027,15 @@ const file_shufflefair_store_v1_registry_proto_rawDesc = "" +
 	"\tcontinues\x18\x05 \x01(\tR\tcontinues\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x06 \x01(\x04R\n" +
-	"generation\"?\n" +
+	"generation\x12\x0e\n" +
+	"\x02id\x18\a \x01(\x04R\x02id\x127\n" +
+	"\areserve\x18\b \x01(\v2\x1d.shufflefair.store.v1.ReserveR\areserve\"/\n" +
+	"\aReserve\x12\x12\n" +
+	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x10\n" +
+	"\x03ids\x18\x02 \x03(\x04R\x03ids\"-\n" +
+	"\vReservation\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x0e\n" +
+	"\x02at\x18\x02 \x01(\x03R\x02at\"?\n" +
 	"\x05Fence\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\rR\x06tenant\x12\x1e\n" +
 	"\n" +
@@ -1969,13 +2131,15 @@ const file_shufflefair_store_v1_registry_proto_rawDesc = "" +
 	"\x03all\x18\x01 \x03(\v2!.shufflefair.store.v1.AddedMemberR\x03all\"9\n" +
 	"\vAddedMember\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
-	"\x06agents\x18\x02 \x01(\tR\x06agents\"\xf5\x01\n" +
+	"\x06agents\x18\x02 \x01(\tR\x06agents\"\xd0\x02\n" +
 	"\bRegistry\x125\n" +
 	"\x05setup\x18\x01 \x01(\v2\x1f.shufflefair.store.v1.ConfigureR\x05setup\x12\x17\n" +
 	"\alast_id\x18\x02 \x01(\x04R\x06lastId\x123\n" +
 	"\x06fences\x18\x03 \x03(\v2\x1b.shufflefair.store.v1.FenceR\x06fences\x120\n" +
 	"\x04live\x18\x04 \x03(\v2\x1c.shufflefair.store.v1.CoflowR\x04live\x122\n" +
-	"\x05ended\x18\x05 \x03(\v2\x1c.shufflefair.store.v1.CoflowR\x05ended\"\xcc\x03\n" +
+	"\x05ended\x18\x05 \x03(\v2\x1c.shufflefair.store.v1.CoflowR\x05ended\x12\x1a\n" +
+	"\bpromiser\x18\x06 \x01(\x04R\bpromiser\x12=\n" +
+	"\breserved\x18\a \x03(\v2!.shufflefair.store.v1.ReservationR\breserved\"\xcc\x03\n" +
 	"\x06Coflow\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\rR\x06tenant\x12\x12\n" +
@@ -2017,66 +2181,71 @@ func file_shufflefair_store_v1_registry_proto_rawDescGZIP() []byte {
 	return file_shufflefair_store_v1_registry_proto_rawDescData
 }
 
-var file_shufflefair_store_v1_registry_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_shufflefair_store_v1_registry_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_shufflefair_store_v1_registry_proto_goTypes = []any{
 	(*Command)(nil),      // 0: shufflefair.store.v1.Command
 	(*Register)(nil),     // 1: shufflefair.store.v1.Register
-	(*Fence)(nil),        // 2: shufflefair.store.v1.Fence
-	(*SealCommand)(nil),  // 3: shufflefair.store.v1.SealCommand
-	(*Seal)(nil),         // 4: shufflefair.store.v1.Seal
-	(*Cancel)(nil),       // 5: shufflefair.store.v1.Cancel
-	(*End)(nil),          // 6: shufflefair.store.v1.End
-	(*Ending)(nil),       // 7: shufflefair.store.v1.Ending
-	(*Checkpoint)(nil),   // 8: shufflefair.store.v1.Checkpoint
-	(*Progress)(nil),     // 9: shufflefair.store.v1.Progress
-	(*Retry)(nil),        // 10: shufflefair.store.v1.Retry
-	(*Expire)(nil),       // 11: shufflefair.store.v1.Expire
-	(*Configure)(nil),    // 12: shufflefair.store.v1.Configure
-	(*Settings)(nil),     // 13: shufflefair.store.v1.Settings
-	(*Limits)(nil),       // 14: shufflefair.store.v1.Limits
-	(*Tenant)(nil),       // 15: shufflefair.store.v1.Tenant
-	(*Host)(nil),         // 16: shufflefair.store.v1.Host
-	(*Invitations)(nil),  // 17: shufflefair.store.v1.Invitations
-	(*Invitation)(nil),   // 18: shufflefair.store.v1.Invitation
-	(*AddedMembers)(nil), // 19: shufflefair.store.v1.AddedMembers
-	(*AddedMember)(nil),  // 20: shufflefair.store.v1.AddedMember
-	(*Registry)(nil),     // 21: shufflefair.store.v1.Registry
-	(*Coflow)(nil),       // 22: shufflefair.store.v1.Coflow
-	(*Unfinished)(nil),   // 23: shufflefair.store.v1.Unfinished
+	(*Reserve)(nil),      // 2: shufflefair.store.v1.Reserve
+	(*Reservation)(nil),  // 3: shufflefair.store.v1.Reservation
+	(*Fence)(nil),        // 4: shufflefair.store.v1.Fence
+	(*SealCommand)(nil),  // 5: shufflefair.store.v1.SealCommand
+	(*Seal)(nil),         // 6: shufflefair.store.v1.Seal
+	(*Cancel)(nil),       // 7: shufflefair.store.v1.Cancel
+	(*End)(nil),          // 8: shufflefair.store.v1.End
+	(*Ending)(nil),       // 9: shufflefair.store.v1.Ending
+	(*Checkpoint)(nil),   // 10: shufflefair.store.v1.Checkpoint
+	(*Progress)(nil),     // 11: shufflefair.store.v1.Progress
+	(*Retry)(nil),        // 12: shufflefair.store.v1.Retry
+	(*Expire)(nil),       // 13: shufflefair.store.v1.Expire
+	(*Configure)(nil),    // 14: shufflefair.store.v1.Configure
+	(*Settings)(nil),     // 15: shufflefair.store.v1.Settings
+	(*Limits)(nil),       // 16: shufflefair.store.v1.Limits
+	(*Tenant)(nil),       // 17: shufflefair.store.v1.Tenant
+	(*Host)(nil),         // 18: shufflefair.store.v1.Host
+	(*Invitations)(nil),  // 19: shufflefair.store.v1.Invitations
+	(*Invitation)(nil),   // 20: shufflefair.store.v1.Invitation
+	(*AddedMembers)(nil), // 21: shufflefair.store.v1.AddedMembers
+	(*AddedMember)(nil),  // 22: shufflefair.store.v1.AddedMember
+	(*Registry)(nil),     // 23: shufflefair.store.v1.Registry
+	(*Coflow)(nil),       // 24: shufflefair.store.v1.Coflow
+	(*Unfinished)(nil),   // 25: shufflefair.store.v1.Unfinished
 }
 var file_shufflefair_store_v1_registry_proto_depIdxs = []int32{
 	1,  // 0: shufflefair.store.v1.Command.register:type_name -> shufflefair.store.v1.Register
-	3,  // 1: shufflefair.store.v1.Command.seal:type_name -> shufflefair.store.v1.SealCommand
-	5,  // 2: shufflefair.store.v1.Command.cancel:type_name -> shufflefair.store.v1.Cancel
-	6,  // 3: shufflefair.store.v1.Command.end:type_name -> shufflefair.store.v1.End
-	8,  // 4: shufflefair.store.v1.Command.checkpoint:type_name -> shufflefair.store.v1.Checkpoint
-	11, // 5: shufflefair.store.v1.Command.expire:type_name -> shufflefair.store.v1.Expire
-	12, // 6: shufflefair.store.v1.Command.configure:type_name -> shufflefair.store.v1.Configure
-	2,  // 7: shufflefair.store.v1.Command.fence:type_name -> shufflefair.store.v1.Fence
-	4,  // 8: shufflefair.store.v1.SealCommand.seal:type_name -> shufflefair.store.v1.Seal
-	7,  // 9: shufflefair.store.v1.End.endings:type_name -> shufflefair.store.v1.Ending
-	9,  // 10: shufflefair.store.v1.Checkpoint.coflows:type_name -> shufflefair.store.v1.Progress
-	10, // 11: shufflefair.store.v1.Progress.retries:type_name -> shufflefair.store.v1.Retry
-	13, // 12: shufflefair.store.v1.Configure.settings:type_name -> shufflefair.store.v1.Settings
-	14, // 13: shufflefair.store.v1.Configure.limits:type_name -> shufflefair.store.v1.Limits
-	17, // 14: shufflefair.store.v1.Configure.invited:type_name -> shufflefair.store.v1.Invitations
-	19, // 15: shufflefair.store.v1.Configure.added:type_name -> shufflefair.store.v1.AddedMembers
-	15, // 16: shufflefair.store.v1.Configure.tenants:type_name -> shufflefair.store.v1.Tenant
-	16, // 17: shufflefair.store.v1.Configure.hosts:type_name -> shufflefair.store.v1.Host
-	18, // 18: shufflefair.store.v1.Invitations.all:type_name -> shufflefair.store.v1.Invitation
-	20, // 19: shufflefair.store.v1.AddedMembers.all:type_name -> shufflefair.store.v1.AddedMember
-	12, // 20: shufflefair.store.v1.Registry.setup:type_name -> shufflefair.store.v1.Configure
-	2,  // 21: shufflefair.store.v1.Registry.fences:type_name -> shufflefair.store.v1.Fence
-	22, // 22: shufflefair.store.v1.Registry.live:type_name -> shufflefair.store.v1.Coflow
-	22, // 23: shufflefair.store.v1.Registry.ended:type_name -> shufflefair.store.v1.Coflow
-	23, // 24: shufflefair.store.v1.Coflow.unfinished:type_name -> shufflefair.store.v1.Unfinished
-	4,  // 25: shufflefair.store.v1.Unfinished.seal:type_name -> shufflefair.store.v1.Seal
-	9,  // 26: shufflefair.store.v1.Unfinished.progress:type_name -> shufflefair.store.v1.Progress
-	27, // [27:27] is the sub-list for method output_type
-	27, // [27:27] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	5,  // 1: shufflefair.store.v1.Command.seal:type_name -> shufflefair.store.v1.SealCommand
+	7,  // 2: shufflefair.store.v1.Command.cancel:type_name -> shufflefair.store.v1.Cancel
+	8,  // 3: shufflefair.store.v1.Command.end:type_name -> shufflefair.store.v1.End
+	10, // 4: shufflefair.store.v1.Command.checkpoint:type_name -> shufflefair.store.v1.Checkpoint
+	13, // 5: shufflefair.store.v1.Command.expire:type_name -> shufflefair.store.v1.Expire
+	14, // 6: shufflefair.store.v1.Command.configure:type_name -> shufflefair.store.v1.Configure
+	4,  // 7: shufflefair.store.v1.Command.fence:type_name -> shufflefair.store.v1.Fence
+	2,  // 8: shufflefair.store.v1.Command.reserve:type_name -> shufflefair.store.v1.Reserve
+	2,  // 9: shufflefair.store.v1.Register.reserve:type_name -> shufflefair.store.v1.Reserve
+	6,  // 10: shufflefair.store.v1.SealCommand.seal:type_name -> shufflefair.store.v1.Seal
+	9,  // 11: shufflefair.store.v1.End.endings:type_name -> shufflefair.store.v1.Ending
+	11, // 12: shufflefair.store.v1.Checkpoint.coflows:type_name -> shufflefair.store.v1.Progress
+	12, // 13: shufflefair.store.v1.Progress.retries:type_name -> shufflefair.store.v1.Retry
+	15, // 14: shufflefair.store.v1.Configure.settings:type_name -> shufflefair.store.v1.Settings
+	16, // 15: shufflefair.store.v1.Configure.limits:type_name -> shufflefair.store.v1.Limits
+	19, // 16: shufflefair.store.v1.Configure.invited:type_name -> shufflefair.store.v1.Invitations
+	21, // 17: shufflefair.store.v1.Configure.added:type_name -> shufflefair.store.v1.AddedMembers
+	17, // 18: shufflefair.store.v1.Configure.tenants:type_name -> shufflefair.store.v1.Tenant
+	18, // 19: shufflefair.store.v1.Configure.hosts:type_name -> shufflefair.store.v1.Host
+	20, // 20: shufflefair.store.v1.Invitations.all:type_name -> shufflefair.store.v1.Invitation
+	22, // 21: shufflefair.store.v1.AddedMembers.all:type_name -> shufflefair.store.v1.AddedMember
+	14, // 22: shufflefair.store.v1.Registry.setup:type_name -> shufflefair.store.v1.Configure
+	4,  // 23: shufflefair.store.v1.Registry.fences:type_name -> shufflefair.store.v1.Fence
+	24, // 24: shufflefair.store.v1.Registry.live:type_name -> shufflefair.store.v1.Coflow
+	24, // 25: shufflefair.store.v1.Registry.ended:type_name -> shufflefair.store.v1.Coflow
+	3,  // 26: shufflefair.store.v1.Registry.reserved:type_name -> shufflefair.store.v1.Reservation
+	25, // 27: shufflefair.store.v1.Coflow.unfinished:type_name -> shufflefair.store.v1.Unfinished
+	6,  // 28: shufflefair.store.v1.Unfinished.seal:type_name -> shufflefair.store.v1.Seal
+	11, // 29: shufflefair.store.v1.Unfinished.progress:type_name -> shufflefair.store.v1.Progress
+	30, // [30:30] is the sub-list for method output_type
+	30, // [30:30] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_shufflefair_store_v1_registry_proto_init() }
@@ -2093,6 +2262,7 @@ func file_shufflefair_store_v1_registry_proto_init() {
 		(*Command_Expire)(nil),
 		(*Command_Configure)(nil),
 		(*Command_Fence)(nil),
+		(*Command_Reserve)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -2100,7 +2270,7 @@ func file_shufflefair_store_v1_registry_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_shufflefair_store_v1_registry_proto_rawDesc), len(file_shufflefair_store_v1_registry_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   24,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
