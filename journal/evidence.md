@@ -56,6 +56,9 @@ So an agent writes them when it stops, and four times a second while no leader a
 A second writer of one attempt was known only by its size. We found that it could even add its bytes to those of a first writer that had died. Each writer now draws a number, which travels in `Open` and to the reader, so
 the two clients can show it to agents that have restarted. A receiver also remembers the last 26,000 to 52,000 deliveries of ended coflows, for a writer that comes late for its answer.
 
+`torture --harsh` then found a relative. A flow arrived, its sender's agent died before the answer, and the receiving agent restarted after its task had left. The writer resumed, and a listener was given the same attempt again.
+The saved acknowledgements now include the writer, and the next agent answers from them.
+
 ## Counts that stay short
 
 [The guarantees](../docs/guarantees.md#other-limits) show why no count can include all that a dead agent delivered. One case that could be mended remains, in which reported bytes hide unreported ones. We built none of these:

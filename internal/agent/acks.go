@@ -21,7 +21,7 @@ import (
 const (
 	acksName = "acks"
 	// acksPurpose keys the file's checksum, so that it counts only on this host and in this format.
-	acksPurpose = "shufflefair acknowledgements 1"
+	acksPurpose = "shufflefair acknowledgements 2"
 	acksPeriod  = 250 * time.Millisecond
 	// unansweredAfter is more than two heartbeats, and than most failovers.
 	unansweredAfter = 500 * time.Millisecond

@@ -41,8 +41,8 @@ func (k FlowKey) String() string {
 // Each draws a number below MaxWriter at random. 0 stands for one that is not known.
 type Writer uint64
 
-// MaxWriter lets a Writer travel in a field that is meant for an offset.
-const MaxWriter Writer = 1 << 60
+// MaxWriter keeps a Writer to five bytes as a varint, since an agent remembers millions.
+const MaxWriter Writer = 1 << 35
 
 // Differs reports whether two writers are known, and not the same.
 func (w Writer) Differs(other Writer) bool { return w != other && w != 0 && other != 0 }

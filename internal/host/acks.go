@@ -20,11 +20,17 @@ type acknowledger struct {
 	ackVersion  uint64 // counts all that were ever kept
 }
 
-// An ackLog is a coflow's acknowledgements. There may be millions, so each is four varints and is never queued elsewhere.
+// An ackLog is a coflow's acknowledgements. There may be millions, so each is five varints and is never queued elsewhere.
 type ackLog struct {
 	coflow    coflow.ID
 	bytes     []byte
 	told, due int // offsets: those between are for the next report
+}
+
+// A loggedAck also has the flow's writer, which only this host's next agent needs, and only for what it has received.
+type loggedAck struct {
+	wire.Acked
+	writer coflow.Writer
 }
 
 // useAcks are a coflow's acknowledgements of what this host has received, and of what it has sent.
@@ -41,8 +47,8 @@ type echo struct {
 }
 
 // acknowledge notes that a flow of that size has been delivered.
-func (h *Host) acknowledge(now coflow.Time, u *use, key coflow.FlowKey, receiver coflow.Host, size coflow.Bytes) {
-	h.logAck(now, u, wire.Acked{Coflow: u.id, Flow: key.Flow, Attempt: key.Attempt, Receiver: receiver, Bytes: size})
+func (h *Host) acknowledge(now coflow.Time, u *use, key coflow.FlowKey, receiver coflow.Host, size coflow.Bytes, writer coflow.Writer) {
+	h.logAck(now, u, loggedAck{wire.Acked{Coflow: u.id, Flow: key.Flow, Attempt: key.Attempt, Receiver: receiver, Bytes: size}, writer})
 }
 
 // noteRetry tells the leader that a later attempt has begun or failed, since its coflow waits for it meanwhile.
@@ -55,11 +61,11 @@ func (h *Host) noteRetry(now coflow.Time, f *flow, stage wire.Stage) {
 		ack.Receiver = h.config.Host
 		h.reportBy(h.pace.Completion(now))
 	}
-	h.logAck(now, f.use, ack)
+	h.logAck(now, f.use, loggedAck{Acked: ack})
 }
 
 // logAck ignores a tunnel's flow, which no seal names.
-func (h *Host) logAck(now coflow.Time, u *use, ack wire.Acked) {
+func (h *Host) logAck(now coflow.Time, u *use, ack loggedAck) {
 	if ack.Flow >= coflow.FirstTunnelFlow || u.state.Ended() {
 		return
 	}
@@ -77,24 +83,25 @@ func (h *Host) logAck(now coflow.Time, u *use, ack wire.Acked) {
 const stageBits = 2
 
 // add returns the log's new length.
-func (l *ackLog) add(ack wire.Acked) int {
+func (l *ackLog) add(ack loggedAck) int {
 	l.coflow = ack.Coflow
-	for _, n := range [...]uint64{uint64(ack.Flow), uint64(ack.Receiver), uint64(ack.Bytes), uint64(ack.Attempt)<<stageBits | uint64(ack.Stage)} {
+	for _, n := range [...]uint64{uint64(ack.Flow), uint64(ack.Receiver), uint64(ack.Bytes), uint64(ack.Attempt)<<stageBits | uint64(ack.Stage), uint64(ack.writer)} {
 		l.bytes = binary.AppendUvarint(l.bytes, n)
 	}
 	return len(l.bytes)
 }
 
-func (l *ackLog) next() wire.Acked {
-	var fields [4]uint64
+func (l *ackLog) next() loggedAck {
+	var fields [5]uint64
 	for i := range fields {
 		n, width := binary.Uvarint(l.bytes[l.told:])
 		fields[i], l.told = n, l.told+width
 	}
-	return wire.Acked{
+	ack := wire.Acked{
 		Coflow: l.coflow, Flow: coflow.FlowID(fields[0]), Receiver: coflow.Host(fields[1]), Bytes: coflow.Bytes(fields[2]),
 		Attempt: uint32(fields[3] >> stageBits), Stage: wire.Stage(fields[3] & (1<<stageBits - 1)),
 	}
+	return loggedAck{ack, coflow.Writer(fields[4])}
 }
 
 func (h *Host) fallDue(l *ackLog, upTo int) {
@@ -125,7 +132,7 @@ func (h *Host) takeAcks(now coflow.Time) (acks []wire.Acked) {
 	left := len(h.untold)
 	h.untold = slices.DeleteFunc(h.untold, func(l *ackLog) bool {
 		for part := (maxAcks - len(acks)) / left; part > 0 && l.told < l.due; part-- {
-			acks = append(acks, l.next())
+			acks = append(acks, l.next().Acked)
 		}
 		left--
 		return l.told == l.due

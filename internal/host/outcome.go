@@ -62,15 +62,19 @@ func (h *Host) keepDeliveries(u *use) {
 		if generation.size > retiredBudget { // One huge coflow must not displace all others.
 			continue
 		}
-		if h.retired[0].size+generation.size > retiredBudget {
-			h.retired = outcomes{1: h.retired[0]}
-		}
 		for key, how := range generation.byKey {
 			if how.err == nil && key.Flow < coflow.FirstTunnelFlow {
-				h.retired.add(key, how)
+				h.retire(key, how)
 			}
 		}
 	}
+}
+
+func (h *Host) retire(key coflow.FlowKey, how outcome) {
+	if h.retired[0].size >= retiredBudget {
+		h.retired = outcomes{1: h.retired[0]}
+	}
+	h.retired.add(key, how)
 }
 
 // Recognize says whose bytes a reader that has just been attached had from an earlier agent. No other may add to them.

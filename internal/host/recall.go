@@ -27,12 +27,18 @@ func (h *Host) SaveAcks() (saved []SavedAcks, version uint64) {
 func (h *Host) RecallAcks(now coflow.Time, saved []SavedAcks) {
 	for _, s := range saved {
 		u := h.ticketedUse(now, s.Ticket)
-		seen := map[wire.Acked]bool{} // Readers confirm their flows again at each restart, and the copies must not pile up.
+		seen := map[loggedAck]bool{} // Readers confirm their flows again at each restart, and the copies must not pile up.
 		for _, bytes := range s.Logs {
 			for log := (ackLog{coflow: u.id, bytes: bytes}); log.told < len(bytes); {
-				if ack := log.next(); !seen[ack] {
-					seen[ack] = true
-					h.logAck(now, u, ack)
+				ack := log.next()
+				if seen[ack] {
+					continue
+				}
+				seen[ack] = true
+				h.logAck(now, u, ack)
+				if ack.Stage == wire.Delivered && ack.Receiver == h.config.Host { // Its writer may come back, and must not deliver it again.
+					key := coflow.FlowKey{Coflow: u.id, Flow: ack.Flow, Attempt: ack.Attempt}
+					h.retire(key, outcome{anyPeer: true, writer: ack.writer, size: ack.Bytes})
 				}
 			}
 		}

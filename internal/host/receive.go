@@ -113,7 +113,7 @@ func (h *Host) Confirm(now coflow.Time, in *Inbound) {
 	if in.linked {
 		h.reply(now, in, wire.Done)
 	}
-	h.acknowledge(now, in.use, in.Key, h.config.Host, in.offset)
+	h.acknowledge(now, in.use, in.Key, h.config.Host, in.offset, in.Writer)
 	h.endInbound(now, in, nil)
 }
 
@@ -130,13 +130,14 @@ func (h *Host) Reconfirm(now coflow.Time, t coflow.Ticket, key coflow.FlowKey, s
 			h.sendAbort(now, in.link(), key, ErrDuplicateFlow)
 			in.linked = false
 		}
+		in.Writer = cmp.Or(writer, in.Writer)
 		in.finished, in.offset, in.reviewed = true, size, size
 		h.Confirm(now, in)
 		u.ports[coflow.Ingress].past.add(key, outcome{peer: in.Peer, anyPeer: !in.opened || impostor, size: size, writer: writer})
 	} else if _, known := u.ports[coflow.Ingress].past.find(key); !known && !u.state.Ended() && !h.sated(u) {
 		u.ports[coflow.Ingress].past.add(key, outcome{anyPeer: true, size: size, writer: writer})
 		inherited = h.inherit(u, size)
-		h.acknowledge(now, u, key, h.config.Host, size)
+		h.acknowledge(now, u, key, h.config.Host, size, writer)
 		h.reportBy(now)
 	}
 	return inherited

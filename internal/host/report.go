@@ -15,7 +15,7 @@ type reporter struct {
 	uses    map[coflow.ID]*use
 	order   []*use // the same, oldest first
 	changed []*use
-	retired outcomes // deliveries of coflows that are no longer among the uses
+	retired outcomes // deliveries of ended coflows, and those that an earlier agent has saved
 	shares  []wire.Share
 	moved   [2]coflow.Bytes
 

@@ -120,3 +120,27 @@ func TestAcknowledgementsOutliveTheirAgentAndDoNotPileUp(t *testing.T) {
 		t.Errorf("the leader was told %+v", got)
 	}
 }
+
+func TestAFlowIsNotDeliveredAgainAfterItsReaderHasLeftAndBothAgentsHaveRestarted(t *testing.T) {
+	for writer, delivered := range map[coflow.Writer]bool{5: true, 6: false} {
+		s := newStage(t, 2)
+		sender, receiver := s.hosts[0], s.hosts[1]
+		s.flow(first, 0, 1, 1000, coflow.GB).Writer = 5
+		s.run(time.Second)
+		receiver.Confirm(s.now, receiver.finished[0])
+		s.breakLink(0, 1)
+		saved, _ := receiver.SaveAcks()
+		sender.start()
+		receiver.start()
+		receiver.RecallAcks(s.now, saved)
+		out, err := sender.TakeOver(s.now, ticket, first, 1, 0, "")
+		if err != nil {
+			t.Fatal(err)
+		}
+		out.Writer = writer
+		s.run(time.Second)
+		if err, ended := sender.ends[first]; (ended && err == nil) != delivered {
+			t.Errorf("writer %d has ended: %v, with %v", writer, ended, err)
+		}
+	}
+}
