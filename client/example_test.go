@@ -73,6 +73,26 @@ func Example() {
 	// Output: complete: "to be or not to be", 18 bytes
 }
 
+// A short shuffle need not wait for its registration to reach the disks.
+func ExampleCoflow_Durable() {
+	ctx := context.Background()
+	mapper, reducer, _ := connect()
+	defer mapper.Close()
+	defer reducer.Close()
+	cf, err := mapper.Register(ctx, client.Registration{Provisional: true})
+	check(err)
+	go sendText(mapper, cf.Ticket, client.Flow{}, "at once")
+
+	r, err := reducer.Receive(ctx, cf.Ticket, client.Flow{})
+	check(err)
+	text, err := io.ReadAll(r)
+	check(err)
+	durable, err := cf.Durable(ctx) // Only a job that passes the ID on, or exits early, has to ask.
+	check(err)
+	fmt.Printf("%q, %v\n", text, durable.ID == cf.ID)
+	// Output: "at once", true
+}
+
 // TryRegister is for a job that has something better to do than wait.
 func ExampleClient_TryRegister() {
 	c, err := client.New(client.Config{Coordinators: coordinators, Token: limited, CA: ca})
