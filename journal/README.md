@@ -44,6 +44,7 @@ code existed, with an ideal fluid model and small prototypes.
 - [Auditing half a billion frames](auditing-at-scale.md), [can the audit fail?](can-the-audit-fail.md), and [what a verdict may say](what-a-verdict-may-say.md)
 - [Faults without root, and a stopwatch that can be trusted](the-test-bed.md)
 - [Why the kernel counted more than the gates](the-kernels-count.md)
+- [Faults longer than every time-out](longer-than-every-time-out.md)
 - [Whose stall was it?](whose-stall-was-it.md)
 - [What separate machines showed](real-machines.md)
 - [What the tests found on a crowded machine](tests-on-a-crowded-machine.md)

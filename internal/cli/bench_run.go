@@ -51,7 +51,7 @@ func newBenchRunCommand() *cobra.Command {
 It starts a cluster of its own, unless --attach points it at one that runs on this machine, or --host makes it one
 host's part in a run on many machines. docs/benchmarks.md describes all three.
 
-Faults are what[:target]@start[+length], or random. The kinds are %v.`, fault.Kinds),
+Faults are what[:target]@start[+length], or the mixes random and brief. The kinds are %v.`, fault.Kinds),
 		Example: `  shufflefair workload peak --hosts 20 > peak.jsonl
   shufflefair bench run peak.jsonl --scale 250 --faults kill-leader@13s+2s`,
 		Args: cobra.ExactArgs(1),

@@ -33,23 +33,24 @@ func newTortureCommand() *cobra.Command {
 	var first, count uint64
 	var record string
 	var scale float64
-	var harsh bool
+	var brief bool
 	cmd := &cobra.Command{
 		Use:     "torture",
 		GroupID: groupLab,
 		Short:   "Simulate random small clusters under every kind of fault, and audit every promise",
 		Long: `Each seed draws a workload, settings, a network that loses, delays and repeats control messages, drifting clocks, and
-over a minute of crashes, pauses and partitions, with two leaders at once. A seed fails if a promise breaks or a coflow is
-left unfinished, and then the command that replays it is printed.`,
+over a minute of crashes, pauses and partitions, with two leaders at once. One fault outlasts a time-out, for up to 12
+minutes or for good. Meanwhile hosts reboot, agents lose their disks, capacities change, tasks are retried, jobs use tunnels and
+requests arrive late. A seed fails if a promise breaks or a job is left unfinished, and then the command that replays it is printed.`,
 		Example: "  shufflefair torture --count 100\n  shufflefair torture --seed 17 --record run17",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			if count == 0 || !(scale >= 1) || count > 1 && record != "" {
 				return badInputf("give a --count and a --scale of at least 1, and --record only with one seed")
 			}
-			draw, flag := sim.Random, ""
-			if harsh {
-				draw, flag = sim.Harsh, " --harsh"
+			draw, flag := sim.Harsh, ""
+			if brief {
+				draw, flag = sim.Brief, " --brief"
 			}
 			sum := torment{Failed: []uint64{}, Promises: map[string]margin{}}
 			var summing sync.Mutex
@@ -94,7 +95,7 @@ left unfinished, and then the command that replays it is printed.`,
 	cmd.Flags().Uint64Var(&count, "count", 1, "how many seeds to run")
 	cmd.Flags().StringVar(&record, "record", "", "leave the record of a single seed in this directory")
 	cmd.Flags().Float64Var(&scale, "scale", 1, "divide sizes, rates and thresholds by this; slow ports have longer frames")
-	cmd.Flags().BoolVar(&harsh, "harsh", false, "add faults that outlast the time-outs, dead hosts, tunnels, retries and late requests")
+	cmd.Flags().BoolVar(&brief, "brief", false, "draw only crashes, pauses and partitions, nearly all of under 3 s")
 	jsonFlag(cmd)
 	return cmd
 }

@@ -40,21 +40,25 @@ func (m *merge) checkNothingDelivers(s *story, seal record.Call, t *tally) {
 	earned := max(seal.Start, s.arrivedAt(seal.Flows))
 	for i := range s.flows {
 		f := &s.flows[i]
-		if f.out == nil || f.in == nil || complete == coflow.Never || f.in.taken.last() <= complete+m.doubt {
+		if f.out == nil || f.in == nil || complete == coflow.Never || !f.underWay(complete+m.doubt) {
 			continue
 		}
 		heard := span{f.in.opened, f.in.opened + rollbackLimit}
 		switch {
-		case m.hiddenTunnel(f) && f.in.taken.last() <= complete+m.doubt+inKernel:
+		case m.hiddenTunnel(f) && !f.underWay(complete+m.doubt+inKernel):
 		case f.isTunnel() && f.out.opened+m.doubt < seal.Start:
-			t.breach(complete, "coflow %d was shown complete while its tunnel from host %d to host %d delivered for %v more",
-				s.id, f.src, f.dst, f.in.taken.last()-complete)
+			t.breach(complete, "coflow %d was shown complete while its tunnel from host %d to host %d was still delivering", s.id, f.src, f.dst)
 			return
 		case !f.isTunnel() && heard.to+m.doubt < min(earned, complete) && !m.apart(f).overlaps(span{heard.from, complete}):
 			t.breach(complete, "coflow %d was shown complete while %v was still delivering to host %d", s.id, f.key, f.dst)
 			return
 		}
 	}
+}
+
+// underWay reports whether a flow delivered bytes after a time, or still lacked some then and had both of its ends.
+func (f *flow) underWay(at coflow.Time) bool {
+	return f.in.taken.last() > at || min(f.out.ended, f.in.ended, f.wholeAt()) > at
 }
 
 // arrivedAt is when each of the flows that a seal names had arrived whole for the first time, or coflow.Never.

@@ -3,10 +3,12 @@ package fault
 import (
 	"fmt"
 	"reflect"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/lab/workload"
 )
 
@@ -56,5 +58,41 @@ func TestRandomIsRepeatableVariedAndSparesTheMajority(t *testing.T) {
 		if len(seen) != len(briefKinds) {
 			t.Errorf("seed %d drew only %v", seed, seen)
 		}
+	}
+}
+
+// Regression tests elsewhere name their faults by seed.
+func TestBriefDrawsNeverChange(t *testing.T) {
+	faults, _ := Parse("brief@0s+6s", 7, 3, load)
+	const want = "[cut-agent:5@312ms+950ms kill-leader@1.202s+549ms pause-agent:6@2.26s+1.802s rewind-member:1@2.738s+2.663s]"
+	if got := fmt.Sprint(faults); got != want {
+		t.Errorf("got %s", got)
+	}
+}
+
+func TestRandomHasEveryKindAndOutlastsEveryTimeOut(t *testing.T) {
+	seen := map[Kind]bool{}
+	var longest time.Duration
+	var staysDead bool
+	for seed := range uint64(200) {
+		faults := Random(seed, 3, load)
+		for _, f := range faults {
+			seen[f.Kind] = true
+			longest = max(longest, f.Length)
+			staysDead = staysDead || f.Kind == KillHost && f.End() == coflow.Never
+			forgetful := func(other Fault) bool {
+				return (other.Kind == WipeMember || other.Kind == RewindMember) && other.Start < f.End() && other.End() > f.Start
+			}
+			if f.Length > time.Minute && (f.Kind.OnLeader() || f.Kind == KillCoordinators) && slices.ContainsFunc(faults, forgetful) {
+				t.Errorf("seed %d: a member loses its disk during %v", seed, f)
+			}
+		}
+		listed, _ := Parse("random", seed, 3, load)
+		if i := slices.IndexFunc(listed, func(f Fault) bool { return f.Length > load.Span() }); i >= 0 {
+			t.Errorf("seed %d: %v would make the run much longer", seed, listed[i])
+		}
+	}
+	if len(seen) != len(Kinds) || longest <= slices.Max(timeOuts) || !staysDead {
+		t.Errorf("drew %v, for at most %v, and a host that stays dead: %v", seen, longest, staysDead)
 	}
 }

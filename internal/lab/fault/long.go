@@ -36,6 +36,9 @@ func Random(seed uint64, members int, w *workload.Workload) []Fault {
 	return inOrder(newDrawer(seed, members, w).mix(0, w.Span(), coflow.Never))
 }
 
+// random keeps the long fault to about the length of the span, so that it does not make a short run a long one.
+func (d drawer) random(start, length time.Duration) []Fault { return d.mix(start, length, length) }
+
 // mix draws one long fault, of no more than about the longest length. Brief faults and ordinary events go on during it.
 func (d drawer) mix(start, length, longest time.Duration) []Fault {
 	long := d.long(start+time.Duration(d.rng.Float64()*float64(length)/2), longest)

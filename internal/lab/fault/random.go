@@ -24,7 +24,7 @@ func newDrawer(seed uint64, members int, w *workload.Workload) drawer {
 }
 
 // mixes are the words in a list that stand for many faults.
-var mixes = map[string]func(d drawer, start, length time.Duration) []Fault{"brief": drawer.brief, "random": drawer.brief}
+var mixes = map[string]func(d drawer, start, length time.Duration) []Fault{"brief": drawer.brief, "random": drawer.random}
 
 // brief fills a span with two sequences of faults of up to 3 s, the coordinators' and the agents', which overlap each
 // other freely. Regression tests replay its draws by seed, so those must never change.

@@ -86,6 +86,8 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 		{"disks", "wipe-member:0@1s+500ms,slow-disk:1@3s+1s,full-disk:2@5s+1s,rewind-member:1@8s+500ms,lag-planner@9s+1s", 11, nil},
 		{"agents", "kill-agent:0@1s+500ms,pause-agent:1@2s+1s,break-links@3s+1200ms,cut-agent:2@4s+3s,kill-agent:2@6s+100ms", 9, []string{report.Floor}},
 		{"no coordinators", "kill-coordinators@2s+5s", 9, []string{report.Floor, report.ServiceRollback}},
+		{"jobs", "tunnels@500ms+1s,retry-here:0@2s+1s,retry-elsewhere:1@3s+1s,reboot-host:2@4s,late-requests@5s+3s", 9, nil},
+		{"setup", "lower-capacity:0@1s+5s,wipe-agent:0@3s,rewind-agent:0@4s,restart-agent:1@5s,cut-leader-agents@5s+4s", 10, nil},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			t.Parallel()

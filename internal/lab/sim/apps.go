@@ -26,6 +26,7 @@ type apps struct {
 	sources   []*source
 	sinks     []*sink
 	confirmed map[coflow.ID][]*sink // kept only if the agent can die
+	finished  []coflow.FlowKey      // likewise, but also after their coflows have ended
 	reactions []func()              // the core may not be called from its own callbacks
 	hungry    []*source
 	delivered coflow.Bytes
@@ -342,6 +343,7 @@ func (m *machine) endSink(s *sink, err error) {
 	m.sinks, s.index, s.in = m.sinks[:last], -1, nil
 	if err == nil && m.confirmed != nil && !isTunnel(s.key) {
 		m.confirmed[s.key.Coflow] = append(m.confirmed[s.key.Coflow], s)
+		m.finished = append(m.finished, s.key)
 	}
 }
 

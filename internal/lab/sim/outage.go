@@ -45,7 +45,7 @@ func (m *machine) goDown(f fault.Fault) {
 	case wholeHost:
 		m.powerOff()
 	case kind == fault.RestartAgent:
-		clear(m.confirmed)
+		m.exitFinishedReaders()
 	case kind == fault.WipeAgent || kind == fault.RewindAgent:
 		m.disk = disk{}
 	}
@@ -126,6 +126,16 @@ func (m *machine) handleWhileOff(e *event) bool {
 
 func (m *machine) endAllTasks() {
 	m.endTasks(func(coflow.FlowKey) bool { return true })
+	m.exitFinishedReaders()
+}
+
+// exitFinishedReaders ends the tasks that could have told a new agent of their flows. None starts again by itself, so a
+// sender that has missed its flow's Done finds no reader.
+func (m *machine) exitFinishedReaders() {
+	for _, key := range m.finished {
+		m.deadReaders[key] = true
+	}
+	m.finished = nil
 	clear(m.confirmed)
 }
 

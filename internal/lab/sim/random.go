@@ -22,9 +22,9 @@ var randomKinds = []string{
 	"heavy-flood", "light-flood", "siege", "twins", "incast",
 }
 
-// Random draws a whole run on a small cluster from a seed: the workload, the settings, the network and the faults.
+// Brief draws a whole run on a small cluster from a seed: the workload, the settings, the network and the faults.
 // Two in three play peak or greedy, and the rest any of randomKinds.
-func Random(seed uint64) (Config, error) {
+func Brief(seed uint64) (Config, error) {
 	dice := rand.New(rand.NewPCG(seed, 0x51))
 	kind := []string{"peak", "greedy", pick(dice, randomKinds...)}[seed%3]
 	w, err := workload.Generate(kind, workload.Shape{Hosts: 4 + dice.IntN(5), Length: randomLength, Seed: seed})
@@ -43,9 +43,9 @@ func Random(seed uint64) (Config, error) {
 	return c, err
 }
 
-// Harsh draws the run that Random does, with slow coflows added, and with faults of every kind and length.
+// Harsh draws the run that Brief does, with slow coflows added, and with faults of every kind and length.
 func Harsh(seed uint64) (Config, error) {
-	c, err := Random(seed)
+	c, err := Brief(seed)
 	if err != nil {
 		return c, err
 	}

@@ -51,3 +51,14 @@ func TestOneSeedGivesOneResultOnAnyThreads(t *testing.T) {
 		t.Error("the seed makes no difference")
 	}
 }
+
+func TestHarshFaultsGiveOneResultOnAnyThreads(t *testing.T) {
+	c := scenario(t, "peak", 6, 3*time.Second, 1,
+		"tunnels@0s+1s,lower-capacity:0@0s+2s,retry-elsewhere:1@1s+1s,wipe-agent:0@1.5s,late-requests@2s+100ms,reboot-host:2@2s")
+	c.Workload.ScaleDown(2500)
+	one := play(t, c)
+	c.Threads = 3
+	if three := play(t, c); !reflect.DeepEqual(one.Outcomes, three.Outcomes) {
+		t.Error("three threads gave another result")
+	}
+}

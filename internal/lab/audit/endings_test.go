@@ -1,0 +1,144 @@
+package audit
+
+import (
+	"testing"
+
+	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/lab/record"
+	"github.com/shufflefair/shufflefair/internal/lab/report"
+	"github.com/shufflefair/shufflefair/internal/trace"
+)
+
+// unnamed opens a flow that the job's seal does not count.
+func (j *job) unnamed(at coflow.Time, key coflow.FlowKey, src, dst coflow.Host) *stream {
+	key.Coflow = j.id
+	f := &stream{scene: j.scene, key: key, src: src, dst: dst}
+	f.atSender(at, record.Opened, 0, 0)
+	f.atSender(at, record.Ready, 1e9, 0)
+	f.atReceiver(at, record.Reading, 0, 0)
+	return f
+}
+
+func (j *job) fail(at coflow.Time) {
+	j.call(at, record.Call{Op: record.Get, Coflow: j.id, State: coflow.Failed, Sealed: j.sealed, Reason: "a reason"})
+}
+
+func TestCompleteWhileSomethingDelivers(t *testing.T) {
+	tunnel := func(opened, ended coflow.Time) func(*scene) {
+		return func(s *scene) {
+			j := s.job("ads")
+			f := j.unnamed(opened, coflow.FlowKey{Flow: coflow.FirstTunnelFlow}, 0, 1)
+			f.serve(opened, ended, 1)
+			f.end(ended, false, false)
+			j.seal(sec)
+			j.get(5*sec, coflow.Complete, 0)
+		}
+	}
+	// The first attempt arrives at once, and the seal's other flow at 4 s.
+	retry := func(opened coflow.Time, also func(*scene)) func(*scene) {
+		return func(s *scene) {
+			j := s.job("ads")
+			for _, at := range []coflow.Time{20 * ms, 4 * sec} {
+				f := j.send(10*ms, 0, 1, 100)
+				f.frame(at, 100)
+				f.end(at+ms, true, true)
+			}
+			j.seal(30 * ms)
+			j.unnamed(opened, coflow.FlowKey{Attempt: 1}, 0, 2).end(4100*ms, false, false)
+			j.get(4010*ms, coflow.Complete, 0)
+			also(s)
+		}
+	}
+	catches(t, report.CompleteAfterAck, 10*sec,
+		plant{"a tunnel", "while its tunnel from host 0 to host 1", tunnel(500*ms, 8*sec)},
+		plant{"a tunnel that has ended", "", tunnel(500*ms, 4*sec)},
+		plant{"a tunnel that came after the seal", "", tunnel(2*sec, 8*sec)},
+		plant{"a retry", "flow 0 attempt 1 was still", retry(sec, func(*scene) {})},
+		plant{"a retry that raced with the ending", "", retry(3900*ms, func(*scene) {})},
+		plant{"a retry that no leader could hear of", "", retry(sec, func(s *scene) { s.fault(record.AgentCut, 0, 5*sec, 2) })},
+	)
+}
+
+func TestEndingsThatComeLateOrWithoutCause(t *testing.T) {
+	completeAt := func(at coflow.Time, also func(*scene)) func(*scene) {
+		return func(s *scene) {
+			s.run.Patience = 2 * 60 * sec
+			j := s.job("ads")
+			f := j.send(10*ms, 0, 1, 100)
+			f.frame(20*ms, 100)
+			f.end(21*ms, true, true)
+			j.seal(30 * ms)
+			j.call(40*ms, record.Call{Op: record.Wait, Coflow: j.id, End: at, State: coflow.Complete})
+			also(s)
+		}
+	}
+	failsAt20 := func(movesUntil coflow.Time, also func(*scene)) func(*scene) {
+		return func(s *scene) {
+			s.run.Idle = 30 * sec
+			j := s.job("ads")
+			f := j.send(10*ms, 0, 1, 1e9)
+			f.serve(20*ms, movesUntil, 1)
+			f.end(20*sec, false, false)
+			j.fail(20 * sec)
+			also(s)
+		}
+	}
+	calm := func(*scene) {}
+	catches(t, report.CompleteAfterAck, 70*sec,
+		plant{"a minute late", "still active", completeAt(60*sec, calm)},
+		plant{"late for a dead bystander", "still active", completeAt(60*sec, func(s *scene) { s.fault(record.AgentKilled, 0, coflow.Never, 3) })},
+		plant{"late for a leader that reaches no agent", "still active", completeAt(60*sec, func(s *scene) { s.fault(record.LeaderIsolated, 0, 60*sec) })},
+		plant{"a few seconds late", "", completeAt(10*sec, calm)},
+		plant{"late for its own host", "", completeAt(60*sec, func(s *scene) { s.fault(record.AgentCut, 0, 50*sec, 1) })},
+		plant{"failed while it moves", "was failed", failsAt20(20*sec, calm)},
+		plant{"failed while it moves unheard", "was failed", failsAt20(20*sec, func(s *scene) { s.fault(record.AgentCut, 5*sec, 30*sec) })},
+		plant{"failed after its host died", "", failsAt20(5*sec, func(s *scene) { s.fault(record.HostKilled, 5*sec, 6*sec, 1) })},
+		plant{"failed after the idle time-out", "", failsAt20(sec, func(s *scene) { s.run.Idle = 18 * sec })},
+	)
+}
+
+func TestAWriterWhoseReaderDiedWithItsHost(t *testing.T) {
+	toldAt := func(at coflow.Time) func(*scene) {
+		return func(s *scene) {
+			f := s.job("ads").send(10*ms, 0, 1, 1e9)
+			f.serve(20*ms, 2*sec, 1)
+			s.fault(record.HostKilled, 2*sec, 3*sec, 1)
+			f.atReceiver(2*sec, record.ReceiveFailed, 0, 0)
+			f.atSender(at, record.SendFailed, 0, 0)
+		}
+	}
+	catches(t, report.ExactlyOnce, 70*sec, plant{"after a minute", "still waited", toldAt(63 * sec)}, plant{"within seconds", "", toldAt(9 * sec)})
+}
+
+func TestARefusedRegistrationIsLookedUpByName(t *testing.T) {
+	found := func(state coflow.State, id coflow.ID) func(*scene) {
+		return func(s *scene) {
+			s.call(0, record.Call{Op: record.Register, Tenant: "ads", Name: "x", Result: record.Refused, Reason: "full", RetryAfter: sec})
+			s.call(5*sec, record.Call{Op: record.Get, Tenant: "ads", Name: "x", State: state, Coflow: id})
+		}
+	}
+	catches(t, report.RegistrationDurable, 10*sec, plant{"it exists", "no order", found(coflow.Active, 9)}, plant{"it does not", "", found(coflow.Unknown, 0)})
+}
+
+func TestACapacityThatWasChangedLive(t *testing.T) {
+	// Host 0 sends at 45% of the first capacity from 3 s on, after its agent has restarted.
+	afterRestart := func(events map[coflow.Time]trace.Event) func(*scene) {
+		return func(s *scene) {
+			s.run.Slice = 0.4
+			s.outage = span{-sec, 10 * sec}
+			s.emit(0, sec, trace.Event{Kind: record.CapacitySet, Bytes: 250_000})
+			for at, e := range events {
+				s.emit(0, at, e)
+			}
+			s.emit(0, 2500*ms, trace.Event{Kind: trace.Started})
+			s.job("ads").send(3*sec, 0, 1, 1e9).serve(3*sec, 4*sec, 450)
+		}
+	}
+	told := trace.Event{Kind: trace.Leased, Rate: 250_000}
+	raised := trace.Event{Kind: record.CapacitySet, Bytes: 1e6}
+	catches(t, report.PortCapacity, 5*sec,
+		plant{"a lease had told of it", "egress port of host 0", afterRestart(map[coflow.Time]trace.Event{1500 * ms: told})},
+		plant{"the host never heard", "", afterRestart(nil)},
+		plant{"it was raised again", "", afterRestart(map[coflow.Time]trace.Event{1500 * ms: told, 2 * sec: raised})},
+	)
+}

@@ -1,0 +1,80 @@
+//go:build !race
+
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/lab/fault"
+	"github.com/shufflefair/shufflefair/internal/lab/workload"
+)
+
+const slowLink = 100 * coflow.Mbps
+
+// trickle is a flow whose bytes are produced slowly, for so long.
+func trickle(src, dst coflow.Host, length time.Duration) workload.Flow {
+	const rate = slowLink / 100
+	return workload.Flow{Src: src, Dst: dst, Bytes: rate.Over(length), Produce: rate}
+}
+
+// every returns so many coflows with the same flows, a second apart from 2 s on.
+func every(count int, flows ...workload.Flow) (coflows []workload.Coflow) {
+	for i := range count {
+		coflows = append(coflows, workload.Coflow{ID: fmt.Sprint(i), At: time.Duration(2+i) * time.Second, Flows: flows})
+	}
+	return coflows
+}
+
+// Each of these once broke a promise or stopped a job. Besides passing the audit, each coflow must end within the time
+// given, which shows that no time-out had to run out and that no job had to start again.
+func TestLongFaultsAndSecondEvents(t *testing.T) {
+	const s = time.Second
+	bulk := workload.Flow{Src: 0, Dst: 1, Bytes: slowLink.Over(s)}
+	for _, test := range []struct {
+		name, faults string
+		coflows      []workload.Coflow
+		within       time.Duration
+	}{
+		{"a tunnel between unheard hosts", "cut-agent:0@1s+80s,cut-agent:1@1s+80s,tunnels@1s+2s", every(1, trickle(0, 1, 90*s)), 91 * s},
+		{"a flow between unheard hosts", "cut-agent:0@3s+80s,cut-agent:1@3s+80s", every(1, trickle(0, 1, 90*s)), 91 * s},
+		{"a tunnel beside a dead host", "kill-host:3@1s,tunnels@1s+9s", every(5, trickle(0, 1, s)), 2 * s},
+		{"requests that arrive late", "late-requests@1s+20s", every(1, trickle(0, 1, 30*s)), 50 * s},
+		{"retries on other hosts", "retry-elsewhere:1@1s+30s", every(20, trickle(0, 1, 3*s), trickle(2, 3, 5*s)), 7 * s},
+		{"retries on the same host", "retry-here:1@1s+30s", every(20, trickle(0, 1, 3*s), trickle(2, 3, 5*s)), 7 * s},
+		{"an empty disk after a change of capacity", "lower-capacity:0@1s+20s,kill-coordinators@4s+9s,wipe-agent:0@7s", every(4, bulk), 25 * s},
+		{"a leader that reaches no agent", "cut-leader-agents@3s+100s", every(1, trickle(0, 1, 80*s)), 81 * s},
+		{"a receiver that reboots", "reboot-host:1@4s", every(1, trickle(0, 1, 5*s)), 14 * s},
+		{"a receiver that reboots, and a sender's agent that restarts", "reboot-host:1@4s+1s,kill-agent:0@4.5s+100ms", every(1, trickle(0, 1, 5*s)), 15 * s},
+		{"a receiver that stays dead", "kill-host:1@4s", every(1, trickle(0, 1, 5*s)), 70 * s},
+		{"both agents restart before a leader has heard", "kill-coordinators@2.5s+5s,restart-agent:0@4s,restart-agent:1@4s", every(1, trickle(0, 1, s)), 10 * s},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			t.Parallel()
+			w := &workload.Workload{Hosts: 4, Link: slowLink, Scale: 250, Tenants: []workload.Tenant{{Name: "a", Weight: 1}}, Coflows: test.coflows}
+			faults, err := fault.Parse(test.faults, 1, Members, w)
+			if err != nil {
+				t.Fatal(err)
+			}
+			for _, o := range play(t, Config{Workload: w, Faults: faults, Seed: 1, Threads: 1}).Outcomes {
+				atMost(t, "a completion time", o.CCT.Seconds(), test.within.Seconds())
+			}
+		})
+	}
+}
+
+func TestHarshRuns(t *testing.T) {
+	for seed := range uint64(3) {
+		t.Run(fmt.Sprint("shufflefair torture --scale 250 --seed ", seed), func(t *testing.T) {
+			t.Parallel()
+			c, err := Harsh(seed)
+			if err != nil {
+				t.Fatal(err)
+			}
+			c.Workload.ScaleDown(250)
+			play(t, c)
+		})
+	}
+}

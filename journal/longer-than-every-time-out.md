@@ -1,0 +1,77 @@
+# Faults longer than every time-out
+
+2027-01-05
+
+Ten thousand seeds of `torture` had found nothing, and then tests from outside found eight ways to get a wrong answer or a stuck job. Nearly all of our faults lasted
+under 3 s. Our jobs never died, retried or used a tunnel, no agent lost its disk, and no request outlived its caller. The bugs were where the faults did not go.
+
+## The time-outs
+
+| after | what gives up |
+| --- | --- |
+| 0.2 to 0.7 s | an election; an agent that catches up |
+| 1.5 to 2 s | TCP between agents; a lease; a client on a silent coordinator |
+| 3 to 5 s | a leader that hears no agents; an agent on a silent coordinator; a new leader waiting for acknowledgements; a flow whose reader has not come back; an agent's memory of an ended coflow |
+| 10 s | handshakes of links and tunnels |
+| 15 to 30 s | probes of idle links; a client's silent connection |
+| 1 min | a flow on its peer; a stream on its agent; the leader on a host |
+| 5 min | the registry's memory of an ended coflow; late retries |
+| 10 min | a still coflow; a queued one; an idle link |
+
+Tickets, their keys and certificates last for hours to years. Tests of `internal/trust` move the clock for those.
+
+Each seed now has one long fault, which lasts 5 to 20% longer than one of these, or for good. Brief faults and ordinary events go on meanwhile. Three choices aim it:
+
+- **A long fault needs something that is still alive when the time-out expires.** So each workload gets two dozen narrow coflows that trickle for up to 90 s, and the fault strikes the hosts of one that is about to begin.
+- **A change of leader restarts the leader's time-outs,** and the brief faults cause one every few seconds. In half of the seeds the long fault therefore meets none.
+- **Events come in pairs:** a lower capacity and then a lost disk, or the restarts of two busy agents.
+
+## Jobs that fail, and what counts as wrong
+
+Until now a job that did not finish failed the run, and that was the whole check. With dead hosts some coflows must fail. We could have excused every job that a fault had touched, but
+that would also have excused the bugs. So jobs now do what Spark's would. They retry a task only where a fault explains its failure, and register again if their coflow fails. Every job must still
+finish, and the audit asks of each failure whether it had a cause. It also asks whether anything was still delivering at `complete`, whether an ending took more than 15 s of good health,
+whether a writer was told of its reader's reboot, whether a refused name exists, and whether a host kept to a capacity that a lease had told it.
+
+The decisions are the production ones: `reach.Judge`, `coflow.Attempts`, `Host.Learn`, `SaveAcks` and `RecallAcks`. The simulator models only the timers and sockets around them. It
+has no tunnel handshake and no way back, and it keeps the receipts of a wiped agent valid.
+
+## It finds the old bugs
+
+Simulated, on the cores of `8d5730e`, before any of them was mended. Seeds 1 to 100 had 7,628 faults on 4 to 8 hosts at 25 Gbps, and 98 failed. With the old mix, seeds 1 to 20 pass on the same build.
+
+| bug | seeds that showed it | named faults, on 4 hosts at 100 Mbps |
+| --- | --- | --- |
+| complete while a tunnel delivers | 4 | complete after 59 s of a tunnel of 90 s |
+| a refused registration exists | 93 | found by name after the heal |
+| a retry on another host fails the coflow | 34 | |
+| completion ends a retry | 3 | on the same host and on another |
+| an empty or old disk overruns a lowered capacity | 23 | at worst 2.04 times the capacity, in the first 40 seeds |
+| a moving coflow fails because its hosts are unheard | 10 | after 60 s, with the leader cut from the agents or the hosts from the leader |
+| an ending waits up to a minute or so, as for a dead bystander | 14 | a tunnel of 1 s takes 57 s |
+| a writer hangs after its receiver's reboot | 49 | a flow of 5 s takes 608 s |
+| a coflow that succeeded waits for minutes | 16 | a flow of 1 s takes 607 s |
+
+The two rows about waiting are told apart only by their length, and some of their seeds may be an error of the simulated job's, described below. The named faults have no such doubt.
+They are `TestLongFaultsAndSecondEvents`, which takes a few seconds. Eleven of its twelve cases fail on the old cores. The twelfth, a receiver that stays dead, always worked.
+
+## What it found after the mends
+
+**A writer still hung after a reboot, in 2 seeds of 80.** The sender's agent remembered that the flow had had a reader, but not across its own restart. In the simulator that needed a flow with no acknowledged
+byte. On real processes the hole was far wider, since a client hears of acknowledgements only every 2 MB. We weighed three cures:
+
+| cure | why not, or why |
+| --- | --- |
+| Every flow that is taken over waits only 5 s for a reader. | A restart would then fail flows whose readers are merely late. |
+| The agent tells the writer at its first byte. | It wakes the client once more for every small flow. |
+| The agent tells it within 250 ms, if the flow is still open. | Chosen. A flow that both faults strike within that time still waits for its coflow to end. |
+
+**An agent that was back 5 ms after its death reached 105.01% of its port,** in 1 seed of 650, since its new gate knew nothing of the last one's 100 ms.
+
+## Our own mistakes
+
+- The first simulated job named in its seal a host on which its tunnel had never opened, because the host was dead. The coflow rightly waited for that host.
+- After a reboot the simulated host accepted a flow that it had already delivered, and the audit rightly called that a duplicate. No task starts again by itself.
+- The audit held a host to its full share from a second after its capacity was raised, though no leader could yet have told it. The excuse now lasts until one can.
+
+Seeds that tests and documents name must keep their faults. So the old mix stays as `brief`, and a test pins its draws. Twenty of its seeds gave the same count for every check before and after this change.
