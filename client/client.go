@@ -17,7 +17,10 @@ import (
 	apiv1 "github.com/shufflefair/shufflefair/proto/shufflefair/v1"
 )
 
-// Config says which cluster to use, and as whom.
+// ErrNoCoordinators is the error of calls on a client that was given only an agent.
+var ErrNoCoordinators = errors.New("no coordinators to call: give their API addresses in Config.Coordinators, or with --config or --coordinators")
+
+// Config says which cluster to use, and as whom. A task that has its ticket and only streams needs nothing but Agent.
 type Config struct {
 	Coordinators []string // API addresses, as host:port. One is enough, but all are needed to ride out a failover
 	Token        string   // a tenant's or an administrator's
@@ -41,8 +44,8 @@ type Client struct {
 
 // New checks the configuration. It connects on first use.
 func New(config Config) (*Client, error) {
-	if len(config.Coordinators) == 0 {
-		return nil, errors.New("no coordinators: set Config.Coordinators to their API addresses")
+	if len(config.Coordinators) == 0 && config.Agent == "" {
+		return nil, ErrNoCoordinators
 	}
 	for _, address := range config.Coordinators {
 		if _, _, err := net.SplitHostPort(address); err != nil {

@@ -74,9 +74,12 @@ func newRouter(config Config) (*router, error) {
 	if config.CurrentCA == nil {
 		config.CurrentCA = func() []byte { return config.CA }
 	}
-	security, err := trust.ChangingClientTLS(config.CurrentCA)
-	if err != nil {
-		return nil, err
+	security := new(tls.Config)
+	if len(config.Coordinators) > 0 {
+		var err error
+		if security, err = trust.ChangingClientTLS(config.CurrentCA); err != nil {
+			return nil, err
+		}
 	}
 	if config.Dial == nil {
 		config.Dial = (&net.Dialer{Timeout: patience}).DialContext
@@ -222,6 +225,9 @@ func (r *router) objection(to *member) error {
 
 // unreachable explains why no member answers. It is worth waiting unless all of them belong to another cluster.
 func (r *router) unreachable() error {
+	if len(r.members) == 0 {
+		return ErrNoCoordinators
+	}
 	code, problem := connect.CodeFailedPrecondition, errors.New("no coordinator answers")
 	for _, m := range r.members {
 		problem = fmt.Errorf("%w; %s: %v", problem, m.address, cmp.Or(m.err, errors.New("no answer yet")))

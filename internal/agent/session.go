@@ -153,7 +153,7 @@ func (s *session) serve() error {
 		switch {
 		case e == nil: // it has just been closed
 		case m.Op == wire.OpAbort:
-			e.abort(fmt.Sprintf("%.*s", maxReason, m.Text))
+			e.abort(coflow.Printable(fmt.Sprintf("%.*s", maxReason, m.Text)))
 		default:
 			return e.handle(&m, &payload)
 		}

@@ -29,7 +29,17 @@ func (s *shell) Acked(out *host.Outbound, offset coflow.Bytes) {
 	out.Owner.(*source).acknowledge(offset)
 }
 
-func (s *shell) SendEnded(out *host.Outbound, err error) { out.Owner.(*source).ended(err) }
+func (s *shell) SendEnded(out *host.Outbound, err error) {
+	out.Owner.(*source).ended(s.naming(out.Peer, err))
+}
+
+// naming adds a lost peer's name to an error, since the core knows hosts only by number.
+func (s *shell) naming(peer coflow.Host, err error) error {
+	if name := s.directory.byNumber[peer].Name; name != "" && errors.Is(err, host.ErrPeerLost) {
+		return fmt.Errorf("%w (host %s)", err, name)
+	}
+	return err
+}
 
 func (s *shell) Offered(in *host.Inbound) {
 	a, id := (*Agent)(s), in.Key.Coflow

@@ -64,7 +64,7 @@ func emitAnswer(cmd *cobra.Command, answer proto.Message, forPeople func(io.Writ
 
 // inPlainWords keeps a coordinator's reason and drops the protocol's code, which becomes the exit code.
 func inPlainWords(err error) error {
-	if errors.Is(err, client.ErrInvalid) {
+	if errors.Is(err, client.ErrInvalid) || errors.Is(err, client.ErrNoCoordinators) {
 		return badInput(err)
 	}
 	answer, is := errors.AsType[*connect.Error](err)

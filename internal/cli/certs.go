@@ -36,16 +36,16 @@ Agents follow within ` + trust.RenewalPeriod.String() + `: before each next step
 	})
 	for _, step := range []struct {
 		use, short string
-		do         func(ctx context.Context, n localNode, args []string) error
+		do         func(ctx context.Context, n *localNode, args []string) error
 	}{
-		{"show", "Show this node's certificate", func(context.Context, localNode, []string) error { return nil }},
+		{"show", "Show this node's certificate", func(context.Context, *localNode, []string) error { return nil }},
 		{"renew", "Replace this node's key and certificate now", renewNow},
 		{"issue NAME DIR", "On a coordinator: write the directory of another coordinator that the configuration lists", issueCoordinator},
 		{"admin-token FILE", "On a coordinator: write a new administrator's token to a file, if you have lost yours", rescueAdmin},
 		{"new-authority FILE", "Draw the cluster's next authority into a secret file", newAuthority},
 		{"trust FILE", "Step 1, on each coordinator: trust the next authority too", trustAuthority},
 		{"sign-with FILE", "Step 2, on each coordinator: sign with the next authority", signWithAuthority},
-		{"retire", "Step 3, on each coordinator: trust only the authority that signs", func(_ context.Context, n localNode, _ []string) error { return n.Retire() }},
+		{"retire", "Step 3, on each coordinator: trust only the authority that signs", func(_ context.Context, n *localNode, _ []string) error { return n.Retire() }},
 	} {
 		register("certs", func() *cobra.Command { return certsCommand(step.use, step.short, step.do) })
 	}
@@ -56,9 +56,10 @@ type localNode struct {
 	*trust.Node
 	cluster *config.Cluster
 	file    string
+	shown   *trust.Node // whose certificate the command prints at its end
 }
 
-func certsCommand(use, short string, do func(context.Context, localNode, []string) error) *cobra.Command {
+func certsCommand(use, short string, do func(context.Context, *localNode, []string) error) *cobra.Command {
 	cmd := &cobra.Command{Use: use, Short: short, Args: cobra.ExactArgs(strings.Count(use, " "))}
 	file := cmd.Flags().String("config", config.DefaultFile, "this node's configuration `file`")
 	credentials := cmd.Flags().String("credentials", "", "the `directory` with this node's certificate")
@@ -73,10 +74,11 @@ func certsCommand(use, short string, do func(context.Context, localNode, []strin
 		if err != nil {
 			return badInput(err)
 		}
-		if err := do(cmd.Context(), localNode{node, cluster, *file}, args); err != nil {
+		local := &localNode{Node: node, cluster: cluster, file: *file, shown: node}
+		if err := do(cmd.Context(), local, args); err != nil {
 			return inPlainWords(err)
 		}
-		s := node.Show()
+		s := local.shown.Show()
 		return emit(cmd, s, func(w io.Writer) {
 			fmt.Fprintf(w, "%v: valid until %s, signed by %s, trusts %s\n", s.Identity, s.Expires.Format(time.DateOnly), s.SignedBy, strings.Join(s.Trusts, " and "))
 		})
@@ -84,7 +86,7 @@ func certsCommand(use, short string, do func(context.Context, localNode, []strin
 	return cmd
 }
 
-func renewNow(ctx context.Context, n localNode, _ []string) error {
+func renewNow(ctx context.Context, n *localNode, _ []string) error {
 	return n.Renew(ctx, true, renewer(n.cluster, n.Node))
 }
 
@@ -103,7 +105,7 @@ func renewer(cluster *config.Cluster, node *trust.Node) trust.Renewer {
 	}
 }
 
-func issueCoordinator(_ context.Context, n localNode, args []string) error {
+func issueCoordinator(_ context.Context, n *localNode, args []string) error {
 	name, dir := args[0], args[1]
 	i := slices.IndexFunc(n.cluster.Coordinators, func(c config.Coordinator) bool { return c.Name == name })
 	if i < 0 {
@@ -126,10 +128,14 @@ func issueCoordinator(_ context.Context, n localNode, args []string) error {
 	if err := os.Mkdir(dir, 0o755); err != nil {
 		return badInput(err)
 	}
-	return errors.Join(credentials.Write(dir), os.WriteFile(filepath.Join(dir, config.FileName), text, 0o644))
+	if err := errors.Join(credentials.Write(dir), os.WriteFile(filepath.Join(dir, config.FileName), text, 0o644)); err != nil {
+		return err
+	}
+	n.shown, err = trust.LoadNode(dir)
+	return err
 }
 
-func newAuthority(_ context.Context, n localNode, args []string) error {
+func newAuthority(_ context.Context, n *localNode, args []string) error {
 	authority, err := trust.NewAuthority(n.cluster.Name)
 	if err != nil {
 		return err
@@ -137,7 +143,7 @@ func newAuthority(_ context.Context, n localNode, args []string) error {
 	return writeSecret(args[0], authority.Secret())
 }
 
-func rescueAdmin(ctx context.Context, n localNode, args []string) error {
+func rescueAdmin(ctx context.Context, n *localNode, args []string) error {
 	authority, err := n.Authority()
 	if err != nil {
 		return badInput(err)
@@ -166,7 +172,7 @@ func writeSecret(path string, secret []byte) error {
 	return errors.Join(err, file.Close())
 }
 
-func trustAuthority(_ context.Context, n localNode, args []string) error {
+func trustAuthority(_ context.Context, n *localNode, args []string) error {
 	next, err := readAuthority(args[0])
 	if err != nil {
 		return err
@@ -174,7 +180,7 @@ func trustAuthority(_ context.Context, n localNode, args []string) error {
 	return n.Trust(next)
 }
 
-func signWithAuthority(ctx context.Context, n localNode, args []string) error {
+func signWithAuthority(ctx context.Context, n *localNode, args []string) error {
 	next, err := readAuthority(args[0])
 	if err == nil {
 		err = n.SignWith(next)

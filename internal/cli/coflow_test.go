@@ -46,6 +46,8 @@ func TestTheCoflowCommands(t *testing.T) {
 		{tenant, "show 99", exitUsage, "no coflow 99"},
 		{c.TenantToken("search"), "show a", exitUsage, "no coflow named"},
 		{tenant, "status --hosts", exitOK, "1 active, 0 queued, 2 lately ended"},
+		{tenant, "cancel c --reason \x1b[2Jgone", exitOK, "is cancelled: ?[2Jgone."},
+		{tenant, "doctor --wait 8s", exitFailed, "Waiting for agents: the leader does not hear from h0"},
 	} {
 		if code, stdout, stderr := run(step.token, step.line); code != step.code || !strings.Contains(stdout+stderr, step.says) {
 			t.Errorf("%q exited with %d, and said:\n%s%swant %d and %q", step.line, code, stdout, stderr, step.code, step.says)

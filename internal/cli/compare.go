@@ -35,7 +35,7 @@ from --record, or a .json file of what --json printed, which is enough for all b
 
 It prints a table, and writes a page that needs no other file: slowdowns by size and width, each tenant's share against
 its guarantee, utilisation over time, and how much later than under ncdrf the coflows finished.`,
-		Example: `  shufflefair workload peak --hosts 50 | shufflefair compare -
+		Example: `  shufflefair workload peak --hosts 20 --length 70s | shufflefair compare -    # tenant_share needs over 60 s
   shufflefair compare run-default run-fair --html peak.html
   shufflefair compare default.json aalo.json fair.json --html '' --svg chart.svg`,
 		Args: cobra.MinimumNArgs(1),

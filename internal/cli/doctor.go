@@ -2,12 +2,14 @@ package cli
 
 import (
 	"errors"
+	"fmt"
 	"io"
 	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	"github.com/shufflefair/shufflefair/internal/clock"
 	"github.com/shufflefair/shufflefair/internal/doctor"
 )
 
@@ -38,11 +40,7 @@ capacity. Each node that it probes logs one refused connection, as it shows no c
 			return err
 		}
 		patient := doctor.Patient{Config: conn.cluster, Client: conn.Config, Host: *host}
-		findings, err := doctor.Examine(cmd.Context(), patient)
-		for start := time.Now(); err == nil && slices.ContainsFunc(findings, failed) && time.Since(start) < *wait; {
-			time.Sleep(min(500*time.Millisecond+time.Since(start)/10, 5*time.Second))
-			findings, err = doctor.Examine(cmd.Context(), patient)
-		}
+		findings, err := examineUntilWell(cmd, patient, *wait, failed)
 		if err != nil {
 			return err
 		}
@@ -58,4 +56,28 @@ capacity. Each node that it probes logs one refused connection, as it shows no c
 		}))
 	}
 	return cmd
+}
+
+// examineUntilWell repeats the examination until no check fails, or another would not end within patience. Meanwhile it
+// says what it is waiting for, each time that changes.
+func examineUntilWell(cmd *cobra.Command, patient doctor.Patient, patience time.Duration, failed func(doctor.Finding) bool) ([]doctor.Finding, error) {
+	began, said := time.Now(), map[doctor.Finding]bool{}
+	if patience > 0 {
+		fmt.Fprintf(cmd.ErrOrStderr(), "Examining for up to %v.\n", patience)
+	}
+	for {
+		roundBegan := time.Now()
+		findings, err := doctor.Examine(cmd.Context(), patient)
+		pause := min(500*time.Millisecond+time.Since(began)/10, 5*time.Second)
+		if err != nil || !slices.ContainsFunc(findings, failed) || time.Since(began)+pause+time.Since(roundBegan) > patience {
+			return findings, err
+		}
+		for _, f := range findings {
+			if failed(f) && !said[f] {
+				said[f] = true
+				fmt.Fprintf(cmd.ErrOrStderr(), "Waiting for %s: %s\n", f.Check, f.Detail)
+			}
+		}
+		clock.Pause(cmd.Context(), pause)
+	}
 }

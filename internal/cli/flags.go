@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -16,7 +17,11 @@ import (
 	"github.com/shufflefair/shufflefair/internal/trust"
 )
 
-const environmentKey = "environment"
+// The keys of annotations.
+const (
+	environmentKey = "environment" // on a flag, the variable that sets it
+	streamsKey     = "streams"     // on a command that can do without coordinators
+)
 
 // fromEnvironment lets each named flag, such as token-file, also be set by a variable, such as SHUFFLEFAIR_TOKEN_FILE.
 func fromEnvironment(flags *pflag.FlagSet, names ...string) {
@@ -47,11 +52,13 @@ type connection struct {
 	cluster *config.Cluster // if a file was given
 
 	configFile, caFile, tokenFile string
+	streams                       bool // the command may need no more than an agent
 }
 
 // connectionFlags gives cmd the flags of a command that calls a cluster.
 func connectionFlags(cmd *cobra.Command) *connection {
-	c, flags := &connection{}, cmd.Flags()
+	c := &connection{streams: cmd.Annotations[streamsKey] != ""}
+	flags := cmd.Flags()
 	flags.StringVar(&c.configFile, "config", "", "the cluster's configuration `file`, which gives defaults for --coordinators, --ca and --agent")
 	flags.StringSliceVar(&c.Coordinators, "coordinators", nil, "the coordinators' API `addresses`, separated by commas")
 	flags.StringVar(&c.caFile, "ca", "", "the `file` with the cluster's CA certificate")
@@ -81,6 +88,10 @@ func (c *connection) resolve() (err error) {
 		if c.Agent == "" {
 			c.Agent = cluster.Paths.Socket
 		}
+	}
+	if c.streams && len(c.Coordinators) == 0 {
+		c.Agent = cmp.Or(c.Agent, filepath.Join(config.DefaultDir, config.Default("").Paths.Socket))
+		return nil
 	}
 	if len(c.Coordinators) == 0 || c.caFile == "" {
 		return badInputf("no cluster to call: pass --config, or both --coordinators and --ca")

@@ -8,6 +8,7 @@ import (
 	"io"
 	"io/fs"
 	"os"
+	"sync"
 	"time"
 
 	"github.com/schollz/progressbar/v3"
@@ -36,6 +37,7 @@ type transfer struct {
 func transferFlags(cmd *cobra.Command) *transfer {
 	t, flags := &transfer{cmd: cmd}, cmd.Flags()
 	cmd.GroupID, cmd.Args = groupJobs, cobra.MaximumNArgs(1)
+	cmd.Annotations = map[string]string{streamsKey: "yes"}
 	flags.StringVar(&t.name, "coflow", "", "the coflow's `name`, which is registered if it is new; this needs your token")
 	flags.StringVar(&t.ticketFile, "ticket-file", "", "the `file` with the coflow's ticket; or put the ticket itself in $SHUFFLEFAIR_TICKET")
 	flags.Uint64Var(&t.flow.ID, "flow", 0, "the flow's `number` within the coflow")
@@ -73,6 +75,40 @@ func (t *transfer) copy(verb string, dst io.Writer, src io.Reader, size int64) (
 		dst = io.MultiWriter(dst, bar)
 	}
 	return io.CopyBuffer(dst, src, make([]byte, 256<<10))
+}
+
+// hintAfter is how long a flow may wait for its other end before the command says why it is silent.
+const hintAfter = 2 * time.Second
+
+// hint prints a line after hintAfter, unless the function that it returns is called first.
+func (t *transfer) hint(format string, args ...any) (cancel func()) {
+	printed := make(chan struct{})
+	timer := time.AfterFunc(hintAfter, func() {
+		defer close(printed)
+		if !t.quiet {
+			fmt.Fprintf(t.cmd.ErrOrStderr(), format+"\n", args...)
+		}
+	})
+	return sync.OnceFunc(func() {
+		if !timer.Stop() {
+			<-printed
+		}
+	})
+}
+
+// A firstWrite calls after once some bytes have been written through it.
+type firstWrite struct {
+	io.Writer
+	after func()
+}
+
+func (w *firstWrite) Write(p []byte) (int, error) {
+	n, err := w.Writer.Write(p)
+	if w.after != nil && n > 0 {
+		w.after()
+		w.after = nil
+	}
+	return n, err
 }
 
 func (t *transfer) summarize(verb string, id client.ID, n int64, began time.Time) error {
@@ -137,14 +173,23 @@ receiver has acknowledged the last byte. A broken link or a restarted agent only
 		if err != nil {
 			return blame(err)
 		}
+		started := t.hint("Nothing has gone to %s yet. Waiting for input, or for 'shufflefair recv' there to take flow %d of coflow %d.", *to, t.flow.ID, id)
+		defer started()
+		// No byte leaves the host before the flow has a reader.
+		watched := &firstWrite{w, func() {
+			_ = w.Flush() // Wait has the outcome
+			started()
+		}}
 		// A read of a pipe cannot be interrupted, so the flow's end is awaited beside it.
 		go func() {
-			if _, err := t.copy("sending", w, struct{ io.Reader }{in}, size); err != nil {
+			if _, err := t.copy("sending", watched, struct{ io.Reader }{in}, size); err != nil {
 				w.Abort(err.Error())
 			}
 			_ = w.Close() // Wait has the outcome
 		}()
-		if err := w.Wait(); err != nil {
+		err = w.Wait()
+		started()
+		if err != nil {
 			return blame(err)
 		}
 		_, n := w.Progress()
@@ -182,7 +227,9 @@ flow is acknowledged only after it is synced. A pipe may have had part of a flow
 		if err != nil {
 			return blame(err)
 		}
-		n, err := t.copy("receiving", out.Writer, r, -1)
+		started := t.hint("Nothing has arrived yet. Waiting for 'shufflefair send' to send flow %d of coflow %d to this host.", t.flow.ID, id)
+		n, err := t.copy("receiving", &firstWrite{out.Writer, started}, r, -1)
+		started()
 		if err == nil {
 			err = out.commit()
 		}

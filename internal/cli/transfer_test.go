@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"bufio"
 	"bytes"
 	"crypto/rand"
 	"io"
@@ -68,6 +69,30 @@ func TestSendAndRecv(t *testing.T) {
 			d.Errorf("got %q", got)
 		}
 		d.onHost(0, strings.NewReader("again"), "send", "--to", "h1", "--flow", "3")(2, "attempt")
+	})
+
+	run("a task that knows only its agent, and waits for the other end", func(d drill, _ string) {
+		cf, err := c.Register(d.ctx, client.Registration{})
+		d.must(err)
+		d.Setenv("SHUFFLEFAIR_TICKET", cf.Ticket)
+		notes, stderr := io.Pipe()
+		exited := make(chan int, 1)
+		go func() {
+			exited <- Run(d.ctx, []string{"send", "--to", "h1", "--agent", d.Socket(0)}, strings.NewReader("hello"), io.Discard, stderr)
+			stderr.Close()
+		}()
+		if line, _ := bufio.NewReader(notes).ReadString('\n'); !strings.Contains(line, "'shufflefair recv' there") {
+			d.Fatalf("with no receiver, send said %q", line)
+		}
+		var got bytes.Buffer
+		received := Run(d.ctx, []string{"recv", "--agent", d.Socket(1)}, nil, &got, io.Discard)
+		_, _ = io.Copy(io.Discard, notes)
+		if sent := <-exited; sent != exitOK || received != exitOK || got.String() != "hello" {
+			d.Errorf("send exited with %d, and recv with %d and %q", sent, received, &got)
+		}
+		if code := Run(d.ctx, []string{"recv", "--coflow", "named", "--agent", d.Socket(1)}, nil, io.Discard, io.Discard); code != exitUsage {
+			d.Errorf("registering with no coordinators exited with %d", code)
+		}
 	})
 
 	run("both agents are killed on the way", func(d drill, path string) {

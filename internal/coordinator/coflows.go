@@ -303,7 +303,7 @@ func (s coflowService) Cancel(ctx context.Context, request *apiv1.CancelRequest)
 }
 
 func (c call) cancel(request *apiv1.CancelRequest, done reply) (_ func()) {
-	cancel := registry.Cancel{By: c.by, Coflow: coflow.ID(request.Id), Reason: request.Reason}
+	cancel := registry.Cancel{By: c.by, Coflow: coflow.ID(request.Id), Reason: coflow.Printable(request.Reason)}
 	c.settle(done, func(r *registry.Registry) (registry.Coflow, registry.Command, error) {
 		found, err := r.Get(c.by, cancel.Coflow)
 		if err != nil || found.State.Ended() {

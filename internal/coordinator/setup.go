@@ -5,7 +5,6 @@ import (
 	"crypto/tls"
 	"fmt"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
@@ -73,7 +72,7 @@ func (c *Coordinator) identifyAgent(state tls.ConnectionState) (coflow.Host, err
 
 // takeHello notes a host that has moved. Its agent's word replaces the directory's.
 func (c *Coordinator) takeHello(id coflow.Host, hello wire.Hello) {
-	c.builds.Store(id, fmt.Sprintf("%.64s", strings.ToValidUTF8(hello.Build, "?")))
+	c.builds.Store(id, fmt.Sprintf("%.64s", coflow.Printable(hello.Build)))
 	h, known := c.Setup().Host(id)
 	if !known {
 		c.log.Warn("ignoring an agent whose host is not in the cluster: have it join", "host", id)
