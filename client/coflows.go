@@ -44,6 +44,7 @@ type Coflow struct {
 	Ticket    string `json:"ticket,omitempty"` // the secret that opens its flows; only while it is active, and not from List
 	Sealed    bool   `json:"sealed"`
 	Flows     uint64 `json:"flows"`           // how many the seal names
+	Tunnels   bool   `json:"tunnels"`         // the seal also takes in every tunnel
 	Width     int    `json:"width"`           // how many hosts the job stated
 	Service   int64  `json:"service_bytes"`   // delivered as of the last durable checkpoint, or in all once complete
 	Inherited int64  `json:"inherited_bytes"` // see Registration.Continues
@@ -260,7 +261,7 @@ func coflowOf(cf *apiv1.Coflow) Coflow {
 	}
 	return Coflow{
 		ID: ID(cf.GetId()), Tenant: cf.GetTenant(), Name: cf.GetName(), State: State(cf.GetState()), Reason: cf.GetReason(),
-		Provisional: cf.GetProvisional(), Ticket: cf.GetTicket(), Sealed: cf.GetSealed(), Flows: cf.GetFlows(), Width: int(cf.GetWidth()),
+		Provisional: cf.GetProvisional(), Ticket: cf.GetTicket(), Sealed: cf.GetSealed(), Tunnels: cf.GetTunnels(), Flows: cf.GetFlows(), Width: int(cf.GetWidth()),
 		Service: cf.GetServiceBytes(), Inherited: cf.GetInheritedBytes(),
 		RegisteredAt: when(cf.GetRegisteredAt()), AdmittedAt: when(cf.GetAdmittedAt()), EndedAt: when(cf.GetEndedAt()),
 	}

@@ -232,8 +232,13 @@ func showCoflow(w io.Writer, cf client.Coflow) {
 }
 
 func sealedFlows(cf client.Coflow) string {
-	if !cf.Sealed {
+	switch {
+	case !cf.Sealed:
 		return "unsealed"
+	case cf.Tunnels && cf.Flows == 0:
+		return "tunnels"
+	case cf.Tunnels:
+		return fmt.Sprint(cf.Flows, " and tunnels")
 	}
 	return fmt.Sprint(cf.Flows)
 }

@@ -3,6 +3,7 @@ package cli
 import (
 	"bytes"
 	"encoding/json"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -46,6 +47,8 @@ func TestTheCoflowCommands(t *testing.T) {
 		{tenant, "show 99", exitUsage, "no coflow 99"},
 		{c.TenantToken("search"), "show a", exitUsage, "no coflow named"},
 		{tenant, "status --hosts", exitOK, "1 active, 0 queued, 2 lately ended"},
+		{tenant, "seal c --tunnels", exitOK, "and sealed."},
+		{tenant, "list --state active", exitOK, "c     active  tunnels  "},
 		{tenant, "cancel c --reason \x1b[2Jgone", exitOK, "is cancelled: ?[2Jgone."},
 		{tenant, "doctor --wait 8s", exitFailed, "Waiting for agents: the leader does not hear from h0"},
 	} {
@@ -58,5 +61,14 @@ func TestTheCoflowCommands(t *testing.T) {
 	code, stdout, _ := run(tenant, "wait b --json")
 	if err := json.Unmarshal([]byte(stdout), &shown); err != nil || code != exitFailed || shown.State != client.Cancelled || shown.Flows != 5 {
 		t.Errorf("with --json, wait exited with %d and printed %s: %v", code, stdout, err)
+	}
+}
+
+func TestCertsIssueShowsTheCertificateThatItWrote(t *testing.T) {
+	c := coordinatortest.New(t, 3)
+	var out bytes.Buffer
+	line := []string{"certs", "issue", "c2", filepath.Join(t.TempDir(), "c2"), "--config", filepath.Join(c.Coordinator("c0"), config.FileName)}
+	if code := Run(t.Context(), line, nil, &out, &out); code != exitOK || !strings.HasPrefix(out.String(), "coordinator c2:") {
+		t.Errorf("it exited with %d, and said %s", code, &out)
 	}
 }

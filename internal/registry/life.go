@@ -32,6 +32,7 @@ type Coflow struct {
 	Service   coflow.Bytes // delivered bytes that a checkpoint or the ending vouches for; it never falls
 	Busiest   coflow.Bytes // the most through one port, once ended
 	Sealed    bool
+	Tunnels   bool   // the seal takes in its tunnels, which Flows does not count
 	Flows     uint64 // how many the seal names
 
 	RegisteredAt, AdmittedAt, EndedAt coflow.Time
@@ -135,6 +136,7 @@ func (s Seal) apply(r *Registry, _ coflow.Time) (Coflow, error) {
 	}
 	c := r.coflows[s.Coflow]
 	c.Sealed, c.Flows, c.digest, c.live.seal = true, s.Seal.Flows.Len(), s.digest(), s.Seal
+	c.Tunnels = s.Seal.Tunnels
 	if c.State == coflow.Active {
 		r.observer.Seal(c.ID, s.Seal)
 	}

@@ -105,7 +105,9 @@ type Coflow struct {
 	AdmittedAt     *timestamppb.Timestamp `protobuf:"bytes,13,opt,name=admitted_at,json=admittedAt,proto3" json:"admitted_at,omitempty"`
 	EndedAt        *timestamppb.Timestamp `protobuf:"bytes,14,opt,name=ended_at,json=endedAt,proto3" json:"ended_at,omitempty"`
 	// The registration is not yet durable. Only a Register that allows it gives such an answer.
-	Provisional   bool `protobuf:"varint,15,opt,name=provisional,proto3" json:"provisional,omitempty"`
+	Provisional bool `protobuf:"varint,15,opt,name=provisional,proto3" json:"provisional,omitempty"`
+	// The seal also takes in every tunnel, which flows does not count.
+	Tunnels       bool `protobuf:"varint,16,opt,name=tunnels,proto3" json:"tunnels,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -241,6 +243,13 @@ func (x *Coflow) GetEndedAt() *timestamppb.Timestamp {
 func (x *Coflow) GetProvisional() bool {
 	if x != nil {
 		return x.Provisional
+	}
+	return false
+}
+
+func (x *Coflow) GetTunnels() bool {
+	if x != nil {
+		return x.Tunnels
 	}
 	return false
 }
@@ -1286,7 +1295,7 @@ var File_shufflefair_v1_coflow_proto protoreflect.FileDescriptor
 
 const file_shufflefair_v1_coflow_proto_rawDesc = "" +
 	"\n" +
-	"\x1bshufflefair/v1/coflow.proto\x12\x0eshufflefair.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\x8a\x04\n" +
+	"\x1bshufflefair/v1/coflow.proto\x12\x0eshufflefair.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xa4\x04\n" +
 	"\x06Coflow\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x12\x12\n" +
@@ -1304,7 +1313,8 @@ const file_shufflefair_v1_coflow_proto_rawDesc = "" +
 	"\vadmitted_at\x18\r \x01(\v2\x1a.google.protobuf.TimestampR\n" +
 	"admittedAt\x125\n" +
 	"\bended_at\x18\x0e \x01(\v2\x1a.google.protobuf.TimestampR\aendedAt\x12 \n" +
-	"\vprovisional\x18\x0f \x01(\bR\vprovisional\"]\n" +
+	"\vprovisional\x18\x0f \x01(\bR\vprovisional\x12\x18\n" +
+	"\atunnels\x18\x10 \x01(\bR\atunnels\"]\n" +
 	"\aRefusal\x12\x16\n" +
 	"\x06reason\x18\x01 \x01(\tR\x06reason\x12:\n" +
 	"\vretry_after\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\n" +

@@ -1785,6 +1785,7 @@ type Coflow struct {
 	SealDigest   uint64 `protobuf:"fixed64,15,opt,name=seal_digest,json=sealDigest" json:"seal_digest,omitempty"`
 	// Absent once it has ended.
 	Unfinished    *Unfinished `protobuf:"bytes,16,opt,name=unfinished" json:"unfinished,omitempty"`
+	Tunnels       bool        `protobuf:"varint,17,opt,name=tunnels" json:"tunnels,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1929,6 +1930,13 @@ func (x *Coflow) GetUnfinished() *Unfinished {
 		return x.Unfinished
 	}
 	return nil
+}
+
+func (x *Coflow) GetTunnels() bool {
+	if x != nil {
+		return x.Tunnels
+	}
+	return false
 }
 
 type Unfinished struct {
@@ -2139,7 +2147,7 @@ const file_shufflefair_store_v1_registry_proto_rawDesc = "" +
 	"\x04live\x18\x04 \x03(\v2\x1c.shufflefair.store.v1.CoflowR\x04live\x122\n" +
 	"\x05ended\x18\x05 \x03(\v2\x1c.shufflefair.store.v1.CoflowR\x05ended\x12\x1a\n" +
 	"\bpromiser\x18\x06 \x01(\x04R\bpromiser\x12=\n" +
-	"\breserved\x18\a \x03(\v2!.shufflefair.store.v1.ReservationR\breserved\"\xcc\x03\n" +
+	"\breserved\x18\a \x03(\v2!.shufflefair.store.v1.ReservationR\breserved\"\xe6\x03\n" +
 	"\x06Coflow\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\rR\x06tenant\x12\x12\n" +
@@ -2161,7 +2169,8 @@ const file_shufflefair_store_v1_registry_proto_rawDesc = "" +
 	"sealDigest\x12@\n" +
 	"\n" +
 	"unfinished\x18\x10 \x01(\v2 .shufflefair.store.v1.UnfinishedR\n" +
-	"unfinished\"\xa2\x01\n" +
+	"unfinished\x12\x18\n" +
+	"\atunnels\x18\x11 \x01(\bR\atunnels\"\xa2\x01\n" +
 	"\n" +
 	"Unfinished\x12\x14\n" +
 	"\x05hosts\x18\x01 \x03(\rR\x05hosts\x12\x12\n" +
