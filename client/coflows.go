@@ -240,6 +240,14 @@ func (c *Client) List(ctx context.Context, f Filter) ([]Coflow, error) {
 	}
 }
 
+// StandingTicket returns a ticket with which the tenant's tunnels can go on while no coflow can be registered. Their
+// bytes rank below every coflow's. It opens no streams.
+func (c *Client) StandingTicket(ctx context.Context) (string, error) {
+	answer := new(apiv1.GetStandingTicketResponse)
+	err := c.call(ctx, apiv1.CoflowServiceGetStandingTicketProcedure, new(apiv1.GetStandingTicketRequest), answer)
+	return answer.Ticket, err
+}
+
 type coflowResponse interface {
 	proto.Message
 	GetCoflow() *apiv1.Coflow

@@ -226,6 +226,9 @@ func (s *session) authorize(t coflow.Ticket, m *wire.Local) error {
 	if !s.inProcess && (m.Key.Flow >= coflow.FirstTunnelFlow || m.Text != "") {
 		return fmt.Errorf("%w: flow %d is in the range of tunnels; use an ID below 2^63", wire.Violation, m.Key.Flow)
 	}
+	if !s.inProcess && t.Coflow.Standing() {
+		return fmt.Errorf("%w: a standing ticket opens only tunnels; register a coflow", wire.Denied)
+	}
 	return s.agent.checkTenant(t)
 }
 

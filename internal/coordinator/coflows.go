@@ -373,6 +373,20 @@ func (s coflowService) List(ctx context.Context, request *apiv1.ListRequest) (*a
 	return page, nil
 }
 
+func (s coflowService) GetStandingTicket(ctx context.Context, request *apiv1.GetStandingTicketRequest) (*apiv1.GetStandingTicketResponse, error) {
+	if err := s.replica.Confirm(ctx); err != nil {
+		return nil, err
+	}
+	setup := s.Setup()
+	id, err := callOf(ctx).tenant(setup, request.Tenant)
+	if err != nil {
+		return nil, err
+	}
+	tenant, _ := setup.Tenant(id)
+	ticket, err := s.node.Trust.SignTicket(coflow.StandingTicket(id, tenant.Weight), time.Now())
+	return &apiv1.GetStandingTicketResponse{Ticket: ticket}, err
+}
+
 func (s coflowService) Wait(ctx context.Context, request *apiv1.WaitRequest) (*apiv1.WaitResponse, error) {
 	return s.waited(await(ctx, call.wait, request))
 }

@@ -83,7 +83,7 @@ func (h *Host) report(now coflow.Time) {
 	}
 	r.Uses = make([]wire.Use, 0, len(uses))
 	for _, u := range uses {
-		if u.state.Ended() {
+		if u.state.Ended() || u.id.Standing() {
 			continue
 		}
 		r.Uses = append(r.Uses, wire.Use{

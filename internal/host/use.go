@@ -40,7 +40,7 @@ type use struct {
 	seal      *coflow.Seal
 	state     coflow.State
 	endedAt   coflow.Time
-	stirredAt coflow.Time // when it ended, or last took a retry after that
+	stirredAt coflow.Time // when it ended, or last took a retry after that; for a standing coflow, when it was last in use
 	told      bool        // the shell, of the end
 }
 
@@ -59,6 +59,9 @@ func (h *Host) use(now coflow.Time, id coflow.ID) *use {
 		h.uses[id], h.order = u, append(h.order, u)
 		h.nextReview = min(h.nextReview, now+gate.ReviewPeriod)
 		h.touch(u)
+	}
+	if id.Standing() {
+		u.stirredAt = now
 	}
 	return u
 }
@@ -347,6 +350,9 @@ func (h *Host) reviewUses(now coflow.Time) bool {
 			p.Stalled, p.ThrottledTo, p.stalling = p.stalling, to, 0
 			p.Waiting, p.waiting = p.waiting, false
 		}
+		if u.id.Standing() {
+			return h.forgetStanding(now, u)
+		}
 		if !u.state.Ended() {
 			return false
 		}
@@ -360,4 +366,17 @@ func (h *Host) reviewUses(now coflow.Time) bool {
 	})
 	h.forgetOutcomes()
 	return len(h.order) > 0
+}
+
+// forgetStanding forgets a standing coflow that has been out of use for a while, since no leader will ever end it.
+func (h *Host) forgetStanding(now coflow.Time, u *use) (forgotten bool) {
+	in, out := &u.ports[coflow.Ingress], &u.ports[coflow.Egress]
+	if u.holds > 0 || in.Open+out.Open > 0 || len(in.member.Lanes()) > 0 {
+		u.stirredAt = now
+	}
+	if now < u.stirredAt+linger {
+		return false
+	}
+	delete(h.uses, u.id)
+	return true
 }

@@ -113,6 +113,7 @@ func (s sheet) tunnels(t tunnel.Stats) {
 	s.gauge("tunnel_connections", open, float64(t.Entering), "end", "entrance")
 	s.gauge("tunnel_connections", open, float64(t.Leaving), "end", "exit")
 	s.gauge("tunnel_connections_parked", "Pooled connections, at either end, that are kept warm between coflows.", float64(t.Parked))
+	s.counter("tunnel_unregistered_total", "Times that a connection has gone on with a standing ticket, for lack of a registered coflow.", float64(t.Unregistered))
 	for _, code := range tunnel.Outcomes {
 		s.counter("tunnel_connections_ended_total", "Connections that entered a tunnel here, by how they ended.", float64(t.Ended[code]), "outcome", string(code))
 	}

@@ -3,6 +3,7 @@ package tunnel
 import (
 	"bytes"
 	"context"
+	"crypto/sha256"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -142,14 +143,16 @@ func relay[In any](s *Service, call func(context.Context, *client.Client, In) (a
 			return
 		}
 		var caller *client.Client
-		if token, given := strings.CutPrefix(r.Header.Get("Authorization"), "Bearer"); given {
+		token, given := strings.CutPrefix(r.Header.Get("Authorization"), "Bearer")
+		if given {
 			caller = s.coordinators.As(strings.TrimSpace(token))
 			defer caller.Close()
 		} else if r.URL.Path != "/v1/hello" {
 			refuse(w, &Error{BadToken, "no token: send the header 'Authorization: Bearer TOKEN'"})
 			return
 		}
-		ctx, cancel := context.WithTimeout(r.Context(), relayTimeout)
+		ctx := context.WithValue(r.Context(), tokenKey{}, tokenDigest(sha256.Sum256([]byte(token))))
+		ctx, cancel := context.WithTimeout(ctx, relayTimeout)
 		defer cancel()
 		out, err := call(ctx, caller, in)
 		if err != nil {
@@ -178,19 +181,6 @@ func relayed(err error) error {
 }
 
 type object = map[string]any
-
-func (s *Service) hello(ctx context.Context, caller *client.Client, _ struct{}) (any, error) {
-	if caller != nil {
-		if _, err := caller.List(ctx, client.Filter{Limit: 1}); err != nil {
-			return nil, err
-		}
-	}
-	ports := []object{}
-	for _, r := range s.node.TunnelPorts {
-		ports = append(ports, object{"first": r.First, "last": r.Last})
-	}
-	return object{"host": s.node.Self.Name, "ports": ports}, nil
-}
 
 type registration struct {
 	Name      string `json:"name"`

@@ -28,6 +28,9 @@ func (s *Service) depart(ctx context.Context, cancel context.CancelCauseFunc, id
 	p := &passage{service: s, ctx: ctx, cancel: cancel, key: key, ticket: h.ticket, to: to, known: make(chan struct{})}
 	s.mu.Lock()
 	s.outward[key] = p
+	if id.Standing() {
+		s.unregistered++
+	}
 	s.mu.Unlock()
 	if p.out, err = s.session.Send(ctx, stream.Flow{Ticket: h.ticket, ID: key.Flow}, to, h.String()); err != nil {
 		p.forget()

@@ -2,9 +2,11 @@ package tunnel_test
 
 import (
 	"bytes"
+	"flag"
 	"io"
 	"net"
 	"strconv"
+	"sync"
 	"testing"
 	"time"
 
@@ -233,4 +235,35 @@ func TestDrainRefusesTunnelsAndSparesPools(t *testing.T) {
 	b.target.Close()
 	b.target = b.listen(allowedPort)
 	b.dial(1, b.coflow)
+}
+
+var long = flag.Bool("long", false, "hand over as many connections as an executor has among 2,000 hosts")
+
+// The connections are opened once, however many stages use them.
+func TestOnePoolHandsItsConnectionsFromStageToStage(t *testing.T) {
+	connections := 100
+	if *long {
+		connections = 2000
+	}
+	b := newPoolbed(t, connections)
+	ends := make([][2]*net.TCPConn, connections)
+	for i := range ends {
+		ends[i][0], ends[i][1] = b.dial(uint64(i+1), b.coflow)
+	}
+	for stage := range 3 {
+		cf, began := b.register(), time.Now()
+		var fetches sync.WaitGroup
+		for i, end := range ends {
+			b.order(tunnel.OpMove, uint64(i+1), cf)
+			fetches.Go(func() { b.exchange(end[0], end[1], coflow.KB) })
+		}
+		fetches.Wait()
+		t.Logf("stage %d took %v", stage, time.Since(began))
+		for i := range ends {
+			b.order(tunnel.OpPark, uint64(i+1), client.Coflow{})
+		}
+		if got := b.park(1, cf); got.State != client.Complete || got.Service == 0 {
+			t.Errorf("stage %d ended as %+v", stage, got)
+		}
+	}
 }

@@ -10,18 +10,19 @@ var Outcomes = []Code{Clean, BadToken, CoflowClosed, AgentFull, PortNotAllowed, 
 
 // Stats are a snapshot of a service.
 type Stats struct {
-	Entrances int
-	Entering  int             // open connections that entered on this host
-	Leaving   int             // and those that leave here
-	Parked    int             // pooled connections, at either end, that are in no coflow
-	Ended     map[Code]uint64 // of those that entered here, by outcome
+	Entrances    int
+	Entering     int             // open connections that entered on this host
+	Leaving      int             // and those that leave here
+	Parked       int             // pooled connections, at either end, that are in no coflow
+	Unregistered uint64          // times that a connection has entered a standing coflow here
+	Ended        map[Code]uint64 // of those that entered here, by outcome
 }
 
 // Stats takes a snapshot.
 func (s *Service) Stats() Stats {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	stats := Stats{Entering: len(s.outward), Leaving: len(s.exits), Ended: maps.Clone(s.outcomes)}
+	stats := Stats{Entering: len(s.outward), Leaving: len(s.exits), Unregistered: s.unregistered, Ended: maps.Clone(s.outcomes)}
 	for _, entrances := range s.entrances {
 		stats.Entrances += len(entrances)
 	}

@@ -57,14 +57,16 @@ type Service struct {
 	cancel  context.CancelCauseFunc
 	running sync.WaitGroup
 
-	mu        sync.Mutex // taken under the agent's lock, so never held while calling the agent
-	entrances map[coflow.ID]map[*entrance]bool
-	outward   map[coflow.FlowKey]*passage // connections that entered here, by their way out
-	exits     map[coflow.FlowKey]bool     // connections that leave here, likewise
-	bound     map[string]map[*member]bool // pooled connections that entered here, by the host that they lead to
-	kept      map[coflow.FlowID]*keeper   // pooled connections that leave here, by their last way out
-	quotas    map[account]*quota
-	outcomes  map[Code]uint64
+	mu           sync.Mutex // taken under the agent's lock, so never held while calling the agent
+	entrances    map[coflow.ID]map[*entrance]bool
+	outward      map[coflow.FlowKey]*passage // connections that entered here, by their way out
+	exits        map[coflow.FlowKey]bool     // connections that leave here, likewise
+	bound        map[string]map[*member]bool // pooled connections that entered here, by the host that they lead to
+	kept         map[coflow.FlowID]*keeper   // pooled connections that leave here, by their last way out
+	quotas       map[account]*quota
+	standing     map[tokenDigest]string
+	outcomes     map[Code]uint64
+	unregistered uint64 // ways out that were opened with a standing ticket
 }
 
 // Start serves tunnels for a running agent. Where the operator allows no ports, it only refuses them.
@@ -77,6 +79,7 @@ func Start(a *agent.Agent, n *config.Node[config.Host], log *slog.Logger) (*Serv
 		bound:     map[string]map[*member]bool{},
 		kept:      map[coflow.FlowID]*keeper{},
 		quotas:    map[account]*quota{},
+		standing:  map[tokenDigest]string{},
 		outcomes:  map[Code]uint64{},
 	}
 	s.ctx, s.cancel = context.WithCancelCause(context.Background())

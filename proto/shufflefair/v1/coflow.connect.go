@@ -44,6 +44,9 @@ const (
 	CoflowServiceListProcedure = "/shufflefair.v1.CoflowService/List"
 	// CoflowServiceWaitProcedure is the fully-qualified name of the CoflowService's Wait RPC.
 	CoflowServiceWaitProcedure = "/shufflefair.v1.CoflowService/Wait"
+	// CoflowServiceGetStandingTicketProcedure is the fully-qualified name of the CoflowService's
+	// GetStandingTicket RPC.
+	CoflowServiceGetStandingTicketProcedure = "/shufflefair.v1.CoflowService/GetStandingTicket"
 	// CoflowServiceWatchLeaderProcedure is the fully-qualified name of the CoflowService's WatchLeader
 	// RPC.
 	CoflowServiceWatchLeaderProcedure = "/shufflefair.v1.CoflowService/WatchLeader"
@@ -64,6 +67,9 @@ type CoflowServiceClient interface {
 	List(context.Context, *ListRequest) (*ListResponse, error)
 	// Wait answers when the coflow has ended, or else at the timeout with the coflow as it is.
 	Wait(context.Context, *WaitRequest) (*WaitResponse, error)
+	// GetStandingTicket gives a ticket with which the tenant's tunnels can go on while no coflow can be registered.
+	// Their bytes rank below every coflow's, and no coordinator hears of them.
+	GetStandingTicket(context.Context, *GetStandingTicketRequest) (*GetStandingTicketResponse, error)
 	// WatchLeader tells what the member that is asked knows of the leader. It is never forwarded.
 	WatchLeader(context.Context, *WatchLeaderRequest) (*WatchLeaderResponse, error)
 }
@@ -115,6 +121,12 @@ func NewCoflowServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 			connect.WithSchema(coflowServiceMethods.ByName("Wait")),
 			connect.WithClientOptions(opts...),
 		),
+		getStandingTicket: connect.NewClient[GetStandingTicketRequest, GetStandingTicketResponse](
+			httpClient,
+			baseURL+CoflowServiceGetStandingTicketProcedure,
+			connect.WithSchema(coflowServiceMethods.ByName("GetStandingTicket")),
+			connect.WithClientOptions(opts...),
+		),
 		watchLeader: connect.NewClient[WatchLeaderRequest, WatchLeaderResponse](
 			httpClient,
 			baseURL+CoflowServiceWatchLeaderProcedure,
@@ -126,13 +138,14 @@ func NewCoflowServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 
 // coflowServiceClient implements CoflowServiceClient.
 type coflowServiceClient struct {
-	register    *connect.Client[RegisterRequest, RegisterResponse]
-	seal        *connect.Client[SealRequest, SealResponse]
-	cancel      *connect.Client[CancelRequest, CancelResponse]
-	get         *connect.Client[GetRequest, GetResponse]
-	list        *connect.Client[ListRequest, ListResponse]
-	wait        *connect.Client[WaitRequest, WaitResponse]
-	watchLeader *connect.Client[WatchLeaderRequest, WatchLeaderResponse]
+	register          *connect.Client[RegisterRequest, RegisterResponse]
+	seal              *connect.Client[SealRequest, SealResponse]
+	cancel            *connect.Client[CancelRequest, CancelResponse]
+	get               *connect.Client[GetRequest, GetResponse]
+	list              *connect.Client[ListRequest, ListResponse]
+	wait              *connect.Client[WaitRequest, WaitResponse]
+	getStandingTicket *connect.Client[GetStandingTicketRequest, GetStandingTicketResponse]
+	watchLeader       *connect.Client[WatchLeaderRequest, WatchLeaderResponse]
 }
 
 // Register calls shufflefair.v1.CoflowService.Register.
@@ -189,6 +202,15 @@ func (c *coflowServiceClient) Wait(ctx context.Context, req *WaitRequest) (*Wait
 	return nil, err
 }
 
+// GetStandingTicket calls shufflefair.v1.CoflowService.GetStandingTicket.
+func (c *coflowServiceClient) GetStandingTicket(ctx context.Context, req *GetStandingTicketRequest) (*GetStandingTicketResponse, error) {
+	response, err := c.getStandingTicket.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // WatchLeader calls shufflefair.v1.CoflowService.WatchLeader.
 func (c *coflowServiceClient) WatchLeader(ctx context.Context, req *WatchLeaderRequest) (*WatchLeaderResponse, error) {
 	response, err := c.watchLeader.CallUnary(ctx, connect.NewRequest(req))
@@ -213,6 +235,9 @@ type CoflowServiceHandler interface {
 	List(context.Context, *ListRequest) (*ListResponse, error)
 	// Wait answers when the coflow has ended, or else at the timeout with the coflow as it is.
 	Wait(context.Context, *WaitRequest) (*WaitResponse, error)
+	// GetStandingTicket gives a ticket with which the tenant's tunnels can go on while no coflow can be registered.
+	// Their bytes rank below every coflow's, and no coordinator hears of them.
+	GetStandingTicket(context.Context, *GetStandingTicketRequest) (*GetStandingTicketResponse, error)
 	// WatchLeader tells what the member that is asked knows of the leader. It is never forwarded.
 	WatchLeader(context.Context, *WatchLeaderRequest) (*WatchLeaderResponse, error)
 }
@@ -260,6 +285,12 @@ func NewCoflowServiceHandler(svc CoflowServiceHandler, opts ...connect.HandlerOp
 		connect.WithSchema(coflowServiceMethods.ByName("Wait")),
 		connect.WithHandlerOptions(opts...),
 	)
+	coflowServiceGetStandingTicketHandler := connect.NewUnaryHandlerSimple(
+		CoflowServiceGetStandingTicketProcedure,
+		svc.GetStandingTicket,
+		connect.WithSchema(coflowServiceMethods.ByName("GetStandingTicket")),
+		connect.WithHandlerOptions(opts...),
+	)
 	coflowServiceWatchLeaderHandler := connect.NewUnaryHandlerSimple(
 		CoflowServiceWatchLeaderProcedure,
 		svc.WatchLeader,
@@ -280,6 +311,8 @@ func NewCoflowServiceHandler(svc CoflowServiceHandler, opts ...connect.HandlerOp
 			coflowServiceListHandler.ServeHTTP(w, r)
 		case CoflowServiceWaitProcedure:
 			coflowServiceWaitHandler.ServeHTTP(w, r)
+		case CoflowServiceGetStandingTicketProcedure:
+			coflowServiceGetStandingTicketHandler.ServeHTTP(w, r)
 		case CoflowServiceWatchLeaderProcedure:
 			coflowServiceWatchLeaderHandler.ServeHTTP(w, r)
 		default:
@@ -313,6 +346,10 @@ func (UnimplementedCoflowServiceHandler) List(context.Context, *ListRequest) (*L
 
 func (UnimplementedCoflowServiceHandler) Wait(context.Context, *WaitRequest) (*WaitResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("shufflefair.v1.CoflowService.Wait is not implemented"))
+}
+
+func (UnimplementedCoflowServiceHandler) GetStandingTicket(context.Context, *GetStandingTicketRequest) (*GetStandingTicketResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("shufflefair.v1.CoflowService.GetStandingTicket is not implemented"))
 }
 
 func (UnimplementedCoflowServiceHandler) WatchLeader(context.Context, *WatchLeaderRequest) (*WatchLeaderResponse, error) {

@@ -1129,6 +1129,95 @@ func (x *WaitResponse) GetCoflow() *Coflow {
 	return nil
 }
 
+type GetStandingTicketRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Only an administrator names one.
+	Tenant        string `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetStandingTicketRequest) Reset() {
+	*x = GetStandingTicketRequest{}
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetStandingTicketRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetStandingTicketRequest) ProtoMessage() {}
+
+func (x *GetStandingTicketRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetStandingTicketRequest.ProtoReflect.Descriptor instead.
+func (*GetStandingTicketRequest) Descriptor() ([]byte, []int) {
+	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *GetStandingTicketRequest) GetTenant() string {
+	if x != nil {
+		return x.Tenant
+	}
+	return ""
+}
+
+type GetStandingTicketResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Ticket        string                 `protobuf:"bytes,1,opt,name=ticket,proto3" json:"ticket,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetStandingTicketResponse) Reset() {
+	*x = GetStandingTicketResponse{}
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetStandingTicketResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetStandingTicketResponse) ProtoMessage() {}
+
+func (x *GetStandingTicketResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetStandingTicketResponse.ProtoReflect.Descriptor instead.
+func (*GetStandingTicketResponse) Descriptor() ([]byte, []int) {
+	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *GetStandingTicketResponse) GetTicket() string {
+	if x != nil {
+		return x.Ticket
+	}
+	return ""
+}
+
 // A Leadership is one member's view of who leads.
 type Leadership struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1145,7 +1234,7 @@ type Leadership struct {
 
 func (x *Leadership) Reset() {
 	*x = Leadership{}
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[16]
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1157,7 +1246,7 @@ func (x *Leadership) String() string {
 func (*Leadership) ProtoMessage() {}
 
 func (x *Leadership) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[16]
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1170,7 +1259,7 @@ func (x *Leadership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Leadership.ProtoReflect.Descriptor instead.
 func (*Leadership) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{16}
+	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Leadership) GetLeader() string {
@@ -1212,7 +1301,7 @@ type WatchLeaderRequest struct {
 
 func (x *WatchLeaderRequest) Reset() {
 	*x = WatchLeaderRequest{}
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[17]
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1224,7 +1313,7 @@ func (x *WatchLeaderRequest) String() string {
 func (*WatchLeaderRequest) ProtoMessage() {}
 
 func (x *WatchLeaderRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[17]
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1237,7 +1326,7 @@ func (x *WatchLeaderRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchLeaderRequest.ProtoReflect.Descriptor instead.
 func (*WatchLeaderRequest) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{17}
+	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *WatchLeaderRequest) GetKnown() *Leadership {
@@ -1256,7 +1345,7 @@ type WatchLeaderResponse struct {
 
 func (x *WatchLeaderResponse) Reset() {
 	*x = WatchLeaderResponse{}
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[18]
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1268,7 +1357,7 @@ func (x *WatchLeaderResponse) String() string {
 func (*WatchLeaderResponse) ProtoMessage() {}
 
 func (x *WatchLeaderResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[18]
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1281,7 +1370,7 @@ func (x *WatchLeaderResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchLeaderResponse.ProtoReflect.Descriptor instead.
 func (*WatchLeaderResponse) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{18}
+	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *WatchLeaderResponse) GetLeadership() *Leadership {
@@ -1374,7 +1463,11 @@ const file_shufflefair_v1_coflow_proto_rawDesc = "" +
 	"\x0euntil_admitted\x18\x02 \x01(\bR\runtilAdmitted\x123\n" +
 	"\atimeout\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\atimeout\">\n" +
 	"\fWaitResponse\x12.\n" +
-	"\x06coflow\x18\x01 \x01(\v2\x16.shufflefair.v1.CoflowR\x06coflow\"j\n" +
+	"\x06coflow\x18\x01 \x01(\v2\x16.shufflefair.v1.CoflowR\x06coflow\"2\n" +
+	"\x18GetStandingTicketRequest\x12\x16\n" +
+	"\x06tenant\x18\x01 \x01(\tR\x06tenant\"3\n" +
+	"\x19GetStandingTicketResponse\x12\x16\n" +
+	"\x06ticket\x18\x01 \x01(\tR\x06ticket\"j\n" +
 	"\n" +
 	"Leadership\x12\x16\n" +
 	"\x06leader\x18\x01 \x01(\tR\x06leader\x12\x12\n" +
@@ -1393,14 +1486,15 @@ const file_shufflefair_v1_coflow_proto_rawDesc = "" +
 	"\fSTATE_ACTIVE\x10\x02\x12\x12\n" +
 	"\x0eSTATE_COMPLETE\x10\x03\x12\x13\n" +
 	"\x0fSTATE_CANCELLED\x10\x04\x12\x10\n" +
-	"\fSTATE_FAILED\x10\x052\x88\x04\n" +
+	"\fSTATE_FAILED\x10\x052\xf2\x04\n" +
 	"\rCoflowService\x12M\n" +
 	"\bRegister\x12\x1f.shufflefair.v1.RegisterRequest\x1a .shufflefair.v1.RegisterResponse\x12A\n" +
 	"\x04Seal\x12\x1b.shufflefair.v1.SealRequest\x1a\x1c.shufflefair.v1.SealResponse\x12G\n" +
 	"\x06Cancel\x12\x1d.shufflefair.v1.CancelRequest\x1a\x1e.shufflefair.v1.CancelResponse\x12>\n" +
 	"\x03Get\x12\x1a.shufflefair.v1.GetRequest\x1a\x1b.shufflefair.v1.GetResponse\x12A\n" +
 	"\x04List\x12\x1b.shufflefair.v1.ListRequest\x1a\x1c.shufflefair.v1.ListResponse\x12A\n" +
-	"\x04Wait\x12\x1b.shufflefair.v1.WaitRequest\x1a\x1c.shufflefair.v1.WaitResponse\x12V\n" +
+	"\x04Wait\x12\x1b.shufflefair.v1.WaitRequest\x1a\x1c.shufflefair.v1.WaitResponse\x12h\n" +
+	"\x11GetStandingTicket\x12(.shufflefair.v1.GetStandingTicketRequest\x1a).shufflefair.v1.GetStandingTicketResponse\x12V\n" +
 	"\vWatchLeader\x12\".shufflefair.v1.WatchLeaderRequest\x1a#.shufflefair.v1.WatchLeaderResponseB?Z=github.com/shufflefair/shufflefair/proto/shufflefair/v1;apiv1b\x06proto3"
 
 var (
@@ -1416,66 +1510,70 @@ func file_shufflefair_v1_coflow_proto_rawDescGZIP() []byte {
 }
 
 var file_shufflefair_v1_coflow_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_shufflefair_v1_coflow_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_shufflefair_v1_coflow_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_shufflefair_v1_coflow_proto_goTypes = []any{
-	(State)(0),                    // 0: shufflefair.v1.State
-	(*Coflow)(nil),                // 1: shufflefair.v1.Coflow
-	(*Refusal)(nil),               // 2: shufflefair.v1.Refusal
-	(*RegisterRequest)(nil),       // 3: shufflefair.v1.RegisterRequest
-	(*Stale)(nil),                 // 4: shufflefair.v1.Stale
-	(*RegisterResponse)(nil),      // 5: shufflefair.v1.RegisterResponse
-	(*FlowRange)(nil),             // 6: shufflefair.v1.FlowRange
-	(*SealRequest)(nil),           // 7: shufflefair.v1.SealRequest
-	(*SealResponse)(nil),          // 8: shufflefair.v1.SealResponse
-	(*CancelRequest)(nil),         // 9: shufflefair.v1.CancelRequest
-	(*CancelResponse)(nil),        // 10: shufflefair.v1.CancelResponse
-	(*GetRequest)(nil),            // 11: shufflefair.v1.GetRequest
-	(*GetResponse)(nil),           // 12: shufflefair.v1.GetResponse
-	(*ListRequest)(nil),           // 13: shufflefair.v1.ListRequest
-	(*ListResponse)(nil),          // 14: shufflefair.v1.ListResponse
-	(*WaitRequest)(nil),           // 15: shufflefair.v1.WaitRequest
-	(*WaitResponse)(nil),          // 16: shufflefair.v1.WaitResponse
-	(*Leadership)(nil),            // 17: shufflefair.v1.Leadership
-	(*WatchLeaderRequest)(nil),    // 18: shufflefair.v1.WatchLeaderRequest
-	(*WatchLeaderResponse)(nil),   // 19: shufflefair.v1.WatchLeaderResponse
-	(*timestamppb.Timestamp)(nil), // 20: google.protobuf.Timestamp
-	(*durationpb.Duration)(nil),   // 21: google.protobuf.Duration
+	(State)(0),                        // 0: shufflefair.v1.State
+	(*Coflow)(nil),                    // 1: shufflefair.v1.Coflow
+	(*Refusal)(nil),                   // 2: shufflefair.v1.Refusal
+	(*RegisterRequest)(nil),           // 3: shufflefair.v1.RegisterRequest
+	(*Stale)(nil),                     // 4: shufflefair.v1.Stale
+	(*RegisterResponse)(nil),          // 5: shufflefair.v1.RegisterResponse
+	(*FlowRange)(nil),                 // 6: shufflefair.v1.FlowRange
+	(*SealRequest)(nil),               // 7: shufflefair.v1.SealRequest
+	(*SealResponse)(nil),              // 8: shufflefair.v1.SealResponse
+	(*CancelRequest)(nil),             // 9: shufflefair.v1.CancelRequest
+	(*CancelResponse)(nil),            // 10: shufflefair.v1.CancelResponse
+	(*GetRequest)(nil),                // 11: shufflefair.v1.GetRequest
+	(*GetResponse)(nil),               // 12: shufflefair.v1.GetResponse
+	(*ListRequest)(nil),               // 13: shufflefair.v1.ListRequest
+	(*ListResponse)(nil),              // 14: shufflefair.v1.ListResponse
+	(*WaitRequest)(nil),               // 15: shufflefair.v1.WaitRequest
+	(*WaitResponse)(nil),              // 16: shufflefair.v1.WaitResponse
+	(*GetStandingTicketRequest)(nil),  // 17: shufflefair.v1.GetStandingTicketRequest
+	(*GetStandingTicketResponse)(nil), // 18: shufflefair.v1.GetStandingTicketResponse
+	(*Leadership)(nil),                // 19: shufflefair.v1.Leadership
+	(*WatchLeaderRequest)(nil),        // 20: shufflefair.v1.WatchLeaderRequest
+	(*WatchLeaderResponse)(nil),       // 21: shufflefair.v1.WatchLeaderResponse
+	(*timestamppb.Timestamp)(nil),     // 22: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),       // 23: google.protobuf.Duration
 }
 var file_shufflefair_v1_coflow_proto_depIdxs = []int32{
 	0,  // 0: shufflefair.v1.Coflow.state:type_name -> shufflefair.v1.State
-	20, // 1: shufflefair.v1.Coflow.registered_at:type_name -> google.protobuf.Timestamp
-	20, // 2: shufflefair.v1.Coflow.admitted_at:type_name -> google.protobuf.Timestamp
-	20, // 3: shufflefair.v1.Coflow.ended_at:type_name -> google.protobuf.Timestamp
-	21, // 4: shufflefair.v1.Refusal.retry_after:type_name -> google.protobuf.Duration
-	21, // 5: shufflefair.v1.RegisterRequest.idle_timeout:type_name -> google.protobuf.Duration
+	22, // 1: shufflefair.v1.Coflow.registered_at:type_name -> google.protobuf.Timestamp
+	22, // 2: shufflefair.v1.Coflow.admitted_at:type_name -> google.protobuf.Timestamp
+	22, // 3: shufflefair.v1.Coflow.ended_at:type_name -> google.protobuf.Timestamp
+	23, // 4: shufflefair.v1.Refusal.retry_after:type_name -> google.protobuf.Duration
+	23, // 5: shufflefair.v1.RegisterRequest.idle_timeout:type_name -> google.protobuf.Duration
 	1,  // 6: shufflefair.v1.RegisterResponse.coflow:type_name -> shufflefair.v1.Coflow
 	6,  // 7: shufflefair.v1.SealRequest.ranges:type_name -> shufflefair.v1.FlowRange
-	21, // 8: shufflefair.v1.SealRequest.wait:type_name -> google.protobuf.Duration
+	23, // 8: shufflefair.v1.SealRequest.wait:type_name -> google.protobuf.Duration
 	1,  // 9: shufflefair.v1.SealResponse.coflow:type_name -> shufflefair.v1.Coflow
 	1,  // 10: shufflefair.v1.CancelResponse.coflow:type_name -> shufflefair.v1.Coflow
 	1,  // 11: shufflefair.v1.GetResponse.coflow:type_name -> shufflefair.v1.Coflow
 	0,  // 12: shufflefair.v1.ListRequest.states:type_name -> shufflefair.v1.State
 	1,  // 13: shufflefair.v1.ListResponse.coflows:type_name -> shufflefair.v1.Coflow
-	21, // 14: shufflefair.v1.WaitRequest.timeout:type_name -> google.protobuf.Duration
+	23, // 14: shufflefair.v1.WaitRequest.timeout:type_name -> google.protobuf.Duration
 	1,  // 15: shufflefair.v1.WaitResponse.coflow:type_name -> shufflefair.v1.Coflow
-	17, // 16: shufflefair.v1.WatchLeaderRequest.known:type_name -> shufflefair.v1.Leadership
-	17, // 17: shufflefair.v1.WatchLeaderResponse.leadership:type_name -> shufflefair.v1.Leadership
+	19, // 16: shufflefair.v1.WatchLeaderRequest.known:type_name -> shufflefair.v1.Leadership
+	19, // 17: shufflefair.v1.WatchLeaderResponse.leadership:type_name -> shufflefair.v1.Leadership
 	3,  // 18: shufflefair.v1.CoflowService.Register:input_type -> shufflefair.v1.RegisterRequest
 	7,  // 19: shufflefair.v1.CoflowService.Seal:input_type -> shufflefair.v1.SealRequest
 	9,  // 20: shufflefair.v1.CoflowService.Cancel:input_type -> shufflefair.v1.CancelRequest
 	11, // 21: shufflefair.v1.CoflowService.Get:input_type -> shufflefair.v1.GetRequest
 	13, // 22: shufflefair.v1.CoflowService.List:input_type -> shufflefair.v1.ListRequest
 	15, // 23: shufflefair.v1.CoflowService.Wait:input_type -> shufflefair.v1.WaitRequest
-	18, // 24: shufflefair.v1.CoflowService.WatchLeader:input_type -> shufflefair.v1.WatchLeaderRequest
-	5,  // 25: shufflefair.v1.CoflowService.Register:output_type -> shufflefair.v1.RegisterResponse
-	8,  // 26: shufflefair.v1.CoflowService.Seal:output_type -> shufflefair.v1.SealResponse
-	10, // 27: shufflefair.v1.CoflowService.Cancel:output_type -> shufflefair.v1.CancelResponse
-	12, // 28: shufflefair.v1.CoflowService.Get:output_type -> shufflefair.v1.GetResponse
-	14, // 29: shufflefair.v1.CoflowService.List:output_type -> shufflefair.v1.ListResponse
-	16, // 30: shufflefair.v1.CoflowService.Wait:output_type -> shufflefair.v1.WaitResponse
-	19, // 31: shufflefair.v1.CoflowService.WatchLeader:output_type -> shufflefair.v1.WatchLeaderResponse
-	25, // [25:32] is the sub-list for method output_type
-	18, // [18:25] is the sub-list for method input_type
+	17, // 24: shufflefair.v1.CoflowService.GetStandingTicket:input_type -> shufflefair.v1.GetStandingTicketRequest
+	20, // 25: shufflefair.v1.CoflowService.WatchLeader:input_type -> shufflefair.v1.WatchLeaderRequest
+	5,  // 26: shufflefair.v1.CoflowService.Register:output_type -> shufflefair.v1.RegisterResponse
+	8,  // 27: shufflefair.v1.CoflowService.Seal:output_type -> shufflefair.v1.SealResponse
+	10, // 28: shufflefair.v1.CoflowService.Cancel:output_type -> shufflefair.v1.CancelResponse
+	12, // 29: shufflefair.v1.CoflowService.Get:output_type -> shufflefair.v1.GetResponse
+	14, // 30: shufflefair.v1.CoflowService.List:output_type -> shufflefair.v1.ListResponse
+	16, // 31: shufflefair.v1.CoflowService.Wait:output_type -> shufflefair.v1.WaitResponse
+	18, // 32: shufflefair.v1.CoflowService.GetStandingTicket:output_type -> shufflefair.v1.GetStandingTicketResponse
+	21, // 33: shufflefair.v1.CoflowService.WatchLeader:output_type -> shufflefair.v1.WatchLeaderResponse
+	26, // [26:34] is the sub-list for method output_type
+	18, // [18:26] is the sub-list for method input_type
 	18, // [18:18] is the sub-list for extension type_name
 	18, // [18:18] is the sub-list for extension extendee
 	0,  // [0:18] is the sub-list for field type_name
@@ -1492,7 +1590,7 @@ func file_shufflefair_v1_coflow_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_shufflefair_v1_coflow_proto_rawDesc), len(file_shufflefair_v1_coflow_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   19,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
