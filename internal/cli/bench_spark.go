@@ -40,11 +40,18 @@ and fetches Spark with pip.`,
 	flags.IntVar(&c.SortExecutors, "sort-executors", 2, "the sort's executors on each worker; the queries have one")
 	queryMB := flags.Int("query-mb", 30, "the size of a query's shuffle")
 	flags.DurationVar(&c.QueryEvery, "query-every", 3*time.Second, "the time from one query's start to the next one's")
+	flags.BoolVar(&c.Secured, "secured", false, "turn on Spark's authentication and encryption")
+	flags.StringVar(&c.Only, "only", "", "give the plugin to one `tenant` only: "+spark.Sorters+" or "+spark.Askers)
+	idle := flags.Bool("idle", false, "time a tiny query, a query with three joins and the sort, each alone on the sort's executors")
 	cmd.MarkFlagsMutuallyExclusive("link", "unshaped")
+	cmd.MarkFlagsMutuallyExclusive("idle", "only")
 	jsonFlag(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {
 		if c.Workers < 2 || min(c.Rounds, c.SortExecutors, *sortMB, *queryMB) < 1 || c.QueryEvery <= 0 {
 			return badInputf("use at least 2 workers, and more than 0 of everything else")
+		}
+		if c.Only != "" && c.Only != spark.Sorters && c.Only != spark.Askers {
+			return badInputf("--only is %q: use %s or %s", c.Only, spark.Sorters, spark.Askers)
 		}
 		c.SortBytes, c.QueryBytes = coflow.Bytes(*sortMB)*coflow.MB, coflow.Bytes(*queryMB)*coflow.MB
 		if !*unshaped {
@@ -63,6 +70,9 @@ and fetches Spark with pip.`,
 			return err
 		}
 		fmt.Fprintf(cmd.ErrOrStderr(), "real Spark %s on %d workers of one machine; a turn takes a minute or two\n", *version, c.Workers)
+		if *idle {
+			return benchIdleSpark(cmd, c, *version)
+		}
 		turns, err := c.Run(cmd.Context(), cmd.ErrOrStderr())
 		if err != nil {
 			return err
@@ -75,4 +85,16 @@ and fetches Spark with pip.`,
 		})
 	}
 	return cmd
+}
+
+func benchIdleSpark(cmd *cobra.Command, c spark.Comparison, version string) error {
+	costs, err := c.RunIdle(cmd.Context(), cmd.ErrOrStderr())
+	if err != nil {
+		return err
+	}
+	return emit(cmd, map[string]any{"kind": "real", "spark": version, "setup": c, "costs": costs}, func(w io.Writer) {
+		for _, cost := range costs {
+			fmt.Fprintln(w, cost)
+		}
+	})
 }

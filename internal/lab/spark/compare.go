@@ -32,6 +32,8 @@ type Comparison struct {
 	QueryBytes    coflow.Bytes `json:"query_bytes"`
 	// QueryEvery is the queries' period, so that both sides are offered the same work. A late query delays the next.
 	QueryEvery time.Duration `json:"query_every_ns"`
+	Secured    bool          `json:"secured"`        // with Spark's authentication and encryption
+	Only       string        `json:"only,omitempty"` // if set, the one tenant that has the plugin in a scheduled turn
 }
 
 // A Turn is one side's share of a round. Times are in seconds.
@@ -46,10 +48,13 @@ type Turn struct {
 	Fallbacks    int64          `json:"fallbacks"`
 }
 
+// The tenants.
 const (
-	sorters = "sorters"
-	askers  = "askers"
+	Sorters = "sorters"
+	Askers  = "askers"
+)
 
+const (
 	// fullSpeed is the port for which the queues' thresholds are meant. Slower links scale them down.
 	fullSpeed = 25_000 * coflow.Mbps
 	// headroom leaves room on the links for the agents' own messages, and for Spark's.
@@ -58,41 +63,50 @@ const (
 
 // Run needs netns.Isolate and cluster.RunChild to have been called. It keeps its logs only if it fails.
 func (c Comparison) Run(ctx context.Context, progress io.Writer) (turns []Turn, err error) {
+	err = c.onCluster(ctx, func(s *Standalone) error {
+		for i := range 2 * c.Rounds {
+			turn := Turn{Scheduled: i%2 == 1}
+			if err := c.take(ctx, s, &turn); err != nil {
+				return err
+			}
+			turns = append(turns, turn)
+			fmt.Fprintf(progress, "round %d, %v\n", i/2+1, turn)
+		}
+		return nil
+	})
+	return turns, err
+}
+
+func (c Comparison) onCluster(ctx context.Context, work func(*Standalone) error) (err error) {
 	network, err := netns.New(netns.Config{Hosts: c.Workers + 1, Rate: c.Link, Congestion: c.Congestion})
 	if err != nil {
-		return nil, err
+		return err
 	}
 	defer network.Close()
 	o := cluster.Options{
 		Hosts: c.Workers + 1, Network: network, Capacity: fullSpeed, Settings: coflow.DefaultSettings(),
-		Tenants: []config.Tenant{{Name: sorters, Weight: 1}, {Name: askers, Weight: 1}},
+		Tenants: []config.Tenant{{Name: Sorters, Weight: 1}, {Name: Askers, Weight: 1}},
 	}
 	if c.Link > 0 {
 		o.Capacity, o.Settings.Scale = (1-headroom)*network.Goodput(), float64(fullSpeed/c.Link)
 	}
 	if o.Dir, err = os.MkdirTemp("", "shufflefair-spark-"); err != nil {
-		return nil, err
+		return err
+	}
+	var conf Conf
+	if c.Secured {
+		conf = secured
 	}
 	starting, cancel := context.WithTimeout(ctx, 3*time.Minute)
 	defer cancel()
-	s, err := Start(starting, Options{Home: c.Home, Jar: c.Jar, Cluster: o})
+	s, err := Start(starting, Options{Home: c.Home, Jar: c.Jar, Cluster: o, Conf: conf})
 	if err != nil {
-		return nil, err
+		return err
 	}
-	defer func() {
-		if err = errors.Join(err, s.Close()); err == nil || ctx.Err() != nil {
-			os.RemoveAll(o.Dir)
-		}
-	}()
-	for i := range 2 * c.Rounds {
-		turn := Turn{Scheduled: i%2 == 1}
-		if err := c.take(ctx, s, &turn); err != nil {
-			return turns, err
-		}
-		turns = append(turns, turn)
-		fmt.Fprintf(progress, "round %d, %v\n", i/2+1, turn)
+	if err = errors.Join(work(s), s.Close()); err == nil || ctx.Err() != nil {
+		os.RemoveAll(o.Dir)
 	}
-	return turns, nil
+	return err
 }
 
 func (t Turn) String() string {
@@ -124,7 +138,7 @@ func (c Comparison) take(ctx context.Context, s *Standalone, t *Turn) error {
 	}()
 	prepare := func(app **App, tenant string, executors int, warmUp Job, times int) func() error {
 		conf := Conf{"spark.sql.shuffle.partitions": fmt.Sprint(4 * mappers)}
-		if t.Scheduled {
+		if t.Scheduled && (c.Only == "" || c.Only == tenant) {
 			conf = conf.with(s.Plugin(tenant))
 		}
 		return func() (err error) {
@@ -135,8 +149,8 @@ func (c Comparison) take(ctx context.Context, s *Standalone, t *Turn) error {
 		}
 	}
 	var both errgroup.Group
-	both.Go(prepare(&sorter, sorters, c.SortExecutors, Job{sort.Name, sort.Rows / 20, mappers}, 2))
-	both.Go(prepare(&asker, askers, 1, query, 10))
+	both.Go(prepare(&sorter, Sorters, c.SortExecutors, Job{sort.Name, sort.Rows / 20, mappers}, 2))
+	both.Go(prepare(&asker, Askers, 1, query, 10))
 	if err := both.Wait(); err != nil {
 		return err
 	}
@@ -153,7 +167,8 @@ func (c Comparison) take(ctx context.Context, s *Standalone, t *Turn) error {
 	if err := c.together(ctx, t, sorter, sort, asker, query); err != nil {
 		return err
 	}
-	return t.count(ctx, s, before, sorter, asker)
+	scheduled := map[string][]*App{"": {sorter, asker}, Sorters: {sorter}, Askers: {asker}}
+	return t.count(ctx, s, before, scheduled[c.Only]...)
 }
 
 func repeat(ctx context.Context, app *App, job Job, times int) (seconds []float64, err error) {

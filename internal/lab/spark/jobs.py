@@ -80,6 +80,19 @@ def query(rows, partitions):
     return digest(spread.selectExpr("sum(crc32(payload))").collect())
 
 
+def joins(rows, partitions):
+    """Sales with their orders, customers and items: three shuffled joins, a grouping and a ranking."""
+    for name, count in {"sales": 4 * rows, "orders": rows, "customers": rows // 4, "items": rows // 8}.items():
+        spark.range(0, count, 1, partitions).createOrReplaceTempView(name)
+    return digest(spark.sql(f"""
+        select /*+ merge(o, c, i) */ c.id % 25 as nation, i.id % 10 as kind, count(*) as sold, sum(s.id % 97) as revenue
+        from sales s
+        join orders o on o.id = s.id div 4
+        join customers c on c.id = pmod(xxhash64(o.id), {rows // 4})
+        join items i on i.id = pmod(xxhash64(s.id), {rows // 8})
+        group by 1, 2 order by revenue desc, nation, kind limit 20""").collect())
+
+
 def large_blocks(rows, partitions):
     """One reducer takes one block from each mapper."""
     return digest(table(rows, partitions).repartition(1).selectExpr("sum(crc32(payload))").collect())
@@ -88,6 +101,34 @@ def large_blocks(rows, partitions):
 def queries_at_once(rows, partitions):
     with ThreadPoolExecutor(4) as threads:
         return digest(set(threads.map(lambda _: query(rows, partitions), range(4))))
+
+
+def as_session(rows, partitions):
+    """A session of a shared server, which says whose it is."""
+    session = spark.newSession()
+    session.sql("set spark.shufflefair.tenant=hog")
+    session.sql("set spark.shufflefair.user=alice")
+    return digest(session.range(0, rows, 1, partitions).repartition(partitions, "id").selectExpr("sum(id)").collect())
+
+
+def broadcast(rows, _):
+    shared = context.broadcast(os.urandom(1000 * rows))
+    return str(context.parallelize(range(2), 2).barrier().mapPartitions(lambda _: [len(shared.value)]).sum())
+
+
+def jam_listeners(*_):
+    """From now on, the queue that all listeners of users and plugins share delivers nothing."""
+    from pyspark.java_gateway import ensure_callback_server_started
+
+    class Stuck:
+        def __getattr__(self, _):
+            return lambda *_: time.sleep(3600)
+
+        class Java:
+            implements = ["org.apache.spark.scheduler.SparkListenerInterface"]
+
+    ensure_callback_server_started(context._gateway)
+    context._jsc.sc().addSparkListener(Stuck())
 
 
 def overtaking(rows, partitions):

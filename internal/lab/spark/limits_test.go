@@ -85,7 +85,7 @@ func TestHostsThatLeaveStopNoJob(t *testing.T) {
 	if jar != "" {
 		o.Network = network(t, o.Hosts)
 	}
-	r := start(t, newest, o, service)
+	r := start(t, newest, o, service.with(Conf{workerCores: "1"}))
 	app := r.submit("survivor", demanding.with(r.Plugin(tenant)).with(service))
 	job := Job{"sort", 100_000, 6}
 	want := r.run(app, job)

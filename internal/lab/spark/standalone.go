@@ -3,6 +3,7 @@
 package spark
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -86,6 +87,9 @@ const (
 	apiPort    = "7404"
 )
 
+// workerCores may be set in Options.Conf, to leave no room for executors that would replace lost ones.
+const workerCores = "spark.worker.cores"
+
 var tunnelPorts = config.Ports{{First: 7100, Last: 7199}, {First: 7337, Last: 7337}}
 
 // Start returns once the cluster runs and Spark's master listens. The context bounds only the start.
@@ -140,7 +144,7 @@ func (s *Standalone) startDaemons(ctx context.Context) error {
 	}
 	for host := range s.Workers {
 		err = errors.Join(err, daemon(host, fmt.Sprint("worker", host), "org.apache.spark.deploy.worker.Worker",
-			"--host", ip(s.Config.Hosts[host]), "--webui-port", "0", "--cores", "64", "--memory", "64g",
+			"--host", ip(s.Config.Hosts[host]), "--webui-port", "0", "--cores", cmp.Or(s.options.Conf[workerCores], "64"), "--memory", "64g",
 			"--work-dir", s.dir(host), "spark://"+s.master()))
 	}
 	return err

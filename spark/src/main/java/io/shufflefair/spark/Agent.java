@@ -12,6 +12,7 @@ import java.net.InetSocketAddress;
 import java.net.Proxy;
 import java.net.URI;
 import java.util.Collection;
+import org.apache.spark.storage.BlockManagerId;
 
 /** The tunnel API of the agent on this host. docs/tunnels.md describes it. */
 class Agent {
@@ -28,17 +29,29 @@ class Agent {
     this.token = token;
   }
 
-  /** Returns the agent's host and allowed ports, and checks the token. */
+  Agent with(String otherToken) {
+    return new Agent(address, otherToken);
+  }
+
+  boolean uses(String someToken) {
+    return someToken.equals(token);
+  }
+
+  /** Returns the agent's host and allowed ports, and for a token its tenant's standing ticket. */
   JsonNode hello() throws Trouble {
     return call("/v1/hello", JSON.createObjectNode());
   }
 
-  /** Says hello, and sits out a restart. */
-  JsonNode greet() throws Trouble {
+  /** Says hello, and sits out a restart. It fails if tunnels cannot reach the server, if any. */
+  JsonNode greet(BlockManagerId server) throws Trouble {
+    ObjectNode request = JSON.createObjectNode();
+    if (server != null) {
+      request.put("host", server.host()).put("port", server.port());
+    }
     long deadline = Clock.ms() + PATIENCE_AT_START_MS;
     while (true) {
       try {
-        return hello();
+        return call("/v1/hello", request);
       } catch (Trouble trouble) {
         if (trouble.reason.remedy == Trouble.Remedy.NONE || Clock.ms() > deadline) {
           throw trouble;

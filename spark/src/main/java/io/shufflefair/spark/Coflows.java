@@ -1,6 +1,7 @@
 package io.shufflefair.spark;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.shufflefair.spark.Tenants.Tenant;
 import io.shufflefair.spark.Trouble.Reason;
 import io.shufflefair.spark.Trouble.Remedy;
 import java.util.ArrayList;
@@ -11,7 +12,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Supplier;
+import java.util.function.Function;
 
 /**
  * An application's coflows: one for each stage attempt, for as long as it has tasks that fetch.
@@ -20,6 +21,8 @@ import java.util.function.Supplier;
  * it for a while. Spark's events can be lost. And a stage that waits for cores must not keep its
  * place under the tenant's limit, as the tasks on those cores may be waiting for that place. A
  * stage that fetches again gets a successor, which inherits the service attained so far.
+ *
+ * <p>While no coflow can be registered, stages go on with their tenant's standing ticket.
  */
 final class Coflows {
   /** How long a coflow may carry nothing before it is taken for a dead driver's. */
@@ -33,17 +36,22 @@ final class Coflows {
 
   private static final long RETRY_MS = 250;
 
-  private final Agent agent;
+  /** A registration that takes this long is the first sign of an outage. */
+  private static final long OVERDUE_MS = 1_000;
+
+  private final Tenants tenants;
   private final Clock clock;
-  private final Supplier<String> application;
+  private final Function<Origin, String> prefix;
   private final Map<String, Coflow> open = new HashMap<>(); // by stage attempt
   private final Set<Coflow> unsealed = new LinkedHashSet<>(); // closed, and owed a seal
   private final Map<String, Integer> successors = new Recent<>(); // by stage attempt
   private final Map<Integer, String> latestOfStage = new Recent<>();
   private boolean sealing;
+  private boolean outage;
 
   /** One registration. Once it is closed its ticket goes to no one, so its hosts are final. */
   private static final class Coflow {
+    Tenant tenant;
     int stage;
     String attempt;
     String name;
@@ -53,37 +61,70 @@ final class Coflows {
     String ticket; // null while there is none that works
     Trouble trouble = new Trouble(Reason.NOT_ADMITTED, "the coflow is being registered");
     boolean registering;
+    boolean mayExist; // it was asked for while the coordinators seemed to be there
     long askedAt = Long.MIN_VALUE / 2;
     long usedAt;
   }
 
-  Coflows(Agent agent, Clock clock, Supplier<String> application) {
-    this.agent = agent;
+  Coflows(Tenants tenants, Clock clock, Function<Origin, String> prefix) {
+    this.tenants = tenants;
     this.clock = clock;
-    this.application = application;
+    this.prefix = prefix;
     clock.every(RETRY_MS, this::sweep);
   }
 
-  /** Returns a stage attempt's ticket for a host, other than the refused one, or why there is none. */
-  synchronized String ticket(int stage, int number, String refused, String host) throws Trouble {
-    Coflow coflow = open.computeIfAbsent(attempt(stage, number), key -> begin(stage, key));
-    coflow.usedAt = Clock.ms();
+  /** Registers a stage attempt that is starting, so that its first fetch need not wait for that. */
+  synchronized void expect(int stage, int number, Origin origin) {
+    try {
+      if (!successors.containsKey(attempt(stage, number))) {
+        registerIfDue(coflowOf(stage, number, origin));
+      }
+    } catch (Trouble ignored) {
+      // The first fetch meets the same trouble, and cancels the stage with it.
+    }
+  }
+
+  /** Returns a stage attempt's ticket for a host, other than the refused one. */
+  synchronized Ticket ticket(int stage, int number, Origin origin, String refused, String host)
+      throws Trouble {
+    Coflow coflow = coflowOf(stage, number, origin);
     if (refused != null && refused.equals(coflow.ticket)) {
       coflow.ticket = null;
     }
-    if (coflow.ticket == null && !coflow.registering && Clock.ms() - coflow.askedAt >= RETRY_MS) {
-      coflow.registering = true;
-      coflow.askedAt = Clock.ms();
-      clock.execute(() -> register(coflow));
-    }
+    registerIfDue(coflow);
     awaitAnswer(coflow);
     if (open.get(coflow.attempt) != coflow) {
       throw new Trouble(Reason.COFLOW_CLOSED, coflow.name + " takes no more tunnels");
-    } else if (coflow.ticket == null) {
-      throw coflow.trouble;
+    } else if (coflow.ticket != null) {
+      coflow.hosts.add(host);
+      return new Ticket(coflow.ticket, false);
     }
-    coflow.hosts.add(host);
-    return coflow.ticket;
+    outage |= coflow.registering && Clock.ms() - coflow.askedAt > OVERDUE_MS;
+    String standing = coflow.tenant.standingTicket;
+    if (outage && standing != null && coflow.trouble.reason.remedy != Remedy.NONE) {
+      return new Ticket(standing, true);
+    }
+    throw coflow.trouble;
+  }
+
+  private Coflow coflowOf(int stage, int number, Origin origin) throws Trouble {
+    String attempt = attempt(stage, number);
+    Coflow coflow = open.get(attempt);
+    if (coflow == null) {
+      coflow = begin(stage, attempt, origin);
+      open.put(attempt, coflow);
+    }
+    coflow.usedAt = Clock.ms();
+    return coflow;
+  }
+
+  private void registerIfDue(Coflow coflow) {
+    if (coflow.ticket == null && !coflow.registering && Clock.ms() - coflow.askedAt >= RETRY_MS) {
+      coflow.registering = true;
+      coflow.mayExist |= !outage;
+      coflow.askedAt = Clock.ms();
+      clock.execute(() -> register(coflow));
+    }
   }
 
   private void awaitAnswer(Coflow coflow) {
@@ -124,30 +165,35 @@ final class Coflows {
     return "stage-" + stage + "." + number;
   }
 
-  private Coflow begin(int stage, String attempt) {
-    int earlier = successors.merge(attempt, 1, Integer::sum) - 1;
+  private Coflow begin(int stage, String attempt, Origin origin) throws Trouble {
     Coflow coflow = new Coflow();
+    coflow.tenant = tenants.named(origin.tenant);
+    int earlier = successors.merge(attempt, 1, Integer::sum) - 1;
     coflow.stage = stage;
     coflow.attempt = attempt;
-    coflow.name = prefix() + attempt + (earlier == 0 ? "" : "+" + earlier);
+    coflow.name = prefix.apply(origin) + attempt + (earlier == 0 ? "" : "+" + earlier);
     coflow.continues = latestOfStage.getOrDefault(stage, "");
     return coflow;
   }
 
-  private String prefix() {
-    String name = application.get().replaceAll("[^A-Za-z0-9._/-]+", "-");
-    return "spark/" + name.substring(Math.max(0, name.length() - 200)) + "/";
-  }
-
+  /** Stages that come and go within an outage leave nothing behind, however long it lasts. */
   private void close(Coflow coflow) {
-    if (open.remove(coflow.attempt, coflow)) {
+    if (open.remove(coflow.attempt, coflow) && coflow.mayExist) {
       unsealed.add(coflow);
     }
   }
 
+  /** Notes that the coordinators know of a coflow, perhaps only after it has been closed. */
+  private void exists(Coflow coflow) {
+    if (!coflow.mayExist && open.get(coflow.attempt) != coflow) {
+      unsealed.add(coflow);
+    }
+    coflow.mayExist = true;
+  }
+
   private void register(Coflow coflow) {
     try {
-      admitted(coflow, agent.register(coflow.name, coflow.continues, IDLE_MS));
+      admitted(coflow, coflow.tenant.agent.register(coflow.name, coflow.continues, IDLE_MS));
     } catch (Trouble trouble) {
       refused(coflow, trouble);
     }
@@ -158,6 +204,8 @@ final class Coflows {
     coflow.ticket = answer.path("ticket").asText();
     coflow.registering = false;
     coflow.askedAt -= RETRY_MS;
+    outage = false;
+    exists(coflow);
     latestOfStage.put(coflow.stage, coflow.name);
     notifyAll();
   }
@@ -165,10 +213,17 @@ final class Coflows {
   private synchronized void refused(Coflow coflow, Trouble trouble) {
     coflow.trouble = trouble;
     coflow.registering = false;
+    outage = isOutage(trouble);
     if (trouble.reason == Reason.COFLOW_CLOSED) {
       open.remove(coflow.attempt, coflow);
+    } else if (trouble.reason == Reason.NOT_ADMITTED) {
+      exists(coflow);
     }
     notifyAll();
+  }
+
+  private static boolean isOutage(Trouble trouble) {
+    return trouble.reason == Reason.NO_COORDINATOR || trouble.reason == Reason.AGENT_DOWN;
   }
 
   private void sweep() {
@@ -201,11 +256,11 @@ final class Coflows {
     }
     for (Coflow coflow : due) {
       try {
-        agent.seal(idOf(coflow), coflow.hosts);
+        coflow.tenant.agent.seal(idOf(coflow), coflow.hosts);
       } catch (Trouble trouble) {
         if (trouble.reason == Reason.NOT_ADMITTED) {
           continue;
-        } else if (trouble.reason.remedy != Remedy.NONE && trouble.reason != Reason.COFLOW_CLOSED) {
+        } else if (isOutage(trouble)) {
           return;
         }
       }
@@ -222,6 +277,6 @@ final class Coflows {
         return coflow.id;
       }
     }
-    return agent.register(coflow.name, coflow.continues, IDLE_MS).path("id").asLong();
+    return coflow.tenant.agent.register(coflow.name, coflow.continues, IDLE_MS).path("id").asLong();
   }
 }

@@ -9,6 +9,8 @@ import org.apache.spark.api.plugin.DriverPlugin;
 import org.apache.spark.api.plugin.PluginContext;
 import org.apache.spark.scheduler.SparkListener;
 import org.apache.spark.scheduler.SparkListenerStageCompleted;
+import org.apache.spark.scheduler.SparkListenerStageSubmitted;
+import org.apache.spark.scheduler.StageInfo;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -17,8 +19,13 @@ import org.slf4j.LoggerFactory;
  * decodes a plugin's messages with a class loader that may not know the plugin's classes.
  */
 final class Driver implements DriverPlugin {
-  /** Stage, attempt, a refused ticket or null, host. Answer: {ticket}, or {code, message}. */
+  /**
+   * Stage, attempt, origin, a refused ticket or null, host. The answer is this verb or {@link
+   * #STANDING} with a ticket, or else an error's code with its message.
+   */
   static final String TICKET = "ticket";
+
+  static final String STANDING = "standing";
 
   /** The pairs of stage and attempt that have tasks on the executor. */
   static final String IN_USE = "inUse";
@@ -35,11 +42,16 @@ final class Driver implements DriverPlugin {
   /** Beyond a narrow range, so that an executor that finds it full is told why it cannot start. */
   private static final int PORT_RETRIES = 1_000;
 
+  /** The shuffle managers that are known to read through Spark's own fetcher. */
+  private static final String FETCHING_MANAGERS =
+      "(?i)(tungsten-)?sort|.*\\.(Sort|Comet)ShuffleManager";
+
   private static final Logger LOG = LoggerFactory.getLogger(Plugin.class);
 
   private final Clock clock = new Clock();
   private final Map<String, Boolean> complaints = new Recent<>();
   private SparkContext spark;
+  private Internals internals;
   private Metrics metrics;
   private Coflows coflows;
 
@@ -47,11 +59,11 @@ final class Driver implements DriverPlugin {
   public Map<String, String> init(SparkContext spark, PluginContext context) {
     this.spark = spark;
     SparkConf conf = context.conf();
-    new Internals(spark.version()); // refuses here a Spark that every executor would
+    internals = new Internals(spark.version()); // refuses here a Spark that every executor would
     Agent agent = new Agent(new Settings(conf).agent, Settings.token(conf));
     JsonNode hello;
     try {
-      hello = agent.greet();
+      hello = agent.greet(null);
     } catch (Trouble trouble) {
       throw new CannotStart(trouble.getMessage());
     }
@@ -61,13 +73,26 @@ final class Driver implements DriverPlugin {
           "shufflefair: push-based shuffle is on: its fetches are scheduled, its pushes are not");
     }
     String manager = conf.get("spark.shuffle.manager", "sort");
-    if (!manager.matches("(?i)(tungsten-)?sort|.*\\.SortShuffleManager")) {
+    if (!manager.matches(FETCHING_MANAGERS)) {
       LOG.warn("shufflefair: what {} moves without Spark's own fetcher is not scheduled", manager);
     }
     metrics = new Metrics(context.metricRegistry());
-    coflows = new Coflows(agent, clock, () -> spark.appName() + "/" + spark.applicationId());
+    Tenants.Tenant own = new Tenants.Tenant(agent);
+    own.setStandingTicket(hello.path("standing_ticket").textValue());
+    Tenants tenants = new Tenants(own, Settings.tokenDir(conf), clock);
+    coflows = new Coflows(tenants, clock, this::describe);
+    // These events only save time, so it does no harm that Spark drops some when it is busy.
     spark.addSparkListener(
         new SparkListener() {
+          @Override
+          public void onStageSubmitted(SparkListenerStageSubmitted event) {
+            StageInfo stage = event.stageInfo();
+            if (readsShuffle(stage) && event.properties() != null) {
+              Origin origin = Origin.of(event.properties()::getProperty);
+              coflows.expect(stage.stageId(), stage.attemptNumber(), origin);
+            }
+          }
+
           @Override
           public void onStageCompleted(SparkListenerStageCompleted event) {
             coflows.ended(event.stageInfo().stageId(), event.stageInfo().attemptNumber());
@@ -75,6 +100,36 @@ final class Driver implements DriverPlugin {
         });
     LOG.info("shufflefair: shuffles are scheduled, by way of host {}", hello.path("host").asText());
     return Collections.emptyMap();
+  }
+
+  /** Spark calls this once the driver's block manager has started. */
+  @Override
+  public void registerMetrics(String appId, PluginContext context) {
+    internals.watchConnections(spark.env().blockManager(), new Bypass(metrics.bypassedBytes));
+  }
+
+  /** The type of parentIds differs between the versions of Scala, so it is looked up by name. */
+  private static boolean readsShuffle(StageInfo stage) {
+    try {
+      Object parents = StageInfo.class.getMethod("parentIds").invoke(stage);
+      return stage.numTasks() > 0 && !((scala.collection.Seq<?>) parents).isEmpty();
+    } catch (ReflectiveOperationException e) {
+      return false;
+    }
+  }
+
+  /** Returns the start of a coflow's name, which leaves room for its stage within 256 bytes. */
+  private String describe(Origin origin) {
+    String user = origin.user.isEmpty() ? spark.sparkUser() : origin.user;
+    String query = origin.query.isEmpty() ? "" : "query-" + plain(origin.query, 20) + "/";
+    return String.format(
+        "spark/%s/%s/%s/%s",
+        plain(spark.appName(), 80), plain(spark.applicationId(), 64), plain(user, 40), query);
+  }
+
+  private static String plain(String text, int longest) {
+    String plain = text.replaceAll("[^A-Za-z0-9._@-]+", "-");
+    return plain.substring(Math.max(0, plain.length() - longest));
   }
 
   /**
@@ -103,9 +158,14 @@ final class Driver implements DriverPlugin {
     switch ((String) words[0]) {
       case TICKET:
         try {
-          return new String[] {
-            coflows.ticket((int) words[1], (int) words[2], (String) words[3], (String) words[4])
-          };
+          Origin origin = new Origin((String[]) words[3]);
+          Ticket ticket =
+              coflows.ticket(
+                  (int) words[1], (int) words[2], origin, (String) words[4], (String) words[5]);
+          if (ticket.standing) {
+            complain("shufflefair: no coflow can be registered, so stages run at the lowest rank");
+          }
+          return new String[] {ticket.standing ? STANDING : TICKET, ticket.text};
         } catch (Trouble trouble) {
           return new String[] {trouble.reason.code(), trouble.getMessage()};
         }
@@ -121,12 +181,16 @@ final class Driver implements DriverPlugin {
         metrics.add((Map<?, ?>) words[1]);
         return null;
       case COMPLAIN:
-        if (complaints.put((String) words[1], true) == null) {
-          LOG.warn("{}", words[1]);
-        }
+        complain((String) words[1]);
         return null;
       default:
         throw new IllegalArgumentException("executor and driver run different plugin jars");
+    }
+  }
+
+  private void complain(String problem) {
+    if (complaints.put(problem, true) == null) {
+      LOG.warn("{}", problem);
     }
   }
 

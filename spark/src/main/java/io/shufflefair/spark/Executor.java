@@ -1,6 +1,5 @@
 package io.shufflefair.spark;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import io.shufflefair.spark.Settings.WhenUnavailable;
 import io.shufflefair.spark.Trouble.Reason;
 import java.io.IOException;
@@ -10,7 +9,6 @@ import org.apache.spark.TaskContext;
 import org.apache.spark.api.plugin.ExecutorPlugin;
 import org.apache.spark.api.plugin.PluginContext;
 import org.apache.spark.storage.BlockManager;
-import org.apache.spark.storage.BlockManagerId;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -24,7 +22,7 @@ final class Executor implements ExecutorPlugin {
   Metrics metrics;
   Agent agent;
   private PluginContext context;
-  private volatile String host; // the cluster's name for this one; null until its agent has answered
+  private volatile String host; // the cluster's name for this one; null while its agent is down
   private final Map<String, Boolean> complaints = new Recent<>();
   private final Map<String, Stage> stages = new Recent<>();
 
@@ -36,7 +34,7 @@ final class Executor implements ExecutorPlugin {
     agent = new Agent(settings.agent, null);
     BlockManager blocks = SparkEnv.get().blockManager();
     try {
-      checkReachable(blocks.shuffleServerId());
+      checkReachable(blocks);
     } catch (Trouble trouble) {
       complain(trouble.getMessage());
       if (settings.whenUnavailable != WhenUnavailable.DIRECT) {
@@ -44,29 +42,36 @@ final class Executor implements ExecutorPlugin {
       }
     }
     Internals internals = new Internals(org.apache.spark.package$.MODULE$.SPARK_VERSION());
+    internals.watchConnections(blocks, new Bypass(metrics.bypassedBytes));
     internals.replaceClient(blocks, new TunnelledClient(this, internals, blocks));
     clock.every(REPORT_MS, this::report);
   }
 
-  private void checkReachable(BlockManagerId server) throws Trouble {
-    JsonNode hello = agent.greet();
-    host = hello.path("host").asText();
-    JsonNode allowed = hello.path("ports");
-    if (server == null) {
-      return; // local mode
+  /** An executor that others cannot reach would otherwise start well, and stall their fetches. */
+  private void checkReachable(BlockManager blocks) throws Trouble {
+    boolean localMode = blocks.executorId().equals("driver");
+    try {
+      host = agent.greet(localMode ? null : blocks.shuffleServerId()).path("host").asText();
+    } catch (Trouble trouble) {
+      throw new Trouble(trouble.reason, trouble.getMessage() + remedy(trouble.reason));
     }
-    for (JsonNode range : allowed) {
-      if (range.path("first").asInt() <= server.port()
-          && server.port() <= range.path("last").asInt()) {
-        return;
-      }
+  }
+
+  private static String remedy(Reason reason) {
+    switch (reason) {
+      case PORT_NOT_ALLOWED:
+        return ": change spark.blockManager.port or spark.shuffle.service.port, or have the "
+            + "operator add to tunnel_ports, which needs a port for each executor on a host";
+      case UNKNOWN_HOST:
+        return ": have Spark use the agent's address, for example with SPARK_LOCAL_IP";
+      default:
+        return "";
     }
-    throw new Trouble(
-        Reason.PORT_NOT_ALLOWED,
-        String.format(
-            "blocks are served on port %d, and the agent dials only %s: change %s, or have the "
-                + "operator add to tunnel_ports, which needs a port for each executor on a host",
-            server.port(), allowed, "spark.blockManager.port or spark.shuffle.service.port"));
+  }
+
+  /** Keeps this host out of seals until its agent is back, since a seal waits for all it names. */
+  void lostAgent() {
+    host = null;
   }
 
   /** Returns the stage attempt of a task that is fetching. */
@@ -76,27 +81,32 @@ final class Executor implements ExecutorPlugin {
       stage =
           stages.computeIfAbsent(
               task.stageId() + "." + task.stageAttemptNumber(),
-              unused -> new Stage(this, task.stageId(), task.stageAttemptNumber()));
+              unused -> new Stage(this, task));
     }
     stage.fetching(task);
     return stage;
   }
 
   /** Asks the driver for a stage attempt's ticket. The driver names this host in the seal. */
-  String ticket(int stage, int attempt, String refused) throws Trouble {
-    if (host == null) {
-      host = agent.hello().path("host").asText();
+  Ticket ticket(Stage stage, String refused) throws Trouble {
+    String here = host;
+    if (here == null) {
+      here = agent.hello().path("host").asText();
+      host = here;
     }
+    Object[] question = {
+      Driver.TICKET, stage.id, stage.attempt, stage.origin.words(), refused, here
+    };
     String[] answer;
     try {
-      answer = (String[]) context.ask(new Object[] {Driver.TICKET, stage, attempt, refused, host});
+      answer = (String[]) context.ask(question);
     } catch (Exception e) {
       throw new Trouble(Reason.NO_DRIVER, "the driver does not answer: " + e);
     }
-    if (answer.length > 1) {
+    if (!answer[0].equals(Driver.TICKET) && !answer[0].equals(Driver.STANDING)) {
       throw new Trouble(Reason.of(answer[0]), answer[1]);
     }
-    return answer[0];
+    return new Ticket(answer[1], answer[0].equals(Driver.STANDING));
   }
 
   void cancel(int stage, String why) {

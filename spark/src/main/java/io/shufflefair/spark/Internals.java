@@ -1,6 +1,8 @@
 package io.shufflefair.spark;
 
 import java.lang.reflect.Field;
+import java.util.ArrayList;
+import java.util.List;
 import org.apache.spark.network.client.TransportClientFactory;
 import org.apache.spark.network.shuffle.BlockStoreClient;
 import org.apache.spark.network.util.TransportConf;
@@ -8,12 +10,13 @@ import org.apache.spark.storage.BlockManager;
 import org.apache.spark.storage.BlockManagerMessages.IsExecutorAlive;
 import scala.reflect.ClassTag$;
 
-/** The four private fields of Spark that the plugin touches. All are looked up at start-up. */
+/** The five private fields of Spark that the plugin touches. All are looked up at start-up. */
 final class Internals {
   private final Field client;
   private final Field factory;
   private final Field conf;
   private final Field appId;
+  private final Field bootstraps;
 
   Internals(String version) {
     if (!version.matches("(3\\.5|4\\.[0-3])\\..*")) {
@@ -24,6 +27,7 @@ final class Internals {
       factory = field(BlockStoreClient.class, "clientFactory");
       conf = field(BlockStoreClient.class, "transportConf");
       appId = field(BlockStoreClient.class, "appId");
+      bootstraps = field(TransportClientFactory.class, "clientBootstraps");
     } catch (NoSuchFieldException e) {
       throw unsupported(version, "this build has no field " + e.getMessage());
     }
@@ -31,10 +35,23 @@ final class Internals {
 
   /** Every shuffle reader made from now on fetches through the given client. */
   void replaceClient(BlockManager blocks, BlockStoreClient replacement) {
-    try {
-      client.set(blocks, replacement);
-    } catch (IllegalAccessException e) {
-      throw new CannotStart("this JVM forbids replacing Spark's shuffle client: " + e.getMessage());
+    write(client, blocks, replacement);
+  }
+
+  /** Has the counter see each connection that the block manager opens, once it is authenticated. */
+  void watchConnections(BlockManager blocks, Bypass counter) {
+    addBootstrap(blocks.blockTransferService(), counter);
+    if (blocks.blockStoreClient() != blocks.blockTransferService()) {
+      addBootstrap(blocks.blockStoreClient(), counter);
+    }
+  }
+
+  private void addBootstrap(BlockStoreClient stock, Bypass counter) {
+    TransportClientFactory connections = factory(stock);
+    if (connections != null) { // a driver never connects to the shuffle service this way
+      List<Object> longer = new ArrayList<>((List<?>) read(bootstraps, connections));
+      longer.add(counter);
+      write(bootstraps, connections, longer);
     }
   }
 
@@ -75,6 +92,14 @@ final class Internals {
       return field.get(owner);
     } catch (IllegalAccessException e) {
       throw new AssertionError("the field was made accessible", e);
+    }
+  }
+
+  private static void write(Field field, Object owner, Object value) {
+    try {
+      field.set(owner, value);
+    } catch (IllegalAccessException e) {
+      throw new CannotStart("this JVM forbids replacing " + field + ": " + e.getMessage());
     }
   }
 

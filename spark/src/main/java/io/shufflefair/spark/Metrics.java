@@ -10,6 +10,8 @@ import java.util.Map;
 /** The plugin's counters. An executor has its own, and the driver has their sums. */
 final class Metrics {
   final Counter tunnelledBytes;
+  final Counter unregisteredBytes;
+  final Counter bypassedBytes;
   final Counter brokenTunnels;
   final Counter connections;
   final Counter handOvers;
@@ -19,6 +21,8 @@ final class Metrics {
   Metrics(MetricRegistry registry) {
     this.registry = registry;
     tunnelledBytes = registry.counter("tunnelledBytes");
+    unregisteredBytes = registry.counter("unregisteredBytes");
+    bypassedBytes = registry.counter("bypassedBytes");
     brokenTunnels = registry.counter("brokenTunnels");
     connections = registry.counter("connections");
     handOvers = registry.counter("handOvers");

@@ -3,6 +3,7 @@ package io.shufflefair.spark;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.nio.file.Paths;
 import java.util.Locale;
 import org.apache.spark.SparkConf;
@@ -18,6 +19,9 @@ final class Settings {
 
   static final String AGENT = "spark.shufflefair.agent";
   static final String TOKEN_FILE = "spark.shufflefair.tokenFile";
+  static final String TOKEN_DIR = "spark.shufflefair.tokenDir";
+  static final String TENANT = "spark.shufflefair.tenant";
+  static final String USER = "spark.shufflefair.user";
   static final String WHEN_UNAVAILABLE = "spark.shufflefair.whenUnavailable";
   static final String MAX_WAIT = "spark.shufflefair.maxWait";
 
@@ -42,8 +46,7 @@ final class Settings {
   static String token(SparkConf conf) {
     if (conf.contains(TOKEN_FILE)) {
       try {
-        byte[] token = Files.readAllBytes(Paths.get(conf.get(TOKEN_FILE)));
-        return new String(token, StandardCharsets.UTF_8).trim();
+        return readToken(Paths.get(conf.get(TOKEN_FILE)));
       } catch (IOException e) {
         throw new CannotStart("the driver cannot read " + TOKEN_FILE + ": " + e);
       }
@@ -54,5 +57,14 @@ final class Settings {
           "no token: set " + TOKEN_FILE + ", or SHUFFLEFAIR_TOKEN in the driver's environment");
     }
     return token.trim();
+  }
+
+  static String readToken(Path file) throws IOException {
+    return new String(Files.readAllBytes(file), StandardCharsets.UTF_8).trim();
+  }
+
+  /** Returns null if there is none. */
+  static Path tokenDir(SparkConf conf) {
+    return conf.contains(TOKEN_DIR) ? Paths.get(conf.get(TOKEN_DIR)) : null;
   }
 }

@@ -11,18 +11,24 @@ final class Stage {
   /** Bridges the gap from one task to the next. */
   private static final long LINGER_MS = 1_000;
 
+  /** How often a stage that runs on the standing ticket asks for a coflow of its own. */
+  private static final long RECHECK_MS = 1_000;
+
   final int id;
   final int attempt;
+  final Origin origin;
   private final Executor executor;
   private final Set<TaskContext> tasks = ConcurrentHashMap.newKeySet();
   private volatile long busyAt = Clock.ms();
-  private CompletableFuture<String> ticket;
+  private CompletableFuture<Ticket> ticket;
+  private long askedAt;
   private String refused;
 
-  Stage(Executor executor, int id, int attempt) {
+  Stage(Executor executor, TaskContext task) {
     this.executor = executor;
-    this.id = id;
-    this.attempt = attempt;
+    id = task.stageId();
+    attempt = task.stageAttemptNumber();
+    origin = Origin.of(task::getLocalProperty);
   }
 
   void fetching(TaskContext task) {
@@ -45,28 +51,39 @@ final class Stage {
     return !running() && Clock.ms() - busyAt > LINGER_MS;
   }
 
-  /** The result fails with a {@link Trouble}. However many fetches wait, the driver is asked once. */
-  synchronized CompletableFuture<String> ticket() {
+  /** The result may fail with a {@link Trouble}. All the fetches that wait share one question. */
+  synchronized CompletableFuture<Ticket> ticket() {
     if (ticket == null || ticket.isCompletedExceptionally()) {
-      CompletableFuture<String> asked = new CompletableFuture<>();
-      String stale = refused;
-      ticket = asked;
-      executor.clock.execute(
-          () -> {
-            try {
-              asked.complete(executor.ticket(id, attempt, stale));
-            } catch (Trouble trouble) {
-              asked.completeExceptionally(trouble);
-            }
-          });
+      ticket = ask();
+    } else if (ticket.isDone() && ticket.join().standing && Clock.ms() - askedAt > RECHECK_MS) {
+      ask().thenAccept(this::replace);
     }
     return ticket;
   }
 
-  /** Notes that a ticket's coflow takes no more tunnels, so that the next fetch asks for another. */
-  synchronized void refuse(String tried) {
-    if (ticket != null && !ticket.isCompletedExceptionally() && tried.equals(ticket.getNow(null))) {
-      refused = tried;
+  private CompletableFuture<Ticket> ask() {
+    CompletableFuture<Ticket> answer = new CompletableFuture<>();
+    String stale = refused;
+    askedAt = Clock.ms();
+    executor.clock.execute(
+        () -> {
+          try {
+            answer.complete(executor.ticket(this, stale));
+          } catch (Trouble trouble) {
+            answer.completeExceptionally(trouble);
+          }
+        });
+    return answer;
+  }
+
+  private synchronized void replace(Ticket newer) {
+    ticket = CompletableFuture.completedFuture(newer);
+  }
+
+  /** Notes that a ticket's coflow takes no more tunnels, so the next fetch asks for another. */
+  synchronized void refuse(Ticket tried) {
+    if (ticket != null && !ticket.isCompletedExceptionally() && tried.sameAs(ticket.getNow(null))) {
+      refused = tried.text;
       ticket = null;
     }
   }

@@ -38,7 +38,7 @@ final class Tunnel {
   private volatile long heardAt = openedAt;
 
   private Stage stage;
-  private String ticket; // null while it is parked
+  private volatile Ticket ticket; // null while it is parked
   private int users = 1; // the fetches and pings that are under way
   private long changedAt = openedAt; // when it last became busy or idle
   private long pingedAt = openedAt;
@@ -49,7 +49,7 @@ final class Tunnel {
       Executor executor,
       Pool.Member member,
       Stage stage,
-      String ticket,
+      Ticket ticket,
       TransportConf conf,
       String appId) {
     this.executor = executor;
@@ -70,7 +70,7 @@ final class Tunnel {
       // Not from Spark's pool, which would remember the port long after it led elsewhere.
       TransportClient client =
           factory.createUnmanagedClient(entrance.getHostString(), entrance.getPort());
-      client.getChannel().pipeline().addFirst(new Meter());
+      client.getChannel().pipeline().replace(Bypass.class, "shufflefair", new Meter());
       client.getChannel().closeFuture().addListener(closed -> close(new IOException("closed")));
       executor.metrics.connections.inc();
       if (!connection.complete(client)) {
@@ -82,8 +82,8 @@ final class Tunnel {
   }
 
   /** Takes one more call of fetch, if the tunnel is in that coflow already. */
-  synchronized boolean share(Stage user, String wanted) {
-    if (ended() || !wanted.equals(ticket)) {
+  synchronized boolean share(Stage user, Ticket wanted) {
+    if (ended() || !wanted.sameAs(ticket)) {
       return false;
     }
     stage = user;
@@ -94,12 +94,12 @@ final class Tunnel {
   }
 
   /** Moves the tunnel to another coflow for a call of fetch, if no running stage is using it. */
-  synchronized boolean handOver(Stage user, String wanted) {
+  synchronized boolean handOver(Stage user, Ticket wanted) {
     if (ended() || users > 0 || ticket != null && stage != user && stage.running()) {
       return false;
     }
     ticket = wanted;
-    member.move(ticket);
+    member.move(wanted.text);
     return share(user, wanted);
   }
 
@@ -259,7 +259,12 @@ final class Tunnel {
   private final class Meter extends ChannelInboundHandlerAdapter {
     @Override
     public void channelRead(ChannelHandlerContext context, Object data) {
-      executor.metrics.tunnelledBytes.inc(((ByteBuf) data).readableBytes());
+      int bytes = ((ByteBuf) data).readableBytes();
+      executor.metrics.tunnelledBytes.inc(bytes);
+      Ticket current = ticket;
+      if (current != null && current.standing) {
+        executor.metrics.unregisteredBytes.inc(bytes);
+      }
       heardAt = Clock.ms();
       context.fireChannelRead(data);
     }

@@ -52,7 +52,7 @@ final class Tunnels {
   }
 
   /** Returns a tunnel in the ticket's coflow, perhaps still being opened, for one call of fetch. */
-  synchronized Tunnel to(Stage stage, String ticket, String host, int port) throws Trouble {
+  synchronized Tunnel to(Stage stage, Ticket ticket, String host, int port) throws Trouble {
     if (shunned.containsKey(host)) {
       throw shunned.get(host);
     }
@@ -73,7 +73,7 @@ final class Tunnels {
     if (pool == null || pool.ended()) {
       pool = new Pool(executor.agent, executor.clock, mayGoDirect ? HASTY_MS : PATIENT_MS);
     }
-    Pool.Member member = pool.open(ticket, host, port);
+    Pool.Member member = pool.open(ticket.text, host, port);
     member.verdict.thenAcceptAsync(verdict -> learn(host, verdict), executor.clock);
     Tunnel tunnel =
         new Tunnel(executor, member, stage, ticket, internals.conf(stock), internals.appId(stock));
@@ -87,7 +87,9 @@ final class Tunnels {
       return;
     }
     Trouble trouble = (Trouble) verdict;
-    if (trouble.reason == Reason.AGENT_FULL) {
+    if (trouble.reason == Reason.AGENT_DOWN) {
+      executor.lostAgent();
+    } else if (trouble.reason == Reason.AGENT_FULL) {
       crowdedUntil = Clock.ms() + CROWDED_MS;
     } else if (trouble.reason == Reason.PEER_UNREACHABLE && mayGoDirect) {
       shunned.put(host, trouble);

@@ -15,14 +15,19 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
 @Timeout(60)
 class CoflowsTest {
+  private static final Origin ANYONE = Origin.of(key -> null);
+
   private final Clock clock = new Clock();
   private final Registry registry = new Registry();
-  private final Coflows coflows = new Coflows(registry, clock, () -> "my app/7");
+  private final Tenants.Tenant tenant = new Tenants.Tenant(registry);
+  private final Coflows coflows =
+      new Coflows(new Tenants(tenant, null, clock), clock, origin -> "spark/my-app/7/");
 
   /** Its tickets read "NAME after EARLIER". */
   private static final class Registry extends Agent {
@@ -59,6 +64,11 @@ class CoflowsTest {
       this.hosts = hosts.toString();
       sealed.add(names.get((int) id - 1));
     }
+  }
+
+  @BeforeEach
+  void greet() {
+    tenant.setStandingTicket("standing");
   }
 
   @AfterEach
@@ -104,7 +114,7 @@ class CoflowsTest {
   @Test
   void aSealNamesEveryHostThatHasTheTicketAndLaterOnesGetAnother() throws Exception {
     ticket(3, 0, null);
-    coflows.ticket(3, 0, null, "h7");
+    coflows.ticket(3, 0, ANYONE, null, "h7");
     coflows.ended(3, 0);
     assertEquals("spark/my-app/7/stage-3.0", registry.sealed.take());
     assertEquals("[h0, h7]", registry.hosts);
@@ -126,18 +136,54 @@ class CoflowsTest {
   @Test
   void aCoflowThatIsAdmittedAfterItsStageHasEndedIsSealed() throws Exception {
     registry.refusals.put("spark/my-app/7/stage-3.0", Reason.NOT_ADMITTED);
-    assertThrows(Trouble.class, () -> coflows.ticket(3, 0, null, "h0"));
+    assertThrows(Trouble.class, () -> coflows.ticket(3, 0, ANYONE, null, "h0"));
     coflows.ended(3, 0);
     Thread.sleep(500);
     registry.refusals.clear();
     assertEquals("spark/my-app/7/stage-3.0", registry.sealed.take());
   }
 
+  @Test
+  void aStageIsRegisteredBeforeAnyFetchAsks() throws Exception {
+    coflows.expect(3, 0, ANYONE);
+    coflows.ended(3, 0);
+    assertEquals("spark/my-app/7/stage-3.0", registry.sealed.take());
+    assertEquals("[]", registry.hosts);
+  }
+
+  @Test
+  void stagesGoOnThroughAnOutageAndGetTheirOwnCoflowsAfterIt() throws Exception {
+    for (int stage = 0; stage < 3; stage++) {
+      registry.refusals.put("spark/my-app/7/stage-" + stage + ".0", Reason.NO_COORDINATOR);
+      assertEquals("standing", ticket(stage, 0, null));
+    }
+    coflows.ended(0, 0);
+    coflows.ended(1, 0);
+    Thread.sleep(500);
+    registry.refusals.clear();
+    while (ticket(2, 0, null).equals("standing")) {
+      Thread.sleep(10);
+    }
+    coflows.ended(2, 0);
+    // Only the first may have been registered with no answer.
+    assertEquals("spark/my-app/7/stage-0.0", registry.sealed.take());
+    assertEquals("spark/my-app/7/stage-2.0", registry.sealed.take());
+  }
+
+  @Test
+  void aRefusedStageDoesNotGetTheStandingTicket() throws Exception {
+    registry.refusals.put("spark/my-app/7/stage-3.0", Reason.NOT_ADMITTED);
+    for (int i = 0; i < 150; i++) {
+      assertThrows(Trouble.class, () -> coflows.ticket(3, 0, ANYONE, null, "h0"));
+      Thread.sleep(10);
+    }
+  }
+
   /** Asks as an executor does: again and again, until there is an answer or no hope. */
   private String ticket(int stage, int attempt, String refused) throws Exception {
     while (true) {
       try {
-        return coflows.ticket(stage, attempt, refused, "h0");
+        return coflows.ticket(stage, attempt, ANYONE, refused, "h0").text;
       } catch (Trouble trouble) {
         if (trouble.reason.remedy != Trouble.Remedy.RETRY) {
           throw trouble;

@@ -1,0 +1,45 @@
+package io.shufflefair.spark;
+
+import java.util.function.UnaryOperator;
+
+/**
+ * Whose work a stage is. Spark SQL copies a session's {@code spark.*} settings into the properties
+ * of its jobs, so a server that many users share can tell their stages apart.
+ */
+final class Origin {
+  /** Each is empty if the job does not say. */
+  final String tenant;
+
+  final String user;
+  final String query;
+
+  Origin(String[] words) {
+    tenant = words[0];
+    user = words[1];
+    query = words[2];
+  }
+
+  static Origin of(UnaryOperator<String> property) {
+    return new Origin(
+        new String[] {
+          first(property, Settings.TENANT),
+          first(property, Settings.USER, "kyuubi.session.user"),
+          first(property, "spark.sql.execution.id")
+        });
+  }
+
+  /** Returns what the constructor takes, for a message to the driver. */
+  String[] words() {
+    return new String[] {tenant, user, query};
+  }
+
+  private static String first(UnaryOperator<String> property, String... keys) {
+    for (String key : keys) {
+      String value = property.apply(key);
+      if (value != null) {
+        return value;
+      }
+    }
+    return "";
+  }
+}

@@ -1,0 +1,85 @@
+package io.shufflefair.spark;
+
+import io.shufflefair.spark.Trouble.Reason;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+
+/** The tenants that a driver acts for: its own, and those whose tokens are in its directory. */
+final class Tenants {
+  /** A standing ticket lasts for 14 days, so an outage finds it almost new. */
+  private static final long RENEW_MS = TimeUnit.HOURS.toMillis(1);
+
+  private static final long TEND_MS = 5_000;
+
+  private final Tenant own;
+  private final Path directory;
+  private final Clock clock;
+  private final Map<String, Tenant> others = new ConcurrentHashMap<>();
+
+  /** One tenant's way to the coordinators, and its ticket for when there is none. */
+  static final class Tenant {
+    final Agent agent;
+    volatile String standingTicket; // null until the agent has given one
+    private volatile long renewAt = Long.MIN_VALUE;
+
+    Tenant(Agent agent) {
+      this.agent = agent;
+    }
+
+    void setStandingTicket(String ticket) {
+      standingTicket = ticket;
+      renewAt = Clock.ms() + RENEW_MS;
+    }
+
+    private void renewIfDue() {
+      try {
+        if (Clock.ms() >= renewAt) {
+          setStandingTicket(agent.hello().path("standing_ticket").textValue());
+        }
+      } catch (Trouble triedAgainSoon) {
+        renewAt = Clock.ms() + TEND_MS;
+      }
+    }
+  }
+
+  /** The directory may be null. */
+  Tenants(Tenant own, Path directory, Clock clock) {
+    this.own = own;
+    this.directory = directory;
+    this.clock = clock;
+    clock.every(TEND_MS, own::renewIfDue);
+    clock.every(TEND_MS, () -> others.values().forEach(Tenant::renewIfDue));
+  }
+
+  /** Returns the driver's own tenant for an empty name. A token is read anew for every stage. */
+  Tenant named(String name) throws Trouble {
+    if (name.isEmpty()) {
+      return own;
+    }
+    if (directory == null || !name.matches("[A-Za-z0-9][A-Za-z0-9._-]*")) {
+      throw unknown(name, "set " + Settings.TOKEN_DIR + " for the driver, and give a plain name");
+    }
+    String token;
+    try {
+      token = Settings.readToken(directory.resolve(name + ".token"));
+    } catch (IOException e) {
+      throw unknown(name, "it cannot read " + e.getMessage());
+    }
+    Tenant tenant = others.get(name);
+    if (tenant == null || !tenant.agent.uses(token)) {
+      tenant = new Tenant(own.agent.with(token));
+      others.put(name, tenant);
+      clock.execute(tenant::renewIfDue);
+    }
+    return tenant;
+  }
+
+  private static Trouble unknown(String name, String remedy) {
+    return new Trouble(
+        Reason.BAD_TOKEN,
+        Settings.TENANT + " is '" + name + "', and the driver has no token for it: " + remedy);
+  }
+}
