@@ -38,6 +38,8 @@ type Options struct {
 	Dial func(ctx context.Context, network, address string) (net.Conn, error)
 	// WarmLinks is to how many hosts a link is kept open before any flow needs it: 0 for the default, negative for none.
 	WarmLinks int
+	// InPlace schedules programs' own connections.
+	InPlace InPlace
 }
 
 // Threads is how many threads an agent with ports of that capacity can keep busy. More would only hand work around.
@@ -132,10 +134,11 @@ func Start(node *config.Node[config.Host], o Options) (*Agent, error) {
 	a.core = host.New(clock.Now(), host.Config{
 		Host: node.Self.Number, Incarnation: a.incarnation, Capacity: saved.Capacity, Settings: saved.Settings, Version: saved.Version,
 		MaxFrame: wire.MaxPayload, MaxFlows: maxFlows, Trace: o.Trace,
-	}, (*shell)(a))
+	}, inPlaceShell{(*shell)(a)})
 	a.learnSetup(clock.Now())
 	a.recallAcks()
 	a.uplink = a.newUplink(saved.Directory)
+	a.startInPlace()
 	a.running.Go(func() { a.alarm.Run(a.ring) })
 	a.running.Go(func() { a.uplink.Run(a.ctx) })
 	a.running.Go(func() { a.accept(peers, a.answer) })

@@ -39,7 +39,9 @@ func (r *frameReader) NextRope(dst *rope.Rope, n int) error {
 	if a := r.agent; n >= worthPlacing {
 		a.mu.Lock()
 		if in := a.core.Reading(r.peer, r.Key); in != nil {
-			arena = in.Owner.(*sink).session.conn.Arena()
+			if k, hasPayload := in.Owner.(*sink); hasPayload {
+				arena = k.session.conn.Arena()
+			}
 		}
 		a.mu.Unlock()
 	}

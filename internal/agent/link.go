@@ -149,10 +149,9 @@ func (a *Agent) hearPeer(l *link) error {
 			a.counts.BadFrames++
 			a.door.Refuse("asked again for payload that failed its checksum", a.directory.byNumber[l.peer].Name, fmt.Errorf("%v", f.Key))
 			a.core.Damaged(a.now, l.peer, f.Key)
-		} else if in := a.core.Receive(a.now, l.peer, &f.Message); in != nil {
-			in.Owner.(*sink).deliver(&f.payload, f.Ready > f.Offset+f.Bytes)
+			return nil
 		}
-		return nil
+		return a.receive(l.peer, &f.carried)
 	})
 }
 

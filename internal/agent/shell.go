@@ -43,10 +43,7 @@ func (s *shell) naming(peer coflow.Host, err error) error {
 
 func (s *shell) Offered(in *host.Inbound) {
 	a, id := (*Agent)(s), in.Key.Coflow
-	if a.offers[id] == nil {
-		a.offers[id] = map[coflow.FlowKey]*host.Inbound{}
-	}
-	a.offers[id][in.Key] = in
+	a.listOffer(in)
 	switch {
 	case !a.placeOffer(in):
 	case in.Key.Flow < coflow.FirstTunnelFlow:
@@ -58,6 +55,14 @@ func (s *shell) Offered(in *host.Inbound) {
 	default:
 		a.later(func() { a.refuse(in.Key, "host "+a.Name()+" takes no tunnels") })
 	}
+}
+
+func (a *Agent) listOffer(in *host.Inbound) {
+	id := in.Key.Coflow
+	if a.offers[id] == nil {
+		a.offers[id] = map[coflow.FlowKey]*host.Inbound{}
+	}
+	a.offers[id][in.Key] = in
 }
 
 func (a *Agent) withdrawOffer(key coflow.FlowKey) {

@@ -380,6 +380,16 @@ SEC("tc") int on_egress(struct __sk_buff *skb)
 	return NEXT_PROGRAM;
 }
 
+// describe is not inlined, so that the object says how a socket_info is laid out.
+static __noinline void describe(struct socket_info *info, struct tcp_sock *tp)
+{
+	info->found = 1;
+	info->mss = tp->mss_cache;
+	info->out_scale = BPF_CORE_READ_BITFIELD(tp, rx_opt.snd_wscale);
+	info->in_scale = BPF_CORE_READ_BITFIELD(tp, rx_opt.rcv_wscale);
+	info->rcv_nxt = tp->rcv_nxt;
+}
+
 // inspect is run by the agent, on a packet that holds a socket_info. It fills that in, and brings the socket's slot up to
 // date. A slot with no standing window is new, and is seen by no other program yet.
 SEC("tc") int inspect(struct __sk_buff *skb)
@@ -411,11 +421,7 @@ SEC("tc") int inspect(struct __sk_buff *skb)
 			__sync_fetch_and_or(&slot->events, FIN_SENT);
 		if (is_shut_for_reading(state))
 			__sync_fetch_and_or(&slot->events, FIN_SEEN);
-		info.found = 1;
-		info.mss = tp->mss_cache;
-		info.out_scale = BPF_CORE_READ_BITFIELD(&tp->rx_opt, snd_wscale);
-		info.in_scale = BPF_CORE_READ_BITFIELD(&tp->rx_opt, rcv_wscale);
-		info.rcv_nxt = tp->rcv_nxt;
+		describe(&info, tp);
 	}
 	bpf_sk_release(sk);
 	bpf_skb_store_bytes(skb, ETH_HLEN, &info, sizeof info, 0);

@@ -74,6 +74,8 @@ func explain(err error) error {
 	switch {
 	case errors.Is(err, unix.EPERM):
 		return fmt.Errorf("the agent needs CAP_BPF, CAP_PERFMON and CAP_NET_ADMIN: %w", err)
+	case errors.Is(err, unix.EACCES):
+		return fmt.Errorf("check that the agent has CAP_PERFMON, and owns the directory of its pins: %w", err)
 	case errors.Is(err, ebpf.ErrNotSupported):
 		return fmt.Errorf("the agent needs Linux 6.6 or later, built with BTF: %w", err)
 	case errors.Is(err, ebpf.ErrMapIncompatible):

@@ -10,6 +10,7 @@ import (
 	"github.com/shufflefair/shufflefair/internal/agent"
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/config"
+	"github.com/shufflefair/shufflefair/internal/inplace"
 	"github.com/shufflefair/shufflefair/internal/lab/record"
 	"github.com/shufflefair/shufflefair/internal/metrics"
 	"github.com/shufflefair/shufflefair/internal/trust"
@@ -53,11 +54,14 @@ Without a coordinator it goes on at the floor.`,
 			defer func() { err = errors.Join(err, gate.Close()) }()
 			options.Trace = gate
 		}
+		inPlace := inplace.Open(node, options.Logger)
+		defer inPlace.Close()
+		options.InPlace = inPlace
 		a, err := agent.Start(node, options)
 		if err != nil {
 			return err
 		}
-		tunnels, err := tunnel.Start(a, node, options.Logger)
+		tunnels, err := tunnel.Start(a, inPlace, node, options.Logger)
 		if err != nil {
 			return errors.Join(err, a.Close())
 		}

@@ -23,7 +23,8 @@ func newDoctorCommand() *cobra.Command {
 		Long: `Doctor examines the cluster from this machine, and exits 1 if a check fails.
 
 On a host, with a tenant's token, it also sends a flow to itself for two seconds, to see the gates hold it at the host's
-capacity. Each node that it probes logs one refused connection, as it shows no certificate.`,
+capacity. Where connections are scheduled in place, it proves that with one to another host.
+Each node that it probes logs one refused connection, as it shows no certificate.`,
 		Example: "  shufflefair doctor --config /var/lib/shufflefair/shufflefair.toml --token-file etl.token",
 		Args:    cobra.NoArgs,
 	}

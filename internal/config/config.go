@@ -36,6 +36,7 @@ type Cluster struct {
 	Paths        Paths         `toml:"paths" comment:"Relative paths start from this file's directory."`
 	Settings     Settings      `toml:"settings" comment:"Settings, admission, tenants and hosts seed a new cluster. Afterwards, change them live with the CLI."`
 	Admission    Admission     `toml:"admission"`
+	InPlace      InPlace       `toml:"in_place,omitempty"`
 	Coordinators []Coordinator `toml:"coordinators"`
 	Tenants      []Tenant      `toml:"tenants,omitempty"`
 	Hosts        []Host        `toml:"hosts,omitempty"`
@@ -173,6 +174,7 @@ func (c *Cluster) ForNewcomer(self Host, settings coflow.Settings) *Cluster {
 	own := Default(c.Name)
 	own.EncryptPayload, own.TunnelPorts, own.Coordinators = c.EncryptPayload, c.TunnelPorts, c.Coordinators
 	own.MaxTunnels = c.MaxTunnels
+	own.InPlace = c.InPlace
 	own.Settings, own.Hosts = SettingsOf(settings), []Host{self}
 	return own
 }

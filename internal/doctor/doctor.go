@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"net"
 	"os"
 	"path/filepath"
 	"slices"
@@ -44,6 +45,8 @@ type Patient struct {
 	Config *config.Cluster // optional
 	Client client.Config
 	Host   string // whose agent is at Client.Agent; by default, whom this machine's credentials name
+	// Dial makes the connections of the check in place. It may be nil.
+	Dial func(ctx context.Context, network, address string) (net.Conn, error)
 }
 
 type examination struct {
@@ -70,6 +73,7 @@ func Examine(ctx context.Context, p Patient) ([]Finding, error) {
 	e.certificates(e.reachability(ctx))
 	e.localAgent()
 	e.shaping(ctx)
+	e.inPlace(ctx)
 	return e.findings, ctx.Err()
 }
 

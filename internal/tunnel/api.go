@@ -65,6 +65,8 @@ func (s *Service) routes() http.Handler {
 	mux.Handle("POST /v1/hello", relay(s, s.hello))
 	mux.Handle("POST /v1/register", relay(s, register))
 	mux.Handle("POST /v1/seal", relay(s, s.seal))
+	mux.Handle("POST /v1/claim", s.onOwnSocket(s.claim))
+	mux.Handle("POST /v1/release", s.onOwnSocket(s.release))
 	return mux
 }
 

@@ -27,12 +27,14 @@ const (
 	ClientFailed    Code = "client_failed"    // the near program did
 	WrongUser       Code = "wrong_user"
 	Draining        Code = "draining"
-	Stale           Code = "stale" // a parked connection is no longer there, and a new one would do
+	Stale           Code = "stale"        // a parked connection is no longer there, and a new one would do
+	NotInPlace      Code = "not_in_place" // one of the two hosts cannot schedule the connection in place
+	SameHost        Code = "same_host"    // the connection passes no port, and needs no claim
 )
 
 func (c Code) status() int {
 	switch c {
-	case BadToken:
+	case BadToken, WrongUser:
 		return http.StatusForbidden
 	case CoflowClosed, Cancelled:
 		return http.StatusConflict

@@ -1,6 +1,10 @@
 package tunnel
 
-import "maps"
+import (
+	"maps"
+
+	"github.com/shufflefair/shufflefair/internal/inplace"
+)
 
 // Clean is how Stats count a connection that ended with no error.
 const Clean Code = "clean"
@@ -16,13 +20,16 @@ type Stats struct {
 	Parked       int             // pooled connections, at either end, that are in no coflow
 	Unregistered uint64          // times that a connection has entered a standing coflow here
 	Ended        map[Code]uint64 // of those that entered here, by outcome
+	InPlace      inplace.Stats
 }
 
 // Stats takes a snapshot.
 func (s *Service) Stats() Stats {
+	inPlace := s.inPlace.Stats() // This takes the agent's lock, which comes before the service's.
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	stats := Stats{Entering: len(s.outward), Leaving: len(s.exits), Unregistered: s.unregistered, Ended: maps.Clone(s.outcomes)}
+	stats.InPlace = inPlace
 	for _, entrances := range s.entrances {
 		stats.Entrances += len(entrances)
 	}

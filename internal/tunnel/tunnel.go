@@ -34,6 +34,7 @@ import (
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/config"
 	"github.com/shufflefair/shufflefair/internal/door"
+	"github.com/shufflefair/shufflefair/internal/inplace"
 	"github.com/shufflefair/shufflefair/internal/stream"
 	"github.com/shufflefair/shufflefair/internal/trust"
 )
@@ -44,6 +45,7 @@ const handshakeTimeout = 10 * time.Second
 // A Service is one agent's entrances and exits, and the local API that opens them.
 type Service struct {
 	agent        *agent.Agent
+	inPlace      *inplace.Service
 	session      *stream.Session
 	node         *config.Node[config.Host]
 	coordinators *client.Client
@@ -70,9 +72,9 @@ type Service struct {
 }
 
 // Start serves tunnels for a running agent. Where the operator allows no ports, it only refuses them.
-func Start(a *agent.Agent, n *config.Node[config.Host], log *slog.Logger) (*Service, error) {
+func Start(a *agent.Agent, inPlace *inplace.Service, n *config.Node[config.Host], log *slog.Logger) (*Service, error) {
 	s := &Service{
-		agent: a, session: a.Session(), node: n, log: log, door: door.New(log),
+		agent: a, inPlace: inPlace, session: a.Session(), node: n, log: log, door: door.New(log),
 		entrances: map[coflow.ID]map[*entrance]bool{},
 		outward:   map[coflow.FlowKey]*passage{},
 		exits:     map[coflow.FlowKey]bool{},

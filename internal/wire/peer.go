@@ -39,6 +39,7 @@ const (
 	Return
 	AbortSend
 	Detour // between shells, and about no flow: the next message is on the link's lane with the number Offset
+	Grant  // between shells: Data whose bytes travel on a program's own connection, so that it has no payload
 	Resume
 	Credit
 	Ack

@@ -11,7 +11,7 @@ import (
 )
 
 // PeerVersion numbers the protocol between agents. They compare it when a link opens.
-const PeerVersion = 5
+const PeerVersion = 6
 
 // Limits on what a frame carries.
 const (

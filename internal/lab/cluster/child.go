@@ -21,6 +21,7 @@ import (
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/config"
 	"github.com/shufflefair/shufflefair/internal/coordinator"
+	"github.com/shufflefair/shufflefair/internal/inplace"
 	"github.com/shufflefair/shufflefair/internal/lab/fault"
 	"github.com/shufflefair/shufflefair/internal/lab/record"
 	"github.com/shufflefair/shufflefair/internal/metrics"
@@ -203,12 +204,15 @@ func (c *child) startAgent(o orders, where config.Overrides, log *slog.Logger) e
 		}
 		options.Trace, c.closers = gate, append(c.closers, gate)
 	}
+	inPlace := inplace.Open(node, log)
+	c.closers = append(c.closers, inPlace)
+	options.InPlace = inPlace
 	a, err := agent.Start(node, options)
 	if err != nil {
 		return err
 	}
 	c.closers, c.hosts = append(c.closers, a), append(c.hosts, node.Self.Number)
-	tunnels, err := tunnel.Start(a, node, log)
+	tunnels, err := tunnel.Start(a, inPlace, node, log)
 	if err := c.keep(tunnels, err); err != nil {
 		return err
 	}

@@ -26,6 +26,9 @@ type Options struct {
 	Rounds   int
 	Peers    int // 0 leaves out the measurement of memory
 	Open     int
+
+	Connections []int  // other numbers of connections to schedule in place
+	Congestion  string // their congestion control, or empty for the machine's
 }
 
 // Validate says what is wrong with the options, if anything.
@@ -35,6 +38,8 @@ func (o Options) Validate() error {
 		return fmt.Errorf("%d streams: use from 1 to 1000", o.Streams)
 	case slices.ContainsFunc(o.Busy, func(n int) bool { return n < 0 || n > 50_000 }):
 		return fmt.Errorf("%v busy streams: use numbers up to 50000, or 0 for none", o.Busy)
+	case slices.ContainsFunc(o.Connections, func(n int) bool { return n < 0 || n > 8000 }):
+		return fmt.Errorf("%v connections: use numbers up to 8000, or 0 for none", o.Connections)
 	case o.Duration <= 0 || o.Rounds < 1:
 		return errors.New("the duration and the number of rounds must be above 0")
 	case o.Peers < 0 || o.Peers > 0 && o.Open < o.Peers:
@@ -59,6 +64,10 @@ type Result struct {
 	Encrypted  Bulk    `json:"encrypted"`
 	DirectGbps float64 `json:"direct_gbps"`
 	Busy       []Busy  `json:"busy,omitempty"`
+
+	Tunnel     Bulk     `json:"tunnel"`
+	InPlace    *InPlace `json:"in_place,omitempty"`
+	NotInPlace string   `json:"not_in_place,omitempty"` // why InPlace is missing
 
 	SmallMS       report.Summary `json:"small_ms"`    // a lone 10 MB coflow, from register to complete
 	RegisterMS    report.Summary `json:"register_ms"` // the three parts of that
@@ -96,6 +105,10 @@ func Run(ctx context.Context, o Options, progress io.Writer) (*Result, error) {
 			r.Encrypted, err = scheduledBulk(ctx, c, o)
 			return err
 		})
+	}
+	if err == nil {
+		fmt.Fprintln(progress, "Measuring an unmodified TCP program...")
+		err = r.measurePrograms(ctx, o)
 	}
 	for _, streams := range o.Busy {
 		if err == nil && streams > 0 {
@@ -171,9 +184,17 @@ func (r *Result) Print(w io.Writer) {
 	t := report.NewTable(w)
 	fmt.Fprintf(t, "%d streams capped at %g Gbps\tGbps\tof direct\tsender cores\treceiver cores\n", r.Streams, r.CapacityGbps)
 	fmt.Fprintf(t, "direct TCP\t%.2f\t\t\t\n", r.DirectGbps)
-	for i, b := range []Bulk{r.Bulk, r.Encrypted} {
-		name := [...]string{"through the agents", "the same, encrypted"}[i]
+	row := func(name string, b Bulk) {
 		fmt.Fprintf(t, "%s\t%.2f\t%.0f%%\t%.2f\t%.2f\n", name, b.Gbps, 100*b.Gbps/r.DirectGbps, b.SenderCores, b.ReceiverCores)
+	}
+	row("through the agents", r.Bulk)
+	row("the same, encrypted", r.Encrypted)
+	row("a TCP program, through tunnels", r.Tunnel)
+	if r.InPlace != nil {
+		row("a TCP program, in place", r.InPlace.Bulk)
+		for _, c := range r.InPlace.ByConnections {
+			row(fmt.Sprintf("  connections: %d", c.Count), c.Bulk)
+		}
 	}
 	fmt.Fprintln(t, "\t\t\t\t\na lone 10 MB, in ms\tp50\tmean\tp95\tp99")
 	for i, s := range []report.Summary{r.DirectSmallMS, r.SmallMS, r.RegisterMS, r.TransferMS, r.CompleteMS} {
@@ -189,6 +210,9 @@ func (r *Result) Print(w io.Writer) {
 	}
 	t.Flush()
 	fmt.Fprintf(w, "\nAn idle agent uses %.2f%% of a core.\n", 100*r.IdleCores)
+	if r.InPlace == nil {
+		fmt.Fprintf(w, "Nothing was scheduled in place: %s.\n", r.NotInPlace)
+	}
 	if c := r.Crowd; c != nil {
 		fmt.Fprintf(w, "With %d streams to %d peers it took at most %.0f MB, and afterwards %.2f%% of a core with the links open.\n",
 			c.Streams, c.Peers, c.PeakRSSMB, 100*c.IdleCores)

@@ -11,10 +11,14 @@ import (
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/config"
 	"github.com/shufflefair/shufflefair/internal/lab/cluster"
+	"github.com/shufflefair/shufflefair/internal/lab/netns"
 )
 
 func TestMain(m *testing.M) {
 	cluster.RunChild()
+	if os.Geteuid() == 0 {
+		_ = netns.Isolate() // If it fails, nothing is scheduled in place.
+	}
 	os.Exit(m.Run())
 }
 
@@ -25,7 +29,12 @@ func TestRunMeasuresEverything(t *testing.T) {
 		t.Fatal(err)
 	}
 	figures := []float64{r.Gbps, r.SenderCores, r.ReceiverCores, r.Encrypted.Gbps, r.DirectGbps, r.SmallMS.P50, r.DirectSmallMS.P50, r.Crowd.PeakRSSMB,
-		r.Busy[0].Gbps, r.Busy[0].PeakRSSMB, r.Busy[0].SmallMS.P50}
+		r.Busy[0].Gbps, r.Busy[0].PeakRSSMB, r.Busy[0].SmallMS.P50, r.Tunnel.Gbps}
+	if r.InPlace != nil {
+		figures = append(figures, r.InPlace.Gbps)
+	} else {
+		t.Logf("nothing was scheduled in place: %s", r.NotInPlace)
+	}
 	if slices.Min(figures) <= 0 {
 		t.Errorf("a figure is missing from %+v", r)
 	}

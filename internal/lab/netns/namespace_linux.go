@@ -20,6 +20,24 @@ func newNamespace() (namespace *os.File, err error) {
 	return namespace, err
 }
 
+// newBPFFileSystem makes a file system that lives as long as the returned file is open.
+func newBPFFileSystem() (*os.File, error) {
+	setup, err := unix.Fsopen("bpf", unix.FSOPEN_CLOEXEC)
+	if err != nil {
+		return nil, err
+	}
+	defer unix.Close(setup)
+	err = unix.FsconfigCreate(setup)
+	if err != nil {
+		return nil, err
+	}
+	root, err := unix.Fsmount(setup, unix.FSMOUNT_CLOEXEC, 0)
+	if err != nil {
+		return nil, err
+	}
+	return os.NewFile(uintptr(root), "bpf"), nil
+}
+
 // On calls f on a host. The sockets that f opens stay there.
 func (n *Network) On(host int, f func() error) error {
 	return away(func() error {

@@ -11,3 +11,5 @@ func (n *Network) On(int, func() error) error { return ErrUnavailable }
 
 // SetCongestionControl picks a TCP socket's algorithm, such as cubic or bbr.
 func SetCongestionControl(uintptr, string) error { return ErrUnavailable }
+
+func newBPFFileSystem() (*os.File, error) { return nil, ErrUnavailable }

@@ -6,8 +6,10 @@
 package netns
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"net"
 	"net/netip"
 	"os"
 	"os/exec"
@@ -75,6 +77,7 @@ type Network struct {
 	config Config
 	number uint8      // tells apart the addresses and devices of one process's networks
 	hosts  []*os.File // each keeps a namespace alive
+	pins   *os.File   // keeps the file system of Pins alive, once there is one
 }
 
 var networks atomic.Uint32
@@ -197,6 +200,33 @@ func (n *Network) Counters() ([][2]coflow.Bytes, error) {
 	return counters, nil
 }
 
+// Peak watches the links until the context ends, and returns the highest rate that any carried, either way, over any
+// span of about a window. Each span is timed from outside both of its readings, so a delay can only lower the result.
+func (n *Network) Peak(ctx context.Context, window time.Duration) (peak coflow.Rate, err error) {
+	type reading struct {
+		began    time.Time
+		counters [][2]coflow.Bytes
+	}
+	var readings []reading
+	for ; ctx.Err() == nil; time.Sleep(window / 50) {
+		last := reading{began: time.Now()}
+		last.counters, err = n.Counters()
+		if err != nil {
+			return 0, err
+		}
+		readings = append(readings, last)
+		for ; len(readings) > 1 && time.Since(readings[0].began) >= window; readings = readings[1:] {
+			span := time.Since(readings[0].began)
+			for host, ports := range last.counters {
+				for side, count := range ports {
+					peak = max(peak, coflow.Rate(float64(count-readings[0].counters[host][side])/span.Seconds()))
+				}
+			}
+		}
+	}
+	return peak, nil
+}
+
 // Close unplugs every host. A namespace lasts until the processes in it have ended.
 func (n *Network) Close() error {
 	script := "link del " + n.bridge()
@@ -207,7 +237,40 @@ func (n *Network) Close() error {
 	for _, namespace := range n.hosts {
 		namespace.Close()
 	}
+	n.pins.Close()
 	return err
+}
+
+// Interface is the name of each host's link.
+const Interface = "eth0"
+
+// Pins returns a directory on a BPF file system that is mounted nowhere, and ends with the network. It needs root.
+func (n *Network) Pins() (dir string, err error) {
+	if n.pins == nil {
+		n.pins, err = newBPFFileSystem()
+	}
+	if err != nil {
+		return "", fmt.Errorf("%w: a BPF file system needs root: %v", ErrUnavailable, err)
+	}
+	return fmt.Sprintf("/proc/%d/fd/%d", os.Getpid(), n.pins.Fd()), nil
+}
+
+// Dial connects from a host.
+func (n *Network) Dial(ctx context.Context, host int, address string) (conn net.Conn, err error) {
+	err = n.On(host, func() (err error) {
+		conn, err = new(net.Dialer).DialContext(ctx, "tcp", address)
+		return err
+	})
+	return conn, err
+}
+
+// Listen listens on a host.
+func (n *Network) Listen(host int, address string) (listener net.Listener, err error) {
+	err = n.On(host, func() (err error) {
+		listener, err = net.Listen("tcp", address)
+		return err
+	})
+	return listener, err
 }
 
 const portName = "n%dh%d"

@@ -1,0 +1,221 @@
+package agent
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+
+	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/host"
+	"github.com/shufflefair/shufflefair/internal/wire"
+)
+
+// A flow in place stands for one direction of a program's own connection. To the core it is a flow like any other, but
+// its bytes never pass through an agent: its Data goes to the peer as a Grant, which has no payload.
+
+// InPlaceHeader starts the header of every flow in place.
+const InPlaceHeader = "in-place "
+
+// InPlace keeps the flows in place. Its methods, a Valve's and a Meter's may use Locked, except for Run.
+type InPlace interface {
+	// Restore comes before the agent's first report, so that this can hold the coflows that an earlier agent held.
+	Restore(*Agent, *Locked)
+	// Run starts once the agent has caught up, and returns when the context ends.
+	Run(context.Context)
+	// Offered tells of a flow in place that has no reader. It should be accepted or refused.
+	Offered(key coflow.FlowKey, from coflow.Host, header string)
+	Ended(id coflow.ID, state coflow.State)
+}
+
+// A Valve is the Owner of an outbound flow in place.
+type Valve interface {
+	// Granted says that both gates have let the flow's bytes pass up to an offset.
+	Granted(upTo coflow.Bytes)
+	// Rewound says that what was supplied is void, and that some bytes may be granted again.
+	Rewound()
+	Ended(error)
+}
+
+// A Meter is the Owner of an inbound flow in place.
+type Meter interface {
+	// Announced says that the sender has been granted n more bytes.
+	Announced(n coflow.Bytes)
+	Finished()
+	Ended(error)
+}
+
+// Locked is the agent as the holder of its lock may use it.
+type Locked Agent
+
+// WithLock calls f, which may then use Locked, and steps the core. It reports false if the agent has stopped.
+func (a *Agent) WithLock(f func()) bool {
+	a.enter()
+	defer a.settle()
+	if a.ctx.Err() != nil {
+		return false
+	}
+	f()
+	return true
+}
+
+// Core is the agent's core.
+func (l *Locked) Core() *host.Host { return l.core }
+
+// Now is when the lock was taken.
+func (l *Locked) Now() coflow.Time { return l.now }
+
+// Linked reports whether a link to or from a peer is up.
+func (l *Locked) Linked(peer coflow.Host) bool {
+	out, in := l.links[coflow.Egress][peer], l.links[coflow.Ingress][peer]
+	return out != nil && out.conn != nil || in != nil && in.conn != nil
+}
+
+// Accept gives an offered flow a reader, which has room up to limit.
+func (l *Locked) Accept(t coflow.Ticket, key coflow.FlowKey, limit coflow.Bytes, m Meter) (*host.Inbound, error) {
+	if !l.IsOffered(key) {
+		return nil, fmt.Errorf("%v is no longer offered", key)
+	}
+	err := (*Agent)(l).checkTenant(t)
+	if err != nil {
+		return nil, err
+	}
+	in, err := l.core.Attach(l.now, t, key, 0, limit)
+	if err != nil {
+		return nil, err
+	}
+	in.Owner = m
+	(*Agent)(l).freePlace(in) // It is no longer an offer, and flows in place have a bound of their own.
+	(*Agent)(l).withdrawOffer(key)
+	return in, nil
+}
+
+// IsOffered reports whether a flow waits for a reader.
+func (l *Locked) IsOffered(key coflow.FlowKey) bool { return l.offers[key.Coflow][key] != nil }
+
+// Refuse aborts a flow that waits for a reader.
+func (l *Locked) Refuse(key coflow.FlowKey, reason string) { (*Agent)(l).refuse(key, reason) }
+
+func (a *Agent) startInPlace() {
+	p := a.options.InPlace
+	if p == nil {
+		return
+	}
+	a.enter()
+	p.Restore(a, (*Locked)(a))
+	a.leave()
+	a.running.Go(func() {
+		<-a.caughtUp
+		p.Run(a.ctx)
+	})
+}
+
+// An inPlaceShell is the shell, with the flows in place turned aside to their owners.
+type inPlaceShell struct{ *shell }
+
+func (s inPlaceShell) later(f func()) { (*Agent)(s.shell).later(f) }
+
+func (s inPlaceShell) Send(peer coflow.Host, m *wire.Message, out *host.Outbound) {
+	if m.Kind == wire.Data {
+		valve, inPlace := out.Owner.(Valve)
+		if inPlace {
+			grant := *m
+			grant.Kind = wire.Grant
+			(*Agent)(s.shell).sendToPeer(peer, &grant)
+			upTo := m.Offset + m.Bytes
+			s.later(func() { valve.Granted(upTo) })
+			return
+		}
+	}
+	s.shell.Send(peer, m, out)
+}
+
+func (s inPlaceShell) Seek(out *host.Outbound, offset coflow.Bytes) {
+	if valve, inPlace := out.Owner.(Valve); inPlace {
+		s.later(valve.Rewound)
+	} else {
+		s.shell.Seek(out, offset)
+	}
+}
+
+func (s inPlaceShell) Acked(out *host.Outbound, offset coflow.Bytes) {
+	if _, inPlace := out.Owner.(Valve); !inPlace {
+		s.shell.Acked(out, offset)
+	}
+}
+
+func (s inPlaceShell) SendEnded(out *host.Outbound, err error) {
+	if valve, inPlace := out.Owner.(Valve); inPlace {
+		s.later(func() { valve.Ended(err) })
+	} else {
+		s.shell.SendEnded(out, err)
+	}
+}
+
+func (s inPlaceShell) Offered(in *host.Inbound) {
+	header, inPlace := strings.CutPrefix(in.Header, InPlaceHeader)
+	if !inPlace || s.options.InPlace == nil {
+		s.shell.Offered(in)
+		return
+	}
+	(*Agent)(s.shell).listOffer(in)
+	if (*Agent)(s.shell).placeOffer(in) {
+		s.later(func() { s.options.InPlace.Offered(in.Key, in.Peer, header) })
+	}
+}
+
+// Ask is answered at once for a flow in place, whose sender supplies only what the reader's window has room for.
+func (s inPlaceShell) Ask(in *host.Inbound) {
+	if _, inPlace := in.Owner.(Meter); inPlace {
+		s.later(func() { s.core.Answered(s.now, in, 1<<62) })
+	} else {
+		s.shell.Ask(in)
+	}
+}
+
+func (s inPlaceShell) Finished(in *host.Inbound, size coflow.Bytes) {
+	if meter, inPlace := in.Owner.(Meter); inPlace {
+		s.later(meter.Finished)
+	} else {
+		s.shell.Finished(in, size)
+	}
+}
+
+func (s inPlaceShell) ReceiveEnded(in *host.Inbound, err error) {
+	if meter, inPlace := in.Owner.(Meter); inPlace {
+		s.later(func() { meter.Ended(err) })
+	} else {
+		s.shell.ReceiveEnded(in, err)
+	}
+}
+
+func (s inPlaceShell) Ended(id coflow.ID, state coflow.State) {
+	s.shell.Ended(id, state)
+	if s.options.InPlace != nil {
+		s.later(func() { s.options.InPlace.Ended(id, state) })
+	}
+}
+
+var errWrongCarrier = errors.New("the peer confused a flow in place with one that has payload")
+
+// receive gives the core a peer's message, and the flow's reader what comes of it.
+func (a *Agent) receive(peer coflow.Host, f *carried) error {
+	granted := f.Kind == wire.Grant
+	if granted {
+		f.Kind = wire.Data
+	}
+	in := a.core.Receive(a.now, peer, &f.Message)
+	if in == nil {
+		return nil
+	}
+	meter, inPlace := in.Owner.(Meter)
+	switch {
+	case inPlace != granted:
+		return errors.Join(wire.ErrMalformed, errWrongCarrier)
+	case inPlace:
+		meter.Announced(f.Bytes)
+	default:
+		in.Owner.(*sink).deliver(&f.payload, f.Ready > f.Offset+f.Bytes)
+	}
+	return nil
+}

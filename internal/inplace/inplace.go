@@ -1,0 +1,273 @@
+// Package inplace schedules programs' own TCP connections, with no byte copied. It runs inside an agent.
+//
+// A program connects to its server as usual, and claims the connection for a coflow. Each direction then becomes an
+// ordinary flow of both hosts' cores, and where a flow would send a frame, its agent widens the connection's window:
+//
+//	client ===================== its own connection ===================== server
+//	   | claim
+//	 agent    opens a flow: the ticket and the addresses  ->   agent: checks the port, and adopts the socket
+//	                                                      <-   opens a flow for the way back
+//	          asks for the backlog, gets credit, grants   <->  the same
+//
+// The kernel keeps each claim and a floor while an agent is down, so a restart breaks nothing.
+package inplace
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+	"time"
+
+	"github.com/shufflefair/shufflefair/internal/agent"
+	"github.com/shufflefair/shufflefair/internal/clamp"
+	"github.com/shufflefair/shufflefair/internal/clock"
+	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/config"
+)
+
+// Why a claim is refused, on either host. They come wrapped with detail.
+var (
+	ErrUnavailable = errors.New("cannot schedule in place")
+	ErrPort        = errors.New("the port is not allowed")
+	ErrFull        = errors.New("too many claims")
+	ErrNotOwner    = errors.New("the connection is another's")
+	ErrBroken      = errors.New("the connection has ended")
+)
+
+const (
+	// sweepPeriod is how often every connection is looked at, for what no packet announces.
+	sweepPeriod = 10 * time.Millisecond
+	// The kernel takes over this long after the last sweep.
+	heartbeat = 100 * time.Millisecond
+	// maxPerTenant keeps one tenant from filling the kernel's table.
+	maxPerTenant = 8192
+)
+
+// A Service is one agent's connections in place. The agent's lock guards all that changes, except for the nudges.
+type Service struct {
+	node        *config.Node[config.Host]
+	log         *slog.Logger
+	kernel      *clamp.Kernel
+	unavailable error // This says why kernel is nil.
+
+	agent  *agent.Agent
+	locked *agent.Locked
+
+	byTuple  map[clamp.Tuple]*connection // It holds the newest connection with those addresses.
+	byNumber map[uint32]*connection
+	claims   map[coflow.Tenant]int
+	standIns map[coflow.FlowKey]*standIn
+	floor    coflow.Rate // Each connection gets this much while either of its agents is absent.
+	stats    Stats
+
+	running chan struct{} // It is closed once the agent may grant.
+	adopted chan struct{}
+	offers  sync.WaitGroup
+	nudges  nudges
+}
+
+// Open loads the kernel's programs if the operator has turned them on, and else removes any that are left. If it cannot
+// load them, it logs why, and the service refuses every claim with that reason.
+func Open(n *config.Node[config.Host], log *slog.Logger) *Service {
+	s := &Service{
+		node:     n,
+		log:      log,
+		byTuple:  map[clamp.Tuple]*connection{},
+		byNumber: map[uint32]*connection{},
+		claims:   map[coflow.Tenant]int{},
+		standIns: map[coflow.FlowKey]*standIn{},
+		running:  make(chan struct{}),
+		adopted:  make(chan struct{}, 1),
+		nudges:   nudges{wake: make(chan struct{}, 1)},
+	}
+	pins := n.InPlace.PinsOf(n.Self.Name)
+	if len(n.InPlace.Interfaces) == 0 {
+		s.unavailable = fmt.Errorf("%w on %s: the configuration lists no in_place.interfaces", ErrUnavailable, n.Self.Name)
+		removed, _ := clamp.Remove(pins) // An agent that cannot look there has never pinned anything.
+		if removed {
+			log.Info("removed the programs that scheduled connections in place", "pins", pins)
+		}
+		return s
+	}
+	kernel, err := clamp.Open(pins, n.InPlace.Interfaces)
+	if err != nil {
+		s.unavailable = fmt.Errorf("%w on %s: %w", ErrUnavailable, n.Self.Name, err)
+		log.Error("cannot schedule connections in place, so programs must use tunnels", "error", err)
+		return s
+	}
+	s.kernel = kernel
+	log.Info("scheduling connections in place", "interfaces", n.InPlace.Interfaces, "pins", pins)
+	return s
+}
+
+// Unavailable says why this host takes no claims, if it takes none.
+func (s *Service) Unavailable() error { return s.unavailable }
+
+// Close leaves the connections to the kernel's floor. Call it after closing the agent.
+func (s *Service) Close() error {
+	s.offers.Wait()
+	if s.kernel != nil {
+		s.kernel.Close()
+	}
+	return nil
+}
+
+// Restore implements agent.InPlace.
+func (s *Service) Restore(a *agent.Agent, l *agent.Locked) {
+	s.agent = a
+	s.locked = l
+	if s.kernel == nil {
+		return
+	}
+	inherited, err := s.kernel.Inherit()
+	if err != nil {
+		s.log.Error("cannot list all the connections that an earlier agent scheduled in place", "error", err)
+	}
+	for _, conn := range inherited {
+		s.watch(conn).restoreClaim()
+	}
+}
+
+// Run implements agent.InPlace.
+func (s *Service) Run(ctx context.Context) {
+	if s.kernel == nil {
+		close(s.running)
+		return
+	}
+	s.agent.WithLock(s.sweep)
+	close(s.running)
+	var helpers sync.WaitGroup
+	defer helpers.Wait()
+	defer s.kernel.StopWaiting()
+	helpers.Go(func() { s.nudges.deliver(ctx) })
+	helpers.Go(func() { s.serveProbes(ctx) })
+	helpers.Go(s.listen)
+	for clock.Pause(ctx, sweepPeriod) {
+		idle := false
+		s.agent.WithLock(func() {
+			s.sweep()
+			idle = len(s.byNumber) == 0
+		})
+		if idle {
+			select {
+			case <-s.adopted:
+			case <-ctx.Done():
+			}
+		}
+	}
+}
+
+// listen tends the connections of which the kernel has news.
+func (s *Service) listen() {
+	var numbers []uint32
+	for {
+		var err error
+		numbers, err = s.kernel.Wait(numbers[:0])
+		if err != nil {
+			return
+		}
+		s.agent.WithLock(func() {
+			for _, number := range numbers {
+				if c := s.byNumber[number]; c != nil {
+					c.tend()
+				}
+			}
+		})
+	}
+}
+
+func (s *Service) sweep() {
+	s.beat()
+	for _, c := range s.byNumber {
+		c.review()
+		c.tend()
+	}
+}
+
+// beat keeps the kernel from taking over, and catches up with what it has done if it did.
+func (s *Service) beat() {
+	settings, capacity := s.locked.Core().Terms()
+	s.floor = floorOf(settings.Slice, capacity, len(s.byNumber))
+	now := s.locked.Now()
+	expired := s.kernel.Beat(now+heartbeat, s.floor)
+	if expired < clock.Now() {
+		for _, c := range s.byNumber {
+			c.resume()
+		}
+	}
+}
+
+// adopt returns the connection with those addresses, and starts to watch it if need be.
+func (s *Service) adopt(t clamp.Tuple) (*connection, error) {
+	c := s.byTuple[t]
+	if c != nil {
+		c.Refresh()
+		if !c.State().Has(clamp.Gone) {
+			return c, nil
+		}
+	}
+	conn, err := s.kernel.Adopt(t)
+	switch {
+	case errors.Is(err, clamp.ErrNoSocket):
+		return nil, fmt.Errorf("%w, or its addresses are translated on the way: %s has none from %v", ErrBroken, s.node.Self.Name, t)
+	case errors.Is(err, clamp.ErrFull):
+		return nil, fmt.Errorf("%w on %s: %w", ErrFull, s.node.Self.Name, err)
+	case err != nil:
+		return nil, fmt.Errorf("%w on %s: %w", ErrUnavailable, s.node.Self.Name, err)
+	}
+	s.beat()
+	clock.Wake(s.adopted)
+	return s.watch(conn), nil
+}
+
+func (s *Service) watch(conn *clamp.Conn) *connection {
+	c := &connection{Conn: conn, service: s}
+	s.byTuple[c.Tuple] = c
+	s.byNumber[c.Number] = c
+	return c
+}
+
+func (s *Service) forget(c *connection) {
+	if s.byTuple[c.Tuple] == c {
+		delete(s.byTuple, c.Tuple)
+	}
+	delete(s.byNumber, c.Number)
+	c.Free()
+}
+
+// Ended implements agent.InPlace. A coflow that is cancelled or fails resets its connections, as it does its tunnels.
+func (s *Service) Ended(id coflow.ID, state coflow.State) {
+	for _, c := range s.byNumber {
+		cl := c.current()
+		switch {
+		case cl == nil || cl.ticket.Coflow != id:
+			continue
+		case state == coflow.Cancelled || state == coflow.Failed:
+			c.doomed = true
+			cl.dissolve(nil)
+		default:
+			cl.dissolve(fmt.Errorf("its coflow is %v", state))
+		}
+		c.tend()
+	}
+}
+
+// Stats are a snapshot of a service.
+type Stats struct {
+	Enabled     bool
+	Connections int
+	AtFloor     int    // So many connections lack their other agent.
+	Escaped     uint64 // So many have run on unscheduled, although they were claimed.
+}
+
+// Stats takes a snapshot.
+func (s *Service) Stats() (stats Stats) {
+	s.agent.WithLock(func() {
+		stats = s.stats
+		stats.Enabled = s.kernel != nil
+		stats.Connections = len(s.byNumber)
+	})
+	return stats
+}

@@ -1,0 +1,111 @@
+package inplace
+
+import (
+	"errors"
+	"time"
+
+	"github.com/shufflefair/shufflefair/internal/clamp"
+	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/host"
+)
+
+const (
+	// A reader always has room as far as its agent is concerned. Its own window tells the sender how much it has.
+	boundless coflow.Bytes = 1 << 59
+	// A program that has shut its writing down can go on reading after the kernel has forgotten the socket's addresses.
+	// Only its release can then say that it has finished, and the flow is given up if none comes for this long.
+	releasePatience = time.Minute
+)
+
+var errUnread = errors.New("the connection ended, and its program was not seen to read the last bytes")
+
+// A receiver is the agent.Meter of a flow that comes to this host. It confirms the flow once the program has read the
+// last byte from its socket, since a TCP ACK says only that the kernel has it.
+type receiver struct {
+	claim      *claim
+	in         *host.Inbound
+	limit      coflow.Bytes
+	announced  coflow.Bytes
+	finishedAt coflow.Time // It is 0 until the sender has said that all has arrived.
+	until      clamp.Seq   // The flow's bytes end here or before.
+	vouched    bool        // The program has released the connection.
+}
+
+// receive replaces the claim's inbound flow, which its sender must have given up.
+func (cl *claim) receive(key coflow.FlowKey) (err error) {
+	s := cl.conn.service
+	r := &receiver{claim: cl, limit: boundless}
+	if !cl.Ours && cl.conn.Local.Port() == s.node.InPlace.Probe() {
+		r.limit = ProbeCredit
+	}
+	r.in, err = s.locked.Accept(cl.ticket, key, r.limit, r)
+	if err != nil {
+		cl.dissolve(err)
+		return err
+	}
+	if old := cl.receiver; old != nil {
+		s.locked.Core().AbortReceive(s.locked.Now(), old.in, "a newer flow has replaced it")
+	}
+	cl.receiver = r
+	cl.answer(nil)
+	return nil
+}
+
+func (r *receiver) Announced(n coflow.Bytes) {
+	c := r.claim.conn
+	core, now := c.service.locked.Core(), c.service.locked.Now()
+	r.announced += n
+	core.Handed(now, r.in, n)
+	core.Taken(now, r.in, r.announced, r.limit)
+	c.arrivals.expect(now, c.State())
+	if c.standIn != nil {
+		c.dismissStandIn()
+		c.setMode()
+	}
+}
+
+// Finished without a FIN means that the other host has closed the claim.
+func (r *receiver) Finished() {
+	cl := r.claim
+	if cl.receiver != r || r.finishedAt != 0 {
+		return
+	}
+	cl.conn.Refresh()
+	st := cl.conn.State()
+	r.finishedAt = cl.conn.service.locked.Now()
+	r.until = st.Received
+	if !st.Has(clamp.FinSeen) {
+		cl.close()
+	}
+	cl.conn.tend()
+}
+
+func (r *receiver) confirm(st clamp.State) {
+	locked := r.claim.conn.service.locked
+	switch gone := st.Has(clamp.Gone); {
+	case r.finishedAt == 0:
+	case st.Read.Since(r.until) >= 0, gone && r.vouched:
+		r.claim.receiver = nil
+		locked.Core().Confirm(locked.Now(), r.in)
+	case gone && locked.Now() >= r.finishedAt+releasePatience:
+		r.abort(errUnread)
+	}
+}
+
+func (r *receiver) abort(why error) {
+	r.claim.receiver = nil
+	locked := r.claim.conn.service.locked
+	locked.Core().AbortReceive(locked.Now(), r.in, refusalMark+why.Error())
+}
+
+func (r *receiver) Ended(err error) {
+	cl := r.claim
+	if cl.receiver != r {
+		return
+	}
+	cl.receiver = nil
+	if refused := refusalIn(err); refused != nil {
+		cl.dissolve(refused)
+	}
+	cl.conn.tend()
+}

@@ -1,0 +1,30 @@
+package cluster
+
+import (
+	"context"
+	"net"
+	"net/http"
+	"os"
+	"strings"
+
+	"github.com/shufflefair/shufflefair/internal/config"
+	"github.com/shufflefair/shufflefair/internal/lab/netns"
+	"github.com/shufflefair/shufflefair/internal/tunnel"
+)
+
+// InPlaceOn returns the settings that have the agents of a network's hosts schedule in place. It needs root.
+func InPlaceOn(n *netns.Network) (config.InPlace, error) {
+	pins, err := n.Pins()
+	return config.InPlace{Interfaces: []string{netns.Interface}, Pins: pins}, err
+}
+
+// Caller calls the API of a host's agent as a program on that host does. The cluster must list tunnel ports.
+func (c *Cluster) Caller(host int) (tunnel.Caller, error) {
+	address, err := os.ReadFile(tunnel.AddressFile(c.Socket(host)))
+	caller := tunnel.Caller{API: strings.TrimSpace(string(address))}
+	if n := c.options.Network; n != nil {
+		dial := func(ctx context.Context, _, address string) (net.Conn, error) { return n.Dial(ctx, host, address) }
+		caller.HTTP = &http.Client{Transport: &http.Transport{DialContext: dial, DisableKeepAlives: true}}
+	}
+	return caller, err
+}
