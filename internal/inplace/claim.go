@@ -14,8 +14,11 @@ import (
 	"github.com/shufflefair/shufflefair/internal/trust"
 )
 
-// answerTimeout is how long a claim waits for the other host's agent. Opening a flow needs no turn at a gate.
-const answerTimeout = 3 * time.Second
+const (
+	// answerTimeout is how long a claim waits for the other host's agent. Opening a flow needs no turn at a gate.
+	answerTimeout = 3 * time.Second
+	inquiryPeriod = time.Second
+)
 
 // terms are what the kernel keeps of a current claim, for the next agent.
 type terms struct {
@@ -36,6 +39,8 @@ type claim struct {
 	holding  bool // It keeps its coflow from completing, even while it has no flow.
 	sender   *sender
 	receiver *receiver
+
+	inquireAt coflow.Time
 
 	answered chan struct{} // It is closed once the other agent has accepted or refused.
 	refusal  error
@@ -135,6 +140,7 @@ func (c *connection) add(t terms, ticket coflow.Ticket) (*claim, error) {
 	}
 	s.claims[ticket.Tenant]++
 	cl := &claim{terms: t, ticket: ticket, conn: c, closed: true, answered: make(chan struct{})}
+	cl.inquireAt = s.locked.Now() + inquiryPeriod
 	at := len(c.claims)
 	if c.current() != nil {
 		at--
@@ -163,7 +169,7 @@ func (c *connection) begin(t terms, ticket coflow.Ticket) (*claim, error) {
 	}
 	cl.closed = false
 	cl.holding = t.Ours && locked.Core().Hold(locked.Now(), ticket) == nil // After a seal its flows hold the coflow.
-	cl.sender = &sender{claim: cl}
+	cl.sender = &sender{claim: cl, awaits: true}
 	c.serial = t.Serial
 	return cl, nil
 }
@@ -257,6 +263,17 @@ func (cl *claim) settle(st clamp.State) bool {
 	return over
 }
 
+// inquire opens an empty flow if a closed claim has long been waiting for the end of its inbound one. The kernel keeps
+// only current claims, so the other agent may have lost this one in a restart, and would never say so unasked.
+func (cl *claim) inquire(now coflow.Time) {
+	switch {
+	case !cl.closed || cl.sender != nil || cl.receiver == nil || cl.awaitsReader():
+		cl.inquireAt = now + inquiryPeriod
+	case now >= cl.inquireAt:
+		cl.sender = &sender{claim: cl, stage: finished, awaits: true}
+	}
+}
+
 // catchUp renews the points that a claim waits for, since sequence numbers may have wrapped while the agent stood still.
 func (cl *claim) catchUp(st clamp.State) {
 	if cl.sender != nil && cl.sender.stage == draining {
@@ -278,6 +295,7 @@ type header struct {
 	Tuple  clamp.Tuple // This is the sending host's view.
 	Ours   bool        // The claim was made on the sending host.
 	Closed bool
+	Awaits bool // The sending host expects a flow in return.
 }
 
 // Offered implements agent.InPlace. A ticket's signature is checked without the agent's lock.
@@ -332,6 +350,9 @@ func (s *Service) accept(key coflow.FlowKey, from coflow.Host, h header, ticket 
 	if h.Closed && h.Ours {
 		cl.close()
 	}
+	if h.Awaits && cl.closed && cl.sender == nil { // An empty flow tells the other host that nothing more will come.
+		cl.sender = &sender{claim: cl, stage: finished}
+	}
 	return cl.receive(key)
 }
 
@@ -357,12 +378,7 @@ func (c *connection) learn(h header, from coflow.Host, ticket coflow.Ticket) (*c
 	if isNew {
 		return c.begin(t, ticket)
 	}
-	// The claim is over, but its last bytes must still be read. An empty flow tells a peer that does not know yet.
-	cl, err := c.add(t, ticket)
-	if err == nil && !h.Closed {
-		cl.sender = &sender{claim: cl, stage: finished}
-	}
-	return cl, err
+	return c.add(t, ticket) // The claim is over, but its last bytes must still be read.
 }
 
 // refusalMark starts the reason of an abort after which the other host must not open its flow again.

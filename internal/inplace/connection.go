@@ -175,6 +175,9 @@ func (c *connection) review() {
 		c.refreshAt = now + refreshPeriod
 		c.Refresh()
 	}
+	for _, cl := range c.claims {
+		cl.inquire(now)
+	}
 	st := c.State()
 	switch {
 	case c.doomed:

@@ -57,6 +57,7 @@ type standIn struct {
 	conn           *connection
 	ticket         coflow.Ticket
 	out            *host.Outbound // It is nil until the connection has bytes to move.
+	back           *host.Inbound  // This is the same flow's other end.
 	ready, granted coflow.Bytes
 	dueAt          coflow.Time
 	receiveLimit   clamp.Seq
@@ -91,10 +92,15 @@ func (c *connection) dismissStandIn() {
 	}
 }
 
+// stop aborts both ends of the flow, since the link between them can break and lose the news.
 func (in *standIn) stop() {
+	const reason = "its connection no longer needs a stand-in"
+	locked := in.conn.service.locked
 	if in.out != nil {
-		locked := in.conn.service.locked
-		locked.Core().AbortSend(locked.Now(), in.out, "its connection no longer needs a stand-in")
+		locked.Core().AbortSend(locked.Now(), in.out, reason)
+	}
+	if in.back != nil {
+		locked.Core().AbortReceive(locked.Now(), in.back, reason)
 	}
 }
 
@@ -139,10 +145,12 @@ func (in *standIn) ask(st clamp.State, ticket coflow.Ticket) {
 
 func (in *standIn) accept(key coflow.FlowKey) {
 	locked := in.conn.service.locked
-	_, err := locked.Accept(in.ticket, key, boundless, unread{})
+	back, err := locked.Accept(in.ticket, key, boundless, unread{})
 	if err != nil {
 		locked.Refuse(key, err.Error())
+		return
 	}
+	in.back = back
 }
 
 // Granted counts for both directions, since the flow has passed both ports.

@@ -54,13 +54,18 @@ type testbed struct {
 	servers []net.Listener
 }
 
-func newTestbed(t *testing.T, o cluster.Options) *testbed {
+const metricsAddress = "127.0.0.1:7405" // Each host has a loopback of its own.
+
+func newTestbed(t *testing.T, o cluster.Options) *testbed { return newTestbedOn(t, netns.Config{}, o) }
+
+func newTestbedOn(t *testing.T, links netns.Config, o cluster.Options) *testbed {
 	if errNoNetwork != nil {
 		t.Skip(errNoNetwork)
 	}
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
 	t.Cleanup(cancel)
-	network := must(netns.New(netns.Config{Hosts: o.Hosts}))
+	links.Hosts = o.Hosts
+	network := must(netns.New(links))
 	t.Cleanup(func() { network.Close() })
 	inPlace, err := cluster.InPlaceOn(network)
 	if err != nil {
@@ -72,6 +77,9 @@ func newTestbed(t *testing.T, o cluster.Options) *testbed {
 	o.Edit = func(c *config.Cluster) {
 		c.TunnelPorts = config.Ports{{First: serverPort, Last: serverPort}}
 		c.InPlace = inPlace
+		for host := range c.Hosts {
+			c.Hosts[host].Metrics = metricsAddress
+		}
 	}
 	c := cluster.ForTest(t, o)
 	b := &testbed{T: t, Cluster: c, ctx: ctx, network: network, job: c.Client(cluster.DefaultTenant, 0)}
@@ -199,6 +207,30 @@ func (b *testbed) inject(kind fault.Kind, host int) (undo func()) {
 
 func (b *testbed) log(host int) string {
 	return string(must(os.ReadFile(filepath.Join(b.Layout.Host(cluster.HostName(host)), cluster.LogName))))
+}
+
+// metric reads one of an agent's metrics that has no labels.
+func (b *testbed) metric(host int, name string) string {
+	answer := must(b.caller(host).HTTP.Get("http://" + metricsAddress + "/metrics"))
+	defer answer.Body.Close()
+	_, rest, _ := strings.Cut(string(must(io.ReadAll(answer.Body))), "\nshufflefair_"+name+" ")
+	value, _, _ := strings.Cut(rest, "\n")
+	return value
+}
+
+// expectNothingLeft waits for every agent to have forgotten its connections and flows.
+func (b *testbed) expectNothingLeft() {
+	b.Helper()
+	for host := range b.servers {
+		for _, name := range []string{"in_place_connections", "in_place_connections_at_floor", `port_flows{side="egress"}`, `port_flows{side="ingress"}`} {
+			for b.metric(host, name) != "0" {
+				if b.ctx.Err() != nil {
+					b.Fatalf("%s of host %d is still %q", name, host, b.metric(host, name))
+				}
+				time.Sleep(20 * time.Millisecond)
+			}
+		}
+	}
 }
 
 // reconfigure restarts a host's agent with other settings.

@@ -26,9 +26,10 @@ const (
 // A sender is the direction of a claim that leaves this host. If its flow fails, it opens another for what is unpaid.
 // So no offset has to survive a restart of either agent.
 type sender struct {
-	claim *claim
-	stage stage
-	until clamp.Seq // A sender that is draining ends here.
+	claim  *claim
+	awaits bool // It is no answer to a flow of the other host, and so expects one.
+	stage  stage
+	until  clamp.Seq // A sender that is draining ends here.
 
 	flow           *outflow // It is nil between two flows.
 	reopenAt       coflow.Time
@@ -85,7 +86,7 @@ func (s *sender) open() {
 		return
 	}
 	s.reopenAt = locked.Now() + reopenPeriod
-	text, _ := json.Marshal(header{Ticket: cl.Ticket, Serial: cl.Serial, Tuple: cl.conn.Tuple, Ours: cl.Ours, Closed: cl.closed})
+	text, _ := json.Marshal(header{Ticket: cl.Ticket, Serial: cl.Serial, Tuple: cl.conn.Tuple, Ours: cl.Ours, Closed: cl.closed, Awaits: s.awaits})
 	out, err := locked.Core().Open(locked.Now(), cl.ticket, newKey(cl.ticket), cl.Peer, 0, agent.InPlaceHeader+string(text))
 	if err != nil {
 		s.failed(err)
