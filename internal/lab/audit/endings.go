@@ -46,6 +46,7 @@ func (m *merge) checkNothingDelivers(s *story, seal record.Call, t *tally) {
 		heard := span{f.in.opened, f.in.opened + rollbackLimit}
 		switch {
 		case m.hiddenTunnel(f) && !f.underWay(complete+m.doubt+inKernel):
+		case f.isTunnel() && !f.out.clean && f.out.ended < complete: // it has broken, and its exit is only draining
 		case f.isTunnel() && f.out.opened+m.doubt < seal.Start:
 			t.breach(complete, "coflow %d was shown complete while its tunnel from host %d to host %d was still delivering", s.id, f.src, f.dst)
 			return
@@ -203,12 +204,12 @@ func (m *merge) longestCalm(within span, trouble spans) (longest span) {
 	return longest
 }
 
-// readerLeft reports whether the reader of a flow that has ended may since have gone, and its receipts with it.
+// readerLeft reports whether a flow's reader may have gone together with its agent, and taken its receipts with it.
 func (m *merge) readerLeft(f *flow) bool {
 	return slices.ContainsFunc(m.faults, func(fault record.Fault) bool {
 		gaveUp := fault.Effect == record.AgentKilled && fault.End-fault.Start >= record.LongOutage
 		gone := gaveUp || fault.Effect == record.HostKilled || fault.Effect == record.TasksExited
-		return gone && among(fault.Hosts, f.dst) && fault.End >= f.in.ended
+		return gone && among(fault.Hosts, f.dst) && fault.End >= f.in.ended && f.taken() > 0
 	})
 }
 

@@ -53,6 +53,10 @@ func TestCompleteWhileSomethingDelivers(t *testing.T) {
 		plant{"a tunnel", "while its tunnel from host 0 to host 1", tunnel(500*ms, 8*sec)},
 		plant{"a tunnel that has ended", "", tunnel(500*ms, 4*sec)},
 		plant{"a tunnel that came after the seal", "", tunnel(2*sec, 8*sec)},
+		plant{"a tunnel that has broken at its entrance", "", func(s *scene) {
+			tunnel(500*ms, 8*sec)(s)
+			s.emit(0, 3*sec, trace.Event{Kind: record.SendFailed, Flow: coflow.FlowKey{Coflow: 1, Flow: coflow.FirstTunnelFlow}})
+		}},
 		plant{"a retry", "flow 0 attempt 1 was still", retry(sec, func(*scene) {})},
 		plant{"a retry that raced with the ending", "", retry(3900*ms, func(*scene) {})},
 		plant{"a retry that no leader could hear of", "", retry(sec, func(s *scene) { s.fault(record.AgentCut, 0, 5*sec, 2) })},

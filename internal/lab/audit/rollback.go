@@ -197,11 +197,11 @@ func (m *merge) unprovable(s *story) map[coflow.Host]bool {
 		lost := span{f.in.ended, f.in.ended}
 		if f.key.Flow >= coflow.FirstTunnelFlow {
 			lost.from = f.in.opened
-		} else if f.in.clean && !m.readerLeft(f) {
+		} else if f.in.clean {
 			lost.from = coflow.Never
 		}
 		lost.to = min(lost.to, coflow.Never-rollbackLimit) + rollbackLimit
-		if s.horizon != coflow.Never || lost.from != coflow.Never && m.apart(f).overlaps(lost) {
+		if s.horizon != coflow.Never || m.readerLeft(f) || lost.from != coflow.Never && m.apart(f).overlaps(lost) {
 			hosts[f.dst] = true
 		}
 	}
