@@ -44,10 +44,11 @@ func (m *machine) goDown(f fault.Fault) {
 	switch {
 	case wholeHost:
 		m.powerOff()
-	case kind == fault.RestartAgent:
-		m.exitFinishedReaders()
+	case kind == fault.RestartAgent: // the tasks go on listening, so only the agent's disk can prevent a second delivery
+		clear(m.confirmed)
 	case kind == fault.WipeAgent || kind == fault.RewindAgent:
 		m.disk = disk{}
+		m.refuseFinished()
 	}
 }
 
@@ -126,17 +127,17 @@ func (m *machine) handleWhileOff(e *event) bool {
 
 func (m *machine) endAllTasks() {
 	m.endTasks(func(coflow.FlowKey) bool { return true })
-	m.exitFinishedReaders()
+	m.refuseFinished()
+	clear(m.confirmed)
 }
 
-// exitFinishedReaders ends the tasks that could have told a new agent of their flows. None starts again by itself, so a
-// sender that has missed its flow's Done finds no reader.
-func (m *machine) exitFinishedReaders() {
+// refuseFinished follows a loss of all that the host knew of the flows that it has delivered. No task asks for those
+// again, so a sender that has missed its flow's Done finds no reader.
+func (m *machine) refuseFinished() {
 	for _, key := range m.finished {
 		m.deadReaders[key] = true
 	}
 	m.finished = nil
-	clear(m.confirmed)
 }
 
 // endTasks fails the chosen streams while there is no agent to tell of it.
