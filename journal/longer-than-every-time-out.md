@@ -53,7 +53,7 @@ Simulated, on the cores of `8d5730e`, before any of them was mended. Seeds 1 to 
 | a coflow that succeeded waits for minutes | 16 | a flow of 1 s takes 607 s |
 
 The two rows about waiting are told apart only by their length, and some of their seeds may be an error of the simulated job's, described below. The named faults have no such doubt.
-They are `TestLongFaultsAndSecondEvents`, which takes a few seconds. Eleven of its twelve cases fail on the old cores. The twelfth, a receiver that stays dead, always worked.
+They are `TestLongFaultsAndSecondEvents`, which takes a few seconds. Eleven of its twelve cases fail on the old cores. The other, a receiver that stays dead, always worked.
 
 ## What it found after the mends
 
@@ -66,12 +66,17 @@ byte. On real processes the hole was far wider, since a client hears of acknowle
 | The agent tells the writer at its first byte. | It wakes the client once more for every small flow. |
 | The agent tells it within 250 ms, if the flow is still open. | Chosen. A flow that both faults strike within that time still waits for its coflow to end. |
 
-**An agent that was back 5 ms after its death reached 105.01% of its port,** in 1 seed of 650, since its new gate knew nothing of the last one's 100 ms.
+**An agent that was back within 10 ms overran its port,** in 1 seed of 650 at 25 Gbps and 3 of 900 at 100 Mbps, by up to 126%. Its new gates knew nothing of the last ones' 100 ms. Brief faults had
+never been shorter than that window, and our real agents restart in 12 to 50 ms. We could have started each gate with a full ledger, but the agent already waits at its start, to catch up. So that wait now lasts at least 100 ms.
+
+**An exit may still drain when its coflow completes,** in 4 seeds of 900. Its entrance's agent had restarted, and so vouched for nothing being open, while the exit was unheard. The tunnel was broken by then, and its
+program had seen the reset. To wait for every host after such a restart would let one dead bystander hold the coflow, so we left it, and [say so](../docs/guarantees.md#complete_after_ack).
 
 ## Our own mistakes
 
 - The first simulated job named in its seal a host on which its tunnel had never opened, because the host was dead. The coflow rightly waited for that host.
 - After a reboot the simulated host accepted a flow that it had already delivered, and the audit rightly called that a duplicate. No task starts again by itself.
+- The audit expected a restarted agent to count bytes that only a reader could have proved, after that reader had exited.
 - The audit held a host to its full share from a second after its capacity was raised, though no leader could yet have told it. The excuse now lasts until one can.
 
 Seeds that tests and documents name must keep their faults. So the old mix stays as `brief`, and a test pins its draws. Twenty of its seeds gave the same count for every check before and after this change.

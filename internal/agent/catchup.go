@@ -21,6 +21,8 @@ const (
 	witnesses = 16
 	// catchUpPatience bounds the wait for those that do not answer. It is within the second that a restart may cost.
 	catchUpPatience = 700 * time.Millisecond
+	// quietStart is the window of the promise of capacity. The last agent may have filled it, and its gates died with it.
+	quietStart = 100 * time.Millisecond
 )
 
 var errForgedDirectory = errors.New("no coordinator of this cluster has signed the directory that it offered")
@@ -28,6 +30,8 @@ var errForgedDirectory = errors.New("no coordinator of this cluster has signed t
 // catchUp closes a.caughtUp once the agent may act.
 func (a *Agent) catchUp() {
 	defer close(a.caughtUp)
+	quietUntil := time.Now().Add(quietStart)
+	defer func() { a.pause(time.Until(quietUntil)) }()
 	a.mu.Lock()
 	peers := a.directory.neighbours(a.Host(), witnesses)
 	a.mu.Unlock()

@@ -3,6 +3,7 @@ package agent
 import (
 	"os"
 	"testing"
+	"time"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/trust"
@@ -60,5 +61,16 @@ func TestAnAgentWithAnEmptyDiskFindsHostsThatJoinedLater(t *testing.T) {
 	b.restart(0)
 	if got := b.agents[0].directory.Version; got != (wire.Version{Revision: 2}) {
 		t.Errorf("it came back alone with version %v", got)
+	}
+}
+
+func TestARestartedAgentLetsItsPredecessorsWindowPass(t *testing.T) {
+	b := newTestbed(t, 2)
+	b.agents[0].Close()
+	stopped := time.Now()
+	b.start(0)
+	b.transfer(b.client(0), b.client(1), "h1", 0, 1)
+	if took := time.Since(stopped); took < 100*time.Millisecond {
+		t.Errorf("a byte left %v after the last agent had stopped, which may have filled that window", took)
 	}
 }

@@ -350,8 +350,13 @@ func (m *machine) endSink(s *sink, err error) {
 // Sealed implements host.Shell.
 func (m *machine) Sealed(coflow.ID, coflow.Seal) {}
 
-// Ended implements host.Shell.
-func (m *machine) Ended(id coflow.ID, _ coflow.State) { delete(m.confirmed, id) }
+// Ended implements host.Shell. The job's listener ends too, so it accepts none of those flows from a later agent.
+func (m *machine) Ended(id coflow.ID, _ coflow.State) {
+	for _, s := range m.confirmed[id] {
+		m.deadReaders[s.key] = true
+	}
+	delete(m.confirmed, id)
+}
 
 func (m *machine) detach() {
 	for _, s := range m.sources {

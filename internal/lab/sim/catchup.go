@@ -17,6 +17,7 @@ const (
 	savePeriod      = time.Second            // it writes its state to disk so often
 	witnesses       = 16                     // when it starts, it asks so many peers for their directories
 	catchUpPatience = 700 * time.Millisecond // and waits so long for those that do not answer
+	quietStart      = 100 * time.Millisecond // it grants nothing for so long
 )
 
 // knowledge is what an agent knows of the operator's setup. The registry's Setup, which never changes, stands for the
@@ -84,11 +85,11 @@ func (m *machine) save() {
 // restart starts the agent from its disk, once it has caught up. Until then it serves nobody, as if it were still down.
 func (m *machine) restart() {
 	m.directory = m.disk.directory
+	q := question{m.id, m.deaths}
 	if !fault.Has(m.Faults, fault.LowerCapacity) { // nobody could tell it anything new
-		m.start()
+		m.caughtUp(q)
 		return
 	}
-	q := question{m.id, m.deaths}
 	peers := min(witnesses, m.Workload.Hosts-1)
 	for i := range peers {
 		m.post(coflow.Host((int(m.id)+1+i)%m.Workload.Hosts), m.now, other, 0).body = q
@@ -123,8 +124,14 @@ func (m *machine) hearAnswer(a directoryAnswer) {
 	}
 }
 
+// caughtUp starts the agent. The real one counts its quiet from its own start, and this one from the last one's death,
+// which is the least that the real one can keep to.
 func (m *machine) caughtUp(q question) {
-	if q.death == m.deaths && m.dead == 0 && m.core == nil {
+	switch {
+	case q.death != m.deaths || m.dead > 0 || m.core != nil:
+	case m.now < m.downSince+quietStart:
+		m.agenda.add(m.downSince+quietStart, func() { m.caughtUp(q) })
+	default:
 		m.start()
 		m.disk.directory = m.directory
 	}

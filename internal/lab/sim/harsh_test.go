@@ -4,6 +4,7 @@ package sim
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -63,6 +64,19 @@ func TestLongFaultsAndSecondEvents(t *testing.T) {
 			}
 		})
 	}
+}
+
+// A sender's restart voids credit, which its receiver grants again. That one's successor must not add to the same window.
+func TestAgentsThatAreBackWithinAWindow(t *testing.T) {
+	t.Parallel()
+	var list []string
+	for i := range time.Duration(20) {
+		at := time.Second + i*300*time.Millisecond
+		list = append(list, fmt.Sprintf("restart-agent:2@%v+20ms,restart-agent:1@%v+1ms", at, at+(i+1)*5*time.Millisecond))
+	}
+	c := scenario(t, "greedy", 4, 8*time.Second, 1, strings.Join(list, ","))
+	c.Workload.ScaleDown(250)
+	play(t, c)
 }
 
 func TestHarshRuns(t *testing.T) {
