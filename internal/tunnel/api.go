@@ -39,6 +39,7 @@ const (
 	Finished  Kind = "finished"
 	Broken    Kind = "broken"
 	Closed    Kind = "closed"
+	Claimed   Kind = "claimed" // only in a pool
 )
 
 // An Event is one line of the answer to a Request.

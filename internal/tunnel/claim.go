@@ -82,6 +82,9 @@ func (s *Service) claim(ctx context.Context, c Claim, user uint32) error {
 		return &Error{SameHost, "both ends are on " + name + ", so there is nothing to schedule"}
 	}
 	peer := hosts[slices.IndexFunc(hosts, func(h wire.HostEntry) bool { return h.Name == name })]
+	if s.isDown(ctx, peer) { // A claim that fails would take the earlier one along, and with it the kernel's floor.
+		return &Error{PeerDown, "the agent of " + name + " cannot be reached"}
+	}
 	return blameClaim(s.inPlace.Claim(ctx, inplace.Request{Ticket: c.Ticket, Tuple: t, Peer: peer.Host, User: user}))
 }
 

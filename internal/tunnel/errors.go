@@ -27,6 +27,7 @@ const (
 	ClientFailed    Code = "client_failed"    // the near program did
 	WrongUser       Code = "wrong_user"
 	Draining        Code = "draining"
+	PeerDown        Code = "peer_down"    // a claim was not tried, so the connection's earlier claim, if any, stands
 	Stale           Code = "stale"        // a parked connection is no longer there, and a new one would do
 	NotInPlace      Code = "not_in_place" // one of the two hosts cannot schedule the connection in place
 	SameHost        Code = "same_host"    // the connection passes no port, and needs no claim

@@ -15,6 +15,7 @@ import (
 
 	"github.com/shufflefair/shufflefair/internal/door"
 	"github.com/shufflefair/shufflefair/internal/stream"
+	"github.com/shufflefair/shufflefair/internal/wire"
 )
 
 // PoolProtocol is what a request to /v1/pool asks to be upgraded to: a line of JSON for each Order, and one for each Event.
@@ -29,15 +30,18 @@ const (
 	OpMove  Op = "move"  // the connection's next bytes belong to the ticket's coflow
 	OpPark  Op = "park"  // it belongs to no coflow and carries nothing, until it is moved
 	OpClose Op = "close" // it is reset
+	OpClaim Op = "claim" // a connection that the owner has made itself, as with /v1/claim. The answer is Claimed or Broken
 )
 
 // An Order concerns one connection of a pool. Whatever ends the connection, or refuses an order for it, makes it Broken.
 type Order struct {
-	Op     Op     `json:"op"`
-	ID     uint64 `json:"id"` // the owner's number for the connection, from 1 up
-	Ticket string `json:"ticket,omitempty"`
-	Host   string `json:"host,omitempty"`
-	Port   uint16 `json:"port,omitempty"`
+	Op     Op             `json:"op"`
+	ID     uint64         `json:"id"` // the owner's number for the connection, from 1 up
+	Ticket string         `json:"ticket,omitempty"`
+	Host   string         `json:"host,omitempty"`
+	Port   uint16         `json:"port,omitempty"`
+	Local  netip.AddrPort `json:"local,omitzero"`  // with OpClaim
+	Remote netip.AddrPort `json:"remote,omitzero"` // with OpClaim
 	// PatienceMs is how long the far agent may take to answer, if that is less than the usual 10 s.
 	PatienceMs uint32 `json:"patience_ms,omitempty"`
 }
@@ -49,11 +53,12 @@ func (o Order) patience() time.Duration {
 // A pool is one program's connections, which it keeps warm and hands from coflow to coflow. They end with the pool.
 type pool struct {
 	*Service
-	control net.Conn
-	owner   uint32
-	life    context.Context
-	serving sync.WaitGroup
-	telling sync.Mutex
+	control  net.Conn
+	owner    uint32
+	life     context.Context
+	serving  sync.WaitGroup
+	telling  sync.Mutex
+	claiming chan struct{} // has an element for each claim that awaits its answer
 
 	// The service's lock guards these. A pool with members is bounded by their quotas, and one with none by the door.
 	members map[uint64]*member
@@ -83,6 +88,7 @@ func (s *Service) servePool(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	p := &pool{Service: s, control: control, owner: owner, pass: door.PassOf(r), members: map[uint64]*member{}}
+	p.claiming = make(chan struct{}, maxClaiming)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if !s.spawn(func() { p.serve(buffered) }) {
@@ -130,6 +136,8 @@ func (p *pool) obey(o Order) error {
 	switch {
 	case o.Op == OpOpen && m == nil && o.ID != 0:
 		return p.open(o)
+	case o.Op == OpClaim && m == nil && o.Local.IsValid() && o.Remote.IsValid():
+		p.claimSoon(o)
 	case o.Op != OpMove && o.Op != OpPark && o.Op != OpClose:
 		refusal := &Error{BadRequest, fmt.Sprintf("cannot %q connection %d: open a new id above 0, and then move, park or close it", o.Op, o.ID)}
 		if m == nil {
@@ -179,6 +187,21 @@ func (p *pool) open(o Order) error {
 		p.tell(Event{Kind: Broken, ID: o.ID, Error: *blame(p.count(context.Cause(m.ctx)))})
 	})
 	return nil
+}
+
+// maxClaiming bounds a pool's claims that await an answer. Further orders stay unread meanwhile.
+const maxClaiming = 256
+
+func (p *pool) claimSoon(o Order) {
+	p.claiming <- struct{}{}
+	p.serving.Go(func() {
+		defer func() { <-p.claiming }()
+		event := Event{Kind: Claimed, ID: o.ID}
+		if err := p.claim(p.life, Claim{Ticket: o.Ticket, Local: o.Local, Remote: o.Remote, Host: o.Host}, p.owner); err != nil {
+			event = Event{Kind: Broken, ID: o.ID, Error: *blame(err)}
+		}
+		p.tell(event)
+	})
 }
 
 // carry serves a connection from its opening until something ends it.
@@ -291,7 +314,34 @@ func (p *pool) accept(m *member, id uint64) (*socket, error) {
 func (s observer) Unreachable(host string, why error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	s.undialled[host] = time.Now()
 	for m := range s.bound[host] {
-		m.cancel(&Error{PeerUnreachable, fmt.Sprintf("the agent of %s cannot be reached: %v", host, why)})
+		code := PeerUnreachable
+		if m.slot.parking != nil {
+			code = Stale // It has lost nothing, and the agent may be back before it is wanted.
+		}
+		m.cancel(&Error{code, fmt.Sprintf("the agent of %s cannot be reached: %v", host, why)})
 	}
+}
+
+// A failed dial makes a host suspect for suspectFor. Flows that wait for its agent dial more often than that.
+const suspectFor, secondDial = 2 * time.Second, 250 * time.Millisecond
+
+// isDown dials a suspect host's agent once more, since it may have come back a moment ago.
+func (s *Service) isDown(ctx context.Context, h wire.HostEntry) bool {
+	s.mu.Lock()
+	suspect := time.Since(s.undialled[h.Name]) < suspectFor
+	s.mu.Unlock()
+	if !suspect {
+		return false
+	}
+	conn, err := (&net.Dialer{Timeout: secondDial}).DialContext(ctx, "tcp", h.Address)
+	if err != nil {
+		return true
+	}
+	conn.Close()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	delete(s.undialled, h.Name)
+	return false
 }

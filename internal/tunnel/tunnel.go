@@ -65,6 +65,7 @@ type Service struct {
 	exits        map[coflow.FlowKey]bool     // connections that leave here, likewise
 	bound        map[string]map[*member]bool // pooled connections that entered here, by the host that they lead to
 	kept         map[coflow.FlowID]*keeper   // pooled connections that leave here, by their last way out
+	undialled    map[string]time.Time        // when a dial of each host's agent last failed
 	quotas       map[account]*quota
 	standing     map[tokenDigest]string
 	outcomes     map[Code]uint64
@@ -80,6 +81,7 @@ func Start(a *agent.Agent, inPlace *inplace.Service, n *config.Node[config.Host]
 		exits:     map[coflow.FlowKey]bool{},
 		bound:     map[string]map[*member]bool{},
 		kept:      map[coflow.FlowID]*keeper{},
+		undialled: map[string]time.Time{},
 		quotas:    map[account]*quota{},
 		standing:  map[tokenDigest]string{},
 		outcomes:  map[Code]uint64{},
