@@ -41,6 +41,7 @@ and fetches Spark with pip.`,
 	queryMB := flags.Int("query-mb", 30, "the size of a query's shuffle")
 	flags.DurationVar(&c.QueryEvery, "query-every", 3*time.Second, "the time from one query's start to the next one's")
 	flags.BoolVar(&c.Secured, "secured", false, "turn on Spark's authentication and encryption")
+	flags.BoolVar(&c.InPlace, "in-place", false, "schedule Spark's own connections, and use no tunnels; it needs root")
 	flags.StringVar(&c.Only, "only", "", "give the plugin to one `tenant` only: "+spark.Sorters+" or "+spark.Askers)
 	idle := flags.Bool("idle", false, "time a tiny query, a query with three joins and the sort, each alone on the sort's executors")
 	cmd.MarkFlagsMutuallyExclusive("link", "unshaped")

@@ -33,6 +33,7 @@ type Comparison struct {
 	// QueryEvery is the queries' period, so that both sides are offered the same work. A late query delays the next.
 	QueryEvery time.Duration `json:"query_every_ns"`
 	Secured    bool          `json:"secured"`        // with Spark's authentication and encryption
+	InPlace    bool          `json:"in_place"`       // and not through tunnels
 	Only       string        `json:"only,omitempty"` // if set, the one tenant that has the plugin in a scheduled turn
 }
 
@@ -45,6 +46,7 @@ type Turn struct {
 	Queries      []float64      `json:"queries_s"`
 	RemoteBytes  int64          `json:"remote_bytes"`    // by Spark's count
 	Tunnelled    int64          `json:"tunnelled_bytes"` // by the coordinators'
+	InPlace      int64          `json:"in_place_bytes"`  // by the plugin's
 	Fallbacks    int64          `json:"fallbacks"`
 }
 
@@ -89,6 +91,13 @@ func (c Comparison) onCluster(ctx context.Context, work func(*Standalone) error)
 	}
 	if c.Link > 0 {
 		o.Capacity, o.Settings.Scale = (1-headroom)*network.Goodput(), float64(fullSpeed/c.Link)
+	}
+	if c.InPlace {
+		inPlace, err := cluster.InPlaceOn(network)
+		if err != nil {
+			return err
+		}
+		o.Edit = func(c *config.Cluster) { c.InPlace = inPlace }
 	}
 	if o.Dir, err = os.MkdirTemp("", "shufflefair-spark-"); err != nil {
 		return err
@@ -168,7 +177,7 @@ func (c Comparison) take(ctx context.Context, s *Standalone, t *Turn) error {
 		return err
 	}
 	scheduled := map[string][]*App{"": {sorter, asker}, Sorters: {sorter}, Askers: {asker}}
-	return t.count(ctx, s, before, scheduled[c.Only]...)
+	return c.count(ctx, s, t, before, scheduled[c.Only]...)
 }
 
 func repeat(ctx context.Context, app *App, job Job, times int) (seconds []float64, err error) {
@@ -204,7 +213,7 @@ func (c Comparison) together(ctx context.Context, t *Turn, sorter *App, sort Job
 }
 
 // count makes sure that a scheduled turn was one: a plugin that let bytes past would look very fast.
-func (t *Turn) count(ctx context.Context, s *Standalone, before int64, apps ...*App) error {
+func (c Comparison) count(ctx context.Context, s *Standalone, t *Turn, before int64, apps ...*App) error {
 	after, err := s.Tunnelled(ctx)
 	if err != nil {
 		return err
@@ -216,10 +225,14 @@ func (t *Turn) count(ctx context.Context, s *Standalone, before int64, apps ...*
 			return err
 		}
 		t.RemoteBytes += stats.RemoteBytes
+		t.InPlace += stats.Counters["inPlaceBytes"]
 		t.Fallbacks += stats.Sum("fallbacks.")
 	}
 	if t.Scheduled && (t.Fallbacks > 0 || t.Tunnelled < t.RemoteBytes) {
 		return fmt.Errorf("of %d bytes that Spark fetched, %d were tunnelled, with %d fallbacks", t.RemoteBytes, t.Tunnelled, t.Fallbacks)
+	}
+	if t.Scheduled && c.InPlace && t.InPlace < t.RemoteBytes/2 { // The plugin reports its counts only once a second.
+		return fmt.Errorf("of %d bytes that Spark fetched, %d were scheduled in place: the agents' logs say why", t.RemoteBytes, t.InPlace)
 	}
 	return nil
 }

@@ -101,5 +101,5 @@ func (c Comparison) idleRound(ctx context.Context, s *Standalone, trials []trial
 			}
 		}
 	}
-	return seconds, (&Turn{Scheduled: true}).count(ctx, s, before, apps[1])
+	return seconds, c.count(ctx, s, &Turn{Scheduled: true}, before, apps[1])
 }

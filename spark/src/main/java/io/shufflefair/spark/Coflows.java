@@ -84,7 +84,10 @@ final class Coflows {
     }
   }
 
-  /** Returns a stage attempt's ticket for a host, other than the refused one. */
+  /**
+   * Returns a stage attempt's ticket for a host, other than the refused one. A null host is one
+   * whose agent is down. It gets the standing ticket, since a seal waits for every host it names.
+   */
   synchronized Ticket ticket(int stage, int number, Origin origin, String refused, String host)
       throws Trouble {
     Coflow coflow = coflowOf(stage, number, origin);
@@ -93,16 +96,17 @@ final class Coflows {
     }
     registerIfDue(coflow);
     awaitAnswer(coflow);
+    String standing = coflow.tenant.standingTicket;
     if (open.get(coflow.attempt) != coflow) {
       throw new Trouble(Reason.COFLOW_CLOSED, coflow.name + " takes no more tunnels");
-    } else if (coflow.ticket != null) {
+    } else if (coflow.ticket != null && host != null) {
       coflow.hosts.add(host);
-      return new Ticket(coflow.ticket, false);
+      return new Ticket(coflow.ticket, standing);
     }
     outage |= coflow.registering && Clock.ms() - coflow.askedAt > OVERDUE_MS;
-    String standing = coflow.tenant.standingTicket;
-    if (outage && standing != null && coflow.trouble.reason.remedy != Remedy.NONE) {
-      return new Ticket(standing, true);
+    boolean stranded = outage || coflow.ticket != null;
+    if (stranded && standing != null && coflow.trouble.reason.remedy != Remedy.NONE) {
+      return new Ticket(standing, standing);
     }
     throw coflow.trouble;
   }
@@ -136,6 +140,10 @@ final class Coflows {
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     }
+  }
+
+  synchronized boolean isOpen(int stage, int number) {
+    return open.containsKey(attempt(stage, number));
   }
 
   synchronized void inUse(int stage, int number) {

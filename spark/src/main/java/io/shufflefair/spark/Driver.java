@@ -20,12 +20,13 @@ import org.slf4j.LoggerFactory;
  */
 final class Driver implements DriverPlugin {
   /**
-   * Stage, attempt, origin, a refused ticket or null, host. The answer is this verb or {@link
-   * #STANDING} with a ticket, or else an error's code with its message.
+   * Stage, attempt, origin, a refused ticket or null, host or null. The answer is this verb with
+   * the ticket and the standing ticket, or else an error's code with its message.
    */
   static final String TICKET = "ticket";
 
-  static final String STANDING = "standing";
+  /** The same, but for a stage that has no coflow yet it registers none, and gives an error. */
+  static final String PEEK = "peek";
 
   /** The pairs of stage and attempt that have tasks on the executor. */
   static final String IN_USE = "inUse";
@@ -157,18 +158,11 @@ final class Driver implements DriverPlugin {
     Object[] words = (Object[]) message;
     switch ((String) words[0]) {
       case TICKET:
-        try {
-          Origin origin = new Origin((String[]) words[3]);
-          Ticket ticket =
-              coflows.ticket(
-                  (int) words[1], (int) words[2], origin, (String) words[4], (String) words[5]);
-          if (ticket.standing) {
-            complain("shufflefair: no coflow can be registered, so stages run at the lowest rank");
-          }
-          return new String[] {ticket.standing ? STANDING : TICKET, ticket.text};
-        } catch (Trouble trouble) {
-          return new String[] {trouble.reason.code(), trouble.getMessage()};
-        }
+        return ticket(words);
+      case PEEK:
+        return coflows.isOpen((int) words[1], (int) words[2])
+            ? ticket(words)
+            : new String[] {Trouble.Reason.NOT_ADMITTED.code(), "the stage has no coflow"};
       case IN_USE:
         for (int[] attempt : (int[][]) words[1]) {
           coflows.inUse(attempt[0], attempt[1]);
@@ -185,6 +179,21 @@ final class Driver implements DriverPlugin {
         return null;
       default:
         throw new IllegalArgumentException("executor and driver run different plugin jars");
+    }
+  }
+
+  private String[] ticket(Object[] words) {
+    try {
+      Origin origin = new Origin((String[]) words[3]);
+      Ticket ticket =
+          coflows.ticket(
+              (int) words[1], (int) words[2], origin, (String) words[4], (String) words[5]);
+      if (ticket.standing) {
+        complain("shufflefair: an agent or the coordinators are down, so stages run at the floor");
+      }
+      return new String[] {TICKET, ticket.text, ticket.standingText};
+    } catch (Trouble trouble) {
+      return new String[] {trouble.reason.code(), trouble.getMessage()};
     }
   }
 

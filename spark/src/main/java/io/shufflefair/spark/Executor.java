@@ -1,5 +1,6 @@
 package io.shufflefair.spark;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.shufflefair.spark.Settings.WhenUnavailable;
 import io.shufflefair.spark.Trouble.Reason;
 import java.io.IOException;
@@ -22,7 +23,9 @@ final class Executor implements ExecutorPlugin {
   Metrics metrics;
   Agent agent;
   private PluginContext context;
-  private volatile String host; // the cluster's name for this one; null while its agent is down
+  volatile boolean inPlace; // as the agent last said
+  private volatile String host; // the cluster's name for this one
+  private volatile Pool pool;
   private final Map<String, Boolean> complaints = new Recent<>();
   private final Map<String, Stage> stages = new Recent<>();
 
@@ -51,7 +54,7 @@ final class Executor implements ExecutorPlugin {
   private void checkReachable(BlockManager blocks) throws Trouble {
     boolean localMode = blocks.executorId().equals("driver");
     try {
-      host = agent.greet(localMode ? null : blocks.shuffleServerId()).path("host").asText();
+      note(agent.greet(localMode ? null : blocks.shuffleServerId()));
     } catch (Trouble trouble) {
       throw new Trouble(trouble.reason, trouble.getMessage() + remedy(trouble.reason));
     }
@@ -69,33 +72,59 @@ final class Executor implements ExecutorPlugin {
     }
   }
 
-  /** Keeps this host out of seals until its agent is back, since a seal waits for all it names. */
-  void lostAgent() {
-    host = null;
+  private void note(JsonNode hello) {
+    inPlace = hello.path("in_place").path("enabled").asBoolean();
+    host = hello.path("host").asText();
   }
 
-  /** Returns the stage attempt of a task that is fetching. */
-  Stage stageOf(TaskContext task) {
-    Stage stage;
-    synchronized (stages) {
-      stage =
-          stages.computeIfAbsent(
-              task.stageId() + "." + task.stageAttemptNumber(),
-              unused -> new Stage(this, task));
+  /** Returns the conversation with the agent, which is begun anew if the last one has ended. */
+  synchronized Pool pool() {
+    if (pool == null || pool.ended()) {
+      pool = new Pool(agent, clock);
     }
-    stage.fetching(task);
-    return stage;
+    return pool;
+  }
+
+  /**
+   * Returns the cluster's name for this host. If its agent is down, claimed connections can go on
+   * without it, and the name is then null.
+   */
+  private String hostIfUp() throws Trouble {
+    Pool last = pool;
+    try {
+      if (last == null || !last.isUp()) {
+        note(agent.hello());
+      }
+      return host;
+    } catch (Trouble trouble) {
+      if (inPlace) {
+        return null;
+      }
+      throw trouble;
+    }
+  }
+
+  @Override
+  public void onTaskStart() {
+    stageOf(TaskContext.get());
+  }
+
+  Stage stageOf(TaskContext task) {
+    synchronized (stages) {
+      return stages.computeIfAbsent(
+          task.stageId() + "." + task.stageAttemptNumber(),
+          unused -> {
+            Stage stage = new Stage(this, task);
+            stage.prefetch();
+            return stage;
+          });
+    }
   }
 
   /** Asks the driver for a stage attempt's ticket. The driver names this host in the seal. */
-  Ticket ticket(Stage stage, String refused) throws Trouble {
-    String here = host;
-    if (here == null) {
-      here = agent.hello().path("host").asText();
-      host = here;
-    }
+  Ticket ticket(String verb, Stage stage, String refused) throws Trouble {
     Object[] question = {
-      Driver.TICKET, stage.id, stage.attempt, stage.origin.words(), refused, here
+      verb, stage.id, stage.attempt, stage.origin.words(), refused, hostIfUp()
     };
     String[] answer;
     try {
@@ -103,10 +132,10 @@ final class Executor implements ExecutorPlugin {
     } catch (Exception e) {
       throw new Trouble(Reason.NO_DRIVER, "the driver does not answer: " + e);
     }
-    if (!answer[0].equals(Driver.TICKET) && !answer[0].equals(Driver.STANDING)) {
+    if (!answer[0].equals(Driver.TICKET)) {
       throw new Trouble(Reason.of(answer[0]), answer[1]);
     }
-    return new Ticket(answer[1], answer[0].equals(Driver.STANDING));
+    return new Ticket(answer[1], answer[2]);
   }
 
   void cancel(int stage, String why) {

@@ -10,6 +10,7 @@ import java.util.Map;
 /** The plugin's counters. An executor has its own, and the driver has their sums. */
 final class Metrics {
   final Counter tunnelledBytes;
+  final Counter inPlaceBytes;
   final Counter unregisteredBytes;
   final Counter bypassedBytes;
   final Counter brokenTunnels;
@@ -21,6 +22,7 @@ final class Metrics {
   Metrics(MetricRegistry registry) {
     this.registry = registry;
     tunnelledBytes = registry.counter("tunnelledBytes");
+    inPlaceBytes = registry.counter("inPlaceBytes");
     unregisteredBytes = registry.counter("unregisteredBytes");
     bypassedBytes = registry.counter("bypassedBytes");
     brokenTunnels = registry.counter("brokenTunnels");

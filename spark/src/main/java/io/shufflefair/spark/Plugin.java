@@ -8,8 +8,8 @@ import org.apache.spark.api.plugin.SparkPlugin;
  * Makes each stage that reads a shuffle a coflow. Name this class in {@code spark.plugins}.
  *
  * <p>The {@link Driver} holds the tenant's token, and registers and seals the coflows. Each {@link
- * Executor} asks it for a stage's ticket, and fetches that stage's blocks through tunnels of the
- * agent on its host. What is written, read and said on the wire stays Spark's own.
+ * Executor} asks it for a stage's ticket, and has the agent on its host schedule the
+ * connections that fetch that stage's blocks. What is written, read and said on the wire stays Spark's own.
  */
 public final class Plugin implements SparkPlugin {
   @Override

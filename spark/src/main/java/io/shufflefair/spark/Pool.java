@@ -8,7 +8,6 @@ import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
 import java.io.OutputStream;
-import java.net.InetSocketAddress;
 import java.net.Proxy;
 import java.net.Socket;
 import java.nio.charset.StandardCharsets;
@@ -17,12 +16,11 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.BlockingQueue;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 
 /**
  * An executor's conversation with its agent about all of its connections. docs/tunnels.md describes
- * it. No method blocks. When the conversation ends, so do its connections.
+ * it. No method blocks. When the conversation ends, so do its tunnels.
  */
 final class Pool {
   private static final String UPGRADE =
@@ -31,76 +29,68 @@ final class Pool {
   private static final byte[] END = new byte[0];
 
   private final Agent agent;
-  private final long patienceMs;
+  private final Clock clock;
   private final Socket socket = new Socket(Proxy.NO_PROXY);
-  // A connection has only a few orders under way, and Tunnel ends a pool whose agent is silent.
+  // A connection has only a few orders under way, and abandons a pool whose agent is silent.
   private final BlockingQueue<byte[]> orders = new LinkedBlockingQueue<>();
-  private final Map<Long, Member> members = new HashMap<>();
+  private final Map<Long, Listener> listeners = new HashMap<>();
   private long lastId;
+  private volatile boolean answered;
   private Trouble ended;
 
-  /** The far agent has patienceMs to answer each order. */
-  Pool(Agent agent, Clock clock, long patienceMs) {
+  /** Hears the events of one id, up to "claimed" or its breaking. It must not block. */
+  interface Listener {
+    void hear(JsonNode event);
+
+    /** The reason is a {@link Trouble}, unless one of the connection's own two ends is to blame. */
+    void broke(Exception why);
+  }
+
+  Pool(Agent agent, Clock clock) {
     this.agent = agent;
-    this.patienceMs = patienceMs;
-    clock.execute(() -> converse(clock));
+    this.clock = clock;
+    clock.execute(this::converse);
   }
 
-  /** One connection, as the agent knows it. */
-  final class Member {
-    /** Where to connect, once the far server has accepted. */
-    final CompletableFuture<InetSocketAddress> entrance = new CompletableFuture<>();
-
-    /** Why the connection ended: a {@link Trouble}, unless one of its own two ends is to blame. */
-    final CompletableFuture<Exception> verdict = new CompletableFuture<>();
-
-    private final long id = ++lastId;
-
-    void move(String ticket) {
-      send(order("move").put("ticket", ticket).put("patience_ms", patienceMs));
-    }
-
-    void park() {
-      send(order("park"));
-    }
-
-    void close() {
-      send(order("close"));
-    }
-
-    /** Gives up on an agent that owes an answer. */
-    void abandonPool() {
-      end(new IOException("it is silent"));
-    }
-
-    private ObjectNode order(String op) {
-      return Agent.JSON.createObjectNode().put("op", op).put("id", id);
-    }
+  static ObjectNode order(String op, long id) {
+    return Agent.JSON.createObjectNode().put("op", op).put("id", id);
   }
 
-  synchronized Member open(String ticket, String host, int port) {
-    Member member = new Member();
-    if (ended != null) {
-      member.verdict.complete(ended);
-      return member;
+  synchronized long nextId() {
+    return ++lastId;
+  }
+
+  /** Sends the first order for an id. */
+  synchronized void send(ObjectNode order, Listener listener) {
+    Trouble trouble = ended;
+    if (trouble != null) {
+      clock.execute(() -> listener.broke(trouble));
+      return;
     }
-    members.put(member.id, member);
-    ObjectNode order = member.order("open").put("ticket", ticket).put("patience_ms", patienceMs);
-    send(order.put("host", host).put("port", port));
-    return member;
+    listeners.put(order.path("id").asLong(), listener);
+    send(order);
+  }
+
+  synchronized void send(ObjectNode order) {
+    if (ended == null) {
+      orders.add((order + "\n").getBytes(StandardCharsets.UTF_8));
+    }
   }
 
   synchronized boolean ended() {
     return ended != null;
   }
 
-  private synchronized void send(ObjectNode order) {
-    if (ended == null) {
-      orders.add((order + "\n").getBytes(StandardCharsets.UTF_8));
-    }
+  synchronized boolean isUp() {
+    return answered && ended == null;
   }
 
-  private void converse(Clock clock) {
+  /** Gives up on an agent that owes an answer. */
+  void abandon() {
+    end(new IOException("it is silent"));
+  }
+
+  private void converse() {
     try {
       socket.connect(agent.address(), Agent.TIMEOUT_MS);
       socket.setTcpNoDelay(true);
@@ -116,6 +106,7 @@ final class Pool {
       while (!line.isEmpty()) {
         line = readLine(events);
       }
+      answered = true;
       while (true) {
         hear(Agent.JSON.readTree(readLine(events)));
       }
@@ -149,32 +140,28 @@ final class Pool {
   private void hear(JsonNode event) {
     String kind = event.path("event").asText();
     long id = event.path("id").asLong();
-    Member member;
+    boolean last = kind.equals("broken") || kind.equals("claimed");
+    Listener listener;
     synchronized (this) {
-      member = kind.equals("broken") ? members.remove(id) : members.get(id);
+      listener = last ? listeners.remove(id) : listeners.get(id);
     }
-    if (member == null) {
-      return;
-    }
-    if (kind.equals("listening")) {
-      member.entrance.complete(
-          new InetSocketAddress(event.path("host").asText(), event.path("port").asInt()));
-    } else if (kind.equals("broken")) {
+    if (listener != null && kind.equals("broken")) {
       String code = event.path("error").asText();
       String message = event.path("message").asText();
       boolean blameless = code.equals("target_failed") || code.equals("client_failed");
-      member.verdict.complete(
-          blameless ? new IOException(message) : new Trouble(Reason.of(code), message));
+      listener.broke(blameless ? new IOException(message) : new Trouble(Reason.of(code), message));
+    } else if (listener != null) {
+      listener.hear(event);
     }
   }
 
   private void end(Exception cause) {
     Trouble trouble = agent.down(cause);
-    List<Member> lost;
+    List<Listener> lost;
     synchronized (this) {
       ended = trouble;
-      lost = new ArrayList<>(members.values());
-      members.clear();
+      lost = new ArrayList<>(listeners.values());
+      listeners.clear();
       orders.clear();
       orders.add(END);
     }
@@ -183,6 +170,6 @@ final class Pool {
     } catch (IOException e) {
       cause.addSuppressed(e);
     }
-    lost.forEach(member -> member.verdict.complete(trouble));
+    lost.forEach(listener -> listener.broke(trouble));
   }
 }

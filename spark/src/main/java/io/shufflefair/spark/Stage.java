@@ -21,7 +21,7 @@ final class Stage {
   private final Set<TaskContext> tasks = ConcurrentHashMap.newKeySet();
   private volatile long busyAt = Clock.ms();
   private CompletableFuture<Ticket> ticket;
-  private long askedAt;
+  private long askedAt = Clock.ms();
   private String refused;
 
   Stage(Executor executor, TaskContext task) {
@@ -51,6 +51,24 @@ final class Stage {
     return !running() && Clock.ms() - busyAt > LINGER_MS;
   }
 
+  /** Gets the ticket while the first task is still starting, if the driver has one for the stage. */
+  void prefetch() {
+    executor.clock.execute(
+        () -> {
+          try {
+            offer(executor.ticket(Driver.PEEK, this, null));
+          } catch (Trouble ignored) {
+            // The stage may never fetch. If it does, its first fetch asks.
+          }
+        });
+  }
+
+  private synchronized void offer(Ticket early) {
+    if (ticket == null && refused == null) {
+      replace(early);
+    }
+  }
+
   /** The result may fail with a {@link Trouble}. All the fetches that wait share one question. */
   synchronized CompletableFuture<Ticket> ticket() {
     if (ticket == null || ticket.isCompletedExceptionally()) {
@@ -68,7 +86,7 @@ final class Stage {
     executor.clock.execute(
         () -> {
           try {
-            answer.complete(executor.ticket(this, stale));
+            answer.complete(executor.ticket(Driver.TICKET, this, stale));
           } catch (Trouble trouble) {
             answer.completeExceptionally(trouble);
           }

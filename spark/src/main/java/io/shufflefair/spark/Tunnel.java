@@ -1,272 +1,85 @@
 package io.shufflefair.spark;
 
-import io.netty.buffer.ByteBuf;
-import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.ChannelInboundHandlerAdapter;
-import io.shufflefair.spark.Trouble.Reason;
-import java.io.IOException;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.net.InetSocketAddress;
-import java.nio.ByteBuffer;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeoutException;
-import java.util.concurrent.atomic.AtomicInteger;
-import org.apache.spark.network.buffer.ManagedBuffer;
-import org.apache.spark.network.client.RpcResponseCallback;
-import org.apache.spark.network.client.TransportClient;
-import org.apache.spark.network.client.TransportClientFactory;
-import org.apache.spark.network.shuffle.BlockFetchingListener;
-import org.apache.spark.network.shuffle.DownloadFileManager;
-import org.apache.spark.network.shuffle.OneForOneBlockFetcher;
-import org.apache.spark.network.shuffle.protocol.GetLocalDirsForExecutors;
-import org.apache.spark.network.util.TransportConf;
 
-/**
- * One of Spark's own connections, authenticated and encrypted as usual, inside a tunnel. It is in
- * one stage's coflow at a time, or parked.
- */
-final class Tunnel {
-  /** The shuffle service has a timeout of its own, which an executor cannot see. */
-  private static final long LONGEST_PING_GAP_MS = 10_000;
+/** Carries a connection through both hosts' agents. It breaks when either of them stops. */
+final class Tunnel extends Carrier implements Pool.Listener {
+  private final Pool pool;
+  private final long id;
+  private final long patienceMs;
+  private volatile boolean standing;
+  private volatile boolean closing;
+  private volatile long askedAt = Clock.ms();
 
-  private final Executor executor;
-  private final Pool.Member member;
-  private final TransportConf conf;
-  private final String appId;
-  private final CompletableFuture<TransportClient> connection = new CompletableFuture<>();
-  private final long openedAt = Clock.ms();
-  private volatile String executorId;
-  private volatile long heardAt = openedAt;
-
-  private Stage stage;
-  private volatile Ticket ticket; // null while it is parked
-  private int users = 1; // the fetches and pings that are under way
-  private long changedAt = openedAt; // when it last became busy or idle
-  private long pingedAt = openedAt;
-  private long closedAt;
-  private CompletableFuture<Throwable> blame; // null until it is closed
-
-  Tunnel(
-      Executor executor,
-      Pool.Member member,
-      Stage stage,
-      Ticket ticket,
-      TransportConf conf,
-      String appId) {
-    this.executor = executor;
-    this.member = member;
-    this.stage = stage;
-    this.ticket = ticket;
-    this.conf = conf;
-    this.appId = appId;
+  /** The far agent has patienceMs to answer each order. */
+  Tunnel(Pool pool, long patienceMs) {
+    this.pool = pool;
+    this.patienceMs = patienceMs;
+    id = pool.nextId();
   }
 
-  void connect(TransportClientFactory factory) {
-    member.entrance.thenAcceptAsync(entrance -> dial(factory, entrance), executor.clock.dialers);
-    member.verdict.thenAcceptAsync(this::close, executor.clock);
+  Tunnel open(Ticket ticket, String host, int port) {
+    pool.send(order("open", ticket).put("host", host).put("port", port), this);
+    return this;
   }
 
-  private void dial(TransportClientFactory factory, InetSocketAddress entrance) {
-    try {
-      // Not from Spark's pool, which would remember the port long after it led elsewhere.
-      TransportClient client =
-          factory.createUnmanagedClient(entrance.getHostString(), entrance.getPort());
-      client.getChannel().pipeline().replace(Bypass.class, "shufflefair", new Meter());
-      client.getChannel().closeFuture().addListener(closed -> close(new IOException("closed")));
-      executor.metrics.connections.inc();
-      if (!connection.complete(client)) {
-        client.getChannel().close();
-      }
-    } catch (Throwable cause) {
-      close(cause);
+  @Override
+  public void hear(JsonNode event) {
+    if (event.path("event").asText().equals("listening")) {
+      entrance.complete(
+          InetSocketAddress.createUnresolved(
+              event.path("host").asText(), event.path("port").asInt()));
     }
   }
 
-  /** Takes one more call of fetch, if the tunnel is in that coflow already. */
-  synchronized boolean share(Stage user, Ticket wanted) {
-    if (ended() || !wanted.sameAs(ticket)) {
-      return false;
-    }
-    stage = user;
-    if (users++ == 0) {
-      changedAt = Clock.ms();
-    }
-    return true;
+  @Override
+  public void broke(Exception why) {
+    verdict.complete(why);
   }
 
-  /** Moves the tunnel to another coflow for a call of fetch, if no running stage is using it. */
-  synchronized boolean handOver(Stage user, Ticket wanted) {
-    if (ended() || users > 0 || ticket != null && stage != user && stage.running()) {
-      return false;
-    }
-    ticket = wanted;
-    member.move(wanted.text);
-    return share(user, wanted);
+  @Override
+  CompletableFuture<Void> connected(InetSocketAddress local, InetSocketAddress remote) {
+    return AT_ONCE;
   }
 
-  private synchronized void release() {
-    if (--users == 0) {
-      changedAt = Clock.ms();
-    }
+  /** There is nothing to wait for: a parked tunnel carries no byte before it has been moved. */
+  @Override
+  CompletableFuture<Void> move(Ticket ticket) {
+    pool.send(order("move", ticket));
+    return AT_ONCE;
   }
 
-  /** Reports whether the tunnel takes no more fetches. */
-  private boolean ended() {
-    return blame != null || member.verdict.isDone();
+  @Override
+  void park() {
+    pool.send(Pool.order("park", id));
   }
 
-  /** Reports whether the tunnel needs no more tending. */
-  boolean over() {
-    return member.verdict.isDone();
-  }
-
-  /** Fails blocks with {@link Trouble} if the tunnel is to blame, and else as Spark would. */
-  void fetch(
-      String executorId, String[] ids, BlockFetchingListener outcome, DownloadFileManager files) {
-    this.executorId = executorId;
-    AtomicInteger left = new AtomicInteger(ids.length);
-    BlockFetchingListener judged =
-        new BlockFetchingListener() {
-          @Override
-          public void onBlockFetchSuccess(String id, ManagedBuffer data) {
-            outcome.onBlockFetchSuccess(id, data);
-            settle();
-          }
-
-          @Override
-          public void onBlockFetchFailure(String id, Throwable cause) {
-            if (cause instanceof IOException || cause.getCause() instanceof IOException) {
-              close(cause).thenAccept(why -> outcome.onBlockFetchFailure(id, why));
-            } else {
-              outcome.onBlockFetchFailure(id, cause);
-            }
-            settle();
-          }
-
-          private void settle() {
-            if (left.decrementAndGet() == 0) {
-              release();
-            }
-          }
-        };
-    connection.whenComplete(
-        (client, cause) -> {
-          if (cause != null) {
-            close(cause).thenAccept(why -> Fetch.fail(ids, outcome, why));
-            return;
-          }
-          try {
-            new OneForOneBlockFetcher(client, appId, executorId, ids, judged, conf, files).start();
-          } catch (RuntimeException e) {
-            Fetch.fail(ids, judged, e);
-          }
-        });
-  }
-
-  /** Ends the connection, and finds out from the agent, once, who is to blame. */
-  private synchronized CompletableFuture<Throwable> close(Throwable symptom) {
-    if (blame == null) {
-      boolean interrupted = users > 0 && connection.isDone();
-      closedAt = Clock.ms();
-      blame = member.verdict.thenApplyAsync(v -> judge(v, symptom, interrupted), executor.clock);
-      member.close();
-      executor.clock.execute(
-          () -> {
-            connection.completeExceptionally(symptom);
-            connection.thenAccept(client -> client.getChannel().close());
-          });
-    }
-    return blame;
-  }
-
-  private synchronized Throwable judge(Exception verdict, Throwable symptom, boolean interrupted) {
-    if (verdict instanceof Trouble) {
-      Reason reason = ((Trouble) verdict).reason;
-      if (reason == Reason.COFLOW_CLOSED && ticket != null) {
-        stage.refuse(ticket);
-      }
-      if (interrupted && reason != Reason.STALE) {
-        executor.metrics.brokenTunnels.inc();
-      }
-      return verdict;
-    }
-    for (Throwable t = symptom; t != null; t = t.getCause()) {
-      if (t instanceof TimeoutException) {
-        return new Trouble(Reason.PEER_UNREACHABLE, "authentication through a tunnel timed out");
-      }
-    }
-    return new IOException(verdict.getMessage(), symptom);
-  }
-
-  /** Parks the tunnel if it has been idle for so long, and keeps it alive if it is slow. */
-  void tend(long idleMs) {
-    if (agentIsSilent()) {
-      member.abandonPool();
-    } else if (connection.isDone()) {
-      parkIfIdle(idleMs);
-      if (pingIsDue()) {
-        connection.thenAccept(this::ping);
-      }
-    }
+  @Override
+  void close(Throwable symptom) {
+    askedAt = Clock.ms();
+    closing = true;
+    pool.send(Pool.order("close", id));
   }
 
   /** A running agent answers an order to open or to close within its own time-outs. */
-  private synchronized boolean agentIsSilent() {
-    long askedAt = blame == null ? openedAt : closedAt;
-    boolean owesAnswer = blame != null || !member.entrance.isDone();
-    return owesAnswer && !over() && Clock.ms() - askedAt > Agent.TIMEOUT_MS;
-  }
-
-  /** Parking lets the coflow complete, and the agent take the connection away if it needs to. */
-  private synchronized void parkIfIdle(long idleMs) {
-    boolean idle = !ended() && users == 0 && ticket != null;
-    if (idle && (stage.quiet() || Clock.ms() - changedAt >= idleMs)) {
-      ticket = null;
-      member.park();
+  @Override
+  void tend() {
+    boolean owed = (closing || !entrance.isDone()) && !verdict.isDone();
+    if (owed && Clock.ms() - askedAt > Agent.TIMEOUT_MS) {
+      pool.abandon();
     }
   }
 
-  private synchronized boolean pingIsDue() {
-    long now = Clock.ms();
-    long gap = Math.min(conf.connectionTimeoutMs() / 4, LONGEST_PING_GAP_MS);
-    boolean hopeless = now - Math.max(heardAt, changedAt) > executor.settings.maxWaitMs;
-    if (users == 0 || hopeless || now - Math.max(pingedAt, changedAt) < gap) {
-      return false;
-    }
-    pingedAt = now;
-    return share(stage, ticket);
+  @Override
+  boolean unregistered() {
+    return standing;
   }
 
-  /**
-   * Both ends hang up when no whole message has passed for a while, and one block can take a
-   * low-ranking coflow minutes. A small question that changes nothing winds both their timers.
-   */
-  private void ping(TransportClient client) {
-    client.sendRpc(
-        new GetLocalDirsForExecutors(appId, new String[] {executorId}).toByteBuffer(),
-        new RpcResponseCallback() {
-          @Override
-          public void onSuccess(ByteBuffer answer) {
-            release();
-          }
-
-          @Override
-          public void onFailure(Throwable cause) {
-            release();
-          }
-        });
-  }
-
-  private final class Meter extends ChannelInboundHandlerAdapter {
-    @Override
-    public void channelRead(ChannelHandlerContext context, Object data) {
-      int bytes = ((ByteBuf) data).readableBytes();
-      executor.metrics.tunnelledBytes.inc(bytes);
-      Ticket current = ticket;
-      if (current != null && current.standing) {
-        executor.metrics.unregisteredBytes.inc(bytes);
-      }
-      heardAt = Clock.ms();
-      context.fireChannelRead(data);
-    }
+  private ObjectNode order(String op, Ticket ticket) {
+    standing = ticket.standing;
+    return Pool.order(op, id).put("ticket", ticket.text).put("patience_ms", patienceMs);
   }
 }

@@ -17,14 +17,14 @@ import org.apache.spark.network.shuffle.checksum.Cause;
 import org.apache.spark.storage.BlockManager;
 
 /**
- * Stands in for Spark's shuffle client. Fetches go through tunnels, and all else to the original.
+ * Stands in for Spark's shuffle client. Fetches are scheduled, and all else goes to the original.
  */
 final class TunnelledClient extends BlockStoreClient {
   private final Executor executor;
   private final Internals internals;
   private final BlockManager blocks;
   private final BlockStoreClient stock;
-  private final Tunnels tunnels;
+  private final Connections connections;
   private final Probes probes = new Probes();
 
   TunnelledClient(Executor executor, Internals internals, BlockManager blocks) {
@@ -32,7 +32,7 @@ final class TunnelledClient extends BlockStoreClient {
     this.internals = internals;
     this.blocks = blocks;
     stock = blocks.blockStoreClient();
-    tunnels = new Tunnels(executor, internals, stock);
+    connections = new Connections(executor, internals, stock);
   }
 
   @Override
@@ -80,6 +80,7 @@ final class TunnelledClient extends BlockStoreClient {
         return;
       }
       Stage stage = executor.stageOf(task);
+      stage.fetching(task);
       stage
           .ticket()
           .whenComplete(
@@ -89,7 +90,7 @@ final class TunnelledClient extends BlockStoreClient {
                   return;
                 }
                 try {
-                  tunnels.to(stage, ticket, host, port).fetch(executorId, ids, outcome, files);
+                  connections.to(stage, ticket, host, port).fetch(executorId, ids, outcome, files);
                 } catch (Trouble | RuntimeException e) {
                   Fetch.fail(ids, outcome, e);
                 }

@@ -14,10 +14,11 @@ import org.apache.spark.network.shuffle.BlockStoreClient;
  * and it stays warm from stage to stage. A second is opened only while two stages fetch from that
  * server at once, so their number never depends on how many stages have run.
  *
- * <p>An agent limits a tenant's connections, and at the limit takes away those that are parked. So
+ * <p>Connections are scheduled in place where both hosts can do that, and else go through tunnels.
+ * An agent limits a tenant's tunnels, and at the limit takes away those that are parked. So
  * no limit can deadlock as long as idle connections get parked, whatever their tasks wait for.
  */
-final class Tunnels {
+final class Connections {
   private static final long TEND_MS = 100;
 
   /** How long an idle connection stays in the coflow of a stage that may need it again. */
@@ -34,16 +35,19 @@ final class Tunnels {
   /** Finding a far agent silent takes seconds, so fetches that may go direct trust the finding. */
   private static final long SHUN_MS = 10_000;
 
+  /** How long new connections to a host are tunnels, once it has refused a claim. */
+  private static final long TUNNELLED_MS = 300_000;
+
   private final Executor executor;
   private final Internals internals;
   private final BlockStoreClient stock;
   private final boolean mayGoDirect;
-  private final Map<InetSocketAddress, List<Tunnel>> byServer = new HashMap<>();
+  private final Map<InetSocketAddress, List<Connection>> byServer = new HashMap<>();
   private final Map<String, Trouble> shunned = new HashMap<>();
-  private Pool pool;
+  private final Map<String, Trouble> tunnelled = new HashMap<>(); // hosts that have refused a claim
   private long crowdedUntil = Long.MIN_VALUE;
 
-  Tunnels(Executor executor, Internals internals, BlockStoreClient stock) {
+  Connections(Executor executor, Internals internals, BlockStoreClient stock) {
     this.executor = executor;
     this.internals = internals;
     this.stock = stock;
@@ -51,35 +55,37 @@ final class Tunnels {
     executor.clock.every(TEND_MS, this::tend);
   }
 
-  /** Returns a tunnel in the ticket's coflow, perhaps still being opened, for one call of fetch. */
-  synchronized Tunnel to(Stage stage, Ticket ticket, String host, int port) throws Trouble {
+  /** Returns a connection in the ticket's coflow, perhaps not yet open, for one call of fetch. */
+  synchronized Connection to(Stage stage, Ticket ticket, String host, int port) throws Trouble {
+    List<Connection> known =
+        byServer.computeIfAbsent(
+            InetSocketAddress.createUnresolved(host, port), unused -> new ArrayList<>(1));
+    for (Connection connection : known) {
+      if (connection.share(stage, ticket)) {
+        return connection;
+      }
+    }
+    for (Connection connection : known) {
+      if (connection.handOver(stage, ticket)) {
+        executor.metrics.handOvers.inc();
+        return connection;
+      }
+    }
     if (shunned.containsKey(host)) {
       throw shunned.get(host);
     }
-    List<Tunnel> tunnels =
-        byServer.computeIfAbsent(
-            InetSocketAddress.createUnresolved(host, port), unused -> new ArrayList<>(1));
-    for (Tunnel tunnel : tunnels) {
-      if (tunnel.share(stage, ticket)) {
-        return tunnel;
-      }
-    }
-    for (Tunnel tunnel : tunnels) {
-      if (tunnel.handOver(stage, ticket)) {
-        executor.metrics.handOvers.inc();
-        return tunnel;
-      }
-    }
-    if (pool == null || pool.ended()) {
-      pool = new Pool(executor.agent, executor.clock, mayGoDirect ? HASTY_MS : PATIENT_MS);
-    }
-    Pool.Member member = pool.open(ticket.text, host, port);
-    member.verdict.thenAcceptAsync(verdict -> learn(host, verdict), executor.clock);
-    Tunnel tunnel =
-        new Tunnel(executor, member, stage, ticket, internals.conf(stock), internals.appId(stock));
-    tunnel.connect(internals.factory(stock));
-    tunnels.add(tunnel);
-    return tunnel;
+    long patienceMs = mayGoDirect ? HASTY_MS : PATIENT_MS;
+    Carrier carrier =
+        executor.inPlace && ticket.standingText != null && !tunnelled.containsKey(host)
+            ? new Claim(executor::pool, ticket, host, port)
+            : new Tunnel(executor.pool(), patienceMs).open(ticket, host, port);
+    carrier.verdict.thenAcceptAsync(verdict -> learn(host, verdict), executor.clock);
+    Connection connection =
+        new Connection(
+            executor, carrier, stage, ticket, internals.conf(stock), internals.appId(stock));
+    connection.connect(internals.factory(stock));
+    known.add(connection);
+    return connection;
   }
 
   private synchronized void learn(String host, Exception verdict) {
@@ -87,29 +93,36 @@ final class Tunnels {
       return;
     }
     Trouble trouble = (Trouble) verdict;
-    if (trouble.reason == Reason.AGENT_DOWN) {
-      executor.lostAgent();
+    if (trouble.reason == Reason.NOT_IN_PLACE) {
+      executor.complain("using tunnels, because " + trouble.getMessage());
+      remember(tunnelled, host, trouble, TUNNELLED_MS);
     } else if (trouble.reason == Reason.AGENT_FULL) {
       crowdedUntil = Clock.ms() + CROWDED_MS;
     } else if (trouble.reason == Reason.PEER_UNREACHABLE && mayGoDirect) {
-      shunned.put(host, trouble);
-      executor.clock.after(SHUN_MS, () -> forgive(host, trouble));
+      remember(shunned, host, trouble, SHUN_MS);
     }
   }
 
-  private synchronized void forgive(String host, Trouble trouble) {
-    shunned.remove(host, trouble);
+  private void remember(Map<String, Trouble> hosts, String host, Trouble trouble, long forMs) {
+    hosts.put(host, trouble);
+    executor.clock.after(
+        forMs,
+        () -> {
+          synchronized (this) {
+            hosts.remove(host, trouble);
+          }
+        });
   }
 
   private void tend() {
-    List<Tunnel> all = new ArrayList<>();
+    List<Connection> all = new ArrayList<>();
     long idleMs;
     synchronized (this) {
-      byServer.values().forEach(tunnels -> tunnels.removeIf(Tunnel::over));
+      byServer.values().forEach(known -> known.removeIf(Connection::over));
       byServer.values().removeIf(List::isEmpty);
       byServer.values().forEach(all::addAll);
       idleMs = Clock.ms() < crowdedUntil ? 0 : IDLE_MS;
     }
-    all.forEach(tunnel -> tunnel.tend(idleMs));
+    all.forEach(connection -> connection.tend(idleMs));
   }
 }
