@@ -72,6 +72,9 @@ never been shorter than that window, and our real agents restart in 12 to 50 ms.
 **An exit may still drain when its coflow completes,** in 4 seeds of 900. Its entrance's agent had restarted, and so vouched for nothing being open, while the exit was unheard. The tunnel was broken by then, and its
 program had seen the reset. To wait for every host after such a restart would let one dead bystander hold the coflow, so we left it, and [say so](../docs/guarantees.md#complete_after_ack).
 
+**An agent with an old disk overran a lowered capacity when nobody could tell it,** in 1 seed of 700. It was cut from the members, two of its three peers had been cut off since before the change, and the third had just lost its own disk.
+It cannot tell that from a cluster in which nothing has changed, where it must make progress. The mix now leaves one witness, as it leaves a majority of the members their disks. That narrows the test, and the guarantees state the assumption.
+
 ## Our own mistakes
 
 - The first simulated job named in its seal a host on which its tunnel had never opened, because the host was dead. The coflow rightly waited for that host.

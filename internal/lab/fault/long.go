@@ -43,11 +43,31 @@ func (d drawer) random(start, length time.Duration) []Fault { return d.mix(start
 func (d drawer) mix(start, length, longest time.Duration) []Fault {
 	long := d.long(start+time.Duration(d.rng.Float64()*float64(length)/2), longest)
 	faults := slices.Concat(d.brief(start, length), d.events(start, start+length))
-	if len(long) == 0 {
-		return faults
+	if len(long) > 0 {
+		// Each change of leader restarts the leader's time-outs, so in half of the runs the long fault meets none.
+		faults = append(spare(faults, long[0], d.rng.IntN(2) == 0), long...)
 	}
-	// Each change of leader restarts the leader's time-outs, so in half of the runs the long fault meets none.
-	return append(spare(faults, long[0], d.rng.IntN(2) == 0), long...)
+	return slices.DeleteFunc(slices.Clone(faults), func(f Fault) bool {
+		return (f.Kind == WipeAgent || f.Kind == RewindAgent) && !d.hasWitness(f, faults)
+	})
+}
+
+// hasWitness reports whether an agent that has lost its disk can ask someone who knows what it has forgotten: a member,
+// or a peer that has been well since the change. With nobody, no scheduler can both keep to that change and make progress.
+func (d drawer) hasWitness(loss Fault, all []Fault) bool {
+	unwell := map[int]bool{}
+	alone := false
+	for _, f := range all {
+		if f == loss || f.Start > loss.End()+time.Second || f.End() < loss.Start-lossWithin {
+			continue
+		}
+		cut := f.Kind == CutAgent || f.Kind == MuteAgent || f.Kind == DeafenAgent
+		alone = alone || f.Kind == KillCoordinators || cut && f.Target == loss.Target
+		if f.Target != loss.Target && (cut || f.Kind == PauseAgent || f.Kind.StopsAgent()) {
+			unwell[f.Target] = true
+		}
+	}
+	return !alone || len(unwell) < d.load.Hosts-1
 }
 
 // spare removes the faults of the coordinators that must not overlap a long one, or with steady, all that do.
@@ -133,6 +153,9 @@ func (d drawer) events(at, end time.Duration) (faults []Fault) {
 	}
 }
 
+// lossWithin is how soon after a change of capacity its host's agent is killed.
+const lossWithin = 3 * time.Second
+
 // event draws one event, with the second one that makes it hard.
 func (d drawer) event(kind Kind, at time.Duration) []Fault {
 	first := Fault{Kind: kind, Target: d.target(kind, at), Start: at, Length: d.millis(100, 3000)}
@@ -141,7 +164,7 @@ func (d drawer) event(kind Kind, at time.Duration) []Fault {
 	case LowerCapacity: // the agent must not go back to the capacity in its configuration
 		first.Length += 4 * time.Second
 		second.Kind = d.kindOf([]Kind{WipeAgent, RewindAgent, KillAgent})
-		second.Start = at + d.millis(100, 3000)
+		second.Start = at + d.millis(100, int(lossWithin.Milliseconds()))
 		return []Fault{first, second}
 	case RestartAgent: // flows between the two hosts lose both of their witnesses
 		first.Length = d.millis(1, 500)
