@@ -69,6 +69,8 @@ byte. On real processes the hole was far wider, since a client hears of acknowle
 **An agent that was back within 10 ms overran its port,** in 1 seed of 650 at 25 Gbps and 3 of 900 at 100 Mbps, by up to 126%. Its new gates knew nothing of the last ones' 100 ms. Brief faults had
 never been shorter than that window, and our real agents restart in 12 to 50 ms. We could have started each gate with a full ledger, but the agent already waits at its start, to catch up. So that wait now lasts at least 100 ms.
 
+**A coflow of tunnels completed with a count of 0,** in 1 seed of 700. Only entrances vouch for its end, and only exits counted its bytes. Its final count is now at least what its senders have reported.
+
 **An exit may still drain when its coflow completes,** in 4 seeds of 900. Its entrance's agent had restarted, and so vouched for nothing being open, while the exit was unheard. The tunnel was broken by then, and its
 program had seen the reset. To wait for every host after such a restart would let one dead bystander hold the coflow, so we left it, and [say so](../docs/guarantees.md#complete_after_ack).
 

@@ -207,3 +207,12 @@ func TestRetriesComeOutAlikeInAnyOrderOfReportsAndCheckpoints(t *testing.T) {
 		}
 	})
 }
+
+func TestTunnelsToAnUnheardExitCountByWhatTheirEntranceSent(t *testing.T) {
+	l := newTerm(t, Progress{})
+	sent := wire.Use{Coflow: 1, Ports: [2]wire.PortUse{coflow.Egress: {Bytes: 7, Finished: 1}}}
+	l.report(0, wire.Report{Uses: []wire.Use{sent}})
+	l.Seal(l.now, 1, coflow.Seal{Tunnels: true, Hosts: []coflow.Host{0}})
+	l.beat(300*time.Millisecond, 0)
+	l.wantComplete(7)
+}

@@ -51,10 +51,20 @@ func (p *Planner) finishSealing(now coflow.Time) {
 			e.witnesses = e.witnesses[1:]
 		}
 		if len(e.witnesses) == 0 && e.open == 0 && e.allAcked(now) {
+			e.flowBytes = max(e.flowBytes, e.sent())
 			e.end(coflow.Complete, "")
 		}
 		return e.ending != nil
 	})
+}
+
+// sent is what the coflow's senders have reported. Tunnels have no acknowledgements with sizes, so it is the only count
+// of those whose exit is unheard. It includes the few bytes that were in flight when a tunnel broke.
+func (e *entry) sent() (total coflow.Bytes) {
+	for u := range e.uses.all {
+		total += u.ports[coflow.Egress].Bytes
+	}
+	return total
 }
 
 // lacks says which evidence an abandoned coflow was waiting for, as the end of a sentence.
