@@ -35,7 +35,7 @@ func newDirectory(told wire.Directory, configured []config.Host) directory {
 	for _, e := range entries {
 		e.Address = cmp.Or(e.Address, addresses[e.Host])
 		d.hosts, d.byName[e.Name], d.byNumber[e.Host] = append(d.hosts, e), e, e
-		if !e.Drained && !e.Revoked {
+		if !e.Drained && !e.Expired && !e.Revoked {
 			d.members = append(d.members, e.Host)
 		}
 	}

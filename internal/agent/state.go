@@ -35,6 +35,11 @@ type state struct {
 
 func (a *Agent) statePath() string { return filepath.Join(a.node.Paths.Data, stateName) }
 
+// Forget removes from a data directory what belongs to one host, so that the machine can become another.
+func Forget(dataDir string) error {
+	return errors.Join(os.RemoveAll(filepath.Join(dataDir, stateName)), os.RemoveAll(filepath.Join(dataDir, acksName)))
+}
+
 func (a *Agent) loadState() (state, error) {
 	capacity := coflow.Rate(a.node.Self.Capacity)
 	fresh := state{Cluster: a.node.Name, Host: a.Host(), Configured: capacity, Capacity: capacity, Settings: a.node.Settings.Core()}

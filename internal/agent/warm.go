@@ -3,6 +3,7 @@ package agent
 import (
 	"cmp"
 	"errors"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -57,6 +58,7 @@ func (a *Agent) tendLinks() {
 			}
 			warm[peer] = w
 		}
+		maps.DeleteFunc(warm, func(peer coflow.Host, _ warming) bool { return a.directory.byNumber[peer].Revoked })
 		a.closeIdleLinks()
 		a.settle()
 		for _, peer := range cold {

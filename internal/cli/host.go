@@ -1,23 +1,28 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
+	"path"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/shufflefair/shufflefair/client"
+	"github.com/shufflefair/shufflefair/internal/clock"
 	"github.com/shufflefair/shufflefair/internal/config"
 	apiv1 "github.com/shufflefair/shufflefair/proto/shufflefair/v1"
 )
 
 func init() {
 	register("", func() *cobra.Command {
-		return &cobra.Command{Use: "host", GroupID: groupOperate, Short: "List hosts, set their capacity, and drain them"}
+		return &cobra.Command{Use: "host", GroupID: groupOperate, Short: "List hosts, set their capacity, and drain them",
+			Long: "Each command takes any number of names, or of patterns such as 'rack3-*', and changes all of those hosts or none."}
 	})
 	register("host", newHostListCommand)
 	register("host", newHostSetCommand)
@@ -34,99 +39,160 @@ func newHostListCommand() *cobra.Command {
 	})
 }
 
+// hostsCommand is an adminCommand on the hosts that its arguments name. It prints the hosts that act returns.
+func hostsCommand(cmd *cobra.Command, act func(ctx context.Context, c *client.Client, names []string) ([]*apiv1.Host, error)) *cobra.Command {
+	cmd.Args = cobra.MinimumNArgs(1)
+	return adminCommand(cmd, func(ctx context.Context, c *client.Client, args []string) (proto.Message, func(io.Writer), error) {
+		names, err := expandNames(ctx, c, args)
+		if err != nil {
+			return nil, nil, err
+		}
+		hosts, err := act(ctx, c, names)
+		if err != nil {
+			return nil, nil, err
+		}
+		var answer proto.Message = &apiv1.HostList{Hosts: hosts}
+		if len(args) == 1 && !isPattern(args[0]) {
+			answer = hosts[0]
+		}
+		return answer, func(w io.Writer) { showHosts(w, hosts...) }, nil
+	})
+}
+
+func isPattern(text string) bool { return strings.ContainsAny(text, "*?[") }
+
+// expandNames replaces each pattern with the names that match it, of which there must be some.
+func expandNames(ctx context.Context, c *client.Client, args []string) (names []string, err error) {
+	var status *apiv1.GetStatusResponse
+	if slices.ContainsFunc(args, isPattern) {
+		if status, err = c.Admin().GetStatus(ctx, &apiv1.GetStatusRequest{Hosts: true}); err != nil {
+			return nil, err
+		}
+	}
+	for _, arg := range args {
+		if !isPattern(arg) {
+			names = append(names, arg)
+			continue
+		}
+		before := len(names)
+		for _, h := range status.Hosts {
+			if matches, _ := path.Match(arg, h.Name); matches {
+				names = append(names, h.Name)
+			}
+		}
+		if len(names) == before {
+			return nil, badInputf("no host matches %q: 'shufflefair host list' shows them", arg)
+		}
+	}
+	slices.Sort(names)
+	return slices.Compact(names), nil
+}
+
 func newHostSetCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:     "set NAME",
-		Short:   "Change a host's capacity; running coflows follow at once",
-		Example: "  shufflefair host set h17 --capacity 10Gbps",
-		Args:    cobra.ExactArgs(1),
+		Use:     "set NAME...",
+		Short:   "Change hosts' capacity; running coflows follow at once",
+		Example: "  shufflefair host set h17 'rack3-*' --capacity 10Gbps",
 	}
 	var capacity config.Rate
-	cmd.Flags().Var(&capacity, "capacity", "the payload that it can send, and receive, such as 25Gbps")
+	cmd.Flags().Var(&capacity, "capacity", "the payload that each can send, and receive, such as 25Gbps")
 	_ = cmd.MarkFlagRequired("capacity") // it fails only for an unknown flag
-	return adminCommand(cmd, func(ctx context.Context, c *client.Client, args []string) (proto.Message, func(io.Writer), error) {
-		host, err := changeHost(ctx, c, &apiv1.PutHostRequest{Name: args[0], CapacityMbps: new(capacity.Mbps())})
-		return host, func(w io.Writer) { showHosts(w, host) }, err
+	return hostsCommand(cmd, func(ctx context.Context, c *client.Client, names []string) ([]*apiv1.Host, error) {
+		return changeHosts(ctx, c, names, &apiv1.PutHostRequest{CapacityMbps: new(capacity.Mbps())})
 	})
 }
 
 func newHostDrainCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "drain NAME",
-		Short: "Refuse new flows on a host, and let those that are open finish",
-		Long: `Drain prepares a host for leaving. A restart needs no drain, as flows resume where they stopped.
-The host stays drained until 'shufflefair host resume'.`,
-		Example: "  shufflefair host drain h17 --wait --timeout 1h",
-		Args:    cobra.ExactArgs(1),
+		Use:   "drain NAME...",
+		Short: "Refuse new flows on hosts, and let those that are open finish",
+		Long: `Drain prepares hosts for leaving. A restart needs no drain, as flows resume where they stopped.
+A host stays drained until 'shufflefair host resume'.`,
+		Example: "  shufflefair host drain h17 'rack3-*' --wait --timeout 1h",
 	}
-	wait := cmd.Flags().Bool("wait", false, "return only once the host has no unfinished flow")
-	return adminCommand(cmd, func(ctx context.Context, c *client.Client, args []string) (proto.Message, func(io.Writer), error) {
-		host, err := changeHost(ctx, c, &apiv1.PutHostRequest{Name: args[0], Draining: new(true)})
+	wait := cmd.Flags().Bool("wait", false, "return only once none of them has an unfinished flow")
+	return hostsCommand(cmd, func(ctx context.Context, c *client.Client, names []string) ([]*apiv1.Host, error) {
+		hosts, err := changeHosts(ctx, c, names, &apiv1.PutHostRequest{Draining: new(true)})
 		if err == nil && *wait {
-			host, err = awaitDrained(ctx, c, args[0])
+			return awaitDrained(ctx, c, names)
 		}
-		return host, func(w io.Writer) { showHosts(w, host) }, err
+		return hosts, err
 	})
 }
 
-// awaitDrained wants to see the host idle twice, so that a flow whose report is still on its way is not missed.
-func awaitDrained(ctx context.Context, c *client.Client, name string) (*apiv1.Host, error) {
+// awaitDrained wants to see the hosts idle twice, so that a flow whose report is still on its way is not missed.
+func awaitDrained(ctx context.Context, c *client.Client, names []string) ([]*apiv1.Host, error) {
 	for wasIdle := false; ; {
-		host, err := findHost(ctx, c, name)
+		hosts, err := findHosts(ctx, c, names)
 		if err != nil {
 			return nil, err
 		}
-		idle := host.Coflows == 0
+		busiest := slices.MaxFunc(hosts, func(a, b *apiv1.Host) int { return cmp.Compare(a.Coflows, b.Coflows) })
+		idle := busiest.Coflows == 0
 		if idle && wasIdle {
-			return host, nil
+			return hosts, nil
 		}
 		wasIdle = idle
-		select {
-		case <-time.After(500 * time.Millisecond):
-		case <-ctx.Done():
-			return nil, fmt.Errorf("%s is draining, and still has %d coflows: raise --timeout, or cancel them", name, host.Coflows)
+		if !clock.Pause(ctx, 500*time.Millisecond) {
+			return nil, fmt.Errorf("%s is draining, and still has %d coflows: raise --timeout, or cancel them", busiest.Name, busiest.Coflows)
 		}
 	}
 }
 
 func newHostResumeCommand() *cobra.Command {
-	cmd := &cobra.Command{Use: "resume NAME", Short: "End a host's drain", Args: cobra.ExactArgs(1)}
-	return adminCommand(cmd, func(ctx context.Context, c *client.Client, args []string) (proto.Message, func(io.Writer), error) {
-		host, err := changeHost(ctx, c, &apiv1.PutHostRequest{Name: args[0], Draining: new(false)})
-		return host, func(w io.Writer) { showHosts(w, host) }, err
+	cmd := &cobra.Command{Use: "resume NAME...", Short: "End hosts' drain"}
+	return hostsCommand(cmd, func(ctx context.Context, c *client.Client, names []string) ([]*apiv1.Host, error) {
+		return changeHosts(ctx, c, names, &apiv1.PutHostRequest{Draining: new(false)})
 	})
 }
 
 func newHostRemoveCommand() *cobra.Command {
-	cmd := &cobra.Command{Use: "remove NAME", Short: "Remove a host, after which its certificate is refused", Args: cobra.ExactArgs(1)}
+	cmd := &cobra.Command{Use: "remove NAME...", Short: "Remove hosts, after which their certificates are refused", Args: cobra.MinimumNArgs(1)}
 	return adminCommand(cmd, func(ctx context.Context, c *client.Client, args []string) (proto.Message, func(io.Writer), error) {
-		answer, err := c.Admin().RemoveHost(ctx, &apiv1.RemoveHostRequest{Name: args[0]})
-		return answer, func(w io.Writer) { fmt.Fprintf(w, "Removed host %s.\n", args[0]) }, err
+		names, err := expandNames(ctx, c, args)
+		if err != nil {
+			return nil, nil, err
+		}
+		answer, err := c.Admin().RemoveHost(ctx, &apiv1.RemoveHostRequest{Name: names[0], MoreNames: names[1:]})
+		return answer, func(w io.Writer) {
+			for _, name := range names {
+				fmt.Fprintf(w, "Removed host %s.\n", name)
+			}
+		}, err
 	})
 }
 
-func changeHost(ctx context.Context, c *client.Client, change *apiv1.PutHostRequest) (*apiv1.Host, error) {
+func changeHosts(ctx context.Context, c *client.Client, names []string, change *apiv1.PutHostRequest) ([]*apiv1.Host, error) {
+	change.Name, change.MoreNames = names[0], names[1:]
 	answer, err := c.Admin().PutHost(ctx, change)
-	return answer.GetHost(), err
+	return append([]*apiv1.Host{answer.GetHost()}, answer.GetMoreHosts()...), err
 }
 
-func findHost(ctx context.Context, c *client.Client, name string) (*apiv1.Host, error) {
+// findHosts takes sorted names.
+func findHosts(ctx context.Context, c *client.Client, names []string) ([]*apiv1.Host, error) {
 	status, err := c.Admin().GetStatus(ctx, &apiv1.GetStatusRequest{Hosts: true})
 	if err != nil {
 		return nil, err
 	}
-	i := slices.IndexFunc(status.Hosts, func(h *apiv1.Host) bool { return h.Name == name })
-	if i < 0 {
-		return nil, fmt.Errorf("host %s has been removed", name)
+	hosts := make([]*apiv1.Host, len(names))
+	for _, h := range status.Hosts {
+		if i, wanted := slices.BinarySearch(names, h.Name); wanted {
+			hosts[i] = h
+		}
 	}
-	return status.Hosts[i], nil
+	if i := slices.Index(hosts, nil); i >= 0 {
+		return nil, fmt.Errorf("host %s has been removed", names[i])
+	}
+	return hosts, nil
 }
 
 func showHosts(w io.Writer, hosts ...*apiv1.Host) {
 	t := newTable(w, "host", "address", "capacity", "agent", "coflows", "version")
 	for _, h := range hosts {
 		state := "live"
-		if !h.Live {
+		if h.Expired {
+			state = "expired"
+		} else if !h.Live {
 			state = "absent"
 		} else if h.AtFloor {
 			state = "at the floor"

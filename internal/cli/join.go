@@ -7,18 +7,26 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
+	"time"
 
+	"connectrpc.com/connect"
 	"github.com/spf13/cobra"
 	"golang.org/x/sys/unix"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/shufflefair/shufflefair/client"
+	"github.com/shufflefair/shufflefair/internal/agent"
 	"github.com/shufflefair/shufflefair/internal/config"
+	"github.com/shufflefair/shufflefair/internal/durable"
 	"github.com/shufflefair/shufflefair/internal/trust"
 	apiv1 "github.com/shufflefair/shufflefair/proto/shufflefair/v1"
 )
 
 func init() { register("", newJoinCommand) }
+
+// membershipPatience is how long a host that has joined waits to hear whether it still belongs. It starts regardless.
+const membershipPatience = 3 * time.Second
 
 func newJoinCommand() *cobra.Command {
 	cmd := &cobra.Command{
@@ -26,64 +34,126 @@ func newJoinCommand() *cobra.Command {
 		GroupID: groupOperate,
 		Short:   "Add this host to a running cluster, with a token from 'token invite'",
 		Long: `Join draws a key, has the cluster certify it, and writes all that 'shufflefair agent' needs. The key never leaves this host.
-If the host has joined already it changes nothing, so it is safe to run before every start.`,
-		Example: "  shufflefair join --coordinators c1.example.com:7400 --ca ca.pem --token-file join.token --address 10.0.1.17 --capacity 25Gbps",
+
+Run it before every start of the agent. A host that has joined already needs no token and no coordinator for that: it takes the
+address that is given, and the cluster follows when the agent starts. A host that has been removed joins anew.`,
+		Example: "  shufflefair join --coordinators c1.example.com:7400 --ca ca.pem --token-file join.token --address 10.0.1.17",
 		Args:    cobra.NoArgs,
 	}
 	hostname, _ := os.Hostname() // if it is unknown, the flag is needed
-	var capacity config.Rate
-	flags := cmd.Flags()
-	dir := flags.String("dir", config.DefaultDir, "the `directory` for this host's credentials and configuration")
-	name := flags.String("name", hostname, "this host's `name`")
-	address := flags.String("address", "", "where other agents reach this host, as `HOST[:PORT]`")
-	flags.Var(&capacity, "capacity", "the payload that this host can send, and receive, such as 25Gbps")
+	j, flags := &joiner{cmd: cmd}, cmd.Flags()
+	flags.StringVar(&j.dir, "dir", config.DefaultDir, "the `directory` for this host's credentials and configuration")
+	flags.StringVar(&j.wanted.Name, "name", hostname, "this host's `name`")
+	flags.StringVar(&j.wanted.Address, "address", "", "where other agents reach this host, as `HOST[:PORT]`")
+	flags.Var(&j.wanted.Capacity, "capacity", "the payload that this host can send, and receive, such as 25Gbps; by default, what the link with that address can carry")
 	fromEnvironment(flags, "capacity")
-	_, _ = cmd.MarkFlagRequired("address"), cmd.MarkFlagRequired("capacity") // they fail only for an unknown flag
+	_ = cmd.MarkFlagRequired("address") // it fails only for an unknown flag
 	return adminCommand(cmd, func(ctx context.Context, c *client.Client, _ []string) (proto.Message, func(io.Writer), error) {
-		file, outcome := filepath.Join(*dir, config.FileName), "had joined already"
-		if _, err := os.Stat(filepath.Join(*dir, trust.NodeFile)); err != nil {
-			request := &apiv1.JoinRequest{Name: *name, Address: withPort(*address, defaultAgentPort, 0), CapacityMbps: capacity.Mbps()}
-			if err := join(ctx, c, request, *dir); err != nil {
-				return nil, nil, err
-			}
-			outcome = "has joined"
+		j.wanted.Address = withPort(j.wanted.Address, defaultAgentPort, 0)
+		outcome, err := j.run(ctx, c)
+		if err != nil {
+			return nil, nil, err
 		}
-		node, err := config.LoadAgent(config.Overrides{File: file})
+		node, err := config.LoadAgent(config.Overrides{File: j.file()})
 		if err != nil {
 			return nil, nil, err
 		}
 		self := node.Self
 		return &apiv1.Host{Id: uint32(self.Number), Name: self.Name, Address: self.Address, CapacityMbps: self.Capacity.Mbps()}, func(w io.Writer) {
-			fmt.Fprintf(w, "%s %s. Start it with: shufflefair agent --config %s\n", self.Name, outcome, file)
+			fmt.Fprintf(w, "%s %s. Start it with: shufflefair agent --config %s\n", self.Name, outcome, j.file())
 		}, nil
 	})
 }
 
-func join(ctx context.Context, c *client.Client, request *apiv1.JoinRequest, dir string) error {
+type joiner struct {
+	cmd    *cobra.Command
+	dir    string
+	wanted config.Host
+}
+
+func (j *joiner) file() string { return filepath.Join(j.dir, config.FileName) }
+
+// run returns what has happened, as the predicate of a sentence about the host.
+func (j *joiner) run(ctx context.Context, c *client.Client) (outcome string, err error) {
+	if _, err := os.Stat(filepath.Join(j.dir, trust.NodeFile)); err != nil {
+		return j.join(ctx, c, nil)
+	}
+	node, err := config.LoadAgent(config.Overrides{File: j.file()})
+	if err != nil {
+		return "", err
+	}
+	if wasRemoved(ctx, node) {
+		fmt.Fprintf(j.cmd.ErrOrStderr(), "The cluster no longer knows %s, so it joins anew.\n", node.Self.Name)
+		return j.join(ctx, c, node)
+	}
+	was := node.Self
+	if j.cmd.Flags().Changed("name") && j.wanted.Name != was.Name {
+		return "", badInputf("%s belongs to host %s, and a host cannot be renamed: remove that one with 'shufflefair host remove' first", j.dir, was.Name)
+	}
+	if j.wanted.Capacity != 0 && j.wanted.Capacity != was.Capacity {
+		fmt.Fprintf(j.cmd.ErrOrStderr(), "--capacity counts only when a host joins. To change it, use 'shufflefair host set %s'.\n", was.Name)
+	}
+	if j.wanted.Address == was.Address {
+		return "had joined already", nil
+	}
+	cluster, err := config.Read(j.file())
+	if err != nil {
+		return "", err
+	}
+	self := &cluster.Hosts[slices.IndexFunc(cluster.Hosts, func(h config.Host) bool { return h.Name == was.Name })]
+	self.Address = j.wanted.Address
+	text, err := cluster.Text()
+	if err != nil {
+		return "", badInput(err)
+	}
+	return fmt.Sprintf("has moved from %s to %s", was.Address, self.Address), durable.WriteFile(j.file(), text, 0o644)
+}
+
+// wasRemoved reports whether a leader refuses the node's certificate.
+func wasRemoved(ctx context.Context, node *config.Node[config.Host]) bool {
+	ctx, cancel := context.WithTimeout(ctx, membershipPatience)
+	defer cancel()
+	return connect.CodeOf(node.Trust.Renew(ctx, false, renewer(node.Cluster, node.Trust))) == connect.CodeUnauthenticated
+}
+
+// join replaces the former host, if that is not nil, once the cluster has admitted the new one.
+func (j *joiner) join(ctx context.Context, c *client.Client, former *config.Node[config.Host]) (outcome string, err error) {
 	// Learn that the directory cannot be written before the name is taken, not after.
-	file := filepath.Join(dir, config.FileName)
-	if err := errors.Join(os.MkdirAll(dir, 0o755), unix.Access(dir, unix.W_OK)); err != nil {
-		return badInputf("cannot write to %s: %w", dir, err)
+	if err := errors.Join(os.MkdirAll(j.dir, 0o755), unix.Access(j.dir, unix.W_OK)); err != nil {
+		return "", badInputf("cannot write to %s: %w", j.dir, err)
+	}
+	outcome = "has joined"
+	capacity := j.wanted.Capacity
+	if capacity == 0 {
+		if capacity, err = config.LinkCapacity(ctx, j.wanted.Address); err != nil {
+			return "", badInputf("cannot find this host's capacity, as %w: pass --capacity", err)
+		}
+		outcome += fmt.Sprintf(", with its link's capacity of %v", capacity)
 	}
 	applicant := trust.NewApplicant()
-	request.Key = applicant.Key()
+	request := &apiv1.JoinRequest{Name: j.wanted.Name, Address: j.wanted.Address, CapacityMbps: capacity.Mbps(), Key: applicant.Key()}
 	answer, err := enrolment(c).Join(ctx, request)
 	if err != nil {
-		return err
+		return "", err
 	}
-	if err := os.WriteFile(file, []byte(answer.Configuration), 0o644); err != nil {
-		return err
+	if former != nil {
+		if err := agent.Forget(former.Paths.Data); err != nil {
+			return "", err
+		}
 	}
-	if err := applicant.Credentials(grantOf(answer.Grant)).Write(dir); err != nil {
-		return err
+	if err := os.WriteFile(j.file(), []byte(answer.Configuration), 0o644); err != nil {
+		return "", err
+	}
+	if err := applicant.Credentials(grantOf(answer.Grant)).Write(j.dir); err != nil {
+		return "", err
 	}
 	// The cluster will not certify this name twice, so the files must outlast a power loss.
-	written, err := os.Open(dir)
+	written, err := os.Open(j.dir)
 	if err != nil {
-		return err
+		return "", err
 	}
 	defer written.Close()
-	return unix.Syncfs(int(written.Fd()))
+	return outcome, unix.Syncfs(int(written.Fd()))
 }
 
 func grantOf(g *apiv1.Grant) trust.Grant {

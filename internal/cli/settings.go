@@ -36,6 +36,8 @@ If any value is invalid, none is changed. A limit of 0 brings back its default, 
 	flags.Duration("queue-for", 0, "how long a coflow may wait for admission")
 	flags.Duration("idle-for", 0, "how long a coflow may go with no flow opening, moving or finishing")
 	flags.Duration("retain-for", 0, "how long an ended coflow stays visible")
+	flags.Duration("expire-hosts", 0, "how long a host that joined may be silent before it counts as gone")
+	flags.Duration("remove-hosts", 0, "how long an expired host may still come back by itself")
 	count := func(flag string) *uint32 {
 		n, _ := flags.GetUint32(flag)
 		return ifGiven(cmd, flag, n)
@@ -55,6 +57,7 @@ If any value is invalid, none is changed. A limit of 0 brings back its default, 
 			Limits: &apiv1.Limits{
 				Active: count("active"), TenantActive: count("tenant-active"), TenantQueued: count("tenant-queued"), Retained: count("retained"),
 				QueueFor: span("queue-for"), IdleFor: span("idle-for"), RetainFor: span("retain-for"),
+				ExpireHosts: span("expire-hosts"), RemoveHosts: span("remove-hosts"),
 			},
 		})
 		return answer, func(w io.Writer) { showSettings(w, answer.Settings, answer.Limits) }, err
@@ -83,5 +86,7 @@ func showSettings(w io.Writer, s *apiv1.Settings, l *apiv1.Limits) {
 	t.row("queue-for", l.GetQueueFor().AsDuration())
 	t.row("idle-for", l.GetIdleFor().AsDuration())
 	t.row("retain-for", l.GetRetainFor().AsDuration())
+	t.row("expire-hosts", l.GetExpireHosts().AsDuration())
+	t.row("remove-hosts", l.GetRemoveHosts().AsDuration())
 	t.flush()
 }

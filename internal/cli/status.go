@@ -42,7 +42,11 @@ func showStatus(w io.Writer, s *apiv1.GetStatusResponse) {
 		t := newTable(w)
 		t.row("leader", fmt.Sprintf("%s, in term %d", s.Leader, s.Term))
 		t.row("policy", fmt.Sprintf("%s, with a slice of %.4g%%", s.Settings.GetPolicy(), 100*s.Settings.GetSlice()))
-		t.row("hosts", fmt.Sprintf("%d of %d live, %d at the floor", s.HostsLive, s.HostsKnown, s.HostsAtFloor))
+		hosts := fmt.Sprintf("%d of %d live, %d at the floor", s.HostsLive, s.HostsKnown, s.HostsAtFloor)
+		if s.HostsExpired > 0 {
+			hosts += fmt.Sprintf("; %d more have expired", s.HostsExpired)
+		}
+		t.row("hosts", hosts)
 		t.row("coflows", fmt.Sprintf("%d active, %d queued, %d lately ended", s.Coflows.GetActive(), s.Coflows.GetQueued(), s.Coflows.GetEnded()))
 		t.flush()
 		fmt.Fprintln(w)

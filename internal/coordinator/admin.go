@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"google.golang.org/protobuf/types/known/durationpb"
@@ -68,6 +69,8 @@ func (s adminService) UpdateSettings(ctx context.Context, request *apiv1.UpdateS
 			updateDuration(&limits.QueueFor, given.QueueFor)
 			updateDuration(&limits.IdleFor, given.IdleFor)
 			updateDuration(&limits.RetainFor, given.RetainFor)
+			updateDuration(&limits.ExpireHosts, given.ExpireHosts)
+			updateDuration(&limits.RemoveHosts, given.RemoveHosts)
 		}
 		return nil
 	})
@@ -173,40 +176,76 @@ func hostNamed(s *registry.Setup, name string) (registry.Host, error) {
 }
 
 func (s adminService) PutHost(ctx context.Context, request *apiv1.PutHostRequest) (*apiv1.PutHostResponse, error) {
+	if request.Address != nil && len(request.MoreNames) > 0 {
+		return nil, invalid("request: an address can be given to only one host")
+	}
 	if request.Address != nil {
 		if err := config.CheckAddress(*request.Address); err != nil {
 			return nil, invalid("host: %v", err)
 		}
 	}
-	var h registry.Host
-	_, err := s.steer(ctx, "set host "+request.Name, func(old *registry.Setup, change *registry.Configure) (err error) {
-		if h, err = hostNamed(old, request.Name); err != nil {
-			if request.Address == nil {
+	var changed []registry.Host
+	names := append([]string{request.Name}, request.MoreNames...)
+	_, err := s.steer(ctx, "set "+someHosts(names), func(old *registry.Setup, change *registry.Configure) error {
+		for _, name := range names {
+			h, err := updatedHost(old, name, request)
+			if err != nil {
 				return err
-			} else if err := trust.CheckName(request.Name); err != nil {
-				return invalid("host: %v", err)
 			}
-			h = registry.Host{ID: old.NextHost(), Name: request.Name}
+			changed = append(changed, h)
 		}
-		update(&h.Address, request.Address)
-		update(&h.Draining, request.Draining)
-		if request.CapacityMbps != nil {
-			h.Capacity = coflow.Rate(*request.CapacityMbps) * coflow.Mbps
-		}
-		change.Hosts = []registry.Host{h}
+		change.Hosts = changed
 		return nil
 	})
 	if err != nil {
 		return nil, err
 	}
-	return &apiv1.PutHostResponse{Host: s.showHost(h, s.hostViews()[h.ID])}, nil
+	views, shown := s.hostViews(), make([]*apiv1.Host, len(changed))
+	for i, h := range changed {
+		shown[i] = s.showHost(h, views[h.ID])
+	}
+	return &apiv1.PutHostResponse{Host: shown[0], MoreHosts: shown[1:]}, nil
+}
+
+// updatedHost is the host of that name as the request would have it. It is a new one if the request has an address for that.
+func updatedHost(s *registry.Setup, name string, request *apiv1.PutHostRequest) (registry.Host, error) {
+	h, err := hostNamed(s, name)
+	if err != nil && request.Address == nil {
+		return h, err
+	}
+	if err != nil {
+		if err := trust.CheckName(name); err != nil {
+			return h, invalid("host: %v", err)
+		}
+		h = registry.Host{ID: s.NextHost(), Name: name}
+	}
+	update(&h.Address, request.Address)
+	update(&h.Draining, request.Draining)
+	if request.CapacityMbps != nil {
+		h.Capacity = coflow.Rate(*request.CapacityMbps) * coflow.Mbps
+	}
+	return h, nil
+}
+
+// someHosts names hosts for the log.
+func someHosts(names []string) string {
+	if len(names) == 1 {
+		return "host " + names[0]
+	}
+	return "hosts " + strings.Join(names, " ")
 }
 
 func (s adminService) RemoveHost(ctx context.Context, request *apiv1.RemoveHostRequest) (*apiv1.RemoveHostResponse, error) {
-	_, err := s.steer(ctx, "removed host "+request.Name, func(old *registry.Setup, change *registry.Configure) error {
-		h, err := hostNamed(old, request.Name)
-		change.RemoveHosts = []coflow.Host{h.ID}
-		return err
+	names := slices.Compact(slices.Sorted(slices.Values(append(request.MoreNames, request.Name))))
+	_, err := s.steer(ctx, "removed "+someHosts(names), func(old *registry.Setup, change *registry.Configure) error {
+		for _, name := range names {
+			h, err := hostNamed(old, name)
+			if err != nil {
+				return err
+			}
+			change.RemoveHosts = append(change.RemoveHosts, h.ID)
+		}
+		return nil
 	})
 	return &apiv1.RemoveHostResponse{}, err
 }

@@ -93,6 +93,9 @@ func (s enrolmentService) Join(ctx context.Context, request *apiv1.JoinRequest) 
 	setup, err := call.term.reconfigure(ctx, func(old *registry.Setup, change *registry.Configure) error {
 		h, err := admit(old, call.token, self, request.Key, inDNS)
 		self.Number, change.Hosts = h.ID, []registry.Host{h}
+		if namesake, known := old.HostNamed(self.Name); known && namesake.ID != h.ID {
+			change.RemoveHosts = []coflow.Host{namesake.ID}
+		}
 		return err
 	})
 	if err != nil {
@@ -107,7 +110,8 @@ func (s enrolmentService) Join(ctx context.Context, request *apiv1.JoinRequest) 
 	return &apiv1.JoinResponse{Grant: showGrant(grant), Configuration: string(text)}, err
 }
 
-// admit works out a joining host's entry. A token for any host must not let its holder become one that exists.
+// admit works out a joining host's entry. A token for any host must not let its holder become one that exists,
+// so the name of an expired host comes with a new number.
 func admit(s *registry.Setup, token trust.TokenHash, self config.Host, key []byte, inDNS []string) (registry.Host, error) {
 	invitation, err := invitationOf(s, token)
 	if err != nil {
@@ -117,9 +121,11 @@ func admit(s *registry.Setup, token trust.TokenHash, self config.Host, key []byt
 	switch retried := h.JoinKey == sha256.Sum256(key); {
 	case invitation.Host != "" && invitation.Host != self.Name:
 		return h, connect.NewError(connect.CodePermissionDenied, fmt.Errorf("this token admits only host %s", invitation.Host))
+	case known && invitation.Host == "" && !retried && h.Joined() && h.Expired():
+		h = registry.Host{ID: s.NextHost(), Name: self.Name}
 	case known && invitation.Host == "" && !retried:
 		return h, connect.NewError(connect.CodePermissionDenied,
-			fmt.Errorf("the cluster has a host %[1]s: choose another name, or replace it with `shufflefair token invite --host %[1]s`", self.Name))
+			fmt.Errorf("the cluster has a host %[1]s: choose another name, wait until it has expired, or replace it with `shufflefair token invite --host %[1]s`", self.Name))
 	case !known:
 		h = registry.Host{ID: s.NextHost(), Name: self.Name}
 	}
@@ -129,6 +135,7 @@ func admit(s *registry.Setup, token trust.TokenHash, self config.Host, key []byt
 		}
 	}
 	h.Address, h.Capacity, h.JoinKey = self.Address, coflow.Rate(self.Capacity), sha256.Sum256(key)
+	h.ExpiredAt = 0
 	return h, nil
 }
 
@@ -141,7 +148,7 @@ func checkNewName(s *registry.Setup, self config.Host, inDNS []string) error {
 		return fmt.Errorf("the name %s is not this host's address: "+advice, self.Name)
 	}
 	for _, h := range s.Hosts {
-		if other := machineOf(h.Address); other != own && (other == self.Name || slices.Contains(inDNS, other)) {
+		if other := machineOf(h.Address); !h.Expired() && other != own && (other == self.Name || slices.Contains(inDNS, other)) {
 			return fmt.Errorf("the name %[1]s stands for the machine of host %[2]s: "+advice, self.Name, h.Name)
 		}
 	}

@@ -44,7 +44,9 @@ func (t *term) survey() {
 		for hosts := range slices.Chunk(setup.Hosts, piece) {
 			t.peek(func(p *plan.Planner, now coflow.Time) {
 				for _, h := range hosts {
-					round.Hosts = append(round.Hosts, p.Host(now, h.ID))
+					if view := p.Host(now, h.ID); view.Live() || !h.Expired() {
+						round.Hosts = append(round.Hosts, view)
+					}
 				}
 			})
 		}

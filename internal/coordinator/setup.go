@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/shufflefair/shufflefair/internal/clock"
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/config"
 	"github.com/shufflefair/shufflefair/internal/registry"
@@ -109,6 +110,34 @@ func (t *term) saveAddresses() {
 	}
 }
 
+// reviewAbsences expires, brings back and removes hosts by what the latest survey has seen of them.
+func (t *term) reviewAbsences(absences *registry.Absences) {
+	setup, picture := t.Setup(), t.lookout.picture.Load()
+	change, due := absences.Review(setup, clock.Now(), wallTime(), func(h coflow.Host) bool { return picture.Hosts[h].Live })
+	if !due {
+		return
+	}
+	_, err := t.reconfigure(t.ctx, func(_ *registry.Setup, made *registry.Configure) error {
+		*made = change
+		return nil
+	})
+	if err != nil {
+		return // if the setup has changed meanwhile, the next review starts from the new one
+	}
+	for _, h := range change.Hosts {
+		if h.Expired() {
+			t.log.Warn("a silent host has expired", "host", h.Name, "address", h.Address)
+		} else {
+			t.log.Info("an expired host is back", "host", h.Name)
+		}
+	}
+	for _, id := range change.RemoveHosts {
+		h, _ := setup.Host(id)
+		t.builds.Delete(id)
+		t.log.Info("removed a host that expired long ago", "host", h.Name)
+	}
+}
+
 func (c *Coordinator) directory() wire.Directory {
 	s := c.Setup()
 	d := wire.Directory{RevokedTenants: s.FormerTenants, Version: wire.Version{Epoch: s.Epoch, Revision: s.Revision}, Settings: s.Settings}
@@ -121,7 +150,7 @@ func (c *Coordinator) directory() wire.Directory {
 	slices.Sort(d.Members)
 	d.Members = slices.Compact(d.Members)
 	for _, h := range s.Hosts {
-		d.Hosts = append(d.Hosts, wire.HostEntry{Host: h.ID, Name: h.Name, Address: h.Address, Drained: h.Draining, Capacity: h.Capacity})
+		d.Hosts = append(d.Hosts, wire.HostEntry{Host: h.ID, Name: h.Name, Address: h.Address, Drained: h.Draining, Expired: h.Expired(), Capacity: h.Capacity})
 	}
 	for _, id := range s.FormerHosts {
 		d.Hosts = append(d.Hosts, wire.HostEntry{Host: id, Revoked: true})

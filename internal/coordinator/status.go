@@ -41,7 +41,7 @@ func (c *Coordinator) Status(ctx context.Context, by registry.Caller, listHosts 
 	setup, self := c.Setup(), c.replica.Status()
 	status := &apiv1.GetStatusResponse{
 		Member: c.node.Self.Name, Leader: self.Leader, Term: self.Term, Epoch: setup.Epoch, Members: c.showMembers(ctx),
-		Settings: showSettings(setup.Settings), Limits: showLimits(setup.Enforced()), HostsKnown: uint32(len(setup.Hosts)),
+		Settings: showSettings(setup.Settings), Limits: showLimits(setup.Enforced()),
 	}
 	for _, t := range setup.Tenants {
 		if by.Admin || t.ID == by.Tenant {
@@ -56,6 +56,11 @@ func (c *Coordinator) Status(ctx context.Context, by registry.Caller, listHosts 
 	views := c.hostViews()
 	for _, h := range setup.Hosts {
 		shown := c.showHost(h, views[h.ID])
+		if shown.Expired {
+			status.HostsExpired++
+		} else {
+			status.HostsKnown++
+		}
 		if shown.Live {
 			status.HostsLive++
 		}
@@ -127,7 +132,7 @@ func (c *Coordinator) showHost(h registry.Host, view plan.HostView) *apiv1.Host 
 	announced, _ := c.builds.Load(h.ID)
 	build, _ := announced.(string)
 	return &apiv1.Host{
-		Id: uint32(h.ID), Name: h.Name, Address: h.Address, Draining: h.Draining, Version: build,
+		Id: uint32(h.ID), Name: h.Name, Address: h.Address, Draining: h.Draining, Expired: h.Expired() && !live, Version: build,
 		CapacityMbps: float64(cmp.Or(h.Capacity, view.Capacity) / coflow.Mbps),
 		Live:         live, AtFloor: live && view.Floor, Coflows: uint32(view.Coflows),
 	}
@@ -161,5 +166,6 @@ func showLimits(l registry.Limits) *apiv1.Limits {
 		Active: new(uint32(l.Active)), TenantActive: new(uint32(l.TenantActive)), TenantQueued: new(uint32(l.TenantQueued)),
 		Retained: new(uint32(l.Retained)),
 		QueueFor: durationpb.New(l.QueueFor), IdleFor: durationpb.New(l.IdleFor), RetainFor: durationpb.New(l.RetainFor),
+		ExpireHosts: durationpb.New(l.ExpireHosts), RemoveHosts: durationpb.New(l.RemoveHosts),
 	}
 }

@@ -325,10 +325,12 @@ func (t *term) checkpoint() {
 }
 
 func (t *term) chores() {
+	var absences registry.Absences
 	for clock.Pause(t.ctx, choresPeriod) {
 		if t.machine.due(wallTime(), clock.Now()) {
 			_, _ = t.propose(t.ctx, registry.Expire{}) // if it fails, it is due again
 		}
 		t.saveAddresses()
+		t.reviewAbsences(&absences)
 	}
 }

@@ -188,7 +188,7 @@ func (e *examination) agents() {
 	}
 	var absent, floored []string
 	for _, h := range e.status.Hosts {
-		if !h.Live && !h.Draining {
+		if !h.Live && !h.Draining && !h.Expired {
 			absent = append(absent, h.Name)
 		} else if h.Live && h.AtFloor {
 			floored = append(floored, h.Name)
@@ -199,6 +199,8 @@ func (e *examination) agents() {
 		e.find(check, Failed, "the leader does not hear from %s: start the agent there, or drain or remove the host", examples(absent))
 	case len(floored) > 0:
 		e.find(check, Warning, "no lease has reached %s in time: unless the agent has just started, look for a slow path to the leader", examples(floored))
+	case e.status.HostsExpired > 0:
+		e.find(check, OK, "%d of %d report to the leader, and hold a lease; %d more have expired", e.status.HostsLive, e.status.HostsKnown, e.status.HostsExpired)
 	default:
 		e.find(check, OK, "%d of %d report to the leader, and hold a lease", e.status.HostsLive, e.status.HostsKnown)
 	}

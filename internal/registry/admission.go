@@ -27,6 +27,9 @@ type Limits struct {
 	QueueFor  time.Duration // before a queued coflow fails
 	IdleFor   time.Duration // before an active one in which nothing happens fails, unless it asked for another time
 	RetainFor time.Duration // before an ended one is forgotten
+
+	ExpireHosts time.Duration // of silence, before a host that joined expires
+	RemoveHosts time.Duration // from then until it is removed
 }
 
 // Enforced returns the limits with the defaults filled in. These grow with the cluster, whose peak load has been
@@ -42,6 +45,8 @@ func (s *Setup) Enforced() Limits {
 		QueueFor:     cmp.Or(l.QueueFor, 10*time.Minute),
 		IdleFor:      cmp.Or(l.IdleFor, 10*time.Minute),
 		RetainFor:    cmp.Or(l.RetainFor, 5*time.Minute),
+		ExpireHosts:  cmp.Or(l.ExpireHosts, defaultExpireHosts),
+		RemoveHosts:  cmp.Or(l.RemoveHosts, defaultRemoveHosts),
 	}
 }
 

@@ -21,6 +21,7 @@ func encodeConfigure(c Configure) *storev1.Configure {
 		out.Limits = &storev1.Limits{
 			Active: int64(l.Active), TenantActive: int64(l.TenantActive), TenantQueued: int64(l.TenantQueued), Retained: int64(l.Retained),
 			QueueFor: int64(l.QueueFor), IdleFor: int64(l.IdleFor), RetainFor: int64(l.RetainFor),
+			ExpireHosts: int64(l.ExpireHosts), RemoveHosts: int64(l.RemoveHosts),
 		}
 	}
 	if c.Invited != nil {
@@ -50,6 +51,7 @@ func (d *decoder) configure(in *storev1.Configure) Configure {
 		c.Limits = &Limits{
 			Active: int(l.Active), TenantActive: int(l.TenantActive), TenantQueued: int(l.TenantQueued), Retained: int(l.Retained),
 			QueueFor: time.Duration(l.QueueFor), IdleFor: time.Duration(l.IdleFor), RetainFor: time.Duration(l.RetainFor),
+			ExpireHosts: time.Duration(l.ExpireHosts), RemoveHosts: time.Duration(l.RemoveHosts),
 		}
 	}
 	if in.Invited != nil {
@@ -106,11 +108,13 @@ func (d *decoder) tenant(t *storev1.Tenant) Tenant {
 func encodeHost(h Host) *storev1.Host {
 	return &storev1.Host{
 		Id: uint32(h.ID), Name: h.Name, Address: h.Address, Capacity: float64(h.Capacity), Draining: h.Draining, JoinKey: encodeToken(h.JoinKey),
+		ExpiredAt: int64(h.ExpiredAt),
 	}
 }
 
 func (d *decoder) host(h *storev1.Host) Host {
 	return Host{
 		ID: coflow.Host(h.Id), Name: h.Name, Address: h.Address, Capacity: coflow.Rate(h.Capacity), Draining: h.Draining, JoinKey: d.token(h.JoinKey),
+		ExpiredAt: coflow.Time(h.ExpiredAt),
 	}
 }

@@ -200,7 +200,7 @@ func TestASnapshotOfVersion1IsRead(t *testing.T) {
 	seal := Seal{Seal: coflow.Seal{Flows: coflow.FlowSet{{First: 50, End: 510}}, Tunnels: true}}
 	want := &Snapshot{
 		setup: &Setup{
-			Revision: 1, Epoch: 2, Settings: coflow.Settings{Policy: 3, Slice: 0.4, Scale: 5, Lease: 6}, Limits: Limits{7, 8, 9, 10, 11, 12, 13},
+			Revision: 1, Epoch: 2, Settings: coflow.Settings{Policy: 3, Slice: 0.4, Scale: 5, Lease: 6}, Limits: Limits{Active: 7, TenantActive: 8, TenantQueued: 9, Retained: 10, QueueFor: 11, IdleFor: 12, RetainFor: 13},
 			Admins: []TokenHash{{14}}, Invited: []Invitation{{TokenHash{15}, "16", 17}}, Added: []Member{{"18", "19"}},
 			Tenants:       []Tenant{{ID: 20, Name: "21", Weight: 22, MaxActive: 23, MaxQueued: 24, Tokens: []TokenHash{{25}}}},
 			Hosts:         []Host{{ID: 26, Name: "27", Address: "28", Capacity: 29, Draining: true, JoinKey: TokenHash{30}}},

@@ -32,6 +32,8 @@ type Host struct {
 	Capacity coflow.Rate // of each port, or 0 to take the agent's word
 	Draining bool        // registrations that state it are refused
 	JoinKey  TokenHash   // of the key with which it joined, if it did, so that a retry is told from a stranger
+
+	ExpiredAt coflow.Time // by the registry's clock, or 0; see Absences
 }
 
 // An Invitation is a token with which hosts may join.
@@ -213,6 +215,11 @@ func (l Limits) validate() error {
 	for _, d := range []time.Duration{l.QueueFor, l.IdleFor, l.RetainFor} {
 		if d != 0 && (d < time.Second || d > MaxIdle) {
 			return fmt.Errorf("a time limit is %v: set it between 1s and %v, or to 0 for the default", d, MaxIdle)
+		}
+	}
+	for _, d := range []time.Duration{l.ExpireHosts, l.RemoveHosts} {
+		if d != 0 && (d < displaceAfter || d > maxAbsence) {
+			return fmt.Errorf("a host may be absent for %v: set that between %v and %v, or to 0 for the default", d, displaceAfter, maxAbsence)
 		}
 	}
 	return nil

@@ -42,16 +42,24 @@ func (r *resolver) resolve(ctx context.Context, given string, hosts []wire.HostE
 	case 1:
 		return found[0], nil
 	}
-	return "", &Error{UnknownHost, fmt.Sprintf("%d agents share %q: use a host's name, such as %s", len(found), given, found[0])}
+	return "", &Error{UnknownHost, fmt.Sprintf("%d agents share %q: use a host's name, such as %s or %s", len(found), given, found[len(found)-1], found[0])}
 }
 
 // matching returns the hosts at one of the aliases, or else the one that has an alias for its name, if byName is set.
 // If both exist, the host that joined first wins, so that a newcomer cannot take over another's tunnels.
-func matching(hosts []wire.HostEntry, aliases []string, byName bool) (names []string) {
+// An expired host counts only if no other matches, since its address may have been given to another.
+func matching(hosts []wire.HostEntry, aliases []string, byName bool) []string {
+	if present := matchingAmong(hosts, false, aliases, byName); len(present) > 0 {
+		return present
+	}
+	return matchingAmong(hosts, true, aliases, byName)
+}
+
+func matchingAmong(hosts []wire.HostEntry, expired bool, aliases []string, byName bool) (names []string) {
 	var named *wire.HostEntry
 	oldest := coflow.Host(math.MaxUint32)
 	for i, h := range hosts {
-		if h.Revoked {
+		if h.Revoked || h.Expired != expired {
 			continue
 		}
 		if machine, _, _ := net.SplitHostPort(h.Address); slices.Contains(aliases, machine) {

@@ -110,6 +110,7 @@ type HostEntry struct {
 	Name    string
 	Address string // of its data port
 	Drained bool   // it takes no new coflows
+	Expired bool   // it has been silent for so long that its address may be another's
 	Revoked bool   // its certificate no longer counts
 	// Capacity is that of each port, or 0 if the operator has left it to the agent's configuration.
 	Capacity coflow.Rate
@@ -137,6 +138,7 @@ func (e *HostEntry) walk(f *fields) {
 	boolean(f, 4, &e.Drained)
 	boolean(f, 5, &e.Revoked)
 	double(f, 6, &e.Capacity)
+	boolean(f, 7, &e.Expired)
 }
 
 // A Page replaces one part of an agent's directory.

@@ -30,7 +30,7 @@ import (
 	apiv1 "github.com/shufflefair/shufflefair/proto/shufflefair/v1"
 )
 
-var long = flag.Bool("long", false, "run the floods at full size, on ports of 25 Gbps")
+var long = flag.Bool("long", false, "run the floods on ports of 25 Gbps, and replace 200 hosts")
 
 // A flood is an attack by tenant bob, or by a stranger, on h0's agent or on the leader.
 type flood struct {

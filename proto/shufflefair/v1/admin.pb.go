@@ -105,9 +105,12 @@ type Limits struct {
 	// Ended coflows that are kept for one tenant.
 	Retained *uint32 `protobuf:"varint,4,opt,name=retained,proto3,oneof" json:"retained,omitempty"`
 	// How long a coflow may be queued, be active with no flow moving, and stay visible after its end.
-	QueueFor      *durationpb.Duration `protobuf:"bytes,5,opt,name=queue_for,json=queueFor,proto3" json:"queue_for,omitempty"`
-	IdleFor       *durationpb.Duration `protobuf:"bytes,6,opt,name=idle_for,json=idleFor,proto3" json:"idle_for,omitempty"`
-	RetainFor     *durationpb.Duration `protobuf:"bytes,7,opt,name=retain_for,json=retainFor,proto3" json:"retain_for,omitempty"`
+	QueueFor  *durationpb.Duration `protobuf:"bytes,5,opt,name=queue_for,json=queueFor,proto3" json:"queue_for,omitempty"`
+	IdleFor   *durationpb.Duration `protobuf:"bytes,6,opt,name=idle_for,json=idleFor,proto3" json:"idle_for,omitempty"`
+	RetainFor *durationpb.Duration `protobuf:"bytes,7,opt,name=retain_for,json=retainFor,proto3" json:"retain_for,omitempty"`
+	// How long a host that joined may be silent before it expires, and may then stay expired before it is removed.
+	ExpireHosts   *durationpb.Duration `protobuf:"bytes,8,opt,name=expire_hosts,json=expireHosts,proto3" json:"expire_hosts,omitempty"`
+	RemoveHosts   *durationpb.Duration `protobuf:"bytes,9,opt,name=remove_hosts,json=removeHosts,proto3" json:"remove_hosts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -187,6 +190,20 @@ func (x *Limits) GetIdleFor() *durationpb.Duration {
 func (x *Limits) GetRetainFor() *durationpb.Duration {
 	if x != nil {
 		return x.RetainFor
+	}
+	return nil
+}
+
+func (x *Limits) GetExpireHosts() *durationpb.Duration {
+	if x != nil {
+		return x.ExpireHosts
+	}
+	return nil
+}
+
+func (x *Limits) GetRemoveHosts() *durationpb.Duration {
+	if x != nil {
+		return x.RemoveHosts
 	}
 	return nil
 }
@@ -360,7 +377,9 @@ type Host struct {
 	// Active coflows that have used it. While it drains, only those with unfinished flows here, so it is drained at 0.
 	Coflows uint32 `protobuf:"varint,8,opt,name=coflows,proto3" json:"coflows,omitempty"`
 	// Of its agent, if the leader has heard from it.
-	Version       string `protobuf:"bytes,9,opt,name=version,proto3" json:"version,omitempty"`
+	Version string `protobuf:"bytes,9,opt,name=version,proto3" json:"version,omitempty"`
+	// It has been silent for so long that it counts as gone. It is back as soon as its agent reports.
+	Expired       bool `protobuf:"varint,10,opt,name=expired,proto3" json:"expired,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -458,6 +477,57 @@ func (x *Host) GetVersion() string {
 	return ""
 }
 
+func (x *Host) GetExpired() bool {
+	if x != nil {
+		return x.Expired
+	}
+	return false
+}
+
+type HostList struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Hosts         []*Host                `protobuf:"bytes,1,rep,name=hosts,proto3" json:"hosts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HostList) Reset() {
+	*x = HostList{}
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HostList) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HostList) ProtoMessage() {}
+
+func (x *HostList) ProtoReflect() protoreflect.Message {
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HostList.ProtoReflect.Descriptor instead.
+func (*HostList) Descriptor() ([]byte, []int) {
+	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *HostList) GetHosts() []*Host {
+	if x != nil {
+		return x.Hosts
+	}
+	return nil
+}
+
 type Member struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -483,7 +553,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[5]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -495,7 +565,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[5]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -508,7 +578,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{5}
+	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Member) GetName() string {
@@ -591,7 +661,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[6]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -603,7 +673,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[6]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -616,7 +686,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{6}
+	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *GetStatusRequest) GetHosts() bool {
@@ -631,28 +701,30 @@ type GetStatusResponse struct {
 	// Who answered.
 	Member string `protobuf:"bytes,1,opt,name=member,proto3" json:"member,omitempty"`
 	// Empty if there is none. Only the leader knows which hosts are live.
-	Leader        string    `protobuf:"bytes,2,opt,name=leader,proto3" json:"leader,omitempty"`
-	Term          uint64    `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
-	Epoch         uint64    `protobuf:"varint,4,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	Members       []*Member `protobuf:"bytes,5,rep,name=members,proto3" json:"members,omitempty"`
-	Settings      *Settings `protobuf:"bytes,6,opt,name=settings,proto3" json:"settings,omitempty"`
-	Limits        *Limits   `protobuf:"bytes,7,opt,name=limits,proto3" json:"limits,omitempty"`
-	Coflows       *Counts   `protobuf:"bytes,8,opt,name=coflows,proto3" json:"coflows,omitempty"`
-	Tenants       []*Tenant `protobuf:"bytes,9,rep,name=tenants,proto3" json:"tenants,omitempty"`
-	HostsKnown    uint32    `protobuf:"varint,10,opt,name=hosts_known,json=hostsKnown,proto3" json:"hosts_known,omitempty"`
-	HostsLive     uint32    `protobuf:"varint,11,opt,name=hosts_live,json=hostsLive,proto3" json:"hosts_live,omitempty"`
-	HostsAtFloor  uint32    `protobuf:"varint,12,opt,name=hosts_at_floor,json=hostsAtFloor,proto3" json:"hosts_at_floor,omitempty"`
-	Hosts         []*Host   `protobuf:"bytes,13,rep,name=hosts,proto3" json:"hosts,omitempty"`
-	AdminTokenIds []string  `protobuf:"bytes,14,rep,name=admin_token_ids,json=adminTokenIds,proto3" json:"admin_token_ids,omitempty"`
+	Leader   string    `protobuf:"bytes,2,opt,name=leader,proto3" json:"leader,omitempty"`
+	Term     uint64    `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
+	Epoch    uint64    `protobuf:"varint,4,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Members  []*Member `protobuf:"bytes,5,rep,name=members,proto3" json:"members,omitempty"`
+	Settings *Settings `protobuf:"bytes,6,opt,name=settings,proto3" json:"settings,omitempty"`
+	Limits   *Limits   `protobuf:"bytes,7,opt,name=limits,proto3" json:"limits,omitempty"`
+	Coflows  *Counts   `protobuf:"bytes,8,opt,name=coflows,proto3" json:"coflows,omitempty"`
+	Tenants  []*Tenant `protobuf:"bytes,9,rep,name=tenants,proto3" json:"tenants,omitempty"`
+	// Not counting those that have expired.
+	HostsKnown    uint32   `protobuf:"varint,10,opt,name=hosts_known,json=hostsKnown,proto3" json:"hosts_known,omitempty"`
+	HostsLive     uint32   `protobuf:"varint,11,opt,name=hosts_live,json=hostsLive,proto3" json:"hosts_live,omitempty"`
+	HostsAtFloor  uint32   `protobuf:"varint,12,opt,name=hosts_at_floor,json=hostsAtFloor,proto3" json:"hosts_at_floor,omitempty"`
+	Hosts         []*Host  `protobuf:"bytes,13,rep,name=hosts,proto3" json:"hosts,omitempty"`
+	AdminTokenIds []string `protobuf:"bytes,14,rep,name=admin_token_ids,json=adminTokenIds,proto3" json:"admin_token_ids,omitempty"`
 	// Only from the leader, to an administrator.
 	Effort        *Effort `protobuf:"bytes,15,opt,name=effort,proto3" json:"effort,omitempty"`
+	HostsExpired  uint32  `protobuf:"varint,16,opt,name=hosts_expired,json=hostsExpired,proto3" json:"hosts_expired,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetStatusResponse) Reset() {
 	*x = GetStatusResponse{}
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[7]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -664,7 +736,7 @@ func (x *GetStatusResponse) String() string {
 func (*GetStatusResponse) ProtoMessage() {}
 
 func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[7]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -677,7 +749,7 @@ func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetStatusResponse) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{7}
+	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *GetStatusResponse) GetMember() string {
@@ -785,6 +857,13 @@ func (x *GetStatusResponse) GetEffort() *Effort {
 	return nil
 }
 
+func (x *GetStatusResponse) GetHostsExpired() uint32 {
+	if x != nil {
+		return x.HostsExpired
+	}
+	return 0
+}
+
 // Effort says how hard the leader works.
 type Effort struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -802,7 +881,7 @@ type Effort struct {
 
 func (x *Effort) Reset() {
 	*x = Effort{}
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[8]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -814,7 +893,7 @@ func (x *Effort) String() string {
 func (*Effort) ProtoMessage() {}
 
 func (x *Effort) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[8]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -827,7 +906,7 @@ func (x *Effort) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Effort.ProtoReflect.Descriptor instead.
 func (*Effort) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{8}
+	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Effort) GetReports() uint64 {
@@ -873,7 +952,7 @@ type GetMemberRequest struct {
 
 func (x *GetMemberRequest) Reset() {
 	*x = GetMemberRequest{}
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[9]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -885,7 +964,7 @@ func (x *GetMemberRequest) String() string {
 func (*GetMemberRequest) ProtoMessage() {}
 
 func (x *GetMemberRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[9]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -898,7 +977,7 @@ func (x *GetMemberRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetMemberRequest.ProtoReflect.Descriptor instead.
 func (*GetMemberRequest) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{9}
+	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{10}
 }
 
 type GetMemberResponse struct {
@@ -910,7 +989,7 @@ type GetMemberResponse struct {
 
 func (x *GetMemberResponse) Reset() {
 	*x = GetMemberResponse{}
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[10]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -922,7 +1001,7 @@ func (x *GetMemberResponse) String() string {
 func (*GetMemberResponse) ProtoMessage() {}
 
 func (x *GetMemberResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[10]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -935,7 +1014,7 @@ func (x *GetMemberResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetMemberResponse.ProtoReflect.Descriptor instead.
 func (*GetMemberResponse) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{10}
+	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *GetMemberResponse) GetMember() *Member {
@@ -955,7 +1034,7 @@ type UpdateSettingsRequest struct {
 
 func (x *UpdateSettingsRequest) Reset() {
 	*x = UpdateSettingsRequest{}
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[11]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -967,7 +1046,7 @@ func (x *UpdateSettingsRequest) String() string {
 func (*UpdateSettingsRequest) ProtoMessage() {}
 
 func (x *UpdateSettingsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[11]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -980,7 +1059,7 @@ func (x *UpdateSettingsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateSettingsRequest.ProtoReflect.Descriptor instead.
 func (*UpdateSettingsRequest) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{11}
+	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *UpdateSettingsRequest) GetSettings() *Settings {
@@ -1007,7 +1086,7 @@ type UpdateSettingsResponse struct {
 
 func (x *UpdateSettingsResponse) Reset() {
 	*x = UpdateSettingsResponse{}
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[12]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1019,7 +1098,7 @@ func (x *UpdateSettingsResponse) String() string {
 func (*UpdateSettingsResponse) ProtoMessage() {}
 
 func (x *UpdateSettingsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[12]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1032,7 +1111,7 @@ func (x *UpdateSettingsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateSettingsResponse.ProtoReflect.Descriptor instead.
 func (*UpdateSettingsResponse) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{12}
+	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *UpdateSettingsResponse) GetSettings() *Settings {
@@ -1063,7 +1142,7 @@ type PutTenantRequest struct {
 
 func (x *PutTenantRequest) Reset() {
 	*x = PutTenantRequest{}
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[13]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1075,7 +1154,7 @@ func (x *PutTenantRequest) String() string {
 func (*PutTenantRequest) ProtoMessage() {}
 
 func (x *PutTenantRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[13]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1088,7 +1167,7 @@ func (x *PutTenantRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutTenantRequest.ProtoReflect.Descriptor instead.
 func (*PutTenantRequest) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{13}
+	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *PutTenantRequest) GetName() string {
@@ -1128,7 +1207,7 @@ type PutTenantResponse struct {
 
 func (x *PutTenantResponse) Reset() {
 	*x = PutTenantResponse{}
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[14]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1140,7 +1219,7 @@ func (x *PutTenantResponse) String() string {
 func (*PutTenantResponse) ProtoMessage() {}
 
 func (x *PutTenantResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[14]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1153,7 +1232,7 @@ func (x *PutTenantResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutTenantResponse.ProtoReflect.Descriptor instead.
 func (*PutTenantResponse) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{14}
+	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *PutTenantResponse) GetTenant() *Tenant {
@@ -1172,7 +1251,7 @@ type RemoveTenantRequest struct {
 
 func (x *RemoveTenantRequest) Reset() {
 	*x = RemoveTenantRequest{}
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[15]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1184,7 +1263,7 @@ func (x *RemoveTenantRequest) String() string {
 func (*RemoveTenantRequest) ProtoMessage() {}
 
 func (x *RemoveTenantRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[15]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1197,7 +1276,7 @@ func (x *RemoveTenantRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveTenantRequest.ProtoReflect.Descriptor instead.
 func (*RemoveTenantRequest) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{15}
+	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *RemoveTenantRequest) GetName() string {
@@ -1215,7 +1294,7 @@ type RemoveTenantResponse struct {
 
 func (x *RemoveTenantResponse) Reset() {
 	*x = RemoveTenantResponse{}
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[16]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1227,7 +1306,7 @@ func (x *RemoveTenantResponse) String() string {
 func (*RemoveTenantResponse) ProtoMessage() {}
 
 func (x *RemoveTenantResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[16]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1240,7 +1319,7 @@ func (x *RemoveTenantResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveTenantResponse.ProtoReflect.Descriptor instead.
 func (*RemoveTenantResponse) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{16}
+	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{17}
 }
 
 // Give either a tenant or admin.
@@ -1254,7 +1333,7 @@ type CreateTokenRequest struct {
 
 func (x *CreateTokenRequest) Reset() {
 	*x = CreateTokenRequest{}
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[17]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1266,7 +1345,7 @@ func (x *CreateTokenRequest) String() string {
 func (*CreateTokenRequest) ProtoMessage() {}
 
 func (x *CreateTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[17]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1279,7 +1358,7 @@ func (x *CreateTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTokenRequest.ProtoReflect.Descriptor instead.
 func (*CreateTokenRequest) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{17}
+	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *CreateTokenRequest) GetTenant() string {
@@ -1307,7 +1386,7 @@ type CreateTokenResponse struct {
 
 func (x *CreateTokenResponse) Reset() {
 	*x = CreateTokenResponse{}
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[18]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1319,7 +1398,7 @@ func (x *CreateTokenResponse) String() string {
 func (*CreateTokenResponse) ProtoMessage() {}
 
 func (x *CreateTokenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[18]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1332,7 +1411,7 @@ func (x *CreateTokenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTokenResponse.ProtoReflect.Descriptor instead.
 func (*CreateTokenResponse) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{18}
+	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *CreateTokenResponse) GetToken() string {
@@ -1358,7 +1437,7 @@ type RevokeTokenRequest struct {
 
 func (x *RevokeTokenRequest) Reset() {
 	*x = RevokeTokenRequest{}
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[19]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1370,7 +1449,7 @@ func (x *RevokeTokenRequest) String() string {
 func (*RevokeTokenRequest) ProtoMessage() {}
 
 func (x *RevokeTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[19]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1383,7 +1462,7 @@ func (x *RevokeTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeTokenRequest.ProtoReflect.Descriptor instead.
 func (*RevokeTokenRequest) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{19}
+	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *RevokeTokenRequest) GetId() string {
@@ -1401,7 +1480,7 @@ type RevokeTokenResponse struct {
 
 func (x *RevokeTokenResponse) Reset() {
 	*x = RevokeTokenResponse{}
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[20]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1413,7 +1492,7 @@ func (x *RevokeTokenResponse) String() string {
 func (*RevokeTokenResponse) ProtoMessage() {}
 
 func (x *RevokeTokenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[20]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1426,7 +1505,7 @@ func (x *RevokeTokenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeTokenResponse.ProtoReflect.Descriptor instead.
 func (*RevokeTokenResponse) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{20}
+	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{21}
 }
 
 type PutHostRequest struct {
@@ -1436,14 +1515,16 @@ type PutHostRequest struct {
 	// 0 to take the agent's word.
 	CapacityMbps *float64 `protobuf:"fixed64,3,opt,name=capacity_mbps,json=capacityMbps,proto3,oneof" json:"capacity_mbps,omitempty"`
 	// While a host drains, registrations that state it are refused, and running coflows go on.
-	Draining      *bool `protobuf:"varint,4,opt,name=draining,proto3,oneof" json:"draining,omitempty"`
+	Draining *bool `protobuf:"varint,4,opt,name=draining,proto3,oneof" json:"draining,omitempty"`
+	// More hosts to update in the same way, all or none. Each must exist, and then no address may be given.
+	MoreNames     []string `protobuf:"bytes,5,rep,name=more_names,json=moreNames,proto3" json:"more_names,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PutHostRequest) Reset() {
 	*x = PutHostRequest{}
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[21]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1455,7 +1536,7 @@ func (x *PutHostRequest) String() string {
 func (*PutHostRequest) ProtoMessage() {}
 
 func (x *PutHostRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[21]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1468,7 +1549,7 @@ func (x *PutHostRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutHostRequest.ProtoReflect.Descriptor instead.
 func (*PutHostRequest) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{21}
+	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *PutHostRequest) GetName() string {
@@ -1499,16 +1580,24 @@ func (x *PutHostRequest) GetDraining() bool {
 	return false
 }
 
+func (x *PutHostRequest) GetMoreNames() []string {
+	if x != nil {
+		return x.MoreNames
+	}
+	return nil
+}
+
 type PutHostResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Host          *Host                  `protobuf:"bytes,1,opt,name=host,proto3" json:"host,omitempty"`
+	MoreHosts     []*Host                `protobuf:"bytes,2,rep,name=more_hosts,json=moreHosts,proto3" json:"more_hosts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PutHostResponse) Reset() {
 	*x = PutHostResponse{}
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[22]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1520,7 +1609,7 @@ func (x *PutHostResponse) String() string {
 func (*PutHostResponse) ProtoMessage() {}
 
 func (x *PutHostResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[22]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1533,7 +1622,7 @@ func (x *PutHostResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutHostResponse.ProtoReflect.Descriptor instead.
 func (*PutHostResponse) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{22}
+	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *PutHostResponse) GetHost() *Host {
@@ -1543,16 +1632,25 @@ func (x *PutHostResponse) GetHost() *Host {
 	return nil
 }
 
+func (x *PutHostResponse) GetMoreHosts() []*Host {
+	if x != nil {
+		return x.MoreHosts
+	}
+	return nil
+}
+
 type RemoveHostRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// More hosts to remove, all or none.
+	MoreNames     []string `protobuf:"bytes,2,rep,name=more_names,json=moreNames,proto3" json:"more_names,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RemoveHostRequest) Reset() {
 	*x = RemoveHostRequest{}
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[23]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1564,7 +1662,7 @@ func (x *RemoveHostRequest) String() string {
 func (*RemoveHostRequest) ProtoMessage() {}
 
 func (x *RemoveHostRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[23]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1577,7 +1675,7 @@ func (x *RemoveHostRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveHostRequest.ProtoReflect.Descriptor instead.
 func (*RemoveHostRequest) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{23}
+	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *RemoveHostRequest) GetName() string {
@@ -1585,6 +1683,13 @@ func (x *RemoveHostRequest) GetName() string {
 		return x.Name
 	}
 	return ""
+}
+
+func (x *RemoveHostRequest) GetMoreNames() []string {
+	if x != nil {
+		return x.MoreNames
+	}
+	return nil
 }
 
 type RemoveHostResponse struct {
@@ -1595,7 +1700,7 @@ type RemoveHostResponse struct {
 
 func (x *RemoveHostResponse) Reset() {
 	*x = RemoveHostResponse{}
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[24]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1607,7 +1712,7 @@ func (x *RemoveHostResponse) String() string {
 func (*RemoveHostResponse) ProtoMessage() {}
 
 func (x *RemoveHostResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[24]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1620,7 +1725,7 @@ func (x *RemoveHostResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveHostResponse.ProtoReflect.Descriptor instead.
 func (*RemoveHostResponse) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{24}
+	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{25}
 }
 
 var File_shufflefair_v1_admin_proto protoreflect.FileDescriptor
@@ -1635,7 +1740,7 @@ const file_shufflefair_v1_admin_proto_rawDesc = "" +
 	"\x05lease\x18\x04 \x01(\v2\x19.google.protobuf.DurationR\x05leaseB\t\n" +
 	"\a_policyB\b\n" +
 	"\x06_sliceB\b\n" +
-	"\x06_scale\"\xfe\x02\n" +
+	"\x06_scale\"\xfa\x03\n" +
 	"\x06Limits\x12\x1b\n" +
 	"\x06active\x18\x01 \x01(\rH\x00R\x06active\x88\x01\x01\x12(\n" +
 	"\rtenant_active\x18\x02 \x01(\rH\x01R\ftenantActive\x88\x01\x01\x12(\n" +
@@ -1644,7 +1749,9 @@ const file_shufflefair_v1_admin_proto_rawDesc = "" +
 	"\tqueue_for\x18\x05 \x01(\v2\x19.google.protobuf.DurationR\bqueueFor\x124\n" +
 	"\bidle_for\x18\x06 \x01(\v2\x19.google.protobuf.DurationR\aidleFor\x128\n" +
 	"\n" +
-	"retain_for\x18\a \x01(\v2\x19.google.protobuf.DurationR\tretainForB\t\n" +
+	"retain_for\x18\a \x01(\v2\x19.google.protobuf.DurationR\tretainFor\x12<\n" +
+	"\fexpire_hosts\x18\b \x01(\v2\x19.google.protobuf.DurationR\vexpireHosts\x12<\n" +
+	"\fremove_hosts\x18\t \x01(\v2\x19.google.protobuf.DurationR\vremoveHostsB\t\n" +
 	"\a_activeB\x10\n" +
 	"\x0e_tenant_activeB\x10\n" +
 	"\x0e_tenant_queuedB\v\n" +
@@ -1662,7 +1769,7 @@ const file_shufflefair_v1_admin_proto_rawDesc = "" +
 	"\n" +
 	"max_queued\x18\x05 \x01(\rR\tmaxQueued\x12\x1b\n" +
 	"\ttoken_ids\x18\x06 \x03(\tR\btokenIds\x120\n" +
-	"\acoflows\x18\a \x01(\v2\x16.shufflefair.v1.CountsR\acoflows\"\xe8\x01\n" +
+	"\acoflows\x18\a \x01(\v2\x16.shufflefair.v1.CountsR\acoflows\"\x82\x02\n" +
 	"\x04Host\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +
@@ -1672,7 +1779,11 @@ const file_shufflefair_v1_admin_proto_rawDesc = "" +
 	"\x04live\x18\x06 \x01(\bR\x04live\x12\x19\n" +
 	"\bat_floor\x18\a \x01(\bR\aatFloor\x12\x18\n" +
 	"\acoflows\x18\b \x01(\rR\acoflows\x12\x18\n" +
-	"\aversion\x18\t \x01(\tR\aversion\"\x9c\x02\n" +
+	"\aversion\x18\t \x01(\tR\aversion\x12\x18\n" +
+	"\aexpired\x18\n" +
+	" \x01(\bR\aexpired\"6\n" +
+	"\bHostList\x12*\n" +
+	"\x05hosts\x18\x01 \x03(\v2\x14.shufflefair.v1.HostR\x05hosts\"\x9c\x02\n" +
 	"\x06Member\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
@@ -1688,7 +1799,7 @@ const file_shufflefair_v1_admin_proto_rawDesc = "" +
 	" \x01(\rR\n" +
 	"hostsHeard\"(\n" +
 	"\x10GetStatusRequest\x12\x14\n" +
-	"\x05hosts\x18\x01 \x01(\bR\x05hosts\"\xd3\x04\n" +
+	"\x05hosts\x18\x01 \x01(\bR\x05hosts\"\xf8\x04\n" +
 	"\x11GetStatusResponse\x12\x16\n" +
 	"\x06member\x18\x01 \x01(\tR\x06member\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x12\n" +
@@ -1707,7 +1818,8 @@ const file_shufflefair_v1_admin_proto_rawDesc = "" +
 	"\x0ehosts_at_floor\x18\f \x01(\rR\fhostsAtFloor\x12*\n" +
 	"\x05hosts\x18\r \x03(\v2\x14.shufflefair.v1.HostR\x05hosts\x12&\n" +
 	"\x0fadmin_token_ids\x18\x0e \x03(\tR\radminTokenIds\x12.\n" +
-	"\x06effort\x18\x0f \x01(\v2\x16.shufflefair.v1.EffortR\x06effort\"\xb8\x01\n" +
+	"\x06effort\x18\x0f \x01(\v2\x16.shufflefair.v1.EffortR\x06effort\x12#\n" +
+	"\rhosts_expired\x18\x10 \x01(\rR\fhostsExpired\"\xb8\x01\n" +
 	"\x06Effort\x12\x18\n" +
 	"\areports\x18\x01 \x01(\x04R\areports\x12\x16\n" +
 	"\x06leases\x18\x02 \x01(\x04R\x06leases\x128\n" +
@@ -1747,20 +1859,26 @@ const file_shufflefair_v1_admin_proto_rawDesc = "" +
 	"\x02id\x18\x02 \x01(\tR\x02id\"$\n" +
 	"\x12RevokeTokenRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\"\x15\n" +
-	"\x13RevokeTokenResponse\"\xb9\x01\n" +
+	"\x13RevokeTokenResponse\"\xd8\x01\n" +
 	"\x0ePutHostRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\aaddress\x18\x02 \x01(\tH\x00R\aaddress\x88\x01\x01\x12(\n" +
 	"\rcapacity_mbps\x18\x03 \x01(\x01H\x01R\fcapacityMbps\x88\x01\x01\x12\x1f\n" +
-	"\bdraining\x18\x04 \x01(\bH\x02R\bdraining\x88\x01\x01B\n" +
+	"\bdraining\x18\x04 \x01(\bH\x02R\bdraining\x88\x01\x01\x12\x1d\n" +
+	"\n" +
+	"more_names\x18\x05 \x03(\tR\tmoreNamesB\n" +
 	"\n" +
 	"\b_addressB\x10\n" +
 	"\x0e_capacity_mbpsB\v\n" +
-	"\t_draining\";\n" +
+	"\t_draining\"p\n" +
 	"\x0fPutHostResponse\x12(\n" +
-	"\x04host\x18\x01 \x01(\v2\x14.shufflefair.v1.HostR\x04host\"'\n" +
+	"\x04host\x18\x01 \x01(\v2\x14.shufflefair.v1.HostR\x04host\x123\n" +
+	"\n" +
+	"more_hosts\x18\x02 \x03(\v2\x14.shufflefair.v1.HostR\tmoreHosts\"F\n" +
 	"\x11RemoveHostRequest\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\"\x14\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
+	"\n" +
+	"more_names\x18\x02 \x03(\tR\tmoreNames\"\x14\n" +
 	"\x12RemoveHostResponse2\x91\x06\n" +
 	"\fAdminService\x12P\n" +
 	"\tGetStatus\x12 .shufflefair.v1.GetStatusRequest\x1a!.shufflefair.v1.GetStatusResponse\x12P\n" +
@@ -1786,79 +1904,84 @@ func file_shufflefair_v1_admin_proto_rawDescGZIP() []byte {
 	return file_shufflefair_v1_admin_proto_rawDescData
 }
 
-var file_shufflefair_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_shufflefair_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_shufflefair_v1_admin_proto_goTypes = []any{
 	(*Settings)(nil),               // 0: shufflefair.v1.Settings
 	(*Limits)(nil),                 // 1: shufflefair.v1.Limits
 	(*Counts)(nil),                 // 2: shufflefair.v1.Counts
 	(*Tenant)(nil),                 // 3: shufflefair.v1.Tenant
 	(*Host)(nil),                   // 4: shufflefair.v1.Host
-	(*Member)(nil),                 // 5: shufflefair.v1.Member
-	(*GetStatusRequest)(nil),       // 6: shufflefair.v1.GetStatusRequest
-	(*GetStatusResponse)(nil),      // 7: shufflefair.v1.GetStatusResponse
-	(*Effort)(nil),                 // 8: shufflefair.v1.Effort
-	(*GetMemberRequest)(nil),       // 9: shufflefair.v1.GetMemberRequest
-	(*GetMemberResponse)(nil),      // 10: shufflefair.v1.GetMemberResponse
-	(*UpdateSettingsRequest)(nil),  // 11: shufflefair.v1.UpdateSettingsRequest
-	(*UpdateSettingsResponse)(nil), // 12: shufflefair.v1.UpdateSettingsResponse
-	(*PutTenantRequest)(nil),       // 13: shufflefair.v1.PutTenantRequest
-	(*PutTenantResponse)(nil),      // 14: shufflefair.v1.PutTenantResponse
-	(*RemoveTenantRequest)(nil),    // 15: shufflefair.v1.RemoveTenantRequest
-	(*RemoveTenantResponse)(nil),   // 16: shufflefair.v1.RemoveTenantResponse
-	(*CreateTokenRequest)(nil),     // 17: shufflefair.v1.CreateTokenRequest
-	(*CreateTokenResponse)(nil),    // 18: shufflefair.v1.CreateTokenResponse
-	(*RevokeTokenRequest)(nil),     // 19: shufflefair.v1.RevokeTokenRequest
-	(*RevokeTokenResponse)(nil),    // 20: shufflefair.v1.RevokeTokenResponse
-	(*PutHostRequest)(nil),         // 21: shufflefair.v1.PutHostRequest
-	(*PutHostResponse)(nil),        // 22: shufflefair.v1.PutHostResponse
-	(*RemoveHostRequest)(nil),      // 23: shufflefair.v1.RemoveHostRequest
-	(*RemoveHostResponse)(nil),     // 24: shufflefair.v1.RemoveHostResponse
-	(*durationpb.Duration)(nil),    // 25: google.protobuf.Duration
+	(*HostList)(nil),               // 5: shufflefair.v1.HostList
+	(*Member)(nil),                 // 6: shufflefair.v1.Member
+	(*GetStatusRequest)(nil),       // 7: shufflefair.v1.GetStatusRequest
+	(*GetStatusResponse)(nil),      // 8: shufflefair.v1.GetStatusResponse
+	(*Effort)(nil),                 // 9: shufflefair.v1.Effort
+	(*GetMemberRequest)(nil),       // 10: shufflefair.v1.GetMemberRequest
+	(*GetMemberResponse)(nil),      // 11: shufflefair.v1.GetMemberResponse
+	(*UpdateSettingsRequest)(nil),  // 12: shufflefair.v1.UpdateSettingsRequest
+	(*UpdateSettingsResponse)(nil), // 13: shufflefair.v1.UpdateSettingsResponse
+	(*PutTenantRequest)(nil),       // 14: shufflefair.v1.PutTenantRequest
+	(*PutTenantResponse)(nil),      // 15: shufflefair.v1.PutTenantResponse
+	(*RemoveTenantRequest)(nil),    // 16: shufflefair.v1.RemoveTenantRequest
+	(*RemoveTenantResponse)(nil),   // 17: shufflefair.v1.RemoveTenantResponse
+	(*CreateTokenRequest)(nil),     // 18: shufflefair.v1.CreateTokenRequest
+	(*CreateTokenResponse)(nil),    // 19: shufflefair.v1.CreateTokenResponse
+	(*RevokeTokenRequest)(nil),     // 20: shufflefair.v1.RevokeTokenRequest
+	(*RevokeTokenResponse)(nil),    // 21: shufflefair.v1.RevokeTokenResponse
+	(*PutHostRequest)(nil),         // 22: shufflefair.v1.PutHostRequest
+	(*PutHostResponse)(nil),        // 23: shufflefair.v1.PutHostResponse
+	(*RemoveHostRequest)(nil),      // 24: shufflefair.v1.RemoveHostRequest
+	(*RemoveHostResponse)(nil),     // 25: shufflefair.v1.RemoveHostResponse
+	(*durationpb.Duration)(nil),    // 26: google.protobuf.Duration
 }
 var file_shufflefair_v1_admin_proto_depIdxs = []int32{
-	25, // 0: shufflefair.v1.Settings.lease:type_name -> google.protobuf.Duration
-	25, // 1: shufflefair.v1.Limits.queue_for:type_name -> google.protobuf.Duration
-	25, // 2: shufflefair.v1.Limits.idle_for:type_name -> google.protobuf.Duration
-	25, // 3: shufflefair.v1.Limits.retain_for:type_name -> google.protobuf.Duration
-	2,  // 4: shufflefair.v1.Tenant.coflows:type_name -> shufflefair.v1.Counts
-	5,  // 5: shufflefair.v1.GetStatusResponse.members:type_name -> shufflefair.v1.Member
-	0,  // 6: shufflefair.v1.GetStatusResponse.settings:type_name -> shufflefair.v1.Settings
-	1,  // 7: shufflefair.v1.GetStatusResponse.limits:type_name -> shufflefair.v1.Limits
-	2,  // 8: shufflefair.v1.GetStatusResponse.coflows:type_name -> shufflefair.v1.Counts
-	3,  // 9: shufflefair.v1.GetStatusResponse.tenants:type_name -> shufflefair.v1.Tenant
-	4,  // 10: shufflefair.v1.GetStatusResponse.hosts:type_name -> shufflefair.v1.Host
-	8,  // 11: shufflefair.v1.GetStatusResponse.effort:type_name -> shufflefair.v1.Effort
-	25, // 12: shufflefair.v1.Effort.report_gap:type_name -> google.protobuf.Duration
-	5,  // 13: shufflefair.v1.GetMemberResponse.member:type_name -> shufflefair.v1.Member
-	0,  // 14: shufflefair.v1.UpdateSettingsRequest.settings:type_name -> shufflefair.v1.Settings
-	1,  // 15: shufflefair.v1.UpdateSettingsRequest.limits:type_name -> shufflefair.v1.Limits
-	0,  // 16: shufflefair.v1.UpdateSettingsResponse.settings:type_name -> shufflefair.v1.Settings
-	1,  // 17: shufflefair.v1.UpdateSettingsResponse.limits:type_name -> shufflefair.v1.Limits
-	3,  // 18: shufflefair.v1.PutTenantResponse.tenant:type_name -> shufflefair.v1.Tenant
-	4,  // 19: shufflefair.v1.PutHostResponse.host:type_name -> shufflefair.v1.Host
-	6,  // 20: shufflefair.v1.AdminService.GetStatus:input_type -> shufflefair.v1.GetStatusRequest
-	9,  // 21: shufflefair.v1.AdminService.GetMember:input_type -> shufflefair.v1.GetMemberRequest
-	11, // 22: shufflefair.v1.AdminService.UpdateSettings:input_type -> shufflefair.v1.UpdateSettingsRequest
-	13, // 23: shufflefair.v1.AdminService.PutTenant:input_type -> shufflefair.v1.PutTenantRequest
-	15, // 24: shufflefair.v1.AdminService.RemoveTenant:input_type -> shufflefair.v1.RemoveTenantRequest
-	17, // 25: shufflefair.v1.AdminService.CreateToken:input_type -> shufflefair.v1.CreateTokenRequest
-	19, // 26: shufflefair.v1.AdminService.RevokeToken:input_type -> shufflefair.v1.RevokeTokenRequest
-	21, // 27: shufflefair.v1.AdminService.PutHost:input_type -> shufflefair.v1.PutHostRequest
-	23, // 28: shufflefair.v1.AdminService.RemoveHost:input_type -> shufflefair.v1.RemoveHostRequest
-	7,  // 29: shufflefair.v1.AdminService.GetStatus:output_type -> shufflefair.v1.GetStatusResponse
-	10, // 30: shufflefair.v1.AdminService.GetMember:output_type -> shufflefair.v1.GetMemberResponse
-	12, // 31: shufflefair.v1.AdminService.UpdateSettings:output_type -> shufflefair.v1.UpdateSettingsResponse
-	14, // 32: shufflefair.v1.AdminService.PutTenant:output_type -> shufflefair.v1.PutTenantResponse
-	16, // 33: shufflefair.v1.AdminService.RemoveTenant:output_type -> shufflefair.v1.RemoveTenantResponse
-	18, // 34: shufflefair.v1.AdminService.CreateToken:output_type -> shufflefair.v1.CreateTokenResponse
-	20, // 35: shufflefair.v1.AdminService.RevokeToken:output_type -> shufflefair.v1.RevokeTokenResponse
-	22, // 36: shufflefair.v1.AdminService.PutHost:output_type -> shufflefair.v1.PutHostResponse
-	24, // 37: shufflefair.v1.AdminService.RemoveHost:output_type -> shufflefair.v1.RemoveHostResponse
-	29, // [29:38] is the sub-list for method output_type
-	20, // [20:29] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	26, // 0: shufflefair.v1.Settings.lease:type_name -> google.protobuf.Duration
+	26, // 1: shufflefair.v1.Limits.queue_for:type_name -> google.protobuf.Duration
+	26, // 2: shufflefair.v1.Limits.idle_for:type_name -> google.protobuf.Duration
+	26, // 3: shufflefair.v1.Limits.retain_for:type_name -> google.protobuf.Duration
+	26, // 4: shufflefair.v1.Limits.expire_hosts:type_name -> google.protobuf.Duration
+	26, // 5: shufflefair.v1.Limits.remove_hosts:type_name -> google.protobuf.Duration
+	2,  // 6: shufflefair.v1.Tenant.coflows:type_name -> shufflefair.v1.Counts
+	4,  // 7: shufflefair.v1.HostList.hosts:type_name -> shufflefair.v1.Host
+	6,  // 8: shufflefair.v1.GetStatusResponse.members:type_name -> shufflefair.v1.Member
+	0,  // 9: shufflefair.v1.GetStatusResponse.settings:type_name -> shufflefair.v1.Settings
+	1,  // 10: shufflefair.v1.GetStatusResponse.limits:type_name -> shufflefair.v1.Limits
+	2,  // 11: shufflefair.v1.GetStatusResponse.coflows:type_name -> shufflefair.v1.Counts
+	3,  // 12: shufflefair.v1.GetStatusResponse.tenants:type_name -> shufflefair.v1.Tenant
+	4,  // 13: shufflefair.v1.GetStatusResponse.hosts:type_name -> shufflefair.v1.Host
+	9,  // 14: shufflefair.v1.GetStatusResponse.effort:type_name -> shufflefair.v1.Effort
+	26, // 15: shufflefair.v1.Effort.report_gap:type_name -> google.protobuf.Duration
+	6,  // 16: shufflefair.v1.GetMemberResponse.member:type_name -> shufflefair.v1.Member
+	0,  // 17: shufflefair.v1.UpdateSettingsRequest.settings:type_name -> shufflefair.v1.Settings
+	1,  // 18: shufflefair.v1.UpdateSettingsRequest.limits:type_name -> shufflefair.v1.Limits
+	0,  // 19: shufflefair.v1.UpdateSettingsResponse.settings:type_name -> shufflefair.v1.Settings
+	1,  // 20: shufflefair.v1.UpdateSettingsResponse.limits:type_name -> shufflefair.v1.Limits
+	3,  // 21: shufflefair.v1.PutTenantResponse.tenant:type_name -> shufflefair.v1.Tenant
+	4,  // 22: shufflefair.v1.PutHostResponse.host:type_name -> shufflefair.v1.Host
+	4,  // 23: shufflefair.v1.PutHostResponse.more_hosts:type_name -> shufflefair.v1.Host
+	7,  // 24: shufflefair.v1.AdminService.GetStatus:input_type -> shufflefair.v1.GetStatusRequest
+	10, // 25: shufflefair.v1.AdminService.GetMember:input_type -> shufflefair.v1.GetMemberRequest
+	12, // 26: shufflefair.v1.AdminService.UpdateSettings:input_type -> shufflefair.v1.UpdateSettingsRequest
+	14, // 27: shufflefair.v1.AdminService.PutTenant:input_type -> shufflefair.v1.PutTenantRequest
+	16, // 28: shufflefair.v1.AdminService.RemoveTenant:input_type -> shufflefair.v1.RemoveTenantRequest
+	18, // 29: shufflefair.v1.AdminService.CreateToken:input_type -> shufflefair.v1.CreateTokenRequest
+	20, // 30: shufflefair.v1.AdminService.RevokeToken:input_type -> shufflefair.v1.RevokeTokenRequest
+	22, // 31: shufflefair.v1.AdminService.PutHost:input_type -> shufflefair.v1.PutHostRequest
+	24, // 32: shufflefair.v1.AdminService.RemoveHost:input_type -> shufflefair.v1.RemoveHostRequest
+	8,  // 33: shufflefair.v1.AdminService.GetStatus:output_type -> shufflefair.v1.GetStatusResponse
+	11, // 34: shufflefair.v1.AdminService.GetMember:output_type -> shufflefair.v1.GetMemberResponse
+	13, // 35: shufflefair.v1.AdminService.UpdateSettings:output_type -> shufflefair.v1.UpdateSettingsResponse
+	15, // 36: shufflefair.v1.AdminService.PutTenant:output_type -> shufflefair.v1.PutTenantResponse
+	17, // 37: shufflefair.v1.AdminService.RemoveTenant:output_type -> shufflefair.v1.RemoveTenantResponse
+	19, // 38: shufflefair.v1.AdminService.CreateToken:output_type -> shufflefair.v1.CreateTokenResponse
+	21, // 39: shufflefair.v1.AdminService.RevokeToken:output_type -> shufflefair.v1.RevokeTokenResponse
+	23, // 40: shufflefair.v1.AdminService.PutHost:output_type -> shufflefair.v1.PutHostResponse
+	25, // 41: shufflefair.v1.AdminService.RemoveHost:output_type -> shufflefair.v1.RemoveHostResponse
+	33, // [33:42] is the sub-list for method output_type
+	24, // [24:33] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_shufflefair_v1_admin_proto_init() }
@@ -1868,15 +1991,15 @@ func file_shufflefair_v1_admin_proto_init() {
 	}
 	file_shufflefair_v1_admin_proto_msgTypes[0].OneofWrappers = []any{}
 	file_shufflefair_v1_admin_proto_msgTypes[1].OneofWrappers = []any{}
-	file_shufflefair_v1_admin_proto_msgTypes[13].OneofWrappers = []any{}
-	file_shufflefair_v1_admin_proto_msgTypes[21].OneofWrappers = []any{}
+	file_shufflefair_v1_admin_proto_msgTypes[14].OneofWrappers = []any{}
+	file_shufflefair_v1_admin_proto_msgTypes[22].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_shufflefair_v1_admin_proto_rawDesc), len(file_shufflefair_v1_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   25,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

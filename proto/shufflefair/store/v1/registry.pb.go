@@ -1218,6 +1218,8 @@ type Limits struct {
 	QueueFor      int64                  `protobuf:"varint,5,opt,name=queue_for,json=queueFor" json:"queue_for,omitempty"`
 	IdleFor       int64                  `protobuf:"varint,6,opt,name=idle_for,json=idleFor" json:"idle_for,omitempty"`
 	RetainFor     int64                  `protobuf:"varint,7,opt,name=retain_for,json=retainFor" json:"retain_for,omitempty"`
+	ExpireHosts   int64                  `protobuf:"varint,8,opt,name=expire_hosts,json=expireHosts" json:"expire_hosts,omitempty"`
+	RemoveHosts   int64                  `protobuf:"varint,9,opt,name=remove_hosts,json=removeHosts" json:"remove_hosts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1297,6 +1299,20 @@ func (x *Limits) GetIdleFor() int64 {
 func (x *Limits) GetRetainFor() int64 {
 	if x != nil {
 		return x.RetainFor
+	}
+	return 0
+}
+
+func (x *Limits) GetExpireHosts() int64 {
+	if x != nil {
+		return x.ExpireHosts
+	}
+	return 0
+}
+
+func (x *Limits) GetRemoveHosts() int64 {
+	if x != nil {
+		return x.RemoveHosts
 	}
 	return 0
 }
@@ -1394,6 +1410,7 @@ type Host struct {
 	Capacity      float64 `protobuf:"fixed64,4,opt,name=capacity" json:"capacity,omitempty"`
 	Draining      bool    `protobuf:"varint,5,opt,name=draining" json:"draining,omitempty"`
 	JoinKey       []byte  `protobuf:"bytes,6,opt,name=join_key,json=joinKey" json:"join_key,omitempty"`
+	ExpiredAt     int64   `protobuf:"varint,7,opt,name=expired_at,json=expiredAt" json:"expired_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1468,6 +1485,13 @@ func (x *Host) GetJoinKey() []byte {
 		return x.JoinKey
 	}
 	return nil
+}
+
+func (x *Host) GetExpiredAt() int64 {
+	if x != nil {
+		return x.ExpiredAt
+	}
+	return 0
 }
 
 type Invitations struct {
@@ -2102,7 +2126,7 @@ const file_shufflefair_store_v1_registry_proto_rawDesc = "" +
 	"\x05slice\x18\x02 \x01(\x01R\x05slice\x12\x14\n" +
 	"\x05scale\x18\x03 \x01(\x01R\x05scale\x12\x14\n" +
 	"\x05lease\x18\x04 \x01(\x03R\x05lease\x12\x18\n" +
-	"\avariant\x18\x05 \x01(\rR\avariant\"\xdd\x01\n" +
+	"\avariant\x18\x05 \x01(\rR\avariant\"\xa3\x02\n" +
 	"\x06Limits\x12\x16\n" +
 	"\x06active\x18\x01 \x01(\x03R\x06active\x12#\n" +
 	"\rtenant_active\x18\x02 \x01(\x03R\ftenantActive\x12#\n" +
@@ -2111,7 +2135,9 @@ const file_shufflefair_store_v1_registry_proto_rawDesc = "" +
 	"\tqueue_for\x18\x05 \x01(\x03R\bqueueFor\x12\x19\n" +
 	"\bidle_for\x18\x06 \x01(\x03R\aidleFor\x12\x1d\n" +
 	"\n" +
-	"retain_for\x18\a \x01(\x03R\tretainFor\"\x9a\x01\n" +
+	"retain_for\x18\a \x01(\x03R\tretainFor\x12!\n" +
+	"\fexpire_hosts\x18\b \x01(\x03R\vexpireHosts\x12!\n" +
+	"\fremove_hosts\x18\t \x01(\x03R\vremoveHosts\"\x9a\x01\n" +
 	"\x06Tenant\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x16\n" +
@@ -2120,14 +2146,16 @@ const file_shufflefair_store_v1_registry_proto_rawDesc = "" +
 	"max_active\x18\x04 \x01(\x03R\tmaxActive\x12\x1d\n" +
 	"\n" +
 	"max_queued\x18\x05 \x01(\x03R\tmaxQueued\x12\x16\n" +
-	"\x06tokens\x18\x06 \x03(\fR\x06tokens\"\x97\x01\n" +
+	"\x06tokens\x18\x06 \x03(\fR\x06tokens\"\xb6\x01\n" +
 	"\x04Host\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x03 \x01(\tR\aaddress\x12\x1a\n" +
 	"\bcapacity\x18\x04 \x01(\x01R\bcapacity\x12\x1a\n" +
 	"\bdraining\x18\x05 \x01(\bR\bdraining\x12\x19\n" +
-	"\bjoin_key\x18\x06 \x01(\fR\ajoinKey\"A\n" +
+	"\bjoin_key\x18\x06 \x01(\fR\ajoinKey\x12\x1d\n" +
+	"\n" +
+	"expired_at\x18\a \x01(\x03R\texpiredAt\"A\n" +
 	"\vInvitations\x122\n" +
 	"\x03all\x18\x01 \x03(\v2 .shufflefair.store.v1.InvitationR\x03all\"P\n" +
 	"\n" +
