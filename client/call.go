@@ -31,11 +31,11 @@ func (c *Client) callNoting(ctx context.Context, procedure string, request, resp
 	if err != nil {
 		return err
 	}
-	headers := []wire.CallHeader{shuttle.Protobuf, {Name: "Authorization", Value: "Bearer " + c.token}}
 	return c.router.persist(ctx, func(to route) error {
 		if to.futile != nil {
 			return to.futile
 		}
+		headers := []wire.CallHeader{shuttle.Protobuf, {Name: "Authorization", Value: "Bearer " + c.token()}}
 		answer, err := to.link.Call(ctx, to.recalled.Done(), wire.Call{Path: procedure, Headers: headers, Body: body})
 		switch {
 		case err != nil:

@@ -23,10 +23,12 @@ var ErrNoCoordinators = errors.New("no coordinators to call: give their API addr
 // Config says which cluster to use, and as whom. A task that has its ticket and only streams needs nothing but Agent.
 type Config struct {
 	Coordinators []string // API addresses, as host:port. One is enough, but all are needed to ride out a failover
-	Token        string   // a tenant's or an administrator's
+	Token        string   // a tenant's or an administrator's, or a JWT of an issuer that the cluster trusts
 	CA           []byte   // the cluster's certificate authority, as PEM
 	Agent        string   // the local agent's socket; only streams need it
 
+	// CurrentToken, if set, replaces Token and is asked at each call, so that the client outlives a token. See TokenFile.
+	CurrentToken func() string
 	// CurrentCA, if set, replaces CA and is asked at each new connection, so that the client outlives a rotation of the authority.
 	CurrentCA func() []byte
 	// Dial, if set, makes the connections to the coordinators.
@@ -36,7 +38,7 @@ type Config struct {
 // A Client calls one cluster with one token.
 type Client struct {
 	router  *router
-	token   string
+	token   func() string
 	agent   string
 	session *stream.Session // nil without an agent
 	derived bool            // the router is another Client's to close
@@ -52,14 +54,17 @@ func New(config Config) (*Client, error) {
 			return nil, fmt.Errorf("coordinator %q: write it as host:port", address)
 		}
 	}
+	if config.CurrentToken == nil {
+		config.CurrentToken = fixed(config.Token)
+	}
 	r, err := newRouter(config)
 	if err != nil {
 		return nil, err
 	}
-	return newClient(r, config.Token, config.Agent), nil
+	return newClient(r, config.CurrentToken, config.Agent), nil
 }
 
-func newClient(r *router, token, agent string) *Client {
+func newClient(r *router, token func() string, agent string) *Client {
 	c := &Client{router: r, token: token, agent: agent}
 	if agent != "" {
 		c.session = stream.NewSession(stream.Unix(agent))
@@ -67,7 +72,7 @@ func newClient(r *router, token, agent string) *Client {
 	return c
 }
 
-func (c *Client) derive(token, agent string) *Client {
+func (c *Client) derive(token func() string, agent string) *Client {
 	d := newClient(c.router, token, agent)
 	d.derived = true
 	return d
@@ -78,7 +83,7 @@ func (c *Client) derive(token, agent string) *Client {
 func (c *Client) OnHost(agentSocket string) *Client { return c.derive(c.token, agentSocket) }
 
 // As returns a client that calls with another token. It shares c's connections like one from OnHost.
-func (c *Client) As(token string) *Client { return c.derive(token, c.agent) }
+func (c *Client) As(token string) *Client { return c.derive(fixed(token), c.agent) }
 
 // Close ends the client's calls and streams.
 func (c *Client) Close() error {

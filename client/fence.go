@@ -62,7 +62,7 @@ func remember(table map[uint64]coflow.Generation, key uint64, g coflow.Generatio
 
 // register asks until it has an answer that no late copy of the request can overturn.
 func (c *Client) register(ctx context.Context, request *apiv1.RegisterRequest) (Coflow, error) {
-	attempts, save := c.router.generations.resume(c.token, request)
+	attempts, save := c.router.generations.resume(c.token(), request)
 	defer save()
 	for {
 		request.Generation = uint64(attempts.Next)

@@ -106,7 +106,7 @@ func (r *router) close() {
 // watch keeps a connection to a member, and the member's view, up to date.
 func (r *router) watch(m *member) {
 	to := route{address: m.address}
-	api := apiv1.NewCoflowServiceClient(bearer{r, r.config.Token}, anywhere)
+	api := apiv1.NewCoflowServiceClient(bearer{r, r.config.CurrentToken}, anywhere)
 	var known *apiv1.Leadership
 	for failures := 0; r.ctx.Err() == nil; {
 		var answer *apiv1.WatchLeaderResponse
@@ -309,12 +309,12 @@ func (r *router) retrying(call connect.UnaryFunc) connect.UnaryFunc {
 // A bearer sends requests with one token to the member that the router chose.
 type bearer struct {
 	router *router
-	token  string
+	token  func() string
 }
 
 func (b bearer) Do(request *http.Request) (*http.Response, error) {
 	request.Header = request.Header.Clone() // a retry writes to the original while the last attempt may still be reading it
-	request.Header.Set("Authorization", "Bearer "+b.token)
+	request.Header.Set("Authorization", "Bearer "+b.token())
 	if to, chosen := request.Context().Value(routeKey{}).(route); chosen {
 		return to.link.RoundTrip(request)
 	}

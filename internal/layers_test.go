@@ -23,7 +23,7 @@ var layers = [][]string{
 	{"internal/metrics"},
 	{"internal/coordinator", "internal/agent", "internal/tunnel", "internal/inplace"},
 	{"client", "internal/web", "internal/explain"},
-	{"internal/replica", "internal/uplink", "internal/shuttle", "internal/stream", "internal/config"},
+	{"internal/replica", "internal/uplink", "internal/shuttle", "internal/issuer", "internal/stream", "internal/config"},
 	{"internal/trust", "internal/sock", "internal/clamp", "internal/door", "internal/budget", "internal/durable", "internal/clock", "internal/version", "proto/shufflefair/v1"},
 	{"internal/survey"},
 	{"internal/registry"},

@@ -38,6 +38,7 @@ code existed, with an ideal fluid model and small prototypes.
 - [Seeing the cluster without slowing it](seeing-it.md)
 - [Floods: a pool, and a floor for each caller](floods.md)
 - [Hosts that come and go](hosts-that-come-and-go.md)
+- [Trusting another's tokens](jwts.md)
 - [Testing what operators and attackers do](operating-it.md)
 
 **Knowing that it works**

@@ -101,11 +101,10 @@ func (c *connection) resolve() (err error) {
 	}
 	c.Token = os.Getenv("SHUFFLEFAIR_TOKEN")
 	if c.tokenFile != "" {
-		text, err := os.ReadFile(c.tokenFile)
-		if err != nil {
+		if c.CurrentToken, err = client.TokenFile(c.tokenFile); err != nil {
 			return badInputf("reading the token: %w", err)
 		}
-		c.Token = strings.TrimSpace(string(text))
+		c.Token = c.CurrentToken()
 	}
 	return nil
 }

@@ -58,9 +58,13 @@ func newTokenCreateCommand() *cobra.Command {
 	request := &apiv1.CreateTokenRequest{}
 	cmd.Flags().StringVar(&request.Tenant, "tenant", "", "the tenant's `name`")
 	cmd.Flags().BoolVar(&request.Admin, "admin", false, "make an administrator's token")
+	validFor := cmd.Flags().Duration("valid-for", 0, "how long the token works; by default, until it is revoked")
 	cmd.MarkFlagsOneRequired("tenant", "admin")
 	cmd.MarkFlagsMutuallyExclusive("tenant", "admin")
 	return adminCommand(cmd, func(ctx context.Context, c *client.Client, _ []string) (proto.Message, func(io.Writer), error) {
+		if *validFor != 0 {
+			request.ValidFor = durationpb.New(*validFor)
+		}
 		answer, err := c.Admin().CreateToken(ctx, request)
 		return answer, func(w io.Writer) { showToken(cmd, w, answer.Token, answer.Id) }, err
 	})

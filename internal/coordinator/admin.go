@@ -123,15 +123,22 @@ func (s adminService) CreateToken(ctx context.Context, request *apiv1.CreateToke
 	if request.Admin == (request.Tenant != "") {
 		return nil, invalid("request: ask for either a tenant's token or an administrator's")
 	}
+	life := request.ValidFor.AsDuration()
+	if request.ValidFor != nil && life < time.Second {
+		return nil, invalid("token: it would be valid for %v: give at least 1s, or no limit", life)
+	}
 	token := trust.NewToken()
 	hash := trust.HashToken(token)
 	_, err := s.steer(ctx, "created token "+hash.ID(), func(old *registry.Setup, change *registry.Configure) error {
+		if life != 0 {
+			change.Expiries = new(append(liveExpiries(old), registry.Expiry{Token: hash, At: time.Now().Add(life).Unix()}))
+		}
 		if request.Admin {
-			change.Admins = append(slices.Clip(old.Admins), hash)
+			change.Admins = append(withoutExpired(old, old.Admins), hash)
 			return nil
 		}
 		t, err := tenantNamed(old, request.Tenant)
-		t.Tokens = append(slices.Clip(t.Tokens), hash)
+		t.Tokens = append(withoutExpired(old, t.Tokens), hash)
 		change.Tenants = []registry.Tenant{t}
 		return err
 	})

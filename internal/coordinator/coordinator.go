@@ -24,6 +24,7 @@ import (
 	"time"
 
 	"github.com/shufflefair/shufflefair/internal/config"
+	"github.com/shufflefair/shufflefair/internal/issuer"
 	"github.com/shufflefair/shufflefair/internal/replica"
 	"github.com/shufflefair/shufflefair/internal/survey"
 	"github.com/shufflefair/shufflefair/internal/trust"
@@ -60,6 +61,7 @@ type Coordinator struct {
 	replica *replica.Replica
 	uplink  *uplink.Server
 	front   *front
+	issuers *issuer.Issuers
 	members *http.Transport // to the other members' fronts
 
 	office atomic.Pointer[office]
@@ -98,6 +100,7 @@ func Start(node *config.Node[config.Coordinator], options Options) (*Coordinator
 	})
 	c.machine = newMachine(c.reconfigured, c.stop)
 	c.members = c.newMemberTransport()
+	c.issuers = issuer.New(c.log)
 	c.front = newFront(c)
 	forRaft, forFront := c.splitMemberPort(listeners[2])
 
@@ -111,6 +114,7 @@ func Start(node *config.Node[config.Coordinator], options Options) (*Coordinator
 		return nil, err
 	}
 	close(c.opened)
+	c.running.Go(func() { c.issuers.Run(c.ctx) })
 	c.running.Go(func() { c.uplink.Serve(c.ctx, listeners[1]) })
 	c.running.Go(func() { c.front.serve(listeners[0], forFront) })
 	c.log.Info("coordinator started", "api", node.Self.ListenAPI, "agents", node.Self.ListenAgents, "raft", node.Self.ListenRaft)
@@ -120,6 +124,7 @@ func Start(node *config.Node[config.Coordinator], options Options) (*Coordinator
 // reconfigured is called by the registry, and so under its lock.
 func (c *Coordinator) reconfigured() {
 	c.uplink.DirectoryChanged()
+	c.issuers.Set(c.Setup().Issuers)
 	c.front.resize(len(c.Setup().Hosts))
 }
 

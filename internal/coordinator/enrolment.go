@@ -52,13 +52,18 @@ func (s enrolmentService) ListTokens(ctx context.Context, _ *apiv1.ListTokensReq
 		return nil, err
 	}
 	setup, answer := s.Setup(), &apiv1.ListTokensResponse{}
-	for _, id := range tokenIDs(setup.Admins) {
-		answer.Tokens = append(answer.Tokens, &apiv1.Token{Id: id, Kind: "admin"})
-	}
-	for _, t := range setup.Tenants {
-		for _, id := range tokenIDs(t.Tokens) {
-			answer.Tokens = append(answer.Tokens, &apiv1.Token{Id: id, Kind: "tenant", Name: t.Name})
+	list := func(kind, name string, tokens []registry.TokenHash) {
+		for _, hash := range withoutExpired(setup, tokens) {
+			shown := &apiv1.Token{Id: trust.TokenHash(hash).ID(), Kind: kind, Name: name}
+			if at := setup.ExpiryOf(hash); at != 0 {
+				shown.Expires = timestamppb.New(time.Unix(at, 0))
+			}
+			answer.Tokens = append(answer.Tokens, shown)
 		}
+	}
+	list("admin", "", setup.Admins)
+	for _, t := range setup.Tenants {
+		list("tenant", t.Name, t.Tokens)
 	}
 	for _, i := range unexpired(setup) {
 		answer.Tokens = append(answer.Tokens, &apiv1.Token{

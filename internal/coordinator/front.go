@@ -201,22 +201,6 @@ func bearerToken(authorization string) string {
 	return strings.TrimSpace(strings.TrimPrefix(authorization, "Bearer"))
 }
 
-// authenticate says whose token this is, as far as this member knows.
-func (c *Coordinator) authenticate(token string) (registry.Caller, error) {
-	if token == "" {
-		return registry.Caller{}, connect.NewError(connect.CodeUnauthenticated, errNoToken)
-	}
-	hash := trust.HashToken(token)
-	by, known := c.Setup().Caller(hash)
-	if !known && c.node.Trust.IsRescueToken(hash) {
-		return registry.Caller{Admin: true}, nil
-	}
-	if !known {
-		return by, connect.NewError(connect.CodeUnauthenticated, errBadToken)
-	}
-	return by, nil
-}
-
 // atLeader has the leader answer callers with a token.
 func (f *front) atLeader(h, otherwise http.Handler) http.Handler {
 	return f.route(func(w http.ResponseWriter, r *http.Request, t *term) { f.answer(w, r, h, t) }, otherwise)
@@ -270,9 +254,7 @@ func (f *front) awaitLeader(r *http.Request) (*term, string, <-chan struct{}) {
 func (f *front) answer(w http.ResponseWriter, r *http.Request, h http.Handler, t *term) {
 	by, err := f.authenticate(tokenOf(r))
 	if err != nil {
-		if err = f.replica.Confirm(r.Context()); err == nil { // a deposed leader would not know a new token
-			by, err = f.authenticate(tokenOf(r))
-		}
+		by, err = f.authenticateAfresh(r.Context(), tokenOf(r), err)
 	}
 	if err != nil {
 		f.fail(w, r, err)

@@ -1,6 +1,7 @@
 package registry
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
@@ -34,6 +35,14 @@ func encodeConfigure(c Configure) *storev1.Configure {
 			return &storev1.AddedMember{Name: m.Name, Agents: m.Agents}
 		})}
 	}
+	if c.Expiries != nil {
+		out.Expiries = &storev1.Expiries{All: each(*c.Expiries, func(e Expiry) *storev1.Expiry {
+			return &storev1.Expiry{Token: encodeToken(e.Token), At: e.At}
+		})}
+	}
+	if c.Issuers != nil {
+		out.Issuers = &storev1.Issuers{All: each(*c.Issuers, encodeIssuer)}
+	}
 	return out
 }
 
@@ -62,6 +71,12 @@ func (d *decoder) configure(in *storev1.Configure) Configure {
 	if in.Added != nil {
 		c.Added = new(each(in.Added.All, func(m *storev1.AddedMember) Member { return Member{Name: m.Name, Agents: m.Agents} }))
 	}
+	if in.Expiries != nil {
+		c.Expiries = new(each(in.Expiries.All, func(e *storev1.Expiry) Expiry { return Expiry{Token: d.token(e.Token), At: e.At} }))
+	}
+	if in.Issuers != nil {
+		c.Issuers = new(each(in.Issuers.All, decodeIssuer))
+	}
 	return c
 }
 
@@ -69,6 +84,7 @@ func encodeSetup(s *Setup) *storev1.Configure {
 	return encodeConfigure(Configure{
 		Revision: s.Revision, Epoch: s.Epoch, Settings: &s.Settings, Limits: &s.Limits, Admins: s.Admins, Invited: &s.Invited, Added: &s.Added,
 		Tenants: s.Tenants, Hosts: s.Hosts, RemoveTenants: s.FormerTenants, RemoveHosts: s.FormerHosts,
+		Expiries: &s.Expiries, Issuers: &s.Issuers,
 	})
 }
 
@@ -80,6 +96,7 @@ func (d *decoder) setup(in *storev1.Configure) *Setup {
 	return &Setup{
 		Revision: c.Revision, Epoch: c.Epoch, Settings: *c.Settings, Limits: *c.Limits, Admins: c.Admins, Invited: *c.Invited, Added: *c.Added,
 		Tenants: c.Tenants, Hosts: c.Hosts, FormerTenants: c.RemoveTenants, FormerHosts: c.RemoveHosts,
+		Expiries: *cmp.Or(c.Expiries, new([]Expiry)), Issuers: *cmp.Or(c.Issuers, new([]Issuer)),
 	}
 }
 
@@ -117,4 +134,16 @@ func (d *decoder) host(h *storev1.Host) Host {
 		ID: coflow.Host(h.Id), Name: h.Name, Address: h.Address, Capacity: coflow.Rate(h.Capacity), Draining: h.Draining, JoinKey: d.token(h.JoinKey),
 		ExpiredAt: coflow.Time(h.ExpiredAt),
 	}
+}
+
+func encodeIssuer(i Issuer) *storev1.Issuer {
+	return &storev1.Issuer{Name: i.Name, Url: i.URL, Audience: i.Audience, Ca: i.CA, Keys: i.Keys, Rules: each(i.Rules, func(r Rule) *storev1.Rule {
+		return &storev1.Rule{Claim: r.Claim, Value: r.Value, Tenant: uint32(r.As.Tenant), Admin: r.As.Admin}
+	})}
+}
+
+func decodeIssuer(i *storev1.Issuer) Issuer {
+	return Issuer{Name: i.Name, URL: i.Url, Audience: i.Audience, CA: i.Ca, Keys: i.Keys, Rules: each(i.Rules, func(r *storev1.Rule) Rule {
+		return Rule{Claim: r.Claim, Value: r.Value, As: Caller{Tenant: coflow.Tenant(r.Tenant), Admin: r.Admin}}
+	})}
 }

@@ -60,6 +60,8 @@ type Setup struct {
 	Hosts    []Host   // sorted by ID
 	Invited  []Invitation
 	Added    []Member
+	Expiries []Expiry
+	Issuers  []Issuer
 
 	// The IDs of those that were removed. They are never used again, since tickets and certificates still name them.
 	FormerTenants []coflow.Tenant
@@ -68,6 +70,7 @@ type Setup struct {
 	// Derived by index.
 	weight      float64 // of all tenants
 	callers     map[TokenHash]Caller
+	expiries    map[TokenHash]int64
 	tenantNames map[string]int
 	hostNames   map[string]int
 }
@@ -125,6 +128,8 @@ type Configure struct {
 	Admins   []TokenHash
 	Invited  *[]Invitation
 	Added    *[]Member
+	Expiries *[]Expiry
+	Issuers  *[]Issuer
 
 	Tenants       []Tenant // added, or replaced by ID
 	Hosts         []Host   // likewise
@@ -172,6 +177,8 @@ func (s *Setup) with(c Configure) (*Setup, error) {
 	next.Epoch = max(s.Epoch, c.Epoch)
 	next.Settings, next.Limits = *cmp.Or(c.Settings, &s.Settings), *cmp.Or(c.Limits, &s.Limits)
 	next.Invited, next.Added = *cmp.Or(c.Invited, &s.Invited), *cmp.Or(c.Added, &s.Added)
+	next.Expiries = *cmp.Or(c.Expiries, &s.Expiries)
+	next.Issuers = *cmp.Or(c.Issuers, &s.Issuers)
 	if len(c.Admins) > 0 {
 		next.Admins = c.Admins
 	}
@@ -205,7 +212,7 @@ func (s *Setup) index() error {
 			s.callers[token] = Caller{Tenant: t.ID}
 		}
 	}
-	return nil
+	return s.indexIdentity()
 }
 
 func (l Limits) validate() error {

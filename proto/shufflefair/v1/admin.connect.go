@@ -50,6 +50,14 @@ const (
 	// AdminServiceRevokeTokenProcedure is the fully-qualified name of the AdminService's RevokeToken
 	// RPC.
 	AdminServiceRevokeTokenProcedure = "/shufflefair.v1.AdminService/RevokeToken"
+	// AdminServicePutIssuerProcedure is the fully-qualified name of the AdminService's PutIssuer RPC.
+	AdminServicePutIssuerProcedure = "/shufflefair.v1.AdminService/PutIssuer"
+	// AdminServiceRemoveIssuerProcedure is the fully-qualified name of the AdminService's RemoveIssuer
+	// RPC.
+	AdminServiceRemoveIssuerProcedure = "/shufflefair.v1.AdminService/RemoveIssuer"
+	// AdminServiceListIssuersProcedure is the fully-qualified name of the AdminService's ListIssuers
+	// RPC.
+	AdminServiceListIssuersProcedure = "/shufflefair.v1.AdminService/ListIssuers"
 	// AdminServicePutHostProcedure is the fully-qualified name of the AdminService's PutHost RPC.
 	AdminServicePutHostProcedure = "/shufflefair.v1.AdminService/PutHost"
 	// AdminServiceRemoveHostProcedure is the fully-qualified name of the AdminService's RemoveHost RPC.
@@ -71,6 +79,10 @@ type AdminServiceClient interface {
 	// CreateToken shows the token once. Only its hash is kept.
 	CreateToken(context.Context, *CreateTokenRequest) (*CreateTokenResponse, error)
 	RevokeToken(context.Context, *RevokeTokenRequest) (*RevokeTokenResponse, error)
+	// PutIssuer adds an issuer of JWTs, or replaces the one of that name whole. It is refused if the keys cannot be had.
+	PutIssuer(context.Context, *PutIssuerRequest) (*PutIssuerResponse, error)
+	RemoveIssuer(context.Context, *RemoveIssuerRequest) (*RemoveIssuerResponse, error)
+	ListIssuers(context.Context, *ListIssuersRequest) (*ListIssuersResponse, error)
 	// PutHost adds a host, or updates the one of that name.
 	PutHost(context.Context, *PutHostRequest) (*PutHostResponse, error)
 	RemoveHost(context.Context, *RemoveHostRequest) (*RemoveHostResponse, error)
@@ -129,6 +141,24 @@ func NewAdminServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			connect.WithSchema(adminServiceMethods.ByName("RevokeToken")),
 			connect.WithClientOptions(opts...),
 		),
+		putIssuer: connect.NewClient[PutIssuerRequest, PutIssuerResponse](
+			httpClient,
+			baseURL+AdminServicePutIssuerProcedure,
+			connect.WithSchema(adminServiceMethods.ByName("PutIssuer")),
+			connect.WithClientOptions(opts...),
+		),
+		removeIssuer: connect.NewClient[RemoveIssuerRequest, RemoveIssuerResponse](
+			httpClient,
+			baseURL+AdminServiceRemoveIssuerProcedure,
+			connect.WithSchema(adminServiceMethods.ByName("RemoveIssuer")),
+			connect.WithClientOptions(opts...),
+		),
+		listIssuers: connect.NewClient[ListIssuersRequest, ListIssuersResponse](
+			httpClient,
+			baseURL+AdminServiceListIssuersProcedure,
+			connect.WithSchema(adminServiceMethods.ByName("ListIssuers")),
+			connect.WithClientOptions(opts...),
+		),
 		putHost: connect.NewClient[PutHostRequest, PutHostResponse](
 			httpClient,
 			baseURL+AdminServicePutHostProcedure,
@@ -153,6 +183,9 @@ type adminServiceClient struct {
 	removeTenant   *connect.Client[RemoveTenantRequest, RemoveTenantResponse]
 	createToken    *connect.Client[CreateTokenRequest, CreateTokenResponse]
 	revokeToken    *connect.Client[RevokeTokenRequest, RevokeTokenResponse]
+	putIssuer      *connect.Client[PutIssuerRequest, PutIssuerResponse]
+	removeIssuer   *connect.Client[RemoveIssuerRequest, RemoveIssuerResponse]
+	listIssuers    *connect.Client[ListIssuersRequest, ListIssuersResponse]
 	putHost        *connect.Client[PutHostRequest, PutHostResponse]
 	removeHost     *connect.Client[RemoveHostRequest, RemoveHostResponse]
 }
@@ -220,6 +253,33 @@ func (c *adminServiceClient) RevokeToken(ctx context.Context, req *RevokeTokenRe
 	return nil, err
 }
 
+// PutIssuer calls shufflefair.v1.AdminService.PutIssuer.
+func (c *adminServiceClient) PutIssuer(ctx context.Context, req *PutIssuerRequest) (*PutIssuerResponse, error) {
+	response, err := c.putIssuer.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// RemoveIssuer calls shufflefair.v1.AdminService.RemoveIssuer.
+func (c *adminServiceClient) RemoveIssuer(ctx context.Context, req *RemoveIssuerRequest) (*RemoveIssuerResponse, error) {
+	response, err := c.removeIssuer.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// ListIssuers calls shufflefair.v1.AdminService.ListIssuers.
+func (c *adminServiceClient) ListIssuers(ctx context.Context, req *ListIssuersRequest) (*ListIssuersResponse, error) {
+	response, err := c.listIssuers.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // PutHost calls shufflefair.v1.AdminService.PutHost.
 func (c *adminServiceClient) PutHost(ctx context.Context, req *PutHostRequest) (*PutHostResponse, error) {
 	response, err := c.putHost.CallUnary(ctx, connect.NewRequest(req))
@@ -253,6 +313,10 @@ type AdminServiceHandler interface {
 	// CreateToken shows the token once. Only its hash is kept.
 	CreateToken(context.Context, *CreateTokenRequest) (*CreateTokenResponse, error)
 	RevokeToken(context.Context, *RevokeTokenRequest) (*RevokeTokenResponse, error)
+	// PutIssuer adds an issuer of JWTs, or replaces the one of that name whole. It is refused if the keys cannot be had.
+	PutIssuer(context.Context, *PutIssuerRequest) (*PutIssuerResponse, error)
+	RemoveIssuer(context.Context, *RemoveIssuerRequest) (*RemoveIssuerResponse, error)
+	ListIssuers(context.Context, *ListIssuersRequest) (*ListIssuersResponse, error)
 	// PutHost adds a host, or updates the one of that name.
 	PutHost(context.Context, *PutHostRequest) (*PutHostResponse, error)
 	RemoveHost(context.Context, *RemoveHostRequest) (*RemoveHostResponse, error)
@@ -307,6 +371,24 @@ func NewAdminServiceHandler(svc AdminServiceHandler, opts ...connect.HandlerOpti
 		connect.WithSchema(adminServiceMethods.ByName("RevokeToken")),
 		connect.WithHandlerOptions(opts...),
 	)
+	adminServicePutIssuerHandler := connect.NewUnaryHandlerSimple(
+		AdminServicePutIssuerProcedure,
+		svc.PutIssuer,
+		connect.WithSchema(adminServiceMethods.ByName("PutIssuer")),
+		connect.WithHandlerOptions(opts...),
+	)
+	adminServiceRemoveIssuerHandler := connect.NewUnaryHandlerSimple(
+		AdminServiceRemoveIssuerProcedure,
+		svc.RemoveIssuer,
+		connect.WithSchema(adminServiceMethods.ByName("RemoveIssuer")),
+		connect.WithHandlerOptions(opts...),
+	)
+	adminServiceListIssuersHandler := connect.NewUnaryHandlerSimple(
+		AdminServiceListIssuersProcedure,
+		svc.ListIssuers,
+		connect.WithSchema(adminServiceMethods.ByName("ListIssuers")),
+		connect.WithHandlerOptions(opts...),
+	)
 	adminServicePutHostHandler := connect.NewUnaryHandlerSimple(
 		AdminServicePutHostProcedure,
 		svc.PutHost,
@@ -335,6 +417,12 @@ func NewAdminServiceHandler(svc AdminServiceHandler, opts ...connect.HandlerOpti
 			adminServiceCreateTokenHandler.ServeHTTP(w, r)
 		case AdminServiceRevokeTokenProcedure:
 			adminServiceRevokeTokenHandler.ServeHTTP(w, r)
+		case AdminServicePutIssuerProcedure:
+			adminServicePutIssuerHandler.ServeHTTP(w, r)
+		case AdminServiceRemoveIssuerProcedure:
+			adminServiceRemoveIssuerHandler.ServeHTTP(w, r)
+		case AdminServiceListIssuersProcedure:
+			adminServiceListIssuersHandler.ServeHTTP(w, r)
 		case AdminServicePutHostProcedure:
 			adminServicePutHostHandler.ServeHTTP(w, r)
 		case AdminServiceRemoveHostProcedure:
@@ -374,6 +462,18 @@ func (UnimplementedAdminServiceHandler) CreateToken(context.Context, *CreateToke
 
 func (UnimplementedAdminServiceHandler) RevokeToken(context.Context, *RevokeTokenRequest) (*RevokeTokenResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("shufflefair.v1.AdminService.RevokeToken is not implemented"))
+}
+
+func (UnimplementedAdminServiceHandler) PutIssuer(context.Context, *PutIssuerRequest) (*PutIssuerResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("shufflefair.v1.AdminService.PutIssuer is not implemented"))
+}
+
+func (UnimplementedAdminServiceHandler) RemoveIssuer(context.Context, *RemoveIssuerRequest) (*RemoveIssuerResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("shufflefair.v1.AdminService.RemoveIssuer is not implemented"))
+}
+
+func (UnimplementedAdminServiceHandler) ListIssuers(context.Context, *ListIssuersRequest) (*ListIssuersResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("shufflefair.v1.AdminService.ListIssuers is not implemented"))
 }
 
 func (UnimplementedAdminServiceHandler) PutHost(context.Context, *PutHostRequest) (*PutHostResponse, error) {

@@ -1324,9 +1324,11 @@ func (*RemoveTenantResponse) Descriptor() ([]byte, []int) {
 
 // Give either a tenant or admin.
 type CreateTokenRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Tenant        string                 `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
-	Admin         bool                   `protobuf:"varint,2,opt,name=admin,proto3" json:"admin,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Tenant string                 `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	Admin  bool                   `protobuf:"varint,2,opt,name=admin,proto3" json:"admin,omitempty"`
+	// If unset, the token lasts until it is revoked.
+	ValidFor      *durationpb.Duration `protobuf:"bytes,3,opt,name=valid_for,json=validFor,proto3" json:"valid_for,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1373,6 +1375,13 @@ func (x *CreateTokenRequest) GetAdmin() bool {
 		return x.Admin
 	}
 	return false
+}
+
+func (x *CreateTokenRequest) GetValidFor() *durationpb.Duration {
+	if x != nil {
+		return x.ValidFor
+	}
+	return nil
 }
 
 type CreateTokenResponse struct {
@@ -1508,6 +1517,414 @@ func (*RevokeTokenResponse) Descriptor() ([]byte, []int) {
 	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{21}
 }
 
+// An Issuer is an OpenID Connect provider or a Kubernetes cluster, whose JWTs may be sent in place of tokens.
+type Issuer struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// As its tokens' iss claim has it.
+	Url string `protobuf:"bytes,2,opt,name=url,proto3" json:"url,omitempty"`
+	// What a token's aud claim must include.
+	Audience string `protobuf:"bytes,3,opt,name=audience,proto3" json:"audience,omitempty"`
+	// PEM that vouches for the server at url, if the coordinators' systems do not.
+	Ca string `protobuf:"bytes,4,opt,name=ca,proto3" json:"ca,omitempty"`
+	// A JSON Web Key Set, if the keys are not to be fetched from url.
+	Keys string `protobuf:"bytes,5,opt,name=keys,proto3" json:"keys,omitempty"`
+	// The first that matches says who the caller is.
+	Rules         []*Rule `protobuf:"bytes,6,rep,name=rules,proto3" json:"rules,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Issuer) Reset() {
+	*x = Issuer{}
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Issuer) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Issuer) ProtoMessage() {}
+
+func (x *Issuer) ProtoReflect() protoreflect.Message {
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Issuer.ProtoReflect.Descriptor instead.
+func (*Issuer) Descriptor() ([]byte, []int) {
+	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *Issuer) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Issuer) GetUrl() string {
+	if x != nil {
+		return x.Url
+	}
+	return ""
+}
+
+func (x *Issuer) GetAudience() string {
+	if x != nil {
+		return x.Audience
+	}
+	return ""
+}
+
+func (x *Issuer) GetCa() string {
+	if x != nil {
+		return x.Ca
+	}
+	return ""
+}
+
+func (x *Issuer) GetKeys() string {
+	if x != nil {
+		return x.Keys
+	}
+	return ""
+}
+
+func (x *Issuer) GetRules() []*Rule {
+	if x != nil {
+		return x.Rules
+	}
+	return nil
+}
+
+// A Rule admits, as either a tenant or an administrator, the JWTs whose claim has or includes a value.
+type Rule struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Claim string                 `protobuf:"bytes,1,opt,name=claim,proto3" json:"claim,omitempty"`
+	// A final * stands for any text.
+	Value         string `protobuf:"bytes,2,opt,name=value,proto3" json:"value,omitempty"`
+	Tenant        string `protobuf:"bytes,3,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	Admin         bool   `protobuf:"varint,4,opt,name=admin,proto3" json:"admin,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Rule) Reset() {
+	*x = Rule{}
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Rule) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Rule) ProtoMessage() {}
+
+func (x *Rule) ProtoReflect() protoreflect.Message {
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Rule.ProtoReflect.Descriptor instead.
+func (*Rule) Descriptor() ([]byte, []int) {
+	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *Rule) GetClaim() string {
+	if x != nil {
+		return x.Claim
+	}
+	return ""
+}
+
+func (x *Rule) GetValue() string {
+	if x != nil {
+		return x.Value
+	}
+	return ""
+}
+
+func (x *Rule) GetTenant() string {
+	if x != nil {
+		return x.Tenant
+	}
+	return ""
+}
+
+func (x *Rule) GetAdmin() bool {
+	if x != nil {
+		return x.Admin
+	}
+	return false
+}
+
+type PutIssuerRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Issuer        *Issuer                `protobuf:"bytes,1,opt,name=issuer,proto3" json:"issuer,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PutIssuerRequest) Reset() {
+	*x = PutIssuerRequest{}
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PutIssuerRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PutIssuerRequest) ProtoMessage() {}
+
+func (x *PutIssuerRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PutIssuerRequest.ProtoReflect.Descriptor instead.
+func (*PutIssuerRequest) Descriptor() ([]byte, []int) {
+	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *PutIssuerRequest) GetIssuer() *Issuer {
+	if x != nil {
+		return x.Issuer
+	}
+	return nil
+}
+
+type PutIssuerResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Issuer        *Issuer                `protobuf:"bytes,1,opt,name=issuer,proto3" json:"issuer,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PutIssuerResponse) Reset() {
+	*x = PutIssuerResponse{}
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PutIssuerResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PutIssuerResponse) ProtoMessage() {}
+
+func (x *PutIssuerResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PutIssuerResponse.ProtoReflect.Descriptor instead.
+func (*PutIssuerResponse) Descriptor() ([]byte, []int) {
+	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{25}
+}
+
+func (x *PutIssuerResponse) GetIssuer() *Issuer {
+	if x != nil {
+		return x.Issuer
+	}
+	return nil
+}
+
+type RemoveIssuerRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RemoveIssuerRequest) Reset() {
+	*x = RemoveIssuerRequest{}
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[26]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RemoveIssuerRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RemoveIssuerRequest) ProtoMessage() {}
+
+func (x *RemoveIssuerRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[26]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RemoveIssuerRequest.ProtoReflect.Descriptor instead.
+func (*RemoveIssuerRequest) Descriptor() ([]byte, []int) {
+	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{26}
+}
+
+func (x *RemoveIssuerRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+type RemoveIssuerResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RemoveIssuerResponse) Reset() {
+	*x = RemoveIssuerResponse{}
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[27]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RemoveIssuerResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RemoveIssuerResponse) ProtoMessage() {}
+
+func (x *RemoveIssuerResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[27]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RemoveIssuerResponse.ProtoReflect.Descriptor instead.
+func (*RemoveIssuerResponse) Descriptor() ([]byte, []int) {
+	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{27}
+}
+
+type ListIssuersRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListIssuersRequest) Reset() {
+	*x = ListIssuersRequest{}
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[28]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListIssuersRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListIssuersRequest) ProtoMessage() {}
+
+func (x *ListIssuersRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[28]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListIssuersRequest.ProtoReflect.Descriptor instead.
+func (*ListIssuersRequest) Descriptor() ([]byte, []int) {
+	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{28}
+}
+
+type ListIssuersResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Issuers       []*Issuer              `protobuf:"bytes,1,rep,name=issuers,proto3" json:"issuers,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListIssuersResponse) Reset() {
+	*x = ListIssuersResponse{}
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[29]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListIssuersResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListIssuersResponse) ProtoMessage() {}
+
+func (x *ListIssuersResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[29]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListIssuersResponse.ProtoReflect.Descriptor instead.
+func (*ListIssuersResponse) Descriptor() ([]byte, []int) {
+	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{29}
+}
+
+func (x *ListIssuersResponse) GetIssuers() []*Issuer {
+	if x != nil {
+		return x.Issuers
+	}
+	return nil
+}
+
 type PutHostRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Name    string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -1524,7 +1941,7 @@ type PutHostRequest struct {
 
 func (x *PutHostRequest) Reset() {
 	*x = PutHostRequest{}
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[22]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1536,7 +1953,7 @@ func (x *PutHostRequest) String() string {
 func (*PutHostRequest) ProtoMessage() {}
 
 func (x *PutHostRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[22]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1549,7 +1966,7 @@ func (x *PutHostRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutHostRequest.ProtoReflect.Descriptor instead.
 func (*PutHostRequest) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{22}
+	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *PutHostRequest) GetName() string {
@@ -1597,7 +2014,7 @@ type PutHostResponse struct {
 
 func (x *PutHostResponse) Reset() {
 	*x = PutHostResponse{}
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[23]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1609,7 +2026,7 @@ func (x *PutHostResponse) String() string {
 func (*PutHostResponse) ProtoMessage() {}
 
 func (x *PutHostResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[23]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1622,7 +2039,7 @@ func (x *PutHostResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutHostResponse.ProtoReflect.Descriptor instead.
 func (*PutHostResponse) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{23}
+	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *PutHostResponse) GetHost() *Host {
@@ -1650,7 +2067,7 @@ type RemoveHostRequest struct {
 
 func (x *RemoveHostRequest) Reset() {
 	*x = RemoveHostRequest{}
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[24]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1662,7 +2079,7 @@ func (x *RemoveHostRequest) String() string {
 func (*RemoveHostRequest) ProtoMessage() {}
 
 func (x *RemoveHostRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[24]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1675,7 +2092,7 @@ func (x *RemoveHostRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveHostRequest.ProtoReflect.Descriptor instead.
 func (*RemoveHostRequest) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{24}
+	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *RemoveHostRequest) GetName() string {
@@ -1700,7 +2117,7 @@ type RemoveHostResponse struct {
 
 func (x *RemoveHostResponse) Reset() {
 	*x = RemoveHostResponse{}
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[25]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1712,7 +2129,7 @@ func (x *RemoveHostResponse) String() string {
 func (*RemoveHostResponse) ProtoMessage() {}
 
 func (x *RemoveHostResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[25]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1725,7 +2142,7 @@ func (x *RemoveHostResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveHostResponse.ProtoReflect.Descriptor instead.
 func (*RemoveHostResponse) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{25}
+	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{33}
 }
 
 var File_shufflefair_v1_admin_proto protoreflect.FileDescriptor
@@ -1850,16 +2267,39 @@ const file_shufflefair_v1_admin_proto_rawDesc = "" +
 	"\x06tenant\x18\x01 \x01(\v2\x16.shufflefair.v1.TenantR\x06tenant\")\n" +
 	"\x13RemoveTenantRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\"\x16\n" +
-	"\x14RemoveTenantResponse\"B\n" +
+	"\x14RemoveTenantResponse\"z\n" +
 	"\x12CreateTokenRequest\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x14\n" +
-	"\x05admin\x18\x02 \x01(\bR\x05admin\";\n" +
+	"\x05admin\x18\x02 \x01(\bR\x05admin\x126\n" +
+	"\tvalid_for\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\bvalidFor\";\n" +
 	"\x13CreateTokenResponse\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\"$\n" +
 	"\x12RevokeTokenRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\"\x15\n" +
-	"\x13RevokeTokenResponse\"\xd8\x01\n" +
+	"\x13RevokeTokenResponse\"\x9a\x01\n" +
+	"\x06Issuer\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x10\n" +
+	"\x03url\x18\x02 \x01(\tR\x03url\x12\x1a\n" +
+	"\baudience\x18\x03 \x01(\tR\baudience\x12\x0e\n" +
+	"\x02ca\x18\x04 \x01(\tR\x02ca\x12\x12\n" +
+	"\x04keys\x18\x05 \x01(\tR\x04keys\x12*\n" +
+	"\x05rules\x18\x06 \x03(\v2\x14.shufflefair.v1.RuleR\x05rules\"`\n" +
+	"\x04Rule\x12\x14\n" +
+	"\x05claim\x18\x01 \x01(\tR\x05claim\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value\x12\x16\n" +
+	"\x06tenant\x18\x03 \x01(\tR\x06tenant\x12\x14\n" +
+	"\x05admin\x18\x04 \x01(\bR\x05admin\"B\n" +
+	"\x10PutIssuerRequest\x12.\n" +
+	"\x06issuer\x18\x01 \x01(\v2\x16.shufflefair.v1.IssuerR\x06issuer\"C\n" +
+	"\x11PutIssuerResponse\x12.\n" +
+	"\x06issuer\x18\x01 \x01(\v2\x16.shufflefair.v1.IssuerR\x06issuer\")\n" +
+	"\x13RemoveIssuerRequest\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\"\x16\n" +
+	"\x14RemoveIssuerResponse\"\x14\n" +
+	"\x12ListIssuersRequest\"G\n" +
+	"\x13ListIssuersResponse\x120\n" +
+	"\aissuers\x18\x01 \x03(\v2\x16.shufflefair.v1.IssuerR\aissuers\"\xd8\x01\n" +
 	"\x0ePutHostRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\aaddress\x18\x02 \x01(\tH\x00R\aaddress\x88\x01\x01\x12(\n" +
@@ -1879,7 +2319,7 @@ const file_shufflefair_v1_admin_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
 	"more_names\x18\x02 \x03(\tR\tmoreNames\"\x14\n" +
-	"\x12RemoveHostResponse2\x91\x06\n" +
+	"\x12RemoveHostResponse2\x96\b\n" +
 	"\fAdminService\x12P\n" +
 	"\tGetStatus\x12 .shufflefair.v1.GetStatusRequest\x1a!.shufflefair.v1.GetStatusResponse\x12P\n" +
 	"\tGetMember\x12 .shufflefair.v1.GetMemberRequest\x1a!.shufflefair.v1.GetMemberResponse\x12_\n" +
@@ -1887,7 +2327,10 @@ const file_shufflefair_v1_admin_proto_rawDesc = "" +
 	"\tPutTenant\x12 .shufflefair.v1.PutTenantRequest\x1a!.shufflefair.v1.PutTenantResponse\x12Y\n" +
 	"\fRemoveTenant\x12#.shufflefair.v1.RemoveTenantRequest\x1a$.shufflefair.v1.RemoveTenantResponse\x12V\n" +
 	"\vCreateToken\x12\".shufflefair.v1.CreateTokenRequest\x1a#.shufflefair.v1.CreateTokenResponse\x12V\n" +
-	"\vRevokeToken\x12\".shufflefair.v1.RevokeTokenRequest\x1a#.shufflefair.v1.RevokeTokenResponse\x12J\n" +
+	"\vRevokeToken\x12\".shufflefair.v1.RevokeTokenRequest\x1a#.shufflefair.v1.RevokeTokenResponse\x12P\n" +
+	"\tPutIssuer\x12 .shufflefair.v1.PutIssuerRequest\x1a!.shufflefair.v1.PutIssuerResponse\x12Y\n" +
+	"\fRemoveIssuer\x12#.shufflefair.v1.RemoveIssuerRequest\x1a$.shufflefair.v1.RemoveIssuerResponse\x12V\n" +
+	"\vListIssuers\x12\".shufflefair.v1.ListIssuersRequest\x1a#.shufflefair.v1.ListIssuersResponse\x12J\n" +
 	"\aPutHost\x12\x1e.shufflefair.v1.PutHostRequest\x1a\x1f.shufflefair.v1.PutHostResponse\x12S\n" +
 	"\n" +
 	"RemoveHost\x12!.shufflefair.v1.RemoveHostRequest\x1a\".shufflefair.v1.RemoveHostResponseB?Z=github.com/shufflefair/shufflefair/proto/shufflefair/v1;apiv1b\x06proto3"
@@ -1904,7 +2347,7 @@ func file_shufflefair_v1_admin_proto_rawDescGZIP() []byte {
 	return file_shufflefair_v1_admin_proto_rawDescData
 }
 
-var file_shufflefair_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_shufflefair_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
 var file_shufflefair_v1_admin_proto_goTypes = []any{
 	(*Settings)(nil),               // 0: shufflefair.v1.Settings
 	(*Limits)(nil),                 // 1: shufflefair.v1.Limits
@@ -1928,19 +2371,27 @@ var file_shufflefair_v1_admin_proto_goTypes = []any{
 	(*CreateTokenResponse)(nil),    // 19: shufflefair.v1.CreateTokenResponse
 	(*RevokeTokenRequest)(nil),     // 20: shufflefair.v1.RevokeTokenRequest
 	(*RevokeTokenResponse)(nil),    // 21: shufflefair.v1.RevokeTokenResponse
-	(*PutHostRequest)(nil),         // 22: shufflefair.v1.PutHostRequest
-	(*PutHostResponse)(nil),        // 23: shufflefair.v1.PutHostResponse
-	(*RemoveHostRequest)(nil),      // 24: shufflefair.v1.RemoveHostRequest
-	(*RemoveHostResponse)(nil),     // 25: shufflefair.v1.RemoveHostResponse
-	(*durationpb.Duration)(nil),    // 26: google.protobuf.Duration
+	(*Issuer)(nil),                 // 22: shufflefair.v1.Issuer
+	(*Rule)(nil),                   // 23: shufflefair.v1.Rule
+	(*PutIssuerRequest)(nil),       // 24: shufflefair.v1.PutIssuerRequest
+	(*PutIssuerResponse)(nil),      // 25: shufflefair.v1.PutIssuerResponse
+	(*RemoveIssuerRequest)(nil),    // 26: shufflefair.v1.RemoveIssuerRequest
+	(*RemoveIssuerResponse)(nil),   // 27: shufflefair.v1.RemoveIssuerResponse
+	(*ListIssuersRequest)(nil),     // 28: shufflefair.v1.ListIssuersRequest
+	(*ListIssuersResponse)(nil),    // 29: shufflefair.v1.ListIssuersResponse
+	(*PutHostRequest)(nil),         // 30: shufflefair.v1.PutHostRequest
+	(*PutHostResponse)(nil),        // 31: shufflefair.v1.PutHostResponse
+	(*RemoveHostRequest)(nil),      // 32: shufflefair.v1.RemoveHostRequest
+	(*RemoveHostResponse)(nil),     // 33: shufflefair.v1.RemoveHostResponse
+	(*durationpb.Duration)(nil),    // 34: google.protobuf.Duration
 }
 var file_shufflefair_v1_admin_proto_depIdxs = []int32{
-	26, // 0: shufflefair.v1.Settings.lease:type_name -> google.protobuf.Duration
-	26, // 1: shufflefair.v1.Limits.queue_for:type_name -> google.protobuf.Duration
-	26, // 2: shufflefair.v1.Limits.idle_for:type_name -> google.protobuf.Duration
-	26, // 3: shufflefair.v1.Limits.retain_for:type_name -> google.protobuf.Duration
-	26, // 4: shufflefair.v1.Limits.expire_hosts:type_name -> google.protobuf.Duration
-	26, // 5: shufflefair.v1.Limits.remove_hosts:type_name -> google.protobuf.Duration
+	34, // 0: shufflefair.v1.Settings.lease:type_name -> google.protobuf.Duration
+	34, // 1: shufflefair.v1.Limits.queue_for:type_name -> google.protobuf.Duration
+	34, // 2: shufflefair.v1.Limits.idle_for:type_name -> google.protobuf.Duration
+	34, // 3: shufflefair.v1.Limits.retain_for:type_name -> google.protobuf.Duration
+	34, // 4: shufflefair.v1.Limits.expire_hosts:type_name -> google.protobuf.Duration
+	34, // 5: shufflefair.v1.Limits.remove_hosts:type_name -> google.protobuf.Duration
 	2,  // 6: shufflefair.v1.Tenant.coflows:type_name -> shufflefair.v1.Counts
 	4,  // 7: shufflefair.v1.HostList.hosts:type_name -> shufflefair.v1.Host
 	6,  // 8: shufflefair.v1.GetStatusResponse.members:type_name -> shufflefair.v1.Member
@@ -1950,38 +2401,49 @@ var file_shufflefair_v1_admin_proto_depIdxs = []int32{
 	3,  // 12: shufflefair.v1.GetStatusResponse.tenants:type_name -> shufflefair.v1.Tenant
 	4,  // 13: shufflefair.v1.GetStatusResponse.hosts:type_name -> shufflefair.v1.Host
 	9,  // 14: shufflefair.v1.GetStatusResponse.effort:type_name -> shufflefair.v1.Effort
-	26, // 15: shufflefair.v1.Effort.report_gap:type_name -> google.protobuf.Duration
+	34, // 15: shufflefair.v1.Effort.report_gap:type_name -> google.protobuf.Duration
 	6,  // 16: shufflefair.v1.GetMemberResponse.member:type_name -> shufflefair.v1.Member
 	0,  // 17: shufflefair.v1.UpdateSettingsRequest.settings:type_name -> shufflefair.v1.Settings
 	1,  // 18: shufflefair.v1.UpdateSettingsRequest.limits:type_name -> shufflefair.v1.Limits
 	0,  // 19: shufflefair.v1.UpdateSettingsResponse.settings:type_name -> shufflefair.v1.Settings
 	1,  // 20: shufflefair.v1.UpdateSettingsResponse.limits:type_name -> shufflefair.v1.Limits
 	3,  // 21: shufflefair.v1.PutTenantResponse.tenant:type_name -> shufflefair.v1.Tenant
-	4,  // 22: shufflefair.v1.PutHostResponse.host:type_name -> shufflefair.v1.Host
-	4,  // 23: shufflefair.v1.PutHostResponse.more_hosts:type_name -> shufflefair.v1.Host
-	7,  // 24: shufflefair.v1.AdminService.GetStatus:input_type -> shufflefair.v1.GetStatusRequest
-	10, // 25: shufflefair.v1.AdminService.GetMember:input_type -> shufflefair.v1.GetMemberRequest
-	12, // 26: shufflefair.v1.AdminService.UpdateSettings:input_type -> shufflefair.v1.UpdateSettingsRequest
-	14, // 27: shufflefair.v1.AdminService.PutTenant:input_type -> shufflefair.v1.PutTenantRequest
-	16, // 28: shufflefair.v1.AdminService.RemoveTenant:input_type -> shufflefair.v1.RemoveTenantRequest
-	18, // 29: shufflefair.v1.AdminService.CreateToken:input_type -> shufflefair.v1.CreateTokenRequest
-	20, // 30: shufflefair.v1.AdminService.RevokeToken:input_type -> shufflefair.v1.RevokeTokenRequest
-	22, // 31: shufflefair.v1.AdminService.PutHost:input_type -> shufflefair.v1.PutHostRequest
-	24, // 32: shufflefair.v1.AdminService.RemoveHost:input_type -> shufflefair.v1.RemoveHostRequest
-	8,  // 33: shufflefair.v1.AdminService.GetStatus:output_type -> shufflefair.v1.GetStatusResponse
-	11, // 34: shufflefair.v1.AdminService.GetMember:output_type -> shufflefair.v1.GetMemberResponse
-	13, // 35: shufflefair.v1.AdminService.UpdateSettings:output_type -> shufflefair.v1.UpdateSettingsResponse
-	15, // 36: shufflefair.v1.AdminService.PutTenant:output_type -> shufflefair.v1.PutTenantResponse
-	17, // 37: shufflefair.v1.AdminService.RemoveTenant:output_type -> shufflefair.v1.RemoveTenantResponse
-	19, // 38: shufflefair.v1.AdminService.CreateToken:output_type -> shufflefair.v1.CreateTokenResponse
-	21, // 39: shufflefair.v1.AdminService.RevokeToken:output_type -> shufflefair.v1.RevokeTokenResponse
-	23, // 40: shufflefair.v1.AdminService.PutHost:output_type -> shufflefair.v1.PutHostResponse
-	25, // 41: shufflefair.v1.AdminService.RemoveHost:output_type -> shufflefair.v1.RemoveHostResponse
-	33, // [33:42] is the sub-list for method output_type
-	24, // [24:33] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	34, // 22: shufflefair.v1.CreateTokenRequest.valid_for:type_name -> google.protobuf.Duration
+	23, // 23: shufflefair.v1.Issuer.rules:type_name -> shufflefair.v1.Rule
+	22, // 24: shufflefair.v1.PutIssuerRequest.issuer:type_name -> shufflefair.v1.Issuer
+	22, // 25: shufflefair.v1.PutIssuerResponse.issuer:type_name -> shufflefair.v1.Issuer
+	22, // 26: shufflefair.v1.ListIssuersResponse.issuers:type_name -> shufflefair.v1.Issuer
+	4,  // 27: shufflefair.v1.PutHostResponse.host:type_name -> shufflefair.v1.Host
+	4,  // 28: shufflefair.v1.PutHostResponse.more_hosts:type_name -> shufflefair.v1.Host
+	7,  // 29: shufflefair.v1.AdminService.GetStatus:input_type -> shufflefair.v1.GetStatusRequest
+	10, // 30: shufflefair.v1.AdminService.GetMember:input_type -> shufflefair.v1.GetMemberRequest
+	12, // 31: shufflefair.v1.AdminService.UpdateSettings:input_type -> shufflefair.v1.UpdateSettingsRequest
+	14, // 32: shufflefair.v1.AdminService.PutTenant:input_type -> shufflefair.v1.PutTenantRequest
+	16, // 33: shufflefair.v1.AdminService.RemoveTenant:input_type -> shufflefair.v1.RemoveTenantRequest
+	18, // 34: shufflefair.v1.AdminService.CreateToken:input_type -> shufflefair.v1.CreateTokenRequest
+	20, // 35: shufflefair.v1.AdminService.RevokeToken:input_type -> shufflefair.v1.RevokeTokenRequest
+	24, // 36: shufflefair.v1.AdminService.PutIssuer:input_type -> shufflefair.v1.PutIssuerRequest
+	26, // 37: shufflefair.v1.AdminService.RemoveIssuer:input_type -> shufflefair.v1.RemoveIssuerRequest
+	28, // 38: shufflefair.v1.AdminService.ListIssuers:input_type -> shufflefair.v1.ListIssuersRequest
+	30, // 39: shufflefair.v1.AdminService.PutHost:input_type -> shufflefair.v1.PutHostRequest
+	32, // 40: shufflefair.v1.AdminService.RemoveHost:input_type -> shufflefair.v1.RemoveHostRequest
+	8,  // 41: shufflefair.v1.AdminService.GetStatus:output_type -> shufflefair.v1.GetStatusResponse
+	11, // 42: shufflefair.v1.AdminService.GetMember:output_type -> shufflefair.v1.GetMemberResponse
+	13, // 43: shufflefair.v1.AdminService.UpdateSettings:output_type -> shufflefair.v1.UpdateSettingsResponse
+	15, // 44: shufflefair.v1.AdminService.PutTenant:output_type -> shufflefair.v1.PutTenantResponse
+	17, // 45: shufflefair.v1.AdminService.RemoveTenant:output_type -> shufflefair.v1.RemoveTenantResponse
+	19, // 46: shufflefair.v1.AdminService.CreateToken:output_type -> shufflefair.v1.CreateTokenResponse
+	21, // 47: shufflefair.v1.AdminService.RevokeToken:output_type -> shufflefair.v1.RevokeTokenResponse
+	25, // 48: shufflefair.v1.AdminService.PutIssuer:output_type -> shufflefair.v1.PutIssuerResponse
+	27, // 49: shufflefair.v1.AdminService.RemoveIssuer:output_type -> shufflefair.v1.RemoveIssuerResponse
+	29, // 50: shufflefair.v1.AdminService.ListIssuers:output_type -> shufflefair.v1.ListIssuersResponse
+	31, // 51: shufflefair.v1.AdminService.PutHost:output_type -> shufflefair.v1.PutHostResponse
+	33, // 52: shufflefair.v1.AdminService.RemoveHost:output_type -> shufflefair.v1.RemoveHostResponse
+	41, // [41:53] is the sub-list for method output_type
+	29, // [29:41] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_shufflefair_v1_admin_proto_init() }
@@ -1992,14 +2454,14 @@ func file_shufflefair_v1_admin_proto_init() {
 	file_shufflefair_v1_admin_proto_msgTypes[0].OneofWrappers = []any{}
 	file_shufflefair_v1_admin_proto_msgTypes[1].OneofWrappers = []any{}
 	file_shufflefair_v1_admin_proto_msgTypes[14].OneofWrappers = []any{}
-	file_shufflefair_v1_admin_proto_msgTypes[22].OneofWrappers = []any{}
+	file_shufflefair_v1_admin_proto_msgTypes[30].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_shufflefair_v1_admin_proto_rawDesc), len(file_shufflefair_v1_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   26,
+			NumMessages:   34,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

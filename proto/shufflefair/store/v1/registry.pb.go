@@ -1022,6 +1022,8 @@ type Configure struct {
 	Hosts         []*Host                `protobuf:"bytes,9,rep,name=hosts" json:"hosts,omitempty"`
 	RemoveTenants []uint32               `protobuf:"varint,10,rep,packed,name=remove_tenants,json=removeTenants" json:"remove_tenants,omitempty"`
 	RemoveHosts   []uint32               `protobuf:"varint,11,rep,packed,name=remove_hosts,json=removeHosts" json:"remove_hosts,omitempty"`
+	Expiries      *Expiries              `protobuf:"bytes,12,opt,name=expiries" json:"expiries,omitempty"`
+	Issuers       *Issuers               `protobuf:"bytes,13,opt,name=issuers" json:"issuers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1129,6 +1131,20 @@ func (x *Configure) GetRemoveTenants() []uint32 {
 func (x *Configure) GetRemoveHosts() []uint32 {
 	if x != nil {
 		return x.RemoveHosts
+	}
+	return nil
+}
+
+func (x *Configure) GetExpiries() *Expiries {
+	if x != nil {
+		return x.Expiries
+	}
+	return nil
+}
+
+func (x *Configure) GetIssuers() *Issuers {
+	if x != nil {
+		return x.Issuers
 	}
 	return nil
 }
@@ -1599,6 +1615,299 @@ func (x *Invitation) GetExpires() int64 {
 	return 0
 }
 
+type Expiries struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	All           []*Expiry              `protobuf:"bytes,1,rep,name=all" json:"all,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Expiries) Reset() {
+	*x = Expiries{}
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Expiries) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Expiries) ProtoMessage() {}
+
+func (x *Expiries) ProtoReflect() protoreflect.Message {
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Expiries.ProtoReflect.Descriptor instead.
+func (*Expiries) Descriptor() ([]byte, []int) {
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *Expiries) GetAll() []*Expiry {
+	if x != nil {
+		return x.All
+	}
+	return nil
+}
+
+type Expiry struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Token []byte                 `protobuf:"bytes,1,opt,name=token" json:"token,omitempty"`
+	// In Unix seconds.
+	At            int64 `protobuf:"varint,2,opt,name=at" json:"at,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Expiry) Reset() {
+	*x = Expiry{}
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Expiry) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Expiry) ProtoMessage() {}
+
+func (x *Expiry) ProtoReflect() protoreflect.Message {
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Expiry.ProtoReflect.Descriptor instead.
+func (*Expiry) Descriptor() ([]byte, []int) {
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *Expiry) GetToken() []byte {
+	if x != nil {
+		return x.Token
+	}
+	return nil
+}
+
+func (x *Expiry) GetAt() int64 {
+	if x != nil {
+		return x.At
+	}
+	return 0
+}
+
+type Issuers struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	All           []*Issuer              `protobuf:"bytes,1,rep,name=all" json:"all,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Issuers) Reset() {
+	*x = Issuers{}
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Issuers) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Issuers) ProtoMessage() {}
+
+func (x *Issuers) ProtoReflect() protoreflect.Message {
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Issuers.ProtoReflect.Descriptor instead.
+func (*Issuers) Descriptor() ([]byte, []int) {
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *Issuers) GetAll() []*Issuer {
+	if x != nil {
+		return x.All
+	}
+	return nil
+}
+
+type Issuer struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name" json:"name,omitempty"`
+	Url           string                 `protobuf:"bytes,2,opt,name=url" json:"url,omitempty"`
+	Audience      string                 `protobuf:"bytes,3,opt,name=audience" json:"audience,omitempty"`
+	Ca            string                 `protobuf:"bytes,4,opt,name=ca" json:"ca,omitempty"`
+	Keys          string                 `protobuf:"bytes,5,opt,name=keys" json:"keys,omitempty"`
+	Rules         []*Rule                `protobuf:"bytes,6,rep,name=rules" json:"rules,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Issuer) Reset() {
+	*x = Issuer{}
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Issuer) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Issuer) ProtoMessage() {}
+
+func (x *Issuer) ProtoReflect() protoreflect.Message {
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Issuer.ProtoReflect.Descriptor instead.
+func (*Issuer) Descriptor() ([]byte, []int) {
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *Issuer) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Issuer) GetUrl() string {
+	if x != nil {
+		return x.Url
+	}
+	return ""
+}
+
+func (x *Issuer) GetAudience() string {
+	if x != nil {
+		return x.Audience
+	}
+	return ""
+}
+
+func (x *Issuer) GetCa() string {
+	if x != nil {
+		return x.Ca
+	}
+	return ""
+}
+
+func (x *Issuer) GetKeys() string {
+	if x != nil {
+		return x.Keys
+	}
+	return ""
+}
+
+func (x *Issuer) GetRules() []*Rule {
+	if x != nil {
+		return x.Rules
+	}
+	return nil
+}
+
+type Rule struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Claim         string                 `protobuf:"bytes,1,opt,name=claim" json:"claim,omitempty"`
+	Value         string                 `protobuf:"bytes,2,opt,name=value" json:"value,omitempty"`
+	Tenant        uint32                 `protobuf:"varint,3,opt,name=tenant" json:"tenant,omitempty"`
+	Admin         bool                   `protobuf:"varint,4,opt,name=admin" json:"admin,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Rule) Reset() {
+	*x = Rule{}
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Rule) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Rule) ProtoMessage() {}
+
+func (x *Rule) ProtoReflect() protoreflect.Message {
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Rule.ProtoReflect.Descriptor instead.
+func (*Rule) Descriptor() ([]byte, []int) {
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{25}
+}
+
+func (x *Rule) GetClaim() string {
+	if x != nil {
+		return x.Claim
+	}
+	return ""
+}
+
+func (x *Rule) GetValue() string {
+	if x != nil {
+		return x.Value
+	}
+	return ""
+}
+
+func (x *Rule) GetTenant() uint32 {
+	if x != nil {
+		return x.Tenant
+	}
+	return 0
+}
+
+func (x *Rule) GetAdmin() bool {
+	if x != nil {
+		return x.Admin
+	}
+	return false
+}
+
 type AddedMembers struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	All           []*AddedMember         `protobuf:"bytes,1,rep,name=all" json:"all,omitempty"`
@@ -1608,7 +1917,7 @@ type AddedMembers struct {
 
 func (x *AddedMembers) Reset() {
 	*x = AddedMembers{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[21]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1620,7 +1929,7 @@ func (x *AddedMembers) String() string {
 func (*AddedMembers) ProtoMessage() {}
 
 func (x *AddedMembers) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[21]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1633,7 +1942,7 @@ func (x *AddedMembers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddedMembers.ProtoReflect.Descriptor instead.
 func (*AddedMembers) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{21}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *AddedMembers) GetAll() []*AddedMember {
@@ -1653,7 +1962,7 @@ type AddedMember struct {
 
 func (x *AddedMember) Reset() {
 	*x = AddedMember{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[22]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1665,7 +1974,7 @@ func (x *AddedMember) String() string {
 func (*AddedMember) ProtoMessage() {}
 
 func (x *AddedMember) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[22]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1678,7 +1987,7 @@ func (x *AddedMember) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddedMember.ProtoReflect.Descriptor instead.
 func (*AddedMember) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{22}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *AddedMember) GetName() string {
@@ -1712,7 +2021,7 @@ type Registry struct {
 
 func (x *Registry) Reset() {
 	*x = Registry{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[23]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1724,7 +2033,7 @@ func (x *Registry) String() string {
 func (*Registry) ProtoMessage() {}
 
 func (x *Registry) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[23]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1737,7 +2046,7 @@ func (x *Registry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Registry.ProtoReflect.Descriptor instead.
 func (*Registry) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{23}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Registry) GetSetup() *Configure {
@@ -1816,7 +2125,7 @@ type Coflow struct {
 
 func (x *Coflow) Reset() {
 	*x = Coflow{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[24]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1828,7 +2137,7 @@ func (x *Coflow) String() string {
 func (*Coflow) ProtoMessage() {}
 
 func (x *Coflow) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[24]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1841,7 +2150,7 @@ func (x *Coflow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Coflow.ProtoReflect.Descriptor instead.
 func (*Coflow) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{24}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Coflow) GetId() uint64 {
@@ -1975,7 +2284,7 @@ type Unfinished struct {
 
 func (x *Unfinished) Reset() {
 	*x = Unfinished{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[25]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1987,7 +2296,7 @@ func (x *Unfinished) String() string {
 func (*Unfinished) ProtoMessage() {}
 
 func (x *Unfinished) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[25]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2000,7 +2309,7 @@ func (x *Unfinished) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unfinished.ProtoReflect.Descriptor instead.
 func (*Unfinished) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{25}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Unfinished) GetHosts() []uint32 {
@@ -2107,7 +2416,7 @@ const file_shufflefair_store_v1_registry_proto_rawDesc = "" +
 	"\x04flow\x18\x01 \x01(\x04R\x04flow\x12\x14\n" +
 	"\x05begun\x18\x02 \x01(\rR\x05begun\x12\x12\n" +
 	"\x04over\x18\x03 \x01(\rR\x04over\"\b\n" +
-	"\x06Expire\"\xf2\x03\n" +
+	"\x06Expire\"\xe7\x04\n" +
 	"\tConfigure\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12:\n" +
@@ -2120,7 +2429,9 @@ const file_shufflefair_store_v1_registry_proto_rawDesc = "" +
 	"\x05hosts\x18\t \x03(\v2\x1a.shufflefair.store.v1.HostR\x05hosts\x12%\n" +
 	"\x0eremove_tenants\x18\n" +
 	" \x03(\rR\rremoveTenants\x12!\n" +
-	"\fremove_hosts\x18\v \x03(\rR\vremoveHosts\"~\n" +
+	"\fremove_hosts\x18\v \x03(\rR\vremoveHosts\x12:\n" +
+	"\bexpiries\x18\f \x01(\v2\x1e.shufflefair.store.v1.ExpiriesR\bexpiries\x127\n" +
+	"\aissuers\x18\r \x01(\v2\x1d.shufflefair.store.v1.IssuersR\aissuers\"~\n" +
 	"\bSettings\x12\x16\n" +
 	"\x06policy\x18\x01 \x01(\rR\x06policy\x12\x14\n" +
 	"\x05slice\x18\x02 \x01(\x01R\x05slice\x12\x14\n" +
@@ -2162,7 +2473,26 @@ const file_shufflefair_store_v1_registry_proto_rawDesc = "" +
 	"Invitation\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\fR\x05token\x12\x12\n" +
 	"\x04host\x18\x02 \x01(\tR\x04host\x12\x18\n" +
-	"\aexpires\x18\x03 \x01(\x03R\aexpires\"C\n" +
+	"\aexpires\x18\x03 \x01(\x03R\aexpires\":\n" +
+	"\bExpiries\x12.\n" +
+	"\x03all\x18\x01 \x03(\v2\x1c.shufflefair.store.v1.ExpiryR\x03all\".\n" +
+	"\x06Expiry\x12\x14\n" +
+	"\x05token\x18\x01 \x01(\fR\x05token\x12\x0e\n" +
+	"\x02at\x18\x02 \x01(\x03R\x02at\"9\n" +
+	"\aIssuers\x12.\n" +
+	"\x03all\x18\x01 \x03(\v2\x1c.shufflefair.store.v1.IssuerR\x03all\"\xa0\x01\n" +
+	"\x06Issuer\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x10\n" +
+	"\x03url\x18\x02 \x01(\tR\x03url\x12\x1a\n" +
+	"\baudience\x18\x03 \x01(\tR\baudience\x12\x0e\n" +
+	"\x02ca\x18\x04 \x01(\tR\x02ca\x12\x12\n" +
+	"\x04keys\x18\x05 \x01(\tR\x04keys\x120\n" +
+	"\x05rules\x18\x06 \x03(\v2\x1a.shufflefair.store.v1.RuleR\x05rules\"`\n" +
+	"\x04Rule\x12\x14\n" +
+	"\x05claim\x18\x01 \x01(\tR\x05claim\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value\x12\x16\n" +
+	"\x06tenant\x18\x03 \x01(\rR\x06tenant\x12\x14\n" +
+	"\x05admin\x18\x04 \x01(\bR\x05admin\"C\n" +
 	"\fAddedMembers\x123\n" +
 	"\x03all\x18\x01 \x03(\v2!.shufflefair.store.v1.AddedMemberR\x03all\"9\n" +
 	"\vAddedMember\x12\x12\n" +
@@ -2218,7 +2548,7 @@ func file_shufflefair_store_v1_registry_proto_rawDescGZIP() []byte {
 	return file_shufflefair_store_v1_registry_proto_rawDescData
 }
 
-var file_shufflefair_store_v1_registry_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_shufflefair_store_v1_registry_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
 var file_shufflefair_store_v1_registry_proto_goTypes = []any{
 	(*Command)(nil),      // 0: shufflefair.store.v1.Command
 	(*Register)(nil),     // 1: shufflefair.store.v1.Register
@@ -2241,11 +2571,16 @@ var file_shufflefair_store_v1_registry_proto_goTypes = []any{
 	(*Host)(nil),         // 18: shufflefair.store.v1.Host
 	(*Invitations)(nil),  // 19: shufflefair.store.v1.Invitations
 	(*Invitation)(nil),   // 20: shufflefair.store.v1.Invitation
-	(*AddedMembers)(nil), // 21: shufflefair.store.v1.AddedMembers
-	(*AddedMember)(nil),  // 22: shufflefair.store.v1.AddedMember
-	(*Registry)(nil),     // 23: shufflefair.store.v1.Registry
-	(*Coflow)(nil),       // 24: shufflefair.store.v1.Coflow
-	(*Unfinished)(nil),   // 25: shufflefair.store.v1.Unfinished
+	(*Expiries)(nil),     // 21: shufflefair.store.v1.Expiries
+	(*Expiry)(nil),       // 22: shufflefair.store.v1.Expiry
+	(*Issuers)(nil),      // 23: shufflefair.store.v1.Issuers
+	(*Issuer)(nil),       // 24: shufflefair.store.v1.Issuer
+	(*Rule)(nil),         // 25: shufflefair.store.v1.Rule
+	(*AddedMembers)(nil), // 26: shufflefair.store.v1.AddedMembers
+	(*AddedMember)(nil),  // 27: shufflefair.store.v1.AddedMember
+	(*Registry)(nil),     // 28: shufflefair.store.v1.Registry
+	(*Coflow)(nil),       // 29: shufflefair.store.v1.Coflow
+	(*Unfinished)(nil),   // 30: shufflefair.store.v1.Unfinished
 }
 var file_shufflefair_store_v1_registry_proto_depIdxs = []int32{
 	1,  // 0: shufflefair.store.v1.Command.register:type_name -> shufflefair.store.v1.Register
@@ -2265,24 +2600,29 @@ var file_shufflefair_store_v1_registry_proto_depIdxs = []int32{
 	15, // 14: shufflefair.store.v1.Configure.settings:type_name -> shufflefair.store.v1.Settings
 	16, // 15: shufflefair.store.v1.Configure.limits:type_name -> shufflefair.store.v1.Limits
 	19, // 16: shufflefair.store.v1.Configure.invited:type_name -> shufflefair.store.v1.Invitations
-	21, // 17: shufflefair.store.v1.Configure.added:type_name -> shufflefair.store.v1.AddedMembers
+	26, // 17: shufflefair.store.v1.Configure.added:type_name -> shufflefair.store.v1.AddedMembers
 	17, // 18: shufflefair.store.v1.Configure.tenants:type_name -> shufflefair.store.v1.Tenant
 	18, // 19: shufflefair.store.v1.Configure.hosts:type_name -> shufflefair.store.v1.Host
-	20, // 20: shufflefair.store.v1.Invitations.all:type_name -> shufflefair.store.v1.Invitation
-	22, // 21: shufflefair.store.v1.AddedMembers.all:type_name -> shufflefair.store.v1.AddedMember
-	14, // 22: shufflefair.store.v1.Registry.setup:type_name -> shufflefair.store.v1.Configure
-	4,  // 23: shufflefair.store.v1.Registry.fences:type_name -> shufflefair.store.v1.Fence
-	24, // 24: shufflefair.store.v1.Registry.live:type_name -> shufflefair.store.v1.Coflow
-	24, // 25: shufflefair.store.v1.Registry.ended:type_name -> shufflefair.store.v1.Coflow
-	3,  // 26: shufflefair.store.v1.Registry.reserved:type_name -> shufflefair.store.v1.Reservation
-	25, // 27: shufflefair.store.v1.Coflow.unfinished:type_name -> shufflefair.store.v1.Unfinished
-	6,  // 28: shufflefair.store.v1.Unfinished.seal:type_name -> shufflefair.store.v1.Seal
-	11, // 29: shufflefair.store.v1.Unfinished.progress:type_name -> shufflefair.store.v1.Progress
-	30, // [30:30] is the sub-list for method output_type
-	30, // [30:30] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	21, // 20: shufflefair.store.v1.Configure.expiries:type_name -> shufflefair.store.v1.Expiries
+	23, // 21: shufflefair.store.v1.Configure.issuers:type_name -> shufflefair.store.v1.Issuers
+	20, // 22: shufflefair.store.v1.Invitations.all:type_name -> shufflefair.store.v1.Invitation
+	22, // 23: shufflefair.store.v1.Expiries.all:type_name -> shufflefair.store.v1.Expiry
+	24, // 24: shufflefair.store.v1.Issuers.all:type_name -> shufflefair.store.v1.Issuer
+	25, // 25: shufflefair.store.v1.Issuer.rules:type_name -> shufflefair.store.v1.Rule
+	27, // 26: shufflefair.store.v1.AddedMembers.all:type_name -> shufflefair.store.v1.AddedMember
+	14, // 27: shufflefair.store.v1.Registry.setup:type_name -> shufflefair.store.v1.Configure
+	4,  // 28: shufflefair.store.v1.Registry.fences:type_name -> shufflefair.store.v1.Fence
+	29, // 29: shufflefair.store.v1.Registry.live:type_name -> shufflefair.store.v1.Coflow
+	29, // 30: shufflefair.store.v1.Registry.ended:type_name -> shufflefair.store.v1.Coflow
+	3,  // 31: shufflefair.store.v1.Registry.reserved:type_name -> shufflefair.store.v1.Reservation
+	30, // 32: shufflefair.store.v1.Coflow.unfinished:type_name -> shufflefair.store.v1.Unfinished
+	6,  // 33: shufflefair.store.v1.Unfinished.seal:type_name -> shufflefair.store.v1.Seal
+	11, // 34: shufflefair.store.v1.Unfinished.progress:type_name -> shufflefair.store.v1.Progress
+	35, // [35:35] is the sub-list for method output_type
+	35, // [35:35] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_shufflefair_store_v1_registry_proto_init() }
@@ -2307,7 +2647,7 @@ func file_shufflefair_store_v1_registry_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_shufflefair_store_v1_registry_proto_rawDesc), len(file_shufflefair_store_v1_registry_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   26,
+			NumMessages:   31,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

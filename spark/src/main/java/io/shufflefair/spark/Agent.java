@@ -12,6 +12,7 @@ import java.net.InetSocketAddress;
 import java.net.Proxy;
 import java.net.URI;
 import java.util.Collection;
+import java.util.function.Supplier;
 import org.apache.spark.storage.BlockManagerId;
 
 /** The tunnel API of the agent on this host. docs/tunnels.md describes it. */
@@ -21,20 +22,20 @@ class Agent {
   private static final long PATIENCE_AT_START_MS = 5_000;
 
   private final String address;
-  private final String token;
+  private final Supplier<String> token;
 
   /** Executors have no token: tickets are all that they need. */
-  Agent(String address, String token) {
+  Agent(String address, Supplier<String> token) {
     this.address = address;
     this.token = token;
   }
 
   Agent with(String otherToken) {
-    return new Agent(address, otherToken);
+    return new Agent(address, () -> otherToken);
   }
 
   boolean uses(String someToken) {
-    return someToken.equals(token);
+    return someToken.equals(token.get());
   }
 
   /** Returns the agent's host and allowed ports, and for a token its tenant's standing ticket. */
@@ -105,7 +106,7 @@ class Agent {
     http.setDoOutput(true);
     http.setRequestProperty("Content-Type", "application/json");
     if (token != null) {
-      http.setRequestProperty("Authorization", "Bearer " + token);
+      http.setRequestProperty("Authorization", "Bearer " + token.get());
     }
     try (OutputStream body = http.getOutputStream()) {
       JSON.writeValue(body, request);

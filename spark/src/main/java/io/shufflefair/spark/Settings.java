@@ -6,6 +6,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.Paths;
 import java.util.Locale;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Supplier;
 import org.apache.spark.SparkConf;
 
 /** The {@code spark.shufflefair.*} settings. */
@@ -43,10 +45,10 @@ final class Settings {
   }
 
   /** The token itself is no setting, since Spark hands every setting to every executor. */
-  static String token(SparkConf conf) {
+  static Supplier<String> token(SparkConf conf) {
     if (conf.contains(TOKEN_FILE)) {
       try {
-        return readToken(Paths.get(conf.get(TOKEN_FILE)));
+        return follow(Paths.get(conf.get(TOKEN_FILE)));
       } catch (IOException e) {
         throw new CannotStart("the driver cannot read " + TOKEN_FILE + ": " + e);
       }
@@ -56,7 +58,20 @@ final class Settings {
       throw new CannotStart(
           "no token: set " + TOKEN_FILE + ", or SHUFFLEFAIR_TOKEN in the driver's environment");
     }
-    return token.trim();
+    return token::trim;
+  }
+
+  /** Reads the file at each use, since a token that expires is replaced there. */
+  static Supplier<String> follow(Path file) throws IOException {
+    AtomicReference<String> last = new AtomicReference<>(readToken(file));
+    return () -> {
+      try {
+        String fresh = readToken(file);
+        return last.updateAndGet(old -> fresh.isEmpty() ? old : fresh);
+      } catch (IOException e) {
+        return last.get(); // It is being replaced.
+      }
+    };
   }
 
   static String readToken(Path file) throws IOException {

@@ -38,7 +38,7 @@ class CoflowsTest {
     volatile String hosts; // of the last seal
 
     Registry() {
-      super("", "");
+      super("", () -> "");
     }
 
     @Override

@@ -1,0 +1,106 @@
+package issuer
+
+import (
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"strings"
+	"time"
+
+	"github.com/coreos/go-oidc/v3/oidc"
+	"github.com/go-jose/go-jose/v4"
+
+	"github.com/shufflefair/shufflefair/internal/registry"
+)
+
+const (
+	fetchTimeout = 5 * time.Second
+	maxDocument  = 1 << 20
+)
+
+// algorithms leaves out those with a shared secret, with which a public key could be made to sign.
+var algorithms = []string{oidc.RS256, oidc.RS384, oidc.RS512, oidc.ES256, oidc.ES384, oidc.ES512, oidc.PS256, oidc.PS384, oidc.PS512, oidc.EdDSA}
+
+// Check reports whether an issuer's keys can be had.
+func Check(ctx context.Context, i registry.Issuer) error {
+	_, err := verifierFor(ctx, i)
+	return err
+}
+
+// verifierFor returns a verifier that never touches the network. The library's own would fetch the keys again for each
+// forged token, and would keep a withdrawn key until then.
+func verifierFor(ctx context.Context, i registry.Issuer) (*oidc.IDTokenVerifier, error) {
+	var set struct{ Keys []json.RawMessage }
+	var err error
+	if i.Keys != "" {
+		err = json.Unmarshal([]byte(i.Keys), &set)
+	} else {
+		err = fetchKeys(ctx, i, &set)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("reading the keys of issuer %s: %w", i.Name, err)
+	}
+	var usable oidc.StaticKeySet
+	for _, text := range set.Keys {
+		var key jose.JSONWebKey
+		if key.UnmarshalJSON(text) == nil && key.IsPublic() && key.Use != "enc" { // a kind that we do not know spoils no other
+			usable.PublicKeys = append(usable.PublicKeys, key.Key)
+		}
+	}
+	if len(usable.PublicKeys) == 0 {
+		return nil, fmt.Errorf("issuer %s has no public key for signatures", i.Name)
+	}
+	return oidc.NewVerifier(i.URL, &usable, &oidc.Config{ClientID: i.Audience, SupportedSigningAlgs: algorithms}), nil
+}
+
+func fetchKeys(ctx context.Context, i registry.Issuer, into any) error {
+	ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
+	defer cancel()
+	security := new(tls.Config)
+	if i.CA != "" {
+		security.RootCAs = x509.NewCertPool()
+		if !security.RootCAs.AppendCertsFromPEM([]byte(i.CA)) {
+			return errors.New("its CA is no certificate in PEM")
+		}
+	}
+	web := &http.Client{Transport: httpsOnly{&http.Transport{Proxy: http.ProxyFromEnvironment, TLSClientConfig: security, DisableKeepAlives: true}}}
+	var discovered oidc.ProviderConfig
+	if err := fetchJSON(ctx, web, strings.TrimSuffix(i.URL, "/")+"/.well-known/openid-configuration", &discovered); err != nil {
+		return err
+	}
+	if discovered.IssuerURL != i.URL {
+		return fmt.Errorf("it calls itself %q: give that as its URL", discovered.IssuerURL)
+	}
+	return fetchJSON(ctx, web, discovered.JWKSURL, into)
+}
+
+func fetchJSON(ctx context.Context, web *http.Client, address string, into any) error {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, address, nil)
+	if err != nil {
+		return err
+	}
+	answer, err := web.Do(request)
+	if err != nil {
+		return err
+	}
+	defer answer.Body.Close()
+	if answer.StatusCode != http.StatusOK {
+		return fmt.Errorf("%s answered %s", address, answer.Status)
+	}
+	return json.NewDecoder(io.LimitReader(answer.Body, maxDocument)).Decode(into)
+}
+
+// httpsOnly keeps a redirect or a discovery document from having keys fetched in the clear.
+type httpsOnly struct{ http.RoundTripper }
+
+func (t httpsOnly) RoundTrip(r *http.Request) (*http.Response, error) {
+	if r.URL.Scheme != "https" {
+		return nil, errors.New("keys are fetched only by https")
+	}
+	return t.RoundTripper.RoundTrip(r)
+}
