@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"bufio"
 	"context"
 	"encoding/gob"
 	"errors"
@@ -33,6 +34,7 @@ const (
 	// callTimeout is how long a member may take to answer, or to acknowledge more bytes, before its connection is given up.
 	callTimeout = 2 * consensus.Silence
 	ackPeriod   = callTimeout / 5
+	bufferBytes = 16 << 10
 )
 
 type hello struct {
@@ -46,27 +48,70 @@ type reply struct {
 	Received int64 // bytes of the connection so far
 }
 
-// An envelope has the library's part of a message in the library's own encoding, which stays the same across its releases.
+// An envelope is followed by the library's part of its message, in the library's own encoding. That stays the same
+// across its releases, and spares the entries gob's copies.
 type envelope struct {
-	Message consensus.Message
-	Raft    []byte
+	Message   consensus.Message
+	RaftBytes int
 }
 
-func seal(m *consensus.Message) (e envelope, err error) {
-	e.Message = *m
-	e.Message.Raft = nil
+// maxRaftBytes is far more than a batch of entries, and keeps a damaged envelope from claiming all memory.
+const maxRaftBytes = 1 << 30
+
+// An encoder writes messages to a buffer.
+type encoder struct {
+	*bufio.Writer
+	gob     *gob.Encoder
+	scratch []byte
+}
+
+func newEncoder(w io.Writer) *encoder {
+	buffer := bufio.NewWriterSize(w, bufferBytes)
+	return &encoder{Writer: buffer, gob: gob.NewEncoder(buffer)}
+}
+
+func (e *encoder) encode(m *consensus.Message) (err error) {
+	e.scratch = e.scratch[:0]
 	if m.Raft != nil {
-		e.Raft, err = proto.Marshal(m.Raft)
+		if e.scratch, err = (proto.MarshalOptions{}).MarshalAppend(e.scratch, m.Raft); err != nil {
+			return err
+		}
 	}
-	return e, err
+	head := envelope{*m, len(e.scratch)}
+	head.Message.Raft = nil
+	if err := e.gob.Encode(&head); err != nil {
+		return err
+	}
+	_, err = e.Write(e.scratch)
+	return err
 }
 
-func (e *envelope) open() (consensus.Message, error) {
-	if len(e.Raft) == 0 {
-		return e.Message, nil
+// A decoder shares its buffer with gob, which then reads no further than it must.
+type decoder struct {
+	buffer  *bufio.Reader
+	gob     *gob.Decoder
+	scratch []byte
+}
+
+func newDecoder(r io.Reader) *decoder {
+	buffer := bufio.NewReaderSize(r, bufferBytes)
+	return &decoder{buffer: buffer, gob: gob.NewDecoder(buffer)}
+}
+
+func (d *decoder) decode() (consensus.Message, error) {
+	var head envelope
+	if err := d.gob.Decode(&head); err != nil || head.RaftBytes == 0 {
+		return head.Message, err
 	}
-	e.Message.Raft = new(raftpb.Message)
-	return e.Message, proto.Unmarshal(e.Raft, e.Message.Raft)
+	if head.RaftBytes < 0 || head.RaftBytes > maxRaftBytes {
+		return head.Message, fmt.Errorf("a message of %d bytes", head.RaftBytes)
+	}
+	d.scratch = slices.Grow(d.scratch[:0], head.RaftBytes)[:head.RaftBytes]
+	if _, err := io.ReadFull(d.buffer, d.scratch); err != nil {
+		return head.Message, err
+	}
+	head.Message.Raft = new(raftpb.Message)
+	return head.Message, proto.Unmarshal(d.scratch, head.Message.Raft)
 }
 
 func (c *Config) hello(to Member) hello { return hello{protocol, c.Cluster, c.Name, to.Name} }
@@ -176,10 +221,10 @@ func (r *Replica) serve(conn net.Conn) {
 	defer cancel()
 	context.AfterFunc(ctx, func() { hangUp(conn) })
 	in := &acknowledger{Conn: conn, grown: make(chan struct{}, 1)}
-	decoder := gob.NewDecoder(in)
+	decoder := newDecoder(in)
 	var h hello
 	impatience := time.AfterFunc(helloTimeout, cancel)
-	err := decoder.Decode(&h)
+	err := decoder.gob.Decode(&h)
 	impatience.Stop()
 	if err != nil {
 		if !errors.Is(err, io.EOF) && r.ctx.Err() == nil {
@@ -196,11 +241,7 @@ func (r *Replica) serve(conn net.Conn) {
 	status := r.Status()
 	r.tasks.Go(func() { in.run(ctx, reply{Status: &status}) })
 	for {
-		var e envelope
-		if decoder.Decode(&e) != nil {
-			return
-		}
-		m, err := e.open()
+		m, err := decoder.decode()
 		if err != nil || m.From.Name != h.From {
 			return
 		}

@@ -3,7 +3,6 @@ package replica
 import (
 	"bytes"
 	"context"
-	"encoding/gob"
 	"errors"
 	"io"
 	"io/fs"
@@ -272,17 +271,16 @@ func TestMembersOfDifferentClustersDoNotMix(t *testing.T) {
 // FuzzServe talks to a member whose guard is closed, so that whatever decodes is refused or is an inquiry.
 func FuzzServe(f *testing.F) {
 	var seed bytes.Buffer
-	encoder := gob.NewEncoder(&seed)
+	encoder := newEncoder(&seed)
 	from := Member{Name: "c1", Address: "c1:1"}
-	err := encoder.Encode(hello{protocol, "test", "c1", "c0"})
+	err := encoder.gob.Encode(hello{protocol, "test", "c1", "c0"})
 	for _, m := range []consensus.Message{
 		{From: from, Inquiry: new(consensus.Inquiry)},
 		{From: from, Raft: &raftpb.Message{Type: raftpb.MsgSnap.Enum()}, Snapshot: new(consensus.Snapshot)},
 		{From: from, Raft: &raftpb.Message{Type: raftpb.MsgApp.Enum(), Entries: []*raftpb.Entry{{Index: new(uint64(1))}}}},
 		{From: from, Copy: &consensus.Copy{Entries: []consensus.Entry{{Position: Position{Term: 1, Index: 1}}}}},
 	} {
-		e, sealing := seal(&m)
-		err = errors.Join(err, sealing, encoder.Encode(e))
+		err = errors.Join(err, encoder.encode(&m), encoder.Flush())
 	}
 	if err != nil {
 		f.Fatal(err)

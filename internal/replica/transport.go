@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"bufio"
 	"context"
 	"encoding/gob"
 	"errors"
@@ -95,18 +94,14 @@ func (l *link) connect(ctx context.Context, first *consensus.Message) error {
 
 // stream puts all the messages that wait into one write.
 func (l *link) stream(ctx context.Context, conn net.Conn, m *consensus.Message) error {
-	buffer := bufio.NewWriterSize(conn, 64<<10)
-	encoder := gob.NewEncoder(buffer)
-	if err := encoder.Encode(l.cfg.hello(l.to)); err != nil {
+	encoder := newEncoder(conn)
+	if err := encoder.gob.Encode(l.cfg.hello(l.to)); err != nil {
 		return err
 	}
 	for {
-		e, err := seal(m)
-		if err == nil {
-			err = encoder.Encode(&e)
-		}
+		err := encoder.encode(m)
 		if err == nil && len(l.queue) == 0 {
-			err = buffer.Flush()
+			err = encoder.Flush()
 		}
 		if err != nil {
 			return err
