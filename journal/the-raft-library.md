@@ -51,6 +51,22 @@ Commits are `go test -run - -bench . ./internal/replica`, in one process without
 | confirming a read, 1 client | 0.10–0.12, 0.5–0.6 | 0.10–0.13, 0.3–0.4 |
 | 64 clients | 0.70–0.78, 4.9–7.5 | 0.26–0.30, 4.9–6.2 |
 
+Two rows were worse. Entries then passed through gob's buffers, and now follow their envelope raw. Seven more alternating runs gave these medians of the median and
+of the p99:
+
+| | hashicorp | etcd |
+| --- | --- | --- |
+| 1 client, 100 B | 0.53, 1.3 | 0.60, 1.1 |
+| 8 clients | 0.83, 2.0 | 0.96, 2.1 |
+| 256 clients | 2.11, 7.3 | 1.89, 6.7 |
+| 1 client, 100 KB | 1.07, 2.2 | 1.10, 2.4 |
+
+The runs' ranges overlap in every row, and one of ours was disturbed (2.2 ms for 100 KB). So a commit takes about as long as before, but **with 8 clients it was 0.1 ms slower in both
+sets**. On the busy machine that row came out faster. A profile showed no one cause, and a window of one or two messages in flight, in place of eight, was slower.
+
+With 10,000 synthetic agents and a failover (`bench control`, real, one machine that was short of processors), every agent had a new lease after 1.1 to 1.3 s in three
+runs, against 1.3, 3.8 and 4.1 s before. The machine was shorter still in the old library's runs, so we claim no gain. A follower took 1.3 to 1.4 cores in place of 1.0 to 1.2.
+
 ## What is on disk
 
 The log's frames, snapshots and the registry's commands are protobuf (`proto/shufflefair/store/v1`). That costs time: a coflow's three commands take 9.6 µs
