@@ -58,6 +58,9 @@ func Restore(data []byte) (*Registry, error) {
 	if !ascending(s.setup.Tenants) || !ascending(s.setup.Hosts) || !slices.IsSortedFunc(s.live, byID) {
 		return nil, fmt.Errorf("%w: its tables are out of order", errMalformed)
 	}
+	if slices.ContainsFunc(s.ended, func(c *record) bool { return c.live != nil }) {
+		return nil, fmt.Errorf("%w: it lists an unfinished coflow among the ended", errMalformed)
+	}
 	if err := s.setup.index(); err != nil {
 		return nil, fmt.Errorf("%w: %w", errMalformed, err)
 	}
