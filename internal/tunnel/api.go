@@ -66,6 +66,8 @@ func (s *Service) routes() http.Handler {
 	mux.Handle("POST /v1/hello", relay(s, s.hello))
 	mux.Handle("POST /v1/register", relay(s, register))
 	mux.Handle("POST /v1/seal", relay(s, s.seal))
+	mux.Handle("POST /v1/wait", relay(s, awaitCoflow))
+	mux.Handle("POST /v1/cancel", relay(s, cancelCoflow))
 	mux.Handle("POST /v1/claim", s.onOwnSocket(s.claim))
 	mux.Handle("POST /v1/release", s.onOwnSocket(s.release))
 	return mux
@@ -220,4 +222,36 @@ func (s *Service) seal(ctx context.Context, caller *client.Client, r sealing) (a
 	}
 	_, err := caller.Seal(ctx, r.ID, client.Seal{Tunnels: true, Hosts: r.Hosts})
 	return object{}, err
+}
+
+type waiting struct {
+	ID client.ID `json:"id"`
+}
+
+// awaitCoflow answers when the coflow has ended, or else with its present state in time for relayTimeout.
+func awaitCoflow(ctx context.Context, caller *client.Client, r waiting) (any, error) {
+	brief, stop := context.WithTimeout(ctx, relayTimeout*2/3)
+	defer stop()
+	cf, err := caller.Wait(brief, r.ID)
+	if cf.State.Ended() {
+		return showOutcome(cf), nil
+	}
+	if brief.Err() != nil {
+		cf, err = caller.Get(ctx, r.ID)
+	}
+	return showOutcome(cf), err
+}
+
+type cancellation struct {
+	ID     client.ID `json:"id"`
+	Reason string    `json:"reason"`
+}
+
+func cancelCoflow(ctx context.Context, caller *client.Client, r cancellation) (any, error) {
+	cf, err := caller.Cancel(ctx, r.ID, r.Reason)
+	return showOutcome(cf), err
+}
+
+func showOutcome(cf client.Coflow) object {
+	return object{"state": cf.State, "reason": cf.Reason, "service_bytes": cf.Service}
 }

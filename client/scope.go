@@ -1,0 +1,219 @@
+package client
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"os"
+	"strconv"
+	"sync"
+	"time"
+)
+
+// cancelPatience is how long Coflow tries to cancel after a failure. A coflow that is not cancelled expires.
+const cancelPatience = 5 * time.Second
+
+// Coflow registers a coflow for the time of job, whose sockets from Scope.Connect it schedules. The servers need no change,
+// but their ports must be among the operator's tunnel_ports. If name is empty, one is drawn.
+//
+// When job returns nil, Coflow half-closes the sockets that are still open, discards what their servers still send, and
+// waits until those have closed too. Then it seals the coflow, and waits until it is complete. If job fails, a
+// connection breaks or ctx ends, it resets the open sockets and cancels the coflow.
+func (c *Client) Coflow(ctx context.Context, name string, job func(*Scope) error) (Coflow, error) {
+	cf, err := c.Register(ctx, Registration{Name: name})
+	if err != nil {
+		return cf, err
+	}
+	s := &Scope{client: c, ticket: cf.Ticket, open: map[*net.TCPConn]struct{}{}}
+	var stop context.CancelFunc
+	s.ctx, stop = context.WithCancel(ctx)
+	defer stop()
+	defer context.AfterFunc(ctx, s.abandon)()
+	completed := false
+	defer func() { // also after a panic
+		if !completed {
+			s.abandon()
+			brief, cancel := context.WithTimeout(context.WithoutCancel(ctx), cancelPatience)
+			defer cancel()
+			_, _ = c.Cancel(brief, cf.ID, "the job failed")
+		}
+	}()
+	if err := job(s); err != nil {
+		return cf, err
+	}
+	seal, err := s.finish()
+	if err != nil {
+		return cf, err
+	}
+	ended, err := c.SealAndWait(ctx, cf.ID, seal)
+	completed = err == nil
+	return cmp.Or(ended, cf), err
+}
+
+// A Scope makes the connections of one call of Client.Coflow. It is safe for concurrent use.
+type Scope struct {
+	client   *Client
+	ticket   string
+	ctx      context.Context
+	watchers sync.WaitGroup // one for each connection, until the agent has said how it ended
+
+	mu        sync.Mutex
+	open      map[*net.TCPConn]struct{}
+	finishing bool   // no more connections may be made
+	entrance  string // the name of this host, once there has been a connection
+	failure   error  // of the first connection that broke
+}
+
+// A TunnelError says why a connection was refused or broke. docs/tunnels.md lists the codes.
+type TunnelError struct {
+	Code    string `json:"error"`
+	Message string `json:"message"`
+}
+
+func (e *TunnelError) Error() string { return e.Code + ": " + e.Message }
+
+// A tunnelEvent is a line of the agent's answer to a request for a tunnel.
+type tunnelEvent struct {
+	Host, Entrance string
+	Port           int
+	TunnelError
+}
+
+func nextEvent(events *json.Decoder) (e tunnelEvent, err error) {
+	if err := events.Decode(&e); err != nil {
+		return e, fmt.Errorf("%w: %v", ErrAgentLost, err)
+	}
+	if e.Code != "" {
+		return e, &e.TunnelError
+	}
+	return e, nil
+}
+
+var toAgent = &http.Client{Transport: &http.Transport{DisableKeepAlives: true}}
+
+// tunnelAPI looks afresh each time, since an agent that shares its machine draws a new port when it restarts.
+func (c *Client) tunnelAPI() string {
+	text, _ := os.ReadFile(c.agent + ".tunnel-api")
+	return cmp.Or(string(bytes.TrimSpace(text)), "127.0.0.1:7404")
+}
+
+// Connect returns a connection to a port on another host, whose bytes in both directions belong to the coflow. The
+// host is given by its name in the cluster, its address or its DNS name. If the server refuses, the first read or
+// write fails. Closing the connection with an answer unread breaks it, as in TCP.
+func (s *Scope) Connect(host string, port uint16) (_ *net.TCPConn, err error) {
+	body, _ := json.Marshal(map[string]any{"ticket": s.ticket, "host": host, "port": port, "once": true})
+	api := s.client.tunnelAPI()
+	request, err := http.NewRequestWithContext(s.ctx, http.MethodPost, "http://"+api+"/v1/tunnel", bytes.NewReader(body))
+	if err != nil {
+		return nil, err
+	}
+	answer, err := toAgent.Do(request)
+	if err != nil {
+		return nil, fmt.Errorf("no agent takes tunnels at %s: check that it runs, and that tunnel_ports is set in its configuration: %w", api, err)
+	}
+	defer func() {
+		if err != nil {
+			_ = answer.Body.Close()
+		}
+	}()
+	events := json.NewDecoder(answer.Body)
+	listening, err := nextEvent(events)
+	if err != nil {
+		return nil, err
+	}
+	dialled, err := new(net.Dialer).DialContext(s.ctx, "tcp", net.JoinHostPort(listening.Host, strconv.Itoa(listening.Port)))
+	if err != nil {
+		return nil, err
+	}
+	conn := dialled.(*net.TCPConn)
+	// Until it has accepted, the agent could not tell whose a closed socket was.
+	if _, err := nextEvent(events); err != nil {
+		reset(conn)
+		return nil, err
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.finishing {
+		reset(conn)
+		return nil, errors.New("the coflow's job has returned")
+	}
+	s.open[conn] = struct{}{}
+	s.entrance = listening.Entrance
+	s.watchers.Go(func() {
+		defer answer.Body.Close()
+		if _, err := nextEvent(events); err != nil {
+			s.fail(fmt.Errorf("the connection to %s broke: %w", net.JoinHostPort(host, strconv.Itoa(int(port))), err))
+		}
+		s.forgetIfClosed(conn)
+	})
+	return conn, nil
+}
+
+// DialContext is Connect for a library that takes a dialer, such as http.Transport. The coflow's context governs.
+func (s *Scope) DialContext(_ context.Context, _, address string) (net.Conn, error) {
+	host, digits, _ := net.SplitHostPort(address)
+	port, err := strconv.ParseUint(digits, 10, 16)
+	if err != nil {
+		return nil, fmt.Errorf("address %q: write it as host:port", address)
+	}
+	conn, err := s.Connect(host, uint16(port))
+	if err != nil {
+		return nil, err
+	}
+	return conn, nil
+}
+
+func (s *Scope) fail(err error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.failure = cmp.Or(s.failure, err)
+}
+
+// forgetIfClosed keeps a long job from piling up connections. One that is still open may hold bytes for the job to read.
+func (s *Scope) forgetIfClosed(conn *net.TCPConn) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if raw, err := conn.SyscallConn(); err != nil || raw.Control(func(uintptr) {}) != nil {
+		delete(s.open, conn)
+	}
+}
+
+// finish waits for every connection to end, and returns the seal that the coflow needs.
+func (s *Scope) finish() (Seal, error) {
+	s.mu.Lock()
+	s.finishing = true
+	for conn := range s.open {
+		s.watchers.Go(func() {
+			_ = conn.CloseWrite() // the agent tells what became of a socket that is closed or broken
+			_, _ = io.Copy(io.Discard, conn)
+			_ = conn.Close()
+		})
+	}
+	s.mu.Unlock()
+	s.watchers.Wait()
+	if err := cmp.Or(s.ctx.Err(), s.failure); err != nil || s.entrance == "" {
+		return Seal{}, err
+	}
+	return Seal{Tunnels: true, Hosts: []string{s.entrance}}, nil
+}
+
+// abandon resets the open connections, so that no server takes a part for the whole.
+func (s *Scope) abandon() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.finishing = true
+	for conn := range s.open {
+		reset(conn)
+	}
+}
+
+func reset(conn *net.TCPConn) {
+	_ = conn.SetLinger(0)
+	_ = conn.Close()
+}

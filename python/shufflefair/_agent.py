@@ -1,0 +1,127 @@
+"""The HTTP API of the agent on this host, as docs/tunnels.md describes it."""
+
+from __future__ import annotations
+
+import http.client
+import json
+import os
+import random
+import time
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any, TypeVar
+
+T = TypeVar("T")
+
+# The agent answers every call within a few seconds, even when no coordinator does.
+ANSWER_TIMEOUT = 15.0
+# An agent that refuses connections for this long is not merely restarting.
+RESTART_PATIENCE = 5.0
+TRANSIENT = frozenset({"no_coordinator", "not_admitted", "agent_full", "no_agent"})
+
+
+class Error(Exception):
+    """A refusal, a broken connection or a coflow that did not complete. `code` says which."""
+
+    def __init__(self, code: str, message: str) -> None:
+        super().__init__(code, message)
+        self.code = code
+        self.message = message
+
+    def __str__(self) -> str:
+        return f"{self.code}: {self.message}"
+
+
+class Deadline:
+    """The moment at which a wait is given up, if there is one."""
+
+    def __init__(self, timeout: float | None) -> None:
+        self._at = None if timeout is None else time.monotonic() + timeout
+
+    def remaining(self, waiting_for: object) -> float | None:
+        """Returns the seconds that are left, or raises TimeoutError."""
+        if self._at is None:
+            return None
+        left = self._at - time.monotonic()
+        if left <= 0:
+            raise TimeoutError(f"gave up waiting: {waiting_for}")
+        return left
+
+
+def persist(attempt: Callable[[], T], deadline: Deadline) -> T:
+    """Repeats a call that is safe to repeat, for as long as its failure may pass."""
+    pause = 0.01
+    answered_at = time.monotonic()
+    while True:
+        try:
+            return attempt()
+        except Error as error:
+            if error.code != "no_agent":
+                answered_at = time.monotonic()
+            if error.code not in TRANSIENT or time.monotonic() - answered_at > RESTART_PATIENCE:
+                raise
+            deadline.remaining(error)
+        time.sleep(random.uniform(pause / 2, pause))
+        pause = min(2 * pause, 1.0)
+
+
+class Agent:
+    def __init__(self, address: str | None) -> None:
+        self._given = address or os.environ.get("SHUFFLEFAIR_TUNNEL_API")
+
+    def address(self) -> str:
+        """Looks afresh each time, since an agent that shares its machine draws a new port when it restarts."""
+        if self._given:
+            return self._given
+        config = Path(os.environ.get("SHUFFLEFAIR_CONFIG", "/var/lib/shufflefair/shufflefair.toml"))
+        agent_socket = os.environ.get("SHUFFLEFAIR_AGENT", config.with_name("agent.sock"))
+        try:
+            return Path(f"{agent_socket}.tunnel-api").read_text().strip()
+        except OSError:
+            return "127.0.0.1:7404"
+
+    def open(self, path: str, body: dict[str, Any], token: str | None = None) -> Answer:
+        address = self.address()
+        headers = {"Connection": "close"}
+        if token is not None:
+            headers["Authorization"] = f"Bearer {token}"
+        connection = http.client.HTTPConnection(address, timeout=ANSWER_TIMEOUT)
+        try:
+            connection.request("POST", path, json.dumps(body), headers)
+            return Answer(connection)
+        except (OSError, http.client.HTTPException) as error:
+            connection.close()
+            advice = "check that it runs, and that tunnel_ports is set in its configuration"
+            raise Error("no_agent", f"no agent answers at {address} ({error}): {advice}") from error
+
+    def call(self, path: str, body: dict[str, Any], token: str) -> dict[str, Any]:
+        answer = self.open(path, body, token)
+        try:
+            return answer.next()
+        finally:
+            answer.close()
+
+
+class Answer:
+    """The lines of JSON with which the agent answers one request."""
+
+    def __init__(self, connection: http.client.HTTPConnection) -> None:
+        self._socket = connection.sock
+        self._response = connection.getresponse()
+
+    def next(self, timeout: float | None = ANSWER_TIMEOUT) -> dict[str, Any]:
+        """Returns the next line, or raises the error that it tells of."""
+        try:
+            self._socket.settimeout(timeout)
+            line: dict[str, Any] = json.loads(self._response.readline())
+        except (OSError, ValueError, http.client.HTTPException) as error:
+            raise Error("no_agent", f"lost the agent ({error})") from error
+        if "error" in line:
+            raise Error(line["error"], line.get("message", ""))
+        return line
+
+    def close(self) -> None:
+        self._response.close()
+
+    def fileno(self) -> int:
+        return self._response.fileno()
