@@ -289,7 +289,9 @@ func FuzzRestore(f *testing.F) {
 		}
 		observe(r)
 		for _, c := range r.List(Query{By: Caller{Admin: true}, Limit: 100}) {
-			apply(t, r, 0, Cancel{By: Caller{Admin: true}, Coflow: c.ID})
+			if !c.State.Ended() || r.StateOf(c.ID) != coflow.Forgotten { // each cancel may push out one that had ended
+				apply(t, r, 0, Cancel{By: Caller{Admin: true}, Coflow: c.ID})
+			}
 		}
 		if n := r.Counts(); n.Active+n.Queued != 0 {
 			t.Errorf("with everything cancelled: %+v", n)
