@@ -185,7 +185,6 @@ func showCompletions(o *apiv1.GetOverviewResponse, now coflow.Time, completions 
 			})
 		}
 	}
-	if slices.Sort(small); len(small) > 0 {
-		o.SmallCount, o.SmallP50, o.SmallP99 = uint32(len(small)), small[(len(small)-1)/2], small[len(small)-1-len(small)/100]
-	}
+	o.SmallCount = uint32(len(small))
+	o.SmallP50, o.SmallP99 = survey.Percentiles(small)
 }

@@ -18,6 +18,7 @@ const piece = 64
 // A lookout is what a term keeps for those who watch it.
 type lookout struct {
 	picture   atomic.Pointer[survey.Picture]
+	history   atomic.Pointer[[]survey.Sample]
 	completed []coflow.ID // since the last round; under the planner's lock
 
 	counting  sync.Mutex
@@ -38,6 +39,7 @@ func (t *term) peek(look news) {
 // survey draws a picture every second until the term ends. It runs with nobody watching, as shares cannot be had afterwards.
 func (t *term) survey() {
 	s := survey.New(clock.Now())
+	var history survey.History
 	for clock.Pause(t.ctx, survey.Period) {
 		setup := t.Setup()
 		round := survey.Round{Scale: setup.Settings.Scale, Hosts: make([]plan.HostView, 0, len(setup.Hosts))}
@@ -56,6 +58,13 @@ func (t *term) survey() {
 		round.Now, round.Wall = clock.Now(), wallTime()
 		picture, fresh := s.Draw(round)
 		t.lookout.picture.Store(picture)
+		active := make(map[coflow.Tenant]int, len(setup.Tenants))
+		t.machine.read(func(r *registry.Registry) {
+			for _, tenant := range setup.Tenants {
+				active[tenant.ID] = r.CountsOf(tenant.ID).Active
+			}
+		})
+		t.lookout.history.Store(new(history.Add(picture, fresh, active)))
 		for _, c := range fresh {
 			t.options.Completed(c)
 		}

@@ -85,6 +85,7 @@ func (c *Coordinator) lead(ctx context.Context, number uint64) {
 	}
 	epoch := c.Setup().Epoch
 	t.lookout.picture.Store(new(survey.Picture))
+	t.lookout.history.Store(new([]survey.Sample))
 	t.planner = plan.New(clock.Now(), plan.Config{Epoch: epoch, Term: number, StateOf: c.machine.stateOf, Expects: c.machine.expects, Spread: spread})
 	t.planner.SetReportGap(t.effort.begin(len(c.Setup().Hosts)))
 	t.crowded.Store(t.effort.gap > 0)

@@ -13,6 +13,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/plan"
@@ -160,6 +161,7 @@ func (r *Registry) Named(t coflow.Tenant, name string) (Coflow, bool) {
 type Query struct {
 	By     Caller
 	States []coflow.State // none for all
+	Named  string         // a part of the name, in lower case
 	Before coflow.ID      // only lower IDs; 0 to start from the newest
 	Limit  int
 }
@@ -176,8 +178,9 @@ func (r *Registry) List(q Query) []Coflow {
 		}
 	}
 	wanted := func(s coflow.State) bool { return len(q.States) == 0 || slices.Contains(q.States, s) }
+	named := func(c *record) bool { return q.Named == "" || strings.Contains(strings.ToLower(c.Name), q.Named) }
 	offer := func(c *record) {
-		if c.ID > cutoff && (q.Before == 0 || c.ID < q.Before) && q.By.Owns(c.Tenant) && wanted(c.State) {
+		if c.ID > cutoff && (q.Before == 0 || c.ID < q.Before) && q.By.Owns(c.Tenant) && wanted(c.State) && named(c) {
 			if page = append(page, c); len(page) > 2*q.Limit {
 				trim()
 			}

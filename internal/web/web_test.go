@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"syscall"
@@ -16,6 +17,7 @@ import (
 
 	"connectrpc.com/connect"
 	"github.com/chromedp/chromedp"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/shufflefair/shufflefair/client"
 	"github.com/shufflefair/shufflefair/internal/coflow"
@@ -112,6 +114,16 @@ func (b tab) picture(name string) {
 	}
 }
 
+// fitsAPhone wants nothing on the page to reach beyond 390 pixels, or to be cut off by what holds it.
+func (b tab) fitsAPhone(name string) {
+	b.Helper()
+	b.do(chromedp.EmulateViewport(390, 844))
+	b.await(`innerWidth == 390 && document.documentElement.scrollWidth <= 390 && [...document.querySelectorAll('header *, main *')].every(e =>
+		e.getBoundingClientRect().right <= 390 && (!e.matches('.card, .tile, .scroll, td') || e.scrollWidth <= e.clientWidth + 1))`)
+	b.picture(name + "-phone")
+	b.do(chromedp.EmulateViewport(1360, 900))
+}
+
 func TestTheDashboardOfARunningCluster(t *testing.T) {
 	b, capacity := newTab(t), 10*coflow.Mbps
 	c := cluster.ForTest(t, cluster.Options{Hosts: 4, Capacity: capacity, Settings: sample.Settings(capacity), Tenants: sample.Tenants()})
@@ -143,6 +155,14 @@ func TestTheDashboardOfARunningCluster(t *testing.T) {
 	b.enter("find", fmt.Sprint(foreign.ID))
 	b.awaitText("you have no coflow")
 
+	b.enter("find", "A") // which both names have
+	b.await(fmt.Sprintf("document.querySelector('#found')?.innerText.includes(%q)", hostile))
+	if text := b.text(); strings.Contains(text, "takeover") || strings.Contains(text, "reports") {
+		t.Errorf("a tenant found:\n%s", text)
+	}
+	b.enter("find", fmt.Sprint(foreign.ID))
+	b.awaitText("you have no coflow")
+
 	b.do(chromedp.Click("#leave"))
 	b.enter("signin", c.Secrets.AdminToken)
 	b.awaitText("takeover-plans")
@@ -155,6 +175,19 @@ func TestTheDashboardOfARunningCluster(t *testing.T) {
 	b.await(`(link => link && (location.hash = link.hash))([...document.querySelectorAll('#largest a')].findLast(a => a.innerText.startsWith('nightly')))`)
 	b.awaitText("where 0 goes first")
 	b.picture("coflow")
+	b.fitsAPhone("coflow")
+	evaluate[string](b, "location.hash = 'host=h0'")
+	b.await(`document.querySelector('#host td a') && document.querySelector('#host path')?.getAttribute('d')`)
+	b.fitsAPhone("host")
+	for h := range 4 {
+		page, err := c.Client("etl", 0).Insight().GetHost(ctx, &apiv1.GetHostRequest{Name: cluster.HostName(h)})
+		check(t, err)
+		if slices.ContainsFunc(page.Coflows, func(cf *apiv1.ActiveCoflow) bool { return cf.Tenant != "etl" }) {
+			t.Errorf("a tenant was shown %v", page.Coflows)
+		}
+	}
+	b.do(chromedp.Click(`#tabs a[href="#history"]`))
+	b.await(`document.querySelectorAll('#history path[d^=M]').length >= 4`)
 
 	b.do(chromedp.Click(".brand"))
 	_, err = c.Inject(ctx, fault.KillAgent, 3)
@@ -191,6 +224,18 @@ func (largeCluster) GetOverview(context.Context, *apiv1.GetOverviewRequest) (*ap
 	return o, nil
 }
 
+func (largeCluster) GetHistory(context.Context, *apiv1.GetHistoryRequest) (*apiv1.GetHistoryResponse, error) {
+	h, draw := new(apiv1.GetHistoryResponse), rand.New(rand.NewPCG(1, 1))
+	for ago := uint32(3600); ago > 0; ago -= 10 {
+		if ago/100 != 20 {
+			h.Samples = append(h.Samples, &apiv1.Sample{
+				SecondsAgo: ago, Mbps: 2e7 + 5e6*draw.Float64(), Active: 2500 + draw.Uint32N(500), SmallP50: 1.3, SmallP99: 2 + draw.Float64(), HostsSilent: 1,
+			})
+		}
+	}
+	return h, nil
+}
+
 func newRelay(t *testing.T) *web.Relay {
 	relay, err := web.NewRelay("127.0.0.1:0", largeCluster{})
 	check(t, err)
@@ -210,9 +255,56 @@ func TestTwoThousandHostsStayReadable(t *testing.T) {
 	b.do(chromedp.MouseClickXY(at[0], at[1]))
 	b.awaitText("h1999 ingress: 100% of 25 Gbps")
 	b.picture("large")
+	b.fitsAPhone("large")
+	b.do(chromedp.Click(`#tabs a[href="#history"]`))
+	b.await(`document.querySelector('#history path')?.getAttribute('d').match(/M/g).length == 2`) // the gap breaks the line
+	b.awaitText("40 Tbps")
+	b.picture("history")
+	b.fitsAPhone("history")
 
 	check(t, relay.Close())
 	b.awaitText("out of date")
+}
+
+// The coordinator is real, and knows 2,000 hosts that do not run.
+func TestAnyOfThreeThousandCoflowsCanBeFound(t *testing.T) {
+	b := newTab(t)
+	c := cluster.ForTest(t, cluster.Options{Hosts: 2000, NoAgents: true, Members: 1, Tenants: sample.Tenants()})
+	var registering errgroup.Group
+	registering.SetLimit(64)
+	tenants := sample.Tenants()
+	for i := range 3000 {
+		r := client.Registration{Tenant: tenants[i%len(tenants)].Name, Name: fmt.Sprintf("application_1736040000_0042-Stage-%04d", i)}
+		registering.Go(func() error {
+			_, err := c.Admin.Register(t.Context(), r)
+			return err
+		})
+	}
+	check(t, registering.Wait())
+	relay, err := web.NewRelay("127.0.0.1:0", c.Admin.Insight())
+	check(t, err)
+	defer relay.Close()
+	rows := func(n int) { b.await(fmt.Sprint(`document.querySelectorAll('#found td:first-child').length == `, n)) }
+
+	b.open(relay.URL)
+	b.awaitText("3,000")
+	b.do(chromedp.Click(`#tabs a[href="#coflows="]`))
+	rows(50)
+	b.picture("coflows")
+	b.fitsAPhone("coflows")
+	b.do(chromedp.SendKeys("#filters input", "stage-12"))
+	b.await(`location.hash == '#coflows=stage-12' && [...document.querySelectorAll('#found a')].every(a => a.innerText.includes('Stage-12'))`)
+	b.await(`(link => link && (location.hash = link.hash))(document.querySelector('#pages a'))`)
+	b.await(`document.querySelector('#pages').innerText.trim() == 'Newest'`)
+	rows(50)
+	evaluate[string](b, fmt.Sprintf("location.hash = 'coflows=stage-120&tenant=%s'", tenants[0].Name))
+	rows((10 + len(tenants) - 1) / len(tenants))
+	evaluate[string](b, "location.hash = 'coflows=&state=failed'")
+	b.awaitText("No coflow matches")
+
+	b.enter("find", "h1999")
+	b.await(`(link => link && (location.hash = link.hash))(document.querySelector('#matches a'))`)
+	b.awaitText("its agent does not report")
 }
 
 func TestTheRelayNeedsItsKeyAndLoopback(t *testing.T) {

@@ -128,7 +128,7 @@ func TestTokens(t *testing.T) {
 
 		// Every method is tried, so that one added later cannot be left open by mistake.
 		tokenless := []protoreflect.Name{"Renew", "Join", "WatchLeader"} // two have proofs of their own, and one tells no secret
-		forTenants := []protoreflect.Name{"GetStatus", "GetMember", "GetOverview", "Explain"}
+		forTenants := []protoreflect.Name{"GetStatus", "GetMember", "GetOverview", "Explain", "Search", "GetHost", "GetHistory"}
 		for _, method := range everyMethod() {
 			name, service := method.Name(), method.Parent().FullName()
 			refusal := func(token string, wanted int) func(*testing.T) error {

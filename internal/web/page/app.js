@@ -3,8 +3,18 @@
 import { $ } from './draw.js';
 import { drawOverview } from './overview.js';
 import { drawCoflow } from './coflow.js';
+import { drawCoflows, searchOf } from './coflows.js';
+import { drawHistory } from './history.js';
+import { drawHost } from './host.js';
 
-const period = 1000;
+// The address names a page by one of these keys, or else it is the overview. A period is in milliseconds.
+const pages = {
+  coflow: { method: 'Explain', request: address => ({ id: address.get('coflow') }), draw: drawCoflow, period: 1000 },
+  coflows: { method: 'Search', request: searchOf, draw: drawCoflows, period: 3000 },
+  host: { method: 'GetHost', request: address => ({ name: address.get('host') }), draw: drawHost, period: 1000 },
+  history: { method: 'GetHistory', request: () => ({}), draw: drawHistory, period: 5000 },
+  overview: { method: 'GetOverview', request: () => ({}), draw: drawOverview, period: 1000 },
+};
 const patience = 5000;
 let polling = new AbortController();
 
@@ -21,8 +31,9 @@ async function call(method, request, signal) {
 }
 
 function show(page, trouble = '') {
-  for (const id of ['signin', 'overview', 'coflow']) $(id).hidden = id !== page;
-  $('find').hidden = $('leave').hidden = page === 'signin';
+  for (const id of ['signin', ...Object.keys(pages)]) $(id).hidden = id !== page;
+  for (const tab of $('tabs').children) tab.ariaCurrent = tab.textContent.toLowerCase() === page ? 'page' : null;
+  $('tabs').hidden = $('find').hidden = $('leave').hidden = page === 'signin';
   $('health').hidden = page !== 'overview';
   complain(trouble);
 }
@@ -36,16 +47,18 @@ function complain(trouble) {
 function signOut(why) {
   polling.abort();
   delete sessionStorage.token;
-  for (const id of ['cluster', 'figures', 'shares', 'largest', 'slowdowns', 'coflow']) $(id).replaceChildren();
+  for (const id of ['cluster', 'figures', 'shares', 'largest', 'slowdowns', 'coflow', 'host', 'history', 'found']) $(id).replaceChildren();
+  $('filters').elements.tenant.replaceChildren();
   show('signin', why);
 }
 
 // refresh reports whether there is any point in asking again.
-async function refresh(id, signal) {
+async function refresh(name, address, signal) {
   try {
-    const answer = await (id ? call('Explain', { id }, signal) : call('GetOverview', {}, signal));
-    show(id ? 'coflow' : 'overview');
-    (id ? drawCoflow : drawOverview)(answer);
+    const { method, request, draw } = pages[name];
+    const answer = await call(method, request(address), signal);
+    show(name);
+    draw(answer, address);
     return answer.limit !== 'LIMIT_NONE';
   } catch (error) {
     if (signal.aborted) return false;
@@ -69,8 +82,9 @@ async function follow() {
     history.replaceState(null, '', location.pathname);
   }
   if (!sessionStorage.token) return show('signin');
-  while (!signal.aborted && (document.hidden || await refresh(address.get('coflow'), signal))) {
-    await new Promise(wake => setTimeout(wake, period));
+  const name = Object.keys(pages).find(key => address.has(key)) ?? 'overview';
+  while (!signal.aborted && (document.hidden || await refresh(name, address, signal))) {
+    await new Promise(wake => setTimeout(wake, pages[name].period));
   }
 }
 
@@ -83,7 +97,7 @@ function onSubmit(form, take) {
 }
 
 onSubmit($('signin'), token => { sessionStorage.token = token; follow(); });
-onSubmit($('find'), id => { location.hash = `coflow=${id}`; });
+onSubmit($('find'), text => { location.hash = /^\d+$/.test(text) ? `coflow=${text}` : `coflows=${encodeURIComponent(text)}`; });
 $('leave').addEventListener('click', () => signOut());
 addEventListener('hashchange', follow);
 follow();

@@ -1,13 +1,12 @@
-import { $, bar, bytes, duration, html, link, rounded, speed, stretch, table, tile, whole } from './draw.js';
+import { $, bar, bytes, duration, hostLink, html, lifetime, link, rounded, speed, stretch, table, tile, whole, word } from './draw.js';
 
-const word = constant => constant.replace(/^[A-Z]+_/, '').toLowerCase();
 const card = (title, ...content) => html('section', { class: 'card' }, html('h2', {}, title), content);
 
 export function drawCoflow({ coflow: c, limit, verdict, findings = [], placement, mbps, deliveredBytes, ahead = [], ports = [] }) {
-  const lifetime = Math.max((c.endedAt ? new Date(c.endedAt) : new Date()) - new Date(c.registeredAt), 0) / 1000;
+  const seal = c.tunnels ? `sealed, with ${Number(c.flows) ? `${whole(c.flows)} flows and ` : ''}its tunnels` : `flows in its seal: ${whole(c.flows)}`;
   const figures = [
-    tile('State', word(c.state), `${duration(lifetime)} ${c.endedAt ? 'from start to end' : 'so far'}`),
-    tile('Delivered', bytes(deliveredBytes ?? c.serviceBytes), c.sealed ? `flows in its seal: ${whole(c.flows)}` : 'not sealed'),
+    tile('State', word(c.state), `${duration(lifetime(c))} ${c.endedAt ? 'from start to end' : 'so far'}`),
+    tile('Delivered', bytes(deliveredBytes ?? c.serviceBytes), c.sealed ? seal : 'not sealed'),
   ];
   const cards = [];
   if (placement) {
@@ -19,7 +18,7 @@ export function drawCoflow({ coflow: c, limit, verdict, findings = [], placement
       card('Why', html('dl', {}, findings.flatMap(f => [html('dt', {}, f.topic), html('dd', {}, f.text)]))),
       card(['Its ports', html('span', { class: 'legend' }, html('i', { class: 'dot small' }), 'this coflow', html('i', { class: 'dot large' }), 'others')],
         html('div', { class: 'scroll' }, table(['Port', '', 'Rate', 'Flows', 'Backlogged', 'Stalled'], ports.map(p => [
-          `${p.host} ${p.side}`, bar(stretch('large', (p.loadMbps ?? 0) / p.capacityMbps), stretch('small', (p.mbps ?? 0) / p.capacityMbps)),
+          hostLink(p.host, `${p.host} ${p.side}`), bar(stretch('large', (p.loadMbps ?? 0) / p.capacityMbps), stretch('small', (p.mbps ?? 0) / p.capacityMbps)),
           speed(p.mbps), whole(p.openFlows), whole(p.backloggedFlows), whole(p.stalledFlows)])))));
   }
   if (ahead.length) {

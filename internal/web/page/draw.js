@@ -1,4 +1,4 @@
-// Small parts that both pages are made of. Text only ever enters the page as text, never as markup.
+// Small parts that the pages are made of. Text only ever enters the page as text, never as markup.
 
 export const $ = id => document.getElementById(id);
 
@@ -16,11 +16,19 @@ export const svg = (tag, attributes = {}, ...children) => fill(document.createEl
 
 export const note = text => html('p', { class: 'faint' }, text);
 export const link = c => html('a', { href: `#coflow=${c.id}` }, c.name || `coflow ${c.id}`);
+export const hostLink = (name, text = name) => html('a', { href: `#host=${encodeURIComponent(name)}` }, text);
 export const tile = (label, value, ...detail) => html('div', { class: 'tile' }, html('span', {}, label), html('b', {}, value), html('span', {}, ...detail));
 
+// A narrow screen stacks each row, and then labels its cells by their data-head.
 export const table = (heads, rows) => html('table', {},
   html('tr', {}, heads.map(head => html('th', {}, head))),
-  rows.map(cells => html('tr', {}, cells.map(cell => html('td', {}, cell)))));
+  rows.map(cells => html('tr', {}, cells.map((cell, i) => html('td', { 'data-head': heads[i] }, cell)))));
+
+export const activeTable = coflows => table(['Coflow', 'Tenant', 'Queue', 'Ports', 'Delivered', 'Age'],
+  coflows.map(c => [link(c), c.tenant, whole(c.queue), whole(c.ports), bytes(c.deliveredBytes), duration(c.ageSeconds)]));
+
+export const word = constant => constant.replace(/^[A-Z]+_/, '').toLowerCase();
+export const lifetime = c => Math.max((c.endedAt ? new Date(c.endedAt) : new Date()) - new Date(c.registeredAt), 0) / 1000;
 
 export const percent = part => `${100 * Math.min(part, 1)}%`;
 export const bar = (...parts) => html('div', { class: 'bar' }, parts);

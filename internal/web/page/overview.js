@@ -1,4 +1,4 @@
-import { $, bar, bytes, duration, html, link, note, percent, rounded, speed, stretch, svg, table, tile, whole } from './draw.js';
+import { $, activeTable, bar, bytes, html, note, percent, rounded, speed, stretch, svg, table, tile, whole } from './draw.js';
 import { drawPorts } from './ports.js';
 
 const sum = (items, of) => items.reduce((total, item) => total + of(item), 0);
@@ -33,8 +33,7 @@ export function drawOverview(o) {
   $('slowdowns').replaceChildren(slowdownChart(completions, $('slowdowns').clientWidth));
   $('window').textContent = `over the last ${o.windowSeconds ?? 0} s`;
   $('shares').replaceChildren(shareTable(shares));
-  $('largest').replaceChildren(largest.length ? table(['Coflow', 'Tenant', 'Queue', 'Ports', 'Delivered', 'Age'],
-    largest.map(c => [link(c), c.tenant, whole(c.queue), whole(c.ports), bytes(c.deliveredBytes), duration(c.ageSeconds)])) : note('None is active.'));
+  $('largest').replaceChildren(largest.length ? activeTable(largest) : note('None is active.'));
 }
 
 const height = 170, top = 16, base = height - 20;

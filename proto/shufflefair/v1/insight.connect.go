@@ -37,6 +37,13 @@ const (
 	// InsightServiceGetOverviewProcedure is the fully-qualified name of the InsightService's
 	// GetOverview RPC.
 	InsightServiceGetOverviewProcedure = "/shufflefair.v1.InsightService/GetOverview"
+	// InsightServiceSearchProcedure is the fully-qualified name of the InsightService's Search RPC.
+	InsightServiceSearchProcedure = "/shufflefair.v1.InsightService/Search"
+	// InsightServiceGetHostProcedure is the fully-qualified name of the InsightService's GetHost RPC.
+	InsightServiceGetHostProcedure = "/shufflefair.v1.InsightService/GetHost"
+	// InsightServiceGetHistoryProcedure is the fully-qualified name of the InsightService's GetHistory
+	// RPC.
+	InsightServiceGetHistoryProcedure = "/shufflefair.v1.InsightService/GetHistory"
 )
 
 // InsightServiceClient is a client for the shufflefair.v1.InsightService service.
@@ -45,6 +52,11 @@ type InsightServiceClient interface {
 	Explain(context.Context, *ExplainRequest) (*ExplainResponse, error)
 	// GetOverview is what the dashboard draws. It is about a second old. With no leader it has only the members.
 	GetOverview(context.Context, *GetOverviewRequest) (*GetOverviewResponse, error)
+	// Search finds coflows and hosts by a part of their names. It gives the newest 50 coflows that match.
+	Search(context.Context, *SearchRequest) (*SearchResponse, error)
+	GetHost(context.Context, *GetHostRequest) (*GetHostResponse, error)
+	// GetHistory has a sample for every 10 s of the last hour, or since this leader took over, oldest first.
+	GetHistory(context.Context, *GetHistoryRequest) (*GetHistoryResponse, error)
 }
 
 // NewInsightServiceClient constructs a client for the shufflefair.v1.InsightService service. By
@@ -70,6 +82,24 @@ func NewInsightServiceClient(httpClient connect.HTTPClient, baseURL string, opts
 			connect.WithSchema(insightServiceMethods.ByName("GetOverview")),
 			connect.WithClientOptions(opts...),
 		),
+		search: connect.NewClient[SearchRequest, SearchResponse](
+			httpClient,
+			baseURL+InsightServiceSearchProcedure,
+			connect.WithSchema(insightServiceMethods.ByName("Search")),
+			connect.WithClientOptions(opts...),
+		),
+		getHost: connect.NewClient[GetHostRequest, GetHostResponse](
+			httpClient,
+			baseURL+InsightServiceGetHostProcedure,
+			connect.WithSchema(insightServiceMethods.ByName("GetHost")),
+			connect.WithClientOptions(opts...),
+		),
+		getHistory: connect.NewClient[GetHistoryRequest, GetHistoryResponse](
+			httpClient,
+			baseURL+InsightServiceGetHistoryProcedure,
+			connect.WithSchema(insightServiceMethods.ByName("GetHistory")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
@@ -77,6 +107,9 @@ func NewInsightServiceClient(httpClient connect.HTTPClient, baseURL string, opts
 type insightServiceClient struct {
 	explain     *connect.Client[ExplainRequest, ExplainResponse]
 	getOverview *connect.Client[GetOverviewRequest, GetOverviewResponse]
+	search      *connect.Client[SearchRequest, SearchResponse]
+	getHost     *connect.Client[GetHostRequest, GetHostResponse]
+	getHistory  *connect.Client[GetHistoryRequest, GetHistoryResponse]
 }
 
 // Explain calls shufflefair.v1.InsightService.Explain.
@@ -97,12 +130,44 @@ func (c *insightServiceClient) GetOverview(ctx context.Context, req *GetOverview
 	return nil, err
 }
 
+// Search calls shufflefair.v1.InsightService.Search.
+func (c *insightServiceClient) Search(ctx context.Context, req *SearchRequest) (*SearchResponse, error) {
+	response, err := c.search.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// GetHost calls shufflefair.v1.InsightService.GetHost.
+func (c *insightServiceClient) GetHost(ctx context.Context, req *GetHostRequest) (*GetHostResponse, error) {
+	response, err := c.getHost.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// GetHistory calls shufflefair.v1.InsightService.GetHistory.
+func (c *insightServiceClient) GetHistory(ctx context.Context, req *GetHistoryRequest) (*GetHistoryResponse, error) {
+	response, err := c.getHistory.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // InsightServiceHandler is an implementation of the shufflefair.v1.InsightService service.
 type InsightServiceHandler interface {
 	// Explain says why a coflow goes no faster. It watches an active one for up to a second.
 	Explain(context.Context, *ExplainRequest) (*ExplainResponse, error)
 	// GetOverview is what the dashboard draws. It is about a second old. With no leader it has only the members.
 	GetOverview(context.Context, *GetOverviewRequest) (*GetOverviewResponse, error)
+	// Search finds coflows and hosts by a part of their names. It gives the newest 50 coflows that match.
+	Search(context.Context, *SearchRequest) (*SearchResponse, error)
+	GetHost(context.Context, *GetHostRequest) (*GetHostResponse, error)
+	// GetHistory has a sample for every 10 s of the last hour, or since this leader took over, oldest first.
+	GetHistory(context.Context, *GetHistoryRequest) (*GetHistoryResponse, error)
 }
 
 // NewInsightServiceHandler builds an HTTP handler from the service implementation. It returns the
@@ -124,12 +189,36 @@ func NewInsightServiceHandler(svc InsightServiceHandler, opts ...connect.Handler
 		connect.WithSchema(insightServiceMethods.ByName("GetOverview")),
 		connect.WithHandlerOptions(opts...),
 	)
+	insightServiceSearchHandler := connect.NewUnaryHandlerSimple(
+		InsightServiceSearchProcedure,
+		svc.Search,
+		connect.WithSchema(insightServiceMethods.ByName("Search")),
+		connect.WithHandlerOptions(opts...),
+	)
+	insightServiceGetHostHandler := connect.NewUnaryHandlerSimple(
+		InsightServiceGetHostProcedure,
+		svc.GetHost,
+		connect.WithSchema(insightServiceMethods.ByName("GetHost")),
+		connect.WithHandlerOptions(opts...),
+	)
+	insightServiceGetHistoryHandler := connect.NewUnaryHandlerSimple(
+		InsightServiceGetHistoryProcedure,
+		svc.GetHistory,
+		connect.WithSchema(insightServiceMethods.ByName("GetHistory")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/shufflefair.v1.InsightService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case InsightServiceExplainProcedure:
 			insightServiceExplainHandler.ServeHTTP(w, r)
 		case InsightServiceGetOverviewProcedure:
 			insightServiceGetOverviewHandler.ServeHTTP(w, r)
+		case InsightServiceSearchProcedure:
+			insightServiceSearchHandler.ServeHTTP(w, r)
+		case InsightServiceGetHostProcedure:
+			insightServiceGetHostHandler.ServeHTTP(w, r)
+		case InsightServiceGetHistoryProcedure:
+			insightServiceGetHistoryHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -145,4 +234,16 @@ func (UnimplementedInsightServiceHandler) Explain(context.Context, *ExplainReque
 
 func (UnimplementedInsightServiceHandler) GetOverview(context.Context, *GetOverviewRequest) (*GetOverviewResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("shufflefair.v1.InsightService.GetOverview is not implemented"))
+}
+
+func (UnimplementedInsightServiceHandler) Search(context.Context, *SearchRequest) (*SearchResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("shufflefair.v1.InsightService.Search is not implemented"))
+}
+
+func (UnimplementedInsightServiceHandler) GetHost(context.Context, *GetHostRequest) (*GetHostResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("shufflefair.v1.InsightService.GetHost is not implemented"))
+}
+
+func (UnimplementedInsightServiceHandler) GetHistory(context.Context, *GetHistoryRequest) (*GetHistoryResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("shufflefair.v1.InsightService.GetHistory is not implemented"))
 }

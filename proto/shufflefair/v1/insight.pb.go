@@ -1136,6 +1136,499 @@ func (x *Completion) GetSmall() bool {
 	return false
 }
 
+// Whatever is unset matches all.
+type SearchRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// In any case.
+	Text   string `protobuf:"bytes,1,opt,name=text,proto3" json:"text,omitempty"`
+	Tenant string `protobuf:"bytes,2,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	State  State  `protobuf:"varint,3,opt,name=state,proto3,enum=shufflefair.v1.State" json:"state,omitempty"`
+	// Only ids below this one, to get the next page.
+	Before        uint64 `protobuf:"varint,4,opt,name=before,proto3" json:"before,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SearchRequest) Reset() {
+	*x = SearchRequest{}
+	mi := &file_shufflefair_v1_insight_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SearchRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SearchRequest) ProtoMessage() {}
+
+func (x *SearchRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_shufflefair_v1_insight_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SearchRequest.ProtoReflect.Descriptor instead.
+func (*SearchRequest) Descriptor() ([]byte, []int) {
+	return file_shufflefair_v1_insight_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *SearchRequest) GetText() string {
+	if x != nil {
+		return x.Text
+	}
+	return ""
+}
+
+func (x *SearchRequest) GetTenant() string {
+	if x != nil {
+		return x.Tenant
+	}
+	return ""
+}
+
+func (x *SearchRequest) GetState() State {
+	if x != nil {
+		return x.State
+	}
+	return State_STATE_UNSPECIFIED
+}
+
+func (x *SearchRequest) GetBefore() uint64 {
+	if x != nil {
+		return x.Before
+	}
+	return 0
+}
+
+type SearchResponse struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Coflows []*Coflow              `protobuf:"bytes,1,rep,name=coflows,proto3" json:"coflows,omitempty"`
+	// The next page's before, or 0 if this is the last.
+	Next uint64 `protobuf:"varint,2,opt,name=next,proto3" json:"next,omitempty"`
+	// The first 20 whose name or address has the text.
+	Hosts []string `protobuf:"bytes,3,rep,name=hosts,proto3" json:"hosts,omitempty"`
+	// All that the caller may search.
+	Tenants       []string `protobuf:"bytes,4,rep,name=tenants,proto3" json:"tenants,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SearchResponse) Reset() {
+	*x = SearchResponse{}
+	mi := &file_shufflefair_v1_insight_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SearchResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SearchResponse) ProtoMessage() {}
+
+func (x *SearchResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_shufflefair_v1_insight_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SearchResponse.ProtoReflect.Descriptor instead.
+func (*SearchResponse) Descriptor() ([]byte, []int) {
+	return file_shufflefair_v1_insight_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *SearchResponse) GetCoflows() []*Coflow {
+	if x != nil {
+		return x.Coflows
+	}
+	return nil
+}
+
+func (x *SearchResponse) GetNext() uint64 {
+	if x != nil {
+		return x.Next
+	}
+	return 0
+}
+
+func (x *SearchResponse) GetHosts() []string {
+	if x != nil {
+		return x.Hosts
+	}
+	return nil
+}
+
+func (x *SearchResponse) GetTenants() []string {
+	if x != nil {
+		return x.Tenants
+	}
+	return nil
+}
+
+type GetHostRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetHostRequest) Reset() {
+	*x = GetHostRequest{}
+	mi := &file_shufflefair_v1_insight_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetHostRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetHostRequest) ProtoMessage() {}
+
+func (x *GetHostRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_shufflefair_v1_insight_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetHostRequest.ProtoReflect.Descriptor instead.
+func (*GetHostRequest) Descriptor() ([]byte, []int) {
+	return file_shufflefair_v1_insight_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *GetHostRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+type GetHostResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// It counts only the coflows that the caller may see.
+	Host *Host     `protobuf:"bytes,1,opt,name=host,proto3" json:"host,omitempty"`
+	Load *HostLoad `protobuf:"bytes,2,opt,name=load,proto3" json:"load,omitempty"`
+	// The first 50 of those, by queue.
+	Coflows []*ActiveCoflow `protobuf:"bytes,3,rep,name=coflows,proto3" json:"coflows,omitempty"`
+	// As GetHistory, leaving out the samples in which the host was silent.
+	History       []*HostSample `protobuf:"bytes,4,rep,name=history,proto3" json:"history,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetHostResponse) Reset() {
+	*x = GetHostResponse{}
+	mi := &file_shufflefair_v1_insight_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetHostResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetHostResponse) ProtoMessage() {}
+
+func (x *GetHostResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_shufflefair_v1_insight_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetHostResponse.ProtoReflect.Descriptor instead.
+func (*GetHostResponse) Descriptor() ([]byte, []int) {
+	return file_shufflefair_v1_insight_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *GetHostResponse) GetHost() *Host {
+	if x != nil {
+		return x.Host
+	}
+	return nil
+}
+
+func (x *GetHostResponse) GetLoad() *HostLoad {
+	if x != nil {
+		return x.Load
+	}
+	return nil
+}
+
+func (x *GetHostResponse) GetCoflows() []*ActiveCoflow {
+	if x != nil {
+		return x.Coflows
+	}
+	return nil
+}
+
+func (x *GetHostResponse) GetHistory() []*HostSample {
+	if x != nil {
+		return x.History
+	}
+	return nil
+}
+
+type HostSample struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	SecondsAgo uint32                 `protobuf:"varint,1,opt,name=seconds_ago,json=secondsAgo,proto3" json:"seconds_ago,omitempty"`
+	// In percent of its capacity.
+	Egress        uint32 `protobuf:"varint,2,opt,name=egress,proto3" json:"egress,omitempty"`
+	Ingress       uint32 `protobuf:"varint,3,opt,name=ingress,proto3" json:"ingress,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HostSample) Reset() {
+	*x = HostSample{}
+	mi := &file_shufflefair_v1_insight_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HostSample) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HostSample) ProtoMessage() {}
+
+func (x *HostSample) ProtoReflect() protoreflect.Message {
+	mi := &file_shufflefair_v1_insight_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HostSample.ProtoReflect.Descriptor instead.
+func (*HostSample) Descriptor() ([]byte, []int) {
+	return file_shufflefair_v1_insight_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *HostSample) GetSecondsAgo() uint32 {
+	if x != nil {
+		return x.SecondsAgo
+	}
+	return 0
+}
+
+func (x *HostSample) GetEgress() uint32 {
+	if x != nil {
+		return x.Egress
+	}
+	return 0
+}
+
+func (x *HostSample) GetIngress() uint32 {
+	if x != nil {
+		return x.Ingress
+	}
+	return 0
+}
+
+type GetHistoryRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetHistoryRequest) Reset() {
+	*x = GetHistoryRequest{}
+	mi := &file_shufflefair_v1_insight_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetHistoryRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetHistoryRequest) ProtoMessage() {}
+
+func (x *GetHistoryRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_shufflefair_v1_insight_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetHistoryRequest.ProtoReflect.Descriptor instead.
+func (*GetHistoryRequest) Descriptor() ([]byte, []int) {
+	return file_shufflefair_v1_insight_proto_rawDescGZIP(), []int{17}
+}
+
+type GetHistoryResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Samples       []*Sample              `protobuf:"bytes,1,rep,name=samples,proto3" json:"samples,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetHistoryResponse) Reset() {
+	*x = GetHistoryResponse{}
+	mi := &file_shufflefair_v1_insight_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetHistoryResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetHistoryResponse) ProtoMessage() {}
+
+func (x *GetHistoryResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_shufflefair_v1_insight_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetHistoryResponse.ProtoReflect.Descriptor instead.
+func (*GetHistoryResponse) Descriptor() ([]byte, []int) {
+	return file_shufflefair_v1_insight_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *GetHistoryResponse) GetSamples() []*Sample {
+	if x != nil {
+		return x.Samples
+	}
+	return nil
+}
+
+type Sample struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	SecondsAgo uint32                 `protobuf:"varint,1,opt,name=seconds_ago,json=secondsAgo,proto3" json:"seconds_ago,omitempty"`
+	// Into all hosts, on average.
+	Mbps float64 `protobuf:"fixed64,2,opt,name=mbps,proto3" json:"mbps,omitempty"`
+	// The most at once.
+	HostsSilent  uint32 `protobuf:"varint,3,opt,name=hosts_silent,json=hostsSilent,proto3" json:"hosts_silent,omitempty"`
+	HostsAtFloor uint32 `protobuf:"varint,4,opt,name=hosts_at_floor,json=hostsAtFloor,proto3" json:"hosts_at_floor,omitempty"`
+	// The rest covers the coflows that the caller may see: the most at once, and the slowdowns of the small ones that completed.
+	Active        uint32  `protobuf:"varint,5,opt,name=active,proto3" json:"active,omitempty"`
+	SmallP50      float64 `protobuf:"fixed64,6,opt,name=small_p50,json=smallP50,proto3" json:"small_p50,omitempty"`
+	SmallP99      float64 `protobuf:"fixed64,7,opt,name=small_p99,json=smallP99,proto3" json:"small_p99,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Sample) Reset() {
+	*x = Sample{}
+	mi := &file_shufflefair_v1_insight_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Sample) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Sample) ProtoMessage() {}
+
+func (x *Sample) ProtoReflect() protoreflect.Message {
+	mi := &file_shufflefair_v1_insight_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Sample.ProtoReflect.Descriptor instead.
+func (*Sample) Descriptor() ([]byte, []int) {
+	return file_shufflefair_v1_insight_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *Sample) GetSecondsAgo() uint32 {
+	if x != nil {
+		return x.SecondsAgo
+	}
+	return 0
+}
+
+func (x *Sample) GetMbps() float64 {
+	if x != nil {
+		return x.Mbps
+	}
+	return 0
+}
+
+func (x *Sample) GetHostsSilent() uint32 {
+	if x != nil {
+		return x.HostsSilent
+	}
+	return 0
+}
+
+func (x *Sample) GetHostsAtFloor() uint32 {
+	if x != nil {
+		return x.HostsAtFloor
+	}
+	return 0
+}
+
+func (x *Sample) GetActive() uint32 {
+	if x != nil {
+		return x.Active
+	}
+	return 0
+}
+
+func (x *Sample) GetSmallP50() float64 {
+	if x != nil {
+		return x.SmallP50
+	}
+	return 0
+}
+
+func (x *Sample) GetSmallP99() float64 {
+	if x != nil {
+		return x.SmallP99
+	}
+	return 0
+}
+
 var File_shufflefair_v1_insight_proto protoreflect.FileDescriptor
 
 const file_shufflefair_v1_insight_proto_rawDesc = "" +
@@ -1238,7 +1731,42 @@ const file_shufflefair_v1_insight_proto_rawDesc = "" +
 	"secondsAgo\x12\x14\n" +
 	"\x05bytes\x18\x03 \x01(\x01R\x05bytes\x12\x1a\n" +
 	"\bslowdown\x18\x04 \x01(\x01R\bslowdown\x12\x14\n" +
-	"\x05small\x18\x05 \x01(\bR\x05small*\xb1\x01\n" +
+	"\x05small\x18\x05 \x01(\bR\x05small\"\x80\x01\n" +
+	"\rSearchRequest\x12\x12\n" +
+	"\x04text\x18\x01 \x01(\tR\x04text\x12\x16\n" +
+	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x12+\n" +
+	"\x05state\x18\x03 \x01(\x0e2\x15.shufflefair.v1.StateR\x05state\x12\x16\n" +
+	"\x06before\x18\x04 \x01(\x04R\x06before\"\x86\x01\n" +
+	"\x0eSearchResponse\x120\n" +
+	"\acoflows\x18\x01 \x03(\v2\x16.shufflefair.v1.CoflowR\acoflows\x12\x12\n" +
+	"\x04next\x18\x02 \x01(\x04R\x04next\x12\x14\n" +
+	"\x05hosts\x18\x03 \x03(\tR\x05hosts\x12\x18\n" +
+	"\atenants\x18\x04 \x03(\tR\atenants\"$\n" +
+	"\x0eGetHostRequest\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\"\xd7\x01\n" +
+	"\x0fGetHostResponse\x12(\n" +
+	"\x04host\x18\x01 \x01(\v2\x14.shufflefair.v1.HostR\x04host\x12,\n" +
+	"\x04load\x18\x02 \x01(\v2\x18.shufflefair.v1.HostLoadR\x04load\x126\n" +
+	"\acoflows\x18\x03 \x03(\v2\x1c.shufflefair.v1.ActiveCoflowR\acoflows\x124\n" +
+	"\ahistory\x18\x04 \x03(\v2\x1a.shufflefair.v1.HostSampleR\ahistory\"_\n" +
+	"\n" +
+	"HostSample\x12\x1f\n" +
+	"\vseconds_ago\x18\x01 \x01(\rR\n" +
+	"secondsAgo\x12\x16\n" +
+	"\x06egress\x18\x02 \x01(\rR\x06egress\x12\x18\n" +
+	"\aingress\x18\x03 \x01(\rR\aingress\"\x13\n" +
+	"\x11GetHistoryRequest\"F\n" +
+	"\x12GetHistoryResponse\x120\n" +
+	"\asamples\x18\x01 \x03(\v2\x16.shufflefair.v1.SampleR\asamples\"\xd8\x01\n" +
+	"\x06Sample\x12\x1f\n" +
+	"\vseconds_ago\x18\x01 \x01(\rR\n" +
+	"secondsAgo\x12\x12\n" +
+	"\x04mbps\x18\x02 \x01(\x01R\x04mbps\x12!\n" +
+	"\fhosts_silent\x18\x03 \x01(\rR\vhostsSilent\x12$\n" +
+	"\x0ehosts_at_floor\x18\x04 \x01(\rR\fhostsAtFloor\x12\x16\n" +
+	"\x06active\x18\x05 \x01(\rR\x06active\x12\x1b\n" +
+	"\tsmall_p50\x18\x06 \x01(\x01R\bsmallP50\x12\x1b\n" +
+	"\tsmall_p99\x18\a \x01(\x01R\bsmallP99*\xb1\x01\n" +
 	"\x05Limit\x12\x15\n" +
 	"\x11LIMIT_UNSPECIFIED\x10\x00\x12\x0e\n" +
 	"\n" +
@@ -1249,10 +1777,14 @@ const file_shufflefair_v1_insight_proto_rawDesc = "" +
 	"\x0eLIMIT_RECEIVER\x10\x05\x12\x11\n" +
 	"\rLIMIT_NETWORK\x10\x06\x12\x13\n" +
 	"\x0fLIMIT_ALLOWANCE\x10\a\x12\x0f\n" +
-	"\vLIMIT_FLOOR\x10\b2\xb4\x01\n" +
+	"\vLIMIT_FLOOR\x10\b2\x9e\x03\n" +
 	"\x0eInsightService\x12J\n" +
 	"\aExplain\x12\x1e.shufflefair.v1.ExplainRequest\x1a\x1f.shufflefair.v1.ExplainResponse\x12V\n" +
-	"\vGetOverview\x12\".shufflefair.v1.GetOverviewRequest\x1a#.shufflefair.v1.GetOverviewResponseB?Z=github.com/shufflefair/shufflefair/proto/shufflefair/v1;apiv1b\x06proto3"
+	"\vGetOverview\x12\".shufflefair.v1.GetOverviewRequest\x1a#.shufflefair.v1.GetOverviewResponse\x12G\n" +
+	"\x06Search\x12\x1d.shufflefair.v1.SearchRequest\x1a\x1e.shufflefair.v1.SearchResponse\x12J\n" +
+	"\aGetHost\x12\x1e.shufflefair.v1.GetHostRequest\x1a\x1f.shufflefair.v1.GetHostResponse\x12S\n" +
+	"\n" +
+	"GetHistory\x12!.shufflefair.v1.GetHistoryRequest\x1a\".shufflefair.v1.GetHistoryResponseB?Z=github.com/shufflefair/shufflefair/proto/shufflefair/v1;apiv1b\x06proto3"
 
 var (
 	file_shufflefair_v1_insight_proto_rawDescOnce sync.Once
@@ -1267,7 +1799,7 @@ func file_shufflefair_v1_insight_proto_rawDescGZIP() []byte {
 }
 
 var file_shufflefair_v1_insight_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_shufflefair_v1_insight_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_shufflefair_v1_insight_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_shufflefair_v1_insight_proto_goTypes = []any{
 	(Limit)(0),                  // 0: shufflefair.v1.Limit
 	(*ExplainRequest)(nil),      // 1: shufflefair.v1.ExplainRequest
@@ -1282,36 +1814,59 @@ var file_shufflefair_v1_insight_proto_goTypes = []any{
 	(*QueueLoad)(nil),           // 10: shufflefair.v1.QueueLoad
 	(*TenantShare)(nil),         // 11: shufflefair.v1.TenantShare
 	(*Completion)(nil),          // 12: shufflefair.v1.Completion
-	(*Coflow)(nil),              // 13: shufflefair.v1.Coflow
-	(*Member)(nil),              // 14: shufflefair.v1.Member
-	(*Settings)(nil),            // 15: shufflefair.v1.Settings
-	(*Counts)(nil),              // 16: shufflefair.v1.Counts
+	(*SearchRequest)(nil),       // 13: shufflefair.v1.SearchRequest
+	(*SearchResponse)(nil),      // 14: shufflefair.v1.SearchResponse
+	(*GetHostRequest)(nil),      // 15: shufflefair.v1.GetHostRequest
+	(*GetHostResponse)(nil),     // 16: shufflefair.v1.GetHostResponse
+	(*HostSample)(nil),          // 17: shufflefair.v1.HostSample
+	(*GetHistoryRequest)(nil),   // 18: shufflefair.v1.GetHistoryRequest
+	(*GetHistoryResponse)(nil),  // 19: shufflefair.v1.GetHistoryResponse
+	(*Sample)(nil),              // 20: shufflefair.v1.Sample
+	(*Coflow)(nil),              // 21: shufflefair.v1.Coflow
+	(*Member)(nil),              // 22: shufflefair.v1.Member
+	(*Settings)(nil),            // 23: shufflefair.v1.Settings
+	(*Counts)(nil),              // 24: shufflefair.v1.Counts
+	(State)(0),                  // 25: shufflefair.v1.State
+	(*Host)(nil),                // 26: shufflefair.v1.Host
 }
 var file_shufflefair_v1_insight_proto_depIdxs = []int32{
-	13, // 0: shufflefair.v1.ExplainResponse.coflow:type_name -> shufflefair.v1.Coflow
+	21, // 0: shufflefair.v1.ExplainResponse.coflow:type_name -> shufflefair.v1.Coflow
 	0,  // 1: shufflefair.v1.ExplainResponse.limit:type_name -> shufflefair.v1.Limit
 	3,  // 2: shufflefair.v1.ExplainResponse.findings:type_name -> shufflefair.v1.Finding
 	4,  // 3: shufflefair.v1.ExplainResponse.placement:type_name -> shufflefair.v1.Placement
 	5,  // 4: shufflefair.v1.ExplainResponse.bottleneck:type_name -> shufflefair.v1.CoflowPort
 	6,  // 5: shufflefair.v1.ExplainResponse.ahead:type_name -> shufflefair.v1.ActiveCoflow
 	5,  // 6: shufflefair.v1.ExplainResponse.ports:type_name -> shufflefair.v1.CoflowPort
-	14, // 7: shufflefair.v1.GetOverviewResponse.members:type_name -> shufflefair.v1.Member
-	15, // 8: shufflefair.v1.GetOverviewResponse.settings:type_name -> shufflefair.v1.Settings
-	16, // 9: shufflefair.v1.GetOverviewResponse.coflows:type_name -> shufflefair.v1.Counts
+	22, // 7: shufflefair.v1.GetOverviewResponse.members:type_name -> shufflefair.v1.Member
+	23, // 8: shufflefair.v1.GetOverviewResponse.settings:type_name -> shufflefair.v1.Settings
+	24, // 9: shufflefair.v1.GetOverviewResponse.coflows:type_name -> shufflefair.v1.Counts
 	9,  // 10: shufflefair.v1.GetOverviewResponse.hosts:type_name -> shufflefair.v1.HostLoad
 	10, // 11: shufflefair.v1.GetOverviewResponse.queues:type_name -> shufflefair.v1.QueueLoad
 	6,  // 12: shufflefair.v1.GetOverviewResponse.largest:type_name -> shufflefair.v1.ActiveCoflow
 	11, // 13: shufflefair.v1.GetOverviewResponse.shares:type_name -> shufflefair.v1.TenantShare
 	12, // 14: shufflefair.v1.GetOverviewResponse.completions:type_name -> shufflefair.v1.Completion
-	1,  // 15: shufflefair.v1.InsightService.Explain:input_type -> shufflefair.v1.ExplainRequest
-	7,  // 16: shufflefair.v1.InsightService.GetOverview:input_type -> shufflefair.v1.GetOverviewRequest
-	2,  // 17: shufflefair.v1.InsightService.Explain:output_type -> shufflefair.v1.ExplainResponse
-	8,  // 18: shufflefair.v1.InsightService.GetOverview:output_type -> shufflefair.v1.GetOverviewResponse
-	17, // [17:19] is the sub-list for method output_type
-	15, // [15:17] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	25, // 15: shufflefair.v1.SearchRequest.state:type_name -> shufflefair.v1.State
+	21, // 16: shufflefair.v1.SearchResponse.coflows:type_name -> shufflefair.v1.Coflow
+	26, // 17: shufflefair.v1.GetHostResponse.host:type_name -> shufflefair.v1.Host
+	9,  // 18: shufflefair.v1.GetHostResponse.load:type_name -> shufflefair.v1.HostLoad
+	6,  // 19: shufflefair.v1.GetHostResponse.coflows:type_name -> shufflefair.v1.ActiveCoflow
+	17, // 20: shufflefair.v1.GetHostResponse.history:type_name -> shufflefair.v1.HostSample
+	20, // 21: shufflefair.v1.GetHistoryResponse.samples:type_name -> shufflefair.v1.Sample
+	1,  // 22: shufflefair.v1.InsightService.Explain:input_type -> shufflefair.v1.ExplainRequest
+	7,  // 23: shufflefair.v1.InsightService.GetOverview:input_type -> shufflefair.v1.GetOverviewRequest
+	13, // 24: shufflefair.v1.InsightService.Search:input_type -> shufflefair.v1.SearchRequest
+	15, // 25: shufflefair.v1.InsightService.GetHost:input_type -> shufflefair.v1.GetHostRequest
+	18, // 26: shufflefair.v1.InsightService.GetHistory:input_type -> shufflefair.v1.GetHistoryRequest
+	2,  // 27: shufflefair.v1.InsightService.Explain:output_type -> shufflefair.v1.ExplainResponse
+	8,  // 28: shufflefair.v1.InsightService.GetOverview:output_type -> shufflefair.v1.GetOverviewResponse
+	14, // 29: shufflefair.v1.InsightService.Search:output_type -> shufflefair.v1.SearchResponse
+	16, // 30: shufflefair.v1.InsightService.GetHost:output_type -> shufflefair.v1.GetHostResponse
+	19, // 31: shufflefair.v1.InsightService.GetHistory:output_type -> shufflefair.v1.GetHistoryResponse
+	27, // [27:32] is the sub-list for method output_type
+	22, // [22:27] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_shufflefair_v1_insight_proto_init() }
@@ -1327,7 +1882,7 @@ func file_shufflefair_v1_insight_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_shufflefair_v1_insight_proto_rawDesc), len(file_shufflefair_v1_insight_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   12,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -1,0 +1,116 @@
+package coordinator
+
+// This file answers the dashboard's pages other than the overview.
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"strings"
+
+	"github.com/shufflefair/shufflefair/internal/clock"
+	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/plan"
+	"github.com/shufflefair/shufflefair/internal/registry"
+	apiv1 "github.com/shufflefair/shufflefair/proto/shufflefair/v1"
+)
+
+const (
+	searchPage     = 50
+	maxHostMatches = 20
+	maxOnHost      = 50
+)
+
+func (s insightService) Search(ctx context.Context, request *apiv1.SearchRequest) (*apiv1.SearchResponse, error) {
+	call := callOf(ctx)
+	end, err := s.beginLook(call.by)
+	if err != nil {
+		return nil, err
+	}
+	defer end()
+	if len(request.Text) > registry.MaxName {
+		return nil, invalid("search: give at most %d bytes", registry.MaxName)
+	}
+	setup, answer := s.Setup(), new(apiv1.SearchResponse)
+	query := registry.Query{Named: strings.ToLower(request.Text), Before: coflow.ID(request.Before), Limit: searchPage + 1}
+	if request.State != apiv1.State_STATE_UNSPECIFIED {
+		query.States = []coflow.State{coflow.State(request.State)}
+	}
+	// One tenant is searched at a time, since a search holds up the log.
+	var found []registry.Coflow
+	for _, t := range setup.Tenants {
+		if !call.by.Owns(t.ID) {
+			continue
+		}
+		answer.Tenants = append(answer.Tenants, t.Name)
+		if request.Tenant == "" || request.Tenant == t.Name {
+			query.By = registry.Caller{Tenant: t.ID}
+			found = append(found, s.Coflows(query)...)
+		}
+	}
+	slices.SortFunc(found, func(a, b registry.Coflow) int { return cmp.Compare(b.ID, a.ID) })
+	if len(found) > searchPage {
+		found = found[:searchPage]
+		answer.Next = uint64(found[searchPage-1].ID)
+	}
+	for _, cf := range found {
+		shown, _ := s.show(cf, nil)
+		answer.Coflows = append(answer.Coflows, shown)
+	}
+	for _, h := range setup.Hosts {
+		if query.Named != "" && len(answer.Hosts) < maxHostMatches && strings.Contains(strings.ToLower(h.Name+" "+h.Address), query.Named) {
+			answer.Hosts = append(answer.Hosts, h.Name)
+		}
+	}
+	return answer, nil
+}
+
+func (s insightService) GetHost(ctx context.Context, request *apiv1.GetHostRequest) (*apiv1.GetHostResponse, error) {
+	call := callOf(ctx)
+	end, err := s.beginLook(call.by)
+	if err != nil {
+		return nil, err
+	}
+	defer end()
+	h, err := hostNamed(s.Setup(), request.Name)
+	if err != nil {
+		return nil, err
+	}
+	var view plan.HostView
+	var uses []plan.UseView
+	call.term.peek(func(p *plan.Planner, now coflow.Time) { view, uses = p.Host(now, h.ID), p.UsesOn(h.ID) })
+	answer := &apiv1.GetHostResponse{Host: s.showHost(h, view), Load: showLoad(h.Name, call.term.lookout.picture.Load().Hosts[h.ID])}
+	uses = slices.DeleteFunc(uses, func(u plan.UseView) bool { return !call.by.Owns(u.Tenant) })
+	answer.Host.Coflows = uint32(len(uses))
+	slices.SortFunc(uses, func(a, b plan.UseView) int {
+		return cmp.Or(cmp.Compare(a.Queue, b.Queue), cmp.Compare(a.Coflow, b.Coflow))
+	})
+	var first []coflow.ID
+	for _, u := range uses[:min(len(uses), maxOnHost)] {
+		first = append(first, u.Coflow)
+	}
+	answer.Coflows = call.describe(first)
+	now := clock.Now()
+	for _, sample := range *call.term.lookout.history.Load() {
+		if load, live := sample.Host(h.ID); live {
+			answer.History = append(answer.History, &apiv1.HostSample{
+				SecondsAgo: uint32((now - sample.At).Seconds()), Egress: uint32(load.Moved[coflow.Egress]), Ingress: uint32(load.Moved[coflow.Ingress]),
+			})
+		}
+	}
+	return answer, nil
+}
+
+func (s insightService) GetHistory(ctx context.Context, _ *apiv1.GetHistoryRequest) (*apiv1.GetHistoryResponse, error) {
+	call := callOf(ctx)
+	answer, now := new(apiv1.GetHistoryResponse), clock.Now()
+	for _, sample := range *call.term.lookout.history.Load() {
+		work := sample.WorkOf(call.by)
+		answer.Samples = append(answer.Samples, &apiv1.Sample{
+			SecondsAgo: uint32((now - sample.At).Seconds()), Mbps: float64(sample.Moved / coflow.Mbps),
+			HostsSilent: uint32(sample.Silent), HostsAtFloor: uint32(sample.Floor),
+			Active: uint32(work.Active), SmallP50: work.SmallP50, SmallP99: work.SmallP99,
+		})
+	}
+	return answer, nil
+}
