@@ -261,3 +261,21 @@ func withstand(t *testing.T, capacity coflow.Rate, limit float64, floods ...floo
 	})
 	s.pour(t, "ann", 0, 1).finish(t)
 }
+
+func TestAnAgentThatJobsCannotReachIsNotCalledWell(t *testing.T) {
+	t.Parallel()
+	s := site{cluster.ForTest(t, cluster.Options{Hosts: 1, Members: 1, Capacity: capacity, Metrics: true})}
+	check(t, os.Remove(s.Socket(0)))
+	deaf, err := net.Listen("unix", s.Socket(0))
+	check(t, err)
+	defer deaf.Close()
+	eventually(t, func() error { // on a busy machine the lease may be late, which is said first
+		if status, body := get(t, s.Config.Hosts[0].Metrics, "/readyz"); status == http.StatusOK || !bytes.Contains(body, []byte("jobs cannot use it")) {
+			return fmt.Errorf("/readyz answered %d %s", status, body)
+		}
+		return nil
+	})
+	if o := run(t, s.as(s.Layout.AdminToken(), "doctor --agent "+s.Socket(0))); o.code != 1 || !strings.Contains(o.out, "jobs cannot use the agent") {
+		t.Errorf("the doctor said %+v", o)
+	}
+}
