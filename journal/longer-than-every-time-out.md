@@ -55,6 +55,9 @@ Simulated, on the cores of `8d5730e`, before any of them was mended. Seeds 1 to 
 The two rows about waiting are told apart only by their length, and some of their seeds may be an error of the simulated job's, described below. The named faults have no such doubt.
 They are `TestLongFaultsAndSecondEvents`, which takes a few seconds. Eleven of its twelve cases fail on the old cores. The other, a receiver that stays dead, always worked.
 
+On real processes (emulated, 8 hosts at 25 Mbps) we took three mends out again: the fence on registrations, the word that a flow has had a reader, and an agent's catching up. One `bench run` with
+`late-requests`, `reboot-host`, `lower-capacity` and `wipe-agent` then showed all three: two refused coflows existed, two writers waited for 103 s, and a port ran at 206%.
+
 ## What it found after the mends
 
 **A writer still hung after a reboot, in 2 seeds of 80.** The sender's agent remembered that the flow had had a reader, but not across its own restart. In the simulator that needed a flow with no acknowledged
