@@ -74,6 +74,10 @@ never been shorter than that window, and our real agents restart in 12 to 50 ms.
 
 **A coflow of tunnels completed with a count of 0,** in 1 seed of 700. Only entrances vouch for its end, and only exits counted its bytes. Its final count is now at least what its senders have reported.
 
+**On real processes, an agent needed 2.7 s to serve again after a pause of 71 s,** in 1 of 17 runs of `--faults random` (emulated, 10 hosts at 25 Mbps, on a saturated machine), and that broke `progress` and `tenant_share`.
+Its peers had begun a handshake every 400 ms, its kernel had accepted them all, and it answered each, though the callers had long gone. It now drops a connection whose caller has hung up. With a pause of 56 s
+on 16 hosts at 10 Mbps and a quieter machine, the worst shortfall of a share fell from 0.51 and 0.69 s to 0.10 and 0.11 s. The simulator has no handshakes, and could not have found this.
+
 **An exit may still drain when its coflow completes,** in 4 seeds of 900. Its entrance's agent had restarted, and so vouched for nothing being open, while the exit was unheard. The tunnel was broken by then, and its
 program had seen the reset. To wait for every host after such a restart would let one dead bystander hold the coflow, so we left it, and [say so](../docs/guarantees.md#complete_after_ack).
 

@@ -144,6 +144,12 @@ func hedge[C io.Closer](ctx context.Context, running *sync.WaitGroup, attempt fu
 
 // answer takes a connection that a peer has dialled.
 func (a *Agent) answer(socket net.Conn) {
+	// A pause leaves thousands of handshakes in the backlog that their callers have given up. To answer those would keep
+	// the live ones waiting for seconds.
+	if sock.HungUp(socket) {
+		socket.Close()
+		return
+	}
 	pass := a.door.Enter(socket)
 	var p purpose
 	var conn *sock.Conn

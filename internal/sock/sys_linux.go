@@ -1,6 +1,7 @@
 package sock
 
 import (
+	"net"
 	"syscall"
 	"time"
 	"unsafe"
@@ -55,6 +56,23 @@ func TuneLink(socket syscall.RawConn, patience time.Duration) error {
 		_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, rtoMinOption, int(rtoMin.Microseconds()))
 		_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_THIN_LINEAR_TIMEOUTS, 1)
 	})
+}
+
+// HungUp reports whether the other end of a socket has closed it, even if what it sent before has not been read.
+func HungUp(conn net.Conn) (hungUp bool) {
+	socket, isSocket := conn.(syscall.Conn)
+	if !isSocket {
+		return false
+	}
+	raw, err := socket.SyscallConn()
+	if err != nil {
+		return false
+	}
+	_ = raw.Control(func(fd uintptr) { // If the socket is closed here, its next use says so.
+		ready, err := unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: unix.POLLRDHUP}}, 0)
+		hungUp = err == nil && ready > 0
+	})
+	return hungUp
 }
 
 // unpaced picks CUBIC, or else Reno, which every user may have. That cannot wait for the connection: BBR turns on the

@@ -37,6 +37,9 @@ func Enter(conn *net.UnixConn, _ time.Duration) (*Conn, error) { return New(conn
 // TuneLink does nothing here. Keep-alives find a dead link, later.
 func TuneLink(syscall.RawConn, time.Duration) error { return nil }
 
+// HungUp cannot tell here.
+func HungUp(net.Conn) bool { return false }
+
 func unpaced(string, string, syscall.RawConn) error { return nil }
 
 func (*Conn) cork(bool) {}
