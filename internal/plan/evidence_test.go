@@ -216,3 +216,11 @@ func TestTunnelsToAnUnheardExitCountByWhatTheirEntranceSent(t *testing.T) {
 	l.beat(300*time.Millisecond, 0)
 	l.wantComplete(7)
 }
+
+func TestAttemptsAtAnUnheardReceiverCountByWhatTheirSenderSent(t *testing.T) {
+	l := newTerm(t, Progress{})
+	l.Seal(l.now, 1, coflow.Seal{Flows: coflow.FirstFlows(1)})
+	twice := wire.Use{Coflow: 1, Ports: [2]wire.PortUse{coflow.Egress: {Bytes: 14, Finished: 1}}}
+	l.report(0, wire.Report{Uses: []wire.Use{twice}, Acks: []wire.Acked{{Coflow: 1, Attempt: 1, Receiver: 1, Bytes: 7}}})
+	l.wantComplete(14)
+}

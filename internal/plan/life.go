@@ -171,12 +171,17 @@ func (e *entry) allAcked(now coflow.Time) bool {
 }
 
 // end takes the receivers' counts, which include aborted attempts, unless the finished flows alone come to more. They do
-// when a receiver was restarted or cut off before it could report.
+// when a receiver was restarted or cut off before it could report, and then only the senders know of aborted attempts.
 func (e *entry) end(state coflow.State, reason string) {
-	if e.ending == nil {
-		e.ending = &Ending{Coflow: e.ticket.Coflow, State: state, Reason: reason, Service: max(e.service, e.flowBytes), Busiest: e.busiest}
-		e.book.endings = append(e.book.endings, *e.ending)
+	if e.ending != nil {
+		return
 	}
+	service := e.service
+	if service < e.flowBytes {
+		service = max(e.flowBytes, e.sent())
+	}
+	e.ending = &Ending{Coflow: e.ticket.Coflow, State: state, Reason: reason, Service: service, Busiest: e.busiest}
+	e.book.endings = append(e.book.endings, *e.ending)
 }
 
 // audit fails the coflows that are abandoned, and repeats the endings that have not become durable.

@@ -39,6 +39,7 @@ type question struct {
 type directoryAnswer struct {
 	question
 	directory *registry.Setup
+	leased    bool // a lease comes with it, after which the agent waits for nobody else
 }
 
 func revisionOf(directory *registry.Setup) uint64 {
@@ -103,13 +104,13 @@ func (m *machine) restart() {
 
 func (m *machine) answer(q question) {
 	if m.core != nil {
-		m.post(q.from, m.now, other, 0).body = directoryAnswer{q, m.directory}
+		m.post(q.from, m.now, other, 0).body = directoryAnswer{q, m.directory, false}
 	}
 }
 
 func (c *control) answer(q question) {
 	if slices.ContainsFunc(c.members, func(m member) bool { return m.out == 0 && m.isolated == 0 }) {
-		c.tell(q.from, c.hop, directoryAnswer{q, c.registry.Setup()})
+		c.tell(q.from, c.hop, directoryAnswer{q, c.registry.Setup(), c.leader != nil && !c.leader.isolated()})
 	}
 }
 
@@ -119,7 +120,7 @@ func (m *machine) hearAnswer(a directoryAnswer) {
 	}
 	m.learn(a.directory)
 	m.unanswered--
-	if m.unanswered == 0 {
+	if m.unanswered == 0 || a.leased {
 		m.caughtUp(a.question)
 	}
 }
