@@ -11,10 +11,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"net"
-	"os"
-	"os/signal"
 	"sync"
-	"syscall"
 	"time"
 
 	"github.com/shufflefair/shufflefair/internal/clock"
@@ -148,9 +145,6 @@ func Start(node *config.Node[config.Host], o Options) (*Agent, error) {
 	a.running.Go(a.probeSilentLinks)
 	a.running.Go(a.keepAcks)
 	a.running.Go(a.announceDepartures)
-	resumed := make(chan os.Signal, 1)
-	signal.Notify(resumed, syscall.SIGCONT)
-	a.running.Go(func() { a.admitPauses(resumed) })
 	a.running.Go(func() { a.keepState(saved) })
 	return a, nil
 }
@@ -215,21 +209,6 @@ func (a *Agent) accept(listener net.Listener, serve func(net.Conn)) {
 			a.running.Go(func() { serve(conn) })
 		} else if a.pause(100 * time.Millisecond) {
 			a.log.Warn("cannot accept a connection", "address", listener.Addr(), "error", err)
-		}
-	}
-}
-
-// admitPauses tells the core each time that the process is continued, which is all that it can see of having been paused.
-func (a *Agent) admitPauses(resumed chan os.Signal) {
-	defer signal.Stop(resumed)
-	for {
-		select {
-		case <-resumed:
-			a.enter()
-			a.core.Resumed(a.now)
-			a.settle()
-		case <-a.ctx.Done():
-			return
 		}
 	}
 }

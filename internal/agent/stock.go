@@ -79,7 +79,7 @@ func (s *source) earn(n coflow.Bytes) {
 	if s.stale() {
 		s.earned = 0
 	}
-	debt := s.out.Debt()
+	debt := s.out.Reserved()
 	if debt > 0 || s.owed {
 		s.earned = max(s.earned, debt+leastWindow)
 	} else if s.filled {
@@ -92,7 +92,7 @@ func (s *source) earn(n coflow.Bytes) {
 func (s *source) window() coflow.Bytes {
 	a := s.session.agent
 	_, capacity := a.core.Terms()
-	full, room := min(max(capacity.Over(inHand), leastFullWindow), stockBudget/4), a.stock.free()+s.spent()
+	full, room := min(max(capacity.Over(inHand+s.out.RTT()), leastFullWindow), stockBudget/4), a.stock.free()+s.spent()
 	if room >= 2*full {
 		return full
 	}

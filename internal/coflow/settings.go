@@ -40,42 +40,12 @@ func ParsePolicy(name string) (Policy, error) {
 	return Policy(i), nil
 }
 
-// A Variant is a set of switches that each swap one part of the default policy for a design that lost to it.
-// They exist so that the journal's comparisons can be repeated.
-type Variant uint8
-
-// The variants.
-const (
-	OrderAlone  Variant = 1 << iota // the coordinator plans no rates, and gates follow the order alone
-	CentralOnly                     // gates neither start nor lend: they follow planned rates and nothing else
-	HardWidth                       // a wide coflow goes straight to the lowest queue, and width is no part of the score
-	RatesForAll                     // every coflow below the top queues gets a planned rate
-)
-
-var variantNames = []string{"order-alone", "central-only", "hard-width", "rates-for-all"}
-
-// Has reports whether a switch is on.
-func (v Variant) Has(other Variant) bool { return v&other != 0 }
-
-// ParseVariant turns on the named switches.
-func ParseVariant(names []string) (v Variant, err error) {
-	for _, name := range names {
-		i := slices.Index(variantNames, name)
-		if i < 0 {
-			return 0, fmt.Errorf("unknown variant %q: use any of %s", name, strings.Join(variantNames, ", "))
-		}
-		v |= 1 << i
-	}
-	return v, nil
-}
-
 // Settings are the cluster-wide knobs. The registry keeps them and every lease carries them.
 type Settings struct {
-	Policy  Policy
-	Variant Variant
-	Slice   float64       // the part of every port that is reserved
-	Scale   float64       // divides the byte thresholds, for running a workload on slower links
-	Lease   time.Duration // a lease's lifetime
+	Policy Policy
+	Slice  float64       // the part of every port that is reserved
+	Scale  float64       // divides the byte thresholds, for running a workload on slower links
+	Lease  time.Duration // a lease's lifetime
 }
 
 // DefaultSettings serve every workload.

@@ -51,21 +51,21 @@ type Paths struct {
 
 // Settings are coflow.Settings as the file spells them.
 type Settings struct {
-	Policy  Policy         `toml:"policy"`
-	Slice   float64        `toml:"slice"`
-	Lease   Duration       `toml:"lease"`
-	Scale   float64        `toml:"scale"`
-	Variant coflow.Variant `toml:"variant,omitempty"`
+	Policy  Policy   `toml:"policy"`
+	Slice   float64  `toml:"slice"`
+	Lease   Duration `toml:"lease"`
+	Scale   float64  `toml:"scale"`
+	Variant int      `toml:"variant,omitempty"` // Older files have this key. It must be 0.
 }
 
 // SettingsOf spells s for the file.
 func SettingsOf(s coflow.Settings) Settings {
-	return Settings{Policy(s.Policy), s.Slice, Duration(s.Lease), s.Scale, s.Variant}
+	return Settings{Policy: Policy(s.Policy), Slice: s.Slice, Lease: Duration(s.Lease), Scale: s.Scale}
 }
 
 // Core is the inverse of SettingsOf.
 func (s Settings) Core() coflow.Settings {
-	return coflow.Settings{Policy: coflow.Policy(s.Policy), Variant: s.Variant, Slice: s.Slice, Scale: s.Scale, Lease: time.Duration(s.Lease)}
+	return coflow.Settings{Policy: coflow.Policy(s.Policy), Slice: s.Slice, Scale: s.Scale, Lease: time.Duration(s.Lease)}
 }
 
 // Admission bounds the coflows of the whole cluster. A zero leaves the registry's default.

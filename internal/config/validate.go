@@ -18,6 +18,9 @@ func (c *Cluster) Validate() error {
 	v := validation{owners: map[string]string{}}
 	v.note("cluster", trust.CheckName(c.Name))
 	v.note("settings", c.Settings.Core().Validate())
+	if c.Settings.Variant != 0 {
+		v.note("settings", errors.New("the variants of the policy have been removed: delete the key variant, or set it to 0"))
+	}
 	if a := c.Admission; a.MaxActive < 0 || a.MaxQueued < 0 || a.AbandonAfter < 0 || a.KeepEnded < 0 {
 		v.note("admission", errNegative)
 	}

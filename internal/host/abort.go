@@ -20,14 +20,10 @@ type peerError struct {
 func (e peerError) Error() string { return e.text }
 func (e peerError) Unwrap() error { return e.cause }
 
-func (h *Host) sendAbort(now coflow.Time, to link, key coflow.FlowKey, err error) {
+func (h *Host) sendAbort(now coflow.Time, to coflow.Host, kind wire.Kind, key coflow.FlowKey, err error) {
 	cause := max(0, slices.IndexFunc(causes, func(cause error) bool { return errors.Is(err, cause) }))
-	kind := wire.AbortSend
-	if to.side == coflow.Ingress {
-		kind = wire.AbortReceive
-	}
 	h.message = wire.Message{Key: key, Kind: kind, Bytes: coflow.Bytes(cause), Text: err.Error()}
-	h.dispatch(now, to, &h.message, nil)
+	h.transmit(now, to, h.peer(to), &h.message, nil)
 }
 
 func abortError(m *wire.Message) error {

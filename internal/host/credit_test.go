@@ -72,8 +72,8 @@ func TestArrearsHoldBackTheSliceButNotARescue(t *testing.T) {
 	in := receiver.inbound.byKey[key]
 	m := wire.Message{Key: key, Kind: wire.Open, Ready: coflow.GB, Want: coflow.MB, Owed: coflow.MB}
 	receiver.Receive(s.now, 1, &m)
-	if s.run(time.Millisecond); !in.lane.Behind() || in.credit > 32 { // its first bytes
-		t.Errorf("the slice owes it: %v; it has %d bytes of credit", in.lane.Behind(), in.credit)
+	if s.run(time.Millisecond); !in.gated.Behind() || in.credit > 32 { // its first bytes
+		t.Errorf("the slice owes it: %v; it has %d bytes of credit", in.gated.Behind(), in.credit)
 	}
 	had := in.credit
 	m.Kind, m.Flags = wire.Ask, wire.Starving

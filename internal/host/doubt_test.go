@@ -58,7 +58,7 @@ func TestAnAilmentIsGradedAndThenForgiven(t *testing.T) {
 		h := s.hosts[0]
 		want := func(presence gate.Presence, healthy coflow.Rate) {
 			due := func(from coflow.ID) coflow.Rate {
-				return h.gates[coflow.Ingress].Due(&h.inbound.byKey[coflow.FlowKey{Coflow: from}].lane) / port
+				return h.gates[coflow.Ingress].Due(&h.inbound.byKey[coflow.FlowKey{Coflow: from}].gated) / port
 			}
 			if got := h.doubts.presence(2); got != presence || due(1) != healthy || due(2) != 0.05 {
 				t.Fatalf("%s, at %v: the presence is %d and the flows are due %g and %g, want %d, %g and 0.05",
@@ -151,7 +151,7 @@ func contest(t *testing.T, a ailment, terms terms, underdog coflow.Host, part fl
 	before, due := [...]coflow.Bytes{flows[0].offset, flows[1].offset}, [2]coflow.Bytes{}
 	s.suffer(a, length, func() {
 		for side, f := range flows {
-			due[side] += h.gates[side].Due(&f.lane).Over(ms)
+			due[side] += h.gates[side].Due(&f.gated).Over(ms)
 		}
 	})
 	for side, f := range flows {

@@ -89,15 +89,14 @@ type Host struct {
 	leaseEnds coflow.Time
 	expired   uint64
 
-	post
 	sender
 	receiver
 	reporter
 	acknowledger
-	doubts doubts
-	strain strain
-	stops  stops
-	roll   map[coflow.Host]coflow.Time // scratch: when each peer was last heard
+	peers   map[coflow.Host]*peer
+	queues  [2]queueDelay
+	stops   stops
+	headers coflow.Bytes // sent since the last step
 	extremes
 	nextReview, due coflow.Time
 	reviewing       bool // from a review until Stepped
@@ -119,14 +118,11 @@ func New(now coflow.Time, c Config, s Shell) *Host {
 		weights:    map[coflow.Tenant]float64{},
 		version:    c.Version,
 		leaseEnds:  coflow.Never,
-		post:       post{bundles: map[link]*bundle{}, nextBundle: coflow.Never},
-		sender:     sender{outbound: newFlows[*Outbound](), nextReturn: coflow.Never, nextReopen: coflow.Never},
-		receiver:   receiver{inbound: newFlows[*Inbound](), lender: lender{arrears: map[coflow.Host]*arrears{}, nextExpiry: coflow.Never}},
+		sender:     sender{outbound: newFlows[*Outbound](), nextTimeout: coflow.Never, nextReopen: coflow.Never},
+		receiver:   receiver{inbound: newFlows[*Inbound](), nextExpiry: coflow.Never},
 		reporter:   reporter{uses: map[coflow.ID]*use{}, full: true, nextReport: now},
-		doubts:     doubts{},
+		peers:      map[coflow.Host]*peer{},
 		stops:      stops{ranAt: now},
-		roll:       map[coflow.Host]coflow.Time{},
-		strain:     strain{pace: 1, paths: map[coflow.Host]path{}},
 		nextReview: coflow.Never,
 		due:        now,
 	}
@@ -140,7 +136,7 @@ func New(now coflow.Time, c Config, s Shell) *Host {
 
 // Step does all that is due, and returns when to call it next. Call it also after every batch of other calls.
 func (h *Host) Step(now coflow.Time) (next coflow.Time) {
-	h.admits = h.stops.step(now, now-h.due)
+	h.stops.ran(now, now-h.due)
 	if now >= h.due {
 		h.gates[coflow.Egress].Late(now - h.due)
 		h.gates[coflow.Ingress].Late(now - h.due)
@@ -153,14 +149,14 @@ func (h *Host) Step(now coflow.Time) (next coflow.Time) {
 	if now >= h.nextReview {
 		h.review(now)
 	}
-	next = min(h.stepReceiver(now), h.stepSender(now), h.sendBundles(now))
+	next = min(h.stepReceiver(now), h.stepSender(now))
 	h.gates[coflow.Egress].Overhead(now, h.headers)
 	h.headers = 0
 	if now >= h.nextReport {
 		h.report(now)
 	}
-	if h.gates[coflow.Egress].Wanted() || h.gates[coflow.Ingress].Wanted() {
-		next = min(next, nextPulse(now))
+	if h.gates[coflow.Egress].Backlogged() || h.gates[coflow.Ingress].Backlogged() {
+		next = min(next, (now + pulse).Truncate(pulse/2)) // In steps, so that a busy host seldom sets its alarm again.
 	}
 	h.due = min(next, h.nextReport, h.nextReview, h.leaseEnds)
 	return h.due
@@ -174,37 +170,27 @@ func (h *Host) Stepped(now coflow.Time) {
 	}
 }
 
-// review is the slow beat: it looks at every flow, for debts, stalls and peers that are gone.
+// review does what needs a look at every flow: the slice, probes, allowances and time-outs.
 func (h *Host) review(now coflow.Time) {
 	h.reviewing = true
 	h.reviewGrants(now)
-	h.doubts.review(now)
-	promises := h.terms.Rules.Promises()
-	if promises { // first, so that what it finds counts in this review
-		callRoll(h, now, h.outbound.all)
-		callRoll(h, now, h.inbound.all)
-	}
+	h.latest.Braking = max(h.latest.Braking, 1-h.portWindow(coflow.Ingress, creditWindow).Seconds()/creditWindow.Seconds())
 	h.reviewSender(now)
 	h.reviewReceiver(now)
-	if promises {
-		h.keepPromises(now)
+	if h.terms.Rules.Promises() {
+		for _, u := range h.order {
+			h.keepProgress(now, u)
+		}
 	}
-	busy := h.reviewUses(now)
-	for _, g := range h.gates {
-		busy = g.Review(now) || busy
+	h.nextReview = coflow.Never
+	h.reviewUses(now)
+	for _, f := range h.gates[coflow.Egress].Review(now) {
+		h.advertise(now, f.Owner.(*Outbound))
 	}
-	if h.nextReview = coflow.Never; busy {
+	h.advertiseAll(now, h.gates[coflow.Ingress].Review(now))
+	if len(h.order) > 0 || !h.gates[coflow.Egress].Idle() || !h.gates[coflow.Ingress].Idle() {
 		h.nextReview = now + gate.ReviewPeriod
 	}
-}
-
-// keepPromises sees to each coflow's progress and each tenant's share.
-func (h *Host) keepPromises(now coflow.Time) {
-	for _, u := range h.order {
-		h.keepVigil(now, u)
-	}
-	h.gates[coflow.Egress].Collect(now, func(l *gate.Lane) { h.tellReceiver(now, l.Flow.(*Outbound)) })
-	h.gates[coflow.Ingress].Collect(now, func(l *gate.Lane) { h.tellSender(now, l.Flow.(*Inbound)) })
 }
 
 // Lease takes a lease, unless it is for someone else, fenced off or already over.
@@ -242,25 +228,26 @@ func (h *Host) Lease(now coflow.Time, l *wire.Lease) {
 		}
 		for side, g := range h.gates {
 			g.Weigh(now, u.ticket.Tenant, cmp.Or(h.weights[u.ticket.Tenant], u.ticket.Weight))
-			g.Place(now, &u.ports[side].member, u.terms.Queue, float64(u.terms.Factor), u.terms.Rates[side])
+			g.Place(now, &u.ports[side].gated, u.terms.Queue, float64(u.terms.Factor), u.terms.Rates[side])
 		}
 	}
 }
 
 // Receive takes a peer's message. For Data that it accepts it returns the flow, whose reader gets the payload next.
 func (h *Host) Receive(now coflow.Time, peer coflow.Host, m *wire.Message) *Inbound {
-	h.doubts.heard(now, peer, m.Flags)
 	h.gates[coflow.Ingress].Overhead(now, wire.PeerHeader)
 	if m.Kind.FromSender() {
+		h.peer(peer).hear(now, m, &h.queues[coflow.Ingress])
 		return h.hearSender(now, peer, m)
 	}
+	h.peer(peer).hear(now, m, &h.queues[coflow.Egress])
 	h.hearReceiver(now, peer, m)
 	return nil
 }
 
 // LinkDown says that the link to a peer (Egress) or from it (Ingress) is gone. Nothing more may be delivered from it.
 func (h *Host) LinkDown(now coflow.Time, peer coflow.Host, side coflow.Side) {
-	h.loseBundle(link{peer, side})
+	h.peer(peer).until[gate.Faulty] = now + excused
 	if side == coflow.Egress {
 		h.lostReceiver(now, peer)
 	} else {
@@ -303,7 +290,7 @@ func (h *Host) Stats(now coflow.Time) Stats {
 // Queue returns the queue in which a port has a coflow, if it knows the coflow.
 func (h *Host) Queue(id coflow.ID, side coflow.Side) (queue uint8, known bool) {
 	if u := h.uses[id]; u != nil && u.ticketed {
-		return u.ports[side].member.Queue(), true
+		return u.ports[side].gated.Queue(), true
 	}
 	return 0, false
 }

@@ -257,8 +257,8 @@ func TestFlowsOverALongPathLeaveTheSliceToTheOthers(t *testing.T) {
 	}{{0, 0.05}, {40 * time.Millisecond, 0.1}, {10 * time.Millisecond, 0.05}} {
 		s.hosts[2].away = c.roundTrip / 2
 		s.run(1500 * time.Millisecond)
-		egress := s.hosts[0].gates[coflow.Egress].Due(&near.lane)
-		ingress := s.hosts[1].gates[coflow.Ingress].Due(&s.hosts[1].inbound.byKey[near.Key].lane)
+		egress := s.hosts[0].gates[coflow.Egress].Due(&near.gated)
+		ingress := s.hosts[1].gates[coflow.Ingress].Due(&s.hosts[1].inbound.byKey[near.Key].gated)
 		if egress != c.part*port || ingress != c.part*port {
 			t.Errorf("beside paths of %v the near flow is due %g and %g of its ports, want %g", c.roundTrip, egress/port, ingress/port, c.part)
 		}

@@ -184,7 +184,7 @@ func TestCreditFromTheSliceMustBeAnswered(t *testing.T) {
 	s := besideAGiant(t, coflow.Ingress, 1)
 	h := s.hosts[0]
 	in := h.inbound.all[0]
-	h.gates[coflow.Ingress].Hear(s.now, &in.lane, gate.Word{Due: port, OwedTo: in.offset + coflow.KB})
+	h.gates[coflow.Ingress].Hear(s.now, &in.gated, gate.Word{Due: port, OwedTo: in.offset + coflow.KB})
 	if h.Step(s.now); in.credit == 0 || in.awaitedAt == 0 {
 		t.Errorf("it has credit for %d bytes, and an answer has been due since %v", in.credit, in.awaitedAt)
 	}

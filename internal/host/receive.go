@@ -12,8 +12,6 @@ import (
 )
 
 const (
-	// longestPath is the longest round trip over which a tenant's share is promised.
-	longestPath = 10 * time.Millisecond
 	// Less than worthAck can wait for the next credit, if one is coming.
 	worthAck = 64 * coflow.KB
 	// readerPatience is how long a flow waits for a reader that it had under an earlier agent. A live client is back
@@ -28,31 +26,29 @@ type Inbound struct {
 
 	opened   bool // by a peer, at some time
 	reader   bool
-	proven   bool          // its reader gets receipts, and may show them to this agent's successor
-	provable coflow.Bytes  // what those stand for in its coflow's counts
-	transit  coflow.Bytes  // received, and not yet Handed
-	held     coflow.Bytes  // by the reader
-	acked    coflow.Bytes  // held, as the sender last heard it
-	limit    coflow.Bytes  // the reader has room up to here
-	finished bool          // the shell has been told
-	trip     time.Duration // the path's round trip, or 0
-	refused  bool          // its sender's last word was to return credit
-	reviewed coflow.Bytes  // offset, at the last review
+	proven   bool         // its reader gets receipts, and may show them to this agent's successor
+	provable coflow.Bytes // what those stand for in its coflow's counts
+	transit  coflow.Bytes // received, and not yet Handed
+	held     coflow.Bytes // by the reader
+	acked    coflow.Bytes // held, as the sender last heard it
+	limit    coflow.Bytes // the reader has room up to here
+	finished bool         // the shell has been told
+	askedAt  coflow.Time  // since when its ask has waited here
+	reviewed coflow.Bytes // offset, at the last review
 	// orphaned is how long it has waited for a reader to come back, or 0 if it never had one. It is counted in reviews,
 	// so that a pause of the agent is not held against the reader.
 	orphaned time.Duration
 	damage   damage
-	loan
+	outstandingCredit
 	readership
 }
 
 type receiver struct {
-	inbound     flows[*Inbound]
-	asking      gate.Line
-	arrived     []*Inbound    // whole, since the last step
-	unasked     []*Inbound    // their readers are to be asked in this step
-	longestTrip time.Duration // of the flows that the slice owed at the last review
-	lender
+	inbound        flows[*Inbound]
+	arrived        []*Inbound   // whole, since the last step
+	funded         []*Inbound   // may have live credit
+	live, inWindow coflow.Bytes // the sums over those
+	nextExpiry     coflow.Time
 }
 
 // Attach gives a flow its reader, which holds the bytes below from and has room up to limit.
@@ -73,7 +69,7 @@ func (h *Host) Attach(now coflow.Time, t coflow.Ticket, key coflow.FlowKey, from
 	in.reader, in.offset, in.held, in.acked, in.reviewed, in.limit = true, from, from, from, from, limit
 	in.readTo = from
 	h.noteRetry(now, &in.flow, wire.Begun)
-	h.gates[coflow.Ingress].Join(&in.lane, &u.ports[coflow.Ingress].member, u.ticket, key, from)
+	h.gates[coflow.Ingress].Join(&in.gated, &u.ports[coflow.Ingress].gated, u.ticket, key, from)
 	if in.linked {
 		h.answerOpen(now, in, asked)
 	}
@@ -82,7 +78,7 @@ func (h *Host) Attach(now coflow.Time, t coflow.Ticket, key coflow.FlowKey, from
 
 func (h *Host) newInbound(u *use, key coflow.FlowKey) *Inbound {
 	in := &Inbound{flow: flow{Key: key, use: u, side: coflow.Ingress, lostAt: coflow.Never}}
-	in.lane.Flow = in
+	in.gated.Owner = in
 	h.inbound.add(in)
 	return in
 }
@@ -95,7 +91,7 @@ func (h *Host) Taken(now coflow.Time, in *Inbound, held, limit coflow.Bytes) {
 	}
 	in.held, in.limit = min(max(in.held, held), in.offset), limit
 	// Acknowledgements ride on credit, unless none is coming and the sender may be waiting for one.
-	drained := in.ready <= in.offset && !in.fin && in.held-in.acked >= h.gates[coflow.Ingress].Frame()
+	drained := in.ready <= in.offset && !in.fin && in.held-in.acked >= h.gates[coflow.Ingress].Frame(&in.gated)
 	if in.linked && (drained || in.stalled && in.limit > in.offset) {
 		in.stalled = false
 		h.reply(now, in, wire.Ack)
@@ -127,7 +123,7 @@ func (h *Host) Reconfirm(now coflow.Time, t coflow.Ticket, key coflow.FlowKey, s
 		}
 		impostor := in.Writer.Differs(writer)
 		if impostor && in.linked {
-			h.sendAbort(now, in.link(), key, ErrDuplicateFlow)
+			h.sendAbort(now, in.Peer, wire.AbortReceive, key, ErrDuplicateFlow)
 			in.linked = false
 		}
 		in.Writer = cmp.Or(writer, in.Writer)
@@ -152,17 +148,9 @@ func (h *Host) placeInbound(now coflow.Time, in *Inbound) {
 	if !in.reader {
 		return
 	}
-	switch g, granted := h.gates[coflow.Ingress], in.offset+in.credit; {
-	case !in.linked || granted >= min(in.ready, in.limit) || in.withheld && !in.lane.Starving():
-		g.Wait(&in.lane, nil)
-	case granted < in.want:
-		g.Wait(&in.lane, &h.asking)
-	case in.refused || in.silent && !in.lane.Starving(): // no sender can answer a plea that has yet to leave
-		g.Wait(&in.lane, nil)
-	default: // the slice and a rescue need no asking for
-		g.Standby(&in.lane, &h.asking)
-	}
-	h.backlog(now, &in.flow, in.linked && !in.silent && min(in.ready, in.limit) > in.offset)
+	granted, available := in.offset+in.credit, min(in.ready, in.limit)
+	h.backlog(now, &in.flow, in.linked && available > in.offset)
+	h.gates[coflow.Ingress].Wait(&in.gated, gate.NeedGrant, in.linked && granted < available && (granted < in.want || in.gated.Probed()))
 	if in.fin && in.offset == in.ready && !in.finished {
 		in.finished, h.arrived = true, append(h.arrived, in)
 	}
@@ -176,13 +164,6 @@ func (h *Host) stepReceiver(now coflow.Time) coflow.Time {
 	}
 	clear(h.arrived)
 	h.arrived = h.arrived[:0]
-	for _, in := range h.unasked {
-		if !in.ended {
-			h.shell.Ask(in)
-		}
-	}
-	clear(h.unasked)
-	h.unasked = h.unasked[:0]
 	if now >= h.nextExpiry {
 		h.expireCredit(now)
 	}
@@ -191,31 +172,23 @@ func (h *Host) stepReceiver(now coflow.Time) coflow.Time {
 	return min(h.giveCredit(now), g.Tick(now), h.nextExpiry)
 }
 
-// tellSender passes on what the gate has to say of a flow. For one that the slice serves, its credit will.
-func (h *Host) tellSender(now coflow.Time, in *Inbound) {
-	if !in.lane.Behind() {
-		h.reply(now, in, wire.Ack)
-		return
-	}
-	in.refused = false
-	h.placeInbound(now, in)
-}
-
 func (h *Host) reply(now coflow.Time, in *Inbound, kind wire.Kind) {
-	h.mail(now, &in.flow, h.answer(now, in, kind))
+	h.transmit(now, in.Peer, in.peer, h.answer(in, kind), nil)
 }
 
-func (h *Host) answer(now coflow.Time, in *Inbound, kind wire.Kind) *wire.Message {
+func (h *Host) answer(in *Inbound, kind wire.Kind) *wire.Message {
 	m := &h.message
 	*m = wire.Message{Key: in.Key, Kind: kind, Offset: in.held}
+	m.Reserved, m.Share = h.gates[coflow.Ingress].Advertise(&in.gated)
 	in.acked = in.held
 	if in.stalled {
 		m.Flags = wire.Stalled
 	}
-	if in.resting {
+	if in.readerState == reading {
+		m.Flags |= wire.Reading
+	} else if in.readerState == resting {
 		m.Flags |= wire.Resting
 	}
-	h.sign(now, &in.flow, m)
 	return m
 }
 
@@ -239,36 +212,32 @@ func (h *Host) hearSender(now coflow.Time, peer coflow.Host, m *wire.Message) *I
 	case m.Kind == wire.Data:
 		h.traceBytes(now, trace.Received, coflow.Ingress, &in.flow, in.offset, m.Bytes)
 		h.move(now, &in.flow, m.Bytes)
-		h.delivering(now, in, m)
-		h.gates[coflow.Ingress].Arrived(now, m.Bytes)
-		in.creditAt, in.transit = now, in.transit+m.Bytes
+		h.gates[coflow.Ingress].Arrived(now, m.Bytes, in.peer.rtt.shortest)
+		in.transit += m.Bytes
+		in.probing = false
 	case m.Kind == wire.Return:
 		h.traceBytes(now, trace.Returned, coflow.Ingress, &in.flow, 0, m.Bytes)
-		h.gates[coflow.Ingress].Refund(&in.lane, m.Bytes)
-		in.credit, in.awaited = in.credit-m.Bytes, awaited{}
+		h.gates[coflow.Ingress].Refund(&in.gated, m.Bytes)
+		in.credit -= m.Bytes
+		in.probing = false
 	}
-	h.uncount(now, in, in.credit)
-	h.hearState(now, in, m)
+	h.countCredit(now, in, min(in.live, in.credit))
+	h.takeSenderState(now, in, m)
+	h.placeInbound(now, in)
 	if m.Kind != wire.Data {
 		return nil
 	}
 	return in
 }
 
-func (h *Host) take(now coflow.Time, in *Inbound, m *wire.Message) {
-	in.ready, in.want, in.fin, in.refused = m.Ready, min(m.Want, m.Ready), m.Flags&wire.Fin != 0, m.Kind == wire.Return
-	in.more = m.Flags&wire.More != 0
-	if trip, timed := h.heed(now, &in.flow, m); timed {
-		in.trip = min(trip, cmp.Or(2*in.trip, trip)) // one late message does not make a long path
+// takeSenderState notes what a sender tells in every message.
+func (h *Host) takeSenderState(now coflow.Time, in *Inbound, m *wire.Message) {
+	if in.want <= in.offset+in.credit {
+		in.askedAt = now
 	}
-}
-
-func (h *Host) hearState(now coflow.Time, in *Inbound, m *wire.Message) {
-	h.take(now, in, m)
-	if in.reader && m.Flags&wire.Starving != 0 {
-		h.gates[coflow.Ingress].Rescue(&in.lane)
-	}
-	h.placeInbound(now, in)
+	in.ready, in.want = m.Ready, min(m.Want, m.Ready)
+	in.fin, in.more = m.Flags&wire.Fin != 0, m.Flags&wire.More != 0
+	h.gates[coflow.Ingress].Hear(now, &in.gated, m.Reserved, m.Share)
 }
 
 func (h *Host) hearOpen(now coflow.Time, peer coflow.Host, in *Inbound, m *wire.Message) {
@@ -278,7 +247,7 @@ func (h *Host) hearOpen(now coflow.Time, peer coflow.Host, in *Inbound, m *wire.
 	if in == nil {
 		if past, ok := h.deliveredBy(u, m.Key, peer, writer); ok { // our Done was lost with its link
 			h.message = wire.Message{Key: m.Key, Kind: wire.Done, Offset: past.size}
-			h.dispatch(now, link{peer, coflow.Ingress}, &h.message, nil)
+			h.transmit(now, peer, h.peer(peer), &h.message, nil)
 			return
 		}
 		err = h.admitInbound(now, u, m.Key)
@@ -286,7 +255,7 @@ func (h *Host) hearOpen(now coflow.Time, peer coflow.Host, in *Inbound, m *wire.
 		err = ErrDuplicateFlow
 	}
 	if err != nil {
-		h.sendAbort(now, link{peer, coflow.Ingress}, m.Key, err)
+		h.sendAbort(now, peer, wire.AbortReceive, m.Key, err)
 		return
 	}
 	if in == nil {
@@ -295,9 +264,10 @@ func (h *Host) hearOpen(now coflow.Time, peer coflow.Host, in *Inbound, m *wire.
 	if !in.opened {
 		h.opened(now, u, coflow.Ingress)
 	}
+	in.peer = h.peer(peer)
 	in.Peer, in.Header, in.opened, in.linked, in.lostAt = peer, m.Text, true, true, coflow.Never
 	in.Writer = cmp.Or(in.Writer, writer)
-	h.take(now, in, m)
+	h.takeSenderState(now, in, m)
 	if in.reader {
 		h.answerOpen(now, in, m.Offset == in.offset)
 	} else {
@@ -315,9 +285,9 @@ func (h *Host) answerOpen(now coflow.Time, in *Inbound, asked bool) {
 		in.ready, in.want, in.fin = in.offset, in.offset, false
 	}
 	in.stalled = false
-	m := h.answer(now, in, wire.Resume)
+	m := h.answer(in, wire.Resume)
 	m.Offset = in.offset
-	h.mail(now, &in.flow, m)
+	h.transmit(now, in.Peer, in.peer, m, nil)
 	h.placeInbound(now, in)
 }
 
@@ -335,11 +305,7 @@ func (h *Host) hearAbort(now coflow.Time, peer coflow.Host, in *Inbound, m *wire
 
 func (h *Host) reviewReceiver(now coflow.Time) {
 	g := h.gates[coflow.Ingress]
-	h.longestTrip = 0
 	h.inbound.each(func(in *Inbound) {
-		if in.lane.Behind() {
-			h.longestTrip = max(h.longestTrip, in.trip)
-		}
 		if now-in.lostAt >= h.config.PeerTimeout && !in.finished {
 			h.failInbound(now, in, fmt.Errorf("%w: it has not come back for %v", ErrPeerLost, h.config.PeerTimeout))
 			return
@@ -360,9 +326,10 @@ func (h *Host) reviewReceiver(now coflow.Time) {
 		if h.terms.Rules.Promises() {
 			h.reviewReader(now, in)
 		}
+		h.placeInbound(now, in)
 		h.reviewFlow(now, &in.flow)
 		if in.reader {
-			h.tally(in, g.Entitled(&in.lane).Over(gate.ReviewPeriod))
+			h.tally(in, g.Entitled(&in.gated).Over(gate.ReviewPeriod))
 		}
 	})
 }
@@ -370,7 +337,6 @@ func (h *Host) reviewReceiver(now coflow.Time) {
 func (h *Host) lostSender(now coflow.Time, peer coflow.Host) {
 	h.inbound.each(func(in *Inbound) {
 		if in.linked && in.Peer == peer {
-			h.doubts.lost(peer)
 			h.unlinkInbound(now, in)
 		}
 	})
@@ -379,9 +345,10 @@ func (h *Host) lostSender(now coflow.Time, peer coflow.Host) {
 // unlinkInbound voids a flow's credit, and ignores its sender until that opens it again.
 func (h *Host) unlinkInbound(now coflow.Time, in *Inbound) {
 	h.writeOff(now, in)
+	in.probing = false
 	in.linked, in.stalled, in.want, in.lostAt = false, false, in.offset, now
 	if in.reader {
-		h.gates[coflow.Ingress].Seek(&in.lane, in.offset)
+		h.gates[coflow.Ingress].Seek(&in.gated, in.offset)
 		h.placeInbound(now, in)
 	}
 }
@@ -391,7 +358,7 @@ func (h *Host) failInbound(now coflow.Time, in *Inbound, err error) {
 		return
 	}
 	if in.linked {
-		h.sendAbort(now, in.link(), in.Key, err)
+		h.sendAbort(now, in.Peer, wire.AbortReceive, in.Key, err)
 	}
 	h.endInbound(now, in, err)
 }

@@ -100,7 +100,7 @@ func TestAHardBrakeHoldsSmallCoflowsTooButNotTheSlice(t *testing.T) {
 
 func TestAFlowOnASlowPathKeepsItsDue(t *testing.T) {
 	s := giants(t, 2)
-	far := &s.hosts[0].inbound.byKey[coflow.FlowKey{Coflow: 2}].lane
+	far := &s.hosts[0].inbound.byKey[coflow.FlowKey{Coflow: 2}].gated
 	for _, roundTrip := range []time.Duration{40 * time.Millisecond, silence - 50*time.Millisecond, 0} {
 		s.hosts[2].away = roundTrip / 2
 		if s.run(3 * time.Second); s.hosts[0].gates[coflow.Ingress].Entitled(far) != 0.05*port {
@@ -135,7 +135,7 @@ func TestRoundTripsAreTimedAcrossTheWrapOfAStamp(t *testing.T) {
 
 func TestAPeerThatRunsInFitsLeavesTheSliceToTheOthers(t *testing.T) {
 	s := giants(t, 2)
-	healthy := &s.hosts[0].inbound.byKey[coflow.FlowKey{Coflow: 1}].lane
+	healthy := &s.hosts[0].inbound.byKey[coflow.FlowKey{Coflow: 1}].gated
 	for fit := range 60 {
 		s.hosts[2].paused = true
 		s.run(45 * time.Millisecond)

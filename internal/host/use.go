@@ -34,7 +34,7 @@ type use struct {
 	changed   bool // since the last report
 	grown     bool // likewise, but only its counts
 	forgetful bool // some of its received flows are no longer among the outcomes
-	vigil
+	progress
 
 	terms     wire.CoflowTerms // the leader's latest, if they have a Factor
 	seal      *coflow.Seal
@@ -46,7 +46,7 @@ type use struct {
 
 type portUse struct {
 	wire.PortUse
-	member   gate.Member
+	gated    gate.Coflow
 	past     outcomes
 	stalling uint32 // counts Stalled afresh during a review
 	waiting  bool   // likewise
@@ -55,7 +55,7 @@ type portUse struct {
 func (h *Host) use(now coflow.Time, id coflow.ID) *use {
 	u := h.uses[id]
 	if u == nil {
-		u = &use{id: id, vigil: vigil{readAt: now}}
+		u = &use{id: id, progress: progress{readAt: now}}
 		h.uses[id], h.order = u, append(h.order, u)
 		h.nextReview = min(h.nextReview, now+gate.ReviewPeriod)
 		h.touch(u)
@@ -71,7 +71,7 @@ func (h *Host) ticketedUse(now coflow.Time, t coflow.Ticket) *use {
 	if !u.ticketed {
 		u.ticket, u.ticketed = t, true
 		for side, g := range h.gates {
-			u.ports[side].member = g.NewMember(now, t)
+			u.ports[side].gated = g.NewCoflow(now, t)
 		}
 	}
 	return u
@@ -150,18 +150,19 @@ func (h *Host) opened(now coflow.Time, u *use, side coflow.Side) {
 }
 
 func (h *Host) backlog(now coflow.Time, f *flow, backlogged bool) {
-	presence := gate.Absent
-	if backlogged {
-		presence = h.presence(now, f)
+	health := gate.Absent
+	if backlogged && f.readerState == reading {
+		health = f.peer.health(now)
+	} else if backlogged && f.readerState == untried {
+		health = gate.Faulty
 	}
-	h.gates[f.side].Backlog(now, &f.lane, presence)
-	f.lane.Holds(f.ready, f.more && !f.fin)
+	h.gates[f.side].Backlog(now, &f.gated, health)
+	f.gated.Holds(f.ready, f.more && !f.fin)
 	if backlogged && !f.backlogged {
-		f.backloggedAt, f.movedAt = now, now
-	} else if !backlogged && !f.silent {
-		f.awaited = awaited{}
+		f.backloggedAt = now
 	}
-	if f.backlogged = backlogged; backlogged {
+	f.backlogged = backlogged
+	if backlogged {
 		f.stirred = true
 		h.setMoving(now, f, true)
 	}
@@ -180,7 +181,7 @@ func (h *Host) setMoving(now coflow.Time, f *flow, moving bool) {
 	} else {
 		p.Backlogged--
 	}
-	if p.Backlogged <= 1 || p.member.Queue() > 0 {
+	if p.Backlogged <= 1 || p.gated.Queue() > 0 {
 		h.touchSoon(now, f.use)
 	} else {
 		h.touch(f.use)
@@ -188,9 +189,6 @@ func (h *Host) setMoving(now coflow.Time, f *flow, moving bool) {
 }
 
 func (h *Host) reviewFlow(now coflow.Time, f *flow) {
-	if f.backlogged { // the doubts of its peer may have changed, or the port's room for them
-		h.gates[f.side].Backlog(now, &f.lane, h.presence(now, f))
-	}
 	h.setMoving(now, f, f.stirred || f.backlogged)
 	f.stirred = f.backlogged
 	p := &f.use.ports[f.side]
@@ -201,18 +199,21 @@ func (h *Host) reviewFlow(now coflow.Time, f *flow) {
 }
 
 func (h *Host) grant(now coflow.Time, f *flow, n coflow.Bytes) {
-	member := &f.use.ports[f.side].member
-	queue := member.Queue()
-	h.gates[f.side].Grant(now, &f.lane, n)
-	if member.Queue() != queue {
+	gated := &f.use.ports[f.side].gated
+	queue := gated.Queue()
+	h.gates[f.side].Grant(now, &f.gated, n)
+	if gated.Queue() != queue {
 		h.touchSoon(now, f.use)
 	}
 }
 
 // move takes a flow past bytes that have been sent or received.
 func (h *Host) move(now coflow.Time, f *flow, n coflow.Bytes) {
-	f.lane.Moved(n, !f.resting)
-	f.movedAt, f.awaited = now, awaited{}
+	f.gated.Moved(n)
+	if f.readerState == resting {
+		f.gated.Unread(n)
+	}
+	f.movedAt, f.creditAt = now, now
 	p := &f.use.ports[f.side]
 	f.offset, f.credit = f.offset+n, f.credit-n
 	p.Largest = max(p.Largest, f.offset)
@@ -227,11 +228,8 @@ func (u *use) count(side coflow.Side, n coflow.Bytes) {
 
 func (h *Host) closed(now coflow.Time, f *flow, err error) {
 	h.setMoving(now, f, false)
-	if f.lane.Joined() {
-		if err != nil {
-			h.gates[f.side].Bequeath(now, &f.lane, 0)
-		}
-		h.gates[f.side].Leave(now, &f.lane)
+	if f.gated.Joined() {
+		h.gates[f.side].Leave(now, &f.gated)
 	}
 	f.ended = true
 	p := &f.use.ports[f.side]
@@ -239,7 +237,8 @@ func (h *Host) closed(now coflow.Time, f *flow, err error) {
 	if err != nil && !errors.Is(err, ErrDuplicateFlow) { // A refused duplicate says nothing of the attempt itself.
 		h.noteRetry(now, f, wire.Failed)
 	}
-	if p.Open--; err == nil {
+	p.Open--
+	if err == nil {
 		p.Finished++
 		f.use.read(f.movedAt)
 	}
@@ -296,16 +295,16 @@ func (h *Host) awaitsDone(now coflow.Time, out *Outbound) bool {
 // outlives reports whether a flow goes on although its coflow has ended. It is for the receiver to give a retry up.
 func (h *Host) outlives(now coflow.Time, f *flow) bool {
 	retry := f.use.state == coflow.Complete && f.Key.Attempt > 0
-	if in, receiving := f.lane.Flow.(*Inbound); receiving {
+	if in, receiving := f.gated.Owner.(*Inbound); receiving {
 		return retry && (in.reader && in.opened || now < f.use.stirredAt+linger)
 	}
-	return retry || h.awaitsDone(now, f.lane.Flow.(*Outbound))
+	return retry || h.awaitsDone(now, f.gated.Owner.(*Outbound))
 }
 
 // receiving also counts readers whose flows have not been opened yet.
 func (u *use) receiving() bool {
 	p := &u.ports[coflow.Ingress]
-	return p.Open > 0 || len(p.member.Lanes()) > 0
+	return p.Open > 0 || len(p.gated.Flows()) > 0
 }
 
 // wrapUp ends an ended coflow's flows, but for those that outlive it. It reports whether none is left.
@@ -338,12 +337,12 @@ func (h *Host) failFlows(now coflow.Time, u *use, err error, chosen func(*flow) 
 	}
 }
 
-// reviewUses forgets ended coflows, and reports whether anything is left to review.
-func (h *Host) reviewUses(now coflow.Time) bool {
+// reviewUses forgets ended coflows.
+func (h *Host) reviewUses(now coflow.Time) {
 	h.order = slices.DeleteFunc(h.order, func(u *use) bool {
 		for side := range u.ports {
 			p := &u.ports[side]
-			to := p.member.ThrottledTo()
+			to := p.gated.ThrottledTo()
 			if p.Stalled != p.stalling || (p.ThrottledTo == 0) != (to == 0) { // how far can wait until it next moves
 				h.touch(u)
 			}
@@ -365,13 +364,12 @@ func (h *Host) reviewUses(now coflow.Time) bool {
 		return true
 	})
 	h.forgetOutcomes()
-	return len(h.order) > 0
 }
 
 // forgetStanding forgets a standing coflow that has been out of use for a while, since no leader will ever end it.
 func (h *Host) forgetStanding(now coflow.Time, u *use) (forgotten bool) {
 	in, out := &u.ports[coflow.Ingress], &u.ports[coflow.Egress]
-	if u.holds > 0 || in.Open+out.Open > 0 || len(in.member.Lanes()) > 0 {
+	if u.holds > 0 || in.Open+out.Open > 0 || len(in.gated.Flows()) > 0 {
 		u.stirredAt = now
 	}
 	if now < u.stirredAt+linger {

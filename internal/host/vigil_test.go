@@ -138,9 +138,9 @@ func TestAPausedPeerIsCalledOnceAndLeavesTheSliceWithinASecond(t *testing.T) {
 		h, giant := s.hosts[0], coflow.FlowKey{Coflow: 1}
 		due := func() coflow.Rate {
 			if side == coflow.Egress {
-				return h.gates[side].Due(&h.outbound.byKey[giant].lane)
+				return h.gates[side].Due(&h.outbound.byKey[giant].gated)
 			}
-			return h.gates[side].Due(&h.inbound.byKey[giant].lane)
+			return h.gates[side].Due(&h.inbound.byKey[giant].gated)
 		}
 		s.hosts[2].paused = true
 		if s.run(850 * ms); due() < 0.99*alone {
@@ -208,7 +208,7 @@ func TestAFlowThatChangesHandsOnASlowPathIsStillRescuedInTime(t *testing.T) {
 		}
 		s.hosts[2].away, receiver.strain.severeUntil = 150*ms, coflow.Never // so that no call on the peer stands in
 		s.run(3*time.Second + phase)
-		receiver.gates[coflow.Ingress].Backlog(s.now, &in.lane, gate.Absent)
+		receiver.gates[coflow.Ingress].Backlog(s.now, &in.gated, gate.Absent)
 		receiver.reply(s.now, in, wire.Ack) // which says that it has fewer flows than the sender now
 		receiver.placeInbound(s.now, in)
 		s.messages(2*time.Second, func() {

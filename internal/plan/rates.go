@@ -15,9 +15,6 @@ const ratePeriod = 100 * time.Millisecond
 // periodPerUse stretches the period in a cluster so large that planning rates would take over a twentieth of the time.
 const periodPerUse = 4 * time.Microsecond
 
-// centralPeriod is the period of rates when gates follow nothing else.
-const centralPeriod = 10 * time.Millisecond
-
 // NC-DRF has nothing but its rates to put a new coflow ahead, so it plans often, and may spend half of the planner's
 // time on that. Its rates fill the same part of a port at any slice. These gave it the shortest tail that we could find.
 const (
@@ -35,17 +32,13 @@ func (p *Planner) planRates(now coflow.Time) {
 	for _, h := range p.roll {
 		h.load = [2]float64{}
 	}
-	switch rules := p.rules; {
-	case rules.Policy == coflow.NCDRF:
+	if p.rules.Policy == coflow.NCDRF {
 		uses := p.shareDominantPorts()
 		p.nextRates = now + max(ncdrfPeriod, time.Duration(uses)*ncdrfPeriodPerUse)
-	case rules.Variant.Has(coflow.CentralOnly):
-		p.nextRates = now + centralPeriod
-		p.fillInOrder(0, true)
-	default:
-		uses := p.fillInOrder(rules.PlannedFrom(), false)
-		p.nextRates = max(p.nextRates, now+time.Duration(uses)*periodPerUse)
+		return
 	}
+	uses := p.fillInOrder(p.rules.PlannedFrom())
+	p.nextRates = max(p.nextRates, now+time.Duration(uses)*periodPerUse)
 }
 
 // plannable is what the slice leaves of a port.
@@ -54,8 +47,8 @@ func (p *Planner) plannable(h *host) float64 {
 }
 
 // fillInOrder gives each coflow from a queue on, in turn, the highest rate that all of its flows can have alike.
-// With backfill, what is then left of a port goes to the first coflow on it. It counts the uses that it has visited.
-func (p *Planner) fillInOrder(from uint8, backfill bool) (uses int) {
+// It counts the uses that it has visited.
+func (p *Planner) fillInOrder(from uint8) (uses int) {
 	var order []*entry
 	for _, e := range p.active {
 		if e.queue >= from {
@@ -72,18 +65,6 @@ func (p *Planner) fillInOrder(from uint8, backfill bool) (uses int) {
 		if e.assign(perFlow); perFlow > 0 {
 			e.eachPort(func(u *use, side int, _ float64) { u.host.load[side] += float64(u.rates[side]) })
 		}
-	}
-	if !backfill {
-		return uses
-	}
-	for _, e := range order {
-		e.planned = true
-		e.eachPort(func(u *use, side int, _ float64) {
-			left := max(p.plannable(u.host)-u.host.load[side], 0)
-			u.rates[side] += coflow.Rate(left)
-			u.host.load[side] += left
-			e.tell(u, atOnce)
-		})
 	}
 	return uses
 }

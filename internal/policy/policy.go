@@ -16,10 +16,7 @@ const (
 	TopQueues = 5
 	// deepQueue starts the queues whose coflows, of a score over 10 GB, last long enough to follow planned rates.
 	deepQueue = 10
-	// A coflow's flows on a port take turns of one stint each. Small flows thus run one at a time, to the end, and large
-	// ones advance evenly, so that no port of a giant is left with all the work at the end.
-	stint = 256 * coflow.MB
-	// A tunnel's first bytes go before any stint. They may be requests, or a control connection's, that the rest waits for.
+	// A tunnel's first bytes go before its coflow's other flows. They may be requests, or a control connection's, that the rest waits for.
 	preamble = 64 * coflow.KB
 	// leastUnfinished bounds what finished flows can do for a coflow, or a long chain of flows would never fall.
 	leastUnfinished = 1.0 / 16
@@ -28,20 +25,17 @@ const (
 	aaloQueues  = 10
 	aaloFirst   = 10 * coflow.MB
 	aaloSpacing = 10
-	// hardWidth is the number of ports that sends a coflow to the lowest queue under coflow.HardWidth.
-	hardWidth = 64
 )
 
 // Rules are a policy, made ready for one set of settings.
 type Rules struct {
 	coflow.Settings
 	thresholds []float64 // the score at which a coflow leaves each queue but the last
-	stint      coflow.Bytes
 }
 
 // New prepares the rules for valid settings.
 func New(s coflow.Settings) *Rules {
-	r := &Rules{Settings: s, stint: max(1, coflow.Bytes(float64(stint)/s.Scale))}
+	r := &Rules{Settings: s}
 	count, spacing, first := 1, 2.0, firstThreshold
 	switch s.Policy {
 	case coflow.Default:
@@ -60,11 +54,8 @@ func (r *Rules) Promises() bool { return r.Policy == coflow.Default }
 
 // PlannedFrom is the first queue whose coflows get planned rates.
 func (r *Rules) PlannedFrom() uint8 {
-	switch {
-	case r.Policy != coflow.Default || r.Variant.Has(coflow.OrderAlone):
+	if r.Policy != coflow.Default {
 		return MaxQueues
-	case r.Variant.Has(coflow.RatesForAll):
-		return TopQueues
 	}
 	return deepQueue
 }
@@ -101,12 +92,7 @@ type Shape struct {
 // Factor is the score that a byte through one port counts for. It is the width flag: a coflow that holds many ports
 // falls sooner, and one that is down to its stragglers rises again.
 func (r *Rules) Factor(s Shape) float64 {
-	switch {
-	case r.Policy != coflow.Default:
-		return 1
-	case r.Variant.Has(coflow.HardWidth) && s.Ports >= hardWidth:
-		return r.Threshold(r.Lowest() - 1)
-	case r.Variant.Has(coflow.HardWidth):
+	if r.Policy != coflow.Default {
 		return 1
 	}
 	unfinished := 1.0

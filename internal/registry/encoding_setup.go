@@ -16,7 +16,6 @@ func encodeConfigure(c Configure) *storev1.Configure {
 	}
 	if s := c.Settings; s != nil {
 		out.Settings = &storev1.Settings{Policy: uint32(s.Policy), Slice: s.Slice, Scale: s.Scale, Lease: int64(s.Lease)}
-		out.Settings.Variant = uint32(s.Variant)
 	}
 	if l := c.Limits; l != nil {
 		out.Limits = &storev1.Limits{
@@ -54,7 +53,6 @@ func (d *decoder) configure(in *storev1.Configure) Configure {
 	}
 	if s := in.Settings; s != nil {
 		c.Settings = &coflow.Settings{Policy: narrow[coflow.Policy](d, s.Policy), Slice: s.Slice, Scale: s.Scale, Lease: time.Duration(s.Lease)}
-		c.Settings.Variant = narrow[coflow.Variant](d, s.Variant)
 	}
 	if l := in.Limits; l != nil {
 		c.Limits = &Limits{

@@ -136,7 +136,6 @@ func (l *Lease) walk(f *fields) {
 
 func walkSettings(s *coflow.Settings, f *fields) {
 	integer(f, 1, &s.Policy)
-	integer(f, 2, &s.Variant)
 	double(f, 3, &s.Slice)
 	double(f, 4, &s.Scale)
 	integer(f, 5, &s.Lease)

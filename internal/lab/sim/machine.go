@@ -322,9 +322,7 @@ func (m *machine) handleBacklog() {
 
 func (m *machine) resume() {
 	m.handleBacklog()
-	if m.step(); m.core != nil { // the signal is handled last, as it may be in a real agent
-		m.core.Resumed(m.local)
-	}
+	m.step()
 }
 
 // after schedules something for the machine's applications, which go on while its agent is down.

@@ -36,9 +36,7 @@ const (
 )
 
 // openBreaches are the tests that the scheduler is known to fail. They still run, so that a mend is noticed.
-var openBreaches = map[string]string{
-	"TestSieges/latecomers-always": "flows that come every 300 ms and are never read cost their tenant a part of its share",
-}
+var openBreaches = map[string]string{}
 
 // A stage is the cluster on which a script plays, and what befalls it.
 type stage struct {

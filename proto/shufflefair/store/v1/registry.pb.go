@@ -1155,7 +1155,6 @@ type Settings struct {
 	Slice         float64                `protobuf:"fixed64,2,opt,name=slice" json:"slice,omitempty"`
 	Scale         float64                `protobuf:"fixed64,3,opt,name=scale" json:"scale,omitempty"`
 	Lease         int64                  `protobuf:"varint,4,opt,name=lease" json:"lease,omitempty"`
-	Variant       uint32                 `protobuf:"varint,5,opt,name=variant" json:"variant,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1214,13 +1213,6 @@ func (x *Settings) GetScale() float64 {
 func (x *Settings) GetLease() int64 {
 	if x != nil {
 		return x.Lease
-	}
-	return 0
-}
-
-func (x *Settings) GetVariant() uint32 {
-	if x != nil {
-		return x.Variant
 	}
 	return 0
 }
@@ -2431,13 +2423,12 @@ const file_shufflefair_store_v1_registry_proto_rawDesc = "" +
 	" \x03(\rR\rremoveTenants\x12!\n" +
 	"\fremove_hosts\x18\v \x03(\rR\vremoveHosts\x12:\n" +
 	"\bexpiries\x18\f \x01(\v2\x1e.shufflefair.store.v1.ExpiriesR\bexpiries\x127\n" +
-	"\aissuers\x18\r \x01(\v2\x1d.shufflefair.store.v1.IssuersR\aissuers\"~\n" +
+	"\aissuers\x18\r \x01(\v2\x1d.shufflefair.store.v1.IssuersR\aissuers\"d\n" +
 	"\bSettings\x12\x16\n" +
 	"\x06policy\x18\x01 \x01(\rR\x06policy\x12\x14\n" +
 	"\x05slice\x18\x02 \x01(\x01R\x05slice\x12\x14\n" +
 	"\x05scale\x18\x03 \x01(\x01R\x05scale\x12\x14\n" +
-	"\x05lease\x18\x04 \x01(\x03R\x05lease\x12\x18\n" +
-	"\avariant\x18\x05 \x01(\rR\avariant\"\xa3\x02\n" +
+	"\x05lease\x18\x04 \x01(\x03R\x05lease\"\xa3\x02\n" +
 	"\x06Limits\x12\x16\n" +
 	"\x06active\x18\x01 \x01(\x03R\x06active\x12#\n" +
 	"\rtenant_active\x18\x02 \x01(\x03R\ftenantActive\x12#\n" +
