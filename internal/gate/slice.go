@@ -292,10 +292,11 @@ func (g *Gate) deal(now coflow.Time, t *tenant, tell []*Flow) []*Flow {
 }
 
 // reserve pays a flow's deficit, up to an amount and an offset, and returns how many bytes that took.
-// A turn is at least a frame, because each costs messages.
+// Each turn costs messages, so a small deficit is paid ahead, up to a frame.
 func (g *Gate) reserve(now coflow.Time, f *Flow, most float64, limit coflow.Bytes) float64 {
 	from := max(f.ours, f.moved)
-	to := min(from+coflow.Bytes(min(max(f.deficit, float64(g.bulkFrame)), most)), limit, f.end)
+	quantum := min(g.bulkFrame, g.share(f).Over(longestTurn)+1)
+	to := min(from+coflow.Bytes(min(max(f.deficit, float64(quantum)), most)), limit, f.end)
 	if f.deficit <= 0 || to <= from {
 		return 0
 	}

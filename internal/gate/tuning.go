@@ -48,9 +48,11 @@ const (
 	// maxSlice bounds the slice with its margin to what a port at the floor can carry.
 	maxSlice = 0.44
 	// A tenant may be behind by sliceGrace of its share before the slice serves it. Most coflows are over by then.
-	sliceGrace = 200 * time.Millisecond
+	sliceGrace = 300 * time.Millisecond
 	// A deficit of over sliceMemory is written off. It is a faulty path's, and must not swamp the port once that is mended.
 	sliceMemory = time.Second
+	// A flow is paid no further ahead than its share of longestTurn. The margin makes up for that within the promise's minute.
+	longestTurn = 8 * time.Second
 	// A port advertises headroom times a flow's recent share, so that it seldom has to correct that. It also lets a
 	// tenant that is behind catch up at headroom times its share.
 	headroom = 2

@@ -91,10 +91,11 @@ func (h *Host) hasRoom(f *gate.Flow) bool {
 	for _, n := range h.committed[:g.Class(f)+1] {
 		total += n
 	}
+	window := sendWindow
 	if g.Urgent(f) {
-		return total <= g.Rate().Over(urgentWindow+g.Stretch())
+		window = urgentWindow
 	}
-	return total <= g.Rate().Over(h.portWindow(coflow.Egress, sendWindow+g.Stretch()))
+	return total <= g.Rate().Over(h.portWindow(coflow.Egress, g.Class(f), window+g.Stretch()))
 }
 
 // ask has the best flows ask for more, for as long as the port has room to commit.
@@ -200,8 +201,7 @@ func (h *Host) askDeadline(out *Outbound) coflow.Time {
 	if !out.awaiting() {
 		return coflow.Never
 	}
-	rtt := max(out.peer.rtt.smoothed, out.peer.rtt.base()+h.queues[coflow.Egress].median)
-	return out.askedAt + min(rtt, maxRTT) + askPatience + h.gates[coflow.Egress].Stretch()
+	return out.askedAt + h.expectedRTT(&out.flow) + askPatience + h.gates[coflow.Egress].Stretch()
 }
 
 func (h *Host) creditDeadline(out *Outbound) coflow.Time {

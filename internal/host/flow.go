@@ -64,6 +64,12 @@ func (f *flow) RTT() time.Duration {
 	return min(rtt, maxRTT)
 }
 
+// expectedRTT is how long a flow's round trip may take before its port turns to other flows. A port does not wait long
+// for a slow peer, but it does for its own queue, which other flows would only lengthen.
+func (h *Host) expectedRTT(f *flow) time.Duration {
+	return max(min(f.peer.rtt.smoothed, maxRTT), f.RTT()+h.queues[f.side].median)
+}
+
 // discount is how much n bytes of a flow count against a port's window of some length. The rest of them is in flight,
 // or waits at a slow peer. So a port's window is in effect longer by the RTT of its paths.
 func (h *Host) discount(f *flow, n coflow.Bytes, window time.Duration) coflow.Bytes {

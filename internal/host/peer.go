@@ -67,10 +67,16 @@ func (q *queueDelay) update(delay time.Duration) {
 	q.median += min(max(delay-q.median, -step), step)
 }
 
-// portWindow is how much of a window large coflows may use. A host that is slower than its ports would fill queues in
-// which nothing has priority, so the window shrinks by the queue that it causes, down to one frame.
-func (h *Host) portWindow(side coflow.Side, window time.Duration) time.Duration {
+// portWindow is how much of a window a class may use. A host that is slower than its ports would fill queues in which
+// nothing has priority, so the window shrinks by the queue that it causes, down to one frame. Small coflows bear a far
+// longer queue than large ones do, and overdue bytes any.
+func (h *Host) portWindow(side coflow.Side, class int, window time.Duration) time.Duration {
 	tolerated := [...]time.Duration{coflow.Egress: egressQueue, coflow.Ingress: ingressQueue}[side]
+	if class == 0 {
+		return window
+	} else if class < gate.Classes-1 {
+		tolerated = urgentQueue
+	}
 	excess := h.queues[side].median - tolerated - h.gates[side].Stretch()
 	return window - min(max(excess, 0), window)
 }

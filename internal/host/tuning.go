@@ -26,6 +26,7 @@ const (
 	// Round trips may queue for this long before a port's window shrinks. Frames wait on the ingress link, and asks do not.
 	egressQueue  = time.Millisecond
 	ingressQueue = 3 * time.Millisecond
+	urgentQueue  = 25 * time.Millisecond
 	// A new coflow's credit recalls that of coflows in this queue and below, whose bytes would get in its way.
 	recallFrom = 6
 	// A sender returns credit that it has not been able to use for this long.
