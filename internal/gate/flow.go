@@ -162,18 +162,25 @@ func (f *Flow) Queue() uint8 { return f.standing.RanksAs }
 // Probed reports whether a flow waits for that grant.
 func (f *Flow) Probed() bool { return f.standing.Probed }
 
-// Classes is how many values Class has.
-const Classes = policy.TopQueues + 2
+// A Class is a flow's rank in coarse steps.
+type Class int
 
-// Class is a flow's rank in coarse steps: one for overdue flows, one for each top queue, and one for all the rest.
-func (g *Gate) Class(f *Flow) int {
+// Between TopClass and BulkClass, each of the top queues is a class.
+const (
+	OverdueClass Class = iota
+	TopClass
+	BulkClass = TopClass + policy.TopQueues
+)
+
+// Class returns a flow's.
+func (g *Gate) Class(f *Flow) Class {
 	switch {
 	case !g.Urgent(f):
-		return Classes - 1
+		return BulkClass
 	case f.rank.Level == policy.Overdue:
-		return 0
+		return OverdueClass
 	}
-	return 1 + int(f.standing.RanksAs)
+	return TopClass + Class(f.standing.RanksAs)
 }
 
 // refresh gives a flow the rank that its standing now deserves.

@@ -36,7 +36,7 @@ type commitment struct {
 	state   askState
 	askedAt coflow.Time  // since when it has waited for credit
 	amount  coflow.Bytes // as counted in its class's total
-	class   int
+	class   gate.Class
 	timed   bool // it is among the sender's timed flows
 }
 
@@ -66,7 +66,7 @@ func (h *Host) placeOutbound(now coflow.Time, out *Outbound) {
 	g.Wait(f, gate.NeedAsk, out.state != blocked && out.reopenAt == 0 && out.asked() < min(out.ready, out.offset+h.window(out), f.RankEnds()))
 }
 
-func (h *Host) commit(out *Outbound, amount coflow.Bytes, class int) {
+func (h *Host) commit(out *Outbound, amount coflow.Bytes, class gate.Class) {
 	h.committed[out.class] -= out.amount
 	out.amount, out.class = amount, class
 	h.committed[out.class] += out.amount
@@ -76,8 +76,8 @@ func (h *Host) commit(out *Outbound, amount coflow.Bytes, class int) {
 func (h *Host) window(out *Outbound) coflow.Bytes {
 	g, f := h.gates[coflow.Egress], &out.gated
 	span := time.Duration(0)
-	if g.Urgent(f) {
-		span = urgentWindow + out.RTT()
+	if g.Class(f) <= gate.TopClass { // It cannot spare the round trip to try its receiver.
+		span = sendWindow + out.RTT()
 	} else if out.state == streaming || f.InSlice() {
 		span = flowWindow + out.RTT()
 	}
@@ -91,11 +91,7 @@ func (h *Host) hasRoom(f *gate.Flow) bool {
 	for _, n := range h.committed[:g.Class(f)+1] {
 		total += n
 	}
-	window := sendWindow
-	if g.Urgent(f) {
-		window = urgentWindow
-	}
-	return total <= g.Rate().Over(h.portWindow(coflow.Egress, g.Class(f), window+g.Stretch()))
+	return total <= g.Rate().Over(h.portWindow(coflow.Egress, g.Class(f), sendWindow+g.Stretch()))
 }
 
 // ask has the best flows ask for more, for as long as the port has room to commit.

@@ -174,7 +174,7 @@ func (h *Host) Stepped(now coflow.Time) {
 func (h *Host) review(now coflow.Time) {
 	h.reviewing = true
 	h.reviewGrants(now)
-	h.latest.Braking = max(h.latest.Braking, 1-h.portWindow(coflow.Ingress, gate.Classes-1, creditWindow).Seconds()/creditWindow.Seconds())
+	h.latest.Braking = max(h.latest.Braking, 1-h.portWindow(coflow.Ingress, gate.BulkClass, creditWindow).Seconds()/creditWindow.Seconds())
 	h.reviewSender(now)
 	h.reviewReceiver(now)
 	if h.terms.Rules.Promises() {

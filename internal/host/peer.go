@@ -70,12 +70,13 @@ func (q *queueDelay) update(delay time.Duration) {
 // portWindow is how much of a window a class may use. A host that is slower than its ports would fill queues in which
 // nothing has priority, so the window shrinks by the queue that it causes, down to one frame. Small coflows bear a far
 // longer queue than large ones do, and overdue bytes any.
-func (h *Host) portWindow(side coflow.Side, class int, window time.Duration) time.Duration {
-	tolerated := [...]time.Duration{coflow.Egress: egressQueue, coflow.Ingress: ingressQueue}[side]
-	if class == 0 {
+func (h *Host) portWindow(side coflow.Side, class gate.Class, window time.Duration) time.Duration {
+	tolerated := urgentQueue
+	switch class {
+	case gate.OverdueClass:
 		return window
-	} else if class < gate.Classes-1 {
-		tolerated = urgentQueue
+	case gate.BulkClass:
+		tolerated = bulkQueue
 	}
 	excess := h.queues[side].median - tolerated - h.gates[side].Stretch()
 	return window - min(max(excess, 0), window)

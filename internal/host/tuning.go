@@ -13,9 +13,8 @@ import (
 const (
 	// A sender commits to this much: credit in hand, and asks that it still expects to be answered.
 	sendWindow = 2500 * time.Microsecond
-	// One flow of a large coflow may have flowWindow of that. Small coflows have a window of their own.
-	flowWindow   = 1500 * time.Microsecond
-	urgentWindow = 2500 * time.Microsecond
+	// One flow may have this much of that, unless its coflow is in the top queue.
+	flowWindow = 1500 * time.Microsecond
 	// A sender turns to other flows once an ask has gone unanswered for this much longer than an RTT.
 	askPatience = 500 * time.Microsecond
 	// A receiver takes it that the sender has, once an ask has waited there for this long.
@@ -23,10 +22,9 @@ const (
 	// A receiver has this much credit out. Small coflows may have urgentCredit more, so that idle credit never shuts them out.
 	creditWindow = 4 * time.Millisecond
 	urgentCredit = time.Millisecond
-	// Round trips may queue for this long before a port's window shrinks. Frames wait on the ingress link, and asks do not.
-	egressQueue  = time.Millisecond
-	ingressQueue = 3 * time.Millisecond
-	urgentQueue  = 25 * time.Millisecond
+	// Round trips may queue for this long before a port's window shrinks for large coflows, and for small ones.
+	bulkQueue   = 3 * time.Millisecond
+	urgentQueue = 25 * time.Millisecond
 	// A new coflow's credit recalls that of coflows in this queue and below, whose bytes would get in its way.
 	recallFrom = 6
 	// A sender returns credit that it has not been able to use for this long.
