@@ -21,7 +21,8 @@ type tenant struct {
 	// These are for the slice, in bytes.
 	shares  [Healthy + 1]share
 	deficit float64 // what its flows have been due on both of their ports, less all that they have moved
-	budget  float64 // how much this port may still reserve for it
+	unpaid  float64 // the deficits of flows that have dropped out, which go to its other flows
+	budget  float64 // how much of the other ports' reservations this one may still match
 	backlog []turn  // during a review
 
 	// These are for the allowance, by queue.

@@ -25,8 +25,7 @@ const (
 	Absent Health = iota
 	// Faulty is for a peer that is silent, keeps stalling or is far away.
 	Faulty
-	// Suspect is for a peer that shows what a noisy machine would. It counts as Healthy on a port that has no room to
-	// divide the slice twice.
+	// Suspect is for a peer that shows what a noisy machine would. It counts as Healthy on a cramped port.
 	Suspect
 	Healthy
 )
@@ -94,6 +93,7 @@ func (g *Gate) Hear(now coflow.Time, f *Flow, reserved coflow.Bytes, share coflo
 func (g *Gate) match(now coflow.Time, f *Flow) {
 	if !f.standing.Reserved {
 		f.matchedAt, f.standing.VirtualClock = now, now
+		f.standing.Overdue = g.cramped() && f.health == Healthy
 	}
 	g.refresh(f)
 }
@@ -121,7 +121,7 @@ func (g *Gate) Backlogged() bool { return g.active[Faulty].tenants > 0 }
 
 // Backlog says whether a flow is backlogged, and if so in what health.
 func (g *Gate) Backlog(now coflow.Time, f *Flow, health Health) {
-	if health == Suspect && 2*g.sliceRate() > g.bucket.rate {
+	if health == Suspect && g.cramped() {
 		health = Healthy
 	}
 	if f.health == health {
@@ -134,6 +134,10 @@ func (g *Gate) Backlog(now coflow.Time, f *Flow, health Health) {
 	}
 	for h := health + 1; h <= f.health; h++ {
 		g.count(t, h, -1)
+	}
+	if health == Absent && f.moved < f.end { // It was given up, or its reader has stopped.
+		t.unpaid += max(f.deficit, 0)
+		f.deficit = min(f.deficit, 0)
 	}
 	f.health = health
 	f.perFlow = t.shares[health].perFlow
@@ -203,6 +207,11 @@ func (g *Gate) sliceRate() coflow.Rate {
 	return g.terms.Capacity * coflow.Rate(min(g.terms.Rules.Slice*sliceMargin, maxSlice))
 }
 
+// cramped reports whether the port could not carry the slice twice. That takes the floor, and a slice of over 22%.
+func (g *Gate) cramped() bool {
+	return g.sliceRate()+g.terms.Capacity*coflow.Rate(g.terms.Rules.Slice) > g.bucket.rate
+}
+
 // tenantShare is a tenant's part of the slice among the flows of some health, as things stand.
 func (g *Gate) tenantShare(t *tenant, h Health) coflow.Rate {
 	return g.terms.Capacity * coflow.Rate(g.terms.Rules.Slice*t.weight/max(g.active[h].weights, t.weight))
@@ -268,6 +277,10 @@ func (g *Gate) deal(now coflow.Time, t *tenant, tell []*Flow) []*Flow {
 	share := g.sliceRate()
 	if len(t.backlog) > 0 {
 		share = g.tenantShare(t, t.backlog[0].health)
+		for _, f := range t.backlog {
+			f.deficit += min(t.unpaid, float64(share.Over(sliceMemory))) / float64(len(t.backlog))
+		}
+		t.unpaid = 0
 	}
 	t.deficit = min(max(t.deficit, 0), float64(share.Over(sliceMemory)))
 	t.budget = min(t.budget+headroom*sliceMargin*float64(share.Over(ReviewPeriod)), float64(share.Over(sliceMemory)))
@@ -276,11 +289,13 @@ func (g *Gate) deal(now coflow.Time, t *tenant, tell []*Flow) []*Flow {
 		behind = t.deficit
 	}
 	for _, f := range t.backlog {
-		behind -= g.reserve(now, f.Flow, t.budget, f.theirs)
+		n := g.reserve(now, f.Flow, t.budget, f.theirs)
+		t.budget -= n
+		behind -= n
 	}
 	for _, f := range t.backlog {
 		if f.ours-f.moved < g.share(f.Flow).Over(sliceGrace)+g.bulkFrame { // Otherwise it is not using its turns.
-			behind -= g.reserve(now, f.Flow, min(behind, t.budget), f.end)
+			behind -= g.reserve(now, f.Flow, behind, f.end)
 		}
 		if f.ours > f.before || f.peak > f.advertised {
 			tell = append(tell, f.Flow)
@@ -302,7 +317,6 @@ func (g *Gate) reserve(now coflow.Time, f *Flow, most float64, limit coflow.Byte
 	}
 	f.ours = to
 	f.deficit -= float64(to - from)
-	f.coflow.tenant.budget -= float64(to - from)
 	g.match(now, f)
 	return float64(to - from)
 }

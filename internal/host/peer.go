@@ -36,7 +36,6 @@ func (h *Host) peer(id coflow.Host) *peer {
 
 // rttStats estimate a path's round-trip time. All are 0 before the first sample.
 type rttStats struct {
-	shortest time.Duration    // ever
 	minima   [2]time.Duration // of this baseRTTSpan and the last
 	spanEnds coflow.Time
 	smoothed time.Duration // with the queues on the path
@@ -46,14 +45,13 @@ type rttStats struct {
 func (r *rttStats) base() time.Duration { return min(r.minima[0], r.minima[1]) }
 
 func (r *rttStats) update(now coflow.Time, sample time.Duration) {
-	if r.shortest == 0 {
-		*r = rttStats{shortest: sample, minima: [2]time.Duration{sample, sample}, smoothed: sample}
+	if r.smoothed == 0 {
+		*r = rttStats{minima: [2]time.Duration{sample, sample}, smoothed: sample}
 	}
 	if now >= r.spanEnds {
 		r.minima = [2]time.Duration{sample, r.minima[0]}
 		r.spanEnds = now + baseRTTSpan
 	}
-	r.shortest = min(r.shortest, sample)
 	r.minima[0] = min(r.minima[0], sample)
 	r.smoothed += (min(sample, excused) - r.smoothed) / 8
 }
@@ -145,7 +143,7 @@ type stops struct {
 // ran notes that the host runs, so long after it had asked to.
 func (s *stops) ran(now coflow.Time, late time.Duration) {
 	gap, stop := now-s.ranAt, time.Duration(0)
-	if late > pulse/2 {
+	if late > routineDelay {
 		stop = min(gap, late+pulse) // It may have begun while the host slept.
 	}
 	lost := stop.Seconds()*min(stop.Seconds()/(2*noticeable).Seconds(), 1) - tolerableLoss*gap.Seconds()

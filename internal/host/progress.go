@@ -91,9 +91,8 @@ func (h *Host) keepProgress(now coflow.Time, u *use) {
 		h.latest.Stall = max(h.latest.Stall, now-u.readAt)
 	case u.probedAt == 0 && now-u.readAt >= stillness:
 		u.probedAt = now
-		// A lone flow needs no second probe. Its one can wait, which halves the messages of a host with thousands of
-		// coflows, unless it is the flow's first and follows an Open that may have been slow.
-		if stillest != nil && (waiting > 1 || stillest.offset == 0) {
+		// A lone flow needs no second probe, so on a crowded host its one can wait until then.
+		if stillest != nil && (waiting > 1 || len(h.inbound.all) <= manyFlows) {
 			h.probe(now, stillest)
 		}
 	}

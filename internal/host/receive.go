@@ -212,7 +212,7 @@ func (h *Host) hearSender(now coflow.Time, peer coflow.Host, m *wire.Message) *I
 	case m.Kind == wire.Data:
 		h.traceBytes(now, trace.Received, coflow.Ingress, &in.flow, in.offset, m.Bytes)
 		h.move(now, &in.flow, m.Bytes)
-		h.gates[coflow.Ingress].Arrived(now, m.Bytes, in.peer.rtt.shortest)
+		h.gates[coflow.Ingress].Arrived(now, m.Bytes)
 		in.transit += m.Bytes
 		in.probing = false
 	case m.Kind == wire.Return:

@@ -38,6 +38,8 @@ const (
 	// A coflow that no reader has read for stillness is probed through one flow, and after secondProbe through all.
 	stillness   = 300 * time.Millisecond
 	secondProbe = 150 * time.Millisecond
+	// A host that receives over manyFlows saves probes where it can, at the price of slack.
+	manyFlows = 256
 	// No flow goes for longer without a byte, or its programs might give up on it.
 	longestIdle = 10 * time.Second
 	// A reader that has not caught up this long after it was asked is resting.
@@ -58,6 +60,8 @@ const (
 	rttTolerance = 1500 * time.Microsecond
 	// A host knows of its own stops by late timers, so while flows wait it sleeps for no longer than pulse.
 	pulse = 5 * time.Millisecond
+	// Timers are this late on any busy machine.
+	routineDelay = 3 * time.Millisecond
 	// A stop of noticeable makes a host Suspect. Shorter ones count for less, since any busy machine has them.
 	noticeable = 10 * time.Millisecond
 	// A host is Faulty when it has lost faultyLag more than tolerableLoss of its time.
