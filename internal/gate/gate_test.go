@@ -3,6 +3,7 @@ package gate
 import (
 	"math"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -12,56 +13,69 @@ import (
 
 const fullPort = 25_000 * coflow.Mbps
 
-// A bench drives one gate in virtual time, with flows that always have bytes and pay their debts from the slice.
+// A bench drives one gate in virtual time, with flows that always have bytes. A flow's other port matches every
+// reservation at once, unless the flow has been paired with one on another bench.
 type bench struct {
 	*Gate
 	now, reviewAt coflow.Time
-	line          Line
-	lanes         []*Lane
+	flows         []*Flow
 	grants        []grant
 	coflows       coflow.ID
-	told          []*Lane // whose other ends were to hear
+	told          []*Flow // whose other ends were to hear
+	pairs         map[*Flow]pair
+}
+
+// A pair is the same flow on its other port.
+type pair struct {
+	*bench
+	flow *Flow
 }
 
 type grant struct {
 	at   coflow.Time
-	lane *Lane
+	flow *Flow
 	n    coflow.Bytes
 }
 
 func newBench(capacity coflow.Rate, floor bool) *bench {
 	terms := Terms{Rules: policy.New(coflow.DefaultSettings()), Capacity: capacity, Floor: floor}
-	return &bench{Gate: New(0, coflow.Ingress, terms)}
+	return &bench{Gate: New(0, coflow.Ingress, terms), pairs: map[*Flow]pair{}}
 }
 
 // add starts a coflow of one flow.
-func (b *bench) add(tenant coflow.Tenant, weight float64, attained coflow.Bytes) *Lane {
+func (b *bench) add(tenant coflow.Tenant, weight float64, attained coflow.Bytes) *Flow {
 	b.coflows++
 	ticket := coflow.Ticket{Coflow: b.coflows, Tenant: tenant, Weight: weight, Inherited: attained}
-	member, lane := b.NewMember(b.now, ticket), &Lane{}
-	b.Join(lane, &member, ticket, coflow.FlowKey{Coflow: b.coflows}, 0)
-	b.Backlog(b.now, lane, Present)
-	b.Tell(b.now, lane)
-	b.Hear(b.now, lane, Word{Due: b.Capacity()})
-	b.Wait(lane, &b.line)
-	b.lanes = append(b.lanes, lane)
-	return lane
+	c, flow := b.NewCoflow(b.now, ticket), &Flow{}
+	b.Join(flow, &c, ticket, coflow.FlowKey{Coflow: b.coflows}, 0)
+	flow.Holds(0, true)
+	b.Backlog(b.now, flow, Healthy)
+	b.Advertise(flow)
+	b.Hear(b.now, flow, 0, b.terms.Capacity)
+	b.Wait(flow, NeedGrant, true)
+	b.flows = append(b.flows, flow)
+	return flow
 }
 
-// run serves the line for a while, and calls granted after each grant.
-func (b *bench) run(span time.Duration, granted func(*Lane, coflow.Bytes)) {
+// run serves the flows for a while, and calls granted after each grant.
+func (b *bench) run(span time.Duration, granted func(*Flow, coflow.Bytes)) {
 	for end := b.now + span; b.now < end; {
 		if b.now >= b.reviewAt {
 			b.review()
 		}
 		next := min(b.Tick(b.now), b.reviewAt, end)
-		if l := b.First(&b.line); l != nil {
-			n := b.Quota(l)
-			if next = min(next, b.Opens(b.now, l, n, 0)); next <= b.now {
-				b.Grant(b.now, l, n)
-				l.Moved(n, true)
-				b.grants = append(b.grants, grant{b.now, l, n})
-				granted(l, n)
+		if f := b.First(NeedGrant); f != nil {
+			n := b.Quota(f)
+			if next = min(next, b.Opens(b.now, f, n, 0)); next <= b.now {
+				b.Grant(b.now, f, n)
+				f.Moved(n)
+				if p, paired := b.pairs[f]; paired {
+					p.Grant(b.now, p.flow, n)
+					p.flow.Moved(n)
+					b.exchange(f)
+				}
+				b.grants = append(b.grants, grant{b.now, f, n})
+				granted(f, n)
 				continue
 			}
 		}
@@ -69,47 +83,66 @@ func (b *bench) run(span time.Duration, granted func(*Lane, coflow.Bytes)) {
 	}
 }
 
-func (b *bench) pass(span time.Duration) { b.run(span, func(*Lane, coflow.Bytes) {}) }
+func (b *bench) pass(span time.Duration) { b.run(span, func(*Flow, coflow.Bytes) {}) }
 
 func (b *bench) review() {
-	b.Collect(b.now, func(l *Lane) { b.told = append(b.told, l); b.Tell(b.now, l) })
-	b.Review(b.now)
+	for _, f := range b.Review(b.now) {
+		b.told = append(b.told, f)
+		b.exchange(f)
+	}
+	for f, p := range b.pairs {
+		if slices.Contains(p.Review(b.now), p.flow) {
+			b.exchange(f)
+		}
+	}
 	b.reviewAt = b.now + ReviewPeriod
 }
 
+// exchange has a flow's two ports hear from each other.
+func (b *bench) exchange(f *Flow) {
+	reserved, share := b.Advertise(f)
+	if p, paired := b.pairs[f]; paired {
+		p.Hear(b.now, p.flow, reserved, share)
+		reserved, share = p.Advertise(p.flow)
+	} else {
+		share = b.terms.Capacity
+	}
+	b.Hear(b.now, f, reserved, share)
+}
+
 // replaceAt makes a stream of small coflows: each that reaches a size gives way to a new one of its tenant.
-func (b *bench) replaceAt(size coflow.Bytes, except *Lane) func(*Lane, coflow.Bytes) {
-	return func(l *Lane, _ coflow.Bytes) {
-		if a := l.member.account; l != except && l.standing.Passed >= size {
-			b.Leave(b.now, l)
-			b.add(a.tenant, a.weight, 0)
+func (b *bench) replaceAt(size coflow.Bytes, except *Flow) func(*Flow, coflow.Bytes) {
+	return func(f *Flow, _ coflow.Bytes) {
+		if a := f.coflow.tenant; f != except && f.standing.Passed >= size {
+			b.Leave(b.now, f)
+			b.add(a.id, a.weight, 0)
 		}
 	}
 }
 
-// busiest is the most that the chosen lanes were granted in any window, as a part of the port.
-func (b *bench) busiest(chosen func(*Lane) bool) float64 {
+// busiest is the most that the chosen flows were granted in any window, as a part of the port.
+func (b *bench) busiest(chosen func(*Flow) bool) float64 {
 	var sum, most coflow.Bytes
 	oldest := 0
 	for _, g := range b.grants {
-		if chosen(g.lane) {
+		if chosen(g.flow) {
 			sum += g.n
 		}
 		for ; b.grants[oldest].at < g.at-window; oldest++ {
-			if chosen(b.grants[oldest].lane) {
+			if chosen(b.grants[oldest].flow) {
 				sum -= b.grants[oldest].n
 			}
 		}
 		most = max(most, sum)
 	}
-	return float64(most) / float64(b.Capacity().Over(window))
+	return float64(most) / float64(b.terms.Capacity.Over(window))
 }
 
-func (b *bench) part(l *Lane, over time.Duration) float64 {
-	return float64(l.standing.Passed) / float64(b.Capacity().Over(over))
+func (b *bench) part(f *Flow, over time.Duration) float64 {
+	return float64(f.standing.Passed) / float64(b.terms.Capacity.Over(over))
 }
 
-func everyLane(*Lane) bool { return true }
+func everyFlow(*Flow) bool { return true }
 
 func TestNoWindowPassesTheLimitHoweverMuchComesBack(t *testing.T) {
 	for seed := range uint64(20) {
@@ -118,9 +151,9 @@ func TestNoWindowPassesTheLimitHoweverMuchComesBack(t *testing.T) {
 		b.add(0, 1, coflow.TB)
 		for range 30 {
 			small := b.add(1, 1, 0)
-			b.run(time.Duration(dice.IntN(40e6)), func(l *Lane, n coflow.Bytes) {
+			b.run(time.Duration(dice.IntN(40e6)), func(f *Flow, n coflow.Bytes) {
 				if dice.IntN(3) == 0 {
-					b.Refund(l, n)
+					b.Refund(f, n)
 				}
 			})
 			b.Leave(b.now, small)
@@ -128,38 +161,36 @@ func TestNoWindowPassesTheLimitHoweverMuchComesBack(t *testing.T) {
 			b.now += late
 			b.Late(late)
 		}
-		if most := b.busiest(everyLane); most > 1.05 || most < 1.02 {
+		if most := b.busiest(everyFlow); most > 1.05 || most < 1.02 {
 			t.Errorf("seed %d: the busiest window had %.4f of the port; want the refunds used, and at most 1.05", seed, most)
 		}
 	}
 }
 
 func TestPayloadAndOverheadTogetherKeepToTheLimit(t *testing.T) {
-	const capacity = 100 * coflow.Mbps
+	const capacity, limit = 100 * coflow.Mbps, 100 * coflow.Mbps * urgentLimit
 	full := capacity.Over(window)
-	for _, side := range []coflow.Side{coflow.Egress, coflow.Ingress} {
-		l, overhead := newLedgers(side), full/50
-		l.overhead.add(0, overhead)
-		l.payload.add(0, full)
-		if l.opens(0, overhead, 0, capacity, true) > 0 || l.opens(0, 2*overhead, 0, capacity, true) < window+lag {
-			t.Errorf("side %v: with 102%% gone, want room for 2%% at once, and for 4%% only after a window and its lag", side)
-		}
+	w, overhead := newWindows(), full/50
+	w.overhead.add(0, 0, overhead)
+	w.payload.add(0, 0, full)
+	if w.opens(0, overhead, 0, limit) > 0 || w.opens(0, 2*overhead, 0, limit) < window+maxDepth {
+		t.Error("with 102% gone, want room for 2% at once, and for 4% only after a window and its lag")
 	}
 }
 
 func TestTheFloorNeitherBurstsNorFreezes(t *testing.T) {
-	for flows, want := range map[int]float64{1: 0.2, 2: 0.4, 9: 0.5} {
+	for count, want := range map[int]float64{1: 0.2, 2: 0.4, 9: 0.5} {
 		b := newBench(fullPort, true)
-		for tenant := range coflow.Tenant(flows) {
+		for tenant := range coflow.Tenant(count) {
 			b.add(tenant, 1, coflow.TB)
 		}
 		b.pass(time.Second)
-		if most := b.busiest(everyLane); math.Abs(most-want) > 0.02 {
-			t.Errorf("%d flows had %.3f of the port, want %.1f", flows, most, want)
+		if most := b.busiest(everyFlow); math.Abs(most-want) > 0.02 {
+			t.Errorf("%d flows had %.3f of the port, want %.1f", count, most, want)
 		}
-		for _, l := range b.lanes {
-			if most := b.busiest(func(other *Lane) bool { return other == l }); most > 0.21 || most == 0 {
-				t.Errorf("one of %d flows had %.3f of the port, want some and at most 0.2", flows, most)
+		for _, f := range b.flows {
+			if most := b.busiest(func(other *Flow) bool { return other == f }); most > 0.21 || most == 0 {
+				t.Errorf("one of %d flows had %.3f of the port, want some and at most 0.2", count, most)
 			}
 		}
 	}
@@ -172,8 +203,8 @@ func TestOneTenantsFlowsKeepToTheFloorToo(t *testing.T) {
 		b.add(0, 1, coflow.TB)
 	}
 	b.pass(time.Second)
-	for _, l := range b.lanes {
-		if all, one := b.busiest(everyLane), b.busiest(func(other *Lane) bool { return other == l }); math.Abs(all-0.5) > 0.02 || one > 0.21 {
+	for _, f := range b.flows {
+		if all, one := b.busiest(everyFlow), b.busiest(func(other *Flow) bool { return other == f }); math.Abs(all-0.5) > 0.02 || one > 0.21 {
 			t.Errorf("they had %.3f of the port and one had %.3f, want 0.5 and at most 0.2", all, one)
 		}
 	}
@@ -210,48 +241,35 @@ func TestATenantsGiantDoesNotCostItItsSmallCoflows(t *testing.T) {
 	b.add(0, 1, 0)
 	b.add(1, 100, coflow.TB)
 	b.pass(10 * time.Second)
-	if small := b.add(0, 1, 0); b.First(&b.line) != small || !b.Urgent(small) {
+	if small := b.add(0, 1, 0); b.First(NeedGrant) != small || !b.Urgent(small) {
 		t.Error("a new coflow does not go first")
 	}
 }
 
-func TestAnOwedLaneKeepsItsTurnForAWholeFrame(t *testing.T) {
-	b := newBench(fullPort, false)
-	older, newer := b.add(1, 1, 0), b.add(1, 1, 0)
-	b.Hear(0, older, Word{Due: fullPort, OwedTo: coflow.GB})
-	b.Hear(1, newer, Word{Due: fullPort, OwedTo: coflow.GB})
-	if b.Grant(1, older, 8*coflow.KB); b.First(&b.line) != older {
-		t.Error("a few bytes cost it its turn")
-	}
-	if b.Grant(1, older, b.Frame()); b.First(&b.line) != newer {
-		t.Error("it kept its turn after a frame")
-	}
-}
-
-func TestALineGivesWhatAScanWould(t *testing.T) {
+func TestAPIFOGivesWhatAScanWould(t *testing.T) {
 	dice, b := rand.New(rand.NewPCG(1, 0)), newBench(fullPort, false)
 	for range 5000 {
-		if len(b.lanes) < 200 {
+		if len(b.flows) < 200 {
 			b.add(coflow.Tenant(dice.IntN(3)), 1, coflow.Bytes(math.Pow(10, 12*dice.Float64())))
 		}
-		switch l := b.lanes[dice.IntN(len(b.lanes))]; dice.IntN(4) {
+		switch f := b.flows[dice.IntN(len(b.flows))]; dice.IntN(4) {
 		case 0:
-			b.Wait(l, nil)
+			b.Wait(f, NeedGrant, false)
 		case 1:
-			b.Wait(l, &b.line)
+			b.Wait(f, NeedGrant, true)
 		case 2:
-			b.Place(b.now, l.member, uint8(dice.IntN(policy.MaxQueues)), 1, 0)
+			b.Place(b.now, f.coflow, uint8(dice.IntN(policy.MaxQueues)), 1, 0)
 		case 3:
-			b.Grant(b.now, l, 100*coflow.MB)
+			b.Grant(b.now, f, 100*coflow.MB)
 		}
-		var best *Lane
-		for _, l := range b.lanes {
-			if l.line != nil && b.Before(l, best) {
-				best = l
+		var best *Flow
+		for _, f := range b.flows {
+			if f.entries[NeedGrant].waits && (best == nil || b.Before(f, best)) {
+				best = f
 			}
 		}
-		if b.First(&b.line) != best {
-			t.Fatalf("the line's first is not %+v", best.standing)
+		if b.First(NeedGrant) != best {
+			t.Fatalf("the first flow is not %+v", best.standing)
 		}
 	}
 }

@@ -15,7 +15,7 @@ func TestAStandingCoflowRanksLastIsNeverReportedAndIsForgottenOnceUnused(t *test
 		t.Fatal(err)
 	}
 	s.run(2 * linger)
-	if got := a.uses[standing.Coflow].ports[coflow.Egress].member.Queue(); got != policy.MaxQueues-1 {
+	if got := a.uses[standing.Coflow].ports[coflow.Egress].gated.Queue(); got != policy.MaxQueues-1 {
 		t.Errorf("it is in queue %d, want the lowest", got)
 	}
 	a.Release(s.now, standing.Coflow)

@@ -27,7 +27,6 @@ func TestWhereCoflowsQueue(t *testing.T) {
 		{"scale divides the thresholds", func(s *coflow.Settings) { s.Scale = 250 }, Shape{Ports: 2, Busiest: 80 * mb / 250}, 3},
 		{"Aalo counts all bytes, by tens", func(s *coflow.Settings) { s.Policy = coflow.Aalo }, Shape{Ports: 99, Total: gb, Busiest: mb}, 3},
 		{"fair has one queue", func(s *coflow.Settings) { s.Policy = coflow.Fair }, Shape{Ports: 2, Busiest: 100 * gb}, 0},
-		{"the hard flag sinks a wide one at once", func(s *coflow.Settings) { s.Variant = coflow.HardWidth }, Shape{Ports: 64, Busiest: 1}, MaxQueues - 1},
 	} {
 		settings := coflow.DefaultSettings()
 		if c.edit != nil {
@@ -43,16 +42,18 @@ func TestTheOrder(t *testing.T) {
 	key := func(id coflow.ID) coflow.FlowKey { return coflow.FlowKey{Coflow: id} }
 	tunnel := coflow.FlowKey{Coflow: 3, Flow: coflow.FirstTunnelFlow + 1}
 	order := []Standing{
-		{Key: key(9), Queue: 14, RanksAs: 14, Starving: true},
+		{Key: key(9), Queue: 14, RanksAs: 14, Probed: true},
+		{Key: key(9), Queue: 14, RanksAs: 14, Reserved: true, Overdue: true},
 		{Key: key(7)},
 		{Key: key(8)}, // younger
 		{Key: key(1), Queue: 4, RanksAs: 4},
-		{Key: key(9), Queue: 14, RanksAs: 14, Owed: true, OwedSince: 1},
-		{Key: key(2), Queue: 6, RanksAs: 6, Owed: true, OwedSince: 2},
-		{Key: tunnel, Queue: 9, RanksAs: 9, Passed: preamble - 1},
-		{Key: tunnel, Queue: 9, RanksAs: 9, Passed: preamble},
-		{Key: key(3), Queue: 9, RanksAs: 9},
-		{Key: key(3), Queue: 9, RanksAs: 9, Passed: stint}, // it has had its turn
+		{Key: key(9), Queue: 14, RanksAs: 14, Reserved: true, VirtualClock: 1},
+		{Key: key(2), Queue: 6, RanksAs: 6, Reserved: true, VirtualClock: 2},
+		{Key: key(2), Queue: 6, RanksAs: 6, Reserved: true, Faulty: true},
+		{Key: tunnel, Queue: 9, RanksAs: 9, Passed: preamble - 1, Served: 9},
+		{Key: tunnel, Queue: 9, RanksAs: 9, Passed: preamble, Served: 1},
+		{Key: key(3), Queue: 9, RanksAs: 9, Served: 2},
+		{Key: key(3), Queue: 9, RanksAs: 9, Served: 3}, // it has had a turn since
 		{Key: key(5), Queue: 13, RanksAs: 13, Planned: true},
 		{Key: key(4), Queue: 10, RanksAs: 10},
 		{Key: key(4), Queue: 14, RanksAs: 14},
@@ -76,7 +77,7 @@ func TestStrictAaloServesEachQueueBeforeTheNext(t *testing.T) {
 	}
 	for queue := range r.Lowest() {
 		young := r.Rank(&Standing{Key: coflow.FlowKey{Coflow: 1 << 40}, Queue: queue})
-		old := r.Rank(&Standing{Key: coflow.FlowKey{Coflow: 1}, Queue: queue + 1, Owed: true, Starving: true})
+		old := r.Rank(&Standing{Key: coflow.FlowKey{Coflow: 1}, Queue: queue + 1, Reserved: true, Probed: true})
 		if young.Level > old.Level || young.Level == old.Level && !young.Before(old) {
 			t.Errorf("queue %d does not go before the next", queue)
 		}
