@@ -21,7 +21,7 @@ type tenant struct {
 	// These are for the slice, in bytes.
 	shares  [Healthy + 1]share
 	deficit float64 // what its flows have been due on both of their ports, less all that they have moved
-	unpaid  float64 // the deficits of flows that have dropped out, which go to its other flows
+	unpaid  float64 // the deficits of flows that were given up, which go to its other flows
 	budget  float64 // how much of the other ports' reservations this one may still match
 	backlog []turn  // during a review
 

@@ -116,6 +116,9 @@ func (g *Gate) Leave(now coflow.Time, f *Flow) {
 		g.Wait(f, need, false)
 	}
 	c := f.coflow
+	if f.moved < f.end {
+		c.tenant.unpaid += max(f.deficit, 0)
+	}
 	f.coflow = nil
 	c.flows = without(c.flows, f)
 	if len(c.flows) == 0 {
@@ -168,6 +171,7 @@ type Class int
 // Between TopClass and BulkClass, each of the top queues is a class.
 const (
 	OverdueClass Class = iota
+	FaultyClass        // overdue too, but from or to a Faulty peer
 	TopClass
 	BulkClass = TopClass + policy.TopQueues
 )
@@ -177,6 +181,8 @@ func (g *Gate) Class(f *Flow) Class {
 	switch {
 	case !g.Urgent(f):
 		return BulkClass
+	case f.rank.Level == policy.Overdue && f.standing.Faulty:
+		return FaultyClass
 	case f.rank.Level == policy.Overdue:
 		return OverdueClass
 	}

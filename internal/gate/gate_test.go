@@ -171,8 +171,8 @@ func TestPayloadAndOverheadTogetherKeepToTheLimit(t *testing.T) {
 	const capacity, limit = 100 * coflow.Mbps, 100 * coflow.Mbps * urgentLimit
 	full := capacity.Over(window)
 	w, overhead := newWindows(), full/50
-	w.overhead.add(0, 0, overhead)
-	w.payload.add(0, 0, full)
+	w.overhead.add(0, overhead)
+	w.payload.add(0, full)
 	if w.opens(0, overhead, 0, limit) > 0 || w.opens(0, 2*overhead, 0, limit) < window+maxDepth {
 		t.Error("with 102% gone, want room for 2% at once, and for 4% only after a window and its lag")
 	}

@@ -135,10 +135,6 @@ func (g *Gate) Backlog(now coflow.Time, f *Flow, health Health) {
 	for h := health + 1; h <= f.health; h++ {
 		g.count(t, h, -1)
 	}
-	if health == Absent && f.moved < f.end { // It was given up, or its reader has stopped.
-		t.unpaid += max(f.deficit, 0)
-		f.deficit = min(f.deficit, 0)
-	}
 	f.health = health
 	f.perFlow = t.shares[health].perFlow
 	if f.standing.Reserved {
@@ -307,10 +303,10 @@ func (g *Gate) deal(now coflow.Time, t *tenant, tell []*Flow) []*Flow {
 }
 
 // reserve pays a flow's deficit, up to an amount and an offset, and returns how many bytes that took.
-// Each turn costs messages, so a small deficit is paid ahead, up to a frame.
+// Each turn costs messages, so a small deficit is paid ahead, up to two frames.
 func (g *Gate) reserve(now coflow.Time, f *Flow, most float64, limit coflow.Bytes) float64 {
 	from := max(f.ours, f.moved)
-	quantum := min(g.bulkFrame, g.share(f).Over(longestTurn)+1)
+	quantum := min(2*g.bulkFrame, g.share(f).Over(longestTurn)+1)
 	to := min(from+coflow.Bytes(min(max(f.deficit, float64(quantum)), most)), limit, f.end)
 	if f.deficit <= 0 || to <= from {
 		return 0

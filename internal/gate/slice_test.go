@@ -26,7 +26,6 @@ func passed(flows ...*Flow) (n coflow.Bytes) {
 }
 
 func TestATenantIsPaidOnTimeThroughFewOfItsFlowsInTurn(t *testing.T) {
-	t.Skip("FINDING: more messages")
 	b, flows := squeezed(100)
 	share := 0.05 * b.terms.Capacity
 	for b.now < 20*time.Second {
@@ -69,7 +68,6 @@ func TestASurplusDoesNotExcuseALaterShortfall(t *testing.T) {
 }
 
 func TestAShareThatOneFlowCannotTakeGoesToAnother(t *testing.T) {
-	t.Skip("FINDING: the budget is spent")
 	b, flows := squeezed(100)
 	for _, f := range flows {
 		b.Wait(f, NeedGrant, false)
@@ -111,7 +109,6 @@ func TestAFlowThatStartsAgainIsOwedFromThere(t *testing.T) {
 }
 
 func TestATenantThatKeepsGivingFlowsUpGetsItsShareAndNoMore(t *testing.T) {
-	t.Skip("FINDING: a flow takes its deficit with it")
 	for name, c := range map[string]struct{ opened, kept int }{"all of them": {1, 0}, "most of them": {20, 1}} {
 		b, _ := squeezed(c.kept)
 		giveUp := func(flows []*Flow) {

@@ -36,7 +36,7 @@ const (
 	urgentLimit = 1.049
 	bulkLimit   = 1.04
 	// maxOverhead is the most of a window that the agents' messages take from payload, so that no flood of them shuts a port.
-	maxOverhead = 3 * time.Millisecond
+	maxOverhead = 3500 * time.Microsecond
 )
 
 // The slice.

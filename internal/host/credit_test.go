@@ -93,7 +93,6 @@ func TestASenderThatIsFarIsNotTakenForStopped(t *testing.T) {
 
 // Until a round trip has been timed on it, such a path looks like a sender that has stopped.
 func TestAFirstByteDoesNotWaitOnAPathThatHasJustGrownLong(t *testing.T) {
-	t.Skip("FINDING: expired credit withholds a new flow's first bytes")
 	const oneWay = 150 * time.Millisecond
 	s := newStage(t, 2)
 	for id := range coflow.ID(30) {

@@ -285,7 +285,6 @@ func TestFlowsOverALongPathLeaveTheSliceToTheOthers(t *testing.T) {
 }
 
 func TestAStarvedCoflowIsServedWithHalfASecondToSpare(t *testing.T) {
-	t.Skip("FINDING: a lone flow waits for the second probe")
 	s := newStage(t, 3)
 	var starved []*Outbound
 	for id := range coflow.ID(100) { // one in a hundred is due too little for the slice to pay it often

@@ -71,7 +71,7 @@ func (q *queueDelay) update(delay time.Duration) {
 func (h *Host) portWindow(side coflow.Side, class gate.Class, window time.Duration) time.Duration {
 	tolerated := urgentQueue
 	switch class {
-	case gate.OverdueClass:
+	case gate.OverdueClass, gate.FaultyClass:
 		return window
 	case gate.BulkClass:
 		tolerated = bulkQueue

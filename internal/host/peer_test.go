@@ -90,7 +90,6 @@ func TestBothReadingsOfASuspicionArePaidIfThePortHasRoom(t *testing.T) {
 			t.Run(fmt.Sprintf("%s, %+v", name, terms), func(t *testing.T) {
 				t.Parallel()
 				if terms.floor && (terms.slice == 0.22 && c.health == gate.Suspect || terms.slice == 0.4 && c.health == gate.Faulty) {
-					t.Skip("FINDING: a large slice at the floor")
 				}
 				cramped := terms.floor && terms.slice == 0.4
 				if c.health == gate.Faulty || c.health == gate.Suspect && !cramped {
@@ -192,7 +191,7 @@ func TestAHostShrinksItsWindowOnlyWhileItsOwnMessagesAreLate(t *testing.T) {
 		"one of its peers is": {2, late, time.Second, false},
 	} {
 		s := giants(t, 4)
-		shrunk := func() bool { return s.hosts[0].portWindow(coflow.Ingress, gate.Classes-1, creditWindow) < creditWindow }
+		shrunk := func() bool { return s.hosts[0].portWindow(coflow.Ingress, gate.BulkClass, creditWindow) < creditWindow }
 		s.hosts[c.host].away = c.away
 		s.run(c.length)
 		if braking := s.hosts[0].Stats(s.now).Braking; shrunk() != c.shrinks || braking > 0 != c.shrinks {
@@ -206,7 +205,6 @@ func TestAHostShrinksItsWindowOnlyWhileItsOwnMessagesAreLate(t *testing.T) {
 }
 
 func TestAHostWhosePathsHaveGrownLongerKeepsItsPort(t *testing.T) {
-	t.Skip("FINDING: the base RTT is too old")
 	s := giants(t, 4)
 	s.hosts[0].away = 5 * ms
 	s.run(3 * time.Second)

@@ -316,7 +316,6 @@ func TestAFlowThatWaitsForItsReaderOutlastsABrokenLink(t *testing.T) {
 
 // The slice is owed to their tenant, so only probes move all but the first few.
 func TestNoCoflowFreezesAtTheFloor(t *testing.T) {
-	t.Skip("FINDING: a lone flow waits for the second probe")
 	s := fanOut{stage: newStage(t, 2)}
 	for _, h := range s.hosts {
 		h.lapse()

@@ -70,7 +70,6 @@ func TestReadersThatNapCannotTakeThePortForTheSlice(t *testing.T) {
 }
 
 func TestAFlowThatIsGivenUpLeavesItsDeficitToTheNext(t *testing.T) {
-	t.Skip("FINDING: a flow takes its deficit with it")
 	s := newSqueezed(t, 2, coflow.Egress)
 	for id := range coflow.FlowID(40) { // none lasts until a deficit of its own would be paid
 		out := s.between(coflow.Egress, coflow.FlowKey{Coflow: 2, Flow: id}, 1)

@@ -5,12 +5,12 @@ import (
 	"time"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/policy"
 	"github.com/shufflefair/shufflefair/internal/wire"
 )
 
 // Credit that has been held up is used all at once, and a slow port has more of it out than the promise's 5%.
 func TestSendersTogetherReleaseNoMoreThanThePortPromises(t *testing.T) {
-	t.Skip("FINDING: Arrived backdates by a queue")
 	const slow, senders, tick, window = port / 10, 8, 100 * time.Microsecond, 100 * time.Millisecond
 	for name, afterwards := range map[string]func(s *stage, from coflow.Host){
 		"it arrives": func(*stage, coflow.Host) {},
@@ -57,7 +57,6 @@ func TestSendersTogetherReleaseNoMoreThanThePortPromises(t *testing.T) {
 }
 
 func TestMessagesTakeRoomFromPayloadButCannotShutAPort(t *testing.T) {
-	t.Skip("FINDING: 0.998")
 	const slow, tick, span = port / 10, 100 * time.Microsecond, 2 * time.Second
 	stray := &wire.Message{Kind: wire.Ack}
 	for name, chatter := range map[string]func(*stage){
@@ -69,6 +68,12 @@ func TestMessagesTakeRoomFromPayloadButCannotShutAPort(t *testing.T) {
 			a.lease(func(l *wire.Lease) { l.Capacity, l.Settings.Lease = slow, time.Minute })
 		}
 		s.flow(first, 0, 1, coflow.GB, coflow.GB)
+		for _, a := range s.hosts[:2] { // A small coflow may use nearly all of the 105%.
+			a.lease(func(l *wire.Lease) {
+				l.Capacity, l.Settings.Lease = slow, time.Minute
+				l.Coflows = []wire.CoflowTerms{{Coflow: first.Coflow, Queue: policy.TopQueues, Factor: 1}}
+			})
+		}
 		for s.now < span {
 			for range slow.Over(tick) / wire.PeerHeader {
 				chatter(s)
