@@ -281,7 +281,7 @@ func (g *Gate) deal(now coflow.Time, t *tenant, tell []*Flow) []*Flow {
 	t.deficit = min(max(t.deficit, 0), float64(share.Over(sliceMemory)))
 	t.budget = min(t.budget+headroom*sliceMargin*float64(share.Over(ReviewPeriod)), float64(share.Over(sliceMemory)))
 	behind := 0.0
-	if t.deficit > float64(share.Over(sliceGrace)) {
+	if t.deficit > float64(g.tenantShare(t, Faulty).Over(sliceGrace)) { // That is the least that its share can be.
 		behind = t.deficit
 	}
 	for _, f := range t.backlog {

@@ -187,7 +187,7 @@ func TestAHostShrinksItsWindowOnlyWhileItsOwnMessagesAreLate(t *testing.T) {
 		shrinks      bool
 	}{
 		"it is slow":          {0, late, time.Second, true},
-		"it is very slow":     {0, 6 * late, 3 * time.Second, true},
+		"it is very slow":     {0, 6 * late, time.Second, true},
 		"one of its peers is": {2, late, time.Second, false},
 	} {
 		s := giants(t, 4)

@@ -68,6 +68,7 @@ func TestMessagesTakeRoomFromPayloadButCannotShutAPort(t *testing.T) {
 			a.lease(func(l *wire.Lease) { l.Capacity, l.Settings.Lease = slow, time.Minute })
 		}
 		s.flow(first, 0, 1, coflow.GB, coflow.GB)
+		s.run(2 * tick)
 		for _, a := range s.hosts[:2] { // A small coflow may use nearly all of the 105%.
 			a.lease(func(l *wire.Lease) {
 				l.Capacity, l.Settings.Lease = slow, time.Minute

@@ -49,7 +49,7 @@ const (
 // The RTT estimator and the failure detector.
 const (
 	// A path's base RTT is the least of the last one or two spans of this length.
-	baseRTTSpan = 30 * time.Second
+	baseRTTSpan = 1400 * time.Millisecond
 	// Windows grow with the RTT up to this.
 	maxRTT = 50 * time.Millisecond
 	// A peer is Faulty once it has owed an answer for this much longer than an RTT. It may wait for its next review to give one.
