@@ -279,7 +279,7 @@ func (g *Gate) deal(now coflow.Time, t *tenant, tell []*Flow) []*Flow {
 		t.unpaid = 0
 	}
 	t.deficit = min(max(t.deficit, 0), float64(share.Over(sliceMemory)))
-	t.budget = min(t.budget+headroom*sliceMargin*float64(share.Over(ReviewPeriod)), float64(share.Over(sliceMemory)))
+	t.budget = min(t.budget+headroom*sliceMargin*float64(share.Over(ReviewPeriod)), float64(share.Over(sliceMemory/2)))
 	behind := 0.0
 	if t.deficit > float64(g.tenantShare(t, Faulty).Over(sliceGrace)) { // That is the least that its share can be.
 		behind = t.deficit
@@ -303,10 +303,11 @@ func (g *Gate) deal(now coflow.Time, t *tenant, tell []*Flow) []*Flow {
 }
 
 // reserve pays a flow's deficit, up to an amount and an offset, and returns how many bytes that took.
-// Each turn costs messages, so a small deficit is paid ahead, up to two frames.
+// Each turn costs messages, so a small deficit is paid ahead, by up to two frames. That must be little for its tenant,
+// which would otherwise be short by as much in a window that begins just after it.
 func (g *Gate) reserve(now coflow.Time, f *Flow, most float64, limit coflow.Bytes) float64 {
 	from := max(f.ours, f.moved)
-	quantum := min(2*g.bulkFrame, g.share(f).Over(longestTurn)+1)
+	quantum := 1 + min(2*g.bulkFrame, g.share(f).Over(longestTurn), g.tenantShare(f.coflow.tenant, Faulty).Over(sliceGrace))
 	to := min(from+coflow.Bytes(min(max(f.deficit, float64(quantum)), most)), limit, f.end)
 	if f.deficit <= 0 || to <= from {
 		return 0

@@ -52,7 +52,7 @@ const (
 	// A deficit of over sliceMemory is written off. It is a faulty path's, and must not swamp the port once that is mended.
 	sliceMemory = time.Second
 	// A flow is paid no further ahead than its share of longestTurn. The margin makes up for that within the promise's minute.
-	longestTurn = 8 * time.Second
+	longestTurn = 12 * time.Second
 	// A port advertises headroom times a flow's recent share, so that it seldom has to correct that. It also lets a
 	// tenant that is behind catch up at headroom times its share.
 	headroom = 2

@@ -35,9 +35,6 @@ const (
 	calm = 2500 * ms
 )
 
-// openBreaches are the tests that the scheduler is known to fail. They still run, so that a mend is noticed.
-var openBreaches = map[string]string{}
-
 // A stage is the cluster on which a script plays, and what befalls it.
 type stage struct {
 	hosts    int
@@ -84,13 +81,6 @@ func perform(t *testing.T, st stage, load func(*script)) {
 		if r.Promises[promise].Checked == 0 {
 			t.Errorf("the run is no evidence for %s", promise)
 		}
-	}
-	why, open := openBreaches[t.Name()]
-	if open && *scriptSeed == 1 && *scriptSlice == 0.1 {
-		if r.Err() == nil {
-			t.Fatal("this breach is mended: take it out of openBreaches, and out of the known limits in docs/guarantees.md")
-		}
-		t.Skipf("%v, as is known: %s", r.Err(), why)
 	}
 	if err := r.Err(); err != nil {
 		r.Findings.Print(t.Output())
