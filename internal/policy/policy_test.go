@@ -57,6 +57,7 @@ func TestTheOrder(t *testing.T) {
 		{Key: key(5), Queue: 13, RanksAs: 13, Planned: true},
 		{Key: key(4), Queue: 10, RanksAs: 10},
 		{Key: key(4), Queue: 14, RanksAs: 14},
+		{Key: key(coflow.StandingTicket(1, 1).Coflow), Queue: 14, RanksAs: 14},
 		{Key: key(1), RanksAs: 15}, // its tenant floods
 	}
 	r := New(coflow.DefaultSettings())
