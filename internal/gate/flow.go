@@ -53,6 +53,8 @@ func (g *Gate) Place(now coflow.Time, c *Coflow, queue uint8, factor float64, ra
 		c.planned = 0
 	} else if c.rate == 0 {
 		c.planned = rate.Over(planPeriod)
+	}
+	if rate > 0 { // The payments stop while no coflow that has a rate has a flow here.
 		g.nextPlan = min(g.nextPlan, now+planPeriod)
 	}
 	c.rate = rate
@@ -128,8 +130,12 @@ func (g *Gate) Leave(now coflow.Time, f *Flow) {
 	}
 }
 
+// without searches from the end, because that is the order in which a cancelled coflow's flows leave.
 func without[T comparable](all []T, one T) []T {
-	i := slices.Index(all, one)
+	i := len(all) - 1
+	for all[i] != one {
+		i--
+	}
 	return slices.Delete(all, i, i+1)
 }
 

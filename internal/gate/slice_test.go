@@ -156,6 +156,7 @@ func TestTheOtherPortHearsOfAShareThatHasGrown(t *testing.T) {
 		b.add(0, 1, 0)
 	}
 	f := b.flows[0]
+	b.Advertise(f) // while its share is small
 	for _, c := range []struct {
 		others Health
 		share  coflow.Rate
