@@ -89,8 +89,6 @@ func TestBothReadingsOfASuspicionArePaidIfThePortHasRoom(t *testing.T) {
 		for _, terms := range []terms{{0.1, false}, {0.1, true}, {0.22, true}, {0.4, false}, {0.4, true}} {
 			t.Run(fmt.Sprintf("%s, %+v", name, terms), func(t *testing.T) {
 				t.Parallel()
-				if terms.floor && (terms.slice == 0.22 && c.health == gate.Suspect || terms.slice == 0.4 && c.health == gate.Faulty) {
-				}
 				cramped := terms.floor && terms.slice == 0.4
 				if c.health == gate.Faulty || c.health == gate.Suspect && !cramped {
 					contest(t, c.ailment, terms, 1, terms.slice)
