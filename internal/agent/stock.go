@@ -92,7 +92,10 @@ func (s *source) earn(n coflow.Bytes) {
 func (s *source) window() coflow.Bytes {
 	a := s.session.agent
 	_, capacity := a.core.Terms()
-	full, room := min(max(capacity.Over(inHand+s.out.RTT()), leastFullWindow), stockBudget/4), a.stock.free()+s.spent()
+	// A path's first RTT includes dialling its link, so a flow takes no more for the path than it has already sent.
+	inFlight := min(capacity.Over(s.out.RTT()), s.sent)
+	full := min(max(capacity.Over(inHand)+inFlight, leastFullWindow), stockBudget/4)
+	room := a.stock.free() + s.spent()
 	if room >= 2*full {
 		return full
 	}
