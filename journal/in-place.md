@@ -48,6 +48,9 @@ other's ports, those carried 0.99 of their capacity, 0.08 of it the floor (emula
 After both FINs the kernel no longer finds a socket by its addresses, although a program that had shut down its writing may still be reading. We wrote an iterator over sockets with BPF storage to see those.
 The only kernel that we had refused to load it, even for root, so we took it out. Such a flow waits for the program's release, or for a minute.
 
+Under random kills, two runs of four took a minute to complete their coflows. The kernel keeps only current claims, so an agent that restarted while one was closing never ended its flow, and the other host waited for its time-out.
+That host now asks after a second, with an empty flow.
+
 ## Measured
 
 `shufflefair bench link --duration 2s`, emulated: two hosts as network namespaces on a quiet machine of 32 cores, ports of 25 Gbps, CUBIC, every byte checked, three runs. The target was 24 Gbps on 0.8 cores.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
@@ -69,6 +70,15 @@ func (l *Locked) Now() coflow.Time { return l.now }
 func (l *Locked) Linked(peer coflow.Host) bool {
 	out, in := l.links[coflow.Egress][peer], l.links[coflow.Ingress][peer]
 	return out != nil && out.conn != nil || in != nil && in.conn != nil
+}
+
+// Tenant finds a tenant by its name.
+func (l *Locked) Tenant(name string) (wire.TenantEntry, bool) {
+	i := slices.IndexFunc(l.directory.Tenants, func(t wire.TenantEntry) bool { return t.Name == name })
+	if i < 0 {
+		return wire.TenantEntry{}, false
+	}
+	return l.directory.Tenants[i], true
 }
 
 // Accept gives an offered flow a reader, which has room up to limit.

@@ -17,16 +17,18 @@
 #include <bpf/bpf_helpers.h>
 
 #define MAX_CONNS 32768
+#define STRIDE 12289 // It is odd, and scatters the slots that are taken one after another.
 #define NEXT_PROGRAM -1 // TCX_NEXT, which leaves the packet to whatever else is attached.
 
 #define MILLISECOND 1000000ull
 #define SECOND (1000 * MILLISECOND)
 #define FLOOR_STEP (10 * MILLISECOND)
 #define FLOOR_DEPTH (200 * MILLISECOND)
+#define LEAST_STANDING 4096 // This lets a small request out whole.
 #define TRICKLE 16384 // This many bytes a second may pass a limit.
 
 enum mode { WATCHED, SENDING, BOTH_WAYS };
-enum event { FIN_SENT = 1, FIN_SEEN = 2, RESET = 4, GONE = 8 };
+enum event { FIN_SENT = 1, FIN_SEEN = 2, RESET = 4, GONE = 8, CAUGHT = 16 };
 
 struct tuple {
 	__u32 local[4], peer[4];
@@ -43,16 +45,20 @@ struct slot {
 	struct window out, in;
 	__u32 written, sent, peer_seq, read;
 	__u32 events, mode, standing, billed, armed;
-	__u32 unused[5];
+	__u32 taken, user;
+	struct tuple tuple;
+	__u32 unused[10];
 };
 
 struct heartbeat {
 	__u64 expires, floor;
+	__u32 connections, next_slot;
+	__u64 ports[65536 / 64];
 };
 
 struct socket_info {
 	struct tuple tuple;
-	__u32 found, mss, out_scale, in_scale, rcv_nxt;
+	__u32 found, rcv_nxt;
 };
 
 struct {
@@ -94,6 +100,12 @@ struct {
 } notes SEC(".maps");
 
 // The loader finds these fields in the running kernel by name.
+struct sock {
+	struct {
+		__u32 val;
+	} sk_uid;
+} __attribute__((preserve_access_index));
+
 struct tcp_options_received {
 	__u16 snd_wscale : 4, rcv_wscale : 4;
 } __attribute__((preserve_access_index));
@@ -185,8 +197,8 @@ static __always_inline struct slot *find_slot(struct tuple *t, __u32 *number)
 	return slot && !(slot->events & GONE) ? slot : NULL;
 }
 
-// find_socket returns a connected socket, which the caller must release.
-static __always_inline struct bpf_sock *find_socket(struct __sk_buff *skb, struct tuple *t)
+// find_socket returns a socket with just those addresses, which the caller must release.
+static __always_inline struct bpf_sock *find_socket(struct __sk_buff *skb, struct tuple *t, bool connecting)
 {
 	struct bpf_sock_tuple key = {};
 	struct bpf_sock *sk;
@@ -204,7 +216,7 @@ static __always_inline struct bpf_sock *find_socket(struct __sk_buff *skb, struc
 		key.ipv6.dport = t->local_port;
 		sk = bpf_sk_lookup_tcp(skb, &key, sizeof key.ipv6, BPF_F_CURRENT_NETNS, 0);
 	}
-	if (sk && (sk->state == BPF_TCP_LISTEN || sk->state == BPF_TCP_SYN_SENT)) {
+	if (sk && (sk->state == BPF_TCP_LISTEN || (sk->state == BPF_TCP_SYN_SENT) != connecting)) {
 		bpf_sk_release(sk);
 		return NULL;
 	}
@@ -226,6 +238,15 @@ static __always_inline void record_program(struct slot *slot, struct tcp_sock *t
 {
 	advance(&slot->written, tp->write_seq - is_shut_for_writing(state));
 	advance(&slot->read, tp->copied_seq);
+}
+
+// measure notes what the handshake has settled.
+static __always_inline void measure(struct slot *slot, struct tcp_sock *tp)
+{
+	slot->out.scale = BPF_CORE_READ_BITFIELD(tp, rx_opt.snd_wscale);
+	slot->in.scale = BPF_CORE_READ_BITFIELD(tp, rx_opt.rcv_wscale);
+	__u32 segment = tp->mss_cache + (1 << (slot->out.scale > slot->in.scale ? slot->out.scale : slot->in.scale));
+	slot->standing = segment > LEAST_STANDING ? segment : LEAST_STANDING;
 }
 
 // record_ack keeps the newest ACK. The swap is also a barrier: either this ACK meets the agent's new limit, or the
@@ -260,8 +281,9 @@ static __always_inline void pay_floor(struct window *w, __u32 ack, __u32 standin
 		return;
 	w->floor_paid_at = now;
 	__u64 unpaid = now - since < FLOOR_DEPTH ? now - since : FLOOR_DEPTH;
-	__u64 most = standing + agent->floor * FLOOR_DEPTH / SECOND;
-	__u64 room = later(w->limit, ack) - ack + agent->floor * unpaid / SECOND;
+	__u64 floor = agent->floor / (agent->connections ?: 1);
+	__u64 most = standing + floor * FLOOR_DEPTH / SECOND;
+	__u64 room = later(w->limit, ack) - ack + floor * unpaid / SECOND;
 	w->limit = later(w->limit, ack + (room < most ? room : most));
 }
 
@@ -279,6 +301,15 @@ static __always_inline bool may_trickle(struct window *w, __u32 ack, __u64 now)
 	return w->trickle_paid_until <= now + SECOND;
 }
 
+static __always_inline void lower_window(struct __sk_buff *skb, struct segment *s, __u32 units)
+{
+	if (units >= bpf_ntohs(s->tcp.window))
+		return;
+	__be16 window = bpf_htons(units);
+	bpf_l4_csum_replace(skb, s->tcp_offset + offsetof(struct tcp_header, check), s->tcp.window, window, sizeof window);
+	bpf_skb_store_bytes(skb, s->tcp_offset + offsetof(struct tcp_header, window), &window, sizeof window, 0);
+}
+
 static __always_inline void clamp(struct __sk_buff *skb, struct segment *s, struct window *w, __u64 now)
 {
 	__u32 ack = bpf_ntohl(s->tcp.ack);
@@ -286,11 +317,7 @@ static __always_inline void clamp(struct __sk_buff *skb, struct segment *s, stru
 	if (!units)
 		units = may_trickle(w, ack, now);
 	w->last_ack = ack;
-	if (units >= bpf_ntohs(s->tcp.window))
-		return;
-	__be16 window = bpf_htons(units);
-	bpf_l4_csum_replace(skb, s->tcp_offset + offsetof(struct tcp_header, check), s->tcp.window, window, sizeof window);
-	bpf_skb_store_bytes(skb, s->tcp_offset + offsetof(struct tcp_header, window), &window, sizeof window, 0);
+	lower_window(skb, s, units);
 }
 
 static __always_inline struct heartbeat *find_heartbeat(void)
@@ -307,19 +334,74 @@ static __always_inline bool is_plausible(struct segment *s, struct slot *slot, s
 	return !after(bpf_ntohl(s->tcp.ack), slot->sent) && !after(seq, tp->rcv_nxt + reach) && !after(tp->rcv_nxt - reach, seq);
 }
 
+// take_slot goes round the table as the agent does, so that a slot rests for as long as possible after it is freed.
+static __always_inline struct slot *take_slot(struct heartbeat *agent, __u32 *number)
+{
+	for (int try = 0; try < 256; try++) {
+		*number = __sync_fetch_and_add(&agent->next_slot, 1) * STRIDE % MAX_CONNS;
+		struct slot *slot = bpf_map_lookup_elem(&slots, number);
+		if (slot && !__sync_val_compare_and_swap(&slot->taken, 0, 1))
+			return slot;
+	}
+	return NULL;
+}
+
+// catch gives a slot to a connection that this host is opening to a listed port, before it can move a byte. Its windows
+// stay shut until the agent has seen it, or a program could do its work in connections that are too short to be seen.
+static __always_inline void catch(struct __sk_buff *skb, struct segment *s)
+{
+	struct heartbeat *agent = find_heartbeat();
+	__u16 port = bpf_ntohs(s->tuple.peer_port);
+	if (!agent || !(agent->ports[port / 64] >> port % 64 & 1))
+		return;
+	struct bpf_sock *sk = find_socket(skb, &s->tuple, true);
+	if (!sk)
+		return;
+	struct tcp_sock *tp = bpf_skc_to_tcp_sock(sk);
+	__u32 ack = bpf_ntohl(s->tcp.ack);
+	bool answers = tp && after(ack, tp->snd_una) && !after(ack, tp->write_seq);
+	__u32 user = tp ? ((struct sock *)tp)->sk_uid.val : 0;
+	bpf_sk_release(sk);
+	__u32 number;
+	struct slot *slot = answers ? take_slot(agent, &number) : NULL;
+	if (!slot)
+		return;
+
+	__u64 now = bpf_ktime_get_ns();
+	__u32 room = now > agent->expires ? LEAST_STANDING : 0;
+	__u32 peer_seq = bpf_ntohl(s->tcp.seq) + 1;
+	struct window shut = {.floor_paid_at = now, .trickle_paid_until = now + SECOND + FLOOR_DEPTH};
+	slot->out = slot->in = shut;
+	slot->out.limit = ack + room;
+	slot->in.limit = peer_seq + room;
+	slot->ack_and_edge = (__u64)(ack + bpf_ntohs(s->tcp.window)) << 32 | ack;
+	slot->written = slot->sent = slot->billed = ack;
+	slot->peer_seq = slot->read = peer_seq;
+	slot->events = slot->standing = 0;
+	slot->mode = BOTH_WAYS;
+	slot->armed = 1;
+	slot->user = user;
+	slot->tuple = s->tuple;
+	__sync_fetch_and_add(&agent->connections, 1);
+	bpf_map_update_elem(&slot_numbers, &s->tuple, &number, BPF_ANY);
+	lower_window(skb, s, room);
+}
+
 // on_ingress holds what this host sends.
 SEC("tc") int on_ingress(struct __sk_buff *skb)
 {
 	struct segment s = {};
 	__u32 number;
-	struct slot *slot = parse(skb, true, &s) ? find_slot(&s.tuple, &number) : NULL;
-	struct heartbeat *agent = slot ? find_heartbeat() : NULL;
-	if (!slot || !agent)
+	if (!parse(skb, true, &s))
 		return NEXT_PROGRAM;
-
-	struct bpf_sock *sk = find_socket(skb, &s.tuple);
-	if (!sk) {
-		wake_agent(slot, number, GONE);
+	struct slot *slot = find_slot(&s.tuple, &number);
+	struct heartbeat *agent = slot ? find_heartbeat() : NULL;
+	struct bpf_sock *sk = slot && agent ? find_socket(skb, &s.tuple, false) : NULL;
+	if (!slot || !agent || !sk) {
+		if (slot)
+			wake_agent(slot, number, GONE);
+		if ((s.tcp.flags & (SYN | RST | ACK)) == (SYN | ACK))
+			catch(skb, &s);
 		return NEXT_PROGRAM;
 	}
 	struct tcp_sock *tp = bpf_skc_to_tcp_sock(sk);
@@ -367,6 +449,11 @@ SEC("tc") int on_egress(struct __sk_buff *skb)
 	}
 	record_program(slot, tp, sk->state);
 	advance(&slot->sent, s.end_seq);
+	__u32 events = s.tcp.flags & FIN ? FIN_SENT : 0;
+	if (!slot->standing) {
+		measure(slot, tp);
+		events |= CAUGHT;
+	}
 
 	__u32 ack = bpf_ntohl(s.tcp.ack);
 	__u64 now = bpf_ktime_get_ns();
@@ -376,7 +463,7 @@ SEC("tc") int on_egress(struct __sk_buff *skb)
 	} else {
 		slot->in.limit = ack + slot->standing;
 	}
-	wake_agent(slot, number, s.tcp.flags & FIN ? FIN_SENT : 0);
+	wake_agent(slot, number, events);
 	return NEXT_PROGRAM;
 }
 
@@ -384,14 +471,11 @@ SEC("tc") int on_egress(struct __sk_buff *skb)
 static __noinline void describe(struct socket_info *info, struct tcp_sock *tp)
 {
 	info->found = 1;
-	info->mss = tp->mss_cache;
-	info->out_scale = BPF_CORE_READ_BITFIELD(tp, rx_opt.snd_wscale);
-	info->in_scale = BPF_CORE_READ_BITFIELD(tp, rx_opt.rcv_wscale);
 	info->rcv_nxt = tp->rcv_nxt;
 }
 
 // inspect is run by the agent, on a packet that holds a socket_info. It fills that in, and brings the socket's slot up to
-// date. A slot with no standing window is new, and is seen by no other program yet.
+// date. A slot that the agent has just taken is seen by no other program yet.
 SEC("tc") int inspect(struct __sk_buff *skb)
 {
 	struct socket_info info;
@@ -399,7 +483,7 @@ SEC("tc") int inspect(struct __sk_buff *skb)
 	struct slot *slot = bpf_map_lookup_elem(&slots, &number);
 	if (!slot || bpf_skb_load_bytes(skb, ETH_HLEN, &info, sizeof info))
 		return 0;
-	struct bpf_sock *sk = find_socket(skb, &info.tuple);
+	struct bpf_sock *sk = find_socket(skb, &info.tuple, false);
 	if (!sk) {
 		__sync_fetch_and_or(&slot->events, GONE);
 		return 0;
@@ -408,7 +492,9 @@ SEC("tc") int inspect(struct __sk_buff *skb)
 	if (tp) {
 		__u32 state = sk->state;
 		__u32 ack = tp->snd_una;
-		if (!slot->standing) {
+		bool is_new = !slot->standing && slot->mode == WATCHED;
+		if (is_new) {
+			measure(slot, tp);
 			slot->ack_and_edge = (__u64)ack << 32 | ack;
 			slot->written = slot->sent = ack - 1;
 			slot->peer_seq = slot->read = tp->copied_seq;
@@ -417,7 +503,7 @@ SEC("tc") int inspect(struct __sk_buff *skb)
 		record_ack(slot, ack, ack + tp->snd_wnd);
 		advance(&slot->sent, tp->snd_nxt);
 		advance(&slot->peer_seq, tp->rcv_nxt);
-		if (!slot->standing && is_shut_for_writing(state) && after(slot->sent, slot->written))
+		if (is_new && is_shut_for_writing(state) && after(slot->sent, slot->written))
 			__sync_fetch_and_or(&slot->events, FIN_SENT);
 		if (is_shut_for_reading(state))
 			__sync_fetch_and_or(&slot->events, FIN_SEEN);

@@ -40,7 +40,8 @@ type Kernel struct {
 	mappings   [][]byte
 	slots      []slot
 	heartbeat  *heartbeat
-	free       []uint32 // The slot that was freed first is used first, so that no packet still has it in hand.
+	known      []bool                        // These slots have a Conn.
+	addresses  map[netip.Addr]*net.Interface // These were the interfaces' addresses when one was last missing.
 	ring       *ringbuf.Reader
 	ringFile   *os.File
 }
@@ -109,6 +110,7 @@ func (k *Kernel) load() error {
 		return err
 	}
 	k.heartbeat = &heartbeats[0]
+	k.known = make([]bool, len(k.slots))
 	return k.openRing()
 }
 
@@ -221,10 +223,24 @@ func Remove(pins string) (removed bool, err error) {
 	return removed, err
 }
 
-// Beat says that the agent raises the limits until a time, and what each window is to get from then on. It returns the
-// time that the last call gave.
-func (k *Kernel) Beat(until coflow.Time, floor coflow.Rate) (previous coflow.Time) {
+// Catch has the kernel hold each connection that this host opens from now on to one of the chosen ports.
+func (k *Kernel) Catch(chosen func(port uint16) bool) {
+	for word := range k.heartbeat.Ports {
+		var bits uint64
+		for bit := range 64 {
+			if chosen(uint16(64*word + bit)) {
+				bits |= 1 << bit
+			}
+		}
+		k.heartbeat.Ports[word] = bits
+	}
+}
+
+// Beat says that the agent raises the limits until a time, and what rate so many connections are to share from then on.
+// It returns the time that the last call gave.
+func (k *Kernel) Beat(until coflow.Time, floor coflow.Rate, connections int) (previous coflow.Time) {
 	k.heartbeat.Floor.Store(uint64(floor))
+	k.heartbeat.Connections.Store(uint32(connections))
 	return coflow.Time(k.heartbeat.Expires.Swap(uint64(until)))
 }
 
@@ -254,17 +270,18 @@ func (k *Kernel) StopWaiting() { k.ringFile.Close() }
 
 // interfaceOf finds the attached interface that has a local address.
 func (k *Kernel) interfaceOf(local netip.Addr) (*net.Interface, error) {
-	for i := range k.interfaces {
-		addresses, err := k.interfaces[i].Addrs()
-		if err != nil {
-			return nil, err
-		}
-		for _, address := range addresses {
-			prefix, _ := netip.ParsePrefix(address.String())
-			if prefix.Addr() == local {
-				return &k.interfaces[i], nil
+	if k.addresses[local] == nil {
+		k.addresses = map[netip.Addr]*net.Interface{}
+		for i := range k.interfaces {
+			addresses, _ := k.interfaces[i].Addrs() // An interface that is gone has none.
+			for _, address := range addresses {
+				prefix, _ := netip.ParsePrefix(address.String())
+				k.addresses[prefix.Addr()] = &k.interfaces[i]
 			}
 		}
+	}
+	if device := k.addresses[local]; device != nil {
+		return device, nil
 	}
 	return nil, fmt.Errorf("%v is not an address of the interfaces in in_place.interfaces", local)
 }

@@ -6,8 +6,11 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"time"
 
 	"github.com/cilium/ebpf"
+
+	"github.com/shufflefair/shufflefair/internal/clock"
 )
 
 // Why a connection cannot be adopted.
@@ -16,8 +19,15 @@ var (
 	ErrFull     = errors.New("the kernel's table of connections is full")
 )
 
-// leastStanding lets a small request out whole.
-const leastStanding = 4096
+// These mirror clamp.bpf.c.
+const (
+	stride = 12289
+	// A trickle that is paid this far ahead stays shut for one of TCP's probes, and then starts with no burst.
+	shutTrickle = 1200 * time.Millisecond
+)
+
+// A slot that the kernel has taken is ready when its handshake ends, or after this long if that never does.
+const handshakeTime = time.Second
 
 // A Conn is a connection that the kernel watches.
 type Conn struct {
@@ -29,54 +39,79 @@ type Conn struct {
 	device *net.Interface // It is nil if the connection's address has left the attached interfaces.
 }
 
-// Inherit returns the connections that an earlier process has left. Call it once, before any Adopt.
-func (k *Kernel) Inherit() ([]*Conn, error) {
-	var conns []*Conn
-	var key tuple
-	var number uint32
-	taken := make([]bool, len(k.slots))
-	entries := k.loaded.Maps["slot_numbers"].Iterate()
-	for entries.Next(&key, &number) {
-		c := &Conn{Tuple: key.parse(), Number: number, kernel: k, slot: &k.slots[number]}
-		c.device, _ = k.interfaceOf(c.Local.Addr())
-		conns = append(conns, c)
-		taken[number] = true
+// Find returns the connection in a slot that the kernel or an earlier process has taken. It returns each one once.
+func (k *Kernel) Find(number uint32) *Conn {
+	s := &k.slots[number]
+	if k.known[number] || s.Taken.Load() == 0 || s.Tuple == (tuple{}) {
+		return nil
 	}
-	for number := range k.slots {
-		if !taken[number] {
-			k.free = append(k.free, uint32(number))
-		}
+	if s.Standing == 0 && clock.Now() < time.Duration(s.In.FloorPaidAt)+handshakeTime {
+		return nil
 	}
-	return conns, entries.Err()
+	k.known[number] = true
+	c := &Conn{Tuple: s.Tuple.parse(), Number: number, kernel: k, slot: s}
+	c.device, _ = k.interfaceOf(c.Local.Addr())
+	return c
 }
 
-// Adopt starts to watch a connected socket. An earlier Conn with the same addresses must be Gone.
+// FindAll is Find for every slot.
+func (k *Kernel) FindAll() (conns []*Conn) {
+	for number := range k.slots {
+		if c := k.Find(uint32(number)); c != nil {
+			conns = append(conns, c)
+		}
+	}
+	return conns
+}
+
+// Adopt starts to watch a connected socket, unless the kernel has caught it. An earlier Conn with the same addresses
+// must be Gone.
 func (k *Kernel) Adopt(t Tuple) (*Conn, error) {
 	device, err := k.interfaceOf(t.Local.Addr())
 	if err != nil {
 		return nil, err
 	}
-	if len(k.free) == 0 {
-		return nil, ErrFull
+	var number uint32
+	numbers := k.loaded.Maps["slot_numbers"]
+	if numbers.Lookup(t.key(), &number) == nil {
+		if caught := k.Find(number); caught != nil {
+			return caught, nil
+		}
 	}
-	c := &Conn{Tuple: t, Number: k.free[0], kernel: k, slot: &k.slots[k.free[0]], device: device}
-	*c.slot = slot{}
+	number, err = k.takeSlot()
+	if err != nil {
+		return nil, err
+	}
+	c := &Conn{Tuple: t, Number: number, kernel: k, slot: &k.slots[number], device: device}
+	c.slot.Tuple = t.key()
 	info, err := c.inspect()
+	if err == nil {
+		c.slot.In.Limit.Store(uint32(info.RcvNxt))
+		err = numbers.Put(t.key(), number)
+	}
 	if err != nil {
+		c.Free()
 		return nil, err
 	}
-	c.slot.Out.Scale = info.OutScale
-	c.slot.In.Scale = info.InScale
-	c.slot.Standing = max(leastStanding, info.MSS+1<<max(info.OutScale, info.InScale))
-	c.slot.In.Limit.Store(uint32(info.RcvNxt))
-	c.SetNote(nil)
-	err = k.loaded.Maps["slot_numbers"].Put(t.key(), c.Number)
-	if err != nil {
-		return nil, err
-	}
-	k.free = k.free[1:]
 	c.Refresh() // Packets may have passed before the kernel knew the slot.
 	return c, nil
+}
+
+// takeSlot goes round the table, so that no packet still has the slot's last connection in hand.
+func (k *Kernel) takeSlot() (number uint32, err error) {
+	for range k.slots {
+		number = k.heartbeat.NextSlot.Add(1) * stride % uint32(len(k.slots))
+		s := &k.slots[number]
+		if s.Taken.CompareAndSwap(0, 1) {
+			k.known[number] = true
+			s.Out, s.In = window{}, window{}
+			s.Standing = 0
+			s.Events.Store(0)
+			s.Mode.Store(uint32(Watched))
+			return number, nil
+		}
+	}
+	return 0, ErrFull
 }
 
 // Free stops watching the connection.
@@ -87,7 +122,9 @@ func (c *Conn) Free() {
 		_ = numbers.Delete(c.key()) // It was there just now.
 	}
 	c.SetNote(nil)
-	c.kernel.free = append(c.kernel.free, c.Number)
+	c.kernel.known[c.Number] = false
+	c.slot.Tuple = tuple{}
+	c.slot.Taken.Store(0)
 }
 
 // skbContext is the start of the kernel's struct __sk_buff.
@@ -142,6 +179,12 @@ func (c *Conn) State() State {
 
 // Standing is the least window through which the connection's next write is sure to be seen.
 func (c *Conn) Standing() int { return int(c.slot.Standing) }
+
+// User owns a connection that was Caught.
+func (c *Conn) User() uint32 { return c.slot.User }
+
+// ShutTrickle keeps a connection from passing its limit on sending for a moment.
+func (c *Conn) ShutTrickle() { c.slot.Out.TricklePaidUntil = uint64(clock.Now() + shutTrickle) }
 
 // SetMode takes effect with the next ACK.
 func (c *Conn) SetMode(m Mode) { c.slot.Mode.Store(uint32(m)) }

@@ -38,7 +38,8 @@ const (
 	FinSent Events = 1 << iota
 	FinSeen
 	Reset
-	Gone // The kernel has forgotten the socket's addresses, though its program may still hold it.
+	Gone   // The kernel has forgotten the socket's addresses, though its program may still hold it.
+	Caught // This host opened it to a listed port, and the kernel has held it both ways from the start.
 )
 
 // Has reports whether any of the given events has happened.
@@ -94,20 +95,24 @@ type slot struct {
 	Standing   uint32        // A window of this size is sure to let a full segment out.
 	Billed     atomic.Uint32 // The agent knows of the bytes up to here.
 	Armed      atomic.Uint32 // The agent is to be woken by an event, or by bytes beyond Billed.
-	_          [5]uint32
+	Taken      atomic.Uint32 // Both the kernel and the agent take slots.
+	User       uint32        // A connection that was caught is this user's.
+	Tuple      tuple
+	_          [10]uint32
 }
 
 type heartbeat struct {
-	Expires atomic.Uint64 // From this time on the monotonic clock, the kernel pays the floor.
-	Floor   atomic.Uint64 // Each direction of each connection then gets this many bytes a second.
+	Expires     atomic.Uint64 // From this time on the monotonic clock, the kernel pays the floor.
+	Floor       atomic.Uint64 // The connections then share this many bytes a second, in each direction.
+	Connections atomic.Uint32
+	NextSlot    atomic.Uint32
+	Ports       [65536 / 64]uint64 // It has a bit for each port whose connections the kernel catches.
 }
 
 type socketInfo struct {
-	Tuple             tuple
-	Found             uint32
-	MSS               uint32
-	OutScale, InScale uint32
-	RcvNxt            Seq
+	Tuple  tuple
+	Found  uint32
+	RcvNxt Seq
 }
 
 type note [896]byte

@@ -2,6 +2,7 @@ package config
 
 import (
 	"cmp"
+	"errors"
 	"path/filepath"
 )
 
@@ -16,6 +17,12 @@ type InPlace struct {
 	Interfaces []string `toml:"interfaces,omitempty"`
 	Pins       string   `toml:"pins,omitempty"`       // a directory on a BPF file system
 	ProbePort  uint16   `toml:"probe_port,omitempty"` // where the doctors of other hosts connect
+
+	// A connection to one of these ports is scheduled even if nobody claims it. It belongs to the tenant that its Unix
+	// user maps to, by name or number, or else to the default one.
+	UnclaimedPorts Ports             `toml:"unclaimed_ports,omitempty"`
+	Users          map[string]string `toml:"users,omitempty"`
+	DefaultTenant  string            `toml:"default_tenant,omitempty"`
 }
 
 // PinsOf is where one host's agent pins its programs. Several agents may share a machine.
@@ -23,3 +30,13 @@ func (p InPlace) PinsOf(host string) string { return filepath.Join(cmp.Or(p.Pins
 
 // Probe is ProbePort or its default.
 func (p InPlace) Probe() uint16 { return cmp.Or(p.ProbePort, DefaultProbePort) }
+
+func (p InPlace) check(tunnelPorts Ports) error {
+	switch catches := len(p.UnclaimedPorts) > 0; {
+	case catches && p.DefaultTenant == "":
+		return errors.New("unclaimed_ports needs a default_tenant, for the users that map to none")
+	case len(p.Interfaces) > 0 && len(tunnelPorts) == 0 && !catches:
+		return errors.New("no connection could be scheduled: list the servers' ports in tunnel_ports or unclaimed_ports")
+	}
+	return nil
+}

@@ -30,9 +30,7 @@ func (c *Cluster) Validate() error {
 	if len(c.Coordinators) == 0 {
 		v.note("coordinators", errors.New("there are none: list 3 or 5, or 1 for a trial"))
 	}
-	if len(c.InPlace.Interfaces) > 0 && len(c.TunnelPorts) == 0 {
-		v.note("in_place", errors.New("no connection could be claimed: list the servers' ports in tunnel_ports"))
-	}
+	v.note("in_place", c.InPlace.check(c.TunnelPorts))
 	v.tokens("admin_token_hashes", c.AdminTokens)
 	for _, member := range c.Coordinators {
 		where := v.name("coordinator", member.Name)

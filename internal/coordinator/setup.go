@@ -152,6 +152,9 @@ func (c *Coordinator) directory() wire.Directory {
 	for _, h := range s.Hosts {
 		d.Hosts = append(d.Hosts, wire.HostEntry{Host: h.ID, Name: h.Name, Address: h.Address, Drained: h.Draining, Expired: h.Expired(), Capacity: h.Capacity})
 	}
+	for _, t := range s.Tenants {
+		d.Tenants = append(d.Tenants, wire.TenantEntry{Tenant: t.ID, Name: t.Name, Weight: t.Weight})
+	}
 	for _, id := range s.FormerHosts {
 		d.Hosts = append(d.Hosts, wire.HostEntry{Host: id, Revoked: true})
 	}

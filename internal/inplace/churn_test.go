@@ -79,15 +79,22 @@ func (b *testbed) visit(dice *rand.Rand, coflows []client.Coflow) (claims int, e
 		err = errors.Join(err, fetch(conn, dice.Int64N(1<<dice.IntN(19))))
 		if dice.IntN(3) == 0 {
 			caller.Release(b.ctx, claim)
+			err = errors.Join(err, fetch(conn, dice.Int64N(1<<dice.IntN(17))))
 		}
 	}
 	return claims, err
 }
 
 func TestChurnUnderFaultsBreaksAndLeaksNothing(t *testing.T) {
+	t.Run("only claims", func(t *testing.T) { testChurn(t, cluster.Options{Hosts: 3}) })
+	t.Run("unclaimed connections too", func(t *testing.T) { testChurn(t, catching(3)) })
+}
+
+func testChurn(t *testing.T, o cluster.Options) {
+	o.Faulty = true
 	// The links are slower than the ports, and drop packets.
 	links := netns.Config{Rate: capacity * 0.9, Queue: 5 * time.Millisecond, Congestion: "cubic"}
-	b := newTestbedOn(t, links, cluster.Options{Hosts: 3, Faulty: true})
+	b := newTestbedOn(t, links, o)
 	coflows := []client.Coflow{b.register(), b.register(), b.register()}
 	for _, server := range b.servers {
 		go serveNoise(server)

@@ -20,9 +20,29 @@ const (
 	inquiryPeriod = time.Second
 )
 
+// A warrant says to which coflow a claim belongs. If it has no ticket, an agent has made the claim for a connection that
+// nobody claimed, and it belongs to a tenant's standing coflow.
+type warrant struct {
+	Ticket string        `json:",omitempty"`
+	Tenant coflow.Tenant `json:",omitempty"`
+	Weight float64       `json:",omitempty"`
+}
+
+func (w warrant) isUnclaimed() bool { return w.Ticket == "" }
+
+func (w warrant) read(readTicket func(string) (coflow.Ticket, error)) (coflow.Ticket, error) {
+	switch {
+	case !w.isUnclaimed():
+		return readTicket(w.Ticket)
+	case w.Weight > 0:
+		return coflow.StandingTicket(w.Tenant, w.Weight), nil
+	}
+	return coflow.Ticket{}, errors.New("it has neither a ticket nor a tenant")
+}
+
 // terms are what the kernel keeps of a current claim, for the next agent.
 type terms struct {
-	Ticket string
+	warrant
 	Serial uint64 // It rises with each claim on one connection.
 	Peer   coflow.Host
 	Ours   bool // It was made on this host.
@@ -40,6 +60,7 @@ type claim struct {
 	sender   *sender
 	receiver *receiver
 
+	beganAt   coflow.Time
 	inquireAt coflow.Time
 
 	answered chan struct{} // It is closed once the other agent has accepted or refused.
@@ -103,19 +124,20 @@ func (s *Service) claim(r Request, ticket coflow.Ticket) (*claim, error) {
 	defer c.tend()
 	if cl := c.current(); cl != nil && !cl.Ours {
 		return nil, fmt.Errorf("%w: its other end has claimed it", ErrNotOwner)
-	} else if cl != nil && cl.ticket.Coflow == ticket.Coflow {
+	} else if cl != nil && !cl.isUnclaimed() && cl.ticket.Coflow == ticket.Coflow {
 		return cl, nil
 	}
-	// The clock keeps serials rising after this host has forgotten the connection, while the other may not have.
-	serial := max(c.serial+1, uint64(time.Now().UnixNano()))
-	return c.begin(terms{Ticket: r.Ticket, Serial: serial, Peer: r.Peer, Ours: true, User: r.User}, ticket)
+	return c.begin(terms{warrant: warrant{Ticket: r.Ticket}, Serial: c.nextSerial(), Peer: r.Peer, Ours: true, User: r.User}, ticket)
 }
 
-// Release closes a connection's claim, if it has one. The connection runs on, unscheduled.
+// nextSerial uses the clock, because this host may have forgotten the connection while the other has not.
+func (c *connection) nextSerial() uint64 { return max(c.serial+1, uint64(time.Now().UnixNano())) }
+
+// Release closes a connection's claim, if it has one. The connection runs on as one that was never claimed.
 func (s *Service) Release(t clamp.Tuple, user uint32) error {
 	return s.withLock(func() error {
 		c := s.byTuple[t]
-		if c == nil {
+		if c == nil || c.current() != nil && c.current().isUnclaimed() {
 			return nil
 		}
 		if slices.ContainsFunc(c.claims, func(cl *claim) bool { return !cl.closed && !cl.isOf(user) }) {
@@ -140,7 +162,8 @@ func (c *connection) add(t terms, ticket coflow.Ticket) (*claim, error) {
 	}
 	s.claims[ticket.Tenant]++
 	cl := &claim{terms: t, ticket: ticket, conn: c, closed: true, answered: make(chan struct{})}
-	cl.inquireAt = s.locked.Now() + inquiryPeriod
+	cl.beganAt = s.locked.Now()
+	cl.inquireAt = cl.beganAt + inquiryPeriod
 	at := len(c.claims)
 	if c.current() != nil {
 		at--
@@ -154,7 +177,10 @@ func (c *connection) begin(t terms, ticket coflow.Ticket) (*claim, error) {
 	if c.doomed {
 		return nil, fmt.Errorf("%w with its coflow", ErrBroken)
 	}
-	if old := c.current(); old != nil {
+	// A claim's bytes must not wait behind a debt of the lowest queue, so that is written off.
+	if old := c.current(); old != nil && old.isUnclaimed() {
+		old.dissolve(nil)
+	} else if old != nil {
 		old.close()
 	}
 	cl, err := c.add(t, ticket)
@@ -171,6 +197,15 @@ func (c *connection) begin(t terms, ticket coflow.Ticket) (*claim, error) {
 	cl.holding = t.Ours && locked.Core().Hold(locked.Now(), ticket) == nil // After a seal its flows hold the coflow.
 	cl.sender = &sender{claim: cl, awaits: true}
 	c.serial = t.Serial
+	if t.isUnclaimed() {
+		c.ShutTrickle()
+		c.writeOffLoan()
+		c.loan = loan{account: c.service.accountOf(t.Tenant), quietAt: c.State().Sent}
+	}
+	if c.mode != clamp.Watched {
+		c.LimitSending(c.limit())
+		c.nudge(widen)
+	}
 	return cl, nil
 }
 
@@ -180,7 +215,9 @@ func (c *connection) restoreClaim() {
 	if json.Unmarshal(c.Note(), &t) != nil {
 		return
 	}
-	ticket, err := trust.ReadTicket(t.Ticket)
+	c.paid = c.State().Sent
+	c.billed = c.paid
+	ticket, err := t.read(trust.ReadTicket)
 	var cl *claim
 	if err == nil {
 		cl, err = c.begin(t, ticket)
@@ -192,8 +229,9 @@ func (c *connection) restoreClaim() {
 	cl.answer(nil)
 	c.mode = clamp.Sending
 	c.SetMode(c.mode)
-	c.paid = c.State().Sent
-	c.billed = c.paid
+	if c.catch == opening {
+		c.catch = caught
+	}
 }
 
 func (cl *claim) isOf(user uint32) bool { return cl.Ours && cl.User == user }
@@ -220,6 +258,9 @@ func (cl *claim) close() {
 		return
 	}
 	cl.closed = true
+	if s := cl.conn.service; !cl.Ours && s.node.InPlace.UnclaimedPorts.Contains(cl.conn.Local.Port()) {
+		cl.conn.heldUntil = s.locked.Now() + overdueAfter
+	}
 	cl.conn.SetNote(nil)
 	cl.conn.Refresh()
 	if cl.sender != nil {
@@ -234,7 +275,7 @@ func (cl *claim) close() {
 // dissolve ends a claim at once, with its flows.
 func (cl *claim) dissolve(why error) {
 	c := cl.conn
-	if !cl.closed && cl.isAnswered() && !c.doomed && !errors.Is(why, ErrBroken) {
+	if why != nil && !cl.closed && cl.isAnswered() && c.catch == free && !errors.Is(why, ErrBroken) {
 		c.reportEscape(why)
 	}
 	if why == nil {
@@ -244,6 +285,12 @@ func (cl *claim) dissolve(why error) {
 	cl.answer(why)
 	if cl.sender != nil {
 		cl.sender.abort(why)
+	}
+	if cl.isUnclaimed() && c.current() == nil {
+		c.writeOffLoan()
+		prepaid := max(c.paid.Since(c.State().Sent), 0) // The next claim must count its first bytes too.
+		c.paid = c.paid.Plus(-prepaid)
+		c.billed = c.billed.Plus(-prepaid)
 	}
 	if cl.receiver != nil {
 		cl.receiver.abort(why)
@@ -290,7 +337,7 @@ func (cl *claim) awaitsReader() bool { return cl.receiver != nil && cl.receiver.
 
 // A header opens a claim's flow.
 type header struct {
-	Ticket string
+	warrant
 	Serial uint64
 	Tuple  clamp.Tuple // This is the sending host's view.
 	Ours   bool        // The claim was made on the sending host.
@@ -308,7 +355,7 @@ func (s *Service) Offered(key coflow.FlowKey, from coflow.Host, text string) {
 		<-s.running
 		var h header
 		malformed := json.Unmarshal([]byte(text), &h)
-		ticket, badTicket := s.node.Trust.CheckTicket(h.Ticket, time.Now())
+		ticket, badTicket := h.read(func(text string) (coflow.Ticket, error) { return s.node.Trust.CheckTicket(text, time.Now()) })
 		if badTicket == nil && ticket.Coflow != key.Coflow {
 			badTicket = errors.New("the ticket is for another coflow")
 		}
@@ -333,7 +380,7 @@ func (s *Service) accept(key coflow.FlowKey, from coflow.Host, h header, ticket 
 		if badTicket != nil {
 			return badTicket
 		}
-		if h.Ours && !s.node.TunnelPorts.Contains(port) && port != s.node.InPlace.Probe() {
+		if h.Ours && !s.node.TunnelPorts.Contains(port) && !s.node.InPlace.UnclaimedPorts.Contains(port) && port != s.node.InPlace.Probe() {
 			return fmt.Errorf("%w: %s takes no claims on port %d; ask the operator to add it to tunnel_ports", ErrPort, s.node.Self.Name, port)
 		}
 		c, err := s.adopt(tuple)
@@ -370,7 +417,7 @@ func (s *Service) find(t clamp.Tuple, serial uint64, peer coflow.Host) *claim {
 
 // learn takes in a claim of which this host has no record.
 func (c *connection) learn(h header, from coflow.Host, ticket coflow.Ticket) (*claim, error) {
-	t := terms{Ticket: h.Ticket, Serial: h.Serial, Peer: from, Ours: !h.Ours}
+	t := terms{warrant: h.warrant, Serial: h.Serial, Peer: from, Ours: !h.Ours}
 	isNew := h.Ours && !h.Closed && h.Serial > c.serial
 	if cl := c.current(); isNew && cl != nil && cl.Ours {
 		return nil, fmt.Errorf("%w: its other end has claimed it", ErrNotOwner)

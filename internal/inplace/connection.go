@@ -28,11 +28,14 @@ type connection struct {
 	claims  []*claim // They are in order of age, and only the last may be current.
 	serial  uint64   // No claim with this serial or a lower one becomes current.
 
+	catch        catch
 	mode         clamp.Mode
 	billed, paid clamp.Seq
+	loan         loan
 	standIn      *standIn
 	arrivals     arrivals
 
+	heldUntil coflow.Time // On a listed port another claim follows each one, and the window must not open in between.
 	refreshAt coflow.Time
 	doomed    bool  // Its coflow was cancelled or has failed, so it is to be reset.
 	escaped   bool  // The log has said that the kernel does not hold it.
@@ -60,17 +63,22 @@ func (c *connection) tend() {
 			cl.close()
 		}
 	}
+	if c.catch != free && c.current() == nil && !c.doomed && !isBroken(st) && !st.Has(clamp.Gone) {
+		c.claimForUser()
+	}
 	c.setMode()
+	c.borrow(st)
 	wakeBeyond := c.bill(st)
 	c.claims = slices.DeleteFunc(c.claims, func(cl *claim) bool { return cl.settle(st) })
 	c.setMode()
-	if len(c.claims) == 0 && (!c.doomed || st.Has(clamp.Gone)) {
+	if len(c.claims) == 0 && (c.mode == clamp.Watched || st.Has(clamp.Gone)) {
 		c.service.forget(c)
 		return
 	}
 	c.Arm(wakeBeyond)
-	if c.State() != st { // A packet passed before the slot was armed, and may be the last.
-		c.bill(c.State())
+	if newer := c.State(); newer != st { // A packet passed before the slot was armed, and may be the last.
+		c.borrow(newer)
+		c.bill(newer)
 	}
 }
 
@@ -98,7 +106,7 @@ func (c *connection) bill(st clamp.State) (wakeBeyond clamp.Seq) {
 	case awaitsAck:
 		return st.Written - 1
 	}
-	return c.billed
+	return clamp.Earlier(c.billed, st.Written)
 }
 
 func (c *connection) lookahead() int {
@@ -109,19 +117,28 @@ func (c *connection) lookahead() int {
 // pay lets n more bytes out.
 func (c *connection) pay(n int) {
 	c.paid = c.paid.Plus(n)
-	c.LimitSending(c.paid.Plus(c.Standing()))
+	c.loan.change(-min(n, c.loan.debt))
+	c.LimitSending(c.limit())
 	c.nudge(widen)
+}
+
+// limit is how far the connection may send. An unclaimed one has paid for its standing window, and may have a loan.
+func (c *connection) limit() clamp.Seq {
+	if cl := c.current(); cl != nil && cl.isUnclaimed() {
+		return c.paid.Plus(c.loan.debt)
+	}
+	return c.paid.Plus(c.Standing())
 }
 
 // setMode has the kernel hold the connection for as long as a claim is current or has bytes to pay for.
 func (c *connection) setMode() {
 	mode := clamp.Watched
-	if c.doomed || slices.ContainsFunc(c.claims, (*claim).holdsWindow) {
+	if c.doomed || c.service.locked.Now() < c.heldUntil || slices.ContainsFunc(c.claims, (*claim).holdsWindow) {
 		mode = clamp.Sending
 	}
 	if mode == clamp.Watched {
 		c.dismissStandIn()
-	} else if c.standIn != nil {
+	} else if c.standIn != nil || c.catch == opening {
 		mode = clamp.BothWays
 	}
 	if mode == c.mode {
@@ -134,7 +151,7 @@ func (c *connection) setMode() {
 		c.paid = st.Sent
 		c.billed = st.Sent
 		c.arrivals.expect(c.service.locked.Now(), st)
-		c.LimitSending(c.paid.Plus(c.Standing()))
+		c.LimitSending(c.limit())
 	}
 	c.SetMode(mode)
 	switch {
@@ -156,6 +173,9 @@ func (c *connection) resume() {
 		return
 	}
 	st := c.State()
+	if c.catch == opening && c.standIn == nil {
+		c.LimitReceiving(st.Received)
+	}
 	if ahead := st.Sent.Since(c.paid); ahead > c.Standing() || ahead < -c.lookahead() {
 		c.paid = st.Sent
 		c.billed = c.billed.Plus(ahead)
@@ -164,14 +184,14 @@ func (c *connection) resume() {
 		cl.catchUp(st)
 	}
 	c.arrivals.expect(c.service.locked.Now(), st)
-	c.LimitSending(c.paid.Plus(c.Standing()))
+	c.LimitSending(c.limit())
 	c.nudge(narrow | advertise)
 }
 
 // review does what needs no haste, or has no packet to prompt it.
 func (c *connection) review() {
 	now := c.service.locked.Now()
-	if now >= c.refreshAt || c.State().Events != 0 || slices.ContainsFunc(c.claims, (*claim).awaitsReader) {
+	if now >= c.refreshAt || c.State().Events&^clamp.Caught != 0 || slices.ContainsFunc(c.claims, (*claim).awaitsReader) {
 		c.refreshAt = now + refreshPeriod
 		c.Refresh()
 	}
@@ -183,12 +203,15 @@ func (c *connection) review() {
 	case c.doomed:
 		c.nudge(abort)
 		return
-	case c.mode == clamp.Watched || st.Has(clamp.Gone):
+	case c.mode == clamp.Watched || st.Has(clamp.Gone) || len(c.claims) == 0:
 		return
+	}
+	if st.Sent == st.Written {
+		c.loan.quietAt = st.Written
 	}
 	c.keepFloor(st)
 	// An ACK that closes the window can overtake the nudge that opens it. TCP would then wait for its next probe.
-	if st.Acked == st.Sent && st.Written.Since(st.Sent) > 0 && c.paid.Since(st.Sent) >= 0 && st.Edge.Since(st.Sent) >= c.Standing() {
+	if st.Acked == st.Sent && st.Written.Since(st.Sent) > 0 && c.limit().Since(st.Sent) >= min(c.Standing(), st.Written.Since(st.Sent)) && st.Edge.Since(st.Sent) >= c.Standing() {
 		c.nudge(widen)
 	}
 	if st.Sent.Since(c.paid) > escapedAfter && !c.escaped {
@@ -199,5 +222,13 @@ func (c *connection) review() {
 
 func (c *connection) reportEscape(why error) {
 	c.service.stats.Escaped++
-	c.service.log.Warn("a claimed connection runs unscheduled", "connection", c.Tuple, "reason", why)
+	c.service.warn("a connection runs unscheduled", c, why)
+}
+
+// warn logs at most once a second, since a program can open connections without end.
+func (s *Service) warn(what string, c *connection, why error) {
+	if now := s.locked.Now(); now >= s.warnAt {
+		s.warnAt = now + time.Second
+		s.log.Warn(what, "connection", c.Tuple, "reason", why)
+	}
 }

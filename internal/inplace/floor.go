@@ -27,11 +27,6 @@ const (
 	trickle coflow.Rate = 16384
 )
 
-// floorOf divides the floor of a host's ports equally among its connections.
-func floorOf(slice float64, capacity coflow.Rate, connections int) coflow.Rate {
-	return capacity * coflow.Rate(floorOfSlice*min(slice, widestSlice)/float64(max(connections, 1)))
-}
-
 // arrivals tell when bytes come that no agent has announced. The sender's agent then stands still, with its links up.
 type arrivals struct {
 	announcedAt coflow.Time
@@ -68,8 +63,12 @@ type standIn struct {
 func (c *connection) keepFloor(st clamp.State) {
 	s := c.service
 	cl := c.claims[len(c.claims)-1]
-	unlinked := cl.isAnswered() && !s.locked.Linked(cl.Peer)
-	overrun := c.arrivals.unannounced(s.locked.Now(), st) > 2*c.Standing()
+	unlinked := cl.isAnswered() && !s.locked.Linked(cl.Peer) || cl.isOverdue()
+	tolerated := 2 * c.Standing()
+	if cl.isUnclaimed() {
+		tolerated += s.credit() // What is lent arrives before its grant.
+	}
+	overrun := c.arrivals.unannounced(s.locked.Now(), st) > tolerated
 	switch in := c.standIn; {
 	case in != nil && in.unlinked && !unlinked:
 		c.arrivals.expect(s.locked.Now(), st)

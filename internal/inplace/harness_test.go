@@ -54,6 +54,9 @@ type testbed struct {
 	servers []net.Listener
 }
 
+// seats bounds how many testbeds run at once. They mostly wait.
+var seats = make(chan struct{}, 3)
+
 const metricsAddress = "127.0.0.1:7405" // Each host has a loopback of its own.
 
 func newTestbed(t *testing.T, o cluster.Options) *testbed { return newTestbedOn(t, netns.Config{}, o) }
@@ -62,6 +65,9 @@ func newTestbedOn(t *testing.T, links netns.Config, o cluster.Options) *testbed 
 	if errNoNetwork != nil {
 		t.Skip(errNoNetwork)
 	}
+	t.Parallel()
+	seats <- struct{}{}
+	t.Cleanup(func() { <-seats })
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
 	t.Cleanup(cancel)
 	links.Hosts = o.Hosts
@@ -74,11 +80,15 @@ func newTestbedOn(t *testing.T, links netns.Config, o cluster.Options) *testbed 
 	o.Network = network
 	o.Members = 1
 	o.Capacity = capacity
+	edit := o.Edit
 	o.Edit = func(c *config.Cluster) {
 		c.TunnelPorts = config.Ports{{First: serverPort, Last: serverPort}}
 		c.InPlace = inPlace
 		for host := range c.Hosts {
 			c.Hosts[host].Metrics = metricsAddress
+		}
+		if edit != nil {
+			edit(c)
 		}
 	}
 	c := cluster.ForTest(t, o)

@@ -59,7 +59,10 @@ type Service struct {
 	byNumber map[uint32]*connection
 	claims   map[coflow.Tenant]int
 	standIns map[coflow.FlowKey]*standIn
+	catcher
 	floor    coflow.Rate // Each connection gets this much while either of its agents is absent.
+	searchAt coflow.Time
+	warnAt   coflow.Time
 	stats    Stats
 
 	running chan struct{} // It is closed once the agent may grant.
@@ -98,6 +101,8 @@ func Open(n *config.Node[config.Host], log *slog.Logger) *Service {
 		return s
 	}
 	s.kernel = kernel
+	s.catcher = newCatcher(n.InPlace, log)
+	kernel.Catch(n.InPlace.UnclaimedPorts.Contains)
 	log.Info("scheduling connections in place", "interfaces", n.InPlace.Interfaces, "pins", pins)
 	return s
 }
@@ -121,11 +126,7 @@ func (s *Service) Restore(a *agent.Agent, l *agent.Locked) {
 	if s.kernel == nil {
 		return
 	}
-	inherited, err := s.kernel.Inherit()
-	if err != nil {
-		s.log.Error("cannot list all the connections that an earlier agent scheduled in place", "error", err)
-	}
-	for _, conn := range inherited {
+	for _, conn := range s.kernel.FindAll() {
 		s.watch(conn).restoreClaim()
 	}
 }
@@ -136,10 +137,19 @@ func (s *Service) Run(ctx context.Context) {
 		close(s.running)
 		return
 	}
-	s.agent.WithLock(s.sweep)
-	close(s.running)
 	var helpers sync.WaitGroup
 	defer helpers.Wait()
+	catches := len(s.node.InPlace.UnclaimedPorts) > 0
+	if catches {
+		s.locateHosts(ctx)
+		helpers.Go(func() {
+			for clock.Pause(ctx, time.Second) {
+				s.locateHosts(ctx)
+			}
+		})
+	}
+	s.agent.WithLock(s.sweep)
+	close(s.running)
 	defer s.kernel.StopWaiting()
 	helpers.Go(func() { s.nudges.deliver(ctx) })
 	helpers.Go(func() { s.serveProbes(ctx) })
@@ -148,7 +158,7 @@ func (s *Service) Run(ctx context.Context) {
 		idle := false
 		s.agent.WithLock(func() {
 			s.sweep()
-			idle = len(s.byNumber) == 0
+			idle = len(s.byNumber) == 0 && !catches
 		})
 		if idle {
 			select {
@@ -170,6 +180,9 @@ func (s *Service) listen() {
 		}
 		s.agent.WithLock(func() {
 			for _, number := range numbers {
+				if caught := s.kernel.Find(number); caught != nil {
+					s.watch(caught)
+				}
 				if c := s.byNumber[number]; c != nil {
 					c.tend()
 				}
@@ -179,6 +192,12 @@ func (s *Service) listen() {
 }
 
 func (s *Service) sweep() {
+	if now := s.locked.Now(); now >= s.searchAt { // The news of a connection that was caught can be lost.
+		s.searchAt = now + refreshPeriod
+		for _, caught := range s.kernel.FindAll() {
+			s.watch(caught)
+		}
+	}
 	s.beat()
 	for _, c := range s.byNumber {
 		c.review()
@@ -189,9 +208,10 @@ func (s *Service) sweep() {
 // beat keeps the kernel from taking over, and catches up with what it has done if it did.
 func (s *Service) beat() {
 	settings, capacity := s.locked.Core().Terms()
-	s.floor = floorOf(settings.Slice, capacity, len(s.byNumber))
+	floor := capacity * coflow.Rate(floorOfSlice*min(settings.Slice, widestSlice))
+	s.floor = floor / coflow.Rate(max(len(s.byNumber), 1))
 	now := s.locked.Now()
-	expired := s.kernel.Beat(now+heartbeat, s.floor)
+	expired := s.kernel.Beat(now+heartbeat, floor, len(s.byNumber))
 	if expired < clock.Now() {
 		for _, c := range s.byNumber {
 			c.resume()
@@ -224,7 +244,13 @@ func (s *Service) adopt(t clamp.Tuple) (*connection, error) {
 
 func (s *Service) watch(conn *clamp.Conn) *connection {
 	c := &connection{Conn: conn, service: s}
-	s.byTuple[c.Tuple] = c
+	st := c.State()
+	if st.Has(clamp.Caught) {
+		c.takeOverCaught(st)
+	}
+	if s.byTuple[c.Tuple] == nil || !st.Has(clamp.Gone) {
+		s.byTuple[c.Tuple] = c
+	}
 	s.byNumber[c.Number] = c
 	return c
 }
@@ -234,6 +260,8 @@ func (s *Service) forget(c *connection) {
 		delete(s.byTuple, c.Tuple)
 	}
 	delete(s.byNumber, c.Number)
+	c.dismissStandIn()
+	c.writeOffLoan()
 	c.Free()
 }
 
@@ -258,6 +286,7 @@ func (s *Service) Ended(id coflow.ID, state coflow.State) {
 type Stats struct {
 	Enabled     bool
 	Connections int
+	Unclaimed   uint64 // So many have been scheduled with no claim.
 	AtFloor     int    // So many connections lack their other agent.
 	Escaped     uint64 // So many have run on unscheduled, although they were claimed.
 }

@@ -48,6 +48,9 @@ func (cl *claim) receive(key coflow.FlowKey) (err error) {
 	}
 	cl.receiver = r
 	cl.answer(nil)
+	if cl.conn.catch == opening {
+		cl.conn.catch = caught
+	}
 	return nil
 }
 

@@ -61,6 +61,8 @@ func (s *sender) bill(st clamp.State, reach clamp.Seq) {
 	}
 	if s.stage == draining {
 		reach = clamp.Earlier(reach, s.until)
+	} else if s.claim.isUnclaimed() {
+		reach = reach.Plus(c.Standing())
 	}
 	if s.stage != finished && reach.Since(c.billed) > 0 {
 		s.ready += coflow.Bytes(reach.Since(c.billed))
@@ -86,7 +88,7 @@ func (s *sender) open() {
 		return
 	}
 	s.reopenAt = locked.Now() + reopenPeriod
-	text, _ := json.Marshal(header{Ticket: cl.Ticket, Serial: cl.Serial, Tuple: cl.conn.Tuple, Ours: cl.Ours, Closed: cl.closed, Awaits: s.awaits})
+	text, _ := json.Marshal(header{warrant: cl.warrant, Serial: cl.Serial, Tuple: cl.conn.Tuple, Ours: cl.Ours, Closed: cl.closed, Awaits: s.awaits})
 	out, err := locked.Core().Open(locked.Now(), cl.ticket, newKey(cl.ticket), cl.Peer, 0, agent.InPlaceHeader+string(text))
 	if err != nil {
 		s.failed(err)
@@ -140,6 +142,8 @@ func (f *outflow) Ended(err error) {
 func (s *sender) failed(err error) {
 	cl := s.claim
 	switch refused := refusalIn(err); {
+	case cl.isUnclaimed() && cl.Ours && !cl.closed:
+		cl.failedUnclaimed(err)
 	case refused != nil:
 		cl.dissolve(refused)
 	case errors.Is(err, host.ErrCoflowEnded) && cl.isAnswered() && !cl.closed:
@@ -160,10 +164,9 @@ func (s *sender) abort(why error) {
 	s.leave()
 }
 
-// leave writes off what is unpaid, which would otherwise be held against the connection's next claim.
+// leave passes what is unpaid on to the connection's next claim.
 func (s *sender) leave() {
-	if unpaid := s.ready - s.granted; unpaid > 0 {
-		s.claim.conn.pay(int(unpaid))
-	}
+	c := s.claim.conn
+	c.billed = c.billed.Plus(int(s.granted - s.ready))
 	s.claim.sender = nil
 }

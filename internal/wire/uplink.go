@@ -94,6 +94,7 @@ type Directory struct {
 	Hosts          []HostEntry // sorted by number
 	Version        Version
 	Settings       coflow.Settings
+	Tenants        []TenantEntry
 	// Signature is a coordinator's, over the rest. It lets agents pass a directory on without having to trust each other.
 	Signature string
 }
@@ -129,6 +130,20 @@ func (d *Directory) walk(f *fields) {
 	nested(f, 4, &d.Version, (*Version).walk)
 	nested(f, 5, &d.Settings, walkSettings)
 	text(f, 6, &d.Signature)
+	list(f, 7, &d.Tenants, (*TenantEntry).walk)
+}
+
+// A TenantEntry lets an agent schedule a tenant's connections that come with no ticket.
+type TenantEntry struct {
+	Tenant coflow.Tenant
+	Name   string
+	Weight float64
+}
+
+func (e *TenantEntry) walk(f *fields) {
+	integer(f, 1, &e.Tenant)
+	text(f, 2, &e.Name)
+	double(f, 3, &e.Weight)
 }
 
 func (e *HostEntry) walk(f *fields) {
