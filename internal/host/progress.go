@@ -17,6 +17,7 @@ type readership struct {
 	questionedAt  coflow.Time // when the reader was asked, or 0 if it has answered
 	questionedFor coflow.Time // when the last of the bytes that it was asked about had arrived
 	probing       bool        // a probe has yet to arrive
+	reopened      bool        // after a fault, and no byte has arrived since
 }
 
 // progress is what a receiver knows of a coflow's.
@@ -68,6 +69,7 @@ func (h *Host) Answered(now coflow.Time, in *Inbound, upTo coflow.Bytes) {
 // keepProgress probes a coflow that has been still.
 func (h *Host) keepProgress(now coflow.Time, u *use) {
 	probeAll := u.probedAt != 0 && now-u.probedAt >= secondProbe
+	still := now-u.readAt >= stillness
 	waiting := 0
 	var stillest *Inbound
 	for _, f := range u.ports[coflow.Ingress].gated.Flows() {
@@ -76,6 +78,7 @@ func (h *Host) keepProgress(now coflow.Time, u *use) {
 			continue
 		}
 		waiting++
+		still = still || in.reopened // A fault only stops a stall's clock, which may have run for long before it.
 		switch {
 		case in.probing || in.readTo < in.offset: // Its bytes are on their way to its reader.
 		case probeAll || now-max(in.movedAt, in.backloggedAt) >= longestIdle:
@@ -89,7 +92,7 @@ func (h *Host) keepProgress(now coflow.Time, u *use) {
 		u.read(now)
 	case probeAll:
 		h.latest.Stall = max(h.latest.Stall, now-u.readAt)
-	case u.probedAt == 0 && now-u.readAt >= stillness:
+	case u.probedAt == 0 && still:
 		u.probedAt = now
 		// A lone flow needs no second probe, so on a crowded host its one can wait until then.
 		if stillest != nil && (waiting > 1 || len(h.inbound.all) <= manyFlows) {

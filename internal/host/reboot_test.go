@@ -56,3 +56,14 @@ func TestAFlowWaitsForItsFirstReaderThroughARestart(t *testing.T) {
 		t.Errorf("it ended with %v", ends)
 	}
 }
+
+// A fault stops a stall's clock and does not reset it, so the wait for a probe must not start afresh.
+func TestAStarvedCoflowIsProbedAtOnceAfterItsLinkHasBroken(t *testing.T) {
+	s := newFanOut(t, coflow.Ingress, 1)
+	s.breakLink(2, 0)
+	s.pause(2, time.Second)
+	s.run(150 * time.Millisecond)
+	if still := s.stall(s.flows...); still > 150*time.Millisecond {
+		t.Errorf("150 ms after its sender was back, the coflow had been still for %v", still)
+	}
+}

@@ -215,6 +215,7 @@ func (h *Host) hearSender(now coflow.Time, peer coflow.Host, m *wire.Message) *I
 		h.gates[coflow.Ingress].Arrived(now, m.Bytes)
 		in.transit += m.Bytes
 		in.probing = false
+		in.reopened = false
 	case m.Kind == wire.Return:
 		h.traceBytes(now, trace.Returned, coflow.Ingress, &in.flow, 0, m.Bytes)
 		h.gates[coflow.Ingress].Refund(&in.gated, m.Bytes)
@@ -261,6 +262,7 @@ func (h *Host) hearOpen(now coflow.Time, peer coflow.Host, in *Inbound, m *wire.
 	if in == nil {
 		in = h.newInbound(u, m.Key)
 	}
+	in.reopened = in.opened || in.offset > 0 || m.Flags&wire.Attended != 0
 	if !in.opened {
 		h.opened(now, u, coflow.Ingress)
 	}
