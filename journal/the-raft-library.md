@@ -67,6 +67,17 @@ sets**. On the busy machine that row came out faster. A profile showed no one ca
 With 10,000 synthetic agents and a failover (`bench control`, real, one machine that was short of processors), every agent had a new lease after 1.1 to 1.3 s in three
 runs, against 1.3, 3.8 and 4.1 s before. The machine was shorter still in the old library's runs, so we claim no gain. A follower took 1.3 to 1.4 cores in place of 1.0 to 1.2.
 
+## In the simulator
+
+Every run now has three Raft members with their guard, on modelled disks (`lab/raftsim`), and ends with an error if they commit different entries, share a
+term or confirm a stale read. One registry serves them all. We first thought of making the commit time the disks' time, but writes queue, so a commit would take
+up to twice as long and move every figure. A calm run spends it on the entry's way instead, and only `torture` spends it on the disks.
+
+Simulated `peak` on 100 hosts took 27.3 s of CPU in place of 26.6, and six seeds of `torture` 28 to 31 s in place of 26 (busy machine, two runs each).
+
+The change shifted the simulator's random draws, and the siege `far-thousands` then stalled for 1.001 s. The scheduler of that hour also failed 2 of 18 other
+seeds without Raft, so we left the test alone, and waited for the new scheduler, which passes it.
+
 ## What is on disk
 
 The log's frames, snapshots and the registry's commands are protobuf (`proto/shufflefair/store/v1`). That costs time: a coflow's three commands take 9.6 µs

@@ -23,8 +23,8 @@ The Facebook trace is the bad case: 560 million frames on 150 slow ports, over a
   a link in no time, and we would have tuned towards deep buckets and much credit. With it, those showed up as [a queue](credit.md) in front of small shuffles.
 - **TCP's connections** are numbered, and either end may be the first to see a reset. A simpler model, in which both ends learn at once, cannot
   produce an `Open` that meets the remains of the last link.
-- **Raft** is one log that commits after a delay. A deposed leader keeps planning, and under chaos hosts hear of a new one up to 200 ms apart, so
-  two leaders' leases do meet. Wiped and rewound disks are only outages here; `internal/replica` tests those with the real library, in virtual time.
+- **Raft** was one log that committed after a delay, and [is now run](the-raft-library.md), with its guard, on modelled disks. A deposed leader keeps planning
+  for a second, and under chaos hosts hear of a new one up to 200 ms apart, so two leaders' leases do meet.
 - **Payload** is offsets. The core sees at most 8 ms of a flow's bytes ahead, as in a real agent, and so never a size.
 
 ## Honest opponents

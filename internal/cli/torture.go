@@ -66,7 +66,7 @@ requests arrive late. A seed fails if a promise breaks or a job is left unfinish
 					config.Workload.ScaleDown(scale)
 					r, err := sim.Run(ctx, config)
 					if err != nil {
-						return err
+						return fmt.Errorf("seed %d: %w", seed, err)
 					}
 					summing.Lock()
 					defer summing.Unlock()

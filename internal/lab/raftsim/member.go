@@ -94,6 +94,9 @@ func (m *Member) Forgetful() bool { return m.forgetful }
 // Running reports whether the member has been started and not killed.
 func (m *Member) Running() bool { return m.node != nil }
 
+// Term returns the term that the member leads, or zero.
+func (m *Member) Term() uint64 { return m.term }
+
 // Status is the zero value while the member is down.
 func (m *Member) Status() consensus.Status {
 	if m.node == nil {

@@ -109,7 +109,7 @@ func (m *machine) answer(q question) {
 }
 
 func (c *control) answer(q question) {
-	if slices.ContainsFunc(c.members, func(m member) bool { return m.out == 0 && m.isolated == 0 }) {
+	if slices.ContainsFunc(c.members, func(m member) bool { return !m.out() && m.isolated == 0 }) {
 		c.tell(q.from, c.hop, directoryAnswer{q, c.registry.Setup(), c.leader != nil && !c.leader.isolated()})
 	}
 }

@@ -1,27 +1,24 @@
 package sim
 
 import (
+	"errors"
 	"math/rand/v2"
 	"slices"
 	"time"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/lab/fault"
+	"github.com/shufflefair/shufflefair/internal/lab/raftsim"
 	"github.com/shufflefair/shufflefair/internal/plan"
 	"github.com/shufflefair/shufflefair/internal/registry"
 	"github.com/shufflefair/shufflefair/internal/wire"
 )
 
-// An election takes between these, as measured on real members.
-const (
-	minElection = 200 * time.Millisecond
-	maxElection = 500 * time.Millisecond
-	// deposedFor is how long a leader that is cut off may go on planning. A real one steps down sooner.
-	deposedFor = time.Second
-)
+// deposedFor is how long a leader goes on planning after Raft has deposed it. A real one stops at once, but its leases
+// may be held up on their way.
+const deposedFor = time.Second
 
-// control is the node of the coordinators and the jobs. The registry and the planner are the production ones. Raft is
-// not run: it stands as one log that commits in order, after a delay, for as long as its leader has a majority.
+// control is the node of the coordinators and the jobs. Raft, the registry and the planner are the production ones.
 type control struct {
 	*world
 	shard  *shard
@@ -31,40 +28,32 @@ type control struct {
 	agenda agenda
 	posted uint64
 
-	registry *registry.Registry
-	members  []member
-	leader   *leader // the one that can commit, if any
-	terms    uint64
-	electing bool
-	lagging  int // faults in force
+	registry  *registry.Registry
+	raft      *raftsim.Cluster
+	members   []member
+	proposals []*proposal // nil once applied
+	latest    *leader     // of the highest term, until that ends; it observes the registry
+	leader    *leader     // the one that clients reach: latest, unless that is paused
+	terms     uint64      // the highest so far
+	lagging   int         // faults in force
 
 	jobs
 }
 
-// A member counts the faults in force on it.
-type member struct {
-	out, slow, isolated int
-	isolatedAt          coflow.Time
-}
-
 // A leader is one term. It may outlive its majority, and then there are two.
 type leader struct {
-	c        *control
-	term     uint64
-	member   int
-	planner  *plan.Planner
-	promiser *registry.Promiser
-	promised map[coflow.ID]func(registry.Coflow, error) // who waits for each promise that is not yet applied
-	frozen   bool                                       // paused
-	gone     bool
-	proposed []*proposal
-	lastAt   coflow.Time // of a commit
+	c           *control
+	term        uint64
+	member      int
+	planner     *plan.Planner
+	promiser    *registry.Promiser
+	promised    map[coflow.ID]func(registry.Coflow, error) // who waits for each promise that is not yet applied
+	gone        bool
+	handingOver bool
+	proposed    []*proposal // and not answered yet
 }
 
-type proposal struct {
-	command registry.Command
-	answer  func(registry.Coflow, error) // with errLost if the leader is
-}
+func (l *leader) frozen() bool { return l.c.members[l.member].paused > 0 }
 
 type reportTo struct {
 	leader *leader
@@ -98,7 +87,7 @@ func (c *control) run(end coflow.Time) coflow.Time {
 func (c *control) hear(body any) {
 	switch body := body.(type) {
 	case reportTo:
-		if l := body.leader; !l.gone && !l.frozen && !l.isolated() {
+		if l := body.leader; !l.gone && !l.frozen() && !l.isolated() {
 			l.planner.Hear(c.now, body.report)
 			l.proposeEndings()
 		}
@@ -123,42 +112,11 @@ func (c *control) between(low, high time.Duration) time.Duration {
 	return low + time.Duration(c.dice.Int64N(int64(high-low)))
 }
 
-func (c *control) healthy() (members []int) {
-	for i, m := range c.members {
-		if m.out == 0 {
-			members = append(members, i)
-		}
-	}
-	return members
-}
-
-func (c *control) quorum() bool { return len(c.healthy()) > len(c.members)/2 }
-
-// reconsider follows a change in the members' health.
-func (c *control) reconsider() {
-	quorum := c.quorum()
-	if l := c.leader; l != nil && (!quorum || c.members[l.member].out > 0) {
-		c.depose(l)
-	}
-	if c.leader == nil && quorum && !c.electing {
-		c.electing = true
-		c.after(c.between(minElection, maxElection), func() {
-			if c.electing = false; c.quorum() {
-				c.elect()
-			}
-		})
-	}
-}
-
-func (c *control) elect() {
-	healthy := c.healthy()
-	c.lead(healthy[c.dice.IntN(len(healthy))])
-}
-
-func (c *control) lead(member int) {
-	c.terms++
-	l := &leader{c: c, term: c.terms, member: member}
+func (c *control) lead(member int, term uint64) {
+	c.terms = term
+	l := &leader{c: c, term: term, member: member}
 	l.planner = plan.New(c.now, plan.Config{Term: l.term, StateOf: c.registry.StateOf, Expects: c.registry.Expects})
+	c.latest = l
 	c.leader = l
 	c.registry.Replay(l)
 	promiser, reserve := registry.NewPromiser(l.term)
@@ -168,13 +126,14 @@ func (c *control) lead(member int) {
 	c.leaderElected()
 	l.announce()
 	l.watchReach()
+	l.watchLog()
 	l.every(plan.Period, func() {
 		l.planner.Plan(c.now, l.send)
 		l.proposeEndings()
 	})
 	l.every(plan.CheckpointPeriod, func() {
 		if part := l.planner.Checkpoint(); len(part) > 0 {
-			l.propose(registry.Checkpoint(part), nil)
+			l.checkpoint(part)
 		}
 		if c.registry.Due(c.now) {
 			l.propose(registry.Expire{}, nil)
@@ -199,24 +158,40 @@ func (l *leader) announce() {
 	}
 }
 
-// depose takes a leader's majority away. Some of what it has proposed reaches the next leader's log, unanswered.
-func (c *control) depose(l *leader) {
+// checkpoint repeats its proposal until that is durable, since each holds only what has changed.
+func (l *leader) checkpoint(part registry.Checkpoint) {
+	l.propose(part, func(_ registry.Coflow, err error) {
+		if errors.Is(err, errLost) {
+			l.checkpoint(part)
+		}
+	})
+}
+
+// depose ends the latest term, if it has not ended. What its leader has proposed may still be committed, unanswered.
+func (c *control) depose() {
+	l := c.latest
+	if l == nil {
+		return
+	}
+	c.latest = nil
 	c.leader = nil
 	c.registry.Replay(nil)
-	survivors := c.dice.IntN(len(l.proposed) + 1)
-	for i, p := range l.proposed {
-		if i < survivors {
-			_, _ = c.registry.Apply(c.now, p.command) // no one is there to hear the result
-		}
-		if p.answer != nil {
-			p.answer(registry.Coflow{}, errLost)
-		}
+	for _, p := range l.proposed {
+		p.settle(registry.Coflow{}, errLost)
 	}
 	l.proposed = nil
 	c.leaderLost()
-	if !l.frozen {
-		c.after(deposedFor, func() { l.gone = true })
+	l.linger()
+}
+
+// linger ends a deposed leader's planning after deposedFor, counted from the end of any pause.
+func (l *leader) linger() {
+	m := &l.c.members[l.member]
+	wakes := l.c.now
+	if l.frozen() {
+		wakes = m.outUntil
 	}
+	l.c.agenda.add(min(wakes+deposedFor, coflow.Never), func() { l.gone = true })
 }
 
 func (l *leader) every(period time.Duration, do func()) {
@@ -225,7 +200,7 @@ func (l *leader) every(period time.Duration, do func()) {
 		if l.gone {
 			return
 		}
-		if !l.frozen {
+		if !l.frozen() {
 			do()
 		}
 		l.c.after(period, tick)
@@ -253,30 +228,6 @@ func (l *leader) proposeEndings() {
 	if endings := l.planner.Endings(); len(endings) > 0 {
 		l.propose(registry.End(endings), nil)
 	}
-}
-
-func (l *leader) propose(command registry.Command, answer func(registry.Coflow, error)) {
-	c := l.c
-	if c.leader != l {
-		return
-	}
-	took := c.Commit
-	if c.members[l.member].slow > 0 {
-		took += fault.DiskLag
-	}
-	l.proposed, l.lastAt = append(l.proposed, &proposal{command, answer}), max(l.lastAt, c.now+took)
-	c.agenda.add(l.lastAt, func() {
-		if c.leader != l {
-			return
-		}
-		p := l.proposed[0]
-		l.proposed = l.proposed[1:]
-		result, err := c.registry.Apply(c.now, p.command)
-		if p.answer != nil {
-			p.answer(result, err)
-		}
-		l.proposeEndings()
-	})
 }
 
 // Configure implements registry.Observer.

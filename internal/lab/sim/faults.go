@@ -1,8 +1,11 @@
 package sim
 
 import (
+	"slices"
+
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/lab/fault"
+	"github.com/shufflefair/shufflefair/internal/lab/raftsim"
 	"github.com/shufflefair/shufflefair/internal/lab/record"
 	"github.com/shufflefair/shufflefair/internal/registry"
 )
@@ -27,18 +30,33 @@ func (c *control) schedule(f fault.Fault, machines []*machine) {
 			m.confirmed = map[coflow.ID][]*sink{}
 		}
 	default:
+		var old raftsim.Disk
+		if f.Kind == fault.RewindMember {
+			c.agenda.add(max(start-fault.RewindBy, 0), func() { old = c.members[f.Target%len(c.members)].CopyDisk() })
+		}
 		c.agenda.add(start, func() {
-			led, quorum := c.leader != nil, c.quorum()
-			c.agenda.add(end, c.suffer(f))
+			led, quorum := c.led(), c.quorum()
+			c.agenda.add(end, c.suffer(f, old))
 			// Losing the majority during an election leaves agents without a leader just as well.
-			if note.Effect = record.LeaderLost; led && c.leader == nil || quorum && !c.quorum() {
-				c.history.AddFault(note)
+			if led && !c.led() || quorum && !c.quorum() {
+				c.history.AddFault(record.Fault{Name: note.Name, Effect: record.LeaderLost, Start: start, End: c.leaderlessUntil(end)})
 			}
 		})
 	}
 	for _, note.Effect = range f.Kind.Effects() {
 		c.history.AddFault(note)
 	}
+}
+
+// leaderlessUntil extends the end of a fault that has just cost the cluster its leader. A member that is down then
+// takes no part until it has heard from all the others.
+func (c *control) leaderlessUntil(end coflow.Time) coflow.Time {
+	if slices.ContainsFunc(c.members, func(m member) bool { return !m.Running() }) {
+		for _, m := range c.members {
+			end = max(end, m.outUntil)
+		}
+	}
+	return end
 }
 
 // notice is the part that the jobs and the operator play when a fault of a host starts (1) or ends (-1).
@@ -112,9 +130,9 @@ func (m *machine) suffer(f fault.Fault, change int) {
 	}
 }
 
-// suffer starts a fault of the coordinators, and returns what ends it.
-func (c *control) suffer(f fault.Fault) (undo func()) {
-	l, struck := c.leader, []int{f.Target % len(c.members)}
+// suffer starts a fault of the coordinators, and returns what ends it. The disk is the one that it leaves, if any.
+func (c *control) suffer(f fault.Fault, old raftsim.Disk) (undo func()) {
+	l := c.leader
 	switch {
 	case f.Kind == fault.LagPlanner:
 		c.lagging++
@@ -124,37 +142,22 @@ func (c *control) suffer(f fault.Fault) (undo func()) {
 		return func() { c.tunnelling-- }
 	case f.Kind == fault.LateRequests:
 		return c.delayRequests()
-	case f.Kind == fault.SlowDisk:
-		c.members[struck[0]].slow++
-		return func() { c.members[struck[0]].slow-- }
 	case f.Kind == fault.KillCoordinators:
-		struck = struck[:0]
+		var undos []func()
 		for i := range c.members {
-			struck = append(struck, i)
+			undos = append(undos, c.strike(i, f, old))
+		}
+		return func() {
+			for _, undo := range undos {
+				undo()
+			}
 		}
 	case f.Kind.OnLeader() && l == nil:
 		return func() {}
 	case f.Kind == fault.CutLeaderAgents:
 		return c.isolate(l.member)
 	case f.Kind.OnLeader():
-		struck[0] = l.member
+		return c.strike(l.member, f, old)
 	}
-	for _, i := range struck {
-		c.members[i].out++
-		if l != nil && l.member == i {
-			l.frozen = f.Kind == fault.PauseLeader
-			l.gone = !f.Kind.OnLeader() || f.Kind == fault.KillLeader
-		}
-	}
-	c.reconsider()
-	return func() {
-		for _, i := range struck {
-			c.members[i].out--
-		}
-		if f.Kind == fault.PauseLeader { // it wakes believing that it still leads
-			l.frozen = false
-			c.after(deposedFor, func() { l.gone = true })
-		}
-		c.reconsider()
-	}
+	return c.strike(f.Target%len(c.members), f, old)
 }

@@ -59,7 +59,5 @@ func (l *leader) watchReach() {
 
 func (c *control) handOver(l *leader, heir int) {
 	c.history.AddFault(record.Fault{Name: string(fault.CutLeaderAgents), Effect: record.LeaderLost, Start: c.now, End: c.now})
-	l.gone = true
-	c.depose(l)
-	c.lead(heir)
+	l.transfer(heir)
 }

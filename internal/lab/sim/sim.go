@@ -1,6 +1,6 @@
 // Package sim runs the production cores in virtual time: a host.Host for every host, a plan.Planner for every leader's
-// term, and the registry. Every frame, credit, report and lease is an event. What it models, and does not run, is the
-// wire, TCP's connections, Raft and the jobs. One seed gives one result, on any number of threads.
+// term, the registry, and each coordinator's Raft. Every frame, credit, report and lease is an event. What it models, and does not run, is the
+// wire, TCP's connections, the disks and the jobs. One seed gives one result, on any number of threads.
 package sim
 
 import (
@@ -148,6 +148,9 @@ func Run(ctx context.Context, config Config) (*report.Report, error) {
 	if err := ctx.Err(); err != nil {
 		return nil, err
 	}
+	if err := s.control.raft.Violation; err != nil {
+		return nil, fmt.Errorf("the coordinators' log broke (its clock is %v ahead): %w", formation, err)
+	}
 	return s.finish()
 }
 
@@ -223,7 +226,7 @@ func (s *simulation) newMachine(id coflow.Host) *machine {
 }
 
 func (s *simulation) newControl() error {
-	c := &control{world: s.world, dice: rand.New(rand.NewPCG(s.Seed, 0)), registry: registry.New(), members: make([]member, Members)}
+	c := &control{world: s.world, dice: rand.New(rand.NewPCG(s.Seed, 0)), registry: registry.New()}
 	s.control, c.shard, c.waiters = c, s.engine.seat(s.Workload.Hosts, c), map[coflow.ID]*waiter{}
 	c.drivers = drivers{hosts: make([]hostState, s.Workload.Hosts), runs: map[coflow.ID]*run{}}
 	setup := registry.Configure{Settings: &s.settings}
@@ -246,7 +249,9 @@ func (s *simulation) newControl() error {
 			At: spec.At, Ideal: spec.Ideal(s.Workload.Link),
 		})
 	}
-	c.agenda.add(0, c.elect)
+	if err := c.formCluster(); err != nil {
+		return err
+	}
 	c.agenda.add(warmUp, c.watch)
 	if len(c.outcomes) > 0 {
 		c.agenda.add(warmUp+c.outcomes[0].At, c.arrive)
@@ -294,7 +299,7 @@ func (s *simulation) watchdog(ctx context.Context) func(coflow.Time) bool {
 		allEnded := c.arrived == len(c.outcomes) && c.open == 0 && now >= c.endedAt+coolDown
 		// A task may outlive its coflow, and then the audit must see whether it is ever told.
 		allEnded = allEnded && (tasks == 0 || !harsh)
-		return allEnded || now >= max(movedAt, c.endedAt, healedAt)+patience || ctx.Err() != nil
+		return allEnded || now >= max(movedAt, c.endedAt, healedAt)+patience || ctx.Err() != nil || c.raft.Violation != nil
 	}
 }
 
