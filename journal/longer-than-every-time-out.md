@@ -72,11 +72,14 @@ byte. On real processes the hole was far wider, since a client hears of acknowle
 **An agent that was back within 10 ms overran its port,** in 1 seed of 650 at 25 Gbps and 3 of 900 at 100 Mbps, by up to 126%. Its new gates knew nothing of the last ones' 100 ms. Brief faults had
 never been shorter than that window, and our real agents restart in 12 to 50 ms. We could have started each gate with a full ledger, but the agent already waits at its start, to catch up. So that wait now lasts at least 100 ms.
 
-**A coflow of tunnels completed with a count of 0,** in 1 seed of 700. Only entrances vouch for its end, and only exits counted its bytes. Its final count is now at least what its senders have reported.
+**A coflow of tunnels completed with a count of 0,** in 1 seed of 700. Only entrances vouch for its end, and only exits counted its bytes. Its final count is now at least what its senders have reported. The same goes for aborted attempts at a receiver that is unheard.
 
 **On real processes, an agent needed 2.7 s to serve again after a pause of 71 s,** in 1 of 17 runs of `--faults random` (emulated, 10 hosts at 25 Mbps, on a saturated machine), and that broke `progress` and `tenant_share`.
 Its peers had begun a handshake every 400 ms, its kernel had accepted them all, and it answered each, though the callers had long gone. It now drops a connection whose caller has hung up. With a pause of 56 s
 on 16 hosts at 10 Mbps and a quieter machine, the worst shortfall of a share fell from 0.51 and 0.69 s to 0.10 and 0.11 s. The simulator has no handshakes, and could not have found this.
+
+**A coflow stalled for 1.01 s across a restart,** in 2 seeds of 150 on the rewritten gates. A fault only stops a stall's clock, and the receiver began its wait for a probe afresh. Part of that was the simulator's
+doing, whose agents waited out their catching up even when a leader answered. A real agent does so with no leader and a silent peer, so a coflow whose flow opens again is now probed at the next review.
 
 **An exit may still drain when its coflow completes,** in 4 seeds of 900. Its entrance's agent had restarted, and so vouched for nothing being open, while the exit was unheard. The tunnel was broken by then, and its
 program had seen the reset. To wait for every host after such a restart would let one dead bystander hold the coflow, so we left it, and [say so](../docs/guarantees.md#complete_after_ack).
@@ -89,6 +92,7 @@ It cannot tell that from a cluster in which nothing has changed, where it must m
 - The first simulated job named in its seal a host on which its tunnel had never opened, because the host was dead. The coflow rightly waited for that host.
 - After a reboot the simulated host accepted a flow that it had already delivered, and the audit rightly called that a duplicate. No task starts again by itself.
 - The audit expected a restarted agent to count bytes that only a reader could have proved, after that reader had exited.
+- The audit expected a coflow's final count to include a retry that began after it had completed.
 - The audit held a host to its full share from a second after its capacity was raised, though no leader could yet have told it. The excuse now lasts until one can.
 
 Seeds that tests and documents name must keep their faults. So the old mix stays as `brief`, and a test pins its draws. Twenty of its seeds gave the same count for every check before and after this change.

@@ -37,7 +37,7 @@ func (m *merge) checkEnding(s *story, t *tally) {
 // attempt has earned, so it counts only if a leader has had the time to hear of it first.
 func (m *merge) checkNothingDelivers(s *story, seal record.Call, t *tally) {
 	complete := firstSeen(s.calls, func(state coflow.State) bool { return state == coflow.Complete })
-	earned := max(seal.Start, s.arrivedAt(seal.Flows))
+	earned := s.completableAt()
 	for i := range s.flows {
 		f := &s.flows[i]
 		if f.out == nil || f.in == nil || complete == coflow.Never || !f.underWay(complete+m.doubt) {
@@ -60,6 +60,16 @@ func (m *merge) checkNothingDelivers(s *story, seal record.Call, t *tally) {
 // underWay reports whether a flow delivered bytes after a time, or still lacked some then and had both of its ends.
 func (f *flow) underWay(at coflow.Time) bool {
 	return f.in.taken.last() > at || min(f.out.ended, f.in.ended, f.wholeAt()) > at
+}
+
+// completableAt is when a coflow had been sealed and each of the seal's flows had arrived once, or coflow.Never.
+func (s *story) completableAt() coflow.Time {
+	for _, c := range s.calls {
+		if c.Op == record.Seal && c.Result != record.Refused {
+			return max(c.Start, s.arrivedAt(c.Flows))
+		}
+	}
+	return coflow.Never
 }
 
 // arrivedAt is when each of the flows that a seal names had arrived whole for the first time, or coflow.Never.

@@ -172,7 +172,11 @@ func (m *merge) deliveredInContact(s *story, failover coflow.Time) bounds {
 func (m *merge) countedUntil(s *story) func(*flow) coflow.Time {
 	cutShort := func(state coflow.State) bool { return state == coflow.Cancelled || state == coflow.Failed }
 	seen, live := firstSeen(s.calls, cutShort), lastSeenLive(s.calls)
+	completable := s.completableAt()
 	return func(f *flow) coflow.Time {
+		if seen == coflow.Never && f.key.Attempt > 0 { // A retry may outlive the completion, which makes the count final too.
+			return completable
+		}
 		if seen == coflow.Never {
 			return coflow.Never
 		}
