@@ -144,6 +144,7 @@ func Start(node *config.Node[config.Host], o Options) (*Agent, error) {
 	a.running.Go(a.tendLinks)
 	a.running.Go(a.probeSilentLinks)
 	a.running.Go(a.keepAcks)
+	a.running.Go(a.watchLink)
 	a.running.Go(a.announceDepartures)
 	a.running.Go(func() { a.keepState(saved) })
 	return a, nil

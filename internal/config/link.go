@@ -13,14 +13,23 @@ import (
 
 // LinkCapacity is the payload that the link with this machine's address can carry, going by the speed that Linux reports.
 func LinkCapacity(ctx context.Context, address string) (Rate, error) {
-	machine, _, _ := net.SplitHostPort(address)
-	ips, err := net.DefaultResolver.LookupIP(ctx, "ip", machine)
+	link, err := LinkOf(ctx, address)
 	if err != nil {
 		return 0, err
 	}
+	return capacityOf(link, "/sys/class/net")
+}
+
+// LinkOf finds the network interface that has this machine's address.
+func LinkOf(ctx context.Context, address string) (none net.Interface, _ error) {
+	machine, _, _ := net.SplitHostPort(address)
+	ips, err := net.DefaultResolver.LookupIP(ctx, "ip", machine)
+	if err != nil {
+		return none, err
+	}
 	links, err := net.Interfaces()
 	if err != nil {
-		return 0, err
+		return none, err
 	}
 	isWanted := func(a net.Addr) bool {
 		own, isIP := a.(*net.IPNet)
@@ -28,10 +37,10 @@ func LinkCapacity(ctx context.Context, address string) (Rate, error) {
 	}
 	for _, link := range links {
 		if addresses, _ := link.Addrs(); slices.ContainsFunc(addresses, isWanted) {
-			return capacityOf(link, "/sys/class/net")
+			return link, nil
 		}
 	}
-	return 0, fmt.Errorf("no link of this machine has the address %s", machine)
+	return none, fmt.Errorf("no link of this machine has the address %s", machine)
 }
 
 func capacityOf(link net.Interface, sysfs string) (Rate, error) {

@@ -47,7 +47,10 @@ func (q *inquiry) verdict(limit apiv1.Limit, p *port) string {
 		return fmt.Sprintf("The limit is its tenant's allowance. The tenant has lately had more than its part of %v, so its coflows there "+
 			"rank below their queues and other tenants go first. That wears off once it lets up, and splitting the work into more coflows does not help.", p)
 	case apiv1.Limit_LIMIT_NETWORK:
-		switch {
+		switch outside := p.use.Totals[p.side].Outside; {
+		case !p.full() && outside > 0:
+			return fmt.Sprintf("The limit is the network: %v also carries %s that no agent schedules, and coflows have %s of its %s. "+
+				"They compete with that traffic as one TCP stream would.", p, speed(outside), speed(p.load), speed(p.use.Capacity))
 		case !p.full():
 			return fmt.Sprintf("The limit is the network: its senders and receivers are ready, but %v carries only %s of its %s. "+
 				"The hosts are short of processor, or their path is too slow or too long for that capacity, which `shufflefair doctor` tests.",
@@ -112,6 +115,9 @@ func (q *inquiry) findings(answer *apiv1.ExplainResponse, p *port) (all []*apiv1
 		topic = "bottleneck"
 	}
 	add(topic, fmt.Sprintf("On %v it gets %s. All coflows together take %s of %s.", p, speed(p.rate), speed(p.load), speed(p.use.Capacity)))
+	if outside := p.use.Totals[p.side].Outside; outside > 0 {
+		add("outside", fmt.Sprintf("Traffic that no agent schedules takes another %s there.", speed(outside)))
+	}
 	if p.ThrottledTo > q.rules.Lowest() {
 		add("allowance", "Its tenant is far over its allowance there, so it is served after every queue.")
 	} else if p.ThrottledTo > 0 {

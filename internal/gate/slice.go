@@ -54,7 +54,8 @@ type reservation struct {
 	end          coflow.Bytes // the offset at which its bytes are known to run out
 	matchedAt    coflow.Time  // since when some of its bytes have been reserved on both ports
 
-	deficit    float64      // its share of this port in bytes, less what it has had. It is at least minus one frame.
+	deficit    float64      // its share of this port in bytes, less what it has had.
+	paidUntil  coflow.Time  // when a turn that was paid ahead has been earned, even if its share has fallen since
 	unreserved coflow.Bytes // moved outside the slice, and not yet taken off the deficit
 	perFlow    float64      // its tenant's, at accruedAt
 	accruedAt  coflow.Time
@@ -191,6 +192,9 @@ func (g *Gate) accrue(now coflow.Time, f *Flow) {
 	g.advance(now, t)
 	due := (t.shares[f.health].perFlow - f.perFlow) * float64(g.sliceRate())
 	t.deficit += min(due, float64(f.advertisedThere)*elapsed.Seconds())
+	if f.accruedAt >= f.paidUntil {
+		f.deficit = max(f.deficit, 0)
+	}
 	f.deficit += due
 	f.deficit -= min(float64(f.unreserved), max(f.deficit, 0))
 	f.unreserved = 0
@@ -314,6 +318,7 @@ func (g *Gate) reserve(now coflow.Time, f *Flow, most float64, limit coflow.Byte
 	}
 	f.ours = to
 	f.deficit -= float64(to - from)
+	f.paidUntil = now + g.share(f).Time(coflow.Bytes(max(-f.deficit, 0)))
 	g.match(now, f)
 	return float64(to - from)
 }

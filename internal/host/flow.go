@@ -55,11 +55,15 @@ const (
 )
 
 // RTT is the round trip that the flow's windows must cover. That leaves out queues, or a window would feed its own.
-// But the slice is promised through queues too, and takes too little of a port to fill them.
+// But the slice is promised through queues too, and takes too little of a port to fill them. And beside an outside TCP
+// stream a flow keeps as much in the queue as the stream does, which is what a TCP flow would do.
 func (f *flow) RTT() time.Duration {
 	rtt := f.peer.rtt.base()
 	if f.gated.InSlice() {
 		rtt = max(rtt, min(f.peer.rtt.smoothed, promisedRTT)/3)
+	}
+	if f.peer.shared {
+		rtt = max(rtt, f.peer.rtt.smoothed/2)
 	}
 	return min(rtt, maxRTT)
 }

@@ -95,6 +95,7 @@ type Host struct {
 	acknowledger
 	peers   map[coflow.Host]*peer
 	queues  [2]queueDelay
+	outside outside
 	stops   stops
 	headers coflow.Bytes // sent since the last step
 	extremes

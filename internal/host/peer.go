@@ -17,9 +17,11 @@ type peer struct {
 	skew      wire.Stamp  // from our clock to the peer's last reading
 	echoing   bool        // that reading has yet to go back
 
-	admits    wire.Flags                // of its own stops, in its last message
+	admits    wire.Flags                // of its own stops and its link, in its last message
 	slowSince [gate.Healthy]coflow.Time // by health, since when all RTTs have been over its limit, or 0
 	until     [gate.Healthy]coflow.Time // by health, until when the peer has no better
+
+	shared bool // its link or ours carries outside traffic
 
 	expired  coflow.Bytes // credit that it has neither used nor returned in time
 	withheld bool         // some of its flows have been passed over for that
@@ -67,13 +69,13 @@ func (q *queueDelay) update(delay time.Duration) {
 
 // portWindow is how much of a window a class may use. A host that is slower than its ports would fill queues in which
 // nothing has priority, so the window shrinks by the queue that it causes, down to one frame. Small coflows bear a far
-// longer queue than large ones do, and overdue bytes any.
+// longer queue than large ones do, and overdue bytes any. On a shared link the queue is not ours to drain.
 func (h *Host) portWindow(side coflow.Side, class gate.Class, window time.Duration) time.Duration {
 	tolerated := urgentQueue
-	switch class {
-	case gate.OverdueClass, gate.FaultyClass:
+	switch {
+	case class < gate.TopClass || h.outside.shared():
 		return window
-	case gate.BulkClass:
+	case class == gate.BulkClass:
 		tolerated = bulkQueue
 	}
 	excess := h.queues[side].median - tolerated - h.gates[side].Stretch()
@@ -84,11 +86,13 @@ func (h *Host) portWindow(side coflow.Side, class gate.Class, window time.Durati
 func (p *peer) hear(now coflow.Time, m *wire.Message, queue *queueDelay) {
 	clock := wire.StampAt(now)
 	p.heardAt, p.awaitedAt = now, 0
-	p.admits = m.Flags & (wire.Noisy | wire.Fitful)
+	p.admits = m.Flags & (wire.Noisy | wire.Fitful | wire.Shared)
 	p.skew, p.echoing = m.Clock-clock, m.Clock != 0
 	if sample := clock.Since(m.Echo); m.Echo != 0 && sample > 0 {
 		p.rtt.update(now, sample)
-		queue.update(sample - p.rtt.base())
+		if p.admits&wire.Shared == 0 { // Otherwise the queue is most likely on the peer's link.
+			queue.update(sample - p.rtt.base())
+		}
 		p.judge(now, sample, gate.Suspect, promisedRTT)
 		p.judge(now, sample, gate.Faulty, promisedRTT+rttTolerance)
 	}
@@ -123,6 +127,10 @@ func (p *peer) health(now coflow.Time) gate.Health {
 // transmit is the way out for all of a host's messages.
 func (h *Host) transmit(now coflow.Time, to coflow.Host, p *peer, m *wire.Message, out *Outbound) {
 	m.Flags |= h.stops.admission(now)
+	if h.outside.shared() {
+		m.Flags |= wire.Shared
+	}
+	p.shared = (m.Flags|p.admits)&wire.Shared != 0
 	m.Clock = wire.StampAt(now)
 	if p.echoing && now-p.heardAt < excused/4 { // The clocks' drift would spoil an older reading.
 		m.Echo = m.Clock + p.skew

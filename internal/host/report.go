@@ -92,7 +92,7 @@ func (h *Host) report(now coflow.Time) {
 		})
 	}
 	for side, g := range h.gates {
-		r.Ports[side] = wire.PortTotals{Granted: g.Granted, Moved: h.moved[side]}
+		r.Ports[side] = wire.PortTotals{Granted: g.Granted, Moved: h.moved[side], Outside: h.outside.rates[side]}
 	}
 	if now-h.sharedAt >= sharePeriod {
 		r.Shares, h.sharedAt = slices.Clone(h.shares), now

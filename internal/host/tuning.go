@@ -25,6 +25,8 @@ const (
 	// Round trips may queue for this long before a port's window shrinks for large coflows, and for small ones.
 	bulkQueue   = 3 * time.Millisecond
 	urgentQueue = 25 * time.Millisecond
+	// Other traffic of less than this part of a link is taken for headers and acknowledgements.
+	negligibleOutside = 0.15
 	// A new coflow's credit recalls that of coflows in this queue and below, whose bytes would get in its way.
 	recallFrom = 6
 	// A sender returns credit that it has not been able to use for this long.

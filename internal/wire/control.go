@@ -66,7 +66,10 @@ const (
 )
 
 // PortTotals count everything that has passed a gate.
-type PortTotals struct{ Granted, Moved coflow.Bytes }
+type PortTotals struct {
+	Granted, Moved coflow.Bytes
+	Outside        coflow.Rate // what the link now carries besides, if that is much
+}
 
 // A Share sets what a tenant has received on the host's ingress port beside what the slice entitled it to.
 type Share struct {

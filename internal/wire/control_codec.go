@@ -75,6 +75,7 @@ func (a *Acked) walk(f *fields) {
 func (t *PortTotals) walk(f *fields) {
 	integer(f, 1, &t.Granted)
 	integer(f, 2, &t.Moved)
+	double(f, 3, &t.Outside)
 }
 
 func (s *Share) walk(f *fields) {

@@ -63,6 +63,7 @@ const (
 	Resting                    // from the receiver: its reader has room, and is not reading. The Ack that first says so has its unread Bytes.
 	Probe                      // on Credit: a few bytes that go before all else, so that their coflow makes progress
 	Recall                     // on Ack: the receiver wants the flow's unused credit back, to make way for a small coflow
+	Shared                     // its author's link also carries traffic that no agent schedules
 	Noisy                      // its author has lately been stopped for a moment, as healthy machines are too
 	Fitful                     // its author has lately lost much time to stops, as under a quota of processor time
 )

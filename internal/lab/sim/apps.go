@@ -83,6 +83,11 @@ func (m *machine) react() bool {
 	return again
 }
 
+// buffer is how much a stream's buffers hold. Like an agent's, they grow on a long path.
+func (m *machine) buffer() coflow.Bytes {
+	return m.Workload.Link.Over(max(buffered, buffered/2+m.RoundTrip))
+}
+
 func (m *machine) later(do func()) { m.reactions = append(m.reactions, do) }
 
 // doomed reports whether the workload has this attempt aborted, and the next opened on the same host.
@@ -156,7 +161,7 @@ func (m *machine) write(s *source, upTo coflow.Bytes) {
 
 func (m *machine) supply(s *source) {
 	if s.out != nil && !s.over {
-		s.supplied = min(s.written, s.sent+m.Workload.Link.Over(buffered))
+		s.supplied = min(s.written, s.sent+m.buffer())
 		s.out.HasMore(s.supplied < s.written)
 		m.core.Supply(m.local, s.out, s.supplied, s.supplied == s.size && !s.doomed)
 	}
@@ -169,7 +174,7 @@ func (m *machine) sent(s *source, upTo coflow.Bytes) {
 	}
 	if out := s.out; s.doomed && upTo == s.size {
 		m.later(func() { m.core.AbortSend(m.local, out, "the task failed") })
-	} else if s.supplied < s.written && s.supplied-upTo < m.Workload.Link.Over(buffered*3/4) {
+	} else if s.supplied < s.written && s.supplied-upTo < m.buffer()*3/4 {
 		m.hungry = append(m.hungry, s)
 	}
 }

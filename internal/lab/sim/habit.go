@@ -127,7 +127,7 @@ func (m *machine) wakeReader(s *sink) {
 // readLimit is the offset up to which a reader has room. One with a habit has what the real client gives on a slow port,
 // which lasts a resting reader for seconds, and so hides its rest from an agent that only watches the room.
 func (m *machine) readLimit(s *sink) coflow.Bytes {
-	room := m.Workload.Link.Over(buffered)
+	room := m.buffer()
 	if s.habit != nil {
 		room = max(room, min(1<<20, 256<<10+2*s.taken))
 	}

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/host"
 )
 
 const (
@@ -22,6 +23,7 @@ const (
 type outsider struct {
 	window    float64       // in packets
 	acks      []coflow.Time // when its sender will hear of each packet in flight, in order
+	packets   int           // carried so far
 	recovered coflow.Time   // losses until then belong to the one that it has already answered
 }
 
@@ -39,6 +41,7 @@ func (o *outsider) advance(now, free coflow.Time, roundTrip time.Duration) coflo
 		for len(o.acks) < int(o.window) {
 			if free-at < outsideQueue {
 				free = max(free, at) + outsidePacket
+				o.packets++
 			} else if at >= o.recovered {
 				o.window = max(o.window*outsideDecrease, 2)
 				o.recovered = free + roundTrip
@@ -47,4 +50,15 @@ func (o *outsider) advance(now, free coflow.Time, roundTrip time.Duration) coflo
 		}
 	}
 	return free
+}
+
+// watchLink gives the core its link's counters from now on, as an agent does.
+func (m *machine) watchLink() {
+	m.ingressFree = m.outsider.advance(m.now, m.ingressFree, m.RoundTrip)
+	if m.running() {
+		link := m.core.Stats(m.local).Moved
+		link[coflow.Ingress] += m.Workload.Link.Over(time.Duration(m.outsider.packets) * outsidePacket)
+		m.core.LinkCarried(m.local, link)
+	}
+	m.after(host.LinkSamplePeriod, m.watchLink)
 }

@@ -217,6 +217,7 @@ func (s *simulation) newMachine(id coflow.Host) *machine {
 	m.deadReaders = map[coflow.FlowKey]bool{}
 	if slices.Contains(s.Outside, id) {
 		m.outsider = newOutsider()
+		m.agenda.add(0, m.watchLink)
 	}
 	if m.wake = coflow.Never; id%10 == 0 {
 		m.processor.rate = 2 * s.Workload.Link * coflow.Rate(s.SlowHosts)
