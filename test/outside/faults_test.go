@@ -90,10 +90,13 @@ var strains = map[string]harm{
 	"kill-again":   {stopsData | restarts, keepKilling},
 	"pinch-agent":  {stopsData, starve(25*time.Millisecond, 75*time.Millisecond)},
 	"choke-agent":  {stopsData, starve(8*time.Millisecond, 2*time.Millisecond)},
-	"nudge-agent":  {stopsData, starve(30*time.Millisecond, 770*time.Millisecond)},
+	"nudge-agent":  {0, starve(30*time.Millisecond, 770*time.Millisecond)},
 	"noisy-host":   {0, preempt(20*time.Millisecond, 180*time.Millisecond)},
 	"hogged-host":  {stopsData, preempt(25*time.Millisecond, 75*time.Millisecond)},
 }
+
+// excuse does nothing, and has the brief stops beside it count as a fault.
+var excuse = harm{stopsData, func(target) func() { return func() {} }}
 
 // starve keeps pausing the agent by signal.
 func starve(stops, runs time.Duration) func(target) func() {
@@ -160,6 +163,9 @@ func (c *cluster) play(r *record, rounds []round, random *rand.Rand) {
 			if !ok {
 				if h, ok = harmsToHosts[name]; !ok {
 					h = strains[name]
+				}
+				if name == "excuse" {
+					h = excuse
 				}
 				f.host = x.host.name
 			}

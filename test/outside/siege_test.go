@@ -88,7 +88,7 @@ var sieges = map[string]siege{
 	"far-floor":         {coflowsOf(fromOne(2 * wide)), after("delay-300ms cut-leases", "h0")},
 	"far-thousands":     {shuffleOf(fromOne(3000), oneReads), after("delay-300ms", "h1")},
 	"pinched":           {coflowsOf(append(fanIn(wide), fanOut(wide)...)), after("pinch-agent", "h1")},
-	"nudged":            {shuffleOf(append(fanIn(wide), fanOut(wide)...), steady), after("nudge-agent", "h1")},
+	"nudged":            {shuffleOf(append(fanIn(wide), fanOut(wide)...), steady), after("nudge-agent excuse", "h1")},
 	"tunnels":           {tunnels(steady), peace},
 	"tunnels-resting":   {tunnels(oneReads), peace},
 }

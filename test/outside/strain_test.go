@@ -62,12 +62,23 @@ func TestSlowHosts(t *testing.T) {
 	}
 	for name := range strains {
 		for _, host := range []string{"h0", "h1"} {
-			t.Run(name+","+host, func(t *testing.T) {
-				if name == "noisy-host" || name == "hogged-host" {
-					needRealTime(t)
-				}
-				strained(t, capacity, []round{{[]string{name}, 40 * time.Second, host}, {[]string{"kill-all", name}, 40 * time.Second, host}}, (*load).start)
-			})
+			run := func(title, leased, atFloor string) {
+				t.Run(title+","+host, func(t *testing.T) {
+					if name == "noisy-host" || name == "hogged-host" {
+						needRealTime(t)
+					}
+					rounds := []round{{strings.Fields(leased), 40 * time.Second, host}, {strings.Fields("kill-all " + atFloor), 40 * time.Second, host}}
+					strained(t, capacity, rounds, (*load).start)
+				})
+			}
+			run(name, name, name)
+			// No one can tell brief stops that are a fault from those that are noise, so the promise must hold either
+			// way. Only at the floor with a slice of over 22% is there no room for both, and there they are noise.
+			if brief := name == "nudge-agent" || name == "noisy-host"; brief && *slice <= 0.22 {
+				run(name+",excused", name+" excuse", name+" excuse")
+			} else if brief {
+				run(name+",excused", name+" excuse", name)
+			}
 		}
 	}
 }

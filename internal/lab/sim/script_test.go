@@ -150,8 +150,12 @@ var harms = map[string]func(blow){
 	"jolt-agent":   pauses(200*ms, 350*ms),
 	"pinch-agent":  pauses(25*ms, 75*ms),
 	"choke-agent":  pauses(8*ms, 2*ms),
-	"nudge-agent":  pauses(30*ms, 770*ms),
-	"noisy-host":   func(b blow) { b.preempt(20*ms, 180*ms) },
+	"nudge-agent":  func(b blow) { b.pause(30*ms, 770*ms) },
+	"excuse": func(b blow) { // the brief stops beside it count as a fault
+		b.to += 30 * ms
+		b.note(record.AgentPaused)
+	},
+	"noisy-host": func(b blow) { b.preempt(20*ms, 180*ms) },
 	"hogged-host": func(b blow) {
 		b.note(record.AgentPaused)
 		b.preempt(25*ms, 75*ms)
@@ -219,12 +223,17 @@ func delay(roundTrip time.Duration) func(blow) {
 // pauses keeps stopping an agent as an injected fault.
 func pauses(stops, runs time.Duration) func(blow) {
 	return func(b blow) {
-		for at := b.from; at < b.to; at += stops + runs {
-			b.host.agenda.add(at, func() { b.host.suffer(fault.Fault{Kind: fault.PauseAgent}, 1) })
-			b.host.agenda.add(at+stops, func() { b.host.suffer(fault.Fault{Kind: fault.PauseAgent}, -1) })
-		}
+		b.pause(stops, runs)
 		b.to += stops
 		b.note(record.AgentPaused)
+	}
+}
+
+// pause keeps stopping an agent by signal.
+func (b blow) pause(stops, runs time.Duration) {
+	for at := b.from; at < b.to; at += stops + runs {
+		b.host.agenda.add(at, func() { b.host.suffer(fault.Fault{Kind: fault.PauseAgent}, 1) })
+		b.host.agenda.add(at+stops, func() { b.host.suffer(fault.Fault{Kind: fault.PauseAgent}, -1) })
 	}
 }
 

@@ -81,7 +81,7 @@ var sieges = map[string]struct {
 	"far-floor":         {coflowEach(fromOne(2 * wide)), lasting("delay-300ms cut-leases", 0)},
 	"far-thousands":     {oneCoflow(lastReads, fromOne(3000)), lasting("delay-300ms", 1)},
 	"pinched":           {coflowEach(fanIn(wide), fanOut(wide)), lasting("pinch-agent", 1)},
-	"nudged":            {oneCoflow(steadily, fanIn(wide), fanOut(wide)), lasting("nudge-agent", 1)},
+	"nudged":            {oneCoflow(steadily, fanIn(wide), fanOut(wide)), lasting("nudge-agent excuse", 1)},
 	"tunnels":           {tunnels(steadily), peace},
 	"tunnels-resting":   {tunnels(lastReads), peace},
 }

@@ -23,10 +23,20 @@ func TestSlowHosts(t *testing.T) {
 		"pinch-agent", "choke-agent", "nudge-agent", "noisy-host", "hogged-host",
 	} {
 		for host := range coflow.Host(2) {
-			t.Run(fmt.Sprintf("%s,h%d", strain, host), func(t *testing.T) {
-				rounds := []round{{strain, 40 * time.Second, host}, {"kill-all " + strain, 40 * time.Second, host}}
-				perform(t, stage{6, 100 * coflow.Mbps, strainWeights, rounds}, mixedLoad)
-			})
+			run := func(name, leased, atFloor string) {
+				t.Run(fmt.Sprintf("%s,h%d", name, host), func(t *testing.T) {
+					rounds := []round{{leased, 40 * time.Second, host}, {"kill-all " + atFloor, 40 * time.Second, host}}
+					perform(t, stage{6, 100 * coflow.Mbps, strainWeights, rounds}, mixedLoad)
+				})
+			}
+			run(strain, strain, strain)
+			// No one can tell brief stops that are a fault from those that are noise, so the promise must hold either
+			// way. Only at the floor with a slice of over 22% is there no room for both, and there they are noise.
+			if brief := strain == "nudge-agent" || strain == "noisy-host"; brief && *scriptSlice <= 0.22 {
+				run(strain+",excused", strain+" excuse", strain+" excuse")
+			} else if brief {
+				run(strain+",excused", strain+" excuse", strain)
+			}
 		}
 	}
 }
