@@ -219,5 +219,10 @@ func (g *Gate) rerank(c *Coflow) {
 
 func (g *Gate) requeue(f *Flow, need Need) {
 	e, rank := &f.entries[need], f.rank
+	if g.side == coflow.Egress && need == NeedGrant && !g.Urgent(f) && !f.standing.Reserved {
+		// A large coflow's rank has had its say when the flow asked. Its credit is used in order of arrival, because the
+		// receiver has set its port aside, and credit that goes back still counts against the limit there.
+		rank = policy.Rank{Level: rank.Level, Turn: e.since}
+	}
 	g.waiting[need].set(e, rank, e.waits && !f.paused)
 }

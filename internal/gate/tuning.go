@@ -16,6 +16,8 @@ const (
 	// On a slow port a frame grows towards worthWaking, since an agent that wakes for a few kilobytes spends its time on
 	// waking. It grows to twice minFrameTime for a small coflow, and to five times for a large one.
 	worthWaking = 32 * coflow.KB
+	// A flow keeps its turn among its coflow's flows for so many frames, since each change of turn costs a message.
+	framesPerTurn = 8
 	// The token bucket makes up for this much idle time. All that it lets through early queues on the wire in front of
 	// small coflows, so it is deeper than minDepth only while timers are late.
 	minDepth = 150 * time.Microsecond

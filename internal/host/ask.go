@@ -177,7 +177,7 @@ func (h *Host) send(now coflow.Time, out *Outbound, n coflow.Bytes) {
 	}
 	h.placeOutbound(now, out)
 	// The frame has made room for another ask. If its own flow gets that, the ask travels with it.
-	if h.gates[coflow.Egress].KeepsTurn(&out.gated) {
+	if h.gates[coflow.Egress].KeepsTurn(&out.gated) && h.hasRoom(&out.gated) {
 		h.askFrame(now, out)
 	}
 	h.ask(now)

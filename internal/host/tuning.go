@@ -20,7 +20,7 @@ const (
 	// A receiver takes it that the sender has, once an ask has waited there for this long.
 	staleAsk = 1500 * time.Microsecond
 	// A receiver has this much credit out. Small coflows may have urgentCredit more, so that idle credit never shuts them out.
-	creditWindow = 2500 * time.Microsecond
+	creditWindow = 4 * time.Millisecond
 	urgentCredit = time.Millisecond
 	// Round trips may queue for this long before a port's window shrinks for large coflows, and for small ones.
 	bulkQueue   = 3 * time.Millisecond
@@ -30,7 +30,7 @@ const (
 	// A new coflow's credit recalls that of coflows in this queue and below, whose bytes would get in its way.
 	recallFrom = 6
 	// A sender returns credit that it has not been able to use for this long.
-	creditHold = 4 * time.Millisecond
+	creditHold = 8 * time.Millisecond
 	// A receiver stops counting credit that is this late, so that a dead or paused sender cannot pin its port.
 	creditTTL = 20 * time.Millisecond
 )
