@@ -80,6 +80,7 @@ on 16 hosts at 10 Mbps and a quieter machine, the worst shortfall of a share fel
 
 **A coflow stalled for 1.01 s across a restart,** in 2 seeds of 150 on the rewritten gates. A fault only stops a stall's clock, and the receiver began its wait for a probe afresh. Part of that was the simulator's
 doing, whose agents waited out their catching up even when a leader answered. A real agent does so with no leader and a silent peer, so a coflow whose flow opens again is now probed at the next review.
+So is a retry, which showed the same sum in one more seed. A later wave that opens at a new receiver during such a fault could still do so.
 
 **An exit may still drain when its coflow completes,** in 4 seeds of 900. Its entrance's agent had restarted, and so vouched for nothing being open, while the exit was unheard. The tunnel was broken by then, and its
 program had seen the reset. To wait for every host after such a restart would let one dead bystander hold the coflow, so we left it, and [say so](../docs/guarantees.md#complete_after_ack).

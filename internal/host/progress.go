@@ -17,7 +17,7 @@ type readership struct {
 	questionedAt  coflow.Time // when the reader was asked, or 0 if it has answered
 	questionedFor coflow.Time // when the last of the bytes that it was asked about had arrived
 	probing       bool        // a probe has yet to arrive
-	reopened      bool        // after a fault, and no byte has arrived since
+	reopened      bool        // after a fault or as a retry, and no byte has arrived since
 }
 
 // progress is what a receiver knows of a coflow's.

@@ -67,3 +67,13 @@ func TestAStarvedCoflowIsProbedAtOnceAfterItsLinkHasBroken(t *testing.T) {
 		t.Errorf("150 ms after its sender was back, the coflow had been still for %v", still)
 	}
 }
+
+func TestARetryIsProbedAtOnce(t *testing.T) {
+	s := newFanOut(t, coflow.Ingress, 1)
+	s.tenant, s.weight = 0, 1e-6
+	retry := s.between(coflow.Ingress, coflow.FlowKey{Coflow: 4, Attempt: 1}, 2)
+	s.run(150 * time.Millisecond)
+	if retry.offset == 0 {
+		t.Error("it had no byte within 150 ms, though its coflow may have been still for long before")
+	}
+}

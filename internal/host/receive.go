@@ -262,7 +262,7 @@ func (h *Host) hearOpen(now coflow.Time, peer coflow.Host, in *Inbound, m *wire.
 	if in == nil {
 		in = h.newInbound(u, m.Key)
 	}
-	in.reopened = in.opened || in.offset > 0 || m.Flags&wire.Attended != 0
+	in.reopened = in.opened || m.Key.Attempt > 0 || in.offset > 0 || m.Flags&wire.Attended != 0
 	if !in.opened {
 		h.opened(now, u, coflow.Ingress)
 	}
