@@ -39,8 +39,8 @@ type trial struct {
 func (c Comparison) RunIdle(ctx context.Context, progress io.Writer) (costs []Cost, err error) {
 	executors := c.SortExecutors * c.Workers
 	trials := []trial{
-		{Job{"query", 100 * executors, executors}, 50},
-		{Job{"joins", 20_000, executors}, 12},
+		{Job{"query", 100 * executors, executors}, 40},
+		{Job{"joins", 20_000, executors}, 8},
 		{Job{"large_sort", int(c.SortBytes / coflow.KB), executors}, 3},
 	}
 	all := make([][2][]float64, len(trials))
