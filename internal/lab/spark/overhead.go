@@ -6,6 +6,8 @@ import (
 	"io"
 	"strconv"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/lab/report"
 )
@@ -46,12 +48,11 @@ func (c Comparison) RunIdle(ctx context.Context, progress io.Writer) (costs []Co
 	all := make([][2][]float64, len(trials))
 	err = c.onCluster(ctx, func(s *Standalone) error {
 		for round := range c.Rounds {
-			seconds, err := c.idleRound(ctx, s, trials)
+			seconds, err := c.idleRound(ctx, s, trials, func(cost Cost) { fmt.Fprintf(progress, "round %d, %v\n", round+1, cost) })
 			if err != nil {
 				return err
 			}
-			for i, t := range trials {
-				fmt.Fprintf(progress, "round %d, %v\n", round+1, costOf(t.job, seconds[i]))
+			for i := range trials {
 				for side := range all[i] {
 					all[i][side] = append(all[i][side], seconds[i][side]...)
 				}
@@ -70,19 +71,28 @@ func costOf(job Job, seconds [2][]float64) Cost {
 }
 
 // idleRound returns each trial's times, for the stock side and then the scheduled one.
-func (c Comparison) idleRound(ctx context.Context, s *Standalone, trials []trial) ([][2][]float64, error) {
+func (c Comparison) idleRound(ctx context.Context, s *Standalone, trials []trial, tell func(Cost)) ([][2][]float64, error) {
 	before, err := s.Tunnelled(ctx)
 	if err != nil {
 		return nil, err
 	}
 	conf := Conf{"spark.sql.shuffle.partitions": strconv.Itoa(2 * c.SortExecutors * c.Workers)}
 	var apps [2]*App
-	for side, name := range []string{"stock", "scheduled"} {
-		if apps[side], err = s.Submit(ctx, name, c.SortExecutors, conf); err != nil {
-			return nil, err
+	var starts errgroup.Group
+	for side, conf := range []Conf{conf, conf.with(s.Plugin(Askers))} {
+		starts.Go(func() (err error) {
+			apps[side], err = s.Submit(ctx, fmt.Sprint("side", side), c.SortExecutors, conf)
+			return err
+		})
+	}
+	err = starts.Wait()
+	for _, app := range apps {
+		if app != nil {
+			defer app.Close()
 		}
-		defer apps[side].Close()
-		conf = conf.with(s.Plugin(Askers))
+	}
+	if err != nil {
+		return nil, err
 	}
 	seconds := make([][2][]float64, len(trials))
 	for i, t := range trials {
@@ -100,6 +110,7 @@ func (c Comparison) idleRound(ctx context.Context, s *Standalone, trials []trial
 				return nil, fmt.Errorf("%s gave %s with the plugin, and %s without", t.job.Name, results[1].Value, results[0].Value)
 			}
 		}
+		tell(costOf(t.job, seconds[i]))
 	}
 	return seconds, c.count(ctx, s, &Turn{Scheduled: true}, before, apps[1])
 }
