@@ -29,7 +29,7 @@ code existed, with an ideal fluid model and small prototypes.
 - [What a slow host's queue is made of](gathering-messages.md)
 - [Who is at fault?](who-is-at-fault.md)
 - [Filling a fast port](filling-a-fast-port.md), [lending memory](lending-memory.md), and [a thousand streams](a-thousand-streams.md)
-- [Tunnels](tunnels.md), and [getting between Spark and the network](spark-plugin.md)
+- [Tunnels](tunnels.md), [getting between Spark and the network](spark-plugin.md), and [connections that outlive their stages](warm-connections.md)
 - [Scheduling a program's own connection](in-place.md), and [one that nobody claims](no-way-around.md)
 - [What completes or fails a coflow](evidence.md)
 
