@@ -67,7 +67,7 @@ on 2,000 connections in all and at most 102 threads. We could not start 2,000 ag
 The aim was 5%, and these do not show it. An attempt on a quiet machine gave no figure, as we had set its time limit too short.
 
 **What did not help.** A tunnel copied each byte once more than it had to, which was 13% of the sending agent's profile. Reading straight into shared memory gave
-20.9 to 21.6 Gbps against 21.1 to 21.3, on the same 4.4 and 3.9 cores (a quiet machine, 8 connections, six runs each). We took it out again. The aim of 23 Gbps is missed.
+20.9 to 21.6 Gbps against 21.1 to 21.3, on the same 4.4 and 3.9 cores (a quiet machine, the earlier gates, 8 connections, six runs each). We took it out again. The aim of 23 Gbps is missed.
 
 ## Not explained
 
