@@ -2,6 +2,7 @@ package issuer
 
 import (
 	"context"
+	"crypto"
 	"crypto/tls"
 	"crypto/x509"
 	"encoding/json"
@@ -28,13 +29,25 @@ var algorithms = []string{oidc.RS256, oidc.RS384, oidc.RS512, oidc.ES256, oidc.E
 
 // Check reports whether an issuer's keys can be had.
 func Check(ctx context.Context, i registry.Issuer) error {
-	_, err := verifierFor(ctx, i)
+	keys, err := publicKeys(ctx, i)
+	if err == nil && len(keys) == 0 {
+		return fmt.Errorf("issuer %s has no public key for signatures", i.Name)
+	}
 	return err
 }
 
 // verifierFor returns a verifier that never touches the network. The library's own would fetch the keys again for each
 // forged token, and would keep a withdrawn key until then.
 func verifierFor(ctx context.Context, i registry.Issuer) (*oidc.IDTokenVerifier, error) {
+	keys, err := publicKeys(ctx, i)
+	if err != nil {
+		return nil, err
+	}
+	return oidc.NewVerifier(i.URL, &oidc.StaticKeySet{PublicKeys: keys}, &oidc.Config{ClientID: i.Audience, SupportedSigningAlgs: algorithms}), nil
+}
+
+// publicKeys returns an issuer's keys for signatures. An empty set is no error: the issuer has withdrawn them all.
+func publicKeys(ctx context.Context, i registry.Issuer) ([]crypto.PublicKey, error) {
 	var set struct{ Keys []json.RawMessage }
 	var err error
 	if i.Keys != "" {
@@ -42,20 +55,20 @@ func verifierFor(ctx context.Context, i registry.Issuer) (*oidc.IDTokenVerifier,
 	} else {
 		err = fetchKeys(ctx, i, &set)
 	}
+	if err == nil && set.Keys == nil {
+		err = errors.New(`that is no JSON Web Key Set, since it has no list of "keys"`)
+	}
 	if err != nil {
 		return nil, fmt.Errorf("reading the keys of issuer %s: %w", i.Name, err)
 	}
-	var usable oidc.StaticKeySet
+	var usable []crypto.PublicKey
 	for _, text := range set.Keys {
 		var key jose.JSONWebKey
 		if key.UnmarshalJSON(text) == nil && key.IsPublic() && key.Use != "enc" { // a kind that we do not know spoils no other
-			usable.PublicKeys = append(usable.PublicKeys, key.Key)
+			usable = append(usable, key.Key)
 		}
 	}
-	if len(usable.PublicKeys) == 0 {
-		return nil, fmt.Errorf("issuer %s has no public key for signatures", i.Name)
-	}
-	return oidc.NewVerifier(i.URL, &usable, &oidc.Config{ClientID: i.Audience, SupportedSigningAlgs: algorithms}), nil
+	return usable, nil
 }
 
 func fetchKeys(ctx context.Context, i registry.Issuer, into any) error {
