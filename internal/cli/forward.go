@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -37,7 +38,7 @@ connect, and every connection is reported. If an agent restarts, open connection
 	flags := cmd.Flags()
 	flags.Uint16Var(&f.request.Listen, "listen", 0, "the local `port`; by default, any that is free")
 	flags.BoolVar(&f.request.AnyUser, "any-user", false, "let every user of this host connect, at your tenant's expense")
-	flags.StringVar(&f.name, "name", "", "the coflow's `name`")
+	flags.StringVar(&f.name, "name", "", "the coflow's `name`; forwards on several hosts should share --ticket-file instead")
 	flags.StringVar(&f.ticketFile, "ticket-file", "", "join the coflow whose ticket is in this `file`")
 	flags.StringVar(&f.api, "tunnel-api", "", "the `address` of the local agent's tunnel API, if it cannot be told from --agent")
 	fromEnvironment(flags, "tunnel-api")
@@ -87,12 +88,27 @@ func (f *forwarder) run(cmd *cobra.Command, args []string) error {
 	}
 	f.request.Ticket = cf.Ticket
 	err = f.forward(cmd)
+	if f.name != "" && !f.seal.Tunnels {
+		return err // No port was opened. An empty seal would complete the coflow under another command that has its name.
+	}
+	return cmp.Or(err, f.sealCoflow(cmd, c, cf.ID))
+}
+
+// sealCoflow accepts a seal of tunnels that another has made first, since no seal can be changed.
+func (f *forwarder) sealCoflow(cmd *cobra.Command, c *client.Client, id client.ID) error {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(cmd.Context()), 10*time.Second)
 	defer cancel()
-	if _, unsealed := c.Seal(ctx, cf.ID, f.seal); unsealed != nil && err == nil {
-		return fmt.Errorf("coflow %d is not sealed, and will expire: %w", cf.ID, unsealed)
+	_, err := c.Seal(ctx, id, f.seal)
+	if err == nil {
+		return nil
 	}
-	return err
+	if errors.Is(err, client.ErrConflict) {
+		if cf, _ := c.Get(ctx, id); cf.Tunnels {
+			fmt.Fprintf(cmd.ErrOrStderr(), "coflow %d was sealed by another command, which may not have named this host: to share a coflow among hosts, use --ticket-file\n", id)
+			return nil
+		}
+	}
+	return fmt.Errorf("sealing coflow %d: %w", id, err)
 }
 
 // forward keeps the port open until it is interrupted or the coflow closes.

@@ -23,17 +23,22 @@ import (
 	"github.com/shufflefair/shufflefair/internal/lab/cluster"
 )
 
-// forward runs the command. Interrupting it returns its coflow, once that is complete.
-func (b *testbed) forward() (address string, interrupt func() client.Coflow) {
+// forwardArgs is the command line that leads from a host to h1, under the name that all these tests use.
+func (b *testbed) forwardArgs(host string) []string {
+	return []string{
+		"forward", "h1:" + strconv.Itoa(allowedPort), "--json", "--name", "forwarded",
+		"--config", filepath.Join(b.Layout.Host(host), config.FileName), "--token-file", b.Layout.TenantToken(cluster.DefaultTenant),
+	}
+}
+
+// forward runs the command on a host. Interrupting it returns its coflow, once that is complete.
+func (b *testbed) forward(host string) (address string, interrupt func() client.Coflow) {
 	ctx, cancel := context.WithCancel(b.ctx)
 	out, stdout := io.Pipe()
 	exit := make(chan int, 1)
 	go func() {
 		defer stdout.Close()
-		exit <- cli.Run(ctx, []string{
-			"forward", "h1:" + strconv.Itoa(allowedPort), "--json", "--name", "forwarded",
-			"--config", filepath.Join(b.Layout.Host("h0"), config.FileName), "--token-file", b.Layout.TenantToken(cluster.DefaultTenant),
-		}, nil, stdout, os.Stderr)
+		exit <- cli.Run(ctx, b.forwardArgs(host), nil, stdout, os.Stderr)
 	}()
 	var opened struct{ Address string }
 	if err := json.NewDecoder(out).Decode(&opened); err != nil {
@@ -43,10 +48,32 @@ func (b *testbed) forward() (address string, interrupt func() client.Coflow) {
 	b.Cleanup(cancel)
 	return opened.Address, func() client.Coflow {
 		if cancel(); <-exit != 0 {
-			b.Error("forward failed")
+			b.Error("forward failed on", host)
 		}
 		return must(b.job.Wait(b.ctx, must(b.job.Find(b.ctx, "", "forwarded")).ID))
 	}
+}
+
+func TestForwardsOnTwoHostsShareAName(t *testing.T) {
+	b := newTestbed(t)
+	_, interruptFirst := b.forward("h0")
+	_, interruptSecond := b.forward("h1")
+	if first, second := interruptFirst(), interruptSecond(); first.ID != second.ID {
+		t.Errorf("they had the coflows %d and %d", first.ID, second.ID)
+	}
+}
+
+func TestAForwardThatCannotStartLeavesANamedCoflowOpen(t *testing.T) {
+	b := newTestbed(t)
+	address, interrupt := b.forward("h0")
+	_, taken, _ := net.SplitHostPort(address)
+	if cli.Run(b.ctx, append(b.forwardArgs("h0"), "--listen", taken), nil, io.Discard, io.Discard) == 0 {
+		t.Error("it opened a port that was taken")
+	}
+	if cf := must(b.job.Find(b.ctx, "", "forwarded")); cf.Sealed {
+		t.Fatalf("the coflow is sealed and %v, though another forward still serves it", cf.State)
+	}
+	interrupt()
 }
 
 func TestCurl(t *testing.T) {
@@ -59,7 +86,7 @@ func TestCurl(t *testing.T) {
 			b.restart(0)
 		}
 	}))
-	address, interrupt := b.forward()
+	address, interrupt := b.forward("h0")
 	// In HTTP/1.0 only the connection's end marks the body's, so curl would take a clean cut for success.
 	curl := func(path string) ([]byte, error) {
 		return exec.CommandContext(b.ctx, "curl", "--silent", "--noproxy", "*", "--http1.0", "http://"+address+path).Output()
@@ -90,7 +117,7 @@ func TestIperf3(t *testing.T) {
 	}
 	defer server.Wait()
 	defer server.Process.Kill()
-	address, interrupt := b.forward()
+	address, interrupt := b.forward("h0")
 	host, port, _ := net.SplitHostPort(address)
 
 	var received int64
