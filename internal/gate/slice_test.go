@@ -145,8 +145,8 @@ func TestAFlowIsOwedNoMoreThanItsOtherPortSays(t *testing.T) {
 	b.pair(flows[0], far)
 	theirs := 0.005 * b.terms.Capacity
 	b.pass(time.Minute)
-	if got := passed(flows...); got < theirs.Over(time.Minute) || got > (sliceMargin*theirs).Over(time.Minute)+b.bulkFrame {
-		t.Errorf("it got %d bytes, want about %d", got, theirs.Over(time.Minute))
+	if got := passed(flows...); got < theirs.Over(time.Minute) || got > (sliceMargin*theirs).Over(time.Minute)+b.bulkFrame || len(b.told) > 30 {
+		t.Errorf("it got %d bytes in %d payments, want about %d in a few", got, len(b.told), theirs.Over(time.Minute))
 	}
 }
 

@@ -167,10 +167,9 @@ func TestALongPathIsToldFromAQueueThatComesAndGoes(t *testing.T) {
 }
 
 func TestRoutineDelaysAreNoStops(t *testing.T) {
-	const late = pulse / 2
 	var s stops
-	for now := time.Duration(0); now < 10*time.Second; now += pulse + late {
-		s.ran(now, late)
+	for now := time.Duration(0); now < 10*time.Second; now += pulse + routineDelay {
+		s.ran(now, routineDelay)
 		if admits := s.admission(now); admits != 0 {
 			t.Fatalf("at %v it admits %b", now, admits)
 		}
@@ -182,21 +181,21 @@ func TestAHostShrinksItsWindowOnlyWhileItsOwnMessagesAreLate(t *testing.T) {
 	for name, c := range map[string]struct {
 		host         int
 		away, length time.Duration
-		shrinks      bool
+		window       time.Duration
 	}{
-		"it is slow":          {0, late, time.Second, true},
-		"it is very slow":     {0, 6 * late, time.Second, true},
-		"one of its peers is": {2, late, time.Second, false},
+		"it is slow":          {0, late, time.Second, 0},
+		"it is very slow":     {0, 6 * late, time.Second, 0},
+		"one of its peers is": {2, late, time.Second, creditWindow},
 	} {
 		s := giants(t, 4)
-		shrunk := func() bool { return s.hosts[0].portWindow(coflow.Ingress, gate.BulkClass, creditWindow) < creditWindow }
+		window := func() time.Duration { return s.hosts[0].portWindow(coflow.Ingress, gate.BulkClass, creditWindow) }
 		s.hosts[c.host].away = c.away
 		s.run(c.length)
-		if braking := s.hosts[0].Stats(s.now).Braking; shrunk() != c.shrinks || braking > 0 != c.shrinks {
-			t.Errorf("when %s, its window has shrunk: %t, by up to %g", name, shrunk(), braking)
+		if braking := s.hosts[0].Stats(s.now).Braking; window() != c.window || braking > 0 != (c.window < creditWindow) {
+			t.Errorf("when %s, its window is %v, and has shrunk by up to %g", name, window(), braking)
 		}
 		s.hosts[c.host].away = 0
-		if s.run(time.Second); shrunk() {
+		if s.run(time.Second); window() < creditWindow {
 			t.Errorf("a second after %s, its window is still small", name)
 		}
 	}

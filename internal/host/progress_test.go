@@ -169,7 +169,7 @@ func TestAPausedPeerIsProbedOnceAndLeavesTheSliceWithinASecond(t *testing.T) {
 			return sum
 		}
 		s.hosts[2].paused = true
-		// A sender has no cause to test its peer until the tenant is behind, which the next test has.
+		// A sender has no cause to test its peer until the tenant is behind, which the next two tests have.
 		if s.run(850 * ms); side == coflow.Ingress && due() < 0.99*alone {
 			t.Errorf("%v: the healthy flows are due %g of the port", side, due()/port)
 		}
@@ -180,12 +180,38 @@ func TestAPausedPeerIsProbedOnceAndLeavesTheSliceWithinASecond(t *testing.T) {
 				probes++
 			}
 		}
-		if probes > fan {
+		if probes > fan || side == coflow.Ingress && probes == 0 {
 			t.Errorf("%v: %d flows were probed %d times", side, fan, probes)
 		}
 		s.hosts[2].paused = false
 		if s.run(2 * time.Second); s.stall(s.flows...) > 450*ms || h.peer(2).health(s.now) != gate.Healthy || side == coflow.Ingress && due() > fillers*alone/fan {
 			t.Errorf("%v: once the peer is back its coflow is still for %v, and the giant's flows are due %g", side, s.stall(s.flows...), due()/port)
+		}
+	}
+}
+
+// Until the fault is noticed, the tenant's share is spread over flows that cannot take it.
+func TestATenantsShareMovesFromAPausedPeerToItsHealthyFlow(t *testing.T) {
+	for _, side := range sides {
+		for phase := 0 * ms; phase < 700*ms; phase += 110 * ms {
+			s := newSqueezed(t, 3, side)
+			healthy := s.between(side, first, 1)
+			for id := range coflow.FlowID(fan) {
+				s.between(side, coflow.FlowKey{Coflow: 2, Flow: id}, 2)
+			}
+			s.run(2*time.Second + phase)
+			s.hosts[2].paused = true
+			s.wantWholeSlice(side, healthy)
+		}
+	}
+}
+
+// wantWholeSlice checks that a flow has the slice to itself from now on, give or take less than the promise forgives.
+func (s *stage) wantWholeSlice(side coflow.Side, out *Outbound) {
+	s.t.Helper()
+	for from, before := s.now, out.offset; s.now < from+3*time.Second; s.run(ms) {
+		if short := s.now - from - (0.1 * port).Time(out.offset-before); short > 900*ms {
+			s.t.Fatalf("%v: %v after the fault at %v it is %v of its share short", side, s.now-from, from, short)
 		}
 	}
 }
@@ -202,11 +228,7 @@ func TestATenantIsPaidForTheTimeThatAFaultWentUnnoticed(t *testing.T) {
 			}
 			s.run(2*time.Second + phase)
 			s.hosts[2].paused = true
-			for from, before := s.now, healthy.offset; s.now < from+3*time.Second; s.run(ms) {
-				if short := s.now - from - (0.1 * port).Time(healthy.offset-before); short > 900*ms {
-					t.Fatalf("%v, phase %v: %v after the fault it is %v of its share short", side, phase, s.now-from, short)
-				}
-			}
+			s.wantWholeSlice(side, healthy)
 		}
 	}
 }

@@ -117,7 +117,7 @@ func TestAReaderThatReportsNoReadsEarnsNoMoreProbes(t *testing.T) {
 		if s.run(3 * time.Second); s.stall(s.flows...) < 2*time.Second {
 			t.Errorf("%v: its coflow moved %v ago", side, s.stall(s.flows...))
 		}
-		if stall := s.hosts[s.flows[0].Peer].Stats(s.now).Stall; stall <= stillness || stall >= time.Second {
+		if stall := s.hosts[s.flows[0].Peer].Stats(s.now).Stall; stall <= stillness || stall > 800*ms {
 			t.Errorf("%v: a first probe went unread, and the longest stall is shown as %v", side, stall)
 		}
 	}

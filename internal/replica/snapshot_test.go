@@ -2,19 +2,35 @@ package replica
 
 import (
 	"context"
+	"fmt"
+	"strings"
 	"testing"
 	"time"
 )
 
 func TestSnapshotReplacesALongerLog(t *testing.T) {
 	withLeader(t, 3, func(c *cluster, deposed *node, others []*node) {
+		shared := deposed.Status().Last.Index
 		c.part(deposed, others...)
 		for range 50 {
 			go deposed.Propose(context.Background(), []byte("never committed"))
 		}
 		time.Sleep(time.Second)
-		c.fill()
+		for i := range 30 { // Entries this large make a snapshot while they are still few.
+			c.put(fmt.Sprint(i, strings.Repeat(" filler", 2000)))
+		}
+		for _, n := range others { // A restart drops the entries that a snapshot covers.
+			time.Sleep(time.Second)
+			n.Leave(c.Context())
+			c.stop(n)
+			c.start(n)
+			c.within(time.Second, "a leader", func() bool { return ruler(others...) != nil })
+		}
 		c.put("second")
+		stale, first, last := deposed.Status().Last.Index, c.leader().firstIndex(), c.leader().Status().Last.Index
+		if first <= shared+2 || last >= stale {
+			c.Fatalf("the deposed log ends at %d, and the leader's runs from %d to %d", stale, first, last)
+		}
 		want := append(c.leader().state.all(), "third")
 		c.heal()
 		time.Sleep(2 * time.Second)

@@ -125,7 +125,7 @@ func TestCompleteAfterAck(t *testing.T) {
 			j.call(40*ms, record.Call{Op: record.Wait, Coflow: j.id, End: 20 * sec, Result: record.Unanswered})
 		})},
 		plant{"abandoned and never ends", "still not ended", whole(func(j *job) { j.get(15*sec, coflow.Active, 200) })},
-		plant{"its host never returns, and it never ends", "still not ended", pair(func(j *job, _ *stream) {
+		plant{"its host never returns, and it never ends", "still not ended 13s later", pair(func(j *job, _ *stream) {
 			j.fault(record.AgentKilled, 1010*ms, coflow.Never, 3)
 			j.get(15*sec, coflow.Active, 100)
 		})},
