@@ -25,7 +25,7 @@ var layers = [][]string{
 	{"client", "internal/web", "internal/explain"},
 	{"internal/replica", "internal/uplink", "internal/shuttle", "internal/issuer", "internal/stream", "internal/config"},
 	{"internal/trust", "internal/sock", "internal/clamp", "internal/door", "internal/budget", "internal/durable", "internal/clock", "internal/version", "proto/shufflefair/v1"},
-	{"internal/survey"},
+	{"internal/survey", "internal/traffic"},
 	{"internal/registry"},
 	{"internal/host", "internal/plan", "internal/reach"},
 	{"internal/gate"},
@@ -35,7 +35,7 @@ var layers = [][]string{
 }
 
 // The cores are given time and messages and return decisions, which is what lets the simulator run the real ones.
-var cores = []string{"internal/replica/consensus", "internal/survey", "internal/registry", "internal/host", "internal/plan", "internal/reach", "internal/gate", "internal/policy", "internal/trace", "internal/coflow"}
+var cores = []string{"internal/replica/consensus", "internal/survey", "internal/traffic", "internal/registry", "internal/host", "internal/plan", "internal/reach", "internal/gate", "internal/policy", "internal/trace", "internal/coflow"}
 
 var (
 	impureImports = []string{"os", "net", "syscall", "log", "sync", "context", "crypto/rand", "golang.org/x/sys"}

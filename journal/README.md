@@ -52,3 +52,4 @@ code existed, with an ideal fluid model and small prototypes.
 - [What separate machines showed](real-machines.md)
 - [What the tests found on a crowded machine](tests-on-a-crowded-machine.md)
 - [Reading it fresh](reading-it-fresh.md)
+- [Observing before enforcing](observing.md)

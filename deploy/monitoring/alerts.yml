@@ -49,7 +49,7 @@ groups:
         annotations:
           summary: 'The {{ $labels.side }} gate of {{ $labels.instance }} has granted over 105% of its capacity.'
       - alert: ShufflefairFlowsStalling
-        expr: shufflefair_longest_stall_seconds > 1
+        expr: shufflefair_longest_stall_seconds > 1 unless on (instance) shufflefair_promises_suspended == 1
         for: 3m
         labels: {severity: warning}
         annotations:

@@ -61,8 +61,9 @@ func (a *Agent) catchUp() {
 // learnSetup gives the core what the directory says of this host.
 func (a *Agent) learnSetup(now coflow.Time) {
 	d := &a.directory
-	capacity := cmp.Or(d.byNumber[a.Host()].Capacity, coflow.Rate(a.node.Self.Capacity))
-	a.core.Learn(now, host.Setup{Version: d.Version, Settings: d.Settings, Capacity: capacity})
+	self := d.byNumber[a.Host()]
+	capacity := cmp.Or(self.Capacity, coflow.Rate(a.node.Self.Capacity))
+	a.core.Learn(now, host.Setup{Version: d.Version, Settings: d.Settings.On(self.Mode), Capacity: capacity})
 }
 
 // takePeersDirectory adopts a directory that a peer has passed on, unless a leader has spoken meanwhile.

@@ -95,6 +95,9 @@ func (a *Agent) dial(l *link) {
 	switch {
 	case err != nil:
 		a.counts.DialsFailed++
+		if errors.Is(err, errIncompatible) && l.ctx.Err() == nil {
+			a.core.GiveUpOn(l.peer, err)
+		}
 		a.drop(l, err)
 	case l.ctx.Err() != nil:
 		conn.Close()
@@ -190,7 +193,10 @@ func (a *Agent) logLinkFailure(l *link, why error) {
 	case errors.Is(why, wire.ErrMalformed):
 		a.counts.BadFrames++
 		a.door.Refuse("broke a link that carried a bad frame", a.directory.byNumber[l.peer].Name, why)
-	case errors.Is(why, trust.ErrImpostor), errors.Is(why, errIncompatible):
+	case errors.Is(why, errIncompatible):
+		a.counts.PeersRefused++
+		a.door.Refuse("cannot talk to a peer of another release", a.directory.byNumber[l.peer].Name, why)
+	case errors.Is(why, trust.ErrImpostor):
 		a.counts.PeersRefused++
 		a.door.Refuse("refused a peer that is not the agent it should be", a.directory.byNumber[l.peer].Address, why)
 	default:

@@ -43,6 +43,7 @@ func Forget(dataDir string) error {
 func (a *Agent) loadState() (state, error) {
 	capacity := coflow.Rate(a.node.Self.Capacity)
 	fresh := state{Cluster: a.node.Name, Host: a.Host(), Configured: capacity, Capacity: capacity, Settings: a.node.Settings.Core()}
+	fresh.Settings.Mode = 0 // The file may say observe long after the cluster has begun to enforce.
 	text, err := os.ReadFile(a.statePath())
 	if errors.Is(err, fs.ErrNotExist) {
 		return fresh, os.MkdirAll(a.node.Paths.Data, 0o700)

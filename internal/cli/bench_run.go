@@ -32,13 +32,13 @@ type benchRun struct {
 	bed   runbench.Bed
 	seat  runbench.Seat
 
-	scale, links        float64
-	policy, faults, tcp string
-	attach, configure   bool
-	outside             []string
-	network             netns.Config
-	startAt             int64
-	cluster             *connection
+	scale, links              float64
+	policy, mode, faults, tcp string
+	attach, configure         bool
+	outside                   []string
+	network                   netns.Config
+	startAt                   int64
+	cluster                   *connection
 }
 
 func newBenchRunCommand() *cobra.Command {
@@ -61,6 +61,7 @@ Faults are what[:target]@start[+length], or the mixes random and brief. The kind
 	flags.SortFlags = false
 	flags.Float64Var(&b.scale, "scale", 1, "divide sizes and rates by this `factor`; 250 turns 25 Gbps into 100 Mbps")
 	flags.StringVar(&b.policy, "policy", "default", "default, aalo, aalo-strict, ncdrf or fair")
+	flags.StringVar(&b.mode, "mode", "enforce", "or observe, in which the cluster that this starts holds nothing back")
 	flags.Float64Var(&b.trial.Settings.Slice, "slice", b.trial.Settings.Slice, "the `part` of every port that is reserved")
 	flags.StringVar(&b.faults, "faults", "", "a `list` such as kill-leader@13s+2s,pause-agent@20s+3s")
 	flags.Uint64Var(&b.trial.Seed, "seed", 1, "draws random faults and their targets")
@@ -92,6 +93,7 @@ Faults are what[:target]@start[+length], or the mixes random and brief. The kind
 	}
 	cmd.MarkFlagsMutuallyExclusive("plain-tcp", "faults")
 	cmd.MarkFlagsMutuallyExclusive("plain-tcp", "policy")
+	cmd.MarkFlagsMutuallyExclusive("mode", "plain-tcp", "attach")
 	return cmd
 }
 
@@ -99,6 +101,10 @@ func (b *benchRun) prepare(path string) (err error) {
 	t := &b.trial
 	t.Settings.Scale, t.Name = b.scale, filepath.Base(path)
 	if t.Settings.Policy, err = coflow.ParsePolicy(b.policy); err != nil {
+		return err
+	}
+	t.Settings.Mode, err = coflow.ParseMode(b.mode)
+	if err != nil {
 		return err
 	}
 	switch err := t.Settings.Validate(); {

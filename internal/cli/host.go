@@ -15,13 +15,14 @@ import (
 
 	"github.com/shufflefair/shufflefair/client"
 	"github.com/shufflefair/shufflefair/internal/clock"
+	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/config"
 	apiv1 "github.com/shufflefair/shufflefair/proto/shufflefair/v1"
 )
 
 func init() {
 	register("", func() *cobra.Command {
-		return &cobra.Command{Use: "host", GroupID: groupOperate, Short: "List hosts, set their capacity, and drain them",
+		return &cobra.Command{Use: "host", GroupID: groupOperate, Short: "List hosts, set their capacity and mode, and drain them",
 			Long: "Each command takes any number of names, or of patterns such as 'rack3-*', and changes all of those hosts or none."}
 	})
 	register("host", newHostListCommand)
@@ -91,14 +92,15 @@ func expandNames(ctx context.Context, c *client.Client, args []string) (names []
 func newHostSetCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:     "set NAME...",
-		Short:   "Change hosts' capacity; running coflows follow at once",
-		Example: "  shufflefair host set h17 'rack3-*' --capacity 10Gbps",
+		Short:   "Change hosts' capacity or mode; running coflows follow at once",
+		Example: "  shufflefair host set h17 'rack3-*' --capacity 10Gbps\n  shufflefair host set 'rack3-*' --mode enforce",
 	}
 	var capacity config.Rate
 	cmd.Flags().Var(&capacity, "capacity", "the payload that each can send, and receive, such as 25Gbps")
-	_ = cmd.MarkFlagRequired("capacity") // it fails only for an unknown flag
+	mode := cmd.Flags().String("mode", "", "enforce, or observe to hold nothing back; until 'settings --mode' is next given")
+	cmd.MarkFlagsOneRequired("capacity", "mode")
 	return hostsCommand(cmd, func(ctx context.Context, c *client.Client, names []string) ([]*apiv1.Host, error) {
-		return changeHosts(ctx, c, names, &apiv1.PutHostRequest{CapacityMbps: new(capacity.Mbps())})
+		return changeHosts(ctx, c, names, &apiv1.PutHostRequest{CapacityMbps: ifGiven(cmd, "capacity", capacity.Mbps()), Mode: ifGiven(cmd, "mode", *mode)})
 	})
 }
 
@@ -196,6 +198,9 @@ func showHosts(w io.Writer, hosts ...*apiv1.Host) {
 			state = "absent"
 		} else if h.AtFloor {
 			state = "at the floor"
+		}
+		if h.Mode == coflow.Observe.String() {
+			state += ", observing"
 		}
 		if h.Draining {
 			state += ", draining"

@@ -22,7 +22,7 @@ const (
 )
 
 type initOptions struct {
-	name, from                   string
+	name, from, mode             string
 	coordinators, hosts, tenants []string
 	capacity                     config.Rate
 	tunnelPorts                  config.Ports
@@ -60,8 +60,9 @@ An agent takes one (7403). More hosts can join later, with 'shufflefair join'.`,
 	flags.StringSliceVar(&o.tenants, "tenant", []string{"default"}, "tenants, as `NAME[=WEIGHT]`")
 	flags.Var(&o.capacity, "capacity", "the payload that each host can send, and receive")
 	flags.Var(&o.tunnelPorts, "tunnel-ports", "the ports that tunnels may reach; for Spark, 7100-7199,7337")
+	flags.StringVar(&o.mode, "mode", "", "observe, to start by holding nothing back (default enforce)")
 	flags.StringVar(&o.from, "from", "", "describe the cluster with this configuration `file`, and not with flags")
-	for _, name := range []string{"cluster", "coordinator", "host", "tenant", "capacity", "tunnel-ports"} {
+	for _, name := range []string{"cluster", "coordinator", "host", "tenant", "capacity", "tunnel-ports", "mode"} {
 		cmd.MarkFlagsMutuallyExclusive("from", name)
 	}
 	return cmd
@@ -73,6 +74,12 @@ func (o initOptions) cluster() (*config.Cluster, error) {
 	}
 	c := config.Default(o.name)
 	c.TunnelPorts = o.tunnelPorts
+	if o.mode != "" {
+		err := c.Settings.Mode.UnmarshalText([]byte(o.mode))
+		if err != nil {
+			return nil, err
+		}
+	}
 	for _, text := range o.coordinators {
 		name, address, _ := strings.Cut(text, "=")
 		c.Coordinators = append(c.Coordinators, config.Coordinator{

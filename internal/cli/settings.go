@@ -18,13 +18,17 @@ func newSettingsCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:     "settings",
 		GroupID: groupOperate,
-		Short:   "Show or change the slice, the policy and the limits of admission",
+		Short:   "Show or change the mode, the slice, the policy and the limits of admission",
 		Long: `Settings shows the cluster's settings, after changing those that are given. Running coflows follow at once.
-If any value is invalid, none is changed. A limit of 0 brings back its default, which grows with the cluster.`,
+If any value is invalid, none is changed. A limit of 0 brings back its default, which grows with the cluster.
+
+--mode observe is the off switch: every host stops holding traffic back, and 'shufflefair report' says what enforcing
+would change. 'shufflefair host set --mode' then picks hosts that differ, until --mode is next given here.`,
 		Example: "  shufflefair settings --slice 0.2 --tenant-active 500",
 		Args:    cobra.NoArgs,
 	}
 	flags := cmd.Flags()
+	mode := flags.String("mode", "", "enforce, or observe to hold nothing back; for every host")
 	policy := flags.String("policy", "", "default, or a baseline that promises no share: fair, aalo, aalo-strict or ncdrf")
 	slice := flags.Float64("slice", 0, "the part of every port that tenants share by weight, from 0.01 to 0.4")
 	scale := flags.Float64("scale", 0, "divide the queues' thresholds by this, to run a workload on slower links")
@@ -52,7 +56,7 @@ If any value is invalid, none is changed. A limit of 0 brings back its default, 
 		answer, err := settle(ctx, c.Admin(), &apiv1.UpdateSettingsRequest{
 			Settings: &apiv1.Settings{
 				Policy: ifGiven(cmd, "policy", *policy), Slice: ifGiven(cmd, "slice", *slice),
-				Scale: ifGiven(cmd, "scale", *scale), Lease: span("lease"),
+				Scale: ifGiven(cmd, "scale", *scale), Lease: span("lease"), Mode: ifGiven(cmd, "mode", *mode),
 			},
 			Limits: &apiv1.Limits{
 				Active: count("active"), TenantActive: count("tenant-active"), TenantQueued: count("tenant-queued"), Retained: count("retained"),
@@ -75,6 +79,7 @@ func settle(ctx context.Context, admin apiv1.AdminServiceClient, change *apiv1.U
 
 func showSettings(w io.Writer, s *apiv1.Settings, l *apiv1.Limits) {
 	t := newTable(w)
+	t.row("mode", s.GetMode())
 	t.row("policy", s.GetPolicy())
 	t.row("slice", s.GetSlice())
 	t.row("scale", s.GetScale())

@@ -5,11 +5,13 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/shufflefair/shufflefair/client"
+	"github.com/shufflefair/shufflefair/internal/coflow"
 	apiv1 "github.com/shufflefair/shufflefair/proto/shufflefair/v1"
 )
 
@@ -47,6 +49,9 @@ func showStatus(w io.Writer, s *apiv1.GetStatusResponse) {
 			hosts += fmt.Sprintf("; %d more have expired", s.HostsExpired)
 		}
 		t.row("hosts", hosts)
+		if s.HostsObserving > 0 {
+			t.row("observing", fmt.Sprintf("%d of %d hosts, on which %s are suspended", s.HostsObserving, s.HostsKnown, strings.Join(coflow.NeedEnforcement, ", ")))
+		}
 		t.row("coflows", fmt.Sprintf("%d active, %d queued, %d lately ended", s.Coflows.GetActive(), s.Coflows.GetQueued(), s.Coflows.GetEnded()))
 		t.flush()
 		fmt.Fprintln(w)

@@ -46,6 +46,7 @@ type Settings struct {
 	Slice  float64       // the part of every port that is reserved
 	Scale  float64       // divides the byte thresholds, for running a workload on slower links
 	Lease  time.Duration // a lease's lifetime
+	Mode   Mode          // in a lease, that of its host
 }
 
 // DefaultSettings serve every workload.
@@ -58,6 +59,8 @@ func (s Settings) Validate() error {
 	switch {
 	case int(s.Policy) >= len(policyNames):
 		return fmt.Errorf("unknown policy %d: use one of %s", s.Policy, strings.Join(policyNames, ", "))
+	case s.Mode > Observe:
+		return fmt.Errorf("unknown mode %d: use enforce or observe", s.Mode)
 	case !(s.Slice >= 0.01 && s.Slice <= 0.4):
 		return fmt.Errorf("slice is %g: set it between 0.01 and 0.4", s.Slice)
 	case !(s.Scale >= 0.01 && s.Scale <= 1e6):

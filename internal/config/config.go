@@ -51,6 +51,7 @@ type Paths struct {
 
 // Settings are coflow.Settings as the file spells them.
 type Settings struct {
+	Mode    Mode     `toml:"mode,omitempty"`
 	Policy  Policy   `toml:"policy"`
 	Slice   float64  `toml:"slice"`
 	Lease   Duration `toml:"lease"`
@@ -60,12 +61,12 @@ type Settings struct {
 
 // SettingsOf spells s for the file.
 func SettingsOf(s coflow.Settings) Settings {
-	return Settings{Policy: Policy(s.Policy), Slice: s.Slice, Lease: Duration(s.Lease), Scale: s.Scale}
+	return Settings{Mode: Mode(s.Mode), Policy: Policy(s.Policy), Slice: s.Slice, Lease: Duration(s.Lease), Scale: s.Scale}
 }
 
 // Core is the inverse of SettingsOf.
 func (s Settings) Core() coflow.Settings {
-	return coflow.Settings{Policy: coflow.Policy(s.Policy), Slice: s.Slice, Scale: s.Scale, Lease: time.Duration(s.Lease)}
+	return coflow.Settings{Mode: coflow.Mode(s.Mode), Policy: coflow.Policy(s.Policy), Slice: s.Slice, Scale: s.Scale, Lease: time.Duration(s.Lease)}
 }
 
 // Admission bounds the coflows of the whole cluster. A zero leaves the registry's default.
@@ -176,6 +177,7 @@ func (c *Cluster) ForNewcomer(self Host, settings coflow.Settings) *Cluster {
 	own.MaxTunnels = c.MaxTunnels
 	own.InPlace = c.InPlace
 	own.Settings, own.Hosts = SettingsOf(settings), []Host{self}
+	own.Settings.Mode = 0 // An agent takes its mode only from the coordinators.
 	return own
 }
 

@@ -101,6 +101,19 @@ func (p *Policy) UnmarshalText(text []byte) error {
 	return err
 }
 
+// A Mode is a coflow.Mode that the file spells by name.
+type Mode coflow.Mode
+
+// MarshalText writes the mode's name.
+func (m Mode) MarshalText() ([]byte, error) { return []byte(coflow.Mode(m).String()), nil }
+
+// UnmarshalText reads a mode's name.
+func (m *Mode) UnmarshalText(text []byte) error {
+	parsed, err := coflow.ParseMode(string(text))
+	*m = Mode(parsed)
+	return err
+}
+
 // Ports is a set of TCP ports.
 type Ports []PortRange
 

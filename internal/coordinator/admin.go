@@ -60,6 +60,13 @@ func (s adminService) UpdateSettings(ctx context.Context, request *apiv1.UpdateS
 					return invalid("settings: %v", err)
 				}
 			}
+			if given.Mode != nil {
+				settings.Mode, err = coflow.ParseMode(*given.Mode)
+				if err != nil {
+					return invalid("settings: %v", err)
+				}
+				change.Hosts = withoutOwnModes(old.Hosts)
+			}
 		}
 		if given, limits := request.Limits, change.Limits; given != nil {
 			updateCount(&limits.Active, given.Active)
@@ -78,6 +85,17 @@ func (s adminService) UpdateSettings(ctx context.Context, request *apiv1.UpdateS
 		return nil, err
 	}
 	return &apiv1.UpdateSettingsResponse{Settings: showSettings(setup.Settings), Limits: showLimits(setup.Enforced())}, nil
+}
+
+// withoutOwnModes returns the hosts that had a mode of their own, now following the cluster's. An off switch must reach them too.
+func withoutOwnModes(hosts []registry.Host) (changed []registry.Host) {
+	for _, h := range hosts {
+		if h.Mode != 0 {
+			h.Mode = 0
+			changed = append(changed, h)
+		}
+	}
+	return changed
 }
 
 func (s adminService) PutTenant(ctx context.Context, request *apiv1.PutTenantRequest) (*apiv1.PutTenantResponse, error) {
@@ -230,6 +248,12 @@ func updatedHost(s *registry.Setup, name string, request *apiv1.PutHostRequest) 
 	update(&h.Draining, request.Draining)
 	if request.CapacityMbps != nil {
 		h.Capacity = coflow.Rate(*request.CapacityMbps) * coflow.Mbps
+	}
+	if request.Mode != nil {
+		h.Mode, err = coflow.ParseMode(*request.Mode)
+		if err != nil {
+			return h, invalid("host: %v", err)
+		}
 	}
 	return h, nil
 }

@@ -66,7 +66,7 @@ type Coordinator struct {
 
 	office atomic.Pointer[office]
 	counts counters
-	builds sync.Map // coflow.Host to the version that its agent last announced
+	builds sync.Map // coflow.Host to the build that its agent last announced
 }
 
 // An office is the present term, or none. A new one replaces it whole.

@@ -129,7 +129,9 @@ func (s insightService) GetOverview(ctx context.Context, _ *apiv1.GetOverviewReq
 	o.Leader, o.Term, o.WindowSeconds = s.node.Self.Name, call.term.number, uint32(picture.Window.Seconds())
 	for _, h := range setup.Hosts {
 		if load, surveyed := picture.Hosts[h.ID]; surveyed {
-			o.Hosts = append(o.Hosts, showLoad(h.Name, load))
+			shown := showLoad(h.Name, load)
+			shown.Observing = setup.Observes(h)
+			o.Hosts = append(o.Hosts, shown)
 		}
 	}
 	for _, t := range setup.Tenants {

@@ -68,6 +68,7 @@ func (t *term) survey() {
 		for _, c := range fresh {
 			t.options.Completed(c)
 		}
+		t.reviewTraffic()
 	}
 }
 

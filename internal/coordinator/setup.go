@@ -71,9 +71,15 @@ func (c *Coordinator) identifyAgent(state tls.ConnectionState) (coflow.Host, err
 	return id.Host, nil
 }
 
+// A build is what an agent has said of its software.
+type build struct {
+	version      string
+	peerProtocol uint32
+}
+
 // takeHello notes a host that has moved. Its agent's word replaces the directory's.
 func (c *Coordinator) takeHello(id coflow.Host, hello wire.Hello) {
-	c.builds.Store(id, fmt.Sprintf("%.64s", coflow.Printable(hello.Build)))
+	c.builds.Store(id, build{fmt.Sprintf("%.64s", coflow.Printable(hello.Build)), hello.PeerProtocol})
 	h, known := c.Setup().Host(id)
 	if !known {
 		c.log.Warn("ignoring an agent whose host is not in the cluster: have it join", "host", id)
@@ -150,7 +156,7 @@ func (c *Coordinator) directory() wire.Directory {
 	slices.Sort(d.Members)
 	d.Members = slices.Compact(d.Members)
 	for _, h := range s.Hosts {
-		d.Hosts = append(d.Hosts, wire.HostEntry{Host: h.ID, Name: h.Name, Address: h.Address, Drained: h.Draining, Expired: h.Expired(), Capacity: h.Capacity})
+		d.Hosts = append(d.Hosts, wire.HostEntry{Host: h.ID, Name: h.Name, Address: h.Address, Drained: h.Draining, Expired: h.Expired(), Capacity: h.Capacity, Mode: h.Mode})
 	}
 	for _, t := range s.Tenants {
 		d.Tenants = append(d.Tenants, wire.TenantEntry{Tenant: t.ID, Name: t.Name, Weight: t.Weight})

@@ -41,7 +41,7 @@ func (c *Coordinator) Status(ctx context.Context, by registry.Caller, listHosts 
 	setup, self := c.Setup(), c.replica.Status()
 	status := &apiv1.GetStatusResponse{
 		Member: c.node.Self.Name, Leader: self.Leader, Term: self.Term, Epoch: setup.Epoch, Members: c.showMembers(ctx),
-		Settings: showSettings(setup.Settings), Limits: showLimits(setup.Enforced()),
+		Settings: showSettings(setup.Settings), Limits: showLimits(setup.Enforced()), HostsObserving: uint32(setup.Observers()),
 	}
 	for _, t := range setup.Tenants {
 		if by.Admin || t.ID == by.Tenant {
@@ -130,11 +130,12 @@ func (c *Coordinator) hostViews() map[coflow.Host]plan.HostView {
 func (c *Coordinator) showHost(h registry.Host, view plan.HostView) *apiv1.Host {
 	live := view.Live()
 	announced, _ := c.builds.Load(h.ID)
-	build, _ := announced.(string)
+	software, _ := announced.(build)
 	return &apiv1.Host{
-		Id: uint32(h.ID), Name: h.Name, Address: h.Address, Draining: h.Draining, Expired: h.Expired() && !live, Version: build,
+		Id: uint32(h.ID), Name: h.Name, Address: h.Address, Draining: h.Draining, Expired: h.Expired() && !live, Version: software.version,
 		CapacityMbps: float64(cmp.Or(h.Capacity, view.Capacity) / coflow.Mbps),
 		Live:         live, AtFloor: live && view.Floor, Coflows: uint32(view.Coflows),
+		Mode: c.Setup().Settings.On(h.Mode).Mode.String(), PeerProtocol: software.peerProtocol,
 	}
 }
 
@@ -158,7 +159,7 @@ func showCounts(n registry.Counts) *apiv1.Counts {
 }
 
 func showSettings(s coflow.Settings) *apiv1.Settings {
-	return &apiv1.Settings{Policy: new(s.Policy.String()), Slice: &s.Slice, Scale: &s.Scale, Lease: durationpb.New(s.Lease)}
+	return &apiv1.Settings{Policy: new(s.Policy.String()), Slice: &s.Slice, Scale: &s.Scale, Lease: durationpb.New(s.Lease), Mode: new(s.Mode.String())}
 }
 
 func showLimits(l registry.Limits) *apiv1.Limits {

@@ -56,6 +56,7 @@ type term struct {
 	swampedAt atomic.Int64 // when reports were last left in their sockets
 
 	lookout       lookout
+	recorder      recorder
 	waiters       waiters
 	promises      promises
 	confirmations confirmations
@@ -125,6 +126,7 @@ func (t *term) propose(ctx context.Context, command registry.Command) (registry.
 // Configure, Admit, Seal and End make a term the registry's observer.
 
 func (t *term) Configure(c plan.Cluster) {
+	t.recorder.follow(c.Observes())
 	t.post(func(p *plan.Planner, now coflow.Time) { p.Configure(now, c) })
 }
 
@@ -223,6 +225,7 @@ func (c *Coordinator) takeReports(reports []*wire.Report) {
 	if t == nil {
 		return
 	}
+	t.recorder.hear(reports)
 	t.backlogLock.Lock()
 	bundle := t.backlog.Spare()
 	t.backlogLock.Unlock()

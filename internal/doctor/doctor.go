@@ -176,6 +176,9 @@ func (e *examination) settings() {
 	case s == nil:
 	case s.GetPolicy() != "default":
 		e.find(check, Warning, "policy %s is a baseline, which promises neither progress nor a share: run 'shufflefair settings --policy default'", s.GetPolicy())
+	case e.status.HostsObserving > 0:
+		e.find(check, Warning, "%d of %d hosts only observe, and promise neither capacity, progress nor a share: 'shufflefair settings --mode enforce' ends that",
+			e.status.HostsObserving, e.status.HostsKnown)
 	default:
 		e.find(check, OK, "the default policy, with a slice of %.3g%%", 100*s.GetSlice())
 	}
@@ -236,12 +239,27 @@ func (e *examination) versions() {
 	for _, m := range e.status.Members {
 		builds.add(m.Version, m.Name)
 	}
+	protocols := census{}
 	for _, h := range e.status.Hosts {
 		builds.add(h.Version, h.Name)
+		if h.Live && h.Version != "" {
+			protocols.add(protocolName(h.PeerProtocol), h.Name)
+		}
+	}
+	if len(protocols) > 1 {
+		e.find(check, Failed, "some agents cannot talk to each other, so flows between them fail: %v: upgrade the older ones", protocols)
+		return
 	}
 	if len(builds) > 1 {
 		e.find(check, Warning, "mixed, as during an upgrade: %v", builds)
 		return
 	}
 	e.find(check, OK, "every node runs %v", builds)
+}
+
+func protocolName(number uint32) string {
+	if number == 0 {
+		return "an earlier protocol"
+	}
+	return fmt.Sprint("protocol ", number)
 }

@@ -41,3 +41,17 @@ func TestAbsentCredentialsAreNotBlamedOnTheUser(t *testing.T) {
 		}
 	}
 }
+
+func TestAgentsThatCannotTalkFail(t *testing.T) {
+	for other, want := range map[uint32]Verdict{7: Warning, 6: Failed, 0: Failed} {
+		e := examination{status: &apiv1.GetStatusResponse{Hosts: []*apiv1.Host{
+			{Name: "new", Live: true, Version: "v2", PeerProtocol: 7},
+			{Name: "old", Live: true, Version: "v1", PeerProtocol: other},
+			{Name: "dead", Version: "v0", PeerProtocol: 1},
+		}}}
+		e.versions()
+		if f := e.findings[0]; f.Verdict != want {
+			t.Errorf("with protocols 7 and %d the finding is %+v, want %s", other, f, want)
+		}
+	}
+}

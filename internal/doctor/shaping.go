@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/shufflefair/shufflefair/client"
+	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/config"
 	apiv1 "github.com/shufflefair/shufflefair/proto/shufflefair/v1"
 )
@@ -37,6 +38,8 @@ func (e *examination) shaping(ctx context.Context) {
 		e.find(check, Skipped, "no agent's certificate was read, to say which host this is: pass its name with --host")
 	case i < 0:
 		e.find(check, Skipped, "the cluster has no host %q: pass this one's name with --host", e.Host)
+	case hosts[i].Mode == coflow.Observe.String():
+		e.find(check, Skipped, "%s only observes, so nothing would hold a test transfer to its capacity", e.Host)
 	case len(e.status.AdminTokenIds) > 0:
 		e.find(check, Skipped, "a test transfer counts against a tenant: use one's token")
 	case noSocket != nil:

@@ -76,7 +76,7 @@ func (h *Host) commit(out *Outbound, amount coflow.Bytes, class gate.Class) {
 func (h *Host) window(out *Outbound) coflow.Bytes {
 	g, f := h.gates[coflow.Egress], &out.gated
 	span := time.Duration(0)
-	if g.Class(f) <= gate.TopClass { // It cannot spare the round trip to try its receiver.
+	if g.Class(f) <= gate.TopClass || h.observing { // It cannot spare the round trip to try its receiver.
 		span = sendWindow + out.RTT()
 	} else if out.state == streaming || f.InSlice() {
 		span = flowWindow + out.RTT()

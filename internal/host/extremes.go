@@ -27,13 +27,13 @@ type extremes struct {
 
 func (h *Host) reviewGrants(now coflow.Time) {
 	h.age(now)
-	if possible := max(h.capacity, h.terms.Capacity).Over(now - h.grantedAt); possible > 0 {
+	if possible := max(h.capacity, h.served.Capacity).Over(now - h.grantedAt); possible > 0 {
 		for side, g := range h.gates {
 			h.latest.Grants[side] = max(h.latest.Grants[side], float64(g.Granted-h.granted[side])/float64(possible))
 			h.granted[side] = g.Granted
 		}
 	}
-	h.capacity, h.grantedAt = h.terms.Capacity, now
+	h.capacity, h.grantedAt = h.served.Capacity, now
 }
 
 func (e *extremes) age(now coflow.Time) {

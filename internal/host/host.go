@@ -81,6 +81,8 @@ type Host struct {
 	jitter *rand.Rand
 
 	terms     gate.Terms
+	served    gate.Terms // as the gates have them
+	observing bool
 	gates     [2]*gate.Gate
 	weights   map[coflow.Tenant]float64 // as leases have told them
 	version   wire.Version              // of the setup in terms
@@ -132,6 +134,7 @@ func New(now coflow.Time, c Config, s Shell) *Host {
 		h.gates[side] = gate.New(now, coflow.Side(side), h.terms)
 	}
 	h.traceTerms(now, trace.Started, 0)
+	h.openGates(now)
 	return h
 }
 
@@ -266,6 +269,7 @@ type Stats struct {
 	Capacity       coflow.Rate
 	Slice          float64
 	Floor          bool
+	Observing      bool
 	LeasesExpired  uint64
 	Flows          [2]int
 	Granted, Moved [2]coflow.Bytes
@@ -279,6 +283,7 @@ func (h *Host) Stats(now coflow.Time) Stats {
 		Capacity:      h.terms.Capacity,
 		Slice:         h.terms.Rules.Slice,
 		Floor:         h.terms.Floor,
+		Observing:     h.observing,
 		LeasesExpired: h.expired,
 		Flows:         [2]int{len(h.outbound.all), len(h.inbound.all)},
 		Granted:       [2]coflow.Bytes{h.gates[coflow.Egress].Granted, h.gates[coflow.Ingress].Granted},

@@ -23,7 +23,8 @@ type peer struct {
 
 	shared bool // its link or ours carries outside traffic
 
-	expired  coflow.Bytes // credit that it has neither used nor returned in time
+	credit   coflow.Bytes // that it has neither used nor returned
+	expired  coflow.Bytes // of that, what is overdue
 	withheld bool         // some of its flows have been passed over for that
 }
 
@@ -71,6 +72,9 @@ func (q *queueDelay) update(delay time.Duration) {
 // nothing has priority, so the window shrinks by the queue that it causes, down to one frame. Small coflows bear a far
 // longer queue than large ones do, and overdue bytes any. On a shared link the queue is not ours to drain.
 func (h *Host) portWindow(side coflow.Side, class gate.Class, window time.Duration) time.Duration {
+	if h.observing {
+		return window
+	}
 	tolerated := urgentQueue
 	switch {
 	case class < gate.TopClass || h.outside.shared():

@@ -56,7 +56,9 @@ func (h *Host) tally(in *Inbound, entitled coflow.Bytes) {
 		i, h.shares = len(h.shares), append(h.shares, wire.Share{Tenant: tenant})
 	}
 	received := in.offset - in.reviewed
-	h.shares[i].Entitled += min(entitled, received+max(in.ready-in.offset, 0))
+	if !h.observing {
+		h.shares[i].Entitled += min(entitled, received+max(in.ready-in.offset, 0))
+	}
 	h.shares[i].Received += received
 	in.reviewed = in.offset
 }

@@ -1,8 +1,11 @@
 package host
 
 import (
+	"cmp"
+
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/policy"
+	"github.com/shufflefair/shufflefair/internal/trace"
 	"github.com/shufflefair/shufflefair/internal/wire"
 )
 
@@ -35,7 +38,26 @@ func (h *Host) obey(now coflow.Time) {
 		h.terms.Rules = policy.New(s.Settings)
 		h.terms.Capacity = s.Capacity
 	}
+	h.openGates(now)
+}
+
+// openGates gives the gates the terms in force. Those of an observing host are for a port far faster than its link,
+// with or without a lease, so that only the network holds a flow back.
+func (h *Host) openGates(now coflow.Time) {
+	was := h.observing
+	h.observing = h.terms.Rules.Mode == coflow.Observe
+	h.served = h.terms
+	if h.observing {
+		h.served.Capacity = max(4*h.terms.Capacity, unheldRate)
+		h.served.Floor = false
+		h.served.MaxFrame = min(cmp.Or(h.terms.MaxFrame, maxPeerWindow), h.peerWindow()/4)
+	}
 	for _, g := range h.gates {
-		g.Obey(now, h.terms)
+		g.Obey(now, h.served)
+	}
+	if h.observing && !was {
+		h.traceTerms(now, trace.Observing, 0)
+	} else if was && !h.observing {
+		h.traceTerms(now, trace.Enforcing, 0)
 	}
 }

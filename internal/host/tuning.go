@@ -3,6 +3,7 @@ package host
 import (
 	"time"
 
+	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/gate"
 )
 
@@ -33,6 +34,15 @@ const (
 	creditHold = 8 * time.Millisecond
 	// A receiver stops counting credit that is this late, so that a dead or paused sender cannot pin its port.
 	creditTTL = 20 * time.Millisecond
+)
+
+// Observing.
+const (
+	// An observing host serves its ports at no less than this.
+	unheldRate = 100_000 * coflow.Mbps
+	// Its one limit is a window for each sender, as TCP has: promisedRTT of the link, within these bounds.
+	minPeerWindow = 256 * coflow.KB
+	maxPeerWindow = 32 * coflow.MB
 )
 
 // Progress.

@@ -19,6 +19,9 @@ const (
 	floorOfSlice = 2.0 / 3
 	widestSlice  = 0.25
 
+	// unheldFloor is the floor of a host that observes. 200 ms of it must stay well within TCP's sequence numbers.
+	unheldFloor = 25_000 * coflow.Mbps
+
 	// A stand-in asks for this much of the floor at a time.
 	standInStep = 2 * sweepPeriod
 	// Granted bytes have arrived this long after their announcement.

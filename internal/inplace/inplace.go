@@ -209,6 +209,9 @@ func (s *Service) sweep() {
 func (s *Service) beat() {
 	settings, capacity := s.locked.Core().Terms()
 	floor := capacity * coflow.Rate(floorOfSlice*min(settings.Slice, widestSlice))
+	if settings.Mode == coflow.Observe { // Then little is held back while an agent is absent either.
+		floor = unheldFloor
+	}
 	s.floor = floor / coflow.Rate(max(len(s.byNumber), 1))
 	now := s.locked.Now()
 	expired := s.kernel.Beat(now+heartbeat, floor, len(s.byNumber))

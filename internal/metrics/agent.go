@@ -2,6 +2,7 @@ package metrics
 
 import (
 	"context"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -95,6 +96,7 @@ func (s sheet) margins(a agent.Stats, shares survey.Shares) {
 		s.gauge("port_peak_grant_ratio", "The most granted in about 100 ms of the last half minute or more, over the capacity. The promise is 1.05, and about 0.5 at the floor.",
 			a.Core.Grants[side], "side", side.String())
 	}
+	s.gauge("promises_suspended", "Whether the host only observes, which suspends "+strings.Join(coflow.NeedEnforcement, ", ")+".", flag(a.Core.Observing))
 	s.gauge("longest_stall_seconds", "The longest that a backlogged coflow has gone unread on this host although it was rescued, in the last half minute or more. The promise is 1, for a coflow on all its hosts.",
 		a.Core.Stall.Seconds())
 	s.gauge("braking_ratio", "The largest part of its ports that the host kept large coflows from, in the last half minute or more, because its messages were late.",

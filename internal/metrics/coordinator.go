@@ -49,6 +49,7 @@ func (m *Coordinator) Serve(c *coordinator.Coordinator, n *config.Node[config.Co
 			if picture := c.Picture(); picture != nil {
 				s.tenants(c, picture)
 				s.hosts(picture)
+				s.gauge("hosts_observing", "Hosts that hold nothing back, and on which the promises that need enforcement are suspended.", float64(c.Setup().Observers()))
 				s.queues(c)
 			}
 		},

@@ -53,6 +53,7 @@ type host struct {
 
 	capacity   coflow.Rate // the operator's word, or 0
 	configured coflow.Rate // the agent's
+	mode       coflow.Mode // its own, if it has one
 	load       [2]float64  // scratch for planning rates
 	totals     [2]wire.PortTotals
 	shares     []wire.Share
@@ -201,7 +202,7 @@ func (d *desk) draft(now coflow.Time, h *host) *wire.Lease {
 	p, l := d.planner, &d.lease
 	*l = wire.Lease{
 		Host: h.id, Incarnation: h.incarnation, Fence: p.fence(h.leases), Answers: h.answers, Renews: h.renews,
-		Resync: !h.synced, ReportGap: p.ReportGap(), Settings: p.rules.Settings, Capacity: h.portRate(), Revision: p.revision,
+		Resync: !h.synced, ReportGap: p.ReportGap(), Settings: p.rules.Settings.On(h.mode), Capacity: h.portRate(), Revision: p.revision,
 		Tenants: l.Tenants[:0], Coflows: l.Coflows[:0], Sealed: h.takeSeals(l.Sealed[:0]), Ended: h.ended,
 	}
 	if len(h.sealed) > 0 && now-h.freshAt < longestLeaseQueue {

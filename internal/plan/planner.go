@@ -117,6 +117,7 @@ func (p *Planner) Configure(now coflow.Time, c Cluster) {
 			p.hosts[id], p.roll = h, append(p.roll, h)
 		}
 		h.capacity = capacity
+		h.mode = c.Modes[id]
 	}
 	slices.SortFunc(p.roll, func(a, b *host) int { return cmp.Compare(a.id, b.id) })
 	p.nextRates = now // the old ones may not fit

@@ -32,7 +32,18 @@ type Cluster struct {
 	Settings coflow.Settings
 	Weights  map[coflow.Tenant]float64
 	Hosts    map[coflow.Host]coflow.Rate // every known host's capacity, or 0 to take its agent's word
+	Modes    map[coflow.Host]coflow.Mode // of the hosts that do not follow the settings'
 	Names    map[coflow.Host]string      // for the reasons why coflows fail; optional
+}
+
+// Observes reports whether any host holds nothing back.
+func (c Cluster) Observes() bool {
+	for h := range c.Hosts {
+		if c.Settings.On(c.Modes[h]).Mode == coflow.Observe {
+			return true
+		}
+	}
+	return false
 }
 
 // An Admission is an active coflow, as the registry knows it.

@@ -15,7 +15,7 @@ func encodeConfigure(c Configure) *storev1.Configure {
 		RemoveTenants: convert[uint32](c.RemoveTenants), RemoveHosts: convert[uint32](c.RemoveHosts),
 	}
 	if s := c.Settings; s != nil {
-		out.Settings = &storev1.Settings{Policy: uint32(s.Policy), Slice: s.Slice, Scale: s.Scale, Lease: int64(s.Lease)}
+		out.Settings = &storev1.Settings{Policy: uint32(s.Policy), Slice: s.Slice, Scale: s.Scale, Lease: int64(s.Lease), Mode: uint32(s.Mode)}
 	}
 	if l := c.Limits; l != nil {
 		out.Limits = &storev1.Limits{
@@ -52,7 +52,10 @@ func (d *decoder) configure(in *storev1.Configure) Configure {
 		RemoveTenants: convert[coflow.Tenant](in.RemoveTenants), RemoveHosts: convert[coflow.Host](in.RemoveHosts),
 	}
 	if s := in.Settings; s != nil {
-		c.Settings = &coflow.Settings{Policy: narrow[coflow.Policy](d, s.Policy), Slice: s.Slice, Scale: s.Scale, Lease: time.Duration(s.Lease)}
+		c.Settings = &coflow.Settings{
+			Policy: narrow[coflow.Policy](d, s.Policy), Slice: s.Slice, Scale: s.Scale, Lease: time.Duration(s.Lease),
+			Mode: narrow[coflow.Mode](d, s.Mode),
+		}
 	}
 	if l := in.Limits; l != nil {
 		c.Limits = &Limits{
@@ -123,14 +126,14 @@ func (d *decoder) tenant(t *storev1.Tenant) Tenant {
 func encodeHost(h Host) *storev1.Host {
 	return &storev1.Host{
 		Id: uint32(h.ID), Name: h.Name, Address: h.Address, Capacity: float64(h.Capacity), Draining: h.Draining, JoinKey: encodeToken(h.JoinKey),
-		ExpiredAt: int64(h.ExpiredAt),
+		ExpiredAt: int64(h.ExpiredAt), Mode: uint32(h.Mode),
 	}
 }
 
 func (d *decoder) host(h *storev1.Host) Host {
 	return Host{
 		ID: coflow.Host(h.Id), Name: h.Name, Address: h.Address, Capacity: coflow.Rate(h.Capacity), Draining: h.Draining, JoinKey: d.token(h.JoinKey),
-		ExpiredAt: coflow.Time(h.ExpiredAt),
+		ExpiredAt: coflow.Time(h.ExpiredAt), Mode: narrow[coflow.Mode](d, h.Mode),
 	}
 }
 

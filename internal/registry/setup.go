@@ -30,6 +30,7 @@ type Host struct {
 	Name     string
 	Address  string      // where peers dial its agent; empty until known
 	Capacity coflow.Rate // of each port, or 0 to take the agent's word
+	Mode     coflow.Mode // its own, if it does not follow the cluster's
 	Draining bool        // registrations that state it are refused
 	JoinKey  TokenHash   // of the key with which it joined, if it did, so that a retry is told from a stranger
 
@@ -87,6 +88,19 @@ func (s *Setup) TenantNamed(name string) (Tenant, bool) { return named(s.Tenants
 // HostNamed looks one up by name.
 func (s *Setup) HostNamed(name string) (Host, bool) { return named(s.Hosts, s.hostNames, name) }
 
+// Observes reports whether a host holds nothing back.
+func (s *Setup) Observes(h Host) bool { return s.Settings.On(h.Mode).Mode == coflow.Observe }
+
+// Observers counts the hosts that hold nothing back, without those that have expired.
+func (s *Setup) Observers() (n int) {
+	for _, h := range s.Hosts {
+		if s.Observes(h) && !h.Expired() {
+			n++
+		}
+	}
+	return n
+}
+
 // NextTenant is an ID that no tenant has had.
 func (s *Setup) NextTenant() coflow.Tenant { return unused(s.Tenants, s.FormerTenants) }
 
@@ -105,6 +119,7 @@ func (s *Setup) cluster() plan.Cluster {
 		Settings: s.Settings,
 		Weights:  make(map[coflow.Tenant]float64, len(s.Tenants)),
 		Hosts:    make(map[coflow.Host]coflow.Rate, len(s.Hosts)),
+		Modes:    map[coflow.Host]coflow.Mode{},
 		Names:    make(map[coflow.Host]string, len(s.Hosts)),
 	}
 	for _, t := range s.Tenants {
@@ -113,6 +128,9 @@ func (s *Setup) cluster() plan.Cluster {
 	for _, h := range s.Hosts {
 		c.Hosts[h.ID] = h.Capacity
 		c.Names[h.ID] = h.Name
+		if h.Mode != 0 {
+			c.Modes[h.ID] = h.Mode
+		}
 	}
 	return c
 }
@@ -251,6 +269,9 @@ func (h Host) validate() error {
 	if h.Capacity != 0 && !(h.Capacity >= coflow.Mbps/100 && h.Capacity <= 1e7*coflow.Mbps) {
 		return fmt.Errorf("its capacity is %g Mbps: set it between 0.01 and 10000000, or to 0 for the agent's own",
 			float64(h.Capacity/coflow.Mbps))
+	}
+	if h.Mode > coflow.Observe {
+		return fmt.Errorf("its mode is %d: use enforce or observe", h.Mode)
 	}
 	if h.Address != "" && !(hostAndPort.MatchString(h.Address) && validName(h.Address)) {
 		return fmt.Errorf("its address is %q: give it as host:port", h.Address)

@@ -24,6 +24,10 @@ const (
 	Changed
 	// Answered says that a lease came which reflects every change up to Until.
 	Answered
+	// Observing says that the gates hold nothing back from now on, until Enforcing or the next Started.
+	Observing
+	// Enforcing ends that.
+	Enforcing
 )
 
 // An Event is one fact about one host. Fields that its Kind does not mention mean nothing.

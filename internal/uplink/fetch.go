@@ -33,7 +33,7 @@ func (c *Client) adopt(r replica) {
 func (c *Client) greet(s *session) {
 	s.base = new(c.replica)
 	s.pages = nil
-	s.hello.Store(&wire.Hello{Address: c.config.Address, Build: c.config.Build, Pages: c.replica.digests})
+	s.hello.Store(&wire.Hello{Address: c.config.Address, Build: c.config.Build, PeerProtocol: wire.PeerVersion, Pages: c.replica.digests})
 	clock.Wake(s.wake)
 }
 

@@ -140,6 +140,7 @@ func walkSettings(s *coflow.Settings, f *fields) {
 	double(f, 3, &s.Slice)
 	double(f, 4, &s.Scale)
 	integer(f, 5, &s.Lease)
+	integer(f, 6, &s.Mode)
 }
 
 func (t *TenantTerms) pack(r *row) int {

@@ -25,6 +25,7 @@ func fullControlMessages() []controlMessage {
 		setEveryField(reflect.ValueOf(m).Elem(), new(int))
 	}
 	lease.Settings.Policy, lease.Settings.Slice, lease.Settings.Lease = coflow.Aalo, 0.2, coflow.DefaultSettings().Lease
+	lease.Settings.Mode = coflow.Observe
 	return all
 }
 

@@ -33,6 +33,8 @@ func (s *Standing) walk(f *fields) {
 type Hello struct {
 	Address string // where peers reach the agent
 	Build   string // the version of its software
+	// PeerProtocol is its PeerVersion, or 0 from an agent that is too old to say.
+	PeerProtocol uint32
 	// Pages names what it holds of the directory. An agent that wants no directory names nothing.
 	Pages []PageDigest
 }
@@ -53,6 +55,7 @@ func (h *Hello) walk(f *fields) {
 	text(f, 1, &h.Address)
 	text(f, 2, &h.Build)
 	rows(f, 3, &h.Pages, (*PageDigest).pack, (*PageDigest).unpack)
+	integer(f, 4, &h.PeerProtocol)
 }
 
 func (p *PageDigest) pack(r *row) int {
@@ -115,6 +118,7 @@ type HostEntry struct {
 	Revoked bool   // its certificate no longer counts
 	// Capacity is that of each port, or 0 if the operator has left it to the agent's configuration.
 	Capacity coflow.Rate
+	Mode     coflow.Mode // its own, if it does not follow the cluster's
 }
 
 // Append appends the directory's encoding, which also suits an agent's copy on disk.
@@ -154,6 +158,7 @@ func (e *HostEntry) walk(f *fields) {
 	boolean(f, 5, &e.Revoked)
 	double(f, 6, &e.Capacity)
 	boolean(f, 7, &e.Expired)
+	integer(f, 8, &e.Mode)
 }
 
 // A Page replaces one part of an agent's directory.

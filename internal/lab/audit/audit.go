@@ -13,6 +13,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
@@ -150,10 +151,13 @@ func Condense(run record.Run, dir string, clock record.Clock, since coflow.Time,
 	return a.saveDigests(out)
 }
 
+// lasting are the kinds of event that say what holds from then on, and so matter even if they precede the run.
+var lasting = []trace.Kind{trace.Started, trace.Leased, trace.Observing, trace.Enforcing, record.GateLost}
+
 func (a *Audit) replay(dir string, clock record.Clock, since coflow.Time) error {
 	settled := always
 	return record.Replay(dir, func(h coflow.Host, e *trace.Event) error {
-		if e.At < since && e.Kind != trace.Started && e.Kind != trace.Leased && e.Kind != record.GateLost {
+		if e.At < since && !slices.Contains(lasting, e.Kind) {
 			return nil
 		}
 		if int(max(h, e.Peer)) >= a.run.Hosts {

@@ -25,6 +25,7 @@ type digest struct {
 	late                     []lateCredit // all that was spent within the surges' windows, in order of time
 
 	blind    spans       // when the gates' events are missing
+	observed spans       // when the promises that need enforcement were suspended
 	appLost  coflow.Time // from when the applications' may be, or coflow.Never
 	sends    []*sending
 	receives []*receiving
@@ -32,7 +33,7 @@ type digest struct {
 
 const (
 	digestSuffix = ".digest"
-	digestMagic  = "shufflefair digest 3\n"
+	digestMagic  = "shufflefair digest 4\n"
 	maxDigest    = 1 << 30
 )
 
@@ -105,6 +106,7 @@ func (d *digest) code(c *codec) {
 		number(c, sizes, &l.bytes)
 	})
 	list(c, &d.blind, c.span)
+	list(c, &d.observed, c.span)
 	c.time(&d.appLost)
 	list(c, &d.sends, func(s **sending) { made(s).code(c) })
 	list(c, &d.receives, func(r **receiving) { made(r).code(c) })

@@ -104,3 +104,18 @@ func (m *merge) goneAt(h coflow.Host) coflow.Time {
 func (m *merge) outlasts(from, to coflow.Time) bool {
 	return slices.ContainsFunc(spans{{from + m.doubt, to}}.minus(m.trouble), func(calm span) bool { return calm.to > calm.from+m.patience })
 }
+
+// observed returns when the host at either end of a flow did not enforce.
+func (m *merge) observed(f *flow) spans {
+	return union(slices.Concat(m.digests[f.src].observed, m.digests[f.dst].observed))
+}
+
+// observers counts the hosts that did not enforce for some part of the run.
+func (m *merge) observers() (n int) {
+	for _, d := range m.digests {
+		if d != nil && d.observed.overlaps(span{0, m.length}) {
+			n++
+		}
+	}
+	return n
+}

@@ -24,6 +24,8 @@ type host struct {
 	blindFrom coflow.Time // coflow.Never while the gates' events are coming
 	gaps      int
 
+	observingFrom coflow.Time // coflow.Never while the host enforces
+
 	changes []coflow.Time // that no lease has answered yet, on the host's clock
 	latest  coflow.Time   // the gates' last event, likewise
 
@@ -32,7 +34,7 @@ type host struct {
 }
 
 func newHost(a *Audit, id coflow.Host, clock record.Clock) *host {
-	h := &host{audit: a, clock: clock, floorFrom: coflow.Never, blindFrom: always}
+	h := &host{audit: a, clock: clock, floorFrom: coflow.Never, blindFrom: always, observingFrom: coflow.Never}
 	h.digest = digest{host: id, grid: a.grid, appLost: coflow.Never}
 	h.capacities = capacities{set: a.run.Capacity, binding: a.run.Capacity}
 	h.openPorts()
@@ -80,6 +82,12 @@ func (h *host) fold(e *trace.Event) {
 		h.answer(e.At, e.Until)
 	case trace.Started:
 		h.floorFrom, h.changes = min(h.floorFrom, e.At+floorGrace), nil
+		h.enforce(at)
+	case trace.Observing:
+		h.observingFrom = min(h.observingFrom, at)
+		h.noteCredit(creditMove{at: at})
+	case trace.Enforcing:
+		h.enforce(at)
 	case trace.Leased:
 		h.floorFrom = min(e.Until, e.At+h.audit.run.Lease) + floorGrace
 		h.tighten(e.Rate)
@@ -93,7 +101,9 @@ func (h *host) fold(e *trace.Event) {
 			h.noteCredit(creditMove{at, e.Bytes, &r.credit})
 		}
 		p.granted += e.Bytes
-		h.ports[e.Side].grant(e.At, at, e.Bytes, p, e.At >= h.floorFrom)
+		if h.observingFrom == coflow.Never {
+			h.ports[e.Side].grant(e.At, at, e.Bytes, p, e.At >= h.floorFrom)
+		}
 	case trace.Returned:
 		h.noteCredit(creditMove{at, -e.Bytes, &h.receiver(e.Flow).credit})
 	case trace.Sent:
@@ -123,9 +133,22 @@ func (h *host) answer(now, upTo coflow.Time) {
 	}
 }
 
-// noteCredit keeps a move for the funnel, if there is one.
+// enforce ends a time of observing, if there is one. Senders may still hold its credit, so it is given time to recover.
+func (h *host) enforce(at coflow.Time) {
+	if h.observingFrom != coflow.Never {
+		h.observed.push(span{h.observingFrom, at + recovery})
+		h.observingFrom = coflow.Never
+	}
+}
+
+// suspended reports whether the host observes at the time of its latest event, or has only just stopped.
+func (h *host) suspended(at coflow.Time) bool {
+	return h.observingFrom != coflow.Never || len(h.observed) > 0 && at < h.observed[len(h.observed)-1].to
+}
+
+// noteCredit keeps a move for the funnel, if there is one. The funnel stays blind for as long as the promise is suspended.
 func (h *host) noteCredit(m creditMove) {
-	if h.audit.funnels {
+	if h.audit.funnels && (m.credit == nil || !h.suspended(m.at)) {
 		h.funnel.own = append(h.funnel.own, m)
 	}
 }
@@ -230,6 +253,7 @@ func (h *host) close() *digest {
 	h.closePorts()
 	d := h.digest
 	d.blind.push(span{h.blindFrom, coflow.Never})
+	d.observed.push(span{h.observingFrom, coflow.Never})
 	d.capacity.add(h.funnel.meter.close())
 	for _, s := range d.sends {
 		s.stopWaiting(coflow.Never)

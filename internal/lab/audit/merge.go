@@ -308,6 +308,11 @@ func (m *merge) verdicts() map[string]report.Verdict {
 	if m.doubt > 0 {
 		note(report.PortCapacity, "the hosts share no clock, so what senders released was not summed by destination")
 	}
+	if n := m.observers(); n > 0 {
+		for _, name := range coflow.NeedEnforcement {
+			note(name, "it is suspended while a host only observes, as %d of %d did for some or all of the run", n, len(m.digests))
+		}
+	}
 	void := func(name, format string, args ...any) {
 		amend(name, func(v *report.Verdict) { v.Void = true })
 		note(name, format, args...)

@@ -63,13 +63,14 @@ func (m *merge) checkProgress(s *story, e *evidence) (longest time.Duration) {
 		}
 
 		faults, slow := m.under(f, record.AgentKilled, record.AgentPaused, record.PathBroken), m.under(f, record.PathSlow)
+		observed := m.observed(f)
 		frozen, blocked := m.stalls.of(f)
 		for w, backlog := range m.backlogged(f) {
 			f.present.push(backlog.grow(m.doubt))
 			if w.flickers {
 				continue
 			}
-			sure := spans{backlog.grow(-m.doubt)}.within(span{0, s.horizon - m.doubt})
+			sure := spans{backlog.grow(-m.doubt)}.within(span{0, s.horizon - m.doubt}).minus(observed)
 			all, e.backlog.flows = append(all, sure...), e.backlog.flows+sure.length()
 			if f.out.paced { // its waits are known only from the gate's events
 				sure = sure.minus(m.digests[f.src].blind)

@@ -56,7 +56,7 @@ func (m *machine) setup() host.Setup {
 	}
 	entry, _ := m.directory.Host(m.id)
 	return host.Setup{
-		Version: wire.Version{Revision: m.directory.Revision}, Settings: m.settings, Capacity: cmp.Or(entry.Capacity, m.Workload.Link),
+		Version: wire.Version{Revision: m.directory.Revision}, Settings: m.settings.On(entry.Mode), Capacity: cmp.Or(entry.Capacity, m.Workload.Link),
 	}
 }
 

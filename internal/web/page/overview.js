@@ -6,12 +6,14 @@ const sum = (items, of) => items.reduce((total, item) => total + of(item), 0);
 export function drawOverview(o) {
   const { hosts = [], members = [], queues = [], completions = [], shares = [], largest = [] } = o;
   const live = hosts.filter(host => host.live), floor = hosts.filter(host => host.atFloor), ill = members.filter(member => member.problem);
+  const observing = hosts.filter(host => host.observing).length;
   const capacity = sum(live, host => host.capacityMbps), moved = sum(live, host => host.capacityMbps * (host.ingress ?? 0) / 100);
 
   let [mood, health] = ['good', 'Healthy'];
   if (!o.leader) [mood, health] = ['bad', 'No leader: agents go on at the floor'];
   else if (ill.length) [mood, health] = ['warn', `${ill[0].name}: ${ill[0].problem}`];
   else if (live.length - floor.length < hosts.length) [mood, health] = ['warn', `${whole(hosts.length - live.length + floor.length)} of ${whole(hosts.length)} hosts without a lease`];
+  else if (observing) [mood, health] = ['warn', 'Observing: four promises suspended'];
   Object.assign($('health'), { className: `pill ${mood}`, textContent: health });
   $('cluster').textContent = `${o.cluster}, as ${o.tenant ?? 'an administrator'}`;
 
@@ -26,6 +28,7 @@ export function drawOverview(o) {
     tile('Throughput', speed(moved), `${Math.round(100 * moved / (capacity || 1))}% of ${speed(capacity)}`),
     tile('Active coflows', whole(o.coflows?.active), `${whole(o.coflows?.queued)} waiting for admission`),
     tile('Small coflows’ p99 slowdown', o.smallCount ? `${rounded(o.smallP99)}×` : '–', o.smallCount ? `median ${rounded(o.smallP50)}×, of ${whole(o.smallCount)}` : 'none lately'),
+    observing ? tile('Only observing', `${whole(observing)} of ${whole(hosts.length)} hosts`, 'Suspended there: port capacity, floor, progress, tenant share') :
     tile('Policy', o.settings.policy, `${rounded(100 * o.settings.slice)}% of each port reserved`));
 
   drawPorts(hosts);

@@ -63,5 +63,6 @@ export function drawPorts(latest) {
     .filter(port => port.load >= steps.at(-1)).sort((a, b) => b.load - a.load);
   $('hottest').hidden = named;
   $('hottest').replaceChildren(
-    ...list('Silent', hosts.filter(host => !host.live)), ...list('At the floor', hosts.filter(host => host.atFloor)), ...list('Fullest', full));
+    ...list('Silent', hosts.filter(host => !host.live)), ...list('At the floor', hosts.filter(host => host.atFloor)),
+    ...list('Only observing', hosts.filter(host => host.observing)), ...list('Fullest', full));
 }

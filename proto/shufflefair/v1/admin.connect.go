@@ -62,6 +62,9 @@ const (
 	AdminServicePutHostProcedure = "/shufflefair.v1.AdminService/PutHost"
 	// AdminServiceRemoveHostProcedure is the fully-qualified name of the AdminService's RemoveHost RPC.
 	AdminServiceRemoveHostProcedure = "/shufflefair.v1.AdminService/RemoveHost"
+	// AdminServiceListTrafficProcedure is the fully-qualified name of the AdminService's ListTraffic
+	// RPC.
+	AdminServiceListTrafficProcedure = "/shufflefair.v1.AdminService/ListTraffic"
 )
 
 // AdminServiceClient is a client for the shufflefair.v1.AdminService service.
@@ -86,6 +89,8 @@ type AdminServiceClient interface {
 	// PutHost adds a host, or updates the one of that name.
 	PutHost(context.Context, *PutHostRequest) (*PutHostResponse, error)
 	RemoveHost(context.Context, *RemoveHostRequest) (*RemoveHostResponse, error)
+	// ListTraffic gives the coflows that this leader has seen while any host was observing, in order of ID.
+	ListTraffic(context.Context, *ListTrafficRequest) (*ListTrafficResponse, error)
 }
 
 // NewAdminServiceClient constructs a client for the shufflefair.v1.AdminService service. By
@@ -171,6 +176,12 @@ func NewAdminServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			connect.WithSchema(adminServiceMethods.ByName("RemoveHost")),
 			connect.WithClientOptions(opts...),
 		),
+		listTraffic: connect.NewClient[ListTrafficRequest, ListTrafficResponse](
+			httpClient,
+			baseURL+AdminServiceListTrafficProcedure,
+			connect.WithSchema(adminServiceMethods.ByName("ListTraffic")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
@@ -188,6 +199,7 @@ type adminServiceClient struct {
 	listIssuers    *connect.Client[ListIssuersRequest, ListIssuersResponse]
 	putHost        *connect.Client[PutHostRequest, PutHostResponse]
 	removeHost     *connect.Client[RemoveHostRequest, RemoveHostResponse]
+	listTraffic    *connect.Client[ListTrafficRequest, ListTrafficResponse]
 }
 
 // GetStatus calls shufflefair.v1.AdminService.GetStatus.
@@ -298,6 +310,15 @@ func (c *adminServiceClient) RemoveHost(ctx context.Context, req *RemoveHostRequ
 	return nil, err
 }
 
+// ListTraffic calls shufflefair.v1.AdminService.ListTraffic.
+func (c *adminServiceClient) ListTraffic(ctx context.Context, req *ListTrafficRequest) (*ListTrafficResponse, error) {
+	response, err := c.listTraffic.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // AdminServiceHandler is an implementation of the shufflefair.v1.AdminService service.
 type AdminServiceHandler interface {
 	// GetStatus also takes a tenant's token, and then leaves out other tenants and the hosts' traffic.
@@ -320,6 +341,8 @@ type AdminServiceHandler interface {
 	// PutHost adds a host, or updates the one of that name.
 	PutHost(context.Context, *PutHostRequest) (*PutHostResponse, error)
 	RemoveHost(context.Context, *RemoveHostRequest) (*RemoveHostResponse, error)
+	// ListTraffic gives the coflows that this leader has seen while any host was observing, in order of ID.
+	ListTraffic(context.Context, *ListTrafficRequest) (*ListTrafficResponse, error)
 }
 
 // NewAdminServiceHandler builds an HTTP handler from the service implementation. It returns the
@@ -401,6 +424,12 @@ func NewAdminServiceHandler(svc AdminServiceHandler, opts ...connect.HandlerOpti
 		connect.WithSchema(adminServiceMethods.ByName("RemoveHost")),
 		connect.WithHandlerOptions(opts...),
 	)
+	adminServiceListTrafficHandler := connect.NewUnaryHandlerSimple(
+		AdminServiceListTrafficProcedure,
+		svc.ListTraffic,
+		connect.WithSchema(adminServiceMethods.ByName("ListTraffic")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/shufflefair.v1.AdminService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case AdminServiceGetStatusProcedure:
@@ -427,6 +456,8 @@ func NewAdminServiceHandler(svc AdminServiceHandler, opts ...connect.HandlerOpti
 			adminServicePutHostHandler.ServeHTTP(w, r)
 		case AdminServiceRemoveHostProcedure:
 			adminServiceRemoveHostHandler.ServeHTTP(w, r)
+		case AdminServiceListTrafficProcedure:
+			adminServiceListTrafficHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -482,4 +513,8 @@ func (UnimplementedAdminServiceHandler) PutHost(context.Context, *PutHostRequest
 
 func (UnimplementedAdminServiceHandler) RemoveHost(context.Context, *RemoveHostRequest) (*RemoveHostResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("shufflefair.v1.AdminService.RemoveHost is not implemented"))
+}
+
+func (UnimplementedAdminServiceHandler) ListTraffic(context.Context, *ListTrafficRequest) (*ListTrafficResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("shufflefair.v1.AdminService.ListTraffic is not implemented"))
 }

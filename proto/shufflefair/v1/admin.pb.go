@@ -31,7 +31,9 @@ type Settings struct {
 	// Divides the byte thresholds, for running a workload on slower links.
 	Scale *float64 `protobuf:"fixed64,3,opt,name=scale,proto3,oneof" json:"scale,omitempty"`
 	// A lease's lifetime.
-	Lease         *durationpb.Duration `protobuf:"bytes,4,opt,name=lease,proto3" json:"lease,omitempty"`
+	Lease *durationpb.Duration `protobuf:"bytes,4,opt,name=lease,proto3" json:"lease,omitempty"`
+	// enforce, or observe to hold nothing back. An update sets it for every host, also those that had their own.
+	Mode          *string `protobuf:"bytes,5,opt,name=mode,proto3,oneof" json:"mode,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -92,6 +94,13 @@ func (x *Settings) GetLease() *durationpb.Duration {
 		return x.Lease
 	}
 	return nil
+}
+
+func (x *Settings) GetMode() string {
+	if x != nil && x.Mode != nil {
+		return *x.Mode
+	}
+	return ""
 }
 
 // A status gives the limits in force. In an update, 0 brings back the default, which grows with the cluster.
@@ -379,7 +388,11 @@ type Host struct {
 	// Of its agent, if the leader has heard from it.
 	Version string `protobuf:"bytes,9,opt,name=version,proto3" json:"version,omitempty"`
 	// It has been silent for so long that it counts as gone. It is back as soon as its agent reports.
-	Expired       bool `protobuf:"varint,10,opt,name=expired,proto3" json:"expired,omitempty"`
+	Expired bool `protobuf:"varint,10,opt,name=expired,proto3" json:"expired,omitempty"`
+	// enforce or observe: its own, or else the cluster's.
+	Mode string `protobuf:"bytes,11,opt,name=mode,proto3" json:"mode,omitempty"`
+	// Agents exchange data only if this is the same for both. It is 0 if the agent has not said.
+	PeerProtocol  uint32 `protobuf:"varint,12,opt,name=peer_protocol,json=peerProtocol,proto3" json:"peer_protocol,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -482,6 +495,20 @@ func (x *Host) GetExpired() bool {
 		return x.Expired
 	}
 	return false
+}
+
+func (x *Host) GetMode() string {
+	if x != nil {
+		return x.Mode
+	}
+	return ""
+}
+
+func (x *Host) GetPeerProtocol() uint32 {
+	if x != nil {
+		return x.PeerProtocol
+	}
+	return 0
 }
 
 type HostList struct {
@@ -716,10 +743,12 @@ type GetStatusResponse struct {
 	Hosts         []*Host  `protobuf:"bytes,13,rep,name=hosts,proto3" json:"hosts,omitempty"`
 	AdminTokenIds []string `protobuf:"bytes,14,rep,name=admin_token_ids,json=adminTokenIds,proto3" json:"admin_token_ids,omitempty"`
 	// Only from the leader, to an administrator.
-	Effort        *Effort `protobuf:"bytes,15,opt,name=effort,proto3" json:"effort,omitempty"`
-	HostsExpired  uint32  `protobuf:"varint,16,opt,name=hosts_expired,json=hostsExpired,proto3" json:"hosts_expired,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Effort       *Effort `protobuf:"bytes,15,opt,name=effort,proto3" json:"effort,omitempty"`
+	HostsExpired uint32  `protobuf:"varint,16,opt,name=hosts_expired,json=hostsExpired,proto3" json:"hosts_expired,omitempty"`
+	// On these, port_capacity, floor, progress and tenant_share are suspended.
+	HostsObserving uint32 `protobuf:"varint,17,opt,name=hosts_observing,json=hostsObserving,proto3" json:"hosts_observing,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *GetStatusResponse) Reset() {
@@ -860,6 +889,13 @@ func (x *GetStatusResponse) GetEffort() *Effort {
 func (x *GetStatusResponse) GetHostsExpired() uint32 {
 	if x != nil {
 		return x.HostsExpired
+	}
+	return 0
+}
+
+func (x *GetStatusResponse) GetHostsObserving() uint32 {
+	if x != nil {
+		return x.HostsObserving
 	}
 	return 0
 }
@@ -1934,7 +1970,9 @@ type PutHostRequest struct {
 	// While a host drains, registrations that state it are refused, and running coflows go on.
 	Draining *bool `protobuf:"varint,4,opt,name=draining,proto3,oneof" json:"draining,omitempty"`
 	// More hosts to update in the same way, all or none. Each must exist, and then no address may be given.
-	MoreNames     []string `protobuf:"bytes,5,rep,name=more_names,json=moreNames,proto3" json:"more_names,omitempty"`
+	MoreNames []string `protobuf:"bytes,5,rep,name=more_names,json=moreNames,proto3" json:"more_names,omitempty"`
+	// enforce or observe. It holds until the cluster's mode is next set.
+	Mode          *string `protobuf:"bytes,6,opt,name=mode,proto3,oneof" json:"mode,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2002,6 +2040,13 @@ func (x *PutHostRequest) GetMoreNames() []string {
 		return x.MoreNames
 	}
 	return nil
+}
+
+func (x *PutHostRequest) GetMode() string {
+	if x != nil && x.Mode != nil {
+		return *x.Mode
+	}
+	return ""
 }
 
 type PutHostResponse struct {
@@ -2145,19 +2190,317 @@ func (*RemoveHostResponse) Descriptor() ([]byte, []int) {
 	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{33}
 }
 
+type ListTrafficRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// 0 for the first page, and then the last answer's next.
+	After uint64 `protobuf:"varint,1,opt,name=after,proto3" json:"after,omitempty"`
+	// Coflows that ended longer ago than this are left out. If unset, none is.
+	Last          *durationpb.Duration `protobuf:"bytes,2,opt,name=last,proto3" json:"last,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListTrafficRequest) Reset() {
+	*x = ListTrafficRequest{}
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[34]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListTrafficRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListTrafficRequest) ProtoMessage() {}
+
+func (x *ListTrafficRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[34]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListTrafficRequest.ProtoReflect.Descriptor instead.
+func (*ListTrafficRequest) Descriptor() ([]byte, []int) {
+	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{34}
+}
+
+func (x *ListTrafficRequest) GetAfter() uint64 {
+	if x != nil {
+		return x.After
+	}
+	return 0
+}
+
+func (x *ListTrafficRequest) GetLast() *durationpb.Duration {
+	if x != nil {
+		return x.Last
+	}
+	return nil
+}
+
+// Times are in Unix nanoseconds, by the coordinators' clocks.
+type ListTrafficResponse struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Coflows []*ObservedCoflow      `protobuf:"bytes,1,rep,name=coflows,proto3" json:"coflows,omitempty"`
+	// 0 on the last page.
+	Next uint64 `protobuf:"varint,2,opt,name=next,proto3" json:"next,omitempty"`
+	// The span that the record covers. Both are 0 if this leader has recorded nothing.
+	From          int64 `protobuf:"varint,3,opt,name=from,proto3" json:"from,omitempty"`
+	Until         int64 `protobuf:"varint,4,opt,name=until,proto3" json:"until,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListTrafficResponse) Reset() {
+	*x = ListTrafficResponse{}
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[35]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListTrafficResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListTrafficResponse) ProtoMessage() {}
+
+func (x *ListTrafficResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[35]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListTrafficResponse.ProtoReflect.Descriptor instead.
+func (*ListTrafficResponse) Descriptor() ([]byte, []int) {
+	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{35}
+}
+
+func (x *ListTrafficResponse) GetCoflows() []*ObservedCoflow {
+	if x != nil {
+		return x.Coflows
+	}
+	return nil
+}
+
+func (x *ListTrafficResponse) GetNext() uint64 {
+	if x != nil {
+		return x.Next
+	}
+	return 0
+}
+
+func (x *ListTrafficResponse) GetFrom() int64 {
+	if x != nil {
+		return x.From
+	}
+	return 0
+}
+
+func (x *ListTrafficResponse) GetUntil() int64 {
+	if x != nil {
+		return x.Until
+	}
+	return 0
+}
+
+type ObservedCoflow struct {
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Id           uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Tenant       uint32                 `protobuf:"varint,2,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	RegisteredAt int64                  `protobuf:"varint,3,opt,name=registered_at,json=registeredAt,proto3" json:"registered_at,omitempty"`
+	// 0 if it had not ended when the record did.
+	EndedAt       int64           `protobuf:"varint,4,opt,name=ended_at,json=endedAt,proto3" json:"ended_at,omitempty"`
+	Complete      bool            `protobuf:"varint,5,opt,name=complete,proto3" json:"complete,omitempty"`
+	Senders       []*ObservedPort `protobuf:"bytes,6,rep,name=senders,proto3" json:"senders,omitempty"`
+	Receivers     []*ObservedPort `protobuf:"bytes,7,rep,name=receivers,proto3" json:"receivers,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ObservedCoflow) Reset() {
+	*x = ObservedCoflow{}
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[36]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ObservedCoflow) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ObservedCoflow) ProtoMessage() {}
+
+func (x *ObservedCoflow) ProtoReflect() protoreflect.Message {
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[36]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ObservedCoflow.ProtoReflect.Descriptor instead.
+func (*ObservedCoflow) Descriptor() ([]byte, []int) {
+	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{36}
+}
+
+func (x *ObservedCoflow) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *ObservedCoflow) GetTenant() uint32 {
+	if x != nil {
+		return x.Tenant
+	}
+	return 0
+}
+
+func (x *ObservedCoflow) GetRegisteredAt() int64 {
+	if x != nil {
+		return x.RegisteredAt
+	}
+	return 0
+}
+
+func (x *ObservedCoflow) GetEndedAt() int64 {
+	if x != nil {
+		return x.EndedAt
+	}
+	return 0
+}
+
+func (x *ObservedCoflow) GetComplete() bool {
+	if x != nil {
+		return x.Complete
+	}
+	return false
+}
+
+func (x *ObservedCoflow) GetSenders() []*ObservedPort {
+	if x != nil {
+		return x.Senders
+	}
+	return nil
+}
+
+func (x *ObservedCoflow) GetReceivers() []*ObservedPort {
+	if x != nil {
+		return x.Receivers
+	}
+	return nil
+}
+
+type ObservedPort struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Host  uint32                 `protobuf:"varint,1,opt,name=host,proto3" json:"host,omitempty"`
+	Bytes int64                  `protobuf:"varint,2,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	Flows uint32                 `protobuf:"varint,3,opt,name=flows,proto3" json:"flows,omitempty"`
+	// When the leader first heard that the coflow had bytes to move there.
+	FirstAt int64 `protobuf:"varint,4,opt,name=first_at,json=firstAt,proto3" json:"first_at,omitempty"`
+	// Flows that were unfinished at its last report. An agent says no more once it hears that the coflow has ended.
+	OpenFlows     uint32 `protobuf:"varint,5,opt,name=open_flows,json=openFlows,proto3" json:"open_flows,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ObservedPort) Reset() {
+	*x = ObservedPort{}
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[37]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ObservedPort) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ObservedPort) ProtoMessage() {}
+
+func (x *ObservedPort) ProtoReflect() protoreflect.Message {
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[37]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ObservedPort.ProtoReflect.Descriptor instead.
+func (*ObservedPort) Descriptor() ([]byte, []int) {
+	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{37}
+}
+
+func (x *ObservedPort) GetHost() uint32 {
+	if x != nil {
+		return x.Host
+	}
+	return 0
+}
+
+func (x *ObservedPort) GetBytes() int64 {
+	if x != nil {
+		return x.Bytes
+	}
+	return 0
+}
+
+func (x *ObservedPort) GetFlows() uint32 {
+	if x != nil {
+		return x.Flows
+	}
+	return 0
+}
+
+func (x *ObservedPort) GetFirstAt() int64 {
+	if x != nil {
+		return x.FirstAt
+	}
+	return 0
+}
+
+func (x *ObservedPort) GetOpenFlows() uint32 {
+	if x != nil {
+		return x.OpenFlows
+	}
+	return 0
+}
+
 var File_shufflefair_v1_admin_proto protoreflect.FileDescriptor
 
 const file_shufflefair_v1_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x1ashufflefair/v1/admin.proto\x12\x0eshufflefair.v1\x1a\x1egoogle/protobuf/duration.proto\"\xad\x01\n" +
+	"\x1ashufflefair/v1/admin.proto\x12\x0eshufflefair.v1\x1a\x1egoogle/protobuf/duration.proto\"\xcf\x01\n" +
 	"\bSettings\x12\x1b\n" +
 	"\x06policy\x18\x01 \x01(\tH\x00R\x06policy\x88\x01\x01\x12\x19\n" +
 	"\x05slice\x18\x02 \x01(\x01H\x01R\x05slice\x88\x01\x01\x12\x19\n" +
 	"\x05scale\x18\x03 \x01(\x01H\x02R\x05scale\x88\x01\x01\x12/\n" +
-	"\x05lease\x18\x04 \x01(\v2\x19.google.protobuf.DurationR\x05leaseB\t\n" +
+	"\x05lease\x18\x04 \x01(\v2\x19.google.protobuf.DurationR\x05lease\x12\x17\n" +
+	"\x04mode\x18\x05 \x01(\tH\x03R\x04mode\x88\x01\x01B\t\n" +
 	"\a_policyB\b\n" +
 	"\x06_sliceB\b\n" +
-	"\x06_scale\"\xfa\x03\n" +
+	"\x06_scaleB\a\n" +
+	"\x05_mode\"\xfa\x03\n" +
 	"\x06Limits\x12\x1b\n" +
 	"\x06active\x18\x01 \x01(\rH\x00R\x06active\x88\x01\x01\x12(\n" +
 	"\rtenant_active\x18\x02 \x01(\rH\x01R\ftenantActive\x88\x01\x01\x12(\n" +
@@ -2186,7 +2529,7 @@ const file_shufflefair_v1_admin_proto_rawDesc = "" +
 	"\n" +
 	"max_queued\x18\x05 \x01(\rR\tmaxQueued\x12\x1b\n" +
 	"\ttoken_ids\x18\x06 \x03(\tR\btokenIds\x120\n" +
-	"\acoflows\x18\a \x01(\v2\x16.shufflefair.v1.CountsR\acoflows\"\x82\x02\n" +
+	"\acoflows\x18\a \x01(\v2\x16.shufflefair.v1.CountsR\acoflows\"\xbb\x02\n" +
 	"\x04Host\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +
@@ -2198,7 +2541,9 @@ const file_shufflefair_v1_admin_proto_rawDesc = "" +
 	"\acoflows\x18\b \x01(\rR\acoflows\x12\x18\n" +
 	"\aversion\x18\t \x01(\tR\aversion\x12\x18\n" +
 	"\aexpired\x18\n" +
-	" \x01(\bR\aexpired\"6\n" +
+	" \x01(\bR\aexpired\x12\x12\n" +
+	"\x04mode\x18\v \x01(\tR\x04mode\x12#\n" +
+	"\rpeer_protocol\x18\f \x01(\rR\fpeerProtocol\"6\n" +
 	"\bHostList\x12*\n" +
 	"\x05hosts\x18\x01 \x03(\v2\x14.shufflefair.v1.HostR\x05hosts\"\x9c\x02\n" +
 	"\x06Member\x12\x12\n" +
@@ -2216,7 +2561,7 @@ const file_shufflefair_v1_admin_proto_rawDesc = "" +
 	" \x01(\rR\n" +
 	"hostsHeard\"(\n" +
 	"\x10GetStatusRequest\x12\x14\n" +
-	"\x05hosts\x18\x01 \x01(\bR\x05hosts\"\xf8\x04\n" +
+	"\x05hosts\x18\x01 \x01(\bR\x05hosts\"\xa1\x05\n" +
 	"\x11GetStatusResponse\x12\x16\n" +
 	"\x06member\x18\x01 \x01(\tR\x06member\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x12\n" +
@@ -2236,7 +2581,8 @@ const file_shufflefair_v1_admin_proto_rawDesc = "" +
 	"\x05hosts\x18\r \x03(\v2\x14.shufflefair.v1.HostR\x05hosts\x12&\n" +
 	"\x0fadmin_token_ids\x18\x0e \x03(\tR\radminTokenIds\x12.\n" +
 	"\x06effort\x18\x0f \x01(\v2\x16.shufflefair.v1.EffortR\x06effort\x12#\n" +
-	"\rhosts_expired\x18\x10 \x01(\rR\fhostsExpired\"\xb8\x01\n" +
+	"\rhosts_expired\x18\x10 \x01(\rR\fhostsExpired\x12'\n" +
+	"\x0fhosts_observing\x18\x11 \x01(\rR\x0ehostsObserving\"\xb8\x01\n" +
 	"\x06Effort\x12\x18\n" +
 	"\areports\x18\x01 \x01(\x04R\areports\x12\x16\n" +
 	"\x06leases\x18\x02 \x01(\x04R\x06leases\x128\n" +
@@ -2299,18 +2645,20 @@ const file_shufflefair_v1_admin_proto_rawDesc = "" +
 	"\x14RemoveIssuerResponse\"\x14\n" +
 	"\x12ListIssuersRequest\"G\n" +
 	"\x13ListIssuersResponse\x120\n" +
-	"\aissuers\x18\x01 \x03(\v2\x16.shufflefair.v1.IssuerR\aissuers\"\xd8\x01\n" +
+	"\aissuers\x18\x01 \x03(\v2\x16.shufflefair.v1.IssuerR\aissuers\"\xfa\x01\n" +
 	"\x0ePutHostRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\aaddress\x18\x02 \x01(\tH\x00R\aaddress\x88\x01\x01\x12(\n" +
 	"\rcapacity_mbps\x18\x03 \x01(\x01H\x01R\fcapacityMbps\x88\x01\x01\x12\x1f\n" +
 	"\bdraining\x18\x04 \x01(\bH\x02R\bdraining\x88\x01\x01\x12\x1d\n" +
 	"\n" +
-	"more_names\x18\x05 \x03(\tR\tmoreNamesB\n" +
+	"more_names\x18\x05 \x03(\tR\tmoreNames\x12\x17\n" +
+	"\x04mode\x18\x06 \x01(\tH\x03R\x04mode\x88\x01\x01B\n" +
 	"\n" +
 	"\b_addressB\x10\n" +
 	"\x0e_capacity_mbpsB\v\n" +
-	"\t_draining\"p\n" +
+	"\t_drainingB\a\n" +
+	"\x05_mode\"p\n" +
 	"\x0fPutHostResponse\x12(\n" +
 	"\x04host\x18\x01 \x01(\v2\x14.shufflefair.v1.HostR\x04host\x123\n" +
 	"\n" +
@@ -2319,7 +2667,30 @@ const file_shufflefair_v1_admin_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
 	"more_names\x18\x02 \x03(\tR\tmoreNames\"\x14\n" +
-	"\x12RemoveHostResponse2\x96\b\n" +
+	"\x12RemoveHostResponse\"Y\n" +
+	"\x12ListTrafficRequest\x12\x14\n" +
+	"\x05after\x18\x01 \x01(\x04R\x05after\x12-\n" +
+	"\x04last\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\x04last\"\x8d\x01\n" +
+	"\x13ListTrafficResponse\x128\n" +
+	"\acoflows\x18\x01 \x03(\v2\x1e.shufflefair.v1.ObservedCoflowR\acoflows\x12\x12\n" +
+	"\x04next\x18\x02 \x01(\x04R\x04next\x12\x12\n" +
+	"\x04from\x18\x03 \x01(\x03R\x04from\x12\x14\n" +
+	"\x05until\x18\x04 \x01(\x03R\x05until\"\x88\x02\n" +
+	"\x0eObservedCoflow\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
+	"\x06tenant\x18\x02 \x01(\rR\x06tenant\x12#\n" +
+	"\rregistered_at\x18\x03 \x01(\x03R\fregisteredAt\x12\x19\n" +
+	"\bended_at\x18\x04 \x01(\x03R\aendedAt\x12\x1a\n" +
+	"\bcomplete\x18\x05 \x01(\bR\bcomplete\x126\n" +
+	"\asenders\x18\x06 \x03(\v2\x1c.shufflefair.v1.ObservedPortR\asenders\x12:\n" +
+	"\treceivers\x18\a \x03(\v2\x1c.shufflefair.v1.ObservedPortR\treceivers\"\x88\x01\n" +
+	"\fObservedPort\x12\x12\n" +
+	"\x04host\x18\x01 \x01(\rR\x04host\x12\x14\n" +
+	"\x05bytes\x18\x02 \x01(\x03R\x05bytes\x12\x14\n" +
+	"\x05flows\x18\x03 \x01(\rR\x05flows\x12\x19\n" +
+	"\bfirst_at\x18\x04 \x01(\x03R\afirstAt\x12\x1d\n" +
+	"\n" +
+	"open_flows\x18\x05 \x01(\rR\topenFlows2\xee\b\n" +
 	"\fAdminService\x12P\n" +
 	"\tGetStatus\x12 .shufflefair.v1.GetStatusRequest\x1a!.shufflefair.v1.GetStatusResponse\x12P\n" +
 	"\tGetMember\x12 .shufflefair.v1.GetMemberRequest\x1a!.shufflefair.v1.GetMemberResponse\x12_\n" +
@@ -2333,7 +2704,8 @@ const file_shufflefair_v1_admin_proto_rawDesc = "" +
 	"\vListIssuers\x12\".shufflefair.v1.ListIssuersRequest\x1a#.shufflefair.v1.ListIssuersResponse\x12J\n" +
 	"\aPutHost\x12\x1e.shufflefair.v1.PutHostRequest\x1a\x1f.shufflefair.v1.PutHostResponse\x12S\n" +
 	"\n" +
-	"RemoveHost\x12!.shufflefair.v1.RemoveHostRequest\x1a\".shufflefair.v1.RemoveHostResponseB?Z=github.com/shufflefair/shufflefair/proto/shufflefair/v1;apiv1b\x06proto3"
+	"RemoveHost\x12!.shufflefair.v1.RemoveHostRequest\x1a\".shufflefair.v1.RemoveHostResponse\x12V\n" +
+	"\vListTraffic\x12\".shufflefair.v1.ListTrafficRequest\x1a#.shufflefair.v1.ListTrafficResponseB?Z=github.com/shufflefair/shufflefair/proto/shufflefair/v1;apiv1b\x06proto3"
 
 var (
 	file_shufflefair_v1_admin_proto_rawDescOnce sync.Once
@@ -2347,7 +2719,7 @@ func file_shufflefair_v1_admin_proto_rawDescGZIP() []byte {
 	return file_shufflefair_v1_admin_proto_rawDescData
 }
 
-var file_shufflefair_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
+var file_shufflefair_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
 var file_shufflefair_v1_admin_proto_goTypes = []any{
 	(*Settings)(nil),               // 0: shufflefair.v1.Settings
 	(*Limits)(nil),                 // 1: shufflefair.v1.Limits
@@ -2383,15 +2755,19 @@ var file_shufflefair_v1_admin_proto_goTypes = []any{
 	(*PutHostResponse)(nil),        // 31: shufflefair.v1.PutHostResponse
 	(*RemoveHostRequest)(nil),      // 32: shufflefair.v1.RemoveHostRequest
 	(*RemoveHostResponse)(nil),     // 33: shufflefair.v1.RemoveHostResponse
-	(*durationpb.Duration)(nil),    // 34: google.protobuf.Duration
+	(*ListTrafficRequest)(nil),     // 34: shufflefair.v1.ListTrafficRequest
+	(*ListTrafficResponse)(nil),    // 35: shufflefair.v1.ListTrafficResponse
+	(*ObservedCoflow)(nil),         // 36: shufflefair.v1.ObservedCoflow
+	(*ObservedPort)(nil),           // 37: shufflefair.v1.ObservedPort
+	(*durationpb.Duration)(nil),    // 38: google.protobuf.Duration
 }
 var file_shufflefair_v1_admin_proto_depIdxs = []int32{
-	34, // 0: shufflefair.v1.Settings.lease:type_name -> google.protobuf.Duration
-	34, // 1: shufflefair.v1.Limits.queue_for:type_name -> google.protobuf.Duration
-	34, // 2: shufflefair.v1.Limits.idle_for:type_name -> google.protobuf.Duration
-	34, // 3: shufflefair.v1.Limits.retain_for:type_name -> google.protobuf.Duration
-	34, // 4: shufflefair.v1.Limits.expire_hosts:type_name -> google.protobuf.Duration
-	34, // 5: shufflefair.v1.Limits.remove_hosts:type_name -> google.protobuf.Duration
+	38, // 0: shufflefair.v1.Settings.lease:type_name -> google.protobuf.Duration
+	38, // 1: shufflefair.v1.Limits.queue_for:type_name -> google.protobuf.Duration
+	38, // 2: shufflefair.v1.Limits.idle_for:type_name -> google.protobuf.Duration
+	38, // 3: shufflefair.v1.Limits.retain_for:type_name -> google.protobuf.Duration
+	38, // 4: shufflefair.v1.Limits.expire_hosts:type_name -> google.protobuf.Duration
+	38, // 5: shufflefair.v1.Limits.remove_hosts:type_name -> google.protobuf.Duration
 	2,  // 6: shufflefair.v1.Tenant.coflows:type_name -> shufflefair.v1.Counts
 	4,  // 7: shufflefair.v1.HostList.hosts:type_name -> shufflefair.v1.Host
 	6,  // 8: shufflefair.v1.GetStatusResponse.members:type_name -> shufflefair.v1.Member
@@ -2401,49 +2777,55 @@ var file_shufflefair_v1_admin_proto_depIdxs = []int32{
 	3,  // 12: shufflefair.v1.GetStatusResponse.tenants:type_name -> shufflefair.v1.Tenant
 	4,  // 13: shufflefair.v1.GetStatusResponse.hosts:type_name -> shufflefair.v1.Host
 	9,  // 14: shufflefair.v1.GetStatusResponse.effort:type_name -> shufflefair.v1.Effort
-	34, // 15: shufflefair.v1.Effort.report_gap:type_name -> google.protobuf.Duration
+	38, // 15: shufflefair.v1.Effort.report_gap:type_name -> google.protobuf.Duration
 	6,  // 16: shufflefair.v1.GetMemberResponse.member:type_name -> shufflefair.v1.Member
 	0,  // 17: shufflefair.v1.UpdateSettingsRequest.settings:type_name -> shufflefair.v1.Settings
 	1,  // 18: shufflefair.v1.UpdateSettingsRequest.limits:type_name -> shufflefair.v1.Limits
 	0,  // 19: shufflefair.v1.UpdateSettingsResponse.settings:type_name -> shufflefair.v1.Settings
 	1,  // 20: shufflefair.v1.UpdateSettingsResponse.limits:type_name -> shufflefair.v1.Limits
 	3,  // 21: shufflefair.v1.PutTenantResponse.tenant:type_name -> shufflefair.v1.Tenant
-	34, // 22: shufflefair.v1.CreateTokenRequest.valid_for:type_name -> google.protobuf.Duration
+	38, // 22: shufflefair.v1.CreateTokenRequest.valid_for:type_name -> google.protobuf.Duration
 	23, // 23: shufflefair.v1.Issuer.rules:type_name -> shufflefair.v1.Rule
 	22, // 24: shufflefair.v1.PutIssuerRequest.issuer:type_name -> shufflefair.v1.Issuer
 	22, // 25: shufflefair.v1.PutIssuerResponse.issuer:type_name -> shufflefair.v1.Issuer
 	22, // 26: shufflefair.v1.ListIssuersResponse.issuers:type_name -> shufflefair.v1.Issuer
 	4,  // 27: shufflefair.v1.PutHostResponse.host:type_name -> shufflefair.v1.Host
 	4,  // 28: shufflefair.v1.PutHostResponse.more_hosts:type_name -> shufflefair.v1.Host
-	7,  // 29: shufflefair.v1.AdminService.GetStatus:input_type -> shufflefair.v1.GetStatusRequest
-	10, // 30: shufflefair.v1.AdminService.GetMember:input_type -> shufflefair.v1.GetMemberRequest
-	12, // 31: shufflefair.v1.AdminService.UpdateSettings:input_type -> shufflefair.v1.UpdateSettingsRequest
-	14, // 32: shufflefair.v1.AdminService.PutTenant:input_type -> shufflefair.v1.PutTenantRequest
-	16, // 33: shufflefair.v1.AdminService.RemoveTenant:input_type -> shufflefair.v1.RemoveTenantRequest
-	18, // 34: shufflefair.v1.AdminService.CreateToken:input_type -> shufflefair.v1.CreateTokenRequest
-	20, // 35: shufflefair.v1.AdminService.RevokeToken:input_type -> shufflefair.v1.RevokeTokenRequest
-	24, // 36: shufflefair.v1.AdminService.PutIssuer:input_type -> shufflefair.v1.PutIssuerRequest
-	26, // 37: shufflefair.v1.AdminService.RemoveIssuer:input_type -> shufflefair.v1.RemoveIssuerRequest
-	28, // 38: shufflefair.v1.AdminService.ListIssuers:input_type -> shufflefair.v1.ListIssuersRequest
-	30, // 39: shufflefair.v1.AdminService.PutHost:input_type -> shufflefair.v1.PutHostRequest
-	32, // 40: shufflefair.v1.AdminService.RemoveHost:input_type -> shufflefair.v1.RemoveHostRequest
-	8,  // 41: shufflefair.v1.AdminService.GetStatus:output_type -> shufflefair.v1.GetStatusResponse
-	11, // 42: shufflefair.v1.AdminService.GetMember:output_type -> shufflefair.v1.GetMemberResponse
-	13, // 43: shufflefair.v1.AdminService.UpdateSettings:output_type -> shufflefair.v1.UpdateSettingsResponse
-	15, // 44: shufflefair.v1.AdminService.PutTenant:output_type -> shufflefair.v1.PutTenantResponse
-	17, // 45: shufflefair.v1.AdminService.RemoveTenant:output_type -> shufflefair.v1.RemoveTenantResponse
-	19, // 46: shufflefair.v1.AdminService.CreateToken:output_type -> shufflefair.v1.CreateTokenResponse
-	21, // 47: shufflefair.v1.AdminService.RevokeToken:output_type -> shufflefair.v1.RevokeTokenResponse
-	25, // 48: shufflefair.v1.AdminService.PutIssuer:output_type -> shufflefair.v1.PutIssuerResponse
-	27, // 49: shufflefair.v1.AdminService.RemoveIssuer:output_type -> shufflefair.v1.RemoveIssuerResponse
-	29, // 50: shufflefair.v1.AdminService.ListIssuers:output_type -> shufflefair.v1.ListIssuersResponse
-	31, // 51: shufflefair.v1.AdminService.PutHost:output_type -> shufflefair.v1.PutHostResponse
-	33, // 52: shufflefair.v1.AdminService.RemoveHost:output_type -> shufflefair.v1.RemoveHostResponse
-	41, // [41:53] is the sub-list for method output_type
-	29, // [29:41] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	38, // 29: shufflefair.v1.ListTrafficRequest.last:type_name -> google.protobuf.Duration
+	36, // 30: shufflefair.v1.ListTrafficResponse.coflows:type_name -> shufflefair.v1.ObservedCoflow
+	37, // 31: shufflefair.v1.ObservedCoflow.senders:type_name -> shufflefair.v1.ObservedPort
+	37, // 32: shufflefair.v1.ObservedCoflow.receivers:type_name -> shufflefair.v1.ObservedPort
+	7,  // 33: shufflefair.v1.AdminService.GetStatus:input_type -> shufflefair.v1.GetStatusRequest
+	10, // 34: shufflefair.v1.AdminService.GetMember:input_type -> shufflefair.v1.GetMemberRequest
+	12, // 35: shufflefair.v1.AdminService.UpdateSettings:input_type -> shufflefair.v1.UpdateSettingsRequest
+	14, // 36: shufflefair.v1.AdminService.PutTenant:input_type -> shufflefair.v1.PutTenantRequest
+	16, // 37: shufflefair.v1.AdminService.RemoveTenant:input_type -> shufflefair.v1.RemoveTenantRequest
+	18, // 38: shufflefair.v1.AdminService.CreateToken:input_type -> shufflefair.v1.CreateTokenRequest
+	20, // 39: shufflefair.v1.AdminService.RevokeToken:input_type -> shufflefair.v1.RevokeTokenRequest
+	24, // 40: shufflefair.v1.AdminService.PutIssuer:input_type -> shufflefair.v1.PutIssuerRequest
+	26, // 41: shufflefair.v1.AdminService.RemoveIssuer:input_type -> shufflefair.v1.RemoveIssuerRequest
+	28, // 42: shufflefair.v1.AdminService.ListIssuers:input_type -> shufflefair.v1.ListIssuersRequest
+	30, // 43: shufflefair.v1.AdminService.PutHost:input_type -> shufflefair.v1.PutHostRequest
+	32, // 44: shufflefair.v1.AdminService.RemoveHost:input_type -> shufflefair.v1.RemoveHostRequest
+	34, // 45: shufflefair.v1.AdminService.ListTraffic:input_type -> shufflefair.v1.ListTrafficRequest
+	8,  // 46: shufflefair.v1.AdminService.GetStatus:output_type -> shufflefair.v1.GetStatusResponse
+	11, // 47: shufflefair.v1.AdminService.GetMember:output_type -> shufflefair.v1.GetMemberResponse
+	13, // 48: shufflefair.v1.AdminService.UpdateSettings:output_type -> shufflefair.v1.UpdateSettingsResponse
+	15, // 49: shufflefair.v1.AdminService.PutTenant:output_type -> shufflefair.v1.PutTenantResponse
+	17, // 50: shufflefair.v1.AdminService.RemoveTenant:output_type -> shufflefair.v1.RemoveTenantResponse
+	19, // 51: shufflefair.v1.AdminService.CreateToken:output_type -> shufflefair.v1.CreateTokenResponse
+	21, // 52: shufflefair.v1.AdminService.RevokeToken:output_type -> shufflefair.v1.RevokeTokenResponse
+	25, // 53: shufflefair.v1.AdminService.PutIssuer:output_type -> shufflefair.v1.PutIssuerResponse
+	27, // 54: shufflefair.v1.AdminService.RemoveIssuer:output_type -> shufflefair.v1.RemoveIssuerResponse
+	29, // 55: shufflefair.v1.AdminService.ListIssuers:output_type -> shufflefair.v1.ListIssuersResponse
+	31, // 56: shufflefair.v1.AdminService.PutHost:output_type -> shufflefair.v1.PutHostResponse
+	33, // 57: shufflefair.v1.AdminService.RemoveHost:output_type -> shufflefair.v1.RemoveHostResponse
+	35, // 58: shufflefair.v1.AdminService.ListTraffic:output_type -> shufflefair.v1.ListTrafficResponse
+	46, // [46:59] is the sub-list for method output_type
+	33, // [33:46] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_shufflefair_v1_admin_proto_init() }
@@ -2461,7 +2843,7 @@ func file_shufflefair_v1_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_shufflefair_v1_admin_proto_rawDesc), len(file_shufflefair_v1_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   34,
+			NumMessages:   38,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -846,8 +846,10 @@ type HostLoad struct {
 	Ingress        uint32 `protobuf:"varint,6,opt,name=ingress,proto3" json:"ingress,omitempty"`
 	EgressGranted  uint32 `protobuf:"varint,7,opt,name=egress_granted,json=egressGranted,proto3" json:"egress_granted,omitempty"`
 	IngressGranted uint32 `protobuf:"varint,8,opt,name=ingress_granted,json=ingressGranted,proto3" json:"ingress_granted,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// It holds nothing back, so the promises that need enforcement are suspended on it.
+	Observing     bool `protobuf:"varint,9,opt,name=observing,proto3" json:"observing,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *HostLoad) Reset() {
@@ -934,6 +936,13 @@ func (x *HostLoad) GetIngressGranted() uint32 {
 		return x.IngressGranted
 	}
 	return 0
+}
+
+func (x *HostLoad) GetObserving() bool {
+	if x != nil {
+		return x.Observing
+	}
+	return false
 }
 
 type QueueLoad struct {
@@ -1706,7 +1715,7 @@ const file_shufflefair_v1_insight_proto_rawDesc = "" +
 	"\vsmall_count\x18\x0e \x01(\rR\n" +
 	"smallCount\x12\x1b\n" +
 	"\tsmall_p50\x18\x0f \x01(\x01R\bsmallP50\x12\x1b\n" +
-	"\tsmall_p99\x18\x10 \x01(\x01R\bsmallP99\"\xf4\x01\n" +
+	"\tsmall_p99\x18\x10 \x01(\x01R\bsmallP99\"\x92\x02\n" +
 	"\bHostLoad\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04live\x18\x02 \x01(\bR\x04live\x12\x19\n" +
@@ -1715,7 +1724,8 @@ const file_shufflefair_v1_insight_proto_rawDesc = "" +
 	"\x06egress\x18\x05 \x01(\rR\x06egress\x12\x18\n" +
 	"\aingress\x18\x06 \x01(\rR\aingress\x12%\n" +
 	"\x0eegress_granted\x18\a \x01(\rR\regressGranted\x12'\n" +
-	"\x0fingress_granted\x18\b \x01(\rR\x0eingressGranted\"N\n" +
+	"\x0fingress_granted\x18\b \x01(\rR\x0eingressGranted\x12\x1c\n" +
+	"\tobserving\x18\t \x01(\bR\tobserving\"N\n" +
 	"\tQueueLoad\x12\x18\n" +
 	"\acoflows\x18\x01 \x01(\rR\acoflows\x12'\n" +
 	"\x0fthreshold_bytes\x18\x02 \x01(\x01R\x0ethresholdBytes\"\x8f\x01\n" +

@@ -1155,6 +1155,7 @@ type Settings struct {
 	Slice         float64                `protobuf:"fixed64,2,opt,name=slice" json:"slice,omitempty"`
 	Scale         float64                `protobuf:"fixed64,3,opt,name=scale" json:"scale,omitempty"`
 	Lease         int64                  `protobuf:"varint,4,opt,name=lease" json:"lease,omitempty"`
+	Mode          uint32                 `protobuf:"varint,5,opt,name=mode" json:"mode,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1213,6 +1214,13 @@ func (x *Settings) GetScale() float64 {
 func (x *Settings) GetLease() int64 {
 	if x != nil {
 		return x.Lease
+	}
+	return 0
+}
+
+func (x *Settings) GetMode() uint32 {
+	if x != nil {
+		return x.Mode
 	}
 	return 0
 }
@@ -1419,6 +1427,7 @@ type Host struct {
 	Draining      bool    `protobuf:"varint,5,opt,name=draining" json:"draining,omitempty"`
 	JoinKey       []byte  `protobuf:"bytes,6,opt,name=join_key,json=joinKey" json:"join_key,omitempty"`
 	ExpiredAt     int64   `protobuf:"varint,7,opt,name=expired_at,json=expiredAt" json:"expired_at,omitempty"`
+	Mode          uint32  `protobuf:"varint,8,opt,name=mode" json:"mode,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1498,6 +1507,13 @@ func (x *Host) GetJoinKey() []byte {
 func (x *Host) GetExpiredAt() int64 {
 	if x != nil {
 		return x.ExpiredAt
+	}
+	return 0
+}
+
+func (x *Host) GetMode() uint32 {
+	if x != nil {
+		return x.Mode
 	}
 	return 0
 }
@@ -2423,12 +2439,13 @@ const file_shufflefair_store_v1_registry_proto_rawDesc = "" +
 	" \x03(\rR\rremoveTenants\x12!\n" +
 	"\fremove_hosts\x18\v \x03(\rR\vremoveHosts\x12:\n" +
 	"\bexpiries\x18\f \x01(\v2\x1e.shufflefair.store.v1.ExpiriesR\bexpiries\x127\n" +
-	"\aissuers\x18\r \x01(\v2\x1d.shufflefair.store.v1.IssuersR\aissuers\"d\n" +
+	"\aissuers\x18\r \x01(\v2\x1d.shufflefair.store.v1.IssuersR\aissuers\"x\n" +
 	"\bSettings\x12\x16\n" +
 	"\x06policy\x18\x01 \x01(\rR\x06policy\x12\x14\n" +
 	"\x05slice\x18\x02 \x01(\x01R\x05slice\x12\x14\n" +
 	"\x05scale\x18\x03 \x01(\x01R\x05scale\x12\x14\n" +
-	"\x05lease\x18\x04 \x01(\x03R\x05lease\"\xa3\x02\n" +
+	"\x05lease\x18\x04 \x01(\x03R\x05lease\x12\x12\n" +
+	"\x04mode\x18\x05 \x01(\rR\x04mode\"\xa3\x02\n" +
 	"\x06Limits\x12\x16\n" +
 	"\x06active\x18\x01 \x01(\x03R\x06active\x12#\n" +
 	"\rtenant_active\x18\x02 \x01(\x03R\ftenantActive\x12#\n" +
@@ -2448,7 +2465,7 @@ const file_shufflefair_store_v1_registry_proto_rawDesc = "" +
 	"max_active\x18\x04 \x01(\x03R\tmaxActive\x12\x1d\n" +
 	"\n" +
 	"max_queued\x18\x05 \x01(\x03R\tmaxQueued\x12\x16\n" +
-	"\x06tokens\x18\x06 \x03(\fR\x06tokens\"\xb6\x01\n" +
+	"\x06tokens\x18\x06 \x03(\fR\x06tokens\"\xca\x01\n" +
 	"\x04Host\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +
@@ -2457,7 +2474,8 @@ const file_shufflefair_store_v1_registry_proto_rawDesc = "" +
 	"\bdraining\x18\x05 \x01(\bR\bdraining\x12\x19\n" +
 	"\bjoin_key\x18\x06 \x01(\fR\ajoinKey\x12\x1d\n" +
 	"\n" +
-	"expired_at\x18\a \x01(\x03R\texpiredAt\"A\n" +
+	"expired_at\x18\a \x01(\x03R\texpiredAt\x12\x12\n" +
+	"\x04mode\x18\b \x01(\rR\x04mode\"A\n" +
 	"\vInvitations\x122\n" +
 	"\x03all\x18\x01 \x03(\v2 .shufflefair.store.v1.InvitationR\x03all\"P\n" +
 	"\n" +

@@ -1,0 +1,160 @@
+package whatif
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/lab/workload"
+)
+
+// Agents report what each port has carried, and not who sent what to whom. The fabric never blocks, so the ports' totals
+// decide most of a coflow's time. This file makes up flows that have those totals.
+
+// A port is one coflow's use of one, or a piece of that.
+type port struct {
+	host  coflow.Host
+	flows int
+	open  int // of those, the ones whose last bytes it has not reported
+	bytes coflow.Bytes
+	after time.Duration // from the coflow's start until it had bytes to move
+}
+
+// connect returns flows in order of their waves.
+func connect(senders, receivers []port) []workload.Flow {
+	senders = reconcile(senders, total(receivers))
+	if len(senders) == 0 {
+		return nil
+	}
+
+	// Senders take turns while each receiver is filled, so that every receiver hears from as many as it had flows.
+	var supply, demand []port
+	for _, r := range receivers {
+		demand = append(demand, r.split(len(senders))...)
+	}
+	var turns [][]port
+	for _, s := range senders {
+		for turn, piece := range s.split(len(receivers)) {
+			if turn == len(turns) {
+				turns = append(turns, nil)
+			}
+			turns[turn] = append(turns[turn], piece)
+		}
+	}
+	supply = slices.Concat(turns...)
+	flows := merge(untangle(match(supply, demand)))
+
+	opens := [2]map[coflow.Host]time.Duration{openings(senders), openings(receivers)}
+	for i := range flows {
+		f := &flows[i]
+		f.After = max(opens[coflow.Egress][f.Src], opens[coflow.Ingress][f.Dst])
+	}
+	slices.SortStableFunc(flows, func(a, b workload.Flow) int { return cmp.Compare(a.After, b.After) })
+	return flows
+}
+
+// reconcile makes the senders' total that of the receivers, who count exactly what has arrived. A sender often hears of a
+// coflow's end before it has reported its last bytes, so what is missing goes to the flows that were still open.
+func reconcile(senders []port, received coflow.Bytes) []port {
+	senders = slices.Clone(senders)
+	open := 0
+	for _, s := range senders {
+		open += s.open
+	}
+	missing := max(received-total(senders), 0)
+	for i, s := range senders {
+		senders[i].bytes += coflow.Bytes(float64(missing) * float64(s.open) / float64(max(open, 1)))
+	}
+	sent := total(senders)
+	if sent == 0 || received == 0 {
+		return nil
+	}
+	for i, s := range senders {
+		senders[i].bytes = coflow.Bytes(float64(s.bytes) * (float64(received) / float64(sent)))
+	}
+	senders[0].bytes += received - total(senders)
+	return senders
+}
+
+func total(ports []port) (n coflow.Bytes) {
+	for _, p := range ports {
+		n += p.bytes
+	}
+	return n
+}
+
+func openings(ports []port) map[coflow.Host]time.Duration {
+	after := map[coflow.Host]time.Duration{}
+	for _, p := range ports {
+		after[p.host] = p.after
+	}
+	return after
+}
+
+// split cuts a port's bytes into an equal piece for each of its flows, or for each of its peers if those are fewer.
+func (p port) split(peers int) []port {
+	pieces := make([]port, max(min(p.flows, peers), 1))
+	left := p.bytes
+	for i := range pieces {
+		pieces[i] = port{host: p.host, bytes: left / coflow.Bytes(len(pieces)-i)}
+		left -= pieces[i].bytes
+	}
+	return pieces
+}
+
+// match pours the supply into the demand, both in order.
+func match(supply, demand []port) (flows []workload.Flow) {
+	for len(supply) > 0 && len(demand) > 0 {
+		from, to := &supply[0], &demand[0]
+		n := min(from.bytes, to.bytes)
+		flows = append(flows, workload.Flow{Src: from.host, Dst: to.host, Bytes: n})
+		from.bytes -= n
+		to.bytes -= n
+		if from.bytes <= 0 {
+			supply = supply[1:]
+		}
+		if to.bytes <= 0 {
+			demand = demand[1:]
+		}
+	}
+	return flows
+}
+
+// untangle replaces each flow from a host to itself, which a workload cannot have. It and a flow between two other hosts
+// swap receivers, which leaves every port's total as it was.
+func untangle(flows []workload.Flow) []workload.Flow {
+	for i := range len(flows) {
+		self := flows[i].Src
+		for step := 1; flows[i].Dst == self && flows[i].Bytes > 0 && step < len(flows); step++ {
+			j := (i + step) % len(flows)
+			other := flows[j]
+			n := min(flows[i].Bytes, other.Bytes)
+			if n == 0 || other.Src == self || other.Dst == self {
+				continue
+			}
+			flows[i].Bytes -= n
+			flows[j].Bytes -= n
+			flows = append(flows, workload.Flow{Src: self, Dst: other.Dst, Bytes: n}, workload.Flow{Src: other.Src, Dst: self, Bytes: n})
+		}
+	}
+	return flows
+}
+
+// merge leaves one flow for each pair of different hosts that has any bytes.
+func merge(flows []workload.Flow) (merged []workload.Flow) {
+	places := map[[2]coflow.Host]int{}
+	for _, f := range flows {
+		pair := [2]coflow.Host{f.Src, f.Dst}
+		place, known := places[pair]
+		switch {
+		case f.Src == f.Dst || f.Bytes <= 0:
+		case known:
+			merged[place].Bytes += f.Bytes
+		default:
+			places[pair] = len(merged)
+			merged = append(merged, f)
+		}
+	}
+	return merged
+}

@@ -1,0 +1,163 @@
+// Package whatif says what enforcing would have done to the traffic that a cluster has observed. It turns the leader's
+// record into a workload, and plays that through the simulator with and without the scheduler's order.
+package whatif
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/lab/workload"
+	apiv1 "github.com/shufflefair/shufflefair/proto/shufflefair/v1"
+)
+
+const (
+	// reportLag covers the time that an agent may keep news to itself. A port that is heard of so soon was in the first wave.
+	reportLag = 100 * time.Millisecond
+	// Partial is the class of coflows that did not both begin and complete within the record. They load the ports, and
+	// are left out of the figures.
+	Partial = "partial"
+)
+
+// ErrNothing says that there is no traffic to play.
+var ErrNothing = errors.New("the leader has observed no traffic between hosts: run 'shufflefair settings --mode observe', and let some jobs run")
+
+// Observed is a cluster's traffic, ready to be played.
+type Observed struct {
+	// Workload has full-scale sizes, as every workload file does. Its hosts are the cluster's, in order of ID.
+	Workload *workload.Workload
+	Settings coflow.Settings
+	Span     time.Duration
+	Took     map[string]time.Duration // how long each whole coflow really took, by its ID in the workload
+	Notes    []string                 // where the workload is known to differ from the cluster
+}
+
+// Fetch reads the last part of the leader's record.
+func Fetch(ctx context.Context, admin apiv1.AdminServiceClient, last time.Duration) (*Observed, error) {
+	status, err := admin.GetStatus(ctx, &apiv1.GetStatusRequest{Hosts: true})
+	if err != nil {
+		return nil, err
+	}
+	request := &apiv1.ListTrafficRequest{Last: durationpb.New(last)}
+	record, err := admin.ListTraffic(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	for page := record; page.Next != 0; {
+		// Later pages must reach back as far as the first did, although time has passed.
+		page, err = admin.ListTraffic(ctx, &apiv1.ListTrafficRequest{After: page.Next, Last: durationpb.New(last + time.Minute)})
+		if err != nil {
+			return nil, err
+		}
+		if page.From > record.Until || page.Until == 0 {
+			return nil, errors.New("the leader changed, and its record is gone: let the new one observe for a while")
+		}
+		record.Coflows = append(record.Coflows, page.Coflows...)
+	}
+	return New(status, record)
+}
+
+// New makes a workload of a record.
+func New(status *apiv1.GetStatusResponse, record *apiv1.ListTrafficResponse) (*Observed, error) {
+	o := &Observed{Settings: coflow.DefaultSettings(), Span: time.Duration(record.Until - record.From), Took: map[string]time.Duration{}}
+	o.Settings.Slice = status.Settings.GetSlice()
+	o.Settings.Scale = status.Settings.GetScale()
+	b := builder{Observed: o, record: record, hosts: map[uint32]coflow.Host{}, tenants: map[uint32]int{}}
+	b.describeCluster(status)
+	unplayable := 0
+	for _, c := range record.Coflows {
+		inSpan := c.RegisteredAt < record.Until && (c.EndedAt == 0 || c.EndedAt > record.From)
+		if inSpan && slices.ContainsFunc(c.Receivers, hasBytes) && !b.add(c) {
+			unplayable++
+		}
+	}
+	if len(o.Workload.Coflows) == 0 || o.Workload.Link == 0 {
+		return nil, ErrNothing
+	}
+	slices.SortStableFunc(o.Workload.Coflows, func(a, b workload.Coflow) int { return cmp.Compare(a.At, b.At) })
+	if unplayable > 0 {
+		o.note("%d coflows are left out: they stayed on one host, only one end reported them, or their tenant or hosts are gone", unplayable)
+	}
+	return o, nil
+}
+
+func hasBytes(p *apiv1.ObservedPort) bool { return p.Bytes > 0 }
+
+func (o *Observed) note(format string, args ...any) {
+	o.Notes = append(o.Notes, fmt.Sprintf(format, args...))
+}
+
+// A builder knows the workload's numbers for the cluster's hosts and tenants.
+type builder struct {
+	*Observed
+	record  *apiv1.ListTrafficResponse
+	hosts   map[uint32]coflow.Host
+	tenants map[uint32]int
+}
+
+func (b *builder) describeCluster(status *apiv1.GetStatusResponse) {
+	w := &workload.Workload{Hosts: len(status.Hosts), Scale: 1}
+	b.Workload = w
+	var capacities []float64
+	for i, h := range status.Hosts {
+		b.hosts[h.Id] = coflow.Host(i)
+		if h.CapacityMbps > 0 {
+			capacities = append(capacities, h.CapacityMbps)
+		}
+	}
+	slices.Sort(capacities)
+	if n := len(capacities); n > 0 {
+		w.Link = coflow.Rate(capacities[n/2]*b.Settings.Scale) * coflow.Mbps
+		if capacities[0] != capacities[n-1] {
+			b.note("hosts have from %g to %g Mbps, and all are simulated with the median of %g", capacities[0], capacities[n-1], capacities[n/2])
+		}
+	}
+	byName := func(a, b *apiv1.Tenant) int { return cmp.Compare(a.Name, b.Name) }
+	for i, t := range slices.SortedFunc(slices.Values(status.Tenants), byName) {
+		b.tenants[t.Id] = i
+		w.Tenants = append(w.Tenants, workload.Tenant{Name: t.Name, Weight: t.Weight})
+	}
+}
+
+// add reports whether the coflow can be played. One that began before the record is taken to have moved its bytes evenly.
+func (b *builder) add(c *apiv1.ObservedCoflow) bool {
+	tenant, known := b.tenants[c.Tenant]
+	start, end := max(c.RegisteredAt, b.record.From), cmp.Or(c.EndedAt, b.record.Until)
+	part := 1.0
+	if start > c.RegisteredAt {
+		part = float64(end-start) / float64(end-c.RegisteredAt)
+	}
+	flows := connect(b.ports(c.Senders, start, part), b.ports(c.Receivers, start, part))
+	if !known || len(flows) == 0 {
+		return false
+	}
+	played := workload.Coflow{ID: fmt.Sprint(c.Id), Tenant: tenant, At: time.Duration(start - b.record.From), Class: Partial, Flows: flows}
+	if c.Complete && start == c.RegisteredAt {
+		played.Class = ""
+		b.Took[played.ID] = time.Duration(end - start)
+	}
+	b.Workload.Coflows = append(b.Workload.Coflows, played)
+	return true
+}
+
+func (b *builder) ports(observed []*apiv1.ObservedPort, start int64, part float64) (ports []port) {
+	for _, p := range observed {
+		host, known := b.hosts[p.Host]
+		if !known {
+			continue
+		}
+		after := time.Duration(p.FirstAt - start)
+		if after < reportLag {
+			after = 0
+		}
+		bytes := coflow.Bytes(float64(p.Bytes) * part * b.Settings.Scale)
+		ports = append(ports, port{host: host, flows: int(p.Flows), open: int(p.OpenFlows), bytes: bytes, after: after})
+	}
+	return ports
+}
