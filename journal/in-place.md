@@ -55,11 +55,15 @@ That host now asks after a second, with an empty flow.
 
 `shufflefair bench link --duration 2s`, emulated: two hosts as network namespaces on a quiet machine of 32 cores, ports of 25 Gbps, CUBIC, every byte checked, three runs. The target was 24 Gbps on 0.8 cores.
 
-| connections | Gbps | the sender's agent, cores | the receiver's | worst 100 ms on the link |
-| --- | --- | --- | --- | --- |
-| 1 | 18.8 to 19.9 | 0.7 | 0.2 | 0.89 |
-| 8 | 24.7 | 1.1 | 0.4 | 1.01 |
-| 2,000 | 20.7 to 21.2 | 1.1 to 1.2 | 0.5 | 1.01 |
-| 8, through tunnels | 21.9 to 22.2 | 3.9 | 3.4 | |
+| connections | Gbps | the sender's agent, cores | the receiver's | worst 100 ms on the link | Gbps and worst 100 ms under the gates' previous design |
+| --- | --- | --- | --- | --- | --- |
+| 1 | 18.2 to 18.9 | 0.7 | 0.2 | 0.86 | 18.8 to 19.9; 0.89 |
+| 8 | 25.0 | 1.3 to 1.4 | 0.4 to 0.5 | 1.01 | 24.7; 1.01 |
+| 2,000 | 11.9, 20.2, 20.5 | 1.6 to 2.1 | 0.6 to 0.9 | 1.11, 1.02, **1.14** | 20.7 to 21.2; 1.01 |
+| 8, through tunnels | 16.1 to 17.2 | 4.6 | 2.9 | | 21.9 to 22.2 |
 
-Half of the sender's time is TCP's own: the repeated ACK makes it send, and on virtual Ethernet also receive, on the agent's thread.
+Only the speed with 8 connections meets its target. Half of the sender's time is TCP's own: the repeated ACK makes it send, and on virtual Ethernet also receive, on the agent's thread.
+One connection is short of backlog. Its agent saw 1 to 1.3 MB beyond what it had granted, under half a millisecond of the port, and a higher limit on the send buffer changed little. Asking for bytes that are not yet written might cure that, but would count bytes that were never sent.
+
+With 2,000 connections the link went over 105%. We take the cause to be the one thread that repeats ACKs, which falls behind and then lets many grants out at once. It now catches up at 102% of the port.
+That came after the table, and was measured only on a crowded machine, three runs each: 1.48, 1.12 and 1.07 before, and 0.99, 1.00 and 1.26 after. So it is not shown to be a cure.

@@ -37,9 +37,12 @@ type connection struct {
 
 	heldUntil coflow.Time // On a listed port another claim follows each one, and the window must not open in between.
 	refreshAt coflow.Time
-	doomed    bool  // Its coflow was cancelled or has failed, so it is to be reset.
-	escaped   bool  // The log has said that the kernel does not hold it.
-	nudges    nudge // The queue's lock guards this.
+	doomed    bool // Its coflow was cancelled or has failed, so it is to be reset.
+	escaped   bool // The log has said that the kernel does not hold it.
+
+	// The lock of the queue of nudges guards these.
+	nudges   nudge
+	released coflow.Bytes // So much has been granted since the last nudge.
 }
 
 func (c *connection) current() *claim {
@@ -119,7 +122,7 @@ func (c *connection) pay(n int) {
 	c.paid = c.paid.Plus(n)
 	c.loan.change(-min(n, c.loan.debt))
 	c.LimitSending(c.limit())
-	c.nudge(widen)
+	c.nudgeFor(n)
 }
 
 // limit is how far the connection may send. An unclaimed one has paid for its standing window, and may have a loan.

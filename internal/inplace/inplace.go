@@ -213,6 +213,7 @@ func (s *Service) beat() {
 		floor = unheldFloor
 	}
 	s.floor = floor / coflow.Rate(max(len(s.byNumber), 1))
+	s.nudges.setCapacity(capacity)
 	now := s.locked.Now()
 	expired := s.kernel.Beat(now+heartbeat, floor, len(s.byNumber))
 	if expired < clock.Now() {
