@@ -266,6 +266,47 @@ func TestAnswersFromBeforeAnotherRestartDoNotCount(t *testing.T) {
 	})
 }
 
+// Two candidates may stand in one term, and the second one's request may come after the voter has forgotten the first's.
+func TestAMemberThatReturnsHasSpentItsVoteInTheHorizonsTerm(t *testing.T) {
+	err := play(3, 1, func(w *world) {
+		w.converge()
+		members := w.byRole()
+		rival, voter := members[0], members[2]
+		var answer *raftpb.Message
+		w.intercept = func(m *consensus.Message) time.Duration {
+			if m.Raft.GetType() == raftpb.MsgVoteResp && m.From == voter.Member {
+				answer = m.Raft
+			}
+			if m.Raft != nil && answer != nil { // So nobody is elected, and the term stays.
+				return -1
+			}
+			return 0
+		}
+		disk := voter.CopyDisk()
+		rival.Kill()
+		w.eventually(time.Second, func() bool { return answer != nil })
+		term := answer.GetTerm()
+		voter.ReplaceDisk(disk)
+		w.start(rival, voter)
+		if !w.eventually(time.Second, func() bool { return voter.Status().CaughtUp }) || voter.Status().Term != term {
+			w.failf("the voter is not back in term %d", term)
+		}
+		last := voter.Status().Last
+		answer = new(raftpb.Message)
+		deliver(voter, consensus.Message{From: rival.Member, Raft: &raftpb.Message{
+			Type: raftpb.MsgVote.Enum(), From: new(consensus.RaftID(rival.Name)), To: new(consensus.RaftID(voter.Name)),
+			Term: &term, LogTerm: &last.Term, Index: &last.Index,
+		}})
+		w.wait(20 * time.Millisecond)
+		if !answer.GetReject() {
+			w.failf("a second request for its vote in term %d got the answer %v", term, answer)
+		}
+	})
+	if err != nil {
+		t.Error(err)
+	}
+}
+
 // A candidate gets a vote that nobody else knows of, from a member that then forgets it, and is cut off.
 func TestAForgottenVoteIsNotCastAgain(t *testing.T) {
 	lowTerms := func(*world) func(m *consensus.Message) time.Duration {
