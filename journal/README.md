@@ -51,5 +51,5 @@ code existed, with an ideal fluid model and small prototypes.
 - [Whose stall was it?](whose-stall-was-it.md)
 - [What separate machines showed](real-machines.md)
 - [What the tests found on a crowded machine](tests-on-a-crowded-machine.md)
-- [Reading it fresh](reading-it-fresh.md)
+- [Reading it fresh](reading-it-fresh.md), and [a second reading of the tests that changed](changed-tests.md)
 - [Observing before enforcing](observing.md)
