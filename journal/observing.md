@@ -20,18 +20,19 @@ It is not as fast as having no agents. These are mean completion times in ms, fo
 
 | | all | small |
 | --- | --- | --- |
-| emulated on shaped links, plain CUBIC | 801 | 421 |
-| emulated, observing | 1,396 | 1,188 |
-| emulated, enforcing | 701 | 89 |
+| emulated on shaped links, plain CUBIC | 789 | 455 |
+| emulated, observing, two runs | 1,450 and 1,370 | 1,227 and 1,144 |
+| emulated, enforcing | 531 | 62 |
 | simulated, fair sharing | 531 | 189 |
 | simulated, observing | 976 | 774 |
 | simulated, enforcing | 438 | 47 |
 
-The emulated rows are one run each on a crowded machine, whose agents used BBR. With its cores over 90% busy, observing took 2,400 to 4,600 and enforcing 6,700, while plain TCP
-stayed near 800. So they are weak evidence, but the simulator points the same way. It has one queue for all that a host sends.
+The emulated rows are single runs on a machine that was about 70% busy, and the simulated ones are of a version whose large flows asked for one frame at first. With the cores over 90% busy,
+observing took 2,400 to 4,600 and enforcing 6,700, while plain TCP stayed near 800.
 
-The first guess was that small flows wait behind the window of their pair of hosts. But windows of 125, 62 and 32 KB gave 2,650, 3,550 and 4,830 where 256 KB gave 2,260, and
-1 MB and 8 MB were no better. The cause is not known.
+The first guess was that small flows wait behind the window of their pair of hosts, so that a smaller one would help. The opposite is true: windows of 62 and 32 KB
+gave 1,660 and 1,695, and one of 2 MB gave 1,135. So the window does hold flows back, and explains about half of the gap. It stays, because 2 MB at this scale is
+500 MB at full speed, which no link may queue. The cause of the rest is not known.
 
 ## The record
 
