@@ -21,7 +21,7 @@ const (
 	crowdedRows = 1_000_000
 
 	reviewPeriod = 100 * time.Millisecond
-	// The gap grows by half at each step. The last is long enough to slow heartbeats too.
+	// The gap grows by half at each step.
 	firstGap = 32 * time.Millisecond
 	lastGap  = 243 * time.Millisecond
 
@@ -71,13 +71,13 @@ func (e *effort) overloaded() bool { return e.behind >= 3 }
 
 // review returns the gap to ask for. A planner that falls behind is better served by fewer reports that each say more
 // than by a backlog of old ones.
-func (e *effort) review(asked time.Duration) time.Duration {
+func (e *effort) review() time.Duration {
 	if e.behind++; e.left < max(e.helpings, 1) {
 		e.behind = 0
 	}
 	switch {
 	case e.overloaded():
-		e.gap = min(max(asked*3/2, firstGap), lastGap)
+		e.gap = min(max(e.gap*3/2, firstGap), lastGap)
 	case 2*e.left > e.helpings:
 	case e.gap > firstGap:
 		e.gap = e.gap * 2 / 3
@@ -115,8 +115,8 @@ func (t *term) paceReports() {
 		t.post(func(p *plan.Planner, now coflow.Time) {
 			t.crowded.Store(t.effort.left > 0 || float64(t.effort.rows) > crowdedRows*reviewPeriod.Seconds())
 			t.counts.plannerBusy.Add(int64(t.effort.busy))
-			gap := t.effort.review(p.ReportGap())
-			p.SetReportGap(gap)
+			gap := t.effort.review()
+			p.SetBackoff(gap)
 			t.backlogLock.Lock()
 			p.Renew(now, &t.backlog)
 			t.backlogLock.Unlock()
@@ -141,6 +141,7 @@ func (c *Coordinator) showEffort() (shown *apiv1.Effort) {
 			Reports: link.Reports, Leases: link.Leases, ReportGap: durationpb.New(p.ReportGap()),
 			Plans: e.plans, RecentPlanMicros: recent[keptPlans-min(e.plans, keptPlans):],
 		}
+		shown.ToMembers, shown.FromMembers = c.replica.Messages()
 	})
 	return shown
 }

@@ -18,7 +18,7 @@ func TestReportGapFollowsTheBacklog(t *testing.T) {
 		for helping := range 3 {
 			e.took(nil, helping < step.left)
 		}
-		if gap := e.review(e.gap); gap != step.gap*time.Millisecond {
+		if gap := e.review(); gap != step.gap*time.Millisecond {
 			t.Fatalf("step %d: the gap is %v, want %d ms", i, gap, step.gap)
 		}
 	}
@@ -27,20 +27,9 @@ func TestReportGapFollowsTheBacklog(t *testing.T) {
 func TestAnIdlePlannerIsNotBehind(t *testing.T) {
 	e := effort{gap: firstGap}
 	for i := range 5 {
-		if gap := e.review(e.gap); gap != 0 {
+		if gap := e.review(); gap != 0 {
 			t.Fatalf("review %d asks for %v", i, gap)
 		}
-	}
-}
-
-func TestOverloadLengthensTheGapThatALargeClusterHasAnyway(t *testing.T) {
-	var e effort
-	for range 3 {
-		e.took(nil, true)
-		e.review(60 * time.Millisecond)
-	}
-	if e.gap != 90*time.Millisecond {
-		t.Errorf("the gap is %v", e.gap)
 	}
 }
 

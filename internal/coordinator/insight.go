@@ -16,11 +16,12 @@ import (
 	"github.com/shufflefair/shufflefair/internal/registry"
 	"github.com/shufflefair/shufflefair/internal/replica"
 	"github.com/shufflefair/shufflefair/internal/survey"
+	"github.com/shufflefair/shufflefair/internal/wire"
 	apiv1 "github.com/shufflefair/shufflefair/proto/shufflefair/v1"
 )
 
 const (
-	// watchFor covers two heartbeats, so every host reports in between.
+	// watchFor covers two heartbeats, so every host reports in between. A large cluster is watched for longer.
 	watchFor = 500 * time.Millisecond
 	// maxLooks bounds one caller's explanations and overviews in progress. Each holds its place for lookGap after it
 	// has ended, so this also bounds how often a caller can make the planner stop for it.
@@ -64,8 +65,8 @@ func (c call) explain(ctx context.Context, id coflow.ID) (_ *apiv1.ExplainRespon
 		e.Setup, e.Tenant = r.Setup(), r.CountsOf(e.Coflow.Tenant)
 	}
 	if t.machine.read(read); err == nil && e.Coflow.State == coflow.Active {
-		t.peek(func(p *plan.Planner, _ coflow.Time) { e.Before = p.UsesOf(id) })
-		if !clock.Pause(ctx, watchFor) {
+		t.peek(func(p *plan.Planner, _ coflow.Time) { e.Before, e.CountedWithin = p.UsesOf(id), p.CountedWithin() })
+		if !clock.Pause(ctx, max(watchFor, e.CountedWithin[coflow.Egress]+wire.Heartbeat/2)) {
 			return nil, ctx.Err()
 		}
 		t.peek(func(p *plan.Planner, now coflow.Time) {

@@ -22,12 +22,11 @@ const (
 	choresPeriod = 250 * time.Millisecond
 	retryPause   = 50 * time.Millisecond
 
-	// The leader of a huge cluster trades memory for fewer collections, since it falls behind during each.
-	hugeCluster, hugeGCPercent = 4000, 300
+	// The leader of a large cluster trades memory for fewer collections, since it falls behind during each.
+	largeCluster, largeGCPercent = 1000, 300
 
-	// Bounds on the leader's own proposals in flight. A slow disk fills them, and then the planner keeps its news.
-	maxEndings     = 4096
-	maxCheckpoints = 32
+	// maxEndings bounds the proposals of endings in flight. A slow disk fills it, and then the planner keeps its news.
+	maxEndings = 4096
 )
 
 // A term is everything that exists only while this member leads.
@@ -81,14 +80,14 @@ func (c *Coordinator) lead(ctx context.Context, number uint64) {
 			return
 		}
 	}
-	if len(c.Setup().Hosts) >= hugeCluster && os.Getenv("GOGC") == "" {
-		defer debug.SetGCPercent(debug.SetGCPercent(hugeGCPercent))
+	if len(c.Setup().Hosts) >= largeCluster && os.Getenv("GOGC") == "" {
+		defer debug.SetGCPercent(debug.SetGCPercent(largeGCPercent))
 	}
 	epoch := c.Setup().Epoch
 	t.lookout.picture.Store(new(survey.Picture))
 	t.lookout.history.Store(new([]survey.Sample))
 	t.planner = plan.New(clock.Now(), plan.Config{Epoch: epoch, Term: number, StateOf: c.machine.stateOf, Expects: c.machine.expects, Spread: spread})
-	t.planner.SetReportGap(t.effort.begin(len(c.Setup().Hosts)))
+	t.planner.SetBackoff(t.effort.begin(len(c.Setup().Hosts)))
 	t.crowded.Store(t.effort.gap > 0)
 	c.machine.observe(t)
 	context.AfterFunc(ctx, t.waiters.dismiss)
@@ -288,43 +287,6 @@ func (t *term) leaseSender() func(*wire.Lease) {
 		if late := new(wire.Lease); late.Decode(l.Append(nil)) == nil {
 			time.AfterFunc(lag, func() { t.uplink.Send(late) })
 		}
-	}
-}
-
-// checkpoint saves attained service. Proposals overlap, so a slow disk delays each by one write and not by a queue of
-// them; they merge in any order. Each holds only what has changed, so it is repeated until it is durable.
-func (t *term) checkpoint() {
-	inFlight, taken := make(chan struct{}, maxCheckpoints), make(chan []plan.Progress, 1)
-	for clock.Pause(t.ctx, plan.CheckpointPeriod) {
-		if len(inFlight) == maxCheckpoints {
-			continue
-		}
-		var progress registry.Checkpoint
-		t.post(func(p *plan.Planner, _ coflow.Time) { taken <- p.Checkpoint() })
-		clock.Wake(t.urgent)
-		select {
-		case progress = <-taken:
-		case <-t.ctx.Done():
-		}
-		if len(progress) == 0 {
-			continue
-		}
-		for i := range progress {
-			progress[i].Sort()
-		}
-		entry, began := registry.Encode(wallTime(), progress), time.Now()
-		inFlight <- struct{}{}
-		t.workers.Go(func() {
-			for {
-				if _, err := t.replica.Propose(t.ctx, entry); err == nil {
-					t.options.Timed(Checkpointing, time.Since(began))
-					break
-				} else if !clock.Pause(t.ctx, retryPause) {
-					break
-				}
-			}
-			<-inFlight
-		})
 	}
 }
 

@@ -5,9 +5,9 @@ package explain
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
-	"github.com/shufflefair/shufflefair/internal/host"
 	"github.com/shufflefair/shufflefair/internal/plan"
 	"github.com/shufflefair/shufflefair/internal/policy"
 	"github.com/shufflefair/shufflefair/internal/registry"
@@ -28,11 +28,12 @@ const (
 
 // Evidence is what is known of one coflow.
 type Evidence struct {
-	By      registry.Caller
-	Coflow  registry.Coflow
-	Setup   *registry.Setup
-	Tenant  registry.Counts
-	Picture *survey.Picture
+	CountedWithin [2]time.Duration // how old hosts let their counts get, by side
+	By            registry.Caller
+	Coflow        registry.Coflow
+	Setup         *registry.Setup
+	Tenant        registry.Counts
+	Picture       *survey.Picture
 
 	// The rest is needed only for an active coflow.
 	Now           coflow.Time // of View and After
@@ -112,7 +113,8 @@ func (e *Evidence) inquire() *inquiry {
 		for side, now := range u.Ports {
 			p := &port{PortUse: now, use: u, side: coflow.Side(side), name: entry.Name, silent: e.Now-u.At >= plan.MaxSilence}
 			if elapsed := coflow.Rate((u.At - was.At).Seconds()); seen && elapsed > 0 {
-				counted := max(u.At-was.At+min(was.Older, host.Heartbeat)-min(u.Older, host.Heartbeat), host.Heartbeat/2)
+				within := max(e.CountedWithin[side], wire.Heartbeat)
+				counted := max(u.At-was.At+min(was.Older, within)-min(u.Older, within), within/2)
 				p.rate = coflow.Rate(max(now.Bytes-was.Ports[side].Bytes, 0)) / coflow.Rate(counted.Seconds())
 				p.load = coflow.Rate(max(u.Totals[side].Moved-was.Totals[side].Moved, 0)) / elapsed
 			} else { // it has only just come to this host

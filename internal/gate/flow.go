@@ -16,6 +16,7 @@ type Coflow struct {
 	queue    uint8
 	factor   float64      // the score that a byte through this port counts for
 	bytes    coflow.Bytes // attained through this port, with any that were inherited
+	busiest  coflow.Bytes // attained through any port, as peers have told it
 	demoteAt coflow.Bytes // the count at which this port alone moves it to a lower queue
 
 	rate    coflow.Rate  // as the leader has planned it
@@ -63,9 +64,22 @@ func (g *Gate) Place(now coflow.Time, c *Coflow, queue uint8, factor float64, ra
 	}
 }
 
-// demote acts on the port's own count of attained service, which needs no coordinator.
+// HearBusiest takes what peers know of the service that a coflow has attained through its busiest port.
+func (g *Gate) HearBusiest(c *Coflow, n coflow.Bytes) {
+	c.busiest = n
+	if n < c.demoteAt {
+		return
+	}
+	was := c.queue
+	g.demote(c)
+	if c.queue != was {
+		g.rerank(c)
+	}
+}
+
+// demote acts on the attained service that the port has seen or heard of, which needs no coordinator.
 func (g *Gate) demote(c *Coflow) {
-	c.queue = max(c.queue, g.terms.Rules.Queue(float64(c.bytes)*c.factor))
+	c.queue = max(c.queue, g.terms.Rules.Queue(float64(max(c.bytes, c.busiest))*c.factor))
 	c.demoteAt = coflow.Bytes(min(math.Ceil(g.terms.Rules.Threshold(c.queue)/c.factor), 1<<62))
 }
 

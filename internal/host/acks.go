@@ -59,7 +59,7 @@ func (h *Host) noteRetry(now coflow.Time, f *flow, stage wire.Stage) {
 	ack := wire.Acked{Coflow: f.Key.Coflow, Flow: f.Key.Flow, Attempt: f.Key.Attempt, Stage: stage, Receiver: f.Peer}
 	if f.side == coflow.Ingress {
 		ack.Receiver = h.config.Host
-		h.reportBy(h.pace.Completion(now))
+		h.reportBy(h.pace.Urgent(now))
 	}
 	h.logAck(now, f.use, loggedAck{Acked: ack})
 }

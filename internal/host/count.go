@@ -19,7 +19,7 @@ func (h *Host) Handed(now coflow.Time, in *Inbound, n coflow.Bytes) {
 	}
 	if in.ended { // its coflow may be about to complete
 		h.touch(in.use)
-		h.reportBy(h.pace.Completion(now))
+		h.reportBy(h.pace.Urgent(now))
 	}
 }
 

@@ -208,7 +208,10 @@ func (h *Host) Lease(now coflow.Time, l *wire.Lease) {
 		h.LeaderChanged(now)
 	}
 	h.fence = l.Fence
-	h.pace.Hear(now, l)
+	h.pace.Hear(l)
+	if l.Prompt {
+		h.reportBy(h.pace.Urgent(now))
+	}
 	h.hear(now, l)
 
 	// The lifetime counts from our own report, so a lease that was delayed is not a longer one.

@@ -1,7 +1,6 @@
 package host
 
 import (
-	"slices"
 	"time"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
@@ -9,17 +8,10 @@ import (
 )
 
 const (
-	// Heartbeat is the most time between reports, and between their counts, unless the leader asks for a long gap.
-	Heartbeat = 200 * time.Millisecond
-	// countGap is the least between counts. One that crosses a threshold does not wait, and others change no decision.
-	countGap = 130 * time.Millisecond
-	// reportGap is the least time between reports of changes that can wait. A gate demotes by itself meanwhile.
+	// Heartbeat is the usual time between reports.
+	Heartbeat = wire.Heartbeat
+	// reportGap is the least time between reports of changes. A gate demotes by itself meanwhile.
 	reportGap = 20 * time.Millisecond
-	// longestGap keeps a heartbeat and a round of checkpoints well within the second that a failover may roll back.
-	longestGap = 300 * time.Millisecond
-	// The leader cannot see reports that queue in the network, but their answers are late. So changes wait for this many
-	// of those delays, which shortens the queue for the calls and completions that must pass through it too.
-	delaysPerReport = 6
 
 	// SendersWait is how long a sender keeps an acknowledgement to itself. The leader needs it only if the receiver has died
 	// or is cut off, and by then most coflows have ended.
@@ -28,45 +20,41 @@ const (
 
 // A Pace says when a host reports.
 type Pace struct {
-	asked  time.Duration    // the gap that the leader wants
-	delays [3]time.Duration // of the last answers, beyond that gap
-
-	reportedAt, countedAt, answered coflow.Time
+	gap, backoff          time.Duration // as the last lease asked
+	reportedAt, countedAt coflow.Time
+	rounds                coflow.ID // of counts
 }
 
 // Hear takes in a lease.
-func (p *Pace) Hear(now coflow.Time, l *wire.Lease) {
-	p.asked = min(l.ReportGap, longestGap)
-	if l.Answers > p.answered {
-		p.answered, p.delays = l.Answers, [...]time.Duration{now - l.Answers - p.asked, p.delays[0], p.delays[1]}
-	}
+func (p *Pace) Hear(l *wire.Lease) {
+	p.gap = min(l.ReportGap, wire.MaxReportGap)
+	p.backoff = min(l.Backoff, wire.MaxReportGap)
 }
 
 // Change is when to report something that the leader's order depends on. A moment's wait gathers the changes that come
-// together. If the leader has asked for a gap, the wait is all of that, which saves a fifth of the reports.
+// together.
 func (p *Pace) Change(now coflow.Time) coflow.Time {
-	unqueued := p.reportedAt + delaysPerReport*slices.Min(p.delays[:])
-	if p.asked > 0 {
-		return max(now+p.asked, unqueued)
-	}
-	return max(now+reportGap/4, p.reportedAt+reportGap, unqueued)
+	return max(now+reportGap/4, p.reportedAt+max(reportGap, p.gap))
 }
 
-// Completion is when to report an acknowledgement that may complete its coflow. Only a long gap holds it up.
-func (p *Pace) Completion(now coflow.Time) coflow.Time {
-	return max(now, p.reportedAt+min(p.asked-reportGap, p.asked*3/5))
-}
+// Urgent is when to report something that a job may be waiting for. Only an overloaded leader holds that up.
+func (p *Pace) Urgent(now coflow.Time) coflow.Time { return max(now, p.reportedAt+p.backoff) }
 
 // Report notes that one is made now. It says whether that should carry the counts that have merely grown, and when to
 // make the next if nothing happens. The jitter is between 0 and 1.
 func (p *Pace) Report(now coflow.Time, jitter float64) (counts bool, next coflow.Time) {
+	beat := max(Heartbeat, p.gap)
 	p.reportedAt = now
-	// A leader that asks for a long gap has many hosts or is overloaded, and counts are most of what it reads.
-	least := max(countGap, min(4*p.asked, longestGap))
-	if counts = now-p.countedAt >= least || p.countedAt == 0; counts {
+	// Counts are most of what the leader reads, so they ride on another report only if a heartbeat is nearly due.
+	counts = p.countedAt == 0 || now-p.countedAt >= beat*2/3
+	if counts {
 		p.countedAt = now
+		p.rounds++
 	}
-	const spread = Heartbeat / 10
-	beat := min(p.countedAt+least+Heartbeat-countGap, now+max(Heartbeat, p.asked))
-	return counts, beat - time.Duration(jitter*float64(spread))
+	return counts, p.countedAt + beat - time.Duration(jitter*float64(beat/10))
+}
+
+// CountsSent reports whether a coflow's count of sent bytes belongs in this round of counts.
+func (p *Pace) CountsSent(id coflow.ID) bool {
+	return p.gap < wire.MaxReportGap || (id+p.rounds)%wire.SendersRota == 0
 }

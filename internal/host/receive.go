@@ -180,6 +180,7 @@ func (h *Host) answer(in *Inbound, kind wire.Kind) *wire.Message {
 	m := &h.message
 	*m = wire.Message{Key: in.Key, Kind: kind, Offset: in.held}
 	m.Reserved, m.Share = h.gates[coflow.Ingress].Advertise(&in.gated)
+	m.Busiest = in.use.busiest()
 	in.acked = in.held
 	if in.stalled {
 		m.Flags = wire.Stalled
@@ -239,6 +240,7 @@ func (h *Host) takeSenderState(now coflow.Time, in *Inbound, m *wire.Message) {
 	in.ready, in.want = m.Ready, min(m.Want, m.Ready)
 	in.fin, in.more = m.Flags&wire.Fin != 0, m.Flags&wire.More != 0
 	h.gates[coflow.Ingress].Hear(now, &in.gated, m.Reserved, m.Share)
+	h.hearBusiest(in.use, m.Busiest)
 }
 
 func (h *Host) hearOpen(now coflow.Time, peer coflow.Host, in *Inbound, m *wire.Message) {

@@ -39,11 +39,30 @@ func (h *Host) touch(u *use) {
 	}
 }
 
-// touchSoon notes a change that the leader's order depends on.
+// touchSoon notes a change that the leader's order depends on. A coflow that is younger than a heartbeat will probably
+// end before the leader could act, so it waits for the next report unless it has left the first queue, and either
+// competes with another coflow here or is of unknown width. It may then be a giant, which only the leader can see.
 func (h *Host) touchSoon(now coflow.Time, u *use) {
 	h.touch(u)
-	h.reportBy(h.pace.Change(now))
 	h.traceTerms(now, trace.Changed, 0)
+	demoted := max(u.ports[coflow.Egress].gated.Queue(), u.ports[coflow.Ingress].gated.Queue()) > 0
+	contended := len(h.outbound.all)+len(h.inbound.all) > u.open()
+	switch {
+	case demoted && u.ticket.Width == 0 && !u.flagged:
+		u.flagged = true
+		h.reportBy(h.pace.Urgent(now))
+	case demoted && contended, now-u.since >= Heartbeat, h.terms.Rules.IsCentral():
+		h.reportBy(h.pace.Change(now))
+	}
+}
+
+func (u *use) open() int { return int(u.ports[coflow.Egress].Open + u.ports[coflow.Ingress].Open) }
+
+// reportIfOver hurries the word that a coflow with tunnels has nothing left here, since its completion may wait for that.
+func (h *Host) reportIfOver(now coflow.Time, u *use) {
+	if u.holds == 0 && u.open() == 0 {
+		h.reportBy(h.pace.Urgent(now))
+	}
 }
 
 func (h *Host) reportBy(at coflow.Time) { h.nextReport = min(h.nextReport, max(at, h.restUntil)) }
@@ -73,7 +92,8 @@ func (h *Host) report(now coflow.Time) {
 	counts, h.nextReport = h.pace.Report(now, h.jitter.Float64())
 	if counts || h.terms.Rules.Policy.IsAalo() { // whose score is a sum that no gate can see
 		for _, u := range h.order {
-			if u.grown || u.earlier > 0 { // a proof counts in full only from a report that answers a lease
+			grown := u.grown[coflow.Ingress] || u.grown[coflow.Egress] && h.pace.CountsSent(u.id)
+			if grown || u.earlier > 0 { // a proof counts in full only from a report that answers a lease
 				h.touch(u)
 			}
 		}
@@ -100,12 +120,12 @@ func (h *Host) report(now coflow.Time) {
 		r.Shares, h.sharedAt = slices.Clone(h.shares), now
 	}
 	for _, u := range h.changed {
-		u.changed, u.grown = false, false
+		u.changed, u.grown = false, [2]bool{}
 	}
 	clear(h.changed)
 	h.changed, h.full = h.changed[:0], false
 	if r.Acks = h.takeAcks(now); len(h.untold) > 0 {
-		h.restUntil = min(h.pace.Change(now), h.nextReport)
+		h.restUntil = max(now+reportGap, h.pace.Urgent(now))
 		h.reportBy(now)
 	}
 	h.shell.Report(r)

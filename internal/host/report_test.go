@@ -95,7 +95,7 @@ func TestCountsAreNeverOlderThanAHeartbeatHoweverOftenAHostReports(t *testing.T)
 		var pace Pace
 		for now, countedAt := time.Second, time.Duration(0); now < 10*time.Second; {
 			counts, next := pace.Report(now, float64(now%7)/7)
-			if age := now - countedAt; countedAt > 0 && (age > Heartbeat || counts && age < countGap) {
+			if age := now - countedAt; countedAt > 0 && (age > Heartbeat || counts && age < Heartbeat*2/3) {
 				t.Fatalf("with a change every %v, counts were %v old, and reported: %v", every, age, counts)
 			}
 			if counts {
@@ -106,17 +106,20 @@ func TestCountsAreNeverOlderThanAHeartbeatHoweverOftenAHostReports(t *testing.T)
 	}
 }
 
-func TestChangesWaitLongerOnlyWhileAnswersStayLate(t *testing.T) {
+func TestOnlyOverloadHoldsUpAnUrgentReport(t *testing.T) {
 	const ms = time.Millisecond
-	var pace Pace
-	now := time.Second
-	for _, step := range []struct{ delay, gap time.Duration }{{90 * ms, 20 * ms}, {10 * ms, 20 * ms}, {12 * ms, 60 * ms}, {ms, 20 * ms}} {
-		now += Heartbeat
-		pace.Report(now, 0)
-		pace.Hear(now+step.delay, &wire.Lease{Answers: now})
-		pace.Hear(now+100*ms, &wire.Lease{Answers: now}) // news, which answers nothing new
-		if change, completion := pace.Change(now)-now, pace.Completion(now)-now; change != step.gap || completion != 0 {
-			t.Errorf("after a delay of %v a change waits %v, want %v; a completion waits %v", step.delay, change, step.gap, completion)
+	for _, c := range []struct{ gap, backoff, change, urgent, beat time.Duration }{
+		{0, 0, reportGap, 0, Heartbeat},
+		{60 * ms, 0, 60 * ms, 0, Heartbeat},
+		{time.Hour, 48 * ms, wire.MaxReportGap, 48 * ms, wire.MaxReportGap},
+	} {
+		var pace Pace
+		now := time.Second
+		pace.Hear(&wire.Lease{ReportGap: c.gap, Backoff: c.backoff})
+		_, beat := pace.Report(now, 0)
+		got := [...]time.Duration{pace.Change(now) - now, pace.Urgent(now) - now, beat - now}
+		if want := [...]time.Duration{c.change, c.urgent, c.beat}; got != want {
+			t.Errorf("with a gap of %v and a backoff of %v, a change, a completion and a heartbeat wait %v, want %v", c.gap, c.backoff, got, want)
 		}
 	}
 }
@@ -264,5 +267,46 @@ func TestOnlyAnUnbrokenBacklogIsReportedAsWaiting(t *testing.T) {
 	write(port.Over(time.Second))
 	if s.run(longWait + 2*Heartbeat); waiting() != [2]bool{true, true} {
 		t.Errorf("a long backlog is reported as %v", waiting())
+	}
+}
+
+func TestAYoungCoflowCostsOnlyItsAcknowledgementUnlessItMayBeWide(t *testing.T) {
+	for width, extra := range map[uint32]int{2: 0, 0: 1} {
+		s := newStage(t, 2)
+		for _, a := range s.hosts {
+			a.lease(func(l *wire.Lease) { l.Settings.Scale = 10 })
+		}
+		s.run(time.Millisecond)
+		sender, receiver := s.hosts[0], s.hosts[1]
+		sender.reports, receiver.reports = nil, nil
+		stated := ticket
+		stated.Width = width
+		out, _ := sender.Open(s.now, stated, first, 1, 0, "")
+		sender.Supply(s.now, out, 10*coflow.MB, true) // which passes three thresholds
+		in, _ := receiver.Attach(s.now, stated, first, 0, coflow.GB)
+		s.run(Heartbeat * 3 / 4)
+		receiver.Confirm(s.now, in)
+		s.run(time.Millisecond)
+		if len(sender.reports) != extra || len(receiver.reports) != 1+extra || !receiver.acknowledged() {
+			t.Errorf("with a stated width of %d, the sender made %d reports and the receiver %d", width, len(sender.reports), len(receiver.reports))
+		}
+	}
+}
+
+func TestAHostReportsAtOnceWhenAskedAndWhenItsLastHoldEnds(t *testing.T) {
+	s := newStage(t, 1)
+	a := s.hosts[0]
+	_ = a.Hold(s.now, ticket)
+	s.run(time.Millisecond)
+	for _, event := range []func(){
+		func() { a.lease(func(l *wire.Lease) { l.Prompt = true }) },
+		func() { a.Release(s.now, ticket.Coflow) },
+	} {
+		a.reports = nil
+		event()
+		s.run(time.Millisecond)
+		if len(a.reports) != 1 {
+			t.Errorf("%d reports followed", len(a.reports))
+		}
 	}
 }

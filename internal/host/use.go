@@ -23,17 +23,20 @@ const longWait = 500 * time.Millisecond
 
 // A use is one coflow on this host. It lasts until the leader says that the coflow's end is durable.
 type use struct {
-	id        coflow.ID
-	ticket    coflow.Ticket
-	ticketed  bool // false while only a peer has mentioned it
-	ports     [2]portUse
-	holds     int
-	earlier   coflow.Bytes // delivered by this agent's predecessors, as far as readers have proved it
-	spent     coflow.Bytes // of those and of this agent's own, the ones that no reader can prove to a successor
-	acks      useAcks
-	changed   bool // since the last report
-	grown     bool // likewise, but only its counts
-	forgetful bool // some of its received flows are no longer among the outcomes
+	id           coflow.ID
+	ticket       coflow.Ticket
+	ticketed     bool // false while only a peer has mentioned it
+	ports        [2]portUse
+	since        coflow.Time
+	holds        int
+	earlier      coflow.Bytes // delivered by this agent's predecessors, as far as readers have proved it
+	spent        coflow.Bytes // of those and of this agent's own, the ones that no reader can prove to a successor
+	busiestHeard coflow.Bytes // from peers
+	acks         useAcks
+	flagged      bool    // the leader has been told at once that it may be wide
+	changed      bool    // since the last report
+	grown        [2]bool // likewise, but only its count on a side
+	forgetful    bool    // some of its received flows are no longer among the outcomes
 	progress
 
 	terms     wire.CoflowTerms // the leader's latest, if they have a Factor
@@ -55,7 +58,7 @@ type portUse struct {
 func (h *Host) use(now coflow.Time, id coflow.ID) *use {
 	u := h.uses[id]
 	if u == nil {
-		u = &use{id: id, progress: progress{readAt: now}}
+		u = &use{id: id, since: now, progress: progress{readAt: now}}
 		h.uses[id], h.order = u, append(h.order, u)
 		h.nextReview = min(h.nextReview, now+gate.ReviewPeriod)
 		h.touch(u)
@@ -139,7 +142,8 @@ func (h *Host) Hold(now coflow.Time, t coflow.Ticket) error {
 func (h *Host) Release(now coflow.Time, id coflow.ID) {
 	if u := h.uses[id]; u != nil && u.holds > 0 {
 		u.holds--
-		h.touchSoon(now, u)
+		h.touch(u)
+		h.reportIfOver(now, u)
 	}
 }
 
@@ -223,7 +227,7 @@ func (h *Host) move(now coflow.Time, f *flow, n coflow.Bytes) {
 // count adds to a coflow's attained service.
 func (u *use) count(side coflow.Side, n coflow.Bytes) {
 	u.ports[side].Bytes += n
-	u.grown = true
+	u.grown[side] = true
 }
 
 func (h *Host) closed(now coflow.Time, f *flow, err error) {
@@ -244,7 +248,10 @@ func (h *Host) closed(now coflow.Time, f *flow, err error) {
 	}
 	h.touch(f.use)
 	if p.Open == 0 && f.side == coflow.Ingress { // this may be what completes the coflow
-		h.reportBy(h.pace.Completion(now))
+		h.reportBy(h.pace.Urgent(now))
+	}
+	if f.Key.Flow >= coflow.FirstTunnelFlow {
+		h.reportIfOver(now, f.use)
 	}
 }
 

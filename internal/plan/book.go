@@ -9,7 +9,8 @@ import (
 )
 
 const (
-	// statedFor is how long the width that a job has stated stands in for the one that agents observe.
+	// statedFor is how long the width that a job has stated stands in for the one that agents observe, beyond the
+	// wait for their first reports.
 	statedFor = 30 * time.Millisecond
 	// A factor is sent again once it has moved by this part. Less would not change any port's queue by much.
 	factorDrift = 0.2
@@ -95,14 +96,9 @@ func (e *entry) reshape() {
 func (b *book) review(now coflow.Time) {
 	for _, e := range b.reshaped {
 		e.reshaped = false
-		switch was := e.queue; {
-		case e.ended.Ended() || !e.score(now):
-		case e.queue == was: // a new factor changes no order yet
-			e.tellTerms(leisurely)
-		case min(e.queue, was) >= policy.TopQueues:
-			e.tellTerms(later)
-		default:
-			e.tellTerms(soon)
+		was := e.queue
+		if !e.ended.Ended() && e.score(now) {
+			e.tellTerms(e.hasteOfTerms(now, was))
 		}
 	}
 	for _, e := range b.sealed {
@@ -138,7 +134,7 @@ func (e *entry) shape(now coflow.Time) policy.Shape {
 		Busiest:  e.busiest + e.ticket.Inherited,
 		Largest:  e.largest,
 	}
-	if now-e.admittedAt < statedFor && s.Finished == 0 { // some of its hosts may not have reported yet
+	if now-e.admittedAt < statedFor+e.book.planner.firstReportsWithin() && s.Finished == 0 { // some of its hosts may not have reported yet
 		s.Ports = max(s.Ports, int(e.ticket.Width))
 	}
 	return s

@@ -12,16 +12,10 @@ import (
 )
 
 const (
-	// newsWait is how long after a host's last lease new terms may follow. A busy host reports by then, and one lease serves both.
-	newsWait = 25 * time.Millisecond
-	// lesserNewsWait is for news of coflows below the top queues, which last many times as long.
-	lesserNewsWait = 60 * time.Millisecond
-	// With a ReportGap even answers are spaced, up to this far, since agents may not heed it.
-	longestAnswerGap = 40 * time.Millisecond
 	// A lease takes no more seals once they have this many ranges. All at once could be more than an agent will read.
 	rangesPerLease = 4096
 	// Seals that are left over get extra leases, unless the host's leases may be queueing for this long already.
-	longestLeaseQueue = 500 * time.Millisecond
+	longestLeaseQueue = 2*wire.MaxReportGap + 100*time.Millisecond
 )
 
 // A host is an agent, as it last reported. What notices touch comes first.
@@ -43,13 +37,16 @@ type host struct {
 	renews      coflow.Time // likewise, of a report that is still in the backlog, or 0
 	heardAt     coflow.Time // on ours; at first, when we learnt of it
 	leasedAt    coflow.Time
-	answeredAt  coflow.Time // when its last answer was due, or its next is
+	begins      coflow.Time // of its last lease, on its clock
+	revision    uint64      // of the setup in that lease
+	moreSeals   bool        // that lease could not take them all
 	leases      uint64
 	firstLease  uint64 // of this life
 
 	// Its newest report was made after freshAt, on our clock: it mentioned the lease that left at probeAt.
 	freshAt, probeAt coflow.Time
 	probe            uint64
+	summonedAt       coflow.Time // a seal needs a report that it has made at or after this time
 
 	capacity   coflow.Rate // the operator's word, or 0
 	configured coflow.Rate // the agent's
@@ -74,19 +71,9 @@ type notice struct {
 	seal    *coflow.Seal
 	ended   coflow.State
 	coflows int8 // the change in their number on the host
+	closed  bool // nothing of it is open there any more, so terms that wait for a lease need not go
 	haste   haste
 }
-
-// A haste says whether a notice deserves a lease of its own.
-type haste uint8
-
-const (
-	withNextLease haste = iota
-	leisurely           // soon, but withNextLease if there is a ReportGap
-	later               // soon, but after lesserNewsWait if there is one
-	soon
-	atOnce
-)
 
 // A desk takes the reports of a share of the hosts, and writes their leases. In its turn it only reads the planner.
 type desk struct {
@@ -116,31 +103,6 @@ func (p *Planner) fence(seq uint64) wire.Fence {
 	return wire.Fence{Epoch: p.config.Epoch, Term: p.config.Term, Seq: seq}
 }
 
-// owe brings a host's next lease forward, as far as the haste calls for.
-func (d *desk) owe(now coflow.Time, h *host, haste haste) {
-	if !h.contact && h.renews == 0 {
-		return
-	}
-	due, gap := now, d.planner.ReportGap()
-	switch {
-	case haste == withNextLease || haste == leisurely && gap > 0:
-		return
-	case haste == later && gap > 0:
-		due += max(lesserNewsWait, gap)
-	case haste != atOnce:
-		due = max(now, h.leasedAt+max(newsWait, gap*3/2))
-	case h.leases > 0:
-		if now >= h.answeredAt { // if not, this answer joins the one that waits
-			h.answeredAt = max(now, h.answeredAt+min(gap/2, longestAnswerGap))
-		}
-		due = h.answeredAt
-	}
-	if due < h.due {
-		h.due, d.owing = due, append(d.owing, debt{h, due})
-		d.fresh++
-	}
-}
-
 // file puts notices with their hosts, and returns the empty tray.
 func (d *desk) file(now coflow.Time, tray []notice) []notice {
 	for notices := range slices.Chunk(tray, fetchAhead) {
@@ -151,7 +113,7 @@ func (d *desk) file(now coflow.Time, tray []notice) []notice {
 		d.fetched = sum
 		for i := range notices {
 			n, h := &notices[i], notices[i].to
-			if n.terms.Factor != 0 || n.coflows < 0 && len(h.terms) > 0 {
+			if n.terms.Factor != 0 || (n.closed || n.coflows < 0) && len(h.terms) > 0 {
 				h.terms = append(h.terms, n.terms)
 			}
 			if n.seal != nil {
@@ -188,7 +150,7 @@ func (d *desk) hurrySeals(now coflow.Time) {
 	if h := d.behind; h != nil && now >= d.extraAt {
 		d.behind, d.extraAt = nil, now+newsWait
 		if len(h.sealed) > 0 {
-			d.owe(now, h, soon)
+			d.owe(now, h, urgent)
 		}
 	}
 }
@@ -202,10 +164,12 @@ func (d *desk) draft(now coflow.Time, h *host) *wire.Lease {
 	p, l := d.planner, &d.lease
 	*l = wire.Lease{
 		Host: h.id, Incarnation: h.incarnation, Fence: p.fence(h.leases), Answers: h.answers, Renews: h.renews,
-		Resync: !h.synced, ReportGap: p.ReportGap(), Settings: p.rules.Settings.On(h.mode), Capacity: h.portRate(), Revision: p.revision,
+		Resync: !h.synced, Prompt: h.summonedAt > h.freshAt, ReportGap: p.ReportGap(), Backoff: p.backoff,
+		Settings: p.rules.Settings.On(h.mode), Capacity: h.portRate(), Revision: p.revision,
 		Tenants: l.Tenants[:0], Coflows: l.Coflows[:0], Sealed: h.takeSeals(l.Sealed[:0]), Ended: h.ended,
 	}
-	if len(h.sealed) > 0 && now-h.freshAt < longestLeaseQueue {
+	h.begins, h.revision, h.moreSeals = l.Begins(), l.Revision, len(h.sealed) > 0
+	if h.moreSeals && now-h.freshAt < longestLeaseQueue {
 		d.behind = h
 	}
 	all := h.terms

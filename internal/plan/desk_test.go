@@ -168,65 +168,6 @@ func TestALeaseRepeatsNothingButANewWeightIsTold(t *testing.T) {
 	}
 }
 
-func TestAnAnswerIsPromptAndOtherNewsWaits(t *testing.T) {
-	for _, c := range []struct{ gap, answered, told time.Duration }{
-		{0, Period, (newsWait/Period + 1) * Period},
-		{100 * time.Millisecond, longestAnswerGap, 150 * time.Millisecond},
-	} {
-		p := plannerOfTwoHosts()
-		p.SetReportGap(c.gap)
-		p.Admit(0, Admission{Ticket: coflow.Ticket{Coflow: 1, Weight: 1}})
-		report := func(h coflow.Host, seq uint64, bytes coflow.Bytes) {
-			port := wire.PortUse{Bytes: bytes, Open: 1, Backlogged: 1}
-			p.Hear(0, &wire.Report{Host: h, Seq: seq, Uses: []wire.Use{{Coflow: 1, Ports: [2]wire.PortUse{port}}}})
-		}
-		report(0, 1, 0)
-		report(1, 1, 0)
-		p.Plan(0, func(*wire.Lease) {})
-		report(0, 2, 100*coflow.MB) // which demotes the coflow on both hosts
-		var demotedAt [2]coflow.Time
-		for now := Period; now < time.Second; now += Period {
-			p.Plan(now, func(l *wire.Lease) {
-				if len(l.Coflows) > 0 && l.Coflows[0].Queue > 0 && demotedAt[l.Host] == 0 {
-					demotedAt[l.Host] = now
-				}
-			})
-		}
-		if want := [2]coflow.Time{c.answered, c.told}; demotedAt != want {
-			t.Errorf("with a gap of %v the hosts heard at %v, want %v", c.gap, demotedAt, want)
-		}
-	}
-}
-
-func TestOnlyALargeClusterIsAskedForAGapUnlessThePlannerIsOverloaded(t *testing.T) {
-	for hosts, want := range map[coflow.Host]time.Duration{799: 0, 800: 18 * time.Millisecond, 2000: 18 * time.Millisecond, 10_000: 60 * time.Millisecond} {
-		p, cluster := New(0, Config{}), Cluster{Settings: coflow.DefaultSettings(), Hosts: map[coflow.Host]coflow.Rate{}}
-		for h := range hosts {
-			cluster.Hosts[h] = wholePort
-		}
-		p.Configure(0, cluster)
-		usual := p.ReportGap()
-		if p.SetReportGap(time.Second); usual != want || p.ReportGap() != time.Second {
-			t.Errorf("%d hosts are asked for %v, and under overload for %v", hosts, usual, p.ReportGap())
-		}
-	}
-}
-
-func TestAnAnswerDoesNotWaitBehindALeaseThatAnsweredNothing(t *testing.T) {
-	l := newTerm(t, Progress{})
-	l.SetReportGap(60 * time.Millisecond)
-	l.report(0, receiving(1, 1))
-	l.report(1, receiving(100*coflow.MB, 1))
-	for first := l.leases[0].Fence; l.leases[0].Fence == first; { // until host 0 hears of the demotion
-		if l.pass(Period); l.now > time.Second {
-			t.Fatal("it never heard")
-		}
-	}
-	if l.report(0, wire.Report{SentAt: 7}); l.leases[0].Answers != 7 {
-		t.Error("the answer did not leave with the next plan")
-	}
-}
-
 func TestEveryLeaseNamesAllTheRatesThatCheckMustAddUp(t *testing.T) {
 	l := newTerm(t, Progress{})
 	l.report(0, receiving(1000*coflow.GB, 1))

@@ -79,7 +79,9 @@ func (d *desk) deal(now coflow.Time, r *wire.Report) {
 	if h.synced && h.probe != 0 && r.Lease.Compare(p.fence(h.probe)) >= 0 {
 		h.freshAt, h.probe = h.probeAt, 0
 	}
-	d.owe(now, h, atOnce)
+	if p.needsAnswer(h, r) {
+		d.owe(now, h, atOnce)
+	}
 	// Incarnations have no order, and a dead one's report may come late. But one that has taken a lease was alive then.
 	latest := r.Lease == p.fence(r.Lease.Seq) && r.Lease.Seq >= h.firstLease
 	for i := range r.Uses {
@@ -105,7 +107,11 @@ func (b *book) read(now coflow.Time, part int) {
 			if m := &mentions[i]; found[i] != nil {
 				found[i].hear(now, m)
 			} else if state := b.stateOf(m.told.Coflow); state.Ended() {
-				b.notify(m.host, m.number, m.told.Coflow).ended = state
+				n := b.notify(m.host, m.number, m.told.Coflow)
+				n.ended = state
+				if m.told.Held || state != coflow.Complete {
+					n.haste = urgent
+				}
 			} else { // It may be provisional, or a newer leader may have admitted it.
 				b.keepMention(*m)
 			}
@@ -197,15 +203,20 @@ func (e *entry) hear(now coflow.Time, m *mention) {
 		e.reshape()
 	}
 	needsTerms := u.open() > 0 && (m.full || !wasOpen) || u.rates != rates
-	if !isNew && !m.full && !needsTerms {
+	closed := wasOpen && u.open() == 0
+	if !isNew && !m.full && !needsTerms && !closed {
 		return
 	}
 	n := e.notify(u)
+	n.closed = closed
 	if needsTerms {
-		n.terms = e.termsOf(u)
+		n.terms, n.haste = e.termsOf(u), e.hasteOfTerms(now, 0)
 	}
 	if isNew || m.full {
 		n.seal = e.seal
+		if e.seal != nil && u.held {
+			n.haste = atOnce
+		}
 	}
 	if isNew {
 		n.coflows = 1

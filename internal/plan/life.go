@@ -251,7 +251,7 @@ func (p *Planner) curb() {
 // Under a long gap it takes two, since reports then use up more of the second that a failover may roll back.
 func (p *Planner) Checkpoint() []Progress {
 	books := 1
-	if p.ReportGap() > 2*leastGap {
+	if p.ReportGap() > youth || p.backoff > 0 {
 		books = 2
 	}
 	var unsaved []*entry

@@ -19,12 +19,6 @@ const (
 	rowsPerThread = 768
 	// These are what drafting a lease costs, and scoring a coflow or telling its hosts.
 	rowsPerLease, rowsPerCoflow = 4, 4
-
-	// A message costs the kernel far more than its rows cost the planner. With manyHosts, that is worth a slightly staler
-	// order, and the gap keeps any cluster to about 150,000 reports a second.
-	manyHosts  = 800
-	leastGap   = 18 * time.Millisecond
-	gapPerHost = 6 * time.Microsecond
 )
 
 // A Planner is one leader's view of the cluster. Its methods are not safe for concurrent use.
@@ -39,7 +33,7 @@ type Planner struct {
 	rules    *policy.Rules
 	weights  map[coflow.Tenant]float64
 	names    map[coflow.Host]string
-	gap      time.Duration
+	backoff  time.Duration
 	since    coflow.Time
 
 	books [parts]*book
@@ -50,6 +44,7 @@ type Planner struct {
 	active  []*entry // of all books, in no order
 	sealing []*entry // sealed with tunnels, and waiting for their witnesses
 
+	summonedAt           coflow.Time // a seal needs a report that each host has made at or after this time
 	nextAudit, nextRates coflow.Time
 	audits               uint64
 	checkpoints          uint64
@@ -125,17 +120,6 @@ func (p *Planner) Configure(now coflow.Time, c Cluster) {
 
 func (p *Planner) weigh(t coflow.Ticket) float64 { return cmp.Or(p.weights[t.Tenant], t.Weight) }
 
-// SetReportGap asks agents to let a change wait for d before they report it, or with 0, for what suits the cluster's size.
-func (p *Planner) SetReportGap(d time.Duration) { p.gap = d }
-
-// ReportGap is what leases ask for. With 0, agents use their own judgement.
-func (p *Planner) ReportGap() time.Duration {
-	if len(p.roll) < manyHosts {
-		return p.gap
-	}
-	return max(p.gap, leastGap, time.Duration(len(p.roll))*gapPerHost)
-}
-
 // Admit starts to schedule a coflow.
 func (p *Planner) Admit(now coflow.Time, a Admission) {
 	b := p.bookOf(a.Ticket.Coflow)
@@ -169,7 +153,7 @@ func (p *Planner) End(id coflow.ID, state coflow.State) {
 	e.book.remember(id, state)
 }
 
-// Plan brings the order up to date, and emits a lease for each host that has reported or whose terms have changed.
+// Plan brings the order up to date, and emits the leases that are due.
 // A lease is valid only during the call. Calls for different hosts may overlap if there is a Spread.
 func (p *Planner) Plan(now coflow.Time, emit func(*wire.Lease)) {
 	if now >= p.nextAudit {

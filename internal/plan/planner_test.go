@@ -40,6 +40,9 @@ func newTerm(t *testing.T, saved Progress) *term {
 func (l *term) report(h coflow.Host, r wire.Report) {
 	l.seq[h]++
 	r.Host, r.Incarnation, r.Seq, r.Full, r.Lease = h, l.lives[h], l.seq[h], l.seq[h] == 1, l.leases[h].Fence
+	if r.SentAt == 0 {
+		r.SentAt = time.Duration(r.Seq-1) * time.Second // so that each is due a lease
+	}
 	l.Hear(l.now, &r)
 	l.pass(Period)
 }
@@ -87,7 +90,7 @@ func ack(flow coflow.FlowID, receiver coflow.Host) wire.Report {
 
 func TestCountsAreSavedSoonerUnderALongGap(t *testing.T) {
 	l := newTerm(t, Progress{})
-	l.SetReportGap(60 * time.Millisecond)
+	l.SetBackoff(60 * time.Millisecond)
 	for n := range coflow.Bytes(parts) {
 		l.report(1, receiving(1+n, 1))
 		if l.pass(parts / 2 * CheckpointPeriod); l.saved.Service() != 1+n {

@@ -19,13 +19,20 @@ type witness struct {
 	presumed bool
 }
 
-// summon makes witnesses of the hosts that the seal names, or else of all.
+// summon makes witnesses of the hosts that the seal names, or else of all. The named are asked to report at once.
+// Asking all would take two messages for each host, so those only have their next heartbeat answered.
 func (e *entry) summon(now coflow.Time, named []coflow.Host) {
+	p := e.book.planner
 	for _, id := range named {
 		e.witnesses = append(e.witnesses, witness{host: id, since: now})
+		if h := p.hosts[id]; h != nil {
+			h.summonedAt = now + 1
+			p.deskOf(id).owe(h.summonedAt, h, atOnce)
+		}
 	}
 	if len(named) == 0 {
-		for _, h := range e.book.planner.roll {
+		p.summonedAt = now + 1
+		for _, h := range p.roll {
 			e.witnesses = append(e.witnesses, witness{host: h.id, since: now, presumed: true})
 		}
 	}

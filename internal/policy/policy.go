@@ -52,6 +52,11 @@ func New(s coflow.Settings) *Rules {
 // Promises reports whether the policy keeps a slice and an allowance. The baselines do not.
 func (r *Rules) Promises() bool { return r.Policy == coflow.Default }
 
+// IsCentral reports whether gates depend on the leader to rank even a small coflow.
+func (r *Rules) IsCentral() bool {
+	return r.Policy != coflow.Default && r.Policy != coflow.Fair
+}
+
 // PlannedFrom is the first queue whose coflows get planned rates.
 func (r *Rules) PlannedFrom() uint8 {
 	if r.Policy != coflow.Default {

@@ -245,6 +245,7 @@ func (r *Replica) serve(conn net.Conn) {
 		if err != nil || m.From.Name != h.From {
 			return
 		}
+		r.received.Add(1)
 		r.step(func(node *consensus.Node, now time.Duration) { node.Receive(now, m) })
 	}
 }

@@ -92,14 +92,15 @@ type Config struct {
 
 // Replica is a running member.
 type Replica struct {
-	cfg         Config
-	incarnation uint64
-	started     time.Time // the node's clock counts from here
-	dir         *directory
-	writes      chan *consensus.Write // the node has one write in progress at most
-	line        line
-	applier     applier
-	unapplied   atomic.Int64 // proposals that are in the log and not yet answered
+	cfg            Config
+	incarnation    uint64
+	started        time.Time // the node's clock counts from here
+	dir            *directory
+	writes         chan *consensus.Write // the node has one write in progress at most
+	line           line
+	applier        applier
+	unapplied      atomic.Int64  // proposals that are in the log and not yet answered
+	sent, received atomic.Uint64 // messages
 
 	ctx     context.Context // ends with Close
 	stop    context.CancelFunc

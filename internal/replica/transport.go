@@ -28,11 +28,15 @@ type link struct {
 	queue chan *consensus.Message
 }
 
+// Messages counts those that this member has sent to the others and received from them.
+func (r *Replica) Messages() (sent, received uint64) { return r.sent.Load(), r.received.Load() }
+
 // send is part of a step, and so never blocks.
 func (r *Replica) send(m *consensus.Message) {
 	if r.ctx.Err() != nil {
 		return
 	}
+	r.sent.Add(1)
 	way := route{m.To, m.Bulky()}
 	l := r.links[way]
 	if l == nil {

@@ -16,10 +16,10 @@ import (
 )
 
 const (
-	hostsPerShard = 512
+	hostsPerShard = 2048
 	maxShards     = 8
 	maxBatch      = 256
-	maxBatchBytes = 1 << 20
+	maxBatchBytes = 32 << 10 // Some 1,500 rows, so that whoever keeps a copy can reuse its memory.
 	maxMail       = 16 << 10
 	readBudget    = 64 << 10 // for one agent in one round
 

@@ -89,15 +89,27 @@ func (f Fence) Compare(other Fence) int {
 	return cmp.Or(cmp.Compare(f.Epoch, other.Epoch), cmp.Compare(f.Term, other.Term), cmp.Compare(f.Seq, other.Seq))
 }
 
+// Heartbeat is the most time between reports, and between their counts, unless the leader asks for a longer gap.
+const Heartbeat = 200 * time.Millisecond
+
+// SendersRota is how many heartbeats a sender's count may wait under MaxReportGap. Counts are most of what the leader
+// reads, and only those of receivers are attained service.
+const SendersRota = 3
+
+// MaxReportGap keeps a heartbeat and a round of checkpoints well within the second that a failover may roll back.
+const MaxReportGap = 300 * time.Millisecond
+
 // A Lease says how a host divides both of its ports.
 type Lease struct {
 	Host        coflow.Host
 	Incarnation uint64
 	Fence       Fence
-	Answers     coflow.Time // SentAt of the newest report that it reflects
-	Renews      coflow.Time // SentAt of a newer one that an overloaded leader has yet to read, or 0
-	Resync      bool        // the leader has missed a report, and wants a full one
-	ReportGap   time.Duration
+	Answers     coflow.Time   // SentAt of the newest report that it reflects
+	Renews      coflow.Time   // SentAt of a newer one that an overloaded leader has yet to read, or 0
+	Resync      bool          // the leader has missed a report, and wants a full one
+	Prompt      bool          // the leader waits for a report that was made after this lease came
+	ReportGap   time.Duration // to leave between reports of changes, and between heartbeats if that is longer
+	Backoff     time.Duration // to leave between any two reports, while the leader is overloaded
 
 	Settings coflow.Settings
 	Capacity coflow.Rate // of each port

@@ -133,6 +133,8 @@ func (l *Lease) walk(f *fields) {
 	list(f, 12, &l.Ended, (*Ended).walk)
 	integer(f, 13, &l.Renews)
 	integer(f, 14, &l.Revision)
+	boolean(f, 15, &l.Prompt)
+	integer(f, 16, &l.Backoff)
 }
 
 func walkSettings(s *coflow.Settings, f *fields) {

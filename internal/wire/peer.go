@@ -93,6 +93,7 @@ type Message struct {
 	Want     coflow.Bytes // from the sender: the offset up to which it asks for credit
 	Reserved coflow.Bytes // the offset up to which the author's port has reserved the flow's bytes for the slice
 	Share    coflow.Rate  // an upper bound of the flow's share of that port's slice
+	Busiest  coflow.Bytes // the most of the coflow's bytes that the author knows to have passed through any one port
 
 	// Clock is the author's. The other host's next message has that reading in Echo, plus the time for which it
 	// was kept.

@@ -27,8 +27,8 @@ const (
 //
 //	 0  CRC32C of the rest of the header    4  CRC32C of the body    8  length of the body
 //	12  Kind, a zero, Flags                16  Key: coflow, flow, attempt
-//	36  Offset, Bytes, Ready, Want, Reserved, Share, Clock, Echo
-const PeerHeader = 92
+//	36  Offset, Bytes, Ready, Want, Reserved, Busiest, Share, Clock, Echo
+const PeerHeader = 100
 
 // ErrDamaged says that a Data message is good and its payload is not. The next frame can still be read.
 var ErrDamaged = fmt.Errorf("%w: its payload fails the checksum", ErrMalformed)
@@ -72,7 +72,7 @@ func (m *Message) AppendFrame(b []byte, payload *rope.Rope) []byte {
 	start, text := len(b), clip(m.Text)
 	b = append(b, make([]byte, 12)...)
 	b = appendKey(little.AppendUint16(append(b, byte(m.Kind), 0), uint16(m.Flags)), m.Key)
-	b = appendOffsets(b, m.Offset, m.Bytes, m.Ready, m.Want, m.Reserved)
+	b = appendOffsets(b, m.Offset, m.Bytes, m.Ready, m.Want, m.Reserved, m.Busiest)
 	b = little.AppendUint64(b, math.Float64bits(float64(m.Share)))
 	b = little.AppendUint32(little.AppendUint32(b, uint32(m.Clock)), uint32(m.Echo))
 	var sum, length uint32
@@ -101,12 +101,12 @@ func (m *Message) ReadFrame(from Source, payload *rope.Rope) error {
 	}
 	sum, length := little.Uint32(h[4:]), little.Uint32(h[8:])
 	*m = Message{Kind: Kind(h[12]), Flags: Flags(little.Uint16(h[14:])), Key: parseKey(h[16:])}
-	m.Share = coflow.Rate(math.Float64frombits(little.Uint64(h[76:])))
-	m.Clock, m.Echo = Stamp(little.Uint32(h[84:])), Stamp(little.Uint32(h[88:]))
+	m.Share = coflow.Rate(math.Float64frombits(little.Uint64(h[84:])))
+	m.Clock, m.Echo = Stamp(little.Uint32(h[92:])), Stamp(little.Uint32(h[96:]))
 	switch {
 	case m.Kind < Open || m.Kind > Reopen:
 		return fmt.Errorf("%w: unknown kind %d", ErrMalformed, m.Kind)
-	case !parseOffsets(h[36:], &m.Offset, &m.Bytes, &m.Ready, &m.Want, &m.Reserved) || !(m.Share >= 0 && m.Share < maxOffset):
+	case !parseOffsets(h[36:], &m.Offset, &m.Bytes, &m.Ready, &m.Want, &m.Reserved, &m.Busiest) || !(m.Share >= 0 && m.Share < maxOffset):
 		return fmt.Errorf("%w: an offset or a rate is out of range", ErrMalformed)
 	case m.Kind == Data && (length > MaxPayload || coflow.Bytes(length) != m.Bytes), m.Kind != Data && length > MaxText:
 		return fmt.Errorf("%w: a body of %d bytes does not fit its header", ErrMalformed, length)

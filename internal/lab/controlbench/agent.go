@@ -30,26 +30,34 @@ type event struct {
 
 // A use is a coflow on a synthetic host.
 type use struct {
-	ports  [2]port
-	script []event // what is still to come, in order
-	acks   []wire.Acked
-	ended  bool
+	ports   [2]port
+	script  []event // what is still to come, in order
+	acks    []wire.Acked
+	since   coflow.Time // its first event
+	demoted coflow.Time // when it leaves the first queue, or Never
+	ended   bool
 }
 
 // A cue is what an agent must know of a use between reports. An agent's lie side by side, so that it can look at all.
 type cue struct {
-	id            coflow.ID
-	use           *use
-	changes       coflow.Time // when its next event is, or Never
-	drains        coflow.Time // when its ingress port next has no flow left, which may be what completes the coflow
-	started, open bool
+	id      coflow.ID
+	use     *use
+	changes coflow.Time // when its next event is, or Never
+	hurries coflow.Time // the next that asks for a report. Its host is taken to have other coflows.
+	drains  coflow.Time // when its ingress port next has no flow left, which may be what completes the coflow
+	started bool
+	open    [2]bool // by side
 }
 
 func (c *cue) look() {
 	u := c.use
-	c.changes, c.drains, c.open = coflow.Never, coflow.Never, u.ports[0].open+u.ports[1].open > 0
+	c.changes, c.drains, c.open = coflow.Never, coflow.Never, [2]bool{u.ports[0].open > 0, u.ports[1].open > 0}
 	if len(u.script) > 0 {
 		c.changes = u.script[0].at
+	}
+	c.hurries = coflow.Never
+	if i := slices.IndexFunc(u.script, func(e event) bool { return e.at-u.since >= host.Heartbeat || e.at >= u.demoted }); i >= 0 {
+		c.hurries = u.script[i].at
 	}
 	open := u.ports[coflow.Ingress].open
 	for i := range u.script {
@@ -113,18 +121,19 @@ type agent struct {
 }
 
 func (a *agent) expect(id coflow.ID, u *use) {
+	u.since = u.script[0].at
 	c := cue{id: id, use: u}
 	c.look()
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	a.cues = append(a.cues, c)
-	a.await(c.changes, c.drains)
+	a.await(c.hurries, c.drains)
 }
 
 // await brings the next report forward, for a change and a drained port that are to come.
 func (a *agent) await(change, drain coflow.Time) {
 	if a.cell.ReportEvery == 0 {
-		a.reportBy(min(a.pace.Change(change), a.pace.Completion(drain)))
+		a.reportBy(min(a.pace.Change(change), a.pace.Urgent(drain)))
 	}
 }
 
@@ -175,7 +184,8 @@ func (a *agent) send() {
 		if changed {
 			a.catchUp(now, c)
 		}
-		if u := c.use; changed || r.Full && c.started || counts && c.open { // every open coflow makes some progress
+		grown := c.open[coflow.Ingress] || c.open[coflow.Egress] && a.pace.CountsSent(c.id) // Every open coflow makes some progress.
+		if u := c.use; changed || r.Full && c.started || counts && grown {
 			r.Uses = append(r.Uses, wire.Use{Coflow: c.id, Ports: [2]wire.PortUse{u.ports[0].at(now), u.ports[1].at(now)}})
 		}
 		if r.Full {
@@ -183,7 +193,7 @@ func (a *agent) send() {
 				a.queueAck(now, c.use, ack)
 			}
 		}
-		change, drain = min(change, c.changes), min(drain, c.drains)
+		change, drain = min(change, c.hurries), min(drain, c.drains)
 	}
 	for ; len(a.echoes) > 0 && a.echoes[0].due <= now; a.echoes = a.echoes[1:] {
 		if e := a.echoes[0]; !e.use.ended {
@@ -230,7 +240,10 @@ func (a *agent) takeLease(l *wire.Lease) {
 		a.resync(now)
 	}
 	a.report.Lease = l.Fence
-	a.pace.Hear(now, l)
+	a.pace.Hear(l)
+	if l.Prompt {
+		a.reportBy(a.pace.Urgent(now))
+	}
 	if l.Fence.Term != last.Term {
 		a.termAt = 0
 	}

@@ -24,17 +24,21 @@ type Result struct {
 	Seconds       float64 `json:"seconds"`
 	MachineCores  int     `json:"machine_cores"`
 
-	MessagesPerS      float64 `json:"messages_per_s"` // into the leader: reports and clients' calls
+	MessagesPerS      float64 `json:"messages_per_s"`     // into the leader: reports, clients' calls and members' answers
+	MessagesOutPerS   float64 `json:"messages_out_per_s"` // leases, answers to clients, and all that it sends to members
+	ReportsPerS       float64 `json:"reports_per_s"`
+	ToMembersPerS     float64 `json:"to_members_per_s"`
 	LeasesPerS        float64 `json:"leases_per_s"`
 	RegistrationsPerS float64 `json:"registrations_per_s"`
 	ReportGapMS       float64 `json:"report_gap_ms"` // the longest that the leader was seen to ask for
 
-	LeaderCores     float64   `json:"leader_cores"`
-	LeaderPeakCores float64   `json:"leader_peak_cores"` // in the busiest second
-	FollowerCores   float64   `json:"follower_cores"`    // of one
-	LoadCores       float64   `json:"load_cores"`        // of the synthetic agents and jobs
-	LeaderRSSMB     float64   `json:"leader_rss_mb"`     // the most
-	RSSBySecond     []float64 `json:"leader_rss_mb_by_second"`
+	CoordinatorCores float64   `json:"coordinator_cores"` // of all members together
+	LeaderCores      float64   `json:"leader_cores"`
+	LeaderPeakCores  float64   `json:"leader_peak_cores"` // in the busiest second
+	FollowerCores    float64   `json:"follower_cores"`    // of one
+	LoadCores        float64   `json:"load_cores"`        // of the synthetic agents and jobs
+	LeaderRSSMB      float64   `json:"leader_rss_mb"`     // the most
+	RSSBySecond      []float64 `json:"leader_rss_mb_by_second"`
 
 	Plan      report.Summary `json:"plan_ms"`
 	Staleness report.Summary `json:"staleness_ms"` // from a change at an agent to the lease that answers its report
@@ -81,7 +85,7 @@ func newResult(o Options, origin coflow.Time, w *window, cells []cellResult) *Re
 	}
 
 	// A second in which the leader changed has no meaningful differences.
-	var reports, leases, leader, followers, load float64
+	var reports, leases, toMembers, fromMembers, leader, followers, load float64
 	steady := time.Nanosecond
 	for i, now := range w.readings[1:] {
 		was, effort := w.readings[i], now.status.GetEffort()
@@ -94,10 +98,16 @@ func newResult(o Options, origin coflow.Time, w *window, cells []cellResult) *Re
 		steady += now.at - was.at
 		reports += float64(effort.GetReports() - was.status.GetEffort().GetReports())
 		leases += float64(effort.GetLeases() - was.status.GetEffort().GetLeases())
+		toMembers += float64(effort.GetToMembers() - was.status.GetEffort().GetToMembers())
+		fromMembers += float64(effort.GetFromMembers() - was.status.GetEffort().GetFromMembers())
 		leader, followers, load = leader+now.leader-was.leader, followers+now.followers-was.followers, load+now.load-was.load
 		r.LeaderPeakCores = max(r.LeaderPeakCores, per(now.leader-was.leader, now.at-was.at))
 	}
-	r.MessagesPerS, r.LeasesPerS = report.Round(per(reports, steady)+per(float64(sum.Calls), o.Duration)), per(leases, steady)
+	calls := per(float64(sum.Calls), o.Duration)
+	r.ReportsPerS, r.LeasesPerS, r.ToMembersPerS = per(reports, steady), per(leases, steady), per(toMembers, steady)
+	r.MessagesPerS = report.Round(calls + per(reports+fromMembers, steady))
+	r.MessagesOutPerS = report.Round(calls + per(leases+toMembers, steady))
+	r.CoordinatorCores = per(leader+followers, steady)
 	r.LeaderCores, r.FollowerCores, r.LoadCores = per(leader, steady), per(followers/2, steady), per(load, steady)
 	return r
 }
@@ -118,9 +128,10 @@ func (r *Result) Print(w io.Writer) {
 	fmt.Fprintf(w, "%s: 3 real coordinators, %d synthetic agents, %.0f active coflows, %.0f flows/s, for %g s\n\n",
 		r.Kind, r.Agents, r.ActiveCoflows, r.FlowsPerS, r.Seconds)
 	t := report.NewTable(w)
-	fmt.Fprintf(t, "into the leader\t%.0f messages/s, of which %.0f registrations\n", r.MessagesPerS, r.RegistrationsPerS)
+	fmt.Fprintf(t, "into the leader\t%.0f messages/s, of which %.0f reports and %.0f registrations\n", r.MessagesPerS, r.ReportsPerS, r.RegistrationsPerS)
+	fmt.Fprintf(t, "out of it\t%.0f messages/s, of which %.0f to members\n", r.MessagesOutPerS, r.ToMembersPerS)
 	fmt.Fprintf(t, "leader\t%.2f cores (%.2f in its busiest second), %.0f MB\n", r.LeaderCores, r.LeaderPeakCores, r.LeaderRSSMB)
-	fmt.Fprintf(t, "others\t%.2f cores in each follower, and %.1f in the load\n", r.FollowerCores, r.LoadCores)
+	fmt.Fprintf(t, "others\t%.2f cores in each follower, %.2f in all members, and %.1f in the load\n", r.FollowerCores, r.CoordinatorCores, r.LoadCores)
 	fmt.Fprintf(t, "leases\t%.0f/s; %d expired; the closest had %s left\n", r.LeasesPerS, r.LeasesExpired, report.Duration(r.LeaseMarginMS))
 	fmt.Fprintf(t, "elections\t%d\n", r.Elections)
 	if r.ReportGapMS > 0 {

@@ -124,7 +124,7 @@ func (s *shuffle) script(first coflow.Host, start, horizon coflow.Time, rules *p
 		for side, h := range [2]coflow.Host{f.Src, f.Dst} {
 			u := uses[h]
 			if u == nil {
-				u = new(use)
+				u = &use{demoted: coflow.Never}
 				uses[h] = u
 			}
 			p := &u.ports[side]
@@ -155,6 +155,7 @@ func (s *shuffle) script(first coflow.Host, start, horizon coflow.Time, rules *p
 			score := float64(p.total) * factor
 			for queue := range rules.Queue(score) {
 				at := p.from + time.Duration(float64(p.until-p.from)*rules.Threshold(queue)/score)
+				u.demoted = min(u.demoted, at)
 				if at > start && at < horizon {
 					u.script = append(u.script, event{at: at, side: coflow.Side(side)})
 				}

@@ -201,10 +201,8 @@ func calibrate(early, late load.Reading) record.Clock {
 func (s *stage) handIn(part *Part, local record.Clock, joined coflow.Time, seat Seat) error {
 	for i, c := range s.history.Calls {
 		s.history.Calls[i].Start, s.history.Calls[i].End = local.ToRun(c.Start), local.ToRun(c.End)
-		if at := s.history.Calls[i].Start - part.Run.Start; at >= 0 && at <= s.Workload.Span() {
-			part.Calls++
-		}
 	}
+	part.Calls = s.callsDuringArrivals(part.Run.Start)
 	for i, stall := range s.history.Stalls {
 		s.history.Stalls[i].Start, s.history.Stalls[i].End = local.ToRun(stall.Start), local.ToRun(stall.End)
 	}

@@ -56,6 +56,15 @@ func watchLeader(ctx context.Context, admin apiv1.AdminServiceClient, from, to c
 	return &l
 }
 
+func (s *stage) callsDuringArrivals(origin coflow.Time) (n int) {
+	for _, c := range s.history.Calls {
+		if c.Start >= origin && c.Start <= origin+s.Workload.Span() {
+			n++
+		}
+	}
+	return n
+}
+
 func (l *Leader) countCalls(n int) {
 	l.MessagesPerS = report.Round(l.MessagesPerS + float64(n)/l.Seconds)
 }

@@ -25,7 +25,7 @@ type Result struct {
 	Path     Path          `json:"small_path_ms"`
 	Machine  Machine       `json:"machine"`
 	Fleet    *Fleet        `json:"fleet,omitempty"`  // on many machines, where Machine is the busiest
-	Leader   *Leader       `json:"leader,omitempty"` // likewise
+	Leader   *Leader       `json:"leader,omitempty"`
 	Kernel   *Kernel       `json:"kernel,omitempty"`
 	Faults   []fault.Fault `json:"faults,omitempty"` // as they really happened
 	Problems []string      `json:"problems,omitempty"`

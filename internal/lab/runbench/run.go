@@ -118,6 +118,7 @@ func Run(ctx context.Context, t Trial, bed Bed) (*Result, error) {
 	if bed.Network != nil {
 		s.aside.Go(func() { r.Kernel = watchLinks(s.ctx, bed.Network, o.Capacity) })
 	}
+	s.aside.Go(func() { r.Leader = watchLeader(s.ctx, c.Admin.Admin(), run.Start, run.Start+w.Span()) })
 	time.Sleep(warmUp - leadIn)
 	spent := cpuOf(c)
 	outsideMbps := outside.measure(run.Start)
@@ -125,6 +126,9 @@ func Run(ctx context.Context, t Trial, bed Bed) (*Result, error) {
 	r.OutsideMbps = outsideMbps()
 	r.Machine.attribute(spent, cpuOf(c), clock.Now()-run.Start)
 	problems := s.close()
+	if r.Leader != nil {
+		r.Leader.countCalls(s.callsDuringArrivals(run.Start))
+	}
 	for _, strike := range strikes {
 		r.Faults = append(r.Faults, describe(strike, run.Start))
 		for _, f := range effects(strike) {

@@ -906,13 +906,16 @@ type Effort struct {
 	// Since the member started.
 	Reports uint64 `protobuf:"varint,1,opt,name=reports,proto3" json:"reports,omitempty"`
 	Leases  uint64 `protobuf:"varint,2,opt,name=leases,proto3" json:"leases,omitempty"`
-	// How long it asks agents to let a change wait. It is zero unless the cluster is large or the planner overloaded.
+	// How long it asks agents to leave between reports of changes. It grows with the cluster, and under overload.
 	ReportGap *durationpb.Duration `protobuf:"bytes,3,opt,name=report_gap,json=reportGap,proto3" json:"report_gap,omitempty"`
 	// Rounds of leases in this term, and how long the latest took, oldest first.
 	Plans            uint64   `protobuf:"varint,4,opt,name=plans,proto3" json:"plans,omitempty"`
 	RecentPlanMicros []uint32 `protobuf:"varint,5,rep,packed,name=recent_plan_micros,json=recentPlanMicros,proto3" json:"recent_plan_micros,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Raft's messages, since the member started.
+	ToMembers     uint64 `protobuf:"varint,6,opt,name=to_members,json=toMembers,proto3" json:"to_members,omitempty"`
+	FromMembers   uint64 `protobuf:"varint,7,opt,name=from_members,json=fromMembers,proto3" json:"from_members,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Effort) Reset() {
@@ -978,6 +981,20 @@ func (x *Effort) GetRecentPlanMicros() []uint32 {
 		return x.RecentPlanMicros
 	}
 	return nil
+}
+
+func (x *Effort) GetToMembers() uint64 {
+	if x != nil {
+		return x.ToMembers
+	}
+	return 0
+}
+
+func (x *Effort) GetFromMembers() uint64 {
+	if x != nil {
+		return x.FromMembers
+	}
+	return 0
 }
 
 type GetMemberRequest struct {
@@ -2582,14 +2599,17 @@ const file_shufflefair_v1_admin_proto_rawDesc = "" +
 	"\x0fadmin_token_ids\x18\x0e \x03(\tR\radminTokenIds\x12.\n" +
 	"\x06effort\x18\x0f \x01(\v2\x16.shufflefair.v1.EffortR\x06effort\x12#\n" +
 	"\rhosts_expired\x18\x10 \x01(\rR\fhostsExpired\x12'\n" +
-	"\x0fhosts_observing\x18\x11 \x01(\rR\x0ehostsObserving\"\xb8\x01\n" +
+	"\x0fhosts_observing\x18\x11 \x01(\rR\x0ehostsObserving\"\xfa\x01\n" +
 	"\x06Effort\x12\x18\n" +
 	"\areports\x18\x01 \x01(\x04R\areports\x12\x16\n" +
 	"\x06leases\x18\x02 \x01(\x04R\x06leases\x128\n" +
 	"\n" +
 	"report_gap\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\treportGap\x12\x14\n" +
 	"\x05plans\x18\x04 \x01(\x04R\x05plans\x12,\n" +
-	"\x12recent_plan_micros\x18\x05 \x03(\rR\x10recentPlanMicros\"\x12\n" +
+	"\x12recent_plan_micros\x18\x05 \x03(\rR\x10recentPlanMicros\x12\x1d\n" +
+	"\n" +
+	"to_members\x18\x06 \x01(\x04R\ttoMembers\x12!\n" +
+	"\ffrom_members\x18\a \x01(\x04R\vfromMembers\"\x12\n" +
 	"\x10GetMemberRequest\"C\n" +
 	"\x11GetMemberResponse\x12.\n" +
 	"\x06member\x18\x01 \x01(\v2\x16.shufflefair.v1.MemberR\x06member\"}\n" +
