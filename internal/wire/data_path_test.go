@@ -49,7 +49,7 @@ func readInto(m framed, frame []byte) (payload []byte, err error) {
 
 var (
 	someKey     = coflow.FlowKey{Coflow: 1 << 40, Flow: coflow.FirstTunnelFlow + 2, Attempt: 3}
-	someOpen    = Message{Key: someKey, Kind: Open, Flags: Fin | More, Offset: 5, Bytes: 6, Ready: 7, Want: 8, Reserved: 9, Share: 1.5, Echo: 77, Clock: 10, Text: "header"}
+	someOpen    = Message{Key: someKey, Kind: Open, Flags: Fin | More, Offset: 5, Bytes: 6, Ready: 7, Want: 8, Reserved: 9, Busiest: 77, Share: 1.5, Echo: 77, Clock: 10, Text: "header"}
 	someData    = Message{Key: someKey, Kind: Data, Offset: 1 << 50, Bytes: 7}
 	someLocal   = Local{Op: OpData, Start: Resumed, Cause: Aborted, Stream: 9, Key: someKey, Offset: 1, Limit: 2, Bytes: 3, Receipt: 4, Ticket: "t", Peer: "pe", Text: "why"}
 	somePayload = []byte("payload")
