@@ -13,6 +13,7 @@ code existed, with an ideal fluid model and small prototypes.
 **The coordinators**
 - [A commit in one fsync](commit-latency.md), and [starting before it](starting-before-the-commit.md)
 - [The path of a call](the-path-of-a-call.md), and [a crowd of them](a-crowd-of-calls.md)
+- [Sending the leader far less](sending-less.md)
 - [Failover in 0.3 s](failover.md), and [finding the leader](finding-the-leader.md)
 - [Requests that arrive late](late-requests.md)
 - [Members that return with an empty or old disk](forgetful-members.md), and [coming back without a person](coming-back.md)
