@@ -24,7 +24,7 @@ type Result struct {
 	Verified coflow.Bytes  `json:"verified_bytes"` // that receiving applications checked and found right
 	Path     Path          `json:"small_path_ms"`
 	Machine  Machine       `json:"machine"`
-	Fleet    *Fleet        `json:"fleet,omitempty"`  // on many machines, where Machine is the busiest
+	Fleet    *Fleet        `json:"fleet,omitempty"` // on many machines, where Machine is the busiest
 	Leader   *Leader       `json:"leader,omitempty"`
 	Kernel   *Kernel       `json:"kernel,omitempty"`
 	Faults   []fault.Fault `json:"faults,omitempty"` // as they really happened
