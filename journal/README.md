@@ -6,6 +6,7 @@ code existed, with an ideal fluid model and small prototypes.
 **The scheduler**
 - [Matching senders to receivers without a matchmaker](credit.md)
 - [The slice is a debt, not a reservation](the-slice-as-a-debt.md), and [it is owed to tenants, not flows](paying-by-tenant.md)
+- [Filling busy ports: ask only for what will be used](committing-the-port.md), and [the slice by deficit round robin](the-slice-by-round-robin.md), which replace the two above
 - [What the coordinator decides, and what it leaves to hosts](what-the-coordinator-decides.md)
 - [Attacking the policy](attacking-the-policy.md)
 - [Admission: what to count](admission.md)

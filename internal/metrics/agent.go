@@ -97,9 +97,9 @@ func (s sheet) margins(a agent.Stats, shares survey.Shares) {
 			a.Core.Grants[side], "side", side.String())
 	}
 	s.gauge("promises_suspended", "Whether the host only observes, which suspends "+strings.Join(coflow.NeedEnforcement, ", ")+".", flag(a.Core.Observing))
-	s.gauge("longest_stall_seconds", "The longest that a backlogged coflow has gone unread on this host although it was rescued, in the last half minute or more. The promise is 1, for a coflow on all its hosts.",
+	s.gauge("longest_stall_seconds", "The longest that a backlogged coflow has gone unread on this host although it was probed, in the last half minute or more. The promise is 1, for a coflow on all its hosts.",
 		a.Core.Stall.Seconds())
-	s.gauge("braking_ratio", "The largest part of its ports that the host kept large coflows from, in the last half minute or more, because its messages were late.",
+	s.gauge("braking_ratio", "The largest part of its window of credit that the host kept large coflows from, in the last half minute or more, because its messages were late.",
 		a.Core.Braking)
 	var shortfall coflow.Bytes
 	for _, share := range shares {
