@@ -202,3 +202,15 @@ func TestCreditThatWasNeverAskedForEndsTheFlow(t *testing.T) {
 	}
 	s.wantEnd(0, first, ErrProtocol)
 }
+
+func TestABlockedFlowWhoseBytesAreTakenBackAsksAgainForTheNext(t *testing.T) {
+	s := newStage(t, 2)
+	s.hosts[1].paused = true
+	out := s.flow(first, 0, 1, coflow.MB, coflow.GB)
+	s.run(20 * time.Millisecond)
+	s.hosts[0].Supply(s.now, out, 0, false)
+	s.hosts[0].Supply(s.now, out, coflow.MB, true)
+	if s.run(time.Millisecond); out.want == 0 {
+		t.Error("it asks for nothing")
+	}
+}
