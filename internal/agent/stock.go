@@ -114,7 +114,7 @@ func (s *source) window() coflow.Bytes {
 }
 
 func (s *source) displaces(other *source) bool {
-	return other != s && (other.stale() || s.running() && (!other.running() || s.session.agent.core.Before(s.out, other.out)))
+	return other != s && (other.stale() || s.running() && (!other.running() || s.session.agent.core.Outranks(s.out, other.out)))
 }
 
 func (s *source) reserve(n coflow.Bytes) {

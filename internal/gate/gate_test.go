@@ -48,7 +48,7 @@ func (b *bench) add(tenant coflow.Tenant, weight float64, attained coflow.Bytes)
 	ticket := coflow.Ticket{Coflow: b.coflows, Tenant: tenant, Weight: weight, Inherited: attained}
 	c, flow := b.NewCoflow(b.now, ticket), &Flow{}
 	b.Join(flow, &c, ticket, coflow.FlowKey{Coflow: b.coflows}, 0)
-	flow.Holds(0, true)
+	b.Holds(flow, 0, true)
 	b.Backlog(b.now, flow, Healthy)
 	b.Advertise(flow)
 	b.Hear(b.now, flow, 0, b.terms.Capacity)
@@ -264,7 +264,7 @@ func TestAPIFOGivesWhatAScanWould(t *testing.T) {
 		}
 		var best *Flow
 		for _, f := range b.flows {
-			if f.entries[NeedGrant].waits && (best == nil || b.Before(f, best)) {
+			if f.entries[NeedGrant].waits && (best == nil || f.rank.Level < best.rank.Level || f.rank.Level == best.rank.Level && f.rank.Before(best.rank)) {
 				best = f
 			}
 		}

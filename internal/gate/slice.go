@@ -99,13 +99,21 @@ func (g *Gate) match(now coflow.Time, f *Flow) {
 	g.refresh(f)
 }
 
-// Holds says up to which offset a flow has bytes, and whether more are likely behind those.
-func (f *Flow) Holds(upTo coflow.Bytes, more bool) {
+// Holds says up to which offset a flow has bytes in hand, and whether more are likely behind those.
+func (g *Gate) Holds(f *Flow, upTo coflow.Bytes, more bool) {
 	f.end = upTo
 	if more {
 		f.end = math.MaxInt64
 	}
+	short := g.side == coflow.Egress && more && upTo-f.moved < g.frame/2
+	if short != f.standing.Short {
+		f.standing.Short = short
+		g.refresh(f)
+	}
 }
+
+// Short reports whether the flow's agent has under half a frame of its bytes in hand, and could fetch more.
+func (f *Flow) Short() bool { return f.standing.Short }
 
 // Moved says that n bytes which were granted have passed.
 func (f *Flow) Moved(n coflow.Bytes) {

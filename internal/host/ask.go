@@ -54,6 +54,9 @@ func (h *Host) placeOutbound(now coflow.Time, out *Outbound) {
 	if out.awaiting() {
 		pending = out.asked() - out.offset
 	}
+	if pending > 0 && f.Short() && !f.InSlice() && !f.Probed() {
+		pending = g.Frame(f) // Its agent will fetch that much once it is served, and has no memory to do so for thousands.
+	}
 	h.commit(out, h.discount(&out.flow, pending, sendWindow), g.Class(f))
 	if pending > 0 {
 		h.nextTimeout = min(h.nextTimeout, h.deadline(out))
@@ -248,5 +251,7 @@ func (out *Outbound) dropCredit() {
 // Reserved is how much more of a flow will be served from the slice.
 func (out *Outbound) Reserved() coflow.Bytes { return max(out.gated.Reserved()-out.offset, 0) }
 
-// Before reports whether this host would send from a before b, as things stand.
-func (h *Host) Before(a, b *Outbound) bool { return h.gates[coflow.Egress].Before(&a.gated, &b.gated) }
+// Outranks reports whether this host would send from a before b by more than a turn, as things stand.
+func (h *Host) Outranks(a, b *Outbound) bool {
+	return h.gates[coflow.Egress].Outranks(&a.gated, &b.gated)
+}

@@ -214,3 +214,28 @@ func TestABlockedFlowWhoseBytesAreTakenBackAsksAgainForTheNext(t *testing.T) {
 		t.Error("it asks for nothing")
 	}
 }
+
+// An agent keeps only a few kilobytes of each waiting flow, and fetches more for those that are served.
+func TestFewOfAThousandFlowsWithLittleInHandAskAtOnce(t *testing.T) {
+	s := newStage(t, 2)
+	s.hosts[1].paused = true
+	var flows []*Outbound
+	for id := range coflow.FlowID(1000) {
+		out := s.flow(coflow.FlowKey{Coflow: 1, Flow: id}, 0, 1, coflow.GB, coflow.GB)
+		out.HasMore(true)
+		s.hosts[0].Supply(s.now, out, coflow.KB, false)
+		flows = append(flows, out)
+	}
+	stocked := flows[len(flows)-1]
+	s.hosts[0].Supply(s.now, stocked, port.Over(500*time.Microsecond), false)
+	s.run(100 * time.Microsecond)
+	asking := 0
+	for _, out := range flows {
+		if out.want > 0 {
+			asking++
+		}
+	}
+	if stocked.want == 0 || asking > 6 {
+		t.Errorf("%d flows ask, and the one with a frame in hand asks for %d bytes", asking, stocked.want)
+	}
+}

@@ -160,7 +160,7 @@ func (h *Host) backlog(now coflow.Time, f *flow, backlogged bool) {
 	} else if backlogged && f.readerState == untried {
 		health = gate.Faulty
 	}
-	f.gated.Holds(f.ready, f.more && !f.fin)
+	h.gates[f.side].Holds(&f.gated, f.ready, f.more && !f.fin)
 	h.gates[f.side].Backlog(now, &f.gated, health)
 	if backlogged && !f.backlogged {
 		f.backloggedAt = now
