@@ -88,8 +88,21 @@ program had seen the reset. To wait for every host after such a restart would le
 **An agent with an old disk overran a lowered capacity when nobody could tell it,** in 1 seed of 700. It was cut from the members, two of its three peers had been cut off since before the change, and the third had just lost its own disk.
 It cannot tell that from a cluster in which nothing has changed, where it must make progress. The mix now leaves one witness, as it leaves a majority of the members their disks. That narrows the test, and the guarantees state the assumption.
 
+## What is left
+
+The goal was 2,000 seeds without a breach, and we missed it. On the rewritten gates at 100 Mbps (`torture --scale 250 --count 2000`, at `79654cd`) three seeds broke a promise of fairness, and we have not found why:
+
+| seed | breach | what we saw |
+| --- | --- | --- |
+| 1256 | a share 1.08 s short | `squeeze` with a slice of 40%, in a window that begins 12 s after the last fault |
+| 1986 | a share 1.44 s short | `peak` with a slice of 25%, in a window that begins 6 s after the port's host has left the floor |
+| 1267 | a stall of 1.02 s | `greedy` with a slice of 1%; one of the coflow's two receivers is killed, and a healthy flow to the other gets no byte |
+
+They pass a few commits later, which shows only that the dice have moved.
+
 ## Our own mistakes
 
+- A simulated leader that was paused when its cut from the agents ended never heard from them again. That failed one more of those seeds, 1718.
 - The first simulated job named in its seal a host on which its tunnel had never opened, because the host was dead. The coflow rightly waited for that host.
 - After a reboot the simulated host accepted a flow that it had already delivered, and the audit rightly called that a duplicate. No task starts again by itself.
 - The audit expected a restarted agent to count bytes that only a reader could have proved, after that reader had exited.

@@ -18,7 +18,7 @@ func (c *control) isolate(index int) (undo func()) {
 	m.isolated++
 	return func() {
 		m.isolated--
-		if l := c.leader; l != nil && l.member == index {
+		if l := c.latest; l != nil && l.member == index { // it may be paused, and lead on afterwards
 			l.announce() // the agents dial again
 		}
 	}
