@@ -64,6 +64,9 @@ type Registration struct {
 	Name string
 	// Hosts names where the job expects to send or receive. It is only a hint.
 	Hosts []string
+	// Entrances names the hosts on which this caller may open tunnels. They are added to a seal that names hosts, so
+	// that several callers can share the name. If the coflow was sealed without them, the error is ErrConflict.
+	Entrances []string
 	// IdleTimeout is how long the coflow may go with no flow opening, moving or finishing before it fails as abandoned; 0 for the cluster's.
 	IdleTimeout time.Duration
 	// Continues names an earlier attempt at the same work, whose place in the queues this one takes over.
@@ -77,7 +80,7 @@ type Registration struct {
 }
 
 func (r Registration) request() *apiv1.RegisterRequest {
-	request := &apiv1.RegisterRequest{Name: r.Name, Hosts: r.Hosts, Continues: r.Continues, Tenant: r.Tenant, Provisional: r.Provisional}
+	request := &apiv1.RegisterRequest{Name: r.Name, Hosts: r.Hosts, Entrances: r.Entrances, Continues: r.Continues, Tenant: r.Tenant, Provisional: r.Provisional}
 	if r.Name == "" {
 		request.Name = rand.Text()
 	}

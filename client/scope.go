@@ -21,12 +21,18 @@ const cancelPatience = 5 * time.Second
 
 // Coflow registers a coflow for the time of job, whose sockets from Scope.Connect it schedules. The servers need no change,
 // but their ports must be among the operator's tunnel_ports. If name is empty, one is drawn.
+// Calls on several hosts may share a name. The first to finish seals the coflow, which then waits for the others' connections.
 //
 // When job returns nil, Coflow half-closes the sockets that are still open, discards what their servers still send, and
 // waits until those have closed too. Then it seals the coflow, and waits until it is complete. If job fails, a
 // connection breaks or ctx ends, it resets the open sockets and cancels the coflow.
 func (c *Client) Coflow(ctx context.Context, name string, job func(*Scope) error) (Coflow, error) {
-	cf, err := c.Register(ctx, Registration{Name: name})
+	entrance, err := c.hostName(ctx)
+	if err != nil {
+		return Coflow{}, err
+	}
+	here := []string{entrance}
+	cf, err := c.Register(ctx, Registration{Name: name, Entrances: here})
 	if err != nil {
 		return cf, err
 	}
@@ -47,11 +53,10 @@ func (c *Client) Coflow(ctx context.Context, name string, job func(*Scope) error
 	if err := job(s); err != nil {
 		return cf, err
 	}
-	seal, err := s.finish()
-	if err != nil {
+	if err := s.finish(); err != nil {
 		return cf, err
 	}
-	ended, err := c.SealAndWait(ctx, cf.ID, seal)
+	ended, err := c.SealAndWait(ctx, cf.ID, Seal{Tunnels: true, Hosts: here})
 	completed = err == nil
 	return cmp.Or(ended, cf), err
 }
@@ -65,9 +70,8 @@ type Scope struct {
 
 	mu        sync.Mutex
 	open      map[*net.TCPConn]struct{}
-	finishing bool   // no more connections may be made
-	entrance  string // the name of this host, once there has been a connection
-	failure   error  // of the first connection that broke
+	finishing bool  // no more connections may be made
+	failure   error // of the first connection that broke
 }
 
 // A TunnelError says why a connection was refused or broke. docs/tunnels.md lists the codes.
@@ -80,8 +84,8 @@ func (e *TunnelError) Error() string { return e.Code + ": " + e.Message }
 
 // A tunnelEvent is a line of the agent's answer to a request for a tunnel.
 type tunnelEvent struct {
-	Host, Entrance string
-	Port           int
+	Host string
+	Port int
 	TunnelError
 }
 
@@ -103,19 +107,38 @@ func (c *Client) tunnelAPI() string {
 	return cmp.Or(string(bytes.TrimSpace(text)), "127.0.0.1:7404")
 }
 
-// Connect returns a connection to a port on another host, whose bytes in both directions belong to the coflow. The
-// host is given by its name in the cluster, its address or its DNS name. If the server refuses, the first read or
-// write fails. Closing the connection with an answer unread breaks it, as in TCP.
-func (s *Scope) Connect(host string, port uint16) (_ *net.TCPConn, err error) {
-	body, _ := json.Marshal(map[string]any{"ticket": s.ticket, "host": host, "port": port, "once": true})
-	api := s.client.tunnelAPI()
-	request, err := http.NewRequestWithContext(s.ctx, http.MethodPost, "http://"+api+"/v1/tunnel", bytes.NewReader(body))
+func (c *Client) callAgent(ctx context.Context, path string, fields map[string]any) (*http.Response, error) {
+	body, _ := json.Marshal(fields)
+	api := c.tunnelAPI()
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, "http://"+api+path, bytes.NewReader(body))
 	if err != nil {
 		return nil, err
 	}
 	answer, err := toAgent.Do(request)
 	if err != nil {
 		return nil, fmt.Errorf("no agent takes tunnels at %s: check that it runs, and that tunnel_ports is set in its configuration: %w", api, err)
+	}
+	return answer, nil
+}
+
+// hostName asks the local agent what the cluster calls this host.
+func (c *Client) hostName(ctx context.Context) (string, error) {
+	answer, err := c.callAgent(ctx, "/v1/hello", map[string]any{})
+	if err != nil {
+		return "", err
+	}
+	defer answer.Body.Close()
+	hello, err := nextEvent(json.NewDecoder(answer.Body))
+	return hello.Host, err
+}
+
+// Connect returns a connection to a port on another host, whose bytes in both directions belong to the coflow. The
+// host is given by its name in the cluster, its address or its DNS name. If the server refuses, the first read or
+// write fails. Closing the connection with an answer unread breaks it, as in TCP.
+func (s *Scope) Connect(host string, port uint16) (_ *net.TCPConn, err error) {
+	answer, err := s.client.callAgent(s.ctx, "/v1/tunnel", map[string]any{"ticket": s.ticket, "host": host, "port": port, "once": true})
+	if err != nil {
+		return nil, err
 	}
 	defer func() {
 		if err != nil {
@@ -144,7 +167,6 @@ func (s *Scope) Connect(host string, port uint16) (_ *net.TCPConn, err error) {
 		return nil, errors.New("the coflow's job has returned")
 	}
 	s.open[conn] = struct{}{}
-	s.entrance = listening.Entrance
 	s.watchers.Go(func() {
 		defer answer.Body.Close()
 		if _, err := nextEvent(events); err != nil {
@@ -184,8 +206,8 @@ func (s *Scope) forgetIfClosed(conn *net.TCPConn) {
 	}
 }
 
-// finish waits for every connection to end, and returns the seal that the coflow needs.
-func (s *Scope) finish() (Seal, error) {
+// finish waits for every connection to end.
+func (s *Scope) finish() error {
 	s.mu.Lock()
 	s.finishing = true
 	for conn := range s.open {
@@ -197,10 +219,7 @@ func (s *Scope) finish() (Seal, error) {
 	}
 	s.mu.Unlock()
 	s.watchers.Wait()
-	if err := cmp.Or(s.ctx.Err(), s.failure); err != nil || s.entrance == "" {
-		return Seal{}, err
-	}
-	return Seal{Tunnels: true, Hosts: []string{s.entrance}}, nil
+	return cmp.Or(s.ctx.Err(), s.failure)
 }
 
 // abandon resets the open connections, so that no server takes a part for the whole.

@@ -27,6 +27,10 @@ A tunnel opens with a ticket and no coordinator. Two silent hosts that hold a ti
 We took the last. An entrance outlasts both flows of each connection, so the targets need not be named. A host that was last heard with something open is waited for too, named or not.
 The price falls on a seal that names no hosts: it waits for all, so one dead host now fails it after `abandon_after`, where it used to complete after a minute.
 
+Programs that share only a name do not know each other's hosts. The first to finish sealed with its own, and the coflow completed while another, cut off, had a connection open.
+So a registration now states the host of its caller, durably and before the ticket is given, and the registry adds those hosts to the seal. Waiting for all hosts whenever a name
+is registered twice would have been simpler, but a mere retry would then let any dead host fail the coflow.
+
 We found one more way to complete too early. A dead agent's late report made the leader forget its successor's open tunnels. Forgetting an open use now asks for that host's word again.
 
 ## Retries

@@ -38,7 +38,7 @@ connect, and every connection is reported. If an agent restarts, open connection
 	flags := cmd.Flags()
 	flags.Uint16Var(&f.request.Listen, "listen", 0, "the local `port`; by default, any that is free")
 	flags.BoolVar(&f.request.AnyUser, "any-user", false, "let every user of this host connect, at your tenant's expense")
-	flags.StringVar(&f.name, "name", "", "the coflow's `name`; forwards on several hosts should share --ticket-file instead")
+	flags.StringVar(&f.name, "name", "", "the coflow's `name`, which forwards on several hosts may share")
 	flags.StringVar(&f.ticketFile, "ticket-file", "", "join the coflow whose ticket is in this `file`")
 	flags.StringVar(&f.api, "tunnel-api", "", "the `address` of the local agent's tunnel API, if it cannot be told from --agent")
 	fromEnvironment(flags, "tunnel-api")
@@ -82,7 +82,11 @@ func (f *forwarder) run(cmd *cobra.Command, args []string) error {
 		return err
 	}
 	defer c.Close()
-	cf, err := c.Register(cmd.Context(), client.Registration{Name: f.name})
+	entrance, err := tunnel.HostName(cmd.Context(), f.apiAddress())
+	if err != nil {
+		return f.noAgent(err)
+	}
+	cf, err := c.Register(cmd.Context(), client.Registration{Name: f.name, Entrances: []string{entrance}})
 	if err != nil {
 		return err
 	}
@@ -94,7 +98,8 @@ func (f *forwarder) run(cmd *cobra.Command, args []string) error {
 	return cmp.Or(err, f.sealCoflow(cmd, c, cf.ID))
 }
 
-// sealCoflow accepts a seal of tunnels that another has made first, since no seal can be changed.
+// sealCoflow accepts a seal of tunnels that another has made first, since no seal can be changed. Any such seal
+// covers this host, which the registration stated.
 func (f *forwarder) sealCoflow(cmd *cobra.Command, c *client.Client, id client.ID) error {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(cmd.Context()), 10*time.Second)
 	defer cancel()
@@ -104,7 +109,6 @@ func (f *forwarder) sealCoflow(cmd *cobra.Command, c *client.Client, id client.I
 	}
 	if errors.Is(err, client.ErrConflict) {
 		if cf, _ := c.Get(ctx, id); cf.Tunnels {
-			fmt.Fprintf(cmd.ErrOrStderr(), "coflow %d was sealed by another command, which may not have named this host: to share a coflow among hosts, use --ticket-file\n", id)
 			return nil
 		}
 	}
@@ -143,18 +147,20 @@ func (f *forwarder) forward(cmd *cobra.Command) error {
 }
 
 func (f *forwarder) open(ctx context.Context) (*tunnel.Tunnel, error) {
-	api := f.api
-	if api == "" {
-		api = tunnel.DefaultAPI
-		if text, err := os.ReadFile(tunnel.AddressFile(f.Agent)); err == nil {
-			api = strings.TrimSpace(string(text))
-		}
-	}
-	t, err := tunnel.Open(ctx, api, f.request)
+	t, err := tunnel.Open(ctx, f.apiAddress(), f.request)
 	if err != nil && !errors.As(err, new(*tunnel.Error)) {
-		err = fmt.Errorf("no agent takes tunnels at %s: check that it runs, and that tunnel_ports is set in its configuration: %w", api, err)
+		err = f.noAgent(err)
 	}
 	return t, err
+}
+
+func (f *forwarder) apiAddress() string {
+	text, _ := os.ReadFile(tunnel.AddressFile(f.Agent)) // Without the file, the default holds.
+	return cmp.Or(f.api, strings.TrimSpace(string(text)), tunnel.DefaultAPI)
+}
+
+func (f *forwarder) noAgent(cause error) error {
+	return fmt.Errorf("no agent takes tunnels at %s: check that it runs, and that tunnel_ports is set in its configuration: %w", f.apiAddress(), cause)
 }
 
 func follow(t *tunnel.Tunnel, notes io.Writer) error {

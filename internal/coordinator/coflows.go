@@ -186,15 +186,26 @@ func (c call) admit(request *apiv1.RegisterRequest, done reply) {
 		if fence, err := r.Screen(tenant, generation); fence != nil || err != nil {
 			return registry.Coflow{}, fence, err
 		}
+		entrances, err := hostsNamed(r.Setup(), request.Entrances)
+		if err != nil {
+			return registry.Coflow{}, nil, err
+		}
 		if found, exists := r.Named(tenant, request.Name); exists {
-			return found, nil, nil
+			again := registry.Register{Tenant: tenant, Name: request.Name, Entrances: entrances, Generation: generation}
+			if !r.AddsEntrance(again) {
+				return found, nil, nil
+			}
+			if err := r.Check(wallTime(), again); err != nil {
+				return registry.Coflow{}, nil, err
+			}
+			return found, again, nil
 		}
 		if unknownHost != nil { // it may have joined since
 			hosts, unknownHost = hostsNamed(r.Setup(), request.Hosts)
 		}
 		reg := registry.Register{
 			Tenant: tenant, Name: request.Name, Hosts: hosts, Idle: request.IdleTimeout.AsDuration(), Continues: request.Continues,
-			Generation: generation,
+			Entrances: entrances, Generation: generation,
 		}
 		err = unknownHost
 		if request.ProvisionalTicket != "" { // The promise holds even if a hinted host has left since.

@@ -73,6 +73,7 @@ type Register struct {
 	Hosts     []coflow.Host // where the job expects to send or receive, if it knows
 	Idle      time.Duration // replaces Limits.IdleFor, unless 0
 	Continues string        // the name of a coflow whose attained service this one inherits, if it is still kept
+	Entrances []coflow.Host // where the caller may open tunnels; a retry adds its own to the coflow's
 
 	Generation coflow.Generation // must be the tenant's, unless it is 0
 
@@ -100,6 +101,9 @@ func (r *Registry) Check(now coflow.Time, reg Register) error {
 		return fmt.Errorf("%w idle timeout %v: give at most %v", ErrInvalid, reg.Idle, MaxIdle)
 	}
 	a := r.accounts[tenant.ID]
+	if r.AddsEntrance(reg) && a.named[reg.Name].Sealed {
+		return fmt.Errorf("%w: coflow %d is sealed, and would not wait for this host's tunnels: register under a new name", ErrConflict, a.named[reg.Name].ID)
+	}
 	if a.named[reg.Name] != nil || reg.ID != 0 {
 		return nil
 	}
@@ -120,6 +124,17 @@ func (r *Registry) Check(now coflow.Time, reg Register) error {
 	return nil
 }
 
+// AddsEntrance reports whether reg brings a new host to an unfinished coflow. Its caller must not have the ticket
+// before that is durable.
+func (r *Registry) AddsEntrance(reg Register) bool {
+	a := r.accounts[reg.Tenant]
+	if a == nil {
+		return false
+	}
+	c := a.named[reg.Name]
+	return c != nil && !c.State.Ended() && len(union(c.entrances, reg.Entrances)) > len(c.entrances)
+}
+
 func validName(name string) bool {
 	return name != "" && len(name) <= MaxName && utf8.ValidString(name) && !strings.ContainsFunc(name, unicode.IsControl)
 }
@@ -131,6 +146,9 @@ func (reg Register) apply(r *Registry, now coflow.Time) (Coflow, error) {
 	}
 	a := r.accounts[reg.Tenant]
 	if c := a.named[reg.Name]; c != nil {
+		if r.AddsEntrance(reg) {
+			c.entrances = union(c.entrances, reg.Entrances)
+		}
 		return c.Coflow, nil
 	}
 	id := reg.ID
@@ -144,6 +162,8 @@ func (reg Register) apply(r *Registry, now coflow.Time) (Coflow, error) {
 	c := &record{
 		Coflow: Coflow{ID: id, Tenant: reg.Tenant, Name: reg.Name, Width: uint32(len(hosts)), RegisteredAt: now},
 		live:   &liveState{hosts: hosts, idle: reg.Idle},
+
+		entrances: union(nil, reg.Entrances),
 	}
 	if earlier := a.named[reg.Continues]; earlier != nil {
 		c.Inherited = earlier.Inherited + earlier.busiestPort()

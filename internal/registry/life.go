@@ -47,6 +47,26 @@ type record struct {
 	digest  uint64     // of the seal, to tell a retry from a different seal after the seal itself is dropped
 	highest coflow.ID  // once ended, no coflow of the tenant that ended earlier has a higher ID
 	live    *liveState // nil once ended
+
+	// entrances are the hosts that its registrations have stated, in order. They are fixed by the seal, and outlast the
+	// end so that a later participant's seal still reads as a retry. Snapshots share the slice.
+	entrances []coflow.Host
+}
+
+// withEntrances adds the registered hosts to those that a seal names, since whoever seals may not know of the others who
+// hold the name. A seal that names none stands for all hosts already.
+func (c *record) withEntrances(s Seal) Seal {
+	if len(s.Seal.Hosts) > 0 && len(c.entrances) > 0 {
+		s.Seal.Hosts = union(s.Seal.Hosts, c.entrances)
+	}
+	return s
+}
+
+// union returns a new slice, in order.
+func union(a, b []coflow.Host) []coflow.Host {
+	all := slices.Concat(a, b)
+	slices.Sort(all)
+	return slices.Compact(all)
 }
 
 type liveState struct {
@@ -122,7 +142,7 @@ func (r *Registry) CheckSeal(s Seal) (Coflow, error) {
 	switch {
 	case err != nil:
 		return Coflow{}, err
-	case c.Sealed && c.digest != s.digest():
+	case c.Sealed && c.digest != c.withEntrances(s).digest():
 		return Coflow{}, fmt.Errorf("%w: coflow %d is already sealed with other flows or hosts", ErrConflict, c.ID)
 	case !c.Sealed && c.State.Ended():
 		return Coflow{}, fmt.Errorf("%w: coflow %d is already %v: %s", ErrConflict, c.ID, c.State, c.Reason)
@@ -135,6 +155,7 @@ func (s Seal) apply(r *Registry, _ coflow.Time) (Coflow, error) {
 		return found, err
 	}
 	c := r.coflows[s.Coflow]
+	s = c.withEntrances(s)
 	c.Sealed, c.Flows, c.digest, c.live.seal = true, s.Seal.Flows.Len(), s.digest(), s.Seal
 	c.Tunnels = s.Seal.Tunnels
 	if c.State == coflow.Active {

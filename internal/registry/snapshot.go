@@ -146,6 +146,7 @@ func encodeRecord(r *record) *storev1.Coflow {
 		Id: uint64(r.ID), Tenant: uint32(r.Tenant), Name: r.Name, State: uint32(r.State), Reason: r.Reason, Width: r.Width,
 		Inherited: int64(r.Inherited), Service: int64(r.Service), Busiest: int64(r.Busiest), Sealed: r.Sealed, Tunnels: r.Tunnels, Flows: r.Flows,
 		RegisteredAt: int64(r.RegisteredAt), AdmittedAt: int64(r.AdmittedAt), EndedAt: int64(r.EndedAt), SealDigest: r.digest,
+		Entrances: convert[uint32](r.entrances),
 	}
 	if l := r.live; l != nil {
 		out.Unfinished = &storev1.Unfinished{
@@ -156,7 +157,7 @@ func encodeRecord(r *record) *storev1.Coflow {
 }
 
 func (d *decoder) record(in *storev1.Coflow) *record {
-	r := &record{digest: in.SealDigest, Coflow: Coflow{
+	r := &record{digest: in.SealDigest, entrances: convert[coflow.Host](in.Entrances), Coflow: Coflow{
 		ID: coflow.ID(in.Id), Tenant: coflow.Tenant(in.Tenant), Name: in.Name, State: narrow[coflow.State](d, in.State),
 		Reason: in.Reason, Width: in.Width, Sealed: in.Sealed, Tunnels: in.Tunnels, Flows: in.Flows,
 		Inherited: coflow.Bytes(in.Inherited), Service: coflow.Bytes(in.Service), Busiest: coflow.Bytes(in.Busiest),

@@ -64,7 +64,7 @@ func (s *Service) routes() http.Handler {
 	mux.HandleFunc("POST /v1/tunnel", s.serveTunnel)
 	mux.HandleFunc("POST /v1/pool", s.servePool)
 	mux.Handle("POST /v1/hello", relay(s, s.hello))
-	mux.Handle("POST /v1/register", relay(s, register))
+	mux.Handle("POST /v1/register", relay(s, s.register))
 	mux.Handle("POST /v1/seal", relay(s, s.seal))
 	mux.Handle("POST /v1/wait", relay(s, awaitCoflow))
 	mux.Handle("POST /v1/cancel", relay(s, cancelCoflow))
@@ -193,9 +193,11 @@ type registration struct {
 	IdleMs    uint32 `json:"idle_ms"`
 }
 
-func register(ctx context.Context, caller *client.Client, r registration) (any, error) {
+// register states this host, since the caller may share its name with programs on others.
+func (s *Service) register(ctx context.Context, caller *client.Client, r registration) (any, error) {
 	cf, err := caller.TryRegister(ctx, client.Registration{
 		Name: r.Name, Continues: r.Continues, IdleTimeout: time.Duration(r.IdleMs) * time.Millisecond,
+		Entrances: []string{s.node.Self.Name},
 	})
 	switch {
 	case err != nil:

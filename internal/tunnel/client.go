@@ -22,14 +22,32 @@ type Tunnel struct {
 
 var direct = &http.Client{Transport: &http.Transport{DisableKeepAlives: true}}
 
-// Open asks the agent at api for an entrance, which lasts until ctx ends or it is closed. A refusal is an *Error.
-func Open(ctx context.Context, api string, r Request) (*Tunnel, error) {
-	body, _ := json.Marshal(r) // strings and numbers cannot fail
-	request, err := http.NewRequestWithContext(ctx, http.MethodPost, "http://"+api+"/v1/tunnel", bytes.NewReader(body))
+// HostName asks the agent at api what the cluster calls its host.
+func HostName(ctx context.Context, api string) (string, error) {
+	answer, err := post(ctx, api, "/v1/hello", greeting{})
+	if err != nil {
+		return "", err
+	}
+	defer answer.Body.Close()
+	var hello struct{ Host string }
+	if json.NewDecoder(answer.Body).Decode(&hello) != nil || hello.Host == "" {
+		return "", fmt.Errorf("%s answered %s, and not as an agent would", api, answer.Status)
+	}
+	return hello.Host, nil
+}
+
+func post(ctx context.Context, api, path string, fields any) (*http.Response, error) {
+	body, _ := json.Marshal(fields) // strings and numbers cannot fail
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, "http://"+api+path, bytes.NewReader(body))
 	if err != nil {
 		return nil, err
 	}
-	answer, err := direct.Do(request)
+	return direct.Do(request)
+}
+
+// Open asks the agent at api for an entrance, which lasts until ctx ends or it is closed. A refusal is an *Error.
+func Open(ctx context.Context, api string, r Request) (*Tunnel, error) {
+	answer, err := post(ctx, api, "/v1/tunnel", r)
 	if err != nil {
 		return nil, err
 	}

@@ -120,7 +120,7 @@ class Coflow:
             connection.half_close()
         for connection in connections:
             connection.finish(deadline)
-        # The agent adds its own host, which is the only one with ports of this coflow.
+        # The agent adds its own host, and the coordinators add every other that registered the name.
         self._client._call("/v1/seal", {"id": self.id, "hosts": []}, deadline)
         while True:
             found = self._client._call("/v1/wait", {"id": self.id}, deadline)

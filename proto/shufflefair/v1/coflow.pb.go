@@ -329,8 +329,11 @@ type RegisterRequest struct {
 	// The ticket of a provisional answer. The call returns once the coflow is durable, under the same id, even if the
 	// leader has changed. If the answer has another id, the name was taken meanwhile and the ticket is void.
 	ProvisionalTicket string `protobuf:"bytes,8,opt,name=provisional_ticket,json=provisionalTicket,proto3" json:"provisional_ticket,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The hosts on which this caller may open tunnels. Those of every registration of the name are kept, and added to a
+	// seal that names hosts. A host that is new to a sealed coflow is a conflict.
+	Entrances     []string `protobuf:"bytes,9,rep,name=entrances,proto3" json:"entrances,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RegisterRequest) Reset() {
@@ -417,6 +420,13 @@ func (x *RegisterRequest) GetProvisionalTicket() string {
 		return x.ProvisionalTicket
 	}
 	return ""
+}
+
+func (x *RegisterRequest) GetEntrances() []string {
+	if x != nil {
+		return x.Entrances
+	}
+	return nil
 }
 
 // A Stale says that a registration was not in its tenant's generation.
@@ -1407,7 +1417,7 @@ const file_shufflefair_v1_coflow_proto_rawDesc = "" +
 	"\aRefusal\x12\x16\n" +
 	"\x06reason\x18\x01 \x01(\tR\x06reason\x12:\n" +
 	"\vretry_after\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\n" +
-	"retryAfter\"\xa0\x02\n" +
+	"retryAfter\"\xbe\x02\n" +
 	"\x0fRegisterRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05hosts\x18\x02 \x03(\tR\x05hosts\x12<\n" +
@@ -1418,7 +1428,8 @@ const file_shufflefair_v1_coflow_proto_rawDesc = "" +
 	"generation\x18\x06 \x01(\x04R\n" +
 	"generation\x12 \n" +
 	"\vprovisional\x18\a \x01(\bR\vprovisional\x12-\n" +
-	"\x12provisional_ticket\x18\b \x01(\tR\x11provisionalTicket\"'\n" +
+	"\x12provisional_ticket\x18\b \x01(\tR\x11provisionalTicket\x12\x1c\n" +
+	"\tentrances\x18\t \x03(\tR\tentrances\"'\n" +
 	"\x05Stale\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +

@@ -234,6 +234,7 @@ type Register struct {
 	Generation    uint64                 `protobuf:"varint,6,opt,name=generation" json:"generation,omitempty"`
 	Id            uint64                 `protobuf:"varint,7,opt,name=id" json:"id,omitempty"`
 	Reserve       *Reserve               `protobuf:"bytes,8,opt,name=reserve" json:"reserve,omitempty"`
+	Entrances     []uint32               `protobuf:"varint,9,rep,packed,name=entrances" json:"entrances,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -320,6 +321,13 @@ func (x *Register) GetId() uint64 {
 func (x *Register) GetReserve() *Reserve {
 	if x != nil {
 		return x.Reserve
+	}
+	return nil
+}
+
+func (x *Register) GetEntrances() []uint32 {
+	if x != nil {
+		return x.Entrances
 	}
 	return nil
 }
@@ -2127,6 +2135,7 @@ type Coflow struct {
 	// Absent once it has ended.
 	Unfinished    *Unfinished `protobuf:"bytes,16,opt,name=unfinished" json:"unfinished,omitempty"`
 	Tunnels       bool        `protobuf:"varint,17,opt,name=tunnels" json:"tunnels,omitempty"`
+	Entrances     []uint32    `protobuf:"varint,18,rep,packed,name=entrances" json:"entrances,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2280,6 +2289,13 @@ func (x *Coflow) GetTunnels() bool {
 	return false
 }
 
+func (x *Coflow) GetEntrances() []uint32 {
+	if x != nil {
+		return x.Entrances
+	}
+	return nil
+}
+
 type Unfinished struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Hosts         []uint32               `protobuf:"varint,1,rep,packed,name=hosts" json:"hosts,omitempty"`
@@ -2367,7 +2383,7 @@ const file_shufflefair_store_v1_registry_proto_rawDesc = "" +
 	"\x05fence\x18\t \x01(\v2\x1b.shufflefair.store.v1.FenceH\x00R\x05fence\x129\n" +
 	"\areserve\x18\n" +
 	" \x01(\v2\x1d.shufflefair.store.v1.ReserveH\x00R\areserveB\x06\n" +
-	"\x04kind\"\xe7\x01\n" +
+	"\x04kind\"\x85\x02\n" +
 	"\bRegister\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\rR\x06tenant\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x14\n" +
@@ -2378,7 +2394,8 @@ const file_shufflefair_store_v1_registry_proto_rawDesc = "" +
 	"generation\x18\x06 \x01(\x04R\n" +
 	"generation\x12\x0e\n" +
 	"\x02id\x18\a \x01(\x04R\x02id\x127\n" +
-	"\areserve\x18\b \x01(\v2\x1d.shufflefair.store.v1.ReserveR\areserve\"/\n" +
+	"\areserve\x18\b \x01(\v2\x1d.shufflefair.store.v1.ReserveR\areserve\x12\x1c\n" +
+	"\tentrances\x18\t \x03(\rR\tentrances\"/\n" +
 	"\aReserve\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x10\n" +
 	"\x03ids\x18\x02 \x03(\x04R\x03ids\"-\n" +
@@ -2514,7 +2531,7 @@ const file_shufflefair_store_v1_registry_proto_rawDesc = "" +
 	"\x04live\x18\x04 \x03(\v2\x1c.shufflefair.store.v1.CoflowR\x04live\x122\n" +
 	"\x05ended\x18\x05 \x03(\v2\x1c.shufflefair.store.v1.CoflowR\x05ended\x12\x1a\n" +
 	"\bpromiser\x18\x06 \x01(\x04R\bpromiser\x12=\n" +
-	"\breserved\x18\a \x03(\v2!.shufflefair.store.v1.ReservationR\breserved\"\xe6\x03\n" +
+	"\breserved\x18\a \x03(\v2!.shufflefair.store.v1.ReservationR\breserved\"\x84\x04\n" +
 	"\x06Coflow\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\rR\x06tenant\x12\x12\n" +
@@ -2537,7 +2554,8 @@ const file_shufflefair_store_v1_registry_proto_rawDesc = "" +
 	"\n" +
 	"unfinished\x18\x10 \x01(\v2 .shufflefair.store.v1.UnfinishedR\n" +
 	"unfinished\x12\x18\n" +
-	"\atunnels\x18\x11 \x01(\bR\atunnels\"\xa2\x01\n" +
+	"\atunnels\x18\x11 \x01(\bR\atunnels\x12\x1c\n" +
+	"\tentrances\x18\x12 \x03(\rR\tentrances\"\xa2\x01\n" +
 	"\n" +
 	"Unfinished\x12\x14\n" +
 	"\x05hosts\x18\x01 \x03(\rR\x05hosts\x12\x12\n" +
