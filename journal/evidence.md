@@ -65,8 +65,8 @@ The saved acknowledgements now include the writer, and the next agent answers fr
 
 ## Counts that stay short
 
-[The guarantees](../docs/guarantees.md#other-limits) show why no count can include all that a dead agent delivered. One case that could be mended remains, in which reported bytes hide unreported ones. We built none of these:
+[The guarantees](../docs/guarantees.md#other-limits) show why no count can include all that a dead agent delivered. One case that could be mended remains, in which reported bytes hide unreported ones. [Saved counts](the-final-count.md#counts-that-no-leader-heard) bound it during an outage. We built none of these:
 
 - **Counters in a mapped file, which the next agent reports.** A frame counts after the kernel has taken it, so a kill between the two leaves the same gap, only narrower.
 - **The senders' counts.** They are a lower bound of what was sent only while the senders do not restart as well, and they double a checkpoint.
-- **Receipts that say how much of the flow came after the agent's last report.** That is exact for a flow whose reader lives. It needs the number of each dead agent's last report in the checkpoint, and would be a third way of counting, for 200 ms of one host.
+- **Receipts that say how much of the flow came after the agent's last report.** That is exact for a flow whose reader lives. It needs the number of each dead agent's last report in the checkpoint, and would be a third way of counting, for one interval of one host.

@@ -114,6 +114,22 @@ but they also pass without the addition, so they are evidence only against count
 [What is left](../docs/guarantees.md#known-limits) is mostly what fails or exits around the very time of the agent's death. One thing got worse: a client that is written to keep its receipts can have the same bytes spent by each agent in turn.
 Refusing that would take state that outlives an agent. It needs a restart for each repeat, and demotes only the liar's own coflow.
 
+## Counts that no leader heard
+
+2027-01-05. We had written that what is left is at most one interval between reports. That was wrong, because with no leader the interval is the whole outage. An audit from outside rebooted a receiving host with its reader, so that the attempt's
+bytes were reported but never spent. The retry ran through an outage of 10 s, and its agent restarted. The reader proved every byte, but the dead attempt's bytes hid them all. Two such outages left the count 3.06 and then 6.02 s behind (emulated, one run, shared machine).
+
+- **Call a dead agent's bytes spent if nobody proves them to its successor.** A paused reader may prove them to a later one, and they would count twice.
+- **Put the incarnation that began a flow in its receipts.** That separates the attempts of different agents. It does nothing for two flows of one agent, or for a tunnel.
+- **Set each proof against its own flow's count.** That is exact, but takes a count for each flow in every report and checkpoint.
+- **Hand one total for the host from agent to agent.** One lost disk would break the chain for good.
+- **Save each incarnation's counts beside its acknowledgements.** The agent writes that file anyway, when it stops and while no leader answers.
+
+We took the last. The successor puts the counts in its full reports, and the leader takes them as it would a late report from the dead: by the maximum for each incarnation. So a copy or an old disk adds nothing, and checkpoints keep their layout.
+It also covers tunnels, which have no receipts. The same replay now has no breach, and a worst rollback of 0.00 s in both of two runs; without the reboot it had 0.32 s in the run that we read (emulated, shared machine).
+
+It is a bound and not an exact count. A kill still loses what came after the last write, and a lost disk loses the outage, if other bytes hide the proofs. And a receiving agent now rewrites its file four times a second throughout an outage, where before it did so only as flows finished.
+
 ## Long seals
 
 A lease takes seals up to 4,096 ranges, and a quiet host gets five leases a second, so the last of 400 such seals took 68 to 140 s. Having the agent report sooner would pace each host by its own link, but one tenant's seals on every

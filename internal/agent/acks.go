@@ -16,8 +16,8 @@ import (
 	"github.com/shufflefair/shufflefair/internal/host"
 )
 
-// A leader saves acknowledgements within half a second of hearing them. An agent therefore writes them to its own disk
-// only when it stops, and while no leader answers it.
+// A leader saves acknowledgements within half a second of hearing them. An agent therefore writes them, and its
+// counts, to its own disk only when it stops, and while no leader answers it.
 const (
 	acksName = "acks"
 	// acksPurpose keys the file's checksum, so that it counts only on this host and in this format.

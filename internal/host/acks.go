@@ -17,7 +17,7 @@ type acknowledger struct {
 	echoes      []echo                // oldest first
 	finished    map[coflow.Tenant]int // how many acknowledgements its uses keep
 	allFinished int
-	ackVersion  uint64 // counts all that were ever kept
+	ackVersion  uint64 // grows whenever SaveAcks has more to save
 }
 
 // An ackLog is a coflow's acknowledgements. There may be millions, so each is five varints and is never queued elsewhere.

@@ -12,6 +12,7 @@ func (h *Host) Handed(now coflow.Time, in *Inbound, n coflow.Bytes) {
 		return
 	}
 	in.transit -= n
+	h.ackVersion++
 	if in.use.count(coflow.Ingress, n); in.proven {
 		in.provable += n
 	} else {
@@ -48,6 +49,7 @@ func (in *Inbound) Provable() coflow.Bytes { return in.provable }
 func (h *Host) Spend(id coflow.ID, n coflow.Bytes) {
 	if u := h.uses[id]; u != nil && n > 0 {
 		u.spent += n
+		h.ackVersion++
 		h.touch(u)
 	}
 }

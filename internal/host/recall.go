@@ -1,6 +1,8 @@
 package host
 
 import (
+	"slices"
+
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/wire"
 )
@@ -10,23 +12,44 @@ import (
 type SavedAcks struct {
 	Ticket coflow.Ticket
 	Logs   [2][]byte
+	// Counts are this agent's and its predecessors'. Readers' receipts cannot replace them, since a leader cannot tell
+	// which of the bytes that those prove it has counted already.
+	Counts []wire.SavedCount
 }
 
-// SaveAcks returns the acknowledgements of the coflows that have not ended, and a number that grows whenever one is
-// added. The bytes are never changed afterwards, so they may be read while the host goes on.
+// keptCounts bounds the incarnations whose counts of one coflow are handed on. The oldest are dropped.
+const keptCounts = 16
+
+// SaveAcks returns the acknowledgements and counts of the coflows that have not ended, and a number that grows whenever
+// they do. The bytes are never changed afterwards, so they may be read while the host goes on.
 func (h *Host) SaveAcks() (saved []SavedAcks, version uint64) {
 	for _, u := range h.order {
-		if u.acks.count > 0 {
-			saved = append(saved, SavedAcks{u.ticket, [2][]byte{u.acks.own.bytes, u.acks.echoed.bytes}})
+		counts := h.countsToSave(u)
+		if u.acks.count > 0 || len(counts) > 0 {
+			saved = append(saved, SavedAcks{u.ticket, [2][]byte{u.acks.own.bytes, u.acks.echoed.bytes}, counts})
 		}
 	}
 	return saved, h.ackVersion
+}
+
+func (h *Host) countsToSave(u *use) []wire.SavedCount {
+	if u.state.Ended() || u.id.Standing() || !u.ticketed {
+		return nil
+	}
+	own := wire.SavedCount{Coflow: u.id, Incarnation: h.config.Incarnation, Received: u.ports[coflow.Ingress].Bytes, Spent: u.spent}
+	if own.Received == 0 && own.Spent == 0 {
+		return u.recalled
+	}
+	counts := append(slices.Clone(u.recalled), own)
+	return counts[max(len(counts)-keptCounts, 0):]
 }
 
 // RecallAcks takes over what an earlier agent has saved, and tells it to the leader. Old ones are still true, and do no harm.
 func (h *Host) RecallAcks(now coflow.Time, saved []SavedAcks) {
 	for _, s := range saved {
 		u := h.ticketedUse(now, s.Ticket)
+		u.recalled = s.Counts
+		h.ackVersion++
 		seen := map[loggedAck]bool{} // Readers confirm their flows again at each restart, and the copies must not pile up.
 		for _, bytes := range s.Logs {
 			for log := (ackLog{coflow: u.id, bytes: bytes}); log.told < len(bytes); {

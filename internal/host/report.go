@@ -112,6 +112,9 @@ func (h *Host) report(now coflow.Time) {
 			Coflow: u.id, Held: u.holds > 0, Earlier: u.earlier, Spent: u.spent,
 			Ports: [2]wire.PortUse{u.ports[0].PortUse, u.ports[1].PortUse},
 		})
+		if h.full {
+			r.Counts = append(r.Counts, u.recalled...)
+		}
 	}
 	for side, g := range h.gates {
 		r.Ports[side] = wire.PortTotals{Granted: g.Granted, Moved: h.moved[side], Outside: h.outside.rates[side]}

@@ -33,10 +33,11 @@ type use struct {
 	spent        coflow.Bytes // of those and of this agent's own, the ones that no reader can prove to a successor
 	busiestHeard coflow.Bytes // from peers
 	acks         useAcks
-	flagged      bool    // the leader has been told at once that it may be wide
-	changed      bool    // since the last report
-	grown        [2]bool // likewise, but only its count on a side
-	forgetful    bool    // some of its received flows are no longer among the outcomes
+	recalled     []wire.SavedCount // what this agent's predecessors saved, the oldest first
+	flagged      bool              // the leader has been told at once that it may be wide
+	changed      bool              // since the last report
+	grown        [2]bool           // likewise, but only its count on a side
+	forgetful    bool              // some of its received flows are no longer among the outcomes
 	progress
 
 	terms     wire.CoflowTerms // the leader's latest, if they have a Factor

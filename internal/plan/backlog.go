@@ -27,7 +27,7 @@ type Bundle struct {
 }
 
 // Rows measures the work that a report makes.
-func Rows(r *wire.Report) int { return 1 + len(r.Uses) + len(r.Acks) }
+func Rows(r *wire.Report) int { return 1 + len(r.Uses) + len(r.Acks) + len(r.Counts) }
 
 // Set replaces the bundle's reports. It may allocate, and so help the collector: hold no lock that others need.
 func (b *Bundle) Set(reports ...*wire.Report) *Bundle {
@@ -35,6 +35,7 @@ func (b *Bundle) Set(reports ...*wire.Report) *Bundle {
 	for _, r := range reports {
 		kept := *r
 		kept.Uses, kept.Acks, kept.Shares = keep(&b.uses, r.Uses), keep(&b.acks, r.Acks), keep(&b.shares, r.Shares)
+		kept.Counts = slices.Clone(r.Counts) // These are too rare to need a store.
 		b.reports, b.rows = append(b.reports, kept), b.rows+Rows(r)
 	}
 	return b

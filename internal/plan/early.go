@@ -15,7 +15,8 @@ const maxEarlyAcks = 4096
 type earlyNews struct {
 	mentions map[coflow.Host]mention // the last of each host
 	acks     []wire.Acked
-	overflow bool // some acknowledgements were dropped
+	legacies []legacy
+	overflow bool // some acknowledgements or legacies were dropped
 }
 
 // earlyNewsOf returns nil for a coflow that is not about to be admitted.
@@ -41,6 +42,16 @@ func (b *book) keepMention(m mention) {
 	}
 }
 
+func (b *book) keepLegacy(l legacy) {
+	switch news := b.earlyNewsOf(l.Coflow); {
+	case news == nil:
+	case len(news.legacies) < maxEarlyAcks:
+		news.legacies = append(news.legacies, l)
+	default:
+		news.overflow = true
+	}
+}
+
 func (b *book) keepAck(ack wire.Acked) {
 	switch news := b.earlyNewsOf(ack.Coflow); {
 	case news == nil:
@@ -63,6 +74,9 @@ func (e *entry) catchUp(now coflow.Time) {
 			e.hear(now, &m)
 			m.host.synced = m.host.synced && !news.overflow
 		}
+	}
+	for _, l := range news.legacies {
+		e.inherit(l)
 	}
 	for _, ack := range news.acks {
 		e.acknowledge(now, ack)

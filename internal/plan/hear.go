@@ -18,9 +18,16 @@ type mention struct {
 	latest      bool // every other incarnation that has been heard of came before this one
 }
 
+// A legacy is a count that one of a host's dead agents left to its successor.
+type legacy struct {
+	host coflow.Host
+	wire.SavedCount
+}
+
 // A pile is what one desk has dealt to one book.
 type pile struct {
 	mentions []mention
+	legacies []legacy
 	acks     []wire.Acked
 }
 
@@ -88,6 +95,10 @@ func (d *desk) deal(now coflow.Time, r *wire.Report) {
 		pile := &d.piles[r.Uses[i].Coflow%parts]
 		pile.mentions = append(pile.mentions, mention{&r.Uses[i], h, h.incarnation, h.life, h.id, r.Full, latest})
 	}
+	for _, count := range r.Counts {
+		pile := &d.piles[count.Coflow%parts]
+		pile.legacies = append(pile.legacies, legacy{h.id, count})
+	}
 	for _, ack := range r.Acks {
 		pile := &d.piles[ack.Coflow%parts]
 		pile.acks = append(pile.acks, ack)
@@ -118,7 +129,23 @@ func (b *book) read(now coflow.Time, part int) {
 		}
 	}
 	b.mentions = b.mentions[:0]
+	b.readLegacies(part)
 	b.readAcks(now, part)
+}
+
+// readLegacies must follow the mentions, since one of those may be the latest only of the incarnations heard before it.
+func (b *book) readLegacies(part int) {
+	for _, d := range b.planner.desks {
+		pile := &d.piles[part]
+		for _, l := range pile.legacies {
+			if e := b.entries[l.Coflow]; e != nil {
+				e.inherit(l)
+			} else {
+				b.keepLegacy(l)
+			}
+		}
+		pile.legacies = pile.legacies[:0]
+	}
 }
 
 // readAcks takes the retries that have begun first, so that no delivery in the same reports completes their coflows.
@@ -240,6 +267,29 @@ func (e *entry) recount(u *use, received coflow.Bytes, m *mention) {
 		e.past.Merge(Progress{Counts: []Count{u.counted}})
 	}
 	e.service += e.past.received(host) - before
+}
+
+// inherit takes a dead incarnation's saved count as it would take a late report. Counts of one incarnation merge by their
+// maximum, so a copy or an old disk adds nothing.
+func (e *entry) inherit(l legacy) {
+	if u := e.uses.find(l.host); u != nil && u.life != 0 {
+		e.past.Merge(Progress{Counts: []Count{u.counted}})
+		if u.counted.Incarnation == l.Incarnation { // Its own late reports must not add these bytes again.
+			u.counted.Bytes = max(u.counted.Bytes, l.Received)
+		}
+	}
+	before := e.past.received(l.host)
+	for _, count := range [...]Count{{l.host, l.Incarnation, l.Received}, {l.host | spentMark, l.Incarnation, l.Spent}} {
+		if count.Bytes > e.past.count(count.Host, count.Incarnation) {
+			e.past.Merge(Progress{Counts: []Count{count}})
+			e.newCounts = append(e.newCounts, count)
+			e.unsaved = true
+		}
+	}
+	e.service += e.past.received(l.host) - before
+	if e.service >= e.serviceMark {
+		e.reshape()
+	}
 }
 
 // update replaces what is known of a use, and keeps its coflow's sums.

@@ -22,6 +22,16 @@ type Report struct {
 	Acks   []Acked       // those that do not fit follow in the next reports, even after a full one
 	Ports  [2]PortTotals // by side
 	Shares []Share       // about once a second
+	Counts []SavedCount  // only in a full report
+}
+
+// A SavedCount is what an earlier incarnation of the agent left on its disk for one coflow. It may be newer than any of
+// that incarnation's reports, or older.
+type SavedCount struct {
+	Coflow      coflow.ID
+	Incarnation uint64
+	Received    coflow.Bytes // as the Bytes of its ingress port
+	Spent       coflow.Bytes // as in its Use
 }
 
 // A Use is one coflow's presence on one host.

@@ -13,7 +13,10 @@ import (
 func (r *Report) Append(dst []byte) []byte { return encode(dst, r, (*Report).walk) }
 
 // Decode overwrites the report, reusing its slices. If it succeeds, no number is negative, infinite or NaN.
-func (r *Report) Decode(src []byte) error { return decode(src, r, (*Report).walk) }
+func (r *Report) Decode(src []byte) error {
+	r.Counts = nil // These follow only a restart, so their memory is not worth keeping.
+	return decode(src, r, (*Report).walk)
+}
 
 func (r *Report) walk(f *fields) {
 	integer(f, 1, &r.Host)
@@ -29,6 +32,14 @@ func (r *Report) walk(f *fields) {
 	nested(f, 11, &r.Ports[coflow.Egress], (*PortTotals).walk)
 	nested(f, 12, &r.Ports[coflow.Ingress], (*PortTotals).walk)
 	list(f, 13, &r.Shares, (*Share).walk)
+	list(f, 15, &r.Counts, (*SavedCount).walk) // Number 14 is reserved as an example of a field that is not known.
+}
+
+func (c *SavedCount) walk(f *fields) {
+	integer(f, 1, &c.Coflow)
+	integer(f, 2, &c.Incarnation)
+	integer(f, 3, &c.Received)
+	integer(f, 4, &c.Spent)
 }
 
 func (u *Use) pack(r *row) int {
