@@ -40,3 +40,9 @@ To the new agent the reopened flow looked like one whose reader had yet to come,
 A live client is back within 50 ms, so the agent waits 5 s, counted in its own reviews in case it is paused itself. The writer had its error 5.03 s after the agent's return, and none in 30 s before.
 
 The price is that an application which is stopped for over 5 s just as its agent restarts loses its flows, with an error. We could not tell it from a dead one without keeping its process on disk.
+
+## A sending host that reboots
+
+The new agent knows nothing of the flow and never calls, so the reader waited out the minute that is meant for a cut. A new incarnation in a greeting is no proof that the writer is dead, and a
+time-out from then on would fail a live writer whose link is cut next. So the receiver asks, once a second while the flow has no link, and only the sender's answer ends it.
+The sender gives that answer once it has heard inquiries for 5 s, which leaves out its own pauses. The price is the same as above, for writers.

@@ -77,3 +77,51 @@ func TestARetryIsProbedAtOnce(t *testing.T) {
 		t.Error("it had no byte within 150 ms, though its coflow may have been still for long before")
 	}
 }
+
+// senderRebooted returns a stage on which host 0 has just restarted in the middle of a flow, whose reader can wait a minute.
+func senderRebooted(t *testing.T) *stage {
+	s := newStage(t, 2)
+	s.hosts[1].config.PeerTimeout = time.Minute
+	s.flow(first, 0, 1, coflow.MB, 100*coflow.KB)
+	s.run(100 * time.Millisecond)
+	s.breakLink(0, 1)
+	s.hosts[0].start()
+	return s
+}
+
+func TestAReaderHearsSoonThatItsWriterWentDownWithItsHost(t *testing.T) {
+	s := senderRebooted(t)
+	s.run(7 * time.Second)
+	s.wantEnd(1, first, ErrPeerLost)
+}
+
+func TestAWriterMayComeBackAfterItsAgentWasPaused(t *testing.T) {
+	s := senderRebooted(t)
+	sender := s.hosts[0]
+	s.run(time.Second)
+	sender.paused = true
+	s.run(20 * time.Second)
+	sender.paused = false
+	s.run(2 * time.Second)
+	if _, err := sender.TakeOver(s.now, ticket, first, 1, 0, ""); err != nil {
+		t.Fatal(err)
+	}
+	s.run(10 * time.Second)
+	if ends := s.hosts[1].ends; len(ends) > 0 {
+		t.Errorf("it ended with %v", ends)
+	}
+}
+
+func TestAWriterThatCannotReachItsReaderIsNotTakenForDead(t *testing.T) {
+	s := newStage(t, 2)
+	for _, h := range s.hosts {
+		h.config.PeerTimeout = time.Minute
+	}
+	s.flow(first, 0, 1, coflow.MB, 100*coflow.KB)
+	s.run(100 * time.Millisecond)
+	s.hosts[1].LinkDown(s.now, 0, coflow.Ingress) // The sender has not noticed, and so does not reopen.
+	s.run(20 * time.Second)
+	if ends := s.hosts[1].ends; len(ends) > 0 {
+		t.Errorf("it ended with %v", ends)
+	}
+}

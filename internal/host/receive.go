@@ -17,6 +17,8 @@ const (
 	// readerPatience is how long a flow waits for a reader that it had under an earlier agent. A live client is back
 	// within 50 ms of the agent.
 	readerPatience = 5 * time.Second
+	// inquiryPeriod is how often a flow that has lost its link asks whether its sender still has it.
+	inquiryPeriod = time.Second
 )
 
 // An Inbound is the receiving end of a flow.
@@ -35,6 +37,7 @@ type Inbound struct {
 	finished bool         // the shell has been told
 	askedAt  coflow.Time  // since when its ask has waited here
 	reviewed coflow.Bytes // offset, at the last review
+	inquired coflow.Time  // when its sender was last asked whether it still exists
 	// orphaned is how long it has waited for a reader to come back, or 0 if it never had one. It is counted in reviews,
 	// so that a pause of the agent is not held against the reader.
 	orphaned time.Duration
@@ -199,6 +202,9 @@ func (h *Host) hearSender(now coflow.Time, peer coflow.Host, m *wire.Message) *I
 	case m.Kind == wire.AbortSend:
 		h.hearAbort(now, peer, in, m)
 		return nil
+	case m.Kind == wire.Inquire:
+		h.hearInquiry(now, peer, m.Key)
+		return nil
 	case m.Kind == wire.Open:
 		h.hearOpen(now, peer, in, m)
 		return nil
@@ -320,6 +326,11 @@ func (h *Host) reviewReceiver(now coflow.Time) {
 				h.failInbound(now, in, fmt.Errorf("%w: its agent restarted, and the reader did not come back within %v", ErrPeerLost, readerPatience))
 				return
 			}
+		}
+		if in.opened && !in.finished && now-max(in.lostAt, in.inquired) >= inquiryPeriod {
+			in.inquired = now
+			h.message = wire.Message{Key: in.Key, Kind: wire.Inquire}
+			h.transmit(now, in.Peer, in.peer, &h.message, nil)
 		}
 		stalled := in.linked && (!in.reader || in.limit <= in.offset && in.ready > in.offset)
 		unacked := in.held-in.acked >= worthAck || in.held > in.acked && !in.backlogged

@@ -15,6 +15,9 @@
 // Either end may Abort. A broken link voids all credit, and the conversation starts again from Open. Reopen does the same
 // to one flow, whose payload has come damaged.
 //
+// A sender that has restarted knows nothing of its old flows, and would never reopen them. So a receiver that has lost a
+// link sends Inquire, which the sender answers with AbortSend if the flow is gone.
+//
 // Every message also says how far its author's port has reserved the flow's bytes for the slice, and has the timestamps
 // from which both ends estimate the RTT. A bare Ask or Ack carries a reservation if no other message is due.
 //
@@ -30,15 +33,16 @@ import (
 // A Kind says what a Message means.
 type Kind uint8
 
-// The kinds. Those before Resume travel from sender to receiver.
+// The kinds. Those before Resume travel from the end that dialled the link, which is the sender except for Inquire.
 const (
 	Open Kind = iota + 1
 	Ask
 	Data
 	Return
 	AbortSend
-	Detour // between shells, and about no flow: the next message is on the link's lane with the number Offset
-	Grant  // between shells: Data whose bytes travel on a program's own connection, so that it has no payload
+	Detour  // between shells, and about no flow: the next message is on the link's lane with the number Offset
+	Grant   // between shells: Data whose bytes travel on a program's own connection, so that it has no payload
+	Inquire // from a receiver whose flow has lost its link, on a link that it dials itself: does the flow still exist?
 	Resume
 	Credit
 	Ack
@@ -47,7 +51,7 @@ const (
 	Reopen
 )
 
-// FromSender reports whether messages of this kind travel from a flow's sender to its receiver.
+// FromSender reports whether messages of this kind travel in the direction of a link's payload.
 func (k Kind) FromSender() bool { return k < Resume }
 
 // Flags qualify a Message.

@@ -11,7 +11,7 @@ import (
 )
 
 // PeerVersion numbers the protocol between agents. They compare it when a link opens.
-const PeerVersion = 6
+const PeerVersion = 7
 
 // Limits on what a frame carries.
 const (

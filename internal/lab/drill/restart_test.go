@@ -116,3 +116,29 @@ func rebootReceiver(t *testing.T, whileDown func(site)) {
 	}
 	t.Logf("it took %v from the agent's return", time.Since(back))
 }
+
+func TestAReaderIsToldThatItsSendingHostRebooted(t *testing.T) {
+	t.Parallel()
+	s := newSite(t)
+	cf := s.register(t, "ann")
+	ctx, cancel := context.WithTimeout(t.Context(), patience/2)
+	defer cancel()
+	r, err := s.Client("ann", 2).Receive(ctx, cf.Ticket, client.Flow{})
+	check(t, err)
+	application := s.Client("ann", 0).OnHost(s.Socket(0))
+	w, err := application.Send(ctx, cf.Ticket, client.Flow{}, "h2")
+	check(t, err)
+	_, err = w.Write(make([]byte, 1000))
+	check(t, err)
+	_, err = io.ReadFull(r, make([]byte, 1000))
+	check(t, err)
+
+	restart := s.inject(t, fault.KillAgent, 0)
+	application.Close()
+	restart()
+	back := time.Now()
+	if _, err := r.Read(make([]byte, 1)); !errors.Is(err, client.ErrPeerLost) || ctx.Err() != nil {
+		t.Errorf("the reader got %v", err)
+	}
+	t.Logf("it took %v from the agent's return", time.Since(back))
+}
