@@ -67,3 +67,13 @@ One connection is short of backlog. Its agent saw 1 to 1.3 MB beyond what it had
 
 With 2,000 connections the link went over 105%. We take the cause to be the one thread that repeats ACKs, which falls behind and then lets many grants out at once. It now catches up at 102% of the port.
 That came after the table, and was measured only on a crowded machine, three runs each: 1.48, 1.12 and 1.07 before, and 0.99, 1.00 and 1.26 after. So it is not shown to be a cure.
+
+## Three things that looked right and were not
+
+All figures are emulated, on two hosts at 80 Mbps.
+
+- **A complete coflow counted 1,669,632 bytes of 1,600,000.** A coflow with tunnels ends with the larger of its senders' and its receivers' counts. A stand-in's flow was kept out of the second, but not the first.
+  It is now in neither. The first guess, that a restarted receiver counts a flow again from its start, did not reproduce: the sender refuses to go back behind what was acknowledged.
+- **A minute's silence ended a half-closed connection's flow.** That completed the coflow with its answer unread, and delayed every upload that closed without a release. No lookup finds such a socket, but
+  `sock_diag` announces its destruction, which follows the program's close. The agent now waits for that, and has no timer. The price is one message for each TCP socket that closes on the host.
+- **A long write was lent 64 KB on top of an unpaid message**, when its program was held up after the first part. No agent can tell that part from a short message, so a connection may now owe only one.

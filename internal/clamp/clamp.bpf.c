@@ -51,7 +51,7 @@ struct slot {
 };
 
 struct heartbeat {
-	__u64 expires, floor;
+	__u64 expires, floor, missed;
 	__u32 connections, next_slot;
 	__u64 ports[65536 / 64];
 };
@@ -343,6 +343,7 @@ static __always_inline struct slot *take_slot(struct heartbeat *agent, __u32 *nu
 		if (slot && !__sync_val_compare_and_swap(&slot->taken, 0, 1))
 			return slot;
 	}
+	__sync_fetch_and_add(&agent->missed, 1);
 	return NULL;
 }
 

@@ -44,6 +44,7 @@ type Kernel struct {
 	addresses  map[netip.Addr]*net.Interface // These were the interfaces' addresses when one was last missing.
 	ring       *ringbuf.Reader
 	ringFile   *os.File
+	closings   *os.File
 }
 
 // Open loads the programs, takes over the maps that are pinned in a directory, and attaches to the named interfaces
@@ -61,6 +62,9 @@ func Open(pins string, interfaces []string) (*Kernel, error) {
 		k.interfaces = append(k.interfaces, *found)
 	}
 	err := k.load()
+	if err == nil {
+		k.closings, err = subscribeToClosings()
+	}
 	if err == nil {
 		err = k.attach()
 	}
@@ -244,6 +248,9 @@ func (k *Kernel) Beat(until coflow.Time, floor coflow.Rate, connections int) (pr
 	return coflow.Time(k.heartbeat.Expires.Swap(uint64(until)))
 }
 
+// Missed returns how many connections the kernel has not caught since the last call, for want of a free slot.
+func (k *Kernel) Missed() uint64 { return k.heartbeat.Missed.Swap(0) }
+
 // Wait blocks until armed connections have news, and appends their slots' numbers. It may run beside other calls, and
 // returns io.EOF after StopWaiting.
 func (k *Kernel) Wait(numbers []uint32) ([]uint32, error) {
@@ -265,8 +272,11 @@ func (k *Kernel) Wait(numbers []uint32) ([]uint32, error) {
 	return numbers, nil
 }
 
-// StopWaiting ends Wait.
-func (k *Kernel) StopWaiting() { k.ringFile.Close() }
+// StopWaiting ends Wait and WaitForClosing.
+func (k *Kernel) StopWaiting() {
+	k.ringFile.Close()
+	k.closings.Close()
+}
 
 // interfaceOf finds the attached interface that has a local address.
 func (k *Kernel) interfaceOf(local netip.Addr) (*net.Interface, error) {

@@ -104,6 +104,7 @@ type slot struct {
 type heartbeat struct {
 	Expires     atomic.Uint64 // From this time on the monotonic clock, the kernel pays the floor.
 	Floor       atomic.Uint64 // The connections then share this many bytes a second, in each direction.
+	Missed      atomic.Uint64 // So many connections have found no free slot.
 	Connections atomic.Uint32
 	NextSlot    atomic.Uint32
 	Ports       [65536 / 64]uint64 // It has a bit for each port whose connections the kernel catches.

@@ -174,7 +174,7 @@ func (h *Host) send(now coflow.Time, out *Outbound, n coflow.Bytes) {
 	h.traceBytes(now, trace.Sent, coflow.Egress, &out.flow, out.offset, n)
 	h.grant(now, &out.flow, n)
 	h.move(now, &out.flow, n)
-	if out.offset > out.furthest {
+	if out.offset > out.furthest && !out.Uncounted {
 		out.use.count(coflow.Egress, min(n, out.offset-out.furthest))
 		out.furthest = out.offset
 	}

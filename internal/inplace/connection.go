@@ -38,6 +38,7 @@ type connection struct {
 	heldUntil coflow.Time // On a listed port another claim follows each one, and the window must not open in between.
 	refreshAt coflow.Time
 	doomed    bool // Its coflow was cancelled or has failed, so it is to be reset.
+	destroyed bool // Its program has closed the socket, and can read no more.
 	escaped   bool // The log has said that the kernel does not hold it.
 
 	// The lock of the queue of nudges guards these.

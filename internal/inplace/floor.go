@@ -137,6 +137,7 @@ func (in *standIn) ask(st clamp.State, ticket coflow.Ticket) {
 			return
 		}
 		out.Owner = in
+		out.Uncounted = true
 		in.out = out
 		in.ticket = ticket
 		s.standIns[out.Key] = in

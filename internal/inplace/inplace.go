@@ -154,6 +154,7 @@ func (s *Service) Run(ctx context.Context) {
 	helpers.Go(func() { s.nudges.deliver(ctx) })
 	helpers.Go(func() { s.serveProbes(ctx) })
 	helpers.Go(s.listen)
+	helpers.Go(s.hearClosings)
 	for clock.Pause(ctx, sweepPeriod) {
 		idle := false
 		s.agent.WithLock(func() {
@@ -191,11 +192,35 @@ func (s *Service) listen() {
 	}
 }
 
+// hearClosings lets the flows end whose programs have closed their sockets.
+func (s *Service) hearClosings() {
+	for {
+		t, err := s.kernel.WaitForClosing()
+		if err != nil {
+			return
+		}
+		if t.Peer.Addr().IsLoopback() {
+			continue
+		}
+		s.agent.WithLock(func() {
+			if c := s.byTuple[t]; c != nil {
+				c.Refresh()
+				c.destroyed = c.State().Has(clamp.Gone) // Otherwise the news is of an earlier socket with these addresses.
+				c.tend()
+			}
+		})
+	}
+}
+
 func (s *Service) sweep() {
 	if now := s.locked.Now(); now >= s.searchAt { // The news of a connection that was caught can be lost.
 		s.searchAt = now + refreshPeriod
 		for _, caught := range s.kernel.FindAll() {
 			s.watch(caught)
+		}
+		if missed := s.kernel.Missed(); missed > 0 {
+			s.stats.Escaped += missed
+			s.log.Warn("unclaimed connections run unscheduled; list fewer ports in in_place.unclaimed_ports", "connections", missed, "reason", clamp.ErrFull)
 		}
 	}
 	s.beat()
@@ -292,7 +317,7 @@ type Stats struct {
 	Connections int
 	Unclaimed   uint64 // So many have been scheduled with no claim.
 	AtFloor     int    // So many connections lack their other agent.
-	Escaped     uint64 // So many have run on unscheduled, although they were claimed.
+	Escaped     uint64 // So many have run on unscheduled, although they were claimed or on a listed port.
 }
 
 // Stats takes a snapshot.

@@ -60,6 +60,9 @@ func (c *connection) borrow(st clamp.State) {
 		return
 	}
 	more := st.Written.Plus(c.Standing()).Since(c.limit())
+	if c.loan.debt+more > shortMessage+c.Standing() { // A slow program's long write looks like many short messages.
+		return
+	}
 	if a := c.loan.account; more > 0 && a.debt+more <= c.service.credit() && c.service.locked.Now() >= a.resumesAt {
 		c.loan.change(more)
 		c.pay(0)

@@ -1,23 +1,13 @@
 package inplace
 
 import (
-	"errors"
-	"time"
-
 	"github.com/shufflefair/shufflefair/internal/clamp"
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/host"
 )
 
-const (
-	// A reader always has room as far as its agent is concerned. Its own window tells the sender how much it has.
-	boundless coflow.Bytes = 1 << 59
-	// A program that has shut its writing down can go on reading after the kernel has forgotten the socket's addresses.
-	// Only its release can then say that it has finished, and the flow is given up if none comes for this long.
-	releasePatience = time.Minute
-)
-
-var errUnread = errors.New("the connection ended, and its program was not seen to read the last bytes")
+// A reader always has room as far as its agent is concerned. Its own window tells the sender how much it has.
+const boundless coflow.Bytes = 1 << 59
 
 // A receiver is the agent.Meter of a flow that comes to this host. It confirms the flow once the program has read the
 // last byte from its socket, since a TCP ACK says only that the kernel has it.
@@ -83,15 +73,15 @@ func (r *receiver) Finished() {
 	cl.conn.tend()
 }
 
+// confirm needs evidence. A program that has shut its writing down can go on reading after the kernel has forgotten the
+// socket's addresses, and then only its release or its closing of the socket shows that it has finished.
 func (r *receiver) confirm(st clamp.State) {
 	locked := r.claim.conn.service.locked
 	switch gone := st.Has(clamp.Gone); {
 	case r.finishedAt == 0:
-	case st.Read.Since(r.until) >= 0, gone && r.vouched:
+	case st.Read.Since(r.until) >= 0, gone && (r.vouched || r.claim.conn.destroyed):
 		r.claim.receiver = nil
 		locked.Core().Confirm(locked.Now(), r.in)
-	case gone && locked.Now() >= r.finishedAt+releasePatience:
-		r.abort(errUnread)
 	}
 }
 

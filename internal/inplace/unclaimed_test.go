@@ -273,3 +273,25 @@ func TestLatency(t *testing.T) {
 		}
 	}
 }
+
+// The start of a long write looks like a short message if its program is slow, and must not be lent on top of another.
+func TestAConnectionOwesOneShortMessageAtMost(t *testing.T) {
+	b := newTestbed(t, catching(2))
+	p := b.connect(0, 1)
+	b.transfer(p.server, p.client, 100)
+	b.inject(fault.PauseAgent, 1)
+	b.transfer(p.client, p.server, 40*coflow.KB)
+
+	p.server.SetDeadline(time.Now().Add(time.Second))
+	go func() {
+		for _, size := range []int{64 << 10, 1 << 20} {
+			time.Sleep(50 * time.Millisecond)
+			p.client.Write(make([]byte, size))
+		}
+	}()
+	more, _ := io.Copy(io.Discard, p.server)
+	t.Logf("%d more bytes passed", more)
+	if more > 64<<10 {
+		t.Errorf("another %d bytes passed with no grant", more)
+	}
+}

@@ -120,7 +120,7 @@ func (s sheet) tunnels(t tunnel.Stats) {
 	s.gauge("in_place_connections", "Connections that are scheduled in place.", float64(t.InPlace.Connections))
 	s.gauge("in_place_connections_at_floor", "Those of them whose other host's agent is absent.", float64(t.InPlace.AtFloor))
 	s.counter("in_place_unclaimed_total", "Times that a connection from this host has been scheduled with no claim.", float64(t.InPlace.Unclaimed))
-	s.counter("in_place_escapes_total", "Claimed connections that ran on unscheduled. The log says why.", float64(t.InPlace.Escaped))
+	s.counter("in_place_escapes_total", "Connections that ran unscheduled, although they were claimed or on a listed port. The log says why.", float64(t.InPlace.Escaped))
 	for _, code := range tunnel.Outcomes {
 		s.counter("tunnel_connections_ended_total", "Connections that entered a tunnel here, by how they ended.", float64(t.Ended[code]), "outcome", string(code))
 	}
