@@ -234,8 +234,9 @@ func (s *Service) sweep() {
 func (s *Service) beat() {
 	settings, capacity := s.locked.Core().Terms()
 	floor := capacity * coflow.Rate(floorOfSlice*min(settings.Slice, widestSlice))
-	if settings.Mode == coflow.Observe { // Then little is held back while an agent is absent either.
+	if settings.Mode == coflow.Observe { // Then neither the floor nor the pace of nudges may hold a connection back.
 		floor = unheldFloor
+		capacity = max(2*capacity, unheldFloor)
 	}
 	s.floor = floor / coflow.Rate(max(len(s.byNumber), 1))
 	s.nudges.setCapacity(capacity)
