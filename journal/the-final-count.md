@@ -126,7 +126,8 @@ bytes were reported but never spent. The retry ran through an outage of 10 s, an
 - **Save each incarnation's counts beside its acknowledgements.** The agent writes that file anyway, when it stops and while no leader answers.
 
 We took the last. The successor puts the counts in its full reports, and the leader takes them as it would a late report from the dead: by the maximum for each incarnation. So a copy or an old disk adds nothing, and checkpoints keep their layout.
-It also covers tunnels, which have no receipts. The same replay now has no breach, and a worst rollback of 0.00 s in both of two runs; without the reboot it had 0.32 s in the run that we read (emulated, shared machine).
+It also covers tunnels, which have no receipts. The same replay now has no breach, and a worst rollback of 0.00 s in both of two runs; without the reboot it had 0.26 and 0.32 s (emulated, shared machine).
+A run of random faults from the same audit had coflows up to 1.3 MB short before. It still fails, with one that is 194 KB short of 92 MB (emulated, one run each). We did not trace those bytes to a fault.
 
 It is a bound and not an exact count. A kill still loses what came after the last write, and a lost disk loses the outage, if other bytes hide the proofs. And a receiving agent now rewrites its file four times a second throughout an outage, where before it did so only as flows finished.
 
