@@ -27,7 +27,7 @@ lint:
 test-go:
 	go test -race -p $(patsubst 1,2,$(PACKAGES_AT_ONCE)) -timeout 45m $$(go list ./... | grep -vxF "$$(go list $(AUDITED))")
 	go test -race -p $(PACKAGES_AT_ONCE) -timeout 45m $(AUDITED)
-	go test ./internal/lab/sim
+	go test -timeout 45m ./internal/lab/sim
 
 test-spark:
 	@if $(HAVE_JAVA); then \

@@ -43,14 +43,21 @@ With 4 ms of credit out, a new coflow finds more bytes in its way. On `peak` (10
 | **recall the credit of queues 7 and below** when a new coflow comes | 3.44 / 704 | 654 |
 | the same for queues 5 and below | 3.33 / 706 | 667 |
 
-We recall from queue 6 on. **That does not win it all back.** Once flows could start before their registration's commit, the old core gave 2.54 at 400 hosts, and this one gives BIGPEAK.
+We recall from queue 6 on. **That does not win it all back.** Once flows could start before their registration's commit, the old core gave 2.54 at 400 hosts, and this one gives 2.9.
 Two fifths of all frames wait over 1 ms on the receiver's link, and that queue is the same slack that keeps the port busy.
 
 ## The design that lost
 
 `327fc80` is spread credit on the same core: every flow's ask stands unless another coflow outranks it, credit is used by rank, and what waits for 4 ms goes back. `7e4b391` removes it.
 
-LOSERTABLE
+| simulated | `crowded` | `habits` | `crowded`, 2 ms | `habits`, 2 ms | all-to-all | `peak`, 100 hosts |
+| --- | --- | --- | --- | --- | --- | --- |
+| standing asks | 7.2 / 777 | 33 / 527 | 8.2 / 887 | 38 / 612 | 1.085 | 2.72 / 704 |
+| **commitments** | 6.4 / 621 | 27 / 487 | 8.4 / 760 | 36 / 589 | 1.011 | 2.91 / 696 |
+
+The loser has the shorter tail on `peak`, by its smaller window, and is slower everywhere else.
+
+REALTABLE
 
 Rates were not built. The fluid model's 619 and 516 are no better than what credit now gives.
 
@@ -75,3 +82,16 @@ that fills half of the ports with small coflows slows a neighbour's from 2.2 to 
 The limit on what senders release counts credit in flight, so a long path loses a part of its port: a flow on 30 ms takes 1.38 times its ideal time (it took 8.5).
 We first dated each arrival back by the path's RTT, which gave that back. An old test then showed 108%: a first sample that was held up is no RTT, and no host can know which direction a delay is in. We took it out.
 All-to-all at 5 ms went from 1.04 to 1.075 for it.
+
+## Real agents have too little memory to spread
+
+The simulator gives every flow 8 ms of bytes in hand. An agent has 48 MB for all its flows, and was built for a core that served one flow at a time. The first emulated run of `bench link` fell from 24 Gbps to 14 to 17,
+and with 1,000 streams to 6 to 8. Siblings in round robin took each other's memory, and thousands of flows with 8 KB in hand all asked at once. On a crowded machine, one run each, in Gbps:
+
+| | 8 streams | 1,000 | 5,000 |
+| --- | --- | --- | --- |
+| as it was | 10 to 13 | | |
+| siblings do not displace each other, and flows with a frame in hand go first | 22.7 | 9.7 | 8.0 |
+| of the others, the one that was served last goes first | 20.5 | 13.6 | 6.1 |
+| **and each of their asks counts as a whole frame** | **24.0** | **24.8** | **23.9** |
+| the old core, at the same time | 23.5 | 22.8 | 17.6 |
