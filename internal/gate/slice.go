@@ -285,6 +285,7 @@ func (g *Gate) deal(now coflow.Time, t *tenant, tell []*Flow) []*Flow {
 	share := g.sliceRate()
 	if len(t.backlog) > 0 {
 		share = g.tenantShare(t, t.backlog[0].health)
+		t.forgiveLead(float64(share.Over(sliceGrace)))
 		for _, f := range t.backlog {
 			f.deficit += min(t.unpaid, float64(share.Over(sliceMemory))) / float64(len(t.backlog))
 		}
@@ -312,6 +313,19 @@ func (g *Gate) deal(now coflow.Time, t *tenant, tell []*Flow) []*Flow {
 	clear(t.backlog)
 	t.backlog = t.backlog[:0]
 	return tell
+}
+
+// forgiveLead is for a tenant that is behind although all its flows have been paid ahead. Each one's lead is small, but
+// their sum could keep the tenant waiting for seconds.
+func (t *tenant) forgiveLead(tolerated float64) {
+	lead := 0.0
+	for _, f := range t.backlog {
+		if f.deficit > 0 || f.ours > f.moved {
+			return
+		}
+		lead -= f.deficit
+	}
+	t.unpaid += max(min(lead-tolerated, t.deficit), 0)
 }
 
 // reserve pays a flow's deficit, up to an amount and an offset, and returns how many bytes that took.

@@ -69,8 +69,7 @@ func (h *Host) Answered(now coflow.Time, in *Inbound, upTo coflow.Bytes) {
 // keepProgress probes a coflow that has been still.
 func (h *Host) keepProgress(now coflow.Time, u *use) {
 	probeAll := u.probedAt != 0 && now-u.probedAt >= secondProbe
-	still := now-u.readAt >= stillness
-	waiting := 0
+	waiting, urgent := 0, false
 	var stillest *Inbound
 	for _, f := range u.ports[coflow.Ingress].gated.Flows() {
 		in := f.Owner.(*Inbound)
@@ -78,7 +77,8 @@ func (h *Host) keepProgress(now coflow.Time, u *use) {
 			continue
 		}
 		waiting++
-		still = still || in.reopened // A fault only stops a stall's clock, which may have run for long before it.
+		// The coflow may have been still for long before this flow was backlogged: before a fault, or at another receiver.
+		urgent = urgent || in.reopened || in.backloggedAt >= max(u.readAt, in.movedAt)
 		switch {
 		case in.probing || in.readTo < in.offset: // Its bytes are on their way to its reader.
 		case probeAll || now-max(in.movedAt, in.backloggedAt) >= longestIdle:
@@ -92,10 +92,10 @@ func (h *Host) keepProgress(now coflow.Time, u *use) {
 		u.read(now)
 	case probeAll:
 		h.latest.Stall = max(h.latest.Stall, now-u.readAt)
-	case u.probedAt == 0 && still:
+	case u.probedAt == 0 && (urgent || now-u.readAt >= stillness):
 		u.probedAt = now
 		// A lone flow needs no second probe, so on a crowded host its one can wait until then.
-		if stillest != nil && (waiting > 1 || len(h.inbound.all) <= manyFlows) {
+		if stillest != nil && (urgent || waiting > 1 || len(h.inbound.all) <= manyFlows) {
 			h.probe(now, stillest)
 		}
 	}

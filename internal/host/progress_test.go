@@ -377,3 +377,13 @@ func TestAProbeLeavesAFlowsAskStanding(t *testing.T) {
 		t.Errorf("it had asked for %d bytes, and now does for %d", asked, waiting.want)
 	}
 }
+
+// Its coflow may have been still for long at another receiver, which has just died.
+func TestAFlowThatIsStarvedFromItsStartIsProbedAtTheFirstReview(t *testing.T) {
+	s := starve(t, coflow.Ingress, 1, 1)
+	s.tenant, s.weight = 0, 1
+	late := s.between(coflow.Ingress, coflow.FlowKey{Coflow: 4}, 2)
+	if s.run(gate.ReviewPeriod + 5*ms); late.offset == 0 {
+		t.Error("it has had no byte")
+	}
+}
