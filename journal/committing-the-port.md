@@ -55,9 +55,17 @@ Two fifths of all frames wait over 1 ms on the receiver's link, and that queue i
 | standing asks | 7.2 / 777 | 33 / 527 | 8.2 / 887 | 38 / 612 | 1.085 | 2.72 / 704 |
 | **commitments** | 6.4 / 621 | 27 / 487 | 8.4 / 760 | 36 / 589 | 1.011 | 2.91 / 696 |
 
-The loser has the shorter tail on `peak`, by its smaller window, and is slower everywhere else.
+The loser has the shorter tail on `peak`, by its smaller window, and is slower everywhere else in simulation.
 
-REALTABLE
+Real processes agree only in part. These are emulated, on 32 links shaped to 100 Mbps, in turn (`bench run --scale 250 --links 1 --headroom 0.03`). In brackets is what the hypervisor took, in percent.
+
+| small p99 / mean CCT | `crowded` | `habits` |
+| --- | --- | --- |
+| standing asks | 85 / 880 (6.8); 17.7 / 793 (3.2); 10.0 / 739 (3.3) | 55 / 810 (0.7); 55 / 816 (0); 66 / 1,092 (11) |
+| **commitments** | 10.4 / 721 (3.3); 27.2 / 856 (7.3); 9.4 / 713 (0) | 52 / 837 (0.1); 51 / 863 (1.2); 57 / 873 (0.4) |
+| plain TCP | 320 to 342 / 1,095 to 1,124 | 47 to 55 / 818 to 831 |
+
+**On `habits` the loser's mean is 3 to 7% better here, and beats TCP's, where the simulator had it 8% worse.** We have not found why. Commitments stay: they are ahead on `crowded` at equal disturbance, and the two use the same cores.
 
 Rates were not built. The fluid model's 619 and 516 are no better than what credit now gives.
 

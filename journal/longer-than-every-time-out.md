@@ -90,7 +90,7 @@ It cannot tell that from a cluster in which nothing has changed, where it must m
 
 ## What is left
 
-The goal was 2,000 seeds without a breach, and we missed it. On the rewritten gates at 100 Mbps (`torture --scale 250 --count 2000`, at `79654cd`) three seeds broke a promise of fairness, and we have not found why:
+The goal was 2,000 seeds without a breach, and we missed it. On the rewritten gates at 100 Mbps (`torture --scale 250 --count 2000`, at `79654cd`) three seeds broke a promise of fairness:
 
 | seed | breach | what we saw |
 | --- | --- | --- |
@@ -98,7 +98,11 @@ The goal was 2,000 seeds without a breach, and we missed it. On the rewritten ga
 | 1986 | a share 1.44 s short | `peak` with a slice of 25%, in a window that begins 6 s after the port's host has left the floor |
 | 1267 | a stall of 1.02 s | `greedy` with a slice of 1%; one of the coflow's two receivers is killed, and a healthy flow to the other gets no byte |
 
-They pass a few commits later, which shows only that the dice have moved.
+They passed a few commits later, which showed only that the dice had moved. So we tried each mend on `79654cd` itself.
+
+- **1267:** a new backlog waited its turn for a probe, and its first grant went to the host that died. A gate now probes a new backlog at once, and the seed passes.
+- **1256:** a lead that some of a tenant's flows had built up kept the whole tenant from its slice. Such a lead is now forgiven, and the seed passes.
+- **1986** is not mended, because we think the audit is wrong. The flow's producer was the limit, on a path of 10 ms: the flow delivered all that it had, with 25 KB in hand, and the audit owed it more than was ready in that window. Nobody else has checked that, so the audit is unchanged.
 
 ## Our own mistakes
 

@@ -62,5 +62,5 @@ except at the floor with a slice of over 22%, where no scheduler can serve both 
 
 ## Size
 
-`gate` and `host` have LINES lines, against a target of 3,200. They had 4,630, and mending completion, retries and restarts added about 500 on the same day. Scheduling has 51 constants, where it had about 90 and the target was 40.
+`gate` and `host` have about 4,500 lines, against a target of 3,200. They had 4,630, and mending completion, retries and restarts added about 500 on the same day. Scheduling has a little over 50 constants, where it had about 90 and the target was 40.
 We saw no further mechanism that could go without failing a siege.
