@@ -100,7 +100,7 @@ The goal was 2,000 seeds without a breach, and we missed it. On the rewritten ga
 
 They passed a few commits later, which showed only that the dice had moved. So we tried each mend on `79654cd` itself.
 
-- **1267:** a new backlog waited its turn for a probe, and its first grant went to the host that died. A gate now probes a new backlog at once, and the seed passes.
+- **1267:** the coflow had long been still at one receiver when its backlog at the other began, and there it waited its turn for a probe. A gate now probes a new backlog at once, and the seed passes.
 - **1256:** a lead that some of a tenant's flows had built up kept the whole tenant from its slice. Such a lead is now forgiven, and the seed passes.
 - **1986** is not mended, because we think the audit is wrong. The flow's producer was the limit, on a path of 10 ms: the flow delivered all that it had, with 25 KB in hand, and the audit owed it more than was ready in that window. Nobody else has checked that, so the audit is unchanged.
 
