@@ -52,3 +52,6 @@ so `TestAMemberThatReturnsHasSpentItsVoteInTheHorizonsTerm` was added.
 - **Spark's tests add the plugin's own count of unregistered bytes** to the coordinators', also where there was no outage.
 
 The tests of bundles, backdating and the brake went with their mechanisms. No seed of a fault test changed, but the simulator now runs Raft, so an old seed meets other elections.
+
+One more test was wrong, and has had no second reader. `TestReportPlaysWhatWasObserved` wanted 2 MB simulated in 800 to 1,000 ms from its registration. The simulation rightly repeats how late the real job opened its flow,
+and on a loaded machine it gave 1,122 ms. The same limits now count from that opening.

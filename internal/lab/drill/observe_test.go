@@ -87,6 +87,7 @@ func TestReportPlaysWhatWasObserved(t *testing.T) {
 	}
 
 	file := filepath.Join(t.TempDir(), "observed.jsonl")
+	var opened time.Duration // how long ann's job took to open its flow, which the simulation repeats
 	eventually(t, func() error {
 		if o := run(t, s.as(s.Layout.AdminToken(), "report --export "+file)); o.code != 0 {
 			return fmt.Errorf("%+v", o)
@@ -102,6 +103,7 @@ func TestReportPlaysWhatWasObserved(t *testing.T) {
 		if strings.Join(got, ", ") != "ann 0>2 2000000, bob 1>2 10000" || w.Link != capacity {
 			return fmt.Errorf("the workload has ports of %v and the flows %q", w.Link, got)
 		}
+		opened = w.Coflows[0].Flows[0].After
 		return nil
 	})
 	succeed(t, "sim "+file)
@@ -109,8 +111,9 @@ func TestReportPlaysWhatWasObserved(t *testing.T) {
 	s.admin(t, "settings --mode enforce") // The record outlasts the observing.
 	var r whatif.Result
 	check(t, json.Unmarshal([]byte(s.admin(t, "report --json")), &r))
-	if ann := r.Tenants["ann"]; ann.Coflows != 1 || r.Tenants["bob"].Coflows != 1 || ann.Enforced.Mean < 800 || ann.Enforced.Mean > 1000 {
-		t.Errorf("2 MB take 800 ms at 20 Mbps, and the report is %+v", r)
+	ann := r.Tenants["ann"]
+	if ms := ann.Enforced.Mean - 1000*opened.Seconds(); ann.Coflows != 1 || r.Tenants["bob"].Coflows != 1 || ms < 800 || ms > 1000 {
+		t.Errorf("2 MB take 800 ms at 20 Mbps once their flow has opened, which took %v, and the report is %+v", opened, r)
 	}
 	t.Log(s.admin(t, "report"))
 }
