@@ -104,6 +104,8 @@ They passed a few commits later, which showed only that the dice had moved. So w
 - **1256:** a lead that some of a tenant's flows had built up kept the whole tenant from its slice. Such a lead is now forgiven, and the seed passes.
 - **1986** is not mended, because we think the audit is wrong. The flow's producer was the limit, on a path of 10 ms: the flow delivered all that it had, with 25 KB in hand, and the audit owed it more than was ready in that window. Nobody else has checked that, so the audit is unchanged.
 
+With both mends, at `9637cab`, the same 2,000 seeds had two other breaches: a share up to 1.9 s short on seed 1465, and a stall of 1.07 s on seed 1714. So the mends were real, but the rate has hardly moved.
+
 ## Our own mistakes
 
 - A simulated leader that was paused when its cut from the agents ended never heard from them again. That failed one more of those seeds, 1718.
