@@ -11,12 +11,15 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/shufflefair/shufflefair/client"
+	"github.com/shufflefair/shufflefair/internal/clock"
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/config"
 	apiv1 "github.com/shufflefair/shufflefair/proto/shufflefair/v1"
 )
 
 const (
+	// The leader shows a new mode or capacity at once, and the host hears of it with its next lease, within this time.
+	newsTakes = time.Second
 	pushFor   = 2 * time.Second
 	promised  = 1.05 // of capacity
 	saturated = 0.8  // below this, something other than the gate was holding the flow back
@@ -66,6 +69,9 @@ func judgeRate(mbps, capacity float64) Finding {
 
 // transfer times the flow from before it opens until after its last byte, so no buffer can make it look too fast.
 func (e *examination) transfer(ctx context.Context) (mbps float64, err error) {
+	if !clock.Pause(ctx, newsTakes) {
+		return 0, ctx.Err()
+	}
 	ctx, cancel := context.WithTimeout(ctx, pushFor+6*patience)
 	defer cancel()
 	cf, err := e.client.Register(ctx, client.Registration{Hosts: []string{e.Host}})
