@@ -1,33 +1,67 @@
-VERSION ?= $(shell git describe --tags --always --dirty 2>/dev/null || echo unknown)
-BUILD = CGO_ENABLED=0 go build -trimpath -ldflags "-X github.com/shufflefair/shufflefair/internal/version.stamp=$(VERSION)"
+# VERSION, if it is given, replaces the release's number in `shufflefair version`.
+VERSION ?=
+BUILD = CGO_ENABLED=0 go build -trimpath -ldflags "-X github.com/shufflefair/shufflefair/internal/ops/version.stamp=$(VERSION)"
 
 # Many tests start clusters of real processes, so each package under test gets four cores to itself.
 PACKAGES_AT_ONCE ?= $(shell echo $$(( ($$(nproc 2>/dev/null || getconf _NPROCESSORS_ONLN) + 3) / 4 )))
-# Most wait for half of their time, so even a small machine takes two. Not these, whose audits are void if it stalls.
-AUDITED = ./internal/lab/runbench ./test/outside
+# Most packages wait for half of their time, so even a small machine takes two at once. The exceptions are these, whose
+# audits are void if the machine stalls.
+AUDITED = ./test/blackbox ./internal/lab/runbench
+UNAUDITED = $$(go list ./test/... ./... | grep -vxF "$$(go list $(AUDITED))")
+# lint has vetted the code, so the tests need not do that again.
+GO_TEST = go test -timeout 45m -vet=off
+# The black-box audit builds the binary itself, so Go's cache of results cannot tell when it is out of date.
+TEST_AUDITED = $(GO_TEST) -p $(PACKAGES_AT_ONCE) -count=1
+TEST_UNAUDITED = $(GO_TEST) -p $(patsubst 1,2,$(PACKAGES_AT_ONCE))
+# Without the race detector, even two cores can carry four of a package's tests at once.
+SHORT = -short $(if $(filter 1,$(PACKAGES_AT_ONCE)),-parallel 4)
+# On a machine with over twelve cores, this runs two targets side by side.
+MAKE_BOTH = $(MAKE) --no-print-directory --output-sync=target -j$(if $(filter 1 2 3,$(PACKAGES_AT_ONCE)),1,2)
 
 SPARK_JAR = spark/target/shufflefair-spark.jar
 HAVE_JAVA = command -v javac >/dev/null && command -v mvn >/dev/null && python3 -m pip --version >/dev/null 2>&1
 NEED_JAVA = a JDK, Maven and pip; on Debian: apt-get install openjdk-17-jdk-headless maven python3-pip
+SHA256SUM = $(if $(shell command -v sha256sum),sha256sum,shasum -a 256)
 
-.PHONY: build test lint test-go test-spark spark spark-demo release clean
+.PHONY: build lint test test-all test-long test-stress short-audited short-unaudited test-go test-spark spark spark-demo release release-binaries clean
 
 build:
 	$(BUILD) -o bin/shufflefair ./cmd/shufflefair
 
-# The Spark tests mostly wait for the network, so with cores to spare they run beside the others.
+# test leaves out the race detector, Spark and the tests that call testenv.Long. It needs only Go.
 test: lint
-	$(MAKE) -j$(if $(filter 1 2 3,$(PACKAGES_AT_ONCE)),1,2) --output-sync=target test-go test-spark
+	@$(MAKE_BOTH) short-unaudited short-audited
+
+# test-all is what CI runs.
+test-all: test
+	@$(MAKE) --no-print-directory test-long
+
+# test-long is what test-all adds to test.
+test-long:
+	@$(MAKE_BOTH) test-go test-spark
+
+# test-stress is for a release: adversarial workloads, slow hosts and floods at full size, on real processes.
+# It needs a quiet machine with at least 16 cores, and is not part of test-all.
+test-stress:
+	go test -count=1 -v -parallel $(PACKAGES_AT_ONCE) -timeout 3h ./test/blackbox -long -strain
+	go test -count=1 -v -timeout 1h ./test/e2e -run 'Floods|Replaced' -long
 
 lint:
 	@unformatted=$$(gofmt -l .); test -z "$$unformatted" || { echo "run gofmt -w on: $$unformatted"; exit 1; }
 	go vet ./...
 	go tool -modfile=tools/lint.mod staticcheck ./...
 
+short-unaudited:
+	$(TEST_UNAUDITED) $(SHORT) $(UNAUDITED)
+
+short-audited:
+	$(TEST_AUDITED) $(SHORT) $(AUDITED)
+
+# The simulator's scenarios are not built under the race detector, which would make them twenty times slower.
 test-go:
-	go test -race -p $(patsubst 1,2,$(PACKAGES_AT_ONCE)) -timeout 45m $$(go list ./... | grep -vxF "$$(go list $(AUDITED))")
-	go test -race -p $(PACKAGES_AT_ONCE) -timeout 45m $(AUDITED)
-	go test -timeout 45m ./internal/lab/sim
+	$(TEST_UNAUDITED) -race $(UNAUDITED)
+	$(TEST_AUDITED) -race $(AUDITED)
+	$(GO_TEST) ./internal/lab/sim
 
 test-spark:
 	@if $(HAVE_JAVA); then \
@@ -43,11 +77,19 @@ spark:
 spark-demo: build spark
 	bin/shufflefair bench spark --jar $(SPARK_JAR)
 
+# release fills dist/ with the binaries, the Spark plugin, the Python package and their checksums.
 release:
-	for arch in amd64 arm64; do \
-		GOOS=linux GOARCH=$$arch $(BUILD) -o dist/shufflefair-linux-$$arch ./cmd/shufflefair || exit 1; \
+	@$(HAVE_JAVA) || { echo "A release needs $(NEED_JAVA). 'make release-binaries' needs only Go"; exit 1; }
+	rm -rf dist
+	$(MAKE) release-binaries spark
+	cp $(SPARK_JAR) dist/
+	python3 -m pip wheel --quiet --no-deps --wheel-dir dist ./python
+	cd dist && $(SHA256SUM) shufflefair* > SHA256SUMS
+
+release-binaries:
+	for platform in linux-amd64 linux-arm64 darwin-amd64 darwin-arm64; do \
+		GOOS=$${platform%-*} GOARCH=$${platform#*-} $(BUILD) -o dist/shufflefair-$$platform ./cmd/shufflefair || exit 1; \
 	done
-	cd dist && sha256sum shufflefair-linux-* > SHA256SUMS
 
 clean:
 	rm -rf bin dist spark/target

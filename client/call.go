@@ -13,34 +13,34 @@ import (
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/anypb"
 
-	"github.com/shufflefair/shufflefair/internal/shuttle"
-	"github.com/shufflefair/shufflefair/internal/wire"
+	"github.com/shufflefair/shufflefair/internal/net/rpc"
+	"github.com/shufflefair/shufflefair/internal/net/wire"
 	apiv1 "github.com/shufflefair/shufflefair/proto/shufflefair/v1"
 )
 
-// call makes a call that only the leader can answer. It sends what a generated client would, in far fewer steps, since
-// a small shuffle waits for each of them.
+// call makes a call that only the leader can answer. It sends what a generated Connect client would, with far less
+// work, since a small shuffle waits for every call.
 func (c *Client) call(ctx context.Context, procedure string, request, response proto.Message) error {
-	return translate(c.callNoting(ctx, procedure, request, response, func() {}))
+	return publicError(c.callRaw(ctx, procedure, request, response, func() {}))
 }
 
-// callNoting is call that leaves the error as the coordinator gave it. It calls lost for each copy of the request that
-// may yet take effect.
-func (c *Client) callNoting(ctx context.Context, procedure string, request, response proto.Message, lost func()) error {
+// callRaw is like call, but returns the error as the coordinator gave it. It calls lost for each copy of the request
+// that got no answer, and so may yet take effect.
+func (c *Client) callRaw(ctx context.Context, procedure string, request, response proto.Message, lost func()) error {
 	body, err := encode(request)
 	if err != nil {
 		return err
 	}
-	return c.router.persist(ctx, func(to route) error {
-		if to.futile != nil {
-			return to.futile
+	return c.router.retry(ctx, func(to route) error {
+		if to.hold != nil {
+			return to.hold
 		}
-		headers := []wire.CallHeader{shuttle.Protobuf, {Name: "Authorization", Value: "Bearer " + c.token()}}
-		answer, err := to.link.Call(ctx, to.recalled.Done(), wire.Call{Path: procedure, Headers: headers, Body: body})
+		headers := []wire.CallHeader{rpc.Protobuf, {Name: "Authorization", Value: "Bearer " + c.token()}}
+		answer, err := to.conn.Call(ctx, to.valid.Done(), wire.Call{Path: procedure, Headers: headers, Body: body})
 		switch {
 		case err != nil:
 		case answer.Status != http.StatusOK:
-			err = errorIn(answer)
+			err = decodeError(answer)
 		default:
 			err = proto.Unmarshal(answer.Body, response)
 		}
@@ -51,7 +51,8 @@ func (c *Client) callNoting(ctx context.Context, procedure string, request, resp
 	})
 }
 
-// encode finds the requests that cannot be sent, which would look like a broken connection and be repeated for ever.
+// encode rejects a request that cannot be sent. Sending it would look like a broken connection, and be retried for
+// ever.
 func encode(request proto.Message) ([]byte, error) {
 	body, err := proto.Marshal(request)
 	if err != nil {
@@ -63,8 +64,8 @@ func encode(request proto.Message) ([]byte, error) {
 	return body, nil
 }
 
-// errorIn reads an error in Connect's protocol. Anything else counts as no answer.
-func errorIn(answer *wire.Call) error {
+// decodeError decodes an error in Connect's protocol. Any other body counts as no answer.
+func decodeError(answer *wire.Call) error {
 	var sent struct {
 		Code    connect.Code
 		Message string

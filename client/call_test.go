@@ -8,7 +8,7 @@ import (
 
 	"connectrpc.com/connect"
 
-	"github.com/shufflefair/shufflefair/internal/wire"
+	"github.com/shufflefair/shufflefair/internal/net/wire"
 	apiv1 "github.com/shufflefair/shufflefair/proto/shufflefair/v1"
 )
 
@@ -18,15 +18,15 @@ func TestCallsStayAtHomeThroughAFailover(t *testing.T) {
 		r.start.Do(func() {})
 		members := map[string]*member{}
 		for _, name := range []string{"a", "b", "c"} {
-			members[name] = &member{address: name, recall: func() {}}
+			members[name] = &member{address: name, cancelCalls: func() {}}
 			r.members = append(r.members, members[name])
 		}
 		says := func(name, leader string, term uint64, leading bool) func() {
 			return func() {
-				r.learn(members[name], nil, &apiv1.Leadership{Member: name, Leader: leader, Term: term, Leading: leading}, nil)
+				r.updateView(members[name], nil, &apiv1.Leadership{Member: name, Leader: leader, Term: term, Leading: leading}, nil)
 			}
 		}
-		goes := func(name string) func() { return func() { r.learn(members[name], nil, nil, errors.New("gone")) } }
+		goes := func(name string) func() { return func() { r.updateView(members[name], nil, nil, errors.New("gone")) } }
 		for i, step := range []struct {
 			happens func()
 			to      string // empty for nowhere
@@ -34,7 +34,7 @@ func TestCallsStayAtHomeThroughAFailover(t *testing.T) {
 			{says("b", "a", 1, false), "b"},
 			{says("a", "a", 1, true), "a"},
 			{goes("a"), ""},
-			{func() { time.Sleep(mourning) }, "b"}, // only the way to it has broken
+			{func() { time.Sleep(failoverNotice) }, "b"}, // only the way to it has broken
 			{says("b", "", 1, false), ""},
 			{says("c", "", 1, false), ""},
 			{says("b", "c", 2, false), ""},
@@ -44,7 +44,7 @@ func TestCallsStayAtHomeThroughAFailover(t *testing.T) {
 		} {
 			step.happens()
 			to, err := r.pick(i)
-			if to.futile != nil {
+			if to.hold != nil {
 				to.address = ""
 			}
 			if err != nil || to.address != step.to {
@@ -59,7 +59,7 @@ func FuzzErrorIn(f *testing.F) {
 	f.Add([]byte(`{"code":"code_0"}`))
 	f.Add([]byte(`bad gateway`))
 	f.Fuzz(func(t *testing.T, body []byte) {
-		if err := errorIn(&wire.Call{Status: 500, Body: body}); translate(err) == nil || connect.CodeOf(err) == 0 {
+		if err := decodeError(&wire.Call{Status: 500, Body: body}); publicError(err) == nil || connect.CodeOf(err) == 0 {
 			t.Errorf("%q gave %v", body, err)
 		}
 	})

@@ -1,7 +1,11 @@
 // Package client is how a job uses a shufflefair cluster: it registers a coflow with the coordinators, streams the
 // coflow's flows through the agents, seals it, and waits until every receiver has its bytes.
 //
-// Every call goes straight to the leader, and repeats itself through a failover until its context ends.
+// A driver calls [Client.Register] and hands the coflow's ticket to its tasks. They move bytes with [Client.Send] and
+// [Client.Receive]. The driver then calls [Client.SealAndWait]. A program that has its own sockets and servers wraps its
+// work in [Client.Coflow] instead.
+//
+// Every call goes straight to the leader, and is repeated through a failover until its context ends.
 // A Client is safe for concurrent use, and one is enough for a process.
 package client
 
@@ -13,7 +17,7 @@ import (
 
 	"connectrpc.com/connect"
 
-	"github.com/shufflefair/shufflefair/internal/stream"
+	"github.com/shufflefair/shufflefair/internal/net/stream"
 	apiv1 "github.com/shufflefair/shufflefair/proto/shufflefair/v1"
 )
 
@@ -78,7 +82,7 @@ func (c *Client) derive(token func() string, agent string) *Client {
 	return d
 }
 
-// OnHost returns a client whose streams use the agent at another socket. It shares c's connections to the
+// OnHost returns a client whose streams use the agent at another socket. The new client shares c's connections to the
 // coordinators, so it works only until c is closed.
 func (c *Client) OnHost(agentSocket string) *Client { return c.derive(c.token, agentSocket) }
 
@@ -99,13 +103,14 @@ func (c *Client) Close() error {
 // Admin returns the administrator's API, with the client's token, routing and retries.
 func (c *Client) Admin() apiv1.AdminServiceClient { return Service(c, apiv1.NewAdminServiceClient) }
 
-// Insight returns the API that explains a coflow's speed and feeds the dashboard, likewise.
+// Insight returns the API that explains a coflow's speed and feeds the dashboard, with the client's token, routing and
+// retries.
 func (c *Client) Insight() apiv1.InsightServiceClient {
 	return Service(c, apiv1.NewInsightServiceClient)
 }
 
 // Service builds any of package apiv1's generated clients on c's token, routing and retries.
 func Service[T any](c *Client, build func(connect.HTTPClient, string, ...connect.ClientOption) T) T {
-	return build(bearer{c.router, c.token}, anywhere,
-		connect.WithInterceptors(connect.UnaryInterceptorFunc(c.router.retrying)))
+	return build(routedClient{c.router, c.token}, placeholderURL,
+		connect.WithInterceptors(connect.UnaryInterceptorFunc(c.router.retryInterceptor)))
 }

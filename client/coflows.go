@@ -22,7 +22,7 @@ type ID = coflow.ID
 // A FlowID is the job's number for a flow, unique within its coflow and below 2^63.
 type FlowID = uint64
 
-// A State is a stage in a coflow's life. It only ever rises; Ended reports whether it is one of the last three.
+// A State is a stage in a coflow's life. A coflow only ever moves to a later one, and the last three are final.
 type State = coflow.State
 
 // The states.
@@ -34,7 +34,7 @@ const (
 	Failed    = coflow.Failed
 )
 
-// A Coflow is what the coordinators know of one. Its times are by the leader's clock, and zero until reached.
+// A Coflow is what the coordinators know of one coflow. Its times are by the leader's clock, and zero until reached.
 type Coflow struct {
 	ID        ID     `json:"id"`
 	Tenant    string `json:"tenant"`
@@ -51,7 +51,7 @@ type Coflow struct {
 
 	// Provisional says that the registration is not yet durable; see Registration.Provisional and Durable.
 	Provisional bool `json:"provisional,omitempty"`
-	redemption  *redemption
+	commit      *pendingCommit
 
 	RegisteredAt time.Time `json:"registered_at"`
 	AdmittedAt   time.Time `json:"admitted_at,omitzero"`
@@ -80,7 +80,14 @@ type Registration struct {
 }
 
 func (r Registration) request() *apiv1.RegisterRequest {
-	request := &apiv1.RegisterRequest{Name: r.Name, Hosts: r.Hosts, Entrances: r.Entrances, Continues: r.Continues, Tenant: r.Tenant, Provisional: r.Provisional}
+	request := &apiv1.RegisterRequest{
+		Name:        r.Name,
+		Hosts:       r.Hosts,
+		Entrances:   r.Entrances,
+		Continues:   r.Continues,
+		Tenant:      r.Tenant,
+		Provisional: r.Provisional,
+	}
 	if r.Name == "" {
 		request.Name = rand.Text()
 	}
@@ -108,7 +115,7 @@ func (c *Client) Register(ctx context.Context, r Registration) (Coflow, error) {
 			}
 		}
 		for queued := cf; cf.State == Queued; {
-			if cf, err = c.wait(ctx, cf.ID, true); err != nil {
+			if cf, err = c.waitOnce(ctx, cf.ID, true); err != nil {
 				return queued, err
 			}
 		}
@@ -165,22 +172,23 @@ func (c *Client) seal(ctx context.Context, id ID, s Seal, wait *durationpb.Durat
 	for _, r := range s.Flows {
 		request.Ranges = append(request.Ranges, &apiv1.FlowRange{First: uint64(r.First), End: uint64(r.End)})
 	}
-	return c.askAbout(ctx, id, apiv1.CoflowServiceSealProcedure, request, new(apiv1.SealResponse))
+	return c.callAbout(ctx, id, apiv1.CoflowServiceSealProcedure, request, new(apiv1.SealResponse))
 }
 
 // Cancel ends a coflow and its flows. If it has ended already, the result tells how.
 func (c *Client) Cancel(ctx context.Context, id ID, reason string) (Coflow, error) {
-	return c.askAbout(ctx, id, apiv1.CoflowServiceCancelProcedure, &apiv1.CancelRequest{Id: uint64(id), Reason: reason}, new(apiv1.CancelResponse))
+	request := &apiv1.CancelRequest{Id: uint64(id), Reason: reason}
+	return c.callAbout(ctx, id, apiv1.CoflowServiceCancelProcedure, request, new(apiv1.CancelResponse))
 }
 
 // Get looks a coflow up. It reflects every change that was acknowledged before the call.
 func (c *Client) Get(ctx context.Context, id ID) (Coflow, error) {
-	return c.askAbout(ctx, id, apiv1.CoflowServiceGetProcedure, &apiv1.GetRequest{Id: uint64(id)}, new(apiv1.GetResponse))
+	return c.callAbout(ctx, id, apiv1.CoflowServiceGetProcedure, &apiv1.GetRequest{Id: uint64(id)}, new(apiv1.GetResponse))
 }
 
-// Find is Get by name. Only an administrator needs to name the tenant.
+// Find is like Get, by name. Only an administrator needs to name the tenant.
 func (c *Client) Find(ctx context.Context, tenant, name string) (Coflow, error) {
-	return c.ask(ctx, apiv1.CoflowServiceGetProcedure, &apiv1.GetRequest{Tenant: tenant, Name: name}, new(apiv1.GetResponse))
+	return c.callForCoflow(ctx, apiv1.CoflowServiceGetProcedure, &apiv1.GetRequest{Tenant: tenant, Name: name}, new(apiv1.GetResponse))
 }
 
 // Wait returns the coflow once it has ended, with an *EndedError unless it is complete.
@@ -188,10 +196,10 @@ func (c *Client) Wait(ctx context.Context, id ID) (Coflow, error) {
 	return c.untilEnded(ctx, id, Coflow{}, nil)
 }
 
-// untilEnded goes on from the last answer about a coflow.
+// untilEnded waits for a coflow's end, given the last answer about it.
 func (c *Client) untilEnded(ctx context.Context, id ID, cf Coflow, err error) (Coflow, error) {
 	for err == nil && !cf.State.Ended() {
-		cf, err = c.wait(ctx, id, false)
+		cf, err = c.waitOnce(ctx, id, false)
 	}
 	if err == nil && cf.State != Complete {
 		err = &EndedError{cf}
@@ -199,13 +207,13 @@ func (c *Client) untilEnded(ctx context.Context, id ID, cf Coflow, err error) (C
 	return cf, err
 }
 
-func (c *Client) wait(ctx context.Context, id ID, untilAdmitted bool) (Coflow, error) {
+func (c *Client) waitOnce(ctx context.Context, id ID, untilAdmitted bool) (Coflow, error) {
 	request := &apiv1.WaitRequest{Id: uint64(id), UntilAdmitted: untilAdmitted, Timeout: longWait()}
-	return c.askAbout(ctx, id, apiv1.CoflowServiceWaitProcedure, request, new(apiv1.WaitResponse))
+	return c.callAbout(ctx, id, apiv1.CoflowServiceWaitProcedure, request, new(apiv1.WaitResponse))
 }
 
-// longWait is long since the connection has its own pings, and uneven so that the waits which a failover has made begin
-// together do not end together.
+// longWait returns the timeout of one long poll. It can be long because the connection has its own keep-alives. It has
+// jitter so that the polls which a failover has started together do not end together.
 func longWait() *durationpb.Duration {
 	const least = 2 * time.Minute
 	return durationpb.New(least + mathrand.N(least))
@@ -237,7 +245,8 @@ func (c *Client) List(ctx context.Context, f Filter) ([]Coflow, error) {
 		for _, cf := range page.Coflows {
 			found = append(found, coflowOf(cf))
 		}
-		if request.Before = page.Next; page.Next == 0 || len(found) == f.Limit {
+		request.Before = page.Next
+		if page.Next == 0 || len(found) == f.Limit {
 			return found, nil
 		}
 	}
@@ -256,7 +265,7 @@ type coflowResponse interface {
 	GetCoflow() *apiv1.Coflow
 }
 
-func (c *Client) ask(ctx context.Context, procedure string, request proto.Message, response coflowResponse) (Coflow, error) {
+func (c *Client) callForCoflow(ctx context.Context, procedure string, request proto.Message, response coflowResponse) (Coflow, error) {
 	if err := c.call(ctx, procedure, request, response); err != nil {
 		return Coflow{}, err
 	}
@@ -271,9 +280,21 @@ func coflowOf(cf *apiv1.Coflow) Coflow {
 		return t.AsTime()
 	}
 	return Coflow{
-		ID: ID(cf.GetId()), Tenant: cf.GetTenant(), Name: cf.GetName(), State: State(cf.GetState()), Reason: cf.GetReason(),
-		Provisional: cf.GetProvisional(), Ticket: cf.GetTicket(), Sealed: cf.GetSealed(), Tunnels: cf.GetTunnels(), Flows: cf.GetFlows(), Width: int(cf.GetWidth()),
-		Service: cf.GetServiceBytes(), Inherited: cf.GetInheritedBytes(),
-		RegisteredAt: when(cf.GetRegisteredAt()), AdmittedAt: when(cf.GetAdmittedAt()), EndedAt: when(cf.GetEndedAt()),
+		ID:           ID(cf.GetId()),
+		Tenant:       cf.GetTenant(),
+		Name:         cf.GetName(),
+		State:        State(cf.GetState()),
+		Reason:       cf.GetReason(),
+		Ticket:       cf.GetTicket(),
+		Sealed:       cf.GetSealed(),
+		Flows:        cf.GetFlows(),
+		Tunnels:      cf.GetTunnels(),
+		Width:        int(cf.GetWidth()),
+		Service:      cf.GetServiceBytes(),
+		Inherited:    cf.GetInheritedBytes(),
+		Provisional:  cf.GetProvisional(),
+		RegisteredAt: when(cf.GetRegisteredAt()),
+		AdmittedAt:   when(cf.GetAdmittedAt()),
+		EndedAt:      when(cf.GetEndedAt()),
 	}
 }

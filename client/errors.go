@@ -37,7 +37,7 @@ func (r *Refusal) Error() string {
 	return fmt.Sprintf("registration refused: %s; retry in %v", r.Reason, r.RetryAfter)
 }
 
-// An EndedError says that a coflow ended otherwise than the caller needed.
+// An EndedError says that a coflow has ended, and not in the way that the caller needed.
 type EndedError struct{ Coflow Coflow }
 
 func (e *EndedError) Error() string {
@@ -47,20 +47,21 @@ func (e *EndedError) Error() string {
 	return fmt.Sprintf("coflow %d %v: %s", e.Coflow.ID, e.Coflow.State, e.Coflow.Reason)
 }
 
-// An answerError is a coordinator's own words.
+// An answerError has a coordinator's message as its text, and matches one of the kinds above.
 type answerError struct{ answer *connect.Error }
 
 func (e answerError) Error() string        { return e.answer.Message() }
 func (e answerError) Unwrap() error        { return e.answer }
 func (e answerError) Is(target error) bool { return target == errorKinds[e.answer.Code()] }
 
-func translate(err error) error {
+// publicError turns a coordinator's answer into one of this package's errors.
+func publicError(err error) error {
 	answer, is := errors.AsType[*connect.Error](err)
 	if !is || !connect.IsWireError(err) {
 		return err
 	}
 	if refusal, is := detailOf[*apiv1.Refusal](err); is {
-		return &Refusal{refusal.Reason, max(refusal.RetryAfter.AsDuration(), firstPause)}
+		return &Refusal{refusal.Reason, max(refusal.RetryAfter.AsDuration(), minBackoff)}
 	}
 	return answerError{answer}
 }

@@ -11,8 +11,8 @@ import (
 	"testing"
 
 	"github.com/shufflefair/shufflefair/client"
-	"github.com/shufflefair/shufflefair/internal/config"
 	"github.com/shufflefair/shufflefair/internal/coordinator/coordinatortest"
+	"github.com/shufflefair/shufflefair/internal/ops/config"
 )
 
 // The examples run against a real cluster. `shufflefair dev` prints these values for one of your own.
@@ -24,11 +24,18 @@ var (
 )
 
 func TestMain(m *testing.M) {
-	c, err := coordinatortest.Start(1, func(c *config.Cluster) { c.Tenants[1].MaxActive, c.Tenants[1].MaxQueued = 1, 1 })
+	c, err := coordinatortest.Start(1, func(c *config.Cluster) {
+		c.Tenants[1].MaxActive = 1
+		c.Tenants[1].MaxQueued = 1
+	})
 	check(err)
 	check(c.StartAgents())
-	coordinators, ca, token, limited = c.APIAddresses(), c.Authority.PEM(), c.TenantTokens["ads"], c.TenantTokens["search"]
-	socket0, socket1 = c.Socket("h0"), c.Socket("h1")
+	coordinators = c.APIAddresses()
+	ca = c.Authority.PEM()
+	token = c.TenantTokens["ads"]
+	limited = c.TenantTokens["search"]
+	socket0 = c.Socket("h0")
+	socket1 = c.Socket("h1")
 	code := m.Run()
 	check(c.Close())
 	os.Exit(code)

@@ -12,11 +12,11 @@ import (
 	apiv1 "github.com/shufflefair/shufflefair/proto/shufflefair/v1"
 )
 
-// maxRemembered bounds each table of a router's generations.
+// maxRemembered bounds each of the two tables in generations.
 const maxRemembered = 16_384
 
-// generations carries the fencing of registrations from one call to the next. Its tables hold hashes, since an agent
-// relays whatever tokens and names it is given.
+// generations carries the fencing tokens of registrations from one call to the next; see coflow.Generation. Its keys
+// are hashes, because an agent relays whatever tokens and names it is given, of any length.
 type generations struct {
 	seed maphash.Seed
 
@@ -49,7 +49,7 @@ func (g *generations) resume(token string, r *apiv1.RegisterRequest) (_ *coflow.
 	}
 }
 
-// remember makes room in a full table by dropping any one entry.
+// remember adds an entry, and makes room in a full table by dropping an arbitrary one.
 func remember(table map[uint64]coflow.Generation, key uint64, g coflow.Generation) {
 	for other := range table {
 		if len(table) < maxRemembered {
@@ -62,12 +62,15 @@ func remember(table map[uint64]coflow.Generation, key uint64, g coflow.Generatio
 
 // register asks until it has an answer that no late copy of the request can overturn.
 func (c *Client) register(ctx context.Context, request *apiv1.RegisterRequest) (Coflow, error) {
+	if err := c.router.awaitTurn(ctx); err != nil {
+		return Coflow{}, err
+	}
 	attempts, save := c.router.generations.resume(c.token(), request)
 	defer save()
 	for {
 		request.Generation = uint64(attempts.Next)
 		response := new(apiv1.RegisterResponse)
-		err := c.callNoting(ctx, apiv1.CoflowServiceRegisterProcedure, request, response, attempts.Lost)
+		err := c.callRaw(ctx, apiv1.CoflowServiceRegisterProcedure, request, response, attempts.Lost)
 		if err != nil && !connect.IsWireError(err) {
 			return Coflow{}, err
 		}
@@ -78,11 +81,11 @@ func (c *Client) register(ctx context.Context, request *apiv1.RegisterRequest) (
 		final := attempts.Answered()
 		switch {
 		case final && err != nil:
-			return Coflow{}, translate(err)
+			return Coflow{}, publicError(err)
 		case final:
 			cf := coflowOf(response.Coflow)
 			if cf.Provisional {
-				cf.redemption = c.redeem(request, cf)
+				cf.commit = c.commitProvisional(request, cf)
 			}
 			return cf, nil
 		}

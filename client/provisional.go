@@ -11,8 +11,8 @@ import (
 	apiv1 "github.com/shufflefair/shufflefair/proto/shufflefair/v1"
 )
 
-// A redemption turns a provisional answer into a durable registration, in the background.
-type redemption struct {
+// A pendingCommit turns a provisional answer into a durable registration, in the background.
+type pendingCommit struct {
 	over    chan struct{}
 	durable Coflow
 	err     error
@@ -24,13 +24,13 @@ type redemption struct {
 // It fails with ErrConflict only if the leader was lost before that, and then either someone else registered the name
 // or no leader could be reached for ten minutes. The coflow's flows then fail too, and the job must start again.
 func (cf Coflow) Durable(ctx context.Context) (Coflow, error) {
-	if cf.redemption == nil {
+	if cf.commit == nil {
 		return cf, nil
 	}
-	return cf.redemption.await(ctx)
+	return cf.commit.await(ctx)
 }
 
-func (r *redemption) await(ctx context.Context) (Coflow, error) {
+func (r *pendingCommit) await(ctx context.Context) (Coflow, error) {
 	select {
 	case <-r.over:
 		return r.durable, r.err
@@ -39,41 +39,42 @@ func (r *redemption) await(ctx context.Context) (Coflow, error) {
 	}
 }
 
-// redeem repeats a registration with its provisional ticket until a leader has answered, or the client is closed.
+// commitProvisional repeats a registration with its provisional ticket until a leader has answered, or the client is closed.
 // Flows may be using the ticket, so the end of the caller's context must not stop it.
-func (c *Client) redeem(first *apiv1.RegisterRequest, promised Coflow) *redemption {
+func (c *Client) commitProvisional(first *apiv1.RegisterRequest, provisional Coflow) *pendingCommit {
 	request := proto.CloneOf(first)
 	request.Provisional = false
-	request.ProvisionalTicket = promised.Ticket
+	request.ProvisionalTicket = provisional.Ticket
 	request.Generation = 0 // It cannot be refused, so a late copy needs no fence.
-	r := &redemption{over: make(chan struct{})}
-	c.router.redemptions.Store(promised.ID, r)
+	r := &pendingCommit{over: make(chan struct{})}
+	c.router.pendingCommits.Store(provisional.ID, r)
 	go func() {
-		defer c.router.redemptions.Delete(promised.ID)
+		defer c.router.pendingCommits.Delete(provisional.ID)
 		defer close(r.over)
-		ctx, cancel := context.WithTimeout(context.Background(), coflow.PromiseLifetime)
+		ctx, cancel := context.WithTimeout(context.Background(), coflow.ProvisionalLifetime)
 		defer cancel()
-		r.durable, r.err = c.ask(ctx, apiv1.CoflowServiceRegisterProcedure, request, new(apiv1.RegisterResponse))
+		r.durable, r.err = c.callForCoflow(ctx, apiv1.CoflowServiceRegisterProcedure, request, new(apiv1.RegisterResponse))
 		switch {
-		case r.err == nil && r.durable.ID != promised.ID:
-			r.err = fmt.Errorf("%w: the name %q went to coflow %d during a failover, so provisional coflow %d is void", ErrConflict, request.Name, r.durable.ID, promised.ID)
+		case r.err == nil && r.durable.ID != provisional.ID:
+			r.err = fmt.Errorf("%w: the name %q went to coflow %d during a failover, so provisional coflow %d is void",
+				ErrConflict, request.Name, r.durable.ID, provisional.ID)
 		case r.err != nil && ctx.Err() != nil:
-			r.err = fmt.Errorf("%w: provisional coflow %d has expired: %w", ErrConflict, promised.ID, r.err)
+			r.err = fmt.Errorf("%w: provisional coflow %d has expired: %w", ErrConflict, provisional.ID, r.err)
 		}
 	}()
 	return r
 }
 
-// askAbout makes a call about one coflow. If that is provisional and the leader does not know it, the call is repeated
-// once it is durable.
-func (c *Client) askAbout(ctx context.Context, id ID, procedure string, request proto.Message, response coflowResponse) (Coflow, error) {
-	pending, provisional := c.router.redemptions.Load(id)
-	cf, err := c.ask(ctx, procedure, request, response)
+// callAbout makes a call about one coflow. If the coflow is provisional and the leader does not know it, the call is
+// repeated once the coflow is durable.
+func (c *Client) callAbout(ctx context.Context, id ID, procedure string, request proto.Message, response coflowResponse) (Coflow, error) {
+	pending, provisional := c.router.pendingCommits.Load(id)
+	cf, err := c.callForCoflow(ctx, procedure, request, response)
 	if !provisional || !errors.Is(err, ErrNotFound) {
 		return cf, err
 	}
-	if _, err := pending.(*redemption).await(ctx); err != nil {
+	if _, err := pending.(*pendingCommit).await(ctx); err != nil {
 		return Coflow{}, err
 	}
-	return c.ask(ctx, procedure, request, response)
+	return c.callForCoflow(ctx, procedure, request, response)
 }

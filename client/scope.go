@@ -16,8 +16,8 @@ import (
 	"time"
 )
 
-// cancelPatience is how long Coflow tries to cancel after a failure. A coflow that is not cancelled expires.
-const cancelPatience = 5 * time.Second
+// cancelTimeout is how long Coflow tries to cancel after a failure. A coflow that is not cancelled expires.
+const cancelTimeout = 5 * time.Second
 
 // Coflow registers a coflow for the time of job, whose sockets from Scope.Connect it schedules. The servers need no change,
 // but their ports must be among the operator's tunnel_ports. If name is empty, one is drawn.
@@ -45,7 +45,7 @@ func (c *Client) Coflow(ctx context.Context, name string, job func(*Scope) error
 	defer func() { // also after a panic
 		if !completed {
 			s.abandon()
-			brief, cancel := context.WithTimeout(context.WithoutCancel(ctx), cancelPatience)
+			brief, cancel := context.WithTimeout(context.WithoutCancel(ctx), cancelTimeout)
 			defer cancel()
 			_, _ = c.Cancel(brief, cf.ID, "the job failed")
 		}
@@ -101,7 +101,8 @@ func nextEvent(events *json.Decoder) (e tunnelEvent, err error) {
 
 var toAgent = &http.Client{Transport: &http.Transport{DisableKeepAlives: true}}
 
-// tunnelAPI looks afresh each time, since an agent that shares its machine draws a new port when it restarts.
+// tunnelAPI returns the address of the local agent's tunnel API. It reads the agent's file each time, since an agent
+// that shares its machine draws a new port when it restarts.
 func (c *Client) tunnelAPI() string {
 	text, _ := os.ReadFile(c.agent + ".tunnel-api")
 	return cmp.Or(string(bytes.TrimSpace(text)), "127.0.0.1:7404")
@@ -155,7 +156,7 @@ func (s *Scope) Connect(host string, port uint16) (_ *net.TCPConn, err error) {
 		return nil, err
 	}
 	conn := dialled.(*net.TCPConn)
-	// Until it has accepted, the agent could not tell whose a closed socket was.
+	// The job must not have the socket before the agent has accepted it, since the agent cannot tell who owned a closed one.
 	if _, err := nextEvent(events); err != nil {
 		reset(conn)
 		return nil, err
@@ -222,7 +223,7 @@ func (s *Scope) finish() error {
 	return cmp.Or(s.ctx.Err(), s.failure)
 }
 
-// abandon resets the open connections, so that no server takes a part for the whole.
+// abandon resets the open connections, so that no server mistakes part of a stream for the whole.
 func (s *Scope) abandon() {
 	s.mu.Lock()
 	defer s.mu.Unlock()

@@ -7,8 +7,8 @@ import (
 	"slices"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
-	"github.com/shufflefair/shufflefair/internal/stream"
-	"github.com/shufflefair/shufflefair/internal/wire"
+	"github.com/shufflefair/shufflefair/internal/net/stream"
+	"github.com/shufflefair/shufflefair/internal/net/wire"
 )
 
 // The ways in which a stream fails. Test for them with errors.Is; the error's text has the details.
@@ -36,7 +36,7 @@ type Flow struct {
 	Attempt uint32
 }
 
-func (f Flow) in(ticket string) stream.Flow {
+func (f Flow) withTicket(ticket string) stream.Flow {
 	return stream.Flow{Ticket: ticket, ID: coflow.FlowID(f.ID), Attempt: f.Attempt}
 }
 
@@ -58,7 +58,7 @@ func (c *Client) Send(ctx context.Context, ticket string, flow Flow, to string) 
 	if c.session == nil {
 		return nil, ErrNoAgent
 	}
-	w, err := c.session.Send(ctx, flow.in(ticket), to, "")
+	w, err := c.session.Send(ctx, flow.withTicket(ticket), to, "")
 	if err != nil {
 		return nil, err
 	}
@@ -100,7 +100,7 @@ func (c *Client) Receive(ctx context.Context, ticket string, flow Flow, options 
 	if c.session == nil {
 		return nil, ErrNoAgent
 	}
-	return reader(c.session.Receive(ctx, flow.in(ticket), slices.Contains(options, ConfirmExplicitly)))
+	return reader(c.session.Receive(ctx, flow.withTicket(ticket), slices.Contains(options, ConfirmExplicitly)))
 }
 
 func reader(r *stream.Reader, err error) (*Reader, error) {

@@ -17,7 +17,8 @@ func TokenFile(path string) (func() string, error) {
 		return nil, err
 	}
 	var mu sync.Mutex
-	token, readAt := strings.TrimSpace(string(text)), time.Now()
+	token := strings.TrimSpace(string(text))
+	readAt := time.Now()
 	return func() string {
 		mu.Lock()
 		defer mu.Unlock()

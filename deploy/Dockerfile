@@ -1,10 +1,10 @@
-# From the repository's root: docker build -f deploy/Dockerfile --build-arg VERSION=v1.0.0 -t shufflefair:v1.0.0 .
+# From the repository's root: docker build -f deploy/Dockerfile -t shufflefair:0.2.0 .
 FROM golang:1.26 AS build
 WORKDIR /src
 COPY go.mod go.sum ./
 RUN go mod download
 COPY . .
-ARG VERSION=development
+ARG VERSION=""
 RUN make build VERSION="$VERSION"
 
 # The binary is static. A shell is here only so that a pod can copy its credentials out of a read-only Secret.

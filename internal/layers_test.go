@@ -15,27 +15,42 @@ import (
 
 const module = "github.com/shufflefair/shufflefair/"
 
-// layers runs from the top down. A package may import those beside it and below it. An entry covers its subdirectories.
+// layers runs from the top down. A package may import those beside it and below it.
+// An entry covers its subdirectories, except those that have an entry of their own.
 var layers = [][]string{
-	{"cmd", "test"},
-	{"internal/cli"},
-	{"internal/lab", "internal/doctor"},
-	{"internal/metrics"},
-	{"internal/coordinator", "internal/agent", "internal/tunnel", "internal/inplace"},
-	{"client", "internal/web", "internal/explain"},
-	{"internal/replica", "internal/uplink", "internal/shuttle", "internal/issuer", "internal/stream", "internal/config"},
-	{"internal/trust", "internal/sock", "internal/clamp", "internal/door", "internal/budget", "internal/durable", "internal/clock", "internal/version", "proto/shufflefair/v1"},
-	{"internal/survey", "internal/traffic"},
-	{"internal/registry"},
-	{"internal/host", "internal/plan", "internal/reach"},
-	{"internal/gate"},
-	{"internal/policy"},
-	{"internal/wire", "internal/trace"},
-	{"internal/coflow", "internal/rope", "proto/shufflefair/store"},
+	{"cmd", "test", "tools"},
+	{"internal/ops/cli"},
+	{"internal/lab", "internal/ops/doctor"},
+	{"internal/ops/metrics"},
+	{"internal/coordinator", "internal/agent"},
+	{"client", "internal/coordinator/web", "internal/coordinator/explain"},
+	{"internal/consensus/replica", "internal/net/control", "internal/net/rpc", "internal/net/stream", "internal/auth/issuer", "internal/ops/config"},
+	{"internal/consensus", "internal/auth/trust", "internal/net/sock", "internal/net/connlimit", "internal/net/budget", "internal/agent/inplace/clamp", "internal/sys", "internal/ops/version", "proto/shufflefair/v1"},
+	{"internal/coordinator/survey", "internal/coordinator/traffic"},
+	{"internal/coordinator/registry"},
+	{"internal/sched/host", "internal/sched/plan", "internal/coordinator/reach"},
+	{"internal/sched/health"},
+	{"internal/sched/gate"},
+	{"internal/sched/policy"},
+	{"internal/net/wire", "internal/sched/trace"},
+	{"internal/coflow", "internal/net/bufchain", "internal/net/compat", "proto/shufflefair/store"},
 }
 
 // The cores are given time and messages and return decisions, which is what lets the simulator run the real ones.
-var cores = []string{"internal/replica/consensus", "internal/survey", "internal/traffic", "internal/registry", "internal/host", "internal/plan", "internal/reach", "internal/gate", "internal/policy", "internal/trace", "internal/coflow"}
+var cores = []string{
+	"internal/coflow",
+	"internal/consensus",
+	"internal/coordinator/reach",
+	"internal/coordinator/registry",
+	"internal/coordinator/survey",
+	"internal/coordinator/traffic",
+	"internal/sched/gate",
+	"internal/sched/health",
+	"internal/sched/host",
+	"internal/sched/plan",
+	"internal/sched/policy",
+	"internal/sched/trace",
+}
 
 var (
 	impureImports = []string{"os", "net", "syscall", "log", "sync", "context", "crypto/rand", "golang.org/x/sys"}
@@ -46,8 +61,14 @@ func within(pkg string, roots []string) bool {
 	return slices.ContainsFunc(roots, func(root string) bool { return pkg == root || strings.HasPrefix(pkg, root+"/") })
 }
 
+// layerOf returns the layer of the nearest entry that covers a package, or -1 if none does.
 func layerOf(pkg string) int {
-	return slices.IndexFunc(layers, func(layer []string) bool { return within(pkg, layer) })
+	for ; pkg != "."; pkg = path.Dir(pkg) {
+		if i := slices.IndexFunc(layers, func(layer []string) bool { return slices.Contains(layer, pkg) }); i >= 0 {
+			return i
+		}
+	}
+	return -1
 }
 
 // eachSource visits every Go file of the module that is not a test.
@@ -90,7 +111,7 @@ func TestImportsPointDown(t *testing.T) {
 func TestCoresArePure(t *testing.T) {
 	seen := map[string]bool{}
 	eachSource(t, func(name, pkg string, imports []string, file *ast.File) {
-		if !within(pkg, cores) {
+		if !slices.Contains(cores, pkg) {
 			return
 		}
 		seen[pkg] = true

@@ -1,57 +1,102 @@
 # The journal
 
-One entry for each key decision: the problem, what was tried with its numbers, and the guesses that were wrong. "Earlier experiments" were made before this
-code existed, with an ideal fluid model and small prototypes.
+Each entry records one key decision: the problem, the options that were tried with their numbers, and the guesses that were wrong. An entry describes the code as it was on its date,
+and uses the names of that time. [The documents](../README.md#documentation) say what is true now.
 
-**The scheduler**
-- [Matching senders to receivers without a matchmaker](credit.md)
-- [The slice is a debt, not a reservation](the-slice-as-a-debt.md), and [it is owed to tenants, not flows](paying-by-tenant.md)
-- [Filling busy ports: ask only for what will be used](committing-the-port.md), and [the slice by deficit round robin](the-slice-by-round-robin.md), which replace the two above
-- [What the coordinator decides, and what it leaves to hosts](what-the-coordinator-decides.md)
-- [Attacking the policy](attacking-the-policy.md)
-- [Admission: what to count](admission.md)
+"Earlier experiments" were made before this code existed, with an ideal fluid model and small prototypes.
 
-**The coordinators**
-- [A commit in one fsync](commit-latency.md), and [starting before it](starting-before-the-commit.md)
-- [The path of a call](the-path-of-a-call.md), and [a crowd of them](a-crowd-of-calls.md)
-- [Sending the leader far less](sending-less.md)
-- [Failover in 0.3 s](failover.md), and [finding the leader](finding-the-leader.md)
-- [Requests that arrive late](late-requests.md)
-- [Members that return with an empty or old disk](forgetful-members.md), and [coming back without a person](coming-back.md)
-- [Changing the Raft library](the-raft-library.md)
-- [The link between agents and coordinators](agents-link.md)
-- [Following the leader's bottleneck](the-leaders-bottleneck.md), and [a planner that does less, on more threads](books-and-desks.md)
-- [The last bytes of a coflow](the-final-count.md)
-- [An agent catches up before it acts](catching-up.md)
-- [Three faults that nobody noticed](cuts-and-reboots.md)
+A new entry starts with a title and a date, and gets a line here.
 
-**The data path**
-- [Who holds the bytes](who-holds-the-bytes.md)
-- [The cost is in waking up](wake-ups.md), [the tail on small, shared machines](slow-hosts.md), and [a host that is slower than its ports](the-brake.md)
-- [What a slow host's queue is made of](gathering-messages.md)
-- [Who is at fault?](who-is-at-fault.md)
-- [Filling a fast port](filling-a-fast-port.md), [lending memory](lending-memory.md), and [a thousand streams](a-thousand-streams.md)
-- [Tunnels](tunnels.md), [getting between Spark and the network](spark-plugin.md), and [connections that outlive their stages](warm-connections.md)
-- [Scheduling a program's own connection](in-place.md), and [one that nobody claims](no-way-around.md)
-- [What completes or fails a coflow](evidence.md)
+## The scheduler
 
-**Operating it**
-- [Tickets that carry their keys](trust.md)
-- [Seeing the cluster without slowing it](seeing-it.md)
-- [Floods: a pool, and a floor for each caller](floods.md)
-- [Hosts that come and go](hosts-that-come-and-go.md)
-- [Trusting another's tokens](jwts.md)
-- [Testing what operators and attackers do](operating-it.md)
+- 2027-01-04 [How senders and receivers agree without a central matcher](credit.md)
+- 2027-01-04 [The first design of the reserved slice (since replaced)](the-slice-as-a-debt.md)
+- 2027-01-04 [The second design, which kept the slice's accounts by tenant (since replaced)](paying-by-tenant.md)
+- 2027-01-04 [What the leader decides, and what it leaves to hosts](what-the-coordinator-decides.md)
+- 2027-01-04 [Workloads that try to cheat the policy, and the allowance](attacking-the-policy.md)
+- 2027-01-04 [What admission control should count](admission.md)
+- 2027-01-05 [Keeping busy ports full by asking only for credit that will be used](committing-the-port.md)
+- 2027-01-05 [The slice by deficit round robin, and one failure detector](the-slice-by-round-robin.md)
+- 2027-01-05 [Making the scheduler and the agent readable, and the bugs that the reading found](reading-the-data-path.md)
 
-**Knowing that it works**
-- [The baseline](baseline.md), and [the other policies at their best](honest-baselines.md)
-- [Simulating every frame of 2,000 hosts](the-simulator.md), and [sieges in virtual time](sieges-in-virtual-time.md)
-- [Auditing half a billion frames](auditing-at-scale.md), [can the audit fail?](can-the-audit-fail.md), and [what a verdict may say](what-a-verdict-may-say.md)
-- [Faults without root, and a stopwatch that can be trusted](the-test-bed.md)
-- [Why the kernel counted more than the gates](the-kernels-count.md)
-- [Faults longer than every time-out](longer-than-every-time-out.md)
-- [Whose stall was it?](whose-stall-was-it.md)
-- [What separate machines showed](real-machines.md)
-- [What the tests found on a crowded machine](tests-on-a-crowded-machine.md)
-- [Reading it fresh](reading-it-fresh.md), and [a second reading of the tests that changed](changed-tests.md)
-- [Observing before enforcing](observing.md)
+## The coordinators
+
+- 2027-01-04 [A commit in one fsync](commit-latency.md)
+- 2027-01-04 [Where a client's call spends its time](the-path-of-a-call.md)
+- 2027-01-04 [Registrations in a burst, at 10,000 hosts](a-crowd-of-calls.md)
+- 2027-01-04 [Failover in 0.3 s](failover.md)
+- 2027-01-04 [How clients find the leader, and never get a stale answer](finding-the-leader.md)
+- 2027-01-04 [Coordinators that return with an empty or old disk](forgetful-members.md)
+- 2027-01-04 [The connection between agents and coordinators](agents-link.md)
+- 2027-01-04 [Profiling the leader](the-leaders-bottleneck.md)
+- 2027-01-04 [Sharding the planner by coflow and by host](books-and-desks.md)
+- 2027-01-04 [Counting a coflow's last bytes through crashes](the-final-count.md)
+- 2027-01-05 [Provisional tickets, which let flows start before the commit](starting-before-the-commit.md)
+- 2027-01-05 [Sending the leader fewer messages](sending-less.md)
+- 2027-01-05 [Counting the leader's packets](counting-packets.md)
+- 2027-01-05 [Requests that arrive after their retry](late-requests.md)
+- 2027-01-05 [Recovering from restarts without an operator](coming-back.md)
+- 2027-01-05 [Moving to etcd's Raft library](the-raft-library.md)
+- 2027-01-05 [What a restarted agent learns before it serves](catching-up.md)
+- 2027-01-05 [Partitions and reboots that stopped everything in silence](cuts-and-reboots.md)
+- 2027-01-05 [What may complete or fail a coflow](evidence.md)
+- 2027-01-05 [Rebuilding the count of a dead agent](bases-and-tails.md)
+- 2027-01-05 [When a tunnel is over, and what it has carried](the-end-of-a-tunnel.md)
+
+## The data path
+
+- 2027-01-04 [Why clients, and not agents, keep unacknowledged bytes](who-holds-the-bytes.md)
+- 2027-01-04 [An agent's cost is in wake-ups, not in bytes](wake-ups.md)
+- 2027-01-04 [The latency tail on small, shared machines](slow-hosts.md)
+- 2027-01-04 [Congestion control for a host that is slower than its ports](the-brake.md)
+- 2027-01-04 [Coalescing small messages on a slow host](gathering-messages.md)
+- 2027-01-04 [Telling a faulty peer from a noisy one](who-is-at-fault.md)
+- 2027-01-04 [From 14 to 19 Gbps through a pair of agents](filling-a-fast-port.md)
+- 2027-01-04 [Shared memory between a client and its agent](lending-memory.md)
+- 2027-01-04 [A thousand streams from one process](a-thousand-streams.md)
+- 2027-01-04 [Carrying a TCP connection over flows](tunnels.md)
+- 2027-01-04 [How the plugin gets between Spark and the network](spark-plugin.md)
+- 2027-01-05 [Keeping Spark's connections open from stage to stage](warm-connections.md)
+- 2027-01-05 [Scheduling a program's own connection with BPF](in-place.md)
+- 2027-01-05 [Scheduling connections that no program claims](no-way-around.md)
+- 2027-01-05 [Keeping the same promises in place as for streams](promises-in-place.md)
+
+## Operations and security
+
+- 2027-01-04 [Tickets that an agent can check alone](trust.md)
+- 2027-01-04 [A dashboard that does not slow the leader](seeing-it.md)
+- 2027-01-04 [Testing what operators and attackers do](operating-it.md)
+- 2027-01-05 [Bounding what one caller can make a node hold](floods.md)
+- 2027-01-05 [Hosts that an autoscaler adds and removes](hosts-that-come-and-go.md)
+- 2027-01-05 [Accepting tokens from other issuers](jwts.md)
+- 2027-01-05 [Observe mode, for a gradual rollout](observing.md)
+- 2027-01-05 [One protocol number, and an upgrade that the operator finishes](upgrades.md)
+
+## Testing and measuring
+
+- 2027-01-04 [The first working build, as a baseline](baseline.md)
+- 2027-01-04 [Simulating every frame of 2,000 hosts](the-simulator.md)
+- 2027-01-04 [Auditing half a billion frames](auditing-at-scale.md)
+- 2027-01-04 [Showing that the audit can fail](can-the-audit-fail.md)
+- 2027-01-04 [Injecting faults without root](the-test-bed.md)
+- 2027-01-04 [Why the kernel counted more bytes than the gates](the-kernels-count.md)
+- 2027-01-04 [Probes that tell a stalled machine from a stalled scheduler](whose-stall-was-it.md)
+- 2027-01-04 [What runs on separate machines showed](real-machines.md)
+- 2027-01-05 [A thousand real hosts](a-thousand-real-hosts.md)
+- 2027-01-04 [Bugs that tests found only under load](tests-on-a-crowded-machine.md)
+- 2027-01-05 [A quick test suite, and the long audits on the new core](quick-tests.md)
+- 2027-01-04 [A review by someone new to the code](reading-it-fresh.md)
+- 2027-01-05 [Comparing with the strongest form of each baseline](honest-baselines.md)
+- 2027-01-05 [Adversarial workloads in the simulator](sieges-in-virtual-time.md)
+- 2027-01-05 [When a run is broken, void or good](what-a-verdict-may-say.md)
+- 2027-01-05 [Faults that outlast every time-out](longer-than-every-time-out.md)
+- 2027-01-05 [The last failing seeds, floods, and slow hosts](the-tail-of-the-torture.md)
+- 2027-01-05 [An independent check of the tests that were changed](changed-tests.md)
+- 2027-01-05 [An independent audit of streams, tunnels and connections in place](an-audit-of-all-three-transports.md)
+- 2027-01-05 [Generating the documents' figures and reference](generated-documents.md)
+
+## Records
+
+- 2027-01-04 [Every measurement that the documents once reported, commit by commit](measurements.md)
+- 2027-01-04 [The evidence for each promise, and the bugs that the checks found](guarantees-and-their-evidence.md)
+- 2027-01-04 [The black-box audits, in order](black-box-audits.md)

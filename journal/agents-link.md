@@ -1,5 +1,7 @@
 # The link between agents and coordinators
 
+2027-01-04, with additions on 2027-01-05
+
 ## Who leads
 
 An agent holds a connection to every member and is told, on each, whether that member leads and in which term. It
@@ -61,7 +63,7 @@ of varints behind a mask of the columns that are present. With 40 items (machine
 | decode a report | 8.3 µs, 1,046 bytes | 1.5 µs, 649 bytes |
 | encode a lease | 1.9 µs, 808 bytes | 1.4 µs, 553 bytes |
 
-`go test ./internal/wire -run none -bench ControlMessages` gives the right-hand column. Neither allocates.
+`go test ./internal/net/wire -run none -bench ControlMessages` gives the right-hand column. Neither allocates.
 
 ## When the network is the leader's limit
 

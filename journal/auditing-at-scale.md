@@ -1,5 +1,7 @@
 # Auditing half a billion frames
 
+2027-01-04
+
 ## The problem
 
 The promises are to be checked on three very different runs: a few real processes on one machine, a simulation of 2,000

@@ -1,8 +1,10 @@
 # The baseline
 
+2027-01-04, with additions on 2027-01-05
+
 Commit `c2366c4` is the first that does the main job from start to finish: three durable coordinators and an agent for each
 host as separate processes, jobs that go through the public client, every byte checked, and the promises audited.
-Later versions are measured against it, in [docs/performance.md](../docs/performance.md).
+Later versions are measured against it, in [docs/performance.md](measurements.md).
 
 Its first runs, emulated at scale 250, on 32 cores that others were using too. One run each, of `peak` with seed 1:
 

@@ -1,5 +1,7 @@
 # A planner that does less, on more threads
 
+2027-01-04, with additions on 2027-01-05
+
 [The first round](the-leaders-bottleneck.md) left a leader that took 4.7 cores at 2,000 hosts, with a staleness p99 of about
 55 ms, and that fell seconds behind at 10,000. Figures here are from `shufflefair bench control` (emulated), single runs on a
 quiet machine unless they say "shared". docs/performance.md has the repeated ones.
@@ -109,4 +111,4 @@ hold up half of the hosts. We did not build it. These are estimates, and it is t
 
 At 10,000 hosts one run of three had saved counts 1.1 s old, which is more than a failover may roll back. Halving the period of checkpoints for every cluster would have put twice the entries in front of
 registrations where there is no need. So only a leader that asks for a long gap saves two books at a time. That took the age's p99 from 618 ms to about 440, and made registrations slower in the burst
-([the runs](../docs/performance.md#the-coordinator)). It is slack and no guarantee. Refusing new coflows while counts are old would be one, and is not built.
+([the runs](measurements.md#the-coordinator)). It is slack and no guarantee. Refusing new coflows while counts are old would be one, and is not built.

@@ -1,5 +1,7 @@
 # Can the audit fail?
 
+2027-01-04, with additions on 2027-01-05
+
 ## The problem
 
 The first simulated runs kept all nine promises at once, under faults. That is either good news or an audit that looks at
@@ -44,7 +46,7 @@ overfills one host's ports, and leaves a few large coflows nothing but the slice
 | `peak` and `greedy`, random faults | 60 | 2 (worst 1.17 s) | 0 |
 | the new generator; other slices and round trips, long outages, or no fault at all | 60 | 13 (worst 35 s) | 3 (worst 31 s short) |
 
-The bugs are listed in [the guarantees](../docs/guarantees.md#bugs-found).
+The bugs are listed in [the guarantees](guarantees-and-their-evidence.md#bugs-found).
 
 ## Where the audit itself was too kind
 

@@ -55,3 +55,83 @@ The tests of bundles, backdating and the brake went with their mechanisms. No se
 
 One more test was wrong, and has had no second reader. `TestReportPlaysWhatWasObserved` wanted 2 MB simulated in 800 to 1,000 ms from its registration. The simulation rightly repeats how late the real job opened its flow,
 and on a loaded machine it gave 1,122 ms. The same limits now count from that opening.
+
+## A third reading
+
+Someone who had written none of those changes then tried each old limit again, and planted bugs where it could not be restored. The item on `service_rollback` had [its own reader](bases-and-tails.md).
+
+| test | verdict | planted bugs |
+| --- | --- | --- |
+| `TestReportPlaysWhatWasObserved` | **The test was right, and the product wrong.** The real job opens its flow within 4 ms. The 150 ms that the test had learnt to subtract was the time until the leader first heard of the flow: an agent reports a young coflow with its next heartbeat, every 200 ms, and `report` allowed for only 100 ms. It now allows for two heartbeats, and the test has its old limits. | A flow that opened 5 s late passed the loosened test. The old allowance now fails a new test in `whatif`. |
+| `TestAReaderThatReportsNoReads…` | **Too weak, and tightened:** each flow may get one probe. The 800 ms must stay, since the gauge shows 799.8. | Probing a flow whose bytes wait unread passed the package's quick tests, and is now caught. Also caught: no stall shown, resting readers counted as waiting, and either probe 150 to 200 ms later. |
+| Spark's counts | **Restored.** Unregistered bytes are added only in the one check that follows an outage. The six tests that use the check passed, each on one version of Spark, on real processes. | None planted. |
+| `TestMessagesTakeRoom…` | **The small coflow is back,** beside the large one, with a limit of 99.9%. It gets 99.8%. | Messages that take no room give 100.05%, and messages without a bound give 10%. Both are caught for both sizes. |
+| The audit's idle time-out | Sound: the promise sets no time. | Twice the time-out fails three of the audit's own cases. A planner that waits for ever fails `TestSilenceFailsACoflowOnlyOnceItIsAbandoned`, though not the simulator's long faults. |
+| `TestAFlowIsOwedNoMore…` | Sound. The promise has only a lower bound, which is unchanged. | Caught: ignoring the other port (8.9 MB for 4.5), turns of eight frames (4.57 MB), and a margin of 0.9. A deficit that ignores the other port passes, and fails `TestATenantIsNotBehindByMore…`. |
+| A very slow host | Sound. At 3 s its window is whole again, as is meant, so that limit cannot come back. | A window that shrinks only by half is caught. |
+| A long path | Sound: the fault is seen within 0.44 s, and the promise forgives 1 s. By reading, two slow round trips with no prompt one between them now do count, however far apart; the peer's flows keep their share all the same. | Caught: a wait of 200 ms, a wait of 500 ms, and a prompt round trip that does not reset the wait. |
+
+## A fourth reading
+
+A reader who had written none of the changes for 0.2.0 checked each test and rule of the audit that they touched. To find those that no author had listed,
+a script compared the numbers, comparisons and assertions on both sides of every commit's tests. Nothing had to be restored.
+
+### The cap of ready bytes in `tenant_share`
+
+The rule changed for torture seed 1986, so it got the most attention. The old audit capped what a flow accrued by its ready bytes only from the start of its backlog.
+A flow that had run ahead, and then kept pace with a slow producer, was owed bytes that it had delivered long before. No scheduler could pay those.
+
+**Verdict: looser than before, and exactly as strict as the promise.** `TestTheShortfallOfPacedFlowsMatchesAPlainSum` follows the promise's words step by step, for every window of 20 random
+pairs of flows. The audit agrees to within 0.02 s each time. The old rule fails 9 of the 20, and a rule that forgives a flow's whole lead fails 12.
+
+We also planted a gate that deals only 80% of the slice, and ran 20 seeds of `torture --scale 250` under both rules. Both catch the same one seed, as 4.5 s short under the new rule and 9.1 s under the old.
+So `torture` seldom notices a slice that is a little too small, under either rule.
+
+The change to undecided windows is sound too. An edge with a larger share adds one step of that share to the debt, and a whole second of it to what is forgiven.
+
+### What `service_rollback` excuses
+
+**Verdict: stricter than before, and looser than the promise in one documented case.** Each kill that the new rule excuses, the old one excused too.
+With both kinds of witness switched off, seed 8 of the first 20 fails by 8.2 s under the new rule, and passes under the old.
+
+The rule still excuses the unreported bytes of a killed receiver if a reader is gone and a sender could not tell either. It then excuses all of that coflow's flows to the host, not only that sender's.
+With the excuse removed, 2 of the first 77 seeds fail. Seed 38 is short by 32 bytes. We traced seed 35. A host rebooted while the leader heard nothing, and its senders' agents were restarted within the second,
+before they had noticed. That left 80 KB of a flow uncounted, which is the [known limit](../docs/guarantees.md#byte-counts-after-crashes) of a reader that dies with both agents.
+Those senders stopped in good order, so they could have saved what they knew of every receiver, and not only of lost ones. That is not built.
+
+| planted bug in the counting | `torture`, of 20 seeds | tests of `host` |
+| --- | --- | --- |
+| A sender's tail includes bytes that it must send again. | 18 fail | caught |
+| Senders relay nothing. | none fails | caught |
+| Receipts are ignored. | with the above, 1 fails | caught |
+| Saved counts are not restored, not handed on, not repeated to a new leader, or not written when they grow. | not run | each caught |
+
+### Steps of 50 ms on many machines
+
+**Verdict: stricter.** We passed the 41 planted breaches of `service_rollback`, `progress` and `tenant_share` through the condensed record. Steps of 1 s found 37, and steps of 50 ms find 39.
+One of the other two makes the run void. The last is a byte that was counted twice: a condensed record has no bytes sent, so a count is compared only with the bytes that were ready.
+That was so before, and the guide to auditing now says it.
+
+### The others
+
+| change | verdict |
+| --- | --- |
+| The tests of spent bytes went with their mechanism. | Sound. Their successors catch all seven bugs above. |
+| A tunnel's count must equal its payload, in two tests. | Stricter, and equal. |
+| The gap between reports at 1,000 hosts is 300 ms. | Sound. The test states a constant that was changed on purpose. |
+| The old limits of `TestReportPlaysWhatWasObserved` and three others are back. | Stricter. |
+| `doctor` compares ranges of protocols; a documented command may have both subcommands and flags; two examples fill a message's fields. | Equal or stricter, by reading. |
+| Resting readers in the black-box audit sleep instead of sharing a channel. | Equal. The period is the same, and fewer stalls of the machine excuse less. |
+| The black-box audit locks a node while it starts. | Stricter, since no connection escapes a cut. The case that had failed, `fan-out`, passed its one run on real processes, at 92% of the floor's limit. |
+| Spark's harness waits for its workers; 40 idle connections stand for 24. | Stricter, by reading. Each of the 40 still writes 4,000 bytes. |
+| `TestAStarvedConnectionsCountKeepsUp` and two tests of cuts in place got other loads and timings, since they had passed without their fixes. | Sound. Their earlier forms pass on the new code too, in network namespaces, so the changes hid no failure. |
+| Not listed: the load gives up a coflow whose connections never open, and sends a header with its payload. | Equal, by reading. The coflow then counts as unfinished, and a run whose finished coflows are short of bytes now fails. |
+| Tests were moved, renamed, or left to `make test-all`. | No number or assertion was lost. |
+
+The last outside audit has a harness of its own, whose author relaxed two checks after its first round. We only read those changes. A tunnel that died with its agent is rightly not backlogged.
+The check of ports is weaker than the promise: it counts an agent's bytes only as far as programs read them, and calls an excess of up to 3 points void. Its passes therefore do not show 105% exactly. The gates' own records do.
+
+## Reading the new behaviour
+
+The same reader looked for lost data and wrong answers in [the new counts](bases-and-tails.md), [the batches of the log](counting-packets.md), [the choice of protocols](upgrades.md) and the client's release of a backlog, and found none.
+One piece of advice was incomplete: after a finished upgrade, `restore` with the older release is refused until the data directory has been moved aside. The error and the guide now say so.

@@ -1,10 +1,10 @@
 # Coming back without a person
 
-*2027-01-05*
+2027-01-05
 
 Two cases needed an operator with `--trust-disk`: a graceful restart while one member of three is down, and a power cut that one machine of five does
 not survive. The rule for this work was that nothing which is safe may become unsafe. The first case now recovers. The second does not, and
-[cannot](../docs/recovery.md#why-the-other-rows-must-wait) under that rule. These are the ways that we weighed, on paper.
+[cannot](../docs/recovery.md#why-the-other-cases-must-wait) under that rule. These are the ways that we weighed, on paper.
 
 | | why not |
 | --- | --- |

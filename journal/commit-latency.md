@@ -1,5 +1,7 @@
 # A commit in one fsync
 
+2027-01-04, with additions on 2027-01-05
+
 *"The library" here is hashicorp/raft, which has since been [replaced](the-raft-library.md).*
 
 A small shuffle waits for the log twice, to register and to complete, and each millisecond adds 0.3 to the slowdown of
@@ -27,7 +29,7 @@ hashicorp/raft stores an entry on the leader, and only then sends it. Overlappin
 library counts the leader's copy as soon as its store returns, so a store that merely returned early would commit on one
 disk of three.
 
-We moved the waiting from the store to the transport. The store (`internal/replica/wal`) changes memory at once, and one
+We moved the waiting from the store to the transport. The store (`internal/consensus/wal`) changes memory at once, and one
 goroutine writes all that has changed as one checksummed frame. Then:
 
 - a follower holds its reply, and a voter its vote, until its own frame is synced;
@@ -42,7 +44,7 @@ goroutine writes all that has changed as one checksummed frame. Then:
 
 Three members in one process, loopback without TLS, real disk. The machine was shared and busy (load 24 to 27 on 32 cores).
 Median / p99 in ms, for each of three alternating runs. The last row is
-`go test -run - -bench Propose ./internal/replica`; the two libraries ran in a small program that did the same.
+`go test -run - -bench Propose ./internal/consensus/replica`; the two libraries ran in a small program that did the same.
 
 | store | 1 client, 100 B | 8 clients, 100 B | 1 client, 100 KB |
 | --- | --- | --- | --- |

@@ -3,7 +3,7 @@
 2027-01-05
 
 The leader used to read silence in two ways. After a minute a silent host had no tunnels, so its coflow completed. And after the same minute it had lost its flows, so its coflow failed.
-Both were guesses. Each of these was reproduced on real processes (emulated, three hosts at 10 Mbps), and is now a test in `test/outside/evidence_test.go`:
+Both were guesses. Each of these was reproduced on real processes (emulated, three hosts at 10 Mbps), and is now a test in `test/blackbox/evidence_test.go`:
 
 | | before | now |
 | --- | --- | --- |
@@ -65,7 +65,9 @@ The saved acknowledgements now include the writer, and the next agent answers fr
 
 ## Counts that stay short
 
-[The guarantees](../docs/guarantees.md#other-limits) show why no count can include all that a dead agent delivered. One case that could be mended remains, in which reported bytes hide unreported ones. [Saved counts](the-final-count.md#counts-that-no-leader-heard) bound it during an outage. We built none of these:
+*Since mended with [bases and tails](bases-and-tails.md).*
+
+[The guarantees](guarantees-and-their-evidence.md#other-limits) show why no count can include all that a dead agent delivered. One case that could be mended remains, in which reported bytes hide unreported ones. [Saved counts](the-final-count.md#counts-that-no-leader-heard) bound it during an outage. We built none of these:
 
 - **Counters in a mapped file, which the next agent reports.** A frame counts after the kernel has taken it, so a kill between the two leaves the same gap, only narrower.
 - **The senders' counts.** They are a lower bound of what was sent only while the senders do not restart as well, and they double a checkpoint.

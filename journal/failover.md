@@ -1,5 +1,7 @@
 # Failover in 0.3 s, with a timeout of 0.25 s
 
+2027-01-04, with additions on 2027-01-05
+
 *"The library" here is hashicorp/raft, which has since been [replaced](the-raft-library.md).*
 
 A new leader is due within 1 s, and a busy machine must not cause elections. The timeout sets both: a leader steps down, and
@@ -16,7 +18,7 @@ We kept a long timeout, 250 ms, and removed the waiting around it:
 - That made split votes likelier than we guessed: the first member's repeat crosses the second's first try, and each
   encourages the other. Between equal logs the earlier name now goes first, for a short while.
 
-`go test -run - -bench Failover -benchtime 30x ./internal/cli` times a registration through the real client, begun as the
+`go test -run - -bench Failover -benchtime 30x ./internal/ops/cli` times a registration through the real client, begun as the
 leader fails. Real processes, three members, a shared machine at a load of 25 to 35 on 32 cores; median / worst in ms:
 
 | the leader is | without the tie-break (20 faults each) | with it (30 each) |

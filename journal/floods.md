@@ -8,7 +8,7 @@ Every queue had a bound, but the bounds multiplied. A client could have 96 MB of
 ## What was measured
 
 Real processes on one crowded machine: one coordinator and two agents with ports of 25 Gbps, 25 s of each flood, one run each, by
-`go test ./internal/lab/drill -run FloodsAtOnce -long -v`. The figure is the peak resident size in MB of the node under attack, which is about 40 when idle.
+`go test ./test/e2e -run FloodsAtOnce -long -v`. The figure is the peak resident size in MB of the node under attack, which is about 40 when idle.
 
 | flood | node | before | after |
 | --- | --- | --- | --- |

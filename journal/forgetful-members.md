@@ -1,5 +1,7 @@
 # Members that return with an empty or old disk
 
+2027-01-04, with additions on 2027-01-05
+
 *"The library" here is hashicorp/raft, which has since been [replaced](the-raft-library.md).*
 
 Raft assumes that a member remembers what it promised. Let an entry be committed on A and B, wipe B, and cut off A: B and C
@@ -57,7 +59,7 @@ It found two faults that we had not foreseen, or had argued away:
 - **The library's leadership transfer can hang for good** if replication to the heir is stuck, and its flag then refuses every
   entry in all later terms (three members, seed 132). `transfer.go` does without it.
 
-Since then, 400 schedules at each size have passed (`go test -run RandomFaults ./internal/replica -seeds 400`). A seed fixes
+Since then, 400 schedules at each size have passed (`go test -run RandomFaults ./internal/consensus/replica -seeds 400`). A seed fixes
 the faults but not the library's timers, so a failure may not repeat.
 
 ## Starting again from less

@@ -1,5 +1,7 @@
 # What a slow host's queue is made of
 
+2027-01-04, with additions on 2027-01-05
+
 Two faults turned out to be one kind: something that a slow host must work through, and that nothing bounded. One was credit, and the other was packets.
 
 ## Credit that had expired
@@ -23,7 +25,7 @@ The bound is for each peer, and [ends at 150 ms](#a-long-path-looks-the-same). S
 
 ## Packets without payload
 
-[The sixth audit](../docs/black-box-audit.md#the-sixth-audit) had aimed thousands of coflows at a simulated host that carries 0.8 of its ports, and seen stalls of 8 to 21 s. We had blamed the small lumps in which a large slice is paid.
+[The sixth audit](black-box-audits.md#the-sixth-audit) had aimed thousands of coflows at a simulated host that carries 0.8 of its ports, and seen stalls of 8 to 21 s. We had blamed the small lumps in which a large slice is paid.
 The bound on credit alone took one of those from 11 s to 2.2, and left its share 56 s short. So we counted what the host's processor did: **6% payload, and 94% packets**. Its brake was at the bottom, but a brake holds only payload.
 Asks, credits and acknowledgements each left when they were ready, 3,000 packets a second, and the queue of 0.5 s made rescues overdue, which made more of them.
 
@@ -75,7 +77,7 @@ Both mends broke `progress`, and the seventh audit found it. It let a healthy pa
 | Openings and rescues never wait. We had thought of this, and dropped it because the floods did not reward it. | **1.42**, on a busier machine | 3 |
 | Beyond 150 ms, nothing gathers and no credit is withheld. | | The flood above broke again: a queue that once passes 150 ms stays there. |
 | Beyond 150 ms, no credit is withheld, and messages gather for 10 ms. | **1.01** once, at the moment when the path grew | |
-| And a flow whose credit is withheld still gets its first 32 bytes at once. Chosen. | [see the audit](../docs/black-box-audit.md#the-seventh-audit) | 4 |
+| And a flow whose credit is withheld still gets its first 32 bytes at once. Chosen. | [see the audit](black-box-audits.md#the-seventh-audit) | 4 |
 
 Until a long trip has been timed, a path that has just grown cannot be told from a sender that has stopped. In virtual time a new flow's first byte then took up to 0.73 s, and takes 0.45 again. For flows that open about half a second later it can still take 0.81.
 So we gave back part of the gain on the floods. A healthy host on a long path comes before one that is configured for more than it can carry.

@@ -1,6 +1,6 @@
 # Baselines at their best
 
-*2027-01-05*
+2027-01-05
 
 We had claimed a small p99 slowdown 4.7 times shorter than Aalo's. That was Aalo as its paper describes it, with queues that share a port by weight.
 Its released code, and its simulator, serve them in strict priority. In our simulator, on `peak` with 400 hosts, that gives 5.97 where the weights give 14.7

@@ -21,7 +21,7 @@ The price is that a seal of tunnels that names no hosts still waits for the dead
 
 ## What was measured
 
-`go test ./internal/lab/drill -run HostsAreReplaced -long -v`, once. Real sockets on one crowded machine: three coordinators as processes, and 200 agents with ports of 20 Mbps in the test's process.
+`go test ./test/e2e -run HostsAreReplaced -long -v`, once. Real sockets on one crowded machine: three coordinators as processes, and 200 agents with ports of 20 Mbps in the test's process.
 Hosts expire after 4 s and are removed 10 s later. All 200 are stopped without notice and replaced, 20 at a time, while 32 jobs run coflows of about 100 KB. A third of the successors reuse the address, a third
 the address and the name, and a third neither.
 

@@ -18,7 +18,7 @@ under 3 s. Our jobs never died, retried or used a tunnel, no agent lost its disk
 | 5 min | the registry's memory of an ended coflow; late retries |
 | 10 min | a still coflow; a queued one; an idle link |
 
-Tickets, their keys and certificates last for hours to years. Tests of `internal/trust` move the clock for those.
+Tickets, their keys and certificates last for hours to years. Tests of `internal/auth/trust` move the clock for those.
 
 Each seed now has one long fault, which lasts 5 to 20% longer than one of these, or for good. Brief faults and ordinary events go on meanwhile. Three choices aim it:
 
@@ -83,7 +83,7 @@ doing, whose agents waited out their catching up even when a leader answered. A 
 So is a retry, which showed the same sum in one more seed. A later wave that opens at a new receiver during such a fault could still do so.
 
 **An exit may still drain when its coflow completes,** in 4 seeds of 900. Its entrance's agent had restarted, and so vouched for nothing being open, while the exit was unheard. The tunnel was broken by then, and its
-program had seen the reset. To wait for every host after such a restart would let one dead bystander hold the coflow, so we left it, and [say so](../docs/guarantees.md#complete_after_ack).
+program had seen the reset. To wait for every host after such a restart would let one dead bystander hold the coflow, so we left it, and [say so](guarantees-and-their-evidence.md#complete_after_ack).
 
 **An agent with an old disk overran a lowered capacity when nobody could tell it,** in 1 seed of 700. It was cut from the members, two of its three peers had been cut off since before the change, and the third had just lost its own disk.
 It cannot tell that from a cluster in which nothing has changed, where it must make progress. The mix now leaves one witness, as it leaves a majority of the members their disks. That narrows the test, and the guarantees state the assumption.
@@ -105,6 +105,7 @@ They passed a few commits later, which showed only that the dice had moved. So w
 - **1986** is not mended, because we think the audit is wrong. The flow's producer was the limit, on a path of 10 ms: the flow delivered all that it had, with 25 KB in hand, and the audit owed it more than was ready in that window. Nobody else has checked that, so the audit is unchanged.
 
 With both mends, at `9637cab`, the same 2,000 seeds had two other breaches: a share up to 1.9 s short on seed 1465, and a stall of 1.07 s on seed 1714. So the mends were real, but the rate has hardly moved.
+[A later entry](the-tail-of-the-torture.md) has their causes, and settles 1986.
 
 ## Our own mistakes
 

@@ -35,7 +35,7 @@ One message in six then still took 85 ms. We suspected the account, which was ne
 ## Measured
 
 Emulated: three hosts as network namespaces, ports of 80 Mbps, on a crowded machine, one run each. A tenant with a registered coflow fills one host's ports. The other claims nothing, and its share of the slice is 5%.
-`go test ./internal/inplace -v -run GoingAround`:
+`go test ./internal/agent/inplace -v -run GoingAround`:
 
 | the second tenant, on 20 connections at a time | its part of the port, with the agents' messages | when nothing was caught |
 | --- | --- | --- |
@@ -51,7 +51,7 @@ Under the gates' previous design the same three rows were 8.0 to 10.5%. We have 
 
 The last row was 24% at first, with the port at 120%. The server's agent opened the window between two claims, and paid off what an aborted flow owed. It now keeps the window shut, and passes the debt on.
 
-Round trips to that same full host, in ms, as median and worst. `go test ./internal/inplace -v -run Latency -latency`:
+Round trips to that same full host, in ms, as median and worst. `go test ./internal/agent/inplace -v -run Latency -latency`:
 
 | | on a port that is not listed | on one that is |
 | --- | --- | --- |

@@ -1,5 +1,7 @@
 # Testing what operators and attackers do
 
+2027-01-04, with additions on 2027-01-05
+
 Documents go stale, and a defence that nobody attacks is a guess. So package `drill` does both to a cluster of real
 processes, under the race detector. All figures here are emulated: three or four hosts at 20 Mbps on a shared 32-core machine.
 
@@ -36,7 +38,7 @@ refused a short, malformed request. Only the demand for the matching log line ex
 ## Does steering reach running coflows?
 
 Two greedy flows meet at one port, both in the lowest queue, so the later one has only its share of the slice. Measured
-for 2 s, from 1 s after each command (`go test -v -run Steering ./internal/lab/drill`, one run):
+for 2 s, from 1 s after each command (`go test -v -run Steering ./test/e2e`, one run):
 
 | command | the later flow is owed | it got |
 | --- | --- | --- |

@@ -1,5 +1,7 @@
 # Paying by tenant, and rescuing by coflow
 
+2027-01-04, with additions on 2027-01-05
+
 With [the brake](the-brake.md), a slow host still broke `progress` and `tenant_share` once it could carry under 70% of its ports, although the promises need about a tenth.
 And 5,000 busy streams [could fall to 3 Gbps](a-thousand-streams.md#what-is-left). Both had one cause. The promises are made to tenants and coflows, and we kept them for each *flow*, at three messages about twice a second.
 
@@ -87,7 +89,7 @@ so whichever few flows were out of doubt were paid the whole slice, and p99 at 0
 
 ## What the audit and the review found
 
-By then 1,000 random runs were clean. [The black-box audit](../docs/black-box-audit.md#the-sixth-audit) wrote workloads against the design, and broke it within ten minutes. Our random runs draw faults, and very ordinary traffic.
+By then 1,000 random runs were clean. [The black-box audit](black-box-audits.md#the-sixth-audit) wrote workloads against the design, and broke it within ten minutes. Our random runs draw faults, and very ordinary traffic.
 Three of the breaches were as old as the slice, and five audits had missed them.
 
 | what the traffic did | how far short | old? | the mend |

@@ -1,5 +1,7 @@
 # Reading it fresh
 
+2027-01-04, with additions on 2027-01-05
+
 Someone who had written none of the code read it from [the architecture](../docs/architecture.md) down, and checked six tests
 that their authors had changed. The cores were read closely, the client's and the agent's ends of a stream once. Later a second
 newcomer read [the rest](#the-second-reading), and followed the documents.
@@ -28,7 +30,7 @@ at other tenants' expense:
 - Each checkpoint held the coflow's whole set of acknowledged flows. "Jobs number their flows densely" is true of a seal, but flows
   finish in any order, and half way through the set has a range for every fourth flow. A checkpoint now holds only the new ones.
 - Adding a flow to that set moved half of it, in the planner and again in each member's registry. New ones are now merged in one pass.
-  `go test -run - -bench Million ./internal/plan` went from 232 s to 1.7 s, one run each on a machine with twice as much work as cores.
+  `go test -run - -bench Million ./internal/sched/plan` went from 232 s to 1.7 s, one run each on a machine with twice as much work as cores.
 
 The simulator's report on `peak` with 20 hosts is the same to the byte before and after.
 

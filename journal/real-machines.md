@@ -1,7 +1,9 @@
 # What separate machines showed
 
+2027-01-04, with additions on 2027-01-05
+
 One machine cannot lose power on some of its disks, drop packets one way, or disagree with itself about the time. So we
-rented small virtual machines. [The figures](../docs/performance.md#on-real-machines) are in the performance page; this is
+rented small virtual machines. [The figures](measurements.md#on-real-machines) are in the performance page; this is
 how we read them.
 
 ## The tail belongs to the hosts' one core

@@ -1,5 +1,7 @@
 # Seeing the cluster without slowing it
 
+2027-01-04, with additions on 2027-01-05
+
 Everything worth showing lies in the planner, and the planner's lock is the leader's scarcest thing: a report that completes a
 small shuffle waits for whoever holds it. The figures here are from a shared 32-core machine at a load of 45 to 95.
 
@@ -15,7 +17,7 @@ over 60 s cannot be had at all, because agents' counters are cumulative and nobo
 | let Prometheus do it, from agents' series by tenant | 160,000 series; and the dashboard must work with nothing else installed |
 
 So the leader copies its hosts once a second, 64 to each hold of the lock, and does the arithmetic outside it. With 2,000
-hosts and all 40 tenants active on each, `go test -run - -bench . ./internal/survey` gives 1.3 ms under the lock, or about
+hosts and all 40 tenants active on each, `go test -run - -bench . ./internal/coordinator/survey` gives 1.3 ms under the lock, or about
 40 µs a hold, and 3.4 ms outside. That is 0.13% of the planner's time. We did not measure the effect on slowdown from end to
 end, since it would be far below the spread between runs. Coflows are listed only while somebody asks, and at most once a second.
 
@@ -30,7 +32,7 @@ days of them, so it is only a starting point.
 
 `explain` looks at a coflow's hosts twice, half a second apart, and ranks its rivals with the comparator that the gates use.
 To find out whether it tells the truth, we made coflows slow for six known reasons on a real cluster, and asked 30 times each:
-`go test -run - -bench . -benchtime 30x ./internal/explain`. A full port, a slow writer, a slow reader, a slow writer beside
+`go test -run - -bench . -benchtime 30x ./internal/coordinator/explain`. A full port, a slow writer, a slow reader, a slow writer beside
 a giant and lost leases came out right 30 times in 30. A tenant that floods a port was never blamed on its allowance for long.
 
 Our first guess was that reports said too little: only *that* a coflow is throttled. They now say how far down, in the same

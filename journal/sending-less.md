@@ -5,7 +5,7 @@
 ## The problem
 
 On 1,000 real hosts a registration took 69 ms, very likely behind 39,000 reports and leases a second (an earlier experiment). We had aimed at plans that were
-30 ms stale, so nearly every change cost a report, and every report a lease. [The results](../docs/performance.md#the-coordinator) are with the other figures.
+30 ms stale, so nearly every change cost a report, and every report a lease. [The results](measurements.md#the-coordinator) are with the other figures.
 
 ## What the chatter bought
 

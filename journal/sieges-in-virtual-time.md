@@ -1,6 +1,6 @@
 # Sieges in virtual time
 
-*2027-01-05*
+2027-01-05
 
 ## The problem
 

@@ -1,5 +1,7 @@
 # The tail on small, shared machines
 
+2027-01-04, with additions on 2027-01-05
+
 On 200 machines of one core, small shuffles had a p99 slowdown of 19 to 26, where the simulator said 4.4. We had put that down to the
 hosts' one core, without knowing which cost mattered. This is how we found out, and what of it was ours.
 
@@ -72,7 +74,7 @@ Even at well under half the throughput the tail stayed. A virtual machine that i
 
 ## At 200 and 400, on a bad afternoon
 
-The longer frames did not carry over to the tail on 200 machines ([the figures](../docs/performance.md#on-real-machines)). Those machines were far slower than the day's first: the small coflows alone had a p99 of 20,
+The longer frames did not carry over to the tail on 200 machines ([the figures](measurements.md#on-real-machines)). Those machines were far slower than the day's first: the small coflows alone had a p99 of 20,
 and the old build, run on them for comparison, was no better than the new. Mean CCT did fall, from 2,102 ms in that one run to between 1,179 and 1,381.
 
 Two guesses were wrong. We suspected the new probe of paths, which only our policy runs, but the host that we looked at had sent 7,000 datagrams among four million segments. And when promises

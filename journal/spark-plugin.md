@@ -1,5 +1,7 @@
 # Getting between Spark and the network
 
+2027-01-04
+
 The aim: each stage's fetches travel as one coflow, with no change to the job, on two major versions of Spark.
 
 ## Where to cut in

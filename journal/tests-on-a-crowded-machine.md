@@ -1,5 +1,7 @@
 # What the tests found on a crowded machine
 
+2027-01-04, with additions on 2027-01-05
+
 A test that failed about once in twenty runs under load turned out to show a real defect. So we ran every package that uses
 sockets, processes or clocks over and over, with the race detector, 12 to about 30 at a time on 16 cores of a shared machine.
 At 12 the cores were about 70% busy. At the most the load average passed 150. Four of the seven causes were in the system.
@@ -28,7 +30,7 @@ At 12 the cores were about 70% busy. At the most the load average passed 150. Fo
 ## What remains
 
 At a load average of 120 and more, the rolling restart and the demo can break `progress`, and the tests of the doctor and the dashboard
-can fail to see a busy port. Those hosts are [too slow](../docs/guarantees.md#hosts-that-are-too-slow). We guessed that the brake made
+can fail to see a busy port. Those hosts are [too slow](guarantees-and-their-evidence.md#hosts-that-are-too-slow). We guessed that the brake made
 it worse, since it slows a host whose trouble is other programs. It did not: without it 2 of 15 rolling restarts failed, and beside them
 none of 15 with it.
 

@@ -1,5 +1,7 @@
 # A host that is slower than its ports
 
+2027-01-04, with additions on 2027-01-05
+
 On 400 small machines, `progress` and `tenant_share` broke around hosts that were short of their one core, and on 200 our tail was longer than Aalo's
 ([the runs](slow-hosts.md#at-200-and-400-on-a-bad-afternoon)). Gates granted at the configured rate whatever the host could carry, and the surplus queued where no priority reaches.
 
@@ -61,7 +63,7 @@ With 65% taken, one run each gave a p99 of 10.1 with the first brake and 17.4 wi
 ## Our probe sank the host that it watched
 
 That host got 97,000 datagrams. Everyone who found it slow pinged it 40 times a second, which on 400 machines is more than it has to give. So the earlier breaches there were probably partly the test's own.
-Our first repair pinged less and, as the review showed, excused more. [The one that stands](../docs/black-box-audit.md#the-fourth-audit) excuses no more than the old.
+Our first repair pinged less and, as the review showed, excused more. [The one that stands](black-box-audits.md#the-fourth-audit) excuses no more than the old.
 
 ## Slow, or only queued?
 

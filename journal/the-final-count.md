@@ -1,6 +1,8 @@
 # The last bytes of a coflow
 
-A complete coflow should show all the bytes that it delivered. [The black-box audit](../docs/black-box-audit.md#findings)
+2027-01-04, with additions on 2027-01-05
+
+A complete coflow should show all the bytes that it delivered. [The black-box audit](black-box-audits.md#findings)
 found one that showed 0 of 39,417. Its count was the sum of what receiving agents had reported, whereas it could complete on
 the word of senders, so that a dead receiver would not hold it up for ever. A first repair made a sender's word wait half a
 second. That left every receiver that was restarted, or paused or cut off for longer, and the audit had to exempt them.
@@ -39,14 +41,14 @@ confirmations would not have been enough, either: a reader and a writer that bot
 - **Saving offsets in the agent** puts a disk on the path of every frame.
 
 So the client carries the proof. Each delivery comes with 64 bits of an HMAC of the flow and the offset, and a reader shows the last one to a new agent. At first the secret was drawn once and kept in the agent's
-state. The [black-box audit](../docs/black-box-audit.md#the-fourth-audit) wipes agents' disks, and all three of its runs then had complete coflows that showed too few bytes, one of them none.
+state. The [black-box audit](black-box-audits.md#the-fourth-audit) wipes agents' disks, and all three of its runs then had complete coflows that showed too few bytes, one of them none.
 Now the secret follows from the host's key, which an agent cannot run without, and the state keeps only the last four, for renewals. A flow whose receipt is wrong still goes on, since its host may only have lost those, but it gets no more receipts and is acknowledged with a size of 0. The agents' own counts then stand.
 `TestAFinalCountIsWhatWasDelivered` tells both lies, and kills an honest receiver three times. It fails if every receipt is believed, and if none is.
 
 ## Counting a byte once
 
 The leader adds up the counts of an agent's incarnations. An agent counted a frame as it arrived, and its successor goes on from what the client holds, so whatever died with the agent was counted twice.
-[The fifth audit](../docs/black-box-audit.md#the-fifth-audit) saw a few frames of that. We had the agent flush its clients before each report, and believed that little was left. But a flush only starts a write. With a client
+[The fifth audit](black-box-audits.md#the-fifth-audit) saw a few frames of that. We had the agent flush its clients before each report, and believed that little was left. But a flush only starts a write. With a client
 that has stopped reading its socket, an agent holds megabytes: counting on arrival, the test for this case gets 15.8 MB for 9.6.
 
 - **Hold the report until the write is done.** One stopped client would cost its host the lease.
@@ -111,7 +113,7 @@ The audit's test now has an aborted flow, an exited client and a tunnel. Without
 We had expected the tunnel's 200,000 bytes and found 200,008, for each connection begins with 8 of its own. The simulator's audit now excuses a host only if such bytes arose within a second of a fault. `torture`'s first 150 seeds pass,
 but they also pass without the addition, so they are evidence only against counting too much. `peak` on 100 simulated hosts is unchanged (3.08, 703 ms), and a report from one of 10,000 hosts costs 16 to 20 µs, against 16, 19 and a disturbed 53 before.
 
-[What is left](../docs/guarantees.md#known-limits) is mostly what fails or exits around the very time of the agent's death. One thing got worse: a client that is written to keep its receipts can have the same bytes spent by each agent in turn.
+[What is left](guarantees-and-their-evidence.md#known-limits) is mostly what fails or exits around the very time of the agent's death. One thing got worse: a client that is written to keep its receipts can have the same bytes spent by each agent in turn.
 Refusing that would take state that outlives an agent. It needs a restart for each repeat, and demotes only the liar's own coflow.
 
 ## Counts that no leader heard

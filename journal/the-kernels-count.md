@@ -1,5 +1,7 @@
 # Why the kernel counted more than the gates
 
+2027-01-04
+
 `bench run --links 2` puts each host on a link twice as fast as its agent is told, so the kernel's counters check `port_capacity` from outside.
 With [longer frames](slow-hosts.md#fewer-packets-for-large-coflows) they read 1.053 to 1.063 of a port in 100 ms, where they had read 1.047 at most. The gates' records said 1.049.
 We guessed that the difference was the agents' own messages. That was half of it.

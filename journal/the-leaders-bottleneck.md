@@ -1,5 +1,7 @@
 # Following the leader's bottleneck
 
+2027-01-04, with additions on 2027-01-05
+
 All figures are from `shufflefair bench control` (emulated: three real coordinators, synthetic agents) with 2,000 agents
 and 3,000 coflows unless said otherwise. They are single runs on a machine that was shared and often full, so they show
 direction only. [A second round](books-and-desks.md) replaced the planner of items 2, 5 and 6, and the folding of item 8.
@@ -27,7 +29,7 @@ and changes of order kept owing leases to hosts whose reports were still in the 
 as long a rest.
 
 **2. The planner waits for memory.** A heartbeat names about 40 coflows, and each cost a map look-up and three pointers
-to follow, and three more for the lease. `BenchmarkHeartbeat` in `internal/plan` times a report with its lease and its
+to follow, and three more for the lease. `BenchmarkHeartbeat` in `internal/sched/plan` times a report with its lease and its
 part of the checkpoints:
 
 | | 2,000 hosts | 10,000 hosts |

@@ -1,5 +1,7 @@
 # The path of a call: where a millisecond goes
 
+2027-01-04, with additions on 2027-01-05
+
 A 10 MB shuffle needs 3.2 ms on the wire, and pays twice more: for its registration, and for the last acknowledgement to
 become a durable ending and an answer. The seal overlaps the transfer.
 
@@ -48,7 +50,7 @@ and on this machine each hand-off wakes a sleeping thread.
 | --- | --- | --- |
 | HTTP/2 | 494, 579, 514 | 96 / 183, 12 / 37, 272 / 550, 45 / 193, 132 / 375 |
 | HTTP/1.1, a pool of connections | 494, 470 | 983 / 3,151 |
-| one frame each way (`internal/shuttle`) | 367 (at the same time as the 514), 411, 348, 382 | 2.2 / 12, 3.3 / 91, 2.0 / 9.2, 4.5 / 91, 6.9 / 44, 1.9 / 24 |
+| one frame each way (`internal/net/rpc`) | 367 (at the same time as the 514), 411, 348, 382 | 2.2 / 12, 3.3 / 91, 2.0 / 9.2, 4.5 / 91, 6.9 / 44, 1.9 / 24 |
 
 The last three bursts of the first and third rows alternated, at a load average near 60.
 

@@ -1,6 +1,6 @@
 # Changing the Raft library
 
-*2027-01-05*
+2027-01-05
 
 To get a fast commit, a fast failover and a guard out of hashicorp/raft, we forged a vote, planted a false entry, lowered a timeout by a nanosecond, and
 replaced its leadership transfer and its read check. Any upgrade could have broken one of these, and its timers and goroutines kept it out of the simulator.
@@ -28,7 +28,7 @@ answered the leader, which counted it as silent and stepped down. For the same r
 
 ## Numbers
 
-Real, three members on one quiet 32-core machine, three alternating runs. Failover is `go test -run - -bench Failover -benchtime 10x ./internal/cli`: the
+Real, three members on one quiet 32-core machine, three alternating runs. Failover is `go test -run - -bench Failover -benchtime 10x ./internal/ops/cli`: the
 range of the three medians, and the worst of 30, in ms.
 
 | the leader is | hashicorp | etcd |
@@ -40,7 +40,7 @@ range of the three medians, and the worst of 30, in ms.
 | deaf | 319–336, 364 | 257–259, 261 |
 | back in the cluster after a kill | 50–55, 69 | 35–41, 49 |
 
-Commits are `go test -run - -bench . ./internal/replica`, in one process without TLS: the ranges of the median and of the p99, in ms.
+Commits are `go test -run - -bench . ./internal/consensus/replica`, in one process without TLS: the ranges of the median and of the p99, in ms.
 
 | | hashicorp | etcd |
 | --- | --- | --- |

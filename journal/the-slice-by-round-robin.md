@@ -1,6 +1,8 @@
 # The slice by deficit round robin, and what slow hosts taught it
 
-*2027-01-05.* All figures are simulated unless they say otherwise. This replaces [the debt](the-slice-as-a-debt.md), [its patches](paying-by-tenant.md), [the brake](the-brake.md), [bundles](gathering-messages.md) and
+2027-01-05
+
+All figures are simulated unless they say otherwise. This replaces [the debt](the-slice-as-a-debt.md), [its patches](paying-by-tenant.md), [the brake](the-brake.md), [bundles](gathering-messages.md) and
 [the signal](who-is-at-fault.md#a-pause-announces-itself).
 
 ## The problem

@@ -1,5 +1,7 @@
 # Faults without root, and a stopwatch that can be trusted
 
+2027-01-04
+
 ## Cutting a network that is only loopback
 
 Partitions must be testable by an ordinary user, and the runs that measure speed must not pay for that. We weighed three ways.

@@ -1,5 +1,7 @@
 # Tickets that carry their keys
 
+2027-01-04, with additions on 2027-01-05
+
 An agent must check a flow's ticket alone, even while there is no leader, and the keys that sign tickets must rotate with
 no downtime. Those two wishes pull against each other: the usual answer to the second is to distribute keys, and a
 distributed key is one more thing that an agent may lack just when the coordinators are gone.
@@ -22,7 +24,7 @@ replicate, back up or wait for, and rotation runs every hour in every cluster, s
 used once a year.
 
 It costs a longer ticket (about 290 characters, against about 145) and a second signature to check. On a shared 32-core
-machine, one run of `go test -bench Ticket ./internal/trust`: signing takes 24 µs, an agent's first look at a ticket
+machine, one run of `go test -bench Ticket ./internal/auth/trust`: signing takes 24 µs, an agent's first look at a ticket
 136 µs, and each later look 0.12 µs, from a cache. A 10 MB shuffle's ideal time is 3,200 µs, and its two ends check in
 parallel, so that is up to 0.04 of slowdown. Remembering endorsed keys too would save part of it; we have not done so.
 

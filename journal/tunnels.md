@@ -1,5 +1,7 @@
 # Tunnels: a TCP connection on top of flows that outlive it
 
+2027-01-04, with additions on 2027-01-05
+
 A tunnel looks like the easy part: two flows, one each way, and two copy loops. The work was in three places where a flow
 and a socket disagree about what an ending is.
 
@@ -58,7 +60,7 @@ and what is thinking. Once the plugin owned its connections the need went away, 
 ## Measured
 
 Real processes, 2 hosts on loopback, a shared machine. `iperf3` with two streams through ports of 80 Mbps: 79.5 to 79.6 Mbps
-out and 79.6 to 79.8 back, in four runs (`go test -v -run Iperf3 ./internal/tunnel`).
+out and 79.6 to 79.8 back, in four runs (`go test -v -run Iperf3 ./internal/agent/tunnel`).
 
 At first 8 of 109 fresh clusters lost their first connection to "the agent does not answer". We suspected the offer's
 callback, and then a lost wake-up. It was neither: the handshake between agents could swallow the first byte of a link's

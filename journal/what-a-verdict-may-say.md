@@ -1,6 +1,6 @@
 # What a verdict may say
 
-*2027-01-05*
+2027-01-05
 
 ## The problem
 

@@ -1,8 +1,10 @@
 # Who is at fault?
 
+2027-01-04, with additions on 2027-01-05
+
 `tenant_share` leaves the flows of a faulty host, or of a path over 10 ms, out of their neighbours' crowd. A check knows which faults it injected. A gate has to guess, and either mistake
 breaks the promise: doubt too little and the healthy are short, doubt too much and the doubted are. [Paying both readings](the-brake.md#slow-or-only-queued) had mended the plain cases.
-[The fifth audit](../docs/black-box-audit.md#the-fifth-audit) and our own reading left four, which we first wrote as tests in virtual time and then as strains of the black-box audit.
+[The fifth audit](black-box-audits.md#the-fifth-audit) and our own reading left four, which we first wrote as tests in virtual time and then as strains of the black-box audit.
 
 Real processes on one shared machine, six hosts of 100 Mbps, 40 s with leases and 40 s at the floor. Seconds of a share short, of 1 allowed; one run each:
 
@@ -21,7 +23,7 @@ The last two rows differ only in what the check is told, and the faulty host is 
 A is due 0.2 of the port. If it is faulty, B is due 0.4. The floor allows 0.5. No scheduler can pay both, so there one has to choose.
 
 We grade the doubt. A **guest** is probably faulty, and is paid last everywhere. A **suspect** is probably healthy. Both readings of it are paid where the port has room for two slices, and elsewhere it counts as healthy,
-since noise is far commoner than a fault that looks like it. [The guarantees](../docs/guarantees.md#what-a-gate-takes-for-a-fault) list the lines.
+since noise is far commoner than a fault that looks like it. [The guarantees](guarantees-and-their-evidence.md#what-a-gate-takes-for-a-fault) list the lines.
 
 We thought through three other ways for that corner, and built none:
 

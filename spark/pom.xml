@@ -5,7 +5,7 @@
 
   <groupId>io.shufflefair</groupId>
   <artifactId>shufflefair-spark</artifactId>
-  <version>0.1.0</version>
+  <version>0.2.0</version>
   <description>Carries Apache Spark's shuffle fetches through shufflefair's tunnels.</description>
 
   <properties>
@@ -60,6 +60,13 @@
       <plugin>
         <artifactId>maven-jar-plugin</artifactId>
         <version>3.4.2</version>
+        <configuration>
+          <archive>
+            <manifest>
+              <addDefaultImplementationEntries>true</addDefaultImplementationEntries>
+            </manifest>
+          </archive>
+        </configuration>
       </plugin>
     </plugins>
   </build>

@@ -4,7 +4,7 @@ package main
 import (
 	"os"
 
-	"github.com/shufflefair/shufflefair/internal/cli"
+	"github.com/shufflefair/shufflefair/internal/ops/cli"
 )
 
 func main() { os.Exit(cli.Main()) }

@@ -11,9 +11,9 @@ import (
 	"path/filepath"
 	"time"
 
-	"github.com/shufflefair/shufflefair/internal/clock"
-	"github.com/shufflefair/shufflefair/internal/durable"
-	"github.com/shufflefair/shufflefair/internal/host"
+	"github.com/shufflefair/shufflefair/internal/sched/host"
+	"github.com/shufflefair/shufflefair/internal/sys/clock"
+	"github.com/shufflefair/shufflefair/internal/sys/durable"
 )
 
 // A leader saves acknowledgements within half a second of hearing them. An agent therefore writes them, and its
@@ -21,12 +21,12 @@ import (
 const (
 	acksName = "acks"
 	// acksPurpose keys the file's checksum, so that it counts only on this host and in this format.
-	acksPurpose = "shufflefair acknowledgements 2"
+	acksPurpose = "shufflefair acknowledgements 3"
 	acksPeriod  = 250 * time.Millisecond
 	// unansweredAfter is more than two heartbeats, and than most failovers.
 	unansweredAfter = 500 * time.Millisecond
-	// handedOverAfter is how long a leader must have answered before the file is removed.
-	handedOverAfter = 30 * time.Second
+	// removeAcksAfter is how long a leader must have answered before the file is removed.
+	removeAcksAfter = 30 * time.Second
 )
 
 func (a *Agent) acksPath() string { return filepath.Join(a.node.Paths.Data, acksName) }
@@ -42,7 +42,8 @@ func (a *Agent) readAcks() (saved []host.SavedAcks, err error) {
 	if err != nil {
 		return nil, err
 	}
-	sum, text := file[:min(sha256.Size, len(file))], file[min(sha256.Size, len(file)):]
+	sum := file[:min(sha256.Size, len(file))]
+	text := file[min(sha256.Size, len(file)):]
 	if !hmac.Equal(sum, a.signAcks(text)) {
 		return nil, errors.New("it is damaged, or was written under another key")
 	}
@@ -50,11 +51,11 @@ func (a *Agent) readAcks() (saved []host.SavedAcks, err error) {
 	return saved, err
 }
 
-// recallAcks gives the core what the last agent has saved.
-func (a *Agent) recallAcks() {
+// restoreAcks gives the core what the last agent has saved.
+func (a *Agent) restoreAcks() {
 	saved, err := a.readAcks()
 	if err == nil {
-		a.core.RecallAcks(clock.Now(), saved)
+		a.core.RestoreAcks(clock.Now(), saved)
 	} else if !errors.Is(err, fs.ErrNotExist) {
 		a.log.Warn("ignoring the saved acknowledgements; a coflow that lacks them fails as abandoned", "file", a.acksPath(), "error", err)
 	}
@@ -72,11 +73,11 @@ func (a *Agent) writeAcks(saved []host.SavedAcks) error {
 	return durable.WriteFile(a.acksPath(), append(a.signAcks(text.Bytes()), text.Bytes()...), 0o600)
 }
 
-// keepAcks runs until the agent stops, off the data path.
-func (a *Agent) keepAcks() {
+// persistAcks runs until the agent stops, off the data path.
+func (a *Agent) persistAcks() {
 	var written uint64
 	var failure error
-	removeAt := clock.Now() + handedOverAfter
+	removeAt := clock.Now() + removeAcksAfter
 	for rest := acksPeriod; a.pause(rest); {
 		rest = acksPeriod
 		now := clock.Now()
@@ -84,12 +85,13 @@ func (a *Agent) keepAcks() {
 		unanswered := now-a.leasedAt > unansweredAfter
 		a.mu.Unlock()
 		if unanswered {
-			removeAt = now + handedOverAfter
+			removeAt = now + removeAcksAfter
 			written, failure = a.saveAcks(written, failure)
 			rest += 4 * (clock.Now() - now) // Millions of them must not keep the disk busy.
 		} else if removeAt != 0 && now >= removeAt {
 			_ = a.writeAcks(nil) // That cannot fail.
-			removeAt, written = 0, 0
+			removeAt = 0
+			written = 0
 		}
 	}
 }

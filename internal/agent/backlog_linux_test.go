@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/shufflefair/shufflefair/internal/sock"
+	"github.com/shufflefair/shufflefair/internal/net/sock"
 )
 
 // A hangsUp sends what is first written to it, and then closes its side.
@@ -26,11 +26,11 @@ func TestAHandshakeThatItsCallerHasGivenUpIsNotAnswered(t *testing.T) {
 	defer backlog.Close()
 	caller := must(net.Dial("tcp", backlog.Addr().String())).(*net.TCPConn)
 	defer caller.Close()
-	_ = tls.Client(hangsUp{caller}, b.nodes[1].Trust.AgentTLS(0)).Handshake()
+	_ = tls.Client(hangsUp{caller}, b.nodes[1].Trust.AgentTLS(0, "h0")).Handshake()
 	accepted := must(backlog.Accept())
 	b.eventually("the kernel knows that the caller has hung up", func() bool { return sock.HungUp(accepted) })
 
-	b.agents[0].answer(accepted)
+	b.agents[0].acceptPeer(accepted)
 	_ = caller.SetReadDeadline(time.Now().Add(time.Minute))
 	if answer, _ := io.ReadAll(caller); len(answer) > 0 {
 		t.Errorf("the agent worked out an answer of %d bytes", len(answer))

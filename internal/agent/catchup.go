@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
-	"github.com/shufflefair/shufflefair/internal/host"
-	"github.com/shufflefair/shufflefair/internal/wire"
+	"github.com/shufflefair/shufflefair/internal/net/wire"
+	"github.com/shufflefair/shufflefair/internal/sched/host"
 )
 
 // An agent cannot tell whether its disk is current, and with an old capacity it would overrun its ports. So it serves no
@@ -17,11 +17,12 @@ import (
 // later handshake compares versions again.
 
 const (
-	// witnesses is how many peers a starting agent asks.
-	witnesses = 16
-	// catchUpPatience bounds the wait for those that do not answer. It is within the second that a restart may cost.
-	catchUpPatience = 700 * time.Millisecond
-	// quietStart is the window of the promise of capacity. The last agent may have filled it, and its gates died with it.
+	// catchUpPeers is how many peers a starting agent asks.
+	catchUpPeers = 16
+	// catchUpTimeout bounds the wait for those that do not answer. It is within the second that a restart may cost.
+	catchUpTimeout = 700 * time.Millisecond
+	// quietStart is the window of the promise port_capacity. The previous agent may have filled that window, and its gates'
+	// counts died with it, so a new agent lets one window pass.
 	quietStart = 100 * time.Millisecond
 )
 
@@ -33,19 +34,19 @@ func (a *Agent) catchUp() {
 	quietUntil := time.Now().Add(quietStart)
 	defer func() { a.pause(time.Until(quietUntil)) }()
 	a.mu.Lock()
-	peers := a.directory.neighbours(a.Host(), witnesses)
+	peers := a.directory.neighbours(a.Host(), catchUpPeers)
 	a.mu.Unlock()
 	var asking sync.WaitGroup
 	for _, peer := range peers {
-		asking.Go(func() { a.visit(peer) })
+		asking.Go(func() { a.exchangeDirectories(peer) })
 	}
 	asked := make(chan struct{})
 	a.running.Go(func() {
 		asking.Wait()
 		close(asked)
 	})
-	timeout := time.After(catchUpPatience)
-	for _, answered := range []<-chan struct{}{asked, a.uplink.CaughtUp()} {
+	timeout := time.After(catchUpTimeout)
+	for _, answered := range []<-chan struct{}{asked, a.control.CaughtUp()} {
 		select {
 		case <-answered:
 		case <-a.leased:
@@ -66,7 +67,7 @@ func (a *Agent) learnSetup(now coflow.Time) {
 	a.core.Learn(now, host.Setup{Version: d.Version, Settings: d.Settings.On(self.Mode), Capacity: capacity})
 }
 
-// takePeersDirectory adopts a directory that a peer has passed on, unless a leader has spoken meanwhile.
+// takePeersDirectory adopts a directory that a peer has passed on, unless a lease has come meanwhile.
 func (a *Agent) takePeersDirectory(peer coflow.Host, encoded []byte) {
 	var d wire.Directory
 	err := d.Decode(encoded)
@@ -74,13 +75,13 @@ func (a *Agent) takePeersDirectory(peer coflow.Host, encoded []byte) {
 		err = errForgedDirectory
 	}
 	if err != nil {
-		a.door.Refuse("ignored a peer's directory", fmt.Sprint("host ", peer), err)
+		a.peerLimiter.Refuse("ignored a peer's directory", fmt.Sprint("host ", peer), err)
 		return
 	}
 	a.mu.Lock()
 	leased := a.core.Leased()
 	a.mu.Unlock()
 	if !leased {
-		a.uplink.Offer(d)
+		a.control.Offer(d)
 	}
 }

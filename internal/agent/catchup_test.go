@@ -5,10 +5,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/shufflefair/shufflefair/internal/auth/trust"
+	"github.com/shufflefair/shufflefair/internal/auth/trust/trusttest"
 	"github.com/shufflefair/shufflefair/internal/coflow"
-	"github.com/shufflefair/shufflefair/internal/trust"
-	"github.com/shufflefair/shufflefair/internal/trust/trusttest"
-	"github.com/shufflefair/shufflefair/internal/wire"
+	"github.com/shufflefair/shufflefair/internal/net/wire"
 )
 
 // revise tells one agent of a revision in which h0 has that capacity.
@@ -18,7 +18,7 @@ func (b *testbed) revise(host int, signer *trust.Node, revision uint64, capacity
 	d.Settings = coflow.DefaultSettings()
 	d.Hosts[0].Capacity = capacity
 	d.Signature = must(signer.SignDirectory(d.Signed()))
-	b.agents[host].uplink.Offer(d)
+	b.agents[host].control.Offer(d)
 }
 
 func TestAnAgentTakesTheNewestDirectoryThatACoordinatorHasSigned(t *testing.T) {
@@ -33,7 +33,7 @@ func TestAnAgentTakesTheNewestDirectoryThatACoordinatorHasSigned(t *testing.T) {
 	newest := func() bool { return b.agents[0].Stats().Core.Capacity == 300*coflow.Mbps }
 	b.eventually("the newest genuine capacity was in force", newest)
 	for host := range coflow.Host(4) {
-		b.agents[0].visit(host)
+		b.agents[0].exchangeDirectories(host)
 	}
 	if !newest() {
 		t.Errorf("a stale or lying peer changed the capacity to %v", b.agents[0].Stats().Core.Capacity)
@@ -59,7 +59,7 @@ func TestAnAgentWithAnEmptyDiskFindsHostsThatJoinedLater(t *testing.T) {
 	b.agents[1].Close()
 	b.agents[2].Close()
 	b.restart(0)
-	if got := b.agents[0].directory.Version; got != (wire.Version{Revision: 2}) {
+	if got := b.agents[0].directory.Version; got != (wire.SetupVersion{Revision: 2}) {
 		t.Errorf("it came back alone with version %v", got)
 	}
 }

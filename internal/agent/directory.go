@@ -6,35 +6,39 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/shufflefair/shufflefair/internal/auth/trust"
 	"github.com/shufflefair/shufflefair/internal/coflow"
-	"github.com/shufflefair/shufflefair/internal/config"
-	"github.com/shufflefair/shufflefair/internal/trust"
-	"github.com/shufflefair/shufflefair/internal/wire"
+	"github.com/shufflefair/shufflefair/internal/net/wire"
+	"github.com/shufflefair/shufflefair/internal/ops/config"
 )
 
 var errMoved = errors.New("the host has moved or left the cluster")
 
-// A directory is the coordinators' last word on the cluster, or until there is one, the configuration's.
+// A directory lists the cluster's hosts and tenants. It comes from the coordinators, or from the configuration until
+// they have sent one.
 type directory struct {
 	wire.Directory
 	hosts    []wire.HostEntry
 	byName   map[string]wire.HostEntry
 	byNumber map[coflow.Host]wire.HostEntry
-	members  []coflow.Host // in order, of those that take flows
+	members  []coflow.Host // the hosts that take flows, sorted
 }
 
-func newDirectory(told wire.Directory, configured []config.Host) directory {
-	d := directory{Directory: told, byName: map[string]wire.HostEntry{}, byNumber: map[coflow.Host]wire.HostEntry{}}
-	entries, addresses := told.Hosts, map[coflow.Host]string{}
+func newDirectory(received wire.Directory, configured []config.Host) directory {
+	d := directory{Directory: received, byName: map[string]wire.HostEntry{}, byNumber: map[coflow.Host]wire.HostEntry{}}
+	entries := received.Hosts
+	addresses := map[coflow.Host]string{}
 	for _, h := range configured {
 		addresses[h.Number] = h.Address
-		if len(told.Hosts) == 0 {
+		if len(received.Hosts) == 0 {
 			entries = append(entries, wire.HostEntry{Host: h.Number, Name: h.Name})
 		}
 	}
 	for _, e := range entries {
 		e.Address = cmp.Or(e.Address, addresses[e.Host])
-		d.hosts, d.byName[e.Name], d.byNumber[e.Host] = append(d.hosts, e), e, e
+		d.hosts = append(d.hosts, e)
+		d.byName[e.Name] = e
+		d.byNumber[e.Host] = e
 		if !e.Drained && !e.Expired && !e.Revoked {
 			d.members = append(d.members, e.Host)
 		}
@@ -77,10 +81,11 @@ func (a *Agent) Hosts() []wire.HostEntry {
 	return a.directory.hosts
 }
 
-func (a *Agent) takeDirectory(told wire.Directory) {
-	d := newDirectory(told, a.node.Hosts)
-	a.enter()
-	defer a.settle()
+// takeDirectory adopts a new directory, and drops the links to hosts that have moved or been revoked.
+func (a *Agent) takeDirectory(received wire.Directory) {
+	d := newDirectory(received, a.node.Hosts)
+	a.lock()
+	defer a.stepAndUnlock()
 	old := a.directory
 	a.directory = d
 	a.learnSetup(a.now)
@@ -88,7 +93,7 @@ func (a *Agent) takeDirectory(told wire.Directory) {
 		for peer, l := range links {
 			was, knew := old.byNumber[peer]
 			if is := d.byNumber[peer]; is.Revoked || knew && is.Address != was.Address {
-				a.drop(l, errMoved)
+				a.dropLink(l, errMoved)
 			}
 		}
 	}

@@ -14,12 +14,12 @@ import (
 	"testing"
 	"time"
 
+	"github.com/shufflefair/shufflefair/internal/auth/trust/trusttest"
 	"github.com/shufflefair/shufflefair/internal/coflow"
-	"github.com/shufflefair/shufflefair/internal/config"
-	"github.com/shufflefair/shufflefair/internal/rope"
-	"github.com/shufflefair/shufflefair/internal/stream"
-	"github.com/shufflefair/shufflefair/internal/trust/trusttest"
-	"github.com/shufflefair/shufflefair/internal/wire"
+	"github.com/shufflefair/shufflefair/internal/net/bufchain"
+	"github.com/shufflefair/shufflefair/internal/net/stream"
+	"github.com/shufflefair/shufflefair/internal/net/wire"
+	"github.com/shufflefair/shufflefair/internal/ops/config"
 )
 
 func TestFlowsResumeThroughRestartsAndBrokenLinks(t *testing.T) {
@@ -60,7 +60,8 @@ func TestConfirmationOutlivesTheReceivingAgent(t *testing.T) {
 	for _, when := range []string{"before it stops", "while it is down", "after it is back"} {
 		t.Run(when, func(t *testing.T) {
 			b := newTestbed(t, 2)
-			w, r := b.writer(b.client(0), 0, "h1"), must(b.client(1).Receive(b.ctx, b.flow(0), true))
+			w := b.writer(b.client(0), 0, "h1")
+			r := must(b.client(1).Receive(b.ctx, b.flow(0), true))
 			sent := inBackground(func() error { return send(w, 1000) })
 			b.expect(verify(r, 1000), nil)
 			b.agents[0].Close() // so the sender cannot hear of it from this agent
@@ -86,7 +87,8 @@ func TestConfirmationOutlivesTheReceivingAgent(t *testing.T) {
 
 func TestAbortWhileTheAgentIsDownStillArrives(t *testing.T) {
 	b := newTestbed(t, 2)
-	from, r := b.client(0), b.reader(b.client(1), 0)
+	from := b.client(0)
+	r := b.reader(b.client(1), 0)
 	b.agents[0].Close()
 	b.writer(from, 0, "h1").Abort("changed my mind")
 	b.start(0)
@@ -117,9 +119,10 @@ func TestDamageIsCaughtAndSentAgain(t *testing.T) {
 	}
 }
 
-func TestLinkBreaksAndResumesWithAnyOfItsLanes(t *testing.T) {
+func TestLinkBreaksAndResumesWithAnyOfItsStripes(t *testing.T) {
 	b := newTestbed(t, 2)
-	from, to := b.client(0), b.client(1)
+	from := b.client(0)
+	to := b.client(1)
 	var ids atomic.Int64
 	var calm atomic.Bool
 	var load sync.WaitGroup
@@ -130,20 +133,21 @@ func TestLinkBreaksAndResumesWithAnyOfItsLanes(t *testing.T) {
 			}
 		})
 	}
-	for victim := range 1 + laneCount {
+	for victim := range 1 + stripeCount {
 		var conn *net.TCPConn
-		b.eventually("every lane had carried frames", func() bool {
+		b.eventually("every stripe had carried frames", func() bool {
 			a := b.agents[0]
 			a.mu.Lock()
 			defer a.mu.Unlock()
 			l := a.links[coflow.Egress][1]
-			if a.counts.LinksOpened <= uint64(victim) || l == nil || len(l.outlets) < laneCount {
+			if a.counts.LinksOpened <= uint64(victim) || l == nil || len(l.outlets) < stripeCount {
 				return false
 			}
-			return l.outlets[laneCount-1].conn.Written() > 1<<20
+			return l.outlets[stripeCount-1].conn.Written() > 1<<20
 		})
 		b.mu.Lock()
-		conn, b.dialed = b.dialed[victim].(*net.TCPConn), nil
+		conn = b.dialed[victim].(*net.TCPConn)
+		b.dialed = nil
 		b.mu.Unlock()
 		_ = conn.SetLinger(0)
 		conn.Close()
@@ -156,8 +160,10 @@ func TestLinkBreaksAndResumesWithAnyOfItsLanes(t *testing.T) {
 
 func TestRefusalsAreSpecificAndHarmNoOtherFlow(t *testing.T) {
 	b := newTestbed(t, 3)
-	from, to := b.client(0), b.client(1)
-	w, r := b.writer(from, 0, "h1"), b.reader(to, 0)
+	from := b.client(0)
+	to := b.client(1)
+	w := b.writer(from, 0, "h1")
+	r := b.reader(to, 0)
 	b.transfer(from, to, "h1", 1, 10)
 	sendErr := func(flow stream.Flow, to string) error {
 		return send(must(from.Send(b.ctx, flow, to, "")), 10)
@@ -180,8 +186,8 @@ func TestRefusalsAreSpecificAndHarmNoOtherFlow(t *testing.T) {
 	b.expect(sendErr(b.flow(1), "h1"), wire.Duplicate)
 
 	// The same ID under another tenant's ticket is another flow.
-	stranger := must(to.Receive(b.ctx, stream.Flow{Ticket: b.trust.Ticket(coflow.Ticket{Coflow: 2, Tenant: 1, Weight: 1})}, false))
-	stranger.Abort("not mine")
+	unrelated := must(to.Receive(b.ctx, stream.Flow{Ticket: b.trust.Ticket(coflow.Ticket{Coflow: 2, Tenant: 1, Weight: 1})}, false))
+	unrelated.Abort("not mine")
 
 	sent := inBackground(func() error { return send(w, 100_000) })
 	b.expect(errors.Join(verify(r, 100_000), sent()), nil)
@@ -204,8 +210,10 @@ func (b *testbed) publish(edit func(*wire.Directory)) {
 
 func TestDrainedHostFinishesItsFlowsAndTakesNoMore(t *testing.T) {
 	b := newTestbed(t, 2)
-	from, to := b.client(0), b.client(1)
-	w, r := b.writer(from, 0, "h1"), b.reader(to, 0)
+	from := b.client(0)
+	to := b.client(1)
+	w := b.writer(from, 0, "h1")
+	r := b.reader(to, 0)
 	b.transfer(from, to, "h1", 1, 10)
 	b.publish(func(d *wire.Directory) { d.Hosts[1].Drained = true })
 	b.restart(0) // it must remember
@@ -219,7 +227,10 @@ func TestDrainedHostFinishesItsFlowsAndTakesNoMore(t *testing.T) {
 
 func TestRevokedHostsAndTenantsAreRefused(t *testing.T) {
 	b := newTestbed(t, 2)
-	b.publish(func(d *wire.Directory) { d.Hosts[0].Revoked, d.RevokedTenants = true, []coflow.Tenant{7} })
+	b.publish(func(d *wire.Directory) {
+		d.Hosts[0].Revoked = true
+		d.RevokedTenants = []coflow.Tenant{7}
+	})
 	revoked := stream.Flow{Ticket: b.trust.Ticket(coflow.Ticket{Coflow: 2, Tenant: 7, Weight: 1})}
 	b.expect(must(b.client(1).Send(b.ctx, revoked, "h1", "")).Close(), wire.Denied)
 	b.writer(b.client(0), 0, "h1")
@@ -240,7 +251,7 @@ func TestLinkReachesOnlyTheHostThatWasMeant(t *testing.T) {
 	b.agents[1].Close()
 	b.nodes[1].Trust = trusttest.New(t).Agent(1)
 	b.start(1)
-	if _, err := b.agents[1].call(2, purpose{}); err == nil {
+	if _, err := b.agents[1].dialStripe(2, linkHeader{}); err == nil {
 		t.Error("an agent of another cluster got a link")
 	}
 	if s := b.agents[2].Stats(); s.LinksOpened > 0 {
@@ -261,7 +272,7 @@ func TestGarbageClosesOnlyItsConnection(t *testing.T) {
 	job.Queue(garbage, nil)
 	job.Flush()
 	var m wire.Local
-	if err := m.ReadFrame(job, new(rope.Rope)); err != nil || m.Cause != wire.Violation || !strings.Contains(m.Text, "version") {
+	if err := m.ReadFrame(job, new(bufchain.Chain)); err != nil || m.Cause != wire.Violation || !strings.Contains(m.Text, "version") {
 		t.Errorf("the answer to garbage was %+v, %v", m, err)
 	}
 	b.transfer(b.client(0), b.client(1), "h1", 0, 1000)
@@ -277,7 +288,7 @@ func TestRandomRequestsLeaveNothingBehind(t *testing.T) {
 				Op: wire.Op(1 + rand.N(int(wire.OpAbort))), Start: wire.Start(rand.N(3)), Stream: rand.Uint64N(30), Ticket: b.ticket,
 				Key: coflow.FlowKey{Flow: coflow.FlowID(round*3 + rand.N(3))}, Peer: "h0", Offset: offset(), Bytes: offset(),
 			}
-			var payload rope.Rope
+			var payload bufchain.Chain
 			if m.Op == wire.OpData {
 				payload.Append(make([]byte, rand.N(100_000)))
 			}
@@ -296,7 +307,8 @@ func TestStartSaysWhatIsInTheWay(t *testing.T) {
 	b := newTestbed(t, 2)
 	refused := func(want string, edit func(*config.Node[config.Host])) {
 		t.Helper()
-		node, cluster := *b.nodes[1], *b.nodes[1].Cluster
+		node := *b.nodes[1]
+		cluster := *b.nodes[1].Cluster
 		node.Cluster = &cluster
 		edit(&node)
 		if _, err := Start(&node, Options{}); err == nil || !strings.Contains(err.Error(), want) {
@@ -329,7 +341,7 @@ func TestLinksAreWarmedAndIdleOnesClosed(t *testing.T) {
 	}
 	a.mu.Lock()
 	for _, l := range a.links[coflow.Egress] {
-		l.used -= 2 * idleLinkLife
+		l.usedAt -= 2 * idleLinkLife
 	}
 	a.mu.Unlock()
 	b.eventually("the idle link was closed", func() bool { return links() == 2 })
@@ -351,7 +363,8 @@ func TestDialThatIsNeverAnsweredIsOvertaken(t *testing.T) {
 		lost <- ctx.Err()
 		return nil, ctx.Err()
 	}}))
-	w, r := b.writer(b.client(0), 0, "h1"), b.reader(b.client(1), 0)
+	w := b.writer(b.client(0), 0, "h1")
+	r := b.reader(b.client(1), 0)
 	sent := inBackground(func() error { return send(w, 1000) })
 	_, err := io.Copy(&checker{want: content(0)}, r)
 	b.expect(errors.Join(err, sent()), nil)
@@ -367,7 +380,8 @@ func TestHandshakeThatIsNeverAnsweredIsOvertaken(t *testing.T) {
 	b.mu.Lock()
 	b.detour[target] = void.Addr().String()
 	b.mu.Unlock()
-	w, r := b.writer(b.client(0), 0, "h1"), b.reader(b.client(1), 0)
+	w := b.writer(b.client(0), 0, "h1")
+	r := b.reader(b.client(1), 0)
 	sent := inBackground(func() error { return send(w, 1000) })
 	stuck := must(void.Accept())
 	defer stuck.Close()

@@ -1,65 +1,59 @@
 package agent
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
-	"github.com/shufflefair/shufflefair/internal/wire"
+	"github.com/shufflefair/shufflefair/internal/net/compat"
+	"github.com/shufflefair/shufflefair/internal/net/wire"
 )
 
 // Inside TLS, the two ends of a new connection say this:
 //
-//	caller                     callee
-//	protocol, greeting   ->
-//	                     <-    protocol, greeting
-//	                     <-    directory            if the caller needs it
-//	directory            ->                         if the callee needs it
+//	dialer                     acceptor
+//	greeting             ->
+//	                     <-    greeting
+//	                     <-    directory            if the dialer needs it
+//	directory            ->                         if the acceptor needs it
 //	                     <-    one byte             once it has read that
 //
-// The callee always speaks last. Otherwise the caller's purpose could arrive with earlier bytes, and be swallowed by TLS.
+// The acceptor always speaks last. Otherwise the dialer's linkHeader, which may be sent outside TLS, could arrive together
+// with earlier bytes and end up in the TLS session's buffer.
 
 // maxDirectory is several times the size of the largest cluster's.
 const maxDirectory = 32 << 20
 
-var errIncompatible = errors.New("incompatible peer")
-
-// A greeting is what an agent says of itself. Its fields go on the wire as they stand.
-type greeting struct {
-	Encrypt     bool // it wants payload encrypted
-	Leased      bool // a leader keeps its directory current
-	Directory   wire.Version
-	Incarnation uint64
-}
-
-// needsDirectoryOf reports whether the author of g is to be sent the directory of the author of other.
-func (g greeting) needsDirectoryOf(other greeting) bool {
+// needsDirectory reports whether the author of g is to be sent the directory of the author of other.
+func needsDirectory(g, other wire.Greeting) bool {
 	return !g.Leased && other.Directory.After(g.Directory)
 }
 
 // greet exchanges greetings, and brings the end with the older directory up to date.
-func (a *Agent) greet(m *meeting, side coflow.Side) error {
+func (a *Agent) greet(m *greetedConn, side coflow.Side) error {
 	a.mu.Lock()
 	directory := a.directory.Directory
-	ours := greeting{Encrypt: a.node.EncryptPayload, Leased: a.core.Leased(), Directory: directory.Version, Incarnation: a.incarnation}
+	ours := wire.Greeting{Encrypt: a.node.EncryptPayload, Leased: a.core.Leased(), Directory: directory.Version, Incarnation: a.incarnation}
 	err := a.directory.checkRevoked(m.peer)
 	a.mu.Unlock()
 	if err != nil {
 		return err
 	}
-	theirs, err := exchangeGreetings(m.secure, side, ours)
+	theirs, protocol, err := exchangeGreetings(m.secure, side, ours)
 	if err != nil {
 		return err
 	}
+	m.protocol = protocol
 	m.encrypt = ours.Encrypt || theirs.Encrypt
 	m.incarnation = theirs.Incarnation
-	a.dropOutlived(m.peer.Host, m.incarnation)
+	a.dropStaleLinks(m.peer.Host, m.incarnation)
 	switch {
-	case theirs.needsDirectoryOf(ours):
+	case needsDirectory(theirs, ours):
 		return sendDirectory(m.secure, side, directory)
-	case ours.needsDirectoryOf(theirs):
+	case needsDirectory(ours, theirs):
 		encoded, err := receiveDirectory(m.secure, side)
 		if err != nil {
 			return err
@@ -69,27 +63,20 @@ func (a *Agent) greet(m *meeting, side coflow.Side) error {
 	return nil
 }
 
-// exchangeGreetings answers even a caller of another protocol, so that both ends can say what is wrong.
-func exchangeGreetings(secure io.ReadWriter, side coflow.Side, ours greeting) (theirs greeting, err error) {
-	said, err := binary.Append([]byte{wire.PeerVersion}, binary.LittleEndian, ours)
-	if err == nil && side == coflow.Egress {
-		_, err = secure.Write(said)
+// exchangeGreetings also agrees on a protocol. It answers even a dialer with which it has none in common, so that both
+// ends can say what is wrong.
+func exchangeGreetings(secure io.ReadWriter, side coflow.Side, ours wire.Greeting) (theirs wire.Greeting, _ compat.Protocol, err error) {
+	if side == coflow.Egress {
+		if _, err := secure.Write(ours.AppendFrame(nil)); err != nil {
+			return theirs, 0, err
+		}
 	}
-	var protocol [1]byte
-	if err == nil {
-		_, err = io.ReadFull(secure, protocol[:])
+	protocol, err := theirs.ReadFrame(secure)
+	if side == coflow.Ingress && (err == nil || errors.Is(err, compat.ErrIncompatible)) {
+		_, writeErr := secure.Write(ours.AppendFrame(nil))
+		err = cmp.Or(err, writeErr)
 	}
-	compatible := protocol[0] == wire.PeerVersion
-	if err == nil && compatible {
-		err = binary.Read(secure, binary.LittleEndian, &theirs)
-	}
-	if err == nil && side == coflow.Ingress {
-		_, err = secure.Write(said)
-	}
-	if err == nil && !compatible {
-		err = fmt.Errorf("%w: it speaks protocol %d and this agent %d; upgrade the older one", errIncompatible, protocol[0], wire.PeerVersion)
-	}
-	return theirs, err
+	return theirs, protocol, err
 }
 
 func sendDirectory(secure io.ReadWriter, side coflow.Side, d wire.Directory) error {
@@ -109,7 +96,7 @@ func receiveDirectory(secure io.ReadWriter, side coflow.Side) ([]byte, error) {
 	if size > maxDirectory {
 		return nil, fmt.Errorf("%w: a directory of %d bytes", wire.ErrMalformed, size)
 	}
-	encoded, err := io.ReadAll(io.LimitReader(secure, int64(size))) // which allocates only as bytes arrive
+	encoded, err := io.ReadAll(io.LimitReader(secure, int64(size))) // Memory is allocated only as bytes arrive.
 	if err == nil && len(encoded) < int(size) {
 		err = io.ErrUnexpectedEOF
 	}

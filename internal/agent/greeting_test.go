@@ -9,8 +9,9 @@ import (
 	"sync"
 	"testing"
 
-	"github.com/shufflefair/shufflefair/internal/trust"
-	"github.com/shufflefair/shufflefair/internal/wire"
+	"github.com/shufflefair/shufflefair/internal/auth/trust"
+	"github.com/shufflefair/shufflefair/internal/net/compat"
+	"github.com/shufflefair/shufflefair/internal/net/wire"
 )
 
 func TestAFlowToAPeerOfAnotherProtocolSaysSo(t *testing.T) {
@@ -27,7 +28,7 @@ func TestAFlowToAPeerOfAnotherProtocolSaysSo(t *testing.T) {
 				return
 			}
 			secure := tls.Server(conn, b.nodes[1].Trust.ServerTLS(trust.Agent))
-			secure.Write([]byte{wire.PeerVersion + 1})
+			secure.Write([]byte{byte(compat.Newest + 1), byte(compat.Newest + 1)})
 			io.Copy(io.Discard, secure)
 			secure.Close()
 		}
@@ -35,7 +36,7 @@ func TestAFlowToAPeerOfAnotherProtocolSaysSo(t *testing.T) {
 
 	err := send(b.writer(b.client(0), 0, "h1"), 1000)
 	b.expect(err, wire.PeerLost)
-	if want := fmt.Sprintf("speaks protocol %d", wire.PeerVersion+1); err == nil || !strings.Contains(err.Error(), want) || !strings.Contains(err.Error(), "h1") {
+	if want := fmt.Sprintf("speaks protocol %d", compat.Newest+1); err == nil || !strings.Contains(err.Error(), want) || !strings.Contains(err.Error(), "h1") {
 		t.Errorf("the flow ended with %v, which should name h1 and say that it %s", err, want)
 	}
 }

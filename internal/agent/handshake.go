@@ -13,69 +13,73 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/shufflefair/shufflefair/internal/auth/trust"
 	"github.com/shufflefair/shufflefair/internal/coflow"
-	"github.com/shufflefair/shufflefair/internal/sock"
-	"github.com/shufflefair/shufflefair/internal/trust"
+	"github.com/shufflefair/shufflefair/internal/net/compat"
+	"github.com/shufflefair/shufflefair/internal/net/sock"
 )
 
-// A link opens with mutual TLS and the greetings of greeting.go. If neither end wants payload encrypted, both then step
-// out of TLS. The caller states its purpose, before which the other says nothing, so that no frame can end up in the
-// buffer of a TLS session that is being left.
+// A link opens with mutual TLS and the greetings of greeting.go. If neither end wants payload encrypted, both then leave
+// TLS and use the bare socket. The dialer ends the handshake with a linkHeader. The acceptor sends no frame before it has
+// that header, so no frame can end up in the buffer of a TLS session that is being left.
 
 const (
-	// The kernel would repeat a lost SYN only after a second, which is all that a coflow may stall. So further dials join
-	// the first, at gaps that double from redialAfter.
+	// redialAfter is the first gap between hedged dials, and the gap then doubles. The kernel would repeat a lost SYN only
+	// after a second, which is all that a coflow may stall.
 	redialAfter = 50 * time.Millisecond
-	// A caller that waits for the callee's part of a handshake has nothing to repeat, so it would never notice that the
-	// callee gave up during a cut. While flows wait, further handshakes join the first at this gap.
+	// rehandshakeAfter is the gap between hedged handshakes while flows wait. A dialer that waits for the acceptor's part
+	// of a handshake has nothing to retransmit, so it would never notice that the acceptor gave up during a partition.
 	rehandshakeAfter = 400 * time.Millisecond
 	connectTimeout   = 1200 * time.Millisecond
 	handshakeTimeout = 10 * time.Second
 
-	// The kernels watch a link. Probes of idle ones are rare, because a host has thousands of those. The caller's come
-	// first, being the one to redial. It probes often while its flows wait in silence, since the callee may have given up.
-	linkPatience = 1500 * time.Millisecond
-	waitingProbe = time.Second
-	callerProbe  = 15 * time.Second
-	calleeProbe  = 25 * time.Second
+	// linkUserTimeout is how long a link's bytes may go unacknowledged before the kernel gives the link up.
+	linkUserTimeout = 1500 * time.Millisecond
+	// TCP keep-alives are rare on idle links, because a host has thousands of those. The dialer's come first, since it is
+	// the end that can dial again.
+	dialerKeepAlive   = 15 * time.Second
+	acceptorKeepAlive = 25 * time.Second
+	// waitingKeepAlive applies while a link's flows wait in silence, since the acceptor may have given the link up.
+	waitingKeepAlive = time.Second
 )
 
-// A purpose says which link a connection belongs to.
-type purpose struct {
-	Link uint64
-	Lane uint8 // counted from 1, or 0 for the link itself
+// A linkHeader says which link a connection belongs to.
+type linkHeader struct {
+	Link   uint64
+	Stripe uint8 // counted from 1, or 0 for the link itself
 }
 
-// A meeting is a connection on which both ends have greeted, and the caller has yet to state its purpose.
-type meeting struct {
+// A greetedConn is a connection on which both ends have greeted, and the dialer has yet to send its linkHeader.
+type greetedConn struct {
 	secure      *tls.Conn
 	socket      sock.Socket // under secure
 	peer        trust.Identity
 	incarnation uint64 // the peer's
 	encrypt     bool
+	protocol    compat.Protocol
 }
 
-func (m *meeting) Close() error { return m.socket.Close() }
+func (m *greetedConn) Close() error { return m.socket.Close() }
 
-// call opens a connection to a peer.
-func (a *Agent) call(host coflow.Host, p purpose) (*sock.Conn, error) {
-	m, err := a.reach(a.ctx, host)
+// dialStripe opens a further connection for a link.
+func (a *Agent) dialStripe(host coflow.Host, header linkHeader) (*sock.Conn, error) {
+	m, err := a.dialAndGreet(a.ctx, host)
 	if err != nil {
 		return nil, err
 	}
-	return a.statePurpose(m, coflow.Egress, &p)
+	return a.exchangeHeader(m, coflow.Egress, &header)
 }
 
-// visit exchanges greetings with a peer, and so directories, without opening a link.
-func (a *Agent) visit(host coflow.Host) {
-	m, err := a.reach(a.ctx, host)
+// exchangeDirectories exchanges greetings with a peer, and so directories, without opening a link.
+func (a *Agent) exchangeDirectories(host coflow.Host) {
+	m, err := a.dialAndGreet(a.ctx, host)
 	if err == nil {
 		m.Close()
 	}
 }
 
-// reach dials a peer and exchanges greetings with it.
-func (a *Agent) reach(ctx context.Context, host coflow.Host) (*meeting, error) {
+// dialAndGreet dials a peer and exchanges greetings with it.
+func (a *Agent) dialAndGreet(ctx context.Context, host coflow.Host) (*greetedConn, error) {
 	a.mu.Lock()
 	peer := a.directory.byNumber[host]
 	a.mu.Unlock()
@@ -87,10 +91,10 @@ func (a *Agent) reach(ctx context.Context, host coflow.Host) (*meeting, error) {
 		a.tellUnreachable(peer, err)
 		return nil, err
 	}
-	return a.meet(ctx, tls.Client(conn, a.node.Trust.AgentTLS(peer.Host)), coflow.Egress)
+	return a.handshake(ctx, tls.Client(conn, a.node.Trust.AgentTLS(peer.Host, peer.Name)), coflow.Egress)
 }
 
-// connect dials an address.
+// connect opens a TCP connection, with hedged dials.
 func (a *Agent) connect(ctx context.Context, address string) (net.Conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
 	defer cancel()
@@ -107,9 +111,15 @@ func (a *Agent) connect(ctx context.Context, address string) (net.Conn, error) {
 	return conn, nil
 }
 
-// hedge returns the outcome of whichever attempt ends first, and cancels the others. It asks plan at the start and after
-// each wait how long to wait next, and from the second time on whether to add an attempt.
-func hedge[C io.Closer](ctx context.Context, running *sync.WaitGroup, attempt func(context.Context) (C, error), plan func() (wait time.Duration, another bool)) (C, error) {
+// hedge makes hedged attempts: it returns the outcome of whichever ends first, and cancels the others. It calls plan at
+// the start and after each wait, to learn how long to wait next and whether to add an attempt. The first attempt is
+// always made.
+func hedge[C io.Closer](
+	ctx context.Context,
+	running *sync.WaitGroup,
+	attempt func(context.Context) (C, error),
+	plan func() (wait time.Duration, another bool),
+) (C, error) {
 	type outcome struct {
 		conn C
 		err  error
@@ -142,24 +152,24 @@ func hedge[C io.Closer](ctx context.Context, running *sync.WaitGroup, attempt fu
 	}
 }
 
-// answer takes a connection that a peer has dialled.
-func (a *Agent) answer(socket net.Conn) {
-	// A pause leaves thousands of handshakes in the backlog that their callers have given up. To answer those would keep
+// acceptPeer takes a connection that a peer has dialled.
+func (a *Agent) acceptPeer(socket net.Conn) {
+	// A pause leaves thousands of handshakes in the backlog that their dialers have given up. Answering those would keep
 	// the live ones waiting for seconds.
 	if sock.HungUp(socket) {
 		socket.Close()
 		return
 	}
-	pass := a.door.Enter(socket)
-	var p purpose
+	slot := a.peerLimiter.Admit(socket)
+	var header linkHeader
 	var conn *sock.Conn
-	m, err := a.meet(a.ctx, tls.Server(socket, a.node.Trust.ServerTLS(trust.Agent)), coflow.Ingress)
+	m, err := a.handshake(a.ctx, tls.Server(socket, a.node.Trust.ServerTLS(trust.Agent)), coflow.Ingress)
 	if err == nil {
-		conn, err = a.statePurpose(m, coflow.Ingress, &p)
+		conn, err = a.exchangeHeader(m, coflow.Ingress, &header)
 	}
-	pass.Leave()
-	a.enter()
-	defer a.settle()
+	slot.Release()
+	a.lock()
+	defer a.stepAndUnlock()
 	if err == nil {
 		err = a.directory.checkRevoked(m.peer) // again, since the directory may have changed
 	}
@@ -167,36 +177,36 @@ func (a *Agent) answer(socket net.Conn) {
 		socket.Close()
 		if a.ctx.Err() == nil && !hungUp(err) {
 			a.counts.PeersRefused++
-			a.door.Refuse("refused a connection on the peers' port", socket.RemoteAddr().String(), err)
+			a.peerLimiter.Refuse("refused a connection on the peers' port", socket.RemoteAddr().String(), err)
 		}
 		return
 	}
 	peer := m.peer
 	old := a.links[coflow.Ingress][peer.Host]
 	switch {
-	case p.Lane == 0:
+	case header.Stripe == 0:
 		if old != nil {
-			a.drop(old, errLinkReplaced)
+			a.dropLink(old, errLinkReplaced)
 		}
-		l := a.newLink(peer.Host, coflow.Ingress, p.Link)
-		for lane := range l.arrived {
-			l.arrived[lane] = make(chan carried, 1)
+		l := a.newLink(peer.Host, coflow.Ingress, header.Link)
+		for stripe := range l.arrived {
+			l.arrived[stripe] = make(chan peerFrame, 1)
 		}
 		a.establish(l, m, conn)
-	case old != nil && old.id == p.Link && p.Lane <= laneCount && len(old.outlets) < laneCount:
-		a.addLane(old, conn, old.arrived[p.Lane-1])
+	case old != nil && old.id == header.Link && header.Stripe <= stripeCount && len(old.outlets) < stripeCount:
+		a.addStripe(old, conn, old.arrived[header.Stripe-1])
 	default:
 		conn.Close()
 	}
 }
 
-// hungUp reports whether a caller simply left, as a visitor does, or an attempt that another has overtaken.
+// hungUp reports whether a dialer simply left, as it does after exchangeDirectories or when another attempt has won.
 func hungUp(err error) bool {
 	return errors.Is(err, io.EOF) || errors.Is(err, syscall.ECONNRESET) || errors.Is(err, syscall.EPIPE)
 }
 
-// meet takes a new connection through TLS and the greetings, or closes it.
-func (a *Agent) meet(ctx context.Context, secure *tls.Conn, side coflow.Side) (_ *meeting, err error) {
+// handshake takes a new connection through TLS and the greetings, or closes it.
+func (a *Agent) handshake(ctx context.Context, secure *tls.Conn, side coflow.Side) (_ *greetedConn, err error) {
 	plain := secure.NetConn()
 	defer context.AfterFunc(ctx, func() { plain.Close() })()
 	defer func() {
@@ -208,13 +218,13 @@ func (a *Agent) meet(ctx context.Context, secure *tls.Conn, side coflow.Side) (_
 	if !ok {
 		return nil, fmt.Errorf("a link cannot run over a %T", plain)
 	}
-	if err := errors.Join(watch(socket, side), socket.SetDeadline(time.Now().Add(handshakeTimeout))); err != nil {
+	if err := errors.Join(tuneSocket(socket, side), socket.SetDeadline(time.Now().Add(handshakeTimeout))); err != nil {
 		return nil, err
 	}
 	if err := secure.Handshake(); err != nil {
 		return nil, err
 	}
-	m := &meeting{secure: secure, socket: socket}
+	m := &greetedConn{secure: secure, socket: socket}
 	m.peer, err = trust.Peer(secure.ConnectionState())
 	if err != nil {
 		return nil, err
@@ -222,17 +232,19 @@ func (a *Agent) meet(ctx context.Context, secure *tls.Conn, side coflow.Side) (_
 	return m, a.greet(m, side)
 }
 
-// statePurpose writes p if this end is the caller, and otherwise reads it. That ends the handshake.
-func (a *Agent) statePurpose(m *meeting, side coflow.Side, p *purpose) (conn *sock.Conn, err error) {
+// exchangeHeader writes the header if this end is the dialer, and otherwise reads it. That ends the handshake.
+func (a *Agent) exchangeHeader(m *greetedConn, side coflow.Side, header *linkHeader) (conn *sock.Conn, err error) {
 	defer context.AfterFunc(a.ctx, func() { m.Close() })()
-	var carrier, through io.ReadWriter = m.socket, nil
+	var carrier io.ReadWriter = m.socket
+	var through io.ReadWriter
 	if m.encrypt {
-		carrier, through = m.secure, m.secure
+		carrier = m.secure
+		through = m.secure
 	}
 	if side == coflow.Egress {
-		err = binary.Write(carrier, binary.LittleEndian, p)
+		err = binary.Write(carrier, binary.LittleEndian, header)
 	} else {
-		err = binary.Read(carrier, binary.LittleEndian, p)
+		err = binary.Read(carrier, binary.LittleEndian, header)
 	}
 	err = errors.Join(err, m.socket.SetDeadline(time.Time{}))
 	if err == nil {
@@ -244,7 +256,8 @@ func (a *Agent) statePurpose(m *meeting, side coflow.Side, p *purpose) (conn *so
 	return conn, err
 }
 
-func watch(socket sock.Socket, side coflow.Side) error {
+// tuneSocket has the kernel detect a dead link.
+func tuneSocket(socket sock.Socket, side coflow.Side) error {
 	tcp, ok := socket.(*net.TCPConn)
 	if !ok {
 		return nil
@@ -253,17 +266,17 @@ func watch(socket sock.Socket, side coflow.Side) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(probeAfter(socket, idleProbe(side)), sock.TuneLink(raw, linkPatience))
+	return errors.Join(setKeepAlive(socket, idleKeepAlive(side)), sock.TuneLink(raw, linkUserTimeout))
 }
 
-// idleProbe is uneven, because links that were opened together must not be probed together.
-func idleProbe(side coflow.Side) time.Duration {
-	probe := [...]time.Duration{coflow.Egress: callerProbe, coflow.Ingress: calleeProbe}[side]
-	return probe + rand.N(probe/3)
+// idleKeepAlive has jitter, because links that were opened together must not send their keep-alives together.
+func idleKeepAlive(side coflow.Side) time.Duration {
+	idle := [...]time.Duration{coflow.Egress: dialerKeepAlive, coflow.Ingress: acceptorKeepAlive}[side]
+	return idle + rand.N(idle/3)
 }
 
-// probeAfter has the kernel probe a connection once it has been silent for so long.
-func probeAfter(socket sock.Socket, silence time.Duration) error {
+// setKeepAlive has the kernel send keep-alives once a connection has been silent for so long.
+func setKeepAlive(socket sock.Socket, silence time.Duration) error {
 	tcp, ok := socket.(*net.TCPConn)
 	if !ok {
 		return nil

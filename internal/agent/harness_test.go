@@ -18,11 +18,11 @@ import (
 
 	"go.uber.org/goleak"
 
+	"github.com/shufflefair/shufflefair/internal/auth/trust/trusttest"
 	"github.com/shufflefair/shufflefair/internal/coflow"
-	"github.com/shufflefair/shufflefair/internal/config"
-	"github.com/shufflefair/shufflefair/internal/sock"
-	"github.com/shufflefair/shufflefair/internal/stream"
-	"github.com/shufflefair/shufflefair/internal/trust/trusttest"
+	"github.com/shufflefair/shufflefair/internal/net/sock"
+	"github.com/shufflefair/shufflefair/internal/net/stream"
+	"github.com/shufflefair/shufflefair/internal/ops/config"
 )
 
 func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
@@ -52,7 +52,8 @@ func newTestbed(t *testing.T, hosts int, edits ...func(*config.Cluster)) *testbe
 	b := &testbed{T: t, ctx: ctx, trust: trusttest.New(t), agents: make([]*Agent, hosts), detour: map[string]string{}}
 	b.ticket = b.trust.Ticket(coflow.Ticket{Coflow: 1, Weight: 1})
 
-	cluster, port := config.Default("test"), uint16(10_000+rand.N(20_000))
+	cluster := config.Default("test")
+	port := uint16(10_000 + rand.N(20_000))
 	for h := range hosts {
 		address := netip.AddrPortFrom(netip.AddrFrom4([4]byte{127, byte(1 + rand.N(254)), byte(rand.N(256)), byte(1 + h)}), port).String()
 		cluster.Hosts = append(cluster.Hosts, config.Host{
@@ -110,7 +111,8 @@ func (b *testbed) breakLinks() {
 
 // intercept passes what is sent to a host through edit, which is told how much of that connection came before.
 func (b *testbed) intercept(host int, edit func(offset int, p []byte)) {
-	listener, target := must(net.Listen("tcp", "127.0.0.1:0")), b.nodes[host].Self.Address
+	listener := must(net.Listen("tcp", "127.0.0.1:0"))
+	target := b.nodes[host].Self.Address
 	b.Cleanup(func() { listener.Close() })
 	b.mu.Lock()
 	b.detour[target] = listener.Addr().String()
@@ -146,7 +148,7 @@ func (b *testbed) client(host int) *stream.Session {
 }
 
 func (b *testbed) rawClient(host int) *sock.Conn {
-	return must(sock.Enter(must(stream.Unix(b.nodes[host].Paths.Socket)()), time.Minute))
+	return must(sock.JoinLocal(must(stream.Unix(b.nodes[host].Paths.Socket)()), time.Minute))
 }
 
 func (b *testbed) flow(id int) stream.Flow {
@@ -181,7 +183,8 @@ func (b *testbed) expect(err, want error) {
 
 // transfer sends a flow and checks it at both ends.
 func (b *testbed) transfer(from, to *stream.Session, toName string, id, size int) {
-	w, r := b.writer(from, id, toName), b.reader(to, id)
+	w := b.writer(from, id, toName)
+	r := b.reader(to, id)
 	sent := inBackground(func() error { return send(w, size) })
 	if err := errors.Join(verify(r, size), sent()); err != nil {
 		b.Errorf("flow %d of %d bytes: %v", id, size, err)
@@ -196,7 +199,7 @@ func (b *testbed) checkEmpty() {
 		if s := a.Stats(); s.Reserved != 0 {
 			b.Errorf("%s still reserves %d bytes", a.Name(), s.Reserved)
 		}
-		if n := a.bounds.flows[0].Callers() + a.bounds.flows[1].Callers() + a.bounds.offers.Callers() + a.bounds.windows.Callers(); n != 0 {
+		if n := a.limits.flows[0].Callers() + a.limits.flows[1].Callers() + a.limits.offers.Callers() + a.limits.windows.Callers(); n != 0 {
 			b.Errorf("%s has %d claims left for flows", a.Name(), n)
 		}
 	}
@@ -209,7 +212,7 @@ func (b *testbed) checkUnshared(clients ...*stream.Session) {
 		c.Close()
 	}
 	for _, a := range b.agents {
-		b.eventually("an agent let go of its clients' memory", func() bool { return a.store.Clients() == 0 })
+		b.eventually("an agent let go of its clients' memory", func() bool { return a.sharedMemory.Clients() == 0 })
 	}
 }
 
@@ -234,7 +237,8 @@ func content(id coflow.FlowID) *rand.ChaCha8 {
 
 // write writes the flow's content in pieces of all sizes.
 func write(w *stream.Writer, size int) error {
-	source, buffer := content(w.Flow().ID), make([]byte, min(size, 1<<20))
+	source := content(w.Flow().ID)
+	buffer := make([]byte, min(size, 1<<20))
 	for size > 0 {
 		p := buffer[:min(size, 1+rand.N(1<<rand.N(21)))]
 		_, _ = source.Read(p)
@@ -260,7 +264,8 @@ type checker struct {
 
 func (c *checker) Write(p []byte) (int, error) {
 	c.buffer = append(c.buffer[:0], p...)
-	if _, _ = c.want.Read(c.buffer); !bytes.Equal(p, c.buffer) {
+	_, _ = c.want.Read(c.buffer)
+	if !bytes.Equal(p, c.buffer) {
 		return 0, errors.New("wrong bytes")
 	}
 	return len(p), nil

@@ -8,8 +8,8 @@ import (
 	"strings"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
-	"github.com/shufflefair/shufflefair/internal/host"
-	"github.com/shufflefair/shufflefair/internal/wire"
+	"github.com/shufflefair/shufflefair/internal/net/wire"
+	"github.com/shufflefair/shufflefair/internal/sched/host"
 )
 
 // A flow in place stands for one direction of a program's own connection. To the core it is a flow like any other, but
@@ -51,8 +51,8 @@ type Locked Agent
 
 // WithLock calls f, which may then use Locked, and steps the core. It reports false if the agent has stopped.
 func (a *Agent) WithLock(f func()) bool {
-	a.enter()
-	defer a.settle()
+	a.lock()
+	defer a.stepAndUnlock()
 	if a.ctx.Err() != nil {
 		return false
 	}
@@ -68,7 +68,8 @@ func (l *Locked) Now() coflow.Time { return l.now }
 
 // Linked reports whether a link to or from a peer is up.
 func (l *Locked) Linked(peer coflow.Host) bool {
-	out, in := l.links[coflow.Egress][peer], l.links[coflow.Ingress][peer]
+	out := l.links[coflow.Egress][peer]
+	in := l.links[coflow.Ingress][peer]
 	return out != nil && out.conn != nil || in != nil && in.conn != nil
 }
 
@@ -95,7 +96,7 @@ func (l *Locked) Accept(t coflow.Ticket, key coflow.FlowKey, limit coflow.Bytes,
 		return nil, err
 	}
 	in.Owner = m
-	(*Agent)(l).freePlace(in) // It is no longer an offer, and flows in place have a bound of their own.
+	(*Agent)(l).releaseInboundClaim(in) // It is no longer an offer, and flows in place have a bound of their own.
 	(*Agent)(l).withdrawOffer(key)
 	return in, nil
 }
@@ -111,9 +112,9 @@ func (a *Agent) startInPlace() {
 	if p == nil {
 		return
 	}
-	a.enter()
+	a.lock()
 	p.Restore(a, (*Locked)(a))
-	a.leave()
+	a.unlock()
 	a.running.Go(func() {
 		<-a.caughtUp
 		p.Run(a.ctx)
@@ -169,7 +170,7 @@ func (s inPlaceShell) Offered(in *host.Inbound) {
 		return
 	}
 	(*Agent)(s.shell).listOffer(in)
-	if (*Agent)(s.shell).placeOffer(in) {
+	if (*Agent)(s.shell).admitOffer(in) {
 		s.later(func() { s.options.InPlace.Offered(in.Key, in.Peer, header) })
 	}
 }
@@ -209,7 +210,7 @@ func (s inPlaceShell) Ended(id coflow.ID, state coflow.State) {
 var errWrongCarrier = errors.New("the peer confused a flow in place with one that has payload")
 
 // receive gives the core a peer's message, and the flow's reader what comes of it.
-func (a *Agent) receive(peer coflow.Host, f *carried) error {
+func (a *Agent) receive(peer coflow.Host, f *peerFrame) error {
 	granted := f.Kind == wire.Grant
 	if granted {
 		f.Kind = wire.Data

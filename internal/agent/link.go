@@ -7,14 +7,16 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/shufflefair/shufflefair/internal/auth/trust"
 	"github.com/shufflefair/shufflefair/internal/coflow"
-	"github.com/shufflefair/shufflefair/internal/rope"
-	"github.com/shufflefair/shufflefair/internal/sock"
-	"github.com/shufflefair/shufflefair/internal/trust"
-	"github.com/shufflefair/shufflefair/internal/wire"
+	"github.com/shufflefair/shufflefair/internal/net/bufchain"
+	"github.com/shufflefair/shufflefair/internal/net/compat"
+	"github.com/shufflefair/shufflefair/internal/net/sock"
+	"github.com/shufflefair/shufflefair/internal/net/wire"
 )
 
-// Credit keeps a link's queue to a few milliseconds of the port, so this much means that the peer has stopped reading.
+// maxLinkQueue bounds the bytes that wait for a link. Credit keeps them to a few milliseconds of the port, so this much
+// means that the peer has stopped reading.
 const maxLinkQueue = 64 << 20
 
 var (
@@ -26,21 +28,25 @@ var (
 
 // A link carries the flows from one host to another. The sender dials it.
 type link struct {
-	outlet           // has no conn until the handshake is done
-	early  rope.Rope // frames from before that
-	lanes
+	outlet                     // has no conn until the handshake is done
+	early      []peerFrame     // messages from before that, which cannot be encoded until there is a protocol
+	earlyBytes int             // roughly what the frames of those messages will take
+	protocol   compat.Protocol // agreed on in the handshake
+	stripes
 	id     uint64 // drawn by the sender
 	peer   coflow.Host
 	side   coflow.Side
-	used   coflow.Time
+	usedAt coflow.Time
 	ctx    context.Context // its end closes the connections
 	cancel context.CancelFunc
 
 	socket      sock.Socket // under conn
 	incarnation uint64      // the peer's
-	probing     bool        // the kernel probes it often, because flows wait on it in silence
+	probing     bool        // its keep-alives are frequent, because flows wait on it in silence
 }
 
+// sendToPeer queues m and a.payload. A sender's message dials a link if there is none. A receiver's is dropped then,
+// since the sender will open its flows again.
 func (a *Agent) sendToPeer(peer coflow.Host, m *wire.Message) {
 	side := coflow.Ingress
 	if m.Kind.FromSender() {
@@ -49,29 +55,42 @@ func (a *Agent) sendToPeer(peer coflow.Host, m *wire.Message) {
 	l := a.links[side][peer]
 	if l == nil && side == coflow.Ingress {
 		return
-	} else if l == nil {
+	}
+	if l == nil {
 		l = a.newLink(peer, side, rand.Uint64())
 		a.running.Go(func() { a.dial(l) })
 	}
-	l.used = a.now
+	l.usedAt = a.now
 	a.counts.FramesSent++
-	way := a.route(l)
-	a.frame = m.AppendFrame(a.frame[:0], &a.payload)
 	var waiting int
 	if l.conn != nil {
-		waiting = a.queue(way, &a.payload)
+		waiting = a.transmit(l, m)
 	} else {
-		l.early.Append(a.frame)
-		a.payload.MoveTo(&l.early)
-		waiting = l.early.Len()
+		waiting = l.hold(m, &a.payload)
 	}
 	if waiting > maxLinkQueue {
-		a.later(func() { a.drop(l, errLinkFull) })
+		a.later(func() { a.dropLink(l, errLinkFull) })
 	}
 }
 
+// transmit queues m with a.payload on a link that is up, and returns how many bytes wait on its connection.
+func (a *Agent) transmit(l *link, m *wire.Message) (waiting int) {
+	way := a.route(l)
+	m.Protocol = l.protocol
+	a.frame = m.AppendFrame(a.frame[:0], &a.payload)
+	return a.queue(way, &a.payload)
+}
+
+// hold keeps m and takes its payload until the link is up, and returns how many bytes wait for that.
+func (l *link) hold(m *wire.Message, payload *bufchain.Chain) (waiting int) {
+	l.earlyBytes += wire.PeerHeader + len(m.Text) + payload.Len()
+	l.early = append(l.early, peerFrame{Message: *m})
+	payload.MoveTo(&l.early[len(l.early)-1].payload)
+	return l.earlyBytes
+}
+
 func (a *Agent) newLink(peer coflow.Host, side coflow.Side, id uint64) *link {
-	l := &link{id: id, peer: peer, side: side, used: a.now}
+	l := &link{id: id, peer: peer, side: side, usedAt: a.now}
 	l.ctx, l.cancel = context.WithCancel(a.ctx)
 	a.links[side][peer] = l
 	return l
@@ -79,26 +98,26 @@ func (a *Agent) newLink(peer coflow.Host, side coflow.Side, id uint64) *link {
 
 // dial brings up a link that has been entered in a.links.
 func (a *Agent) dial(l *link) {
-	m, err := hedge(l.ctx, &a.running, func(ctx context.Context) (*meeting, error) {
-		return a.reach(ctx, l.peer)
+	m, err := hedge(l.ctx, &a.running, func(ctx context.Context) (*greetedConn, error) {
+		return a.dialAndGreet(ctx, l.peer)
 	}, func() (wait time.Duration, another bool) {
 		a.mu.Lock()
 		defer a.mu.Unlock()
-		return rehandshakeAfter, l.early.Len() > 0
+		return rehandshakeAfter, len(l.early) > 0
 	})
 	var conn *sock.Conn
-	if err == nil { // only one attempt states the purpose, since the callee takes the last link that does
-		conn, err = a.statePurpose(m, coflow.Egress, &purpose{Link: l.id})
+	if err == nil { // Only the winning attempt sends a header, since the acceptor keeps the last link that sends one.
+		conn, err = a.exchangeHeader(m, coflow.Egress, &linkHeader{Link: l.id})
 	}
-	a.enter()
-	defer a.settle()
+	a.lock()
+	defer a.stepAndUnlock()
 	switch {
 	case err != nil:
 		a.counts.DialsFailed++
-		if errors.Is(err, errIncompatible) && l.ctx.Err() == nil {
+		if errors.Is(err, compat.ErrIncompatible) && l.ctx.Err() == nil {
 			a.core.GiveUpOn(l.peer, err)
 		}
-		a.drop(l, err)
+		a.dropLink(l, err)
 	case l.ctx.Err() != nil:
 		conn.Close()
 	default:
@@ -107,82 +126,91 @@ func (a *Agent) dial(l *link) {
 }
 
 // establish starts a fresh goroutine to read the link, which leaves the handshake's deep stack behind.
-func (a *Agent) establish(l *link, m *meeting, conn *sock.Conn) {
-	l.socket, l.incarnation = m.socket, m.incarnation
+func (a *Agent) establish(l *link, m *greetedConn, conn *sock.Conn) {
+	l.socket = m.socket
+	l.incarnation = m.incarnation
 	l.conn = conn
 	a.counts.LinksOpened++
-	a.frame = a.frame[:0]
-	a.queue(&l.outlet, &l.early)
-	a.running.Go(func() { a.serve(l, conn, func() error { return a.hearPeer(l) }) })
+	l.protocol = m.protocol
+	for i := range l.early {
+		l.early[i].payload.MoveTo(&a.payload)
+		a.transmit(l, &l.early[i].Message)
+	}
+	l.early = nil
+	a.running.Go(func() { a.serveLinkConn(l, conn, func() error { return a.readLink(l) }) })
 }
 
-// serve reads one of a link's connections. The link ends with it, and it with the link.
-func (a *Agent) serve(l *link, conn *sock.Conn, read func() error) {
+// serveLinkConn reads one of a link's connections. If either the link or the connection ends, so does the other.
+func (a *Agent) serveLinkConn(l *link, conn *sock.Conn, read func() error) {
 	defer context.AfterFunc(l.ctx, conn.Close)()
 	err := read()
 	conn.Close()
-	a.enter()
-	a.drop(l, err)
-	a.settle()
+	a.lock()
+	a.dropLink(l, err)
+	a.stepAndUnlock()
 	conn.Wait()
 }
 
-func (a *Agent) hearPeer(l *link) error {
+// readLink feeds the core with a link's frames, until the link fails.
+func (a *Agent) readLink(l *link) error {
 	f := &frameReader{Conn: l.conn, agent: a, peer: l.peer}
 	defer f.payload.Reset()
-	return a.pump(l.conn, func() error {
+	return a.readLoop(l.conn, func() error {
 		err := f.read()
 		switch {
 		case err != nil:
 		case f.Kind.FromSender() != (l.side == coflow.Ingress):
 			err = errors.Join(wire.ErrMalformed, errWrongWay)
 		case f.Kind == wire.Detour:
-			err = l.follow(&f.carried)
+			err = l.followDetour(&f.peerFrame)
 		}
 		if err != nil {
 			return err
 		}
-		a.enter()
-		defer a.leave()
+		a.lock()
+		defer a.unlock()
 		if err := l.ctx.Err(); err != nil {
 			return err
 		}
 		a.counts.FramesReceived++
 		if f.damaged {
 			a.counts.BadFrames++
-			a.door.Refuse("asked again for payload that failed its checksum", a.directory.byNumber[l.peer].Name, fmt.Errorf("%v", f.Key))
+			a.peerLimiter.Refuse("asked again for payload that failed its checksum", a.directory.byNumber[l.peer].Name, fmt.Errorf("%v", f.Key))
 			a.core.Damaged(a.now, l.peer, f.Key)
 			return nil
 		}
-		return a.receive(l.peer, &f.carried)
+		return a.receive(l.peer, &f.peerFrame)
 	})
 }
 
-// drop ends a link, unless that has been done. Its flows resume on the next.
-func (a *Agent) drop(l *link, why error) {
+// dropLink ends a link, unless that has been done. Its flows resume on the next.
+func (a *Agent) dropLink(l *link, why error) {
 	if l.ctx.Err() != nil {
 		return
 	}
 	l.cancel()
 	delete(a.links[l.side], l.peer)
-	l.early.Reset()
+	for i := range l.early {
+		l.early[i].payload.Reset()
+	}
+	l.early = nil
 	if l.conn != nil {
 		a.counts.LinksClosed++
 	}
-	if l.wide {
-		a.wideLinks--
+	if l.striped {
+		a.stripedLinks--
 	}
 	a.core.LinkDown(a.now, l.peer, l.side)
 	a.logLinkFailure(l, why)
 }
 
-// dropOutlived ends the links to a peer's other incarnations. A host that lost power has reset none of them.
-func (a *Agent) dropOutlived(peer coflow.Host, incarnation uint64) {
-	a.enter()
-	defer a.settle()
+// dropStaleLinks ends the links to a peer's earlier incarnations. A host that lost power has reset none of them.
+func (a *Agent) dropStaleLinks(peer coflow.Host, incarnation uint64) {
+	a.lock()
+	defer a.stepAndUnlock()
 	for _, links := range a.links {
 		if l := links[peer]; l != nil && l.conn != nil && l.incarnation != incarnation {
-			a.drop(l, errRestarted)
+			a.dropLink(l, errRestarted)
 		}
 	}
 }
@@ -192,13 +220,13 @@ func (a *Agent) logLinkFailure(l *link, why error) {
 	switch {
 	case errors.Is(why, wire.ErrMalformed):
 		a.counts.BadFrames++
-		a.door.Refuse("broke a link that carried a bad frame", a.directory.byNumber[l.peer].Name, why)
-	case errors.Is(why, errIncompatible):
+		a.peerLimiter.Refuse("broke a link that carried a bad frame", a.directory.byNumber[l.peer].Name, why)
+	case errors.Is(why, compat.ErrIncompatible):
 		a.counts.PeersRefused++
-		a.door.Refuse("cannot talk to a peer of another release", a.directory.byNumber[l.peer].Name, why)
+		a.peerLimiter.Refuse("cannot talk to a peer of another release", a.directory.byNumber[l.peer].Name, why)
 	case errors.Is(why, trust.ErrImpostor):
 		a.counts.PeersRefused++
-		a.door.Refuse("refused a peer that is not the agent it should be", a.directory.byNumber[l.peer].Address, why)
+		a.peerLimiter.Refuse("refused a peer that is not the agent it should be", a.directory.byNumber[l.peer].Address, why)
 	default:
 		a.log.Debug("a link between agents failed", "peer", l.peer, "side", l.side, "error", why)
 	}

@@ -8,17 +8,18 @@ import (
 	"slices"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
-	"github.com/shufflefair/shufflefair/internal/wire"
+	"github.com/shufflefair/shufflefair/internal/net/wire"
 )
 
-// A restarted agent learns from its clients how far their flows had come, and that goes into their coflows' counts. So
-// each delivery comes with a receipt, which only this host's agents can make, and the client shows the last one.
+// receipts signs and checks the receipts that come with each delivery. A restarted agent learns from its clients how far
+// their flows had come and what its predecessors had counted. A job must not be able to inflate either figure.
 //
-// The secret follows from the host's key, so that it outlives the data directory. Those of earlier keys are saved there.
+// The secret is derived from the host's key, so that it outlives the data directory. The secrets of earlier keys are
+// saved in that directory.
 type receipts struct {
 	secrets []string  // the newest first
-	mac     hash.Hash // of that
-	scratch [sha256.Size]byte
+	mac     hash.Hash // keyed with the newest secret
+	scratch []byte
 }
 
 const (
@@ -31,33 +32,51 @@ func macOf(secret string) hash.Hash { return hmac.New(sha256.New, []byte(secret)
 // adopt issues receipts under this secret from now on.
 func (r *receipts) adopt(secret string) {
 	secrets := slices.Compact(append([]string{secret}, r.secrets...))
-	r.secrets, r.mac = secrets[:min(len(secrets), keptSecrets)], macOf(secret)
+	r.secrets = secrets[:min(len(secrets), keptSecrets)]
+	r.mac = macOf(secret)
 }
 
-func (r *receipts) issue(key coflow.FlowKey, delivered coflow.Bytes) uint64 {
-	return r.sign(r.mac, key, delivered)
+// sign fills in a receipt's MAC.
+func (r *receipts) sign(key coflow.FlowKey, receipt wire.Receipt) wire.Receipt {
+	receipt.MAC = r.sum(r.mac, key, receipt)
+	return receipt
 }
 
-func (r *receipts) sign(mac hash.Hash, key coflow.FlowKey, delivered coflow.Bytes) uint64 {
-	text := r.scratch[:0]
-	for _, n := range [...]uint64{uint64(key.Coflow), uint64(key.Flow), uint64(key.Attempt), uint64(delivered)} {
+func (r *receipts) sum(mac hash.Hash, key coflow.FlowKey, receipt wire.Receipt) uint64 {
+	receipt.MAC = 0
+	text := receipt.Append(r.scratch[:0])
+	for _, n := range [...]uint64{uint64(key.Coflow), uint64(key.Flow), uint64(key.Attempt)} {
 		text = binary.LittleEndian.AppendUint64(text, n)
 	}
+	r.scratch = text
 	mac.Reset()
 	mac.Write(text)
 	return binary.LittleEndian.Uint64(mac.Sum(text[:0]))
 }
 
-// proven returns the Offset that m claims for a flow, or 0 if it has no receipt for that. The flow goes on either way:
-// its client may be honest, and an earlier secret lost with a disk.
-func (r *receipts) proven(key coflow.FlowKey, m *wire.Local) coflow.Bytes {
-	if m.Offset == 0 || m.Receipt == r.issue(key, m.Offset) {
-		return m.Offset
+// genuine reports whether one of this host's agents has signed the receipt for that flow.
+func (r *receipts) genuine(key coflow.FlowKey, receipt wire.Receipt) bool {
+	if receipt.Offset == 0 {
+		return false
 	}
-	for _, secret := range r.secrets[1:] {
-		if m.Receipt == r.sign(macOf(secret), key, m.Offset) {
-			return m.Offset
+	if receipt.MAC == r.sum(r.mac, key, receipt) {
+		return true
+	}
+	return slices.ContainsFunc(r.secrets[1:], func(secret string) bool { return receipt.MAC == r.sum(macOf(secret), key, receipt) })
+}
+
+// takeReceipts gives the core the genuine receipts that a reader shows. It returns the Offset that m claims for the flow,
+// or 0 if no receipt proves that offset. The flow goes on either way, because its client may be honest and an earlier
+// secret may have been lost with a disk.
+func (a *Agent) takeReceipts(ticket coflow.Ticket, key coflow.FlowKey, m *wire.Local) (proven coflow.Bytes) {
+	for receipt := range m.OlderReceipts.All {
+		if a.receipts.genuine(key, receipt) {
+			a.core.ShowReceipt(a.now, ticket, key, receipt)
 		}
 	}
-	return 0
+	if m.Receipt.Offset != m.Offset || !a.receipts.genuine(key, m.Receipt) {
+		return 0
+	}
+	a.core.ShowReceipt(a.now, ticket, key, m.Receipt)
+	return m.Offset
 }

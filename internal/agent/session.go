@@ -12,17 +12,18 @@ import (
 	"time"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
-	"github.com/shufflefair/shufflefair/internal/rope"
-	"github.com/shufflefair/shufflefair/internal/sock"
-	"github.com/shufflefair/shufflefair/internal/wire"
+	"github.com/shufflefair/shufflefair/internal/net/bufchain"
+	"github.com/shufflefair/shufflefair/internal/net/compat"
+	"github.com/shufflefair/shufflefair/internal/net/sock"
+	"github.com/shufflefair/shufflefair/internal/net/wire"
 )
 
 const (
-	// On a port this fast, payload passes to and from clients in shared memory.
+	// fastPort is the capacity from which payload passes to and from clients in shared memory.
 	fastPort = 4000 * coflow.Mbps
-	// No client's queue may grow beyond this.
+	// maxSessionQueue is how many bytes may wait for a client before the agent hangs up on it.
 	maxSessionQueue = 96 << 20
-	// The reason for an abort is remembered at both ends, and is cut to this length.
+	// maxReason bounds the length of an abort's reason, which both ends remember.
 	maxReason = 500
 )
 
@@ -32,25 +33,28 @@ type session struct {
 	claims
 	agent     *Agent
 	ctx       context.Context
-	cancel    context.CancelFunc // closes the connection
-	inProcess bool               // it is the tunnels', and may use their flow IDs
-	congested bool               // its client is not reading, so none of its flows gets credit
-	crowded   bool               // so much is unread that each of its flows keeps to an equal part of the room
-	cutOff    bool               // the agent has hung up on its client
-	unread    coflow.Bytes
-	parcels   []parcel // oldest first
-	ends      map[uint64]localEnd
-	confirmed map[coflow.ID]coflow.Bytes // the coflows for which its client remembers flows, and what it can prove of them
+	cancel    context.CancelFunc  // closes the connection
+	protocol  compat.Protocol     // that of the client's first frame, or 0 until then
+	inProcess bool                // the client is this agent's tunnels, and may use their flow IDs
+	ends      map[uint64]localEnd // by stream number
+
+	// These fields are for the client's inbound flows. sink.allowed turns the first two into each flow's limit.
+	congested bool           // the client is not reading its socket, so none of its flows gets credit
+	scarce    bool           // so much is unread in the client that each flow keeps to its fair window
+	unread    coflow.Bytes   // the sum over its sinks
+	pending   []pendingWrite // oldest first
+	// confirmed has the coflows whose finished flows the client remembers.
+	confirmed map[coflow.ID]bool
 }
 
 // A localEnd is what a client's stream is to the agent: a source, a sink or a listener.
 type localEnd interface {
-	handle(m *wire.Local, payload *rope.Rope) error
+	handle(m *wire.Local, payload *bufchain.Chain) error
 	abort(reason string)
 }
 
-// An address names a client's stream.
-type address struct {
+// A streamAddress names a client's stream.
+type streamAddress struct {
 	session *session
 	number  uint64
 	key     coflow.FlowKey
@@ -84,28 +88,35 @@ func listenLocal(path string) (net.Listener, error) {
 	return listener, nil
 }
 
+// serveSession serves a client until its connection ends, and then aborts its streams.
 func (a *Agent) serveSession(socket *net.UnixConn, inProcess bool) {
 	a.mu.Lock()
 	_, capacity := a.core.Terms()
 	a.mu.Unlock()
-	var store *sock.Store
+	var shared *sock.SharedPool
 	if capacity >= fastPort {
-		store = &a.store
+		shared = &a.sharedMemory
 	}
-	conn, err := sock.Welcome(socket, store)
+	conn, err := sock.AcceptLocal(socket, shared)
 	if err != nil {
 		a.log.Debug("cannot take a client's connection", "error", err)
 		return
 	}
 	<-a.caughtUp
-	s := &session{outlet: outlet{conn: conn}, agent: a, inProcess: inProcess, ends: map[uint64]localEnd{}, confirmed: map[coflow.ID]coflow.Bytes{}}
+	s := &session{
+		outlet:    outlet{conn: conn},
+		agent:     a,
+		inProcess: inProcess,
+		ends:      map[uint64]localEnd{},
+		confirmed: map[coflow.ID]bool{},
+	}
 	s.ctx, s.cancel = context.WithCancel(a.ctx)
 	defer s.cancel()
 	if inProcess {
 		s.claimFor(s)
 	} else {
-		s.claimFor(stranger{})
-		s.pass = a.bounds.strangers.Enter(visitor{s})
+		s.claimFor(anonymous{})
+		s.slot = a.limits.anonymous.Admit(limitedConn{s})
 	}
 	a.mu.Lock()
 	a.sessions[s] = struct{}{}
@@ -113,45 +124,50 @@ func (a *Agent) serveSession(socket *net.UnixConn, inProcess bool) {
 
 	err = s.serve()
 	_, refused := errors.AsType[wire.Cause](err)
-	a.enter()
-	if refused || errors.Is(err, wire.ErrMalformed) || errors.Is(err, rope.ErrBadLoan) {
+	a.lock()
+	if refused || errors.Is(err, wire.ErrMalformed) || errors.Is(err, bufchain.ErrBadReference) {
 		a.counts.ClientsRefused++
-		a.door.Refuse("closed a client's connection", a.node.Paths.Socket, err)
-		address{session: s}.close(err)
+		a.peerLimiter.Refuse("closed a client's connection", a.node.Paths.Socket, err)
+		streamAddress{session: s}.close(err)
 	}
 	delete(a.sessions, s)
 	for _, e := range s.ends {
 		if a.ctx.Err() == nil {
 			e.abort("its client on " + a.Name() + " went away")
 		} else if from, ok := e.(*source); ok {
-			from.bytes.Reset() // which may keep shared memory mapped
+			from.bytes.Reset() // Its bytes may keep shared memory mapped.
 		}
 	}
-	s.dropParcels(err)
+	s.dropPending()
 	s.releaseClaims()
-	a.settle()
+	a.stepAndUnlock()
 	conn.Finish()
 }
 
 func (s *session) serve() error {
 	a := s.agent
 	var m wire.Local
-	var payload rope.Rope
+	var payload bufchain.Chain
 	defer payload.Reset()
 	defer context.AfterFunc(s.ctx, s.conn.Close)()
-	return a.pump(s.conn, func() error {
+	return a.readLoop(s.conn, func() error {
 		if err := m.ReadFrame(s, &payload); err != nil {
 			return err
 		}
-		if m.Op <= wire.OpReconfirm {
+		if s.protocol == 0 { // Only this goroutine writes the field, so it may read it without the lock.
+			a.mu.Lock()
+			s.protocol = m.Protocol
+			a.mu.Unlock()
+		}
+		if m.Op <= wire.OpReconfirm { // These are the ops that carry a ticket.
 			return s.open(&m)
 		}
 		payload.Presum()
-		a.enter()
+		a.lock()
 		defer s.awaitClient()
 		e := s.ends[m.Stream]
 		switch {
-		case e == nil: // it has just been closed
+		case e == nil: // The stream has just been closed.
 		case m.Op == wire.OpAbort:
 			e.abort(coflow.Printable(fmt.Sprintf("%.*s", maxReason, m.Text)))
 		default:
@@ -165,12 +181,12 @@ func (s *session) serve() error {
 func (s *session) open(m *wire.Local) error {
 	a := s.agent
 	ticket, err := a.checkTicket(m.Ticket)
-	a.enter()
+	a.lock()
 	defer s.awaitClient()
 	if s.ends[m.Stream] != nil || m.Stream == 0 && m.Op != wire.OpReconfirm {
 		return fmt.Errorf("%w: stream number %d is taken", wire.ErrMalformed, m.Stream)
 	}
-	at := address{s, m.Stream, m.Key}
+	at := streamAddress{s, m.Stream, m.Key}
 	if err == nil {
 		at.key.Coflow = ticket.Coflow
 		err = s.authorize(ticket, m)
@@ -190,23 +206,23 @@ func (s *session) open(m *wire.Local) error {
 			if m.Stream != 0 {
 				at.close(nil)
 			}
-			inherited := a.core.Reconfirm(a.now, ticket, at.key, a.receipts.proven(at.key, m), m.Writer())
-			s.confirmed[ticket.Coflow] += inherited
+			a.core.Reconfirm(a.now, ticket, at.key, a.takeReceipts(ticket, at.key, m), m.Writer())
+			s.confirmed[ticket.Coflow] = true
 		}
 	}
 	if err != nil && m.Stream == 0 {
-		at.tell(wire.Local{Op: wire.OpForget, Key: m.Key}, nil)
+		at.send(wire.Local{Op: wire.OpForget, Key: m.Key}, nil)
 	} else if err != nil {
 		a.counts.FlowsRefused++
 		if errors.Is(err, wire.Denied) {
-			a.door.Refuse("refused a ticket", a.node.Paths.Socket, err)
+			a.peerLimiter.Refuse("refused a ticket", a.node.Paths.Socket, err)
 		}
 		at.close(err)
 	}
 	return nil
 }
 
-// checkTicket needs no lock, which is as well: the first look at a ticket verifies a signature.
+// checkTicket runs without the lock, because the first check of a ticket verifies a signature.
 func (a *Agent) checkTicket(text string) (coflow.Ticket, error) {
 	ticket, err := a.node.Trust.CheckTicket(text, time.Now())
 	if err != nil {
@@ -222,6 +238,7 @@ func (a *Agent) checkTenant(t coflow.Ticket) error {
 	return nil
 }
 
+// authorize refuses revoked tenants, and keeps ordinary clients from what only tunnels may do.
 func (s *session) authorize(t coflow.Ticket, m *wire.Local) error {
 	if !s.inProcess && (m.Key.Flow >= coflow.FirstTunnelFlow || m.Text != "") {
 		return fmt.Errorf("%w: flow %d is in the range of tunnels; use an ID below 2^63", wire.Violation, m.Key.Flow)
@@ -234,20 +251,21 @@ func (s *session) authorize(t coflow.Ticket, m *wire.Local) error {
 
 // forget tells the client that it need not remember a coflow's flows any longer.
 func (s *session) forget(id coflow.ID) {
-	if _, ok := s.confirmed[id]; ok {
+	if s.confirmed[id] {
 		delete(s.confirmed, id)
-		address{session: s}.tell(wire.Local{Op: wire.OpForget, Key: coflow.FlowKey{Coflow: id}}, nil)
+		streamAddress{session: s}.send(wire.Local{Op: wire.OpForget, Key: coflow.FlowKey{Coflow: id}}, nil)
 	}
 }
 
-// tell queues m for the client, and returns how many bytes are waiting for it.
-func (at address) tell(m wire.Local, payload *rope.Rope) (waiting int) {
-	return at.tellBy(at.session.agent.queue, m, payload)
+// send queues m for the client, and returns how many bytes are waiting for it.
+func (at streamAddress) send(m wire.Local, payload *bufchain.Chain) (waiting int) {
+	return at.sendVia(at.session.agent.queue, m, payload)
 }
 
-func (at address) tellBy(queue func(*outlet, *rope.Rope) int, m wire.Local, payload *rope.Rope) (waiting int) {
+func (at streamAddress) sendVia(queue func(*outlet, *bufchain.Chain) int, m wire.Local, payload *bufchain.Chain) (waiting int) {
 	a := at.session.agent
 	m.Stream = at.number
+	m.Protocol = at.session.protocol
 	a.frame = m.AppendFrame(a.frame[:0], payload)
 	waiting = queue(&at.session.outlet, payload)
 	if waiting > maxSessionQueue || payload == nil && !at.session.countAnswer(len(a.frame), waiting) {
@@ -257,24 +275,24 @@ func (at address) tellBy(queue func(*outlet, *rope.Rope) int, m wire.Local, payl
 }
 
 func (s *session) hangUp() {
-	s.cutOff = true
 	s.cancel()
 	s.conn.Close()
 }
 
-// close is the last that the client hears of a stream.
-func (at address) close(err error) { at.closeAfter(0, err) }
+// close sends the client the last message of a stream.
+func (at streamAddress) close(err error) { at.closeAfter(0, err) }
 
-// closeAfter also says how many bytes were delivered.
-func (at address) closeAfter(delivered coflow.Bytes, err error) {
+// closeAfter is like close, and also says how many bytes were delivered.
+func (at streamAddress) closeAfter(delivered coflow.Bytes, err error) {
 	delete(at.session.ends, at.number)
 	m := wire.Local{Op: wire.OpClosed, Key: at.key, Offset: delivered}
 	if err != nil {
-		m.Cause, m.Text = causeOf(err), err.Error()
+		m.Cause = causeOf(err)
+		m.Text = err.Error()
 	}
-	at.tell(m, nil)
+	at.send(m, nil)
 }
 
-func misplaced(m *wire.Local) error {
+func errUnexpected(m *wire.Local) error {
 	return fmt.Errorf("%w: op %d at offset %d has no place in stream %d", wire.ErrMalformed, m.Op, m.Offset, m.Stream)
 }

@@ -7,26 +7,29 @@ import (
 	"testing"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
-	"github.com/shufflefair/shufflefair/internal/config"
-	"github.com/shufflefair/shufflefair/internal/rope"
-	"github.com/shufflefair/shufflefair/internal/wire"
+	"github.com/shufflefair/shufflefair/internal/net/bufchain"
+	"github.com/shufflefair/shufflefair/internal/net/wire"
+	"github.com/shufflefair/shufflefair/internal/ops/config"
 )
 
 func TestTenantThatSpoilsItsBytesHarmsOnlyItsOwnFlow(t *testing.T) {
 	for _, encrypt := range []bool{false, true} {
 		b := newTestbed(t, 2, func(c *config.Cluster) { c.EncryptPayload = encrypt })
-		from, to, hostile := b.client(0), b.client(1), b.rawClient(0)
-		w, r := b.writer(from, 1, "h1"), b.reader(to, 1)
+		from := b.client(0)
+		to := b.client(1)
+		hostile := b.rawClient(0)
+		w := b.writer(from, 1, "h1")
+		r := b.reader(to, 1)
 		b.expect(write(w, 1000), nil) // so that an honest flow is open on the link throughout
 		spoilt := inBackground(func() error { return verify(b.reader(to, 0), 0) })
 
-		var bytes rope.Rope
+		var bytes bufchain.Chain
 		bytes.AppendIn(hostile.Arena(), make([]byte, wire.FirstWindow))
 		slices.Collect(bytes.Pieces())[0][20_000]++ // after it has been summed
 		m := wire.Local{Op: wire.OpSend, Stream: 1, Ticket: b.ticket, Peer: "h1"}
 		hostile.Queue(m.AppendFrame(nil, nil), nil)
 		for m.Op != wire.OpClosed {
-			var payload rope.Rope
+			var payload bufchain.Chain
 			bytes.Share(&payload, 0, bytes.Len())
 			hostile.Queue((&wire.Local{Op: wire.OpData, Stream: 1}).AppendFrame(nil, &payload), &payload)
 			hostile.Flush()
@@ -51,11 +54,13 @@ func TestTenantThatSpoilsItsBytesHarmsOnlyItsOwnFlow(t *testing.T) {
 func TestFlowsGoOnWhenSharedMemoryIsFull(t *testing.T) {
 	t.Parallel()
 	b := newTestbed(t, 2)
-	from, to := b.client(0), b.client(1)
+	from := b.client(0)
+	to := b.client(1)
 	const flows, size = 200, 600_000
 	var finish []func() error
 	for id := range flows {
-		w, r := b.writer(from, id, "h1"), b.reader(to, id)
+		w := b.writer(from, id, "h1")
+		r := b.reader(to, id)
 		finish = append(finish, func() error { return verify(r, size) }, inBackground(func() error { return send(w, size) }))
 	}
 	b.eventually("the readers held more than is shared", func() bool { return b.agents[1].Stats().Core.Moved[coflow.Ingress] > 32<<20 })

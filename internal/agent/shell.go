@@ -5,11 +5,11 @@ import (
 	"fmt"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
-	"github.com/shufflefair/shufflefair/internal/host"
-	"github.com/shufflefair/shufflefair/internal/wire"
+	"github.com/shufflefair/shufflefair/internal/net/wire"
+	"github.com/shufflefair/shufflefair/internal/sched/host"
 )
 
-// A shell is the agent as its core sees it. All its methods are called with the lock held.
+// A shell is the agent in the role of host.Shell. All its methods are called with the lock held.
 type shell Agent
 
 func (s *shell) Send(peer coflow.Host, m *wire.Message, out *host.Outbound) {
@@ -21,7 +21,7 @@ func (s *shell) Send(peer coflow.Host, m *wire.Message, out *host.Outbound) {
 	a.payload.Reset()
 }
 
-func (s *shell) Report(r *wire.Report) { s.uplink.Report(r) }
+func (s *shell) Report(r *wire.Report) { s.control.Report(r) }
 
 func (s *shell) Seek(out *host.Outbound, offset coflow.Bytes) { out.Owner.(*source).seek(offset) }
 
@@ -30,11 +30,11 @@ func (s *shell) Acked(out *host.Outbound, offset coflow.Bytes) {
 }
 
 func (s *shell) SendEnded(out *host.Outbound, err error) {
-	out.Owner.(*source).ended(s.naming(out.Peer, err))
+	out.Owner.(*source).ended(s.withHostName(out.Peer, err))
 }
 
-// naming adds a lost peer's name to an error, since the core knows hosts only by number.
-func (s *shell) naming(peer coflow.Host, err error) error {
+// withHostName adds a lost peer's name to an error, since the core knows hosts only by number.
+func (s *shell) withHostName(peer coflow.Host, err error) error {
 	if name := s.directory.byNumber[peer].Name; name != "" && errors.Is(err, host.ErrPeerLost) {
 		return fmt.Errorf("%w (host %s)", err, name)
 	}
@@ -42,16 +42,18 @@ func (s *shell) naming(peer coflow.Host, err error) error {
 }
 
 func (s *shell) Offered(in *host.Inbound) {
-	a, id := (*Agent)(s), in.Key.Coflow
+	a := (*Agent)(s)
+	id := in.Key.Coflow
+	repeated := a.offers[id][in.Key] != nil // A sender opens its flow again after a broken link.
 	a.listOffer(in)
 	switch {
-	case !a.placeOffer(in):
+	case !a.admitOffer(in):
 	case in.Key.Flow < coflow.FirstTunnelFlow:
-		if l := a.listeners[id]; l != nil {
+		if l := a.listeners[id]; l != nil && !repeated {
 			l.offer(in.Key)
 		}
 	case a.observer != nil:
-		a.observer.Offered(in.Key, a.directory.byNumber[in.Peer].Name, in.Header)
+		a.observer.Offered(in.Key, a.directory.byNumber[in.Peer].Name, in.Header, in.HadReader())
 	default:
 		a.later(func() { a.refuse(in.Key, "host "+a.Name()+" takes no tunnels") })
 	}
@@ -66,17 +68,18 @@ func (a *Agent) listOffer(in *host.Inbound) {
 }
 
 func (a *Agent) withdrawOffer(key coflow.FlowKey) {
-	if delete(a.offers[key.Coflow], key); len(a.offers[key.Coflow]) == 0 {
+	delete(a.offers[key.Coflow], key)
+	if len(a.offers[key.Coflow]) == 0 {
 		delete(a.offers, key.Coflow)
 	}
 }
 
-func (s *shell) Ask(in *host.Inbound) { in.Owner.(*sink).tell(wire.Local{Op: wire.OpReading}, nil) }
+func (s *shell) Ask(in *host.Inbound) { in.Owner.(*sink).send(wire.Local{Op: wire.OpReading}, nil) }
 
 func (s *shell) Finished(in *host.Inbound, size coflow.Bytes) { in.Owner.(*sink).finish(size) }
 
 func (s *shell) ReceiveEnded(in *host.Inbound, err error) {
-	(*Agent)(s).freePlace(in)
+	(*Agent)(s).releaseInboundClaim(in)
 	if k, attached := in.Owner.(*sink); attached {
 		k.ended(err)
 	} else {
@@ -111,7 +114,7 @@ var causes = map[error]wire.Cause{
 	host.ErrPeerLost:      wire.PeerLost,
 }
 
-// causeOf is how a client is told of err.
+// causeOf returns the code by which a client is told of err.
 func causeOf(err error) wire.Cause {
 	if cause, ok := errors.AsType[wire.Cause](err); ok {
 		return cause

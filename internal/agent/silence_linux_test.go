@@ -32,7 +32,9 @@ func (b *testbed) deafenLinks() {
 func TestSilentLinkIsReplaced(t *testing.T) {
 	b := newTestbed(t, 2)
 	const size = 30_000_000
-	w, r, check := b.writer(b.client(0), 0, "h1"), b.reader(b.client(1), 0), &checker{want: content(0)}
+	w := b.writer(b.client(0), 0, "h1")
+	r := b.reader(b.client(1), 0)
+	check := &checker{want: content(0)}
 	sent := inBackground(func() error { return send(w, size) })
 	must(io.CopyN(check, r, size/10))
 	b.deafenLinks()
@@ -53,7 +55,7 @@ func TestALinkIsDroppedWhenItsPeerGreetsAsANewIncarnation(t *testing.T) {
 	old := sender.links[coflow.Egress][1]
 	sender.mu.Unlock()
 	b.restart(1)
-	b.agents[1].visit(0)
+	b.agents[1].exchangeDirectories(0)
 	if old.ctx.Err() == nil {
 		t.Error("the link to the old incarnation still stands")
 	}
@@ -61,14 +63,15 @@ func TestALinkIsDroppedWhenItsPeerGreetsAsANewIncarnation(t *testing.T) {
 
 func TestAWriterThatWaitsInSilenceNoticesThatItsLinkIsDead(t *testing.T) {
 	b := newTestbed(t, 2)
-	w, r := b.writer(b.client(0), 0, "h1"), must(b.client(1).Receive(b.ctx, b.flow(0), true))
+	w := b.writer(b.client(0), 0, "h1")
+	r := must(b.client(1).Receive(b.ctx, b.flow(0), true))
 	sent := inBackground(func() error { return send(w, 1000) })
 	b.expect(verify(r, 1000), nil)
 	time.Sleep(300 * time.Millisecond) // until the sender has nothing left to repeat
 	b.deafenLinks()
 	cut := time.Now()
 	b.expect(errors.Join(r.Confirm(b.ctx), sent()), nil)
-	if took := time.Since(cut); took > callerProbe*2/3 {
+	if took := time.Since(cut); took > dialerKeepAlive*2/3 {
 		t.Errorf("the writer waited %v, as long as for a link with no flows", took)
 	}
 }

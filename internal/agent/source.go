@@ -2,49 +2,48 @@ package agent
 
 import (
 	"fmt"
-	"time"
 
-	"github.com/shufflefair/shufflefair/internal/budget"
 	"github.com/shufflefair/shufflefair/internal/coflow"
-	"github.com/shufflefair/shufflefair/internal/host"
-	"github.com/shufflefair/shufflefair/internal/rope"
-	"github.com/shufflefair/shufflefair/internal/stream"
-	"github.com/shufflefair/shufflefair/internal/wire"
+	"github.com/shufflefair/shufflefair/internal/net/budget"
+	"github.com/shufflefair/shufflefair/internal/net/bufchain"
+	"github.com/shufflefair/shufflefair/internal/net/stream"
+	"github.com/shufflefair/shufflefair/internal/net/wire"
+	"github.com/shufflefair/shufflefair/internal/sched/host"
 )
 
-// A client is asked for more, or told of acknowledgements, in steps of at most this.
+// maxStride is the largest step in which a client is asked for more bytes, or told of acknowledgements.
 const maxStride coflow.Bytes = 1 << 20
 
 // A source is a flow's sending end. It holds the bytes between its client and the gate.
 type source struct {
-	address
-	claim
-	out   *host.Outbound
-	place *budget.Claim // among its tenant's open flows
+	streamAddress
+	sendWindow
+	out       *host.Outbound
+	flowClaim *budget.Claim // its claim among its tenant's open flows
 
-	sent    coflow.Bytes // where bytes starts
-	bytes   rope.Rope
-	limit   coflow.Bytes // up to which the client has been asked
-	size    coflow.Bytes // or -1, until the client has closed the flow
-	widened bool         // it has outgrown its first window
+	bytes     bufchain.Chain // the flow's bytes from sent on
+	sent      coflow.Bytes   // the offset up to which bytes have left
+	limit     coflow.Bytes   // the offset up to which the client has been asked for bytes
+	size      coflow.Bytes   // or -1, until the client has closed the flow
+	acked     coflow.Bytes   // the offset up to which the reader holds the bytes
+	toldAcked coflow.Bytes   // acked, as the client last heard it
+	flushAt   coflow.Bytes   // if not 0, the client waits for sent to reach this offset
 
-	resumed bool // it began with an earlier agent
-
-	acked, toldAcked coflow.Bytes
-	flushAt          coflow.Bytes // if not 0, the client waits for sent to get here
+	widened bool // the flow has outgrown wire.FirstWindow, and windowSize applies
+	resumed bool // the flow began with an earlier agent
 }
 
-func (a *Agent) openSource(at address, ticket coflow.Ticket, m *wire.Local) error {
+func (a *Agent) openSource(at streamAddress, ticket coflow.Ticket, m *wire.Local) error {
 	to, known := a.directory.byName[m.Peer]
 	if !known || to.Revoked {
 		return fmt.Errorf("%w %q: `shufflefair status` lists the cluster's hosts", wire.UnknownHost, m.Peer)
 	}
-	if m.Start == wire.Fresh && !at.session.inProcess { // tunnels have their own rule for draining hosts
+	if m.Start == wire.Fresh && !at.session.inProcess { // Tunnels have their own rule for draining hosts.
 		if err := a.directory.checkDrained(a.Host(), to.Host); err != nil {
 			return err
 		}
 	}
-	place, err := a.placeFlow(ticket.Tenant, coflow.Egress)
+	claim, err := a.claimFlow(ticket.Tenant, coflow.Egress)
 	if err != nil {
 		return err
 	}
@@ -54,18 +53,20 @@ func (a *Agent) openSource(at address, ticket coflow.Ticket, m *wire.Local) erro
 	}
 	out, err := open(a.now, ticket, at.key, to.Host, m.Offset, m.Text)
 	if err != nil {
-		place.Release()
+		claim.Release()
 		return err
 	}
 	out.Writer = m.Writer()
 	if m.Bytes > 0 {
 		out.HadReader()
 	}
-	s := &source{address: at, out: out, place: place, sent: m.Offset, size: -1, acked: m.Offset, toldAcked: m.Offset}
+	s := &source{streamAddress: at, out: out, flowClaim: claim, sent: m.Offset, size: -1, acked: m.Offset, toldAcked: m.Offset}
 	a.sending[to.Host]++
-	s.claim = a.newClaim(ticket.Tenant)
-	out.Owner, at.session.ends[at.number], s.resumed = s, s, m.Start == wire.Resumed
-	if window := s.window(); window < wire.FirstWindow {
+	s.sendWindow = a.newSendWindow(ticket.Tenant)
+	out.Owner = s
+	at.session.ends[at.number] = s
+	s.resumed = m.Start == wire.Resumed
+	if window := s.windowSize(); window < wire.FirstWindow {
 		s.rewind(window)
 	} else {
 		s.setLimit(s.sent + wire.FirstWindow)
@@ -73,9 +74,10 @@ func (a *Agent) openSource(at address, ticket coflow.Ticket, m *wire.Local) erro
 	return nil
 }
 
+// end is the offset up to which the source has the flow's bytes.
 func (s *source) end() coflow.Bytes { return s.sent + coflow.Bytes(s.bytes.Len()) }
 
-func (s *source) handle(m *wire.Local, payload *rope.Rope) error {
+func (s *source) handle(m *wire.Local, payload *bufchain.Chain) error {
 	switch {
 	case m.Op == wire.OpData && (s.size < 0 || m.Offset+coflow.Bytes(payload.Len()) <= s.size):
 		s.take(m.Offset, payload)
@@ -86,7 +88,7 @@ func (s *source) handle(m *wire.Local, payload *rope.Rope) error {
 		s.flushAt = m.Offset
 		s.answerFlush()
 	default:
-		return misplaced(m)
+		return errUnexpected(m)
 	}
 	s.supply()
 	return nil
@@ -94,7 +96,7 @@ func (s *source) handle(m *wire.Local, payload *rope.Rope) error {
 
 // take keeps the part of payload that comes next and was asked for. The rest was under way when the client was told
 // to rewind, and will come again.
-func (s *source) take(offset coflow.Bytes, payload *rope.Rope) {
+func (s *source) take(offset coflow.Bytes, payload *bufchain.Chain) {
 	end := min(offset+coflow.Bytes(payload.Len()), s.limit)
 	if offset > s.end() || end <= s.end() {
 		return
@@ -104,20 +106,21 @@ func (s *source) take(offset coflow.Bytes, payload *rope.Rope) {
 		payload.Truncate(n)
 	}
 	if s.bytes.Len() == 0 {
-		s.waits = s.session.agent.now
+		s.waitingSince = s.session.agent.now
 	}
 	payload.MoveTo(&s.bytes)
 	s.filled = end == s.limit
-	// Most flows fit in their first window, and their clients are never woken. On a slow port it lasts so long that
-	// more can wait until the flow is served, which spares the memory of those that wait their turn.
+	// Most flows fit in their first window, and their clients are never woken. On a slow port that window lasts so long
+	// that the next can wait until the flow is served, so flows that only wait take no more memory.
 	if end == s.limit && !s.widened {
 		s.widened = true
-		if _, capacity := s.session.agent.core.Terms(); capacity.Time(s.limit-s.sent) < 4*time.Millisecond {
+		if _, capacity := s.session.agent.core.Terms(); capacity.Time(s.limit-s.sent) < windowTime {
 			s.refill()
 		}
 	}
 }
 
+// supply tells the core which bytes the source has, unless the flow has ended.
 func (s *source) supply() {
 	if a := s.session.agent; s.session.ends[s.number] == localEnd(s) {
 		s.out.HasMore(s.filled || s.size > s.end())
@@ -126,11 +129,11 @@ func (s *source) supply() {
 }
 
 // release moves the next n bytes to payload.
-func (s *source) release(n coflow.Bytes, payload *rope.Rope) {
-	wide := s.spent() > 0
+func (s *source) release(n coflow.Bytes, payload *bufchain.Chain) {
+	hadExtra := s.extra() > 0
 	s.earn(n)
 	if s.sent == 0 {
-		s.session.agent.departed[s] = struct{}{}
+		s.session.agent.started[s] = struct{}{}
 	}
 	s.bytes.Share(payload, 0, int(n))
 	s.bytes.Discard(int(n))
@@ -139,8 +142,8 @@ func (s *source) release(n coflow.Bytes, payload *rope.Rope) {
 	if s.widened {
 		s.refill()
 	}
-	if wide && s.spent() == 0 {
-		s.bytes.Truncate(s.bytes.Len()) // or its last few bytes would pin a large block, which no account covers
+	if hadExtra && s.extra() == 0 {
+		s.bytes.Truncate(s.bytes.Len()) // This copies the last few bytes, which would pin a large block that no budget covers.
 	}
 	s.passAcks()
 	s.answerFlush()
@@ -149,23 +152,24 @@ func (s *source) release(n coflow.Bytes, payload *rope.Rope) {
 func (s *source) answerFlush() {
 	if s.flushAt > 0 && s.sent >= s.flushAt {
 		s.flushAt = 0
-		s.tell(wire.Local{Op: wire.OpFlush, Offset: s.sent}, nil)
+		s.send(wire.Local{Op: wire.OpFlush, Offset: s.sent}, nil)
 	}
 }
 
+// refill asks the client for more bytes once the window has a useful amount of room.
 func (s *source) refill() {
 	if s.size >= 0 && s.limit >= s.size {
 		return
 	}
-	if window := s.window(); s.sent+window-s.limit >= min(window/2, maxStride) {
+	if window := s.windowSize(); s.sent+window-s.limit >= min(window/2, maxStride) {
 		s.setLimit(s.sent + window)
-		s.want()
+		s.requestBytes()
 	}
 }
 
-func (s *source) want() {
+func (s *source) requestBytes() {
 	s.toldAcked = s.acked
-	s.tell(wire.Local{Op: wire.OpWant, Offset: s.acked, Limit: s.limit}, nil)
+	s.send(wire.Local{Op: wire.OpWant, Offset: s.acked, Limit: s.limit}, nil)
 }
 
 func (s *source) setLimit(limit coflow.Bytes) {
@@ -176,17 +180,17 @@ func (s *source) setLimit(limit coflow.Bytes) {
 	s.reserve(max(limit-s.sent, 0))
 }
 
-// rewind has the client go on from the end of what is in hand, with a new window.
+// rewind gives the client a new window, and has it send again from the end of what the source has.
 func (s *source) rewind(window coflow.Bytes) {
 	s.widened = true
 	s.setLimit(s.sent + window)
-	s.tell(wire.Local{Op: wire.OpRewind, Offset: s.end(), Limit: s.limit}, nil)
+	s.send(wire.Local{Op: wire.OpRewind, Offset: s.end(), Limit: s.limit}, nil)
 }
 
 func (s *source) seek(offset coflow.Bytes) {
 	s.bytes.Reset()
 	s.sent = offset
-	s.rewind(s.window())
+	s.rewind(s.windowSize())
 	s.answerFlush()
 	s.session.agent.later(s.supply)
 }
@@ -207,7 +211,7 @@ func (s *source) passAcks() {
 		stride = stream.PromptAck
 	}
 	if s.acked-s.toldAcked >= stride {
-		s.want()
+		s.requestBytes()
 	}
 }
 
@@ -222,10 +226,10 @@ func (s *source) ended(err error) {
 	}
 	s.bytes.Reset()
 	s.setLimit(s.sent)
-	s.charged.Release()
-	s.place.Release()
+	s.minimumClaim.Release()
+	s.flowClaim.Release()
 	a := s.session.agent
-	delete(a.departed, s)
+	delete(a.started, s)
 	a.sending[s.out.Peer]--
 	if a.sending[s.out.Peer] == 0 {
 		delete(a.sending, s.out.Peer)

@@ -11,8 +11,8 @@ import (
 	"time"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
-	"github.com/shufflefair/shufflefair/internal/durable"
-	"github.com/shufflefair/shufflefair/internal/wire"
+	"github.com/shufflefair/shufflefair/internal/net/wire"
+	"github.com/shufflefair/shufflefair/internal/sys/durable"
 )
 
 const (
@@ -20,17 +20,17 @@ const (
 	statePeriod = time.Second
 )
 
-// state is what an agent that restarts while there is no leader needs to find its peers and to keep to the right floor,
-// and what any that restarts needs to check its predecessors' receipts.
+// state is what an agent saves for its successor. With it the successor can find its peers and keep to the right floor
+// while there is no leader, and can check its predecessors' receipts.
 type state struct {
 	Cluster    string
 	Host       coflow.Host
 	Configured coflow.Rate // the capacity in the configuration at the time
 	Capacity   coflow.Rate
 	Settings   coflow.Settings
-	Version    wire.Version // of those two
+	Version    wire.SetupVersion // of Capacity and Settings
 	Directory  wire.Directory
-	Secrets    []string
+	Secrets    []string // for receipts, the newest first
 }
 
 func (a *Agent) statePath() string { return filepath.Join(a.node.Paths.Data, stateName) }
@@ -59,8 +59,9 @@ func (a *Agent) loadState() (state, error) {
 		return fresh, fmt.Errorf("%s belongs to host %d of cluster %q, and this is host %d of %q: remove it, or pass another --data-dir",
 			a.statePath(), saved.Host, saved.Cluster, fresh.Host, fresh.Cluster)
 	case saved.Configured != capacity:
-		saved.Configured, saved.Capacity = capacity, capacity
-		saved.Version = wire.Version{} // so a capacity in the directory comes first, as it does in a lease
+		saved.Configured = capacity
+		saved.Capacity = capacity
+		saved.Version = wire.SetupVersion{} // A capacity in the directory then takes precedence, as one in a lease does.
 	}
 	return saved, nil
 }
@@ -75,25 +76,29 @@ func parseState(text []byte) (s state, err error) {
 	return s, s.Settings.Validate()
 }
 
-// keepState saves the state at once and after each change, off the data path.
-func (a *Agent) keepState(saved state) {
+// persistState saves the state at once and after each change, off the data path.
+func (a *Agent) persistState(saved state) {
 	warned := false
 	for running, wait := true, time.Duration(0); running; wait = statePeriod {
 		running = a.pause(wait)
-		current, secret := saved, a.node.Trust.Secret(receiptPurpose)
+		current := saved
+		secret := a.node.Trust.Secret(receiptPurpose)
 		a.mu.Lock()
 		a.receipts.adopt(secret)
 		current.Secrets = a.receipts.secrets
 		setup := a.core.Setup()
-		current.Settings, current.Capacity, current.Version = setup.Settings, setup.Capacity, setup.Version
+		current.Settings = setup.Settings
+		current.Capacity = setup.Capacity
+		current.Version = setup.Version
 		current.Directory = a.directory.Directory
 		a.mu.Unlock()
 		if reflect.DeepEqual(current, saved) {
 			continue
 		}
-		text, _ := json.Marshal(current) // plain data
+		text, _ := json.Marshal(current) // Plain data cannot fail to encode.
 		if err := durable.WriteFile(a.statePath(), text, 0o600); err == nil {
-			saved, warned = current, false
+			saved = current
+			warned = false
 		} else if !warned {
 			warned = true
 			a.log.Warn("cannot save the state; a restart without a leader would use the last that was saved", "error", err)

@@ -1,12 +1,12 @@
 package agent
 
 import (
-	"github.com/shufflefair/shufflefair/internal/clock"
 	"github.com/shufflefair/shufflefair/internal/coflow"
-	"github.com/shufflefair/shufflefair/internal/host"
+	"github.com/shufflefair/shufflefair/internal/sched/host"
+	"github.com/shufflefair/shufflefair/internal/sys/clock"
 )
 
-// Counts run from the agent's start.
+// Counts are an agent's counters since its start.
 type Counts struct {
 	FramesSent, FramesReceived uint64
 	LinksOpened, LinksClosed   uint64
@@ -45,8 +45,14 @@ func (a *Agent) Stats() Stats {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	s := Stats{
-		Counts: a.counts, Core: a.core.Stats(clock.Now()), Clients: len(a.sessions), Reserved: a.stock.reserved, TurnedAway: a.door.Refused() + a.bounds.strangers.Refused(),
-		Drained: a.directory.byNumber[a.Host()].Drained, Leader: a.uplink.Leader(), Coordinators: a.uplink.Connected(),
+		Counts:       a.counts,
+		Core:         a.core.Stats(clock.Now()),
+		Clients:      len(a.sessions),
+		TurnedAway:   a.peerLimiter.Refused() + a.limits.anonymous.Refused(),
+		Reserved:     a.windows.reserved,
+		Drained:      a.directory.byNumber[a.Host()].Drained,
+		Leader:       a.control.Leader(),
+		Coordinators: a.control.Connected(),
 	}
 	for side, links := range a.links {
 		for _, l := range links {

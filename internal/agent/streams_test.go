@@ -14,16 +14,17 @@ import (
 	"testing"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
-	"github.com/shufflefair/shufflefair/internal/config"
-	"github.com/shufflefair/shufflefair/internal/stream"
-	"github.com/shufflefair/shufflefair/internal/wire"
+	"github.com/shufflefair/shufflefair/internal/net/stream"
+	"github.com/shufflefair/shufflefair/internal/net/wire"
+	"github.com/shufflefair/shufflefair/internal/ops/config"
 )
 
 func TestFlowsOfAllSizesArriveWhole(t *testing.T) {
 	for _, encrypt := range []bool{false, true} {
 		t.Run(fmt.Sprint("encrypt=", encrypt), func(t *testing.T) {
 			b := newTestbed(t, 2, func(c *config.Cluster) { c.EncryptPayload = encrypt })
-			from, to := b.client(0), b.client(1)
+			from := b.client(0)
+			to := b.client(1)
 			var flows sync.WaitGroup
 			window := int(wire.FirstWindow)
 			for id, size := range []int{0, 1, 1000, window - 1, window, window + 1, 1 << 20, 9_000_001} {
@@ -43,7 +44,8 @@ func TestFlowsArriveWholeOnSlowPorts(t *testing.T) {
 			c.Hosts[h].Capacity = config.Rate(100 * coflow.Mbps)
 		}
 	})
-	from, to := b.client(0), b.client(1)
+	from := b.client(0)
+	to := b.client(1)
 	var flows sync.WaitGroup
 	window := int(wire.FirstWindow)
 	for id, size := range []int{0, window - 1, window, window + 1, 1_500_000} {
@@ -80,8 +82,10 @@ func TestPayloadIsHiddenIfEitherEndAsks(t *testing.T) {
 
 func TestCloseWaitsForTheApplication(t *testing.T) {
 	b := newTestbed(t, 2)
-	from, to := b.client(0), b.client(1)
-	w, r := b.writer(from, 0, "h1"), must(to.Receive(b.ctx, b.flow(0), true))
+	from := b.client(0)
+	to := b.client(1)
+	w := b.writer(from, 0, "h1")
+	r := must(to.Receive(b.ctx, b.flow(0), true))
 	b.expect(write(w, 1000), nil)
 	if r.Confirm(b.ctx) == nil {
 		t.Error("a flow was confirmed before its end")
@@ -101,7 +105,8 @@ func TestCloseWaitsForTheApplication(t *testing.T) {
 
 func TestFlushWaitsUntilTheBytesHaveLeft(t *testing.T) {
 	b := newTestbed(t, 2)
-	w, r := b.writer(b.client(0), 0, "h1"), b.reader(b.client(1), 0)
+	w := b.writer(b.client(0), 0, "h1")
+	r := b.reader(b.client(1), 0)
 	read := inBackground(func() error { return verify(r, 0) })
 	b.expect(errors.Join(write(w, 3_000_000), w.Flush()), nil)
 	if moved := b.agents[0].Stats().Core.Moved[coflow.Egress]; moved != 3_000_000 {
@@ -139,7 +144,8 @@ func TestEveryWayToGiveUpIsAnErrorAtBothEnds(t *testing.T) {
 			ctx, cancel := context.WithCancel(b.ctx)
 			defer cancel()
 			e := ends{from: b.client(0), to: b.client(1), cancel: cancel}
-			e.w, e.r = must(e.from.Send(ctx, b.flow(0), "h1", "")), b.reader(e.to, 0)
+			e.w = must(e.from.Send(ctx, b.flow(0), "h1", ""))
+			e.r = b.reader(e.to, 0)
 			must(e.w.Write([]byte("half")))
 			must(io.ReadFull(e.r, make([]byte, 4)))
 			giveUp(e)
@@ -154,9 +160,11 @@ func TestEveryWayToGiveUpIsAnErrorAtBothEnds(t *testing.T) {
 
 func TestSlowReaderHoldsBackOnlyItsOwnFlow(t *testing.T) {
 	b := newTestbed(t, 2)
-	from, to := b.client(0), b.client(1)
+	from := b.client(0)
+	to := b.client(1)
 	const size = 20_000_000
-	w, r := b.writer(from, 0, "h1"), b.reader(to, 0)
+	w := b.writer(from, 0, "h1")
+	r := b.reader(to, 0)
 	sent := inBackground(func() error { return send(w, size) })
 	b.transfer(from, to, "h1", 1, size)
 	if ready, _ := w.Progress(); ready > size/2 {
@@ -170,9 +178,12 @@ func TestShrinkingRoomNeverSilencesAReader(t *testing.T) {
 	t.Parallel()
 	for _, restart := range []bool{false, true} {
 		b := newTestbed(t, 2)
-		from, to := b.client(0), b.client(1)
+		from := b.client(0)
+		to := b.client(1)
 		const size, others = 12_000_000, 16_000
-		w, r, check := b.writer(from, 0, "h1"), b.reader(to, 0), &checker{want: content(0)}
+		w := b.writer(from, 0, "h1")
+		r := b.reader(to, 0)
+		check := &checker{want: content(0)}
 		sent := inBackground(func() error { return send(w, size) })
 		must(io.CopyN(check, r, 4_000_000))
 		for id := range others {
@@ -184,7 +195,7 @@ func TestShrinkingRoomNeverSilencesAReader(t *testing.T) {
 		b.eventually("all had readers", func() bool { return b.agents[1].Stats().Core.Flows[coflow.Ingress] > others })
 		b.agents[1].mu.Lock()
 		for s := range b.agents[1].sessions {
-			s.unread += clientRoom // as if the others had filled it, which would take long
+			s.unread += clientReceiveBudget // as if the others had filled it, which would take long
 		}
 		b.agents[1].mu.Unlock()
 		_, err := io.CopyBuffer(check, struct{ io.Reader }{r}, make([]byte, 100_000))
@@ -195,9 +206,10 @@ func TestShrinkingRoomNeverSilencesAReader(t *testing.T) {
 func TestFlowRunsFurtherAheadOnlyWhileLittleIsUnread(t *testing.T) {
 	t.Parallel()
 	b := newTestbed(t, 2)
-	from, to := b.client(0), b.agents[1].Session()
+	from := b.client(0)
+	to := b.agents[1].Session()
 	defer to.Close()
-	const readers, flows = 1500, 40 // an equal part of the room is 34 KB, and a flow's first reach 1 MB
+	const readers, flows = 1500, 40 // A fair window is 34 KB, and a flow's first full window 1 MB.
 	for id := range readers {
 		b.reader(to, readers-id)
 	}
@@ -205,9 +217,9 @@ func TestFlowRunsFurtherAheadOnlyWhileLittleIsUnread(t *testing.T) {
 		go b.writer(from, 1+id, "h1").Write(make([]byte, 2_000_000)) // until its client is closed
 	}
 	received := func() coflow.Bytes { return b.agents[1].Stats().Core.Moved[coflow.Ingress] }
-	b.eventually("the flows had run ahead of their equal parts", func() bool { return received() > inProcessRoom/4 })
+	b.eventually("the flows had run ahead of their equal parts", func() bool { return received() > tunnelReceiveBudget/4 })
 	b.transfer(from, to, "h1", 0, 5_000_000)
-	if unread := received() - 5_000_000; unread > inProcessRoom/2 {
+	if unread := received() - 5_000_000; unread > tunnelReceiveBudget/2 {
 		t.Errorf("%d bytes wait in the client", unread)
 	}
 }
@@ -215,8 +227,10 @@ func TestFlowRunsFurtherAheadOnlyWhileLittleIsUnread(t *testing.T) {
 func TestBytesThatWereReadUnreportedDoNotCrowdAClient(t *testing.T) {
 	t.Parallel()
 	b := newTestbed(t, 2)
-	from, to := b.client(0), b.client(1)
-	w, r := b.writer(from, 0, "h1"), b.reader(to, 0)
+	from := b.client(0)
+	to := b.client(1)
+	w := b.writer(from, 0, "h1")
+	r := b.reader(to, 0)
 	must(w.Write(make([]byte, 50_000))) // less than a stride
 	must(io.CopyN(io.Discard, r, 50_000))
 	b.agents[1].mu.Lock()
@@ -228,9 +242,35 @@ func TestBytesThatWereReadUnreportedDoNotCrowdAClient(t *testing.T) {
 	}
 }
 
+// A client keeps what it has written until that is acknowledged. If a few frames earned a flow its full window, a coflow
+// whose thousands of flows take turns would cost its job twice the memory.
+func TestOnASlowPortAWindowGrowsOnlyByWhatItsFlowHasSent(t *testing.T) {
+	b := newTestbed(t, 2, func(c *config.Cluster) {
+		for h := range c.Hosts {
+			c.Hosts[h].Capacity = config.Rate(2 * coflow.Mbps)
+		}
+	})
+	const size, chunk = 150_000, 1000
+	r := b.reader(b.client(1), 0)
+	received := inBackground(func() error {
+		_, err := io.Copy(io.Discard, r)
+		return err
+	})
+	w := b.writer(b.client(0), 0, "h1")
+	for written := coflow.Bytes(chunk); written <= size; written += chunk {
+		must(w.Write(make([]byte, chunk)))
+		if sent := b.agents[0].Stats().Core.Moved[coflow.Egress]; written > wire.FirstWindow+2*sent {
+			t.Fatalf("the client has taken %d bytes, of which only %d have been sent", written, sent)
+		}
+	}
+	b.expect(w.Close(), nil)
+	b.expect(received(), nil)
+}
+
 func TestManyWaitingFlowsStayWithinTheBudget(t *testing.T) {
 	b := newTestbed(t, 2)
-	from, to := b.client(0), b.client(1)
+	from := b.client(0)
+	to := b.client(1)
 	// Their first windows alone exceed the budget, so it runs short however late they write.
 	const flows, size = 900, 200_000 // nearly four times the budget
 	var writers sync.WaitGroup
@@ -243,7 +283,7 @@ func TestManyWaitingFlowsStayWithinTheBudget(t *testing.T) {
 		b.transfer(from, to, "h1", flows+1+int(b.agents[0].Stats().FlowsDone[coflow.Egress]), 100_000)
 		return b.agents[0].Stats().WindowsReclaimed > 0
 	})
-	if reserved := b.agents[0].Stats().Reserved; reserved > stockBudget+flows*leastWindow {
+	if reserved := b.agents[0].Stats().Reserved; reserved > windowBudget+flows*minWindow {
 		t.Errorf("%d bytes are reserved", reserved)
 	}
 	for id := range flows {
@@ -280,7 +320,8 @@ func TestStoppedClientGetsNoMoreCredit(t *testing.T) {
 
 func TestListenerAcceptsUnclaimedFlows(t *testing.T) {
 	b := newTestbed(t, 2)
-	from, to := b.client(0), b.client(1)
+	from := b.client(0)
+	to := b.client(1)
 	var flows sync.WaitGroup
 	open := func(id int) {
 		w := b.writer(from, id, "h1")
@@ -307,16 +348,47 @@ func TestListenerAcceptsUnclaimedFlows(t *testing.T) {
 	b.expect(err, net.ErrClosed)
 }
 
+// A sender opens its flow again after a broken link. A job that accepted the flow twice would see the second one fail.
+func TestListenerAcceptsAFlowOnceThoughItsLinkBreaks(t *testing.T) {
+	b := newTestbed(t, 2)
+	from := b.client(0)
+	l := must(b.client(1).Listen(b.ctx, b.ticket, false))
+	defer l.Close()
+	awaitFrame := func(after func()) {
+		before := b.agents[1].Stats().FramesReceived
+		after()
+		b.eventually("the flow was opened", func() bool { return b.agents[1].Stats().FramesReceived > before })
+	}
+	var first *stream.Writer
+	awaitFrame(func() { first = b.writer(from, 1, "h1") })
+	awaitFrame(b.breakLinks)
+
+	var flows sync.WaitGroup
+	flows.Go(func() { b.expect(send(first, 1000), nil) })
+	flows.Go(func() { b.expect(send(b.writer(from, 2, "h1"), 2000), nil) })
+	for _, id := range []coflow.FlowID{1, 2} {
+		r := must(l.Accept())
+		if r.Flow().ID != id {
+			t.Fatalf("accepted flow %d, want %d", r.Flow().ID, id)
+		}
+		b.expect(verify(r, 1000*int(id)), nil)
+	}
+	flows.Wait()
+}
+
 type tunnelObserver chan string
 
-func (tunnelObserver) Unreachable(string, error)                       {}
-func (o tunnelObserver) Offered(_ coflow.FlowKey, from, header string) { o <- from + " " + header }
-func (tunnelObserver) Sealed(coflow.ID, coflow.Seal)                   {}
-func (tunnelObserver) Ended(coflow.ID, coflow.State)                   {}
+func (tunnelObserver) Unreachable(string, error) {}
+func (o tunnelObserver) Offered(_ coflow.FlowKey, from, header string, _ bool) {
+	o <- from + " " + header
+}
+func (tunnelObserver) Sealed(coflow.ID, coflow.Seal) {}
+func (tunnelObserver) Ended(coflow.ID, coflow.State) {}
 
 func TestTunnelsCarryAHeaderToTheObserver(t *testing.T) {
 	b := newTestbed(t, 2)
-	from, to := b.agents[0].Session(), b.agents[1].Session()
+	from := b.agents[0].Session()
+	to := b.agents[1].Session()
 	defer from.Close()
 	defer to.Close()
 	flow := stream.Flow{Ticket: b.ticket, ID: coflow.FirstTunnelFlow}

@@ -7,15 +7,16 @@ import (
 	"syscall"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
-	"github.com/shufflefair/shufflefair/internal/stream"
-	"github.com/shufflefair/shufflefair/internal/wire"
+	"github.com/shufflefair/shufflefair/internal/net/stream"
+	"github.com/shufflefair/shufflefair/internal/net/wire"
 )
 
 // An Observer learns what tunnels need to know. It is called with the agent's lock held, so it must neither block nor
 // call the agent or its streams.
 type Observer interface {
 	// Offered tells of a tunnel's flow that has no reader. It should be received or refused.
-	Offered(key coflow.FlowKey, from, header string)
+	// If hadReader is true, an earlier agent on this host has received the flow, and may have delivered some of its bytes.
+	Offered(key coflow.FlowKey, from, header string, hadReader bool)
 	Sealed(id coflow.ID, seal coflow.Seal)
 	Ended(id coflow.ID, state coflow.State)
 	// Unreachable tells of a host whose agent has refused a connection, or has not accepted one in time.
@@ -44,7 +45,7 @@ func (a *Agent) Session() *stream.Session {
 		}
 		return near, err
 	})
-	s.Bound(a.bounds.tunnels)
+	s.Bound(a.limits.tunnels)
 	return s
 }
 
@@ -61,7 +62,8 @@ func socketPair() (near, far *net.UnixConn, err error) {
 		err = errors.Join(err, failure)
 		return unix
 	}
-	near, far = wrap(fds[0]), wrap(fds[1])
+	near = wrap(fds[0])
+	far = wrap(fds[1])
 	return near, far, err
 }
 
@@ -71,8 +73,8 @@ func (a *Agent) Hold(ticket string) (coflow.Ticket, error) {
 	if err != nil {
 		return t, err
 	}
-	a.enter()
-	defer a.settle()
+	a.lock()
+	defer a.stepAndUnlock()
 	if err := a.checkTenant(t); err != nil {
 		return t, err
 	}
@@ -84,15 +86,15 @@ func (a *Agent) Hold(ticket string) (coflow.Ticket, error) {
 
 // Release undoes Hold.
 func (a *Agent) Release(id coflow.ID) {
-	a.enter()
-	defer a.settle()
+	a.lock()
+	defer a.stepAndUnlock()
 	a.core.Release(a.now, id)
 }
 
 // Refuse aborts a flow that has been offered and has no reader.
 func (a *Agent) Refuse(key coflow.FlowKey, reason string) {
-	a.enter()
-	defer a.settle()
+	a.lock()
+	defer a.stepAndUnlock()
 	a.refuse(key, reason)
 }
 
@@ -102,7 +104,7 @@ func (a *Agent) refuse(key coflow.FlowKey, reason string) {
 	}
 }
 
-// tellUnreachable passes on a failed dial, unless a link to that host is up all the same.
+// tellUnreachable tells the observer of a failed dial, unless a link to that host is up all the same.
 func (a *Agent) tellUnreachable(peer wire.HostEntry, why error) {
 	a.mu.Lock()
 	defer a.mu.Unlock()

@@ -7,7 +7,7 @@ import (
 	"testing"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
-	"github.com/shufflefair/shufflefair/internal/wire"
+	"github.com/shufflefair/shufflefair/internal/net/wire"
 )
 
 // Both agents restart, so only the clients know who wrote the flow.
@@ -48,7 +48,8 @@ func TestASecondWriterCannotFinishTheFlowOfOneThatDied(t *testing.T) {
 
 func TestOnlyItsOwnUndamagedAcknowledgementsAreRecalled(t *testing.T) {
 	b := newTestbed(t, 2)
-	from, to := b.client(0), b.client(1)
+	from := b.client(0)
+	to := b.client(1)
 	b.transfer(from, to, "h1", 0, 10)
 	from.Close()
 	to.Close()

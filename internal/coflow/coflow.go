@@ -1,4 +1,4 @@
-// Package coflow is the vocabulary that every other package speaks: who, how much, how fast and when.
+// Package coflow defines the identifiers, units and settings that every other package uses. It imports none of them.
 package coflow
 
 import (
@@ -37,8 +37,8 @@ func (k FlowKey) String() string {
 	return fmt.Sprintf("coflow %d flow %d attempt %d", k.Coflow, k.Flow, k.Attempt)
 }
 
-// A Writer tells apart two programs that send the same attempt at a flow, which is a mistake: only the first is believed.
-// Each draws a number below MaxWriter at random. 0 stands for one that is not known.
+// A Writer identifies the program that sends an attempt at a flow. If two programs send the same attempt by mistake,
+// only the first is accepted. Each draws a number below MaxWriter at random, and 0 stands for one that is not known.
 type Writer uint64
 
 // MaxWriter keeps a Writer to five bytes as a varint, since an agent remembers millions.
@@ -76,7 +76,8 @@ const (
 
 // Rounded writes the amount for people, with three digits and a unit.
 func (b Bytes) Rounded() string {
-	n, units := float64(b), []string{"B", "kB", "MB", "GB", "TB", "PB", "EB"}
+	n := float64(b)
+	units := []string{"B", "kB", "MB", "GB", "TB", "PB", "EB"}
 	for ; math.Abs(n) >= 999.5; n /= 1000 {
 		units = units[1:]
 	}
@@ -89,10 +90,10 @@ type Rate float64
 // Mbps is 10^6 bits a second.
 const Mbps Rate = 125_000
 
-// Over is how much r carries in d.
+// Over returns how many bytes r carries in d.
 func (r Rate) Over(d time.Duration) Bytes { return Bytes(float64(r) * float64(d) / 1e9) }
 
-// Time is how long r takes to carry n, rounded up.
+// Time returns how long r takes to carry n bytes, rounded up.
 func (r Rate) Time(n Bytes) time.Duration {
 	return time.Duration(math.Ceil(float64(n) * 1e9 / float64(r)))
 }
@@ -103,10 +104,10 @@ type Time = time.Duration
 // Never is later than any Time, and safe to add a span to.
 const Never Time = math.MaxInt64 / 2
 
-// A State is a stage in a coflow's life. It only ever rises.
+// A State is a stage in a coflow's life. A coflow only ever moves to a later one.
 type State uint8
 
-// The states, in order. A seal is no state: a coflow can be sealed while queued or active.
+// The states, in order. Being sealed is not a state: a coflow can be sealed while queued or active.
 const (
 	Unknown State = iota // not registered, as far as this member knows
 	Queued
@@ -129,7 +130,7 @@ func (s State) String() string {
 	return stateNames[s]
 }
 
-// MarshalText is String.
+// MarshalText encodes the state by its name.
 func (s State) MarshalText() ([]byte, error) { return []byte(s.String()), nil }
 
 // UnmarshalText is the inverse of String.
@@ -152,8 +153,8 @@ type Ticket struct {
 	Inherited Bytes  // busiest-port service taken over from an earlier attempt of the same work
 }
 
-// PromiseLifetime is how long a provisional ticket can be redeemed after the leader that gave it out is gone.
-const PromiseLifetime = 10 * time.Minute
+// ProvisionalLifetime is how long a provisional ticket can be redeemed after the leader that gave it out is gone.
+const ProvisionalLifetime = 10 * time.Minute
 
 // A Seal closes a coflow by naming the flows that must be acknowledged for it to be complete.
 type Seal struct {

@@ -12,11 +12,11 @@ type Policy uint8
 
 // The policies. All but Default are baselines to compare with, and promise neither progress nor a share.
 const (
-	Default Policy = iota
-	Fair
-	Aalo // as its paper has it: the queues share a port by weight
-	NCDRF
-	AaloStrict // as it was released: the queues are served in strict priority
+	Default    Policy = iota // least attained service by busiest port and width, with a slice and allowances
+	Fair                     // every flow gets the same, as under TCP
+	Aalo                     // D-CLAS as the Aalo paper has it: the queues share a port by weight
+	NCDRF                    // non-clairvoyant dominant resource fairness among coflows
+	AaloStrict               // Aalo as it was released: the queues are served in strict priority
 )
 
 var policyNames = []string{"default", "fair", "aalo", "ncdrf", "aalo-strict"}

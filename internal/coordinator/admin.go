@@ -9,17 +9,17 @@ import (
 
 	"google.golang.org/protobuf/types/known/durationpb"
 
+	"github.com/shufflefair/shufflefair/internal/auth/trust"
 	"github.com/shufflefair/shufflefair/internal/coflow"
-	"github.com/shufflefair/shufflefair/internal/config"
-	"github.com/shufflefair/shufflefair/internal/registry"
-	"github.com/shufflefair/shufflefair/internal/trust"
+	"github.com/shufflefair/shufflefair/internal/coordinator/registry"
+	"github.com/shufflefair/shufflefair/internal/ops/config"
 	apiv1 "github.com/shufflefair/shufflefair/proto/shufflefair/v1"
 )
 
 type adminService struct{ *Coordinator }
 
-// steer makes an administrator's change, and logs it.
-func (s adminService) steer(ctx context.Context, what string, edit func(*registry.Setup, *registry.Configure) error) (*registry.Setup, error) {
+// applyChange makes an administrator's change, and logs it.
+func (s adminService) applyChange(ctx context.Context, what string, edit func(*registry.Setup, *registry.Configure) error) (*registry.Setup, error) {
 	call := callOf(ctx)
 	setup, err := call.term.reconfigure(ctx, edit)
 	if err == nil {
@@ -28,7 +28,7 @@ func (s adminService) steer(ctx context.Context, what string, edit func(*registr
 	return setup, err
 }
 
-// Each of these overwrites a value only if the request gives one.
+// The three update functions overwrite a value only if the request gives one.
 
 func update[T any](value, given *T) {
 	if given != nil {
@@ -49,14 +49,16 @@ func updateDuration(value *time.Duration, given *durationpb.Duration) {
 }
 
 func (s adminService) UpdateSettings(ctx context.Context, request *apiv1.UpdateSettingsRequest) (*apiv1.UpdateSettingsResponse, error) {
-	setup, err := s.steer(ctx, "changed the settings", func(old *registry.Setup, change *registry.Configure) (err error) {
-		change.Settings, change.Limits = new(old.Settings), new(old.Limits)
+	setup, err := s.applyChange(ctx, "changed the settings", func(old *registry.Setup, change *registry.Configure) (err error) {
+		change.Settings = new(old.Settings)
+		change.Limits = new(old.Limits)
 		if given, settings := request.Settings, change.Settings; given != nil {
 			update(&settings.Slice, given.Slice)
 			update(&settings.Scale, given.Scale)
 			updateDuration(&settings.Lease, given.Lease)
 			if given.Policy != nil {
-				if settings.Policy, err = coflow.ParsePolicy(*given.Policy); err != nil {
+				settings.Policy, err = coflow.ParsePolicy(*given.Policy)
+				if err != nil {
 					return invalid("settings: %v", err)
 				}
 			}
@@ -87,7 +89,8 @@ func (s adminService) UpdateSettings(ctx context.Context, request *apiv1.UpdateS
 	return &apiv1.UpdateSettingsResponse{Settings: showSettings(setup.Settings), Limits: showLimits(setup.Enforced())}, nil
 }
 
-// withoutOwnModes returns the hosts that had a mode of their own, now following the cluster's. An off switch must reach them too.
+// withoutOwnModes returns the hosts that had a mode of their own, changed to follow the cluster's mode. Otherwise
+// switching the scheduler off would miss those hosts.
 func withoutOwnModes(hosts []registry.Host) (changed []registry.Host) {
 	for _, h := range hosts {
 		if h.Mode != 0 {
@@ -100,9 +103,10 @@ func withoutOwnModes(hosts []registry.Host) (changed []registry.Host) {
 
 func (s adminService) PutTenant(ctx context.Context, request *apiv1.PutTenantRequest) (*apiv1.PutTenantResponse, error) {
 	var t registry.Tenant
-	setup, err := s.steer(ctx, "set tenant "+request.Name, func(old *registry.Setup, change *registry.Configure) error {
+	setup, err := s.applyChange(ctx, "set tenant "+request.Name, func(old *registry.Setup, change *registry.Configure) error {
 		var known bool
-		if t, known = old.TenantNamed(request.Name); !known {
+		t, known = old.TenantNamed(request.Name)
+		if !known {
 			if err := trust.CheckName(request.Name); err != nil {
 				return invalid("tenant: %v", err)
 			}
@@ -129,7 +133,7 @@ func tenantNamed(s *registry.Setup, name string) (registry.Tenant, error) {
 }
 
 func (s adminService) RemoveTenant(ctx context.Context, request *apiv1.RemoveTenantRequest) (*apiv1.RemoveTenantResponse, error) {
-	_, err := s.steer(ctx, "removed tenant "+request.Name, func(old *registry.Setup, change *registry.Configure) error {
+	_, err := s.applyChange(ctx, "removed tenant "+request.Name, func(old *registry.Setup, change *registry.Configure) error {
 		t, err := tenantNamed(old, request.Name)
 		change.RemoveTenants = []coflow.Tenant{t.ID}
 		return err
@@ -147,7 +151,7 @@ func (s adminService) CreateToken(ctx context.Context, request *apiv1.CreateToke
 	}
 	token := trust.NewToken()
 	hash := trust.HashToken(token)
-	_, err := s.steer(ctx, "created token "+hash.ID(), func(old *registry.Setup, change *registry.Configure) error {
+	_, err := s.applyChange(ctx, "created token "+hash.ID(), func(old *registry.Setup, change *registry.Configure) error {
 		if life != 0 {
 			change.Expiries = new(append(liveExpiries(old), registry.Expiry{Token: hash, At: time.Now().Add(life).Unix()}))
 		}
@@ -168,7 +172,7 @@ func (s adminService) RevokeToken(ctx context.Context, request *apiv1.RevokeToke
 		rest = slices.DeleteFunc(slices.Clone(tokens), func(t registry.TokenHash) bool { return trust.TokenHash(t).ID() == request.Id })
 		return rest, len(rest) < len(tokens)
 	}
-	_, err := s.steer(ctx, "revoked token "+request.Id, func(old *registry.Setup, change *registry.Configure) error {
+	_, err := s.applyChange(ctx, "revoked token "+request.Id, func(old *registry.Setup, change *registry.Configure) error {
 		if rest, found := without(old.Admins); found && len(rest) == 0 {
 			return fmt.Errorf("%w: that is the last administrator's token: create another first", registry.ErrConflict)
 		} else if found {
@@ -177,7 +181,8 @@ func (s adminService) RevokeToken(ctx context.Context, request *apiv1.RevokeToke
 		}
 		for _, t := range old.Tenants {
 			var found bool
-			if t.Tokens, found = without(t.Tokens); found {
+			t.Tokens, found = without(t.Tokens)
+			if found {
 				change.Tenants = []registry.Tenant{t}
 				return nil
 			}
@@ -211,7 +216,7 @@ func (s adminService) PutHost(ctx context.Context, request *apiv1.PutHostRequest
 	}
 	var changed []registry.Host
 	names := append([]string{request.Name}, request.MoreNames...)
-	_, err := s.steer(ctx, "set "+someHosts(names), func(old *registry.Setup, change *registry.Configure) error {
+	_, err := s.applyChange(ctx, "set "+someHosts(names), func(old *registry.Setup, change *registry.Configure) error {
 		for _, name := range names {
 			h, err := updatedHost(old, name, request)
 			if err != nil {
@@ -225,14 +230,16 @@ func (s adminService) PutHost(ctx context.Context, request *apiv1.PutHostRequest
 	if err != nil {
 		return nil, err
 	}
-	views, shown := s.hostViews(), make([]*apiv1.Host, len(changed))
+	views := s.hostViews()
+	shown := make([]*apiv1.Host, len(changed))
 	for i, h := range changed {
 		shown[i] = s.showHost(h, views[h.ID])
 	}
 	return &apiv1.PutHostResponse{Host: shown[0], MoreHosts: shown[1:]}, nil
 }
 
-// updatedHost is the host of that name as the request would have it. It is a new one if the request has an address for that.
+// updatedHost returns the named host with the request's changes. An unknown name makes a new host, if the request has
+// an address.
 func updatedHost(s *registry.Setup, name string, request *apiv1.PutHostRequest) (registry.Host, error) {
 	h, err := hostNamed(s, name)
 	if err != nil && request.Address == nil {
@@ -268,7 +275,7 @@ func someHosts(names []string) string {
 
 func (s adminService) RemoveHost(ctx context.Context, request *apiv1.RemoveHostRequest) (*apiv1.RemoveHostResponse, error) {
 	names := slices.Compact(slices.Sorted(slices.Values(append(request.MoreNames, request.Name))))
-	_, err := s.steer(ctx, "removed "+someHosts(names), func(old *registry.Setup, change *registry.Configure) error {
+	_, err := s.applyChange(ctx, "removed "+someHosts(names), func(old *registry.Setup, change *registry.Configure) error {
 		for _, name := range names {
 			h, err := hostNamed(old, name)
 			if err != nil {

@@ -10,8 +10,8 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/shufflefair/shufflefair/client"
+	"github.com/shufflefair/shufflefair/internal/auth/trust"
 	"github.com/shufflefair/shufflefair/internal/coordinator/coordinatortest"
-	"github.com/shufflefair/shufflefair/internal/trust"
 	apiv1 "github.com/shufflefair/shufflefair/proto/shufflefair/v1"
 )
 
@@ -26,13 +26,15 @@ func wantCode(t *testing.T, code rpc.Code) func(any, error) {
 
 func TestATenantsLife(t *testing.T) {
 	t.Parallel()
-	c, ctx := coordinatortest.New(t, 1), patient(t)
+	c := coordinatortest.New(t, 1)
+	ctx := patient(t)
 	root := connect(t, c, "admin")
 	admin := root.Admin()
 	must(admin.PutTenant(ctx, &apiv1.PutTenantRequest{Name: "etl", Weight: new(5.0), MaxActive: new(uint32(1))}))(t)
 	token := must(admin.CreateToken(ctx, &apiv1.CreateTokenRequest{Tenant: "etl"}))(t)
 	job := root.As(token.Token)
-	first, second := must(job.Register(ctx, client.Registration{}))(t), must(job.TryRegister(ctx, client.Registration{}))(t)
+	first := must(job.Register(ctx, client.Registration{}))(t)
+	second := must(job.TryRegister(ctx, client.Registration{}))(t)
 	if second.State != client.Queued {
 		t.Fatalf("over the limit, a coflow is %v", second.State)
 	}
@@ -66,13 +68,15 @@ func TestATenantsLife(t *testing.T) {
 
 func TestAnInvalidChangeIsRefusedWhole(t *testing.T) {
 	t.Parallel()
-	c, ctx := coordinatortest.New(t, 1), patient(t)
+	c := coordinatortest.New(t, 1)
+	ctx := patient(t)
 	admin := connect(t, c, "admin").Admin()
 	status := func() *apiv1.GetStatusResponse {
 		s := must(admin.GetStatus(ctx, &apiv1.GetStatusRequest{Hosts: true}))(t)
 		return &apiv1.GetStatusResponse{Settings: s.Settings, Limits: s.Limits, Tenants: s.Tenants, Hosts: s.Hosts, AdminTokenIds: s.AdminTokenIds}
 	}
-	before, invalid := status(), wantCode(t, rpc.CodeInvalidArgument)
+	before := status()
+	invalid := wantCode(t, rpc.CodeInvalidArgument)
 	limits := &apiv1.Limits{Active: new(uint32(7))}
 	invalid(admin.UpdateSettings(ctx, &apiv1.UpdateSettingsRequest{Settings: &apiv1.Settings{Policy: new("fair"), Slice: new(0.5)}, Limits: limits}))
 	invalid(admin.UpdateSettings(ctx, &apiv1.UpdateSettingsRequest{Settings: &apiv1.Settings{Policy: new("fifo")}, Limits: limits}))
@@ -91,8 +95,10 @@ func TestAnInvalidChangeIsRefusedWhole(t *testing.T) {
 
 func TestHostsMoveDrainAndLeave(t *testing.T) {
 	t.Parallel()
-	c, ctx := coordinatortest.New(t, 1), patient(t)
-	admin, job := connect(t, c, "admin").Admin(), connect(t, c, "ads")
+	c := coordinatortest.New(t, 1)
+	ctx := patient(t)
+	admin := connect(t, c, "admin").Admin()
+	job := connect(t, c, "ads")
 	must(admin.PutHost(ctx, &apiv1.PutHostRequest{Name: "h2", Address: new("127.0.0.1:7")}))(t)
 	startAgents(t, c)
 	eventually(t, "the agent to correct it", func() bool { return c.Members[0].Setup().Hosts[2].Address == c.Cluster.Hosts[2].Address })
@@ -112,7 +118,7 @@ func TestHostsMoveDrainAndLeave(t *testing.T) {
 	must(0, <-admitted)(t)
 
 	must(admin.RemoveHost(ctx, &apiv1.RemoveHostRequest{Name: "h3"}))(t)
-	eventually(t, "its agent to be turned away", func() bool { return c.Members[0].Stats().Uplink.Agents == 3 })
+	eventually(t, "its agent to be turned away", func() bool { return c.Members[0].Stats().Control.Agents == 3 })
 	eventually(t, "the others to be live", func() bool {
 		s := must(admin.GetStatus(ctx, &apiv1.GetStatusRequest{}))(t)
 		return s.HostsKnown == 3 && s.HostsLive == 3
@@ -121,7 +127,8 @@ func TestHostsMoveDrainAndLeave(t *testing.T) {
 
 func TestStatusSaysWhoIsMissingWhenThereIsNoLeader(t *testing.T) {
 	t.Parallel()
-	c, ctx := coordinatortest.New(t, 3), patient(t)
+	c := coordinatortest.New(t, 3)
+	ctx := patient(t)
 	for i := range c.Members {
 		must(0, c.Stop(i))(t)
 	}

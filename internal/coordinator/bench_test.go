@@ -11,9 +11,9 @@ import (
 	"time"
 
 	"github.com/shufflefair/shufflefair/client"
-	"github.com/shufflefair/shufflefair/internal/config"
 	lab "github.com/shufflefair/shufflefair/internal/lab/cluster"
 	"github.com/shufflefair/shufflefair/internal/lab/fault"
+	"github.com/shufflefair/shufflefair/internal/ops/config"
 	apiv1 "github.com/shufflefair/shufflefair/proto/shufflefair/v1"
 )
 
@@ -21,7 +21,8 @@ import (
 
 func realCluster(b *testing.B, faulty bool) *lab.Cluster {
 	return lab.ForTest(b, lab.Options{Hosts: 2, Faulty: faulty, Edit: func(c *config.Cluster) {
-		c.Admission.MaxActive, c.Tenants[0].MaxActive = 1_000_000, 1_000_000
+		c.Admission.MaxActive = 1_000_000
+		c.Tenants[0].MaxActive = 1_000_000
 	}})
 }
 
@@ -35,8 +36,10 @@ func reportSpread(b *testing.B, took []time.Duration) {
 
 // BenchmarkPath times lone calls that each add one thing to the last, so the differences say where the time goes.
 func BenchmarkPath(b *testing.B) {
-	c, ctx := realCluster(b, false), b.Context()
-	sender, receiver := c.Client(lab.DefaultTenant, 0), c.Client(lab.DefaultTenant, 1)
+	c := realCluster(b, false)
+	ctx := b.Context()
+	sender := c.Client(lab.DefaultTenant, 0)
+	receiver := c.Client(lab.DefaultTenant, 1)
 	api := client.Service(sender, apiv1.NewCoflowServiceClient)
 	register := func() client.Coflow {
 		return must(sender.Register(ctx, client.Registration{Hosts: []string{"h0", "h1"}}))(b)
@@ -61,7 +64,8 @@ func BenchmarkPath(b *testing.B) {
 		}},
 		{"call+commit+ticket", func() func() { return func() { register() } }},
 		{"ack+commit+answer", func() func() {
-			cf, done := register(), make(chan error)
+			cf := register()
+			done := make(chan error)
 			must(sender.Seal(ctx, cf.ID, client.FirstFlows(1)))(b)
 			go func() { _, err := sender.Wait(ctx, cf.ID); done <- err }()
 			w := must(sender.Send(ctx, cf.Ticket, client.Flow{}, "h1"))(b)
@@ -114,11 +118,13 @@ func BenchmarkBurst(b *testing.B) {
 func BenchmarkFailover(b *testing.B) {
 	for _, kind := range []fault.Kind{fault.KillLeader, fault.PauseLeader, fault.CutLeader} {
 		b.Run(string(kind), func(b *testing.B) {
-			c, ctx := realCluster(b, true), b.Context()
+			c := realCluster(b, true)
+			ctx := b.Context()
 			job := c.Client(lab.DefaultTenant, 0)
 			var took []time.Duration
 			for b.Loop() {
-				awaited, done := must(job.Register(ctx, client.Registration{}))(b), make(chan error)
+				awaited := must(job.Register(ctx, client.Registration{}))(b)
+				done := make(chan error)
 				go func() { _, err := job.Wait(ctx, awaited.ID); done <- err }()
 				time.Sleep(time.Second) // for the member that was lost last to catch up
 				undo := must(c.Inject(ctx, kind, 0))(b)

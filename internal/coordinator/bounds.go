@@ -12,77 +12,81 @@ import (
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/shufflefair/shufflefair/internal/budget"
-	"github.com/shufflefair/shufflefair/internal/door"
-	"github.com/shufflefair/shufflefair/internal/registry"
+	"github.com/shufflefair/shufflefair/internal/coordinator/registry"
+	"github.com/shufflefair/shufflefair/internal/net/budget"
+	"github.com/shufflefair/shufflefair/internal/net/connlimit"
 	apiv1 "github.com/shufflefair/shufflefair/proto/shufflefair/v1"
 )
 
 const (
-	// maxExpress bounds one caller's express calls in progress, which have no goroutine and take little memory.
-	maxExpress = 65_536
-	// The bodies of requests and responses share maxBodies bytes. Each may have freeBody besides, which most fit in.
+	// maxFastCalls bounds one caller's calls in progress on the fast path. Such calls have no goroutine and take little
+	// memory.
+	maxFastCalls = 65_536
+	// The bodies of all requests and responses share maxBodies bytes. The first freeBody bytes of each body are not counted.
 	maxBodies, freeBody = 48 << 20, 2 << 10
 	// maxWrites bounds one caller's proposals in flight, and so how far it can push the others back in the log.
 	maxWrites = 1024
 
-	maxStrangerBody = 32 << 10 // enough to join, or to renew a certificate
+	maxAnonymousBody = 32 << 10 // enough to join, or to renew a certificate
 )
 
 var errTooLong = connect.NewError(connect.CodeResourceExhausted, fmt.Errorf("the request is too long: send at most %d bytes", apiv1.MaxRequest))
 
 var errTooMany = unavailable(errors.New("too many of your requests, or too large ones, are in progress"))
 
-// A stranger is any caller with no known token. All of them count as one.
-type stranger struct{}
+// anonymous stands for all callers with no known token, who share one set of bounds.
+type anonymous struct{}
 
 type bodyKey struct{}
 
 // resize fits the bounds on requests to the cluster, since a tenant may be watching for the leader from every host.
-func (f *front) resize(hosts int) {
-	f.requests.Resize(8192+16*max(hosts-256, 0), 256+2*hosts)
-	f.door.Expect(hosts)
+func (a *apiServer) resize(hosts int) {
+	a.requests.Resize(8192+16*max(hosts-256, 0), 256+2*hosts)
+	a.limiter.Expect(hosts)
 }
 
 // bound comes before every handler. It limits what each caller, and all of them together, can make a member hold.
-func (f *front) bound(w http.ResponseWriter, r *http.Request) {
-	by, err := f.authenticate(tokenOf(r))
-	caller, size := any(by), int64(apiv1.MaxRequest)
+func (a *apiServer) bound(w http.ResponseWriter, r *http.Request) {
+	by, err := a.authenticate(tokenOf(r))
+	caller := any(by)
+	size := int64(apiv1.MaxRequest)
 	switch {
-	case err != nil && forwarded(r): // the first member has bounded its size
-		caller = stranger{}
+	case err != nil && forwarded(r): // The member that forwarded the request has bounded its size.
+		caller = anonymous{}
 	case err != nil:
-		caller, size = stranger{}, maxStrangerBody
+		caller = anonymous{}
+		size = maxAnonymousBody
 	case !forwarded(r):
-		r.Context().Value(passKey{}).(*door.Pass).Recognise(by)
+		r.Context().Value(slotKey{}).(*connlimit.Slot).Identify(by)
 	}
-	place, body := f.requests.Claim(caller), &bodyClaim{claim: f.bodies.Claim(caller)}
+	place := a.requests.Claim(caller)
+	body := &bodyClaim{claim: a.bodies.Claim(caller)}
 	defer place.Release()
 	defer body.close()
 	if !place.Try(1) || !body.fit(int(min(r.ContentLength, size))) {
-		f.door.Refuse("refused one of too many requests", origin(r), nil)
-		f.fail(w, r, errTooMany)
+		a.limiter.Refuse("refused one of too many requests", origin(r), nil)
+		a.fail(w, r, errTooMany)
 		return
 	}
 	if r.ContentLength > apiv1.MaxRequest {
-		f.door.Refuse("refused an oversized request", origin(r), nil)
-		f.fail(w, r, errTooLong)
+		a.limiter.Refuse("refused an oversized request", origin(r), nil)
+		a.fail(w, r, errTooLong)
 		return
 	}
-	if r.ContentLength > size && f.leading() == nil { // its token may be newer than this member's log
-		f.fail(w, r, unavailable(errBadToken))
+	if r.ContentLength > size && a.leading() == nil { // The token may be newer than this member's log.
+		a.fail(w, r, unavailable(errBadToken))
 		return
 	}
-	r = r.WithContext(context.WithValue(r.Context(), bodyKey{}, body)) // a copy: the server reads the original's Body
+	r = r.WithContext(context.WithValue(r.Context(), bodyKey{}, body)) // The server reads the original request's Body.
 	if r.ContentLength != 0 {
-		r.Body = &watchedBody{ReadCloser: http.MaxBytesReader(w, r.Body, size), claim: body, door: f.door, from: origin(r)}
+		r.Body = &watchedBody{ReadCloser: http.MaxBytesReader(w, r.Body, size), claim: body, limiter: a.limiter, from: origin(r)}
 	}
-	f.mux.ServeHTTP(w, r)
+	a.mux.ServeHTTP(w, r)
 }
 
 // A bodyClaim covers the largest that a call has held: its request as sent, that request decoded, or its response.
 type bodyClaim struct {
-	mu     sync.Mutex // a forwarded request's body is read by another goroutine, even after the handler has returned
+	mu     sync.Mutex // A forwarded request's body is read by another goroutine, even after the handler returns.
 	claim  budget.Claim
 	size   int
 	closed bool
@@ -123,48 +127,48 @@ func charging(next connect.UnaryFunc) connect.UnaryFunc {
 	}
 }
 
-// A watchedBody charges a request as it arrives. It logs those that are too long or too slow, which fail before any
-// method of a service is called.
+// A watchedBody charges a request's bytes as they arrive. It logs requests that are too long or too slow, because those
+// fail before any method of a service is called.
 type watchedBody struct {
 	io.ReadCloser
-	claim *bodyClaim
-	read  int
-	door  *door.Door
-	from  string
+	claim   *bodyClaim
+	read    int
+	limiter *connlimit.Limiter
+	from    string
 }
 
 func (b *watchedBody) Read(p []byte) (int, error) {
 	n, err := b.ReadCloser.Read(p)
 	b.read += n
 	if !b.claim.fit(b.read) {
-		b.door.Refuse("refused one of too many requests", b.from, nil)
+		b.limiter.Refuse("refused one of too many requests", b.from, nil)
 		return 0, errTooMany
 	}
 	if _, tooLong := errors.AsType[*http.MaxBytesError](err); tooLong {
-		b.door.Refuse("refused an oversized request", b.from, nil)
+		b.limiter.Refuse("refused an oversized request", b.from, nil)
 	} else if errors.Is(err, os.ErrDeadlineExceeded) {
-		b.door.Refuse("dropped a slow request", b.from, err)
+		b.limiter.Refuse("dropped a slow request", b.from, err)
 	}
 	return n, err
 }
 
-// An activity is a kind of work for one caller. Each has its own bound, so a flood turns away only its own kind.
+// An activity is a kind of work for one caller. Each activity has its own bound, so a flood blocks only its own kind.
 type activity struct {
 	kind uint8
 	by   registry.Caller
 }
 
-// The kinds of activity.
+// These are the kinds of activity.
 const (
 	calling uint8 = iota
 	writing
 	waiting
-	looking
-	held // for want of a leader
+	inspecting
+	held // waiting for a leader to be elected
 )
 
-// writeOf charges a registration to its tenant. An administrator may register for many, and one's flood must not get
-// another refused.
+// writeOf returns the activity that a command counts against. A registration counts against its tenant, because an
+// administrator may register for many tenants, and one tenant's flood must not get another refused.
 func writeOf(by registry.Caller, command registry.Command) activity {
 	if r, registering := command.(registry.Register); registering {
 		by = registry.Caller{Tenant: r.Tenant}

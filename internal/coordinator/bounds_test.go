@@ -3,7 +3,7 @@ package coordinator
 import (
 	"testing"
 
-	"github.com/shufflefair/shufflefair/internal/registry"
+	"github.com/shufflefair/shufflefair/internal/coordinator/registry"
 )
 
 func TestAnAdministratorsFloodForOneTenantSparesTheOthers(t *testing.T) {

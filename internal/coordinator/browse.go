@@ -8,10 +8,10 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/shufflefair/shufflefair/internal/clock"
 	"github.com/shufflefair/shufflefair/internal/coflow"
-	"github.com/shufflefair/shufflefair/internal/plan"
-	"github.com/shufflefair/shufflefair/internal/registry"
+	"github.com/shufflefair/shufflefair/internal/coordinator/registry"
+	"github.com/shufflefair/shufflefair/internal/sched/plan"
+	"github.com/shufflefair/shufflefair/internal/sys/clock"
 	apiv1 "github.com/shufflefair/shufflefair/proto/shufflefair/v1"
 )
 
@@ -23,7 +23,7 @@ const (
 
 func (s insightService) Search(ctx context.Context, request *apiv1.SearchRequest) (*apiv1.SearchResponse, error) {
 	call := callOf(ctx)
-	end, err := s.beginLook(call.by)
+	end, err := s.beginInspection(call.by)
 	if err != nil {
 		return nil, err
 	}
@@ -31,7 +31,8 @@ func (s insightService) Search(ctx context.Context, request *apiv1.SearchRequest
 	if len(request.Text) > registry.MaxName {
 		return nil, invalid("search: give at most %d bytes", registry.MaxName)
 	}
-	setup, answer := s.Setup(), new(apiv1.SearchResponse)
+	setup := s.Setup()
+	answer := new(apiv1.SearchResponse)
 	query := registry.Query{Named: strings.ToLower(request.Text), Before: coflow.ID(request.Before), Limit: searchPage + 1}
 	if request.State != apiv1.State_STATE_UNSPECIFIED {
 		query.States = []coflow.State{coflow.State(request.State)}
@@ -67,7 +68,7 @@ func (s insightService) Search(ctx context.Context, request *apiv1.SearchRequest
 
 func (s insightService) GetHost(ctx context.Context, request *apiv1.GetHostRequest) (*apiv1.GetHostResponse, error) {
 	call := callOf(ctx)
-	end, err := s.beginLook(call.by)
+	end, err := s.beginInspection(call.by)
 	if err != nil {
 		return nil, err
 	}
@@ -77,21 +78,24 @@ func (s insightService) GetHost(ctx context.Context, request *apiv1.GetHostReque
 		return nil, err
 	}
 	var view plan.HostView
-	var uses []plan.UseView
-	call.term.peek(func(p *plan.Planner, now coflow.Time) { view, uses = p.Host(now, h.ID), p.UsesOn(h.ID) })
-	answer := &apiv1.GetHostResponse{Host: s.showHost(h, view), Load: showLoad(h.Name, call.term.lookout.picture.Load().Hosts[h.ID])}
-	uses = slices.DeleteFunc(uses, func(u plan.UseView) bool { return !call.by.Owns(u.Tenant) })
-	answer.Host.Coflows = uint32(len(uses))
-	slices.SortFunc(uses, func(a, b plan.UseView) int {
+	var onHost []plan.HostCoflowView
+	call.term.inspectPlanner(func(p *plan.Planner, now coflow.Time) {
+		view = p.Host(now, h.ID)
+		onHost = p.CoflowsOn(h.ID)
+	})
+	answer := &apiv1.GetHostResponse{Host: s.showHost(h, view), Load: showLoad(h.Name, call.term.monitoring.summary.Load().Hosts[h.ID])}
+	onHost = slices.DeleteFunc(onHost, func(u plan.HostCoflowView) bool { return !call.by.Owns(u.Tenant) })
+	answer.Host.Coflows = uint32(len(onHost))
+	slices.SortFunc(onHost, func(a, b plan.HostCoflowView) int {
 		return cmp.Or(cmp.Compare(a.Queue, b.Queue), cmp.Compare(a.Coflow, b.Coflow))
 	})
 	var first []coflow.ID
-	for _, u := range uses[:min(len(uses), maxOnHost)] {
+	for _, u := range onHost[:min(len(onHost), maxOnHost)] {
 		first = append(first, u.Coflow)
 	}
 	answer.Coflows = call.describe(first)
 	now := clock.Now()
-	for _, sample := range *call.term.lookout.history.Load() {
+	for _, sample := range *call.term.monitoring.history.Load() {
 		if load, live := sample.Host(h.ID); live {
 			answer.History = append(answer.History, &apiv1.HostSample{
 				SecondsAgo: uint32((now - sample.At).Seconds()), Egress: uint32(load.Moved[coflow.Egress]), Ingress: uint32(load.Moved[coflow.Ingress]),
@@ -103,8 +107,9 @@ func (s insightService) GetHost(ctx context.Context, request *apiv1.GetHostReque
 
 func (s insightService) GetHistory(ctx context.Context, _ *apiv1.GetHistoryRequest) (*apiv1.GetHistoryResponse, error) {
 	call := callOf(ctx)
-	answer, now := new(apiv1.GetHistoryResponse), clock.Now()
-	for _, sample := range *call.term.lookout.history.Load() {
+	answer := new(apiv1.GetHistoryResponse)
+	now := clock.Now()
+	for _, sample := range *call.term.monitoring.history.Load() {
 		work := sample.WorkOf(call.by)
 		answer.Samples = append(answer.Samples, &apiv1.Sample{
 			SecondsAgo: uint32((now - sample.At).Seconds()), Mbps: float64(sample.Moved / coflow.Mbps),

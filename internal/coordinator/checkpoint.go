@@ -4,10 +4,10 @@ import (
 	"slices"
 	"time"
 
-	"github.com/shufflefair/shufflefair/internal/clock"
 	"github.com/shufflefair/shufflefair/internal/coflow"
-	"github.com/shufflefair/shufflefair/internal/plan"
-	"github.com/shufflefair/shufflefair/internal/registry"
+	"github.com/shufflefair/shufflefair/internal/coordinator/registry"
+	"github.com/shufflefair/shufflefair/internal/sched/plan"
+	"github.com/shufflefair/shufflefair/internal/sys/clock"
 )
 
 const (
@@ -15,21 +15,22 @@ const (
 	// pieces of about countsPerEntry, which are spread over the period.
 	countsPerEntry = 1024
 	maxPieces      = 16
-	// maxCheckpoints bounds the entries in flight. A slow disk fills it, and then the planner keeps its news.
+	// maxCheckpoints bounds the entries in flight. When a slow disk reaches the bound, the counts stay unsaved in the planner.
 	maxCheckpoints = 32 * maxPieces
 )
 
-// checkpoint saves attained service. Proposals overlap, so a slow disk delays each by one write and not by a queue of
-// them; they merge in any order.
+// checkpoint saves attained service until the term ends. Its proposals overlap, so a slow disk delays each by one write
+// and not by a queue of writes. Checkpoints can be merged in any order.
 func (t *term) checkpoint() {
-	inFlight, taken := make(chan struct{}, maxCheckpoints), make(chan []plan.Progress, 1)
+	inFlight := make(chan struct{}, maxCheckpoints)
+	taken := make(chan []plan.Progress, 1)
 	for due := clock.Now(); clock.Pause(t.ctx, due-clock.Now()); due = max(due+plan.CheckpointPeriod, clock.Now()) {
 		if len(inFlight) > maxCheckpoints-maxPieces {
 			continue
 		}
 		var progress []plan.Progress
 		t.post(func(p *plan.Planner, _ coflow.Time) { taken <- p.Checkpoint() })
-		clock.Wake(t.urgent)
+		clock.Wake(t.wakePlanner)
 		select {
 		case progress = <-taken:
 		case <-t.ctx.Done():
@@ -48,7 +49,7 @@ func (t *term) checkpoint() {
 	}
 }
 
-// cut divides a checkpoint into at most maxPieces.
+// cut divides a checkpoint into at most maxPieces pieces.
 func cut(progress []plan.Progress) [][]plan.Progress {
 	if len(progress) == 0 {
 		return nil
@@ -61,12 +62,13 @@ func cut(progress []plan.Progress) [][]plan.Progress {
 	return slices.Collect(slices.Chunk(progress, (len(progress)+pieces-1)/pieces))
 }
 
-// save repeats a proposal until it is durable, since it holds only what has changed.
+// save repeats a proposal until it is durable. A checkpoint holds only what has changed, so none may be lost.
 func (t *term) save(progress registry.Checkpoint) {
 	for i := range progress {
 		progress[i].Sort()
 	}
-	entry, began := registry.Encode(wallTime(), progress), time.Now()
+	entry := registry.Encode(t.Setup().Protocol(), wallTime(), progress)
+	began := time.Now()
 	for {
 		_, err := t.replica.Propose(t.ctx, entry)
 		if err == nil {

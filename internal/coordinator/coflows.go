@@ -13,10 +13,10 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
+	"github.com/shufflefair/shufflefair/internal/auth/trust"
 	"github.com/shufflefair/shufflefair/internal/coflow"
-	"github.com/shufflefair/shufflefair/internal/registry"
-	"github.com/shufflefair/shufflefair/internal/replica"
-	"github.com/shufflefair/shufflefair/internal/trust"
+	"github.com/shufflefair/shufflefair/internal/consensus/replica"
+	"github.com/shufflefair/shufflefair/internal/coordinator/registry"
 	apiv1 "github.com/shufflefair/shufflefair/proto/shufflefair/v1"
 )
 
@@ -29,16 +29,16 @@ const (
 
 type coflowService struct{ *Coordinator }
 
-// A lookUp reads the registry. If the answer takes a command, it returns that instead.
+// A lookUp answers a call from the registry. If the call must change the registry, the lookUp returns a command instead.
 type lookUp func(*registry.Registry) (registry.Coflow, registry.Command, error)
 
 // A reply takes the outcome of a call, once, on whichever goroutine has found it. It must not block or read the registry.
 type reply func(registry.Coflow, error)
 
-// A method starts a call, and does not wait for it. If giving up would free anything, it returns how.
+// A method starts a call, and does not wait for its outcome. It may return a function that abandons the call.
 type method[Request any] func(call, *Request, reply) (abandon func())
 
-// await is a method for a handler, which has a goroutine to wait in.
+// await runs a method for an HTTP handler, and blocks the handler's goroutine until the outcome is known.
 func await[Request any](ctx context.Context, start method[Request], request *Request) (registry.Coflow, error) {
 	done := make(chan outcome, 1)
 	abandon := start(callOf(ctx), request, func(found registry.Coflow, err error) { done <- outcome{found, err} })
@@ -53,17 +53,17 @@ func await[Request any](ctx context.Context, start method[Request], request *Req
 	}
 }
 
-// settle answers from the registry where it can, so that retries, refusals and mistakes cost no write. Such an answer
+// readOrWrite answers from the registry where it can, so that retries, refusals and mistakes cost no write. Such an answer
 // is read again once the leadership is confirmed, which makes it linearizable.
-func (c call) settle(done reply, look lookUp) {
-	if _, command, _ := c.term.machine.lookUp(look); command != nil {
+func (c call) readOrWrite(done reply, look lookUp) {
+	if _, command, _ := c.term.state.lookUp(look); command != nil {
 		c.write(command, done)
 		return
 	}
-	c.term.confirmations.after(func(err error) {
+	c.term.checks.after(func(err error) {
 		if err != nil {
 			done(registry.Coflow{}, err)
-		} else if found, command, err := c.term.machine.lookUp(look); command == nil {
+		} else if found, command, err := c.term.state.lookUp(look); command == nil {
 			done(found, err)
 		} else {
 			c.write(command, done)
@@ -71,12 +71,13 @@ func (c call) settle(done reply, look lookUp) {
 	})
 }
 
-// write holds one of the caller's places until the log has dealt with the entry, even if the caller has given up.
+// write proposes a command. The proposal counts against maxWrites until the log has dealt with it, even if the caller
+// has given up.
 func (c call) write(command registry.Command, done reply) {
-	leave, entered := c.term.front.callers.enter(writeOf(c.by, command), maxWrites)
+	leave, entered := c.term.api.callers.enter(writeOf(c.by, command), maxWrites)
 	if !entered {
 		full := fmt.Errorf("you have %d calls in progress", maxWrites)
-		if reg, registering := command.(registry.Register); registering && reg.ID == 0 { // A promise is never refused.
+		if reg, registering := command.(registry.Register); registering && reg.ID == 0 { // A provisional ticket is never refused.
 			done(registry.Coflow{}, &registry.Refusal{Reason: full.Error(), RetryAfter: 100 * time.Millisecond})
 		} else {
 			done(registry.Coflow{}, unavailable(full))
@@ -94,24 +95,25 @@ func (c call) write(command registry.Command, done reply) {
 }
 
 func (c call) submit(command registry.Command, done reply) {
-	c.term.replica.Submit(replica.Proposal{Entry: registry.Encode(wallTime(), command), Done: func(result any, err error) {
+	c.term.replica.Submit(replica.Proposal{Entry: registry.Encode(c.term.Setup().Protocol(), wallTime(), command), Done: func(result any, err error) {
 		o, _ := result.(outcome)
 		done(o.coflow, cmp.Or(err, o.err))
 	}})
 }
 
-// writeRegistration answers with a promise if it can. It submits the entry first, so that the client's seal follows it in the log.
+// writeRegistration answers with a provisional ticket if it can. It submits the entry before it answers, so that the
+// client's seal follows the registration in the log.
 func (c call) writeRegistration(reg registry.Register, leave func(), done reply) {
-	reg, promise, applied := c.term.promises.propose(c.term.machine, reg, c.provisional)
+	reg, provisional, applied := c.term.provisionals.propose(c.term.state, reg, c.provisional)
 	c.submit(reg, func(found registry.Coflow, err error) {
 		leave()
 		applied(found, err)
-		if promise == nil {
+		if provisional == nil {
 			done(found, err)
 		}
 	})
-	if promise != nil {
-		done(*promise, nil)
+	if provisional != nil {
+		done(*provisional, nil)
 	}
 }
 
@@ -143,7 +145,7 @@ func (c *Coordinator) registered(found registry.Coflow, err error) (*apiv1.Regis
 func (c call) register(request *apiv1.RegisterRequest, done reply) (_ func()) {
 	began := time.Now()
 	counted := func(found registry.Coflow, err error) {
-		if !found.Provisional() { // A provisional one counts when it is redeemed.
+		if !found.Provisional() { // A provisional registration counts when it is redeemed.
 			c.term.counts.registration(found.State, err)
 		}
 		if !found.Provisional() && err == nil {
@@ -160,10 +162,11 @@ func (c call) register(request *apiv1.RegisterRequest, done reply) (_ func()) {
 	return nil
 }
 
-// redeem makes a promise durable. Most often this leader made it, and its entry is on its way already.
+// redeem answers once a provisional registration is durable. Most often this leader gave out the ticket, and the entry
+// is on its way through the log already.
 func (c call) redeem(request *apiv1.RegisterRequest, done reply) {
-	claims, _ := trust.ReadTicket(request.ProvisionalTicket) // A bad one is found out if it comes to a write.
-	following := c.term.promises.follow(c.by, claims.Coflow, func(found registry.Coflow, err error) {
+	claims, _ := trust.ReadTicket(request.ProvisionalTicket) // A bad ticket is refused later, before any write.
+	following := c.term.provisionals.follow(c.by, claims.Coflow, func(found registry.Coflow, err error) {
 		if err == nil {
 			done(found, nil)
 		} else {
@@ -176,8 +179,8 @@ func (c call) redeem(request *apiv1.RegisterRequest, done reply) {
 }
 
 func (c call) admit(request *apiv1.RegisterRequest, done reply) {
-	hosts, unknownHost := hostsNamed(c.term.Setup(), request.Hosts) // a thousand names would hold up the log
-	c.settle(done, func(r *registry.Registry) (registry.Coflow, registry.Command, error) {
+	hosts, unknownHost := hostsNamed(c.term.Setup(), request.Hosts) // Under the lock, a thousand names would hold up the log.
+	c.readOrWrite(done, func(r *registry.Registry) (registry.Coflow, registry.Command, error) {
 		tenant, err := c.tenant(r.Setup(), request.Tenant)
 		if err != nil {
 			return registry.Coflow{}, nil, err
@@ -200,7 +203,7 @@ func (c call) admit(request *apiv1.RegisterRequest, done reply) {
 			}
 			return found, again, nil
 		}
-		if unknownHost != nil { // it may have joined since
+		if unknownHost != nil { // The host may have joined since the first look-up.
 			hosts, unknownHost = hostsNamed(r.Setup(), request.Hosts)
 		}
 		reg := registry.Register{
@@ -208,8 +211,8 @@ func (c call) admit(request *apiv1.RegisterRequest, done reply) {
 			Entrances: entrances, Generation: generation,
 		}
 		err = unknownHost
-		if request.ProvisionalTicket != "" { // The promise holds even if a hinted host has left since.
-			reg.ID, err = c.promisedID(request.ProvisionalTicket, tenant)
+		if request.ProvisionalTicket != "" { // The ticket holds even if one of the stated hosts has left since.
+			reg.ID, err = c.provisionalID(request.ProvisionalTicket, tenant)
 		}
 		if err := cmp.Or(err, r.Check(wallTime(), reg)); err != nil {
 			return registry.Coflow{}, nil, err
@@ -244,22 +247,22 @@ func (c *Coordinator) sealed(found registry.Coflow, err error) (*apiv1.SealRespo
 
 func (c call) seal(request *apiv1.SealRequest, done reply) (abandon func()) {
 	flows, err := flowsOf(request)
-	request.Ranges = nil // they take many times their encoded size, and a wait may keep the request for minutes
-	patience, impatient := patienceOf(request.Wait)
+	request.Ranges = nil // Ranges take many times their encoded size, and a wait may keep the request for minutes.
+	maxDelay, badTimeout := waitTimeout(request.Wait)
 	hosts, unknownHost := hostsNamed(c.term.Setup(), request.Hosts)
-	if err := cmp.Or(err, impatient, unknownHost); err != nil {
+	if err := cmp.Or(err, badTimeout, unknownHost); err != nil {
 		done(registry.Coflow{}, err)
 		return nil
 	}
-	promised := c.term.promises.holds(c.by, coflow.ID(request.Id))
+	isProvisional := c.term.provisionals.holds(c.by, coflow.ID(request.Id))
 	if request.Wait != nil {
-		done, abandon = c.waitBeside(&waiter{coflow: coflow.ID(request.Id), promised: promised, patience: patience}, done)
+		done, abandon = c.startWaitWithSeal(&waiter{coflow: coflow.ID(request.Id), isProvisional: isProvisional, maxDelay: maxDelay}, done)
 	}
 	slices.Sort(hosts)
 	seal := registry.Seal{By: c.by, Coflow: coflow.ID(request.Id), Seal: coflow.Seal{Flows: flows, Tunnels: request.Tunnels, Hosts: slices.Compact(hosts)}}
-	c.settle(done, func(r *registry.Registry) (registry.Coflow, registry.Command, error) {
+	c.readOrWrite(done, func(r *registry.Registry) (registry.Coflow, registry.Command, error) {
 		found, err := r.CheckSeal(seal)
-		if promised && errors.Is(err, registry.ErrNotFound) { // Its registration is ahead of it in the log.
+		if isProvisional && errors.Is(err, registry.ErrNotFound) { // The registration is ahead of the seal in the log.
 			return found, seal, nil
 		}
 		if err != nil || found.Sealed {
@@ -270,23 +273,25 @@ func (c call) seal(request *apiv1.SealRequest, done reply) (abandon func()) {
 	return abandon
 }
 
-// waitBeside starts a wait, and returns the reply for the seal that goes with it. The call is answered when both are
-// done. To start the wait only then would have the log's one thread of answers queue for the registry at every seal.
-func (c call) waitBeside(w *waiter, done reply) (_ reply, abandon func()) {
+// startWaitWithSeal starts a wait, and returns the reply for the seal that goes with it. The call is answered when both
+// are done. If the wait began only after the seal, the log's goroutine would have to take the registry's lock again for
+// every seal.
+func (c call) startWaitWithSeal(w *waiter, done reply) (_ reply, abandon func()) {
 	var sealed, waited outcome
 	var arrived atomic.Int32
 	join := func() {
 		switch {
 		case arrived.Add(1) < 2:
-		case sealed.err == nil && waited.err == nil && waited.coflow.Sealed: // an end under another seal would prove nothing
+		case sealed.err == nil && waited.err == nil && waited.coflow.Sealed: // An end under another seal would prove nothing.
 			done(waited.coflow, nil)
 		default:
 			done(sealed.coflow, sealed.err)
 		}
 	}
-	abandon = c.park(w, func(found registry.Coflow, err error) { waited = outcome{found, err}; join() })
+	abandon = c.startWait(w, func(found registry.Coflow, err error) { waited = outcome{found, err}; join() })
 	return func(found registry.Coflow, err error) {
-		if sealed = (outcome{found, err}); err != nil {
+		sealed = (outcome{found, err})
+		if err != nil {
 			abandon()
 		}
 		join()
@@ -315,7 +320,7 @@ func (s coflowService) Cancel(ctx context.Context, request *apiv1.CancelRequest)
 
 func (c call) cancel(request *apiv1.CancelRequest, done reply) (_ func()) {
 	cancel := registry.Cancel{By: c.by, Coflow: coflow.ID(request.Id), Reason: coflow.Printable(request.Reason)}
-	c.settle(done, func(r *registry.Registry) (registry.Coflow, registry.Command, error) {
+	c.readOrWrite(done, func(r *registry.Registry) (registry.Coflow, registry.Command, error) {
 		found, err := r.Get(c.by, cancel.Coflow)
 		if err != nil || found.State.Ended() {
 			return found, nil, err
@@ -334,7 +339,7 @@ func (s coflowService) Get(ctx context.Context, request *apiv1.GetRequest) (*api
 }
 
 func (c call) get(request *apiv1.GetRequest, done reply) (_ func()) {
-	c.settle(done, func(r *registry.Registry) (found registry.Coflow, _ registry.Command, err error) {
+	c.readOrWrite(done, func(r *registry.Registry) (found registry.Coflow, _ registry.Command, err error) {
 		if request.Name == "" {
 			found, err = r.Get(c.by, coflow.ID(request.Id))
 			return found, nil, err
@@ -373,9 +378,11 @@ func (s coflowService) List(ctx context.Context, request *apiv1.ListRequest) (*a
 			query.States = append(query.States, coflow.State(state))
 		}
 	}
-	found, page := s.Coflows(query), new(apiv1.ListResponse)
+	found := s.Coflows(query)
+	page := new(apiv1.ListResponse)
 	if len(found) > size {
-		found, page.Next = found[:size], uint64(found[size-1].ID)
+		page.Next = uint64(found[size-1].ID)
+		found = found[:size]
 	}
 	for _, c := range found {
 		shown, _ := s.show(c, nil)
@@ -408,51 +415,52 @@ func (c *Coordinator) waited(found registry.Coflow, err error) (*apiv1.WaitRespo
 }
 
 func (c call) wait(request *apiv1.WaitRequest, done reply) (abandon func()) {
-	patience, err := patienceOf(request.Timeout)
+	maxDelay, err := waitTimeout(request.Timeout)
 	if err != nil {
 		done(registry.Coflow{}, err)
 		return nil
 	}
-	return c.park(&waiter{coflow: coflow.ID(request.Id), untilAdmitted: request.UntilAdmitted, patience: patience}, done)
+	return c.startWait(&waiter{coflow: coflow.ID(request.Id), untilAdmitted: request.UntilAdmitted, maxDelay: maxDelay}, done)
 }
 
-func patienceOf(timeout *durationpb.Duration) (time.Duration, error) {
-	patience := cmp.Or(timeout.AsDuration(), defaultWait)
-	if patience < 0 || patience > maxWait {
-		return 0, invalid("timeout %v: give at most %v, and call again", patience, maxWait)
+func waitTimeout(timeout *durationpb.Duration) (time.Duration, error) {
+	maxDelay := cmp.Or(timeout.AsDuration(), defaultWait)
+	if maxDelay < 0 || maxDelay > maxWait {
+		return 0, invalid("timeout %v: give at most %v, and call again", maxDelay, maxWait)
 	}
-	return patience, nil
+	return maxDelay, nil
 }
 
-// park answers once there is nothing more to wait for.
-func (c call) park(w *waiter, done reply) (abandon func()) {
+// startWait calls done once the coflow has reached the state that w waits for, or w's time has run out.
+func (c call) startWait(w *waiter, done reply) (abandon func()) {
 	abandon = func() { c.term.waiters.release(w, context.Canceled) }
 	setup := c.term.Setup()
 	tenant, _ := setup.Tenant(c.by.Tenant)
 	active, queued := setup.LimitsOf(tenant)
-	leave, entered := c.term.front.callers.enter(activity{waiting, c.by}, max(maxWrites, 2*(active+queued)))
+	leave, entered := c.term.api.callers.enter(activity{waiting, c.by}, max(maxWrites, 2*(active+queued)))
 	if !entered {
 		done(registry.Coflow{}, unavailable(errors.New("you have too many waits in progress")))
 		return abandon
 	}
 	w.done = func(found registry.Coflow, err error) {
-		if leave(); err != nil || found.State.Ended() { // an end is final, so it needs no confirming
+		leave()
+		if err != nil || found.State.Ended() { // An end is final, so it needs no check of leadership.
 			done(found, err)
 			return
 		}
-		c.term.confirmations.after(func(err error) {
+		c.term.checks.after(func(err error) {
 			var found registry.Coflow
 			if err == nil {
-				c.term.machine.read(func(r *registry.Registry) { found, err = r.Get(c.by, w.coflow) })
+				c.term.state.read(func(r *registry.Registry) { found, err = r.Get(c.by, w.coflow) })
 			}
 			done(found, err)
 		})
 	}
 	var found registry.Coflow
 	var err error
-	c.term.machine.read(func(r *registry.Registry) {
+	c.term.state.read(func(r *registry.Registry) {
 		found, _ = r.Get(c.by, w.coflow)
-		if w.promised && found.State == coflow.Unknown {
+		if w.isProvisional && found.State == coflow.Unknown {
 			found.State = coflow.Active
 		}
 		if !w.satisfied(found.State) {
@@ -465,7 +473,7 @@ func (c call) park(w *waiter, done reply) (abandon func()) {
 	return abandon
 }
 
-// show passes an error through, so that it can wrap a look-up.
+// show converts a coflow for the API. It passes an error through, so that it can wrap a look-up.
 func (c *Coordinator) show(cf registry.Coflow, err error) (*apiv1.Coflow, error) {
 	if err != nil {
 		return nil, err

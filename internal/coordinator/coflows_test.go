@@ -15,18 +15,20 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	"github.com/shufflefair/shufflefair/client"
-	"github.com/shufflefair/shufflefair/internal/config"
+	"github.com/shufflefair/shufflefair/internal/auth/trust"
 	"github.com/shufflefair/shufflefair/internal/coordinator/coordinatortest"
-	"github.com/shufflefair/shufflefair/internal/trust"
+	"github.com/shufflefair/shufflefair/internal/ops/config"
 	apiv1 "github.com/shufflefair/shufflefair/proto/shufflefair/v1"
 )
 
 func TestACoflowCompletesOnlyOnceSealedAndAcknowledged(t *testing.T) {
 	t.Parallel()
-	c, ctx := coordinatortest.New(t, 1), patient(t)
+	c := coordinatortest.New(t, 1)
+	ctx := patient(t)
 	startAgents(t, c)
 	job := connect(t, c, "search")
-	p, payload := newPath(t, c, job), make([]byte, 300_000)
+	p := newPath(t, c, job)
+	payload := make([]byte, 300_000)
 
 	cf := must(job.Register(ctx, client.Registration{Name: "stage-1", Hosts: []string{"h0", "h1", "h0"}}))(t)
 	if ticket := must(trust.ReadTicket(cf.Ticket))(t); ticket.Coflow != cf.ID || ticket.Weight != 3 || ticket.Width != 2 {
@@ -57,7 +59,8 @@ func TestACoflowCompletesOnlyOnceSealedAndAcknowledged(t *testing.T) {
 
 func TestASealThatWaitsIsAnsweredOnlyForItsOwnFlows(t *testing.T) {
 	t.Parallel()
-	c, ctx := coordinatortest.New(t, 3), patient(t)
+	c := coordinatortest.New(t, 3)
+	ctx := patient(t)
 	startAgents(t, c)
 	job := connect(t, c, "search")
 	cf := must(job.Register(ctx, client.Registration{}))(t)
@@ -72,7 +75,8 @@ func TestASealThatWaitsIsAnsweredOnlyForItsOwnFlows(t *testing.T) {
 		ended <- done
 	}()
 	must(0, c.Stop(settled(t, c)))(t)
-	if must(job.Get(ctx, cf.ID))(t); len(ended) > 0 {
+	must(job.Get(ctx, cf.ID))(t)
+	if len(ended) > 0 {
 		t.Fatalf("before its flow: %+v", <-ended)
 	}
 	must(0, newPath(t, c, job).carry(ctx, cf.Ticket, 0, []byte("all")))(t)
@@ -85,7 +89,11 @@ func TestASealThatWaitsIsAnsweredOnlyForItsOwnFlows(t *testing.T) {
 }
 
 func TestWaitsHoldNoGoroutineAndAreGivenBack(t *testing.T) {
-	c, ctx := coordinatortest.New(t, 1, func(c *config.Cluster) { c.Tenants[0].MaxActive, c.Tenants[0].MaxQueued = 1, 1 }), patient(t)
+	c := coordinatortest.New(t, 1, func(c *config.Cluster) {
+		c.Tenants[0].MaxActive = 1
+		c.Tenants[0].MaxQueued = 1
+	})
+	ctx := patient(t)
 	job := connect(t, c, "ads")
 	cf := must(job.Register(ctx, client.Registration{}))(t)
 	api := client.Service(job, apiv1.NewCoflowServiceClient)
@@ -113,9 +121,11 @@ func TestWaitsHoldNoGoroutineAndAreGivenBack(t *testing.T) {
 
 func TestAnAbandonedCoflowFailsAndTheQueueMovesOn(t *testing.T) {
 	t.Parallel()
-	c, ctx := coordinatortest.New(t, 1, func(c *config.Cluster) {
-		c.Tenants[0].MaxActive, c.Admission.KeepEnded = 1, config.Duration(3*time.Second)
-	}), patient(t)
+	c := coordinatortest.New(t, 1, func(c *config.Cluster) {
+		c.Tenants[0].MaxActive = 1
+		c.Admission.KeepEnded = config.Duration(3 * time.Second)
+	})
+	ctx := patient(t)
 	job := connect(t, c, "ads")
 	first := must(job.Register(ctx, client.Registration{IdleTimeout: time.Second}))(t)
 	ended := make(chan error)
@@ -138,11 +148,14 @@ func TestAnAbandonedCoflowFailsAndTheQueueMovesOn(t *testing.T) {
 func TestAFloodIsAnsweredAndBoundedAndSparesOtherTenants(t *testing.T) {
 	t.Parallel()
 	const active, queued, flooders, each = 100, 100, 50, 40 // ten times what admission allows
-	c, ctx := coordinatortest.New(t, 3, func(c *config.Cluster) {
-		c.Admission.MaxActive, c.Admission.MaxQueued = 2*active, queued
+	c := coordinatortest.New(t, 3, func(c *config.Cluster) {
+		c.Admission.MaxActive = 2 * active
+		c.Admission.MaxQueued = queued
 		c.Tenants[0].MaxActive = active
-	}), patient(t)
-	flooder, other := connect(t, c, "ads"), connect(t, c, "search")
+	})
+	ctx := patient(t)
+	flooder := connect(t, c, "ads")
+	other := connect(t, c, "search")
 	var answers [3]atomic.Int64 // refused, queued, admitted
 	flood := func(prefix string) {
 		var running sync.WaitGroup
@@ -189,7 +202,8 @@ func TestAFloodIsAnsweredAndBoundedAndSparesOtherTenants(t *testing.T) {
 
 func TestListPagesThroughEverything(t *testing.T) {
 	t.Parallel()
-	c, ctx := coordinatortest.New(t, 1), patient(t)
+	c := coordinatortest.New(t, 1)
+	ctx := patient(t)
 	job := connect(t, c, "ads")
 	var registering sync.WaitGroup
 	for range 110 {
@@ -217,9 +231,13 @@ func TestListPagesThroughEverything(t *testing.T) {
 
 func TestBadInputGetsASpecificErrorAndChangesNothing(t *testing.T) {
 	t.Parallel()
-	c, ctx := coordinatortest.New(t, 1), patient(t)
-	job, admin := connect(t, c, "ads"), connect(t, c, "admin")
-	open, sealed, cancelled := must(job.Register(ctx, client.Registration{}))(t), must(job.Register(ctx, client.Registration{}))(t), must(job.Register(ctx, client.Registration{}))(t)
+	c := coordinatortest.New(t, 1)
+	ctx := patient(t)
+	job := connect(t, c, "ads")
+	admin := connect(t, c, "admin")
+	open := must(job.Register(ctx, client.Registration{}))(t)
+	sealed := must(job.Register(ctx, client.Registration{}))(t)
+	cancelled := must(job.Register(ctx, client.Registration{}))(t)
 	must(job.Seal(ctx, sealed.ID, client.FirstFlows(3)))(t)
 	must(job.Seal(ctx, sealed.ID, client.Flows(2, 0, 1)))(t)
 	must(job.Cancel(ctx, cancelled.ID, "no longer needed"))(t)
@@ -261,8 +279,10 @@ func TestBadInputGetsASpecificErrorAndChangesNothing(t *testing.T) {
 
 func TestTenantsCannotTouchEachOther(t *testing.T) {
 	t.Parallel()
-	c, ctx := coordinatortest.New(t, 1), patient(t)
-	owner, thief := connect(t, c, "search"), connect(t, c, "ads")
+	c := coordinatortest.New(t, 1)
+	ctx := patient(t)
+	owner := connect(t, c, "search")
+	thief := connect(t, c, "ads")
 	cf := must(owner.Register(ctx, client.Registration{Name: "secret"}))(t)
 
 	_, absent := thief.Get(ctx, cf.ID+1)

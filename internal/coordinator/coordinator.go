@@ -1,14 +1,16 @@
-// Package coordinator is the daemon around the registry and the planner.
+// Package coordinator is the daemon around the registry, which the members replicate, and the planner, which the leader runs.
 //
-//	clients --API--> front --Propose--> replica --Apply--> machine (registry)
-//	                   | not leading                          | Admit, Seal, End
-//	                   v                                      v
-//	               the leader        agents <--uplink--> term (planner) --endings, checkpoints--> replica
+//	clients --> apiServer --proposals--> replica --Apply--> stateMachine (registry)
+//	                | unless leading                             | Admit, Seal, End
+//	                v                                            v
+//	           the leader     agents <--reports, leases--> term (planner) --endings, checkpoints--> replica
 //
-// Every member has a machine. Only the leader has a term, which lasts exactly as long as its leadership. The registry
-// and the planner have a lock each, and no call of the API waits for the planner's.
+// Every member has an apiServer (api.go) and a stateMachine (statemachine.go). Only the leader has a term (term.go),
+// which lasts exactly as long as its leadership. The registry and the planner have a lock each, and no call of a job
+// waits for the planner's lock.
 //
-// A job's calls hold no goroutine while they wait: see method. The handlers lend them one, and express does not.
+// A job's calls (coflows.go) are written with callbacks, so that they need no goroutine while they wait. HTTP handlers
+// block on such a callback, and the fast path for the Go client (fastpath.go) does not.
 package coordinator
 
 import (
@@ -23,25 +25,27 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/shufflefair/shufflefair/internal/config"
-	"github.com/shufflefair/shufflefair/internal/issuer"
-	"github.com/shufflefair/shufflefair/internal/replica"
-	"github.com/shufflefair/shufflefair/internal/survey"
-	"github.com/shufflefair/shufflefair/internal/trust"
-	"github.com/shufflefair/shufflefair/internal/uplink"
+	"github.com/shufflefair/shufflefair/internal/auth/issuer"
+	"github.com/shufflefair/shufflefair/internal/auth/trust"
+	"github.com/shufflefair/shufflefair/internal/consensus/replica"
+	"github.com/shufflefair/shufflefair/internal/coordinator/registry"
+	"github.com/shufflefair/shufflefair/internal/coordinator/survey"
+	"github.com/shufflefair/shufflefair/internal/net/control"
+	"github.com/shufflefair/shufflefair/internal/net/sock"
+	"github.com/shufflefair/shufflefair/internal/ops/config"
 )
 
-// Options are what the configuration file does not say. All are optional.
+// Options are what the configuration file does not say. All of them are optional.
 type Options struct {
 	Logger *slog.Logger
-	// TrustDisk is an operator's word that the data directory is neither empty by accident nor old.
+	// TrustDisk is an operator's assurance that the data directory is neither empty by accident nor old.
 	TrustDisk bool
 	// Timed is told how long each operation took. It is called concurrently, and must not block.
 	Timed func(Operation, time.Duration)
 	// Completed is told, within a second or so, of each coflow that completes while this member leads.
 	Completed func(survey.Completion)
 
-	// The rest let tests inject faults.
+	// The remaining options let tests inject faults.
 	Dial        func(ctx context.Context, network, address string) (net.Conn, error) // makes every outgoing connection
 	PlannerLag  func() time.Duration                                                 // holds leases back for this long
 	BeforeWrite func() error                                                         // see replica.Config
@@ -57,20 +61,20 @@ type Coordinator struct {
 	running sync.WaitGroup
 	opened  chan struct{} // closed once replica is set
 
-	machine *machine
-	replica *replica.Replica
-	uplink  *uplink.Server
-	front   *front
-	issuers *issuer.Issuers
-	members *http.Transport // to the other members' fronts
+	state       *stateMachine
+	replica     *replica.Replica
+	agentServer *control.Server
+	api         *apiServer
+	issuers     *issuer.Issuers
+	members     *http.Transport // for calls to the other members' APIs
 
-	office atomic.Pointer[office]
-	counts counters
-	builds sync.Map // coflow.Host to the build that its agent last announced
+	current atomic.Pointer[termSlot]
+	counts  counters
+	builds  sync.Map // coflow.Host to the build that its agent last announced
 }
 
-// An office is the present term, or none. A new one replaces it whole.
-type office struct {
+// A termSlot holds the present term, or none. The slot is replaced whole, and then its channel is closed.
+type termSlot struct {
 	term     *term // nil unless this member leads and is ready
 	replaced chan struct{}
 }
@@ -78,7 +82,7 @@ type office struct {
 // Start returns once the member listens. It does not wait for the others, or for a leader.
 func Start(node *config.Node[config.Coordinator], options Options) (*Coordinator, error) {
 	if options.Dial == nil {
-		options.Dial = new(net.Dialer).DialContext
+		options.Dial = sock.Dial
 	}
 	if options.Timed == nil {
 		options.Timed = func(Operation, time.Duration) {}
@@ -93,20 +97,21 @@ func Start(node *config.Node[config.Coordinator], options Options) (*Coordinator
 	c := &Coordinator{node: node, options: options, opened: make(chan struct{})}
 	c.log = cmp.Or(options.Logger, slog.New(slog.DiscardHandler)).With("member", node.Self.Name)
 	c.ctx, c.stop = context.WithCancelCause(context.Background())
-	c.office.Store(&office{replaced: make(chan struct{})})
-	c.uplink = uplink.NewServer(uplink.ServerConfig{
+	c.current.Store(&termSlot{replaced: make(chan struct{})})
+	c.agentServer = control.NewServer(control.ServerConfig{
 		TLS: node.Trust.ServerTLS(trust.Agent), Log: c.log,
 		Identify: c.identifyAgent, OnReports: c.takeReports, OnHello: c.takeHello, Directory: c.directory,
 	})
-	c.machine = newMachine(c.reconfigured, c.stop)
+	c.state = newStateMachine(c.reconfigured, c.stop)
 	c.members = c.newMemberTransport()
 	c.issuers = issuer.New(c.log)
-	c.front = newFront(c)
-	forRaft, forFront := c.splitMemberPort(listeners[2])
+	c.api = newAPIServer(c)
+	forRaft, forAPI := c.splitMemberPort(listeners[2])
 
 	raft := c.replicaConfig()
-	raft.Listener, raft.Lead = forRaft, c.lead
-	c.replica, err = replica.Open(raft, c.machine)
+	raft.Listener = forRaft
+	raft.Lead = c.lead
+	c.replica, err = replica.Open(raft, c.state)
 	if err != nil {
 		c.stop(err)
 		closeAll(listeners)
@@ -115,17 +120,17 @@ func Start(node *config.Node[config.Coordinator], options Options) (*Coordinator
 	}
 	close(c.opened)
 	c.running.Go(func() { c.issuers.Run(c.ctx) })
-	c.running.Go(func() { c.uplink.Serve(c.ctx, listeners[1]) })
-	c.running.Go(func() { c.front.serve(listeners[0], forFront) })
+	c.running.Go(func() { c.agentServer.Serve(c.ctx, listeners[1]) })
+	c.running.Go(func() { c.api.serve(listeners[0], forAPI) })
 	c.log.Info("coordinator started", "api", node.Self.ListenAPI, "agents", node.Self.ListenAgents, "raft", node.Self.ListenRaft)
 	return c, nil
 }
 
-// reconfigured is called by the registry, and so under its lock.
+// reconfigured passes a new setup on. It is called under the registry's lock.
 func (c *Coordinator) reconfigured() {
-	c.uplink.DirectoryChanged()
+	c.agentServer.DirectoryChanged()
 	c.issuers.Set(c.Setup().Issuers)
-	c.front.resize(len(c.Setup().Hosts))
+	c.api.resize(len(c.Setup().Hosts))
 }
 
 func (c *Coordinator) replicaConfig() replica.Config {
@@ -135,14 +140,14 @@ func (c *Coordinator) replicaConfig() replica.Config {
 	}
 	return replica.Config{
 		Cluster: c.node.Name, Name: c.node.Self.Name, Dir: c.node.Paths.Data, Members: members, Dial: c.dialRaft,
-		Logger: c.log, TrustDisk: c.options.TrustDisk, BeforeWrite: c.options.BeforeWrite,
+		Logger: c.log, TrustDisk: c.options.TrustDisk, BeforeWrite: c.options.BeforeWrite, WrittenIn: registry.WrittenIn,
 	}
 }
 
 func listen(addresses ...string) ([]net.Listener, error) {
 	var listeners []net.Listener
 	for _, address := range addresses {
-		l, err := net.Listen("tcp", address)
+		l, err := sock.Listen(address)
 		if err != nil {
 			closeAll(listeners)
 			return nil, fmt.Errorf("%w: stop whatever uses the address, or give this coordinator another", err)
@@ -174,8 +179,8 @@ func (c *Coordinator) Close() error {
 }
 
 // leading returns the present term, or nil.
-func (c *Coordinator) leading() *term { return c.office.Load().term }
+func (c *Coordinator) leading() *term { return c.current.Load().term }
 
 func (c *Coordinator) install(t *term) {
-	close(c.office.Swap(&office{term: t, replaced: make(chan struct{})}).replaced)
+	close(c.current.Swap(&termSlot{term: t, replaced: make(chan struct{})}).replaced)
 }

@@ -13,10 +13,10 @@ import (
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
+	"github.com/shufflefair/shufflefair/internal/auth/trust"
 	"github.com/shufflefair/shufflefair/internal/coflow"
-	"github.com/shufflefair/shufflefair/internal/config"
-	"github.com/shufflefair/shufflefair/internal/registry"
-	"github.com/shufflefair/shufflefair/internal/trust"
+	"github.com/shufflefair/shufflefair/internal/coordinator/registry"
+	"github.com/shufflefair/shufflefair/internal/ops/config"
 	apiv1 "github.com/shufflefair/shufflefair/proto/shufflefair/v1"
 )
 
@@ -24,7 +24,7 @@ const maxInvitationLife = 366 * 24 * time.Hour
 
 type enrolmentService struct{ adminService }
 
-// unexpired also drops, each time one is added, the invitations that are of no more use.
+// unexpired returns the invitations that are still valid. Adding an invitation saves only those, and so drops the rest.
 func unexpired(s *registry.Setup) []registry.Invitation {
 	now := time.Now().Unix()
 	return slices.DeleteFunc(slices.Clone(s.Invited), func(i registry.Invitation) bool { return i.Expires < now })
@@ -40,7 +40,7 @@ func (s enrolmentService) Invite(ctx context.Context, request *apiv1.InviteReque
 	}
 	token := trust.NewToken()
 	hash := trust.HashToken(token)
-	_, err := s.steer(ctx, "created join token "+hash.ID(), func(old *registry.Setup, change *registry.Configure) error {
+	_, err := s.applyChange(ctx, "created join token "+hash.ID(), func(old *registry.Setup, change *registry.Configure) error {
 		change.Invited = new(append(unexpired(old), registry.Invitation{Token: hash, Host: request.Host, Expires: time.Now().Add(life).Unix()}))
 		return nil
 	})
@@ -51,7 +51,8 @@ func (s enrolmentService) ListTokens(ctx context.Context, _ *apiv1.ListTokensReq
 	if err := s.replica.Confirm(ctx); err != nil {
 		return nil, err
 	}
-	setup, answer := s.Setup(), &apiv1.ListTokensResponse{}
+	setup := s.Setup()
+	answer := &apiv1.ListTokensResponse{}
 	list := func(kind, name string, tokens []registry.TokenHash) {
 		for _, hash := range withoutExpired(setup, tokens) {
 			shown := &apiv1.Token{Id: trust.TokenHash(hash).ID(), Kind: kind, Name: name}
@@ -87,17 +88,18 @@ func invitationOf(s *registry.Setup, token trust.TokenHash) (registry.Invitation
 
 func (s enrolmentService) Join(ctx context.Context, request *apiv1.JoinRequest) (*apiv1.JoinResponse, error) {
 	call := callOf(ctx)
-	if _, err := invitationOf(s.Setup(), call.token); err != nil { // so that strangers never queue for the setup's lock
+	if _, err := invitationOf(s.Setup(), call.token); err != nil { // Anonymous callers must never queue for the setup's lock.
 		return nil, cmp.Or(s.replica.Confirm(ctx), err)
 	}
 	self := config.Host{Name: request.Name, Address: request.Address, Capacity: config.Mbps(request.CapacityMbps)}
-	if err := errors.Join(s.node.ForNewcomer(self, s.Setup().Settings).Validate(), trust.CheckKey(request.Key)); err != nil {
+	if err := errors.Join(s.node.ForJoiningHost(self, s.Setup().Settings).Validate(), trust.CheckKey(request.Key)); err != nil {
 		return nil, invalid("request: %v", err)
 	}
 	inDNS := addressesOf(ctx, self.Name)
 	setup, err := call.term.reconfigure(ctx, func(old *registry.Setup, change *registry.Configure) error {
 		h, err := admit(old, call.token, self, request.Key, inDNS)
-		self.Number, change.Hosts = h.ID, []registry.Host{h}
+		self.Number = h.ID
+		change.Hosts = []registry.Host{h}
 		if namesake, known := old.HostNamed(self.Name); known && namesake.ID != h.ID {
 			change.RemoveHosts = []coflow.Host{namesake.ID}
 		}
@@ -106,17 +108,17 @@ func (s enrolmentService) Join(ctx context.Context, request *apiv1.JoinRequest) 
 	if err != nil {
 		return nil, err
 	}
-	grant, err := s.node.Trust.CertifyAgent(self.Name, self.Number, request.Key)
+	issued, err := s.node.Trust.CertifyAgent(self.Name, self.Number, request.Key)
 	if err != nil {
 		return nil, err
 	}
-	text, err := s.node.ForNewcomer(self, setup.Settings).Text()
+	text, err := s.node.ForJoiningHost(self, setup.Settings).Text()
 	s.log.Info("a host joined", "host", self.Name, "number", self.Number, "from", call.from, "token", call.token.ID())
-	return &apiv1.JoinResponse{Grant: showGrant(grant), Configuration: string(text)}, err
+	return &apiv1.JoinResponse{Grant: showGrant(issued), Configuration: string(text)}, err
 }
 
-// admit works out a joining host's entry. A token for any host must not let its holder become one that exists,
-// so the name of an expired host comes with a new number.
+// admit works out a joining host's entry. A token that admits any host must not let its holder pose as an existing
+// host, so a host that takes an expired host's name gets a new number.
 func admit(s *registry.Setup, token trust.TokenHash, self config.Host, key []byte, inDNS []string) (registry.Host, error) {
 	invitation, err := invitationOf(s, token)
 	if err != nil {
@@ -139,7 +141,9 @@ func admit(s *registry.Setup, token trust.TokenHash, self config.Host, key []byt
 			return h, connect.NewError(connect.CodePermissionDenied, err)
 		}
 	}
-	h.Address, h.Capacity, h.JoinKey = self.Address, coflow.Rate(self.Capacity), sha256.Sum256(key)
+	h.Address = self.Address
+	h.Capacity = coflow.Rate(self.Capacity)
+	h.JoinKey = sha256.Sum256(key)
 	h.ExpiredAt = 0
 	return h, nil
 }
@@ -174,21 +178,21 @@ func addressesOf(ctx context.Context, name string) []string {
 }
 
 func (s enrolmentService) Renew(ctx context.Context, request *apiv1.RenewRequest) (*apiv1.RenewResponse, error) {
-	if err := s.replica.Confirm(ctx); err != nil { // a member that is behind would renew a host that has been removed
+	if err := s.replica.Confirm(ctx); err != nil { // A deposed leader could renew a host that has been removed.
 		return nil, err
 	}
 	setup := s.Setup()
 	renewal := trust.Renewal{Certificate: request.Certificate, Key: request.Key, Signature: request.Signature, Now: request.Now}
-	grant, err := s.node.Trust.AnswerRenewal(renewal, func(id trust.Identity) bool {
+	issued, err := s.node.Trust.AnswerRenewal(renewal, func(id trust.Identity) bool {
 		h, known := setup.Host(id.Host)
 		return known && h.Name == id.Name
 	})
 	if err != nil {
 		return nil, connect.NewError(connect.CodeUnauthenticated, err)
 	}
-	return &apiv1.RenewResponse{Grant: showGrant(grant)}, nil
+	return &apiv1.RenewResponse{Grant: showGrant(issued)}, nil
 }
 
-func showGrant(g trust.Grant) *apiv1.Grant {
+func showGrant(g trust.Issuance) *apiv1.Grant {
 	return &apiv1.Grant{Roots: g.Roots, Certificate: g.Certificate}
 }

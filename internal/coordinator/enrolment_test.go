@@ -3,8 +3,8 @@ package coordinator
 import (
 	"testing"
 
-	"github.com/shufflefair/shufflefair/internal/config"
-	"github.com/shufflefair/shufflefair/internal/registry"
+	"github.com/shufflefair/shufflefair/internal/coordinator/registry"
+	"github.com/shufflefair/shufflefair/internal/ops/config"
 )
 
 func TestANewcomerCannotBeNamedAfterAnotherMachine(t *testing.T) {

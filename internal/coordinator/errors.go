@@ -9,8 +9,8 @@ import (
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/durationpb"
 
-	"github.com/shufflefair/shufflefair/internal/registry"
-	"github.com/shufflefair/shufflefair/internal/replica"
+	"github.com/shufflefair/shufflefair/internal/consensus/replica"
+	"github.com/shufflefair/shufflefair/internal/coordinator/registry"
 	apiv1 "github.com/shufflefair/shufflefair/proto/shufflefair/v1"
 )
 
@@ -30,25 +30,25 @@ func unavailable(err error) error {
 	return connect.NewError(connect.CodeUnavailable, fmt.Errorf("%w; the call is safe to repeat", err))
 }
 
-// transient reports whether err is the log's and not the registry's.
+// transient reports whether err comes from the log and not from the registry, so that a retry may succeed.
 func transient(err error) bool {
 	return errors.Is(err, replica.ErrNotLeader) || errors.Is(err, replica.ErrLeadershipLost) || errors.Is(err, replica.ErrDisk) ||
 		errors.Is(err, replica.ErrBusy) || errors.Is(err, context.Canceled)
 }
 
-func (f *front) translating(next connect.UnaryFunc) connect.UnaryFunc {
+func (a *apiServer) translating(next connect.UnaryFunc) connect.UnaryFunc {
 	return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
 		answer, err := next(ctx, request)
 		if err != nil {
 			call, _ := ctx.Value(callKey{}).(call)
-			return nil, f.translate(err, call.from)
+			return nil, a.translate(err, call.from)
 		}
 		return answer, nil
 	}
 }
 
-// translate gives an error its code, and logs it if it keeps someone out.
-func (f *front) translate(err error, from string) error {
+// translate gives an error its code for the API. It also logs errors that deny a caller access.
+func (a *apiServer) translate(err error, from string) error {
 	if refusal, is := errors.AsType[*registry.Refusal](err); is {
 		answer := detailed(connect.CodeResourceExhausted, err, &apiv1.Refusal{Reason: refusal.Reason, RetryAfter: durationpb.New(refusal.RetryAfter)})
 		answer.Meta().Set("Retry-After", fmt.Sprint(int(refusal.RetryAfter.Seconds())+1))
@@ -59,12 +59,12 @@ func (f *front) translate(err error, from string) error {
 	}
 	if code := connect.CodeOf(err); code != connect.CodeUnknown {
 		if code == connect.CodeUnauthenticated || code == connect.CodePermissionDenied {
-			f.door.Refuse("refused a call", from, err)
+			a.limiter.Refuse("refused a call", from, err)
 		}
 		return err
 	}
 	if errors.Is(err, registry.ErrForeign) {
-		f.door.Refuse("refused a call about another tenant's coflow", from, err)
+		a.limiter.Refuse("refused a call about another tenant's coflow", from, err)
 	}
 	for kind, code := range codes {
 		if errors.Is(err, kind) {

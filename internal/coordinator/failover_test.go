@@ -39,7 +39,8 @@ func TestRegistrationsAndWaitsSurviveAFailover(t *testing.T) {
 	for name, fault := range faults {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			c, ctx := coordinatortest.New(t, 3), patient(t)
+			c := coordinatortest.New(t, 3)
+			ctx := patient(t)
 			job := connect(t, c, "ads")
 			awaited := must(job.Register(ctx, client.Registration{Name: "awaited"}))(t)
 			waited := make(chan error, 1)
@@ -87,13 +88,16 @@ func TestRegistrationsAndWaitsSurviveAFailover(t *testing.T) {
 
 func TestServiceAndAcknowledgementsSurviveAFailover(t *testing.T) {
 	t.Parallel()
-	c, ctx := coordinatortest.New(t, 3), patient(t)
+	c := coordinatortest.New(t, 3)
+	ctx := patient(t)
 	startAgents(t, c)
 	job := connect(t, c, "ads")
-	p, payload := newPath(t, c, job), make([]byte, 100_000)
+	p := newPath(t, c, job)
+	payload := make([]byte, 100_000)
 	cf := must(job.Register(ctx, client.Registration{}))(t)
 	must(0, p.carry(ctx, cf.Ticket, 0, payload))(t)
-	w, r := must(p.from.Send(ctx, cf.Ticket, client.Flow{ID: 1}, "h1"))(t), must(p.to.Receive(ctx, cf.Ticket, client.Flow{ID: 1}))(t)
+	w := must(p.from.Send(ctx, cf.Ticket, client.Flow{ID: 1}, "h1"))(t)
+	r := must(p.to.Receive(ctx, cf.Ticket, client.Flow{ID: 1}))(t)
 	must(w.Write(payload))(t)
 	must(io.ReadFull(r, payload))(t)
 	eventually(t, "a checkpoint", func() bool { return must(job.Get(ctx, cf.ID))(t).Service == 200_000 })
@@ -114,9 +118,11 @@ func TestServiceAndAcknowledgementsSurviveAFailover(t *testing.T) {
 
 func TestADeposedLeaderGivesNoStaleAnswer(t *testing.T) {
 	t.Parallel()
-	c, ctx := coordinatortest.New(t, 3), patient(t)
+	c := coordinatortest.New(t, 3)
+	ctx := patient(t)
 	old := settled(t, c)
-	loyal, job := connect(t, c, "ads", old), connect(t, c, "ads")
+	loyal := connect(t, c, "ads", old)
+	job := connect(t, c, "ads")
 	cf := must(loyal.Register(ctx, client.Registration{Name: "doomed"}))(t)
 	c.Cut(old)
 
@@ -146,7 +152,8 @@ func TestADeposedLeaderGivesNoStaleAnswer(t *testing.T) {
 
 func TestTheClusterComesBackFromItsDisks(t *testing.T) {
 	t.Parallel()
-	c, ctx := coordinatortest.New(t, 3), patient(t)
+	c := coordinatortest.New(t, 3)
+	ctx := patient(t)
 	job := connect(t, c, "ads")
 	cf := must(job.Register(ctx, client.Registration{Name: "kept"}))(t)
 	must(job.Seal(ctx, cf.ID, client.FirstFlows(5)))(t)

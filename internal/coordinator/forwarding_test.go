@@ -9,7 +9,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/shufflefair/shufflefair/internal/replica"
+	"github.com/shufflefair/shufflefair/internal/consensus/replica"
 )
 
 func TestCallsHeldThroughAnElectionShareAFewDials(t *testing.T) {
@@ -34,8 +34,8 @@ func TestCallsHeldThroughAnElectionShareAFewDials(t *testing.T) {
 
 func TestAMemberWithoutALeaderHoldsOnlySoManyCalls(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		f := &front{Coordinator: &Coordinator{replica: new(replica.Replica)}}
-		f.office.Store(new(office))
+		f := &apiServer{Coordinator: &Coordinator{replica: new(replica.Replica)}}
+		f.current.Store(new(termSlot))
 		var turnedAway atomic.Int32
 		route := f.route(nil, http.HandlerFunc(func(http.ResponseWriter, *http.Request) { turnedAway.Add(1) }))
 		for range 2 { // the places are given back
@@ -43,10 +43,11 @@ func TestAMemberWithoutALeaderHoldsOnlySoManyCalls(t *testing.T) {
 			for range maxHeld + 10 {
 				go route.ServeHTTP(nil, new(http.Request))
 			}
-			if synctest.Wait(); turnedAway.Load() != 10 {
+			synctest.Wait()
+			if turnedAway.Load() != 10 {
 				t.Errorf("%d were turned away at once", turnedAway.Load())
 			}
-			time.Sleep(2 * electionPatience)
+			time.Sleep(2 * electionTimeout)
 		}
 	})
 }

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/shufflefair/shufflefair/internal/coordinator/coordinatortest"
-	"github.com/shufflefair/shufflefair/internal/registry"
+	"github.com/shufflefair/shufflefair/internal/coordinator/registry"
 )
 
 func TestALeaderThatIsCutFromTheAgentsHandsOver(t *testing.T) {
@@ -13,7 +13,8 @@ func TestALeaderThatIsCutFromTheAgentsHandsOver(t *testing.T) {
 	if err := c.StartAgents(); err != nil {
 		t.Fatal(err)
 	}
-	old, cut := c.Leader(t), time.Now()
+	old := c.Leader(t)
+	cut := time.Now()
 	c.CutFromAgents(old)
 	eventually(t, "another member to lead every host", func() bool {
 		leader := c.Leader(t)

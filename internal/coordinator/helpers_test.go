@@ -74,7 +74,10 @@ type path struct{ from, to *client.Client }
 
 func newPath(tb testing.TB, c *cluster, job *client.Client) path {
 	p := path{job.OnHost(c.Socket("h0")), job.OnHost(c.Socket("h1"))}
-	tb.Cleanup(func() { _, _ = p.from.Close(), p.to.Close() })
+	tb.Cleanup(func() {
+		_ = p.from.Close()
+		_ = p.to.Close()
+	})
 	return p
 }
 

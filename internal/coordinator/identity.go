@@ -10,9 +10,9 @@ import (
 
 	"connectrpc.com/connect"
 
-	"github.com/shufflefair/shufflefair/internal/issuer"
-	"github.com/shufflefair/shufflefair/internal/registry"
-	"github.com/shufflefair/shufflefair/internal/trust"
+	"github.com/shufflefair/shufflefair/internal/auth/issuer"
+	"github.com/shufflefair/shufflefair/internal/auth/trust"
+	"github.com/shufflefair/shufflefair/internal/coordinator/registry"
 	apiv1 "github.com/shufflefair/shufflefair/proto/shufflefair/v1"
 )
 
@@ -43,7 +43,7 @@ func (c *Coordinator) identify(token string) (registry.Caller, error) {
 	hash := trust.HashToken(token)
 	by, known := setup.Caller(hash)
 	switch {
-	case !known && c.node.Trust.IsRescueToken(hash):
+	case !known && c.node.Trust.IsRecoveryToken(hash):
 		return registry.Caller{Admin: true}, nil
 	case !known:
 		return by, errBadToken
@@ -53,9 +53,9 @@ func (c *Coordinator) identify(token string) (registry.Caller, error) {
 	return by, nil
 }
 
-// authenticateAfresh is for a token that authenticate has refused. A deposed leader would not know a new token, and an
-// issuer may have a new key.
-func (c *Coordinator) authenticateAfresh(ctx context.Context, token string, refusal error) (registry.Caller, error) {
+// reauthenticate tries again with a token that authenticate has refused. A deposed leader would not know a new token,
+// and an issuer may have a new key.
+func (c *Coordinator) reauthenticate(ctx context.Context, token string, refusal error) (registry.Caller, error) {
 	if errors.Is(refusal, issuer.ErrNoKeys) || errors.Is(refusal, issuer.ErrSignature) {
 		c.issuers.AwaitRefresh(ctx)
 	}
@@ -70,12 +70,12 @@ func hasExpired(s *registry.Setup, token registry.TokenHash) bool {
 	return at != 0 && time.Now().Unix() > at
 }
 
-// withoutExpired drops tokens that are of no more use.
+// withoutExpired returns the tokens that have not expired.
 func withoutExpired(s *registry.Setup, tokens []registry.TokenHash) []registry.TokenHash {
 	return slices.DeleteFunc(slices.Clone(tokens), func(t registry.TokenHash) bool { return hasExpired(s, t) })
 }
 
-// liveExpiries leaves out those of tokens that have been dropped or revoked.
+// liveExpiries returns the expiry times of the tokens that have been neither dropped nor revoked.
 func liveExpiries(s *registry.Setup) []registry.Expiry {
 	return slices.DeleteFunc(slices.Clone(s.Expiries), func(e registry.Expiry) bool {
 		_, known := s.Caller(e.Token)
@@ -89,7 +89,7 @@ func (s adminService) PutIssuer(ctx context.Context, request *apiv1.PutIssuerReq
 	if err := issuer.Check(ctx, i); err != nil {
 		return nil, invalid("issuer: %v", err)
 	}
-	_, err := s.steer(ctx, "set issuer "+i.Name, func(old *registry.Setup, change *registry.Configure) error {
+	_, err := s.applyChange(ctx, "set issuer "+i.Name, func(old *registry.Setup, change *registry.Configure) error {
 		for _, r := range given.Rules {
 			rule := registry.Rule{Claim: r.Claim, Value: r.Value, As: registry.Caller{Admin: r.Admin}}
 			if r.Admin == (r.Tenant != "") {
@@ -117,7 +117,7 @@ func otherIssuers(s *registry.Setup, name string) []registry.Issuer {
 }
 
 func (s adminService) RemoveIssuer(ctx context.Context, request *apiv1.RemoveIssuerRequest) (*apiv1.RemoveIssuerResponse, error) {
-	_, err := s.steer(ctx, "removed issuer "+request.Name, func(old *registry.Setup, change *registry.Configure) error {
+	_, err := s.applyChange(ctx, "removed issuer "+request.Name, func(old *registry.Setup, change *registry.Configure) error {
 		change.Issuers = new(otherIssuers(old, request.Name))
 		if len(*change.Issuers) == len(old.Issuers) {
 			return fmt.Errorf("%w: there is no issuer %.64q; `shufflefair issuer list` shows them", registry.ErrNotFound, request.Name)
@@ -131,7 +131,8 @@ func (s adminService) ListIssuers(ctx context.Context, _ *apiv1.ListIssuersReque
 	if err := s.replica.Confirm(ctx); err != nil {
 		return nil, err
 	}
-	setup, answer := s.Setup(), new(apiv1.ListIssuersResponse)
+	setup := s.Setup()
+	answer := new(apiv1.ListIssuersResponse)
 	for _, i := range setup.Issuers {
 		shown := &apiv1.Issuer{Name: i.Name, Url: i.URL, Audience: i.Audience, Ca: i.CA, Keys: i.Keys}
 		for _, r := range i.Rules {

@@ -8,25 +8,26 @@ import (
 	"slices"
 	"time"
 
-	"github.com/shufflefair/shufflefair/internal/clock"
 	"github.com/shufflefair/shufflefair/internal/coflow"
-	"github.com/shufflefair/shufflefair/internal/explain"
-	"github.com/shufflefair/shufflefair/internal/plan"
-	"github.com/shufflefair/shufflefair/internal/policy"
-	"github.com/shufflefair/shufflefair/internal/registry"
-	"github.com/shufflefair/shufflefair/internal/replica"
-	"github.com/shufflefair/shufflefair/internal/survey"
-	"github.com/shufflefair/shufflefair/internal/wire"
+	"github.com/shufflefair/shufflefair/internal/consensus/replica"
+	"github.com/shufflefair/shufflefair/internal/coordinator/explain"
+	"github.com/shufflefair/shufflefair/internal/coordinator/registry"
+	"github.com/shufflefair/shufflefair/internal/coordinator/survey"
+	"github.com/shufflefair/shufflefair/internal/net/wire"
+	"github.com/shufflefair/shufflefair/internal/sched/plan"
+	"github.com/shufflefair/shufflefair/internal/sched/policy"
+	"github.com/shufflefair/shufflefair/internal/sys/clock"
 	apiv1 "github.com/shufflefair/shufflefair/proto/shufflefair/v1"
 )
 
 const (
-	// watchFor covers two heartbeats, so every host reports in between. A large cluster is watched for longer.
+	// watchFor is how long Explain watches a coflow. It covers two heartbeats, so that every host reports in between. A
+	// large cluster is watched for longer.
 	watchFor = 500 * time.Millisecond
-	// maxLooks bounds one caller's explanations and overviews in progress. Each holds its place for lookGap after it
-	// has ended, so this also bounds how often a caller can make the planner stop for it.
-	maxLooks = 16
-	lookGap  = 100 * time.Millisecond
+	// maxInspections bounds one caller's explanations and overviews in progress. Each counts for inspectionGap after it
+	// has ended, so the bound also limits how often a caller can make the planner stop.
+	maxInspections = 16
+	inspectionGap  = 100 * time.Millisecond
 
 	maxLargest     = 12
 	maxCompletions = 600
@@ -34,23 +35,25 @@ const (
 
 type insightService struct{ *Coordinator }
 
-func (s insightService) beginLook(by registry.Caller) (end func(), err error) {
-	leave, entered := s.front.callers.enter(activity{looking, by}, maxLooks)
+func (s insightService) beginInspection(by registry.Caller) (end func(), err error) {
+	leave, entered := s.api.callers.enter(activity{inspecting, by}, maxInspections)
 	if !entered {
 		return nil, unavailable(errors.New("you have too many explanations and overviews in progress"))
 	}
-	return func() { time.AfterFunc(lookGap, leave) }, nil
+	return func() { time.AfterFunc(inspectionGap, leave) }, nil
 }
 
 func (s insightService) Explain(ctx context.Context, request *apiv1.ExplainRequest) (*apiv1.ExplainResponse, error) {
-	call, id := callOf(ctx), coflow.ID(request.Id)
-	end, err := s.beginLook(call.by)
+	call := callOf(ctx)
+	id := coflow.ID(request.Id)
+	end, err := s.beginInspection(call.by)
 	if err != nil {
 		return nil, err
 	}
 	defer end()
 	answer, err := call.explain(ctx, id)
-	// The sender gets the blame when nothing else is found, as also happens just after the last rival has fallen behind.
+	// The sender gets the blame when nothing else is found. That also happens just after the last competing coflow has
+	// been demoted, so this verdict is checked once more.
 	if answer.GetLimit() == apiv1.Limit_LIMIT_SENDER {
 		return call.explain(ctx, id)
 	}
@@ -59,43 +62,49 @@ func (s insightService) Explain(ctx context.Context, request *apiv1.ExplainReque
 
 func (c call) explain(ctx context.Context, id coflow.ID) (_ *apiv1.ExplainResponse, err error) {
 	t := c.term
-	e := explain.Evidence{By: c.by, Describe: c.describe, Neighbours: t.usesOn}
+	e := explain.Evidence{By: c.by, Describe: c.describe, Neighbours: t.coflowsOn}
 	read := func(r *registry.Registry) {
 		e.Coflow, err = r.Get(c.by, id)
-		e.Setup, e.Tenant = r.Setup(), r.CountsOf(e.Coflow.Tenant)
+		e.Setup = r.Setup()
+		e.Tenant = r.CountsOf(e.Coflow.Tenant)
 	}
-	if t.machine.read(read); err == nil && e.Coflow.State == coflow.Active {
-		t.peek(func(p *plan.Planner, _ coflow.Time) { e.Before, e.CountedWithin = p.UsesOf(id), p.CountedWithin() })
+	t.state.read(read)
+	if err == nil && e.Coflow.State == coflow.Active {
+		t.inspectPlanner(func(p *plan.Planner, _ coflow.Time) {
+			e.Before = p.HostsOf(id)
+			e.CountedWithin = p.CountedWithin()
+		})
 		if !clock.Pause(ctx, max(watchFor, e.CountedWithin[coflow.Egress]+wire.Heartbeat/2)) {
 			return nil, ctx.Err()
 		}
-		t.peek(func(p *plan.Planner, now coflow.Time) {
+		t.inspectPlanner(func(p *plan.Planner, now coflow.Time) {
 			e.View, _ = p.Coflow(id)
-			e.Now, e.After = now, p.UsesOf(id)
+			e.Now = now
+			e.After = p.HostsOf(id)
 		})
-		t.machine.read(read)
+		t.state.read(read)
 	}
 	if err != nil {
 		return nil, err
 	}
-	e.Picture = t.lookout.picture.Load()
+	e.Summary = t.monitoring.summary.Load()
 	answer := e.Explain()
-	if t.ctx.Err() != nil { // the planner may have gone, and taken the evidence with it
+	if t.ctx.Err() != nil { // The term has ended, so the evidence may be incomplete.
 		return nil, replica.ErrNotLeader
 	}
 	answer.Coflow, _ = t.show(e.Coflow, nil)
 	return answer, nil
 }
 
-func (t *term) usesOn(h coflow.Host) (uses []plan.UseView) {
-	t.peek(func(p *plan.Planner, _ coflow.Time) { uses = p.UsesOn(h) })
-	return uses
+func (t *term) coflowsOn(h coflow.Host) (onHost []plan.HostCoflowView) {
+	t.inspectPlanner(func(p *plan.Planner, _ coflow.Time) { onHost = p.CoflowsOn(h) })
+	return onHost
 }
 
-// describe leaves out the coflows that have ended, or that the caller may not see.
+// describe converts active coflows for the API. It leaves out those that have ended, or that the caller may not see.
 func (c call) describe(ids []coflow.ID) (shown []*apiv1.ActiveCoflow) {
 	found := c.term.coflowsByID(c.by, ids)
-	c.term.peek(func(p *plan.Planner, _ coflow.Time) {
+	c.term.inspectPlanner(func(p *plan.Planner, _ coflow.Time) {
 		for _, cf := range found {
 			if view, active := p.Coflow(cf.ID); active {
 				tenant, _ := c.term.Setup().Tenant(cf.Tenant)
@@ -111,7 +120,7 @@ func (c call) describe(ids []coflow.ID) (shown []*apiv1.ActiveCoflow) {
 
 func (s insightService) GetOverview(ctx context.Context, _ *apiv1.GetOverviewRequest) (*apiv1.GetOverviewResponse, error) {
 	call := callOf(ctx)
-	end, err := s.beginLook(call.by)
+	end, err := s.beginInspection(call.by)
 	if err != nil {
 		return nil, err
 	}
@@ -119,31 +128,35 @@ func (s insightService) GetOverview(ctx context.Context, _ *apiv1.GetOverviewReq
 	setup := s.Setup()
 	o := &apiv1.GetOverviewResponse{Cluster: s.node.Name, Members: s.showMembers(ctx), Settings: showSettings(setup.Settings)}
 	stats := s.Stats()
-	if o.Coflows = showCounts(stats.Coflows); !call.by.Admin {
+	o.Coflows = showCounts(stats.Coflows)
+	if !call.by.Admin {
 		tenant, _ := setup.Tenant(call.by.Tenant)
-		o.Tenant, o.Coflows = tenant.Name, showCounts(s.CountsOf(tenant.ID))
+		o.Tenant = tenant.Name
+		o.Coflows = showCounts(s.CountsOf(tenant.ID))
 	}
 	if call.term == nil {
 		return o, nil
 	}
-	picture := call.term.lookout.picture.Load()
-	o.Leader, o.Term, o.WindowSeconds = s.node.Self.Name, call.term.number, uint32(picture.Window.Seconds())
+	summary := call.term.monitoring.summary.Load()
+	o.Leader = s.node.Self.Name
+	o.Term = call.term.number
+	o.WindowSeconds = uint32(summary.Window.Seconds())
 	for _, h := range setup.Hosts {
-		if load, surveyed := picture.Hosts[h.ID]; surveyed {
+		if load, surveyed := summary.Hosts[h.ID]; surveyed {
 			shown := showLoad(h.Name, load)
 			shown.Observing = setup.Observes(h)
 			o.Hosts = append(o.Hosts, shown)
 		}
 	}
 	for _, t := range setup.Tenants {
-		if share := picture.Shares[t.ID]; call.by.Owns(t.ID) {
+		if share := summary.Shares[t.ID]; call.by.Owns(t.ID) {
 			o.Shares = append(o.Shares, &apiv1.TenantShare{
 				Tenant: t.Name, Weight: t.Weight, ReceivedBytes: float64(share.Received), GuaranteedBytes: float64(share.Entitled),
 			})
 		}
 	}
 	call.showActive(o, policy.New(setup.Settings))
-	showCompletions(o, picture.At, picture.Completions(call.by))
+	showCompletions(o, summary.At, summary.Completions(call.by))
 	return o, nil
 }
 
@@ -161,7 +174,7 @@ func (c call) showActive(o *apiv1.GetOverviewResponse, rules *policy.Rules) {
 		o.Queues = append(o.Queues, &apiv1.QueueLoad{ThresholdBytes: rules.Threshold(queue)})
 	}
 	o.Queues = append(o.Queues, new(apiv1.QueueLoad))
-	active := slices.DeleteFunc(slices.Clone(c.term.census()), func(v plan.CoflowView) bool { return !c.by.Owns(v.Tenant) })
+	active := slices.DeleteFunc(slices.Clone(c.term.activeCoflows()), func(v plan.CoflowView) bool { return !c.by.Owns(v.Tenant) })
 	slices.SortFunc(active, func(a, b plan.CoflowView) int {
 		return cmp.Or(cmp.Compare(b.Service, a.Service), cmp.Compare(a.ID, b.ID))
 	})

@@ -13,11 +13,14 @@ import (
 
 func TestTheDashboardsCallsKeepTenantsApart(t *testing.T) {
 	t.Parallel()
-	c, ctx := coordinatortest.New(t, 3), patient(t)
+	c := coordinatortest.New(t, 3)
+	ctx := patient(t)
 	startAgents(t, c)
 	search := connect(t, c, "search")
 	secret := must(search.Register(ctx, client.Registration{Name: "takeover"}))(t)
-	path, term, completed := newPath(t, c, search), uint64(0), 0
+	path := newPath(t, c, search)
+	term := uint64(0)
+	completed := 0
 	eventually(t, "the owner to see both", func() bool {
 		o := must(search.Insight().GetOverview(ctx, &apiv1.GetOverviewRequest{}))(t)
 		if o.Term > term { // a leader shows only what has completed under it, and a busy machine may elect another

@@ -13,6 +13,7 @@ import (
 
 	"github.com/shufflefair/shufflefair/client"
 	"github.com/shufflefair/shufflefair/internal/coordinator/coordinatortest"
+	"github.com/shufflefair/shufflefair/internal/sys/testenv"
 	apiv1 "github.com/shufflefair/shufflefair/proto/shufflefair/v1"
 )
 
@@ -49,7 +50,8 @@ func (c *lateConn) deliver(t *testing.T) {
 
 // cutFromLeader returns a client whose calls to the leader are held up on the way, so that it repeats them at a follower.
 func cutFromLeader(t *testing.T, c *cluster) (*client.Client, *lateConn) {
-	leader, late := c.Coordinators[c.Leader(t)].API, new(lateConn)
+	leader := c.Coordinators[c.Leader(t)].API
+	late := new(lateConn)
 	dial := func(ctx context.Context, network, address string) (net.Conn, error) {
 		if address != leader {
 			return c.Dial(ctx, network, address)
@@ -83,6 +85,7 @@ func cutFromLeader(t *testing.T, c *cluster) (*client.Client, *lateConn) {
 }
 
 func TestALateCopyOfARegistrationHasNoEffect(t *testing.T) {
+	testenv.Long(t)
 	wanted := client.Registration{Name: "late", Hosts: []string{"h1"}}
 	drain := func(t *testing.T, c *cluster, on bool) {
 		must(connect(t, c, "admin").Admin().PutHost(patient(t), &apiv1.PutHostRequest{Name: "h1", Draining: proto.Bool(on)}))(t)

@@ -6,27 +6,32 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/shufflefair/shufflefair/internal/net/compat"
 	apiv1 "github.com/shufflefair/shufflefair/proto/shufflefair/v1"
 )
 
-// suspense is how long a follower keeps an election to itself. Most are over sooner, and telling every job in the
-// cluster of each step would take the processors from the members just as they vote.
-const suspense = 150 * time.Millisecond
+// electionQuietPeriod is how long a follower keeps an election from its watchers. Most elections are over sooner, and
+// telling every job of each step would take the members' processors just as they vote.
+const electionQuietPeriod = 150 * time.Millisecond
 
 func (s coflowService) WatchLeader(ctx context.Context, request *apiv1.WatchLeaderRequest) (*apiv1.WatchLeaderResponse, error) {
-	return &apiv1.WatchLeaderResponse{Leadership: awaitChange(ctx, request.Known, s.leadership)}, nil
+	view := awaitChange(ctx, request.Known, s.leadership)
+	return &apiv1.WatchLeaderResponse{Leadership: view, Protocols: compat.Supported().String()}, nil
 }
 
-// leadership returns this member's view, and two channels of which one closes when it changes.
+// leadership returns who leads as this member sees it, and two channels of which one closes when that changes.
 func (c *Coordinator) leadership() (_ *apiv1.Leadership, replaced, changed <-chan struct{}) {
-	self, office := c.node.Self.Name, c.office.Load()
+	self := c.node.Self.Name
+	current := c.current.Load()
 	leader, changed := c.replica.Leader()
-	if office.term != nil {
-		return &apiv1.Leadership{Member: self, Leader: self, Term: office.term.number, Leading: true}, office.replaced, changed
+	if current.term != nil {
+		return &apiv1.Leadership{Member: self, Leader: self, Term: current.term.number, Leading: true}, current.replaced, changed
 	}
-	return &apiv1.Leadership{Member: self, Leader: leader.Name, Term: c.replica.Status().Term}, office.replaced, changed
+	return &apiv1.Leadership{Member: self, Leader: leader.Name, Term: c.replica.Status().Term}, current.replaced, changed
 }
 
+// awaitChange returns the leadership once it differs from the known one, or after defaultWait. The steps of an election
+// are returned only after electionQuietPeriod.
 func awaitChange(ctx context.Context, known *apiv1.Leadership, look func() (_ *apiv1.Leadership, _, _ <-chan struct{})) *apiv1.Leadership {
 	timeout := time.NewTimer(defaultWait)
 	defer timeout.Stop()
@@ -38,7 +43,7 @@ func awaitChange(ctx context.Context, known *apiv1.Leadership, look func() (_ *a
 			return view
 		case !same && !electing:
 			electing = true
-			timeout.Reset(suspense)
+			timeout.Reset(electionQuietPeriod)
 		}
 		select {
 		case <-replaced:

@@ -27,7 +27,7 @@ func TestWatchersHearHowAnElectionEndsAndNotOfEachStep(t *testing.T) {
 	}{
 		"won":          {following, views{following, voting, elected, leading}, 3 * step},
 		"lost":         {following, views{following, voting, beaten}, 2 * step},
-		"undecided":    {following, views{following, voting}, step + suspense},
+		"undecided":    {following, views{following, voting}, step + electionQuietPeriod},
 		"deposed":      {leading, views{leading, voting}, step},
 		"first asking": {nil, views{voting}, 0},
 		"no news":      {following, views{following}, defaultWait},
@@ -35,7 +35,8 @@ func TestWatchersHearHowAnElectionEndsAndNotOfEachStep(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			began := time.Now()
 			got := awaitChange(t.Context(), c.known, func() (*apiv1.Leadership, <-chan struct{}, <-chan struct{}) {
-				i, changed := min(int(time.Since(began)/step), len(c.seen)-1), make(chan struct{})
+				i := min(int(time.Since(began)/step), len(c.seen)-1)
+				changed := make(chan struct{})
 				if i < len(c.seen)-1 {
 					time.AfterFunc(step, func() { close(changed) })
 				}

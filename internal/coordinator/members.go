@@ -9,10 +9,10 @@ import (
 	"sync"
 	"time"
 
-	"github.com/shufflefair/shufflefair/internal/clock"
-	"github.com/shufflefair/shufflefair/internal/door"
-	"github.com/shufflefair/shufflefair/internal/replica"
-	"github.com/shufflefair/shufflefair/internal/trust"
+	"github.com/shufflefair/shufflefair/internal/auth/trust"
+	"github.com/shufflefair/shufflefair/internal/consensus/replica"
+	"github.com/shufflefair/shufflefair/internal/net/connlimit"
+	"github.com/shufflefair/shufflefair/internal/sys/clock"
 )
 
 // The port on which members reach each other carries both Raft and forwarded calls, told apart in the TLS handshake.
@@ -40,7 +40,7 @@ func (c *Coordinator) dialMember(ctx context.Context, to replica.Member, protoco
 	conn := tls.Client(raw, security)
 	if err := conn.HandshakeContext(ctx); err != nil {
 		if errors.Is(err, trust.ErrImpostor) {
-			c.front.door.Refuse("refused a peer that is not the member it should be", to.Address, err)
+			c.api.limiter.Refuse("refused a peer that is not the member it should be", to.Address, err)
 		}
 		return nil, errors.Join(err, raw.Close())
 	}
@@ -63,21 +63,21 @@ func (c *Coordinator) newMemberTransport() *http.Transport {
 }
 
 // splitMemberPort returns listeners whose connections have proved to come from coordinators.
-func (c *Coordinator) splitMemberPort(port net.Listener) (forRaft, forFront net.Listener) {
-	lanes := map[string]*lane{protocolRaft: newLane(port), protocolHTTP: newLane(port)}
+func (c *Coordinator) splitMemberPort(port net.Listener) (forRaft, forAPI net.Listener) {
+	listeners := map[string]*protocolListener{protocolRaft: newProtocolListener(port), protocolHTTP: newProtocolListener(port)}
 	security := c.node.Trust.ServerTLS(trust.Coordinator)
 	security.NextProtos = []string{protocolRaft, protocolHTTP}
-	entrance := door.New(c.log)
-	admit := func(raw net.Conn, pass *door.Pass) {
+	limiter := connlimit.New(c.log)
+	admit := func(raw net.Conn, slot *connlimit.Slot) {
 		ctx, cancel := context.WithTimeout(c.ctx, handshakeTimeout)
 		defer cancel()
 		conn := tls.Server(raw, security)
 		err := conn.HandshakeContext(ctx)
-		pass.Leave()
+		slot.Release()
 		if err != nil && c.ctx.Err() == nil {
-			c.front.door.Refuse("refused a connection on the members' port", raw.RemoteAddr().String(), err)
+			c.api.limiter.Refuse("refused a connection on the members' port", raw.RemoteAddr().String(), err)
 		}
-		if l := lanes[conn.ConnectionState().NegotiatedProtocol]; err != nil || l == nil || !l.offer(ctx, conn) {
+		if l := listeners[conn.ConnectionState().NegotiatedProtocol]; err != nil || l == nil || !l.offer(ctx, conn) {
 			_ = raw.Close()
 		}
 	}
@@ -86,30 +86,30 @@ func (c *Coordinator) splitMemberPort(port net.Listener) (forRaft, forFront net.
 		for c.ctx.Err() == nil {
 			raw, err := port.Accept()
 			if err != nil {
-				clock.Pause(c.ctx, retryPause) // files may have run out
+				clock.Pause(c.ctx, retryPause) // The process may have run out of files.
 				continue
 			}
-			pass := entrance.Enter(raw)
-			c.running.Go(func() { admit(raw, pass) })
+			slot := limiter.Admit(raw)
+			c.running.Go(func() { admit(raw, slot) })
 		}
-		_ = port.Close() // returns only once the address is free
+		_ = port.Close() // Close returns only once the address is free.
 	})
-	return lanes[protocolRaft], lanes[protocolHTTP]
+	return listeners[protocolRaft], listeners[protocolHTTP]
 }
 
-// A lane is a listener for one protocol's share of a port.
-type lane struct {
+// A protocolListener accepts the connections of one protocol on a port that carries several.
+type protocolListener struct {
 	address net.Addr
 	conns   chan net.Conn
 	closed  chan struct{}
 	closing sync.Once
 }
 
-func newLane(port net.Listener) *lane {
-	return &lane{address: port.Addr(), conns: make(chan net.Conn), closed: make(chan struct{})}
+func newProtocolListener(port net.Listener) *protocolListener {
+	return &protocolListener{address: port.Addr(), conns: make(chan net.Conn), closed: make(chan struct{})}
 }
 
-func (l *lane) offer(ctx context.Context, conn net.Conn) bool {
+func (l *protocolListener) offer(ctx context.Context, conn net.Conn) bool {
 	select {
 	case l.conns <- conn:
 		return true
@@ -119,7 +119,7 @@ func (l *lane) offer(ctx context.Context, conn net.Conn) bool {
 	return false
 }
 
-func (l *lane) Accept() (net.Conn, error) {
+func (l *protocolListener) Accept() (net.Conn, error) {
 	select {
 	case conn := <-l.conns:
 		return conn, nil
@@ -128,9 +128,9 @@ func (l *lane) Accept() (net.Conn, error) {
 	}
 }
 
-func (l *lane) Close() error {
+func (l *protocolListener) Close() error {
 	l.closing.Do(func() { close(l.closed) })
 	return nil
 }
 
-func (l *lane) Addr() net.Addr { return l.address }
+func (l *protocolListener) Addr() net.Addr { return l.address }

@@ -8,11 +8,12 @@ import (
 	"net"
 	"slices"
 
+	"github.com/shufflefair/shufflefair/internal/auth/trust"
 	"github.com/shufflefair/shufflefair/internal/coflow"
-	"github.com/shufflefair/shufflefair/internal/config"
-	"github.com/shufflefair/shufflefair/internal/registry"
-	"github.com/shufflefair/shufflefair/internal/replica"
-	"github.com/shufflefair/shufflefair/internal/trust"
+	"github.com/shufflefair/shufflefair/internal/consensus/replica"
+	"github.com/shufflefair/shufflefair/internal/coordinator/registry"
+	"github.com/shufflefair/shufflefair/internal/net/compat"
+	"github.com/shufflefair/shufflefair/internal/ops/config"
 	apiv1 "github.com/shufflefair/shufflefair/proto/shufflefair/v1"
 )
 
@@ -27,7 +28,11 @@ func (s membershipService) AddMember(ctx context.Context, request *apiv1.AddMemb
 	if newcomer.Name != m.Name || newcomer.AgentsAddress == "" {
 		return nil, fmt.Errorf("%w: no coordinator named %s answers at %s: start it first, and give its raft address", replica.ErrRefused, m.Name, m.Address)
 	}
-	// Agents must be able to find it before it can be elected.
+	if protocol := s.Setup().Protocol(); !compat.ParseRange(newcomer.Protocols).Holds(protocol) {
+		return nil, fmt.Errorf("%w: the cluster's protocol is %d, and %s speaks %s: run the members' release on it",
+			replica.ErrRefused, protocol, m.Name, newcomer.Protocols)
+	}
+	// Agents must be able to find the new member before it can be elected.
 	if err := s.listMember(ctx, m.Name, newcomer.AgentsAddress, "is adding member "+m.Name); err != nil {
 		return nil, err
 	}
@@ -38,13 +43,13 @@ func (s membershipService) RemoveMember(ctx context.Context, request *apiv1.Remo
 	if err := s.replica.Remove(ctx, request.Name); err != nil {
 		return nil, err
 	}
-	// A leader that has removed itself fails here, and the call is repeated at the next.
+	// A leader that has removed itself fails here, and the client repeats the call at the next leader.
 	return &apiv1.RemoveMemberResponse{}, s.listMember(ctx, request.Name, "", "removed member "+request.Name)
 }
 
 // listMember records where agents reach a member, or with no address forgets it.
 func (s membershipService) listMember(ctx context.Context, name, agents, what string) error {
-	_, err := s.steer(ctx, what, func(old *registry.Setup, change *registry.Configure) error {
+	_, err := s.applyChange(ctx, what, func(old *registry.Setup, change *registry.Configure) error {
 		added := slices.DeleteFunc(slices.Clone(old.Added), func(m registry.Member) bool { return m.Name == name })
 		if agents != "" {
 			added = append(added, registry.Member{Name: name, Agents: agents})
@@ -56,7 +61,7 @@ func (s membershipService) listMember(ctx context.Context, name, agents, what st
 }
 
 func (s membershipService) MoveLeadership(ctx context.Context, request *apiv1.MoveLeadershipRequest) (*apiv1.MoveLeadershipResponse, error) {
-	if request.Name == "" { // or a call that is repeated would move it on again
+	if request.Name == "" { // Without a name, a repeated call would move the leadership again.
 		return nil, invalid("member: name the one that should lead")
 	}
 	s.log.Info("an administrator is moving the leadership", "from", callOf(ctx).from, "to", request.Name)
@@ -91,23 +96,25 @@ type Refounded struct {
 	Unfinished int    `json:"unfinished_coflows"`
 }
 
-// Refound makes a stopped member the only one of its cluster, with the registry in backup, or with a nil backup
-// the one in its own data directory. Leases and coflow IDs go on from above any that the lost members gave out.
+// Refound makes a stopped member the only one of its cluster. The registry comes from backup, or from the member's own
+// data directory if backup is nil. Leases and coflow IDs go on from above any that the lost members gave out.
 func Refound(ctx context.Context, node *config.Node[config.Coordinator], backup []byte) (Refounded, error) {
 	c := &Coordinator{node: node, options: Options{Dial: new(net.Dialer).DialContext}, log: slog.New(slog.DiscardHandler)}
-	c.machine, c.front = newMachine(func() {}, func(error) {}), newFront(c)
+	c.state = newStateMachine(func() {}, func(error) {})
+	c.api = newAPIServer(c)
 	var result Refounded
-	err := replica.Refound(ctx, c.replicaConfig(), c.machine, backup, func(era uint64) error {
-		r := c.machine.registry
-		if c.machine.broken != nil {
-			return c.machine.broken
+	err := replica.Refound(ctx, c.replicaConfig(), c.state, backup, func(era uint64) error {
+		r := c.state.registry
+		if c.state.broken != nil {
+			return c.state.broken
 		}
 		if r.Setup().Revision == 0 {
 			return fmt.Errorf("%w: this member never received the registry: use another, or restore a backup", replica.ErrRefused)
 		}
-		r.SkipTo(coflow.ID(era) << replica.EraBits) // each ID took an entry, and no index was this high
+		r.SkipTo(coflow.ID(era) << replica.EraBits) // Each ID took an entry, and no index was this high.
 		_, err := r.Apply(wallTime(), registry.Configure{Revision: r.Setup().Revision, Epoch: era})
-		setup, counts := r.Setup(), r.Counts()
+		setup := r.Setup()
+		counts := r.Counts()
 		result = Refounded{node.Self.Name, setup.Epoch, len(setup.Tenants), len(setup.Hosts), counts.Active + counts.Queued}
 		return err
 	})

@@ -7,16 +7,17 @@ import (
 	"slices"
 	"time"
 
-	"github.com/shufflefair/shufflefair/internal/clock"
+	"github.com/shufflefair/shufflefair/internal/auth/trust"
 	"github.com/shufflefair/shufflefair/internal/coflow"
-	"github.com/shufflefair/shufflefair/internal/config"
-	"github.com/shufflefair/shufflefair/internal/registry"
-	"github.com/shufflefair/shufflefair/internal/trust"
-	"github.com/shufflefair/shufflefair/internal/wire"
+	"github.com/shufflefair/shufflefair/internal/coordinator/registry"
+	"github.com/shufflefair/shufflefair/internal/net/compat"
+	"github.com/shufflefair/shufflefair/internal/net/wire"
+	"github.com/shufflefair/shufflefair/internal/ops/config"
+	"github.com/shufflefair/shufflefair/internal/sys/clock"
 )
 
 // seed is a new cluster's first command. Tenants are numbered in the file's order, from 0.
-func seed(file *config.Cluster) registry.Configure {
+func seed(file *config.Cluster, protocol compat.Protocol) registry.Configure {
 	stored := func(hashes []trust.TokenHash) (tokens []registry.TokenHash) {
 		for _, hash := range hashes {
 			tokens = append(tokens, hash)
@@ -24,6 +25,7 @@ func seed(file *config.Cluster) registry.Configure {
 		return tokens
 	}
 	c := registry.Configure{
+		Protocol: protocol,
 		Settings: new(file.Settings.Core()),
 		Limits: &registry.Limits{
 			Active: file.Admission.MaxActive, TenantQueued: file.Admission.MaxQueued,
@@ -73,17 +75,20 @@ func (c *Coordinator) identifyAgent(state tls.ConnectionState) (coflow.Host, err
 
 // A build is what an agent has said of its software.
 type build struct {
-	version      string
-	peerProtocol uint32
+	version   string
+	protocols compat.Range
 }
 
-// takeHello notes a host that has moved. Its agent's word replaces the directory's.
+// takeHello notes an agent's build, and its address if that has changed. The agent's address replaces the directory's.
 func (c *Coordinator) takeHello(id coflow.Host, hello wire.Hello) {
-	c.builds.Store(id, build{fmt.Sprintf("%.64s", coflow.Printable(hello.Build)), hello.PeerProtocol})
+	c.builds.Store(id, build{fmt.Sprintf("%.64s", coflow.Printable(hello.Build)), hello.Protocols})
 	h, known := c.Setup().Host(id)
 	if !known {
 		c.log.Warn("ignoring an agent whose host is not in the cluster: have it join", "host", id)
-	} else if t := c.leading(); t != nil && hello.Address != h.Address && len(hello.Address) <= registry.MaxName && config.CheckAddress(hello.Address) == nil {
+		return
+	}
+	moved := hello.Address != h.Address && len(hello.Address) <= registry.MaxName && config.CheckAddress(hello.Address) == nil
+	if t := c.leading(); t != nil && moved {
 		t.moved.Store(id, hello.Address)
 	}
 }
@@ -116,10 +121,11 @@ func (t *term) saveAddresses() {
 	}
 }
 
-// reviewAbsences expires, brings back and removes hosts by what the latest survey has seen of them.
-func (t *term) reviewAbsences(absences *registry.Absences) {
-	setup, picture := t.Setup(), t.lookout.picture.Load()
-	change, due := absences.Review(setup, clock.Now(), wallTime(), func(h coflow.Host) bool { return picture.Hosts[h].Live })
+// expireHosts expires, brings back and removes hosts, by what the latest summary says of them.
+func (t *term) expireHosts(absences *registry.Absences) {
+	setup := t.Setup()
+	summary := t.monitoring.summary.Load()
+	change, due := absences.Changes(setup, clock.Now(), wallTime(), func(h coflow.Host) bool { return summary.Hosts[h].Live })
 	if !due {
 		return
 	}
@@ -128,7 +134,7 @@ func (t *term) reviewAbsences(absences *registry.Absences) {
 		return nil
 	})
 	if err != nil {
-		return // if the setup has changed meanwhile, the next review starts from the new one
+		return // If the setup has changed meanwhile, the next call starts from the new one.
 	}
 	for _, h := range change.Hosts {
 		if h.Expired() {
@@ -146,7 +152,7 @@ func (t *term) reviewAbsences(absences *registry.Absences) {
 
 func (c *Coordinator) directory() wire.Directory {
 	s := c.Setup()
-	d := wire.Directory{RevokedTenants: s.FormerTenants, Version: wire.Version{Epoch: s.Epoch, Revision: s.Revision}, Settings: s.Settings}
+	d := wire.Directory{RevokedTenants: s.FormerTenants, Version: wire.SetupVersion{Epoch: s.Epoch, Revision: s.Revision}, Settings: s.Settings}
 	for _, m := range c.node.Coordinators {
 		d.Members = append(d.Members, m.Agents)
 	}
@@ -156,7 +162,9 @@ func (c *Coordinator) directory() wire.Directory {
 	slices.Sort(d.Members)
 	d.Members = slices.Compact(d.Members)
 	for _, h := range s.Hosts {
-		d.Hosts = append(d.Hosts, wire.HostEntry{Host: h.ID, Name: h.Name, Address: h.Address, Drained: h.Draining, Expired: h.Expired(), Capacity: h.Capacity, Mode: h.Mode})
+		d.Hosts = append(d.Hosts, wire.HostEntry{
+			Host: h.ID, Name: h.Name, Address: h.Address, Drained: h.Draining, Expired: h.Expired(), Capacity: h.Capacity, Mode: h.Mode,
+		})
 	}
 	for _, t := range s.Tenants {
 		d.Tenants = append(d.Tenants, wire.TenantEntry{Tenant: t.ID, Name: t.Name, Weight: t.Weight})

@@ -10,17 +10,18 @@ import (
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/types/known/durationpb"
 
+	"github.com/shufflefair/shufflefair/internal/auth/trust"
 	"github.com/shufflefair/shufflefair/internal/coflow"
-	"github.com/shufflefair/shufflefair/internal/plan"
-	"github.com/shufflefair/shufflefair/internal/registry"
-	"github.com/shufflefair/shufflefair/internal/replica"
-	"github.com/shufflefair/shufflefair/internal/trust"
-	"github.com/shufflefair/shufflefair/internal/version"
+	"github.com/shufflefair/shufflefair/internal/consensus/replica"
+	"github.com/shufflefair/shufflefair/internal/coordinator/registry"
+	"github.com/shufflefair/shufflefair/internal/net/compat"
+	"github.com/shufflefair/shufflefair/internal/ops/version"
+	"github.com/shufflefair/shufflefair/internal/sched/plan"
 	apiv1 "github.com/shufflefair/shufflefair/proto/shufflefair/v1"
 )
 
-// memberPatience is how long a status waits for another member to describe itself.
-const memberPatience = 500 * time.Millisecond
+// memberTimeout is how long a status waits for another member to describe itself.
+const memberTimeout = 500 * time.Millisecond
 
 func (s adminService) GetStatus(ctx context.Context, request *apiv1.GetStatusRequest) (*apiv1.GetStatusResponse, error) {
 	call := callOf(ctx)
@@ -38,10 +39,12 @@ func (s adminService) GetMember(context.Context, *apiv1.GetMemberRequest) (*apiv
 
 // Status describes the cluster as this member sees it, leaving out what the caller may not know.
 func (c *Coordinator) Status(ctx context.Context, by registry.Caller, listHosts bool) *apiv1.GetStatusResponse {
-	setup, self := c.Setup(), c.replica.Status()
+	setup := c.Setup()
+	self := c.replica.Status()
 	status := &apiv1.GetStatusResponse{
 		Member: c.node.Self.Name, Leader: self.Leader, Term: self.Term, Epoch: setup.Epoch, Members: c.showMembers(ctx),
 		Settings: showSettings(setup.Settings), Limits: showLimits(setup.Enforced()), HostsObserving: uint32(setup.Observers()),
+		Protocol: uint32(setup.Protocol()), HostVersions: map[string]uint32{},
 	}
 	for _, t := range setup.Tenants {
 		if by.Admin || t.ID == by.Tenant {
@@ -50,7 +53,8 @@ func (c *Coordinator) Status(ctx context.Context, by registry.Caller, listHosts 
 		}
 	}
 	if by.Admin {
-		status.Coflows, status.AdminTokenIds = showCounts(c.Stats().Coflows), tokenIDs(setup.Admins)
+		status.Coflows = showCounts(c.Stats().Coflows)
+		status.AdminTokenIds = tokenIDs(setup.Admins)
 		status.Effort = c.showEffort()
 	}
 	views := c.hostViews()
@@ -63,6 +67,7 @@ func (c *Coordinator) Status(ctx context.Context, by registry.Caller, listHosts 
 		}
 		if shown.Live {
 			status.HostsLive++
+			status.HostVersions[cmp.Or(shown.Version, "unknown")]++
 		}
 		if shown.AtFloor {
 			status.HostsAtFloor++
@@ -82,13 +87,13 @@ func (c *Coordinator) showSelf() *apiv1.Member {
 	return &apiv1.Member{
 		Name: c.node.Self.Name, Address: c.node.Self.Raft, AgentsAddress: c.node.Self.Agents, Version: version.String(),
 		Role: s.Role, Applied: s.Applied, LastTerm: s.Last.Term, LastIndex: s.Last.Index, Problem: s.Problem,
-		HostsHeard: uint32(c.uplink.Heard()),
+		Protocols: compat.Supported().String(), HostsHeard: uint32(c.agentServer.Heard()),
 	}
 }
 
 // showMembers asks each member, since only it knows what keeps it from doing its part.
 func (c *Coordinator) showMembers(ctx context.Context) []*apiv1.Member {
-	ctx, cancel := context.WithTimeout(ctx, memberPatience)
+	ctx, cancel := context.WithTimeout(ctx, memberTimeout)
 	defer cancel()
 	members := c.replica.Roster()
 	shown := make([]*apiv1.Member, len(members))
@@ -118,7 +123,7 @@ func (c *Coordinator) hostViews() map[coflow.Host]plan.HostView {
 	c.Inspect(func(p *plan.Planner, now coflow.Time) {
 		unfinished := sync.OnceValue(p.Unfinished)
 		for _, view := range p.Hosts(now) {
-			if h, _ := setup.Host(view.Host); h.Draining { // a drain need not wait for coflows that have finished here
+			if h, _ := setup.Host(view.Host); h.Draining { // A drain need not wait for coflows that have finished here.
 				view.Coflows = unfinished()[view.Host]
 			}
 			views[view.Host] = view
@@ -135,7 +140,8 @@ func (c *Coordinator) showHost(h registry.Host, view plan.HostView) *apiv1.Host 
 		Id: uint32(h.ID), Name: h.Name, Address: h.Address, Draining: h.Draining, Expired: h.Expired() && !live, Version: software.version,
 		CapacityMbps: float64(cmp.Or(h.Capacity, view.Capacity) / coflow.Mbps),
 		Live:         live, AtFloor: live && view.Floor, Coflows: uint32(view.Coflows),
-		Mode: c.Setup().Settings.On(h.Mode).Mode.String(), PeerProtocol: software.peerProtocol,
+		Mode:         c.Setup().Settings.On(h.Mode).Mode.String(),
+		PeerProtocol: uint32(software.protocols.Newest), Protocols: showProtocols(software.protocols),
 	}
 }
 

@@ -8,24 +8,35 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/shufflefair/shufflefair/internal/clock"
 	"github.com/shufflefair/shufflefair/internal/coflow"
-	"github.com/shufflefair/shufflefair/internal/plan"
-	"github.com/shufflefair/shufflefair/internal/registry"
-	"github.com/shufflefair/shufflefair/internal/replica"
-	"github.com/shufflefair/shufflefair/internal/survey"
-	"github.com/shufflefair/shufflefair/internal/wire"
+	"github.com/shufflefair/shufflefair/internal/consensus/replica"
+	"github.com/shufflefair/shufflefair/internal/coordinator/registry"
+	"github.com/shufflefair/shufflefair/internal/coordinator/survey"
+	"github.com/shufflefair/shufflefair/internal/net/wire"
+	"github.com/shufflefair/shufflefair/internal/sched/plan"
+	"github.com/shufflefair/shufflefair/internal/sys/clock"
 )
 
 const (
-	// choresPeriod paces the work that nobody waits for.
-	choresPeriod = 250 * time.Millisecond
-	retryPause   = 50 * time.Millisecond
+	// housekeepingPeriod paces the work that nobody waits for.
+	housekeepingPeriod = 250 * time.Millisecond
+	retryPause         = 50 * time.Millisecond
 
-	// The leader of a large cluster trades memory for fewer collections, since it falls behind during each.
-	largeCluster, largeGCPercent = 1000, 300
+	// failoverBacklog is how long a new leader of a large cluster may take to read every host's full report.
+	failoverBacklog = time.Second
 
-	// maxEndings bounds the proposals of endings in flight. A slow disk fills it, and then the planner keeps its news.
+	planPeriodPerHost = 4 * time.Microsecond
+	maxPlanPeriod     = 8 * time.Millisecond
+
+	// The leader of a large cluster trades memory for fewer garbage collections, since it falls behind during each.
+	largeCluster   = 1000
+	largeGCPercent = 300
+
+	// manyChanges is the number of changed coflows whose waiters take longer to answer than starting a goroutine does.
+	manyChanges = 16
+
+	// maxEndings bounds the proposals of endings in flight. When a slow disk reaches the bound, further endings wait in
+	// the planner.
 	maxEndings = 4096
 )
 
@@ -34,45 +45,49 @@ type term struct {
 	*Coordinator
 	ctx     context.Context
 	number  uint64
+	began   coflow.Time
 	workers sync.WaitGroup
 
 	planning sync.Mutex
 	planner  *plan.Planner // nil once the term is over
-	spare    []news
-	effort   effort
+	spare    []plannerTask
+	load     plannerLoad
 	endings  chan struct{} // holds a token for each proposal in flight
 
-	// The registry leaves news here rather than wait for a plan to finish. Whoever takes the planner passes it on
-	// first, so a coflow is always admitted before a report that mentions it.
-	inboxLock sync.Mutex
-	inbox     []news
-	urgent    chan struct{} // has the planner's thread look at the inbox and the backlog
+	// The registry leaves tasks in the inbox rather than wait for a plan to finish. Whoever takes the planner runs them
+	// before any report, so a coflow is always admitted before a report that names it.
+	inboxLock   sync.Mutex
+	inbox       []plannerTask
+	wakePlanner chan struct{} // has the planner's goroutine take the inbox and the backlog
 
 	backlogLock sync.Mutex
 	backlog     plan.Backlog
-	// crowded leaves reports until the next plan, by when there are enough of them to spread over threads.
-	crowded   atomic.Bool
-	swampedAt atomic.Int64 // when reports were last left in their sockets
+	// deferReports leaves reports until the next plan, by when there are enough of them to spread over several threads.
+	deferReports  atomic.Bool
+	backlogFullAt atomic.Int64 // when reports were last left in their sockets
 
-	lookout       lookout
-	recorder      recorder
-	waiters       waiters
-	promises      promises
-	confirmations confirmations
-	configuring   sync.Mutex // one change of the setup at a time
-	moved         sync.Map   // coflow.Host to the address that its agent has announced, until that is saved
+	monitoring   monitoring
+	recorder     recorder
+	waiters      waiters
+	changed      []registry.Coflow // since the last call of Applied; guarded by the registry's lock
+	provisionals provisionals
+	checks       leadershipChecks
+	configuring  sync.Mutex // allows one change of the setup at a time
+	moved        sync.Map   // coflow.Host to the address that its agent has announced, until that is saved
 }
 
-type news func(*plan.Planner, coflow.Time)
+// A plannerTask runs under the planner's lock.
+type plannerTask func(*plan.Planner, coflow.Time)
 
-// lead runs one term.
+// lead runs one term, and returns when the term has ended.
 func (c *Coordinator) lead(ctx context.Context, number uint64) {
 	<-c.opened
-	t := &term{Coordinator: c, ctx: ctx, number: number, endings: make(chan struct{}, maxEndings)}
-	t.urgent = make(chan struct{}, 1)
-	t.confirmations.confirm = func() error { return c.replica.Confirm(ctx) }
+	t := &term{Coordinator: c, ctx: ctx, number: number, began: clock.Now(), endings: make(chan struct{}, maxEndings)}
+	t.wakePlanner = make(chan struct{}, 1)
+	t.checks.pacer = clock.Pacer{Gap: checkGap, Burst: checkBurst}
+	t.checks.confirm = func() error { return c.replica.Confirm(ctx) }
 	for c.Setup().Revision == 0 {
-		if _, err := t.propose(ctx, seed(c.node.Cluster)); err != nil && ctx.Err() == nil {
+		if _, err := t.propose(ctx, seed(c.node.Cluster, c.foundingProtocol(ctx))); err != nil && ctx.Err() == nil {
 			c.log.Warn("cannot seed the cluster from its configuration", "error", err)
 			clock.Pause(ctx, time.Second)
 		}
@@ -84,28 +99,28 @@ func (c *Coordinator) lead(ctx context.Context, number uint64) {
 		defer debug.SetGCPercent(debug.SetGCPercent(largeGCPercent))
 	}
 	epoch := c.Setup().Epoch
-	t.lookout.picture.Store(new(survey.Picture))
-	t.lookout.history.Store(new([]survey.Sample))
-	t.planner = plan.New(clock.Now(), plan.Config{Epoch: epoch, Term: number, StateOf: c.machine.stateOf, Expects: c.machine.expects, Spread: spread})
-	t.planner.SetBackoff(t.effort.begin(len(c.Setup().Hosts)))
-	t.crowded.Store(t.effort.gap > 0)
-	c.machine.observe(t)
-	context.AfterFunc(ctx, t.waiters.dismiss)
-	t.startPromising()
+	t.monitoring.summary.Store(new(survey.Summary))
+	t.monitoring.history.Store(new([]survey.Sample))
+	t.planner = plan.New(clock.Now(), plan.Config{Epoch: epoch, Term: number, StateOf: c.state.stateOf, Expects: c.state.expects, Spread: spread})
+	t.planner.SetBackoff(t.load.begin(len(c.Setup().Hosts)))
+	t.deferReports.Store(t.load.backoff > 0)
+	c.state.observe(t)
+	context.AfterFunc(ctx, t.waiters.failAll)
+	t.reserveProvisionalIDs()
 	c.install(t)
-	c.uplink.Lead(epoch, number)
-	c.log.Info("leading", "term", number)
+	c.agentServer.Lead(epoch, number)
+	c.log.Info("leading", "term", number, "prepared_in", clock.Now()-t.began)
 
 	t.workers.Go(t.checkpoint)
-	t.workers.Go(t.chores)
-	t.workers.Go(t.paceReports)
+	t.workers.Go(t.housekeeping)
+	t.workers.Go(t.adjustBackoff)
 	t.workers.Go(t.survey)
 	t.workers.Go(t.watchReach)
 	t.plan()
 
-	c.uplink.Follow()
+	c.agentServer.Follow()
 	c.install(nil)
-	c.machine.observe(nil)
+	c.state.observe(nil)
 	t.planning.Lock()
 	t.planner = nil
 	t.planning.Unlock()
@@ -115,14 +130,14 @@ func (c *Coordinator) lead(ctx context.Context, number uint64) {
 
 // propose makes a command durable, and returns what the registry made of it.
 func (t *term) propose(ctx context.Context, command registry.Command) (registry.Coflow, error) {
-	result, err := t.replica.Propose(ctx, registry.Encode(wallTime(), command))
+	result, err := t.replica.Propose(ctx, registry.Encode(t.Setup().Protocol(), wallTime(), command))
 	if err != nil {
 		return registry.Coflow{}, err
 	}
 	return result.(outcome).coflow, result.(outcome).err
 }
 
-// Configure, Admit, Seal and End make a term the registry's observer.
+// Configure, Admit, Seal, End and Applied make a term the registry's observer.
 
 func (t *term) Configure(c plan.Cluster) {
 	t.recorder.follow(c.Observes())
@@ -131,55 +146,74 @@ func (t *term) Configure(c plan.Cluster) {
 
 func (t *term) Admit(a plan.Admission) {
 	t.post(func(p *plan.Planner, now coflow.Time) { p.Admit(now, a) })
-	t.wake(a.Ticket.Coflow)
+	t.noteChange(a.Ticket.Coflow)
 }
 
 func (t *term) Seal(id coflow.ID, s coflow.Seal) {
 	t.post(func(p *plan.Planner, now coflow.Time) { p.Seal(now, id, s) })
-	if !t.crowded.Load() {
-		clock.Wake(t.urgent) // its flows may all be acknowledged already
+	if !t.deferReports.Load() {
+		clock.Wake(t.wakePlanner) // The coflow's flows may all be acknowledged already.
 	}
 }
 
 func (t *term) End(id coflow.ID, s coflow.State) {
-	t.wake(id)
+	t.noteChange(id)
 	t.post(func(p *plan.Planner, _ coflow.Time) {
-		if p.End(id, s); s == coflow.Complete {
-			t.lookout.completed = append(t.lookout.completed, id)
+		p.End(id, s)
+		if s == coflow.Complete {
+			t.monitoring.completed = append(t.monitoring.completed, id)
 		}
 	})
 	t.counts.ended[s].Add(1)
 }
 
-// wake is called by the registry, and so under its lock.
-func (t *term) wake(id coflow.ID) {
-	changed, _ := t.machine.registry.Get(registry.Caller{Admin: true}, id)
-	t.waiters.wake(changed)
+// noteChange remembers a coflow whose state has changed, until Applied.
+func (t *term) noteChange(id coflow.ID) {
+	if t.leading() != t { // No call can wait in a term that is still being set up.
+		return
+	}
+	changed, _ := t.state.registry.Get(registry.Caller{Admin: true}, id)
+	t.changed = append(t.changed, changed)
 }
 
-func (t *term) post(n news) {
+// Applied answers the calls that wait for the coflows which have changed. Another goroutine answers for a large batch,
+// so that the log can go on.
+func (t *term) Applied() {
+	changed := t.changed
+	t.changed = nil
+	if len(changed) < manyChanges {
+		t.waiters.wake(changed)
+	} else {
+		go t.waiters.wake(changed)
+	}
+}
+
+// post leaves a task for whoever next takes the planner. It wakes nobody.
+func (t *term) post(n plannerTask) {
 	t.inboxLock.Lock()
 	defer t.inboxLock.Unlock()
 	t.inbox = append(t.inbox, n)
 }
 
-// withPlanner gives the planner its news and a helping of reports, lends it to use, and proposes any endings that came of it.
-func (t *term) withPlanner(use news) {
+// withPlanner takes the planner's lock, runs the inbox's tasks, and passes on one batch of reports. It then calls use,
+// unless that is nil, and proposes any endings that the planner has found.
+func (t *term) withPlanner(use plannerTask) {
 	t.planning.Lock()
 	defer t.planning.Unlock()
-	t.lend(use)
+	t.runPlanner(use)
 }
 
-// lend is withPlanner for one who holds the lock.
-func (t *term) lend(use news) {
+// runPlanner is withPlanner for a caller that holds the lock.
+func (t *term) runPlanner(use plannerTask) {
 	if t.planner == nil {
 		return
 	}
 	t.backlogLock.Lock()
 	reports, more := t.backlog.Next()
 	t.backlogLock.Unlock()
-	if t.effort.took(reports, more); more {
-		clock.Wake(t.urgent)
+	t.load.countBatch(reports, more)
+	if more {
+		clock.Wake(t.wakePlanner)
 	}
 	t.inboxLock.Lock()
 	in := t.inbox
@@ -197,10 +231,10 @@ func (t *term) lend(use news) {
 		use(t.planner, clock.Now())
 		t.proposeEndings()
 	}
-	t.effort.busy += clock.Now() - now
+	t.load.busy += clock.Now() - now
 }
 
-// proposeEndings may lose some: the planner repeats an ending that does not become durable.
+// proposeEndings does not retry a proposal that fails, because the planner repeats any ending that does not become durable.
 func (t *term) proposeEndings() {
 	if len(t.endings) == maxEndings {
 		return
@@ -209,7 +243,8 @@ func (t *term) proposeEndings() {
 	if len(endings) == 0 {
 		return
 	}
-	entry, began := registry.Encode(wallTime(), registry.End(endings)), time.Now()
+	entry := registry.Encode(t.Setup().Protocol(), wallTime(), registry.End(endings))
+	began := time.Now()
 	t.endings <- struct{}{}
 	t.replica.Submit(replica.Proposal{Entry: entry, First: true, Done: func(_ any, err error) {
 		if err == nil {
@@ -219,35 +254,36 @@ func (t *term) proposeEndings() {
 	}})
 }
 
+// takeReports queues reports for the planner. It runs on a reader of agents' connections, and blocks while the backlog is full.
 func (c *Coordinator) takeReports(reports []*wire.Report) {
 	t := c.leading()
 	if t == nil {
 		return
 	}
-	t.recorder.hear(reports)
+	t.recorder.record(reports)
 	t.backlogLock.Lock()
 	bundle := t.backlog.Spare()
 	t.backlogLock.Unlock()
 	bundle.Set(reports...)
 	t.backlogLock.Lock()
 	t.backlog.Add(bundle)
-	swamped := t.backlog.Full()
+	backlogFull := t.backlog.Full()
 	t.backlogLock.Unlock()
 	switch {
-	case t.crowded.Load():
-	case t.planning.TryLock(): // which spares an acknowledgement a wake-up
-		t.lend(nil)
+	case t.deferReports.Load():
+	case t.planning.TryLock(): // Reading the reports here spares an acknowledgement a wake-up.
+		t.runPlanner(nil)
 		t.planning.Unlock()
 	default:
-		clock.Wake(t.urgent)
+		clock.Wake(t.wakePlanner)
 	}
-	for swamped && clock.Pause(t.ctx, plan.Period) { // which leaves reports in their sockets
-		t.swampedAt.Store(int64(clock.Now()))
-		swamped = t.swamped()
+	for backlogFull && clock.Pause(t.ctx, plan.Period) { // Meanwhile further reports stay in their sockets.
+		t.backlogFullAt.Store(int64(clock.Now()))
+		backlogFull = t.backlogFull()
 	}
 }
 
-func (t *term) swamped() bool {
+func (t *term) backlogFull() bool {
 	t.backlogLock.Lock()
 	defer t.backlogLock.Unlock()
 	return t.backlog.Full()
@@ -261,18 +297,35 @@ func (t *term) plan() {
 		select {
 		case <-tick.C:
 			t.withPlanner(func(p *plan.Planner, now coflow.Time) {
+				t.renewAfterFailover(p, now)
 				p.Plan(now, t.leaseSender())
 				took := clock.Now() - now
-				tick.Reset(max(plan.Period-took, min(took, 4*plan.Period))) // slow plans must leave time for reports
-				t.effort.planned(took)
+				tick.Reset(max(t.planPeriod()-took, min(took, 4*plan.Period))) // Slow plans must leave time for reports.
+				t.load.planned(took)
 				t.options.Timed(Planning, took)
 			})
-		case <-t.urgent:
+		case <-t.wakePlanner:
 			t.withPlanner(nil)
 		case <-t.ctx.Done():
 			return
 		}
 	}
+}
+
+// renewAfterFailover gives hosts a lease as soon as their first reports arrive, since reading all of those takes long.
+// Later in the term, the renewals of adjustBackoff are soon enough.
+func (t *term) renewAfterFailover(p *plan.Planner, now coflow.Time) {
+	if now-t.began < failoverBacklog {
+		t.backlogLock.Lock()
+		defer t.backlogLock.Unlock()
+		p.Renew(now, &t.backlog)
+	}
+}
+
+// planPeriod grows with the cluster. A large cluster's leases wait far longer for the report gap anyway, and each plan
+// wakes the planner's goroutine and the writers.
+func (t *term) planPeriod() time.Duration {
+	return min(max(time.Duration(len(t.Setup().Hosts))*planPeriodPerHost, plan.Period), maxPlanPeriod)
 }
 
 func (t *term) leaseSender() func(*wire.Lease) {
@@ -281,22 +334,23 @@ func (t *term) leaseSender() func(*wire.Lease) {
 		lag = t.options.PlannerLag()
 	}
 	if lag == 0 {
-		return t.uplink.Send
+		return t.agentServer.Send
 	}
 	return func(l *wire.Lease) {
 		if late := new(wire.Lease); late.Decode(l.Append(nil)) == nil {
-			time.AfterFunc(lag, func() { t.uplink.Send(late) })
+			time.AfterFunc(lag, func() { t.agentServer.Send(late) })
 		}
 	}
 }
 
-func (t *term) chores() {
+// housekeeping expires coflows and hosts, and saves agents' new addresses, until the term ends.
+func (t *term) housekeeping() {
 	var absences registry.Absences
-	for clock.Pause(t.ctx, choresPeriod) {
-		if t.machine.due(wallTime(), clock.Now()) {
-			_, _ = t.propose(t.ctx, registry.Expire{}) // if it fails, it is due again
+	for clock.Pause(t.ctx, housekeepingPeriod) {
+		if t.state.due(wallTime(), clock.Now()) {
+			_, _ = t.propose(t.ctx, registry.Expire{}) // After a failure, the next round tries again.
 		}
 		t.saveAddresses()
-		t.reviewAbsences(&absences)
+		t.expireHosts(&absences)
 	}
 }

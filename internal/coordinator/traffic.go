@@ -6,9 +6,9 @@ import (
 	"sync/atomic"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
-	"github.com/shufflefair/shufflefair/internal/registry"
-	"github.com/shufflefair/shufflefair/internal/traffic"
-	"github.com/shufflefair/shufflefair/internal/wire"
+	"github.com/shufflefair/shufflefair/internal/coordinator/registry"
+	"github.com/shufflefair/shufflefair/internal/coordinator/traffic"
+	"github.com/shufflefair/shufflefair/internal/net/wire"
 	apiv1 "github.com/shufflefair/shufflefair/proto/shufflefair/v1"
 )
 
@@ -34,7 +34,7 @@ func (r *recorder) follow(observing bool) {
 	}
 }
 
-func (r *recorder) hear(reports []*wire.Report) {
+func (r *recorder) record(reports []*wire.Report) {
 	if !r.recording.Load() {
 		return
 	}
@@ -42,18 +42,20 @@ func (r *recorder) hear(reports []*wire.Report) {
 	defer r.mu.Unlock()
 	now := wallTime()
 	for _, report := range reports {
-		r.log.Hear(now, report)
+		r.log.Add(now, report)
 	}
 }
 
-// reviewTraffic asks the registry outside the recorder's lock, since the registry calls follow under its own.
-func (t *term) reviewTraffic() {
+// updateTraffic tells the record which coflows have ended. It asks the registry outside the recorder's lock, since
+// follow is called under the registry's lock.
+func (t *term) updateTraffic() {
 	r := &t.recorder
 	if !r.recording.Load() {
 		return
 	}
 	r.mu.Lock()
-	now, ids := wallTime(), r.log.Unsettled()
+	now := wallTime()
+	ids := r.log.Unsettled()
 	r.mu.Unlock()
 	found := t.coflowsByID(registry.Caller{Admin: true}, ids)
 	r.mu.Lock()
@@ -63,14 +65,15 @@ func (t *term) reviewTraffic() {
 
 func (s adminService) ListTraffic(ctx context.Context, request *apiv1.ListTrafficRequest) (*apiv1.ListTrafficResponse, error) {
 	t := callOf(ctx).term
-	t.reviewTraffic()
+	t.updateTraffic()
 	r := &t.recorder
 	r.mu.Lock()
 	if r.log == nil {
 		r.mu.Unlock()
 		return &apiv1.ListTrafficResponse{}, nil
 	}
-	from, until := r.log.From, r.log.Until
+	from := r.log.From
+	until := r.log.Until
 	if request.Last != nil {
 		from = max(from, until-request.Last.AsDuration())
 	}

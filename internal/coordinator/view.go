@@ -8,37 +8,37 @@ import (
 	"time"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
-	"github.com/shufflefair/shufflefair/internal/plan"
-	"github.com/shufflefair/shufflefair/internal/registry"
-	"github.com/shufflefair/shufflefair/internal/replica"
-	"github.com/shufflefair/shufflefair/internal/survey"
-	"github.com/shufflefair/shufflefair/internal/uplink"
+	"github.com/shufflefair/shufflefair/internal/consensus/replica"
+	"github.com/shufflefair/shufflefair/internal/coordinator/registry"
+	"github.com/shufflefair/shufflefair/internal/coordinator/survey"
+	"github.com/shufflefair/shufflefair/internal/net/control"
+	"github.com/shufflefair/shufflefair/internal/sched/plan"
 )
 
 // An Operation is something whose duration goes to Options.Timed.
 type Operation string
 
-// The operations.
+// These are the operations.
 const (
 	Registering   Operation = "register"   // from a decoded request until its outcome is known
 	Planning      Operation = "plan"       // one round of leases
 	Ending        Operation = "end"        // from the planner's finding until it is durable
-	Checkpointing Operation = "checkpoint" // likewise
+	Checkpointing Operation = "checkpoint" // from the proposal of counts until they are durable
 )
 
 // Stats are a member's present state, and its counts since it started.
 type Stats struct {
 	Leading bool
 	Replica replica.Status
-	Uplink  uplink.Stats
+	Control control.Stats
 	Coflows registry.Counts
 
 	Admitted, Queued, Refused   uint64 // answers to registrations, retries included
-	Complete, Cancelled, Failed uint64 // endings while it led
+	Complete, Cancelled, Failed uint64 // endings while this member led
 	Forwarded                   uint64 // calls passed on to the leader
-	TurnedAway                  uint64 // calls and connections to the API that had no right or no room
+	Rejected                    uint64 // calls and connections to the API that lacked a valid token or exceeded a bound
 
-	PlannerBusy time.Duration // under its lock, as of the last review
+	PlannerBusy time.Duration // the time spent under the planner's lock
 }
 
 type counters struct {
@@ -58,53 +58,54 @@ func (c *counters) registration(state coflow.State, err error) {
 	}
 }
 
-// Stats is cheap, and does not wait for the planner.
+// Stats returns the member's counters. It is cheap, and does not wait for the planner.
 func (c *Coordinator) Stats() Stats {
 	n := &c.counts
 	s := Stats{
-		Leading: c.leading() != nil, Replica: c.replica.Status(), Uplink: c.uplink.Stats(),
+		Leading: c.leading() != nil, Replica: c.replica.Status(), Control: c.agentServer.Stats(),
 		Admitted: n.admitted.Load(), Queued: n.queued.Load(), Refused: n.refused.Load(),
 		Complete: n.ended[coflow.Complete].Load(), Cancelled: n.ended[coflow.Cancelled].Load(), Failed: n.ended[coflow.Failed].Load(),
-		Forwarded: n.forwarded.Load(), TurnedAway: c.front.door.Refused(), PlannerBusy: time.Duration(n.plannerBusy.Load()),
+		Forwarded: n.forwarded.Load(), Rejected: c.api.limiter.Refused(), PlannerBusy: time.Duration(n.plannerBusy.Load()),
 	}
-	c.machine.read(func(r *registry.Registry) { s.Coflows = r.Counts() })
+	c.state.read(func(r *registry.Registry) { s.Coflows = r.Counts() })
 	return s
 }
 
-// Setup returns the settings, tenants and hosts. It must not be changed.
-func (c *Coordinator) Setup() *registry.Setup { return c.machine.setup.Load() }
+// Setup returns the settings, tenants and hosts. The caller must not change them.
+func (c *Coordinator) Setup() *registry.Setup { return c.state.setup.Load() }
 
 // CountsOf counts a tenant's coflows.
 func (c *Coordinator) CountsOf(t coflow.Tenant) (n registry.Counts) {
-	c.machine.read(func(r *registry.Registry) { n = r.CountsOf(t) })
+	c.state.read(func(r *registry.Registry) { n = r.CountsOf(t) })
 	return n
 }
 
 // Coflows returns a page of coflows, newest first.
 func (c *Coordinator) Coflows(q registry.Query) (found []registry.Coflow) {
-	c.machine.read(func(r *registry.Registry) { found = r.List(q) })
+	c.state.read(func(r *registry.Registry) { found = r.List(q) })
 	return found
 }
 
-// Inspect lends the planner to look for its views, unless this member does not lead. Reports and leases wait meanwhile.
+// Inspect calls look under the planner's lock, unless this member does not lead. Reports and leases wait meanwhile.
 func (c *Coordinator) Inspect(look func(p *plan.Planner, now coflow.Time)) {
 	if t := c.leading(); t != nil {
 		t.withPlanner(look)
 	}
 }
 
-// Picture returns the latest survey, or nil unless this member leads. It must not be changed.
-func (c *Coordinator) Picture() *survey.Picture {
+// Summary returns the latest summary of the cluster, or nil unless this member leads. The caller must not change it.
+func (c *Coordinator) Summary() *survey.Summary {
 	if t := c.leading(); t != nil {
-		return t.lookout.picture.Load()
+		return t.monitoring.summary.Load()
 	}
 	return nil
 }
 
-// Census returns the active coflows as they were at most a second ago, if this member leads. It must not be changed.
-func (c *Coordinator) Census() []plan.CoflowView {
+// ActiveCoflows returns the active coflows as they were at most a second ago, or nil unless this member leads. The
+// caller must not change them.
+func (c *Coordinator) ActiveCoflows() []plan.CoflowView {
 	if t := c.leading(); t != nil {
-		return t.census()
+		return t.activeCoflows()
 	}
 	return nil
 }

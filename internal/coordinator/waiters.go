@@ -6,20 +6,21 @@ import (
 	"time"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
-	"github.com/shufflefair/shufflefair/internal/registry"
-	"github.com/shufflefair/shufflefair/internal/replica"
+	"github.com/shufflefair/shufflefair/internal/consensus/replica"
+	"github.com/shufflefair/shufflefair/internal/coordinator/registry"
 )
 
-// A waiter is a call that waits for a coflow to change. There is one for every coflow in the cluster, so it is no goroutine.
+// A waiter is a call that waits for a coflow to change. Nearly every coflow in the cluster has one, so a waiter has no
+// goroutine.
 type waiter struct {
 	coflow        coflow.ID
 	untilAdmitted bool
-	promised      bool // the coflow is the caller's, and may not be in the registry yet
-	patience      time.Duration
-	done          reply // may be called under the registry's lock; is given no coflow if patience runs out
+	isProvisional bool // The coflow is the caller's, and may not be in the registry yet.
+	maxDelay      time.Duration
+	done          reply // It may be called under the registry's lock, and gets no coflow after maxDelay.
 
 	timeout *time.Timer
-	place   *list.Element // nil once someone has undertaken to call done
+	place   *list.Element // nil once the waiter has been taken out to be answered
 }
 
 func (w *waiter) satisfied(s coflow.State) bool {
@@ -28,16 +29,16 @@ func (w *waiter) satisfied(s coflow.State) bool {
 
 // waiters holds a term's waiters.
 type waiters struct {
-	mu        sync.Mutex
-	byCoflow  map[coflow.ID]*list.List
-	dismissed bool
+	mu       sync.Mutex
+	byCoflow map[coflow.ID]*list.List
+	closed   bool
 }
 
-// add must be called under the registry's lock, so that no change is missed.
+// add lists a waiter. It must be called under the registry's lock, so that no change is missed.
 func (all *waiters) add(w *waiter) error {
 	all.mu.Lock()
 	defer all.mu.Unlock()
-	if all.dismissed {
+	if all.closed {
 		return replica.ErrNotLeader
 	}
 	if all.byCoflow == nil {
@@ -47,11 +48,11 @@ func (all *waiters) add(w *waiter) error {
 		all.byCoflow[w.coflow] = list.New()
 	}
 	w.place = all.byCoflow[w.coflow].PushBack(w)
-	w.timeout = time.AfterFunc(w.patience, func() { all.release(w, nil) })
+	w.timeout = time.AfterFunc(w.maxDelay, func() { all.release(w, nil) })
 	return nil
 }
 
-// release ends a wait early, unless it is over.
+// release ends a wait early, unless the wait is over already.
 func (all *waiters) release(w *waiter, why error) {
 	all.mu.Lock()
 	waiting := w.place != nil
@@ -64,21 +65,23 @@ func (all *waiters) release(w *waiter, why error) {
 	}
 }
 
-// wake answers those who have waited for a coflow to become what it is.
-func (all *waiters) wake(c registry.Coflow) {
-	all.mu.Lock()
-	woken := all.take(nil, c.ID, c.State)
-	all.mu.Unlock()
-	for _, w := range woken {
-		w.done(c, nil)
+// wake answers the calls that have waited for these coflows to reach their present states.
+func (all *waiters) wake(changed []registry.Coflow) {
+	for _, c := range changed {
+		all.mu.Lock()
+		woken := all.take(nil, c.ID, c.State)
+		all.mu.Unlock()
+		for _, w := range woken {
+			w.done(c, nil)
+		}
 	}
 }
 
-// dismiss sends everyone to the next leader.
-func (all *waiters) dismiss() {
+// failAll ends every wait with an error that sends its client to the next leader.
+func (all *waiters) failAll() {
 	var woken []*waiter
 	all.mu.Lock()
-	all.dismissed = true
+	all.closed = true
 	for id := range all.byCoflow {
 		woken = all.take(woken, id, coflow.Unknown)
 	}
@@ -94,7 +97,8 @@ func (all *waiters) take(taken []*waiter, id coflow.ID, s coflow.State) []*waite
 	}
 	for e := all.byCoflow[id].Front(); e != nil; {
 		w := e.Value.(*waiter)
-		if e = e.Next(); w.satisfied(s) {
+		e = e.Next()
+		if w.satisfied(s) {
 			all.remove(w)
 			taken = append(taken, w)
 		}
@@ -104,7 +108,8 @@ func (all *waiters) take(taken []*waiter, id coflow.ID, s coflow.State) []*waite
 
 func (all *waiters) remove(w *waiter) {
 	among := all.byCoflow[w.coflow]
-	if among.Remove(w.place); among.Len() == 0 {
+	among.Remove(w.place)
+	if among.Len() == 0 {
 		delete(all.byCoflow, w.coflow)
 	}
 	w.place = nil

@@ -13,6 +13,8 @@ from typing import Any, TypeVar
 
 T = TypeVar("T")
 
+# The range of protocols that this release speaks. The agent refuses one that it does not share.
+PROTOCOLS = "8"
 # The agent answers every call within a few seconds, even when no coordinator does.
 ANSWER_TIMEOUT = 15.0
 # An agent that refuses connections for this long is not merely restarting.
@@ -82,7 +84,7 @@ class Agent:
 
     def open(self, path: str, body: dict[str, Any], token: str | None = None) -> Answer:
         address = self.address()
-        headers = {"Connection": "close"}
+        headers = {"Connection": "close", "Shufflefair-Protocol": PROTOCOLS}
         if token is not None:
             headers["Authorization"] = f"Bearer {token}"
         connection = http.client.HTTPConnection(address, timeout=ANSWER_TIMEOUT)

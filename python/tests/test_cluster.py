@@ -1,4 +1,4 @@
-"""These need a running cluster, which `go test ./internal/tunnel -run Python` starts for them."""
+"""These need a running cluster, which `go test ./internal/agent/tunnel -run Python` starts for them."""
 
 import asyncio
 import hashlib

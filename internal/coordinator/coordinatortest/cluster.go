@@ -18,8 +18,8 @@ import (
 
 	"github.com/shufflefair/shufflefair/internal/agent"
 	"github.com/shufflefair/shufflefair/internal/coflow"
-	"github.com/shufflefair/shufflefair/internal/config"
 	"github.com/shufflefair/shufflefair/internal/coordinator"
+	"github.com/shufflefair/shufflefair/internal/ops/config"
 )
 
 // Hosts is how many hosts a cluster has, named h0, h1 and so on. Its tenants are "ads" and "search".
@@ -32,15 +32,15 @@ type Cluster struct {
 	config.Layout
 	Members []*coordinator.Coordinator // nil while stopped
 
-	agents []*agent.Agent
-	logger *slog.Logger
-	wires  wires
+	agents  []*agent.Agent
+	logger  *slog.Logger
+	network network
 
 	mu  sync.Mutex
 	log bytes.Buffer
 }
 
-// New is Start for a test, which it fails on any error. It returns once there is a leader.
+// New starts a cluster for a test, and fails the test on any error. It returns once there is a leader.
 func New(tb testing.TB, members int, edits ...func(*config.Cluster)) *Cluster {
 	tb.Helper()
 	c, err := Start(members, edits...)
@@ -61,7 +61,7 @@ func New(tb testing.TB, members int, edits ...func(*config.Cluster)) *Cluster {
 
 // Start writes a cluster's files to a temporary directory, after any edits, and starts its coordinators.
 func Start(members int, edits ...func(*config.Cluster)) (_ *Cluster, err error) {
-	dir, err := os.MkdirTemp("", "sf") // short, for the sockets' sake
+	dir, err := os.MkdirTemp("", "sf") // The name is short, because sockets' paths must be.
 	if err != nil {
 		return nil, err
 	}
@@ -90,7 +90,8 @@ func Start(members int, edits ...func(*config.Cluster)) (_ *Cluster, err error) 
 
 // addresses draws on a loopback address that nothing else uses, so a port stays free while its member is stopped.
 func addresses() func() string {
-	ip, port := fmt.Sprintf("127.%d.%d.%d", 100+rand.N(100), rand.N(256), 1+rand.N(254)), 21_000
+	ip := fmt.Sprintf("127.%d.%d.%d", 100+rand.N(100), rand.N(256), 1+rand.N(254))
+	port := 21_000
 	return func() string {
 		port++
 		return net.JoinHostPort(ip, fmt.Sprint(port))
@@ -102,7 +103,7 @@ func (c *Cluster) Restart(i int) error {
 	member := c.Coordinators[i]
 	node, err := config.LoadCoordinator(config.Overrides{File: filepath.Join(c.Coordinator(member.Name), config.FileName)})
 	if err == nil {
-		c.Members[i], err = coordinator.Start(node, coordinator.Options{Logger: c.logger, Dial: c.wires.dialler(member.Raft)})
+		c.Members[i], err = coordinator.Start(node, coordinator.Options{Logger: c.logger, Dial: c.network.dialler(member.Raft)})
 	}
 	return err
 }
@@ -110,7 +111,8 @@ func (c *Cluster) Restart(i int) error {
 // Stop stops a member.
 func (c *Cluster) Stop(i int) error {
 	member := c.Members[i]
-	if c.Members[i] = nil; member == nil {
+	c.Members[i] = nil
+	if member == nil {
 		return nil
 	}
 	return member.Close()
@@ -147,7 +149,7 @@ func (c *Cluster) Leader(tb testing.TB) (leader int) {
 	tb.Helper()
 	Eventually(tb, "a leader", func() bool {
 		for i, m := range c.Members {
-			if m != nil && !c.wires.severed(c.Coordinators[i].Raft) && m.Stats().Leading {
+			if m != nil && !c.network.severed(c.Coordinators[i].Raft) && m.Stats().Leading {
 				leader = i
 				return true
 			}
@@ -158,31 +160,31 @@ func (c *Cluster) Leader(tb testing.TB) (leader int) {
 }
 
 // Dial makes connections that Silence affects.
-func (c *Cluster) Dial(ctx context.Context, network, address string) (net.Conn, error) {
-	return c.wires.dialler("")(ctx, network, address)
+func (c *Cluster) Dial(ctx context.Context, kind, address string) (net.Conn, error) {
+	return c.network.dialler("")(ctx, kind, address)
 }
 
 // dialForAgent leaves links between agents unwrapped, as they must be plain sockets.
-func (c *Cluster) dialForAgent(ctx context.Context, network, address string) (net.Conn, error) {
+func (c *Cluster) dialForAgent(ctx context.Context, kind, address string) (net.Conn, error) {
 	if slices.ContainsFunc(c.Coordinators, func(m config.Coordinator) bool { return m.Agents == address }) {
-		return c.Dial(ctx, network, address)
+		return c.Dial(ctx, kind, address)
 	}
-	return new(net.Dialer).DialContext(ctx, network, address)
+	return new(net.Dialer).DialContext(ctx, kind, address)
 }
 
 // Cut parts a member from the other members. Clients and agents still reach it.
-func (c *Cluster) Cut(i int) { c.wires.sever(c.Coordinators[i].Raft) }
+func (c *Cluster) Cut(i int) { c.network.sever(c.Coordinators[i].Raft) }
 
 // CutFromAgents parts a member from every agent. The other members and clients still reach it.
-func (c *Cluster) CutFromAgents(i int) { c.wires.sever(c.Coordinators[i].Agents) }
+func (c *Cluster) CutFromAgents(i int) { c.network.sever(c.Coordinators[i].Agents) }
 
 // Silence makes a member look paused to everyone: its connections stay open, and nothing passes.
 func (c *Cluster) Silence(i int) {
-	c.wires.sever(c.Coordinators[i].Raft, c.Coordinators[i].API, c.Coordinators[i].Agents)
+	c.network.sever(c.Coordinators[i].Raft, c.Coordinators[i].API, c.Coordinators[i].Agents)
 }
 
 // Heal undoes every cut and Silence.
-func (c *Cluster) Heal() { c.wires.heal() }
+func (c *Cluster) Heal() { c.network.heal() }
 
 // Log returns all that the cluster has logged.
 func (c *Cluster) Log() string {

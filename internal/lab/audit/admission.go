@@ -39,6 +39,7 @@ func (m *merge) checkAdmission() {
 	}
 }
 
+// checkAnswer checks that a request to register was admitted, queued, refused with a reason, or failed visibly.
 func (m *merge) checkAnswer(r *registration, c record.Call) {
 	m.noDrop.checked++
 	switch {
@@ -59,7 +60,7 @@ func (m *merge) checkQueued(r *registration) {
 	}
 	for _, c := range r.calls {
 		switch {
-		case c.Result != record.Answered || c.Start-m.doubt < queued || c.State == coflow.Queued:
+		case c.Result != record.Answered || c.Start-m.clockError < queued || c.State == coflow.Queued:
 			continue
 		case c.State == coflow.Unknown || c.State == coflow.Forgotten && !m.outlasts(lastSeenLive(r.calls), c.End):
 			m.noDrop.breach(c.End, "%v was queued, and then %v with no word of its end", r, c.State)
@@ -76,6 +77,7 @@ func (m *merge) checkQueued(r *registration) {
 // A holding says when each of a tenant's coflows may have held a place, queued or active.
 type holding struct{ starts, ends []coflow.Time }
 
+// during counts the coflows that may have held a place at some time in a span.
 func (h holding) during(w span) int {
 	started, _ := slices.BinarySearch(h.starts, w.to+1)
 	ended, _ := slices.BinarySearch(h.ends, w.from)
@@ -93,8 +95,9 @@ func (m *merge) checkRefusal(c record.Call, holdings []holding) {
 	held := make([]float64, len(holdings))
 	var all, weights float64
 	for t, h := range holdings {
-		held[t] = float64(h.during(span{c.Start, c.End}.grow(m.doubt)))
-		all, weights = all+held[t], weights+m.weights[t]
+		held[t] = float64(h.during(span{c.Start, c.End}.grow(m.clockError)))
+		all = all + held[t]
+		weights = weights + m.weights[t]
 	}
 	if held[victim] >= all*min(m.weights[victim]/weights, 1/float64(len(held)))/2 {
 		return

@@ -1,7 +1,7 @@
 // Package audit checks the record of a run against the nine promises. It shares no logic with the scheduler.
 //
 // It works in two stages. Each host's events stream into a digest, which makes the checks that need only that host
-// and keeps a thinned story of each flow. Then the digests are merged with the clients' calls for all other checks.
+// and keeps a thinned record of each flow. Then the digests are merged with the clients' calls for all other checks.
 // The simulator, a record on one machine and a record from a thousand machines all take this one path.
 //
 // Inside the package every time is on the run's clock, counted from the run's start.
@@ -19,7 +19,7 @@ import (
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/lab/record"
 	"github.com/shufflefair/shufflefair/internal/lab/report"
-	"github.com/shufflefair/shufflefair/internal/trace"
+	"github.com/shufflefair/shufflefair/internal/sched/trace"
 )
 
 // A digest keeps each flow's bytes by steps of a grid. Progress is checked to the millisecond on any grid, since a stall
@@ -28,7 +28,7 @@ import (
 const (
 	fineGrid    = 10 * time.Millisecond
 	coarseGrid  = 250 * time.Millisecond // for more than fineHosts, whose fine digests would take gigabytes
-	compactGrid = time.Second            // for digests that are fetched from many machines
+	compactGrid = 50 * time.Millisecond  // for digests that are fetched from many machines
 	fineHosts   = 128
 )
 
@@ -40,12 +40,12 @@ const Grain = 100 * time.Microsecond
 
 // An Audit takes the events of one run.
 type Audit struct {
-	run     record.Run
-	grid    time.Duration
-	hosts   []*host
-	funnels bool      // all hosts share a clock, and all their events come here
-	digests []*digest // nil for a host of which nothing is known
-	history *record.History
+	run            record.Run
+	grid           time.Duration
+	hosts          []*host
+	checksReleases bool      // all hosts share a clock, and all their events come here
+	digests        []*digest // nil for a host of which nothing is known
+	history        *record.History
 
 	searchLimit time.Duration
 }
@@ -53,7 +53,7 @@ type Audit struct {
 // New starts the audit of a run, whose End need not be known yet.
 func New(run record.Run) *Audit {
 	a := &Audit{
-		run: run, grid: fineGrid, funnels: run.Skew == 0, searchLimit: searchLimit,
+		run: run, grid: fineGrid, checksReleases: run.Skew == 0, searchLimit: searchLimit,
 		hosts: make([]*host, run.Hosts), digests: make([]*digest, run.Hosts),
 	}
 	if run.Hosts > fineHosts {
@@ -82,17 +82,18 @@ func (a *Audit) Settle() {
 		}
 		for _, r := range h.releases {
 			if to := a.hosts[r.to]; to != nil {
-				to.funnel.releases = append(to.funnel.releases, r)
+				to.released.releases = append(to.released.releases, r)
 			}
 		}
 		h.releases = h.releases[:0]
 	}
-	a.eachHost((*host).drainFunnel)
+	a.eachHost((*host).checkReleases)
 }
 
 // Finish takes the rest of the record and gives the verdicts. No event may follow.
 func (a *Audit) Finish(end coflow.Time, history *record.History) report.Findings {
-	a.run.End, a.history = end, history
+	a.run.End = end
+	a.history = history
 	a.closeHosts()
 	m := newMerge(a.run, a.digests, history)
 	m.searchLimit = a.searchLimit
@@ -143,7 +144,8 @@ func Dir(dir string) (report.Findings, error) {
 // since, by that clock, are of earlier runs on the same agent.
 func Condense(run record.Run, dir string, clock record.Clock, since coflow.Time, out string) error {
 	a := New(run)
-	a.grid, a.funnels = compactGrid, false
+	a.grid = compactGrid
+	a.checksReleases = false
 	if err := a.replay(dir, clock, since); err != nil {
 		return err
 	}
@@ -154,6 +156,7 @@ func Condense(run record.Run, dir string, clock record.Clock, since coflow.Time,
 // lasting are the kinds of event that say what holds from then on, and so matter even if they precede the run.
 var lasting = []trace.Kind{trace.Started, trace.Leased, trace.Observing, trace.Enforcing, record.GateLost}
 
+// replay feeds the events under dir to their hosts' sinks.
 func (a *Audit) replay(dir string, clock record.Clock, since coflow.Time) error {
 	settled := always
 	return record.Replay(dir, func(h coflow.Host, e *trace.Event) error {
@@ -172,6 +175,7 @@ func (a *Audit) replay(dir string, clock record.Clock, since coflow.Time) error 
 	})
 }
 
+// load takes one host's digest in place of its events.
 func (a *Audit) load(r io.Reader) error {
 	d, err := readDigest(r, a.run.Hosts)
 	if err != nil {

@@ -16,7 +16,7 @@ import (
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/lab/record"
 	"github.com/shufflefair/shufflefair/internal/lab/report"
-	"github.com/shufflefair/shufflefair/internal/trace"
+	"github.com/shufflefair/shufflefair/internal/sched/trace"
 )
 
 func must(t testing.TB, err error) {
@@ -33,16 +33,19 @@ func (s *scene) writeEvents(t *testing.T, dir string, offset time.Duration, keep
 		if !keep(e.host) {
 			continue
 		}
-		key, open := [2]int{int(e.host), 0}, record.OpenGate
+		key := [2]int{int(e.host), 0}
+		open := record.OpenGate
 		if e.Kind >= record.Opened {
-			key[1], open = 1, record.OpenApp
+			key[1] = 1
+			open = record.OpenApp
 		}
 		if writers[key] == nil {
 			w, err := open(dir, e.host)
 			must(t, err)
 			writers[key] = w
 		}
-		e.At, e.Until = e.At+offset, e.Until+offset
+		e.At = e.At + offset
+		e.Until = e.Until + offset
 		writers[key].Trace(&e.Event)
 	}
 	for _, w := range writers {
@@ -73,7 +76,8 @@ func TestEveryPathGivesTheSameFindings(t *testing.T) {
 		t.Fatalf("only %v broke", want.Broken())
 	}
 
-	digests, events := t.TempDir(), t.TempDir()
+	digests := t.TempDir()
+	events := t.TempDir()
 	must(t, a.Save(digests))
 	fromDigests, err := Dir(digests)
 	must(t, err)
@@ -88,7 +92,8 @@ func TestEveryPathGivesTheSameFindings(t *testing.T) {
 
 // auditInThreads feeds each host from its own goroutine, 70 ms at a time.
 func (s *scene) auditInThreads() report.Findings {
-	a, byHost := New(s.run), make([][]hostEvent, s.run.Hosts)
+	a := New(s.run)
+	byHost := make([][]hostEvent, s.run.Hosts)
 	for _, e := range s.sorted() {
 		byHost[e.host] = append(byHost[e.host], e)
 	}
@@ -112,7 +117,8 @@ func TestMachinesWithTheirOwnClocks(t *testing.T) {
 		s.run.Skew = skew
 		all := t.TempDir()
 		for machine := range coflow.Host(s.run.Hosts) {
-			dir, offset := t.TempDir(), time.Duration(machine)*time.Hour
+			dir := t.TempDir()
+			offset := time.Duration(machine) * time.Hour
 			s.writeEvents(t, dir, offset, func(h coflow.Host) bool { return h == machine })
 			must(t, Condense(s.run, dir, record.Clock{Offset: offset + wrongBy*time.Duration(1-2*int(machine%2))}, always, all))
 		}
@@ -134,10 +140,13 @@ func TestMachinesWithTheirOwnClocks(t *testing.T) {
 }
 
 func TestAnEarlierRunOnTheSameAgentsIsLeftOut(t *testing.T) {
-	s, dir, out := faultyScene(), t.TempDir(), t.TempDir()
+	s := faultyScene()
+	dir := t.TempDir()
+	out := t.TempDir()
 	s.writeEvents(t, dir, 0, func(coflow.Host) bool { return true })
 	later := newScene(10 * sec)
-	later.run.Start, later.run.End = s.run.End+sec, s.run.End+11*sec
+	later.run.Start = s.run.End + sec
+	later.run.End = s.run.End + 11*sec
 	must(t, Condense(later.run, dir, record.Clock{}, s.run.End, out))
 	for name, v := range later.auditDir(t, out).Promises {
 		if !v.Held || v.Checked != 0 {
@@ -206,7 +215,9 @@ func TestEntitlementAgainstNaive(t *testing.T) {
 		s.run.RoundTrip = ms
 		var plans []*plan
 		for range 30 {
-			src, dst, from := random.IntN(4), random.IntN(4), time.Duration(random.IntN(2000))*ms
+			src := random.IntN(4)
+			dst := random.IntN(4)
+			from := time.Duration(random.IntN(2000)) * ms
 			p := &plan{[]string{"ads", "search"}[random.IntN(2)], [2]int{2 * src, 2*dst + 1}, from, from + time.Duration(1+random.IntN(1000))*ms, float64(1 + random.IntN(50_000))}
 			s.job(p.tenant).send(p.from, coflow.Host(src), coflow.Host(dst), coflow.Bytes(p.left)).end(p.to, false, false)
 			plans = append(plans, p)
@@ -299,7 +310,8 @@ func FuzzDigest(f *testing.F) {
 // BenchmarkDigest reports the time for one event. Each frame makes five, on hosts that serve 64 flows in turn.
 func BenchmarkDigest(b *testing.B) {
 	run := newScene(0).run
-	run.Hosts, run.Start = 16, 0
+	run.Hosts = 16
+	run.Start = 0
 	a := New(run)
 	b.ReportAllocs()
 	var e trace.Event
@@ -307,7 +319,8 @@ func BenchmarkDigest(b *testing.B) {
 		if i%1600 == 0 {
 			a.Settle()
 		}
-		src, flow := coflow.Host(i%16), i/16%64
+		src := coflow.Host(i % 16)
+		flow := i / 16 % 64
 		dst := (src + coflow.Host(flow)) % 16
 		e = trace.Event{At: time.Duration(i) * ms / 16, Flow: coflow.FlowKey{Coflow: coflow.ID(flow), Flow: coflow.FlowID(src)}, Peer: dst, Offset: coflow.Bytes(i / 1024 * 100), Bytes: 100}
 		for _, step := range [...]struct {
@@ -315,7 +328,8 @@ func BenchmarkDigest(b *testing.B) {
 			side coflow.Side
 			kind trace.Kind
 		}{{dst, 1, trace.Granted}, {src, 0, trace.Granted}, {src, 0, trace.Sent}, {dst, 1, trace.Received}, {dst, 1, record.Took}} {
-			e.Side, e.Kind = step.side, step.kind
+			e.Side = step.side
+			e.Kind = step.kind
 			a.Host(step.host, record.Clock{}).Trace(&e)
 		}
 	}

@@ -30,13 +30,15 @@ type curve struct {
 func (c *curve) add(at coflow.Time, n coflow.Bytes, grid time.Duration) {
 	if c.newest.bytes == 0 || at >= c.stepEnd {
 		c.pack()
-		c.newest.from, c.stepEnd = at, floor(at, grid)+grid
+		c.newest.from = at
+		c.stepEnd = floor(at, grid) + grid
 	}
 	c.newest.to = at
 	c.newest.bytes += n
 	c.total += n
 }
 
+// pack moves the newest mark to the packed ones.
 func (c *curve) pack() {
 	if c.newest.bytes == 0 {
 		return
@@ -45,13 +47,15 @@ func (c *curve) pack() {
 	c.packed = binary.AppendVarint(c.packed, int64((m.from-c.packedEnd)/tick))
 	c.packed = binary.AppendVarint(c.packed, int64((m.to-m.from)/tick))
 	c.packed = binary.AppendVarint(c.packed, int64(m.bytes))
-	c.packedEnd, c.newest.bytes = m.to, 0
+	c.packedEnd = m.to
+	c.newest.bytes = 0
 }
 
 func (m mark) rounded() mark {
 	return mark{span{floor(m.from, tick), floor(m.to, tick) + tick}, m.bytes}
 }
 
+// marks yields the curve's marks in order of time.
 func (c *curve) marks() iter.Seq[mark] {
 	return func(yield func(mark) bool) {
 		var m mark
@@ -59,10 +63,12 @@ func (c *curve) marks() iter.Seq[mark] {
 			var numbers [3]int64
 			for i := range numbers {
 				n, size := binary.Varint(rest)
-				numbers[i], rest = n, rest[size:]
+				numbers[i] = n
+				rest = rest[size:]
 			}
 			m.from = m.to + coflow.Time(numbers[0])*tick
-			m.to, m.bytes = m.from+coflow.Time(numbers[1])*tick, coflow.Bytes(numbers[2])
+			m.to = m.from + coflow.Time(numbers[1])*tick
+			m.bytes = coflow.Bytes(numbers[2])
 			if !yield(m) {
 				return
 			}

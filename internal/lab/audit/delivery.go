@@ -8,7 +8,7 @@ import (
 )
 
 // checkDelivery compares the two ends of each flow for exactly_once. The digests have checked each byte and its order.
-func (m *merge) checkDelivery(s *story, t *tally) {
+func (m *merge) checkDelivery(s *coflowRecord, t *tally) {
 	endSeen := firstSeen(s.calls, coflow.State.Ended)
 	for i := range s.flows {
 		f := &s.flows[i]
@@ -46,29 +46,31 @@ func (m *merge) checkHanging(f *flow, coflowEnded coflow.Time, t *tally) {
 	if f.in != nil {
 		doomed = min(doomed, f.in.ended)
 	}
-	hangs := func(l life, h coflow.Host) bool {
+	hangs := func(l lifetime, h coflow.Host) bool {
 		return l.ended == coflow.Never && m.goneAt(h) == coflow.Never && m.outlasts(max(doomed, l.opened), m.length)
 	}
-	if f.out != nil && hangs(f.out.life, f.src) {
+	if f.out != nil && hangs(f.out.lifetime, f.src) {
 		t.breach(doomed, "%v could not go on, and its sender on host %d was never told", f.key, f.src)
 	}
-	if f.in != nil && f.in.reading.overlaps(span{m.length - 1, m.length}) && hangs(f.in.life, f.dst) {
+	if f.in != nil && f.in.reading.overlaps(span{m.length - 1, m.length}) && hangs(f.in.lifetime, f.dst) {
 		t.breach(doomed, "%v could not go on, and its receiver on host %d was never told", f.key, f.dst)
 	}
 }
 
 // checkCompletion checks complete_after_ack for one coflow.
-func (m *merge) checkCompletion(s *story, t *tally) {
-	sealed, named := coflow.Never, 0 // by the first seal that may have taken effect
+func (m *merge) checkCompletion(s *coflowRecord, t *tally) {
+	sealed := coflow.Never
+	named := 0 // by the first seal that may have taken effect
 	for _, c := range s.calls {
 		if c.Op == record.Seal && c.Result != record.Refused {
-			sealed, named = c.Start, c.Flows
+			sealed = c.Start
+			named = c.Flows
 			break
 		}
 	}
 	complete := firstSeen(s.calls, func(state coflow.State) bool { return state == coflow.Complete })
 	if complete != coflow.Never {
-		if sealed > complete+m.doubt {
+		if sealed > complete+m.clockError {
 			t.breach(complete, "coflow %d was shown complete before it was sealed", s.id)
 		}
 		m.checkAcknowledged(s, named, complete, t)
@@ -76,7 +78,7 @@ func (m *merge) checkCompletion(s *story, t *tally) {
 	for _, c := range s.calls {
 		switch {
 		case c.Result != record.Answered:
-		case c.Start-m.doubt > complete && c.State != coflow.Complete && c.State != coflow.Forgotten:
+		case c.Start-m.clockError > complete && c.State != coflow.Complete && c.State != coflow.Forgotten:
 			t.breach(c.End, "coflow %d was shown %v after it had been complete", s.id, c.State)
 		case c.State == coflow.Failed && c.Reason == "" && (c.Op == record.Get || c.Op == record.Wait):
 			t.breach(c.End, "coflow %d failed with no reason", s.id)
@@ -86,7 +88,8 @@ func (m *merge) checkCompletion(s *story, t *tally) {
 		t.checked++
 		return
 	}
-	idle, grace := m.idleFrom(s), cmp.Or(m.run.Idle, defaultIdle)
+	idle := m.idleFrom(s)
+	grace := cmp.Or(m.run.Idle, defaultIdle)
 	if sealed != coflow.Never && s.arrived(named) {
 		grace = 0 // there is no job to wait for
 	}
@@ -96,7 +99,7 @@ func (m *merge) checkCompletion(s *story, t *tally) {
 }
 
 // arrived reports whether all the flows that a seal names have.
-func (s *story) arrived(named int) bool {
+func (s *coflowRecord) arrived(named int) bool {
 	next := 0
 	for i := range s.flows {
 		if f := &s.flows[i]; f.key.Flow == coflow.FlowID(next) && f.wholeAt() != coflow.Never {
@@ -106,10 +109,12 @@ func (s *story) arrived(named int) bool {
 	return next >= named
 }
 
-func (m *merge) checkAcknowledged(s *story, named int, complete coflow.Time, t *tally) {
+// checkAcknowledged checks that each flow that a seal names had arrived whole when its coflow was shown complete.
+func (m *merge) checkAcknowledged(s *coflowRecord, named int, complete coflow.Time, t *tally) {
 	flows := s.flows
 	for id := coflow.FlowID(0); int(id) < named; id++ {
-		whole, known := coflow.Never, m.missing == 0 // known: the record would show its arrival
+		whole := coflow.Never
+		known := m.missing == 0 // known: the record would show its arrival
 		for ; len(flows) > 0 && flows[0].key.Flow == id; flows = flows[1:] {
 			whole = min(whole, flows[0].wholeAt())
 		}
@@ -119,7 +124,7 @@ func (m *merge) checkAcknowledged(s *story, named int, complete coflow.Time, t *
 			return
 		case whole == coflow.Never:
 			return
-		case whole > complete+m.doubt:
+		case whole > complete+m.clockError:
 			t.breach(complete, "coflow %d was shown complete %v before the last byte of its flow %d was taken", s.id, whole-complete, id)
 			return
 		}
@@ -127,7 +132,7 @@ func (m *merge) checkAcknowledged(s *story, named int, complete coflow.Time, t *
 }
 
 // idleFrom is when an admitted coflow last showed a sign of life. It is coflow.Never if a flow can still go on.
-func (m *merge) idleFrom(s *story) coflow.Time {
+func (m *merge) idleFrom(s *coflowRecord) coflow.Time {
 	idle := firstSeen(s.calls, func(state coflow.State) bool { return state == coflow.Active })
 	for _, c := range s.calls {
 		switch c.Op {

@@ -21,8 +21,8 @@ type digest struct {
 
 	capacity, floor, payload tally
 	staleness                report.Histogram
-	surges                   []surge      // in order of time
-	late                     []lateCredit // all that was spent within the surges' windows, in order of time
+	excess                   []excessWindow // in order of time
+	late                     []lateCredit   // all that was spent within the excess windows, in order of time
 
 	blind    spans       // when the gates' events are missing
 	observed spans       // when the promises that need enforcement were suspended
@@ -74,7 +74,8 @@ func decodeDigest(text []byte, hosts int) (*digest, error) {
 		if size <= 0 || length > uint64(len(text)-size) {
 			return nil, errDigest
 		}
-		c.columns[i], text = text[size:][:length], text[size:][length:]
+		c.columns[i] = text[size:][:length]
+		text = text[size:][length:]
 	}
 	d := new(digest)
 	d.code(&c)
@@ -96,7 +97,7 @@ func (d *digest) code(c *codec) {
 	for i := range d.staleness {
 		number(c, smalls, &d.staleness[i])
 	}
-	list(c, &d.surges, func(s *surge) {
+	list(c, &d.excess, func(s *excessWindow) {
 		c.time(&s.at)
 		number(c, sizes, &s.prompt)
 	})
@@ -127,7 +128,7 @@ func (t *tally) code(c *codec) {
 }
 
 func (s *sending) code(c *codec) {
-	c.begin(&s.key, &s.life)
+	c.begin(&s.key, &s.lifetime)
 	number(c, names, &s.to)
 	c.flag(&s.paced)
 	c.curve(&s.ready)
@@ -143,7 +144,7 @@ func (s *sending) code(c *codec) {
 }
 
 func (r *receiving) code(c *codec) {
-	c.begin(&r.key, &r.life)
+	c.begin(&r.key, &r.lifetime)
 	c.curve(&r.taken)
 	c.time(&r.ended)
 	list(c, &r.reading, func(x *span) {
@@ -185,7 +186,8 @@ func relative[T integer](c *codec, column int, p *T, base T) {
 		c.failed = true
 		return
 	}
-	*p, c.columns[column] = base+T(n), c.columns[column][size:]
+	*p = base + T(n)
+	c.columns[column] = c.columns[column][size:]
 }
 
 func list[S ~[]T, T any](c *codec, items *S, each func(*T)) {
@@ -217,19 +219,23 @@ func (c *codec) flag(p *bool) {
 
 func (c *codec) time(p *coflow.Time) {
 	never := *p == coflow.Never
-	if c.flag(&never); never {
+	c.flag(&never)
+	if never {
 		*p = coflow.Never
 		return
 	}
-	gap, unit := *p-c.now, coflow.Time(1)
+	gap := *p - c.now
+	unit := coflow.Time(1)
 	coarse := gap%Grain == 0
-	if c.flag(&coarse); coarse {
+	c.flag(&coarse)
+	if coarse {
 		unit = Grain
 	}
 	gap /= unit
 	number(c, times, &gap)
 	*p = c.now + gap*unit
-	c.now, c.failed = *p, c.failed || *p < always || *p > coflow.Never
+	c.now = *p
+	c.failed = c.failed || *p < always || *p > coflow.Never
 }
 
 func (c *codec) span(x *span) {
@@ -237,30 +243,34 @@ func (c *codec) span(x *span) {
 	c.time(&x.to)
 }
 
-func (c *codec) begin(key *coflow.FlowKey, l *life) {
+func (c *codec) begin(key *coflow.FlowKey, l *lifetime) {
 	relative(c, names, &key.Coflow, c.key.Coflow)
 	number(c, names, &key.Flow)
 	number(c, smalls, &key.Attempt)
 	c.now = c.opened
 	c.time(&l.opened)
 	c.flag(&l.clean)
-	c.key, c.opened = *key, c.now
+	c.key = *key
+	c.opened = c.now
 }
 
 func (c *codec) curve(v *curve) {
 	marks := slices.Collect(v.marks())
 	end := floor(c.now, tick)
 	list(c, &marks, func(m *mark) {
-		gap, length := (m.from-end)/tick, (m.to-m.from)/tick
+		gap := (m.from - end) / tick
+		length := (m.to - m.from) / tick
 		number(c, ticks, &gap)
 		number(c, ticks, &length)
 		number(c, sizes, &m.bytes)
 		m.from = end + gap*tick
 		m.to = m.from + length*tick
-		end, c.failed = m.to, c.failed || length <= 0 || m.bytes <= 0
+		end = m.to
+		c.failed = c.failed || length <= 0 || m.bytes <= 0
 		if c.reading {
 			v.pack()
-			v.newest, v.total = mark{span{m.from, m.to - 1}, m.bytes}, v.total+m.bytes
+			v.newest = mark{span{m.from, m.to - 1}, m.bytes}
+			v.total = v.total + m.bytes
 		}
 	})
 	if len(marks) > 0 {

@@ -10,9 +10,9 @@ import (
 )
 
 const (
-	// promptly is how long a cluster in good health may take to notice what has happened. It is well over a failover
+	// noticeWithin is how long a cluster in good health may take to notice what has happened. It is well over a failover
 	// and well under the minute of the time-outs, so that whatever waits for one of those is caught.
-	promptly = 15 * time.Second
+	noticeWithin = 15 * time.Second
 	// inFlight is how long before a coflow is seen to fail its bytes must have stopped, if it failed for being still.
 	inFlight = 5 * time.Second
 	// inKernel is how long a program may take to read what a tunnel's exit has written to its socket.
@@ -20,8 +20,8 @@ const (
 )
 
 // checkEnding checks the parts of complete_after_ack that only long faults, tunnels and retries put to the test.
-func (m *merge) checkEnding(s *story, t *tally) {
-	if len(s.flows) == 0 || s.horizon != coflow.Never || m.doubt == anySkew {
+func (m *merge) checkEnding(s *coflowRecord, t *tally) {
+	if len(s.flows) == 0 || s.horizon != coflow.Never || m.clockError == anySkew {
 		return
 	}
 	seal := slices.IndexFunc(s.calls, func(c record.Call) bool { return c.Op == record.Seal && c.Result != record.Refused })
@@ -35,22 +35,22 @@ func (m *merge) checkEnding(s *story, t *tally) {
 // checkNothingDelivers finds a coflow that was shown complete while a tunnel or a retry was still under way. The seal
 // names neither. A tunnel counts if it was opened before the seal. A retry races with the ending that its earlier
 // attempt has earned, so it counts only if a leader has had the time to hear of it first.
-func (m *merge) checkNothingDelivers(s *story, seal record.Call, t *tally) {
+func (m *merge) checkNothingDelivers(s *coflowRecord, seal record.Call, t *tally) {
 	complete := firstSeen(s.calls, func(state coflow.State) bool { return state == coflow.Complete })
 	earned := s.completableAt()
 	for i := range s.flows {
 		f := &s.flows[i]
-		if f.out == nil || f.in == nil || complete == coflow.Never || !f.underWay(complete+m.doubt) {
+		if f.out == nil || f.in == nil || complete == coflow.Never || !f.underWay(complete+m.clockError) {
 			continue
 		}
 		heard := span{f.in.opened, f.in.opened + rollbackLimit}
 		switch {
-		case m.hiddenTunnel(f) && !f.underWay(complete+m.doubt+inKernel):
+		case m.hiddenTunnel(f) && !f.underWay(complete+m.clockError+inKernel):
 		case f.isTunnel() && !f.out.clean && f.out.ended < complete: // it has broken, and its exit is only draining
-		case f.isTunnel() && f.out.opened+m.doubt < seal.Start:
+		case f.isTunnel() && f.out.opened+m.clockError < seal.Start:
 			t.breach(complete, "coflow %d was shown complete while its tunnel from host %d to host %d was still delivering", s.id, f.src, f.dst)
 			return
-		case !f.isTunnel() && heard.to+m.doubt < min(earned, complete) && !m.apart(f).overlaps(span{heard.from, complete}):
+		case !f.isTunnel() && heard.to+m.clockError < min(earned, complete) && !m.outOfContact(f).overlaps(span{heard.from, complete}):
 			t.breach(complete, "coflow %d was shown complete while %v was still delivering to host %d", s.id, f.key, f.dst)
 			return
 		}
@@ -63,7 +63,7 @@ func (f *flow) underWay(at coflow.Time) bool {
 }
 
 // completableAt is when a coflow had been sealed and each of the seal's flows had arrived once, or coflow.Never.
-func (s *story) completableAt() coflow.Time {
+func (s *coflowRecord) completableAt() coflow.Time {
 	for _, c := range s.calls {
 		if c.Op == record.Seal && c.Result != record.Refused {
 			return max(c.Start, s.arrivedAt(c.Flows))
@@ -73,8 +73,9 @@ func (s *story) completableAt() coflow.Time {
 }
 
 // arrivedAt is when each of the flows that a seal names had arrived whole for the first time, or coflow.Never.
-func (s *story) arrivedAt(named int) coflow.Time {
-	last, flows := always, s.flows
+func (s *coflowRecord) arrivedAt(named int) coflow.Time {
+	last := always
+	flows := s.flows
 	for id := range coflow.FlowID(named) {
 		whole := coflow.Never
 		for ; len(flows) > 0 && flows[0].key.Flow == id; flows = flows[1:] {
@@ -87,13 +88,14 @@ func (s *story) arrivedAt(named int) coflow.Time {
 
 // checkEndsPromptly finds a sealed coflow that went on waiting after all of its flows had ended well, though its own
 // hosts and the coordinators were in good health, and no fault had destroyed the evidence.
-func (m *merge) checkEndsPromptly(s *story, t *tally) {
-	done, waited := coflow.Never, lastSeenLive(s.calls)
+func (m *merge) checkEndsPromptly(s *coflowRecord, t *tally) {
+	done := coflow.Never
+	waited := lastSeenLive(s.calls)
 	for _, c := range s.calls {
 		if c.Op == record.Seal && c.Result == record.Answered && s.arrived(c.Flows) {
 			done = min(done, c.End)
 		}
-		if c.Op == record.Wait && c.Result == record.Answered && c.End-c.Start > promptly {
+		if c.Op == record.Wait && c.Result == record.Answered && c.End-c.Start > noticeWithin {
 			waited = max(waited, c.End)
 		}
 	}
@@ -104,18 +106,18 @@ func (m *merge) checkEndsPromptly(s *story, t *tally) {
 			return
 		}
 	}
-	if waited-done < promptly || m.harmed(s, waited) {
+	if waited-done < noticeWithin || m.harmed(s, waited) {
 		return
 	}
 	trouble := m.troubleOf(s.flows, record.AgentKilled, record.AgentPaused, record.AgentCut, record.PathBroken, record.Coordinators)
-	if calm := m.longestCalm(span{done, waited}, trouble); calm.to-calm.from > promptly {
+	if calm := m.longestCalm(span{done, waited}, trouble); calm.to-calm.from > noticeWithin {
 		t.breach(calm.from, "coflow %d was sealed and all its flows had ended, but it was still active %v later", s.id, calm.to-calm.from)
 	}
 }
 
 // checkFailureHasCause finds a healthy coflow that was failed. A failure has a cause if a fault has harmed one of its
 // hosts, or if no leader could have seen it move for as long as the system waits for a job.
-func (m *merge) checkFailureHasCause(s *story, t *tally) {
+func (m *merge) checkFailureHasCause(s *coflowRecord, t *tally) {
 	failed := firstSeen(s.calls, func(state coflow.State) bool { return state == coflow.Failed })
 	if failed == coflow.Never || m.run.Policy != coflow.Default.String() {
 		return
@@ -143,11 +145,11 @@ func (m *merge) seenToMove(f *flow) spans {
 	for mark := range f.in.taken.marks() {
 		moving.push(mark.span)
 	}
-	return moving.minus(m.apart(f))
+	return moving.minus(m.outOfContact(f))
 }
 
 // harmed reports whether, before a time, a fault may have destroyed a flow of a coflow or the evidence that one arrived.
-func (m *merge) harmed(s *story, before coflow.Time) bool {
+func (m *merge) harmed(s *coflowRecord, before coflow.Time) bool {
 	for i := range m.faults {
 		fault := &m.faults[i]
 		if fault.Start > before || fault.End < s.calls[0].Start {
@@ -166,7 +168,7 @@ func (m *merge) harmed(s *story, before coflow.Time) bool {
 
 // checkOrphaned finds a writer that was left waiting after its reader had died with its host, and the host was back.
 func (m *merge) checkOrphaned(f *flow, t *tally) {
-	if f.out == nil || f.taken() == 0 || f.in.clean || m.doubt == anySkew {
+	if f.out == nil || f.taken() == 0 || f.in.clean || m.clockError == anySkew {
 		return
 	}
 	// The news of a reader reaches the writer through the writer's agent, which must live long enough to pass it on.
@@ -175,13 +177,13 @@ func (m *merge) checkOrphaned(f *flow, t *tally) {
 		return
 	}
 	for _, fault := range m.faults {
-		died := fault.Effect == record.HostKilled && among(fault.Hosts, f.dst) && fault.Start <= f.in.ended+m.doubt && f.in.ended <= fault.End
+		died := fault.Effect == record.HostKilled && among(fault.Hosts, f.dst) && fault.Start <= f.in.ended+m.clockError && f.in.ended <= fault.End
 		waited := span{fault.End, min(f.out.ended, m.length)}
-		if !died || waited.to-waited.from <= promptly {
+		if !died || waited.to-waited.from <= noticeWithin {
 			continue
 		}
 		trouble := m.troubleOf([]flow{*f}, record.AgentKilled, record.AgentPaused, record.PathBroken)
-		if calm := m.longestCalm(waited, trouble); calm.to-calm.from > promptly {
+		if calm := m.longestCalm(waited, trouble); calm.to-calm.from > noticeWithin {
 			t.breach(fault.End, "the reader of %v died with host %d, and its sender on host %d still waited %v after that was back",
 				f.key, f.dst, f.src, waited.to-waited.from)
 		}
@@ -194,7 +196,7 @@ func (m *merge) troubleOf(flows []flow, effects ...record.Effect) spans {
 	var all []span
 	for _, fault := range m.faults {
 		if fault.Effect == record.LeaderIsolated {
-			all = append(all, span{fault.Start, min(fault.End, fault.Start+promptly)})
+			all = append(all, span{fault.Start, min(fault.End, fault.Start+noticeWithin)})
 		}
 	}
 	for i := range flows {
@@ -206,7 +208,7 @@ func (m *merge) troubleOf(flows []flow, effects ...record.Effect) spans {
 
 // longestCalm returns the longest part of a span that is free of trouble.
 func (m *merge) longestCalm(within span, trouble spans) (longest span) {
-	for _, calm := range (spans{within.grow(-m.doubt)}).minus(trouble) {
+	for _, calm := range (spans{within.grow(-m.clockError)}).minus(trouble) {
 		if calm.to-calm.from > longest.to-longest.from {
 			longest = calm
 		}

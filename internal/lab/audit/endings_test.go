@@ -6,7 +6,7 @@ import (
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/lab/record"
 	"github.com/shufflefair/shufflefair/internal/lab/report"
-	"github.com/shufflefair/shufflefair/internal/trace"
+	"github.com/shufflefair/shufflefair/internal/sched/trace"
 )
 
 // unnamed opens a flow that the job's seal does not count.

@@ -12,10 +12,12 @@ import (
 // recovery is how long after a fault its excuse lasts.
 const recovery = time.Second
 
+// takeFaults brings the faults and the stalls onto the run's clock.
 func (m *merge) takeFaults(history *record.History) {
 	var trouble []span
 	for _, f := range history.Faults {
-		if f.Start -= m.run.Start; f.End < coflow.Never {
+		f.Start -= m.run.Start
+		if f.End < coflow.Never {
 			f.End -= m.run.Start
 		}
 		f.End = min(f.End, coflow.Never)
@@ -26,12 +28,14 @@ func (m *merge) takeFaults(history *record.History) {
 		}
 	}
 	slices.SortStableFunc(m.faults, func(a, b record.Fault) int { return cmp.Compare(a.Start, b.Start) })
-	m.stalls, m.everyStall = newStalls(), newStalls()
+	m.stalls = newStalls()
+	m.everyStall = newStalls()
 	for _, s := range history.Stalls {
 		x := span{s.Start - m.run.Start, s.End - m.run.Start}
 		m.everyStall.add(s, x)
 		if x.to-x.from > record.StallThreshold {
-			if m.stalls.add(s, x.grow(m.doubt)); s.Peer == nil {
+			m.stalls.add(s, x.grow(m.clockError))
+			if s.Peer == nil {
 				trouble = append(trouble, x)
 			}
 		}
@@ -44,16 +48,18 @@ func (m *merge) under(f *flow, effects ...record.Effect) spans {
 	var s spans
 	for i := range m.faults {
 		if fault := &m.faults[i]; slices.Contains(effects, fault.Effect) && touches(fault, f) {
-			s.push(span{fault.Start, fault.End + recovery}.grow(m.doubt))
+			s.push(span{fault.Start, fault.End + recovery}.grow(m.clockError))
 		}
 	}
 	return s
 }
 
+// touches reports whether a fault strikes either host of a flow, or the path between them.
 func touches(fault *record.Fault, f *flow) bool {
 	return among(fault.Hosts, f.src) && among(fault.Peers, f.dst) || among(fault.Hosts, f.dst) && among(fault.Peers, f.src)
 }
 
+// among reports whether a host is in a fault's list, where an empty list stands for all hosts.
 func among(hosts []coflow.Host, h coflow.Host) bool {
 	return len(hosts) == 0 || slices.Contains(hosts, h)
 }
@@ -102,7 +108,7 @@ func (m *merge) goneAt(h coflow.Host) coflow.Time {
 
 // outlasts reports whether every time-out had the chance to run out between from and to.
 func (m *merge) outlasts(from, to coflow.Time) bool {
-	return slices.ContainsFunc(spans{{from + m.doubt, to}}.minus(m.trouble), func(calm span) bool { return calm.to > calm.from+m.patience })
+	return slices.ContainsFunc(spans{{from + m.clockError, to}}.minus(m.trouble), func(calm span) bool { return calm.to > calm.from+m.patience })
 }
 
 // observed returns when the host at either end of a flow did not enforce.

@@ -26,6 +26,7 @@ var registryModel = porcupine.Model{
 	Step: func(state, input, _ any) (bool, any) { return state.(entry).step(input.(*record.Call)) },
 }
 
+// step applies a call to the entry, and reports whether the call's answer is possible.
 func (e entry) step(c *record.Call) (bool, entry) {
 	answered := c.Result == record.Answered
 	live := e.state != coflow.Unknown && !e.state.Ended()
@@ -72,7 +73,7 @@ func (m *merge) checkHistory(r *registration, e *evidence) {
 		e.durable.undecided++
 		return
 	case porcupine.Illegal:
-		m.blame(r, operations, &e.durable)
+		m.reportCulprit(r, operations, &e.durable)
 	}
 	for _, c := range r.calls {
 		if c.Result == record.Answered {
@@ -81,10 +82,11 @@ func (m *merge) checkHistory(r *registration, e *evidence) {
 	}
 }
 
+// operations turns one name's calls into a history for the linearizability checker.
 func (m *merge) operations(calls []record.Call) (operations []porcupine.Operation) {
 	var doubt time.Duration
 	if slices.ContainsFunc(calls, func(c record.Call) bool { return c.Source != calls[0].Source }) {
-		doubt = m.doubt
+		doubt = m.clockError
 	}
 	var unsure []record.Op
 	for i := range calls {
@@ -95,7 +97,8 @@ func (m *merge) operations(calls []record.Call) (operations []porcupine.Operatio
 			if c.Result == record.Refused || c.Op == record.Get || c.Op == record.Wait || slices.Contains(unsure, c.Op) {
 				continue
 			}
-			op.Return, unsure = math.MaxInt64, append(unsure, c.Op)
+			op.Return = math.MaxInt64
+			unsure = append(unsure, c.Op)
 		} else if (c.Op == record.Register || c.Op == record.Seal) && m.run.Kind != record.Simulated {
 			// A client repeats a write whose answer was lost, and the repeat shows the coflow as it is by then. The first
 			// attempt is on no record, but it too lies within the call. Only the simulator records every attempt.
@@ -108,8 +111,8 @@ func (m *merge) operations(calls []record.Call) (operations []porcupine.Operatio
 	return operations
 }
 
-// blame names the first answer that no order of the calls explains, and those just before it.
-func (m *merge) blame(r *registration, operations []porcupine.Operation, t *tally) {
+// reportCulprit names the first answer that no order of the calls explains, and those just before it.
+func (m *merge) reportCulprit(r *registration, operations []porcupine.Operation, t *tally) {
 	var answers []*record.Call
 	for _, op := range operations {
 		if c := op.Input.(*record.Call); c.Result == record.Answered {
@@ -122,7 +125,9 @@ func (m *merge) blame(r *registration, operations []porcupine.Operation, t *tall
 		for _, op := range operations {
 			c := *op.Input.(*record.Call)
 			if c.End > last.End {
-				c.Result, op.Input, op.Return = record.Unanswered, &c, math.MaxInt64
+				c.Result = record.Unanswered
+				op.Input = &c
+				op.Return = math.MaxInt64
 			}
 			if c.Start <= last.End {
 				begun = append(begun, op)

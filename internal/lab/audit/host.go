@@ -5,7 +5,7 @@ import (
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/lab/record"
-	"github.com/shufflefair/shufflefair/internal/trace"
+	"github.com/shufflefair/shufflefair/internal/sched/trace"
 )
 
 // A host folds one host's events into its digest.
@@ -18,7 +18,7 @@ type host struct {
 
 	batch    []trace.Event // not folded in yet
 	releases []release     // not handed to their destinations yet
-	funnel   funnel
+	released releaseCheck
 
 	floorFrom coflow.Time // on the host's clock
 	blindFrom coflow.Time // coflow.Never while the gates' events are coming
@@ -38,7 +38,7 @@ func newHost(a *Audit, id coflow.Host, clock record.Clock) *host {
 	h.digest = digest{host: id, grid: a.grid, appLost: coflow.Never}
 	h.capacities = capacities{set: a.run.Capacity, binding: a.run.Capacity}
 	h.openPorts()
-	h.funnel = funnel{blind: true, meter: h.ports[coflow.Ingress].capacity}
+	h.released = releaseCheck{blind: true, meter: h.ports[coflow.Ingress].capacity}
 	return h
 }
 
@@ -48,7 +48,8 @@ const batchSize = 256
 
 // Trace implements trace.Sink.
 func (h *host) Trace(e *trace.Event) {
-	if h.batch = append(h.batch, *e); len(h.batch) == batchSize {
+	h.batch = append(h.batch, *e)
+	if len(h.batch) == batchSize {
 		h.flush()
 	}
 }
@@ -60,6 +61,7 @@ func (h *host) flush() {
 	h.batch = h.batch[:0]
 }
 
+// fold takes one event into the digest, and makes the checks that need only this host.
 func (h *host) fold(e *trace.Event) {
 	at := h.clock.ToRun(e.At) - h.audit.run.Start
 	if h.grid == compactGrid {
@@ -73,7 +75,8 @@ func (h *host) fold(e *trace.Event) {
 		h.blind.push(span{h.blindFrom, at})
 		h.blindFrom = coflow.Never
 	}
-	switch h.latest = e.At; e.Kind {
+	h.latest = e.At
+	switch e.Kind {
 	case trace.Changed:
 		if at >= 0 {
 			h.changes = append(h.changes, e.At)
@@ -81,7 +84,8 @@ func (h *host) fold(e *trace.Event) {
 	case trace.Answered:
 		h.answer(e.At, e.Until)
 	case trace.Started:
-		h.floorFrom, h.changes = min(h.floorFrom, e.At+floorGrace), nil
+		h.floorFrom = min(h.floorFrom, e.At+floorGrace)
+		h.changes = nil
 		h.enforce(at)
 	case trace.Observing:
 		h.observingFrom = min(h.observingFrom, at)
@@ -92,12 +96,12 @@ func (h *host) fold(e *trace.Event) {
 		h.floorFrom = min(e.Until, e.At+h.audit.run.Lease) + floorGrace
 		h.tighten(e.Rate)
 	case trace.Granted:
-		var p *passage
+		var p *gateAccount
 		if e.Side == coflow.Egress {
-			p = &h.sender(e.Flow).passage
+			p = &h.sender(e.Flow).gateAccount
 		} else {
 			r := h.receiver(e.Flow)
-			p = &r.passage
+			p = &r.gateAccount
 			h.noteCredit(creditMove{at, e.Bytes, &r.credit})
 		}
 		p.granted += e.Bytes
@@ -108,8 +112,8 @@ func (h *host) fold(e *trace.Event) {
 		h.noteCredit(creditMove{at, -e.Bytes, &h.receiver(e.Flow).credit})
 	case trace.Sent:
 		s := h.sender(e.Flow)
-		h.move(coflow.Egress, at, e.Bytes, &s.passage)
-		if h.audit.funnels {
+		h.move(coflow.Egress, at, e.Bytes, &s.gateAccount)
+		if h.audit.checksReleases {
 			h.releases = append(h.releases, release{at, e.Bytes, e.Flow, h.host, e.Peer})
 		}
 		if fresh := e.Offset + e.Bytes - s.sent.total; h.grid != compactGrid && fresh > 0 {
@@ -122,7 +126,7 @@ func (h *host) fold(e *trace.Event) {
 		s.next = e.Offset + e.Bytes
 		s.review(at)
 	case trace.Received:
-		h.move(coflow.Ingress, at, e.Bytes, &h.receiver(e.Flow).passage)
+		h.move(coflow.Ingress, at, e.Bytes, &h.receiver(e.Flow).gateAccount)
 	}
 }
 
@@ -146,16 +150,17 @@ func (h *host) suspended(at coflow.Time) bool {
 	return h.observingFrom != coflow.Never || len(h.observed) > 0 && at < h.observed[len(h.observed)-1].to
 }
 
-// noteCredit keeps a move for the funnel, if there is one. The funnel stays blind for as long as the promise is suspended.
+// noteCredit keeps a move for the releaseCheck, if there is one. The releaseCheck stays blind for as long as the promise is suspended.
 func (h *host) noteCredit(m creditMove) {
-	if h.audit.funnels && (m.credit == nil || !h.suspended(m.at)) {
-		h.funnel.own = append(h.funnel.own, m)
+	if h.audit.checksReleases && (m.credit == nil || !h.suspended(m.at)) {
+		h.released.own = append(h.released.own, m)
 	}
 }
 
 // move checks that the gate had granted a flow what it now carries.
-func (h *host) move(side coflow.Side, at coflow.Time, n coflow.Bytes, p *passage) {
-	if p.moved += n; p.moved <= p.granted {
+func (h *host) move(side coflow.Side, at coflow.Time, n coflow.Bytes, p *gateAccount) {
+	p.moved += n
+	if p.moved <= p.granted {
 		return
 	}
 	if p.gaps == h.gaps {
@@ -164,11 +169,13 @@ func (h *host) move(side coflow.Side, at coflow.Time, n coflow.Bytes, p *passage
 	p.granted = p.moved
 }
 
+// application takes an event that an application, and not a gate, has recorded.
 func (h *host) application(at coflow.Time, e *trace.Event) {
 	switch e.Kind {
 	case record.Opened:
 		s := h.sender(e.Flow)
-		s.to, s.opened = e.Peer, min(s.opened, at)
+		s.to = e.Peer
+		s.opened = min(s.opened, at)
 	case record.Ready:
 		h.offer(h.sender(e.Flow), at, e.Offset)
 	case record.Closed:
@@ -181,7 +188,8 @@ func (h *host) application(at coflow.Time, e *trace.Event) {
 		s.review(at)
 	case record.Reading:
 		r := h.receiver(e.Flow)
-		r.opened, r.readingFrom = min(r.opened, at), min(r.readingFrom, at)
+		r.opened = min(r.opened, at)
+		r.readingFrom = min(r.readingFrom, at)
 	case record.Resting:
 		h.receiver(e.Flow).rest(at)
 	case record.Took, record.Corrupt:
@@ -193,7 +201,8 @@ func (h *host) application(at coflow.Time, e *trace.Event) {
 		r.rest(at)
 	case record.GateLost:
 		// A lease or a grant may be among what is missing.
-		h.blindFrom, h.floorFrom = min(h.blindFrom, at), coflow.Never
+		h.blindFrom = min(h.blindFrom, at)
+		h.floorFrom = coflow.Never
 		h.gaps++
 		h.noteCredit(creditMove{at: at})
 	case record.CapacitySet:
@@ -203,6 +212,7 @@ func (h *host) application(at coflow.Time, e *trace.Event) {
 	}
 }
 
+// offer notes that a sender has bytes ready up to an offset.
 func (h *host) offer(s *sending, at coflow.Time, upTo coflow.Bytes) {
 	if upTo > s.ready.total {
 		s.paced = s.ready.total > 0
@@ -211,6 +221,7 @@ func (h *host) offer(s *sending, at coflow.Time, upTo coflow.Bytes) {
 	}
 }
 
+// take checks that a receiver's bytes are the right ones and in order, and notes them.
 func (h *host) take(r *receiving, at coflow.Time, e *trace.Event) {
 	switch {
 	case e.Kind == record.Corrupt:
@@ -220,7 +231,8 @@ func (h *host) take(r *receiving, at coflow.Time, e *trace.Event) {
 	case r.ended != coflow.Never && r.clean && e.Bytes > 0:
 		h.payload.breach(at, "host %d was given bytes of %v after its end", h.host, r.key)
 	}
-	r.next, r.opened = e.Offset+e.Bytes, min(r.opened, at)
+	r.next = e.Offset + e.Bytes
+	r.opened = min(r.opened, at)
 	if e.Bytes > 0 {
 		r.taken.add(at, e.Bytes, h.grid)
 	}
@@ -229,7 +241,7 @@ func (h *host) take(r *receiving, at coflow.Time, e *trace.Event) {
 func (h *host) sender(key coflow.FlowKey) *sending {
 	s := h.senders.find(key)
 	if s == nil {
-		s = &sending{passage: h.account(key), life: unborn, size: -1, waitingFrom: coflow.Never}
+		s = &sending{gateAccount: h.account(key), lifetime: notOpened, size: -1, waitingFrom: coflow.Never}
 		h.senders.insert(key, s)
 		h.sends = append(h.sends, s)
 	}
@@ -239,14 +251,14 @@ func (h *host) sender(key coflow.FlowKey) *sending {
 func (h *host) receiver(key coflow.FlowKey) *receiving {
 	r := h.receivers.find(key)
 	if r == nil {
-		r = &receiving{passage: h.account(key), life: unborn, readingFrom: coflow.Never}
+		r = &receiving{gateAccount: h.account(key), lifetime: notOpened, readingFrom: coflow.Never}
 		h.receivers.insert(key, r)
 		h.receives = append(h.receives, r)
 	}
 	return r
 }
 
-func (h *host) account(key coflow.FlowKey) passage { return passage{key: key, gaps: h.gaps} }
+func (h *host) account(key coflow.FlowKey) gateAccount { return gateAccount{key: key, gaps: h.gaps} }
 
 func (h *host) close() *digest {
 	h.answer(h.latest, coflow.Never) // the least that they would have waited
@@ -254,7 +266,7 @@ func (h *host) close() *digest {
 	d := h.digest
 	d.blind.push(span{h.blindFrom, coflow.Never})
 	d.observed.push(span{h.observingFrom, coflow.Never})
-	d.capacity.add(h.funnel.meter.close())
+	d.capacity.add(h.released.meter.close())
 	for _, s := range d.sends {
 		s.stopWaiting(coflow.Never)
 	}
@@ -264,25 +276,28 @@ func (h *host) close() *digest {
 	return &d
 }
 
-// A life is what an application saw of its end of a flow.
-type life struct {
+// A lifetime is what an application saw of its end of a flow.
+type lifetime struct {
 	opened, ended coflow.Time // coflow.Never if it did not
 	clean         bool
 }
 
-var unborn = life{opened: coflow.Never, ended: coflow.Never}
+var notOpened = lifetime{opened: coflow.Never, ended: coflow.Never}
 
 // end keeps the first ending, unless a later one claims success: that is the claim to check.
-func (l *life) end(at coflow.Time, clean bool) { l.ended, l.clean = min(l.ended, at), l.clean || clean }
+func (l *lifetime) end(at coflow.Time, clean bool) {
+	l.ended = min(l.ended, at)
+	l.clean = l.clean || clean
+}
 
-// A sending is the story of a flow at its source.
+// A sending is the record of a flow at its source.
 type sending struct {
-	passage
+	gateAccount
 	next        coflow.Bytes // the offset that the gate sends next
 	waitingFrom coflow.Time  // since when next has been short of what is ready, or coflow.Never
 	sent        curve        // each byte once; empty in a compact digest
 	ready       curve
-	life
+	lifetime
 	waitingBase coflow.Bytes // next, as it was at waitingFrom
 
 	to    coflow.Host
@@ -307,7 +322,8 @@ func (s *sending) review(at coflow.Time) {
 	if s.next >= s.ready.total || s.ended != coflow.Never {
 		s.stopWaiting(at)
 	} else if s.waitingFrom == coflow.Never {
-		s.waitingFrom, s.waitingBase = at, s.next
+		s.waitingFrom = at
+		s.waitingBase = s.next
 	}
 }
 
@@ -324,21 +340,24 @@ func (s *sending) stopWaiting(at coflow.Time) {
 	s.waits = append(s.waits, w)
 }
 
+// absorb joins the next wait to this one if both are brief and close together, and reports whether it has.
 func (w *wait) absorb(next wait) bool {
 	if !w.flickers && w.to-w.from >= flicker || next.to-next.from >= flicker || next.from-w.to >= flicker {
 		return false
 	}
-	w.to, w.top, w.flickers = next.to, next.top, true
+	w.to = next.to
+	w.top = next.top
+	w.flickers = true
 	return true
 }
 
-// A receiving is the story of a flow at its destination.
+// A receiving is the record of a flow at its destination.
 type receiving struct {
-	passage
+	gateAccount
 	credit credit
 	next   coflow.Bytes // the offset that the application should get next
 	taken  curve
-	life
+	lifetime
 	readingFrom coflow.Time // coflow.Never while it rests
 	reading     spans
 }
@@ -361,7 +380,8 @@ func (t *table[T]) find(key coflow.FlowKey) *T {
 	const golden = 0x9e3779b97f4a7c15
 	slot := &t.cache[(uint64(key.Coflow)<<20^uint64(key.Flow))*golden>>58]
 	if slot.flow == nil || slot.key != key {
-		slot.key, slot.flow = key, t.all[key]
+		slot.key = key
+		slot.flow = t.all[key]
 	}
 	return slot.flow
 }

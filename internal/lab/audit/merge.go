@@ -22,11 +22,11 @@ const (
 
 // A merge is the second stage: every host's digest, and the history, arranged by coflow.
 type merge struct {
-	run      record.Run
-	length   time.Duration
-	grid     time.Duration
-	doubt    time.Duration // how far two machines' readings of one moment may differ
-	patience time.Duration
+	run        record.Run
+	length     time.Duration
+	grid       time.Duration
+	clockError time.Duration // how far two machines' readings of one moment may differ
+	patience   time.Duration
 
 	searchLimit time.Duration
 
@@ -39,8 +39,8 @@ type merge struct {
 	trouble    spans // when a time-out may not have been running
 
 	registrations []*registration
-	stories       []*story // by ID
-	tenants       []string // sorted
+	coflows       []*coflowRecord // by ID
+	tenants       []string        // sorted
 	weights       []float64
 
 	mu sync.Mutex
@@ -62,8 +62,8 @@ type registration struct {
 	calls        []record.Call
 }
 
-// A story is all that is known of one coflow.
-type story struct {
+// A coflowRecord is all that is known of one coflow.
+type coflowRecord struct {
 	id     coflow.ID
 	tenant int           // into merge.tenants, or -1 if no recorded client registered it
 	calls  []record.Call // of its registration
@@ -72,7 +72,7 @@ type story struct {
 	horizon coflow.Time
 }
 
-// A flow joins the stories of its two ends. One of them is nil if no application there took part.
+// A flow joins the records of its two ends. One of them is nil if no application there took part.
 type flow struct {
 	key      coflow.FlowKey
 	out      *sending
@@ -86,46 +86,50 @@ type flow struct {
 
 func newMerge(run record.Run, digests []*digest, history *record.History) *merge {
 	m := &merge{
-		run: run, length: run.End - run.Start, grid: fineGrid, doubt: 2 * run.Skew, patience: cmp.Or(run.Patience, defaultPatience),
+		run: run, length: run.End - run.Start, grid: fineGrid, clockError: 2 * run.Skew, patience: cmp.Or(run.Patience, defaultPatience),
 		digests: digests, tenants: slices.Sorted(maps.Keys(run.Weights)), stalled: map[coflow.ID]time.Duration{},
 	}
 	if run.Skew < 0 {
-		m.doubt = anySkew
+		m.clockError = anySkew
 	}
 	for _, name := range m.tenants {
 		m.weights = append(m.weights, run.Weights[name])
 	}
 	m.takeFaults(history)
 
-	stories := map[coflow.ID]*story{}
-	find := func(id coflow.ID) *story {
-		if stories[id] == nil {
-			stories[id] = &story{id: id, tenant: -1, horizon: coflow.Never}
+	byID := map[coflow.ID]*coflowRecord{}
+	find := func(id coflow.ID) *coflowRecord {
+		if byID[id] == nil {
+			byID[id] = &coflowRecord{id: id, tenant: -1, horizon: coflow.Never}
 		}
-		return stories[id]
+		return byID[id]
 	}
 	m.takeCalls(history.Calls, find)
 	for _, d := range digests {
 		m.takeDigest(d, find)
 	}
-	m.stories = slices.SortedFunc(maps.Values(stories), func(a, b *story) int { return cmp.Compare(a.id, b.id) })
+	m.coflows = slices.SortedFunc(maps.Values(byID), func(a, b *coflowRecord) int { return cmp.Compare(a.id, b.id) })
 	return m
 }
 
-func (m *merge) takeCalls(calls []record.Call, find func(coflow.ID) *story) {
+// takeCalls groups the clients' calls by registration, and gives each coflow its own.
+func (m *merge) takeCalls(calls []record.Call, find func(coflow.ID) *coflowRecord) {
 	calls = slices.Clone(calls)
 	slices.SortStableFunc(calls, func(a, b record.Call) int { return cmp.Compare(a.Start, b.Start) })
-	byName, byID := map[[2]string]*registration{}, map[coflow.ID]*registration{}
+	byName := map[[2]string]*registration{}
+	byID := map[coflow.ID]*registration{}
 	for i := range calls {
 		c := &calls[i]
-		c.Start, c.End = c.Start-m.run.Start, c.End-m.run.Start
+		c.Start -= m.run.Start
+		c.End -= m.run.Start
 		if c.Op != record.Register {
 			continue
 		}
 		r := byName[[2]string{c.Tenant, c.Name}]
 		if r == nil || c.Name == "" {
 			r = &registration{tenant: c.Tenant, name: c.Name}
-			byName[[2]string{c.Tenant, c.Name}], m.registrations = r, append(m.registrations, r)
+			byName[[2]string{c.Tenant, c.Name}] = r
+			m.registrations = append(m.registrations, r)
 		}
 		r.calls = append(r.calls, *c)
 		if !acknowledges(*c) {
@@ -156,11 +160,13 @@ func (m *merge) takeCalls(calls []record.Call, find func(coflow.ID) *story) {
 
 func (r *registration) String() string { return fmt.Sprintf("%q of tenant %s", r.name, r.tenant) }
 
+// acknowledges reports whether a call is a registration that was answered with a coflow.
 func acknowledges(c record.Call) bool {
 	return c.Op == record.Register && c.Result == record.Answered && c.Coflow != 0 && c.State != coflow.Unknown
 }
 
-func (m *merge) takeDigest(d *digest, find func(coflow.ID) *story) {
+// takeDigest adds one host's findings, and its ends of flows, to the merge. The digest is nil for a host with no record.
+func (m *merge) takeDigest(d *digest, find func(coflow.ID) *coflowRecord) {
 	if d == nil || d.appLost != coflow.Never {
 		m.missing++
 	}
@@ -169,7 +175,7 @@ func (m *merge) takeDigest(d *digest, find func(coflow.ID) *story) {
 	}
 	m.grid = max(m.grid, d.grid)
 	m.capacity.add(d.capacity)
-	m.checkSurges(d)
+	m.checkExcess(d)
 	m.floor.add(d.floor)
 	m.staleness.Merge(&d.staleness)
 	m.exactlyOnce.add(d.payload)
@@ -187,14 +193,15 @@ func (m *merge) takeDigest(d *digest, find func(coflow.ID) *story) {
 	}
 }
 
-// join pairs the ends of a story's flows.
-func (m *merge) join(s *story) {
+// join pairs the ends of a coflow's flows.
+func (m *merge) join(s *coflowRecord) {
 	slices.SortStableFunc(s.flows, func(a, b flow) int {
 		return cmp.Or(cmp.Compare(a.key.Flow, b.key.Flow), cmp.Compare(a.key.Attempt, b.key.Attempt), cmp.Compare(a.dst, b.dst))
 	})
 	joined := s.flows[:0]
 	for _, f := range s.flows {
-		f.tenant, s.horizon = s.tenant, min(s.horizon, m.horizon(&f))
+		f.tenant = s.tenant
+		s.horizon = min(s.horizon, m.horizon(&f))
 		n := len(joined) - 1
 		switch {
 		case n < 0 || joined[n].key != f.key || joined[n].dst != f.dst:
@@ -202,7 +209,8 @@ func (m *merge) join(s *story) {
 		case f.in != nil:
 			joined[n].in = f.in
 		case joined[n].out == nil:
-			joined[n].out, joined[n].src = f.out, f.src
+			joined[n].out = f.out
+			joined[n].src = f.src
 		default:
 			joined = append(joined, f)
 		}
@@ -210,14 +218,14 @@ func (m *merge) join(s *story) {
 	s.flows = slices.Clone(joined)
 }
 
-// listen makes each receiver one that was waiting for its flow from the start, even if the flow never reached it.
-func (m *merge) listen(s *story) {
+// assumeListening makes each receiver one that was waiting for its flow from the start, even if the flow never reached it.
+func (m *merge) assumeListening(s *coflowRecord) {
 	for i := range s.flows {
 		f := &s.flows[i]
 		if !m.run.Listening || f.out == nil || m.digests[f.dst] == nil {
 			continue
 		}
-		in := receiving{life: unborn}
+		in := receiving{lifetime: notOpened}
 		if f.in != nil {
 			in = *f.in
 		}
@@ -237,15 +245,17 @@ func (m *merge) horizon(f *flow) coflow.Time {
 	return min(m.digests[f.src].appLost, m.digests[f.dst].appLost)
 }
 
+// findings makes all the checks that need more than one host.
 func (m *merge) findings() report.Findings {
-	parallel(len(m.stories), func(i int) {
-		s, e := m.stories[i], new(evidence)
+	parallel(len(m.coflows), func(i int) {
+		s := m.coflows[i]
+		e := new(evidence)
 		m.join(s)
 		m.checkDelivery(s, &e.exactlyOnce)
 		m.checkCompletion(s, &e.complete)
 		m.checkEnding(s, &e.complete)
 		m.checkRollback(s, &e.rollback)
-		m.listen(s) // not before: a receiver that never learned of a flow has no end to be told of
+		m.assumeListening(s) // not before: a receiver that never learned of a flow has no end to be told of
 		stall := m.checkProgress(s, e)
 		m.mu.Lock()
 		defer m.mu.Unlock()
@@ -282,6 +292,7 @@ func (e *evidence) add(more *evidence) {
 	e.backlog.add(more.backlog)
 }
 
+// verdicts turns the evidence into a verdict for each promise, with a note where the record cannot decide.
 func (m *merge) verdicts() map[string]report.Verdict {
 	verdicts := map[string]report.Verdict{
 		report.ExactlyOnce:         m.exactlyOnce.verdict(0, ""),
@@ -291,7 +302,7 @@ func (m *merge) verdicts() map[string]report.Verdict {
 		report.PortCapacity:        m.capacity.verdict(capacityLimit, "× capacity"),
 		report.Floor:               m.floor.verdict(1, "× what the floor allows"),
 		report.Progress:            m.progress.verdict(stallLimit.Seconds(), "s without a byte"),
-		report.TenantShare:         m.share.verdict(forgiven.Seconds(), "s of its share short"),
+		report.TenantShare:         m.share.verdict(allowedShortfall.Seconds(), "s of its share short"),
 		report.NoSilentDrop:        m.noDrop.verdict(0, ""),
 	}
 	amend := func(name string, change func(*report.Verdict)) {
@@ -305,7 +316,7 @@ func (m *merge) verdicts() map[string]report.Verdict {
 	if m.missing > 0 {
 		note(report.ExactlyOnce, "the applications' record is cut short or missing on %d of %d hosts", m.missing, len(m.digests))
 	}
-	if m.doubt > 0 {
+	if m.clockError > 0 {
 		note(report.PortCapacity, "the hosts share no clock, so what senders released was not summed by destination")
 	}
 	if n := m.observers(); n > 0 {
@@ -329,7 +340,7 @@ func (m *merge) verdicts() map[string]report.Verdict {
 	if n := m.share.undecided; n > 0 {
 		void(report.TenantShare, "%d windows were too near the limit for a record in steps of %v to decide", n, m.grid)
 	}
-	if m.doubt == anySkew {
+	if m.clockError == anySkew {
 		for _, name := range []string{report.ServiceRollback, report.Progress, report.TenantShare} {
 			void(name, "it cannot be checked when the hosts' clocks do not agree")
 		}
@@ -346,6 +357,7 @@ func (m *merge) verdicts() map[string]report.Verdict {
 	return verdicts
 }
 
+// utilisation is the part of all ingress ports that delivered bytes, over time.
 func (m *merge) utilisation() report.Series {
 	const points = 600
 	unit := max(m.grid, coarseGrid)

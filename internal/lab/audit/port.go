@@ -17,8 +17,8 @@ const (
 	bucket = 2 * time.Millisecond
 )
 
-// A passage is one flow's account with one gate.
-type passage struct {
+// A gateAccount is one flow's account with one gate.
+type gateAccount struct {
 	key            coflow.FlowKey
 	granted, moved coflow.Bytes
 	atFloor        coflow.Bytes // granted within the window, under the floor
@@ -39,11 +39,12 @@ type port struct {
 type grant struct {
 	at      coflow.Time
 	bytes   coflow.Bytes
-	floored *passage // nil under a lease
+	floored *gateAccount // nil under a lease
 }
 
 func newPort(host coflow.Host, side coflow.Side, capacity coflow.Rate, slice float64) port {
-	window, depth := float64(capacity)*rateWindow.Seconds(), float64(capacity)*bucket.Seconds()
+	window := float64(capacity) * rateWindow.Seconds()
+	depth := float64(capacity) * bucket.Seconds()
 	return port{
 		host: host, side: side,
 		capacity:  newMeter(window, capacityLimit),
@@ -53,7 +54,7 @@ func newPort(host coflow.Host, side coflow.Side, capacity coflow.Rate, slice flo
 }
 
 // grant takes a grant that was made at local on the gate's clock, which is at on the run's.
-func (p *port) grant(local, at coflow.Time, n coflow.Bytes, to *passage, floored bool) {
+func (p *port) grant(local, at coflow.Time, n coflow.Bytes, to *gateAccount, floored bool) {
 	p.expire(local - rateWindow)
 	p.all += n
 	if p.capacity.exceeded(at, p.all) {
@@ -131,7 +132,8 @@ func (r *ring[T]) push(item T) {
 	if r.size == len(r.items) {
 		grown := make([]T, max(16, 2*r.size))
 		copy(grown[copy(grown, r.items[r.head:]):], r.items[:r.head])
-		r.items, r.head = grown, 0
+		r.items = grown
+		r.head = 0
 	}
 	r.items[(r.head+r.size)&(len(r.items)-1)] = item
 	r.size++
@@ -139,6 +141,7 @@ func (r *ring[T]) push(item T) {
 
 func (r *ring[T]) pop() T {
 	item := r.items[r.head]
-	r.head, r.size = (r.head+1)&(len(r.items)-1), r.size-1
+	r.head = (r.head + 1) & (len(r.items) - 1)
+	r.size = r.size - 1
 	return item
 }

@@ -40,7 +40,7 @@ type claim struct {
 
 // checkProgress checks progress for one coflow, and returns its longest stall. Time that is excused stops the clock of
 // a stall, but only a delivery or a break in the backlog resets it. On the way it notes each flow's claims.
-func (m *merge) checkProgress(s *story, e *evidence) (longest time.Duration) {
+func (m *merge) checkProgress(s *coflowRecord, e *evidence) (longest time.Duration) {
 	var all, recorded, healthy, running, counted, deliveries []span
 	crowded := 1 << 12
 	for i := range s.flows {
@@ -50,9 +50,10 @@ func (m *merge) checkProgress(s *story, e *evidence) (longest time.Duration) {
 		}
 		var own spans
 		for mark := range f.in.taken.marks() {
-			own.push(mark.grow(m.doubt))
+			own.push(mark.grow(m.clockError))
 		}
-		deliveries, e.lastByte = append(deliveries, own...), max(e.lastByte, f.in.taken.last())
+		deliveries = append(deliveries, own...)
+		e.lastByte = max(e.lastByte, f.in.taken.last())
 		if len(deliveries) > crowded { // a giant's flows have millions, which nearly all overlap
 			deliveries = union(deliveries)
 			crowded = max(crowded, 2*len(deliveries))
@@ -62,16 +63,18 @@ func (m *merge) checkProgress(s *story, e *evidence) (longest time.Duration) {
 			continue
 		}
 
-		faults, slow := m.under(f, record.AgentKilled, record.AgentPaused, record.PathBroken), m.under(f, record.PathSlow)
+		faults := m.under(f, record.AgentKilled, record.AgentPaused, record.PathBroken)
+		slow := m.under(f, record.PathSlow)
 		observed := m.observed(f)
 		frozen, blocked := m.stalls.of(f)
 		for w, backlog := range m.backlogged(f) {
-			f.present.push(backlog.grow(m.doubt))
+			f.present.push(backlog.grow(m.clockError))
 			if w.flickers {
 				continue
 			}
-			sure := spans{backlog.grow(-m.doubt)}.within(span{0, s.horizon - m.doubt}).minus(observed)
-			all, e.backlog.flows = append(all, sure...), e.backlog.flows+sure.length()
+			sure := spans{backlog.grow(-m.clockError)}.within(span{0, s.horizon - m.clockError}).minus(observed)
+			all = append(all, sure...)
+			e.backlog.flows += sure.length()
 			if f.out.paced { // its waits are known only from the gate's events
 				sure = sure.minus(m.digests[f.src].blind)
 			}
@@ -82,9 +85,11 @@ func (m *merge) checkProgress(s *story, e *evidence) (longest time.Duration) {
 			sure = sure.minus(frozen)
 			running = append(running, sure...)
 			sure = sure.minus(blocked)
-			counted, e.backlog.flowsStalled = append(counted, sure...), e.backlog.flowsStalled+before-sure.length()
+			counted = append(counted, sure...)
+			e.backlog.flowsStalled += before - sure.length()
 			for _, x := range sure.minus(slow).minus(m.lowered(f)) {
-				if x.from += warmUp + 2*m.run.RoundTrip; x.from < x.to && m.run.RoundTrip <= slowPath {
+				x.from += warmUp + 2*m.run.RoundTrip
+				if x.from < x.to && m.run.RoundTrip <= slowPath {
 					f.claims = append(f.claims, claim{x, w})
 				}
 			}
@@ -92,17 +97,22 @@ func (m *merge) checkProgress(s *story, e *evidence) (longest time.Duration) {
 		f.present = f.present.minus(faults).minus(frozen).minus(blocked).minus(slow)
 	}
 
-	backlog, unexcused := union(recorded), union(counted)
-	if e.backlog.all = union(all).length(); e.backlog.all == 0 {
+	backlog := union(recorded)
+	unexcused := union(counted)
+	e.backlog.all = union(all).length()
+	if e.backlog.all == 0 {
 		return 0
 	}
-	withoutFaults, whileRunning := union(healthy).length(), union(running).length()
+	withoutFaults := union(healthy).length()
+	whileRunning := union(running).length()
 	e.backlog.unrecorded = e.backlog.all - backlog.length()
 	e.backlog.fault = backlog.length() - withoutFaults
-	e.backlog.machine, e.backlog.path = withoutFaults-whileRunning, whileRunning-unexcused.length()
+	e.backlog.machine = withoutFaults - whileRunning
+	e.backlog.path = whileRunning - unexcused.length()
 	for _, gap := range backlog.minus(union(deliveries)) {
 		stall := unexcused.within(gap).length()
-		if longest = max(longest, stall); stall >= stallLimit {
+		longest = max(longest, stall)
+		if stall >= stallLimit {
 			e.progress.breach(gap.from, "coflow %d%s was backlogged for %.3f s without a byte delivered%s", s.id, m.owner(s), stall.Seconds(), waiting(s, gap))
 		}
 	}
@@ -134,7 +144,7 @@ func (m *merge) backlogged(f *flow) iter.Seq2[*wait, span] {
 	}
 }
 
-func (m *merge) owner(s *story) string {
+func (m *merge) owner(s *coflowRecord) string {
 	if s.tenant < 0 {
 		return ""
 	}
@@ -142,7 +152,7 @@ func (m *merge) owner(s *story) string {
 }
 
 // waiting names a flow that was backlogged in a gap.
-func waiting(s *story, gap span) string {
+func waiting(s *coflowRecord, gap span) string {
 	for i := range s.flows {
 		if f := &s.flows[i]; f.out != nil && f.present.overlaps(gap) {
 			return fmt.Sprintf(", such as its flow %d from host %d to host %d", f.key.Flow, f.src, f.dst)

@@ -9,7 +9,7 @@ import (
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/lab/record"
 	"github.com/shufflefair/shufflefair/internal/lab/report"
-	"github.com/shufflefair/shufflefair/internal/trace"
+	"github.com/shufflefair/shufflefair/internal/sched/trace"
 )
 
 // A plant is a record with a fault in it, and the words in which the audit must tell of it. With no words, it is one
@@ -158,7 +158,8 @@ func TestRegistrationDurable(t *testing.T) {
 	}
 	slowSeal := func(kind string, seenActive coflow.Time) func(*scene) {
 		return with(func(j *job) {
-			j.run.Kind, j.sealed = kind, true
+			j.run.Kind = kind
+			j.sealed = true
 			j.history.AddCall(record.Call{Op: record.Seal, Coflow: j.id, Start: j.run.Start + sec, End: j.run.Start + 3*sec, Result: record.Answered, State: coflow.Complete})
 			j.get(seenActive, coflow.Active, 0)
 		})
@@ -209,6 +210,20 @@ func TestServiceRollback(t *testing.T) {
 	}
 	cut := func(j *job) { j.fault(record.AgentCut, 3*sec, 9*sec, 1) }
 	restarted := func(j *job) { j.fault(record.AgentKilled, sec, 2*sec, 1) }
+	// rebooted has a flow's receiving host go down with its reader after a second. The writer is told at some time.
+	rebooted := func(count coflow.Bytes, writerTold coflow.Time) func(*scene) {
+		return func(s *scene) {
+			j := s.job("ads")
+			f := j.send(0, 0, 1, 1e6)
+			f.serve(0, sec, 100)
+			f.atReceiver(sec, record.ReceiveFailed, 0, 0)
+			f.atSender(writerTold, record.SendFailed, 0, 0)
+			j.fault(record.AgentKilled, sec, 2*sec, 1)
+			j.fault(record.HostKilled, sec, 2*sec, 1)
+			s.fault(record.LeaderLost, 5*sec, 7*sec)
+			j.get(6*sec, coflow.Active, count)
+		}
+	}
 	// resent has a flow's 100 bytes go out a second time, after one of its agents was killed.
 	resent := func(count coflow.Bytes, killed coflow.Host) func(*scene) {
 		return func(s *scene) {
@@ -244,10 +259,27 @@ func TestServiceRollback(t *testing.T) {
 			j.fault(record.LeaderLost, 5300*ms, 5500*ms)
 		})},
 		plant{"lost with an earlier agent", "400000 had been delivered", failover(399_999, restarted)},
-		plant{"lost with an earlier agent, beside an aborted flow", "", failover(399_999, func(j *job) {
+		plant{"lost with an earlier agent, beside an aborted flow", "400000 had been delivered", failover(399_999, func(j *job) {
 			restarted(j)
 			j.send(0, 0, 1, 100).end(ms, false, false)
 		})},
+		plant{"lost with an earlier agent, beside an aborted flow, and the sender's agent died too", "", failover(399_999, func(j *job) {
+			restarted(j)
+			j.fault(record.AgentKilled, sec, 2*sec, 0)
+			j.send(0, 0, 1, 100).end(ms, false, false)
+		})},
+		plant{"lost in a reboot, though the sender lives", "100000 had been delivered", rebooted(99_999, 3*sec)},
+		plant{"lost in a reboot, while the sender does not know whether the flow resumes", "", rebooted(99_999, 6*sec)},
+		plant{"a retry for which its coflow was still waiting", "400100 had been delivered", func(s *scene) {
+			j := s.job("ads")
+			firstTry := j.send(0, 0, 1, 100)
+			firstTry.frame(ms, 100)
+			firstTry.end(2*ms, true, true)
+			j.call(3*ms, record.Call{Op: record.Seal, Coflow: j.id, End: 4 * ms, Flows: 1})
+			j.unnamed(0, coflow.FlowKey{Attempt: 1}, 0, 1).serve(0, 7*sec, 100)
+			s.fault(record.LeaderLost, 5*sec, 7*sec)
+			j.get(6*sec, coflow.Active, 400_099)
+		}},
 		plant{"lost with an earlier agent, which had had time to tell of an abort", "400000 had been delivered", failover(399_999, func(j *job) {
 			j.fault(record.AgentKilled, 1100*ms, 2*sec, 1)
 			j.send(0, 0, 1, 100).end(ms, false, false)
@@ -278,7 +310,8 @@ func rolledBack(s *scene, count coflow.Bytes) {
 func hoard(late time.Duration, more func(*scene)) func(*scene) {
 	return func(s *scene) {
 		j := s.job("ads")
-		slow, steady := j.send(500*ms, 0, 2, 1e9), j.send(sec, 1, 2, 1e9)
+		slow := j.send(500*ms, 0, 2, 1e9)
+		steady := j.send(sec, 1, 2, 1e9)
 		slow.atReceiver(sec-late, trace.Granted, 0, 4000)
 		slow.spend(sec, 4000)
 		for at := sec + 8*ms; at < 2*sec; at += 10 * ms {
@@ -501,7 +534,8 @@ func TestStalledPathsAreReportedAndCanVoidARun(t *testing.T) {
 		want := report.Excused{BacklogMS: 10_000, PathMS: 1100, FlowBacklogMS: 10_000, FlowStallMS: 1100}
 		for range others { // whose healthy path keeps the coflow's own time from being excused
 			j.send(0, 2, 3, 1e9).serve(0, 10*sec, 100)
-			want.PathMS, want.FlowBacklogMS = 0, 20_000
+			want.PathMS = 0
+			want.FlowBacklogMS = 20_000
 		}
 		s.stallPath(2*sec, 3100*ms, 1, 0)
 		if findings := s.audit(); findings.Excused != want || !findings.Promises[report.Progress].Void {
@@ -536,6 +570,22 @@ func TestTenantShare(t *testing.T) {
 			more(j.scene)
 		})
 	}
+	// slowProducer has a flow of search run far ahead of its due. From 10 s on its producer supplies 10 bytes a
+	// millisecond, and a frame of those is always waiting. The flow gets so many, until its reader stops for good.
+	slowProducer := func(perMS coflow.Bytes, until coflow.Time) func(*scene) {
+		return rivals(func(j *job) {
+			f := j.open(0, 1, 2)
+			ready := coflow.Bytes(5e6 + 100)
+			f.atSender(0, record.Ready, ready, 0)
+			f.serve(0, 10*sec, 500)
+			for at := 10 * sec; at < 130*sec; at += 10 * ms {
+				ready += 100
+				f.atSender(at, record.Ready, ready, 0)
+			}
+			f.serve(10*sec, until, perMS)
+			f.atReceiver(until, record.Resting, 0, 0)
+		})
+	}
 	const words = "tenant search got"
 	catches(t, report.TenantShare, 130*sec,
 		plant{"4% short", "got 1440000 bytes through the ingress port of host 2 and was owed 1499750", rivals(func(j *job) { j.send(0, 1, 2, 1e9).serve(0, 130*sec, 24) })},
@@ -547,6 +597,10 @@ func TestTenantShare(t *testing.T) {
 			j.send(0, 1, 2, 1e9).serve(0, 130*sec, 1)
 			j.send(0, 3, 2, 1e9).serve(0, 130*sec, 100)
 		})},
+		plant{"behind a slow producer", words, slowProducer(9, 130*sec)},
+		plant{"behind a slow producer until its reader stops", words, slowProducer(8, 30*sec)},
+		plant{"in step with a slow producer", "", slowProducer(10, 130*sec)},
+		plant{"in step with a slow producer until its reader stops", "", slowProducer(10, 30*sec)},
 		plant{"a second lost", "", starved(70990*ms, func(*scene) {})},
 		plant{"its agent's fault", "", starved(80*sec, func(s *scene) { s.fault(record.AgentPaused, 70*sec, 79*sec, 1) })},
 		plant{"a slow path", "", starved(80*sec, func(s *scene) { s.fault(record.PathSlow, 70*sec, 79*sec, 1) })},
@@ -569,7 +623,9 @@ func TestNoWindowOfAMinuteIsNoEvidence(t *testing.T) {
 
 func TestNoSilentDrop(t *testing.T) {
 	ask := func(c record.Call) func(*scene) {
-		c.Op, c.Tenant, c.Name = record.Register, "search", "x"
+		c.Op = record.Register
+		c.Tenant = "search"
+		c.Name = "x"
 		return func(s *scene) { s.call(sec, c) }
 	}
 	queued := func(then func(j *job)) func(*scene) {

@@ -12,13 +12,15 @@ import (
 
 const (
 	rollbackLimit = time.Second
-	// together is how long before the leader an agent may fail and still count as dying with it.
-	together = 100 * time.Millisecond
+	// diesWithin is how long before the leader an agent may fail and still count as dying with it.
+	diesWithin = 100 * time.Millisecond
+	// silentLink is how long a sender may take to notice that its receiver's host has gone down without a word.
+	silentLink = 2 * time.Second
 )
 
 // checkRollback checks service_rollback for one coflow: each count that was shown after a failover.
-func (m *merge) checkRollback(s *story, t *tally) {
-	if m.doubt == anySkew {
+func (m *merge) checkRollback(s *coflowRecord, t *tally) {
+	if m.clockError == anySkew {
 		return
 	}
 	var after []record.Call
@@ -30,7 +32,7 @@ func (m *merge) checkRollback(s *story, t *tally) {
 		if c.State.Ended() {
 			asOf = c.End
 		}
-		failovers := m.failoversBefore(asOf - m.doubt)
+		failovers := m.failoversBefore(asOf - m.clockError)
 		if !showsService(c) || len(failovers) == 0 {
 			continue
 		}
@@ -54,12 +56,14 @@ func (m *merge) compareCount(c record.Call, failovers []coflow.Time, t *tally, s
 	var due, mayBeDue coflow.Bytes
 	var lost, rolledBack coflow.Time
 	for _, failover := range failovers {
-		known, deadline := knownAt(failover), failover-rollbackLimit-m.doubt
+		known := knownAt(failover)
+		deadline := failover - rollbackLimit - m.clockError
 		mayBeDue = max(mayBeDue, known.most.by(deadline-1))
 		if n := known.least.by(deadline); n > 0 {
-			rolledBack = max(rolledBack, failover-m.doubt-known.least.passes(c.Service))
+			rolledBack = max(rolledBack, failover-m.clockError-known.least.passes(c.Service))
 			if n >= due {
-				due, lost = n, failover
+				due = n
+				lost = failover
 			}
 		}
 	}
@@ -76,18 +80,18 @@ func (m *merge) compareCount(c record.Call, failovers []coflow.Time, t *tally, s
 }
 
 // bounds enclose a count that the record knows only by steps of its grid.
-type bounds struct{ least, most climb }
+type bounds struct{ least, most risingCount }
 
-// A climb is a count that only rises, in order of time.
-type climb []level
+// A risingCount is a count that only rises, in order of time.
+type risingCount []level
 
 type level struct {
 	at    coflow.Time
 	bytes coflow.Bytes
 }
 
-// newClimb reuses levels. Combine gives the count after a level from the count before it.
-func newClimb(levels []level, combine func(before, level coflow.Bytes) coflow.Bytes) climb {
+// newRisingCount reuses levels. Combine gives the count after a level from the count before it.
+func newRisingCount(levels []level, combine func(before, level coflow.Bytes) coflow.Bytes) risingCount {
 	slices.SortFunc(levels, func(a, b level) int { return cmp.Compare(a.at, b.at) })
 	for i := 1; i < len(levels); i++ {
 		levels[i].bytes = combine(levels[i-1].bytes, levels[i].bytes)
@@ -95,7 +99,7 @@ func newClimb(levels []level, combine func(before, level coflow.Bytes) coflow.By
 	return levels
 }
 
-func (c climb) by(at coflow.Time) coflow.Bytes {
+func (c risingCount) by(at coflow.Time) coflow.Bytes {
 	if i := sort.Search(len(c), func(i int) bool { return c[i].at > at }); i > 0 {
 		return c[i-1].bytes
 	}
@@ -103,7 +107,7 @@ func (c climb) by(at coflow.Time) coflow.Bytes {
 }
 
 // passes is when the count first exceeded n, or coflow.Never.
-func (c climb) passes(n coflow.Bytes) coflow.Time {
+func (c risingCount) passes(n coflow.Bytes) coflow.Time {
 	if i := sort.Search(len(c), func(i int) bool { return c[i].bytes > n }); i < len(c) {
 		return c[i].at
 	}
@@ -114,14 +118,14 @@ func showsService(c record.Call) bool {
 	return (c.Op == record.Get || c.Op == record.Wait) && c.Result == record.Answered && c.State >= coflow.Active && c.State < coflow.Forgotten
 }
 
-func shownIn(calls []record.Call) climb {
+func shownIn(calls []record.Call) risingCount {
 	var levels []level
 	for _, c := range calls {
 		if showsService(c) {
 			levels = append(levels, level{c.End, c.Service})
 		}
 	}
-	return newClimb(levels, func(a, b coflow.Bytes) coflow.Bytes { return max(a, b) })
+	return newRisingCount(levels, func(a, b coflow.Bytes) coflow.Bytes { return max(a, b) })
 }
 
 func (m *merge) failoversBefore(at coflow.Time) (starts []coflow.Time) {
@@ -135,21 +139,20 @@ func (m *merge) failoversBefore(at coflow.Time) (starts []coflow.Time) {
 
 // deliveredInContact counts the bytes delivered before a failover that a leader could have heard of:
 // either their agents were in contact with one for the second after, or they were for the second before the
-// failover. What an agent took to its grave in between is excused only if readers could not prove it to the next.
-func (m *merge) deliveredInContact(s *story, failover coflow.Time) bounds {
+// failover. What an agent took to its grave in between is excused only if no witness was left to tell of it.
+func (m *merge) deliveredInContact(s *coflowRecord, failover coflow.Time) bounds {
 	var least, most []level
-	deadline, lastWord := failover-rollbackLimit-m.doubt, failover-together-m.doubt
-	unprovable, counted := m.unprovable(s), m.countedUntil(s)
+	deadline := failover - rollbackLimit - m.clockError
+	lastWord := failover - diesWithin - m.clockError
+	unwitnessed := m.unwitnessedKills(s, span{deadline, lastWord})
+	counted := m.countedUntil(s)
 	for i := range s.flows {
 		f := &s.flows[i]
 		if f.in == nil || f.out == nil || f.in.opened > deadline {
 			continue
 		}
-		apart := m.apart(f)
-		var killed spans
-		if unprovable[f.dst] {
-			killed = m.under(f, record.AgentKilled)
-		}
+		apart := m.outOfContact(f)
+		killed := unwitnessed[f.dst]
 		heard := !apart.overlaps(span{deadline, lastWord})
 		until := min(failover, counted(f))
 		for mark := range f.in.taken.marks() {
@@ -163,35 +166,76 @@ func (m *merge) deliveredInContact(s *story, failover coflow.Time) bounds {
 		}
 	}
 	add := func(a, b coflow.Bytes) coflow.Bytes { return a + b }
-	return bounds{newClimb(least, add), newClimb(most, add)}
+	return bounds{newRisingCount(least, add), newRisingCount(most, add)}
 }
 
 // countedUntil tells, for each flow of a coflow, up to when its bytes belong in the count. A cancel or a failure makes
 // the count final at once, so what arrived in the second before need not be in it. No record has that moment. It came
 // after the coflow was last seen live, and no sooner than the flow's last byte unless a client had seen it by then.
-func (m *merge) countedUntil(s *story) func(*flow) coflow.Time {
+func (m *merge) countedUntil(s *coflowRecord) func(*flow) coflow.Time {
 	cutShort := func(state coflow.State) bool { return state == coflow.Cancelled || state == coflow.Failed }
-	seen, live := firstSeen(s.calls, cutShort), lastSeenLive(s.calls)
+	seen := firstSeen(s.calls, cutShort)
+	live := lastSeenLive(s.calls)
 	completable := s.completableAt()
 	return func(f *flow) coflow.Time {
 		if seen == coflow.Never && f.key.Attempt > 0 { // A retry may outlive the completion, which makes the count final too.
-			return completable
+			if m.awaited(f, completable) {
+				return coflow.Never
+			}
+			return max(completable, live-rollbackLimit-m.clockError)
 		}
 		if seen == coflow.Never {
 			return coflow.Never
 		}
-		return max(live, min(seen, f.in.taken.last()), 0) - rollbackLimit - m.doubt
+		return max(live, min(seen, f.in.taken.last()), 0) - rollbackLimit - m.clockError
 	}
 }
 
-// apart is when one of a flow's agents may have had no leader to report to.
-func (m *merge) apart(f *flow) spans {
+// awaited reports whether a leader has had a second to hear of a retry before its coflow could complete, and so must wait for it.
+func (m *merge) awaited(retry *flow, completable coflow.Time) bool {
+	return retry.in.opened+rollbackLimit+m.clockError < completable && !m.outOfContact(retry).overlaps(span{retry.in.opened, retry.in.ended})
+}
+
+// outOfContact is when one of a flow's agents may have had no leader to report to.
+func (m *merge) outOfContact(f *flow) spans {
 	return m.under(f, record.AgentKilled, record.AgentPaused, record.AgentCut, record.LeaderLost, record.LeaderIsolated)
 }
 
-// unprovable names the hosts that have received bytes of a coflow for which no reader may be left to show a receipt,
-// and that may not have had the time to tell a leader so.
-func (m *merge) unprovable(s *story) map[coflow.Host]bool {
+// unwitnessedKills returns, by host, the deaths of a receiving agent that neither the coflow's readers nor its senders could
+// make up for in time. The span is the second before a failover.
+func (m *merge) unwitnessedKills(s *coflowRecord, lastSecond span) map[coflow.Host]spans {
+	kills := map[coflow.Host]spans{}
+	for host := range m.readersGone(s) {
+		for _, kill := range m.under(&flow{src: host, dst: host}, record.AgentKilled) {
+			if slices.ContainsFunc(s.flows, func(f flow) bool { return f.dst == host && m.senderCannotTell(&f, kill, lastSecond) }) {
+				kills[host] = append(kills[host], kill)
+			}
+		}
+	}
+	return kills
+}
+
+// senderCannotTell reports whether a flow's sender may have been unable to tell a leader, before the last second, how many
+// bytes a killed receiver had had from it.
+func (m *merge) senderCannotTell(f *flow, kill, lastSecond span) bool {
+	if f.in == nil || f.in.opened > kill.to {
+		return false
+	}
+	if f.out == nil || kill.from+silentLink > lastSecond.from {
+		return true
+	}
+	// Until a sender knows that its flow will not resume, it cannot count bytes that it might have to send again.
+	inDoubt := f.in.ended <= kill.to && f.out.ended > lastSecond.from
+	// The sender's agent is needed from the flow's last bytes before the kill on.
+	needed := span{min(kill.from, f.in.taken.last()) - rollbackLimit, lastSecond.to}
+	died := m.under(&flow{src: f.src, dst: f.src}, record.AgentKilled).overlaps(needed)
+	unreported := m.outOfContact(f).overlaps(span{f.in.taken.last(), f.in.taken.last() + rollbackLimit}) || f.in.ended >= kill.from
+	return unreported && (inDoubt || died || m.outOfContact(f).overlaps(lastSecond))
+}
+
+// readersGone names the hosts that have received bytes of a coflow for which no reader may be left to show a receipt,
+// and that may not have had the time to report those bytes.
+func (m *merge) readersGone(s *coflowRecord) map[coflow.Host]bool {
 	hosts := map[coflow.Host]bool{}
 	for i := range s.flows {
 		f := &s.flows[i]
@@ -205,7 +249,7 @@ func (m *merge) unprovable(s *story) map[coflow.Host]bool {
 			lost.from = coflow.Never
 		}
 		lost.to = min(lost.to, coflow.Never-rollbackLimit) + rollbackLimit
-		if s.horizon != coflow.Never || m.readerLeft(f) || lost.from != coflow.Never && m.apart(f).overlaps(lost) {
+		if s.horizon != coflow.Never || m.readerLeft(f) || lost.from != coflow.Never && m.outOfContact(f).overlaps(lost) {
 			hosts[f.dst] = true
 		}
 	}
@@ -213,12 +257,12 @@ func (m *merge) unprovable(s *story) map[coflow.Host]bool {
 }
 
 // checkSent checks that no count is more than had been sent when it was shown. A byte that was sent again counts once.
-func (m *merge) checkSent(s *story, calls []record.Call, t *tally) {
+func (m *merge) checkSent(s *coflowRecord, calls []record.Call, t *tally) {
 	slices.SortStableFunc(calls, func(a, b record.Call) int { return cmp.Compare(a.End, b.End) })
 	sentBefore := make([]coflow.Bytes, len(calls)+1) // each call, and after the one before
 	count := func(c *curve) {
 		for mark := range c.marks() {
-			i, _ := slices.BinarySearchFunc(calls, mark.from-m.doubt, func(c record.Call, at coflow.Time) int { return cmp.Compare(c.End, at) })
+			i, _ := slices.BinarySearchFunc(calls, mark.from-m.clockError, func(c record.Call, at coflow.Time) int { return cmp.Compare(c.End, at) })
 			sentBefore[i] += mark.bytes
 		}
 	}
@@ -242,7 +286,8 @@ func (m *merge) checkSent(s *story, calls []record.Call, t *tally) {
 	}
 	var sent coflow.Bytes
 	for i, c := range calls {
-		if sent += sentBefore[i]; c.Service > sent {
+		sent += sentBefore[i]
+		if c.Service > sent {
 			t.breach(c.End, "coflow %d was shown with %d bytes of service when at most %d had been sent", s.id, c.Service, sent)
 		}
 	}

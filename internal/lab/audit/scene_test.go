@@ -9,7 +9,7 @@ import (
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/lab/record"
 	"github.com/shufflefair/shufflefair/internal/lab/report"
-	"github.com/shufflefair/shufflefair/internal/trace"
+	"github.com/shufflefair/shufflefair/internal/sched/trace"
 )
 
 const (
@@ -74,7 +74,9 @@ func (s *scene) audit() report.Findings { return s.feed().Finish(s.run.End, &s.h
 
 // call takes a millisecond, unless c.End says otherwise.
 func (s *scene) call(at coflow.Time, c record.Call) {
-	c.Start, c.End, c.Result = epoch+at, epoch+cmp.Or(c.End, at+ms), cmp.Or(c.Result, record.Answered)
+	c.Start = epoch + at
+	c.End = epoch + cmp.Or(c.End, at+ms)
+	c.Result = cmp.Or(c.Result, record.Answered)
 	s.history.AddCall(c)
 }
 

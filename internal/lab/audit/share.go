@@ -11,11 +11,12 @@ import (
 
 const (
 	shareWindow = time.Minute
-	forgiven    = time.Second // of the window's largest share
+	// allowedShortfall is how far a tenant may fall short in a window, as time at its largest share in that window.
+	allowedShortfall = time.Second
 )
 
-// A crowd is the flows that used one port, and how they shared it over time.
-type crowd struct {
+// A portLoad is the flows that used one port, and how they shared it over time.
+type portLoad struct {
 	flows   []*flow // by tenant
 	changes []change
 }
@@ -32,26 +33,26 @@ func portOf(h coflow.Host, side coflow.Side) int { return 2*int(h) + int(side) }
 
 // checkShares checks tenant_share on every port, and sums up what each tenant was owed and got.
 func (m *merge) checkShares() map[string]report.Share {
-	crowds := make([]crowd, 2*len(m.digests))
-	for _, s := range m.stories {
+	loads := make([]portLoad, 2*len(m.digests))
+	for _, s := range m.coflows {
 		for i := range s.flows {
 			f := &s.flows[i]
 			if f.in == nil || f.tenant < 0 {
 				continue
 			}
-			in := &crowds[portOf(f.dst, coflow.Ingress)]
+			in := &loads[portOf(f.dst, coflow.Ingress)]
 			in.flows = append(in.flows, f)
-			if out := &crowds[portOf(f.src, coflow.Egress)]; f.out != nil {
+			if out := &loads[portOf(f.src, coflow.Egress)]; f.out != nil {
 				out.flows = append(out.flows, f)
 			}
 		}
 	}
-	parallel(len(crowds), func(p int) { crowds[p].trace(m.weights) })
+	parallel(len(loads), func(p int) { loads[p].trace(m.weights) })
 
 	shares := map[string]report.Share{}
-	parallel(len(crowds), func(p int) {
-		l := ledger{merge: m, crowds: crowds, host: coflow.Host(p / 2), side: coflow.Side(p % 2)}
-		for flows := crowds[p].flows; len(flows) > 0; {
+	parallel(len(loads), func(p int) {
+		l := ledger{merge: m, loads: loads, host: coflow.Host(p / 2), side: coflow.Side(p % 2)}
+		for flows := loads[p].flows; len(flows) > 0; {
 			tenant := flows[0].tenant
 			n, _ := slices.BinarySearchFunc(flows, tenant+1, func(f *flow, t int) int { return f.tenant - t })
 			found, share := l.check(tenant, flows[:n])
@@ -61,7 +62,8 @@ func (m *merge) checkShares() map[string]report.Share {
 			m.share.add(found)
 			sum := shares[m.tenants[tenant]]
 			if l.side == coflow.Ingress { // each byte passes two ports
-				sum.Entitled, sum.Delivered = sum.Entitled+share.Entitled, sum.Delivered+share.Delivered
+				sum.Entitled = sum.Entitled + share.Entitled
+				sum.Delivered = sum.Delivered + share.Delivered
 			}
 			if share.Windows > 0 && (sum.Windows == 0 || share.Worst < sum.Worst) {
 				sum.Worst = share.Worst
@@ -74,7 +76,8 @@ func (m *merge) checkShares() map[string]report.Share {
 	return shares
 }
 
-func (c *crowd) trace(weights []float64) {
+// trace works out the port's changes from its flows' backlogs.
+func (c *portLoad) trace(weights []float64) {
 	slices.SortStableFunc(c.flows, func(a, b *flow) int { return a.tenant - b.tenant })
 	for _, f := range c.flows {
 		for _, x := range f.present {
@@ -82,14 +85,16 @@ func (c *crowd) trace(weights []float64) {
 		}
 	}
 	slices.SortStableFunc(c.changes, func(a, b change) int { return cmp.Compare(a.at, b.at) })
-	backlogged, sum := make([]int32, len(weights)), 0.0
+	backlogged := make([]int32, len(weights))
+	sum := 0.0
 	for i := range c.changes {
 		x := &c.changes[i]
 		backlogged[x.tenant] += x.flows
 		if n := backlogged[x.tenant]; n == 0 || n == 1 && x.flows > 0 {
 			sum += float64(x.flows) * weights[x.tenant]
 		}
-		x.flows, x.weights = backlogged[x.tenant], sum
+		x.flows = backlogged[x.tenant]
+		x.weights = sum
 	}
 }
 
@@ -101,12 +106,13 @@ type cursor struct {
 }
 
 // cursor starts at a time when the tenant is backlogged on the port.
-func (c *crowd) cursor(tenant int, at coflow.Time) cursor {
+func (c *portLoad) cursor(tenant int, at coflow.Time) cursor {
 	past, _ := slices.BinarySearchFunc(c.changes, at+1, func(x change, t coflow.Time) int { return cmp.Compare(x.at, t) })
 	k := cursor{ahead: c.changes[past:], tenant: int32(tenant), weights: 1, flows: 1}
 	for _, x := range slices.Backward(c.changes[:past]) {
 		if x.tenant == k.tenant {
-			k.weights, k.flows = c.changes[past-1].weights, float64(x.flows)
+			k.weights = c.changes[past-1].weights
+			k.flows = float64(x.flows)
 			break
 		}
 	}
@@ -120,7 +126,8 @@ func (k *cursor) advance(to coflow.Time) coflow.Time {
 		if x.at > to {
 			return x.at
 		}
-		if k.weights = x.weights; x.tenant == k.tenant {
+		k.weights = x.weights
+		if x.tenant == k.tenant {
 			k.flows = float64(x.flows)
 		}
 	}
@@ -130,16 +137,20 @@ func (k *cursor) advance(to coflow.Time) coflow.Time {
 // A ledger holds one tenant's account on one port, by step of the grid.
 type ledger struct {
 	*merge
-	crowds []crowd
-	host   coflow.Host
-	side   coflow.Side
+	loads []portLoad
+	host  coflow.Host
+	side  coflow.Side
 
 	owed, delivered, largest []float64 // bytes, bytes, and the largest share in bytes a second
+	unready                  []float64 // of what accrued in the window that begins after the step, the bytes that never waited in it
+	accrued                  []float64 // by one flow up to each step, counted from its first
+	overdrawn                []float64 // likewise, what that flow has accrued less its ready offset
 }
 
+// check compares what one tenant was owed on the ledger's port with what it got, in every window.
 func (l *ledger) check(tenant int, flows []*flow) (t tally, share report.Share) {
 	steps := int(l.length/l.grid) + 1
-	for _, column := range []*[]float64{&l.owed, &l.delivered, &l.largest} {
+	for _, column := range []*[]float64{&l.owed, &l.delivered, &l.largest, &l.unready} {
 		*column = append((*column)[:0], make([]float64, steps)...)
 	}
 	for _, f := range flows {
@@ -150,34 +161,35 @@ func (l *ledger) check(tenant int, flows []*flow) (t tally, share report.Share) 
 		l.owed[i] += l.owed[i-1]
 		l.delivered[i] += l.delivered[i-1]
 	}
-	share.Entitled, share.Delivered = coflow.Bytes(l.owed[steps-1]), coflow.Bytes(l.delivered[steps-1])
+	share.Entitled = coflow.Bytes(l.owed[steps-1])
+	share.Delivered = coflow.Bytes(l.delivered[steps-1])
 
-	width, margin := int(shareWindow/l.grid), int((l.doubt+l.grid-1)/l.grid)
-	var peaks []int // the window's steps that have a larger share than all after them
+	width := int(shareWindow / l.grid)
+	margin := int((l.clockError + l.grid - 1) / l.grid)
+	largestShare := slidingMax{values: l.largest}
 	complained := -width
 	for last := range steps - 1 {
-		for len(peaks) > 0 && l.largest[peaks[len(peaks)-1]] <= l.largest[last] {
-			peaks = peaks[:len(peaks)-1]
-		}
-		if peaks = append(peaks, last); peaks[0] <= last-width {
-			peaks = peaks[1:]
-		}
 		owed := between(l.owed, last-width, last)
+		if last >= width {
+			owed -= l.unready[last-width]
+		}
 		if last < width-1 || owed <= 0 {
 			continue
 		}
-		got, largest := between(l.delivered, last-width-margin, last+margin), l.largest[peaks[0]]
+		got := between(l.delivered, last-width-margin, last+margin)
+		largest := largestShare.over(last-width, last)
 		short := (owed - got) / largest
 		t.measure(short)
-		if owed > largest*forgiven.Seconds() {
-			if share.Windows++; share.Windows == 1 || got/owed < share.Worst {
+		if owed > largest*allowedShortfall.Seconds() {
+			share.Windows++
+			if share.Windows == 1 || got/owed < share.Worst {
 				share.Worst = report.Round(got / owed)
 			}
 		}
-		if short <= forgiven.Seconds() && l.mayFallShort(last-width, last, margin, largest) {
+		if short <= allowedShortfall.Seconds() && l.mayFallShort(last-width, last, margin, largest) {
 			t.undecided++
 		}
-		if short > forgiven.Seconds() && last >= complained+width {
+		if short > allowedShortfall.Seconds() && last >= complained+width {
 			complained = last
 			t.breach(coflow.Time(last+1)*l.grid, "in the 60 s until then, tenant %s got %.0f bytes through the %v port of host %d and was owed %.0f: %.2f s of its share short",
 				l.tenants[tenant], got, l.side, l.host, owed, short)
@@ -188,13 +200,15 @@ func (l *ledger) check(tenant int, flows []*flow) (t tally, share report.Share) 
 
 // mayFallShort reports whether some window that starts within a step before the given one's start could be a breach.
 // Such a window has all the steps between the two edges, and one step's worth of time from the edges themselves.
+// A larger share at an edge cannot make a breach: it adds a step of that share to the debt, and forgives a whole second.
 func (l *ledger) mayFallShort(before, last, margin int, largest float64) bool {
 	if before < 0 {
 		return false
 	}
 	edges := between(l.owed, before-1, before) + between(l.owed, last-1, last)
-	owed := between(l.owed, before, last-1) + min(edges, max(largest, l.largest[before])*l.grid.Seconds())
-	return owed-between(l.delivered, before-margin, last-1+margin) > largest*forgiven.Seconds()
+	owed := between(l.owed, before, last-1) + min(edges, largest*l.grid.Seconds())
+	owed -= l.unready[before] // A window that starts earlier has fewer of those only by what it sees delivered.
+	return owed-between(l.delivered, before-margin, last-1+margin) > largest*allowedShortfall.Seconds()
 }
 
 // between takes a running sum, and returns what was added after step before and up to step last.
@@ -212,23 +226,28 @@ func (l *ledger) accrue(f *flow) {
 	}
 	reserved := l.run.Slice * float64(l.run.Capacity) * l.weights[f.tenant]
 	supply := slices.Collect(f.out.ready.marks())
+	first := max(f.claims[0].wait.from, 0) / l.grid
+	l.accrued = append(l.accrued[:0], make([]float64, f.claims[len(f.claims)-1].to/l.grid-first+1)...)
 	var current *wait
 	var ready, accrued float64 // the offsets up to which it has bytes, and has a claim
 	for _, c := range f.claims {
 		if c.wait != current {
-			current, accrued = c.wait, float64(c.wait.base)
+			current = c.wait
+			accrued = float64(c.wait.base)
 		}
 		ports := [2]cursor{
-			l.crowds[portOf(f.src, coflow.Egress)].cursor(f.tenant, c.from),
-			l.crowds[portOf(f.dst, coflow.Ingress)].cursor(f.tenant, c.from),
+			l.loads[portOf(f.src, coflow.Egress)].cursor(f.tenant, c.from),
+			l.loads[portOf(f.dst, coflow.Ingress)].cursor(f.tenant, c.from),
 		}
 		for now := c.from; now < c.to; {
 			step := now / l.grid
-			due, fewest := 0.0, ports[l.side].weights
+			due := 0.0
+			fewest := ports[l.side].weights
 			for end := min(c.to, (step+1)*l.grid); now < end; {
 				next := min(end, ports[0].advance(now), ports[1].advance(now))
 				due += float64(next-now) / max(ports[0].weights*ports[0].flows, ports[1].weights*ports[1].flows)
-				now, fewest = next, min(fewest, ports[l.side].weights)
+				now = next
+				fewest = min(fewest, ports[l.side].weights)
 			}
 			for ; len(supply) > 0 && supply[0].from < now; supply = supply[1:] {
 				ready += float64(supply[0].bytes)
@@ -237,6 +256,58 @@ func (l *ledger) accrue(f *flow) {
 			accrued += due
 			l.owed[step] += due
 			l.largest[step] = max(l.largest[step], reserved/fewest)
+			l.accrued[step-first] += due
 		}
 	}
+	l.capByReadyBytes(f, first)
+}
+
+// capByReadyBytes sees to it that at no time in a window has a flow accrued more than the bytes that it has had ready
+// in that window. A flow that was served ahead of its due would otherwise be owed bytes that it had delivered before.
+func (l *ledger) capByReadyBytes(f *flow, firstStep coflow.Time) {
+	supply := slices.Collect(f.out.ready.marks())
+	deliveries := slices.Collect(f.in.taken.marks())
+	var ready, delivered coflow.Bytes
+	var sum float64
+	l.overdrawn = l.overdrawn[:0]
+	for i, due := range l.accrued {
+		stepEnd := (firstStep + coflow.Time(i) + 1) * l.grid
+		for ; len(supply) > 0 && supply[0].from < stepEnd+l.clockError; supply = supply[1:] {
+			ready += supply[0].bytes
+		}
+		sum += due
+		l.accrued[i] = sum
+		l.overdrawn = append(l.overdrawn, sum-float64(ready))
+	}
+	width := int(shareWindow / l.grid)
+	worst := slidingMax{values: l.overdrawn}
+	for i := range len(l.accrued) - 1 {
+		step := firstStep + coflow.Time(i)
+		for ; len(deliveries) > 0 && deliveries[0].to <= (step+1)*l.grid-l.clockError; deliveries = deliveries[1:] {
+			delivered += deliveries[0].bytes
+		}
+		ahead := float64(delivered) - l.accrued[i]
+		l.unready[step] += max(ahead+worst.over(i, min(i+width, len(l.accrued)-1)), 0)
+	}
+}
+
+// A slidingMax finds the largest of some values in a window that only moves forward.
+type slidingMax struct {
+	values []float64
+	peaks  []int // the indices in the window whose values are larger than all after them
+	next   int
+}
+
+// over returns the largest value after index before and up to index last.
+func (s *slidingMax) over(before, last int) float64 {
+	for ; s.next <= last; s.next++ {
+		for len(s.peaks) > 0 && s.values[s.peaks[len(s.peaks)-1]] <= s.values[s.next] {
+			s.peaks = s.peaks[:len(s.peaks)-1]
+		}
+		s.peaks = append(s.peaks, s.next)
+	}
+	for s.peaks[0] <= before {
+		s.peaks = s.peaks[1:]
+	}
+	return s.values[s.peaks[0]]
 }

@@ -65,7 +65,8 @@ func (t *tally) verdict(limit float64, unit string) report.Verdict {
 		Worst: report.Round(t.worst), Limit: limit, Unit: unit,
 	}
 	if limit == 0 {
-		v.Worst, v.Unit = float64(t.broken), "violations"
+		v.Worst = float64(t.broken)
+		v.Unit = "violations"
 	}
 	for _, e := range t.examples {
 		v.Examples = append(v.Examples, report.Violation{AtMS: report.MS(e.at), What: e.what})

@@ -18,24 +18,25 @@ import (
 	"time"
 
 	"github.com/shufflefair/shufflefair/internal/agent"
+	"github.com/shufflefair/shufflefair/internal/agent/inplace"
+	"github.com/shufflefair/shufflefair/internal/agent/tunnel"
 	"github.com/shufflefair/shufflefair/internal/coflow"
-	"github.com/shufflefair/shufflefair/internal/config"
 	"github.com/shufflefair/shufflefair/internal/coordinator"
-	"github.com/shufflefair/shufflefair/internal/inplace"
 	"github.com/shufflefair/shufflefair/internal/lab/fault"
 	"github.com/shufflefair/shufflefair/internal/lab/record"
-	"github.com/shufflefair/shufflefair/internal/metrics"
-	"github.com/shufflefair/shufflefair/internal/tunnel"
+	"github.com/shufflefair/shufflefair/internal/ops/config"
+	"github.com/shufflefair/shufflefair/internal/ops/metrics"
 )
 
-// A child is this program with childArgument. It reads orders from standard input, the first to start with and others
-// as its conditions change, writes one byte once it listens, and stops at the end of its input.
+// childArgument, as the first argument, makes this program a child of a Cluster. A child reads a childConfig from
+// standard input at its start, and another whenever its conditions change. It writes one byte once its nodes listen, and
+// stops at the end of its input.
 const childArgument = "lab-node"
 
 // ProfileEnv names a directory in which every child leaves a CPU profile.
 const ProfileEnv = "SHUFFLEFAIR_LAB_PROFILES"
 
-type orders struct {
+type childConfig struct {
 	Member     bool
 	Dirs       []string // one for each node
 	Faulty     bool
@@ -44,7 +45,7 @@ type orders struct {
 	Conditions conditions
 }
 
-// conditions are the faults that a process has to act out itself.
+// conditions are the faults that cannot be injected from outside, so that the child has to inject them itself.
 type conditions struct {
 	Cuts       map[string]cut // by the address that is dialled
 	BreakLinks bool
@@ -70,19 +71,19 @@ func RunChild() {
 
 // A child runs the same daemons as the coordinator and agent commands do, with hooks that those have no flags for.
 type child struct {
-	wiring  wiring
-	now     atomic.Pointer[conditions]
-	closers []io.Closer
-	hosts   []coflow.Host
+	network    faultyDialer
+	conditions atomic.Pointer[conditions]
+	closers    []io.Closer
+	hosts      []coflow.Host
 }
 
 func (c *child) run(input *json.Decoder) (err error) {
-	var o orders
+	var o childConfig
 	if err := input.Decode(&o); err != nil {
 		return fmt.Errorf("%s is only for `shufflefair dev` and the benchmarks to start: %w", childArgument, err)
 	}
 	if dir := os.Getenv(ProfileEnv); dir != "" {
-		_ = os.MkdirAll(dir, 0o755) // if this fails, so does the next
+		_ = os.MkdirAll(dir, 0o755) // If this fails, so does Create.
 		file, err := os.Create(filepath.Join(dir, filepath.Base(o.Dirs[0])+".pprof"))
 		if err != nil || pprof.StartCPUProfile(file) != nil {
 			return fmt.Errorf("starting a profile: %w", err)
@@ -94,7 +95,7 @@ func (c *child) run(input *json.Decoder) (err error) {
 			err = errors.Join(err, closer.Close())
 		}
 	}()
-	c.wiring.changed = make(chan struct{})
+	c.network.changed = make(chan struct{})
 	c.adopt(o.Conditions)
 	for _, dir := range o.Dirs {
 		start := c.startAgent
@@ -107,27 +108,27 @@ func (c *child) run(input *json.Decoder) (err error) {
 		}
 	}
 	if o.Record != "" && len(c.hosts) > 1 {
-		c.closers = append(c.closers, watch(o.Record, c.hosts))
+		c.closers = append(c.closers, startStallProbe(o.Record, c.hosts))
 	}
 	fmt.Println()
-	c.obey(input)
+	c.followConditions(input)
 	return nil
 }
 
-// obey acts out the conditions, and each change of them, until the input ends or a signal says to stop.
-func (c *child) obey(input *json.Decoder) {
+// followConditions applies the conditions, and each change of them, until the input ends or a signal says to stop.
+func (c *child) followConditions(input *json.Decoder) {
 	ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGTERM)
 	changes := make(chan conditions)
 	go func() {
 		defer stop()
-		for o := new(orders); input.Decode(o) == nil; o = new(orders) {
+		for o := new(childConfig); input.Decode(o) == nil; o = new(childConfig) {
 			changes <- o.Conditions
 		}
 	}()
 	for {
 		var again <-chan time.Time
-		if c.now.Load().BreakLinks {
-			c.wiring.breakLinks()
+		if c.conditions.Load().BreakLinks {
+			c.network.breakLinks()
 			again = time.After(fault.BreakEvery)
 		}
 		select {
@@ -141,42 +142,44 @@ func (c *child) obey(input *json.Decoder) {
 }
 
 func (c *child) adopt(now conditions) {
-	c.wiring.setCuts(now.Cuts)
-	c.now.Store(&now)
+	c.network.setCuts(now.Cuts)
+	c.conditions.Store(&now)
 }
 
 func (c *child) beforeWrite() error {
-	if c.now.Load().SlowDisk {
+	if c.conditions.Load().SlowDisk {
 		time.Sleep(fault.DiskLag)
 	}
-	if c.now.Load().FullDisk {
+	if c.conditions.Load().FullDisk {
 		return syscall.ENOSPC
 	}
 	return nil
 }
 
-// dialer is nil, which leaves the daemon's own, unless the network may be cut.
-func (c *child) dialer(o orders, cluster *config.Cluster) func(context.Context, string, string) (net.Conn, error) {
+// dialer returns a dial function whose connections can be cut, or nil for the daemon's own if the cluster is not Faulty.
+func (c *child) dialer(o childConfig, cluster *config.Cluster) func(context.Context, string, string) (net.Conn, error) {
 	if !o.Faulty {
 		return nil
 	}
-	if c.wiring.toCoordinator == nil {
-		c.wiring.toCoordinator = map[string]bool{}
+	if c.network.toCoordinator == nil {
+		c.network.toCoordinator = map[string]bool{}
 		for _, m := range cluster.Coordinators {
-			c.wiring.toCoordinator[m.API], c.wiring.toCoordinator[m.Raft], c.wiring.toCoordinator[m.Agents] = true, true, true
+			for _, address := range []string{m.API, m.Raft, m.Agents} {
+				c.network.toCoordinator[address] = true
+			}
 		}
 	}
-	return c.wiring.dial
+	return c.network.dial
 }
 
 func (c *child) plannerLag() time.Duration {
-	if c.now.Load().LagPlanner {
+	if c.conditions.Load().LagPlanner {
 		return fault.PlannerLag
 	}
 	return 0
 }
 
-func (c *child) startMember(o orders, where config.Overrides, log *slog.Logger) error {
+func (c *child) startMember(o childConfig, where config.Overrides, log *slog.Logger) error {
 	node, err := config.LoadCoordinator(where)
 	if err != nil {
 		return err
@@ -191,7 +194,7 @@ func (c *child) startMember(o orders, where config.Overrides, log *slog.Logger) 
 	return c.keep(measures.Serve(member, node))
 }
 
-func (c *child) startAgent(o orders, where config.Overrides, log *slog.Logger) error {
+func (c *child) startAgent(o childConfig, where config.Overrides, log *slog.Logger) error {
 	node, err := config.LoadAgent(where)
 	if err != nil {
 		return err
@@ -202,7 +205,8 @@ func (c *child) startAgent(o orders, where config.Overrides, log *slog.Logger) e
 		if err != nil {
 			return err
 		}
-		options.Trace, c.closers = gate, append(c.closers, gate)
+		options.Trace = gate
+		c.closers = append(c.closers, gate)
 	}
 	inPlace := inplace.Open(node, log)
 	c.closers = append(c.closers, inPlace)
@@ -211,7 +215,8 @@ func (c *child) startAgent(o orders, where config.Overrides, log *slog.Logger) e
 	if err != nil {
 		return err
 	}
-	c.closers, c.hosts = append(c.closers, a), append(c.hosts, node.Self.Number)
+	c.closers = append(c.closers, a)
+	c.hosts = append(c.hosts, node.Self.Number)
 	tunnels, err := tunnel.Start(a, inPlace, node, log)
 	if err := c.keep(tunnels, err); err != nil {
 		return err
@@ -219,7 +224,7 @@ func (c *child) startAgent(o orders, where config.Overrides, log *slog.Logger) e
 	return c.keep(metrics.ServeAgent(a, tunnels, node))
 }
 
-// keep closes what has started when the child stops.
+// keep arranges for a service that has started to be closed when the child stops.
 func (c *child) keep(started io.Closer, err error) error {
 	if err == nil {
 		c.closers = append(c.closers, started)

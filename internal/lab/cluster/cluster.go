@@ -1,4 +1,4 @@
-// Package cluster runs a whole cluster on one machine, as real processes with real sockets and disks, and does it harm.
+// Package cluster runs a whole cluster on one machine, as real processes with real sockets and disks, and injects faults.
 //
 // The processes are copies of the calling program, which must therefore call RunChild first thing in main or TestMain.
 // They end when their parent does, however it ends.
@@ -24,10 +24,10 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/shufflefair/shufflefair/client"
+	"github.com/shufflefair/shufflefair/internal/agent/tunnel"
 	"github.com/shufflefair/shufflefair/internal/coflow"
-	"github.com/shufflefair/shufflefair/internal/config"
 	"github.com/shufflefair/shufflefair/internal/lab/netns"
-	"github.com/shufflefair/shufflefair/internal/tunnel"
+	"github.com/shufflefair/shufflefair/internal/ops/config"
 )
 
 // Options describe a cluster. Only Hosts is needed.
@@ -41,11 +41,15 @@ type Options struct {
 	Dir             string                // for credentials, disks and logs; if empty, one that Close removes
 	HostsPerProcess int                   // 1 if 0
 	Network         *netns.Network        // puts each agent in a namespace; loopback if nil
-	Edit            func(*config.Cluster) // has the last word on the configuration
+	Edit            func(*config.Cluster) // changes the configuration just before it is written
 	WarmLinks       int                   // as in agent.Options
 	Record          string                // a directory in which agents record what their gates did
 
-	// Metrics gives every node an address for them, unless it is in a Network.
+	// Executable returns the path of the program that runs a node, given the node's name. If it is nil, every node is a
+	// copy of the calling program.
+	Executable func(node string) string
+
+	// Metrics gives every node an address at which it serves metrics, unless the cluster is in a Network.
 	Metrics bool
 	// NoAgents leaves it to the caller to play the hosts, with the credentials in the Layout.
 	NoAgents bool
@@ -70,12 +74,12 @@ type Cluster struct {
 	options   Options
 	members   []*process
 	agents    []*process       // each runs HostsPerProcess hosts
-	direct    []*client.Client // beside members
+	direct    []*client.Client // one for each member, which knows only that member
 	temporary bool
-	seats     seating
+	cores     affinity
 
-	mu      sync.Mutex // held while processes are started, signalled or told their conditions
-	active  []*injury
+	mu      sync.Mutex // held while processes are started, signalled or sent their conditions
+	active  []*activeFault
 	clients []*client.Client
 	closed  bool
 }
@@ -96,16 +100,19 @@ func Start(ctx context.Context, o Options) (*Cluster, error) {
 	case o.Network != nil && o.HostsPerProcess > 1:
 		return nil, errors.New("hosts in different network namespaces cannot share a process")
 	}
-	o.Members, o.HostsPerProcess = cmp.Or(o.Members, 3), cmp.Or(o.HostsPerProcess, 1)
+	o.Members = cmp.Or(o.Members, 3)
+	o.HostsPerProcess = cmp.Or(o.HostsPerProcess, 1)
 	c := &Cluster{Config: o.configure(), options: o, temporary: o.Dir == ""}
 	if c.temporary {
 		var err error
-		if o.Dir, err = os.MkdirTemp("", "shufflefair-"); err != nil {
+		o.Dir, err = os.MkdirTemp("", "shufflefair-")
+		if err != nil {
 			return nil, err
 		}
 	}
 	dir, err := filepath.Abs(o.Dir)
-	if c.Layout = config.Layout(dir); err == nil {
+	c.Layout = config.Layout(dir)
+	if err == nil {
 		err = c.launch(ctx)
 	}
 	if err != nil {
@@ -115,12 +122,12 @@ func Start(ctx context.Context, o Options) (*Cluster, error) {
 }
 
 const (
-	startPatience  = 2 * time.Minute
+	startTimeout   = 2 * time.Minute
 	hostsPerSubnet = 250
 	maxHosts       = 2500
 )
 
-// One process takes its blocks in turn, since Spark's clusters all use the same ports.
+// The clusters of one process take consecutive blocks of addresses, since Spark's clusters all use the same ports.
 var (
 	firstBlock  = rand.Uint32N(254)
 	blocksTaken atomic.Uint32
@@ -129,7 +136,8 @@ var (
 // configure gives every host an address of its own. Clusters that run at once keep apart by drawing a block of loopback
 // addresses and ports at random, so no port is found free and then lost before its node binds it, or while it is down.
 func (o Options) configure() *config.Cluster {
-	block, port := byte(1+(firstBlock+blocksTaken.Add(1))%254), 10_000+rand.N(20_000) // below the kernel's own choices
+	block := byte(1 + (firstBlock+blocksTaken.Add(1))%254)
+	port := 10_000 + rand.N(20_000) // below the kernel's own choices
 	hub := netip.AddrFrom4([4]byte{127, block, 0, 1})
 	hostAddr := func(h int) netip.Addr {
 		return netip.AddrFrom4([4]byte{127, block, byte(1 + h/hostsPerSubnet), byte(1 + h%hostsPerSubnet)})
@@ -139,7 +147,8 @@ func (o Options) configure() *config.Cluster {
 		hostAddr = func(int) netip.Addr { return hub }
 	}
 	if o.Network != nil {
-		hub, hostAddr = o.Network.Hub(), o.Network.Addr
+		hub = o.Network.Hub()
+		hostAddr = o.Network.Addr
 	}
 	at := func(addr netip.Addr) string {
 		port++
@@ -148,7 +157,8 @@ func (o Options) configure() *config.Cluster {
 
 	c := config.Default("lab")
 	c.Settings = config.SettingsOf(cmp.Or(o.Settings, coflow.DefaultSettings()))
-	if c.Tenants = slices.Clone(o.Tenants); len(c.Tenants) == 0 {
+	c.Tenants = slices.Clone(o.Tenants)
+	if len(c.Tenants) == 0 {
 		c.Tenants = []config.Tenant{{Name: DefaultTenant, Weight: 1}}
 	}
 	for m := range o.Members {
@@ -177,16 +187,17 @@ func (o Options) configure() *config.Cluster {
 }
 
 func (c *Cluster) launch(ctx context.Context) (err error) {
-	if c.Secrets, err = config.Init(string(c.Layout), c.Config); err != nil {
+	c.Secrets, err = config.Init(string(c.Layout), c.Config)
+	if err != nil {
 		return err
 	}
 	if err := c.connect(); err != nil {
 		return err
 	}
-	ctx, cancel := context.WithTimeout(ctx, startPatience)
+	ctx, cancel := context.WithTimeout(ctx, startTimeout)
 	defer cancel()
 	if c.options.Pin {
-		c.seats = newSeating(c.options.Hosts)
+		c.cores = newAffinity(c.options.Hosts)
 	}
 	for _, m := range c.Config.Coordinators {
 		c.members = append(c.members, c.newProcess(true, c.Layout.Coordinator(m.Name)))
@@ -211,7 +222,7 @@ func (c *Cluster) launch(ctx context.Context) (err error) {
 	if err := startAll(ctx, c.agents); err != nil {
 		return err
 	}
-	c.seats.confineCaller()
+	c.cores.pinCaller()
 	return c.AwaitLeases(ctx)
 }
 
@@ -250,7 +261,7 @@ func (c *Cluster) AgentPID(host int) int { return c.agentOf(host).pid() }
 
 func (c *Cluster) agentOf(host int) *process { return c.agents[host/c.options.HostsPerProcess] }
 
-// Err tells of the processes that ended though nobody asked them to, each with the end of its log.
+// Err reports the processes that ended though nobody asked them to, each with the end of its log.
 func (c *Cluster) Err() error {
 	var crashes []error
 	for _, p := range c.processes() {
@@ -270,7 +281,7 @@ func (c *Cluster) Close() error {
 		made.Close()
 	}
 	c.clients = nil
-	c.seats.release()
+	c.cores.release()
 	for _, group := range [][]*process{c.agents, c.members} {
 		var stops sync.WaitGroup
 		for _, p := range group {

@@ -16,8 +16,8 @@ import (
 	"time"
 
 	"github.com/shufflefair/shufflefair/client"
-	"github.com/shufflefair/shufflefair/internal/config"
 	"github.com/shufflefair/shufflefair/internal/lab/fault"
+	"github.com/shufflefair/shufflefair/internal/ops/config"
 	apiv1 "github.com/shufflefair/shufflefair/proto/shufflefair/v1"
 )
 
@@ -66,13 +66,15 @@ func TestChildrenDieWithAKilledParentEvenIfPaused(t *testing.T) {
 	}
 	t.Parallel()
 	parent := exec.Command(must(os.Executable()))
-	parent.Env, parent.Stderr = append(os.Environ(), parentEnv+"="+t.TempDir()), os.Stderr
+	parent.Env = append(os.Environ(), parentEnv+"="+t.TempDir())
+	parent.Stderr = os.Stderr
 	out := must(parent.StdoutPipe())
 	if err := parent.Start(); err != nil {
 		t.Fatal(err)
 	}
 	pids := strings.Fields(must(bufio.NewReader(out).ReadString('\n')))
-	_, _ = parent.Process.Kill(), parent.Wait()
+	_ = parent.Process.Kill()
+	_ = parent.Wait()
 	for _, pid := range pids {
 		eventually(t, "process "+pid+" ended", func() bool {
 			stat, err := os.ReadFile("/proc/" + pid + "/stat")
@@ -101,10 +103,11 @@ func TestACrashAndAFailedStartAreReportedWithTheLog(t *testing.T) {
 	}
 }
 
-// A fault that did nothing would let every test that uses it pass, so each must be seen to hurt.
-func TestFaultsHurtAndHeal(t *testing.T) {
+// A fault that did nothing would let every test that uses it pass, so each must be seen to have an effect.
+func TestEveryFaultHasAnEffectAndIsUndone(t *testing.T) {
 	t.Parallel()
-	c, ctx := ForTest(t, Options{Hosts: 1, Faulty: true}), t.Context()
+	c := ForTest(t, Options{Hosts: 1, Faulty: true})
+	ctx := t.Context()
 	status := func() *apiv1.GetStatusResponse {
 		return must(c.Admin.Admin().GetStatus(ctx, &apiv1.GetStatusRequest{}))
 	}
@@ -127,7 +130,7 @@ func TestFaultsHurtAndHeal(t *testing.T) {
 	}
 	for _, kind := range []fault.Kind{fault.KillLeader, fault.PauseLeader, fault.CutLeader, fault.MuteLeader, fault.DeafenLeader, fault.FullDisk} {
 		old := must(c.Leader(ctx))
-		undo := must(c.strike(kind, old))
+		undo := must(c.injectAt(kind, old))
 		eventually(t, "another led after "+string(kind), func() bool {
 			must(c.Admin.Register(ctx, client.Registration{Tenant: DefaultTenant}))
 			return must(c.Leader(ctx)) != old
@@ -155,17 +158,20 @@ func TestFaultsHurtAndHeal(t *testing.T) {
 func TestACutDelaysOneWayAndLosesNothing(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		near, far := net.Pipe()
-		w := &wiring{changed: make(chan struct{})}
+		w := &faultyDialer{changed: make(chan struct{})}
 		conn := w.cuttable(near, "far")
 		go func() { _, _ = io.Copy(far, far) }()
 
 		w.setCuts(map[string]cut{"far": cutOut.mirrored()})
 		time.AfterFunc(time.Second, func() { w.setCuts(nil) })
-		start, echo := time.Now(), make([]byte, 2)
-		if must(conn.Write([]byte("hi"))); time.Since(start) != 0 {
+		start := time.Now()
+		echo := make([]byte, 2)
+		must(conn.Write([]byte("hi")))
+		if time.Since(start) != 0 {
 			t.Error("the way out was held too")
 		}
-		if must(conn.Read(echo)); string(echo) != "hi" || time.Since(start) != time.Second {
+		must(conn.Read(echo))
+		if string(echo) != "hi" || time.Since(start) != time.Second {
 			t.Errorf("read %q after %v", echo, time.Since(start))
 		}
 

@@ -13,18 +13,19 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/shufflefair/shufflefair/internal/clock"
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/lab/fault"
+	"github.com/shufflefair/shufflefair/internal/sys/clock"
 )
 
 // oldDiskName is where, in a node's directory, the copy of its disk is kept.
 const oldDiskName = "old-disk"
 
-// An injury is a fault in force. What each process should be doing follows from all of them, so faults may overlap.
-type injury struct {
+// An activeFault is a fault that has begun and has not been undone. The state of each process is derived from all active
+// faults, so faults may overlap.
+type activeFault struct {
 	fault.Kind
-	victims []*process
+	targets []*process
 }
 
 var (
@@ -43,8 +44,8 @@ var (
 func NeedsFaulty(kind fault.Kind) bool { return cuts[kind] != 0 || kind == fault.BreakLinks }
 
 // Inject starts a fault now. The target is a member or a host for the kinds that have one. Undo returns once any
-// process that was killed listens again. A fault on an agent strikes all that share its process. What the kind
-// does to jobs and to the setup is left to the caller, as is KeepAgentDisk before a rewind-agent.
+// process that was killed listens again. A fault on an agent hits all agents that share its process. The
+// caller injects what the kind does to jobs and to the setup, and calls KeepAgentDisk before a rewind-agent.
 func (c *Cluster) Inject(ctx context.Context, kind fault.Kind, target int) (undo func() error, err error) {
 	if NeedsFaulty(kind) && !c.options.Faulty {
 		return nil, fmt.Errorf("%s needs a cluster that was started with Faulty", kind)
@@ -54,37 +55,37 @@ func (c *Cluster) Inject(ctx context.Context, kind fault.Kind, target int) (undo
 			return nil, err
 		}
 	}
-	return c.strike(kind, target)
+	return c.injectAt(kind, target)
 }
 
-// strike takes the leader as its target, for the kinds that aim at it.
-func (c *Cluster) strike(kind fault.Kind, target int) (undo func() error, err error) {
-	in := &injury{Kind: kind, victims: c.members}
+// injectAt is Inject for a caller that has found the leader, and passes it as the target of the kinds that aim at it.
+func (c *Cluster) injectAt(kind fault.Kind, target int) (undo func() error, err error) {
+	active := &activeFault{Kind: kind, targets: c.members}
 	switch {
 	case kind.OnAgent():
-		in.victims = []*process{c.agentOf(target)}
+		active.targets = []*process{c.agentOf(target)}
 	case kind.OnMember() || kind.OnLeader():
-		in.victims = []*process{c.members[target]}
+		active.targets = []*process{c.members[target]}
 	case kind == fault.BreakLinks:
-		in.victims = c.agents
+		active.targets = c.agents
 	}
 	undo = func() error {
 		c.mu.Lock()
 		defer c.mu.Unlock()
-		c.active = slices.DeleteFunc(c.active, func(other *injury) bool { return other == in })
-		return c.reconcile(in)
+		c.active = slices.DeleteFunc(c.active, func(other *activeFault) bool { return other == active })
+		return c.reconcile(active)
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.active = append(c.active, in)
-	if err := c.reconcile(in); err != nil {
+	c.active = append(c.active, active)
+	if err := c.reconcile(active); err != nil {
 		return nil, err
 	}
 	switch kind {
 	case fault.WipeMember, fault.WipeAgent:
-		err = c.replaceDisks(in.victims[0], false)
+		err = c.replaceDisks(active.targets[0], false)
 	case fault.RewindMember, fault.RewindAgent:
-		err = c.replaceDisks(in.victims[0], true)
+		err = c.replaceDisks(active.targets[0], true)
 	}
 	return undo, err
 }
@@ -95,7 +96,7 @@ func (c *Cluster) disk(member int) string {
 
 // replaceDisks empties the disks of a process that is down, or puts back what keepDisks has copied.
 func (c *Cluster) replaceDisks(p *process, old bool) (err error) {
-	for _, dir := range p.orders.Dirs {
+	for _, dir := range p.config.Dirs {
 		disk := filepath.Join(dir, c.Config.Paths.Data)
 		err = errors.Join(err, os.RemoveAll(disk))
 		if old {
@@ -115,12 +116,13 @@ func (c *Cluster) KeepAgentDisk(host int) error { return c.keepDisks(c.agentOf(h
 func (c *Cluster) keepDisks(p *process, pausing bool) (err error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if pausing && !c.suffers(p, pauses...) {
+	if pausing && !c.isUnder(p, pauses...) {
 		p.pause()
 		defer p.resume()
 	}
-	for _, dir := range p.orders.Dirs {
-		disk, kept := filepath.Join(dir, c.Config.Paths.Data), filepath.Join(dir, oldDiskName)
+	for _, dir := range p.config.Dirs {
+		disk := filepath.Join(dir, c.Config.Paths.Data)
+		kept := filepath.Join(dir, oldDiskName)
 		err = errors.Join(err, os.RemoveAll(kept), os.MkdirAll(disk, 0o700))
 		if copying := os.CopyFS(kept, os.DirFS(disk)); !errors.Is(copying, fs.ErrNotExist) { // a temporary file may vanish
 			err = errors.Join(err, copying)
@@ -129,36 +131,37 @@ func (c *Cluster) keepDisks(p *process, pausing bool) (err error) {
 	return err
 }
 
-func (c *Cluster) suffers(p *process, kinds ...fault.Kind) bool {
-	return slices.ContainsFunc(c.active, func(in *injury) bool {
-		return slices.Contains(kinds, in.Kind) && slices.Contains(in.victims, p)
+func (c *Cluster) isUnder(p *process, kinds ...fault.Kind) bool {
+	return slices.ContainsFunc(c.active, func(active *activeFault) bool {
+		return slices.Contains(kinds, active.Kind) && slices.Contains(active.targets, p)
 	})
 }
 
-// reconcile brings the processes in line with the active injuries, after one has come or gone.
-func (c *Cluster) reconcile(changed *injury) error {
+// reconcile brings the processes in line with the active faults, after one has come or gone.
+func (c *Cluster) reconcile(changed *activeFault) error {
 	if c.closed {
 		return nil
 	}
 	for _, p := range c.processes() {
-		if now := c.conditionsOf(p); !reflect.DeepEqual(now, p.orders.Conditions) {
-			p.orders.Conditions = now
-			p.tell()
+		if now := c.conditionsOf(p); !reflect.DeepEqual(now, p.config.Conditions) {
+			p.config.Conditions = now
+			p.sendConfig()
 		}
 	}
 	var changes errgroup.Group
-	for _, p := range changed.victims {
-		changes.Go(func() error { return c.settle(p) })
+	for _, p := range changed.targets {
+		changes.Go(func() error { return c.reconcileProcess(p) })
 	}
 	return changes.Wait()
 }
 
-func (c *Cluster) settle(p *process) error {
-	if c.suffers(p, kills...) {
+// reconcileProcess kills, stops, starts, pauses or resumes one process, as the active faults demand.
+func (c *Cluster) reconcileProcess(p *process) error {
+	if c.isUnder(p, kills...) {
 		p.kill()
 		return nil
 	}
-	if c.suffers(p, fault.RestartAgent) {
+	if c.isUnder(p, fault.RestartAgent) {
 		p.stop()
 		return nil
 	}
@@ -167,7 +170,7 @@ func (c *Cluster) settle(p *process) error {
 			return errors.Join(err, c.Err())
 		}
 	}
-	if c.suffers(p, pauses...) {
+	if c.isUnder(p, pauses...) {
 		p.pause()
 	} else {
 		p.resume()
@@ -177,33 +180,33 @@ func (c *Cluster) settle(p *process) error {
 
 func (c *Cluster) conditionsOf(p *process) conditions {
 	now := conditions{
-		Cuts: map[string]cut{}, BreakLinks: c.suffers(p, fault.BreakLinks), LagPlanner: c.suffers(p, fault.LagPlanner),
-		FullDisk: c.suffers(p, fault.FullDisk), SlowDisk: c.suffers(p, fault.SlowDisk),
+		Cuts: map[string]cut{}, BreakLinks: c.isUnder(p, fault.BreakLinks), LagPlanner: c.isUnder(p, fault.LagPlanner),
+		FullDisk: c.isUnder(p, fault.FullDisk), SlowDisk: c.isUnder(p, fault.SlowDisk),
 	}
-	for _, in := range c.active {
+	for _, active := range c.active {
 		for m, member := range c.Config.Coordinators {
-			switch ways := cuts[in.Kind]; {
-			case ways == 0:
-			case in.Kind == fault.CutLeaderAgents:
-				if in.victims[0] == c.members[m] && !p.orders.Member {
-					now.Cuts[member.Agents] |= ways
+			switch directions := cuts[active.Kind]; {
+			case directions == 0:
+			case active.Kind == fault.CutLeaderAgents:
+				if active.targets[0] == c.members[m] && !p.config.Member {
+					now.Cuts[member.Agents] |= directions
 				}
-			case in.victims[0] == p && in.OnAgent():
-				now.Cuts[member.Agents] |= ways
-			case in.victims[0] == p && c.members[m] != p:
-				now.Cuts[member.Raft] |= ways
-				now.Cuts[member.API] |= ways
-			case in.victims[0] == c.members[m] && p.orders.Member && c.members[m] != p:
-				now.Cuts[member.Raft] |= ways.mirrored()
-				now.Cuts[member.API] |= ways.mirrored()
+			case active.targets[0] == p && active.OnAgent():
+				now.Cuts[member.Agents] |= directions
+			case active.targets[0] == p && c.members[m] != p:
+				now.Cuts[member.Raft] |= directions
+				now.Cuts[member.API] |= directions
+			case active.targets[0] == c.members[m] && p.config.Member && c.members[m] != p:
+				now.Cuts[member.Raft] |= directions.mirrored()
+				now.Cuts[member.API] |= directions.mirrored()
 			}
 		}
 	}
 	return now
 }
 
-// A Strike is a fault as it really happened.
-type Strike struct {
+// An Injection is a fault as it really happened.
+type Injection struct {
 	Planned  fault.Fault
 	Kind     fault.Kind
 	Target   int         // the member that led, for the kinds that aim at the leader
@@ -212,7 +215,7 @@ type Strike struct {
 	From, To coflow.Time // To is coflow.Never until the fault has been undone
 }
 
-func (s Strike) String() string {
+func (s Injection) String() string {
 	text := string(s.Kind)
 	if s.Kind.OnAgent() {
 		text += " on " + HostName(s.Target)
@@ -225,13 +228,13 @@ func (s Strike) String() string {
 	return text
 }
 
-// Play carries out faults, with their times counted from origin, until the last is over or ctx ends. It tells of each
-// when it begins and again when it is undone. Before a process is started again, tell has returned for its death.
-func (c *Cluster) Play(ctx context.Context, origin coflow.Time, faults []fault.Fault, tell func(Strike)) error {
+// Play carries out faults, with their times counted from origin, until the last is over or ctx ends. It calls notify
+// when a fault begins and again when the fault is undone. The first call returns before a killed process is restarted.
+func (c *Cluster) Play(ctx context.Context, origin coflow.Time, faults []fault.Fault, notify func(Injection)) error {
 	var plays errgroup.Group
 	for _, f := range faults {
 		plays.Go(func() error {
-			if err := c.play(ctx, origin, f, tell); err != nil && ctx.Err() == nil {
+			if err := c.play(ctx, origin, f, notify); err != nil && ctx.Err() == nil {
 				return fmt.Errorf("injecting %v: %w", f, err)
 			}
 			return nil
@@ -240,8 +243,8 @@ func (c *Cluster) Play(ctx context.Context, origin coflow.Time, faults []fault.F
 	return plays.Wait()
 }
 
-func (c *Cluster) play(ctx context.Context, origin coflow.Time, f fault.Fault, tell func(Strike)) (err error) {
-	reach := func(t coflow.Time) bool {
+func (c *Cluster) play(ctx context.Context, origin coflow.Time, f fault.Fault, notify func(Injection)) (err error) {
+	sleepUntil := func(t coflow.Time) bool {
 		select {
 		case <-time.After(t - clock.Now()):
 			return true
@@ -249,7 +252,7 @@ func (c *Cluster) play(ctx context.Context, origin coflow.Time, f fault.Fault, t
 			return false
 		}
 	}
-	if f.Kind == fault.RewindMember && reach(origin+f.Start-fault.RewindBy) {
+	if f.Kind == fault.RewindMember && sleepUntil(origin+f.Start-fault.RewindBy) {
 		if err := c.KeepDisk(f.Target); err != nil {
 			return err
 		}
@@ -259,13 +262,14 @@ func (c *Cluster) play(ctx context.Context, origin coflow.Time, f fault.Fault, t
 			return err
 		}
 	}
-	if !reach(origin + f.Start) {
+	if !sleepUntil(origin + f.Start) {
 		return nil
 	}
-	s := Strike{Planned: f, Kind: f.Kind, Target: f.Target, Led: f.Kind.OnLeader() || f.Kind == fault.KillCoordinators, To: coflow.Never}
+	s := Injection{Planned: f, Kind: f.Kind, Target: f.Target, Led: f.Kind.OnLeader() || f.Kind == fault.KillCoordinators, To: coflow.Never}
 	switch {
 	case f.Kind.OnLeader():
-		if s.Target, err = c.Leader(ctx); err != nil {
+		s.Target, err = c.Leader(ctx)
+		if err != nil {
 			return err
 		}
 	case f.Kind.OnMember():
@@ -273,21 +277,21 @@ func (c *Cluster) play(ctx context.Context, origin coflow.Time, f fault.Fault, t
 	case f.Kind == fault.LowerCapacity:
 		s.Hosts = []int{f.Target}
 	case f.Kind.OnAgent():
-		for i := range c.agentOf(f.Target).orders.Dirs {
+		for i := range c.agentOf(f.Target).config.Dirs {
 			s.Hosts = append(s.Hosts, f.Target-f.Target%c.options.HostsPerProcess+i)
 		}
 	}
 	s.From = clock.Now()
-	undo, err := c.strike(f.Kind, s.Target)
+	undo, err := c.injectAt(f.Kind, s.Target)
 	if err != nil {
 		return err
 	}
-	tell(s)
-	if f.End() == coflow.Never || !reach(s.From+f.Length) {
+	notify(s)
+	if f.End() == coflow.Never || !sleepUntil(s.From+f.Length) {
 		return nil
 	}
 	err = undo()
 	s.To = clock.Now()
-	tell(s)
+	notify(s)
 	return err
 }

@@ -7,9 +7,9 @@ import (
 	"os"
 	"strings"
 
-	"github.com/shufflefair/shufflefair/internal/config"
+	"github.com/shufflefair/shufflefair/internal/agent/tunnel"
 	"github.com/shufflefair/shufflefair/internal/lab/netns"
-	"github.com/shufflefair/shufflefair/internal/tunnel"
+	"github.com/shufflefair/shufflefair/internal/ops/config"
 )
 
 // InPlaceOn returns the settings that have the agents of a network's hosts schedule in place. It needs root.

@@ -22,22 +22,22 @@ import (
 // LogName is the file, in a node's directory, that takes its output. Agents that share a process use the first one's.
 const LogName = "node.log"
 
-// stopPatience is how long a process may take to leave before it is killed.
-const stopPatience = 20 * time.Second
+// stopTimeout is how long a process may take to leave before it is killed.
+const stopTimeout = 20 * time.Second
 
-// A process is a coordinator, or some agents, through all of its lives.
+// A process is a coordinator, or some agents, across all restarts.
 type process struct {
 	argv   []string
 	env    []string
-	orders orders
-	seat   func() // prepares the thread that forks it
+	config childConfig
+	pin    func() // pins the thread that forks the process
 
-	life  atomic.Pointer[life]
-	crash atomic.Pointer[error]
+	current atomic.Pointer[incarnation]
+	crash   atomic.Pointer[error]
 }
 
-// A life lasts from one start of a process until it is reaped.
-type life struct {
+// An incarnation lasts from one start of a process until that child has been reaped.
+type incarnation struct {
 	*os.Process
 	control io.WriteCloser // the child's standard input
 	killed  atomic.Bool
@@ -47,29 +47,34 @@ type life struct {
 func (c *Cluster) newProcess(member bool, dirs ...string) *process {
 	o := c.options
 	self, _ := os.Executable() // if it fails, so does the start
+	if o.Executable != nil {
+		self = o.Executable(filepath.Base(dirs[0]))
+	}
 	p := &process{
 		argv:   []string{self, childArgument, dirs[0]},
 		env:    os.Environ(),
-		orders: orders{Member: member, Dirs: dirs, Faulty: o.Faulty, WarmLinks: o.WarmLinks, Record: o.Record},
+		config: childConfig{Member: member, Dirs: dirs, Faulty: o.Faulty, WarmLinks: o.WarmLinks, Record: o.Record},
 	}
 	if !member && os.Getenv("GOMAXPROCS") == "" {
-		// A second thread costs a crowd a sixth more, but spares it stalls when several of its ports are busy at once.
+		// A second thread costs a process of many agents a sixth more processor time, but spares it stalls when several
+		// of its ports are busy at once.
 		threads := agent.Threads(coflow.Rate(c.Config.Hosts[0].Capacity)*coflow.Rate(len(dirs))) + len(dirs)/16
 		p.env = append(p.env, "GOMAXPROCS="+strconv.Itoa(min(threads, runtime.GOMAXPROCS(0))))
 	}
-	if p.seat = c.seats.forAgents(len(c.agents)); member {
-		p.seat = c.seats.forOthers
+	p.pin = c.cores.forAgents(len(c.agents))
+	if member {
+		p.pin = c.cores.forOthers
 	}
 	return p
 }
 
-func (p *process) dir() string { return p.orders.Dirs[0] }
+func (p *process) dir() string { return p.config.Dirs[0] }
 
 func (p *process) name() string { return filepath.Base(p.dir()) }
 
 func (p *process) pid() int {
-	if l := p.life.Load(); l != nil {
-		return l.Pid
+	if child := p.current.Load(); child != nil {
+		return child.Pid
 	}
 	return 0
 }
@@ -82,12 +87,14 @@ func (p *process) start(ctx context.Context) error {
 	}
 	defer log.Close()
 	cmd := exec.Command(p.argv[0], p.argv[1:]...)
-	cmd.Env, cmd.Stderr = p.env, log
-	// In a group of its own it is spared the terminal's Ctrl-C, which is the parent's to act on.
+	cmd.Env = p.env
+	cmd.Stderr = log
+	// In a process group of its own, the child is spared the terminal's Ctrl-C, which the parent acts on.
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
 	DieWithParent(cmd.SysProcAttr)
-	l := &life{ended: make(chan struct{})}
-	if l.control, err = cmd.StdinPipe(); err != nil {
+	child := &incarnation{ended: make(chan struct{})}
+	child.control, err = cmd.StdinPipe()
+	if err != nil {
 		return err
 	}
 	answers, err := cmd.StdoutPipe()
@@ -95,36 +102,36 @@ func (p *process) start(ctx context.Context) error {
 		return err
 	}
 	started := make(chan error)
-	go p.live(cmd, l, started)
+	go p.supervise(cmd, child, started)
 	if err := <-started; err != nil {
 		return fmt.Errorf("starting %s: %w", p.name(), err)
 	}
-	p.tell()
+	p.sendConfig()
 	defer context.AfterFunc(ctx, p.kill)()
 	if _, err := answers.Read(make([]byte, 1)); err != nil {
-		<-l.ended
+		<-child.ended
 		return fmt.Errorf("%s did not start", p.name())
 	}
 	return nil
 }
 
-// live keeps its thread for as long as the child runs, since Pdeathsig fires when the thread that forked ends.
-// The child inherits the thread's seat, so the thread is never given back.
-func (p *process) live(cmd *exec.Cmd, l *life, started chan<- error) {
+// supervise starts the child and waits for its end. It keeps its thread meanwhile, since Pdeathsig fires when the thread that forked ends.
+// The child inherits the thread's affinity, so the thread is never given back.
+func (p *process) supervise(cmd *exec.Cmd, child *incarnation, started chan<- error) {
 	runtime.LockOSThread()
-	p.seat()
+	p.pin()
 	if err := cmd.Start(); err != nil {
 		started <- err
 		return
 	}
-	l.Process = cmd.Process
-	p.life.Store(l)
+	child.Process = cmd.Process
+	p.current.Store(child)
 	started <- nil
-	if err := cmd.Wait(); err != nil && !l.killed.Load() {
+	if err := cmd.Wait(); err != nil && !child.killed.Load() {
 		p.crash.CompareAndSwap(nil, new(fmt.Errorf("%s ended with %w; its log ends:\n%s", p.name(), err, p.logTail())))
 	}
-	p.life.Store(nil)
-	close(l.ended)
+	p.current.Store(nil)
+	close(child.ended)
 }
 
 // logTail starts at a panic or a data race if there is one, since their first lines say the most.
@@ -140,42 +147,42 @@ func (p *process) logTail() []byte {
 	return log[from:min(from+size, len(log))]
 }
 
-// tell sends the orders. If it fails the child has ended, and live reports that.
-func (p *process) tell() {
-	if l := p.life.Load(); l != nil {
-		_ = json.NewEncoder(l.control).Encode(p.orders)
+// sendConfig sends the child its configuration. A write fails only if the child has ended, which supervise reports.
+func (p *process) sendConfig() {
+	if child := p.current.Load(); child != nil {
+		_ = json.NewEncoder(child.control).Encode(p.config)
 	}
 }
 
 func (p *process) kill() {
-	if l := p.life.Load(); l != nil {
-		l.killed.Store(true)
-		_ = l.Kill()
-		<-l.ended
+	if child := p.current.Load(); child != nil {
+		child.killed.Store(true)
+		_ = child.Kill()
+		<-child.ended
 	}
 }
 
 // pause returns once every thread stands still.
 func (p *process) pause() {
-	if l := p.life.Load(); l != nil && l.Signal(syscall.SIGSTOP) == nil {
-		awaitStop(l.Pid)
+	if child := p.current.Load(); child != nil && child.Signal(syscall.SIGSTOP) == nil {
+		awaitStop(child.Pid)
 	}
 }
 
 func (p *process) resume() {
-	if l := p.life.Load(); l != nil {
-		_ = l.Signal(syscall.SIGCONT)
+	if child := p.current.Load(); child != nil {
+		_ = child.Signal(syscall.SIGCONT)
 	}
 }
 
-// stop lets the process finish its records. One that will not go is asked for its stacks, and counts as a crash.
+// stop lets the process finish its records. A process that does not exit in time is asked for its stacks, and counts as a crash.
 func (p *process) stop() {
-	l := p.life.Load()
-	if l == nil {
+	child := p.current.Load()
+	if child == nil {
 		return
 	}
 	p.resume()
-	l.control.Close()
-	defer time.AfterFunc(stopPatience, func() { _ = l.Signal(syscall.SIGQUIT) }).Stop()
-	<-l.ended
+	child.control.Close()
+	defer time.AfterFunc(stopTimeout, func() { _ = child.Signal(syscall.SIGQUIT) }).Stop()
+	<-child.ended
 }

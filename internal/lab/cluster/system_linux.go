@@ -9,7 +9,7 @@ import (
 // wideLoopback says that every address in 127/8 is this machine's.
 const wideLoopback = true
 
-// DieWithParent covers a child that is paused, and so cannot notice that its input has ended.
+// DieWithParent has the kernel kill a child when its parent ends. A paused child cannot notice that its input has ended.
 func DieWithParent(attr *syscall.SysProcAttr) { attr.Pdeathsig = syscall.SIGKILL }
 
 func awaitStop(pid int) {

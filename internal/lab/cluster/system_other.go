@@ -9,16 +9,16 @@ import (
 
 const wideLoopback = false
 
-// DieWithParent has only the end of the child's input to count on.
+// DieWithParent does nothing outside Linux, where a child stops only at the end of its input.
 func DieWithParent(*syscall.SysProcAttr) {}
 
 func awaitStop(int) { time.Sleep(10 * time.Millisecond) }
 
-// A seating leaves everything to the kernel.
-type seating struct{}
+// An affinity leaves everything to the kernel.
+type affinity struct{}
 
-func newSeating(int) seating         { return seating{} }
-func (seating) forAgents(int) func() { return func() {} }
-func (seating) forOthers()           {}
-func (seating) confineCaller()       {}
-func (seating) release()             {}
+func newAffinity(int) affinity        { return affinity{} }
+func (affinity) forAgents(int) func() { return func() {} }
+func (affinity) forOthers()           {}
+func (affinity) pinCaller()           {}
+func (affinity) release()             {}

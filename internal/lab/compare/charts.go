@@ -21,7 +21,7 @@ var (
 
 const pageWidth = 1040
 
-// colour is the class of the ith run.
+// colour is the CSS class of the ith run.
 func colour(i int) string { return fmt.Sprint("run", i%8) }
 
 type figure struct {
@@ -54,7 +54,10 @@ func (c *Comparison) WriteSVG(w io.Writer) error {
 }
 
 func (c *Comparison) headline(picture *canvas, padding float64) *canvas {
-	const pitch, room = 26, 64 // for a bar, and for the figure after it
+	const (
+		pitch = 26 // the height of a bar and its gap
+		room  = 64 // the width of the figure after a bar
+	)
 	panels := []struct {
 		title  string
 		figure func(Run) float64
@@ -63,18 +66,21 @@ func (c *Comparison) headline(picture *canvas, padding float64) *canvas {
 		{"p99 slowdown of small shuffles", func(r Run) float64 { return r.Sizes["small"].Slowdown.P99 }, func(x float64) string { return report.Figure(x) + "×" }},
 		{"mean completion time of all shuffles", func(r Run) float64 { return r.Sizes["all"].CCT.Mean }, report.Duration},
 	}
-	width, names := (picture.width-2*padding)/2, 0.0
+	width := (picture.width - 2*padding) / 2
+	names := 0.0
 	for _, r := range c.Runs {
 		names = min(max(names, 7.2*float64(len(r.Label))+10), width/2)
 	}
 	for column, panel := range panels {
-		left, longest := padding+float64(column)*width, 1e-9
+		left := padding + float64(column)*width
+		longest := 1e-9
 		picture.text(left, padding+14, "title", panel.title)
 		for _, r := range c.Runs {
 			longest = max(longest, finite(panel.figure(r)))
 		}
 		for i, r := range c.Runs {
-			top, x := padding+28+pitch*float64(i), panel.figure(r)
+			top := padding + 28 + pitch*float64(i)
+			x := panel.figure(r)
 			length := max(2, min(x, longest)/longest*(width-names-room-12))
 			picture.text(left, top+13, "label", r.Label)
 			fmt.Fprintf(picture, `<rect x="%.1f" y="%.1f" width="%.1f" height="18" rx="2" class="solid %s"/>`, left+names, top, length, colour(i))
@@ -95,11 +101,14 @@ func finite(x float64) float64 {
 // slowdowns draws a chart for each group that has any coflows.
 func (c *Comparison) slowdowns(groups []string, groupOf func(*report.Report, report.Outcome) string, caption string) (figures []figure) {
 	for _, group := range groups {
-		byRun, count, high := make([][]float64, len(c.Runs)), 0, 1.0
+		byRun := make([][]float64, len(c.Runs))
+		count := 0
+		high := 1.0
 		for i, r := range c.Runs {
 			for _, o := range r.Outcomes {
 				if groupOf(r.Report, o) == group {
-					byRun[i], high = append(byRun[i], r.Slowdown(o)), max(high, finite(r.Slowdown(o)))
+					byRun[i] = append(byRun[i], r.Slowdown(o))
+					high = max(high, finite(r.Slowdown(o)))
 				}
 			}
 			slices.Sort(byRun[i])
@@ -133,15 +142,19 @@ func (c *Comparison) tails(width float64, x axis, title string, byRun [][]float6
 	return p
 }
 
-// shares has a column of dots for each tenant, one for each run.
+// shares draws what the tenants received against their guarantees: a column for each tenant, and in it a dot for each run.
 func (c *Comparison) shares() (figures []figure) {
 	tenants := sortedKeys(c.Runs[0].Tenants)
 	draw := func(caption string, ratio func(report.Share) (float64, bool)) {
-		low, high, some := 0.5, 1.0, false
+		low := 0.5
+		high := 1.0
+		some := false
 		for _, r := range c.Runs {
 			for _, share := range r.Shares {
 				if x, ok := ratio(share); ok {
-					low, high, some = max(0.01, min(low, x)), max(high, x), true
+					low = max(0.01, min(low, x))
+					high = max(high, x)
+					some = true
 				}
 			}
 		}
@@ -154,7 +167,7 @@ func (c *Comparison) shares() (figures []figure) {
 		}
 		y := logAxis(low, high, "received for each byte guaranteed")
 		p := newPlot(pageWidth, 240, x, y)
-		p.rule(1, "the guarantee")
+		p.horizontalLimit(1, "the guarantee")
 		for i, r := range slices.Backward(c.Runs) {
 			for column, tenant := range tenants {
 				if value, ok := ratio(r.Shares[tenant]); ok {
@@ -176,7 +189,8 @@ func (c *Comparison) utilisation() template.HTML {
 	var length, high float64
 	for _, r := range c.Runs {
 		if u := r.Utilisation; len(u.Values) > 0 {
-			length, high = max(length, u.StepMS/1e3*float64(len(u.Values))), max(high, slices.Max(u.Values))
+			length = max(length, u.StepMS/1e3*float64(len(u.Values)))
+			high = max(high, slices.Max(u.Values))
 		}
 	}
 	if high == 0 {
@@ -197,11 +211,13 @@ func (c *Comparison) isolation() template.HTML {
 	if !slices.ContainsFunc(c.Runs, func(r Run) bool { return r.Isolation != nil }) {
 		return ""
 	}
-	byRun, limit := make([][]float64, len(c.Runs)), c.Runs[0].MaxIdealMS
+	byRun := make([][]float64, len(c.Runs))
+	limit := c.Runs[0].MaxIdealMS
 	high := limit
 	for i, r := range c.Runs {
 		if r.Isolation != nil {
-			byRun[i], high = r.Isolation.later, max(high, finite(r.Isolation.WorstMS))
+			byRun[i] = r.Isolation.later
+			high = max(high, finite(r.Isolation.WorstMS))
 		}
 	}
 	x := logAxis(1, high, "later than under ncdrf")
@@ -212,7 +228,7 @@ func (c *Comparison) isolation() template.HTML {
 		return plain(ms) + " ms"
 	}
 	p := c.tails(pageWidth, x, "part of all coflows that was later still", byRun)
-	p.post(limit, "the longest ideal time")
+	p.verticalLimit(limit, "the longest ideal time")
 	return p.svg("how much later coflows finished than under ncdrf")
 }
 

@@ -1,4 +1,5 @@
-// Package compare sets runs of one workload side by side: as a table, a page of charts, or one small chart.
+// Package compare sets runs of one workload side by side: as a table, a page of charts, or one small chart. It reads only
+// the runs' reports, and draws its charts as inline SVG.
 package compare
 
 import (
@@ -12,11 +13,11 @@ import (
 	"github.com/shufflefair/shufflefair/internal/lab/report"
 )
 
-// A Run is one of those compared.
+// A Run is one column of a comparison: a report and its label.
 type Run struct {
 	Label string `json:"label"`
 	*report.Report
-	Isolation *Isolation `json:"isolation,omitempty"` // nil if there is no run of ncdrf, or no outcomes, to tell it by
+	Isolation *Isolation `json:"isolation,omitempty"` // nil without a run of ncdrf and both runs' outcomes
 }
 
 // Isolation says how much later the coflows finished than under ncdrf, the policy that isolates them best. A scheduler
@@ -27,7 +28,7 @@ type Isolation struct {
 	MaxIdealMS float64 `json:"max_ideal_ms"`
 	Beyond     int     `json:"coflows_beyond"` // later by more than MaxIdealMS
 
-	later []float64 // each coflow's, sorted
+	later []float64 // how much later each coflow finished, in ms, sorted
 }
 
 // A Comparison is runs of the same workload.
@@ -79,7 +80,8 @@ func isolation(r, reference *report.Report) *Isolation {
 		case o.Finished:
 			later = report.MS(o.CCT - reference.Outcomes[i].CCT)
 		}
-		if found.later = append(found.later, later); later > r.MaxIdealMS {
+		found.later = append(found.later, later)
+		if later > r.MaxIdealMS {
 			found.Beyond++
 		}
 	}
@@ -99,7 +101,7 @@ func (c *Comparison) Err() error {
 	return errors.Join(errs...)
 }
 
-// Setting says what was run and how, as any figure from it should.
+// Setting says what was run and how. It belongs beside every figure that is quoted from the comparison.
 func (c *Comparison) Setting() string {
 	var kinds []string
 	for _, r := range c.Runs {
@@ -129,7 +131,8 @@ type cell struct {
 
 func (c *Comparison) rows() (rows []row) {
 	add := func(name string, format func(float64) string, figure func(Run) (float64, bool)) {
-		r, best := row{Name: name, Cells: make([]cell, len(c.Runs))}, report.Infinite
+		r := row{Name: name, Cells: make([]cell, len(c.Runs))}
+		best := report.Infinite
 		for _, run := range c.Runs {
 			if x, ok := figure(run); ok {
 				best = min(best, x)

@@ -62,7 +62,8 @@ func TestOnlyRunsOfOneWorkloadCompare(t *testing.T) {
 func TestARunWithNoAuditBrokeNothing(t *testing.T) {
 	plain := ran("tcp-cubic", 2)
 	plain.Promises = nil
-	c, out := compared(t, ran("default", 1), plain), new(strings.Builder)
+	c := compared(t, ran("default", 1), plain)
+	out := new(strings.Builder)
 	c.Print(out)
 	if err := c.WriteHTML(out); err != nil || strings.Contains(out.String(), "BROKEN") || !strings.Contains(out.String(), "held") {
 		t.Errorf("%v:\n%s", err, out)

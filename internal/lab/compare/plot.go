@@ -9,7 +9,8 @@ import (
 	"strings"
 )
 
-// A canvas is an SVG picture under way. Style is left to classes, so that one sheet can serve light and dark.
+// A canvas is an SVG picture that is being written. Style is left to CSS classes, so that one style sheet can serve light
+// and dark themes.
 type canvas struct {
 	strings.Builder
 	width, height float64
@@ -23,13 +24,13 @@ func (c *canvas) line(x1, y1, x2, y2 float64, class string) {
 	fmt.Fprintf(c, `<path d="M%.1f %.1fL%.1f %.1f" class="%s"/>`, x1, y1, x2, y2, class)
 }
 
-// svg escapes all text that goes into it, so it is safe to put in a page.
+// svg returns the picture. All text in a canvas has been escaped, so the result is safe to put in a page.
 func (c *canvas) svg(title string) template.HTML {
 	return template.HTML(fmt.Sprintf(`<svg xmlns="http://www.w3.org/2000/svg" viewBox="0 0 %g %g" width="%[1]g" height="%[2]g" class="chart" role="img" aria-label="%s">%s</svg>`,
 		c.width, c.height, html.EscapeString(title), c.String()))
 }
 
-// An axis maps figures to one direction of a plot. Those beyond its ends are drawn at them.
+// An axis maps figures to one direction of a plot. A figure beyond an end of the axis is drawn at that end.
 type axis struct {
 	low, high float64
 	log       bool
@@ -60,7 +61,8 @@ func logAxis(low, high float64, title string) axis {
 	last := max(math.Ceil(math.Log10(high)), first+1)
 	a := axis{low: math.Pow(10, first), high: math.Pow(10, last), log: true, label: plain, title: title}
 	for e := first; e <= last; e++ {
-		if a.ticks = append(a.ticks, math.Pow(10, e)); last-first <= 2 && e < last {
+		a.ticks = append(a.ticks, math.Pow(10, e))
+		if last-first <= 2 && e < last {
 			a.ticks = append(a.ticks, 2*math.Pow(10, e), 5*math.Pow(10, e))
 		}
 	}
@@ -114,7 +116,8 @@ func (p *plot) curve(points []point, class, title string) {
 	p.WriteString(`<polyline points="`)
 	last := point{-1, -1}
 	for i, next := range points {
-		if next = (point{p.atX(next.x), p.atY(next.y)}); math.Hypot(next.x-last.x, next.y-last.y) >= 1 || i == len(points)-1 {
+		next = point{p.atX(next.x), p.atY(next.y)}
+		if math.Hypot(next.x-last.x, next.y-last.y) >= 1 || i == len(points)-1 {
 			fmt.Fprintf(p, "%.1f,%.1f ", next.x, next.y)
 			last = next
 		}
@@ -126,14 +129,14 @@ func (p *plot) dot(at point, class, title string) {
 	fmt.Fprintf(p, `<circle cx="%.1f" cy="%.1f" r="3.5" class="solid %s"><title>%s</title></circle>`, p.atX(at.x), p.atY(at.y), class, html.EscapeString(title))
 }
 
-// rule draws a limit across the plot.
-func (p *plot) rule(y float64, name string) {
+// horizontalLimit draws a limit as a labelled horizontal line.
+func (p *plot) horizontalLimit(y float64, name string) {
 	p.line(p.atX(p.x.low), p.atY(y), p.atX(p.x.high), p.atY(y), "rule")
 	p.text(p.atX(p.x.low)+4, p.atY(y)-5, "tick halo", name)
 }
 
-// post draws a limit up the plot.
-func (p *plot) post(x float64, name string) {
+// verticalLimit draws a limit as a labelled vertical line.
+func (p *plot) verticalLimit(x float64, name string) {
 	p.line(p.atX(x), p.atY(p.y.low), p.atX(x), p.atY(p.y.high), "rule")
 	p.text(p.atX(x)-5, p.atY(p.y.high)+13, "tick end halo", name)
 }

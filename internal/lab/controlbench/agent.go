@@ -8,11 +8,11 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/shufflefair/shufflefair/internal/clock"
 	"github.com/shufflefair/shufflefair/internal/coflow"
-	"github.com/shufflefair/shufflefair/internal/host"
-	"github.com/shufflefair/shufflefair/internal/uplink"
-	"github.com/shufflefair/shufflefair/internal/wire"
+	"github.com/shufflefair/shufflefair/internal/net/control"
+	"github.com/shufflefair/shufflefair/internal/net/wire"
+	"github.com/shufflefair/shufflefair/internal/sched/host"
+	"github.com/shufflefair/shufflefair/internal/sys/clock"
 )
 
 const capacity = 25_000 * coflow.Mbps
@@ -28,42 +28,47 @@ type event struct {
 	finishes bool
 }
 
-// A use is a coflow on a synthetic host.
-type use struct {
+// A hostCoflow is a coflow on a synthetic host.
+type hostCoflow struct {
 	ports   [2]port
 	script  []event // what is still to come, in order
 	acks    []wire.Acked
-	since   coflow.Time // its first event
+	since   coflow.Time // the time of its first event
 	demoted coflow.Time // when it leaves the first queue, or Never
 	ended   bool
 }
 
-// A cue is what an agent must know of a use between reports. An agent's lie side by side, so that it can look at all.
-type cue struct {
-	id      coflow.ID
-	use     *use
-	changes coflow.Time // when its next event is, or Never
-	hurries coflow.Time // the next that asks for a report. Its host is taken to have other coflows.
-	drains  coflow.Time // when its ingress port next has no flow left, which may be what completes the coflow
-	started bool
-	open    [2]bool // by side
+// A schedule is what an agent must know of a coflow between reports. An agent keeps its schedules in one slice, so that
+// it can scan them cheaply.
+type schedule struct {
+	id         coflow.ID
+	hostCoflow *hostCoflow
+	changes    coflow.Time // when its next event is, or Never
+	reportsAt  coflow.Time // when the next event is that calls for a report, on a host that has other coflows
+	drains     coflow.Time // when its ingress port next has no flow left, which may be what completes the coflow
+	started    bool
+	open       [2]bool // by side
 }
 
-func (c *cue) look() {
-	u := c.use
-	c.changes, c.drains, c.open = coflow.Never, coflow.Never, [2]bool{u.ports[0].open > 0, u.ports[1].open > 0}
+func (c *schedule) refresh() {
+	u := c.hostCoflow
+	c.changes = coflow.Never
+	c.drains = coflow.Never
+	c.open = [2]bool{u.ports[0].open > 0, u.ports[1].open > 0}
 	if len(u.script) > 0 {
 		c.changes = u.script[0].at
 	}
-	c.hurries = coflow.Never
+	c.reportsAt = coflow.Never
 	if i := slices.IndexFunc(u.script, func(e event) bool { return e.at-u.since >= host.Heartbeat || e.at >= u.demoted }); i >= 0 {
-		c.hurries = u.script[i].at
+		c.reportsAt = u.script[i].at
 	}
 	open := u.ports[coflow.Ingress].open
 	for i := range u.script {
 		if e := &u.script[i]; e.side == coflow.Ingress {
-			if open += e.opened; e.finishes {
-				if open--; open == 0 {
+			open += e.opened
+			if e.finishes {
+				open--
+				if open == 0 {
 					c.drains = e.at
 					return
 				}
@@ -72,11 +77,11 @@ func (c *cue) look() {
 	}
 }
 
-// An echo is a sender's acknowledgement.
-type echo struct {
-	due coflow.Time
-	use *use
-	ack wire.Acked
+// A senderAck is a sender's acknowledgement, which is reported only once it is due.
+type senderAck struct {
+	due        coflow.Time
+	hostCoflow *hostCoflow
+	ack        wire.Acked
 }
 
 // A port carries its part of a coflow at an even rate.
@@ -89,9 +94,9 @@ type port struct {
 	wave   int
 }
 
-func (p *port) at(now coflow.Time) wire.PortUse {
+func (p *port) at(now coflow.Time) wire.PortCoflow {
 	done := min(max(float64(now-p.from)/float64(p.until-p.from+1), 0), 1)
-	return wire.PortUse{
+	return wire.PortCoflow{
 		Bytes: coflow.Bytes(done * float64(p.total)), Largest: coflow.Bytes(done * float64(p.largest)),
 		Open: p.open, Backlogged: p.open, Finished: p.finished,
 	}
@@ -100,122 +105,137 @@ func (p *port) at(now coflow.Time) wire.PortUse {
 // A change waits for a lease that answers the report that carried it.
 type change struct{ at, reportedAt coflow.Time }
 
-// An agent moves no data, but reports and takes leases by the rules of the real one, over the real link.
+// An agent moves no data. It reports and takes leases by the real agent's rules, over real control connections.
 type agent struct {
-	cell       *cell
-	link       *uplink.Client
+	worker     *worker
+	link       *control.Client
 	nextReport atomic.Int64 // written under mu
 
-	mu        sync.Mutex
-	report    wire.Report // the next one
-	cues      []cue
-	echoes    []echo
-	changes   []change
-	fullAt    coflow.Time
-	sharedAt  coflow.Time
-	pace      host.Pace
-	leaseEnds coflow.Time   // of the last lease that was live when it came, or 0
-	termAt    coflow.Time   // when the first such lease of the present term came
-	margin    time.Duration // the least that a lease has had left
-	expired   int64
+	mu         sync.Mutex
+	report     wire.Report // the next one
+	schedules  []schedule
+	senderAcks []senderAck
+	changes    []change
+	fullAt     coflow.Time
+	sharedAt   coflow.Time
+	pace       host.Pace
+	leaseEnds  coflow.Time   // of the last lease that was live when it came, or 0
+	termAt     coflow.Time   // when the first such lease of the present term came
+	margin     time.Duration // the least that a lease has had left
+	expired    int64
 }
 
-func (a *agent) expect(id coflow.ID, u *use) {
+func (a *agent) expect(id coflow.ID, u *hostCoflow) {
 	u.since = u.script[0].at
-	c := cue{id: id, use: u}
-	c.look()
+	c := schedule{id: id, hostCoflow: u}
+	c.refresh()
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	a.cues = append(a.cues, c)
-	a.await(c.hurries, c.drains)
+	a.schedules = append(a.schedules, c)
+	a.scheduleReport(&c)
 }
 
-// await brings the next report forward, for a change and a drained port that are to come.
-func (a *agent) await(change, drain coflow.Time) {
-	if a.cell.ReportEvery == 0 {
-		a.reportBy(min(a.pace.Change(change), a.pace.Urgent(drain)))
+// scheduleReport brings the next report forward, for a coflow's change or drained port that is to come.
+func (a *agent) scheduleReport(c *schedule) {
+	if a.worker.ReportEvery != 0 {
+		return
+	}
+	if c.reportsAt != coflow.Never {
+		a.reportBy(a.pace.Change(c.reportsAt))
+	}
+	if c.drains != coflow.Never {
+		a.reportBy(a.pace.Drained(c.drains, c.drains-c.hostCoflow.since))
 	}
 }
 
 func (a *agent) reportBy(at coflow.Time) { a.nextReport.Store(min(a.nextReport.Load(), int64(at))) }
 
-// catchUp plays a use's events until now. Nothing shows them before a report does, so they can wait for it.
-func (a *agent) catchUp(now coflow.Time, c *cue) {
-	u := c.use
+// catchUp plays a coflow's events until now. Only a report shows events, so they can wait until one is made.
+func (a *agent) catchUp(now coflow.Time, c *schedule) {
+	u := c.hostCoflow
 	for ; len(u.script) > 0 && u.script[0].at <= now; u.script = u.script[1:] {
 		e := &u.script[0]
 		p := &u.ports[e.side]
 		a.changes = append(a.changes, change{e.at, now})
-		if p.open += e.opened; e.finishes {
-			p.open, p.finished = p.open-1, p.finished+1
+		p.open += e.opened
+		if e.finishes {
+			p.open = p.open - 1
+			p.finished = p.finished + 1
 			ack := wire.Acked{Coflow: c.id, Flow: e.flow, Receiver: e.receiver, Bytes: e.size}
-			if u.acks = append(u.acks, ack); !a.report.Full {
+			u.acks = append(u.acks, ack)
+			if !a.report.Full {
 				a.queueAck(e.at, u, ack)
 			}
 		}
 	}
 	c.started = true
-	c.look()
+	c.refresh()
 }
 
-func (a *agent) queueAck(now coflow.Time, u *use, ack wire.Acked) {
+func (a *agent) queueAck(now coflow.Time, u *hostCoflow, ack wire.Acked) {
 	if ack.Receiver == a.report.Host {
 		a.report.Acks = append(a.report.Acks, ack)
 	} else {
-		a.echoes = append(a.echoes, echo{now + host.SendersWait, u, ack})
+		a.senderAcks = append(a.senderAcks, senderAck{now + host.SenderAckDelay, u, ack})
 	}
 }
 
 func (a *agent) send() {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	r, now, due := &a.report, clock.Now(), coflow.Time(a.nextReport.Load())
-	if a.cell.measuring(due) {
-		a.cell.result.Lag.Add(now - due)
+	r := &a.report
+	now := clock.Now()
+	due := coflow.Time(a.nextReport.Load())
+	if a.worker.measuring(due) {
+		a.worker.result.Lag.Add(now - due)
 	}
 	counts, beat := a.pace.Report(now, rand.Float64())
 	if r.Full {
-		a.echoes, a.fullAt = nil, now
+		a.senderAcks = nil
+		a.fullAt = now
 	}
-	change, drain := coflow.Never, coflow.Never
-	for i := range a.cues {
-		c := &a.cues[i]
+	if every := a.worker.ReportEvery; every > 0 {
+		beat = now + every - (now-due)%every // A late report does not put off the next.
+	}
+	a.nextReport.Store(int64(beat))
+	for i := range a.schedules {
+		c := &a.schedules[i]
 		changed := c.changes <= now
 		if changed {
 			a.catchUp(now, c)
 		}
 		grown := c.open[coflow.Ingress] || c.open[coflow.Egress] && a.pace.CountsSent(c.id) // Every open coflow makes some progress.
-		if u := c.use; changed || r.Full && c.started || counts && grown {
-			r.Uses = append(r.Uses, wire.Use{Coflow: c.id, Ports: [2]wire.PortUse{u.ports[0].at(now), u.ports[1].at(now)}})
+		if u := c.hostCoflow; changed || r.Full && c.started || counts && grown {
+			r.Coflows = append(r.Coflows, wire.HostCoflow{Coflow: c.id, Ports: [2]wire.PortCoflow{u.ports[0].at(now), u.ports[1].at(now)}})
 		}
 		if r.Full {
-			for _, ack := range c.use.acks {
-				a.queueAck(now, c.use, ack)
+			for _, ack := range c.hostCoflow.acks {
+				a.queueAck(now, c.hostCoflow, ack)
 			}
 		}
-		change, drain = min(change, c.hurries), min(drain, c.drains)
+		a.scheduleReport(c)
 	}
-	for ; len(a.echoes) > 0 && a.echoes[0].due <= now; a.echoes = a.echoes[1:] {
-		if e := a.echoes[0]; !e.use.ended {
+	for ; len(a.senderAcks) > 0 && a.senderAcks[0].due <= now; a.senderAcks = a.senderAcks[1:] {
+		if e := a.senderAcks[0]; !e.hostCoflow.ended {
 			r.Acks = append(r.Acks, e.ack)
 		}
 	}
-	moved := capacity.Over(now - a.cell.born)
+	moved := capacity.Over(now - a.worker.born)
 	if now-a.sharedAt >= time.Second {
-		for t := range a.cell.traffic.tenants {
+		for t := range a.worker.traffic.tenants {
 			r.Shares = append(r.Shares, wire.Share{Tenant: coflow.Tenant(t), Entitled: moved / 400, Received: moved / 40})
 		}
 		a.sharedAt = now
 	}
-	if every := a.cell.ReportEvery; every > 0 {
-		beat = now + every - (now-due)%every // a late report does not put off the next
-	}
-	a.nextReport.Store(int64(beat))
-	a.await(change, drain)
-	r.Seq, r.SentAt, r.Floor = r.Seq+1, now, now >= a.leaseEnds
+	r.Seq = r.Seq + 1
+	r.SentAt = now
+	r.Floor = now >= a.leaseEnds
 	r.Ports = [2]wire.PortTotals{{Granted: moved, Moved: moved}, {Granted: moved, Moved: moved}}
 	a.link.Report(r)
-	r.Full, r.Uses, r.Acks, r.Shares = false, r.Uses[:0], r.Acks[:0], r.Shares[:0]
+	r.Full = false
+	r.Coflows = r.Coflows[:0]
+	r.Acks = r.Acks[:0]
+	r.Shares = r.Shares[:0]
 }
 
 func (a *agent) leaderChanged() {
@@ -232,7 +252,8 @@ func (a *agent) resync(now coflow.Time) {
 func (a *agent) takeLease(l *wire.Lease) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	now, last := clock.Now(), a.report.Lease
+	now := clock.Now()
+	last := a.report.Lease
 	if l.Fence.Compare(last) <= 0 {
 		return
 	}
@@ -249,20 +270,21 @@ func (a *agent) takeLease(l *wire.Lease) {
 	}
 	if ends := l.Begins() + l.Settings.Lease; ends > now {
 		if a.leaseEnds == 0 {
-			a.cell.leased.Add(1)
+			a.worker.leased.Add(1)
 		}
 		a.endLease(now)
-		a.leaseEnds, a.termAt = ends, cmp.Or(a.termAt, now)
+		a.leaseEnds = ends
+		a.termAt = cmp.Or(a.termAt, now)
 	}
 	if !l.Resync {
 		a.answer(now, l.Answers)
 	}
 	for _, ended := range l.Ended {
-		if i := slices.IndexFunc(a.cues, func(c cue) bool { return c.id == ended.Coflow }); i >= 0 {
-			a.catchUp(now, &a.cues[i]) // a change that is yet to be reported still waits for its answer
-			a.cues[i].use.ended = true
-			a.cues[i] = a.cues[len(a.cues)-1]
-			a.cues = a.cues[:len(a.cues)-1]
+		if i := slices.IndexFunc(a.schedules, func(c schedule) bool { return c.id == ended.Coflow }); i >= 0 {
+			a.catchUp(now, &a.schedules[i]) // A change that is yet to be reported still waits for its answer.
+			a.schedules[i].hostCoflow.ended = true
+			a.schedules[i] = a.schedules[len(a.schedules)-1]
+			a.schedules = a.schedules[:len(a.schedules)-1]
 		}
 	}
 }
@@ -270,8 +292,8 @@ func (a *agent) takeLease(l *wire.Lease) {
 func (a *agent) answer(now, reportedBy coflow.Time) {
 	n := 0
 	for ; n < len(a.changes) && a.changes[n].reportedAt <= reportedBy; n++ {
-		if at := a.changes[n].at; a.cell.measuring(at) {
-			a.cell.result.Staleness.Add(now - at)
+		if at := a.changes[n].at; a.worker.measuring(at) {
+			a.worker.result.Staleness.Add(now - at)
 		}
 	}
 	a.changes = slices.Delete(a.changes, 0, n)
@@ -287,17 +309,19 @@ func (a *agent) endLease(now coflow.Time) {
 	}
 }
 
-// finish stops the agent for good. What is still unanswered counts as answered now, the least that it would have waited.
-func (a *agent) finish(now coflow.Time, r *cellResult) {
+// finish stops the agent for good. A change that is still unanswered counts as answered now, which is the least that it
+// would have waited.
+func (a *agent) finish(now coflow.Time, r *workerResult) {
 	a.mu.Lock()
-	for i := range a.cues {
-		a.catchUp(now, &a.cues[i])
+	for i := range a.schedules {
+		a.catchUp(now, &a.schedules[i])
 	}
 	a.answer(now, coflow.Never)
 	a.endLease(now)
-	r.LeastMargin, r.Expired = min(r.LeastMargin, a.margin), r.Expired+a.expired
-	if a.termAt < coflow.Time(a.cell.origin.Load())+a.cell.Duration {
+	r.LeastMargin = min(r.LeastMargin, a.margin)
+	r.Expired = r.Expired + a.expired
+	if a.termAt < coflow.Time(a.worker.origin.Load())+a.worker.Duration {
 		a.termAt = now
 	}
-	r.LastNewTerm = max(r.LastNewTerm, a.termAt)
+	r.LastNewTerm = max(r.LastNewTerm, a.termAt-coflow.Time(a.worker.origin.Load()))
 }

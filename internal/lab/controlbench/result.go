@@ -27,18 +27,20 @@ type Result struct {
 	MessagesPerS      float64 `json:"messages_per_s"`     // into the leader: reports, clients' calls and members' answers
 	MessagesOutPerS   float64 `json:"messages_out_per_s"` // leases, answers to clients, and all that it sends to members
 	ReportsPerS       float64 `json:"reports_per_s"`
+	PeakReportsPerS   float64 `json:"peak_reports_per_s"` // in the busiest second
 	ToMembersPerS     float64 `json:"to_members_per_s"`
 	LeasesPerS        float64 `json:"leases_per_s"`
 	RegistrationsPerS float64 `json:"registrations_per_s"`
 	ReportGapMS       float64 `json:"report_gap_ms"` // the longest that the leader was seen to ask for
 
-	CoordinatorCores float64   `json:"coordinator_cores"` // of all members together
-	LeaderCores      float64   `json:"leader_cores"`
-	LeaderPeakCores  float64   `json:"leader_peak_cores"` // in the busiest second
-	FollowerCores    float64   `json:"follower_cores"`    // of one
-	LoadCores        float64   `json:"load_cores"`        // of the synthetic agents and jobs
-	LeaderRSSMB      float64   `json:"leader_rss_mb"`     // the most
-	RSSBySecond      []float64 `json:"leader_rss_mb_by_second"`
+	// These are left out if the coordinators ran on other machines.
+	CoordinatorCores float64   `json:"coordinator_cores,omitzero"` // of all members together
+	LeaderCores      float64   `json:"leader_cores,omitzero"`
+	LeaderPeakCores  float64   `json:"leader_peak_cores,omitzero"` // in the busiest second
+	FollowerCores    float64   `json:"follower_cores,omitzero"`    // of one
+	LoadCores        float64   `json:"load_cores,omitzero"`        // of the synthetic agents and jobs
+	LeaderRSSMB      float64   `json:"leader_rss_mb,omitzero"`     // the most
+	RSSBySecond      []float64 `json:"leader_rss_mb_by_second,omitzero"`
 
 	Plan      report.Summary `json:"plan_ms"`
 	Staleness report.Summary `json:"staleness_ms"` // from a change at an agent to the lease that answers its report
@@ -46,6 +48,8 @@ type Result struct {
 	Complete  report.Summary `json:"complete_ms"` // from a coflow's last flow until its job knows
 	Unsaved   report.Summary `json:"unsaved_ms"`  // the age of a coflow's durable count, which a failover would roll back to
 	LoadLag   report.Summary `json:"load_lag_ms"` // how late the synthetic agents were, which is part of staleness
+
+	RegisterP99BySecond []float64 `json:"register_p99_ms_by_second"` // by when the job was due
 
 	Elections uint64 `json:"elections"`
 
@@ -57,58 +61,80 @@ type Result struct {
 	FirstFailure  string  `json:"first_failure,omitempty"`
 }
 
-func newResult(o Options, origin coflow.Time, w *window, cells []cellResult) *Result {
-	sum := cellResult{LeastMargin: coflow.Never}
-	for i := range cells {
-		c := &cells[i]
+func newResult(o Options, w *window, workers []workerResult) *Result {
+	sum := workerResult{LeastMargin: coflow.Never}
+	for i := range workers {
+		c := &workers[i]
 		sum.Staleness.Merge(&c.Staleness)
 		sum.Lag.Merge(&c.Lag)
 		sum.Unsaved.Merge(&c.Unsaved)
 		sum.Register.Merge(&c.Register)
 		sum.Complete.Merge(&c.Complete)
-		sum.Calls, sum.Flows, sum.Active = sum.Calls+c.Calls, sum.Flows+c.Flows, sum.Active+c.Active
-		sum.Unfinished, sum.Expired, sum.Failure = sum.Unfinished+c.Unfinished, sum.Expired+c.Expired, cmp.Or(sum.Failure, c.Failure)
-		sum.LeastMargin, sum.LastNewTerm = min(sum.LeastMargin, c.LeastMargin), max(sum.LastNewTerm, c.LastNewTerm)
+		sum.Calls = sum.Calls + c.Calls
+		sum.Flows = sum.Flows + c.Flows
+		sum.Active = sum.Active + c.Active
+		sum.Unfinished = sum.Unfinished + c.Unfinished
+		sum.Expired = sum.Expired + c.Expired
+		sum.Failure = cmp.Or(sum.Failure, c.Failure)
+		sum.LeastMargin = min(sum.LeastMargin, c.LeastMargin)
+		sum.LastNewTerm = max(sum.LastNewTerm, c.LastNewTerm)
 		sum.LastRegistered = max(sum.LastRegistered, c.LastRegistered)
 	}
 	per := func(count float64, d time.Duration) float64 { return report.Round(count / d.Seconds()) }
 	r := &Result{
 		Kind: "emulated", Agents: o.Agents, Seconds: o.Duration.Seconds(), MachineCores: runtime.NumCPU(),
 		ActiveCoflows: per(sum.Active.Seconds(), o.Duration), FlowsPerS: per(float64(sum.Flows), o.Duration),
-		RegistrationsPerS: per(float64(sum.Register.Count()), max(o.Duration, sum.LastRegistered-origin)),
-		Plan:              w.plans.Summary(), Staleness: sum.Staleness.Summary(),
+		RegistrationsPerS: per(float64(sum.Register.Count()), max(o.Duration, sum.LastRegistered)),
+		Plan:              w.Plans.Summary(), Staleness: sum.Staleness.Summary(),
 		Register: sum.Register.Summary(), Complete: sum.Complete.Summary(), Unsaved: sum.Unsaved.Summary(), LoadLag: sum.Lag.Summary(),
 		LeasesExpired: sum.Expired, LeaseMarginMS: report.MS(sum.LeastMargin), Unfinished: sum.Unfinished, FirstFailure: sum.Failure,
 	}
+	for second := range workers[0].RegisterBySecond {
+		var all report.Histogram
+		for i := range workers {
+			all.Merge(&workers[i].RegisterBySecond[second])
+		}
+		r.RegisterP99BySecond = append(r.RegisterP99BySecond, all.Summary().P99)
+	}
 	if o.Failover {
-		r.FailoverMS = report.MS(sum.LastNewTerm - w.killedAt)
+		r.FailoverMS = report.MS(sum.LastNewTerm - w.KilledAt)
 	}
 
 	// A second in which the leader changed has no meaningful differences.
 	var reports, leases, toMembers, fromMembers, leader, followers, load float64
 	steady := time.Nanosecond
-	for i, now := range w.readings[1:] {
-		was, effort := w.readings[i], now.status.GetEffort()
-		r.LeaderRSSMB, r.RSSBySecond = max(r.LeaderRSSMB, report.Round(now.leaderMB)), append(r.RSSBySecond, float64(int(now.leaderMB)))
-		r.ReportGapMS = max(r.ReportGapMS, report.MS(effort.GetReportGap().AsDuration()))
-		if terms := now.status.GetTerm() - was.status.GetTerm(); terms > 0 {
+	for i, now := range w.Readings[1:] {
+		was := w.Readings[i]
+		if now.LeaderMB > 0 {
+			r.LeaderRSSMB = max(r.LeaderRSSMB, report.Round(now.LeaderMB))
+			r.RSSBySecond = append(r.RSSBySecond, float64(int(now.LeaderMB)))
+		}
+		r.ReportGapMS = max(r.ReportGapMS, report.MS(now.ReportGap))
+		if terms := now.Term - was.Term; terms > 0 {
 			r.Elections += terms
 			continue
 		}
-		steady += now.at - was.at
-		reports += float64(effort.GetReports() - was.status.GetEffort().GetReports())
-		leases += float64(effort.GetLeases() - was.status.GetEffort().GetLeases())
-		toMembers += float64(effort.GetToMembers() - was.status.GetEffort().GetToMembers())
-		fromMembers += float64(effort.GetFromMembers() - was.status.GetEffort().GetFromMembers())
-		leader, followers, load = leader+now.leader-was.leader, followers+now.followers-was.followers, load+now.load-was.load
-		r.LeaderPeakCores = max(r.LeaderPeakCores, per(now.leader-was.leader, now.at-was.at))
+		steady += now.At - was.At
+		reports += float64(now.Reports - was.Reports)
+		leases += float64(now.Leases - was.Leases)
+		toMembers += float64(now.ToMembers - was.ToMembers)
+		fromMembers += float64(now.FromMembers - was.FromMembers)
+		leader += now.LeaderCPU - was.LeaderCPU
+		followers += now.FollowersCPU - was.FollowersCPU
+		load += now.LoadCPU - was.LoadCPU
+		r.LeaderPeakCores = max(r.LeaderPeakCores, per(now.LeaderCPU-was.LeaderCPU, now.At-was.At))
+		r.PeakReportsPerS = max(r.PeakReportsPerS, per(float64(now.Reports-was.Reports), now.At-was.At))
 	}
 	calls := per(float64(sum.Calls), o.Duration)
-	r.ReportsPerS, r.LeasesPerS, r.ToMembersPerS = per(reports, steady), per(leases, steady), per(toMembers, steady)
+	r.ReportsPerS = per(reports, steady)
+	r.LeasesPerS = per(leases, steady)
+	r.ToMembersPerS = per(toMembers, steady)
 	r.MessagesPerS = report.Round(calls + per(reports+fromMembers, steady))
 	r.MessagesOutPerS = report.Round(calls + per(leases+toMembers, steady))
 	r.CoordinatorCores = per(leader+followers, steady)
-	r.LeaderCores, r.FollowerCores, r.LoadCores = per(leader, steady), per(followers/2, steady), per(load, steady)
+	r.LeaderCores = per(leader, steady)
+	r.FollowerCores = per(followers/2, steady)
+	r.LoadCores = per(load, steady)
 	return r
 }
 
@@ -130,8 +156,10 @@ func (r *Result) Print(w io.Writer) {
 	t := report.NewTable(w)
 	fmt.Fprintf(t, "into the leader\t%.0f messages/s, of which %.0f reports and %.0f registrations\n", r.MessagesPerS, r.ReportsPerS, r.RegistrationsPerS)
 	fmt.Fprintf(t, "out of it\t%.0f messages/s, of which %.0f to members\n", r.MessagesOutPerS, r.ToMembersPerS)
-	fmt.Fprintf(t, "leader\t%.2f cores (%.2f in its busiest second), %.0f MB\n", r.LeaderCores, r.LeaderPeakCores, r.LeaderRSSMB)
-	fmt.Fprintf(t, "others\t%.2f cores in each follower, %.2f in all members, and %.1f in the load\n", r.FollowerCores, r.CoordinatorCores, r.LoadCores)
+	if r.LeaderRSSMB > 0 {
+		fmt.Fprintf(t, "leader\t%.2f cores (%.2f in its busiest second), %.0f MB\n", r.LeaderCores, r.LeaderPeakCores, r.LeaderRSSMB)
+		fmt.Fprintf(t, "others\t%.2f cores in each follower, %.2f in all members, and %.1f in the load\n", r.FollowerCores, r.CoordinatorCores, r.LoadCores)
+	}
 	fmt.Fprintf(t, "leases\t%.0f/s; %d expired; the closest had %s left\n", r.LeasesPerS, r.LeasesExpired, report.Duration(r.LeaseMarginMS))
 	fmt.Fprintf(t, "elections\t%d\n", r.Elections)
 	if r.ReportGapMS > 0 {

@@ -5,8 +5,8 @@ import (
 	"sort"
 	"time"
 
-	"github.com/shufflefair/shufflefair/internal/clock"
 	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/sys/clock"
 )
 
 const (
@@ -14,16 +14,17 @@ const (
 	samplePeriod = 20 * time.Millisecond
 )
 
-// A sample is a standing coflow whose durable count is looked up. Its ports' rates are known, so the count tells its age.
+// A sample is a long-lived coflow whose durable count is looked up. Its ports' rates are known, so the count tells its
+// own age.
 type sample struct {
 	id      coflow.ID
 	tenant  int
 	ingress []port
 }
 
-func (c *cell) keepSample(id coflow.ID, tenant int, uses map[coflow.Host]*use) {
+func (c *worker) keepSample(id coflow.ID, tenant int, onHosts map[coflow.Host]*hostCoflow) {
 	s := sample{id: id, tenant: tenant}
-	for _, u := range uses {
+	for _, u := range onHosts {
 		s.ingress = append(s.ingress, u.ports[coflow.Ingress])
 	}
 	c.mu.Lock()
@@ -44,14 +45,15 @@ func (s *sample) age(now coflow.Time, count coflow.Bytes) time.Duration {
 	}))
 }
 
-// watchCounts runs through the measured window. A count is taken to be as of its answer, which can only add to its age.
-func (c *cell) watchCounts(ctx context.Context, origin coflow.Time) {
+// watchCounts looks up the samples throughout the measured window. A count is dated by its answer, which can only add
+// to its age.
+func (c *worker) watchCounts(ctx context.Context, origin coflow.Time) {
 	time.Sleep(origin - clock.Now())
 	for i := 0; len(c.samples) > 0 && clock.Now() < origin+c.Duration; i++ {
 		s := &c.samples[i%len(c.samples)]
 		if found, err := c.client(s.tenant).Get(ctx, s.id); err == nil {
 			c.result.Unsaved.Add(s.age(clock.Now(), coflow.Bytes(found.Service)))
-			c.note(func(r *cellResult) { r.Calls++ })
+			c.note(func(r *workerResult) { r.Calls++ })
 		}
 		time.Sleep(samplePeriod)
 	}

@@ -9,41 +9,43 @@ import (
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/lab/workload"
-	"github.com/shufflefair/shufflefair/internal/policy"
+	"github.com/shufflefair/shufflefair/internal/sched/policy"
 )
 
 const (
 	// stretch is how many times its ideal time a coflow takes. Under the real scheduler, peak's mean is a little less.
 	stretch = 2
-	// standingLife is the time over which the flows of a standing coflow finish, and for which it has already run.
-	standingLife = 10 * time.Minute
+	// longLife is the time over which the flows of a long-lived coflow finish, and for which it has already run.
+	longLife = 10 * time.Minute
 )
 
 // A shuffle is a coflow whose life is settled in advance, since no bytes move here.
 type shuffle struct {
 	*workload.Coflow
-	ends     []time.Duration // of each flow, from the coflow's start
-	life     time.Duration   // the last of those
-	standing bool            // it is registered before the measurement, and outlasts it
+	ends      []time.Duration // of each flow, from the coflow's start
+	life      time.Duration   // the last of those
+	longLived bool            // The coflow is registered before the measurement, and outlasts it.
 }
 
-// traffic is what one cell plays.
+// traffic is what one worker plays.
 type traffic struct {
-	tenants  []workload.Tenant
-	standing []shuffle
-	arrivals []shuffle         // in order
-	models   []workload.Coflow // for registrations that open no flow
+	tenants   []workload.Tenant
+	longLived []shuffle
+	arrivals  []shuffle         // in order
+	models    []workload.Coflow // for registrations that open no flow
 }
 
-// newTraffic makes peak's arrivals, and enough standing coflows of the shapes that crowd peak's burst to bring the mean
-// number of active ones to the wanted count.
+// newTraffic makes peak's arrivals. It adds long-lived coflows, shaped like those of peak's burst, until the mean
+// number of active coflows is the wanted one.
 func newTraffic(o Options) (*traffic, error) {
-	hosts, length := o.Agents, o.length()
+	hosts := o.Agents
+	length := o.length()
 	w, err := workload.Generate("peak", workload.Shape{Hosts: hosts, Length: length, Seed: o.Seed})
 	if err != nil {
 		return nil, err
 	}
-	t, rng := &traffic{tenants: w.Tenants, models: w.Coflows}, rand.New(rand.NewPCG(o.Seed, 0))
+	t := &traffic{tenants: w.Tenants, models: w.Coflows}
+	rng := rand.New(rand.NewPCG(o.Seed, 0))
 	var medium []*workload.Coflow
 	var all []shuffle
 	for i := range w.Coflows {
@@ -60,13 +62,13 @@ func newTraffic(o Options) (*traffic, error) {
 		}
 	}
 	for range o.Coflows - int(meanActive(t.arrivals, length)) {
-		t.standing = append(t.standing, standing(medium[rng.IntN(len(medium))], rng.Perm(hosts), rng))
+		t.longLived = append(t.longLived, longLived(medium[rng.IntN(len(medium))], rng.Perm(hosts), rng))
 	}
 	for range o.Wide {
-		t.standing = append(t.standing, standing(mesh(38, 40, rng.IntN(len(w.Tenants))), rng.Perm(hosts), rng))
+		t.longLived = append(t.longLived, longLived(mesh(38, 40, rng.IntN(len(w.Tenants))), rng.Perm(hosts), rng))
 	}
 	for range o.Wide / 100 {
-		t.standing = append(t.standing, standing(mesh(750, 750, rng.IntN(len(w.Tenants))), rng.Perm(hosts), rng))
+		t.longLived = append(t.longLived, longLived(mesh(750, 750, rng.IntN(len(w.Tenants))), rng.Perm(hosts), rng))
 	}
 	return t, nil
 }
@@ -91,15 +93,15 @@ func arriving(c *workload.Coflow, link coflow.Rate) shuffle {
 	return s
 }
 
-// standing copies a coflow onto other hosts, as a long-lived one with all its flows open.
-func standing(model *workload.Coflow, hosts []int, rng *rand.Rand) shuffle {
-	s := shuffle{Coflow: &workload.Coflow{Tenant: model.Tenant}, life: standingLife, standing: true}
+// longLived copies a coflow onto other hosts, as a long-lived one with all its flows open.
+func longLived(model *workload.Coflow, hosts []int, rng *rand.Rand) shuffle {
+	s := shuffle{Coflow: &workload.Coflow{Tenant: model.Tenant}, life: longLife, longLived: true}
 	move := func(h coflow.Host) coflow.Host { return coflow.Host(hosts[int(h)%len(hosts)]) }
 	for _, f := range model.Flows {
 		s.Flows = append(s.Flows, workload.Flow{Src: move(f.Src), Dst: move(f.Dst), Bytes: f.Bytes})
-		s.ends = append(s.ends, time.Duration(rng.Int64N(int64(standingLife))))
+		s.ends = append(s.ends, time.Duration(rng.Int64N(int64(longLife))))
 	}
-	s.ends[0] = standingLife
+	s.ends[0] = longLife
 	return s
 }
 
@@ -116,24 +118,29 @@ func mesh(senders, receivers, tenant int) *workload.Coflow {
 }
 
 // script works out what each host will see of a shuffle that starts at start, leaving out what comes after horizon.
-func (s *shuffle) script(first coflow.Host, start, horizon coflow.Time, rules *policy.Rules) map[coflow.Host]*use {
-	uses := map[coflow.Host]*use{}
+func (s *shuffle) script(first coflow.Host, start, horizon coflow.Time, rules *policy.Rules) map[coflow.Host]*hostCoflow {
+	onHosts := map[coflow.Host]*hostCoflow{}
 	ports := 0
 	for i, f := range s.Flows {
-		opens, ends := start+f.After, start+s.ends[i]
+		opens := start + f.After
+		ends := start + s.ends[i]
 		for side, h := range [2]coflow.Host{f.Src, f.Dst} {
-			u := uses[h]
+			u := onHosts[h]
 			if u == nil {
-				u = &use{demoted: coflow.Never}
-				uses[h] = u
+				u = &hostCoflow{demoted: coflow.Never}
+				onHosts[h] = u
 			}
 			p := &u.ports[side]
 			if p.total == 0 {
-				p.from, ports = opens, ports+1
+				p.from = opens
+				ports = ports + 1
 			}
-			p.total, p.largest, p.until = p.total+f.Bytes, max(p.largest, f.Bytes), max(p.until, ends)
+			p.total = p.total + f.Bytes
+			p.largest = max(p.largest, f.Bytes)
+			p.until = max(p.until, ends)
 			if p.waveAt != opens {
-				p.waveAt, p.wave = opens, len(u.script)
+				p.waveAt = opens
+				p.wave = len(u.script)
 				u.script = append(u.script, event{at: opens, side: coflow.Side(side)})
 			}
 			u.script[p.wave].opened++
@@ -145,11 +152,11 @@ func (s *shuffle) script(first coflow.Host, start, horizon coflow.Time, rules *p
 		}
 	}
 	factor := rules.Factor(policy.Shape{Ports: ports, Moving: len(s.Flows)})
-	for _, u := range uses {
+	for _, u := range onHosts {
 		for side := range u.ports {
 			p := &u.ports[side]
-			if s.standing {
-				p.from -= standingLife
+			if s.longLived {
+				p.from -= longLife
 			}
 			// An agent reports when its own count takes a coflow across a threshold.
 			score := float64(p.total) * factor
@@ -163,5 +170,5 @@ func (s *shuffle) script(first coflow.Host, start, horizon coflow.Time, rules *p
 		}
 		slices.SortFunc(u.script, func(a, b event) int { return cmp.Compare(a.at, b.at) })
 	}
-	return uses
+	return onHosts
 }

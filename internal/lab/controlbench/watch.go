@@ -1,83 +1,95 @@
 package controlbench
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"time"
 
 	"github.com/prometheus/procfs"
 
-	"github.com/shufflefair/shufflefair/internal/clock"
+	"github.com/shufflefair/shufflefair/client"
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/lab/cluster"
 	"github.com/shufflefair/shufflefair/internal/lab/report"
+	"github.com/shufflefair/shufflefair/internal/sys/clock"
 	apiv1 "github.com/shufflefair/shufflefair/proto/shufflefair/v1"
 )
 
-// A reading is the cluster at one moment. Processor times are in seconds, as the kernel counts them.
+// A reading is the cluster at one moment. Its counters are the leader's own, and cumulative.
 type reading struct {
-	at                      coflow.Time
-	status                  *apiv1.GetStatusResponse
-	leader, followers, load float64
-	leaderMB                float64
+	At                                      coflow.Time
+	Leader                                  string
+	Term                                    uint64
+	Reports, Leases, ToMembers, FromMembers uint64
+	ReportGap                               time.Duration
+
+	// These are known only if the coordinators run on this machine. Processor times are in seconds.
+	LeaderCPU, FollowersCPU, LoadCPU float64
+	LeaderMB                         float64
 }
 
 // A window is what was seen of the cluster from outside.
 type window struct {
-	readings []reading // a second apart
-	plans    report.Histogram
-	killedAt coflow.Time
+	Readings []reading // a second apart
+	Plans    report.Histogram
+	KilledAt time.Duration // since the window opened
 }
 
-func watch(ctx context.Context, c *cluster.Cluster, cells []int, origin coflow.Time, length time.Duration) (*window, error) {
+// watch asks the leader for its status every second of the window, and has complete add to each reading.
+func watch(ctx context.Context, admin *client.Client, origin coflow.Time, length time.Duration, complete func(*reading) error) (*window, error) {
 	w := new(window)
+	var plans uint64
 	for since := time.Duration(0); ; since = min(since+time.Second, length) {
-		select {
-		case <-time.After(origin + since - clock.Now()):
-		case <-ctx.Done():
+		if !clock.Pause(ctx, origin+since-clock.Now()) {
 			return nil, context.Cause(ctx)
 		}
-		r, err := read(ctx, c, cells)
-		if err != nil {
+		status, err := admin.Admin().GetStatus(ctx, &apiv1.GetStatusRequest{})
+		effort := status.GetEffort()
+		r := reading{
+			At: clock.Now(), Leader: status.GetLeader(), Term: status.GetTerm(), Reports: effort.GetReports(), Leases: effort.GetLeases(),
+			ToMembers: effort.GetToMembers(), FromMembers: effort.GetFromMembers(), ReportGap: effort.GetReportGap().AsDuration(),
+		}
+		if err := cmp.Or(err, complete(&r)); err != nil {
 			return nil, fmt.Errorf("watching the leader: %w", err)
 		}
-		if effort := r.status.GetEffort(); since > 0 {
+		if since > 0 {
 			recent := effort.GetRecentPlanMicros()
-			fresh := min(effort.GetPlans()-w.readings[len(w.readings)-1].status.GetEffort().GetPlans(), uint64(len(recent)))
+			fresh := min(effort.GetPlans()-plans, uint64(len(recent)))
 			for _, took := range recent[len(recent)-int(fresh):] {
-				w.plans.Add(time.Duration(took) * time.Microsecond)
+				w.Plans.Add(time.Duration(took) * time.Microsecond)
 			}
 		}
-		if w.readings = append(w.readings, r); since == length {
+		plans = effort.GetPlans()
+		w.Readings = append(w.Readings, r)
+		if since == length {
 			return w, nil
 		}
 	}
 }
 
-func read(ctx context.Context, c *cluster.Cluster, cells []int) (r reading, err error) {
-	if r.status, err = c.Admin.Admin().GetStatus(ctx, &apiv1.GetStatusRequest{}); err != nil {
-		return r, err
-	}
-	r.at = clock.Now()
+// readProcesses adds what the kernel has counted for the coordinators and the workers.
+func (r *reading) readProcesses(c *cluster.Cluster, workers workerProcesses) error {
 	for m, member := range c.Config.Coordinators {
 		stat, err := processStat(c.MemberPID(m))
 		if err != nil {
-			return r, err
+			return err
 		}
-		if member.Name == r.status.GetLeader() {
-			r.leader, r.leaderMB = stat.CPUTime(), float64(stat.ResidentMemory())/1e6
+		if member.Name == r.Leader {
+			r.LeaderCPU = stat.CPUTime()
+			r.LeaderMB = float64(stat.ResidentMemory()) / 1e6
 		} else {
-			r.followers += stat.CPUTime()
+			r.FollowersCPU += stat.CPUTime()
 		}
 	}
-	for _, pid := range cells {
-		stat, err := processStat(pid)
+	for _, worker := range workers {
+		stat, err := processStat(worker.Process.Pid)
 		if err != nil {
-			return r, err
+			return err
 		}
-		r.load += stat.CPUTime()
+		r.LoadCPU += stat.CPUTime()
 	}
-	return r, nil
+	return nil
 }
 
 func processStat(pid int) (procfs.ProcStat, error) {

@@ -1,4 +1,5 @@
-// Package demo shows in half a minute, on a real cluster, what the scheduler is for.
+// Package demo shows in half a minute, on a real cluster, what the scheduler is for. It plays one giant shuffle and many
+// small ones twice, under fair sharing and under the default policy, and prints their completion times as they come.
 package demo
 
 import (
@@ -43,7 +44,8 @@ func traffic(length time.Duration) *workload.Workload {
 	w.Coflows = append(w.Coflows, giant)
 	draw := rand.New(rand.NewPCG(1, 1))
 	for at := smallEvery; at < length; at += smallEvery {
-		src, dst := coflow.Host(draw.IntN(side)), coflow.Host(draw.IntN(side))
+		src := coflow.Host(draw.IntN(side))
+		dst := coflow.Host(draw.IntN(side))
 		w.Coflows = append(w.Coflows, workload.Coflow{ID: "q" + strconv.Itoa(len(w.Coflows)), Tenant: 1, At: at, Class: "small", Flows: []workload.Flow{
 			{Src: src, Dst: side + dst, Bytes: 5 * coflow.MB}, {Src: (src + 1) % side, Dst: side + dst, Bytes: 5 * coflow.MB},
 		}})
@@ -60,36 +62,39 @@ A giant shuffle fills every port for %v. Meanwhile %d small ones arrive, each of
 The scheduler is told no sizes. Each bar is the median time of the small shuffles that finished in that second.
 `, w.Hosts, w.Link/coflow.Mbps, length, len(w.Coflows)-1, report.MS(w.Unit()))
 
-	fair, err := act(ctx, out, w, length, coflow.Fair, "Fair sharing: every flow gets an equal part, as under TCP")
+	fair, err := playUnder(ctx, out, w, length, coflow.Fair, "Fair sharing: every flow gets an equal part, as under TCP")
 	if err != nil {
 		return err
 	}
-	ours, err := act(ctx, out, w, length, coflow.Default, "Shufflefair: whichever shuffle has sent least goes first")
+	ours, err := playUnder(ctx, out, w, length, coflow.Default, "Shufflefair: whichever shuffle has sent least goes first")
 	if err != nil {
 		return err
 	}
 	return conclude(out, fair, ours)
 }
 
-func act(ctx context.Context, out io.Writer, w *workload.Workload, length time.Duration, policy coflow.Policy, title string) (*runbench.Result, error) {
+// playUnder plays the workload under one policy, and prints its chart.
+func playUnder(ctx context.Context, out io.Writer, w *workload.Workload, length time.Duration, policy coflow.Policy, title string) (*runbench.Result, error) {
 	fmt.Fprintf(out, "\n%s\n", title)
 	dir, err := os.MkdirTemp("", "shufflefair-record-")
 	if err != nil {
 		return nil, err
 	}
 	defer os.RemoveAll(dir)
-	settings, c := coflow.DefaultSettings(), &chart{out: out}
-	settings.Policy, settings.Scale = policy, scale
+	settings := coflow.DefaultSettings()
+	c := &chart{out: out}
+	settings.Policy = policy
+	settings.Scale = scale
 	result, err := runbench.Run(ctx,
 		runbench.Trial{Workload: w, Name: "demo", Settings: settings, Record: dir, Patience: 30 * time.Second, Show: c.advance, Completed: c.add},
-		runbench.Bed{Announce: c.announce, Faults: []fault.Fault{{Kind: fault.KillLeader, Start: length * 7 / 16, Length: length / 4}}})
+		runbench.Testbed{Announce: c.announce, Faults: []fault.Fault{{Kind: fault.KillLeader, Start: length * 7 / 16, Length: length / 4}}})
 	if err == nil && ctx.Err() != nil {
 		err = errors.New("interrupted")
 	}
 	return result, err
 }
 
-// A chart prints a line for each second.
+// A chart prints a bar for each second: the median completion time of the small coflows that finished in it.
 type chart struct {
 	out     io.Writer
 	mu      sync.Mutex
@@ -106,7 +111,7 @@ func (c *chart) add(cf *workload.Coflow, cct time.Duration) {
 	}
 }
 
-func (c *chart) announce(s cluster.Strike) {
+func (c *chart) announce(s cluster.Injection) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if s.To == coflow.Never {
@@ -127,7 +132,8 @@ func (c *chart) advance(elapsed time.Duration, _ load.Progress) {
 	median := report.Summarize(c.times).P50
 	bar := strings.Repeat("█", min(1+int(median/msPerCell), cells))
 	fmt.Fprintln(c.out, strings.Join(append([]string{fmt.Sprintf("%5v  %s %s", c.seconds, bar, report.Duration(median))}, c.notes...), "  "))
-	c.times, c.notes = nil, nil
+	c.times = nil
+	c.notes = nil
 }
 
 func conclude(out io.Writer, fair, ours *runbench.Result) error {

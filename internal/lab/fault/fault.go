@@ -163,9 +163,9 @@ func Capacity(normal coflow.Rate, lowered int) coflow.Rate {
 	return normal
 }
 
-// CrampedTenant has room for two coflows. Under late-requests it keeps registering more, so that some are refused while
+// LimitedTenant has room for two coflows. Under late-requests it keeps registering more, so that some are refused while
 // copies of them are on their way.
-const CrampedTenant = "cramped-probe"
+const LimitedTenant = "cramped-probe"
 
 // String gives the form that Parse reads.
 func (f Fault) String() string {
@@ -173,7 +173,8 @@ func (f Fault) String() string {
 	if f.Kind.OnMember() || f.Kind.OnAgent() {
 		s += ":" + strconv.Itoa(f.Target)
 	}
-	if s += "@" + f.Start.String(); f.Length > 0 {
+	s += "@" + f.Start.String()
+	if f.Length > 0 {
 		s += "+" + f.Length.String()
 	}
 	return s
@@ -189,7 +190,7 @@ func Parse(list string, seed uint64, members int, w *workload.Workload) ([]Fault
 	if strings.TrimSpace(list) == "" {
 		return nil, nil
 	}
-	d := newDrawer(seed, members, w)
+	d := newGenerator(seed, members, w)
 	var faults []Fault
 	for item := range strings.SplitSeq(list, ",") {
 		some, err := d.parse(strings.TrimSpace(item))
@@ -206,7 +207,7 @@ func inOrder(faults []Fault) []Fault {
 	return faults
 }
 
-func (d drawer) parse(item string) ([]Fault, error) {
+func (d generator) parse(item string) ([]Fault, error) {
 	what, when, timed := strings.Cut(item, "@")
 	mix := mixes[what]
 	if mix != nil && !timed {
@@ -218,7 +219,8 @@ func (d drawer) parse(item string) ([]Fault, error) {
 		return nil, fmt.Errorf("unknown kind: use random, brief or one of %v", Kinds)
 	}
 	var err error
-	if f.Start, f.Length, err = parseTimes(when); err != nil {
+	f.Start, f.Length, err = parseTimes(when)
+	if err != nil {
 		return nil, err
 	}
 	switch {
@@ -243,7 +245,7 @@ func parseTimes(when string) (start, length time.Duration, err error) {
 	return start, length, nil
 }
 
-func (d drawer) parseTarget(k Kind, text string) (int, error) {
+func (d generator) parseTarget(k Kind, text string) (int, error) {
 	count := d.load.Hosts
 	if k.OnMember() {
 		count = d.members

@@ -33,19 +33,19 @@ var (
 
 // Random draws what the list "random" does, except that its long fault may outlast the workload by many minutes.
 func Random(seed uint64, members int, w *workload.Workload) []Fault {
-	return inOrder(newDrawer(seed, members, w).mix(0, w.Span(), coflow.Never))
+	return inOrder(newGenerator(seed, members, w).mix(0, w.Span(), coflow.Never))
 }
 
 // random keeps the long fault to about the length of the span, so that it does not make a short run a long one.
-func (d drawer) random(start, length time.Duration) []Fault { return d.mix(start, length, length) }
+func (d generator) random(start, length time.Duration) []Fault { return d.mix(start, length, length) }
 
 // mix draws one long fault, of no more than about the longest length. Brief faults and ordinary events go on during it.
-func (d drawer) mix(start, length, longest time.Duration) []Fault {
+func (d generator) mix(start, length, longest time.Duration) []Fault {
 	long := d.long(start+time.Duration(d.rng.Float64()*float64(length)/2), longest)
 	faults := slices.Concat(d.brief(start, length), d.events(start, start+length))
 	if len(long) > 0 {
 		// Each change of leader restarts the leader's time-outs, so in half of the runs the long fault meets none.
-		faults = append(spare(faults, long[0], d.rng.IntN(2) == 0), long...)
+		faults = append(dropOverlapping(faults, long[0], d.rng.IntN(2) == 0), long...)
 	}
 	return slices.DeleteFunc(slices.Clone(faults), func(f Fault) bool {
 		return (f.Kind == WipeAgent || f.Kind == RewindAgent) && !d.hasWitness(f, faults)
@@ -54,7 +54,7 @@ func (d drawer) mix(start, length, longest time.Duration) []Fault {
 
 // hasWitness reports whether an agent that has lost its disk can ask someone who knows what it has forgotten: a member,
 // or a peer that has been well since the change. With nobody, no scheduler can both keep to that change and make progress.
-func (d drawer) hasWitness(loss Fault, all []Fault) bool {
+func (d generator) hasWitness(loss Fault, all []Fault) bool {
 	unwell := map[int]bool{}
 	alone := false
 	for _, f := range all {
@@ -70,8 +70,8 @@ func (d drawer) hasWitness(loss Fault, all []Fault) bool {
 	return !alone || len(unwell) < d.load.Hosts-1
 }
 
-// spare removes the faults of the coordinators that must not overlap a long one, or with steady, all that do.
-func spare(faults []Fault, long Fault, steady bool) []Fault {
+// dropOverlapping removes the faults of the coordinators that must not overlap a long one, or with steady, all that do.
+func dropOverlapping(faults []Fault, long Fault, steady bool) []Fault {
 	return slices.DeleteFunc(faults, func(f Fault) bool {
 		if f.End()+catchUp < long.Start || f.Start > long.End() {
 			return false
@@ -84,7 +84,7 @@ func spare(faults []Fault, long Fault, steady bool) []Fault {
 }
 
 // long draws a fault that outlasts a time-out, followed by those that go with it. It returns none if no time-out fits.
-func (d drawer) long(at, longest time.Duration) []Fault {
+func (d generator) long(at, longest time.Duration) []Fault {
 	fitting, _ := slices.BinarySearch(timeOuts, longest+1)
 	if fitting == 0 {
 		return nil
@@ -107,13 +107,13 @@ func (d drawer) long(at, longest time.Duration) []Fault {
 		faults = append(faults, f)
 	}
 	if d.rng.IntN(2) == 0 {
-		faults = append(faults, Fault{Kind: Tunnels, Start: f.Start, Length: soon})
+		faults = append(faults, Fault{Kind: Tunnels, Start: f.Start, Length: victimWithin})
 	}
 	return faults
 }
 
 // kindOf draws one of the kinds that the cluster is large enough for. A lone member has nobody to hand over to.
-func (d drawer) kindOf(kinds []Kind) Kind {
+func (d generator) kindOf(kinds []Kind) Kind {
 	for {
 		kind := kinds[d.rng.IntN(len(kinds))]
 		if kind != CutLeaderAgents || d.members >= 3 {
@@ -122,27 +122,28 @@ func (d drawer) kindOf(kinds []Kind) Kind {
 	}
 }
 
-// soon is how far ahead a long fault looks for its victim.
-const soon = 4 * time.Second
+// victimWithin is how far ahead a long fault looks for its victim.
+const victimWithin = 4 * time.Second
 
 // nextSlowFlow returns a flow of a coflow that is about to arrive, and will last long for its width.
-func (d drawer) nextSlowFlow(at time.Duration) workload.Flow {
+func (d generator) nextSlowFlow(at time.Duration) workload.Flow {
 	victim := workload.Flow{Src: 0, Dst: coflow.Host(d.load.Hosts - 1)}
 	var longest time.Duration
 	for i := range d.load.Coflows {
 		c := &d.load.Coflows[i]
-		if c.At < at || c.At >= at+soon {
+		if c.At < at || c.At >= at+victimWithin {
 			continue
 		}
 		if lasts := c.Ideal(d.load.Link) / time.Duration(len(c.Flows)); lasts > longest {
-			victim, longest = c.Flows[0], lasts
+			victim = c.Flows[0]
+			longest = lasts
 		}
 	}
 	return victim
 }
 
 // events fills a span with the things that happen in any cluster on an ordinary day.
-func (d drawer) events(at, end time.Duration) (faults []Fault) {
+func (d generator) events(at, end time.Duration) (faults []Fault) {
 	for {
 		at += d.millis(500, 5000)
 		some := d.event(d.kindOf(eventKinds), at)
@@ -157,7 +158,7 @@ func (d drawer) events(at, end time.Duration) (faults []Fault) {
 const lossWithin = 3 * time.Second
 
 // event draws one event, with the second one that makes it hard.
-func (d drawer) event(kind Kind, at time.Duration) []Fault {
+func (d generator) event(kind Kind, at time.Duration) []Fault {
 	first := Fault{Kind: kind, Target: d.target(kind, at), Start: at, Length: d.millis(100, 3000)}
 	second := Fault{Target: first.Target, Length: d.millis(1, 500)}
 	switch kind {

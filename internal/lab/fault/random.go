@@ -12,23 +12,23 @@ import (
 // at a time, and one stays forgetful until it has caught up.
 const catchUp = 3 * time.Second
 
-// A drawer makes the choices that a list leaves to the seed.
-type drawer struct {
+// A generator makes the choices that a list leaves to the seed.
+type generator struct {
 	rng     *rand.Rand
 	members int
 	load    *workload.Workload
 }
 
-func newDrawer(seed uint64, members int, w *workload.Workload) drawer {
-	return drawer{rand.New(rand.NewPCG(seed, 0xfa017)), members, w}
+func newGenerator(seed uint64, members int, w *workload.Workload) generator {
+	return generator{rand.New(rand.NewPCG(seed, 0xfa017)), members, w}
 }
 
 // mixes are the words in a list that stand for many faults.
-var mixes = map[string]func(d drawer, start, length time.Duration) []Fault{"brief": drawer.brief, "random": drawer.random}
+var mixes = map[string]func(d generator, start, length time.Duration) []Fault{"brief": generator.brief, "random": generator.random}
 
 // brief fills a span with two sequences of faults of up to 3 s, the coordinators' and the agents', which overlap each
 // other freely. Regression tests replay its draws by seed, so those must never change.
-func (d drawer) brief(start, length time.Duration) []Fault {
+func (d generator) brief(start, length time.Duration) []Fault {
 	control := []Kind{KillCoordinators, LagPlanner, KillLeader, PauseLeader, SlowDisk}
 	if d.members >= 3 {
 		control = slices.Concat(leaderKinds, memberKinds, []Kind{KillCoordinators, LagPlanner})
@@ -39,7 +39,7 @@ func (d drawer) brief(start, length time.Duration) []Fault {
 }
 
 // sequence deals the kinds like cards, so that each comes up before any comes twice.
-func (d drawer) sequence(kinds []Kind, at, end time.Duration) (faults []Fault) {
+func (d generator) sequence(kinds []Kind, at, end time.Duration) (faults []Fault) {
 	var deck []int
 	for {
 		if len(deck) == 0 {
@@ -51,18 +51,21 @@ func (d drawer) sequence(kinds []Kind, at, end time.Duration) (faults []Fault) {
 			return faults
 		}
 		f.Target = d.target(f.Kind, f.Start)
-		faults, deck, at = append(faults, f), deck[1:], f.End()
+		faults = append(faults, f)
+		deck = deck[1:]
+		at = f.End()
 		if f.Kind == WipeMember || f.Kind == RewindMember {
 			at += catchUp
 		}
 	}
 }
 
-func (d drawer) millis(low, high int) time.Duration {
+func (d generator) millis(low, high int) time.Duration {
 	return time.Duration(low+d.rng.IntN(high-low)) * time.Millisecond
 }
 
-func (d drawer) target(k Kind, at time.Duration) int {
+// target draws the member or the host that a fault strikes.
+func (d generator) target(k Kind, at time.Duration) int {
 	switch {
 	case k.OnMember():
 		return d.rng.IntN(d.members)
@@ -73,7 +76,7 @@ func (d drawer) target(k Kind, at time.Duration) int {
 }
 
 // busyHost prefers a host of a coflow that must be under way, because a fault on an idle one tests nothing.
-func (d drawer) busyHost(at time.Duration) int {
+func (d generator) busyHost(at time.Duration) int {
 	var running []*workload.Coflow
 	for i := range d.load.Coflows {
 		if c := &d.load.Coflows[i]; c.At <= at && at < c.At+c.Ideal(d.load.Link) {

@@ -31,7 +31,8 @@ func measureBusy(ctx context.Context, o Options, streams int) (Busy, error) {
 			}
 			return nil
 		})
-		b.SmallMS, b.PeakRSSMB = report.Summarize(samples), max(peakMegabytes(c.AgentPID(0)), peakMegabytes(c.AgentPID(1)))
+		b.SmallMS = report.Summarize(samples)
+		b.PeakRSSMB = max(peakMegabytes(c.AgentPID(0)), peakMegabytes(c.AgentPID(1)))
 		return err
 	})
 	return b, err

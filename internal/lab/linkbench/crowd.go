@@ -33,7 +33,8 @@ func measureCrowd(ctx context.Context, o Options) (*Crowd, error) {
 	for o.Peers%perProcess != 0 {
 		perProcess--
 	}
-	hub, result := o.Peers, &Crowd{Peers: o.Peers, Streams: o.Open}
+	hub := o.Peers
+	result := &Crowd{Peers: o.Peers, Streams: o.Open}
 	crowd := cluster.Options{Hosts: o.Peers + 1, HostsPerProcess: perProcess, WarmLinks: -1, Capacity: coflow.Rate(o.Capacity)}
 	return result, withCluster(ctx, crowd, func(c *cluster.Cluster) error {
 		sender := c.Client(cluster.DefaultTenant, hub)

@@ -1,4 +1,5 @@
-// Package linkbench measures what an agent costs: one pair of them against direct TCP, and one among many peers.
+// Package linkbench measures what an agent costs. It starts real agents on this machine, and compares one pair of them
+// with direct TCP: for streams, for tunnels and in place. It also measures one agent's memory among many peers.
 package linkbench
 
 import (
@@ -12,9 +13,9 @@ import (
 	"github.com/prometheus/procfs"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
-	"github.com/shufflefair/shufflefair/internal/config"
 	"github.com/shufflefair/shufflefair/internal/lab/cluster"
 	"github.com/shufflefair/shufflefair/internal/lab/report"
+	"github.com/shufflefair/shufflefair/internal/ops/config"
 )
 
 // Options say what to measure.
@@ -88,7 +89,8 @@ func Run(ctx context.Context, o Options, progress io.Writer) (*Result, error) {
 			return err
 		}
 		fmt.Fprintln(progress, "Watching an idle agent...")
-		if r.IdleCores, err = idleCores(ctx, c.AgentPID(0), o.Duration); err != nil {
+		r.IdleCores, err = idleCores(ctx, c.AgentPID(0), o.Duration)
+		if err != nil {
 			return err
 		}
 		fmt.Fprintln(progress, "Measuring throughput...")
@@ -163,7 +165,8 @@ func peakMegabytes(pid int) float64 {
 
 // coresOver waits for d, and returns how many cores each process used meanwhile.
 func coresOver(ctx context.Context, d time.Duration, pids ...int) ([]float64, error) {
-	cores, began := make([]float64, len(pids)), time.Now()
+	cores := make([]float64, len(pids))
+	began := time.Now()
 	for i, pid := range pids {
 		cores[i] = cpuSeconds(pid)
 	}

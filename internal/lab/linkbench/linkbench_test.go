@@ -9,9 +9,10 @@ import (
 	"time"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
-	"github.com/shufflefair/shufflefair/internal/config"
 	"github.com/shufflefair/shufflefair/internal/lab/cluster"
 	"github.com/shufflefair/shufflefair/internal/lab/netns"
+	"github.com/shufflefair/shufflefair/internal/ops/config"
+	"github.com/shufflefair/shufflefair/internal/sys/testenv"
 )
 
 func TestMain(m *testing.M) {
@@ -23,6 +24,7 @@ func TestMain(m *testing.M) {
 }
 
 func TestRunMeasuresEverything(t *testing.T) {
+	testenv.Long(t)
 	o := Options{Capacity: config.Rate(4000 * coflow.Mbps), Streams: 2, Busy: []int{20}, Duration: 500 * time.Millisecond, Rounds: 1, Peers: 2, Open: 5}
 	r, err := Run(t.Context(), o, io.Discard)
 	if err != nil {

@@ -13,10 +13,10 @@ import (
 
 	"github.com/shufflefair/shufflefair/client"
 	"github.com/shufflefair/shufflefair/internal/coflow"
-	"github.com/shufflefair/shufflefair/internal/config"
 	"github.com/shufflefair/shufflefair/internal/lab/cluster"
 	"github.com/shufflefair/shufflefair/internal/lab/report"
-	"github.com/shufflefair/shufflefair/internal/sock"
+	"github.com/shufflefair/shufflefair/internal/net/sock"
+	"github.com/shufflefair/shufflefair/internal/ops/config"
 )
 
 const (
@@ -69,7 +69,8 @@ func saturate(ctx context.Context, o Options, open func(context.Context, int) (p
 	if err := sleep(ctx, o.Duration/5); err != nil {
 		return 0, err
 	}
-	before, began := total.Load(), time.Now()
+	before := total.Load()
+	began := time.Now()
 	err := measure(ctx)
 	rate := gbps(float64(total.Load()-before) / time.Since(began).Seconds())
 	for _, next := range further {
@@ -91,22 +92,23 @@ func scheduledBulk(ctx context.Context, c pair, o Options, further ...step) (b B
 	}
 	measure := func(ctx context.Context) error {
 		cores, err := coresOver(ctx, o.Duration, c.AgentPID(0), c.AgentPID(1))
-		b.SenderCores, b.ReceiverCores = report.Round(cores[0]), report.Round(cores[1])
+		b.SenderCores = report.Round(cores[0])
+		b.ReceiverCores = report.Round(cores[1])
 		return err
 	}
 	b.Gbps, err = saturate(ctx, o, open, measure, further...)
 	return b, err
 }
 
-// A wire makes direct connections, with the congestion control that the agents' links have.
-type wire struct{ net.Listener }
+// A directServer makes direct connections, with the congestion control that the agents' links have.
+type directServer struct{ net.Listener }
 
-func newWire() (wire, error) {
+func newDirectServer() (directServer, error) {
 	listener, err := sock.Listen("127.0.0.1:0")
-	return wire{listener}, err
+	return directServer{listener}, err
 }
 
-func (w wire) connect() (near, far *net.TCPConn, err error) {
+func (w directServer) connect() (near, far *net.TCPConn, err error) {
 	dialed, err := sock.Dial(context.Background(), "tcp", w.Addr().String())
 	if err != nil {
 		return nil, nil, err
@@ -137,7 +139,7 @@ func (p paced) Write(b []byte) (int, error) {
 }
 
 func directBulk(ctx context.Context, o Options) (float64, error) {
-	w, err := newWire()
+	w, err := newDirectServer()
 	if err != nil {
 		return 0, err
 	}
@@ -154,7 +156,7 @@ func directBulk(ctx context.Context, o Options) (float64, error) {
 
 // timeSmall takes turns between the two ways, so that both meet the same machine.
 func (r *Result) timeSmall(ctx context.Context, c pair, rounds int) error {
-	w, err := newWire()
+	w, err := newDirectServer()
 	if err != nil {
 		return err
 	}
@@ -186,10 +188,10 @@ func (c pair) roundGap() time.Duration {
 	return smallGap * coflow.Rate(c.Config.Hosts[0].Capacity).Time(smallSize)
 }
 
-// marks are counted from the request to register.
-type marks struct{ registered, read, complete time.Duration }
+// milestones are counted from the request to register.
+type milestones struct{ registered, read, complete time.Duration }
 
-func scheduledSmall(ctx context.Context, from, to *client.Client) (m marks, err error) {
+func scheduledSmall(ctx context.Context, from, to *client.Client) (m milestones, err error) {
 	began := time.Now()
 	cf, err := from.Register(ctx, client.Registration{Hosts: []string{cluster.HostName(0), cluster.HostName(1)}, Provisional: true})
 	if err != nil {
@@ -236,7 +238,7 @@ func sealAndWait(ctx context.Context, c *client.Client, id client.ID, flows int)
 	return err
 }
 
-func (w wire) small() (time.Duration, error) {
+func (w directServer) small() (time.Duration, error) {
 	began := time.Now()
 	near, far, err := w.connect()
 	if err != nil {

@@ -41,7 +41,8 @@ func consume(r io.Reader, total *atomic.Int64) (size int, err error) {
 			return size, fmt.Errorf("wrong bytes after offset %d", size)
 		}
 		size += n
-		if total.Add(int64(n)); err == io.EOF {
+		total.Add(int64(n))
+		if err == io.EOF {
 			return size, nil
 		} else if err != nil {
 			return size, err

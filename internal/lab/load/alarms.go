@@ -6,8 +6,8 @@ import (
 	"sort"
 	"sync"
 
-	"github.com/shufflefair/shufflefair/internal/clock"
 	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/sys/clock"
 )
 
 // alarms wake goroutines on time. Go's own timers are up to a millisecond late in an idle process, which is a third of
@@ -40,7 +40,8 @@ func (a *alarms) await(ctx context.Context, at coflow.Time) bool {
 		ring := make(chan struct{})
 		a.mu.Lock()
 		i := sort.Search(len(a.waiting), func(i int) bool { return a.waiting[i].at < at })
-		if a.waiting = slices.Insert(a.waiting, i, alarm{at, ring}); i == len(a.waiting)-1 {
+		a.waiting = slices.Insert(a.waiting, i, alarm{at, ring})
+		if i == len(a.waiting)-1 {
 			a.timer.Set(at - clock.Now())
 		}
 		a.mu.Unlock()

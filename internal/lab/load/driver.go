@@ -10,10 +10,10 @@ import (
 	"time"
 
 	"github.com/shufflefair/shufflefair/client"
-	"github.com/shufflefair/shufflefair/internal/clock"
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/lab/fault"
 	"github.com/shufflefair/shufflefair/internal/lab/workload"
+	"github.com/shufflefair/shufflefair/internal/sys/clock"
 )
 
 const (
@@ -132,7 +132,8 @@ func (d *Driver) drive(ctx context.Context, index int) (err error) {
 	j := &p.jobs[index]
 	j.asked = clock.Now()
 	for n := range maxRuns {
-		c, unusable := p.workload.Coflows[index], d.isOff
+		c := p.workload.Coflows[index]
+		unusable := d.isOff
 		if n > 0 {
 			c.ID = fmt.Sprint(c.ID, "-", n)
 			unusable = d.isDown
@@ -155,10 +156,10 @@ func (d *Driver) drive(ctx context.Context, index int) (err error) {
 // A run is one coflow of a job.
 type run struct {
 	*Driver
-	job  *job
-	spec *workload.Coflow
-	pass Pass
-	over context.Context // ends once the job knows how the coflow has ended
+	job       *job
+	spec      *workload.Coflow
+	admission Admission
+	over      context.Context // ends once the job knows how the coflow has ended
 }
 
 func (d *Driver) runOnce(ctx context.Context, j *job, c *workload.Coflow) error {
@@ -166,17 +167,20 @@ func (d *Driver) runOnce(ctx context.Context, j *job, c *workload.Coflow) error 
 	d.mu.Lock()
 	tunnels := d.tunnelling > 0 && len(c.Flows) <= maxTunnels
 	d.mu.Unlock()
-	pass, err := d.scheduled.Admit(ctx, c)
+	admission, err := d.scheduled.Admit(ctx, c)
 	if err != nil {
 		return err
 	}
-	j.id, j.admitted = pass.ID, clock.Now()
+	j.id = admission.ID
+	j.admitted = clock.Now()
 	over, end := context.WithCancel(ctx)
 	defer end()
-	r := &run{d, j, c, pass, over}
-	task, seal := r.runTask, client.FirstFlows(len(c.Flows))
+	r := &run{d, j, c, admission, over}
+	task := r.runTask
+	seal := client.FirstFlows(len(c.Flows))
 	if tunnels {
-		task, seal = r.runTunnel, r.tunnelsSeal()
+		task = r.runTunnel
+		seal = d.scheduled.tunnelsSeal(c)
 	}
 	var opening sync.WaitGroup
 	for id, f := range c.Flows {
@@ -188,20 +192,20 @@ func (d *Driver) runOnce(ctx context.Context, j *job, c *workload.Coflow) error 
 		d.player.flows.Go(func() {
 			defer d.player.sending.Add(-1)
 			if err := task(ctx, id, f, opening.Done); err != nil {
-				d.player.complain(ctx, fmt.Errorf("%s: %w", c.ID, err))
-				d.scheduled.Abandon(ctx, c, pass)
+				d.player.noteProblem(ctx, fmt.Errorf("%s: %w", c.ID, err))
+				d.scheduled.Abandon(ctx, c, admission)
 			}
 		})
 	}
 	opening.Wait()
-	return d.scheduled.sealAndWait(ctx, c, pass, seal)
+	return d.scheduled.sealAndWait(ctx, c, admission, seal)
 }
 
 // runTask makes attempts at a flow until one has arrived at a reader that lives.
 func (r *run) runTask(ctx context.Context, id int, f workload.Flow, opened func()) error {
-	t := transfers(r.pass, id, f)[0]
+	t := transfers(r.admission, id, f)[0]
 	for {
-		fate := r.drawFate(t)
+		fate := r.planReader(t)
 		t.diesAt = fate.diesAt
 		err := r.attempt(ctx, t, opened)
 		switch {
@@ -222,25 +226,26 @@ func (r *run) runTask(ctx context.Context, id int, f workload.Flow, opened func(
 			f.Place(len(r.hosts), r.isDown, rand.IntN)
 		}
 		t.Key.Attempt++
-		t.Src, t.Dst = f.Src, f.Dst
+		t.Src = f.Src
+		t.Dst = f.Dst
 		t.size = f.Bytes
 		t.doomed = false
 	}
 }
 
-// A fate says whether a reader dies, and where it is retried.
-type fate struct {
+// A readerPlan says whether a reader dies, and where it is retried.
+type readerPlan struct {
 	dies, moves bool
 	diesAt      coflow.Bytes // once it has taken so many, or if 0, after it has confirmed the flow
 }
 
-// drawFate lets half of the readers die that start under a fault of tasks. Retries are spared, so that every job can end.
-func (r *run) drawFate(t transfer) fate {
+// planReader lets half of the readers die that start under a fault of tasks. Retries are spared, so that every job can end.
+func (r *run) planReader(t transfer) readerPlan {
 	h := r.host(t.Dst)
 	if h.retryHere+h.retryElsewhere == 0 || t.Key.Attempt > 0 || rand.IntN(2) == 0 {
-		return fate{}
+		return readerPlan{}
 	}
-	return fate{dies: true, moves: h.retryElsewhere > 0, diesAt: []coflow.Bytes{1, t.size, 0}[rand.IntN(3)]}
+	return readerPlan{dies: true, moves: h.retryElsewhere > 0, diesAt: []coflow.Bytes{1, t.size, 0}[rand.IntN(3)]}
 }
 
 // attempt runs both ends of a transfer, each for as long as its host lives, and returns nil if the reader ended well.

@@ -8,17 +8,17 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/shufflefair/shufflefair/internal/clock"
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/lab/record"
 	"github.com/shufflefair/shufflefair/internal/lab/workload"
+	"github.com/shufflefair/shufflefair/internal/sys/clock"
 )
 
-// A station is the applications of one host.
-type station struct {
+// hostApps are the applications of one host.
+type hostApps struct {
 	app      *record.App
 	verified atomic.Int64 // bytes received and found right
-	intakes  intakes
+	inbound  inboundCoflows
 }
 
 // A transfer is one attempt at one flow.
@@ -28,20 +28,22 @@ type transfer struct {
 	produce coflow.Rate
 	doomed  bool // it is to be aborted at size
 
+	route Route // If set, it replaces the carrier.
+
 	// Only a Driver sets these.
-	route  Route        // replaces the carrier
 	diesAt coflow.Bytes // if not 0, the reader dies once it has taken so many
 	took   func()       // is called whenever the reader has taken bytes
 }
 
-func transfers(pass Pass, id int, f workload.Flow) []transfer {
-	key := coflow.FlowKey{Coflow: pass.ID, Flow: coflow.FlowID(id)}
-	whole := transfer{Stream: Stream{pass.Ticket, key, f.Src, f.Dst}, size: f.Bytes, produce: f.Produce}
+func transfers(admission Admission, id int, f workload.Flow) []transfer {
+	key := coflow.FlowKey{Coflow: admission.ID, Flow: coflow.FlowID(id)}
+	whole := transfer{Stream: Stream{admission.Ticket, key, f.Src, f.Dst}, size: f.Bytes, produce: f.Produce}
 	if f.RetryAt == 0 {
 		return []transfer{whole}
 	}
 	first := whole
-	first.size, first.doomed = f.RetryAt, true
+	first.size = f.RetryAt
+	first.doomed = true
 	whole.Key.Attempt++
 	return []transfer{first, whole}
 }
@@ -57,7 +59,7 @@ func (p *Player) routeOf(t transfer) Route {
 func (p *Player) send(ctx context.Context, attempts []transfer, opened func()) error {
 	from := clock.Now()
 	for _, t := range attempts {
-		app := p.stations[t.Src].app
+		app := p.hosts[t.Src].app
 		app.Opened(t.Key, t.Dst)
 		w, err := p.routeOf(t).Send(ctx, t.Stream)
 		if t.Key.Attempt == 0 {
@@ -79,15 +81,17 @@ func (p *Player) send(ctx context.Context, attempts []transfer, opened func()) e
 
 // fill writes a transfer's bytes as they are produced, and waits until they have arrived.
 func (p *Player) fill(ctx context.Context, w Sender, t transfer, from coflow.Time) error {
-	app := p.stations[t.Src].app
+	app := p.hosts[t.Src].app
 	for written := coflow.Bytes(0); ; {
 		ready := t.size
 		if t.produce > 0 {
-			if ready = p.awaitOutput(ctx, t, from); ctx.Err() != nil {
+			ready = p.awaitOutput(ctx, t, from)
+			if ctx.Err() != nil {
 				return ctx.Err()
 			}
 		}
-		if app.Ready(t.Key, ready); ready == t.size && !t.doomed {
+		app.Ready(t.Key, ready)
+		if ready == t.size && !t.doomed {
 			app.Closed(t.Key, ready)
 		}
 		for written < ready {
@@ -111,20 +115,22 @@ func (p *Player) fill(ctx context.Context, w Sender, t transfer, from coflow.Tim
 // end, so that a long flow costs few wake-ups and still little is left to send when its last byte appears.
 func (p *Player) awaitOutput(ctx context.Context, t transfer, from coflow.Time) coflow.Bytes {
 	const shortest, longest = 500 * time.Microsecond, 20 * time.Millisecond
-	now, end := clock.Now(), from+t.produce.Time(t.size)
+	now := clock.Now()
+	end := from + t.produce.Time(t.size)
 	p.alarms.await(ctx, min(end, now+min(max((end-now)/4, shortest), longest)))
-	if now = clock.Now(); now >= end {
+	now = clock.Now()
+	if now >= end {
 		return t.size
 	}
 	return min(t.size, t.produce.Over(now-from))
 }
 
 func (p *Player) receive(ctx context.Context, attempts []transfer) error {
-	here := p.stations[attempts[0].Dst]
-	intake, end := here.intakes.begin(attempts[0].Key.Coflow, attempts[0].Src)
+	here := p.hosts[attempts[0].Dst]
+	intake, end := here.inbound.begin(attempts[0].Key.Coflow, attempts[0].Src)
 	defer end()
 	for _, t := range attempts {
-		check := checker{station: here, intake: intake, key: t.Key, size: t.size, diesAt: t.diesAt, took: t.took}
+		check := checker{hostApps: here, inbound: intake, key: t.Key, size: t.size, diesAt: t.diesAt, took: t.took}
 		check.app.Reading(t.Key, true)
 		err := p.routeOf(t).Receive(ctx, t.Stream, &check)
 		check.app.ReceiveEnded(t.Key, err == nil)
@@ -143,8 +149,8 @@ var ErrWrongBytes = errors.New("wrong bytes arrived")
 
 // A checker is the receiving application of one transfer.
 type checker struct {
-	*station
-	intake       *intake
+	*hostApps
+	inbound      *inboundCoflow
 	key          coflow.FlowKey
 	offset, size coflow.Bytes
 	diesAt       coflow.Bytes
@@ -161,7 +167,7 @@ func (c *checker) Write(got []byte) (int, error) {
 		return 0, fmt.Errorf("%w between offsets %d and %d", ErrWrongBytes, c.offset, c.offset+n)
 	}
 	c.offset += n
-	c.intake.move()
+	c.inbound.move()
 	c.verified.Add(int64(n))
 	if c.took != nil {
 		c.took()

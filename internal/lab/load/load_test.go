@@ -12,10 +12,11 @@ import (
 	"testing"
 	"time"
 
-	"github.com/shufflefair/shufflefair/internal/clock"
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/lab/record"
 	"github.com/shufflefair/shufflefair/internal/lab/workload"
+	"github.com/shufflefair/shufflefair/internal/sys/clock"
+	"github.com/shufflefair/shufflefair/internal/sys/testenv"
 )
 
 const ms = time.Millisecond
@@ -55,7 +56,7 @@ func checkTimes(t *testing.T, timings []Timing) {
 func playAll(t *testing.T, carrier Carrier, tcp *PlainTCP) (*Player, []error) {
 	p := must(NewPlayer(sample, carrier, map[coflow.Host]*record.App{0: nil, 1: nil, 2: nil}))
 	p.Play(t.Context(), clock.Now())
-	p.Settle(100 * ms)
+	p.AwaitSenders(100 * ms)
 	tcp.Close()
 	return p, p.Close()
 }
@@ -127,8 +128,8 @@ func relay(t *testing.T, to *netip.AddrPort, ready <-chan struct{}, copies func(
 	return conn.LocalAddr().(*net.UDPAddr).AddrPort()
 }
 
-// crews joins a player for each of the sample's hosts, through relays.
-func crews(ctx context.Context, t *testing.T, carrier Carrier, copies func(count int) int) (crews [3]*Crew) {
+// exchanges joins a player for each of the sample's hosts, through relays.
+func exchanges(ctx context.Context, t *testing.T, carrier Carrier, copies func(count int) int) (exchanges [3]*Exchange) {
 	ready := make(chan struct{})
 	defer close(ready)
 	var listening, peers [3]netip.AddrPort
@@ -137,10 +138,10 @@ func crews(ctx context.Context, t *testing.T, carrier Carrier, copies func(count
 	}
 	for h := range coflow.Host(3) {
 		p := must(NewPlayer(sample, carrier, map[coflow.Host]*record.App{h: nil}))
-		crews[h] = must(NewCrew(ctx, p, Roster{Self: h, Listen: netip.MustParseAddrPort("127.0.0.1:0"), Peers: peers[:], Secret: "s"}))
-		listening[h] = crews[h].conn.LocalAddr().(*net.UDPAddr).AddrPort()
+		exchanges[h] = must(NewExchange(ctx, p, Roster{Self: h, Listen: netip.MustParseAddrPort("127.0.0.1:0"), Peers: peers[:], Secret: "s"}))
+		listening[h] = exchanges[h].conn.LocalAddr().(*net.UDPAddr).AddrPort()
 	}
-	return crews
+	return exchanges
 }
 
 // A sluggard is a scheduler that never delivers.
@@ -155,11 +156,12 @@ func TestAStillFlowIsExcusedOnlyIfItsPathIsStillToo(t *testing.T) {
 	const length = 3 * time.Second
 	for _, copies := range []int{0, 1} {
 		ctx, stop := context.WithTimeout(t.Context(), length)
-		crews := crews(ctx, t, sluggard{}, func(int) int { return copies })
-		go crews[1].player.receive(ctx, transfers(Pass{}, 0, workload.Flow{Src: 2, Dst: 1}))
+		exchanges := exchanges(ctx, t, sluggard{}, func(int) int { return copies })
+		go exchanges[1].player.receive(ctx, transfers(Admission{}, 0, workload.Flow{Src: 2, Dst: 1}))
 		var excused time.Duration
-		for _, s := range crews[1].ProbePaths(ctx) {
-			if excused += s.End - s.Start; *s.Peer != 2 {
+		for _, s := range exchanges[1].ProbePaths(ctx) {
+			excused += s.End - s.Start
+			if *s.Peer != 2 {
 				t.Errorf("host %d sends nothing, yet its path was probed", *s.Peer)
 			}
 		}
@@ -168,20 +170,21 @@ func TestAStillFlowIsExcusedOnlyIfItsPathIsStillToo(t *testing.T) {
 			t.Errorf("path healthy: %v, and %v of %v excused", healthy, excused, length)
 		}
 		stop()
-		for _, c := range crews {
+		for _, c := range exchanges {
 			c.Close()
 			c.player.Close()
 		}
 	}
 }
 
-func TestCrewPlaysEachFlowOnceThoughDatagramsAreLostAndDoubled(t *testing.T) {
+func TestPlayersPlayEachFlowOnceThoughDatagramsAreLostAndDoubled(t *testing.T) {
+	testenv.Long(t)
 	ctx, stop := context.WithTimeout(t.Context(), time.Minute)
 	defer stop()
 	tcp := pipes()
-	crews := crews(ctx, t, tcp, func(count int) int { return [...]int{2, 0, 0}[count%3] })
+	exchanges := exchanges(ctx, t, tcp, func(count int) int { return [...]int{2, 0, 0}[count%3] })
 	var hosts sync.WaitGroup
-	for _, c := range crews {
+	for _, c := range exchanges {
 		hosts.Go(func() {
 			origin, _, err := c.Gather(ctx)
 			if err != nil {
@@ -189,9 +192,9 @@ func TestCrewPlaysEachFlowOnceThoughDatagramsAreLostAndDoubled(t *testing.T) {
 				return
 			}
 			c.player.Play(ctx, origin)
-			c.Part(ctx)
+			c.Leave(ctx)
 			if early, _ := c.Readings(); early.Offset.Abs() > early.RoundTrip/2+1 {
-				t.Errorf("host %d shares the conductor's clock, yet read %+v", c.Self, early)
+				t.Errorf("host %d shares the timekeeper's clock, yet read %+v", c.Self, early)
 			}
 		})
 	}
@@ -200,12 +203,14 @@ func TestCrewPlaysEachFlowOnceThoughDatagramsAreLostAndDoubled(t *testing.T) {
 	tcp.Close()
 	var timings []Timing
 	var verified coflow.Bytes
-	for _, c := range crews {
+	for _, c := range exchanges {
 		c.Close()
 		c.player.Close()
-		timings, verified = append(timings, c.player.Timings()...), verified+c.player.Progress().Verified
+		timings = append(timings, c.player.Timings()...)
+		verified = verified + c.player.Progress().Verified
 	}
-	if checkTimes(t, timings); verified != sampleBytes {
+	checkTimes(t, timings)
+	if verified != sampleBytes {
 		t.Errorf("%d bytes arrived, want %d", verified, sampleBytes)
 	}
 }

@@ -40,7 +40,8 @@ func belongs(key coflow.FlowKey, offset coflow.Bytes, got []byte) bool {
 		if !bytes.HasPrefix(got, want) {
 			return false
 		}
-		got, offset = got[len(want):], offset+coflow.Bytes(len(want))
+		got = got[len(want):]
+		offset = offset + coflow.Bytes(len(want))
 	}
 	return true
 }

@@ -1,7 +1,7 @@
 // Package load plays a workload as its jobs would: open loop, through the public client, checking every byte.
 //
 // A Player acts for some of the hosts: all of them on one machine, or one on each of many. A coflow belongs to the
-// sender of its first flow, whose player registers it, cues the players of its other hosts, and times it.
+// sender of its first flow, whose player registers it, hands the ticket to the players of its other hosts, and times it.
 package load
 
 import (
@@ -13,21 +13,21 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/shufflefair/shufflefair/internal/clock"
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/lab/record"
 	"github.com/shufflefair/shufflefair/internal/lab/report"
 	"github.com/shufflefair/shufflefair/internal/lab/workload"
+	"github.com/shufflefair/shufflefair/internal/sys/clock"
 )
 
 // A Carrier is what moves the jobs' bytes: the scheduler, or something to compare it with.
 type Carrier interface {
 	// Admit returns once the coflow may send.
-	Admit(ctx context.Context, c *workload.Coflow) (Pass, error)
+	Admit(ctx context.Context, c *workload.Coflow) (Admission, error)
 	// Finish says that the last flow is open, and returns nil once the coflow is complete.
-	Finish(ctx context.Context, c *workload.Coflow, pass Pass) error
+	Finish(ctx context.Context, c *workload.Coflow, admission Admission) error
 	// Abandon ends a coflow that can no longer complete.
-	Abandon(ctx context.Context, c *workload.Coflow, pass Pass)
+	Abandon(ctx context.Context, c *workload.Coflow, admission Admission)
 
 	Route
 }
@@ -39,8 +39,8 @@ type Route interface {
 	Receive(ctx context.Context, s Stream, to io.Writer) error
 }
 
-// A Pass is what a job gets for registering.
-type Pass struct {
+// An Admission is what a job gets for registering.
+type Admission struct {
 	ID     coflow.ID
 	Ticket string
 }
@@ -66,10 +66,12 @@ type Player struct {
 
 	workload *workload.Workload
 	carrier  Carrier
-	stations []*station // by host; nil for another player's
-	cue      func(cue)  // tells the other players
+	hosts    []*hostApps                            // by host; nil for another player's
+	handOver func(handOver) (heard <-chan struct{}) // tells the other players
 	alarms   *alarms
 	driver   *Driver // if set, it runs the jobs
+
+	connections *Connections // If set, they carry some of the coflows.
 
 	jobs     []job // beside the workload's coflows
 	flows    sync.WaitGroup
@@ -85,15 +87,15 @@ type Player struct {
 type job struct {
 	id                            coflow.ID
 	due, asked, admitted, learned coflow.Time
-	cued                          coflow.Time  // when its ticket came here
+	ticketAt                      coflow.Time  // when its ticket came here
 	lastByte                      atomic.Int64 // when a receiver here last finished
 }
 
-// A cue tells a player that a coflow may send.
-type cue struct {
-	Index int
-	Pass  Pass
-	Due   coflow.Time // when it arrived, by the clock of whoever holds the cue
+// A handOver tells a player that a coflow may send.
+type handOver struct {
+	Index     int
+	Admission Admission
+	Due       coflow.Time // when it arrived, by the clock of whoever holds the hand-over
 }
 
 // NewPlayer makes a player for the hosts in apps. A nil App plays its host and records nothing.
@@ -103,17 +105,17 @@ func NewPlayer(w *workload.Workload, carrier Carrier, apps map[coflow.Host]*reco
 		return nil, err
 	}
 	p := &Player{
-		workload: w, carrier: carrier, cue: func(cue) {}, alarms: alarms,
-		stations: make([]*station, w.Hosts), jobs: make([]job, len(w.Coflows)),
+		workload: w, carrier: carrier, handOver: func(handOver) <-chan struct{} { return nil }, alarms: alarms,
+		hosts: make([]*hostApps, w.Hosts), jobs: make([]job, len(w.Coflows)),
 	}
 	for h, app := range apps {
-		p.stations[h] = &station{app: app, intakes: intakes{all: map[coflow.ID]*intake{}}}
+		p.hosts[h] = &hostApps{app: app, inbound: inboundCoflows{all: map[coflow.ID]*inboundCoflow{}}}
 	}
 	noise()
 	return p, nil
 }
 
-func (p *Player) owns(c *workload.Coflow) bool { return p.stations[c.Flows[0].Src] != nil }
+func (p *Player) owns(c *workload.Coflow) bool { return p.hosts[c.Flows[0].Src] != nil }
 
 // Play starts this player's coflows at their times, counted from origin, and returns when each has ended or ctx has.
 // Flows may outlive it until Close.
@@ -126,7 +128,7 @@ func (p *Player) Play(ctx context.Context, origin coflow.Time) {
 			jobs.Go(func() {
 				defer p.finished.Add(1)
 				if err := p.drive(ctx, i); err != nil {
-					p.complain(ctx, fmt.Errorf("%s: %w", c.ID, err))
+					p.noteProblem(ctx, fmt.Errorf("%s: %w", c.ID, err))
 				}
 			})
 		}
@@ -138,59 +140,92 @@ func (p *Player) drive(ctx context.Context, i int) error {
 	if p.driver != nil {
 		return p.driver.drive(ctx, i)
 	}
-	c, j := &p.workload.Coflows[i], &p.jobs[i]
+	c := &p.workload.Coflows[i]
+	j := &p.jobs[i]
 	j.asked = clock.Now()
-	pass, err := p.carrier.Admit(ctx, c)
+	admission, err := p.carrier.Admit(ctx, c)
 	if err != nil {
 		return err
 	}
-	j.id, j.admitted = pass.ID, clock.Now()
-	p.cue(cue{i, pass, j.due})
-	p.open(ctx, cue{i, pass, j.due})
-	if err := p.carrier.Finish(ctx, c, pass); err != nil {
+	j.id = admission.ID
+	j.admitted = clock.Now()
+	heard := p.handOver(handOver{i, admission, j.due})
+	p.open(ctx, handOver{i, admission, j.due})
+	if p.connections.routeFor(i) == nil {
+		err = p.carrier.Finish(ctx, c, admission)
+	} else {
+		// The seal would turn away a connection that another host has yet to open.
+		select {
+		case <-heard:
+		case <-time.After(absence):
+			p.carrier.Abandon(ctx, c, admission)
+		}
+		scheduled := p.connections.Scheduled
+		err = scheduled.sealAndWait(ctx, c, admission, scheduled.tunnelsSeal(c))
+	}
+	if err != nil {
 		return err
 	}
-	if j.learned = clock.Now(); p.Completed != nil {
+	j.learned = clock.Now()
+	if p.Completed != nil {
 		p.Completed(c, j.learned-j.due)
 	}
 	return nil
 }
 
+// senderGrace is how long a coflow has to complete after one of its senders has failed.
+const senderGrace = 10 * time.Second
+
 // open starts the ends of a coflow's flows that are here, each wave at its time, and returns once the last is open.
-func (p *Player) open(ctx context.Context, q cue) {
+func (p *Player) open(ctx context.Context, q handOver) {
 	c := &p.workload.Coflows[q.Index]
-	p.jobs[q.Index].cued = clock.Now()
+	p.jobs[q.Index].ticketAt = clock.Now()
+	route := p.connections.routeFor(q.Index)
 	var opening sync.WaitGroup
 	defer opening.Wait()
 	for id, f := range c.Flows {
 		if f.After > 0 && !p.alarms.await(ctx, q.Due+f.After) {
 			return
 		}
-		if p.stations[f.Dst] != nil {
+		if p.hosts[f.Src] == nil && p.hosts[f.Dst] == nil {
+			continue
+		}
+		attempts := transfers(q.Admission, id, f)
+		if route != nil {
+			attempts[0].route = route
+			attempts[0].Key.Flow += coflow.FirstTunnelFlow
+		}
+		if p.hosts[f.Dst] != nil {
 			p.flows.Go(func() {
-				if err := p.receive(ctx, transfers(q.Pass, id, f)); err != nil {
-					p.complain(ctx, fmt.Errorf("%s: %w", c.ID, err))
-					p.carrier.Abandon(ctx, c, q.Pass)
+				if err := p.receive(ctx, attempts); err != nil {
+					p.noteProblem(ctx, fmt.Errorf("%s: %w", c.ID, err))
+					p.carrier.Abandon(ctx, c, q.Admission)
 				}
 				p.jobs[q.Index].lastByte.Store(int64(clock.Now()))
 			})
 		}
-		if p.stations[f.Src] != nil {
+		if p.hosts[f.Src] != nil {
 			opening.Add(1)
 			p.sending.Add(1)
 			p.flows.Go(func() {
 				defer p.sending.Add(-1)
-				// The flow may have arrived whole all the same, so it is for the receiver to give up.
-				if err := p.send(ctx, transfers(q.Pass, id, f), opening.Done); err != nil {
-					p.complain(ctx, fmt.Errorf("%s: %w", c.ID, err))
+				err := p.send(ctx, attempts, opening.Done)
+				if err == nil {
+					return
+				}
+				p.noteProblem(ctx, fmt.Errorf("%s: %w", c.ID, err))
+				// The flow may have arrived whole all the same, so it is for the receiver to give up. A receiver on
+				// another machine may never have heard of the flow, and would wait for ever.
+				if p.hosts[f.Dst] == nil && sleep(ctx, senderGrace) {
+					p.carrier.Abandon(ctx, c, q.Admission)
 				}
 			})
 		}
 	}
 }
 
-// complain keeps the first few errors, and any about wrong bytes. Those that come of stopping the run are no news.
-func (p *Player) complain(ctx context.Context, err error) {
+// noteProblem keeps the first few errors, and any about wrong bytes. Those that come of stopping the run are no news.
+func (p *Player) noteProblem(ctx context.Context, err error) {
 	const few = 5
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -199,8 +234,8 @@ func (p *Player) complain(ctx context.Context, err error) {
 	}
 }
 
-// Settle gives the senders a while to learn what the coordinators have told their jobs already.
-func (p *Player) Settle(patience time.Duration) {
+// AwaitSenders gives the senders a while to learn what the coordinators have told their jobs already.
+func (p *Player) AwaitSenders(patience time.Duration) {
 	for end := clock.Now() + patience; p.sending.Load() > 0 && clock.Now() < end; {
 		time.Sleep(time.Millisecond)
 	}
@@ -222,7 +257,7 @@ type Progress struct {
 // Progress may be called at any time.
 func (p *Player) Progress() Progress {
 	now := Progress{Finished: int(p.finished.Load()), Started: int(p.started.Load())}
-	for _, s := range p.stations {
+	for _, s := range p.hosts {
 		if s != nil {
 			now.Verified += coflow.Bytes(s.verified.Load())
 		}
@@ -254,8 +289,8 @@ func (p *Player) Timings() (timings []Timing) {
 // Visits tells, after Close, of each coflow that had flows here: when its ticket came, and its last byte if any did.
 func (p *Player) Visits(visit func(index int, cued, lastByte coflow.Time)) {
 	for i := range p.jobs {
-		if j := &p.jobs[i]; j.cued != 0 {
-			visit(i, j.cued, coflow.Time(j.lastByte.Load()))
+		if j := &p.jobs[i]; j.ticketAt != 0 {
+			visit(i, j.ticketAt, coflow.Time(j.lastByte.Load()))
 		}
 	}
 }
@@ -271,7 +306,9 @@ func Outcomes(w *workload.Workload, timings []Timing) []report.Outcome {
 	}
 	for _, t := range timings {
 		o := &outcomes[t.Index]
-		o.Coflow, o.CCT, o.Finished = t.ID, t.Complete, t.Complete > 0
+		o.Coflow = t.ID
+		o.CCT = t.Complete
+		o.Finished = t.Complete > 0
 	}
 	return outcomes
 }

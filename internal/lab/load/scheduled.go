@@ -14,10 +14,10 @@ import (
 	"time"
 
 	"github.com/shufflefair/shufflefair/client"
-	"github.com/shufflefair/shufflefair/internal/clock"
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/lab/record"
 	"github.com/shufflefair/shufflefair/internal/lab/workload"
+	"github.com/shufflefair/shufflefair/internal/sys/clock"
 )
 
 // Scheduled is the Carrier that uses a cluster, and notes every call to the coordinators with its answer.
@@ -71,16 +71,23 @@ func (s *Scheduled) record(ctx context.Context, note record.Call, cf client.Cofl
 	refusal, refused := errors.AsType[*client.Refusal](err)
 	switch {
 	case err == nil || errors.As(err, new(*client.EndedError)):
-		note.Result, note.Coflow, note.State, note.Reason = record.Answered, cf.ID, cf.State, cf.Reason
-		note.Sealed, note.Service = cf.Sealed, coflow.Bytes(cf.Service)
+		note.Result = record.Answered
+		note.Coflow = cf.ID
+		note.State = cf.State
+		note.Reason = cf.Reason
+		note.Sealed = cf.Sealed
+		note.Service = coflow.Bytes(cf.Service)
 	case errors.Is(err, client.ErrNotFound):
 		note.Result = record.Answered
 	case refused:
-		note.Result, note.Reason, note.RetryAfter = record.Refused, refusal.Reason, refusal.RetryAfter
+		note.Result = record.Refused
+		note.Reason = refusal.Reason
+		note.RetryAfter = refusal.RetryAfter
 	case ctx.Err() != nil:
 		note.Result = record.Unanswered
 	default:
-		note.Result, note.Reason = record.Errored, err.Error()
+		note.Result = record.Errored
+		note.Reason = err.Error()
 	}
 	s.History.AddCall(note)
 }
@@ -89,7 +96,8 @@ func (s *Scheduled) registration(tenant int, name string) client.Registration {
 	s.once.Do(func() {
 		s.mu.Lock()
 		defer s.mu.Unlock()
-		s.prefix, s.active = rand.Text()[:6]+"-", map[coflow.ID]int{}
+		s.prefix = rand.Text()[:6] + "-"
+		s.active = map[coflow.ID]int{}
 	})
 	return client.Registration{Name: s.prefix + name, Tenant: s.Workload.Tenants[tenant].Name}
 }
@@ -99,8 +107,9 @@ func (s *Scheduled) register(ctx context.Context, r client.Registration, ask fun
 }
 
 // Admit does what Register does, step by step, so that refusals and queueing are on the record.
-func (s *Scheduled) Admit(ctx context.Context, c *workload.Coflow) (Pass, error) {
-	jobs, r := s.Tenants[c.Tenant], s.registration(c.Tenant, c.ID)
+func (s *Scheduled) Admit(ctx context.Context, c *workload.Coflow) (Admission, error) {
+	jobs := s.Tenants[c.Tenant]
+	r := s.registration(c.Tenant, c.ID)
 	r.Provisional = true
 	senders, receivers := c.FirstWave()
 	for _, h := range slices.Compact(slices.Sorted(slices.Values(append(senders, receivers...)))) {
@@ -117,45 +126,46 @@ func (s *Scheduled) Admit(ctx context.Context, c *workload.Coflow) (Pass, error)
 		cf, err = s.register(ctx, r, jobs.Register)
 	}
 	if err != nil {
-		return Pass{}, fmt.Errorf("registering: %w", err)
+		return Admission{}, fmt.Errorf("registering: %w", err)
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.active[cf.ID] = c.Tenant
-	return Pass{cf.ID, cf.Ticket}, nil
+	return Admission{cf.ID, cf.Ticket}, nil
 }
 
 // Finish seals and waits. A small coflow does so in one call, which goes on the record as both. The others take two,
 // or the audit would never see an acknowledged seal that a failover could lose.
-func (s *Scheduled) Finish(ctx context.Context, c *workload.Coflow, pass Pass) error {
-	return s.sealAndWait(ctx, c, pass, client.FirstFlows(len(c.Flows)))
+func (s *Scheduled) Finish(ctx context.Context, c *workload.Coflow, admission Admission) error {
+	return s.sealAndWait(ctx, c, admission, client.FirstFlows(len(c.Flows)))
 }
 
-func (s *Scheduled) sealAndWait(ctx context.Context, c *workload.Coflow, pass Pass, flows client.Seal) error {
+func (s *Scheduled) sealAndWait(ctx context.Context, c *workload.Coflow, admission Admission, flows client.Seal) error {
 	defer func() {
 		s.mu.Lock()
 		defer s.mu.Unlock()
-		delete(s.active, pass.ID)
+		delete(s.active, admission.ID)
 	}()
 	jobs := s.Tenants[c.Tenant]
-	seal, wait := record.Call{Op: record.Seal, Coflow: pass.ID, Flows: int(flows.Flows.Len())}, record.Call{Op: record.Wait, Coflow: pass.ID}
+	seal := record.Call{Op: record.Seal, Coflow: admission.ID, Flows: int(flows.Flows.Len())}
+	wait := record.Call{Op: record.Wait, Coflow: admission.ID}
 	if float64(c.Bytes())*s.Workload.Scale <= float64(coflow.GB) {
 		_, err := s.call(ctx, seal, func() (client.Coflow, error) {
-			return s.call(ctx, wait, func() (client.Coflow, error) { return jobs.SealAndWait(ctx, pass.ID, flows) })
+			return s.call(ctx, wait, func() (client.Coflow, error) { return jobs.SealAndWait(ctx, admission.ID, flows) })
 		})
 		return err
 	}
-	if _, err := s.call(ctx, seal, func() (client.Coflow, error) { return jobs.Seal(ctx, pass.ID, flows) }); err != nil {
+	if _, err := s.call(ctx, seal, func() (client.Coflow, error) { return jobs.Seal(ctx, admission.ID, flows) }); err != nil {
 		return fmt.Errorf("sealing: %w", err)
 	}
-	_, err := s.call(ctx, wait, func() (client.Coflow, error) { return jobs.Wait(ctx, pass.ID) })
+	_, err := s.call(ctx, wait, func() (client.Coflow, error) { return jobs.Wait(ctx, admission.ID) })
 	return err
 }
 
 // Abandon cancels.
-func (s *Scheduled) Abandon(ctx context.Context, c *workload.Coflow, pass Pass) {
+func (s *Scheduled) Abandon(ctx context.Context, c *workload.Coflow, admission Admission) {
 	if ctx.Err() == nil {
-		s.cancel(ctx, c.Tenant, pass.ID, "one of its flows failed")
+		s.cancel(ctx, c.Tenant, admission.ID, "one of its flows failed")
 	}
 }
 
@@ -224,9 +234,9 @@ func (s *Scheduled) Watch(ctx context.Context, period time.Duration) {
 // Served is the service that Watch last saw. While it changes, bytes are moving somewhere.
 func (s *Scheduled) Served() coflow.Bytes { return coflow.Bytes(s.served.Load()) }
 
-// Probe makes the calls that no workload does, until ctx ends: it registers a coflow twice at once, and cancels it
+// ExerciseRegistry makes the calls that no workload does, until ctx ends: it registers a coflow twice at once, and cancels it
 // while looking it up.
-func (s *Scheduled) Probe(ctx context.Context) {
+func (s *Scheduled) ExerciseRegistry(ctx context.Context) {
 	for n := 0; sleep(ctx, 500*time.Millisecond); n++ {
 		tenant := n % len(s.Tenants)
 		r := s.registration(tenant, fmt.Sprint("probe-", n))

@@ -113,15 +113,15 @@ func (t *PlainTCP) job(id coflow.ID) chan error {
 }
 
 // Admit asks nobody.
-func (t *PlainTCP) Admit(_ context.Context, c *workload.Coflow) (Pass, error) {
+func (t *PlainTCP) Admit(_ context.Context, c *workload.Coflow) (Admission, error) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.jobs = append(t.jobs, make(chan error, len(c.Flows)))
-	return Pass{ID: coflow.ID(len(t.jobs))}, nil
+	return Admission{ID: coflow.ID(len(t.jobs))}, nil
 }
 
 // Finish waits for every flow's receiver.
-func (t *PlainTCP) Finish(ctx context.Context, c *workload.Coflow, pass Pass) error {
+func (t *PlainTCP) Finish(ctx context.Context, c *workload.Coflow, pass Admission) error {
 	for range c.Flows {
 		select {
 		case err := <-t.job(pass.ID):
@@ -136,7 +136,7 @@ func (t *PlainTCP) Finish(ctx context.Context, c *workload.Coflow, pass Pass) er
 }
 
 // Abandon stands in for the flow that failed.
-func (t *PlainTCP) Abandon(_ context.Context, _ *workload.Coflow, pass Pass) {
+func (t *PlainTCP) Abandon(_ context.Context, _ *workload.Coflow, pass Admission) {
 	select {
 	case t.job(pass.ID) <- errors.New("one of its flows failed"):
 	default:

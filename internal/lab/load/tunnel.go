@@ -7,22 +7,13 @@ import (
 	"io"
 	"net"
 
-	"github.com/shufflefair/shufflefair/client"
+	"github.com/shufflefair/shufflefair/internal/agent/tunnel"
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/lab/workload"
-	"github.com/shufflefair/shufflefair/internal/tunnel"
 )
 
 // maxTunnels keeps wider coflows on plain flows, since each tunnel takes eight sockets of this one machine.
 const maxTunnels = 64
-
-func (r *run) tunnelsSeal() client.Seal {
-	seal := client.Seal{Tunnels: true}
-	for _, h := range r.spec.Senders() {
-		seal.Hosts = append(seal.Hosts, r.scheduled.Names[h])
-	}
-	return seal
-}
 
 // runTunnel carries a flow over a TCP connection through a tunnel. The agents choose their own IDs for it, so on the
 // record it has one that no seal can name. A tunnel that a fault has broken is the program's business, and is not retried.
@@ -34,7 +25,7 @@ func (r *run) runTunnel(ctx context.Context, id int, f workload.Flow, opened fun
 	}
 	defer target.Close()
 	f.RetryAt = 0
-	t := transfers(r.pass, id, f)[0]
+	t := transfers(r.admission, id, f)[0]
 	t.Key.Flow += coflow.FirstTunnelFlow
 	t.route = tunnelRoute{r.Driver, target}
 	err = r.attempt(ctx, t, opened)
@@ -60,31 +51,39 @@ func (t tunnelRoute) Send(ctx context.Context, s Stream) (Sender, error) {
 		return nil, err
 	}
 	port := uint16(t.target.Addr().(*net.TCPAddr).Port)
-	entrance, err := tunnel.Open(ctx, api, tunnel.Request{Ticket: s.Ticket, Host: t.scheduled.Names[s.Dst], Port: port, Once: true, AnyUser: true})
+	return dialTunnel(ctx, api, s.Ticket, t.scheduled.Names[s.Dst], port)
+}
+
+func dialTunnel(ctx context.Context, api, ticket, host string, port uint16) (connSender, error) {
+	entrance, err := tunnel.Open(ctx, api, tunnel.Request{Ticket: ticket, Host: host, Port: port, Once: true, AnyUser: true})
 	if err != nil {
-		return nil, err
+		return connSender{}, err
 	}
 	defer entrance.Close()
 	conn, err := net.Dial("tcp", entrance.Address)
 	if err != nil {
-		return nil, err
+		return connSender{}, err
 	}
-	w := tunnelSender{conn.(*net.TCPConn)}
+	w := connSender{conn.(*net.TCPConn)}
 	context.AfterFunc(ctx, w.reset)
 	if event, err := entrance.Next(); err != nil || event.Kind != tunnel.Accepted {
-		return nil, errors.Join(fmt.Errorf("the entrance did not accept the connection: %s", event.Message), err)
+		return connSender{}, errors.Join(fmt.Errorf("the entrance did not accept the connection: %s", event.Message), err)
 	}
 	return w, nil
 }
 
-// Receive closes the connection cleanly only after it has read all, which tells the sender so.
 func (t tunnelRoute) Receive(ctx context.Context, _ Stream, to io.Writer) error {
 	defer context.AfterFunc(ctx, func() { t.target.Close() })()
 	accepted, err := t.target.Accept()
 	if err != nil {
 		return err
 	}
-	conn := tunnelSender{accepted.(*net.TCPConn)}
+	return receiveAll(ctx, accepted.(*net.TCPConn), to)
+}
+
+// receiveAll closes the connection cleanly only after it has read all, which tells the sender so.
+func receiveAll(ctx context.Context, accepted *net.TCPConn, to io.Writer) error {
+	conn := connSender{accepted}
 	defer context.AfterFunc(ctx, conn.reset)()
 	if _, err := io.Copy(to, conn); err != nil {
 		conn.reset()
@@ -93,18 +92,18 @@ func (t tunnelRoute) Receive(ctx context.Context, _ Stream, to io.Writer) error 
 	return conn.TCPConn.Close()
 }
 
-type tunnelSender struct{ *net.TCPConn }
+type connSender struct{ *net.TCPConn }
 
-func (w tunnelSender) Flush() error { return nil }
+func (w connSender) Flush() error { return nil }
 
-func (w tunnelSender) Abort(string) { w.reset() }
+func (w connSender) Abort(string) { w.reset() }
 
-func (w tunnelSender) reset() {
+func (w connSender) reset() {
 	_ = w.SetLinger(0) // it fails only if the connection is closed already
 	w.TCPConn.Close()
 }
 
-func (w tunnelSender) Close() error {
+func (w connSender) Close() error {
 	if err := w.CloseWrite(); err != nil {
 		return err
 	}

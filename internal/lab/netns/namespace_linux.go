@@ -11,7 +11,7 @@ const ownNamespace = "/proc/thread-self/ns/net"
 
 // newNamespace makes a network namespace that lives as long as the returned file is open.
 func newNamespace() (namespace *os.File, err error) {
-	err = away(func() (err error) {
+	err = onOwnThread(func() (err error) {
 		if err = unix.Unshare(unix.CLONE_NEWNET); err == nil {
 			namespace, err = os.Open(ownNamespace)
 		}
@@ -40,7 +40,7 @@ func newBPFFileSystem() (*os.File, error) {
 
 // On calls f on a host. The sockets that f opens stay there.
 func (n *Network) On(host int, f func() error) error {
-	return away(func() error {
+	return onOwnThread(func() error {
 		if err := unix.Setns(int(n.hosts[host].Fd()), unix.CLONE_NEWNET); err != nil {
 			return err
 		}
@@ -48,8 +48,8 @@ func (n *Network) On(host int, f func() error) error {
 	})
 }
 
-// away gives f a thread that it may move to another namespace.
-func away(f func() error) error {
+// onOwnThread runs f on a thread of its own, which f may move to another namespace.
+func onOwnThread(f func() error) error {
 	done := make(chan error)
 	go func() {
 		runtime.LockOSThread()
@@ -57,7 +57,7 @@ func away(f func() error) error {
 		if err == nil {
 			defer home.Close()
 			err = f()
-			// A thread that cannot go home stays locked, and so ends with this goroutine.
+			// A thread that cannot return to its namespace stays locked, and so ends with this goroutine.
 			if unix.Setns(int(home.Fd()), unix.CLONE_NEWNET) == nil {
 				runtime.UnlockOSThread()
 			}

@@ -1,5 +1,5 @@
 // Package netns builds a small rack on one machine: a network namespace for each host, joined by a bridge, on links
-// that the kernel shapes and counts. It shares no code with the scheduler, so it is an outside check on it.
+// that the kernel shapes and counts. It shares no code with the scheduler, so its counters are an independent check.
 //
 // The calling process first moves into a namespace of its own with Isolate, and plays the switch. Nothing is named
 // or mounted and the machine's own network is never touched, so however the process ends, the kernel frees it all.
@@ -24,7 +24,7 @@ import (
 // ErrUnavailable means that this machine, or this user, cannot make such a network.
 var ErrUnavailable = errors.New("network namespaces are not available")
 
-// isolatedEnv holds the ID of the process that Isolate has moved, so that its children are not taken for it.
+// isolatedEnv holds the ID of the process that Isolate has moved, so that a child does not take itself for isolated.
 const isolatedEnv = "SHUFFLEFAIR_ISOLATED"
 
 func isolated() bool { return os.Getenv(isolatedEnv) == fmt.Sprint(os.Getpid()) }
@@ -35,7 +35,7 @@ func Isolate() error {
 	if isolated() {
 		return run("link set lo up", "ip", "-batch", "-")
 	}
-	os.Setenv("PATH", os.Getenv("PATH")+":/usr/sbin:/sbin") // Debian keeps tc there, and leaves both off an ordinary user's
+	os.Setenv("PATH", os.Getenv("PATH")+":/usr/sbin:/sbin") // Debian keeps tc there, off an ordinary user's PATH.
 	for _, tool := range []string{"unshare", "nsenter", "ip", "tc"} {
 		if _, err := exec.LookPath(tool); err != nil {
 			return fmt.Errorf("%w: %s is not on the PATH: install util-linux and iproute2", ErrUnavailable, tool)
@@ -194,7 +194,7 @@ func (n *Network) Counters() ([][2]coflow.Bytes, error) {
 		_, err := fmt.Sscanf(strings.TrimSpace(line), portName+":%d%d%d%d%d%d%d%d%d%d",
 			&number, &host, &received, &packetsIn, &x, &x, &x, &x, &x, &x, &sent, &packetsOut)
 		if err == nil && number == n.number {
-			counters[host] = [2]coflow.Bytes{coflow.Egress: received - headers*packetsIn, coflow.Ingress: sent - headers*packetsOut} // as the switch sees them
+			counters[host] = [2]coflow.Bytes{coflow.Egress: received - headers*packetsIn, coflow.Ingress: sent - headers*packetsOut} // What the switch receives, the host has sent.
 		}
 	}
 	return counters, nil
@@ -225,6 +225,12 @@ func (n *Network) Peak(ctx context.Context, window time.Duration) (peak coflow.R
 		}
 	}
 	return peak, nil
+}
+
+// Cut has the switch drop all of a host's packets, both ways and with no sign to any host, until heal is called.
+func (n *Network) Cut(host int) (heal func() error, err error) {
+	heal = func() error { return run("link set "+n.port(host)+" master "+n.bridge(), "ip", "-batch", "-") }
+	return heal, run("link set "+n.port(host)+" nomaster", "ip", "-batch", "-")
 }
 
 // Close unplugs every host. A namespace lasts until the processes in it have ended.

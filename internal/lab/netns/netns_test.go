@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/sys/testenv"
 )
 
 const (
@@ -43,7 +44,7 @@ func takeThenGive(hub string) {
 
 func start(t *testing.T, c Config) *Network {
 	if errors.Is(isolation, ErrUnavailable) {
-		t.Skip(isolation)
+		testenv.Missing(t, isolation)
 	}
 	n, err := New(c)
 	if err != nil {

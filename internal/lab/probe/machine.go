@@ -20,9 +20,9 @@ func Machine(ctx context.Context, now func() coflow.Time, saw func(record.Stall)
 	watch(ctx, now, saw, hosts, func() {})
 }
 
-// Crowd is Machine for a process that many hosts share, whose threads are then their machine. After each nap it waits its
+// SharedProcess is Machine for a process that many hosts share, whose threads are then their machine. After each nap it waits its
 // turn behind all that is ready to run, as each agent must. One that idles or is deadlocked is not in that line.
-func Crowd(ctx context.Context, now func() coflow.Time, saw func(record.Stall), hosts ...coflow.Host) {
+func SharedProcess(ctx context.Context, now func() coflow.Time, saw func(record.Stall), hosts ...coflow.Host) {
 	watch(ctx, now, saw, hosts, runtime.Gosched)
 }
 

@@ -11,10 +11,10 @@ import (
 )
 
 const (
-	// Round is the time between pings to a peer that has not answered.
-	Round = 25 * time.Millisecond
-	// Rest is the least time between pings while all are answered.
-	Rest = 4 * Round
+	// PingInterval is the time between pings to a peer that has not answered.
+	PingInterval = 25 * time.Millisecond
+	// IdleInterval is the least time between pings while all are answered.
+	IdleInterval = 4 * PingInterval
 
 	leastMissed  = 4  // pings in a row, so that lost datagrams make no stall
 	mostPerRound = 64 // pings, so that the probe cannot sink its own host when that is in trouble
@@ -62,12 +62,15 @@ func (p *path) rest() time.Duration {
 	if p.givenUp {
 		return givenUpRest
 	}
-	return max(Rest, lateRest*p.delay)
+	return max(IdleInterval, lateRest*p.delay)
 }
 
 func (p *path) miss() {
-	if p.last, p.missed = p.pinged, p.missed+1; p.missed == 1 {
-		p.first, p.usual = p.pinged, p.delay
+	p.last = p.pinged
+	p.missed = p.missed + 1
+	if p.missed == 1 {
+		p.first = p.pinged
+		p.usual = p.delay
 	}
 	p.givenUp = p.missed == mostMissed
 }
@@ -76,10 +79,11 @@ func (p *path) endSilence() {
 	if p.missed >= leastMissed {
 		p.past = append(p.past, p.silence)
 	}
-	p.waiting, p.silence = false, silence{}
+	p.waiting = false
+	p.silence = silence{}
 }
 
-// Next returns whom to ping now, given the senders of each coflow that stands still. Calls must be a Round apart or more.
+// Next returns whom to ping now, given the senders of each coflow that stands still. Calls must be a PingInterval apart or more.
 func (s *Paths) Next(now coflow.Time, still [][]coflow.Host) (ping []coflow.Host) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -91,12 +95,14 @@ func (s *Paths) Next(now coflow.Time, still [][]coflow.Host) (ping []coflow.Host
 			p.miss()
 		}
 		if !p.givenUp && slices.ContainsFunc(still, func(senders []coflow.Host) bool { return slices.Contains(senders, peer) }) {
-			p.pinged, p.alone, ping = now, false, append(ping, peer)
+			p.pinged = now
+			p.alone = false
+			ping = append(ping, peer)
 		} else {
 			p.endSilence()
 		}
 	}
-	scout := now-s.scouted >= Rest
+	scout := now-s.scouted >= IdleInterval
 	if scout {
 		s.scouted = now
 	}
@@ -109,7 +115,9 @@ func (s *Paths) Next(now coflow.Time, still [][]coflow.Host) (ping []coflow.Host
 		}
 		for _, peer := range senders {
 			if p := s.to(peer); !p.waiting && now-p.pinged >= p.rest() && len(ping) < mostPerRound {
-				p.pinged, p.waiting, p.alone = now, !p.givenUp, p.delay > Round
+				p.pinged = now
+				p.waiting = !p.givenUp
+				p.alone = p.delay > PingInterval
 				ping = append(ping, peer)
 			}
 		}
@@ -133,7 +141,8 @@ func (s *Paths) Echo(peer coflow.Host, roundTrip time.Duration) {
 	defer s.mu.Unlock()
 	p := s.to(peer)
 	p.endSilence()
-	p.givenUp, p.delay = false, roundTrip
+	p.givenUp = false
+	p.delay = roundTrip
 	if p.quickest == 0 || roundTrip < p.quickest {
 		p.quickest = roundTrip
 	}

@@ -9,9 +9,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/shufflefair/shufflefair/internal/clock"
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/lab/record"
+	"github.com/shufflefair/shufflefair/internal/sys/clock"
 )
 
 const (
@@ -25,7 +25,8 @@ func TestMachineNotesOnlyLongStalls(t *testing.T) {
 	var got []record.Stall
 	Machine(ctx, func() coflow.Time {
 		now := readings[0]
-		if readings = readings[1:]; len(readings) == 0 {
+		readings = readings[1:]
+		if len(readings) == 0 {
 			cancel()
 		}
 		return now
@@ -35,7 +36,7 @@ func TestMachineNotesOnlyLongStalls(t *testing.T) {
 	}
 }
 
-func TestACrowdIsExcusedForWantOfAProcessorAndNotForADeadlock(t *testing.T) {
+func TestASharedProcessIsExcusedForWantOfAProcessorAndNotForADeadlock(t *testing.T) {
 	const length = 2 * sec
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
 	for name, test := range map[string]struct {
@@ -53,8 +54,9 @@ func TestACrowdIsExcusedForWantOfAProcessorAndNotForADeadlock(t *testing.T) {
 			go test.agent(ctx)
 		}
 		var excused time.Duration
-		Crowd(ctx, clock.Now, func(s record.Stall) { excused += s.End - s.Start })
-		if cancel(); test.starved != (excused > length/2) {
+		SharedProcess(ctx, clock.Now, func(s record.Stall) { excused += s.End - s.Start })
+		cancel()
+		if test.starved != (excused > length/2) {
 			t.Errorf("%s: %v of %v excused", name, excused, length)
 		}
 	}
@@ -79,7 +81,8 @@ func survey(step time.Duration, net network, still ...[]coflow.Host) (stalls []r
 			return e.back <= now || e.back == coflow.Never
 		})
 		for _, peer := range paths.Next(now, still) {
-			flying, pings = append(flying, echo{peer, now, net(peer, now)}), pings+1
+			flying = append(flying, echo{peer, now, net(peer, now)})
+			pings = pings + 1
 		}
 	}
 	return paths.Stalls(0), pings
@@ -100,21 +103,24 @@ func pause(length time.Duration, drops bool, peers ...coflow.Host) network {
 
 func TestAPauseIsSeenOnItsOwnPathsAndNoLongerThanItLasted(t *testing.T) {
 	for _, drops := range []bool{false, true} {
-		stalls, _ := survey(Round, pause(sec, drops, 1, 2, 3), []coflow.Host{1, 2, 3}, []coflow.Host{4})
+		stalls, _ := survey(PingInterval, pause(sec, drops, 1, 2, 3), []coflow.Host{1, 2, 3}, []coflow.Host{4})
 		var peers []coflow.Host
 		for _, s := range stalls {
-			if peers = append(peers, *s.Peer); s.Start < 10*sec || s.End > 11*sec || s.End-s.Start < 750*ms {
+			peers = append(peers, *s.Peer)
+			if s.Start < 10*sec || s.End > 11*sec || s.End-s.Start < 750*ms {
 				t.Errorf("a pause from 10 to 11 s was seen from %v to %v", s.Start, s.End)
 			}
 		}
-		if slices.Sort(peers); !slices.Equal(peers, []coflow.Host{1, 2, 3}) {
+		slices.Sort(peers)
+		if !slices.Equal(peers, []coflow.Host{1, 2, 3}) {
 			t.Errorf("saw stalls towards %v", peers)
 		}
 	}
 }
 
 func TestWhatIsNoStall(t *testing.T) {
-	random, count := rand.New(rand.NewPCG(1, 1)), 0
+	random := rand.New(rand.NewPCG(1, 1))
+	count := 0
 	losing := func(lost func() bool) network {
 		return func(_ coflow.Host, sent coflow.Time) coflow.Time {
 			if lost() {
@@ -127,10 +133,10 @@ func TestWhatIsNoStall(t *testing.T) {
 		step time.Duration
 		net  network
 	}{
-		"a pause of 100 ms":        {Round, pause(100*ms, true, 1)},
-		"a loss of 10%":            {Round, losing(func() bool { return random.IntN(10) == 0 })},
-		"a long path":              {Round, func(_ coflow.Host, sent coflow.Time) coflow.Time { return sent + 300*ms }},
-		"a queue that grows":       {Round, func(_ coflow.Host, sent coflow.Time) coflow.Time { return 2*sent - 700*ms }},
+		"a pause of 100 ms":        {PingInterval, pause(100*ms, true, 1)},
+		"a loss of 10%":            {PingInterval, losing(func() bool { return random.IntN(10) == 0 })},
+		"a long path":              {PingInterval, func(_ coflow.Host, sent coflow.Time) coflow.Time { return sent + 300*ms }},
+		"a queue that grows":       {PingInterval, func(_ coflow.Host, sent coflow.Time) coflow.Time { return 2*sent - 700*ms }},
 		"few losses, slowly found": {90 * ms, losing(func() bool { count++; return count%4 != 0 })},
 	} {
 		if stalls, _ := survey(test.step, test.net, []coflow.Host{1}); len(stalls) > 0 {
@@ -144,10 +150,10 @@ func TestPingsAreFew(t *testing.T) {
 	for peer := range coflow.Host(500) {
 		wide = append(wide, peer)
 	}
-	_, idle := survey(Round, pause(0, false))
-	_, healthy := survey(Round, pause(0, false), wide)
-	_, cutOff := survey(Round, pause(time.Hour, true, wide...), wide)
-	if idle > 0 || healthy > int(time.Minute/Rest) || cutOff > mostPerRound*int(time.Minute/Round) {
+	_, idle := survey(PingInterval, pause(0, false))
+	_, healthy := survey(PingInterval, pause(0, false), wide)
+	_, cutOff := survey(PingInterval, pause(time.Hour, true, wide...), wide)
+	if idle > 0 || healthy > int(time.Minute/IdleInterval) || cutOff > mostPerRound*int(time.Minute/PingInterval) {
 		t.Errorf("%d pings when idle, %d for a wide coflow on healthy paths, and %d when cut off", idle, healthy, cutOff)
 	}
 }
@@ -158,20 +164,20 @@ func TestALateOrSilentPeerGetsFewPings(t *testing.T) {
 		"later":  func(_ coflow.Host, sent coflow.Time) coflow.Time { return sent + sent/10 },
 		"silent": func(coflow.Host, coflow.Time) coflow.Time { return coflow.Never },
 	} {
-		if _, pings := survey(Round, net, []coflow.Host{1}); pings > 150 {
+		if _, pings := survey(PingInterval, net, []coflow.Host{1}); pings > 150 {
 			t.Errorf("a %s peer got %d pings in a minute", name, pings)
 		}
 	}
 }
 
 func TestAPeerThatWasGivenUpIsWatchedAgainOnceItAnswers(t *testing.T) {
-	stalls, _ := survey(Round, func(peer coflow.Host, sent coflow.Time) coflow.Time {
+	stalls, _ := survey(PingInterval, func(peer coflow.Host, sent coflow.Time) coflow.Time {
 		if sent < 8*sec {
 			return coflow.Never
 		}
 		return pause(sec, true, 1)(peer, sent)
 	}, []coflow.Host{1})
-	if len(stalls) != 2 || stalls[0].End > sec+mostMissed*Round || stalls[1].Start < 10*sec {
+	if len(stalls) != 2 || stalls[0].End > sec+mostMissed*PingInterval || stalls[1].Start < 10*sec {
 		t.Errorf("got %+v", stalls)
 	}
 }

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
-	"github.com/shufflefair/shufflefair/internal/replica/consensus"
+	"github.com/shufflefair/shufflefair/internal/consensus"
 )
 
 // diskRetryPeriod paces the attempts at a write to a full disk.
@@ -179,7 +179,8 @@ func (m *Member) Do(use func(node *consensus.Node, now coflow.Time)) {
 		m.backlog = append(m.backlog, func() { m.Do(use) })
 		return
 	}
-	c, node := m.cluster, m.node
+	c := m.cluster
+	node := m.node
 	use(node, c.cfg.Clock.Now())
 	out := node.Output()
 	for _, message := range out.Messages {
@@ -286,7 +287,8 @@ func (m *Member) followLeadership() {
 	if term == m.term {
 		return
 	}
-	ended, reads := m.term, m.reads
+	ended := m.term
+	reads := m.reads
 	m.term = term
 	m.reads = nil
 	m.endTerm(ended, reads)

@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
-	"github.com/shufflefair/shufflefair/internal/replica/consensus"
+	"github.com/shufflefair/shufflefair/internal/consensus"
 )
 
 // A Clock is virtual time. What is due at one moment must run in the order in which it was scheduled.

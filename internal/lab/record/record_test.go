@@ -12,7 +12,7 @@ import (
 	"time"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
-	"github.com/shufflefair/shufflefair/internal/trace"
+	"github.com/shufflefair/shufflefair/internal/sched/trace"
 )
 
 var sample = []trace.Event{
@@ -59,7 +59,8 @@ func TestReplayMergesFilesByTime(t *testing.T) {
 
 func TestAFileCutAnywhereIsAPrefixAndALoss(t *testing.T) {
 	dir := t.TempDir()
-	whole, header := encoded(), len(appendHeader(nil, 3, GateLost))
+	whole := encoded()
+	header := len(appendHeader(nil, 3, GateLost))
 	for length := header; length < len(whole); length++ {
 		must(t, os.WriteFile(filepath.Join(dir, "cut"+eventsSuffix), whole[:length], 0o644))
 		got := replayed(t, dir)
@@ -106,9 +107,11 @@ func TestBadRecordsAreExplained(t *testing.T) {
 }
 
 func encoded() []byte {
-	text, last := appendHeader(nil, 3, GateLost), coflow.Time(0)
+	text := appendHeader(nil, 3, GateLost)
+	last := coflow.Time(0)
 	for _, e := range sample {
-		text, last = appendEvent(text, &e, last), e.At
+		text = appendEvent(text, &e, last)
+		last = e.At
 	}
 	return append(text, endMark)
 }

@@ -11,7 +11,7 @@ import (
 	"os"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
-	"github.com/shufflefair/shufflefair/internal/trace"
+	"github.com/shufflefair/shufflefair/internal/sched/trace"
 )
 
 // Replay passes on the events of all files under dir, in order of time. A file that was cut short ends in a GateLost
@@ -88,7 +88,8 @@ func (r *reader) next() error {
 	err := r.decode()
 	switch {
 	case err == io.EOF || err == io.ErrUnexpectedEOF:
-		r.event, r.ended = trace.Event{At: r.event.At, Kind: r.lost}, true
+		r.event = trace.Event{At: r.event.At, Kind: r.lost}
+		r.ended = true
 		return nil
 	case r.ended:
 		return io.EOF
@@ -119,10 +120,14 @@ func (r *reader) decode() error {
 	}
 	e.At = r.event.At + coflow.Time(delta)
 	if hasTerms(e.Kind) {
-		e.Until, e.Rate, e.Slice = coflow.Time(number()), coflow.Rate(math.Float64frombits(number())), math.Float64frombits(number())
+		e.Until = coflow.Time(number())
+		e.Rate = coflow.Rate(math.Float64frombits(number()))
+		e.Slice = math.Float64frombits(number())
 	} else {
 		e.Flow = coflow.FlowKey{Coflow: coflow.ID(number()), Flow: coflow.FlowID(number()), Attempt: uint32(number())}
-		e.Peer, e.Offset, e.Bytes = coflow.Host(number()), coflow.Bytes(number()), coflow.Bytes(number())
+		e.Peer = coflow.Host(number())
+		e.Offset = coflow.Bytes(number())
+		e.Bytes = coflow.Bytes(number())
 	}
 	if err != nil {
 		return err

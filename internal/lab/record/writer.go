@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
-	"github.com/shufflefair/shufflefair/internal/trace"
+	"github.com/shufflefair/shufflefair/internal/sched/trace"
 )
 
 // A file of events is magic, the kind that stands for their loss (GateLost or AppLost), the host's number, the events,
@@ -77,7 +77,8 @@ func (w *Writer) Trace(e *trace.Event) {
 	full := len(w.buffer) >= bufferBound
 	switch {
 	case !full:
-		w.buffer, w.last = appendEvent(w.buffer, e, w.last), e.At
+		w.buffer = appendEvent(w.buffer, e, w.last)
+		w.last = e.At
 	case !w.dropping:
 		w.buffer = appendEvent(w.buffer, &trace.Event{At: w.last, Kind: w.lost}, w.last)
 	}
@@ -105,7 +106,8 @@ func (w *Writer) flushUntilStopped(period time.Duration) error {
 			stopped = true
 		}
 		w.mu.Lock()
-		spare, w.buffer = w.buffer, spare[:0]
+		spare = spare[:0]
+		spare, w.buffer = w.buffer, spare
 		w.mu.Unlock()
 		if len(spare) == 0 {
 			continue

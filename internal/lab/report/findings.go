@@ -24,12 +24,12 @@ var Promises = []string{ExactlyOnce, CompleteAfterAck, RegistrationDurable, Serv
 	Progress, TenantShare, NoSilentDrop}
 
 // A Verdict is what the audit found of one promise. Held is false whenever there is a violation, in a void run too.
-// With nothing Checked, or if it is Void, Held is no pass.
+// Held counts as a pass only if Checked is above 0 and Void is false.
 type Verdict struct {
 	Held    bool  `json:"held"`
 	Checked int64 `json:"checked"`
-	// Worst is the nearest that the run came to Limit, or the farthest past it. Where a promise has no margin, it counts
-	// the violations.
+	// Worst is the nearest that the run came to Limit, or the farthest past it. For a promise without a limit, Worst
+	// counts the violations.
 	Worst float64 `json:"worst"`
 	Limit float64 `json:"limit"`
 	Unit  string  `json:"unit"`
@@ -67,8 +67,8 @@ type Excused struct {
 type Share struct {
 	Entitled  coflow.Bytes `json:"entitled_bytes"`
 	Delivered coflow.Bytes `json:"delivered_bytes"`
-	// Windows counts the ports' windows of 60 s in which it was owed more than the check forgives, and Worst is the least
-	// that it received in one of them for each byte that it was owed.
+	// Windows counts the ports' windows of 60 s in which the tenant was owed more than the check forgives. Worst is the
+	// lowest ratio of delivered to owed bytes in one of those windows.
 	Windows int64   `json:"windows"`
 	Worst   float64 `json:"worst_window"`
 }

@@ -12,23 +12,23 @@ const (
 	buckets      = 2000
 )
 
-// A Histogram counts spans, of which a run has tens of millions. Only Add is safe for concurrent use.
+// A Histogram counts durations, of which a run has tens of millions. Only Add is safe for concurrent use.
 type Histogram [buckets]uint64
 
-// Add counts one span.
+// Add counts one duration.
 func (h *Histogram) Add(d time.Duration) {
 	microseconds := max(float64(d)/float64(time.Microsecond), 1)
 	atomic.AddUint64(&h[min(int(math.Ceil(math.Log(microseconds)/math.Log(bucketGrowth))), buckets-1)], 1)
 }
 
-// Merge adds the counts of another.
+// Merge adds the counts of another histogram.
 func (h *Histogram) Merge(other *Histogram) {
 	for i, n := range other {
 		h[i] += n
 	}
 }
 
-// Count is the number of spans.
+// Count is the number of durations.
 func (h *Histogram) Count() (total uint64) {
 	for _, n := range h {
 		total += n
@@ -36,9 +36,10 @@ func (h *Histogram) Count() (total uint64) {
 	return total
 }
 
-// Summary is in milliseconds, and errs upwards.
+// Summary is in milliseconds. It takes the upper edge of each bucket, so it is up to 1% too high.
 func (h *Histogram) Summary() (s Summary) {
-	total, seen := float64(h.Count()), 0.0
+	total := float64(h.Count())
+	seen := 0.0
 	for i, n := range h {
 		if n == 0 {
 			continue
@@ -49,7 +50,8 @@ func (h *Histogram) Summary() (s Summary) {
 				*p = Round(ms)
 			}
 		}
-		s.Mean, seen = s.Mean+ms*float64(n)/total, seen+float64(n)
+		s.Mean += ms * float64(n) / total
+		seen += float64(n)
 	}
 	s.Mean = Round(s.Mean)
 	return s

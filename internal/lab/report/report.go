@@ -1,4 +1,5 @@
-// Package report turns what became of each coflow into the figures by which a run is judged.
+// Package report turns what became of each coflow into the figures by which a run is judged: completion times and
+// slowdowns by size, class and tenant, beside the audit's verdict on each promise. Simulated and real runs share this format.
 package report
 
 import (
@@ -75,7 +76,7 @@ type Group struct {
 	MaxStallMS float64 `json:"max_stall_ms"`
 }
 
-// A Summary has nearest-rank percentiles.
+// A Summary is the mean and the nearest-rank percentiles of some values.
 type Summary struct {
 	Mean float64 `json:"mean"`
 	P50  float64 `json:"p50"`
@@ -90,9 +91,12 @@ func New(run record.Run, outcomes []Outcome, findings Findings) *Report {
 		LinkMbps: float64(run.Capacity / coflow.Mbps), PeakActive: peakActive(outcomes), Findings: findings, Outcomes: outcomes,
 	}
 	var bytes float64
-	first, last := coflow.Never, time.Duration(0)
+	first := coflow.Never
+	last := time.Duration(0)
 	for _, o := range outcomes {
-		bytes, first, last = bytes+float64(o.Bytes), min(first, o.At), max(last, o.At)
+		bytes += float64(o.Bytes)
+		first = min(first, o.At)
+		last = max(last, o.At)
 		r.MaxIdealMS = max(r.MaxIdealMS, MS(o.Ideal))
 		if o.Finished {
 			r.MakespanMS = max(r.MakespanMS, MS(o.At+o.CCT))
@@ -128,7 +132,7 @@ func (r *Report) Err() error {
 	return fmt.Errorf("%s; %v", unfinished, err)
 }
 
-// Err is nil if no promise broke and the run is void for none. IsVoid tells the two apart.
+// Err is nil if no promise broke and the run is void for none. IsVoid tells a void run from a broken promise.
 func (f Findings) Err() error {
 	if broken := f.Broken(); len(broken) > 0 {
 		return fmt.Errorf("promises broken: %s", strings.Join(broken, ", "))
@@ -157,7 +161,7 @@ func IsVoid(err error) bool {
 	return false
 }
 
-// Failure is err, or nil if err says only that runs were void. It suits callers that do not rest on the promises.
+// Failure is err, or nil if err says only that runs were void. It suits callers that do not claim that the promises held.
 func Failure(err error) error {
 	if IsVoid(err) {
 		return nil
@@ -203,7 +207,7 @@ func (r *Report) Slowdown(o Outcome) float64 {
 	return o.CCT.Seconds() / max(o.Ideal.Seconds(), unit)
 }
 
-// groups leaves out the coflows whose name is empty.
+// groups sums up the coflows by the group that name gives each. A coflow with an empty name is in no group.
 func (r *Report) groups(name func(Outcome) string) map[string]Group {
 	sets := map[string][]Outcome{}
 	for _, o := range r.Outcomes {
@@ -219,10 +223,12 @@ func (r *Report) groups(name func(Outcome) string) map[string]Group {
 }
 
 func (r *Report) group(set []Outcome) Group {
-	ccts, slowdowns := make([]float64, len(set)), make([]float64, len(set))
+	ccts := make([]float64, len(set))
+	slowdowns := make([]float64, len(set))
 	var stall time.Duration
 	for i, o := range set {
-		ccts[i], slowdowns[i] = Infinite, r.Slowdown(o)
+		ccts[i] = Infinite
+		slowdowns[i] = r.Slowdown(o)
 		if o.Finished {
 			ccts[i] = o.CCT.Seconds() * 1e3
 		}
@@ -231,7 +237,7 @@ func (r *Report) group(set []Outcome) Group {
 	return Group{len(set), Summarize(ccts), Summarize(slowdowns), MS(stall)}
 }
 
-// Summarize sorts values and sums them up. One Infinite value makes the mean Infinite.
+// Summarize sorts values in place and returns their summary. One Infinite value makes the mean Infinite.
 func Summarize(values []float64) Summary {
 	if len(values) == 0 {
 		return Summary{}

@@ -65,7 +65,8 @@ func TestUnfinishedIsInfiniteAndStillJSON(t *testing.T) {
 		t.Error(err)
 	}
 	var table strings.Builder
-	if r.Print(&table); !strings.Contains(table.String(), "∞") {
+	r.Print(&table)
+	if !strings.Contains(table.String(), "∞") {
 		t.Error(table.String())
 	}
 
@@ -87,7 +88,8 @@ func TestOnlyAPromiseThatWasMadeFailsARun(t *testing.T) {
 		t.Errorf("got %v", err)
 	}
 	var table strings.Builder
-	if f.Print(&table); !strings.Contains(table.String(), "at 1.500 s: host 3 burst") {
+	f.Print(&table)
+	if !strings.Contains(table.String(), "at 1.500 s: host 3 burst") {
 		t.Error(table.String())
 	}
 }

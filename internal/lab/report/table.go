@@ -44,7 +44,7 @@ func (r *Report) Print(w io.Writer) {
 	}
 }
 
-// WorstTenant is the one whose small coflows have the highest p99 slowdown.
+// WorstTenant is the tenant whose small coflows have the highest p99 slowdown.
 func (r *Report) WorstTenant() (worst string) {
 	for _, name := range slices.Sorted(maps.Keys(r.SmallByTenant)) {
 		if worst == "" || r.SmallByTenant[name].Slowdown.P99 > r.SmallByTenant[worst].Slowdown.P99 {

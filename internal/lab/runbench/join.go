@@ -1,6 +1,7 @@
 package runbench
 
 import (
+	"cmp"
 	"compress/gzip"
 	"context"
 	"encoding/json"
@@ -12,24 +13,31 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
+	"strings"
 	"time"
 
-	"github.com/shufflefair/shufflefair/internal/clock"
+	"github.com/shufflefair/shufflefair/internal/agent/tunnel"
 	"github.com/shufflefair/shufflefair/internal/coflow"
-	"github.com/shufflefair/shufflefair/internal/config"
 	"github.com/shufflefair/shufflefair/internal/lab/audit"
 	"github.com/shufflefair/shufflefair/internal/lab/load"
 	"github.com/shufflefair/shufflefair/internal/lab/record"
 	"github.com/shufflefair/shufflefair/internal/lab/workload"
+	"github.com/shufflefair/shufflefair/internal/ops/config"
+	"github.com/shufflefair/shufflefair/internal/sys/clock"
 )
 
-// A Seat is one host's place in a run on many machines.
-type Seat struct {
-	Host      string
-	Port      uint16 // on which the hosts' load generators reach each other, by UDP
-	Secret    string
-	NotBefore time.Time
-	Out       string // takes this host's part of the record
+// A Participant is one host's place in a run on many machines.
+type Participant struct {
+	Host string
+	// Port is the UDP port on which the hosts' load generators reach each other. If it is 0, each takes the number of its
+	// agent's TCP port, so that several hosts can share a machine.
+	Port uint16
+	// Transports take the coflows in turn. With none, all use streams.
+	Transports []load.Transport
+	Secret     string
+	NotBefore  time.Time
+	Out        string // takes this host's part of the record
 	// Announce, if set, is told when the run will start, just before it does.
 	Announce func(time.Time)
 }
@@ -38,7 +46,7 @@ type Seat struct {
 type Part struct {
 	Host     coflow.Host
 	Workload string        // its fingerprint
-	Run      record.Run    // by the conductor's clock, with this host's Skew
+	Run      record.Run    // by the timekeeper's clock, with this host's Skew
 	Began    time.Time     // by this machine's calendar
 	Absent   []coflow.Host `json:",omitempty"`
 	Timings  []load.Timing
@@ -54,7 +62,7 @@ type Part struct {
 // A visit is a coflow's stay on one host, in microseconds of the run's clock since it was due.
 type visit struct {
 	Index    int   `json:"i"`
-	Cued     int64 `json:"c"`
+	Ticket   int64 `json:"c"`
 	LastByte int64 `json:"b,omitempty"`
 }
 
@@ -99,12 +107,12 @@ func fingerprint(w *workload.Workload) string {
 
 // Join plays one host's share of a workload, together with the same call on every other host. It checks what can be
 // checked here, in the events that the applications and the agent leave under the trial's Record.
-func Join(ctx context.Context, t Trial, site Site, seat Seat) (*Part, error) {
+func Join(ctx context.Context, t Trial, site Site, seat Participant) (*Part, error) {
 	hosts, err := site.hosts(t.Workload.Hosts)
 	if err != nil {
 		return nil, err
 	}
-	roster, err := seat.roster(ctx, hosts)
+	roster, err := seat.roster(ctx, hosts, seat.datagramPort)
 	if err != nil {
 		return nil, err
 	}
@@ -115,43 +123,50 @@ func Join(ctx context.Context, t Trial, site Site, seat Seat) (*Part, error) {
 	if err != nil {
 		return nil, err
 	}
-	crew, err := load.NewCrew(s.ctx, s.player, roster)
+	if err := s.serveConnections(site, seat, hosts); err != nil {
+		s.close()
+		return nil, err
+	}
+	exchange, err := load.NewExchange(s.ctx, s.player, roster)
 	if err != nil {
 		s.close()
 		return nil, err
 	}
-	s.aside.Go(func() {
+	s.background.Go(func() {
 		<-s.ctx.Done()
-		crew.Close()
+		exchange.Close()
 	})
 	gathering, cancel := context.WithTimeout(s.ctx, max(0, time.Until(seat.NotBefore))+time.Minute+4*t.Patience)
 	defer cancel()
-	origin, start, err := crew.Gather(gathering)
+	origin, start, err := exchange.Gather(gathering)
 	if err != nil {
 		s.close()
 		return nil, err
 	}
-	part.Run.Start, part.Absent, part.Began = start.Origin, start.Absent, time.Now().Add(origin-clock.Now())
+	part.Run.Start = start.Origin
+	part.Absent = start.Absent
+	part.Began = time.Now().Add(origin - clock.Now())
 	if seat.Announce != nil {
 		seat.Announce(part.Began)
 	}
 	if roster.Self == 0 {
-		s.aside.Go(func() { part.Leader = watchLeader(s.ctx, site.Admin.Admin(), origin, origin+t.Workload.Span()) })
+		s.background.Go(func() { part.Leader = watchLeader(s.ctx, site.Admin.Admin(), origin, origin+t.Workload.Span()) })
 	}
 	if t.Settings.Policy == coflow.Default { // a baseline needs no excuse, and its many still coflows would pay for the pings
-		s.aside.Go(func() {
-			for _, stall := range crew.ProbePaths(s.ctx) {
+		s.background.Go(func() {
+			for _, stall := range exchange.ProbePaths(s.ctx) {
 				s.history.AddStall(stall)
 			}
 		})
 	}
 	spent := cpuOf(nil)
-	part.Machine = s.play(origin, func() { crew.Part(s.ctx) })
+	part.Machine = s.play(origin, func() { exchange.Leave(s.ctx) })
 	part.Machine.attribute(spent, cpuOf(nil), clock.Now()-origin)
-	part.Problems, part.Wrong = tell(s.close())
-	part.Timings, part.Verified = s.player.Timings(), s.player.Progress().Verified
+	part.Problems, part.Wrong = describeProblems(s.close())
+	part.Timings = s.player.Timings()
+	part.Verified = s.player.Progress().Verified
 
-	early, late := crew.Readings()
+	early, late := exchange.Readings()
 	local := calibrate(early, late)
 	part.Run.End = local.ToRun(clock.Now())
 	part.Run.Skew = max(early.RoundTrip, late.RoundTrip) + audit.Grain // half for the readings, half for the line beyond them
@@ -163,25 +178,53 @@ func Join(ctx context.Context, t Trial, site Site, seat Seat) (*Part, error) {
 		part.Visits = append(part.Visits, visit{i, since(cued), since(lastByte)})
 	})
 	time.Sleep(leadIn) // for the agent's record to reach its file
-	return part, s.handIn(part, local, joined, seat)
+	return part, s.savePart(part, local, joined, seat)
 }
 
-func (seat Seat) roster(ctx context.Context, hosts []config.Host) (load.Roster, error) {
+// ServerPortOffset is how far above its agent's port a load generator listens for TCP connections.
+const ServerPortOffset = 100
+
+func (seat Participant) datagramPort(agents uint16) uint16 { return cmp.Or(seat.Port, agents) }
+
+// serveConnections prepares the transports other than streams, if the run has any.
+func (s *session) serveConnections(site Site, seat Participant, hosts []config.Host) error {
+	if !slices.ContainsFunc(seat.Transports, func(t load.Transport) bool { return t != load.Streams }) {
+		return nil
+	}
+	roster, err := seat.roster(s.ctx, hosts, func(agents uint16) uint16 { return agents + ServerPortOffset })
+	if err != nil {
+		return err
+	}
+	connections := &load.Connections{Transports: seat.Transports, Scheduled: s.scheduled, Servers: roster.Peers}
+	connections.TunnelAPI = func() (string, error) {
+		address, err := os.ReadFile(tunnel.AddressFile(site.Socket(hosts[roster.Self])))
+		return strings.TrimSpace(string(address)), err
+	}
+	if _, err := connections.TunnelAPI(); err != nil {
+		return fmt.Errorf("the agent takes no tunnels: list port %d in tunnel_ports: %w", roster.Listen.Port(), err)
+	}
+	return connections.Serve(s.ctx, s.player, roster.Listen)
+}
+
+// roster finds all hosts. Each is reached on the port that portFor makes of its agent's.
+func (seat Participant) roster(ctx context.Context, hosts []config.Host, portFor func(agents uint16) uint16) (load.Roster, error) {
 	self := slices.IndexFunc(hosts, func(h config.Host) bool { return h.Name == seat.Host })
 	if self < 0 {
 		return load.Roster{}, fmt.Errorf("%q is not among the cluster's first %d hosts, which the workload uses", seat.Host, len(hosts))
 	}
 	r := load.Roster{Self: coflow.Host(self), Secret: seat.Secret, NotBefore: seat.NotBefore}
 	for i, h := range hosts {
-		name, _, _ := net.SplitHostPort(h.Address)
+		name, digits, _ := net.SplitHostPort(h.Address) // The configuration has been validated.
+		agents, _ := strconv.ParseUint(digits, 10, 16)
+		port := portFor(uint16(agents))
 		found, err := net.DefaultResolver.LookupNetIP(ctx, "ip", name)
 		if err != nil {
 			return r, fmt.Errorf("finding host %s: %w", h.Name, err)
 		}
-		r.Peers = append(r.Peers, netip.AddrPortFrom(found[0].Unmap(), seat.Port))
+		r.Peers = append(r.Peers, netip.AddrPortFrom(found[0].Unmap(), port))
 		// Many systems resolve their own name to loopback, so a host that has a name listens everywhere.
 		if addr, _ := netip.ParseAddr(name); i == self {
-			r.Listen = netip.AddrPortFrom(addr, seat.Port)
+			r.Listen = netip.AddrPortFrom(addr, port)
 		}
 	}
 	return r, nil
@@ -189,7 +232,8 @@ func (seat Seat) roster(ctx context.Context, hosts []config.Host) (load.Roster, 
 
 // calibrate draws a line through two readings, unless they are too close to tell a drift from noise.
 func calibrate(early, late load.Reading) record.Clock {
-	from, to := early.At-early.Offset, late.At-late.Offset
+	from := early.At - early.Offset
+	to := late.At - late.Offset
 	if to-from < 5*time.Second {
 		return record.Clock{Offset: late.Offset}
 	}
@@ -197,14 +241,16 @@ func calibrate(early, late load.Reading) record.Clock {
 	return record.Clock{Offset: early.Offset - time.Duration(drift*float64(from)), Drift: drift}
 }
 
-// handIn saves the host's part, history and digest, all by the run's clock.
-func (s *stage) handIn(part *Part, local record.Clock, joined coflow.Time, seat Seat) error {
+// savePart saves the host's part, history and digest, all by the run's clock.
+func (s *session) savePart(part *Part, local record.Clock, joined coflow.Time, seat Participant) error {
 	for i, c := range s.history.Calls {
-		s.history.Calls[i].Start, s.history.Calls[i].End = local.ToRun(c.Start), local.ToRun(c.End)
+		s.history.Calls[i].Start = local.ToRun(c.Start)
+		s.history.Calls[i].End = local.ToRun(c.End)
 	}
 	part.Calls = s.callsDuringArrivals(part.Run.Start)
 	for i, stall := range s.history.Stalls {
-		s.history.Stalls[i].Start, s.history.Stalls[i].End = local.ToRun(stall.Start), local.ToRun(stall.End)
+		s.history.Stalls[i].Start = local.ToRun(stall.Start)
+		s.history.Stalls[i].End = local.ToRun(stall.End)
 	}
 	if err := os.MkdirAll(seat.Out, 0o755); err != nil {
 		return err

@@ -6,9 +6,9 @@ import (
 	"io"
 	"time"
 
-	"github.com/shufflefair/shufflefair/internal/clock"
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/lab/report"
+	"github.com/shufflefair/shufflefair/internal/sys/clock"
 	apiv1 "github.com/shufflefair/shufflefair/proto/shufflefair/v1"
 )
 
@@ -41,22 +41,30 @@ func watchLeader(ctx context.Context, admin apiv1.AdminServiceClient, from, to c
 		if was != nil && was.Term != status.Term {
 			l.Elections++
 		} else if was != nil {
-			in, out, gap := float64(status.Effort.Reports-was.Effort.Reports), float64(status.Effort.Leases-was.Effort.Leases), (now - wasAt).Seconds()
-			reports, leases, seconds = reports+in, leases+out, seconds+gap
-			l.PeakReportsPerS, l.PeakLeasesPerS = max(l.PeakReportsPerS, report.Round(in/gap)), max(l.PeakLeasesPerS, report.Round(out/gap))
+			in := float64(status.Effort.Reports - was.Effort.Reports)
+			out := float64(status.Effort.Leases - was.Effort.Leases)
+			gap := (now - wasAt).Seconds()
+			reports = reports + in
+			leases = leases + out
+			seconds = seconds + gap
+			l.PeakReportsPerS = max(l.PeakReportsPerS, report.Round(in/gap))
+			l.PeakLeasesPerS = max(l.PeakLeasesPerS, report.Round(out/gap))
 		}
-		l.ReportGapMS, l.MostAtFloor = max(l.ReportGapMS, report.MS(status.Effort.ReportGap.AsDuration())), max(l.MostAtFloor, status.HostsAtFloor)
-		was, wasAt = status, now
+		l.ReportGapMS = max(l.ReportGapMS, report.MS(status.Effort.ReportGap.AsDuration()))
+		l.MostAtFloor = max(l.MostAtFloor, status.HostsAtFloor)
+		was = status
+		wasAt = now
 	}
 	if seconds == 0 {
 		return nil
 	}
-	l.ReportsPerS, l.LeasesPerS = report.Round(reports/seconds), report.Round(leases/seconds)
+	l.ReportsPerS = report.Round(reports / seconds)
+	l.LeasesPerS = report.Round(leases / seconds)
 	l.MessagesPerS = l.ReportsPerS
 	return &l
 }
 
-func (s *stage) callsDuringArrivals(origin coflow.Time) (n int) {
+func (s *session) callsDuringArrivals(origin coflow.Time) (n int) {
 	for _, c := range s.history.Calls {
 		if c.Start >= origin && c.Start <= origin+s.Workload.Span() {
 			n++

@@ -10,12 +10,12 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/shufflefair/shufflefair/internal/clock"
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/lab/load"
 	"github.com/shufflefair/shufflefair/internal/lab/netns"
 	"github.com/shufflefair/shufflefair/internal/lab/record"
 	"github.com/shufflefair/shufflefair/internal/lab/report"
+	"github.com/shufflefair/shufflefair/internal/sys/clock"
 )
 
 // Kernel is what the kernel's counters say of the links. Beside payload they see the agents' own framing and
@@ -42,10 +42,12 @@ func watchLinks(ctx context.Context, network *netns.Network, capacity coflow.Rat
 	every(ctx, window/10, func() {
 		now := sample{before: clock.Now()}
 		var err error
-		if now.bytes, err = network.Counters(); err != nil {
+		now.bytes, err = network.Counters()
+		if err != nil {
 			return
 		}
-		now.after, samples = clock.Now(), append(samples, now)
+		now.after = clock.Now()
+		samples = append(samples, now)
 		for len(samples) > 1 && now.after-samples[1].before >= window {
 			samples = samples[1:]
 		}
@@ -62,10 +64,10 @@ func watchLinks(ctx context.Context, network *netns.Network, capacity coflow.Rat
 	return k
 }
 
-// RunTCP plays a workload on a bed's network with no scheduler, under the named congestion control.
-func RunTCP(ctx context.Context, t Trial, bed Bed, congestion string) (*Result, error) {
+// RunTCP plays a workload on a testbed's network with no scheduler, under the named congestion control.
+func RunTCP(ctx context.Context, t Trial, bed Testbed, congestion string) (*Result, error) {
 	network := bed.Network
-	board, err := newSwitchboard(network, t.Workload.Hosts, congestion)
+	board, err := newConnector(network, t.Workload.Hosts, congestion)
 	defer board.close()
 	if err != nil {
 		return nil, err
@@ -74,25 +76,27 @@ func RunTCP(ctx context.Context, t Trial, bed Bed, congestion string) (*Result, 
 	if err != nil {
 		return nil, err
 	}
-	outside, err := startOutsiders(network, t.Workload.Hosts, bed.Outside)
+	outside, err := startOutsideStreams(network, t.Workload.Hosts, bed.Outside)
 	if err != nil {
 		carrier.Close()
 		return nil, err
 	}
 	defer outside.close()
-	s := newStage(ctx, t)
+	s := newSession(ctx, t)
 	context.AfterFunc(s.ctx, carrier.Close)
-	if err := s.cast(carrier); err != nil {
+	if err := s.makePlayer(carrier); err != nil {
 		s.close()
 		return nil, err
 	}
-	run, r := t.describe(record.Emulated), new(Result)
-	run.Policy, run.Start = "tcp-"+congestion, clock.Now()+leadIn
+	run := t.describe(record.Emulated)
+	r := new(Result)
+	run.Policy = "tcp-" + congestion
+	run.Start = clock.Now() + leadIn
 	if len(bed.Outside) > 0 { // they get as long to fill the queues as they do beside agents
 		run.Start += warmUp - leadIn
 		time.Sleep(warmUp - leadIn)
 	}
-	s.aside.Go(func() { r.Kernel = watchLinks(s.ctx, network, t.Workload.Link) })
+	s.background.Go(func() { r.Kernel = watchLinks(s.ctx, network, t.Workload.Link) })
 	outsideMbps := outside.measure(run.Start)
 	r.Machine = s.play(run.Start)
 	r.OutsideMbps = outsideMbps()
@@ -100,8 +104,8 @@ func RunTCP(ctx context.Context, t Trial, bed Bed, congestion string) (*Result, 
 	return r, s.conclude(r, run, problems)
 }
 
-// A switchboard makes both ends of connections between hosts.
-type switchboard struct {
+// A connector makes both ends of connections between hosts.
+type connector struct {
 	network   *netns.Network
 	dialer    net.Dialer
 	listeners []net.Listener
@@ -110,8 +114,8 @@ type switchboard struct {
 	arrivals map[[2]string]chan net.Conn // by the dialler's address and the listener's
 }
 
-func newSwitchboard(network *netns.Network, hosts int, congestion string) (*switchboard, error) {
-	b := &switchboard{network: network, arrivals: map[[2]string]chan net.Conn{}}
+func newConnector(network *netns.Network, hosts int, congestion string) (*connector, error) {
+	b := &connector{network: network, arrivals: map[[2]string]chan net.Conn{}}
 	b.dialer.Control = func(_, _ string, socket syscall.RawConn) (err error) {
 		if bad := socket.Control(func(fd uintptr) { err = netns.SetCongestionControl(fd, congestion) }); bad != nil || err != nil {
 			return fmt.Errorf("choosing congestion control %q: %w", congestion, errors.Join(bad, err))
@@ -136,7 +140,7 @@ func newSwitchboard(network *netns.Network, hosts int, congestion string) (*swit
 	return b, nil
 }
 
-func (b *switchboard) arrival(from, to net.Addr) chan net.Conn {
+func (b *connector) arrival(from, to net.Addr) chan net.Conn {
 	route := [2]string{from.String(), to.String()}
 	b.mu.Lock()
 	defer b.mu.Unlock()
@@ -146,7 +150,7 @@ func (b *switchboard) arrival(from, to net.Addr) chan net.Conn {
 	return b.arrivals[route]
 }
 
-func (b *switchboard) connect(src, dst coflow.Host) (sender, receiver net.Conn, err error) {
+func (b *connector) connect(src, dst coflow.Host) (sender, receiver net.Conn, err error) {
 	if err := b.network.On(int(src), func() (err error) {
 		sender, err = b.dialer.Dial("tcp", b.listeners[dst].Addr().String())
 		return err
@@ -162,7 +166,7 @@ func (b *switchboard) connect(src, dst coflow.Host) (sender, receiver net.Conn, 
 	}
 }
 
-func (b *switchboard) close() {
+func (b *connector) close() {
 	for _, listener := range b.listeners {
 		listener.Close()
 	}

@@ -65,7 +65,8 @@ func startMeter() *meter {
 	m.done.Go(func() {
 		every(ctx, time.Second, func() {
 			now := readTicks()
-			m.machine.PeakBusy, last = max(m.machine.PeakBusy, now.since(last)), now
+			m.machine.PeakBusy = max(m.machine.PeakBusy, now.since(last))
+			last = now
 		})
 	})
 	return m
@@ -75,7 +76,8 @@ func (m *meter) read() Machine {
 	m.stop()
 	m.done.Wait()
 	last := readTicks()
-	m.machine.Busy, m.machine.Stolen = last.since(m.first), report.Round((last.stolen-m.first.stolen)/max(1e-3, last.all-m.first.all))
+	m.machine.Busy = last.since(m.first)
+	m.machine.Stolen = report.Round((last.stolen - m.first.stolen) / max(1e-3, last.all-m.first.all))
 	return m.machine
 }
 
@@ -133,7 +135,8 @@ func cpuOf(c *cluster.Cluster) cpu {
 	}
 	used := cpu{generator: read(1, func(int) int { return os.Getpid() })}
 	if c != nil {
-		used.agents, used.members = read(len(c.Config.Hosts), c.AgentPID), read(len(c.Config.Coordinators), c.MemberPID)
+		used.agents = read(len(c.Config.Hosts), c.AgentPID)
+		used.members = read(len(c.Config.Coordinators), c.MemberPID)
 	}
 	return used
 }
@@ -147,6 +150,7 @@ func (m *Machine) attribute(before, after cpu, over time.Duration) {
 		}
 		return report.Round(sum.Seconds() / over.Seconds())
 	}
-	m.AgentCores, m.CoordinatorCores = cores(before.agents, after.agents), cores(before.members, after.members)
+	m.AgentCores = cores(before.agents, after.agents)
+	m.CoordinatorCores = cores(before.members, after.members)
 	m.GeneratorCores = cores(before.generator, after.generator)
 }

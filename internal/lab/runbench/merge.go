@@ -69,8 +69,10 @@ func LoadParts(dir string) (parts []*Part, err error) {
 // Merge makes one record and one result of the parts under dir. The faults are those that were injected from outside.
 // It takes the flows of absent hosts out of the workload, as the run did.
 func Merge(dir string, parts []*Part, w *workload.Workload, faults []fault.Fault) (*Result, error) {
-	first, whole := parts[0], fingerprint(w)
-	run, r := first.Run, &Result{Faults: faults, Began: first.Began, Leader: first.Leader, Fleet: &Fleet{Absent: first.Absent}}
+	first := parts[0]
+	whole := fingerprint(w)
+	run := first.Run
+	r := &Result{Faults: faults, Began: first.Began, Leader: first.Leader, Fleet: &Fleet{Absent: first.Absent}}
 	w.LeaveOut(first.Absent)
 	stray := func(index int) bool { return index < 0 || index >= len(w.Coflows) }
 	for i, part := range parts {
@@ -79,7 +81,9 @@ func Merge(dir string, parts []*Part, w *workload.Workload, faults []fault.Fault
 			slices.ContainsFunc(part.Visits, func(v visit) bool { return stray(v.Index) }) {
 			return nil, fmt.Errorf("the part of host %d (%s) is of another workload or run, or is there twice", part.Host, part.Workload)
 		}
-		run.End, run.Skew, run.RoundTrip = max(run.End, part.Run.End), max(run.Skew, part.Run.Skew), max(run.RoundTrip, part.Run.RoundTrip)
+		run.End = max(run.End, part.Run.End)
+		run.Skew = max(run.Skew, part.Run.Skew)
+		run.RoundTrip = max(run.RoundTrip, part.Run.RoundTrip)
 		r.take(part)
 	}
 	r.tellOfMissing(parts, w.Hosts)
@@ -94,6 +98,7 @@ func Merge(dir string, parts []*Part, w *workload.Workload, faults []fault.Fault
 	r.sumUp(run, w, timings, findings)
 	r.sumUpFleet(parts, timings, handOvers)
 	r.sumUpSpared(w)
+	r.checkVolume()
 	return r, r.Save(dir)
 }
 
@@ -113,6 +118,22 @@ func (r *Result) take(part *Part) {
 	}
 }
 
+// checkVolume fails a run whose finished coflows are short of bytes. The seal of a coflow of connections names no flows,
+// so that coflow completes even if one of its connections was refused or broke.
+func (r *Result) checkVolume() {
+	var finished coflow.Bytes
+	for _, o := range r.Outcomes {
+		if o.Finished {
+			finished += o.Bytes
+		}
+	}
+	if len(r.Fleet.Lost) == 0 && r.Verified < finished {
+		short := fmt.Errorf("the coflows that finished have %d bytes, and only %d arrived", finished, r.Verified)
+		r.Problems = append(r.Problems, short.Error())
+		r.fatal = errors.Join(r.fatal, short)
+	}
+}
+
 func (r *Result) tellOfMissing(parts []*Part, hosts int) {
 	for h := range coflow.Host(hosts) {
 		if !slices.Contains(r.Fleet.Absent, h) && !slices.ContainsFunc(parts, func(p *Part) bool { return p.Host == h }) {
@@ -124,14 +145,15 @@ func (r *Result) tellOfMissing(parts []*Part, hosts int) {
 	}
 	if len(r.Fleet.Absent) > 0 {
 		absent := fmt.Errorf("hosts %v never joined, and their flows were left out", r.Fleet.Absent)
-		r.Problems, r.fatal = append(r.Problems, absent.Error()), errors.Join(r.fatal, absent)
+		r.Problems = append(r.Problems, absent.Error())
+		r.fatal = errors.Join(r.fatal, absent)
 	}
 }
 
 func injected(faults []fault.Fault, origin coflow.Time) *record.History {
 	history := new(record.History)
 	for _, f := range faults {
-		strike := cluster.Strike{Kind: f.Kind, Led: f.Kind.OnLeader() || f.Kind == fault.KillCoordinators, From: origin + f.Start, To: min(origin+f.End(), coflow.Never)}
+		strike := cluster.Injection{Kind: f.Kind, Led: f.Kind.OnLeader() || f.Kind == fault.KillCoordinators, From: origin + f.Start, To: min(origin+f.End(), coflow.Never)}
 		if f.Kind.OnAgent() {
 			strike.Hosts = []int{f.Target}
 		}
@@ -142,7 +164,8 @@ func injected(faults []fault.Fault, origin coflow.Time) *record.History {
 
 // joinTimings adds to each owner's timings what the coflow's other hosts saw, which is only as exact as their clocks.
 func joinTimings(parts []*Part, w *workload.Workload) (timings []load.Timing, handOvers []time.Duration) {
-	owners, last := make([]visit, len(w.Coflows)), make([]visit, len(w.Coflows))
+	owners := make([]visit, len(w.Coflows))
+	last := make([]visit, len(w.Coflows))
 	for _, part := range parts {
 		timings = append(timings, part.Timings...)
 		for _, v := range part.Visits {
@@ -150,13 +173,17 @@ func joinTimings(parts []*Part, w *workload.Workload) (timings []load.Timing, ha
 				owners[v.Index] = v
 			}
 			l := &last[v.Index]
-			l.Cued, l.LastByte = max(l.Cued, v.Cued), max(l.LastByte, v.LastByte)
+			l.Ticket = max(l.Ticket, v.Ticket)
+			l.LastByte = max(l.LastByte, v.LastByte)
 		}
 	}
 	for i := range timings {
 		t := &timings[i]
-		sinceTicket := func(us int64) time.Duration { return time.Duration(max(0, us-owners[t.Index].Cued)) * time.Microsecond }
-		t.LastByte, handOvers = min(t.Admitted+sinceTicket(last[t.Index].LastByte), t.Complete), append(handOvers, sinceTicket(last[t.Index].Cued))
+		sinceTicket := func(us int64) time.Duration {
+			return time.Duration(max(0, us-owners[t.Index].Ticket)) * time.Microsecond
+		}
+		t.LastByte = min(t.Admitted+sinceTicket(last[t.Index].LastByte), t.Complete)
+		handOvers = append(handOvers, sinceTicket(last[t.Index].Ticket))
 	}
 	return timings, handOvers
 }
@@ -166,7 +193,8 @@ func (r *Result) sumUpFleet(parts []*Part, timings []load.Timing, handOvers []ti
 	for i, t := range timings {
 		if o := r.Outcomes[t.Index]; r.Size(o) == report.Sizes[0] {
 			o.CCT = max(o.Ideal, o.CCT-t.Asked-handOvers[i])
-			waits, slowdowns = append(waits, report.MS(handOvers[i])), append(slowdowns, r.Slowdown(o))
+			waits = append(waits, report.MS(handOvers[i]))
+			slowdowns = append(slowdowns, r.Slowdown(o))
 		}
 	}
 	overHosts := func(figure func(*Part) float64) report.Summary {
@@ -177,7 +205,8 @@ func (r *Result) sumUpFleet(parts []*Part, timings []load.Timing, handOvers []ti
 		return report.Summarize(figures)
 	}
 	f := r.Fleet
-	f.HandOverMS, f.Slowdown = report.Summarize(waits), report.Summarize(slowdowns)
+	f.HandOverMS = report.Summarize(waits)
+	f.Slowdown = report.Summarize(slowdowns)
 	f.ClockMS = overHosts(func(p *Part) float64 { return report.MS(p.Run.Skew) })
 	f.GeneratorCores = overHosts(func(p *Part) float64 { return p.Machine.GeneratorCores })
 	f.PeakBusy = overHosts(func(p *Part) float64 { return p.Machine.PeakBusy })

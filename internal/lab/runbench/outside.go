@@ -10,10 +10,10 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/shufflefair/shufflefair/internal/clock"
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/lab/netns"
 	"github.com/shufflefair/shufflefair/internal/lab/report"
+	"github.com/shufflefair/shufflefair/internal/sys/clock"
 )
 
 // A Route is the way of one outside stream: endless CUBIC traffic that no agent schedules, as HDFS or S3 would be.
@@ -30,23 +30,23 @@ func ParseRoute(text string, hosts int) (Route, error) {
 	return Route{coflow.Host(from), coflow.Host(to)}, nil
 }
 
-// outsiders are a run's outside streams. Each sends as fast as TCP lets it.
-type outsiders struct {
+// outsideStreams are a run's outside streams. Each sends as fast as TCP lets it.
+type outsideStreams struct {
 	conns    []net.Conn
 	received atomic.Int64
 	running  sync.WaitGroup
 }
 
-// startOutsiders opens a stream on each route. The caller closes them, unless there is an error.
-func startOutsiders(network *netns.Network, hosts int, routes []Route) (*outsiders, error) {
-	o := new(outsiders)
+// startOutsideStreams opens a stream on each route. The caller closes them, unless there is an error.
+func startOutsideStreams(network *netns.Network, hosts int, routes []Route) (*outsideStreams, error) {
+	o := new(outsideStreams)
 	if len(routes) == 0 {
 		return o, nil
 	}
 	if network == nil {
 		return nil, errors.New("outside streams need shaped links")
 	}
-	board, err := newSwitchboard(network, hosts, "cubic")
+	board, err := newConnector(network, hosts, "cubic")
 	defer board.close()
 	if err != nil {
 		return nil, err
@@ -77,7 +77,7 @@ func keepUsing(move func([]byte) (int, error), count *atomic.Int64) {
 }
 
 // measure starts to count at origin. What it returns gives the streams' total rate since then, in Mbps.
-func (o *outsiders) measure(origin coflow.Time) (mbps func() float64) {
+func (o *outsideStreams) measure(origin coflow.Time) (mbps func() float64) {
 	var before atomic.Int64
 	time.AfterFunc(origin-clock.Now(), func() { before.Store(o.received.Load()) })
 	return func() float64 {
@@ -86,7 +86,7 @@ func (o *outsiders) measure(origin coflow.Time) (mbps func() float64) {
 	}
 }
 
-func (o *outsiders) close() {
+func (o *outsideStreams) close() {
 	for _, conn := range o.conns {
 		conn.Close()
 	}

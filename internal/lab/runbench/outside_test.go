@@ -10,6 +10,7 @@ import (
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/lab/netns"
 	"github.com/shufflefair/shufflefair/internal/lab/report"
+	"github.com/shufflefair/shufflefair/internal/sys/testenv"
 )
 
 // inNamespace reports whether the test is in a network namespace of its own. If not, it has just run in one, in another
@@ -28,22 +29,23 @@ func inNamespace(t *testing.T) bool {
 	}
 	err := netns.Isolate()
 	if errors.Is(err, netns.ErrUnavailable) {
-		t.Skip(err)
+		testenv.Missing(t, err)
 	}
 	return must(true, err)
 }
 
 func TestAnOutsideStreamSharesTheLinksWithEitherCarrier(t *testing.T) {
+	testenv.Long(t)
 	if !inNamespace(t) {
 		return
 	}
-	for name, play := range map[string]func(Trial, Bed) (*Result, error){
-		"agents":    func(x Trial, bed Bed) (*Result, error) { return Run(t.Context(), x, bed) },
-		"plain TCP": func(x Trial, bed Bed) (*Result, error) { return RunTCP(t.Context(), x, bed, "cubic") },
+	for name, play := range map[string]func(Trial, Testbed) (*Result, error){
+		"agents":    func(x Trial, bed Testbed) (*Result, error) { return Run(t.Context(), x, bed) },
+		"plain TCP": func(x Trial, bed Testbed) (*Result, error) { return RunTCP(t.Context(), x, bed, "cubic") },
 	} {
 		x := trial(t, time.Second)
 		network := must(netns.New(netns.Config{Hosts: x.Workload.Hosts, Rate: netns.RateFor(x.Workload.Link)}))
-		r := must(play(x, Bed{Members: 1, Network: network, Outside: []Route{must(ParseRoute("2:1", x.Workload.Hosts))}}))
+		r := must(play(x, Testbed{Members: 1, Network: network, Outside: []Route{must(ParseRoute("2:1", x.Workload.Hosts))}}))
 		if err := report.Failure(r.Err()); err != nil || r.OutsideMbps <= 0 {
 			t.Errorf("%s: %v, and the outside stream got %g Mbps", name, err, r.OutsideMbps)
 		}

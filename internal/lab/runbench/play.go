@@ -12,12 +12,12 @@ import (
 	"sync"
 	"time"
 
-	"github.com/shufflefair/shufflefair/internal/clock"
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/lab/load"
 	"github.com/shufflefair/shufflefair/internal/lab/probe"
 	"github.com/shufflefair/shufflefair/internal/lab/record"
 	"github.com/shufflefair/shufflefair/internal/lab/workload"
+	"github.com/shufflefair/shufflefair/internal/sys/clock"
 )
 
 // A Trial is what every kind of run needs to know.
@@ -28,6 +28,8 @@ type Trial struct {
 	Seed     uint64
 	Record   string // an empty directory for the record
 
+	// Idle is the idle time-out of a cluster that is running already, which the audit must know to judge a failed coflow.
+	Idle time.Duration
 	// Patience is how long nothing may move before the coflows that are left count as unfinished.
 	Patience time.Duration
 	// Show, if set, is told of the progress several times a second.
@@ -41,7 +43,7 @@ func (t Trial) describe(kind string) record.Run {
 	run := record.Run{
 		Kind: kind, Workload: t.Name, Policy: t.Settings.Policy.String(), Seed: t.Seed, Hosts: w.Hosts, Scale: w.Scale,
 		Capacity: w.Link, Slice: t.Settings.Slice, Lease: t.Settings.Lease, Weights: map[string]float64{},
-		RoundTrip: 200 * time.Microsecond,
+		RoundTrip: 200 * time.Microsecond, Idle: t.Idle,
 	}
 	for _, tenant := range w.Tenants {
 		run.Weights[tenant.Name] = tenant.Weight
@@ -54,8 +56,8 @@ const (
 	warmUp = 2500 * time.Millisecond // lets new agents open the links that they keep open
 )
 
-// A stage is a player with all that goes on around it.
-type stage struct {
+// A session is a player with all that goes on around it.
+type session struct {
 	Trial
 	player    *load.Player
 	scheduled *load.Scheduled // nil with no scheduler
@@ -64,21 +66,21 @@ type stage struct {
 	writers   []*record.Writer
 	apps      map[coflow.Host]*record.App
 
-	ctx     context.Context
-	stop    context.CancelCauseFunc
-	aside   sync.WaitGroup
-	ended   coflow.Time
-	ballast []byte
+	ctx        context.Context
+	stop       context.CancelCauseFunc
+	background sync.WaitGroup
+	ended      coflow.Time
+	ballast    []byte
 }
 
-func newStage(ctx context.Context, t Trial, hosts ...coflow.Host) *stage {
-	s := &stage{Trial: t, hosts: hosts}
+func newSession(ctx context.Context, t Trial, hosts ...coflow.Host) *session {
+	s := &session{Trial: t, hosts: hosts}
 	s.ctx, s.stop = context.WithCancelCause(ctx)
 	return s
 }
 
-// cast makes the player, whose applications keep records if a scheduler is to be audited.
-func (s *stage) cast(carrier load.Carrier) (err error) {
+// makePlayer makes the player, whose applications keep records if a scheduler is to be audited.
+func (s *session) makePlayer(carrier load.Carrier) (err error) {
 	apps := map[coflow.Host]*record.App{}
 	s.apps = apps
 	for h := range coflow.Host(s.Workload.Hosts) {
@@ -86,7 +88,8 @@ func (s *stage) cast(carrier load.Carrier) (err error) {
 			apps[h] = nil
 		}
 	}
-	if s.scheduled, _ = carrier.(*load.Scheduled); s.scheduled != nil {
+	s.scheduled, _ = carrier.(*load.Scheduled)
+	if s.scheduled != nil {
 		s.scheduled.History = &s.history
 		if err := s.scheduled.Connect(s.ctx); err != nil {
 			return err
@@ -96,12 +99,14 @@ func (s *stage) cast(carrier load.Carrier) (err error) {
 			if err != nil {
 				return err
 			}
-			s.writers, apps[h] = append(s.writers, w), record.NewApp(w, clock.Now)
+			s.writers = append(s.writers, w)
+			apps[h] = record.NewApp(w, clock.Now)
 		}
 	}
 	s.warmHeap(len(apps))
 	warmProgram()
-	if s.player, err = load.NewPlayer(s.Workload, carrier, apps); err == nil {
+	s.player, err = load.NewPlayer(s.Workload, carrier, apps)
+	if err == nil {
 		s.player.Completed = s.Completed
 	}
 	return err
@@ -109,7 +114,7 @@ func (s *stage) cast(carrier load.Carrier) (err error) {
 
 // warmHeap makes room for the buffers of so many hosts' jobs. Here they all share a heap, so that otherwise the page
 // faults and collections of one wide coflow's start would hold up every other host's jobs, and be timed as the scheduler's.
-func (s *stage) warmHeap(hosts int) {
+func (s *session) warmHeap(hosts int) {
 	const perHost, least, most, page = 12 << 20, 64 << 20, 1200 << 20, 4 << 10
 	size := min(max(hosts*perHost, least), most)
 	s.ballast = make([]byte, 3*size) // never touched, it only puts collections off
@@ -123,15 +128,15 @@ func (s *stage) warmHeap(hosts int) {
 
 // play returns when the player's own coflows have ended, and then any others that it has to serve. What goes on beside
 // it lasts until close.
-func (s *stage) play(origin coflow.Time, serve ...func()) Machine {
-	s.aside.Go(func() { probe.Machine(s.ctx, clock.Now, s.history.AddStall, s.hosts...) })
-	s.aside.Go(func() { s.supervise(origin) })
+func (s *session) play(origin coflow.Time, serve ...func()) Machine {
+	s.background.Go(func() { probe.Machine(s.ctx, clock.Now, s.history.AddStall, s.hosts...) })
+	s.background.Go(func() { s.supervise(origin) })
 	if s.scheduled != nil {
 		// Each of many players looks up less, so that together they do not load the leader.
 		period := 200 * time.Millisecond * time.Duration(1+min(len(s.hosts)*s.Workload.Hosts/20, 20))
-		s.aside.Go(func() { s.scheduled.Watch(s.ctx, period) })
+		s.background.Go(func() { s.scheduled.Watch(s.ctx, period) })
 		if len(s.hosts) == 0 || s.hosts[0] == 0 {
-			s.aside.Go(func() { s.scheduled.Probe(s.ctx) })
+			s.background.Go(func() { s.scheduled.ExerciseRegistry(s.ctx) })
 		}
 	}
 	meter := startMeter()
@@ -143,7 +148,7 @@ func (s *stage) play(origin coflow.Time, serve ...func()) Machine {
 }
 
 // supervise shows the progress, and stops a run that makes none.
-func (s *stage) supervise(origin coflow.Time) {
+func (s *session) supervise(origin coflow.Time) {
 	var lastWave time.Duration
 	for _, c := range s.Workload.Coflows {
 		lastWave = max(lastWave, c.Flows[len(c.Flows)-1].After)
@@ -152,13 +157,15 @@ func (s *stage) supervise(origin coflow.Time) {
 		finished         int
 		verified, served coflow.Bytes
 	}
-	last, since := sign{}, origin
+	last := sign{}
+	since := origin
 	period := time.Second
 	if s.Show != nil {
 		period /= 5
 	}
 	every(s.ctx, period, func() {
-		now, p := clock.Now(), s.player.Progress()
+		now := clock.Now()
+		p := s.player.Progress()
 		if s.Show != nil {
 			s.Show(max(0, now-origin), p)
 		}
@@ -167,7 +174,8 @@ func (s *stage) supervise(origin coflow.Time) {
 			latest.served = s.scheduled.Served()
 		}
 		if latest != last || p.Started == p.Finished {
-			last, since = latest, now
+			last = latest
+			since = now
 		} else if now-since > s.Patience+lastWave {
 			s.stop(fmt.Errorf("gave up, because nothing had moved for %v", (now - since).Round(time.Second)))
 		}
@@ -185,18 +193,19 @@ func every(ctx context.Context, period time.Duration, do func()) {
 }
 
 // close stops everything, and returns the player's problems, with the reason if the run was cut short.
-func (s *stage) close() (problems []error) {
+func (s *session) close() (problems []error) {
 	if s.ctx.Err() != nil {
 		problems = append(problems, context.Cause(s.ctx))
 	} else if s.player != nil {
-		s.player.Settle(time.Second)
+		s.player.AwaitSenders(time.Second)
 	}
 	s.stop(nil)
-	s.aside.Wait()
+	s.background.Wait()
 	if s.player != nil {
 		problems = append(problems, s.player.Close()...)
 	}
-	s.ended, s.ballast = clock.Now(), nil
+	s.ended = clock.Now()
+	s.ballast = nil
 	for _, w := range s.writers {
 		if err := w.Close(); err != nil {
 			problems = append(problems, errors.Join(errors.New("writing the record"), err))

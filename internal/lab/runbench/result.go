@@ -46,7 +46,7 @@ type Path struct {
 }
 
 // conclude has the record audited, and fills in the result.
-func (s *stage) conclude(r *Result, run record.Run, problems []error) (err error) {
+func (s *session) conclude(r *Result, run record.Run, problems []error) (err error) {
 	var findings report.Findings
 	run.End = max(run.Start, s.ended)
 	if err := errors.Join(run.Save(s.Record), s.history.Save(s.Record, "load")); err != nil {
@@ -58,7 +58,8 @@ func (s *stage) conclude(r *Result, run record.Run, problems []error) (err error
 		}
 	}
 	var wrong bool
-	if r.Problems, wrong = tell(problems); wrong {
+	r.Problems, wrong = describeProblems(problems)
+	if wrong {
 		r.fatal = errors.Join(r.fatal, load.ErrWrongBytes)
 	}
 	r.Verified = s.player.Progress().Verified
@@ -66,9 +67,10 @@ func (s *stage) conclude(r *Result, run record.Run, problems []error) (err error
 	return r.Save(s.Record)
 }
 
-func tell(problems []error) (texts []string, wrongBytes bool) {
+func describeProblems(problems []error) (texts []string, wrongBytes bool) {
 	for _, problem := range problems {
-		texts, wrongBytes = append(texts, problem.Error()), wrongBytes || errors.Is(problem, load.ErrWrongBytes)
+		texts = append(texts, problem.Error())
+		wrongBytes = wrongBytes || errors.Is(problem, load.ErrWrongBytes)
 	}
 	return texts, wrongBytes
 }
@@ -81,12 +83,16 @@ func (r *Result) sumUp(run record.Run, w *workload.Workload, timings []load.Timi
 		late = append(late, report.MS(t.Asked))
 		r.Path.LongestRegister = max(r.Path.LongestRegister, report.MS(t.Admitted-t.Asked))
 		if o := r.Outcomes[t.Index]; o.Finished && r.Size(o) == report.Sizes[0] {
-			if register = append(register, report.MS(t.Admitted-t.Asked)); t.LastByte > 0 {
-				transfer, complete = append(transfer, report.MS(t.LastByte-t.Admitted-o.Ideal)), append(complete, report.MS(t.Complete-t.LastByte))
+			register = append(register, report.MS(t.Admitted-t.Asked))
+			if t.LastByte > 0 {
+				transfer = append(transfer, report.MS(t.LastByte-t.Admitted-o.Ideal))
+				complete = append(complete, report.MS(t.Complete-t.LastByte))
 			}
 		}
 	}
-	r.Path.Register, r.Path.Transfer, r.Path.Complete = report.Summarize(register), report.Summarize(transfer), report.Summarize(complete)
+	r.Path.Register = report.Summarize(register)
+	r.Path.Transfer = report.Summarize(transfer)
+	r.Path.Complete = report.Summarize(complete)
 	r.Machine.LateMS = report.Summarize(late)
 	r.Machine.judge(w.Unit())
 	slices.SortFunc(r.Faults, func(a, b fault.Fault) int { return cmp.Compare(a.Start, b.Start) })
@@ -108,7 +114,8 @@ func (r *Result) Print(w io.Writer) {
 	if r.Path.Complete != (report.Summary{}) {
 		fmt.Fprintf(w, ", transfer over ideal %s, complete %s", span(r.Path.Transfer), span(r.Path.Complete))
 	}
-	m, which := r.Machine, "machine"
+	m := r.Machine
+	which := "machine"
 	if r.Fleet != nil {
 		which = "busiest machine"
 	}

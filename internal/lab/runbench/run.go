@@ -9,43 +9,45 @@ import (
 	"sync"
 	"time"
 
-	"github.com/shufflefair/shufflefair/internal/clock"
 	"github.com/shufflefair/shufflefair/internal/coflow"
-	"github.com/shufflefair/shufflefair/internal/config"
 	"github.com/shufflefair/shufflefair/internal/lab/cluster"
 	"github.com/shufflefair/shufflefair/internal/lab/fault"
 	"github.com/shufflefair/shufflefair/internal/lab/load"
 	"github.com/shufflefair/shufflefair/internal/lab/netns"
 	"github.com/shufflefair/shufflefair/internal/lab/record"
+	"github.com/shufflefair/shufflefair/internal/ops/config"
+	"github.com/shufflefair/shufflefair/internal/sys/clock"
 )
 
-// A Bed is the cluster that Run starts, and the harm that comes to it.
-type Bed struct {
+// A Testbed is the cluster that Run starts, and the harm that comes to it.
+type Testbed struct {
 	Members         int
-	HostsPerProcess int            // 0 for one, or up to 16 in a crowd
+	HostsPerProcess int            // 0 for one, or up to 16 in a large cluster
 	Network         *netns.Network // loopback if nil
 	Headroom        float64        // the part of each link that agents are not told of, which leaves room for framing and TCP's own packets
 	Outside         []Route        // streams that share the links of Network from before the first arrival
 	Dir             string         // keeps the nodes' logs and disks, if set
 	Unpinned        bool           // leaves it to the kernel where nodes run, even with more hosts than cores
 	Faults          []fault.Fault
+	Executable      func(node string) string // as in cluster.Options
 	// Announce, if set, is told of each fault when it begins and when it has been undone.
-	Announce func(cluster.Strike)
+	Announce func(cluster.Injection)
 }
 
-// crowd is the most hosts that get a process each and warm links.
-const crowd = 128
+// maxWarmHosts is the most hosts that get a process each and warm links.
+const maxWarmHosts = 128
 
 // Run plays a workload on a cluster of its own.
-func Run(ctx context.Context, t Trial, bed Bed) (*Result, error) {
+func Run(ctx context.Context, t Trial, bed Testbed) (*Result, error) {
 	w := t.Workload
 	o := cluster.Options{
 		Hosts: w.Hosts, Members: bed.Members, Capacity: w.Link * coflow.Rate(1-bed.Headroom), Settings: t.Settings, Dir: bed.Dir, Record: t.Record,
-		HostsPerProcess: bed.HostsPerProcess, Network: bed.Network,
+		HostsPerProcess: bed.HostsPerProcess, Network: bed.Network, Executable: bed.Executable,
 	}
-	if w.Hosts > crowd && bed.Network == nil {
+	if w.Hosts > maxWarmHosts && bed.Network == nil {
 		// With more to a process, or links opened before they are needed, it would run out of descriptors.
-		o.HostsPerProcess, o.WarmLinks = cmp.Or(o.HostsPerProcess, min(1+w.Hosts/64, 16)), -1
+		o.HostsPerProcess = cmp.Or(o.HostsPerProcess, min(1+w.Hosts/64, 16))
+		o.WarmLinks = -1
 	}
 	// A process that many agents share is seldom idle, and must be free to move to a core that is.
 	o.Pin = !bed.Unpinned && w.Hosts > runtime.NumCPU() && o.HostsPerProcess <= 1
@@ -56,7 +58,8 @@ func Run(ctx context.Context, t Trial, bed Bed) (*Result, error) {
 	provideFor(bed.Faults, &o)
 	longest := time.Duration(0)
 	for _, f := range bed.Faults {
-		o.Faulty, longest = o.Faulty || cluster.NeedsFaulty(f.Kind), max(longest, f.Length)
+		o.Faulty = o.Faulty || cluster.NeedsFaulty(f.Kind)
+		longest = max(longest, f.Length)
 	}
 	t.Patience += longest
 	carrier := &load.Scheduled{Workload: w}
@@ -71,44 +74,48 @@ func Run(ctx context.Context, t Trial, bed Bed) (*Result, error) {
 	}
 	defer c.Close()
 
-	a := &accomplice{cluster: c, capacity: o.Capacity, lowered: map[int]int{}, stopTries: map[fault.Fault]context.CancelFunc{}}
+	a := &faultPlayer{cluster: c, capacity: o.Capacity, lowered: map[int]int{}, stopTries: map[fault.Fault]context.CancelFunc{}}
 	jobs := c.Admin
 	if fault.Has(bed.Faults, fault.LateRequests) {
-		if jobs, a.delay, err = c.DelayedAdmin(); err != nil {
+		jobs, a.delay, err = c.DelayedAdmin()
+		if err != nil {
 			return nil, err
 		}
-		a.cramped = jobs.As(c.Secrets.TenantTokens[fault.CrampedTenant])
+		a.cramped = jobs.As(c.Secrets.TenantTokens[fault.LimitedTenant])
 	}
 	for _, tenant := range w.Tenants {
 		carrier.Tenants = append(carrier.Tenants, jobs.As(c.Secrets.TenantTokens[tenant.Name]))
 	}
 	for h := range w.Hosts {
-		carrier.Names, carrier.Agents = append(carrier.Names, cluster.HostName(h)), append(carrier.Agents, c.Client(w.Tenants[0].Name, h))
+		carrier.Names = append(carrier.Names, cluster.HostName(h))
+		carrier.Agents = append(carrier.Agents, c.Client(w.Tenants[0].Name, h))
 	}
 	if o.WarmLinks < 0 {
-		if err := greet(ctx, t, carrier); err != nil {
+		if err := openLinks(ctx, t, carrier); err != nil {
 			return nil, fmt.Errorf("opening the links between agents: %w; use a shorter workload, or fewer --hosts-per-process", err)
 		}
 	}
-	outside, err := startOutsiders(bed.Network, w.Hosts, bed.Outside)
+	outside, err := startOutsideStreams(bed.Network, w.Hosts, bed.Outside)
 	if err != nil {
 		return nil, err
 	}
 	defer outside.close()
-	s := newStage(ctx, t)
-	if err := s.cast(carrier); err != nil {
+	s := newSession(ctx, t)
+	if err := s.makePlayer(carrier); err != nil {
 		s.close()
 		return nil, err
 	}
-	run, r := t.describe(record.Emulated), new(Result)
-	run.Capacity, run.Start = o.Capacity, clock.Now()+warmUp
+	run := t.describe(record.Emulated)
+	r := new(Result)
+	run.Capacity = o.Capacity
+	run.Start = clock.Now() + warmUp
 	run.Idle = carrier.Idle
-	a.stage = s
+	a.session = s
 	if fault.Harsh(bed.Faults) {
 		a.driver = load.NewDriver(s.player, carrier, c)
 	}
-	strikes := a.strike(run.Start, bed)
-	s.aside.Go(func() {
+	strikes := a.inject(run.Start, bed)
+	s.background.Go(func() {
 		every(s.ctx, time.Second, func() {
 			if err := c.Err(); err != nil {
 				s.stop(errors.New("a node crashed"))
@@ -116,9 +123,9 @@ func Run(ctx context.Context, t Trial, bed Bed) (*Result, error) {
 		})
 	})
 	if bed.Network != nil {
-		s.aside.Go(func() { r.Kernel = watchLinks(s.ctx, bed.Network, o.Capacity) })
+		s.background.Go(func() { r.Kernel = watchLinks(s.ctx, bed.Network, o.Capacity) })
 	}
-	s.aside.Go(func() { r.Leader = watchLeader(s.ctx, c.Admin.Admin(), run.Start, run.Start+w.Span()) })
+	s.background.Go(func() { r.Leader = watchLeader(s.ctx, c.Admin.Admin(), run.Start, run.Start+w.Span()) })
 	time.Sleep(warmUp - leadIn)
 	spent := cpuOf(c)
 	outsideMbps := outside.measure(run.Start)
@@ -139,12 +146,12 @@ func Run(ctx context.Context, t Trial, bed Bed) (*Result, error) {
 	return r, s.conclude(r, run, problems)
 }
 
-// strike plays the faults beside the workload. The map is complete once the stage is closed.
-func (a *accomplice) strike(origin coflow.Time, bed Bed) map[coflow.Time]cluster.Strike {
+// inject plays the faults beside the workload. The map is complete once the session is closed.
+func (a *faultPlayer) inject(origin coflow.Time, bed Testbed) map[coflow.Time]cluster.Injection {
 	var mu sync.Mutex
-	strikes := map[coflow.Time]cluster.Strike{}
-	a.aside.Go(func() {
-		err := a.cluster.Play(a.ctx, origin, bed.Faults, func(strike cluster.Strike) {
+	strikes := map[coflow.Time]cluster.Injection{}
+	a.background.Go(func() {
+		err := a.cluster.Play(a.ctx, origin, bed.Faults, func(strike cluster.Injection) {
 			if strike.To == coflow.Never {
 				a.notice(strike, 1)
 			} else {
@@ -152,7 +159,8 @@ func (a *accomplice) strike(origin coflow.Time, bed Bed) map[coflow.Time]cluster
 			}
 			mu.Lock()
 			defer mu.Unlock()
-			if strikes[strike.From] = strike; bed.Announce != nil {
+			strikes[strike.From] = strike
+			if bed.Announce != nil {
 				bed.Announce(strike)
 			}
 		})
@@ -163,7 +171,7 @@ func (a *accomplice) strike(origin coflow.Time, bed Bed) map[coflow.Time]cluster
 	return strikes
 }
 
-func describe(s cluster.Strike, origin coflow.Time) fault.Fault {
+func describe(s cluster.Injection, origin coflow.Time) fault.Fault {
 	f := fault.Fault{Kind: s.Kind, Target: s.Target, Start: (s.From - origin).Round(time.Millisecond)}
 	if s.To != coflow.Never {
 		f.Length = (s.To - s.From).Round(time.Millisecond)
@@ -171,8 +179,8 @@ func describe(s cluster.Strike, origin coflow.Time) fault.Fault {
 	return f
 }
 
-// effects says what a strike means to the audit.
-func effects(s cluster.Strike) (faults []record.Fault) {
+// effects says what an injected fault means to the audit.
+func effects(s cluster.Injection) (faults []record.Fault) {
 	f := record.Fault{Name: string(s.Kind), Start: s.From, End: s.To}
 	for _, h := range s.Hosts {
 		f.Hosts = append(f.Hosts, coflow.Host(h))

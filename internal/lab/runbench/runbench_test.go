@@ -2,7 +2,6 @@ package runbench
 
 import (
 	"cmp"
-	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"slices"
@@ -14,13 +13,14 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
-	"github.com/shufflefair/shufflefair/internal/config"
 	"github.com/shufflefair/shufflefair/internal/lab/cluster"
 	"github.com/shufflefair/shufflefair/internal/lab/fault"
 	"github.com/shufflefair/shufflefair/internal/lab/load"
 	"github.com/shufflefair/shufflefair/internal/lab/record"
 	"github.com/shufflefair/shufflefair/internal/lab/report"
 	"github.com/shufflefair/shufflefair/internal/lab/workload"
+	"github.com/shufflefair/shufflefair/internal/ops/config"
+	"github.com/shufflefair/shufflefair/internal/sys/testenv"
 )
 
 func TestMain(m *testing.M) {
@@ -92,33 +92,47 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 		t.Run(test.name, func(t *testing.T) {
 			t.Parallel()
 			trial := trial(t, test.length*time.Second)
-			r := must(Run(t.Context(), trial, Bed{Faults: must(fault.Parse(test.faults, 1, 3, trial.Workload))}))
+			r := must(Run(t.Context(), trial, Testbed{Faults: must(fault.Parse(test.faults, 1, 3, trial.Workload))}))
 			check(t, r, trial.Workload, test.mustCheck...)
 		})
 	}
 }
 
-func TestHostsShareProcessesInACrowd(t *testing.T) {
+func TestHostsShareProcessesInALargeCluster(t *testing.T) {
+	testenv.Long(t)
 	trial := trial(t, time.Second)
-	trial.Workload.Hosts = crowd + 1
-	r := must(Run(t.Context(), trial, Bed{Members: 1, HostsPerProcess: 43}))
+	trial.Workload.Hosts = maxWarmHosts + 1
+	r := must(Run(t.Context(), trial, Testbed{Members: 1, HostsPerProcess: 43}))
 	check(t, r, trial.Workload, report.Progress)
 }
 
 func TestARunThatCannotFinishSaysSo(t *testing.T) {
+	testenv.Long(t)
 	t.Parallel()
 	trial := trial(t, time.Second)
 	trial.Patience = time.Second
-	r := must(Run(t.Context(), trial, Bed{Members: 1, Faults: []fault.Fault{{Kind: fault.KillCoordinators, Start: 500 * time.Millisecond}}}))
+	r := must(Run(t.Context(), trial, Testbed{Members: 1, Faults: []fault.Fault{{Kind: fault.KillCoordinators, Start: 500 * time.Millisecond}}}))
 	if r.Err() == nil || r.Unfinished == 0 || !strings.Contains(strings.Join(r.Problems, " "), "gave up") {
 		t.Errorf("%v, %d unfinished, problems %q", r.Err(), r.Unfinished, r.Problems)
 	}
 }
 
 func TestHostsPlayApartAndTheirPartsMerge(t *testing.T) {
+	testenv.Long(t)
 	t.Parallel()
-	whole, out := trial(t, 3*time.Second), t.TempDir()
-	c := cluster.ForTest(t, cluster.Options{Hosts: 3, Record: whole.Record})
+	playApart(t)
+}
+
+func TestHostsThatPlayApartCanUseTunnels(t *testing.T) {
+	t.Parallel()
+	playApart(t, load.Streams, load.Tunnels)
+}
+
+func playApart(t *testing.T, transports ...load.Transport) {
+	whole := trial(t, 3*time.Second)
+	out := t.TempDir()
+	allowTunnels := func(c *config.Cluster) { c.TunnelPorts = config.Ports{{First: 1024, Last: 65535}} }
+	c := cluster.ForTest(t, cluster.Options{Hosts: 3, Record: whole.Record, Edit: allowTunnels})
 	site := Site{c.Admin, c.Config, func(h config.Host) string { return c.Socket(int(h.Number)) }}
 	for _, change := range must(site.Changes(t.Context(), &whole, true)) {
 		if err := change.Apply(t.Context()); err != nil {
@@ -128,8 +142,10 @@ func TestHostsPlayApartAndTheirPartsMerge(t *testing.T) {
 	if left := must(site.Changes(t.Context(), &whole, true)); len(left) > 0 {
 		t.Fatalf("after the changes, %s", left[0].What)
 	}
+	if whole.Idle != 10*time.Minute {
+		t.Errorf("the audit would be told of an idle time-out of %v, and not the cluster's", whole.Idle)
+	}
 	var hosts errgroup.Group
-	port := uint16(5000 + rand.N(5000))
 	for h := range 3 {
 		own := whole // as on a machine of its own, it has only its agent's record
 		own.Record = t.TempDir()
@@ -138,7 +154,8 @@ func TestHostsPlayApartAndTheirPartsMerge(t *testing.T) {
 			t.Fatal(err)
 		}
 		hosts.Go(func() error {
-			_, err := Join(t.Context(), own, site, Seat{Host: cluster.HostName(h), Port: port, Out: filepath.Join(out, strconv.Itoa(h))})
+			seat := Participant{Host: cluster.HostName(h), Transports: transports, Out: filepath.Join(out, strconv.Itoa(h))}
+			_, err := Join(t.Context(), own, site, seat)
 			return err
 		})
 	}
@@ -153,6 +170,10 @@ func TestHostsPlayApartAndTheirPartsMerge(t *testing.T) {
 	}
 	if r := must(Merge(out, parts[1:], whole.Workload, nil)); r.Err() == nil || !slices.Equal(r.Fleet.Lost, []coflow.Host{0}) {
 		t.Errorf("without the part of host 0: %v, and %v lost", r.Err(), r.Fleet.Lost)
+	}
+	parts[1].Verified /= 2
+	if r := must(Merge(out, parts, whole.Workload, nil)); r.Err() == nil {
+		t.Error("a run passed although half of a host's bytes never arrived")
 	}
 	if _, err := Merge(out, parts, trial(t, time.Second).Workload, nil); err == nil {
 		t.Error("the parts passed for those of another workload")

@@ -7,11 +7,11 @@ import (
 	"slices"
 
 	"github.com/shufflefair/shufflefair/client"
-	"github.com/shufflefair/shufflefair/internal/clock"
 	"github.com/shufflefair/shufflefair/internal/coflow"
-	"github.com/shufflefair/shufflefair/internal/config"
 	"github.com/shufflefair/shufflefair/internal/lab/load"
 	"github.com/shufflefair/shufflefair/internal/lab/record"
+	"github.com/shufflefair/shufflefair/internal/ops/config"
+	"github.com/shufflefair/shufflefair/internal/sys/clock"
 	apiv1 "github.com/shufflefair/shufflefair/proto/shufflefair/v1"
 )
 
@@ -39,22 +39,23 @@ func (site Site) hosts(count int) ([]config.Host, error) {
 	return hosts, nil
 }
 
-// attach makes the stage for some or all of a site's hosts. Its jobs register with the administrator's token, each on
+// attach makes the session for some or all of a site's hosts. Its jobs register with the administrator's token, each on
 // its tenant's behalf.
-func (site Site) attach(ctx context.Context, t Trial, hosts []config.Host, own ...coflow.Host) (*stage, error) {
+func (site Site) attach(ctx context.Context, t Trial, hosts []config.Host, own ...coflow.Host) (*session, error) {
 	carrier := &load.Scheduled{Workload: t.Workload, Agents: make([]*client.Client, len(hosts))}
 	for range t.Workload.Tenants {
 		carrier.Tenants = append(carrier.Tenants, site.Admin)
 	}
-	s := newStage(ctx, t, own...)
+	s := newSession(ctx, t, own...)
 	for _, h := range hosts {
-		if carrier.Names = append(carrier.Names, h.Name); len(own) == 0 || own[0] == h.Number {
+		carrier.Names = append(carrier.Names, h.Name)
+		if len(own) == 0 || own[0] == h.Number {
 			jobs := site.Admin.OnHost(site.Socket(h))
 			carrier.Agents[h.Number] = jobs
 			context.AfterFunc(s.ctx, func() { jobs.Close() })
 		}
 	}
-	if err := s.cast(carrier); err != nil {
+	if err := s.makePlayer(carrier); err != nil {
 		s.close()
 		return nil, err
 	}
@@ -71,7 +72,8 @@ func Attach(ctx context.Context, t Trial, site Site) (*Result, error) {
 	if err != nil {
 		return nil, err
 	}
-	run, r := t.describe(record.Emulated), new(Result)
+	run := t.describe(record.Emulated)
+	r := new(Result)
 	run.Start = clock.Now() + leadIn
 	r.Machine = s.play(run.Start)
 	problems := s.close()
@@ -86,13 +88,16 @@ type Change struct {
 
 // Changes fills in the settings that the trial leaves to the cluster, and lists the changes if asked to.
 func (site Site) Changes(ctx context.Context, t *Trial, list bool) (changes []Change, err error) {
-	admin, w := site.Admin.Admin(), t.Workload
+	admin := site.Admin.Admin()
+	w := t.Workload
 	status, err := admin.GetStatus(ctx, &apiv1.GetStatusRequest{Hosts: list})
 	if err != nil {
 		return nil, fmt.Errorf("asking for the cluster's status: %w", err)
 	}
 	has := status.GetSettings()
-	t.Settings.Slice, t.Settings.Lease = has.GetSlice(), has.GetLease().AsDuration()
+	t.Settings.Slice = has.GetSlice()
+	t.Settings.Lease = has.GetLease().AsDuration()
+	t.Idle = status.GetLimits().GetIdleFor().AsDuration()
 	if !list {
 		return nil, nil
 	}

@@ -1,4 +1,5 @@
 // Package sample gives a development cluster something to show: a few long shuffles, and many short ones among them.
+// Each tenant repeats three kinds of shuffle through the public client, with random hosts and sizes.
 package sample
 
 import (
@@ -14,34 +15,34 @@ import (
 
 	"github.com/shufflefair/shufflefair/client"
 	"github.com/shufflefair/shufflefair/internal/coflow"
-	"github.com/shufflefair/shufflefair/internal/config"
 	"github.com/shufflefair/shufflefair/internal/lab/cluster"
+	"github.com/shufflefair/shufflefair/internal/ops/config"
 )
 
 // link is the speed that the default thresholds are meant for.
 const link = 25_000 * coflow.Mbps
 
-// Settings make coflows fall through the queues on ports of a capacity as fast as they would on real ones.
+// Settings make coflows move down the queues on ports of the given capacity as fast as they would at 25 Gbps.
 func Settings(capacity coflow.Rate) coflow.Settings {
 	s := coflow.DefaultSettings()
 	s.Scale = float64(link / capacity)
 	return s
 }
 
-// Tenants differ in weight, so that their guarantees do.
+// Tenants returns three tenants with different weights, and so with different guarantees.
 func Tenants() []config.Tenant {
 	return []config.Tenant{{Name: "etl", Weight: 3}, {Name: "reports", Weight: 2}, {Name: "adhoc", Weight: 1}}
 }
 
-// A habit is a kind of shuffle that each tenant runs, one after another.
-type habit struct {
+// A shuffleKind is a kind of shuffle that each tenant runs, one after another.
+type shuffleKind struct {
 	name              string
 	side              int           // at most this many hosts send, and as many receive
-	shortest, longest time.Duration // alone
-	rest              time.Duration // between two, on average
+	shortest, longest time.Duration // how long it takes with the ports to itself
+	pause             time.Duration // the mean pause between two shuffles
 }
 
-var habits = []habit{
+var shuffleKinds = []shuffleKind{
 	{"lookup", 2, 3 * time.Millisecond, 30 * time.Millisecond, 300 * time.Millisecond},
 	{"join", 3, 50 * time.Millisecond, time.Second, 2 * time.Second},
 	{"nightly", 3, 10 * time.Second, 40 * time.Second, 2 * time.Second},
@@ -55,12 +56,12 @@ func Play(ctx context.Context, c *cluster.Cluster) {
 		for h := range clients {
 			clients[h] = c.Client(tenant.Name, h)
 		}
-		for _, h := range habits {
+		for _, kind := range shuffleKinds {
 			jobs.Go(func() {
 				for n := 1; ctx.Err() == nil; n++ {
-					h.shuffle(ctx, fmt.Sprint(h.name, "-", n), clients, coflow.Rate(c.Config.Hosts[0].Capacity))
+					kind.shuffle(ctx, fmt.Sprint(kind.name, "-", n), clients, coflow.Rate(c.Config.Hosts[0].Capacity))
 					select {
-					case <-time.After(rand.N(2 * h.rest)):
+					case <-time.After(rand.N(2 * kind.pause)):
 					case <-ctx.Done():
 					}
 				}
@@ -70,17 +71,20 @@ func Play(ctx context.Context, c *cluster.Cluster) {
 	jobs.Wait()
 }
 
-func (h habit) shuffle(ctx context.Context, name string, clients []*client.Client, capacity coflow.Rate) {
-	side := min(1+rand.N(h.side), len(clients))
-	senders, receivers := rand.Perm(len(clients))[:side], rand.Perm(len(clients))[:side]
-	alone := time.Duration(float64(h.shortest) * math.Pow(float64(h.longest)/float64(h.shortest), rand.Float64()))
+func (k shuffleKind) shuffle(ctx context.Context, name string, clients []*client.Client, capacity coflow.Rate) {
+	side := min(1+rand.N(k.side), len(clients))
+	senders := rand.Perm(len(clients))[:side]
+	receivers := rand.Perm(len(clients))[:side]
+	alone := time.Duration(float64(k.shortest) * math.Pow(float64(k.longest)/float64(k.shortest), rand.Float64()))
 	cf, err := clients[0].Register(ctx, client.Registration{Name: name})
 	if err != nil {
 		return
 	}
 	flows, live := errgroup.WithContext(ctx)
 	for i := range side * side {
-		flow, from, to := client.Flow{ID: uint64(i)}, senders[i/side], receivers[i%side]
+		flow := client.Flow{ID: uint64(i)}
+		from := senders[i/side]
+		to := receivers[i%side]
 		flows.Go(func() error {
 			w, err := clients[from].Send(live, cf.Ticket, flow, cluster.HostName(to))
 			if err == nil {
@@ -108,7 +112,7 @@ func (h habit) shuffle(ctx context.Context, name string, clients []*client.Clien
 	}
 }
 
-// A blank reads as whatever the buffer holds, for ever.
+// A blank is an endless reader that leaves the caller's buffer as it is.
 type blank struct{}
 
 func (blank) Read(p []byte) (int, error) { return len(p), nil }

@@ -6,10 +6,10 @@ import (
 	"time"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
-	"github.com/shufflefair/shufflefair/internal/host"
 	"github.com/shufflefair/shufflefair/internal/lab/record"
 	"github.com/shufflefair/shufflefair/internal/lab/workload"
-	"github.com/shufflefair/shufflefair/internal/wire"
+	"github.com/shufflefair/shufflefair/internal/net/wire"
+	"github.com/shufflefair/shufflefair/internal/sched/host"
 )
 
 const (
@@ -22,14 +22,14 @@ const (
 
 // apps are the jobs' tasks on one machine, and the client library that keeps their streams across an agent's restart.
 type apps struct {
-	app       *record.App
-	sources   []*source
-	sinks     []*sink
-	confirmed map[coflow.ID][]*sink // kept only if the agent can die
-	finished  []coflow.FlowKey      // likewise, but also after their coflows have ended
-	reactions []func()              // the core may not be called from its own callbacks
-	hungry    []*source
-	delivered coflow.Bytes
+	app        *record.App
+	sources    []*source
+	sinks      []*sink
+	confirmed  map[coflow.ID][]*sink // kept only if the agent can die
+	finished   []coflow.FlowKey      // likewise, but also after their coflows have ended
+	deferred   []func()              // the core may not be called from its own callbacks
+	needSupply []*source
+	delivered  coflow.Bytes
 
 	deadReaders               map[coflow.FlowKey]bool // nobody accepts these flows again
 	retryHere, retryElsewhere int                     // faults in force
@@ -42,7 +42,7 @@ type source struct {
 	key    coflow.FlowKey
 	out    *host.Outbound // nil while there is no agent
 	index  int
-	habit  *habit // or nil
+	model  *appModel // or nil
 
 	size, written, supplied, sent, acked coflow.Bytes
 	firstSentAt                          coflow.Time // or 0
@@ -64,22 +64,25 @@ type sink struct {
 	clogged bool // it rests without even reading its socket
 	whole   bool
 
-	habit    *habit       // or nil
-	nextRead coflow.Bytes // the most that its habit lets it read at once, or 0
+	receipts     []wire.Receipt // for what it holds
+	stuckReceipt wire.Receipt   // for the last frame to arrive
+
+	model    *appModel    // or nil
+	nextRead coflow.Bytes // the most that its appModel lets it read at once, or 0
 	fate     fate
 }
 
-// react does what the core's callbacks have left to do, and reports whether the core must step again.
-func (m *machine) react() bool {
-	for _, s := range m.hungry {
+// runDeferred does what the core's callbacks have left to do, and reports whether the core must step again.
+func (m *machine) runDeferred() bool {
+	for _, s := range m.needSupply {
 		m.supply(s)
 	}
-	again := len(m.reactions) > 0
-	m.hungry = m.hungry[:0]
-	for i := 0; i < len(m.reactions); i++ {
-		m.reactions[i]()
+	again := len(m.deferred) > 0
+	m.needSupply = m.needSupply[:0]
+	for i := 0; i < len(m.deferred); i++ {
+		m.deferred[i]()
 	}
-	m.reactions = m.reactions[:0]
+	m.deferred = m.deferred[:0]
 	return again
 }
 
@@ -88,27 +91,31 @@ func (m *machine) buffer() coflow.Bytes {
 	return m.Workload.Link.Over(max(buffered, buffered/2+m.RoundTrip))
 }
 
-func (m *machine) later(do func()) { m.reactions = append(m.reactions, do) }
+// later defers a call to the core until the core's callback has returned.
+func (m *machine) later(do func()) { m.deferred = append(m.deferred, do) }
 
 // doomed reports whether the workload has this attempt aborted, and the next opened on the same host.
 func doomed(spec *workload.Flow, key coflow.FlowKey) bool {
 	return key.Attempt == 0 && spec.RetryAt > 0 && !isTunnel(key)
 }
 
+// open starts a sending task.
 func (m *machine) open(s *source) {
 	if isTunnel(s.key) && !m.openTunnel(s) {
 		return
 	}
-	s.size, s.doomed = s.spec.Bytes, doomed(s.spec, s.key)
+	s.size = s.spec.Bytes
+	s.doomed = doomed(s.spec, s.key)
 	if s.doomed {
 		s.size = s.spec.RetryAt
 	}
-	s.index, m.sources = len(m.sources), append(m.sources, s)
+	s.index = len(m.sources)
+	m.sources = append(m.sources, s)
 	m.app.Opened(s.key, s.spec.Dst)
 	m.connect(s)
 	switch {
-	case s.habit != nil:
-		m.writeByHabit(s)
+	case s.model != nil:
+		m.writeByModel(s)
 	case s.spec.Produce == 0:
 		m.write(s, s.size)
 	default:
@@ -116,6 +123,7 @@ func (m *machine) open(s *source) {
 	}
 }
 
+// connect opens a source's flow with the agent, if one runs.
 func (m *machine) connect(s *source) {
 	if m.core == nil {
 		return
@@ -129,24 +137,30 @@ func (m *machine) connect(s *source) {
 		m.endSource(s, err)
 		return
 	}
-	s.out, out.Owner, s.sent, s.begun = out, s, s.acked, true
+	s.out = out
+	out.Owner = s
+	s.sent = s.acked
+	s.begun = true
 	if s.knowsOfReader(m.downSince) {
 		out.HadReader()
 	}
 	m.supply(s)
 }
 
+// produce writes a pipelined flow in pieces, at its producer's rate.
 func (m *machine) produce(s *source) {
 	piece := min(max(s.size/pieces, 1), m.Workload.Link.Over(pieceTime), s.size-s.written)
 	m.after(s.spec.Produce.Time(piece), func() {
 		if !s.over {
-			if m.write(s, s.written+piece); s.written < s.size {
+			m.write(s, s.written+piece)
+			if s.written < s.size {
 				m.produce(s)
 			}
 		}
 	})
 }
 
+// write has a source's application write its bytes up to an offset.
 func (m *machine) write(s *source, upTo coflow.Bytes) {
 	if s.over {
 		return
@@ -156,9 +170,10 @@ func (m *machine) write(s *source, upTo coflow.Bytes) {
 	if upTo == s.size && !s.doomed {
 		m.app.Closed(s.key, upTo)
 	}
-	m.hungry = append(m.hungry, s)
+	m.needSupply = append(m.needSupply, s)
 }
 
+// supply gives the core as many of a source's written bytes as its buffers hold.
 func (m *machine) supply(s *source) {
 	if s.out != nil && !s.over {
 		s.supplied = min(s.written, s.sent+m.buffer())
@@ -167,6 +182,7 @@ func (m *machine) supply(s *source) {
 	}
 }
 
+// sent notes how far the agent has sent a source, and refills its buffers when they run low.
 func (m *machine) sent(s *source, upTo coflow.Bytes) {
 	s.sent = upTo
 	if s.firstSentAt == 0 && upTo > 0 {
@@ -175,23 +191,25 @@ func (m *machine) sent(s *source, upTo coflow.Bytes) {
 	if out := s.out; s.doomed && upTo == s.size {
 		m.later(func() { m.core.AbortSend(m.local, out, "the task failed") })
 	} else if s.supplied < s.written && s.supplied-upTo < m.buffer()*3/4 {
-		m.hungry = append(m.hungry, s)
+		m.needSupply = append(m.needSupply, s)
 	}
 }
 
+// endSource ends a sending task, and tells whoever may retry it.
 func (m *machine) endSource(s *source, err error) {
 	s.over = true
 	m.app.SendEnded(s.key, err == nil)
 	last := len(m.sources) - 1
-	m.sources[s.index], m.sources[last].index = m.sources[last], s.index
+	m.sources[last].index = s.index
+	m.sources[s.index] = m.sources[last]
 	m.sources = m.sources[:last]
-	if s.habit != nil {
-		m.tellControl(m.hop, habitNews{s.habit, err})
+	if s.model != nil {
+		m.tellControl(m.hop, writerEnded{s.model, err})
 	}
 	switch {
 	case isTunnel(s.key):
 		m.later(func() { m.core.Release(m.local, s.key.Coflow) })
-	case s.habit != nil: // its job decides whether to try again
+	case s.model != nil: // its job decides whether to try again
 	case s.doomed && m.core != nil:
 		retry := &source{spec: s.spec, ticket: s.ticket, key: s.key}
 		retry.key.Attempt++
@@ -228,11 +246,12 @@ func (m *machine) Offered(in *host.Inbound) {
 		return
 	}
 	s := &sink{key: in.Key, in: in, index: len(m.sinks), fate: m.drawFate(in.Key)}
-	m.sinks, in.Owner = append(m.sinks, s), s
+	m.sinks = append(m.sinks, s)
+	in.Owner = s
 	m.app.Reading(s.key, true)
-	s.habit = m.habits[s.key]
-	if s.habit != nil {
-		m.consultHabit(s)
+	s.model = m.appModels[s.key]
+	if s.model != nil {
+		m.planNextRead(s)
 	}
 	m.later(func() {
 		if s.in != nil {
@@ -244,14 +263,33 @@ func (m *machine) Offered(in *host.Inbound) {
 	}
 }
 
+// attach makes a sink the reader of its flow.
 func (m *machine) attach(s *sink) {
 	in, err := m.core.Attach(m.local, m.tickets.of(s.key.Coflow), s.key, s.held, m.readLimit(s))
 	if err != nil {
 		m.endSink(s, err)
 		return
 	}
-	m.core.Proven(in)
-	s.in, in.Owner = in, s
+	m.showReceipts(s)
+	if s.held > 0 {
+		m.core.ExpectSender(in, s.receipts[len(s.receipts)-1].Sender)
+	}
+	s.in = in
+	in.Owner = s
+}
+
+func (m *machine) showReceipts(s *sink) {
+	for _, receipt := range s.receipts {
+		m.core.ShowReceipt(m.local, m.tickets.of(s.key.Coflow), s.key, receipt)
+	}
+}
+
+// keepReceipt keeps the last receipt from each agent, as the client library does.
+func (s *sink) keepReceipt(receipt wire.Receipt) {
+	if last := len(s.receipts) - 1; last >= 0 && s.receipts[last].Incarnation == receipt.Incarnation {
+		s.receipts = s.receipts[:last]
+	}
+	s.receipts = append(s.receipts, receipt)
 }
 
 // rest makes a slow reader of a sink, for a while.
@@ -259,10 +297,13 @@ func (m *machine) rest(s *sink) {
 	if s.index < 0 {
 		return
 	}
-	s.resting, s.clogged = true, s.key.Flow%2 == 0
+	s.resting = true
+	s.clogged = s.key.Flow%2 == 0
 	m.app.Reading(s.key, false)
 	m.after(time.Duration(m.dice.Int64N(int64(2*time.Second))), func() {
-		if s.resting, s.clogged = false, false; s.index >= 0 {
+		s.resting = false
+		s.clogged = false
+		if s.index >= 0 {
 			m.app.Reading(s.key, true)
 			m.take(s, true)
 			m.later(func() { m.hand(s, true) })
@@ -270,10 +311,12 @@ func (m *machine) rest(s *sink) {
 	})
 }
 
+// read takes a frame that has arrived for a sink.
 func (m *machine) read(in *host.Inbound, data *wire.Message) {
 	s := in.Owner.(*sink)
 	inOrder := data.Offset == s.held+s.stuck // there is no payload, so this is the check of every byte
 	s.stuck += data.Bytes
+	s.stuckReceipt = m.core.Receipt(in)
 	m.delivered += data.Bytes
 	if !s.clogged || !inOrder {
 		m.hand(s, inOrder)
@@ -284,15 +327,20 @@ func (m *machine) read(in *host.Inbound, data *wire.Message) {
 func (m *machine) hand(s *sink, right bool) {
 	if s.in != nil {
 		m.core.Handed(m.local, s.in, s.stuck)
-		s.held, s.stuck = s.held+s.stuck, 0
+		if s.stuck > 0 {
+			s.keepReceipt(s.stuckReceipt)
+		}
+		s.held = s.held + s.stuck
+		s.stuck = 0
 		m.take(s, right)
 		m.catchUp(s)
 	}
 }
 
+// take has a sink's application read what it holds, unless it rests. Right says that the bytes were in order.
 func (m *machine) take(s *sink, right bool) {
-	if s.habit != nil && right {
-		m.readByHabit(s)
+	if s.model != nil && right {
+		m.readByModel(s)
 	} else if (!s.resting || !right) && s.held > s.taken {
 		m.app.Took(s.key, s.taken, s.held-s.taken, right)
 		s.taken = s.held
@@ -338,14 +386,15 @@ func (m *machine) ReceiveEnded(in *host.Inbound, err error) {
 	}
 }
 
+// endSink ends a receiving task.
 func (m *machine) endSink(s *sink, err error) {
 	m.app.ReceiveEnded(s.key, err == nil)
 	last := len(m.sinks) - 1
-	m.sinks[s.index], m.sinks[last].index = m.sinks[last], s.index
-	if in := s.in; err != nil && in != nil {
-		m.later(func() { m.core.Spend(s.key.Coflow, in.Provable()) })
-	}
-	m.sinks, s.index, s.in = m.sinks[:last], -1, nil
+	m.sinks[last].index = s.index
+	m.sinks[s.index] = m.sinks[last]
+	m.sinks = m.sinks[:last]
+	s.index = -1
+	s.in = nil
 	if err == nil && m.confirmed != nil && !isTunnel(s.key) {
 		m.confirmed[s.key.Coflow] = append(m.confirmed[s.key.Coflow], s)
 		m.finished = append(m.finished, s.key)
@@ -363,15 +412,19 @@ func (m *machine) Ended(id coflow.ID, _ coflow.State) {
 	delete(m.confirmed, id)
 }
 
+// detach cuts all streams from an agent that has died. The bytes inside that agent are lost.
 func (m *machine) detach() {
 	for _, s := range m.sources {
 		s.out = nil
 	}
 	for _, s := range m.sinks {
-		s.in, s.stuck, s.whole = nil, 0, s.whole && s.stuck == 0
+		s.in = nil
+		s.whole = s.whole && s.stuck == 0
+		s.stuck = 0
 	}
 }
 
+// reattach brings all streams to a new agent, as the client library does.
 func (m *machine) reattach() {
 	for _, s := range slices.Clone(m.sources) {
 		m.connect(s)
@@ -381,6 +434,7 @@ func (m *machine) reattach() {
 	}
 	for _, id := range sortedKeys(m.confirmed) {
 		for _, s := range m.confirmed[id] {
+			m.showReceipts(s)
 			m.core.Reconfirm(m.local, m.tickets.of(id), s.key, s.held, 0)
 		}
 	}

@@ -6,23 +6,23 @@ import (
 	"time"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
-	"github.com/shufflefair/shufflefair/internal/host"
+	"github.com/shufflefair/shufflefair/internal/coordinator/registry"
 	"github.com/shufflefair/shufflefair/internal/lab/fault"
-	"github.com/shufflefair/shufflefair/internal/registry"
-	"github.com/shufflefair/shufflefair/internal/wire"
+	"github.com/shufflefair/shufflefair/internal/net/wire"
+	"github.com/shufflefair/shufflefair/internal/sched/host"
 )
 
 // These are as in the real agent.
 const (
-	savePeriod      = time.Second            // it writes its state to disk so often
-	witnesses       = 16                     // when it starts, it asks so many peers for their directories
-	catchUpPatience = 700 * time.Millisecond // and waits so long for those that do not answer
-	quietStart      = 100 * time.Millisecond // it grants nothing for so long
+	savePeriod     = time.Second            // it writes its state to disk so often
+	witnesses      = 16                     // when it starts, it asks so many peers for their directories
+	catchUpTimeout = 700 * time.Millisecond // and waits so long for those that do not answer
+	quietStart     = 100 * time.Millisecond // it grants nothing for so long
 )
 
-// knowledge is what an agent knows of the operator's setup. The registry's Setup, which never changes, stands for the
+// knownSetup is what an agent knows of the operator's setup. The registry's Setup, which never changes, stands for the
 // directory that the coordinators sign, and nil stands for the agent's configuration file.
-type knowledge struct {
+type knownSetup struct {
 	directory  *registry.Setup
 	disk       disk
 	leasedAt   coflow.Time
@@ -56,7 +56,7 @@ func (m *machine) setup() host.Setup {
 	}
 	entry, _ := m.directory.Host(m.id)
 	return host.Setup{
-		Version: wire.Version{Revision: m.directory.Revision}, Settings: m.settings.On(entry.Mode), Capacity: cmp.Or(entry.Capacity, m.Workload.Link),
+		Version: wire.SetupVersion{Revision: m.directory.Revision}, Settings: m.settings.On(entry.Mode), Capacity: cmp.Or(entry.Capacity, m.Workload.Link),
 	}
 }
 
@@ -99,7 +99,7 @@ func (m *machine) restart() {
 		m.tellControl(m.hop, q)
 	}
 	m.unanswered = peers + 1
-	m.after(catchUpPatience, func() { m.caughtUp(q) })
+	m.after(catchUpTimeout, func() { m.caughtUp(q) })
 }
 
 func (m *machine) answer(q question) {

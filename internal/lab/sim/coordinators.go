@@ -7,11 +7,11 @@ import (
 	"time"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/coordinator/registry"
 	"github.com/shufflefair/shufflefair/internal/lab/fault"
 	"github.com/shufflefair/shufflefair/internal/lab/raftsim"
-	"github.com/shufflefair/shufflefair/internal/plan"
-	"github.com/shufflefair/shufflefair/internal/registry"
-	"github.com/shufflefair/shufflefair/internal/wire"
+	"github.com/shufflefair/shufflefair/internal/net/wire"
+	"github.com/shufflefair/shufflefair/internal/sched/plan"
 )
 
 // deposedFor is how long a leader goes on planning after Raft has deposed it. A real one stops at once, but its leases
@@ -46,14 +46,14 @@ type leader struct {
 	term        uint64
 	member      int
 	planner     *plan.Planner
-	promiser    *registry.Promiser
-	promised    map[coflow.ID]func(registry.Coflow, error) // who waits for each promise that is not yet applied
+	proposer    *registry.Proposer
+	provisional map[coflow.ID]func(registry.Coflow, error) // who waits for each provisional registration that is not yet applied
 	gone        bool
 	handingOver bool
 	proposed    []*proposal // and not answered yet
 }
 
-func (l *leader) frozen() bool { return l.c.members[l.member].paused > 0 }
+func (l *leader) paused() bool { return l.c.members[l.member].paused > 0 }
 
 type reportTo struct {
 	leader *leader
@@ -87,14 +87,14 @@ func (c *control) run(end coflow.Time) coflow.Time {
 func (c *control) hear(body any) {
 	switch body := body.(type) {
 	case reportTo:
-		if l := body.leader; !l.gone && !l.frozen() && !l.isolated() {
+		if l := body.leader; !l.gone && !l.paused() && !l.isolated() {
 			l.planner.Hear(c.now, body.report)
 			l.proposeEndings()
 		}
 	case taskNews:
 		c.hearTask(body)
-	case habitNews:
-		body.habit.ended(body.err)
+	case writerEnded:
+		body.model.ended(body.err)
 	case question:
 		c.answer(body)
 	}
@@ -102,16 +102,22 @@ func (c *control) hear(body any) {
 
 func (c *control) after(d time.Duration, do func()) { c.agenda.add(c.now+d, do) }
 
+// tell sends an event to a host.
 func (c *control) tell(to coflow.Host, delay time.Duration, body any) {
 	e := c.shard.post(int32(to), c.now+delay)
 	c.posted++
-	e.from, e.seq, e.kind, e.body = int32(c.Workload.Hosts), c.posted, other, body
+	e.from = int32(c.Workload.Hosts)
+	e.seq = c.posted
+	e.kind = other
+	e.body = body
 }
 
+// between draws a time from a range.
 func (c *control) between(low, high time.Duration) time.Duration {
 	return low + time.Duration(c.dice.Int64N(int64(high-low)))
 }
 
+// lead begins a term: it builds a planner from the registry, and starts the leader's periodic work.
 func (c *control) lead(member int, term uint64) {
 	c.terms = term
 	l := &leader{c: c, term: term, member: member}
@@ -119,9 +125,9 @@ func (c *control) lead(member int, term uint64) {
 	c.latest = l
 	c.leader = l
 	c.registry.Replay(l)
-	promiser, reserve := registry.NewPromiser(l.term)
-	l.promiser = promiser
-	l.promised = map[coflow.ID]func(registry.Coflow, error){}
+	proposer, reserve := registry.NewProposer(l.term)
+	l.proposer = proposer
+	l.provisional = map[coflow.ID]func(registry.Coflow, error){}
 	l.propose(reserve, nil)
 	c.leaderElected()
 	l.announce()
@@ -188,19 +194,20 @@ func (c *control) depose() {
 func (l *leader) linger() {
 	m := &l.c.members[l.member]
 	wakes := l.c.now
-	if l.frozen() {
+	if l.paused() {
 		wakes = m.outUntil
 	}
 	l.c.agenda.add(min(wakes+deposedFor, coflow.Never), func() { l.gone = true })
 }
 
+// every calls do once in each period, for as long as the leader lives and is not paused.
 func (l *leader) every(period time.Duration, do func()) {
 	var tick func()
 	tick = func() {
 		if l.gone {
 			return
 		}
-		if !l.frozen() {
+		if !l.paused() {
 			do()
 		}
 		l.c.after(period, tick)
@@ -208,14 +215,17 @@ func (l *leader) every(period time.Duration, do func()) {
 	l.c.after(period, tick)
 }
 
+// send carries a lease to its host. The planner reuses the lease, so this keeps a copy.
 func (l *leader) send(scratch *wire.Lease) {
 	if l.isolated() {
 		return
 	}
 	lease := leaseFrom{*scratch, l.c.registry.Setup()}
-	lease.Tenants, lease.Coflows = slices.Clone(lease.Tenants), slices.Clone(lease.Coflows)
-	lease.Sealed, lease.Ended = slices.Clone(lease.Sealed), slices.Clone(lease.Ended)
-	for _, delay := range l.c.journey(l.c.dice) {
+	lease.Tenants = slices.Clone(lease.Tenants)
+	lease.Coflows = slices.Clone(lease.Coflows)
+	lease.Sealed = slices.Clone(lease.Sealed)
+	lease.Ended = slices.Clone(lease.Ended)
+	for _, delay := range l.c.controlDelays(l.c.dice) {
 		if l.c.lagging == 0 {
 			l.c.tell(lease.Host, delay, &lease)
 		} else {

@@ -6,9 +6,9 @@ import (
 	"time"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/coordinator/registry"
 	"github.com/shufflefair/shufflefair/internal/lab/fault"
 	"github.com/shufflefair/shufflefair/internal/lab/workload"
-	"github.com/shufflefair/shufflefair/internal/registry"
 )
 
 // A job's driver does what Spark's would: it places tasks on hosts that are up, retries a task that has failed with a
@@ -25,9 +25,9 @@ const (
 
 // drivers hold what the jobs know of the cluster.
 type drivers struct {
-	hosts      []hostState
-	runs       map[coflow.ID]*run // those that are admitted and have not ended
-	tunnelling int                // faults in force
+	hosts        []hostState
+	runs         map[coflow.ID]*run // those that are admitted and have not ended
+	tunnelFaults int                // faults in force
 }
 
 // A hostState counts the faults in force on a host.
@@ -75,6 +75,7 @@ const (
 	tunnelOpened
 )
 
+// mostRuns is how often a job may register its coflow. Only harsh faults may make one fail.
 func (c Config) mostRuns() int {
 	if fault.Harsh(c.Faults) {
 		return maxRuns
@@ -82,8 +83,9 @@ func (c Config) mostRuns() int {
 	return 1
 }
 
+// newRun places a job's next run on hosts that are up.
 func (c *control) newRun(j *job) *run {
-	r := &run{job: j, name: fmt.Sprint("job-", j.index), spec: j.spec, start: c.now, tunnels: c.tunnelling > 0}
+	r := &run{job: j, name: fmt.Sprint("job-", j.index), spec: j.spec, start: c.now, tunnels: c.tunnelFaults > 0}
 	if r.tunnels {
 		r.entrances = map[coflow.Host]bool{}
 	}
@@ -147,6 +149,7 @@ func (c *control) hearTask(news taskNews) {
 	}
 }
 
+// retryTask launches the next attempt at a flow, if a fault explains why the last one failed.
 func (c *control) retryTask(r *run, news taskNews) {
 	index := int(news.key.Flow)
 	spec := *r.flow(index)

@@ -55,7 +55,8 @@ type engine struct {
 func newEngine(nodes, threads int, hop time.Duration) *engine {
 	e := &engine{hop: hop, shardOf: make([]int32, nodes), finished: make(bell, 1), nodesPerThread: nodesPerThread}
 	for i := range threads + 1 {
-		first, end := (nodes-1)*i/threads, min((nodes-1)*(i+1)/threads, nodes)
+		first := (nodes - 1) * i / threads
+		end := min((nodes-1)*(i+1)/threads, nodes)
 		if i == threads {
 			end = nodes
 		}
@@ -84,6 +85,7 @@ func (s *shard) post(to int32, at coflow.Time) *event {
 	return &(*box)[len(*box)-1]
 }
 
+// run delivers the mail of the last window, and runs each of the shard's nodes that has something due in this one.
 func (s *shard) run(index int, window uint64) {
 	for _, from := range s.engine.shards {
 		box := &from.mail[window&1^1][index]
@@ -137,7 +139,8 @@ func (e *engine) run(done func(now coflow.Time) bool) coflow.Time {
 		for e.pending.Load() > 0 {
 			e.finished.wait()
 		}
-		now, ran = coflow.Never, 0
+		now = coflow.Never
+		ran = 0
 		for _, s := range e.shards {
 			ran += s.ran
 			now = min(now, s.soonest)

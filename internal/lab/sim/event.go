@@ -4,7 +4,7 @@ import (
 	"container/heap"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
-	"github.com/shufflefair/shufflefair/internal/wire"
+	"github.com/shufflefair/shufflefair/internal/net/wire"
 )
 
 type eventKind uint8
@@ -24,7 +24,7 @@ type event struct {
 	conn     uint32 // counts the connections that a flow's sender has dialled to its receiver
 	kind     eventKind
 	first    bool // on its connection
-	landed   bool // it has crossed the ingress link
+	arrived  bool // it has crossed the ingress link
 	message  wire.Message
 	body     any
 }
@@ -44,7 +44,8 @@ type inbox struct {
 
 func (b *inbox) add(e *event) {
 	if b.head > 0 && len(b.events) == cap(b.events) {
-		b.events, b.head = b.events[:copy(b.events, b.events[b.head:])], 0
+		b.events = b.events[:copy(b.events, b.events[b.head:])]
+		b.head = 0
 	}
 	i := len(b.events)
 	b.events = append(b.events, event{})
@@ -63,8 +64,10 @@ func (b *inbox) next() coflow.Time {
 
 func (b *inbox) take(e *event) {
 	*e = b.events[b.head]
-	if b.head++; b.head == len(b.events) {
-		b.events, b.head = b.events[:0], 0
+	b.head++
+	if b.head == len(b.events) {
+		b.events = b.events[:0]
+		b.head = 0
 	}
 }
 
@@ -104,6 +107,7 @@ func (s items) Swap(i, j int) { s[i], s[j] = s[j], s[i] }
 func (s *items) Push(x any)   { *s = append(*s, x.(item)) }
 func (s *items) Pop() any {
 	last := (*s)[len(*s)-1]
-	(*s)[len(*s)-1], *s = item{}, (*s)[:len(*s)-1]
+	(*s)[len(*s)-1] = item{}
+	*s = (*s)[:len(*s)-1]
 	return last
 }

@@ -4,15 +4,16 @@ import (
 	"slices"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/coordinator/registry"
 	"github.com/shufflefair/shufflefair/internal/lab/fault"
 	"github.com/shufflefair/shufflefair/internal/lab/raftsim"
 	"github.com/shufflefair/shufflefair/internal/lab/record"
-	"github.com/shufflefair/shufflefair/internal/registry"
 )
 
 // schedule puts a fault on the agendas of the nodes that it strikes, and on the record.
 func (c *control) schedule(f fault.Fault, machines []*machine) {
-	start, end := warmUp+f.Start, min(warmUp+f.End(), coflow.Never)
+	start := warmUp + f.Start
+	end := min(warmUp+f.End(), coflow.Never)
 	note := record.Fault{Name: string(f.Kind), Start: start, End: end}
 	switch {
 	case f.Kind == fault.BreakLinks:
@@ -21,10 +22,10 @@ func (c *control) schedule(f fault.Fault, machines []*machine) {
 		}
 	case f.Kind.OnAgent():
 		m := machines[f.Target]
-		m.agenda.add(start, func() { m.suffer(f, 1) })
-		m.agenda.add(end, func() { m.suffer(f, -1) })
-		c.agenda.add(start, func() { c.notice(f, 1) })
-		c.agenda.add(end, func() { c.notice(f, -1) })
+		m.agenda.add(start, func() { m.applyFault(f, 1) })
+		m.agenda.add(end, func() { m.applyFault(f, -1) })
+		c.agenda.add(start, func() { c.noticeHostFault(f, 1) })
+		c.agenda.add(end, func() { c.noticeHostFault(f, -1) })
 		note.Hosts = []coflow.Host{m.id}
 		if f.Kind.StopsAgent() {
 			m.confirmed = map[coflow.ID][]*sink{}
@@ -35,8 +36,9 @@ func (c *control) schedule(f fault.Fault, machines []*machine) {
 			c.agenda.add(max(start-fault.RewindBy, 0), func() { old = c.members[f.Target%len(c.members)].CopyDisk() })
 		}
 		c.agenda.add(start, func() {
-			led, quorum := c.led(), c.quorum()
-			c.agenda.add(end, c.suffer(f, old))
+			led := c.led()
+			quorum := c.quorum()
+			c.agenda.add(end, c.startFault(f, old))
 			// Losing the majority during an election leaves agents without a leader just as well.
 			if led && !c.led() || quorum && !c.quorum() {
 				c.history.AddFault(record.Fault{Name: note.Name, Effect: record.LeaderLost, Start: start, End: c.leaderlessUntil(end)})
@@ -59,8 +61,8 @@ func (c *control) leaderlessUntil(end coflow.Time) coflow.Time {
 	return end
 }
 
-// notice is the part that the jobs and the operator play when a fault of a host starts (1) or ends (-1).
-func (c *control) notice(f fault.Fault, change int) {
+// noticeHostFault is the part that the jobs and the operator play when a fault of a host starts (1) or ends (-1).
+func (c *control) noticeHostFault(f fault.Fault, change int) {
 	h := &c.hosts[f.Target]
 	h.harmed = h.harmed || f.CostsTasks()
 	switch {
@@ -90,6 +92,7 @@ func (c *control) setCapacity(id coflow.Host) {
 	})
 }
 
+// breakAgain resets the machine's links at a time, and then periodically until the end.
 func (m *machine) breakAgain(at, end coflow.Time) {
 	m.agenda.add(at, func() {
 		if m.running() {
@@ -101,8 +104,8 @@ func (m *machine) breakAgain(at, end coflow.Time) {
 	})
 }
 
-// suffer starts (1) or ends (-1) a fault of the host.
-func (m *machine) suffer(f fault.Fault, change int) {
+// applyFault starts (1) or ends (-1) a fault of the host.
+func (m *machine) applyFault(f fault.Fault, change int) {
 	switch f.Kind {
 	case fault.KillAgent, fault.RestartAgent, fault.WipeAgent, fault.RewindAgent, fault.KillHost, fault.RebootHost:
 		if change > 0 {
@@ -118,11 +121,13 @@ func (m *machine) suffer(f fault.Fault, change int) {
 	case fault.RetryElsewhere:
 		m.retryElsewhere += change
 	case fault.PauseAgent:
-		if m.paused += change; m.paused == 0 {
+		m.paused += change
+		if m.paused == 0 {
 			m.resume()
 		}
 	case fault.CutAgent:
-		m.mute, m.deaf = m.mute+change, m.deaf+change
+		m.mute = m.mute + change
+		m.deaf = m.deaf + change
 	case fault.MuteAgent:
 		m.mute += change
 	case fault.DeafenAgent:
@@ -130,22 +135,22 @@ func (m *machine) suffer(f fault.Fault, change int) {
 	}
 }
 
-// suffer starts a fault of the coordinators, and returns what ends it. The disk is the one that it leaves, if any.
-func (c *control) suffer(f fault.Fault, old raftsim.Disk) (undo func()) {
+// startFault starts a fault of the coordinators, and returns what ends it. The disk is the one that it leaves, if any.
+func (c *control) startFault(f fault.Fault, old raftsim.Disk) (undo func()) {
 	l := c.leader
 	switch {
 	case f.Kind == fault.LagPlanner:
 		c.lagging++
 		return func() { c.lagging-- }
 	case f.Kind == fault.Tunnels:
-		c.tunnelling++
-		return func() { c.tunnelling-- }
+		c.tunnelFaults++
+		return func() { c.tunnelFaults-- }
 	case f.Kind == fault.LateRequests:
 		return c.delayRequests()
 	case f.Kind == fault.KillCoordinators:
 		var undos []func()
 		for i := range c.members {
-			undos = append(undos, c.strike(i, f, old))
+			undos = append(undos, c.startMemberFault(i, f, old))
 		}
 		return func() {
 			for _, undo := range undos {
@@ -157,7 +162,7 @@ func (c *control) suffer(f fault.Fault, old raftsim.Disk) (undo func()) {
 	case f.Kind == fault.CutLeaderAgents:
 		return c.isolate(l.member)
 	case f.Kind.OnLeader():
-		return c.strike(l.member, f, old)
+		return c.startMemberFault(l.member, f, old)
 	}
-	return c.strike(f.Target%len(c.members), f, old)
+	return c.startMemberFault(f.Target%len(c.members), f, old)
 }

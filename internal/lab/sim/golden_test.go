@@ -94,7 +94,8 @@ func (h headline) row(t *testing.T) string {
 		c.Outside = []coflow.Host{1}
 	}
 	r := play(t, c)
-	all, tail := r.Sizes["all"], "-"
+	all := r.Sizes["all"]
+	tail := "-"
 	if small, ok := r.Sizes["small"]; ok {
 		tail = report.Figure(small.Slowdown.P99)
 	}

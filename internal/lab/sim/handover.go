@@ -4,9 +4,9 @@ import (
 	"strconv"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/coordinator/reach"
 	"github.com/shufflefair/shufflefair/internal/lab/fault"
 	"github.com/shufflefair/shufflefair/internal/lab/record"
-	"github.com/shufflefair/shufflefair/internal/reach"
 )
 
 // isolate cuts a member from every agent, and returns what ends that.
@@ -40,7 +40,7 @@ func (c *control) hostsHeard(index int) (count int) {
 // watchReach lets the production judge decide whether the leader should hand over.
 func (l *leader) watchReach() {
 	c := l.c
-	var judge reach.Judge
+	var judge reach.Tracker
 	l.every(reach.Period, func() {
 		if c.leader != l {
 			return
@@ -51,7 +51,7 @@ func (l *leader) watchReach() {
 				others = append(others, reach.Count{Member: strconv.Itoa(index), Hosts: c.hostsHeard(index)})
 			}
 		}
-		if heir, err := strconv.Atoi(judge.Weigh(c.now, c.hostsHeard(l.member), others)); err == nil {
+		if heir, err := strconv.Atoi(judge.Successor(c.now, c.hostsHeard(l.member), others)); err == nil {
 			c.handOver(l, heir)
 		}
 	})

@@ -11,6 +11,7 @@ import (
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/lab/fault"
 	"github.com/shufflefair/shufflefair/internal/lab/workload"
+	"github.com/shufflefair/shufflefair/internal/sys/testenv"
 )
 
 const slowLink = 100 * coflow.Mbps
@@ -79,8 +80,16 @@ func TestAgentsThatAreBackWithinAWindow(t *testing.T) {
 	play(t, c)
 }
 
-func TestHarshRuns(t *testing.T) {
-	for seed := range uint64(3) {
+// Each of these seeds broke a promise once, or came near. journal/the-tail-of-the-torture.md says how.
+func TestHarshRunsThatOnceFailed(t *testing.T) {
+	testenv.Long(t)
+	playHarsh(t, 1465, 1714, 2207, 2245, 3549, 5692, 10101)
+}
+
+func TestHarshRuns(t *testing.T) { playHarsh(t, 0, 1, 2) }
+
+func playHarsh(t *testing.T, seeds ...uint64) {
+	for _, seed := range seeds {
 		t.Run(fmt.Sprint("shufflefair torture --scale 250 --seed ", seed), func(t *testing.T) {
 			t.Parallel()
 			c, err := Harsh(seed)

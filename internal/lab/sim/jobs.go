@@ -9,10 +9,10 @@ import (
 	"time"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/coordinator/registry"
 	"github.com/shufflefair/shufflefair/internal/lab/record"
 	"github.com/shufflefair/shufflefair/internal/lab/report"
 	"github.com/shufflefair/shufflefair/internal/lab/workload"
-	"github.com/shufflefair/shufflefair/internal/registry"
 )
 
 const (
@@ -25,15 +25,15 @@ var errLost = errors.New("no leader answered")
 
 // jobs are the clients of the coordinators.
 type jobs struct {
-	history  record.History
-	outcomes []report.Outcome
-	arrived  int
-	running  []*job // in order of arrival; ended ones are weeded out lazily
-	open     int
-	probes   int
-	waiters  map[coflow.ID]*waiter
-	stranded []func()    // calls that wait for a leader
-	endedAt  coflow.Time // of the last job
+	history        record.History
+	outcomes       []report.Outcome
+	arrived        int
+	running        []*job // in order of arrival; ended ones are weeded out lazily
+	open           int
+	probes         int
+	waiters        map[coflow.ID]*waiter
+	awaitingLeader []func()    // calls that wait for a leader
+	endedAt        coflow.Time // of the last job
 	drivers
 	delays
 }
@@ -64,6 +64,7 @@ func (c *control) call(call record.Call, do request, done func(registry.Coflow, 
 // An attempt is what a client does to get one answer.
 type attempt func(answer func(registry.Coflow, error))
 
+// repeat makes attempts at a call until one has a final answer, and records each.
 func (c *control) repeat(call record.Call, try attempt, done func(registry.Coflow, error)) {
 	call.Start = c.now
 	answer := func(got registry.Coflow, err error) {
@@ -98,36 +99,48 @@ func (c *control) send(op record.Op, do request, answer func(registry.Coflow, er
 // heard from any agent.
 func (c *control) whenLed(retry func()) {
 	if c.leader == nil {
-		c.stranded = append(c.stranded, retry)
+		c.awaitingLeader = append(c.awaitingLeader, retry)
 	} else {
 		retry()
 	}
 }
 
 func (c *control) leaderElected() {
-	for _, retry := range c.stranded {
+	for _, retry := range c.awaitingLeader {
 		retry()
 	}
-	c.stranded = nil
+	c.awaitingLeader = nil
 }
 
 // log records an attempt, and says whether and when to make another.
 func (c *control) log(call record.Call, got registry.Coflow, err error) (again bool, pause time.Duration) {
-	call.End, call.Result = c.now, record.Answered
+	call.End = c.now
+	call.Result = record.Answered
 	var refusal *registry.Refusal
 	switch {
 	case got.Provisional(): // It acknowledges nothing, and may take effect at any later time.
-		call.Result, call.Reason = record.Errored, "provisional"
+		call.Result = record.Errored
+		call.Reason = "provisional"
 	case err == nil:
-		call.Coflow, call.State, call.Sealed, call.Service, call.Reason = got.ID, got.State, got.Sealed, got.Service, got.Reason
+		call.Coflow = got.ID
+		call.State = got.State
+		call.Sealed = got.Sealed
+		call.Service = got.Service
+		call.Reason = got.Reason
 	case errors.Is(err, registry.ErrNotFound): // an answer, and one that the audit must see
 	case errors.Is(err, errLost):
-		call.Result, call.Reason, again = record.Errored, err.Error(), true
+		call.Result = record.Errored
+		call.Reason = err.Error()
+		again = true
 	case errors.As(err, &refusal):
-		call.Result, call.Reason, call.RetryAfter = record.Refused, refusal.Reason, refusal.RetryAfter
-		again, pause = true, refusal.RetryAfter
+		call.Result = record.Refused
+		call.Reason = refusal.Reason
+		call.RetryAfter = refusal.RetryAfter
+		again = true
+		pause = refusal.RetryAfter
 	default:
-		call.Result, call.Reason = record.Refused, err.Error()
+		call.Result = record.Refused
+		call.Reason = err.Error()
 	}
 	c.history.AddCall(call)
 	return again, pause
@@ -141,6 +154,7 @@ func (c *control) get(id coflow.ID) (registry.Coflow, error) {
 	return c.registry.Get(registry.Caller{Admin: true}, id)
 }
 
+// wait makes a call that the leader holds until a coflow's state is as wanted.
 func (c *control) wait(id coflow.ID, op record.Op, until func(coflow.State) bool, done func(registry.Coflow, error)) {
 	c.call(record.Call{Op: op, Coflow: id}, func(_ *leader, answer func(registry.Coflow, error)) {
 		c.waiters[id] = &waiter{until, answer}
@@ -161,6 +175,7 @@ func (c *control) changed(id coflow.ID) {
 	})
 }
 
+// leaderLost fails the calls that the leader was holding.
 func (c *control) leaderLost() {
 	for _, id := range sortedKeys(c.waiters) {
 		c.waiters[id].answer(registry.Coflow{}, errLost)
@@ -173,10 +188,12 @@ func (c *control) arrive() {
 	i := c.arrived
 	spec := &c.Workload.Coflows[i]
 	j := &job{index: i, spec: spec, outcome: &c.outcomes[i]}
-	if c.arrived++; c.arrived < len(c.Workload.Coflows) {
+	c.arrived++
+	if c.arrived < len(c.Workload.Coflows) {
 		c.agenda.add(warmUp+c.Workload.Coflows[c.arrived].At, c.arrive)
 	}
-	c.running, c.open = append(c.running, j), c.open+1
+	c.running = append(c.running, j)
+	c.open = c.open + 1
 	c.begin(j)
 }
 
@@ -190,35 +207,37 @@ func (c *control) begin(j *job) {
 		hosts = nil
 	}
 	reg := registry.Register{Tenant: coflow.Tenant(j.spec.Tenant), Name: r.name, Hosts: slices.Compact(hosts)}
-	c.apply(application{reg, true}, func(got registry.Coflow, err error) {
+	c.submit(registerRequest{reg, true}, func(got registry.Coflow, err error) {
 		if got.Provisional() {
-			c.redeem(r, reg, got)
+			c.startEarly(r, reg, got)
 		} else {
 			c.admitted(r, got, err)
 		}
 	})
 }
 
-// An application is a client's request to register.
-type application struct {
+// A registerRequest is a client's request to register.
+type registerRequest struct {
 	registry.Register
-	provisional bool // it may be answered with a promise
+	provisional bool // it may be answered with a provisional ticket
 }
 
 func (c *control) register(r registry.Register, done func(registry.Coflow, error)) {
-	c.apply(application{Register: r}, done)
+	c.submit(registerRequest{Register: r}, done)
 }
 
-func (c *control) apply(a application, done func(registry.Coflow, error)) {
+// submit registers a coflow, and repeats that until it has an answer.
+func (c *control) submit(a registerRequest, done func(registry.Coflow, error)) {
 	call := record.Call{Op: record.Register, Tenant: c.Workload.Tenants[a.Tenant].Name, Name: a.Name}
 	if c.late && a.ID == 0 {
-		c.repeat(call, c.fenced(a), done)
+		c.repeat(call, c.registerWithRetries(a), done)
 	} else { // no copy outlives its attempt, or none can be refused, so there is nothing to fence off
 		c.call(call, c.registration(a), done)
 	}
 }
 
-func (c *control) registration(a application) request {
+// registration is what the leader does with a request to register.
+func (c *control) registration(a registerRequest) request {
 	return func(l *leader, answer func(registry.Coflow, error)) {
 		fence, stale := c.registry.Screen(a.Tenant, a.Generation)
 		switch err := cmp.Or(stale, c.registry.Check(c.now, a.Register)); {
@@ -232,10 +251,10 @@ func (c *control) registration(a application) request {
 	}
 }
 
-// register proposes a registration, unless it redeems a promise whose entry is on its way.
-func (l *leader) register(a application, answer func(registry.Coflow, error)) {
-	if _, pending := l.promised[a.ID]; pending {
-		l.promised[a.ID] = func(got registry.Coflow, err error) {
+// register proposes a registration, unless it confirms a provisional one whose entry is on its way.
+func (l *leader) register(a registerRequest, answer func(registry.Coflow, error)) {
+	if _, pending := l.provisional[a.ID]; pending {
+		l.provisional[a.ID] = func(got registry.Coflow, err error) {
 			if _, stale := errors.AsType[*registry.Stale](err); stale {
 				l.register(a, answer)
 			} else {
@@ -244,26 +263,26 @@ func (l *leader) register(a application, answer func(registry.Coflow, error)) {
 		}
 		return
 	}
-	reg, promise := l.promiser.Propose(l.c.registry, l.c.now, a.Register, a.provisional)
-	if promise != nil {
-		l.promised[reg.ID] = func(registry.Coflow, error) {}
-		answer(*promise, nil)
+	reg, early := l.proposer.Propose(l.c.registry, l.c.now, a.Register, a.provisional)
+	if early != nil {
+		l.provisional[reg.ID] = func(registry.Coflow, error) {}
+		answer(*early, nil)
 	}
 	l.propose(reg, func(got registry.Coflow, err error) {
-		l.promiser.Done(reg)
-		if promise != nil {
-			answer = l.promised[reg.ID]
-			delete(l.promised, reg.ID)
+		l.proposer.Done(reg)
+		if early != nil {
+			answer = l.provisional[reg.ID]
+			delete(l.provisional, reg.ID)
 		}
 		answer(got, err)
 	})
 }
 
-// redeem starts a run's flows on a provisional ticket, and makes the registration durable meanwhile.
-func (c *control) redeem(r *run, reg registry.Register, promise registry.Coflow) {
-	reg.ID = promise.ID
+// startEarly starts a run's flows on a provisional ticket, and makes the registration durable meanwhile.
+func (c *control) startEarly(r *run, reg registry.Register, early registry.Coflow) {
+	reg.ID = early.ID
 	r.provisional = true
-	c.apply(application{Register: reg}, func(got registry.Coflow, err error) {
+	c.submit(registerRequest{Register: reg}, func(got registry.Coflow, err error) {
 		r.provisional = false
 		if err != nil || got.ID != r.id {
 			c.conclude(r, registry.Coflow{}, err)
@@ -274,9 +293,10 @@ func (c *control) redeem(r *run, reg registry.Register, promise registry.Coflow)
 		}
 		c.awaitEnd(r)
 	})
-	c.launchRun(r, promise)
+	c.launchRun(r, early)
 }
 
+// admitted follows the answer to a registration: it waits in the queue, starts the flows or gives the run up.
 func (c *control) admitted(r *run, got registry.Coflow, err error) {
 	r.job.outcome.Coflow = max(r.job.outcome.Coflow, got.ID)
 	if err == nil && got.State == coflow.Queued {
@@ -341,8 +361,11 @@ func (c *control) sealIfReady(r *run) {
 }
 
 func (c *control) finish(j *job, complete bool) {
-	j.over, c.open, c.endedAt = true, c.open-1, c.now
-	j.outcome.Finished, j.outcome.CCT = complete, c.now-warmUp-j.spec.At
+	j.over = true
+	c.open = c.open - 1
+	c.endedAt = c.now
+	j.outcome.Finished = complete
+	j.outcome.CCT = c.now - warmUp - j.spec.At
 }
 
 // watch looks coflows up, and under chaos also races a seal against a cancel on a coflow of no flows.
@@ -368,6 +391,7 @@ func (c *control) lookUp(id coflow.ID) {
 	c.call(record.Call{Op: record.Get, Coflow: id}, func(_ *leader, answer func(registry.Coflow, error)) { answer(c.get(id)) }, nil)
 }
 
+// race seals and cancels a coflow at nearly the same time, to give the audit an order to find.
 func (c *control) race(id coflow.ID) {
 	admin := registry.Caller{Admin: true}
 	c.call(record.Call{Op: record.Seal, Coflow: id}, propose(registry.Seal{By: admin, Coflow: id}), nil)

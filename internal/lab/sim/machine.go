@@ -5,11 +5,11 @@ import (
 	"time"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
-	"github.com/shufflefair/shufflefair/internal/host"
+	"github.com/shufflefair/shufflefair/internal/coordinator/registry"
 	"github.com/shufflefair/shufflefair/internal/lab/record"
-	"github.com/shufflefair/shufflefair/internal/registry"
-	"github.com/shufflefair/shufflefair/internal/trace"
-	"github.com/shufflefair/shufflefair/internal/wire"
+	"github.com/shufflefair/shufflefair/internal/net/wire"
+	"github.com/shufflefair/shufflefair/internal/sched/host"
+	"github.com/shufflefair/shufflefair/internal/sched/trace"
 )
 
 // A machine is one host: the production core, the links that a real agent would keep, and a wire in each direction
@@ -36,12 +36,12 @@ type machine struct {
 	deaf    int
 	backlog []event // what came during a pause, or while the host was silent
 	outage
-	knowledge
+	knownSetup
 
 	links                   []link // by peer
 	egressFree, ingressFree coflow.Time
 	processor               processor
-	outsider                *outsider // or nil
+	outside                 *outsideStream // or nil
 
 	apps
 }
@@ -75,7 +75,8 @@ func (p *processor) pass(now coflow.Time, peer coflow.Host, m *wire.Message) cof
 		return now
 	}
 	if this := (packet{now, peer}); this != p.last {
-		p.last, p.free = this, max(p.free, now)+p.rate.Time(packetCost)
+		p.last = this
+		p.free = max(p.free, now) + p.rate.Time(packetCost)
 	}
 	if m.Kind == wire.Data {
 		p.free += p.rate.Time(m.Bytes)
@@ -85,6 +86,7 @@ func (p *processor) pass(now coflow.Time, peer coflow.Host, m *wire.Message) cof
 
 func (m *machine) deliver(e *event) { m.inbox.add(e) }
 
+// run implements node. The core steps once for all that happens at one time.
 func (m *machine) run(end coflow.Time) coflow.Time {
 	var e event
 	for {
@@ -92,14 +94,16 @@ func (m *machine) run(end coflow.Time) coflow.Time {
 		if now >= end {
 			return now
 		}
-		m.now, m.local = now, m.clock.Offset+now+coflow.Time(float64(now)*m.clock.Drift)
+		m.now = now
+		m.local = m.clock.Offset + now + coflow.Time(float64(now)*m.clock.Drift)
 		stirred := m.wake <= now
 		for m.agenda.next() <= now {
 			m.agenda.doNext()
 			stirred = true
 		}
 		for m.inbox.next() <= now {
-			if m.inbox.take(&e); m.land(&e) {
+			m.inbox.take(&e)
+			if m.crossIngress(&e) {
 				m.handle(&e)
 				stirred = true
 			}
@@ -112,26 +116,28 @@ func (m *machine) run(end coflow.Time) coflow.Time {
 
 func (m *machine) running() bool { return m.core != nil && m.paused == 0 }
 
+// step runs the core until the applications have nothing more to tell it, and sets the machine's next wake-up.
 func (m *machine) step() {
-	if m.wake = coflow.Never; !m.running() {
+	m.wake = coflow.Never
+	if !m.running() {
 		return
 	}
-	m.react()
+	m.runDeferred()
 	next := m.core.Step(m.local)
-	for m.react() {
+	for m.runDeferred() {
 		next = m.core.Step(m.local)
 	}
 	m.wake = m.now + max(1, coflow.Time(float64(next-m.local)/(1+m.clock.Drift))+1)
 }
 
-// land reports whether an event has crossed the ingress link, and otherwise puts it back for when it will have.
-func (m *machine) land(e *event) bool {
-	if e.kind != peerMessage || e.landed {
+// crossIngress reports whether an event has crossed the ingress link, and otherwise puts it back for when it will have.
+func (m *machine) crossIngress(e *event) bool {
+	if e.kind != peerMessage || e.arrived {
 		return true
 	}
 	at := m.processor.pass(e.at, coflow.Host(e.from), &e.message)
-	if m.outsider != nil {
-		m.ingressFree = m.outsider.advance(e.at, m.ingressFree, m.RoundTrip)
+	if m.outside != nil {
+		m.ingressFree = m.outside.advance(e.at, m.ingressFree, m.RoundTrip)
 		at = max(at, m.ingressFree)
 	}
 	if e.message.Kind == wire.Data {
@@ -145,11 +151,13 @@ func (m *machine) land(e *event) bool {
 	if at == e.at {
 		return true
 	}
-	e.at, e.landed = at, true
+	e.at = at
+	e.arrived = true
 	m.inbox.add(e)
 	return false
 }
 
+// handle passes an event to the agent, or keeps it for later while the agent is paused.
 func (m *machine) handle(e *event) {
 	if m.off > 0 && m.handleWhileOff(e) {
 		return
@@ -188,13 +196,15 @@ func (m *machine) receive(peer coflow.Host, message *wire.Message) {
 	}
 }
 
+// hear takes an event that is no peer's message: a new task, a new leader, a lease, or a part of catching up.
 func (m *machine) hear(body any) {
 	switch body := body.(type) {
 	case *source:
 		m.open(body)
 	case *leader:
 		if m.leader == nil || body.term >= m.leader.term {
-			if m.leader = body; m.core != nil {
+			m.leader = body
+			if m.core != nil {
 				m.core.LeaderChanged(m.local)
 			}
 		}
@@ -219,7 +229,8 @@ func (m *machine) accepts(e *event) bool {
 	}
 	if e.first && m.core != nil {
 		m.dropAccepted(coflow.Host(e.from))
-		l.accepted, l.serving = e.conn, true
+		l.accepted = e.conn
+		l.serving = true
 		m.learn(e.body.(*registry.Setup))
 	}
 	if l.serving && l.accepted == e.conn {
@@ -245,16 +256,21 @@ func (m *machine) dropAccepted(peer coflow.Host) {
 	}
 }
 
+// post sends an event to a peer, and returns it for the caller to complete.
 func (m *machine) post(to coflow.Host, leaves coflow.Time, kind eventKind, conn uint32) *event {
 	e := m.shard.post(int32(to), m.heldUntil(leaves, m.id, to)+m.distance(m.id, to))
 	m.posted++
-	e.from, e.seq, e.kind, e.conn = int32(m.id), m.posted, kind, conn
+	e.from = int32(m.id)
+	e.seq = m.posted
+	e.kind = kind
+	e.conn = conn
 	return e
 }
 
 // Send implements host.Shell.
 func (m *machine) Send(peer coflow.Host, message *wire.Message, out *host.Outbound) {
-	l, leaves := &m.links[peer], m.processor.pass(m.now, peer, message)
+	l := &m.links[peer]
+	leaves := m.processor.pass(m.now, peer, message)
 	if !message.Kind.FromSender() {
 		if l.serving {
 			m.post(peer, leaves, peerMessage, l.accepted).message = *message
@@ -263,7 +279,8 @@ func (m *machine) Send(peer coflow.Host, message *wire.Message, out *host.Outbou
 	}
 	first := !l.up
 	if first {
-		l.up, l.dialled = true, l.dialled+1
+		l.up = true
+		l.dialled = l.dialled + 1
 	}
 	l.sentTill = max(l.sentTill, leaves)
 	if out != nil {
@@ -272,7 +289,8 @@ func (m *machine) Send(peer coflow.Host, message *wire.Message, out *host.Outbou
 		m.sent(out.Owner.(*source), message.Offset+message.Bytes)
 	}
 	e := m.post(peer, l.sentTill, peerMessage, l.dialled)
-	e.message, e.first = *message, first
+	e.message = *message
+	e.first = first
 	if first { // a link's handshake compares directories
 		e.body = m.directory
 	}
@@ -283,7 +301,7 @@ func (m *machine) Report(r *wire.Report) {
 	if m.leader == nil || m.mute > 0 {
 		return
 	}
-	for _, delay := range m.journey(m.dice) {
+	for _, delay := range m.controlDelays(m.dice) {
 		m.tellControl(delay, reportTo{m.leader, r})
 	}
 }
@@ -291,18 +309,23 @@ func (m *machine) Report(r *wire.Report) {
 func (m *machine) tellControl(delay time.Duration, body any) {
 	e := m.shard.post(int32(m.Workload.Hosts), m.now+delay)
 	m.posted++
-	e.from, e.seq, e.kind, e.body = int32(m.id), m.posted, other, body
+	e.from = int32(m.id)
+	e.seq = m.posted
+	e.kind = other
+	e.body = body
 }
 
+// start runs a new agent, with what the disk holds and the streams that the applications still have.
 func (m *machine) start() {
 	setup := m.setup()
 	m.core = host.New(m.local, host.Config{
 		Host: m.id, Incarnation: m.dice.Uint64(), Capacity: setup.Capacity, Settings: setup.Settings, Version: setup.Version, Trace: m.sink,
 	}, m)
-	m.core.RecallAcks(m.local, m.disk.acks)
+	m.core.RestoreAcks(m.local, m.disk.acks)
 	m.reattach()
 }
 
+// breakLinks resets every connection with a peer.
 func (m *machine) breakLinks() {
 	for peer := range m.links {
 		if m.dice.IntN(2) == 0 || m.dead > 0 { // either end may be the first to notice
@@ -312,6 +335,7 @@ func (m *machine) breakLinks() {
 	}
 }
 
+// handleBacklog handles the events that came during a pause or an outage.
 func (m *machine) handleBacklog() {
 	waiting := m.backlog
 	m.backlog = nil

@@ -8,15 +8,15 @@ import (
 	"time"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/consensus"
+	"github.com/shufflefair/shufflefair/internal/coordinator/registry"
 	"github.com/shufflefair/shufflefair/internal/lab/fault"
 	"github.com/shufflefair/shufflefair/internal/lab/raftsim"
-	"github.com/shufflefair/shufflefair/internal/registry"
-	"github.com/shufflefair/shufflefair/internal/replica/consensus"
 )
 
 const (
-	// formation is how long before the run's zero the members start, so that it begins with a leader.
-	formation = 5 * time.Second
+	// formationTime is how long before the run's zero the members start, so that it begins with a leader.
+	formationTime = 5 * time.Second
 	// retryPause is how long a coordinator holds a call or a checkpoint that its log has turned away.
 	retryPause = 50 * time.Millisecond
 )
@@ -41,7 +41,7 @@ type proposal struct {
 // raftClock is the members' view of the control node's time.
 type raftClock struct{ c *control }
 
-func (r raftClock) Now() coflow.Time                 { return r.c.now + formation }
+func (r raftClock) Now() coflow.Time                 { return r.c.now + formationTime }
 func (r raftClock) After(d time.Duration, do func()) { r.c.after(d, do) }
 
 // formCluster runs the members up to the run's zero. Nothing else may be on the agenda yet.
@@ -51,7 +51,8 @@ func (c *control) formCluster() error {
 	// A calm run measures the scheduler, so each commit takes exactly Config.Commit, spent on the entry's way. Under
 	// chaos it is spent on the disks, where writes queue, and where a crash can catch them.
 	hop := min(c.hop, c.Commit/2)
-	prompt, appends := []time.Duration{hop}, []time.Duration{c.Commit - hop}
+	prompt := []time.Duration{hop}
+	appends := []time.Duration{c.Commit - hop}
 	if c.Chaos {
 		cfg.WriteTime = c.Commit - hop
 		cfg.SnapshotBytes = 16 << 10
@@ -61,7 +62,7 @@ func (c *control) formCluster() error {
 		case c.members[from.Number].mute+c.members[to.Number].deaf > 0:
 			return nil
 		case c.Chaos:
-			return c.journey(dice)
+			return c.controlDelays(dice)
 		case m.Raft != nil && m.Bulky():
 			return appends
 		}
@@ -71,9 +72,9 @@ func (c *control) formCluster() error {
 	for _, m := range c.raft.Members {
 		c.members = append(c.members, member{Member: m})
 	}
-	c.now = -formation
+	c.now = -formationTime
 	for _, i := range dice.Perm(Members) { // the first to start is the likeliest to lead
-		c.after(time.Duration(dice.Int64N(int64(consensus.Silence))), c.members[i].Start)
+		c.after(time.Duration(dice.Int64N(int64(consensus.ElectionTimeout))), c.members[i].Start)
 	}
 	c.run(0)
 	c.now = 0
@@ -164,8 +165,8 @@ func (c *control) commit(by *raftsim.Member, e consensus.Entry) {
 	}
 }
 
-// strike starts a fault of one member, and returns what ends it.
-func (c *control) strike(index int, f fault.Fault, old raftsim.Disk) (undo func()) {
+// startMemberFault starts a fault of one member, and returns what ends it.
+func (c *control) startMemberFault(index int, f fault.Fault, old raftsim.Disk) (undo func()) {
 	m := &c.members[index]
 	counts := []*int{&m.dead}
 	switch f.Kind {
@@ -212,7 +213,7 @@ func (c *control) reconcile(m *member) {
 		m.Resume()
 	}
 	// Clients give up on a leader that is paused, and find it again if it wakes before another is elected.
-	if l := c.latest; l != nil && l.frozen() {
+	if l := c.latest; l != nil && l.paused() {
 		c.leader = nil
 	} else if l != c.leader {
 		c.leader = l

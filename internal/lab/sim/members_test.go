@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
-	"github.com/shufflefair/shufflefair/internal/registry"
+	"github.com/shufflefair/shufflefair/internal/coordinator/registry"
 )
 
 // probe runs a simulation to its end, with a look at the coordinators at some moments of the workload.

@@ -5,8 +5,8 @@ import (
 	"time"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/coordinator/registry"
 	"github.com/shufflefair/shufflefair/internal/lab/report"
-	"github.com/shufflefair/shufflefair/internal/registry"
 )
 
 func TestAnAuditChecksNothingThatIsSuspended(t *testing.T) {

@@ -11,8 +11,8 @@ import (
 
 // These are the times of the real agent, its client and its kernel that the simulator's shell stands in for.
 const (
-	agentPatience = time.Minute             // streams wait so long for their agent to come back
-	linkPatience  = 1500 * time.Millisecond // TCP gives up on a silent host after so long
+	agentTimeout = time.Minute             // streams wait so long for their agent to come back
+	linkTimeout  = 1500 * time.Millisecond // TCP gives up on a silent host after so long
 )
 
 var errAgentLost = errors.New("this host's agent is gone")
@@ -39,7 +39,7 @@ func (m *machine) goDown(f fault.Fault) {
 		m.stopAgent(wholeHost)
 	}
 	if f.CostsTasks() {
-		m.loseAgentLater(m.now + agentPatience)
+		m.loseAgentLater(m.now + agentTimeout)
 	}
 	switch {
 	case wholeHost:
@@ -79,27 +79,28 @@ func (m *machine) stopAgent(silently bool) {
 	m.downSince = m.now
 	m.detach()
 	m.endTasks(isTunnel) // tunnels run inside the agent
-	m.reactions = m.reactions[:0]
+	m.deferred = m.deferred[:0]
 }
 
 // abandonLink forgets both connections with a peer, which learns of that only when TCP gives up.
 func (m *machine) abandonLink(peer coflow.Host) {
 	l := &m.links[peer]
 	if l.up {
-		m.post(peer, m.now+linkPatience, dialerGone, l.dialled)
+		m.post(peer, m.now+linkTimeout, dialerGone, l.dialled)
 	}
 	if l.serving {
-		m.post(peer, m.now+linkPatience, listenerGone, l.accepted)
+		m.post(peer, m.now+linkTimeout, listenerGone, l.accepted)
 	}
-	l.up, l.serving = false, false
+	l.up = false
+	l.serving = false
 }
 
 // loseAgentLater fails every stream, as the client library does, each time that it has waited for the agent in vain.
 func (m *machine) loseAgentLater(at coflow.Time) {
 	m.agenda.add(at, func() {
-		if m.core == nil && at-m.downSince >= agentPatience {
+		if m.core == nil && at-m.downSince >= agentTimeout {
 			m.endAllTasks()
-			m.loseAgentLater(at + agentPatience)
+			m.loseAgentLater(at + agentTimeout)
 		}
 	})
 }
@@ -107,7 +108,7 @@ func (m *machine) loseAgentLater(at coflow.Time) {
 func (m *machine) powerOff() {
 	m.off++
 	m.endAllTasks()
-	m.after(linkPatience, m.handleBacklog)
+	m.after(linkTimeout, m.handleBacklog)
 	m.offSince = m.now
 }
 
@@ -118,7 +119,7 @@ func (m *machine) handleWhileOff(e *event) bool {
 		m.tellDriver(s.key, neverStarted)
 		return true
 	}
-	if m.now < m.offSince+linkPatience {
+	if m.now < m.offSince+linkTimeout {
 		m.backlog = append(m.backlog, *e)
 		return true
 	}
@@ -153,5 +154,5 @@ func (m *machine) endTasks(chosen func(coflow.FlowKey) bool) {
 			m.endSink(s, errAgentLost)
 		}
 	}
-	m.reactions = m.reactions[:0]
+	m.deferred = m.deferred[:0]
 }

@@ -4,7 +4,7 @@ import (
 	"time"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
-	"github.com/shufflefair/shufflefair/internal/host"
+	"github.com/shufflefair/shufflefair/internal/sched/host"
 )
 
 const (
@@ -17,23 +17,23 @@ const (
 	outsideDecrease = 0.7
 )
 
-// An outsider is an endless TCP stream into a host, which no agent schedules. It keeps the queue of the ingress link
+// An outsideStream is an endless TCP stream into a host, which no agent schedules. It keeps the queue of the ingress link
 // nearly full, and every message from a peer waits in that queue. Those messages are never dropped, so the model shows
 // how much the credit lets a flow take, and would flatter a scheduler that took more than a TCP flow's part.
-type outsider struct {
+type outsideStream struct {
 	window    float64       // in packets
 	acks      []coflow.Time // when its sender will hear of each packet in flight, in order
 	packets   int           // carried so far
 	recovered coflow.Time   // losses until then belong to the one that it has already answered
 }
 
-// newOutsider returns a stream that is past its slow start.
-func newOutsider() *outsider {
-	return &outsider{window: outsideDecrease * float64(outsideQueue/outsidePacket), acks: []coflow.Time{0}}
+// newOutsideStream returns a stream that is past its slow start.
+func newOutsideStream() *outsideStream {
+	return &outsideStream{window: outsideDecrease * float64(outsideQueue/outsidePacket), acks: []coflow.Time{0}}
 }
 
 // advance puts all the packets that are sent by now on a link, and returns when that will next be free.
-func (o *outsider) advance(now, free coflow.Time, roundTrip time.Duration) coflow.Time {
+func (o *outsideStream) advance(now, free coflow.Time, roundTrip time.Duration) coflow.Time {
 	for o.acks[0] <= now {
 		at := o.acks[0]
 		o.acks = o.acks[1:]
@@ -54,10 +54,10 @@ func (o *outsider) advance(now, free coflow.Time, roundTrip time.Duration) coflo
 
 // watchLink gives the core its link's counters from now on, as an agent does.
 func (m *machine) watchLink() {
-	m.ingressFree = m.outsider.advance(m.now, m.ingressFree, m.RoundTrip)
+	m.ingressFree = m.outside.advance(m.now, m.ingressFree, m.RoundTrip)
 	if m.running() {
 		link := m.core.Stats(m.local).Moved
-		link[coflow.Ingress] += m.Workload.Link.Over(time.Duration(m.outsider.packets) * outsidePacket)
+		link[coflow.Ingress] += m.Workload.Link.Over(time.Duration(m.outside.packets) * outsidePacket)
 		m.core.LinkCarried(m.local, link)
 	}
 	m.after(host.LinkSamplePeriod, m.watchLink)

@@ -8,12 +8,14 @@ import (
 )
 
 func TestAnOutsiderKeepsTheQueueBetweenItsDecreaseAndFull(t *testing.T) {
-	o := newOutsider()
+	o := newOutsideStream()
 	var free coflow.Time
-	shortest, longest := time.Hour, time.Duration(0)
+	shortest := time.Hour
+	longest := time.Duration(0)
 	for now := time.Millisecond; now < 20*time.Second; now += time.Millisecond {
 		free = o.advance(now, free, DefaultRoundTrip)
-		shortest, longest = min(shortest, free-now), max(longest, free-now)
+		shortest = min(shortest, free-now)
+		longest = max(longest, free-now)
 	}
 	if shortest < 13*time.Millisecond || shortest > 15*time.Millisecond || longest < 19*time.Millisecond || longest > 21*time.Millisecond {
 		t.Errorf("the queue went from %v to %v, want about 14 to 20 ms", shortest, longest)

@@ -4,7 +4,7 @@ import (
 	"time"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
-	"github.com/shufflefair/shufflefair/internal/wire"
+	"github.com/shufflefair/shufflefair/internal/net/wire"
 )
 
 // An impairment is something wrong, for a time, with the paths between one host and all its peers.

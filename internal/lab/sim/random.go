@@ -15,7 +15,7 @@ import (
 // randomLength leaves room for windows of 60 s.
 const randomLength = 70 * time.Second
 
-// randomKinds are the workloads that Random draws from. Tests replay seeds that once broke a promise, and a change to
+// randomKinds are the workloads that Brief draws from. Tests replay seeds that once broke a promise, and a change to
 // this list would give each of them another run.
 var randomKinds = []string{
 	"steady", "peak", "hol", "mesh", "greedy", "squeeze", "honest", "chopped", "sliced", "padded", "understated", "busy",

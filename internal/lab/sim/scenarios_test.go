@@ -11,8 +11,9 @@ import (
 	"time"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
-	"github.com/shufflefair/shufflefair/internal/host"
 	"github.com/shufflefair/shufflefair/internal/lab/report"
+	"github.com/shufflefair/shufflefair/internal/sched/host"
+	"github.com/shufflefair/shufflefair/internal/sys/testenv"
 )
 
 func under(policy coflow.Policy, c Config) Config {
@@ -30,7 +31,8 @@ func atMost(t *testing.T, what string, got, limit float64) {
 func TestSmallShufflesPassAGiant(t *testing.T) {
 	t.Parallel()
 	c := scenario(t, "mesh", 16, 3*time.Second, 1, "")
-	ours, fair := play(t, c), play(t, under(coflow.Fair, c))
+	ours := play(t, c)
+	fair := play(t, under(coflow.Fair, c))
 	atMost(t, "small p99 slowdown", ours.Classes["small"].Slowdown.P99, min(4.5, fair.Classes["small"].Slowdown.P99/2))
 	atMost(t, "the giant's slowdown", ours.Classes["giant"].Slowdown.Mean, 1.05*fair.Classes["giant"].Slowdown.Mean)
 }
@@ -56,26 +58,30 @@ func TestPeakBeatsEveryBaseline(t *testing.T) {
 func withSlowHosts(t *testing.T, hosts int, seed uint64, part float64) Config {
 	c := scenario(t, "peak", hosts, 20*time.Second, seed, "")
 	c.Workload.ScaleDown(250)
-	c.RoundTrip, c.SlowHosts = time.Millisecond, part
+	c.RoundTrip = time.Millisecond
+	c.SlowHosts = part
 	return c
 }
 
 // One run's p99 is a few coflows on two hosts, and moves between 10 and 28 with the seed or with any change at all.
 // The mean is about 14. It is 23 without the brake, and 20 with one that bears six times the queue.
 func TestSmallShufflesPassLargeOnesOnHostsThatAreSlowerThanTheirPorts(t *testing.T) {
+	testenv.Long(t)
 	t.Parallel()
 	const seeds = 16
 	slowed := 1.0
 	for seed := range uint64(seeds) {
 		slowed *= math.Pow(play(t, withSlowHosts(t, 20, 1+seed, 0.6)).Sizes["small"].Slowdown.P99, 1.0/seeds)
 	}
-	if atMost(t, "the geometric mean of small p99 slowdown", slowed, 17); slowed < 8 {
+	atMost(t, "the geometric mean of small p99 slowdown", slowed, 17)
+	if slowed < 8 {
 		t.Errorf("small p99 slowdown is %.1f, so the hosts were not slow", slowed)
 	}
 }
 
 // When each flow pleaded and claimed for itself, such a host did little else, and broke progress and tenant_share.
 func TestPromisesHoldOnHostsThatCarryHalfOfTheirPorts(t *testing.T) {
+	testenv.Long(t)
 	t.Parallel()
 	r := play(t, withSlowHosts(t, 100, 1, 0.5))
 	atMost(t, "small p99 slowdown", r.Sizes["small"].Slowdown.P99, 150)
@@ -86,6 +92,7 @@ func TestPromisesHoldOnHostsThatCarryHalfOfTheirPorts(t *testing.T) {
 
 // Some 2,000 coflows wait at the slow host. With a packet for each of their messages, they stalled for 9 s.
 func TestPromisesHoldUnderAFloodAtASlowHost(t *testing.T) {
+	testenv.Long(t)
 	t.Parallel()
 	c := scenario(t, "squeeze", 4, 0, 1, "")
 	c.Workload.ScaleDown(250)
@@ -107,10 +114,12 @@ func TestTricksDoNotDoubleTheNeighboursSlowdown(t *testing.T) {
 }
 
 func TestAWideGiantLeavesTheTopQueueEarly(t *testing.T) {
+	testenv.Long(t)
 	t.Parallel()
 	for _, unstated := range []bool{false, true} {
 		c := scenario(t, "hol", 2000, 0, 1, "")
-		c.Workload.Coflows, c.Unstated = c.Workload.Coflows[:1], unstated
+		c.Workload.Coflows = c.Workload.Coflows[:1]
+		c.Unstated = unstated
 		s, err := newSimulation(c)
 		if err != nil {
 			t.Fatal(err)
@@ -137,7 +146,8 @@ func TestAWideGiantLeavesTheTopQueueEarly(t *testing.T) {
 func inTopQueue(h *host.Host, moved coflow.Bytes, latest, now time.Duration) (coflow.Bytes, time.Duration) {
 	for side, flows := range h.Stats(now).Flows {
 		if queue, known := h.Queue(1, coflow.Side(side)); flows > 0 && known && queue == 0 {
-			moved, latest = max(moved, h.Stats(now).Moved[side]), now
+			moved = max(moved, h.Stats(now).Moved[side])
+			latest = now
 		}
 	}
 	return moved, latest
@@ -179,6 +189,7 @@ func TestAllCoordinatorsGoneFor70Seconds(t *testing.T) {
 }
 
 func TestRandomRunsOnSlowPorts(t *testing.T) {
+	testenv.Long(t)
 	for seed := range uint64(4) {
 		t.Run(fmt.Sprint("shufflefair torture --brief --scale 250 --seed ", seed), func(t *testing.T) {
 			t.Parallel()
@@ -194,6 +205,7 @@ func TestRandomRunsOnSlowPorts(t *testing.T) {
 
 // Each of these seeds broke a promise once. The guarantees' list of bugs says how.
 func TestRandomRuns(t *testing.T) {
+	testenv.Long(t)
 	for _, seed := range []uint64{4, 102, 529, 584, 1366, 2015, 2124, 3212, 7208, 7542, 10373} {
 		t.Run(fmt.Sprint("shufflefair torture --brief --seed ", seed), func(t *testing.T) {
 			t.Parallel()

@@ -14,38 +14,38 @@ import (
 	"time"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/coordinator/registry"
 	"github.com/shufflefair/shufflefair/internal/lab/fault"
 	"github.com/shufflefair/shufflefair/internal/lab/record"
 	"github.com/shufflefair/shufflefair/internal/lab/report"
 	"github.com/shufflefair/shufflefair/internal/lab/workload"
-	"github.com/shufflefair/shufflefair/internal/registry"
 )
 
-// The sieges and strains are the black-box audit's, in virtual time. Their jobs answer to what happens, which those of a
+// The adversarial workloads and slow hosts are the black-box audit's, in virtual time. Their jobs answer to what happens, which those of a
 // workload file cannot, so a script plays them in its place.
 
 var (
-	scriptSeed  = flag.Uint64("seed", 1, "draw the load of sieges and strains from this `number`")
-	scriptSlice = flag.Float64("slice", 0.1, "the reserved `part` of every port in sieges and strains")
+	scriptSeed  = flag.Uint64("seed", 1, "draw the load of the scripted tests from this `number`")
+	scriptSlice = flag.Float64("slice", 0.1, "the reserved `part` of every port in the scripted tests")
 )
 
 const (
 	ms = time.Millisecond
-	// calm comes before each round of harms and after the last.
+	// calm comes before each round of faults and after the last.
 	calm = 2500 * ms
 )
 
-// A stage is the cluster on which a script plays, and what befalls it.
-type stage struct {
+// A testbed is the cluster on which a script plays, and what befalls it.
+type testbed struct {
 	hosts    int
 	capacity coflow.Rate
 	weights  map[string]float64
 	rounds   []round
 }
 
-// A round is harms that begin together and last equally long. Those that strike a host strike the same one.
+// A round is faults that begin together and last equally long. Those that strike a host strike the same one.
 type round struct {
-	harms  string // names, with spaces between
+	faults string // names, with spaces between
 	length time.Duration
 	host   coflow.Host
 }
@@ -56,11 +56,11 @@ type script struct {
 	sim    *simulation
 	stopAt coflow.Time // after which no job starts, all readers read and all endless flows are closed
 	names  int
-	wanted []string // promises that its harms put to the test
+	wanted []string // promises that its faults put to the test
 }
 
-// perform plays a load on a stage. Every job must end, and the audit must find evidence for each promise that is at stake.
-func perform(t *testing.T, st stage, load func(*script)) {
+// playScript plays a load on a testbed. Every job must end, and the audit must find evidence for each promise that is at stake.
+func playScript(t *testing.T, st testbed, load func(*script)) {
 	t.Parallel()
 	s := newScript(t, st)
 	s.open++
@@ -88,7 +88,7 @@ func perform(t *testing.T, st stage, load func(*script)) {
 	}
 }
 
-func newScript(t *testing.T, st stage) *script {
+func newScript(t *testing.T, st testbed) *script {
 	w := &workload.Workload{Hosts: st.hosts, Link: st.capacity, Scale: float64(25_000 * coflow.Mbps / st.capacity)}
 	for _, name := range slices.Sorted(maps.Keys(st.weights)) {
 		w.Tenants = append(w.Tenants, workload.Tenant{Name: name, Weight: st.weights[name]})
@@ -97,7 +97,7 @@ func newScript(t *testing.T, st stage) *script {
 	config.Settings.Slice = *scriptSlice
 	// The audit lets a flow wait for two round trips before it is owed anything, so it must know of a healthy long path.
 	for _, r := range st.rounds {
-		if strings.Contains(r.harms, "delay-8ms") {
+		if strings.Contains(r.faults, "delay-8ms") {
 			config.longestTrip = DefaultRoundTrip + 8*ms
 		}
 	}
@@ -105,7 +105,7 @@ func newScript(t *testing.T, st stage) *script {
 	if err != nil {
 		t.Fatal(err)
 	}
-	sim.habits = map[coflow.FlowKey]*habit{}
+	sim.appModels = map[coflow.FlowKey]*appModel{}
 	s := &script{control: sim.control, sim: sim, wanted: []string{report.Progress, report.TenantShare, report.PortCapacity}}
 	limits := registry.Limits{Active: 128, TenantQueued: 32}
 	if _, err := s.registry.Apply(0, registry.Configure{Revision: s.registry.Setup().Revision, Limits: &limits}); err != nil {
@@ -113,8 +113,8 @@ func newScript(t *testing.T, st stage) *script {
 	}
 	at := warmUp + calm
 	for _, r := range st.rounds {
-		for name := range strings.FieldsSeq(r.harms) {
-			harms[name](blow{s, name, s.sim.machines[r.host], at, at + r.length})
+		for name := range strings.FieldsSeq(r.faults) {
+			faultsByName[name](injection{s, name, s.sim.machines[r.host], at, at + r.length})
 		}
 		at += r.length + calm
 	}
@@ -122,16 +122,16 @@ func newScript(t *testing.T, st stage) *script {
 	return s
 }
 
-// A blow is one harm in its place and time.
-type blow struct {
+// An injection is one fault in its place and time.
+type injection struct {
 	*script
 	name     string
 	host     *machine
 	from, to coflow.Time
 }
 
-// harms have the names and the timing of the black-box audit's, and excuse what they excuse there.
-var harms = map[string]func(blow){
+// faultsByName have the names and the timing of the black-box audit's, and excuse what they excuse there.
+var faultsByName = map[string]func(injection){
 	"kill-leader":   injected(fault.KillLeader, report.ServiceRollback),
 	"kill-all":      injected(fault.KillCoordinators, report.Floor),
 	"cut-leases":    injected(fault.CutAgent, report.Floor),
@@ -150,39 +150,41 @@ var harms = map[string]func(blow){
 	"jolt-agent":   pauses(200*ms, 350*ms),
 	"pinch-agent":  pauses(25*ms, 75*ms),
 	"choke-agent":  pauses(8*ms, 2*ms),
-	"nudge-agent":  func(b blow) { b.pause(30*ms, 770*ms) },
-	"excuse": func(b blow) { // the brief stops beside it count as a fault
+	"nudge-agent":  func(b injection) { b.pause(30*ms, 770*ms) },
+	"excuse": func(b injection) { // the brief stops beside it count as a fault
 		b.to += 30 * ms
 		b.note(record.AgentPaused)
 	},
-	"noisy-host": func(b blow) { b.preempt(20*ms, 180*ms) },
-	"hogged-host": func(b blow) {
+	"noisy-host": func(b injection) { b.preempt(20*ms, 180*ms) },
+	"hogged-host": func(b injection) {
 		b.note(record.AgentPaused)
 		b.preempt(25*ms, 75*ms)
 	},
 }
 
-func injected(kind fault.Kind, tests ...string) func(blow) {
-	return func(b blow) {
+func injected(kind fault.Kind, tests ...string) func(injection) {
+	return func(b injection) {
 		b.inject(kind, b.from, b.to-b.from)
 		b.wanted = append(b.wanted, tests...)
 	}
 }
 
-func (b blow) inject(kind fault.Kind, at coflow.Time, length time.Duration) {
+func (b injection) inject(kind fault.Kind, at coflow.Time, length time.Duration) {
 	b.schedule(fault.Fault{Kind: kind, Target: int(b.host.id), Start: at - warmUp, Length: length}, b.sim.machines)
 }
 
-func (b blow) note(effect record.Effect) {
+func (b injection) note(effect record.Effect) {
 	b.history.AddFault(record.Fault{Name: b.name, Effect: effect, Start: b.from, End: b.to, Hosts: []coflow.Host{b.host.id}})
 }
 
-func (b blow) impair(p impairment) {
-	p.host, p.from, p.to = b.host.id, b.from, b.to
+func (b injection) impair(p impairment) {
+	p.host = b.host.id
+	p.from = b.from
+	p.to = b.to
 	b.impairments = append(b.impairments, p)
 }
 
-func killAgain(b blow) {
+func killAgain(b injection) {
 	const restart, runs = 20 * ms, 600 * ms
 	for at := b.from; at < b.to; at += restart + runs {
 		b.inject(fault.KillAgent, at, restart)
@@ -190,7 +192,7 @@ func killAgain(b blow) {
 }
 
 // loseFrames severs a host's paths, and at the end resets its connections, so that what was held back is lost.
-func loseFrames(b blow) {
+func loseFrames(b injection) {
 	b.note(record.PathBroken)
 	b.impair(impairment{severed: true})
 	for _, m := range b.sim.machines {
@@ -205,14 +207,14 @@ func loseFrames(b blow) {
 	}
 }
 
-func damageFrames(b blow) {
+func damageFrames(b injection) {
 	b.note(record.PathBroken)
 	b.impair(impairment{damageEvery: b.Workload.Link.Over(50 * ms)})
 }
 
 // delay lengthens a host's round trips. Over 10 ms, that is a fault for tenant_share.
-func delay(roundTrip time.Duration) func(blow) {
-	return func(b blow) {
+func delay(roundTrip time.Duration) func(injection) {
+	return func(b injection) {
 		if roundTrip > 10*ms {
 			b.note(record.PathSlow)
 		}
@@ -221,8 +223,8 @@ func delay(roundTrip time.Duration) func(blow) {
 }
 
 // pauses keeps stopping an agent as an injected fault.
-func pauses(stops, runs time.Duration) func(blow) {
-	return func(b blow) {
+func pauses(stops, runs time.Duration) func(injection) {
+	return func(b injection) {
 		b.pause(stops, runs)
 		b.to += stops
 		b.note(record.AgentPaused)
@@ -230,15 +232,15 @@ func pauses(stops, runs time.Duration) func(blow) {
 }
 
 // pause keeps stopping an agent by signal.
-func (b blow) pause(stops, runs time.Duration) {
+func (b injection) pause(stops, runs time.Duration) {
 	for at := b.from; at < b.to; at += stops + runs {
-		b.host.agenda.add(at, func() { b.host.suffer(fault.Fault{Kind: fault.PauseAgent}, 1) })
-		b.host.agenda.add(at+stops, func() { b.host.suffer(fault.Fault{Kind: fault.PauseAgent}, -1) })
+		b.host.agenda.add(at, func() { b.host.applyFault(fault.Fault{Kind: fault.PauseAgent}, 1) })
+		b.host.agenda.add(at+stops, func() { b.host.applyFault(fault.Fault{Kind: fault.PauseAgent}, -1) })
 	}
 }
 
 // preempt keeps taking an agent's processor away. Each stall is on the record, and too brief to excuse a backlog.
-func (b blow) preempt(stops, runs time.Duration) {
+func (b injection) preempt(stops, runs time.Duration) {
 	m := b.host
 	for at := b.from; at < b.to; at += stops + runs {
 		m.agenda.add(at, func() { m.paused++ })
@@ -296,7 +298,7 @@ type transfer struct {
 	size        coflow.Bytes
 	delay       time.Duration // before it is opened
 	senderQuits bool          // half way through the first attempt
-	habit
+	appModel
 }
 
 // A scriptedJob is the life of one coflow.
@@ -404,7 +406,7 @@ func (j *scriptedJob) attempt(key coflow.FlowKey, x transfer, retry bool) {
 	if x.senderQuits {
 		spec.RetryAt = (x.size + 1) / 2
 	}
-	h := x.habit
+	h := x.appModel
 	h.closesAt = j.stopAt
 	h.ended = func(err error) {
 		if err != nil && retry && !j.over {
@@ -418,6 +420,6 @@ func (j *scriptedJob) attempt(key coflow.FlowKey, x transfer, retry bool) {
 			j.idle()
 		}
 	}
-	j.habits[key] = &h
-	j.tell(x.src, j.hop, &source{spec: spec, ticket: j.tickets.of(j.id), key: key, habit: &h})
+	j.appModels[key] = &h
+	j.tell(x.src, j.hop, &source{spec: spec, ticket: j.tickets.of(j.id), key: key, model: &h})
 }

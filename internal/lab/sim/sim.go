@@ -1,6 +1,3 @@
-// Package sim runs the production cores in virtual time: a host.Host for every host, a plan.Planner for every leader's
-// term, the registry, and each coordinator's Raft. Every frame, credit, report and lease is an event. What it models, and does not run, is the
-// wire, TCP's connections, the disks and the jobs. One seed gives one result, on any number of threads.
 package sim
 
 import (
@@ -14,12 +11,12 @@ import (
 	"time"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/coordinator/registry"
 	"github.com/shufflefair/shufflefair/internal/lab/audit"
 	"github.com/shufflefair/shufflefair/internal/lab/fault"
 	"github.com/shufflefair/shufflefair/internal/lab/record"
 	"github.com/shufflefair/shufflefair/internal/lab/report"
 	"github.com/shufflefair/shufflefair/internal/lab/workload"
-	"github.com/shufflefair/shufflefair/internal/registry"
 )
 
 // The defaults of a Config.
@@ -35,8 +32,8 @@ const (
 	// The workload starts after warmUp, when every agent has a lease, and the run ends coolDown after the last job.
 	warmUp   = 500 * time.Millisecond
 	coolDown = 500 * time.Millisecond
-	// A run in which nothing has moved or ended for this long is over.
-	patience = 3 * time.Minute
+	// giveUpAfter ends a run in which nothing has moved or ended for this long.
+	giveUpAfter = 3 * time.Minute
 	// abandonAfter is how long the registry lets a coflow be still. One whose evidence a fault has destroyed takes so long.
 	abandonAfter = 10 * time.Minute
 	maxProbes    = 1000
@@ -85,17 +82,17 @@ func (c Config) Validate() error {
 	return cmp.Or(c.Settings, coflow.DefaultSettings()).Validate()
 }
 
-// world is what all nodes share. Only tickets changes in a run, each before any host can hear of its coflow.
+// world is what all nodes share. Only its tickets change during a run, and each is added before any host can hear of its coflow.
 type world struct {
 	Config
 	settings coflow.Settings
 	hop      time.Duration
 	late     bool // some requests will arrive late
 	tickets  tickets
-	direct   []time.Duration // a journey with no chaos
+	direct   []time.Duration // the delay of a control message without chaos
 
 	impairments []impairment
-	habits      map[coflow.FlowKey]*habit
+	appModels   map[coflow.FlowKey]*appModel
 }
 
 // tickets holds the coflows' tickets by ID. Hosts read it on their own threads, so it grows by pages that never move.
@@ -121,8 +118,8 @@ func (w *world) distance(a, b coflow.Host) time.Duration {
 	return w.hop * time.Duration(1+(uint64(a^b)*0x9e3779b97f4a7c15+w.Seed)>>32%3*2)
 }
 
-// journey draws the delay of each copy of a control message that arrives.
-func (w *world) journey(dice *rand.Rand) []time.Duration {
+// controlDelays draws the delay of each copy of a control message that arrives.
+func (w *world) controlDelays(dice *rand.Rand) []time.Duration {
 	if !w.Chaos {
 		return w.direct
 	}
@@ -149,7 +146,7 @@ func Run(ctx context.Context, config Config) (*report.Report, error) {
 		return nil, err
 	}
 	if err := s.control.raft.Violation; err != nil {
-		return nil, fmt.Errorf("the coordinators' log broke (its clock is %v ahead): %w", formation, err)
+		return nil, fmt.Errorf("the coordinators' log broke (its clock is %v ahead): %w", formationTime, err)
 	}
 	return s.finish()
 }
@@ -167,12 +164,14 @@ func newSimulation(c Config) (*simulation, error) {
 	if err := c.Validate(); err != nil {
 		return nil, err
 	}
-	c.RoundTrip, c.Commit = cmp.Or(c.RoundTrip, DefaultRoundTrip), cmp.Or(c.Commit, DefaultCommit)
+	c.RoundTrip = cmp.Or(c.RoundTrip, DefaultRoundTrip)
+	c.Commit = cmp.Or(c.Commit, DefaultCommit)
 	c.Drift = cmp.Or(c.Drift, DefaultDrift)
 	hosts := c.Workload.Hosts
 	c.Threads = min(cmp.Or(c.Threads, max(1, min(runtime.GOMAXPROCS(0), hosts/nodesPerThread, maxThreads))), hosts)
 	w := &world{Config: c, settings: cmp.Or(c.Settings, coflow.DefaultSettings()), hop: c.RoundTrip / 2}
-	w.settings.Scale, w.direct = c.Workload.Scale, []time.Duration{w.hop}
+	w.settings.Scale = c.Workload.Scale
+	w.direct = []time.Duration{w.hop}
 	w.late = fault.Has(c.Faults, fault.LateRequests)
 	if c.Record != "" {
 		if err := record.Prepare(c.Record); err != nil {
@@ -190,6 +189,7 @@ func newSimulation(c Config) (*simulation, error) {
 	return s, s.newControl()
 }
 
+// describe returns what the audit must know of the run.
 func (w *world) describe() record.Run {
 	run := record.Run{
 		Kind: record.Simulated, Workload: w.Name, Policy: w.settings.Policy.String(), Seed: w.Seed,
@@ -206,36 +206,42 @@ func (w *world) describe() record.Run {
 	return run
 }
 
+// newMachine builds a host with a clock of its own, and schedules its agent's start during the warm-up.
 func (s *simulation) newMachine(id coflow.Host) *machine {
 	m := &machine{world: s.world, id: id, dice: rand.New(rand.NewPCG(s.Seed, uint64(id)+1)), links: make([]link, s.Workload.Hosts)}
 	m.clock = record.Clock{Offset: time.Second + time.Duration(m.dice.Int64N(int64(time.Hour))), Drift: (2*m.dice.Float64() - 1) * s.Drift}
-	m.shard, m.sink = s.engine.seat(int(id), m), s.audit.Host(id, m.clock)
+	m.shard = s.engine.seat(int(id), m)
+	m.sink = s.audit.Host(id, m.clock)
 	m.app = record.NewApp(m.sink, func() coflow.Time { return m.local })
 	if fault.Harsh(s.Faults) { // otherwise every reader lives to confirm its flows again
 		m.agenda.add(warmUp, m.keepAcks)
 	}
 	m.deadReaders = map[coflow.FlowKey]bool{}
 	if slices.Contains(s.Outside, id) {
-		m.outsider = newOutsider()
+		m.outside = newOutsideStream()
 		m.agenda.add(0, m.watchLink)
 	}
-	if m.wake = coflow.Never; id%10 == 0 {
+	m.wake = coflow.Never
+	if id%10 == 0 {
 		m.processor.rate = 2 * s.Workload.Link * coflow.Rate(s.SlowHosts)
 	}
 	m.agenda.add(time.Duration(m.dice.Int64N(int64(warmUp/2))), m.start)
 	return m
 }
 
+// newControl configures the registry, forms the coordinators' cluster, and schedules the jobs and the faults.
 func (s *simulation) newControl() error {
 	c := &control{world: s.world, dice: rand.New(rand.NewPCG(s.Seed, 0)), registry: registry.New()}
-	s.control, c.shard, c.waiters = c, s.engine.seat(s.Workload.Hosts, c), map[coflow.ID]*waiter{}
+	s.control = c
+	c.shard = s.engine.seat(s.Workload.Hosts, c)
+	c.waiters = map[coflow.ID]*waiter{}
 	c.drivers = drivers{hosts: make([]hostState, s.Workload.Hosts), runs: map[coflow.ID]*run{}}
 	setup := registry.Configure{Settings: &s.settings}
 	for i, t := range s.Workload.Tenants {
 		setup.Tenants = append(setup.Tenants, registry.Tenant{ID: coflow.Tenant(i), Name: t.Name, Weight: t.Weight})
 	}
 	if s.late {
-		setup.Tenants = append(setup.Tenants, s.crampedTenant())
+		setup.Tenants = append(setup.Tenants, s.limitedTenant())
 	}
 	for id := range coflow.Host(s.Workload.Hosts) {
 		setup.Hosts = append(setup.Hosts, registry.Host{ID: id, Name: fmt.Sprint("h", id)})
@@ -275,7 +281,8 @@ func (s *simulation) newControl() error {
 func (s *simulation) watchdog(ctx context.Context) func(coflow.Time) bool {
 	var looked, movedAt coflow.Time
 	var delivered coflow.Bytes
-	harsh, patience := fault.Harsh(s.Faults), patience
+	harsh := fault.Harsh(s.Faults)
+	patience := giveUpAfter
 	if harsh {
 		patience += abandonAfter
 	}
@@ -286,13 +293,16 @@ func (s *simulation) watchdog(ctx context.Context) func(coflow.Time) bool {
 		}
 		looked = now
 		s.audit.Settle()
-		c, total, tasks := s.control, coflow.Bytes(0), 0
+		c := s.control
+		total := coflow.Bytes(0)
+		tasks := 0
 		for _, m := range s.machines {
 			total += m.delivered
 			tasks += len(m.sources) + len(m.sinks)
 		}
 		if total != delivered || c.arrived < len(c.outcomes) {
-			delivered, movedAt = total, now
+			delivered = total
+			movedAt = now
 		}
 		if s.Progress != nil {
 			s.Progress(max(now-warmUp, 0), c.arrived-c.open)
@@ -314,6 +324,7 @@ func (c Config) healedAt() (last coflow.Time) {
 	return last
 }
 
+// finish audits the run, and saves its record if the Config asks for one.
 func (s *simulation) finish() (*report.Report, error) {
 	s.about.End = s.engine.end
 	r := report.New(s.about, s.control.outcomes, s.audit.Finish(s.about.End, &s.control.history))

@@ -18,7 +18,8 @@ func scenario(t *testing.T, kind string, hosts int, length time.Duration, seed u
 		t.Fatal(err)
 	}
 	c := Config{Workload: w, Settings: coflow.DefaultSettings(), Seed: seed, Threads: 1}
-	if c.Faults, err = fault.Parse(faults, seed, Members, w); err != nil {
+	c.Faults, err = fault.Parse(faults, seed, Members, w)
+	if err != nil {
 		t.Fatal(err)
 	}
 	return c
@@ -42,7 +43,8 @@ func TestOneSeedGivesOneResultOnAnyThreads(t *testing.T) {
 	c := scenario(t, "peak", 8, 3*time.Second, 1, "brief")
 	c.Chaos = true
 	one := play(t, c)
-	c.Threads, c.eager = 2, true
+	c.Threads = 2
+	c.eager = true
 	if two := play(t, c); !reflect.DeepEqual(one.Outcomes, two.Outcomes) {
 		t.Error("two threads gave another result")
 	}

@@ -34,9 +34,9 @@ func (s *Standalone) Plugin(tenant string) Conf {
 	}
 }
 
-// small makes dozens of JVMs fit on one machine. Rows are cheap to make because they repeat themselves, so shuffles are
+// smallJVMs makes dozens of JVMs fit on one machine. Rows are cheap to make because they repeat themselves, so shuffles are
 // left uncompressed: what crosses the network is then as large as it would be for real data.
-var small = Conf{
+var smallJVMs = Conf{
 	"spark.executor.cores":            "1",
 	"spark.executor.memory":           "800m",
 	"spark.executor.extraJavaOptions": "-XX:+UseSerialGC -XX:ActiveProcessorCount=2",
@@ -48,7 +48,7 @@ var small = Conf{
 // Submit starts an application with so many executors on each worker, and returns when they are all there.
 func (s *Standalone) Submit(ctx context.Context, name string, executorsEach int, conf Conf) (*App, error) {
 	executors := executorsEach * s.Workers
-	conf = small.with(s.options.Conf).with(Conf{
+	conf = smallJVMs.with(s.options.Conf).with(Conf{
 		"spark.master":                         "spark://" + s.master(),
 		"spark.app.name":                       name,
 		"spark.cores.max":                      strconv.Itoa(executors),
@@ -68,8 +68,11 @@ func (s *Standalone) Submit(ctx context.Context, name string, executorsEach int,
 		return nil, err
 	}
 	defer theirs.Close()
-	cmd.Stdout, a.answers, a.decoder = theirs, answers, json.NewDecoder(answers)
-	if a.orders, err = cmd.StdinPipe(); err == nil {
+	cmd.Stdout = theirs
+	a.answers = answers
+	a.decoder = json.NewDecoder(answers)
+	a.orders, err = cmd.StdinPipe()
+	if err == nil {
 		a.ended, err = s.launch(cmd, name)
 	}
 	if err != nil {
@@ -135,7 +138,8 @@ func (a *App) call(ctx context.Context, job Job, into any) error {
 		return fmt.Errorf("no answer to %s (%w, %v); %s ends:\n%s", job.Name, err, ctx.Err(), a.log, log[max(0, len(log)-4000):])
 	}
 	var failure struct{ Error string }
-	if json.Unmarshal(line, &failure); failure.Error != "" {
+	json.Unmarshal(line, &failure)
+	if failure.Error != "" {
 		return fmt.Errorf("%s failed: %s", job.Name, failure.Error)
 	}
 	return json.Unmarshal(line, into)

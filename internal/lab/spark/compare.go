@@ -13,10 +13,10 @@ import (
 
 	"github.com/shufflefair/shufflefair/client"
 	"github.com/shufflefair/shufflefair/internal/coflow"
-	"github.com/shufflefair/shufflefair/internal/config"
 	"github.com/shufflefair/shufflefair/internal/lab/cluster"
 	"github.com/shufflefair/shufflefair/internal/lab/netns"
 	"github.com/shufflefair/shufflefair/internal/lab/report"
+	"github.com/shufflefair/shufflefair/internal/ops/config"
 )
 
 // A Comparison sets stock Spark against Spark with the plugin, on the same links, by turns. In each turn one tenant
@@ -68,7 +68,7 @@ func (c Comparison) Run(ctx context.Context, progress io.Writer) (turns []Turn, 
 	err = c.onCluster(ctx, func(s *Standalone) error {
 		for i := range 2 * c.Rounds {
 			turn := Turn{Scheduled: i%2 == 1}
-			if err := c.take(ctx, s, &turn); err != nil {
+			if err := c.runTurn(ctx, s, &turn); err != nil {
 				return err
 			}
 			turns = append(turns, turn)
@@ -90,16 +90,22 @@ func (c Comparison) onCluster(ctx context.Context, work func(*Standalone) error)
 		Tenants: []config.Tenant{{Name: Sorters, Weight: 1}, {Name: Askers, Weight: 1}},
 	}
 	if c.Link > 0 {
-		o.Capacity, o.Settings.Scale = (1-headroom)*network.Goodput(), float64(fullSpeed/c.Link)
+		o.Capacity = (1 - headroom) * network.Goodput()
+		o.Settings.Scale = float64(fullSpeed / c.Link)
 	}
 	if c.InPlace {
 		inPlace, err := cluster.InPlaceOn(network)
 		if err != nil {
 			return err
 		}
+		if c.Only != "" { // The tenant that lacks the plugin is then scheduled as one that claims nothing.
+			inPlace.UnclaimedPorts = tunnelPorts
+			inPlace.DefaultTenant = map[string]string{Sorters: Askers, Askers: Sorters}[c.Only]
+		}
 		o.Edit = func(c *config.Cluster) { c.InPlace = inPlace }
 	}
-	if o.Dir, err = os.MkdirTemp("", "shufflefair-spark-"); err != nil {
+	o.Dir, err = os.MkdirTemp("", "shufflefair-spark-")
+	if err != nil {
 		return err
 	}
 	var conf Conf
@@ -119,7 +125,8 @@ func (c Comparison) onCluster(ctx context.Context, work func(*Standalone) error)
 }
 
 func (t Turn) String() string {
-	side, queries := "stock:    ", report.Summarize(t.Queries)
+	side := "stock:    "
+	queries := report.Summarize(t.Queries)
 	if t.Scheduled {
 		side = "scheduled:"
 	}
@@ -127,8 +134,8 @@ func (t Turn) String() string {
 		side, t.SortAlone, t.QueriesAlone.P50, t.Sort, len(t.Queries), queries.P50, queries.P95)
 }
 
-// take starts both applications afresh, so that no turn inherits a warmer JVM than another.
-func (c Comparison) take(ctx context.Context, s *Standalone, t *Turn) error {
+// runTurn starts both applications afresh, so that no turn inherits a warmer JVM than another.
+func (c Comparison) runTurn(ctx context.Context, s *Standalone, t *Turn) error {
 	// With one map task for each executor, every host has as much to send in every turn. The reducers come in four waves.
 	mappers := c.SortExecutors * c.Workers
 	sort := Job{"large_sort", int(c.SortBytes / coflow.KB), mappers}
@@ -149,9 +156,12 @@ func (c Comparison) take(ctx context.Context, s *Standalone, t *Turn) error {
 		conf := Conf{"spark.sql.shuffle.partitions": fmt.Sprint(4 * mappers)}
 		if t.Scheduled && (c.Only == "" || c.Only == tenant) {
 			conf = conf.with(s.Plugin(tenant))
+		} else if t.Scheduled { // In a stock turn the executors take random ports, which no agent schedules.
+			conf = conf.with(Conf{"spark.blockManager.port": fmt.Sprint(tunnelPorts[0].First)})
 		}
 		return func() (err error) {
-			if *app, err = s.Submit(ctx, tenant, executors, conf); err == nil {
+			*app, err = s.Submit(ctx, tenant, executors, conf)
+			if err == nil {
 				_, err = repeat(ctx, *app, warmUp, times)
 			}
 			return err
@@ -177,7 +187,7 @@ func (c Comparison) take(ctx context.Context, s *Standalone, t *Turn) error {
 		return err
 	}
 	scheduled := map[string][]*App{"": {sorter, asker}, Sorters: {sorter}, Askers: {asker}}
-	return c.count(ctx, s, t, before, scheduled[c.Only]...)
+	return c.checkScheduled(ctx, s, t, before, scheduled[c.Only]...)
 }
 
 func repeat(ctx context.Context, app *App, job Job, times int) (seconds []float64, err error) {
@@ -212,8 +222,8 @@ func (c Comparison) together(ctx context.Context, t *Turn, sorter *App, sort Job
 	}
 }
 
-// count makes sure that a scheduled turn was one: a plugin that let bytes past would look very fast.
-func (c Comparison) count(ctx context.Context, s *Standalone, t *Turn, before int64, apps ...*App) error {
+// checkScheduled makes sure that a scheduled turn was one: a plugin that let bytes past would look very fast.
+func (c Comparison) checkScheduled(ctx context.Context, s *Standalone, t *Turn, before int64, apps ...*App) error {
 	after, err := s.Tunnelled(ctx)
 	if err != nil {
 		return err
@@ -255,15 +265,15 @@ func (s *Standalone) Tunnelled(ctx context.Context) (total int64, err error) {
 	return total, err
 }
 
-// A Verdict holds the scheduled side's figures over the stock side's: queries pooled, and sorts by their medians.
-type Verdict struct {
+// Ratios are the scheduled side's figures over the stock side's: queries pooled, and sorts by their medians.
+type Ratios struct {
 	QueryP95  float64 `json:"query_p95"`
 	Sort      float64 `json:"sort"`
 	SortAlone float64 `json:"sort_alone"`
 }
 
-// Judge sums up the turns.
-func Judge(turns []Turn) Verdict {
+// Summarize sums up the turns.
+func Summarize(turns []Turn) Ratios {
 	ratio := func(pick func(Turn) []float64, figure func(report.Summary) float64) float64 {
 		sides := map[bool][]float64{}
 		for _, t := range turns {
@@ -272,7 +282,7 @@ func Judge(turns []Turn) Verdict {
 		return figure(report.Summarize(sides[true])) / figure(report.Summarize(sides[false]))
 	}
 	median := func(s report.Summary) float64 { return s.P50 }
-	return Verdict{
+	return Ratios{
 		QueryP95:  ratio(func(t Turn) []float64 { return t.Queries }, func(s report.Summary) float64 { return s.P95 }),
 		Sort:      ratio(func(t Turn) []float64 { return []float64{t.Sort} }, median),
 		SortAlone: ratio(func(t Turn) []float64 { return []float64{t.SortAlone} }, median),

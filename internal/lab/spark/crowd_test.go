@@ -14,17 +14,19 @@ import (
 	"time"
 
 	"github.com/shufflefair/shufflefair/client"
-	"github.com/shufflefair/shufflefair/internal/config"
 	"github.com/shufflefair/shufflefair/internal/lab/cluster"
+	"github.com/shufflefair/shufflefair/internal/ops/config"
 )
 
 var long = flag.Bool("long", false, "have one executor fetch from 2,000 servers on 50 hosts, and not from 100 on 5")
 
 func TestOneExecutorAmongManyServers(t *testing.T) {
 	enter(t)
-	hosts, serversEach := 5, 20
+	hosts := 5
+	serversEach := 20
 	if *long {
-		hosts, serversEach = 50, 40
+		hosts = 50
+		serversEach = 40
 	}
 	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Minute)
 	defer cancel()

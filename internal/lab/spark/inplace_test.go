@@ -10,9 +10,10 @@ import (
 
 	"github.com/shufflefair/shufflefair/client"
 	"github.com/shufflefair/shufflefair/internal/coflow"
-	"github.com/shufflefair/shufflefair/internal/config"
 	"github.com/shufflefair/shufflefair/internal/lab/cluster"
 	"github.com/shufflefair/shufflefair/internal/lab/fault"
+	"github.com/shufflefair/shufflefair/internal/ops/config"
+	"github.com/shufflefair/shufflefair/internal/sys/testenv"
 )
 
 func TestInPlace(t *testing.T) {
@@ -23,17 +24,18 @@ func TestInPlace(t *testing.T) {
 			o.Network = network(t, o.Hosts)
 			inPlace, err := cluster.InPlaceOn(o.Network)
 			if err != nil {
-				t.Skip(err)
+				testenv.Missing(t, err)
 			}
 			o.Edit = func(c *config.Cluster) { c.InPlace = inPlace }
 		}
 		r := start(t, version, o, secured)
 		if got := must(must(r.Caller(0))(r).InPlace(r.ctx))(r); !got.Enabled {
-			t.Skip(got.Reason)
+			testenv.Missing(t, got.Reason)
 		}
 		app := r.submit("native", demanding.with(r.Plugin(tenant)))
 		job := Job{"sort", 100_000, 6}
-		want, wantSmall := r.run(app, job), r.run(app, smallQuery)
+		want := r.run(app, job)
+		wantSmall := r.run(app, smallQuery)
 		checkUntouched := func(r rig) {
 			r.Helper()
 			stats := r.checkUnharmed(app)

@@ -99,7 +99,8 @@ func (c Comparison) idleRound(ctx context.Context, s *Standalone, trials []trial
 		for n := range 2 * t.times {
 			var results [2]Result
 			for side, app := range apps {
-				if results[side], err = app.Run(ctx, t.job); err != nil {
+				results[side], err = app.Run(ctx, t.job)
+				if err != nil {
 					return nil, err
 				}
 				if n >= t.times {
@@ -112,5 +113,5 @@ func (c Comparison) idleRound(ctx context.Context, s *Standalone, trials []trial
 		}
 		tell(costOf(t.job, seconds[i]))
 	}
-	return seconds, c.count(ctx, s, &Turn{Scheduled: true}, before, apps[1])
+	return seconds, c.checkScheduled(ctx, s, &Turn{Scheduled: true}, before, apps[1])
 }

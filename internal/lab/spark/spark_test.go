@@ -19,10 +19,11 @@ import (
 
 	"github.com/shufflefair/shufflefair/client"
 	"github.com/shufflefair/shufflefair/internal/coflow"
-	"github.com/shufflefair/shufflefair/internal/config"
 	"github.com/shufflefair/shufflefair/internal/lab/cluster"
 	"github.com/shufflefair/shufflefair/internal/lab/fault"
 	"github.com/shufflefair/shufflefair/internal/lab/netns"
+	"github.com/shufflefair/shufflefair/internal/ops/config"
+	"github.com/shufflefair/shufflefair/internal/sys/testenv"
 )
 
 const tenant = "etl"
@@ -40,7 +41,8 @@ func TestMain(m *testing.M) {
 	if jar != "" {
 		for _, version := range Versions {
 			var err error
-			if homes[version], err = Fetch(context.Background(), version, os.Stderr); err != nil {
+			homes[version], err = Fetch(context.Background(), version, os.Stderr)
+			if err != nil {
 				fmt.Fprintln(os.Stderr, err)
 				os.Exit(1)
 			}
@@ -77,7 +79,8 @@ func start(t *testing.T, version string, o cluster.Options, conf Conf) rig {
 	t.Cleanup(cancel)
 	o.Tenants = []config.Tenant{{Name: tenant, Weight: 1}, {Name: "hog", Weight: 1}}
 	var err error
-	if o.Dir, err = os.MkdirTemp("", "shufflefair-spark-"); err != nil {
+	o.Dir, err = os.MkdirTemp("", "shufflefair-spark-")
+	if err != nil {
 		t.Fatal(err)
 	}
 	s, err := Start(ctx, Options{Home: homes[version], Jar: jar, Cluster: o, Conf: conf})
@@ -138,13 +141,22 @@ func (r rig) await(what string, done func() bool) {
 // checkTunnelled compares Spark's count of remote bytes with the coordinators' and with the plugin's.
 func (r rig) checkTunnelled(app *App) Stats {
 	r.Helper()
+	return r.checkCounts(app, false)
+}
+
+// checkCounts is checkTunnelled, but after an outage it lets bytes go uncounted by the coordinators if the plugin admits
+// that they were outside their stage's coflow.
+func (r rig) checkCounts(app *App, afterOutage bool) Stats {
+	r.Helper()
 	delivered := must(r.Tunnelled(r.ctx))(r)
 	var stats Stats
 	r.await("the plugin's metrics", func() bool {
 		stats = must(app.Stats(r.ctx))(r)
 		return stats.Counters["tunnelledBytes"] >= stats.RemoteBytes
 	})
-	delivered += stats.Counters["unregisteredBytes"] // which no coordinator hears of
+	if afterOutage {
+		delivered += stats.Counters["unregisteredBytes"]
+	}
 	r.Logf("Spark fetched %d bytes, the plugin counted %d and the coordinators %d", stats.RemoteBytes, stats.Counters["tunnelledBytes"], delivered)
 	for _, tunnelled := range []int64{delivered, stats.Counters["tunnelledBytes"]} {
 		if stats.RemoteBytes == 0 || tunnelled < stats.RemoteBytes || tunnelled > stats.RemoteBytes*105/100 {
@@ -286,7 +298,7 @@ func TestFaultsMidShuffle(t *testing.T) {
 		if stats.StageRetries+stats.FailedTasks != 0 || stats.Counters["brokenTunnels"] != 0 {
 			t.Errorf("the job noticed the coordinators' death: %+v", stats)
 		}
-		r.checkTunnelled(app)
+		r.checkCounts(app, true)
 
 		stats = survive("agent killed", func(client.Coflow) { r.outage(fault.KillAgent, 1, 3*time.Second) })
 		if stats.StageRetries+stats.FailedTasks != 0 || stats.Counters["brokenTunnels"] == 0 || stats.Sum("waitMs.") == 0 {
@@ -387,7 +399,7 @@ func TestStageHeldInTheSlice(t *testing.T) {
 
 func network(t *testing.T, hosts int) *netns.Network {
 	if errors.Is(isolation, netns.ErrUnavailable) {
-		t.Skip(isolation)
+		testenv.Missing(t, isolation)
 	}
 	n, err := netns.New(netns.Config{Hosts: hosts})
 	if err != nil {
@@ -425,7 +437,7 @@ func TestComparisonRuns(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if stock, scheduled := turns[0], turns[1]; stock.Tunnelled != 0 || scheduled.Tunnelled == 0 || !(Judge(turns).QueryP95 > 0) {
+	if stock, scheduled := turns[0], turns[1]; stock.Tunnelled != 0 || scheduled.Tunnelled == 0 || !(Summarize(turns).QueryP95 > 0) {
 		t.Errorf("got %+v", turns)
 	}
 }

@@ -1,8 +1,9 @@
 // Package spark runs real Apache Spark beside a lab cluster, with a standalone worker on each host, and compares it
-// with and without the plugin.
+// with and without the plugin. An application is a Python process that runs the jobs of jobs.py one at a time, as Go asks.
 package spark
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -20,8 +21,9 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/shufflefair/shufflefair/internal/config"
 	"github.com/shufflefair/shufflefair/internal/lab/cluster"
+	"github.com/shufflefair/shufflefair/internal/ops/config"
+	"github.com/shufflefair/shufflefair/internal/sys/clock"
 )
 
 // Versions are the releases that are tested: the newest of each line.
@@ -92,7 +94,7 @@ const workerCores = "spark.worker.cores"
 
 var tunnelPorts = config.Ports{{First: 7100, Last: 7199}, {First: 7337, Last: 7337}}
 
-// Start returns once the cluster runs and Spark's master listens. The context bounds only the start.
+// Start returns once the cluster runs and Spark's master knows its workers. The context bounds only the start.
 func Start(ctx context.Context, o Options) (*Standalone, error) {
 	s := &Standalone{Workers: o.Cluster.Hosts - 1, options: o}
 	edit := o.Cluster.Edit
@@ -107,7 +109,8 @@ func Start(ctx context.Context, o Options) (*Standalone, error) {
 		}
 	}
 	var err error
-	if s.Cluster, err = cluster.Start(ctx, o.Cluster); err != nil {
+	s.Cluster, err = cluster.Start(ctx, o.Cluster)
+	if err != nil {
 		return nil, err
 	}
 	s.ctx, s.stop = context.WithCancel(context.Background())
@@ -147,7 +150,24 @@ func (s *Standalone) startDaemons(ctx context.Context) error {
 			"--host", ip(s.Config.Hosts[host]), "--webui-port", "0", "--cores", cmp.Or(s.options.Conf[workerCores], "64"), "--memory", "64g",
 			"--work-dir", s.dir(host), "spark://"+s.master()))
 	}
-	return err
+	if err != nil {
+		return err
+	}
+	return s.awaitWorkers(ctx)
+}
+
+// awaitWorkers waits until the master knows every worker. The master spreads an application's executors only over those
+// that it knows, so an early application could have all of them on one host, and shuffle nothing over the network.
+func (s *Standalone) awaitWorkers(ctx context.Context) error {
+	for host := range s.Workers {
+		path := s.log(fmt.Sprint("worker", host))
+		for log, _ := os.ReadFile(path); !bytes.Contains(log, []byte("Successfully registered with master")); log, _ = os.ReadFile(path) {
+			if !clock.Pause(ctx, 100*time.Millisecond) {
+				return fmt.Errorf("a worker of Spark did not register: see %s: %w", path, ctx.Err())
+			}
+		}
+	}
+	return nil
 }
 
 func ip(h config.Host) string {
@@ -201,17 +221,20 @@ func (s *Standalone) launch(cmd *exec.Cmd, name string) (<-chan struct{}, error)
 		return nil, err
 	}
 	defer log.Close()
-	if cmd.Stderr = log; cmd.Stdout == nil {
+	cmd.Stderr = log
+	if cmd.Stdout == nil {
 		cmd.Stdout = log
 	}
-	started, ended := make(chan error), make(chan struct{})
+	started := make(chan error)
+	ended := make(chan struct{})
 	s.running.Go(func() {
 		// The child dies with the thread that forked it, and a cluster that stops a node ends a thread.
 		runtime.LockOSThread()
 		defer runtime.UnlockOSThread()
 		defer close(ended)
 		err := cmd.Start()
-		if started <- err; err == nil {
+		started <- err
+		if err == nil {
 			cmd.Wait()
 		}
 	})

@@ -12,16 +12,16 @@ import (
 // Agents report what each port has carried, and not who sent what to whom. The fabric never blocks, so the ports' totals
 // decide most of a coflow's time. This file makes up flows that have those totals.
 
-// A port is one coflow's use of one, or a piece of that.
+// A port is what one coflow sent or received on one host, or a piece of that.
 type port struct {
 	host  coflow.Host
 	flows int
-	open  int // of those, the ones whose last bytes it has not reported
+	open  int // how many of the flows have not had their last bytes reported
 	bytes coflow.Bytes
 	after time.Duration // from the coflow's start until it had bytes to move
 }
 
-// connect returns flows in order of their waves.
+// connect makes up flows that give each sender and receiver its total, and returns them in order of their waves.
 func connect(senders, receivers []port) []workload.Flow {
 	senders = reconcile(senders, total(receivers))
 	if len(senders) == 0 {
@@ -103,10 +103,11 @@ func (p port) split(peers int) []port {
 	return pieces
 }
 
-// match pours the supply into the demand, both in order.
+// match pairs the senders' bytes with the receivers' bytes, both in order, and makes a flow of each overlap.
 func match(supply, demand []port) (flows []workload.Flow) {
 	for len(supply) > 0 && len(demand) > 0 {
-		from, to := &supply[0], &demand[0]
+		from := &supply[0]
+		to := &demand[0]
 		n := min(from.bytes, to.bytes)
 		flows = append(flows, workload.Flow{Src: from.host, Dst: to.host, Bytes: n})
 		from.bytes -= n
@@ -121,8 +122,8 @@ func match(supply, demand []port) (flows []workload.Flow) {
 	return flows
 }
 
-// untangle replaces each flow from a host to itself, which a workload cannot have. It and a flow between two other hosts
-// swap receivers, which leaves every port's total as it was.
+// untangle replaces each flow from a host to itself, which a workload cannot have. Such a flow swaps receivers with a
+// flow between two other hosts, which leaves every port's total as it was.
 func untangle(flows []workload.Flow) []workload.Flow {
 	for i := range len(flows) {
 		self := flows[i].Src

@@ -14,12 +14,15 @@ import (
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/lab/workload"
+	"github.com/shufflefair/shufflefair/internal/net/wire"
 	apiv1 "github.com/shufflefair/shufflefair/proto/shufflefair/v1"
 )
 
 const (
-	// reportLag covers the time that an agent may keep news to itself. A port that is heard of so soon was in the first wave.
-	reportLag = 100 * time.Millisecond
+	// reportLag covers the time until the leader hears of a flow. An agent reports a young coflow only with its next
+	// heartbeat, and the second heartbeat is the margin for a busy host. A port whose first report comes this soon after
+	// the registration is taken to be in the first wave.
+	reportLag = 2 * wire.Heartbeat
 	// Partial is the class of coflows that did not both begin and complete within the record. They load the ports, and
 	// are left out of the figures.
 	Partial = "partial"
@@ -125,10 +128,12 @@ func (b *builder) describeCluster(status *apiv1.GetStatusResponse) {
 	}
 }
 
-// add reports whether the coflow can be played. One that began before the record is taken to have moved its bytes evenly.
+// add appends a coflow to the workload, and reports whether it can be played. A coflow that began before the record is
+// taken to have moved its bytes evenly.
 func (b *builder) add(c *apiv1.ObservedCoflow) bool {
 	tenant, known := b.tenants[c.Tenant]
-	start, end := max(c.RegisteredAt, b.record.From), cmp.Or(c.EndedAt, b.record.Until)
+	start := max(c.RegisteredAt, b.record.From)
+	end := cmp.Or(c.EndedAt, b.record.Until)
 	part := 1.0
 	if start > c.RegisteredAt {
 		part = float64(end-start) / float64(end-c.RegisteredAt)

@@ -9,6 +9,7 @@ import (
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/lab/workload"
+	"github.com/shufflefair/shufflefair/internal/net/wire"
 	apiv1 "github.com/shufflefair/shufflefair/proto/shufflefair/v1"
 )
 
@@ -104,5 +105,17 @@ func TestBytesThatNoSenderReportedGoToTheOpenFlows(t *testing.T) {
 	want := []workload.Flow{{Src: 0, Dst: 2, Bytes: 100}, {Src: 1, Dst: 2, Bytes: 300}}
 	if !slices.Equal(got, want) {
 		t.Errorf("the flows are %+v, want %+v", got, want)
+	}
+}
+
+func TestAFlowThatWasFirstReportedWithAHeartbeatIsInTheFirstWave(t *testing.T) {
+	for heardAfter, want := range map[time.Duration]time.Duration{wire.Heartbeat: 0, time.Second: time.Second} {
+		w := &workload.Workload{
+			Hosts: 2, Link: 1000 * coflow.Mbps, Scale: 1, Tenants: []workload.Tenant{{Name: "a", Weight: 1}},
+			Coflows: []workload.Coflow{{Flows: []workload.Flow{{Src: 0, Dst: 1, Bytes: coflow.MB, After: heardAfter}}}},
+		}
+		if got := must(New(observe(w))).Workload.Coflows[0].Flows[0].After; got != want {
+			t.Errorf("a flow that the leader first heard of after %v opens after %v, want %v", heardAfter, got, want)
+		}
 	}
 }

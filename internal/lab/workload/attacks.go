@@ -12,11 +12,11 @@ import (
 // site's ports apiece, with small, mid and large coflows. The first five offer the same bytes at the same times from a
 // fourth tenant, the actor, so they show what each trick does to the neighbours.
 var attacks = []Kind{
-	{"honest", "a tenant offers half of the ports' capacity in large shuffles, beside three modest neighbours", attackLength, acting(honest)},
-	{"chopped", "honest, but each shuffle is registered as coflows of 100 MB", attackLength, acting(chopped(100 * coflow.MB))},
-	{"sliced", "honest, but each shuffle is registered as coflows of 2 GB, below the allowance's reach", attackLength, acting(chopped(2 * coflow.GB))},
-	{"padded", "honest, but each shuffle has 1,400 more flows of 1 KB, to look nearly finished", attackLength, acting(padded)},
-	{"understated", "honest, but each shuffle states two hosts and then opens all of its flows", attackLength, acting(understated)},
+	{"honest", "a tenant offers half of the ports' capacity in large shuffles, beside three modest neighbours", attackLength, withTrick(honest)},
+	{"chopped", "honest, but each shuffle is registered as coflows of 100 MB", attackLength, withTrick(chopped(100 * coflow.MB))},
+	{"sliced", "honest, but each shuffle is registered as coflows of 2 GB, below the allowance's reach", attackLength, withTrick(chopped(2 * coflow.GB))},
+	{"padded", "honest, but each shuffle has 1,400 more flows of 1 KB, to look nearly finished", attackLength, withTrick(padded)},
+	{"understated", "honest, but each shuffle states two hosts and then opens all of its flows", attackLength, withTrick(understated)},
 	{"busy", "an honest tenant with 3/4 of the weight fills half of the ports with small coflows, behind a giant", attackLength, busy},
 	{"heavy-flood", "a tenant with 8/11 of the weight offers 115% of the ports in small coflows", attackLength, flood(8, 1)},
 	{"light-flood", "a flood at equal weights, all of which are 0.01", attackLength, flood(0.01, 0.01)},
@@ -55,7 +55,7 @@ func (b *builder) neighbours(weight float64) site {
 // A trick turns one honest shuffle into the coflows that its tenant registers.
 type trick func(flows []Flow) [][]Flow
 
-func acting(play trick) func(*builder) {
+func withTrick(play trick) func(*builder) {
 	return func(b *builder) {
 		s := b.neighbours(1)
 		size := link.Over(3*time.Second) * coflow.Bytes(len(s.mappers))
@@ -73,16 +73,20 @@ func honest(flows []Flow) [][]Flow { return [][]Flow{flows} }
 func chopped(size coflow.Bytes) trick {
 	return func(flows []Flow) (coflows [][]Flow) {
 		var piece []Flow
-		diagonal := round(math.Sqrt(float64(len(flows)))) + 1 // of the mesh; it reaches every flow
+		diagonal := round(math.Sqrt(float64(len(flows)))) + 1 // This stride walks the mesh diagonally, and reaches every flow.
 		for room, left := size, true; left; {
 			left = false
 			for i := range flows {
 				f := &flows[(i*diagonal+len(coflows))%len(flows)]
 				if n := min(f.Bytes, room, size/4); n > 0 {
-					piece, f.Bytes, room = append(piece, Flow{Src: f.Src, Dst: f.Dst, Bytes: n}), f.Bytes-n, room-n
+					piece = append(piece, Flow{Src: f.Src, Dst: f.Dst, Bytes: n})
+					f.Bytes -= n
+					room -= n
 				}
 				if room == 0 {
-					coflows, piece, room = append(coflows, piece), nil, size
+					coflows = append(coflows, piece)
+					piece = nil
+					room = size
 				}
 			}
 			for _, f := range flows {

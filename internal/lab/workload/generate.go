@@ -57,13 +57,13 @@ const (
 
 // A builder collects coflows in any order.
 type builder struct {
-	rng     *rand.Rand
-	hosts   int
-	length  time.Duration
-	weights map[string]float64
-	coflows []Coflow
-	owners  []string      // of each coflow, since a tenant's index is known only when all are
-	lots    []coflow.Host // to draw hosts from; a busy host has three lots and the others two
+	rng      *rand.Rand
+	hosts    int
+	length   time.Duration
+	weights  map[string]float64
+	coflows  []Coflow
+	owners   []string      // each coflow's tenant, by name, since the indexes are known only once all tenants are
+	hostPool []coflow.Host // to draw hosts from; a busy host is in it three times, and every other host twice
 }
 
 func newBuilder(hosts int, length time.Duration, seed uint64) *builder {
@@ -72,9 +72,9 @@ func newBuilder(hosts int, length time.Duration, seed uint64) *builder {
 		b.weights[usualTenant(i)] = float64(b.between(1, 8))
 	}
 	for rank, h := range b.rng.Perm(hosts) {
-		b.lots = append(b.lots, coflow.Host(h), coflow.Host(h))
+		b.hostPool = append(b.hostPool, coflow.Host(h), coflow.Host(h))
 		if rank < hosts/10 {
-			b.lots = append(b.lots, coflow.Host(h))
+			b.hostPool = append(b.hostPool, coflow.Host(h))
 		}
 	}
 	return b
@@ -91,7 +91,7 @@ func (b *builder) anyTenant() string {
 	}
 }
 
-// add takes a coflow. A tenant that has no weight yet gets 1.
+// add appends a coflow. A tenant that has no weight yet gets 1.
 func (b *builder) add(at time.Duration, tenant, class string, flows []Flow) {
 	b.weights[tenant] = cmp.Or(b.weights[tenant], 1)
 	sortWaves(flows)
@@ -136,7 +136,8 @@ func geometric[N ~int | ~int64](low, high N, fraction float64) N {
 // poisson yields arrival times over the whole length.
 func (b *builder) poisson(perSecond float64) (times []time.Duration) {
 	for at := time.Duration(0); ; {
-		if at += time.Duration(b.rng.ExpFloat64() / perSecond * 1e9); at >= b.length {
+		at += time.Duration(b.rng.ExpFloat64() / perSecond * 1e9)
+		if at >= b.length {
 			return times
 		}
 		times = append(times, at)
@@ -152,8 +153,9 @@ func (s site) pairs() int { return len(s.mappers) * len(s.reducers) }
 func (b *builder) place(mappers, reducers int) site {
 	var hosts []coflow.Host
 	for taken := map[coflow.Host]bool{}; len(hosts) < mappers+reducers; {
-		if h := b.lots[b.rng.IntN(len(b.lots))]; !taken[h] {
-			taken[h], hosts = true, append(hosts, h)
+		if h := b.hostPool[b.rng.IntN(len(b.hostPool))]; !taken[h] {
+			taken[h] = true
+			hosts = append(hosts, h)
 		}
 	}
 	return site{hosts[:mappers], hosts[mappers:]}
@@ -170,7 +172,7 @@ func (b *builder) within(s site, most int) site {
 	return site{some(s.mappers), some(s.reducers)}
 }
 
-// How unevenly a shuffle's bytes fall on its reducers.
+// These skews say how unevenly a shuffle's bytes fall on its reducers.
 const (
 	even   = 0.1
 	skewed = 0.5
@@ -178,15 +180,17 @@ const (
 
 // shuffle cuts size into so many flows, which are a full mesh if there is one for each of the site's pairs.
 func (b *builder) shuffle(size coflow.Bytes, s site, width int, skew float64) []Flow {
-	appetites := make([]float64, len(s.reducers))
-	for i := range appetites {
-		appetites[i] = min(2.5, b.logNormal(skew))
+	reducerWeights := make([]float64, len(s.reducers))
+	for i := range reducerWeights {
+		reducerWeights[i] = min(2.5, b.logNormal(skew))
 	}
-	flows, shares, total := make([]Flow, width), make([]float64, width), 0.0
+	flows := make([]Flow, width)
+	shares := make([]float64, width)
+	total := 0.0
 	for i := range flows {
 		reducer := i * len(s.reducers) / width
 		flows[i] = Flow{Src: s.mappers[i%len(s.mappers)], Dst: s.reducers[reducer]}
-		shares[i] = appetites[reducer] * b.uniform(1-skew/2, 1+skew/2)
+		shares[i] = reducerWeights[reducer] * b.uniform(1-skew/2, 1+skew/2)
 		total += shares[i]
 	}
 	for i := range flows {

@@ -26,7 +26,8 @@ func TestEveryKindIsRepeatableAndValidAtAnySize(t *testing.T) {
 			if again := written(t, kind.Name, s); again.String() != file.String() {
 				t.Errorf("%s %+v: two calls differ", kind.Name, s)
 			}
-			if s.Seed++; written(t, kind.Name, s).String() == file.String() {
+			s.Seed++
+			if written(t, kind.Name, s).String() == file.String() {
 				t.Errorf("%s %+v: the seed changes nothing", kind.Name, s)
 			}
 			if w, err := Read(file); err != nil || len(w.Coflows) == 0 {

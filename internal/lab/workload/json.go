@@ -41,7 +41,7 @@ type flowJSON struct {
 	RetryAt float64  `json:"retry_at_bytes,omitempty"`
 }
 
-// A line is never blank.
+// A line is a line of the file that is not blank, with its number for error messages.
 type line struct {
 	number int
 	text   []byte
@@ -53,7 +53,8 @@ func splitLines(text []byte) (lines []line) {
 	number := 0
 	for l := range bytes.Lines(text) {
 		number++
-		if l = bytes.TrimSpace(l); len(l) > 0 {
+		l = bytes.TrimSpace(l)
+		if len(l) > 0 {
 			lines = append(lines, line{number, l})
 		}
 	}

@@ -61,14 +61,15 @@ func (b *builder) job(size coflow.Bytes) []Flow {
 	s, width := b.layOut(size)
 	flows := b.shuffle(size, s, width, skewed)
 	takes := float64(link.Time(size)) / float64(min(len(s.mappers), len(s.reducers)))
-	switch lot := b.rng.Float64(); {
-	case lot < 0.1:
+	switch draw := b.rng.Float64(); {
+	case draw < 0.1:
 		mappers := len(s.mappers)
-		waves, gap := min(b.between(2, 3), mappers), min(5*time.Second, time.Duration(takes*b.uniform(0.5, 1.5)))
+		waves := min(b.between(2, 3), mappers)
+		gap := min(5*time.Second, time.Duration(takes*b.uniform(0.5, 1.5)))
 		for i := range flows {
 			flows[i].After = gap.Round(time.Microsecond) * time.Duration(i%mappers*waves/mappers)
 		}
-	case lot < 0.18:
+	case draw < 0.18:
 		seconds := takes * b.uniform(1, 2.5) / 1e9
 		for i, f := range flows {
 			flows[i].Produce = coflow.Rate(math.Ceil(float64(f.Bytes)/seconds/125) * 125) // whole kilobits a second
@@ -85,10 +86,10 @@ func (b *builder) job(size coflow.Bytes) []Flow {
 // layOut picks a job's hosts and its number of flows, which follows its size only loosely.
 func (b *builder) layOut(size coflow.Bytes) (site, int) {
 	width := round(4 * math.Pow(float64(size)/float64(10*coflow.MB), 0.4) * b.logNormal(1.1))
-	switch lot := b.rng.Float64(); {
-	case lot < 0.02:
+	switch draw := b.rng.Float64(); {
+	case draw < 0.02:
 		width = geometric(max(1, b.widest()/8), b.widest(), b.rng.Float64())
-	case lot < 0.08:
+	case draw < 0.08:
 		width = b.between(1, 4)
 	}
 	width = max(1, min(width, b.widest()))
@@ -96,11 +97,12 @@ func (b *builder) layOut(size coflow.Bytes) (site, int) {
 	reducers := width / mappers
 	width = mappers * reducers
 
-	least := 1 + int(size/link.Over(15*time.Second)) // hosts a side, so that a port carries at most 15 s of it
-	if b.rng.IntN(10) == 0 {                         // its data is partitioned, and a reducer needs few mappers
+	least := 1 + int(size/link.Over(15*time.Second)) // With so many hosts a side, a port carries at most 15 s of the job.
+	if b.rng.IntN(10) == 0 {                         // The job's data is partitioned, so a reducer needs few mappers.
 		least = max(least, width/b.between(2, 4))
 	}
-	mappers, reducers = min(max(mappers, least), b.hosts/2), min(max(reducers, least), b.hosts/2)
+	mappers = min(max(mappers, least), b.hosts/2)
+	reducers = min(max(reducers, least), b.hosts/2)
 	return b.place(mappers, reducers), min(b.widest(), max(width, mappers, reducers, 2*least-1))
 }
 
@@ -111,18 +113,18 @@ func headOfLine(b *builder) {
 	s := b.place(side, side)
 	size := link.Over(b.length*8/7) * coflow.Bytes(side) // about 40 TB at full size
 	b.add(giantArrives, usualTenant(0), "giant", b.shuffle(size, s, 2*side, even))
-	b.smallOnes(s, 4, max(10, b.part(200)), 50*time.Millisecond, time.Second, b.length)
+	b.smallShuffles(s, 4, max(10, b.part(200)), 50*time.Millisecond, time.Second, b.length)
 }
 
 func behindMesh(b *builder) {
 	side := min(38, b.hosts/2)
 	s := b.place(side, side)
 	b.add(giantArrives, usualTenant(0), "giant", b.shuffle(link.Over(b.length)*coflow.Bytes(side), s, s.pairs(), even))
-	b.smallOnes(s, 2, round(200*float64(side)/38), 200*time.Millisecond, 2*time.Second, b.length*3/4)
+	b.smallShuffles(s, 2, round(200*float64(side)/38), 200*time.Millisecond, 2*time.Second, b.length*3/4)
 }
 
-// smallOnes adds so many 10 MB shuffles for each window, all of which open when the giant arrives.
-func (b *builder) smallOnes(s site, most, count int, windows ...time.Duration) {
+// smallShuffles adds count shuffles of 10 MB for each window. Every window begins when the giant arrives.
+func (b *builder) smallShuffles(s site, most, count int, windows ...time.Duration) {
 	for _, window := range windows {
 		for range count {
 			at := giantArrives + b.during(100*time.Microsecond, min(window, b.length))

@@ -6,8 +6,8 @@ import (
 	"github.com/shufflefair/shufflefair/internal/coflow"
 )
 
-// squeeze aims at progress and tenant_share. Ordinary traffic gives a tenant many times its guarantee, and so cannot show
-// whether the slice works; here it is all that some coflows get. The seed also draws the tenants, weights and sizes.
+// squeeze tests the promises progress and tenant_share. Ordinary traffic gives a tenant many times its guarantee, and so cannot show
+// whether the slice works; here the slice is all that some coflows get. The seed also draws the tenants, weights and sizes.
 func squeeze(b *builder) {
 	clear(b.weights)
 	tenants := oneOf(b, 2, 3, 8, 20, usualTenants)
@@ -21,7 +21,8 @@ func squeeze(b *builder) {
 		for i := range flows {
 			f := Flow{Dst: other(), Bytes: link.Over(b.during(b.length/20, b.length/6)) / coflow.Bytes(len(flows))}
 			if src := other(); b.rng.IntN(2) == 0 {
-				if f.Src = src; f.Dst == src {
+				f.Src = src
+				if f.Dst == src {
 					f.Dst = 0
 				}
 			}
@@ -33,14 +34,15 @@ func squeeze(b *builder) {
 		b.add(b.during(0, min(3*time.Second, b.length)), usualTenant(b.rng.IntN(tenants)), "squeezed", flows)
 	}
 
-	size, crowd := oneOf(b, 30*coflow.MB, 100*coflow.MB, 300*coflow.MB), oneOf(b, 1, (tenants+1)/2, tenants)
+	size := oneOf(b, 30*coflow.MB, 100*coflow.MB, 300*coflow.MB)
+	smallTenants := oneOf(b, 1, (tenants+1)/2, tenants)
 	for _, inward := range oneOf(b, []bool{false}, []bool{true}, []bool{false, true}) {
 		for _, at := range b.poisson(b.uniform(0.9, 1.15) * float64(link) / float64(size)) {
 			f := Flow{Dst: other(), Bytes: coflow.Bytes(float64(size) * b.uniform(0.5, 1.5))}
 			if inward {
 				f.Src, f.Dst = f.Dst, f.Src
 			}
-			b.add(at, usualTenant(b.rng.IntN(crowd)), "small", []Flow{f})
+			b.add(at, usualTenant(b.rng.IntN(smallTenants)), "small", []Flow{f})
 		}
 	}
 }

@@ -1,4 +1,7 @@
 // Package workload reads, writes, scales and generates the traffic that the simulator and the benchmarks play.
+//
+// A Workload is a list of coflows with their times of arrival and their flows. Read takes one from JSON Lines or from a
+// coflow-benchmark trace. Generate draws one of the Kinds from a seed, so that a kind, a size and a seed name a workload.
 package workload
 
 import (
@@ -61,7 +64,7 @@ type Flow struct {
 // Carried is what the flow puts on its ports, the aborted attempt included.
 func (f Flow) Carried() coflow.Bytes { return f.Bytes + f.RetryAt }
 
-// Place moves each end of a flow that is on an unusable host to another of so many, starting the search at one that
+// Place moves each end of a flow that is on an unusable host to another of the hosts. The search starts at a host that
 // draw picks. An end stays if no usable host is left but the other end's.
 func (f *Flow) Place(hosts int, unusable func(coflow.Host) bool, draw func(n int) int) {
 	move := func(end *coflow.Host, peer coflow.Host) {
@@ -94,7 +97,8 @@ func (c *Coflow) FirstWave() (senders, receivers []coflow.Host) {
 		if f.After > c.Flows[0].After {
 			break
 		}
-		senders, receivers = append(senders, f.Src), append(receivers, f.Dst)
+		senders = append(senders, f.Src)
+		receivers = append(receivers, f.Dst)
 	}
 	slices.Sort(senders)
 	slices.Sort(receivers)
@@ -113,7 +117,8 @@ func (c *Coflow) Senders() (senders []coflow.Host) {
 // Ideal is the completion time that physics allows the coflow alone on ports of the given rate.
 func (c *Coflow) Ideal(link coflow.Rate) (ideal time.Duration) {
 	// Going backwards, a port's sum is the bytes that open at or after the flow in hand.
-	egress, ingress := map[coflow.Host]coflow.Bytes{}, map[coflow.Host]coflow.Bytes{}
+	egress := map[coflow.Host]coflow.Bytes{}
+	ingress := map[coflow.Host]coflow.Bytes{}
 	for _, f := range slices.Backward(c.Flows) {
 		egress[f.Src] += f.Carried()
 		ingress[f.Dst] += f.Carried()
@@ -136,7 +141,8 @@ func (w *Workload) SpeedUp(factor float64) {
 		c.At = time.Duration(float64(c.At) / factor)
 		for j := range c.Flows {
 			f := &c.Flows[j]
-			f.After, f.Produce = time.Duration(float64(f.After)/factor), f.Produce*coflow.Rate(factor)
+			f.After = time.Duration(float64(f.After) / factor)
+			f.Produce *= coflow.Rate(factor)
 		}
 	}
 }
@@ -150,28 +156,29 @@ func (w *Workload) LeaveOut(hosts []coflow.Host) {
 	w.Coflows = slices.DeleteFunc(w.Coflows, func(c Coflow) bool { return len(c.Flows) == 0 })
 }
 
-// Greetings is a workload that sends one byte between each two hosts that this one connects, all at once and in no order.
-func (w *Workload) Greetings() *Workload {
+// WarmUp returns a workload that opens every connection that w needs. It sends one byte between each two hosts that w
+// connects, all at once and in random order.
+func (w *Workload) WarmUp() *Workload {
 	peers := make([][]coflow.Host, w.Hosts)
 	for _, c := range w.Coflows {
 		for _, f := range c.Flows {
 			peers[f.Src] = append(peers[f.Src], f.Dst)
 		}
 	}
-	greetings := *w
-	greetings.Coflows = nil
+	warmUp := *w
+	warmUp.Coflows = nil
 	for src, all := range peers {
 		slices.Sort(all)
 		for some := range slices.Chunk(slices.Compact(all), 8) {
-			c := Coflow{ID: fmt.Sprint("greeting-", len(greetings.Coflows)), Tenant: src % len(w.Tenants)}
+			c := Coflow{ID: fmt.Sprint("greeting-", len(warmUp.Coflows)), Tenant: src % len(w.Tenants)}
 			for _, dst := range some {
 				c.Flows = append(c.Flows, Flow{Src: coflow.Host(src), Dst: dst, Bytes: 1})
 			}
-			greetings.Coflows = append(greetings.Coflows, c)
+			warmUp.Coflows = append(warmUp.Coflows, c)
 		}
 	}
-	rand.Shuffle(len(greetings.Coflows), reflect.Swapper(greetings.Coflows))
-	return &greetings
+	rand.Shuffle(len(warmUp.Coflows), reflect.Swapper(warmUp.Coflows))
+	return &warmUp
 }
 
 // Span is when the last coflow arrives.
@@ -193,7 +200,8 @@ func (w *Workload) ScaleDown(factor float64) {
 		for i := range c.Flows {
 			f := &c.Flows[i]
 			before := f.Carried()
-			f.Bytes, f.RetryAt = shrink(f.Bytes), shrink(f.RetryAt)
+			f.Bytes = shrink(f.Bytes)
+			f.RetryAt = shrink(f.RetryAt)
 			if f.Produce > 0 && before > 0 { // by the rounded size, so that producing it takes as long as before
 				f.Produce *= coflow.Rate(f.Carried()) / coflow.Rate(before)
 			}

@@ -97,7 +97,8 @@ func TestIdeal(t *testing.T) {
 
 func TestScalingKeepsTimes(t *testing.T) {
 	w := mustRead(t, sample)
-	ideal, unit := w.Coflows[0].Ideal(w.Link), w.Unit()
+	ideal := w.Coflows[0].Ideal(w.Link)
+	unit := w.Unit()
 	w.ScaleDown(250)
 	if c := w.Coflows[0]; c.Bytes() != coflow.Bytes(28) || c.Ideal(w.Link) != ideal || w.Unit() != unit {
 		t.Errorf("got %+v, ideal %v (was %v), unit %v (was %v)", c, c.Ideal(w.Link), ideal, w.Unit(), unit)
@@ -122,20 +123,21 @@ func FuzzRead(f *testing.F) {
 	})
 }
 
-func TestGreetingsUseEachPairOnceAndLeaveOutDropsAHost(t *testing.T) {
+func TestAWarmUpUsesEachPairOnceAndLeaveOutDropsAHost(t *testing.T) {
 	w := &Workload{Hosts: 3, Tenants: []Tenant{{"t", 1}}, Coflows: []Coflow{
 		{Flows: []Flow{{Src: 0, Dst: 1, Bytes: 9}, {Src: 2, Dst: 1}}},
 		{Flows: []Flow{{Src: 0, Dst: 1}, {Src: 0, Dst: 2}}},
 	}}
 	var got []Flow
-	for _, c := range w.Greetings().Coflows {
+	for _, c := range w.WarmUp().Coflows {
 		got = append(got, c.Flows...)
 	}
 	slices.SortStableFunc(got, func(a, b Flow) int { return int(a.Src) - int(b.Src) })
 	if want := []Flow{{Src: 0, Dst: 1, Bytes: 1}, {Src: 0, Dst: 2, Bytes: 1}, {Src: 2, Dst: 1, Bytes: 1}}; !reflect.DeepEqual(got, want) {
 		t.Errorf("greetings %+v, want %+v", got, want)
 	}
-	if w.LeaveOut([]coflow.Host{0}); !reflect.DeepEqual(w.Coflows, []Coflow{{Flows: []Flow{{Src: 2, Dst: 1}}}}) {
+	w.LeaveOut([]coflow.Host{0})
+	if !reflect.DeepEqual(w.Coflows, []Coflow{{Flows: []Flow{{Src: 2, Dst: 1}}}}) {
 		t.Errorf("without host 0 there is %+v", w.Coflows)
 	}
 }

@@ -39,6 +39,9 @@ const (
 	// AdminServiceUpdateSettingsProcedure is the fully-qualified name of the AdminService's
 	// UpdateSettings RPC.
 	AdminServiceUpdateSettingsProcedure = "/shufflefair.v1.AdminService/UpdateSettings"
+	// AdminServiceFinishUpgradeProcedure is the fully-qualified name of the AdminService's
+	// FinishUpgrade RPC.
+	AdminServiceFinishUpgradeProcedure = "/shufflefair.v1.AdminService/FinishUpgrade"
 	// AdminServicePutTenantProcedure is the fully-qualified name of the AdminService's PutTenant RPC.
 	AdminServicePutTenantProcedure = "/shufflefair.v1.AdminService/PutTenant"
 	// AdminServiceRemoveTenantProcedure is the fully-qualified name of the AdminService's RemoveTenant
@@ -75,6 +78,9 @@ type AdminServiceClient interface {
 	// GetMember describes the member that is asked, and takes any token. It is never forwarded.
 	GetMember(context.Context, *GetMemberRequest) (*GetMemberResponse, error)
 	UpdateSettings(context.Context, *UpdateSettingsRequest) (*UpdateSettingsResponse, error)
+	// FinishUpgrade raises the cluster's protocol to the newest that the leader speaks. It is refused unless every member
+	// and every live agent speaks that one too. Afterwards no member can go back to a release that does not.
+	FinishUpgrade(context.Context, *FinishUpgradeRequest) (*FinishUpgradeResponse, error)
 	// PutTenant adds a tenant, or updates the one of that name.
 	PutTenant(context.Context, *PutTenantRequest) (*PutTenantResponse, error)
 	// RemoveTenant is refused while the tenant has unfinished coflows.
@@ -120,6 +126,12 @@ func NewAdminServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			httpClient,
 			baseURL+AdminServiceUpdateSettingsProcedure,
 			connect.WithSchema(adminServiceMethods.ByName("UpdateSettings")),
+			connect.WithClientOptions(opts...),
+		),
+		finishUpgrade: connect.NewClient[FinishUpgradeRequest, FinishUpgradeResponse](
+			httpClient,
+			baseURL+AdminServiceFinishUpgradeProcedure,
+			connect.WithSchema(adminServiceMethods.ByName("FinishUpgrade")),
 			connect.WithClientOptions(opts...),
 		),
 		putTenant: connect.NewClient[PutTenantRequest, PutTenantResponse](
@@ -190,6 +202,7 @@ type adminServiceClient struct {
 	getStatus      *connect.Client[GetStatusRequest, GetStatusResponse]
 	getMember      *connect.Client[GetMemberRequest, GetMemberResponse]
 	updateSettings *connect.Client[UpdateSettingsRequest, UpdateSettingsResponse]
+	finishUpgrade  *connect.Client[FinishUpgradeRequest, FinishUpgradeResponse]
 	putTenant      *connect.Client[PutTenantRequest, PutTenantResponse]
 	removeTenant   *connect.Client[RemoveTenantRequest, RemoveTenantResponse]
 	createToken    *connect.Client[CreateTokenRequest, CreateTokenResponse]
@@ -223,6 +236,15 @@ func (c *adminServiceClient) GetMember(ctx context.Context, req *GetMemberReques
 // UpdateSettings calls shufflefair.v1.AdminService.UpdateSettings.
 func (c *adminServiceClient) UpdateSettings(ctx context.Context, req *UpdateSettingsRequest) (*UpdateSettingsResponse, error) {
 	response, err := c.updateSettings.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// FinishUpgrade calls shufflefair.v1.AdminService.FinishUpgrade.
+func (c *adminServiceClient) FinishUpgrade(ctx context.Context, req *FinishUpgradeRequest) (*FinishUpgradeResponse, error) {
+	response, err := c.finishUpgrade.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -327,6 +349,9 @@ type AdminServiceHandler interface {
 	// GetMember describes the member that is asked, and takes any token. It is never forwarded.
 	GetMember(context.Context, *GetMemberRequest) (*GetMemberResponse, error)
 	UpdateSettings(context.Context, *UpdateSettingsRequest) (*UpdateSettingsResponse, error)
+	// FinishUpgrade raises the cluster's protocol to the newest that the leader speaks. It is refused unless every member
+	// and every live agent speaks that one too. Afterwards no member can go back to a release that does not.
+	FinishUpgrade(context.Context, *FinishUpgradeRequest) (*FinishUpgradeResponse, error)
 	// PutTenant adds a tenant, or updates the one of that name.
 	PutTenant(context.Context, *PutTenantRequest) (*PutTenantResponse, error)
 	// RemoveTenant is refused while the tenant has unfinished coflows.
@@ -368,6 +393,12 @@ func NewAdminServiceHandler(svc AdminServiceHandler, opts ...connect.HandlerOpti
 		AdminServiceUpdateSettingsProcedure,
 		svc.UpdateSettings,
 		connect.WithSchema(adminServiceMethods.ByName("UpdateSettings")),
+		connect.WithHandlerOptions(opts...),
+	)
+	adminServiceFinishUpgradeHandler := connect.NewUnaryHandlerSimple(
+		AdminServiceFinishUpgradeProcedure,
+		svc.FinishUpgrade,
+		connect.WithSchema(adminServiceMethods.ByName("FinishUpgrade")),
 		connect.WithHandlerOptions(opts...),
 	)
 	adminServicePutTenantHandler := connect.NewUnaryHandlerSimple(
@@ -438,6 +469,8 @@ func NewAdminServiceHandler(svc AdminServiceHandler, opts ...connect.HandlerOpti
 			adminServiceGetMemberHandler.ServeHTTP(w, r)
 		case AdminServiceUpdateSettingsProcedure:
 			adminServiceUpdateSettingsHandler.ServeHTTP(w, r)
+		case AdminServiceFinishUpgradeProcedure:
+			adminServiceFinishUpgradeHandler.ServeHTTP(w, r)
 		case AdminServicePutTenantProcedure:
 			adminServicePutTenantHandler.ServeHTTP(w, r)
 		case AdminServiceRemoveTenantProcedure:
@@ -477,6 +510,10 @@ func (UnimplementedAdminServiceHandler) GetMember(context.Context, *GetMemberReq
 
 func (UnimplementedAdminServiceHandler) UpdateSettings(context.Context, *UpdateSettingsRequest) (*UpdateSettingsResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("shufflefair.v1.AdminService.UpdateSettings is not implemented"))
+}
+
+func (UnimplementedAdminServiceHandler) FinishUpgrade(context.Context, *FinishUpgradeRequest) (*FinishUpgradeResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("shufflefair.v1.AdminService.FinishUpgrade is not implemented"))
 }
 
 func (UnimplementedAdminServiceHandler) PutTenant(context.Context, *PutTenantRequest) (*PutTenantResponse, error) {

@@ -391,8 +391,10 @@ type Host struct {
 	Expired bool `protobuf:"varint,10,opt,name=expired,proto3" json:"expired,omitempty"`
 	// enforce or observe: its own, or else the cluster's.
 	Mode string `protobuf:"bytes,11,opt,name=mode,proto3" json:"mode,omitempty"`
-	// Agents exchange data only if this is the same for both. It is 0 if the agent has not said.
-	PeerProtocol  uint32 `protobuf:"varint,12,opt,name=peer_protocol,json=peerProtocol,proto3" json:"peer_protocol,omitempty"`
+	// The newest of protocols, or 0 if the agent has not said.
+	PeerProtocol uint32 `protobuf:"varint,12,opt,name=peer_protocol,json=peerProtocol,proto3" json:"peer_protocol,omitempty"`
+	// The range that its agent speaks, such as "8" or "8-9". Two nodes can talk if their ranges overlap.
+	Protocols     string `protobuf:"bytes,13,opt,name=protocols,proto3" json:"protocols,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -511,6 +513,13 @@ func (x *Host) GetPeerProtocol() uint32 {
 	return 0
 }
 
+func (x *Host) GetProtocols() string {
+	if x != nil {
+		return x.Protocols
+	}
+	return ""
+}
+
 type HostList struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Hosts         []*Host                `protobuf:"bytes,1,rep,name=hosts,proto3" json:"hosts,omitempty"`
@@ -573,7 +582,9 @@ type Member struct {
 	// Where agents reach it.
 	AgentsAddress string `protobuf:"bytes,9,opt,name=agents_address,json=agentsAddress,proto3" json:"agents_address,omitempty"`
 	// How many hosts' agents it has just heard. A leader hands over to a member that hears clearly more.
-	HostsHeard    uint32 `protobuf:"varint,10,opt,name=hosts_heard,json=hostsHeard,proto3" json:"hosts_heard,omitempty"`
+	HostsHeard uint32 `protobuf:"varint,10,opt,name=hosts_heard,json=hostsHeard,proto3" json:"hosts_heard,omitempty"`
+	// The range that it speaks, as for a host.
+	Protocols     string `protobuf:"bytes,11,opt,name=protocols,proto3" json:"protocols,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -678,6 +689,13 @@ func (x *Member) GetHostsHeard() uint32 {
 	return 0
 }
 
+func (x *Member) GetProtocols() string {
+	if x != nil {
+		return x.Protocols
+	}
+	return ""
+}
+
 type GetStatusRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// List the hosts, and do not only count them.
@@ -747,8 +765,12 @@ type GetStatusResponse struct {
 	HostsExpired uint32  `protobuf:"varint,16,opt,name=hosts_expired,json=hostsExpired,proto3" json:"hosts_expired,omitempty"`
 	// On these, port_capacity, floor, progress and tenant_share are suspended.
 	HostsObserving uint32 `protobuf:"varint,17,opt,name=hosts_observing,json=hostsObserving,proto3" json:"hosts_observing,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The cluster's protocol, in which the members store their state. FinishUpgrade raises it.
+	Protocol uint32 `protobuf:"varint,18,opt,name=protocol,proto3" json:"protocol,omitempty"`
+	// How many live hosts run each version.
+	HostVersions  map[string]uint32 `protobuf:"bytes,19,rep,name=host_versions,json=hostVersions,proto3" json:"host_versions,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetStatusResponse) Reset() {
@@ -900,6 +922,109 @@ func (x *GetStatusResponse) GetHostsObserving() uint32 {
 	return 0
 }
 
+func (x *GetStatusResponse) GetProtocol() uint32 {
+	if x != nil {
+		return x.Protocol
+	}
+	return 0
+}
+
+func (x *GetStatusResponse) GetHostVersions() map[string]uint32 {
+	if x != nil {
+		return x.HostVersions
+	}
+	return nil
+}
+
+type FinishUpgradeRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FinishUpgradeRequest) Reset() {
+	*x = FinishUpgradeRequest{}
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FinishUpgradeRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FinishUpgradeRequest) ProtoMessage() {}
+
+func (x *FinishUpgradeRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FinishUpgradeRequest.ProtoReflect.Descriptor instead.
+func (*FinishUpgradeRequest) Descriptor() ([]byte, []int) {
+	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{9}
+}
+
+type FinishUpgradeResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The cluster's protocol, before and after the call.
+	PreviousProtocol uint32 `protobuf:"varint,1,opt,name=previous_protocol,json=previousProtocol,proto3" json:"previous_protocol,omitempty"`
+	Protocol         uint32 `protobuf:"varint,2,opt,name=protocol,proto3" json:"protocol,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *FinishUpgradeResponse) Reset() {
+	*x = FinishUpgradeResponse{}
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FinishUpgradeResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FinishUpgradeResponse) ProtoMessage() {}
+
+func (x *FinishUpgradeResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FinishUpgradeResponse.ProtoReflect.Descriptor instead.
+func (*FinishUpgradeResponse) Descriptor() ([]byte, []int) {
+	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *FinishUpgradeResponse) GetPreviousProtocol() uint32 {
+	if x != nil {
+		return x.PreviousProtocol
+	}
+	return 0
+}
+
+func (x *FinishUpgradeResponse) GetProtocol() uint32 {
+	if x != nil {
+		return x.Protocol
+	}
+	return 0
+}
+
 // Effort says how hard the leader works.
 type Effort struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -920,7 +1045,7 @@ type Effort struct {
 
 func (x *Effort) Reset() {
 	*x = Effort{}
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[9]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -932,7 +1057,7 @@ func (x *Effort) String() string {
 func (*Effort) ProtoMessage() {}
 
 func (x *Effort) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[9]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -945,7 +1070,7 @@ func (x *Effort) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Effort.ProtoReflect.Descriptor instead.
 func (*Effort) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{9}
+	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Effort) GetReports() uint64 {
@@ -1005,7 +1130,7 @@ type GetMemberRequest struct {
 
 func (x *GetMemberRequest) Reset() {
 	*x = GetMemberRequest{}
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[10]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1017,7 +1142,7 @@ func (x *GetMemberRequest) String() string {
 func (*GetMemberRequest) ProtoMessage() {}
 
 func (x *GetMemberRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[10]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1030,7 +1155,7 @@ func (x *GetMemberRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetMemberRequest.ProtoReflect.Descriptor instead.
 func (*GetMemberRequest) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{10}
+	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{12}
 }
 
 type GetMemberResponse struct {
@@ -1042,7 +1167,7 @@ type GetMemberResponse struct {
 
 func (x *GetMemberResponse) Reset() {
 	*x = GetMemberResponse{}
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[11]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1054,7 +1179,7 @@ func (x *GetMemberResponse) String() string {
 func (*GetMemberResponse) ProtoMessage() {}
 
 func (x *GetMemberResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[11]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1067,7 +1192,7 @@ func (x *GetMemberResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetMemberResponse.ProtoReflect.Descriptor instead.
 func (*GetMemberResponse) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{11}
+	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *GetMemberResponse) GetMember() *Member {
@@ -1087,7 +1212,7 @@ type UpdateSettingsRequest struct {
 
 func (x *UpdateSettingsRequest) Reset() {
 	*x = UpdateSettingsRequest{}
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[12]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1099,7 +1224,7 @@ func (x *UpdateSettingsRequest) String() string {
 func (*UpdateSettingsRequest) ProtoMessage() {}
 
 func (x *UpdateSettingsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[12]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1112,7 +1237,7 @@ func (x *UpdateSettingsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateSettingsRequest.ProtoReflect.Descriptor instead.
 func (*UpdateSettingsRequest) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{12}
+	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *UpdateSettingsRequest) GetSettings() *Settings {
@@ -1139,7 +1264,7 @@ type UpdateSettingsResponse struct {
 
 func (x *UpdateSettingsResponse) Reset() {
 	*x = UpdateSettingsResponse{}
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[13]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1151,7 +1276,7 @@ func (x *UpdateSettingsResponse) String() string {
 func (*UpdateSettingsResponse) ProtoMessage() {}
 
 func (x *UpdateSettingsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[13]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1164,7 +1289,7 @@ func (x *UpdateSettingsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateSettingsResponse.ProtoReflect.Descriptor instead.
 func (*UpdateSettingsResponse) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{13}
+	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *UpdateSettingsResponse) GetSettings() *Settings {
@@ -1195,7 +1320,7 @@ type PutTenantRequest struct {
 
 func (x *PutTenantRequest) Reset() {
 	*x = PutTenantRequest{}
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[14]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1207,7 +1332,7 @@ func (x *PutTenantRequest) String() string {
 func (*PutTenantRequest) ProtoMessage() {}
 
 func (x *PutTenantRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[14]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1220,7 +1345,7 @@ func (x *PutTenantRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutTenantRequest.ProtoReflect.Descriptor instead.
 func (*PutTenantRequest) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{14}
+	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *PutTenantRequest) GetName() string {
@@ -1260,7 +1385,7 @@ type PutTenantResponse struct {
 
 func (x *PutTenantResponse) Reset() {
 	*x = PutTenantResponse{}
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[15]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1272,7 +1397,7 @@ func (x *PutTenantResponse) String() string {
 func (*PutTenantResponse) ProtoMessage() {}
 
 func (x *PutTenantResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[15]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1285,7 +1410,7 @@ func (x *PutTenantResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutTenantResponse.ProtoReflect.Descriptor instead.
 func (*PutTenantResponse) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{15}
+	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *PutTenantResponse) GetTenant() *Tenant {
@@ -1304,7 +1429,7 @@ type RemoveTenantRequest struct {
 
 func (x *RemoveTenantRequest) Reset() {
 	*x = RemoveTenantRequest{}
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[16]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1316,7 +1441,7 @@ func (x *RemoveTenantRequest) String() string {
 func (*RemoveTenantRequest) ProtoMessage() {}
 
 func (x *RemoveTenantRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[16]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1329,7 +1454,7 @@ func (x *RemoveTenantRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveTenantRequest.ProtoReflect.Descriptor instead.
 func (*RemoveTenantRequest) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{16}
+	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *RemoveTenantRequest) GetName() string {
@@ -1347,7 +1472,7 @@ type RemoveTenantResponse struct {
 
 func (x *RemoveTenantResponse) Reset() {
 	*x = RemoveTenantResponse{}
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[17]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1359,7 +1484,7 @@ func (x *RemoveTenantResponse) String() string {
 func (*RemoveTenantResponse) ProtoMessage() {}
 
 func (x *RemoveTenantResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[17]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1372,7 +1497,7 @@ func (x *RemoveTenantResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveTenantResponse.ProtoReflect.Descriptor instead.
 func (*RemoveTenantResponse) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{17}
+	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{19}
 }
 
 // Give either a tenant or admin.
@@ -1388,7 +1513,7 @@ type CreateTokenRequest struct {
 
 func (x *CreateTokenRequest) Reset() {
 	*x = CreateTokenRequest{}
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[18]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1400,7 +1525,7 @@ func (x *CreateTokenRequest) String() string {
 func (*CreateTokenRequest) ProtoMessage() {}
 
 func (x *CreateTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[18]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1413,7 +1538,7 @@ func (x *CreateTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTokenRequest.ProtoReflect.Descriptor instead.
 func (*CreateTokenRequest) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{18}
+	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *CreateTokenRequest) GetTenant() string {
@@ -1448,7 +1573,7 @@ type CreateTokenResponse struct {
 
 func (x *CreateTokenResponse) Reset() {
 	*x = CreateTokenResponse{}
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[19]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1460,7 +1585,7 @@ func (x *CreateTokenResponse) String() string {
 func (*CreateTokenResponse) ProtoMessage() {}
 
 func (x *CreateTokenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[19]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1473,7 +1598,7 @@ func (x *CreateTokenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTokenResponse.ProtoReflect.Descriptor instead.
 func (*CreateTokenResponse) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{19}
+	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *CreateTokenResponse) GetToken() string {
@@ -1499,7 +1624,7 @@ type RevokeTokenRequest struct {
 
 func (x *RevokeTokenRequest) Reset() {
 	*x = RevokeTokenRequest{}
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[20]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1511,7 +1636,7 @@ func (x *RevokeTokenRequest) String() string {
 func (*RevokeTokenRequest) ProtoMessage() {}
 
 func (x *RevokeTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[20]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1524,7 +1649,7 @@ func (x *RevokeTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeTokenRequest.ProtoReflect.Descriptor instead.
 func (*RevokeTokenRequest) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{20}
+	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *RevokeTokenRequest) GetId() string {
@@ -1542,7 +1667,7 @@ type RevokeTokenResponse struct {
 
 func (x *RevokeTokenResponse) Reset() {
 	*x = RevokeTokenResponse{}
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[21]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1554,7 +1679,7 @@ func (x *RevokeTokenResponse) String() string {
 func (*RevokeTokenResponse) ProtoMessage() {}
 
 func (x *RevokeTokenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[21]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1567,7 +1692,7 @@ func (x *RevokeTokenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeTokenResponse.ProtoReflect.Descriptor instead.
 func (*RevokeTokenResponse) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{21}
+	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{23}
 }
 
 // An Issuer is an OpenID Connect provider or a Kubernetes cluster, whose JWTs may be sent in place of tokens.
@@ -1590,7 +1715,7 @@ type Issuer struct {
 
 func (x *Issuer) Reset() {
 	*x = Issuer{}
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[22]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1602,7 +1727,7 @@ func (x *Issuer) String() string {
 func (*Issuer) ProtoMessage() {}
 
 func (x *Issuer) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[22]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1615,7 +1740,7 @@ func (x *Issuer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Issuer.ProtoReflect.Descriptor instead.
 func (*Issuer) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{22}
+	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Issuer) GetName() string {
@@ -1674,7 +1799,7 @@ type Rule struct {
 
 func (x *Rule) Reset() {
 	*x = Rule{}
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[23]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1686,7 +1811,7 @@ func (x *Rule) String() string {
 func (*Rule) ProtoMessage() {}
 
 func (x *Rule) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[23]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1699,7 +1824,7 @@ func (x *Rule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rule.ProtoReflect.Descriptor instead.
 func (*Rule) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{23}
+	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Rule) GetClaim() string {
@@ -1739,7 +1864,7 @@ type PutIssuerRequest struct {
 
 func (x *PutIssuerRequest) Reset() {
 	*x = PutIssuerRequest{}
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[24]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1751,7 +1876,7 @@ func (x *PutIssuerRequest) String() string {
 func (*PutIssuerRequest) ProtoMessage() {}
 
 func (x *PutIssuerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[24]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1764,7 +1889,7 @@ func (x *PutIssuerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutIssuerRequest.ProtoReflect.Descriptor instead.
 func (*PutIssuerRequest) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{24}
+	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *PutIssuerRequest) GetIssuer() *Issuer {
@@ -1783,7 +1908,7 @@ type PutIssuerResponse struct {
 
 func (x *PutIssuerResponse) Reset() {
 	*x = PutIssuerResponse{}
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[25]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1795,7 +1920,7 @@ func (x *PutIssuerResponse) String() string {
 func (*PutIssuerResponse) ProtoMessage() {}
 
 func (x *PutIssuerResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[25]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1808,7 +1933,7 @@ func (x *PutIssuerResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutIssuerResponse.ProtoReflect.Descriptor instead.
 func (*PutIssuerResponse) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{25}
+	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *PutIssuerResponse) GetIssuer() *Issuer {
@@ -1827,7 +1952,7 @@ type RemoveIssuerRequest struct {
 
 func (x *RemoveIssuerRequest) Reset() {
 	*x = RemoveIssuerRequest{}
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[26]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1839,7 +1964,7 @@ func (x *RemoveIssuerRequest) String() string {
 func (*RemoveIssuerRequest) ProtoMessage() {}
 
 func (x *RemoveIssuerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[26]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1852,7 +1977,7 @@ func (x *RemoveIssuerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveIssuerRequest.ProtoReflect.Descriptor instead.
 func (*RemoveIssuerRequest) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{26}
+	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *RemoveIssuerRequest) GetName() string {
@@ -1870,7 +1995,7 @@ type RemoveIssuerResponse struct {
 
 func (x *RemoveIssuerResponse) Reset() {
 	*x = RemoveIssuerResponse{}
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[27]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1882,7 +2007,7 @@ func (x *RemoveIssuerResponse) String() string {
 func (*RemoveIssuerResponse) ProtoMessage() {}
 
 func (x *RemoveIssuerResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[27]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1895,7 +2020,7 @@ func (x *RemoveIssuerResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveIssuerResponse.ProtoReflect.Descriptor instead.
 func (*RemoveIssuerResponse) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{27}
+	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{29}
 }
 
 type ListIssuersRequest struct {
@@ -1906,7 +2031,7 @@ type ListIssuersRequest struct {
 
 func (x *ListIssuersRequest) Reset() {
 	*x = ListIssuersRequest{}
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[28]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1918,7 +2043,7 @@ func (x *ListIssuersRequest) String() string {
 func (*ListIssuersRequest) ProtoMessage() {}
 
 func (x *ListIssuersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[28]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1931,7 +2056,7 @@ func (x *ListIssuersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListIssuersRequest.ProtoReflect.Descriptor instead.
 func (*ListIssuersRequest) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{28}
+	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{30}
 }
 
 type ListIssuersResponse struct {
@@ -1943,7 +2068,7 @@ type ListIssuersResponse struct {
 
 func (x *ListIssuersResponse) Reset() {
 	*x = ListIssuersResponse{}
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[29]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1955,7 +2080,7 @@ func (x *ListIssuersResponse) String() string {
 func (*ListIssuersResponse) ProtoMessage() {}
 
 func (x *ListIssuersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[29]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1968,7 +2093,7 @@ func (x *ListIssuersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListIssuersResponse.ProtoReflect.Descriptor instead.
 func (*ListIssuersResponse) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{29}
+	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ListIssuersResponse) GetIssuers() []*Issuer {
@@ -1996,7 +2121,7 @@ type PutHostRequest struct {
 
 func (x *PutHostRequest) Reset() {
 	*x = PutHostRequest{}
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[30]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2008,7 +2133,7 @@ func (x *PutHostRequest) String() string {
 func (*PutHostRequest) ProtoMessage() {}
 
 func (x *PutHostRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[30]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2021,7 +2146,7 @@ func (x *PutHostRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutHostRequest.ProtoReflect.Descriptor instead.
 func (*PutHostRequest) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{30}
+	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *PutHostRequest) GetName() string {
@@ -2076,7 +2201,7 @@ type PutHostResponse struct {
 
 func (x *PutHostResponse) Reset() {
 	*x = PutHostResponse{}
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[31]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2088,7 +2213,7 @@ func (x *PutHostResponse) String() string {
 func (*PutHostResponse) ProtoMessage() {}
 
 func (x *PutHostResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[31]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2101,7 +2226,7 @@ func (x *PutHostResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutHostResponse.ProtoReflect.Descriptor instead.
 func (*PutHostResponse) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{31}
+	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *PutHostResponse) GetHost() *Host {
@@ -2129,7 +2254,7 @@ type RemoveHostRequest struct {
 
 func (x *RemoveHostRequest) Reset() {
 	*x = RemoveHostRequest{}
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[32]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2141,7 +2266,7 @@ func (x *RemoveHostRequest) String() string {
 func (*RemoveHostRequest) ProtoMessage() {}
 
 func (x *RemoveHostRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[32]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2154,7 +2279,7 @@ func (x *RemoveHostRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveHostRequest.ProtoReflect.Descriptor instead.
 func (*RemoveHostRequest) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{32}
+	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *RemoveHostRequest) GetName() string {
@@ -2179,7 +2304,7 @@ type RemoveHostResponse struct {
 
 func (x *RemoveHostResponse) Reset() {
 	*x = RemoveHostResponse{}
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[33]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2191,7 +2316,7 @@ func (x *RemoveHostResponse) String() string {
 func (*RemoveHostResponse) ProtoMessage() {}
 
 func (x *RemoveHostResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[33]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2204,7 +2329,7 @@ func (x *RemoveHostResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveHostResponse.ProtoReflect.Descriptor instead.
 func (*RemoveHostResponse) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{33}
+	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{35}
 }
 
 type ListTrafficRequest struct {
@@ -2219,7 +2344,7 @@ type ListTrafficRequest struct {
 
 func (x *ListTrafficRequest) Reset() {
 	*x = ListTrafficRequest{}
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[34]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2231,7 +2356,7 @@ func (x *ListTrafficRequest) String() string {
 func (*ListTrafficRequest) ProtoMessage() {}
 
 func (x *ListTrafficRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[34]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2244,7 +2369,7 @@ func (x *ListTrafficRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTrafficRequest.ProtoReflect.Descriptor instead.
 func (*ListTrafficRequest) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{34}
+	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ListTrafficRequest) GetAfter() uint64 {
@@ -2276,7 +2401,7 @@ type ListTrafficResponse struct {
 
 func (x *ListTrafficResponse) Reset() {
 	*x = ListTrafficResponse{}
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[35]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2288,7 +2413,7 @@ func (x *ListTrafficResponse) String() string {
 func (*ListTrafficResponse) ProtoMessage() {}
 
 func (x *ListTrafficResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[35]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2301,7 +2426,7 @@ func (x *ListTrafficResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTrafficResponse.ProtoReflect.Descriptor instead.
 func (*ListTrafficResponse) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{35}
+	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ListTrafficResponse) GetCoflows() []*ObservedCoflow {
@@ -2348,7 +2473,7 @@ type ObservedCoflow struct {
 
 func (x *ObservedCoflow) Reset() {
 	*x = ObservedCoflow{}
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[36]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2360,7 +2485,7 @@ func (x *ObservedCoflow) String() string {
 func (*ObservedCoflow) ProtoMessage() {}
 
 func (x *ObservedCoflow) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[36]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2373,7 +2498,7 @@ func (x *ObservedCoflow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ObservedCoflow.ProtoReflect.Descriptor instead.
 func (*ObservedCoflow) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{36}
+	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ObservedCoflow) GetId() uint64 {
@@ -2440,7 +2565,7 @@ type ObservedPort struct {
 
 func (x *ObservedPort) Reset() {
 	*x = ObservedPort{}
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[37]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2452,7 +2577,7 @@ func (x *ObservedPort) String() string {
 func (*ObservedPort) ProtoMessage() {}
 
 func (x *ObservedPort) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[37]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2465,7 +2590,7 @@ func (x *ObservedPort) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ObservedPort.ProtoReflect.Descriptor instead.
 func (*ObservedPort) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{37}
+	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *ObservedPort) GetHost() uint32 {
@@ -2546,7 +2671,7 @@ const file_shufflefair_v1_admin_proto_rawDesc = "" +
 	"\n" +
 	"max_queued\x18\x05 \x01(\rR\tmaxQueued\x12\x1b\n" +
 	"\ttoken_ids\x18\x06 \x03(\tR\btokenIds\x120\n" +
-	"\acoflows\x18\a \x01(\v2\x16.shufflefair.v1.CountsR\acoflows\"\xbb\x02\n" +
+	"\acoflows\x18\a \x01(\v2\x16.shufflefair.v1.CountsR\acoflows\"\xd9\x02\n" +
 	"\x04Host\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +
@@ -2560,9 +2685,10 @@ const file_shufflefair_v1_admin_proto_rawDesc = "" +
 	"\aexpired\x18\n" +
 	" \x01(\bR\aexpired\x12\x12\n" +
 	"\x04mode\x18\v \x01(\tR\x04mode\x12#\n" +
-	"\rpeer_protocol\x18\f \x01(\rR\fpeerProtocol\"6\n" +
+	"\rpeer_protocol\x18\f \x01(\rR\fpeerProtocol\x12\x1c\n" +
+	"\tprotocols\x18\r \x01(\tR\tprotocols\"6\n" +
 	"\bHostList\x12*\n" +
-	"\x05hosts\x18\x01 \x03(\v2\x14.shufflefair.v1.HostR\x05hosts\"\x9c\x02\n" +
+	"\x05hosts\x18\x01 \x03(\v2\x14.shufflefair.v1.HostR\x05hosts\"\xba\x02\n" +
 	"\x06Member\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
@@ -2576,9 +2702,10 @@ const file_shufflefair_v1_admin_proto_rawDesc = "" +
 	"\x0eagents_address\x18\t \x01(\tR\ragentsAddress\x12\x1f\n" +
 	"\vhosts_heard\x18\n" +
 	" \x01(\rR\n" +
-	"hostsHeard\"(\n" +
+	"hostsHeard\x12\x1c\n" +
+	"\tprotocols\x18\v \x01(\tR\tprotocols\"(\n" +
 	"\x10GetStatusRequest\x12\x14\n" +
-	"\x05hosts\x18\x01 \x01(\bR\x05hosts\"\xa1\x05\n" +
+	"\x05hosts\x18\x01 \x01(\bR\x05hosts\"\xd8\x06\n" +
 	"\x11GetStatusResponse\x12\x16\n" +
 	"\x06member\x18\x01 \x01(\tR\x06member\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x12\n" +
@@ -2599,7 +2726,16 @@ const file_shufflefair_v1_admin_proto_rawDesc = "" +
 	"\x0fadmin_token_ids\x18\x0e \x03(\tR\radminTokenIds\x12.\n" +
 	"\x06effort\x18\x0f \x01(\v2\x16.shufflefair.v1.EffortR\x06effort\x12#\n" +
 	"\rhosts_expired\x18\x10 \x01(\rR\fhostsExpired\x12'\n" +
-	"\x0fhosts_observing\x18\x11 \x01(\rR\x0ehostsObserving\"\xfa\x01\n" +
+	"\x0fhosts_observing\x18\x11 \x01(\rR\x0ehostsObserving\x12\x1a\n" +
+	"\bprotocol\x18\x12 \x01(\rR\bprotocol\x12X\n" +
+	"\rhost_versions\x18\x13 \x03(\v23.shufflefair.v1.GetStatusResponse.HostVersionsEntryR\fhostVersions\x1a?\n" +
+	"\x11HostVersionsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\x16\n" +
+	"\x14FinishUpgradeRequest\"`\n" +
+	"\x15FinishUpgradeResponse\x12+\n" +
+	"\x11previous_protocol\x18\x01 \x01(\rR\x10previousProtocol\x12\x1a\n" +
+	"\bprotocol\x18\x02 \x01(\rR\bprotocol\"\xfa\x01\n" +
 	"\x06Effort\x12\x18\n" +
 	"\areports\x18\x01 \x01(\x04R\areports\x12\x16\n" +
 	"\x06leases\x18\x02 \x01(\x04R\x06leases\x128\n" +
@@ -2710,11 +2846,12 @@ const file_shufflefair_v1_admin_proto_rawDesc = "" +
 	"\x05flows\x18\x03 \x01(\rR\x05flows\x12\x19\n" +
 	"\bfirst_at\x18\x04 \x01(\x03R\afirstAt\x12\x1d\n" +
 	"\n" +
-	"open_flows\x18\x05 \x01(\rR\topenFlows2\xee\b\n" +
+	"open_flows\x18\x05 \x01(\rR\topenFlows2\xcc\t\n" +
 	"\fAdminService\x12P\n" +
 	"\tGetStatus\x12 .shufflefair.v1.GetStatusRequest\x1a!.shufflefair.v1.GetStatusResponse\x12P\n" +
 	"\tGetMember\x12 .shufflefair.v1.GetMemberRequest\x1a!.shufflefair.v1.GetMemberResponse\x12_\n" +
-	"\x0eUpdateSettings\x12%.shufflefair.v1.UpdateSettingsRequest\x1a&.shufflefair.v1.UpdateSettingsResponse\x12P\n" +
+	"\x0eUpdateSettings\x12%.shufflefair.v1.UpdateSettingsRequest\x1a&.shufflefair.v1.UpdateSettingsResponse\x12\\\n" +
+	"\rFinishUpgrade\x12$.shufflefair.v1.FinishUpgradeRequest\x1a%.shufflefair.v1.FinishUpgradeResponse\x12P\n" +
 	"\tPutTenant\x12 .shufflefair.v1.PutTenantRequest\x1a!.shufflefair.v1.PutTenantResponse\x12Y\n" +
 	"\fRemoveTenant\x12#.shufflefair.v1.RemoveTenantRequest\x1a$.shufflefair.v1.RemoveTenantResponse\x12V\n" +
 	"\vCreateToken\x12\".shufflefair.v1.CreateTokenRequest\x1a#.shufflefair.v1.CreateTokenResponse\x12V\n" +
@@ -2739,7 +2876,7 @@ func file_shufflefair_v1_admin_proto_rawDescGZIP() []byte {
 	return file_shufflefair_v1_admin_proto_rawDescData
 }
 
-var file_shufflefair_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
+var file_shufflefair_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 41)
 var file_shufflefair_v1_admin_proto_goTypes = []any{
 	(*Settings)(nil),               // 0: shufflefair.v1.Settings
 	(*Limits)(nil),                 // 1: shufflefair.v1.Limits
@@ -2750,44 +2887,47 @@ var file_shufflefair_v1_admin_proto_goTypes = []any{
 	(*Member)(nil),                 // 6: shufflefair.v1.Member
 	(*GetStatusRequest)(nil),       // 7: shufflefair.v1.GetStatusRequest
 	(*GetStatusResponse)(nil),      // 8: shufflefair.v1.GetStatusResponse
-	(*Effort)(nil),                 // 9: shufflefair.v1.Effort
-	(*GetMemberRequest)(nil),       // 10: shufflefair.v1.GetMemberRequest
-	(*GetMemberResponse)(nil),      // 11: shufflefair.v1.GetMemberResponse
-	(*UpdateSettingsRequest)(nil),  // 12: shufflefair.v1.UpdateSettingsRequest
-	(*UpdateSettingsResponse)(nil), // 13: shufflefair.v1.UpdateSettingsResponse
-	(*PutTenantRequest)(nil),       // 14: shufflefair.v1.PutTenantRequest
-	(*PutTenantResponse)(nil),      // 15: shufflefair.v1.PutTenantResponse
-	(*RemoveTenantRequest)(nil),    // 16: shufflefair.v1.RemoveTenantRequest
-	(*RemoveTenantResponse)(nil),   // 17: shufflefair.v1.RemoveTenantResponse
-	(*CreateTokenRequest)(nil),     // 18: shufflefair.v1.CreateTokenRequest
-	(*CreateTokenResponse)(nil),    // 19: shufflefair.v1.CreateTokenResponse
-	(*RevokeTokenRequest)(nil),     // 20: shufflefair.v1.RevokeTokenRequest
-	(*RevokeTokenResponse)(nil),    // 21: shufflefair.v1.RevokeTokenResponse
-	(*Issuer)(nil),                 // 22: shufflefair.v1.Issuer
-	(*Rule)(nil),                   // 23: shufflefair.v1.Rule
-	(*PutIssuerRequest)(nil),       // 24: shufflefair.v1.PutIssuerRequest
-	(*PutIssuerResponse)(nil),      // 25: shufflefair.v1.PutIssuerResponse
-	(*RemoveIssuerRequest)(nil),    // 26: shufflefair.v1.RemoveIssuerRequest
-	(*RemoveIssuerResponse)(nil),   // 27: shufflefair.v1.RemoveIssuerResponse
-	(*ListIssuersRequest)(nil),     // 28: shufflefair.v1.ListIssuersRequest
-	(*ListIssuersResponse)(nil),    // 29: shufflefair.v1.ListIssuersResponse
-	(*PutHostRequest)(nil),         // 30: shufflefair.v1.PutHostRequest
-	(*PutHostResponse)(nil),        // 31: shufflefair.v1.PutHostResponse
-	(*RemoveHostRequest)(nil),      // 32: shufflefair.v1.RemoveHostRequest
-	(*RemoveHostResponse)(nil),     // 33: shufflefair.v1.RemoveHostResponse
-	(*ListTrafficRequest)(nil),     // 34: shufflefair.v1.ListTrafficRequest
-	(*ListTrafficResponse)(nil),    // 35: shufflefair.v1.ListTrafficResponse
-	(*ObservedCoflow)(nil),         // 36: shufflefair.v1.ObservedCoflow
-	(*ObservedPort)(nil),           // 37: shufflefair.v1.ObservedPort
-	(*durationpb.Duration)(nil),    // 38: google.protobuf.Duration
+	(*FinishUpgradeRequest)(nil),   // 9: shufflefair.v1.FinishUpgradeRequest
+	(*FinishUpgradeResponse)(nil),  // 10: shufflefair.v1.FinishUpgradeResponse
+	(*Effort)(nil),                 // 11: shufflefair.v1.Effort
+	(*GetMemberRequest)(nil),       // 12: shufflefair.v1.GetMemberRequest
+	(*GetMemberResponse)(nil),      // 13: shufflefair.v1.GetMemberResponse
+	(*UpdateSettingsRequest)(nil),  // 14: shufflefair.v1.UpdateSettingsRequest
+	(*UpdateSettingsResponse)(nil), // 15: shufflefair.v1.UpdateSettingsResponse
+	(*PutTenantRequest)(nil),       // 16: shufflefair.v1.PutTenantRequest
+	(*PutTenantResponse)(nil),      // 17: shufflefair.v1.PutTenantResponse
+	(*RemoveTenantRequest)(nil),    // 18: shufflefair.v1.RemoveTenantRequest
+	(*RemoveTenantResponse)(nil),   // 19: shufflefair.v1.RemoveTenantResponse
+	(*CreateTokenRequest)(nil),     // 20: shufflefair.v1.CreateTokenRequest
+	(*CreateTokenResponse)(nil),    // 21: shufflefair.v1.CreateTokenResponse
+	(*RevokeTokenRequest)(nil),     // 22: shufflefair.v1.RevokeTokenRequest
+	(*RevokeTokenResponse)(nil),    // 23: shufflefair.v1.RevokeTokenResponse
+	(*Issuer)(nil),                 // 24: shufflefair.v1.Issuer
+	(*Rule)(nil),                   // 25: shufflefair.v1.Rule
+	(*PutIssuerRequest)(nil),       // 26: shufflefair.v1.PutIssuerRequest
+	(*PutIssuerResponse)(nil),      // 27: shufflefair.v1.PutIssuerResponse
+	(*RemoveIssuerRequest)(nil),    // 28: shufflefair.v1.RemoveIssuerRequest
+	(*RemoveIssuerResponse)(nil),   // 29: shufflefair.v1.RemoveIssuerResponse
+	(*ListIssuersRequest)(nil),     // 30: shufflefair.v1.ListIssuersRequest
+	(*ListIssuersResponse)(nil),    // 31: shufflefair.v1.ListIssuersResponse
+	(*PutHostRequest)(nil),         // 32: shufflefair.v1.PutHostRequest
+	(*PutHostResponse)(nil),        // 33: shufflefair.v1.PutHostResponse
+	(*RemoveHostRequest)(nil),      // 34: shufflefair.v1.RemoveHostRequest
+	(*RemoveHostResponse)(nil),     // 35: shufflefair.v1.RemoveHostResponse
+	(*ListTrafficRequest)(nil),     // 36: shufflefair.v1.ListTrafficRequest
+	(*ListTrafficResponse)(nil),    // 37: shufflefair.v1.ListTrafficResponse
+	(*ObservedCoflow)(nil),         // 38: shufflefair.v1.ObservedCoflow
+	(*ObservedPort)(nil),           // 39: shufflefair.v1.ObservedPort
+	nil,                            // 40: shufflefair.v1.GetStatusResponse.HostVersionsEntry
+	(*durationpb.Duration)(nil),    // 41: google.protobuf.Duration
 }
 var file_shufflefair_v1_admin_proto_depIdxs = []int32{
-	38, // 0: shufflefair.v1.Settings.lease:type_name -> google.protobuf.Duration
-	38, // 1: shufflefair.v1.Limits.queue_for:type_name -> google.protobuf.Duration
-	38, // 2: shufflefair.v1.Limits.idle_for:type_name -> google.protobuf.Duration
-	38, // 3: shufflefair.v1.Limits.retain_for:type_name -> google.protobuf.Duration
-	38, // 4: shufflefair.v1.Limits.expire_hosts:type_name -> google.protobuf.Duration
-	38, // 5: shufflefair.v1.Limits.remove_hosts:type_name -> google.protobuf.Duration
+	41, // 0: shufflefair.v1.Settings.lease:type_name -> google.protobuf.Duration
+	41, // 1: shufflefair.v1.Limits.queue_for:type_name -> google.protobuf.Duration
+	41, // 2: shufflefair.v1.Limits.idle_for:type_name -> google.protobuf.Duration
+	41, // 3: shufflefair.v1.Limits.retain_for:type_name -> google.protobuf.Duration
+	41, // 4: shufflefair.v1.Limits.expire_hosts:type_name -> google.protobuf.Duration
+	41, // 5: shufflefair.v1.Limits.remove_hosts:type_name -> google.protobuf.Duration
 	2,  // 6: shufflefair.v1.Tenant.coflows:type_name -> shufflefair.v1.Counts
 	4,  // 7: shufflefair.v1.HostList.hosts:type_name -> shufflefair.v1.Host
 	6,  // 8: shufflefair.v1.GetStatusResponse.members:type_name -> shufflefair.v1.Member
@@ -2796,56 +2936,59 @@ var file_shufflefair_v1_admin_proto_depIdxs = []int32{
 	2,  // 11: shufflefair.v1.GetStatusResponse.coflows:type_name -> shufflefair.v1.Counts
 	3,  // 12: shufflefair.v1.GetStatusResponse.tenants:type_name -> shufflefair.v1.Tenant
 	4,  // 13: shufflefair.v1.GetStatusResponse.hosts:type_name -> shufflefair.v1.Host
-	9,  // 14: shufflefair.v1.GetStatusResponse.effort:type_name -> shufflefair.v1.Effort
-	38, // 15: shufflefair.v1.Effort.report_gap:type_name -> google.protobuf.Duration
-	6,  // 16: shufflefair.v1.GetMemberResponse.member:type_name -> shufflefair.v1.Member
-	0,  // 17: shufflefair.v1.UpdateSettingsRequest.settings:type_name -> shufflefair.v1.Settings
-	1,  // 18: shufflefair.v1.UpdateSettingsRequest.limits:type_name -> shufflefair.v1.Limits
-	0,  // 19: shufflefair.v1.UpdateSettingsResponse.settings:type_name -> shufflefair.v1.Settings
-	1,  // 20: shufflefair.v1.UpdateSettingsResponse.limits:type_name -> shufflefair.v1.Limits
-	3,  // 21: shufflefair.v1.PutTenantResponse.tenant:type_name -> shufflefair.v1.Tenant
-	38, // 22: shufflefair.v1.CreateTokenRequest.valid_for:type_name -> google.protobuf.Duration
-	23, // 23: shufflefair.v1.Issuer.rules:type_name -> shufflefair.v1.Rule
-	22, // 24: shufflefair.v1.PutIssuerRequest.issuer:type_name -> shufflefair.v1.Issuer
-	22, // 25: shufflefair.v1.PutIssuerResponse.issuer:type_name -> shufflefair.v1.Issuer
-	22, // 26: shufflefair.v1.ListIssuersResponse.issuers:type_name -> shufflefair.v1.Issuer
-	4,  // 27: shufflefair.v1.PutHostResponse.host:type_name -> shufflefair.v1.Host
-	4,  // 28: shufflefair.v1.PutHostResponse.more_hosts:type_name -> shufflefair.v1.Host
-	38, // 29: shufflefair.v1.ListTrafficRequest.last:type_name -> google.protobuf.Duration
-	36, // 30: shufflefair.v1.ListTrafficResponse.coflows:type_name -> shufflefair.v1.ObservedCoflow
-	37, // 31: shufflefair.v1.ObservedCoflow.senders:type_name -> shufflefair.v1.ObservedPort
-	37, // 32: shufflefair.v1.ObservedCoflow.receivers:type_name -> shufflefair.v1.ObservedPort
-	7,  // 33: shufflefair.v1.AdminService.GetStatus:input_type -> shufflefair.v1.GetStatusRequest
-	10, // 34: shufflefair.v1.AdminService.GetMember:input_type -> shufflefair.v1.GetMemberRequest
-	12, // 35: shufflefair.v1.AdminService.UpdateSettings:input_type -> shufflefair.v1.UpdateSettingsRequest
-	14, // 36: shufflefair.v1.AdminService.PutTenant:input_type -> shufflefair.v1.PutTenantRequest
-	16, // 37: shufflefair.v1.AdminService.RemoveTenant:input_type -> shufflefair.v1.RemoveTenantRequest
-	18, // 38: shufflefair.v1.AdminService.CreateToken:input_type -> shufflefair.v1.CreateTokenRequest
-	20, // 39: shufflefair.v1.AdminService.RevokeToken:input_type -> shufflefair.v1.RevokeTokenRequest
-	24, // 40: shufflefair.v1.AdminService.PutIssuer:input_type -> shufflefair.v1.PutIssuerRequest
-	26, // 41: shufflefair.v1.AdminService.RemoveIssuer:input_type -> shufflefair.v1.RemoveIssuerRequest
-	28, // 42: shufflefair.v1.AdminService.ListIssuers:input_type -> shufflefair.v1.ListIssuersRequest
-	30, // 43: shufflefair.v1.AdminService.PutHost:input_type -> shufflefair.v1.PutHostRequest
-	32, // 44: shufflefair.v1.AdminService.RemoveHost:input_type -> shufflefair.v1.RemoveHostRequest
-	34, // 45: shufflefair.v1.AdminService.ListTraffic:input_type -> shufflefair.v1.ListTrafficRequest
-	8,  // 46: shufflefair.v1.AdminService.GetStatus:output_type -> shufflefair.v1.GetStatusResponse
-	11, // 47: shufflefair.v1.AdminService.GetMember:output_type -> shufflefair.v1.GetMemberResponse
-	13, // 48: shufflefair.v1.AdminService.UpdateSettings:output_type -> shufflefair.v1.UpdateSettingsResponse
-	15, // 49: shufflefair.v1.AdminService.PutTenant:output_type -> shufflefair.v1.PutTenantResponse
-	17, // 50: shufflefair.v1.AdminService.RemoveTenant:output_type -> shufflefair.v1.RemoveTenantResponse
-	19, // 51: shufflefair.v1.AdminService.CreateToken:output_type -> shufflefair.v1.CreateTokenResponse
-	21, // 52: shufflefair.v1.AdminService.RevokeToken:output_type -> shufflefair.v1.RevokeTokenResponse
-	25, // 53: shufflefair.v1.AdminService.PutIssuer:output_type -> shufflefair.v1.PutIssuerResponse
-	27, // 54: shufflefair.v1.AdminService.RemoveIssuer:output_type -> shufflefair.v1.RemoveIssuerResponse
-	29, // 55: shufflefair.v1.AdminService.ListIssuers:output_type -> shufflefair.v1.ListIssuersResponse
-	31, // 56: shufflefair.v1.AdminService.PutHost:output_type -> shufflefair.v1.PutHostResponse
-	33, // 57: shufflefair.v1.AdminService.RemoveHost:output_type -> shufflefair.v1.RemoveHostResponse
-	35, // 58: shufflefair.v1.AdminService.ListTraffic:output_type -> shufflefair.v1.ListTrafficResponse
-	46, // [46:59] is the sub-list for method output_type
-	33, // [33:46] is the sub-list for method input_type
-	33, // [33:33] is the sub-list for extension type_name
-	33, // [33:33] is the sub-list for extension extendee
-	0,  // [0:33] is the sub-list for field type_name
+	11, // 14: shufflefair.v1.GetStatusResponse.effort:type_name -> shufflefair.v1.Effort
+	40, // 15: shufflefair.v1.GetStatusResponse.host_versions:type_name -> shufflefair.v1.GetStatusResponse.HostVersionsEntry
+	41, // 16: shufflefair.v1.Effort.report_gap:type_name -> google.protobuf.Duration
+	6,  // 17: shufflefair.v1.GetMemberResponse.member:type_name -> shufflefair.v1.Member
+	0,  // 18: shufflefair.v1.UpdateSettingsRequest.settings:type_name -> shufflefair.v1.Settings
+	1,  // 19: shufflefair.v1.UpdateSettingsRequest.limits:type_name -> shufflefair.v1.Limits
+	0,  // 20: shufflefair.v1.UpdateSettingsResponse.settings:type_name -> shufflefair.v1.Settings
+	1,  // 21: shufflefair.v1.UpdateSettingsResponse.limits:type_name -> shufflefair.v1.Limits
+	3,  // 22: shufflefair.v1.PutTenantResponse.tenant:type_name -> shufflefair.v1.Tenant
+	41, // 23: shufflefair.v1.CreateTokenRequest.valid_for:type_name -> google.protobuf.Duration
+	25, // 24: shufflefair.v1.Issuer.rules:type_name -> shufflefair.v1.Rule
+	24, // 25: shufflefair.v1.PutIssuerRequest.issuer:type_name -> shufflefair.v1.Issuer
+	24, // 26: shufflefair.v1.PutIssuerResponse.issuer:type_name -> shufflefair.v1.Issuer
+	24, // 27: shufflefair.v1.ListIssuersResponse.issuers:type_name -> shufflefair.v1.Issuer
+	4,  // 28: shufflefair.v1.PutHostResponse.host:type_name -> shufflefair.v1.Host
+	4,  // 29: shufflefair.v1.PutHostResponse.more_hosts:type_name -> shufflefair.v1.Host
+	41, // 30: shufflefair.v1.ListTrafficRequest.last:type_name -> google.protobuf.Duration
+	38, // 31: shufflefair.v1.ListTrafficResponse.coflows:type_name -> shufflefair.v1.ObservedCoflow
+	39, // 32: shufflefair.v1.ObservedCoflow.senders:type_name -> shufflefair.v1.ObservedPort
+	39, // 33: shufflefair.v1.ObservedCoflow.receivers:type_name -> shufflefair.v1.ObservedPort
+	7,  // 34: shufflefair.v1.AdminService.GetStatus:input_type -> shufflefair.v1.GetStatusRequest
+	12, // 35: shufflefair.v1.AdminService.GetMember:input_type -> shufflefair.v1.GetMemberRequest
+	14, // 36: shufflefair.v1.AdminService.UpdateSettings:input_type -> shufflefair.v1.UpdateSettingsRequest
+	9,  // 37: shufflefair.v1.AdminService.FinishUpgrade:input_type -> shufflefair.v1.FinishUpgradeRequest
+	16, // 38: shufflefair.v1.AdminService.PutTenant:input_type -> shufflefair.v1.PutTenantRequest
+	18, // 39: shufflefair.v1.AdminService.RemoveTenant:input_type -> shufflefair.v1.RemoveTenantRequest
+	20, // 40: shufflefair.v1.AdminService.CreateToken:input_type -> shufflefair.v1.CreateTokenRequest
+	22, // 41: shufflefair.v1.AdminService.RevokeToken:input_type -> shufflefair.v1.RevokeTokenRequest
+	26, // 42: shufflefair.v1.AdminService.PutIssuer:input_type -> shufflefair.v1.PutIssuerRequest
+	28, // 43: shufflefair.v1.AdminService.RemoveIssuer:input_type -> shufflefair.v1.RemoveIssuerRequest
+	30, // 44: shufflefair.v1.AdminService.ListIssuers:input_type -> shufflefair.v1.ListIssuersRequest
+	32, // 45: shufflefair.v1.AdminService.PutHost:input_type -> shufflefair.v1.PutHostRequest
+	34, // 46: shufflefair.v1.AdminService.RemoveHost:input_type -> shufflefair.v1.RemoveHostRequest
+	36, // 47: shufflefair.v1.AdminService.ListTraffic:input_type -> shufflefair.v1.ListTrafficRequest
+	8,  // 48: shufflefair.v1.AdminService.GetStatus:output_type -> shufflefair.v1.GetStatusResponse
+	13, // 49: shufflefair.v1.AdminService.GetMember:output_type -> shufflefair.v1.GetMemberResponse
+	15, // 50: shufflefair.v1.AdminService.UpdateSettings:output_type -> shufflefair.v1.UpdateSettingsResponse
+	10, // 51: shufflefair.v1.AdminService.FinishUpgrade:output_type -> shufflefair.v1.FinishUpgradeResponse
+	17, // 52: shufflefair.v1.AdminService.PutTenant:output_type -> shufflefair.v1.PutTenantResponse
+	19, // 53: shufflefair.v1.AdminService.RemoveTenant:output_type -> shufflefair.v1.RemoveTenantResponse
+	21, // 54: shufflefair.v1.AdminService.CreateToken:output_type -> shufflefair.v1.CreateTokenResponse
+	23, // 55: shufflefair.v1.AdminService.RevokeToken:output_type -> shufflefair.v1.RevokeTokenResponse
+	27, // 56: shufflefair.v1.AdminService.PutIssuer:output_type -> shufflefair.v1.PutIssuerResponse
+	29, // 57: shufflefair.v1.AdminService.RemoveIssuer:output_type -> shufflefair.v1.RemoveIssuerResponse
+	31, // 58: shufflefair.v1.AdminService.ListIssuers:output_type -> shufflefair.v1.ListIssuersResponse
+	33, // 59: shufflefair.v1.AdminService.PutHost:output_type -> shufflefair.v1.PutHostResponse
+	35, // 60: shufflefair.v1.AdminService.RemoveHost:output_type -> shufflefair.v1.RemoveHostResponse
+	37, // 61: shufflefair.v1.AdminService.ListTraffic:output_type -> shufflefair.v1.ListTrafficResponse
+	48, // [48:62] is the sub-list for method output_type
+	34, // [34:48] is the sub-list for method input_type
+	34, // [34:34] is the sub-list for extension type_name
+	34, // [34:34] is the sub-list for extension extendee
+	0,  // [0:34] is the sub-list for field type_name
 }
 
 func init() { file_shufflefair_v1_admin_proto_init() }
@@ -2855,15 +2998,15 @@ func file_shufflefair_v1_admin_proto_init() {
 	}
 	file_shufflefair_v1_admin_proto_msgTypes[0].OneofWrappers = []any{}
 	file_shufflefair_v1_admin_proto_msgTypes[1].OneofWrappers = []any{}
-	file_shufflefair_v1_admin_proto_msgTypes[14].OneofWrappers = []any{}
-	file_shufflefair_v1_admin_proto_msgTypes[30].OneofWrappers = []any{}
+	file_shufflefair_v1_admin_proto_msgTypes[16].OneofWrappers = []any{}
+	file_shufflefair_v1_admin_proto_msgTypes[32].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_shufflefair_v1_admin_proto_rawDesc), len(file_shufflefair_v1_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   38,
+			NumMessages:   41,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -1347,8 +1347,10 @@ func (x *WatchLeaderRequest) GetKnown() *Leadership {
 }
 
 type WatchLeaderResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Leadership    *Leadership            `protobuf:"bytes,1,opt,name=leadership,proto3" json:"leadership,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Leadership *Leadership            `protobuf:"bytes,1,opt,name=leadership,proto3" json:"leadership,omitempty"`
+	// The range of protocols that the member speaks, such as "8" or "8-9".
+	Protocols     string `protobuf:"bytes,2,opt,name=protocols,proto3" json:"protocols,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1388,6 +1390,13 @@ func (x *WatchLeaderResponse) GetLeadership() *Leadership {
 		return x.Leadership
 	}
 	return nil
+}
+
+func (x *WatchLeaderResponse) GetProtocols() string {
+	if x != nil {
+		return x.Protocols
+	}
+	return ""
 }
 
 var File_shufflefair_v1_coflow_proto protoreflect.FileDescriptor
@@ -1486,11 +1495,12 @@ const file_shufflefair_v1_coflow_proto_rawDesc = "" +
 	"\aleading\x18\x03 \x01(\bR\aleading\x12\x16\n" +
 	"\x06member\x18\x04 \x01(\tR\x06member\"F\n" +
 	"\x12WatchLeaderRequest\x120\n" +
-	"\x05known\x18\x01 \x01(\v2\x1a.shufflefair.v1.LeadershipR\x05known\"Q\n" +
+	"\x05known\x18\x01 \x01(\v2\x1a.shufflefair.v1.LeadershipR\x05known\"o\n" +
 	"\x13WatchLeaderResponse\x12:\n" +
 	"\n" +
 	"leadership\x18\x01 \x01(\v2\x1a.shufflefair.v1.LeadershipR\n" +
-	"leadership*}\n" +
+	"leadership\x12\x1c\n" +
+	"\tprotocols\x18\x02 \x01(\tR\tprotocols*}\n" +
 	"\x05State\x12\x15\n" +
 	"\x11STATE_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fSTATE_QUEUED\x10\x01\x12\x10\n" +

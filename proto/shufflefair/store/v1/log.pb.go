@@ -78,7 +78,7 @@ type Frame struct {
 	Term   uint64 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
 	Vote   uint64 `protobuf:"varint,2,opt,name=vote,proto3" json:"vote,omitempty"`
 	Commit uint64 `protobuf:"varint,3,opt,name=commit,proto3" json:"commit,omitempty"`
-	// The members that may hold this one's farewell, and when it was given.
+	// The members that may hold this one's shutdown notice, and when it was given.
 	Witnesses  []*Member `protobuf:"bytes,4,rep,name=witnesses,proto3" json:"witnesses,omitempty"`
 	LeftUnixMs int64     `protobuf:"varint,5,opt,name=left_unix_ms,json=leftUnixMs,proto3" json:"left_unix_ms,omitempty"`
 	// The entries of all earlier frames are void, because a snapshot has replaced them.

@@ -1032,6 +1032,7 @@ type Configure struct {
 	RemoveHosts   []uint32               `protobuf:"varint,11,rep,packed,name=remove_hosts,json=removeHosts" json:"remove_hosts,omitempty"`
 	Expiries      *Expiries              `protobuf:"bytes,12,opt,name=expiries" json:"expiries,omitempty"`
 	Issuers       *Issuers               `protobuf:"bytes,13,opt,name=issuers" json:"issuers,omitempty"`
+	Protocol      uint32                 `protobuf:"varint,14,opt,name=protocol" json:"protocol,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1155,6 +1156,13 @@ func (x *Configure) GetIssuers() *Issuers {
 		return x.Issuers
 	}
 	return nil
+}
+
+func (x *Configure) GetProtocol() uint32 {
+	if x != nil {
+		return x.Protocol
+	}
+	return 0
 }
 
 type Settings struct {
@@ -2029,7 +2037,7 @@ type Registry struct {
 	Fences        []*Fence       `protobuf:"bytes,3,rep,name=fences" json:"fences,omitempty"`
 	Live          []*Coflow      `protobuf:"bytes,4,rep,name=live" json:"live,omitempty"`
 	Ended         []*Coflow      `protobuf:"bytes,5,rep,name=ended" json:"ended,omitempty"`
-	Promiser      uint64         `protobuf:"varint,6,opt,name=promiser" json:"promiser,omitempty"`
+	ReservingTerm uint64         `protobuf:"varint,6,opt,name=reserving_term,json=reservingTerm" json:"reserving_term,omitempty"`
 	Reserved      []*Reservation `protobuf:"bytes,7,rep,name=reserved" json:"reserved,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2100,9 +2108,9 @@ func (x *Registry) GetEnded() []*Coflow {
 	return nil
 }
 
-func (x *Registry) GetPromiser() uint64 {
+func (x *Registry) GetReservingTerm() uint64 {
 	if x != nil {
-		return x.Promiser
+		return x.ReservingTerm
 	}
 	return 0
 }
@@ -2441,7 +2449,7 @@ const file_shufflefair_store_v1_registry_proto_rawDesc = "" +
 	"\x04flow\x18\x01 \x01(\x04R\x04flow\x12\x14\n" +
 	"\x05begun\x18\x02 \x01(\rR\x05begun\x12\x12\n" +
 	"\x04over\x18\x03 \x01(\rR\x04over\"\b\n" +
-	"\x06Expire\"\xe7\x04\n" +
+	"\x06Expire\"\x83\x05\n" +
 	"\tConfigure\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12:\n" +
@@ -2456,7 +2464,8 @@ const file_shufflefair_store_v1_registry_proto_rawDesc = "" +
 	" \x03(\rR\rremoveTenants\x12!\n" +
 	"\fremove_hosts\x18\v \x03(\rR\vremoveHosts\x12:\n" +
 	"\bexpiries\x18\f \x01(\v2\x1e.shufflefair.store.v1.ExpiriesR\bexpiries\x127\n" +
-	"\aissuers\x18\r \x01(\v2\x1d.shufflefair.store.v1.IssuersR\aissuers\"x\n" +
+	"\aissuers\x18\r \x01(\v2\x1d.shufflefair.store.v1.IssuersR\aissuers\x12\x1a\n" +
+	"\bprotocol\x18\x0e \x01(\rR\bprotocol\"x\n" +
 	"\bSettings\x12\x16\n" +
 	"\x06policy\x18\x01 \x01(\rR\x06policy\x12\x14\n" +
 	"\x05slice\x18\x02 \x01(\x01R\x05slice\x12\x14\n" +
@@ -2523,14 +2532,14 @@ const file_shufflefair_store_v1_registry_proto_rawDesc = "" +
 	"\x03all\x18\x01 \x03(\v2!.shufflefair.store.v1.AddedMemberR\x03all\"9\n" +
 	"\vAddedMember\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
-	"\x06agents\x18\x02 \x01(\tR\x06agents\"\xd0\x02\n" +
+	"\x06agents\x18\x02 \x01(\tR\x06agents\"\xdb\x02\n" +
 	"\bRegistry\x125\n" +
 	"\x05setup\x18\x01 \x01(\v2\x1f.shufflefair.store.v1.ConfigureR\x05setup\x12\x17\n" +
 	"\alast_id\x18\x02 \x01(\x04R\x06lastId\x123\n" +
 	"\x06fences\x18\x03 \x03(\v2\x1b.shufflefair.store.v1.FenceR\x06fences\x120\n" +
 	"\x04live\x18\x04 \x03(\v2\x1c.shufflefair.store.v1.CoflowR\x04live\x122\n" +
-	"\x05ended\x18\x05 \x03(\v2\x1c.shufflefair.store.v1.CoflowR\x05ended\x12\x1a\n" +
-	"\bpromiser\x18\x06 \x01(\x04R\bpromiser\x12=\n" +
+	"\x05ended\x18\x05 \x03(\v2\x1c.shufflefair.store.v1.CoflowR\x05ended\x12%\n" +
+	"\x0ereserving_term\x18\x06 \x01(\x04R\rreservingTerm\x12=\n" +
 	"\breserved\x18\a \x03(\v2!.shufflefair.store.v1.ReservationR\breserved\"\x84\x04\n" +
 	"\x06Coflow\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +

@@ -3,7 +3,7 @@ package io.shufflefair.spark;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.shufflefair.spark.Trouble.Reason;
+import io.shufflefair.spark.Failure.Reason;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -17,6 +17,9 @@ import org.apache.spark.storage.BlockManagerId;
 
 /** The tunnel API of the agent on this host. docs/tunnels.md describes it. */
 class Agent {
+  /** The range of protocols that this release speaks. The agent refuses one that it does not share. */
+  static final String PROTOCOLS = "8";
+
   static final ObjectMapper JSON = new ObjectMapper();
   static final int TIMEOUT_MS = 15_000;
   private static final long PATIENCE_AT_START_MS = 5_000;
@@ -39,12 +42,12 @@ class Agent {
   }
 
   /** Returns the agent's host and allowed ports, and for a token its tenant's standing ticket. */
-  JsonNode hello() throws Trouble {
+  JsonNode hello() throws Failure {
     return call("/v1/hello", JSON.createObjectNode());
   }
 
   /** Says hello, and sits out a restart. It fails if tunnels cannot reach the server, if any. */
-  JsonNode greet(BlockManagerId server) throws Trouble {
+  JsonNode greet(BlockManagerId server) throws Failure {
     ObjectNode request = JSON.createObjectNode();
     if (server != null) {
       request.put("host", server.host()).put("port", server.port());
@@ -53,9 +56,9 @@ class Agent {
     while (true) {
       try {
         return call("/v1/hello", request);
-      } catch (Trouble trouble) {
-        if (trouble.reason.remedy == Trouble.Remedy.NONE || Clock.ms() > deadline) {
-          throw trouble;
+      } catch (Failure failure) {
+        if (failure.reason.remedy == Failure.Remedy.NONE || Clock.ms() > deadline) {
+          throw failure;
         }
       }
       try {
@@ -68,7 +71,7 @@ class Agent {
   }
 
   /** Returns the coflow's id and ticket. It is safe to repeat. */
-  JsonNode register(String name, String continues, long idleMs) throws Trouble {
+  JsonNode register(String name, String continues, long idleMs) throws Failure {
     return call(
         "/v1/register",
         JSON.createObjectNode()
@@ -78,7 +81,7 @@ class Agent {
   }
 
   /** Seals a coflow whose ticket has gone to no hosts but these. */
-  void seal(long id, Collection<String> hosts) throws Trouble {
+  void seal(long id, Collection<String> hosts) throws Failure {
     ObjectNode request = JSON.createObjectNode().put("id", id);
     hosts.forEach(request.putArray("hosts")::add);
     call("/v1/seal", request);
@@ -89,7 +92,7 @@ class Agent {
     return new InetSocketAddress(uri.getHost(), uri.getPort());
   }
 
-  private JsonNode call(String path, ObjectNode request) throws Trouble {
+  private JsonNode call(String path, ObjectNode request) throws Failure {
     try (InputStream answer = post(path, request).getInputStream()) {
       return JSON.readTree(answer);
     } catch (IOException e) {
@@ -97,7 +100,7 @@ class Agent {
     }
   }
 
-  private HttpURLConnection post(String path, ObjectNode request) throws IOException, Trouble {
+  private HttpURLConnection post(String path, ObjectNode request) throws IOException, Failure {
     HttpURLConnection http =
         (HttpURLConnection)
             URI.create("http://" + address + path).toURL().openConnection(Proxy.NO_PROXY);
@@ -105,6 +108,7 @@ class Agent {
     http.setReadTimeout(TIMEOUT_MS);
     http.setDoOutput(true);
     http.setRequestProperty("Content-Type", "application/json");
+    http.setRequestProperty("Shufflefair-Protocol", PROTOCOLS);
     if (token != null) {
       http.setRequestProperty("Authorization", "Bearer " + token.get());
     }
@@ -118,16 +122,16 @@ class Agent {
       if (refusal == null) {
         throw new IOException("it answered " + http.getResponseCode());
       }
-      throw trouble(JSON.readTree(refusal));
+      throw failure(JSON.readTree(refusal));
     }
   }
 
-  private static Trouble trouble(JsonNode error) {
-    return new Trouble(Reason.of(error.path("error").asText()), error.path("message").asText());
+  private static Failure failure(JsonNode error) {
+    return new Failure(Reason.of(error.path("error").asText()), error.path("message").asText());
   }
 
-  Trouble down(Exception cause) {
-    return new Trouble(
+  Failure down(Exception cause) {
+    return new Failure(
         Reason.AGENT_DOWN,
         String.format(
             "no agent answers at %s (%s): start 'shufflefair agent' on this host, or set %s",

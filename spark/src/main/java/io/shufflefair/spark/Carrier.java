@@ -10,8 +10,8 @@ abstract class Carrier {
   /** Where Spark is to connect. */
   final CompletableFuture<InetSocketAddress> entrance = new CompletableFuture<>();
 
-  /** Why the connection ended: a {@link Trouble}, unless one of its own two ends is to blame. */
-  final CompletableFuture<Exception> verdict = new CompletableFuture<>();
+  /** Why the connection ended: a {@link Failure}, unless one of its own two ends is to blame. */
+  final CompletableFuture<Exception> endCause = new CompletableFuture<>();
 
   /** Spark has connected. Fetches may start once the result is done, as with {@link #move}. */
   abstract CompletableFuture<Void> connected(InetSocketAddress local, InetSocketAddress remote);
@@ -22,11 +22,11 @@ abstract class Carrier {
   /** Takes an idle connection out of its coflow, so that the coflow can complete. */
   abstract void park();
 
-  /** Brings about the verdict, if there is none yet. */
+  /** Closes the connection, which completes {@link #endCause} if nothing has yet. */
   abstract void close(Throwable symptom);
 
-  /** Is called ten times a second, for what takes a clock. */
-  abstract void tend();
+  /** Is called ten times a second, for time-outs and retries. */
+  abstract void tick();
 
   /** Reports whether its bytes belong to no coflow that the coordinators count. */
   abstract boolean unregistered();

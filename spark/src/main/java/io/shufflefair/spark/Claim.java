@@ -1,7 +1,7 @@
 package io.shufflefair.spark;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.shufflefair.spark.Trouble.Reason;
+import io.shufflefair.spark.Failure.Reason;
 import java.io.IOException;
 import java.net.Inet6Address;
 import java.net.InetSocketAddress;
@@ -62,7 +62,7 @@ final class Claim extends Carrier {
   @Override
   synchronized void park() {
     if (wanted.standingText == null) {
-      verdict.complete(new Trouble(Reason.STALE, "there is no standing ticket to park with"));
+      endCause.complete(new Failure(Reason.STALE, "there is no standing ticket to park with"));
       return;
     }
     move(wanted.standingTicket());
@@ -71,18 +71,18 @@ final class Claim extends Carrier {
 
   @Override
   void close(Throwable symptom) {
-    verdict.complete(new IOException(symptom.getMessage()));
+    endCause.complete(new IOException(symptom.getMessage()));
   }
 
   @Override
-  void tend() {
+  void tick() {
     Pool silent = null;
     synchronized (this) {
       long now = Clock.ms();
       if (attempt != null && now - triedAt > Agent.TIMEOUT_MS) {
         silent = attempt.pool;
       } else if (now - PARKED_MS > parkedAt) {
-        verdict.complete(new Trouble(Reason.STALE, "the connection was parked for too long"));
+        endCause.complete(new Failure(Reason.STALE, "the connection was parked for too long"));
       } else if (attempt == null && held != null && isBehind() && now - triedAt > RETRY_MS) {
         claim();
       }
@@ -125,7 +125,7 @@ final class Claim extends Carrier {
     }
 
     @Override
-    public void hear(JsonNode claimed) {
+    public void onEvent(JsonNode claimed) {
       CompletableFuture<Void> done;
       synchronized (Claim.this) {
         attempt = null;
@@ -140,8 +140,8 @@ final class Claim extends Carrier {
     }
 
     @Override
-    public void broke(Exception why) {
-      Reason reason = why instanceof Trouble ? ((Trouble) why).reason : null;
+    public void onBroken(Exception why) {
+      Reason reason = why instanceof Failure ? ((Failure) why).reason : null;
       CompletableFuture<Void> done;
       boolean usable;
       synchronized (Claim.this) {
@@ -156,11 +156,11 @@ final class Claim extends Carrier {
         return;
       }
       if (reason == Reason.PEER_DOWN) {
-        verdict.complete(new Trouble(Reason.PEER_UNREACHABLE, why.getMessage()));
+        endCause.complete(new Failure(Reason.PEER_UNREACHABLE, why.getMessage()));
       } else if (reason == Reason.AGENT_FULL) { // Tunnels have a limit of their own.
-        verdict.complete(new Trouble(Reason.NOT_IN_PLACE, why.getMessage()));
+        endCause.complete(new Failure(Reason.NOT_IN_PLACE, why.getMessage()));
       } else {
-        verdict.complete(why);
+        endCause.complete(why);
       }
       done.completeExceptionally(why);
     }

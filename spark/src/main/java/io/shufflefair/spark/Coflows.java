@@ -2,8 +2,8 @@ package io.shufflefair.spark;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.shufflefair.spark.Tenants.Tenant;
-import io.shufflefair.spark.Trouble.Reason;
-import io.shufflefair.spark.Trouble.Remedy;
+import io.shufflefair.spark.Failure.Reason;
+import io.shufflefair.spark.Failure.Remedy;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -44,8 +44,8 @@ final class Coflows {
   private final Function<Origin, String> prefix;
   private final Map<String, Coflow> open = new HashMap<>(); // by stage attempt
   private final Set<Coflow> unsealed = new LinkedHashSet<>(); // closed, and owed a seal
-  private final Map<String, Integer> successors = new Recent<>(); // by stage attempt
-  private final Map<Integer, String> latestOfStage = new Recent<>();
+  private final Map<String, Integer> successors = new LruMap<>(); // by stage attempt
+  private final Map<Integer, String> latestOfStage = new LruMap<>();
   private boolean sealing;
   private boolean outage;
 
@@ -59,7 +59,7 @@ final class Coflows {
     final Set<String> hosts = new TreeSet<>();
     long id; // 0 until it is admitted
     String ticket; // null while there is none that works
-    Trouble trouble = new Trouble(Reason.NOT_ADMITTED, "the coflow is being registered");
+    Failure failure = new Failure(Reason.NOT_ADMITTED, "the coflow is being registered");
     boolean registering;
     boolean mayExist; // it was asked for while the coordinators seemed to be there
     long askedAt = Long.MIN_VALUE / 2;
@@ -79,8 +79,8 @@ final class Coflows {
       if (!successors.containsKey(attempt(stage, number))) {
         registerIfDue(coflowOf(stage, number, origin));
       }
-    } catch (Trouble ignored) {
-      // The first fetch meets the same trouble, and cancels the stage with it.
+    } catch (Failure ignored) {
+      // The first fetch meets the same failure, and cancels the stage with it.
     }
   }
 
@@ -89,7 +89,7 @@ final class Coflows {
    * whose agent is down. It gets the standing ticket, since a seal waits for every host it names.
    */
   synchronized Ticket ticket(int stage, int number, Origin origin, String refused, String host)
-      throws Trouble {
+      throws Failure {
     Coflow coflow = coflowOf(stage, number, origin);
     if (refused != null && refused.equals(coflow.ticket)) {
       coflow.ticket = null;
@@ -98,20 +98,20 @@ final class Coflows {
     awaitAnswer(coflow);
     String standing = coflow.tenant.standingTicket;
     if (open.get(coflow.attempt) != coflow) {
-      throw new Trouble(Reason.COFLOW_CLOSED, coflow.name + " takes no more tunnels");
+      throw new Failure(Reason.COFLOW_CLOSED, coflow.name + " takes no more tunnels");
     } else if (coflow.ticket != null && host != null) {
       coflow.hosts.add(host);
       return new Ticket(coflow.ticket, standing);
     }
     outage |= coflow.registering && Clock.ms() - coflow.askedAt > OVERDUE_MS;
-    boolean stranded = outage || coflow.ticket != null;
-    if (stranded && standing != null && coflow.trouble.reason.remedy != Remedy.NONE) {
+    boolean noCoflowUsable = outage || coflow.ticket != null;
+    if (noCoflowUsable && standing != null && coflow.failure.reason.remedy != Remedy.NONE) {
       return new Ticket(standing, standing);
     }
-    throw coflow.trouble;
+    throw coflow.failure;
   }
 
-  private Coflow coflowOf(int stage, int number, Origin origin) throws Trouble {
+  private Coflow coflowOf(int stage, int number, Origin origin) throws Failure {
     String attempt = attempt(stage, number);
     Coflow coflow = open.get(attempt);
     if (coflow == null) {
@@ -173,7 +173,7 @@ final class Coflows {
     return "stage-" + stage + "." + number;
   }
 
-  private Coflow begin(int stage, String attempt, Origin origin) throws Trouble {
+  private Coflow begin(int stage, String attempt, Origin origin) throws Failure {
     Coflow coflow = new Coflow();
     coflow.tenant = tenants.named(origin.tenant);
     int earlier = successors.merge(attempt, 1, Integer::sum) - 1;
@@ -202,8 +202,8 @@ final class Coflows {
   private void register(Coflow coflow) {
     try {
       admitted(coflow, coflow.tenant.agent.register(coflow.name, coflow.continues, IDLE_MS));
-    } catch (Trouble trouble) {
-      refused(coflow, trouble);
+    } catch (Failure failure) {
+      refused(coflow, failure);
     }
   }
 
@@ -218,27 +218,27 @@ final class Coflows {
     notifyAll();
   }
 
-  private synchronized void refused(Coflow coflow, Trouble trouble) {
-    coflow.trouble = trouble;
+  private synchronized void refused(Coflow coflow, Failure failure) {
+    coflow.failure = failure;
     coflow.registering = false;
-    outage = isOutage(trouble);
-    if (trouble.reason == Reason.COFLOW_CLOSED) {
+    outage = isOutage(failure);
+    if (failure.reason == Reason.COFLOW_CLOSED) {
       open.remove(coflow.attempt, coflow);
-    } else if (trouble.reason == Reason.NOT_ADMITTED) {
+    } else if (failure.reason == Reason.NOT_ADMITTED) {
       exists(coflow);
     }
     notifyAll();
   }
 
-  private static boolean isOutage(Trouble trouble) {
-    return trouble.reason == Reason.NO_COORDINATOR || trouble.reason == Reason.AGENT_DOWN;
+  private static boolean isOutage(Failure failure) {
+    return failure.reason == Reason.NO_COORDINATOR || failure.reason == Reason.AGENT_DOWN;
   }
 
   private void sweep() {
     synchronized (this) {
       for (Coflow coflow : new ArrayList<>(open.values())) {
         // A cancelled coflow stays for its stage's end, or the stage would escape in a successor.
-        if (Clock.ms() - coflow.usedAt > UNUSED_MS && coflow.trouble.reason != Reason.CANCELLED) {
+        if (Clock.ms() - coflow.usedAt > UNUSED_MS && coflow.failure.reason != Reason.CANCELLED) {
           close(coflow);
         }
       }
@@ -265,10 +265,10 @@ final class Coflows {
     for (Coflow coflow : due) {
       try {
         coflow.tenant.agent.seal(idOf(coflow), coflow.hosts);
-      } catch (Trouble trouble) {
-        if (trouble.reason == Reason.NOT_ADMITTED) {
+      } catch (Failure failure) {
+        if (failure.reason == Reason.NOT_ADMITTED) {
           continue;
-        } else if (isOutage(trouble)) {
+        } else if (isOutage(failure)) {
           return;
         }
       }
@@ -279,7 +279,7 @@ final class Coflows {
   }
 
   /** A coflow that was queued, or whose answer was lost, would hold a place until it expired. */
-  private long idOf(Coflow coflow) throws Trouble {
+  private long idOf(Coflow coflow) throws Failure {
     synchronized (this) {
       if (coflow.id != 0) {
         return coflow.id;

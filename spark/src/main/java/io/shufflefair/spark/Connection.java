@@ -4,7 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
-import io.shufflefair.spark.Trouble.Reason;
+import io.shufflefair.spark.Failure.Reason;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
@@ -62,7 +62,7 @@ final class Connection {
 
   void connect(TransportClientFactory factory) {
     carrier.entrance.thenAcceptAsync(entrance -> dial(factory, entrance), executor.clock.dialers);
-    carrier.verdict.thenAcceptAsync(this::close, executor.clock);
+    carrier.endCause.thenAcceptAsync(this::close, executor.clock);
   }
 
   private void dial(TransportClientFactory factory, InetSocketAddress entrance) {
@@ -74,7 +74,7 @@ final class Connection {
       channel.pipeline().replace(Bypass.class, "shufflefair", new Meter());
       channel.closeFuture().addListener(closed -> close(new IOException("closed")));
       executor.metrics.connections.inc();
-      carrier.verdict.thenRun(channel::close);
+      carrier.endCause.thenRun(channel::close);
       carrier
           .connected(
               (InetSocketAddress) channel.localAddress(),
@@ -115,15 +115,15 @@ final class Connection {
 
   /** Reports whether it takes no more fetches. */
   private boolean ended() {
-    return blame != null || carrier.verdict.isDone();
+    return blame != null || carrier.endCause.isDone();
   }
 
-  /** Reports whether it needs no more tending. */
+  /** Reports whether it needs no more ticks. */
   boolean over() {
-    return carrier.verdict.isDone();
+    return carrier.endCause.isDone();
   }
 
-  /** Fails blocks with {@link Trouble} if the carrier is to blame, and else as Spark would. */
+  /** Fails blocks with {@link Failure} if the carrier is to blame, and else as Spark would. */
   void fetch(
       String executorId, String[] ids, BlockFetchingListener outcome, DownloadFileManager files) {
     this.executorId = executorId;
@@ -174,23 +174,25 @@ final class Connection {
   private synchronized CompletableFuture<Throwable> close(Throwable symptom) {
     if (blame == null) {
       boolean interrupted = users > 0 && connection.isDone();
-      blame = carrier.verdict.thenApplyAsync(v -> judge(v, symptom, interrupted), executor.clock);
+      blame =
+          carrier.endCause.thenApplyAsync(v -> attribute(v, symptom, interrupted), executor.clock);
       carrier.close(symptom);
       executor.clock.execute(() -> connection.completeExceptionally(symptom));
     }
     return blame;
   }
 
-  private synchronized Throwable judge(Exception verdict, Throwable symptom, boolean interrupted) {
-    if (verdict instanceof Trouble) {
-      Reason reason = ((Trouble) verdict).reason;
+  private synchronized Throwable attribute(
+      Exception endCause, Throwable symptom, boolean interrupted) {
+    if (endCause instanceof Failure) {
+      Reason reason = ((Failure) endCause).reason;
       if (reason == Reason.COFLOW_CLOSED && ticket != null) {
         stage.refuse(ticket);
       }
       if (interrupted && reason != Reason.STALE) {
         executor.metrics.brokenTunnels.inc();
       }
-      return verdict;
+      return endCause;
     }
     if (interrupted && carrier instanceof Claim && ticket != null) {
       // A coflow that is cancelled resets its claimed connections, and only the driver can say so.
@@ -198,15 +200,15 @@ final class Connection {
     }
     for (Throwable t = symptom; t != null; t = t.getCause()) {
       if (t instanceof TimeoutException && carrier instanceof Tunnel) {
-        return new Trouble(Reason.PEER_UNREACHABLE, "authentication through a tunnel timed out");
+        return new Failure(Reason.PEER_UNREACHABLE, "authentication through a tunnel timed out");
       }
     }
-    return new IOException(verdict.getMessage(), symptom);
+    return new IOException(endCause.getMessage(), symptom);
   }
 
   /** Parks the connection if it has been idle for so long, and keeps it alive if it is slow. */
-  void tend(long idleMs) {
-    carrier.tend();
+  void tick(long idleMs) {
+    carrier.tick();
     if (connection.isDone()) {
       parkIfIdle(idleMs);
       if (pingIsDue()) {
@@ -227,8 +229,8 @@ final class Connection {
   private synchronized boolean pingIsDue() {
     long now = Clock.ms();
     long gap = Math.min(conf.connectionTimeoutMs() / 4, LONGEST_PING_GAP_MS);
-    boolean hopeless = now - Math.max(heardAt, changedAt) > executor.settings.maxWaitMs;
-    if (users == 0 || hopeless || now - Math.max(pingedAt, changedAt) < gap) {
+    boolean waitedTooLong = now - Math.max(heardAt, changedAt) > executor.settings.maxWaitMs;
+    if (users == 0 || waitedTooLong || now - Math.max(pingedAt, changedAt) < gap) {
       return false;
     }
     pingedAt = now;

@@ -1,7 +1,7 @@
 package io.shufflefair.spark;
 
 import io.shufflefair.spark.Settings.WhenUnavailable;
-import io.shufflefair.spark.Trouble.Reason;
+import io.shufflefair.spark.Failure.Reason;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -19,7 +19,7 @@ import org.apache.spark.network.shuffle.BlockStoreClient;
  * no limit can deadlock as long as idle connections get parked, whatever their tasks wait for.
  */
 final class Connections {
-  private static final long TEND_MS = 100;
+  private static final long TICK_MS = 100;
 
   /** How long an idle connection stays in the coflow of a stage that may need it again. */
   private static final long IDLE_MS = 3_000;
@@ -28,12 +28,12 @@ final class Connections {
   private static final long CROWDED_MS = 10_000;
 
   /** How long a far agent may take to answer, if fetches may go direct and if they may not. */
-  private static final long HASTY_MS = 2_000;
+  private static final long SHORT_TIMEOUT_MS = 2_000;
 
-  private static final long PATIENT_MS = 10_000;
+  private static final long LONG_TIMEOUT_MS = 10_000;
 
   /** Finding a far agent silent takes seconds, so fetches that may go direct trust the finding. */
-  private static final long SHUN_MS = 10_000;
+  private static final long UNREACHABLE_MS = 10_000;
 
   /** How long new connections to a host are tunnels, once it has refused a claim. */
   private static final long TUNNELLED_MS = 300_000;
@@ -43,8 +43,8 @@ final class Connections {
   private final BlockStoreClient stock;
   private final boolean mayGoDirect;
   private final Map<InetSocketAddress, List<Connection>> byServer = new HashMap<>();
-  private final Map<String, Trouble> shunned = new HashMap<>();
-  private final Map<String, Trouble> tunnelled = new HashMap<>(); // hosts that have refused a claim
+  private final Map<String, Failure> unreachable = new HashMap<>();
+  private final Map<String, Failure> tunnelled = new HashMap<>(); // hosts that have refused a claim
   private long crowdedUntil = Long.MIN_VALUE;
 
   Connections(Executor executor, Internals internals, BlockStoreClient stock) {
@@ -52,11 +52,11 @@ final class Connections {
     this.internals = internals;
     this.stock = stock;
     mayGoDirect = executor.settings.whenUnavailable == WhenUnavailable.DIRECT;
-    executor.clock.every(TEND_MS, this::tend);
+    executor.clock.every(TICK_MS, this::tick);
   }
 
   /** Returns a connection in the ticket's coflow, perhaps not yet open, for one call of fetch. */
-  synchronized Connection to(Stage stage, Ticket ticket, String host, int port) throws Trouble {
+  synchronized Connection to(Stage stage, Ticket ticket, String host, int port) throws Failure {
     List<Connection> known =
         byServer.computeIfAbsent(
             InetSocketAddress.createUnresolved(host, port), unused -> new ArrayList<>(1));
@@ -71,15 +71,15 @@ final class Connections {
         return connection;
       }
     }
-    if (shunned.containsKey(host)) {
-      throw shunned.get(host);
+    if (unreachable.containsKey(host)) {
+      throw unreachable.get(host);
     }
-    long patienceMs = mayGoDirect ? HASTY_MS : PATIENT_MS;
+    long timeoutMs = mayGoDirect ? SHORT_TIMEOUT_MS : LONG_TIMEOUT_MS;
     Carrier carrier =
         executor.inPlace && ticket.standingText != null && !tunnelled.containsKey(host)
             ? new Claim(executor::pool, ticket, host, port)
-            : new Tunnel(executor.pool(), patienceMs).open(ticket, host, port);
-    carrier.verdict.thenAcceptAsync(verdict -> learn(host, verdict), executor.clock);
+            : new Tunnel(executor.pool(), timeoutMs).open(ticket, host, port);
+    carrier.endCause.thenAcceptAsync(endCause -> learn(host, endCause), executor.clock);
     Connection connection =
         new Connection(
             executor, carrier, stage, ticket, internals.conf(stock), internals.appId(stock));
@@ -88,33 +88,33 @@ final class Connections {
     return connection;
   }
 
-  private synchronized void learn(String host, Exception verdict) {
-    if (!(verdict instanceof Trouble)) {
+  private synchronized void learn(String host, Exception endCause) {
+    if (!(endCause instanceof Failure)) {
       return;
     }
-    Trouble trouble = (Trouble) verdict;
-    if (trouble.reason == Reason.NOT_IN_PLACE) {
-      executor.complain("using tunnels, because " + trouble.getMessage());
-      remember(tunnelled, host, trouble, TUNNELLED_MS);
-    } else if (trouble.reason == Reason.AGENT_FULL) {
+    Failure failure = (Failure) endCause;
+    if (failure.reason == Reason.NOT_IN_PLACE) {
+      executor.warnOnce("using tunnels, because " + failure.getMessage());
+      remember(tunnelled, host, failure, TUNNELLED_MS);
+    } else if (failure.reason == Reason.AGENT_FULL) {
       crowdedUntil = Clock.ms() + CROWDED_MS;
-    } else if (trouble.reason == Reason.PEER_UNREACHABLE && mayGoDirect) {
-      remember(shunned, host, trouble, SHUN_MS);
+    } else if (failure.reason == Reason.PEER_UNREACHABLE && mayGoDirect) {
+      remember(unreachable, host, failure, UNREACHABLE_MS);
     }
   }
 
-  private void remember(Map<String, Trouble> hosts, String host, Trouble trouble, long forMs) {
-    hosts.put(host, trouble);
+  private void remember(Map<String, Failure> hosts, String host, Failure failure, long forMs) {
+    hosts.put(host, failure);
     executor.clock.after(
         forMs,
         () -> {
           synchronized (this) {
-            hosts.remove(host, trouble);
+            hosts.remove(host, failure);
           }
         });
   }
 
-  private void tend() {
+  private void tick() {
     List<Connection> all = new ArrayList<>();
     long idleMs;
     synchronized (this) {
@@ -123,6 +123,6 @@ final class Connections {
       byServer.values().forEach(all::addAll);
       idleMs = Clock.ms() < crowdedUntil ? 0 : IDLE_MS;
     }
-    all.forEach(connection -> connection.tend(idleMs));
+    all.forEach(connection -> connection.tick(idleMs));
   }
 }

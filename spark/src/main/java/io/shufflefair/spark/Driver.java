@@ -38,7 +38,7 @@ final class Driver implements DriverPlugin {
   static final String COUNT = "count";
 
   /** A problem that the user should see in the driver's log. */
-  static final String COMPLAIN = "complain";
+  static final String WARN = "complain";
 
   /** Beyond a narrow range, so that an executor that finds it full is told why it cannot start. */
   private static final int PORT_RETRIES = 1_000;
@@ -50,7 +50,7 @@ final class Driver implements DriverPlugin {
   private static final Logger LOG = LoggerFactory.getLogger(Plugin.class);
 
   private final Clock clock = new Clock();
-  private final Map<String, Boolean> complaints = new Recent<>();
+  private final Map<String, Boolean> warnings = new LruMap<>();
   private SparkContext spark;
   private Internals internals;
   private Metrics metrics;
@@ -65,8 +65,8 @@ final class Driver implements DriverPlugin {
     JsonNode hello;
     try {
       hello = agent.greet(null);
-    } catch (Trouble trouble) {
-      throw new CannotStart(trouble.getMessage());
+    } catch (Failure failure) {
+      throw new CannotStart(failure.getMessage());
     }
     chooseShufflePort(spark.conf(), hello.path("ports"));
     if (conf.getBoolean("spark.shuffle.push.enabled", false)) {
@@ -162,7 +162,7 @@ final class Driver implements DriverPlugin {
       case PEEK:
         return coflows.isOpen((int) words[1], (int) words[2])
             ? ticket(words)
-            : new String[] {Trouble.Reason.NOT_ADMITTED.code(), "the stage has no coflow"};
+            : new String[] {Failure.Reason.NOT_ADMITTED.code(), "the stage has no coflow"};
       case IN_USE:
         for (int[] attempt : (int[][]) words[1]) {
           coflows.inUse(attempt[0], attempt[1]);
@@ -174,8 +174,8 @@ final class Driver implements DriverPlugin {
       case COUNT:
         metrics.add((Map<?, ?>) words[1]);
         return null;
-      case COMPLAIN:
-        complain((String) words[1]);
+      case WARN:
+        warnOnce((String) words[1]);
         return null;
       default:
         throw new IllegalArgumentException("executor and driver run different plugin jars");
@@ -189,16 +189,16 @@ final class Driver implements DriverPlugin {
           coflows.ticket(
               (int) words[1], (int) words[2], origin, (String) words[4], (String) words[5]);
       if (ticket.standing) {
-        complain("shufflefair: an agent or the coordinators are down, so stages run at the floor");
+        warnOnce("shufflefair: an agent or the coordinators are down, so stages run at the floor");
       }
       return new String[] {TICKET, ticket.text, ticket.standingText};
-    } catch (Trouble trouble) {
-      return new String[] {trouble.reason.code(), trouble.getMessage()};
+    } catch (Failure failure) {
+      return new String[] {failure.reason.code(), failure.getMessage()};
     }
   }
 
-  private void complain(String problem) {
-    if (complaints.put(problem, true) == null) {
+  private void warnOnce(String problem) {
+    if (warnings.put(problem, true) == null) {
       LOG.warn("{}", problem);
     }
   }

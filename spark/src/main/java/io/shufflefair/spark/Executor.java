@@ -2,7 +2,7 @@ package io.shufflefair.spark;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.shufflefair.spark.Settings.WhenUnavailable;
-import io.shufflefair.spark.Trouble.Reason;
+import io.shufflefair.spark.Failure.Reason;
 import java.io.IOException;
 import java.util.Map;
 import org.apache.spark.SparkEnv;
@@ -13,7 +13,7 @@ import org.apache.spark.storage.BlockManager;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The executor's half. It puts a {@link TunnelledClient} in place, and speaks to the driver. */
+/** The executor's half. It puts a {@link ScheduledClient} in place, and speaks to the driver. */
 final class Executor implements ExecutorPlugin {
   private static final Logger LOG = LoggerFactory.getLogger(Plugin.class);
   private static final long REPORT_MS = 1_000;
@@ -26,8 +26,8 @@ final class Executor implements ExecutorPlugin {
   volatile boolean inPlace; // as the agent last said
   private volatile String host; // the cluster's name for this one
   private volatile Pool pool;
-  private final Map<String, Boolean> complaints = new Recent<>();
-  private final Map<String, Stage> stages = new Recent<>();
+  private final Map<String, Boolean> warnings = new LruMap<>();
+  private final Map<String, Stage> stages = new LruMap<>();
 
   @Override
   public void init(PluginContext context, Map<String, String> unused) {
@@ -38,25 +38,25 @@ final class Executor implements ExecutorPlugin {
     BlockManager blocks = SparkEnv.get().blockManager();
     try {
       checkReachable(blocks);
-    } catch (Trouble trouble) {
-      complain(trouble.getMessage());
+    } catch (Failure failure) {
+      warnOnce(failure.getMessage());
       if (settings.whenUnavailable != WhenUnavailable.DIRECT) {
-        throw new CannotStart(trouble.getMessage());
+        throw new CannotStart(failure.getMessage());
       }
     }
     Internals internals = new Internals(org.apache.spark.package$.MODULE$.SPARK_VERSION());
     internals.watchConnections(blocks, new Bypass(metrics.bypassedBytes));
-    internals.replaceClient(blocks, new TunnelledClient(this, internals, blocks));
+    internals.replaceClient(blocks, new ScheduledClient(this, internals, blocks));
     clock.every(REPORT_MS, this::report);
   }
 
   /** An executor that others cannot reach would otherwise start well, and stall their fetches. */
-  private void checkReachable(BlockManager blocks) throws Trouble {
+  private void checkReachable(BlockManager blocks) throws Failure {
     boolean localMode = blocks.executorId().equals("driver");
     try {
       note(agent.greet(localMode ? null : blocks.shuffleServerId()));
-    } catch (Trouble trouble) {
-      throw new Trouble(trouble.reason, trouble.getMessage() + remedy(trouble.reason));
+    } catch (Failure failure) {
+      throw new Failure(failure.reason, failure.getMessage() + remedy(failure.reason));
     }
   }
 
@@ -89,18 +89,18 @@ final class Executor implements ExecutorPlugin {
    * Returns the cluster's name for this host. If its agent is down, claimed connections can go on
    * without it, and the name is then null.
    */
-  private String hostIfUp() throws Trouble {
+  private String hostIfUp() throws Failure {
     Pool last = pool;
     try {
       if (last == null || !last.isUp()) {
         note(agent.hello());
       }
       return host;
-    } catch (Trouble trouble) {
+    } catch (Failure failure) {
       if (inPlace) {
         return null;
       }
-      throw trouble;
+      throw failure;
     }
   }
 
@@ -122,7 +122,7 @@ final class Executor implements ExecutorPlugin {
   }
 
   /** Asks the driver for a stage attempt's ticket. The driver names this host in the seal. */
-  Ticket ticket(String verb, Stage stage, String refused) throws Trouble {
+  Ticket ticket(String verb, Stage stage, String refused) throws Failure {
     Object[] question = {
       verb, stage.id, stage.attempt, stage.origin.words(), refused, hostIfUp()
     };
@@ -130,10 +130,10 @@ final class Executor implements ExecutorPlugin {
     try {
       answer = (String[]) context.ask(question);
     } catch (Exception e) {
-      throw new Trouble(Reason.NO_DRIVER, "the driver does not answer: " + e);
+      throw new Failure(Reason.NO_DRIVER, "the driver does not answer: " + e);
     }
     if (!answer[0].equals(Driver.TICKET)) {
-      throw new Trouble(Reason.of(answer[0]), answer[1]);
+      throw new Failure(Reason.of(answer[0]), answer[1]);
     }
     return new Ticket(answer[1], answer[2]);
   }
@@ -143,10 +143,10 @@ final class Executor implements ExecutorPlugin {
   }
 
   /** Logs a problem once, here and on the driver. */
-  synchronized void complain(String problem) {
-    if (complaints.put(problem, true) == null) {
+  synchronized void warnOnce(String problem) {
+    if (warnings.put(problem, true) == null) {
       LOG.warn("shufflefair: {}", problem);
-      tell(Driver.COMPLAIN, "shufflefair: on executor " + context.executorID() + ": " + problem);
+      tell(Driver.WARN, "shufflefair: on executor " + context.executorID() + ": " + problem);
     }
   }
 

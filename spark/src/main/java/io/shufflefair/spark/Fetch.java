@@ -1,8 +1,8 @@
 package io.shufflefair.spark;
 
 import io.shufflefair.spark.Settings.WhenUnavailable;
-import io.shufflefair.spark.Trouble.Reason;
-import io.shufflefair.spark.Trouble.Remedy;
+import io.shufflefair.spark.Failure.Reason;
+import io.shufflefair.spark.Failure.Remedy;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.LinkedHashSet;
@@ -19,7 +19,7 @@ import org.apache.spark.network.shuffle.BlockFetchingListener;
 final class Fetch {
   /** Everything that a fetch needs from outside. */
   interface Route {
-    /** Fails blocks with {@link Trouble} if the tunnel is to blame. */
+    /** Fails blocks with {@link Failure} if the tunnel is to blame. */
     void tunnelled(String[] ids, BlockFetchingListener outcome);
 
     void direct(String[] ids, BlockFetchingListener outcome);
@@ -35,7 +35,7 @@ final class Fetch {
 
     void cancelStage(String why);
 
-    void complain(String problem);
+    void warnOnce(String problem);
 
     /** Runs work on a thread that may block. */
     void after(long delayMs, Runnable work);
@@ -97,8 +97,8 @@ final class Fetch {
 
     @Override
     public void onBlockFetchFailure(String id, Throwable cause) {
-      if (cause instanceof Trouble) {
-        end(() -> recover((Trouble) cause));
+      if (cause instanceof Failure) {
+        end(() -> recover((Failure) cause));
       } else if (cause instanceof IOException) {
         end(() -> giveUp(route.executorIsDead() ? dead() : cause));
       } else if (settle(id)) {
@@ -144,8 +144,8 @@ final class Fetch {
 
   // Between tries no other thread changes the fetch, so what follows needs no lock.
 
-  private void recover(Trouble trouble) {
-    Reason reason = trouble.reason;
+  private void recover(Failure failure) {
+    Reason reason = failure.reason;
     if (missing.isEmpty()) {
       return;
     }
@@ -154,26 +154,26 @@ final class Fetch {
     waitedMs += now - countedAt;
     countedAt = now;
     if (route.abandoned()) {
-      giveUp(trouble);
+      giveUp(failure);
     } else if (reason == Reason.PEER_UNREACHABLE && route.executorIsDead()) {
       giveUp(dead());
     } else if (reason.remedy == Remedy.RETRY) {
-      retry(trouble);
+      retry(failure);
     } else if (reason.remedy == Remedy.NONE || settings.whenUnavailable == WhenUnavailable.FAIL) {
-      cancel(trouble);
+      cancel(failure);
     } else if (settings.whenUnavailable == WhenUnavailable.DIRECT) {
-      route.complain("fetching unscheduled, because " + trouble.getMessage());
+      route.warnOnce("fetching unscheduled, because " + failure.getMessage());
       metrics.fallbacks(reason).inc();
       route.direct(missing(), new Direct());
     } else if (farHostIsSuspect(reason) && route.serverIsGone()) {
       // Stock Spark would fail here too. It gets what it would have got, and makes its own retries.
-      giveUp(new IOException("the server of these blocks is gone, and " + trouble.getMessage()));
+      giveUp(new IOException("the server of these blocks is gone, and " + failure.getMessage()));
     } else if (waitedMs < settings.maxWaitMs) {
-      retry(trouble);
+      retry(failure);
     } else if (reason == Reason.PEER_UNREACHABLE) {
-      giveUp(trouble); // the host is gone, and Spark should compute its blocks again
+      giveUp(failure); // the host is gone, and Spark should compute its blocks again
     } else {
-      cancel(trouble);
+      cancel(failure);
     }
   }
 
@@ -183,17 +183,17 @@ final class Fetch {
         && (reason == Reason.PEER_UNREACHABLE || reason == Reason.UNKNOWN_HOST);
   }
 
-  private void retry(Trouble trouble) {
+  private void retry(Failure failure) {
     if (waitedMs >= QUIET_MS) {
-      route.complain("fetches are waiting, because " + trouble.getMessage());
+      route.warnOnce("fetches are waiting, because " + failure.getMessage());
     }
     route.after(Math.min(FIRST_PAUSE_MS + waitedMs / 4, LONGEST_PAUSE_MS), this::start);
   }
 
   /** A plain failure would make Spark throw away map output that nothing is wrong with. */
-  private void cancel(Trouble trouble) {
-    route.cancelStage(trouble.getMessage());
-    route.after(LONGEST_PAUSE_MS, () -> giveUp(trouble));
+  private void cancel(Failure failure) {
+    route.cancelStage(failure.getMessage());
+    route.after(LONGEST_PAUSE_MS, () -> giveUp(failure));
   }
 
   private void giveUp(Throwable cause) {

@@ -2,8 +2,8 @@ package io.shufflefair.spark;
 
 import com.codahale.metrics.Counter;
 import com.codahale.metrics.MetricRegistry;
-import io.shufflefair.spark.Trouble.Reason;
-import io.shufflefair.spark.Trouble.Remedy;
+import io.shufflefair.spark.Failure.Reason;
+import io.shufflefair.spark.Failure.Remedy;
 import java.util.HashMap;
 import java.util.Map;
 

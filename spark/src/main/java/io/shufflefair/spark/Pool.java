@@ -2,7 +2,7 @@ package io.shufflefair.spark;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.shufflefair.spark.Trouble.Reason;
+import io.shufflefair.spark.Failure.Reason;
 import java.io.BufferedOutputStream;
 import java.io.BufferedReader;
 import java.io.IOException;
@@ -36,20 +36,20 @@ final class Pool {
   private final Map<Long, Listener> listeners = new HashMap<>();
   private long lastId;
   private volatile boolean answered;
-  private Trouble ended;
+  private Failure ended;
 
   /** Hears the events of one id, up to "claimed" or its breaking. It must not block. */
   interface Listener {
-    void hear(JsonNode event);
+    void onEvent(JsonNode event);
 
-    /** The reason is a {@link Trouble}, unless one of the connection's own two ends is to blame. */
-    void broke(Exception why);
+    /** The reason is a {@link Failure}, unless one of the connection's own two ends is to blame. */
+    void onBroken(Exception why);
   }
 
   Pool(Agent agent, Clock clock) {
     this.agent = agent;
     this.clock = clock;
-    clock.execute(this::converse);
+    clock.execute(this::readEvents);
   }
 
   static ObjectNode order(String op, long id) {
@@ -62,9 +62,9 @@ final class Pool {
 
   /** Sends the first order for an id. */
   synchronized void send(ObjectNode order, Listener listener) {
-    Trouble trouble = ended;
-    if (trouble != null) {
-      clock.execute(() -> listener.broke(trouble));
+    Failure failure = ended;
+    if (failure != null) {
+      clock.execute(() -> listener.onBroken(failure));
       return;
     }
     listeners.put(order.path("id").asLong(), listener);
@@ -90,7 +90,7 @@ final class Pool {
     end(new IOException("it is silent"));
   }
 
-  private void converse() {
+  private void readEvents() {
     try {
       socket.connect(agent.address(), Agent.TIMEOUT_MS);
       socket.setTcpNoDelay(true);
@@ -108,7 +108,7 @@ final class Pool {
       }
       answered = true;
       while (true) {
-        hear(Agent.JSON.readTree(readLine(events)));
+        onEvent(Agent.JSON.readTree(readLine(events)));
       }
     } catch (IOException | RuntimeException e) {
       end(e);
@@ -137,7 +137,7 @@ final class Pool {
     }
   }
 
-  private void hear(JsonNode event) {
+  private void onEvent(JsonNode event) {
     String kind = event.path("event").asText();
     long id = event.path("id").asLong();
     boolean last = kind.equals("broken") || kind.equals("claimed");
@@ -149,17 +149,17 @@ final class Pool {
       String code = event.path("error").asText();
       String message = event.path("message").asText();
       boolean blameless = code.equals("target_failed") || code.equals("client_failed");
-      listener.broke(blameless ? new IOException(message) : new Trouble(Reason.of(code), message));
+      listener.onBroken(blameless ? new IOException(message) : new Failure(Reason.of(code), message));
     } else if (listener != null) {
-      listener.hear(event);
+      listener.onEvent(event);
     }
   }
 
   private void end(Exception cause) {
-    Trouble trouble = agent.down(cause);
+    Failure failure = agent.down(cause);
     List<Listener> lost;
     synchronized (this) {
-      ended = trouble;
+      ended = failure;
       lost = new ArrayList<>(listeners.values());
       listeners.clear();
       orders.clear();
@@ -170,6 +170,6 @@ final class Pool {
     } catch (IOException e) {
       cause.addSuppressed(e);
     }
-    lost.forEach(listener -> listener.broke(trouble));
+    lost.forEach(listener -> listener.onBroken(failure));
   }
 }

@@ -14,7 +14,7 @@ final class Probes {
   private static final int TIMEOUT_MS = 5_000;
   private static final long FRESH_MS = 3_000;
 
-  private final Map<String, Probe> byServer = new Recent<>();
+  private final Map<String, Probe> byServer = new LruMap<>();
 
   /** Blocks, and shares one connection among all the fetches that ask at about the same time. */
   boolean isGone(String host, int port) {

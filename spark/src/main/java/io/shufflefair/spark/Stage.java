@@ -57,7 +57,7 @@ final class Stage {
         () -> {
           try {
             offer(executor.ticket(Driver.PEEK, this, null));
-          } catch (Trouble ignored) {
+          } catch (Failure ignored) {
             // The stage may never fetch. If it does, its first fetch asks.
           }
         });
@@ -69,7 +69,7 @@ final class Stage {
     }
   }
 
-  /** The result may fail with a {@link Trouble}. All the fetches that wait share one question. */
+  /** The result may fail with a {@link Failure}. All the fetches that wait share one question. */
   synchronized CompletableFuture<Ticket> ticket() {
     if (ticket == null || ticket.isCompletedExceptionally()) {
       ticket = ask();
@@ -87,8 +87,8 @@ final class Stage {
         () -> {
           try {
             answer.complete(executor.ticket(Driver.TICKET, this, stale));
-          } catch (Trouble trouble) {
-            answer.completeExceptionally(trouble);
+          } catch (Failure failure) {
+            answer.completeExceptionally(failure);
           }
         });
     return answer;

@@ -1,6 +1,6 @@
 package io.shufflefair.spark;
 
-import io.shufflefair.spark.Trouble.Reason;
+import io.shufflefair.spark.Failure.Reason;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Map;
@@ -12,7 +12,7 @@ final class Tenants {
   /** A standing ticket lasts for 14 days, so an outage finds it almost new. */
   private static final long RENEW_MS = TimeUnit.HOURS.toMillis(1);
 
-  private static final long TEND_MS = 5_000;
+  private static final long TICK_MS = 5_000;
 
   private final Tenant own;
   private final Path directory;
@@ -39,8 +39,8 @@ final class Tenants {
         if (Clock.ms() >= renewAt) {
           setStandingTicket(agent.hello().path("standing_ticket").textValue());
         }
-      } catch (Trouble triedAgainSoon) {
-        renewAt = Clock.ms() + TEND_MS;
+      } catch (Failure triedAgainSoon) {
+        renewAt = Clock.ms() + TICK_MS;
       }
     }
   }
@@ -50,12 +50,12 @@ final class Tenants {
     this.own = own;
     this.directory = directory;
     this.clock = clock;
-    clock.every(TEND_MS, own::renewIfDue);
-    clock.every(TEND_MS, () -> others.values().forEach(Tenant::renewIfDue));
+    clock.every(TICK_MS, own::renewIfDue);
+    clock.every(TICK_MS, () -> others.values().forEach(Tenant::renewIfDue));
   }
 
   /** Returns the driver's own tenant for an empty name. A token is read anew for every stage. */
-  Tenant named(String name) throws Trouble {
+  Tenant named(String name) throws Failure {
     if (name.isEmpty()) {
       return own;
     }
@@ -77,8 +77,8 @@ final class Tenants {
     return tenant;
   }
 
-  private static Trouble unknown(String name, String remedy) {
-    return new Trouble(
+  private static Failure unknown(String name, String remedy) {
+    return new Failure(
         Reason.BAD_TOKEN,
         Settings.TENANT + " is '" + name + "', and the driver has no token for it: " + remedy);
   }

@@ -9,15 +9,15 @@ import java.util.concurrent.CompletableFuture;
 final class Tunnel extends Carrier implements Pool.Listener {
   private final Pool pool;
   private final long id;
-  private final long patienceMs;
+  private final long timeoutMs;
   private volatile boolean standing;
   private volatile boolean closing;
   private volatile long askedAt = Clock.ms();
 
-  /** The far agent has patienceMs to answer each order. */
-  Tunnel(Pool pool, long patienceMs) {
+  /** The far agent has timeoutMs to answer each order. */
+  Tunnel(Pool pool, long timeoutMs) {
     this.pool = pool;
-    this.patienceMs = patienceMs;
+    this.timeoutMs = timeoutMs;
     id = pool.nextId();
   }
 
@@ -27,7 +27,7 @@ final class Tunnel extends Carrier implements Pool.Listener {
   }
 
   @Override
-  public void hear(JsonNode event) {
+  public void onEvent(JsonNode event) {
     if (event.path("event").asText().equals("listening")) {
       entrance.complete(
           InetSocketAddress.createUnresolved(
@@ -36,8 +36,8 @@ final class Tunnel extends Carrier implements Pool.Listener {
   }
 
   @Override
-  public void broke(Exception why) {
-    verdict.complete(why);
+  public void onBroken(Exception why) {
+    endCause.complete(why);
   }
 
   @Override
@@ -66,8 +66,8 @@ final class Tunnel extends Carrier implements Pool.Listener {
 
   /** A running agent answers an order to open or to close within its own time-outs. */
   @Override
-  void tend() {
-    boolean owed = (closing || !entrance.isDone()) && !verdict.isDone();
+  void tick() {
+    boolean owed = (closing || !entrance.isDone()) && !endCause.isDone();
     if (owed && Clock.ms() - askedAt > Agent.TIMEOUT_MS) {
       pool.abandon();
     }
@@ -80,6 +80,6 @@ final class Tunnel extends Carrier implements Pool.Listener {
 
   private ObjectNode order(String op, Ticket ticket) {
     standing = ticket.standing;
-    return Pool.order(op, id).put("ticket", ticket.text).put("patience_ms", patienceMs);
+    return Pool.order(op, id).put("ticket", ticket.text).put("patience_ms", timeoutMs);
   }
 }

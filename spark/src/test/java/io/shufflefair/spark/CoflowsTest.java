@@ -5,7 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
-import io.shufflefair.spark.Trouble.Reason;
+import io.shufflefair.spark.Failure.Reason;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -42,9 +42,9 @@ class CoflowsTest {
     }
 
     @Override
-    synchronized JsonNode register(String name, String continues, long idleMs) throws Trouble {
+    synchronized JsonNode register(String name, String continues, long idleMs) throws Failure {
       if (refusals.containsKey(name)) {
-        throw new Trouble(refusals.get(name), "refused");
+        throw new Failure(refusals.get(name), "refused");
       }
       if (!names.contains(name)) {
         names.add(name);
@@ -56,10 +56,10 @@ class CoflowsTest {
     }
 
     @Override
-    synchronized void seal(long id, Collection<String> hosts) throws Trouble {
+    synchronized void seal(long id, Collection<String> hosts) throws Failure {
       Reason failure = nextSeal.getAndSet(null);
       if (failure != null) {
-        throw new Trouble(failure, "failed");
+        throw new Failure(failure, "failed");
       }
       this.hosts = hosts.toString();
       sealed.add(names.get((int) id - 1));
@@ -97,7 +97,7 @@ class CoflowsTest {
   void aCancelledCoflowGetsNone() throws Exception {
     String first = ticket(3, 0, null);
     registry.refusals.put("spark/my-app/7/stage-3.0", Reason.CANCELLED);
-    assertEquals(Reason.CANCELLED, assertThrows(Trouble.class, () -> ticket(3, 0, first)).reason);
+    assertEquals(Reason.CANCELLED, assertThrows(Failure.class, () -> ticket(3, 0, first)).reason);
   }
 
   @Test
@@ -136,7 +136,7 @@ class CoflowsTest {
   @Test
   void aCoflowThatIsAdmittedAfterItsStageHasEndedIsSealed() throws Exception {
     registry.refusals.put("spark/my-app/7/stage-3.0", Reason.NOT_ADMITTED);
-    assertThrows(Trouble.class, () -> coflows.ticket(3, 0, ANYONE, null, "h0"));
+    assertThrows(Failure.class, () -> coflows.ticket(3, 0, ANYONE, null, "h0"));
     coflows.ended(3, 0);
     Thread.sleep(500);
     registry.refusals.clear();
@@ -174,7 +174,7 @@ class CoflowsTest {
   void aRefusedStageDoesNotGetTheStandingTicket() throws Exception {
     registry.refusals.put("spark/my-app/7/stage-3.0", Reason.NOT_ADMITTED);
     for (int i = 0; i < 150; i++) {
-      assertThrows(Trouble.class, () -> coflows.ticket(3, 0, ANYONE, null, "h0"));
+      assertThrows(Failure.class, () -> coflows.ticket(3, 0, ANYONE, null, "h0"));
       Thread.sleep(10);
     }
   }
@@ -184,9 +184,9 @@ class CoflowsTest {
     while (true) {
       try {
         return coflows.ticket(stage, attempt, ANYONE, refused, "h0").text;
-      } catch (Trouble trouble) {
-        if (trouble.reason.remedy != Trouble.Remedy.RETRY) {
-          throw trouble;
+      } catch (Failure failure) {
+        if (failure.reason.remedy != Failure.Remedy.RETRY) {
+          throw failure;
         }
         Thread.sleep(1);
       }

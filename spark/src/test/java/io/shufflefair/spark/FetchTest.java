@@ -6,7 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.codahale.metrics.MetricRegistry;
-import io.shufflefair.spark.Trouble.Reason;
+import io.shufflefair.spark.Failure.Reason;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -88,7 +88,7 @@ class FetchTest implements Fetch.Route, BlockFetchingListener {
     start("wait");
     abandoned = true;
     breakTunnel(Reason.NOT_ADMITTED);
-    assertHeard("a:Trouble b:Trouble c:Trouble");
+    assertHeard("a:Failure b:Failure c:Failure");
   }
 
   @Test
@@ -133,7 +133,7 @@ class FetchTest implements Fetch.Route, BlockFetchingListener {
   }
 
   private void breakTunnel(Reason reason) {
-    Fetch.fail(asked, tunnel, new Trouble(reason, reason.code()));
+    Fetch.fail(asked, tunnel, new Failure(reason, reason.code()));
     runDue();
   }
 
@@ -190,7 +190,7 @@ class FetchTest implements Fetch.Route, BlockFetchingListener {
   }
 
   @Override
-  public void complain(String problem) {}
+  public void warnOnce(String problem) {}
 
   @Override
   public void after(long delayMs, Runnable work) {

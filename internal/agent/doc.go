@@ -1,0 +1,43 @@
+// Package agent is the daemon that runs on every host. It wraps the scheduler's core, package host, in sockets and a
+// timer, and moves the payload that the core only counts.
+//
+// A flow's bytes take this path:
+//
+//	writer -> session -> source -> link ==> link -> sink -> session -> reader
+//	          (the sending host's agent)    (the receiving host's agent)
+//
+// A session is a client's connection to its local agent, and a link is a connection between two agents. The core decides
+// when a source's bytes may leave. The agent stores no payload that it could not fetch again from the writer, so it may
+// restart at any moment.
+//
+// # Concurrency
+//
+// One mutex guards the core and everything that the core's callbacks touch. Each connection has one goroutine, which
+// reads frames and feeds them to the core between lock and unlock. Before that goroutine blocks, it calls stepAndUnlock,
+// which steps the core and writes whatever came of it. So a message crosses an agent with one wake-up.
+//
+// # Files
+//
+//	agent.go      starting and stopping
+//	loop.go       the lock, the step of the core, and batched writes
+//	shell.go      the core's callbacks
+//
+//	session.go    a client's connection
+//	source.go     the sending end of a flow; window.go shares memory among sources
+//	sink.go       the receiving end of a flow; listener.go offers the flows that have no reader
+//	limits.go     what one tenant's clients may use up
+//	tunnels.go    the API for package tunnel; inplace.go is the one for package inplace
+//
+//	link.go       a link's life; frames.go reads its frames, and stripes.go spreads it over several connections
+//	handshake.go  dialling and TLS; greeting.go is what both ends say first
+//	linkpool.go   opening links ahead of need, closing idle ones, and keep-alives
+//	directory.go  the cluster's hosts and tenants
+//	interface.go  the network interface's counters
+//
+// These serve an agent that restarts:
+//
+//	state.go      the saved settings and directory; catchup.go brings them up to date
+//	acks.go       the saved acknowledgements
+//	receipt.go    how a reader proves what it has had; pending.go decides when bytes count as delivered
+//	started.go    how a writer learns that its flow has had a reader
+package agent

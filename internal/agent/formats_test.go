@@ -1,0 +1,13 @@
+package agent
+
+import (
+	"testing"
+
+	"github.com/shufflefair/shufflefair/internal/net/compat/compattest"
+	"github.com/shufflefair/shufflefair/internal/sched/host"
+)
+
+func TestSavedFilesArePinned(t *testing.T) {
+	compattest.PinJSON(t, "state", compattest.Filled[state]())
+	compattest.PinGob(t, "acks", compattest.Filled[[]host.SavedAcks]())
+}

@@ -1,0 +1,127 @@
+package inplace
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/shufflefair/shufflefair/internal/agent/inplace/clamp"
+	"github.com/shufflefair/shufflefair/internal/coflow"
+)
+
+// This file has the other host's side of a claim: an agent learns of it from the header of a flow.
+
+// A header opens a claim's flow.
+type header struct {
+	membership
+	Serial uint64
+	Tuple  clamp.Tuple // This is the sending host's view.
+	Ours   bool        // The claim was made on the sending host.
+	Closed bool
+	Awaits bool // The sending host expects a flow in return.
+}
+
+// Offered implements agent.InPlace. A ticket's signature is checked without the agent's lock.
+func (s *Service) Offered(key coflow.FlowKey, from coflow.Host, text string) {
+	if standIn := s.floorFlows[key]; standIn != nil {
+		standIn.accept(key)
+		return
+	}
+	s.offers.Go(func() {
+		<-s.running
+		var h header
+		malformed := json.Unmarshal([]byte(text), &h)
+		ticket, badTicket := h.read(func(text string) (coflow.Ticket, error) { return s.node.Trust.CheckTicket(text, time.Now()) })
+		if badTicket == nil && ticket.Coflow != key.Coflow {
+			badTicket = errors.New("the ticket is for another coflow")
+		}
+		s.agent.WithLock(func() {
+			err := errors.Join(s.unavailable, malformed)
+			if err == nil && s.locked.IsOffered(key) {
+				err = s.accept(key, from, h, ticket, badTicket)
+			}
+			if err != nil {
+				s.locked.Refuse(key, refusalMark+err.Error())
+			}
+		})
+	})
+}
+
+// accept takes a flow that the other host has opened. A claim that is known already outlives its ticket.
+func (s *Service) accept(key coflow.FlowKey, from coflow.Host, h header, ticket coflow.Ticket, badTicket error) error {
+	tuple := h.Tuple.Mirror()
+	cl := s.find(tuple, h.Serial, from)
+	if cl == nil {
+		port := tuple.Local.Port()
+		if badTicket != nil {
+			return badTicket
+		}
+		if h.Ours && !s.node.TunnelPorts.Contains(port) && !s.node.InPlace.UnclaimedPorts.Contains(port) && port != s.node.InPlace.Probe() {
+			return fmt.Errorf("%w: %s takes no claims on port %d; ask the operator to add it to tunnel_ports", ErrPort, s.node.Self.Name, port)
+		}
+		c, err := s.adopt(tuple)
+		if err != nil {
+			return err
+		}
+		cl, err = c.acceptClaim(h, from, ticket)
+		if err != nil {
+			c.update()
+			return err
+		}
+	}
+	defer cl.conn.update()
+	if h.Closed && h.Ours {
+		cl.close()
+	}
+	if h.Awaits && cl.sender == nil { // An empty flow tells the other host that nothing more will come.
+		cl.sender = &sender{claim: cl, stage: finished}
+	}
+	return cl.receive(key)
+}
+
+func (s *Service) find(t clamp.Tuple, serial uint64, peer coflow.Host) *claim {
+	c := s.byTuple[t]
+	if c == nil {
+		return nil
+	}
+	i := slices.IndexFunc(c.claims, func(cl *claim) bool { return cl.Serial == serial && cl.Peer == peer })
+	if i < 0 {
+		return nil
+	}
+	return c.claims[i]
+}
+
+// acceptClaim takes in a claim of which this host has no record.
+func (c *connection) acceptClaim(h header, from coflow.Host, ticket coflow.Ticket) (*claim, error) {
+	t := claimTerms{membership: h.membership, Serial: h.Serial, Peer: from, Ours: !h.Ours}
+	isNew := h.Ours && !h.Closed && h.Serial > c.serial
+	if cl := c.current(); isNew && cl != nil && cl.Ours {
+		return nil, fmt.Errorf("%w: its other end has claimed it", ErrNotOwner)
+	}
+	if isNew {
+		return c.begin(t, ticket)
+	}
+	return c.add(t, ticket) // The claim is over, but its last bytes must still be read.
+}
+
+// refusalMark starts the reason of an abort after which the other host must not open its flow again.
+const refusalMark = "the claim is void: "
+
+// A refusal is the other host's reason, which it could send only as text.
+type refusal string
+
+func (r refusal) Error() string { return string(r) }
+
+func (r refusal) Is(cause error) bool { return strings.HasPrefix(string(r), cause.Error()) }
+
+// refusalIn returns the other host's refusal, or nil if that is not why a flow ended.
+func refusalIn(err error) error {
+	_, reason, found := strings.Cut(err.Error(), refusalMark)
+	if !found {
+		return nil
+	}
+	return refusal(reason)
+}

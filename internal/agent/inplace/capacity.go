@@ -1,0 +1,113 @@
+package inplace
+
+import (
+	"slices"
+	"time"
+
+	"github.com/shufflefair/shufflefair/internal/agent/inplace/clamp"
+	"github.com/shufflefair/shufflefair/internal/coflow"
+)
+
+// A stream's bytes pass a port when they are granted, but a connection's pass when its TCP chooses: earlier through its
+// standing window, an advance or the trickle, and later after a loss. So over any 100 ms a port carries what its gate has
+// granted, plus the growth of its connections' lead over their grants. The agent has the gate keep room for the most
+// that this growth can be: what the lead has grown by already, and the windows that are open and unused.
+
+const (
+	capacityWindow = 100 * time.Millisecond // The promise of port capacity is over this span.
+	// The room for standing windows is at most this much of each 100 ms, and so is the room for unused grants.
+	// Otherwise idle or stalled connections could shut the port.
+	mostForWindows = 12 * time.Millisecond
+	// A connection that uses its standing window makes its agents exchange about this many bytes of messages.
+	messagesPerBurst = 256
+	// The room for bytes that have passed already is at most this, so that the gate can always keep its other promises.
+	mostForLead = 50 * time.Millisecond
+)
+
+// A wireAccount compares what the connections have moved through one port with what they were granted.
+type wireAccount struct {
+	lead       coflow.Bytes                                 // The lead is the bytes moved, less the bytes granted.
+	history    [capacityWindow/sweepPeriod + 1]coflow.Bytes // These are the lowest leads before each of the last sweeps.
+	mostUnused coflow.Bytes                                 // No connection has held more unused grants since the last sweep.
+}
+
+// A wireCount is one connection's part in the two wireAccounts.
+type wireCount struct {
+	sent, received clamp.Seq // The accounts include the bytes up to here.
+	inboundLead    int       // This is the bytes received, less those that the other agent has announced.
+}
+
+// passesGates reports whether the connection's own grants stand for its bytes. While the other agent is
+// absent, the grants of a floor flow do so instead.
+func (c *connection) passesGates() bool { return c.mode != clamp.Watched && c.floorFlow == nil }
+
+// restartWireCount leaves out the bytes that the connection moved while it did not pass the gates.
+func (c *connection) restartWireCount() {
+	st := c.State()
+	c.wire = wireCount{sent: st.Sent, received: st.Received}
+}
+
+// countGrant notes a grant, and how much of the earlier grants is still unused, which can peak between two sweeps.
+func (c *connection) countGrant(side coflow.Side, n coflow.Bytes) {
+	if !c.passesGates() {
+		return
+	}
+	a := &c.service.wire[side]
+	a.mostUnused = max(a.mostUnused, coflow.Bytes(-c.countWire()[side]))
+	a.lead -= n
+	if side == coflow.Ingress {
+		c.wire.inboundLead -= int(n)
+	}
+}
+
+// countWire adds what the connection has moved to the ports' accounts, and returns its own lead on each port.
+func (c *connection) countWire() (lead [2]int) {
+	if !c.passesGates() {
+		return lead
+	}
+	st := c.State()
+	received := st.Received.Since(c.wire.received)
+	c.service.wire[coflow.Egress].lead += coflow.Bytes(st.Sent.Since(c.wire.sent))
+	c.service.wire[coflow.Ingress].lead += coflow.Bytes(received)
+	c.wire.sent = st.Sent
+	c.wire.received = st.Received
+	c.wire.inboundLead = max(c.wire.inboundLead+received, -c.lookahead())
+	return [2]int{coflow.Egress: st.Sent.Since(c.granted), coflow.Ingress: c.wire.inboundLead}
+}
+
+// endings are the events after which nothing more passes a port. The index is a coflow.Side.
+var endings = [2]clamp.Events{
+	coflow.Egress:  clamp.FinSent | clamp.Reset | clamp.Gone,
+	coflow.Ingress: clamp.FinSeen | clamp.Reset | clamp.Gone,
+}
+
+// reserveForWire tells the gates how much room to keep. It is called in each sweep.
+func (s *Service) reserveForWire() {
+	var standing, unused [2]coflow.Bytes
+	for _, c := range s.byNumber {
+		if !c.passesGates() {
+			continue
+		}
+		events := c.State().Events
+		for side, lead := range c.countWire() {
+			if !events.Has(endings[side]) {
+				standing[side] += coflow.Bytes(max(c.standingWindow()-max(lead, 0), c.WindowUnit()) + messagesPerBurst)
+				unused[side] += coflow.Bytes(max(-lead, 0))
+			}
+		}
+	}
+	_, capacity := s.locked.Core().Terms()
+	for side := range s.wire {
+		a := &s.wire[side]
+		if len(s.byNumber) == 0 { // The sweeps may stop now, and must leave no room reserved.
+			*a = wireAccount{}
+		}
+		copy(a.history[1:], a.history[:])
+		a.history[0] = a.lead - max(a.mostUnused-unused[side], 0)
+		a.mostUnused = 0
+		grown := a.lead - slices.Min(a.history[:])
+		most := capacity.Over(mostForWindows)
+		room := min(standing[side], most) + min(unused[side], most) + min(grown, capacity.Over(mostForLead))
+		s.locked.Core().KeepRoom(coflow.Side(side), room)
+	}
+}

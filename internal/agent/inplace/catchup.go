@@ -1,0 +1,63 @@
+package inplace
+
+import (
+	"time"
+
+	"github.com/shufflefair/shufflefair/internal/agent/inplace/clamp"
+	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/sched/host"
+)
+
+// A coflow's count is of grants, and a starved coflow gets few. The bytes that its connections have sent through their
+// standing windows and by the trickle would be missing from that count for many seconds, and would delay its completion.
+// So the sending agent has such bytes granted ahead of all others, once they are overdue. They have passed both ports
+// already, and the grants let nothing more out.
+
+// Bytes are overdue between one and two of these periods after they were sent.
+const catchUpPeriod = 150 * time.Millisecond
+
+// arrears are the bytes that a connection has sent and has not been granted, by age.
+type arrears struct {
+	checkAt coflow.Time
+	recent  int // These had been sent by the last check.
+	overdue int // These had been sent by the check before.
+}
+
+func (a *arrears) repay(n int) {
+	a.recent = max(a.recent-n, 0)
+	a.overdue = max(a.overdue-n, 0)
+}
+
+// checkArrears ages the arrears, and asks for those that are overdue. Each sweep calls it.
+func (c *connection) checkArrears(st clamp.State) {
+	now := c.service.locked.Now()
+	if now >= c.arrears.checkAt {
+		ungranted := clamp.Earlier(st.Sent, st.Written).Since(c.granted)
+		c.arrears = arrears{checkAt: now + catchUpPeriod, recent: ungranted, overdue: min(c.arrears.recent, ungranted)}
+		c.askForOverdue()
+	}
+}
+
+// askForOverdue asks on the oldest flow that has bytes to be granted. A standing coflow has no count to keep right.
+func (c *connection) askForOverdue() {
+	if c.arrears.overdue <= 0 {
+		return
+	}
+	locked := c.service.locked
+	for _, cl := range c.claims {
+		if s := cl.sender; s != nil && s.flow != nil && s.ready > s.granted && !cl.ticket.Coflow.Standing() {
+			locked.Core().CatchUp(locked.Now(), s.flow.out, coflow.Bytes(c.arrears.overdue))
+			return
+		}
+	}
+}
+
+// withholdAfterProbe keeps a probe from opening the standing window of a connection that has more to send. Otherwise
+// each byte that a probe covers would let another out, ahead of all other coflows.
+func (c *connection) withholdAfterProbe(granted int) {
+	if coflow.Bytes(granted) <= host.LargestProbe && c.State().Written.Since(c.granted) > 0 {
+		c.withheld = min(c.withheld+granted, c.standingWindow())
+	} else {
+		c.withheld = 0
+	}
+}

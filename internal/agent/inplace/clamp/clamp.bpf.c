@@ -1,0 +1,609 @@
+//go:build ignore
+
+// SPDX-License-Identifier: BSD-3-Clause OR GPL-2.0
+//
+// These programs lower the TCP window in the ACKs of chosen connections. They queue and copy nothing.
+// layout.go mirrors the structures, and says what each field means.
+
+#include <stdbool.h>
+#include <stddef.h>
+#include <linux/bpf.h>
+#include <linux/if_ether.h>
+#include <linux/in.h>
+#include <linux/ip.h>
+#include <linux/ipv6.h>
+#include <bpf/bpf_core_read.h>
+#include <bpf/bpf_endian.h>
+#include <bpf/bpf_helpers.h>
+
+#define MAX_CONNS 32768
+#define STRIDE 12289 // It is odd, and scatters the slots that are taken one after another.
+#define NEXT_PROGRAM -1 // TCX_NEXT, which leaves the packet to whatever else is attached.
+
+#define DROP 2 // TCX_DROP
+#define WANTS_ERRORS (1ul << 9 | 1ul << 26) // INET_FLAGS_RECVERR and INET_FLAGS_RECVERR6
+
+#define MILLISECOND 1000000ull
+#define SECOND (1000 * MILLISECOND)
+#define FLOOR_STEP (10 * MILLISECOND)
+#define FLOOR_DEPTH (200 * MILLISECOND)
+#define LEAST_STANDING 4096 // This lets a small request out whole.
+#define TRICKLE 16384 // This many bytes a second may pass a limit.
+
+enum mode { WATCHED, SENDING, BOTH_WAYS };
+enum event { FIN_SENT = 1, FIN_SEEN = 2, RESET = 4, GONE = 8, INTERCEPTED = 16, DISCARDED = 32 };
+enum receive_window { WINDOW_OPEN, WINDOW_SHUT, WINDOW_REOPENED };
+
+struct tuple {
+	__u32 local[4], peer[4];
+	__be16 local_port, peer_port;
+};
+
+struct window {
+	__u64 floor_paid_at, trickle_paid_until;
+	__u32 limit, scale, last_ack, unused;
+};
+
+struct slot {
+	__u64 ack_and_edge;
+	struct window out, in;
+	__u32 written, sent, peer_seq, read;
+	__u32 events, mode, standing, requested, armed;
+	__u32 taken, user;
+	struct tuple tuple;
+	__u32 awaits_reader, ending_delayed, receive_window, mss;
+	__u32 unused[6];
+};
+
+struct heartbeat {
+	__u64 expires, floor, missed;
+	__u32 connections, next_slot;
+	__u64 ports[65536 / 64];
+};
+
+struct socket_info {
+	struct tuple tuple;
+	__u32 found, rcv_nxt, snd_una, backoff;
+};
+
+struct {
+	__uint(type, BPF_MAP_TYPE_HASH);
+	__uint(max_entries, MAX_CONNS);
+	__type(key, struct tuple);
+	__type(value, __u32);
+} slot_numbers SEC(".maps");
+
+struct {
+	__uint(type, BPF_MAP_TYPE_ARRAY);
+	__uint(map_flags, BPF_F_MMAPABLE);
+	__uint(max_entries, MAX_CONNS);
+	__type(key, __u32);
+	__type(value, struct slot);
+} slots SEC(".maps");
+
+struct {
+	__uint(type, BPF_MAP_TYPE_ARRAY);
+	__uint(map_flags, BPF_F_MMAPABLE);
+	__uint(max_entries, 1);
+	__type(key, __u32);
+	__type(value, struct heartbeat);
+} heartbeat SEC(".maps");
+
+// An armed slot puts its number here once, so there is room for all of them.
+struct {
+	__uint(type, BPF_MAP_TYPE_RINGBUF);
+	__uint(max_entries, 32 * MAX_CONNS);
+} wakeups SEC(".maps");
+
+// No program reads the notes. They are here so that they last exactly as long as the slots do.
+struct {
+	__uint(type, BPF_MAP_TYPE_HASH);
+	__uint(map_flags, BPF_F_NO_PREALLOC);
+	__uint(max_entries, 4 * MAX_CONNS);
+	__type(key, __u32);
+	__type(value, char[896]);
+} notes SEC(".maps");
+
+// The loader finds these fields in the running kernel by name.
+struct sock {
+	struct {
+		__u32 val;
+	} sk_uid;
+} __attribute__((preserve_access_index));
+
+struct inet_sock {
+	unsigned long inet_flags;
+} __attribute__((preserve_access_index));
+
+struct inet_connection_sock {
+	__u8 icsk_retransmits, icsk_backoff;
+} __attribute__((preserve_access_index));
+
+struct tcp_options_received {
+	__u16 snd_wscale : 4, rcv_wscale : 4;
+	__u16 mss_clamp;
+} __attribute__((preserve_access_index));
+
+struct tcp_sock {
+	__u32 snd_una, snd_nxt, snd_wnd, write_seq, rcv_nxt, rcv_wnd, copied_seq;
+	__u16 advmss;
+	struct tcp_options_received rx_opt;
+} __attribute__((preserve_access_index));
+
+enum { FIN = 1, SYN = 2, RST = 4, ACK = 16 };
+
+struct tcp_header {
+	__be16 source, dest;
+	__be32 seq, ack;
+	__u8 words, flags;
+	__be16 window, check, urgent;
+};
+
+struct segment {
+	struct tuple tuple;
+	struct tcp_header tcp;
+	__u32 tcp_offset, end_seq;
+};
+
+static __always_inline bool after(__u32 a, __u32 b) { return (__s32)(a - b) > 0; }
+
+static __always_inline __u32 later(__u32 a, __u32 b) { return after(a, b) ? a : b; }
+
+// advance moves a sequence number forwards only, although several cores may hold packets of one connection.
+static __always_inline void advance(__u32 *seq, __u32 to)
+{
+	for (int try = 0; try < 4; try++) {
+		__u32 was = *(volatile __u32 *)seq;
+		if (!after(to, was) || __sync_val_compare_and_swap(seq, was, to) == was)
+			return;
+	}
+}
+
+// parse reads a TCP segment's headers, and gives an IPv4 address its mapped IPv6 form.
+static __always_inline bool parse(struct __sk_buff *skb, __u32 link_header, bool incoming, struct segment *s)
+{
+	__u32 *source = incoming ? s->tuple.peer : s->tuple.local;
+	__u32 *dest = incoming ? s->tuple.local : s->tuple.peer;
+	__u32 end = skb->len; // A packet over 64 KB has no length in its IP header.
+
+	if (skb->protocol == bpf_htons(ETH_P_IP)) {
+		struct iphdr ip;
+		if (bpf_skb_load_bytes(skb, link_header, &ip, sizeof ip) || ip.protocol != IPPROTO_TCP || ip.frag_off & bpf_htons(0x1fff))
+			return false;
+		source[2] = dest[2] = bpf_htonl(0xffff);
+		source[3] = ip.saddr;
+		dest[3] = ip.daddr;
+		s->tcp_offset = link_header + 4 * ip.ihl;
+		if (ip.tot_len)
+			end = link_header + bpf_ntohs(ip.tot_len);
+	} else if (skb->protocol == bpf_htons(ETH_P_IPV6)) {
+		struct ipv6hdr ip;
+		if (bpf_skb_load_bytes(skb, link_header, &ip, sizeof ip))
+			return false;
+		__builtin_memcpy(source, &ip.saddr, 16);
+		__builtin_memcpy(dest, &ip.daddr, 16);
+		s->tcp_offset = link_header + sizeof ip;
+		if (ip.payload_len)
+			end = s->tcp_offset + bpf_ntohs(ip.payload_len);
+		struct ipv6_opt_hdr options = {.nexthdr = ip.nexthdr};
+		if (ip.nexthdr == IPPROTO_HOPOPTS && !bpf_skb_load_bytes(skb, s->tcp_offset, &options, sizeof options))
+			s->tcp_offset += 8 * (options.hdrlen + 1);
+		if (options.nexthdr != IPPROTO_TCP)
+			return false;
+	} else {
+		return false;
+	}
+	if (bpf_skb_load_bytes(skb, s->tcp_offset, &s->tcp, sizeof s->tcp))
+		return false;
+	s->tuple.local_port = incoming ? s->tcp.dest : s->tcp.source;
+	s->tuple.peer_port = incoming ? s->tcp.source : s->tcp.dest;
+	s->end_seq = bpf_ntohl(s->tcp.seq) + end - s->tcp_offset - 4 * (s->tcp.words >> 4) + (s->tcp.flags & FIN);
+	return true;
+}
+
+// find_slot ignores a slot whose socket is gone, since its addresses may now be another connection's.
+static __always_inline struct slot *find_slot(struct tuple *t, __u32 *number)
+{
+	__u32 *found = bpf_map_lookup_elem(&slot_numbers, t);
+	if (!found)
+		return NULL;
+	*number = *found;
+	struct slot *slot = bpf_map_lookup_elem(&slots, number);
+	return slot && !(slot->events & GONE) ? slot : NULL;
+}
+
+// find_socket returns a socket with just those addresses, which the caller must release.
+static __always_inline struct bpf_sock *find_socket(struct __sk_buff *skb, struct tuple *t, bool connecting)
+{
+	struct bpf_sock_tuple key = {};
+	struct bpf_sock *sk;
+
+	if (!t->local[0] && !t->local[1] && t->local[2] == bpf_htonl(0xffff)) {
+		key.ipv4.saddr = t->peer[3];
+		key.ipv4.daddr = t->local[3];
+		key.ipv4.sport = t->peer_port;
+		key.ipv4.dport = t->local_port;
+		sk = bpf_sk_lookup_tcp(skb, &key, sizeof key.ipv4, BPF_F_CURRENT_NETNS, 0);
+	} else {
+		__builtin_memcpy(key.ipv6.saddr, t->peer, 16);
+		__builtin_memcpy(key.ipv6.daddr, t->local, 16);
+		key.ipv6.sport = t->peer_port;
+		key.ipv6.dport = t->local_port;
+		sk = bpf_sk_lookup_tcp(skb, &key, sizeof key.ipv6, BPF_F_CURRENT_NETNS, 0);
+	}
+	if (sk && (sk->state == BPF_TCP_LISTEN || (sk->state == BPF_TCP_SYN_SENT) != connecting)) {
+		bpf_sk_release(sk);
+		return NULL;
+	}
+	return sk;
+}
+
+static __always_inline bool is_shut_for_writing(__u32 state)
+{
+	return 1 << state & (1 << BPF_TCP_FIN_WAIT1 | 1 << BPF_TCP_FIN_WAIT2 | 1 << BPF_TCP_CLOSING | 1 << BPF_TCP_LAST_ACK);
+}
+
+static __always_inline bool is_shut_for_reading(__u32 state)
+{
+	return 1 << state & (1 << BPF_TCP_CLOSE_WAIT | 1 << BPF_TCP_CLOSING | 1 << BPF_TCP_LAST_ACK);
+}
+
+// record_program notes how far the socket's program has written and read. A FIN is not a byte of its own.
+static __always_inline void record_program(struct slot *slot, struct tcp_sock *tp, struct bpf_sock *sk)
+{
+	// A shutdown on another core changes the state first and write_seq second, so they are read in the other order.
+	__u32 write_seq = *(volatile __u32 *)&tp->write_seq;
+	__u32 state = *(volatile __u32 *)&sk->state;
+	if (state != BPF_TCP_CLOSE)
+		advance(&slot->written, write_seq - is_shut_for_writing(state));
+	advance(&slot->read, tp->copied_seq);
+}
+
+// measure notes what the handshake has settled. It takes the largest segment that both ends allow, because TCP starts
+// with smaller ones where the MTU is very large.
+static __always_inline void measure(struct slot *slot, struct tcp_sock *tp)
+{
+	slot->out.scale = BPF_CORE_READ_BITFIELD(tp, rx_opt.snd_wscale);
+	slot->in.scale = BPF_CORE_READ_BITFIELD(tp, rx_opt.rcv_wscale);
+	slot->mss = tp->advmss < tp->rx_opt.mss_clamp ? tp->advmss : tp->rx_opt.mss_clamp;
+	__u32 segment = slot->mss + (1 << (slot->out.scale > slot->in.scale ? slot->out.scale : slot->in.scale));
+	slot->standing = segment > LEAST_STANDING ? segment : LEAST_STANDING;
+}
+
+// record_ack keeps the newest ACK. The swap is also a barrier: either this ACK meets the agent's new limit, or the
+// agent finds this ACK and repeats it.
+static __always_inline void record_ack(struct slot *slot, __u32 ack, __u32 edge)
+{
+	for (int try = 0; try < 4; try++) {
+		__u64 was = *(volatile __u64 *)&slot->ack_and_edge;
+		__u32 was_ack = was;
+		if (after(was_ack, ack))
+			return;
+		__u64 widest = was_ack == ack ? later(edge, was >> 32) : edge;
+		if (__sync_val_compare_and_swap(&slot->ack_and_edge, was, widest << 32 | ack) == was)
+			return;
+	}
+}
+
+static __always_inline void wake_agent(struct slot *slot, __u32 number, __u32 events)
+{
+	if (events)
+		__sync_fetch_and_or(&slot->events, events);
+	if ((events || after(slot->written, slot->requested)) && slot->armed && __sync_lock_test_and_set(&slot->armed, 0))
+		bpf_ringbuf_output(&wakeups, &number, sizeof number, 0);
+}
+
+// pay_floor raises a limit in the agent's stead. A connection that waits sends only a probe every 200 ms, so it is
+// paid for that long at once.
+static __always_inline void pay_floor(struct window *w, __u32 ack, __u32 standing, struct heartbeat *agent, __u64 now)
+{
+	__u64 since = w->floor_paid_at > agent->expires ? w->floor_paid_at : agent->expires;
+	if (now < since + FLOOR_STEP)
+		return;
+	w->floor_paid_at = now;
+	__u64 unpaid = now - since < FLOOR_DEPTH ? now - since : FLOOR_DEPTH;
+	__u64 floor = agent->floor / (agent->connections ?: 1);
+	__u64 most = standing + floor * FLOOR_DEPTH / SECOND;
+	__u64 room = later(w->limit, ack) - ack + floor * unpaid / SECOND;
+	w->limit = later(w->limit, ack + (room < most ? room : most));
+}
+
+// may_trickle decides whether a window that has reached its limit stays open by one unit. TCP then sends that much
+// with each probe, whereas behind a closed window it backs off for minutes. A program that writes little at a time
+// could use the unit on every round trip, so what passes the limit is held to a rate.
+static __always_inline bool may_trickle(struct window *w, __u32 ack, __u64 now)
+{
+	if (after(ack, w->limit) && after(ack, w->last_ack)) {
+		__u64 from = w->trickle_paid_until > now ? w->trickle_paid_until : now;
+		__u64 passed = ack - later(w->limit, w->last_ack);
+		__u64 unit = 1 << w->scale;
+		w->trickle_paid_until = from + (passed < unit ? passed : unit) * SECOND / TRICKLE;
+	}
+	return w->trickle_paid_until <= now + SECOND;
+}
+
+static __always_inline void lower_window(struct __sk_buff *skb, struct segment *s, __u32 units)
+{
+	if (units >= bpf_ntohs(s->tcp.window))
+		return;
+	__be16 window = bpf_htons(units);
+	bpf_l4_csum_replace(skb, s->tcp_offset + offsetof(struct tcp_header, check), s->tcp.window, window, sizeof window);
+	bpf_skb_store_bytes(skb, s->tcp_offset + offsetof(struct tcp_header, window), &window, sizeof window, 0);
+}
+
+static __always_inline void clamp(struct __sk_buff *skb, struct segment *s, struct window *w, __u64 now)
+{
+	__u32 ack = bpf_ntohl(s->tcp.ack);
+	__u32 units = (later(*(volatile __u32 *)&w->limit, ack) - ack) >> w->scale;
+	if (!units)
+		units = may_trickle(w, ack, now);
+	w->last_ack = ack;
+	lower_window(skb, s, units);
+}
+
+static __always_inline struct heartbeat *find_heartbeat(void)
+{
+	__u32 only = 0;
+	return bpf_map_lookup_elem(&heartbeat, &only);
+}
+
+// is_plausible applies TCP's own tests, so that a forged segment cannot come back as one that the agent repeats.
+static __always_inline bool is_plausible(struct segment *s, struct slot *slot, struct tcp_sock *tp)
+{
+	__u32 seq = bpf_ntohl(s->tcp.seq);
+	__u32 reach = tp->rcv_wnd + 65536;
+	return !after(bpf_ntohl(s->tcp.ack), slot->sent) && !after(seq, tp->rcv_nxt + reach) && !after(tp->rcv_nxt - reach, seq);
+}
+
+// delay_ending keeps a socket in the kernel's table until its program has read everything. Once both FINs are
+// acknowledged, no lookup finds the socket, and nothing could show whether its last bytes were ever read. So the segment
+// that would complete the shutdown loses its FIN, or the ACK of our own. The peer's next retransmission, or the agent,
+// repeats that segment after the last read.
+static __always_inline void delay_ending(struct __sk_buff *skb, struct segment *s, struct slot *slot, struct tcp_sock *tp, __u32 state)
+{
+	if (!is_shut_for_writing(state))
+		return;
+	bool has_fin = is_shut_for_reading(state);
+	if (has_fin ? bpf_ntohl(s->tcp.ack) != tp->write_seq : !(s->tcp.flags & FIN))
+		return;
+	__u32 rcv_nxt = tp->rcv_nxt;
+	barrier_var(rcv_nxt); // The verifier refuses one load that may read either the socket or the stack.
+	__u32 fin_seq = (has_fin ? rcv_nxt : s->end_seq) - 1;
+	bool delays = slot->awaits_reader && after(fin_seq, tp->copied_seq);
+	slot->ending_delayed = delays;
+	if (!delays)
+		return;
+	__u32 check = s->tcp_offset + offsetof(struct tcp_header, check);
+	if (has_fin) {
+		__be32 ack = bpf_htonl(bpf_ntohl(s->tcp.ack) - 1);
+		bpf_l4_csum_replace(skb, check, s->tcp.ack, ack, sizeof ack);
+		bpf_skb_store_bytes(skb, s->tcp_offset + offsetof(struct tcp_header, ack), &ack, sizeof ack, 0);
+	} else {
+		__be16 was = bpf_htons(s->tcp.words << 8 | s->tcp.flags);
+		__be16 without_fin = was & ~bpf_htons(FIN);
+		bpf_l4_csum_replace(skb, check, was, without_fin, sizeof was);
+		bpf_skb_store_bytes(skb, s->tcp_offset + offsetof(struct tcp_header, words), &without_fin, sizeof was, 0);
+	}
+}
+
+// is_spurious_reset recognises the answer of a peer that has stopped waiting for a delayed ending. All bytes have arrived
+// both ways, and without the delay this socket would have ended cleanly before that reset.
+static __always_inline bool is_spurious_reset(struct slot *slot, struct tcp_sock *tp)
+{
+	return slot->awaits_reader && slot->ending_delayed && !after(slot->peer_seq - 1, tp->rcv_nxt) && !after(tp->write_seq - 1, tp->snd_una);
+}
+
+// take_slot goes round the table as the agent does, so that a slot rests for as long as possible after it is freed.
+static __always_inline struct slot *take_slot(struct heartbeat *agent, __u32 *number)
+{
+	for (int try = 0; try < 256; try++) {
+		*number = __sync_fetch_and_add(&agent->next_slot, 1) * STRIDE % MAX_CONNS;
+		struct slot *slot = bpf_map_lookup_elem(&slots, number);
+		if (slot && !__sync_val_compare_and_swap(&slot->taken, 0, 1))
+			return slot;
+	}
+	__sync_fetch_and_add(&agent->missed, 1);
+	return NULL;
+}
+
+// intercept gives a slot to a connection that this host is opening to a listed port, before it can move a byte. Its windows
+// stay shut until the agent has seen it, or a program could do its work in connections that are too short to be seen.
+static __always_inline void intercept(struct __sk_buff *skb, struct segment *s)
+{
+	struct heartbeat *agent = find_heartbeat();
+	__u16 port = bpf_ntohs(s->tuple.peer_port);
+	if (!agent || !(agent->ports[port / 64] >> port % 64 & 1))
+		return;
+	struct bpf_sock *sk = find_socket(skb, &s->tuple, true);
+	if (!sk)
+		return;
+	struct tcp_sock *tp = bpf_skc_to_tcp_sock(sk);
+	__u32 ack = bpf_ntohl(s->tcp.ack);
+	bool answers = tp && after(ack, tp->snd_una) && !after(ack, tp->write_seq);
+	__u32 user = tp ? ((struct sock *)tp)->sk_uid.val : 0;
+	bpf_sk_release(sk);
+	__u32 number;
+	struct slot *slot = answers ? take_slot(agent, &number) : NULL;
+	if (!slot)
+		return;
+
+	__u64 now = bpf_ktime_get_ns();
+	__u32 room = now > agent->expires ? LEAST_STANDING : 0;
+	__u32 peer_seq = bpf_ntohl(s->tcp.seq) + 1;
+	struct window shut = {.floor_paid_at = now, .trickle_paid_until = now + SECOND + FLOOR_DEPTH};
+	slot->out = slot->in = shut;
+	slot->out.limit = ack + room;
+	slot->in.limit = peer_seq + room;
+	slot->ack_and_edge = (__u64)(ack + bpf_ntohs(s->tcp.window)) << 32 | ack;
+	slot->written = slot->sent = slot->requested = ack;
+	slot->peer_seq = slot->read = peer_seq;
+	slot->events = slot->standing = 0;
+	slot->awaits_reader = slot->ending_delayed = slot->receive_window = 0;
+	slot->mode = BOTH_WAYS;
+	slot->armed = 1;
+	slot->user = user;
+	slot->tuple = s->tuple;
+	__sync_fetch_and_add(&agent->connections, 1);
+	bpf_map_update_elem(&slot_numbers, &s->tuple, &number, BPF_ANY);
+	lower_window(skb, s, room);
+}
+
+// ingress holds what this host sends.
+static __always_inline int ingress(struct __sk_buff *skb, __u32 link_header)
+{
+	struct segment s = {};
+	__u32 number;
+	if (!parse(skb, link_header, true, &s))
+		return NEXT_PROGRAM;
+	struct slot *slot = find_slot(&s.tuple, &number);
+	struct heartbeat *agent = slot ? find_heartbeat() : NULL;
+	struct bpf_sock *sk = slot && agent ? find_socket(skb, &s.tuple, false) : NULL;
+	if (!slot || !agent || !sk) {
+		if (slot)
+			wake_agent(slot, number, GONE);
+		if ((s.tcp.flags & (SYN | RST | ACK)) == (SYN | ACK))
+			intercept(skb, &s);
+		return NEXT_PROGRAM;
+	}
+	struct tcp_sock *tp = bpf_skc_to_tcp_sock(sk);
+	bool is_ack = (s.tcp.flags & (SYN | RST | ACK)) == ACK;
+	__u32 ack = bpf_ntohl(s.tcp.ack);
+	__u32 events = 0;
+	if (tp)
+		record_program(slot, tp, sk);
+	if (tp && is_ack && is_plausible(&s, slot, tp)) {
+		if (slot->receive_window == WINDOW_REOPENED && after(s.end_seq, slot->peer_seq))
+			slot->receive_window = WINDOW_OPEN;
+		advance(&slot->peer_seq, s.end_seq);
+		record_ack(slot, ack, ack + (bpf_ntohs(s.tcp.window) << slot->out.scale));
+		events = s.tcp.flags & FIN ? FIN_SEEN : 0;
+		delay_ending(skb, &s, slot, tp, sk->state);
+	}
+	bool drops = tp && s.tcp.flags & RST && is_spurious_reset(slot, tp);
+	if (tp && s.tcp.flags & RST && bpf_ntohl(s.tcp.seq) == tp->rcv_nxt)
+		events = RESET;
+	bpf_sk_release(sk);
+	if (drops)
+		return DROP;
+
+	if (is_ack && slot->mode != WATCHED) {
+		__u64 now = bpf_ktime_get_ns();
+		pay_floor(&slot->out, slot->ack_and_edge, slot->standing, agent, now);
+		clamp(skb, &s, &slot->out, now);
+	}
+	wake_agent(slot, number, events);
+	return NEXT_PROGRAM;
+}
+
+// egress sees a program's backlog, and holds what this host receives while one of the two agents is absent.
+static __always_inline int egress(struct __sk_buff *skb, __u32 link_header)
+{
+	struct segment s = {};
+	__u32 number;
+	struct slot *slot = parse(skb, link_header, false, &s) ? find_slot(&s.tuple, &number) : NULL;
+	struct heartbeat *agent = slot ? find_heartbeat() : NULL;
+	if (!slot || !agent || s.tcp.flags & SYN)
+		return NEXT_PROGRAM;
+
+	struct bpf_sock *sk = skb->sk;
+	struct tcp_sock *tp = sk ? bpf_skc_to_tcp_sock(sk) : NULL;
+	if (!sk || !tp || sk->state == BPF_TCP_LISTEN) // A listener answers for a socket that has just ended.
+		return NEXT_PROGRAM;
+	if (s.tcp.flags & RST) {
+		advance(&slot->read, tp->copied_seq);
+		bool discards = slot->events & FIN_SEEN && after(slot->peer_seq - 1, tp->copied_seq);
+		wake_agent(slot, number, discards ? RESET | DISCARDED : RESET);
+		return NEXT_PROGRAM;
+	}
+	record_program(slot, tp, sk);
+	advance(&slot->sent, s.end_seq);
+	__u32 events = s.tcp.flags & FIN ? FIN_SENT : 0;
+	if (!slot->standing) {
+		measure(slot, tp);
+		events |= INTERCEPTED;
+	}
+	if (!s.tcp.window)
+		slot->receive_window = WINDOW_SHUT;
+	else if (slot->receive_window == WINDOW_SHUT)
+		slot->receive_window = WINDOW_REOPENED;
+
+	__u32 ack = bpf_ntohl(s.tcp.ack);
+	__u64 now = bpf_ktime_get_ns();
+	if (slot->mode == BOTH_WAYS || (slot->mode == SENDING && now > agent->expires)) {
+		pay_floor(&slot->in, ack, slot->standing, agent, now);
+		clamp(skb, &s, &slot->in, now);
+	} else {
+		slot->in.limit = ack + slot->standing;
+	}
+	wake_agent(slot, number, events);
+	return NEXT_PROGRAM;
+}
+
+SEC("tc") int on_ingress(struct __sk_buff *skb) { return ingress(skb, ETH_HLEN); }
+SEC("tc") int on_egress(struct __sk_buff *skb) { return egress(skb, ETH_HLEN); }
+
+// These two are for interfaces whose packets start with the IP header, such as tun, WireGuard and IP-in-IP.
+SEC("tc") int on_ingress_ip(struct __sk_buff *skb) { return ingress(skb, 0); }
+SEC("tc") int on_egress_ip(struct __sk_buff *skb) { return egress(skb, 0); }
+
+// describe is not inlined, so that the object says how a socket_info is laid out.
+static __noinline void describe(struct socket_info *info, struct tcp_sock *tp)
+{
+	info->found = 1;
+	info->rcv_nxt = tp->rcv_nxt;
+	info->snd_una = tp->snd_una;
+	struct inet_connection_sock *icsk = (void *)tp;
+	if (icsk->icsk_retransmits && !(((struct inet_sock *)tp)->inet_flags & WANTS_ERRORS))
+		info->backoff = icsk->icsk_backoff;
+}
+
+// inspect is run by the agent, on a packet that holds a socket_info. It fills that in, and brings the socket's slot up to
+// date. A slot that the agent has just taken is seen by no other program yet.
+SEC("tc") int inspect(struct __sk_buff *skb)
+{
+	struct socket_info info;
+	__u32 number = skb->mark;
+	struct slot *slot = bpf_map_lookup_elem(&slots, &number);
+	if (!slot || bpf_skb_load_bytes(skb, ETH_HLEN, &info, sizeof info))
+		return 0;
+	struct bpf_sock *sk = find_socket(skb, &info.tuple, false);
+	if (!sk) {
+		__sync_fetch_and_or(&slot->events, GONE);
+		return 0;
+	}
+	struct tcp_sock *tp = bpf_skc_to_tcp_sock(sk);
+	if (tp) {
+		__u32 state = sk->state;
+		__u32 ack = tp->snd_una;
+		bool is_new = !slot->standing && slot->mode == WATCHED;
+		if (is_new) {
+			measure(slot, tp);
+			slot->ack_and_edge = (__u64)ack << 32 | ack;
+			slot->written = slot->sent = ack - 1;
+			slot->peer_seq = slot->read = tp->copied_seq;
+		}
+		record_program(slot, tp, sk);
+		record_ack(slot, ack, ack + tp->snd_wnd);
+		advance(&slot->sent, tp->snd_nxt);
+		advance(&slot->peer_seq, tp->rcv_nxt);
+		if (is_new && is_shut_for_writing(state) && after(slot->sent, slot->written))
+			__sync_fetch_and_or(&slot->events, FIN_SENT);
+		if (is_shut_for_reading(state))
+			__sync_fetch_and_or(&slot->events, FIN_SEEN);
+		describe(&info, tp);
+	}
+	bpf_sk_release(sk);
+	bpf_skb_store_bytes(skb, ETH_HLEN, &info, sizeof info, 0);
+	return 0;
+}
+
+// inject is run by the agent, and has a packet arrive on the interface that its mark names. It then takes the same way
+// as the peer's packets, through ingress and the firewall. The kernel takes off the Ethernet header where there is none.
+SEC("tc") int inject(struct __sk_buff *skb)
+{
+	__u32 interface = skb->mark;
+	skb->mark = 0;
+	return bpf_clone_redirect(skb, interface, BPF_F_INGRESS);
+}
+
+char LICENSE[] SEC("license") = "Dual BSD/GPL";

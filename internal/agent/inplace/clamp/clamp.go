@@ -1,0 +1,302 @@
+// Package clamp holds a program's own TCP connection to a limit, by having the kernel lower the window in its ACKs.
+// The bytes wait in the program's socket, and nothing copies them.
+//
+// The programs, their maps and their attachments are pinned, so they outlive the process that loaded them. While that
+// process's heartbeat is overdue, the kernel raises each limit at a floor rate by itself.
+package clamp
+
+//go:generate sh -c "clang -target bpfel -mcpu=v3 -O2 -g -Wall -Werror -fdebug-compilation-dir=. -I/usr/include/$(uname -m)-linux-gnu -c clamp.bpf.c -o clamp.bpf.o && llvm-strip -g clamp.bpf.o"
+
+import (
+	"bytes"
+	_ "embed"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/netip"
+	"os"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"unsafe"
+
+	"github.com/cilium/ebpf"
+	"github.com/cilium/ebpf/link"
+	"github.com/cilium/ebpf/ringbuf"
+	"golang.org/x/sys/unix"
+
+	"github.com/shufflefair/shufflefair/internal/coflow"
+)
+
+//go:embed clamp.bpf.o
+var object []byte
+
+// A Kernel is the loaded programs. Its user calls it from one goroutine at a time, except where a method says otherwise.
+type Kernel struct {
+	pins       string
+	interfaces []net.Interface
+	loaded     *ebpf.Collection
+	mappings   [][]byte
+	slots      []slot
+	heartbeat  *heartbeat
+	known      []bool                        // These slots have a Conn.
+	addresses  map[netip.Addr]*net.Interface // These were the interfaces' addresses when one was last missing.
+	ring       *ringbuf.Reader
+	ringFile   *os.File
+}
+
+// Open loads the programs, takes over the maps that are pinned in a directory, and attaches to the named interfaces
+// and to no others.
+func Open(pins string, interfaces []string) (*Kernel, error) {
+	if runtime.GOOS != "linux" {
+		return nil, errors.New("the agent needs Linux")
+	}
+	k := &Kernel{pins: pins}
+	for _, name := range interfaces {
+		found, err := net.InterfaceByName(name)
+		if err != nil {
+			return nil, fmt.Errorf("there is no interface %q: `ip link` lists them", name)
+		}
+		if len(found.HardwareAddr) != macLength && !carriesBareIP(*found) {
+			return nil, fmt.Errorf("%s is neither an Ethernet interface nor an IP tunnel", name)
+		}
+		k.interfaces = append(k.interfaces, *found)
+	}
+	err := k.load()
+	if err == nil {
+		err = k.attach()
+	}
+	if err != nil {
+		k.Close()
+		return nil, explain(err)
+	}
+	return k, nil
+}
+
+// carriesBareIP reports whether an interface's packets have no link-layer header.
+func carriesBareIP(device net.Interface) bool {
+	return len(device.HardwareAddr) == 0 && device.Flags&net.FlagLoopback == 0
+}
+
+func explain(err error) error {
+	switch {
+	case errors.Is(err, unix.EPERM):
+		return fmt.Errorf("the agent needs CAP_BPF, CAP_PERFMON and CAP_NET_ADMIN: %w", err)
+	case errors.Is(err, unix.EACCES):
+		return fmt.Errorf("check that the agent has CAP_PERFMON, and owns the directory of its pins: %w", err)
+	case errors.Is(err, ebpf.ErrNotSupported):
+		return fmt.Errorf("the agent needs Linux 6.6 or later, built with BTF: %w", err)
+	case errors.Is(err, ebpf.ErrMapIncompatible):
+		return fmt.Errorf("another release left its maps behind; run `shufflefair in-place remove`: %w", err)
+	}
+	return err
+}
+
+func (k *Kernel) load() error {
+	spec, err := ebpf.LoadCollectionSpecFromReader(bytes.NewReader(object))
+	if err != nil {
+		return err
+	}
+	for _, m := range spec.Maps {
+		m.Pinning = ebpf.PinByName
+	}
+	err = os.MkdirAll(k.pins, 0o700)
+	if err != nil {
+		return fmt.Errorf("the agent needs a directory of its own on a BPF file system: %w", err)
+	}
+	k.loaded, err = ebpf.NewCollectionWithOptions(spec, ebpf.CollectionOptions{Maps: ebpf.MapOptions{PinPath: k.pins}})
+	if err != nil {
+		return err
+	}
+	k.slots, err = share[slot](k, "slots")
+	if err != nil {
+		return err
+	}
+	heartbeats, err := share[heartbeat](k, "heartbeat")
+	if err != nil {
+		return err
+	}
+	k.heartbeat = &heartbeats[0]
+	k.known = make([]bool, len(k.slots))
+	return k.openRing()
+}
+
+// share maps an array into this process's memory.
+func share[T any](k *Kernel, name string) ([]T, error) {
+	array := k.loaded.Maps[name]
+	memory, err := unix.Mmap(array.FD(), 0, int(array.MaxEntries()*array.ValueSize()), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+	if err != nil {
+		return nil, fmt.Errorf("mapping %s: %w", name, err)
+	}
+	k.mappings = append(k.mappings, memory)
+	return unsafe.Slice((*T)(unsafe.Pointer(&memory[0])), array.MaxEntries()), nil
+}
+
+// openRing hands the ring to Go's own poller. The library would wait in a system call, which keeps the only thread of
+// a small agent from its other work.
+func (k *Kernel) openRing() (err error) {
+	wakeups := k.loaded.Maps["wakeups"]
+	k.ring, err = ringbuf.NewReader(wakeups)
+	if err != nil {
+		return err
+	}
+	fd, err := unix.FcntlInt(uintptr(wakeups.FD()), unix.F_DUPFD_CLOEXEC, 0)
+	if err != nil {
+		return err
+	}
+	err = unix.SetNonblock(fd, true)
+	k.ringFile = os.NewFile(uintptr(fd), "wakeups")
+	return err
+}
+
+// attach replaces a predecessor's programs in their links, so that no packet passes between the two.
+func (k *Kernel) attach() error {
+	hooks := map[string]ebpf.AttachType{"on_ingress": ebpf.AttachTCXIngress, "on_egress": ebpf.AttachTCXEgress}
+	var wanted []string
+	for _, device := range k.interfaces {
+		for name, hook := range hooks {
+			if carriesBareIP(device) {
+				name += "_ip"
+			}
+			path := filepath.Join(k.pins, fmt.Sprintf("%s%s_%d", linkPrefix, name, device.Index))
+			wanted = append(wanted, path)
+			err := keepAttached(path, link.TCXOptions{Interface: device.Index, Program: k.loaded.Programs[name], Attach: hook, Anchor: link.Head()})
+			if err != nil {
+				return fmt.Errorf("attaching to %s: %w", device.Name, err)
+			}
+		}
+	}
+	return k.detachAllBut(wanted)
+}
+
+const linkPrefix = "link_"
+
+func keepAttached(path string, o link.TCXOptions) error {
+	old, err := link.LoadPinnedLink(path, nil)
+	if err == nil {
+		defer old.Close()
+		if old.Update(o.Program) == nil {
+			return nil
+		}
+		_ = old.Unpin() // Its interface is gone. If the pin stays, the new one fails.
+	}
+	attached, err := link.AttachTCX(o)
+	if err != nil {
+		return err
+	}
+	defer attached.Close()
+	return attached.Pin(path)
+}
+
+func (k *Kernel) detachAllBut(wanted []string) error {
+	paths, err := filepath.Glob(filepath.Join(k.pins, linkPrefix+"*"))
+	for _, path := range paths {
+		if !slices.Contains(wanted, path) {
+			err = errors.Join(err, os.Remove(path))
+		}
+	}
+	return err
+}
+
+// Close leaves the programs at work. No Conn may be used afterwards.
+func (k *Kernel) Close() {
+	k.StopWaiting()
+	if k.ring != nil {
+		k.ring.Close()
+	}
+	for _, memory := range k.mappings {
+		_ = unix.Munmap(memory) // It fails only for memory that is not mapped.
+	}
+	if k.loaded != nil {
+		k.loaded.Close()
+	}
+}
+
+// Remove unpins all that Open has pinned in a directory, which detaches the programs, and reports whether there was
+// anything. Each connection learns its peer's true window from the next ACK, for which a waiting one probes.
+func Remove(pins string) (removed bool, err error) {
+	spec, err := ebpf.LoadCollectionSpecFromReader(bytes.NewReader(object))
+	if err != nil {
+		return false, err
+	}
+	entries, err := os.ReadDir(pins)
+	if errors.Is(err, os.ErrNotExist) {
+		return false, nil
+	}
+	for _, entry := range entries {
+		isLink, _ := filepath.Match(linkPrefix+"*", entry.Name())
+		if isLink || spec.Maps[entry.Name()] != nil {
+			removed = true
+			err = errors.Join(err, os.Remove(filepath.Join(pins, entry.Name())))
+		}
+	}
+	return removed, err
+}
+
+// Intercept has the kernel hold each connection that this host opens from now on to one of the chosen ports.
+func (k *Kernel) Intercept(chosen func(port uint16) bool) {
+	for word := range k.heartbeat.Ports {
+		var bits uint64
+		for bit := range 64 {
+			if chosen(uint16(64*word + bit)) {
+				bits |= 1 << bit
+			}
+		}
+		k.heartbeat.Ports[word] = bits
+	}
+}
+
+// Heartbeat says that the agent raises the limits until a time, and what rate so many connections are to share from then on.
+// It returns the time that the last call gave.
+func (k *Kernel) Heartbeat(until coflow.Time, floor coflow.Rate, connections int) (previous coflow.Time) {
+	k.heartbeat.Floor.Store(uint64(floor))
+	k.heartbeat.Connections.Store(uint32(connections))
+	return coflow.Time(k.heartbeat.Expires.Swap(uint64(until)))
+}
+
+// Missed returns how many connections the kernel has not intercepted since the last call, for want of a free slot.
+func (k *Kernel) Missed() uint64 { return k.heartbeat.Missed.Swap(0) }
+
+// Wait blocks until armed connections have news, and appends their slots' numbers. It may run beside other calls, and
+// returns io.EOF after StopWaiting.
+func (k *Kernel) Wait(numbers []uint32) ([]uint32, error) {
+	raw, err := k.ringFile.SyscallConn()
+	if err == nil {
+		err = raw.Read(func(uintptr) bool { return k.ring.AvailableBytes() > 0 })
+	}
+	if err != nil {
+		return numbers, io.EOF
+	}
+	var record ringbuf.Record
+	for k.ring.AvailableBytes() > 0 && len(numbers) < len(k.slots) {
+		err := k.ring.ReadInto(&record)
+		if err != nil {
+			return numbers, err
+		}
+		numbers = append(numbers, binary.NativeEndian.Uint32(record.RawSample))
+	}
+	return numbers, nil
+}
+
+// StopWaiting ends Wait.
+func (k *Kernel) StopWaiting() { k.ringFile.Close() }
+
+// interfaceOf finds the attached interface that has a local address.
+func (k *Kernel) interfaceOf(local netip.Addr) (*net.Interface, error) {
+	if k.addresses[local] == nil {
+		k.addresses = map[netip.Addr]*net.Interface{}
+		for i := range k.interfaces {
+			addresses, _ := k.interfaces[i].Addrs() // An interface that is gone has none.
+			for _, address := range addresses {
+				prefix, _ := netip.ParsePrefix(address.String())
+				k.addresses[prefix.Addr()] = &k.interfaces[i]
+			}
+		}
+	}
+	if device := k.addresses[local]; device != nil {
+		return device, nil
+	}
+	return nil, fmt.Errorf("%v is not an address of the interfaces in in_place.interfaces", local)
+}

@@ -1,0 +1,228 @@
+package clamp
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"net"
+	"time"
+
+	"github.com/shufflefair/shufflefair/internal/sys/clock"
+)
+
+// Why a connection cannot be adopted.
+var (
+	ErrNoSocket = errors.New("no such connection")
+	ErrFull     = errors.New("the kernel's table of connections is full")
+)
+
+// These mirror clamp.bpf.c.
+const (
+	stride = 12289
+	// A trickle that is paid this far ahead stays shut for one of TCP's probes, and then starts with no burst.
+	shutTrickle = 1200 * time.Millisecond
+)
+
+// A slot that the kernel has taken is ready when its handshake ends, or after this long if that never does.
+const handshakeTime = time.Second
+
+// A Conn is a connection that the kernel watches.
+type Conn struct {
+	Tuple
+	Number uint32 // Wait tells of the connection by this.
+
+	kernel *Kernel
+	slot   *slot
+	device *net.Interface // The device is nil if the connection's address has left the attached interfaces.
+}
+
+// Find returns the connection in a slot that the kernel or an earlier process has taken. It returns each one once.
+func (k *Kernel) Find(number uint32) *Conn {
+	s := &k.slots[number]
+	if k.known[number] || s.Taken.Load() == 0 || s.Tuple == (tuple{}) {
+		return nil
+	}
+	if s.Standing == 0 && clock.Now() < time.Duration(s.In.FloorPaidAt)+handshakeTime {
+		return nil
+	}
+	k.known[number] = true
+	c := &Conn{Tuple: s.Tuple.parse(), Number: number, kernel: k, slot: s}
+	c.device, _ = k.interfaceOf(c.Local.Addr())
+	return c
+}
+
+// FindAll is Find for every slot.
+func (k *Kernel) FindAll() (conns []*Conn) {
+	for number := range k.slots {
+		if c := k.Find(uint32(number)); c != nil {
+			conns = append(conns, c)
+		}
+	}
+	return conns
+}
+
+// Adopt starts to watch a connected socket, unless the kernel has intercepted it. An earlier Conn with the same addresses
+// must be Gone.
+func (k *Kernel) Adopt(t Tuple) (*Conn, error) {
+	device, err := k.interfaceOf(t.Local.Addr())
+	if err != nil {
+		return nil, err
+	}
+	var number uint32
+	numbers := k.loaded.Maps["slot_numbers"]
+	if numbers.Lookup(t.key(), &number) == nil {
+		if intercepted := k.Find(number); intercepted != nil {
+			return intercepted, nil
+		}
+	}
+	number, err = k.takeSlot()
+	if err != nil {
+		return nil, err
+	}
+	c := &Conn{Tuple: t, Number: number, kernel: k, slot: &k.slots[number], device: device}
+	c.slot.Tuple = t.key()
+	info, err := c.inspect()
+	if err == nil {
+		c.slot.In.Limit.Store(uint32(info.RcvNxt))
+		err = numbers.Put(t.key(), number)
+	}
+	if err != nil {
+		c.Free()
+		return nil, err
+	}
+	c.Refresh() // Packets may have passed before the kernel knew the slot.
+	return c, nil
+}
+
+// takeSlot goes round the table, so that no packet still has the slot's last connection in hand.
+func (k *Kernel) takeSlot() (number uint32, err error) {
+	for range k.slots {
+		number = k.heartbeat.NextSlot.Add(1) * stride % uint32(len(k.slots))
+		s := &k.slots[number]
+		if s.Taken.CompareAndSwap(0, 1) {
+			k.known[number] = true
+			s.Out = window{}
+			s.In = window{}
+			s.Standing = 0
+			s.Events.Store(0)
+			s.AwaitsReader.Store(0)
+			s.EndingDelayed.Store(0)
+			s.ReceiveWindow.Store(0)
+			s.Mode.Store(uint32(Watched))
+			return number, nil
+		}
+	}
+	return 0, ErrFull
+}
+
+// Free stops watching the connection.
+func (c *Conn) Free() {
+	var number uint32
+	numbers := c.kernel.loaded.Maps["slot_numbers"]
+	if numbers.Lookup(c.key(), &number) == nil && number == c.Number {
+		_ = numbers.Delete(c.key()) // It was there just now.
+	}
+	c.kernel.known[c.Number] = false
+	c.slot.Tuple = tuple{}
+	c.slot.Taken.Store(0)
+}
+
+func (c *Conn) inspect() (info socketInfo, err error) {
+	info.Tuple = c.key()
+	packet, _ := binary.Append(make([]byte, ethernetHeader), binary.NativeEndian, info) // Its size is fixed.
+	err = run(c.kernel.loaded.Programs["inspect"], packet, c.Number)
+	if err == nil {
+		_, err = binary.Decode(packet[ethernetHeader:], binary.NativeEndian, &info)
+	}
+	if err == nil && info.Found == 0 {
+		err = fmt.Errorf("%w from %v", ErrNoSocket, c.Tuple)
+	}
+	return info, err
+}
+
+// Refresh looks at the socket itself. Otherwise State is as old as the connection's last packet.
+func (c *Conn) Refresh() {
+	if !Events(c.slot.Events.Load()).Has(Gone) {
+		_, _ = c.inspect() // A missing socket shows as Gone, and after any other error the state is merely old.
+	}
+}
+
+// A State is how far a connection has come. Written and Received leave out the FIN, which Sent and Acked count.
+type State struct {
+	Events
+	Written, Sent, Acked Seq
+	Edge                 Seq // The peer has room up to here.
+	Received, Read       Seq
+}
+
+// State costs no system call.
+func (c *Conn) State() State {
+	events := Events(c.slot.Events.Load()) // The kernel sets an event after the numbers that go with it.
+	ackAndEdge := c.slot.AckAndEdge.Load()
+	s := State{
+		Events:   events,
+		Written:  Seq(c.slot.Written.Load()),
+		Sent:     Seq(c.slot.Sent.Load()),
+		Acked:    Seq(ackAndEdge),
+		Edge:     Seq(ackAndEdge >> 32),
+		Received: Seq(c.slot.PeerSeq.Load()),
+		Read:     Seq(c.slot.Read.Load()),
+	}
+	if events.Has(FinSeen) {
+		s.Received--
+	}
+	return s
+}
+
+// RequestWindow is SegmentWindow, or enough for a short request if that is more.
+func (c *Conn) RequestWindow() int { return int(c.slot.Standing) }
+
+// SegmentWindow is the least window through which the connection's next write is sure to be seen.
+func (c *Conn) SegmentWindow() int { return int(c.slot.MSS) + c.WindowUnit() }
+
+// WindowUnit is the step in which windows are expressed, and so what the trickle lets out at a time.
+func (c *Conn) WindowUnit() int { return 1 << max(c.slot.Out.Scale, c.slot.In.Scale) }
+
+// LetsSend reports whether a limit would let TCP send at once. TCP sends only whole segments or all that it has, and
+// the window is rounded down to its unit.
+func (c *Conn) LetsSend(limit Seq, s State) bool {
+	next := min(int(c.slot.MSS), s.Written.Since(s.Sent))
+	return limit.Since(s.Sent) >= next+1<<c.slot.Out.Scale && s.Edge.Since(s.Sent) >= next
+}
+
+// User owns a connection that was Intercepted.
+func (c *Conn) User() uint32 { return c.slot.User }
+
+// ShutTrickle keeps a connection from passing its limit on sending for a moment.
+func (c *Conn) ShutTrickle() { c.slot.Out.TricklePaidUntil = uint64(clock.Now() + shutTrickle) }
+
+// SetMode takes effect with the next ACK.
+func (c *Conn) SetMode(m Mode) { c.slot.Mode.Store(uint32(m)) }
+
+// LimitSending takes effect with the next ACK that arrives.
+func (c *Conn) LimitSending(upTo Seq) { c.slot.Out.Limit.Store(uint32(upTo)) }
+
+// LimitReceiving takes effect with the next ACK that leaves.
+func (c *Conn) LimitReceiving(upTo Seq) { c.slot.In.Limit.Store(uint32(upTo)) }
+
+// Arm has Wait tell of the connection once: at its next event, or when a packet shows bytes written beyond requested.
+func (c *Conn) Arm(requested Seq) {
+	c.slot.Requested.Store(uint32(requested))
+	c.slot.Armed.Store(1)
+}
+
+// AwaitReader says whether the socket must stay visible until its program has read everything. If so, the kernel delays
+// the segment that would end the connection, and the caller should call End after the last read.
+func (c *Conn) AwaitReader(await bool) {
+	var flag uint32
+	if await {
+		flag = 1
+	}
+	c.slot.AwaitsReader.Store(flag)
+}
+
+// EndingDelayed reports whether the connection waits for End.
+func (c *Conn) EndingDelayed() bool { return c.slot.EndingDelayed.Load() != 0 && !c.State().Has(Gone) }
+
+// WindowReopened reports whether the peer may still take the socket's receive window for zero.
+func (c *Conn) WindowReopened() bool { return c.slot.ReceiveWindow.Load() == windowReopened }

@@ -1,0 +1,175 @@
+package clamp
+
+import (
+	"encoding/binary"
+	"math"
+	"net/netip"
+	"slices"
+
+	"golang.org/x/sys/unix"
+)
+
+// A TCP learns of a window only from a segment. The methods in this file hand it one in the peer's name, which never
+// leaves the host. They may run beside other calls. What they send can be lost like any segment, so they report nothing.
+
+const (
+	macLength      = 6
+	ethernetHeader = 14
+	ipv4Header     = 20
+	icmpHeader     = 8
+	tcpHeader      = 20
+	etherTypeIPv4  = 0x0800
+	etherTypeIPv6  = 0x86dd
+	protocolTCP    = 6
+	hopLimit       = 64
+
+	flagFIN = 1
+	flagRST = 4
+	flagACK = 16
+)
+
+type segment struct {
+	seq, ack Seq
+	flags    byte
+	window   uint16
+	payload  []byte
+}
+
+// lastAck is the peer's newest ACK, with its true window. The socket itself may not have got to that ACK yet, and would
+// afterwards ignore the window in an older one.
+func (c *Conn) lastAck() segment {
+	s := c.State()
+	units := max(s.Edge.Since(s.Acked), 0) >> c.slot.Out.Scale
+	return segment{seq: Seq(c.slot.PeerSeq.Load()), ack: s.Acked, flags: flagACK, window: uint16(min(units, math.MaxUint16))}
+}
+
+// Widen makes a higher limit on sending take effect at once. TCP does its sending during the call.
+func (c *Conn) Widen() { c.inject(c.lastAck()) }
+
+// Narrow makes a lower limit on sending take effect at once. A repeated ACK can shrink a window only by closing it.
+func (c *Conn) Narrow() {
+	closing := c.lastAck()
+	closing.window = 0
+	c.inject(closing)
+	c.Widen()
+}
+
+// Advertise makes a higher limit on receiving take effect at once. TCP answers a byte that it already has with an ACK,
+// as it does a keep-alive.
+func (c *Conn) Advertise() {
+	info, err := c.inspect()
+	if err == nil {
+		s := c.lastAck()
+		s.seq = info.RcvNxt - 1
+		s.payload = []byte{0}
+		c.inject(s)
+	}
+}
+
+// Abort resets the connection at this end.
+func (c *Conn) Abort() {
+	info, err := c.inspect()
+	if err == nil {
+		c.inject(segment{seq: info.RcvNxt, flags: flagRST})
+	}
+}
+
+// End repeats the peer's FIN and its ACK of ours, after the kernel has delayed either.
+func (c *Conn) End() {
+	s := c.lastAck()
+	s.seq--
+	s.flags |= flagFIN
+	c.inject(s)
+}
+
+// UndoBackoff takes TCP's retransmission timeout back to its base, so that the connection notices at once when a broken
+// path has healed. Each ICMP "no route" about the oldest unacknowledged segment undoes one doubling (RFC 6069).
+func (c *Conn) UndoBackoff() {
+	info, err := c.inspect()
+	if err != nil {
+		return
+	}
+	lost := ipPacket(c.Local.Addr(), c.Peer.Addr(), protocolTCP, segment{seq: info.SndUna}.encode(c.Mirror()))
+	for range info.Backoff {
+		c.receive(noRoute(c.Tuple, lost))
+	}
+}
+
+func (c *Conn) inject(s segment) {
+	c.receive(ipPacket(c.Peer.Addr(), c.Local.Addr(), protocolTCP, s.encode(c.Tuple)))
+}
+
+// receive has an IP packet arrive on the connection's interface.
+func (c *Conn) receive(packet []byte) {
+	if c.device == nil || c.State().Has(Gone) {
+		return
+	}
+	frame := make([]byte, ethernetHeader, ethernetHeader+len(packet))
+	copy(frame, c.device.HardwareAddr)
+	etherType := uint16(etherTypeIPv6)
+	if c.Local.Addr().Is4() {
+		etherType = etherTypeIPv4
+	}
+	network.PutUint16(frame[2*macLength:], etherType)
+	_ = run(c.kernel.loaded.Programs["inject"], append(frame, packet...), uint32(c.device.Index))
+}
+
+var network = binary.BigEndian
+
+// encode returns the segment as it would come from the peer.
+func (s segment) encode(t Tuple) []byte {
+	b := make([]byte, tcpHeader, tcpHeader+len(s.payload))
+	network.PutUint16(b[0:], t.Peer.Port())
+	network.PutUint16(b[2:], t.Local.Port())
+	network.PutUint32(b[4:], uint32(s.seq))
+	network.PutUint32(b[8:], uint32(s.ack))
+	b[12] = tcpHeader / 4 << 4
+	b[13] = s.flags
+	network.PutUint16(b[14:], s.window)
+	b = append(b, s.payload...)
+	network.PutUint16(b[16:], checksum(pseudoHeaderSum(t, protocolTCP, len(b)), b))
+	return b
+}
+
+// noRoute returns the ICMP error with which the peer would say that a packet could not be delivered.
+func noRoute(t Tuple, lost []byte) []byte {
+	const destinationUnreachable4, destinationUnreachable6 = 3, 1 // Code 0 means "no route" in both.
+	b := append(make([]byte, icmpHeader), lost...)
+	if t.Local.Addr().Is4() {
+		b[0] = destinationUnreachable4
+		network.PutUint16(b[2:], checksum(0, b))
+		return ipPacket(t.Peer.Addr(), t.Local.Addr(), unix.IPPROTO_ICMP, b)
+	}
+	b[0] = destinationUnreachable6
+	network.PutUint16(b[2:], checksum(pseudoHeaderSum(t, unix.IPPROTO_ICMPV6, len(b)), b))
+	return ipPacket(t.Peer.Addr(), t.Local.Addr(), unix.IPPROTO_ICMPV6, b)
+}
+
+// ipPacket puts an IPv4 or IPv6 header in front of a payload of under 200 bytes.
+func ipPacket(from, to netip.Addr, protocol byte, payload []byte) []byte {
+	if from.Is6() {
+		header := []byte{0x60, 0, 0, 0, 0, byte(len(payload)), protocol, hopLimit}
+		return slices.Concat(header, from.AsSlice(), to.AsSlice(), payload)
+	}
+	header := []byte{0x45, 0, 0, byte(ipv4Header + len(payload)), 0, 0, 0x40, 0, hopLimit, protocol, 0, 0}
+	b := slices.Concat(header, from.AsSlice(), to.AsSlice(), payload)
+	network.PutUint16(b[10:], checksum(0, b[:ipv4Header]))
+	return b
+}
+
+// pseudoHeaderSum is what the IP header adds to a TCP or ICMPv6 checksum.
+func pseudoHeaderSum(t Tuple, protocol, length int) uint32 {
+	addresses := append(t.Local.Addr().AsSlice(), t.Peer.Addr().AsSlice()...)
+	return uint32(^checksum(uint32(protocol+length), addresses))
+}
+
+// checksum is the Internet checksum of b, on top of a partial sum.
+func checksum(sum uint32, b []byte) uint16 {
+	for i, octet := range b {
+		sum += uint32(octet) << (8 * (1 - i%2))
+	}
+	for sum > math.MaxUint16 {
+		sum = sum>>16 + sum&math.MaxUint16
+	}
+	return ^uint16(sum)
+}

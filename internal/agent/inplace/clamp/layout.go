@@ -1,0 +1,132 @@
+package clamp
+
+import (
+	"encoding/binary"
+	"net/netip"
+	"sync/atomic"
+)
+
+// The types in this file are shared with clamp.bpf.c, and a test compares the two layouts.
+
+// A Seq is a TCP sequence number, which wraps around.
+type Seq uint32
+
+// Since is how far s lies beyond t. It is negative if s comes first.
+func (s Seq) Since(t Seq) int { return int(int32(s - t)) }
+
+// Plus moves s by n bytes.
+func (s Seq) Plus(n int) Seq { return s + Seq(n) }
+
+// Earlier returns whichever comes first.
+func Earlier(s, t Seq) Seq { return s.Plus(min(t.Since(s), 0)) }
+
+// A Mode says which of a connection's windows the kernel lowers.
+type Mode uint32
+
+// The modes.
+const (
+	Watched  Mode = iota // Neither is lowered.
+	Sending              // What this host sends is limited, and while the heartbeat is overdue also what it receives.
+	BothWays             // Both are limited.
+)
+
+// Events are what has happened to a connection. None is ever taken back.
+type Events uint32
+
+// The events.
+const (
+	FinSent Events = 1 << iota
+	FinSeen
+	Reset
+	Gone        // The kernel has forgotten the socket's addresses, though its program may still hold it.
+	Intercepted // This host opened it to a listed port, and the kernel has held it both ways from the start.
+	// Discarded means that the program closed its socket with bytes unread, after the peer had sent all of its own.
+	Discarded
+)
+
+// Has reports whether any of the given events has happened.
+func (e Events) Has(any Events) bool { return e&any != 0 }
+
+// A Tuple names a connection as this host sees it.
+type Tuple struct{ Local, Peer netip.AddrPort }
+
+// Mirror is the same connection as its other host sees it.
+func (t Tuple) Mirror() Tuple { return Tuple{t.Peer, t.Local} }
+
+func (t Tuple) String() string { return t.Local.String() + " to " + t.Peer.String() }
+
+type tuple struct {
+	Local, Peer         [16]byte
+	LocalPort, PeerPort [2]byte
+}
+
+func (t Tuple) key() tuple {
+	key := tuple{Local: t.Local.Addr().As16(), Peer: t.Peer.Addr().As16()}
+	binary.BigEndian.PutUint16(key.LocalPort[:], t.Local.Port())
+	binary.BigEndian.PutUint16(key.PeerPort[:], t.Peer.Port())
+	return key
+}
+
+func (key tuple) parse() Tuple {
+	return Tuple{
+		Local: netip.AddrPortFrom(netip.AddrFrom16(key.Local).Unmap(), binary.BigEndian.Uint16(key.LocalPort[:])),
+		Peer:  netip.AddrPortFrom(netip.AddrFrom16(key.Peer).Unmap(), binary.BigEndian.Uint16(key.PeerPort[:])),
+	}
+}
+
+// A window is one direction of a connection.
+type window struct {
+	FloorPaidAt      uint64
+	TricklePaidUntil uint64
+	Limit            atomic.Uint32 // The sender may send up to here.
+	Scale            uint32        // The window field counts in units of two to this power.
+	LastAck          uint32
+	_                uint32
+}
+
+// A slot is one connection, in memory that the kernel and the agent share.
+type slot struct {
+	AckAndEdge atomic.Uint64 // The peer's newest ACK is the low half, and the true end of its window the high half.
+	Out, In    window
+	Written    atomic.Uint32 // The program had written up to here when a packet last passed.
+	Sent       atomic.Uint32
+	PeerSeq    atomic.Uint32 // The peer has sent up to here.
+	Read       atomic.Uint32 // The program had read up to here when a packet last passed.
+	Events     atomic.Uint32
+	Mode       atomic.Uint32
+	Standing   uint32        // A window of this size is sure to let a full segment out.
+	Requested  atomic.Uint32 // The agent knows of the bytes up to here.
+	Armed      atomic.Uint32 // The agent is to be woken by an event, or by bytes beyond Requested.
+	Taken      atomic.Uint32 // Both the kernel and the agent take slots.
+	User       uint32        // A connection that was intercepted is this user's.
+	Tuple      tuple
+
+	AwaitsReader  atomic.Uint32 // The kernel is to delay the connection's ending until the program has read everything.
+	EndingDelayed atomic.Uint32 // The kernel has done so, and the segment that ends the connection must be repeated.
+	ReceiveWindow atomic.Uint32 // This is windowReopened, or one of two other states that only the kernel uses.
+	MSS           uint32        // No segment of the connection is larger.
+	_             [6]uint32
+}
+
+// windowReopened means that the socket has advertised a zero window and then a larger one, and has received nothing since.
+const windowReopened = 2
+
+type heartbeat struct {
+	Expires     atomic.Uint64 // From this time on the monotonic clock, the kernel pays the floor.
+	Floor       atomic.Uint64 // The connections then share this many bytes a second, in each direction.
+	Missed      atomic.Uint64 // So many connections have found no free slot.
+	Connections atomic.Uint32
+	NextSlot    atomic.Uint32
+	Ports       [65536 / 64]uint64 // It has a bit for each port whose connections the kernel intercepts.
+}
+
+type socketInfo struct {
+	Tuple  tuple
+	Found  uint32
+	RcvNxt Seq
+	SndUna Seq
+	// Backoff is how often TCP has doubled its retransmission timeout. It is 0 for a socket with IP_RECVERR.
+	Backoff uint32
+}
+
+type note [896]byte

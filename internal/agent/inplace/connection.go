@@ -1,0 +1,273 @@
+package inplace
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/shufflefair/shufflefair/internal/agent/inplace/clamp"
+	"github.com/shufflefair/shufflefair/internal/coflow"
+)
+
+const (
+	// A connection asks for no more than this much of its port's time beyond what its TCP has sent. That bounds the
+	// grants which pile up while TCP is held back by something else, such as a loss.
+	lookahead      = 3 * time.Millisecond
+	leastLookahead = 64 << 10
+	// A socket that ends with no packet, by a timeout, is noticed within refreshPeriod.
+	refreshPeriod = time.Second
+	// A connection that is this far ahead of its grants is not being held by the kernel.
+	escapedAfter = 16 << 20
+)
+
+// A connection is one socket on this host. The agent requests grants for what the program writes, and raises the limit on
+// the socket's window as they come. The limit lies one standing window beyond the grants, because the agent learns of a
+// write only from a packet.
+type connection struct {
+	*clamp.Conn
+	service *Service
+	claims  []*claim // The claims are in order of age, and only the last may be current.
+	serial  uint64   // No claim with this serial or a lower one becomes current.
+
+	interception       interception
+	mode               clamp.Mode
+	requested, granted clamp.Seq // Flows have been given the bytes up to requested, and the gates have granted those up to granted.
+	withheld           int       // This much of the standing window stays shut until the next full grant.
+	overdraft          int       // The limit lies this much further on, because the trickle was too slow.
+	arrears            arrears
+	advance            advance
+	floorFlow          *floorFlow
+	arrivals           arrivals
+	wire               wireCount
+	recovery           recovery
+
+	heldUntil coflow.Time // On a listed port another claim follows each one, and the window must not open in between.
+	refreshAt coflow.Time
+	mustReset bool // The coflow was cancelled or has failed, or the tenant has too many connections.
+	escaped   bool // The log has said that the kernel does not hold the connection.
+
+	// The injector's lock guards these two fields.
+	pendingInjections injection
+	released          coflow.Bytes // So much has been granted since the last injection.
+}
+
+// current returns the claim to which new bytes belong, or nil.
+func (c *connection) current() *claim {
+	if len(c.claims) == 0 || c.claims[len(c.claims)-1].closed {
+		return nil
+	}
+	return c.claims[len(c.claims)-1]
+}
+
+// update brings the connection's flows up to date with its socket.
+func (c *connection) update() {
+	if c.service.byNumber[c.Number] != c {
+		return
+	}
+	st := c.State()
+	for _, cl := range c.claims {
+		switch {
+		case isBroken(st):
+			cl.abort(ErrBroken)
+		case st.Has(clamp.Gone):
+			cl.close()
+		}
+	}
+	running := !c.mustReset && !isBroken(st) && !st.Has(clamp.Gone)
+	if running && c.interception != notIntercepted && c.current() == nil {
+		c.claimForUser()
+	}
+	c.setMode()
+	c.advanceShortMessage(st)
+	wakeBeyond := c.request(st)
+	c.claims = slices.DeleteFunc(c.claims, func(cl *claim) bool { return cl.finishIfDone(st) })
+	c.setMode()
+	c.updateEnding(st)
+	if len(c.claims) == 0 && (c.mode == clamp.Watched || st.Has(clamp.Gone)) && !c.EndingDelayed() {
+		c.service.forget(c)
+		return
+	}
+	c.Arm(wakeBeyond)
+	if newer := c.State(); newer != st { // A packet passed before the slot was armed, and may be the last.
+		c.advanceShortMessage(newer)
+		c.request(newer)
+	}
+}
+
+// isBroken reports whether the socket has ended in some other way than by an orderly close.
+func isBroken(st clamp.State) bool {
+	return st.Has(clamp.Reset) || st.Has(clamp.Gone) && !st.Has(clamp.FinSent)
+}
+
+// request gives the bytes that TCP could send to the flows that they belong to. It returns the point beyond which a
+// write must wake the agent.
+func (c *connection) request(st clamp.State) (wakeBeyond clamp.Seq) {
+	reach := clamp.Earlier(clamp.Earlier(st.Written, st.Edge), st.Sent.Plus(c.lookahead()))
+	if st.Has(clamp.Gone) {
+		reach = clamp.Earlier(st.Written, st.Sent)
+	}
+	awaitsAck := false
+	for _, cl := range c.claims {
+		if s := cl.sender; s != nil {
+			s.request(st, reach)
+			awaitsAck = awaitsAck || s.stage == draining
+		}
+	}
+	switch {
+	case c.mode == clamp.Watched:
+		return st.Written.Plus(1 << 30)
+	case awaitsAck:
+		return st.Written - 1
+	}
+	return clamp.Earlier(c.requested, st.Written)
+}
+
+func (c *connection) lookahead() int {
+	_, capacity := c.service.locked.Core().Terms()
+	return max(int(capacity.Over(lookahead)), leastLookahead, c.RequestWindow())
+}
+
+// grant lets n more bytes out.
+func (c *connection) grant(n int) {
+	c.granted = c.granted.Plus(n)
+	c.arrears.repay(n)
+	c.overdraft = max(c.overdraft-n, 0)
+	c.withholdAfterProbe(n)
+	c.advance.change(-min(n, c.advance.debt))
+	c.LimitSending(c.limit())
+	// Each repeated ACK restarts TCP's persist timer, so one that lets nothing out would only put off the trickle.
+	if c.LetsSend(c.limit(), c.State()) {
+		c.injectForGrant(n)
+	}
+}
+
+// limit is how far the connection may send. An unclaimed connection requests grants for its standing window in
+// advance, so that a new connection brings no free bytes.
+func (c *connection) limit() clamp.Seq {
+	if cl := c.current(); cl != nil && cl.isUnclaimed() {
+		return c.granted.Plus(c.advance.debt + c.overdraft)
+	}
+	return c.granted.Plus(c.standingWindow() - c.withheld + c.overdraft)
+}
+
+// standingWindow is how far each end may send beyond its grants. The gates keep room for it, so it is as small as it can be.
+func (c *connection) standingWindow() int {
+	if cl := c.current(); cl != nil && cl.isUnclaimed() {
+		return 0
+	}
+	return c.SegmentWindow()
+}
+
+// setMode has the kernel hold the connection for as long as a claim is current or has bytes that wait for grants.
+func (c *connection) setMode() {
+	mode := clamp.Watched
+	if c.mustReset || c.service.locked.Now() < c.heldUntil || slices.ContainsFunc(c.claims, (*claim).holdsWindow) {
+		mode = clamp.Sending
+	}
+	if mode == clamp.Watched {
+		c.stopFloorFlow()
+	} else if c.floorFlow != nil || c.interception == awaitingPeer {
+		mode = clamp.BothWays
+	}
+	if mode == c.mode {
+		return
+	}
+	was := c.mode
+	c.mode = mode
+	if was == clamp.Watched {
+		st := c.State()
+		c.granted = st.Sent
+		c.requested = st.Sent
+		c.withheld = 0
+		c.overdraft = 0
+		c.arrivals.expect(c.service.locked.Now(), st)
+		c.restartWireCount()
+		c.LimitSending(c.limit())
+	}
+	c.SetMode(mode)
+	switch {
+	case was == clamp.Watched:
+		c.inject(narrowSendWindow)
+	case was == clamp.BothWays:
+		c.inject(widenSendWindow | advertiseReceiveWindow)
+	case mode == clamp.Watched:
+		c.inject(widenSendWindow)
+	}
+}
+
+// resume takes a connection back from the kernel's floor. No grants are requested for what the floor let out:
+// making up for a long absence would stall the connection for seconds, and keep the port idle meanwhile.
+func (c *connection) resume() {
+	if c.mode == clamp.Watched {
+		c.SetMode(clamp.Watched)
+		c.inject(widenSendWindow | advertiseReceiveWindow)
+		return
+	}
+	st := c.State()
+	c.withheld = 0
+	c.overdraft = 0
+	c.restartWireCount()
+	if c.interception == awaitingPeer && c.floorFlow == nil {
+		c.LimitReceiving(st.Received)
+	}
+	if ahead := st.Sent.Since(c.granted); ahead > c.RequestWindow()+leastLookahead || ahead < -c.lookahead() {
+		c.granted = st.Sent
+		c.requested = c.requested.Plus(ahead)
+	}
+	for _, cl := range c.claims {
+		cl.renewGoals(st)
+	}
+	c.arrivals.expect(c.service.locked.Now(), st)
+	c.LimitSending(c.limit())
+	c.inject(narrowSendWindow | advertiseReceiveWindow)
+}
+
+// check does the periodic work that no packet prompts. Each sweep calls it.
+func (c *connection) check() {
+	now := c.service.locked.Now()
+	isEnding := c.State().Events&^clamp.Intercepted != 0
+	if now >= c.refreshAt || isEnding || slices.ContainsFunc(c.claims, (*claim).awaitsReader) {
+		c.refreshAt = now + refreshPeriod
+		c.Refresh()
+	}
+	for _, cl := range c.claims {
+		cl.inquire(now)
+	}
+	st := c.State()
+	if c.mode != clamp.Watched { // A socket that has ended can still owe its last bytes.
+		c.checkArrears(st)
+	}
+	switch {
+	case c.mustReset:
+		c.inject(resetSocket)
+		return
+	case c.mode == clamp.Watched || st.Has(clamp.Gone) || len(c.claims) == 0:
+		return
+	}
+	if st.Sent == st.Written {
+		c.advance.quietAt = st.Written
+	}
+	c.keepFloor(st)
+	c.recoverFromLoss(st)
+	// An ACK that closes the window can overtake the injection that opens it. TCP would then wait for its next probe.
+	if st.Acked == st.Sent && st.Written.Since(st.Sent) > 0 && c.LetsSend(c.limit(), st) {
+		c.inject(widenSendWindow)
+	}
+	if st.Sent.Since(c.granted) > escapedAfter && !c.escaped {
+		c.escaped = true
+		c.reportEscape(errors.New("its ACKs do not pass the interfaces in in_place.interfaces"))
+	}
+}
+
+func (c *connection) reportEscape(why error) {
+	c.service.stats.Escaped++
+	c.service.warn("a connection runs unscheduled", c, why)
+}
+
+// warn logs at most once a second, since a program can open connections without end.
+func (s *Service) warn(what string, c *connection, why error) {
+	if now := s.locked.Now(); now >= s.warnAt {
+		s.warnAt = now + time.Second
+		s.log.Warn(what, "connection", c.Tuple, "reason", why)
+	}
+}

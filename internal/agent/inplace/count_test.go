@@ -1,0 +1,76 @@
+package inplace_test
+
+import (
+	"fmt"
+	"io"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/shufflefair/shufflefair/client"
+	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/lab/cluster"
+	"github.com/shufflefair/shufflefair/internal/lab/fault"
+	"github.com/shufflefair/shufflefair/internal/sys/testenv"
+)
+
+// The floor passes a floor flow's gates, and the absent agent may grant the same bytes once it is back.
+func TestTheFloorNeverInflatesTheCount(t *testing.T) {
+	testenv.Long(t)
+	const size = 800 * coflow.KB
+	for _, kind := range []fault.Kind{fault.PauseAgent, fault.KillAgent} {
+		for host := range 2 {
+			t.Run(fmt.Sprint(kind, " ", host), func(t *testing.T) {
+				b := newTestbed(t, cluster.Options{Hosts: 2})
+				cf := b.register()
+				p := b.claim(b.connect(0, 1), cf)
+				b.transfer(p.client, p.server, size)
+				mend := b.inject(kind, host)
+				go func() {
+					io.CopyN(p.client, noise(), int64(size))
+					p.client.CloseWrite()
+				}()
+				p.server.SetReadDeadline(time.Now().Add(2500 * time.Millisecond))
+				early, _ := io.Copy(io.Discard, p.server)
+				mend()
+				p.server.SetReadDeadline(time.Now().Add(time.Minute))
+				if got := early + must(io.Copy(io.Discard, p.server)); got != int64(size) {
+					t.Fatalf("%d of %d bytes arrived", got, size)
+				}
+				b.check(b.AwaitLeases(b.ctx))
+				time.Sleep(time.Second) // The agent grants what it was asked for before it left.
+				p.close()
+				got := b.complete(cf)
+				t.Logf("it counts %d bytes", got)
+				if got > 2*size {
+					t.Errorf("the coflow counts %d bytes, and only %d were written", got, 2*size)
+				}
+			})
+		}
+	}
+}
+
+// One coflow at a time has the port, and the others move little but their trickle.
+func TestAStarvedConnectionsCountKeepsUp(t *testing.T) {
+	testenv.Long(t)
+	b := newTestbed(t, cluster.Options{Hosts: 2})
+	var coflows []client.Coflow
+	delivered := make([]atomic.Int64, 40)
+	for i := range delivered {
+		coflows = append(coflows, b.register())
+		p := b.claim(b.connect(0, 1), coflows[i])
+		go io.Copy(p.client, noise())
+		go verify(p.server, &delivered[i])
+	}
+	time.Sleep(2 * time.Second)
+	before := make([]int64, len(delivered))
+	for i := range delivered {
+		before[i] = delivered[i].Load()
+	}
+	time.Sleep(time.Second)
+	for i, cf := range coflows {
+		if counted := must(b.job.Get(b.ctx, cf.ID)).Service; counted < before[i] {
+			t.Errorf("the count of coflow %d lacks %d bytes that had arrived a second earlier", cf.ID, before[i]-counted)
+		}
+	}
+}

@@ -1,0 +1,12 @@
+package inplace
+
+import (
+	"testing"
+
+	"github.com/shufflefair/shufflefair/internal/net/compat/compattest"
+)
+
+func TestFormatsArePinned(t *testing.T) {
+	compattest.PinJSON(t, "note", compattest.Filled[savedClaim]())
+	compattest.PinJSON(t, "header", compattest.Filled[header]())
+}

@@ -1,0 +1,336 @@
+// Package inplace schedules programs' own TCP connections, with no byte copied. It runs inside an agent.
+//
+// A program connects to its server as usual, and claims the connection for a coflow. Each direction then becomes an
+// ordinary flow of both hosts' cores, and where a flow would send a frame, its agent widens the connection's window:
+//
+//	client ===================== its own connection ===================== server
+//	   | claim
+//	 agent    opens a flow: the ticket and the addresses  ->   agent: checks the port, and adopts the socket
+//	                                                      <-   opens a flow for the way back
+//	          asks for the backlog, gets credit, grants   <->  the same
+//
+// Package clamp enforces the windows in the kernel. While an agent is down, the kernel keeps its claims and lets its
+// connections run at the floor, so a restart breaks nothing.
+//
+// Three kinds of bytes leave before their grants. The standing window is one segment, and shows the agent a new write.
+// The trickle is a few bytes with each of TCP's window probes, and keeps a waiting connection from backing off. An
+// advance lets an unclaimed connection send a short message at once.
+//
+//	claim.go, accept.go, restore.go    a claim's life on its own host, on the other, and across a restart
+//	connection.go                      one socket: its grants, its limit and its mode
+//	sender.go, receiver.go             a claim's two flows
+//	inject.go, recovery.go             the packets that make TCP notice a grant, or a path that has healed
+//	capacity.go, catchup.go            how early bytes count against the ports, and towards their coflow
+//	floor.go                           what an agent does while the other one is absent
+//	unclaimed.go, advance.go           connections that nobody claims
+//	probe.go                           the server for other hosts' doctors
+package inplace
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+	"time"
+
+	"github.com/shufflefair/shufflefair/internal/agent"
+	"github.com/shufflefair/shufflefair/internal/agent/inplace/clamp"
+	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/ops/config"
+	"github.com/shufflefair/shufflefair/internal/sys/clock"
+)
+
+// Why a claim is refused, on either host. They come wrapped with detail.
+var (
+	ErrUnavailable = errors.New("cannot schedule in place")
+	ErrPort        = errors.New("the port is not allowed")
+	ErrFull        = errors.New("too many claims")
+	ErrNotOwner    = errors.New("the connection is another's")
+	ErrBroken      = errors.New("the connection has ended")
+)
+
+const (
+	// sweepPeriod is how often every connection is looked at, for what no packet announces.
+	sweepPeriod = 10 * time.Millisecond
+	// The kernel takes over this long after the last sweep.
+	heartbeat = 100 * time.Millisecond
+	// maxPerTenant keeps one tenant from filling the kernel's table.
+	maxPerTenant = 8192
+)
+
+// A Service is one agent's connections in place. The agent's lock guards all that changes, except for the injector.
+type Service struct {
+	node        *config.Node[config.Host]
+	log         *slog.Logger
+	kernel      *clamp.Kernel
+	unavailable error // This says why kernel is nil.
+
+	agent  *agent.Agent
+	locked *agent.Locked
+
+	byTuple    map[clamp.Tuple]*connection // This map holds the newest connection with those addresses.
+	byNumber   map[uint32]*connection
+	claims     map[coflow.Tenant]int
+	floorFlows map[coflow.FlowKey]*floorFlow
+	unclaimedState
+	floor    coflow.Rate    // Each connection gets this much while either of its agents is absent.
+	wire     [2]wireAccount // The index is a coflow.Side.
+	lastNote uint32         // This is the highest key that a claim's note has had.
+	searchAt coflow.Time
+	warnAt   coflow.Time
+	stats    Stats
+
+	running  chan struct{} // The channel is closed once the agent may grant.
+	adopted  chan struct{}
+	offers   sync.WaitGroup
+	injector injector
+}
+
+// Open loads the kernel's programs if the operator has turned them on, and else removes any that are left. If it cannot
+// load them, it logs why, and the service refuses every claim with that reason.
+func Open(n *config.Node[config.Host], log *slog.Logger) *Service {
+	s := &Service{
+		node:       n,
+		log:        log,
+		byTuple:    map[clamp.Tuple]*connection{},
+		byNumber:   map[uint32]*connection{},
+		claims:     map[coflow.Tenant]int{},
+		floorFlows: map[coflow.FlowKey]*floorFlow{},
+		running:    make(chan struct{}),
+		adopted:    make(chan struct{}, 1),
+		injector:   injector{wake: make(chan struct{}, 1)},
+	}
+	pins := n.InPlace.PinsOf(n.Self.Name)
+	if len(n.InPlace.Interfaces) == 0 {
+		s.unavailable = fmt.Errorf("%w on %s: the configuration lists no in_place.interfaces", ErrUnavailable, n.Self.Name)
+		removed, _ := clamp.Remove(pins) // An agent that cannot look there has never pinned anything.
+		if removed {
+			log.Info("removed the programs that scheduled connections in place", "pins", pins)
+		}
+		return s
+	}
+	kernel, err := clamp.Open(pins, n.InPlace.Interfaces)
+	if err != nil {
+		s.unavailable = fmt.Errorf("%w on %s: %w", ErrUnavailable, n.Self.Name, err)
+		log.Error("cannot schedule connections in place, so programs must use tunnels", "error", err)
+		return s
+	}
+	s.kernel = kernel
+	s.unclaimedState = newUnclaimedState(n.InPlace, log)
+	kernel.Intercept(n.InPlace.UnclaimedPorts.Contains)
+	log.Info("scheduling connections in place", "interfaces", n.InPlace.Interfaces, "pins", pins)
+	return s
+}
+
+// Unavailable says why this host takes no claims, if it takes none.
+func (s *Service) Unavailable() error { return s.unavailable }
+
+// Close leaves the connections to the kernel's floor. Call it after closing the agent.
+func (s *Service) Close() error {
+	s.offers.Wait()
+	if s.kernel != nil {
+		s.kernel.Close()
+	}
+	return nil
+}
+
+// Restore implements agent.InPlace.
+func (s *Service) Restore(a *agent.Agent, l *agent.Locked) {
+	s.agent = a
+	s.locked = l
+	if s.kernel == nil {
+		return
+	}
+	for _, conn := range s.kernel.FindAll() {
+		s.watch(conn)
+	}
+	s.restoreClaims()
+}
+
+// Run implements agent.InPlace.
+func (s *Service) Run(ctx context.Context) {
+	if s.kernel == nil {
+		close(s.running)
+		return
+	}
+	var helpers sync.WaitGroup
+	defer helpers.Wait()
+	intercepts := len(s.node.InPlace.UnclaimedPorts) > 0
+	if intercepts {
+		s.locateHosts(ctx)
+		helpers.Go(func() {
+			for clock.Pause(ctx, time.Second) {
+				s.locateHosts(ctx)
+			}
+		})
+	}
+	s.agent.WithLock(s.sweep)
+	close(s.running)
+	defer s.kernel.StopWaiting()
+	for range 1 + int(coflow.Rate(s.node.Self.Capacity)/ratePerWorker) {
+		helpers.Go(func() { s.injector.deliver(ctx) })
+	}
+	helpers.Go(func() { s.serveProbes(ctx) })
+	helpers.Go(s.listen)
+	for clock.Pause(ctx, sweepPeriod) {
+		idle := false
+		s.agent.WithLock(func() {
+			s.sweep()
+			idle = len(s.byNumber) == 0 && !intercepts
+		})
+		if idle {
+			select {
+			case <-s.adopted:
+			case <-ctx.Done():
+			}
+		}
+	}
+}
+
+// listen updates each connection for which the kernel wakes the agent.
+func (s *Service) listen() {
+	var numbers []uint32
+	for {
+		var err error
+		numbers, err = s.kernel.Wait(numbers[:0])
+		if err != nil {
+			return
+		}
+		s.agent.WithLock(func() {
+			for _, number := range numbers {
+				if conn := s.kernel.Find(number); conn != nil {
+					s.watch(conn)
+				}
+				if c := s.byNumber[number]; c != nil {
+					c.update()
+				}
+			}
+		})
+	}
+}
+
+// sweep renews the heartbeat, and looks at every connection.
+func (s *Service) sweep() {
+	if now := s.locked.Now(); now >= s.searchAt { // The wake-up for an intercepted connection can be lost.
+		s.searchAt = now + refreshPeriod
+		for _, conn := range s.kernel.FindAll() {
+			s.watch(conn)
+		}
+		if missed := s.kernel.Missed(); missed > 0 {
+			s.stats.Escaped += missed
+			s.log.Warn("unclaimed connections run unscheduled; list fewer ports in in_place.unclaimed_ports", "connections", missed, "reason", clamp.ErrFull)
+		}
+	}
+	s.renewHeartbeat()
+	for _, c := range s.byNumber {
+		c.check()
+		c.update()
+	}
+	s.reserveForWire()
+}
+
+// renewHeartbeat keeps the kernel from taking over, and catches up with what it has done if it did.
+func (s *Service) renewHeartbeat() {
+	settings, capacity := s.locked.Core().Terms()
+	floor := capacity * coflow.Rate(floorOfSlice*min(settings.Slice, widestSlice))
+	if settings.Mode == coflow.Observe { // Then neither the floor nor the pace of injections may hold a connection back.
+		floor = unheldFloor
+		capacity = max(2*capacity, unheldFloor)
+	}
+	s.floor = floor / coflow.Rate(max(len(s.byNumber), 1))
+	s.injector.setCapacity(capacity)
+	now := s.locked.Now()
+	expired := s.kernel.Heartbeat(now+heartbeat, floor, len(s.byNumber))
+	if expired < clock.Now() {
+		for _, c := range s.byNumber {
+			c.resume()
+		}
+	}
+}
+
+// adopt returns the connection with those addresses, and starts to watch it if need be.
+func (s *Service) adopt(t clamp.Tuple) (*connection, error) {
+	c := s.byTuple[t]
+	if c != nil {
+		c.Refresh()
+		if !c.State().Has(clamp.Gone) {
+			return c, nil
+		}
+	}
+	conn, err := s.kernel.Adopt(t)
+	switch {
+	case errors.Is(err, clamp.ErrNoSocket):
+		return nil, fmt.Errorf("%w, or its addresses are translated on the way: %s has none from %v", ErrBroken, s.node.Self.Name, t)
+	case errors.Is(err, clamp.ErrFull):
+		return nil, fmt.Errorf("%w on %s: %w", ErrFull, s.node.Self.Name, err)
+	case err != nil:
+		return nil, fmt.Errorf("%w on %s: %w", ErrUnavailable, s.node.Self.Name, err)
+	}
+	s.renewHeartbeat()
+	clock.Wake(s.adopted)
+	return s.watch(conn), nil
+}
+
+func (s *Service) watch(conn *clamp.Conn) *connection {
+	c := &connection{Conn: conn, service: s}
+	st := c.State()
+	if st.Has(clamp.Intercepted) {
+		c.takeOverIntercepted(st)
+	}
+	if s.byTuple[c.Tuple] == nil || !st.Has(clamp.Gone) {
+		s.byTuple[c.Tuple] = c
+	}
+	s.byNumber[c.Number] = c
+	return c
+}
+
+func (s *Service) forget(c *connection) {
+	if s.byTuple[c.Tuple] == c {
+		delete(s.byTuple, c.Tuple)
+	}
+	delete(s.byNumber, c.Number)
+	c.countWire()
+	c.stopFloorFlow()
+	c.writeOffAdvance()
+	c.Free()
+}
+
+// Ended implements agent.InPlace. A coflow that is cancelled or fails resets its connections, as it does its tunnels.
+func (s *Service) Ended(id coflow.ID, state coflow.State) {
+	for _, c := range s.byNumber {
+		for _, cl := range c.claims {
+			cl.excused = cl.excused || cl.ticket.Coflow == id
+		}
+		cl := c.current()
+		switch {
+		case cl == nil || cl.ticket.Coflow != id:
+			continue
+		case state == coflow.Cancelled || state == coflow.Failed:
+			c.mustReset = true
+			cl.abort(nil)
+		default:
+			cl.abort(fmt.Errorf("its coflow is %v", state))
+		}
+		c.update()
+	}
+}
+
+// Stats are a snapshot of a service.
+type Stats struct {
+	Enabled     bool
+	Connections int
+	Unclaimed   uint64 // So many have been scheduled with no claim.
+	AtFloor     int    // So many connections lack their other agent.
+	Escaped     uint64 // So many have run on unscheduled, although they were claimed or on a listed port.
+}
+
+// Stats takes a snapshot.
+func (s *Service) Stats() (stats Stats) {
+	s.agent.WithLock(func() {
+		stats = s.stats
+		stats.Enabled = s.kernel != nil
+		stats.Connections = len(s.byNumber)
+	})
+	return stats
+}

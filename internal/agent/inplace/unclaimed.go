@@ -1,0 +1,168 @@
+package inplace
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/netip"
+	"os/user"
+	"strconv"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/shufflefair/shufflefair/internal/agent/inplace/clamp"
+	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/net/wire"
+	"github.com/shufflefair/shufflefair/internal/ops/config"
+)
+
+// The kernel intercepts each connection that this host opens to a listed port. Whenever such a connection has no claim,
+// the agent makes one for it, in the standing coflow of its user's tenant. That costs no commit, and ranks last.
+
+// An interception says whether a connection must have a claim.
+type interception uint8
+
+const (
+	notIntercepted interception = iota
+	awaitingPeer                // The kernel limits what this host receives, because the other agent does not yet limit what it sends.
+	intercepted
+)
+
+const (
+	// A connection runs at the floor if the other host's agent has not taken it up after this long.
+	overdueAfter = 100 * time.Millisecond
+	// The hosts' DNS names are looked up again after this long.
+	relocatePeriod = 10 * time.Minute
+	lookUpTimeout  = 2 * time.Second
+)
+
+// An unclaimedState maps Unix users to tenants, and addresses to hosts.
+type unclaimedState struct {
+	tenants  map[uint32]string // The key is a Unix user.
+	hosts    map[netip.Addr]coflow.Host
+	advances map[coflow.Tenant]*tenantAdvance
+
+	// Only locateHosts uses these three fields.
+	located   []wire.HostEntry
+	names     map[string][]netip.Addr
+	relocated time.Time
+}
+
+func newUnclaimedState(p config.InPlace, log *slog.Logger) unclaimedState {
+	c := unclaimedState{tenants: map[uint32]string{}, advances: map[coflow.Tenant]*tenantAdvance{}}
+	for name, tenant := range p.Users {
+		known, err := user.Lookup(name)
+		if err == nil {
+			name = known.Uid
+		}
+		number, err := strconv.ParseUint(name, 10, 32)
+		if err != nil {
+			log.Warn("in_place.users names a user that is not in /etc/passwd; give its number", "user", name)
+			continue
+		}
+		c.tenants[uint32(number)] = tenant
+	}
+	return c
+}
+
+// locateHosts brings the addresses of the cluster's hosts up to date. It must not be called with the agent's lock.
+func (s *Service) locateHosts(ctx context.Context) {
+	entries := s.agent.Hosts()
+	if time.Since(s.relocated) >= relocatePeriod {
+		s.relocated = time.Now()
+		s.located = nil
+	}
+	if len(entries) == 0 || len(s.located) == len(entries) && &s.located[0] == &entries[0] {
+		return
+	}
+	found := make([][]netip.Addr, len(entries))
+	var lookUps errgroup.Group
+	lookUps.SetLimit(32)
+	for i, entry := range entries {
+		found[i] = s.names[entry.Address]
+		if machine, _, _ := net.SplitHostPort(entry.Address); machine != "" && (found[i] == nil || s.located == nil) {
+			lookUps.Go(func() error {
+				ctx, cancel := context.WithTimeout(ctx, lookUpTimeout)
+				defer cancel()
+				addresses, err := net.DefaultResolver.LookupNetIP(ctx, "ip", machine)
+				if err == nil {
+					found[i] = addresses
+				}
+				return err
+			})
+		}
+	}
+	err := lookUps.Wait()
+	if err != nil && ctx.Err() == nil {
+		s.log.Warn("cannot find a host's address, so unclaimed connections to it may run unscheduled", "error", err)
+	}
+	hosts := map[netip.Addr]coflow.Host{}
+	s.located = entries
+	s.names = map[string][]netip.Addr{}
+	for i, entry := range entries {
+		s.names[entry.Address] = found[i]
+		for _, address := range found[i] {
+			hosts[address.Unmap()] = entry.Host
+		}
+	}
+	s.agent.WithLock(func() { s.hosts = hosts })
+}
+
+// takeOverIntercepted starts from the state in which the kernel has left a connection that it intercepted.
+func (c *connection) takeOverIntercepted(st clamp.State) {
+	c.interception = awaitingPeer
+	c.mode = clamp.BothWays
+	c.SetMode(c.mode)
+	c.granted = st.Sent
+	c.requested = st.Sent
+	c.restartWireCount()
+	c.arrivals.expect(c.service.locked.Now(), st)
+}
+
+func (c *connection) claimForUser() {
+	s := c.service
+	peer, inCluster := s.hosts[c.Peer.Addr()]
+	if !inCluster {
+		c.interception = notIntercepted // Like all traffic that leaves the cluster, it is no agent's to schedule.
+		return
+	}
+	name := cmp.Or(s.tenants[c.User()], s.node.InPlace.DefaultTenant)
+	tenant, known := s.locked.Tenant(name)
+	if !known {
+		tenant, known = s.locked.Tenant(s.node.InPlace.DefaultTenant)
+	}
+	if !known {
+		c.interception = notIntercepted
+		c.reportEscape(fmt.Errorf("this agent knows of no tenant %q", name))
+		return
+	}
+	t := claimTerms{membership: membership{Tenant: tenant.Tenant, Weight: tenant.Weight}, Serial: c.nextSerial(), Peer: peer, Ours: true, User: c.User()}
+	_, err := c.begin(t, coflow.StandingTicket(tenant.Tenant, tenant.Weight))
+	if err != nil { // Letting it run would reward the tenant for having too many.
+		c.mustReset = true
+		s.warn("reset a connection that cannot be scheduled", c, err)
+		return
+	}
+	s.stats.Unclaimed++
+}
+
+func (cl *claim) isOverdue() bool {
+	return cl.isUnclaimed() && !cl.isAnswered() && cl.conn.service.locked.Now() >= cl.beganAt+overdueAfter
+}
+
+// failedUnclaimed lets a connection go only if the other host will never take it up. Otherwise its sender tries again.
+// A server's socket may be missing at first, while its handshake or its accept queue holds it up.
+func (cl *claim) failedUnclaimed(err error) {
+	c := cl.conn
+	refused := refusalIn(err)
+	missing := errors.Is(refused, ErrBroken) && !cl.isAnswered() && c.service.locked.Now() >= cl.beganAt+answerTimeout
+	if missing || errors.Is(refused, ErrUnavailable) || errors.Is(refused, ErrPort) {
+		cl.abort(refused)
+		c.interception = notIntercepted
+		c.reportEscape(refused)
+	}
+}

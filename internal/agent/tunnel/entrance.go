@@ -1,0 +1,231 @@
+package tunnel
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"slices"
+	"strconv"
+	"sync"
+	"time"
+
+	"github.com/shufflefair/shufflefair/internal/coflow"
+)
+
+// An entrance is a local port that leads to one target. It holds its coflow open until it and its connections are over.
+type entrance struct {
+	*Service
+	request  Request
+	coflow   coflow.ID
+	to       string // the target's host, by the cluster's name for it
+	owner    uint32 // the user who asked for it
+	listener *net.TCPListener
+	open     context.Context // ends when it takes no more connections
+	shut     context.CancelCauseFunc
+	events   chan Event // closed when all is over
+}
+
+// maxEvents is how far an owner may fall behind before it misses some. The log has refusals too.
+const maxEvents = 256
+
+// openEntrance takes connections until ctx ends, or the coflow is sealed.
+func (s *Service) openEntrance(ctx context.Context, r Request, owner uint32) (_ *entrance, err error) {
+	ticket, err := s.checkTicket(r.Ticket)
+	if err != nil {
+		return nil, err
+	}
+	place, err := s.reserve(ticket.Tenant, listening)
+	if err != nil {
+		return nil, err
+	}
+	e := &entrance{Service: s, request: r, coflow: ticket.Coflow, owner: owner, events: make(chan Event, maxEvents)}
+	e.open, e.shut = context.WithCancelCause(ctx)
+	// It is listed before the hold is taken, so that no seal can fall between the two.
+	s.list(e, true)
+	forget := func() {
+		e.shut(nil)
+		s.list(e, false)
+		place.release()
+	}
+	if err := e.prepare(); err != nil {
+		forget()
+		return nil, err
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.ctx.Err() != nil {
+		e.listener.Close()
+		return nil, context.Cause(s.ctx)
+	}
+	s.spawn(func() {
+		e.serve()
+		s.agent.Release(e.coflow)
+		forget()
+		close(e.events)
+	})
+	return e, nil
+}
+
+func (s *Service) list(e *entrance, listed bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.entrances[e.coflow] == nil {
+		s.entrances[e.coflow] = map[*entrance]bool{}
+	}
+	if listed {
+		s.entrances[e.coflow][e] = true
+		return
+	}
+	delete(s.entrances[e.coflow], e)
+	if len(s.entrances[e.coflow]) == 0 {
+		delete(s.entrances, e.coflow)
+	}
+}
+
+func (e *entrance) prepare() (err error) {
+	r := e.request
+	if r.Port == 0 {
+		return errNoPort
+	}
+	if r.Listen != 0 && r.Listen < firstUserPort {
+		return &Error{BadRequest, fmt.Sprintf("local port %d is reserved for the system: use %d or above", r.Listen, firstUserPort)}
+	}
+	e.to, err = e.names.resolve(e.open, r.Host, e.agent.Hosts())
+	if err != nil {
+		return err
+	}
+	if err := e.checkDrained(e.node.Self.Name); err != nil {
+		return err
+	}
+	e.listener, err = e.listenLocally(r.Listen)
+	if err != nil {
+		return err
+	}
+	if _, err := e.agent.Hold(r.Ticket); err != nil {
+		e.listener.Close()
+		return withCode(err)
+	}
+	return nil
+}
+
+const firstUserPort = 1024
+
+var errNoPort = &Error{BadRequest, "no port: name the one on which the target listens"}
+
+// listenLocally opens a loopback port, which is any that is free if port is 0.
+func (s *Service) listenLocally(port uint16) (*net.TCPListener, error) {
+	address := net.JoinHostPort(s.address.IP.String(), strconv.Itoa(int(port)))
+	listener, err := (&net.ListenConfig{Control: resetOnClose}).Listen(s.ctx, "tcp", address)
+	if err != nil && port == 0 {
+		return nil, &Error{AgentFull, err.Error()}
+	} else if err != nil {
+		return nil, &Error{BadRequest, err.Error()}
+	}
+	return listener.(*net.TCPListener), nil
+}
+
+// checkDrained keeps new connections off a draining host. Pools are exempt: their programs have data on that host
+// which no other has, so a refusal would stop their jobs, and with them the drain.
+func (s *Service) checkDrained(names ...string) error {
+	for _, h := range s.agent.Hosts() {
+		if h.Drained && slices.Contains(names, h.Name) {
+			return &Error{Draining, h.Name + " is draining, and takes no new tunnels: use another host"}
+		}
+	}
+	return nil
+}
+
+func (e *entrance) serve() {
+	var connections sync.WaitGroup
+	defer connections.Wait()
+	defer e.listener.Close()
+	defer context.AfterFunc(e.open, func() { e.listener.Close() })()
+	for {
+		conn, err := e.listener.AcceptTCP()
+		if errors.Is(err, net.ErrClosed) {
+			e.notify(Closed, nil, context.Cause(e.open))
+			return
+		} else if err != nil {
+			e.log.Warn("a tunnel cannot accept", "err", err)
+			time.Sleep(100 * time.Millisecond) // out of files, most likely
+			continue
+		}
+		if err := e.checkUser(conn); err != nil {
+			e.limiter.Refuse("refused a connection to a tunnel", conn.RemoteAddr().String(), fmt.Errorf("coflow %d: %w", e.coflow, err))
+			conn.Close()
+			e.notify(Refused, conn, e.count(err))
+			continue
+		}
+		e.notify(Accepted, conn, nil)
+		connections.Go(func() {
+			defer conn.Close()
+			if err := e.count(e.carry(conn)); err != nil {
+				e.notify(Broken, conn, err)
+			} else {
+				e.notify(Finished, conn, nil)
+			}
+		})
+		if e.request.Once {
+			return
+		}
+	}
+}
+
+func (e *entrance) checkUser(conn *net.TCPConn) error {
+	if e.request.AnyUser {
+		return nil
+	}
+	return checkUser(conn, e.owner)
+}
+
+func checkUser(conn *net.TCPConn, owner uint32) error {
+	user, err := userOf(conn.RemoteAddr().(*net.TCPAddr).AddrPort(), conn.LocalAddr().(*net.TCPAddr).AddrPort())
+	if err != nil {
+		return &Error{WrongUser, err.Error()}
+	} else if user != owner {
+		return &Error{WrongUser, fmt.Sprintf("user %d tried a tunnel of user %d", user, owner)}
+	}
+	return nil
+}
+
+func (e *entrance) notify(kind Kind, conn net.Conn, why error) {
+	event := Event{Kind: kind}
+	if conn != nil {
+		event.From = conn.RemoteAddr().String()
+	}
+	if why != nil {
+		event.Error = *withCode(why)
+	}
+	select {
+	case e.events <- event:
+	default:
+	}
+}
+
+func (e *entrance) carry(conn *net.TCPConn) (err error) {
+	ticket, err := e.checkTicket(e.request.Ticket)
+	if err != nil {
+		return err
+	}
+	if err := e.checkDrained(e.node.Self.Name, e.to); err != nil {
+		return err
+	}
+	place, err := e.reserve(ticket.Tenant, entering)
+	if err != nil {
+		return err
+	}
+	defer place.release()
+	ctx, cancel := context.WithCancelCause(e.ctx)
+	defer func() { cancel(err) }()
+	pair, err := e.openForward(ctx, cancel, e.coflow, e.to, header{verb: dial, port: e.request.Port, ticket: e.request.Ticket})
+	if err != nil {
+		return err
+	}
+	defer pair.forget()
+	in, err := pair.awaitAnswer(handshakeTimeout)
+	if err != nil {
+		return err
+	}
+	return splice(ctx, cancel, &socket{conn: conn, fault: ClientFailed}, in, pair.out)
+}

@@ -1,0 +1,146 @@
+package tunnel
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"net"
+	"strconv"
+
+	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/net/stream"
+)
+
+// exit runs serve for a forward flow that another host has sent here, and tells that host if it fails.
+func (s *Service) exit(key coflow.FlowKey, from string, serve func() error) {
+	if err := serve(); err != nil {
+		s.log.Debug("a tunnel broke", "flow", key, "from", from, "err", err)
+		s.agent.Refuse(key, err.Error())
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	delete(s.exits, key)
+}
+
+func (s *Service) checkOffer(key coflow.FlowKey, h header) (coflow.Ticket, error) {
+	ticket, err := s.checkTicket(h.ticket)
+	if err == nil && ticket.Coflow != key.Coflow {
+		err = &Error{BadToken, "the ticket is for another coflow"}
+	}
+	return ticket, err
+}
+
+// connect dials the target, and serves the connection until it ends.
+func (s *Service) connect(key coflow.FlowKey, from string, h header) (err error) {
+	ctx, cancel := context.WithCancelCause(s.ctx)
+	defer func() { cancel(err) }()
+	ticket, err := s.checkOffer(key, h)
+	if err != nil {
+		return err
+	}
+	if !s.node.TunnelPorts.Contains(h.port) {
+		s.limiter.Refuse("refused a tunnel to a port that is not allowed", from, fmt.Errorf("port=%d tenant=%d coflow=%d", h.port, ticket.Tenant, key.Coflow))
+		return &Error{PortNotAllowed, fmt.Sprintf("%s takes no tunnels to port %d: ask the operator to add it to tunnel_ports", s.node.Self.Name, h.port)}
+	}
+	place, err := s.reserve(ticket.Tenant, leaving)
+	if err != nil {
+		return err
+	}
+	defer place.release()
+	// The dial gives up before the entrance does, so that the target gets the blame.
+	dialer := net.Dialer{Control: resetOnClose, Timeout: handshakeTimeout / 2}
+	conn, err := dialer.DialContext(ctx, "tcp", net.JoinHostPort(s.ownHost(), strconv.Itoa(int(h.port))))
+	if err != nil {
+		return &Error{TargetFailed, err.Error()}
+	}
+	defer conn.Close()
+
+	target := &socket{conn: conn.(*net.TCPConn), fault: TargetFailed}
+	if h.verb == keep {
+		return s.keep(pooled{ctx: ctx, cancel: cancel, socket: target, slot: place}, key, from, h)
+	}
+	in, back, err := s.answer(ctx, cancel, key, from, h)
+	if err != nil {
+		return err
+	}
+	return splice(ctx, cancel, target, in, back)
+}
+
+// answer takes a forward flow and opens its reverse flow.
+func (s *Service) answer(ctx context.Context, cancel context.CancelCauseFunc, key coflow.FlowKey, from string, h header) (*stream.Reader, *stream.Writer, error) {
+	in, err := s.session.Receive(ctx, stream.Flow{Ticket: h.ticket, ID: key.Flow}, true)
+	if err != nil {
+		return nil, nil, err
+	}
+	watch(in, cancel)
+	out, err := s.session.Send(ctx, stream.Flow{Ticket: h.ticket, ID: newFlowID()}, from, header{verb: back, after: key.Flow}.String())
+	if err != nil {
+		return nil, nil, err
+	}
+	watch(out, cancel)
+	return in, out, nil
+}
+
+// A pooledExit is a pooled connection at its exit.
+type pooledExit struct {
+	pooled
+	from string
+	key  coflow.FlowID // the last binding's forward flow, by which the next binding names the connection
+}
+
+// keep takes over a connection that the exit has dialled, until it ends. The entrance may move it as soon as it has the
+// answer, so it is listed before that is sent.
+func (s *Service) keep(c pooled, key coflow.FlowKey, from string, h header) error {
+	k := &pooledExit{pooled: c, from: from, key: key.Flow}
+	s.mu.Lock()
+	s.pooledExits[k.key] = k
+	first := k.nextBindingLocked()
+	s.mu.Unlock()
+	defer func() {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		delete(s.pooledExits, k.key)
+	}()
+	defer context.AfterFunc(k.ctx, func() { k.socket.conn.Close() })()
+	in, back, err := s.answer(k.ctx, k.cancel, key, from, h)
+	if err != nil {
+		return err
+	}
+	k.carryBinding(first, func() (*stream.Reader, error) { return in, nil }, back)
+	s.mu.Lock()
+	delete(s.exits, key)
+	s.mu.Unlock()
+	<-k.ctx.Done()
+	return nil
+}
+
+var errGone = &Error{Stale, "the connection's other end has closed while it was parked"}
+
+// followLocked gives a kept connection its next binding, and returns the function that carries it. Bindings take their places as
+// they are offered, which is in order.
+func (s *Service) followLocked(key coflow.FlowKey, from string, h header) func() error {
+	k := s.pooledExits[h.after]
+	if k == nil || k.from != from || k.ctx.Err() != nil {
+		return func() error { return errGone }
+	}
+	delete(s.pooledExits, k.key)
+	k.key = key.Flow
+	s.pooledExits[k.key] = k
+	wasParked := k.slot.parking != nil
+	l := k.nextBindingLocked()
+	return func() (err error) {
+		defer func() { k.failOn(err) }()
+		if wasParked && k.socket.hungUp() {
+			return errGone
+		}
+		if _, err := s.checkOffer(key, h); err != nil {
+			return err
+		}
+		in, back, err := s.answer(k.ctx, k.cancel, key, from, h)
+		if err != nil {
+			return cmp.Or(context.Cause(k.ctx), err)
+		}
+		k.carryBinding(l, func() (*stream.Reader, error) { return in, nil }, back)
+		return nil
+	}
+}

@@ -1,0 +1,160 @@
+package tunnel_test
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"encoding/json"
+	"io"
+	"net"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/shufflefair/shufflefair/client"
+	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/lab/cluster"
+	"github.com/shufflefair/shufflefair/internal/ops/cli"
+	"github.com/shufflefair/shufflefair/internal/ops/config"
+	"github.com/shufflefair/shufflefair/internal/sys/testenv"
+)
+
+// forwardArgs is the command line that leads from a host to h1, under the name that all these tests use.
+func (b *testbed) forwardArgs(host string) []string {
+	return []string{
+		"forward", "h1:" + strconv.Itoa(allowedPort), "--json", "--name", "forwarded",
+		"--config", filepath.Join(b.Layout.Host(host), config.FileName), "--token-file", b.Layout.TenantToken(cluster.DefaultTenant),
+	}
+}
+
+// forward runs the command on a host. Interrupting it returns its coflow, once that is complete.
+func (b *testbed) forward(host string) (address string, interrupt func() client.Coflow) {
+	ctx, cancel := context.WithCancel(b.ctx)
+	out, stdout := io.Pipe()
+	exit := make(chan int, 1)
+	go func() {
+		defer stdout.Close()
+		exit <- cli.Run(ctx, b.forwardArgs(host), nil, stdout, os.Stderr)
+	}()
+	var opened struct{ Address string }
+	if err := json.NewDecoder(out).Decode(&opened); err != nil {
+		b.Fatal(err)
+	}
+	go io.Copy(io.Discard, out)
+	b.Cleanup(cancel)
+	return opened.Address, func() client.Coflow {
+		cancel()
+		if <-exit != 0 {
+			b.Error("forward failed on", host)
+		}
+		return must(b.job.Wait(b.ctx, must(b.job.Find(b.ctx, "", "forwarded")).ID))
+	}
+}
+
+func TestForwardsOnTwoHostsShareAName(t *testing.T) {
+	b := newTestbed(t)
+	_, interruptFirst := b.forward("h0")
+	_, interruptSecond := b.forward("h1")
+	if first, second := interruptFirst(), interruptSecond(); first.ID != second.ID {
+		t.Errorf("they had the coflows %d and %d", first.ID, second.ID)
+	}
+}
+
+func TestAForwardThatCannotStartLeavesANamedCoflowOpen(t *testing.T) {
+	b := newTestbed(t)
+	address, interrupt := b.forward("h0")
+	_, taken, _ := net.SplitHostPort(address)
+	if cli.Run(b.ctx, append(b.forwardArgs("h0"), "--listen", taken), nil, io.Discard, io.Discard) == 0 {
+		t.Error("it opened a port that was taken")
+	}
+	if cf := must(b.job.Find(b.ctx, "", "forwarded")); cf.Sealed {
+		t.Fatalf("the coflow is sealed and %v, though another forward still serves it", cf.State)
+	}
+	interrupt()
+}
+
+func TestCurl(t *testing.T) {
+	testenv.Need(t, "curl")
+	b := newTestbed(t)
+	file := noise(5 * coflow.MB)
+	go http.Serve(b.listen(allowedPort), http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		w.Write(file)
+		if r.URL.Path == "/cut" {
+			b.restart(0)
+		}
+	}))
+	address, interrupt := b.forward("h0")
+	// In HTTP/1.0 only the connection's end marks the body's, so curl would take a clean cut for success.
+	curl := func(path string) ([]byte, error) {
+		return exec.CommandContext(b.ctx, "curl", "--silent", "--noproxy", "*", "--http1.0", "http://"+address+path).Output()
+	}
+	if got, err := curl("/"); err != nil || !bytes.Equal(got, file) {
+		t.Fatalf("curl got %d bytes, not the file: %v", len(got), err)
+	}
+	if got, err := curl("/cut"); err == nil {
+		t.Errorf("curl succeeded with %d bytes, though the agent was killed", len(got))
+	}
+	for got, err := curl("/"); err != nil || !bytes.Equal(got, file); got, err = curl("/") {
+		time.Sleep(100 * time.Millisecond)
+		if b.ctx.Err() != nil {
+			t.Fatal("the port did not come back:", err)
+		}
+	}
+	if served := interrupt().Service; served < 2*int64(len(file)) {
+		t.Errorf("the coflow was served %d bytes, want two files or more", served)
+	}
+}
+
+func TestIperf3(t *testing.T) {
+	testenv.Long(t)
+	testenv.Need(t, "iperf3")
+	b := newTestbed(t)
+	server := exec.CommandContext(b.ctx, "iperf3", "--server", "--forceflush", "--bind", b.targetIP(), "--port", strconv.Itoa(allowedPort))
+	lines := bufio.NewScanner(must(server.StdoutPipe()))
+	if err := server.Start(); err != nil {
+		t.Fatal(err)
+	}
+	defer server.Wait()
+	defer server.Process.Kill()
+	address, interrupt := b.forward("h0")
+	host, port, _ := net.SplitHostPort(address)
+
+	var received int64
+	for _, direction := range []string{"--no-delay", "--reverse"} {
+		for lines.Scan() && !strings.HasPrefix(lines.Text(), "Server listening") {
+		}
+		began := time.Now()
+		out, err := exec.CommandContext(b.ctx, "iperf3", "--json", "--client", host, "--port", port, "--time", "2", "--parallel", "2", direction).Output()
+		var result struct {
+			End struct {
+				Received struct {
+					Bytes int64
+					Bps   float64 `json:"bits_per_second"`
+				} `json:"sum_received"`
+			}
+		}
+		if err != nil || json.Unmarshal(out, &result) != nil {
+			t.Fatalf("iperf3 %s: %v: %s", direction, err, out)
+		}
+		got := result.End.Received
+		took := time.Since(began)
+		t.Logf("iperf3 %s: %.1f Mbps on ports of %.0f, and %v in all", direction, got.Bps/1e6, capacity/coflow.Mbps, took)
+		const burst = 5 * time.Millisecond // what the promise of 105% in 100 ms leaves to a gate
+		if got.Bytes == 0 || coflow.Bytes(got.Bytes) > capacity.Over(took+burst) {
+			t.Error("want more than nothing, and no more than the port")
+		}
+		// A server starts its clock before anything is sent. A client may start its own with bytes already waiting.
+		if direction != "--reverse" && coflow.Rate(got.Bps/8) > 1.05*capacity {
+			t.Error("by the server's clock, that is more than the port")
+		}
+		received += got.Bytes
+	}
+	if served := interrupt().Service; served < received {
+		t.Errorf("the coflow was served %d bytes, and iperf3 received %d", served, received)
+	}
+}

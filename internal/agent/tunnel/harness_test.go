@@ -1,0 +1,157 @@
+package tunnel_test
+
+import (
+	"context"
+	"errors"
+	"io"
+	"math/rand/v2"
+	"net"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/shufflefair/shufflefair/client"
+	"github.com/shufflefair/shufflefair/internal/agent/tunnel"
+	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/lab/cluster"
+	"github.com/shufflefair/shufflefair/internal/lab/fault"
+	"github.com/shufflefair/shufflefair/internal/ops/config"
+)
+
+func TestMain(m *testing.M) {
+	cluster.RunChild()
+	os.Exit(m.Run())
+}
+
+const (
+	allowedPort = 8080
+	capacity    = 80 * coflow.Mbps
+)
+
+// A testbed is two hosts and a coflow. Programs connect on h0 to reach a port on h1.
+type testbed struct {
+	*testing.T
+	*cluster.Cluster
+	ctx    context.Context
+	job    *client.Client
+	coflow client.Coflow
+}
+
+func newTestbed(t *testing.T) *testbed { return newLimitedTestbed(t, 0) }
+
+func newLimitedTestbed(t *testing.T, maxTunnels int) *testbed {
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+	t.Cleanup(cancel)
+	c := cluster.ForTest(t, cluster.Options{Hosts: 2, Members: 1, Capacity: capacity, Faulty: true, Edit: func(c *config.Cluster) {
+		c.TunnelPorts = config.Ports{{First: allowedPort, Last: allowedPort}}
+		c.MaxTunnels = maxTunnels
+	}})
+	job := c.Client(cluster.DefaultTenant, 0)
+	return &testbed{t, c, ctx, job, must(job.Register(ctx, client.Registration{}))}
+}
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
+
+func (b *testbed) api() string {
+	return strings.TrimSpace(string(must(os.ReadFile(tunnel.AddressFile(b.Socket(0))))))
+}
+
+func (b *testbed) request() tunnel.Request {
+	return tunnel.Request{Ticket: b.coflow.Ticket, Host: "h1", Port: allowedPort}
+}
+
+func (b *testbed) open(r tunnel.Request) *tunnel.Tunnel {
+	t := must(tunnel.Open(b.ctx, b.api(), r))
+	b.Cleanup(t.Close)
+	return t
+}
+
+func (b *testbed) targetIP() string {
+	ip, _, _ := net.SplitHostPort(b.Config.Hosts[1].Address)
+	return ip
+}
+
+func (b *testbed) listen(port int) net.Listener {
+	l := must(net.Listen("tcp", net.JoinHostPort(b.targetIP(), strconv.Itoa(port))))
+	b.Cleanup(func() { l.Close() })
+	return l
+}
+
+func (b *testbed) own(conn net.Conn) *net.TCPConn {
+	deadline, _ := b.ctx.Deadline()
+	conn.SetDeadline(deadline)
+	b.Cleanup(func() { conn.Close() })
+	return conn.(*net.TCPConn)
+}
+
+// connect returns both ends of a connection that a byte has crossed each way.
+func (b *testbed) connect(t *tunnel.Tunnel, target net.Listener) (near, far *net.TCPConn) {
+	near = b.own(must(net.Dial("tcp", t.Address)))
+	far = b.own(must(target.Accept()))
+	for _, way := range [][2]*net.TCPConn{{far, near}, {near, far}} {
+		must(way[0].Write([]byte{1}))
+		must(io.ReadFull(way[1], make([]byte, 1)))
+	}
+	return near, far
+}
+
+// expect skips to the next event of a kind.
+func (b *testbed) expect(t *tunnel.Tunnel, kind tunnel.Kind, code tunnel.Code) {
+	b.Helper()
+	for {
+		event, err := t.Next()
+		if err != nil {
+			b.Fatalf("no %s event: %v", kind, err)
+		} else if event.Kind == kind {
+			if event.Code != code {
+				b.Errorf("got %+v, want the code %q", event, code)
+			}
+			return
+		}
+	}
+}
+
+func (b *testbed) expectReset(who string, conn net.Conn) {
+	b.Helper()
+	if _, err := io.Copy(io.Discard, conn); !errors.Is(err, syscall.ECONNRESET) {
+		b.Errorf("%s read to %v, want a reset", who, err)
+	}
+}
+
+// expectTurnedAway connects, and wants a reset. It can come before the dial has returned.
+func (b *testbed) expectTurnedAway(t *tunnel.Tunnel) {
+	b.Helper()
+	if conn, err := net.Dial("tcp", t.Address); !errors.Is(err, syscall.ECONNRESET) {
+		b.expectReset("the client", b.own(must(conn, err)))
+	}
+}
+
+func (b *testbed) restart(host int) {
+	if err := must(b.Inject(b.ctx, fault.KillAgent, host))(); err != nil {
+		b.Fatal(err)
+	}
+}
+
+func (b *testbed) complete() client.Coflow {
+	must(b.job.Seal(b.ctx, b.coflow.ID, client.Seal{Tunnels: true}))
+	return must(b.job.Wait(b.ctx, b.coflow.ID))
+}
+
+func (b *testbed) log(host string) string {
+	return string(must(os.ReadFile(filepath.Join(b.Layout.Host(host), cluster.LogName))))
+}
+
+func noise(size coflow.Bytes) []byte {
+	p := make([]byte, size)
+	rand.NewChaCha8([32]byte{byte(size)}).Read(p)
+	return p
+}

@@ -1,0 +1,83 @@
+package tunnel_test
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"strings"
+	"testing"
+
+	"github.com/shufflefair/shufflefair/client"
+	"github.com/shufflefair/shufflefair/internal/agent/tunnel"
+	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/lab/cluster"
+	"github.com/shufflefair/shufflefair/internal/lab/fault"
+	"github.com/shufflefair/shufflefair/internal/net/wire"
+	"github.com/shufflefair/shufflefair/internal/sys/testenv"
+)
+
+func (b *testbed) hello(token, body string) (standingTicket string, refusal tunnel.Code) {
+	request := must(http.NewRequestWithContext(b.ctx, http.MethodPost, "http://"+b.api()+"/v1/hello", strings.NewReader(body)))
+	if token != "" {
+		request.Header.Set("Authorization", "Bearer "+token)
+	}
+	response := must(http.DefaultClient.Do(request))
+	defer response.Body.Close()
+	var answer struct {
+		Ticket string      `json:"standing_ticket"`
+		Code   tunnel.Code `json:"error"`
+	}
+	if err := json.NewDecoder(response.Body).Decode(&answer); err != nil {
+		b.Fatal(err)
+	}
+	return answer.Ticket, answer.Code
+}
+
+func TestStandingTicketOpensOnlyTunnelsAndNeedsNoCoordinator(t *testing.T) {
+	testenv.Long(t)
+	b := newPoolbed(t, 0)
+	token := b.Secrets.TenantTokens[cluster.DefaultTenant]
+	ticket, _ := b.hello(token, "")
+	w := must(b.job.Send(b.ctx, ticket, client.Flow{}, "h1"))
+	if err := w.Close(); !errors.Is(err, wire.Denied) {
+		t.Errorf("a stream with the standing ticket gave %v", err)
+	}
+
+	undo := must(b.Inject(b.ctx, fault.KillCoordinators, 0))
+	if _, refusal := b.hello("guess", ""); refusal != tunnel.NoCoordinator {
+		t.Errorf("an unknown token got %q during the outage", refusal)
+	}
+	ticket, _ = b.hello(token, "")
+	near, far := b.dial(1, client.Coflow{Ticket: ticket})
+	b.exchange(near, far, coflow.MB)
+
+	undo()
+	if err := b.AwaitLeases(b.ctx); err != nil {
+		t.Fatal(err)
+	}
+	b.exchange(near, far, coflow.MB)
+	b.order(tunnel.OpMove, 1, b.coflow)
+	b.exchange(near, far, coflow.MB)
+	if got := b.park(1, b.coflow); got.State != client.Complete || got.Service == 0 {
+		t.Errorf("the coflow that took the connection over is %+v", got)
+	}
+}
+
+func TestHelloSaysWhetherTunnelsWouldReachAServer(t *testing.T) {
+	b := newTestbed(t)
+	check := func(host string, port int, want tunnel.Code) {
+		t.Helper()
+		if _, got := b.hello("", fmt.Sprintf(`{"host":%q,"port":%d}`, host, port)); got != want {
+			t.Errorf("%s:%d gave %q, want %q", host, port, got, want)
+		}
+	}
+	own, _, _ := strings.Cut(b.Config.Hosts[0].Address, ":")
+	check(own, allowedPort, tunnel.UnknownHost) // nothing listens there yet
+	defer must(net.Listen("tcp", fmt.Sprint(own, ":", allowedPort))).Close()
+	check(own, allowedPort, "")
+	check(own, allowedPort+1, tunnel.PortNotAllowed)
+	check(b.targetIP(), allowedPort, tunnel.UnknownHost)
+	check("127.255.0.9", allowedPort, tunnel.UnknownHost)
+}

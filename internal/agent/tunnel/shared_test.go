@@ -1,0 +1,90 @@
+package tunnel_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/shufflefair/shufflefair/client"
+	"github.com/shufflefair/shufflefair/internal/agent/tunnel"
+	"github.com/shufflefair/shufflefair/internal/lab/cluster"
+	"github.com/shufflefair/shufflefair/internal/lab/fault"
+)
+
+// callAgent makes one of the calls that an agent passes on to the coordinators, as the Python package does.
+func (b *testbed) callAgent(host int, path, body string) error {
+	request := must(http.NewRequestWithContext(b.ctx, http.MethodPost, "http://"+must(b.TunnelAPI(host))+path, strings.NewReader(body)))
+	request.Header.Set("Content-Type", "application/json")
+	request.Header.Set("Authorization", "Bearer "+b.Secrets.TenantTokens[cluster.DefaultTenant])
+	answer := must(http.DefaultClient.Do(request))
+	defer answer.Body.Close()
+	if answer.StatusCode != http.StatusOK {
+		return errors.New(string(must(io.ReadAll(answer.Body))))
+	}
+	return nil
+}
+
+func TestASharedNameWaitsForEveryHostThatRegisteredIt(t *testing.T) {
+	// Each of these registers the name on h1, hands a way to connect to job, and then seals.
+	participants := map[string]func(b *testbed, job func(connect func() net.Conn)) error{
+		"in Go": func(b *testbed, job func(func() net.Conn)) error {
+			_, err := b.Client(cluster.DefaultTenant, 1).Coflow(b.ctx, "shared", func(s *client.Scope) error {
+				job(func() net.Conn { return must(s.Connect("h1", allowedPort)) })
+				return nil
+			})
+			return err
+		},
+		"through the agent": func(b *testbed, job func(func() net.Conn)) error {
+			if err := b.callAgent(1, "/v1/register", `{"name": "shared"}`); err != nil {
+				return err
+			}
+			cf := must(b.job.Find(b.ctx, "", "shared"))
+			job(func() net.Conn {
+				entrance := must(tunnel.Open(b.ctx, must(b.TunnelAPI(1)), tunnel.Request{Ticket: cf.Ticket, Host: "h1", Port: allowedPort}))
+				b.Cleanup(entrance.Close)
+				return must(net.Dial("tcp", entrance.Address))
+			})
+			return b.callAgent(1, "/v1/seal", fmt.Sprintf(`{"id": %d, "hosts": []}`, cf.ID))
+		},
+	}
+	for name, participate := range participants {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			b := newTestbed(t)
+			target := b.listen(allowedPort)
+			first := make(chan error, 1)
+			err := participate(b, func(connect func() net.Conn) {
+				heal := must(b.Inject(b.ctx, fault.CutAgent, 1))
+				near := b.own(connect())
+				far := b.own(must(target.Accept()))
+				go func() {
+					_, err := b.job.Coflow(b.ctx, "shared", func(*client.Scope) error { return nil })
+					first <- err
+				}()
+				cf := must(b.job.Find(b.ctx, "", "shared"))
+				for ; !cf.Sealed; cf = must(b.job.Get(b.ctx, cf.ID)) {
+					time.Sleep(10 * time.Millisecond)
+				}
+				brief, stop := context.WithTimeout(b.ctx, 2*time.Second)
+				defer stop()
+				if cf, _ := b.job.Wait(brief, cf.ID); cf.State.Ended() {
+					t.Errorf("the coflow is %v, with a connection open on a host that is cut off", cf.State)
+				}
+				near.Close()
+				far.Close()
+				if err := heal(); err != nil {
+					t.Fatal(err)
+				}
+			})
+			if err := errors.Join(err, <-first); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+}

@@ -1,0 +1,219 @@
+// Package tunnel carries any program's TCP connections as flows of a coflow. It runs inside an agent.
+//
+// An entrance is a loopback port. Each connection to it becomes two flows, to and from an exit on another host:
+//
+//	program --tcp--> entrance                                         exit --tcp--> target
+//	                 opens the forward flow: "dial PORT TICKET"  ->   checks the port, and dials
+//	                                                             <-   opens the reverse flow: "back FLOW"
+//	                 bytes                                       <->  bytes
+//
+// Flows outlive an agent and sockets do not. An exit that has restarted is offered the forward flow again. It refuses one
+// that has had a reader, so no target ever gets the same bytes twice.
+//
+// The end of a flow is a half-close, which is passed on once the program has read the last byte. Any other ending, the
+// agent's death included, resets both sockets.
+//
+// A program that reuses its connections keeps them in a pool instead. A pooled connection travels in one pair of flows
+// after another, each in the coflow that its owner names, and in between it is parked.
+package tunnel
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"os"
+	"sync"
+	"time"
+
+	"github.com/shufflefair/shufflefair/client"
+	"github.com/shufflefair/shufflefair/internal/agent"
+	"github.com/shufflefair/shufflefair/internal/agent/inplace"
+	"github.com/shufflefair/shufflefair/internal/auth/trust"
+	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/net/connlimit"
+	"github.com/shufflefair/shufflefair/internal/net/stream"
+	"github.com/shufflefair/shufflefair/internal/ops/config"
+)
+
+// handshakeTimeout is how long one end waits for the other's agent. Opening a flow needs no turn at a gate.
+const handshakeTimeout = 10 * time.Second
+
+// A Service is one agent's entrances and exits, and the local API that opens them.
+type Service struct {
+	agent        *agent.Agent
+	inPlace      *inplace.Service
+	session      *stream.Session
+	node         *config.Node[config.Host]
+	coordinators *client.Client
+	log          *slog.Logger
+	names        resolver
+	api          *http.Server
+	limiter      *connlimit.Limiter
+	address      *net.TCPAddr // the API's
+
+	ctx     context.Context
+	cancel  context.CancelCauseFunc
+	running sync.WaitGroup
+
+	mu              sync.Mutex // taken under the agent's lock, so never held while calling the agent
+	entrances       map[coflow.ID]map[*entrance]bool
+	flowPairs       map[coflow.FlowKey]*flowPair        // connections that entered here, by their forward flow
+	exits           map[coflow.FlowKey]bool             // connections that leave here, likewise
+	pooledEntrances map[string]map[*pooledEntrance]bool // pooled connections that entered here, by the host that they lead to
+	pooledExits     map[coflow.FlowID]*pooledExit       // pooled connections that leave here, by their last forward flow
+	dialFailedAt    map[string]time.Time                // when a dial of each host's agent last failed
+	quotas          map[account]*quota
+	standing        map[tokenDigest]string
+	outcomes        map[Code]uint64
+	unregistered    uint64 // forward flows that were opened with a standing ticket
+}
+
+// Start serves tunnels for a running agent. Where the operator allows no ports, it only refuses them.
+func Start(a *agent.Agent, inPlace *inplace.Service, n *config.Node[config.Host], log *slog.Logger) (*Service, error) {
+	s := &Service{
+		agent: a, inPlace: inPlace, session: a.Session(), node: n, log: log, limiter: connlimit.New(log),
+		entrances:       map[coflow.ID]map[*entrance]bool{},
+		flowPairs:       map[coflow.FlowKey]*flowPair{},
+		exits:           map[coflow.FlowKey]bool{},
+		pooledEntrances: map[string]map[*pooledEntrance]bool{},
+		pooledExits:     map[coflow.FlowID]*pooledExit{},
+		dialFailedAt:    map[string]time.Time{},
+		quotas:          map[account]*quota{},
+		standing:        map[tokenDigest]string{},
+		outcomes:        map[Code]uint64{},
+	}
+	s.ctx, s.cancel = context.WithCancelCause(context.Background())
+	a.Observe(observer{s})
+	if len(n.TunnelPorts) == 0 && n.Self.TunnelAPI == "" {
+		return s, nil
+	}
+	if err := s.listen(); err != nil {
+		s.Close()
+		return nil, fmt.Errorf("tunnel API: %w", err)
+	}
+	return s, nil
+}
+
+// DefaultAPI is where programs find their host's agent.
+const DefaultAPI = "127.0.0.1:7404"
+
+// AddressFile is where the agent with this socket leaves the address of its tunnel API.
+func AddressFile(agentSocket string) string { return agentSocket + ".tunnel-api" }
+
+func (s *Service) listen() error {
+	address := cmp.Or(s.node.Self.TunnelAPI, DefaultAPI)
+	if own := s.ownHost(); s.node.Self.TunnelAPI == "" && (own == "localhost" || net.ParseIP(own).IsLoopback()) {
+		address = net.JoinHostPort(own, "0") // several agents share this machine
+	}
+	var err error
+	s.address, err = net.ResolveTCPAddr("tcp", address)
+	if err != nil || !s.address.IP.IsLoopback() {
+		return fmt.Errorf("listen_tunnel_api is %q: set it to a loopback address, such as %s", address, DefaultAPI)
+	}
+	s.coordinators, err = client.New(client.Config{Coordinators: s.node.APIAddresses(), CurrentCA: s.node.Trust.Roots})
+	if err != nil {
+		return err
+	}
+	listener, err := net.ListenTCP("tcp", s.address)
+	if err != nil {
+		return err
+	}
+	s.address = listener.Addr().(*net.TCPAddr)
+	s.api = &http.Server{
+		Handler:        s.routes(),
+		ReadTimeout:    handshakeTimeout,
+		IdleTimeout:    time.Minute,
+		MaxHeaderBytes: maxRequest,
+		ErrorLog:       slog.NewLogLogger(s.log.Handler(), slog.LevelWarn),
+	}
+	s.limiter.Guard(s.api) // any user of this host can connect, and must not use up the agent's files
+	s.running.Go(func() { s.api.Serve(listener) })
+	return os.WriteFile(AddressFile(s.node.Paths.Socket), []byte(s.address.String()+"\n"), 0o644)
+}
+
+// ownHost is the only machine that an exit dials: the one on which this agent takes its peers' calls.
+func (s *Service) ownHost() string {
+	host, _, _ := net.SplitHostPort(s.node.Self.Listen)
+	if host == "" || net.ParseIP(host).IsUnspecified() {
+		host, _, _ = net.SplitHostPort(s.node.Self.Address)
+	}
+	return host
+}
+
+// Close resets every connection. Call it before closing the agent.
+func (s *Service) Close() error {
+	s.mu.Lock()
+	s.cancel(&Error{PeerUnreachable, "the agent of " + s.node.Self.Name + " is stopping"})
+	s.mu.Unlock()
+	if s.api != nil {
+		s.api.Close()
+	}
+	if s.coordinators != nil {
+		s.coordinators.Close()
+	}
+	s.running.Wait()
+	s.session.Close()
+	return nil
+}
+
+// spawn runs f unless the service is closing, and reports whether it did. The caller holds s.mu.
+func (s *Service) spawn(f func()) bool {
+	if s.ctx.Err() != nil {
+		return false
+	}
+	s.running.Go(f)
+	return true
+}
+
+func (s *Service) checkTicket(ticket string) (coflow.Ticket, error) {
+	t, err := s.node.Trust.CheckTicket(ticket, time.Now())
+	if errors.Is(err, trust.ErrTicketExpired) {
+		return t, &Error{CoflowClosed, err.Error()}
+	} else if err != nil {
+		s.limiter.Refuse("refused a tunnel", "", err)
+		return t, &Error{BadToken, err.Error()}
+	}
+	return t, nil
+}
+
+// An observer hears from the agent, under the agent's lock.
+type observer struct{ *Service }
+
+func (s observer) Offered(key coflow.FlowKey, from, text string, hadReader bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	switch h, err := parseHeader(text); {
+	case err != nil:
+		s.spawn(func() { s.agent.Refuse(key, err.Error()) })
+	case h.verb == back:
+		p := s.flowPairs[coflow.FlowKey{Coflow: key.Coflow, Flow: h.after}]
+		if p == nil || !p.answered(key.Flow, from) {
+			s.spawn(func() { s.agent.Refuse(key, "the tunnel's entrance is gone") })
+		}
+	case hadReader && h.verb != follow:
+		s.spawn(func() { s.agent.Refuse(key, "the agent of "+s.node.Self.Name+" has restarted") })
+	case !s.exits[key]:
+		s.exits[key] = true
+		serve := func() error { return s.connect(key, from, h) }
+		if h.verb == follow {
+			serve = s.followLocked(key, from, h)
+		}
+		s.spawn(func() { s.exit(key, from, serve) })
+	}
+}
+
+func (s observer) Sealed(id coflow.ID, _ coflow.Seal) { s.closeEntrances(id, "sealed") }
+
+func (s observer) Ended(id coflow.ID, state coflow.State) { s.closeEntrances(id, state.String()) }
+
+func (s *Service) closeEntrances(id coflow.ID, state string) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for e := range s.entrances[id] {
+		e.shut(&Error{CoflowClosed, fmt.Sprintf("coflow %d is %s", id, state)})
+	}
+}

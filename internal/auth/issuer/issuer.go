@@ -1,0 +1,248 @@
+// Package issuer identifies callers by a JWT from an OpenID Connect provider or from Kubernetes. It verifies the token with
+// the issuer's public keys, and then maps its claims to a tenant or an administrator by the first rule that matches.
+//
+// Identifying a caller never waits for an issuer. An issuer's keys are fetched in the background, and kept while it is down.
+package issuer
+
+import (
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"log/slog"
+	"reflect"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/coreos/go-oidc/v3/oidc"
+	"github.com/go-jose/go-jose/v4"
+	"github.com/go-jose/go-jose/v4/jwt"
+
+	"github.com/shufflefair/shufflefair/internal/coordinator/registry"
+	"github.com/shufflefair/shufflefair/internal/sys/clock"
+)
+
+const (
+	// refreshPeriod is how long a key that its issuer has withdrawn may still work.
+	refreshPeriod = 5 * time.Minute
+	// leastRefreshGap keeps forged tokens from making a coordinator flood the issuer.
+	leastRefreshGap = 2 * time.Second
+	maxRemembered   = 16_384
+)
+
+// These errors may go away with the next refresh of the keys.
+var (
+	ErrNoKeys    = errors.New("the issuer's keys could not be fetched")
+	ErrSignature = errors.New("no key of its issuer has signed the JWT")
+)
+
+// IsJWT distinguishes a JWT from the cluster's own tokens.
+func IsJWT(token string) bool { return strings.Count(token, ".") == 2 }
+
+// Issuers are those that one coordinator trusts. The methods are safe for concurrent use.
+type Issuers struct {
+	log     *slog.Logger
+	wanted  chan struct{} // asks for a refresh
+	current atomic.Pointer[issuerSet]
+
+	mu        sync.Mutex
+	refreshed chan struct{} // closed at the end of the next refresh that begins
+}
+
+// An issuerSet is one version of the issuers and their keys, with a cache of the tokens that they have admitted.
+type issuerSet struct {
+	issuers   []registry.Issuer
+	verifiers []*oidc.IDTokenVerifier // one for each issuer; nil while that issuer has no keys
+
+	mu       sync.Mutex
+	admitted map[[sha256.Size]byte]admission
+}
+
+type admission struct {
+	as    registry.Caller
+	until time.Time
+}
+
+// New trusts no issuer yet.
+func New(log *slog.Logger) *Issuers {
+	s := &Issuers{log: log, wanted: make(chan struct{}, 1), refreshed: make(chan struct{})}
+	s.current.Store(new(issuerSet))
+	return s
+}
+
+// Set takes effect at once, except that the keys of a new issuer have yet to be fetched. It does not block.
+func (s *Issuers) Set(issuers []registry.Issuer) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	old := s.current.Load()
+	if reflect.DeepEqual(issuers, old.issuers) {
+		return
+	}
+	next := &issuerSet{issuers: issuers, verifiers: make([]*oidc.IDTokenVerifier, len(issuers))}
+	next.takeVerifiers(old)
+	s.current.Store(next)
+	clock.Wake(s.wanted)
+}
+
+// takeVerifiers fills each missing verifier from another set, if an issuer there differs in nothing but its rules.
+func (t *issuerSet) takeVerifiers(from *issuerSet) {
+	for n, i := range t.issuers {
+		same := slices.IndexFunc(from.issuers, func(j registry.Issuer) bool {
+			return i.URL == j.URL && i.Audience == j.Audience && i.CA == j.CA && i.Keys == j.Keys
+		})
+		if same >= 0 && t.verifiers[n] == nil {
+			t.verifiers[n] = from.verifiers[same]
+		}
+	}
+}
+
+// Run keeps the keys fresh until ctx ends.
+func (s *Issuers) Run(ctx context.Context) {
+	for {
+		select {
+		case <-s.wanted:
+		case <-time.After(refreshPeriod):
+		case <-ctx.Done():
+			return
+		}
+		s.refresh(ctx)
+		clock.Pause(ctx, leastRefreshGap)
+	}
+}
+
+func (s *Issuers) refresh(ctx context.Context) {
+	s.mu.Lock()
+	defer close(s.refreshed)
+	s.refreshed = make(chan struct{})
+	issuers := s.current.Load().issuers
+	s.mu.Unlock()
+
+	fetched := &issuerSet{issuers: issuers, verifiers: make([]*oidc.IDTokenVerifier, len(issuers))}
+	var fetching sync.WaitGroup
+	for n, i := range issuers {
+		fetching.Go(func() {
+			var err error
+			fetched.verifiers[n], err = verifierFor(ctx, i)
+			if err != nil && ctx.Err() == nil {
+				s.log.Warn("cannot refresh an issuer's keys, so any earlier ones stay in use", "error", err)
+			}
+		})
+	}
+	fetching.Wait()
+
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	old := s.current.Load() // The set may have changed during the fetch.
+	next := &issuerSet{issuers: old.issuers, verifiers: make([]*oidc.IDTokenVerifier, len(old.issuers))}
+	next.takeVerifiers(fetched)
+	next.takeVerifiers(old)
+	s.current.Store(next)
+}
+
+// AwaitRefresh returns once the keys have been fetched again, or could not be, or ctx has ended.
+func (s *Issuers) AwaitRefresh(ctx context.Context) {
+	s.mu.Lock()
+	refreshed := s.refreshed
+	s.mu.Unlock()
+	clock.Wake(s.wanted)
+	select {
+	case <-refreshed:
+	case <-ctx.Done():
+	}
+}
+
+// Identify says whose JWT this is. Its errors quote nothing secret.
+func (s *Issuers) Identify(token string) (registry.Caller, error) {
+	t := s.current.Load()
+	hash := sha256.Sum256([]byte(token))
+	t.mu.Lock()
+	a, known := t.admitted[hash]
+	t.mu.Unlock()
+	if known && time.Now().Before(a.until) {
+		return a.as, nil
+	}
+	a, err := t.admit(token)
+	if errors.Is(err, ErrNoKeys) || errors.Is(err, ErrSignature) {
+		clock.Wake(s.wanted)
+	}
+	if err != nil {
+		return registry.Caller{}, err
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.admitted == nil || len(t.admitted) >= maxRemembered {
+		t.admitted = map[[sha256.Size]byte]admission{}
+	}
+	t.admitted[hash] = a
+	return a.as, nil
+}
+
+func (t *issuerSet) admit(token string) (admission, error) {
+	// The claims are read unchecked only to choose an issuer, and to tell a stale token from one that new keys might prove.
+	var claimed jwt.Claims
+	parsed, err := jwt.ParseSigned(token, signatureAlgorithms())
+	if err != nil || parsed.UnsafeClaimsWithoutVerification(&claimed) != nil {
+		return admission{}, errors.New("the token is no JWT, or is not signed with a public key")
+	}
+	if claimed.Expiry == nil || claimed.Expiry.Time().Before(time.Now()) {
+		return admission{}, errors.New("the JWT has expired, or has no expiry: get a new one from its issuer")
+	}
+	if claimed.NotBefore != nil && time.Until(claimed.NotBefore.Time()) > jwt.DefaultLeeway {
+		return admission{}, errors.New("the JWT is not valid yet: check the clocks of the issuer and the coordinators")
+	}
+	var first error
+	for n, i := range t.issuers {
+		if i.URL != claimed.Issuer || !claimed.Audience.Contains(i.Audience) {
+			continue
+		}
+		a, err := admitBy(i, t.verifiers[n], token)
+		if err == nil {
+			return a, nil
+		}
+		first = cmp.Or(first, err)
+	}
+	return admission{}, cmp.Or(first, fmt.Errorf("the cluster trusts no issuer %.200q for the audience %.200q: see `shufflefair issuer list`",
+		claimed.Issuer, strings.Join(claimed.Audience, " ")))
+}
+
+func signatureAlgorithms() []jose.SignatureAlgorithm {
+	all := make([]jose.SignatureAlgorithm, len(algorithms))
+	for i, name := range algorithms {
+		all[i] = jose.SignatureAlgorithm(name)
+	}
+	return all
+}
+
+func admitBy(i registry.Issuer, verifier *oidc.IDTokenVerifier, token string) (admission, error) {
+	if verifier == nil {
+		return admission{}, fmt.Errorf("%w (%s)", ErrNoKeys, i.Name)
+	}
+	verified, err := verifier.Verify(context.Background(), token)
+	var claims map[string]any
+	if err != nil || verified.Claims(&claims) != nil {
+		return admission{}, fmt.Errorf("%w (%s)", ErrSignature, i.Name)
+	}
+	if confirmed := claims["email_verified"]; confirmed == false || confirmed == "false" {
+		delete(claims, "email") // Anyone may have entered an unverified address.
+	}
+	for _, rule := range i.Rules {
+		if matches(rule, claims[rule.Claim]) {
+			return admission{rule.As, verified.Expiry}, nil
+		}
+	}
+	return admission{}, fmt.Errorf("no rule of issuer %s admits subject %.200q: ask an administrator for one", i.Name, verified.Subject)
+}
+
+func matches(rule registry.Rule, claim any) bool {
+	switch claim := claim.(type) {
+	case string:
+		return rule.Matches(claim)
+	case []any:
+		return slices.ContainsFunc(claim, func(one any) bool { return matches(rule, one) })
+	}
+	return false
+}

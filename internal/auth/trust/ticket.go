@@ -1,0 +1,175 @@
+package trust
+
+import (
+	"crypto/ed25519"
+	"crypto/x509"
+	"encoding/base64"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/shufflefair/shufflefair/internal/coflow"
+)
+
+// A ticket is "sft1" and then, in unpadded URL base64:
+//
+//	claims       40 bytes   big-endian: coflow 8, tenant 4, weight 8, width 4, inherited 8, expiry 8
+//	signature    64 bytes   Ed25519, of the claims, by the ticket key
+//	key          32 bytes   the ticket key, which is its own id
+//	key expiry    8 bytes
+//	endorsement  the rest   ECDSA, of the key and its expiry, by the cluster's authority
+//
+// Since a ticket carries its key, a coordinator can change keys at any moment and tell nobody.
+const (
+	ticketPrefix = "sft1"
+	claimsSize   = 40
+	signedSize   = claimsSize + ed25519.SignatureSize
+	keySize      = ed25519.PublicKeySize + 8
+
+	endorsementLabel = "shufflefair ticket key"
+
+	// MaxTicket bounds a ticket's length.
+	MaxTicket = 320
+)
+
+const (
+	// TicketLifetime outlasts 40 TB through one 25 Gbps port at a tenth of its speed (36 hours), and any likely error of a clock.
+	TicketLifetime = 14 * 24 * time.Hour
+	// ticketKeyLifetime is how long one key signs. The key lives in one coordinator's memory only.
+	ticketKeyLifetime = time.Hour
+	// maxRemembered bounds the tickets that a node need not check again.
+	maxRemembered = 1024
+)
+
+// The reasons to refuse a ticket. None quotes the ticket, which is a secret.
+var (
+	ErrTicketMalformed = errors.New("malformed ticket: pass on the whole string that registration returned")
+	ErrTicketForged    = errors.New("forged ticket: this cluster did not sign it")
+	ErrTicketExpired   = errors.New("expired ticket: register again under the same name for a fresh one")
+)
+
+type claims struct {
+	Ticket coflow.Ticket
+	Expiry int64 // in Unix seconds
+}
+
+// ticketKeys is the part of a keyring that changes. A reload starts it afresh, so a withdrawn authority is forgotten.
+type ticketKeys struct {
+	mu       sync.Mutex
+	private  ed25519.PrivateKey
+	endorsed []byte // the key, its expiry and the endorsement
+	drawn    time.Time
+	checked  map[string]claims
+	genuine  sync.Map // the endorsed keys that have been verified: one an hour for each coordinator
+}
+
+// SignTicket makes the ticket for a coflow, valid from now for TicketLifetime. Only a coordinator can.
+func (n *Node) SignTicket(t coflow.Ticket, now time.Time) (string, error) {
+	private, endorsed, err := n.current().ticketKey(now)
+	if err != nil {
+		return "", err
+	}
+	raw, err := binary.Append(nil, binary.BigEndian, claims{t, now.Add(TicketLifetime).Unix()})
+	if err != nil {
+		return "", err
+	}
+	return ticketPrefix + base64.RawURLEncoding.EncodeToString(slices.Concat(raw, ed25519.Sign(private, raw), endorsed)), nil
+}
+
+func (k *keyring) ticketKey(now time.Time) (private ed25519.PrivateKey, endorsed []byte, err error) {
+	if k.authority == nil {
+		return nil, nil, errNotCoordinator
+	}
+	t := &k.tickets
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if now.Sub(t.drawn).Abs() >= ticketKeyLifetime {
+		public, private, _ := ed25519.GenerateKey(nil) // The system's random generator cannot fail.
+		key := binary.BigEndian.AppendUint64(public, uint64(now.Add(ticketKeyLifetime+TicketLifetime).Unix()))
+		endorsement, err := sign(k.authority.key, endorsementLabel, key)
+		if err != nil {
+			return nil, nil, err
+		}
+		t.private = private
+		t.endorsed = append(key, endorsement...)
+		t.drawn = now
+	}
+	return t.private, t.endorsed, nil
+}
+
+// CheckTicket returns what a genuine, unexpired ticket says. It asks no one, and is cheap for a ticket that it has seen.
+func (n *Node) CheckTicket(ticket string, now time.Time) (coflow.Ticket, error) {
+	k := n.current()
+	k.tickets.mu.Lock()
+	c, seen := k.tickets.checked[ticket]
+	k.tickets.mu.Unlock()
+	if !seen {
+		var err error
+		if c, err = k.verifyTicket(ticket); err != nil {
+			return coflow.Ticket{}, err
+		}
+		k.tickets.remember(ticket, c)
+	}
+	if now.Unix() > c.Expiry {
+		return coflow.Ticket{}, fmt.Errorf("%w (coflow %d, valid until %s)", ErrTicketExpired, c.Ticket.Coflow, time.Unix(c.Expiry, 0).UTC().Format(time.RFC3339))
+	}
+	return c.Ticket, nil
+}
+
+func (k *keyring) verifyTicket(ticket string) (claims, error) {
+	c, raw, err := decodeTicket(ticket)
+	if err != nil {
+		return c, err
+	}
+	key := raw[signedSize : signedSize+keySize]
+	if !k.endorses(raw[signedSize:]) || !ed25519.Verify(key[:ed25519.PublicKeySize], raw[:claimsSize], raw[claimsSize:signedSize]) {
+		return c, ErrTicketForged
+	}
+	c.Expiry = min(c.Expiry, int64(binary.BigEndian.Uint64(key[ed25519.PublicKeySize:])))
+	return c, nil
+}
+
+// endorses reports whether a trusted authority has signed a ticket key. It caches each success, because this check costs
+// more than the rest of a ticket, and would delay each coflow's first byte.
+func (k *keyring) endorses(endorsed []byte) bool {
+	_, genuine := k.tickets.genuine.Load(string(endorsed))
+	if !genuine && slices.ContainsFunc(k.roots, func(root *x509.Certificate) bool {
+		return signedBy(root, endorsementLabel, endorsed[:keySize], endorsed[keySize:])
+	}) {
+		k.tickets.genuine.Store(string(endorsed), nil)
+		return true
+	}
+	return genuine
+}
+
+func (t *ticketKeys) remember(ticket string, c claims) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.checked == nil || len(t.checked) >= maxRemembered {
+		t.checked = map[string]claims{}
+	}
+	t.checked[ticket] = c
+}
+
+// ReadTicket returns what a ticket claims and checks nothing. It is for clients, which hold their own tickets.
+func ReadTicket(ticket string) (coflow.Ticket, error) {
+	c, _, err := decodeTicket(ticket)
+	return c.Ticket, err
+}
+
+func decodeTicket(ticket string) (c claims, raw []byte, err error) {
+	text, ok := strings.CutPrefix(ticket, ticketPrefix)
+	if !ok || len(ticket) > MaxTicket {
+		return c, nil, ErrTicketMalformed
+	}
+	raw, err = base64.RawURLEncoding.Strict().DecodeString(text)
+	if err != nil || len(raw) <= signedSize+keySize {
+		return c, nil, ErrTicketMalformed
+	}
+	_, err = binary.Decode(raw, binary.BigEndian, &c)
+	return c, raw, err
+}

@@ -1,0 +1,166 @@
+package consensus
+
+import (
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/shufflefair/shufflefair/internal/coflow"
+)
+
+// Left to itself, the library would campaign after a random time of one to two election timeouts. So a follower is never
+// ticked, and is told instead when to forget its leader and when to campaign.
+// That makes a failover take one timeout, and the same on every run.
+const (
+	// firstTurn lets the other followers, who heard the last heartbeat moments later, forget the leader too.
+	firstTurn = 3 * time.Millisecond
+	// stagger separates the members' turns to stand, so that votes seldom split.
+	stagger = 25 * time.Millisecond
+
+	// VoteWindow is how long a candidate counts votes. The guard waits it out when a member is silent, so that no
+	// campaign can still be alive in which a forgotten vote was cast.
+	VoteWindow = time.Second
+	// slowVoteWindow replaces VoteWindow among up to three voters. There the guard hears from every candidate, so
+	// elections on slow disks can have longer.
+	slowVoteWindow = 4 * time.Second
+)
+
+// election decides when this member stands, and whose pre-votes it grants. Its times are on the running clock, except
+// for asked.
+type election struct {
+	role       raft.StateType
+	leader     uint64 // raft.None if there is none
+	lastLeader uint64 // This member is probably gone, so it gets no turn.
+	ledTerm    uint64 // the last term that was seen to have a leader
+	resigned   uint64 // the last term whose leader said that it has stepped down
+
+	standAt coflow.Time // when the leader is forgotten and the turns begin
+	retryAt coflow.Time // when a pre-vote may be repeated
+
+	// Until its last vote is on disk and has had time to make a leader, a member neither stands nor grants a
+	// pre-vote. Otherwise each election on slow disks would be cut short by the next.
+	unwrittenVotes int
+	settleAt       coflow.Time
+	asked          coflow.Time // when its last vote became durable, and so when it asked for the others'
+}
+
+func (n *Node) settled() bool { return n.unwrittenVotes == 0 && n.running >= n.settleAt }
+
+// turn returns when this member may first stand. The voters go in order of name.
+func (n *Node) turn() coflow.Time {
+	at := n.standAt + firstTurn
+	for _, m := range n.log.roster.Voters {
+		if m.Name < n.cfg.Self.Name && RaftID(m.Name) != n.lastLeader {
+			at += stagger
+		}
+	}
+	return at
+}
+
+func (n *Node) electionDue() coflow.Time {
+	if n.leader != raft.None {
+		return n.standAt
+	}
+	return max(n.turn(), n.retryAt)
+}
+
+// tickElection repeats a pre-vote until it succeeds. A pre-vote changes no term, and this member may have the only log
+// that can win.
+func (n *Node) tickElection() {
+	n.expireLeader()
+	if n.running < max(n.turn(), n.retryAt) {
+		return
+	}
+	n.retryAt = n.running + RetryPeriod
+	if n.settled() && n.Problem() == nil {
+		must(n.raft.Campaign())
+	}
+}
+
+// expireLeader frees a follower to vote for others. The library refuses that while it still believes in a leader.
+func (n *Node) expireLeader() {
+	if n.leading == nil && n.leader != raft.None && n.running >= n.standAt {
+		must(n.raft.ForgetLeader())
+	}
+}
+
+// heardFrom notes a message of the present term, after the library has seen it.
+func (n *Node) heardFrom(m *raftpb.Message) {
+	switch m.GetType() {
+	case raftpb.MsgApp, raftpb.MsgHeartbeat, raftpb.MsgSnap:
+		if m.GetTerm() != n.resigned {
+			n.standAt = n.running + ElectionTimeout
+		}
+	case raftpb.MsgAppResp, raftpb.MsgHeartbeatResp:
+		if n.leading != nil {
+			n.leading.heard[m.GetFrom()] = n.running
+		}
+	}
+}
+
+func (n *Node) leaderResigned(term uint64) {
+	if term == n.log.state.Term && term != n.resigned {
+		n.resigned = term
+		n.standAt = n.running
+		n.expireLeader()
+	}
+}
+
+// admitToElection reports whether the library should see a message.
+func (n *Node) admitToElection(from *peer, m Message) bool {
+	switch m.Raft.GetType() {
+	case raftpb.MsgPreVote:
+		n.expireLeader()
+		return n.settled() && !n.precedes(from.Name, Position{m.Raft.GetLogTerm(), m.Raft.GetIndex()})
+	case raftpb.MsgVote:
+		n.expireLeader()
+		from.campaignTerm = m.Raft.GetTerm()
+		from.campaigner = m.Incarnation
+	case raftpb.MsgVoteResp:
+		window := VoteWindow
+		if len(n.log.latest.Voters) <= 3 && !n.log.changing() {
+			window = slowVoteWindow
+		}
+		return m.Raft.GetReject() || n.now <= n.asked+window
+	}
+	return true
+}
+
+// precedes breaks the tie between two candidates with equal logs, who would each grant the other's pre-vote and then split
+// the vote. It does so only at first, because the member that it favours may be unable to win.
+func (n *Node) precedes(rival string, log Position) bool {
+	return n.role == raft.StatePreCandidate && n.cfg.Self.Name < rival && log == n.log.last && n.running < n.standAt+ElectionTimeout
+}
+
+// recordVote saves the library's term and vote. Each election that fails doubles the timeout of the next.
+func (n *Node) recordVote(term, candidate uint64) {
+	cast := candidate != raft.None && (term != n.log.state.Term || candidate != n.log.state.Vote)
+	n.log.vote(term, candidate)
+	if !cast {
+		return
+	}
+	n.unwrittenVotes++
+	n.log.whenDurable(func() {
+		failed := max(term-min(n.ledTerm, term), 1) - 1
+		n.unwrittenVotes--
+		n.asked = n.now
+		n.settleAt = n.running + ElectionTimeout/2
+		n.standAt = n.running + ElectionTimeout<<min(failed, 3)
+	})
+}
+
+func (n *Node) changeRole(role raft.StateType, leader uint64) {
+	n.role = role
+	n.leader = leader
+	if leader != raft.None {
+		n.lastLeader = leader
+		n.ledTerm = n.log.state.Term
+	}
+	switch {
+	case role == raft.StateLeader:
+		n.startLeading()
+	case n.leading != nil:
+		n.stopLeading()
+	}
+}

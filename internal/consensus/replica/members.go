@@ -1,0 +1,147 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/shufflefair/shufflefair/internal/consensus"
+	"github.com/shufflefair/shufflefair/internal/sys/clock"
+)
+
+// These are the roles of a Status.
+const (
+	Leader      = consensus.Leader
+	Follower    = consensus.Follower
+	Candidate   = consensus.Candidate
+	Unreachable = "unreachable"
+)
+
+// Status describes this member.
+func (r *Replica) Status() (s Status) {
+	r.look(func(node *consensus.Node) { s = node.Status() })
+	s.Applied = r.applier.applied.Load()
+	return s
+}
+
+func (r *Replica) roster() (roster consensus.Roster) {
+	r.look(func(node *consensus.Node) { roster = node.Roster() })
+	return roster
+}
+
+// Members returns the cluster's voting members, by name. It is empty until this member has a log.
+func (r *Replica) Members() []Member { return slices.Clone(r.roster().Voters) }
+
+// Roster is Members with any that is still being added, or the configured ones until this member has a log.
+func (r *Replica) Roster() []Member { return consensus.Merge(r.roster().Learners, r.Status().Members) }
+
+// newMemberTimeout is how long Add waits for a new member's first answer. It spans several calls.
+// A process that has just started may miss one, and a refusal is not retried.
+const newMemberTimeout = 3 * time.Second
+
+// Add makes a running coordinator a member, or gives a member a new address. The new member gets its vote only
+// when it has caught up. Add may be repeated after any error.
+func (r *Replica) Add(ctx context.Context, m Member) error {
+	if err := r.writable(); err != nil {
+		return err
+	}
+	if slices.Contains(r.Members(), m) {
+		return nil
+	}
+	s := r.cfg.statusOf(ctx, m)
+	began := time.Now()
+	for s.Role == Unreachable && time.Since(began) < newMemberTimeout && clock.Pause(ctx, consensus.RetryPeriod) {
+		s = r.cfg.statusOf(ctx, m)
+	}
+	if s.Role == Unreachable {
+		return fmt.Errorf("%w: start %s first, with an empty data directory: %s", ErrRefused, m.Name, s.Problem)
+	}
+	if !consensus.Includes(s.Members, r.cfg.Name) && s.Role == Leader {
+		return fmt.Errorf("%w: %s leads a cluster of its own; list all members in its configuration, and empty its data directory", ErrRefused, m.Name)
+	}
+	if err := r.reconfigure(ctx, consensus.Change{Member: m, Suffrage: consensus.Learner}); err != nil {
+		return err
+	}
+	for goal := r.Status().Applied; s.Leader != r.cfg.Name || s.Last.Index < goal; s = r.cfg.statusOf(ctx, m) {
+		if !clock.Pause(ctx, consensus.RetryPeriod) {
+			return fmt.Errorf("%s has not caught up yet (%s): %w", m.Name, s.Problem, ctx.Err())
+		}
+		if err := r.writable(); err != nil {
+			return err
+		}
+	}
+	return r.reconfigure(ctx, consensus.Change{Member: m, Suffrage: consensus.Voter})
+}
+
+// Remove takes a member out of the cluster, unless that would leave no healthy majority. It may be repeated.
+func (r *Replica) Remove(ctx context.Context, name string) error {
+	if err := r.writable(); err != nil {
+		return err
+	}
+	m, listed := consensus.Find(r.roster().Everyone(), name)
+	if !listed {
+		return nil
+	}
+	rest := r.cfg.inquire(ctx, r.Members(), name)
+	healthy := 0
+	for _, s := range rest {
+		if s.Problem == "" {
+			healthy++
+		}
+	}
+	if healthy < consensus.Majority(len(rest)) {
+		return fmt.Errorf("%w: without %s, only %d of %d members would be healthy; mend or add one first", ErrRefused, name, healthy, len(rest))
+	}
+	return r.reconfigure(ctx, consensus.Change{Member: m, Suffrage: consensus.Removed})
+}
+
+// reconfigure returns once a change would outlast this leader. Members go by a change when they know that it is
+// committed, which the next entry tells them.
+func (r *Replica) reconfigure(ctx context.Context, change consensus.Change) error {
+	err := r.commitChange(ctx, change)
+	if err == nil && (change.Name != r.cfg.Name || change.Suffrage != consensus.Removed) {
+		_, err = r.Propose(ctx, nil)
+	}
+	return err
+}
+
+// commitChange waits for any earlier change of members, and then for this one.
+func (r *Replica) commitChange(ctx context.Context, change consensus.Change) error {
+	for {
+		_, err := await(ctx, func(done func(any, error)) {
+			r.step(func(node *consensus.Node, now time.Duration) {
+				if err := r.proposeChange(node, now, change, done); err != nil {
+					done(nil, err)
+				}
+			})
+		})
+		if !errors.Is(err, consensus.ErrChanging) {
+			return err
+		}
+		if !clock.Pause(ctx, consensus.RetryPeriod) {
+			return ctx.Err()
+		}
+	}
+}
+
+// proposeChange judges a change by the roster as it is now, which another caller may have changed since ours looked.
+func (r *Replica) proposeChange(node *consensus.Node, now time.Duration, change consensus.Change, done func(any, error)) error {
+	if r.current == nil {
+		return ErrNotLeader
+	}
+	voters := node.Roster().Voters
+	votes := consensus.Includes(voters, change.Name)
+	switch {
+	case votes && change.Suffrage == consensus.Learner: // The member only changes its address, and keeps its vote.
+		change.Suffrage = consensus.Voter
+	case votes && change.Suffrage == consensus.Removed && len(voters) == 1:
+		return fmt.Errorf("%w: %s is the last member", ErrRefused, change.Name)
+	}
+	at, err := node.Reconfigure(now, change)
+	if err == nil {
+		r.track(at, &Proposal{Done: done})
+	}
+	return err
+}

@@ -1,0 +1,253 @@
+package replica
+
+import (
+	"bufio"
+	"context"
+	"encoding/gob"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/shufflefair/shufflefair/internal/consensus"
+	"github.com/shufflefair/shufflefair/internal/net/compat"
+	"github.com/shufflefair/shufflefair/internal/sys/clock"
+)
+
+// Members talk in gob, over connections that each carry messages one way:
+//
+//	dialler:  hello, and then envelopes
+//	listener: a reply with its Status or a refusal, and then a reply for each ackPeriod in which bytes came
+//
+// A dialler that wants only the Status hangs up after the first reply. Gob matches fields by name and skips those that it does
+// not know. So a field may be added, but a rename changes the protocol.
+
+const (
+	helloTimeout = 2 * time.Second
+	// callTimeout is how long a member may take to answer, or to acknowledge more bytes, before its connection is given up.
+	callTimeout = 2 * consensus.ElectionTimeout
+	ackPeriod   = callTimeout / 5
+	bufferBytes = 16 << 10
+)
+
+type hello struct {
+	Protocols         compat.Range
+	Cluster, From, To string
+}
+
+type reply struct {
+	Refusal  string
+	Status   *Status
+	Received int64 // bytes of the connection so far
+}
+
+// An envelope is followed by the library's part of its message, in the library's own encoding. That stays the same
+// across its releases, and spares the entries gob's copies.
+type envelope struct {
+	Message   consensus.Message
+	RaftBytes int
+}
+
+// maxRaftBytes is far more than a batch of entries, and keeps a damaged envelope from claiming all memory.
+const maxRaftBytes = 1 << 30
+
+// An encoder writes messages to a buffer.
+type encoder struct {
+	*bufio.Writer
+	gob     *gob.Encoder
+	scratch []byte
+}
+
+func newEncoder(w io.Writer) *encoder {
+	buffer := bufio.NewWriterSize(w, bufferBytes)
+	return &encoder{Writer: buffer, gob: gob.NewEncoder(buffer)}
+}
+
+func (e *encoder) encode(m *consensus.Message) (err error) {
+	e.scratch = e.scratch[:0]
+	if m.Raft != nil {
+		e.scratch, err = (proto.MarshalOptions{}).MarshalAppend(e.scratch, m.Raft)
+		if err != nil {
+			return err
+		}
+	}
+	head := envelope{*m, len(e.scratch)}
+	head.Message.Raft = nil
+	if err := e.gob.Encode(&head); err != nil {
+		return err
+	}
+	_, err = e.Write(e.scratch)
+	return err
+}
+
+// A decoder shares its buffer with gob, which then reads no further than it must.
+type decoder struct {
+	buffer  *bufio.Reader
+	gob     *gob.Decoder
+	scratch []byte
+}
+
+func newDecoder(r io.Reader) *decoder {
+	buffer := bufio.NewReaderSize(r, bufferBytes)
+	return &decoder{buffer: buffer, gob: gob.NewDecoder(buffer)}
+}
+
+func (d *decoder) decode() (consensus.Message, error) {
+	var head envelope
+	if err := d.gob.Decode(&head); err != nil || head.RaftBytes == 0 {
+		return head.Message, err
+	}
+	if head.RaftBytes < 0 || head.RaftBytes > maxRaftBytes {
+		return head.Message, fmt.Errorf("a message of %d bytes", head.RaftBytes)
+	}
+	d.scratch = slices.Grow(d.scratch[:0], head.RaftBytes)[:head.RaftBytes]
+	if _, err := io.ReadFull(d.buffer, d.scratch); err != nil {
+		return head.Message, err
+	}
+	head.Message.Raft = new(raftpb.Message)
+	return head.Message, proto.Unmarshal(d.scratch, head.Message.Raft)
+}
+
+func (c *Config) hello(to Member) hello { return hello{compat.Supported(), c.Cluster, c.Name, to.Name} }
+
+func (c *Config) checkHello(h hello) error {
+	_, err := compat.Agree(c.Name, h.From, h.Protocols)
+	switch {
+	case err != nil:
+		return err
+	case h.Cluster != c.Cluster:
+		return fmt.Errorf("it belongs to cluster %q, not %q", c.Cluster, h.Cluster)
+	case h.To != c.Name:
+		return fmt.Errorf("it has the address that %s expects of %s", h.From, h.To)
+	}
+	return nil
+}
+
+// inquire asks members for their Status, all at once, leaving out the one named except.
+func (c *Config) inquire(ctx context.Context, members []Member, except string) []Status {
+	members = slices.DeleteFunc(slices.Clone(members), func(m Member) bool { return m.Name == except })
+	all := make([]Status, len(members))
+	var calls sync.WaitGroup
+	for i, m := range members {
+		calls.Go(func() { all[i] = c.statusOf(ctx, m) })
+	}
+	calls.Wait()
+	return all
+}
+
+func (c *Config) statusOf(ctx context.Context, m Member) Status {
+	s, err := c.askStatus(ctx, m)
+	if err != nil {
+		s = Status{Role: Unreachable, Problem: err.Error()}
+	}
+	s.Member = m
+	return s
+}
+
+func (c *Config) askStatus(ctx context.Context, to Member) (Status, error) {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	conn, err := c.Dial(ctx, to)
+	if err != nil {
+		return Status{}, err
+	}
+	context.AfterFunc(ctx, func() { hangUp(conn) })
+	if err := gob.NewEncoder(conn).Encode(c.hello(to)); err != nil {
+		return Status{}, fmt.Errorf("writing to %s: %w", to.Name, err)
+	}
+	var rep reply
+	if err := gob.NewDecoder(conn).Decode(&rep); err != nil {
+		return Status{}, fmt.Errorf("no answer from %s: %w", to.Name, err)
+	}
+	if rep.Status == nil {
+		return Status{}, errors.New(rep.Refusal)
+	}
+	return *rep.Status, nil
+}
+
+// hangUp ends reads and writes at once, whereas Close might wait to send TLS's closing alert.
+func hangUp(conn net.Conn) {
+	_ = conn.SetDeadline(time.Unix(1, 0))
+	go conn.Close()
+}
+
+func (r *Replica) accept() {
+	for {
+		conn, err := r.cfg.Listener.Accept()
+		if err == nil {
+			r.tasks.Go(func() { r.serve(conn) })
+		} else if errors.Is(err, net.ErrClosed) || !clock.Pause(r.ctx, consensus.RetryPeriod) {
+			return
+		}
+	}
+}
+
+// An acknowledger counts the bytes that are read through it.
+type acknowledger struct {
+	net.Conn
+	received atomic.Int64
+	grown    chan struct{}
+}
+
+func (a *acknowledger) Read(b []byte) (int, error) {
+	n, err := a.Conn.Read(b)
+	a.received.Add(int64(n))
+	clock.Wake(a.grown)
+	return n, err
+}
+
+// run sends the first reply, and then the count whenever it has grown, until a write fails or ctx ends.
+func (a *acknowledger) run(ctx context.Context, first reply) {
+	encoder := gob.NewEncoder(a.Conn)
+	for rep := first; encoder.Encode(rep) == nil; rep = (reply{Received: a.received.Load()}) {
+		select {
+		case <-a.grown:
+		case <-ctx.Done():
+		}
+		if !clock.Pause(ctx, ackPeriod) {
+			return
+		}
+	}
+}
+
+// serve takes one member's messages until it hangs up.
+func (r *Replica) serve(conn net.Conn) {
+	ctx, cancel := context.WithCancel(r.ctx)
+	defer cancel()
+	context.AfterFunc(ctx, func() { hangUp(conn) })
+	in := &acknowledger{Conn: conn, grown: make(chan struct{}, 1)}
+	decoder := newDecoder(in)
+	var h hello
+	timeout := time.AfterFunc(helloTimeout, cancel)
+	err := decoder.gob.Decode(&h)
+	timeout.Stop()
+	if err != nil {
+		if !errors.Is(err, io.EOF) && r.ctx.Err() == nil {
+			r.cfg.Logger.Warn("refused a connection meant for members", "from", conn.RemoteAddr(), "error", err)
+		}
+		return
+	}
+	if err := r.cfg.checkHello(h); err != nil {
+		timeout.Reset(helloTimeout)
+		_ = gob.NewEncoder(conn).Encode(reply{Refusal: fmt.Sprintf("%s: %v", r.cfg.Name, err)})
+		_, _ = io.Copy(io.Discard, conn) // Closing with bytes unread could lose the refusal.
+		return
+	}
+	status := r.Status()
+	r.tasks.Go(func() { in.run(ctx, reply{Status: &status}) })
+	for {
+		m, err := decoder.decode()
+		if err != nil || m.From.Name != h.From {
+			return
+		}
+		r.received.Add(1)
+		r.step(func(node *consensus.Node, now time.Duration) { node.Receive(now, m) })
+	}
+}

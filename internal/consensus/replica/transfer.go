@@ -1,0 +1,85 @@
+package replica
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/shufflefair/shufflefair/internal/consensus"
+	"github.com/shufflefair/shufflefair/internal/sys/clock"
+)
+
+// leaveTimeout allows for a slow write, and for witnesses that are slow to answer.
+const leaveTimeout = 2 * time.Second
+
+// Transfer hands the leadership to the named member, or with no name to the healthy one that is furthest ahead.
+// It returns once this member has stepped down. Meanwhile Propose returns ErrNotLeader.
+func (r *Replica) Transfer(ctx context.Context, name string) error {
+	term := r.term()
+	if term == 0 {
+		return ErrNotLeader
+	}
+	if name == r.cfg.Name {
+		return nil
+	}
+	transferee, err := r.chooseTransferee(ctx, name)
+	if err != nil {
+		return err
+	}
+	r.step(func(node *consensus.Node, now time.Duration) { err = node.Transfer(now, transferee.Name) })
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, consensus.TransferTimeout)
+	defer cancel()
+	for r.term() == term {
+		if !clock.Pause(ctx, time.Millisecond) {
+			return fmt.Errorf("%w: %s did not take over in time, so %s leads on", ErrRefused, transferee.Name, r.cfg.Name)
+		}
+	}
+	return nil
+}
+
+// term returns the term that the node leads at this moment, or zero.
+func (r *Replica) term() uint64 {
+	if s := r.Status(); s.Role == Leader {
+		return s.Term
+	}
+	return 0
+}
+
+func (r *Replica) chooseTransferee(ctx context.Context, name string) (Member, error) {
+	candidates := r.Members()
+	if name != "" {
+		transferee, ok := consensus.Find(candidates, name)
+		if !ok {
+			return transferee, fmt.Errorf("%w: %q is not a member; the members are %s", ErrRefused, name, consensus.Names(candidates))
+		}
+		candidates = []Member{transferee}
+	}
+	var best Status
+	problems := []string{"no other member can lead"}
+	for _, s := range r.cfg.inquire(ctx, candidates, r.cfg.Name) {
+		if s.Problem != "" {
+			problems = append(problems, s.Name+": "+s.Problem)
+		} else if best.Last.Before(s.Last) {
+			best = s
+		}
+	}
+	if best.Name == "" {
+		return Member{}, fmt.Errorf("%w: %s", ErrRefused, strings.Join(problems, "; "))
+	}
+	return best.Member, nil
+}
+
+// Leave ends this member's part in the cluster for good, and must be followed by Close. If the others have no majority
+// without it, it tells them where it stopped, so that its next run need not wait for the members that are absent.
+func (r *Replica) Leave(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, leaveTimeout)
+	defer cancel()
+	r.step(func(node *consensus.Node, now time.Duration) { node.Leave(now, time.Now()) })
+	for left := false; !left && clock.Pause(ctx, time.Millisecond); {
+		r.look(func(node *consensus.Node) { left = node.Left() })
+	}
+}

@@ -1,0 +1,171 @@
+package replica
+
+import (
+	"context"
+	"encoding/gob"
+	"errors"
+	"net"
+	"sync"
+	"time"
+
+	"github.com/shufflefair/shufflefair/internal/consensus"
+	"github.com/shufflefair/shufflefair/internal/sys/clock"
+)
+
+// maxQueued bounds the messages that wait for a connection. More are dropped, and the node repeats what matters.
+const maxQueued = 256
+
+// A route is a connection's purpose. Large messages have their own, so that no heartbeat waits behind a snapshot.
+type route struct {
+	to    Member
+	bulky bool
+}
+
+// A link sends the messages of one route, and dials whenever it has some and no connection.
+type link struct {
+	cfg   *Config
+	to    Member
+	queue chan *consensus.Message
+}
+
+// Messages counts those that this member has sent to the others and received from them.
+func (r *Replica) Messages() (sent, received uint64) { return r.sent.Load(), r.received.Load() }
+
+// send is part of a step, and so never blocks.
+func (r *Replica) send(m *consensus.Message) {
+	if r.ctx.Err() != nil {
+		return
+	}
+	r.sent.Add(1)
+	way := route{m.To, m.Bulky()}
+	l := r.links[way]
+	if l == nil {
+		l = &link{cfg: &r.cfg, to: m.To, queue: make(chan *consensus.Message, maxQueued)}
+		r.links[way] = l
+		r.tasks.Go(func() { l.run(r.ctx) })
+	}
+	select {
+	case l.queue <- m:
+	default:
+	}
+}
+
+func (l *link) run(ctx context.Context) {
+	var refused string
+	for {
+		var first *consensus.Message
+		select {
+		case first = <-l.queue:
+		case <-ctx.Done():
+			return
+		}
+		began := time.Now()
+		var refusal refusal
+		if errors.As(l.connect(ctx, first), &refusal) && string(refusal) != refused {
+			refused = string(refusal)
+			l.cfg.Logger.Warn("another member refuses this one", "because", refused)
+		}
+		for len(l.queue) > 0 { // These messages are out of date by now.
+			<-l.queue
+		}
+		clock.Pause(ctx, consensus.RetryPeriod-time.Since(began))
+	}
+}
+
+// A refusal is another member's reason for not talking to this one.
+type refusal string
+
+func (r refusal) Error() string { return string(r) }
+
+// connect sends messages over one connection until that fails, and says why it did.
+func (l *link) connect(ctx context.Context, first *consensus.Message) error {
+	dialling, stopDialling := context.WithTimeout(ctx, callTimeout)
+	conn, err := l.cfg.Dial(dialling, l.to)
+	stopDialling()
+	if err != nil {
+		return err
+	}
+	ctx, fail := context.WithCancelCause(ctx)
+	context.AfterFunc(ctx, func() { hangUp(conn) })
+	out := newWatchedConn(conn, func() { fail(context.DeadlineExceeded) })
+	var reading sync.WaitGroup
+	reading.Go(func() { fail(out.readReplies()) })
+	fail(l.stream(ctx, out, first))
+	reading.Wait()
+	out.deadline.Stop()
+	return context.Cause(ctx)
+}
+
+// stream puts all the messages that wait into one write.
+func (l *link) stream(ctx context.Context, conn net.Conn, m *consensus.Message) error {
+	encoder := newEncoder(conn)
+	if err := encoder.gob.Encode(l.cfg.hello(l.to)); err != nil {
+		return err
+	}
+	for {
+		err := encoder.encode(m)
+		if err == nil && len(l.queue) == 0 {
+			err = encoder.Flush()
+		}
+		if err != nil {
+			return err
+		}
+		select {
+		case m = <-l.queue:
+		case <-ctx.Done():
+			return nil
+		}
+	}
+}
+
+// A watchedConn gives up when bytes are outstanding and none is acknowledged for callTimeout. TCP alone would take
+// minutes to notice a member that is gone, and after a partition would wait out its back-off.
+type watchedConn struct {
+	net.Conn
+	deadline *time.Timer // runs while sent exceeds acknowledged
+
+	mu                 sync.Mutex
+	sent, acknowledged int64
+}
+
+func newWatchedConn(conn net.Conn, giveUp func()) *watchedConn {
+	return &watchedConn{Conn: conn, deadline: time.AfterFunc(callTimeout, giveUp)}
+}
+
+func (c *watchedConn) Write(b []byte) (int, error) {
+	c.mu.Lock()
+	if c.sent == c.acknowledged {
+		c.deadline.Reset(callTimeout + ackPeriod)
+	}
+	c.sent += int64(len(b))
+	c.mu.Unlock()
+	return c.Conn.Write(b)
+}
+
+func (c *watchedConn) readReplies() error {
+	decoder := gob.NewDecoder(c.Conn)
+	for {
+		var rep reply
+		if err := decoder.Decode(&rep); err != nil {
+			return err
+		}
+		if rep.Refusal != "" {
+			return refusal(rep.Refusal)
+		}
+		c.acknowledge(rep.Received)
+	}
+}
+
+func (c *watchedConn) acknowledge(received int64) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if received <= c.acknowledged {
+		return
+	}
+	c.acknowledged = received
+	if c.acknowledged == c.sent {
+		c.deadline.Stop()
+	} else {
+		c.deadline.Reset(callTimeout + ackPeriod)
+	}
+}

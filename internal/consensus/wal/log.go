@@ -1,0 +1,145 @@
+// Package wal keeps a consensus.Disk in files: a write-ahead log, of which each write takes one fdatasync, and the
+// snapshot that it follows.
+package wal
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+
+	"github.com/shufflefair/shufflefair/internal/consensus"
+	"github.com/shufflefair/shufflefair/internal/sys/durable"
+)
+
+// A Log keeps these two directories inside its own.
+const (
+	LogDir      = "log"
+	SnapshotDir = "snapshots"
+)
+
+// Options tune a Log. The zero value is usable.
+type Options struct {
+	SegmentBytes int64  // 0 for 4 MiB
+	Keep         uint64 // how many entries before the snapshot's last one stay on disk
+}
+
+// A Log takes one Write at a time. SaveSnapshot may run beside it.
+type Log struct {
+	opts  Options
+	files *files
+	body  []byte
+	// overtaken says that the entries on disk do not lead up to the snapshot, so that the next frame must void them.
+	overtaken bool
+
+	saving       sync.Mutex
+	snapshotPath string
+	saved        consensus.Position
+	unneeded     atomic.Uint64 // A segment with no entry above this index can be deleted.
+}
+
+// Open reads the files in dir, dropping a last write that was torn by a crash. The entries that it returns follow the
+// snapshot.
+func Open(dir string, opts Options) (*Log, consensus.Disk, error) {
+	l := &Log{opts: opts, snapshotPath: filepath.Join(dir, SnapshotDir, "latest")}
+	snapshot, err := l.readSnapshot()
+	if err != nil {
+		return nil, consensus.Disk{}, err
+	}
+	var disk consensus.Disk
+	l.files, err = openFiles(filepath.Join(dir, LogDir), cmp.Or(opts.SegmentBytes, 4<<20), func(body []byte) (uint64, error) {
+		w, err := decodeFrame(body)
+		if err != nil {
+			return 0, err
+		}
+		return highest(w), disk.Apply(w)
+	})
+	if err != nil {
+		return nil, disk, err
+	}
+	l.overtaken = disk.Compact(snapshot)
+	l.noteSaved(snapshot.Position)
+	if len(disk.Entries) > 0 && (snapshot.Index == 0 || disk.Entries[0].Index != snapshot.Index+1) {
+		err = fmt.Errorf("%w: it starts at entry %d, but no snapshot reaches it", ErrCorrupt, disk.Entries[0].Index)
+	}
+	if err = cmp.Or(err, durable.SyncDir(dir)); err != nil {
+		return nil, disk, errors.Join(err, l.Close())
+	}
+	return l, disk, nil
+}
+
+func (l *Log) readSnapshot() (consensus.Snapshot, error) {
+	dir := filepath.Dir(l.snapshotPath)
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return consensus.Snapshot{}, err
+	}
+	durable.RemoveDrafts(dir)
+	text, err := os.ReadFile(l.snapshotPath)
+	if errors.Is(err, os.ErrNotExist) {
+		return consensus.Snapshot{}, nil
+	} else if err != nil {
+		return consensus.Snapshot{}, err
+	}
+	snapshot, ok := decodeSnapshot(text)
+	if !ok {
+		return snapshot, fmt.Errorf("%w: %s has a bad checksum", ErrCorrupt, l.snapshotPath)
+	}
+	return snapshot, durable.SyncDir(dir) // A process that was killed may have renamed the file without syncing.
+}
+
+func highest(w *consensus.Write) (index uint64) {
+	for _, e := range w.Entries {
+		index = max(index, e.Index)
+	}
+	return index
+}
+
+// Write returns once w is durable. After an error, call it again with the same w. It then writes the whole frame
+// anew, because a kernel that has failed a sync may have forgotten the pages.
+func (l *Log) Write(w *consensus.Write) (err error) {
+	if w.Snapshot != nil {
+		if err := l.SaveSnapshot(w.Snapshot); err != nil {
+			return err
+		}
+	}
+	l.body, err = appendFrame(l.body[:0], w, l.overtaken || w.Snapshot != nil)
+	if err != nil {
+		return err
+	}
+	if err := l.files.append(l.body, highest(w)); err != nil {
+		return err
+	}
+	l.overtaken = false
+	l.files.discard(l.unneeded.Load())
+	return nil
+}
+
+// SaveSnapshot replaces the snapshot on disk, unless that is newer. Later writes delete the segments that it covers.
+func (l *Log) SaveSnapshot(s *consensus.Snapshot) error {
+	l.saving.Lock()
+	defer l.saving.Unlock()
+	if !l.saved.Before(s.Position) {
+		return nil
+	}
+	text, err := encodeSnapshot(s)
+	if err != nil {
+		return err
+	}
+	if err := durable.WriteFile(l.snapshotPath, text, 0o600); err != nil {
+		return err
+	}
+	l.noteSaved(s.Position)
+	return nil
+}
+
+// noteSaved keeps at least the snapshot's last entry, by which Open tells whether the log leads up to it.
+func (l *Log) noteSaved(at consensus.Position) {
+	l.saved = at
+	l.unneeded.Store(at.Index - min(at.Index, l.opts.Keep+1))
+}
+
+// Close must not be called during a write.
+func (l *Log) Close() error { return l.files.close() }

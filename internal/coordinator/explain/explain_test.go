@@ -1,0 +1,152 @@
+package explain
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/coordinator/registry"
+	"github.com/shufflefair/shufflefair/internal/coordinator/survey"
+	"github.com/shufflefair/shufflefair/internal/net/wire"
+	"github.com/shufflefair/shufflefair/internal/sched/plan"
+	"github.com/shufflefair/shufflefair/internal/sched/policy"
+	apiv1 "github.com/shufflefair/shufflefair/proto/shufflefair/v1"
+)
+
+const capacity = 1000 * coflow.Mbps
+
+// A scene is coflow 10 of tenant 0 in queue 7, with one backlogged flow from h0 to h1, watched for a second.
+type scene struct {
+	*Evidence
+	rivals []plan.HostCoflowView
+}
+
+func newScene() *scene {
+	s := &scene{Evidence: &Evidence{
+		Coflow: registry.Coflow{ID: 10, State: coflow.Active}, Summary: &survey.Summary{Capacity: capacity}, Now: time.Second,
+		Setup: &registry.Setup{
+			Settings: coflow.DefaultSettings(), Hosts: []registry.Host{{ID: 0, Name: "h0"}, {ID: 1, Name: "h1"}},
+			Tenants: []registry.Tenant{{Name: "ads", Weight: 1, MaxActive: 2}},
+		},
+		View: plan.CoflowView{Queue: 7, Score: 2e9, Shape: policy.Shape{Ports: 2, Moving: 1, Busiest: 2e9}},
+	}}
+	for h := range coflow.Host(2) {
+		u := plan.HostCoflowView{Coflow: 10, Queue: 7, Host: h, Capacity: capacity}
+		u.Ports[h] = wire.PortCoflow{Open: 1, Backlogged: 1}
+		s.Before = append(s.Before, u)
+		u.At = time.Second
+		s.After = append(s.After, u)
+	}
+	s.Neighbours = func(h coflow.Host) []plan.HostCoflowView { return append(s.rivals, s.After[h]) }
+	s.Describe = func(ids []coflow.ID) (named []*apiv1.ActiveCoflow) {
+		for _, id := range ids {
+			named = append(named, &apiv1.ActiveCoflow{Id: uint64(id), Name: fmt.Sprint("job-", id)})
+		}
+		return named
+	}
+	return s
+}
+
+func (s *scene) sender() *wire.PortCoflow   { return &s.After[0].Ports[coflow.Egress] }
+func (s *scene) receiver() *wire.PortCoflow { return &s.After[1].Ports[coflow.Ingress] }
+
+// moves gives the coflow a part of the capacity, and loads the receiver's port with another in all.
+func (s *scene) moves(own, all coflow.Rate) {
+	s.sender().Bytes = coflow.Bytes(own * capacity)
+	s.receiver().Bytes = coflow.Bytes(own * capacity)
+	s.After[0].Totals[coflow.Egress].Moved = coflow.Bytes(own * capacity)
+	s.After[1].Totals[coflow.Ingress].Moved = coflow.Bytes(all * capacity)
+}
+
+// meets puts a rival on the receiver's port, which they fill.
+func (s *scene) meets(id coflow.ID, tenant coflow.Tenant, queue uint8) *wire.PortCoflow {
+	s.moves(0.1, 1)
+	s.rivals = append(s.rivals, plan.HostCoflowView{Coflow: id, Tenant: tenant, Queue: queue, Ports: [2]wire.PortCoflow{coflow.Ingress: {Backlogged: 1}}})
+	return &s.rivals[len(s.rivals)-1].Ports[coflow.Ingress]
+}
+
+// waits gives the coflow a lasting backlog, on ports that are far from full.
+func (s *scene) waits() {
+	s.moves(0.01, 0.6)
+	s.sender().Waiting = true
+	s.receiver().Waiting = true
+}
+
+func TestWhatIsBlamed(t *testing.T) {
+	for name, test := range map[string]struct {
+		stage func(*scene)
+		limit string
+		says  string
+	}{
+		"alone on a full port":        {func(s *scene) { s.moves(1, 1) }, "NETWORK", "it fills the egress port of h0"},
+		"behind a higher queue":       {func(s *scene) { s.meets(11, 0, 6) }, "NETWORK", `coflow 11 ("job-11"`},
+		"behind an older coflow":      {func(s *scene) { s.meets(9, 0, 7); s.meets(11, 0, 7) }, "NETWORK", "h1 is full, and it waits there behind 1 coflow."},
+		"behind another tenant":       {func(s *scene) { s.meets(9, 1, 7) }, "NETWORK", "Before it there: 1 coflow of other tenants."},
+		"as an administrator sees it": {func(s *scene) { s.meets(9, 1, 7); s.By.Admin = true }, "NETWORK", "job-9"},
+		"behind ones that have gone":  {func(s *scene) { s.moves(0.1, 1) }, "NETWORK", "have since finished"},
+		"under fair sharing":          {func(s *scene) { s.meets(9, 1, 0); s.Setup.Settings.Policy = coflow.Fair }, "NETWORK", "shares that with 1 other"},
+		"over its allowance":          {func(s *scene) { s.meets(11, 1, 9); s.receiver().ThrottledTo = 10 }, "ALLOWANCE", "as if it were in queue 10"},
+		"overtaken by a planned giant": {func(s *scene) {
+			s.meets(11, 1, 12)
+			s.rivals[0].Rates[coflow.Ingress] = 1
+			s.receiver().ThrottledTo = 10
+		}, "ALLOWANCE", "1 coflow of other"},
+		"over it with no other tenant": {func(s *scene) {
+			s.meets(9, 0, 7).ThrottledTo = 8
+			s.receiver().ThrottledTo = 8
+		}, "NETWORK", "job-9"},
+		"over it, and behind anyway":        {func(s *scene) { s.meets(11, 1, 2); s.receiver().ThrottledTo = 8 }, "NETWORK", "behind 1 coflow"},
+		"a trickle, with others taking up":  {func(s *scene) { s.meets(11, 1, 9) }, "SENDER", "the program on h0"},
+		"a trickle, past a throttled rival": {func(s *scene) { s.meets(9, 1, 7).ThrottledTo = 8 }, "SENDER", "the program on h0"},
+		"alone on slow hosts":               {func(s *scene) { s.waits() }, "NETWORK", "carries only 10 Mbps of its 1 Gbps"},
+		"behind another on slow hosts":      {func(s *scene) { s.meets(9, 1, 7); s.waits() }, "NETWORK", "ingress port of h1 carries only 600 Mbps"},
+		"overtaken on slow hosts":           {func(s *scene) { s.meets(11, 1, 9); s.waits(); s.receiver().ThrottledTo = 10 }, "ALLOWANCE", "1 coflow of other"},
+		"a trickle, on a port with room":    {func(s *scene) { s.meets(9, 1, 7); s.moves(0.01, 0.6) }, "SENDER", "the program on h0"},
+		"a slow reader, whose sender waits": {func(s *scene) { s.waits(); *s.receiver() = wire.PortCoflow{Open: 1, Stalled: 1} }, "RECEIVER", "1 open flow on h1"},
+		"nothing written": {func(s *scene) {
+			s.meets(9, 1, 0)
+			s.sender().Backlogged = 0
+			s.receiver().Backlogged = 0
+		}, "SENDER", "nothing written"},
+		"no sender yet": {func(s *scene) {
+			*s.sender() = wire.PortCoflow{}
+			s.receiver().Backlogged = 0
+		}, "SENDER", "A receiver on h1 waits"},
+		"a reader that was caught resting": {func(s *scene) { s.moves(0.3, 0.3); s.Before[1].Ports[coflow.Ingress].Stalled = 1 }, "RECEIVER", "1 open flow on h1"},
+		"no lease":                         {func(s *scene) { s.After[1].Floor = true }, "FLOOR", "no flow more than 200 Mbps"},
+		"no reports":                       {func(s *scene) { s.After[1].At = 0 }, "FLOOR", "h1, whose agent does not report"},
+		"no flows":                         {func(s *scene) { s.After = nil }, "JOB", "no flow open yet"},
+		"no seal": {func(s *scene) {
+			s.After = nil
+			s.View.Shape.Finished = 1
+		}, "JOB", "until it is sealed"},
+		"flows missing": {func(s *scene) {
+			s.After = nil
+			s.Coflow.Sealed = true
+			s.Coflow.Flows = 3
+		}, "JOB", "names 3 flows, of which 0"},
+		"wide": {func(s *scene) { s.moves(1, 1); s.View.Shape.Ports = 200 }, "NETWORK", "wide: it has bytes to move on 200 ports, and so falls 10 times"},
+		"queued": {func(s *scene) {
+			s.Coflow.State = coflow.Queued
+			s.Tenant.Active = 2
+		}, "ADMISSION", "ads has 2 active coflows, which is its limit"},
+		"complete": {func(s *scene) {
+			s.Coflow.State = coflow.Complete
+			s.Coflow.Busiest = 125 * coflow.MB
+			s.Coflow.EndedAt = 3 * time.Second
+		}, "NONE", "a slowdown of 3.0 on ports of 1 Gbps"},
+	} {
+		s := newScene()
+		test.stage(s)
+		answer := s.Explain()
+		text := answer.Verdict
+		for _, f := range answer.Findings {
+			text += "\n" + f.Text
+		}
+		if answer.Limit.String() != "LIMIT_"+test.limit || !strings.Contains(text, test.says) {
+			t.Errorf("%s: %v, want %s and %q:\n%s", name, answer.Limit, test.limit, test.says, text)
+		}
+	}
+}

@@ -1,0 +1,81 @@
+package coordinator
+
+import (
+	"net/http"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/shufflefair/shufflefair/internal/coordinator/registry"
+	"github.com/shufflefair/shufflefair/internal/net/connlimit"
+	"github.com/shufflefair/shufflefair/internal/net/rpc"
+	"github.com/shufflefair/shufflefair/internal/net/wire"
+	apiv1 "github.com/shufflefair/shufflefair/proto/shufflefair/v1"
+)
+
+// fastPath serves the three calls that every coflow makes, without a goroutine for each. It takes a call only if this
+// member leads, the token is known, and the request is plain protobuf. The handlers take all other calls, and explain
+// what is wrong.
+func (a *apiServer) fastPath(slot *connlimit.Slot, from string) rpc.FastPath {
+	return func(request *wire.Call, answer rpc.Answer) (abandon func(), taken bool) {
+		c := call{from: from, term: a.leading()}
+		h := request.Headers
+		plain := len(h) == 2 && h[0] == rpc.Protobuf && h[1].Name == "Authorization"
+		if !plain || c.term == nil || len(request.Body) > apiv1.MaxRequest {
+			return nil, false
+		}
+		var err error
+		c.by, err = a.authenticate(bearerToken(h[1].Value))
+		if err != nil {
+			return nil, false
+		}
+		slot.Identify(c.by)
+		switch request.Path {
+		case apiv1.CoflowServiceRegisterProcedure:
+			return startFastCall(c, request, answer, call.register, a.registered)
+		case apiv1.CoflowServiceSealProcedure:
+			return startFastCall(c, request, answer, call.seal, a.sealed)
+		case apiv1.CoflowServiceWaitProcedure:
+			return startFastCall(c, request, answer, call.wait, a.waited)
+		}
+		return nil, false
+	}
+}
+
+// startFastCall decodes and starts a call. The connection's writer makes the response, so the log never waits while a
+// ticket is signed.
+func startFastCall[Request any, Response proto.Message](
+	c call, request *wire.Call, answer rpc.Answer, start method[Request], show func(registry.Coflow, error) (Response, error),
+) (abandon func(), taken bool) {
+	a := c.term.api
+	decoded := new(Request)
+	body := a.bodies.Claim(c.by)
+	if !body.Try(max(len(request.Body)-freeBody, 0)) || proto.Unmarshal(request.Body, any(decoded).(proto.Message)) != nil {
+		body.Release()
+		return nil, false
+	}
+	leave, entered := a.callers.enter(activity{calling, c.by}, maxFastCalls)
+	if !entered {
+		body.Release()
+		return nil, false
+	}
+	return start(c, decoded, func(found registry.Coflow, err error) {
+		leave()
+		body.Release()
+		answer(func() wire.Call {
+			var body []byte
+			response, err := show(found, err)
+			if err == nil {
+				body, err = proto.Marshal(response)
+			}
+			if err != nil {
+				return rpc.Record(func(w http.ResponseWriter) { _ = a.errors.Write(w, plainRequest, a.translate(err, c.from)) })
+			}
+			return wire.Call{Status: http.StatusOK, Headers: plainHeaders, Body: body}
+		})
+	}), true
+}
+
+var (
+	plainHeaders = []wire.CallHeader{rpc.Protobuf}
+	plainRequest = &http.Request{Method: http.MethodPost, Header: http.Header{rpc.Protobuf.Name: {rpc.Protobuf.Value}}}
+)

@@ -1,0 +1,157 @@
+package coordinator
+
+import (
+	"runtime"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/net/wire"
+	"github.com/shufflefair/shufflefair/internal/sched/plan"
+	"github.com/shufflefair/shufflefair/internal/sys/clock"
+	apiv1 "github.com/shufflefair/shufflefair/proto/shufflefair/v1"
+)
+
+const (
+	// deferAboveRows is the rate of reports' rows a second that keeps one thread half busy. See term.deferReports.
+	deferAboveRows = 1_000_000
+
+	loadPeriod = 100 * time.Millisecond
+	// The backoff grows by half at each step, from minBackoff to maxBackoff.
+	minBackoff = 32 * time.Millisecond
+	maxBackoff = 243 * time.Millisecond
+
+	firstReportCost = 25 * time.Microsecond // about what a host's first report costs
+
+	keptPlanTimes = 1024
+)
+
+// plannerLoad measures how hard a term's planner works, and derives the backoff: the least time that agents must leave
+// between any two reports. The planner's lock guards it.
+type plannerLoad struct {
+	busy              time.Duration // in this loadPeriod
+	rows              int           // of the reports in this loadPeriod
+	batches, leftOver int           // the batches of this loadPeriod, and those of them that left reports waiting
+	behind            int           // periods in a row in which every batch left reports waiting
+	backoff           time.Duration // 0 unless the planner is overloaded
+
+	plans  uint64
+	recent [keptPlanTimes]uint32 // how long the latest plans took in microseconds, as a ring
+}
+
+// begin returns a new term's first backoff. Every host is about to send a full report, and in a large cluster the hosts
+// that have had their first lease must leave room for the rest.
+func (e *plannerLoad) begin(hosts int) time.Duration {
+	for backoff := minBackoff; backoff <= min(time.Duration(hosts)*firstReportCost, maxBackoff); backoff = backoff * 3 / 2 {
+		e.backoff = backoff
+	}
+	return e.backoff
+}
+
+func (e *plannerLoad) planned(took time.Duration) {
+	e.recent[e.plans%keptPlanTimes] = uint32(took.Microseconds())
+	e.plans++
+}
+
+func (e *plannerLoad) countBatch(reports []*wire.Report, more bool) {
+	for _, r := range reports {
+		e.rows += plan.Rows(r)
+	}
+	e.batches++
+	if more {
+		e.leftOver++
+	}
+}
+
+// overloaded reports whether the planner has not caught up once in several periods. Being busy all the time is no
+// overload, since more threads share the reports the longer they wait. A single pause is none either, and a backoff
+// would only prolong it.
+func (e *plannerLoad) overloaded() bool { return e.behind >= 3 }
+
+// nextBackoff ends a loadPeriod, and returns the backoff to ask for. A planner that falls behind is better served by
+// fewer reports that each say more than by a backlog of old ones.
+func (e *plannerLoad) nextBackoff() time.Duration {
+	e.behind++
+	if e.leftOver < max(e.batches, 1) {
+		e.behind = 0
+	}
+	switch {
+	case e.overloaded():
+		e.backoff = min(max(e.backoff*3/2, minBackoff), maxBackoff)
+	case 2*e.leftOver > e.batches:
+	case e.backoff > minBackoff:
+		e.backoff = e.backoff * 2 / 3
+	default:
+		e.backoff = 0
+	}
+	e.busy = 0
+	e.rows = 0
+	e.batches = 0
+	e.leftOver = 0
+	return e.backoff
+}
+
+// spread calls do for each part, on up to so many threads. The caller works too, and does not wait for a thread that is
+// slow to start.
+func spread(threads, parts int, do func(part int)) {
+	var (
+		next    atomic.Int32
+		pending sync.WaitGroup
+	)
+	pending.Add(parts)
+	work := func() {
+		for part := int(next.Add(1)) - 1; part < parts; part = int(next.Add(1)) - 1 {
+			do(part)
+			pending.Done()
+		}
+	}
+	for range min(threads, runtime.GOMAXPROCS(0)) - 1 {
+		go work()
+	}
+	work()
+	pending.Wait()
+}
+
+// adjustBackoff sets the backoff, and renews the leases of hosts whose reports wait, until the term ends.
+func (t *term) adjustBackoff() {
+	var warned time.Time
+	for clock.Pause(t.ctx, loadPeriod) {
+		t.post(func(p *plan.Planner, now coflow.Time) {
+			t.deferReports.Store(t.load.leftOver > 0 || float64(t.load.rows) > deferAboveRows*loadPeriod.Seconds())
+			t.counts.plannerBusy.Add(int64(t.load.busy))
+			backoff := t.load.nextBackoff()
+			p.SetBackoff(backoff)
+			t.backlogLock.Lock()
+			p.Renew(now, &t.backlog)
+			t.backlogLock.Unlock()
+			if t.load.overloaded() && backoff > minBackoff && time.Since(warned) > time.Minute {
+				t.log.Warn("the planner is overloaded, and asks agents to report less often", "gap", backoff)
+				warned = time.Now()
+			}
+		})
+	}
+}
+
+// showEffort returns the leader's counters for the API, or nil unless this member leads.
+func (c *Coordinator) showEffort() (shown *apiv1.Effort) {
+	t := c.leading()
+	agents := c.agentServer.Stats()
+	if t == nil {
+		return nil
+	}
+	t.withPlanner(func(p *plan.Planner, _ coflow.Time) {
+		e := &t.load
+		oldest := t.load.plans % keptPlanTimes
+		recent := slices.Concat(e.recent[oldest:], e.recent[:oldest])
+		shown = &apiv1.Effort{
+			Reports: agents.Reports, Leases: agents.Leases, ReportGap: durationpb.New(p.ReportGap()),
+			Plans: e.plans, RecentPlanMicros: recent[keptPlanTimes-min(e.plans, keptPlanTimes):],
+		}
+		shown.ToMembers, shown.FromMembers = c.replica.Messages()
+	})
+	return shown
+}

@@ -1,0 +1,95 @@
+package coordinator
+
+import (
+	"errors"
+	"sync"
+	"time"
+
+	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/consensus/replica"
+	"github.com/shufflefair/shufflefair/internal/coordinator/registry"
+)
+
+// provisionals tracks the registrations that were answered with a provisional ticket, until their entries are applied.
+type provisionals struct {
+	mu       sync.Mutex // taken under the registry's lock
+	proposer *registry.Proposer
+	pending  map[coflow.ID]*pendingRegistration
+}
+
+// A pendingRegistration has been answered with a provisional ticket, and its entry is not yet applied.
+type pendingRegistration struct {
+	tenant coflow.Tenant
+	then   func(registry.Coflow, error) // answers the client's call to redeem the ticket, if that has come
+}
+
+// reserveProvisionalIDs proposes to set aside the IDs that the last leader may have given out. It does not wait for the
+// log, since the term can do all else meanwhile. If the entry is lost, the first registration does its work.
+func (t *term) reserveProvisionalIDs() {
+	proposer, reserve := registry.NewProposer(t.number)
+	t.provisionals.proposer = proposer
+	t.provisionals.pending = map[coflow.ID]*pendingRegistration{}
+	t.replica.Submit(replica.Proposal{Entry: registry.Encode(t.Setup().Protocol(), wallTime(), reserve), First: true, Done: func(any, error) {}})
+}
+
+// propose returns the entry for a registration, and a function to call with the entry's outcome. If the client may have
+// a provisional answer at once, propose returns that too.
+func (p *provisionals) propose(m *stateMachine, reg registry.Register, wanted bool) (_ registry.Register, provisional *registry.Coflow, applied reply) {
+	m.read(func(r *registry.Registry) {
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		reg, provisional = p.proposer.Propose(r, wallTime(), reg, wanted)
+		if provisional != nil {
+			p.pending[provisional.ID] = &pendingRegistration{tenant: provisional.Tenant}
+		}
+	})
+	return reg, provisional, func(found registry.Coflow, err error) {
+		var then func(registry.Coflow, error)
+		p.mu.Lock()
+		if !errors.Is(err, replica.ErrLeadershipLost) { // After that error the entry may yet take an ID, so the ID stays set aside.
+			p.proposer.Done(reg)
+		}
+		if provisional != nil {
+			then = p.pending[provisional.ID].then
+			delete(p.pending, provisional.ID)
+		}
+		p.mu.Unlock()
+		if then != nil {
+			then(found, err)
+		}
+	}
+}
+
+// holds reports whether the caller has a provisional ticket for a coflow that may not be in the registry yet. Call it
+// before looking in the registry, or the entry could be applied in between.
+func (p *provisionals) holds(by registry.Caller, id coflow.ID) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	pending := p.pending[id]
+	return pending != nil && by.Owns(pending.tenant)
+}
+
+// follow arranges for then to be called with the outcome of a provisional registration's entry. It reports false if no
+// such entry is on its way, or if another call follows it already.
+func (p *provisionals) follow(by registry.Caller, id coflow.ID, then func(registry.Coflow, error)) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	pending := p.pending[id]
+	if pending == nil || !by.Owns(pending.tenant) || pending.then != nil {
+		return false
+	}
+	pending.then = then
+	return true
+}
+
+// provisionalID checks a tenant's provisional ticket, and returns the ID that it gives the right to.
+func (c call) provisionalID(ticket string, tenant coflow.Tenant) (coflow.ID, error) {
+	claims, err := c.term.node.Trust.CheckTicket(ticket, time.Now())
+	if err != nil {
+		return 0, invalid("provisional ticket: %v", err)
+	}
+	if claims.Tenant != tenant {
+		return 0, invalid("provisional ticket: it is another tenant's")
+	}
+	return claims.Coflow, nil
+}

@@ -1,0 +1,116 @@
+package coordinator_test
+
+import (
+	"context"
+	"errors"
+	"testing"
+	"time"
+
+	connectrpc "connectrpc.com/connect"
+
+	"github.com/shufflefair/shufflefair/client"
+	"github.com/shufflefair/shufflefair/internal/coordinator/coordinatortest"
+	"github.com/shufflefair/shufflefair/internal/ops/config"
+	apiv1 "github.com/shufflefair/shufflefair/proto/shufflefair/v1"
+)
+
+func TestShufflesCompleteOnProvisionalTickets(t *testing.T) {
+	t.Parallel()
+	c := coordinatortest.New(t, 3)
+	ctx := patient(t)
+	startAgents(t, c)
+	job := connect(t, c, "ads")
+	path := newPath(t, c, job)
+	provisional := 0
+	for range 50 {
+		cf := must(job.Register(ctx, client.Registration{Provisional: true}))(t)
+		if cf.Provisional {
+			provisional++
+		}
+		carried := make(chan error, 1)
+		go func() { carried <- path.carry(ctx, cf.Ticket, 0, []byte("early")) }()
+		ended := must(job.SealAndWait(ctx, cf.ID, client.FirstFlows(1)))(t)
+		durable := must(cf.Durable(ctx))(t)
+		must(0, <-carried)(t)
+		if ended.Service != 5 || durable.ID != cf.ID || durable.Provisional {
+			t.Fatalf("its provisional answer was %+v, registered as %+v and ended as %+v", cf, durable, ended)
+		}
+	}
+	if provisional == 0 {
+		t.Error("no answer was provisional")
+	}
+}
+
+// provisionalWithoutCommit gets a provisional ticket for a coflow that the leader cannot commit. A leader soon notices a cut,
+// so on a crowded machine that may take several tries.
+func provisionalWithoutCommit(t *testing.T, c *cluster, name string) *apiv1.Coflow {
+	ctx := patient(t)
+	for ctx.Err() == nil {
+		old := settled(t, c)
+		loyal := connect(t, c, "ads", old)
+		must(loyal.Cancel(ctx, must(loyal.Register(ctx, client.Registration{}))(t).ID, ""))(t)
+		c.Cut(old)
+		soon, cancel := context.WithTimeout(ctx, time.Second)
+		answer, err := client.Service(loyal, apiv1.NewCoflowServiceClient).Register(soon, &apiv1.RegisterRequest{Name: name, Provisional: true})
+		cancel()
+		if err == nil {
+			return answer.Coflow
+		}
+		c.Heal()
+	}
+	t.Fatal("no leader gave a provisional ticket")
+	return nil
+}
+
+func TestTheNextLeaderHonoursAProvisionalTicket(t *testing.T) {
+	t.Parallel()
+	c := coordinatortest.New(t, 3, func(c *config.Cluster) { c.Tenants[0].MaxActive = 1 })
+	ctx := patient(t)
+	startAgents(t, c)
+	provisional := provisionalWithoutCommit(t, c, "provisional")
+	job := connect(t, c, "ads")
+	id := client.ID(provisional.Id)
+	must(0, newPath(t, c, job).carry(ctx, provisional.Ticket, 0, []byte("early")))(t)
+	if _, err := job.Get(ctx, id); !provisional.Provisional || !errors.Is(err, client.ErrNotFound) {
+		t.Fatalf("%v was durable: %v", provisional, err)
+	}
+	if rival := must(job.Register(ctx, client.Registration{}))(t); rival.ID == id { // It takes the tenant's only place.
+		t.Fatal("the provisional ID was given out again")
+	}
+
+	redeem := func(who *client.Client, ticket string) (*apiv1.RegisterResponse, error) {
+		return client.Service(who, apiv1.NewCoflowServiceClient).Register(ctx, &apiv1.RegisterRequest{Name: "provisional", ProvisionalTicket: ticket})
+	}
+	if _, err := redeem(connect(t, c, "search"), provisional.Ticket); connectrpc.CodeOf(err) != connectrpc.CodeInvalidArgument {
+		t.Errorf("another tenant's claim gave %v", err)
+	}
+	forged := provisional.Ticket[:80] + "AAAAAAAA" + provisional.Ticket[88:] // Those bytes are in its signature.
+	if _, err := redeem(job, forged); connectrpc.CodeOf(err) != connectrpc.CodeInvalidArgument {
+		t.Errorf("a forged ticket gave %v", err)
+	}
+	if kept := must(redeem(job, provisional.Ticket))(t).Coflow; kept.Id != provisional.Id || kept.State != apiv1.State_STATE_ACTIVE {
+		t.Fatalf("it was kept as %v", kept)
+	}
+	if ended := must(job.SealAndWait(ctx, id, client.FirstFlows(1)))(t); ended.Service != 5 {
+		t.Errorf("it ended as %+v", ended)
+	}
+}
+
+func TestAClientCarriesAProvisionalCoflowThroughAFailover(t *testing.T) {
+	t.Parallel()
+	c := coordinatortest.New(t, 3)
+	ctx := patient(t)
+	startAgents(t, c)
+	job := connect(t, c, "ads")
+	for provisional := false; !provisional; c.Heal() {
+		old := settled(t, c)
+		must(job.Register(ctx, client.Registration{}))(t)
+		c.Cut(old)
+		cf := must(job.Register(ctx, client.Registration{Provisional: true}))(t)
+		provisional = cf.Provisional
+		must(0, newPath(t, c, job).carry(ctx, cf.Ticket, 0, []byte("early")))(t)
+		if ended := must(job.SealAndWait(ctx, cf.ID, client.FirstFlows(1)))(t); ended.Service != 5 {
+			t.Errorf("it ended as %+v", ended)
+		}
+	}
+}

@@ -1,0 +1,62 @@
+package registry
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/shufflefair/shufflefair/internal/coflow"
+)
+
+func TestASilentHostExpiresReturnsAndIsRemovedOnlyMuchLater(t *testing.T) {
+	const day = 24 * time.Hour
+	r := New()
+	apply(t, r, 0, Configure{Hosts: []Host{
+		{ID: 0, Name: "listed", Address: "a:1"},
+		{ID: 1, Name: "joined", Address: "b:1", JoinKey: TokenHash{1}},
+		{ID: 2, Name: "old", Address: "c:1", JoinKey: TokenHash{2}},
+		{ID: 3, Name: "new", Address: "c:1", JoinKey: TokenHash{3}},
+	}})
+	var absences Absences
+	now := time.Hour
+	wall := time.Hour
+	for _, step := range []struct {
+		what      string
+		after     time.Duration
+		leap      time.Duration // of the wall clock alone
+		newLeader bool
+		live      []coflow.Host
+		want      string // with the expired in brackets
+	}{
+		{what: "the start", live: []coflow.Host{3}, want: "listed joined old new"},
+		{what: "an address is reused", after: 2 * time.Second, live: []coflow.Host{3}, want: "listed joined (old) new"},
+		{what: "a long silence", after: 10 * time.Minute, live: []coflow.Host{3}, want: "listed (joined) (old) new"},
+		{what: "a return", after: day, live: []coflow.Host{1, 3}, want: "listed joined (old) new"},
+		{what: "a leader that hears nobody", after: time.Second, want: "listed joined (old) new"},
+		{what: "and goes on so", after: day, want: "listed joined (old) new"},
+		{what: "a new leader with a wrong clock", newLeader: true, leap: 30 * day, live: []coflow.Host{3}, want: "listed joined (old) new"},
+		{what: "its own ten minutes", after: 10 * time.Minute, live: []coflow.Host{3}, want: "listed (joined) new"},
+		{what: "six days", after: 6 * day, live: []coflow.Host{3}, want: "listed (joined) new"},
+		{what: "the seventh", after: day, live: []coflow.Host{3}, want: "listed new"},
+	} {
+		now += step.after
+		wall += step.after + step.leap
+		if step.newLeader {
+			absences = Absences{}
+		}
+		if change, due := absences.Changes(r.Setup(), now, wall, func(h coflow.Host) bool { return slices.Contains(step.live, h) }); due {
+			apply(t, r, wall, change)
+		}
+		var got []string
+		for _, h := range r.Setup().Hosts {
+			if h.Expired() {
+				h.Name = "(" + h.Name + ")"
+			}
+			got = append(got, h.Name)
+		}
+		if strings.Join(got, " ") != step.want {
+			t.Fatalf("after %s the hosts are %v, want %s", step.what, got, step.want)
+		}
+	}
+}

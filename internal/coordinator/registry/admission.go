@@ -1,0 +1,301 @@
+package registry
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+	"unicode"
+	"unicode/utf8"
+
+	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/sched/plan"
+)
+
+// maxActivePerHost is how many active coflows of one tenant may state the same host, unless an operator has given the tenant a
+// limit. A limit that suits work spread over the cluster would let a flood put thousands on a few ports.
+const maxActivePerHost = 256
+
+// Limits govern admission and how long things are kept. A zero field takes its default; see Setup.Enforced.
+type Limits struct {
+	Active       int // coflows in the cluster
+	TenantActive int // coflows of a tenant that has no limit of its own
+	TenantQueued int // The same for queued coflows. The cluster has no such limit, so only a tenant's own flood gets it refused.
+	Retained     int // ended coflows of one tenant
+
+	QueueFor  time.Duration // A queued coflow fails after this long.
+	IdleFor   time.Duration // An active coflow fails after being idle for this long, unless it asked for another time.
+	RetainFor time.Duration // An ended coflow is forgotten after this long.
+
+	ExpireHosts time.Duration // A host that joined with a token expires after being silent for this long.
+	RemoveHosts time.Duration // An expired host is removed after this long.
+}
+
+// Enforced returns the limits with the defaults filled in. The defaults grow with the cluster. Its peak load has
+// been measured at about 1.5 active coflows a host, and they let one tenant alone bring twice that.
+// The defaults must never change within a protocol, because members that disagreed on them would diverge.
+func (s *Setup) Enforced() Limits {
+	l := s.Limits
+	hosts := len(s.Hosts)
+	return Limits{
+		Active:       cmp.Or(l.Active, 2048+8*hosts),
+		TenantActive: cmp.Or(l.TenantActive, 512+4*hosts),
+		TenantQueued: cmp.Or(l.TenantQueued, 4096+hosts),
+		Retained:     cmp.Or(l.Retained, 10_000),
+		QueueFor:     cmp.Or(l.QueueFor, 10*time.Minute),
+		IdleFor:      cmp.Or(l.IdleFor, 10*time.Minute),
+		RetainFor:    cmp.Or(l.RetainFor, 5*time.Minute),
+		ExpireHosts:  cmp.Or(l.ExpireHosts, defaultExpireHosts),
+		RemoveHosts:  cmp.Or(l.RemoveHosts, defaultRemoveHosts),
+	}
+}
+
+// LimitsOf returns how many of the tenant's coflows may be active, and how many queued.
+func (s *Setup) LimitsOf(t Tenant) (active, queued int) {
+	l := s.Enforced()
+	return cmp.Or(t.MaxActive, l.TenantActive), cmp.Or(t.MaxQueued, l.TenantQueued)
+}
+
+// A Refusal is the error for a registration that may succeed later.
+type Refusal struct {
+	Reason     string
+	RetryAfter time.Duration
+}
+
+func (r *Refusal) Error() string {
+	return fmt.Sprintf("refused: %s; retry in %v", r.Reason, r.RetryAfter)
+}
+
+// Register admits, queues or refuses a coflow. If the tenant already has a coflow of that name, the command is a retry,
+// and returns that coflow.
+type Register struct {
+	Tenant    coflow.Tenant
+	Name      string
+	Hosts     []coflow.Host // where the job expects to send or receive, if it knows
+	Idle      time.Duration // replaces Limits.IdleFor, unless 0
+	Continues string        // the name of a coflow whose attained service this one inherits, if it is still kept
+	Entrances []coflow.Host // where the caller may open tunnels; a retry adds its own to the coflow's
+
+	Generation coflow.Generation // must be the tenant's, unless it is 0
+
+	// ID is that of a provisional ticket, or 0. A coflow with such a ticket is admitted whatever the limits say.
+	ID      coflow.ID
+	Reserve Reserve // This takes effect first, even if the registration is refused.
+}
+
+func (reg Register) hostSet() []coflow.Host {
+	return slices.Compact(slices.Sorted(slices.Values(reg.Hosts)))
+}
+
+// Check returns the error that applying reg would give. A leader asks first, so that refusals cost no log entry.
+func (r *Registry) Check(now coflow.Time, reg Register) error {
+	if err := r.checkGeneration(reg.Tenant, reg.Generation); err != nil {
+		return err
+	}
+	tenant, known := r.setup.Tenant(reg.Tenant)
+	switch {
+	case !known:
+		return fmt.Errorf("%w: there is no tenant %d", ErrNotFound, reg.Tenant)
+	case !validName(reg.Name) || reg.Continues != "" && !validName(reg.Continues):
+		return fmt.Errorf("%w name: give 1 to %d bytes of printable text, unique among your coflows", ErrInvalid, MaxName)
+	case reg.Idle < 0 || reg.Idle > MaxIdle:
+		return fmt.Errorf("%w idle timeout %v: give at most %v", ErrInvalid, reg.Idle, MaxIdle)
+	}
+	a := r.tenants[tenant.ID]
+	if r.AddsEntrance(reg) && a.named[reg.Name].Sealed {
+		return fmt.Errorf("%w: coflow %d is sealed, and would not wait for this host's tunnels: register under a new name", ErrConflict, a.named[reg.Name].ID)
+	}
+	if a.named[reg.Name] != nil || reg.ID != 0 {
+		return nil
+	}
+	for _, id := range reg.Hosts {
+		if host, known := r.setup.Host(id); !known { // Its name went with it.
+			return fmt.Errorf("%w hosts: one of them has just left the cluster; `shufflefair status --hosts` lists the rest", ErrInvalid)
+		} else if host.Draining {
+			return &Refusal{Reason: fmt.Sprintf("host %s is draining", host.Name), RetryAfter: time.Second}
+		}
+	}
+	if _, limit := r.setup.LimitsOf(tenant); len(a.queued) >= limit {
+		// The queue's head has waited for as long as the whole queue takes to drain. The client should wait a tenth of that.
+		return &Refusal{
+			Reason:     fmt.Sprintf("tenant %s has %d active, and its queue of %d is full", tenant.Name, a.active, limit),
+			RetryAfter: min(max((now-a.queued[0].RegisteredAt)/10, 100*time.Millisecond), 10*time.Second).Round(time.Millisecond),
+		}
+	}
+	return nil
+}
+
+// AddsEntrance reports whether reg brings a new host to an unfinished coflow. Its caller must not have the ticket
+// before that is durable.
+func (r *Registry) AddsEntrance(reg Register) bool {
+	a := r.tenants[reg.Tenant]
+	if a == nil {
+		return false
+	}
+	c := a.named[reg.Name]
+	return c != nil && !c.State.Ended() && len(union(c.entrances, reg.Entrances)) > len(c.entrances)
+}
+
+func validName(name string) bool {
+	return name != "" && len(name) <= MaxName && utf8.ValidString(name) && !strings.ContainsFunc(name, unicode.IsControl)
+}
+
+func (reg Register) apply(r *Registry, now coflow.Time) (Coflow, error) {
+	_, _ = reg.Reserve.apply(r, now) // A Reserve cannot fail.
+	if err := r.Check(now, reg); err != nil {
+		return Coflow{}, err
+	}
+	a := r.tenants[reg.Tenant]
+	if c := a.named[reg.Name]; c != nil {
+		if r.AddsEntrance(reg) {
+			c.entrances = union(c.entrances, reg.Entrances)
+		}
+		return c.Coflow, nil
+	}
+	id := reg.ID
+	if id == 0 {
+		r.lastID++
+		id = r.lastID
+	} else if err := r.useReservation(id); err != nil {
+		return Coflow{}, err
+	}
+	hosts := reg.hostSet()
+	c := &record{
+		Coflow: Coflow{ID: id, Tenant: reg.Tenant, Name: reg.Name, Width: uint32(len(hosts)), RegisteredAt: now},
+		live:   &liveState{hosts: hosts, idle: reg.Idle},
+
+		entrances: union(nil, reg.Entrances),
+	}
+	if earlier := a.named[reg.Continues]; earlier != nil {
+		c.Inherited = earlier.Inherited + earlier.busiestPort()
+	}
+	r.coflows[c.ID] = c
+	r.live[c.ID] = c
+	a.named[c.Name] = c
+	tenant, _ := r.setup.Tenant(reg.Tenant)
+	if reg.ID != 0 || len(a.queued) == 0 && r.hasRoom(tenant, hosts, 0) {
+		r.admit(now, a, c)
+	} else {
+		c.State = coflow.Queued
+		a.queued = append(a.queued, c)
+		r.counts.Queued++
+	}
+	return c.Coflow, nil
+}
+
+// hasRoom reports whether a tenant's next coflow may be admitted, if so many others may be admitted ahead of it.
+func (r *Registry) hasRoom(t Tenant, hosts []coflow.Host, ahead int) bool {
+	a := r.tenants[t.ID]
+	active := a.active + ahead
+	tenantLimit, _ := r.setup.LimitsOf(t)
+	clusterLimit := r.setup.Enforced().Active
+	// The last quarter of the cluster's limit is kept for tenants that hold less than their weighted part of that limit,
+	// so that a flood leaves room for the others.
+	if float64(active)*r.setup.weight >= float64(clusterLimit)*t.Weight {
+		clusterLimit -= clusterLimit / 4
+	}
+	if active >= tenantLimit || r.counts.Active+ahead >= clusterLimit {
+		return false
+	}
+	limitedByOperator := t.MaxActive != 0 || r.setup.Limits.TenantActive != 0
+	if active < maxActivePerHost || limitedByOperator {
+		return true
+	}
+	return !slices.ContainsFunc(hosts, func(h coflow.Host) bool { return a.activeOn.of(h)+ahead >= maxActivePerHost })
+}
+
+// countActive counts a coflow as active if change is +1, and stops counting it if change is -1.
+func (r *Registry) countActive(a *tenantState, c *record, change int) {
+	a.active += change
+	r.counts.Active += change
+	a.activeOn.add(c.live.hosts, change)
+}
+
+// hostCounts holds a number for each host. It is kept in pages for the sake of the cache. With a map entry for each
+// host, counting took a fifth of the time for applying the log.
+type hostCounts map[coflow.Host]*[hostsPerPage]int32
+
+const hostsPerPage = 64
+
+func (n hostCounts) of(h coflow.Host) int {
+	if page := n[h/hostsPerPage]; page != nil {
+		return int(page[h%hostsPerPage])
+	}
+	return 0
+}
+
+func (n hostCounts) add(hosts []coflow.Host, change int) {
+	for _, h := range hosts {
+		page := n[h/hostsPerPage]
+		if page == nil {
+			page = new([hostsPerPage]int32)
+			n[h/hostsPerPage] = page
+		}
+		page[h%hostsPerPage] += int32(change)
+	}
+}
+
+// admitQueued admits queued coflows while there is room.
+func (r *Registry) admitQueued(now coflow.Time) {
+	for r.counts.Queued > 0 {
+		next := r.nextToAdmit()
+		if next == nil {
+			return
+		}
+		c := next.queued[0]
+		r.dequeue(next, c)
+		r.admit(now, next, c)
+	}
+}
+
+// nextToAdmit returns nil if no tenant's oldest queued coflow has room. Otherwise it picks the tenant with the fewest
+// active coflows for its weight, and between equals the one whose coflow is older.
+func (r *Registry) nextToAdmit() (next *tenantState) {
+	var least float64
+	for _, t := range r.setup.Tenants {
+		a := r.tenants[t.ID]
+		if len(a.queued) == 0 || !r.hasRoom(t, a.queued[0].live.hosts, 0) {
+			continue
+		}
+		held := float64(a.active) / t.Weight
+		if next == nil || held < least || held == least && a.queued[0].ID < next.queued[0].ID {
+			next = a
+			least = held
+		}
+	}
+	return next
+}
+
+func (r *Registry) dequeue(a *tenantState, c *record) {
+	i, _ := slices.BinarySearchFunc(a.queued, c, byID)
+	a.queued = slices.Delete(a.queued, i, i+1)
+	r.counts.Queued--
+}
+
+func (r *Registry) admit(now coflow.Time, a *tenantState, c *record) {
+	c.State = coflow.Active
+	c.AdmittedAt = now
+	r.countActive(a, c, +1)
+	r.announce(c, false)
+}
+
+// announce tells the observer of an active coflow, which is inherited if it was admitted before the observer came.
+func (r *Registry) announce(c *record, inherited bool) {
+	r.observer.Admit(plan.Admission{
+		Ticket:    r.setup.Ticket(c.Coflow),
+		Hosts:     c.live.hosts,
+		Idle:      cmp.Or(c.live.idle, r.setup.Enforced().IdleFor),
+		Progress:  c.live.copyProgress(c.ID),
+		Inherited: inherited,
+	})
+	if c.Sealed {
+		r.observer.Seal(c.ID, c.live.seal)
+	}
+}
+
+// Ticket is what agents need to know of an active coflow.
+func (s *Setup) Ticket(c Coflow) coflow.Ticket {
+	tenant, _ := s.Tenant(c.Tenant)
+	return coflow.Ticket{Coflow: c.ID, Tenant: c.Tenant, Weight: tenant.Weight, Width: c.Width, Inherited: c.Inherited}
+}

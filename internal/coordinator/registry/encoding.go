@@ -1,0 +1,234 @@
+package registry
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/net/compat"
+	"github.com/shufflefair/shufflefair/internal/sched/plan"
+	storev1 "github.com/shufflefair/shufflefair/proto/shufflefair/store/v1"
+)
+
+var errMalformed = errors.New("malformed registry data")
+
+// Encode makes a log entry of a command and the time at which to apply it. The protocol is the cluster's.
+func Encode(protocol compat.Protocol, now coflow.Time, command Command) []byte {
+	out := &storev1.Command{Time: int64(now)}
+	switch c := command.(type) {
+	case Register:
+		out.Kind = &storev1.Command_Register{Register: &storev1.Register{
+			Tenant: uint32(c.Tenant), Name: c.Name, Hosts: convert[uint32](c.Hosts), Idle: int64(c.Idle),
+			Continues: c.Continues, Generation: uint64(c.Generation), Id: uint64(c.ID), Reserve: encodeReserve(c.Reserve),
+			Entrances: convert[uint32](c.Entrances),
+		}}
+	case Reserve:
+		out.Kind = &storev1.Command_Reserve{Reserve: encodeReserve(c)}
+	case Fence:
+		out.Kind = &storev1.Command_Fence{Fence: encodeFence(c)}
+	case Seal:
+		out.Kind = &storev1.Command_Seal{Seal: &storev1.SealCommand{
+			Tenant: uint32(c.By.Tenant), Admin: c.By.Admin, Coflow: uint64(c.Coflow), Seal: encodeSeal(c.Seal),
+		}}
+	case Cancel:
+		out.Kind = &storev1.Command_Cancel{Cancel: &storev1.Cancel{
+			Tenant: uint32(c.By.Tenant), Admin: c.By.Admin, Coflow: uint64(c.Coflow), Reason: c.Reason,
+		}}
+	case End:
+		out.Kind = &storev1.Command_End{End: &storev1.End{Endings: each(c, encodeEnding)}}
+	case Checkpoint:
+		out.Kind = &storev1.Command_Checkpoint{Checkpoint: &storev1.Checkpoint{Coflows: each(c, encodeProgress)}}
+	case Expire:
+		out.Kind = &storev1.Command_Expire{Expire: new(storev1.Expire)}
+	case Configure:
+		out.Kind = &storev1.Command_Configure{Configure: encodeConfigure(c)}
+		// A member that does not speak the new protocol must stop at the very entry that raises it.
+		protocol = max(protocol, c.Protocol)
+	}
+	return appendMessage(appendHeader(nil, protocol), out)
+}
+
+// Decode is the inverse of Encode. The command shares no memory with the entry.
+func Decode(entry []byte) (coflow.Time, Command, error) {
+	var in storev1.Command
+	if err := unmarshal(entry, &in); err != nil {
+		return 0, nil, err
+	}
+	var d decoder
+	command := d.command(&in)
+	return coflow.Time(in.Time), command, d.err
+}
+
+func appendMessage(dst []byte, m proto.Message) []byte {
+	dst, err := proto.MarshalOptions{}.MarshalAppend(dst, m)
+	if err != nil { // This cannot happen, since no field is required or validated.
+		panic(err)
+	}
+	return dst
+}
+
+func unmarshal(data []byte, m proto.Message) error {
+	body, err := cutHeader(data)
+	if err != nil {
+		return err
+	}
+	if err := proto.Unmarshal(body, m); err != nil {
+		return fmt.Errorf("%w: %w", errMalformed, err)
+	}
+	return nil
+}
+
+// A decoder turns messages into the registry's types, and remembers if one did not fit.
+type decoder struct{ err error }
+
+func (d *decoder) require(fits bool) bool {
+	if !fits {
+		d.err = errMalformed
+	}
+	return fits
+}
+
+func (d *decoder) command(in *storev1.Command) Command {
+	switch kind := in.Kind.(type) {
+	case *storev1.Command_Register:
+		c := kind.Register
+		return Register{
+			Tenant: coflow.Tenant(c.Tenant), Name: c.Name, Hosts: convert[coflow.Host](c.Hosts), Idle: time.Duration(c.Idle),
+			Continues: c.Continues, Generation: coflow.Generation(c.Generation), ID: coflow.ID(c.Id), Reserve: decodeReserve(c.Reserve),
+			Entrances: convert[coflow.Host](c.Entrances),
+		}
+	case *storev1.Command_Reserve:
+		return decodeReserve(kind.Reserve)
+	case *storev1.Command_Fence:
+		return decodeFence(kind.Fence)
+	case *storev1.Command_Seal:
+		c := kind.Seal
+		return Seal{By: Caller{coflow.Tenant(c.Tenant), c.Admin}, Coflow: coflow.ID(c.Coflow), Seal: d.seal(c.Seal)}
+	case *storev1.Command_Cancel:
+		c := kind.Cancel
+		return Cancel{By: Caller{coflow.Tenant(c.Tenant), c.Admin}, Coflow: coflow.ID(c.Coflow), Reason: c.Reason}
+	case *storev1.Command_End:
+		return End(each(kind.End.Endings, d.ending))
+	case *storev1.Command_Checkpoint:
+		return Checkpoint(each(kind.Checkpoint.Coflows, d.progress))
+	case *storev1.Command_Expire:
+		return Expire{}
+	case *storev1.Command_Configure:
+		return d.configure(kind.Configure)
+	}
+	d.require(false)
+	return nil
+}
+
+// each maps a list, and keeps an empty one nil.
+func each[From, To any](list []From, f func(From) To) []To {
+	if len(list) == 0 {
+		return nil
+	}
+	mapped := make([]To, len(list))
+	for i, v := range list {
+		mapped[i] = f(v)
+	}
+	return mapped
+}
+
+func convert[To, From ~uint32 | ~uint64](ids []From) []To {
+	return each(ids, func(id From) To { return To(id) })
+}
+
+// narrow is for the enumerations that take one byte in memory.
+func narrow[To ~uint8](d *decoder, n uint32) To {
+	d.require(uint32(To(n)) == n)
+	return To(n)
+}
+
+func encodeFence(f Fence) *storev1.Fence {
+	return &storev1.Fence{Tenant: uint32(f.Tenant), Generation: uint64(f.Generation)}
+}
+
+func decodeFence(f *storev1.Fence) Fence {
+	return Fence{coflow.Tenant(f.Tenant), coflow.Generation(f.Generation)}
+}
+
+func encodeReserve(x Reserve) *storev1.Reserve {
+	return &storev1.Reserve{Term: x.Term, Ids: convert[uint64](x.IDs)}
+}
+
+func decodeReserve(x *storev1.Reserve) Reserve {
+	return Reserve{Term: x.GetTerm(), IDs: convert[coflow.ID](x.GetIds())}
+}
+
+func encodeSeal(s coflow.Seal) *storev1.Seal {
+	return &storev1.Seal{Flows: encodeFlows(s.Flows), Tunnels: s.Tunnels, Hosts: convert[uint32](s.Hosts)}
+}
+
+func (d *decoder) seal(s *storev1.Seal) coflow.Seal {
+	return coflow.Seal{Flows: d.flows(s.GetFlows()), Tunnels: s.GetTunnels(), Hosts: convert[coflow.Host](s.GetHosts())}
+}
+
+func encodeFlows(set coflow.FlowSet) []uint64 {
+	bounds := make([]uint64, 0, 2*len(set))
+	for _, r := range set {
+		bounds = append(bounds, uint64(r.First), uint64(r.End))
+	}
+	return bounds
+}
+
+func (d *decoder) flows(bounds []uint64) coflow.FlowSet {
+	if len(bounds) == 0 || !d.require(len(bounds)%2 == 0) {
+		return nil
+	}
+	set := make(coflow.FlowSet, len(bounds)/2)
+	for i := range set {
+		set[i] = coflow.FlowRange{First: coflow.FlowID(bounds[2*i]), End: coflow.FlowID(bounds[2*i+1])}
+	}
+	return set
+}
+
+func encodeEnding(e plan.Ending) *storev1.Ending {
+	return &storev1.Ending{Coflow: uint64(e.Coflow), State: uint32(e.State), Reason: e.Reason, Service: int64(e.Service), Busiest: int64(e.Busiest)}
+}
+
+func (d *decoder) ending(e *storev1.Ending) plan.Ending {
+	return plan.Ending{
+		Coflow: coflow.ID(e.Coflow), State: narrow[coflow.State](d, e.State), Reason: e.Reason,
+		Service: coflow.Bytes(e.Service), Busiest: coflow.Bytes(e.Busiest),
+	}
+}
+
+func encodeProgress(p plan.Progress) *storev1.Progress {
+	counts := make([]uint64, 0, 3*len(p.Counts))
+	for _, c := range p.Counts {
+		counts = append(counts, uint64(c.Host), c.Incarnation, uint64(c.Bytes))
+	}
+	return &storev1.Progress{
+		Coflow: uint64(p.Coflow), Counts: counts, Acked: encodeFlows(p.Acked),
+		Retries: each(p.Retries, func(r plan.Retry) *storev1.Retry {
+			return &storev1.Retry{Flow: uint64(r.Flow), Begun: r.Begun, Over: r.Over}
+		}),
+	}
+}
+
+func (d *decoder) progress(p *storev1.Progress) plan.Progress {
+	return plan.Progress{
+		Coflow: coflow.ID(p.GetCoflow()), Counts: d.counts(p.GetCounts()), Acked: d.flows(p.GetAcked()),
+		Retries: each(p.GetRetries(), func(r *storev1.Retry) plan.Retry {
+			return plan.Retry{Flow: coflow.FlowID(r.Flow), Begun: r.Begun, Over: r.Over}
+		}),
+	}
+}
+
+func (d *decoder) counts(numbers []uint64) []plan.Count {
+	if len(numbers) == 0 || !d.require(len(numbers)%3 == 0) {
+		return nil
+	}
+	counts := make([]plan.Count, len(numbers)/3)
+	for i := range counts {
+		counts[i] = plan.Count{Host: coflow.Host(numbers[3*i]), Incarnation: numbers[3*i+1], Bytes: coflow.Bytes(numbers[3*i+2])}
+		d.require(uint64(counts[i].Host) == numbers[3*i])
+	}
+	return counts
+}

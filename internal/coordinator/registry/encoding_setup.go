@@ -1,0 +1,151 @@
+package registry
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/net/compat"
+	storev1 "github.com/shufflefair/shufflefair/proto/shufflefair/store/v1"
+)
+
+func encodeConfigure(c Configure) *storev1.Configure {
+	out := &storev1.Configure{
+		Revision: c.Revision, Epoch: c.Epoch, Protocol: uint32(c.Protocol), Admins: each(c.Admins, encodeToken),
+		Tenants: each(c.Tenants, encodeTenant), Hosts: each(c.Hosts, encodeHost),
+		RemoveTenants: convert[uint32](c.RemoveTenants), RemoveHosts: convert[uint32](c.RemoveHosts),
+	}
+	if s := c.Settings; s != nil {
+		out.Settings = &storev1.Settings{Policy: uint32(s.Policy), Slice: s.Slice, Scale: s.Scale, Lease: int64(s.Lease), Mode: uint32(s.Mode)}
+	}
+	if l := c.Limits; l != nil {
+		out.Limits = &storev1.Limits{
+			Active: int64(l.Active), TenantActive: int64(l.TenantActive), TenantQueued: int64(l.TenantQueued), Retained: int64(l.Retained),
+			QueueFor: int64(l.QueueFor), IdleFor: int64(l.IdleFor), RetainFor: int64(l.RetainFor),
+			ExpireHosts: int64(l.ExpireHosts), RemoveHosts: int64(l.RemoveHosts),
+		}
+	}
+	if c.Invited != nil {
+		out.Invited = &storev1.Invitations{All: each(*c.Invited, func(i Invitation) *storev1.Invitation {
+			return &storev1.Invitation{Token: encodeToken(i.Token), Host: i.Host, Expires: i.Expires}
+		})}
+	}
+	if c.Added != nil {
+		out.Added = &storev1.AddedMembers{All: each(*c.Added, func(m Member) *storev1.AddedMember {
+			return &storev1.AddedMember{Name: m.Name, Agents: m.Agents}
+		})}
+	}
+	if c.Expiries != nil {
+		out.Expiries = &storev1.Expiries{All: each(*c.Expiries, func(e Expiry) *storev1.Expiry {
+			return &storev1.Expiry{Token: encodeToken(e.Token), At: e.At}
+		})}
+	}
+	if c.Issuers != nil {
+		out.Issuers = &storev1.Issuers{All: each(*c.Issuers, encodeIssuer)}
+	}
+	return out
+}
+
+func (d *decoder) configure(in *storev1.Configure) Configure {
+	c := Configure{
+		Revision: in.Revision, Epoch: in.Epoch, Protocol: narrow[compat.Protocol](d, in.Protocol), Admins: each(in.Admins, d.token),
+		Tenants: each(in.Tenants, d.tenant), Hosts: each(in.Hosts, d.host),
+		RemoveTenants: convert[coflow.Tenant](in.RemoveTenants), RemoveHosts: convert[coflow.Host](in.RemoveHosts),
+	}
+	if s := in.Settings; s != nil {
+		c.Settings = &coflow.Settings{
+			Policy: narrow[coflow.Policy](d, s.Policy), Slice: s.Slice, Scale: s.Scale, Lease: time.Duration(s.Lease),
+			Mode: narrow[coflow.Mode](d, s.Mode),
+		}
+	}
+	if l := in.Limits; l != nil {
+		c.Limits = &Limits{
+			Active: int(l.Active), TenantActive: int(l.TenantActive), TenantQueued: int(l.TenantQueued), Retained: int(l.Retained),
+			QueueFor: time.Duration(l.QueueFor), IdleFor: time.Duration(l.IdleFor), RetainFor: time.Duration(l.RetainFor),
+			ExpireHosts: time.Duration(l.ExpireHosts), RemoveHosts: time.Duration(l.RemoveHosts),
+		}
+	}
+	if in.Invited != nil {
+		c.Invited = new(each(in.Invited.All, func(i *storev1.Invitation) Invitation {
+			return Invitation{Token: d.token(i.Token), Host: i.Host, Expires: i.Expires}
+		}))
+	}
+	if in.Added != nil {
+		c.Added = new(each(in.Added.All, func(m *storev1.AddedMember) Member { return Member{Name: m.Name, Agents: m.Agents} }))
+	}
+	if in.Expiries != nil {
+		c.Expiries = new(each(in.Expiries.All, func(e *storev1.Expiry) Expiry { return Expiry{Token: d.token(e.Token), At: e.At} }))
+	}
+	if in.Issuers != nil {
+		c.Issuers = new(each(in.Issuers.All, decodeIssuer))
+	}
+	return c
+}
+
+func encodeSetup(s *Setup) *storev1.Configure {
+	return encodeConfigure(Configure{
+		Revision: s.Revision, Epoch: s.Epoch, Settings: &s.Settings, Limits: &s.Limits, Admins: s.Admins, Invited: &s.Invited, Added: &s.Added,
+		Tenants: s.Tenants, Hosts: s.Hosts, RemoveTenants: s.FormerTenants, RemoveHosts: s.FormerHosts,
+		Expiries: &s.Expiries, Issuers: &s.Issuers, Protocol: s.protocol,
+	})
+}
+
+func (d *decoder) setup(in *storev1.Configure) *Setup {
+	if !d.require(in.GetSettings() != nil && in.Limits != nil && in.Invited != nil && in.Added != nil) {
+		return nil
+	}
+	c := d.configure(in)
+	return &Setup{
+		Revision: c.Revision, Epoch: c.Epoch, Settings: *c.Settings, Limits: *c.Limits, Admins: c.Admins, Invited: *c.Invited, Added: *c.Added,
+		Tenants: c.Tenants, Hosts: c.Hosts, FormerTenants: c.RemoveTenants, FormerHosts: c.RemoveHosts,
+		Expiries: *cmp.Or(c.Expiries, new([]Expiry)), Issuers: *cmp.Or(c.Issuers, new([]Issuer)), protocol: c.Protocol,
+	}
+}
+
+func encodeToken(t TokenHash) []byte { return t[:] }
+
+func (d *decoder) token(text []byte) (t TokenHash) {
+	d.require(len(text) == len(t))
+	copy(t[:], text)
+	return t
+}
+
+func encodeTenant(t Tenant) *storev1.Tenant {
+	return &storev1.Tenant{
+		Id: uint32(t.ID), Name: t.Name, Weight: t.Weight,
+		MaxActive: int64(t.MaxActive), MaxQueued: int64(t.MaxQueued), Tokens: each(t.Tokens, encodeToken),
+	}
+}
+
+func (d *decoder) tenant(t *storev1.Tenant) Tenant {
+	return Tenant{
+		ID: coflow.Tenant(t.Id), Name: t.Name, Weight: t.Weight,
+		MaxActive: int(t.MaxActive), MaxQueued: int(t.MaxQueued), Tokens: each(t.Tokens, d.token),
+	}
+}
+
+func encodeHost(h Host) *storev1.Host {
+	return &storev1.Host{
+		Id: uint32(h.ID), Name: h.Name, Address: h.Address, Capacity: float64(h.Capacity), Draining: h.Draining, JoinKey: encodeToken(h.JoinKey),
+		ExpiredAt: int64(h.ExpiredAt), Mode: uint32(h.Mode),
+	}
+}
+
+func (d *decoder) host(h *storev1.Host) Host {
+	return Host{
+		ID: coflow.Host(h.Id), Name: h.Name, Address: h.Address, Capacity: coflow.Rate(h.Capacity), Draining: h.Draining, JoinKey: d.token(h.JoinKey),
+		ExpiredAt: coflow.Time(h.ExpiredAt), Mode: narrow[coflow.Mode](d, h.Mode),
+	}
+}
+
+func encodeIssuer(i Issuer) *storev1.Issuer {
+	return &storev1.Issuer{Name: i.Name, Url: i.URL, Audience: i.Audience, Ca: i.CA, Keys: i.Keys, Rules: each(i.Rules, func(r Rule) *storev1.Rule {
+		return &storev1.Rule{Claim: r.Claim, Value: r.Value, Tenant: uint32(r.As.Tenant), Admin: r.As.Admin}
+	})}
+}
+
+func decodeIssuer(i *storev1.Issuer) Issuer {
+	return Issuer{Name: i.Name, URL: i.Url, Audience: i.Audience, CA: i.Ca, Keys: i.Keys, Rules: each(i.Rules, func(r *storev1.Rule) Rule {
+		return Rule{Claim: r.Claim, Value: r.Value, As: Caller{Tenant: coflow.Tenant(r.Tenant), Admin: r.Admin}}
+	})}
+}

@@ -1,0 +1,46 @@
+package registry
+
+import (
+	"errors"
+	"slices"
+	"testing"
+
+	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/net/compat"
+)
+
+func TestASealTakesInTheHostsThatRegisteredItsName(t *testing.T) {
+	r := newCluster(t, Limits{}, 4, 1)
+	// Every command goes through the log's encoding, and then the registry through a snapshot.
+	durably := func(c Command) (Coflow, error) {
+		_, decoded, _ := Decode(Encode(compat.Newest, 0, c))
+		found, refusal := r.Apply(0, decoded)
+		restored, err := Restore(r.Snapshot().Encode())
+		if err != nil {
+			t.Fatal(err)
+		}
+		r = restored
+		return found, refusal
+	}
+	expect := func(c Command, want error) {
+		t.Helper()
+		if _, err := durably(c); !errors.Is(err, want) {
+			t.Errorf("%+v gave %v, want %v", c, err, want)
+		}
+	}
+	from := func(host coflow.Host) Register { return Register{Name: "shared", Entrances: []coflow.Host{host}} }
+	shared, _ := durably(from(2))
+	sealAt := func(host coflow.Host) Seal {
+		return Seal{Coflow: shared.ID, Seal: coflow.Seal{Tunnels: true, Hosts: []coflow.Host{host}}}
+	}
+	expect(from(0), nil)
+	expect(sealAt(2), nil)
+	if got := observe(r).sealed[shared.ID].Hosts; !slices.Equal(got, []coflow.Host{0, 2}) {
+		t.Errorf("the planner waits for hosts %v", got)
+	}
+	expect(from(0), nil)
+	expect(from(1), ErrConflict)
+	expect(End{{Coflow: shared.ID, State: coflow.Complete}}, nil)
+	expect(sealAt(0), nil)
+	expect(sealAt(3), ErrConflict)
+}

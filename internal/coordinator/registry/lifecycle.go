@@ -1,0 +1,313 @@
+package registry
+
+import (
+	"cmp"
+	"encoding/binary"
+	"fmt"
+	"hash/crc64"
+	"slices"
+	"time"
+
+	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/sched/plan"
+)
+
+// These bound what one coflow may ask the registry to hold.
+const (
+	MaxName       = 256
+	MaxReason     = 512
+	MaxSealRanges = 4096
+	MaxIdle       = 24 * time.Hour
+)
+
+// A Coflow is the part of a coflow's record that callers may see. Its times come from the commands, and are zero until
+// the event has happened.
+type Coflow struct {
+	ID        coflow.ID
+	Tenant    coflow.Tenant
+	Name      string
+	State     coflow.State
+	Reason    string       // why it was cancelled or failed
+	Width     uint32       // how many hosts the job stated
+	Inherited coflow.Bytes // busiest-port service taken over from an earlier coflow
+	Service   coflow.Bytes // the delivered bytes, as of the last checkpoint or the ending. It never falls.
+	Busiest   coflow.Bytes // the most through one port, once ended
+	Sealed    bool
+	Tunnels   bool   // The seal includes the coflow's tunnels, which Flows does not count.
+	Flows     uint64 // how many the seal names
+
+	RegisteredAt, AdmittedAt, EndedAt coflow.Time
+}
+
+// Provisional reports whether c's registration has yet to be committed. The registry itself holds no such coflow.
+func (c Coflow) Provisional() bool { return c.RegisteredAt == coflow.Never }
+
+// A record is all that is kept of a coflow. Once it has ended it never changes, so snapshots share it.
+type record struct {
+	Coflow
+	digest       uint64     // of the seal. It tells a retry from a different seal after the seal itself has been dropped.
+	highestEnded coflow.ID  // the highest ID among this coflow and those of its tenant that ended before it
+	live         *liveState // nil once ended
+
+	// entrances are the sorted hosts at which the coflow's registrations may open tunnels. The seal fixes them. They outlast
+	// the coflow's end, so that a later participant's seal still reads as a retry. Snapshots share the slice.
+	entrances []coflow.Host
+}
+
+// withEntrances adds the registered hosts to those that a seal names, since whoever seals may not know of the others who
+// hold the name. A seal that names none stands for all hosts already.
+func (c *record) withEntrances(s Seal) Seal {
+	if len(s.Seal.Hosts) > 0 && len(c.entrances) > 0 {
+		s.Seal.Hosts = union(s.Seal.Hosts, c.entrances)
+	}
+	return s
+}
+
+// union returns a new, sorted slice.
+func union(a, b []coflow.Host) []coflow.Host {
+	all := slices.Concat(a, b)
+	slices.Sort(all)
+	return slices.Compact(all)
+}
+
+// A liveState is what is kept of a coflow only until it ends.
+type liveState struct {
+	hosts    []coflow.Host
+	idle     time.Duration
+	seal     coflow.Seal
+	progress plan.Progress
+}
+
+// A Caller is the one on whose behalf a coflow is read or changed.
+type Caller struct {
+	Tenant coflow.Tenant
+	Admin  bool // An administrator may see and change any tenant's coflows.
+}
+
+// Owns reports whether the caller may see and change a tenant's coflows.
+func (by Caller) Owns(t coflow.Tenant) bool { return by.Admin || by.Tenant == t }
+
+// find treats another tenant's coflow as one that does not exist.
+func (r *Registry) find(by Caller, id coflow.ID) (*record, error) {
+	if c := r.coflows[id]; c != nil && by.Owns(c.Tenant) {
+		return c, nil
+	}
+	kind := ErrNotFound
+	if r.coflows[id] != nil {
+		kind = ErrForeign
+	}
+	return nil, fmt.Errorf("%w: you have no coflow %d, or it ended too long ago to be kept", kind, id)
+}
+
+// Seal closes a coflow to further flows. The same seal again is a retry, and succeeds.
+type Seal struct {
+	By     Caller
+	Coflow coflow.ID
+	Seal   coflow.Seal
+}
+
+var sealTable = crc64.MakeTable(crc64.ECMA)
+
+// digest is kept on disk, so it must stay the same for every seal that an earlier release could make. Protobuf does not
+// promise equal bytes across releases.
+func (s Seal) digest() uint64 {
+	text := binary.AppendUvarint(nil, uint64(len(s.Seal.Flows)))
+	for _, bound := range encodeFlows(s.Seal.Flows) {
+		text = binary.AppendUvarint(text, bound)
+	}
+	if s.Seal.Tunnels {
+		text = append(text, 1)
+	} else {
+		text = append(text, 0)
+	}
+	for _, h := range s.Seal.Hosts {
+		text = binary.AppendUvarint(text, uint64(h))
+	}
+	return crc64.Checksum(text, sealTable)
+}
+
+// CheckSeal returns the error that applying s would give, or else the coflow as it is.
+func (r *Registry) CheckSeal(s Seal) (Coflow, error) {
+	switch {
+	case !s.Seal.Flows.Valid():
+		return Coflow{}, fmt.Errorf("%w seal: flows are numbered below 2^63, in sorted ranges that do not touch", ErrInvalid)
+	case len(s.Seal.Flows) > MaxSealRanges:
+		return Coflow{}, fmt.Errorf("%w seal: it has %d ranges of flows and may have %d: number the flows densely",
+			ErrInvalid, len(s.Seal.Flows), MaxSealRanges)
+	case len(s.Seal.Hosts) > 0 && !s.Seal.Tunnels:
+		return Coflow{}, fmt.Errorf("%w seal: its hosts say where tunnels were opened, so name them only in a seal of tunnels", ErrInvalid)
+	case s.Seal.Flows.Len() > plan.MaxFlows:
+		return Coflow{}, fmt.Errorf("%w seal: it names %d flows and may name %d: divide the work among several coflows",
+			ErrInvalid, s.Seal.Flows.Len(), plan.MaxFlows)
+	}
+	c, err := r.find(s.By, s.Coflow)
+	switch {
+	case err != nil:
+		return Coflow{}, err
+	case c.Sealed && c.digest != c.withEntrances(s).digest():
+		return Coflow{}, fmt.Errorf("%w: coflow %d is already sealed with other flows or hosts", ErrConflict, c.ID)
+	case !c.Sealed && c.State.Ended():
+		return Coflow{}, fmt.Errorf("%w: coflow %d is already %v: %s", ErrConflict, c.ID, c.State, c.Reason)
+	}
+	return c.Coflow, nil
+}
+
+func (s Seal) apply(r *Registry, _ coflow.Time) (Coflow, error) {
+	if found, err := r.CheckSeal(s); err != nil || found.Sealed {
+		return found, err
+	}
+	c := r.coflows[s.Coflow]
+	s = c.withEntrances(s)
+	c.Sealed = true
+	c.Flows = s.Seal.Flows.Len()
+	c.digest = s.digest()
+	c.live.seal = s.Seal
+	c.Tunnels = s.Seal.Tunnels
+	if c.State == coflow.Active {
+		r.observer.Seal(c.ID, s.Seal)
+	}
+	return c.Coflow, nil
+}
+
+// Cancel ends a coflow, unless it has ended already.
+type Cancel struct {
+	By     Caller
+	Coflow coflow.ID
+	Reason string
+}
+
+func (x Cancel) apply(r *Registry, now coflow.Time) (Coflow, error) {
+	c, err := r.find(x.By, x.Coflow)
+	if err != nil {
+		return Coflow{}, err
+	}
+	if !c.State.Ended() {
+		r.end(now, c, plan.Ending{State: coflow.Cancelled, Reason: cmp.Or(x.Reason, "no reason was given")})
+		r.admitQueued(now)
+	}
+	return c.Coflow, nil
+}
+
+// End records the planner's findings. The first ending of a coflow to be applied is the only one that counts.
+type End []plan.Ending
+
+func (endings End) apply(r *Registry, now coflow.Time) (Coflow, error) {
+	for _, e := range endings {
+		c := r.coflows[e.Coflow]
+		if c != nil && c.State == coflow.Active && (e.State == coflow.Failed || e.State == coflow.Complete && c.Sealed) {
+			r.end(now, c, e)
+		}
+	}
+	r.admitQueued(now)
+	return Coflow{}, nil
+}
+
+func (r *Registry) end(now coflow.Time, c *record, e plan.Ending) {
+	a := r.tenants[c.Tenant]
+	if c.State == coflow.Active {
+		r.countActive(a, c, -1)
+	} else {
+		r.dequeue(a, c)
+	}
+	c.State = e.State
+	c.Reason = clip(e.Reason, MaxReason)
+	c.EndedAt = now
+	c.Service = max(c.Service, e.Service)
+	c.Busiest = max(c.busiestPort(), e.Busiest)
+	c.live = nil
+	delete(r.live, c.ID)
+	a.keepEnded(c)
+	r.counts.Ended++
+	r.observer.End(c.ID, c.State)
+	for len(a.ended) > r.setup.Enforced().Retained {
+		r.forgetOldest(a)
+	}
+}
+
+// clip shortens a text to at most n bytes without splitting a character.
+func clip(text string, n int) string {
+	if len(text) <= n {
+		return text
+	}
+	return string([]rune(text)[:n/4])
+}
+
+// busiestPort is the most that one port is known to have carried. Checkpoints count only what hosts received.
+func (c *record) busiestPort() coflow.Bytes {
+	if c.live == nil {
+		return c.Busiest
+	}
+	var most coflow.Bytes
+	for received := range c.live.progress.ByHost() {
+		most = max(most, received)
+	}
+	return most
+}
+
+// Checkpoint saves attained service and acknowledgements, for the next leader.
+type Checkpoint []plan.Progress
+
+func (saved Checkpoint) apply(r *Registry, _ coflow.Time) (Coflow, error) {
+	for _, p := range saved {
+		if c := r.coflows[p.Coflow]; c != nil && c.State == coflow.Active {
+			c.live.progress.Merge(p)
+			c.Service = c.live.progress.Service()
+		}
+	}
+	return Coflow{}, nil
+}
+
+func (l *liveState) copyProgress(id coflow.ID) plan.Progress {
+	return plan.Progress{Coflow: id, Counts: slices.Clone(l.progress.Counts), Acked: slices.Clone(l.progress.Acked), Retries: l.progress.Retries}
+}
+
+// Expire fails coflows that have queued for too long, and forgets those that ended long enough ago.
+// It leaves abandoned active coflows to the planner, since only the planner knows what their flows do.
+type Expire struct{}
+
+// Due reports whether an Expire would change anything.
+func (r *Registry) Due(now coflow.Time) bool {
+	limits := r.setup.Enforced()
+	for _, a := range r.tenants {
+		if a.waitedTooLong(now, limits) || a.keptLongEnough(now, limits) {
+			return true
+		}
+	}
+	return r.reservedTooLong(now)
+}
+
+func (Expire) apply(r *Registry, now coflow.Time) (Coflow, error) {
+	limits := r.setup.Enforced()
+	for _, t := range r.setup.Tenants {
+		a := r.tenants[t.ID]
+		for a.waitedTooLong(now, limits) {
+			reason := fmt.Sprintf("it was not admitted within %v: register it again under a new name", limits.QueueFor)
+			r.end(now, a.queued[0], plan.Ending{State: coflow.Failed, Reason: reason})
+		}
+		for a.keptLongEnough(now, limits) {
+			r.forgetOldest(a)
+		}
+	}
+	for r.reservedTooLong(now) {
+		r.reserved = r.reserved[1:]
+	}
+	r.admitQueued(now) // An expired coflow may have held up its queue by waiting for a host that was at its limit.
+	return Coflow{}, nil
+}
+
+func (a *tenantState) waitedTooLong(now coflow.Time, l Limits) bool {
+	return len(a.queued) > 0 && now-a.queued[0].RegisteredAt >= l.QueueFor
+}
+
+func (a *tenantState) keptLongEnough(now coflow.Time, l Limits) bool {
+	return len(a.ended) > 0 && now-a.ended[0].EndedAt >= l.RetainFor
+}
+
+func (r *Registry) forgetOldest(a *tenantState) {
+	c := a.ended[0]
+	a.ended[0] = nil
+	a.ended = a.ended[1:]
+	delete(a.named, c.Name)
+	delete(r.coflows, c.ID)
+	r.counts.Ended--
+}

@@ -1,0 +1,377 @@
+package registry
+
+import (
+	"cmp"
+	"fmt"
+	"regexp"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/net/compat"
+	"github.com/shufflefair/shufflefair/internal/sched/plan"
+)
+
+// A TokenHash is the SHA-256 of a bearer token. The tokens themselves are stored nowhere.
+type TokenHash = [32]byte
+
+// A Tenant is a team that registers coflows.
+type Tenant struct {
+	ID                   coflow.Tenant
+	Name                 string
+	Weight               float64
+	MaxActive, MaxQueued int // 0 for the cluster's Limits
+	Tokens               []TokenHash
+}
+
+// A Host is one entry in the directory of agents.
+type Host struct {
+	ID       coflow.Host
+	Name     string
+	Address  string      // where peers dial its agent; empty until known
+	Capacity coflow.Rate // of each port, or 0 to take the agent's word
+	Mode     coflow.Mode // the host's own mode, or 0 if it follows the cluster's
+	Draining bool        // Registrations that state the host are refused.
+	JoinKey  TokenHash   // of the key with which the host joined, if it did. It tells a repeated join from another host's.
+
+	ExpiredAt coflow.Time // by the registry's clock, or 0; see Absences
+}
+
+// An Invitation is a token with which hosts may join.
+type Invitation struct {
+	Token   TokenHash
+	Host    string // the only host that may join, be it known or not. If it is empty, any new host may.
+	Expires int64  // in Unix seconds
+}
+
+// A Member is a coordinator that was added to the running cluster, so that agents' configurations may not list it.
+type Member struct {
+	Name   string
+	Agents string // where agents dial it
+}
+
+// A Setup is all that the operator has set. A Configure makes a new one, and never changes the old.
+type Setup struct {
+	Revision uint64 // how many Configure commands have been applied
+	Epoch    uint64 // raised by a restore
+	Settings coflow.Settings
+	Limits   Limits
+	Admins   []TokenHash
+	Tenants  []Tenant // sorted by ID
+	Hosts    []Host   // sorted by ID
+	Invited  []Invitation
+	Added    []Member
+	Expiries []Expiry
+	Issuers  []Issuer
+
+	// These are the IDs of removed tenants and hosts. They are never used again, since tickets and certificates still name them.
+	FormerTenants []coflow.Tenant
+	FormerHosts   []coflow.Host
+
+	protocol compat.Protocol // the highest that a Configure has given, or 0
+
+	// The method index derives these.
+	weight      float64 // of all tenants
+	callers     map[TokenHash]Caller
+	expiries    map[TokenHash]int64
+	tenantNames map[string]int
+	hostNames   map[string]int
+}
+
+// Tenant looks a tenant up by number.
+func (s *Setup) Tenant(id coflow.Tenant) (Tenant, bool) { return lookUp(s.Tenants, id) }
+
+// Host looks a host up by number.
+func (s *Setup) Host(id coflow.Host) (Host, bool) { return lookUp(s.Hosts, id) }
+
+// TenantNamed looks a tenant up by name.
+func (s *Setup) TenantNamed(name string) (Tenant, bool) { return named(s.Tenants, s.tenantNames, name) }
+
+// HostNamed looks a host up by name.
+func (s *Setup) HostNamed(name string) (Host, bool) { return named(s.Hosts, s.hostNames, name) }
+
+// Observes reports whether a host is in observe mode.
+func (s *Setup) Observes(h Host) bool { return s.Settings.On(h.Mode).Mode == coflow.Observe }
+
+// Observers counts the hosts in observe mode, without those that have expired.
+func (s *Setup) Observers() (n int) {
+	for _, h := range s.Hosts {
+		if s.Observes(h) && !h.Expired() {
+			n++
+		}
+	}
+	return n
+}
+
+// NextTenant is an ID that no tenant has had.
+func (s *Setup) NextTenant() coflow.Tenant { return unused(s.Tenants, s.FormerTenants) }
+
+// NextHost is an ID that no host has had.
+func (s *Setup) NextHost() coflow.Host { return unused(s.Hosts, s.FormerHosts) }
+
+// Caller says whose token has this hash.
+func (s *Setup) Caller(token TokenHash) (Caller, bool) {
+	by, known := s.callers[token]
+	return by, known
+}
+
+func (s *Setup) cluster() plan.Cluster {
+	c := plan.Cluster{
+		Revision: s.Revision,
+		Settings: s.Settings,
+		Weights:  make(map[coflow.Tenant]float64, len(s.Tenants)),
+		Hosts:    make(map[coflow.Host]coflow.Rate, len(s.Hosts)),
+		Modes:    map[coflow.Host]coflow.Mode{},
+		Names:    make(map[coflow.Host]string, len(s.Hosts)),
+	}
+	for _, t := range s.Tenants {
+		c.Weights[t.ID] = t.Weight
+	}
+	for _, h := range s.Hosts {
+		c.Hosts[h.ID] = h.Capacity
+		c.Names[h.ID] = h.Name
+		if h.Mode != 0 {
+			c.Modes[h.ID] = h.Mode
+		}
+	}
+	return c
+}
+
+// Configure changes the setup, wholly or not at all. What it leaves nil stays as it is.
+type Configure struct {
+	// Revision must be that of the setup from which the change was worked out. So of two leaders that both seed a new
+	// cluster, at revision 0, only the first succeeds.
+	Revision uint64
+	Epoch    uint64          // taken if it is higher
+	Protocol compat.Protocol // taken if it is higher; every member must speak it
+	Settings *coflow.Settings
+	Limits   *Limits
+	Admins   []TokenHash
+	Invited  *[]Invitation
+	Added    *[]Member
+	Expiries *[]Expiry
+	Issuers  *[]Issuer
+
+	Tenants       []Tenant // added, or replaced by ID
+	Hosts         []Host   // likewise
+	RemoveTenants []coflow.Tenant
+	RemoveHosts   []coflow.Host
+}
+
+func (c Configure) apply(r *Registry, now coflow.Time) (Coflow, error) {
+	next, err := r.setup.with(c)
+	if err != nil {
+		return Coflow{}, err
+	}
+	for _, id := range c.RemoveTenants {
+		if n := r.CountsOf(id); n.Active+n.Queued > 0 {
+			return Coflow{}, fmt.Errorf("%w: the tenant has %d unfinished coflows: cancel them first", ErrConflict, n.Active+n.Queued)
+		}
+	}
+	for _, id := range c.RemoveTenants {
+		for a := r.tenants[id]; a != nil && len(a.ended) > 0; {
+			r.forgetOldest(a)
+		}
+		delete(r.tenants, id)
+	}
+	r.setSetup(next)
+	r.observer.Configure(next.cluster())
+	r.admitQueued(now)
+	return Coflow{}, nil
+}
+
+func (r *Registry) setSetup(s *Setup) {
+	r.setup = s
+	for _, t := range s.Tenants {
+		if r.tenants[t.ID] == nil {
+			r.tenants[t.ID] = &tenantState{named: map[string]*record{}, activeOn: hostCounts{}, generation: coflow.FirstGeneration}
+		}
+	}
+}
+
+// with returns the setup that follows from a change, or an error if that would not be valid.
+func (s *Setup) with(c Configure) (*Setup, error) {
+	if c.Revision != s.Revision {
+		return nil, fmt.Errorf("%w: the setup was changed meanwhile: try again", ErrConflict)
+	}
+	next := *s
+	next.Revision++
+	next.Epoch = max(s.Epoch, c.Epoch)
+	next.protocol = max(s.protocol, c.Protocol)
+	next.Settings = *cmp.Or(c.Settings, &s.Settings)
+	next.Limits = *cmp.Or(c.Limits, &s.Limits)
+	next.Invited = *cmp.Or(c.Invited, &s.Invited)
+	next.Added = *cmp.Or(c.Added, &s.Added)
+	next.Expiries = *cmp.Or(c.Expiries, &s.Expiries)
+	next.Issuers = *cmp.Or(c.Issuers, &s.Issuers)
+	if len(c.Admins) > 0 {
+		next.Admins = c.Admins
+	}
+	next.Tenants = amend(s.Tenants, c.Tenants, c.RemoveTenants)
+	next.FormerTenants = slices.Concat(s.FormerTenants, c.RemoveTenants)
+	next.Hosts = amend(s.Hosts, c.Hosts, c.RemoveHosts)
+	next.FormerHosts = slices.Concat(s.FormerHosts, c.RemoveHosts)
+	return &next, next.index()
+}
+
+// index checks the setup and builds its look-up tables.
+func (s *Setup) index() error {
+	if err := cmp.Or(s.Settings.Validate(), s.Limits.validate()); err != nil {
+		return fmt.Errorf("%w settings: %w", ErrInvalid, err)
+	}
+	var err error
+	s.tenantNames, err = indexNames("tenant", s.Tenants)
+	if err != nil {
+		return err
+	}
+	s.hostNames, err = indexNames("host", s.Hosts)
+	if err != nil {
+		return err
+	}
+	s.weight = 0
+	s.callers = map[TokenHash]Caller{}
+	for _, token := range s.Admins {
+		s.callers[token] = Caller{Admin: true}
+	}
+	for _, t := range s.Tenants {
+		s.weight += t.Weight
+		for _, token := range t.Tokens {
+			if _, taken := s.callers[token]; taken {
+				return fmt.Errorf("%w tenant %q: one of its tokens is already in use", ErrInvalid, t.Name)
+			}
+			s.callers[token] = Caller{Tenant: t.ID}
+		}
+	}
+	return s.indexIdentity()
+}
+
+func (l Limits) validate() error {
+	if min(l.Active, l.TenantActive, l.TenantQueued, l.Retained) < 0 {
+		return fmt.Errorf("a limit is negative: set it to a count, or to 0 for the default")
+	}
+	for _, d := range []time.Duration{l.QueueFor, l.IdleFor, l.RetainFor} {
+		if d != 0 && (d < time.Second || d > MaxIdle) {
+			return fmt.Errorf("a time limit is %v: set it between 1s and %v, or to 0 for the default", d, MaxIdle)
+		}
+	}
+	for _, d := range []time.Duration{l.ExpireHosts, l.RemoveHosts} {
+		if d != 0 && (d < displaceAfter || d > maxAbsence) {
+			return fmt.Errorf("a host may be absent for %v: set that between %v and %v, or to 0 for the default", d, displaceAfter, maxAbsence)
+		}
+	}
+	return nil
+}
+
+func (t Tenant) validate() error {
+	switch {
+	case !(t.Weight >= 1e-3 && t.Weight <= 1e6):
+		return fmt.Errorf("its weight is %g: set it between 0.001 and 1000000", t.Weight)
+	case t.MaxActive < 0 || t.MaxQueued < 0:
+		return fmt.Errorf("a limit is negative: set it to a count, or to 0 for the cluster's")
+	}
+	return nil
+}
+
+var hostAndPort = regexp.MustCompile(`^([^:\[\] ]+|\[[^\[\] ]+\]):[1-9][0-9]{0,4}$`)
+
+func (h Host) validate() error {
+	if h.ID > coflow.MaxHost {
+		return fmt.Errorf("its number is %d: number hosts from 0, and at most up to %d", h.ID, coflow.MaxHost)
+	}
+	if h.Capacity != 0 && !(h.Capacity >= coflow.Mbps/100 && h.Capacity <= 1e7*coflow.Mbps) {
+		return fmt.Errorf("its capacity is %g Mbps: set it between 0.01 and 10000000, or to 0 for the agent's own",
+			float64(h.Capacity/coflow.Mbps))
+	}
+	if h.Mode > coflow.Observe {
+		return fmt.Errorf("its mode is %d: use enforce or observe", h.Mode)
+	}
+	if h.Address != "" && !(hostAndPort.MatchString(h.Address) && validName(h.Address)) {
+		return fmt.Errorf("its address is %q: give it as host:port", h.Address)
+	}
+	return nil
+}
+
+// An entry is a Tenant or a Host.
+type entry[ID ~uint32] interface {
+	identity() (ID, string)
+	validate() error
+}
+
+func (t Tenant) identity() (coflow.Tenant, string) { return t.ID, t.Name }
+func (h Host) identity() (coflow.Host, string)     { return h.ID, h.Name }
+
+func search[ID ~uint32, E entry[ID]](sorted []E, id ID) (int, bool) {
+	if int(id) < len(sorted) { // IDs are dense until an entry is removed.
+		if own, _ := sorted[id].identity(); own == id {
+			return int(id), true
+		}
+	}
+	return slices.BinarySearchFunc(sorted, id, func(e E, id ID) int {
+		own, _ := e.identity()
+		return cmp.Compare(own, id)
+	})
+}
+
+func lookUp[ID ~uint32, E entry[ID]](sorted []E, id ID) (e E, found bool) {
+	if i, found := search(sorted, id); found {
+		return sorted[i], true
+	}
+	return e, false
+}
+
+func named[E any](entries []E, names map[string]int, name string) (e E, found bool) {
+	if i, found := names[name]; found {
+		return entries[i], true
+	}
+	return e, false
+}
+
+// unused returns an ID that is higher than any present or former one.
+func unused[ID ~uint32, E entry[ID]](sorted []E, former []ID) (next ID) {
+	if len(sorted) > 0 {
+		last, _ := sorted[len(sorted)-1].identity()
+		next = last + 1
+	}
+	for _, id := range former {
+		next = max(next, id+1)
+	}
+	return next
+}
+
+// amend returns a changed copy of a sorted table.
+func amend[ID ~uint32, E entry[ID]](sorted, put []E, remove []ID) []E {
+	sorted = slices.Clone(sorted)
+	for _, e := range put {
+		id, _ := e.identity()
+		if i, found := search(sorted, id); found {
+			sorted[i] = e
+		} else {
+			sorted = slices.Insert(sorted, i, e)
+		}
+	}
+	for _, id := range remove {
+		if i, found := search(sorted, id); found {
+			sorted = slices.Delete(sorted, i, i+1)
+		}
+	}
+	return sorted
+}
+
+func indexNames[ID ~uint32, E entry[ID]](kind string, entries []E) (map[string]int, error) {
+	names := make(map[string]int, len(entries))
+	for i, e := range entries {
+		_, name := e.identity()
+		err := e.validate()
+		if _, taken := names[name]; taken {
+			err = fmt.Errorf("another %s has that name", kind)
+		} else if !validName(name) || strings.ContainsAny(name, " ,") {
+			err = fmt.Errorf("a name is 1 to %d printable bytes, with no spaces or commas", MaxName)
+		}
+		if err != nil {
+			return nil, fmt.Errorf("%w %s %q: %w", ErrInvalid, kind, name, err)
+		}
+		names[name] = i
+	}
+	return names, nil
+}

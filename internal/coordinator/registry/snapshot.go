@@ -1,0 +1,192 @@
+package registry
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/sched/plan"
+	storev1 "github.com/shufflefair/shufflefair/proto/shufflefair/store/v1"
+)
+
+// A Snapshot is the registry at one moment. It may be encoded while further commands are applied.
+type Snapshot struct {
+	setup         *Setup
+	lastID        coflow.ID
+	reserved      []reservation
+	reservingTerm uint64
+	live, ended   []*record
+	fences        []Fence // one for each tenant
+}
+
+// Snapshot copies the unfinished coflows, and shares the rest, which never change.
+func (r *Registry) Snapshot() *Snapshot {
+	s := &Snapshot{
+		setup: r.setup, lastID: r.lastID, reserved: slices.Clone(r.reserved), reservingTerm: r.reservingTerm,
+		ended: make([]*record, 0, r.counts.Ended),
+	}
+	for _, t := range r.setup.Tenants {
+		s.ended = append(s.ended, r.tenants[t.ID].ended...)
+		s.fences = append(s.fences, Fence{t.ID, r.tenants[t.ID].generation})
+	}
+	// The log waits for this copy, so it is made in a few large allocations.
+	counts := 0
+	for _, c := range r.live {
+		counts += len(c.live.progress.Counts)
+	}
+	records := make([]record, 0, len(r.live))
+	states := make([]liveState, 0, len(r.live))
+	allCounts := make([]plan.Count, 0, counts)
+	for _, c := range r.live {
+		records = append(records, *c)
+		states = append(states, *c.live)
+		copied := &records[len(records)-1]
+		live := &states[len(states)-1]
+		copied.live = live
+		first := len(allCounts)
+		allCounts = append(allCounts, live.progress.Counts...)
+		live.progress.Coflow = c.ID
+		live.progress.Counts = allCounts[first:] // Of the progress, only the counts are ever changed in place.
+		s.live = append(s.live, copied)
+	}
+	return s
+}
+
+// Encode gives equal bytes for equal states.
+func (s *Snapshot) Encode() []byte {
+	slices.SortFunc(s.live, byID)
+	data := appendHeader(make([]byte, 0, 100*len(s.ended)+512*len(s.live)), s.setup.Protocol()) // The capacity is an estimate.
+	data = appendMessage(data, &storev1.Registry{
+		Setup: encodeSetup(s.setup), LastId: uint64(s.lastID), Fences: each(s.fences, encodeFence), Live: each(s.live, encodeRecord),
+		ReservingTerm: s.reservingTerm, Reserved: each(s.reserved, encodeReservation),
+	})
+	// Protobuf messages that are laid end to end merge, so the many ended coflows need not all be converted at once.
+	for some := range slices.Chunk(s.ended, 256) {
+		data = appendMessage(data, &storev1.Registry{Ended: each(some, encodeRecord)})
+	}
+	return data
+}
+
+// Restore makes a registry from an encoded snapshot.
+func Restore(data []byte) (*Registry, error) {
+	s, err := decodeSnapshot(data)
+	if err != nil {
+		return nil, err
+	}
+	if !ascending(s.setup.Tenants) || !ascending(s.setup.Hosts) || !slices.IsSortedFunc(s.live, byID) {
+		return nil, fmt.Errorf("%w: its tables are out of order", errMalformed)
+	}
+	if slices.ContainsFunc(s.ended, func(c *record) bool { return c.live != nil }) {
+		return nil, fmt.Errorf("%w: it lists an unfinished coflow among the ended", errMalformed)
+	}
+	if err := s.setup.index(); err != nil {
+		return nil, fmt.Errorf("%w: %w", errMalformed, err)
+	}
+	r := New()
+	r.setSetup(s.setup)
+	r.lastID = s.lastID
+	r.reserved = s.reserved
+	r.reservingTerm = s.reservingTerm
+	for _, f := range s.fences {
+		a := r.tenants[f.Tenant]
+		if a == nil {
+			return nil, fmt.Errorf("%w: it has a generation for tenant %d, which does not exist", errMalformed, f.Tenant)
+		}
+		a.generation = f.Generation
+	}
+	for _, c := range slices.Concat(s.live, s.ended) {
+		if !r.insert(c) {
+			return nil, fmt.Errorf("%w: coflow %d does not fit with the rest", errMalformed, c.ID)
+		}
+	}
+	return r, nil
+}
+
+// insert adds a restored coflow, and reports whether it fits with the rest. An ID that is free to take reads as Forgotten.
+func (r *Registry) insert(c *record) bool {
+	a := r.tenants[c.Tenant]
+	if a == nil || a.named[c.Name] != nil || r.StateOf(c.ID) != coflow.Forgotten || c.State.Ended() != (c.live == nil) {
+		return false
+	}
+	r.coflows[c.ID] = c
+	a.named[c.Name] = c
+	switch c.State {
+	case coflow.Queued:
+		r.live[c.ID] = c
+		a.queued = append(a.queued, c)
+		r.counts.Queued++
+	case coflow.Active:
+		r.live[c.ID] = c
+		r.countActive(a, c, +1)
+	case coflow.Complete, coflow.Cancelled, coflow.Failed:
+		a.keepEnded(c)
+		r.counts.Ended++
+	default:
+		return false
+	}
+	return true
+}
+
+func ascending[ID ~uint32, E entry[ID]](entries []E) bool {
+	for i := 1; i < len(entries); i++ {
+		before, _ := entries[i-1].identity()
+		if id, _ := entries[i].identity(); id <= before {
+			return false
+		}
+	}
+	return true
+}
+
+func decodeSnapshot(data []byte) (*Snapshot, error) {
+	if len(data) > 0 && data[0] == 1 {
+		return decodeVersion1(data)
+	}
+	var in storev1.Registry
+	if err := unmarshal(data, &in); err != nil {
+		return nil, err
+	}
+	var d decoder
+	s := &Snapshot{
+		setup: d.setup(in.Setup), lastID: coflow.ID(in.LastId), fences: each(in.Fences, decodeFence),
+		live: each(in.Live, d.record), ended: each(in.Ended, d.record),
+		reservingTerm: in.ReservingTerm, reserved: each(in.Reserved, decodeReservation),
+	}
+	return s, d.err
+}
+
+func encodeReservation(x reservation) *storev1.Reservation {
+	return &storev1.Reservation{Id: uint64(x.id), At: int64(x.at)}
+}
+
+func decodeReservation(x *storev1.Reservation) reservation {
+	return reservation{coflow.ID(x.Id), coflow.Time(x.At)}
+}
+
+func encodeRecord(r *record) *storev1.Coflow {
+	out := &storev1.Coflow{
+		Id: uint64(r.ID), Tenant: uint32(r.Tenant), Name: r.Name, State: uint32(r.State), Reason: r.Reason, Width: r.Width,
+		Inherited: int64(r.Inherited), Service: int64(r.Service), Busiest: int64(r.Busiest), Sealed: r.Sealed, Tunnels: r.Tunnels, Flows: r.Flows,
+		RegisteredAt: int64(r.RegisteredAt), AdmittedAt: int64(r.AdmittedAt), EndedAt: int64(r.EndedAt), SealDigest: r.digest,
+		Entrances: convert[uint32](r.entrances),
+	}
+	if l := r.live; l != nil {
+		out.Unfinished = &storev1.Unfinished{
+			Hosts: convert[uint32](l.hosts), Idle: int64(l.idle), Seal: encodeSeal(l.seal), Progress: encodeProgress(l.progress),
+		}
+	}
+	return out
+}
+
+func (d *decoder) record(in *storev1.Coflow) *record {
+	r := &record{digest: in.SealDigest, entrances: convert[coflow.Host](in.Entrances), Coflow: Coflow{
+		ID: coflow.ID(in.Id), Tenant: coflow.Tenant(in.Tenant), Name: in.Name, State: narrow[coflow.State](d, in.State),
+		Reason: in.Reason, Width: in.Width, Sealed: in.Sealed, Tunnels: in.Tunnels, Flows: in.Flows,
+		Inherited: coflow.Bytes(in.Inherited), Service: coflow.Bytes(in.Service), Busiest: coflow.Bytes(in.Busiest),
+		RegisteredAt: coflow.Time(in.RegisteredAt), AdmittedAt: coflow.Time(in.AdmittedAt), EndedAt: coflow.Time(in.EndedAt),
+	}}
+	if u := in.Unfinished; u != nil {
+		r.live = &liveState{hosts: convert[coflow.Host](u.Hosts), idle: time.Duration(u.Idle), seal: d.seal(u.Seal), progress: d.progress(u.Progress)}
+	}
+	return r
+}

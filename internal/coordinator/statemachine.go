@@ -1,0 +1,171 @@
+package coordinator
+
+import (
+	"fmt"
+	"io"
+	"sync"
+	"sync/atomic"
+
+	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/consensus/replica"
+	"github.com/shufflefair/shufflefair/internal/coordinator/registry"
+	"github.com/shufflefair/shufflefair/internal/sys/clock"
+)
+
+// A stateMachine is the registry behind a lock. It implements replica.StateMachine.
+type stateMachine struct {
+	reconfigured func()
+	halt         func(error)
+	setup        atomic.Pointer[registry.Setup] // the registry's setup, for reading without the lock
+	clockJumps   clockJumps
+
+	mu       sync.RWMutex
+	registry *registry.Registry
+	observer observer // nil unless this member leads
+	broken   error    // An entry could not be read, so no later one may be applied.
+}
+
+// An observer is told of each change in the registry, and then that a batch of entries has been applied. All those
+// calls are made under the registry's lock.
+type observer interface {
+	registry.Observer
+	Applied()
+}
+
+// An outcome is what Apply returns.
+type outcome struct {
+	coflow registry.Coflow
+	err    error
+}
+
+func newStateMachine(reconfigured func(), halt func(error)) *stateMachine {
+	m := &stateMachine{reconfigured: reconfigured, halt: halt, registry: registry.New()}
+	m.setup.Store(m.registry.Setup())
+	return m
+}
+
+// Apply takes the lock once for all the entries. Each time that Apply unlocks, every waiting reader goes first, and
+// must have run before the log can go on. Locking for each entry would therefore slow the log as calls pile up.
+func (m *stateMachine) Apply(entries ...replica.Entry) []any {
+	all := decodeAll(entries)
+	outcomes := make([]any, len(entries))
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for i, d := range all {
+		if d.err != nil && m.broken == nil {
+			m.broken = fmt.Errorf("log entry %d: %w", entries[i].Index, d.err)
+			m.halt(m.broken)
+		}
+		o := outcome{err: m.broken}
+		if m.broken == nil {
+			m.clockJumps.see(d.now, clock.Now())
+			o.coflow, o.err = m.registry.Apply(d.now, d.command)
+			m.publishSetup()
+		}
+		outcomes[i] = o
+	}
+	if m.observer != nil {
+		m.observer.Applied()
+	}
+	return outcomes
+}
+
+// bytesPerDecoder is how much of a batch is worth another thread. Decoding it takes several times as long as waking one.
+const bytesPerDecoder = 16 << 10
+
+type decodedEntry struct {
+	now     coflow.Time
+	command registry.Command
+	err     error
+}
+
+// decodeAll uses more threads for a large batch. Decoding is the only part of applying the log that needs no order.
+func decodeAll(entries []replica.Entry) []decodedEntry {
+	size := 0
+	for _, e := range entries {
+		size += len(e.Data)
+	}
+	all := make([]decodedEntry, len(entries))
+	spread(1+min(size/bytesPerDecoder, 3), len(entries), func(i int) {
+		d := &all[i]
+		d.now, d.command, d.err = registry.Decode(entries[i].Data)
+	})
+	return all
+}
+
+func (m *stateMachine) publishSetup() {
+	if s := m.registry.Setup(); s != m.setup.Load() {
+		m.setup.Store(s)
+		m.reconfigured()
+	}
+}
+
+func (m *stateMachine) Snapshot() func(io.Writer) error {
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	snapshot := m.registry.Snapshot()
+	broken := m.broken
+	return func(w io.Writer) error {
+		if broken != nil {
+			return broken
+		}
+		_, err := w.Write(snapshot.Encode())
+		return err
+	}
+}
+
+func (m *stateMachine) Restore(from io.Reader) error {
+	data, err := io.ReadAll(from)
+	if err != nil {
+		return err
+	}
+	restored, err := registry.Restore(data)
+	if err != nil {
+		return err
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.registry = restored
+	m.publishSetup()
+	return nil
+}
+
+// read calls look under the lock, and so holds up the log for as long as look takes.
+func (m *stateMachine) read(look func(*registry.Registry)) {
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	look(m.registry)
+}
+
+func (m *stateMachine) lookUp(look lookUp) (registry.Coflow, registry.Command, error) {
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	return look(m.registry)
+}
+
+// due reports whether something in the registry has expired. After a jump of the clock it reports false until whatever
+// came before the jump is truly old.
+func (m *stateMachine) due(wall, now coflow.Time) (due bool) {
+	limits := m.setup.Load().Enforced()
+	if m.clockJumps.see(wall, now) >= min(limits.RetainFor, limits.QueueFor) {
+		m.read(func(r *registry.Registry) { due = r.Due(wall) })
+	}
+	return due
+}
+
+func (m *stateMachine) observe(o observer) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.observer = o
+	m.registry.Replay(o)
+}
+
+func (m *stateMachine) stateOf(id coflow.ID) (s coflow.State) {
+	m.read(func(r *registry.Registry) { s = r.StateOf(id) })
+	return s
+}
+
+func (m *stateMachine) expects(id coflow.ID) (expected bool) {
+	m.read(func(r *registry.Registry) { expected = r.Expects(id) })
+	return expected
+}

@@ -1,0 +1,164 @@
+// Package survey turns the counters that agents report into what people want to see: rates, each tenant's share of the
+// last minute, and slowdowns. It makes one Summary a second, in a round. The dashboard, the metrics and explanations
+// all read that Summary, so more readers add nothing to the planner's work.
+package survey
+
+import (
+	"slices"
+	"time"
+
+	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/coordinator/registry"
+	"github.com/shufflefair/shufflefair/internal/net/wire"
+	"github.com/shufflefair/shufflefair/internal/sched/plan"
+)
+
+const (
+	// Period is how often a round is due.
+	Period = time.Second
+
+	// A coflow is small up to the size small, and is never expected to take less time than the size unit does. Both
+	// sizes shrink with Settings.Scale.
+	small = coflow.GB
+	unit  = 10 * coflow.MB
+)
+
+// A Summary is the outcome of one round. It never changes.
+type Summary struct {
+	At       coflow.Time
+	Window   time.Duration // how far back Shares and Completions reach
+	Hosts    map[coflow.Host]Host
+	Capacity coflow.Rate // the median of the live hosts'
+	Shares   Shares      // on all ingress ports together
+	Totals   Shares      // the same, since the first round
+
+	completions [][]Completion // by round
+}
+
+// A Host is one host's ports since the round before. Arrays are by side.
+type Host struct {
+	Live, Floor    bool
+	Capacity       coflow.Rate
+	Granted, Moved [2]coflow.Rate
+}
+
+// A Completion is a coflow that has completed.
+type Completion struct {
+	ID       coflow.ID
+	Tenant   coflow.Tenant
+	At       coflow.Time // when the coflow ended, on the planner's clock
+	Bytes    coflow.Bytes
+	Small    bool
+	Slowdown float64
+}
+
+// A Survey remembers the last round's counters, from which the next round's rates are worked out.
+type Survey struct {
+	began    coflow.Time
+	readings map[coflow.Host]reading
+	window   Window
+	last     *Summary
+}
+
+type reading struct {
+	plan.HostView
+	host        Host
+	shares      []wire.Share
+	hasBaseline bool // The shares can be subtracted from the next reading's.
+}
+
+// New starts a survey.
+func New(now coflow.Time) *Survey { return &Survey{began: now, last: &Summary{}} }
+
+// A Round is what has been gathered for one summary.
+type Round struct {
+	Now, Wall coflow.Time // the planner's clock and the registry's
+	Scale     float64
+	Hosts     []plan.HostView
+	Completed []registry.Coflow
+}
+
+// Summarize returns the round's summary, and the completions that are new in it.
+func (s *Survey) Summarize(r Round) (*Summary, []Completion) {
+	p := &Summary{At: r.Now, Window: min(r.Now-s.began, Span), Hosts: make(map[coflow.Host]Host, len(r.Hosts)), Totals: Shares{}}
+	readings := make(map[coflow.Host]reading, len(r.Hosts))
+	gained := Shares{}
+	var capacities []coflow.Rate
+	for _, view := range r.Hosts {
+		next := s.readings[view.Host].next(view, gained)
+		readings[view.Host] = next
+		p.Hosts[view.Host] = next.host
+		if view.Live() {
+			capacities = append(capacities, view.Capacity)
+		}
+	}
+	slices.Sort(capacities)
+	if len(capacities) > 0 {
+		p.Capacity = capacities[len(capacities)/2]
+	}
+	p.Shares = s.window.Add(r.Now, gained)
+	for _, shares := range []Shares{s.last.Totals, gained} {
+		for t, share := range shares {
+			p.Totals.add(t, share.Entitled, share.Received)
+		}
+	}
+
+	var fresh []Completion
+	for _, c := range r.Completed {
+		if slowdown := p.Slowdown(c, r.Scale); slowdown > 0 {
+			fresh = append(fresh, Completion{c.ID, c.Tenant, r.Now - (r.Wall - c.EndedAt), c.Service, float64(c.Service)*r.Scale <= float64(small), slowdown})
+		}
+	}
+	p.completions = slices.DeleteFunc(append(slices.Clone(s.last.completions), fresh), func(round []Completion) bool {
+		return len(round) == 0 || r.Now-round[len(round)-1].At >= Span
+	})
+	s.readings = readings
+	s.last = p
+	return p, fresh
+}
+
+func (was reading) next(view plan.HostView, gained Shares) reading {
+	now := reading{HostView: view, host: Host{Live: view.Live(), Floor: view.Live() && view.Floor, Capacity: view.Capacity}}
+	if same := was.Contact && was.Incarnation == view.Incarnation; same {
+		now.shares = was.shares
+		now.hasBaseline = was.hasBaseline
+		// Counters are as old as the report that brought them, so a rate is taken between two reports.
+		if elapsed := (view.HeardAt - was.HeardAt).Seconds(); elapsed > 0 && now.host.Live {
+			for side, totals := range view.Totals {
+				now.host.Granted[side] = coflow.Rate(float64(totals.Granted-was.Totals[side].Granted) / elapsed)
+				now.host.Moved[side] = coflow.Rate(float64(totals.Moved-was.Totals[side].Moved) / elapsed)
+			}
+		}
+	}
+	// Not every report has the shares, and the first that does may hold days of them.
+	if len(view.Shares) > 0 || view.Totals[coflow.Ingress].Moved == 0 {
+		if now.hasBaseline {
+			gained.Count(now.shares, view.Shares)
+		}
+		now.shares = view.Shares
+		now.hasBaseline = true
+	}
+	return now
+}
+
+// Slowdown is a complete coflow's time, divided by what its busiest port would take on a typical host. It is 0 if no
+// host is live.
+func (p *Summary) Slowdown(c registry.Coflow, scale float64) float64 {
+	if p.Capacity == 0 {
+		return 0
+	}
+	ideal := max(float64(c.Busiest), float64(unit)/scale) / float64(p.Capacity)
+	return max(c.EndedAt-c.RegisteredAt, 1).Seconds() / ideal
+}
+
+// Completions returns the completions that a caller may see, oldest first.
+func (p *Summary) Completions(by registry.Caller) (seen []Completion) {
+	for _, round := range p.completions {
+		for _, c := range round {
+			if by.Owns(c.Tenant) {
+				seen = append(seen, c)
+			}
+		}
+	}
+	return seen
+}

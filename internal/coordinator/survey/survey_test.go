@@ -1,0 +1,118 @@
+package survey
+
+import (
+	"testing"
+	"time"
+
+	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/coordinator/registry"
+	"github.com/shufflefair/shufflefair/internal/net/wire"
+	"github.com/shufflefair/shufflefair/internal/sched/plan"
+)
+
+// heard is a host that has received so much in all, for tenant 7, and has been entitled to a tenth of it.
+func heard(at coflow.Time, incarnation uint64, received coflow.Bytes) plan.HostView {
+	view := plan.HostView{Contact: true, HeardAt: at, Incarnation: incarnation, Capacity: 1000}
+	view.Totals[coflow.Ingress] = wire.PortTotals{Granted: 2 * received, Moved: received}
+	if received > 0 {
+		view.Shares = []wire.Share{{Tenant: 7, Entitled: received / 10, Received: received}}
+	}
+	return view
+}
+
+func draw(s *Survey, now coflow.Time, host plan.HostView, completed ...registry.Coflow) *Summary {
+	p, _ := s.Summarize(Round{Now: now, Wall: now, Scale: 1e4, Hosts: []plan.HostView{host}, Completed: completed})
+	return p
+}
+
+func TestARateIsTakenBetweenTwoReports(t *testing.T) {
+	s := New(0)
+	draw(s, time.Second, heard(time.Second, 1, 5000))
+	host := draw(s, 2*time.Second, heard(1800*time.Millisecond, 1, 5800)).Hosts[0]
+	if host.Moved[coflow.Ingress] != 1000 || host.Granted[coflow.Ingress] != 2000 {
+		t.Errorf("a full port reads as %+v", host)
+	}
+	host = draw(s, 3*time.Second, heard(3*time.Second, 2, 10)).Hosts[0]
+	if host.Moved != [2]coflow.Rate{} {
+		t.Errorf("across a restart it reads as %+v", host)
+	}
+}
+
+func TestSharesCountOnlyWhatHappenedInTheWindow(t *testing.T) {
+	s := New(0)
+	now := coflow.Time(0)
+	step := func(why string, host plan.HostView, want coflow.Bytes) *Summary {
+		t.Helper()
+		now += time.Second
+		p := draw(s, now, host)
+		if got := p.Shares[7]; got != (Share{want / 10, want}) {
+			t.Fatalf("%s: %+v, want %d received", why, got, want)
+		}
+		return p
+	}
+	bare := heard(0, 1, 1e9)
+	bare.Shares = nil
+	step("a new leader's first report has no shares", bare, 0)
+	step("the next has all that the agent ever counted", heard(0, 1, 1e9), 0)
+	step("it gains", heard(0, 1, 1e9+100), 100)
+	step("it restarts", heard(0, 2, 0), 100)
+	for range 58 {
+		step("it gains again", heard(0, 2, 50), 150)
+	}
+	step("the first gain is a minute old", heard(0, 2, 50), 50)
+	step("the second is not", heard(0, 2, 50), 50)
+	if p := step("now it is", heard(0, 2, 50), 0); p.Totals[7].Received != 150 || p.Window != Span {
+		t.Errorf("the totals are %+v, and the window %v", p.Totals, p.Window)
+	}
+}
+
+func TestCompletionsAreKeptForAMinuteAndForTheirOwners(t *testing.T) {
+	s := New(0)
+	host := heard(0, 1, 0)
+	draw(s, 4*time.Second, host,
+		registry.Coflow{ID: 1, Tenant: 1, Service: 10, Busiest: 10, EndedAt: 3 * time.Second}, // the unit takes 1 s
+		registry.Coflow{ID: 2, Tenant: 2, Service: 1e6, Busiest: 2000, EndedAt: 4 * time.Second})
+	p := draw(s, 63*time.Second, host)
+	all := p.Completions(registry.Caller{Admin: true})
+	own := p.Completions(registry.Caller{Tenant: 2})
+	if len(all) != 2 || all[0].Slowdown != 3 || !all[0].Small || len(own) != 1 || own[0].Slowdown != 2 || own[0].Small {
+		t.Errorf("an administrator sees %+v, and a tenant %+v", all, own)
+	}
+	if left := draw(s, 64*time.Second, host).Completions(registry.Caller{Admin: true}); len(left) > 0 {
+		t.Errorf("%+v is still there", left)
+	}
+}
+
+// BenchmarkARound has 2,000 hosts, on each of which all of 40 tenants have received something new. It times apart what
+// holds the planner's lock.
+func BenchmarkARound(b *testing.B) {
+	p := plan.New(0, plan.Config{})
+	s := New(0)
+	cluster := plan.Cluster{Settings: coflow.DefaultSettings(), Hosts: map[coflow.Host]coflow.Rate{}}
+	for h := range coflow.Host(2000) {
+		cluster.Hosts[h] = 1000
+	}
+	p.Configure(0, cluster)
+	var copying, drawing time.Duration
+	report := wire.Report{Shares: make([]wire.Share, 40)}
+	for b.Loop() {
+		report.Seq++
+		round := Round{Now: coflow.Time(report.Seq) * Period, Scale: 1, Hosts: make([]plan.HostView, 2000)}
+		for t := range report.Shares {
+			report.Shares[t] = wire.Share{Tenant: coflow.Tenant(t), Received: coflow.Bytes(report.Seq)}
+		}
+		for report.Host = range cluster.Hosts {
+			p.Hear(round.Now, &report)
+		}
+		began := time.Now()
+		for h := range round.Hosts {
+			round.Hosts[h] = p.Host(round.Now, coflow.Host(h))
+		}
+		copied := time.Now()
+		s.Summarize(round)
+		copying = copying + copied.Sub(began)
+		drawing = drawing + time.Since(copied)
+	}
+	b.ReportMetric(float64(copying.Microseconds())/float64(b.N), "µs-locked/op")
+	b.ReportMetric(float64(drawing.Microseconds())/float64(b.N), "µs-drawing/op")
+}

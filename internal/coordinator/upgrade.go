@@ -1,0 +1,74 @@
+package coordinator
+
+import (
+	"context"
+	"fmt"
+	"strings"
+
+	"github.com/shufflefair/shufflefair/internal/coordinator/registry"
+	"github.com/shufflefair/shufflefair/internal/net/compat"
+	apiv1 "github.com/shufflefair/shufflefair/proto/shufflefair/v1"
+)
+
+// maxNamed is how many nodes a refusal to finish an upgrade names.
+const maxNamed = 5
+
+func (s adminService) FinishUpgrade(ctx context.Context, _ *apiv1.FinishUpgradeRequest) (*apiv1.FinishUpgradeResponse, error) {
+	previous := s.Setup().Protocol()
+	what := fmt.Sprint("finished the upgrade to protocol ", compat.Newest)
+	setup, err := s.applyChange(ctx, what, func(_ *registry.Setup, change *registry.Configure) error {
+		change.Protocol = compat.Newest
+		return checkUpgraded(s.Status(ctx, registry.Caller{Admin: true}, true))
+	})
+	if err != nil {
+		return nil, err
+	}
+	return &apiv1.FinishUpgradeResponse{PreviousProtocol: uint32(previous), Protocol: uint32(setup.Protocol())}, nil
+}
+
+// checkUpgraded refuses unless the newest protocol of every member and every live agent is the leader's. A member that is
+// ahead counts too, because the leader itself has then yet to be upgraded. An absent agent does not count: it stores
+// nothing that it could not read, and it can still talk to this release when it returns.
+func checkUpgraded(status *apiv1.GetStatusResponse) error {
+	var others []string
+	check := func(name, protocols string) {
+		if protocols == "" {
+			others = append(others, name+" has not said")
+		} else if compat.ParseRange(protocols).Newest != compat.Newest {
+			others = append(others, name+" speaks "+protocols)
+		}
+	}
+	for _, m := range status.Members {
+		check(m.Name, m.Protocols)
+	}
+	for _, h := range status.Hosts {
+		if h.Live {
+			check(h.Name, h.Protocols)
+		}
+	}
+	if len(others) == 0 {
+		return nil
+	}
+	if len(others) > maxNamed {
+		others = append(others[:maxNamed], fmt.Sprintf("and %d more differ", len(others)-maxNamed))
+	}
+	return fmt.Errorf("%w: the leader speaks protocol %v, but %s: run the new release on every node first",
+		registry.ErrConflict, compat.Supported(), strings.Join(others, ", "))
+}
+
+// foundingProtocol is the newest protocol that all members of a new cluster are known to speak.
+func (c *Coordinator) foundingProtocol(ctx context.Context) compat.Protocol {
+	protocol := compat.Newest
+	for _, m := range c.showMembers(ctx) {
+		protocol = min(protocol, compat.ParseRange(m.Protocols).Newest)
+	}
+	return max(protocol, compat.Oldest)
+}
+
+// showProtocols is empty for an agent that has not said what it speaks.
+func showProtocols(r compat.Range) string {
+	if r == (compat.Range{}) {
+		return ""
+	}
+	return r.String()
+}

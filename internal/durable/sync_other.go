@@ -1,8 +1,0 @@
-//go:build !linux
-
-package durable
-
-import "os"
-
-// SyncData is file.Sync.
-func SyncData(file *os.File) error { return file.Sync() }

@@ -1,0 +1,65 @@
+package cluster
+
+import (
+	"os"
+	"slices"
+	"strconv"
+
+	"golang.org/x/sys/unix"
+)
+
+// An affinity divides the machine's cores between the agents and the other processes. Agents sleep and wake thousands
+// of times a second. Left to itself, the kernel sends each wake-up to some idle core, which in a virtual machine costs
+// more than the work. Pinned to the same cores, and never preempting each other, the agents take turns instead.
+// The zero affinity leaves placement to the kernel. So does any system call here that the kernel refuses.
+type affinity struct{ agents, others []int }
+
+func newAffinity(hosts int) affinity {
+	var allowed unix.CPUSet
+	if unix.SchedGetaffinity(os.Getpid(), &allowed) != nil || allowed.Count() < 8 {
+		return affinity{}
+	}
+	var cores []int
+	for core := 0; len(cores) < allowed.Count(); core++ {
+		if allowed.IsSet(core) {
+			cores = append(cores, core)
+		}
+	}
+	split := min(len(cores)*25/32, (hosts+2)/3) // three busy agents leave a core time to spare
+	return affinity{cores[:split], cores[split:]}
+}
+
+func pinThread(thread int, cores ...int) {
+	var set unix.CPUSet
+	for _, core := range cores {
+		set.Set(core)
+	}
+	if len(cores) > 0 {
+		_ = unix.SchedSetaffinity(thread, &set)
+	}
+}
+
+// forAgents returns a function that pins the calling thread for the n-th process of agents.
+func (s affinity) forAgents(n int) func() {
+	return func() {
+		if len(s.agents) > 0 {
+			pinThread(0, s.agents[n%len(s.agents)])
+			_ = unix.SchedSetAttr(0, &unix.SchedAttr{Policy: unix.SCHED_BATCH}, 0)
+		}
+	}
+}
+
+func (s affinity) forOthers() { pinThread(0, s.others...) }
+
+func (s affinity) pinCaller() { pinProcess(s.others) }
+
+func (s affinity) release() { pinProcess(slices.Concat(s.agents, s.others)) }
+
+func pinProcess(cores []int) {
+	threads, _ := os.ReadDir("/proc/self/task")
+	for _, thread := range threads {
+		if id, err := strconv.Atoi(thread.Name()); err == nil {
+			pinThread(id, cores...)
+		}
+	}
+}

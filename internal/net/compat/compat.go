@@ -1,0 +1,86 @@
+// Package compat lets each release work with the one before it.
+//
+// One number, the protocol, covers everything that outlives a process: the messages between nodes and clients, and the
+// coordinators' stored state. A build speaks a range of protocols. The two ends of every connection exchange their
+// ranges, and use the newest protocol that both speak. Stored state keeps to the cluster's protocol, which only the
+// operator raises, once every node speaks a newer one. Until then any node can go back to the previous release.
+//
+// CONTRIBUTING.md says how each format grows, and when a change needs a new number.
+package compat
+
+import (
+	"errors"
+	"fmt"
+	"strconv"
+	"strings"
+)
+
+// A Protocol numbers one state of all formats.
+type Protocol uint8
+
+// The protocols that this build speaks. Oldest is never above the Newest of the previous release.
+const (
+	Oldest Protocol = 8
+	Newest Protocol = 8
+)
+
+// ErrIncompatible says that two builds have no protocol in common. Trying again does not help.
+var ErrIncompatible = errors.New("incompatible releases")
+
+// A Range is the protocols that one build speaks, including both ends. The zero Range is that of a build which has not
+// said, and it holds no protocol.
+type Range struct{ Oldest, Newest Protocol }
+
+// Supported returns this build's range.
+func Supported() Range { return Range{Oldest, Newest} }
+
+// Holds reports whether p is in the range.
+func (r Range) Holds(p Protocol) bool { return p != 0 && r.Oldest <= p && p <= r.Newest }
+
+// Common returns the newest protocol that is in both ranges, and whether there is one.
+func (r Range) Common(other Range) (Protocol, bool) {
+	p := min(r.Newest, other.Newest)
+	return p, r.Holds(p) && other.Holds(p)
+}
+
+// Agree returns the protocol for a connection between this build and one that speaks theirs. Both ends come to the same
+// answer. The error names the two ends by self and other, and says which of them to upgrade.
+func Agree(self, other string, theirs Range) (Protocol, error) {
+	if p, ok := Supported().Common(theirs); ok {
+		return p, nil
+	}
+	older := other
+	if theirs.Oldest > Newest {
+		older = self
+	}
+	return 0, fmt.Errorf("%w: %s speaks protocol %v and %s speaks %v; upgrade %s, one release at a time",
+		ErrIncompatible, other, theirs, self, Supported(), older)
+}
+
+// String gives "8" for a single protocol, and "8-9" for more.
+func (r Range) String() string {
+	if r.Oldest == r.Newest {
+		return fmt.Sprint(r.Oldest)
+	}
+	return fmt.Sprintf("%d-%d", r.Oldest, r.Newest)
+}
+
+// ParseRange is the inverse of String. It returns the zero Range for any other text.
+func ParseRange(text string) Range {
+	first, last, isSpan := strings.Cut(text, "-")
+	if !isSpan {
+		last = first
+	}
+	oldest, oldestErr := strconv.ParseUint(first, 10, 8)
+	newest, newestErr := strconv.ParseUint(last, 10, 8)
+	if oldestErr != nil || newestErr != nil {
+		return Range{}
+	}
+	return Range{Protocol(oldest), Protocol(newest)}
+}
+
+// Bytes returns the two bytes with which a binary handshake opens. Their layout never changes.
+func (r Range) Bytes() [2]byte { return [2]byte{byte(r.Oldest), byte(r.Newest)} }
+
+// RangeOf is the inverse of Bytes.
+func RangeOf(b [2]byte) Range { return Range{Protocol(b[0]), Protocol(b[1])} }

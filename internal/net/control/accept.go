@@ -1,0 +1,85 @@
+package control
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"net"
+	"runtime"
+	"time"
+
+	"github.com/shufflefair/shufflefair/internal/auth/trust"
+	"github.com/shufflefair/shufflefair/internal/net/wire"
+	"github.com/shufflefair/shufflefair/internal/sys/clock"
+)
+
+const (
+	// A handshake costs about half a millisecond. Spacing handshakes keeps a crowd of agents from starving Raft's heartbeats.
+	handshakeGap   = 2 * time.Millisecond // divided by the cores, up to handshakeCores
+	handshakeCores = 8
+	handshakeBurst = 20 * time.Millisecond
+
+	memberKeepAlive = 5 * time.Second
+	memberTimeout   = 15 * time.Second
+)
+
+func (s *Server) accept(listener net.Listener) {
+	defer listener.Close()
+	defer context.AfterFunc(s.ctx, func() { _ = listener.Close() })()
+	gap := handshakeGap / time.Duration(min(runtime.GOMAXPROCS(0), handshakeCores))
+	var busyUntil time.Time // The handshakes so far have used up the time until then.
+	for {
+		conn, err := listener.Accept()
+		if errors.Is(err, net.ErrClosed) || err != nil && s.ctx.Err() != nil {
+			return
+		} else if err != nil {
+			s.config.Log.Error("cannot accept agents; if files have run out, raise the limit on open files", "error", err)
+			clock.Pause(s.ctx, time.Second)
+			continue
+		}
+		leave := s.limiter.Admit(conn).Release
+		s.running.Go(func() { s.admit(conn, leave) })
+		if now := time.Now(); busyUntil.Before(now) {
+			busyUntil = now
+		}
+		busyUntil = busyUntil.Add(gap)
+		if ahead := time.Until(busyUntil); ahead > handshakeBurst {
+			clock.Pause(s.ctx, ahead-handshakeBurst/2)
+		}
+	}
+}
+
+func (s *Server) admit(conn net.Conn, releaseSlot func()) {
+	defer conn.Close() // An agent that is admitted has its own descriptor.
+	defer context.AfterFunc(s.ctx, func() { _ = conn.Close() })()
+	defer releaseSlot()
+	a, err := s.identify(conn)
+	if err == nil {
+		err = s.shardOf(a.host).adopt(a)
+	}
+	if err != nil {
+		s.refuse(conn.RemoteAddr(), err)
+	}
+}
+
+func (s *Server) identify(conn net.Conn) (a *agentConn, err error) {
+	detectBrokenPath(conn, memberKeepAlive, memberTimeout)
+	a = &agentConn{socket: socket{Conn: conn}}
+	a.conn = tls.Server(&a.socket, s.config.TLS)
+	a.frames = wire.NewFrameReader(a.conn, maxBody)
+	_ = conn.SetDeadline(time.Now().Add(handshakeTimeout))
+	if err := a.conn.Handshake(); err != nil {
+		return nil, err
+	}
+	state := a.conn.ConnectionState()
+	certified, _ := trust.Peer(state) // Identify reports a bad certificate.
+	a.name = certified.Name
+	a.host, err = s.config.Identify(state)
+	return a, err
+}
+
+func (s *Server) refuse(from net.Addr, err error) {
+	if s.ctx.Err() == nil {
+		s.limiter.Refuse("refused a connection on the agents' port", from.String(), err)
+	}
+}

@@ -1,0 +1,114 @@
+package control
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"encoding/binary"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/net/wire"
+)
+
+// The directory travels in pages: page 0 holds all but the hosts, and each of the others a run of host numbers.
+// A page is known by a digest of its contents and not by a version, so any leader can tell what an agent lacks,
+// even after a restore, and a failover resends nothing.
+const hostsPerPage = 32
+
+func pageOf(h coflow.Host) uint32 { return 1 + uint32(h)/hostsPerPage }
+
+// A pagedDirectory is the directory at one moment, cut into pages. It never changes.
+type pagedDirectory struct {
+	version    wire.SetupVersion
+	leadership *wire.Leadership  // what the member claimed when it fetched the directory
+	digests    []wire.PageDigest // sorted by number
+	parts      [][]byte          // the encoded pages, in the order of digests
+}
+
+func paginate(d wire.Directory) *pagedDirectory {
+	e := &pagedDirectory{version: d.Version}
+	hosts := slices.SortedFunc(slices.Values(d.Hosts), func(a, b wire.HostEntry) int { return cmp.Compare(a.Host, b.Host) })
+	d.Hosts = nil
+	e.add(0, d)
+	for len(hosts) > 0 {
+		number := pageOf(hosts[0].Host)
+		n := 1
+		for n < len(hosts) && pageOf(hosts[n].Host) == number {
+			n++
+		}
+		e.add(number, wire.Directory{Hosts: hosts[:n]})
+		hosts = hosts[n:]
+	}
+	return e
+}
+
+func (e *pagedDirectory) add(number uint32, part wire.Directory) {
+	encoded := part.Append(nil)
+	sum := sha256.Sum256(encoded)
+	e.digests = append(e.digests, wire.PageDigest{Number: number, Digest: binary.BigEndian.Uint64(sum[:])})
+	e.parts = append(e.parts, encoded)
+}
+
+// appendChanges appends the frames that bring an agent up to date. The agent holds the pages in held, sorted by number.
+func (e *pagedDirectory) appendChanges(dst []byte, held []wire.PageDigest) []byte {
+	var pages []wire.Page
+	for i := 0; i < len(e.digests) || len(held) > 0; {
+		if i == len(e.digests) || len(held) > 0 && held[0].Number < e.digests[i].Number {
+			pages = append(pages, wire.Page{PageDigest: wire.PageDigest{Number: held[0].Number}}) // The page is now empty.
+			held = held[1:]
+			continue
+		}
+		if len(held) == 0 || held[0] != e.digests[i] {
+			pages = append(pages, wire.Page{PageDigest: e.digests[i], Part: e.parts[i]})
+		}
+		if len(held) > 0 && held[0].Number == e.digests[i].Number {
+			held = held[1:]
+		}
+		i++
+	}
+	for i := range pages {
+		pages[i].Last = i == len(pages)-1
+		dst = wire.AppendFrame(dst, framePage, pages[i].Append)
+	}
+	return dst
+}
+
+// A directoryCopy is an agent's copy of the directory.
+type directoryCopy struct {
+	directory wire.Directory
+	digests   []wire.PageDigest // sorted by number, and replaced rather than written to
+}
+
+// with returns the copy that results from replacing some pages.
+func (r directoryCopy) with(pages []wire.Page) (directoryCopy, error) {
+	digests := make(map[uint32]wire.PageDigest, len(r.digests))
+	for _, d := range r.digests {
+		digests[d.Number] = d
+	}
+	hosts := make(map[uint32][]wire.HostEntry, len(r.digests))
+	for _, h := range r.directory.Hosts {
+		hosts[pageOf(h.Host)] = append(hosts[pageOf(h.Host)], h)
+	}
+	next := directoryCopy{directory: r.directory}
+	for _, page := range pages {
+		var part wire.Directory
+		if err := part.Decode(page.Part); err != nil {
+			return r, fmt.Errorf("page %d of the directory: %w", page.Number, err)
+		}
+		digests[page.Number] = page.PageDigest
+		hosts[page.Number] = part.Hosts
+		if page.Number == 0 {
+			next.directory = part
+		} else if len(part.Hosts) == 0 {
+			delete(digests, page.Number)
+		}
+	}
+	next.directory.Hosts = nil
+	for _, number := range slices.Sorted(maps.Keys(digests)) {
+		next.digests = append(next.digests, digests[number])
+		next.directory.Hosts = append(next.directory.Hosts, hosts[number]...)
+	}
+	return next, nil
+}

@@ -1,0 +1,100 @@
+package control
+
+import (
+	"fmt"
+
+	"github.com/shufflefair/shufflefair/internal/net/compat"
+	"github.com/shufflefair/shufflefair/internal/net/wire"
+	"github.com/shufflefair/shufflefair/internal/sys/clock"
+)
+
+// An agent takes the leader's directory whatever its version, since the cluster may have been founded anew. From anyone
+// else it takes only a newer one. Members apply nothing that is not committed, so a member that is behind does no harm.
+
+// CaughtUp is closed once every member has either proved unreachable, or has no newer directory than the agent.
+func (c *Client) CaughtUp() <-chan struct{} { return c.caughtUp }
+
+// Offer replaces the directory with one that came from a peer, if that is newer. The caller must have checked its signature.
+func (c *Client) Offer(d wire.Directory) {
+	offered := directoryCopy{directory: d, digests: paginate(d).digests}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if d.Version.After(c.directoryCopy.directory.Version) {
+		c.adopt(offered)
+	}
+}
+
+func (c *Client) adopt(r directoryCopy) {
+	c.directoryCopy = r
+	c.dialMembers()
+	c.config.OnDirectory(r.directory)
+}
+
+// sendHello tells a member which pages the agent holds, and so asks for the others.
+func (c *Client) sendHello(s *session) {
+	s.base = new(c.directoryCopy)
+	s.pages = nil
+	s.hello.Store(&wire.Hello{Address: c.config.Address, Build: c.config.Build, Protocols: compat.Supported(), Pages: c.directoryCopy.digests})
+	clock.Wake(s.wake)
+}
+
+func (c *Client) takeVersion(s *session, body []byte) error {
+	s.offered = new(wire.SetupVersion)
+	err := s.offered.Decode(body)
+	if err == nil {
+		c.askFollowers()
+	}
+	return err
+}
+
+// askFollowers asks the followers that are ahead of the agent for their directory, unless a leader will send its own.
+func (c *Client) askFollowers() {
+	for _, s := range c.sessions {
+		switch {
+		case s.offered == nil:
+		case !s.offered.After(c.directoryCopy.directory.Version):
+			c.heard(s.address)
+		case c.leader.Load() == nil && s.claim == wire.Fence{} && s.base == nil:
+			c.sendHello(s)
+		}
+	}
+}
+
+// heard notes that a member has nothing to add, or cannot be reached.
+func (c *Client) heard(address string) {
+	if !c.unheard[address] {
+		return
+	}
+	delete(c.unheard, address)
+	if len(c.unheard) == 0 {
+		close(c.caughtUp)
+	}
+}
+
+func (c *Client) takePage(s *session, body []byte) error {
+	var page wire.Page
+	if err := page.Decode(body); err != nil {
+		return err
+	}
+	s.pages = append(s.pages, page)
+	if len(s.pages) > maxPages {
+		return fmt.Errorf("%w: a directory of over %d pages", wire.ErrMalformed, maxPages)
+	}
+	if !page.Last {
+		return nil
+	}
+	next, err := s.base.with(s.pages)
+	if err != nil {
+		return err
+	}
+	s.pages = nil
+	s.base = &next
+	if s.claim == (wire.Fence{}) {
+		s.base = nil // A follower answers only once.
+	}
+	if c.leader.Load() == s || next.directory.Version.After(c.directoryCopy.directory.Version) {
+		c.adopt(next)
+	}
+	c.askFollowers()
+	return nil
+}

@@ -1,0 +1,11 @@
+package control
+
+import (
+	"testing"
+
+	"github.com/shufflefair/shufflefair/internal/net/compat/compattest"
+)
+
+func TestFrameTypesArePinned(t *testing.T) {
+	compattest.PinNumbers(t, 1, frameLeadership, frameHello, framePage, frameReport, frameLease, frameVersion, frameKeepAlive)
+}

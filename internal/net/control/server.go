@@ -1,0 +1,332 @@
+package control
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"runtime"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/coordinator/reach"
+	"github.com/shufflefair/shufflefair/internal/net/compat"
+	"github.com/shufflefair/shufflefair/internal/net/connlimit"
+	"github.com/shufflefair/shufflefair/internal/net/wire"
+	"github.com/shufflefair/shufflefair/internal/sys/clock"
+)
+
+const (
+	// directoryGap is the least time between two updates of the directory, so that a thousand hosts that join make only a few.
+	directoryGap = 50 * time.Millisecond
+	// connectionsPerHost is more than one because an agent may know a member by two names, and dials both.
+	connectionsPerHost = 3
+)
+
+var errRevoked = errors.New("its certificate has been revoked")
+
+// ServerConfig sets up a coordinator's end.
+type ServerConfig struct {
+	TLS *tls.Config // shows the member's certificate, and requires and verifies an agent's
+	// Identify returns the host that a verified certificate belongs to, or why it may not connect.
+	Identify func(tls.ConnectionState) (coflow.Host, error)
+
+	// OnReports is given the reports that have arrived since its last call. They are in order for each host, and each
+	// comes from the host that it names. OnReports must not keep them. Calls for different hosts may overlap, and a
+	// slow call pushes back on agents. No report is taken in unless the server leads, but a last call may come just
+	// after Follow.
+	OnReports func([]*wire.Report)
+	// OnHello is called, in a goroutine of its own, when an agent starts to follow this leader. Optional.
+	OnHello func(coflow.Host, wire.Hello)
+	// Directory returns the current directory. It is called from another goroutine after Lead, Follow and DirectoryChanged.
+	Directory func() wire.Directory
+
+	Log *slog.Logger // optional
+}
+
+// Stats are a server's counters. All but Agents count from the server's start.
+type Stats struct {
+	Agents               int // hosts that are connected now
+	Reports, ReportBytes uint64
+	Leases               uint64
+	LeasesDropped        uint64        // displaced by a newer lease, or for a host that was not connected
+	Refused              uint64        // connections that failed to prove a host, or broke the protocol
+	Busy                 time.Duration // spent in OnReports
+}
+
+// A Server is a coordinator's end of the control connections. It tells agents that it follows, until Lead is called.
+type Server struct {
+	config  ServerConfig
+	ctx     context.Context
+	running sync.WaitGroup
+	limiter *connlimit.Limiter
+
+	shards         []*shard
+	connections    atomic.Int32 // that the shards serve
+	outdated       chan struct{}
+	leadership     atomic.Pointer[wire.Leadership]
+	pagedDirectory atomic.Pointer[pagedDirectory] // valid only while its leadership is the present one
+
+	mu      sync.RWMutex
+	agents  map[coflow.Host][]*agentConn // A host's leases go to its last connection.
+	revoked map[coflow.Host]bool
+
+	reports, reportBytes, leases, leasesDropped, busy atomic.Uint64
+}
+
+// NewServer returns a server that does nothing until Serve.
+func NewServer(config ServerConfig) *Server {
+	config.Log = cmp.Or(config.Log, slog.New(slog.DiscardHandler))
+	s := &Server{
+		config:   config,
+		limiter:  connlimit.New(config.Log),
+		outdated: make(chan struct{}, 1),
+		agents:   map[coflow.Host][]*agentConn{},
+	}
+	for range min(max(runtime.GOMAXPROCS(0)/2, 1), maxShards) {
+		s.shards = append(s.shards, &shard{server: s, wake: make(chan struct{}, 1)})
+	}
+	s.Follow()
+	return s
+}
+
+// Serve accepts agents from a TCP listener until ctx ends, and closes it. No callback follows its return.
+func (s *Server) Serve(ctx context.Context, listener net.Listener) {
+	s.ctx = ctx
+	s.running.Go(s.publish)
+	for _, sh := range s.shards {
+		s.running.Go(sh.write)
+	}
+	s.accept(listener)
+	s.running.Wait()
+}
+
+// Lead tells every agent that this member leads. Call it once the planner is ready for their reports.
+func (s *Server) Lead(epoch, term uint64) {
+	s.announce(wire.Leadership{Leading: true, Epoch: epoch, Term: term})
+}
+
+// Follow tells every agent that this member does not lead.
+func (s *Server) Follow() { s.announce(wire.Leadership{}) }
+
+func (s *Server) announce(leadership wire.Leadership) {
+	leadership.Protocols = compat.Supported()
+	s.leadership.Store(&leadership)
+	s.wakeWriters()
+	s.DirectoryChanged()
+}
+
+func (s *Server) wakeWriters() {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	for _, agents := range s.agents {
+		for _, a := range agents {
+			a.wakeWriter()
+		}
+	}
+}
+
+// DirectoryChanged has the directory fetched and its changes sent. It is cheap, and never blocks. Any member may
+// call it, so that followers also turn revoked hosts away.
+func (s *Server) DirectoryChanged() {
+	clock.Wake(s.outdated)
+}
+
+// Send sends a lease to its host, or drops it if the host is not connected. The planner waits for Send, so Send only copies l.
+func (s *Server) Send(l *wire.Lease) { s.shardOf(l.Host).queueLease(l) }
+
+// moveToOutboxes encodes leases into their agents' outboxes. It appends to due the agents that were on none of the
+// writer's lists.
+func (s *Server) moveToOutboxes(leases []wire.Lease, due []*agentConn) []*agentConn {
+	s.leases.Add(uint64(len(leases)))
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	dropped := 0
+	now := clock.Now()
+	for i := range leases {
+		agents := s.agents[leases[i].Host]
+		if len(agents) == 0 {
+			dropped++
+			continue
+		}
+		a := agents[len(agents)-1]
+		a.leasedAt.Store(int64(now))
+		dropped += a.outbox.offer(frameLease, leases[i].Append)
+		if !a.due.Swap(true) {
+			due = append(due, a)
+		}
+	}
+	s.leasesDropped.Add(uint64(dropped))
+	return due
+}
+
+// Connected reports whether the host has a connection to this member.
+func (s *Server) Connected(host coflow.Host) bool {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return len(s.agents[host]) > 0
+}
+
+// Heard counts the hosts that have said something within reach.Window. Counting connections would not do, since a
+// connection that was cut stays open for longer.
+func (s *Server) Heard() (hosts int) {
+	since := int64(max(clock.Now()-reach.Window, 0))
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	for _, agents := range s.agents {
+		if slices.ContainsFunc(agents, func(a *agentConn) bool { return a.heardAt.Load() > since }) {
+			hosts++
+		}
+	}
+	return hosts
+}
+
+// Stats returns the server's counters.
+func (s *Server) Stats() Stats {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return Stats{
+		Agents: len(s.agents), Reports: s.reports.Load(), ReportBytes: s.reportBytes.Load(),
+		Leases: s.leases.Load(), LeasesDropped: s.leasesDropped.Load(), Refused: s.limiter.Refused(),
+		Busy: time.Duration(s.busy.Load()),
+	}
+}
+
+func (s *Server) deliver(batch []*wire.Report) {
+	s.reports.Add(uint64(len(batch)))
+	began := time.Now()
+	s.config.OnReports(batch)
+	s.busy.Add(uint64(time.Since(began)))
+}
+
+func (s *Server) publish() {
+	for {
+		select {
+		case <-s.outdated:
+		case <-s.ctx.Done():
+			return
+		}
+		leadership := s.leadership.Load() // Reading this first keeps a follower's directory from passing for the leader's.
+		directory := s.config.Directory()
+		s.revoke(directory.Hosts)
+		e := paginate(directory)
+		e.leadership = leadership
+		s.pagedDirectory.Store(e)
+		s.wakeWriters()
+		clock.Pause(s.ctx, directoryGap)
+	}
+}
+
+func (s *Server) revoke(hosts []wire.HostEntry) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.revoked = map[coflow.Host]bool{}
+	for _, h := range hosts {
+		if h.Revoked {
+			s.revoked[h.Host] = true
+			for _, a := range s.agents[h.Host] {
+				a.socket.hangUp()
+			}
+		}
+	}
+}
+
+// prefer lists a connection among its host's. If first is set, the host's leases go to it from now on. Beyond
+// connectionsPerHost, the least preferred connection is closed.
+func (s *Server) prefer(a *agentConn, first bool) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.revoked[a.host] {
+		return fmt.Errorf("host %s: %w", a.name, errRevoked)
+	}
+	others := slices.DeleteFunc(s.agents[a.host], func(other *agentConn) bool { return other == a })
+	if len(others) == connectionsPerHost {
+		others[0].socket.hangUp()
+		others = others[1:]
+	}
+	if first {
+		s.agents[a.host] = append(others, a)
+	} else {
+		s.agents[a.host] = slices.Insert(others, max(0, len(others)-1), a)
+	}
+	return nil
+}
+
+func (s *Server) forget(a *agentConn) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.agents[a.host] = slices.DeleteFunc(s.agents[a.host], func(other *agentConn) bool { return other == a })
+	if len(s.agents[a.host]) == 0 {
+		delete(s.agents, a.host)
+	}
+}
+
+func (s *Server) takeHello(a *agentConn, body []byte) error {
+	hello := new(wire.Hello)
+	if err := hello.Decode(body); err != nil {
+		return err
+	}
+	if _, err := compat.Agree("this coordinator", fmt.Sprint("host ", a.host), hello.Protocols); err != nil {
+		s.passHello(a, hello) // The status then shows why the host is absent.
+		return err
+	}
+	s.mu.RLock()
+	alone := len(s.agents[a.host]) == 1
+	s.mu.RUnlock()
+	if !alone { // At a failover all agents say hello at once, and should not each stop the writers.
+		if err := s.prefer(a, true); err != nil {
+			return err
+		}
+	}
+	a.hello.Store(hello)
+	a.wakeWriter()
+	s.passHello(a, hello)
+	return nil
+}
+
+// passHello calls OnHello if this member leads, unless a call for the same connection is still running.
+func (s *Server) passHello(a *agentConn, hello *wire.Hello) {
+	if s.config.OnHello != nil && s.leadership.Load().Leading && a.inOnHello.TryLock() {
+		s.running.Go(func() {
+			defer a.inOnHello.Unlock()
+			s.config.OnHello(a.host, *hello)
+		})
+	}
+}
+
+// appendState appends what an agent has not been told of this member's leadership and of the directory. These frames
+// must arrive, yet need no queue, since they are made from the latest state just before they are written.
+func (s *Server) appendState(dst []byte, a *agentConn) []byte {
+	if leadership := s.leadership.Load(); leadership != a.sentLeadership {
+		dst = wire.AppendFrame(dst, frameLeadership, leadership.Append)
+		a.sentLeadership = leadership
+		a.held = nil // An agent that follows this member says again which pages it holds.
+	}
+	if hello := a.hello.Swap(nil); hello != nil {
+		a.held = hello.Pages
+		a.pagedDirectory = nil
+	}
+	e := s.pagedDirectory.Load()
+	if e == nil || e.leadership != a.sentLeadership {
+		return dst
+	}
+	if a.offered == nil || a.offered.version != e.version {
+		dst = wire.AppendFrame(dst, frameVersion, e.version.Append)
+	}
+	a.offered = e
+	if e != a.pagedDirectory && len(a.held) > 0 {
+		dst = e.appendChanges(dst, a.held)
+		a.held = e.digests
+		a.pagedDirectory = e
+		if !a.sentLeadership.Leading {
+			a.held = nil
+		}
+	}
+	return dst
+}

@@ -1,0 +1,300 @@
+package control
+
+import (
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/net/compat"
+	"github.com/shufflefair/shufflefair/internal/net/wire"
+	"github.com/shufflefair/shufflefair/internal/sys/clock"
+)
+
+const (
+	hostsPerShard   = 2048
+	maxShards       = 8
+	maxBatch        = 256
+	maxBatchBytes   = 32 << 10 // about 1,500 rows, few enough that a copy's memory can be reused
+	maxQueuedLeases = 16 << 10
+	readBudget      = 64 << 10 // for one agent in one round
+
+	// Waking a reader costs more than reading a report, so a token bucket limits its rounds. The gap between rounds
+	// grows with the agents that are connected, and a small cluster's reports never wait.
+	roundGapPerAgent = 500 * time.Nanosecond
+	minRoundGap      = 250 * time.Microsecond
+	maxRoundGap      = 2 * time.Millisecond
+	roundBurst       = 200
+
+	// ackHoldAfter is the time since an agent's last lease from which its next report is likely to be answered.
+	ackHoldAfter = 340 * time.Millisecond
+
+	retryWrite = 5 * time.Millisecond
+	checkStop  = 100 * time.Millisecond
+)
+
+// An agentConn is one connection from a host.
+type agentConn struct {
+	host   coflow.Host
+	name   string // the host's, for errors
+	shard  *shard
+	socket socket
+	conn   *tls.Conn // over socket
+	frames *wire.FrameReader
+
+	heardAt   atomic.Int64 // a coflow.Time, or 0
+	leasedAt  atomic.Int64 // when the agent's last lease was queued
+	ackHeldAt coflow.Time  // when the reader last left a message for a lease to acknowledge
+	outbox    outbox
+	due       atomic.Bool                // The agent is on one of the writer's lists.
+	hello     atomic.Pointer[wire.Hello] // not yet seen by the writer
+	inOnHello sync.Mutex                 // held during OnHello
+
+	// Only the shard's writer uses the remaining fields.
+	sentLeadership *wire.Leadership
+	held           []wire.PageDigest
+	offered        *pagedDirectory // the directory whose version the agent was last told
+	pagedDirectory *pagedDirectory // the directory that held was last compared with
+}
+
+// A shard serves a range of hosts with one reader and one writer. A pair of goroutines for each agent would spend most
+// of the leader's time on waking them.
+type shard struct {
+	server *Server
+	wake   chan struct{}
+
+	mu     sync.Mutex
+	poller *poller            // nil until the first agent comes
+	agents map[int]*agentConn // by descriptor; nil again once the reader has stopped
+	due    []*agentConn
+	leases []wire.Lease // not yet in outboxes; the elements beyond its length keep their slices for reuse
+
+	// Only the shard's reader uses the remaining fields.
+	spare [maxBatch]wire.Report
+	batch []*wire.Report // points to the first elements of spare
+	bytes int
+}
+
+func (s *Server) shardOf(host coflow.Host) *shard {
+	return s.shards[int(host/hostsPerShard)%len(s.shards)]
+}
+
+// adopt takes over the connection of an agent that has been authenticated.
+func (sh *shard) adopt(a *agentConn) error {
+	a.shard = sh
+	if err := a.socket.detach(); err != nil {
+		return err
+	}
+	err := sh.server.prefer(a, false)
+	if err == nil {
+		err = sh.watch(a)
+	}
+	if err != nil {
+		sh.server.forget(a)
+		a.socket.release()
+		return err
+	}
+	a.wakeWriter()
+	return nil
+}
+
+func (sh *shard) watch(a *agentConn) (err error) {
+	sh.mu.Lock()
+	defer sh.mu.Unlock()
+	if sh.poller == nil {
+		sh.poller, err = newPoller()
+		if err != nil {
+			return err
+		}
+		sh.agents = map[int]*agentConn{}
+		sh.server.running.Go(sh.read)
+	}
+	if sh.agents == nil {
+		return net.ErrClosed
+	}
+	if err = sh.poller.add(a.socket.fd); err == nil {
+		sh.agents[a.socket.fd] = a
+		sh.server.connections.Add(1)
+	}
+	return err
+}
+
+func (sh *shard) drop(a *agentConn) {
+	sh.server.forget(a)
+	sh.server.connections.Add(-1)
+	sh.mu.Lock()
+	defer sh.mu.Unlock()
+	delete(sh.agents, a.socket.fd)
+	sh.poller.remove(a.socket.fd)
+	a.socket.release()
+}
+
+// read serves the shard's sockets in rounds until the server stops. Each round reads every socket that is ready.
+func (sh *shard) read() {
+	defer sh.stop()
+	var ready []*agentConn
+	rounds := clock.Pacer{Burst: roundBurst}
+	for sh.server.ctx.Err() == nil {
+		rounds.Gap = min(max(time.Duration(sh.server.connections.Load())*roundGapPerAgent, minRoundGap), maxRoundGap)
+		if wait := rounds.Take(clock.Now()); wait > 0 {
+			sleepBriefly(wait)
+		}
+		fds := sh.poller.wait(checkStop)
+		ready = ready[:0]
+		sh.mu.Lock()
+		for _, fd := range fds {
+			ready = append(ready, sh.agents[fd])
+		}
+		sh.mu.Unlock()
+		now := clock.Now()
+		for _, a := range ready {
+			a.heardAt.Store(int64(now))
+			if err := sh.readFrom(a); err != errWouldBlock {
+				if errors.Is(err, wire.ErrMalformed) || errors.Is(err, errRevoked) || errors.Is(err, compat.ErrIncompatible) {
+					sh.server.refuse(a.socket.RemoteAddr(), err)
+				}
+				sh.drop(a)
+			} else {
+				a.acknowledge(now)
+			}
+		}
+		sh.deliver()
+	}
+}
+
+// acknowledge has TCP acknowledge what was just read, unless a lease is about to carry the acknowledgement for nothing.
+// Leaving every acknowledgement to the kernel's timer would seldom save a packet, and could stall an agent that sends
+// much.
+func (a *agentConn) acknowledge(now coflow.Time) {
+	leasedAt := coflow.Time(a.leasedAt.Load())
+	if now-leasedAt >= ackHoldAfter && a.ackHeldAt <= leasedAt {
+		a.ackHeldAt = now
+		return
+	}
+	a.socket.acknowledge()
+}
+
+func (sh *shard) stop() {
+	sh.mu.Lock()
+	agents := sh.agents
+	sh.agents = nil
+	sh.mu.Unlock()
+	for _, a := range agents {
+		sh.drop(a)
+	}
+	sh.poller.close()
+}
+
+func (sh *shard) readFrom(a *agentConn) error {
+	a.socket.budget = readBudget
+	for {
+		frameType, body, err := a.frames.Next()
+		switch {
+		case err != nil:
+		case frameType == frameHello:
+			err = sh.server.takeHello(a, body)
+		case frameType == frameReport && sh.server.leadership.Load().Leading:
+			err = sh.takeReport(a, body)
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+func (sh *shard) takeReport(a *agentConn, body []byte) error {
+	r := &sh.spare[len(sh.batch)]
+	if err := r.Decode(body); err != nil {
+		return err
+	}
+	if r.Host != a.host {
+		return fmt.Errorf("%w: host %s has the number %d, and sent a report for number %d", wire.ErrMalformed, a.name, a.host, r.Host)
+	}
+	sh.batch = append(sh.batch, r)
+	sh.bytes = sh.bytes + len(body)
+	if len(sh.batch) == maxBatch || sh.bytes > maxBatchBytes {
+		sh.deliver()
+	}
+	return nil
+}
+
+// deliver passes on the reports that have been read. It never waits for a batch to fill.
+func (sh *shard) deliver() {
+	if len(sh.batch) > 0 {
+		sh.server.reportBytes.Add(uint64(sh.bytes))
+		sh.server.deliver(sh.batch)
+		sh.batch = sh.batch[:0]
+		sh.bytes = 0
+	}
+}
+
+// wakeWriter has the writer look for something to write to the agent.
+func (a *agentConn) wakeWriter() {
+	if a.due.Swap(true) {
+		return
+	}
+	a.shard.mu.Lock()
+	a.shard.due = append(a.shard.due, a)
+	a.shard.mu.Unlock()
+	clock.Wake(a.shard.wake)
+}
+
+func (sh *shard) queueLease(l *wire.Lease) {
+	sh.mu.Lock()
+	waiting := len(sh.leases)
+	if waiting < maxQueuedLeases {
+		sh.leases = slices.Grow(sh.leases, 1)[:waiting+1]
+		sh.leases[waiting].Set(l)
+	}
+	sh.mu.Unlock()
+	switch waiting {
+	case 0:
+		clock.Wake(sh.wake)
+	case maxQueuedLeases:
+		sh.server.leasesDropped.Add(1)
+	}
+}
+
+// write sends leases and changes of state until the server stops. An agent whose socket is full is tried again later.
+func (sh *shard) write() {
+	var (
+		due, stuck []*agentConn
+		retry      <-chan time.Time
+		leases     []wire.Lease
+		out        []byte
+	)
+	for {
+		select {
+		case <-sh.wake:
+			sh.mu.Lock()
+			due, sh.due = sh.due, due[:0]
+			leases, sh.leases = sh.leases, leases[:0]
+			sh.mu.Unlock()
+			due = sh.server.moveToOutboxes(leases, due)
+		case <-retry:
+			due, stuck = stuck, due[:0]
+			retry = nil
+		case <-sh.server.ctx.Done():
+			return
+		}
+		for _, a := range due {
+			if a.socket.flush() {
+				a.due.Store(false)
+				out = a.outbox.take(sh.server.appendState(reuse(out), a))
+				_, _ = a.conn.Write(out) // A detached socket takes everything.
+				if a.socket.flush() || a.due.Swap(true) {
+					continue
+				}
+			}
+			stuck = append(stuck, a)
+		}
+		if len(stuck) > 0 && retry == nil {
+			retry = time.After(retryWrite)
+		}
+	}
+}

@@ -1,0 +1,227 @@
+package rpc
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"net/http"
+	"net/url"
+	"runtime/debug"
+	"sync"
+	"time"
+
+	"github.com/shufflefair/shufflefair/internal/net/budget"
+	"github.com/shufflefair/shufflefair/internal/net/wire"
+)
+
+const (
+	maxCalls   = 1 << 17 // in progress on one connection; the handler has tighter bounds
+	maxHeaders = 64
+	// shortFrame is the longest frame that needs no claim on memory. The bounds on connections and on calls cover short
+	// frames.
+	shortFrame = 16 << 10
+	// silenceLimit is how long a server keeps a silent connection. Clients ping far sooner.
+	silenceLimit = 30 * time.Second
+)
+
+// A FastPath is offered each request before the handler, on the connection's reader, and must not block. If it takes a
+// request, it must call answer once, at any time. It may return a function, which is called when the client gives up or
+// hangs up.
+type FastPath func(request *wire.Call, answer Answer) (abandon func(), taken bool)
+
+// An Answer queues a response, and does not block. The connection's writer calls response later, or never if the
+// connection has ended.
+type Answer func(response func() wire.Call)
+
+// Limits bound what one connection can make a server hold.
+type Limits struct {
+	MaxFrame int // A longer frame breaks the connection.
+	// Claim returns an empty claim on behalf of whoever uses the connection, for the bytes of a long frame.
+	Claim func() budget.Claim
+}
+
+type server struct {
+	*frameWriter
+	limits   Limits
+	fastPath FastPath
+	handler  http.Handler
+	from     string
+
+	mu    sync.Mutex
+	calls map[uint64]func() // the function that abandons each call, or nil
+}
+
+// Serve answers a connection's calls until it breaks or ctx ends, closes it, and returns why. Their contexts derive
+// from ctx.
+func Serve(ctx context.Context, conn net.Conn, fastPath FastPath, handler http.Handler, limits Limits) error {
+	s := &server{frameWriter: newFrameWriter(ctx, conn), limits: limits, fastPath: fastPath, handler: handler, from: conn.RemoteAddr().String(), calls: map[uint64]func(){}}
+	defer s.abandonAll()
+	frames := wire.NewFrameReader(conn, limits.MaxFrame)
+	for s.awaitRoom(ctx, nil) == nil {
+		if err := s.readFrame(frames); err != nil {
+			s.fail(err)
+		}
+	}
+	return context.Cause(s.ctx)
+}
+
+// readFrame leaves a long frame in the socket until there is room for it, since a client may send most of one and stop.
+func (s *server) readFrame(frames *wire.FrameReader) error {
+	deadline := time.Now().Add(silenceLimit)
+	_ = s.conn.SetReadDeadline(deadline)
+	size, err := frames.Announced()
+	if err != nil {
+		return err
+	}
+	if size > shortFrame && size <= s.limits.MaxFrame {
+		claim := s.limits.Claim()
+		defer claim.Release()
+		ctx, cancel := context.WithDeadline(s.ctx, deadline)
+		defer cancel()
+		if err := claim.Await(ctx, size); err != nil {
+			return err
+		}
+	}
+	frameType, body, err := frames.Next()
+	if err != nil {
+		return err
+	}
+	defer frames.Trim(2 * shortFrame)
+	return s.take(frameType, body)
+}
+
+// deliver sends a handler's response. A long response counts against the limits until it has been written, since the
+// client may not be reading.
+func (s *server) deliver(response wire.Call) {
+	if len(response.Body) <= shortFrame {
+		s.send(frameResponse, &response)
+		return
+	}
+	claim := s.limits.Claim()
+	defer claim.Release()
+	if !claim.Try(len(response.Body)) {
+		response = wire.Call{ID: response.ID, Status: http.StatusServiceUnavailable}
+	}
+	s.send(frameResponse, &response)
+	s.awaitWritten()
+}
+
+func (s *server) take(frameType byte, body []byte) error {
+	call := new(wire.Call)
+	if err := call.Decode(body); err != nil {
+		return err
+	}
+	switch frameType {
+	case frameRequest:
+		return s.begin(call)
+	case frameCancel:
+		s.mu.Lock()
+		abandon := s.calls[call.ID]
+		s.mu.Unlock()
+		if abandon != nil {
+			abandon()
+		}
+	case framePing:
+		s.send(framePing, &wire.Call{})
+	}
+	return nil
+}
+
+func (s *server) begin(call *wire.Call) error {
+	id := call.ID
+	s.mu.Lock()
+	_, repeated := s.calls[id]
+	if !repeated {
+		s.calls[id] = nil
+	}
+	inProgress := len(s.calls)
+	s.mu.Unlock()
+	if repeated || inProgress > maxCalls || len(call.Headers) > maxHeaders {
+		return fmt.Errorf("%w: call %d repeats an ID, is one too many, or has too many headers", wire.ErrMalformed, id)
+	}
+	abandon, taken := s.fastPath(call, func(response func() wire.Call) {
+		s.forget(id)
+		s.respond(func() wire.Call {
+			made := response()
+			made.ID = id
+			return made
+		})
+	})
+	if !taken {
+		ctx, cancel := context.WithCancel(s.ctx)
+		abandon = cancel
+		go func() {
+			defer cancel()
+			response := s.handle(ctx, call)
+			response.ID = id
+			s.forget(id)
+			s.deliver(response)
+		}()
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if _, unanswered := s.calls[id]; unanswered {
+		s.calls[id] = abandon
+	}
+	return nil
+}
+
+func (s *server) forget(id uint64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	delete(s.calls, id)
+}
+
+func (s *server) abandonAll() {
+	s.fail(nil)
+	s.mu.Lock()
+	calls := s.calls
+	s.calls = nil
+	s.mu.Unlock()
+	for _, abandon := range calls {
+		if abandon != nil {
+			abandon()
+		}
+	}
+}
+
+func (s *server) handle(ctx context.Context, call *wire.Call) (response wire.Call) {
+	defer func() {
+		if failure := recover(); failure != nil { // As in package http, only this call fails.
+			response.Status = http.StatusBadGateway
+			if failure != http.ErrAbortHandler {
+				slog.Error("a handler panicked", "path", call.Path, "panic", failure, "stack", string(debug.Stack()))
+			}
+		}
+	}()
+	request := http.Request{
+		Method: http.MethodPost, URL: &url.URL{Path: call.Path}, Proto: "HTTP/1.1", ProtoMajor: 1, ProtoMinor: 1, RemoteAddr: s.from,
+		Header: headerOf(call), Body: io.NopCloser(bytes.NewReader(call.Body)), ContentLength: int64(len(call.Body)),
+	}
+	return Record(func(w http.ResponseWriter) { s.handler.ServeHTTP(w, request.WithContext(ctx)) })
+}
+
+// Record returns the response that write makes.
+func Record(write func(http.ResponseWriter)) wire.Call {
+	w := &response{header: http.Header{}}
+	write(w)
+	return wire.Call{Status: uint32(cmp.Or(w.status, http.StatusOK)), Headers: flatten(w.header), Body: w.body}
+}
+
+type response struct {
+	status int
+	header http.Header
+	body   []byte
+}
+
+func (r *response) Header() http.Header    { return r.header }
+func (r *response) WriteHeader(status int) { r.status = cmp.Or(r.status, status) }
+
+func (r *response) Write(p []byte) (int, error) {
+	r.body = append(r.body, p...)
+	return len(p), nil
+}

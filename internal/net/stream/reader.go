@@ -1,0 +1,290 @@
+package stream
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/net/bufchain"
+	"github.com/shufflefair/shufflefair/internal/net/wire"
+)
+
+// A Reader receives one flow. It returns io.EOF only after the flow's last byte.
+type Reader struct {
+	base
+	explicit bool // only Confirm acknowledges the flow
+
+	held     coflow.Bytes // the offset up to which bytes have been read or are buffered
+	receipts receipts
+	writer   coflow.Writer // whose bytes those are
+	reported coflow.Bytes  // how much had been read when the agent was last told
+	stride   coflow.Bytes  // how much more is read before the next report
+	whole    bool          // held is the flow's size
+
+	// The agent asks from time to time whether the application is reading. See answer.
+	asked   bool
+	askedAt coflow.Bytes // held, at the time of the question
+	waiting int          // how many reads are blocked
+
+	// These fields are for a reader that Forwards.
+	forwardedUnread func() bool
+	polling         bool // a timer will call forwardedUnread again
+	pollGap         time.Duration
+}
+
+// Receive attaches to a flow, before or after its sender opens it. Reading io.EOF confirms the flow, unless explicit
+// leaves that to Confirm. The flow is aborted if ctx ends before it does.
+func (s *Session) Receive(ctx context.Context, flow Flow, explicit bool) (*Reader, error) {
+	return s.receive(ctx, flow, explicit, wire.Fresh)
+}
+
+func (s *Session) receive(ctx context.Context, flow Flow, explicit bool, how wire.Start) (*Reader, error) {
+	r := &Reader{explicit: explicit}
+	if err := s.open(ctx, r, flow, how); err != nil {
+		return nil, err
+	}
+	return r, nil
+}
+
+func (r *Reader) opening() wire.Local {
+	if r.confirmed {
+		return r.confirmation().request()
+	}
+	m := r.flow.request(wire.OpReceive)
+	m.SetWriter(r.writer)
+	r.receipts.show(&m)
+	return r.report(m)
+}
+
+// receipts are the last that each agent has given for one flow. A new agent rebuilds its predecessors' counts from them.
+type receipts struct {
+	latest wire.Receipt // It is for all that the reader holds.
+	older  wire.ReceiptList
+}
+
+func (r *receipts) add(receipt wire.Receipt) {
+	if r.latest.Offset > 0 && r.latest.Incarnation != receipt.Incarnation {
+		r.older = r.older.With(r.latest)
+	}
+	r.latest = receipt
+}
+
+func (r *receipts) show(m *wire.Local) {
+	m.Receipt = r.latest
+	m.OlderReceipts = r.older
+}
+
+// A confirmation is what a new agent must know of a flow that an earlier one has finished.
+type confirmation struct {
+	flow     Flow
+	size     coflow.Bytes
+	receipts receipts
+	writer   coflow.Writer
+}
+
+func (r *Reader) confirmation() confirmation {
+	return confirmation{r.flow, r.held, r.receipts, r.writer}
+}
+
+func (c confirmation) request() wire.Local {
+	m := c.flow.request(wire.OpReconfirm)
+	m.Offset = c.size
+	c.receipts.show(&m)
+	m.SetWriter(c.writer)
+	return m
+}
+
+// resend forgets the stride, since a new agent may give less room than that.
+func (r *Reader) resend() {
+	r.stride = 0
+	r.asked = false
+}
+
+// report adds the reader's position to m.
+func (r *Reader) report(m wire.Local) wire.Local {
+	m.Offset = r.held
+	m.Bytes = coflow.Bytes(r.bytes.Len())
+	r.reported = m.Offset - m.Bytes
+	return m
+}
+
+func (r *Reader) handle(m *wire.Local, payload *bufchain.Chain) {
+	switch {
+	case m.Op == wire.OpClosed && r.confirmed:
+		r.finish(nil)
+	case m.Op == wire.OpReading:
+		r.asked = true
+		r.askedAt = r.held
+		if r.waiting > 0 {
+			r.answer()
+		}
+		return
+	case m.Op == wire.OpEnd && m.Offset == r.held:
+		r.whole = true
+	case m.Op == wire.OpData && m.Offset == r.held && !r.whole:
+		r.held += coflow.Bytes(payload.Len())
+		r.stride = m.Bytes
+		r.receipts.add(m.Receipt)
+		payload.MoveTo(&r.bytes)
+	default:
+		r.giveUp(&Error{wire.Violation, fmt.Sprintf("the agent is at byte %d of the flow and its reader at %d", m.Offset, r.held)})
+		return
+	}
+	r.writer = cmp.Or(m.Writer(), r.writer)
+	r.changed.Broadcast()
+}
+
+// await returns nil once there are bytes to read.
+func (r *Reader) await() error {
+	for r.bytes.Len() == 0 && !r.whole && !r.over {
+		r.waiting++
+		r.answer()
+		if r.queued {
+			r.unlock()
+			r.mu.Lock()
+		} else {
+			r.changed.Wait()
+		}
+		r.waiting--
+	}
+	switch {
+	case r.bytes.Len() > 0:
+		return nil
+	case r.err != nil && !r.confirmed:
+		return r.err
+	case !r.explicit:
+		r.confirm()
+	}
+	return io.EOF
+}
+
+// consumed follows each read, and tells the agent once a stride has been read.
+func (r *Reader) consumed() {
+	stride := max(r.stride, 1)
+	if r.forwardedUnread != nil && r.bytes.Len() == 0 {
+		stride = min(stride, PromptAck)
+	}
+	if !r.whole && r.held-coflow.Bytes(r.bytes.Len())-r.reported >= stride {
+		r.send(r.report(wire.Local{Op: wire.OpTaken}), nil)
+	}
+}
+
+// While the agent waits for an answer, a reader that forwards its bytes polls whether they have been read. The gap
+// doubles from minPollGap to maxPollGap.
+const minPollGap, maxPollGap = 5 * time.Millisecond, 100 * time.Millisecond
+
+// Forwards says that the application only passes the bytes on to a program. The flow then counts as being read only
+// while the function reports that none of them are unread there.
+func (r *Reader) Forwards(unread func() bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.forwardedUnread = unread
+}
+
+// answer is called when the application comes for bytes, and answers the agent's question if it can. The application
+// counts as reading only once it has had all that was buffered when the agent asked. A slower one has bytes to spare,
+// and needs nothing from the slice.
+func (r *Reader) answer() {
+	switch {
+	case !r.asked || r.whole || r.over || r.polling || r.held-coflow.Bytes(r.bytes.Len()) < r.askedAt:
+	case r.forwardedUnread != nil && r.forwardedUnread():
+		r.polling = true
+		r.pollGap = min(max(2*r.pollGap, minPollGap), maxPollGap)
+		time.AfterFunc(r.pollGap, func() {
+			r.mu.Lock()
+			defer r.unlock()
+			r.polling = false
+			if r.waiting > 0 {
+				r.answer()
+			}
+		})
+	default:
+		r.asked = false
+		r.pollGap = 0
+		r.send(r.report(wire.Local{Op: wire.OpReading}), nil)
+	}
+}
+
+func (r *Reader) confirm() {
+	if !r.confirmed && !r.over {
+		r.confirmed = true
+		r.send(wire.Local{Op: wire.OpConfirm}, nil)
+	}
+}
+
+// take moves up to n bytes to batch, from where they can be copied without holding up the session.
+func (r *Reader) take(batch *bufchain.Chain, n int) error {
+	r.mu.Lock()
+	defer r.unlock()
+	if err := r.await(); err != nil {
+		return err
+	}
+	r.answer()
+	n = min(n, r.bytes.Len())
+	r.bytes.Share(batch, 0, n)
+	r.bytes.Discard(n)
+	r.consumed()
+	return nil
+}
+
+func (r *Reader) Read(p []byte) (int, error) {
+	var batch bufchain.Chain
+	err := r.take(&batch, len(p))
+	return batch.Take(p), err
+}
+
+// WriteTo writes the rest of the flow to w without copying it first.
+func (r *Reader) WriteTo(w io.Writer) (total int64, err error) {
+	var batch bufchain.Chain
+	defer batch.Reset()
+	for {
+		if err := r.take(&batch, bufchain.MaxPiece); err == io.EOF {
+			return total, nil
+		} else if err != nil {
+			return total, err
+		}
+		for p := range batch.Pieces() {
+			n, err := w.Write(p)
+			total += int64(n)
+			if err != nil {
+				return total, err
+			}
+		}
+		batch.Reset()
+	}
+}
+
+// Confirm acknowledges a flow that has been read to its end, and waits until the agent knows.
+func (r *Reader) Confirm(ctx context.Context) error {
+	r.mu.Lock()
+	if !r.over && (!r.whole || r.bytes.Len() > 0) {
+		r.mu.Unlock()
+		return errors.New("the flow cannot be confirmed yet: read it to io.EOF first")
+	}
+	r.confirm()
+	r.unlock()
+	defer context.AfterFunc(ctx, func() {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		r.changed.Broadcast()
+	})()
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for !r.over {
+		if ctx.Err() != nil {
+			return context.Cause(ctx)
+		}
+		r.changed.Wait()
+	}
+	return r.err
+}
+
+// Close aborts the flow, unless it has been confirmed.
+func (r *Reader) Close() error {
+	r.Abort("the reader was closed before it had confirmed the flow")
+	return nil
+}

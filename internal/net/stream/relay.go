@@ -1,0 +1,124 @@
+package stream
+
+import (
+	"io"
+	"os"
+	"sync"
+	"syscall"
+
+	"github.com/shufflefair/shufflefair/internal/auth/trust"
+	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/net/budget"
+	"github.com/shufflefair/shufflefair/internal/net/bufchain"
+)
+
+// A writer whose session has a budget may always hold minHeld. It then waits for an acknowledgement, which must come if
+// the far program reads. So when a flow runs dry, the far reader and the near agent each leave less than PromptAck
+// unacknowledged.
+const (
+	minHeld   coflow.Bytes = 32 << 10
+	PromptAck coflow.Bytes = 8 << 10
+)
+
+// Bound charges what the session's writers hold to their tenants' part of a pool. It is for a session that writes for
+// programs whom it does not trust, and its readers at the far end must use Forwards. Call it before the first stream.
+func (s *Session) Bound(pool *budget.Pool) { s.pool = pool }
+
+func (s *Session) claimFor(flow Flow) *budget.Claim {
+	if s.pool == nil {
+		return nil
+	}
+	ticket, _ := trust.ReadTicket(flow.Ticket) // the agent refuses a bad one
+	return new(s.pool.Claim(ticket.Tenant))
+}
+
+// charge updates the claim after each change to the bytes that a writer holds.
+func (b *base) charge() {
+	if b.claim != nil {
+		b.claim.Set(b.bytes.Len())
+	}
+}
+
+// affordable is how much more a writer may hold. Each may have a quarter of its tenant's room, which leaves some for the next.
+func (w *Writer) affordable() coflow.Bytes {
+	return max(coflow.Bytes(w.claim.Room()/4), minHeld) - coflow.Bytes(w.bytes.Len())
+}
+
+var relayBuffers = sync.Pool{New: func() any { return new([bufchain.MaxPiece]byte) }}
+
+// Relay writes what it reads from a socket, until either gives an error; the socket's end is io.EOF. It reads only what
+// the flow has room for, so an idle or stalled connection holds no buffer. Nothing else may write meanwhile.
+func (w *Writer) Relay(from syscall.Conn) (readErr, writeErr error) {
+	raw, readErr := from.SyscallConn()
+	var buffer *[bufchain.MaxPiece]byte
+	var n int
+	read := func(fd uintptr) (done bool) {
+		w.mu.Lock()
+		room := min(int(w.room()), bufchain.MaxPiece)
+		w.mu.Unlock()
+		if room <= 0 {
+			return true
+		}
+		buffer = relayBuffers.Get().(*[bufchain.MaxPiece]byte)
+		n, readErr = readOnce(fd, buffer[:room])
+		if readErr == nil {
+			return true
+		}
+		relayBuffers.Put(buffer)
+		buffer = nil
+		return readErr != syscall.EAGAIN
+	}
+	for readErr == nil && writeErr == nil {
+		if err := raw.Read(read); err != nil {
+			return err, nil
+		}
+		if buffer != nil {
+			writeErr = w.keepAll(buffer[:n])
+			relayBuffers.Put(buffer)
+			buffer = nil
+		} else if readErr == nil || readErr == syscall.EAGAIN {
+			readErr = nil
+			writeErr = w.awaitRoom()
+		}
+	}
+	return readErr, writeErr
+}
+
+// readOnce reads from a socket that does not block.
+func readOnce(fd uintptr, p []byte) (int, error) {
+	for {
+		n, err := syscall.Read(int(fd), p)
+		switch {
+		case err == syscall.EINTR:
+		case err == syscall.EAGAIN:
+			return 0, err
+		case err != nil:
+			return 0, os.NewSyscallError("read", err)
+		case n == 0:
+			return 0, io.EOF
+		default:
+			return n, nil
+		}
+	}
+}
+
+// keepAll takes bytes for which there was room when they were read. To wait for room again would hold their buffer.
+func (w *Writer) keepAll(p []byte) error {
+	w.mu.Lock()
+	defer w.unlock()
+	if err := w.failure(); err != nil {
+		return err
+	}
+	w.ready = w.written + coflow.Bytes(len(p))
+	w.keep(p)
+	return nil
+}
+
+func (w *Writer) awaitRoom() error {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for w.room() <= 0 && w.failure() == nil {
+		w.changed.Wait()
+	}
+	return w.failure()
+}

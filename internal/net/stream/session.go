@@ -1,0 +1,322 @@
+// Package stream is the application's end of a flow: an io.Writer or an io.Reader that talks to the agent on its host.
+// It holds all that must outlive an agent, namely the bytes that are not yet acknowledged and the flows that it has
+// confirmed, so an agent stores nothing and may restart at any moment.
+//
+// A Session multiplexes any number of Writers, Readers and Listeners over one connection, in the protocol of
+// wire/local.go. When that connection breaks, the session dials again and has each stream introduce itself anew.
+package stream
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/net/budget"
+	"github.com/shufflefair/shufflefair/internal/net/bufchain"
+	"github.com/shufflefair/shufflefair/internal/net/compat"
+	"github.com/shufflefair/shufflefair/internal/net/sock"
+	"github.com/shufflefair/shufflefair/internal/net/wire"
+)
+
+const (
+	agentTimeout    = time.Minute // how long streams wait for their agent to come back
+	greetingTimeout = time.Second // for one attempt, since a paused agent accepts connections and says nothing
+	maxRedialGap    = 50 * time.Millisecond
+)
+
+// An Error is a stream's failure. errors.Is matches it with its Cause.
+type Error struct {
+	Cause wire.Cause
+	Text  string
+}
+
+func (e *Error) Error() string { return cmp.Or(e.Text, e.Cause.Error()) }
+func (e *Error) Unwrap() error { return e.Cause }
+
+// A Dialer connects to an agent.
+type Dialer func() (*net.UnixConn, error)
+
+// Unix dials the agent that listens at path.
+func Unix(path string) Dialer {
+	return func() (*net.UnixConn, error) {
+		return net.DialUnix("unix", nil, &net.UnixAddr{Name: path, Net: "unix"})
+	}
+}
+
+// A Session carries any number of streams over one connection, which it opens on demand and again whenever it breaks.
+type Session struct {
+	dial       Dialer
+	timeout    time.Duration
+	pool       *budget.Pool // or nil; see Bound
+	closed     chan struct{}
+	running    sync.WaitGroup
+	socketTurn sync.Mutex // lets one delayed writer at a time wait for room in the socket
+
+	// A stream's lock may be taken while this one is held, and never the other way round.
+	mu          sync.Mutex
+	conn        *sock.Conn // nil while there is none
+	started     bool       // run is running
+	everDialled bool       // there has been a connection, so the socket's path is right
+	lastNumber  uint64
+	streams     map[uint64]endpoint
+	confirmed   map[coflow.ID][]confirmation // to repeat to a new agent, until their coflow ends
+}
+
+// An endpoint is a Writer, a Reader or a Listener. Its methods are called with its lock held.
+type endpoint interface {
+	common() *base
+	opening() wire.Local // introduces the stream on a new connection
+	resend()             // says again what the last connection may have lost
+	handle(m *wire.Local, payload *bufchain.Chain)
+}
+
+// NewSession returns a session that has not dialled yet.
+func NewSession(dial Dialer) *Session {
+	return &Session{
+		dial: dial, timeout: agentTimeout, closed: make(chan struct{}),
+		streams: map[uint64]endpoint{}, confirmed: map[coflow.ID][]confirmation{},
+	}
+}
+
+// Connect dials the agent now, which the first stream would otherwise have to wait for.
+func (s *Session) Connect() error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.ensureStarted()
+}
+
+// Close aborts the streams that are unfinished.
+func (s *Session) Close() {
+	s.mu.Lock()
+	if !s.isClosed() {
+		close(s.closed)
+	}
+	conn := s.conn
+	s.failAll(fmt.Errorf("the client was closed: %w", net.ErrClosed))
+	s.mu.Unlock()
+	if conn != nil {
+		conn.Finish() // the last confirmations must leave
+	}
+	s.running.Wait()
+}
+
+func (s *Session) isClosed() bool {
+	select {
+	case <-s.closed:
+		return true
+	default:
+		return false
+	}
+}
+
+func (s *Session) open(ctx context.Context, e endpoint, flow Flow, how wire.Start) error {
+	if ctx.Err() != nil {
+		return context.Cause(ctx)
+	}
+	s.mu.Lock()
+	if err := s.ensureStarted(); err != nil {
+		s.mu.Unlock()
+		return err
+	}
+	s.lastNumber++
+	s.streams[s.lastNumber] = e
+	b := e.common()
+	b.mu.Lock()
+	b.session = s
+	b.number = s.lastNumber
+	b.flow = flow
+	b.ctx = ctx
+	b.how = how
+	b.changed.L = &b.mu
+	conn := s.conn
+	s.mu.Unlock()
+	b.unwatch = context.AfterFunc(ctx, func() { b.abort(context.Cause(ctx)) })
+	b.startOn(conn, e)
+	b.unlock()
+	return nil
+}
+
+func (s *Session) ensureStarted() error {
+	if s.isClosed() {
+		return fmt.Errorf("the client was closed: %w", net.ErrClosed)
+	}
+	if s.started {
+		return nil
+	}
+	// A socket that refuses belongs to an agent that is restarting. One that was never there is a mistake.
+	conn, err := s.connect()
+	if errors.Is(err, compat.ErrIncompatible) {
+		return &Error{wire.Violation, err.Error()}
+	}
+	if err != nil && !s.everDialled && !errors.Is(err, syscall.ECONNREFUSED) && !errors.Is(err, syscall.EAGAIN) {
+		return &Error{wire.AgentLost, fmt.Sprintf("cannot reach this host's agent: %v; start it, or check the path of its socket", err)}
+	}
+	s.started = true
+	s.conn = conn
+	s.running.Go(func() { s.run(conn) })
+	return nil
+}
+
+func (s *Session) connect() (*sock.Conn, error) {
+	socket, err := s.dial()
+	if err != nil {
+		return nil, err
+	}
+	s.everDialled = true
+	return sock.JoinLocal(socket, greetingTimeout)
+}
+
+// run serves one connection after another, for as long as anything needs an agent.
+func (s *Session) run(conn *sock.Conn) {
+	if conn == nil {
+		conn = s.reconnect()
+	}
+	for ; conn != nil; conn = s.reconnect() {
+		err := s.serve(conn)
+		conn.Close()
+		conn.Wait()
+		s.mu.Lock()
+		s.conn = nil
+		if refusal := new(Error); errors.As(err, &refusal) || errors.Is(err, wire.ErrMalformed) {
+			s.failAll(err)
+		}
+		s.mu.Unlock()
+	}
+}
+
+// reconnect returns nil once nothing is left that needs an agent.
+func (s *Session) reconnect() *sock.Conn {
+	deadline := time.Now().Add(s.timeout)
+	for gap := time.Millisecond; ; gap = min(2*gap, maxRedialGap) {
+		select {
+		case <-time.After(gap):
+		case <-s.closed:
+		}
+		if conn, over := s.redial(deadline); over {
+			return conn
+		}
+	}
+}
+
+// redial makes one attempt to connect, and reports whether reconnect should stop.
+func (s *Session) redial(deadline time.Time) (_ *sock.Conn, over bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if len(s.streams)+len(s.confirmed) > 0 {
+		conn, err := s.connect()
+		switch {
+		case err == nil:
+			s.resume(conn)
+			return conn, true
+		case errors.Is(err, compat.ErrIncompatible):
+			s.failAll(&Error{wire.Violation, err.Error()})
+		case time.Now().Before(deadline):
+			return nil, false
+		default:
+			s.failAll(&Error{wire.AgentLost, fmt.Sprintf("this host's agent has been gone for %v: %v", s.timeout, err)})
+		}
+	}
+	s.started = false
+	return nil, true
+}
+
+// resume tells a new agent everything. Listeners go last, so that none is offered a flow that has a reader.
+func (s *Session) resume(conn *sock.Conn) {
+	s.conn = conn
+	for id, flows := range s.confirmed {
+		for _, f := range flows {
+			m := f.request()
+			m.Key.Coflow = id
+			m.Protocol = conn.Protocol
+			conn.Queue(m.AppendFrame(nil, nil), nil)
+		}
+	}
+	start := func(e endpoint) {
+		b := e.common()
+		b.mu.Lock()
+		defer b.mu.Unlock()
+		if b.how == wire.Offered { // The offer was an earlier agent's.
+			b.how = wire.Resumed
+		}
+		b.startOn(conn, e)
+	}
+	for _, e := range s.streams {
+		if _, isListener := e.(*Listener); !isListener {
+			start(e)
+		}
+	}
+	for _, e := range s.streams {
+		if _, isListener := e.(*Listener); isListener {
+			start(e)
+		}
+	}
+	conn.Flush()
+}
+
+func (s *Session) failAll(err error) {
+	for _, e := range s.streams {
+		b := e.common()
+		b.mu.Lock()
+		b.finish(err)
+		b.mu.Unlock()
+	}
+	clear(s.streams)
+	clear(s.confirmed)
+}
+
+// serve reads conn to its end, even once its agent is known to be gone, because that agent has counted every byte that
+// it wrote as delivered.
+func (s *Session) serve(conn *sock.Conn) error {
+	var m wire.Local
+	var payload bufchain.Chain
+	defer payload.Reset()
+	conn.BeforeRead = conn.Flush
+	for {
+		if err := m.ReadFrame(conn, &payload); err != nil {
+			return err
+		}
+		if m.Op == wire.OpClosed && m.Stream == 0 {
+			return &Error{m.Cause, m.Text}
+		}
+		e := s.route(&m)
+		if e == nil {
+			continue
+		}
+		b := e.common()
+		b.mu.Lock()
+		switch {
+		case b.over:
+			if r, ok := e.(*Reader); ok { // A new agent hears of it too, and must not count these bytes again.
+				r.held += coflow.Bytes(payload.Len())
+			}
+		case m.Cause != 0:
+			b.finish(&Error{m.Cause, m.Text})
+		default:
+			e.handle(&m, &payload)
+		}
+		b.mu.Unlock()
+	}
+}
+
+// route returns the stream that m is for, if any, and updates the session's own tables.
+func (s *Session) route(m *wire.Local) endpoint {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	e := s.streams[m.Stream]
+	switch m.Op {
+	case wire.OpForget:
+		delete(s.confirmed, m.Key.Coflow)
+	case wire.OpClosed:
+		delete(s.streams, m.Stream)
+		if r, ok := e.(*Reader); ok && m.Cause == 0 && r.flow.ID < coflow.FirstTunnelFlow { // Tunnels die with their agent.
+			s.confirmed[m.Key.Coflow] = append(s.confirmed[m.Key.Coflow], r.confirmation())
+		}
+	}
+	return e
+}

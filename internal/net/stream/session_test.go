@@ -1,0 +1,278 @@
+package stream
+
+import (
+	"errors"
+	"io"
+	"net"
+	"os"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"go.uber.org/goleak"
+
+	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/net/bufchain"
+	"github.com/shufflefair/shufflefair/internal/net/sock"
+	"github.com/shufflefair/shufflefair/internal/net/wire"
+)
+
+// Package agent tests streams against the real agent. These tests script one, for what a real one rarely or never does.
+
+func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
+
+type script struct {
+	*testing.T
+	listener *net.UnixListener
+	accepted chan *sock.Conn
+	conn     *sock.Conn
+}
+
+func newScript(t *testing.T) (*script, *Session) {
+	dir := must(os.MkdirTemp("", "stream")) // the test's own may be too long for a socket
+	path := filepath.Join(dir, "s")
+	a := &script{T: t, listener: must(net.ListenUnix("unix", &net.UnixAddr{Name: path}))}
+	s := NewSession(Unix(path))
+	a.accepted = make(chan *sock.Conn, 8)
+	go func() {
+		defer close(a.accepted)
+		for conn, err := a.listener.AcceptUnix(); err == nil; conn, err = a.listener.AcceptUnix() {
+			a.accepted <- must(sock.AcceptLocal(conn, new(sock.SharedPool)))
+		}
+	}()
+	t.Cleanup(func() {
+		s.Close()
+		a.listener.Close()
+		for conn := range a.accepted {
+			conn.Close()
+		}
+		a.hangUp()
+		os.RemoveAll(dir)
+	})
+	return a, s
+}
+
+func (a *script) hangUp() {
+	if a.conn != nil {
+		a.conn.Finish()
+		a.conn = nil
+	}
+}
+
+func (a *script) hear(op wire.Op) (m wire.Local) {
+	a.Helper()
+	if a.conn == nil {
+		a.conn = <-a.accepted
+	}
+	if err := m.ReadFrame(a.conn, new(bufchain.Chain)); err != nil || m.Op != op {
+		a.Fatalf("heard %+v, %v; want op %d", m, err, op)
+	}
+	return m
+}
+
+func (a *script) say(m wire.Local, text string) {
+	var payload bufchain.Chain
+	payload.Append([]byte(text))
+	a.conn.Queue(m.AppendFrame(nil, &payload), &payload)
+	a.conn.Flush()
+}
+
+func TestStreamsFailWhenTheAgentStaysAway(t *testing.T) {
+	a, s := newScript(t)
+	s.timeout = 20 * time.Millisecond
+	w := must(s.Send(t.Context(), Flow{}, "h1", ""))
+	r := must(s.Receive(t.Context(), Flow{}, false))
+	a.hear(wire.OpSend)
+	a.say(wire.Local{Op: wire.OpData, Stream: 2}, "a part")
+	a.listener.Close()
+	a.hangUp()
+	if _, err := io.ReadAll(r); !errors.Is(err, wire.AgentLost) || !errors.Is(w.Close(), wire.AgentLost) {
+		t.Errorf("the reader got %v and the writer %v", err, w.Close())
+	}
+}
+
+func TestReaderTakesNoGapAndNoEarlyEnd(t *testing.T) {
+	for _, wrong := range []wire.Local{{Op: wire.OpData, Offset: 5}, {Op: wire.OpData, Offset: 3}, {Op: wire.OpEnd, Offset: 5}, {Op: wire.OpClosed}} {
+		a, s := newScript(t)
+		r := must(s.Receive(t.Context(), Flow{}, false))
+		wrong.Stream = a.hear(wire.OpReceive).Stream
+		a.say(wire.Local{Op: wire.OpData, Stream: wrong.Stream}, "four")
+		a.say(wrong, "")
+		a.say(wire.Local{Op: wire.OpEnd, Stream: wrong.Stream, Offset: 4}, "")
+		if _, err := io.ReadAll(r); !errors.Is(err, wire.Violation) {
+			t.Errorf("after %+v the reader got %v", wrong, err)
+		}
+	}
+}
+
+func TestWriterCannotGoWhereItHasNoBytes(t *testing.T) {
+	for _, offset := range []coflow.Bytes{1, 5} {
+		a, s := newScript(t)
+		w := must(s.Send(t.Context(), Flow{}, "h1", ""))
+		must(io.WriteString(w, "four"))
+		number := a.hear(wire.OpSend).Stream
+		a.say(wire.Local{Op: wire.OpWant, Stream: number, Offset: 2, Limit: 100}, "")
+		a.say(wire.Local{Op: wire.OpRewind, Stream: number, Offset: offset, Limit: 100}, "")
+		if err := w.Wait(); !errors.Is(err, wire.Duplicate) {
+			t.Errorf("a rewind to %d gave %v", offset, err)
+		}
+	}
+}
+
+func TestConfirmationsAreRepeatedUntilTheirCoflowEnds(t *testing.T) {
+	a, s := newScript(t)
+	for id := range coflow.ID(2) {
+		r := must(s.Receive(t.Context(), Flow{ID: coflow.FlowID(id)}, false))
+		number := a.hear(wire.OpReceive).Stream
+		a.say(wire.Local{Op: wire.OpEnd, Stream: number}, "")
+		must(io.ReadAll(r))
+		a.hear(wire.OpConfirm)
+		a.say(wire.Local{Op: wire.OpClosed, Stream: number, Key: coflow.FlowKey{Coflow: id}}, "")
+	}
+	must(s.Listen(t.Context(), "", false))
+	a.say(wire.Local{Op: wire.OpForget}, "")
+	a.hangUp()
+	if m := a.hear(wire.OpReconfirm); m.Key != (coflow.FlowKey{Coflow: 1, Flow: 1}) {
+		t.Errorf("%v was confirmed again", m.Key)
+	}
+	a.hear(wire.OpListen)
+}
+
+// A new agent may give less room than the stride that the last one asked for.
+func TestReaderReportsItsFirstReadToANewAgent(t *testing.T) {
+	a, s := newScript(t)
+	r := must(s.Receive(t.Context(), Flow{}, false))
+	a.say(wire.Local{Op: wire.OpData, Stream: a.hear(wire.OpReceive).Stream, Bytes: 1000}, "four")
+	a.hangUp()
+	a.hear(wire.OpReceive)
+	must(r.Read(make([]byte, 1)))
+	r.Abort("so that it says something")
+	a.hear(wire.OpTaken)
+}
+
+// An agent has counted all that it wrote, so its successor must start no further back.
+func TestReaderResumesAfterAllThatItsAgentWrote(t *testing.T) {
+	for _, aborted := range []bool{false, true} {
+		a, s := newScript(t)
+		r := must(s.Receive(t.Context(), Flow{}, false))
+		number := a.hear(wire.OpReceive).Stream
+		if aborted {
+			r.Abort("which the agent never reads")
+		}
+		s.mu.Lock() // the session stops at its first frame
+		const frames, text = 100, "four"
+		for i := range coflow.Bytes(frames) {
+			a.say(wire.Local{Op: wire.OpData, Stream: number, Offset: i * coflow.Bytes(len(text))}, text)
+		}
+		a.hangUp()
+		s.conn.Queue([]byte("this write fails"), nil)
+		s.conn.Flush()
+		s.mu.Unlock()
+		if m := a.hear(wire.OpReceive); m.Offset != coflow.Bytes(frames*len(text)) {
+			t.Errorf("aborted %v: it resumed at %d of %d", aborted, m.Offset, frames*len(text))
+		}
+	}
+}
+
+func TestPayloadWaitsInItsWriterWhileTheSocketIsFull(t *testing.T) {
+	a, s := newScript(t)
+	const writers = 300
+	for id := range coflow.FlowID(writers) {
+		must(must(s.Send(t.Context(), Flow{ID: id}, "there", "")).Write(make([]byte, wire.FirstWindow)))
+	}
+	if backlog := s.conn.Backlog(); backlog > 2*maxBacklog {
+		t.Errorf("a new message would wait behind %d bytes", backlog)
+	}
+	a.hear(wire.OpSend)
+	for got := 0; got < writers*int(wire.FirstWindow); {
+		var payload bufchain.Chain
+		if err := new(wire.Local).ReadFrame(a.conn, &payload); err != nil {
+			t.Fatal(err)
+		}
+		got += payload.Len()
+	}
+}
+
+func TestAReaderSaysThatItIsReadingOnlyWhenItIs(t *testing.T) {
+	a, s := newScript(t)
+	r := must(s.Receive(t.Context(), Flow{}, false))
+	stream := a.hear(wire.OpReceive).Stream
+	ask := func() { a.say(wire.Local{Op: wire.OpReading, Stream: stream}, "") }
+	want := func(what string, offset, unread coflow.Bytes) {
+		t.Helper()
+		if m := a.hear(wire.OpReading); m.Offset != offset || m.Bytes != unread {
+			t.Fatalf("%s, it answered at %d with %d unread", what, m.Offset, m.Bytes)
+		}
+	}
+	var passedOn atomic.Bool // and not read there
+	r.Forwards(passedOn.Load)
+
+	a.say(wire.Local{Op: wire.OpData, Stream: stream, Bytes: 1000}, "tw")
+	ask()
+	a.say(wire.Local{Op: wire.OpData, Stream: stream, Offset: 2, Bytes: 1000}, "o!")
+	r.mu.Lock()
+	for r.held < 4 {
+		r.changed.Wait()
+	}
+	r.mu.Unlock()
+	for range 4 {
+		must(r.Read(make([]byte, 1)))
+	}
+	want("having sipped what it held when it was asked", 4, 2)
+
+	var reads sync.WaitGroup
+	defer reads.Wait()
+	defer r.Close()
+	reads.Go(func() { io.Copy(io.Discard, r) })
+	ask()
+	want("waiting", 4, 0)
+
+	passedOn.Store(true)
+	ask()
+	a.say(wire.Local{Op: wire.OpData, Stream: stream, Offset: 4, Bytes: 1000}, "more")
+	r.mu.Lock()
+	for r.held == 4 || r.bytes.Len() > 0 {
+		r.mu.Unlock()
+		time.Sleep(time.Millisecond)
+		r.mu.Lock()
+	}
+	r.mu.Unlock()
+	passedOn.Store(false)
+	want("having passed its bytes to one that was slow to read them", 8, 0)
+}
+
+// A new agent has made no offers yet, and would refuse a reader that claimed to answer one.
+func TestAFlowThatIsAcceptedWhileTheAgentIsDownWaitsForItsSender(t *testing.T) {
+	a, s := newScript(t)
+	var down atomic.Bool
+	noticed := make(chan struct{})
+	notice := sync.OnceFunc(func() { close(noticed) })
+	dial := s.dial
+	s.dial = func() (*net.UnixConn, error) {
+		if down.Load() {
+			notice()
+			return nil, syscall.ECONNREFUSED
+		}
+		return dial()
+	}
+	l := must(s.Listen(t.Context(), "", false))
+	a.say(wire.Local{Op: wire.OpOffer, Stream: a.hear(wire.OpListen).Stream}, "")
+	down.Store(true)
+	a.hangUp()
+	<-noticed
+	must(l.Accept())
+	down.Store(false)
+	if m := a.hear(wire.OpReceive); m.Start != wire.Resumed {
+		t.Errorf("the reader starts as %d, want %d", m.Start, wire.Resumed)
+	}
+}

@@ -1,0 +1,30 @@
+package wire
+
+// A Call is a whole HTTP request or response, as package rpc carries it.
+type Call struct {
+	ID      uint64 // the client's choice, unique on the connection
+	Path    string // of a request, which is always a POST
+	Status  uint32 // of a response
+	Headers []CallHeader
+	Body    []byte
+}
+
+// A CallHeader is one value of a header.
+type CallHeader struct{ Name, Value string }
+
+// Append appends the call's encoding.
+func (c *Call) Append(dst []byte) []byte { return encode(dst, c, (*Call).walk) }
+
+// Decode overwrites the call.
+func (c *Call) Decode(src []byte) error { return decode(src, c, (*Call).walk) }
+
+func (c *Call) walk(f *fields) {
+	integer(f, 1, &c.ID)
+	text(f, 2, &c.Path)
+	integer(f, 3, &c.Status)
+	list(f, 4, &c.Headers, func(h *CallHeader, f *fields) {
+		text(f, 1, &h.Name)
+		text(f, 2, &h.Value)
+	})
+	text(f, 5, &c.Body)
+}

@@ -1,0 +1,167 @@
+package wire
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/shufflefair/shufflefair/internal/coflow"
+)
+
+// A Report tells the leader what has changed on a host. Its counters are cumulative within an incarnation.
+type Report struct {
+	Host        coflow.Host
+	Incarnation uint64      // drawn afresh at each start of the agent
+	Seq         uint64      // counts reports, so that the leader can tell when it has missed one
+	SentAt      coflow.Time // the agent's clock, which a lease echoes
+	Lease       Fence       // of the newest lease that the agent has accepted
+	Full        bool        // the report holds everything, and not only changes
+	Floor       bool        // the host has no live lease
+	Capacity    coflow.Rate // of each port, as the agent was configured
+
+	Coflows []HostCoflow
+	Acks    []Acked        // Any that do not fit follow in the next reports, even after a full one.
+	Ports   [2]PortTotals  // by side
+	Shares  []Share        // about once a second
+	Counts  []RelayedCount // those that have changed, or all from a full report on. Like Acks, they may not fit in one.
+}
+
+// A RelayedCount is what the reporting host knows of the count of an agent that may have died: one of its own
+// predecessors, or a receiver to which it has lost its link. That agent's own reports may be newer or older.
+type RelayedCount struct {
+	Coflow      coflow.ID
+	Host        coflow.Host
+	Incarnation uint64
+	Bytes       coflow.Bytes // The incarnation has counted at least this much on its ingress port.
+
+	// A sender adds that it has sent so many bytes since the count stood at Base, and will never send them again.
+	// What different senders say of one Base adds up.
+	Sender     uint64 // its incarnation
+	Base, Sent coflow.Bytes
+}
+
+// A HostCoflow is one coflow's state on one host.
+type HostCoflow struct {
+	Coflow coflow.ID
+	Held   bool          // the host still accepts tunnels for the coflow
+	Ports  [2]PortCoflow // by side
+}
+
+// A PortCoflow is one coflow's state on one port.
+type PortCoflow struct {
+	Bytes       coflow.Bytes // attained service: each byte once, when it has been sent or is safely with its reader
+	Largest     coflow.Bytes // the most that one flow has carried
+	Open        uint32       // unfinished flows
+	Backlogged  uint32       // the open flows that have bytes ready and a reader
+	Stalled     uint32       // the open flows whose reader is absent or not reading
+	Finished    uint32
+	ThrottledTo uint8 // if the tenant is over its allowance here, the queue to which the coflow is demoted
+	Waiting     bool  // A flow has long been backlogged without a break. A change of this field alone causes no report.
+}
+
+// Acked tells the leader of a stage that one attempt at a flow has reached. Most say that the flow is delivered.
+type Acked struct {
+	Coflow   coflow.ID
+	Flow     coflow.FlowID
+	Receiver coflow.Host
+	Bytes    coflow.Bytes // the flow's size, if it is delivered
+	Attempt  uint32
+	Stage    Stage
+}
+
+// A Stage is a step in the life of an attempt. For a flow's first attempt, only Delivered is reported.
+type Stage uint8
+
+// The stages.
+const (
+	Delivered Stage = iota // the receiving application has taken the last byte; both ends say so
+	Begun                  // a reader has asked for the flow again
+	Failed                 // the attempt has failed; both ends say so
+)
+
+// PortTotals count everything that has passed a gate.
+type PortTotals struct {
+	Granted, Moved coflow.Bytes
+	Outside        coflow.Rate // the rate of unscheduled traffic on the link, or 0 if it is small
+}
+
+// A Share compares what a tenant has received on the host's ingress port with what the slice entitled it to.
+type Share struct {
+	Tenant             coflow.Tenant
+	Entitled, Received coflow.Bytes
+}
+
+// A Fence is a fencing token, which orders leases. An agent ignores a lease whose fence is not above the last one's.
+type Fence struct {
+	Epoch uint64 // raised by a restore
+	Term  uint64 // the leader's
+	Seq   uint64 // counts the leases of one host in one term
+}
+
+// Compare returns -1, 0 or 1 as f is below, equal to or above other.
+func (f Fence) Compare(other Fence) int {
+	return cmp.Or(cmp.Compare(f.Epoch, other.Epoch), cmp.Compare(f.Term, other.Term), cmp.Compare(f.Seq, other.Seq))
+}
+
+// Heartbeat is the longest time between reports, and between updates of a coflow's byte counts, unless the leader asks
+// for a longer gap.
+const Heartbeat = 200 * time.Millisecond
+
+// SenderCountHeartbeats is how many heartbeats may pass between updates of a sender's byte count, when the gap is
+// MaxReportGap. Byte counts are most of what the leader reads, and only the receivers' counts make up the attained service.
+const SenderCountHeartbeats = 3
+
+// MaxReportGap keeps a heartbeat and a round of checkpoints well within the second that a failover may roll back.
+const MaxReportGap = 400 * time.Millisecond
+
+// A Lease says how a host divides both of its ports.
+type Lease struct {
+	Host        coflow.Host
+	Incarnation uint64
+	Fence       Fence
+	Answers     coflow.Time   // SentAt of the newest report that the lease reflects
+	Renews      coflow.Time   // SentAt of a newer report that an overloaded leader has yet to read, or 0
+	Resync      bool          // the leader has missed a report, and wants a full one
+	Prompt      bool          // the leader waits for a report that was made after this lease came
+	ReportGap   time.Duration // the least time between reports of changes; it also lengthens the heartbeat
+	Backoff     time.Duration // the least time between any two reports, while the leader is overloaded
+
+	Settings coflow.Settings
+	Capacity coflow.Rate // of each port
+	Revision uint64      // of the setup that Settings and Capacity come from
+
+	// The lists hold only changes, each of which is sent once. An agent that has missed a lease sends a full report, and
+	// the leader then sends everything again.
+	Tenants []TenantTerms // of the Coflows
+	Coflows []CoflowTerms // those whose terms have changed, and all that have rates
+	Sealed  []Sealed      // Any that do not fit follow in the next leases.
+	Ended   []Ended
+}
+
+// Begins returns the time, on the agent's clock, from which the lease's lifetime counts.
+func (l *Lease) Begins() coflow.Time { return max(l.Answers, l.Renews) }
+
+// TenantTerms give a tenant's weight, from which a gate derives its rate in the slice and its allowance.
+type TenantTerms struct {
+	Tenant coflow.Tenant
+	Weight float64
+}
+
+// CoflowTerms place a coflow in the order, and give it a rate on each of the host's ports.
+type CoflowTerms struct {
+	Coflow coflow.ID
+	Queue  uint8
+	Factor float32        // how much one byte through a port adds to the coflow's score
+	Rates  [2]coflow.Rate // by side
+}
+
+// Sealed tells a host which flows a coflow may have. The seal's Hosts concern only the leader, which leaves them out.
+type Sealed struct {
+	Coflow coflow.ID
+	Seal   coflow.Seal
+}
+
+// Ended tells a host that a coflow's end is durable.
+type Ended struct {
+	Coflow coflow.ID
+	State  coflow.State
+}

@@ -1,0 +1,220 @@
+package wire
+
+import (
+	"fmt"
+	"math"
+
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"github.com/shufflefair/shufflefair/internal/coflow"
+)
+
+// Append appends the report's encoding.
+func (r *Report) Append(dst []byte) []byte { return encode(dst, r, (*Report).walk) }
+
+// Decode overwrites the report, reusing its slices. If it succeeds, no number is negative, infinite or NaN.
+func (r *Report) Decode(src []byte) error {
+	r.Counts = nil // Relayed counts follow only a fault, so their memory is not worth keeping.
+	return decode(src, r, (*Report).walk)
+}
+
+func (r *Report) walk(f *fields) {
+	integer(f, 1, &r.Host)
+	integer(f, 2, &r.Incarnation)
+	integer(f, 3, &r.Seq)
+	integer(f, 4, &r.SentAt)
+	nested(f, 5, &r.Lease, (*Fence).walk)
+	boolean(f, 6, &r.Full)
+	boolean(f, 7, &r.Floor)
+	double(f, 8, &r.Capacity)
+	rows(f, 9, &r.Coflows, (*HostCoflow).pack, (*HostCoflow).unpack)
+	list(f, 10, &r.Acks, (*Acked).walk)
+	nested(f, 11, &r.Ports[coflow.Egress], (*PortTotals).walk)
+	nested(f, 12, &r.Ports[coflow.Ingress], (*PortTotals).walk)
+	list(f, 13, &r.Shares, (*Share).walk)
+	list(f, 15, &r.Counts, (*RelayedCount).walk) // Number 14 is reserved as an example of a field that is not known.
+}
+
+func (c *RelayedCount) walk(f *fields) {
+	integer(f, 1, &c.Coflow)
+	integer(f, 2, &c.Incarnation)
+	integer(f, 3, &c.Bytes)
+	integer(f, 4, &c.Host)
+	integer(f, 5, &c.Sender)
+	integer(f, 6, &c.Base)
+	integer(f, 7, &c.Sent)
+}
+
+func (u *HostCoflow) pack(r *row) int {
+	r[0] = uint64(u.Coflow)
+	r[1] = protowire.EncodeBool(u.Held)
+	u.Ports[coflow.Egress].pack((*portColumns)(r[2:]))
+	u.Ports[coflow.Ingress].pack((*portColumns)(r[9:]))
+	r[16] = protowire.EncodeBool(u.Ports[coflow.Egress].Waiting)
+	r[17] = protowire.EncodeBool(u.Ports[coflow.Ingress].Waiting)
+	return 18
+}
+
+func (u *HostCoflow) unpack(r *row) bool {
+	u.Coflow = coflow.ID(r[0])
+	u.Held = r[1] != 0
+	u.Ports[coflow.Egress].Waiting = r[16] != 0
+	u.Ports[coflow.Ingress].Waiting = r[17] != 0
+	return u.Ports[coflow.Egress].unpack((*portColumns)(r[2:])) && u.Ports[coflow.Ingress].unpack((*portColumns)(r[9:]))
+}
+
+// portColumns are one port's part of a row. They can never grow, since that would move the other port's columns. A new
+// field of PortCoflow takes two new columns at the end of the row.
+type portColumns [7]uint64
+
+func (u *PortCoflow) pack(c *portColumns) {
+	*c = portColumns{
+		uint64(u.Bytes), uint64(u.Largest), uint64(u.Open), uint64(u.Backlogged), uint64(u.Stalled), uint64(u.Finished),
+		uint64(u.ThrottledTo),
+	}
+}
+
+func (u *PortCoflow) unpack(c *portColumns) bool {
+	u.Bytes = coflow.Bytes(c[0])
+	u.Largest = coflow.Bytes(c[1])
+	u.ThrottledTo = uint8(c[6])
+	u.Open = uint32(c[2])
+	u.Backlogged = uint32(c[3])
+	u.Stalled = uint32(c[4])
+	u.Finished = uint32(c[5])
+	return max(c[0], c[1]) <= maxSigned && c[2]|c[3]|c[4]|c[5] <= math.MaxUint32 && c[6] <= math.MaxUint8
+}
+
+func (a *Acked) walk(f *fields) {
+	integer(f, 1, &a.Coflow)
+	integer(f, 2, &a.Flow)
+	integer(f, 3, &a.Receiver)
+	integer(f, 4, &a.Bytes)
+	integer(f, 5, &a.Attempt)
+	integer(f, 6, &a.Stage)
+}
+
+func (t *PortTotals) walk(f *fields) {
+	integer(f, 1, &t.Granted)
+	integer(f, 2, &t.Moved)
+	double(f, 3, &t.Outside)
+}
+
+func (s *Share) walk(f *fields) {
+	integer(f, 1, &s.Tenant)
+	integer(f, 2, &s.Entitled)
+	integer(f, 3, &s.Received)
+}
+
+func (fence *Fence) walk(f *fields) {
+	integer(f, 1, &fence.Epoch)
+	integer(f, 2, &fence.Term)
+	integer(f, 3, &fence.Seq)
+}
+
+// Append appends the lease's encoding.
+func (l *Lease) Append(dst []byte) []byte { return encode(dst, l, (*Lease).walk) }
+
+// Decode overwrites the lease, reusing its slices. If it succeeds, no number is negative, infinite or NaN, and the
+// settings and the seals are valid.
+func (l *Lease) Decode(src []byte) error {
+	if err := decode(src, l, (*Lease).walk); err != nil {
+		return err
+	}
+	if err := l.Settings.Validate(); err != nil {
+		return fmt.Errorf("%w: %w", ErrMalformed, err)
+	}
+	for _, s := range l.Sealed {
+		if !s.Seal.Flows.Valid() {
+			return fmt.Errorf("%w: the seal of coflow %d is not a set of flows", ErrMalformed, s.Coflow)
+		}
+	}
+	return nil
+}
+
+// Set makes l a copy of from, reusing l's slices. Only the seals' sets of flows, which never change, are shared.
+func (l *Lease) Set(from *Lease) {
+	old := *l
+	*l = *from
+	l.Tenants = append(old.Tenants[:0], from.Tenants...)
+	l.Coflows = append(old.Coflows[:0], from.Coflows...)
+	l.Sealed = append(old.Sealed[:0], from.Sealed...)
+	l.Ended = append(old.Ended[:0], from.Ended...)
+}
+
+func (l *Lease) walk(f *fields) {
+	integer(f, 1, &l.Host)
+	integer(f, 2, &l.Incarnation)
+	nested(f, 3, &l.Fence, (*Fence).walk)
+	integer(f, 4, &l.Answers)
+	boolean(f, 5, &l.Resync)
+	integer(f, 6, &l.ReportGap)
+	nested(f, 7, &l.Settings, walkSettings)
+	double(f, 8, &l.Capacity)
+	rows(f, 9, &l.Tenants, (*TenantTerms).pack, (*TenantTerms).unpack)
+	rows(f, 10, &l.Coflows, (*CoflowTerms).pack, (*CoflowTerms).unpack)
+	list(f, 11, &l.Sealed, (*Sealed).walk)
+	list(f, 12, &l.Ended, (*Ended).walk)
+	integer(f, 13, &l.Renews)
+	integer(f, 14, &l.Revision)
+	boolean(f, 15, &l.Prompt)
+	integer(f, 16, &l.Backoff)
+}
+
+func walkSettings(s *coflow.Settings, f *fields) {
+	integer(f, 1, &s.Policy)
+	double(f, 3, &s.Slice)
+	double(f, 4, &s.Scale)
+	integer(f, 5, &s.Lease)
+	integer(f, 6, &s.Mode)
+}
+
+func (t *TenantTerms) pack(r *row) int {
+	r[0] = uint64(t.Tenant)
+	r[1] = fromFloat(t.Weight)
+	return 2
+}
+
+func (t *TenantTerms) unpack(r *row) bool {
+	t.Tenant = coflow.Tenant(r[0])
+	t.Weight = toFloat(r[1])
+	return r[0] <= math.MaxUint32 && within(t.Weight, math.MaxFloat64)
+}
+
+func (t *CoflowTerms) pack(r *row) int {
+	r[0] = uint64(t.Coflow)
+	r[1] = uint64(t.Queue)
+	r[2] = fromFloat(t.Factor)
+	r[3] = fromFloat(t.Rates[coflow.Egress])
+	r[4] = fromFloat(t.Rates[coflow.Ingress])
+	return 5
+}
+
+func (t *CoflowTerms) unpack(r *row) bool {
+	factor := toFloat(r[2])
+	egress := toFloat(r[3])
+	ingress := toFloat(r[4])
+	t.Coflow = coflow.ID(r[0])
+	t.Queue = uint8(r[1])
+	t.Factor = float32(factor)
+	t.Rates[coflow.Egress] = coflow.Rate(egress)
+	t.Rates[coflow.Ingress] = coflow.Rate(ingress)
+	return r[1] <= math.MaxUint8 && within(factor, math.MaxFloat32) && within(egress, math.MaxFloat64) && within(ingress, math.MaxFloat64)
+}
+
+func (s *Sealed) walk(f *fields) {
+	integer(f, 1, &s.Coflow)
+	list(f, 2, &s.Seal.Flows, walkFlowRange)
+	boolean(f, 3, &s.Seal.Tunnels)
+	list(f, 4, &s.Seal.Hosts, func(h *coflow.Host, f *fields) { integer(f, 1, h) })
+}
+
+func walkFlowRange(r *coflow.FlowRange, f *fields) {
+	integer(f, 1, &r.First)
+	integer(f, 2, &r.End)
+}
+
+func (e *Ended) walk(f *fields) {
+	integer(f, 1, &e.Coflow)
+	integer(f, 2, &e.State)
+}

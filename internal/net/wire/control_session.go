@@ -1,0 +1,187 @@
+package wire
+
+import (
+	"math"
+
+	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/net/compat"
+)
+
+func walkRange(r *compat.Range, f *fields) {
+	integer(f, 1, &r.Oldest)
+	integer(f, 2, &r.Newest)
+}
+
+// A Leadership is a coordinator's statement of whether it leads.
+type Leadership struct {
+	Protocols   compat.Range // that the coordinator speaks
+	Leading     bool
+	Epoch, Term uint64 // if leading
+}
+
+// Append appends the statement's encoding.
+func (s *Leadership) Append(dst []byte) []byte { return encode(dst, s, (*Leadership).walk) }
+
+// Decode overwrites the statement.
+func (s *Leadership) Decode(src []byte) error { return decode(src, s, (*Leadership).walk) }
+
+func (s *Leadership) walk(f *fields) {
+	boolean(f, 2, &s.Leading)
+	integer(f, 3, &s.Epoch)
+	integer(f, 4, &s.Term)
+	nested(f, 5, &s.Protocols, walkRange)
+}
+
+// A Hello is an agent's first message to the coordinator that it believes to be the leader.
+type Hello struct {
+	Address   string       // where peers reach the agent
+	Build     string       // the version of its software
+	Protocols compat.Range // that the agent speaks
+	// Pages lists the pages of the directory that the agent holds. An agent that wants no directory lists none.
+	Pages []PageDigest
+}
+
+// A PageDigest is a hash of the contents of one page of the directory.
+type PageDigest struct {
+	Number uint32
+	Digest uint64
+}
+
+// Append appends the hello's encoding.
+func (h *Hello) Append(dst []byte) []byte { return encode(dst, h, (*Hello).walk) }
+
+// Decode overwrites the hello.
+func (h *Hello) Decode(src []byte) error { return decode(src, h, (*Hello).walk) }
+
+func (h *Hello) walk(f *fields) {
+	text(f, 1, &h.Address)
+	text(f, 2, &h.Build)
+	rows(f, 3, &h.Pages, (*PageDigest).pack, (*PageDigest).unpack)
+	nested(f, 5, &h.Protocols, walkRange)
+}
+
+func (p *PageDigest) pack(r *row) int {
+	r[0] = uint64(p.Number)
+	r[1] = p.Digest
+	return 2
+}
+
+func (p *PageDigest) unpack(r *row) bool {
+	p.Number = uint32(r[0])
+	p.Digest = r[1]
+	return r[0] <= math.MaxUint32
+}
+
+// A SetupVersion orders the states of the cluster's setup. Zero stands for a node's configuration file, which any
+// setup replaces.
+type SetupVersion struct {
+	Epoch    uint64 // raised by a restore
+	Revision uint64 // counts the changes of the setup
+}
+
+// After reports whether v is newer than other.
+func (v SetupVersion) After(other SetupVersion) bool {
+	return v.Epoch > other.Epoch || v.Epoch == other.Epoch && v.Revision > other.Revision
+}
+
+// Append appends the version's encoding.
+func (v *SetupVersion) Append(dst []byte) []byte { return encode(dst, v, (*SetupVersion).walk) }
+
+// Decode overwrites the version.
+func (v *SetupVersion) Decode(src []byte) error { return decode(src, v, (*SetupVersion).walk) }
+
+func (v *SetupVersion) walk(f *fields) {
+	integer(f, 1, &v.Epoch)
+	integer(f, 2, &v.Revision)
+}
+
+// A Directory is what every agent needs to know of the cluster. Once shared, it is never written to.
+type Directory struct {
+	Members        []string // where agents reach the coordinators
+	RevokedTenants []coflow.Tenant
+	Hosts          []HostEntry // sorted by number
+	Version        SetupVersion
+	Settings       coflow.Settings
+	Tenants        []TenantEntry
+	// Signature is a coordinator's, and covers the other fields. It lets agents pass a directory on without having to trust each other.
+	Signature string
+}
+
+// Signed returns the bytes that the signature covers.
+func (d Directory) Signed() []byte {
+	d.Signature = ""
+	return d.Append(nil)
+}
+
+// A HostEntry says who a host is and where to reach it.
+type HostEntry struct {
+	Host    coflow.Host
+	Name    string
+	Address string // of its data port
+	Drained bool   // the host takes no new coflows
+	Expired bool   // the host has been silent for so long that its address may be another's
+	Revoked bool   // the host's certificate is no longer accepted
+	// Capacity is that of each port, or 0 if the operator has left it to the agent's configuration.
+	Capacity coflow.Rate
+	Mode     coflow.Mode // the host's own mode, or 0 if it follows the cluster's
+}
+
+// Append appends the directory's encoding, which also suits an agent's copy on disk.
+func (d *Directory) Append(dst []byte) []byte { return encode(dst, d, (*Directory).walk) }
+
+// Decode overwrites the directory.
+func (d *Directory) Decode(src []byte) error { return decode(src, d, (*Directory).walk) }
+
+func (d *Directory) walk(f *fields) {
+	list(f, 1, &d.Members, func(address *string, f *fields) { text(f, 1, address) })
+	list(f, 2, &d.RevokedTenants, func(t *coflow.Tenant, f *fields) { integer(f, 1, t) })
+	list(f, 3, &d.Hosts, (*HostEntry).walk)
+	nested(f, 4, &d.Version, (*SetupVersion).walk)
+	nested(f, 5, &d.Settings, walkSettings)
+	text(f, 6, &d.Signature)
+	list(f, 7, &d.Tenants, (*TenantEntry).walk)
+}
+
+// A TenantEntry lets an agent schedule a tenant's connections that come with no ticket.
+type TenantEntry struct {
+	Tenant coflow.Tenant
+	Name   string
+	Weight float64
+}
+
+func (e *TenantEntry) walk(f *fields) {
+	integer(f, 1, &e.Tenant)
+	text(f, 2, &e.Name)
+	double(f, 3, &e.Weight)
+}
+
+func (e *HostEntry) walk(f *fields) {
+	integer(f, 1, &e.Host)
+	text(f, 2, &e.Name)
+	text(f, 3, &e.Address)
+	boolean(f, 4, &e.Drained)
+	boolean(f, 5, &e.Revoked)
+	double(f, 6, &e.Capacity)
+	boolean(f, 7, &e.Expired)
+	integer(f, 8, &e.Mode)
+}
+
+// A Page replaces one part of an agent's directory.
+type Page struct {
+	PageDigest
+	Part []byte // an encoded Directory that holds just this page's contents
+	Last bool   // with this page the directory is up to date
+}
+
+// Append appends the page's encoding.
+func (p *Page) Append(dst []byte) []byte { return encode(dst, p, (*Page).walk) }
+
+// Decode overwrites the page.
+func (p *Page) Decode(src []byte) error { return decode(src, p, (*Page).walk) }
+
+func (p *Page) walk(f *fields) {
+	integer(f, 1, &p.Number)
+	integer(f, 2, &p.Digest)
+	text(f, 3, &p.Part)
+	boolean(f, 4, &p.Last)
+}

@@ -1,0 +1,84 @@
+package cli
+
+import (
+	"errors"
+	"os"
+	"runtime"
+
+	"github.com/spf13/cobra"
+
+	"github.com/shufflefair/shufflefair/internal/agent"
+	"github.com/shufflefair/shufflefair/internal/agent/inplace"
+	"github.com/shufflefair/shufflefair/internal/agent/tunnel"
+	"github.com/shufflefair/shufflefair/internal/auth/trust"
+	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/lab/record"
+	"github.com/shufflefair/shufflefair/internal/ops/config"
+	"github.com/shufflefair/shufflefair/internal/ops/metrics"
+)
+
+func init() { register("", newAgentCommand) }
+
+func newAgentCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:     "agent",
+		GroupID: groupOperate,
+		Short:   "Run this host's agent, which carries and schedules its flows",
+		Long: `Run this host's agent. Jobs on the host stream through its socket, and it grants every byte on the host's two ports.
+
+It stores no payload. If it is stopped and started again within a minute, flows resume at the byte where they were.
+Without a coordinator it goes on at the floor.`,
+		Args: cobra.NoArgs,
+	}
+	daemon := daemonFlags(cmd, trust.Agent)
+	var options agent.Options
+	var recordDir string
+	cmd.Flags().IntVar(&options.WarmLinks, "warm-links", agent.DefaultWarmLinks, "keep links to this many hosts open before flows need them; -1 for none")
+	cmd.Flags().StringVar(&recordDir, "record", "", "record what the gates grant in this `directory`, for the audit")
+	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {
+		options.Logger, err = daemon.logger(cmd)
+		if err != nil {
+			return err
+		}
+		node, err := config.LoadAgent(daemon.Overrides)
+		if err != nil {
+			return badInput(err)
+		}
+		if os.Getenv("GOMAXPROCS") == "" {
+			runtime.GOMAXPROCS(min(agent.Threads(coflow.Rate(node.Self.Capacity)), runtime.GOMAXPROCS(0)))
+		}
+		if recordDir != "" {
+			gate, openErr := record.OpenGate(recordDir, node.Self.Number)
+			if openErr != nil {
+				return badInput(openErr)
+			}
+			defer func() { err = errors.Join(err, gate.Close()) }()
+			options.Trace = gate
+		}
+		inPlace := inplace.Open(node, options.Logger)
+		defer inPlace.Close()
+		options.InPlace = inPlace
+		a, err := agent.Start(node, options)
+		if err != nil {
+			return err
+		}
+		tunnels, err := tunnel.Start(a, inPlace, node, options.Logger)
+		if err != nil {
+			return errors.Join(err, a.Close())
+		}
+		server, err := metrics.ServeAgent(a, tunnels, node)
+		if err != nil {
+			return errors.Join(err, tunnels.Close(), a.Close())
+		}
+		defer server.Close()
+		if profiles, err := metrics.ServeProfiles(node.Paths.Data); err != nil {
+			options.Logger.Warn("cannot serve profiles", "error", err)
+		} else {
+			defer profiles.Close()
+		}
+		options.Logger.Info("agent started", "host", a.Name(), "address", node.Self.Listen, "socket", node.Paths.Socket)
+		node.Trust.KeepRenewed(cmd.Context(), renewer(node.Cluster, node.Trust)) // until interrupted
+		return errors.Join(tunnels.Close(), a.Close())
+	}
+	return cmd
+}

@@ -1,0 +1,253 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/shufflefair/shufflefair/client"
+	"github.com/shufflefair/shufflefair/internal/coflow"
+)
+
+func init() {
+	for _, build := range []func() *cobra.Command{
+		newRegisterCommand, newSealCommand, newWaitCommand, newCancelCommand, newShowCommand, newListCommand,
+	} {
+		register("", build)
+	}
+}
+
+func newRegisterCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:     "register NAME",
+		GroupID: groupJobs,
+		Short:   "Register a coflow, and print the ticket that opens its flows",
+		Long: `Register waits through queueing and refusals until the coflow is admitted. Its ticket, which is a secret, goes to
+stdout and its ID to stderr. Registering the same name again gives the same coflow, so it is safe to repeat.
+A name cannot be all digits, so that other commands can take either a name or an ID.`,
+		Example: "  export SHUFFLEFAIR_TICKET=$(shufflefair register nightly-42 --hosts h0,h1)",
+		Args:    cobra.ExactArgs(1),
+	}
+	var r client.Registration
+	flags := cmd.Flags()
+	flags.StringSliceVar(&r.Hosts, "hosts", nil, "the `names` of the hosts that will send or receive, if known")
+	flags.DurationVar(&r.IdleTimeout, "idle-timeout", 0, "fail the coflow once nothing has happened in it for this long; 0 for the cluster's limit")
+	flags.StringVar(&r.Continues, "continues", "", "the `name` of an earlier attempt, whose attained service this one inherits")
+	flags.StringVar(&r.Tenant, "tenant", "", "with an administrator's token, the tenant to register for")
+	once := flags.Bool("no-wait", false, "take the first answer: a queued coflow has no ticket yet, and a refusal is a failure")
+	return clusterCommand(cmd, defaultTimeout, func(ctx context.Context, c *client.Client, args []string) error {
+		if _, err := strconv.ParseUint(args[0], 10, 64); err == nil {
+			return badInputf("the name %s would be taken for an ID: put a letter in it", args[0])
+		}
+		r.Name = args[0]
+		ask := c.Register
+		if *once {
+			ask = c.TryRegister
+		}
+		cf, err := ask(ctx, r)
+		if err != nil {
+			return err
+		}
+		return emit(cmd, cf, func(w io.Writer) {
+			fmt.Fprintln(cmd.ErrOrStderr(), summary(cf))
+			if cf.Ticket != "" {
+				fmt.Fprintln(w, cf.Ticket)
+			}
+		})
+	})
+}
+
+// coflowArgument returns a way to find the coflow that an argument of cmd gives by ID or by name.
+func coflowArgument(cmd *cobra.Command) func(context.Context, *client.Client, string) (client.ID, error) {
+	tenant := cmd.Flags().String("tenant", "", "with an administrator's token, whose name it is")
+	return func(ctx context.Context, c *client.Client, given string) (client.ID, error) {
+		if id, err := strconv.ParseUint(given, 10, 64); err == nil {
+			return client.ID(id), nil
+		}
+		named, err := c.Find(ctx, *tenant, given)
+		return named.ID, err
+	}
+}
+
+// coflowCommand is a clusterCommand about one coflow, which its argument gives by ID or by name.
+// It prints any coflow that act returns, also one that comes with an error.
+func coflowCommand(cmd *cobra.Command, timeout time.Duration, show func(io.Writer, client.Coflow),
+	act func(context.Context, *client.Client, client.ID) (client.Coflow, error)) *cobra.Command {
+	cmd.GroupID = groupJobs
+	cmd.Args = cobra.ExactArgs(1)
+	find := coflowArgument(cmd)
+	return clusterCommand(cmd, timeout, func(ctx context.Context, c *client.Client, args []string) error {
+		id, err := find(ctx, c, args[0])
+		if err != nil {
+			return err
+		}
+		cf, err := act(ctx, c, id)
+		if cf.ID == 0 {
+			return err
+		}
+		return errors.Join(err, emit(cmd, cf, func(w io.Writer) { show(w, cf) }))
+	})
+}
+
+func newSealCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "seal COFLOW",
+		Short: "Name the flows that make a coflow complete",
+		Long: `Seal closes a coflow, given by ID or name, to all flows but those that it names, which need not be open yet.
+The coflow is complete once a receiver has acknowledged each of them.`,
+		Example: "  shufflefair seal nightly-42 --flows 16\n  shufflefair seal 1207 --ids 0-7,100",
+	}
+	count := cmd.Flags().Uint32("flows", 0, "the flows numbered from 0 up to, and not including, this `count`")
+	ids := cmd.Flags().StringSlice("ids", nil, "flows by `number`, such as 0-7,100")
+	tunnels := cmd.Flags().Bool("tunnels", false, "all the tunnels that agents have taken for it")
+	hosts := cmd.Flags().StringSlice("hosts", nil, "with --tunnels, the `names` of all hosts on which one was opened; without it, every host must answer")
+	cmd.MarkFlagsOneRequired("flows", "ids", "tunnels")
+	return coflowCommand(cmd, defaultTimeout, showSummary, func(ctx context.Context, c *client.Client, id client.ID) (client.Coflow, error) {
+		seal := client.Seal{Flows: coflow.FirstFlows(int(*count)), Tunnels: *tunnels, Hosts: *hosts}
+		for _, text := range *ids {
+			from, to, isRange := strings.Cut(text, "-")
+			if !isRange {
+				to = from
+			}
+			first, badFirst := strconv.ParseUint(from, 10, 63)
+			last, badLast := strconv.ParseUint(to, 10, 63)
+			if badFirst != nil || badLast != nil || last < first {
+				return client.Coflow{}, badInputf("%q names no flows: write it like 5 or 0-7", text)
+			}
+			seal.Flows.AddRange(coflow.FlowRange{First: coflow.FlowID(first), End: coflow.FlowID(last + 1)})
+		}
+		return c.Seal(ctx, id, seal)
+	})
+}
+
+func newWaitCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "wait COFLOW",
+		Short: "Wait until a coflow has ended",
+		Long: `Wait exits 0 once the coflow, given by ID or name, is sealed and every receiver has its bytes.
+It exits 1 if the coflow is cancelled or fails.`,
+	}
+	return coflowCommand(cmd, 0, showSummary, func(ctx context.Context, c *client.Client, id client.ID) (client.Coflow, error) {
+		return c.Wait(ctx, id)
+	})
+}
+
+func newCancelCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "cancel COFLOW",
+		Short: "End a coflow and its flows",
+		Long:  "Cancel ends a coflow, given by ID or name. One that has already ended stays as it is. An administrator may cancel any tenant's.",
+	}
+	reason := cmd.Flags().String("reason", "", "what those who wait for it are told")
+	return coflowCommand(cmd, defaultTimeout, showSummary, func(ctx context.Context, c *client.Client, id client.ID) (client.Coflow, error) {
+		return c.Cancel(ctx, id, *reason)
+	})
+}
+
+func newShowCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "show COFLOW",
+		Short: "Show one coflow",
+		Long:  "Show describes a coflow, given by ID or name. With --json, an active one's ticket is included.",
+	}
+	return coflowCommand(cmd, defaultTimeout, showCoflow, func(ctx context.Context, c *client.Client, id client.ID) (client.Coflow, error) {
+		return c.Get(ctx, id)
+	})
+}
+
+func newListCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:     "list",
+		GroupID: groupJobs,
+		Short:   "List coflows, newest first",
+		Example: "  shufflefair list --state queued,active",
+		Args:    cobra.NoArgs,
+	}
+	var filter client.Filter
+	states := cmd.Flags().StringSlice("state", nil, "only these `states`: queued, active, complete, cancelled or failed")
+	cmd.Flags().StringVar(&filter.Tenant, "tenant", "", "with an administrator's token, only this tenant's")
+	cmd.Flags().IntVar(&filter.Limit, "limit", 100, "list at most this many; 0 for all")
+	return clusterCommand(cmd, defaultTimeout, func(ctx context.Context, c *client.Client, _ []string) error {
+		filter.States = make([]client.State, len(*states))
+		for i, name := range *states {
+			if err := filter.States[i].UnmarshalText([]byte(name)); err != nil {
+				return badInput(err)
+			}
+		}
+		found, err := c.List(ctx, filter)
+		if err != nil {
+			return err
+		}
+		return emit(cmd, map[string]any{"coflows": found}, func(w io.Writer) {
+			t := newTable(w, "id", "tenant", "name", "state", "flows", "delivered", "time")
+			for _, cf := range found {
+				t.row(cf.ID, cf.Tenant, cf.Name, cf.State, sealedFlows(cf), coflow.Bytes(cf.Service).Rounded(), lifetime(cf))
+			}
+			t.flush()
+		})
+	})
+}
+
+func summary(cf client.Coflow) string {
+	text := fmt.Sprintf("Coflow %d (%s) is %v", cf.ID, cf.Name, cf.State)
+	switch {
+	case cf.State == client.Complete:
+		text += fmt.Sprintf(": %s in %v", coflow.Bytes(cf.Service).Rounded(), lifetime(cf))
+	case cf.State.Ended():
+		text += ": " + cf.Reason
+	case cf.Sealed:
+		text += ", and sealed"
+	}
+	return text + "."
+}
+
+func showSummary(w io.Writer, cf client.Coflow) { fmt.Fprintln(w, summary(cf)) }
+
+func showCoflow(w io.Writer, cf client.Coflow) {
+	t := newTable(w)
+	t.row("id", cf.ID)
+	t.row("name", cf.Name)
+	t.row("tenant", cf.Tenant)
+	t.row("state", cf.State)
+	if cf.Reason != "" {
+		t.row("reason", cf.Reason)
+	}
+	t.row("flows", sealedFlows(cf))
+	t.row("stated hosts", cf.Width)
+	t.row("delivered", coflow.Bytes(cf.Service).Rounded())
+	if cf.Inherited > 0 {
+		t.row("inherited", coflow.Bytes(cf.Inherited).Rounded())
+	}
+	t.row("registered", cf.RegisteredAt.Local().Format(time.RFC3339))
+	if queued := cf.AdmittedAt.Sub(cf.RegisteredAt); queued > 0 {
+		t.row("queued for", queued.Round(time.Millisecond))
+	}
+	t.row("time", lifetime(cf))
+	t.flush()
+}
+
+func sealedFlows(cf client.Coflow) string {
+	switch {
+	case !cf.Sealed:
+		return "unsealed"
+	case cf.Tunnels && cf.Flows == 0:
+		return "tunnels"
+	case cf.Tunnels:
+		return fmt.Sprint(cf.Flows, " and tunnels")
+	}
+	return fmt.Sprint(cf.Flows)
+}
+
+// lifetime runs from the registration to the end, or to now.
+func lifetime(cf client.Coflow) time.Duration {
+	if cf.EndedAt.IsZero() {
+		return max(time.Since(cf.RegisteredAt), 0).Round(time.Second)
+	}
+	return cf.EndedAt.Sub(cf.RegisteredAt).Round(time.Millisecond)
+}

@@ -1,0 +1,78 @@
+package cli
+
+import (
+	"bytes"
+	"encoding/json"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/shufflefair/shufflefair/client"
+	"github.com/shufflefair/shufflefair/internal/coordinator/coordinatortest"
+	"github.com/shufflefair/shufflefair/internal/ops/config"
+)
+
+func TestTheCoflowCommands(t *testing.T) {
+	c := coordinatortest.New(t, 1, func(c *config.Cluster) {
+		c.Tenants[0].MaxActive = 2
+		c.Tenants[0].MaxQueued = 1
+	})
+	run := func(token, line string) (code int, stdout, stderr string) {
+		var out, errs bytes.Buffer
+		code = Run(t.Context(), append(strings.Fields(line), "--config", c.File(), "--token-file", token), nil, &out, &errs)
+		return code, out.String(), errs.String()
+	}
+	tenant := c.TenantToken("ads")
+	admin := c.Layout.AdminToken()
+	for _, step := range []struct {
+		token, line string
+		code        int
+		says        string
+	}{
+		{tenant, "register a --hosts h0,h1", exitOK, "sft1"},
+		{tenant, "register a", exitOK, "Coflow 1 (a) is active."},
+		{admin, "register b --tenant ads", exitOK, "Coflow 2 (b) is active."},
+		{tenant, "register c --no-wait", exitOK, "is queued."},
+		{tenant, "register d --no-wait", exitFailed, "queue of 1 is full; retry in"},
+		{tenant, "register d --timeout 1s", exitFailed, "deadline exceeded"},
+		{tenant, "register 42", exitUsage, "put a letter in it"},
+		{tenant, "register d --hosts nowhere", exitUsage, `none named "nowhere"`},
+		{tenant, "seal b", exitUsage, "flows ids tunnels"},
+		{tenant, "seal b --ids 9-3", exitUsage, "names no flows"},
+		{tenant, "seal b --flows 2 --ids 1-3,100", exitOK, "is active, and sealed."},
+		{tenant, "seal 2 --flows 4", exitFailed, "already sealed"},
+		{tenant, "list --state active", exitOK, "b     active  5  "},
+		{tenant, "list --state busy", exitUsage, "unknown state"},
+		{admin, "cancel b --tenant ads --reason maintenance", exitOK, "is cancelled: maintenance."},
+		{tenant, "wait b", exitFailed, "maintenance"},
+		{tenant, "seal a --flows 0", exitOK, "Coflow 1"},
+		{tenant, "wait 1", exitOK, "is complete: 0 B in"},
+		{tenant, "show c", exitOK, "queued for"},
+		{tenant, "show 99", exitUsage, "no coflow 99"},
+		{c.TenantToken("search"), "show a", exitUsage, "no coflow named"},
+		{tenant, "status --hosts", exitOK, "1 active, 0 queued, 2 lately ended"},
+		{tenant, "seal c --tunnels", exitOK, "and sealed."},
+		{tenant, "list --state active", exitOK, "c     active  tunnels  "},
+		{tenant, "cancel c --reason \x1b[2Jgone", exitOK, "is cancelled: ?[2Jgone."},
+		{tenant, "doctor --wait 8s", exitFailed, "Waiting for agents: the leader does not hear from h0"},
+	} {
+		if code, stdout, stderr := run(step.token, step.line); code != step.code || !strings.Contains(stdout+stderr, step.says) {
+			t.Errorf("%q exited with %d, and said:\n%s%swant %d and %q", step.line, code, stdout, stderr, step.code, step.says)
+		}
+	}
+
+	var shown client.Coflow
+	code, stdout, _ := run(tenant, "wait b --json")
+	if err := json.Unmarshal([]byte(stdout), &shown); err != nil || code != exitFailed || shown.State != client.Cancelled || shown.Flows != 5 {
+		t.Errorf("with --json, wait exited with %d and printed %s: %v", code, stdout, err)
+	}
+}
+
+func TestCertsIssueShowsTheCertificateThatItWrote(t *testing.T) {
+	c := coordinatortest.New(t, 3)
+	var out bytes.Buffer
+	line := []string{"certs", "issue", "c2", filepath.Join(t.TempDir(), "c2"), "--config", filepath.Join(c.Coordinator("c0"), config.FileName)}
+	if code := Run(t.Context(), line, nil, &out, &out); code != exitOK || !strings.HasPrefix(out.String(), "coordinator c2:") {
+		t.Errorf("it exited with %d, and said %s", code, &out)
+	}
+}

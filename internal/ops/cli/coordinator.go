@@ -1,0 +1,62 @@
+package cli
+
+import (
+	"context"
+	"errors"
+
+	"github.com/spf13/cobra"
+
+	"github.com/shufflefair/shufflefair/internal/auth/trust"
+	"github.com/shufflefair/shufflefair/internal/coordinator"
+	"github.com/shufflefair/shufflefair/internal/ops/config"
+	"github.com/shufflefair/shufflefair/internal/ops/metrics"
+)
+
+func init() { register("", newCoordinatorCommand) }
+
+func newCoordinatorCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:     "coordinator",
+		GroupID: groupOperate,
+		Short:   "Run one of the cluster's 1, 3 or 5 coordinators",
+		Long: `Run one coordinator until it is interrupted. Its certificate says which member of the configuration it is.
+
+The coordinators keep the registry of coflows on a replicated log, serve the API, and send the agents their leases.
+The first leader of a new cluster takes the settings, tenants and hosts from the configuration file; after that they
+are changed live.`,
+		Example: "  shufflefair coordinator --config cluster/coordinators/c1/shufflefair.toml",
+		Args:    cobra.NoArgs,
+	}
+	var options coordinator.Options
+	daemon := daemonFlags(cmd, trust.Coordinator)
+	cmd.Flags().BoolVar(&options.TrustDisk, "trust-disk", false, "vote at once, on your word that the data directory is neither wiped nor an old copy")
+	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {
+		options.Logger, err = daemon.logger(cmd)
+		if err != nil {
+			return err
+		}
+		node, err := config.LoadCoordinator(daemon.Overrides)
+		if err != nil {
+			return badInput(err)
+		}
+		measures := metrics.NewCoordinator(&options)
+		c, err := coordinator.Start(node, options)
+		if err != nil {
+			return err
+		}
+		server, err := measures.Serve(c, node)
+		if err != nil {
+			return errors.Join(err, c.Close())
+		}
+		defer server.Close()
+		go node.Trust.KeepRenewed(cmd.Context(), nil)
+		select {
+		case <-cmd.Context().Done():
+			c.Resign(context.WithoutCancel(cmd.Context()))
+			c.Leave(context.WithoutCancel(cmd.Context()))
+		case <-c.Done():
+		}
+		return c.Close()
+	}
+	return cmd
+}

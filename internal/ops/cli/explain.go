@@ -1,0 +1,66 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"strings"
+
+	"github.com/spf13/cobra"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/shufflefair/shufflefair/client"
+	apiv1 "github.com/shufflefair/shufflefair/proto/shufflefair/v1"
+)
+
+func init() { register("", newExplainCommand) }
+
+func newExplainCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:     "explain COFLOW",
+		GroupID: groupJobs,
+		Short:   "Say why a coflow goes no faster",
+		Long: `Explain watches a coflow, given by ID or name, for up to a second. It says what limits it: the network, its own sender,
+receiver or job, its tenant's allowance, or a host at the floor. It also gives the coflow's queue and why it is there,
+whether it is flagged as wide, its bottleneck port, and who is ahead of it there.
+
+Other tenants' coflows are only counted, unless the token is an administrator's.`,
+		Example: "  shufflefair explain nightly-42\n  shufflefair explain 1207 --json",
+		Args:    cobra.ExactArgs(1),
+	}
+	find := coflowArgument(cmd)
+	return adminCommand(cmd, func(ctx context.Context, c *client.Client, args []string) (proto.Message, func(io.Writer), error) {
+		id, err := find(ctx, c, args[0])
+		if err != nil {
+			return nil, nil, err
+		}
+		answer, err := c.Insight().Explain(ctx, &apiv1.ExplainRequest{Id: uint64(id)})
+		return answer, func(w io.Writer) {
+			fmt.Fprintf(w, "Coflow %d (%s), of %s\n\n%s\n", answer.Coflow.Id, answer.Coflow.Name, answer.Coflow.Tenant, wrap(answer.Verdict, 0))
+			for _, f := range answer.Findings {
+				fmt.Fprintf(w, "\n%-12s%s", f.Topic, wrap(f.Text, 12))
+			}
+			if len(answer.Findings) > 0 {
+				fmt.Fprintln(w)
+			}
+		}, err
+	})
+}
+
+// wrap breaks text into lines. The text starts at the column indent, and each further line is indented as far.
+func wrap(text string, indent int) string {
+	const width = 100
+	var out strings.Builder
+	column := indent
+	for i, word := range strings.Fields(text) {
+		if i > 0 && column+1+len(word) > width {
+			out.WriteString("\n" + strings.Repeat(" ", indent))
+			column = indent
+		} else if i > 0 {
+			word = " " + word
+		}
+		out.WriteString(word)
+		column += len(word)
+	}
+	return out.String()
+}

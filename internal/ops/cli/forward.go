@@ -1,0 +1,177 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"os"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/shufflefair/shufflefair/client"
+	"github.com/shufflefair/shufflefair/internal/agent/tunnel"
+)
+
+func init() { register("", newForwardCommand) }
+
+func newForwardCommand() *cobra.Command {
+	f := &forwarder{}
+	cmd := &cobra.Command{
+		Use:     "forward HOST:PORT",
+		GroupID: groupJobs,
+		Short:   "Carry a local port's TCP connections to another host, as a coflow",
+		Long: `Forward opens a loopback port on this host. Each connection to it reaches PORT on HOST, scheduled in both directions.
+
+It registers a coflow, and seals it when interrupted; connections that are open then run to their end. With --ticket-file it
+joins a coflow that someone else will seal. The operator must have listed PORT in tunnel_ports. Only your own user may
+connect, and every connection is reported. If an agent restarts, open connections are reset and the port comes back.`,
+		Example: `  shufflefair forward h1:8080 --listen 9000 &
+  curl -O http://127.0.0.1:9000/big.tar`,
+		Args: cobra.ExactArgs(1),
+	}
+	flags := cmd.Flags()
+	flags.Uint16Var(&f.request.Listen, "listen", 0, "the local `port`; by default, any that is free")
+	flags.BoolVar(&f.request.AnyUser, "any-user", false, "let every user of this host connect, at your tenant's expense")
+	flags.StringVar(&f.name, "name", "", "the coflow's `name`, which forwards on several hosts may share")
+	flags.StringVar(&f.ticketFile, "ticket-file", "", "join the coflow whose ticket is in this `file`")
+	flags.StringVar(&f.api, "tunnel-api", "", "the `address` of the local agent's tunnel API, if it cannot be told from --agent")
+	fromEnvironment(flags, "tunnel-api")
+	cmd.MarkFlagsMutuallyExclusive("name", "ticket-file")
+	jsonFlag(cmd)
+	f.connection = connectionFlags(cmd)
+	cmd.RunE = f.run
+	return cmd
+}
+
+type forwarder struct {
+	*connection
+	request               tunnel.Request
+	name, ticketFile, api string
+	seal                  client.Seal
+}
+
+func (f *forwarder) run(cmd *cobra.Command, args []string) error {
+	host, digits, _ := net.SplitHostPort(args[0])
+	port, err := strconv.ParseUint(digits, 10, 16)
+	if host == "" || port == 0 || err != nil {
+		return badInputf("the target is %q: write it as HOST:PORT, such as h1:8080", args[0])
+	}
+	f.request.Host = host
+	f.request.Port = uint16(port)
+	if f.ticketFile != "" {
+		ticket, err := os.ReadFile(f.ticketFile)
+		if err != nil {
+			return badInputf("reading the ticket: %w", err)
+		}
+		f.request.Ticket = strings.TrimSpace(string(ticket))
+		if f.configFile != "" {
+			if err := f.resolve(); err != nil {
+				return err
+			}
+		}
+		return f.forward(cmd)
+	}
+
+	c, err := f.client()
+	if err != nil {
+		return err
+	}
+	defer c.Close()
+	entrance, err := tunnel.HostName(cmd.Context(), f.apiAddress())
+	if err != nil {
+		return f.noAgent(err)
+	}
+	cf, err := c.Register(cmd.Context(), client.Registration{Name: f.name, Entrances: []string{entrance}})
+	if err != nil {
+		return err
+	}
+	f.request.Ticket = cf.Ticket
+	err = f.forward(cmd)
+	if f.name != "" && !f.seal.Tunnels {
+		return err // No port was opened. An empty seal would complete the coflow under another command that has its name.
+	}
+	return cmp.Or(err, f.sealCoflow(cmd, c, cf.ID))
+}
+
+// sealCoflow seals the coflow. It also succeeds if another command has sealed it with tunnels first, since no seal can be
+// changed. Any such seal covers this host, which the registration named.
+func (f *forwarder) sealCoflow(cmd *cobra.Command, c *client.Client, id client.ID) error {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(cmd.Context()), 10*time.Second)
+	defer cancel()
+	_, err := c.Seal(ctx, id, f.seal)
+	if err == nil {
+		return nil
+	}
+	if errors.Is(err, client.ErrConflict) {
+		if cf, _ := c.Get(ctx, id); cf.Tunnels {
+			return nil
+		}
+	}
+	return fmt.Errorf("sealing coflow %d: %w", id, err)
+}
+
+// forward keeps the port open until it is interrupted or the coflow closes.
+func (f *forwarder) forward(cmd *cobra.Command) error {
+	ctx := cmd.Context()
+	notes := cmd.ErrOrStderr()
+	t, err := f.open(ctx)
+	if refusal, is := errors.AsType[*tunnel.Error](err); is && refusal.Code != tunnel.CoflowClosed && refusal.Code != tunnel.AgentFull {
+		return badInput(errors.New(refusal.Message))
+	} else if err != nil {
+		return err
+	}
+	f.request.Listen = t.Port
+	f.seal = client.Seal{Tunnels: true, Hosts: []string{t.Entrance}}
+	emit(cmd, map[string]string{"address": t.Address}, func(w io.Writer) {
+		fmt.Fprintf(w, "%s leads to %s:%d\n", t.Address, f.request.Host, f.request.Port)
+	})
+	for follow(t, notes) != io.EOF && ctx.Err() == nil {
+		fmt.Fprintln(notes, "lost the agent; waiting for it")
+		for t, err = f.open(ctx); err != nil; t, err = f.open(ctx) {
+			if errors.As(err, new(*tunnel.Error)) {
+				return err
+			}
+			select {
+			case <-ctx.Done():
+				return nil
+			case <-time.After(200 * time.Millisecond):
+			}
+		}
+		fmt.Fprintf(notes, "%s is open again\n", t.Address)
+	}
+	return nil
+}
+
+func (f *forwarder) open(ctx context.Context) (*tunnel.Tunnel, error) {
+	t, err := tunnel.Open(ctx, f.apiAddress(), f.request)
+	if err != nil && !errors.As(err, new(*tunnel.Error)) {
+		err = f.noAgent(err)
+	}
+	return t, err
+}
+
+func (f *forwarder) apiAddress() string {
+	text, _ := os.ReadFile(tunnel.AddressFile(f.Agent)) // Without the file, the default holds.
+	return cmp.Or(f.api, strings.TrimSpace(string(text)), tunnel.DefaultAPI)
+}
+
+func (f *forwarder) noAgent(cause error) error {
+	return fmt.Errorf("no agent takes tunnels at %s: check that it runs, and that tunnel_ports is set in its configuration: %w", f.apiAddress(), cause)
+}
+
+func follow(t *tunnel.Tunnel, notes io.Writer) error {
+	defer t.Close()
+	for {
+		event, err := t.Next()
+		if err != nil {
+			return err
+		}
+		fmt.Fprintln(notes, strings.Join(strings.Fields(fmt.Sprint(event.Kind, " ", event.From, " ", event.Message)), " "))
+	}
+}

@@ -1,0 +1,212 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"path"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/shufflefair/shufflefair/client"
+	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/ops/config"
+	"github.com/shufflefair/shufflefair/internal/sys/clock"
+	apiv1 "github.com/shufflefair/shufflefair/proto/shufflefair/v1"
+)
+
+func init() {
+	register("", func() *cobra.Command {
+		return &cobra.Command{Use: "host", GroupID: groupOperate, Short: "List hosts, set their capacity and mode, and drain them",
+			Long: "Each command takes any number of names, or of patterns such as 'rack3-*', and changes all of those hosts or none."}
+	})
+	register("host", newHostListCommand)
+	register("host", newHostSetCommand)
+	register("host", newHostDrainCommand)
+	register("host", newHostResumeCommand)
+	register("host", newHostRemoveCommand)
+}
+
+func newHostListCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "list", Short: "List the hosts", Args: cobra.NoArgs}
+	return adminCommand(cmd, func(ctx context.Context, c *client.Client, _ []string) (proto.Message, func(io.Writer), error) {
+		status, err := c.Admin().GetStatus(ctx, &apiv1.GetStatusRequest{Hosts: true})
+		return status, func(w io.Writer) { showHosts(w, status.Hosts...) }, err
+	})
+}
+
+// hostsCommand is an adminCommand on the hosts that its arguments name. It prints the hosts that act returns.
+func hostsCommand(cmd *cobra.Command, act func(ctx context.Context, c *client.Client, names []string) ([]*apiv1.Host, error)) *cobra.Command {
+	cmd.Args = cobra.MinimumNArgs(1)
+	return adminCommand(cmd, func(ctx context.Context, c *client.Client, args []string) (proto.Message, func(io.Writer), error) {
+		names, err := expandNames(ctx, c, args)
+		if err != nil {
+			return nil, nil, err
+		}
+		hosts, err := act(ctx, c, names)
+		if err != nil {
+			return nil, nil, err
+		}
+		var answer proto.Message = &apiv1.HostList{Hosts: hosts}
+		if len(args) == 1 && !isPattern(args[0]) {
+			answer = hosts[0]
+		}
+		return answer, func(w io.Writer) { showHosts(w, hosts...) }, nil
+	})
+}
+
+func isPattern(text string) bool { return strings.ContainsAny(text, "*?[") }
+
+// expandNames replaces each pattern with the names that match it, of which there must be some.
+func expandNames(ctx context.Context, c *client.Client, args []string) (names []string, err error) {
+	var status *apiv1.GetStatusResponse
+	if slices.ContainsFunc(args, isPattern) {
+		if status, err = c.Admin().GetStatus(ctx, &apiv1.GetStatusRequest{Hosts: true}); err != nil {
+			return nil, err
+		}
+	}
+	for _, arg := range args {
+		if !isPattern(arg) {
+			names = append(names, arg)
+			continue
+		}
+		before := len(names)
+		for _, h := range status.Hosts {
+			if matches, _ := path.Match(arg, h.Name); matches {
+				names = append(names, h.Name)
+			}
+		}
+		if len(names) == before {
+			return nil, badInputf("no host matches %q: 'shufflefair host list' shows them", arg)
+		}
+	}
+	slices.Sort(names)
+	return slices.Compact(names), nil
+}
+
+func newHostSetCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:     "set NAME...",
+		Short:   "Change hosts' capacity or mode; running coflows follow at once",
+		Example: "  shufflefair host set h17 'rack3-*' --capacity 10Gbps\n  shufflefair host set 'rack3-*' --mode enforce",
+	}
+	var capacity config.Rate
+	cmd.Flags().Var(&capacity, "capacity", "the payload that each can send, and receive, such as 25Gbps")
+	mode := cmd.Flags().String("mode", "", "enforce, or observe to hold nothing back; until 'settings --mode' is next given")
+	cmd.MarkFlagsOneRequired("capacity", "mode")
+	return hostsCommand(cmd, func(ctx context.Context, c *client.Client, names []string) ([]*apiv1.Host, error) {
+		return changeHosts(ctx, c, names, &apiv1.PutHostRequest{CapacityMbps: ifGiven(cmd, "capacity", capacity.Mbps()), Mode: ifGiven(cmd, "mode", *mode)})
+	})
+}
+
+func newHostDrainCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "drain NAME...",
+		Short: "Refuse new flows on hosts, and let those that are open finish",
+		Long: `Drain prepares hosts for leaving. A restart needs no drain, as flows resume where they stopped.
+A host stays drained until 'shufflefair host resume'.`,
+		Example: "  shufflefair host drain h17 'rack3-*' --wait --timeout 1h",
+	}
+	wait := cmd.Flags().Bool("wait", false, "return only once none of them has an unfinished flow")
+	return hostsCommand(cmd, func(ctx context.Context, c *client.Client, names []string) ([]*apiv1.Host, error) {
+		hosts, err := changeHosts(ctx, c, names, &apiv1.PutHostRequest{Draining: new(true)})
+		if err == nil && *wait {
+			return awaitDrained(ctx, c, names)
+		}
+		return hosts, err
+	})
+}
+
+// awaitDrained returns once it has seen the hosts idle twice, so that a flow whose report is still on its way is not missed.
+func awaitDrained(ctx context.Context, c *client.Client, names []string) ([]*apiv1.Host, error) {
+	for wasIdle := false; ; {
+		hosts, err := findHosts(ctx, c, names)
+		if err != nil {
+			return nil, err
+		}
+		busiest := slices.MaxFunc(hosts, func(a, b *apiv1.Host) int { return cmp.Compare(a.Coflows, b.Coflows) })
+		idle := busiest.Coflows == 0
+		if idle && wasIdle {
+			return hosts, nil
+		}
+		wasIdle = idle
+		if !clock.Pause(ctx, 500*time.Millisecond) {
+			return nil, fmt.Errorf("%s is draining, and still has %d coflows: raise --timeout, or cancel them", busiest.Name, busiest.Coflows)
+		}
+	}
+}
+
+func newHostResumeCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "resume NAME...", Short: "End hosts' drain"}
+	return hostsCommand(cmd, func(ctx context.Context, c *client.Client, names []string) ([]*apiv1.Host, error) {
+		return changeHosts(ctx, c, names, &apiv1.PutHostRequest{Draining: new(false)})
+	})
+}
+
+func newHostRemoveCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "remove NAME...", Short: "Remove hosts, after which their certificates are refused", Args: cobra.MinimumNArgs(1)}
+	return adminCommand(cmd, func(ctx context.Context, c *client.Client, args []string) (proto.Message, func(io.Writer), error) {
+		names, err := expandNames(ctx, c, args)
+		if err != nil {
+			return nil, nil, err
+		}
+		answer, err := c.Admin().RemoveHost(ctx, &apiv1.RemoveHostRequest{Name: names[0], MoreNames: names[1:]})
+		return answer, func(w io.Writer) {
+			for _, name := range names {
+				fmt.Fprintf(w, "Removed host %s.\n", name)
+			}
+		}, err
+	})
+}
+
+func changeHosts(ctx context.Context, c *client.Client, names []string, change *apiv1.PutHostRequest) ([]*apiv1.Host, error) {
+	change.Name = names[0]
+	change.MoreNames = names[1:]
+	answer, err := c.Admin().PutHost(ctx, change)
+	return append([]*apiv1.Host{answer.GetHost()}, answer.GetMoreHosts()...), err
+}
+
+// findHosts looks up hosts by their names, which must be sorted.
+func findHosts(ctx context.Context, c *client.Client, names []string) ([]*apiv1.Host, error) {
+	status, err := c.Admin().GetStatus(ctx, &apiv1.GetStatusRequest{Hosts: true})
+	if err != nil {
+		return nil, err
+	}
+	hosts := make([]*apiv1.Host, len(names))
+	for _, h := range status.Hosts {
+		if i, wanted := slices.BinarySearch(names, h.Name); wanted {
+			hosts[i] = h
+		}
+	}
+	if i := slices.Index(hosts, nil); i >= 0 {
+		return nil, fmt.Errorf("host %s has been removed", names[i])
+	}
+	return hosts, nil
+}
+
+func showHosts(w io.Writer, hosts ...*apiv1.Host) {
+	t := newTable(w, "host", "address", "capacity", "agent", "coflows", "version")
+	for _, h := range hosts {
+		state := "live"
+		if h.Expired {
+			state = "expired"
+		} else if !h.Live {
+			state = "absent"
+		} else if h.AtFloor {
+			state = "at the floor"
+		}
+		if h.Mode == coflow.Observe.String() {
+			state += ", observing"
+		}
+		if h.Draining {
+			state += ", draining"
+		}
+		t.row(h.Name, h.Address, config.Mbps(h.CapacityMbps), state, h.Coflows, h.Version)
+	}
+	t.flush()
+}

@@ -1,0 +1,157 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"connectrpc.com/connect"
+	"github.com/spf13/cobra"
+	"golang.org/x/sys/unix"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/shufflefair/shufflefair/client"
+	"github.com/shufflefair/shufflefair/internal/agent"
+	"github.com/shufflefair/shufflefair/internal/auth/trust"
+	"github.com/shufflefair/shufflefair/internal/ops/config"
+	"github.com/shufflefair/shufflefair/internal/sys/durable"
+	apiv1 "github.com/shufflefair/shufflefair/proto/shufflefair/v1"
+)
+
+func init() { register("", newJoinCommand) }
+
+// membershipTimeout is how long a host that has joined waits to hear whether it still belongs. With no answer, it goes on.
+const membershipTimeout = 3 * time.Second
+
+func newJoinCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:     "join",
+		GroupID: groupOperate,
+		Short:   "Add this host to a running cluster, with a token from 'token invite'",
+		Long: `Join generates a key, has the cluster certify it, and writes all that 'shufflefair agent' needs. The key never leaves this host.
+
+Run it before every start of the agent. A host that has joined already needs no token and no coordinator for that: it takes the
+address that is given, and the cluster follows when the agent starts. A host that has been removed joins anew.`,
+		Example: "  shufflefair join --coordinators c1.example.com:7400 --ca ca.pem --token-file join.token --address 10.0.1.17",
+		Args:    cobra.NoArgs,
+	}
+	hostname, _ := os.Hostname() // If the name is unknown, the flag is needed.
+	j := &joiner{cmd: cmd}
+	flags := cmd.Flags()
+	flags.StringVar(&j.dir, "dir", config.DefaultDir, "the `directory` for this host's credentials and configuration")
+	flags.StringVar(&j.wanted.Name, "name", hostname, "this host's `name`")
+	flags.StringVar(&j.wanted.Address, "address", "", "where other agents reach this host, as `HOST[:PORT]`")
+	flags.Var(&j.wanted.Capacity, "capacity", "the payload that this host can send, and receive, such as 25Gbps; by default, what the link with that address can carry")
+	fromEnvironment(flags, "capacity")
+	_ = cmd.MarkFlagRequired("address") // The call fails only for an unknown flag.
+	return adminCommand(cmd, func(ctx context.Context, c *client.Client, _ []string) (proto.Message, func(io.Writer), error) {
+		j.wanted.Address = withPort(j.wanted.Address, defaultAgentPort, 0)
+		outcome, err := j.run(ctx, c)
+		if err != nil {
+			return nil, nil, err
+		}
+		node, err := config.LoadAgent(config.Overrides{File: j.file()})
+		if err != nil {
+			return nil, nil, err
+		}
+		self := node.Self
+		return &apiv1.Host{Id: uint32(self.Number), Name: self.Name, Address: self.Address, CapacityMbps: self.Capacity.Mbps()}, func(w io.Writer) {
+			fmt.Fprintf(w, "%s %s. Start it with: shufflefair agent --config %s\n", self.Name, outcome, j.file())
+		}, nil
+	})
+}
+
+type joiner struct {
+	cmd    *cobra.Command
+	dir    string
+	wanted config.Host
+}
+
+func (j *joiner) file() string { return filepath.Join(j.dir, config.FileName) }
+
+// run joins or moves the host, and returns the words that say what has happened, such as "has joined".
+func (j *joiner) run(ctx context.Context, c *client.Client) (outcome string, err error) {
+	if _, err := os.Stat(filepath.Join(j.dir, trust.NodeFile)); err != nil {
+		return j.join(ctx, c, nil)
+	}
+	node, err := config.LoadAgent(config.Overrides{File: j.file()})
+	if err != nil {
+		return "", err
+	}
+	if wasRemoved(ctx, node) {
+		fmt.Fprintf(j.cmd.ErrOrStderr(), "The cluster no longer knows %s, so it joins anew.\n", node.Self.Name)
+		return j.join(ctx, c, node)
+	}
+	was := node.Self
+	if j.cmd.Flags().Changed("name") && j.wanted.Name != was.Name {
+		return "", badInputf("%s belongs to host %s, and a host cannot be renamed: remove that one with 'shufflefair host remove' first", j.dir, was.Name)
+	}
+	if j.wanted.Capacity != 0 && j.wanted.Capacity != was.Capacity {
+		fmt.Fprintf(j.cmd.ErrOrStderr(), "--capacity counts only when a host joins. To change it, use 'shufflefair host set %s'.\n", was.Name)
+	}
+	if j.wanted.Address == was.Address {
+		return "had joined already", nil
+	}
+	cluster, err := config.Read(j.file())
+	if err != nil {
+		return "", err
+	}
+	self := &cluster.Hosts[slices.IndexFunc(cluster.Hosts, func(h config.Host) bool { return h.Name == was.Name })]
+	self.Address = j.wanted.Address
+	text, err := cluster.Text()
+	if err != nil {
+		return "", badInput(err)
+	}
+	return fmt.Sprintf("has moved from %s to %s", was.Address, self.Address), durable.WriteFile(j.file(), text, 0o644)
+}
+
+// wasRemoved reports whether a leader refuses the node's certificate.
+func wasRemoved(ctx context.Context, node *config.Node[config.Host]) bool {
+	ctx, cancel := context.WithTimeout(ctx, membershipTimeout)
+	defer cancel()
+	return connect.CodeOf(node.Trust.Renew(ctx, false, renewer(node.Cluster, node.Trust))) == connect.CodeUnauthenticated
+}
+
+// join enrols the host. If former is not nil, its files are replaced, but only once the cluster has admitted the new host.
+func (j *joiner) join(ctx context.Context, c *client.Client, former *config.Node[config.Host]) (outcome string, err error) {
+	// An unwritable directory must be found before the cluster has given out the name.
+	if err := errors.Join(os.MkdirAll(j.dir, 0o755), unix.Access(j.dir, unix.W_OK)); err != nil {
+		return "", badInputf("cannot write to %s: %w", j.dir, err)
+	}
+	outcome = "has joined"
+	capacity := j.wanted.Capacity
+	if capacity == 0 {
+		if capacity, err = config.LinkCapacity(ctx, j.wanted.Address); err != nil {
+			return "", badInputf("cannot find this host's capacity, as %w: pass --capacity", err)
+		}
+		outcome += fmt.Sprintf(", with its link's capacity of %v", capacity)
+	}
+	applicant := trust.NewApplicant()
+	request := &apiv1.JoinRequest{Name: j.wanted.Name, Address: j.wanted.Address, CapacityMbps: capacity.Mbps(), Key: applicant.Key()}
+	answer, err := enrolment(c).Join(ctx, request)
+	if err != nil {
+		return "", err
+	}
+	if former != nil {
+		if err := agent.Forget(former.Paths.Data); err != nil {
+			return "", err
+		}
+	}
+	if err := os.WriteFile(j.file(), []byte(answer.Configuration), 0o644); err != nil {
+		return "", err
+	}
+	if err := applicant.Credentials(issuanceOf(answer.Grant)).Write(j.dir); err != nil {
+		return "", err
+	}
+	// The cluster will not certify this name twice, so the files must outlast a power loss.
+	return outcome, durable.SyncFileSystem(j.dir)
+}
+
+func issuanceOf(g *apiv1.Grant) trust.Issuance {
+	return trust.Issuance{Roots: g.GetRoots(), Certificate: g.GetCertificate()}
+}

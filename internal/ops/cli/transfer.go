@@ -1,0 +1,284 @@
+package cli
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"sync"
+	"time"
+
+	"github.com/schollz/progressbar/v3"
+	"github.com/spf13/cobra"
+	"golang.org/x/term"
+
+	"github.com/shufflefair/shufflefair/client"
+	"github.com/shufflefair/shufflefair/internal/auth/trust"
+	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/sys/durable"
+)
+
+func init() {
+	register("", newSendCommand)
+	register("", newRecvCommand)
+}
+
+// A transfer is what send and recv have in common.
+type transfer struct {
+	cmd              *cobra.Command
+	flow             client.Flow
+	name, ticketFile string
+	quiet            bool
+}
+
+func transferFlags(cmd *cobra.Command) *transfer {
+	t := &transfer{cmd: cmd}
+	flags := cmd.Flags()
+	cmd.GroupID = groupJobs
+	cmd.Args = cobra.MaximumNArgs(1)
+	cmd.Annotations = map[string]string{streamsKey: "yes"}
+	flags.StringVar(&t.name, "coflow", "", "the coflow's `name`, which is registered if it is new; this needs your token")
+	flags.StringVar(&t.ticketFile, "ticket-file", "", "the `file` with the coflow's ticket; or put the ticket itself in $SHUFFLEFAIR_TICKET")
+	flags.Uint64Var(&t.flow.ID, "flow", 0, "the flow's `number` within the coflow")
+	flags.Uint32Var(&t.flow.Attempt, "attempt", 0, "raise this at both ends to send a flow again after a failure")
+	flags.BoolVarP(&t.quiet, "quiet", "q", false, "show no progress and no summary")
+	cmd.MarkFlagsMutuallyExclusive("coflow", "ticket-file")
+	return t
+}
+
+func (t *transfer) ticket(ctx context.Context, c *client.Client) (ticket string, id client.ID, err error) {
+	ticket = os.Getenv("SHUFFLEFAIR_TICKET")
+	switch {
+	case t.name != "":
+		cf, err := c.Register(ctx, client.Registration{Name: t.name})
+		return cf.Ticket, cf.ID, err
+	case t.ticketFile != "":
+		text, err := os.ReadFile(t.ticketFile)
+		if err != nil {
+			return "", 0, badInputf("reading the ticket: %w", err)
+		}
+		ticket = string(bytes.TrimSpace(text))
+	case ticket == "":
+		return "", 0, badInputf("no coflow: pass --coflow or --ticket-file, or set $SHUFFLEFAIR_TICKET")
+	}
+	claims, err := trust.ReadTicket(ticket)
+	return ticket, claims.Coflow, badInput(err)
+}
+
+// copy shows its progress on a terminal. size is -1 if unknown.
+func (t *transfer) copy(verb string, dst io.Writer, src io.Reader, size int64) (int64, error) {
+	if out, ok := t.cmd.ErrOrStderr().(*os.File); ok && !t.quiet && term.IsTerminal(int(out.Fd())) {
+		bar := progressbar.NewOptions64(size, progressbar.OptionSetWriter(out), progressbar.OptionSetDescription(verb),
+			progressbar.OptionShowBytes(true), progressbar.OptionShowCount(), progressbar.OptionClearOnFinish(),
+			progressbar.OptionThrottle(100*time.Millisecond))
+		defer bar.Close()
+		dst = io.MultiWriter(dst, bar)
+	}
+	return io.CopyBuffer(dst, src, make([]byte, 256<<10))
+}
+
+// hintAfter is how long a flow may wait for its other end before the command says why it is silent.
+const hintAfter = 2 * time.Second
+
+// hint prints a line after hintAfter, unless the function that it returns is called first.
+func (t *transfer) hint(format string, args ...any) (cancel func()) {
+	printed := make(chan struct{})
+	timer := time.AfterFunc(hintAfter, func() {
+		defer close(printed)
+		if !t.quiet {
+			fmt.Fprintf(t.cmd.ErrOrStderr(), format+"\n", args...)
+		}
+	})
+	return sync.OnceFunc(func() {
+		if !timer.Stop() {
+			<-printed
+		}
+	})
+}
+
+// A firstWrite calls its function once, when the first bytes have been written through it.
+type firstWrite struct {
+	io.Writer
+	after func()
+}
+
+func (w *firstWrite) Write(p []byte) (int, error) {
+	n, err := w.Writer.Write(p)
+	if w.after != nil && n > 0 {
+		w.after()
+		w.after = nil
+	}
+	return n, err
+}
+
+func (t *transfer) summarize(verb string, id client.ID, n int64, began time.Time) error {
+	took := time.Since(began)
+	result := map[string]any{"coflow": id, "flow": t.flow.ID, "attempt": t.flow.Attempt, "bytes": n, "seconds": took.Seconds()}
+	return emit(t.cmd, result, func(io.Writer) {
+		if !t.quiet {
+			fmt.Fprintf(t.cmd.ErrOrStderr(), "%s %s as flow %d of coflow %d in %v.\n", verb, coflow.Bytes(n).Rounded(), t.flow.ID, id, took.Round(time.Millisecond))
+		}
+	})
+}
+
+// markBadInput marks those failures of a stream that a different command line would mend.
+func markBadInput(err error) error {
+	for _, mistake := range []error{client.ErrBadTicket, client.ErrUnknownHost, client.ErrDuplicateFlow, client.ErrNotInSeal, client.ErrNoAgent} {
+		if errors.Is(err, mistake) {
+			return badInput(err)
+		}
+	}
+	return err
+}
+
+func namesFile(args []string) bool { return len(args) > 0 && args[0] != "-" }
+
+func newSendCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "send [FILE] --to HOST",
+		Short: "Send a file or standard input as one flow",
+		Long: `Send streams a file, or standard input, to a recv on another host. Either may start first. It exits 0 only once the
+receiver has acknowledged the last byte. A broken link or a restarted agent only delays it.`,
+		Example: `  shufflefair send backup.tar --to h1 --coflow backup-7 --seal
+  sort words | shufflefair send --to h2 --flow 3    # with $SHUFFLEFAIR_TICKET`,
+	}
+	t := transferFlags(cmd)
+	to := cmd.Flags().String("to", "", "the `name` of the receiving host")
+	seal := cmd.Flags().Bool("seal", false, "seal the coflow with this flow as its only one; this needs your token")
+	_ = cmd.MarkFlagRequired("to")
+	return clusterCommand(cmd, 0, func(ctx context.Context, c *client.Client, args []string) error {
+		in := cmd.InOrStdin()
+		size := int64(-1)
+		if namesFile(args) {
+			file, err := os.Open(args[0])
+			if err != nil {
+				return badInput(err)
+			}
+			defer file.Close()
+			if info, err := file.Stat(); err == nil && info.IsDir() {
+				return badInputf("%s is a directory: pipe it through tar", args[0])
+			} else if err == nil && info.Mode().IsRegular() && info.Size() > 0 {
+				size = info.Size()
+			}
+			in = file
+		}
+		ticket, id, err := t.ticket(ctx, c)
+		if err == nil && *seal {
+			_, err = c.Seal(ctx, id, client.Flows(t.flow.ID))
+		}
+		if err != nil {
+			return err
+		}
+		began := time.Now()
+		w, err := c.Send(ctx, ticket, t.flow, *to)
+		if err != nil {
+			return markBadInput(err)
+		}
+		started := t.hint("Nothing has gone to %s yet. Waiting for input, or for 'shufflefair recv' there to take flow %d of coflow %d.", *to, t.flow.ID, id)
+		defer started()
+		// No byte leaves the host before the flow has a reader.
+		watched := &firstWrite{w, func() {
+			_ = w.Flush() // Wait returns the outcome.
+			started()
+		}}
+		// A read of a pipe cannot be interrupted, so the flow's end is awaited beside it.
+		go func() {
+			if _, err := t.copy("sending", watched, struct{ io.Reader }{in}, size); err != nil {
+				w.Abort(err.Error())
+			}
+			_ = w.Close() // Wait returns the outcome.
+		}()
+		err = w.Wait()
+		started()
+		if err != nil {
+			return markBadInput(err)
+		}
+		_, n := w.Progress()
+		return t.summarize("Sent", id, n, began)
+	})
+}
+
+func newRecvCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "recv [FILE]",
+		Short: "Receive one flow into a file or standard output",
+		Long: `Recv takes one flow that is sent to this host. A file appears whole or not at all, replacing any of that name, and the
+flow is acknowledged only after it is synced. A pipe may have had part of a flow that then fails, so check the exit code.`,
+		Example: `  shufflefair recv backup.tar --coflow backup-7
+  shufflefair recv --flow 3 | uniq -c    # with $SHUFFLEFAIR_TICKET`,
+	}
+	t := transferFlags(cmd)
+	return clusterCommand(cmd, 0, func(ctx context.Context, c *client.Client, args []string) error {
+		out := destination{Writer: cmd.OutOrStdout(), discard: func() {}}
+		if namesFile(args) {
+			var err error
+			if out, err = openDestination(args[0]); err != nil {
+				return badInput(err)
+			}
+		} else if wantsJSON(cmd) {
+			return badInputf("--json and the flow cannot both have standard output: name a file")
+		}
+		defer out.discard()
+		ticket, id, err := t.ticket(ctx, c)
+		if err != nil {
+			return err
+		}
+		began := time.Now()
+		r, err := c.Receive(ctx, ticket, t.flow, client.ConfirmExplicitly)
+		if err != nil {
+			return markBadInput(err)
+		}
+		started := t.hint("Nothing has arrived yet. Waiting for 'shufflefair send' to send flow %d of coflow %d to this host.", t.flow.ID, id)
+		n, err := t.copy("receiving", &firstWrite{out.Writer, started}, r, -1)
+		started()
+		if err == nil {
+			err = out.commit()
+		}
+		if err != nil {
+			r.Abort(err.Error())
+			return markBadInput(err)
+		}
+		if err := r.Confirm(ctx); err != nil {
+			return fmt.Errorf("every byte has arrived and been kept, but the sender could not be told: %w", err)
+		}
+		return t.summarize("Received", id, n, began)
+	})
+}
+
+// A destination is where recv writes.
+type destination struct {
+	io.Writer
+	discard func()
+}
+
+// openDestination replaces only a regular file. A device or a named pipe is written in place.
+func openDestination(path string) (destination, error) {
+	mode := fs.FileMode(0o644)
+	if info, err := os.Stat(path); err == nil && !info.Mode().IsRegular() {
+		file, err := os.OpenFile(path, os.O_WRONLY, 0)
+		return destination{file, func() { file.Close() }}, err
+	} else if err == nil {
+		mode = info.Mode().Perm()
+	}
+	draft, err := durable.Create(path, mode)
+	if err != nil {
+		return destination{}, fmt.Errorf("cannot write %s: %w", path, err)
+	}
+	return destination{draft, draft.Discard}, nil
+}
+
+// commit makes the bytes durable if they went to a file, also one to which the shell has redirected the output.
+func (d destination) commit() error {
+	switch w := d.Writer.(type) {
+	case *durable.Draft:
+		return w.Commit()
+	case *os.File:
+		if info, err := w.Stat(); err == nil && info.Mode().IsRegular() {
+			return w.Sync()
+		}
+	}
+	return nil
+}

@@ -1,0 +1,211 @@
+// Package config reads, checks and writes the one file that describes a cluster. Every node gets the same file, which
+// holds no secret; a node's certificate says which entry is its own.
+package config
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"github.com/pelletier/go-toml/v2"
+
+	"github.com/shufflefair/shufflefair/internal/auth/trust"
+	"github.com/shufflefair/shufflefair/internal/coflow"
+)
+
+// The file's name, and its default place.
+const (
+	FileName    = "shufflefair.toml"
+	DefaultDir  = "/var/lib/shufflefair"
+	DefaultFile = DefaultDir + "/" + FileName
+)
+
+// A Cluster is the file's content. Settings, Admission, AdminTokens, Hosts and Tenants only seed a new cluster: after its
+// first start the replicated registry holds them, and they are changed live.
+type Cluster struct {
+	Name           string            `toml:"cluster"`
+	EncryptPayload bool              `toml:"encrypt_payload" comment:"Links between agents are always authenticated. This also encrypts their payload."`
+	TunnelPorts    Ports             `toml:"tunnel_ports" comment:"The local ports that tunnels may reach on a host, such as ['7337', '40000-40100']."`
+	MaxTunnels     int               `toml:"max_tunnels,omitempty"` // of one tenant on one host, each way; 0 for the default
+	AdminTokens    []trust.TokenHash `toml:"admin_token_hashes"`
+
+	Paths        Paths         `toml:"paths" comment:"Relative paths start from this file's directory."`
+	Settings     Settings      `toml:"settings" comment:"Settings, admission, tenants and hosts seed a new cluster. Afterwards, change them live with the CLI."`
+	Admission    Admission     `toml:"admission"`
+	InPlace      InPlace       `toml:"in_place,omitempty"`
+	Coordinators []Coordinator `toml:"coordinators"`
+	Tenants      []Tenant      `toml:"tenants,omitempty"`
+	Hosts        []Host        `toml:"hosts,omitempty"`
+}
+
+// Paths say where a node keeps its credentials, its state and its socket.
+type Paths struct {
+	Credentials string `toml:"credentials"`
+	Data        string `toml:"data"`
+	Socket      string `toml:"socket"` // at which jobs reach the agent
+}
+
+// Settings are coflow.Settings in the file's form.
+type Settings struct {
+	Mode    Mode     `toml:"mode,omitempty"`
+	Policy  Policy   `toml:"policy"`
+	Slice   float64  `toml:"slice"`
+	Lease   Duration `toml:"lease"`
+	Scale   float64  `toml:"scale"`
+	Variant int      `toml:"variant,omitempty"` // Older files have this key. It must be 0.
+}
+
+// SettingsOf converts s to the file's form.
+func SettingsOf(s coflow.Settings) Settings {
+	return Settings{Mode: Mode(s.Mode), Policy: Policy(s.Policy), Slice: s.Slice, Lease: Duration(s.Lease), Scale: s.Scale}
+}
+
+// Core is the inverse of SettingsOf.
+func (s Settings) Core() coflow.Settings {
+	return coflow.Settings{Mode: coflow.Mode(s.Mode), Policy: coflow.Policy(s.Policy), Slice: s.Slice, Scale: s.Scale, Lease: time.Duration(s.Lease)}
+}
+
+// Admission bounds the coflows of the whole cluster. A zero leaves the registry's default.
+type Admission struct {
+	MaxActive    int      `toml:"max_active,omitempty"`
+	MaxQueued    int      `toml:"max_queued,omitempty"`    // for each tenant, so that only its own flood gets it refused
+	AbandonAfter Duration `toml:"abandon_after,omitempty"` // a coflow that shows no life for this long fails
+	KeepEnded    Duration `toml:"keep_ended,omitempty"`    // an ended coflow stays visible for this long
+}
+
+// A Coordinator is one member. Its addresses are those that others dial; the Listen ones, if set, are what it binds.
+type Coordinator struct {
+	Name         string `toml:"name"`
+	API          string `toml:"api"`
+	Raft         string `toml:"raft"`
+	Agents       string `toml:"agents"`
+	ListenAPI    string `toml:"listen_api,omitempty"`
+	ListenRaft   string `toml:"listen_raft,omitempty"`
+	ListenAgents string `toml:"listen_agents,omitempty"`
+	Metrics      string `toml:"listen_metrics,omitempty"`
+}
+
+// A Host is one agent's machine. Other agents dial Address; Listen, if set, is what it binds.
+type Host struct {
+	Name      string      `toml:"name"`
+	Number    coflow.Host `toml:"number"`
+	Address   string      `toml:"address"`
+	Capacity  Rate        `toml:"capacity"` // of each port, in payload
+	Listen    string      `toml:"listen,omitempty"`
+	Metrics   string      `toml:"listen_metrics,omitempty"`
+	TunnelAPI string      `toml:"listen_tunnel_api,omitempty"` // on loopback
+}
+
+// A Tenant is a team. Zero limits leave the registry's default.
+type Tenant struct {
+	Name      string            `toml:"name"`
+	Weight    float64           `toml:"weight"`
+	MaxActive int               `toml:"max_active,omitempty"`
+	MaxQueued int               `toml:"max_queued,omitempty"`
+	Tokens    []trust.TokenHash `toml:"token_hashes"`
+}
+
+// Default is a cluster with every default, and as yet no nodes or tenants.
+func Default(name string) *Cluster {
+	return &Cluster{
+		Name:     name,
+		Paths:    Paths{Credentials: ".", Data: "data", Socket: "agent.sock"},
+		Settings: SettingsOf(coflow.DefaultSettings()),
+	}
+}
+
+// Read reads and checks a file.
+func Read(path string) (*Cluster, error) {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return nil, fmt.Errorf("%w: pass --config, or write a configuration with `shufflefair init`", err)
+	}
+	c, err := Parse(text)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return c, nil
+}
+
+// Load is Read, with relative paths anchored at the file's directory.
+func Load(path string) (*Cluster, error) {
+	c, err := Read(path)
+	if err != nil {
+		return nil, err
+	}
+	for _, p := range []*string{&c.Paths.Credentials, &c.Paths.Data, &c.Paths.Socket} {
+		if !filepath.IsAbs(*p) {
+			*p = filepath.Join(filepath.Dir(path), *p)
+		}
+	}
+	return c, nil
+}
+
+// Parse reads and checks a file's text. A key that it does not know is an error, since it is most likely a typo.
+func Parse(text []byte) (*Cluster, error) {
+	c := Default("")
+	if err := toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(c); err != nil {
+		return nil, locate(err)
+	}
+	if err := c.Validate(); err != nil {
+		return nil, err
+	}
+	return c, nil
+}
+
+// locate adds a line number to the parser's error.
+func locate(err error) error {
+	if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok {
+		line, _ := unknown.Errors[0].Position()
+		return fmt.Errorf("line %d: unknown key %s: check its spelling against docs/reference/configuration.md", line, strings.Join(unknown.Errors[0].Key(), "."))
+	}
+	if bad, ok := errors.AsType[*toml.DecodeError](err); ok {
+		line, _ := bad.Position()
+		return fmt.Errorf("line %d: %s", line, strings.TrimPrefix(bad.Error(), "toml: "))
+	}
+	return err
+}
+
+// ForJoiningHost returns the configuration of a host that joins. It lists no other host, since the leader will send those.
+func (c *Cluster) ForJoiningHost(self Host, settings coflow.Settings) *Cluster {
+	own := Default(c.Name)
+	own.EncryptPayload = c.EncryptPayload
+	own.TunnelPorts = c.TunnelPorts
+	own.Coordinators = c.Coordinators
+	own.MaxTunnels = c.MaxTunnels
+	own.InPlace = c.InPlace
+	own.Settings = SettingsOf(settings)
+	own.Hosts = []Host{self}
+	own.Settings.Mode = 0 // An agent takes its mode only from the coordinators.
+	return own
+}
+
+// Text checks the cluster and encodes it as TOML.
+func (c *Cluster) Text() ([]byte, error) {
+	if err := c.Validate(); err != nil {
+		return nil, err
+	}
+	return toml.Marshal(c)
+}
+
+// Write saves the cluster's Text.
+func (c *Cluster) Write(path string) error {
+	text, err := c.Text()
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(path, text, 0o644)
+}
+
+// APIAddresses lists where clients reach the coordinators.
+func (c *Cluster) APIAddresses() []string {
+	addresses := make([]string, len(c.Coordinators))
+	for i, member := range c.Coordinators {
+		addresses[i] = member.API
+	}
+	return addresses
+}

@@ -1,0 +1,59 @@
+package doctor
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/shufflefair/shufflefair/internal/ops/config"
+	apiv1 "github.com/shufflefair/shufflefair/proto/shufflefair/v1"
+)
+
+// Package e2e examines running clusters. This file tests the findings that a healthy build cannot be made to show.
+
+func TestAFlowAboveCapacityFails(t *testing.T) {
+	for mbps, want := range map[float64]Verdict{500: Warning, 990: OK, 1040: OK, 1060: Failed} {
+		if got := judgeRate(mbps, 1000); got.Verdict != want {
+			t.Errorf("at %g of 1000 Mbps: %+v, want %s", mbps, got, want)
+		}
+	}
+}
+
+func TestMixedVersionsFitOnALine(t *testing.T) {
+	e := examination{status: &apiv1.GetStatusResponse{Members: []*apiv1.Member{{Name: "c0", Version: "v2"}, {Name: "unreachable"}}}}
+	for range 2000 {
+		e.status.Hosts = append(e.status.Hosts, &apiv1.Host{Name: "h", Version: "v1"})
+	}
+	e.versions()
+	if f := e.findings[0]; f.Verdict != Warning || !strings.HasSuffix(f.Detail, ": v1 (h, h, h and 1997 more); v2 (c0)") {
+		t.Errorf("got %+v", f)
+	}
+}
+
+func TestAbsentCredentialsAreNotBlamedOnTheUser(t *testing.T) {
+	e := examination{Target: Target{Config: config.Default("lab")}, status: &apiv1.GetStatusResponse{}}
+	e.Config.Paths.Credentials = t.TempDir()
+	e.Client.Agent = t.TempDir() // it has only to exist
+	e.credentials()
+	e.shaping(t.Context())
+	for i, flag := range []string{"--config", "--host"} {
+		if f := e.findings[i]; f.Verdict != Skipped || strings.Contains(f.Detail, "this user") || !strings.Contains(f.Detail, flag) {
+			t.Errorf("got %+v, want it skipped with advice to pass %s", f, flag)
+		}
+	}
+}
+
+func TestAgentsThatCannotTalkFail(t *testing.T) {
+	for other, want := range map[string]Verdict{"9-10": Warning, "8-9": Warning, "7-8": Failed, "11-12": Failed} {
+		for _, live := range []bool{true, false} {
+			e := examination{status: &apiv1.GetStatusResponse{Hosts: []*apiv1.Host{
+				{Name: "new", Live: true, Version: "v2", Protocols: "9-10"},
+				{Name: "other", Live: live, Version: "v1", Protocols: other},
+				{Name: "dead", Expired: true, Version: "v0", Protocols: "1"},
+			}}}
+			e.versions()
+			if f := e.findings[0]; f.Verdict != want {
+				t.Errorf("with protocols 9-10 and %s the finding is %+v, want %s", other, f, want)
+			}
+		}
+	}
+}

@@ -1,0 +1,120 @@
+package doctor
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net"
+	"net/http"
+	"os"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/shufflefair/shufflefair/client"
+	"github.com/shufflefair/shufflefair/internal/agent/inplace"
+	"github.com/shufflefair/shufflefair/internal/agent/tunnel"
+	apiv1 "github.com/shufflefair/shufflefair/proto/shufflefair/v1"
+)
+
+// stillFor is how long the test connection must go without moving, once its credit is used up.
+const stillFor = 500 * time.Millisecond
+
+var errNotHeld = errors.New("it ran on past its credit")
+
+// inPlace sends as fast as it can to another agent's probe port, which gives only a little credit.
+func (e *examination) inPlace(ctx context.Context) {
+	const check = "in place"
+	address, err := os.ReadFile(tunnel.AddressFile(e.Client.Agent))
+	if err != nil {
+		if e.Config != nil && len(e.Config.InPlace.Interfaces) > 0 {
+			e.addFinding(check, Skipped, "found no agent's API: run this on a host, or pass --agent")
+		}
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, 3*callTimeout)
+	defer cancel()
+	agent := tunnel.Caller{API: strings.TrimSpace(string(address)), HTTP: &http.Client{Transport: &http.Transport{DialContext: e.dial, DisableKeepAlives: true}}}
+	state, err := agent.InPlace(ctx)
+	peers := slices.DeleteFunc(slices.Clone(e.status.GetHosts()), func(h *apiv1.Host) bool { return h.Name == e.Host || !h.Live || h.Draining })
+	switch {
+	case err != nil:
+		e.addFinding(check, Failed, "the agent's API does not answer: %v", err)
+	case state.Failed:
+		e.addFinding(check, Failed, "%s; programs use tunnels meanwhile", state.Reason)
+	case !state.Enabled:
+		e.addFinding(check, Skipped, "%s", state.Reason)
+	case e.Host == "" || len(peers) == 0 || len(e.status.AdminTokenIds) > 0:
+		e.addFinding(check, Skipped, "a test connection needs a tenant's token, this host's name and another live host")
+	default:
+		peer := peers[rand.N(len(peers))]
+		err := e.probe(ctx, agent, peer, state.ProbePort)
+		if err != nil {
+			e.addFinding(check, Failed, "a test connection to %s was not scheduled: %v", peer.Name, err)
+			return
+		}
+		e.addFinding(check, OK, "a greedy connection to %s moved the %s that it was granted, and stopped", peer.Name, inplace.ProbeCredit.Rounded())
+	}
+	if state.Enabled && usesBBR() {
+		e.addFinding("congestion control", Warning, "under BBR, connections in place can stall after a network outage: set net.ipv4.tcp_congestion_control to cubic")
+	}
+}
+
+// usesBBR reports whether this host's new connections use BBR. If the setting cannot be read, there is nothing to warn of.
+func usesBBR() bool {
+	setting, _ := os.ReadFile("/proc/sys/net/ipv4/tcp_congestion_control")
+	return strings.HasPrefix(string(setting), "bbr")
+}
+
+func (e *examination) dial(ctx context.Context, network, address string) (net.Conn, error) {
+	if e.Dial != nil {
+		return e.Dial(ctx, network, address)
+	}
+	return new(net.Dialer).DialContext(ctx, network, address)
+}
+
+func (e *examination) probe(ctx context.Context, agent tunnel.Caller, peer *apiv1.Host, port uint16) error {
+	machine, _, _ := net.SplitHostPort(peer.Address)
+	dialed, err := e.dial(ctx, "tcp", net.JoinHostPort(machine, strconv.Itoa(int(port))))
+	if err != nil {
+		return fmt.Errorf("%w: check that its agent schedules in place, and that in_place.probe_port is open", err)
+	}
+	conn := dialed.(*net.TCPConn)
+	defer conn.Close()
+	conn.SetLinger(0) // The bytes that are left would never get credit.
+	cf, err := e.client.Register(ctx, client.Registration{Hosts: []string{e.Host, peer.Name}})
+	if err != nil {
+		return err
+	}
+	defer e.client.Cancel(ctx, cf.ID, "the doctor has finished with it") // If this fails, the coflow expires.
+	local := conn.LocalAddr().(*net.TCPAddr)
+	remote := conn.RemoteAddr().(*net.TCPAddr)
+	err = agent.Claim(ctx, tunnel.Claim{Ticket: cf.Ticket, Local: local.AddrPort(), Remote: remote.AddrPort(), Host: peer.Name})
+	if err != nil {
+		return err
+	}
+	return judgeProbe(conn)
+}
+
+// judgeProbe expects one answer for each unit of the credit, and then none.
+func judgeProbe(conn net.Conn) error {
+	go conn.Write(make([]byte, 2*inplace.ProbeCredit)) // The write ends when the connection is closed.
+	answers := make([]byte, inplace.ProbeCredit/inplace.ProbeUnit)
+	conn.SetReadDeadline(time.Now().Add(2 * callTimeout))
+	_, err := io.ReadFull(conn, answers)
+	if err != nil {
+		return fmt.Errorf("it did not move what it was granted: %w", err)
+	}
+	conn.SetReadDeadline(time.Now().Add(stillFor))
+	_, err = conn.Read(answers)
+	switch {
+	case errors.Is(err, os.ErrDeadlineExceeded):
+		return nil
+	case err == nil:
+		return fmt.Errorf("%w: check that in_place.interfaces lists the interfaces that carry it", errNotHeld)
+	}
+	return err
+}

@@ -1,0 +1,30 @@
+// Package gate schedules one port. Every byte through the port is granted here and nowhere else, which makes the
+// port's capacity a local fact: a stale lease can make a gate unfair for a moment, but cannot make it grant too much.
+//
+// # Who gets the next byte
+//
+// A gate keeps the flows that wait in a priority queue, in the order of policy.Rules.Rank. Its user, package host, runs
+// this loop:
+//
+//	f := g.First(NeedGrant)           // the waiting flow with the lowest rank
+//	n := g.Quota(f)                   // at most one frame
+//	if g.OpensAt(now, f, n, held) <= now { // the token bucket and the 100 ms window both have room
+//		g.Grant(now, f, n)
+//	}
+//
+// The gate never passes over the first flow. Everything else in this package only changes ranks:
+//
+//   - A coflow falls to lower queues as it attains service (coflow.go).
+//   - A tenant that has had more than its share ranks lower for a while: the allowance (allowance.go).
+//   - A tenant that is behind on its share of the slice has some bytes reserved, which rank above large coflows
+//     (slice.go, and share.go for what each flow is due).
+//   - A large coflow ranks higher while it is within the rate that the leader has planned (planned.go).
+//   - A probe ranks above all else for a few bytes (Probe, in flow.go).
+//
+// Review does the work on allowances and the slice, once in each ReviewPeriod.
+//
+// # How fast
+//
+// bucket.go paces the port and enforces its capacity. Without a lease the gate is at the floor, which halves the port's
+// rate and limits each flow to twice the slice (floor.go). The order stays the same. tuning.go has all the constants.
+package gate

@@ -1,0 +1,49 @@
+package gate
+
+import (
+	"slices"
+
+	"github.com/shufflefair/shufflefair/internal/coflow"
+)
+
+// A host without a lease is at the floor. Its gates then serve half of each port, so that thousands of hosts cannot all
+// burst, and go on serving every flow, so that they do not all freeze. These two figures are the promise's own.
+const (
+	floorPortShare = 0.5 // of the capacity
+	floorFlowShare = 2   // times the slice
+)
+
+// Rate is how fast the port is served: at its capacity, or at half of that at the floor.
+func (g *Gate) Rate() coflow.Rate { return g.bucket.rate }
+
+// FlowRate is the highest rate that one flow can have.
+func (g *Gate) FlowRate() coflow.Rate {
+	if g.terms.Floor {
+		return g.terms.Capacity * coflow.Rate(floorFlowShare*g.terms.Rules.Slice)
+	}
+	return g.terms.Capacity
+}
+
+// pause holds a flow at the floor to its rate, by taking it out of the queues for a while.
+func (g *Gate) pause(now coflow.Time, f *Flow, n coflow.Bytes) {
+	f.pausedUntil = max(f.pausedUntil, now-g.bucket.depth) + g.FlowRate().Time(n)
+	if f.pausedUntil > now && !f.paused {
+		f.paused = true
+		g.paused = append(g.paused, f)
+	}
+}
+
+// unpause puts back the flows whose pause is over, and returns when the next one's will be.
+func (g *Gate) unpause(now coflow.Time) coflow.Time {
+	next := coflow.Never
+	g.paused = slices.DeleteFunc(g.paused, func(f *Flow) bool {
+		f.paused = f.pausedUntil > now && g.terms.Floor
+		if f.paused {
+			next = min(next, f.pausedUntil)
+		} else if f.Joined() {
+			g.refresh(f)
+		}
+		return !f.paused
+	})
+	return next
+}

@@ -1,0 +1,255 @@
+package gate
+
+import (
+	"math"
+	"math/bits"
+	"time"
+
+	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/sched/policy"
+)
+
+// Terms are what a lease, or the lack of one, tells a gate.
+type Terms struct {
+	Rules    *policy.Rules
+	Capacity coflow.Rate
+	Floor    bool         // the host has no lease
+	MaxFrame coflow.Bytes // a cap on one grant, or 0
+}
+
+// A Gate divides one port.
+type Gate struct {
+	Granted coflow.Bytes // bytes, ever
+
+	side      coflow.Side
+	terms     Terms
+	frame     coflow.Bytes // the largest grant to an urgent flow
+	bulkFrame coflow.Bytes // the largest grant to any other flow
+	bucket    bucket
+	kept      coflow.Bytes // the part of every 100 ms that is left for bytes that pass with no grant
+	windows   windows
+
+	waiting [needs]pifo
+	turns   uint64    // counts events, to tell which flow has waited longest
+	coflows []*Coflow // those that have flows here
+	tenants []*tenant
+	active  [Healthy + 1]activeSet // by the least health that a flow must have to count
+
+	paused   []*Flow     // the flows that have used up their rate at the floor
+	nextPlan coflow.Time // when planned rates are next paid, or Never
+	weighted weighted
+}
+
+// New returns an idle gate.
+func New(now coflow.Time, side coflow.Side, t Terms) *Gate {
+	g := &Gate{side: side, windows: newWindows(), nextPlan: coflow.Never}
+	g.bucket = bucket{free: now - minDepth, depth: minDepth}
+	g.SetTerms(now, t)
+	return g
+}
+
+// SetTerms replaces the gate's terms.
+func (g *Gate) SetTerms(now coflow.Time, t Terms) {
+	if t == g.terms {
+		return
+	}
+	rulesChanged := t.Rules != g.terms.Rules
+	g.terms = t
+	g.bucket.rate = t.Capacity
+	if t.Floor {
+		g.bucket.rate *= floorPortShare
+	}
+	// Frames last minFrameTime on a fast port. On a slow one they grow towards efficientFrame, large coflows' the most.
+	frameTime := min(max(t.Capacity.Time(efficientFrame/2), minFrameTime), 2*minFrameTime)
+	g.bucket.timerSlack = frameTime - minFrameTime
+	g.bucket.stretch = 0
+	if !t.Floor && t.Rules.Urgent(policy.Top) { // The floor is stricter, and some policies know no large coflows.
+		g.bucket.stretch = max(min(t.Capacity.Time(efficientFrame), 5*minFrameTime)-frameTime, 0)
+	}
+	g.frame = max(1, t.Capacity.Over(frameTime))
+	g.bulkFrame = g.frame + t.Capacity.Over(g.bucket.stretch)
+	if t.MaxFrame > 0 {
+		g.frame = min(g.frame, t.MaxFrame)
+		g.bulkFrame = min(g.bulkFrame, t.MaxFrame)
+	}
+	if !t.Rules.Promises() { // Such a policy has no allowances, and may have fewer queues.
+		for _, tenant := range g.tenants {
+			clear(tenant.ranksAs[:])
+		}
+	}
+	if rulesChanged {
+		for _, c := range g.coflows {
+			g.Place(now, c, 0, c.factor, 0)
+			g.rerank(c)
+		}
+	}
+}
+
+// Idle reports whether the gate has nothing left to review.
+func (g *Gate) Idle() bool { return len(g.tenants) == 0 }
+
+// TimerLate tells the gate how late its user's timer has woken it.
+func (g *Gate) TimerLate(by time.Duration) { g.bucket.late(by) }
+
+// Frame is the largest grant to a flow.
+func (g *Gate) Frame(f *Flow) coflow.Bytes {
+	if g.Urgent(f) && !f.state.Overdue {
+		return g.frame
+	}
+	return g.bulkFrame
+}
+
+// Stretch is how much longer a large coflow's frame takes than it would on a fast port. Windows and timeouts that cover
+// a frame add it.
+func (g *Gate) Stretch() time.Duration { return g.bucket.timerSlack + g.bucket.stretch }
+
+// First returns the flow with the lowest rank among those that have a need, or nil.
+func (g *Gate) First(need Need) *Flow {
+	q := &g.waiting[need]
+	if q.levels == 0 {
+		return nil
+	}
+	if g.terms.Rules.WeightedLevels() {
+		return q.heaps[g.weighted.pick(q.levels, g.frame)][0].entry.flow
+	}
+	return q.heaps[bits.TrailingZeros16(q.levels)][0].entry.flow
+}
+
+// Outranks reports whether a ranks before b by more than the round robin within a coflow.
+func (g *Gate) Outranks(a, b *Flow) bool {
+	return a.rank.Level < b.rank.Level || a.rank.Level == b.rank.Level && a.rank.Coflow < b.rank.Coflow
+}
+
+// Urgent reports whether a flow may use the headroom that the gate keeps back from large coflows.
+func (g *Gate) Urgent(f *Flow) bool { return g.terms.Rules.Urgent(f.rank.Level) }
+
+// RankEnds is the offset up to which a flow's bytes have its present rank.
+func (f *Flow) RankEnds() coflow.Bytes {
+	switch {
+	case f.state.Probed:
+		return f.granted + f.probeBytes
+	case f.state.Reserved && f.rank.Level != policy.Top:
+		return f.Reserved()
+	}
+	return math.MaxInt64
+}
+
+// Quota is the most that a flow may have in its next grant.
+func (g *Gate) Quota(f *Flow) coflow.Bytes {
+	n := min(g.Frame(f), f.RankEnds()-f.granted)
+	if c := f.coflow; c.queue == 0 { // A wide coflow must not ride the top queue for a whole frame.
+		n = min(n, max(c.demoteAt-c.bytes, g.frame/8, 1))
+	}
+	return n
+}
+
+// OpensAt returns when the port has room for n bytes of a flow. On an ingress port, held is the credit that senders
+// hold. A time that is not after now means at once.
+func (g *Gate) OpensAt(now coflow.Time, f *Flow, n, held coflow.Bytes) coflow.Time {
+	urgent := g.Urgent(f)
+	at := g.bucket.opensAt(now, urgent)
+	if at > now && f.state.Probed { // Thousands may wait, and must leave in batches and not in a packet each.
+		return at + urgentLead + g.Stretch()
+	}
+	if at > now {
+		return at
+	}
+	limit := g.terms.Capacity * bulkLimit
+	if urgent {
+		limit = g.terms.Capacity * urgentLimit
+	}
+	kept := g.kept
+	if g.terms.Floor && kept > 0 { // The bucket alone keeps the floor for granted bytes. The slice must still fit.
+		limit /= 2
+		kept = min(kept, (g.bucket.rate-g.sliceRate()).Over(window)/2)
+	}
+	return g.windows.opensAt(now, n, held+kept, limit)
+}
+
+// Grant charges n bytes to a flow. OpensAt must have allowed them.
+func (g *Gate) Grant(now coflow.Time, f *Flow, n coflow.Bytes) {
+	g.Granted += n
+	g.bucket.take(now, n, g.Urgent(f))
+	if g.side == coflow.Ingress {
+		g.windows.credit.add(now, n)
+	} else {
+		g.windows.payload.add(now, n)
+	}
+	if g.terms.Floor {
+		g.pause(now, f, n)
+	}
+	if f.state.Reserved {
+		f.state.VirtualClock += g.share(f).Time(n)
+	}
+	f.state.Probed = false
+	f.entries[NeedGrant].since = g.nextTurn()
+	if g.side == coflow.Ingress {
+		f.state.Served = g.nextTurn()
+	}
+	g.charge(f, n)
+}
+
+// Asked sends a flow that has asked for credit behind its coflow's other flows.
+func (g *Gate) Asked(f *Flow) {
+	f.state.Served = g.nextTurn()
+	g.refresh(f)
+}
+
+// KeepsTurn reports whether a flow that has just sent a frame may ask again before its coflow's other flows.
+func (g *Gate) KeepsTurn(f *Flow) bool {
+	return f.entries[NeedAsk].queued && f.granted/g.bulkFrame%framesPerTurn != 0 && !g.Outranks(g.First(NeedAsk), f)
+}
+
+// Refund takes back a grant that was not used. It still counts towards the capacity limit.
+func (g *Gate) Refund(f *Flow, n coflow.Bytes) {
+	if !g.terms.Floor {
+		g.bucket.refund(n)
+	}
+	g.charge(f, -n)
+}
+
+// Arrived tells an ingress gate that bytes which it had granted have arrived.
+func (g *Gate) Arrived(now coflow.Time, n coflow.Bytes) { g.windows.payload.add(now, n) }
+
+// Overhead tells a gate of bytes that have passed its port without a grant: the agents' own messages.
+func (g *Gate) Overhead(now coflow.Time, n coflow.Bytes) { g.windows.overhead.add(now, n) }
+
+// KeepRoom has the gate leave n bytes of the capacity limit unused in every 100 ms, until the next call.
+func (g *Gate) KeepRoom(n coflow.Bytes) { g.kept = n }
+
+// nextTurn returns a number that is higher than any before.
+func (g *Gate) nextTurn() uint64 {
+	g.turns++
+	return g.turns
+}
+
+// charge adds n bytes, or with a negative n takes them back, in every count that ranks depend on.
+func (g *Gate) charge(f *Flow, n coflow.Bytes) {
+	if g.terms.Rules.WeightedLevels() {
+		g.weighted.serve(f.rank.Level, n, g.frame)
+	}
+	c := f.coflow
+	queue := c.queue
+	planned := c.planned > 0
+	f.granted += n
+	c.bytes += n
+	c.tenant.used[queue] += n
+	if c.bytes >= c.demoteAt {
+		g.demote(c)
+	}
+	if planned {
+		c.planned -= n
+	}
+	if c.queue != queue || planned && c.planned <= 0 {
+		g.rerank(c)
+	}
+	g.refresh(f)
+}
+
+// Tick does what is due, and returns when it next has something to do.
+func (g *Gate) Tick(now coflow.Time) coflow.Time {
+	if now >= g.nextPlan {
+		g.payPlans(now)
+	}
+	return min(g.nextPlan, g.unpause(now))
+}

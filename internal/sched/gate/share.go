@@ -1,0 +1,159 @@
+package gate
+
+import "github.com/shufflefair/shufflefair/internal/coflow"
+
+// This file works out what each flow is due of the slice, as an ideal fluid server would divide it. Flows come and go at
+// any time, so the sums are kept in virtual time, as in fair queueing, and a change costs the same for any number of flows.
+
+// Health says how far a flow's other end can be trusted to be working. The promise leaves the flows of faulty hosts
+// out when the slice is divided, and a gate cannot be sure which those are. So it divides the slice once for each
+// health, among the flows that have at least that. No flow loses its share, and none dilutes a healthier one's.
+type Health uint8
+
+const (
+	// Absent is for a flow that is not backlogged.
+	Absent Health = iota
+	// Faulty is for a peer that is silent, keeps stalling or is far away.
+	Faulty
+	// Suspect is for a peer that shows what a noisy machine would. It counts as Healthy on a tight port.
+	Suspect
+	// Healthy is for all other peers.
+	Healthy
+)
+
+// An activeSet is the tenants that have a backlogged flow of at least some health.
+type activeSet struct {
+	tenants int
+	weights float64
+	// virtualTime is how many seconds of the whole slice one unit of weight has been due, up to the time at.
+	virtualTime float64
+	at          coflow.Time
+}
+
+// A share is one tenant's part in one activeSet.
+type share struct {
+	flows       int
+	virtualTime float64 // the set's, when perFlow was last brought up to date
+	perFlow     float64 // how many seconds of the whole slice each of its flows has been due
+}
+
+// Backlogged reports whether any flow is backlogged.
+func (g *Gate) Backlogged() bool { return g.active[Faulty].tenants > 0 }
+
+// SetBacklog says whether a flow is backlogged, and if so in what health.
+func (g *Gate) SetBacklog(now coflow.Time, f *Flow, health Health) {
+	if health == Suspect && g.tight() {
+		health = Healthy
+	}
+	if f.health == health {
+		return
+	}
+	t := f.coflow.tenant
+	g.accrue(now, f)
+	for h := f.health + 1; h <= health; h++ {
+		g.countActive(t, h, 1)
+	}
+	for h := health + 1; h <= f.health; h++ {
+		g.countActive(t, h, -1)
+	}
+	f.health = health
+	f.perFlow = t.shares[health].perFlow
+	if f.state.Reserved {
+		g.refresh(f)
+	}
+}
+
+// countActive adds one of a tenant's flows to an active set, or with -1 takes one away.
+func (g *Gate) countActive(t *tenant, h Health, change int) {
+	set := &g.active[h]
+	s := &t.shares[h]
+	s.flows += change
+	if s.flows == max(change, 0) { // Its first flow has come, or its last has gone.
+		set.tenants += change
+		set.weights += float64(change) * t.weight
+	}
+	if set.tenants == 0 {
+		set.weights = 0 // Rounding errors must not add up.
+	}
+}
+
+// SetWeight takes a tenant's weight from a lease, which is newer than any ticket.
+func (g *Gate) SetWeight(now coflow.Time, id coflow.Tenant, weight float64) {
+	for _, t := range g.tenants {
+		if t.id != id || t.weight == weight {
+			continue
+		}
+		g.advance(now, t)
+		for h := Faulty; h <= Healthy && t.shares[h].flows > 0; h++ {
+			g.active[h].weights += weight - t.weight
+		}
+		t.weight = weight
+	}
+}
+
+// advance brings virtual time, and one tenant's shares, up to date.
+func (g *Gate) advance(now coflow.Time, t *tenant) {
+	for h := Faulty; h <= Healthy; h++ {
+		set := &g.active[h]
+		s := &t.shares[h]
+		if set.tenants > 0 {
+			set.virtualTime += (now - set.at).Seconds() / set.weights
+		}
+		set.at = now
+		if s.flows > 0 {
+			s.perFlow += (set.virtualTime - s.virtualTime) * t.weight / float64(s.flows)
+		}
+		s.virtualTime = set.virtualTime
+	}
+}
+
+// accrue brings a flow's deficit up to date, and adds what its other port would allow of that to its tenant's.
+// A surplus from the ordinary queues is forgotten, since the promise also holds for a window that begins after it.
+func (g *Gate) accrue(now coflow.Time, f *Flow) {
+	t := f.coflow.tenant
+	elapsed := now - f.accruedAt
+	g.advance(now, t)
+	due := (t.shares[f.health].perFlow - f.perFlow) * float64(g.sliceRate())
+	t.deficit += min(due, float64(f.advertisedThere)*elapsed.Seconds())
+	if f.accruedAt >= f.paidUntil {
+		f.deficit = max(f.deficit, 0)
+	}
+	f.deficit += due
+	f.deficit -= min(float64(f.unreserved), max(f.deficit, 0))
+	f.unreserved = 0
+	decay := 1 - min(elapsed.Seconds()/sliceMemory.Seconds(), 1)
+	dueRate := due / max(elapsed, ReviewPeriod).Seconds()
+	f.peak = max(f.peak*coflow.Rate(decay), coflow.Rate(dueRate))
+	f.perFlow = t.shares[f.health].perFlow
+	f.accruedAt = now
+}
+
+// sliceRate is the slice with its margin.
+func (g *Gate) sliceRate() coflow.Rate {
+	return g.terms.Capacity * coflow.Rate(min(g.terms.Rules.Slice*sliceMargin, maxSlice))
+}
+
+// tight reports whether the port could not carry the slice twice. That takes the floor, and a slice of over 22%.
+func (g *Gate) tight() bool {
+	return g.sliceRate()+g.terms.Capacity*coflow.Rate(g.terms.Rules.Slice) > g.bucket.rate
+}
+
+// tenantShare is a tenant's part of the slice among the flows of some health, as things stand.
+func (g *Gate) tenantShare(t *tenant, h Health) coflow.Rate {
+	return g.terms.Capacity * coflow.Rate(g.terms.Rules.Slice*t.weight/max(g.active[h].weights, t.weight))
+}
+
+// share is a flow's equal part of its tenant's share.
+func (g *Gate) share(f *Flow) coflow.Rate {
+	t := f.coflow.tenant
+	h := max(f.health, Faulty)
+	return g.tenantShare(t, h) / coflow.Rate(max(t.shares[h].flows, 1))
+}
+
+// Entitled is the rate that a flow is promised, as far as this port knows.
+func (g *Gate) Entitled(f *Flow) coflow.Rate {
+	if f.health == Absent {
+		return 0
+	}
+	return min(g.share(f), f.advertisedThere/headroom)
+}

@@ -1,0 +1,240 @@
+package gate
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"github.com/shufflefair/shufflefair/internal/coflow"
+)
+
+// The slice is shared by deficit round robin on two levels: among backlogged tenants by weight, and evenly among a
+// tenant's flows. A flow's turn reserves some of its next bytes on this port. Bytes that both of its ports have reserved
+// rank above all large coflows, so a flow can have the smaller of its two fair shares, which is what is promised.
+//
+// Whatever a tenant moves in the ordinary queues counts towards its share. So a port makes reservations of its own only
+// for a tenant that is behind, and otherwise just matches those of the other ports. A reservation goes through these steps:
+//
+//	unmatched  one port has reserved the bytes, in a Review, and its host tells the other (Advertise, Hear)
+//	reserved   the other port has matched it, and the bytes wait only for the top queues
+//	overdue    they are still waiting at a later Review, and now go before the top queues
+
+// A reservation is a flow's part in the slice.
+type reservation struct {
+	health       Health
+	ours, theirs coflow.Bytes // the offsets up to which this port and the other have reserved
+	moved        coflow.Bytes // the offset up to which bytes have really passed
+	end          coflow.Bytes // the offset at which its bytes are known to run out
+	matchedAt    coflow.Time  // since when some of its bytes have been reserved on both ports
+
+	deficit    float64      // its share of this port in bytes, less what it has had
+	paidUntil  coflow.Time  // when a turn that was paid ahead has been earned, even if its share has fallen since
+	unreserved coflow.Bytes // moved outside the slice, and not yet taken off the deficit
+	perFlow    float64      // its tenant's, at accruedAt
+	accruedAt  coflow.Time
+
+	// A port advertises an upper bound of the flow's share there, so that the other does not run up a deficit that
+	// could never be paid. Invariant after each review: peak <= advertised, or the other end is being told.
+	peak, advertised, advertisedThere coflow.Rate
+}
+
+// Reserved is the offset up to which both ports have reserved the flow's bytes.
+func (f *Flow) Reserved() coflow.Bytes { return min(f.ours, f.theirs) }
+
+// InSlice reports whether the flow's next bytes are reserved on both ports.
+func (f *Flow) InSlice() bool { return f.state.Reserved }
+
+// Unmatched reports whether this port has reserved bytes that have yet to pass, and the other has not.
+func (f *Flow) Unmatched() bool { return f.ours > max(f.theirs, f.moved) }
+
+// Advertise returns what the flow's other port must be told in each message.
+func (g *Gate) Advertise(f *Flow) (reserved coflow.Bytes, share coflow.Rate) {
+	if f.Joined() {
+		f.advertised = headroom * max(f.peak, g.share(f))
+	}
+	return f.ours, f.advertised
+}
+
+// Hear takes what the flow's other port has advertised.
+func (g *Gate) Hear(now coflow.Time, f *Flow, reserved coflow.Bytes, share coflow.Rate) {
+	f.advertisedThere = share
+	if f.Joined() && reserved > f.theirs {
+		f.theirs = reserved
+		g.match(now, f)
+	}
+}
+
+// match follows a new reservation by either port, and starts the flow's virtual clock if it was not in the slice.
+func (g *Gate) match(now coflow.Time, f *Flow) {
+	if !f.state.Reserved {
+		f.matchedAt = now
+		f.state.VirtualClock = now
+		f.state.Overdue = g.tight() && f.health == Healthy
+	}
+	g.refresh(f)
+}
+
+// SetBuffered says up to which offset a flow's sender has bytes, and whether more are likely behind those.
+func (g *Gate) SetBuffered(f *Flow, upTo coflow.Bytes, more bool) {
+	f.end = upTo
+	if more {
+		f.end = math.MaxInt64
+	}
+	short := g.side == coflow.Egress && more && upTo-f.moved < g.frame/2
+	if short != f.state.Short {
+		f.state.Short = short
+		g.refresh(f)
+	}
+}
+
+// Short reports whether the flow's agent has under half a frame of its bytes, and could fetch more.
+func (f *Flow) Short() bool { return f.state.Short }
+
+// Moved says that n bytes which were granted have passed.
+func (f *Flow) Moved(n coflow.Bytes) {
+	f.unreserved += n - min(max(f.ours-f.moved, 0), n)
+	f.moved += n
+	f.coflow.tenant.deficit -= float64(n)
+}
+
+// Unread says that n of the bytes that have moved lie in front of a resting reader, and so have not served its tenant.
+func (f *Flow) Unread(n coflow.Bytes) { f.coflow.tenant.deficit += float64(n) }
+
+// Review deals the slice and meters the allowances. It returns the flows whose other ends must hear from this one.
+func (g *Gate) Review(now coflow.Time) (tell []*Flow) {
+	if g.terms.Rules.Promises() {
+		for _, c := range g.coflows {
+			for _, f := range c.flows {
+				g.listBacklog(now, f)
+			}
+		}
+		for _, t := range g.tenants {
+			tell = g.deal(now, t, tell)
+		}
+	}
+	g.meterAllowances(now)
+	return tell
+}
+
+// listBacklog lists a backlogged flow for its tenant's deal. It also makes reserved bytes overdue once they have
+// waited.
+func (g *Gate) listBacklog(now coflow.Time, f *Flow) {
+	if f.health == Absent {
+		return
+	}
+	g.accrue(now, f)
+	f.deficit = min(f.deficit, float64(g.share(f).Over(sliceMemory)+g.bulkFrame))
+	t := f.coflow.tenant
+	t.backlog = append(t.backlog, candidate{f, f.ours})
+	if f.state.Reserved && now-f.matchedAt >= ReviewPeriod/2 {
+		f.state.Overdue = true
+		g.refresh(f)
+	}
+}
+
+// A candidate is a backlogged flow, with how far this port had reserved it before the review.
+type candidate struct {
+	*Flow
+	before coflow.Bytes
+}
+
+// deal gives a tenant's flows their turns: first those that other ports have reserved, and then, if the tenant is
+// behind, any that have a deficit.
+func (g *Gate) deal(now coflow.Time, t *tenant, tell []*Flow) []*Flow {
+	slices.SortStableFunc(t.backlog, func(a, b candidate) int {
+		return cmp.Or(cmp.Compare(b.health, a.health), cmp.Compare(b.deficit, a.deficit))
+	})
+	share := g.sliceRate()
+	if len(t.backlog) > 0 {
+		share = g.tenantShare(t, t.backlog[0].health)
+		t.forgiveSurplus(float64(share.Over(sliceGrace)))
+		t.spreadCarriedOver(float64(share.Over(sliceMemory)))
+	}
+	t.deficit = min(max(t.deficit, 0), float64(share.Over(sliceMemory)))
+	t.matchBudget = min(t.matchBudget+headroom*sliceMargin*float64(share.Over(ReviewPeriod)), float64(share.Over(sliceMemory/2)))
+	behind := 0.0
+	if t.deficit > float64(g.tenantShare(t, Faulty).Over(sliceGrace)) { // That is the least that its share can be.
+		behind = t.deficit
+	}
+	behind -= g.matchReservations(now, t)
+	// The port then reserves as much more as the tenant is still behind.
+	for _, f := range t.backlog {
+		if f.ours-f.moved < g.share(f.Flow).Over(sliceGrace)+g.bulkFrame { // Otherwise it is not using its turns.
+			behind -= g.reserve(now, f.Flow, behind, f.end)
+		}
+		if f.ours > f.before || f.peak > f.advertised {
+			tell = append(tell, f.Flow)
+		}
+	}
+	clear(t.backlog)
+	t.backlog = t.backlog[:0]
+	return tell
+}
+
+// matchReservations matches what other ports have reserved for a tenant, and returns how many bytes that took. Flows
+// are paid ahead only from the budget that the late flows leave. Otherwise the long first turns of one peer's flows
+// would keep those of another waiting for seconds.
+func (g *Gate) matchReservations(now coflow.Time, t *tenant) float64 {
+	budget := t.matchBudget
+	spare := budget
+	for _, f := range t.backlog {
+		spare -= g.lateBytes(f.Flow)
+	}
+	for _, f := range t.backlog {
+		late := g.lateBytes(f.Flow)
+		n := g.reserve(now, f.Flow, min(t.matchBudget, late+max(spare, 0)), f.theirs)
+		spare -= n - late
+		t.matchBudget -= n
+	}
+	return budget - t.matchBudget
+}
+
+// lateBytes is the part of a flow's deficit that the other port has reserved, once the flow is sliceGrace behind.
+func (g *Gate) lateBytes(f *Flow) float64 {
+	if f.deficit < float64(g.share(f).Over(sliceGrace)) {
+		return 0
+	}
+	return min(f.deficit, float64(max(f.theirs-max(f.ours, f.moved), 0)))
+}
+
+// spreadCarriedOver divides the carried-over deficit, up to a limit, among the tenant's backlogged flows.
+func (t *tenant) spreadCarriedOver(most float64) {
+	for _, f := range t.backlog {
+		f.deficit += min(t.carriedOver, most) / float64(len(t.backlog))
+	}
+	t.carriedOver = 0
+}
+
+// forgiveSurplus is for a tenant that is behind although all its flows have been paid ahead. Each one's surplus is small, but
+// their sum could keep the tenant waiting for seconds.
+func (t *tenant) forgiveSurplus(tolerated float64) {
+	surplus := 0.0
+	for _, f := range t.backlog {
+		if f.deficit > 0 || f.ours > f.moved {
+			return
+		}
+		surplus -= f.deficit
+	}
+	t.carriedOver += max(min(surplus-tolerated, t.deficit), 0)
+}
+
+// reserve pays a flow's deficit, up to an amount and an offset, and returns how many bytes that took.
+// Each turn costs messages, so a small deficit is paid ahead, by up to two frames. That must be little for its tenant,
+// which would otherwise be short by as much in a window that begins just after it.
+func (g *Gate) reserve(now coflow.Time, f *Flow, most float64, limit coflow.Bytes) float64 {
+	from := max(f.ours, f.moved)
+	quantum := 1 + min(2*g.bulkFrame, g.share(f).Over(longestTurn), g.tenantShare(f.coflow.tenant, Faulty).Over(sliceGrace))
+	if f.state.Key.Coflow.Standing() {
+		// A flow that ends keeps what it was paid ahead, and these flows cost nothing to open. So they earn that slowly.
+		quantum = min(quantum, 1+f.moved/standingAdvance)
+	}
+	to := min(from+coflow.Bytes(min(max(f.deficit, float64(quantum)), most)), limit, f.end)
+	if f.deficit <= 0 || to <= from {
+		return 0
+	}
+	f.ours = to
+	f.deficit -= float64(to - from)
+	f.paidUntil = now + g.share(f).Time(coflow.Bytes(max(-f.deficit, 0)))
+	g.match(now, f)
+	return float64(to - from)
+}

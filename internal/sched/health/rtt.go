@@ -1,0 +1,42 @@
+package health
+
+import (
+	"time"
+
+	"github.com/shufflefair/shufflefair/internal/coflow"
+)
+
+// baseRTTSpan is the length of the spans whose least samples make the base RTT. It follows a longer path after one or two.
+const baseRTTSpan = 1400 * time.Millisecond
+
+// An RTT estimates a path's round-trip time. All its figures are 0 before the first sample.
+type RTT struct {
+	Smoothed time.Duration // a moving average as in TCP, which includes the queues on the path
+
+	minima   [2]time.Duration // of this span and the last
+	spanEnds coflow.Time
+}
+
+// Base is the RTT without queues.
+func (r *RTT) Base() time.Duration { return min(r.minima[0], r.minima[1]) }
+
+func (r *RTT) update(now coflow.Time, sample time.Duration) {
+	if r.Smoothed == 0 {
+		*r = RTT{minima: [2]time.Duration{sample, sample}, Smoothed: sample}
+	}
+	if now >= r.spanEnds {
+		r.minima = [2]time.Duration{sample, r.minima[0]}
+		r.spanEnds = now + baseRTTSpan
+	}
+	r.minima[0] = min(r.minima[0], sample)
+	r.Smoothed += (min(sample, FaultMemory) - r.Smoothed) / 8 // One very late answer must not swamp the average.
+}
+
+// A QueueDelay follows the median of how long one port's round trips have queued, by stepping towards each sample.
+// The median shows this host's own queue, and not that of a few slow peers.
+type QueueDelay struct{ Median time.Duration }
+
+func (q *QueueDelay) update(delay time.Duration) {
+	step := (q.Median + time.Millisecond) / 10
+	q.Median += min(max(delay-q.Median, -step), step)
+}

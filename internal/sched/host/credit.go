@@ -1,0 +1,194 @@
+package host
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/net/wire"
+	"github.com/shufflefair/shufflefair/internal/sched/gate"
+	"github.com/shufflefair/shufflefair/internal/sched/health"
+	"github.com/shufflefair/shufflefair/internal/sched/trace"
+)
+
+// A receiver gives credit to the best flow that asks, at the port's rate and up to creditWindow. The window is also the
+// congestion control: a host or a path that is slower than its port slows the credit down, and queues no more than that.
+
+// outstandingCredit is credit that a flow has been given, and has neither used nor returned. For creditTTL it counts
+// against the port, and after that against its sender. Invariant: live + expired == flow.credit.
+type outstandingCredit struct {
+	live, expired coflow.Bytes
+	inWindow      coflow.Bytes // what live counts for against the port's window; see windowCharge
+	recalled      bool         // the flow's sender has been asked to return it, and has had none since
+	listed        bool         // the flow is in receiver.credited
+}
+
+// giveCredit gives credit to the best flows for as long as the port has room, and returns when it will have room again.
+func (h *Host) giveCredit(now coflow.Time) coflow.Time {
+	g := h.gates[coflow.Ingress]
+	for f := g.First(gate.NeedGrant); f != nil; f = g.First(gate.NeedGrant) {
+		in := f.Owner.(*Inbound)
+		granted := in.offset + in.credit
+		probe := f.Probed()
+		if h.congested(in.peer) && !probe { // More credit would only lengthen the queue that the sender's is stuck in.
+			in.peer.withheld = true
+			g.SetWaiting(f, gate.NeedGrant, false)
+			if granted == 0 { // The flow's Open may have been as slow, which leaves its first byte no time to spare.
+				h.probe(now, in)
+			}
+			continue
+		}
+		n := min(in.ready, in.limit, granted+g.Quota(f)) - granted
+		if !probe {
+			n = min(n, in.want-granted)
+		}
+		if !probe && h.inWindow > 0 && h.inWindow+n > h.creditLimit(f) {
+			return coflow.Never // Only credit that is used, returned or expires makes room.
+		}
+		if opens := g.OpensAt(now, f, n, h.live); opens > now {
+			return opens
+		}
+		h.grantCredit(now, in, n)
+	}
+	return coflow.Never
+}
+
+// congested reports whether the credit that a sender holds is queueing on its way here.
+func (h *Host) congested(p *peer) bool {
+	if !h.observing {
+		return p.expired > 0
+	}
+	if p.withheld { // Putting its flows back takes a look at all flows, so it waits for room for several frames.
+		return p.credit > h.peerWindow()/2
+	}
+	return p.credit >= h.peerWindow()
+}
+
+// peerWindow is the most credit that one sender may hold from an observing host.
+func (h *Host) peerWindow() coflow.Bytes {
+	return min(max(h.terms.Capacity.Over(health.PromisedRTT), minPeerWindow), maxPeerWindow)
+}
+
+// creditLimit is the most that may be in the port's window once a flow has had its credit.
+func (h *Host) creditLimit(f *gate.Flow) coflow.Bytes {
+	g := h.gates[coflow.Ingress]
+	window := creditWindow + 2*g.Stretch() // One long frame is on its way while the next is granted.
+	if g.Urgent(f) {
+		window += urgentCredit + g.Stretch()
+	}
+	return h.gateTerms.Capacity.Over(h.portWindow(coflow.Ingress, g.Class(f), window))
+}
+
+// recallCredit asks for the credit that large coflows have not used yet, to make way for a new coflow. It skips slow
+// paths, on which that would come too late.
+func (h *Host) recallCredit(now coflow.Time) {
+	for _, in := range h.credited {
+		if in.live > 0 && !in.recalled && in.gated.Queue() >= recallFrom && !in.gated.InSlice() && in.peer.RTT.Smoothed < creditHold {
+			in.recalled = true
+			m := h.receiverState(in, wire.Ack)
+			m.Flags |= wire.Recall
+			h.transmit(now, in.Peer, in.peer, m, nil)
+		}
+	}
+}
+
+// grantCredit sends a flow n bytes of credit, for which the port has room.
+func (h *Host) grantCredit(now coflow.Time, in *Inbound, n coflow.Bytes) {
+	probe := in.gated.Probed()
+	if h.gates[coflow.Ingress].Class(&in.gated) == gate.TopClass {
+		h.recallCredit(now)
+	}
+	in.recalled = false
+	if !probe && !in.gated.InSlice() && now-in.askedAt > staleAsk+h.gates[coflow.Ingress].Stretch() {
+		in.want = in.offset + in.credit + n // Its sender has turned to other flows, and would not use a whole window.
+	}
+	h.traceBytes(now, trace.Granted, coflow.Ingress, &in.flow, 0, n)
+	h.grant(now, &in.flow, n)
+	if in.live == 0 {
+		in.creditAt = now
+		h.nextExpiry = min(h.nextExpiry, h.expiry(in))
+	}
+	if !in.listed {
+		in.listed = true
+		h.credited = append(h.credited, in)
+	}
+	in.credit += n
+	in.stalled = false
+	in.peer.Await(now)
+	h.countCredit(now, in, in.live+n)
+	m := h.receiverState(in, wire.Credit)
+	m.Bytes = n
+	if probe {
+		m.Flags |= wire.Probe
+	} else {
+		in.askedAt = now
+	}
+	h.transmit(now, in.Peer, in.peer, m, nil)
+	h.refreshInbound(now, in)
+}
+
+// expiry is when a flow's live credit expires.
+func (h *Host) expiry(in *Inbound) coflow.Time {
+	return in.creditAt + h.expectedRTT(&in.flow) + creditTTL
+}
+
+func (h *Host) expireCredit(now coflow.Time) {
+	h.nextExpiry = coflow.Never
+	h.credited = slices.DeleteFunc(h.credited, func(in *Inbound) bool {
+		if now >= h.expiry(in) {
+			h.countCredit(now, in, 0)
+		}
+		in.listed = in.live > 0
+		if in.listed {
+			h.nextExpiry = min(h.nextExpiry, h.expiry(in))
+		}
+		return !in.listed
+	})
+}
+
+// countCredit must follow every change of a flow's credit. It takes so much of that for live and the rest for expired,
+// and updates the sums of the port, the peer and the coflow.
+func (h *Host) countCredit(now coflow.Time, in *Inbound, live coflow.Bytes) {
+	was := in.outstandingCredit
+	p := in.peer
+	in.live = live
+	in.expired = in.credit - live
+	in.inWindow = h.windowCharge(&in.flow, live, creditWindow)
+	h.live += in.live - was.live
+	h.inWindow += in.inWindow - was.inWindow
+	p.expired += in.expired - was.expired
+	p.credit += in.credit - was.live - was.expired
+	in.coflow.onCredit += in.credit - was.live - was.expired
+	in.coflow.advanceBases()
+	if p.withheld && !h.congested(p) {
+		p.withheld = false
+		for _, other := range h.inbound.all {
+			if other.peer == p {
+				h.refreshInbound(now, other)
+			}
+		}
+	}
+}
+
+// writeOff gives up on a flow's credit. Its sender may have used it, so the port counts it as if the bytes had come.
+func (h *Host) writeOff(now coflow.Time, in *Inbound) {
+	if in.credit > 0 {
+		h.gates[coflow.Ingress].Arrived(now, in.live)
+		in.credit = 0
+		h.countCredit(now, in, 0)
+	}
+}
+
+// advertiseAll tells senders what this port has reserved, except where the credit that is about to follow will.
+func (h *Host) advertiseAll(now coflow.Time, flows []*gate.Flow) {
+	slices.SortStableFunc(flows, func(a, b *gate.Flow) int { return cmp.Compare(a.Owner.(*Inbound).Peer, b.Owner.(*Inbound).Peer) })
+	for _, f := range flows {
+		in := f.Owner.(*Inbound)
+		if f.Unmatched() {
+			in.peer.Await(now)
+		}
+		if f.Unmatched() || !f.InSlice() || in.want <= in.offset+in.credit {
+			h.reply(now, in, wire.Ack)
+		}
+	}
+}

@@ -1,0 +1,220 @@
+package host
+
+import (
+	"errors"
+
+	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/net/wire"
+	"github.com/shufflefair/shufflefair/internal/sched/gate"
+)
+
+// A flow is what an Outbound and an Inbound have in common. The two ends keep the same figures, and every message
+// brings the other end's up to date.
+//
+// Invariant: credit is given only for bytes that the sender has, so offset + credit <= ready at the time of a grant.
+// A sender's shell may take bytes back after that.
+type flow struct {
+	Key    coflow.FlowKey
+	Peer   coflow.Host
+	Owner  any           // for the shell
+	Writer coflow.Writer // a sender's shell sets it before the next Step
+
+	coflow *hostCoflow
+	peer   *peer // nil on the receiving side until a sender has opened the flow
+	gated  gate.Flow
+	side   coflow.Side
+	index  int  // in flows.all
+	ended  bool // the shell has had its last call about the flow
+
+	offset coflow.Bytes // of the next byte to send or receive
+	ready  coflow.Bytes // the sender has the bytes below this offset
+	want   coflow.Bytes // the sender asks for credit up to this offset
+	credit coflow.Bytes // given, and neither used nor returned
+	more   bool         // the application has bytes beyond ready, which the sender had no room for
+	fin    bool         // ready is the flow's end
+
+	readerState readerState
+	stalled     bool // the reader is absent or has no room
+
+	// A flow is backlogged while it has bytes to move and nothing but the scheduler holds them back. It counts as moving,
+	// and so towards its coflow's width, until a whole review has passed without a backlog.
+	// Invariant while the flow is open: backlogged implies recentlyBacklogged, which implies moving.
+	backlogged, recentlyBacklogged, moving bool
+
+	creditAt     coflow.Time // since when its credit has lain unused
+	backloggedAt coflow.Time // since when it has been backlogged without a break
+	movedAt      coflow.Time // when its bytes last passed
+	lostAt       coflow.Time // since when its other end has not been heard, or Never
+}
+
+// A readerState is what a host knows of a flow's receiving application. The sender learns it from the receiver's flags.
+//
+//	noReader         -> untried  at Attach
+//	untried, resting -> reading  when the reader answers that it has read its bytes
+//	untried, reading -> resting  when it has left them unread for restingAfter
+type readerState uint8
+
+const (
+	// noReader is for an inbound flow that has been offered. Such a flow is not at the gate.
+	noReader readerState = iota
+	// An untried reader has not yet been seen to read. Meanwhile its flow dilutes no other's share of the slice.
+	untried
+	// A reading reader's flow has its full share.
+	reading
+	// A resting reader has room, and is not reading. Its flow has no share of the slice.
+	resting
+)
+
+// An end is an Outbound or an Inbound.
+type end interface{ common() *flow }
+
+func (f *flow) common() *flow { return f }
+
+// flows holds one side's flows. They are visited through a slice, since a map's order would make runs differ.
+type flows[F end] struct {
+	all   []F
+	byKey map[coflow.FlowKey]F
+}
+
+func newFlows[F end]() flows[F] {
+	return flows[F]{byKey: map[coflow.FlowKey]F{}}
+}
+
+func (s *flows[F]) add(f F) {
+	f.common().index = len(s.all)
+	s.all = append(s.all, f)
+	s.byKey[f.common().Key] = f
+}
+
+func (s *flows[F]) remove(f F) {
+	var none F
+	i := f.common().index
+	last := len(s.all) - 1
+	s.all[i] = s.all[last]
+	s.all[i].common().index = i
+	s.all[last] = none
+	s.all = s.all[:last]
+	delete(s.byKey, f.common().Key)
+}
+
+// each visits every flow, and lets the visitor remove the one that it is given.
+func (s *flows[F]) each(visit func(F)) {
+	for i := len(s.all) - 1; i >= 0; i-- {
+		visit(s.all[i])
+	}
+}
+
+// flowOpened counts a new flow in its coflow.
+func (h *Host) flowOpened(now coflow.Time, c *hostCoflow, side coflow.Side) {
+	c.ports[side].Open++
+	h.markChanged(c)
+	h.nextReview = min(h.nextReview, now+gate.ReviewPeriod)
+}
+
+// setBacklogged tells the gate whether a flow has a claim to the slice, and in what health.
+func (h *Host) setBacklogged(now coflow.Time, f *flow, backlogged bool) {
+	grade := gate.Absent
+	if backlogged && f.readerState == reading {
+		grade = f.peer.Health(now)
+	} else if backlogged && f.readerState == untried {
+		grade = gate.Faulty
+	}
+	h.gates[f.side].SetBuffered(&f.gated, f.ready, f.more && !f.fin)
+	h.gates[f.side].SetBacklog(now, &f.gated, grade)
+	if backlogged && !f.backlogged {
+		f.backloggedAt = now
+	}
+	f.backlogged = backlogged
+	if backlogged {
+		f.recentlyBacklogged = true
+		h.setMoving(now, f, true)
+	}
+}
+
+// setMoving keeps count of the flows that make up a coflow's width. A pipelined flow, whose backlog comes and goes, is
+// one of them, and an idle tunnel is not.
+func (h *Host) setMoving(now coflow.Time, f *flow, moving bool) {
+	if f.moving == moving {
+		return
+	}
+	f.moving = moving
+	p := &f.coflow.ports[f.side]
+	if moving {
+		p.Backlogged++
+	} else {
+		p.Backlogged--
+	}
+	if p.Backlogged <= 1 || p.gated.Queue() > 0 {
+		h.markRankChanged(now, f.coflow)
+	} else {
+		h.markChanged(f.coflow)
+	}
+}
+
+// reviewFlow adds a flow to its coflow's figures of this review.
+func (h *Host) reviewFlow(now coflow.Time, f *flow) {
+	h.setMoving(now, f, f.recentlyBacklogged || f.backlogged)
+	f.recentlyBacklogged = f.backlogged
+	p := &f.coflow.ports[f.side]
+	p.waiting = p.waiting || f.backlogged && now-f.backloggedAt >= longWait
+	if f.stalled {
+		p.stalling++
+	}
+}
+
+// grant charges n bytes to a flow at its gate, and tells the leader if that demotes its coflow.
+func (h *Host) grant(now coflow.Time, f *flow, n coflow.Bytes) {
+	gated := &f.coflow.ports[f.side].gated
+	queue := gated.Queue()
+	h.gates[f.side].Grant(now, &f.gated, n)
+	if gated.Queue() != queue {
+		h.markRankChanged(now, f.coflow)
+	}
+}
+
+// advance takes a flow past bytes that have been sent or received.
+func (h *Host) advance(now coflow.Time, f *flow, n coflow.Bytes) {
+	f.gated.Moved(n)
+	if f.readerState == resting {
+		f.gated.Unread(n)
+	}
+	f.movedAt = now
+	f.creditAt = now
+	p := &f.coflow.ports[f.side]
+	f.offset += n
+	f.credit -= n
+	p.Largest = max(p.Largest, f.offset)
+	h.moved[f.side] += n
+}
+
+// addService adds to a coflow's attained service.
+func (c *hostCoflow) addService(side coflow.Side, n coflow.Bytes) {
+	c.ports[side].Bytes += n
+	c.grown[side] = true
+}
+
+// flowClosed takes an ended flow away from its gate and its coflow, and remembers how it ended.
+func (h *Host) flowClosed(now coflow.Time, f *flow, err error) {
+	h.setMoving(now, f, false)
+	if f.gated.Joined() {
+		h.gates[f.side].Leave(now, &f.gated)
+	}
+	f.ended = true
+	p := &f.coflow.ports[f.side]
+	p.outcomes.add(f.Key, outcome{peer: f.Peer, writer: f.Writer, size: f.offset, err: err})
+	if err != nil && !errors.Is(err, ErrDuplicateFlow) { // A refused duplicate says nothing of the attempt itself.
+		h.noteRetry(now, f, wire.Failed)
+	}
+	p.Open--
+	if err == nil {
+		p.Finished++
+		f.coflow.markRead(f.movedAt)
+	}
+	h.markChanged(f.coflow)
+	if p.Open == 0 && f.side == coflow.Ingress { // This may be what completes the coflow.
+		h.reportBy(h.pace.Drained(now, now-f.coflow.since))
+	}
+	if f.Key.Flow >= coflow.FirstTunnelFlow {
+		h.reportIfOver(now, f.coflow)
+	}
+}

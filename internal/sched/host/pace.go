@@ -1,0 +1,71 @@
+package host
+
+import (
+	"time"
+
+	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/net/wire"
+)
+
+const (
+	// Heartbeat is the usual time between reports.
+	Heartbeat = wire.Heartbeat
+	// reportGap is the least time between reports of changes. A gate demotes by itself meanwhile.
+	reportGap = 20 * time.Millisecond
+	// drainedPart bounds what Drained adds to a coflow's completion time, to one part in so many.
+	drainedPart = 16
+
+	// SenderAckDelay is how long a sender keeps an acknowledgement to itself. The leader needs it only if the receiver has died
+	// or is cut off, and by then most coflows have ended.
+	SenderAckDelay = 500 * time.Millisecond
+)
+
+// A Pace says when a host reports.
+type Pace struct {
+	gap, backoff          time.Duration // as the last lease asked
+	reportedAt, countedAt coflow.Time
+	rounds                coflow.ID // how many reports have carried counts
+}
+
+// Hear takes in a lease.
+func (p *Pace) Hear(l *wire.Lease) {
+	p.gap = min(l.ReportGap, wire.MaxReportGap)
+	p.backoff = min(l.Backoff, wire.MaxReportGap)
+}
+
+// Change returns when to report something that the leader's order depends on. A moment's wait gathers the changes that
+// come together.
+func (p *Pace) Change(now coflow.Time) coflow.Time {
+	return max(now+reportGap/4, p.reportedAt+max(reportGap, p.gap))
+}
+
+// Urgent returns when to report something that a job may be waiting for. Only an overloaded leader holds that up.
+func (p *Pace) Urgent(now coflow.Time) coflow.Time { return max(now, p.reportedAt+p.backoff) }
+
+// Drained is when to report that a coflow of some age has no flow left to receive here, which may be what completes it.
+// In a large cluster the report of an old coflow waits for a small part of that age, and often shares another's packet.
+func (p *Pace) Drained(now coflow.Time, age time.Duration) coflow.Time {
+	if p.gap >= Heartbeat && age >= Heartbeat {
+		now += age / drainedPart
+	}
+	return p.Urgent(now)
+}
+
+// Report notes that a report is made now. It returns whether that report should carry the counts that have merely
+// grown, and when to make the next if nothing happens. The jitter is between 0 and 1.
+func (p *Pace) Report(now coflow.Time, jitter float64) (counts bool, next coflow.Time) {
+	beat := max(Heartbeat, p.gap)
+	p.reportedAt = now
+	// Counts are most of what the leader reads, so they ride on another report only if a heartbeat is nearly due.
+	counts = p.countedAt == 0 || now-p.countedAt >= min(beat*2/3, Heartbeat)
+	if counts {
+		p.countedAt = now
+		p.rounds++
+	}
+	return counts, p.countedAt + beat - time.Duration(jitter*float64(beat/10))
+}
+
+// CountsSent reports whether a coflow's count of sent bytes belongs in this round of counts.
+func (p *Pace) CountsSent(id coflow.ID) bool {
+	return p.gap < wire.MaxReportGap || (id+p.rounds)%wire.SenderCountHeartbeats == 0
+}

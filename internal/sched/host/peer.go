@@ -1,0 +1,59 @@
+package host
+
+import (
+	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/net/wire"
+	"github.com/shufflefair/shufflefair/internal/sched/health"
+)
+
+// A peer is another host: its health, and the credit that it has from this one.
+type peer struct {
+	health.Peer
+
+	credit   coflow.Bytes // the sum over its flows to this host
+	expired  coflow.Bytes // the part of credit that has expired
+	withheld bool         // some of its flows have been refused credit, and must be refreshed once it is no longer congested
+}
+
+// peer finds or adds a peer.
+func (h *Host) peer(id coflow.Host) *peer {
+	p := h.peers[id]
+	if p == nil {
+		p = &peer{}
+		h.peers[id] = p
+	}
+	return p
+}
+
+// Receive takes a peer's message. If that is Data and is accepted, Receive returns the flow, whose reader gets the payload.
+func (h *Host) Receive(now coflow.Time, peer coflow.Host, m *wire.Message) *Inbound {
+	h.gates[coflow.Ingress].Overhead(now, wire.PeerHeader)
+	if m.Kind.FromSender() {
+		h.peer(peer).Hear(now, m, &h.queues[coflow.Ingress])
+		return h.hearSender(now, peer, m)
+	}
+	h.peer(peer).Hear(now, m, &h.queues[coflow.Egress])
+	h.hearReceiver(now, peer, m)
+	return nil
+}
+
+// LinkDown says that the link to a peer (Egress) or from it (Ingress) is gone. Nothing more may be delivered from it.
+func (h *Host) LinkDown(now coflow.Time, peer coflow.Host, side coflow.Side) {
+	h.peer(peer).LinkDown(now)
+	if side == coflow.Egress {
+		h.lostReceiver(now, peer)
+	} else {
+		h.lostSender(now, peer)
+	}
+}
+
+// transmit is the way out for all of a host's messages to its peers.
+func (h *Host) transmit(now coflow.Time, to coflow.Host, p *peer, m *wire.Message, out *Outbound) {
+	m.Flags |= h.pauses.Flags(now)
+	if h.outside.shared() {
+		m.Flags |= wire.Shared
+	}
+	p.Stamp(now, m)
+	h.headers += wire.PeerHeader
+	h.shell.Send(to, m, out)
+}

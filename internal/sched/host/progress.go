@@ -1,0 +1,137 @@
+package host
+
+import (
+	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/net/wire"
+)
+
+// The promises are about bytes that applications read, and a reader may rest with room in its buffer for a long time.
+// So at each review a receiver asks the readers that have had bytes to say when they have read them.
+//
+// Progress is promised to a coflow and not to each of its flows. When no reader of a coflow has read for a while, the
+// receiver probes one flow with a few bytes that go before all else, and the others only if those are not read.
+
+// readerProgress is what a receiver knows of a flow's application.
+type readerProgress struct {
+	readTo           coflow.Bytes // the offset up to which the application is known to have read
+	readerAskedAt    coflow.Time  // when the reader was asked, or 0 if it has answered
+	readerAskedAbout coflow.Time  // when the last of the bytes that it was asked about had arrived
+	probing          bool         // a probe's bytes have yet to arrive
+	reopened         bool         // the flow was opened after a fault or as a retry, and no byte has arrived since
+}
+
+// progress is what a receiver knows of a coflow's progress.
+type progress struct {
+	readAt   coflow.Time // the last time at which the coflow is known not to have been stalled here
+	probedAt coflow.Time // when the first flow was probed after that, or 0
+}
+
+// markRead notes that a reader has taken a byte since some time, or that no flow was waiting then.
+func (p *progress) markRead(since coflow.Time) {
+	if since > p.readAt {
+		*p = progress{readAt: since}
+	}
+}
+
+// reviewReader asks a reader that has had bytes whether it has read them, and takes it for resting if it does not
+// answer.
+func (h *Host) reviewReader(now coflow.Time, in *Inbound) {
+	switch {
+	case !in.hasReader() || in.readerState == resting || in.readTo >= in.offset:
+	case in.readerAskedAt == 0:
+		in.readerAskedAt = now
+		in.readerAskedAbout = in.movedAt
+		h.shell.Ask(in)
+	case now-in.readerAskedAt >= restingAfter && in.backlogged:
+		in.readerState = resting
+		in.gated.Unread(in.offset - in.readTo)
+		h.refreshInbound(now, in)
+		m := h.receiverState(in, wire.Ack)
+		m.Bytes = in.offset - in.readTo
+		h.transmit(now, in.Peer, in.peer, m, nil)
+	}
+}
+
+// Answered follows Shell.Ask: the application has read up to an offset, and has come for more.
+func (h *Host) Answered(now coflow.Time, in *Inbound, upTo coflow.Bytes) {
+	if in.ended {
+		return
+	}
+	was := in.readerState
+	if upTo > in.readTo {
+		in.readTo = upTo
+		in.coflow.markRead(in.readerAskedAbout)
+	}
+	in.readerState = reading
+	in.readerAskedAt = 0
+	h.refreshInbound(now, in)
+	if was != resting {
+		return
+	}
+	in.backloggedAt = now // A flow is not backlogged while its reader rests, so a new backlog begins here.
+	if in.linked() {
+		h.reply(now, in, wire.Ack)
+	}
+}
+
+// probeIfStalled probes a coflow whose readers have had nothing for a while.
+func (h *Host) probeIfStalled(now coflow.Time, c *hostCoflow) {
+	probeAll := c.probedAt != 0 && now-c.probedAt >= probeAllAfter
+	waiting := 0
+	urgent := false
+	var longestWaiting *Inbound
+	for _, f := range c.ports[coflow.Ingress].gated.Flows() {
+		in := f.Owner.(*Inbound)
+		if !in.backlogged || in.readerState == resting {
+			continue
+		}
+		waiting++
+		// The coflow may have been stalled for long before this flow was backlogged: before a fault, or at another receiver.
+		urgent = urgent || in.reopened || in.backloggedAt >= max(c.readAt, in.movedAt)
+		switch {
+		case in.probing || in.readTo < in.offset: // Its bytes are on their way to its reader.
+		case probeAll || now-max(in.movedAt, in.backloggedAt) >= longestIdle:
+			h.probe(now, in)
+		case longestWaiting == nil || in.movedAt < longestWaiting.movedAt:
+			longestWaiting = in
+		}
+	}
+	switch {
+	case waiting == 0:
+		c.markRead(now)
+	case probeAll:
+		h.latest.Stall = max(h.latest.Stall, now-c.readAt)
+	case c.probedAt == 0 && (urgent || now-c.readAt >= probeAfter):
+		c.probedAt = now
+		// A lone flow needs no second probe, so on a host with many flows its first can wait until then.
+		if longestWaiting != nil && (urgent || waiting > 1 || len(h.inbound.all) <= manyFlows) {
+			h.probe(now, longestWaiting)
+		}
+	}
+}
+
+// probe puts a flow before all others for a few bytes of credit.
+func (h *Host) probe(now coflow.Time, in *Inbound) {
+	in.probing = true
+	h.gates[coflow.Ingress].Probe(&in.gated, in.Peer)
+	h.refreshInbound(now, in)
+}
+
+// LargestProbe is the most that CatchUp has granted at once.
+const LargestProbe = unaskedCredit
+
+// CatchUp asks the receiver for a probe of up to n bytes that have been sent ahead of their grants, as those of a
+// connection in place can be. Until such bytes are granted, their coflow's count lacks them.
+func (h *Host) CatchUp(now coflow.Time, out *Outbound, n coflow.Bytes) {
+	if !out.ended && out.phase == resumed && out.credit == 0 {
+		h.sendState(now, out, wire.Ask, n)
+	}
+}
+
+// hearCatchUp answers an Ask that has Bytes.
+func (h *Host) hearCatchUp(in *Inbound, n coflow.Bytes) {
+	if in.hasReader() && in.credit == 0 {
+		in.probing = true
+		h.gates[coflow.Ingress].ProbeFor(&in.gated, in.Peer, min(n, LargestProbe))
+	}
+}

@@ -1,0 +1,470 @@
+package host
+
+import (
+	"cmp"
+	"fmt"
+	"time"
+
+	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/net/wire"
+	"github.com/shufflefair/shufflefair/internal/sched/gate"
+	"github.com/shufflefair/shufflefair/internal/sched/trace"
+)
+
+// A receivePhase says where an inbound flow stands with its sender. Whether it has a reader is separate (readerState),
+// since either end may come first.
+//
+//	senderUnknown  -> senderExpected  when a reader's receipt names the sender
+//	any other      -> senderLinked    when Open arrives
+//	senderLinked   -> senderLost      when the link breaks, or payload comes damaged
+//
+// The flow can end in any phase. Invariant: a flow has credit only while its sender is linked and it has a reader.
+type receivePhase uint8
+
+const (
+	senderUnknown receivePhase = iota
+	senderExpected
+	senderLinked
+	senderLost
+)
+
+// An Inbound is the receiving end of a flow.
+type Inbound struct {
+	flow
+	outstandingCredit
+	readerProgress
+	Header string // from the sender's shell
+
+	phase    receivePhase
+	finished bool // every byte has arrived, so the flow waits only for Confirm
+
+	// These are offsets. Invariant, once there is a reader: acked <= held <= offset.
+	acked    coflow.Bytes // held, as the sender last heard it
+	held     coflow.Bytes // the reader holds the bytes below it
+	limit    coflow.Bytes // the reader has room up to it
+	reviewed coflow.Bytes // offset, at the last review
+
+	// These fields are for count.go.
+	transit coflow.Bytes // received, and not yet Handed
+	tail    tail         // as in the flow's latest receipt
+
+	askedAt    coflow.Time // since when the sender's ask has waited here
+	inquiredAt coflow.Time // when the sender was last asked whether it still has the flow
+	// orphanedFor is how long the flow has waited for a reader to come back, or 0 if it never had one. It is counted in
+	// reviews, so that a pause of the agent is not held against the reader.
+	orphanedFor time.Duration
+	damage      damage
+}
+
+// linked reports whether the flow is open on the present link.
+func (in *Inbound) linked() bool { return in.phase == senderLinked }
+
+// opened reports whether a sender has ever opened the flow with this agent.
+func (in *Inbound) opened() bool { return in.phase == senderLinked || in.phase == senderLost }
+
+func (in *Inbound) hasReader() bool { return in.readerState != noReader }
+
+// HadReader reports whether a flow that waits for a reader has had one under an earlier agent.
+func (in *Inbound) HadReader() bool { return in.orphanedFor > 0 }
+
+// A receiver is the receiving half of a host.
+type receiver struct {
+	inbound        flows[*Inbound]
+	arrived        []*Inbound   // those that have finished since the last step
+	credited       []*Inbound   // those that may have live credit
+	live, inWindow coflow.Bytes // the sums of those fields of outstandingCredit
+	nextExpiry     coflow.Time
+}
+
+// Attach gives a flow its reader, which holds the bytes below from and has room up to limit.
+func (h *Host) Attach(now coflow.Time, t coflow.Ticket, key coflow.FlowKey, from, limit coflow.Bytes) (*Inbound, error) {
+	c := h.coflowFor(now, t)
+	in := h.inbound.byKey[key]
+	if in == nil {
+		if err := h.admitInbound(now, c, key); err != nil {
+			return nil, err
+		}
+		in = h.newInbound(c, key)
+		if from > 0 {
+			in.lostAt = now // The flow had a sender once, which must come back.
+		}
+	} else if in.hasReader() {
+		return nil, fmt.Errorf("%v has a reader: %w", key, ErrDuplicateFlow)
+	}
+	sameOffset := in.offset == from
+	in.readerState = untried
+	in.offset = from
+	in.held = from
+	in.acked = from
+	in.reviewed = from
+	in.limit = limit
+	in.readTo = from
+	in.tail = tail{c.readerBase, from}
+	h.noteRetry(now, &in.flow, wire.Begun)
+	h.gates[coflow.Ingress].Join(&in.gated, &c.ports[coflow.Ingress].gated, c.ticket, key, from)
+	if in.linked() {
+		h.answerOpen(now, in, sameOffset)
+	}
+	return in, nil
+}
+
+// ExpectSender says which host sent the bytes that a reader had from an earlier agent. That host is asked about the flow
+// if it does not open it again, so that the reader soon learns of a writer's death.
+func (h *Host) ExpectSender(in *Inbound, sender coflow.Host) {
+	if !in.opened() {
+		in.Peer = sender
+		in.phase = senderExpected
+	}
+}
+
+func (h *Host) newInbound(c *hostCoflow, key coflow.FlowKey) *Inbound {
+	in := &Inbound{flow: flow{Key: key, coflow: c, side: coflow.Ingress, lostAt: coflow.Never}}
+	in.gated.Owner = in
+	h.inbound.add(in)
+	return in
+}
+
+// Taken says that a flow's reader holds the bytes below held, and has room up to limit. A limit may fall: credit
+// that has been given is still honoured.
+func (h *Host) Taken(now coflow.Time, in *Inbound, held, limit coflow.Bytes) {
+	if in.ended || !in.hasReader() {
+		return
+	}
+	in.held = min(max(in.held, held), in.offset)
+	in.limit = limit
+	// Acknowledgements ride on credit, unless none is coming and the sender may be waiting for one.
+	drained := in.ready <= in.offset && !in.fin && in.held-in.acked >= h.gates[coflow.Ingress].Frame(&in.gated)
+	if in.linked() && (drained || in.stalled && in.limit > in.offset) {
+		in.stalled = false
+		h.reply(now, in, wire.Ack)
+	}
+	h.refreshInbound(now, in)
+}
+
+// Confirm says that the application has taken a flow's last byte.
+func (h *Host) Confirm(now coflow.Time, in *Inbound) {
+	if in.ended || !in.finished {
+		return
+	}
+	in.held = in.offset
+	h.Handed(now, in, in.transit)
+	if in.linked() {
+		h.reply(now, in, wire.Done)
+	}
+	h.acknowledge(now, in.coflow, in.Key, h.config.Host, in.offset, in.Writer)
+	h.endInbound(now, in, nil)
+}
+
+// Reconfirm says that an earlier incarnation of this agent had a flow of that size and writer confirmed.
+func (h *Host) Reconfirm(now coflow.Time, t coflow.Ticket, key coflow.FlowKey, size coflow.Bytes, writer coflow.Writer) {
+	c := h.coflowFor(now, t)
+	if in := h.inbound.byKey[key]; in != nil {
+		impostor := in.Writer.Differs(writer)
+		if impostor && in.linked() {
+			h.sendAbort(now, in.Peer, wire.AbortReceive, key, ErrDuplicateFlow)
+			in.phase = senderLost
+		}
+		in.Writer = cmp.Or(writer, in.Writer)
+		in.finished = true
+		in.offset = size
+		in.reviewed = size
+		h.Confirm(now, in)
+		c.ports[coflow.Ingress].outcomes.add(key, outcome{peer: in.Peer, anyPeer: !in.opened() || impostor, size: size, writer: writer})
+	} else if _, known := c.ports[coflow.Ingress].outcomes.find(key); !known && !c.state.Ended() && !h.tooManyAcks(c) {
+		c.ports[coflow.Ingress].outcomes.add(key, outcome{anyPeer: true, size: size, writer: writer})
+		h.acknowledge(now, c, key, h.config.Host, size, writer)
+		h.reportBy(now)
+	}
+}
+
+// AbortReceive gives a flow up.
+func (h *Host) AbortReceive(now coflow.Time, in *Inbound, reason string) {
+	h.failInbound(now, in, fmt.Errorf("%w by its receiver: %s", ErrAborted, reason))
+}
+
+// refreshInbound follows any change to a flow. It brings the flow's backlog and its place at the gate up to date.
+func (h *Host) refreshInbound(now coflow.Time, in *Inbound) {
+	if !in.hasReader() {
+		return
+	}
+	granted := in.offset + in.credit
+	available := min(in.ready, in.limit)
+	h.setBacklogged(now, &in.flow, in.linked() && available > in.offset)
+	wanted := granted < in.want || in.gated.Probed()
+	h.gates[coflow.Ingress].SetWaiting(&in.gated, gate.NeedGrant, in.linked() && granted < available && wanted)
+	if in.fin && in.offset == in.ready && !in.finished {
+		in.finished = true
+		h.arrived = append(h.arrived, in)
+	}
+}
+
+// stepReceiver does all that is due on the ingress port, and returns when more will be.
+func (h *Host) stepReceiver(now coflow.Time) coflow.Time {
+	for _, in := range h.arrived {
+		if !in.ended {
+			h.shell.Finished(in, in.offset)
+		}
+	}
+	clear(h.arrived)
+	h.arrived = h.arrived[:0]
+	if now >= h.nextExpiry {
+		h.expireCredit(now)
+	}
+	g := h.gates[coflow.Ingress]
+	g.Tick(now)
+	return min(h.giveCredit(now), g.Tick(now), h.nextExpiry)
+}
+
+// reply sends the sender a message that has only the flow's present state.
+func (h *Host) reply(now coflow.Time, in *Inbound, kind wire.Kind) {
+	h.transmit(now, in.Peer, in.peer, h.receiverState(in, kind), nil)
+}
+
+// receiverState prepares a message with the flow's present state, which the caller must transmit.
+func (h *Host) receiverState(in *Inbound, kind wire.Kind) *wire.Message {
+	m := &h.message
+	*m = wire.Message{Key: in.Key, Kind: kind, Offset: in.held}
+	m.Reserved, m.Share = h.gates[coflow.Ingress].Advertise(&in.gated)
+	m.Busiest = in.coflow.busiest()
+	m.Base = in.coflow.senderBase
+	m.Counted = in.coflow.ports[coflow.Ingress].Bytes
+	in.acked = in.held
+	if in.stalled {
+		m.Flags = wire.Stalled
+	}
+	if in.readerState == reading {
+		m.Flags |= wire.Reading
+	} else if in.readerState == resting {
+		m.Flags |= wire.Resting
+	}
+	return m
+}
+
+// hearSender takes a message from a flow's sender. It returns the flow if it has accepted payload for it.
+func (h *Host) hearSender(now coflow.Time, peer coflow.Host, m *wire.Message) *Inbound {
+	in := h.inbound.byKey[m.Key]
+	switch {
+	case m.Kind == wire.AbortSend:
+		h.hearAbort(now, peer, in, m)
+		return nil
+	case m.Kind == wire.Inquire:
+		h.hearInquiry(now, peer, m.Key)
+		return nil
+	case m.Kind == wire.Open:
+		h.hearOpen(now, peer, in, m)
+		return nil
+	case in == nil || in.Peer != peer || !in.linked():
+		return nil
+	case m.Kind != wire.Ask && (m.Offset != in.offset || m.Bytes <= 0 || m.Bytes > in.credit):
+		h.failInbound(now, in, fmt.Errorf("%w: %d bytes at offset %d, with credit for %d at %d",
+			ErrProtocol, m.Bytes, m.Offset, in.credit, in.offset))
+		return nil
+	case in.hasReader() && m.Offset != in.offset:
+		return nil // The sender has not heard Resume yet.
+	case m.Kind == wire.Data:
+		h.traceBytes(now, trace.Received, coflow.Ingress, &in.flow, in.offset, m.Bytes)
+		in.arrive(m.Bytes)
+		h.advance(now, &in.flow, m.Bytes)
+		h.gates[coflow.Ingress].Arrived(now, m.Bytes)
+		in.probing = false
+		in.reopened = false
+	case m.Kind == wire.Return:
+		h.traceBytes(now, trace.Returned, coflow.Ingress, &in.flow, 0, m.Bytes)
+		h.gates[coflow.Ingress].Refund(&in.gated, m.Bytes)
+		in.credit -= m.Bytes
+		in.probing = false
+	case m.Kind == wire.Ask && m.Bytes > 0:
+		h.hearCatchUp(in, m.Bytes)
+	}
+	h.countCredit(now, in, min(in.live, in.credit))
+	h.takeSenderState(now, in, m)
+	h.refreshInbound(now, in)
+	if m.Kind != wire.Data {
+		return nil
+	}
+	return in
+}
+
+// takeSenderState notes what a sender tells in every message.
+func (h *Host) takeSenderState(now coflow.Time, in *Inbound, m *wire.Message) {
+	if in.want <= in.offset+in.credit {
+		in.askedAt = now
+	}
+	in.ready = m.Ready
+	in.want = min(m.Want, m.Ready)
+	in.fin = m.Flags&wire.Fin != 0
+	in.more = m.Flags&wire.More != 0
+	h.gates[coflow.Ingress].Hear(now, &in.gated, m.Reserved, m.Share)
+	h.hearBusiest(in.coflow, m.Busiest)
+}
+
+// hearOpen links a flow to its sender, or refuses it. The flow is nil if this host does not have it yet.
+func (h *Host) hearOpen(now coflow.Time, peer coflow.Host, in *Inbound, m *wire.Message) {
+	c := h.coflowOf(now, m.Key.Coflow)
+	writer := coflow.Writer(m.Bytes)
+	var err error
+	if in == nil {
+		if past, ok := h.deliveredBy(c, m.Key, peer, writer); ok { // The first Done was lost with its link.
+			h.message = wire.Message{Key: m.Key, Kind: wire.Done, Offset: past.size}
+			h.transmit(now, peer, h.peer(peer), &h.message, nil)
+			return
+		}
+		err = h.admitInbound(now, c, m.Key)
+	} else if in.linked() || in.opened() && in.Peer != peer || in.Writer.Differs(writer) {
+		err = ErrDuplicateFlow
+	}
+	if err != nil {
+		h.sendAbort(now, peer, wire.AbortReceive, m.Key, err)
+		return
+	}
+	if in == nil {
+		in = h.newInbound(c, m.Key)
+	}
+	in.reopened = in.opened() || m.Key.Attempt > 0 || in.offset > 0 || m.Flags&wire.HadReader != 0
+	if !in.opened() {
+		h.flowOpened(now, c, coflow.Ingress)
+	}
+	in.peer = h.peer(peer)
+	in.Peer = peer
+	in.Header = m.Text
+	in.phase = senderLinked
+	in.lostAt = coflow.Never
+	in.Writer = cmp.Or(in.Writer, writer)
+	h.takeSenderState(now, in, m)
+	if in.hasReader() {
+		h.answerOpen(now, in, m.Offset == in.offset)
+	} else {
+		in.offset = m.Offset
+		if m.Flags&wire.HadReader != 0 {
+			in.orphanedFor += gate.ReviewPeriod
+		}
+		h.shell.Offered(in)
+	}
+}
+
+// answerOpen tells the sender where to start. Unless the sender stands at that same offset, what it has asked for is
+// void.
+func (h *Host) answerOpen(now coflow.Time, in *Inbound, sameOffset bool) {
+	if !sameOffset {
+		in.ready = in.offset
+		in.want = in.offset
+		in.fin = false
+	}
+	in.stalled = false
+	m := h.receiverState(in, wire.Resume)
+	m.Offset = in.offset
+	m.Incarnation = h.config.Incarnation
+	h.transmit(now, in.Peer, in.peer, m, nil)
+	h.refreshInbound(now, in)
+}
+
+func (h *Host) hearAbort(now coflow.Time, peer coflow.Host, in *Inbound, m *wire.Message) {
+	err := abortError(m)
+	if in == nil { // A reader may still come for the flow, and must be told.
+		past := &h.coflowOf(now, m.Key.Coflow).ports[coflow.Ingress].outcomes
+		if _, known := past.find(m.Key); !known {
+			past.add(m.Key, outcome{peer: peer, err: err})
+		}
+	} else if !in.opened() || in.Peer == peer {
+		h.endInbound(now, in, err)
+	}
+}
+
+// reviewReceiver times out the inbound flows whose senders or readers are gone, and does the others' periodic work.
+func (h *Host) reviewReceiver(now coflow.Time) {
+	h.inbound.each(func(in *Inbound) {
+		if !in.hasReader() && in.orphanedFor > 0 {
+			in.orphanedFor += gate.ReviewPeriod
+		}
+		switch {
+		case now-in.lostAt >= h.config.PeerTimeout && !in.finished:
+			h.failInbound(now, in, fmt.Errorf("%w: it has not come back for %v", ErrPeerLost, h.config.PeerTimeout))
+		case !in.hasReader() && in.orphanedFor > readerTimeout:
+			h.failInbound(now, in, fmt.Errorf("%w: its agent restarted, and the reader did not come back within %v", ErrPeerLost, readerTimeout))
+		default:
+			h.reviewInbound(now, in)
+		}
+	})
+}
+
+func (h *Host) reviewInbound(now coflow.Time, in *Inbound) {
+	if in.phase != senderUnknown && !in.finished && now-max(in.lostAt, in.inquiredAt) >= inquiryPeriod {
+		in.inquiredAt = now
+		h.message = wire.Message{Key: in.Key, Kind: wire.Inquire}
+		h.transmit(now, in.Peer, h.peer(in.Peer), &h.message, nil)
+	}
+	stalled := !in.hasReader() || in.limit <= in.offset && in.ready > in.offset
+	unacked := in.held-in.acked >= minAckBytes || in.held > in.acked && !in.backlogged
+	if in.linked() && (stalled != in.stalled || unacked) {
+		in.stalled = stalled
+		h.reply(now, in, wire.Ack)
+	}
+	if h.terms.Rules.Promises() {
+		h.reviewReader(now, in)
+	}
+	h.refreshInbound(now, in)
+	h.reviewFlow(now, &in.flow)
+	if in.hasReader() {
+		h.addToShare(in, h.gates[coflow.Ingress].Entitled(&in.gated).Over(gate.ReviewPeriod))
+	}
+}
+
+// lostSender follows the loss of the link from a peer.
+func (h *Host) lostSender(now coflow.Time, peer coflow.Host) {
+	h.inbound.each(func(in *Inbound) {
+		if in.linked() && in.Peer == peer {
+			h.unlinkInbound(now, in)
+		}
+	})
+}
+
+// unlinkInbound voids a flow's credit, and ignores its sender until the sender opens the flow again.
+func (h *Host) unlinkInbound(now coflow.Time, in *Inbound) {
+	h.writeOff(now, in)
+	in.probing = false
+	in.phase = senderLost
+	in.stalled = false
+	in.want = in.offset
+	in.lostAt = now
+	if in.hasReader() {
+		h.gates[coflow.Ingress].Seek(&in.gated, in.offset)
+		h.refreshInbound(now, in)
+	}
+}
+
+// failInbound ends a flow with an error, and tells its sender if there is a link.
+func (h *Host) failInbound(now coflow.Time, in *Inbound, err error) {
+	if in.ended {
+		return
+	}
+	if in.linked() {
+		h.sendAbort(now, in.Peer, wire.AbortReceive, in.Key, err)
+	}
+	h.endInbound(now, in, err)
+}
+
+func (h *Host) endInbound(now coflow.Time, in *Inbound, err error) {
+	h.writeOff(now, in)
+	in.coflow.inTransit -= in.transit // These bytes may never be handed over, and must not hold the bases back.
+	in.coflow.advanceBases()
+	h.inbound.remove(in)
+	if in.hasReader() {
+		h.addToShare(in, 0)
+	}
+	if !in.opened() {
+		h.flowOpened(now, in.coflow, coflow.Ingress)
+	}
+	h.flowClosed(now, &in.flow, err)
+	if err != nil {
+		err = fmt.Errorf("%v: %w", in.Key, err)
+	}
+	h.shell.ReceiveEnded(in, err)
+}
+
+// Reading returns the flow from a peer with that key, if it has a reader.
+func (h *Host) Reading(peer coflow.Host, key coflow.FlowKey) *Inbound {
+	if in := h.inbound.byKey[key]; in != nil && in.hasReader() && in.Peer == peer {
+		return in
+	}
+	return nil
+}

@@ -1,0 +1,149 @@
+package host
+
+import (
+	"slices"
+	"time"
+
+	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/net/wire"
+	"github.com/shufflefair/shufflefair/internal/sched/trace"
+)
+
+// sharePeriod is how often a report carries the tenants' shares.
+const sharePeriod = time.Second
+
+// A reporter makes a host's reports. A report has only what has changed since the last, unless it is a full one.
+type reporter struct {
+	changed      []*hostCoflow     // those that belong in the next report
+	queuedCounts []*witnessedCount // the relayed counts that belong in the next reports
+	shares       []wire.Share      // what each tenant has received and been entitled to
+
+	seq        uint64
+	full       bool        // the next report must be a full one
+	fullAt     coflow.Time // when the last full one was made
+	sharedAt   coflow.Time // when shares were last reported
+	pace       Pace
+	nextReport coflow.Time
+	// holdUntil spaces out reports that are full of acknowledgements or counts. Sent back to back they would displace each other,
+	// and every gap costs a full report.
+	holdUntil coflow.Time
+}
+
+// LeaderChanged says that reports may have been lost, or go to someone new. The next one holds everything.
+func (h *Host) LeaderChanged(now coflow.Time) {
+	h.full = true
+	h.reportBy(now)
+}
+
+// markChanged puts a coflow into the next report, whenever that is made.
+func (h *Host) markChanged(c *hostCoflow) {
+	if !c.changed {
+		c.changed = true
+		h.changed = append(h.changed, c)
+	}
+}
+
+// markRankChanged is like markChanged, for a change that the leader's order depends on, and may bring the report
+// forward. A coflow that is younger than a heartbeat will probably end before the leader could act. So it waits, unless
+// it has left the first queue and either competes with another coflow here or is of unknown width. It may then be a
+// giant, which only the leader can see.
+func (h *Host) markRankChanged(now coflow.Time, c *hostCoflow) {
+	h.markChanged(c)
+	h.traceTerms(now, trace.Changed, 0)
+	demoted := max(c.ports[coflow.Egress].gated.Queue(), c.ports[coflow.Ingress].gated.Queue()) > 0
+	contended := len(h.outbound.all)+len(h.inbound.all) > c.open()
+	switch {
+	case demoted && c.ticket.Width == 0 && !c.widthFlagged:
+		c.widthFlagged = true
+		h.reportBy(h.pace.Urgent(now))
+	case demoted && contended, now-c.since >= Heartbeat, h.terms.Rules.IsCentral():
+		h.reportBy(h.pace.Change(now))
+	}
+}
+
+func (c *hostCoflow) open() int {
+	return int(c.ports[coflow.Egress].Open + c.ports[coflow.Ingress].Open)
+}
+
+// reportIfOver reports at once that a coflow with tunnels has nothing left here, since its completion may wait for
+// that.
+func (h *Host) reportIfOver(now coflow.Time, c *hostCoflow) {
+	if c.holds == 0 && c.open() == 0 {
+		h.reportBy(h.pace.Urgent(now))
+	}
+}
+
+// reportBy makes sure that a report is made by some time.
+func (h *Host) reportBy(at coflow.Time) { h.nextReport = min(h.nextReport, max(at, h.holdUntil)) }
+
+// addToShare adds to what a flow's tenant has received on this host, and has been entitled to.
+func (h *Host) addToShare(in *Inbound, entitled coflow.Bytes) {
+	tenant := in.coflow.ticket.Tenant
+	i := slices.IndexFunc(h.shares, func(s wire.Share) bool { return s.Tenant == tenant })
+	if i < 0 {
+		i = len(h.shares)
+		h.shares = append(h.shares, wire.Share{Tenant: tenant})
+	}
+	received := in.offset - in.reviewed
+	if !h.observing {
+		h.shares[i].Entitled += min(entitled, received+max(in.ready-in.offset, 0))
+	}
+	h.shares[i].Received += received
+	in.reviewed = in.offset
+}
+
+// report makes a report and sends it.
+func (h *Host) report(now coflow.Time) {
+	h.seq++
+	r := &wire.Report{
+		Host: h.config.Host, Incarnation: h.config.Incarnation, Seq: h.seq, SentAt: now, Lease: h.fence,
+		Full: h.full, Floor: h.terms.Floor, Capacity: h.config.Capacity,
+	}
+	var counts bool
+	counts, h.nextReport = h.pace.Report(now, h.jitter.Float64())
+	if counts || h.terms.Rules.Policy.IsAalo() { // Aalo's score is a sum that only the leader can make.
+		for _, c := range h.coflows {
+			if c.grown[coflow.Ingress] || c.grown[coflow.Egress] && h.pace.CountsSent(c.id) {
+				h.markChanged(c)
+			}
+		}
+	}
+	coflows := h.changed
+	if h.full {
+		coflows = h.coflows
+		h.fullAt = now
+		h.repeatAcks(now)
+		h.repeatCounts()
+	}
+	r.Coflows = make([]wire.HostCoflow, 0, len(coflows))
+	for _, c := range coflows {
+		if c.state.Ended() || c.id.Standing() {
+			continue
+		}
+		r.Coflows = append(r.Coflows, wire.HostCoflow{
+			Coflow: c.id, Held: c.holds > 0,
+			Ports: [2]wire.PortCoflow{c.ports[0].PortCoflow, c.ports[1].PortCoflow},
+		})
+	}
+	for side, g := range h.gates {
+		r.Ports[side] = wire.PortTotals{Granted: g.Granted, Moved: h.moved[side], Outside: h.outside.rates[side]}
+	}
+	if now-h.sharedAt >= sharePeriod {
+		r.Shares = slices.Clone(h.shares)
+		h.sharedAt = now
+	}
+	for _, c := range h.changed {
+		c.changed = false
+		c.grown = [2]bool{}
+	}
+	clear(h.changed)
+	h.changed = h.changed[:0]
+	h.full = false
+	r.Acks = h.takeAcks(now)
+	r.Counts = h.takeCounts()
+	if len(h.unreported) > 0 || len(h.queuedCounts) > 0 {
+		h.holdUntil = max(now+reportGap, h.pace.Urgent(now))
+		h.reportBy(now)
+	}
+	h.shell.Report(r)
+}

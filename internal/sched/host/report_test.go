@@ -1,0 +1,344 @@
+package host
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/net/wire"
+)
+
+func (a *testHost) acks() (all []wire.Acked) {
+	for _, r := range a.reports {
+		all = append(all, r.Acks...)
+	}
+	return all
+}
+
+func TestASenderReportsADeliveryOnlyIfItsCoflowLingers(t *testing.T) {
+	for _, ends := range []bool{false, true} {
+		s := newTestNet(t, 2)
+		s.flow(first, 0, 1, coflow.MB, coflow.GB)
+		s.run(100 * time.Millisecond)
+		sender := s.hosts[0]
+		receiver := s.hosts[1]
+		receiver.Confirm(s.now, receiver.finished[0])
+		s.run(SenderAckDelay)
+		want := []wire.Acked{{Coflow: first.Coflow, Receiver: 1, Bytes: coflow.MB}}
+		if !slices.Equal(receiver.acks(), want) || sender.acknowledged() {
+			t.Fatalf("the receiver has said %v and the sender %v", receiver.acks(), sender.acks())
+		}
+		if ends {
+			want = nil
+			sender.lease(func(l *wire.Lease) { l.Ended = []wire.Ended{{Coflow: first.Coflow, State: coflow.Complete}} })
+		}
+		s.run(Heartbeat)
+		if !slices.Equal(sender.acks(), want) {
+			t.Errorf("the sender has said %v, want %v", sender.acks(), want)
+		}
+	}
+}
+
+func TestARestartedReceiverStillKnowsAFlowsSize(t *testing.T) {
+	s := newTestNet(t, 1)
+	s.hosts[0].Reconfirm(s.now, ticket, first, 77, 0)
+	s.run(time.Millisecond)
+	if !slices.Equal(s.hosts[0].acks(), []wire.Acked{{Coflow: first.Coflow, Bytes: 77}}) {
+		t.Errorf("it has said %v", s.hosts[0].acks())
+	}
+}
+
+func TestATenantCannotMakeAHostRememberFlowsWithoutEnd(t *testing.T) {
+	const most = 3
+	s := newTestNet(t, 2)
+	h := s.hosts[0]
+	h.config.MaxFinished = most
+	for attempt := range uint32(10 * most) {
+		h.Reconfirm(s.now, ticket, coflow.FlowKey{Coflow: first.Coflow, Attempt: attempt}, 1, 0)
+	}
+	s.run(time.Millisecond)
+	if len(h.acks()) != most {
+		t.Errorf("it has kept %d acknowledgements, want %d", len(h.acks()), most)
+	}
+	open := func(id coflow.ID, tenant coflow.Tenant) error {
+		t := ticket
+		t.Coflow = id
+		t.Tenant = tenant
+		_, err := h.Open(s.now, t, coflow.FlowKey{Coflow: id}, 1, 0, "")
+		return err
+	}
+	if own, other := open(100, ticket.Tenant), open(101, ticket.Tenant+1); !errors.Is(own, ErrTooManyFlows) || other != nil {
+		t.Errorf("its next flow got %v, and another tenant's %v", own, other)
+	}
+	h.lease(func(l *wire.Lease) { l.Ended = []wire.Ended{{Coflow: first.Coflow, State: coflow.Complete}} })
+	if err := open(100, ticket.Tenant); err != nil {
+		t.Errorf("once the coflow has ended: %v", err)
+	}
+}
+
+func TestABacklogOfAcknowledgementsLeavesAtItsOwnPace(t *testing.T) {
+	s := newTestNet(t, 1)
+	h := s.hosts[0]
+	id := coflow.FlowID(0)
+	h.reports = nil
+	for range reportGap / time.Millisecond {
+		for range maxAcks + 1 {
+			id++
+			h.Reconfirm(s.now, ticket, coflow.FlowKey{Coflow: first.Coflow, Flow: id}, 1, 0)
+		}
+		h.LeaderChanged(s.now)
+		s.run(time.Millisecond)
+	}
+	if len(h.reports) != 1 {
+		t.Errorf("%d of the largest reports left within %v", len(h.reports), reportGap)
+	}
+}
+
+func TestCountsAreNeverOlderThanAHeartbeatHoweverOftenAHostReports(t *testing.T) {
+	for _, every := range []time.Duration{time.Millisecond, 70 * time.Millisecond, time.Hour} {
+		var pace Pace
+		for now, countedAt := time.Second, time.Duration(0); now < 10*time.Second; {
+			counts, next := pace.Report(now, float64(now%7)/7)
+			if age := now - countedAt; countedAt > 0 && (age > Heartbeat || counts && age < Heartbeat*2/3) {
+				t.Fatalf("with a change every %v, counts were %v old, and reported: %v", every, age, counts)
+			}
+			if counts {
+				countedAt = now
+			}
+			now = min(now+every, next)
+		}
+	}
+}
+
+func TestOnlyOverloadHoldsUpAnUrgentReport(t *testing.T) {
+	const ms = time.Millisecond
+	for _, c := range []struct{ gap, backoff, change, urgent, beat time.Duration }{
+		{0, 0, reportGap, 0, Heartbeat},
+		{60 * ms, 0, 60 * ms, 0, Heartbeat},
+		{time.Hour, 48 * ms, wire.MaxReportGap, 48 * ms, wire.MaxReportGap},
+	} {
+		var pace Pace
+		now := time.Second
+		pace.Hear(&wire.Lease{ReportGap: c.gap, Backoff: c.backoff})
+		_, beat := pace.Report(now, 0)
+		got := [...]time.Duration{pace.Change(now) - now, pace.Urgent(now) - now, beat - now}
+		if want := [...]time.Duration{c.change, c.urgent, c.beat}; got != want {
+			t.Errorf("with a gap of %v and a backoff of %v, a change, a completion and a heartbeat wait %v, want %v", c.gap, c.backoff, got, want)
+		}
+	}
+}
+
+func TestOnlyAnOldCoflowInALargeClusterWaitsToReportItsLastFlow(t *testing.T) {
+	const ms = time.Millisecond
+	for _, c := range []struct{ gap, age, want time.Duration }{
+		{0, time.Minute, 0},
+		{wire.MaxReportGap, 100 * ms, 0},
+		{wire.MaxReportGap, 800 * ms, 50 * ms},
+	} {
+		var pace Pace
+		pace.Hear(&wire.Lease{ReportGap: c.gap})
+		if got := pace.Drained(time.Hour, c.age) - time.Hour; got != c.want {
+			t.Errorf("with a gap of %v, a coflow of %v waits %v, want %v", c.gap, c.age, got, c.want)
+		}
+	}
+}
+
+func TestTermsThatAreToldOnceWaitForTheTicketAndOutliveALateLease(t *testing.T) {
+	s := newTestNet(t, 2)
+	if _, err := s.hosts[0].Open(s.now, ticket, first, 1, 0, ""); err != nil {
+		t.Fatal(err)
+	}
+	s.run(3 * time.Second)
+	receiver := s.hosts[1]
+	receiver.lease(func(l *wire.Lease) {
+		l.Answers = 0
+		l.Coflows = []wire.CoflowTerms{{Coflow: first.Coflow, Queue: 6, Factor: 1}}
+	})
+	if _, err := receiver.Attach(s.now, ticket, first, 0, coflow.GB); err != nil {
+		t.Fatal(err)
+	}
+	receiver.lease(func(*wire.Lease) {})
+	if queue, _ := receiver.Queue(first.Coflow, coflow.Ingress); queue != 6 {
+		t.Errorf("the coflow is in queue %d, want 6", queue)
+	}
+}
+
+func TestASenderReportsDeliveriesAgainToANewLeader(t *testing.T) {
+	s := newTestNet(t, 2)
+	s.flow(first, 0, 1, coflow.MB, coflow.GB)
+	s.run(100 * time.Millisecond)
+	s.hosts[1].Confirm(s.now, s.hosts[1].finished[0])
+	sender := s.hosts[0]
+	for leaders := 1; leaders <= 2; leaders++ {
+		s.run(SenderAckDelay + 2*Heartbeat)
+		if len(sender.acks()) != leaders {
+			t.Fatalf("%d leaders have been told %v", leaders, sender.acks())
+		}
+		sender.LeaderChanged(s.now)
+	}
+}
+
+// counted is the host's latest count, if it has only one coflow.
+func (a *testHost) counted(side coflow.Side) (n coflow.Bytes) {
+	for _, r := range a.reports {
+		for _, u := range r.Coflows {
+			n = u.Ports[side].Bytes
+		}
+	}
+	return n
+}
+
+func TestBytesThatDieWithTheirAgentCountOnceAtEachEnd(t *testing.T) {
+	const size = 10 * coflow.MB
+	s := newTestNet(t, 2)
+	out := s.flow(first, 0, 1, size, coflow.GB)
+	sender := s.hosts[0]
+	receiver := s.hosts[1]
+	s.run(20 * time.Millisecond)
+	held := receiver.got
+	receiver.clogged = true
+	s.run(2 * Heartbeat)
+	earlier := receiver.counted(coflow.Ingress)
+	if receiver.got != size || earlier != held {
+		t.Errorf("%d bytes came, the reader got %d, and %d are counted", receiver.got, held, earlier)
+	}
+
+	s.breakLink(0, 1)
+	receiver.start()
+	receiver.clogged = false
+	if _, err := receiver.Attach(s.now, ticket, first, held, coflow.GB); err != nil {
+		t.Fatal(err)
+	}
+	s.run(10 * time.Millisecond)
+	sender.Supply(s.now, out, size, true)
+	s.run(2 * Heartbeat)
+	if sent, received := sender.counted(coflow.Egress), earlier+receiver.counted(coflow.Ingress); sent != size || received != size {
+		t.Errorf("of %d bytes, %d count as sent and %d as received", size, sent, received)
+	}
+}
+
+func TestAFlowsLastBytesAreReportedAtOnceAndOnlyOnce(t *testing.T) {
+	for how, end := range map[string]func(*testHost, *Inbound){
+		"confirmed before they were known to be handed over": func(a *testHost, in *Inbound) { a.Confirm(a.net.now, in) },
+		"handed over after an abort": func(a *testHost, in *Inbound) {
+			a.AbortReceive(a.net.now, in, "")
+			a.net.run(time.Millisecond)
+			a.Handed(a.net.now, in, coflow.MB)
+		},
+	} {
+		s := newTestNet(t, 2)
+		receiver := s.hosts[1]
+		receiver.clogged = true
+		s.flow(first, 0, 1, coflow.MB, coflow.GB)
+		s.run(50 * time.Millisecond)
+		end(receiver, receiver.finished[0])
+		s.run(time.Millisecond)
+		atOnce := receiver.counted(coflow.Ingress)
+		receiver.Handed(s.now, receiver.finished[0], coflow.MB)
+		s.run(Heartbeat)
+		if atOnce != coflow.MB || receiver.counted(coflow.Ingress) != coflow.MB {
+			t.Errorf("%s, %d bytes were counted, and then %d", how, atOnce, receiver.counted(coflow.Ingress))
+		}
+	}
+}
+
+func TestACountThatMerelyGrowsIsReportedWithinAHeartbeat(t *testing.T) {
+	s := newTestNet(t, 2)
+	s.flow(first, 0, 1, coflow.GB, coflow.GB)
+	receiver := s.hosts[1]
+	for range 10 {
+		delivered := receiver.got
+		s.run(Heartbeat)
+		if reported := receiver.counted(coflow.Ingress); reported < delivered {
+			t.Fatalf("%d bytes had come a heartbeat ago, and %d are reported", delivered, reported)
+		}
+	}
+}
+
+func TestOneCoflowsBacklogOfAcknowledgementsDelaysNoOther(t *testing.T) {
+	s := newTestNet(t, 1)
+	h := s.hosts[0]
+	other := ticket
+	for id := range coflow.FlowID(2 * maxAcks) {
+		h.Reconfirm(s.now, ticket, coflow.FlowKey{Coflow: ticket.Coflow, Flow: id}, 1, 0)
+	}
+	other.Coflow++
+	h.Reconfirm(s.now, other, coflow.FlowKey{Coflow: other.Coflow, Flow: 1 << 40}, coflow.GB, 0)
+	s.run(time.Millisecond)
+	if len(h.reports) != 1 || !slices.Contains(h.acks(), wire.Acked{Coflow: other.Coflow, Flow: 1 << 40, Bytes: coflow.GB}) {
+		t.Errorf("%d reports have left, and the first lacks the other coflow's flow", len(h.reports))
+	}
+}
+
+func TestOnlyAnUnbrokenBacklogIsReportedAsWaiting(t *testing.T) {
+	s := newTestNet(t, 2)
+	waiting := func() (bySide [2]bool) {
+		for side, a := range s.hosts {
+			for _, r := range a.reports {
+				for _, u := range r.Coflows {
+					bySide[side] = u.Ports[side].Waiting
+				}
+			}
+		}
+		return bySide
+	}
+	out := s.flow(first, 0, 1, 0, coflow.GB)
+	write := func(n coflow.Bytes) { s.hosts[0].Supply(s.now, out, out.ready+n, false) }
+	for range 20 {
+		write(port.Over(45 * time.Millisecond))
+		s.run(50 * time.Millisecond)
+		if waiting() != [2]bool{} {
+			t.Fatalf("at %v, a writer that leaves gaps is reported as waiting: %v", s.now, waiting())
+		}
+	}
+	write(port.Over(time.Second))
+	s.run(longWait + 2*Heartbeat)
+	if waiting() != [2]bool{true, true} {
+		t.Errorf("a long backlog is reported as %v", waiting())
+	}
+}
+
+func TestAYoungCoflowCostsOnlyItsAcknowledgementUnlessItMayBeWide(t *testing.T) {
+	for width, extra := range map[uint32]int{2: 0, 0: 1} {
+		s := newTestNet(t, 2)
+		for _, a := range s.hosts {
+			a.lease(func(l *wire.Lease) { l.Settings.Scale = 10 })
+		}
+		s.run(time.Millisecond)
+		sender := s.hosts[0]
+		receiver := s.hosts[1]
+		sender.reports = nil
+		receiver.reports = nil
+		stated := ticket
+		stated.Width = width
+		out, _ := sender.Open(s.now, stated, first, 1, 0, "")
+		sender.Supply(s.now, out, 10*coflow.MB, true) // which passes three thresholds
+		in, _ := receiver.Attach(s.now, stated, first, 0, coflow.GB)
+		s.run(Heartbeat * 3 / 4)
+		receiver.Confirm(s.now, in)
+		s.run(time.Millisecond)
+		if len(sender.reports) != extra || len(receiver.reports) != 1+extra || !receiver.acknowledged() {
+			t.Errorf("with a stated width of %d, the sender made %d reports and the receiver %d", width, len(sender.reports), len(receiver.reports))
+		}
+	}
+}
+
+func TestAHostReportsAtOnceWhenAskedAndWhenItsLastHoldEnds(t *testing.T) {
+	s := newTestNet(t, 1)
+	a := s.hosts[0]
+	_ = a.Hold(s.now, ticket)
+	s.run(time.Millisecond)
+	for _, event := range []func(){
+		func() { a.lease(func(l *wire.Lease) { l.Prompt = true }) },
+		func() { a.Release(s.now, ticket.Coflow) },
+	} {
+		a.reports = nil
+		event()
+		s.run(time.Millisecond)
+		if len(a.reports) != 1 {
+			t.Errorf("%d reports followed", len(a.reports))
+		}
+	}
+}

@@ -1,0 +1,148 @@
+package host
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/net/wire"
+)
+
+var retry = coflow.FlowKey{Coflow: first.Coflow, Attempt: 1}
+
+func (s *testNet) endCoflow(state coflow.State) {
+	for _, a := range s.hosts {
+		a.lease(func(l *wire.Lease) {
+			l.Settings.Lease = time.Minute
+			l.Ended = []wire.Ended{{Coflow: first.Coflow, State: state}}
+		})
+	}
+}
+
+func TestTheLeaderHearsAtOnceThatARetryHasBegunAndFromBothEndsThatItFailed(t *testing.T) {
+	s := newTestNet(t, 2)
+	s.run(time.Second)
+	out := s.flow(retry, 0, 1, coflow.GB, coflow.GB)
+	s.run(time.Millisecond)
+	told := wire.Acked{Coflow: retry.Coflow, Attempt: 1, Receiver: 1, Stage: wire.Begun}
+	if got := s.hosts[1].acks(); !slices.Equal(got, []wire.Acked{told}) {
+		t.Errorf("the receiver said %+v", got)
+	}
+	s.hosts[0].AbortSend(s.now, out, "the task failed")
+	s.run(time.Second)
+	told.Stage = wire.Failed
+	for _, a := range s.hosts {
+		if got := a.acks(); !slices.Contains(got, told) {
+			t.Errorf("host %d said %+v", a.id, got)
+		}
+	}
+}
+
+func TestARetryOutlivesTheCompletionOfItsCoflow(t *testing.T) {
+	for name, late := range map[string]bool{"it had begun": false, "it begins afterwards": true} {
+		t.Run(name, func(t *testing.T) {
+			s := newTestNet(t, 2)
+			s.flow(first, 0, 1, 1, 1)
+			s.run(time.Second)
+			s.hosts[1].Confirm(s.now, s.hosts[1].finished[0])
+			if late {
+				s.endCoflow(coflow.Complete)
+				s.run(time.Second)
+			}
+			s.flow(retry, 0, 1, port.Over(linger+time.Second), coflow.GB)
+			s.endCoflow(coflow.Complete)
+			s.run(linger + 2*time.Second)
+			s.hosts[1].Confirm(s.now, s.hosts[1].finished[1])
+			s.run(time.Second)
+			for h, a := range s.hosts {
+				s.wantEnd(h, retry, nil)
+				if len(a.coflowsByID) > 0 {
+					t.Errorf("host %d has kept the coflow", h)
+				}
+			}
+		})
+	}
+}
+
+func TestARetryEndsWithACoflowThatDidNotComplete(t *testing.T) {
+	s := newTestNet(t, 2)
+	s.flow(retry, 0, 1, coflow.GB, coflow.GB)
+	s.run(time.Millisecond)
+	s.endCoflow(coflow.Cancelled)
+	s.wantEnd(0, retry, ErrCoflowEnded)
+	s.wantEnd(1, retry, ErrCoflowEnded)
+	if _, err := s.hosts[0].Open(s.now, ticket, coflow.FlowKey{Coflow: first.Coflow, Attempt: 2}, 1, 0, ""); !errors.Is(err, ErrCoflowEnded) {
+		t.Errorf("a later one got %v", err)
+	}
+}
+
+func TestALateReaderDoesNotWaitForEverForItsWriter(t *testing.T) {
+	s := newTestNet(t, 1)
+	if _, err := s.hosts[0].Attach(s.now, ticket, retry, 0, coflow.GB); err != nil {
+		t.Fatal(err)
+	}
+	s.endCoflow(coflow.Complete)
+	s.run(linger + time.Second)
+	s.wantEnd(0, retry, ErrCoflowEnded)
+}
+
+func TestAWriterThatMissedItsDoneIsToldOfSuccessLongAfterItsCoflowCompleted(t *testing.T) {
+	s := newTestNet(t, 2)
+	sender := s.hosts[0]
+	receiver := s.hosts[1]
+	sender.config.PeerTimeout = time.Minute
+	s.flow(first, 0, 1, 1000, coflow.GB)
+	s.run(time.Second)
+	receiver.Confirm(s.now, receiver.finished[0])
+	s.endCoflow(coflow.Complete)
+	for range 200 {
+		s.breakLink(0, 1)
+		sender.Step(s.now)
+		receiver.Step(s.now)
+		s.now += 100 * time.Millisecond
+	}
+	s.run(time.Second)
+	s.wantEnd(0, first, nil)
+}
+
+func TestAcknowledgementsOutliveTheirAgentAndDoNotPileUp(t *testing.T) {
+	s := newTestNet(t, 1)
+	a := s.hosts[0]
+	for range 4 {
+		a.Reconfirm(s.now, ticket, retry, 77, 0)
+		saved, _ := a.SaveAcks()
+		a.start()
+		a.RestoreAcks(s.now, saved)
+	}
+	s.run(time.Millisecond)
+	if got := a.acks(); !slices.Equal(got, []wire.Acked{{Coflow: retry.Coflow, Attempt: 1, Bytes: 77}}) {
+		t.Errorf("the leader was told %+v", got)
+	}
+}
+
+func TestAFlowIsNotDeliveredAgainAfterItsReaderHasLeftAndBothAgentsHaveRestarted(t *testing.T) {
+	for writer, delivered := range map[coflow.Writer]bool{5: true, 6: false} {
+		s := newTestNet(t, 2)
+		sender := s.hosts[0]
+		receiver := s.hosts[1]
+		s.flow(first, 0, 1, 1000, coflow.GB).Writer = 5
+		s.run(time.Second)
+		receiver.Confirm(s.now, receiver.finished[0])
+		s.breakLink(0, 1)
+		saved, _ := receiver.SaveAcks()
+		sender.start()
+		receiver.start()
+		receiver.RestoreAcks(s.now, saved)
+		out, err := sender.TakeOver(s.now, ticket, first, 1, 0, "")
+		if err != nil {
+			t.Fatal(err)
+		}
+		out.Writer = writer
+		s.run(time.Second)
+		if err, ended := sender.ends[first]; (ended && err == nil) != delivered {
+			t.Errorf("writer %d has ended: %v, with %v", writer, ended, err)
+		}
+	}
+}

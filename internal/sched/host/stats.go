@@ -1,0 +1,106 @@
+package host
+
+import (
+	"slices"
+	"time"
+
+	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/net/wire"
+	"github.com/shufflefair/shufflefair/internal/sched/gate"
+)
+
+// extremeSpan is how long an extreme is kept at least, and half of how long at most. It outlasts a scrape's interval.
+const extremeSpan = 30 * time.Second
+
+// Extremes say how near a host has come to breaking a promise. They are taken at reviews, and so cost nothing per grant.
+type Extremes struct {
+	Grants  [2]float64    // by side, the most granted between two reviews, as a part of the capacity
+	Braking float64       // the largest part of its window that the host gave up, because it could not keep up with its port
+	Stall   time.Duration // the longest that a coflow has gone unread, of those that one probe did not move
+}
+
+// extremes keeps the Extremes of the present span and the one before.
+type extremes struct {
+	latest, earlier Extremes
+	latestFrom      coflow.Time
+
+	granted   [2]coflow.Bytes // at the last review
+	capacity  coflow.Rate     // likewise
+	grantedAt coflow.Time
+}
+
+// reviewExtremes takes the figures of the period since the last review.
+func (h *Host) reviewExtremes(now coflow.Time) {
+	h.rotate(now)
+	window := h.portWindow(coflow.Ingress, gate.BulkClass, creditWindow)
+	h.latest.Braking = max(h.latest.Braking, 1-window.Seconds()/creditWindow.Seconds())
+	if possible := max(h.capacity, h.gateTerms.Capacity).Over(now - h.grantedAt); possible > 0 {
+		for side, g := range h.gates {
+			h.latest.Grants[side] = max(h.latest.Grants[side], float64(g.Granted-h.granted[side])/float64(possible))
+			h.granted[side] = g.Granted
+		}
+	}
+	h.capacity = h.gateTerms.Capacity
+	h.grantedAt = now
+}
+
+func (e *extremes) rotate(now coflow.Time) {
+	switch spans := (now - e.latestFrom) / extremeSpan; {
+	case spans == 1:
+		e.earlier = e.latest
+		e.latest = Extremes{}
+		e.latestFrom += extremeSpan
+	case spans > 1:
+		e.latest = Extremes{}
+		e.earlier = Extremes{}
+		e.latestFrom = now
+	}
+}
+
+func (e *extremes) worstExtremes(now coflow.Time) Extremes {
+	e.rotate(now)
+	a := e.latest
+	b := e.earlier
+	return Extremes{
+		Grants:  [2]float64{max(a.Grants[0], b.Grants[0]), max(a.Grants[1], b.Grants[1])},
+		Braking: max(a.Braking, b.Braking),
+		Stall:   max(a.Stall, b.Stall),
+	}
+}
+
+// Stats are a host's counters. Arrays are by side.
+type Stats struct {
+	Capacity       coflow.Rate
+	Slice          float64
+	Floor          bool
+	Observing      bool
+	LeasesExpired  uint64
+	Flows          [2]int
+	Granted, Moved [2]coflow.Bytes
+	Shares         []wire.Share // of the ingress port
+	Extremes                    // of the last half minute or more
+}
+
+// Stats returns the host's counters.
+func (h *Host) Stats(now coflow.Time) Stats {
+	return Stats{
+		Capacity:      h.terms.Capacity,
+		Slice:         h.terms.Rules.Slice,
+		Floor:         h.terms.Floor,
+		Observing:     h.observing,
+		LeasesExpired: h.leasesExpired,
+		Flows:         [2]int{len(h.outbound.all), len(h.inbound.all)},
+		Granted:       [2]coflow.Bytes{h.gates[coflow.Egress].Granted, h.gates[coflow.Ingress].Granted},
+		Moved:         h.moved,
+		Shares:        slices.Clone(h.shares),
+		Extremes:      h.worstExtremes(now),
+	}
+}
+
+// Queue returns the queue in which a port has a coflow, if it knows the coflow.
+func (h *Host) Queue(id coflow.ID, side coflow.Side) (queue uint8, known bool) {
+	if c := h.coflowsByID[id]; c != nil && c.ticketed {
+		return c.ports[side].gated.Queue(), true
+	}
+	return 0, false
+}

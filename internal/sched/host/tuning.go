@@ -1,0 +1,92 @@
+package host
+
+import (
+	"time"
+
+	"github.com/shufflefair/shufflefair/internal/coflow"
+)
+
+// These are the constants that tune a host's scheduling and its timeouts. Those of the failure detector are in package
+// health, and those of reports in pace.go. docs/scheduling.md says how they fit together.
+
+// Asks and credit. Amounts are in time of the port, so that they suit any capacity, and come on top of a path's RTT.
+const (
+	// sendWindow is how much a sender commits to: credit in hand, and asks that it still expects to be answered.
+	sendWindow = 2500 * time.Microsecond
+	// flowWindow is how much of sendWindow one flow may have, unless its coflow is in the top queue.
+	flowWindow = 1500 * time.Microsecond
+	// askTimeout is how much longer than an RTT an ask may go unanswered before its sender turns to other flows.
+	askTimeout = 500 * time.Microsecond
+	// staleAsk is how long an ask may wait at a receiver before that assumes its sender to have turned to other flows.
+	staleAsk = 1500 * time.Microsecond
+	// creditWindow is how much credit a receiver has out.
+	creditWindow = 4 * time.Millisecond
+	// urgentCredit is how much more small coflows may have, so that idle credit never shuts them out.
+	urgentCredit = time.Millisecond
+	// creditHold is how long a sender keeps credit that it cannot use, before it returns that.
+	creditHold = 8 * time.Millisecond
+	// creditTTL is how late credit may be before a receiver stops counting it, so that a dead or paused sender cannot
+	// block the port.
+	creditTTL = 20 * time.Millisecond
+	// recallFrom is the first queue whose unused credit is recalled for a new coflow, in whose way those bytes would be.
+	recallFrom = 6
+	// unaskedCredit is how much credit a sender accepts beyond its asks, which leaves room for probes. Any more would let
+	// one receiver claim its sender's whole window.
+	unaskedCredit = coflow.KB
+	// minAckBytes is the least that a review acknowledges while credit is coming, on which the acknowledgement could ride.
+	minAckBytes = 64 * coflow.KB
+)
+
+// Long paths, slow hosts and shared links.
+const (
+	// maxRTT is the RTT up to which windows grow.
+	maxRTT = 50 * time.Millisecond
+	// bulkQueue and urgentQueue are how long round trips may queue before a port's window shrinks for large coflows, and
+	// for small ones.
+	bulkQueue   = 3 * time.Millisecond
+	urgentQueue = 25 * time.Millisecond
+	// negligibleOutside is the part of a link below which other traffic is taken for headers and acknowledgements.
+	negligibleOutside = 0.15
+)
+
+// Observing.
+const (
+	// observingRate is the least rate at which an observing host serves its ports.
+	observingRate = 100_000 * coflow.Mbps
+	// An observing host's one limit is a window for each sender, as TCP has. It holds health.PromisedRTT of the link,
+	// within these bounds.
+	minPeerWindow = 256 * coflow.KB
+	maxPeerWindow = 32 * coflow.MB
+)
+
+// Progress.
+const (
+	// probeAfter is how long no reader of a coflow may have read before one of its flows is probed.
+	probeAfter = 300 * time.Millisecond
+	// probeAllAfter is how much later all of its flows are probed, if that probe has not been read.
+	probeAllAfter = 150 * time.Millisecond
+	// manyFlows is the number of inbound flows beyond which a host saves probes where it can, at the price of slack.
+	manyFlows = 256
+	// longestIdle is the longest that any one flow goes without a byte, or its programs might give up on it.
+	longestIdle = 10 * time.Second
+	// restingAfter is how long a reader has to catch up, once it has been asked, before it counts as resting.
+	restingAfter = 150 * time.Millisecond
+	// longWait is how long a backlog must last to show that a flow waits for the network, and not for its programs.
+	longWait = 500 * time.Millisecond
+)
+
+// Broken links and restarts.
+const (
+	// minBackoff and maxBackoff bound the wait before a flow is opened again after its link has broken.
+	minBackoff = 2 * time.Millisecond
+	maxBackoff = 200 * time.Millisecond
+	// writerTimeout and readerTimeout are how long the clients of an earlier agent have to come back. A live one takes 50 ms.
+	writerTimeout = 5 * time.Second
+	readerTimeout = 5 * time.Second
+	// inquiryPeriod is how often a receiver whose flow has lost its link asks whether the sender still has the flow.
+	inquiryPeriod = time.Second
+	// linger is how long an ended coflow is remembered, and how long one end of a late retry waits for the other.
+	linger = 5 * time.Second
+	// retryWindow is how long after a coflow has completed here one of its flows may still be retried.
+	retryWindow = 5 * time.Minute
+)

@@ -1,0 +1,55 @@
+package host
+
+import (
+	"time"
+
+	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/sched/gate"
+	"github.com/shufflefair/shufflefair/internal/sched/health"
+)
+
+// A sender's window bounds what it asks for (ask.go), and a receiver's bounds the credit that it has out (credit.go).
+// This file fits both to the network: a window grows with its paths' RTT, and shrinks when the host causes a queue.
+
+// portWindow returns how much of a window a class may use. A host that is slower than its ports would fill queues in which
+// nothing has priority, so the window shrinks by the queue that it causes, down to one frame. Small coflows tolerate a far
+// longer queue than large ones do, and overdue bytes any. On a shared link the queue is not ours to drain.
+func (h *Host) portWindow(side coflow.Side, class gate.Class, window time.Duration) time.Duration {
+	if h.observing || class < gate.TopClass || h.outside.shared() {
+		return window
+	}
+	tolerated := urgentQueue
+	if class == gate.BulkClass {
+		tolerated = bulkQueue
+	}
+	excess := h.queues[side].Median - tolerated - h.gates[side].Stretch()
+	return window - min(max(excess, 0), window)
+}
+
+// RTT is the round trip that the flow's windows must cover. It normally leaves out queues, or a window would grow with
+// the queue that it causes. There are two exceptions. The slice is promised through queues too, and takes too little of
+// a port to fill them. And beside an outside TCP stream a flow keeps as much in the queue as that stream does, as a TCP
+// flow would.
+func (f *flow) RTT() time.Duration {
+	rtt := f.peer.RTT.Base()
+	if f.gated.InSlice() {
+		rtt = max(rtt, min(f.peer.RTT.Smoothed, health.PromisedRTT)/3)
+	}
+	if f.peer.Shared {
+		rtt = max(rtt, f.peer.RTT.Smoothed/2)
+	}
+	return min(rtt, maxRTT)
+}
+
+// expectedRTT is how long a flow's round trip may take before its port turns to other flows. A port does not wait long
+// for a slow peer, but it does for its own queue, which other flows would only lengthen.
+func (h *Host) expectedRTT(f *flow) time.Duration {
+	return max(min(f.peer.RTT.Smoothed, maxRTT), f.RTT()+h.queues[f.side].Median)
+}
+
+// windowCharge is how much n bytes of a flow count against a port's window of some length. The rest of them is in
+// flight, or waits at a slow peer. So a port's window is in effect longer by the RTT of its paths.
+func (h *Host) windowCharge(f *flow, n coflow.Bytes, window time.Duration) coflow.Bytes {
+	elsewhere := f.peer.RTT.Smoothed - h.queues[f.side].Median - sendWindow
+	return coflow.Bytes(float64(n) * float64(window) / float64(window+min(max(f.RTT(), elsewhere), maxRTT)))
+}

@@ -1,0 +1,128 @@
+package plan
+
+import (
+	"slices"
+
+	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/net/wire"
+)
+
+// These bounds are in Rows.
+const (
+	maxBacklog  = 2 << 20
+	rowsPerTurn = 32 << 10 // This much takes the planner's threads a few milliseconds.
+	keptRows    = 4096     // A bundle that has grown beyond this is not used again.
+)
+
+// keptBundles bounds the spare bundles.
+const keptBundles = 512
+
+// A Bundle is a copy of some reports, whose rows share a few reusable slices. If each report had slices of its own, a
+// planner that fell behind would make so much garbage that it fell further behind.
+type Bundle struct {
+	reports []wire.Report
+	coflows []wire.HostCoflow
+	acks    []wire.Acked
+	shares  []wire.Share
+	rows    int
+}
+
+// Rows measures the work that a report makes: one row for each item in its lists, and one for the rest.
+func Rows(r *wire.Report) int { return 1 + len(r.Coflows) + len(r.Acks) + len(r.Counts) }
+
+// Set replaces the bundle's reports. It may allocate, and then be made to assist the garbage collector, so the caller
+// should hold no lock that others need.
+func (b *Bundle) Set(reports ...*wire.Report) *Bundle {
+	*b = Bundle{b.reports[:0], b.coflows[:0], b.acks[:0], b.shares[:0], 0}
+	for _, r := range reports {
+		kept := *r
+		kept.Coflows = keep(&b.coflows, r.Coflows)
+		kept.Acks = keep(&b.acks, r.Acks)
+		kept.Shares = keep(&b.shares, r.Shares)
+		kept.Counts = slices.Clone(r.Counts) // These are too rare to be worth a shared slice.
+		b.reports = append(b.reports, kept)
+		b.rows += Rows(r)
+	}
+	return b
+}
+
+// keep appends rows to a shared slice, and returns the copy.
+func keep[T any](store *[]T, rows []T) []T {
+	*store = append(*store, rows...)
+	return (*store)[len(*store)-len(rows):]
+}
+
+// A Backlog holds the reports that wait for a planner. The zero value is empty. It is not safe for concurrent use.
+type Backlog struct {
+	queue, inUse, spare []*Bundle
+	rows                int
+	list                []*wire.Report // the reports of the bundles in use
+}
+
+// Spare returns a bundle for the caller to Set and then Add.
+func (b *Backlog) Spare() *Bundle {
+	last := len(b.spare) - 1
+	if last < 0 {
+		return new(Bundle)
+	}
+	bundle := b.spare[last]
+	b.spare[last] = nil
+	b.spare = b.spare[:last]
+	return bundle
+}
+
+// Add takes a bundle over.
+func (b *Backlog) Add(bundle *Bundle) {
+	b.queue = append(b.queue, bundle)
+	b.rows += bundle.rows
+}
+
+// Next returns about rowsPerTurn of the reports that have waited longest. They are valid until the next call.
+func (b *Backlog) Next() (reports []*wire.Report, more bool) {
+	for _, bundle := range b.inUse {
+		if len(b.spare) < keptBundles && bundle.rows <= keptRows {
+			b.spare = append(b.spare, bundle)
+		}
+	}
+	b.inUse = emptied(b.inUse)
+	b.list = emptied(b.list)
+	for before := b.rows; len(b.inUse) < len(b.queue) && before-b.rows < rowsPerTurn; {
+		bundle := b.queue[len(b.inUse)]
+		b.inUse = append(b.inUse, bundle)
+		b.rows -= bundle.rows
+		for i := range bundle.reports {
+			b.list = append(b.list, &bundle.reports[i])
+		}
+	}
+	b.queue = slices.Delete(b.queue, 0, len(b.inUse))
+	return b.list, len(b.queue) > 0
+}
+
+// Renew keeps alive the leases of hosts whose reports wait. Gates go on ordering coflows under terms that are out of
+// date, whereas the floor would slow them all, and so deepen the overload. Call it several times in a lease's life.
+func (p *Planner) Renew(now coflow.Time, b *Backlog) {
+	for _, waiting := range slices.Backward(b.queue) {
+		for i := range slices.Backward(waiting.reports) {
+			p.renew(now, &waiting.reports[i])
+		}
+	}
+}
+
+func (p *Planner) renew(now coflow.Time, r *wire.Report) {
+	h := p.hosts[r.Host]
+	if h == nil {
+		return
+	}
+	// After a failover the host is unknown. It can still have a lease, since one that names no coflow changes no priority.
+	if h.leases == 0 && !h.inContact && h.renews == 0 {
+		h.incarnation = r.Incarnation
+		h.configured = r.Capacity
+	}
+	if r.Incarnation == h.incarnation && r.SentAt-max(h.answers, h.renews) >= p.rules.Lease/4 {
+		h.renews = r.SentAt
+		p.hostShardOf(h.id).scheduleLease(now, h, atOnce)
+	}
+}
+
+// Full reports whether further reports should be left where they are.
+func (b *Backlog) Full() bool { return b.rows >= maxBacklog }

@@ -1,0 +1,213 @@
+package plan
+
+import (
+	"time"
+
+	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/net/wire"
+	"github.com/shufflefair/shufflefair/internal/sched/policy"
+)
+
+const (
+	// statedFor is how long, beyond the wait for the hosts' first reports, a job's stated width stands in for the observed one.
+	statedFor = 30 * time.Millisecond
+	// factorDrift is the relative change after which a width factor is sent again. Less would hardly move any port's queue.
+	factorDrift = 0.2
+	// countDrift is the relative growth of its counts after which a coflow is scored again, unless it leaves its queue sooner.
+	countDrift = 0.05
+	// keptEnds is the size of one generation of recent ends. It covers a few seconds of the largest cluster's burst.
+	keptEnds = 8192
+)
+
+// A coflowShard holds a share of the active coflows. In its turn it writes only to itself and to those coflows.
+type coflowShard struct {
+	planner *Planner
+	coflows map[coflow.ID]*activeCoflow
+	early   map[coflow.ID]*earlyReports
+
+	// The next Plan deals with these coflows.
+	toScore, sealed, ended []*activeCoflow
+
+	rows       []row            // scratch
+	updates    [shards][]update // by host shard
+	endings    []Ending
+	recentEnds [2]map[coflow.ID]coflow.State // two generations, the newer first
+	prefetched int                           // the sum of the reads in prefetch, so that the compiler keeps them
+}
+
+// An activeCoflow is all that the planner knows of one coflow. The fields that reports touch come first, for the cache.
+type activeCoflow struct {
+	hosts   hostTable
+	busiest coflow.Bytes // the most through one port
+	largest coflow.Bytes // the most in one flow
+	service coflow.Bytes // the sum of all incarnations' counts
+	// The coflow is scored again when busiest or service reaches its limit here.
+	rescoreAtBusiest, rescoreAtService coflow.Bytes
+
+	ports         int    // how many have backlogged flows
+	open          int    // ends of flows, and hosts that take tunnels
+	moving        [2]int // backlogged flows, by side
+	finished      [2]int // flows, by side
+	awaitsScoring bool   // The coflow is in its shard's toScore.
+	planned       bool   // The coflow may have rates.
+	queue         uint8
+	factor        float32 // the score that a byte through one port counts for
+	lifecycle
+
+	shard       *coflowShard
+	ticket      coflow.Ticket
+	weight      float64 // of its tenant
+	admittedAt  coflow.Time
+	statedHosts []coflow.Host
+	index       int // in Planner.active
+}
+
+func (s *coflowShard) rememberEnd(id coflow.ID, state coflow.State) {
+	if s.recentEnds[0] == nil || len(s.recentEnds[0]) == keptEnds {
+		s.ageEnds()
+	}
+	s.recentEnds[0][id] = state
+}
+
+// ageEnds forgets the older generation of ends. It also runs as time passes, so that agents stop taking retries of a
+// complete coflow once the registry has forgotten that coflow.
+func (s *coflowShard) ageEnds() {
+	s.recentEnds[1] = s.recentEnds[0]
+	s.recentEnds[0] = map[coflow.ID]coflow.State{}
+}
+
+// stateOf looks up a coflow that is not active. A small coflow often ends before its senders have reported it, so recent
+// ends are cached, and the call seldom has to wait for the registry.
+func (s *coflowShard) stateOf(id coflow.ID) coflow.State {
+	for _, ends := range s.recentEnds {
+		if state, known := ends[id]; known {
+			return state
+		}
+	}
+	state := s.planner.config.StateOf(id)
+	if state.Ended() {
+		s.rememberEnd(id, state)
+	}
+	return state
+}
+
+// scoreSoon has the coflow scored in the next Plan.
+func (c *activeCoflow) scoreSoon() {
+	if !c.awaitsScoring {
+		c.awaitsScoring = true
+		c.shard.toScore = append(c.shard.toScore, c)
+	}
+}
+
+// queueUpdates tells hosts which of their coflows have changed queue, been sealed or ended.
+func (s *coflowShard) queueUpdates(now coflow.Time) {
+	for _, c := range s.toScore {
+		c.awaitsScoring = false
+		oldQueue := c.queue
+		if !c.ended.Ended() && c.score(now) {
+			c.sendTermsToAll(c.urgencyOfTerms(now, oldQueue))
+		}
+	}
+	for _, c := range s.sealed {
+		for hc := range c.hosts.all {
+			u := c.addUpdate(hc)
+			u.seal = c.seal
+			if hc.held { // The coflow cannot complete until this host has stopped taking tunnels.
+				u.urgency = atOnce
+			}
+		}
+	}
+	for _, c := range s.ended {
+		for hc := range c.hosts.all {
+			u := c.addUpdate(hc)
+			u.ended = c.ended
+			u.coflowsDelta = -1
+			if c.ended != coflow.Complete && hc.open() > 0 { // The host must abort its flows.
+				u.urgency = atOnce
+			}
+		}
+	}
+	s.toScore = emptied(s.toScore)
+	s.sealed = emptied(s.sealed)
+	s.ended = emptied(s.ended)
+}
+
+// emptied keeps a list's memory, and lets go of what the list pointed to.
+func emptied[T any](list []*T) []*T {
+	clear(list)
+	return list[:0]
+}
+
+func (c *activeCoflow) shape(now coflow.Time) policy.Shape {
+	s := policy.Shape{
+		Ports:    c.ports,
+		Moving:   max(c.moving[coflow.Egress], c.moving[coflow.Ingress]),
+		Finished: max(c.finished[coflow.Egress], c.finished[coflow.Ingress]),
+		Total:    c.service,
+		Busiest:  c.busiest + c.ticket.Inherited,
+		Largest:  c.largest,
+	}
+	mayLackReports := now-c.admittedAt < statedFor+c.shard.planner.firstReportsWithin() && s.Finished == 0
+	if mayLackReports {
+		s.Ports = max(s.Ports, int(c.ticket.Width))
+	}
+	return s
+}
+
+// score works out the coflow's queue and factor afresh, and reports whether its hosts should be told.
+func (c *activeCoflow) score(now coflow.Time) bool {
+	rules := c.shard.planner.rules
+	shape := c.shape(now)
+	if shape.Ports == 0 && c.factor != 0 {
+		return false // A coflow keeps its place between waves of flows.
+	}
+	score := rules.Score(shape)
+	queue := rules.Queue(score)
+	factor := float32(rules.Factor(shape))
+	growth := min(1+countDrift, rules.Threshold(queue)/score)
+	c.rescoreAtBusiest = coflow.Bytes(float64(shape.Busiest)*growth) - c.ticket.Inherited
+	c.rescoreAtService = coflow.Bytes(float64(c.service) * growth)
+	drifted := factor > c.factor*(1+factorDrift) || factor < c.factor/(1+factorDrift)
+	if queue == c.queue && !drifted {
+		return false
+	}
+	c.queue = queue
+	c.factor = factor
+	return true
+}
+
+// addUpdate queues a blank update about a coflow. The caller must fill it in before the next call.
+// The host's ID is passed too, because reading it from h would be a cache miss.
+func (s *coflowShard) addUpdate(h *host, hostID coflow.Host, id coflow.ID) *update {
+	queue := &s.updates[hostID%shards]
+	*queue = append(*queue, update{to: h, terms: terms{CoflowTerms: wire.CoflowTerms{Coflow: id}}})
+	return &(*queue)[len(*queue)-1]
+}
+
+func (c *activeCoflow) addUpdate(hc *hostCoflow) *update {
+	return c.shard.addUpdate(hc.host, hc.counted.Host, c.ticket.Coflow)
+}
+
+func (c *activeCoflow) termsOf(hc *hostCoflow) terms {
+	return terms{
+		wire.CoflowTerms{Coflow: c.ticket.Coflow, Queue: c.queue, Factor: c.factor, Rates: hc.rates},
+		wire.TenantTerms{Tenant: c.ticket.Tenant, Weight: c.weight},
+	}
+}
+
+func (c *activeCoflow) sendTerms(hc *hostCoflow, urgency urgency) {
+	u := c.addUpdate(hc)
+	u.terms = c.termsOf(hc)
+	u.urgency = urgency
+}
+
+// sendTermsToAll leaves out the hosts on which the coflow has nothing open. Such a host is told when a flow opens there.
+func (c *activeCoflow) sendTermsToAll(urgency urgency) {
+	for hc := range c.hosts.all {
+		if hc.ports[coflow.Egress].Backlogged+hc.ports[coflow.Ingress].Backlogged > 0 {
+			c.sendTerms(hc, urgency)
+		} else if hc.open() > 0 {
+			c.sendTerms(hc, withNextLease)
+		}
+	}
+}

@@ -1,0 +1,101 @@
+package plan
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/net/wire"
+)
+
+// maxEarlyRows bounds the acknowledgements, and the relayed counts, that are kept for one coflow.
+// The registry bounds how many coflows it expects.
+const maxEarlyRows = 4096
+
+// earlyReports is what agents have reported of a coflow before its admission. Its flows began on a provisional ticket.
+type earlyReports struct {
+	rows     map[coflow.Host]row // the latest from each host
+	acks     []wire.Acked
+	counts   []wire.RelayedCount
+	overflow bool // Some acknowledgements or counts were dropped.
+}
+
+// earlyReportsOf returns nil for a coflow that is not about to be admitted.
+func (s *coflowShard) earlyReportsOf(id coflow.ID) *earlyReports {
+	if early := s.early[id]; early != nil {
+		return early
+	}
+	if expects := s.planner.config.Expects; expects == nil || s.stateOf(id).Ended() || !expects(id) {
+		return nil
+	}
+	if s.early == nil {
+		s.early = map[coflow.ID]*earlyReports{}
+	}
+	s.early[id] = &earlyReports{rows: map[coflow.Host]row{}}
+	return s.early[id]
+}
+
+func (s *coflowShard) keepEarlyRow(r row) {
+	if early := s.earlyReportsOf(r.reported.Coflow); early != nil {
+		reported := *r.reported // The report's memory will be used again.
+		r.reported = &reported
+		early.rows[r.hostID] = r
+	}
+}
+
+func (s *coflowShard) keepEarlyCount(count wire.RelayedCount) {
+	switch early := s.earlyReportsOf(count.Coflow); {
+	case early == nil:
+	case len(early.counts) < maxEarlyRows:
+		early.counts = append(early.counts, count)
+	default:
+		early.overflow = true
+	}
+}
+
+func (s *coflowShard) keepEarlyAck(ack wire.Acked) {
+	switch early := s.earlyReportsOf(ack.Coflow); {
+	case early == nil:
+	case len(early.acks) < maxEarlyRows:
+		early.acks = append(early.acks, ack)
+	default:
+		early.overflow = true
+	}
+}
+
+// applyEarlyReports brings a coflow that has just been admitted up to date. If any of its early reports were dropped, its
+// hosts are asked for full reports.
+func (c *activeCoflow) applyEarlyReports(now coflow.Time) {
+	early := c.shard.early[c.ticket.Coflow]
+	if early == nil {
+		return
+	}
+	delete(c.shard.early, c.ticket.Coflow)
+	for _, hostID := range slices.Sorted(maps.Keys(early.rows)) {
+		if r := early.rows[hostID]; r.session == r.host.session {
+			c.applyRow(now, &r)
+			r.host.synced = r.host.synced && !early.overflow
+		}
+	}
+	for _, count := range early.counts {
+		c.applyRelayedCount(count)
+	}
+	for _, ack := range early.acks {
+		c.acknowledge(now, ack)
+	}
+}
+
+// dropEarlyReports forgets the coflows that will never be admitted, and tells their hosts so that their flows stop.
+func (s *coflowShard) dropEarlyReports() {
+	for _, id := range slices.Sorted(maps.Keys(s.early)) {
+		state := s.stateOf(id)
+		if !state.Ended() {
+			continue
+		}
+		for _, r := range s.early[id].rows {
+			u := s.addUpdate(r.host, r.hostID, id)
+			u.ended = state
+		}
+		delete(s.early, id)
+	}
+}

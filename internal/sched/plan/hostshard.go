@@ -1,0 +1,269 @@
+package plan
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/net/wire"
+)
+
+const (
+	// rangesPerLease is the number of flow ranges at which a lease takes no more seals. All of a host's seals at once could
+	// be more than its agent will read.
+	rangesPerLease = 4096
+	// Seals that did not fit get extra leases, but not while the host's leases may have been queueing for longestLeaseQueue.
+	longestLeaseQueue = 2*wire.MaxReportGap + 100*time.Millisecond
+)
+
+// A host is an agent, as it last reported. The fields that updates touch come first, for the cache.
+// Times are on the leader's clock unless a comment says otherwise.
+type host struct {
+	// These three wait for the host's next lease.
+	terms  []terms
+	sealed []wire.Sealed
+	ended  []wire.Ended
+
+	due       coflow.Time // when the next lease is, or Never
+	coflows   int32
+	inContact bool // A session is under way.
+	synced    bool // No report has been missed since a full one.
+	floor     bool
+
+	id          coflow.Host
+	session     uint32 // rises whenever the agent restarts, or is given up as silent
+	incarnation uint64
+	seq         uint64      // of the last report
+	answers     coflow.Time // when that report was sent, on the agent's clock
+	renews      coflow.Time // the same for a newer report that is still in the backlog, or 0
+	heardAt     coflow.Time // when the last report came, or else when the host was configured
+
+	// These describe the last lease.
+	leasedAt  coflow.Time
+	begins    coflow.Time // on the agent's clock
+	revision  uint64      // of the setup
+	moreSeals bool        // The lease could not take all of the host's seals.
+	leases    uint64      // its number
+
+	// The clocks do not agree, so leases date the reports: one that names markerLease was made after markerAt, when that
+	// lease left. The newest report is known to have been made after freshAt.
+	freshAt, markerAt coflow.Time
+	markerLease       uint64      // 0 if the next lease is to be the marker
+	polledAt          coflow.Time // A seal waits for a report that the host has made at or after this time.
+
+	capacity   coflow.Rate // as the operator has set it, or 0
+	configured coflow.Rate // the capacity in the agent's own configuration
+	mode       coflow.Mode // the host's own, or 0
+	load       [2]float64  // scratch for planning rates, by side
+	totals     [2]wire.PortTotals
+	shares     []wire.Share
+}
+
+func (h *host) portRate() coflow.Rate { return cmp.Or(h.capacity, h.configured) }
+
+// terms are what a lease says of one coflow. Terms without a Factor withdraw any of that coflow's that have not been sent.
+type terms struct {
+	wire.CoflowTerms
+	tenant wire.TenantTerms
+}
+
+// An update is a coflow shard's news of one coflow for one host.
+type update struct {
+	to           *host
+	terms        terms
+	seal         *coflow.Seal
+	ended        coflow.State
+	coflowsDelta int8 // the change in the number of coflows on the host
+	closed       bool // The coflow has nothing open on the host any more, so terms that wait for a lease need not go.
+	urgency      urgency
+}
+
+// A hostShard takes the reports of a share of the hosts, and builds their leases. In its turn it writes only to itself
+// and to those hosts.
+type hostShard struct {
+	planner   *Planner
+	reports   []*wire.Report // to be dispatched in its next turn
+	batches   [shards]batch  // by coflow shard
+	lostHosts bool           // A session has ended since the last sweep.
+
+	withMoreSeals  *host       // the last host whose lease could not take all of its seals
+	nextExtraLease coflow.Time // when such a host may next be given a lease for them
+
+	due        []dueLease
+	newlyDue   int        // how many leases have been scheduled since the shard's last turn
+	lease      wire.Lease // scratch
+	prefetched int        // as in a coflowShard
+}
+
+// A dueLease is a lease that has been scheduled. It is void if the host's lease has since been moved to another time.
+type dueLease struct {
+	host *host
+	due  coflow.Time
+}
+
+func (p *Planner) fence(seq uint64) wire.Fence {
+	return wire.Fence{Epoch: p.config.Epoch, Term: p.config.Term, Seq: seq}
+}
+
+// applyUpdates adds updates to their hosts' next leases. It prefetches the hosts, as a coflow shard does for its rows.
+func (s *hostShard) applyUpdates(now coflow.Time, all []update) {
+	for updates := range slices.Chunk(all, prefetchRows) {
+		sum := 0
+		for i := range updates {
+			sum += len(updates[i].to.terms) + int(updates[i].to.coflows)
+		}
+		s.prefetched = sum
+		for i := range updates {
+			u := &updates[i]
+			u.apply()
+			s.scheduleLease(now, u.to, u.urgency)
+		}
+	}
+}
+
+func (u *update) apply() {
+	h := u.to
+	id := u.terms.Coflow
+	withdraws := (u.closed || u.coflowsDelta < 0) && len(h.terms) > 0
+	if u.terms.Factor != 0 || withdraws {
+		h.terms = append(h.terms, u.terms)
+	}
+	if u.seal != nil {
+		h.sealed = append(h.sealed, wire.Sealed{Coflow: id, Seal: *u.seal})
+	}
+	if u.ended.Ended() {
+		h.sealed = slices.DeleteFunc(h.sealed, func(s wire.Sealed) bool { return s.Coflow == id })
+		h.ended = append(h.ended, wire.Ended{Coflow: id, State: u.ended})
+	}
+	h.coflows += int32(u.coflowsDelta)
+}
+
+// emitLeases emits the leases that are due.
+func (s *hostShard) emitLeases(now coflow.Time, emit func(*wire.Lease)) {
+	s.scheduleExtraLease(now)
+	s.due = slices.DeleteFunc(s.due, func(scheduled dueLease) bool {
+		if scheduled.due > now {
+			return false
+		}
+		if h := scheduled.host; scheduled.due == h.due {
+			h.due = coflow.Never
+			h.leasedAt = now
+			lease := s.buildLease(now, h)
+			if Check(lease) == nil {
+				emit(lease)
+			}
+		}
+		return true
+	})
+	s.newlyDue = 0
+}
+
+// scheduleExtraLease keeps to one pace for the whole shard, so that long seals on every host cannot swamp the leader.
+func (s *hostShard) scheduleExtraLease(now coflow.Time) {
+	h := s.withMoreSeals
+	if h == nil || now < s.nextExtraLease {
+		return
+	}
+	s.withMoreSeals = nil
+	s.nextExtraLease = now + updateGap
+	if len(h.sealed) > 0 {
+		s.scheduleLease(now, h, urgent)
+	}
+}
+
+// buildLease returns the host's next lease, which is valid until the next call.
+func (s *hostShard) buildLease(now coflow.Time, h *host) *wire.Lease {
+	h.leases++
+	if h.markerLease == 0 {
+		h.markerLease = h.leases
+		h.markerAt = now
+	}
+	p := s.planner
+	l := &s.lease
+	*l = wire.Lease{
+		Host:        h.id,
+		Incarnation: h.incarnation,
+		Fence:       p.fence(h.leases),
+		Answers:     h.answers,
+		Renews:      h.renews,
+		Resync:      !h.synced,
+		Prompt:      h.polledAt > h.freshAt,
+		ReportGap:   p.ReportGap(),
+		Backoff:     p.backoff,
+		Settings:    p.rules.Settings.On(h.mode),
+		Capacity:    h.portRate(),
+		Revision:    p.revision,
+		Tenants:     l.Tenants[:0],
+		Coflows:     l.Coflows[:0],
+		Sealed:      h.takeSeals(l.Sealed[:0]),
+		Ended:       h.ended,
+	}
+	h.begins = l.Begins()
+	h.revision = l.Revision
+	h.ended = h.ended[:0]
+	h.moreSeals = len(h.sealed) > 0
+	if h.moreSeals && now-h.freshAt < longestLeaseQueue {
+		s.withMoreSeals = h
+	}
+	h.takeTerms(l)
+	return l
+}
+
+// takeTerms moves each coflow's latest terms into a lease. Terms with rates are also kept for the next lease, so that
+// every lease holds all of its host's rates and can be checked by itself.
+func (h *host) takeTerms(l *wire.Lease) {
+	all := h.terms
+	h.terms = h.terms[:0]
+	slices.SortStableFunc(all, func(a, b terms) int { return cmp.Compare(a.Coflow, b.Coflow) })
+	for i, t := range all {
+		outdated := i+1 < len(all) && all[i+1].Coflow == t.Coflow
+		if outdated || t.Factor == 0 {
+			continue
+		}
+		l.Coflows = append(l.Coflows, t.CoflowTerms)
+		if t.Rates != [2]coflow.Rate{} {
+			h.terms = append(h.terms, t)
+		}
+		if !slices.ContainsFunc(l.Tenants, func(named wire.TenantTerms) bool { return named.Tenant == t.tenant.Tenant }) {
+			l.Tenants = append(l.Tenants, t.tenant)
+		}
+	}
+}
+
+// takeSeals appends the seals that fit one lease. The shortest go first, so that one tenant's long seals hold up no other's.
+func (h *host) takeSeals(seals []wire.Sealed) []wire.Sealed {
+	slices.SortStableFunc(h.sealed, func(a, b wire.Sealed) int { return cmp.Compare(len(a.Seal.Flows), len(b.Seal.Flows)) })
+	taken := 0
+	for ranges := 0; taken < len(h.sealed) && ranges < rangesPerLease; taken++ {
+		ranges += len(h.sealed[taken].Seal.Flows)
+	}
+	seals = append(seals, h.sealed[:taken]...)
+	h.sealed = slices.Delete(h.sealed, 0, taken)
+	return seals
+}
+
+// Check says what is wrong with a lease, if anything. It shares no code with the planning, and no lease leaves without
+// passing it, because a host is safer at the floor than under a plan that does not add up. The comparisons are negated so
+// that they also refuse a NaN.
+func Check(l *wire.Lease) error {
+	if !(l.Capacity > 0) {
+		return errors.New("the ports have no capacity")
+	}
+	for _, side := range []coflow.Side{coflow.Egress, coflow.Ingress} {
+		total := l.Capacity * coflow.Rate(l.Settings.Slice)
+		for i := range l.Coflows {
+			rate := l.Coflows[i].Rates[side]
+			if !(rate >= 0) {
+				return fmt.Errorf("coflow %d has the rate %g", l.Coflows[i].Coflow, rate)
+			}
+			total += rate
+		}
+		if total > l.Capacity*(1+1e-9) {
+			return fmt.Errorf("the slice and planned rates come to %.1f%% of the %v port", 100*total/l.Capacity, side)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,102 @@
+package plan
+
+import (
+	"slices"
+
+	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/net/wire"
+)
+
+// A hostCoflow is a coflow's state on one host, as that host last reported it.
+type hostCoflow struct {
+	host    *host
+	counted Count        // what the host's present incarnation has received. The coflow's service includes it.
+	saved   coflow.Bytes // how much of counted is in a checkpoint
+	session uint32       // the host's session when it last reported the coflow, or 0 once the host has been dropped
+	held    bool         // The host still takes tunnels for the coflow.
+	ports   [2]wire.PortCoflow
+	rates   [2]coflow.Rate // as planned
+	heardAt coflow.Time
+}
+
+// open counts the ends of flows on the host. Taking tunnels counts as one more.
+func (hc *hostCoflow) open() int {
+	n := int(hc.ports[coflow.Egress].Open) + int(hc.ports[coflow.Ingress].Open)
+	if hc.held {
+		n++
+	}
+	return n
+}
+
+// A hostTable holds one coflow's hostCoflows side by side, with an open-addressed hash table to find them by host.
+// The leader spends its time waiting for memory, and a map of pointers would cost a cache miss for each host.
+// An entry is never removed.
+type hostTable struct {
+	entries []hostCoflow
+	slots   []slot // at most half full
+}
+
+type slot struct {
+	host  coflow.Host
+	entry uint32 // one more than the index in entries, or 0 if the slot is free
+}
+
+// home is the slot at which the search for a host begins. It is a multiplicative hash.
+func (t *hostTable) home(h coflow.Host) int {
+	return int(uint64(h*0x9e3779b9) * uint64(len(t.slots)) >> 32)
+}
+
+// slotOf returns the host's slot, or the free one that the host would take.
+func (t *hostTable) slotOf(h coflow.Host) *slot {
+	for i := t.home(h); ; i++ {
+		if i == len(t.slots) {
+			i = 0
+		}
+		if s := &t.slots[i]; s.entry == 0 || s.host == h {
+			return s
+		}
+	}
+}
+
+// find returns nil if the host has no entry. It also finds a host that has been dropped.
+func (t *hostTable) find(h coflow.Host) *hostCoflow {
+	if len(t.slots) == 0 {
+		return nil
+	}
+	if s := t.slotOf(h); s.entry != 0 {
+		return &t.entries[s.entry-1]
+	}
+	return nil
+}
+
+// findOrAdd returns the host's entry, which is valid until the next call. The first call makes room for the expected
+// number of hosts.
+func (t *hostTable) findOrAdd(h coflow.Host, expected int) *hostCoflow {
+	if hc := t.find(h); hc != nil {
+		return hc
+	}
+	if len(t.entries) == cap(t.entries) {
+		t.grow(max(expected-len(t.entries), len(t.entries), 2))
+	}
+	t.entries = append(t.entries, hostCoflow{counted: Count{Host: h}})
+	*t.slotOf(h) = slot{h, uint32(len(t.entries))}
+	return &t.entries[len(t.entries)-1]
+}
+
+func (t *hostTable) grow(more int) {
+	t.entries = slices.Grow(t.entries, more)
+	t.slots = make([]slot, 2*cap(t.entries))
+	for i := range t.entries {
+		h := t.entries[i].counted.Host
+		*t.slotOf(h) = slot{h, uint32(i + 1)}
+	}
+}
+
+// all yields the entries of the hosts that have not been dropped.
+func (t *hostTable) all(yield func(*hostCoflow) bool) {
+	for i := range t.entries {
+		if hc := &t.entries[i]; hc.session != 0 && !yield(hc) {
+			return
+		}
+	}
+}

@@ -1,0 +1,275 @@
+package plan
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/net/wire"
+)
+
+const (
+	// housekeepingPeriod is how often the planner looks for silent hosts and abandoned coflows, and repeats its endings.
+	housekeepingPeriod = time.Second
+	// hostTimeout is how long a silent host's last report goes on counting for queues and rates. Silence ends no coflow.
+	hostTimeout = time.Minute
+	// endsKeptForRounds is the number of rounds of housekeeping for which a generation of recent ends is cached.
+	endsKeptForRounds = 60
+	// ackGracePeriod is long enough for every living agent to find a new leader and repeat its acknowledgements.
+	ackGracePeriod = 3 * time.Second
+)
+
+// The leader and the agents remember each flow until its coflow ends, so these bound their memory.
+const (
+	// MaxFlows is the most flows that one coflow may have.
+	MaxFlows = 1 << 24
+	// flowsPerBlock is how many consecutive flow IDs share a flowBlock.
+	flowsPerBlock = 16
+	// maxFlowBlocks bounds one coflow. It leaves room for the partly filled blocks at the ends of a seal's ranges.
+	maxFlowBlocks = MaxFlows / flowsPerBlock * 65 / 64
+	// tenantFlowBlocks bounds all of a tenant's coflows together, to about a gigabyte.
+	tenantFlowBlocks = 8 * maxFlowBlocks
+	// fewFlowBlocks is the size up to which a coflow does not count towards its tenant's bound.
+	fewFlowBlocks = 128
+)
+
+// A lifecycle holds what decides when a coflow ends, and what a later leader must know of the coflow.
+type lifecycle struct {
+	activeAt  coflow.Time  // when a flow was last seen to open, move or finish
+	unsaved   bool         // Something has changed since the last checkpoint.
+	ended     coflow.State // set once the end is durable
+	seal      *coflow.Seal
+	idle      time.Duration // See Admission.
+	inherited bool          // See Admission.
+
+	// settled has the acknowledgements that are in checkpoints, and the counts that no hostCoflow holds.
+	settled   Progress
+	newCounts []Count         // the settled counts that have changed since the last checkpoint
+	newAcks   []coflow.FlowID // the flows that have been acknowledged since the last checkpoint
+
+	acked        uint64       // how many flows are in settled and newAcks together
+	unsized      uint64       // how many of those only a checkpoint has named, so that their sizes are unknown
+	flowBytes    coflow.Bytes // the sum of the known sizes
+	awaitedFlows uint64       // how many of the seal's flows nobody has acknowledged
+	receivers    receivers
+	sentTails    sentTails
+	retries      retries
+	awaitedHosts []awaitedHost
+
+	backloggedAt coflow.Time // when housekeeping last found a flow backlogged
+	ending       *Ending     // set once the end has been found, though it may not be durable yet
+}
+
+// receivers remembers which host received each flow. Jobs number their flows densely, so flows are kept in blocks.
+type receivers map[coflow.FlowID]*flowBlock
+
+type flowBlock struct {
+	known    uint16 // one bit for each flow
+	hosts    [flowsPerBlock]coflow.Host
+	attempts [flowsPerBlock]uint8 // The lowest bits are enough to tell a retry from a second use of the ID.
+}
+
+// A delivery says which attempt at a flow was acknowledged, and which host received it.
+type delivery struct {
+	host    coflow.Host
+	attempt uint8
+}
+
+// note returns the first delivery that was noted for the flow, and whether that was before this call.
+func (r *receivers) note(flow coflow.FlowID, d delivery) (first delivery, known bool) {
+	if *r == nil {
+		*r = receivers{}
+	}
+	block := (*r)[flow/flowsPerBlock]
+	if block == nil {
+		block = new(flowBlock)
+		(*r)[flow/flowsPerBlock] = block
+	}
+	i := flow % flowsPerBlock
+	known = block.known&(1<<i) != 0
+	if !known {
+		block.known |= 1 << i
+		block.hosts[i] = d.host
+		block.attempts[i] = d.attempt
+	}
+	return delivery{block.hosts[i], block.attempts[i]}, known
+}
+
+// Seal tells the planner which flows complete a coflow.
+func (p *Planner) Seal(now coflow.Time, id coflow.ID, s coflow.Seal) {
+	c := p.activeCoflow(id)
+	if c == nil || c.seal != nil {
+		return
+	}
+	c.seal = &coflow.Seal{Flows: s.Flows, Tunnels: s.Tunnels} // Leases carry this copy, and agents need no hosts.
+	c.activeAt = now
+	c.retries.restrictTo(s.Flows)
+	acked := c.settled.Acked.Union(coflow.SetOf(c.newAcks))
+	c.awaitedFlows = acked.Union(s.Flows).Len() - acked.Len()
+	c.shard.sealed = append(c.shard.sealed, c)
+	if s.Tunnels {
+		c.awaitHosts(now, s.Hosts)
+		p.sealing = append(p.sealing, c)
+	}
+	c.completeIfAcked(now)
+}
+
+// Endings returns the endings that have been found since the last call.
+func (p *Planner) Endings() (found []Ending) {
+	for _, s := range p.coflowShards {
+		found = append(found, s.endings...)
+		s.endings = s.endings[:0]
+	}
+	return found
+}
+
+// acknowledge accepts an acknowledgement from either end of a flow. The sender reports its own later, in case the
+// receiver has died or is cut off.
+func (c *activeCoflow) acknowledge(now coflow.Time, ack wire.Acked) {
+	if c.ending != nil {
+		return
+	}
+	isAwaitedRetry := ack.Attempt > 0 && (c.seal == nil || c.seal.Flows.Has(ack.Flow))
+	if isAwaitedRetry && c.retries.note(ack) {
+		c.activeAt = now
+		c.unsaved = true
+	}
+	if ack.Stage == wire.Delivered {
+		c.countDelivery(now, ack)
+	}
+	if c.acked > MaxFlows || c.flowBlocks() > maxFlowBlocks {
+		c.end(coflow.Failed, fmt.Sprintf("it has too many flows: use at most %d in one coflow, and number them densely", MaxFlows))
+	}
+	c.completeIfAcked(now)
+}
+
+// countDelivery counts a flow towards the seal once, however many of its attempts arrive.
+func (c *activeCoflow) countDelivery(now coflow.Time, ack wire.Acked) {
+	this := delivery{ack.Receiver, uint8(ack.Attempt)}
+	first, known := c.receivers.note(ack.Flow, this)
+	if known {
+		// Two flows with one ID would stand for one another, and the coflow could complete with either missing.
+		if first.attempt == this.attempt && first.host != this.host {
+			p := c.shard.planner
+			c.end(coflow.Failed, fmt.Sprintf(
+				"attempt %d of flow %d was received by both %s and %s: give each flow its own ID, and a retry a higher attempt",
+				ack.Attempt, ack.Flow, p.name(first.host), p.name(this.host)))
+		}
+		return
+	}
+	c.activeAt = now
+	c.flowBytes = min(c.flowBytes+ack.Bytes, math.MaxInt64/2) // The cap keeps the next sum from overflowing.
+	if c.settled.Acked.Has(ack.Flow) {
+		c.unsized--
+		return
+	}
+	c.newAcks = append(c.newAcks, ack.Flow)
+	c.acked++
+	c.unsaved = true
+	if c.seal != nil && c.seal.Flows.Has(ack.Flow) {
+		c.awaitedFlows--
+	}
+}
+
+// flowBlocks measures the memory that the coflow's flows take. A retry takes about as much as a block.
+func (c *activeCoflow) flowBlocks() int { return len(c.receivers) + len(c.retries.byFlow) }
+
+// completeIfAcked is for a coflow without tunnels. One that has tunnels is completed by finishSealing.
+func (c *activeCoflow) completeIfAcked(now coflow.Time) {
+	if c.seal != nil && !c.seal.Tunnels && c.allAcked(now) {
+		c.end(coflow.Complete, "")
+	}
+}
+
+// allAcked reports whether every flow of the seal has arrived, and no retry is running. A checkpoint lacks the flows'
+// sizes, so a new leader first gives agents a while to repeat the acknowledgements that only a checkpoint has.
+func (c *activeCoflow) allAcked(now coflow.Time) bool {
+	sizesSettled := c.unsized == 0 || now >= c.shard.planner.startedAt+ackGracePeriod
+	return c.awaitedFlows == 0 && c.retries.running == 0 && sizesSettled
+}
+
+// end records the coflow's ending. Its final service is the sum of the receivers' counts, which include aborted attempts.
+// But if the finished flows alone come to more, some receiver has not reported, and the senders' counts are the better figure.
+func (c *activeCoflow) end(state coflow.State, reason string) {
+	if c.ending != nil {
+		return
+	}
+	service := c.service
+	if service < c.flowBytes {
+		service = max(c.flowBytes, c.sent())
+	}
+	c.ending = &Ending{Coflow: c.ticket.Coflow, State: state, Reason: reason, Service: service, Busiest: c.busiest}
+	c.shard.endings = append(c.shard.endings, *c.ending)
+}
+
+// keepHouse drops silent hosts, fails abandoned coflows, and repeats the endings that have not become durable.
+func (p *Planner) keepHouse(now coflow.Time) {
+	if overdue := now - p.nextHousekeeping; overdue > housekeepingPeriod {
+		p.skipPause(now, overdue)
+	}
+	p.nextHousekeeping = now + housekeepingPeriod
+	p.housekeepingRounds++
+	for _, s := range p.coflowShards {
+		s.dropEarlyReports()
+		if p.housekeepingRounds%endsKeptForRounds == 0 {
+			s.ageEnds()
+		}
+	}
+	for _, h := range p.sortedHosts {
+		if h.inContact && now-h.heardAt >= hostTimeout {
+			p.hostShardOf(h.id).endSession(h)
+		}
+	}
+	p.sweepLostHosts(now)
+	for _, c := range p.active {
+		if c.ending != nil {
+			c.shard.endings = append(c.shard.endings, *c.ending)
+			continue
+		}
+		c.completeIfAcked(now)
+		c.awaitedHosts = slices.DeleteFunc(c.awaitedHosts, p.hasReported)
+		c.failIfAbandoned(now)
+	}
+	p.limitTenantMemory()
+}
+
+func (c *activeCoflow) failIfAbandoned(now coflow.Time) {
+	if c.moving != [2]int{} {
+		c.backloggedAt = now
+	}
+	if c.idle > 0 && now-max(c.activeAt, c.backloggedAt) >= c.idle {
+		c.end(coflow.Failed, fmt.Sprintf("abandoned: no flow was seen to open, move or finish for %v%s", c.idle, c.missingEvidence()))
+	}
+}
+
+// skipPause takes a pause of the leader itself out of all time-outs. The leader heard nothing then, whatever hosts did.
+func (p *Planner) skipPause(now coflow.Time, pause time.Duration) {
+	for _, h := range p.sortedHosts {
+		h.heardAt = min(h.heardAt+pause, now)
+	}
+	for _, c := range p.active {
+		c.activeAt = min(max(c.activeAt, c.backloggedAt)+pause, now)
+	}
+}
+
+// limitTenantMemory fails the largest coflows of a tenant that has too many flows to remember. Otherwise that tenant
+// could cost all others their leader.
+func (p *Planner) limitTenantMemory() {
+	var large []*activeCoflow
+	for _, c := range p.active {
+		if c.ending == nil && c.flowBlocks() > fewFlowBlocks {
+			large = append(large, c)
+		}
+	}
+	slices.SortStableFunc(large, func(a, b *activeCoflow) int { return cmp.Compare(a.flowBlocks(), b.flowBlocks()) })
+	blocks := map[coflow.Tenant]int{}
+	for _, c := range large {
+		blocks[c.ticket.Tenant] += c.flowBlocks()
+		if blocks[c.ticket.Tenant] > p.config.tenantFlowBlocks {
+			c.end(coflow.Failed, "its tenant's active coflows have too many flows between them: run fewer at once, and number their flows densely")
+		}
+	}
+}

@@ -1,0 +1,245 @@
+package plan
+
+import (
+	"testing"
+	"time"
+
+	"pgregory.net/rapid"
+
+	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/net/wire"
+)
+
+// beat has some hosts report, with nothing to say, for a while.
+func (l *term) beat(span time.Duration, hosts ...coflow.Host) {
+	for end := l.now + span; l.now < end; l.pass(100 * time.Millisecond) {
+		for _, h := range hosts {
+			l.report(h, wire.Report{})
+		}
+	}
+}
+
+func attempt(flow coflow.FlowID, number uint32, stage wire.Stage, receiver coflow.Host) wire.Report {
+	return wire.Report{Acks: []wire.Acked{{Coflow: 1, Flow: flow, Attempt: number, Stage: stage, Receiver: receiver}}}
+}
+
+func TestHostsThatAreCutOffKeepTheirTunnelsCoflowActive(t *testing.T) {
+	for name, c := range map[string]struct {
+		hosts  []coflow.Host
+		reason string
+	}{
+		"the seal names them": {[]coflow.Host{0}, "host 0 took part, and has been silent"},
+		"it names no hosts":   {nil, "name the hosts of the tunnels in the seal"},
+	} {
+		sealed := func(t *testing.T) *term {
+			l := newTerm(t, Progress{})
+			l.beat(time.Second, 0, 1, 2)
+			l.Seal(l.now, 1, coflow.Seal{Tunnels: true, Hosts: c.hosts})
+			l.beat(9*time.Minute, 2)
+			l.want(coflow.Active, "")
+			return l
+		}
+		t.Run(name+", and they return", func(t *testing.T) {
+			l := sealed(t)
+			for h := range coflow.Host(2) {
+				l.seq[h] = 0 // which makes the next report a full one
+				l.report(h, receiving(1, 1))
+			}
+			l.beat(time.Second, 0, 1, 2)
+			l.want(coflow.Active, "")
+			l.report(0, receiving(5, 0))
+			l.report(1, receiving(5, 0))
+			l.wantComplete(10)
+		})
+		t.Run(name+", and they stay away", func(t *testing.T) {
+			l := sealed(t)
+			l.beat(62*time.Second, 2)
+			l.want(coflow.Failed, c.reason)
+		})
+	}
+}
+
+func TestOnlyHostsThatTookPartHoldUpTunnels(t *testing.T) {
+	l := newTerm(t, Progress{})
+	l.Seal(l.now, 1, coflow.Seal{Tunnels: true, Hosts: []coflow.Host{0}})
+	l.beat(300*time.Millisecond, 0)
+	l.want(coflow.Complete, "")
+}
+
+func TestAHostThatFellSilentWithATunnelOpenIsAwaitedThoughUnnamed(t *testing.T) {
+	l := newTerm(t, Progress{})
+	l.report(1, receiving(1, 1))
+	l.beat(2*hostTimeout, 0)
+	l.Seal(l.now, 1, coflow.Seal{Tunnels: true, Hosts: []coflow.Host{0}})
+	l.beat(time.Minute, 0)
+	l.want(coflow.Active, "")
+	l.incarnations[1]++ // Its tunnels have died with its agent.
+	l.seq[1] = 0
+	l.beat(time.Second, 0, 1)
+	l.want(coflow.Complete, "")
+}
+
+func TestALateReportOfADeadAgentDoesNotCloseItsSuccessorsTunnels(t *testing.T) {
+	l := newTerm(t, Progress{})
+	l.incarnations[0] = 2
+	l.report(0, receiving(1, 1))
+	l.Seal(l.now, 1, coflow.Seal{Tunnels: true, Hosts: []coflow.Host{0}})
+	l.beat(time.Second, 0)
+	l.Hear(l.now, &wire.Report{Host: 0, Incarnation: 1, Seq: 1, Full: true})
+	l.pass(2 * housekeepingPeriod)
+	l.want(coflow.Active, "")
+}
+
+func TestRemovingAHostExcusesItOnlyIfItIsNotKnownToHaveTakenPart(t *testing.T) {
+	for want, hosts := range map[coflow.State][]coflow.Host{coflow.Complete: nil, coflow.Active: {0, 2}} {
+		l := newTerm(t, Progress{})
+		l.Seal(l.now, 1, coflow.Seal{Tunnels: true, Hosts: hosts})
+		l.Configure(l.now, Cluster{Settings: coflow.DefaultSettings(), Hosts: map[coflow.Host]coflow.Rate{0: wholePort, 1: wholePort}})
+		l.beat(2*time.Second, 0, 1)
+		l.want(want, "")
+	}
+}
+
+func TestSilenceFailsACoflowOnlyOnceItIsAbandoned(t *testing.T) {
+	l := newTerm(t, Progress{})
+	l.report(0, receiving(1, 1))
+	for n := range coflow.Bytes(15) { // Another host sees it move for longer than it may idle.
+		l.report(1, receiving(n, 0))
+		l.beat(time.Minute, 1)
+	}
+	l.beat(8*time.Minute+55*time.Second, 1)
+	l.want(coflow.Active, "")
+	l.beat(7*time.Second, 1)
+	l.want(coflow.Failed, "host 0 took part, and has been silent")
+}
+
+func TestAHintedHostThatIsDeadFailsNothing(t *testing.T) {
+	l := newTerm(t, Progress{})
+	l.Admit(l.now, Admission{Ticket: coflow.Ticket{Coflow: 3, Weight: 1}, Hosts: []coflow.Host{0, 2}, Idle: 10 * time.Minute})
+	l.beat(9*time.Minute, 0)
+	l.want(coflow.Active, "")
+}
+
+func TestALeaderThatWasPausedBlamesNobodyForIt(t *testing.T) {
+	l := newTerm(t, Progress{})
+	l.report(0, receiving(1, 1))
+	l.now += time.Hour
+	l.pass(5 * time.Second)
+	l.want(coflow.Active, "")
+	if !l.Host(l.now, 0).Contact {
+		t.Error("the host was given up")
+	}
+}
+
+func TestACoflowWaitsForARetryOfAFlowThatWasDelivered(t *testing.T) {
+	for name, ending := range map[string]wire.Report{
+		"on the same host":         attempt(0, 1, wire.Delivered, 1),
+		"on another":               attempt(0, 1, wire.Delivered, 2),
+		"that is given up":         attempt(0, 1, wire.Failed, 1),
+		"that a third one follows": attempt(0, 2, wire.Delivered, 2),
+	} {
+		t.Run(name, func(t *testing.T) {
+			old := newTerm(t, Progress{})
+			old.report(1, ack(0, 1))
+			old.report(1, attempt(0, 1, wire.Begun, 1))
+			old.pass(shards * CheckpointPeriod)
+			for _, l := range []*term{old, newTerm(t, old.saved)} { // A new leader waits too, before it hears from that host.
+				l.Seal(l.now, 1, coflow.Seal{Flows: coflow.FirstFlows(2)})
+				l.report(0, ack(0, 1))
+				l.report(0, ack(1, 0))
+				l.pass(2 * ackGracePeriod)
+				l.want(coflow.Active, "")
+				l.report(2, ending)
+				l.want(coflow.Complete, "")
+			}
+		})
+	}
+}
+
+func TestARetryIsHeardBeforeTheDeliveriesInItsReport(t *testing.T) {
+	l := newTerm(t, Progress{})
+	l.Seal(l.now, 1, coflow.Seal{Flows: coflow.FirstFlows(1)})
+	l.report(1, wire.Report{Acks: append(ack(0, 1).Acks, attempt(0, 1, wire.Begun, 1).Acks...)})
+	l.want(coflow.Active, "")
+}
+
+func TestARetryOutsideTheSealHoldsNothingUp(t *testing.T) {
+	l := newTerm(t, Progress{})
+	l.report(1, attempt(7, 1, wire.Begun, 1))
+	l.Seal(l.now, 1, coflow.Seal{Flows: coflow.FirstFlows(1)})
+	l.report(1, attempt(8, 1, wire.Begun, 1))
+	l.report(1, ack(0, 1))
+	l.want(coflow.Complete, "")
+}
+
+func TestRetriesComeOutAlikeInAnyOrderOfReportsAndCheckpoints(t *testing.T) {
+	rapid.Check(t, func(rt *rapid.T) {
+		var live retries
+		var saves []Progress
+		var begun, over [3]uint32
+		for range rapid.IntRange(0, 12).Draw(rt, "reports") {
+			flow := rapid.IntRange(0, 2).Draw(rt, "flow")
+			number := rapid.Uint32Range(1, 3).Draw(rt, "attempt")
+			stage := rapid.SampledFrom([]wire.Stage{wire.Begun, wire.Delivered, wire.Failed}).Draw(rt, "stage")
+			live.note(wire.Acked{Flow: coflow.FlowID(flow), Attempt: number, Stage: stage})
+			if stage == wire.Begun {
+				begun[flow] = max(begun[flow], number)
+			} else {
+				over[flow] = max(over[flow], number)
+			}
+			if rapid.Bool().Draw(rt, "save") {
+				saves = append(saves, Progress{Retries: live.save()})
+			}
+		}
+		var all Progress
+		for _, save := range rapid.Permutation(append(saves, Progress{Retries: live.save()})).Draw(rt, "saves") {
+			all.Merge(save)
+		}
+		var restored retries
+		restored.restore(all.Retries)
+		want := 0
+		for flow := range begun {
+			if begun[flow] > over[flow] {
+				want++
+			}
+		}
+		if live.running != want || restored.running != want {
+			rt.Fatalf("%d run, and %d after a failover; want %d", live.running, restored.running, want)
+		}
+	})
+}
+
+func TestTunnelsToAnUnheardExitCountByWhatTheirEntranceSent(t *testing.T) {
+	l := newTerm(t, Progress{})
+	sent := wire.HostCoflow{Coflow: 1, Ports: [2]wire.PortCoflow{coflow.Egress: {Bytes: 7, Finished: 1}}}
+	l.report(0, wire.Report{Coflows: []wire.HostCoflow{sent}})
+	l.Seal(l.now, 1, coflow.Seal{Tunnels: true, Hosts: []coflow.Host{0}})
+	l.beat(300*time.Millisecond, 0)
+	l.wantComplete(7)
+}
+
+func TestANewLeaderHearsTheExitsBeforeItCompletesTheirCoflow(t *testing.T) {
+	inherited := func() *term {
+		l := newTerm(t, Progress{})
+		l.activeCoflow(1).inherited = true
+		l.Seal(l.now, 1, coflow.Seal{Tunnels: true, Hosts: []coflow.Host{0}})
+		l.beat(time.Second, 0, 2) // The entrance has restarted, and knows nothing.
+		l.want(coflow.Active, "")
+		return l
+	}
+	l := inherited()
+	l.report(1, receiving(7, 0))
+	l.wantComplete(7)
+
+	l = inherited()
+	l.beat(ackGracePeriod, 0, 2) // A host that stays silent holds the coflow up no longer than that.
+	l.want(coflow.Complete, "")
+}
+
+func TestAttemptsAtAnUnheardReceiverCountByWhatTheirSenderSent(t *testing.T) {
+	l := newTerm(t, Progress{})
+	l.Seal(l.now, 1, coflow.Seal{Flows: coflow.FirstFlows(1)})
+	twice := wire.HostCoflow{Coflow: 1, Ports: [2]wire.PortCoflow{coflow.Egress: {Bytes: 14, Finished: 1}}}
+	l.report(0, wire.Report{Coflows: []wire.HostCoflow{twice}, Acks: []wire.Acked{{Coflow: 1, Attempt: 1, Receiver: 1, Bytes: 7}}})
+	l.wantComplete(14)
+}

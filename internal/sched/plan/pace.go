@@ -1,0 +1,151 @@
+package plan
+
+import (
+	"time"
+
+	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/net/wire"
+	"github.com/shufflefair/shufflefair/internal/sched/policy"
+)
+
+// A message costs the leader far more than its rows do, and commits share its network. So a report is answered only
+// when a lease needs renewing, and changes of priority travel at a pace that keeps the whole cluster to a budget.
+
+const (
+	// A cluster of up to freeHosts can afford to report every change. In a larger one, the gap between a host's reports
+	// grows by gapPerHost for each further host. That keeps the leader's messages about level, up to wire.MaxReportGap.
+	freeHosts  = 500
+	gapPerHost = 600 * time.Microsecond
+	// centralGapPerHost replaces gapPerHost for the policies under which gates cannot rank without the leader.
+	centralGapPerHost = 9 * time.Microsecond
+
+	// updateGap is the least time from a host's last lease to one that is sent only for the sake of an update.
+	updateGap = 25 * time.Millisecond
+	// lowQueueUpdateGap is the same for updates of coflows below the top queues, which last many times as long.
+	lowQueueUpdateGap = 60 * time.Millisecond
+	// A lease is renewed once 1/renewalDivisor of its life has passed. The rest must outlast a heartbeat and a failover.
+	renewalDivisor = 5
+	// A lease counts as lost if a report does not name it after lostAfter, which is well over an RTT.
+	lostAfter = 100 * time.Millisecond
+	// youngAge is the age below which a coflow's terms seldom earn a lease of their own. Most coflows end sooner.
+	youngAge = wire.Heartbeat
+	// widePorts is the width from which a young coflow does earn leases, if its job has not stated how wide it is.
+	widePorts = 64
+)
+
+// An urgency says whether an update deserves a lease of its own, and how long after the host's last lease.
+type urgency uint8
+
+const (
+	withNextLease urgency = iota
+	ifContended           // like soon, but only for a host with other coflows, and only if the report gap is under youngAge
+	later                 // after twice the report gap
+	soon                  // after the report gap
+	urgent                // after updateGap, whatever the cluster's size
+	atOnce
+)
+
+// SetBackoff asks agents to leave at least d between any two reports, because the planner is overloaded.
+// A d of 0 ends the backoff.
+func (p *Planner) SetBackoff(d time.Duration) { p.backoff = d }
+
+// ReportGap is how long leases ask agents to leave between reports of changes.
+func (p *Planner) ReportGap() time.Duration {
+	gap := time.Duration(len(p.sortedHosts)-freeHosts) * gapPerHost
+	if p.rules.IsCentral() {
+		gap = time.Duration(len(p.sortedHosts)) * centralGapPerHost
+	}
+	return min(max(gap, p.backoff), wire.MaxReportGap)
+}
+
+// scheduleLease brings a host's next lease forward, as far as the urgency calls for.
+func (s *hostShard) scheduleLease(now coflow.Time, h *host, urgency urgency) {
+	if urgency == withNextLease || !h.inContact && h.renews == 0 {
+		return
+	}
+	p := s.planner
+	if urgency == ifContended && (h.coflows <= 1 || p.ReportGap() >= youngAge) {
+		return
+	}
+	var wait time.Duration
+	switch urgency {
+	case later:
+		wait = max(lowQueueUpdateGap, 2*p.ReportGap())
+	case soon, ifContended:
+		wait = max(updateGap, p.ReportGap())
+	case urgent:
+		wait = max(updateGap, p.backoff)
+	case atOnce:
+		wait = p.backoff / 2 // This paces the leases of an agent that ignores the backoff.
+	}
+	if p.rules.IsCentral() {
+		wait = min(wait, max(updateGap, p.ReportGap()))
+	}
+	due := now
+	if h.leases > 0 {
+		due = max(now, h.leasedAt+wait)
+	}
+	if due < h.due {
+		h.due = due
+		s.due = append(s.due, dueLease{h, due})
+		s.newlyDue++
+	}
+}
+
+// needsAnswer reports whether a report that has just been taken in calls for a lease.
+func (p *Planner) needsAnswer(h *host, r *wire.Report) bool {
+	switch {
+	case r.Full || r.Floor || !h.synced || p.rules.IsCentral():
+		return true
+	case h.revision != p.revision || h.moreSeals:
+		return true
+	case max(h.polledAt, p.polledAt) > h.freshAt:
+		return true
+	}
+	// A lease may have been lost without a trace. Then the one that the agent holds is older than the last that was sent.
+	lost := r.Lease != p.fence(h.leases) && h.heardAt-h.leasedAt >= lostAfter
+	return lost || r.SentAt-h.begins >= p.renewAfter()
+}
+
+// renewAfter is the age from which a lease is renewed at its host's next report. With the longest heartbeats the age is
+// lower, so that five eighths of every lease are left for a failover.
+func (p *Planner) renewAfter() time.Duration {
+	life := p.rules.Lease
+	return min(life/renewalDivisor, life*3/8-max(wire.Heartbeat, p.ReportGap()))
+}
+
+// urgencyOfTerms is how soon a coflow's hosts should hear that the coflow has moved from one queue to its present one.
+func (c *activeCoflow) urgencyOfTerms(now coflow.Time, from uint8) urgency {
+	young := now-c.admittedAt < youngAge && !c.shard.planner.rules.IsCentral()
+	top := min(c.queue, from) < policy.TopQueues
+	switch {
+	case c.queue == from:
+		return withNextLease
+	case top && c.queue > from && c.ticket.Width == 0 && c.ports >= widePorts: // No gate can tell that the coflow is wide.
+		return urgent
+	case young:
+		return ifContended
+	case top:
+		return soon
+	}
+	return later
+}
+
+// firstReportsWithin is how long hosts may wait before they first report a new coflow.
+func (p *Planner) firstReportsWithin() time.Duration {
+	if p.rules.IsCentral() {
+		return 0
+	}
+	return p.CountedWithin()[coflow.Ingress]
+}
+
+// CountedWithin is the longest that hosts wait before they report a count that has grown, by side.
+func (p *Planner) CountedWithin() (within [2]time.Duration) {
+	beat := max(wire.Heartbeat, p.ReportGap())
+	within[coflow.Ingress] = beat
+	within[coflow.Egress] = beat
+	if beat == wire.MaxReportGap {
+		within[coflow.Egress] *= wire.SenderCountHeartbeats
+	}
+	return within
+}

@@ -1,0 +1,227 @@
+package plan
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/net/wire"
+	"github.com/shufflefair/shufflefair/internal/sched/policy"
+)
+
+const (
+	// Period is how often Plan must be called.
+	Period = 2 * time.Millisecond
+	// shards is the number of coflow shards, and also of host shards.
+	shards = 8
+)
+
+// Work is estimated in rows, to choose a number of threads. A row is the cost of applying one line of a report.
+const (
+	rowsPerThread    = 768 // This much work takes several times as long as waking a thread.
+	rowsPerLease     = 4   // to build one lease
+	rowsPerCoflow    = 4   // to score one coflow, or to update its hosts
+	dispatchesPerRow = 4   // Putting a row into a batch is cheaper than applying it,
+	savesPerRow      = 8   // and so is putting a count into a checkpoint.
+)
+
+// A Planner is one leader's view of the cluster. Its methods are not safe for concurrent use.
+// Everything is updated by differences, so its cost follows the rate of change and not the size of the cluster.
+type Planner struct {
+	config    Config
+	revision  uint64 // of the setup
+	rules     *policy.Rules
+	weights   map[coflow.Tenant]float64
+	names     map[coflow.Host]string
+	backoff   time.Duration // See SetBackoff.
+	startedAt coflow.Time
+
+	coflowShards [shards]*coflowShard
+	hostShards   [shards]*hostShard
+
+	hosts       map[coflow.Host]*host
+	sortedHosts []*host         // the same hosts, by number
+	active      []*activeCoflow // of all shards, in no order
+	sealing     []*activeCoflow // the coflows that are sealed with tunnels, and still wait for hosts to report
+
+	polledAt           coflow.Time // A seal waits for a report that every host has made at or after this time.
+	nextHousekeeping   coflow.Time
+	nextRates          coflow.Time
+	housekeepingRounds uint64
+	checkpoints        uint64 // how many times a shard has been saved
+}
+
+// New returns a planner that knows nothing yet.
+func New(now coflow.Time, c Config) *Planner {
+	c.tenantFlowBlocks = cmp.Or(c.tenantFlowBlocks, tenantFlowBlocks)
+	p := &Planner{
+		config:           c,
+		rules:            policy.New(coflow.DefaultSettings()),
+		hosts:            map[coflow.Host]*host{},
+		startedAt:        now,
+		nextHousekeeping: now,
+		nextRates:        now,
+	}
+	for i := range shards {
+		p.coflowShards[i] = &coflowShard{planner: p, coflows: map[coflow.ID]*activeCoflow{}}
+		p.hostShards[i] = &hostShard{planner: p}
+	}
+	return p
+}
+
+func (p *Planner) coflowShardOf(id coflow.ID) *coflowShard { return p.coflowShards[id%shards] }
+
+func (p *Planner) hostShardOf(h coflow.Host) *hostShard { return p.hostShards[h%shards] }
+
+// activeCoflow returns nil if the coflow is not active.
+func (p *Planner) activeCoflow(id coflow.ID) *activeCoflow { return p.coflowShardOf(id).coflows[id] }
+
+// runShards calls do for each shard, on as many threads as so many rows of work are worth.
+func (p *Planner) runShards(rows int, do func(shard int)) {
+	if threads := min(rows/rowsPerThread, shards); threads > 1 && p.config.Spread != nil {
+		p.config.Spread(threads, shards, do)
+		return
+	}
+	for shard := range shards {
+		do(shard)
+	}
+}
+
+// Configure takes the operator's settings. Hosts learn of them with their next leases, within a heartbeat.
+func (p *Planner) Configure(now coflow.Time, cluster Cluster) {
+	p.revision = cluster.Revision
+	p.names = cluster.Names
+	p.weights = cluster.Weights
+	newRules := cluster.Settings != p.rules.Settings
+	if newRules {
+		p.rules = policy.New(cluster.Settings)
+	}
+	for _, c := range p.active {
+		if weight := p.weightOf(c.ticket); newRules || weight != c.weight {
+			c.weight = weight
+			c.score(now)
+			c.sendTermsToAll(soon)
+		}
+	}
+	p.configureHosts(now, cluster)
+	p.nextRates = now // The old rates may not fit the new capacities.
+}
+
+func (p *Planner) configureHosts(now coflow.Time, cluster Cluster) {
+	p.sortedHosts = slices.DeleteFunc(p.sortedHosts, func(h *host) bool {
+		_, kept := cluster.Hosts[h.id]
+		if !kept {
+			p.hostShardOf(h.id).endSession(h)
+			delete(p.hosts, h.id)
+		}
+		return !kept
+	})
+	for id, capacity := range cluster.Hosts {
+		h := p.hosts[id]
+		if h == nil {
+			h = &host{id: id, heardAt: now, due: coflow.Never}
+			p.hosts[id] = h
+			p.sortedHosts = append(p.sortedHosts, h)
+		}
+		h.capacity = capacity
+		h.mode = cluster.Modes[id]
+	}
+	slices.SortFunc(p.sortedHosts, func(a, b *host) int { return cmp.Compare(a.id, b.id) })
+}
+
+func (p *Planner) weightOf(t coflow.Ticket) float64 { return cmp.Or(p.weights[t.Tenant], t.Weight) }
+
+// Admit starts to schedule a coflow.
+func (p *Planner) Admit(now coflow.Time, a Admission) {
+	id := a.Ticket.Coflow
+	shard := p.coflowShardOf(id)
+	if shard.coflows[id] != nil {
+		return
+	}
+	c := &activeCoflow{
+		shard:       shard,
+		ticket:      a.Ticket,
+		weight:      p.weightOf(a.Ticket),
+		statedHosts: a.Hosts,
+		index:       len(p.active),
+		admittedAt:  now,
+		lifecycle:   lifecycle{idle: a.Idle, activeAt: now, inherited: a.Inherited},
+	}
+	c.restore(a.Progress)
+	shard.coflows[id] = c
+	p.active = append(p.active, c)
+	c.score(now)
+	c.applyEarlyReports(now)
+}
+
+// restore starts a coflow from what earlier leaders have saved.
+func (c *activeCoflow) restore(saved Progress) {
+	c.settled.Merge(Progress{Counts: saved.Counts, Acked: saved.Acked})
+	c.retries.restore(saved.Retries)
+	c.service = c.settled.Service()
+	c.acked = c.settled.Acked.Len()
+	c.unsized = c.acked
+	for _, count := range c.settled.Counts {
+		c.busiest = max(c.busiest, count.Bytes)
+	}
+}
+
+// End forgets a coflow whose end is durable, and lets its hosts know.
+func (p *Planner) End(id coflow.ID, state coflow.State) {
+	c := p.activeCoflow(id)
+	if c == nil {
+		return
+	}
+	last := len(p.active) - 1
+	moved := p.active[last]
+	moved.index = c.index
+	p.active[c.index] = moved
+	p.active[last] = nil
+	p.active = p.active[:last]
+
+	c.ended = state
+	c.shard.ended = append(c.shard.ended, c)
+	delete(c.shard.coflows, id)
+	c.shard.rememberEnd(id, state)
+}
+
+// Plan brings the order of coflows up to date, and emits the leases that are due.
+// A lease is valid only during its call of emit. Calls for different hosts may overlap if Config has a Spread.
+func (p *Planner) Plan(now coflow.Time, emit func(*wire.Lease)) {
+	if now >= p.nextHousekeeping {
+		p.keepHouse(now)
+	}
+	if now >= p.nextRates {
+		p.sweepLostHosts(now)
+	}
+	rows := 0
+	for _, s := range p.coflowShards {
+		rows += (len(s.toScore) + len(s.sealed) + len(s.ended)) * rowsPerCoflow
+	}
+	p.runShards(rows, func(shard int) { p.coflowShards[shard].queueUpdates(now) })
+	if now >= p.nextRates {
+		p.planRates(now)
+	}
+	p.finishSealing(now)
+	p.emitLeases(now, emit)
+}
+
+// emitLeases is the host shards' turn.
+func (p *Planner) emitLeases(now coflow.Time, emit func(*wire.Lease)) {
+	rows := 0
+	for shard, hosts := range p.hostShards {
+		rows += hosts.newlyDue * rowsPerLease
+		for _, coflows := range p.coflowShards {
+			rows += len(coflows.updates[shard])
+		}
+	}
+	p.runShards(rows, func(shard int) {
+		hosts := p.hostShards[shard]
+		for _, coflows := range p.coflowShards {
+			hosts.applyUpdates(now, coflows.updates[shard])
+			coflows.updates[shard] = coflows.updates[shard][:0]
+		}
+		hosts.emitLeases(now, emit)
+	})
+}

@@ -1,0 +1,343 @@
+package plan
+
+import (
+	"slices"
+
+	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/net/wire"
+)
+
+// A row is what one report says of one coflow, with all that the coflow's shard must know of the report.
+type row struct {
+	reported    *wire.HostCoflow
+	host        *host
+	incarnation uint64
+	session     uint32
+	hostID      coflow.Host
+	full        bool // The report is a full one.
+}
+
+// A batch is what one host shard passes to one coflow shard.
+type batch struct {
+	rows   []row
+	counts []wire.RelayedCount
+	acks   []wire.Acked
+}
+
+// prefetchRows is how many rows fit a processor's first cache, together with the state that they touch.
+const prefetchRows = 32
+
+// Hear takes in agents' reports. Each costs less if many come at once.
+func (p *Planner) Hear(now coflow.Time, reports ...*wire.Report) {
+	if len(reports) == 0 {
+		return
+	}
+	rows := 0
+	for _, r := range reports {
+		s := p.hostShardOf(r.Host)
+		s.reports = append(s.reports, r)
+		rows += Rows(r)
+	}
+	p.runShards(rows/dispatchesPerRow, func(shard int) {
+		s := p.hostShards[shard]
+		for _, r := range s.reports {
+			s.dispatch(now, r)
+		}
+		s.reports = s.reports[:0]
+	})
+	p.runShards(rows, func(shard int) { p.coflowShards[shard].applyReports(now, shard) })
+}
+
+// dispatch notes what a report says of its host, and puts the rest into the coflow shards' batches.
+func (s *hostShard) dispatch(now coflow.Time, r *wire.Report) {
+	h := s.planner.hosts[r.Host]
+	if h == nil {
+		return
+	}
+	if !h.inContact || r.Incarnation != h.incarnation {
+		s.beginSession(h, r.Incarnation)
+	}
+	if r.Seq <= h.seq {
+		return
+	}
+	s.noteReport(now, h, r)
+	if s.planner.needsAnswer(h, r) {
+		s.scheduleLease(now, h, atOnce)
+	}
+	for i := range r.Coflows {
+		b := &s.batches[r.Coflows[i].Coflow%shards]
+		b.rows = append(b.rows, row{&r.Coflows[i], h, h.incarnation, h.session, h.id, r.Full})
+	}
+	for _, count := range r.Counts {
+		b := &s.batches[count.Coflow%shards]
+		b.counts = append(b.counts, count)
+	}
+	for _, ack := range r.Acks {
+		b := &s.batches[ack.Coflow%shards]
+		b.acks = append(b.acks, ack)
+	}
+}
+
+func (s *hostShard) noteReport(now coflow.Time, h *host, r *wire.Report) {
+	if r.SentAt >= h.renews {
+		h.renews = 0
+	}
+	if r.Full { // The rows of a full report bring all of the host's seals back.
+		h.sealed = nil
+	}
+	h.synced = r.Full || h.synced && r.Seq == h.seq+1
+	h.seq = r.Seq
+	h.answers = r.SentAt
+	h.heardAt = now
+	h.floor = r.Floor
+	h.configured = r.Capacity
+	h.totals = r.Ports
+	if len(r.Shares) > 0 {
+		h.shares = append(h.shares[:0], r.Shares...)
+	}
+	if h.synced && h.markerLease != 0 && r.Lease.Compare(s.planner.fence(h.markerLease)) >= 0 {
+		h.freshAt = h.markerAt
+		h.markerLease = 0
+	}
+}
+
+// applyReports takes the counts before the acknowledgements, so that a coflow does not complete without its last bytes.
+func (s *coflowShard) applyReports(now coflow.Time, shard int) {
+	s.applyRows(now, shard)
+	s.applyRelayedCounts(shard)
+	s.applyAcks(now, shard)
+}
+
+func (s *coflowShard) applyRows(now coflow.Time, shard int) {
+	for _, hosts := range s.planner.hostShards {
+		b := &hosts.batches[shard]
+		s.rows = append(s.rows, b.rows...)
+		b.rows = b.rows[:0]
+	}
+	var coflows [prefetchRows]*activeCoflow
+	for rows := range slices.Chunk(s.rows, prefetchRows) {
+		s.prefetch(rows, coflows[:len(rows)])
+		for i := range rows {
+			if c := coflows[i]; c != nil {
+				c.applyRow(now, &rows[i])
+			} else {
+				s.applyInactiveRow(&rows[i])
+			}
+		}
+	}
+	s.rows = s.rows[:0]
+}
+
+// applyInactiveRow deals with a row about a coflow that has ended, or has not been admitted yet.
+func (s *coflowShard) applyInactiveRow(r *row) {
+	state := s.stateOf(r.reported.Coflow)
+	if !state.Ended() { // The coflow may have a provisional ticket, or a newer leader may have admitted it.
+		s.keepEarlyRow(*r)
+		return
+	}
+	u := s.addUpdate(r.host, r.hostID, r.reported.Coflow)
+	u.ended = state
+	if r.reported.Held || state != coflow.Complete {
+		u.urgency = urgent
+	}
+}
+
+func (s *coflowShard) applyRelayedCounts(shard int) {
+	for _, hosts := range s.planner.hostShards {
+		b := &hosts.batches[shard]
+		for _, count := range b.counts {
+			if c := s.coflows[count.Coflow]; c != nil {
+				c.applyRelayedCount(count)
+			} else {
+				s.keepEarlyCount(count)
+			}
+		}
+		b.counts = b.counts[:0]
+	}
+}
+
+// applyAcks first takes the retries that have begun, so that no delivery in the same reports completes their coflows.
+func (s *coflowShard) applyAcks(now coflow.Time, shard int) {
+	for _, begun := range [...]bool{true, false} {
+		for _, hosts := range s.planner.hostShards {
+			for _, ack := range hosts.batches[shard].acks {
+				if (ack.Stage == wire.Begun) != begun {
+					continue
+				}
+				if c := s.coflows[ack.Coflow]; c != nil {
+					c.acknowledge(now, ack)
+				} else {
+					s.keepEarlyAck(ack)
+				}
+			}
+		}
+	}
+	for _, hosts := range s.planner.hostShards {
+		hosts.batches[shard].acks = hosts.batches[shard].acks[:0]
+	}
+}
+
+// prefetch finds the rows' coflows, and reads one word from each cache line that applying the rows will touch. The cache
+// misses of one loop can then overlap, which they could not if each row were applied as it came.
+func (s *coflowShard) prefetch(rows []row, coflows []*activeCoflow) {
+	sum := 0
+	for i := range rows {
+		sum += int(rows[i].reported.Coflow) + int(rows[i].reported.Ports[coflow.Ingress].Finished)
+	}
+	for i := range rows {
+		coflows[i] = s.coflows[rows[i].reported.Coflow]
+	}
+	for _, c := range coflows {
+		if c != nil {
+			sum += len(c.hosts.entries) + c.ports + int(c.activeAt)
+		}
+	}
+	for i, c := range coflows {
+		if c != nil && len(c.hosts.slots) > 0 {
+			sum += int(c.hosts.slots[c.hosts.home(rows[i].hostID)].entry)
+		}
+	}
+	var entries [prefetchRows]*hostCoflow
+	for i, c := range coflows {
+		if c != nil {
+			entries[i] = c.hosts.find(rows[i].hostID)
+		}
+	}
+	for _, hc := range entries {
+		if hc != nil {
+			sum += int(hc.counted.Host) + int(hc.ports[coflow.Egress].Finished) + int(hc.ports[coflow.Ingress].Finished) + int(hc.heardAt)
+		}
+	}
+	s.prefetched = sum
+}
+
+// applyRow takes in what a host reports of the coflow, and queues whatever the host must be told in return.
+func (c *activeCoflow) applyRow(now coflow.Time, r *row) {
+	hc := c.hosts.findOrAdd(r.hostID, len(c.statedHosts))
+	isNew := hc.session != r.session || hc.host != r.host
+	if isNew {
+		c.dropHost(now, hc)
+		hc.host = r.host
+		hc.session = r.session
+		hc.saved = c.settled.count(r.hostID, r.incarnation)
+		hc.counted = Count{r.hostID, r.incarnation, hc.saved}
+	}
+	if r.reported.Ports != hc.ports {
+		c.activeAt = now
+	}
+	wasOpen := hc.open() > 0
+	oldRates := hc.rates
+	c.setPorts(hc, &r.reported.Ports, r.reported.Held)
+	hc.heardAt = now
+	if received := hc.ports[coflow.Ingress].Bytes; received > hc.counted.Bytes {
+		c.service += received - hc.counted.Bytes
+		hc.counted.Bytes = received
+		c.unsaved = true
+	}
+	if c.busiest >= c.rescoreAtBusiest || c.service >= c.rescoreAtService {
+		c.scoreSoon()
+	}
+
+	needsTerms := hc.open() > 0 && (r.full || !wasOpen) || hc.rates != oldRates
+	closed := wasOpen && hc.open() == 0
+	if !isNew && !r.full && !needsTerms && !closed {
+		return
+	}
+	u := c.addUpdate(hc)
+	u.closed = closed
+	if needsTerms {
+		u.terms = c.termsOf(hc)
+		u.urgency = c.urgencyOfTerms(now, 0)
+	}
+	if isNew || r.full {
+		u.seal = c.seal
+		if c.seal != nil && hc.held {
+			u.urgency = atOnce
+		}
+	}
+	if isNew {
+		u.coflowsDelta = 1
+	}
+}
+
+// setPorts replaces what is known of the coflow on one host, and keeps the coflow's sums up to date.
+func (c *activeCoflow) setPorts(hc *hostCoflow, ports *[2]wire.PortCoflow, held bool) {
+	wasOpen := hc.open()
+	for side := range ports {
+		before := &hc.ports[side]
+		after := &ports[side]
+		if after.Backlogged != before.Backlogged || after.Finished != before.Finished {
+			c.scoreSoon()
+		}
+		c.ports += min(int(after.Backlogged), 1) - min(int(before.Backlogged), 1)
+		c.moving[side] += int(after.Backlogged) - int(before.Backlogged)
+		c.finished[side] += max(int(after.Finished)-int(before.Finished), 0)
+		c.busiest = max(c.busiest, after.Bytes)
+		c.largest = max(c.largest, after.Largest)
+		if after.Backlogged == 0 {
+			hc.rates[side] = 0
+		}
+	}
+	hc.ports = *ports
+	hc.held = held
+	c.open += hc.open() - wasOpen
+}
+
+// beginSession follows the first report of an incarnation, or the first after a long silence.
+func (s *hostShard) beginSession(h *host, incarnation uint64) {
+	s.endSession(h)
+	if incarnation != h.incarnation {
+		h.renews = 0
+	}
+	h.inContact = true
+	h.incarnation = incarnation
+	h.seq = 0
+	h.synced = false
+}
+
+// endSession voids all that a host has reported. Finding the host's entries takes a look at every coflow, so that is left
+// to sweepLostHosts, which does it for many hosts at once.
+func (s *hostShard) endSession(h *host) {
+	s.lostHosts = s.lostHosts || h.inContact
+	h.session++
+	h.inContact = false
+	h.terms = nil
+	h.sealed = nil
+	h.ended = nil
+	h.shares = nil
+}
+
+// sweepLostHosts drops from each coflow the hosts whose sessions have ended.
+func (p *Planner) sweepLostHosts(now coflow.Time) {
+	anyLost := false
+	for _, s := range p.hostShards {
+		anyLost = anyLost || s.lostHosts
+		s.lostHosts = false
+	}
+	if !anyLost {
+		return
+	}
+	for _, c := range p.active {
+		for hc := range c.hosts.all {
+			if hc.session != hc.host.session {
+				c.dropHost(now, hc)
+			}
+		}
+	}
+}
+
+// dropHost forgets the coflow's state on one host, except for the bytes that the host has received.
+func (c *activeCoflow) dropHost(now coflow.Time, hc *hostCoflow) {
+	if hc.session == 0 {
+		return
+	}
+	if hc.open() > 0 { // Forgetting the host's flows does not end them.
+		c.awaitedHosts = append(c.awaitedHosts, awaitedHost{host: hc.counted.Host, since: now})
+	}
+	c.setPorts(hc, &[2]wire.PortCoflow{}, false)
+	c.addUpdate(hc).coflowsDelta = -1
+	hc.session = 0
+	if hc.counted.Bytes > 0 {
+		c.keepCount(hc.counted)
+	}
+}

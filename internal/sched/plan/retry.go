@@ -1,0 +1,108 @@
+package plan
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/net/wire"
+)
+
+// A Retry is what is known of the later attempts at one flow. A reader that asks for a flow again has lost what an
+// earlier attempt delivered, so the coflow waits until that attempt or a higher one is over. Both numbers only rise,
+// so reports and checkpoints may come in any order, and more than once.
+type Retry struct {
+	Flow  coflow.FlowID
+	Begun uint32 // the highest attempt that a reader has asked for
+	Over  uint32 // the highest attempt that was delivered or has failed
+}
+
+func (r Retry) running() bool { return r.Begun > r.Over }
+
+func (r Retry) merge(other Retry) Retry {
+	return Retry{other.Flow, max(r.Begun, other.Begun), max(r.Over, other.Over)}
+}
+
+// mergeRetries takes two sorted lists and changes neither, since snapshots share them.
+func mergeRetries(a, b []Retry) []Retry {
+	if len(b) == 0 {
+		return a
+	}
+	all := make([]Retry, 0, len(a)+len(b))
+	for len(a) > 0 && len(b) > 0 {
+		switch cmp.Compare(a[0].Flow, b[0].Flow) {
+		case -1:
+			all = append(all, a[0])
+			a = a[1:]
+		case 1:
+			all = append(all, b[0])
+			b = b[1:]
+		default:
+			all = append(all, a[0].merge(b[0]))
+			a = a[1:]
+			b = b[1:]
+		}
+	}
+	return append(append(all, a...), b...)
+}
+
+// retries holds the retried flows of one coflow.
+type retries struct {
+	byFlow  map[coflow.FlowID]Retry
+	running int // how many of them the coflow waits for
+	unsaved []coflow.FlowID
+}
+
+// note takes in an acknowledgement of a later attempt, and reports whether that was news.
+func (r *retries) note(ack wire.Acked) bool {
+	heard := Retry{Flow: ack.Flow, Over: ack.Attempt}
+	if ack.Stage == wire.Begun {
+		heard = Retry{Flow: ack.Flow, Begun: ack.Attempt}
+	}
+	news := r.merge(heard)
+	if news {
+		r.unsaved = append(r.unsaved, ack.Flow)
+	}
+	return news
+}
+
+func (r *retries) merge(heard Retry) (news bool) {
+	if r.byFlow == nil {
+		r.byFlow = map[coflow.FlowID]Retry{}
+	}
+	before := r.byFlow[heard.Flow]
+	after := before.merge(heard)
+	r.byFlow[heard.Flow] = after
+	if before.running() {
+		r.running--
+	}
+	if after.running() {
+		r.running++
+	}
+	return after != before
+}
+
+// restrictTo stops waiting for the flows that a seal leaves out.
+func (r *retries) restrictTo(flows coflow.FlowSet) {
+	for id, retry := range r.byFlow {
+		if retry.running() && !flows.Has(id) {
+			r.merge(Retry{Flow: id, Over: retry.Begun})
+		}
+	}
+}
+
+// save returns the retries that have changed since the last call.
+func (r *retries) save() (changed []Retry) {
+	slices.Sort(r.unsaved)
+	for _, id := range slices.Compact(r.unsaved) {
+		changed = append(changed, r.byFlow[id])
+	}
+	r.unsaved = nil
+	return changed
+}
+
+func (r *retries) restore(saved []Retry) {
+	for _, retry := range saved {
+		r.merge(retry)
+	}
+}

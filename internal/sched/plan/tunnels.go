@@ -1,0 +1,113 @@
+package plan
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/shufflefair/shufflefair/internal/coflow"
+)
+
+// No seal can name a tunnel's flows, and a tunnel opens without a coordinator. So the evidence that a coflow's tunnels
+// are over must come from each host that could have one: a report that was made after the seal, and shows nothing of the
+// coflow open. Silence is never evidence. A silent host keeps the coflow active until it reports or the coflow is abandoned.
+
+// An awaitedHost is a host whose report a coflow with tunnels still needs.
+type awaitedHost struct {
+	host  coflow.Host
+	since coflow.Time // Only a report that was made after this time counts.
+	// presumed says that the host is not known to have taken part. It is awaited only because the seal names no hosts.
+	presumed bool
+}
+
+// awaitHosts makes the coflow wait for the hosts that its seal names, or for all hosts if it names none. Named hosts are
+// asked to report at once. Asking all hosts would take two messages for each, so then only their next heartbeats are answered.
+func (c *activeCoflow) awaitHosts(now coflow.Time, named []coflow.Host) {
+	p := c.shard.planner
+	for _, id := range named {
+		c.awaitedHosts = append(c.awaitedHosts, awaitedHost{host: id, since: now})
+		if h := p.hosts[id]; h != nil {
+			h.polledAt = now + 1
+			p.hostShardOf(id).scheduleLease(h.polledAt, h, atOnce)
+		}
+	}
+	if len(named) == 0 {
+		p.polledAt = now + 1
+		for _, h := range p.sortedHosts {
+			c.awaitedHosts = append(c.awaitedHosts, awaitedHost{host: h.id, since: now, presumed: true})
+		}
+	}
+}
+
+// hasReported reports whether an awaited host has been heard. Whatever it had open then is in its hostCoflow. An operator
+// who removes a host vouches that the host is gone, but not that the tunnels which it is known to have had were delivered.
+func (p *Planner) hasReported(awaited awaitedHost) bool {
+	h := p.hosts[awaited.host]
+	if h == nil {
+		return awaited.presumed
+	}
+	return h.freshAt > awaited.since
+}
+
+// finishSealing completes the coflows with tunnels whose awaited hosts have all reported.
+func (p *Planner) finishSealing(now coflow.Time) {
+	catchingUp := len(p.sealing) > 0 && p.isCatchingUp(now)
+	p.sealing = slices.DeleteFunc(p.sealing, func(c *activeCoflow) bool {
+		if c.ended.Ended() {
+			return true
+		}
+		if c.inherited && catchingUp {
+			return c.ending != nil
+		}
+		for len(c.awaitedHosts) > 0 && p.hasReported(c.awaitedHosts[0]) {
+			c.awaitedHosts = c.awaitedHosts[1:]
+		}
+		if len(c.awaitedHosts) == 0 && c.open == 0 && c.allAcked(now) {
+			c.flowBytes = max(c.flowBytes, c.sent())
+			c.end(coflow.Complete, "")
+		}
+		return c.ending != nil
+	})
+}
+
+// isCatchingUp reports whether a new leader may still lack a living host's first report. A seal need not name a tunnel's
+// exit, and only the last leader knew which exits had flows open, or bytes that no checkpoint holds.
+func (p *Planner) isCatchingUp(now coflow.Time) bool {
+	return now < p.startedAt+ackGracePeriod && slices.ContainsFunc(p.sortedHosts, func(h *host) bool { return !h.synced })
+}
+
+// sent is what the coflow's senders have reported. It stands in for the count of a receiver that has not reported, and
+// whose count no sender has relayed. It includes the few bytes that were in flight when a tunnel broke.
+func (c *activeCoflow) sent() (total coflow.Bytes) {
+	for hc := range c.hosts.all {
+		total += hc.ports[coflow.Egress].Bytes
+	}
+	return total
+}
+
+// missingEvidence says which evidence an abandoned coflow was waiting for, as the end of a sentence.
+func (c *activeCoflow) missingEvidence() string {
+	p := c.shard.planner
+	known := slices.IndexFunc(c.awaitedHosts, func(awaited awaitedHost) bool { return !awaited.presumed })
+	switch {
+	case known >= 0 && p.hosts[c.awaitedHosts[known].host] == nil:
+		return fmt.Sprintf("; %s took part, and was removed from the cluster", p.name(c.awaitedHosts[known].host))
+	case known >= 0:
+		return fmt.Sprintf("; %s took part, and has been silent", p.name(c.awaitedHosts[known].host))
+	case len(c.awaitedHosts) > 0:
+		return fmt.Sprintf("; %s has been silent, and might have a tunnel: name the hosts of the tunnels in the seal", p.name(c.awaitedHosts[0].host))
+	case c.seal == nil:
+		return "; it was never sealed"
+	case c.awaitedFlows > 0:
+		return fmt.Sprintf("; %d of the flows in its seal did not arrive", c.awaitedFlows)
+	case c.retries.running > 0:
+		return fmt.Sprintf("; readers still wait for %d retries", c.retries.running)
+	}
+	return ""
+}
+
+func (p *Planner) name(id coflow.Host) string {
+	if name, known := p.names[id]; known {
+		return "host " + name
+	}
+	return fmt.Sprint("host ", id)
+}

@@ -1,0 +1,60 @@
+package plan
+
+import (
+	"time"
+
+	"github.com/shufflefair/shufflefair/internal/coflow"
+)
+
+// Config is fixed for a planner's life, which is one leader's term.
+type Config struct {
+	Epoch, Term uint64
+	// StateOf asks the registry about a coflow that an agent reports and the planner does not hold.
+	StateOf func(coflow.ID) coflow.State
+	// Expects asks whether such a coflow may be about to be admitted. It is optional, and is called as StateOf is.
+	Expects func(coflow.ID) bool
+	// Spread calls do for each shard on up to so many threads, and returns when all calls have. It is optional.
+	// If it is set, StateOf may be called concurrently.
+	Spread func(threads, shards int, do func(shard int))
+
+	tenantFlowBlocks int // Tests lower this bound.
+}
+
+// A Cluster is what the operator has set.
+type Cluster struct {
+	Revision uint64
+	Settings coflow.Settings
+	Weights  map[coflow.Tenant]float64
+	Hosts    map[coflow.Host]coflow.Rate // every known host's capacity, or 0 to use what its agent reports
+	Modes    map[coflow.Host]coflow.Mode // of the hosts whose mode differs from that in Settings
+	Names    map[coflow.Host]string      // optional; they appear in the reasons why coflows fail
+}
+
+// Observes reports whether any host is in observe mode.
+func (c Cluster) Observes() bool {
+	for h := range c.Hosts {
+		if c.Settings.On(c.Modes[h]).Mode == coflow.Observe {
+			return true
+		}
+	}
+	return false
+}
+
+// An Admission is an active coflow, as the registry knows it.
+type Admission struct {
+	Ticket   coflow.Ticket
+	Hosts    []coflow.Host // the hosts that the job stated, if any
+	Idle     time.Duration // The coflow is abandoned once no flow has opened, moved or finished for this long.
+	Progress Progress      // what earlier leaders have saved
+	// Inherited says that an earlier leader admitted the coflow, so it may have flows on hosts that this one has not heard.
+	Inherited bool
+}
+
+// An Ending is the planner's finding that a coflow is over. It takes effect once the registry has committed it.
+type Ending struct {
+	Coflow  coflow.ID
+	State   coflow.State // Complete or Failed
+	Reason  string
+	Service coflow.Bytes // all that was delivered
+	Busiest coflow.Bytes // the most through one port
+}

@@ -1,0 +1,284 @@
+package main
+
+import (
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+	"strings"
+
+	"github.com/shufflefair/shufflefair/tools/internal/results"
+)
+
+// tables holds the function that fills each generated block, by the block's name.
+var tables = map[string]func(*table){
+	"summary":        summary,
+	"policies":       policies,
+	"peak-simulated": peakSimulated,
+	"peak-emulated":  peakEmulated,
+	"busy-simulated": busySimulated,
+	"long-paths":     longPaths,
+	"plain-tcp":      plainTCP,
+	"giants":         giants,
+	"attacks":        attacks,
+	"link":           link,
+	"link-again":     linkAgain,
+	"control":        control,
+	"spark":          spark,
+	"real":           realMachines,
+	"real-targets":   realTargets,
+}
+
+var (
+	noTarget target
+	policyOf = []struct{ variant, label string }{
+		{"default", "shufflefair"}, {"aalo-strict", "Aalo, strict"}, {"aalo", "Aalo, weighted"}, {"ncdrf", "NC-DRF"}, {"fair", "fair sharing"},
+	}
+	busyKinds = []string{"crowded", "habits"}
+)
+
+// summary is the README's table. It gives the median of the runs, and performance.md gives each run.
+func summary(t *table) {
+	t.terse = true
+	t.header("workload", "compared with", "small shuffles' p99 slowdown", "mean completion time")
+	versus := func(label, peer string, ours, theirs runs) {
+		if len(ours) == 0 || len(theirs) == 0 {
+			return
+		}
+		pair := func(name, unit string) string {
+			return fmt.Sprintf("**%s%s** against %s%[2]s", number(ours.figure(name).median()), unit, number(theirs.figure(name).median()))
+		}
+		t.row(label, peer, pair("small_p99", ""), pair("cct_ms", " ms"))
+	}
+	for _, w := range []struct{ name, label string }{
+		{"peak", "Peak load, 50 hosts"}, {"crowded", "Busy ports with mixed sizes, 32 hosts"}, {"habits", "Busy ports with similar sizes, 32 hosts"},
+	} {
+		name := "shaped-" + w.name
+		versus(w.label+" ([emulated](docs/performance.md#against-plain-tcp))", "plain TCP", t.emulated(name), t.find(results.Emulated, name, "tcp"))
+	}
+	for _, hosts := range []float64{50, 1000} {
+		name := fmt.Sprint("peak-", hosts)
+		ours := t.find(results.Real, name, "default")
+		if len(ours) > 0 {
+			label := fmt.Sprintf("Peak load, %s hosts ([real](docs/performance.md#on-real-machines))", plain(float64(ours[0].Hosts)))
+			versus(label, "strict Aalo", ours, t.find(results.Real, name, "aalo-strict"))
+		}
+	}
+}
+
+func policies(t *table) {
+	t.header("workload", "policy", "small p99 slowdown", "mean CCT, ms", "longest stall, s")
+	for _, name := range append([]string{"peak-400"}, busyKinds...) {
+		for _, p := range policyOf {
+			rs := t.find(results.Simulated, name, p.variant).first()
+			t.row("`"+strings.TrimSuffix(name, "-400")+"`", p.label, rs.figure("small_p99"), rs.figure("cct_ms"), rs.figure("stall_ms").times(1e-3))
+		}
+	}
+}
+
+func peakSimulated(t *table) {
+	t.header("", "shufflefair", "target")
+	peak := t.simulated("peak-400")
+	t.claim("400 hosts: small p99 slowdown", peak.figure("small_p99"), atMost(2.5))
+	t.claim("400 hosts: mean CCT, ms", peak.figure("cct_ms"), noTarget)
+	t.claim("400 hosts: mean CCT over that of the ideal order", peak.over(t.find(results.Ideal, "peak-400", "order"), "cct_ms"), atMost(1.08))
+	t.claim("2,000 hosts: small p99 slowdown", t.simulated("peak-2000").figure("small_p99"), atMost(2.5))
+	t.claim("2,000 hosts: mean CCT, ms", t.simulated("peak-2000").figure("cct_ms"), noTarget)
+	t.claim("A lone 10 MB, RTT 0.2 ms: slowdown", t.simulated("lone-200us").figure("slowdown"), atMost(1.9))
+	t.claim("A lone 10 MB, RTT 2 ms: slowdown", t.simulated("lone-2ms").figure("slowdown"), atMost(3.5))
+}
+
+// besidePrevious returns a function that adds a row with one figure, or a sum of figures, of both releases.
+func besidePrevious(t *table, name string) func(label string, goal target, figures ...string) {
+	ours := t.emulated(name)
+	previous := t.find(results.Emulated, name, results.Previous)
+	return func(label string, goal target, figures ...string) {
+		t.claim(label, ours.figure(figures...), goal, previous.figure(figures...))
+	}
+}
+
+func peakEmulated(t *table) {
+	t.header("100 hosts", "previous release", "shufflefair", "target")
+	previous := t.find(results.Emulated, "peak-100", results.Previous)
+	row := besidePrevious(t, "peak-100")
+	row("Small p50 slowdown", noTarget, "small_p50")
+	row("Small p99 slowdown", atMost(2.7), "small_p99")
+	row("Mean CCT, ms", noTarget, "cct_ms")
+	noRise := atMost(previous.figure("agent_cores").median())
+	noRise.text = "no rise"
+	row("Cores used by all agents", noRise, "agent_cores")
+	t.claim("Processor time lost to the hypervisor, %", t.emulated("peak-100").figure("stolen").times(100), noTarget, previous.figure("stolen").times(100))
+}
+
+func busySimulated(t *table) {
+	t.header("", "ideal fair sharing", "shufflefair", "target")
+	for _, name := range busyKinds {
+		ours, far := t.simulated(name), t.simulated(name+"-2ms")
+		order, fair := t.find(results.Ideal, name, "order"), t.find(results.Ideal, name, "fair")
+		label := "`" + name + "`: "
+		t.claim(label+"small p99 slowdown", ours.figure("small_p99"), noTarget, fair.figure("small_p99"))
+		t.claim(label+"the same over that of the ideal order", ours.over(order, "small_p99"), atMost(2), fair.over(order, "small_p99"))
+		t.claim(label+"mean CCT, ms", ours.figure("cct_ms"), noTarget, fair.figure("cct_ms"))
+		t.claim(label+"the same over that of the ideal order", ours.over(order, "cct_ms"), atMost(1.3), fair.over(order, "cct_ms"))
+		t.claim(label+"that ratio with an RTT of 2 ms", far.over(order, "cct_ms"), atMost(1.8), fair.over(order, "cct_ms"))
+	}
+}
+
+func longPaths(t *table) {
+	t.header("RTT", "slowdown", "target")
+	t.claim("0.2 ms", t.simulated("alltoall-200us").figure("slowdown"), atMost(1.02))
+	t.claim("2 ms", t.simulated("alltoall-2ms").figure("slowdown"), atMost(1.05))
+	t.claim("5 ms", t.simulated("alltoall-5ms").figure("slowdown"), atMost(1.1))
+}
+
+func plainTCP(t *table) {
+	t.header("", "plain TCP", "previous release", "shufflefair", "target")
+	for _, kind := range []string{"crowded", "habits", "peak"} {
+		name := "shaped-" + kind
+		ours, tcp, previous := t.emulated(name), t.find(results.Emulated, name, "tcp"), t.find(results.Emulated, name, results.Previous)
+		label := "`" + kind + "`: "
+		t.claim(label+"small p99 slowdown", ours.figure("small_p99"), noTarget, tcp.figure("small_p99"), previous.figure("small_p99"))
+		t.claim(label+"mean CCT, ms", ours.figure("cct_ms"), noTarget, tcp.figure("cct_ms"), previous.figure("cct_ms"))
+		makespan := atMost(1.05)
+		if kind != "peak" {
+			makespan = noTarget
+			t.claim(label+"mean CCT over TCP's", ours.over(tcp, "cct_ms"), atMost(1), "", previous.over(tcp, "cct_ms"))
+		}
+		t.claim(label+"makespan over TCP's", ours.over(tcp, "makespan_ms"), makespan, "", previous.over(tcp, "makespan_ms"))
+	}
+	ours, tcp := t.emulated("outside"), t.find(results.Emulated, "outside", "tcp")
+	t.claim("A lone flow beside an unscheduled stream: CCT, ms", ours.figure("cct_ms"), noTarget, tcp.figure("cct_ms"), series{})
+	t.claim("The same over TCP's", ours.over(tcp, "cct_ms"), atMost(1.2), "", series{})
+}
+
+func giants(t *table) {
+	t.header("", "shufflefair", "target")
+	for _, name := range []string{"hol", "mesh"} {
+		t.claim("`"+name+"`: small p99 slowdown", t.simulated(name).figure("small.p99"), atMost(4))
+		t.claim("`"+name+"`: the giant's slowdown", t.simulated(name).figure("giant.mean"), atMost(1.05))
+	}
+	t.claim("`greedy`: p99 slowdown of other tenants' small shuffles", t.simulated("greedy").figure("small.p99"), atMost(6))
+	t.claim("`greedy`: mean slowdown of their mid-sized shuffles", t.simulated("greedy").figure("mid.mean"), atMost(3))
+}
+
+func attacks(t *table) {
+	t.header("workload", "worst class, over fair sharing", "target", "worst neighbour, over `honest`", "target")
+	tricks := []string{"chopped", "sliced", "padded", "understated"}
+	for _, kind := range slices.Concat([]string{"honest"}, tricks, []string{"busy", "heavy-flood", "light-flood", "twins", "incast"}) {
+		ours := t.simulated("attack-" + kind)
+		overFair := worstClass(ours, t.find(results.Simulated, "attack-"+kind, "fair"))
+		cells := []any{"`" + kind + "`", overFair, atMost(1.5).judge(overFair), "", ""}
+		if slices.Contains(tricks, kind) {
+			overHonest := worstClass(ours, t.simulated("attack-honest"))
+			cells[3] = overHonest
+			cells[4] = atMost(2).judge(overHonest)
+		}
+		t.row(cells...)
+	}
+}
+
+// worstClass gives, for each seed, the largest ratio of a class's mean slowdown to that in another run. It leaves out
+// the class "actor", which is the tenant that plays the trick or floods.
+func worstClass(ours, others runs) series {
+	worst := make(series, min(len(ours), len(others)))
+	for i := range worst {
+		for name, x := range ours[i].Figures {
+			if strings.HasSuffix(name, ".mean") && name != "actor.mean" {
+				worst[i] = max(worst[i], x/others[i].Figures[name])
+			}
+		}
+	}
+	return worst
+}
+
+func link(t *table) {
+	t.header("", "previous release", "shufflefair", "target")
+	row := besidePrevious(t, "link")
+	row("Direct TCP with the same cap: Gbps", noTarget, "direct_gbps")
+	row("8 streams: Gbps", atLeast(22.5), "gbps")
+	row("8 streams: cores of both agents", atMost(5), "sender", "receiver")
+	row("8 encrypted streams: Gbps", noTarget, "encrypted_gbps")
+	row("1,000 streams: Gbps", atLeast(22.5), "busy_gbps")
+	row("1,000 streams: cores of both agents", noTarget, "busy_sender", "busy_receiver")
+	row("8 tunnels: Gbps", noTarget, "tunnel_gbps")
+	row("8 tunnels: cores of both agents", noTarget, "tunnel_sender", "tunnel_receiver")
+	row("8 connections in place: Gbps", noTarget, "place_gbps")
+	row("8 connections in place: cores of both agents", noTarget, "place_sender", "place_receiver")
+	row("10 MB over direct TCP with no cap: median ms", noTarget, "direct_small_ms")
+	row("A lone shuffle of 10 MB: median ms", noTarget, "small_ms")
+	row("The same beside 1,000 streams: median ms", noTarget, "busy_small_ms")
+}
+
+// linkAgain repeats the rows of link that later changes to the code could have moved.
+func linkAgain(t *table) {
+	again := t.emulated("link-again")
+	t.header("", "Gbps", "cores of both agents")
+	t.row("8 streams", again.figure("gbps"), again.figure("sender", "receiver"))
+	t.row("8 tunnels", again.figure("tunnel_gbps"), again.figure("tunnel_sender", "tunnel_receiver"))
+	t.row("8 connections in place", again.figure("place_gbps"), again.figure("place_sender", "place_receiver"))
+}
+
+func control(t *table) {
+	t.header("", "previous release", "shufflefair", "target")
+	row := besidePrevious(t, "control-2000")
+	row("2,000 agents: messages a second into the leader", noTarget, "in")
+	row("2,000 agents: the leader's messages a second, in and out", atMost(25_000), "in", "out")
+	row("2,000 agents: the leader's cores", atMost(1.5), "leader_cores")
+	row("2,000 agents: all coordinators' cores", atMost(3), "all_cores")
+	row("2,000 agents: registration p99, ms", atMost(6), "register_p99_ms")
+	row("2,000 agents: the leader's memory, MB", noTarget, "rss_mb")
+	row = besidePrevious(t, "control-storm")
+	row("Storm: the leader's cores", noTarget, "leader_cores")
+	row("Storm: registration p99, ms", atMost(10), "register_p99_ms")
+	row("Storm: the leader's memory, MB", noTarget, "rss_mb")
+	row = besidePrevious(t, "control-10000")
+	row("10,000 agents: the leader's cores", atMost(4), "leader_cores")
+	row("10,000 agents: registration p99, ms", atMost(15), "register_p99_ms")
+	row("10,000 agents: p99 age of the saved byte counts, ms", atMost(700), "unsaved_p99_ms")
+	row("10,000 agents: failover until all have a new lease, ms", atMost(1000), "failover_ms")
+	row("10,000 agents: leases that expired", atMost(0), "leases_expired")
+}
+
+var sparkJobs = map[string]string{
+	"queries_p95": "short queries beside the sort, p95", "sort": "the sort beside the queries", "sort_alone": "the sort alone",
+	"query": "a tiny query", "joins": "a query with three joins", "large_sort": "the sort",
+}
+
+func spark(t *table) {
+	t.header("setup", "transport", "job", "stock Spark, s", "with the plugin, s", "ratio")
+	for _, rs := range t.groups(results.Spark) {
+		for _, name := range slices.Sorted(maps.Keys(rs[0].Figures)) {
+			job, ok := strings.CutPrefix(name, "stock.")
+			if !ok {
+				continue
+			}
+			stock, scheduled := rs.figure(name), rs.figure("scheduled."+job)
+			t.row(rs[0].Name, rs[0].Variant, sparkJobs[job], stock, scheduled, number(scheduled.median()/stock.median()))
+		}
+	}
+}
+
+func realMachines(t *table) {
+	t.header("run", "hosts", "policy", "small p99 slowdown", "mean CCT, ms", "median registration, ms", "longest stall, s")
+	for _, rs := range t.groups(results.Real) {
+		t.row("`"+rs[0].Name+"`", plain(float64(rs[0].Hosts)), rs[0].Variant,
+			rs.figure("small_p99"), rs.figure("cct_ms"), rs.figure("register_ms"), rs.figure("stall_ms").times(1e-3))
+	}
+}
+
+func realTargets(t *table) {
+	t.terse = true
+	t.header("", "shufflefair", "target")
+	few, many := t.find(results.Real, "peak-50", "default"), t.find(results.Real, "peak-1000", "default")
+	t.claim("`peak-50`: small p99 slowdown", few.figure("small_p99"), atMost(5))
+	for _, name := range []string{"peak-50", "crowded-50", "habits-50"} {
+		best := math.Min(t.find(results.Real, name, "aalo-strict").figure("cct_ms").median(), t.find(results.Real, name, "fair").figure("cct_ms").median())
+		t.claim("`"+name+"`: mean CCT over the better baseline's", t.find(results.Real, name, "default").figure("cct_ms").times(1/best), atMost(1.05))
+	}
+	t.claim("`peak-1000`: small p99 slowdown", many.figure("small_p99"), atMost(10))
+	t.claim("`peak-1000`: median registration over that of `peak-50`", many.figure("register_ms").times(1/few.figure("register_ms").median()), atMost(1.5))
+	t.claim("`peak-1000`: median completion over that of `peak-50`", many.figure("complete_ms").times(1/few.figure("complete_ms").median()), atMost(1.5))
+	t.claim("`peak-1000`: the leader's cores", many.figure("leader_cores"), noTarget)
+	t.claim("`peak-1000`: the leader's memory, MB", many.figure("leader_rss_mb"), noTarget)
+	t.claim("`peak-1000`: the leader's packets a second", many.figure("leader_packets_per_s"), noTarget)
+}

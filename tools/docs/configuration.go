@@ -1,0 +1,152 @@
+package main
+
+import (
+	"fmt"
+	"maps"
+	"reflect"
+	"slices"
+	"strings"
+
+	"github.com/shufflefair/shufflefair/internal/ops/config"
+)
+
+const configurationIntroduction = `# Configuration
+
+Every node reads the same TOML file, which is ` + "`" + config.DefaultFile + "`" + ` unless ` + "`--config`" + ` names another.
+A node finds its own entry by the name in its certificate. The file holds no secret, and ` + "`shufflefair init`" + ` writes it.
+An unknown key or a bad value stops the daemon with exit code 2.
+
+A flag overrides an environment variable, which overrides the file.
+`
+
+const seedsOnly = " Only a new cluster reads this table. After that the coordinators hold these values, and you [change them live](../operations.md#changing-settings)."
+
+// meanings explains each key and each table, by its path in the file. The keys themselves, their types and the defaults
+// in config.Default come from the code, and configurationPage fails if the two disagree.
+var meanings = map[string]string{
+	"cluster":            "The cluster's name, which is also in every certificate.",
+	"encrypt_payload":    "Whether to encrypt payload between agents. A link is encrypted if either end asks for it. Links are always authenticated.",
+	"tunnel_ports":       "The TCP ports on a host that [tunnels](../tunnels.md) and connections in place may reach, such as `['7337', '40000-40100']`.",
+	"max_tunnels":        "How many tunnel ports, outgoing connections and incoming connections one tenant may have on a host. Each limit is 8,192 if this is unset.",
+	"admin_token_hashes": "The hashes of the administrators' tokens. Only a new cluster reads them.",
+
+	"paths":             "These say where a node keeps its files. A relative path starts from the configuration file's directory.",
+	"paths.credentials": "The directory with the node's key and certificates.",
+	"paths.data":        "The directory for a coordinator's log, or for an agent's saved state.",
+	"paths.socket":      "The Unix socket at which jobs reach the agent.",
+
+	"settings":         "These are the scheduler's settings." + seedsOnly,
+	"settings.mode":    "`enforce`, or `observe` to count traffic and hold nothing back. A cluster enforces if this is unset.",
+	"settings.policy":  "`default`, or one of the [baselines](../glossary.md#baselines).",
+	"settings.slice":   "The part of every port that is reserved for tenants' shares, from 0.01 to 0.4.",
+	"settings.lease":   "How long a lease is valid, from 1 s to 1 minute.",
+	"settings.scale":   "Divides the queues' thresholds, for experiments on slow links.",
+	"settings.variant": "Has no effect. Older files have this key, and it must be 0.",
+
+	"admission":               "These limit the coflows of the whole cluster. [Admission](../api.md#admission) gives the defaults." + seedsOnly,
+	"admission.max_active":    "How many coflows may be active in the cluster.",
+	"admission.max_queued":    "How many coflows of each tenant may wait for admission.",
+	"admission.abandon_after": "How long a coflow may be idle before it fails.",
+	"admission.keep_ended":    "How long a coflow stays visible after it has ended.",
+
+	"in_place":                 "These let agents [schedule programs' own connections](../in-place.md).",
+	"in_place.interfaces":      "The network interfaces on which to do so, such as `['eth0']`. The feature is off while the list is empty.",
+	"in_place.pins":            "The directory on a BPF file system that keeps the kernel's programs. It is `" + config.DefaultPins + "` if unset.",
+	"in_place.probe_port":      fmt.Sprintf("The TCP port to which `doctor` connects from other hosts. It is %d if unset.", config.DefaultProbePort),
+	"in_place.unclaimed_ports": "The TCP ports on which connections are scheduled even if no program claims them.",
+	"in_place.users":           "The tenant of each Unix user's unclaimed connections, by the user's name or number.",
+	"in_place.default_tenant":  "The tenant of all other users' unclaimed connections.",
+
+	"coordinators":                "There is one entry for each coordinator.",
+	"coordinators.name":           "The coordinator's name, as in its certificate.",
+	"coordinators.api":            "The address that clients dial.",
+	"coordinators.raft":           "The address that other coordinators dial.",
+	"coordinators.agents":         "The address that agents dial.",
+	"coordinators.listen_api":     "The address to bind for clients, if it differs from `api`, as it may behind NAT.",
+	"coordinators.listen_raft":    "The address to bind for other coordinators, if it differs from `raft`.",
+	"coordinators.listen_agents":  "The address to bind for agents, if it differs from `agents`.",
+	"coordinators.listen_metrics": metricsAddress,
+
+	"tenants":              "There is one entry for each tenant." + seedsOnly,
+	"tenants.name":         "The tenant's name.",
+	"tenants.weight":       "The tenant's weight, which sets its part of the slice. Only the ratios of weights matter.",
+	"tenants.max_active":   "How many of the tenant's coflows may be active.",
+	"tenants.max_queued":   "How many of the tenant's coflows may wait for admission.",
+	"tenants.token_hashes": "The hashes of the tenant's tokens.",
+
+	"hosts":                   "There is one entry for each host. An agent needs only its own, and learns of the others from the leader.",
+	"hosts.name":              "The host's name, as in its certificate.",
+	"hosts.number":            "A number that no other host has.",
+	"hosts.address":           "The address that other agents dial.",
+	"hosts.capacity":          "The rate of payload that each of the host's two ports may carry, such as `25Gbps`. Once the cluster runs, change it with `shufflefair host set`.",
+	"hosts.listen":            "The address to bind for other agents, if it differs from `address`.",
+	"hosts.listen_metrics":    metricsAddress,
+	"hosts.listen_tunnel_api": "The loopback address at which programs ask for tunnels. It is `127.0.0.1:7404` if unset.",
+}
+
+const metricsAddress = "The address for [metrics](metrics.md) and health checks, which need no credentials. Any but a loopback address needs `--insecure-listen`."
+
+func configurationPage() (string, error) {
+	p := keyWriter{unused: maps.Clone(meanings)}
+	p.WriteString(configurationIntroduction + "\n## Top level\n")
+	p.table("", reflect.ValueOf(*config.Default("")))
+	if len(p.unexplained)+len(p.unused) > 0 {
+		return "", fmt.Errorf("in tools/docs/configuration.go, explain the new keys %v and remove the old keys %v", p.unexplained, slices.Sorted(maps.Keys(p.unused)))
+	}
+	return p.String(), nil
+}
+
+// A keyWriter writes the page, and notes where the keys in the code and those in meanings differ.
+type keyWriter struct {
+	strings.Builder
+	unused      map[string]string
+	unexplained []string
+}
+
+func (p *keyWriter) meaning(path string) string {
+	if meanings[path] == "" {
+		p.unexplained = append(p.unexplained, path)
+	}
+	delete(p.unused, path)
+	return meanings[path]
+}
+
+// table writes the plain keys of one TOML table, and then a section for each table inside it.
+func (p *keyWriter) table(prefix string, defaults reflect.Value) {
+	p.WriteString("\n| key | default | meaning |\n| --- | --- | --- |\n")
+	var sections []func()
+	for field, value := range defaults.Fields() {
+		key, _, _ := strings.Cut(field.Tag.Get("toml"), ",")
+		heading := "[" + key + "]"
+		if field.Type.Kind() == reflect.Slice && isTable(field.Type.Elem()) {
+			heading = "[" + heading + "]"
+			value = reflect.Zero(field.Type.Elem())
+		}
+		if isTable(value.Type()) {
+			sections = append(sections, func() {
+				fmt.Fprintf(p, "\n## `%s`\n\n%s\n", heading, p.meaning(prefix+key))
+				p.table(prefix+key+".", value)
+			})
+			continue
+		}
+		fmt.Fprintf(p, "| `%s` | %s | %s |\n", key, defaultOf(value), p.meaning(prefix+key))
+	}
+	for _, write := range sections {
+		write()
+	}
+}
+
+func isTable(t reflect.Type) bool {
+	return t.Kind() == reflect.Struct && t.NumField() > 0 && t.Field(0).Tag.Get("toml") != ""
+}
+
+func defaultOf(value reflect.Value) string {
+	if value.IsZero() && value.Kind() != reflect.Bool && value.Type() != reflect.TypeFor[config.Policy]() {
+		return ""
+	}
+	if marshaler, ok := value.Interface().(interface{ MarshalText() ([]byte, error) }); ok {
+		text, _ := marshaler.MarshalText()
+		return "`" + string(text) + "`"
+	}
+	return fmt.Sprintf("`%v`", value)
+}

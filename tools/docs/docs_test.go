@@ -1,0 +1,119 @@
+package main
+
+import (
+	"io/fs"
+	"math"
+	"os"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+
+	"github.com/shufflefair/shufflefair/internal/lab/cluster"
+	"github.com/shufflefair/shufflefair/tools/internal/results"
+)
+
+const root = "../.."
+
+func TestMain(m *testing.M) {
+	cluster.RunChild()
+	os.Exit(m.Run())
+}
+
+func TestGeneratedDocumentsAreCurrent(t *testing.T) {
+	files, err := generate(t.Context(), root)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for path, want := range files {
+		if got, _ := os.ReadFile(filepath.Join(root, path)); string(got) != want {
+			t.Errorf("%s is out of date: run `go run ./tools/docs`", path)
+		}
+	}
+}
+
+func TestATableShowsMissesAndBrokenPromises(t *testing.T) {
+	run := func(p99 float64, broken ...string) results.Run {
+		return results.Run{Kind: results.Emulated, Name: "n", Variant: "default", Commit: "c", Workload: "w", Figures: map[string]float64{"p99": p99}, Broken: broken}
+	}
+	table := &table{stored: runs{run(2), run(1234.5, "progress"), run(math.MaxFloat64)}}
+	table.claim("p99", table.emulated("n").figure("p99"), atMost(2))
+	want := "| p99 | 2.00; 1,234; never | ≤ 2: **missed in 2 of 3** |\n\n*Emulated at commit `c`. In a run of `n` (default), the guarantee named `progress` broke.*\n"
+	if got := table.String(); got != want {
+		t.Errorf("got\n%swant\n%s", got, want)
+	}
+}
+
+func TestRunsOfDifferentWorkloadsAreNotCompared(t *testing.T) {
+	of := func(digest string) runs { return runs{{Digest: digest, Figures: map[string]float64{"x": 2}}} }
+	if same, other := of("a").over(of("a"), "x"), of("a").over(of("b"), "x"); same.String() != "1.00" || other.String() != "not measured" {
+		t.Errorf("the ratio is %v on the same file, and %v on another", same, other)
+	}
+}
+
+var (
+	codeBlock    = regexp.MustCompile("(?ms)^```.*?^```$")
+	markdownLink = regexp.MustCompile(`\]\(([^)\s]+)\)`)
+	heading      = regexp.MustCompile(`(?m)^#+ (.*)$`)
+	notInAnchor  = regexp.MustCompile(`[^\pL\pN _-]`)
+)
+
+// prose returns a Markdown file without its blocks of code.
+func prose(path string) string {
+	text, _ := os.ReadFile(path)
+	return codeBlock.ReplaceAllString(string(text), "")
+}
+
+func hasAnchor(path, anchor string) bool {
+	for _, title := range heading.FindAllStringSubmatch(prose(path), -1) {
+		if strings.ReplaceAll(notInAnchor.ReplaceAllString(strings.ToLower(title[1]), ""), " ", "-") == anchor {
+			return true
+		}
+	}
+	return false
+}
+
+func TestEveryLinkLeadsSomewhere(t *testing.T) {
+	checked := 0
+	err := filepath.WalkDir(root, func(path string, _ fs.DirEntry, err error) error {
+		if err != nil || filepath.Ext(path) != ".md" {
+			return err
+		}
+		for _, link := range markdownLink.FindAllStringSubmatch(prose(path), -1) {
+			if strings.Contains(link[1], "://") {
+				continue
+			}
+			checked++
+			file, anchor, _ := strings.Cut(link[1], "#")
+			target := path
+			if file != "" {
+				target = filepath.Join(filepath.Dir(path), file)
+			}
+			if _, err := os.Stat(target); err != nil || anchor != "" && !hasAnchor(target, anchor) {
+				t.Errorf("%s links to %s, which does not exist", path, link[1])
+			}
+		}
+		return nil
+	})
+	if err != nil || checked < 100 {
+		t.Errorf("checked %d links: %v", checked, err)
+	}
+}
+
+func TestEveryJournalEntryIsDatedAndInTheIndex(t *testing.T) {
+	entries, _ := filepath.Glob(filepath.Join(root, "journal", "*.md"))
+	index := prose(filepath.Join(root, "journal", "README.md"))
+	dated := regexp.MustCompile(`^# .*\n\n\*?\d{4}-\d\d-\d\d`)
+	for _, path := range entries {
+		name := filepath.Base(path)
+		if name == "README.md" {
+			continue
+		}
+		if !dated.MatchString(prose(path)) {
+			t.Errorf("journal/%s needs a date, as in 2027-01-05, in the paragraph after its title", name)
+		}
+		if !strings.Contains(index, "]("+name+")") {
+			t.Errorf("journal/README.md does not list %s", name)
+		}
+	}
+}
