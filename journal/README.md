@@ -95,6 +95,42 @@ A new entry starts with a title and a date, and gets a line here.
 - 2027-01-05 [An independent audit of streams, tunnels and connections in place](an-audit-of-all-three-transports.md)
 - 2027-01-05 [Generating the documents' figures and reference](generated-documents.md)
 
+## Bugs
+
+Each entry says how one bug showed, what caused it, how it was fixed and which test shows it. The IDs are those of the review that found the bug.
+
+### Endings of connections
+
+
+### Tunnels and pools
+
+
+### Connections in place
+
+
+### Clients and commands
+
+
+### Streams and files
+
+
+### The log and the disks
+
+
+### Identity and security
+
+
+### Scheduling
+
+
+### Counts and endings of coflows
+
+
+### Tests
+
+- 2027-01-05 [S0: A test took good bytes for wrong ones](a-test-took-good-bytes-for-wrong.md)
+
+
 ## Records
 
 - 2027-01-04 [Every measurement that the documents once reported, commit by commit](measurements.md)
