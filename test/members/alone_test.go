@@ -1,0 +1,123 @@
+//go:build linux
+
+package members
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/shufflefair/shufflefair/client"
+	"github.com/shufflefair/shufflefair/internal/sys/testenv"
+)
+
+// One member of three returns with a copy of its disk from the time when it was the only member. The other two are
+// healthy, and have a leader. It is saved only if that leader's call comes before its own election, a few milliseconds
+// after its start. Pausing the others for 150 ms settles that race, which it otherwise loses about two times in five.
+func TestAnOldDiskOfALoneMemberMakesNoSecondLeader(t *testing.T) {
+	if testenv.ExpectedToFail(t, testenv.Bug{ID: "C1", Symptom: "c0 denies|c0 acknowledged|c0 says", Sometimes: true}) {
+		return
+	}
+	for name, alone := range map[string]func(*testing.T) *site{
+		"after recover": func(t *testing.T) *site {
+			s := newSite(t, 3, 0)
+			s.start("c0", "c1", "c2")
+			s.awaitHealth(3)
+			s.run("member", "lead", "c0")
+			s.kill("c0", "c1", "c2")
+			s.run("recover", "--yes", "--config", s.config("c0"))
+			s.start("c0")
+			return s
+		},
+		"after growing from one": func(t *testing.T) *site {
+			s := newSite(t, 1, 0)
+			s.start("c0")
+			s.awaitHealth(1)
+			s.describeNewcomers(s.config("c0"), "c1", "c2")
+			return s
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := alone(t)
+			s.awaitHealth(1)
+			rewind := s.copyDisk("c0")
+			s.start("c1", "c2")
+			s.add("c1")
+			s.add("c2")
+			s.awaitHealth(3)
+			acknowledged := s.register(s.connect("ads"), "acknowledged")
+
+			s.kill("c0")
+			s.register(s.connect("ads", "c1", "c2"), "without c0") // so the others have a leader
+			rewind()
+			s.signal(syscall.SIGSTOP, "c1", "c2")
+			s.start("c0")
+			time.Sleep(150 * time.Millisecond)
+			s.signal(syscall.SIGCONT, "c1", "c2")
+			time.Sleep(3 * time.Second)
+			checkOneCluster(s, acknowledged)
+		})
+	}
+}
+
+// The same with an empty disk, while c0's own configuration still lists only c0. The others are paused for the first
+// second of its run, which stands for a network that comes up late.
+func TestAnEmptyDiskOfAOnceLoneMemberMakesNoSecondCluster(t *testing.T) {
+	if testenv.ExpectedToFail(t, testenv.Bug{ID: "C1", Symptom: "c0 denies|acknowledged coflow|c0 says", Sometimes: true}) {
+		return
+	}
+	s := newSite(t, 1, 0)
+	s.start("c0")
+	s.awaitHealth(1)
+	s.describeNewcomers(filepath.Join(s.dir, "copy.toml"), "c1", "c2")
+	s.start("c1", "c2")
+	time.Sleep(time.Second)
+	if out, err := s.try("member", "add", "c1", s.address("c1", raftPort)); err != nil {
+		t.Skipf("a lone member that does not list the newcomer refuses it, which is safe: %s", out)
+	}
+	s.add("c2")
+	s.awaitHealth(3)
+	acknowledged := s.register(s.connect("ads"), "acknowledged")
+
+	s.kill("c0")
+	s.register(s.connect("ads", "c1", "c2"), "without c0")
+	s.must(os.RemoveAll(s.disk("c0")))
+	s.signal(syscall.SIGSTOP, "c1", "c2")
+	s.start("c0")
+	time.Sleep(time.Second)
+	early, err := s.connect("search", "c0").Register(s.within(time.Second), client.Registration{Name: "early"})
+	s.signal(syscall.SIGCONT, "c1", "c2")
+	time.Sleep(3 * time.Second)
+	if err == nil {
+		_, err := s.connect("search", "c1", "c2").Find(s.within(5*time.Second), "", early.Name)
+		t.Errorf("c0 alone acknowledged coflow %d to search; ads has had coflow %d all along. The majority says of it: %v", early.ID, acknowledged.ID, err)
+	}
+	checkOneCluster(s, acknowledged)
+}
+
+// checkOneCluster passes if c0 gives no answer at all, or the same as the others.
+func checkOneCluster(s *site, acknowledged client.Coflow) {
+	s.Helper()
+	if found, err := s.connect("ads", "c0").Get(s.within(5*time.Second), acknowledged.ID); errors.Is(err, client.ErrNotFound) {
+		s.Errorf("c0 denies the acknowledged coflow %d: %v", acknowledged.ID, err)
+	} else if err == nil && found.Name != acknowledged.Name {
+		s.Errorf("c0 says that coflow %d is named %q", found.ID, found.Name)
+	}
+	taken, err := s.connect("search", "c0").Register(s.within(5*time.Second), client.Registration{Name: "through c0"})
+	if err != nil {
+		s.Logf("c0 takes no registration: %v", err)
+		return
+	}
+	if _, err := s.connect("search", "c1", "c2").Find(s.within(5*time.Second), "", taken.Name); err != nil {
+		s.Errorf("c0 acknowledged coflow %d, which the majority has never heard of: %v", taken.ID, err)
+	}
+	if s.Failed() {
+		for _, name := range []string{"c0", "c1"} {
+			out, _ := s.try("member", "list", "--coordinators", s.address(name, apiPort), "--timeout", "3s")
+			s.Logf("member list at %s:\n%s", name, out)
+		}
+	}
+}

@@ -1,0 +1,50 @@
+//go:build linux
+
+package members
+
+import (
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/shufflefair/shufflefair/client"
+	"github.com/shufflefair/shufflefair/internal/sys/testenv"
+)
+
+// The README admits this one. No disk is touched, and no machine restarts: a process is killed and started again.
+func TestASealedCoflowEndsOnceAMajorityRuns(t *testing.T) {
+	if testenv.ExpectedToFail(t, testenv.Bug{ID: "C10", Symptom: "two of three members run"}) {
+		return
+	}
+	s := newSite(t, 3, 2)
+	s.start("c0", "c1", "c2", "h0", "h1")
+	s.run("doctor", "--wait", "20s")
+	s.kill("c0")
+	c := s.connect("ads")
+	cf := s.register(c, "sealed")
+	_, err := c.Seal(s.within(5*time.Second), cf.ID, client.FirstFlows(1))
+	s.must(err)
+	s.kill("c1")
+	s.start("c1")
+	s.must(s.transfer(s.within(10*time.Second), c, cf, "bytes"))
+	if _, err := c.Wait(s.within(15*time.Second), cf.ID); err != nil {
+		t.Errorf("two of three members run, and the flow is delivered: %v\n%s", err, lastLine(s.log("c1"), "cannot"))
+	}
+}
+
+// The coordinator may refuse to start with this file, or serve. It must not look healthy and serve nothing.
+func TestALimitThatTheRegistryRefusesStopsTheStart(t *testing.T) {
+	if testenv.ExpectedToFail(t, testenv.Bug{ID: "C11", Symptom: "registering: ", Sometimes: true}) {
+		return
+	}
+	s := newSite(t, 1, 0)
+	text := strings.Replace(string(s.read(s.config("c0"))), "[admission]", "[admission]\nkeep_ended = '48h'", 1)
+	s.must(os.WriteFile(s.config("c0"), []byte(text), 0o600))
+	s.start("c0")
+	if _, err := s.connect("ads").Register(s.within(5*time.Second), client.Registration{Name: "first"}); err != nil {
+		if out, refused := s.try("member", "list", "--timeout", "3s"); refused == nil {
+			t.Errorf("registering: %v\n%s", err, out)
+		}
+	}
+}
