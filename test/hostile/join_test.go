@@ -1,0 +1,250 @@
+//go:build linux
+
+package hostile
+
+import (
+	"context"
+	"crypto/ecdsa"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/shufflefair/shufflefair/client"
+	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/sys/testenv"
+	apiv1 "github.com/shufflefair/shufflefair/proto/shufflefair/v1"
+)
+
+// invite returns a file with a new join token for any host.
+func (s site) invite() (file, token string) {
+	token = s.admin("token invite --valid-for 1h")
+	file = filepath.Join(string(s.Layout), fmt.Sprint("join", rand.Uint32()))
+	check(s.t, os.WriteFile(file, []byte(token), 0o600))
+	return file, token
+}
+
+func (s site) join(tokenFile, dir, name, address string) error {
+	_, err := s.try(tokenFile, fmt.Sprintf("join --dir %s --name %s --address %s --capacity 100Mbps", filepath.Join(string(s.Layout), dir), name, address))
+	return err
+}
+
+func (s site) startAgent(dir string, flags ...string) (stop func()) {
+	return s.daemon(append([]string{"agent", "--config", filepath.Join(string(s.Layout), dir, "shufflefair.toml")}, flags...)...)
+}
+
+func (s site) host(name string) *apiv1.Host {
+	status, err := s.Admin.Admin().GetStatus(s.t.Context(), &apiv1.GetStatusRequest{Hosts: true})
+	check(s.t, err)
+	for _, h := range status.Hosts {
+		if h.Name == name {
+			return h
+		}
+	}
+	return nil
+}
+
+func (s site) awaitLive(name string) {
+	eventually(s.t, func() error {
+		if h := s.host(name); !h.GetLive() || h.GetAtFloor() {
+			return fmt.Errorf("%s has no lease", name)
+		}
+		return nil
+	})
+	time.Sleep(time.Second) // for the directory to reach every agent
+}
+
+// machine draws a loopback address that stands for one.
+func machine() string {
+	return fmt.Sprintf("127.%d.%d.%d", 1+rand.N(250), 100+rand.N(150), 1+rand.N(250))
+}
+
+func freePort() int { return 10_000 + rand.N(20_000) }
+
+// serve answers each connection with a name, and then echoes.
+func (s site) serve(name, machine string, port int) {
+	listener, err := net.Listen("tcp", fmt.Sprint(machine, ":", port))
+	check(s.t, err)
+	s.t.Cleanup(func() { listener.Close() })
+	go func() {
+		for conn, err := listener.Accept(); err == nil; conn, err = listener.Accept() {
+			go func() {
+				defer conn.Close()
+				fmt.Fprintf(conn, "%-16s", name)
+				_, _ = io.Copy(conn, conn)
+			}()
+		}
+	}()
+}
+
+// relay is what any user of a machine can run there.
+func (s site) relay(from, to string) {
+	listener, err := net.Listen("tcp", from)
+	check(s.t, err)
+	s.t.Cleanup(func() { listener.Close() })
+	go func() {
+		for near, err := listener.Accept(); err == nil; near, err = listener.Accept() {
+			if far, err := net.Dial("tcp", to); err == nil {
+				go func() { _, _ = io.Copy(far, near); far.Close() }()
+				go func() { _, _ = io.Copy(near, far); near.Close() }()
+			}
+		}
+	}()
+}
+
+// annReaches says whose server answers a tunnel of ann's.
+func (s site) annReaches(host string, port int) string {
+	_, name, err := s.tunnel(s.register("ann").Ticket, host, port)
+	if err != nil {
+		return err.Error()
+	}
+	return name
+}
+
+// publicKeyAt reads an agent's key from the certificate that it shows to anyone.
+func publicKeyAt(t *testing.T, address string) (key []byte) {
+	_, _ = tls.Dial("tcp", address, &tls.Config{InsecureSkipVerify: true, VerifyConnection: func(state tls.ConnectionState) error {
+		key, _ = state.PeerCertificates[0].PublicKey.(*ecdsa.PublicKey).Bytes()
+		return errors.New("seen enough")
+	}})
+	if key == nil {
+		t.Fatal("the agent showed no certificate")
+	}
+	return key
+}
+
+// X6a. The holder of a join token repeats the join of a live host, with that host's public key.
+func TestAJoinTokenCannotChangeALiveHost(t *testing.T) {
+	if testenv.ExpectedToFail(t, testenv.Bug{ID: "X6", Symptom: "the victim is now at", Parallel: true}) {
+		return
+	}
+	t.Parallel()
+	s := newSite(t, 1, 1, 100*coflow.Mbps)
+	hers, his, port := machine(), machine(), freePort()
+	first, _ := s.invite()
+	check(t, s.join(first, "v", "victim", hers+":7403"))
+	s.startAgent("v")
+	s.awaitLive("victim")
+	s.serve("the real server", hers, port)
+	s.serve("the thief", his, port)
+	if got := s.annReaches(hers, port); got != "the real server" {
+		t.Fatalf("before the attack, ann reached %q", got)
+	}
+
+	file, token := s.invite()
+	_, err := client.Service(s.Admin.As(token), apiv1.NewEnrolmentServiceClient).Join(t.Context(), &apiv1.JoinRequest{
+		Name: "victim", Key: publicKeyAt(t, hers+":7403"), Address: machine() + ":9", CapacityMbps: 1,
+	})
+	if h := s.host("victim"); h.Address != hers+":7403" || h.CapacityMbps != 100 {
+		t.Errorf("the join answered %v, and the victim is now at %s with %g Mbps", err, h.Address, h.CapacityMbps)
+	}
+	check(t, s.join(file, "t", "thief", hers+":7503"))
+	s.relay(hers+":7503", his+":7403")
+	s.startAgent("t", "--listen", his+":7403")
+	s.awaitLive("thief")
+	if got := s.annReaches(hers, port); got == "the thief" {
+		t.Errorf("ann's tunnel to %s reached %q", hers, got)
+	}
+}
+
+// X6b. The name localhost stands in for the DNS name of the victim's machine. The thief takes it by joining from that
+// machine's address, which nothing checks, and then moving.
+func TestAJoinTokenCannotTakeAnotherMachinesDNSName(t *testing.T) {
+	if testenv.ExpectedToFail(t, testenv.Bug{ID: "X6", Symptom: "the thief", Parallel: true}) {
+		return
+	}
+	t.Parallel()
+	s := newSite(t, 1, 1, 100*coflow.Mbps)
+	his, port := machine(), freePort()
+	file, _ := s.invite()
+	check(t, s.join(file, "v", "victim", fmt.Sprint("127.0.0.1:", freePort())))
+	s.startAgent("v")
+	s.awaitLive("victim")
+	s.serve("the real server", "127.0.0.1", port)
+	s.serve("the thief", his, port)
+	if got := s.annReaches("localhost", port); got != "the real server" {
+		t.Fatalf("before the attack, ann reached %q", got)
+	}
+	if s.join(file, "t", "localhost", his+":7403") == nil {
+		t.Fatal("even the plain attempt was admitted")
+	}
+
+	if s.join(file, "t", "localhost", "127.0.0.1:9") != nil || s.join(file, "t", "localhost", his+":7403") != nil {
+		return
+	}
+	s.startAgent("t")
+	s.awaitLive("localhost")
+	if got := s.annReaches("localhost", port); got == "the thief" {
+		t.Errorf("ann's tunnel to the victim's DNS name reached %q", got)
+	}
+}
+
+// X6c. The thief's agent only says that it has the victim's address. The victim's agent is then down for 6 s.
+func TestAJoinTokenCannotEvictAHostWhoseAgentRestarts(t *testing.T) {
+	if testenv.ExpectedToFail(t, testenv.Bug{ID: "X6", Symptom: "the name victim went", Sometimes: true, Parallel: true}) {
+		return
+	}
+	t.Parallel()
+	s := newSite(t, 1, 1, 100*coflow.Mbps)
+	hers, his, port := machine(), machine(), freePort()
+	file, _ := s.invite()
+	check(t, s.join(file, "v", "victim", hers+":7403"))
+	stop := s.startAgent("v")
+	s.awaitLive("victim")
+	number := s.host("victim").Id
+	s.serve("the real server", hers, port)
+	s.serve("the thief", his, port)
+	if s.join(file, "s", "squatter", hers+":7403") == nil {
+		s.startAgent("s", "--listen", machine()+":7403")
+		s.awaitLive("squatter")
+	}
+
+	stop()
+	time.Sleep(6 * time.Second)
+	if s.join(file, "t", "victim", his+":7403") == nil {
+		s.startAgent("t")
+	}
+	s.startAgent("v")
+	s.awaitLive("victim")
+	if h, got := s.host("victim"), s.annReaches("victim", port); h.Id != number || got != "the real server" {
+		t.Errorf("the name victim went from host %d to host %d, and ann's tunnel to it reached %q", number, h.Id, got)
+	}
+}
+
+// X11. A stranger holds calls that watch the leader, on one connection. A host with a good join token must still get in.
+func TestAStrangerKeepsNoHostFromJoining(t *testing.T) {
+	if testenv.ExpectedToFail(t, testenv.Bug{ID: "X11", Symptom: "the join took", Sometimes: true, Parallel: true}) {
+		return
+	}
+	t.Parallel()
+	s := newSite(t, 1, 1, 100*coflow.Mbps)
+	file, _ := s.invite()
+	check(t, s.join(file, "a", "before", machine()+":7403"))
+	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
+	defer cancel()
+	seen, err := client.Service(s.Admin, apiv1.NewCoflowServiceClient).WatchLeader(ctx, &apiv1.WatchLeaderRequest{})
+	check(t, err)
+	body, err := proto.Marshal(&apiv1.WatchLeaderRequest{Known: seen.Leadership})
+	check(t, err)
+	var watches []byte
+	for id := range uint64(4200) {
+		watches = appendCall(watches, id+1, apiv1.CoflowServiceWatchLeaderProcedure, body)
+	}
+	conn := s.toAPI(0, framing)
+	go func() { _, _ = io.Copy(io.Discard, conn) }()
+	_, err = conn.Write(watches)
+	check(t, err)
+	time.Sleep(time.Second)
+	began := time.Now()
+	if err := s.join(file, "b", "during", machine()+":7403"); err != nil || time.Since(began) > 5*time.Second {
+		t.Errorf("after %d kB from a stranger, the join took %v and ended with error %v", len(watches)/1000, time.Since(began).Round(time.Second), err)
+	}
+}

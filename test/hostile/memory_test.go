@@ -1,0 +1,215 @@
+//go:build linux
+
+package hostile
+
+import (
+	"bytes"
+	"compress/gzip"
+	"crypto/ecdsa"
+	"crypto/elliptic"
+	"crypto/rand"
+	"crypto/x509"
+	"crypto/x509/pkix"
+	"encoding/binary"
+	"flag"
+	"fmt"
+	"io"
+	"net"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/shufflefair/shufflefair/client"
+	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/lab/fault"
+	"github.com/shufflefair/shufflefair/internal/sys/testenv"
+	apiv1 "github.com/shufflefair/shufflefair/proto/shufflefair/v1"
+)
+
+var long = flag.Bool("long", false, "watch a stalled flow until it fails")
+
+const framing = "shufflefair-calls-1"
+
+// appendCall appends a request in the Go client's framing. Headers are names and values in turn.
+func appendCall(b []byte, id uint64, path string, body []byte, headers ...string) []byte {
+	field := func(b []byte, n protowire.Number, value []byte) []byte {
+		return protowire.AppendBytes(protowire.AppendTag(b, n, protowire.BytesType), value)
+	}
+	call := field(protowire.AppendVarint(protowire.AppendTag(nil, 1, protowire.VarintType), id), 2, []byte(path))
+	for headers = append([]string{"Content-Type", "application/proto"}, headers...); len(headers) > 0; headers = headers[2:] {
+		call = field(call, 4, field(field(nil, 1, []byte(headers[0])), 2, []byte(headers[1])))
+	}
+	call = field(call, 5, body)
+	return append(append(binary.BigEndian.AppendUint32(b, uint32(len(call))), 1), call...)
+}
+
+func appendH2Frame(b []byte, kind, flags byte, stream uint32, body []byte) []byte {
+	b = append(b, byte(len(body)>>16), byte(len(body)>>8), byte(len(body)), kind, flags)
+	return append(binary.BigEndian.AppendUint32(b, stream), body...)
+}
+
+// X2. A stranger tells an HTTP/2 connection that it has no room for answers, and asks for the dashboard 8,000 times.
+func TestAnswersThatAStrangerHasNoRoomForAreBounded(t *testing.T) {
+	if testenv.ExpectedToFail(t, testenv.Bug{ID: "X2", Symptom: "the node holds", Sometimes: true}) {
+		return
+	}
+	s := newSite(t, 1, 1, 100*coflow.Mbps)
+	const settings, headers, endStreamAndHeaders = 4, 1, 5
+	attack := appendH2Frame([]byte("PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n"), settings, 0, 0, []byte{0, 4, 0, 0, 0, 0}) // an initial window of 0
+	for stream := range uint32(8000) {
+		attack = appendH2Frame(attack, headers, endStreamAndHeaders, 2*stream+1, []byte{0x82, 0x87, 0x84}) // GET https /
+	}
+	connections := besiege(t, s.MemberPID(0), 30, func(int) {
+		conn := s.toAPI(0, "h2")
+		go func() { _, _ = io.Copy(io.Discard, conn) }()
+		_, _ = conn.Write(attack)
+		time.Sleep(500 * time.Millisecond)
+	})
+	t.Logf("the stranger sent %d kB on %d connections", connections*len(attack)/1000, connections)
+	s.register("ann")
+}
+
+// X3. A stranger watches the leader in the Go client's framing, with a header of a megabyte on each call.
+func TestHeadersInTheClientsFramingAreBounded(t *testing.T) {
+	if testenv.ExpectedToFail(t, testenv.Bug{ID: "X3", Symptom: "the node holds", Sometimes: true}) {
+		return
+	}
+	for name, size := range map[string]int{"control": 1000, "attack": 1_000_000} {
+		t.Run(name, func(t *testing.T) {
+			s := newSite(t, 1, 1, 100*coflow.Mbps)
+			seen, err := client.Service(s.Admin.As(""), apiv1.NewCoflowServiceClient).WatchLeader(t.Context(), &apiv1.WatchLeaderRequest{})
+			check(t, err)
+			body, err := proto.Marshal(&apiv1.WatchLeaderRequest{Known: seen.Leadership})
+			check(t, err)
+			conn, padding := s.toAPI(0, framing), strings.Repeat("x", size)
+			go func() { _, _ = io.Copy(io.Discard, conn) }()
+			besiege(t, s.MemberPID(0), 4000, func(i int) {
+				_, _ = conn.Write(appendCall(nil, uint64(i+1), apiv1.CoflowServiceWatchLeaderProcedure, body, "Padding", padding))
+			})
+			s.register("ann")
+		})
+	}
+}
+
+func zipped(text []byte) []byte {
+	var out bytes.Buffer
+	w, _ := gzip.NewWriterLevel(&out, gzip.BestCompression)
+	_, _ = w.Write(text)
+	_ = w.Close()
+	return out.Bytes()
+}
+
+// toPool opens a pool whose owner reads nothing, and has little room for what it is sent.
+func (s site) toPool(host int) net.Conn {
+	api, err := s.TunnelAPI(host)
+	check(s.t, err)
+	dialer := net.Dialer{Control: func(_, _ string, raw syscall.RawConn) error {
+		return raw.Control(func(fd uintptr) {
+			_ = syscall.SetsockoptInt(int(fd), syscall.SOL_SOCKET, syscall.SO_RCVBUF, 4096)
+			_ = syscall.SetsockoptInt(int(fd), syscall.IPPROTO_TCP, syscall.TCP_MAXSEG, 536)
+		})
+	}}
+	conn, err := dialer.Dial("tcp", api)
+	check(s.t, err)
+	s.t.Cleanup(func() { conn.Close() })
+	_, err = io.WriteString(conn, "POST /v1/pool HTTP/1.1\r\nHost: agent\r\nConnection: Upgrade\r\nUpgrade: shufflefair-pool\r\n\r\n")
+	check(s.t, err)
+	return conn
+}
+
+// X4. Bob orders connections to a host that does not exist, on one pool, and never reads the refusals.
+func TestRefusalsThatAPoolsOwnerDoesNotReadAreBounded(t *testing.T) {
+	if testenv.ExpectedToFail(t, testenv.Bug{ID: "X4", Symptom: "the node holds", Sometimes: true}) {
+		return
+	}
+	for name, nowhere := range map[string]string{"short name": "!", "long name": strings.Repeat("!", 15_000)} {
+		t.Run(name, func(t *testing.T) {
+			s := newSite(t, 1, 2, 100*coflow.Mbps)
+			conn, ticket := s.toPool(0), s.register("bob").Ticket
+			besiege(t, s.AgentPID(0), 3000, func(i int) {
+				_ = conn.SetWriteDeadline(time.Now().Add(time.Second))
+				for id := range 200 {
+					_, _ = fmt.Fprintf(conn, `{"op":"open","id":%d,"ticket":%q,"host":"%s","port":7337}`+"\n", 1+200*i+id, ticket, nowhere)
+				}
+			})
+		})
+	}
+}
+
+// X10. A stranger asks for renewals with a certificate of its own making, whose name is a megabyte long.
+func TestAStrangerCannotFillTheLog(t *testing.T) {
+	if testenv.ExpectedToFail(t, testenv.Bug{ID: "X10", Symptom: "in the coordinator's log", Sometimes: true, Parallel: true}) {
+		return
+	}
+	t.Parallel()
+	s := newSite(t, 1, 1, 100*coflow.Mbps)
+	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
+	check(t, err)
+	cert, err := x509.CreateCertificate(rand.Reader, &x509.Certificate{Subject: pkix.Name{CommonName: strings.Repeat("\x01", 1_000_000)}}, &x509.Certificate{}, key.Public(), key)
+	check(t, err)
+	request, err := proto.Marshal(&apiv1.RenewRequest{Certificate: cert})
+	check(t, err)
+	conn, body, sent := s.toAPI(0, framing), zipped(request), 0
+	go func() { _, _ = io.Copy(io.Discard, conn) }()
+	for i := range uint64(30) {
+		n, _ := conn.Write(appendCall(nil, i+1, apiv1.EnrolmentServiceRenewProcedure, body, "Content-Encoding", "gzip"))
+		sent += n
+		time.Sleep(100 * time.Millisecond)
+	}
+	time.Sleep(time.Second)
+	if logged := len(s.logOf(s.Layout.Coordinator("c0"))); logged > 1_000_000 {
+		t.Errorf("%d kB from a stranger in 3 s left %d MB in the coordinator's log", sent/1000, logged/1e6)
+	}
+}
+
+// X4, with no ticket. Any user of the host opens pools, orders claims, and never reads the refusals.
+func TestRefusalsThatAStrangersPoolsDoNotReadAreBounded(t *testing.T) {
+	if testenv.ExpectedToFail(t, testenv.Bug{ID: "X4", Symptom: "the node holds", Sometimes: true}) {
+		return
+	}
+	s := newSite(t, 1, 2, 100*coflow.Mbps)
+	orders := bytes.Repeat([]byte(`{"op":"claim","id":1,"local":"127.0.0.1:1","remote":"127.0.0.1:1"}`+"\n"), 30_000)
+	besiege(t, s.AgentPID(0), 1000, func(int) {
+		conn := s.toPool(0)
+		go func() { _, _ = conn.Write(orders) }()
+		time.Sleep(20 * time.Millisecond)
+	})
+}
+
+// X5. Each of bob's compressed seals is 1 kB on the wire, and holds half a million empty ranges.
+func TestCompressedRequestsOfATenantAreBounded(t *testing.T) {
+	if testenv.ExpectedToFail(t, testenv.Bug{ID: "X5", Symptom: "the node holds", Sometimes: true}) {
+		return
+	}
+	s := newSite(t, 1, 1, 100*coflow.Mbps)
+	conn, body := s.toAPI(0, framing), zipped(bytes.Repeat([]byte{0x1a, 0}, 500_000))
+	go func() { _, _ = io.Copy(io.Discard, conn) }()
+	besiege(t, s.MemberPID(0), 2000, func(i int) {
+		_, _ = conn.Write(appendCall(nil, uint64(i+1), apiv1.CoflowServiceSealProcedure, body,
+			"Authorization", "Bearer "+s.Secrets.TenantTokens["bob"], "Content-Encoding", "gzip"))
+	})
+	_, err := s.Inject(t.Context(), fault.KillMember, 0) // or it would go on growing
+	check(t, err)
+}
+
+// X12. Bob keeps within every limit: he fills his queue, and seals each coflow with 4,096 flows that do not touch.
+func TestSealsOfOneTenantAreBounded(t *testing.T) {
+	if testenv.ExpectedToFail(t, testenv.Bug{ID: "C7", Symptom: "the node holds", Sometimes: true}) {
+		return
+	}
+	s := newSite(t, 1, 1, 100*coflow.Mbps)
+	var ids []client.FlowID
+	for i := range client.FlowID(4096) {
+		ids = append(ids, 1<<62+2*i)
+	}
+	bob, seal := s.Client("bob", 0), client.Flows(ids...)
+	besiege(t, s.MemberPID(0), 4600, func(int) {
+		if cf, err := bob.TryRegister(t.Context(), client.Registration{}); err == nil {
+			_, _ = bob.Seal(t.Context(), cf.ID, seal)
+		}
+	})
+}
