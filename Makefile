@@ -23,7 +23,7 @@ HAVE_JAVA = command -v javac >/dev/null && command -v mvn >/dev/null && python3 
 NEED_JAVA = a JDK, Maven and pip; on Debian: apt-get install openjdk-17-jdk-headless maven python3-pip
 SHA256SUM = $(if $(shell command -v sha256sum),sha256sum,shasum -a 256)
 
-.PHONY: build lint test test-all test-long test-stress short-audited short-unaudited test-go test-spark spark spark-demo release release-binaries clean
+.PHONY: build lint test test-all test-long test-stress audit short-audited short-unaudited test-go test-spark spark spark-demo release release-binaries clean
 
 build:
 	$(BUILD) -o bin/shufflefair ./cmd/shufflefair
@@ -45,6 +45,12 @@ test-long:
 test-stress:
 	go test -count=1 -v -parallel $(PACKAGES_AT_ONCE) -timeout 3h ./test/blackbox -long -strain
 	go test -count=1 -v -timeout 1h ./test/e2e -run 'Floods|Replaced' -long
+
+# audit checks the promises from outside: one run under random faults, and then the scripted stories. See test/audit/README.md.
+# It needs seven cores to itself, and is not part of test-all. As root, AUDIT_IN_PLACE=1 adds connections in place.
+SEED ?= 1
+audit:
+	@status=0; test/audit/run . $(SEED) || status=$$?; AUDIT_STORY=all test/audit/run . 2 || status=$$?; exit $$status
 
 lint:
 	@unformatted=$$(gofmt -l .); test -z "$$unformatted" || { echo "run gofmt -w on: $$unformatted"; exit 1; }

@@ -1,0 +1,584 @@
+//go:build linux
+
+package main
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"sort"
+	"strings"
+
+	"github.com/shufflefair/shufflefair/client"
+)
+
+var promises = []string{"exactly_once", "complete_after_ack", "registration_durable", "service_rollback", "no_silent_drop",
+	"port_capacity", "floor", "progress", "tenant_share", "availability", "no_crash"}
+
+// A verdict is a pure function of a record.
+type verdict struct {
+	*record
+	checked  map[string]int
+	found    map[string][]string
+	excepted map[string][]string // by exception
+	shape    map[string]string   // what a violation has in common with others of its kind
+	worst    map[string]string
+	peak     map[string]float64 // the fullest second, as a part of its limit
+	starved  float64            // the part of the run for which the worst application was kept from running
+
+	calls    map[string][]call // by name, in order of their ends
+	attempts map[string][]*attempt
+	uses     map[int64][]*attempt // of pooled connections, by when those were opened
+	failures map[string]failure
+	last     int64
+	excuses  map[[2]string]spans
+}
+
+func judge(r *record, only ...string) *verdict {
+	v := &verdict{record: r, checked: map[string]int{}, found: map[string][]string{}, shape: map[string]string{}, excepted: map[string][]string{}, worst: map[string]string{}, peak: map[string]float64{},
+		calls: map[string][]call{}, attempts: map[string][]*attempt{}, uses: map[int64][]*attempt{}, failures: map[string]failure{}, excuses: map[[2]string]spans{}}
+	for _, k := range r.Calls {
+		v.calls[k.Name], v.last = append(v.calls[k.Name], k), max(v.last, k.To)
+	}
+	for _, calls := range v.calls {
+		slices.SortFunc(calls, func(a, b call) int { return cmp.Compare(a.To, b.To) })
+	}
+	for _, a := range r.Attempts {
+		v.attempts[a.Name] = append(v.attempts[a.Name], a)
+		if a.Opened != 0 {
+			v.uses[a.Opened] = append(v.uses[a.Opened], a)
+		}
+	}
+	v.findFailures()
+	for _, n := range r.Notes {
+		v.found[n.Promise] = append(v.found[n.Promise], n.Text)
+	}
+	v.checked["availability"], v.checked["no_crash"] = len(r.Faults), len(r.Faults)
+	for promise, f := range map[string]func(string){"exactly_once": v.exactlyOnce, "complete_after_ack": v.completeAfterAck,
+		"registration_durable": v.durable, "service_rollback": v.rollback, "no_silent_drop": v.noSilentDrop,
+		"port_capacity": v.capacity, "floor": v.floor, "progress": v.progress, "tenant_share": v.share} {
+		if len(only) == 0 || only[0] == promise {
+			f(promise)
+		}
+	}
+	return v
+}
+
+func (v *verdict) fail(promise string, at int64, format string, args ...any) {
+	what := fmt.Sprintf(format, args...)
+	text := fmt.Sprintf("at %.3f s: %s", s(at-v.Start), what)
+	v.found[promise] = append(v.found[promise], text)
+	v.shape[text] = what[:strings.IndexAny(what+"0", "0123456789")] + format
+}
+
+var strict = setting("STRICT", false)
+
+// allow is fail for a case that the documents except. It is only counted, unless the audit is strict.
+func (v *verdict) allow(exception, promise string, at int64, format string, args ...any) {
+	if strict {
+		v.fail(promise, at, "["+exception+"] "+format, args...)
+	}
+	v.excepted[exception] = append(v.excepted[exception], fmt.Sprintf("at %.3f s: ", s(at-v.Start))+fmt.Sprintf(format, args...))
+}
+
+// blame is fail, or allow if there is an exception.
+func (v *verdict) blame(exception, promise string, at int64, format string, args ...any) {
+	if exception == "" {
+		v.fail(promise, at, format, args...)
+	} else {
+		v.allow(exception, promise, at, format, args...)
+	}
+}
+
+func when(condition bool, text string) string {
+	if condition {
+		return text
+	}
+	return ""
+}
+
+func (a *attempt) String() string {
+	return fmt.Sprintf("%s flow %d.%d (h%d to h%d, %d of %d bytes, reader %q%s)", a.Name, a.ID, a.Number, a.Src, a.Dst, a.read(), a.written(), a.Reader,
+		when(a.connection(), ", "+a.Via)+when(a.Pull, ", pulled")+when(a.Half && a.Via != viaPool, ", half-closed")+when(a.Listen, ", listener")+when(a.Redo, ", redone"))
+}
+
+func (a *attempt) firstByte() int64 {
+	if i := slices.IndexFunc(a.Reads, func(e event) bool { return e.N > 0 }); i >= 0 {
+		return a.Reads[i].To
+	}
+	return never
+}
+
+// hit says whether a fault that pick accepts touched a span of time.
+func (v *verdict) hit(from, to int64, pick func(*fault) bool) bool {
+	return slices.ContainsFunc(v.Faults, func(f *fault) bool { return f.From <= to && from <= f.To+sec && pick(f) })
+}
+
+func (a *attempt) ownAgents(f *fault) bool {
+	return slices.Contains(f.Agents, a.Src) || slices.Contains(f.Agents, a.Dst)
+}
+
+func total(events []event) int64 {
+	if len(events) == 0 {
+		return 0
+	}
+	return events[len(events)-1].Off + events[len(events)-1].N
+}
+
+func (a *attempt) read() int64    { return total(a.Reads) }
+func (a *attempt) written() int64 { return total(a.Writes) }
+
+func (a *attempt) readBy(t int64) int64 {
+	return total(a.Reads[:sort.Search(len(a.Reads), func(i int) bool { return a.Reads[i].To > t })])
+}
+
+func (a *attempt) writtenBy(t int64) int64 {
+	return total(a.Writes[:sort.Search(len(a.Writes), func(i int) bool { return a.Writes[i].From > t })])
+}
+
+// readyAt is when the byte at off was given to Write.
+func (a *attempt) readyAt(off int64) int64 {
+	if i := sort.Search(len(a.Writes), func(i int) bool { return a.Writes[i].Off+a.Writes[i].N > off }); i < len(a.Writes) {
+		return a.Writes[i].From
+	}
+	return never
+}
+
+// taken is the earliest time at which the receiving application can be said to have taken the whole flow.
+func (a *attempt) taken() int64 {
+	whole := a.written()
+	switch {
+	case a.Until == 0 && whole != a.Size || a.read() != whole:
+		return never
+	case a.Reader == "confirm":
+		return cmp.Or(a.Confirm, never)
+	}
+	for _, e := range slices.Backward(a.Reads) {
+		if e.N > 0 {
+			return e.From
+		}
+	}
+	return a.Recv.Started
+}
+
+func (v *verdict) cancelled(name string) bool {
+	return slices.ContainsFunc(v.calls[name], func(k call) bool { return k.Op == "cancel" })
+}
+
+func (v *verdict) exactlyOnce(p string) {
+	var failed, canaries int
+	var longest int64
+	for _, a := range v.Attempts {
+		v.checked[p]++
+		if a.Flaw != "" {
+			if len(a.Wrong) > 0 {
+				canaries++
+			} else if a.EOF != 0 {
+				broken("spoiled bytes went unnoticed in %v", a)
+			}
+			continue
+		}
+		if len(a.Wrong) > 0 {
+			v.fail(p, a.Recv.Started, "%v: wrong bytes at %d", a, a.Wrong[0])
+		}
+		if a.read() > a.written() {
+			v.fail(p, a.Recv.Started, "%v: more was read than written", a)
+		}
+		if a.EOF != 0 && (a.EOFAt != a.written() || a.Until == 0 && a.EOFAt != a.Size || a.EOF < a.Until) {
+			v.fail(p, a.EOF, "%v: a clean end at %d of %d; the writer: %q", a, a.EOFAt, a.Size, a.Send.Err)
+		}
+		if a.Success != 0 && a.taken() > a.Success {
+			v.fail(p, a.Success, "%v: the writer was told of success before the reader had taken it", a)
+		}
+		if strings.Contains(a.Send.Err, shortAndClean) && !a.Recv.GivenUp {
+			v.fail(p, a.Send.Finished, "%v: %s; the server: %q", a, a.Send.Err, a.Recv.Err)
+		}
+		if a.Send.Finished == 0 || a.Recv.Finished == 0 {
+			v.fail(p, a.Send.Started, "%v: an end still hangs: sender %+v, receiver %+v", a, a.Send, a.Recv)
+		}
+		if a.Send.Err == "" && a.Recv.Err == "" {
+			continue
+		}
+		// The documents give the living end a minute at most.
+		first, last := min(a.Send.Finished, a.Recv.Finished), max(a.Send.Finished, a.Recv.Finished)
+		if first != 0 && a.firstByte() != never && a.Reader != "slow" {
+			wait := last - first - v.excused(a).overlap(first, last)
+			longest = max(longest, wait)
+			if wait > 65*sec {
+				v.fail(p, first, "%v: one end failed, and the other was left waiting for %.0f s: sender %q, receiver %q", a, s(last-first), a.Send.Err, a.Recv.Err)
+			}
+		}
+		// No fault here lasts the minute after which a flow may be given up. So an error needs a cause in an application.
+		failed++
+		from := min(a.Send.Started, cmp.Or(a.Opened, never))
+		blameless := a.Send.Err == killed || a.Recv.Err == killed || v.cancelled(a.Name) || v.doomed(a.Name) <= last
+		switch {
+		case a.Via == viaPool: // it breaks as soon as the far agent cannot be dialled, and its server may have died while it was parked
+			blameless = blameless || v.excused(a).overlap(from, last) > 0 || v.inherited(a, last) != never
+		case a.connection() && a.firstByte() == never:
+			blameless = blameless || v.excused(a).overlap(from, last) > 0
+		case a.Via == viaTunnel: // a restart of an agent resets it, and a broken link must not
+			blameless = blameless || v.hit(from, last, a.ownAgents)
+		case a.Via == inPlace: // a program that has finished may have rebooted with bytes still in its socket
+			blameless = blameless || v.hit(from, last, func(f *fault) bool { return a.ownAgents(f) && len(f.Workers) > 0 || a.resetInPlace(f) })
+		default: // the ends of a retry that follows the completion must meet within 5 s
+			blameless = blameless || v.excused(a).overlap(from, last) > 4*sec && slices.ContainsFunc(v.attempts[a.Name],
+				func(b *attempt) bool { return b.ID == a.ID && b.Number < a.Number && b.taken() != never })
+		}
+		if !blameless {
+			// guarantees.md: "A sender can be told of an error although all its bytes arrived".
+			misinformed := !a.connection() && a.Recv.Err == "" && a.taken() != never && v.excused(a).overlap(a.taken(), a.Send.Finished) > 0
+			v.blame(when(misinformed, "sender-misinformed"), p, a.Send.Finished, "%v failed though both applications lived: sender %q, receiver %q", a, a.Send.Err, a.Recv.Err)
+		}
+	}
+	v.worst[p] = fmt.Sprintf("%d attempts failed visibly, and an end waited at most %.1f s to hear of it; %d spoiled on purpose were noticed", failed, s(longest), canaries)
+}
+
+func count(attempts []*attempt, arrived bool) (n int) {
+	for _, a := range attempts {
+		if (a.taken() != never) == arrived {
+			n++
+		}
+	}
+	return n
+}
+
+func (v *verdict) completeAfterAck(p string) {
+	var rightly int
+	for name, calls := range v.calls {
+		i := slices.IndexFunc(calls, func(k call) bool { return k.State == client.Complete })
+		sealed := slices.ContainsFunc(calls, func(k call) bool { return k.Sealed })
+		if final := calls[len(calls)-1]; final.State == client.Failed && v.doomed(name) != never {
+			v.checked[p]++
+			rightly++
+			if final.Detail == "" {
+				v.fail(p, v.failures[name].seen, "%s failed, and gives no reason", name)
+			}
+		} else if final.State == client.Failed {
+			v.fail(p, v.failures[name].seen, "%s failed (%s), though no fault had broken a connection of it; of its attempts, %d had arrived and %d had not", name, final.Detail,
+				count(v.attempts[name], true), count(v.attempts[name], false))
+		} else if sealed && final.Op == "last" && !final.State.Ended() {
+			v.fail(p, calls[0].From, "%s is %v at the end %s; of its attempts, %d had arrived and %d had not", name, final.State, final.Detail,
+				count(v.attempts[name], true), count(v.attempts[name], false))
+		}
+		if i < 0 {
+			continue
+		}
+		v.checked[p]++
+		first, sealing := calls[i], never
+		for _, k := range calls {
+			if strings.HasPrefix(k.Op, "seal") {
+				sealing = min(sealing, k.From)
+			}
+		}
+		if sealing >= first.To {
+			v.fail(p, first.To, "%s was complete before it was sealed", name)
+			continue
+		}
+		arrived := func(id uint64, number uint32) bool {
+			return slices.ContainsFunc(v.attempts[name], func(a *attempt) bool { return a.ID == id && a.Number >= number && a.taken() <= first.To })
+		}
+		for id := range first.Flows {
+			if !arrived(id, 0) {
+				v.fail(p, first.To, "%s was complete before flow %d had been taken: %v", name, id, v.attempts[name])
+			}
+		}
+		// Connections and retries that were delivering before the seal must be waited for.
+		for _, a := range v.attempts[name] {
+			switch whole := a.Recv.Err == "" && a.taken() != never; {
+			case a.firstByte() > sealing || arrived(a.ID, a.Number):
+			case a.connection() && whole:
+				v.fail(p, first.To, "%v: its coflow was complete %.3f s before its last byte was taken%s", a, s(a.taken()-first.To),
+					when(v.hit(a.Send.Started, first.To, a.ownAgents), "; one of its agents had a fault"))
+			case a.connection() && a.Send.Err == "":
+				v.fail(p, first.To, "%v: its writer saw no error and its coflow is complete, but its reader got %q", a, a.Recv.Err)
+			case whole && a.Number > 0:
+				// guarantees.md: a coflow waits only for "a retry that a leader has had a second to hear of".
+				heard := false
+				v.away(a).outside(a.firstByte(), sealing, func(from, to int64) { heard = heard || to-from > sec })
+				v.blame(when(!heard, "retry-unheard"), p, first.To, "%v: the coflow was sealed %.3f s after this retry's first byte, and complete %.3f s before its last",
+					a, s(sealing-a.firstByte()), s(a.taken()-first.To))
+			}
+		}
+	}
+	v.worst[p] = fmt.Sprintf("%d coflows failed after a fault had broken a connection", rightly)
+}
+
+// durable checks linearizability. A coflow only ever moves forwards, so it is enough that no answer is behind one that had
+// been given before its call began, and that no answer is ahead of the calls that had begun before it ended.
+func (v *verdict) durable(p string) {
+	owner := map[uint64]string{}
+	for name, calls := range v.calls {
+		asked := func(before int64, ops ...string) bool {
+			return slices.ContainsFunc(calls, func(k call) bool {
+				return k.From < before && k.Answer != "refused" && k.Answer != "conflict" &&
+					slices.ContainsFunc(ops, func(op string) bool { return strings.HasPrefix(k.Op, op) })
+			})
+		}
+		var all call
+		promised := never                   // when a provisional answer came
+		known := make([]call, len(calls)+1) // the furthest of the first i answers
+		for i, k := range calls {
+			v.checked[p]++
+			was := known[sort.Search(i, func(j int) bool { return calls[j].To >= k.From })]
+			tooLate := k.Op == "seal" && v.failures[name] != failure{} && (k.Answer == "conflict" || k.State == client.Failed) // complete_after_ack judges the failure
+			switch {
+			case k.Answer == "absent" && was.ID != 0, k.Answer == "refused" && was.ID != 0:
+				v.fail(p, k.To, "%s was acknowledged, and then %s says %s", name, k.Op, k.Answer)
+			case k.Answer == "conflict" && !tooLate && !asked(k.To, "cancel", "seal0", "seal1"):
+				v.fail(p, k.To, "%s: %s met a conflict with nothing: %s", name, k.Op, k.Detail)
+			case k.Answer == "provisional":
+				if i := slices.IndexFunc(calls, func(o call) bool {
+					return o.ID != 0 && o.ID != k.ID || o.State == client.Queued || o.Answer == "refused"
+				}); i >= 0 {
+					v.fail(p, k.To, "%s was provisional with ID %d, and then %+v", name, k.ID, calls[i])
+				} else if final := calls[len(calls)-1]; final.Answer == "absent" || cmp.Or(owner[k.ID], name) != name {
+					v.fail(p, k.To, "%s was provisional with ID %d, which is %q's; at the end it is %+v", name, k.ID, owner[k.ID], final)
+				}
+				owner[k.ID], promised = name, k.To
+			case k.Answer == "absent" && k.From > promised && !strings.Contains(k.Op, "@"), k.Op == "durable" && k.Answer != "ok":
+				v.fail(p, k.To, "%s was provisional, and its own client's %s says %s %s", name, k.Op, k.Answer, k.Detail)
+			case k.Answer != "ok":
+			case all.ID != 0 && all.ID != k.ID, cmp.Or(owner[k.ID], name) != name:
+				v.fail(p, k.To, "%s has ID %d, and had %d; that ID was %q's", name, k.ID, all.ID, owner[k.ID])
+			case k.State < was.State, was.Sealed && !k.Sealed, k.State.Ended() && all.State.Ended() && k.State != all.State,
+				k.Sealed && all.Sealed && k.Flows != all.Flows, was.State.Ended() && k.Sealed != was.Sealed:
+				v.fail(p, k.To, "%s: %s says %+v after %+v", name, k.Op, k, all)
+			case !asked(k.To, "try", "register"):
+				if all.ID == 0 {
+					v.fail(p, k.To, "%s exists, though every registration of it was refused", name)
+				}
+			case k.Sealed && !asked(k.To, "seal"), k.State == client.Cancelled && !asked(k.To, "cancel"):
+				v.fail(p, k.To, "%s: %s says %+v, which no call can have caused", name, k.Op, k)
+			case strings.HasPrefix(k.Op, "seal") && !tooLate && (!k.Sealed || len(k.Op) > 4 && k.Op[4:] != fmt.Sprint(k.Flows)),
+				(k.Op == "cancel" || k.Op == "wait") && !k.State.Ended():
+				v.fail(p, k.To, "%s: %s succeeded with %+v", name, k.Op, k)
+			}
+			if k.Answer == "ok" {
+				owner[k.ID], all.ID, all.State = name, k.ID, max(all.State, k.State)
+				if k.Sealed {
+					all.Sealed, all.Flows = true, k.Flows
+				}
+			}
+			known[i+1] = all
+		}
+	}
+}
+
+func (v *verdict) noSilentDrop(p string) {
+	var refused, queued int
+	type change struct {
+		at int64
+		by int
+	}
+	var changes []change
+	for name, calls := range v.calls {
+		activeFrom, activeTo := never, int64(0)
+		for _, k := range calls {
+			if k.State == client.Active {
+				activeFrom, activeTo = min(activeFrom, k.To), max(activeTo, k.From)
+			}
+			if k.Op != "try" {
+				continue
+			}
+			v.checked[p]++
+			switch final := calls[len(calls)-1]; {
+			case k.Answer == "unknown":
+				v.fail(p, k.From, "%s was never answered: %s", name, k.Detail)
+			case k.Answer == "refused":
+				refused++
+				if k.Detail == "" || k.Tenant != "flood" {
+					v.fail(p, k.To, "%s of %s was refused: %q", name, k.Tenant, k.Detail)
+				}
+			case k.State == client.Queued:
+				queued++
+				if final.Answer != "ok" || final.State == client.Queued || final.State > client.Complete && final.Detail == "" {
+					v.fail(p, k.To, "%s was queued, and at the end is %+v", name, final)
+				}
+			}
+		}
+		if calls[0].Tenant == "flood" && activeFrom < activeTo {
+			changes = append(changes, change{activeFrom, 1}, change{activeTo, -1})
+		}
+	}
+	slices.SortFunc(changes, func(a, b change) int { return cmp.Compare(a.at, b.at) })
+	active := 0
+	for _, c := range changes {
+		active += c.by
+		if active > floodActive {
+			v.fail(p, c.at, "the flood has %d coflows active, and may have %d", active, floodActive)
+		}
+	}
+	v.worst[p] = fmt.Sprintf("%d queued, %d refused", queued, refused)
+}
+
+// away is when one of a flow's agents may have been out of contact with the leader.
+func (v *verdict) away(a *attempt) spans {
+	const reconnect = 2 * sec // how long after a fault that may last
+	key := [2]string{hostName(a.Src), hostName(a.Dst)}
+	if _, ok := v.excuses[key]; !ok {
+		var list spans
+		for _, f := range v.Faults {
+			if slices.Contains(f.Unsure, a.Src) || slices.Contains(f.Unsure, a.Dst) {
+				list = append(list, span{f.From, f.To + reconnect})
+			}
+		}
+		v.excuses[key] = list.merged()
+	}
+	return v.excuses[key]
+}
+
+// contact is the end of the latest whole second before t in which both agents were in contact with a leader.
+func (v *verdict) contact(a *attempt, t int64) int64 {
+	for _, gap := range slices.Backward(v.away(a)) {
+		if gap.from < t && t <= gap.to+sec {
+			t = gap.from
+		}
+	}
+	return t
+}
+
+// rollback holds every answer to what the promise would demand if the leader had been lost just before it.
+func (v *verdict) rollback(p string) {
+	const framing = 64 // at most, for a connection: our key, its answer, and the agents' own bytes
+	worst := int64(0)
+	for name, calls := range v.calls {
+		flows := v.attempts[name]
+		if len(flows) == 0 {
+			continue
+		}
+		// In place, a final count need not be exact. It is held to the same bounds as any other.
+		inexact := when(flows[0].Via == inPlace, "final-in-place")
+		var told [5]bool // one report of each kind is enough for a coflow
+		tell := func(kind int, exception string, at int64, format string, args ...any) {
+			if !told[kind] {
+				v.blame(exception, p, at, format, args...)
+			}
+			told[kind] = true
+		}
+		shown := make([]int64, len(calls)+1)
+		for i, k := range calls {
+			shown[i+1] = max(shown[i], k.Service)
+			if k.Answer != "ok" {
+				continue
+			}
+			v.checked[p]++
+			if was := shown[sort.Search(i, func(j int) bool { return calls[j].To >= k.From })]; k.Service < was {
+				v.fail(p, k.To, "%s: the count fell from %d to %d", name, was, k.Service)
+			}
+			sent := int64(0)
+			for _, a := range flows {
+				sent += a.writtenBy(k.To)
+				if a.Via == viaPool {
+					sent += framing * int64(1+len(a.Writes)) // it may be moved after each write
+				} else if a.connection() {
+					sent += framing
+				}
+			}
+			if k.Service > sent {
+				tell(0, "", k.To, "%s: the count is %d, and only %d had been written", name, k.Service, sent)
+			}
+			if k.State == client.Complete {
+				sizes := func(but func(*attempt) bool) (sum int64) {
+					whole := map[uint64]int64{}
+					for _, a := range flows {
+						if (a.Success != 0 || a.Half && a.EOF != 0) && !but(a) {
+							whole[a.ID] = a.read()
+						}
+					}
+					for _, n := range whole {
+						sum += n
+					}
+					return sum
+				}
+				if due := sizes(func(a *attempt) bool { return v.sizeMayBeLost(a, calls) }); k.Service < due {
+					tell(1, inexact, k.To, "%s is complete with a count of %d, and its flows have %d", name, k.Service, due)
+				} else if due := sizes(func(*attempt) bool { return false }); k.Service < due {
+					tell(2, cmp.Or(inexact, "size-lost"), k.To, "%s is complete with a count of %d, and its flows have %d", name, k.Service, due)
+				}
+			}
+			// An end makes the count final, so it is held to a time at which the coflow had not ended.
+			open := k.From
+			if k.State == client.Failed && v.doomed(name) != never {
+				open = min(open, v.doomed(name))
+			} else if k.State == client.Complete && inexact != "" {
+				open = min(open, v.lastRead(name))
+			} else if k.State.Ended() {
+				continue
+			}
+			delivered := func(lag int64, proved bool) (n int64) {
+				for _, a := range flows {
+					t := open
+					if proved {
+						t = min(t, v.proofLost(a))
+					}
+					n += a.readBy(v.contact(a, t) - lag)
+				}
+				return n
+			}
+			if due := delivered(sec, true); due > k.Service {
+				tell(4, "", open, "%s: %s shows %d, and %d had been read a second before", name, k.Op, k.Service, due)
+			} else if due := delivered(sec, false); due > k.Service {
+				tell(3, "proof-lost", open, "%s: %s shows %d, and %d had been read a second before", name, k.Op, k.Service, due)
+			}
+			for worst < 5*sec && delivered(worst, true) > k.Service {
+				worst += 10 * ms
+			}
+		}
+	}
+	v.worst[p] = fmt.Sprintf("a count was at most %.2f s behind", s(worst))
+}
+
+// lastRead is when a complete coflow's last byte was read, leaving out any that were read after it was seen to be complete.
+func (v *verdict) lastRead(name string) (t int64) {
+	calls := v.calls[name]
+	seen := calls[slices.IndexFunc(calls, func(k call) bool { return k.State == client.Complete })].To
+	for _, a := range v.attempts[name] {
+		if taken := a.taken(); taken <= seen {
+			t = max(t, taken)
+		}
+	}
+	return t
+}
+
+// sizeMayBeLost is the exception in api.md: the leader changed before the coflow ended, and neither end could tell the next.
+// A connection has no size, so it is enough that one of its agents was away.
+func (v *verdict) sizeMayBeLost(a *attempt, calls []call) bool {
+	ended := calls[slices.IndexFunc(calls, func(k call) bool { return k.State.Ended() })].To
+	during := func(from int64, pick func(*fault) bool) bool {
+		return slices.ContainsFunc(v.Faults, func(f *fault) bool { return f.From < ended && from < f.To+2*sec && pick(f) })
+	}
+	away := func(from int64, h int) bool {
+		return during(from, func(f *fault) bool { return len(f.Unsure) < v.Plan.Hosts && slices.Contains(f.Unsure, h) })
+	}
+	if a.connection() {
+		return away(a.Send.Started, a.Src) || away(a.Send.Started, a.Dst)
+	}
+	return away(a.taken(), a.Src) && away(a.taken(), a.Dst) && during(a.taken(), func(f *fault) bool { return len(f.Unsure) == v.Plan.Hosts })
+}
+
+// proofLost is when nothing was left to show what a flow had delivered. Both its hosts lost their agents and their disks,
+// with no second of contact for the later one in between, and its reader failed or exited before it could show a receipt.
+// A connection has no receipt.
+func (v *verdict) proofLost(a *attempt) int64 {
+	for _, f := range v.Faults {
+		gone := a.Recv.Err != "" || a.Mortal || a.connection() || slices.Contains(f.Workers, a.Recv.Worker)
+		if !gone || !slices.Contains(f.Wiped, a.Dst) || a.Recv.Finished >= f.To+sec {
+			continue
+		}
+		for _, g := range v.Faults {
+			if !slices.Contains(g.Wiped, a.Src) || g.To < a.Send.Started {
+				continue
+			}
+			later, heard := a.Src, false
+			if g.From < f.From {
+				later = a.Dst
+			}
+			v.away(&attempt{Spec: flow{Src: later, Dst: later}}).outside(min(f.From, g.From), max(f.From, g.From), func(from, to int64) { heard = heard || to-from > sec })
+			if !heard {
+				return min(f.From, g.From)
+			}
+		}
+	}
+	return never
+}

@@ -1,0 +1,164 @@
+//go:build linux
+
+package main
+
+import (
+	"fmt"
+	"strings"
+
+	"github.com/shufflefair/shufflefair/client"
+)
+
+func connectionSeal(f flow) client.Seal {
+	return client.Seal{Tunnels: true, Hosts: []string{hostName(f.entrance())}}
+}
+
+// unreadLastByte seals a coflow whose reader rests before its last byte, and notes it if the coflow does not wait.
+func (c *cluster) unreadLastByte(name string, f flow, meanwhile func()) {
+	f.Size, f.Reader, f.Dawdle = 20000, "last", 4*sec
+	cf := c.register("small", name)
+	send, recv := c.move(cf, 0, 0, f)
+	recv.await(f.Size - 1)
+	sleep(300 * ms)
+	meanwhile()
+	ended, err := c.clients["small"].SealAndWait(soon(20), cf.ID, connectionSeal(f))
+	had := recv.bytes()
+	c.say("%s: the coflow is %v (%v) when the reader has %d of %d bytes; then writer %q, reader %q", name, ended.State, err, had, f.Size, send.outcome(10), recv.outcome(10))
+	if err == nil && had < f.Size && (recv.Err == "" || send.Err == "") {
+		c.note("complete_after_ack", "%s: complete before the reader had taken the last byte", name)
+	} else if err != nil {
+		c.note("complete_after_ack", "%s: the coflow is %s 20 s after its seal", name, c.stateOf(cf))
+	}
+}
+
+func halfClosed(via string) func(*cluster) {
+	return func(c *cluster) {
+		for _, f := range []flow{{}, {Pull: true}, {Half: true}, {Half: true, Pull: true}} {
+			f.Src, f.Dst, f.Via = 0, 1, via
+			c.unreadLastByte(fmt.Sprintf("%s, pulled %v, half-closed %v", via, f.Pull, f.Half), f, func() {})
+		}
+	}
+}
+
+func restartBeforeLastByte(c *cluster) {
+	for _, half := range []bool{false, true} {
+		for h := range 2 {
+			c.unreadLastByte(fmt.Sprintf("half-closed %v, and h%d's agent restarts", half, h), flow{Src: 0, Dst: 1, Via: inPlace, Half: half}, func() { c.restart(c.agents[h]) })
+		}
+	}
+}
+
+// closedWhileDead lets claimed connections end while the agent of their writer (h0) or of their reader (h3) is dead.
+func closedWhileDead(c *cluster) {
+	jobs := c.clients["small"]
+	var all []client.Coflow
+	var ends []*task
+	for i := range 16 {
+		src := 2 * (i % 2)
+		for _, f := range []flow{{}, {Pull: true}, {Half: true}, {Half: true, Pull: true}} {
+			f.Src, f.Dst, f.Via, f.Size, f.Reader, f.Dawdle = src, src+1, inPlace, 20000, "last", 3*sec
+			cf := c.register("small", fmt.Sprintf("%d: h%d to h%d, pulled %v, half-closed %v", i, f.Src, f.Dst, f.Pull, f.Half))
+			send, recv := c.move(cf, 0, 0, f)
+			recv.await(f.Size - 1)
+			must(jobs.Seal(soon(5), cf.ID, connectionSeal(f)))
+			all, ends = append(all, cf), append(ends, send, recv)
+		}
+	}
+	kill(c.agents[0], c.agents[3])
+	for _, t := range ends {
+		if outcome := t.outcome(10); outcome != "ok" {
+			c.note("exactly_once", "a connection in place did not survive an agent's death: %s", outcome)
+		}
+	}
+	c.start(c.agents[0])
+	c.start(c.agents[3])
+	c.say("%d connections have ended, and the agents are back", len(all))
+	patience := soon(70)
+	for _, cf := range all {
+		jobs.Wait(patience, cf.ID)
+		if c.stateOf(cf) != "complete" {
+			c.note("complete_after_ack", "%s: both programs succeeded, and 70 s after the agent's return the sealed coflow is %s", cf.Name, c.stateOf(cf))
+		}
+	}
+}
+
+// cutInPlace measures how long a claimed connection stands still after a cut has healed.
+func cutInPlace(c *cluster) {
+	_, recv := c.move(c.register("small", "long"), 0, 0, flow{Src: 0, Dst: 1, Until: never, Via: inPlace})
+	c.say("a connection runs at %.0f Mbps", rate(recv))
+	for _, cut := range []int64{2 * sec, 4 * sec, 8 * sec} {
+		heal := filter("drop", true, ips(c.agents[0]), ips(c.agents[1]))
+		sleep(cut)
+		had := recv.bytes()
+		heal()
+		healed := now()
+		recv.await(had + 1)
+		c.say("after a cut of %.0f s it moves in %.2f s", s(cut), s(now()-healed))
+		if now()-healed > 2*sec {
+			c.note("progress", "no byte for %.1f s after a cut of %.0f s was mended, of which 1 s is excused", s(now()-healed), s(cut))
+		}
+		sleep(2 * sec)
+	}
+}
+
+// parkedTooSoon writes to a pooled connection, and parks it as soon as the last write has returned.
+func parkedTooSoon(c *cluster) {
+	f := flow{Src: 0, Dst: 1, Size: 4 << 20, Via: viaPool, Half: true, Early: true} // Early, so that it is parked only once
+	cf := c.register("small", "upload")
+	send, recv := c.move(cf, 0, 0, f)
+	writer := send.outcome(10)
+	ended, err := c.clients["small"].SealAndWait(soon(20), cf.ID, connectionSeal(f))
+	reader := recv.outcome(10)
+	c.say("writer %q; the coflow is %v (%v); reader %q with %d of %d bytes", writer, ended.State, err, reader, recv.bytes(), f.Size)
+	if err == nil && recv.bytes() < f.Size {
+		c.note("complete_after_ack", "complete, and %d bytes that were written before the park have not arrived", f.Size-recv.bytes())
+	} else if err != nil {
+		c.note("complete_after_ack", "with no fault, the sealed coflow is %s", c.stateOf(cf))
+	}
+}
+
+// brokenTunnel restarts an agent after a writer has closed its tunnel without an error, and before the reader has it all.
+// The coflow must fail with a reason, or else deliver every byte.
+func brokenTunnel(c *cluster) {
+	for h := range 2 {
+		f := flow{Src: 0, Dst: 1, Size: 1 << 20, Via: viaTunnel, Half: true, Reader: "slow"}
+		cf := c.register("small", fmt.Sprint("h", h, "'s agent restarts"))
+		send, recv := c.move(cf, 0, 0, f)
+		writer := send.outcome(20)
+		c.restart(c.agents[h])
+		ended, err := c.clients["small"].SealAndWait(soon(20), cf.ID, connectionSeal(f))
+		reader := recv.outcome(70)
+		c.say("%s: writer %q; the coflow is %v (%v); reader %q with %d of %d bytes", cf.Name, writer, ended.State, err, reader, recv.bytes(), f.Size)
+		c.clients["small"].Wait(soon(70), cf.ID)
+		state := c.stateOf(cf)
+		if state == "complete" && writer == "ok" && recv.bytes() < f.Size {
+			c.note("complete_after_ack", "%s: complete, and the writer saw no error, but %d bytes never arrived", cf.Name, f.Size-recv.bytes())
+		} else if state != "complete" && !strings.HasPrefix(state, "failed ") {
+			c.note("complete_after_ack", "%s: 70 s later the sealed coflow is %s, and neither complete nor failed with a reason", cf.Name, state)
+		}
+	}
+}
+
+// poolHandovers passes one pooled connection through many coflows, and compares each one's count with its bytes.
+func poolHandovers(c *cluster) {
+	f := flow{Src: 0, Dst: 1, Size: 200000, Via: viaPool}
+	var all []client.Coflow
+	for i := range 300 {
+		all = append(all, c.register("small", fmt.Sprint("stage-", i)))
+	}
+	for _, cf := range all {
+		if send, _ := c.move(cf, 0, 0, f); send.outcome(10) != "ok" {
+			c.note("exactly_once", "%s: %s", cf.Name, send.Err)
+		}
+	}
+	var wrong []int64
+	for _, cf := range all {
+		if off := must(c.clients["small"].SealAndWait(soon(10), cf.ID, connectionSeal(f))).Service - f.Size; off < 0 || off > 1000 {
+			wrong = append(wrong, off)
+		}
+	}
+	c.say("%d of %d counts are wrong", len(wrong), len(all))
+	if len(wrong) > 0 {
+		c.note("service_rollback", "with no fault, counts of %d bytes are off by %v", f.Size, wrong[:min(10, len(wrong))])
+	}
+}
