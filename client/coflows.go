@@ -141,6 +141,10 @@ type Seal struct {
 	// Hosts goes with Tunnels, and names every host on which an entrance may have been opened. Without it every host of
 	// the cluster must confirm that it has no tunnel left, so one that is down keeps the coflow from completing.
 	Hosts []string
+	// AcceptBroken goes with Tunnels, and says that the job has retried the connections that broke, or has its answer.
+	// Without it the coflow fails if a connection has ended before all its bytes were taken, or if an agent's death has
+	// hidden how one ended.
+	AcceptBroken bool
 }
 
 // FirstFlows names flows 0 to n-1.
@@ -168,7 +172,7 @@ func (c *Client) SealAndWait(ctx context.Context, id ID, s Seal) (Coflow, error)
 }
 
 func (c *Client) seal(ctx context.Context, id ID, s Seal, wait *durationpb.Duration) (Coflow, error) {
-	request := &apiv1.SealRequest{Id: uint64(id), Tunnels: s.Tunnels, Hosts: s.Hosts, Wait: wait}
+	request := &apiv1.SealRequest{Id: uint64(id), Tunnels: s.Tunnels, Hosts: s.Hosts, AcceptBroken: s.AcceptBroken, Wait: wait}
 	for _, r := range s.Flows {
 		request.Ranges = append(request.Ranges, &apiv1.FlowRange{First: uint64(r.First), End: uint64(r.End)})
 	}

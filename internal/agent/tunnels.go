@@ -91,6 +91,14 @@ func (a *Agent) Release(id coflow.ID) {
 	a.core.Release(a.now, id)
 }
 
+// Lose says that one of a coflow's connections has ended with bytes untaken. It must come before the Release of the hold
+// that covers the connection.
+func (a *Agent) Lose(t coflow.Ticket, reason string) {
+	a.lock()
+	defer a.stepAndUnlock()
+	a.core.Lose(a.now, t, reason)
+}
+
 // Refuse aborts a flow that has been offered and has no reader.
 func (a *Agent) Refuse(key coflow.FlowKey, reason string) {
 	a.lock()

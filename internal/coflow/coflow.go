@@ -164,4 +164,6 @@ type Seal struct {
 	// Hosts are those on which a tunnel's entrance may have been opened, in order. A tunnel needs no coordinator, so the
 	// leader cannot know them by itself: if none are named, it must hear from every host of the cluster.
 	Hosts []Host
+	// AcceptBroken lets the coflow complete although connections of it have broken. The job has retried them, or has its answer.
+	AcceptBroken bool
 }

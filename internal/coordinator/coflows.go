@@ -259,7 +259,9 @@ func (c call) seal(request *apiv1.SealRequest, done reply) (abandon func()) {
 		done, abandon = c.startWaitWithSeal(&waiter{coflow: coflow.ID(request.Id), isProvisional: isProvisional, maxDelay: maxDelay}, done)
 	}
 	slices.Sort(hosts)
-	seal := registry.Seal{By: c.by, Coflow: coflow.ID(request.Id), Seal: coflow.Seal{Flows: flows, Tunnels: request.Tunnels, Hosts: slices.Compact(hosts)}}
+	seal := registry.Seal{By: c.by, Coflow: coflow.ID(request.Id), Seal: coflow.Seal{
+		Flows: flows, Tunnels: request.Tunnels, Hosts: slices.Compact(hosts), AcceptBroken: request.AcceptBroken,
+	}}
 	c.readOrWrite(done, func(r *registry.Registry) (registry.Coflow, registry.Command, error) {
 		found, err := r.CheckSeal(seal)
 		if isProvisional && errors.Is(err, registry.ErrNotFound) { // The registration is ahead of the seal in the log.

@@ -233,8 +233,9 @@ func (s *Service) register(ctx context.Context, caller *client.Client, r registr
 }
 
 type sealing struct {
-	ID    client.ID `json:"id"`
-	Hosts []string  `json:"hosts"`
+	ID           client.ID `json:"id"`
+	Hosts        []string  `json:"hosts"`
+	AcceptBroken bool      `json:"accept_broken"`
 }
 
 // seal adds this host to a list of hosts, so that an empty list does not read as no list, which stands for all hosts.
@@ -242,7 +243,7 @@ func (s *Service) seal(ctx context.Context, caller *client.Client, r sealing) (a
 	if r.Hosts != nil {
 		r.Hosts = append(r.Hosts, s.node.Self.Name)
 	}
-	_, err := caller.Seal(ctx, r.ID, client.Seal{Tunnels: true, Hosts: r.Hosts})
+	_, err := caller.Seal(ctx, r.ID, client.Seal{Tunnels: true, Hosts: r.Hosts, AcceptBroken: r.AcceptBroken})
 	return object{}, err
 }
 

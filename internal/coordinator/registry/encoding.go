@@ -162,11 +162,13 @@ func decodeReserve(x *storev1.Reserve) Reserve {
 }
 
 func encodeSeal(s coflow.Seal) *storev1.Seal {
-	return &storev1.Seal{Flows: encodeFlows(s.Flows), Tunnels: s.Tunnels, Hosts: convert[uint32](s.Hosts)}
+	return &storev1.Seal{Flows: encodeFlows(s.Flows), Tunnels: s.Tunnels, Hosts: convert[uint32](s.Hosts), AcceptBroken: s.AcceptBroken}
 }
 
 func (d *decoder) seal(s *storev1.Seal) coflow.Seal {
-	return coflow.Seal{Flows: d.flows(s.GetFlows()), Tunnels: s.GetTunnels(), Hosts: convert[coflow.Host](s.GetHosts())}
+	return coflow.Seal{
+		Flows: d.flows(s.GetFlows()), Tunnels: s.GetTunnels(), Hosts: convert[coflow.Host](s.GetHosts()), AcceptBroken: s.GetAcceptBroken(),
+	}
 }
 
 func encodeFlows(set coflow.FlowSet) []uint64 {

@@ -115,9 +115,12 @@ func (s Seal) digest() uint64 {
 	for _, bound := range encodeFlows(s.Seal.Flows) {
 		text = binary.AppendUvarint(text, bound)
 	}
-	if s.Seal.Tunnels {
+	switch {
+	case s.Seal.AcceptBroken:
+		text = append(text, 2)
+	case s.Seal.Tunnels:
 		text = append(text, 1)
-	} else {
+	default:
 		text = append(text, 0)
 	}
 	for _, h := range s.Seal.Hosts {
@@ -136,6 +139,8 @@ func (r *Registry) CheckSeal(s Seal) (Coflow, error) {
 			ErrInvalid, len(s.Seal.Flows), MaxSealRanges)
 	case len(s.Seal.Hosts) > 0 && !s.Seal.Tunnels:
 		return Coflow{}, fmt.Errorf("%w seal: its hosts say where tunnels were opened, so name them only in a seal of tunnels", ErrInvalid)
+	case s.Seal.AcceptBroken && !s.Seal.Tunnels:
+		return Coflow{}, fmt.Errorf("%w seal: only a seal of tunnels can accept broken connections", ErrInvalid)
 	case s.Seal.Flows.Len() > plan.MaxFlows:
 		return Coflow{}, fmt.Errorf("%w seal: it names %d flows and may name %d: divide the work among several coflows",
 			ErrInvalid, s.Seal.Flows.Len(), plan.MaxFlows)
@@ -145,7 +150,7 @@ func (r *Registry) CheckSeal(s Seal) (Coflow, error) {
 	case err != nil:
 		return Coflow{}, err
 	case c.Sealed && c.digest != c.withEntrances(s).digest():
-		return Coflow{}, fmt.Errorf("%w: coflow %d is already sealed with other flows or hosts", ErrConflict, c.ID)
+		return Coflow{}, fmt.Errorf("%w: coflow %d is already sealed with other flows or hosts, or with another rule for broken connections", ErrConflict, c.ID)
 	case !c.Sealed && c.State.Ended():
 		return Coflow{}, fmt.Errorf("%w: coflow %d is already %v: %s", ErrConflict, c.ID, c.State, c.Reason)
 	}

@@ -207,6 +207,7 @@ func (s *Sealed) walk(f *fields) {
 	list(f, 2, &s.Seal.Flows, walkFlowRange)
 	boolean(f, 3, &s.Seal.Tunnels)
 	list(f, 4, &s.Seal.Hosts, func(h *coflow.Host, f *fields) { integer(f, 1, h) })
+	boolean(f, 5, &s.Seal.AcceptBroken)
 }
 
 func walkFlowRange(r *coflow.FlowRange, f *fields) {

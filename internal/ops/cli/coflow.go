@@ -107,9 +107,10 @@ The coflow is complete once a receiver has acknowledged each of them.`,
 	ids := cmd.Flags().StringSlice("ids", nil, "flows by `number`, such as 0-7,100")
 	tunnels := cmd.Flags().Bool("tunnels", false, "all the tunnels that agents have taken for it")
 	hosts := cmd.Flags().StringSlice("hosts", nil, "with --tunnels, the `names` of all hosts on which one was opened; without it, every host must answer")
+	acceptBroken := cmd.Flags().Bool("accept-broken", false, "with --tunnels, complete it even if connections broke, since the job has retried them or has its answer")
 	cmd.MarkFlagsOneRequired("flows", "ids", "tunnels")
 	return coflowCommand(cmd, defaultTimeout, showSummary, func(ctx context.Context, c *client.Client, id client.ID) (client.Coflow, error) {
-		seal := client.Seal{Flows: coflow.FirstFlows(int(*count)), Tunnels: *tunnels, Hosts: *hosts}
+		seal := client.Seal{Flows: coflow.FirstFlows(int(*count)), Tunnels: *tunnels, Hosts: *hosts, AcceptBroken: *acceptBroken}
 		for _, text := range *ids {
 			from, to, isRange := strings.Cut(text, "-")
 			if !isRange {

@@ -30,7 +30,10 @@ func newForwardCommand() *cobra.Command {
 
 It registers a coflow, and seals it when interrupted; connections that are open then run to their end. With --ticket-file it
 joins a coflow that someone else will seal. The operator must have listed PORT in tunnel_ports. Only your own user may
-connect, and every connection is reported. If an agent restarts, open connections are reset and the port comes back.`,
+connect, and every connection is reported. If an agent restarts, open connections are reset and the port comes back.
+
+The coflow fails if a connection has broken, or if this host's agent was killed while the port was open, since bytes may
+have been lost that their sender took for delivered. --accept-broken says that the programs deal with that themselves.`,
 		Example: `  shufflefair forward h1:8080 --listen 9000 &
   curl -O http://127.0.0.1:9000/big.tar`,
 		Args: cobra.ExactArgs(1),
@@ -40,9 +43,11 @@ connect, and every connection is reported. If an agent restarts, open connection
 	flags.BoolVar(&f.request.AnyUser, "any-user", false, "let every user of this host connect, at your tenant's expense")
 	flags.StringVar(&f.name, "name", "", "the coflow's `name`, which forwards on several hosts may share")
 	flags.StringVar(&f.ticketFile, "ticket-file", "", "join the coflow whose ticket is in this `file`")
+	flags.BoolVar(&f.acceptBroken, "accept-broken", false, "complete the coflow even if connections broke, since their programs retry or check their answers")
 	flags.StringVar(&f.api, "tunnel-api", "", "the `address` of the local agent's tunnel API, if it cannot be told from --agent")
 	fromEnvironment(flags, "tunnel-api")
 	cmd.MarkFlagsMutuallyExclusive("name", "ticket-file")
+	cmd.MarkFlagsMutuallyExclusive("accept-broken", "ticket-file")
 	jsonFlag(cmd)
 	f.connection = connectionFlags(cmd)
 	cmd.RunE = f.run
@@ -53,6 +58,7 @@ type forwarder struct {
 	*connection
 	request               tunnel.Request
 	name, ticketFile, api string
+	acceptBroken          bool
 	seal                  client.Seal
 }
 
@@ -127,7 +133,7 @@ func (f *forwarder) forward(cmd *cobra.Command) error {
 		return err
 	}
 	f.request.Listen = t.Port
-	f.seal = client.Seal{Tunnels: true, Hosts: []string{t.Entrance}}
+	f.seal = client.Seal{Tunnels: true, Hosts: []string{t.Entrance}, AcceptBroken: f.acceptBroken}
 	emit(cmd, map[string]string{"address": t.Address}, func(w io.Writer) {
 		fmt.Fprintf(w, "%s leads to %s:%d\n", t.Address, f.request.Host, f.request.Port)
 	})

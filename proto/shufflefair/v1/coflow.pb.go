@@ -585,7 +585,10 @@ type SealRequest struct {
 	Wait *durationpb.Duration `protobuf:"bytes,5,opt,name=wait,proto3" json:"wait,omitempty"`
 	// With tunnels, the name of every host on which an entrance may have been opened. Only these must then confirm that
 	// their tunnels are over. If there are none, every host of the cluster must, and one that is down holds the coflow up.
-	Hosts         []string `protobuf:"bytes,6,rep,name=hosts,proto3" json:"hosts,omitempty"`
+	Hosts []string `protobuf:"bytes,6,rep,name=hosts,proto3" json:"hosts,omitempty"`
+	// With tunnels, says that the job has retried the connections that broke, or has its answer. Otherwise the coflow fails
+	// if a connection has ended before all its bytes were taken, or if an agent's death has hidden how one ended.
+	AcceptBroken  bool `protobuf:"varint,7,opt,name=accept_broken,json=acceptBroken,proto3" json:"accept_broken,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -660,6 +663,13 @@ func (x *SealRequest) GetHosts() []string {
 		return x.Hosts
 	}
 	return nil
+}
+
+func (x *SealRequest) GetAcceptBroken() bool {
+	if x != nil {
+		return x.AcceptBroken
+	}
+	return false
 }
 
 type SealResponse struct {
@@ -1447,7 +1457,7 @@ const file_shufflefair_v1_coflow_proto_rawDesc = "" +
 	"\x06coflow\x18\x01 \x01(\v2\x16.shufflefair.v1.CoflowR\x06coflow\"3\n" +
 	"\tFlowRange\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x10\n" +
-	"\x03end\x18\x02 \x01(\x04R\x03end\"\xd0\x01\n" +
+	"\x03end\x18\x02 \x01(\x04R\x03end\"\xf5\x01\n" +
 	"\vSealRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1f\n" +
 	"\vfirst_flows\x18\x02 \x01(\x04R\n" +
@@ -1455,7 +1465,8 @@ const file_shufflefair_v1_coflow_proto_rawDesc = "" +
 	"\x06ranges\x18\x03 \x03(\v2\x19.shufflefair.v1.FlowRangeR\x06ranges\x12\x18\n" +
 	"\atunnels\x18\x04 \x01(\bR\atunnels\x12-\n" +
 	"\x04wait\x18\x05 \x01(\v2\x19.google.protobuf.DurationR\x04wait\x12\x14\n" +
-	"\x05hosts\x18\x06 \x03(\tR\x05hosts\">\n" +
+	"\x05hosts\x18\x06 \x03(\tR\x05hosts\x12#\n" +
+	"\raccept_broken\x18\a \x01(\bR\facceptBroken\">\n" +
 	"\fSealResponse\x12.\n" +
 	"\x06coflow\x18\x01 \x01(\v2\x16.shufflefair.v1.CoflowR\x06coflow\"7\n" +
 	"\rCancelRequest\x12\x0e\n" +

@@ -562,6 +562,7 @@ type Seal struct {
 	Flows         []uint64 `protobuf:"varint,1,rep,packed,name=flows" json:"flows,omitempty"`
 	Tunnels       bool     `protobuf:"varint,2,opt,name=tunnels" json:"tunnels,omitempty"`
 	Hosts         []uint32 `protobuf:"varint,3,rep,packed,name=hosts" json:"hosts,omitempty"`
+	AcceptBroken  bool     `protobuf:"varint,4,opt,name=accept_broken,json=acceptBroken" json:"accept_broken,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -615,6 +616,13 @@ func (x *Seal) GetHosts() []uint32 {
 		return x.Hosts
 	}
 	return nil
+}
+
+func (x *Seal) GetAcceptBroken() bool {
+	if x != nil {
+		return x.AcceptBroken
+	}
+	return false
 }
 
 type Cancel struct {
@@ -2419,11 +2427,12 @@ const file_shufflefair_store_v1_registry_proto_rawDesc = "" +
 	"\x06tenant\x18\x01 \x01(\rR\x06tenant\x12\x14\n" +
 	"\x05admin\x18\x02 \x01(\bR\x05admin\x12\x16\n" +
 	"\x06coflow\x18\x03 \x01(\x04R\x06coflow\x12.\n" +
-	"\x04seal\x18\x04 \x01(\v2\x1a.shufflefair.store.v1.SealR\x04seal\"L\n" +
+	"\x04seal\x18\x04 \x01(\v2\x1a.shufflefair.store.v1.SealR\x04seal\"q\n" +
 	"\x04Seal\x12\x14\n" +
 	"\x05flows\x18\x01 \x03(\x04R\x05flows\x12\x18\n" +
 	"\atunnels\x18\x02 \x01(\bR\atunnels\x12\x14\n" +
-	"\x05hosts\x18\x03 \x03(\rR\x05hosts\"f\n" +
+	"\x05hosts\x18\x03 \x03(\rR\x05hosts\x12#\n" +
+	"\raccept_broken\x18\x04 \x01(\bR\facceptBroken\"f\n" +
 	"\x06Cancel\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\rR\x06tenant\x12\x14\n" +
 	"\x05admin\x18\x02 \x01(\bR\x05admin\x12\x16\n" +

@@ -80,9 +80,12 @@ class Agent {
             .put("idle_ms", idleMs));
   }
 
-  /** Seals a coflow whose ticket has gone to no hosts but these. */
+  /**
+   * Seals a coflow whose ticket has gone to no hosts but these. A broken connection must not fail
+   * it, since each block that such a connection cut off has been fetched again or failed its task.
+   */
   void seal(long id, Collection<String> hosts) throws Failure {
-    ObjectNode request = JSON.createObjectNode().put("id", id);
+    ObjectNode request = JSON.createObjectNode().put("id", id).put("accept_broken", true);
     hosts.forEach(request.putArray("hosts")::add);
     call("/v1/seal", request);
   }
