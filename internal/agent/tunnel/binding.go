@@ -70,9 +70,7 @@ func (c *pooled) carryBinding(l *binding, incoming func() (*stream.Reader, error
 }
 
 func (c *pooled) failOn(err error) {
-	if err != nil {
-		c.cancel(err)
-	}
+	breakOn(err, c.cancel)
 }
 
 func (c *pooled) await(turn <-chan struct{}) error {
@@ -116,14 +114,15 @@ func (c *pooled) receive(l *binding, incoming func() (*stream.Reader, error)) er
 	if err := c.socket.copyFrom(in); err != nil {
 		return err
 	}
-	written := c.socket.written
+	written := c.socket.written.Load()
 	close(l.written)
 	l.end()
 	// A move ends this wait. The program may need the next binding before it reads on, and only two bindings can be open.
-	if c.socket.awaitRead(l.latest, written) != nil && c.ctx.Err() != nil {
-		return context.Cause(c.ctx)
+	unread := c.socket.awaitRead(l.latest, written)
+	if l.latest.Err() != nil {
+		unread = context.Cause(c.ctx)
 	}
-	return in.Confirm(c.ctx)
+	return confirm(c.ctx, in, unread)
 }
 
 // hungUp reports whether the program has closed or reset its end. It takes no byte, and does not wait for a reader.

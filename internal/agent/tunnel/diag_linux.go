@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"net"
 	"net/netip"
 	"unsafe"
 
@@ -26,11 +27,11 @@ type (
 		ID               socketID
 	}
 	diagAnswer struct {
-		Header       unix.NlMsghdr
-		_            [4]uint8
-		ID           socketID
-		_, Unread, _ uint32
-		User, Inode  uint32
+		Header             unix.NlMsghdr
+		_, State, _, _     uint8
+		ID                 socketID
+		_, Unread, Unacked uint32
+		User, Inode        uint32
 	}
 )
 
@@ -40,15 +41,14 @@ const diagInfo = 2
 // A socketState is what the kernel tells of one socket.
 type socketState struct {
 	diagAnswer
-	received    uint64 // how many bytes have arrived in all
-	hasReceived bool   // The kernel has told that number.
+	info *unix.TCPInfo // nil for a socket that is not yet connected, and for the remnant of one that has been closed
 }
 
 // userOf asks the kernel who owns the local TCP socket that is connected from one address to another.
 func userOf(from, to netip.AddrPort) (uint32, error) {
-	answer, err := lookUp(from, to)
+	answer, err := lookUp(from, to, 0)
 	if err == nil && answer.User == 0 && answer.Inode == 0 { // The kernel shows a closed socket as root's.
-		err = errSocketGone
+		err = errHidden
 	}
 	if err != nil {
 		return 0, fmt.Errorf("cannot tell which user connected: %w", err)
@@ -56,38 +56,85 @@ func userOf(from, to netip.AddrPort) (uint32, error) {
 	return answer.User, nil
 }
 
-// hasUnread reports whether bytes are known to wait in such a socket. One in another network namespace is not found.
-func hasUnread(from, to netip.AddrPort) bool {
-	answer, err := lookUp(from, to)
+// stateOf fails only for a socket that the agent has closed. It leaves the report of a reset to the next read or write.
+func stateOf(conn *net.TCPConn) (state ownState, err error) {
+	raw, err := conn.SyscallConn()
+	if err != nil {
+		return state, err
+	}
+	closed := raw.Control(func(fd uintptr) {
+		var unacked int
+		var info *unix.TCPInfo
+		if unacked, err = unix.IoctlGetInt(int(fd), unix.SIOCOUTQ); err != nil {
+			return
+		}
+		if info, err = unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO); err != nil {
+			return
+		}
+		state = ownState{reset: info.State == unix.BPF_TCP_CLOSE, unacked: uint64(unacked), received: info.Bytes_received}
+		if info.State == unix.BPF_TCP_CLOSE_WAIT {
+			state.received-- // The FIN counts as a byte.
+		}
+	})
+	return state, errors.Join(closed, err)
+}
+
+// program looks up the program's socket. One in another network namespace is not found.
+func (s *socket) program() (socketState, error) {
+	program, ours := s.ends()
+	return lookUp(program, ours, s.device.Load())
+}
+
+// searchInterfaces finds a program that has bound its socket to an interface, which a look-up must then name.
+func (s *socket) searchInterfaces() {
+	program, ours := s.ends()
+	interfaces, _ := net.Interfaces()
+	for _, i := range interfaces {
+		if _, err := lookUp(program, ours, uint32(i.Index)); err == nil {
+			s.device.Store(uint32(i.Index))
+			return
+		}
+	}
+}
+
+// hasUnread reports whether bytes are known to wait in the program's socket.
+func (s *socket) hasUnread() bool {
+	answer, err := s.program()
 	return err == nil && answer.Unread > 0
 }
 
-// hasYetToRead reports whether such a socket's program is known not to have read its first n bytes.
+// readSoFar returns a number of bytes that the program has certainly read.
 // The agent's own send queue cannot tell what has arrived, because an ACK may be delayed for 40 ms.
-func hasYetToRead(from, to netip.AddrPort, n uint64) bool {
-	first, err := lookUp(from, to)
+func (s *socket) readSoFar() (uint64, error) {
+	first, err := s.program()
 	switch {
 	case err != nil:
-		return false
-	case !first.hasReceived:
-		return first.Unread > 0
-	case first.received < n+uint64(first.Unread):
-		return true
+		return 0, err
+	case first.info == nil && first.State == unix.BPF_TCP_FIN_WAIT2:
+		// The program has closed with nothing unread, or no remnant would be left. Later bytes get a reset, and no ACK.
+		written := s.written.Load()
+		own, err := stateOf(s.conn)
+		return written - min(own.unacked, written), err
+	case first.info == nil:
+		return 0, nil
 	}
 	// The kernel measures the queue before the arrivals, so bytes that came between the two would pass for read.
-	second, err := lookUp(from, to)
-	return err == nil && first.received < n+uint64(second.Unread)
+	second, err := s.program()
+	if err != nil || second.info == nil {
+		return 0, nil // It has just been closed, and the next look will tell how.
+	}
+	return first.info.Bytes_received - min(uint64(second.Unread), first.info.Bytes_received), nil
 }
 
-var errSocketGone = errors.New("the socket has closed already")
-
-func lookUp(from, to netip.AddrPort) (socketState, error) {
+// lookUp fails with errHidden, unless another try may do better.
+func lookUp(from, to netip.AddrPort, device uint32) (socketState, error) {
 	request := diagRequest{Family: unix.AF_INET6, Protocol: unix.IPPROTO_TCP, Extensions: 1 << (diagInfo - 1), States: ^uint32(0)}
 	request.Header = unix.NlMsghdr{Len: uint32(binary.Size(request)), Type: unix.SOCK_DIAG_BY_FAMILY, Flags: unix.NLM_F_REQUEST}
 	if from.Addr().Unmap().Is4() {
 		request.Family = unix.AF_INET
 	}
 	id := &request.ID
+	id.Interface = device
 	id.Cookie = ^uint64(0) // any
 	binary.BigEndian.PutUint16(id.OwnPort[:], from.Port())
 	binary.BigEndian.PutUint16(id.PeerPort[:], to.Port())
@@ -95,12 +142,16 @@ func lookUp(from, to netip.AddrPort) (socketState, error) {
 	copy(id.Peer[:], to.Addr().Unmap().AsSlice())
 
 	answer, err := diagnose(request)
-	if err != nil {
+	switch err {
+	case nil:
+	case unix.EMFILE, unix.ENFILE, unix.ENOMEM, unix.ENOBUFS, unix.EINTR:
 		return answer, fmt.Errorf("sock_diag: %w", err)
+	default:
+		return answer, errHidden
 	}
 	// Lacking the socket, the kernel offers a listener on its port.
 	if answer.Header.Type != unix.SOCK_DIAG_BY_FAMILY || answer.ID.PeerPort != id.PeerPort {
-		return answer, errSocketGone
+		return answer, errHidden
 	}
 	return answer, nil
 }
@@ -122,21 +173,22 @@ func diagnose(request diagRequest) (answer socketState, err error) {
 	}
 	fixed, err := binary.Decode(buffer, binary.NativeEndian, &answer.diagAnswer)
 	if err == nil && fixed < length {
-		answer.received, answer.hasReceived = bytesReceived(buffer[fixed:length])
+		answer.info = infoAmong(buffer[fixed:length])
 	}
 	return answer, err
 }
 
-// bytesReceived finds tcpi_bytes_received among an answer's attributes.
-func bytesReceived(attributes []byte) (n uint64, found bool) {
-	const offset = unix.SizeofNlAttr + int(unsafe.Offsetof(unix.TCPInfo{}.Bytes_received))
-	for len(attributes) >= offset+8 {
-		length := int(binary.NativeEndian.Uint16(attributes))
-		if binary.NativeEndian.Uint16(attributes[2:]) == diagInfo && length >= offset+8 {
-			return binary.NativeEndian.Uint64(attributes[offset:]), true
+// infoAmong finds tcp_info among an answer's attributes. Its length depends on the kernel.
+func infoAmong(attributes []byte) *unix.TCPInfo {
+	for len(attributes) >= unix.SizeofNlAttr {
+		length := min(max(int(binary.NativeEndian.Uint16(attributes)), unix.SizeofNlAttr), len(attributes))
+		if binary.NativeEndian.Uint16(attributes[2:]) == diagInfo {
+			info := new(unix.TCPInfo)
+			copy(unsafe.Slice((*byte)(unsafe.Pointer(info)), unsafe.Sizeof(*info)), attributes[unix.SizeofNlAttr:length])
+			return info
 		}
-		padded := (max(length, unix.SizeofNlAttr) + unix.NLA_ALIGNTO - 1) &^ (unix.NLA_ALIGNTO - 1)
+		padded := (length + unix.NLA_ALIGNTO - 1) &^ (unix.NLA_ALIGNTO - 1)
 		attributes = attributes[min(padded, len(attributes)):]
 	}
-	return 0, false
+	return nil
 }

@@ -22,26 +22,26 @@ func TestBytesAreUnreadUntilTheProgramTakesThem(t *testing.T) {
 	ours, err := listener.Accept()
 	check(err)
 	defer ours.Close()
-	from := program.LocalAddr().(*net.TCPAddr).AddrPort()
-	to := program.RemoteAddr().(*net.TCPAddr).AddrPort()
-	if _, err := lookUp(from, to); err != nil {
+	s := newSocket(ours.(*net.TCPConn), ClientFailed)
+	if _, err := s.program(); err != nil {
 		t.Skip("this kernel does not tell:", err)
 	}
 
-	_, err = ours.Write([]byte("ab"))
+	_, err = s.Write([]byte("ab"))
 	check(err)
 	check(program.SetDeadline(time.Now().Add(time.Minute)))
-	for _, want := range []bool{true, false} {
+	for i, want := range []bool{true, false} {
 		_, err = program.Read(make([]byte, 1))
 		check(err)
-		if hasUnread(from, to) != want {
+		if s.hasUnread() != want {
 			t.Errorf("bytes are unread: %t", !want)
 		}
-		if hasYetToRead(from, to, 1) || hasYetToRead(from, to, 2) != want {
-			t.Errorf("with a byte left (%t), the program's position is wrong", want)
+		if n, err := s.readSoFar(); n != uint64(i+1) || err != nil {
+			t.Errorf("the program has read %d bytes, and is seen to have read %d: %v", i+1, n, err)
 		}
 	}
-	if !hasYetToRead(from, to, 3) {
+	s.written.Add(1)
+	if n, _ := s.readSoFar(); n != 2 {
 		t.Error("a byte that has not arrived counts as read")
 	}
 }

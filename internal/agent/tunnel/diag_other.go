@@ -4,6 +4,7 @@ package tunnel
 
 import (
 	"errors"
+	"net"
 	"net/netip"
 )
 
@@ -11,6 +12,10 @@ func userOf(_, _ netip.AddrPort) (uint32, error) {
 	return 0, errors.New("only Linux tells which user connected: open the tunnel to any user")
 }
 
-func hasUnread(_, _ netip.AddrPort) bool { return false }
+func stateOf(*net.TCPConn) (ownState, error) { return ownState{}, errors.ErrUnsupported }
 
-func hasYetToRead(_, _ netip.AddrPort, _ uint64) bool { return false }
+func (*socket) searchInterfaces() {}
+
+func (*socket) hasUnread() bool { return false }
+
+func (*socket) readSoFar() (uint64, error) { return 0, errHidden }

@@ -227,5 +227,5 @@ func (e *entrance) carry(conn *net.TCPConn) (err error) {
 	if err != nil {
 		return err
 	}
-	return splice(ctx, cancel, &socket{conn: conn, fault: ClientFailed}, in, pair.out)
+	return splice(ctx, cancel, newSocket(conn, ClientFailed), in, pair.out)
 }

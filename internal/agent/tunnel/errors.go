@@ -25,6 +25,7 @@ const (
 	PeerUnreachable Code = "peer_unreachable" // the far agent, or the way to it
 	TargetFailed    Code = "target_failed"    // the far program refused or reset the connection
 	ClientFailed    Code = "client_failed"    // the near program did
+	Unconfirmed     Code = "unconfirmed"      // all bytes have arrived, and no agent can see whether they were read
 	WrongUser       Code = "wrong_user"
 	Draining        Code = "draining"
 	PeerDown        Code = "peer_down"    // a claim was not tried, so the connection's earlier claim, if any, stands
@@ -58,7 +59,7 @@ func withCode(err error) *Error {
 	if e, is := errors.AsType[*Error](err); is {
 		return e
 	}
-	for _, code := range []Code{TargetFailed, ClientFailed, PortNotAllowed, AgentFull, CoflowClosed, Stale} {
+	for _, code := range []Code{TargetFailed, ClientFailed, PortNotAllowed, AgentFull, CoflowClosed, Stale, Unconfirmed} {
 		if _, message, found := strings.Cut(err.Error(), string(code)+": "); found {
 			return &Error{code, message}
 		}

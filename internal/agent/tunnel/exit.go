@@ -55,7 +55,7 @@ func (s *Service) connect(key coflow.FlowKey, from string, h header) (err error)
 	}
 	defer conn.Close()
 
-	target := &socket{conn: conn.(*net.TCPConn), fault: TargetFailed}
+	target := newSocket(conn.(*net.TCPConn), TargetFailed)
 	if h.verb == keep {
 		return s.keep(pooled{ctx: ctx, cancel: cancel, socket: target, slot: place}, key, from, h)
 	}

@@ -305,7 +305,7 @@ func (p *pool) accept(m *pooledEntrance, id uint64) (*socket, error) {
 			return nil, &Error{AgentFull, err.Error()}
 		}
 		if err = checkUser(conn, p.owner); err == nil {
-			return &socket{conn: conn, fault: ClientFailed}, nil
+			return newSocket(conn, ClientFailed), nil
 		}
 		p.limiter.Refuse("refused a connection to a tunnel", conn.RemoteAddr().String(), p.count(err))
 		conn.Close()

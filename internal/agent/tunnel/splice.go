@@ -1,6 +1,7 @@
 package tunnel
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -23,32 +24,29 @@ func resetOnClose(_, _ string, raw syscall.RawConn) (err error) {
 
 // watch cancels a connection as soon as one of its flows fails, even while nothing is using that flow.
 func watch(flow interface{ Wait() error }, cancel context.CancelCauseFunc) {
-	go func() {
-		if err := flow.Wait(); err != nil {
-			cancel(err)
-		}
-	}()
+	go func() { breakOn(flow.Wait(), cancel) }()
 }
 
-// splice joins a socket to its two flows, which end with ctx. If it returns nil, the socket may be closed cleanly.
+// splice joins a socket to its two flows, which end with ctx. Unless the connection has broken, the socket is then closed cleanly.
 func splice(ctx context.Context, cancel context.CancelCauseFunc, s *socket, in *stream.Reader, out *stream.Writer) error {
 	spare := context.AfterFunc(ctx, func() { s.conn.Close() })
-	var both sync.WaitGroup
-	for _, pump := range []func() error{
-		func() error { return s.drain(out) },
-		func() error { return s.fill(ctx, in) },
-	} {
-		both.Go(func() {
-			if err := pump(); err != nil {
-				cancel(err)
-			}
-		})
-	}
-	both.Wait()
+	var sent, received error
+	var sending sync.WaitGroup
+	sending.Go(func() { sent = breakOn(s.drain(out), cancel) })
+	received = breakOn(s.fill(ctx, in), cancel)
+	sending.Wait()
 	if !spare() {
 		return context.Cause(ctx)
 	}
-	return s.conn.SetLinger(-1)
+	return cmp.Or(s.conn.SetLinger(-1), sent, received)
+}
+
+// breakOn cancels a connection if one of its flows has ended in an error that breaks it, and passes the error on.
+func breakOn(err error, cancel context.CancelCauseFunc) error {
+	if err != nil && !isUnconfirmed(err) {
+		cancel(err)
+	}
+	return err
 }
 
 // A socket is a program's end of a tunnel. Its errors carry the code that blames that program.
@@ -56,7 +54,20 @@ type socket struct {
 	conn       *net.TCPConn
 	fault      Code
 	halfClosed atomic.Bool
-	written    uint64 // how many bytes the program has been sent; one flow at a time adds to it
+	device     atomic.Uint32 // the interface to which the program has bound its end, if that is known
+	written    atomic.Uint64 // how many bytes the program has been sent
+	taken      atomic.Uint64 // how many of them it is known to have read
+	noting     atomic.Bool   // noteLater has a timer running
+}
+
+// newSocket turns keep-alives off for a program on this host, whose kernel reports its death. They would only reset the
+// connection a minute after the program had closed, while its last bytes may still wait for their turn.
+func newSocket(conn *net.TCPConn, fault Code) *socket {
+	s := &socket{conn: conn, fault: fault}
+	if fault == ClientFailed || s.noteTaken() == nil {
+		conn.SetKeepAlive(false)
+	}
+	return s
 }
 
 func (s *socket) drain(out *stream.Writer) error {
@@ -89,11 +100,18 @@ func (s *socket) checkNotReset() error {
 
 // copyFrom gives the program a whole flow.
 func (s *socket) copyFrom(in *stream.Reader) error {
-	program, ours := s.ends()
-	in.Forwards(func() bool { return hasUnread(program, ours) })
-	n, err := in.WriteTo(s)
-	s.written += uint64(n)
+	in.Forwards(s.hasUnread)
+	_, err := in.WriteTo(s)
 	return err
+}
+
+// confirm acknowledges a flow if awaitRead has returned nil for it, and otherwise tells its sender why not.
+func confirm(ctx context.Context, in *stream.Reader, unread error) error {
+	if unread != nil {
+		in.Abort(unread.Error())
+		return unread
+	}
+	return in.Confirm(ctx)
 }
 
 // fill gives the program a flow, and withholds the FIN until the program has read the last byte. An earlier FIN would
@@ -103,18 +121,21 @@ func (s *socket) fill(ctx context.Context, in *stream.Reader) error {
 	if err := s.copyFrom(in); err != nil {
 		return err
 	}
-	if err := s.awaitRead(ctx, s.written); err != nil {
-		return err
+	unread := s.awaitRead(ctx, s.written.Load())
+	if unread != nil && !isUnconfirmed(unread) {
+		return unread
 	}
 	s.halfClosed.Store(true)
 	if err := s.conn.CloseWrite(); err != nil {
 		return s.failed(err)
 	}
-	return in.Confirm(ctx)
+	return confirm(ctx, in, unread)
 }
 
 func (s *socket) Write(p []byte) (int, error) {
 	n, err := s.conn.Write(p)
+	s.written.Add(uint64(n))
+	s.noteLater()
 	if err != nil {
 		err = s.failed(err)
 	}

@@ -10,7 +10,7 @@ import (
 const Clean Code = "clean"
 
 // Outcomes are the ways in which a connection can end.
-var Outcomes = []Code{Clean, BadToken, CoflowClosed, AgentFull, PortNotAllowed, PeerUnreachable, TargetFailed, ClientFailed, WrongUser, Draining, Stale}
+var Outcomes = []Code{Clean, BadToken, CoflowClosed, AgentFull, PortNotAllowed, PeerUnreachable, TargetFailed, ClientFailed, WrongUser, Draining, Stale, Unconfirmed}
 
 // Stats are a snapshot of a service.
 type Stats struct {

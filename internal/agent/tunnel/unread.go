@@ -2,6 +2,7 @@ package tunnel
 
 import (
 	"context"
+	"errors"
 	"net"
 	"net/netip"
 	"time"
@@ -16,17 +17,54 @@ const (
 	maxReadPoll = 100 * time.Millisecond
 )
 
+// notePeriod is how often the agent notes what a program has read, while its flow goes on. The kernel forgets a closed
+// socket after a minute, and the flow may end later than that.
+const notePeriod = 2 * time.Second
+
+// errUnconfirmed ends a flow whose bytes have all reached a socket that the agent cannot see. The connection goes on.
+var errUnconfirmed = &Error{Unconfirmed, "the agent cannot see whether the receiving program has read its bytes, as when it is in another network namespace"}
+
+func isUnconfirmed(err error) bool { return err != nil && withCode(err).Code == Unconfirmed }
+
+// ownState is what the kernel tells of the agent's own socket.
+type ownState struct {
+	reset    bool
+	unacked  uint64 // bytes that the program's kernel has not acknowledged
+	received uint64 // bytes that have come from the program
+}
+
 // ends returns the addresses of the program's socket and of the agent's.
 func (s *socket) ends() (program, ours netip.AddrPort) {
 	return s.conn.RemoteAddr().(*net.TCPAddr).AddrPort(), s.conn.LocalAddr().(*net.TCPAddr).AddrPort()
 }
 
-// awaitRead returns once the program has read the first n bytes that were written to it, or its socket is gone or
-// cannot be seen. It fails only if ctx ends.
+// awaitRead returns nil once the program is known to have read the first n bytes that were written to it. A socket that
+// has vanished proves nothing, since a program that closes with bytes unread makes it vanish.
 func (s *socket) awaitRead(ctx context.Context, n uint64) error {
-	program, ours := s.ends()
 	began := time.Now()
-	for n > 0 && ctx.Err() == nil && hasYetToRead(program, ours, n) {
+	for searched := false; ctx.Err() == nil; {
+		if s.taken.Load() >= n {
+			return nil
+		}
+		written := s.written.Load()
+		own, err := stateOf(s.conn)
+		if errors.Is(err, errors.ErrUnsupported) {
+			return errUnconfirmed
+		} else if err != nil {
+			return s.failed(err)
+		}
+		hidden := s.noteTaken() == errHidden
+		switch {
+		case s.taken.Load() >= n:
+			return nil
+		case own.reset:
+			return s.failed(errors.New("it closed the connection before it was seen to read all that it had been sent"))
+		case hidden && written >= n+own.unacked && searched:
+			return errUnconfirmed
+		case hidden && written >= n+own.unacked:
+			s.searchInterfaces()
+			searched = true
+		}
 		pause := min(max(time.Since(began)/4, minReadPoll), maxReadPoll)
 		if pause < time.Millisecond {
 			clock.Nap(pause)
@@ -35,4 +73,31 @@ func (s *socket) awaitRead(ctx context.Context, n uint64) error {
 		}
 	}
 	return context.Cause(ctx)
+}
+
+var errHidden = errors.New("the socket has closed already, or cannot be seen")
+
+// noteTaken raises s.taken to what the kernel shows to have been read.
+func (s *socket) noteTaken() error {
+	n, err := s.readSoFar()
+	for old := s.taken.Load(); n > old && !s.taken.CompareAndSwap(old, n); {
+		old = s.taken.Load()
+	}
+	return err
+}
+
+// noteLater calls noteTaken from time to time, until the program has caught up or its socket is out of sight.
+func (s *socket) noteLater() {
+	if s.noting.Load() || s.noting.Swap(true) {
+		return
+	}
+	time.AfterFunc(notePeriod, func() {
+		s.noting.Store(false)
+		if _, closed := stateOf(s.conn); closed != nil || s.taken.Load() >= s.written.Load() {
+			return
+		}
+		if s.noteTaken() != errHidden {
+			s.noteLater()
+		}
+	})
 }

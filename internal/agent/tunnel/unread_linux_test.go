@@ -1,0 +1,113 @@
+package tunnel_test
+
+import (
+	"bytes"
+	"io"
+	"net"
+	"os"
+	"strconv"
+	"syscall"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/shufflefair/shufflefair/internal/agent/tunnel"
+	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/sys/testenv"
+)
+
+// expectEnding skips to the end of a connection.
+func (b *testbed) expectEnding(t *tunnel.Tunnel, kind tunnel.Kind, code tunnel.Code) {
+	b.Helper()
+	e := must(t.Next())
+	for e.Kind != tunnel.Finished && e.Kind != tunnel.Broken {
+		e = must(t.Next())
+	}
+	if e.Kind != kind || e.Code != code {
+		b.Errorf("got %+v, want %s with the code %q", e, kind, code)
+	}
+}
+
+func TestAProgramThatClosesWithBytesUnreadBreaksItsConnection(t *testing.T) {
+	b := newTestbed(t)
+	entrance := b.open(b.request())
+	target := b.listen(allowedPort)
+	for i := range 200 {
+		reader, writer := b.connect(entrance, target)
+		blame := tunnel.ClientFailed
+		if i%2 == 0 {
+			reader, writer, blame = writer, reader, tunnel.TargetFailed
+		}
+		reader.CloseWrite()
+		must(io.ReadAll(writer))
+		must(writer.Write([]byte("ab")))
+		writer.Close()
+		if i%4 < 2 { // Otherwise the close races with the bytes.
+			must(io.ReadFull(reader, make([]byte, 1)))
+		}
+		time.Sleep(time.Duration(i) * 5 * time.Microsecond)
+		reader.Close()
+		b.expectEnding(entrance, tunnel.Broken, blame)
+	}
+}
+
+func TestAProgramThatReadsAllAndClosesAtOnceFinishesItsConnection(t *testing.T) {
+	b := newTestbed(t)
+	entrance := b.open(b.request())
+	target := b.listen(allowedPort)
+	for i := range 100 {
+		reader, writer := b.connect(entrance, target)
+		if i%2 == 0 {
+			reader, writer = writer, reader
+		}
+		if i%20 < 2 {
+			reader.CloseWrite()
+		}
+		must(writer.Write([]byte("ab")))
+		writer.CloseWrite()
+		must(io.ReadFull(reader, make([]byte, 2)))
+		reader.Close()
+		b.expectEnding(entrance, tunnel.Finished, "")
+	}
+	b.complete()
+}
+
+// The server answers and closes. Its kernel forgets the socket long before the client has read the answer and closed.
+func TestAServerThatClosedLongAgoBreaksNothing(t *testing.T) {
+	testenv.Long(t)
+	t.Parallel()
+	b := newTestbed(t)
+	entrance := b.open(b.request())
+	near, far := b.connect(entrance, b.listen(allowedPort))
+	must(far.SyscallConn()).Control(func(fd uintptr) { unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_LINGER2, 10) })
+	must(far.Write(noise(coflow.MB)))
+	far.Close()
+	time.Sleep(20 * time.Second) // Go's first keep-alive would come after 15 s.
+	if got, err := io.ReadAll(near); err != nil || !bytes.Equal(got, noise(coflow.MB)) {
+		t.Errorf("read %d bytes, and then %v", len(got), err)
+	}
+	near.Close()
+	b.expectEnding(entrance, tunnel.Finished, "")
+	b.complete()
+}
+
+func TestAServerThatIsBoundToAnInterfaceIsWaitedFor(t *testing.T) {
+	if os.Geteuid() != 0 {
+		testenv.Missing(t, "older kernels let only root bind a socket to an interface")
+	}
+	b := newTestbed(t)
+	bound := net.ListenConfig{Control: func(_, _ string, raw syscall.RawConn) (err error) {
+		raw.Control(func(fd uintptr) { err = unix.BindToDevice(int(fd), "lo") })
+		return err
+	}}
+	target := must(bound.Listen(b.ctx, "tcp", net.JoinHostPort(b.targetIP(), strconv.Itoa(allowedPort))))
+	defer target.Close()
+	near, far := b.connect(b.open(b.request()), target)
+	far.CloseWrite()
+	b.leaveOneByteUnread(near, far)
+	b.sealEntrance()
+	b.expectStaysActive()
+	must(io.ReadAll(far))
+	must(b.job.Wait(b.ctx, b.coflow.ID))
+}
