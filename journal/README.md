@@ -119,6 +119,8 @@ Each entry says how one bug showed, what caused it, how it was fixed and which t
 
 ### Identity and security
 
+- 2027-01-05 [C2, N4: A cluster that formed anew trusted the last one's acknowledgements](a-new-cluster-trusted-old-acknowledgements.md)
+- 2027-01-05 [D2: A restore gave a host's number twice](a-restore-gave-a-hosts-number-twice.md)
 
 ### Scheduling
 

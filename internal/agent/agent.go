@@ -70,6 +70,8 @@ type Agent struct {
 	frame     []byte         // scratch: the header of the frame that is being queued
 	payload   bufchain.Chain // scratch: that frame's payload
 
+	epoch        uint64      // the highest that the agent has heard of
+	leadersLife  coflow.Life // that of the newest leader
 	directory    directory
 	links        [2]map[coflow.Host]*link // by side
 	stripedLinks int                      // how many links have dialled stripes
@@ -141,6 +143,7 @@ func Start(node *config.Node[config.Host], o Options) (*Agent, error) {
 		MaxFlows:    maxFlows,
 		Trace:       o.Trace,
 	}, inPlaceShell{(*shell)(a)})
+	a.enterLife(saved.Directory.Life, saved.Directory.Version.Epoch)
 	a.learnSetup(clock.Now())
 	a.restoreAcks()
 	a.control = a.newControlClient(saved.Directory)
@@ -193,6 +196,13 @@ func (a *Agent) newControlClient(saved wire.Directory) *control.Client {
 	return control.NewClient(control.ClientConfig{
 		Members: members, TLS: a.node.Trust.CoordinatorTLS(""), Address: a.node.Self.Address, Build: version.String(),
 		Directory: saved, OnDirectory: a.takeDirectory, Dial: a.options.Dial, Log: a.log,
+		OnLife: func(life coflow.Life, epoch uint64) {
+			a.lock()
+			defer a.stepAndUnlock()
+			a.leadersLife = life
+			a.epoch = epoch // The newest leader's word counts for more than a saved directory's.
+			a.enterLife(life, epoch)
+		},
 		OnLeader: func() {
 			a.lock()
 			defer a.stepAndUnlock()
@@ -200,8 +210,10 @@ func (a *Agent) newControlClient(saved wire.Directory) *control.Client {
 		},
 		OnLease: func(l *wire.Lease) {
 			a.lock()
-			a.core.Lease(a.now, l)
-			a.leasedAt = a.now
+			if a.leaderIsCurrent() {
+				a.core.Lease(a.now, l)
+				a.leasedAt = a.now
+			}
 			a.stepAndUnlock()
 			markLeased()
 		},

@@ -68,8 +68,11 @@ func (d *directory) checkDrained(hosts ...coflow.Host) error {
 }
 
 func (d *directory) checkRevoked(peer trust.Identity) error {
-	if d.byNumber[peer.Host].Revoked {
+	switch e, known := d.byNumber[peer.Host]; {
+	case e.Revoked:
 		return fmt.Errorf("%w: the certificate of %v has been revoked", trust.ErrImpostor, peer)
+	case known && e.Name != peer.Name:
+		return fmt.Errorf("%w: number %d belongs to host %s, and not to %s", trust.ErrImpostor, peer.Host, e.Name, peer.Name)
 	}
 	return nil
 }
@@ -88,11 +91,13 @@ func (a *Agent) takeDirectory(received wire.Directory) {
 	defer a.stepAndUnlock()
 	old := a.directory
 	a.directory = d
+	a.enterLife(d.Life, d.Version.Epoch)
 	a.learnSetup(a.now)
 	for _, links := range a.links {
 		for peer, l := range links {
 			was, knew := old.byNumber[peer]
-			if is := d.byNumber[peer]; is.Revoked || knew && is.Address != was.Address {
+			impostor := l.conn != nil && d.checkRevoked(l.certified) != nil
+			if is := d.byNumber[peer]; is.Revoked || impostor || knew && is.Address != was.Address {
 				a.dropLink(l, errMoved)
 			}
 		}

@@ -37,6 +37,7 @@ func (a *Agent) greet(m *greetedConn, side coflow.Side) error {
 	a.mu.Lock()
 	directory := a.directory.Directory
 	ours := wire.Greeting{Encrypt: a.node.EncryptPayload, Leased: a.core.Leased(), Directory: directory.Version, Incarnation: a.incarnation}
+	ours.Life = a.core.Life()
 	err := a.directory.checkRevoked(m.peer)
 	a.mu.Unlock()
 	if err != nil {
@@ -49,6 +50,7 @@ func (a *Agent) greet(m *greetedConn, side coflow.Side) error {
 	m.protocol = protocol
 	m.encrypt = ours.Encrypt || theirs.Encrypt
 	m.incarnation = theirs.Incarnation
+	m.life = theirs.Life
 	a.dropStaleLinks(m.peer.Host, m.incarnation)
 	switch {
 	case needsDirectory(theirs, ours):

@@ -54,7 +54,8 @@ type greetedConn struct {
 	secure      *tls.Conn
 	socket      sock.Socket // under secure
 	peer        trust.Identity
-	incarnation uint64 // the peer's
+	incarnation uint64      // the peer's
+	life        coflow.Life // the peer's
 	encrypt     bool
 	protocol    compat.Protocol
 }
@@ -171,7 +172,7 @@ func (a *Agent) acceptPeer(socket net.Conn) {
 	a.lock()
 	defer a.stepAndUnlock()
 	if err == nil {
-		err = a.directory.checkRevoked(m.peer) // again, since the directory may have changed
+		err = a.checkPeer(m)
 	}
 	if err != nil {
 		socket.Close()
@@ -198,6 +199,14 @@ func (a *Agent) acceptPeer(socket net.Conn) {
 	default:
 		conn.Close()
 	}
+}
+
+// checkPeer is the last check before a connection becomes a link. The directory may have changed since the greeting.
+func (a *Agent) checkPeer(m *greetedConn) error {
+	if err := a.directory.checkRevoked(m.peer); err != nil {
+		return err
+	}
+	return a.checkPeersLife(m.life)
 }
 
 // hungUp reports whether a dialer simply left, as it does after exchangeDirectories or when another attempt has won.

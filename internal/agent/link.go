@@ -40,9 +40,10 @@ type link struct {
 	ctx    context.Context // its end closes the connections
 	cancel context.CancelFunc
 
-	socket      sock.Socket // under conn
-	incarnation uint64      // the peer's
-	probing     bool        // its keep-alives are frequent, because flows wait on it in silence
+	socket      sock.Socket    // under conn
+	incarnation uint64         // the peer's
+	certified   trust.Identity // as the peer's certificate has it
+	probing     bool           // its keep-alives are frequent, because flows wait on it in silence
 }
 
 // sendToPeer queues m and a.payload. A sender's message dials a link if there is none. A receiver's is dropped then,
@@ -111,6 +112,12 @@ func (a *Agent) dial(l *link) {
 	}
 	a.lock()
 	defer a.stepAndUnlock()
+	if err == nil {
+		err = a.checkPeer(m)
+		if err != nil {
+			conn.Close()
+		}
+	}
 	switch {
 	case err != nil:
 		a.counts.DialsFailed++
@@ -129,6 +136,7 @@ func (a *Agent) dial(l *link) {
 func (a *Agent) establish(l *link, m *greetedConn, conn *sock.Conn) {
 	l.socket = m.socket
 	l.incarnation = m.incarnation
+	l.certified = m.peer
 	l.conn = conn
 	a.counts.LinksOpened++
 	l.protocol = m.protocol

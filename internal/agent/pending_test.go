@@ -41,7 +41,7 @@ func (b *testbed) newFakeLeader(listener net.Listener) *fakeLeader {
 		OnReports: l.hear,
 		Directory: b.directory,
 	})
-	server.Lead(0, 1)
+	server.Lead(1, 0, 1)
 	ctx, stop := context.WithCancel(b.ctx)
 	var serving sync.WaitGroup
 	serving.Go(func() { server.Serve(ctx, listener) })

@@ -231,7 +231,11 @@ func (a *Agent) checkTicket(text string) (coflow.Ticket, error) {
 	return ticket, nil
 }
 
+// checkTenant refuses a genuine ticket that no longer gives access.
 func (a *Agent) checkTenant(t coflow.Ticket) error {
+	if err := a.checkLife(t); err != nil {
+		return err
+	}
 	if slices.Contains(a.directory.RevokedTenants, t.Tenant) {
 		return fmt.Errorf("%w: its tenant has been revoked", wire.Denied)
 	}

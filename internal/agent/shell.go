@@ -21,7 +21,11 @@ func (s *shell) Send(peer coflow.Host, m *wire.Message, out *host.Outbound) {
 	a.payload.Reset()
 }
 
-func (s *shell) Report(r *wire.Report) { s.control.Report(r) }
+func (s *shell) Report(r *wire.Report) {
+	if (*Agent)(s).leaderIsCurrent() {
+		s.control.Report(r)
+	}
+}
 
 func (s *shell) Seek(out *host.Outbound, offset coflow.Bytes) { out.Owner.(*source).seek(offset) }
 

@@ -151,7 +151,16 @@ type Ticket struct {
 	Weight    float64
 	Width     uint32 // ports that the job stated, or 0
 	Inherited Bytes  // busiest-port service taken over from an earlier attempt of the same work
+	Life      Life   // of the cluster that signed it, or 0 in a ticket that an agent has made for itself
+	Token     uint64 // in a standing ticket, the start of the hash of the token that asked for it, or 0
 }
+
+// A Life tells a cluster from those that the same coordinators formed before or after it, once they had lost their disks.
+// It is the epoch at which the cluster was formed, and 0 stands for one that is not known.
+type Life uint64
+
+// Differs reports whether two lives are known, and not the same.
+func (l Life) Differs(other Life) bool { return l != other && l != 0 && other != 0 }
 
 // ProvisionalLifetime is how long a provisional ticket can be redeemed after the leader that gave it out is gone.
 const ProvisionalLifetime = 10 * time.Minute

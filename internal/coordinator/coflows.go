@@ -166,6 +166,10 @@ func (c call) register(request *apiv1.RegisterRequest, done reply) (_ func()) {
 // is on its way through the log already.
 func (c call) redeem(request *apiv1.RegisterRequest, done reply) {
 	claims, _ := trust.ReadTicket(request.ProvisionalTicket) // A bad ticket is refused later, before any write.
+	if claims.Life != c.term.Setup().Life() {
+		c.admit(request, done)
+		return
+	}
 	following := c.term.provisionals.follow(c.by, claims.Coflow, func(found registry.Coflow, err error) {
 		if err == nil {
 			done(found, nil)
@@ -403,7 +407,9 @@ func (s coflowService) GetStandingTicket(ctx context.Context, request *apiv1.Get
 		return nil, err
 	}
 	tenant, _ := setup.Tenant(id)
-	ticket, err := s.node.Trust.SignTicket(coflow.StandingTicket(id, tenant.Weight), time.Now())
+	standing := coflow.StandingTicket(id, tenant.Weight)
+	standing.Life = setup.Life()
+	ticket, err := s.node.Trust.SignTicket(standing, time.Now())
 	return &apiv1.GetStandingTicketResponse{Ticket: ticket}, err
 }
 

@@ -119,6 +119,7 @@ func Start(node *config.Node[config.Coordinator], options Options) (*Coordinator
 		return nil, err
 	}
 	close(c.opened)
+	c.running.Go(c.noteFormed)
 	c.running.Go(func() { c.issuers.Run(c.ctx) })
 	c.running.Go(func() { c.agentServer.Serve(c.ctx, listeners[1]) })
 	c.running.Go(func() { c.api.serve(listeners[0], forAPI) })

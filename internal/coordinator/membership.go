@@ -9,7 +9,6 @@ import (
 	"slices"
 
 	"github.com/shufflefair/shufflefair/internal/auth/trust"
-	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/consensus/replica"
 	"github.com/shufflefair/shufflefair/internal/coordinator/registry"
 	"github.com/shufflefair/shufflefair/internal/net/compat"
@@ -97,7 +96,8 @@ type Refounded struct {
 }
 
 // Refound makes a stopped member the only one of its cluster. The registry comes from backup, or from the member's own
-// data directory if backup is nil. Leases and coflow IDs go on from above any that the lost members gave out.
+// data directory if backup is nil. Leases, coflow IDs and the numbers of hosts and tenants go on from above any that the
+// lost members gave out.
 func Refound(ctx context.Context, node *config.Node[config.Coordinator], backup []byte) (Refounded, error) {
 	c := &Coordinator{node: node, options: Options{Dial: new(net.Dialer).DialContext}, log: slog.New(slog.DiscardHandler)}
 	c.state = newStateMachine(func() {}, func(error) {})
@@ -111,8 +111,7 @@ func Refound(ctx context.Context, node *config.Node[config.Coordinator], backup 
 		if r.Setup().Revision == 0 {
 			return fmt.Errorf("%w: this member never received the registry: use another, or restore a backup", replica.ErrRefused)
 		}
-		r.SkipTo(coflow.ID(era) << replica.EraBits) // Each ID took an entry, and no index was this high.
-		_, err := r.Apply(wallTime(), registry.Configure{Revision: r.Setup().Revision, Epoch: era})
+		_, err := r.Apply(wallTime(), registry.Configure{Revision: r.Setup().Revision, Epoch: max(newEpoch(), r.Setup().Epoch+1), Era: era})
 		setup := r.Setup()
 		counts := r.Counts()
 		result = Refounded{node.Self.Name, setup.Epoch, len(setup.Tenants), len(setup.Hosts), counts.Active + counts.Queued}

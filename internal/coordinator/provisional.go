@@ -88,6 +88,9 @@ func (c call) provisionalID(ticket string, tenant coflow.Tenant) (coflow.ID, err
 	if err != nil {
 		return 0, invalid("provisional ticket: %v", err)
 	}
+	if claims.Life != c.term.Setup().Life() {
+		return 0, invalid("provisional ticket: it belongs to another life of the cluster: register again, and repeat its flows")
+	}
 	if claims.Tenant != tenant {
 		return 0, invalid("provisional ticket: it is another tenant's")
 	}

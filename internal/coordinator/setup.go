@@ -153,6 +153,7 @@ func (t *term) expireHosts(absences *registry.Absences) {
 func (c *Coordinator) directory() wire.Directory {
 	s := c.Setup()
 	d := wire.Directory{RevokedTenants: s.FormerTenants, Version: wire.SetupVersion{Epoch: s.Epoch, Revision: s.Revision}, Settings: s.Settings}
+	d.Life = s.Life()
 	for _, m := range c.node.Coordinators {
 		d.Members = append(d.Members, m.Agents)
 	}

@@ -87,7 +87,7 @@ func (c *Coordinator) lead(ctx context.Context, number uint64) {
 	t.checks.pacer = clock.Pacer{Gap: checkGap, Burst: checkBurst}
 	t.checks.confirm = func() error { return c.replica.Confirm(ctx) }
 	for c.Setup().Revision == 0 {
-		if _, err := t.propose(ctx, seed(c.node.Cluster, c.foundingProtocol(ctx))); err != nil && ctx.Err() == nil {
+		if _, err := t.propose(ctx, c.firstCommand(ctx)); err != nil && ctx.Err() == nil {
 			c.log.Warn("cannot seed the cluster from its configuration", "error", err)
 			clock.Pause(ctx, time.Second)
 		}
@@ -108,7 +108,7 @@ func (c *Coordinator) lead(ctx context.Context, number uint64) {
 	context.AfterFunc(ctx, t.waiters.failAll)
 	t.reserveProvisionalIDs()
 	c.install(t)
-	c.agentServer.Lead(epoch, number)
+	c.agentServer.Lead(c.Setup().Life(), epoch, number)
 	c.log.Info("leading", "term", number, "prepared_in", clock.Now()-t.began)
 
 	t.workers.Go(t.checkpoint)

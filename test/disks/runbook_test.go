@@ -149,9 +149,6 @@ func (s *site) join(name string) string {
 func TestARestoreGivesNoHostsNumberTwice(t *testing.T) {
 	for _, stale := range []bool{false, true} {
 		t.Run(fmt.Sprint("stale=", stale), func(t *testing.T) {
-			if stale && testenv.ExpectedToFail(t, testenv.Bug{ID: "D2", Symptom: "from h0 to h1: ", Sometimes: true, Parallel: true}) {
-				return
-			}
 			t.Parallel()
 			s := newSite(t, 3, 1)
 			s.start("c0", "c1", "c2", "h0")

@@ -4,19 +4,20 @@ package members
 
 import (
 	"os"
+	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/shufflefair/shufflefair/client"
-	"github.com/shufflefair/shufflefair/internal/sys/testenv"
+	"github.com/shufflefair/shufflefair/internal/auth/trust"
+	"github.com/shufflefair/shufflefair/internal/coflow"
+	apiv1 "github.com/shufflefair/shufflefair/proto/shufflefair/v1"
 )
 
 // Every coordinator's disk is lost, and they are started again, as systemd or Kubernetes would do unasked. The agents
 // run on. The coordinators may wait for an operator, or form a new cluster; but if they do, it must give right answers.
 func TestAClusterThatFormsAgainConfusesNoCoflowWithAnOldOne(t *testing.T) {
-	if testenv.ExpectedToFail(t, testenv.Bug{ID: "C2", Symptom: "was given the same ID|nobody has opened its flow", Sometimes: true}) {
-		return
-	}
 	s := newSite(t, 3, 2)
 	s.start("c0", "c1", "c2", "h0", "h1")
 	s.run("doctor", "--wait", "20s")
@@ -44,9 +45,6 @@ func TestAClusterThatFormsAgainConfusesNoCoflowWithAnOldOne(t *testing.T) {
 
 // The same, after the old cluster had changed its leader a few times.
 func TestAClusterThatFormsAgainIsObeyedByTheAgents(t *testing.T) {
-	if testenv.ExpectedToFail(t, testenv.Bug{ID: "C2", Symptom: "the flow of a new coflow fails|does not complete", Sometimes: true}) {
-		return
-	}
 	s := newSite(t, 3, 2)
 	s.start("c0", "c1", "c2", "h0", "h1")
 	s.run("doctor", "--wait", "20s")
@@ -72,5 +70,76 @@ func TestAClusterThatFormsAgainIsObeyedByTheAgents(t *testing.T) {
 	if _, err := ads.SealAndWait(s.within(15*time.Second), fresh.ID, client.FirstFlows(1)); err != nil {
 		out, _ := s.try("status", "--hosts")
 		t.Errorf("a coflow whose flow was delivered does not complete: %v\n%s", err, out)
+	}
+}
+
+// The coordinators lose even their notes of an earlier life, as when their machines are set up again from the first
+// day's files. IDs then start from 1 again, and the agents alone must tell the two lives apart.
+func TestAClusterThatRepeatsItsIDsTakesNothingOfTheLastLife(t *testing.T) {
+	for _, agents := range []string{"run on", "restart"} {
+		t.Run(agents, func(t *testing.T) {
+			s := newSite(t, 1, 2)
+			s.start("c0", "h0", "h1")
+			s.run("doctor", "--wait", "20s")
+			ads := s.connect("ads")
+			old := s.register(ads, "unfinished")
+			s.must(s.transfer(s.within(10*time.Second), ads, old, "the old coflow's bytes"))
+
+			s.kill("c0")
+			if agents == "restart" {
+				s.stop("h0", "h1") // They save their acknowledgements.
+				s.start("h0", "h1")
+			}
+			s.must(os.RemoveAll(s.disk("c0")))
+			s.must(os.RemoveAll(filepath.Join(s.home("c0"), "formed")))
+			s.start("c0")
+			search := s.connect("search")
+			fresh := s.register(search, "new")
+			if fresh.ID != old.ID {
+				t.Fatalf("the new coflow is %d and the old one %d, so this test shows nothing", fresh.ID, old.ID)
+			}
+			_, err := search.Seal(s.within(10*time.Second), fresh.ID, client.FirstFlows(1))
+			s.must(err)
+			s.run("doctor", "--wait", "20s")
+			if err := s.transfer(s.within(10*time.Second), ads, old, "more of the old"); err == nil || !strings.Contains(err.Error(), "another life") {
+				t.Errorf("a flow with the old ticket ended with %v", err)
+			}
+			if ended, err := search.Wait(s.within(6*time.Second), fresh.ID); err == nil {
+				t.Fatalf("the new coflow is %v with %d bytes, and nobody has opened its flow", ended.State, ended.Service)
+			}
+			s.must(s.transfer(s.within(10*time.Second), search, fresh, "new"))
+			if ended, err := search.Wait(s.within(20*time.Second), fresh.ID); err != nil || ended.Service != 3 {
+				t.Errorf("after a flow of 3 bytes the new coflow has %d, and the error %v", ended.Service, err)
+			}
+		})
+	}
+}
+
+// A tenant that was created after a backup still holds tickets, which name it by its number.
+func TestARestoreGivesNoTenantsNumberTwice(t *testing.T) {
+	s := newSite(t, 1, 0)
+	s.start("c0")
+	s.awaitHealth(1)
+	backup := filepath.Join(s.dir, "backup")
+	s.run("backup", backup)
+	numberOfNew := func(tenant string) coflow.Tenant {
+		s.run("tenant", "set", tenant)
+		admin := s.connect("admin")
+		token, err := admin.Admin().CreateToken(s.within(10*time.Second), &apiv1.CreateTokenRequest{Tenant: tenant})
+		s.must(err)
+		ticket, err := admin.As(token.Token).StandingTicket(s.within(10 * time.Second))
+		s.must(err)
+		claims, err := trust.ReadTicket(ticket)
+		s.must(err)
+		return claims.Tenant
+	}
+	lost := numberOfNew("lost")
+	s.kill("c0")
+	s.must(os.RemoveAll(s.disk("c0")))
+	s.run("restore", backup, "--yes", "--config", s.config("c0"))
+	s.start("c0")
+	s.awaitHealth(1)
+	if numberOfNew("next") == lost {
+		t.Errorf("the tickets of a tenant that the restore has undone now stand for another, number %d", lost)
 	}
 }

@@ -134,10 +134,10 @@ func (n *Node) CoordinatorTLS(name string) *tls.Config {
 	return n.mutualTLS("coordinator "+name, func(id Identity) bool { return id.Role == Coordinator && (name == "" || id.Name == name) })
 }
 
-// AgentTLS dials the agent of one host. The name is only for the error if another node answers.
+// AgentTLS dials the agent of one host.
 func (n *Node) AgentTLS(host coflow.Host, name string) *tls.Config {
 	wanted := Identity{Role: Agent, Name: name, Host: host}
-	return n.mutualTLS(wanted.String(), func(id Identity) bool { return id.Role == Agent && id.Host == host })
+	return n.mutualTLS(wanted.String(), func(id Identity) bool { return id.Role == Agent && id.Host == host && id.Name == name })
 }
 
 func (n *Node) mutualTLS(wanted string, accept func(Identity) bool) *tls.Config {

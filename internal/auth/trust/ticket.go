@@ -17,7 +17,7 @@ import (
 
 // A ticket is "sft1" and then, in unpadded URL base64:
 //
-//	claims       40 bytes   big-endian: coflow 8, tenant 4, weight 8, width 4, inherited 8, expiry 8
+//	claims       56 bytes   big-endian: coflow 8, tenant 4, weight 8, width 4, inherited 8, life 8, token 8, expiry 8
 //	signature    64 bytes   Ed25519, of the claims, by the ticket key
 //	key          32 bytes   the ticket key, which is its own id
 //	key expiry    8 bytes
@@ -26,7 +26,7 @@ import (
 // Since a ticket carries its key, a coordinator can change keys at any moment and tell nobody.
 const (
 	ticketPrefix = "sft1"
-	claimsSize   = 40
+	claimsSize   = 56
 	signedSize   = claimsSize + ed25519.SignatureSize
 	keySize      = ed25519.PublicKeySize + 8
 

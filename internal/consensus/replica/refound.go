@@ -68,6 +68,9 @@ const (
 
 var firstEra = time.Date(2000, 1, 1, 0, 0, 0, 0, time.UTC)
 
+// Era returns the present era, by this machine's clock.
+func Era() uint64 { return uint64(max(time.Since(firstEra), 0) / time.Second) }
+
 // Refound makes a stopped member the only one of its cluster, with the state in backup, or with a nil backup the
 // state in its own directory. Whatever only the others knew is lost. The new log counts as newer than any of
 // theirs, so they can be added again as they are.
@@ -89,7 +92,7 @@ func Refound(ctx context.Context, cfg Config, sm StateMachine, backup []byte, re
 	if err != nil {
 		return err
 	}
-	era := uint64(max(time.Since(firstEra), 0) / time.Second)
+	era := Era()
 	if previous := max(last.Index, disk.Last().Index) >> EraBits; era <= previous {
 		return fmt.Errorf("%w: the cluster was refounded at %v, which is not in this machine's past; wait, or set its clock",
 			ErrRefused, firstEra.Add(time.Duration(previous)*time.Second))

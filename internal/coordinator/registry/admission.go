@@ -297,5 +297,5 @@ func (r *Registry) announce(c *record, inherited bool) {
 // Ticket is what agents need to know of an active coflow.
 func (s *Setup) Ticket(c Coflow) coflow.Ticket {
 	tenant, _ := s.Tenant(c.Tenant)
-	return coflow.Ticket{Coflow: c.ID, Tenant: c.Tenant, Weight: tenant.Weight, Width: c.Width, Inherited: c.Inherited}
+	return coflow.Ticket{Coflow: c.ID, Tenant: c.Tenant, Weight: tenant.Weight, Width: c.Width, Inherited: c.Inherited, Life: s.Life()}
 }

@@ -12,7 +12,7 @@ import (
 func encodeConfigure(c Configure) *storev1.Configure {
 	out := &storev1.Configure{
 		Revision: c.Revision, Epoch: c.Epoch, Protocol: uint32(c.Protocol), Admins: each(c.Admins, encodeToken),
-		Tenants: each(c.Tenants, encodeTenant), Hosts: each(c.Hosts, encodeHost),
+		Life: uint64(c.Life), Era: c.Era, Tenants: each(c.Tenants, encodeTenant), Hosts: each(c.Hosts, encodeHost),
 		RemoveTenants: convert[uint32](c.RemoveTenants), RemoveHosts: convert[uint32](c.RemoveHosts),
 	}
 	if s := c.Settings; s != nil {
@@ -49,7 +49,7 @@ func encodeConfigure(c Configure) *storev1.Configure {
 func (d *decoder) configure(in *storev1.Configure) Configure {
 	c := Configure{
 		Revision: in.Revision, Epoch: in.Epoch, Protocol: narrow[compat.Protocol](d, in.Protocol), Admins: each(in.Admins, d.token),
-		Tenants: each(in.Tenants, d.tenant), Hosts: each(in.Hosts, d.host),
+		Life: coflow.Life(in.Life), Era: in.Era, Tenants: each(in.Tenants, d.tenant), Hosts: each(in.Hosts, d.host),
 		RemoveTenants: convert[coflow.Tenant](in.RemoveTenants), RemoveHosts: convert[coflow.Host](in.RemoveHosts),
 	}
 	if s := in.Settings; s != nil {
@@ -86,7 +86,7 @@ func encodeSetup(s *Setup) *storev1.Configure {
 	return encodeConfigure(Configure{
 		Revision: s.Revision, Epoch: s.Epoch, Settings: &s.Settings, Limits: &s.Limits, Admins: s.Admins, Invited: &s.Invited, Added: &s.Added,
 		Tenants: s.Tenants, Hosts: s.Hosts, RemoveTenants: s.FormerTenants, RemoveHosts: s.FormerHosts,
-		Expiries: &s.Expiries, Issuers: &s.Issuers, Protocol: s.protocol,
+		Expiries: &s.Expiries, Issuers: &s.Issuers, Protocol: s.protocol, Life: s.life, Era: s.Era,
 	})
 }
 
@@ -99,6 +99,7 @@ func (d *decoder) setup(in *storev1.Configure) *Setup {
 		Revision: c.Revision, Epoch: c.Epoch, Settings: *c.Settings, Limits: *c.Limits, Admins: c.Admins, Invited: *c.Invited, Added: *c.Added,
 		Tenants: c.Tenants, Hosts: c.Hosts, FormerTenants: c.RemoveTenants, FormerHosts: c.RemoveHosts,
 		Expiries: *cmp.Or(c.Expiries, new([]Expiry)), Issuers: *cmp.Or(c.Issuers, new([]Issuer)), protocol: c.Protocol,
+		life: c.Life, Era: c.Era,
 	}
 }
 

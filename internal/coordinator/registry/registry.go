@@ -96,10 +96,6 @@ func New() *Registry {
 // any. An error means that nothing changed, except after a Fence.
 func (r *Registry) Apply(now coflow.Time, c Command) (Coflow, error) { return c.apply(r, now) }
 
-// SkipTo makes every later coflow's ID higher than id. A cluster that is restored from a backup skips those that it may
-// have given out since.
-func (r *Registry) SkipTo(id coflow.ID) { r.lastID = max(r.lastID, id) }
-
 // Replay tells o the setup and every active coflow, oldest first, and from then on every change.
 // It replaces the last observer; nil leaves none.
 func (r *Registry) Replay(o Observer) {

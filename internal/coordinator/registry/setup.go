@@ -54,7 +54,8 @@ type Member struct {
 // A Setup is all that the operator has set. A Configure makes a new one, and never changes the old.
 type Setup struct {
 	Revision uint64 // how many Configure commands have been applied
-	Epoch    uint64 // raised by a restore
+	Epoch    uint64 // raised when the cluster is formed, and by a restore
+	Era      uint64 // of the last time that the cluster lost history, or 0; see Configure
 	Settings coflow.Settings
 	Limits   Limits
 	Admins   []TokenHash
@@ -70,6 +71,7 @@ type Setup struct {
 	FormerHosts   []coflow.Host
 
 	protocol compat.Protocol // the highest that a Configure has given, or 0
+	life     coflow.Life
 
 	// The method index derives these.
 	weight      float64 // of all tenants
@@ -78,6 +80,9 @@ type Setup struct {
 	tenantNames map[string]int
 	hostNames   map[string]int
 }
+
+// Life names this life of the cluster. One that was formed by a release without lives is in life 1.
+func (s *Setup) Life() coflow.Life { return max(s.life, 1) }
 
 // Tenant looks a tenant up by number.
 func (s *Setup) Tenant(id coflow.Tenant) (Tenant, bool) { return lookUp(s.Tenants, id) }
@@ -105,10 +110,14 @@ func (s *Setup) Observers() (n int) {
 }
 
 // NextTenant is an ID that no tenant has had.
-func (s *Setup) NextTenant() coflow.Tenant { return unused(s.Tenants, s.FormerTenants) }
+func (s *Setup) NextTenant() coflow.Tenant {
+	return max(unused(s.Tenants, s.FormerTenants), coflow.Tenant(s.Era))
+}
 
 // NextHost is an ID that no host has had.
-func (s *Setup) NextHost() coflow.Host { return unused(s.Hosts, s.FormerHosts) }
+func (s *Setup) NextHost() coflow.Host {
+	return max(unused(s.Hosts, s.FormerHosts), coflow.Host(s.Era))
+}
 
 // Caller says whose token has this hash.
 func (s *Setup) Caller(token TokenHash) (Caller, bool) {
@@ -143,7 +152,11 @@ type Configure struct {
 	// Revision must be that of the setup from which the change was worked out. So of two leaders that both seed a new
 	// cluster, at revision 0, only the first succeeds.
 	Revision uint64
-	Epoch    uint64          // taken if it is higher
+	Epoch    uint64      // taken if it is higher
+	Life     coflow.Life // taken if it is higher
+	// Era says that IDs and numbers may have been given out which the registry does not know. It counts seconds, and is
+	// taken if it is higher. The numbers of hosts and tenants then go on from it, and coflows' IDs from Era<<eraBits.
+	Era      uint64
 	Protocol compat.Protocol // taken if it is higher; every member must speak it
 	Settings *coflow.Settings
 	Limits   *Limits
@@ -158,6 +171,9 @@ type Configure struct {
 	RemoveTenants []coflow.Tenant
 	RemoveHosts   []coflow.Host
 }
+
+// eraBits rests on this: no cluster registers 2^20 coflows in a second.
+const eraBits = 20
 
 func (c Configure) apply(r *Registry, now coflow.Time) (Coflow, error) {
 	next, err := r.setup.with(c)
@@ -175,6 +191,7 @@ func (c Configure) apply(r *Registry, now coflow.Time) (Coflow, error) {
 		}
 		delete(r.tenants, id)
 	}
+	r.lastID = max(r.lastID, coflow.ID(next.Era)<<eraBits)
 	r.setSetup(next)
 	r.observer.Configure(next.cluster())
 	r.admitQueued(now)
@@ -198,6 +215,8 @@ func (s *Setup) with(c Configure) (*Setup, error) {
 	next := *s
 	next.Revision++
 	next.Epoch = max(s.Epoch, c.Epoch)
+	next.life = max(s.life, c.Life)
+	next.Era = max(s.Era, c.Era)
 	next.protocol = max(s.protocol, c.Protocol)
 	next.Settings = *cmp.Or(c.Settings, &s.Settings)
 	next.Limits = *cmp.Or(c.Limits, &s.Limits)

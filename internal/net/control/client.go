@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/shufflefair/shufflefair/internal/auth/trust"
+	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/coordinator/reach"
 	"github.com/shufflefair/shufflefair/internal/net/compat"
 	"github.com/shufflefair/shufflefair/internal/net/wire"
@@ -43,6 +44,8 @@ type ClientConfig struct {
 	// Directory is the last one that OnDirectory gave, if the agent has saved it. Only what differs is fetched.
 	Directory wire.Directory
 
+	// OnLife is told the life and the epoch of a new leader, before any report can go to it. Optional.
+	OnLife func(life coflow.Life, epoch uint64)
 	// OnLeader is called when there is a new leader or a new connection to it, which is the time for a full report.
 	// Reports sent before it may have been dropped.
 	OnLeader func()
@@ -303,6 +306,9 @@ func (c *Client) takeLeadership(s *session, body []byte) error {
 	if s.claim.Compare(c.newest) > 0 {
 		c.newest = s.claim
 		c.leader.Store(nil)
+		if c.config.OnLife != nil {
+			c.config.OnLife(leadership.Life, leadership.Epoch)
+		}
 	}
 	c.leader.CompareAndSwap(s, nil)
 	c.followNewestLeader()

@@ -140,23 +140,23 @@ func TestAgentFollowsTheHighestClaim(t *testing.T) {
 	old := startMember(t, ca, "127.0.0.1:0")
 	current := startMember(t, ca, "127.0.0.1:0")
 	a := startAgent(t, ca.Agent(7), old.address, current.address)
-	old.Lead(0, 5)
+	old.Lead(1, 0, 5)
 	expect(t, a.leaders, old.address)
 	if hello := next(t, old.hellos); hello.Address != "data:1" {
 		t.Errorf("hello is %+v", hello)
 	}
 	exchange(t, a, 7, old, 1)
 
-	current.Lead(0, 6) // the old leader has not noticed
+	current.Lead(1, 0, 6) // the old leader has not noticed
 	expect(t, a.leaders, current.address)
 	old.Send(lease(7, 99))
 	exchange(t, a, 7, current, 2)
 
 	current.stop()
 	eventually(t, "the agent has no leader", func() bool { return a.Leader() == "" })
-	old.Lead(0, 5)
+	old.Lead(1, 0, 5)
 	back := startMember(t, ca, current.address)
-	back.Lead(1, 2) // a restore raises the epoch, and may lower the term
+	back.Lead(1, 1, 2) // a restore raises the epoch, and may lower the term
 	expect(t, a.leaders, back.address)
 	exchange(t, a, 7, back, 3)
 
@@ -171,7 +171,7 @@ func TestMemberKnownByTwoNames(t *testing.T) {
 	a := startAgent(t, ca.Agent(0), m.address, "[::ffff:127.0.0.1]:"+port)
 	eventually(t, "both connect", func() bool { return a.Connected() == 2 })
 	for term := range uint64(10) {
-		m.Lead(0, term+1)
+		m.Lead(1, 0, term+1)
 		next(t, a.leaders)
 		exchange(t, a, 0, m, term)
 	}
@@ -180,7 +180,7 @@ func TestMemberKnownByTwoNames(t *testing.T) {
 func TestImpostorsAreRefused(t *testing.T) {
 	ca := trusttest.New(t)
 	m := startMember(t, ca, "127.0.0.1:0")
-	m.Lead(0, 1)
+	m.Lead(1, 0, 1)
 	a := startAgent(t, ca.Agent(1), m.address)
 	next(t, a.leaders)
 	a.Report(&wire.Report{Host: 2, Seq: 1})
@@ -203,7 +203,7 @@ func TestImpostorsAreRefused(t *testing.T) {
 func TestSlowAgentHarmsNoOneAndGetsTheNewestLease(t *testing.T) {
 	ca := trusttest.New(t)
 	m := startMember(t, ca, "127.0.0.1:0")
-	m.Lead(0, 1)
+	m.Lead(1, 0, 1)
 	slow := startAgent(t, ca.Agent(0), m.address)
 	quick := startAgent(t, ca.Agent(1), m.address)
 	next(t, m.hellos)
@@ -233,7 +233,7 @@ func TestSlowAgentHarmsNoOneAndGetsTheNewestLease(t *testing.T) {
 func TestBusyLeaderPushesBackAndGetsTheNewestReport(t *testing.T) {
 	ca := trusttest.New(t)
 	m := startMember(t, ca, "127.0.0.1:0")
-	m.Lead(0, 1)
+	m.Lead(1, 0, 1)
 	a := startAgent(t, ca.Agent(0), m.address)
 	next(t, a.leaders)
 	var r wire.Report
@@ -267,7 +267,7 @@ func TestDirectoryReachesAgentsAndNamesNewMembers(t *testing.T) {
 		d.Hosts = append(d.Hosts, wire.HostEntry{Host: h, Name: fmt.Sprint("h", h), Address: "there"})
 	}
 	first.publish(d)
-	first.Lead(0, 1)
+	first.Lead(1, 0, 1)
 	a := startAgent(t, ca.Agent(0), first.address)
 	expect(t, a.directories, d)
 
@@ -278,7 +278,7 @@ func TestDirectoryReachesAgentsAndNamesNewMembers(t *testing.T) {
 	expect(t, a.directories, d)
 
 	added.publish(d)
-	added.Lead(0, 2)
+	added.Lead(1, 0, 2)
 	expect(t, a.leaders, first.address)
 	expect(t, a.leaders, added.address)
 	exchange(t, a, 0, added, 1)

@@ -73,9 +73,9 @@ type Server struct {
 	leadership     atomic.Pointer[wire.Leadership]
 	pagedDirectory atomic.Pointer[pagedDirectory] // valid only while its leadership is the present one
 
-	mu      sync.RWMutex
-	agents  map[coflow.Host][]*agentConn // A host's leases go to its last connection.
-	revoked map[coflow.Host]bool
+	mu     sync.RWMutex
+	agents map[coflow.Host][]*agentConn   // A host's leases go to its last connection.
+	listed map[coflow.Host]wire.HostEntry // as the directory has them
 
 	reports, reportBytes, leases, leasesDropped, busy atomic.Uint64
 }
@@ -108,8 +108,8 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) {
 }
 
 // Lead tells every agent that this member leads. Call it once the planner is ready for their reports.
-func (s *Server) Lead(epoch, term uint64) {
-	s.announce(wire.Leadership{Leading: true, Epoch: epoch, Term: term})
+func (s *Server) Lead(life coflow.Life, epoch, term uint64) {
+	s.announce(wire.Leadership{Leading: true, Life: life, Epoch: epoch, Term: term})
 }
 
 // Follow tells every agent that this member does not lead.
@@ -215,6 +215,7 @@ func (s *Server) publish() {
 		leadership := s.leadership.Load() // Reading this first keeps a follower's directory from passing for the leader's.
 		directory := s.config.Directory()
 		s.revoke(directory.Hosts)
+		s.limiter.Expect(len(directory.Hosts)) // After a restart they all dial at once.
 		e := paginate(directory)
 		e.leadership = leadership
 		s.pagedDirectory.Store(e)
@@ -223,18 +224,27 @@ func (s *Server) publish() {
 	}
 }
 
+// revoke hangs up on the agents that a new directory does not allow.
 func (s *Server) revoke(hosts []wire.HostEntry) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.revoked = map[coflow.Host]bool{}
+	s.listed = make(map[coflow.Host]wire.HostEntry, len(hosts))
 	for _, h := range hosts {
-		if h.Revoked {
-			s.revoked[h.Host] = true
-			for _, a := range s.agents[h.Host] {
+		s.listed[h.Host] = h
+		for _, a := range s.agents[h.Host] {
+			if s.checkListed(a) != nil {
 				a.socket.hangUp()
 			}
 		}
 	}
+}
+
+// checkListed refuses an agent whose host has been removed, or whose number has gone to another host.
+func (s *Server) checkListed(a *agentConn) error {
+	if h, listed := s.listed[a.host]; h.Revoked || listed && h.Name != a.name {
+		return fmt.Errorf("host %s: %w", a.name, errRevoked)
+	}
+	return nil
 }
 
 // prefer lists a connection among its host's. If first is set, the host's leases go to it from now on. Beyond
@@ -242,8 +252,8 @@ func (s *Server) revoke(hosts []wire.HostEntry) {
 func (s *Server) prefer(a *agentConn, first bool) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.revoked[a.host] {
-		return fmt.Errorf("host %s: %w", a.name, errRevoked)
+	if err := s.checkListed(a); err != nil {
+		return err
 	}
 	others := slices.DeleteFunc(s.agents[a.host], func(other *agentConn) bool { return other == a })
 	if len(others) == connectionsPerHost {
@@ -270,6 +280,9 @@ func (s *Server) forget(a *agentConn) {
 func (s *Server) takeHello(a *agentConn, body []byte) error {
 	hello := new(wire.Hello)
 	if err := hello.Decode(body); err != nil {
+		return err
+	}
+	if _, err := s.config.Identify(a.conn.ConnectionState()); err != nil { // Its number may have gone to another host by now.
 		return err
 	}
 	if _, err := compat.Agree("this coordinator", fmt.Sprint("host ", a.host), hello.Protocols); err != nil {

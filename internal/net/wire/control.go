@@ -92,7 +92,7 @@ type Share struct {
 
 // A Fence is a fencing token, which orders leases. An agent ignores a lease whose fence is not above the last one's.
 type Fence struct {
-	Epoch uint64 // raised by a restore
+	Epoch uint64 // raised when the cluster is formed, and by a restore
 	Term  uint64 // the leader's
 	Seq   uint64 // counts the leases of one host in one term
 }

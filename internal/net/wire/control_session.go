@@ -16,7 +16,8 @@ func walkRange(r *compat.Range, f *fields) {
 type Leadership struct {
 	Protocols   compat.Range // that the coordinator speaks
 	Leading     bool
-	Epoch, Term uint64 // if leading
+	Epoch, Term uint64      // if leading
+	Life        coflow.Life // if leading
 }
 
 // Append appends the statement's encoding.
@@ -30,6 +31,7 @@ func (s *Leadership) walk(f *fields) {
 	integer(f, 3, &s.Epoch)
 	integer(f, 4, &s.Term)
 	nested(f, 5, &s.Protocols, walkRange)
+	integer(f, 6, &s.Life)
 }
 
 // A Hello is an agent's first message to the coordinator that it believes to be the leader.
@@ -75,7 +77,7 @@ func (p *PageDigest) unpack(r *row) bool {
 // A SetupVersion orders the states of the cluster's setup. Zero stands for a node's configuration file, which any
 // setup replaces.
 type SetupVersion struct {
-	Epoch    uint64 // raised by a restore
+	Epoch    uint64 // raised when the cluster is formed, and by a restore
 	Revision uint64 // counts the changes of the setup
 }
 
@@ -103,6 +105,7 @@ type Directory struct {
 	Version        SetupVersion
 	Settings       coflow.Settings
 	Tenants        []TenantEntry
+	Life           coflow.Life
 	// Signature is a coordinator's, and covers the other fields. It lets agents pass a directory on without having to trust each other.
 	Signature string
 }
@@ -140,6 +143,7 @@ func (d *Directory) walk(f *fields) {
 	nested(f, 5, &d.Settings, walkSettings)
 	text(f, 6, &d.Signature)
 	list(f, 7, &d.Tenants, (*TenantEntry).walk)
+	integer(f, 8, &d.Life)
 }
 
 // A TenantEntry lets an agent schedule a tenant's connections that come with no ticket.

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"io"
 
+	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/net/compat"
 )
 
@@ -16,6 +17,7 @@ type Greeting struct {
 	Leased      bool // a leader keeps the agent's directory current
 	Directory   SetupVersion
 	Incarnation uint64
+	Life        coflow.Life
 }
 
 // AppendFrame appends the greeting, after this build's range of protocols.
@@ -54,4 +56,5 @@ func (g *Greeting) walk(f *fields) {
 	boolean(f, 2, &g.Leased)
 	nested(f, 3, &g.Directory, (*SetupVersion).walk)
 	integer(f, 4, &g.Incarnation)
+	integer(f, 5, &g.Life)
 }

@@ -1,6 +1,7 @@
 package host
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -65,8 +66,13 @@ func (h *Host) coflowOf(now coflow.Time, id coflow.ID) *hostCoflow {
 	return c
 }
 
-// coflowFor finds or adds a ticket's coflow, and makes it known to the gates.
+// coflowFor finds or adds a ticket's coflow, and makes it known to the gates. A ticket of another life gets a coflow
+// that has ended and is in no table, so nothing that is done with it touches this life's coflow of the same ID.
 func (h *Host) coflowFor(now coflow.Time, t coflow.Ticket) *hostCoflow {
+	if t.Life.Differs(h.life) {
+		return &hostCoflow{id: t.Coflow, ticket: t, state: coflow.Forgotten}
+	}
+	h.life = cmp.Or(h.life, t.Life)
 	c := h.coflowOf(now, t.Coflow)
 	if !c.ticketed {
 		c.ticket = t
@@ -139,6 +145,9 @@ func (h *Host) Hold(now coflow.Time, t coflow.Ticket) error {
 
 // Release undoes one Hold.
 func (h *Host) Release(now coflow.Time, id coflow.ID) {
+	if h.releaseFormer(id) {
+		return
+	}
 	if c := h.coflowsByID[id]; c != nil && c.holds > 0 {
 		c.holds--
 		h.markChanged(c)

@@ -88,6 +88,8 @@ type Host struct {
 	acknowledger
 	extremes
 
+	life          coflow.Life
+	formerHolds   map[coflow.ID]int // holds on coflows of earlier lives that have not been released
 	coflowsByID   map[coflow.ID]*hostCoflow
 	coflows       []*hostCoflow // the same, oldest first, since a map's order would make runs differ
 	oldDeliveries outcomes      // of ended coflows, and those that an earlier agent has saved
@@ -127,6 +129,7 @@ func New(now coflow.Time, c Config, s Shell) *Host {
 		receiver:     receiver{inbound: newFlows[*Inbound](), nextExpiry: coflow.Never},
 		reporter:     reporter{full: true, nextReport: now},
 		acknowledger: acknowledger{finished: map[coflow.Tenant]int{}},
+		formerHolds:  map[coflow.ID]int{},
 		coflowsByID:  map[coflow.ID]*hostCoflow{},
 		peers:        map[coflow.Host]*peer{},
 		pauses:       health.NewPauses(now),

@@ -29,6 +29,9 @@ func (h *Host) SaveAcks() (saved []SavedAcks, version uint64) {
 // still true, and do no harm.
 func (h *Host) RestoreAcks(now coflow.Time, saved []SavedAcks) {
 	for _, s := range saved {
+		if s.Ticket.Life.Differs(h.life) {
+			continue
+		}
 		c := h.coflowFor(now, s.Ticket)
 		h.restoreCounts(now, c, s.Counts)
 		seen := map[loggedAck]bool{} // Readers confirm their flows again at each restart, and the copies must not pile up.

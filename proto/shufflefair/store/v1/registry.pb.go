@@ -1041,6 +1041,8 @@ type Configure struct {
 	Expiries      *Expiries              `protobuf:"bytes,12,opt,name=expiries" json:"expiries,omitempty"`
 	Issuers       *Issuers               `protobuf:"bytes,13,opt,name=issuers" json:"issuers,omitempty"`
 	Protocol      uint32                 `protobuf:"varint,14,opt,name=protocol" json:"protocol,omitempty"`
+	Life          uint64                 `protobuf:"varint,15,opt,name=life" json:"life,omitempty"`
+	Era           uint64                 `protobuf:"varint,16,opt,name=era" json:"era,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1169,6 +1171,20 @@ func (x *Configure) GetIssuers() *Issuers {
 func (x *Configure) GetProtocol() uint32 {
 	if x != nil {
 		return x.Protocol
+	}
+	return 0
+}
+
+func (x *Configure) GetLife() uint64 {
+	if x != nil {
+		return x.Life
+	}
+	return 0
+}
+
+func (x *Configure) GetEra() uint64 {
+	if x != nil {
+		return x.Era
 	}
 	return 0
 }
@@ -2458,7 +2474,7 @@ const file_shufflefair_store_v1_registry_proto_rawDesc = "" +
 	"\x04flow\x18\x01 \x01(\x04R\x04flow\x12\x14\n" +
 	"\x05begun\x18\x02 \x01(\rR\x05begun\x12\x12\n" +
 	"\x04over\x18\x03 \x01(\rR\x04over\"\b\n" +
-	"\x06Expire\"\x83\x05\n" +
+	"\x06Expire\"\xa9\x05\n" +
 	"\tConfigure\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12:\n" +
@@ -2474,7 +2490,9 @@ const file_shufflefair_store_v1_registry_proto_rawDesc = "" +
 	"\fremove_hosts\x18\v \x03(\rR\vremoveHosts\x12:\n" +
 	"\bexpiries\x18\f \x01(\v2\x1e.shufflefair.store.v1.ExpiriesR\bexpiries\x127\n" +
 	"\aissuers\x18\r \x01(\v2\x1d.shufflefair.store.v1.IssuersR\aissuers\x12\x1a\n" +
-	"\bprotocol\x18\x0e \x01(\rR\bprotocol\"x\n" +
+	"\bprotocol\x18\x0e \x01(\rR\bprotocol\x12\x12\n" +
+	"\x04life\x18\x0f \x01(\x04R\x04life\x12\x10\n" +
+	"\x03era\x18\x10 \x01(\x04R\x03era\"x\n" +
 	"\bSettings\x12\x16\n" +
 	"\x06policy\x18\x01 \x01(\rR\x06policy\x12\x14\n" +
 	"\x05slice\x18\x02 \x01(\x01R\x05slice\x12\x14\n" +

@@ -1,0 +1,57 @@
+package agent
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/net/wire"
+)
+
+var errOtherLife = errors.New("the peer belongs to another life of the cluster, until one of the two hears from a leader")
+
+// enterLife takes a coordinator's word that the cluster was in that life at that epoch, unless the agent knows better.
+func (a *Agent) enterLife(life coflow.Life, epoch uint64) {
+	if epoch < a.epoch {
+		return
+	}
+	a.epoch = epoch
+	if !a.core.EnterLife(a.now, life) {
+		return
+	}
+	a.log.Warn("the cluster has been formed anew or restored from another life; forgetting all coflows")
+	for _, l := range a.listeners {
+		l.end(fmt.Errorf("%w: the cluster has been formed anew", wire.CoflowEnded))
+	}
+	for _, links := range a.links {
+		for _, l := range links {
+			a.dropLink(l, errOtherLife)
+		}
+	}
+}
+
+// checkLife refuses a ticket of another life. A ticket may also be the first that the agent hears of a new one.
+func (a *Agent) checkLife(t coflow.Ticket) error {
+	if began := uint64(t.Life); began > a.epoch {
+		a.enterLife(t.Life, began)
+	}
+	if t.Life.Differs(a.core.Life()) {
+		return fmt.Errorf("%w: it belongs to another life of the cluster, whose coordinators have lost their disks; register again", wire.Denied)
+	}
+	return nil
+}
+
+// checkPeersLife refuses a link across lives, since frames name a coflow only by its ID. Only an agent that knows of no
+// life takes a peer's word for it, and only until it has a coordinator's.
+func (a *Agent) checkPeersLife(theirs coflow.Life) error {
+	if a.core.Life() == 0 {
+		a.enterLife(theirs, a.epoch)
+	}
+	if theirs.Differs(a.core.Life()) {
+		return errOtherLife
+	}
+	return nil
+}
+
+// leaderIsCurrent reports false if the leader is left over from a life that the agent has since left.
+func (a *Agent) leaderIsCurrent() bool { return !a.leadersLife.Differs(a.core.Life()) }
