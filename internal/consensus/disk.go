@@ -15,6 +15,9 @@ type HardState struct {
 	Left      time.Time
 }
 
+// Refounded is the Vote on a disk that an operator has made the whole cluster's, until its first run. It is no member's RaftID.
+const Refounded = 1 << 63
+
 // A Write is one step from a Disk to the next. The Snapshot, if any, must reach the disk first, and replaces the whole
 // log. The rest must reach it all or nothing.
 type Write struct {
@@ -57,6 +60,17 @@ func (d *Disk) Last() Position {
 		return d.Snapshot.Position
 	}
 	return d.Entries[len(d.Entries)-1].Position
+}
+
+// Roster returns the members as of the last entry.
+func (d *Disk) Roster() Roster {
+	roster := d.Snapshot.Roster
+	for _, e := range d.Entries {
+		if e.Change != nil {
+			roster = roster.after(e)
+		}
+	}
+	return roster
 }
 
 // Compact takes a snapshot that was saved beside the log, and leaves only the entries that follow from it. It reports

@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"time"
@@ -25,6 +26,9 @@ import (
 const maxFetchTimeout = 4 * time.Second
 
 var errInquiring = errors.New("it is asking the other members whether its disk is current")
+
+// genesis is where the log of a new cluster begins.
+var genesis = Position{Term: 1, Index: 1}
 
 // A horizon bounds every vote and acknowledgement that a member can have given before its start.
 type horizon struct {
@@ -96,7 +100,6 @@ func (n *Node) recover() {
 	case g.horizon == nil:
 		g.waiting = err
 	case g.horizon.last == Position{}: // Nobody has a log, so the cluster is new.
-		genesis := Position{Term: 1, Index: 1}
 		n.restore(&Snapshot{Position: genesis, Roster: Roster{Index: genesis.Index, Voters: n.cfg.Members}})
 		n.rejoin(genesis.Term)
 	case n.log.last.Before(g.horizon.last):
@@ -114,7 +117,10 @@ func (n *Node) proveHorizon() (horizon, error) {
 	// Another member may have counted this one's old acknowledgements, and then restarted and lost its disk. So only the
 	// answers to inquiries that left after the last restart was seen are sure to reflect what that member committed.
 	heard := g.heard(n.now, g.restartSeen)
-	h, err := horizonFrom(self, heard, g.began, n.now)
+	h, err := horizonFrom(self, heard, g.began)
+	if err == nil {
+		err = cmp.Or(n.checkGrowth(self, heard, h), n.checkLostEnd(heard))
+	}
 	if err == nil {
 		return h, nil
 	}
@@ -128,18 +134,14 @@ func (n *Node) proveHorizon() (horizon, error) {
 }
 
 // horizonFrom draws a horizon from the answers to a member that started at began, or says why they do not suffice.
-func horizonFrom(self Answer, heard []Answer, began, now coflow.Time) (horizon, error) {
-	h := horizon{self.Term, self.Last}
-	newest := self
+func horizonFrom(self Answer, heard []Answer, began coflow.Time) (horizon, error) {
+	newest := newestOf(self, heard)
+	h := horizon{self.Term, newest.Last}
 	for _, a := range heard {
 		h.term = max(h.term, a.Term)
-		if h.last.Before(a.Last) {
-			h.last = a.Last
-			newest = a
-		}
 	}
 	if h.last == (Position{}) {
-		if err := mayForm(self, heard, now-began); err != nil {
+		if err := mayForm(self, heard); err != nil {
 			return h, err
 		}
 	}
@@ -152,11 +154,33 @@ func horizonFrom(self Answer, heard []Answer, began, now coflow.Time) (horizon, 
 	return h, nil
 }
 
-// mayForm says why members without a log should not make a new cluster, even if all of them have answered.
-func mayForm(self Answer, heard []Answer, uptime time.Duration) error {
-	if len(self.Members) == 1 && uptime < ElectionTimeout {
-		return errInquiring // The cluster may have grown since this member was configured, and then its leader will call.
+// newestOf returns the answer with the most up-to-date log.
+func newestOf(newest Answer, heard []Answer) Answer {
+	for _, a := range heard {
+		if newest.Last.Before(a.Last) {
+			newest = a
+		}
 	}
+	return newest
+}
+
+// checkLostEnd keeps a member whose log is known to have lost its end from going on with others that may have too.
+func (n *Node) checkLostEnd(heard []Answer) error {
+	voters := n.log.latest.Voters
+	var running int
+	for _, a := range heard {
+		if a.CaughtUp && Includes(voters, a.Name) {
+			running++
+		}
+	}
+	if n.cfg.LostEnd && running < Majority(len(voters)) {
+		return errors.New("its log is damaged at the end, so it waits until a majority runs without it")
+	}
+	return nil
+}
+
+// mayForm says why members without a log should not make a new cluster, even if all of them have answered.
+func mayForm(self Answer, heard []Answer) error {
 	for _, a := range heard {
 		if Includes(self.Members, a.Name) && Names(a.Members) != Names(self.Members) {
 			return fmt.Errorf("no cluster can form: this member is configured with %s, and %s with %s", Names(self.Members), a.Name, Names(a.Members))
@@ -206,12 +230,7 @@ func (n *Node) fetch() {
 	if n.now < g.fetchAt {
 		return
 	}
-	var source Answer
-	for _, a := range g.heard(n.now, g.restartSeen) {
-		if source.Last.Before(a.Last) {
-			source = a
-		}
-	}
+	source := newestOf(Answer{}, g.heard(n.now, g.restartSeen))
 	if source.Last.Before(g.horizon.last) {
 		return
 	}
@@ -256,7 +275,7 @@ func (n *Node) adopt(c *Copy) {
 
 // rejoin takes the third step. A vote for itself, in a term in which it will not stand, is a vote that nobody gets.
 func (n *Node) rejoin(term uint64) {
-	if term > n.log.state.Term || n.log.state.Vote == raft.None {
+	if term > n.log.state.Term || n.log.state.Vote == raft.None || n.log.state.Vote == Refounded {
 		n.log.vote(max(term, n.log.state.Term), n.id)
 	}
 	n.log.state.Witnesses = nil

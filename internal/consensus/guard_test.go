@@ -34,7 +34,7 @@ func TestHorizonFrom(t *testing.T) {
 		for i := range test.heard {
 			test.heard[i].Asked = test.uptime
 		}
-		h, err := horizonFrom(status("self", Follower, 1, false), test.heard, 0, test.uptime)
+		h, err := horizonFrom(status("self", Follower, 1, false), test.heard, 0)
 		if (err == nil) != test.enough || h != (horizon{4, Position{4, 6}}) {
 			t.Errorf("%s: got %+v, %v", name, h, err)
 		}

@@ -3,6 +3,7 @@ package consensus
 import (
 	"cmp"
 	"errors"
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -45,6 +46,9 @@ type Node struct {
 	election
 	leading *leaderState // nil unless this member is the leader
 
+	memo       Memo
+	memoRoster Roster // the roster that reviseMemo saw last
+
 	peers     map[uint64]*peer // whoever has been heard from, by RaftID
 	applied   uint64           // the last index that Output has handed over
 	capturing bool             // A Capture has not come back to Compact yet.
@@ -63,7 +67,12 @@ type peer struct {
 func New(now coflow.Time, cfg Config, disk Disk) *Node {
 	n := &Node{cfg: cfg, id: RaftID(cfg.Self.Name), now: now, peers: map[uint64]*peer{}, applied: disk.Snapshot.Index}
 	n.log.load(disk)
-	n.guard = newGuard(now, cfg.Members, n.log.latest.Everyone(), n.log.roster.Voters)
+	n.memoRoster = n.log.latest
+	if cfg.Memo.Index >= n.log.latest.Index { // An older one is from before a refounding.
+		n.memo = cfg.Memo
+		n.memo.Removed = slices.DeleteFunc(slices.Clone(n.memo.Removed), func(m Member) bool { return !Includes(cfg.Members, m.Name) })
+	}
+	n.guard = newGuard(now, cfg.Members, n.memo.Voters, n.log.latest.Everyone(), n.log.roster.Voters)
 	return n
 }
 
@@ -159,6 +168,9 @@ func (n *Node) Output() Output {
 	}
 	out := n.out
 	out.Write = n.log.beginWrite(n.now)
+	if out.Write != nil {
+		out.Memo = n.reviseMemo()
+	}
 	n.out = Output{}
 	return out
 }

@@ -4,7 +4,7 @@
 //
 // The protocol is go.etcd.io/raft's. This package adds what that library leaves to its user: when to stand for
 // election (election.go), what waits for the disk (storage.go), and a guard that keeps a member out of Raft until its
-// disk is known to be current (guard.go, inquiry.go, shutdown.go). What only a leader does is in leader.go.
+// disk is known to be current (guard.go, inquiry.go, growth.go, shutdown.go). What only a leader does is in leader.go.
 package consensus
 
 import (
@@ -45,6 +45,10 @@ type Config struct {
 	SnapshotBytes int64
 	// TrustDisk is an operator's word that the disk is current.
 	TrustDisk bool
+	// LostEnd says that the log on the disk has lost entries at its end.
+	LostEnd bool
+	// Memo is the last one that Output gave, in any run.
+	Memo Memo
 	// Started is the wall time of this run's start.
 	Started time.Time
 }
@@ -102,6 +106,8 @@ type Output struct {
 	Messages []Message
 	// Write must be made durable, and then reported with Written. There is one at a time.
 	Write *Write
+	// Memo, if set, must be made durable before Write.
+	Memo *Memo
 	// Confirmed is the latest round of Confirm that has succeeded, or zero.
 	Confirmed uint64
 

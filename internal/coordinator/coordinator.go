@@ -140,7 +140,7 @@ func (c *Coordinator) replicaConfig() replica.Config {
 		members[i] = replica.Member{Name: m.Name, Address: m.Raft}
 	}
 	return replica.Config{
-		Cluster: c.node.Name, Name: c.node.Self.Name, Dir: c.node.Paths.Data, Members: members, Dial: c.dialRaft,
+		Cluster: c.node.Name, Name: c.node.Self.Name, Dir: c.node.Paths.Data, MemoDir: c.node.Paths.Credentials, Members: members, Dial: c.dialRaft,
 		Logger: c.log, TrustDisk: c.options.TrustDisk, BeforeWrite: c.options.BeforeWrite, WrittenIn: registry.WrittenIn,
 	}
 }

@@ -31,11 +31,30 @@ func (s membershipService) AddMember(ctx context.Context, request *apiv1.AddMemb
 		return nil, fmt.Errorf("%w: the cluster's protocol is %d, and %s speaks %s: run the members' release on it",
 			replica.ErrRefused, protocol, m.Name, newcomer.Protocols)
 	}
+	if err := s.checkListed(m.Name); err != nil {
+		return nil, err
+	}
 	// Agents must be able to find the new member before it can be elected.
 	if err := s.listMember(ctx, m.Name, newcomer.AgentsAddress, "is adding member "+m.Name); err != nil {
 		return nil, err
 	}
 	return &apiv1.AddMemberResponse{}, s.replica.Add(ctx, m)
+}
+
+// checkListed refuses a second member that the first one's configuration does not list. If the first lost its disk, nothing
+// would keep it from forming a cluster of its own.
+func (s membershipService) checkListed(name string) error {
+	if len(s.replica.Members()) > 1 {
+		return nil
+	}
+	listed, err := s.node.ListsCoordinator(name)
+	if err != nil {
+		return fmt.Errorf("%w: %s cannot check that its configuration lists %s: %w", replica.ErrRefused, s.node.Self.Name, name, err)
+	} else if !listed {
+		return fmt.Errorf("%w: %s is the only member, so first add %s under [[coordinators]] in its %s; that needs no restart",
+			replica.ErrRefused, s.node.Self.Name, name, s.node.File)
+	}
+	return nil
 }
 
 func (s membershipService) RemoveMember(ctx context.Context, request *apiv1.RemoveMemberRequest) (*apiv1.RemoveMemberResponse, error) {

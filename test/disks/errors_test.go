@@ -101,9 +101,6 @@ func TestARestartAfterAFailedSyncLosesNothing(t *testing.T) {
 		for _, row := range [][2]int{{1, 1}, {1, 3}, {3, 3}} {
 			struck, members := row[0], row[1]
 			t.Run(fmt.Sprintf("restart=%v/%d-of-%d", restart, struck, members), func(t *testing.T) {
-				if restart && testenv.ExpectedToFail(t, testenv.Bug{ID: "D1", Symptom: "does not start, and recover says", Sometimes: true, Parallel: true}) {
-					return
-				}
 				t.Parallel()
 				s := newSite(t, members, 2)
 				for _, name := range s.members {

@@ -6,21 +6,18 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
 
 	"github.com/shufflefair/shufflefair/client"
-	"github.com/shufflefair/shufflefair/internal/sys/testenv"
 )
 
 // One member of three returns with a copy of its disk from the time when it was the only member. The other two are
 // healthy, and have a leader. It is saved only if that leader's call comes before its own election, a few milliseconds
 // after its start. Pausing the others for 150 ms settles that race, which it otherwise loses about two times in five.
 func TestAnOldDiskOfALoneMemberMakesNoSecondLeader(t *testing.T) {
-	if testenv.ExpectedToFail(t, testenv.Bug{ID: "C1", Symptom: "c0 denies|c0 acknowledged|c0 says", Sometimes: true}) {
-		return
-	}
 	for name, alone := range map[string]func(*testing.T) *site{
 		"after recover": func(t *testing.T) *site {
 			s := newSite(t, 3, 0)
@@ -66,9 +63,6 @@ func TestAnOldDiskOfALoneMemberMakesNoSecondLeader(t *testing.T) {
 // The same with an empty disk, while c0's own configuration still lists only c0. The others are paused for the first
 // second of its run, which stands for a network that comes up late.
 func TestAnEmptyDiskOfAOnceLoneMemberMakesNoSecondCluster(t *testing.T) {
-	if testenv.ExpectedToFail(t, testenv.Bug{ID: "C1", Symptom: "c0 denies|acknowledged coflow|c0 says", Sometimes: true}) {
-		return
-	}
 	s := newSite(t, 1, 0)
 	s.start("c0")
 	s.awaitHealth(1)
@@ -120,4 +114,29 @@ func checkOneCluster(s *site, acknowledged client.Coflow) {
 			s.Logf("member list at %s:\n%s", name, out)
 		}
 	}
+}
+
+func TestALoneMemberAddsOnlyWhomItsConfigurationLists(t *testing.T) {
+	s := newSite(t, 1, 0)
+	s.start("c0")
+	s.awaitHealth(1)
+	copied := filepath.Join(s.dir, "copy.toml")
+	s.describeNewcomers(copied, "c1")
+	s.start("c1")
+	var out string
+	refused := eventually(20*time.Second, func() bool {
+		out, _ = s.try("member", "add", "c1", s.address("c1", raftPort))
+		return strings.Contains(out, "under [[coordinators]]")
+	})
+	if !refused {
+		t.Fatalf("member add says: %s", out)
+	}
+	s.must(os.Rename(copied, s.config("c0")))
+	s.add("c1")
+	s.awaitHealth(2)
+
+	s.run("member", "remove", "c1")
+	s.kill("c0", "c1")
+	s.start("c0")
+	s.register(s.connect("ads", "c0"), "alone again, with c1 still listed")
 }

@@ -13,7 +13,6 @@ import (
 	"time"
 
 	"github.com/shufflefair/shufflefair/client"
-	"github.com/shufflefair/shufflefair/internal/sys/testenv"
 )
 
 const registrations = 300
@@ -47,9 +46,6 @@ func checkNothingLost(s *site) {
 
 // The runbook: "A write torn by a crash is dropped; other damage stops the member from starting".
 func TestASpoiltSectorIsNotTakenForATornWrite(t *testing.T) {
-	if testenv.ExpectedToFail(t, testenv.Bug{ID: "C3", Symptom: "acknowledged registrations"}) {
-		return
-	}
 	t.Run("the only member", func(t *testing.T) {
 		s := newSite(t, 1, 0)
 		s.start("c0")

@@ -20,7 +20,7 @@ const (
 	format    = 2
 	ownerFile = "member.json"
 
-	mendByEmptying = "if the other members are healthy, empty the directory and start again, and it will catch up from them"
+	mendByEmptying = "if the other members are healthy, empty the directory and start again, and it will catch up from them; if there are none, move it aside and restore a backup"
 )
 
 var (
@@ -55,7 +55,8 @@ func (o owner) accept(found owner, where string) error {
 // directory is all that a member keeps on disk: member.json, and the files of package wal.
 type directory struct {
 	*wal.Log
-	lock *os.File
+	lock    *os.File
+	lostEnd error // why the log is known to have lost its last entries, if it is
 }
 
 func openDirectory(cfg Config) (_ *directory, disk consensus.Disk, err error) {
@@ -79,17 +80,23 @@ func openDirectory(cfg Config) (_ *directory, disk consensus.Disk, err error) {
 	if err := claim(cfg.Dir, owner{format, cfg.Cluster, cfg.Name}); err != nil {
 		return nil, disk, err
 	}
-	log, disk, err := wal.Open(cfg.Dir, wal.Options{SegmentBytes: cfg.snapshotBytes / 4, Keep: consensus.KeptEntries})
+	d := &directory{lock: lock}
+	accept := func(disk *consensus.Disk, lostEnd error) error {
+		// Such a log is like an old copy. The guard makes up for that, if the others are a majority and are asked.
+		if lostEnd != nil && (cfg.TrustDisk || len(disk.Roster().Voters) < 3) {
+			return lostEnd
+		}
+		d.lostEnd = lostEnd
+		return cfg.checkProtocol(disk)
+	}
+	d.Log, disk, err = wal.Open(cfg.Dir, wal.Options{SegmentBytes: cfg.snapshotBytes / 4, Keep: consensus.KeptEntries, Accept: accept})
 	if errors.Is(err, wal.ErrCorrupt) {
 		err = fmt.Errorf("%w; %s", err, mendByEmptying)
 	}
 	if err != nil {
 		return nil, disk, err
 	}
-	if err := cfg.checkProtocol(&disk); err != nil {
-		return nil, disk, errors.Join(err, log.Close())
-	}
-	return &directory{log, lock}, disk, nil
+	return d, disk, nil
 }
 
 // checkProtocol refuses a disk before the member has voted or written anything.

@@ -80,6 +80,7 @@ func Refound(ctx context.Context, cfg Config, sm StateMachine, backup []byte, re
 	if err := cfg.complete(); err != nil {
 		return err
 	}
+	cfg.TrustDisk = backup == nil // Nobody is left to make up for damage.
 	dir, disk, err := openDirectory(cfg)
 	if err != nil {
 		return err
@@ -108,7 +109,7 @@ func Refound(ctx context.Context, cfg Config, sm StateMachine, backup []byte, re
 	at := Position{Term: max(era<<eraTermBits, max(last.Term, disk.Last().Term, disk.State.Term)+1), Index: era << EraBits}
 	return dir.Write(&consensus.Write{
 		Snapshot: &consensus.Snapshot{Position: at, Roster: consensus.Roster{Index: at.Index, Voters: []Member{cfg.self()}}, State: state.Bytes()},
-		State:    consensus.HardState{Term: at.Term, Commit: at.Index},
+		State:    consensus.HardState{Term: at.Term, Vote: consensus.Refounded, Commit: at.Index},
 	})
 }
 

@@ -71,6 +71,7 @@ type Config struct {
 	Cluster string   // A data directory of another cluster is refused.
 	Name    string   // this member, which must be among Members
 	Dir     string   // created if need be
+	MemoDir string   // another directory, which is not emptied or rolled back with Dir. It takes the consensus.Memo.
 	Members []Member // the members to look for. Once the cluster has formed, its own roster counts.
 
 	// Listener yields connections from other members, and is closed with the Replica. Dial makes them.
@@ -101,7 +102,7 @@ type Replica struct {
 	incarnation    uint64
 	started        time.Time // The node's clock counts from here.
 	dir            *directory
-	writes         chan *consensus.Write // The node has at most one write in progress.
+	writes         chan write // The node has at most one write in progress.
 	queue          proposalQueue
 	applier        applier
 	unapplied      atomic.Int64  // proposals that are in the log and not yet answered
@@ -129,6 +130,12 @@ type Replica struct {
 	changed chan struct{} // closed and replaced when leader changes
 }
 
+// A write is the disk's part of a consensus.Output.
+type write struct {
+	memo *consensus.Memo
+	log  *consensus.Write
+}
+
 // Open starts a member, and returns without waiting for the others. A cluster forms when all of Config.Members are
 // running and have empty directories.
 func Open(cfg Config, sm StateMachine) (*Replica, error) {
@@ -147,7 +154,7 @@ func Open(cfg Config, sm StateMachine) (*Replica, error) {
 		incarnation: rand.Uint64() | 1,
 		started:     time.Now(),
 		dir:         dir,
-		writes:      make(chan *consensus.Write, 1),
+		writes:      make(chan write, 1),
 		queue:       proposalQueue{ready: make(chan struct{}, 1)},
 		applier:     applier{state: sm, ready: make(chan struct{}, 1)},
 		tickNow:     make(chan struct{}, 1),
@@ -158,9 +165,13 @@ func Open(cfg Config, sm StateMachine) (*Replica, error) {
 	r.applier.applied.Store(disk.Snapshot.Index)
 	r.node = consensus.New(0, consensus.Config{
 		Self: cfg.self(), Members: cfg.Members, Incarnation: r.incarnation, TrustDisk: cfg.TrustDisk, Started: r.started,
+		Memo: cfg.readMemo(), LostEnd: dir.lostEnd != nil,
 		// The logs grow alike, so without this jitter all members' disks would be busy with snapshots at once.
 		SnapshotBytes: cfg.snapshotBytes - rand.N(cfg.snapshotBytes/4),
 	}, disk)
+	if dir.lostEnd != nil {
+		cfg.Logger.Warn("catching up from the other members", "because", dir.lostEnd)
+	}
 	if cfg.TrustDisk && disk.Last() != (Position{}) {
 		cfg.Logger.Warn("trusting the disk without asking the other members; do not leave this on")
 	}
@@ -205,7 +216,7 @@ func (r *Replica) step(use func(node *consensus.Node, now time.Duration)) {
 			r.send(&out.Messages[i])
 		}
 		if out.Write != nil {
-			r.writes <- out.Write
+			r.writes <- write{out.Memo, out.Write}
 		}
 		r.enqueueApply(out)
 		r.followLeadership()
@@ -246,7 +257,7 @@ func (r *Replica) write() {
 		select {
 		case w := <-r.writes:
 			failed := func(err error) { r.step(func(node *consensus.Node, _ time.Duration) { node.WriteFailed(err) }) }
-			if !r.persist(func() error { return r.dir.Write(w) }, failed, diskRetryPeriod) {
+			if !r.persist(func() error { return r.save(w) }, failed, diskRetryPeriod) {
 				return
 			}
 			r.step((*consensus.Node).Written)
@@ -254,6 +265,13 @@ func (r *Replica) write() {
 			return
 		}
 	}
+}
+
+func (r *Replica) save(w write) error {
+	if err := r.cfg.saveMemo(w.memo); err != nil {
+		return err
+	}
+	return r.dir.Write(w.log)
 }
 
 // persist tries a write until it succeeds, and reports false if the member is closed first.

@@ -6,8 +6,10 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -15,9 +17,11 @@ import (
 	"github.com/shufflefair/shufflefair/internal/sys/durable"
 )
 
-// A segment file holds frames end to end, and then zeros. It is named for its first frame's number.
+// A segment file holds frames end to end, and then zeros. It is named for its first frame's number and its salt.
 //
-//	CRC32C of all that follows (4) | length of the body (4) | frame number, rising by one (8) | body
+//	CRC32C of all that follows, XOR the salt (4) | length of the body (4) | frame number, rising by one (8) | body
+//
+// The salt is random, so that no client can put into an entry what would pass for a frame after a torn write.
 const (
 	headerBytes = 16
 	suffix      = ".wal"
@@ -34,6 +38,7 @@ var (
 
 type segment struct {
 	path    string
+	salt    uint32
 	highest uint64 // of the entries ever written to it
 }
 
@@ -45,7 +50,10 @@ type files struct {
 	tail     *os.File
 	offset   int64
 	next     uint64 // the next frame's number
-	frame    []byte
+	frame    []byte // the last one that was read or written in the open segment
+	torn     int    // how many bytes after it a crash has left
+	salt     uint32 // for new segments
+	mark     *mark
 	// unfinished says that an attempt to write frame number next has failed.
 	unfinished bool
 
@@ -55,8 +63,8 @@ type files struct {
 	spareReady atomic.Bool
 }
 
-// openFiles hands the body of each frame to replay, which returns the highest index in it.
-func openFiles(dir string, size int64, replay func([]byte) (uint64, error)) (*files, error) {
+// readFiles hands the body of each frame to replay, which returns the highest index in it. It changes no file: resume does.
+func readFiles(dir string, size int64, replay func([]byte) (uint64, error)) (*files, error) {
 	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return nil, err
 	}
@@ -64,94 +72,103 @@ func openFiles(dir string, size int64, replay func([]byte) (uint64, error)) (*fi
 	if err != nil {
 		return nil, err
 	}
-	f := &files{dir: dir, size: size, next: 1}
-	var unread []byte
+	f := &files{dir: dir, size: size, next: 1, salt: rand.Uint32(), mark: readMark(dir)}
 	for _, file := range listing {
 		if strings.HasSuffix(file.Name(), suffix) {
-			if unread, err = f.read(file.Name(), replay); err != nil {
+			if err := f.read(file.Name(), replay); err != nil {
 				return nil, err
 			}
 		}
 	}
-	if len(f.segments) == 0 {
-		if err = f.prepareSpare(); err == nil {
-			err = f.rotate()
-		}
-	} else {
-		err = f.resume(unread)
-	}
-	if err != nil {
-		_ = f.close()
-		return nil, err
-	}
 	return f, nil
 }
 
-// read replays one segment, and returns what follows its last whole frame.
-func (f *files) read(name string, replay func([]byte) (uint64, error)) ([]byte, error) {
+// read replays one segment.
+func (f *files) read(name string, replay func([]byte) (uint64, error)) error {
 	s := segment{path: filepath.Join(f.dir, name)}
 	var first uint64
-	if _, err := fmt.Sscanf(name, "%x"+suffix, &first); err != nil || len(f.segments) > 0 && first != f.next {
-		return nil, fmt.Errorf("%w: expected frame %x next, but found %s", ErrCorrupt, f.next, s.path)
+	// The first segments of this format had no salt in their names.
+	if found, _ := fmt.Sscanf(name, "%x-%x", &first, &s.salt); found == 0 || len(f.segments) > 0 && first != f.next {
+		return fmt.Errorf("%w: expected frame %x next, but found %s", ErrCorrupt, f.next, s.path)
 	}
-	data, err := os.ReadFile(s.path)
+	data, err := readFromDisk(s.path)
+	if err != nil {
+		return err
+	}
+	f.frame = nil
+	for f.next, f.offset = first, 0; ; f.next++ {
+		frame := s.frameAt(data[f.offset:], f.next, f.next)
+		if frame == nil {
+			break
+		}
+		highest, err := replay(frame[headerBytes:])
+		if err != nil {
+			return fmt.Errorf("%w: %s at byte %d: %w", ErrCorrupt, s.path, f.offset, err)
+		}
+		s.highest = max(s.highest, highest)
+		f.frame = frame
+		f.offset += int64(len(frame))
+	}
+	// A frame is begun only when the one before is on disk, so a bad frame with any successor is damaged, and not torn.
+	rest := data[f.offset:]
+	f.torn = len(bytes.TrimRight(rest, "\x00"))
+	for at := range f.torn {
+		if s.frameAt(rest[at:], f.next+1, f.next+1+uint64(at/headerBytes)) != nil {
+			return fmt.Errorf("%w: %s has a bad checksum at byte %d", ErrCorrupt, s.path, f.offset)
+		}
+	}
+	f.segments = append(f.segments, s)
+	return nil
+}
+
+// readFromDisk leaves out what only the page cache holds, because an earlier process failed to sync it.
+func readFromDisk(path string) ([]byte, error) {
+	file, err := os.Open(path)
 	if err != nil {
 		return nil, err
 	}
-	for f.next, f.offset = first, 0; ; f.next++ {
-		body, ok := parseFrame(data[f.offset:], f.next)
-		if !ok {
-			break
-		}
-		highest, err := replay(body)
-		if err != nil {
-			return nil, fmt.Errorf("%w: %s at byte %d: %w", ErrCorrupt, s.path, f.offset, err)
-		}
-		s.highest = max(s.highest, highest)
-		f.offset += int64(headerBytes + len(body))
-	}
-	// A frame is begun only when the one before is on disk, so a bad frame with a successor is damaged, and not torn.
-	if holdsFrame(data[f.offset:], f.next+1) {
-		return nil, fmt.Errorf("%w: %s has a bad checksum at byte %d", ErrCorrupt, s.path, f.offset)
-	}
-	f.segments = append(f.segments, s)
-	return data[f.offset:], nil
+	defer file.Close()
+	durable.DropCache(file)
+	return os.ReadFile(path)
 }
 
-func parseFrame(b []byte, number uint64) (body []byte, ok bool) {
-	if len(b) < headerBytes || order.Uint64(b[8:]) != number {
-		return nil, false
+// frameAt returns the frame with which b begins, or nil unless that is whole and its number is in the range.
+func (s segment) frameAt(b []byte, least, most uint64) []byte {
+	if len(b) < headerBytes || order.Uint64(b[8:]) < least || order.Uint64(b[8:]) > most {
+		return nil
 	}
 	end := headerBytes + int64(order.Uint32(b[4:]))
-	if end > int64(len(b)) || order.Uint32(b) != crc32.Checksum(b[4:end], castagnoli) {
-		return nil, false
+	if end > int64(len(b)) || order.Uint32(b) != s.checksum(b[:end]) {
+		return nil
 	}
-	return b[headerBytes:end], true
+	return b[:end]
 }
 
-// holdsFrame searches b for a whole frame with that number, at any offset.
-func holdsFrame(b []byte, number uint64) bool {
-	for mark := order.AppendUint64(nil, number); len(b) >= headerBytes; b = b[1:] {
-		at := bytes.Index(b[8:], mark)
-		if at < 0 {
-			return false
-		}
-		b = b[at:]
-		if _, ok := parseFrame(b, number); ok {
-			return true
-		}
+func (s segment) checksum(frame []byte) uint32 { return crc32.Checksum(frame[4:], castagnoli) ^ s.salt }
+
+// lostEnd returns an error if the frames that were read stop short of the mark.
+func (f *files) lostEnd() error {
+	if f.mark.number < f.next {
+		return nil
 	}
-	return false
+	return fmt.Errorf("%w: %s ends at frame %d, although frame %d had been synced", ErrCorrupt, f.dir, f.next-1, f.mark.number)
 }
 
-// resume opens the last segment, and erases a torn frame. It syncs too, because a process that was killed may have
-// left whole frames in the page cache, which have just been read as if they were on disk.
-func (f *files) resume(unread []byte) (err error) {
+// resume opens the last segment, or makes the first, and erases a torn frame. It writes the last whole frame again,
+// because that one's sync may have failed, and a cache may be all that holds it.
+func (f *files) resume() (err error) {
+	if len(f.segments) == 0 {
+		if err := f.prepareSpare(); err != nil {
+			return err
+		}
+		return f.rotate()
+	}
 	f.tail, err = os.OpenFile(f.segments[len(f.segments)-1].path, os.O_WRONLY, 0)
 	if err != nil {
 		return err
 	}
-	if _, err := f.tail.WriteAt(make([]byte, len(bytes.TrimRight(unread, "\x00"))), f.offset); err != nil {
+	f.frame = slices.Clone(f.frame) // It points into the whole segment.
+	if _, err := f.tail.WriteAt(slices.Concat(f.frame, make([]byte, f.torn)), f.offset-int64(len(f.frame))); err != nil {
 		return err
 	}
 	return errors.Join(f.tail.Sync(), durable.SyncDir(f.dir))
@@ -159,15 +176,18 @@ func (f *files) resume(unread []byte) (err error) {
 
 // append may be repeated after an error. It then stays in the same segment, where part of the frame may be.
 func (f *files) append(body []byte, highest uint64) error {
-	if !f.unfinished && f.wantsRotation() {
+	if f.unfinished {
+		durable.DropCache(f.tail) // The kernel may take the failed frame's pages and blocks for written.
+	} else if f.wantsRotation() {
 		if err := f.rotate(); err != nil {
 			return err
 		}
 	}
 	f.unfinished = true
+	s := &f.segments[len(f.segments)-1]
 	f.frame = order.AppendUint32(append(f.frame[:0], 0, 0, 0, 0), uint32(len(body)))
 	f.frame = append(order.AppendUint64(f.frame, f.next), body...)
-	order.PutUint32(f.frame, crc32.Checksum(f.frame[4:], castagnoli))
+	order.PutUint32(f.frame, s.checksum(f.frame))
 	if _, err := f.tail.WriteAt(f.frame, f.offset); err != nil {
 		return err
 	}
@@ -175,9 +195,9 @@ func (f *files) append(body []byte, highest uint64) error {
 		return err
 	}
 	f.unfinished = false
+	f.mark.set(f.next)
 	f.next++
 	f.offset += int64(len(f.frame))
-	s := &f.segments[len(f.segments)-1]
 	s.highest = max(s.highest, highest)
 	return nil
 }
@@ -208,7 +228,7 @@ func (f *files) prepareSpare() error {
 
 // rotate makes the spare the open segment. It may be repeated after an error.
 func (f *files) rotate() error {
-	path := filepath.Join(f.dir, fmt.Sprintf("%016x%s", f.next, suffix))
+	path := filepath.Join(f.dir, fmt.Sprintf("%016x-%08x%s", f.next, f.salt, suffix))
 	if err := os.Rename(filepath.Join(f.dir, spareName), path); err != nil && !errors.Is(err, os.ErrNotExist) {
 		return err
 	}
@@ -224,7 +244,7 @@ func (f *files) rotate() error {
 	}
 	f.tail = tail
 	f.offset = 0
-	f.segments = append(f.segments, segment{path: path})
+	f.segments = append(f.segments, segment{path: path, salt: f.salt})
 	f.spareReady.Store(false)
 	return nil
 }
@@ -258,5 +278,6 @@ func (f *files) inBackground(do func()) {
 
 func (f *files) close() error {
 	f.background.Wait()
+	f.mark.close()
 	return f.tail.Close()
 }

@@ -25,6 +25,9 @@ const (
 type Options struct {
 	SegmentBytes int64  // 0 for 4 MiB
 	Keep         uint64 // how many entries before the snapshot's last one stay on disk
+	// Accept, if set, may refuse what Open has read, before any of it is changed. If the log has lost frames at its end
+	// that were once synced, lostEnd says so. Without Accept, Open refuses such a log.
+	Accept func(disk *consensus.Disk, lostEnd error) error
 }
 
 // A Log takes one Write at a time. SaveSnapshot may run beside it.
@@ -50,7 +53,7 @@ func Open(dir string, opts Options) (*Log, consensus.Disk, error) {
 		return nil, consensus.Disk{}, err
 	}
 	var disk consensus.Disk
-	l.files, err = openFiles(filepath.Join(dir, LogDir), cmp.Or(opts.SegmentBytes, 4<<20), func(body []byte) (uint64, error) {
+	l.files, err = readFiles(filepath.Join(dir, LogDir), cmp.Or(opts.SegmentBytes, 4<<20), func(body []byte) (uint64, error) {
 		w, err := decodeFrame(body)
 		if err != nil {
 			return 0, err
@@ -62,13 +65,27 @@ func Open(dir string, opts Options) (*Log, consensus.Disk, error) {
 	}
 	l.overtaken = disk.Compact(snapshot)
 	l.noteSaved(snapshot.Position)
-	if len(disk.Entries) > 0 && (snapshot.Index == 0 || disk.Entries[0].Index != snapshot.Index+1) {
-		err = fmt.Errorf("%w: it starts at entry %d, but no snapshot reaches it", ErrCorrupt, disk.Entries[0].Index)
+	if err := l.check(&disk); err != nil {
+		return nil, disk, err
 	}
-	if err = cmp.Or(err, durable.SyncDir(dir)); err != nil {
-		return nil, disk, errors.Join(err, l.Close())
+	if err := cmp.Or(l.files.resume(), durable.SyncDir(dir)); err != nil {
+		_ = l.Close()
+		return nil, disk, err
 	}
 	return l, disk, nil
+}
+
+func (l *Log) check(disk *consensus.Disk) error {
+	at := disk.Snapshot.Index
+	switch {
+	case len(disk.Entries) > 0 && (at == 0 || disk.Entries[0].Index != at+1):
+		return fmt.Errorf("%w: it starts at entry %d, but no snapshot reaches it", ErrCorrupt, disk.Entries[0].Index)
+	case at > 0 && len(l.files.segments) == 0:
+		return fmt.Errorf("%w: there is a snapshot, but %s has no segment", ErrCorrupt, l.files.dir)
+	case l.opts.Accept != nil:
+		return l.opts.Accept(disk, l.files.lostEnd())
+	}
+	return l.files.lostEnd()
 }
 
 func (l *Log) readSnapshot() (consensus.Snapshot, error) {
@@ -97,8 +114,7 @@ func highest(w *consensus.Write) (index uint64) {
 	return index
 }
 
-// Write returns once w is durable. After an error, call it again with the same w. It then writes the whole frame
-// anew, because a kernel that has failed a sync may have forgotten the pages.
+// Write returns once w is durable. After an error, call it again with the same w.
 func (l *Log) Write(w *consensus.Write) (err error) {
 	if w.Snapshot != nil {
 		if err := l.SaveSnapshot(w.Snapshot); err != nil {

@@ -159,7 +159,12 @@ func TestDamageIsATornWriteOnlyInTheLastFrame(t *testing.T) {
 	l := open(t, dir, opts)
 	l.grow(t, 2)
 	lastFrame := l.files.offset
+	markPath := l.files.mark.path
+	oldMark, err := os.ReadFile(markPath)
+	must(t, err)
 	l.grow(t, 1)
+	newMark, err := os.ReadFile(markPath)
+	must(t, err)
 	end := l.files.offset
 	must(t, l.Close())
 	path := segments(dir)[0]
@@ -170,6 +175,11 @@ func TestDamageIsATornWriteOnlyInTheLastFrame(t *testing.T) {
 		damaged := slices.Clone(whole)
 		damaged[at] ^= 0x10
 		must(t, os.WriteFile(path, damaged, 0o600))
+		must(t, os.WriteFile(markPath, newMark, 0o600))
+		if _, _, err := Open(dir, opts); !errors.Is(err, ErrCorrupt) {
+			t.Fatalf("with byte %d rotten after its sync: %v", at, err)
+		}
+		must(t, os.WriteFile(markPath, oldMark, 0o600)) // The last frame's sync never ended.
 		if at < lastFrame {
 			if _, _, err := Open(dir, opts); !errors.Is(err, ErrCorrupt) {
 				t.Fatalf("with byte %d rotten: %v", at, err)
@@ -186,6 +196,70 @@ func TestDamageIsATornWriteOnlyInTheLastFrame(t *testing.T) {
 		if len(l.Entries) != 4 {
 			t.Fatalf("after mending byte %d, the log has %d entries", at, len(l.Entries))
 		}
+		must(t, l.Close())
+	}
+}
+
+func TestNoSpoiltSectorIsTakenForATornWrite(t *testing.T) {
+	dir := t.TempDir()
+	opts := Options{SegmentBytes: 8192}
+	l := open(t, dir, opts)
+	l.grow(t, 50)
+	must(t, l.Close())
+	lastFrame := int(l.files.offset) - len(l.files.frame)
+	path := segments(dir)[0]
+	whole, err := os.ReadFile(path)
+	must(t, err)
+	refused := func(how string, at int, damaged []byte) {
+		must(t, os.WriteFile(path, damaged, 0o600))
+		if _, _, err := Open(dir, opts); !errors.Is(err, ErrCorrupt) {
+			t.Errorf("%s at byte %d: %v", how, at, err)
+		}
+		if after, _ := os.ReadFile(path); !bytes.Equal(after, damaged) {
+			t.Errorf("%s at byte %d: the segment was changed", how, at)
+		}
+	}
+	zeroed := func(at int) []byte { return slices.Concat(whole[:at], make([]byte, 512), whole[at+512:]) }
+	for at := 0; at < int(l.files.offset); at += 512 {
+		refused("a zeroed sector", at, zeroed(at))
+		refused("the file cut short", at, whole[:at])
+	}
+	must(t, os.Truncate(l.files.mark.path, 0))
+	for at := 0; at+512 <= lastFrame; at += 512 {
+		refused("a zeroed sector, and no mark", at, zeroed(at))
+	}
+	must(t, os.Remove(path))
+	if _, _, err := Open(dir, opts); !errors.Is(err, ErrCorrupt) {
+		t.Errorf("with no segment: %v", err)
+	}
+}
+
+func TestAnEntryCannotMakeATornWriteLookLikeDamage(t *testing.T) {
+	dir := t.TempDir()
+	l := open(t, dir, Options{SegmentBytes: 8192})
+	forged := order.AppendUint64(make([]byte, 8), l.files.next+1)
+	order.PutUint32(forged, crc32.Checksum(forged[4:], castagnoli))
+	start := l.files.offset
+	l.write(t, &consensus.Write{Entries: []consensus.Entry{{Position: at(1, 2), Data: slices.Concat(make([]byte, 600), forged, []byte("end"))}}})
+	_, err := l.files.tail.WriteAt(make([]byte, 512-start), start) // The first sector did not reach the disk.
+	must(t, errors.Join(err, l.Close(), os.Remove(l.files.mark.path)))
+	must(t, open(t, dir, Options{}).Close())
+}
+
+func TestASegmentWithNoSaltIsRead(t *testing.T) {
+	dir := t.TempDir()
+	l := open(t, dir, Options{SegmentBytes: 8192})
+	l.files.segments[0].salt = 0
+	l.files.next = 1
+	l.files.offset = 0
+	l.grow(t, 3)
+	must(t, errors.Join(l.Close(), os.Rename(segments(dir)[0], filepath.Join(dir, LogDir, "0000000000000001.wal"))))
+	for want := 3; want < 5; want++ {
+		l = open(t, dir, Options{})
+		if len(l.Entries) != want {
+			t.Fatalf("it holds %d entries, want %d", len(l.Entries), want)
+		}
+		l.grow(t, 1)
 		must(t, l.Close())
 	}
 }
@@ -272,7 +346,8 @@ func FuzzOpen(f *testing.F) {
 		for _, content := range [][]byte{input, append(order.AppendUint32(nil, crc32.Checksum(frame, castagnoli)), frame...)} {
 			dir := t.TempDir()
 			must(t, open(t, dir, Options{SegmentBytes: 256}).Close())
-			must(t, os.WriteFile(segments(dir)[0], content, 0o600))
+			must(t, os.Remove(segments(dir)[0]))
+			must(t, os.WriteFile(filepath.Join(dir, LogDir, "1-0"+suffix), content, 0o600)) // with no salt
 			l, disk, err := Open(dir, Options{})
 			if err != nil {
 				if !errors.Is(err, ErrCorrupt) {

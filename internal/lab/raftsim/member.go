@@ -1,6 +1,7 @@
 package raftsim
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"slices"
@@ -28,6 +29,7 @@ type Member struct {
 	TrustDisk bool
 	DiskFull  bool
 	DiskLag   time.Duration
+	Memo      *consensus.Memo // This outlives ReplaceDisk. If it is nil, the member keeps none.
 
 	cluster   *Cluster
 	disk      Disk
@@ -116,6 +118,7 @@ func (m *Member) Start() {
 	m.disk.log.Compact(m.disk.snapshot)
 	m.incarnation = c.runs
 	m.node = consensus.New(now, consensus.Config{
+		Memo: *cmp.Or(m.Memo, new(consensus.Memo)),
 		Self: m.Member, Members: c.configured, Incarnation: m.incarnation, SnapshotBytes: c.cfg.SnapshotBytes,
 		TrustDisk: m.TrustDisk, Started: wallStart.Add(now),
 	}, m.disk.clone().log)
@@ -185,6 +188,9 @@ func (m *Member) Do(use func(node *consensus.Node, now coflow.Time)) {
 	out := node.Output()
 	for _, message := range out.Messages {
 		c.send(m, message)
+	}
+	if out.Memo != nil && m.Memo != nil {
+		m.Memo = out.Memo
 	}
 	if out.Write != nil {
 		m.writing = out.Write

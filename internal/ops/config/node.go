@@ -26,6 +26,7 @@ type Node[Self Coordinator | Host] struct {
 	Self    Self // its own entry, with the overrides applied and the addresses to bind filled in
 	Trust   *trust.Node
 	Exposed bool
+	File    string // from which Cluster was read
 }
 
 // LoadCoordinator prepares the coordinator that the credentials name.
@@ -84,7 +85,19 @@ func loadNode[Self Coordinator | Host](o Overrides, role trust.Role) (*Node[Self
 	if id := node.Identity(); id.Role != role || id.Cluster != c.Name {
 		return nil, fmt.Errorf("%s holds the credentials of %v in cluster %q: point --credentials at those of a %s of %q", c.Paths.Credentials, id, id.Cluster, role, c.Name)
 	}
-	return &Node[Self]{Cluster: c, Trust: node, Exposed: o.Exposed}, nil
+	return &Node[Self]{Cluster: c, Trust: node, Exposed: o.Exposed, File: o.File}, nil
+}
+
+// ListsCoordinator reports whether the node's next start would know of a coordinator. It reads the file again.
+func (n *Node[Self]) ListsCoordinator(name string) (bool, error) {
+	c := n.Cluster
+	if n.File != "" {
+		var err error
+		if c, err = Load(n.File); err != nil {
+			return false, err
+		}
+	}
+	return slices.ContainsFunc(c.Coordinators, func(c Coordinator) bool { return c.Name == name }), nil
 }
 
 // CheckOpenListener reports whether a listener that asks for no credentials may bind address. An empty address binds nothing.

@@ -23,3 +23,10 @@ func SyncFileSystem(path string) error {
 	defer file.Close()
 	return os.NewSyscallError("syncfs", unix.Syncfs(int(file.Fd())))
 }
+
+// DropCache makes later reads and writes of a file start from what the disk holds. After a failed sync Linux keeps the pages
+// as if they had been written, so they would be read back, and no later sync would write them.
+func DropCache(file *os.File) {
+	_ = SyncData(file) // Only clean pages can be dropped. The error may be an earlier writer's.
+	_ = unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED)
+}

@@ -1,0 +1,72 @@
+package consensus
+
+import (
+	"fmt"
+	"slices"
+)
+
+// The guard's proofs ask the voters that the disks name. But the cluster may have grown since an old disk was copied,
+// so far that a quorum of those voters is now a minority, all of whose disks may be old. The plainest case is a member
+// that was once alone. Only what is kept apart from the disk can show that: the configuration, and the Memo.
+
+// listenFor is how long members that may have been outgrown give the others to call or answer, if nothing says that they must.
+const listenFor = ElectionTimeout
+
+// A Memo is what a member has seen of changes of members. It is kept apart from the Disk, so as not to be rolled back with it.
+type Memo struct {
+	Index  uint64   `json:"index"` // of the latest roster
+	Voters []Member `json:"voters"`
+	// Removed are the members that this one has seen leave, until a start finds them no longer configured. Nobody waits for them.
+	Removed []Member `json:"removed,omitempty"`
+}
+
+// reviseMemo returns a new memo if the roster has changed since the last call, and otherwise nil.
+func (n *Node) reviseMemo() *Memo {
+	was, latest := n.memoRoster, n.log.latest
+	if latest.Index == was.Index && latest.Index >= n.memo.Index || n.guard != nil && !n.guard.saving {
+		return nil
+	}
+	n.memoRoster = latest
+	if latest.Index == genesis.Index && n.memo.Index == 0 { // The configuration says as much.
+		return nil
+	}
+	removed := slices.DeleteFunc(Merge(n.memo.Removed, was.Voters), func(m Member) bool { return Includes(latest.Voters, m.Name) })
+	n.memo = Memo{Index: latest.Index, Voters: latest.Voters, Removed: removed}
+	return new(n.memo)
+}
+
+// checkGrowth says why the cluster may have outgrown the newest log among those heard, if it may.
+func (n *Node) checkGrowth(self Answer, heard []Answer, h horizon) error {
+	g := n.guard
+	newest := newestOf(self, heard)
+	if n.memo.Index > newest.Latest.Index {
+		if err := checkQuorums(self.Name, n.memo.Voters, heard, h.term, g.began); err != nil {
+			return err
+		}
+	}
+	voters := newest.Members
+	// A change of members takes a majority of the voters. A running one among those would have told of it.
+	unsure := slices.DeleteFunc(slices.Clone(voters), func(v Member) bool {
+		a := answerOf(heard, v.Name)
+		return a != nil && a.CaughtUp
+	})
+	if len(unsure) < Majority(len(voters)) {
+		return nil
+	}
+	outsiders := slices.DeleteFunc(slices.Clone(n.cfg.Members), func(m Member) bool {
+		return Includes(voters, m.Name) || Includes(n.memo.Removed, m.Name)
+	})
+	alone := len(voters) == 1
+	if n.log.state.Vote != Refounded && (alone || 2*Majority(len(voters)) < len(voters)+len(outsiders)) {
+		silent := slices.DeleteFunc(outsiders, func(m Member) bool { return m.Name == self.Name || answerOf(heard, m.Name) != nil })
+		if len(silent) > 0 {
+			return fmt.Errorf("its log names only %s, and the cluster may have grown since: it cannot tell whether its disk is current until it hears from %s",
+				Names(voters), Names(silent))
+		}
+	}
+	// The configuration and the memo may be as old as the disk. A leader that has outgrown them all will call.
+	if alone && (n.now < g.began+listenFor || len(heard) < len(g.heard(n.now, g.began-1))) {
+		return errInquiring
+	}
+	return nil
+}

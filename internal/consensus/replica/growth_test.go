@@ -1,0 +1,127 @@
+package replica
+
+import (
+	"bytes"
+	"errors"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/shufflefair/shufflefair/internal/consensus/wal"
+)
+
+// comeBackCutOff starts a member that has lost its memory of the others, and requires that it waits for them.
+func (c *cluster) comeBackCutOff(n *node) {
+	c.Helper()
+	c.put("second")
+	want := c.converge()
+	c.part(n, c.except(n)...)
+	c.start(n)
+	time.Sleep(time.Minute)
+	if s := n.Status(); s.CaughtUp || !strings.Contains(s.Problem, "until it hears from") {
+		c.Fatalf("it does not wait: %+v", s)
+	}
+	c.heal()
+	c.expect(want...)
+}
+
+func TestAFounderWhoseConfigurationListsOnlyItselfWaitsForTheOthers(t *testing.T) {
+	for _, disk := range []string{"empty", "old"} {
+		t.Run(disk, func(t *testing.T) {
+			withLeader(t, 1, func(c *cluster, founder *node, _ []*node) {
+				founder.cfg.MemoDir = c.TempDir()
+				forget := c.copyDisk(founder)
+				if disk == "empty" {
+					forget = func() { c.wipe(founder) }
+				}
+				for range 2 {
+					n := c.configure()
+					c.start(n)
+					c.must(c.leader().Add(c.Context(), n.member()))
+				}
+				forget()
+				c.comeBackCutOff(founder)
+			})
+		})
+	}
+}
+
+func TestADiskThatWasCopiedAfterRefoundingWaitsForTheOthers(t *testing.T) {
+	for name, started := range map[string]bool{"before its first run, with a memo": false, "in its first run, with none": true} {
+		t.Run(name, func(t *testing.T) {
+			withLeader(t, 3, func(c *cluster, survivor *node, others []*node) {
+				time.Sleep(2 * time.Second)
+				c.stop(c.nodes...)
+				c.must(c.refound(survivor, nil))
+				if started {
+					c.start(survivor)
+					c.leader()
+				} else {
+					survivor.cfg.MemoDir = c.TempDir()
+				}
+				c.start(others...)
+				rewind := c.copyDisk(survivor)
+				for _, n := range others {
+					c.must(c.leader().Add(c.Context(), n.member()))
+				}
+				rewind()
+				c.comeBackCutOff(survivor)
+			})
+		})
+	}
+}
+
+// spoilEnd zeroes the last frames of a stopped member's log.
+func (c *cluster) spoilEnd(n *node) {
+	segments, _ := filepath.Glob(filepath.Join(n.cfg.Dir, wal.LogDir, "*.wal"))
+	path := segments[len(segments)-1]
+	text, err := os.ReadFile(path)
+	c.must(err)
+	clear(text[bytes.Index(text, []byte("precious")):])
+	c.must(os.WriteFile(path, text, 0o600))
+}
+
+func TestALogThatHasLostItsEndIsMendedOnlyByAMajority(t *testing.T) {
+	withLeader(t, 3, func(c *cluster, leader *node, others []*node) {
+		c.put("precious")
+		c.converge()
+		time.Sleep(2 * time.Second)
+		c.stop(c.nodes...)
+		c.spoilEnd(leader)
+		if err := c.refound(leader, nil); !errors.Is(err, wal.ErrCorrupt) {
+			c.Fatalf("recovering from it: %v", err)
+		}
+		c.start(c.nodes...)
+		c.expect("first", "precious")
+	})
+}
+
+func TestLogsThatHaveAllLostTheirEndsElectNobody(t *testing.T) {
+	withLeader(t, 3, func(c *cluster, leader *node, _ []*node) {
+		c.put("precious")
+		c.converge()
+		time.Sleep(time.Second)
+		c.stop(c.nodes...)
+		for _, n := range c.nodes {
+			c.spoilEnd(n)
+		}
+		c.start(c.nodes...)
+		time.Sleep(time.Minute)
+		if s := leader.Status(); s.CaughtUp || !strings.Contains(s.Problem, "damaged") {
+			c.Fatalf("%+v", s)
+		}
+	})
+}
+
+func TestALoneLogThatHasLostItsEndIsRefused(t *testing.T) {
+	withLeader(t, 1, func(c *cluster, n *node, _ []*node) {
+		c.put("precious")
+		c.stop(n)
+		c.spoilEnd(n)
+		if _, err := Open(n.cfg, new(list)); !errors.Is(err, wal.ErrCorrupt) {
+			c.Fatal(err)
+		}
+	})
+}
