@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"os"
 	"sync"
 	"time"
@@ -18,7 +17,6 @@ import (
 	"github.com/shufflefair/shufflefair/client"
 	"github.com/shufflefair/shufflefair/internal/auth/trust"
 	"github.com/shufflefair/shufflefair/internal/coflow"
-	"github.com/shufflefair/shufflefair/internal/sys/durable"
 )
 
 func init() {
@@ -206,7 +204,8 @@ func newRecvCommand() *cobra.Command {
 		Use:   "recv [FILE]",
 		Short: "Receive one flow into a file or standard output",
 		Long: `Recv takes one flow that is sent to this host. A file appears whole or not at all, replacing any of that name, and the
-flow is acknowledged only after it is synced. A pipe may have had part of a flow that then fails, so check the exit code.`,
+flow is acknowledged only after it is synced. A symbolic link is followed. A pipe, a device or standard output is
+written in place, and may have had part of a flow that then fails, so check the exit code.`,
 		Example: `  shufflefair recv backup.tar --coflow backup-7
   shufflefair recv --flow 3 | uniq -c    # with $SHUFFLEFAIR_TICKET`,
 	}
@@ -218,10 +217,11 @@ flow is acknowledged only after it is synced. A pipe may have had part of a flow
 			if out, err = openDestination(args[0]); err != nil {
 				return badInput(err)
 			}
-		} else if wantsJSON(cmd) {
-			return badInputf("--json and the flow cannot both have standard output: name a file")
 		}
 		defer out.discard()
+		if wantsJSON(cmd) && (!namesFile(args) || out.is(cmd.OutOrStdout())) {
+			return badInputf("--json and the flow cannot both have standard output: name a file")
+		}
 		ticket, id, err := t.ticket(ctx, c)
 		if err != nil {
 			return err
@@ -246,39 +246,4 @@ flow is acknowledged only after it is synced. A pipe may have had part of a flow
 		}
 		return t.summarize("Received", id, n, began)
 	})
-}
-
-// A destination is where recv writes.
-type destination struct {
-	io.Writer
-	discard func()
-}
-
-// openDestination replaces only a regular file. A device or a named pipe is written in place.
-func openDestination(path string) (destination, error) {
-	mode := fs.FileMode(0o644)
-	if info, err := os.Stat(path); err == nil && !info.Mode().IsRegular() {
-		file, err := os.OpenFile(path, os.O_WRONLY, 0)
-		return destination{file, func() { file.Close() }}, err
-	} else if err == nil {
-		mode = info.Mode().Perm()
-	}
-	draft, err := durable.Create(path, mode)
-	if err != nil {
-		return destination{}, fmt.Errorf("cannot write %s: %w", path, err)
-	}
-	return destination{draft, draft.Discard}, nil
-}
-
-// commit makes the bytes durable if they went to a file, also one to which the shell has redirected the output.
-func (d destination) commit() error {
-	switch w := d.Writer.(type) {
-	case *durable.Draft:
-		return w.Commit()
-	case *os.File:
-		if info, err := w.Stat(); err == nil && info.Mode().IsRegular() {
-			return w.Sync()
-		}
-	}
-	return nil
 }

@@ -3,10 +3,12 @@
 package durable
 
 import (
+	"crypto/rand"
 	"errors"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strings"
 	"syscall"
 )
 
@@ -17,6 +19,7 @@ type Draft struct {
 	*os.File
 	path string
 	mode fs.FileMode
+	name string // beside path, or empty while the draft has none
 }
 
 // Create starts a draft beside path. Call Discard when done with it, committed or not.
@@ -26,25 +29,73 @@ func Create(path string, mode fs.FileMode) (*Draft, error) {
 		return nil, err
 	}
 	if old, err := os.Stat(path); err == nil && os.Geteuid() == 0 {
-		// A file that root replaces must stay readable by the user whose it was.
-		owner := old.Sys().(*syscall.Stat_t)
-		_ = file.Chown(int(owner.Uid), int(owner.Gid))
+		keepOwner(file, old)
 	}
-	return &Draft{file, path, mode}, nil
+	return &Draft{file, path, mode, file.Name()}, nil
+}
+
+// keepOwner lets a file's replacement be read by the same user and group, as far as this process may.
+func keepOwner(file *os.File, old fs.FileInfo) {
+	owner := old.Sys().(*syscall.Stat_t)
+	_ = file.Chown(-1, int(owner.Gid))
+	_ = file.Chown(int(owner.Uid), -1)
+}
+
+// CreateForUser is like Create, for a directory that nobody tidies. Where the file system allows, the draft has no name,
+// so a process that is killed leaves nothing. It gets the mode of the file that it replaces, or else what the umask allows.
+func CreateForUser(path string) (*Draft, error) {
+	mode := fs.FileMode(0o666)
+	old, err := os.Stat(path)
+	if err == nil {
+		mode = 0o600 // until it has the old file's owner
+	}
+	d := &Draft{path: path}
+	d.File, err = openUnnamed(path, mode)
+	if err != nil {
+		d.name = draftName(path)
+		d.File, err = os.OpenFile(d.name, os.O_WRONLY|os.O_CREATE|os.O_EXCL, mode)
+	}
+	if err != nil {
+		return nil, err
+	}
+	like := old
+	if old != nil {
+		keepOwner(d.File, old)
+	} else if like, err = d.Stat(); err != nil {
+		d.Discard()
+		return nil, err
+	}
+	d.mode = like.Mode().Perm()
+	return d, nil
+}
+
+func draftName(path string) string {
+	return filepath.Join(filepath.Dir(path), strings.Replace(draftPattern, "*", rand.Text(), 1))
 }
 
 // Commit puts the draft at its path, and returns once that would survive a loss of power.
 func (d *Draft) Commit() error {
-	if err := errors.Join(d.Chmod(d.mode), d.Sync(), d.Close()); err != nil {
+	if err := errors.Join(d.Chmod(d.mode), d.Sync()); err != nil {
 		return err
 	}
-	return errors.Join(os.Rename(d.Name(), d.path), SyncDir(filepath.Dir(d.path)))
+	if d.name == "" { // Only a rename replaces a file, and that takes a name. The second sync is for the count of links.
+		d.name = draftName(d.path)
+		if err := errors.Join(giveName(d.File, d.name), d.Sync()); err != nil {
+			return err
+		}
+	}
+	if err := d.Close(); err != nil {
+		return err
+	}
+	return errors.Join(os.Rename(d.name, d.path), SyncDir(filepath.Dir(d.path)))
 }
 
 // Discard removes a draft that has not been committed.
 func (d *Draft) Discard() {
 	_ = d.Close()
-	_ = os.Remove(d.Name())
+	if d.name != "" {
+		_ = os.Remove(d.name)
+	}
 }
 
 // RemoveDrafts removes the drafts that a crash has left in a directory. Nobody may be writing there.
