@@ -116,7 +116,8 @@ func (r *Reader) Flow() Flow { return Flow{uint64(r.r.Flow().ID), r.r.Flow().Att
 // Read waits for bytes. A reader that stops reading holds back only its own flow.
 func (r *Reader) Read(p []byte) (int, error) { return r.r.Read(p) }
 
-// WriteTo writes the rest of the flow to w, and saves io.Copy a copy.
+// WriteTo writes the rest of the flow to w, and saves io.Copy a copy. If w fails, the bytes that it has not taken
+// are still there to be read.
 func (r *Reader) WriteTo(w io.Writer) (int64, error) { return r.r.WriteTo(w) }
 
 // Confirm acknowledges a flow that has been read to io.EOF, and waits until the agent knows.
@@ -144,8 +145,8 @@ func (c *Client) Listen(ctx context.Context, ticket string, options ...ReceiveOp
 	return &Listener{l}, nil
 }
 
-// Accept waits for the next flow. If this host has carried any flow of the coflow, Accept fails with ErrCoflowEnded once
-// the coflow ends.
+// Accept waits for the next flow, and returns each attempt once. It fails with ErrCoflowEnded once the coflow is cancelled
+// or has failed. A complete coflow may still have retries, so then Accept fails only after 5 s without one.
 func (l *Listener) Accept() (*Reader, error) { return reader(l.l.Accept()) }
 
 // Close stops accepting. The flows that were accepted go on.

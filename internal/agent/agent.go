@@ -61,11 +61,11 @@ type Agent struct {
 	core      *host.Host
 	now       coflow.Time // when lock was last called
 	alarmAt   coflow.Time
-	leasedAt  coflow.Time          // when the last lease came
-	started   map[*source]struct{} // have sent their first bytes, and their writers have not been told
-	deferred  []func()             // calls into the core that came up while it was running
-	unflushed []*outlet            // have had frames queued since the last step
-	corked    []*outlet            // hold bytes that may wait for more, until uncorkAt
+	leasedAt  coflow.Time // when the last lease came
+	met       []*source   // have heard of their readers since the last step
+	deferred  []func()    // calls into the core that came up while it was running
+	unflushed []*outlet   // have had frames queued since the last step
+	corked    []*outlet   // hold bytes that may wait for more, until uncorkAt
 	uncorkAt  coflow.Time
 	frame     []byte         // scratch: the header of the frame that is being queued
 	payload   bufchain.Chain // scratch: that frame's payload
@@ -101,7 +101,6 @@ func Start(node *config.Node[config.Host], o Options) (*Agent, error) {
 		incarnation: rand.Uint64(),
 		links:       [2]map[coflow.Host]*link{{}, {}},
 		sending:     map[coflow.Host]int{},
-		started:     map[*source]struct{}{},
 		sessions:    map[*session]struct{}{},
 		offers:      map[coflow.ID]map[coflow.FlowKey]*host.Inbound{},
 		listeners:   map[coflow.ID]*listener{},
@@ -157,7 +156,6 @@ func Start(node *config.Node[config.Host], o Options) (*Agent, error) {
 	a.running.Go(a.probeSilentLinks)
 	a.running.Go(a.persistAcks)
 	a.running.Go(a.sampleInterface)
-	a.running.Go(a.announceStartedFlows)
 	a.running.Go(func() { a.persistState(saved) })
 	return a, nil
 }

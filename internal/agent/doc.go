@@ -39,5 +39,5 @@
 //	state.go      the saved settings and directory; catchup.go brings them up to date
 //	acks.go       the saved acknowledgements
 //	receipt.go    how a reader proves what it has had; pending.go decides when bytes count as delivered
-//	started.go    how a writer learns that its flow has had a reader
+//	met.go        how each end of a flow learns that the other has come
 package agent

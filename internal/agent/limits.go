@@ -34,7 +34,7 @@ type limits struct {
 	tunnels   *budget.Pool       // bytes that tunnels have read from programs, and that are not yet acknowledged
 
 	flows   [2]*budget.Pool                 // open flows, by side
-	offers  *budget.Pool                    // inbound flows that have no reader, by coflow
+	offers  *budget.Pool                    // inbound flows that have no reader
 	inbound map[*host.Inbound]*budget.Claim // each inbound flow's part of flows or offers; under the agent's lock
 }
 
@@ -180,13 +180,12 @@ func (a *Agent) setInboundClaim(in *host.Inbound, claim *budget.Claim) {
 	a.limits.inbound[in] = claim
 }
 
-// admitOffer reports whether a flow that has arrived with no reader may stay, and otherwise refuses it. Only a reader
-// brings a ticket, so until then the flow counts against its coflow and not its tenant.
+// admitOffer reports whether a flow that has arrived with no reader may stay, and otherwise refuses it.
 func (a *Agent) admitOffer(in *host.Inbound) bool {
 	a.releaseInboundClaim(in) // A flow is offered again after a broken link.
-	claim := a.limits.offers.Claim(in.Key.Coflow)
+	claim := a.limits.offers.Claim(in.Tenant())
 	if !claim.Try(1) {
-		a.later(func() { a.refuse(in.Key, "too many of the coflow's flows wait for a reader on "+a.Name()) })
+		a.later(func() { a.refuse(in.Key, "too many of the tenant's flows wait for a reader on "+a.Name()) })
 		return false
 	}
 	a.setInboundClaim(in, &claim)

@@ -13,6 +13,7 @@ import (
 	"github.com/shufflefair/shufflefair/internal/net/compat"
 	"github.com/shufflefair/shufflefair/internal/net/sock"
 	"github.com/shufflefair/shufflefair/internal/net/wire"
+	"github.com/shufflefair/shufflefair/internal/sched/host"
 )
 
 // maxLinkQueue bounds the bytes that wait for a link. Credit keeps them to a few milliseconds of the port, so this much
@@ -23,6 +24,7 @@ var (
 	errLinkFull     = errors.New("the peer has stopped reading")
 	errLinkReplaced = errors.New("a newer link replaced it")
 	errRestarted    = errors.New("the peer has restarted")
+	errOutOfRange   = fmt.Errorf("%w: one of its offsets or counts is out of range", host.ErrAborted)
 	errWrongWay     = errors.New("the peer sent a message of the other direction")
 )
 
@@ -49,6 +51,11 @@ type link struct {
 // sendToPeer queues m and a.payload. A sender's message dials a link if there is none. A receiver's is dropped then,
 // since the sender will open its flows again.
 func (a *Agent) sendToPeer(peer coflow.Host, m *wire.Message) {
+	if !m.InRange() { // Whatever a client has done to bring that about, it must not cost the link that others share.
+		kind, key := m.Kind, m.Key
+		a.later(func() { a.core.Withdraw(a.now, kind, key, errOutOfRange) })
+		return
+	}
 	side := coflow.Ingress
 	if m.Kind.FromSender() {
 		side = coflow.Egress
@@ -84,7 +91,7 @@ func (a *Agent) transmit(l *link, m *wire.Message) (waiting int) {
 
 // hold keeps m and takes its payload until the link is up, and returns how many bytes wait for that.
 func (l *link) hold(m *wire.Message, payload *bufchain.Chain) (waiting int) {
-	l.earlyBytes += wire.PeerHeader + len(m.Text) + payload.Len()
+	l.earlyBytes += m.Size() + payload.Len()
 	l.early = append(l.early, peerFrame{Message: *m})
 	payload.MoveTo(&l.early[len(l.early)-1].payload)
 	return l.earlyBytes

@@ -30,6 +30,7 @@ func (a *Agent) stepAndUnlock() {
 		return
 	}
 	a.countWritten()
+	a.introduceReaders()
 	a.runDeferred()
 	next := a.core.Step(a.now)
 	for len(a.deferred) > 0 {

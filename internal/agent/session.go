@@ -16,6 +16,7 @@ import (
 	"github.com/shufflefair/shufflefair/internal/net/compat"
 	"github.com/shufflefair/shufflefair/internal/net/sock"
 	"github.com/shufflefair/shufflefair/internal/net/wire"
+	"github.com/shufflefair/shufflefair/internal/sched/host"
 )
 
 const (
@@ -43,8 +44,10 @@ type session struct {
 	scarce    bool           // so much is unread in the client that each flow keeps to its fair window
 	unread    coflow.Bytes   // the sum over its sinks
 	pending   []pendingWrite // oldest first
-	// confirmed has the coflows whose finished flows the client remembers.
-	confirmed map[coflow.ID]bool
+
+	heldBack []*source // those whose OpMet has not been written, oldest first
+	// remembered has the coflows whose finished or aborted flows the client remembers.
+	remembered map[coflow.ID]bool
 }
 
 // A localEnd is what a client's stream is to the agent: a source, a sink or a listener.
@@ -104,11 +107,11 @@ func (a *Agent) serveSession(socket *net.UnixConn, inProcess bool) {
 	}
 	<-a.caughtUp
 	s := &session{
-		outlet:    outlet{conn: conn},
-		agent:     a,
-		inProcess: inProcess,
-		ends:      map[uint64]localEnd{},
-		confirmed: map[coflow.ID]bool{},
+		outlet:     outlet{conn: conn},
+		agent:      a,
+		inProcess:  inProcess,
+		ends:       map[uint64]localEnd{},
+		remembered: map[coflow.ID]bool{},
 	}
 	s.ctx, s.cancel = context.WithCancel(a.ctx)
 	defer s.cancel()
@@ -201,13 +204,14 @@ func (s *session) open(m *wire.Local) error {
 		case wire.OpReceive:
 			err = a.openSink(at, ticket, m)
 		case wire.OpListen:
-			err = a.openListener(at)
+			err = a.openListener(at, ticket)
 		case wire.OpReconfirm:
 			if m.Stream != 0 {
 				at.close(nil)
 			}
+			a.core.ExpectReader(a.now, at.key, m.Reader)
 			a.core.Reconfirm(a.now, ticket, at.key, a.takeReceipts(ticket, at.key, m), m.Writer())
-			s.confirmed[ticket.Coflow] = true
+			s.remembered[ticket.Coflow] = true
 		}
 	}
 	if err != nil && m.Stream == 0 {
@@ -218,6 +222,9 @@ func (s *session) open(m *wire.Local) error {
 			a.peerLimiter.Refuse("refused a ticket", a.node.Paths.Socket, err)
 		}
 		at.close(err)
+		if errors.Is(err, host.ErrAborted) {
+			s.remembered[ticket.Coflow] = true
+		}
 	}
 	return nil
 }
@@ -242,10 +249,13 @@ func (a *Agent) checkTenant(t coflow.Ticket) error {
 	return nil
 }
 
-// authorize refuses revoked tenants, and keeps ordinary clients from what only tunnels may do.
+// authorize refuses revoked tenants and numbers that no honest client has, and keeps ordinary clients from what only tunnels may do.
 func (s *session) authorize(t coflow.Ticket, m *wire.Local) error {
 	if !s.inProcess && (m.Key.Flow >= coflow.FirstTunnelFlow || m.Text != "") {
 		return fmt.Errorf("%w: flow %d is in the range of tunnels; use an ID below 2^63", wire.Violation, m.Key.Flow)
+	}
+	if m.Offset > wire.MaxStart || m.Writer() >= coflow.MaxWriter {
+		return fmt.Errorf("%w: no flow has offset %d and writer %d", wire.Violation, m.Offset, m.Writer())
 	}
 	if !s.inProcess && t.Coflow.Standing() {
 		return fmt.Errorf("%w: a standing ticket opens only tunnels; register a coflow", wire.Denied)
@@ -255,8 +265,8 @@ func (s *session) authorize(t coflow.Ticket, m *wire.Local) error {
 
 // forget tells the client that it need not remember a coflow's flows any longer.
 func (s *session) forget(id coflow.ID) {
-	if s.confirmed[id] {
-		delete(s.confirmed, id)
+	if s.remembered[id] {
+		delete(s.remembered, id)
 		streamAddress{session: s}.send(wire.Local{Op: wire.OpForget, Key: coflow.FlowKey{Coflow: id}}, nil)
 	}
 }

@@ -54,7 +54,7 @@ func (s *shell) Offered(in *host.Inbound) {
 	case !a.admitOffer(in):
 	case in.Key.Flow < coflow.FirstTunnelFlow:
 		if l := a.listeners[id]; l != nil && !repeated {
-			l.offer(in.Key)
+			l.offer(in)
 		}
 	case a.observer != nil:
 		a.observer.Offered(in.Key, a.directory.byNumber[in.Peer].Name, in.Header, in.HadReader())
@@ -99,7 +99,7 @@ func (s *shell) Sealed(id coflow.ID, seal coflow.Seal) {
 
 func (s *shell) Ended(id coflow.ID, state coflow.State) {
 	if l := s.listeners[id]; l != nil {
-		l.end(fmt.Errorf("%w: coflow %d is %v", wire.CoflowEnded, id, state))
+		l.coflowEnded(state)
 	}
 	for session := range s.sessions {
 		session.forget(id)

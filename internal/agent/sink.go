@@ -1,7 +1,7 @@
 package agent
 
 import (
-	"fmt"
+	"errors"
 	"time"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
@@ -49,7 +49,8 @@ type sink struct {
 	stride     coflow.Bytes // how much the client reads between reports
 	unread     coflow.Bytes // its part of session.unread
 
-	finished bool // the client has been told where the flow ends
+	senderKnown bool // the client has been told of the flow's sender, or need not be
+	finished    bool // the client has been told where the flow ends
 	// unproven says that the flow began at an offset for which its client had no receipt. It then gets no receipts, and
 	// its size is not reported.
 	unproven bool
@@ -60,9 +61,6 @@ func (a *Agent) openSink(at streamAddress, ticket coflow.Ticket, m *wire.Local) 
 		return errUnexpected(m)
 	}
 	waiting := a.offers[at.key.Coflow][at.key] != nil
-	if !waiting && m.Start == wire.Offered {
-		return fmt.Errorf("%w: %v was withdrawn, or went to another reader, before it was accepted", wire.Aborted, at.key)
-	}
 	if !waiting && m.Start == wire.Fresh && !at.session.inProcess {
 		if err := a.directory.checkDrained(a.Host()); err != nil {
 			return err
@@ -75,20 +73,27 @@ func (a *Agent) openSink(at streamAddress, ticket coflow.Ticket, m *wire.Local) 
 	proven := a.takeReceipts(ticket, at.key, m)
 	k := &sink{streamAddress: at, ticket: ticket, delivered: m.Offset, unproven: proven != m.Offset}
 	k.advance(m)
-	in, err := a.core.Attach(a.now, ticket, at.key, k.held, k.allowed())
+	in, err := a.core.AttachAs(a.now, ticket, at.key, m.Reader, k.held, k.allowed())
 	if err != nil {
 		k.setUnread(0)
 		claim.Release()
 		return err
 	}
 	a.setInboundClaim(in, claim)
-	if proven > 0 {
-		a.core.ExpectSender(in, m.Receipt.Sender)
+	if sender, known := a.directory.byName[m.Peer]; known {
+		a.core.ExpectSender(in, sender.Host)
 	}
 	a.withdrawOffer(at.key)
 	k.in = in
 	in.Owner = k
 	at.session.ends[at.number] = k
+	if l := a.listeners[at.key.Coflow]; l != nil && m.Start != wire.Offered {
+		l.tellClaimed(in)
+	}
+	k.senderKnown = m.Peer != "" || m.Reader == 0 || at.session.inProcess
+	if in.HasSender() && !in.Writer.Differs(m.Writer()) {
+		k.Met()
+	}
 	a.core.ExpectWriter(a.now, in, m.Writer())
 	return nil
 }
@@ -240,7 +245,7 @@ func (k *sink) ended(err error) {
 	k.setUnread(0)
 	k.session.agent.counts.count(coflow.Ingress, err)
 	k.close(err)
-	if err == nil {
-		k.session.confirmed[k.key.Coflow] = true
+	if err == nil || errors.Is(err, host.ErrAborted) {
+		k.session.remembered[k.key.Coflow] = true
 	}
 }

@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"errors"
 	"fmt"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
@@ -28,6 +29,9 @@ type source struct {
 	acked     coflow.Bytes   // the offset up to which the reader holds the bytes
 	toldAcked coflow.Bytes   // acked, as the client last heard it
 	flushAt   coflow.Bytes   // if not 0, the client waits for sent to reach this offset
+
+	introduction introduction
+	metAt        int64 // where its OpMet ends among the connection's bytes
 
 	widened bool // the flow has outgrown wire.FirstWindow, and windowSize applies
 	resumed bool // the flow began with an earlier agent
@@ -57,10 +61,11 @@ func (a *Agent) openSource(at streamAddress, ticket coflow.Ticket, m *wire.Local
 		return err
 	}
 	out.Writer = m.Writer()
-	if m.Bytes > 0 {
-		out.HadReader()
-	}
+	out.Reader = m.Reader
 	s := &source{streamAddress: at, out: out, flowClaim: claim, sent: m.Offset, size: -1, acked: m.Offset, toldAcked: m.Offset}
+	if m.Reader != 0 || m.Writer() == 0 || at.session.inProcess {
+		s.introduction = readerKnown
+	}
 	a.sending[to.Host]++
 	s.sendWindow = a.newSendWindow(ticket.Tenant)
 	out.Owner = s
@@ -122,19 +127,24 @@ func (s *source) take(offset coflow.Bytes, payload *bufchain.Chain) {
 
 // supply tells the core which bytes the source has, unless the flow has ended.
 func (s *source) supply() {
-	if a := s.session.agent; s.session.ends[s.number] == localEnd(s) {
-		s.out.HasMore(s.filled || s.size > s.end())
-		a.core.Supply(a.now, s.out, s.end(), s.end() == s.size)
+	a := s.session.agent
+	if s.session.ends[s.number] != localEnd(s) {
+		return
 	}
+	upTo := s.end()
+	fin := upTo == s.size
+	if s.introduction == readerUnwritten || s.introduction != readerKnown && s.size == 0 { // See met.go.
+		upTo = s.sent
+		fin = false
+	}
+	s.out.HasMore(s.filled || s.size > upTo)
+	a.core.Supply(a.now, s.out, upTo, fin)
 }
 
 // release moves the next n bytes to payload.
 func (s *source) release(n coflow.Bytes, payload *bufchain.Chain) {
 	hadExtra := s.extra() > 0
 	s.earn(n)
-	if s.sent == 0 {
-		s.session.agent.started[s] = struct{}{}
-	}
 	s.bytes.Share(payload, 0, int(n))
 	s.bytes.Discard(int(n))
 	s.sent += n
@@ -229,11 +239,13 @@ func (s *source) ended(err error) {
 	s.minimumClaim.Release()
 	s.flowClaim.Release()
 	a := s.session.agent
-	delete(a.started, s)
 	a.sending[s.out.Peer]--
 	if a.sending[s.out.Peer] == 0 {
 		delete(a.sending, s.out.Peer)
 	}
 	a.counts.count(coflow.Egress, err)
 	s.closeAfter(s.out.Delivered, err)
+	if errors.Is(err, host.ErrAborted) {
+		s.session.remembered[s.key.Coflow] = true
+	}
 }

@@ -47,6 +47,13 @@ const MaxWriter Writer = 1 << 35
 // Differs reports whether two writers are known, and not the same.
 func (w Writer) Differs(other Writer) bool { return w != other && w != 0 && other != 0 }
 
+// A Reader tells apart the readers of one attempt, as a Writer does its writers. Only the first that the sender hears of
+// gets any bytes. 0 stands for one that is not known.
+type Reader uint64
+
+// Differs reports whether two readers are known, and not the same.
+func (r Reader) Differs(other Reader) bool { return r != other && r != 0 && other != 0 }
+
 // A Side picks one of a host's two ports.
 type Side uint8
 

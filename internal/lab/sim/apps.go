@@ -45,11 +45,14 @@ type source struct {
 	model  *appModel // or nil
 
 	size, written, supplied, sent, acked coflow.Bytes
-	firstSentAt                          coflow.Time // or 0
-	doomed                               bool        // it is the attempt that is aborted
-	begun                                bool        // with some agent
+	met                                  bool // it has been told that the flow has a reader
+	doomed                               bool // it is the attempt that is aborted
+	begun                                bool // with some agent
 	over                                 bool
 }
+
+// Met implements host.Witness.
+func (s *source) Met() { s.met = true }
 
 // A sink is a receiving task.
 type sink struct {
@@ -141,7 +144,7 @@ func (m *machine) connect(s *source) {
 	out.Owner = s
 	s.sent = s.acked
 	s.begun = true
-	if s.knowsOfReader(m.downSince) {
+	if s.met {
 		out.HadReader()
 	}
 	m.supply(s)
@@ -185,9 +188,6 @@ func (m *machine) supply(s *source) {
 // sent notes how far the agent has sent a source, and refills its buffers when they run low.
 func (m *machine) sent(s *source, upTo coflow.Bytes) {
 	s.sent = upTo
-	if s.firstSentAt == 0 && upTo > 0 {
-		s.firstSentAt = m.now
-	}
 	if out := s.out; s.doomed && upTo == s.size {
 		m.later(func() { m.core.AbortSend(m.local, out, "the task failed") })
 	} else if s.supplied < s.written && s.supplied-upTo < m.buffer()*3/4 {

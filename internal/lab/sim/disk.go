@@ -3,7 +3,6 @@ package sim
 import (
 	"time"
 
-	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/coordinator/registry"
 	"github.com/shufflefair/shufflefair/internal/sched/host"
 )
@@ -12,7 +11,6 @@ import (
 const (
 	acksPeriod      = 250 * time.Millisecond // it saves its acknowledgements so often
 	unansweredAfter = 500 * time.Millisecond // once it has had no lease for so long
-	departurePeriod = 250 * time.Millisecond // a writer learns within so long that its first bytes have left
 )
 
 // A disk is what an agent finds when it starts.
@@ -30,8 +28,3 @@ func (m *machine) keepAcks() {
 }
 
 func (m *machine) saveAcks() { m.disk.acks, _ = m.core.SaveAcks() }
-
-// knowsOfReader reports whether an agent that stopped at a time had told the writer that its first bytes had left.
-func (s *source) knowsOfReader(stoppedAt coflow.Time) bool {
-	return s.firstSentAt != 0 && s.firstSentAt+departurePeriod <= stoppedAt
-}

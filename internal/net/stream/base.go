@@ -39,6 +39,7 @@ type base struct {
 	bytes     bufchain.Chain // a writer's unacknowledged bytes, or a reader's unread ones
 	claim     *budget.Claim  // for a writer's bytes, if the session has a budget
 	confirmed bool           // a reader's application has taken the last byte, which cannot be undone
+	gaveUp    bool           // this end has aborted the flow
 	over      bool           // the stream has ended
 	err       error          // why it has; nil for success
 }
@@ -71,6 +72,7 @@ func (b *base) abort(err error) {
 func (b *base) giveUp(err error) {
 	if !b.over && !b.confirmed {
 		b.send(wire.Local{Op: wire.OpAbort, Text: err.Error()}, nil)
+		b.gaveUp = true
 		b.finish(err)
 	}
 }

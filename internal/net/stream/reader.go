@@ -6,6 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
+	"math/rand/v2"
 	"time"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
@@ -16,11 +18,13 @@ import (
 // A Reader receives one flow. It returns io.EOF only after the flow's last byte.
 type Reader struct {
 	base
+	id       coflow.Reader
 	explicit bool // only Confirm acknowledges the flow
 
 	held     coflow.Bytes // the offset up to which bytes have been read or are buffered
 	receipts receipts
 	writer   coflow.Writer // whose bytes those are
+	sender   string        // that writer's host
 	reported coflow.Bytes  // how much had been read when the agent was last told
 	stride   coflow.Bytes  // how much more is read before the next report
 	whole    bool          // held is the flow's size
@@ -39,11 +43,11 @@ type Reader struct {
 // Receive attaches to a flow, before or after its sender opens it. Reading io.EOF confirms the flow, unless explicit
 // leaves that to Confirm. The flow is aborted if ctx ends before it does.
 func (s *Session) Receive(ctx context.Context, flow Flow, explicit bool) (*Reader, error) {
-	return s.receive(ctx, flow, explicit, wire.Fresh)
+	return s.receive(ctx, &Reader{explicit: explicit}, flow, wire.Fresh)
 }
 
-func (s *Session) receive(ctx context.Context, flow Flow, explicit bool, how wire.Start) (*Reader, error) {
-	r := &Reader{explicit: explicit}
+func (s *Session) receive(ctx context.Context, r *Reader, flow Flow, how wire.Start) (*Reader, error) {
+	r.id = 1 + rand.N[coflow.Reader](math.MaxUint64)
 	if err := s.open(ctx, r, flow, how); err != nil {
 		return nil, err
 	}
@@ -55,6 +59,8 @@ func (r *Reader) opening() wire.Local {
 		return r.confirmation().request()
 	}
 	m := r.flow.request(wire.OpReceive)
+	m.Reader = r.id
+	m.Peer = r.sender
 	m.SetWriter(r.writer)
 	r.receipts.show(&m)
 	return r.report(m)
@@ -84,16 +90,18 @@ type confirmation struct {
 	size     coflow.Bytes
 	receipts receipts
 	writer   coflow.Writer
+	reader   coflow.Reader
 }
 
 func (r *Reader) confirmation() confirmation {
-	return confirmation{r.flow, r.held, r.receipts, r.writer}
+	return confirmation{r.flow, r.held, r.receipts, r.writer, r.id}
 }
 
 func (c confirmation) request() wire.Local {
 	m := c.flow.request(wire.OpReconfirm)
 	m.Offset = c.size
 	c.receipts.show(&m)
+	m.Reader = c.reader
 	m.SetWriter(c.writer)
 	return m
 }
@@ -123,6 +131,8 @@ func (r *Reader) handle(m *wire.Local, payload *bufchain.Chain) {
 			r.answer()
 		}
 		return
+	case m.Op == wire.OpMet:
+		r.sender = m.Peer
 	case m.Op == wire.OpEnd && m.Offset == r.held:
 		r.whole = true
 	case m.Op == wire.OpData && m.Offset == r.held && !r.whole:
@@ -237,24 +247,46 @@ func (r *Reader) Read(p []byte) (int, error) {
 	return batch.Take(p), err
 }
 
-// WriteTo writes the rest of the flow to w without copying it first.
+// WriteTo writes the rest of the flow to w without copying it first. What a failed write has not taken stays unread.
 func (r *Reader) WriteTo(w io.Writer) (total int64, err error) {
 	var batch bufchain.Chain
-	defer batch.Reset()
+	defer r.putBack(&batch)
 	for {
 		if err := r.take(&batch, bufchain.MaxPiece); err == io.EOF {
 			return total, nil
 		} else if err != nil {
 			return total, err
 		}
-		for p := range batch.Pieces() {
-			n, err := w.Write(p)
-			total += int64(n)
-			if err != nil {
-				return total, err
-			}
+		n, err := writeOut(w, &batch)
+		total += int64(n)
+		if err != nil {
+			return total, err
 		}
-		batch.Reset()
+	}
+}
+
+// writeOut removes from batch what w takes of it, even if w then panics.
+func writeOut(w io.Writer, batch *bufchain.Chain) (written int, err error) {
+	defer func() { batch.Discard(written) }()
+	for p := range batch.Pieces() {
+		n, err := w.Write(p)
+		written += min(max(n, 0), len(p))
+		if err != nil || n != len(p) {
+			return written, cmp.Or(err, io.ErrShortWrite)
+		}
+	}
+	return written, nil
+}
+
+// putBack undoes take, for the bytes that are left in batch.
+func (r *Reader) putBack(batch *bufchain.Chain) {
+	defer batch.Reset()
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if batch.Len() > 0 && !r.over {
+		r.bytes.MoveTo(batch)
+		batch.MoveTo(&r.bytes)
+		r.changed.Broadcast()
 	}
 }
 

@@ -1,6 +1,6 @@
 // Package stream is the application's end of a flow: an io.Writer or an io.Reader that talks to the agent on its host.
 // It holds all that must outlive an agent, namely the bytes that are not yet acknowledged and the flows that it has
-// confirmed, so an agent stores nothing and may restart at any moment.
+// confirmed or aborted, so an agent stores nothing and may restart at any moment.
 //
 // A Session multiplexes any number of Writers, Readers and Listeners over one connection, in the protocol of
 // wire/local.go. When that connection breaks, the session dials again and has each stream introduce itself anew.
@@ -28,6 +28,7 @@ const (
 	agentTimeout    = time.Minute // how long streams wait for their agent to come back
 	greetingTimeout = time.Second // for one attempt, since a paused agent accepts connections and says nothing
 	maxRedialGap    = 50 * time.Millisecond
+	maxAborted      = 10_000 // how many of one coflow's latest aborts are repeated to a new agent
 )
 
 // An Error is a stream's failure. errors.Is matches it with its Cause.
@@ -66,6 +67,7 @@ type Session struct {
 	lastNumber  uint64
 	streams     map[uint64]endpoint
 	confirmed   map[coflow.ID][]confirmation // to repeat to a new agent, until their coflow ends
+	aborted     map[coflow.ID][]endpoint     // likewise, since the other end may be yet to come
 }
 
 // An endpoint is a Writer, a Reader or a Listener. Its methods are called with its lock held.
@@ -80,7 +82,7 @@ type endpoint interface {
 func NewSession(dial Dialer) *Session {
 	return &Session{
 		dial: dial, timeout: agentTimeout, closed: make(chan struct{}),
-		streams: map[uint64]endpoint{}, confirmed: map[coflow.ID][]confirmation{},
+		streams: map[uint64]endpoint{}, confirmed: map[coflow.ID][]confirmation{}, aborted: map[coflow.ID][]endpoint{},
 	}
 }
 
@@ -208,7 +210,7 @@ func (s *Session) reconnect() *sock.Conn {
 func (s *Session) redial(deadline time.Time) (_ *sock.Conn, over bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if len(s.streams)+len(s.confirmed) > 0 {
+	if len(s.streams)+len(s.confirmed)+len(s.aborted) > 0 {
 		conn, err := s.connect()
 		switch {
 		case err == nil:
@@ -237,6 +239,12 @@ func (s *Session) resume(conn *sock.Conn) {
 			conn.Queue(m.AppendFrame(nil, nil), nil)
 		}
 	}
+	for _, ends := range s.aborted {
+		for _, e := range ends {
+			s.streams[e.common().number] = e
+		}
+	}
+	clear(s.aborted)
 	start := func(e endpoint) {
 		b := e.common()
 		b.mu.Lock()
@@ -268,6 +276,7 @@ func (s *Session) failAll(err error) {
 	}
 	clear(s.streams)
 	clear(s.confirmed)
+	clear(s.aborted)
 }
 
 // serve reads conn to its end, even once its agent is known to be gone, because that agent has counted every byte that
@@ -312,11 +321,30 @@ func (s *Session) route(m *wire.Local) endpoint {
 	switch m.Op {
 	case wire.OpForget:
 		delete(s.confirmed, m.Key.Coflow)
+		delete(s.aborted, m.Key.Coflow)
 	case wire.OpClosed:
 		delete(s.streams, m.Stream)
-		if r, ok := e.(*Reader); ok && m.Cause == 0 && r.flow.ID < coflow.FirstTunnelFlow { // Tunnels die with their agent.
-			s.confirmed[m.Key.Coflow] = append(s.confirmed[m.Key.Coflow], r.confirmation())
+		if e != nil && m.Key.Flow < coflow.FirstTunnelFlow { // Tunnels die with their agent.
+			s.remember(e, m)
 		}
 	}
 	return e
+}
+
+// remember keeps what a new agent must hear of a flow that has been closed.
+func (s *Session) remember(e endpoint, closed *wire.Local) {
+	b := e.common()
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	id := closed.Key.Coflow
+	r, isReader := e.(*Reader)
+	w, isWriter := e.(*Writer)
+	// Once bytes have arrived the two ends have met, and each soon learns that the other is missing.
+	early := isReader && r.held == 0 || isWriter && w.acked == 0
+	if isReader && r.confirmed && closed.Cause == 0 {
+		s.confirmed[id] = append(s.confirmed[id], r.confirmation())
+	} else if early && b.gaveUp && closed.Cause == wire.Aborted {
+		ends := append(s.aborted[id], e)
+		s.aborted[id] = ends[max(len(ends)-maxAborted, 0):]
+	}
 }

@@ -276,3 +276,40 @@ func TestAFlowThatIsAcceptedWhileTheAgentIsDownWaitsForItsSender(t *testing.T) {
 		t.Errorf("the reader starts as %d, want %d", m.Start, wire.Resumed)
 	}
 }
+
+// A limited takes so many bytes, and then fails in some way.
+type limited struct {
+	room int
+	fail func() error
+}
+
+func (l *limited) Write(p []byte) (int, error) {
+	if len(p) > l.room {
+		return l.room, l.fail()
+	}
+	l.room -= len(p)
+	return len(p), nil
+}
+
+func TestWhatAFailedCopyHasNotTakenCanStillBeRead(t *testing.T) {
+	for want, w := range map[string]*limited{
+		"ur":   {2, func() error { return syscall.ENOSPC }},
+		"r":    {3, func() error { return nil }},
+		"four": {0, func() error { panic("a bug") }},
+	} {
+		a, s := newScript(t)
+		r := must(s.Receive(t.Context(), Flow{}, false))
+		number := a.hear(wire.OpReceive).Stream
+		a.say(wire.Local{Op: wire.OpData, Stream: number}, "four")
+		a.say(wire.Local{Op: wire.OpEnd, Stream: number, Offset: 4}, "")
+		func() {
+			defer func() { _ = recover() }()
+			if _, err := r.WriteTo(w); err == nil {
+				t.Error("the copy succeeded")
+			}
+		}()
+		if got, err := io.ReadAll(r); string(got) != want || err != nil {
+			t.Errorf("the rest is %q and %v, want %q", got, err, want)
+		}
+	}
+}

@@ -32,7 +32,8 @@ type Writer struct {
 	base
 	to, header string
 	id         coflow.Writer
-	writing    sync.Mutex // one Write at a time
+	reader     coflow.Reader // the one that it has met, or 0
+	writing    sync.Mutex    // one Write at a time
 
 	// These are offsets in the flow. Invariant: acked <= passed <= written <= ready, and bytes holds from acked to written.
 	acked   coflow.Bytes // the reader holds the bytes below it
@@ -69,7 +70,7 @@ func (w *Writer) opening() wire.Local {
 	m.Peer = w.to
 	m.Text = w.header
 	m.Offset = w.acked
-	m.Bytes = w.left
+	m.Reader = w.reader
 	m.SetWriter(w.id)
 	return m
 }
@@ -91,6 +92,8 @@ func (w *Writer) handle(m *wire.Local, _ *bufchain.Chain) {
 	switch m.Op {
 	case wire.OpClosed:
 		w.succeed(m.Offset)
+	case wire.OpMet:
+		w.reader = m.Reader
 	case wire.OpFlush:
 		w.left = max(w.left, m.Offset)
 		w.changed.Broadcast()

@@ -23,8 +23,9 @@ import (
 // them again. A closed connection aborts its streams, unless it was the agent that went away: then the client starts
 // them again on a new one, from where they were.
 
-// The field Limit has a second use. In OpSend, OpReceive and OpReconfirm, and in OpData and OpEnd to a reader, it
-// identifies the flow's writer. So the two clients remember the writer, and can tell an agent that has restarted.
+// The two clients remember who writes the flow and who reads it, and tell an agent that has restarted. The field Limit
+// has a second use for that. In OpSend, OpReceive, OpReconfirm and OpOffer, and in OpMet, OpData and OpEnd to a reader,
+// it identifies the flow's writer.
 
 // An Op says what a Local means.
 type Op uint8
@@ -32,15 +33,15 @@ type Op uint8
 // The ops. Each uses Stream, and the fields that its comment names.
 const (
 	// OpSend opens a writer's stream: Ticket, Key, Peer and Start. Text is a header for the receiving agent. The payload
-	// will start at Offset, and Bytes is how much has been sent under earlier agents.
+	// will start at Offset. Reader is the one that the writer has met under an earlier agent, if any.
 	OpSend Op = iota + 1
-	// OpReceive opens a reader's stream: Ticket, Key, Start and Receipt. The reader holds the flow up to Offset, and its
-	// application has not read the last Bytes of that.
+	// OpReceive opens a reader's stream: Ticket, Key, Start, Reader and Receipt. The reader holds the flow up to Offset,
+	// and its application has not read the last Bytes of that. Peer is the sending host, if the reader has heard of one.
 	OpReceive
-	// OpListen asks for an OpOffer of each flow of the Ticket's coflow that has no reader.
+	// OpListen asks for an OpOffer of each flow of the Ticket's coflow that has never had a reader.
 	OpListen
-	// OpReconfirm repeats a confirmation that an earlier agent was given: Ticket, Key and Receipt. Offset is the flow's
-	// size. Stream is 0 if the earlier agent had answered.
+	// OpReconfirm repeats a confirmation that an earlier agent was given: Ticket, Key, Reader and Receipt. Offset is the
+	// flow's size. Stream is 0 if the earlier agent had answered.
 	OpReconfirm
 	// OpData carries payload, which starts at Offset. To a reader it also has a Receipt, and Bytes says how much to read
 	// between one OpTaken and the next.
@@ -48,7 +49,7 @@ const (
 	// OpEnd says that the flow ends at Offset.
 	OpEnd
 	// OpFlush, from a writer, asks to be told when all bytes up to Offset have left the host. To a writer, it says that
-	// they have, whether or not the writer has asked.
+	// they have.
 	OpFlush
 	// OpTaken says that the reader holds the flow up to Offset, and that the last Bytes of that are unread.
 	OpTaken
@@ -60,17 +61,25 @@ const (
 	OpWant
 	// OpRewind asks a writer to send from Offset up to Limit, whatever was sent or wanted before.
 	OpRewind
-	// OpOffer tells a listener that the flow with Key waits for a reader.
+	// OpOffer tells a listener that the flow with Key, from the host Peer, waits for a reader. It may be repeated.
 	OpOffer
 	// OpClosed ends the stream with Key, or all streams if Stream is 0. After a failure it has Cause and Text. To a
 	// writer, Offset is the size that was delivered, or 0.
 	OpClosed
-	// OpForget says that the coflow in Key has ended, and needs no more OpReconfirm.
+	// OpForget says that the coflow in Key has ended, and that no later agent need hear how its flows did.
 	OpForget
 	// OpReading asks a reader to say when its application has read everything and comes for more. The reader answers
 	// with the same op, and with the fields of OpTaken.
 	OpReading
+	// OpMet says that the flow's other end has come. A writer is told its Reader, before any payload leaves the host.
+	// A reader is told its writer, and in Peer the sending host.
+	OpMet
+	// OpClaimed tells a listener that the flow with Key has another reader.
+	OpClaimed
 )
+
+// MaxStart is the furthest that a client may say a flow has come. No flow grows from there to an offset that a peer refuses.
+const MaxStart coflow.Bytes = maxOffset / 2
 
 // FirstWindow is how much a writer may send before the agent has asked for any.
 const FirstWindow coflow.Bytes = 64 << 10
@@ -125,6 +134,7 @@ type Local struct {
 	Key    coflow.FlowKey // a client need not know the coflow: the agent takes it from the ticket
 
 	Offset, Limit, Bytes coflow.Bytes
+	Reader               coflow.Reader
 	Ticket, Peer, Text   string
 
 	Receipt       Receipt     // the flow's latest
@@ -140,8 +150,8 @@ func (m *Local) SetWriter(w coflow.Writer) { m.Limit = coflow.Bytes(w) }
 // A Local travels as a header, then its four strings, then its payload. It never leaves the machine, so it has no checksum.
 //
 //	 0  Protocol, Op, Start, Cause   4  lengths of the payload (4 bytes), Ticket, Peer, Text and OlderReceipts (2 each)
-//	16  Stream    24  Key    44  Offset, Limit, Bytes    68  Receipt
-const localHeader = 68 + receiptSize
+//	16  Stream    24  Key    44  Offset, Limit, Bytes    68  Reader    76  Receipt
+const localHeader = 76 + receiptSize
 
 // AppendFrame appends all of m's frame but the payload, which follows it on the wire and may be nil.
 func (m *Local) AppendFrame(b []byte, payload *bufchain.Chain) []byte {
@@ -155,6 +165,7 @@ func (m *Local) AppendFrame(b []byte, payload *bufchain.Chain) []byte {
 		b = little.AppendUint16(b, uint16(len(text)))
 	}
 	b = appendOffsets(appendKey(little.AppendUint64(b, m.Stream), m.Key), m.Offset, m.Limit, m.Bytes)
+	b = little.AppendUint64(b, uint64(m.Reader))
 	b = m.Receipt.Append(b)
 	for _, text := range texts {
 		b = append(b, text...)
@@ -171,13 +182,14 @@ func (m *Local) ReadFrame(from Source, payload *bufchain.Chain) error {
 	}
 	*m = Local{Op: Op(h[1]), Start: Start(h[2]), Cause: Cause(h[3]), Stream: little.Uint64(h[16:]), Key: parseKey(h[24:])}
 	m.Protocol = compat.Protocol(h[0])
-	m.Receipt = parseReceipt(h[68:])
+	m.Reader = coflow.Reader(little.Uint64(h[68:]))
+	m.Receipt = parseReceipt(h[76:])
 	length := little.Uint32(h[4:])
 	lengths := [...]uint16{little.Uint16(h[8:]), little.Uint16(h[10:]), little.Uint16(h[12:]), little.Uint16(h[14:])}
 	switch {
 	case !compat.Supported().Holds(m.Protocol):
 		return errUnspoken(m.Protocol)
-	case m.Op < OpSend || m.Op > OpReading:
+	case m.Op < OpSend || m.Op > OpClaimed:
 		return fmt.Errorf("%w: unknown op %d", ErrMalformed, m.Op)
 	case !parseOffsets(h[44:], &m.Offset, &m.Limit, &m.Bytes):
 		return fmt.Errorf("%w: an offset is out of range", ErrMalformed)

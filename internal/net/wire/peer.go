@@ -116,5 +116,9 @@ type Message struct {
 	// arrived. So the other host measures the RTT as its present time minus Echo, as with TCP's timestamps.
 	Clock, Echo Stamp
 
+	// These are in Open and Resume alone.
+	Reader coflow.Reader // in Resume, the flow's reader; in Open, the one that an earlier Resume has named
+	Tenant coflow.Tenant // in Open: the receiver sees no ticket until the flow has a reader
+
 	Text string // in Open, a header for the receiving agent, such as a tunnel's target; in an abort, the reason
 }

@@ -29,7 +29,28 @@ const (
 //	36  Offset, Bytes, Ready, Want, Reserved, Busiest, Share, Clock, Echo
 //
 // A receiver's messages have Base and Counted in the places of Ready and Want. Resume has Incarnation in that of Bytes.
+// The body of Open and of Resume starts with Reader and Tenant.
 const PeerHeader = 100
+
+// partiesSize is the length of Reader and Tenant.
+const partiesSize = 12
+
+func (k Kind) namesParties() bool { return k == Open || k == Resume }
+
+// Size is the length of m's frame, without any payload.
+func (m *Message) Size() int {
+	if m.Kind.namesParties() {
+		return PeerHeader + partiesSize + len(clip(m.Text))
+	}
+	return PeerHeader + len(clip(m.Text))
+}
+
+// InRange reports whether a peer would accept m's numbers. A peer takes any other frame for a fault of the link.
+func (m *Message) InRange() bool {
+	first, second := m.byDirection()
+	all := m.Offset | m.Bytes | *first | *second | m.Reserved | m.Busiest
+	return uint64(all) < maxOffset && m.Share >= 0 && m.Share < maxOffset
+}
 
 // ErrDamaged says that a Data message is good and its payload is not. The next frame can still be read.
 var ErrDamaged = fmt.Errorf("%w: its payload fails the checksum", ErrMalformed)
@@ -113,9 +134,12 @@ func (m *Message) AppendFrame(b []byte, payload *bufchain.Chain) []byte {
 		sum = payload.Checksum()
 		length = uint32(payload.Len())
 	} else {
+		if m.Kind.namesParties() {
+			b = little.AppendUint32(little.AppendUint64(b, uint64(m.Reader)), uint32(m.Tenant))
+		}
 		b = append(b, text...)
 		sum = crc32.Checksum(b[start+PeerHeader:], bufchain.Castagnoli)
-		length = uint32(len(text))
+		length = uint32(len(b) - start - PeerHeader)
 	}
 	h := b[start : start+PeerHeader]
 	little.PutUint32(h[4:], sum)
@@ -140,14 +164,18 @@ func (m *Message) ReadFrame(from Source, payload *bufchain.Chain) error {
 	m.Share = coflow.Rate(math.Float64frombits(little.Uint64(h[84:])))
 	m.Clock = Stamp(little.Uint32(h[92:]))
 	m.Echo = Stamp(little.Uint32(h[96:]))
+	var textAt uint32
+	if m.Kind.namesParties() {
+		textAt = partiesSize
+	}
 	switch {
 	case !compat.Supported().Holds(m.Protocol):
 		return errUnspoken(m.Protocol)
 	case m.Kind < Open || m.Kind > Reopen:
 		return fmt.Errorf("%w: unknown kind %d", ErrMalformed, m.Kind)
-	case !m.parseNumbers(h[36:]) || !(m.Share >= 0 && m.Share < maxOffset):
+	case !m.parseNumbers(h[36:]) || !m.InRange():
 		return fmt.Errorf("%w: an offset or a rate is out of range", ErrMalformed)
-	case m.Kind == Data && (length > MaxPayload || coflow.Bytes(length) != m.Bytes), m.Kind != Data && length > MaxText:
+	case m.Kind == Data && (length > MaxPayload || coflow.Bytes(length) != m.Bytes), m.Kind != Data && length > textAt+MaxText, length < textAt:
 		return fmt.Errorf("%w: a body of %d bytes does not fit its header", ErrMalformed, length)
 	}
 	if m.Kind == Data {
@@ -156,10 +184,17 @@ func (m *Message) ReadFrame(from Source, payload *bufchain.Chain) error {
 		}
 		return err
 	}
-	text, err := from.Next(int(length))
-	m.Text = string(text)
-	if err == nil && crc32.Checksum(text, bufchain.Castagnoli) != sum {
+	body, err := from.Next(int(length))
+	if err != nil {
+		return err
+	}
+	if crc32.Checksum(body, bufchain.Castagnoli) != sum {
 		return fmt.Errorf("%w: its text fails the checksum", ErrMalformed)
 	}
-	return err
+	if m.Kind.namesParties() {
+		m.Reader = coflow.Reader(little.Uint64(body))
+		m.Tenant = coflow.Tenant(little.Uint32(body[8:]))
+	}
+	m.Text = string(body[textAt:])
+	return nil
 }

@@ -3,6 +3,7 @@ package host
 import (
 	"cmp"
 	"fmt"
+	"iter"
 	"slices"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
@@ -15,7 +16,7 @@ import (
 type hostCoflow struct {
 	id           coflow.ID
 	ticket       coflow.Ticket
-	ticketed     bool          // false while only a peer has mentioned the coflow
+	ticketed     bool          // false while only a peer has mentioned the coflow, and ticket has no more than its tenant
 	since        coflow.Time   // when it was first mentioned
 	ports        [2]portCoflow // by side
 	holds        int           // calls of Hold that have not been released
@@ -92,6 +93,9 @@ func (h *Host) admitInbound(now coflow.Time, c *hostCoflow, key coflow.FlowKey) 
 	case c.state.Ended() && !c.takeRetry(now, key):
 		return fmt.Errorf("%v: %w", key, c.endError())
 	}
+	if _, delivered := h.oldDeliveries.find(key); delivered {
+		return fmt.Errorf("%v: %w", key, ErrDuplicateFlow)
+	}
 	return h.admit(c, key, coflow.Ingress, len(h.inbound.all))
 }
 
@@ -99,6 +103,9 @@ func (h *Host) admitInbound(now coflow.Time, c *hostCoflow, key coflow.FlowKey) 
 func (h *Host) admitOutbound(now coflow.Time, out *Outbound) error {
 	if out.coflow.state.Ended() && !out.coflow.takeRetry(now, out.Key) && !h.awaitsDone(now, out) {
 		return fmt.Errorf("%v: %w", out.Key, out.coflow.endError())
+	}
+	if h.tooManyAborts(out.Tenant()) {
+		return fmt.Errorf("%v: %w that this tenant has just aborted; try again in a moment", out.Key, ErrTooManyFlows)
 	}
 	return h.admit(out.coflow, out.Key, coflow.Egress, len(h.outbound.all))
 }
@@ -141,6 +148,25 @@ func (h *Host) Hold(now coflow.Time, t coflow.Ticket) error {
 	c.holds++
 	h.markRankChanged(now, c)
 	return nil
+}
+
+// Watch makes a coflow known to the leader, so that Shell.Ended follows even if none of its flows comes here. It returns
+// the coflow's state if it has ended already.
+func (h *Host) Watch(now coflow.Time, t coflow.Ticket) coflow.State {
+	return h.coflowFor(now, t).state
+}
+
+// Readers yields those of a coflow's inbound flows that have a reader.
+func (h *Host) Readers(id coflow.ID) iter.Seq[*Inbound] {
+	return func(yield func(*Inbound) bool) {
+		if c := h.coflowsByID[id]; c != nil {
+			for _, f := range c.ports[coflow.Ingress].gated.Flows() {
+				if !yield(f.Owner.(*Inbound)) {
+					return
+				}
+			}
+		}
+	}
 }
 
 // Release undoes one Hold.

@@ -36,7 +36,7 @@
 //	send.go      the sending end and its phases
 //	receive.go   the receiving end and its phases
 //	peer.go      messages in and out; package health judges the peers
-//	abort.go     errors on the wire; damage.go has bad checksums
+//	abort.go     errors on the wire, and how they get there; damage.go has bad checksums
 //	coflow.go    a coflow on this host: which flows it admits, and how it ends
 //	outcome.go   how past flows ended, for peers that come late
 //
@@ -45,6 +45,7 @@
 //	ask.go       the sender's half
 //	credit.go    the receiver's half
 //	window.go    fitting windows to RTTs and queues; outside.go notices other traffic on the link
+//	meter.go     keeping opens and aborts to a part of the port
 //	progress.go  probes, and whether readers read
 //	gossip.go    telling peers of a coflow's attained service
 //

@@ -18,6 +18,7 @@ type flow struct {
 	Peer   coflow.Host
 	Owner  any           // for the shell
 	Writer coflow.Writer // a sender's shell sets it before the next Step
+	Reader coflow.Reader // likewise, if the writer has met one under an earlier agent
 
 	coflow *hostCoflow
 	peer   *peer // nil on the receiving side until a sender has opened the flow
@@ -46,6 +47,19 @@ type flow struct {
 	movedAt      coflow.Time // when its bytes last passed
 	lostAt       coflow.Time // since when its other end has not been heard, or Never
 }
+
+// A Witness is an Owner that wants to know when a flow's other end has come. Its application outlives the agent, and can
+// tell the next one that the flow must not wait long for that end. Met may be repeated, and is called as a Shell is.
+type Witness interface{ Met() }
+
+func (f *flow) tellMet() {
+	if w, ok := f.Owner.(Witness); ok {
+		w.Met()
+	}
+}
+
+// Tenant is the tenant whose flow it is.
+func (f *flow) Tenant() coflow.Tenant { return f.coflow.ticket.Tenant }
 
 // A readerState is what a host knows of a flow's receiving application. The sender learns it from the receiver's flags.
 //

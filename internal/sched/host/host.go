@@ -83,6 +83,8 @@ type Host struct {
 	// Each of these groups of fields belongs to one part of the package.
 	lease
 	sender
+	meter
+	pastAborts
 	receiver
 	reporter
 	acknowledger

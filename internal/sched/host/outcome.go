@@ -40,6 +40,11 @@ func (o *outcomes) add(key coflow.FlowKey, how outcome) {
 	}
 }
 
+func (o *outcomes) forget(key coflow.FlowKey) {
+	delete(o[0].byKey, key)
+	delete(o[1].byKey, key)
+}
+
 func (o *outcomes) find(key coflow.FlowKey) (how outcome, known bool) {
 	how, known = o[0].byKey[key]
 	if !known {
@@ -79,12 +84,25 @@ func (h *Host) rememberDelivery(key coflow.FlowKey, how outcome) {
 	h.oldDeliveries.add(key, how)
 }
 
-// ExpectWriter says whose bytes a newly attached reader had from an earlier agent. No other writer may add to them.
+// ExpectWriter says which writer a newly attached reader has heard of, if any. No other may write the flow, and that
+// one must open it in time.
 func (h *Host) ExpectWriter(now coflow.Time, in *Inbound, writer coflow.Writer) {
 	if in.Writer.Differs(writer) {
 		h.failInbound(now, in, fmt.Errorf("a second writer has opened it: %w", ErrDuplicateFlow))
 	} else if writer != 0 {
 		in.Writer = writer
+		if !in.opened() {
+			in.lostAt = min(in.lostAt, now)
+		}
+	}
+}
+
+// ExpectReader says that an attempt belongs to a reader that it had under an earlier agent. If another reader has come
+// first, that one is refused, and the attempt itself is as it was before.
+func (h *Host) ExpectReader(now coflow.Time, key coflow.FlowKey, reader coflow.Reader) {
+	if in := h.inbound.byKey[key]; in != nil && in.hasReader() && !in.linked() && in.Reader.Differs(reader) {
+		h.endInbound(now, in, fmt.Errorf("it has had another reader: %w", ErrDuplicateFlow))
+		in.coflow.ports[coflow.Ingress].outcomes.forget(key)
 	}
 }
 

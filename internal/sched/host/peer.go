@@ -10,6 +10,8 @@ import (
 type peer struct {
 	health.Peer
 
+	lostAt coflow.Time // when the link to it was last lost
+
 	credit   coflow.Bytes // the sum over its flows to this host
 	expired  coflow.Bytes // the part of credit that has expired
 	withheld bool         // some of its flows have been refused credit, and must be refreshed once it is no longer congested
@@ -54,6 +56,6 @@ func (h *Host) transmit(now coflow.Time, to coflow.Host, p *peer, m *wire.Messag
 		m.Flags |= wire.Shared
 	}
 	p.Stamp(now, m)
-	h.headers += wire.PeerHeader
+	h.headers += coflow.Bytes(m.Size())
 	h.shell.Send(to, m, out)
 }

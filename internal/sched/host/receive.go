@@ -14,7 +14,7 @@ import (
 // A receivePhase says where an inbound flow stands with its sender. Whether it has a reader is separate (readerState),
 // since either end may come first.
 //
-//	senderUnknown  -> senderExpected  when a reader's receipt names the sender
+//	senderUnknown  -> senderExpected  when a reader names the sender that it has heard of
 //	any other      -> senderLinked    when Open arrives
 //	senderLinked   -> senderLost      when the link breaks, or payload comes damaged
 //
@@ -62,6 +62,9 @@ func (in *Inbound) linked() bool { return in.phase == senderLinked }
 // opened reports whether a sender has ever opened the flow with this agent.
 func (in *Inbound) opened() bool { return in.phase == senderLinked || in.phase == senderLost }
 
+// HasSender reports whether Peer and Writer are those of a sender that has opened the flow.
+func (in *Inbound) HasSender() bool { return in.opened() }
+
 func (in *Inbound) hasReader() bool { return in.readerState != noReader }
 
 // HadReader reports whether a flow that waits for a reader has had one under an earlier agent.
@@ -78,6 +81,11 @@ type receiver struct {
 
 // Attach gives a flow its reader, which holds the bytes below from and has room up to limit.
 func (h *Host) Attach(now coflow.Time, t coflow.Ticket, key coflow.FlowKey, from, limit coflow.Bytes) (*Inbound, error) {
+	return h.AttachAs(now, t, key, 0, from, limit)
+}
+
+// AttachAs is like Attach, for a reader that has a number. Once the sender has heard that, the flow takes no other reader.
+func (h *Host) AttachAs(now coflow.Time, t coflow.Ticket, key coflow.FlowKey, reader coflow.Reader, from, limit coflow.Bytes) (*Inbound, error) {
 	c := h.coflowFor(now, t)
 	in := h.inbound.byKey[key]
 	if in == nil {
@@ -88,10 +96,11 @@ func (h *Host) Attach(now coflow.Time, t coflow.Ticket, key coflow.FlowKey, from
 		if from > 0 {
 			in.lostAt = now // The flow had a sender once, which must come back.
 		}
-	} else if in.hasReader() {
+	} else if in.hasReader() || in.Reader.Differs(reader) {
 		return nil, fmt.Errorf("%v has a reader: %w", key, ErrDuplicateFlow)
 	}
 	sameOffset := in.offset == from
+	in.Reader = cmp.Or(in.Reader, reader)
 	in.readerState = untried
 	in.offset = from
 	in.held = from
@@ -108,8 +117,8 @@ func (h *Host) Attach(now coflow.Time, t coflow.Ticket, key coflow.FlowKey, from
 	return in, nil
 }
 
-// ExpectSender says which host sent the bytes that a reader had from an earlier agent. That host is asked about the flow
-// if it does not open it again, so that the reader soon learns of a writer's death.
+// ExpectSender says which host opened a reader's flow with an earlier agent. That host is asked about the flow if it
+// does not open it again, so that the reader soon learns of a writer's death.
 func (h *Host) ExpectSender(in *Inbound, sender coflow.Host) {
 	if !in.opened() {
 		in.Peer = sender
@@ -251,7 +260,7 @@ func (h *Host) hearSender(now coflow.Time, peer coflow.Host, m *wire.Message) *I
 		h.hearInquiry(now, peer, m.Key)
 		return nil
 	case m.Kind == wire.Open:
-		h.hearOpen(now, peer, in, m)
+		h.hearOpen(now, peer, m)
 		return nil
 	case in == nil || in.Peer != peer || !in.linked():
 		return nil
@@ -298,10 +307,17 @@ func (h *Host) takeSenderState(now coflow.Time, in *Inbound, m *wire.Message) {
 	h.hearBusiest(in.coflow, m.Busiest)
 }
 
-// hearOpen links a flow to its sender, or refuses it. The flow is nil if this host does not have it yet.
-func (h *Host) hearOpen(now coflow.Time, peer coflow.Host, in *Inbound, m *wire.Message) {
+// hearOpen links a flow to its sender, or refuses it.
+func (h *Host) hearOpen(now coflow.Time, peer coflow.Host, m *wire.Message) {
 	c := h.coflowOf(now, m.Key.Coflow)
+	if !c.ticketed {
+		c.ticket.Tenant = m.Tenant
+	}
 	writer := coflow.Writer(m.Bytes)
+	if in := h.inbound.byKey[m.Key]; in != nil && !in.Writer.Differs(writer) {
+		h.ExpectReader(now, m.Key, m.Reader)
+	}
+	in := h.inbound.byKey[m.Key]
 	var err error
 	if in == nil {
 		if past, ok := h.deliveredBy(c, m.Key, peer, writer); ok { // The first Done was lost with its link.
@@ -332,8 +348,10 @@ func (h *Host) hearOpen(now coflow.Time, peer coflow.Host, in *Inbound, m *wire.
 	in.Writer = cmp.Or(in.Writer, writer)
 	h.takeSenderState(now, in, m)
 	if in.hasReader() {
+		in.tellMet()
 		h.answerOpen(now, in, m.Offset == in.offset)
 	} else {
+		in.Reader = m.Reader
 		in.offset = m.Offset
 		if m.Flags&wire.HadReader != 0 {
 			in.orphanedFor += gate.ReviewPeriod
@@ -354,6 +372,7 @@ func (h *Host) answerOpen(now coflow.Time, in *Inbound, sameOffset bool) {
 	m := h.receiverState(in, wire.Resume)
 	m.Offset = in.offset
 	m.Incarnation = h.config.Incarnation
+	m.Reader = in.Reader
 	h.transmit(now, in.Peer, in.peer, m, nil)
 	h.refreshInbound(now, in)
 }
@@ -388,7 +407,7 @@ func (h *Host) reviewReceiver(now coflow.Time) {
 }
 
 func (h *Host) reviewInbound(now coflow.Time, in *Inbound) {
-	if in.phase != senderUnknown && !in.finished && now-max(in.lostAt, in.inquiredAt) >= inquiryPeriod {
+	if in.phase != senderUnknown && !in.finished && now-max(in.lostAt, in.inquiredAt) >= inquiryPeriod && h.spendSpare(now, wire.PeerHeader) {
 		in.inquiredAt = now
 		h.message = wire.Message{Key: in.Key, Kind: wire.Inquire}
 		h.transmit(now, in.Peer, h.peer(in.Peer), &h.message, nil)

@@ -16,7 +16,8 @@ import (
 //	needsOpen      -> awaitingResume  when Open is sent, in the next step
 //	awaitingResume -> resumed         when Resume arrives, which takes a reader
 //	either of those -> backingOff     when the link breaks, or Reopen arrives
-//	backingOff     -> needsOpen       at reopenAt
+//	needsOpen      -> backingOff      when the meter has no room for Open
+//	backingOff     -> needsOpen       at reopenAt, or in its turn at the meter
 //
 // The flow can end in any phase. Invariant: a flow has credit only while it is resumed.
 type sendPhase uint8
@@ -155,18 +156,23 @@ func (h *Host) stepSender(now coflow.Time) coflow.Time {
 	if now >= h.nextTimeout {
 		h.expireDeadlines(now)
 	}
+	h.sendNotices(now)
 	next := h.sendFrames(now)
 	// The messages to one peer are adjacent, so that one packet takes them all.
 	slices.SortStableFunc(h.toAsk, func(a, b *Outbound) int { return cmp.Compare(a.Peer, b.Peer) })
 	for _, out := range h.toAsk {
-		if out.askDue && !out.ended && out.phase != backingOff {
+		switch {
+		case !out.askDue || out.ended || out.phase == backingOff:
+		case out.phase == needsOpen:
+			h.sendOpen(now, out)
+		default:
 			h.sendState(now, out, wire.Ask, 0)
 		}
 		out.askDue = false
 	}
 	clear(h.toAsk)
 	h.toAsk = h.toAsk[:0]
-	return min(next, g.Tick(now), h.nextTimeout, h.nextReopen)
+	return min(next, g.Tick(now), h.nextTimeout, h.nextReopen, h.nextNotice(now))
 }
 
 // sendState sends the receiver a message with the flow's present state, and so many bytes of payload or returned credit.
@@ -184,7 +190,9 @@ func (h *Host) sendState(now coflow.Time, out *Outbound, kind wire.Kind, n coflo
 		m.Kind = wire.Open
 		m.Text = out.header
 		m.Bytes = coflow.Bytes(out.Writer)
-		if out.hadReader || out.offset > 0 {
+		m.Reader = out.Reader
+		m.Tenant = out.Tenant()
+		if out.hadReader || out.Reader != 0 || out.offset > 0 {
 			m.Flags |= wire.HadReader
 		}
 		out.phase = awaitingResume
@@ -245,6 +253,8 @@ func (h *Host) hearResume(now coflow.Time, out *Outbound, m *wire.Message) {
 	h.witnessResume(now, out, m)
 	out.phase = resumed
 	out.hadReader = true
+	out.Reader = cmp.Or(out.Reader, m.Reader)
+	out.tellMet()
 	if m.Offset != out.offset {
 		h.seek(out, m.Offset)
 	}
@@ -323,6 +333,7 @@ func (h *Host) seek(out *Outbound, offset coflow.Bytes) {
 
 // reviewSender times out the outbound flows whose receivers are gone, and refreshes the others.
 func (h *Host) reviewSender(now coflow.Time) {
+	h.repeatAborts(now)
 	h.outbound.each(func(out *Outbound) {
 		if out.unreachable != nil {
 			h.failOutbound(now, out, fmt.Errorf("%w: %w", ErrPeerLost, out.unreachable))
@@ -350,6 +361,7 @@ func (h *Host) GiveUpOn(peer coflow.Host, why error) {
 // been gone.
 func (h *Host) lostReceiver(now coflow.Time, peer coflow.Host) {
 	h.relayCountsOf(now, peer)
+	h.peer(peer).lostAt = now
 	reopenAt := coflow.Time(0)
 	for _, out := range h.outbound.all {
 		if out.Peer != peer || !out.linked() {
@@ -394,7 +406,7 @@ func (h *Host) reopen(now coflow.Time) {
 // failOutbound ends a flow with an error, and tells its receiver.
 func (h *Host) failOutbound(now coflow.Time, out *Outbound, err error) {
 	if !out.ended {
-		h.sendAbort(now, out.Peer, wire.AbortSend, out.Key, err)
+		h.tellAbort(now, out, err)
 		h.endOutbound(now, out, err)
 	}
 }

@@ -90,3 +90,16 @@ const (
 	// retryWindow is how long after a coflow has completed here one of its flows may still be retried.
 	retryWindow = 5 * time.Minute
 )
+
+// Opens and aborts. See meter.go.
+const (
+	// meteredShare is the part of a port that they may take, and meteredBurst how much of that part they may take at once.
+	meteredShare = 0.25
+	meteredBurst = 800 * time.Millisecond
+	// briefReason is the length in bytes of an abort's reason while the meter is short of room.
+	briefReason = 150
+	// A tenant may have as many aborts waiting as it leaves of abortsPool, and at least abortsReserve.
+	abortsPool, abortsReserve = 100_000, 1000
+	// maxPastAborts is how many of a tenant's aborts are kept to be sent again.
+	maxPastAborts = 4096
+)

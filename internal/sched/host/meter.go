@@ -1,0 +1,143 @@
+package host
+
+import (
+	"time"
+
+	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/net/wire"
+)
+
+// No gate grants the messages that open and abort flows, yet they queue ahead of everybody's payload on a link. So a
+// meter keeps them to meteredShare of the port. It is a token bucket that only a flood empties. Tenants then take turns,
+// and so do each tenant's peers, since the flows to a dead one are opened again and again.
+type meter struct {
+	paidAt        coflow.Time // when the bucket will be full again
+	notices       rota[coflow.Tenant, rota[coflow.Host, []notice]]
+	abortsWaiting map[coflow.Tenant]int // not counting repeats
+	allWaiting    int
+}
+
+// A notice is an Open or an abort that waits for its turn.
+type notice struct {
+	open  *Outbound
+	abort *senderAbort
+}
+
+// A rota gives its keys turns.
+type rota[K comparable, V any] struct {
+	order []K
+	byKey map[K]*V
+}
+
+// of finds or adds a key's value.
+func (r *rota[K, V]) of(key K) *V {
+	if r.byKey == nil {
+		r.byKey = map[K]*V{}
+	}
+	if r.byKey[key] == nil {
+		r.byKey[key] = new(V)
+		r.order = append(r.order, key)
+	}
+	return r.byKey[key]
+}
+
+// serve gives the next key its turn, and drops it unless it wants another. It reports whether any key is left.
+func (r *rota[K, V]) serve(turn func(*V) (again bool)) bool {
+	key := r.order[0]
+	r.order = r.order[1:]
+	if turn(r.byKey[key]) {
+		r.order = append(r.order, key)
+	} else {
+		delete(r.byKey, key)
+	}
+	return len(r.order) > 0
+}
+
+func (h *Host) spend(now coflow.Time, bytes int) {
+	h.paidAt = max(h.paidAt, now) + (h.gateTerms.Capacity * meteredShare).Time(coflow.Bytes(bytes))
+}
+
+// spendSpare pays for a message and reports true, if the bucket is half full and nothing waits for it.
+func (h *Host) spendSpare(now coflow.Time, bytes int) bool {
+	if len(h.notices.order) > 0 || h.paidAt-now > meteredBurst/2 {
+		return false
+	}
+	h.spend(now, bytes)
+	return true
+}
+
+// sendOpen opens a flow now, or has it back off until its turn.
+func (h *Host) sendOpen(now coflow.Time, out *Outbound) {
+	if h.spendSpare(now, wire.PeerHeader+len(out.header)) {
+		h.sendState(now, out, wire.Ask, 0)
+		return
+	}
+	out.dropCredit()
+	out.phase = backingOff
+	out.reopenAt = coflow.Never
+	h.refreshOutbound(now, out)
+	h.queueNotice(out.Tenant(), out.Peer, notice{open: out})
+}
+
+func (h *Host) queueAbort(a *senderAbort) {
+	a.sentAt = coflow.Never
+	h.countWaiting(a, 1)
+	h.queueNotice(a.coflow.ticket.Tenant, a.peer, notice{abort: a})
+}
+
+func (h *Host) queueNotice(tenant coflow.Tenant, peer coflow.Host, n notice) {
+	queue := h.notices.of(tenant).of(peer)
+	*queue = append(*queue, n)
+}
+
+func (h *Host) countWaiting(a *senderAbort, n int) {
+	if h.abortsWaiting == nil {
+		h.abortsWaiting = map[coflow.Tenant]int{}
+	}
+	if !a.repeat {
+		h.abortsWaiting[a.coflow.ticket.Tenant] += n
+		h.allWaiting += n
+	}
+}
+
+// tooManyAborts reports whether a tenant may open no flow until more of its aborts have left. That bounds their queue.
+func (h *Host) tooManyAborts(tenant coflow.Tenant) bool {
+	return h.abortsWaiting[tenant] >= max(abortsPool-h.allWaiting, abortsReserve)
+}
+
+// sendNotices sends what waits, for as long as the meter has room.
+func (h *Host) sendNotices(now coflow.Time) {
+	for len(h.notices.order) > 0 && h.paidAt-now < meteredBurst {
+		h.notices.serve(func(peers *rota[coflow.Host, []notice]) bool {
+			return peers.serve(func(queue *[]notice) bool {
+				n := (*queue)[0]
+				(*queue)[0] = notice{}
+				*queue = (*queue)[1:]
+				h.sendNotice(now, n)
+				return len(*queue) > 0
+			})
+		})
+	}
+}
+
+// nextNotice is when sendNotices will have enough to do again.
+func (h *Host) nextNotice(now coflow.Time) coflow.Time {
+	if len(h.notices.order) == 0 {
+		return coflow.Never
+	}
+	return max(h.paidAt-meteredBurst, now) + time.Millisecond
+}
+
+func (h *Host) sendNotice(now coflow.Time, n notice) {
+	if a := n.abort; a != nil {
+		a.sentAt = now
+		h.countWaiting(a, -1)
+		h.spend(now, wire.PeerHeader+len(a.err.Error()))
+		h.transmitAbort(now, a.peer, wire.AbortSend, a.key, a.err)
+	} else if out := n.open; !out.ended {
+		out.phase = needsOpen
+		h.spend(now, wire.PeerHeader+len(out.header))
+		h.sendState(now, out, wire.Ask, 0)
+		h.refreshOutbound(now, out)
+	}
+}
