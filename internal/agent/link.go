@@ -194,6 +194,10 @@ func (a *Agent) readLink(l *link) error {
 			a.core.Damaged(a.now, l.peer, f.Key)
 			return nil
 		}
+		if f.Kind == wire.Hangup {
+			a.hearHangup(l.peer, f.Key)
+			return nil
+		}
 		return a.receive(l.peer, &f.peerFrame)
 	})
 }

@@ -378,7 +378,8 @@ func TestListenerAcceptsAFlowOnceThoughItsLinkBreaks(t *testing.T) {
 
 type tunnelObserver chan string
 
-func (tunnelObserver) Unreachable(string, error) {}
+func (tunnelObserver) Unreachable(string, error)     {}
+func (tunnelObserver) HungUp(coflow.FlowKey, string) {}
 func (o tunnelObserver) Offered(_ coflow.FlowKey, from, header string, _ bool) {
 	o <- from + " " + header
 }

@@ -21,6 +21,8 @@ type Observer interface {
 	Ended(id coflow.ID, state coflow.State)
 	// Unreachable tells of a host whose agent has refused a connection, or has not accepted one in time.
 	Unreachable(host string, why error)
+	// HungUp tells of another agent's call of HangUp.
+	HungUp(key coflow.FlowKey, from string)
 }
 
 // Observe sets the one observer. Without one, tunnels are refused.
@@ -109,6 +111,22 @@ func (a *Agent) Refuse(key coflow.FlowKey, reason string) {
 func (a *Agent) refuse(key coflow.FlowKey, reason string) {
 	if in := a.offers[key.Coflow][key]; in != nil {
 		a.core.AbortReceive(a.now, in, reason)
+	}
+}
+
+// HangUp tells a host that the connection to which a flow belonged is gone, even if that flow and its coflow have ended.
+// It is said only once, and is lost if the link breaks.
+func (a *Agent) HangUp(key coflow.FlowKey, to string) {
+	a.lock()
+	defer a.stepAndUnlock()
+	if peer, known := a.directory.byName[to]; known && a.ctx.Err() == nil {
+		a.sendToPeer(peer.Host, &wire.Message{Kind: wire.Hangup, Key: key})
+	}
+}
+
+func (a *Agent) hearHangup(peer coflow.Host, key coflow.FlowKey) {
+	if a.observer != nil {
+		a.observer.HungUp(key, a.directory.byNumber[peer].Name)
 	}
 }
 

@@ -123,9 +123,6 @@ func (s site) toPool(host int) net.Conn {
 
 // X4. Bob orders connections to a host that does not exist, on one pool, and never reads the refusals.
 func TestRefusalsThatAPoolsOwnerDoesNotReadAreBounded(t *testing.T) {
-	if testenv.ExpectedToFail(t, testenv.Bug{ID: "X4", Symptom: "the node holds", Sometimes: true}) {
-		return
-	}
 	for name, nowhere := range map[string]string{"short name": "!", "long name": strings.Repeat("!", 15_000)} {
 		t.Run(name, func(t *testing.T) {
 			s := newSite(t, 1, 2, 100*coflow.Mbps)
@@ -168,9 +165,6 @@ func TestAStrangerCannotFillTheLog(t *testing.T) {
 
 // X4, with no ticket. Any user of the host opens pools, orders claims, and never reads the refusals.
 func TestRefusalsThatAStrangersPoolsDoNotReadAreBounded(t *testing.T) {
-	if testenv.ExpectedToFail(t, testenv.Bug{ID: "X4", Symptom: "the node holds", Sometimes: true}) {
-		return
-	}
 	s := newSite(t, 1, 2, 100*coflow.Mbps)
 	orders := bytes.Repeat([]byte(`{"op":"claim","id":1,"local":"127.0.0.1:1","remote":"127.0.0.1:1"}`+"\n"), 30_000)
 	besiege(t, s.AgentPID(0), 1000, func(int) {

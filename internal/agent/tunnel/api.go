@@ -9,7 +9,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"net"
 	"net/http"
 	"net/netip"
 	"strings"
@@ -114,7 +113,7 @@ func (s *Service) serveTunnel(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	w.Header().Set("Content-Type", "application/x-ndjson")
-	local := e.listener.Addr().(*net.TCPAddr)
+	local := e.port.address()
 	for event, more := (Event{Kind: Listening, Host: local.IP.String(), Port: local.Port, Entrance: s.node.Self.Name}), true; more; {
 		if json.NewEncoder(w).Encode(event) != nil || http.NewResponseController(w).Flush() != nil {
 			return

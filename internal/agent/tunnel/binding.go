@@ -1,9 +1,11 @@
 package tunnel
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
+	"math"
 	"os"
 	"sync"
 	"syscall"
@@ -15,62 +17,115 @@ import (
 // A pooled is one end of a connection that outlives its coflows. The connection is bound to one coflow after another, and
 // in between it may be parked, with no flow and no coflow. The end of a flow ends only the binding, so there is no half-close.
 type pooled struct {
-	ctx    context.Context // its end resets the socket
-	cancel context.CancelCauseFunc
-	socket *socket
-	slot   *slot
-	last   *binding // guarded by the service's lock
+	ctx     context.Context // its end resets the socket
+	cancel  context.CancelCauseFunc
+	slot    *slot
+	orders  *orderReader // nil at the exit
+	relayed uint64       // how many of the program's bytes have been read; one binding at a time adds to it
+
+	// The service's lock guards these.
+	socket  *socket  // set before the first binding is carried
+	last    *binding // the newest
+	open    int      // how many bindings are not over
+	closing error    // why the connection is to be reset once they are
 }
 
-// A binding is the time that a pooled connection spends in one coflow, with a flow each way. A binding may open while the
-// one before is still closing, but each direction of the socket belongs to one binding at a time, in order.
+// A binding is the time that a pooled connection spends in one coflow, with a flow each way. It carries its program's
+// bytes up to an offset. The entrance takes that from the order that ends the binding. The exit takes what its program
+// has written when the forward flow ends, so that no answer to a later binding's request can be among it.
+//
+// A binding may open while earlier ones are unfinished, but each direction of the socket belongs to one at a time, in order.
 type binding struct {
-	ending  context.Context // its end stops the binding from reading the socket
+	current context.Context // ends once until is set
 	end     context.CancelFunc
-	latest  context.Context // ends when another binding follows this one
-	retire  context.CancelFunc
-	read    chan struct{} // closed once the binding has read its last byte from the socket
-	written chan struct{} // closed once it has written its last byte to the socket
-	over    chan struct{} // closed once both flows are over
+	until   uint64 // the offset at which the program's bytes no longer belong to the binding, or askLater
 
-	mayRead, mayWrite <-chan struct{} // the previous binding's read and written; nil for the first
+	// Each of these is closed when the binding is done with a step. The next binding waits for that.
+	read    chan struct{} // it has read its last byte from the socket
+	written chan struct{} // it has written its last byte to the socket
+	taken   chan struct{} // the program has read that byte
+
+	mayRead, mayWrite, mayWatch <-chan struct{} // the same of the previous binding; nil for the first
 }
 
-// nextBindingLocked ends the connection's last binding, and returns the one that follows it.
+// askLater stands for an offset that must be asked of the kernel, once the program has connected.
+const askLater = math.MaxUint64
+
+// nextBindingLocked returns the binding that follows the connection's last. It must be passed to finishBinding in the end.
 func (c *pooled) nextBindingLocked() *binding {
-	l := &binding{read: make(chan struct{}), written: make(chan struct{}), over: make(chan struct{})}
-	l.ending, l.end = context.WithCancel(c.ctx)
-	l.latest, l.retire = context.WithCancel(c.ctx)
+	l := &binding{read: make(chan struct{}), written: make(chan struct{}), taken: make(chan struct{})}
+	l.current, l.end = context.WithCancel(c.ctx)
 	if c.last != nil {
-		c.last.end()
-		c.last.retire()
-		l.mayRead = c.last.read
-		l.mayWrite = c.last.written
+		l.mayRead, l.mayWrite, l.mayWatch = c.last.read, c.last.written, c.last.taken
 	}
 	c.last = l
+	c.open++
 	c.slot.unparkLocked()
 	return l
 }
 
-// carryBinding carries a binding to its end, and parks the connection if no other binding follows. Either
-// agent may end a binding, and the other then does too. The incoming flow is given as a function,
-// so that bytes can leave before the far end has answered.
-func (c *pooled) carryBinding(l *binding, incoming func() (*stream.Reader, error), out *stream.Writer) {
-	defer close(l.over)
-	var sending sync.WaitGroup
-	sending.Go(func() { c.failOn(c.send(l, out)) })
-	c.failOn(c.receive(l, incoming))
-	sending.Wait()
+// endBinding fixes a binding's last byte, and reports whether it was the first to do so.
+// Without an offset, the binding has all that the program has written by now.
+func (c *pooled) endBinding(l *binding, offset *uint64) bool {
+	if l.current.Err() != nil {
+		return false
+	}
+	mu := &c.slot.service.mu
+	mu.Lock()
+	socket := c.socket
+	mu.Unlock()
+	until := uint64(askLater)
+	if offset != nil {
+		until = *offset
+	} else if socket != nil {
+		until = socket.writtenSoFar()
+	}
+	mu.Lock()
+	defer mu.Unlock()
+	if l.current.Err() != nil {
+		return false
+	}
+	l.until = until
+	l.end()
+	if c.socket != nil {
+		c.socket.conn.SetReadDeadline(time.Unix(1, 0)) // This wakes send.
+	}
+	return true
+}
 
+// carryBinding carries a binding to its end, and returns nil if both programs have taken all of its bytes. The incoming
+// flow is given as a function, so that bytes can leave before the far end has answered.
+func (c *pooled) carryBinding(l *binding, incoming func() (*stream.Reader, error), out *stream.Writer) error {
+	var sent error
+	var sending sync.WaitGroup
+	sending.Go(func() { sent = breakOn(c.send(l, out), c.cancel) })
+	received := breakOn(c.receive(l, incoming), c.cancel)
+	sending.Wait()
+	return cmp.Or(sent, received)
+}
+
+// finishBinding parks the connection if no other binding is open, or else resets it if it was closing.
+func (c *pooled) finishBinding() {
 	c.slot.service.mu.Lock()
 	defer c.slot.service.mu.Unlock()
-	if c.last == l && c.ctx.Err() == nil {
+	c.open--
+	switch {
+	case c.open > 0 || c.ctx.Err() != nil:
+	case c.closing != nil:
+		c.cancel(c.closing)
+	default:
 		c.slot.parkLocked(c.cancel)
 	}
 }
 
-func (c *pooled) failOn(err error) {
-	breakOn(err, c.cancel)
+// closeAfterBindings resets the connection once its bindings are over, so that they lose nothing.
+func (c *pooled) closeAfterBindings(why error) {
+	c.slot.service.mu.Lock()
+	defer c.slot.service.mu.Unlock()
+	c.closing = cmp.Or(c.closing, why)
+	if c.open == 0 || c.socket == nil {
+		c.cancel(c.closing)
+	}
 }
 
 func (c *pooled) await(turn <-chan struct{}) error {
@@ -83,24 +138,61 @@ func (c *pooled) await(turn <-chan struct{}) error {
 	return context.Cause(c.ctx)
 }
 
+const closedByProgram = "it closed the connection"
+
 func (c *pooled) send(l *binding, out *stream.Writer) error {
 	if err := c.await(l.mayRead); err != nil {
 		return err
 	}
-	conn := c.socket.conn
-	defer context.AfterFunc(l.ending, func() { conn.SetReadDeadline(time.Unix(1, 0)) })()
-	readErr, writeErr := out.Relay(c.socket.conn)
-	switch {
-	case writeErr != nil:
-		return writeErr
-	case readErr == io.EOF:
-		return c.socket.failed(errors.New("it closed the connection"))
-	case !errors.Is(readErr, os.ErrDeadlineExceeded):
-		return c.socket.failed(readErr)
+	for {
+		c.socket.conn.SetReadDeadline(time.Time{})
+		n, err := c.nextStretch(l)
+		if n == 0 && err == nil {
+			break
+		}
+		if err == nil {
+			var writeErr error
+			n, err, writeErr = out.RelayUpTo(c.socket.conn, n)
+			if c.relayed += n; writeErr != nil {
+				return writeErr
+			}
+		}
+		if err == io.EOF {
+			if err = c.socket.checkNotReset(); err == nil {
+				c.closeAfterBindings(&Error{c.socket.fault, closedByProgram})
+				c.endBinding(l, new(c.relayed))
+				break
+			}
+		}
+		if err != nil && !errors.Is(err, os.ErrDeadlineExceeded) {
+			return cmp.Or(context.Cause(c.ctx), c.socket.failed(err))
+		}
 	}
-	conn.SetReadDeadline(time.Time{})
 	close(l.read)
 	return out.Close()
+}
+
+// nextStretch returns how many more of the program's bytes certainly belong to the binding. It returns 0 only at its end.
+func (c *pooled) nextStretch(l *binding) (uint64, error) {
+	if l.current.Err() == nil {
+		n, err := c.socket.awaitBytes()
+		if err != nil {
+			return 0, err
+		}
+		if c.orders != nil {
+			c.orders.catchUp(l.current)
+		}
+		if l.current.Err() == nil {
+			return max(n, 1), nil // With no byte waiting, the read will find the stream's end.
+		}
+	}
+	if err := c.ctx.Err(); err != nil {
+		return 0, err
+	}
+	if l.until == askLater {
+		l.until = c.socket.writtenSoFar()
+	}
+	return l.until - min(c.relayed, l.until), nil
 }
 
 func (c *pooled) receive(l *binding, incoming func() (*stream.Reader, error)) error {
@@ -114,15 +206,37 @@ func (c *pooled) receive(l *binding, incoming func() (*stream.Reader, error)) er
 	if err := c.socket.copyFrom(in); err != nil {
 		return err
 	}
+	// The exit ends a binding of its own accord only when its program has closed.
+	if c.endBinding(l, nil) && c.orders != nil {
+		c.closeAfterBindings(&Error{TargetFailed, closedByProgram})
+	}
 	written := c.socket.written.Load()
 	close(l.written)
-	l.end()
-	// A move ends this wait. The program may need the next binding before it reads on, and only two bindings can be open.
-	unread := c.socket.awaitRead(l.latest, written)
-	if l.latest.Err() != nil {
-		unread = context.Cause(c.ctx)
+	if err := c.await(l.mayWatch); err != nil {
+		return err
 	}
+	unread := c.socket.awaitRead(c.ctx, written)
+	close(l.taken)
 	return confirm(c.ctx, in, unread)
+}
+
+// peek returns what a read of one byte would, but takes no byte and does not wait.
+func peek(fd uintptr) (int, error) {
+	n, _, err := syscall.Recvfrom(int(fd), make([]byte, 1), syscall.MSG_PEEK|syscall.MSG_DONTWAIT)
+	return n, err
+}
+
+// awaitBytes waits until a read would not block, and returns how many bytes it could have.
+func (s *socket) awaitBytes() (uint64, error) {
+	raw, err := s.conn.SyscallConn()
+	if err != nil {
+		return 0, err
+	}
+	closed := raw.Read(func(fd uintptr) (done bool) {
+		_, err = peek(fd)
+		return err != syscall.EAGAIN
+	})
+	return uint64(bytesWaiting(raw)), cmp.Or(closed, os.NewSyscallError("read", err))
 }
 
 // hungUp reports whether the program has closed or reset its end. It takes no byte, and does not wait for a reader.
@@ -132,8 +246,6 @@ func (s *socket) hungUp() bool {
 		return true
 	}
 	var n int
-	closed := raw.Control(func(fd uintptr) {
-		n, _, err = syscall.Recvfrom(int(fd), make([]byte, 1), syscall.MSG_PEEK|syscall.MSG_DONTWAIT)
-	})
+	closed := raw.Control(func(fd uintptr) { n, err = peek(fd) })
 	return closed != nil || n <= 0 && err != syscall.EAGAIN
 }

@@ -38,6 +38,9 @@ type (
 // diagInfo is INET_DIAG_INFO, the attribute that holds a socket's tcp_info.
 const diagInfo = 2
 
+// loopbackIndex is the same in every network namespace.
+const loopbackIndex = 1
+
 // A socketState is what the kernel tells of one socket.
 type socketState struct {
 	diagAnswer
@@ -47,8 +50,11 @@ type socketState struct {
 // userOf asks the kernel who owns the local TCP socket that is connected from one address to another.
 func userOf(from, to netip.AddrPort) (uint32, error) {
 	answer, err := lookUp(from, to, 0)
-	if err == nil && answer.User == 0 && answer.Inode == 0 { // The kernel shows a closed socket as root's.
-		err = errHidden
+	if err == errHidden {
+		answer, err = lookUp(from, to, loopbackIndex)
+	}
+	if err == nil && answer.User == 0 && answer.Inode == 0 && (answer.info == nil || !orphansKeepTheirOwners()) {
+		err = errOrphan
 	}
 	if err != nil {
 		return 0, fmt.Errorf("cannot tell which user connected: %w", err)
@@ -124,6 +130,30 @@ func (s *socket) readSoFar() (uint64, error) {
 		return 0, nil // It has just been closed, and the next look will tell how.
 	}
 	return first.info.Bytes_received - min(uint64(second.Unread), first.info.Bytes_received), nil
+}
+
+// writtenSoFar returns how many bytes the program has written, including those that are still in its own socket.
+// Of a program that cannot be seen, it returns those that have arrived.
+func (s *socket) writtenSoFar() uint64 {
+	first, err := s.program()
+	// The kernel measures the queue and the acknowledgements one after the other, so no ACK may come between two looks.
+	for tries := 0; err == nil && first.info != nil && first.Unacked > 0 && tries < 1000; tries++ {
+		var second socketState
+		second, err = s.program()
+		if err == nil && second.info != nil && second.info.Bytes_acked == first.info.Bytes_acked {
+			n := second.info.Bytes_acked + uint64(second.Unacked)
+			if s.fault == ClientFailed {
+				n-- // A client's SYN counts as a byte.
+			}
+			if second.State != unix.BPF_TCP_ESTABLISHED {
+				n-- // So does a FIN.
+			}
+			return n
+		}
+		first = second
+	}
+	own, _ := stateOf(s.conn)
+	return own.received
 }
 
 // lookUp fails with errHidden, unless another try may do better.

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"net"
 	"net/netip"
+	"syscall"
 )
 
 func userOf(_, _ netip.AddrPort) (uint32, error) {
@@ -19,3 +20,9 @@ func (*socket) searchInterfaces() {}
 func (*socket) hasUnread() bool { return false }
 
 func (*socket) readSoFar() (uint64, error) { return 0, errHidden }
+
+func (*socket) writtenSoFar() uint64 { return 0 }
+
+func dropSegments(syscall.RawConn, tcpFlags) error { return nil }
+
+func bytesWaiting(syscall.RawConn) int { return 0 }

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"net"
 	"slices"
-	"strconv"
 	"sync"
 	"time"
 
@@ -16,14 +15,14 @@ import (
 // An entrance is a local port that leads to one target. It holds its coflow open until it and its connections are over.
 type entrance struct {
 	*Service
-	request  Request
-	coflow   coflow.ID
-	to       string // the target's host, by the cluster's name for it
-	owner    uint32 // the user who asked for it
-	listener *net.TCPListener
-	open     context.Context // ends when it takes no more connections
-	shut     context.CancelCauseFunc
-	events   chan Event // closed when all is over
+	request Request
+	coflow  coflow.ID
+	to      string // the target's host, by the cluster's name for it
+	owner   uint32 // the user who asked for it
+	port    *localPort
+	open    context.Context // ends when it takes no more connections
+	shut    context.CancelCauseFunc
+	events  chan Event // closed when all is over
 }
 
 // maxEvents is how far an owner may fall behind before it misses some. The log has refusals too.
@@ -55,7 +54,7 @@ func (s *Service) openEntrance(ctx context.Context, r Request, owner uint32) (_ 
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.ctx.Err() != nil {
-		e.listener.Close()
+		e.port.close()
 		return nil, context.Cause(s.ctx)
 	}
 	s.spawn(func() {
@@ -98,12 +97,12 @@ func (e *entrance) prepare() (err error) {
 	if err := e.checkDrained(e.node.Self.Name); err != nil {
 		return err
 	}
-	e.listener, err = e.listenLocally(r.Listen)
+	e.port, err = e.listenLocally(r.Listen, !r.AnyUser)
 	if err != nil {
 		return err
 	}
 	if _, err := e.agent.Hold(r.Ticket); err != nil {
-		e.listener.Close()
+		e.port.close()
 		return withCode(err)
 	}
 	return nil
@@ -112,18 +111,6 @@ func (e *entrance) prepare() (err error) {
 const firstUserPort = 1024
 
 var errNoPort = &Error{BadRequest, "no port: name the one on which the target listens"}
-
-// listenLocally opens a loopback port, which is any that is free if port is 0.
-func (s *Service) listenLocally(port uint16) (*net.TCPListener, error) {
-	address := net.JoinHostPort(s.address.IP.String(), strconv.Itoa(int(port)))
-	listener, err := (&net.ListenConfig{Control: resetOnClose}).Listen(s.ctx, "tcp", address)
-	if err != nil && port == 0 {
-		return nil, &Error{AgentFull, err.Error()}
-	} else if err != nil {
-		return nil, &Error{BadRequest, err.Error()}
-	}
-	return listener.(*net.TCPListener), nil
-}
 
 // checkDrained keeps new connections off a draining host. Pools are exempt: their programs have data on that host
 // which no other has, so a refusal would stop their jobs, and with them the drain.
@@ -139,10 +126,9 @@ func (s *Service) checkDrained(names ...string) error {
 func (e *entrance) serve() {
 	var connections sync.WaitGroup
 	defer connections.Wait()
-	defer e.listener.Close()
-	defer context.AfterFunc(e.open, func() { e.listener.Close() })()
+	defer e.port.close()
 	for {
-		conn, err := e.listener.AcceptTCP()
+		conn, err := e.port.accept(e.open)
 		if errors.Is(err, net.ErrClosed) {
 			e.notify(Closed, nil, context.Cause(e.open))
 			return
@@ -177,16 +163,6 @@ func (e *entrance) checkUser(conn *net.TCPConn) error {
 		return nil
 	}
 	return checkUser(conn, e.owner)
-}
-
-func checkUser(conn *net.TCPConn, owner uint32) error {
-	user, err := userOf(conn.RemoteAddr().(*net.TCPAddr).AddrPort(), conn.LocalAddr().(*net.TCPAddr).AddrPort())
-	if err != nil {
-		return &Error{WrongUser, err.Error()}
-	} else if user != owner {
-		return &Error{WrongUser, fmt.Sprintf("user %d tried a tunnel of user %d", user, owner)}
-	}
-	return nil
 }
 
 func (e *entrance) notify(kind Kind, conn net.Conn, why error) {

@@ -107,6 +107,7 @@ func (s *Service) keep(c pooled, key coflow.FlowKey, from string, h header) erro
 		return err
 	}
 	k.carryBinding(first, func() (*stream.Reader, error) { return in, nil }, back)
+	k.finishBinding()
 	s.mu.Lock()
 	delete(s.exits, key)
 	s.mu.Unlock()
@@ -129,7 +130,8 @@ func (s *Service) followLocked(key coflow.FlowKey, from string, h header) func()
 	wasParked := k.slot.parking != nil
 	l := k.nextBindingLocked()
 	return func() (err error) {
-		defer func() { k.failOn(err) }()
+		defer k.finishBinding()
+		defer func() { breakOn(err, k.cancel) }()
 		if wasParked && k.socket.hungUp() {
 			return errGone
 		}
@@ -142,5 +144,14 @@ func (s *Service) followLocked(key coflow.FlowKey, from string, h header) func()
 		}
 		k.carryBinding(l, func() (*stream.Reader, error) { return in, nil }, back)
 		return nil
+	}
+}
+
+// HungUp resets a pooled connection whose entrance has gone. A parked one has no flow that would tell.
+func (s observer) HungUp(key coflow.FlowKey, from string) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if k := s.pooledExits[key.Flow]; k != nil && k.from == from {
+		k.cancel(&Error{ClientFailed, closedByProgram})
 	}
 }

@@ -27,7 +27,7 @@ func (s *Service) hello(ctx context.Context, caller *client.Client, g greeting) 
 	for _, r := range s.node.TunnelPorts {
 		ports = append(ports, object{"first": r.First, "last": r.Last})
 	}
-	answer := object{"host": s.node.Self.Name, "ports": ports, "in_place": s.describeInPlace()}
+	answer := object{"host": s.node.Self.Name, "ports": ports, "in_place": s.describeInPlace(), "pool_offsets": true}
 	if caller != nil {
 		ticket, err := s.standingTicket(ctx, caller)
 		if err != nil {

@@ -2,17 +2,23 @@ package tunnel
 
 import (
 	"bufio"
+	"bytes"
 	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
 	"io"
+	"maps"
 	"net"
 	"net/http"
 	"net/netip"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
+	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/net/budget"
 	"github.com/shufflefair/shufflefair/internal/net/connlimit"
 	"github.com/shufflefair/shufflefair/internal/net/stream"
 	"github.com/shufflefair/shufflefair/internal/net/wire"
@@ -42,6 +48,9 @@ type Order struct {
 	Port   uint16         `json:"port,omitempty"`
 	Local  netip.AddrPort `json:"local,omitzero"`  // with OpClaim
 	Remote netip.AddrPort `json:"remote,omitzero"` // with OpClaim
+	// Written, with OpMove and OpPark, is how many bytes the program has written to the connection since it was opened.
+	// The order applies from there on. Without it, the agent asks the kernel when it reads the order.
+	Written *uint64 `json:"written,omitempty"`
 	// PatienceMs is how long the far agent may take to answer, if that is less than the usual 10 s.
 	PatienceMs uint32 `json:"patience_ms,omitempty"`
 }
@@ -54,11 +63,12 @@ func (o Order) patience() time.Duration {
 type pool struct {
 	*Service
 	control   net.Conn
+	orders    *orderReader
 	owner     uint32
 	life      context.Context
 	serving   sync.WaitGroup
 	notifying sync.Mutex
-	claiming  chan struct{} // has an element for each claim that awaits its answer
+	claiming  chan struct{} // has an element for each claim that is being made
 
 	// The service's lock guards these. A pool with members is bounded by their quotas,
 	// and an empty pool by the connection limiter.
@@ -69,9 +79,28 @@ type pool struct {
 // A pooledEntrance is a pooled connection at its entrance.
 type pooledEntrance struct {
 	pooled
-	to     string     // the target's host, by the cluster's name for it
-	orders chan Order // the latest move or park that has not been applied
+	to       string         // the target's host, by the cluster's name for it
+	carrying sync.WaitGroup // its bindings
+	inGrace  bool           // close has set its timer
+
+	// A binding opens its flow only once the one before has been answered, so that the exit gets them in order.
+	lastAnswer       <-chan struct{} // closed when the newest binding has been answered, or has failed
+	opened, answered coflow.FlowKey  // the last forward flows of each kind
+	interrupted      atomic.Bool     // a binding has failed after it was answered
 }
+
+const (
+	// A tenant may have about half of backlogSize of answers that its pools owe, and as many moves that wait. It can always
+	// have backlogReserve.
+	backlogSize, backlogReserve = 8192, 256
+	// usualBindings are one that is closing, and one that follows it.
+	usualBindings = 2
+	// maxClaiming bounds the claims that a pool makes at once.
+	maxClaiming = 256
+	// closingGrace is how long a connection that its owner has closed may take to finish its bindings. If its programs have
+	// read all that was sent, that takes a round trip, and its coflow has then lost nothing.
+	closingGrace = time.Second
+)
 
 func (s *Service) servePool(w http.ResponseWriter, r *http.Request) {
 	if r.Header.Get("Upgrade") != PoolProtocol {
@@ -90,9 +119,12 @@ func (s *Service) servePool(w http.ResponseWriter, r *http.Request) {
 	}
 	p := &pool{Service: s, control: control, owner: owner, limiterSlot: connlimit.SlotOf(r), members: map[uint64]*pooledEntrance{}}
 	p.claiming = make(chan struct{}, maxClaiming)
+	raw, _ := control.(*net.TCPConn).SyscallConn() // It fails only for a nil connection.
+	early, _ := buffered.Peek(buffered.Reader.Buffered())
+	p.orders = &orderReader{raw: raw, applied: -1}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if !s.spawn(func() { p.serve(buffered) }) {
+	if !s.spawn(func() { p.serve(io.MultiReader(bytes.NewReader(early), p.orders)) }) {
 		control.Close()
 	}
 }
@@ -115,7 +147,16 @@ func (p *pool) serve(orders io.Reader) {
 			p.notify(Event{Kind: Broken, ID: o.ID, Error: *withCode(err)})
 		}
 	}
-	end(&Error{ClientFailed, "its pool has closed"})
+	p.control.Close()
+	p.mu.Lock()
+	members := slices.Collect(maps.Values(p.members))
+	p.mu.Unlock()
+	why := &Error{ClientFailed, "its pool has closed"}
+	for _, m := range members {
+		m.close(why, nil)
+	}
+	p.orders.finish()
+	end(why)
 	p.serving.Wait()
 	p.limiterSlot.Release()
 }
@@ -138,79 +179,187 @@ func (p *pool) apply(o Order) error {
 	case o.Op == OpOpen && m == nil && o.ID != 0:
 		return p.open(o)
 	case o.Op == OpClaim && m == nil && o.Local.IsValid() && o.Remote.IsValid():
-		p.claimSoon(o)
+		return p.claimSoon(o)
 	case o.Op != OpMove && o.Op != OpPark && o.Op != OpClose:
-		refusal := &Error{BadRequest, fmt.Sprintf("cannot %q connection %d: open a new id above 0, and then move, park or close it", o.Op, o.ID)}
+		refusal := &Error{BadRequest, fmt.Sprintf("cannot %.20q connection %d: open a new id above 0, and then move, park or close it", o.Op, o.ID)}
 		if m == nil {
 			return refusal
 		}
-		m.cancel(refusal)
+		m.close(refusal, nil)
+	case o.Op == OpMove:
+		if err := p.move(m, o); err != nil && m != nil {
+			m.close(err, o.Written)
+		}
 	case m == nil: // It has ended, and the owner is about to read so.
 	case o.Op == OpClose:
-		m.cancel(&Error{ClientFailed, "it closed the connection"})
+		m.close(&Error{ClientFailed, closedByProgram}, nil)
 	default:
-		select {
-		case <-m.orders:
-		default:
-		}
-		m.orders <- o
+		m.endBinding(m.last, o.Written)
 	}
 	return nil
 }
 
-func (p *pool) open(o Order) error {
+// close resets the connection, as soon as its bindings are over or else after closingGrace.
+func (m *pooledEntrance) close(why error, offset *uint64) {
+	m.closeAfterBindings(why)
+	m.endBinding(m.last, offset)
+	if m.ctx.Err() == nil && !m.inGrace {
+		m.inGrace = true
+		time.AfterFunc(closingGrace, func() { m.cancel(why) })
+	}
+}
+
+// admit checks an order that starts a goroutine. While the tenant is owed too many answers, further orders stay unread.
+func (p *pool) admit(o Order) (coflow.Ticket, *budget.Claim, error) {
 	ticket, err := p.checkTicket(o.Ticket)
 	if err != nil {
-		return err
+		return ticket, nil, err
 	}
-	if o.Port == 0 {
-		return errNoPort
+	if len(o.Host) > maxHostName {
+		return ticket, nil, errLongHostName
 	}
-	m := &pooledEntrance{orders: make(chan Order, 1)}
-	m.slot, err = p.reserve(ticket.Tenant, entering)
+	owed := new(p.answers.Claim(ticket.Tenant))
+	return ticket, owed, owed.Await(p.life, 1)
+}
+
+func (p *pool) claimSoon(o Order) error {
+	if err := p.inPlace.Unavailable(); err != nil {
+		return withClaimCode(err)
+	}
+	_, owed, err := p.admit(o)
 	if err != nil {
 		return err
 	}
-	m.ctx, m.cancel = context.WithCancelCause(p.life)
-	p.mu.Lock()
-	p.members[o.ID] = m
-	p.limiterSlot.Release()
-	p.mu.Unlock()
 	p.serving.Go(func() {
-		m.cancel(p.carry(m, o))
-		p.mu.Lock()
-		delete(p.members, o.ID)
-		delete(p.pooledEntrances[m.to], m)
-		m.slot.releaseLocked()
-		if len(p.members) == 0 {
-			p.limiterSlot = p.limiter.Admit(p.control)
-		}
-		p.mu.Unlock()
-		p.notify(Event{Kind: Broken, ID: o.ID, Error: *withCode(p.count(context.Cause(m.ctx)))})
-	})
-	return nil
-}
-
-// maxClaiming bounds a pool's claims that await an answer. Further orders stay unread meanwhile.
-const maxClaiming = 256
-
-func (p *pool) claimSoon(o Order) {
-	p.claiming <- struct{}{}
-	p.serving.Go(func() {
-		defer func() { <-p.claiming }()
+		defer owed.Release()
+		p.claiming <- struct{}{}
+		err := p.claim(p.life, Claim{Ticket: o.Ticket, Local: o.Local, Remote: o.Remote, Host: o.Host}, p.owner)
+		<-p.claiming
 		event := Event{Kind: Claimed, ID: o.ID}
-		if err := p.claim(p.life, Claim{Ticket: o.Ticket, Local: o.Local, Remote: o.Remote, Host: o.Host}, p.owner); err != nil {
+		if err != nil {
 			event = Event{Kind: Broken, ID: o.ID, Error: *withCode(err)}
 		}
 		p.notify(event)
 	})
+	return nil
 }
 
-// carry serves a connection from its opening until something ends it.
-func (p *pool) carry(m *pooledEntrance, o Order) (err error) {
-	m.to, err = p.names.resolve(m.ctx, o.Host, p.agent.Hosts())
+func (p *pool) open(o Order) error {
+	ticket, owed, err := p.admit(o)
 	if err != nil {
 		return err
+	}
+	owed.Release() // The quota counts the connection until it ends.
+	if o.Port == 0 {
+		return errNoPort
+	}
+	m := &pooledEntrance{pooled: pooled{orders: p.orders}}
+	m.slot, err = p.reserve(ticket.Tenant, entering)
+	if err != nil {
+		return err
+	}
+	if _, err := p.agent.Hold(o.Ticket); err != nil {
+		m.slot.release()
+		return p.count(err)
+	}
+	m.ctx, m.cancel = context.WithCancelCause(p.ctx)
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.members[o.ID] = m
+	p.limiterSlot.Release()
+	p.startBindingLocked(m, ticket, nil, func() (*flowPair, answer, error) { return p.dial(m, o) })
+	p.serving.Go(func() {
+		defer owed.Release()
+		why := p.awaitEnd(m)
+		owed.Set(1)
+		p.forget(m, o.ID)
+		p.notify(Event{Kind: Broken, ID: o.ID, Error: *withCode(p.count(why))})
+	})
+	return nil
+}
+
+// move ends a connection's binding, and starts the next. The connection is nil if it has ended.
+func (p *pool) move(m *pooledEntrance, o Order) error {
+	if m != nil {
+		m.endBinding(m.last, o.Written)
+	}
+	ticket, err := p.checkTicket(o.Ticket)
+	if err != nil || m == nil {
+		return err
+	}
+	if _, err := p.agent.Hold(o.Ticket); err != nil {
+		return err
+	}
+	waiting, err := p.roomForMove(m, ticket.Tenant)
+	p.mu.Lock()
+	if err = cmp.Or(err, context.Cause(m.ctx)); err == nil {
+		p.startBindingLocked(m, ticket, waiting, func() (*flowPair, answer, error) { return p.follow(m, o) })
+	}
+	p.mu.Unlock()
+	if err != nil {
+		waiting.Release()
+		p.agent.Release(ticket.Coflow)
+	}
+	return err
+}
+
+// roomForMove leaves further orders unread while the tenant has too many moves that wait for earlier bindings.
+func (p *pool) roomForMove(m *pooledEntrance, tenant coflow.Tenant) (*budget.Claim, error) {
+	p.mu.Lock()
+	open := m.open
+	p.mu.Unlock()
+	if open < usualBindings {
+		return nil, nil
+	}
+	full := &Error{AgentFull, "too many of the tenant's moves wait for programs to read: read what was sent before moving on"}
+	ctx, cancel := context.WithTimeoutCause(m.ctx, handshakeTimeout, full)
+	defer cancel()
+	waiting := new(p.moves.Claim(tenant))
+	return waiting, waiting.Await(ctx, 1)
+}
+
+// An answer waits for a binding's reverse flow.
+type answer func() (*stream.Reader, error)
+
+// startBindingLocked takes over a hold on the ticket's coflow, and carries a binding whose forward flow open will open.
+func (p *pool) startBindingLocked(m *pooledEntrance, ticket coflow.Ticket, waiting *budget.Claim, open func() (*flowPair, answer, error)) {
+	l := m.nextBindingLocked()
+	mayOpen, answered := m.lastAnswer, make(chan struct{})
+	m.lastAnswer = answered
+	m.carrying.Go(func() {
+		defer waiting.Release()
+		defer m.finishBinding()
+		defer p.agent.Release(ticket.Coflow)
+		if mayOpen != nil {
+			<-mayOpen
+		}
+		pair, back, err := open()
+		if err != nil {
+			m.cancel(err)
+			close(answered)
+			return
+		}
+		defer pair.forget()
+		m.opened = pair.key
+		var in *stream.Reader
+		err = m.carryBinding(l, func() (_ *stream.Reader, err error) {
+			defer close(answered)
+			if in, err = back(); breakOn(err, m.cancel) == nil {
+				m.answered = pair.key
+			}
+			return in, err
+		}, pair.out)
+		if in != nil && err != nil && !isUnconfirmed(err) {
+			m.interrupted.Store(true)
+		}
+	})
+}
+
+// dial opens a connection's first binding, and waits for its program to connect.
+func (p *pool) dial(m *pooledEntrance, o Order) (_ *flowPair, _ answer, err error) {
+	m.to, err = p.names.resolve(m.ctx, o.Host, p.agent.Hosts())
+	if err != nil {
+		return nil, nil, err
 	}
 	p.mu.Lock()
 	if p.pooledEntrances[m.to] == nil {
@@ -219,93 +368,89 @@ func (p *pool) carry(m *pooledEntrance, o Order) (err error) {
 	p.pooledEntrances[m.to][m] = true
 	p.mu.Unlock()
 
-	pair, err := p.openAndHold(m, header{verb: keep, port: o.Port, ticket: o.Ticket})
+	pair, err := p.openFlow(m, header{verb: keep, port: o.Port, ticket: o.Ticket})
 	if err != nil {
-		return err
+		return nil, nil, err
 	}
 	back, err := pair.awaitAnswer(o.patience())
 	if err == nil {
-		m.socket, err = p.accept(m, o.ID)
+		err = p.accept(m, o.ID)
 	}
 	if err != nil {
-		p.closeAndRelease(pair)
-		return err
+		m.cancel(err)
+		pair.forget()
+		return nil, nil, err
 	}
-	context.AfterFunc(m.ctx, func() { m.socket.conn.Close() })
-	current := p.startBinding(m, pair, func() (*stream.Reader, error) { return back, nil })
-
-	// At most two bindings are open: one that is closing, and one that follows it.
-	for closing := (<-chan struct{})(nil); m.await(closing) == nil; {
-		select {
-		case <-m.ctx.Done():
-			return nil
-		case o = <-m.orders:
-		}
-		if o.Op == OpPark {
-			current.end()
-			continue
-		}
-		next, err := p.openAndHold(m, header{verb: follow, after: pair.key.Flow, ticket: o.Ticket})
-		if err != nil {
-			return err
-		}
-		patience := o.patience()
-		closing = current.over
-		pair = next
-		current = p.startBinding(m, next, func() (*stream.Reader, error) { return next.awaitAnswer(patience) })
-	}
-	return nil
+	return pair, func() (*stream.Reader, error) { return back, nil }, nil
 }
 
-// openAndHold opens a binding's forward flow, and holds its coflow open until closeAndRelease.
-func (p *pool) openAndHold(m *pooledEntrance, h header) (*flowPair, error) {
+// follow opens a later binding.
+func (p *pool) follow(m *pooledEntrance, o Order) (*flowPair, answer, error) {
+	if err := context.Cause(m.ctx); err != nil {
+		return nil, nil, err
+	}
+	pair, err := p.openFlow(m, header{verb: follow, after: m.answered.Flow, ticket: o.Ticket})
+	return pair, func() (*stream.Reader, error) { return pair.awaitAnswer(o.patience()) }, err
+}
+
+func (p *pool) openFlow(m *pooledEntrance, h header) (*flowPair, error) {
 	ticket, err := p.checkTicket(h.ticket)
 	if err != nil {
 		return nil, err
 	}
-	if _, err := p.agent.Hold(h.ticket); err != nil {
-		return nil, err
-	}
-	pair, err := p.openForward(m.ctx, m.cancel, ticket.Coflow, m.to, h)
-	if err != nil {
-		p.agent.Release(ticket.Coflow)
-	}
-	return pair, err
+	return p.openForward(m.ctx, m.cancel, ticket.Coflow, m.to, h)
 }
 
-func (p *pool) closeAndRelease(pair *flowPair) {
-	pair.forget()
-	p.agent.Release(pair.key.Coflow)
-}
-
-func (p *pool) startBinding(m *pooledEntrance, pair *flowPair, back func() (*stream.Reader, error)) *binding {
+// awaitEnd returns why a connection has ended, once its bindings have too. It tells the exit, which may be parked.
+func (p *pool) awaitEnd(m *pooledEntrance) error {
+	<-m.ctx.Done()
 	p.mu.Lock()
-	l := m.nextBindingLocked()
+	m.slot.unparkLocked() // With the lock taken once, no move can be about to add a binding.
 	p.mu.Unlock()
-	p.serving.Go(func() {
-		m.carryBinding(l, back, pair.out)
-		p.closeAndRelease(pair)
-	})
-	return l
+	m.carrying.Wait()
+	why := withCode(context.Cause(m.ctx))
+	if why.Code == Stale && m.interrupted.Load() { // The server may have had a request.
+		why = &Error{PeerUnreachable, "the connection's other end has gone"}
+	}
+	if why.Code != PeerUnreachable && m.answered.Flow != 0 {
+		for _, key := range slices.Compact([]coflow.FlowKey{m.answered, m.opened}) {
+			p.agent.HangUp(key, m.to)
+		}
+	}
+	return why
+}
+
+func (p *pool) forget(m *pooledEntrance, id uint64) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	delete(p.members, id)
+	delete(p.pooledEntrances[m.to], m)
+	m.slot.releaseLocked()
+	if len(p.members) == 0 {
+		p.limiterSlot = p.limiter.Admit(p.control)
+	}
 }
 
 // accept gives the owner a port, and waits for its one connection. Other users are turned away.
-func (p *pool) accept(m *pooledEntrance, id uint64) (*socket, error) {
-	listener, err := p.listenLocally(0)
+func (p *pool) accept(m *pooledEntrance, id uint64) error {
+	port, err := p.listenLocally(0, true)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	defer listener.Close()
-	defer context.AfterFunc(m.ctx, func() { listener.Close() })()
-	local := listener.Addr().(*net.TCPAddr)
-	p.notify(Event{Kind: Listening, ID: id, Host: local.IP.String(), Port: local.Port})
+	defer port.close()
+	p.notify(Event{Kind: Listening, ID: id, Host: port.address().IP.String(), Port: port.address().Port})
 	for {
-		conn, err := listener.AcceptTCP()
+		conn, err := port.accept(m.ctx)
 		if err != nil {
-			return nil, &Error{AgentFull, err.Error()}
+			return cmp.Or(context.Cause(m.ctx), error(&Error{AgentFull, err.Error()}))
 		}
 		if err = checkUser(conn, p.owner); err == nil {
-			return newSocket(conn, ClientFailed), nil
+			context.AfterFunc(m.ctx, func() { conn.Close() })
+			socket := newSocket(conn, ClientFailed)
+			p.mu.Lock()
+			defer p.mu.Unlock()
+			m.socket = socket
+			return nil
 		}
 		p.limiter.Refuse("refused a connection to a tunnel", conn.RemoteAddr().String(), p.count(err))
 		conn.Close()

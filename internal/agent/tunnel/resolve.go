@@ -24,9 +24,15 @@ type resolver struct {
 const (
 	aliasLifetime = time.Minute
 	maxAliases    = 16384
+	maxHostName   = 254 // as in DNS, with a final dot
 )
 
+var errLongHostName = &Error{UnknownHost, "no host has so long a name: see 'shufflefair host list'"}
+
 func (r *resolver) resolve(ctx context.Context, given string, hosts []wire.HostEntry) (string, error) {
+	if len(given) > maxHostName {
+		return "", errLongHostName
+	}
 	// A host chooses its own name when it joins, so a name that looks like an address counts only after every real one.
 	isIP := net.ParseIP(given) != nil
 	found := matching(hosts, []string{given}, !isIP)

@@ -34,6 +34,7 @@ import (
 	"github.com/shufflefair/shufflefair/internal/agent/inplace"
 	"github.com/shufflefair/shufflefair/internal/auth/trust"
 	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/net/budget"
 	"github.com/shufflefair/shufflefair/internal/net/connlimit"
 	"github.com/shufflefair/shufflefair/internal/net/stream"
 	"github.com/shufflefair/shufflefair/internal/ops/config"
@@ -54,6 +55,8 @@ type Service struct {
 	api          *http.Server
 	limiter      *connlimit.Limiter
 	address      *net.TCPAddr // the API's
+	answers      *budget.Pool // by tenant, the goroutines that owe a pool's owner an event, and that no quota counts
+	moves        *budget.Pool // by tenant, the bindings that a pooled connection has open beyond usualBindings
 
 	ctx     context.Context
 	cancel  context.CancelCauseFunc
@@ -76,6 +79,7 @@ type Service struct {
 func Start(a *agent.Agent, inPlace *inplace.Service, n *config.Node[config.Host], log *slog.Logger) (*Service, error) {
 	s := &Service{
 		agent: a, inPlace: inPlace, session: a.Session(), node: n, log: log, limiter: connlimit.New(log),
+		answers: budget.NewPool(backlogSize, backlogReserve), moves: budget.NewPool(backlogSize, backlogReserve),
 		entrances:       map[coflow.ID]map[*entrance]bool{},
 		flowPairs:       map[coflow.FlowKey]*flowPair{},
 		exits:           map[coflow.FlowKey]bool{},
@@ -194,7 +198,7 @@ func (s observer) Offered(key coflow.FlowKey, from, text string, hadReader bool)
 		if p == nil || !p.answered(key.Flow, from) {
 			s.spawn(func() { s.agent.Refuse(key, "the tunnel's entrance is gone") })
 		}
-	case hadReader && h.verb != follow:
+	case hadReader:
 		s.spawn(func() { s.agent.Refuse(key, "the agent of "+s.node.Self.Name+" has restarted") })
 	case !s.exits[key]:
 		s.exits[key] = true

@@ -2,6 +2,7 @@ package stream
 
 import (
 	"io"
+	"math"
 	"os"
 	"sync"
 	"syscall"
@@ -49,6 +50,12 @@ var relayBuffers = sync.Pool{New: func() any { return new([bufchain.MaxPiece]byt
 // Relay writes what it reads from a socket, until either gives an error; the socket's end is io.EOF. It reads only what
 // the flow has room for, so an idle or stalled connection holds no buffer. Nothing else may write meanwhile.
 func (w *Writer) Relay(from syscall.Conn) (readErr, writeErr error) {
+	_, readErr, writeErr = w.RelayUpTo(from, math.MaxUint64)
+	return readErr, writeErr
+}
+
+// RelayUpTo is Relay that stops, with no error, after so many bytes. It returns how many it has read.
+func (w *Writer) RelayUpTo(from syscall.Conn, most uint64) (total uint64, readErr, writeErr error) {
 	raw, readErr := from.SyscallConn()
 	var buffer *[bufchain.MaxPiece]byte
 	var n int
@@ -60,7 +67,7 @@ func (w *Writer) Relay(from syscall.Conn) (readErr, writeErr error) {
 			return true
 		}
 		buffer = relayBuffers.Get().(*[bufchain.MaxPiece]byte)
-		n, readErr = readOnce(fd, buffer[:room])
+		n, readErr = readOnce(fd, buffer[:min(uint64(room), most-total)])
 		if readErr == nil {
 			return true
 		}
@@ -68,11 +75,12 @@ func (w *Writer) Relay(from syscall.Conn) (readErr, writeErr error) {
 		buffer = nil
 		return readErr != syscall.EAGAIN
 	}
-	for readErr == nil && writeErr == nil {
+	for readErr == nil && writeErr == nil && total < most {
 		if err := raw.Read(read); err != nil {
-			return err, nil
+			return total, err, nil
 		}
 		if buffer != nil {
+			total += uint64(n)
 			writeErr = w.keepAll(buffer[:n])
 			relayBuffers.Put(buffer)
 			buffer = nil
@@ -81,7 +89,7 @@ func (w *Writer) Relay(from syscall.Conn) (readErr, writeErr error) {
 			writeErr = w.awaitRoom()
 		}
 	}
-	return readErr, writeErr
+	return total, readErr, writeErr
 }
 
 // readOnce reads from a socket that does not block.

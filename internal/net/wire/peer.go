@@ -39,7 +39,7 @@ import (
 // A Kind says what a Message means.
 type Kind uint8
 
-// The kinds. Those before Resume travel from the end that dialled the link, which is the sender except for Inquire.
+// The kinds. Hangup and those before Resume travel from the end that dialled the link, which is the sender except for Inquire.
 const (
 	Open Kind = iota + 1
 	Ask       // With Bytes, it asks for a probe of that many bytes, which a connection in place has sent already.
@@ -55,10 +55,11 @@ const (
 	Done
 	AbortReceive
 	Reopen
+	Hangup // never shown to the scheduler: the pooled connection whose last forward flow this was has been closed
 )
 
 // FromSender reports whether messages of this kind travel in the direction of a link's payload.
-func (k Kind) FromSender() bool { return k < Resume }
+func (k Kind) FromSender() bool { return k < Resume || k == Hangup }
 
 // Flags qualify a Message.
 type Flags uint16

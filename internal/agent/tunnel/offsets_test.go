@@ -1,0 +1,145 @@
+package tunnel_test
+
+import (
+	"io"
+	"net"
+	"testing"
+
+	"github.com/shufflefair/shufflefair/client"
+	"github.com/shufflefair/shufflefair/internal/agent/tunnel"
+	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/lab/fault"
+)
+
+// orderAt gives an order for connection 1, which applies from an offset on.
+func (b poolbed) orderAt(op tunnel.Op, cf client.Coflow, written coflow.Bytes) {
+	b.Helper()
+	if err := b.pool.Send(tunnel.Order{Op: op, ID: 1, Ticket: cf.Ticket, Written: new(uint64(written))}); err != nil {
+		b.Fatal(err)
+	}
+}
+
+func (b *testbed) expectComplete(cf client.Coflow, service coflow.Bytes) {
+	b.Helper()
+	must(b.job.Seal(b.ctx, cf.ID, client.Seal{Tunnels: true, Hosts: []string{"h0"}}))
+	if got, _ := b.job.Wait(b.ctx, cf.ID); got.State != client.Complete || coflow.Bytes(got.Service) != service {
+		b.Errorf("coflow %d is %v with %d bytes, want complete with %d. %s", cf.ID, got.State, got.Service, service, got.Reason)
+	}
+}
+
+// The program never waits between its writes and its orders, and for half of them the agent is not even running.
+func TestEachUploadCountsForTheCoflowUnderWhichItWasWritten(t *testing.T) {
+	b := newPoolbed(t, 0)
+	near, far := b.dial(1, b.coflow)
+	coflows := make([]client.Coflow, 40)
+	for i := range coflows {
+		coflows[i] = b.register()
+	}
+	size := func(i int) coflow.Bytes { return coflow.Bytes(1 + 50*i) }
+	written := coflow.Bytes(1)
+	resume := func() error { return nil }
+	for i, cf := range coflows {
+		if i == len(coflows)/2 {
+			resume = must(b.Inject(b.ctx, fault.PauseAgent, 0))
+		}
+		b.orderAt(tunnel.OpMove, cf, written)
+		written += coflow.Bytes(must(near.Write(noise(size(i)))))
+		if i%3 == 0 || i == len(coflows)-1 {
+			b.orderAt(tunnel.OpPark, client.Coflow{}, written)
+		}
+	}
+	resume()
+	must(io.CopyN(io.Discard, far, int64(written-1)))
+	b.expectComplete(b.coflow, 2)
+	for i, cf := range coflows {
+		b.expectComplete(cf, size(i))
+	}
+}
+
+func TestEachAnswerCountsForTheCoflowOfItsRequest(t *testing.T) {
+	b := newPoolbed(t, 0)
+	near, far := b.dial(1, b.coflow)
+	coflows := make([]client.Coflow, 40)
+	for i := range coflows {
+		coflows[i] = b.register()
+	}
+	for i, cf := range coflows {
+		b.orderAt(tunnel.OpMove, cf, coflow.Bytes(1+i))
+		b.exchange(near, far, coflow.Bytes(1000+i))
+	}
+	b.order(tunnel.OpPark, 1, client.Coflow{})
+	for i, cf := range coflows {
+		b.expectComplete(cf, coflow.Bytes(1001+i))
+	}
+}
+
+// Most of the bytes are still in their writer's own socket when the order comes, and the order gives no offset.
+func TestAParkCarriesAllThatEitherProgramHasWritten(t *testing.T) {
+	const size = coflow.MB
+	b := newPoolbed(t, 0)
+	near, far := b.dial(1, b.coflow)
+	for _, conn := range []*net.TCPConn{near, far} {
+		conn.SetWriteBuffer(4 << 20)
+		must(conn.Write(noise(size)))
+	}
+	b.order(tunnel.OpPark, 1, client.Coflow{})
+	for _, conn := range []*net.TCPConn{near, far} {
+		must(io.CopyN(io.Discard, conn, int64(size)))
+	}
+	b.expectComplete(b.coflow, 2*size+2)
+}
+
+func TestAMoveDoesNotCompleteACoflowWhoseBytesAreUnread(t *testing.T) {
+	for _, who := range []string{"client", "target"} {
+		t.Run("the "+who+" reads", func(t *testing.T) {
+			b := newPoolbed(t, 0)
+			reader, writer := b.dial(1, b.coflow)
+			if who == "target" {
+				reader, writer = writer, reader
+			}
+			must(writer.Write([]byte("ab")))
+			must(io.ReadFull(reader, make([]byte, 1)))
+			b.order(tunnel.OpMove, 1, b.register())
+			b.sealEntrance()
+			b.expectStaysActive()
+			must(io.ReadFull(reader, make([]byte, 1)))
+			b.expectComplete(b.coflow, 4)
+		})
+	}
+}
+
+func TestAPooledProgramThatClosesLosesNoneOfItsBytes(t *testing.T) {
+	const size = 500 * coflow.KB
+	b := newPoolbed(t, 0)
+	for i, blame := range []tunnel.Code{tunnel.ClientFailed, tunnel.TargetFailed} {
+		cf := b.register()
+		writer, reader := b.dial(uint64(i+1), cf)
+		if blame == tunnel.TargetFailed {
+			reader, writer = writer, reader
+		}
+		must(writer.Write(noise(size)))
+		writer.Close()
+		must(io.CopyN(io.Discard, reader, int64(size)))
+		b.expectReset("the reader", reader)
+		b.next(tunnel.Broken, uint64(i+1), blame)
+		b.expectComplete(cf, size+2)
+	}
+}
+
+func TestAFloodOfMovesBreaksNothing(t *testing.T) {
+	b := newPoolbed(t, 0)
+	near, far := b.dial(1, b.coflow)
+	coflows := []client.Coflow{b.coflow, b.register()}
+	for i := range 5000 {
+		b.order(tunnel.OpMove, 1, coflows[i%2])
+	}
+	b.exchange(near, far, coflow.KB)
+}
+
+func TestAnOrderToCloseAParkedConnectionResetsItsServer(t *testing.T) {
+	b := newPoolbed(t, 0)
+	_, far := b.dial(1, b.coflow)
+	b.park(1, b.coflow)
+	b.order(tunnel.OpClose, 1, client.Coflow{})
+	b.expectReset("the target", far)
+}

@@ -1,0 +1,118 @@
+package tunnel
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"strconv"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// A localPort is a loopback port on which programs connect. The kernel completes a connection before the agent accepts
+// it, so its program may have written and left by then. Two things follow.
+//
+// The kernel forgets a socket's owner once its FIN has been acknowledged. A port that checks users therefore drops FINs
+// until the check is done, and the program's kernel sends them again.
+//
+// A port that closes first stops the kernel from completing connections, and then accepts those that wait.
+type localPort struct {
+	listener *net.TCPListener
+	dropped  tcpFlags
+}
+
+// tcpFlags are the bits of a TCP header's fourteenth byte.
+type tcpFlags uint8
+
+const (
+	flagFIN tcpFlags = 1 << iota
+	flagSYN
+)
+
+// listenLocally opens a port, which is any that is free if number is 0. If it checksUsers, each of its connections must
+// pass through checkUser.
+func (s *Service) listenLocally(number uint16, checksUsers bool) (*localPort, error) {
+	p := new(localPort)
+	if checksUsers {
+		p.dropped = flagFIN
+	}
+	config := net.ListenConfig{Control: func(network, address string, raw syscall.RawConn) error {
+		return errors.Join(resetOnClose(network, address, raw), dropSegments(raw, p.dropped))
+	}}
+	config.SetMultipathTCP(false) // Such a socket takes no filter.
+	listener, err := config.Listen(s.ctx, "tcp", net.JoinHostPort(s.address.IP.String(), strconv.Itoa(int(number))))
+	if err != nil && number == 0 {
+		return nil, &Error{AgentFull, err.Error()}
+	} else if err != nil {
+		return nil, &Error{BadRequest, err.Error()}
+	}
+	p.listener = listener.(*net.TCPListener)
+	return p, nil
+}
+
+func (p *localPort) address() *net.TCPAddr { return p.listener.Addr().(*net.TCPAddr) }
+
+func (p *localPort) close() { p.listener.Close() }
+
+// accept returns the next connection. Once open has ended and none is waiting, it closes the port and returns net.ErrClosed.
+func (p *localPort) accept(open context.Context) (*net.TCPConn, error) {
+	defer context.AfterFunc(open, func() { p.listener.SetDeadline(time.Unix(1, 0)) })()
+	for {
+		if open.Err() != nil && !p.stopTaking() {
+			p.close()
+			return nil, net.ErrClosed
+		}
+		conn, err := p.listener.AcceptTCP()
+		if !errors.Is(err, os.ErrDeadlineExceeded) {
+			return conn, err
+		}
+		p.listener.SetDeadline(time.Time{})
+	}
+}
+
+// stopTaking lets no more connections join the backlog, and reports whether any is in it.
+func (p *localPort) stopTaking() (waiting bool) {
+	raw, err := p.listener.SyscallConn()
+	if err != nil {
+		return false
+	}
+	dropSegments(raw, p.dropped|flagSYN)
+	return isReadable(raw)
+}
+
+// errOwnerUnknown refuses a connection that may have been the owner's, and whose bytes are then lost.
+var errOwnerUnknown = &Error{ClientFailed, "it closed before the agent could tell whose it was, which this kernel then hides: wait for the event 'accepted', or open the tunnel to any user"}
+
+// checkUser admits a connection of the owner, and lets its FIN through.
+func checkUser(conn *net.TCPConn, owner uint32) error {
+	user, err := userOf(conn.RemoteAddr().(*net.TCPAddr).AddrPort(), conn.LocalAddr().(*net.TCPAddr).AddrPort())
+	switch {
+	case errors.Is(err, errOrphan):
+		return errOwnerUnknown
+	case err != nil:
+		return &Error{WrongUser, err.Error()}
+	case user != owner:
+		return &Error{WrongUser, fmt.Sprintf("user %d tried a tunnel of user %d", user, owner)}
+	}
+	raw, err := conn.SyscallConn()
+	if err != nil {
+		return err
+	}
+	return dropSegments(raw, 0)
+}
+
+var errOrphan = errors.New("the socket has been closed, and this kernel shows all such sockets as root's")
+
+func isReadable(raw syscall.RawConn) bool {
+	var ready int
+	raw.Control(func(fd uintptr) {
+		for err := error(unix.EINTR); err == unix.EINTR; {
+			ready, err = unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: unix.POLLIN}}, 0)
+		}
+	})
+	return ready > 0
+}
