@@ -153,7 +153,8 @@ func (c *pooled) send(l *binding, out *stream.Writer) error {
 		if err == nil {
 			var writeErr error
 			n, err, writeErr = out.RelayUpTo(c.socket.conn, n)
-			if c.relayed += n; writeErr != nil {
+			c.relayed += n
+			if writeErr != nil {
 				return writeErr
 			}
 		}
