@@ -147,6 +147,20 @@ def overtaking(rows, partitions):
         return f"{many.mapPartitions(slowly(0.5)).sum()} {older.result()}"
 
 
+def helper_thread(rows, partitions):
+    return str(context._jvm.HelperThread.run(context._jsc, rows, partitions))
+
+
+def keep_shuffle(rows, partitions):
+    global kept
+    kept = table(rows, partitions).repartition(partitions, "key")._jdf.queryExecution().toRdd()
+    return read_shuffle()
+
+
+def read_shuffle(*_):
+    return str(kept.count())
+
+
 def page(path):
     with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(context.uiWebUrl + path) as answer:
         return json.load(answer)

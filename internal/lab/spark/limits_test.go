@@ -109,14 +109,42 @@ func TestHostsThatLeaveStopNoJob(t *testing.T) {
 	})
 }
 
+// The kernel of a frozen server still takes connections. Spark's own time-outs must tell, as they do without the plugin:
+// first on the connection that was open, and then on a new one, whose authentication gets no answer.
+func TestAFrozenShuffleServiceCostsNoMaxWait(t *testing.T) {
+	service := secured.with(Conf{
+		"spark.shuffle.service.enabled": "true", "spark.network.timeout": "20s", "spark.network.timeoutInterval": "5s",
+		"spark.executor.heartbeatInterval": "4s", "spark.shuffle.io.retryWait": "1s", "spark.shuffle.io.maxRetries": "1",
+		"spark.worker.timeout": "20", workerCores: "1",
+	})
+	o := cluster.Options{Hosts: 3, Capacity: 50 * coflow.Mbps}
+	if jar != "" {
+		o.Network = network(t, o.Hosts)
+	}
+	r := start(t, newest, o, service)
+	app := r.submit("survivor", r.Plugin(tenant).with(service).with(Conf{"spark.sql.adaptive.enabled": "false"}))
+	want := r.run(app, Job{"keep_shuffle", 100_000, 4})
+	r.signalWorker(1, syscall.SIGSTOP)
+	got, err := r.begin(app, Job{Name: "read_shuffle"})(6 * time.Minute)
+	if err != nil || got.Value != want {
+		t.Fatalf("got %q and %.300v, want %s well within maxWait", got.Value, err, want)
+	}
+	t.Logf("the job took %.0f s", got.Seconds)
+}
+
 // killWorker kills a host's worker, with its executors and its shuffle service.
 func (r rig) killWorker(host int) {
+	r.Helper()
+	r.signalWorker(host, syscall.SIGKILL)
+}
+
+func (r rig) signalWorker(host int, signal syscall.Signal) {
 	r.Helper()
 	processes, _ := filepath.Glob("/proc/[0-9]*")
 	for _, dir := range processes {
 		argv, _ := os.ReadFile(dir + "/cmdline")
 		if bytes.Contains(argv, []byte("--work-dir\x00"+r.dir(host)+"\x00")) {
-			syscall.Kill(-must(strconv.Atoi(filepath.Base(dir)))(r), syscall.SIGKILL)
+			syscall.Kill(-must(strconv.Atoi(filepath.Base(dir)))(r), signal)
 			return
 		}
 	}

@@ -33,12 +33,8 @@ class Agent {
     this.token = token;
   }
 
-  Agent with(String otherToken) {
-    return new Agent(address, () -> otherToken);
-  }
-
-  boolean uses(String someToken) {
-    return someToken.equals(token.get());
+  Agent with(Supplier<String> otherToken) {
+    return new Agent(address, otherToken);
   }
 
   /** Returns the agent's host and allowed ports, and for a token its tenant's standing ticket. */

@@ -31,11 +31,14 @@ final class Connection {
 
   private final Executor executor;
   private final Carrier carrier;
+  private final String host;
+  private final int port;
   private final TransportConf conf;
   private final String appId;
   private final CompletableFuture<TransportClient> connection = new CompletableFuture<>();
   private volatile String executorId;
   private volatile long heardAt = Clock.ms();
+  private volatile long probedAt = Clock.ms(); // when the server last answered a probe
 
   private Stage stage;
   private Ticket ticket; // null while it is parked
@@ -48,12 +51,16 @@ final class Connection {
   Connection(
       Executor executor,
       Carrier carrier,
+      String host,
+      int port,
       Stage stage,
       Ticket ticket,
       TransportConf conf,
       String appId) {
     this.executor = executor;
     this.carrier = carrier;
+    this.host = host;
+    this.port = port;
     this.stage = stage;
     this.ticket = ticket;
     this.conf = conf;
@@ -123,9 +130,16 @@ final class Connection {
     return carrier.endCause.isDone();
   }
 
-  /** Fails blocks with {@link Failure} if the carrier is to blame, and else as Spark would. */
+  /**
+   * Fails blocks with {@link Failure} if the carrier is to blame, and else as Spark would. It runs
+   * asking when the connection is ready, and the server is about to be asked.
+   */
   void fetch(
-      String executorId, String[] ids, BlockFetchingListener outcome, DownloadFileManager files) {
+      String executorId,
+      String[] ids,
+      BlockFetchingListener outcome,
+      DownloadFileManager files,
+      Runnable asking) {
     this.executorId = executorId;
     AtomicInteger left = new AtomicInteger(ids.length);
     BlockFetchingListener judged =
@@ -162,6 +176,7 @@ final class Connection {
             close(cause).thenAccept(why -> Fetch.fail(ids, outcome, why));
             return;
           }
+          asking.run();
           try {
             new OneForOneBlockFetcher(client, appId, executorId, ids, judged, conf, files).start();
           } catch (RuntimeException e) {
@@ -182,28 +197,35 @@ final class Connection {
     return blame;
   }
 
-  private synchronized Throwable attribute(
-      Exception endCause, Throwable symptom, boolean interrupted) {
+  private Throwable attribute(Exception endCause, Throwable symptom, boolean interrupted) {
     if (endCause instanceof Failure) {
       Reason reason = ((Failure) endCause).reason;
-      if (reason == Reason.COFLOW_CLOSED && ticket != null) {
-        stage.refuse(ticket);
+      if (reason == Reason.COFLOW_CLOSED) {
+        refuseTicket();
       }
       if (interrupted && reason != Reason.STALE) {
         executor.metrics.brokenTunnels.inc();
       }
       return endCause;
     }
-    if (interrupted && carrier instanceof Claim && ticket != null) {
+    if (interrupted && carrier instanceof Claim) {
       // A coflow that is cancelled resets its claimed connections, and only the driver can say so.
-      stage.refuse(ticket);
+      refuseTicket();
     }
     for (Throwable t = symptom; t != null; t = t.getCause()) {
-      if (t instanceof TimeoutException && carrier instanceof Tunnel) {
+      if (t instanceof TimeoutException
+          && carrier instanceof Tunnel
+          && executor.probes.answers(host, port)) {
         return new Failure(Reason.PEER_UNREACHABLE, "authentication through a tunnel timed out");
       }
     }
     return new IOException(endCause.getMessage(), symptom);
+  }
+
+  private synchronized void refuseTicket() {
+    if (ticket != null) {
+      stage.refuse(ticket);
+    }
   }
 
   /** Parks the connection if it has been idle for so long, and keeps it alive if it is slow. */
@@ -213,8 +235,31 @@ final class Connection {
       parkIfIdle(idleMs);
       if (pingIsDue()) {
         connection.thenAccept(this::ping);
+        executor.clock.execute(this::closeIfServerIsLost);
       }
     }
+  }
+
+  /**
+   * Pings hold off Spark's timer, so this takes its place. A silent connection may be waiting for
+   * its turn, but not if its server has answered no probe either: that one is frozen, or its host
+   * is gone. It gets as long as Spark would have given it.
+   */
+  private void closeIfServerIsLost() {
+    long timeoutMs = conf.connectionTimeoutMs();
+    if (silentMs() < timeoutMs / 4) {
+      return;
+    }
+    if (executor.probes.answers(host, port)) {
+      probedAt = Clock.ms();
+    } else if (silentMs() > timeoutMs) {
+      close(new IOException(host + ":" + port + " has not answered for " + timeoutMs + " ms"));
+    }
+  }
+
+  /** Returns how long a fetch has gone without a sign of life from the server. */
+  private synchronized long silentMs() {
+    return users == 0 ? 0 : Clock.ms() - Math.max(Math.max(heardAt, probedAt), changedAt);
   }
 
   /** Parking lets the coflow complete, and the agent take the connection away if it needs to. */

@@ -82,7 +82,14 @@ final class Connections {
     carrier.endCause.thenAcceptAsync(endCause -> learn(host, endCause), executor.clock);
     Connection connection =
         new Connection(
-            executor, carrier, stage, ticket, internals.conf(stock), internals.appId(stock));
+            executor,
+            carrier,
+            host,
+            port,
+            stage,
+            ticket,
+            internals.conf(stock),
+            internals.appId(stock));
     connection.connect(internals.factory(stock));
     known.add(connection);
     return connection;

@@ -19,6 +19,7 @@ final class Executor implements ExecutorPlugin {
   private static final long REPORT_MS = 1_000;
 
   final Clock clock = new Clock();
+  final Probes probes = new Probes();
   Settings settings;
   Metrics metrics;
   Agent agent;

@@ -22,6 +22,11 @@ final class Fetch {
     /** Fails blocks with {@link Failure} if the tunnel is to blame. */
     void tunnelled(String[] ids, BlockFetchingListener outcome);
 
+    /** Returns when a call of tunnelled last got as far as asking the server, if one has. */
+    default long connectedAt() {
+      return Long.MIN_VALUE;
+    }
+
     void direct(String[] ids, BlockFetchingListener outcome);
 
     /** Reports whether the task no longer wants the blocks. */
@@ -58,6 +63,8 @@ final class Fetch {
   private final Set<String> missing;
   private Try current;
   private long waitedMs; // since a block last arrived
+  private long outageMs; // of that, the time without agents, which maxWait bounds
+  private boolean inOutage; // the last try failed for lack of an agent
   private long countedAt; // the time up to which waitedMs is counted
 
   Fetch(
@@ -112,6 +119,8 @@ final class Fetch {
           return false;
         }
         waitedMs = 0;
+        outageMs = 0;
+        inOutage = false;
         countedAt = route.ms();
         return true;
       }
@@ -149,10 +158,7 @@ final class Fetch {
     if (missing.isEmpty()) {
       return;
     }
-    long now = route.ms();
-    metrics.waitMs(reason).inc(now - countedAt);
-    waitedMs += now - countedAt;
-    countedAt = now;
+    countWait(reason);
     if (route.abandoned()) {
       giveUp(failure);
     } else if (reason == Reason.PEER_UNREACHABLE && route.executorIsDead()) {
@@ -168,13 +174,29 @@ final class Fetch {
     } else if (farHostIsSuspect(reason) && route.serverIsGone()) {
       // Stock Spark would fail here too. It gets what it would have got, and makes its own retries.
       giveUp(new IOException("the server of these blocks is gone, and " + failure.getMessage()));
-    } else if (waitedMs < settings.maxWaitMs) {
+    } else if (outageMs < settings.maxWaitMs) {
       retry(failure);
     } else if (reason == Reason.PEER_UNREACHABLE) {
       giveUp(failure); // the host is gone, and Spark should compute its blocks again
     } else {
       cancel(failure);
     }
+  }
+
+  /**
+   * An outage lasts from a failure until the next try has a connection, or else has failed too. The
+   * time that a fetch spends in the queue for admission, or behind other coflows, is no outage.
+   */
+  private void countWait(Reason reason) {
+    long now = route.ms();
+    if (inOutage) {
+      long connectedAt = route.connectedAt();
+      outageMs += (connectedAt > countedAt ? connectedAt : now) - countedAt;
+    }
+    inOutage = reason.remedy == Remedy.BY_SETTING;
+    metrics.waitMs(reason).inc(now - countedAt);
+    waitedMs += now - countedAt;
+    countedAt = now;
   }
 
   /** The server is looked at only once the wait is longer than an agent takes to restart. */

@@ -3,20 +3,24 @@ package io.shufflefair.spark;
 import java.lang.reflect.Field;
 import java.util.ArrayList;
 import java.util.List;
+import org.apache.spark.TaskContext;
 import org.apache.spark.network.client.TransportClientFactory;
+import org.apache.spark.network.shuffle.BlockFetchingListener;
 import org.apache.spark.network.shuffle.BlockStoreClient;
 import org.apache.spark.network.util.TransportConf;
 import org.apache.spark.storage.BlockManager;
 import org.apache.spark.storage.BlockManagerMessages.IsExecutorAlive;
+import org.apache.spark.storage.ShuffleBlockFetcherIterator;
 import scala.reflect.ClassTag$;
 
-/** The five private fields of Spark that the plugin touches. All are looked up at start-up. */
+/** The six private fields of Spark that the plugin touches. All are looked up at start-up. */
 final class Internals {
   private final Field client;
   private final Field factory;
   private final Field conf;
   private final Field appId;
   private final Field bootstraps;
+  private final Field readersTask;
 
   Internals(String version) {
     if (!version.matches("(3\\.5|4\\.[0-3])\\..*")) {
@@ -28,6 +32,7 @@ final class Internals {
       conf = field(BlockStoreClient.class, "transportConf");
       appId = field(BlockStoreClient.class, "appId");
       bootstraps = field(TransportClientFactory.class, "clientBootstraps");
+      readersTask = fieldOfType(ShuffleBlockFetcherIterator.class, TaskContext.class);
     } catch (NoSuchFieldException e) {
       throw unsupported(version, "this build has no field " + e.getMessage());
     }
@@ -67,6 +72,20 @@ final class Internals {
     return (String) read(appId, stock);
   }
 
+  /**
+   * Returns the task that a fetch is for, or null. A task may read its input on any thread, so the
+   * thread is asked only if the listener does not belong to one of Spark's shuffle readers.
+   */
+  TaskContext taskOf(BlockFetchingListener listener) {
+    for (Field field : listener.getClass().getDeclaredFields()) {
+      if (field.getType() == ShuffleBlockFetcherIterator.class) {
+        field.setAccessible(true);
+        return (TaskContext) read(readersTask, read(field, listener));
+      }
+    }
+    return TaskContext.get();
+  }
+
   /** Reports whether the driver has given up on the executor that would serve these blocks. */
   static boolean isDead(BlockManager blocks, String executorId) {
     if (blocks.externalShuffleServiceEnabled()) {
@@ -85,6 +104,16 @@ final class Internals {
     Field field = owner.getDeclaredField(name);
     field.setAccessible(true);
     return field;
+  }
+
+  /** Scala's compiler chooses the names of some fields, and their types are the safer mark. */
+  private static Field fieldOfType(Class<?> owner, Class<?> type) throws NoSuchFieldException {
+    for (Field field : owner.getDeclaredFields()) {
+      if (field.getType() == type) {
+        return field(owner, field.getName());
+      }
+    }
+    throw new NoSuchFieldException("of type " + type.getSimpleName() + " in " + owner.getName());
   }
 
   private static Object read(Field field, Object owner) {

@@ -25,7 +25,6 @@ final class ScheduledClient extends BlockStoreClient {
   private final BlockManager blocks;
   private final BlockStoreClient stock;
   private final Connections connections;
-  private final Probes probes = new Probes();
 
   ScheduledClient(Executor executor, Internals internals, BlockManager blocks) {
     this.executor = executor;
@@ -43,7 +42,7 @@ final class ScheduledClient extends BlockStoreClient {
       String[] blockIds,
       BlockFetchingListener listener,
       DownloadFileManager files) {
-    Route route = new Route(TaskContext.get(), host, port, executorId, files);
+    Route route = new Route(internals.taskOf(listener), host, port, executorId, files);
     // A Fetch absorbs the tunnels' failures. Those of the far executor get Spark's usual retries.
     RetryingBlockTransferor.BlockTransferStarter starter =
         (ids, outcome) ->
@@ -64,6 +63,7 @@ final class ScheduledClient extends BlockStoreClient {
     private final int port;
     private final String executorId;
     private final DownloadFileManager files;
+    private volatile long connectedAt = Long.MIN_VALUE;
 
     Route(TaskContext task, String host, int port, String executorId, DownloadFileManager files) {
       this.task = task;
@@ -90,11 +90,18 @@ final class ScheduledClient extends BlockStoreClient {
                   return;
                 }
                 try {
-                  connections.to(stage, ticket, host, port).fetch(executorId, ids, outcome, files);
+                  connections
+                      .to(stage, ticket, host, port)
+                      .fetch(executorId, ids, outcome, files, () -> connectedAt = Clock.ms());
                 } catch (Failure | RuntimeException e) {
                   Fetch.fail(ids, outcome, e);
                 }
               });
+    }
+
+    @Override
+    public long connectedAt() {
+      return connectedAt;
     }
 
     @Override
@@ -114,7 +121,7 @@ final class ScheduledClient extends BlockStoreClient {
 
     @Override
     public boolean serverIsGone() {
-      return probes.isGone(host, port);
+      return executor.probes.isGone(host, port);
     }
 
     @Override

@@ -74,7 +74,7 @@ final class Settings {
     };
   }
 
-  static String readToken(Path file) throws IOException {
+  private static String readToken(Path file) throws IOException {
     return new String(Files.readAllBytes(file), StandardCharsets.UTF_8).trim();
   }
 

@@ -73,10 +73,19 @@ final class Stage {
   synchronized CompletableFuture<Ticket> ticket() {
     if (ticket == null || ticket.isCompletedExceptionally()) {
       ticket = ask();
-    } else if (ticket.isDone() && ticket.join().standing && Clock.ms() - askedAt > RECHECK_MS) {
-      ask().thenAccept(this::replace);
+    } else {
+      Ticket held = held();
+      if (held != null && held.standing && Clock.ms() - askedAt > RECHECK_MS) {
+        ask().thenAccept(this::replace);
+      }
     }
     return ticket;
+  }
+
+  /** Returns the ticket, or null. A question can fail at any moment until it is done. */
+  private Ticket held() {
+    boolean answered = ticket != null && ticket.isDone() && !ticket.isCompletedExceptionally();
+    return answered ? ticket.join() : null;
   }
 
   private CompletableFuture<Ticket> ask() {
@@ -87,7 +96,7 @@ final class Stage {
         () -> {
           try {
             answer.complete(executor.ticket(Driver.TICKET, this, stale));
-          } catch (Failure failure) {
+          } catch (Failure | RuntimeException failure) {
             answer.completeExceptionally(failure);
           }
         });
@@ -100,7 +109,7 @@ final class Stage {
 
   /** Notes that a ticket's coflow takes no more tunnels, so the next fetch asks for another. */
   synchronized void refuse(Ticket tried) {
-    if (ticket != null && !ticket.isCompletedExceptionally() && tried.sameAs(ticket.getNow(null))) {
+    if (tried.sameAs(held())) {
       refused = tried.text;
       ticket = null;
     }

@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 
 /** The tenants that a driver acts for: its own, and those whose tokens are in its directory. */
 final class Tenants {
@@ -23,6 +24,7 @@ final class Tenants {
   static final class Tenant {
     final Agent agent;
     volatile String standingTicket; // null until the agent has given one
+    private String firstToken; // what its file held when it was made
     private volatile long renewAt = Long.MIN_VALUE;
 
     Tenant(Agent agent) {
@@ -54,7 +56,7 @@ final class Tenants {
     clock.every(TICK_MS, () -> others.values().forEach(Tenant::renewIfDue));
   }
 
-  /** Returns the driver's own tenant for an empty name. A token is read anew for every stage. */
+  /** Returns the driver's own tenant for an empty name. Its token is read anew for every call. */
   Tenant named(String name) throws Failure {
     if (name.isEmpty()) {
       return own;
@@ -62,15 +64,18 @@ final class Tenants {
     if (directory == null || !name.matches("[A-Za-z0-9][A-Za-z0-9._-]*")) {
       throw unknown(name, "set " + Settings.TOKEN_DIR + " for the driver, and give a plain name");
     }
-    String token;
+    Supplier<String> token;
     try {
-      token = Settings.readToken(directory.resolve(name + ".token"));
+      token = Settings.follow(directory.resolve(name + ".token"));
     } catch (IOException e) {
       throw unknown(name, "it cannot read " + e.getMessage());
     }
     Tenant tenant = others.get(name);
-    if (tenant == null || !tenant.agent.uses(token)) {
+    // Another token may be another tenant's, so it does not inherit the standing ticket.
+    String present = token.get();
+    if (tenant == null || !present.equals(tenant.firstToken)) {
       tenant = new Tenant(own.agent.with(token));
+      tenant.firstToken = present;
       others.put(name, tenant);
       clock.execute(tenant::renewIfDue);
     }

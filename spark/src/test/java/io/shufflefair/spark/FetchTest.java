@@ -24,6 +24,7 @@ class FetchTest implements Fetch.Route, BlockFetchingListener {
   private final List<String> heard = new ArrayList<>();
   private final Queue<Runnable> due = new ArrayDeque<>();
   private long now;
+  private long connectedAt = Long.MIN_VALUE;
   private String[] asked;
   private String[] askedDirectly;
   private BlockFetchingListener tunnel;
@@ -127,6 +128,39 @@ class FetchTest implements Fetch.Route, BlockFetchingListener {
     assertEquals(10, now / 60_000);
   }
 
+  @Test
+  void timeInTheQueueIsNoOutage() {
+    start("wait");
+    while (now < 3_600_000) {
+      breakTunnel(Reason.NOT_ADMITTED);
+    }
+    breakTunnel(Reason.AGENT_DOWN);
+    breakTunnel(Reason.AGENT_DOWN);
+    assertNull(cancelled);
+  }
+
+  @Test
+  void timeBehindOtherCoflowsIsNoOutage() {
+    start("wait");
+    for (int restarts = 0; restarts < 100; restarts++) {
+      connectedAt = now;
+      now += restarts % 2 == 0 ? 3_600_000 : 30_000;
+      breakTunnel(Reason.AGENT_DOWN);
+    }
+    assertNull(cancelled);
+    assertHeard("");
+  }
+
+  @Test
+  void connectionsThatBreakAtOnceAreNotTriedForEver() {
+    start("wait");
+    while (cancelled == null && now < 3_600_000) {
+      connectedAt = now;
+      breakTunnel(Reason.AGENT_DOWN);
+    }
+    assertEquals(10, now / 60_000);
+  }
+
   private void start(String whenUnavailable) {
     SparkConf conf = new SparkConf(false).set(Settings.WHEN_UNAVAILABLE, whenUnavailable);
     new Fetch(this, new Settings(conf), metrics, new String[] {"a", "b", "c"}, this).start();
@@ -162,6 +196,11 @@ class FetchTest implements Fetch.Route, BlockFetchingListener {
   public void tunnelled(String[] ids, BlockFetchingListener outcome) {
     asked = ids;
     tunnel = outcome;
+  }
+
+  @Override
+  public long connectedAt() {
+    return connectedAt;
   }
 
   @Override
