@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"crypto/rand"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -13,6 +14,7 @@ import (
 	"os"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -25,21 +27,23 @@ const cancelTimeout = 5 * time.Second
 //
 // When job returns nil, Coflow half-closes the sockets that are still open, discards what their servers still send, and
 // waits until those have closed too. Then it seals the coflow, and waits until it is complete. If job fails, a
-// connection breaks or ctx ends, it resets the open sockets and cancels the coflow.
+// connection breaks or ctx ends, it cancels the coflow, also one that is still queued. It then resets every socket on
+// which the job has not called CloseWrite, even those that the job has closed: see Conn.
 func (c *Client) Coflow(ctx context.Context, name string, job func(*Scope) error) (Coflow, error) {
 	entrance, err := c.hostName(ctx)
 	if err != nil {
 		return Coflow{}, err
 	}
 	here := []string{entrance}
-	cf, err := c.Register(ctx, Registration{Name: name, Entrances: here})
+	cf, err := c.registerOrWithdraw(ctx, Registration{Name: name, Entrances: here})
 	if err != nil {
 		return cf, err
 	}
-	s := &Scope{client: c, ticket: cf.Ticket, open: map[*net.TCPConn]struct{}{}}
+	s := &Scope{client: c, ticket: cf.Ticket, open: map[*Conn]struct{}{}}
 	var stop context.CancelFunc
 	s.ctx, stop = context.WithCancel(ctx)
 	defer stop()
+	s.job, s.endJob = context.WithCancelCause(ctx)
 	defer context.AfterFunc(ctx, s.abandon)()
 	completed := false
 	defer func() { // also after a panic
@@ -56,10 +60,38 @@ func (c *Client) Coflow(ctx context.Context, name string, job func(*Scope) error
 	if err := s.finish(); err != nil {
 		return cf, err
 	}
-	ended, err := c.SealAndWait(ctx, cf.ID, Seal{Tunnels: true, Hosts: here})
+	ended, err := c.SealAndWait(ctx, cf.ID, Seal{Tunnels: true, Hosts: here, AcceptBroken: s.acceptBroken.Load()})
+	if errors.Is(err, ErrConflict) { // Another caller with this name has sealed it, and the registration covers this host.
+		ended, err = c.Wait(ctx, cf.ID)
+	}
 	completed = err == nil
 	return cmp.Or(ended, cf), err
 }
+
+// registerOrWithdraw is Register for a caller that will not come back. If ctx ends first, it cancels the coflow, which
+// would otherwise be admitted later, and hold one of its tenant's places until it was abandoned.
+func (c *Client) registerOrWithdraw(ctx context.Context, r Registration) (Coflow, error) {
+	r.Name = cmp.Or(r.Name, rand.Text())
+	cf, err := c.Register(ctx, r)
+	if err == nil || !expired(ctx) {
+		return cf, err
+	}
+	brief, cancel := context.WithTimeout(context.WithoutCancel(ctx), cancelTimeout)
+	defer cancel()
+	if cf.ID == 0 { // The registration may have taken effect, and its answer been lost.
+		cf, _ = c.Find(brief, r.Tenant, r.Name)
+	}
+	if cf.ID != 0 {
+		withdrawn, _ := c.Cancel(brief, cf.ID, "the job gave up waiting")
+		cf = cmp.Or(withdrawn, cf)
+	}
+	return cf, err
+}
+
+// maxWithheld bounds the connections that a job has closed, and whose clean ends wait for it to return.
+const maxWithheld = 4096
+
+var errSucceeded = errors.New("the job has returned nil")
 
 // A Scope makes the connections of one call of Client.Coflow. It is safe for concurrent use.
 type Scope struct {
@@ -68,10 +100,14 @@ type Scope struct {
 	ctx      context.Context
 	watchers sync.WaitGroup // one for each connection, until the agent has said how it ended
 
-	mu        sync.Mutex
-	open      map[*net.TCPConn]struct{}
-	finishing bool  // no more connections may be made
-	failure   error // of the first connection that broke
+	job          context.Context // ends with the job, and with errSucceeded if that has gone well
+	endJob       context.CancelCauseFunc
+	withheld     atomic.Int64
+	acceptBroken atomic.Bool
+
+	mu      sync.Mutex
+	open    map[*Conn]struct{} // those that the job has not closed
+	failure error              // of the first connection that broke
 }
 
 // A TunnelError says why a connection was refused or broke. docs/tunnels.md lists the codes.
@@ -135,8 +171,13 @@ func (c *Client) hostName(ctx context.Context) (string, error) {
 
 // Connect returns a connection to a port on another host, whose bytes in both directions belong to the coflow. The
 // host is given by its name in the cluster, its address or its DNS name. If the server refuses, the first read or
-// write fails. Closing the connection with an answer unread breaks it, as in TCP.
-func (s *Scope) Connect(host string, port uint16) (_ *net.TCPConn, err error) {
+// write fails.
+func (s *Scope) Connect(host string, port uint16) (*Conn, error) { return s.connect(host, port, false) }
+
+func (s *Scope) connect(host string, port uint16, library bool) (_ *Conn, err error) {
+	if s.withheld.Load() >= maxWithheld {
+		return nil, fmt.Errorf("%d closed connections wait for the job to return: call CloseWrite on each that is whole", maxWithheld)
+	}
 	answer, err := s.client.callAgent(s.ctx, "/v1/tunnel", map[string]any{"ticket": s.ticket, "host": host, "port": port, "once": true})
 	if err != nil {
 		return nil, err
@@ -151,20 +192,20 @@ func (s *Scope) Connect(host string, port uint16) (_ *net.TCPConn, err error) {
 	if err != nil {
 		return nil, err
 	}
-	dialled, err := new(net.Dialer).DialContext(s.ctx, "tcp", net.JoinHostPort(listening.Host, strconv.Itoa(listening.Port)))
+	dialled, err := (&net.Dialer{Control: resetOnClose}).DialContext(s.ctx, "tcp", net.JoinHostPort(listening.Host, strconv.Itoa(listening.Port)))
 	if err != nil {
 		return nil, err
 	}
-	conn := dialled.(*net.TCPConn)
+	conn := &Conn{TCPConn: dialled.(*net.TCPConn), scope: s, library: library}
 	// The job must not have the socket before the agent has accepted it, since the agent cannot tell who owned a closed one.
 	if _, err := nextEvent(events); err != nil {
-		reset(conn)
+		_ = dialled.Close()
 		return nil, err
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.finishing {
-		reset(conn)
+	if s.job.Err() != nil {
+		_ = dialled.Close()
 		return nil, errors.New("the coflow's job has returned")
 	}
 	s.open[conn] = struct{}{}
@@ -173,23 +214,23 @@ func (s *Scope) Connect(host string, port uint16) (_ *net.TCPConn, err error) {
 		if _, err := nextEvent(events); err != nil {
 			s.fail(fmt.Errorf("the connection to %s broke: %w", net.JoinHostPort(host, strconv.Itoa(int(port))), err))
 		}
-		s.forgetIfClosed(conn)
 	})
 	return conn, nil
 }
 
 // DialContext is Connect for a library that takes a dialer, such as http.Transport. The coflow's context governs.
+// Such a library never calls CloseWrite, so its Close ends a connection at once if it has read an answer to its last write.
 func (s *Scope) DialContext(_ context.Context, _, address string) (net.Conn, error) {
 	host, digits, _ := net.SplitHostPort(address)
 	port, err := strconv.ParseUint(digits, 10, 16)
 	if err != nil {
 		return nil, fmt.Errorf("address %q: write it as host:port", address)
 	}
-	conn, err := s.Connect(host, uint16(port))
+	conn, err := s.connect(host, uint16(port), true)
 	if err != nil {
 		return nil, err
 	}
-	return conn, nil
+	return libraryConn{conn}, nil
 }
 
 func (s *Scope) fail(err error) {
@@ -198,42 +239,48 @@ func (s *Scope) fail(err error) {
 	s.failure = cmp.Or(s.failure, err)
 }
 
-// forgetIfClosed keeps a long job from piling up connections. One that is still open may hold bytes for the job to read.
-func (s *Scope) forgetIfClosed(conn *net.TCPConn) {
+// AcceptBroken says that the job has its answers, or has retried what broke. Connections that have broken, or break
+// later, then fail neither the call nor the coflow. A job that speaks TLS needs this: TLS's closing message to a peer
+// that has already closed cannot be told from a lost upload.
+func (s *Scope) AcceptBroken() { s.acceptBroken.Store(true) }
+
+func (s *Scope) forget(conn *Conn) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if raw, err := conn.SyscallConn(); err != nil || raw.Control(func(uintptr) {}) != nil {
-		delete(s.open, conn)
-	}
+	delete(s.open, conn)
 }
 
-// finish waits for every connection to end.
+// finish ends every connection cleanly, and waits until their servers have too.
 func (s *Scope) finish() error {
 	s.mu.Lock()
-	s.finishing = true
+	s.endJob(errSucceeded)
+	if context.Cause(s.job) != errSucceeded { // A job may return nil because its context has ended.
+		s.mu.Unlock()
+		return s.ctx.Err()
+	}
 	for conn := range s.open {
 		s.watchers.Go(func() {
-			_ = conn.CloseWrite() // the agent tells what became of a socket that is closed or broken
-			_, _ = io.Copy(io.Discard, conn)
+			if !conn.abortive.Load() {
+				_ = conn.CloseWrite() // the agent tells what became of a socket that is closed or broken
+				_, _ = io.Copy(io.Discard, conn)
+			}
 			_ = conn.Close()
 		})
 	}
 	s.mu.Unlock()
 	s.watchers.Wait()
+	if s.acceptBroken.Load() {
+		return s.ctx.Err()
+	}
 	return cmp.Or(s.ctx.Err(), s.failure)
 }
 
-// abandon resets the open connections, so that no server mistakes part of a stream for the whole.
+// abandon resets the connections that have not ended, so that no server mistakes part of a stream for the whole.
 func (s *Scope) abandon() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.finishing = true
+	s.endJob(nil)
 	for conn := range s.open {
-		reset(conn)
+		_ = conn.TCPConn.Close()
 	}
-}
-
-func reset(conn *net.TCPConn) {
-	_ = conn.SetLinger(0)
-	_ = conn.Close()
 }

@@ -2,19 +2,20 @@ from __future__ import annotations
 
 import contextlib
 import os
-import select
 import socket
-import struct
 import threading
 import uuid
 from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
-from ._agent import ANSWER_TIMEOUT, Agent, Answer, Deadline, Error, persist
+from ._agent import Agent, Deadline, Error, persist
+from ._connection import Connection
 
 # After an exception the coflow is cancelled if that can be done in this time. Otherwise it expires.
 CANCEL_PATIENCE = 5.0
+# This bounds the sockets that a program has closed, and whose clean ends wait for the end of the block.
+MAX_WITHHELD = 4096
 
 
 class Client:
@@ -44,14 +45,30 @@ class Client:
         `timeout` bounds the wait for admission and the wait at the end, each in seconds.
         """
         name = name or uuid.uuid4().hex
-        admitted = self._call("/v1/register", {"name": name}, Deadline(timeout))
+        admitted = self._register(name, Deadline(timeout))
         coflow = Coflow(self, name, admitted["id"], admitted["ticket"])
+        owner = os.getpid()  # A forked process that leaves the block does not end it.
         try:
             yield coflow
-            coflow._finish(Deadline(timeout))
+            if os.getpid() == owner:
+                coflow._finish(Deadline(timeout))
         except BaseException as error:
-            coflow._cancel(error)
+            if os.getpid() == owner:
+                coflow._cancel(error)
             raise
+
+    def _register(self, name: str, deadline: Deadline) -> dict[str, Any]:
+        try:
+            return self._call("/v1/register", {"name": name}, deadline)
+        except BaseException as error:
+            # Unless it was refused, it may be queued. It would be admitted later, and hold its tenant's place.
+            if not isinstance(error, Error):
+                self._cancel({"name": name, "reason": "the job gave up waiting"})
+            raise
+
+    def _cancel(self, request: dict[str, Any]) -> None:
+        with contextlib.suppress(Error, OSError):
+            self._call("/v1/cancel", request, Deadline(CANCEL_PATIENCE))
 
     def _call(self, path: str, body: dict[str, Any], deadline: Deadline) -> dict[str, Any]:
         def attempt() -> dict[str, Any]:
@@ -72,9 +89,10 @@ class Coflow:
         self._client = client
         self._ticket = ticket
         self._lock = threading.Lock()
-        self._connections: list[_Connection] = []
+        self._connections: list[Connection] = []
         self._failure: Error | None = None  # of a connection that has been forgotten
         self._ended = False
+        self._accept_broken = False
 
     def connect(self, host: str, port: int, *, timeout: float | None = None) -> socket.socket:
         """Returns a connection to a port on another host, whose bytes in both directions belong to the coflow.
@@ -84,7 +102,7 @@ class Coflow:
         self._check_open()
         self._forget_finished()
         request = {"ticket": self._ticket, "host": host, "port": port, "once": True}
-        connection = persist(lambda: _Connection(self._client._agent, request), Deadline(timeout))
+        connection = persist(lambda: Connection(self._client._agent, request), Deadline(timeout))
         connection.socket.settimeout(timeout)
         with self._lock:
             if self._ended:
@@ -92,6 +110,14 @@ class Coflow:
             self._check_open()
             self._connections.append(connection)
         return connection.socket
+
+    def accept_broken(self) -> None:
+        """Says that the job has its answers, or has retried what broke.
+
+        Connections that have broken, or break later, then fail neither the block nor the coflow. A job that speaks TLS
+        needs this: TLS's closing message to a peer that has already closed cannot be told from a lost upload.
+        """
+        self._accept_broken = True
 
     def _check_open(self) -> None:
         if self._ended:
@@ -106,22 +132,32 @@ class Coflow:
                     connection.finish(Deadline(None))
                 except Error as error:
                     self._failure = self._failure or error
+            if sum(c.withheld for c in self._connections) >= MAX_WITHHELD:
+                advice = "call shutdown(SHUT_WR) on each that is whole"
+                raise Error("agent_full", f"{MAX_WITHHELD} closed sockets wait for the end of the block: {advice}")
 
-    def _end(self) -> list[_Connection]:
+    def _end(self) -> list[Connection]:
         with self._lock:
             self._ended = True
             return self._connections
 
     def _finish(self, deadline: Deadline) -> None:
         connections = self._end()
-        if self._failure:
+        if self._failure and not self._accept_broken:
             raise self._failure
-        for connection in connections:
-            connection.half_close()
-        for connection in connections:
-            connection.finish(deadline)
+        for step in Connection.half_close, Connection.finish:
+            for connection in connections:
+                try:
+                    step(connection, deadline)
+                except Error:
+                    if not self._accept_broken:
+                        raise
         # The agent adds its own host, and the coordinators add every other that registered the name.
-        self._client._call("/v1/seal", {"id": self.id, "hosts": []}, deadline)
+        try:
+            self._client._call("/v1/seal", {"id": self.id, "hosts": [], "accept_broken": self._accept_broken}, deadline)
+        except Error as error:
+            if error.code != "coflow_closed":  # Another block with this name may have sealed it. The wait will tell.
+                raise
         while True:
             found = self._client._call("/v1/wait", {"id": self.id}, deadline)
             if found["state"] == "complete":
@@ -134,66 +170,4 @@ class Coflow:
     def _cancel(self, why: BaseException) -> None:
         for connection in self._end():
             connection.reset()
-        reason = f"the job raised {type(why).__name__}"
-        with contextlib.suppress(Error, OSError):
-            self._client._call("/v1/cancel", {"id": self.id, "reason": reason}, Deadline(CANCEL_PATIENCE))
-
-
-class _Connection:
-    """A socket through a tunnel of its own, and the events with which the agent tells how it ends."""
-
-    def __init__(self, agent: Agent, request: dict[str, Any]) -> None:
-        self._target = f"{request['host']}:{request['port']}"
-        with contextlib.ExitStack() as undo:
-            self._events: Answer = agent.open("/v1/tunnel", request)
-            undo.callback(self._events.close)
-            entrance = self._events.next()
-            try:
-                self.socket = socket.create_connection((entrance["host"], entrance["port"]), ANSWER_TIMEOUT)
-            except OSError as error:
-                raise Error("no_agent", f"the agent's port for {self._target} is gone ({error})") from error
-            undo.callback(self.socket.close)
-            # Until it has accepted, the agent could not tell whose a closed socket was.
-            self._events.next()
-            undo.pop_all()
-
-    def is_over(self) -> bool:
-        """Reports whether the program has closed the socket, and the agent has said how the connection ended."""
-        if self.socket.fileno() >= 0:
-            return False
-        poll = select.poll()
-        poll.register(self._events, select.POLLIN)
-        return bool(poll.poll(0))
-
-    def half_close(self) -> None:
-        with contextlib.suppress(OSError):  # It may be closed, or broken, which the agent will tell.
-            self.socket.shutdown(socket.SHUT_WR)
-
-    def finish(self, deadline: Deadline) -> None:
-        """Waits until the server has closed too, and raises if the connection broke."""
-        waiting_for = f"the connection to {self._target} has not ended"
-        try:
-            self._drain(deadline, waiting_for)
-            self._events.next(deadline.remaining(waiting_for))
-        except Error as error:
-            deadline.remaining(waiting_for)
-            raise Error(error.code, f"the connection to {self._target} broke: {error.message}") from None
-        finally:
-            self._events.close()
-        self.socket.close()
-
-    def _drain(self, deadline: Deadline, waiting_for: str) -> None:
-        while True:
-            timeout = deadline.remaining(waiting_for)
-            try:
-                self.socket.settimeout(timeout)
-                if not self.socket.recv(1 << 16):
-                    return
-            except OSError:  # The agent tells what became of a socket that is closed or broken.
-                return
-
-    def reset(self) -> None:
-        with contextlib.suppress(OSError):
-            self.socket.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
-        self.socket.close()
-        self._events.close()
+        self._client._cancel({"id": self.id, "reason": f"the job raised {type(why).__name__}"})

@@ -266,10 +266,18 @@ func awaitCoflow(ctx context.Context, caller *client.Client, r waiting) (any, er
 
 type cancellation struct {
 	ID     client.ID `json:"id"`
+	Name   string    `json:"name"` // for a caller that was never admitted, and so has no ID
 	Reason string    `json:"reason"`
 }
 
 func cancelCoflow(ctx context.Context, caller *client.Client, r cancellation) (any, error) {
+	if r.ID == 0 && r.Name != "" {
+		found, err := caller.Find(ctx, "", r.Name)
+		if err != nil {
+			return nil, err
+		}
+		r.ID = found.ID
+	}
 	cf, err := caller.Cancel(ctx, r.ID, r.Reason)
 	return showOutcome(cf), err
 }

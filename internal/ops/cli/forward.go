@@ -95,6 +95,11 @@ func (f *forwarder) run(cmd *cobra.Command, args []string) error {
 	}
 	cf, err := c.Register(cmd.Context(), client.Registration{Name: f.name, Entrances: []string{entrance}})
 	if err != nil {
+		if cf.State == client.Queued && f.name == "" { // Nobody could use it, and it would take its tenant's place.
+			brief, cancel := context.WithTimeout(context.WithoutCancel(cmd.Context()), 5*time.Second)
+			defer cancel()
+			_, _ = c.Cancel(brief, cf.ID, "forward gave up waiting")
+		}
 		return err
 	}
 	f.request.Ticket = cf.Ticket

@@ -1,0 +1,135 @@
+package tunnel_test
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"os/exec"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/shufflefair/shufflefair/client"
+	"github.com/shufflefair/shufflefair/internal/lab/cluster"
+	"github.com/shufflefair/shufflefair/internal/sys/testenv"
+	apiv1 "github.com/shufflefair/shufflefair/proto/shufflefair/v1"
+)
+
+// Each case of python/tests/test_block_endings.py is a subtest, on a cluster of its own.
+func TestHowAPythonBlockEnds(t *testing.T) {
+	testenv.Long(t)
+	testenv.Need(t, "python3")
+	t.Parallel()
+	for _, name := range []string{
+		"an_exception_inside_the_sockets_own_with_resets_it",
+		"a_job_that_is_terminated_resets_its_sockets",
+		"success_means_that_the_server_read_the_bytes",
+		"a_server_that_hangs_up_at_once_is_no_success",
+		"bytes_in_a_sockets_file_are_sent_or_missed",
+		"a_socket_that_was_wrapped_is_ended_too",
+		"a_forked_worker_does_not_hold_the_block_up",
+		"giving_up_in_the_queue_leaves_no_coflow",
+		"every_other_way_of_failing_resets_too",
+		"a_job_that_is_killed_resets_its_sockets",
+		"a_socket_that_is_closed_in_good_order_ends_at_once",
+		"a_retry_needs_the_jobs_word",
+		"a_forked_process_that_exits_leaves_the_block_alone",
+		"wrapped_sockets_in_turn_hold_few_files",
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			b := newTestbed(t)
+			must(b.job.Cancel(b.ctx, b.coflow.ID, "not needed"))
+			must(b.Admin.Admin().PutTenant(b.ctx, &apiv1.PutTenantRequest{Name: cluster.DefaultTenant, MaxActive: new(uint32(1))}))
+			tests := exec.CommandContext(b.ctx, "python3", "-B", "../../../python/tests/test_block_endings.py", "Endings.test_"+name)
+			tests.Env = append(os.Environ(), "PYTHONPATH=../../../python", "TEST_SERVER_IP="+b.targetIP(),
+				"SHUFFLEFAIR_AGENT="+b.Socket(0), "SHUFFLEFAIR_TOKEN_FILE=", "SHUFFLEFAIR_TOKEN="+b.Secrets.TenantTokens[cluster.DefaultTenant])
+			if out, err := tests.CombinedOutput(); err != nil {
+				t.Errorf("%v\n%s", err, out)
+			}
+		})
+	}
+}
+
+func TestGosCoflowLeavesNoCoflowWhenItGivesUpInTheQueue(t *testing.T) {
+	t.Parallel()
+	b := newTestbed(t) // its coflow takes the tenant's one place
+	must(b.Admin.Admin().PutTenant(b.ctx, &apiv1.PutTenantRequest{Name: cluster.DefaultTenant, MaxActive: new(uint32(1))}))
+	within := func(patience time.Duration, name string) error {
+		ctx, cancel := context.WithTimeout(b.ctx, patience)
+		defer cancel()
+		_, err := b.job.Coflow(ctx, name, func(*client.Scope) error { return nil })
+		return err
+	}
+	if err := within(time.Second, "impatient"); !errors.Is(err, context.DeadlineExceeded) {
+		t.Fatal("it was not queued:", err)
+	}
+	must(b.job.Cancel(b.ctx, b.coflow.ID, "make room"))
+	if err := within(10*time.Second, "next"); err != nil {
+		t.Errorf("on an idle cluster the next job got %q, since the one that gave up is %v", err, must(b.job.Find(b.ctx, "", "impatient")).State)
+	}
+}
+
+// A job that fails closes its connections on the way out, as Go programs do.
+func TestGosCoflowResetsWhatAFailedJobHasClosed(t *testing.T) {
+	t.Parallel()
+	b := newTestbed(t)
+	target, arrived := b.listen(allowedPort), make(chan error, 1)
+	go func() {
+		_, err := io.ReadAll(b.own(must(target.Accept())))
+		arrived <- err
+	}()
+	_, _ = b.job.Coflow(b.ctx, "", func(s *client.Scope) error {
+		conn := must(s.Connect("h1", allowedPort))
+		defer conn.Close()
+		must(conn.Write(make([]byte, 50_000)))
+		time.Sleep(200 * time.Millisecond)
+		return errors.New("the disk has failed")
+	})
+	if <-arrived == nil {
+		t.Error("the server read a clean end after a part of the data")
+	}
+}
+
+// docs/tunnels.md: "give s.DialContext to an http.Transport".
+func TestGosCoflowCarriesHTTPS(t *testing.T) {
+	testenv.Long(t)
+	t.Parallel()
+	b := newTestbed(t)
+	server := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { _, _ = io.Copy(w, r.Body) }))
+	server.Listener.Close()
+	server.Listener = b.listen(allowedPort)
+	server.StartTLS()
+	defer server.Close()
+	for _, way := range []string{"left open", "CloseIdleConnections", "DisableKeepAlives"} {
+		const rounds = 50
+		var failures []error
+		for range rounds {
+			_, err := b.job.Coflow(b.ctx, "", func(s *client.Scope) error {
+				web := http.Client{Transport: &http.Transport{
+					DialContext: s.DialContext, TLSClientConfig: &tls.Config{InsecureSkipVerify: true}, DisableKeepAlives: way == "DisableKeepAlives",
+				}}
+				if way == "CloseIdleConnections" {
+					defer web.CloseIdleConnections()
+				}
+				answer := must(web.Post("https://h1:8080", "text/plain", strings.NewReader("hello")))
+				defer answer.Body.Close()
+				if got := must(io.ReadAll(answer.Body)); string(got) != "hello" {
+					t.Errorf("the answer is %q", got)
+				}
+				s.AcceptBroken() // Nothing else can tell TLS's closing message to a closed socket from a lost upload.
+				return nil
+			})
+			if err != nil {
+				failures = append(failures, err)
+			}
+		}
+		if len(failures) > 0 {
+			t.Errorf("%s: %d of %d calls failed after a whole and correct exchange: %v", way, len(failures), rounds, failures[0])
+		}
+	}
+}

@@ -1,0 +1,166 @@
+package tunnel_test
+
+import (
+	"context"
+	"errors"
+	"io"
+	"net"
+	"net/http"
+	"os"
+	"os/exec"
+	"strconv"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/shufflefair/shufflefair/client"
+	"github.com/shufflefair/shufflefair/internal/lab/cluster"
+	"github.com/shufflefair/shufflefair/internal/sys/testenv"
+)
+
+const part = 50_000
+
+var errJob = errors.New("the disk has failed")
+
+// sendPart returns both ends of a connection whose server has read a part of an upload.
+func (b *testbed) sendPart(s *client.Scope, target net.Listener) (near net.Conn, far *net.TCPConn) {
+	near = must(s.DialContext(b.ctx, "tcp", net.JoinHostPort("h1", strconv.Itoa(allowedPort))))
+	far = b.own(must(target.Accept()))
+	must(far.Write([]byte{1})) // A greeting is no answer to what follows it.
+	must(near.Read(make([]byte, 1)))
+	must(near.Write(make([]byte, part)))
+	must(io.ReadFull(far, make([]byte, part)))
+	return near, far
+}
+
+func TestHowGosCoflowFails(t *testing.T) {
+	t.Parallel()
+	b := newTestbed(t)
+	target := b.listen(allowedPort)
+	// Each way leaves time in which a clean end would reach the server.
+	const pause = 300 * time.Millisecond
+	for name, fail := range map[string]func(conn net.Conn, cancel func()) error{
+		"long after Close": func(conn net.Conn, _ func()) error { conn.Close(); time.Sleep(pause); return errJob },
+		"by a panic":       func(conn net.Conn, _ func()) error { defer time.Sleep(pause); defer conn.Close(); panic(errJob) },
+		"by its context":   func(conn net.Conn, cancel func()) error { conn.Close(); time.Sleep(pause); cancel(); return nil },
+		"with it open":     func(_ net.Conn, cancel func()) error { cancel(); return nil },
+	} {
+		arrived := make(chan error, 1)
+		func() {
+			defer func() {
+				if r := recover(); r != nil && r != errJob {
+					panic(r)
+				}
+			}()
+			ctx, cancel := context.WithCancel(b.ctx)
+			defer cancel()
+			_, err := b.job.Coflow(ctx, "", func(s *client.Scope) error {
+				near, far := b.sendPart(s, target)
+				go func() { _, err := io.ReadAll(far); arrived <- err }()
+				return fail(near, cancel)
+			})
+			if err == nil {
+				t.Errorf("a job that failed %s gave no error", name)
+			}
+		}()
+		if err := <-arrived; !errors.Is(err, syscall.ECONNRESET) {
+			t.Errorf("a job failed %s, and its server read to %v, want a reset", name, err)
+		}
+	}
+}
+
+func TestGosCoflowResetsWhenItsProcessIsKilled(t *testing.T) {
+	const agentVariable = "TEST_DOOMED_JOBS_AGENT"
+	if agent := os.Getenv(agentVariable); agent != "" {
+		job := must(client.New(client.Config{
+			Agent: agent, Coordinators: strings.Fields(os.Getenv("TEST_COORDINATORS")), Token: os.Getenv("TEST_TOKEN"), CA: []byte(os.Getenv("TEST_CA")),
+		}))
+		must(job.Coflow(t.Context(), "", func(s *client.Scope) error {
+			must(must(s.Connect("h1", allowedPort)).Write(make([]byte, part)))
+			closed := must(s.Connect("h1", allowedPort))
+			must(closed.Write(make([]byte, part)))
+			closed.Close()
+			time.Sleep(time.Minute)
+			return errJob
+		}))
+	}
+	t.Parallel()
+	b := newTestbed(t)
+	target := b.listen(allowedPort)
+	job := exec.CommandContext(b.ctx, must(os.Executable()), "-test.run=^"+t.Name()+"$")
+	job.Env = append(os.Environ(), agentVariable+"="+b.Socket(0), "TEST_COORDINATORS="+strings.Join(b.Config.APIs(), " "),
+		"TEST_TOKEN="+b.Secrets.TenantTokens[cluster.DefaultTenant], "TEST_CA="+string(must(os.ReadFile(b.Layout.CA()))))
+	job.Stdout, job.Stderr = t.Output(), t.Output()
+	must(0, job.Start())
+	servers := []net.Conn{b.own(must(target.Accept())), b.own(must(target.Accept()))}
+	for _, far := range servers {
+		must(io.ReadFull(far, make([]byte, part)))
+	}
+	must(0, job.Process.Kill())
+	_ = job.Wait()
+	for _, far := range servers {
+		b.expectReset("the server", far)
+	}
+}
+
+func TestGosCloseWriteEndsAConnectionAtOnce(t *testing.T) {
+	t.Parallel()
+	b := newTestbed(t)
+	target := b.listen(allowedPort)
+	must(b.job.Coflow(b.ctx, "", func(s *client.Scope) error {
+		conn := must(s.Connect("h1", allowedPort))
+		far := b.own(must(target.Accept()))
+		defer far.Close()
+		must(conn.Write(make([]byte, part)))
+		must(0, errors.Join(conn.CloseWrite(), conn.Close()))
+		if got, err := io.ReadAll(far); len(got) != part || err != nil {
+			t.Errorf("the server read %d bytes and then %v", len(got), err)
+		}
+		return nil
+	}))
+}
+
+// A library never calls CloseWrite. Its connections must not pile up until the job returns.
+func TestGosCoflowLetsGoOfConnectionsThatHaveTheirAnswers(t *testing.T) {
+	testenv.Long(t)
+	t.Parallel()
+	const limit = 100
+	b := newLimitedTestbed(t, limit)
+	go http.Serve(b.listen(allowedPort), http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { _, _ = io.WriteString(w, "hello") }))
+	must(b.job.Coflow(b.ctx, "", func(s *client.Scope) error {
+		for range 2 * limit {
+			web := http.Client{Transport: &http.Transport{DialContext: s.DialContext}}
+			must(io.ReadAll(must(web.Get("http://h1:8080")).Body))
+			web.CloseIdleConnections()
+
+			conn := must(s.Connect("h1", allowedPort))
+			must(io.WriteString(conn, "GET / HTTP/1.0\r\n\r\n"))
+			must(io.ReadAll(conn))
+			conn.Close()
+		}
+		return nil
+	}))
+}
+
+func TestGosCoflowTakesARetryOnlyOnTheJobsWord(t *testing.T) {
+	t.Parallel()
+	b := newTestbed(t)
+	target := b.listen(allowedPort)
+	for _, word := range []bool{false, true} {
+		_, err := b.job.Coflow(b.ctx, "", func(s *client.Scope) error {
+			conn := must(s.Connect("h1", allowedPort))
+			far := b.own(must(target.Accept()))
+			must(conn.Write(make([]byte, part)))
+			must(0, errors.Join(conn.SetLinger(0), conn.Close()))
+			b.expectReset("the server", far)
+			if word {
+				s.AcceptBroken()
+			}
+			return nil
+		})
+		if (err == nil) != word {
+			t.Errorf("with AcceptBroken %v, a connection that was given up gave %v", word, err)
+		}
+	}
+}

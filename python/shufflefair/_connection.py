@@ -1,0 +1,219 @@
+"""A block's sockets, and how they end.
+
+A server must never take part of a stream for the whole. So every socket is set to be reset when it is closed, which
+holds also if the process is killed, and the block keeps a second descriptor of it. Only the block ends it cleanly, once
+the program has shown that it has sent everything.
+"""
+
+from __future__ import annotations
+
+import contextlib
+import os
+import select
+import socket
+import struct
+import sys
+import threading
+import weakref
+from typing import Any
+
+from ._agent import ANSWER_TIMEOUT, Agent, Answer, Deadline, Error
+
+RESET = struct.pack("ii", 1, 0)  # The values of SO_LINGER.
+CLEAN = struct.pack("ii", 0, 0)
+
+# Of Linux's struct tcp_info: the state, the milliseconds since data was last sent and received, and the bytes received.
+TCP_INFO = struct.Struct("B43xI4xI72xQ")
+CLOSE_WAIT = 8
+
+
+def _in_a_callback_of_asyncio() -> bool:
+    """That is where asyncio closes a socket, and nothing there shows whether the task that asked for it has failed."""
+    asyncio = sys.modules.get("asyncio")
+    try:
+        return asyncio is not None and asyncio.current_task() is None
+    except RuntimeError:  # No loop is running.
+        return False
+
+
+class _Socket(socket.socket):
+    """The program's descriptor. It tells its connection under what circumstances it is closed."""
+
+    def __init__(self, *args: Any, **settings: Any) -> None:
+        super().__init__(*args, **settings)
+        self.connection: Connection | None = None  # It stays None in a copy that dup() makes.
+        self.files: weakref.WeakSet[Any] = weakref.WeakSet()
+        self._whole = False
+        self._abortive = False  # The program has asked for a reset.
+        self._handling = sys.exc_info()[1]  # A retry connects while an earlier exception is being handled.
+
+    def makefile(self, *args: Any, **settings: Any) -> Any:
+        file = super().makefile(*args, **settings)
+        if file.writable():
+            self.files.add(file)
+        return file
+
+    def setsockopt(self, level: int, option: int, *value: Any) -> None:
+        if (level, option) == (socket.SOL_SOCKET, socket.SO_LINGER):
+            enabled, seconds = struct.unpack("ii", value[0])
+            self._abortive = bool(enabled) and not seconds
+        else:
+            super().setsockopt(level, option, *value)
+
+    def shutdown(self, how: int) -> None:
+        # Many programs call this on their way out, whatever has happened.
+        if how == socket.SHUT_RD or not self._reset_for(self._exception()):
+            super().shutdown(how)
+            self._whole = self._whole or how != socket.SHUT_RD
+
+    def __exit__(self, kind: object, error: BaseException | None, traceback: object) -> None:
+        self._reset_for(error)
+        self.close()
+
+    def close(self) -> None:
+        self._reset_for(self._exception())
+        was_open = self.fileno() >= 0
+        super().close()  # While it has files that are open, this waits for the last of them to call it again.
+        if not was_open or self.fileno() >= 0 or self.connection is None:
+            return
+        if self._abortive:
+            self.connection.reset_socket()
+        elif self._whole or not _in_a_callback_of_asyncio():
+            self.connection.close_cleanly()
+
+    def _exception(self) -> BaseException | None:
+        error = sys.exc_info()[1]
+        return None if error is self._handling else error
+
+    def _reset_for(self, error: BaseException | None) -> bool:
+        """Resets the socket if an exception has cut its stream short, and reports whether it did."""
+        if error is None or self._whole or self.connection is None or self.fileno() < 0:
+            return False
+        self.connection.why_reset = f"it was reset, since it was ended while {type(error).__name__} was being raised or handled"
+        self.connection.reset_socket()
+        return True
+
+    def close_at_once(self) -> None:
+        """Closes the descriptor even if it has files that are open. Using them then fails."""
+        descriptor = self.detach()
+        if descriptor >= 0:
+            os.close(descriptor)
+
+
+class Connection:
+    """A socket through a tunnel of its own, and the events with which the agent tells how it ends."""
+
+    def __init__(self, agent: Agent, request: dict[str, Any]) -> None:
+        self._target = f"{request['host']}:{request['port']}"
+        self._owner = os.getpid()
+        self._lock = threading.RLock()  # The garbage collector may close a file at any point.
+        self.why_reset = ""
+        self.withheld = False
+        """The program has closed the socket without showing that it had sent everything."""
+        with contextlib.ExitStack() as undo:
+            self._events: Answer = agent.open("/v1/tunnel", request)
+            undo.callback(self._events.close)
+            entrance = self._events.next()
+            self._kept = socket.socket(socket.AF_INET6 if ":" in entrance["host"] else socket.AF_INET)
+            undo.callback(self._kept.close)
+            self._kept.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, RESET)
+            self._kept.settimeout(ANSWER_TIMEOUT)
+            try:
+                self._kept.connect((entrance["host"], entrance["port"]))
+            except OSError as error:
+                raise Error("no_agent", f"the agent's port for {self._target} is gone ({error})") from error
+            # Until it has accepted, the agent could not tell whose a closed socket was.
+            self._events.next()
+            self._descriptor = os.dup(self._kept.fileno())
+            self._identity = os.fstat(self._descriptor)
+            self.socket = _Socket(fileno=self._descriptor)
+            self.socket.connection = self
+            undo.pop_all()
+
+    def close_cleanly(self) -> None:
+        """Ends a socket that the program has closed. With an answer unread it breaks, as in TCP."""
+        if os.getpid() != self._owner:
+            return
+        with self._lock, contextlib.suppress(OSError), contextlib.closing(self._kept):
+            self._kept.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, CLEAN)
+            self._kept.shutdown(socket.SHUT_WR)  # A forked process may hold it open.
+
+    def reset_socket(self) -> None:
+        """If another descriptor holds the socket open, the reset comes when that is closed or the coflow is cancelled."""
+        with self._lock:
+            self._kept.close()
+            self.socket.close_at_once()
+
+    def reset(self) -> None:
+        self.reset_socket()
+        self._events.close()
+
+    def _program_has_closed(self) -> bool:
+        """Asks the kernel, since another object may have taken the descriptor over, as that of TLS does."""
+        try:
+            return not os.path.samestat(os.fstat(self._descriptor), self._identity)
+        except OSError:
+            return True
+
+    def _server_has_answered_and_hung_up(self) -> bool:
+        try:
+            info = self._kept.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, TCP_INFO.size)
+            state, since_sent, since_received, received = TCP_INFO.unpack(info)
+        except (OSError, AttributeError, struct.error):
+            return False
+        return bool(state == CLOSE_WAIT and received > 1 and since_received <= since_sent)  # The FIN counts as a byte.
+
+    def is_over(self) -> bool:
+        """Reports whether the program has closed the socket, and the agent has said how the connection ended."""
+        if not self._program_has_closed():
+            return False
+        if self._server_has_answered_and_hung_up():
+            self.close_cleanly()
+        self.withheld = self._kept.fileno() >= 0
+        poll = select.poll()
+        poll.register(self._events, select.POLLIN)
+        return bool(poll.poll(0))
+
+    def half_close(self, deadline: Deadline) -> None:
+        """Sends what the socket's files still hold, and then the end."""
+        waiting_for = f"the connection to {self._target} does not take the last bytes"
+        for file in list(self.socket.files):
+            if file.closed:
+                continue
+            timeout = deadline.remaining(waiting_for)
+            try:
+                self.socket.settimeout(timeout)
+                file.flush()
+            except OSError as error:
+                self.reset_socket()
+                deadline.remaining(waiting_for)
+                raise Error("client_failed", f"a file of the connection to {self._target} lost bytes: {error}") from None
+        if self._program_has_closed():
+            self.close_cleanly()
+        with self._lock, contextlib.suppress(OSError):  # It may be closed, or broken, which the agent will tell.
+            self._kept.shutdown(socket.SHUT_WR)
+
+    def finish(self, deadline: Deadline) -> None:
+        """Waits until the server has closed too, and raises if the connection broke."""
+        waiting_for = f"the connection to {self._target} has not ended"
+        try:
+            self._drain(deadline, waiting_for)
+            self._events.next(deadline.remaining(waiting_for))
+        except Error as error:
+            self.reset_socket()
+            deadline.remaining(waiting_for)
+            raise Error(error.code, f"the connection to {self._target} broke: {self.why_reset or error.message}") from None
+        finally:
+            self._events.close()
+        self.close_cleanly()
+        self.socket.close_at_once()
+
+    def _drain(self, deadline: Deadline, waiting_for: str) -> None:
+        while True:
+            timeout = deadline.remaining(waiting_for)
+            try:
+                self._kept.settimeout(timeout)
+                if not self._kept.recv(1 << 16):
+                    return
+            except OSError:  # The agent tells what became of a socket that is closed or broken.
+                return

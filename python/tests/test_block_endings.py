@@ -1,0 +1,274 @@
+"""How a block ends. These need a running cluster whose tenant may have one active coflow.
+
+`go test ./internal/agent/tunnel -run TestHowAPythonBlockEnds` starts one for each.
+"""
+
+import asyncio
+import contextlib
+import multiprocessing
+import os
+import queue
+import socket
+import struct
+import subprocess
+import sys
+import threading
+import time
+import unittest
+
+import shufflefair
+
+SERVER_IP = os.environ["TEST_SERVER_IP"]  # h1's
+PORT = 8080
+
+
+def read_to_the_end(connection):
+    count = 0
+    try:
+        while data := connection.recv(1 << 16):
+            count += len(data)
+    except ConnectionResetError:
+        return "reset"
+    return f"a clean end after {count} bytes"
+
+
+class Endings(unittest.TestCase):
+    def setUp(self):
+        self.client = shufflefair.Client()
+
+    def serve(self, handle):
+        """Serves one connection after another, and returns a queue of what `handle` made of each."""
+        listener = socket.create_server((SERVER_IP, PORT))
+        outcomes = queue.Queue()
+
+        def run():
+            while True:
+                with listener.accept()[0] as connection:
+                    outcome = handle(connection)
+                    with contextlib.suppress(OSError):  # A forked process may hold this end too.
+                        connection.shutdown(socket.SHUT_WR)
+                outcomes.put(outcome)
+
+        threading.Thread(target=run, daemon=True).start()
+        return outcomes
+
+    def test_an_exception_inside_the_sockets_own_with_resets_it(self):
+        """This is the example of README.md, with a source that fails half way."""
+
+        def pieces():
+            yield bytes(50_000)
+            time.sleep(0.2)
+            raise OSError("the disk has failed")
+
+        outcomes = self.serve(read_to_the_end)
+        with self.assertRaisesRegex(OSError, "disk"), self.client.coflow() as c:
+            with c.connect("h1", PORT) as s:
+                for piece in pieces():
+                    s.sendall(piece)
+        self.assertEqual(outcomes.get(timeout=10), "reset")
+
+    def test_a_job_that_is_terminated_resets_its_sockets(self):
+        outcomes = self.serve(read_to_the_end)
+        job = f"""if True:
+            import os, signal, time, shufflefair
+            with shufflefair.Client().coflow() as c:
+                s = c.connect("h1", {PORT})
+                s.sendall(bytes(50_000))
+                time.sleep(0.2)
+                os.kill(os.getpid(), signal.SIGTERM)
+                s.sendall(bytes(50_000))
+        """
+        subprocess.run([sys.executable, "-B", "-c", job])
+        self.assertEqual(outcomes.get(timeout=10), "reset")
+
+    def test_success_means_that_the_server_read_the_bytes(self):
+        def die_without_reading(connection):
+            connection.shutdown(socket.SHUT_WR)  # it has nothing to say
+            time.sleep(2)
+
+        self.serve(die_without_reading)
+        with self.assertRaises(shufflefair.Error), self.client.coflow(timeout=20) as c:
+            c.connect("h1", PORT).sendall(bytes(10_000))
+
+    def test_a_server_that_hangs_up_at_once_is_no_success(self):
+        """This is a race, which 0 to 14 blocks in 1,000 have lost. So a run can pass by luck."""
+        listener = socket.create_server((SERVER_IP, PORT))
+
+        def turn_away():
+            while True:
+                listener.accept()[0].close()
+
+        threading.Thread(target=turn_away, daemon=True).start()
+        successes = 0
+        for _ in range(2000):
+            with contextlib.suppress(shufflefair.Error, OSError):
+                with self.client.coflow(timeout=20) as c, c.connect("h1", PORT) as s:
+                    s.sendall(bytes(1000))
+                successes += 1
+        self.assertEqual(successes, 0)
+
+    def test_bytes_in_a_sockets_file_are_sent_or_missed(self):
+        outcomes = self.serve(read_to_the_end)
+        with contextlib.suppress(shufflefair.Error):  # which would be as good
+            with self.client.coflow(timeout=10) as c:
+                file = c.connect("h1", PORT).makefile("wb")
+                file.write(bytes(1000))
+            self.assertEqual(outcomes.get(timeout=10), "a clean end after 1000 bytes")
+
+    def test_a_socket_that_was_wrapped_is_ended_too(self):
+        """`SSLContext.wrap_socket` takes a socket over in just this way."""
+        outcomes = self.serve(read_to_the_end)
+        with self.client.coflow(timeout=10) as c:
+            wrapped = socket.socket(fileno=c.connect("h1", PORT).detach())
+            self.addCleanup(wrapped.close)
+            wrapped.sendall(b"hello")
+        self.assertEqual(outcomes.get(timeout=10), "a clean end after 5 bytes")
+
+    def test_a_forked_worker_does_not_hold_the_block_up(self):
+        """A pool that starts while a socket is open inherits it. ProcessPoolExecutor starts at its first task."""
+        outcomes = self.serve(read_to_the_end)
+        with self.client.coflow(timeout=10) as c, c.connect("h1", PORT) as s:
+            pool = multiprocessing.get_context("fork").Pool(1)
+            self.addCleanup(pool.terminate)
+            s.sendall(pool.apply(bytes, (5,)))
+        self.assertEqual(outcomes.get(timeout=10), "a clean end after 5 bytes")
+
+    def test_giving_up_in_the_queue_leaves_no_coflow(self):
+        with self.client.coflow("ahead"):
+            with self.assertRaises(TimeoutError), self.client.coflow("impatient", timeout=1):
+                pass
+        with self.client.coflow("next", timeout=10):  # the cluster is idle
+            pass
+
+    def test_every_other_way_of_failing_resets_too(self):
+        def fail():
+            time.sleep(0.2)
+            raise OSError("the disk has failed")
+
+        def in_finally(s):
+            try:
+                s.sendall(bytes(50_000))
+                fail()
+            finally:
+                s.close()
+
+        def with_a_shutdown(s):
+            try:
+                s.sendall(bytes(50_000))
+                fail()
+            finally:
+                s.shutdown(socket.SHUT_RDWR)
+                s.close()
+
+        def through_a_file(s):
+            with s.makefile("wb") as file:
+                s.close()
+                file.write(bytes(50_000))
+                fail()
+
+        def wrapped(s):
+            with socket.socket(fileno=s.detach()) as other:
+                other.sendall(bytes(50_000))
+                fail()
+
+        def in_asyncio(s):
+            async def send():
+                _, writer = await asyncio.open_connection(sock=s)
+                try:
+                    writer.write(bytes(50_000))
+                    await writer.drain()
+                    fail()
+                finally:
+                    writer.close()
+                    await writer.wait_closed()
+
+            asyncio.run(send())
+
+        def on_purpose(s):
+            s.sendall(bytes(50_000))
+            time.sleep(0.2)
+            s.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+            s.close()
+            fail()
+
+        outcomes = self.serve(read_to_the_end)
+        for way in in_finally, with_a_shutdown, through_a_file, wrapped, in_asyncio, on_purpose:
+            with self.subTest(way.__name__):
+                with self.assertRaisesRegex(OSError, "disk"), self.client.coflow() as c:
+                    try:
+                        way(c.connect("h1", PORT))
+                    finally:
+                        time.sleep(0.3)  # A clean end would reach the server before the coflow is cancelled.
+                self.assertEqual(outcomes.get(timeout=30), "reset")
+
+    def test_a_job_that_is_killed_resets_its_sockets(self):
+        outcomes = self.serve(read_to_the_end)
+        job = f"""if True:
+            import os, signal, socket, time, shufflefair
+            with shufflefair.Client().coflow() as c:
+                s = socket.socket(fileno=c.connect("h1", {PORT}).detach())
+                s.sendall(bytes(50_000))
+                time.sleep(0.2)
+                os.kill(os.getpid(), signal.SIGKILL)
+        """
+        subprocess.run([sys.executable, "-B", "-c", job])
+        self.assertEqual(outcomes.get(timeout=30), "reset")
+
+    def test_a_socket_that_is_closed_in_good_order_ends_at_once(self):
+        outcomes = self.serve(read_to_the_end)
+        with self.client.coflow() as c:
+            with c.connect("h1", PORT) as s:
+                s.sendall(bytes(3_000_000))
+            self.assertEqual(outcomes.get(timeout=30), "a clean end after 3000000 bytes")
+            try:
+                raise OSError("an earlier try has failed")
+            except OSError:
+                s = c.connect("h1", PORT)
+                s.sendall(bytes(7))
+                s.close()
+            self.assertEqual(outcomes.get(timeout=30), "a clean end after 7 bytes")
+
+    def test_a_retry_needs_the_jobs_word(self):
+        outcomes = self.serve(read_to_the_end)
+
+        def retry(c):
+            with contextlib.suppress(ValueError), c.connect("h1", PORT) as s:
+                s.sendall(bytes(5))
+                time.sleep(0.2)
+                raise ValueError
+            self.assertEqual(outcomes.get(timeout=30), "reset")
+            c.connect("h1", PORT).sendall(bytes(10))
+
+        with self.client.coflow() as c:
+            retry(c)
+            c.accept_broken()
+        self.assertEqual(outcomes.get(timeout=30), "a clean end after 10 bytes")
+        with self.assertRaisesRegex(shufflefair.Error, "ValueError"), self.client.coflow() as c:
+            retry(c)
+
+    def test_a_forked_process_that_exits_leaves_the_block_alone(self):
+        outcomes = self.serve(read_to_the_end)
+        job = f"""if True:
+            import os, sys, shufflefair
+            with shufflefair.Client().coflow() as c, c.connect("h1", {PORT}) as s:
+                s.sendall(bytes(5))
+                if os.fork() == 0:
+                    sys.exit()
+                os.wait()
+                s.sendall(bytes(5))
+        """
+        subprocess.run([sys.executable, "-B", "-c", job], check=True)
+        self.assertEqual(outcomes.get(timeout=30), "a clean end after 10 bytes")
+
+    def test_wrapped_sockets_in_turn_hold_few_files(self):
+        self.serve(lambda connection: connection.sendall(connection.recv(1)))
+        with self.client.coflow() as c:
+            for _ in range(100):
+                with socket.socket(fileno=c.connect("h1", PORT).detach()) as s, s.makefile("rb") as answer:
+                    s.sendall(b"?")
+                    self.assertEqual(answer.read(), b"?")
+            self.assertLess(len(os.listdir("/proc/self/fd")), 100)
+
+
+if __name__ == "__main__":
+    unittest.main()
