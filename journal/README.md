@@ -110,6 +110,16 @@ Each entry says how one bug showed, what caused it, how it was fixed and which t
 
 ### Clients and commands
 
+- [A failed job ended its streams cleanly (K1)](a-failed-job-ended-its-streams-cleanly.md)
+- [A block succeeded with bytes unsent or unread (K2)](a-block-succeeded-with-bytes-unsent.md)
+- [A Spark task that read on another thread hung (K3)](a-task-on-another-thread-hung.md)
+- [A silent server stalled Spark for ten minutes (K4)](a-silent-server-stalled-spark.md)
+- [An agent's restart cancelled a slow fetch's job (K5)](a-restart-cancelled-a-slow-fetch.md)
+- [A block that gave up left its coflow in the queue (K9)](giving-up-left-a-coflow-in-the-queue.md)
+- [A Python block hung at its end (K10)](a-python-block-hung-at-its-end.md)
+- [HTTPS failed after a whole exchange (K11)](https-failed-after-a-whole-exchange.md)
+- [Replacing a session's token cancelled its stage (K12)](a-replaced-token-cancelled-a-stage.md)
+- [Two races for a stage's ticket threw (K13)](two-races-in-a-stage-threw.md)
 
 ### Streams and files
 

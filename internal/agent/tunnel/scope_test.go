@@ -89,7 +89,7 @@ func TestGosCoflowResetsWhenItsProcessIsKilled(t *testing.T) {
 	b := newTestbed(t)
 	target := b.listen(allowedPort)
 	job := exec.CommandContext(b.ctx, must(os.Executable()), "-test.run=^"+t.Name()+"$")
-	job.Env = append(os.Environ(), agentVariable+"="+b.Socket(0), "TEST_COORDINATORS="+strings.Join(b.Config.APIs(), " "),
+	job.Env = append(os.Environ(), agentVariable+"="+b.Socket(0), "TEST_COORDINATORS="+strings.Join(b.Config.APIAddresses(), " "),
 		"TEST_TOKEN="+b.Secrets.TenantTokens[cluster.DefaultTenant], "TEST_CA="+string(must(os.ReadFile(b.Layout.CA()))))
 	job.Stdout, job.Stderr = t.Output(), t.Output()
 	must(0, job.Start())

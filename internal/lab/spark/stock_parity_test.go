@@ -111,6 +111,7 @@ func shapedNetwork(t *testing.T, hosts int, rate coflow.Rate) *netns.Network {
 
 // A host that loses its power or its link resets no connection.
 func TestASilentlyLostHostCostsNoMaxWait(t *testing.T) {
+	t.Parallel()
 	quick := Conf{ // Spark's own time-outs, shortened alike for all
 		"spark.network.timeout": "20s", "spark.network.timeoutInterval": "5s", "spark.executor.heartbeatInterval": "4s",
 		"spark.shuffle.io.retryWait": "1s", "spark.worker.timeout": "20", workerCores: "1",

@@ -1,0 +1,13 @@
+# A block succeeded with bytes unsent or unread (K2)
+
+2027-01-05
+
+**How it showed.** A Python block wrote to a socket's `makefile("wb")` and succeeded, while its server read a clean end after no bytes. It also succeeded when the server closed without reading.
+
+**Cause.** The block half-closed the socket and flushed none of its files. The agent confirmed a direction once it had written to the server's socket.
+
+**Fix.** A socket remembers its files, and the block flushes them before it half-closes. A flush that fails resets the socket and fails the block. The agent confirms only what the server has read.
+
+**Cost.** None. The block cannot see the buffers of an object that has taken the socket over, such as a file of a TLS socket or asyncio's transport: the program must flush those.
+
+**Tests.** `TestHowAPythonBlockEnds`, in the cases `bytes_in_a_sockets_file`, `success_means` and `a_server_that_hangs_up`.

@@ -1,0 +1,13 @@
+# A block that gave up left its coflow in the queue (K9)
+
+2027-01-05
+
+**How it showed.** A block timed out while it waited for admission. Its coflow was admitted later, and held one of the tenant's places until it was abandoned.
+
+**Cause.** Both clients registered before their clean-up began, and Python never learnt the ID of a queued coflow.
+
+**Fix.** Both cancel the coflow when they give up, and find it by its name if they have no ID, which also covers a registration whose answer was lost. `forward` does so for a coflow that has no name.
+
+**Cost.** `/v1/cancel` also takes a `name`. Giving up can take 5 s longer while there is no leader.
+
+**Tests.** `TestGosCoflowLeavesNoCoflowWhenItGivesUpInTheQueue`, and the case `giving_up` of `TestHowAPythonBlockEnds`.
