@@ -135,3 +135,19 @@ The check of ports is weaker than the promise: it counts an agent's bytes only a
 
 The same reader looked for lost data and wrong answers in [the new counts](bases-and-tails.md), [the batches of the log](counting-packets.md), [the choice of protocols](upgrades.md) and the client's release of a backlog, and found none.
 One piece of advice was incomplete: after a finished upgrade, `restore` with the older release is refused until the data directory has been moved aside. The error and the guide now say so.
+
+## A fifth reading
+
+Another independent reader went through release 0.2.0 again.
+
+**The cap of ready bytes in `tenant_share` excuses nothing that the promise does not.** A flow accrues "never more than the bytes that it had ready", and the entitlement is what it accrued in the window.
+Bytes that were delivered before a window were not ready in it. Under the new rule a flow that has run ahead is owed exactly what a new flow with the same waiting bytes would be owed.
+
+`TestTenantShare` has three more cases, in which a flow runs 5 MB ahead and is then starved for over a minute. With 1.2 s of its share waiting, from the start or only later, both rules find the breach.
+With 0.96 s waiting, the old rule reported 60 s short, and the new one passes.
+
+Torture seeds 500511 (`--scale 250`) and 520130 (`--scale 2500`) were false alarms of the same kind. At `089a240` they are 1.22 and 1.34 s short. The same events under the new rule are 0.24 and 0 s short.
+
+**The replacement of the test of a spoilt byte** differs from the one that [was reviewed](a-test-took-good-bytes-for-wrong.md) only in the names of packages and of one type.
+
+**The outside audit** came into `test/audit` with no change to a check, limit, load or fault. It gained build tags, and 45 statements moved from the header of an `if` to the line before it.

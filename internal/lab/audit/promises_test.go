@@ -586,6 +586,17 @@ func TestTenantShare(t *testing.T) {
 			f.atReceiver(until, record.Resting, 0, 0)
 		})
 	}
+	// afterALead has a flow of search run far ahead of its due, with so many more bytes ready. It gets none of those from
+	// 10 s until a time, and then all of them at once. Its producer may supply a further lot at 40 s.
+	afterALead := func(waiting, later coflow.Bytes, until coflow.Time) func(*scene) {
+		return rivals(func(j *job) {
+			f := j.open(0, 1, 2)
+			f.atSender(0, record.Ready, 5e6+waiting, 0)
+			f.serve(0, 10*sec, 500)
+			f.atSender(40*sec, record.Ready, 5e6+waiting+later, 0)
+			f.serve(until, until+sec, (waiting+later)/1000)
+		})
+	}
 	const words = "tenant search got"
 	catches(t, report.TenantShare, 130*sec,
 		plant{"4% short", "got 1440000 bytes through the ingress port of host 2 and was owed 1499750", rivals(func(j *job) { j.send(0, 1, 2, 1e9).serve(0, 130*sec, 24) })},
@@ -599,6 +610,9 @@ func TestTenantShare(t *testing.T) {
 		})},
 		plant{"behind a slow producer", words, slowProducer(9, 130*sec)},
 		plant{"behind a slow producer until its reader stops", words, slowProducer(8, 30*sec)},
+		plant{"a lead does not pay for bytes that wait", words, afterALead(30_000, 0, 75*sec)},
+		plant{"a lead does not pay for bytes that come later", words, afterALead(1000, 30_000, 105*sec)},
+		plant{"after a lead, a second's worth waits", "", afterALead(24_000, 0, 75*sec)},
 		plant{"in step with a slow producer", "", slowProducer(10, 130*sec)},
 		plant{"in step with a slow producer until its reader stops", "", slowProducer(10, 30*sec)},
 		plant{"a second lost", "", starved(70990*ms, func(*scene) {})},
