@@ -21,6 +21,7 @@ const (
 	ownerFile = "member.json"
 
 	mendByEmptying = "if the other members are healthy, empty the directory and start again, and it will catch up from them; if there are none, move it aside and restore a backup"
+	mendByBackup   = "Take a backup with the version that wrote it, move the data directories aside, and restore the backup with this version"
 )
 
 var (
@@ -40,8 +41,7 @@ type owner struct {
 func (o owner) accept(found owner, where string) error {
 	switch {
 	case found.Format < o.Format:
-		return fmt.Errorf("%w: %s is in format %d and this version reads format %d; nothing was changed. Take a backup with the version that wrote it, "+
-			"move the data directories aside, and restore the backup with this version", ErrForeign, where, found.Format, o.Format)
+		return fmt.Errorf("%w: %s is in format %d and this version reads format %d; nothing was changed. %s", ErrForeign, where, found.Format, o.Format, mendByBackup)
 	case found.Format > o.Format:
 		return fmt.Errorf("%w: %s is in format %d and this version reads format %d; run the version that wrote it", ErrForeign, where, found.Format, o.Format)
 	case found.Cluster != o.Cluster:
@@ -115,7 +115,9 @@ func (c *Config) checkProtocol(disk *consensus.Disk) error {
 		return nil
 	}
 	mend := "The upgrade was finished, so run the release that wrote it; the only way back is to move the directory aside and restore a backup from before then"
-	if stored < compat.Oldest {
+	if stored < compat.First {
+		mend = mendByBackup
+	} else if stored < compat.Oldest {
 		mend = "Take one release at a time: run the one before this on every node, then 'shufflefair upgrade finish', and then this one"
 	}
 	return fmt.Errorf("%w: %s is in protocol %d and this release speaks %v; nothing was changed. %s",

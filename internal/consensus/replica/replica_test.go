@@ -247,6 +247,21 @@ func TestAnEarlierFormatIsRefusedUntouched(t *testing.T) {
 	})
 }
 
+// Builds from before rolling upgrades wrote today's files, with entries of protocol 3, and had no `upgrade finish`.
+func TestADirectoryFromBeforeRollingUpgradesIsSentToABackup(t *testing.T) {
+	withLeader(t, 1, func(c *cluster, n *node, _ []*node) {
+		c.fill()
+		c.stop(n)
+		cfg := n.cfg
+		cfg.Listener = c.net.listen("unused")
+		cfg.WrittenIn = func([]byte) compat.Protocol { return 3 }
+		_, err := Open(cfg, new(list))
+		if !errors.Is(err, ErrForeign) || !strings.Contains(err.Error(), "restore the backup") {
+			c.Errorf("got %v, want the advice to restore a backup", err)
+		}
+	})
+}
+
 func contents(c *cluster, dir string) map[string]string {
 	files := map[string]string{}
 	c.must(filepath.WalkDir(dir, func(path string, entry fs.DirEntry, err error) error {

@@ -24,6 +24,9 @@ const (
 	Newest Protocol = 8
 )
 
+// First is the first protocol that a rolling upgrade can leave. Lower numbers are of builds without `upgrade finish`.
+const First Protocol = 8
+
 // ErrIncompatible says that two builds have no protocol in common. Trying again does not help.
 var ErrIncompatible = errors.New("incompatible releases")
 
