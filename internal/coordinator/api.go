@@ -47,6 +47,7 @@ type apiServer struct {
 	errors   *connect.ErrorWriter
 	callers  callers
 	requests *budget.Pool // requests that handlers are answering
+	refusals *budget.Pool // requests beyond those, until their refusals have left
 	bodies   *budget.Pool // bytes of those requests, and of calls on the fast path
 	frames   *budget.Pool // bytes of long frames of package rpc
 	slots    sync.Map     // net.Conn to *connlimit.Slot
@@ -71,6 +72,7 @@ func callOf(ctx context.Context) call { return ctx.Value(callKey{}).(call) }
 func newAPIServer(c *Coordinator) *apiServer {
 	a := &apiServer{Coordinator: c, mux: http.NewServeMux(), limiter: connlimit.New(c.log), errors: connect.NewErrorWriter()}
 	a.requests = budget.NewPool(0, 0)
+	a.refusals = budget.NewPool(8192, 256)
 	a.bodies = budget.NewPool(maxBodies, 2*apiv1.MaxRequest)
 	a.frames = budget.NewPool(maxBodies, 2*apiv1.MaxRequest)
 	a.resize(len(c.node.Hosts))
@@ -313,8 +315,13 @@ func (a *apiServer) forward(w http.ResponseWriter, r *http.Request, leader strin
 		case <-ctx.Done():
 		}
 	}()
+	// The leader is slow to read a request whose token it doubts, which would use up the window of others' calls.
+	transport := a.strangers
+	if r.Context().Value(bodyKey{}).(*bodyClaim).vouched {
+		transport = a.members
+	}
 	proxy := httputil.ReverseProxy{
-		Transport: a.members,
+		Transport: transport,
 		Rewrite: func(p *httputil.ProxyRequest) {
 			p.Out.URL.Scheme = "https"
 			p.Out.URL.Host = leader

@@ -1,17 +1,23 @@
 package coordinator
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"net/http"
 	"os"
+	"slices"
+	"strings"
 	"sync"
+	"time"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/shufflefair/shufflefair/internal/auth/trust"
 	"github.com/shufflefair/shufflefair/internal/coordinator/registry"
 	"github.com/shufflefair/shufflefair/internal/net/budget"
 	"github.com/shufflefair/shufflefair/internal/net/connlimit"
@@ -24,6 +30,8 @@ const (
 	maxFastCalls = 65_536
 	// The bodies of all requests and responses share maxBodies bytes. The first freeBody bytes of each body are not counted.
 	maxBodies, freeBody = 48 << 20, 2 << 10
+	// elementSize is what the largest element of a request's list takes when decoded, with its place in the list.
+	elementSize = 80
 	// maxWrites bounds one caller's proposals in flight, and so how far it can push the others back in the log.
 	maxWrites = 1024
 
@@ -32,10 +40,19 @@ const (
 
 var errTooLong = connect.NewError(connect.CodeResourceExhausted, fmt.Errorf("the request is too long: send at most %d bytes", apiv1.MaxRequest))
 
+var errCompressed = connect.NewError(connect.CodeUnimplemented, errors.New("the request is compressed: send it as it is"))
+
 var errTooMany = unavailable(errors.New("too many of your requests, or too large ones, are in progress"))
 
 // anonymous stands for all callers with no known token, who share one set of bounds.
 type anonymous struct{}
+
+// Three kinds of them have bounds of their own: so no stranger keeps a host from joining, and long polls keep nobody out.
+type (
+	joining  struct{ token trust.TokenHash }
+	renewing struct{}
+	watching struct{}
+)
 
 type bodyKey struct{}
 
@@ -45,27 +62,54 @@ func (a *apiServer) resize(hosts int) {
 	a.limiter.Expect(hosts)
 }
 
-// bound comes before every handler. It limits what each caller, and all of them together, can make a member hold.
-func (a *apiServer) bound(w http.ResponseWriter, r *http.Request) {
+// callerOf returns whose bounds a request counts against, and whether its token is known.
+func (a *apiServer) callerOf(r *http.Request) (caller any, known bool) {
 	by, err := a.authenticate(tokenOf(r))
-	caller := any(by)
-	size := int64(apiv1.MaxRequest)
+	if err == nil {
+		return by, true
+	}
+	if i, err := invitationOf(a.Setup(), trust.HashToken(tokenOf(r))); err == nil {
+		return joining{i.Token}, false
+	}
 	switch {
-	case err != nil && forwarded(r): // The member that forwarded the request has bounded its size.
-		caller = anonymous{}
-	case err != nil:
-		caller = anonymous{}
-		size = maxAnonymousBody
-	case !forwarded(r):
-		r.Context().Value(slotKey{}).(*connlimit.Slot).Identify(by)
+	case r.URL.Path == apiv1.EnrolmentServiceRenewProcedure:
+		return renewing{}, false
+	case r.URL.Path == apiv1.CoflowServiceWatchLeaderProcedure && r.ContentLength != 0: // An empty one is answered at once.
+		return watching{}, false
+	}
+	return anonymous{}, false
+}
+
+// bound comes before every handler. It limits what each caller, and all of them together, can make a member hold. A request
+// is charged before it is decoded, and until its answer has left.
+func (a *apiServer) bound(w http.ResponseWriter, r *http.Request) {
+	caller, known := a.callerOf(r)
+	_, invited := caller.(joining)
+	size := int64(apiv1.MaxRequest)
+	if !forwarded(r) { // The member that forwarded a request has bounded its size.
+		if !known {
+			size = maxAnonymousBody
+		}
+		if known || invited {
+			r.Context().Value(slotKey{}).(*connlimit.Slot).Identify(caller)
+		}
 	}
 	place := a.requests.Claim(caller)
-	body := &bodyClaim{claim: a.bodies.Claim(caller)}
 	defer place.Release()
+	if !place.Try(1) {
+		a.refuse(w, r, caller)
+		return
+	}
+	body := &bodyClaim{claim: a.bodies.Claim(caller), vouched: known || invited}
 	defer body.close()
-	if !place.Try(1) || !body.fit(int(min(r.ContentLength, size))) {
+	defer awaitWindow(w, r)
+	if !body.fit(int(min(r.ContentLength, size))) {
 		a.limiter.Refuse("refused one of too many requests", origin(r), nil)
 		a.fail(w, r, errTooMany)
+		return
+	}
+	if compressed(r) {
+		a.fail(w, r, errCompressed)
 		return
 	}
 	if r.ContentLength > apiv1.MaxRequest {
@@ -79,17 +123,64 @@ func (a *apiServer) bound(w http.ResponseWriter, r *http.Request) {
 	}
 	r = r.WithContext(context.WithValue(r.Context(), bodyKey{}, body)) // The server reads the original request's Body.
 	if r.ContentLength != 0 {
-		r.Body = &watchedBody{ReadCloser: http.MaxBytesReader(w, r.Body, size), claim: body, limiter: a.limiter, from: origin(r)}
+		inJSON := strings.Contains(r.Header.Get("Content-Type"), "json") && !strings.Contains(r.Header.Get("Content-Type"), "proto")
+		r.Body = &watchedBody{ReadCloser: http.MaxBytesReader(w, r.Body, size), claim: body, limiter: a.limiter, from: origin(r), inJSON: inJSON}
 	}
 	a.mux.ServeHTTP(w, r)
 }
 
+// refuse answers a request for which its caller has no place. Refusals that the caller leaves unread have a bound of their
+// own, beyond which it loses the connection.
+func (a *apiServer) refuse(w http.ResponseWriter, r *http.Request, caller any) {
+	a.limiter.Refuse("refused one of too many requests", origin(r), nil)
+	refusal := a.refusals.Claim(caller)
+	defer refusal.Release()
+	if r.ProtoMajor == 2 && !refusal.Try(1) {
+		if !forwarded(r) {
+			r.Context().Value(slotKey{}).(*connlimit.Slot).Close()
+		}
+		panic(http.ErrAbortHandler) // Unlike an answer, a reset waits for no window.
+	}
+	a.fail(w, r, errTooMany)
+	awaitWindow(w, r)
+}
+
+// awaitWindow returns once an HTTP/2 client has made room for its answer, or has had readTimeout for that. Left to the
+// server, this wait would come after the request has given up its place, and nothing would bound it.
+func awaitWindow(w http.ResponseWriter, r *http.Request) {
+	if r.ProtoMajor == 2 {
+		stream := http.NewResponseController(w)
+		_ = stream.SetWriteDeadline(time.Now().Add(readTimeout)) // The client may be gone.
+		_ = stream.Flush()
+	}
+}
+
+// compressed reports whether a request is, in any of the protocols. Its size would then say nothing of its cost.
+func compressed(r *http.Request) bool {
+	return slices.ContainsFunc([]string{"Content-Encoding", "Connect-Content-Encoding", "Grpc-Encoding"}, func(name string) bool {
+		return cmp.Or(r.Header.Get(name), "identity") != "identity"
+	})
+}
+
+// decodedSize bounds the memory that part of a request takes once it is decoded. An element of a list takes far more
+// than its two bytes on the wire. In JSON a comma follows it. In protobuf it starts with a byte that announces a length.
+func decodedSize(part []byte, inJSON bool) int {
+	elements := 0
+	for _, b := range part {
+		if inJSON && b == ',' || !inJSON && protowire.Type(b&7) == protowire.BytesType {
+			elements++
+		}
+	}
+	return len(part) + elements*elementSize
+}
+
 // A bodyClaim covers the largest that a call has held: its request as sent, that request decoded, or its response.
 type bodyClaim struct {
-	mu     sync.Mutex // A forwarded request's body is read by another goroutine, even after the handler returns.
-	claim  budget.Claim
-	size   int
-	closed bool
+	mu      sync.Mutex // A forwarded request's body is read by another goroutine, even after the handler returns.
+	claim   budget.Claim
+	size    int
+	closed  bool
+	vouched bool // The caller has shown a token that this member knows.
 }
 
 func (b *bodyClaim) fit(size int) bool {
@@ -112,13 +203,10 @@ func (b *bodyClaim) close() {
 	b.claim.Release()
 }
 
-// charging counts a call's messages at their full size, which compression hides from bound.
+// charging counts a call's response.
 func charging(next connect.UnaryFunc) connect.UnaryFunc {
 	return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
 		body := ctx.Value(bodyKey{}).(*bodyClaim)
-		if !body.fit(proto.Size(request.Any().(proto.Message))) {
-			return nil, errTooMany
-		}
 		response, err := next(ctx, request)
 		if err == nil && !body.fit(proto.Size(response.Any().(proto.Message))) {
 			return nil, errTooMany
@@ -127,20 +215,21 @@ func charging(next connect.UnaryFunc) connect.UnaryFunc {
 	}
 }
 
-// A watchedBody charges a request's bytes as they arrive. It logs requests that are too long or too slow, because those
+// A watchedBody charges a request's bytes as they arrive, at their decoded size. It logs requests that are too long or too slow, because those
 // fail before any method of a service is called.
 type watchedBody struct {
 	io.ReadCloser
 	claim   *bodyClaim
-	read    int
+	inJSON  bool
+	decoded int
 	limiter *connlimit.Limiter
 	from    string
 }
 
 func (b *watchedBody) Read(p []byte) (int, error) {
 	n, err := b.ReadCloser.Read(p)
-	b.read += n
-	if !b.claim.fit(b.read) {
+	b.decoded += decodedSize(p[:n], b.inJSON)
+	if !b.claim.fit(b.decoded) {
 		b.limiter.Refuse("refused one of too many requests", b.from, nil)
 		return 0, errTooMany
 	}

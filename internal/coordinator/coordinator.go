@@ -67,6 +67,7 @@ type Coordinator struct {
 	api         *apiServer
 	issuers     *issuer.Issuers
 	members     *http.Transport // for calls to the other members' APIs
+	strangers   *http.Transport // the same, for passing on calls with no known token
 
 	current atomic.Pointer[termSlot]
 	counts  counters
@@ -104,6 +105,7 @@ func Start(node *config.Node[config.Coordinator], options Options) (*Coordinator
 	})
 	c.state = newStateMachine(c.reconfigured, c.stop)
 	c.members = c.newMemberTransport()
+	c.strangers = c.newMemberTransport()
 	c.issuers = issuer.New(c.log)
 	c.api = newAPIServer(c)
 	forRaft, forAPI := c.splitMemberPort(listeners[2])
@@ -173,6 +175,7 @@ func (c *Coordinator) Close() error {
 	err := c.replica.Close()
 	c.running.Wait()
 	c.members.CloseIdleConnections()
+	c.strangers.CloseIdleConnections()
 	if cause := context.Cause(c.ctx); !errors.Is(cause, context.Canceled) {
 		return errors.Join(cause, err)
 	}

@@ -125,12 +125,16 @@ func admit(s *registry.Setup, token trust.TokenHash, self config.Host, key []byt
 		return registry.Host{}, err
 	}
 	h, known := s.HostNamed(self.Name)
-	switch retried := h.JoinKey == sha256.Sum256(key); {
+	// Anyone can learn a host's public key, so a repeated join gets the same answer and changes nothing.
+	retried := h.JoinKey == sha256.Sum256(key) && h.Address == self.Address && h.Capacity == coflow.Rate(self.Capacity)
+	switch {
 	case invitation.Host != "" && invitation.Host != self.Name:
 		return h, connect.NewError(connect.CodePermissionDenied, fmt.Errorf("this token admits only host %s", invitation.Host))
-	case known && invitation.Host == "" && !retried && h.Joined() && h.Expired():
+	case retried:
+		return h, nil
+	case known && invitation.Host == "" && h.Joined() && h.Vacated():
 		h = registry.Host{ID: s.NextHost(), Name: self.Name}
-	case known && invitation.Host == "" && !retried:
+	case known && invitation.Host == "":
 		return h, connect.NewError(connect.CodePermissionDenied,
 			fmt.Errorf("the cluster has a host %[1]s: choose another name, wait until it has expired, or replace it with `shufflefair token invite --host %[1]s`", self.Name))
 	case !known:
@@ -145,11 +149,14 @@ func admit(s *registry.Setup, token trust.TokenHash, self config.Host, key []byt
 	h.Capacity = coflow.Rate(self.Capacity)
 	h.JoinKey = sha256.Sum256(key)
 	h.ExpiredAt = 0
+	h.Displaced = false
+	h.NameInDNS = invitation.Host == "" && (len(inDNS) > 0 || self.Name == machineOf(self.Address))
 	return h, nil
 }
 
 // checkNewName keeps a host from taking a name by which programs know another machine, since tunnels to that machine
-// could then go to it. inDNS holds the addresses of the name.
+// could then go to it. inDNS holds the addresses of the name. Nothing proves the address that the host states, so this
+// catches only mistakes and plain attempts. Agents stop the rest when they resolve the name; see Host.NameInDNS.
 func checkNewName(s *registry.Setup, self config.Host, inDNS []string) error {
 	const advice = "choose another name, or have an administrator allow it with `shufflefair token invite --host %[1]s`"
 	own := machineOf(self.Address)
@@ -157,7 +164,7 @@ func checkNewName(s *registry.Setup, self config.Host, inDNS []string) error {
 		return fmt.Errorf("the name %s is not this host's address: "+advice, self.Name)
 	}
 	for _, h := range s.Hosts {
-		if other := machineOf(h.Address); !h.Expired() && other != own && (other == self.Name || slices.Contains(inDNS, other)) {
+		if other := machineOf(h.Address); !h.Vacated() && other != own && (other == self.Name || slices.Contains(inDNS, other)) {
 			return fmt.Errorf("the name %[1]s stands for the machine of host %[2]s: "+advice, self.Name, h.Name)
 		}
 	}

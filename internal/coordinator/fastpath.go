@@ -49,7 +49,10 @@ func startFastCall[Request any, Response proto.Message](
 	a := c.term.api
 	decoded := new(Request)
 	body := a.bodies.Claim(c.by)
-	if !body.Try(max(len(request.Body)-freeBody, 0)) || proto.Unmarshal(request.Body, any(decoded).(proto.Message)) != nil {
+	decoding := a.bodies.Claim(c.by) // A method has made its lists compact by the time it returns.
+	defer decoding.Release()
+	fits := body.Try(max(len(request.Body)-freeBody, 0)) && decoding.Try(max(decodedSize(request.Body, false)-len(request.Body)-freeBody, 0))
+	if !fits || proto.Unmarshal(request.Body, any(decoded).(proto.Message)) != nil {
 		body.Release()
 		return nil, false
 	}

@@ -87,8 +87,9 @@ func (c *Coordinator) takeHello(id coflow.Host, hello wire.Hello) {
 		c.log.Warn("ignoring an agent whose host is not in the cluster: have it join", "host", id)
 		return
 	}
-	moved := hello.Address != h.Address && len(hello.Address) <= registry.MaxName && config.CheckAddress(hello.Address) == nil
-	if t := c.leading(); t != nil && moved {
+	moved := hello.Address != h.Address && config.CheckAddress(hello.Address) == nil
+	h.Address = hello.Address
+	if t := c.leading(); t != nil && moved && h.Valid() { // One bad address would spoil the entry for all who have moved.
 		t.moved.Store(id, hello.Address)
 	}
 }
@@ -137,7 +138,9 @@ func (t *term) expireHosts(absences *registry.Absences) {
 		return // If the setup has changed meanwhile, the next call starts from the new one.
 	}
 	for _, h := range change.Hosts {
-		if h.Expired() {
+		if h.Displaced {
+			t.log.Warn("another host reports from a silent host's address", "host", h.Name, "address", h.Address)
+		} else if h.Expired() {
 			t.log.Warn("a silent host has expired", "host", h.Name, "address", h.Address)
 		} else {
 			t.log.Info("an expired host is back", "host", h.Name)
@@ -164,7 +167,8 @@ func (c *Coordinator) directory() wire.Directory {
 	d.Members = slices.Compact(d.Members)
 	for _, h := range s.Hosts {
 		d.Hosts = append(d.Hosts, wire.HostEntry{
-			Host: h.ID, Name: h.Name, Address: h.Address, Drained: h.Draining, Expired: h.Expired(), Capacity: h.Capacity, Mode: h.Mode,
+			Host: h.ID, Name: h.Name, Address: h.Address, Drained: h.Draining, Expired: h.Vacated(), Capacity: h.Capacity, Mode: h.Mode,
+			NameInDNS: h.NameInDNS,
 		})
 	}
 	for _, t := range s.Tenants {

@@ -20,7 +20,6 @@ import (
 
 	"github.com/shufflefair/shufflefair/client"
 	"github.com/shufflefair/shufflefair/internal/coflow"
-	"github.com/shufflefair/shufflefair/internal/sys/testenv"
 	apiv1 "github.com/shufflefair/shufflefair/proto/shufflefair/v1"
 )
 
@@ -123,9 +122,6 @@ func publicKeyAt(t *testing.T, address string) (key []byte) {
 
 // X6a. The holder of a join token repeats the join of a live host, with that host's public key.
 func TestAJoinTokenCannotChangeALiveHost(t *testing.T) {
-	if testenv.ExpectedToFail(t, testenv.Bug{ID: "X6", Symptom: "the victim is now at", Parallel: true}) {
-		return
-	}
 	t.Parallel()
 	s := newSite(t, 1, 1, 100*coflow.Mbps)
 	hers, his, port := machine(), machine(), freePort()
@@ -158,9 +154,6 @@ func TestAJoinTokenCannotChangeALiveHost(t *testing.T) {
 // X6b. The name localhost stands in for the DNS name of the victim's machine. The thief takes it by joining from that
 // machine's address, which nothing checks, and then moving.
 func TestAJoinTokenCannotTakeAnotherMachinesDNSName(t *testing.T) {
-	if testenv.ExpectedToFail(t, testenv.Bug{ID: "X6", Symptom: "the thief", Parallel: true}) {
-		return
-	}
 	t.Parallel()
 	s := newSite(t, 1, 1, 100*coflow.Mbps)
 	his, port := machine(), freePort()
@@ -189,9 +182,6 @@ func TestAJoinTokenCannotTakeAnotherMachinesDNSName(t *testing.T) {
 
 // X6c. The thief's agent only says that it has the victim's address. The victim's agent is then down for 6 s.
 func TestAJoinTokenCannotEvictAHostWhoseAgentRestarts(t *testing.T) {
-	if testenv.ExpectedToFail(t, testenv.Bug{ID: "X6", Symptom: "the name victim went", Sometimes: true, Parallel: true}) {
-		return
-	}
 	t.Parallel()
 	s := newSite(t, 1, 1, 100*coflow.Mbps)
 	hers, his, port := machine(), machine(), freePort()
@@ -221,9 +211,6 @@ func TestAJoinTokenCannotEvictAHostWhoseAgentRestarts(t *testing.T) {
 
 // X11. A stranger holds calls that watch the leader, on one connection. A host with a good join token must still get in.
 func TestAStrangerKeepsNoHostFromJoining(t *testing.T) {
-	if testenv.ExpectedToFail(t, testenv.Bug{ID: "X11", Symptom: "the join took", Sometimes: true, Parallel: true}) {
-		return
-	}
 	t.Parallel()
 	s := newSite(t, 1, 1, 100*coflow.Mbps)
 	file, _ := s.invite()

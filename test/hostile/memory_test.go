@@ -54,9 +54,6 @@ func appendH2Frame(b []byte, kind, flags byte, stream uint32, body []byte) []byt
 
 // X2. A stranger tells an HTTP/2 connection that it has no room for answers, and asks for the dashboard 8,000 times.
 func TestAnswersThatAStrangerHasNoRoomForAreBounded(t *testing.T) {
-	if testenv.ExpectedToFail(t, testenv.Bug{ID: "X2", Symptom: "the node holds", Sometimes: true}) {
-		return
-	}
 	s := newSite(t, 1, 1, 100*coflow.Mbps)
 	const settings, headers, endStreamAndHeaders = 4, 1, 5
 	attack := appendH2Frame([]byte("PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n"), settings, 0, 0, []byte{0, 4, 0, 0, 0, 0}) // an initial window of 0
@@ -75,9 +72,6 @@ func TestAnswersThatAStrangerHasNoRoomForAreBounded(t *testing.T) {
 
 // X3. A stranger watches the leader in the Go client's framing, with a header of a megabyte on each call.
 func TestHeadersInTheClientsFramingAreBounded(t *testing.T) {
-	if testenv.ExpectedToFail(t, testenv.Bug{ID: "X3", Symptom: "the node holds", Sometimes: true}) {
-		return
-	}
 	for name, size := range map[string]int{"control": 1000, "attack": 1_000_000} {
 		t.Run(name, func(t *testing.T) {
 			s := newSite(t, 1, 1, 100*coflow.Mbps)
@@ -139,9 +133,6 @@ func TestRefusalsThatAPoolsOwnerDoesNotReadAreBounded(t *testing.T) {
 
 // X10. A stranger asks for renewals with a certificate of its own making, whose name is a megabyte long.
 func TestAStrangerCannotFillTheLog(t *testing.T) {
-	if testenv.ExpectedToFail(t, testenv.Bug{ID: "X10", Symptom: "in the coordinator's log", Sometimes: true, Parallel: true}) {
-		return
-	}
 	t.Parallel()
 	s := newSite(t, 1, 1, 100*coflow.Mbps)
 	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
@@ -176,9 +167,6 @@ func TestRefusalsThatAStrangersPoolsDoNotReadAreBounded(t *testing.T) {
 
 // X5. Each of bob's compressed seals is 1 kB on the wire, and holds half a million empty ranges.
 func TestCompressedRequestsOfATenantAreBounded(t *testing.T) {
-	if testenv.ExpectedToFail(t, testenv.Bug{ID: "X5", Symptom: "the node holds", Sometimes: true}) {
-		return
-	}
 	s := newSite(t, 1, 1, 100*coflow.Mbps)
 	conn, body := s.toAPI(0, framing), zipped(bytes.Repeat([]byte{0x1a, 0}, 500_000))
 	go func() { _, _ = io.Copy(io.Discard, conn) }()
@@ -206,4 +194,39 @@ func TestSealsOfOneTenantAreBounded(t *testing.T) {
 			_, _ = bob.Seal(t.Context(), cf.ID, seal)
 		}
 	})
+}
+
+// As X5, with no compression: half a million empty ranges take forty times their size once they are decoded.
+func TestRequestsThatSwellWhenDecodedAreBounded(t *testing.T) {
+	for name, headers := range map[string][]string{"fast path": nil, "handler": {"Padding", "x"}} {
+		t.Run(name, func(t *testing.T) {
+			s := newSite(t, 1, 1, 100*coflow.Mbps)
+			body, headers := bytes.Repeat([]byte{0x1a, 0}, 500_000), append([]string{"Authorization", "Bearer " + s.Secrets.TenantTokens["bob"]}, headers...)
+			call := appendCall(nil, 1, apiv1.CoflowServiceSealProcedure, body, headers...)
+			besiege(t, s.MemberPID(0), 200, func(int) {
+				conn := s.toAPI(0, framing)
+				go func() { _, _ = conn.Write(call) }()
+				time.Sleep(5 * time.Millisecond)
+			})
+			s.register("ann")
+		})
+	}
+}
+
+// As X2, in the Go client's framing. Each of bob's lists is just too short to count as a long answer, and he reads none.
+func TestAnswersThatATenantDoesNotReadAreBounded(t *testing.T) {
+	s := newSite(t, 1, 1, 100*coflow.Mbps)
+	var calls []byte
+	for id := range uint64(3000) {
+		calls = appendCall(calls, id+1, apiv1.CoflowServiceListProcedure, nil, "Authorization", "Bearer "+s.Secrets.TenantTokens["bob"])
+	}
+	for i := range 60 {
+		_, err := s.Client("bob", 0).TryRegister(t.Context(), client.Registration{Name: fmt.Sprintf("%0190d", i)})
+		check(t, err)
+	}
+	besiege(t, s.MemberPID(0), 40, func(int) {
+		_, _ = s.toAPI(0, framing).Write(calls)
+		time.Sleep(200 * time.Millisecond)
+	})
+	s.register("ann")
 }

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"testing"
 
+	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/net/wire"
 )
 
@@ -53,6 +54,27 @@ func TestANewcomerTakesOverNoHostsTunnels(t *testing.T) {
 	for given, want := range map[string]string{"10.0.1.2": "a", "b.rack": "b", "a": "a", "127.0.0.1": "c", "10.0.1.3": "10.0.1.2"} {
 		if got, err := r.resolve(t.Context(), given, hosts); got != want {
 			t.Errorf("%q is host %q (%v), want %q", given, got, err, want)
+		}
+	}
+}
+
+func TestANameThatAHostChoseNeverOutranksTheMachineItStandsFor(t *testing.T) {
+	victim := wire.HostEntry{Host: 1, Name: "victim", Address: "127.0.0.1:7403"}
+	chosen := func(number coflow.Host, name, address string) wire.HostEntry {
+		return wire.HostEntry{Host: number, Name: name, Address: address, NameInDNS: true}
+	}
+	for what, c := range map[string]struct {
+		given, want string
+		hosts       []wire.HostEntry
+	}{
+		"it has moved away":          {"localhost", "victim", []wire.HostEntry{victim, chosen(2, "localhost", "10.0.0.2:7403")}},
+		"it joined first":            {"localhost", "victim", []wire.HostEntry{chosen(0, "localhost", "10.0.0.2:7403"), victim}},
+		"it shares the machine":      {"localhost", "", []wire.HostEntry{victim, chosen(2, "localhost", "127.0.0.1:7503")}},
+		"it is alone on the machine": {"localhost", "localhost", []wire.HostEntry{chosen(2, "localhost", "127.0.0.1:7503")}},
+		"no host is on the machine":  {"localhost", "localhost", []wire.HostEntry{chosen(2, "localhost", "10.0.0.2:7403")}},
+	} {
+		if got, err := new(resolver).resolve(t.Context(), c.given, c.hosts); got != c.want {
+			t.Errorf("%s: %q is host %q (%v), want %q", what, c.given, got, err, c.want)
 		}
 	}
 }

@@ -36,6 +36,12 @@ func (r *resolver) resolve(ctx context.Context, given string, hosts []wire.HostE
 	// A host chooses its own name when it joins, so a name that looks like an address counts only after every real one.
 	isIP := net.ParseIP(given) != nil
 	found := matching(hosts, []string{given}, !isIP)
+	// Nor does a chosen name count before the hosts on the machine that it stands for.
+	if slices.ContainsFunc(hosts, func(h wire.HostEntry) bool { return h.NameInDNS && h.Name == given && !isIP }) {
+		if there := matchingAmong(hosts, false, append([]string{given}, r.lookUp(ctx, given)...), false); len(there) > 0 {
+			found = there
+		}
+	}
 	if len(found) == 0 {
 		found = matching(hosts, r.lookUp(ctx, given), isIP)
 	}
@@ -76,7 +82,7 @@ func matchingAmong(hosts []wire.HostEntry, expired bool, aliases []string, byNam
 			named = &hosts[i]
 		}
 	}
-	if named != nil && (named.Host <= oldest || slices.Contains(names, named.Name)) {
+	if named != nil && (named.Host <= oldest || slices.Contains(names, named.Name) && !named.NameInDNS) {
 		return []string{named.Name}
 	}
 	return names

@@ -13,6 +13,9 @@ import (
 //
 // An expired host gives up its name and address to a newcomer, and no longer counts as missing. It keeps its certificate
 // and capacity, its flows go on, and it is present again as soon as it reports. Removal revokes it, and comes much later.
+//
+// A host whose address another reports expires after seconds. But any holder of a join token can report any address, so
+// such a displaced host keeps its name and its tunnels until it has been silent for as long as any other must be.
 
 // These are the defaults and bounds of Limits.ExpireHosts and Limits.RemoveHosts.
 const (
@@ -20,7 +23,7 @@ const (
 	defaultRemoveHosts = 7 * 24 * time.Hour
 	maxAbsence         = 10 * 366 * 24 * time.Hour
 
-	// displaceAfter is how long a host must be silent before one that reports from its address takes its place.
+	// displaceAfter is how long a host must be silent before one that reports from its address displaces it.
 	displaceAfter = 2 * time.Second
 )
 
@@ -29,6 +32,9 @@ func (h Host) Joined() bool { return h.JoinKey != TokenHash{} }
 
 // Expired reports whether the host has been silent for so long that it counts as gone.
 func (h Host) Expired() bool { return h.ExpiredAt != 0 }
+
+// Vacated reports whether the host has given up its name and its address.
+func (h Host) Vacated() bool { return h.Expired() && !h.Displaced }
 
 // Absences is one leader's record of how long each host has been silent. The zero value is ready.
 type Absences struct {
@@ -61,14 +67,20 @@ func (a *Absences) Changes(s *Setup, now, wall coflow.Time, live func(coflow.Hos
 	change.Revision = s.Revision
 	for _, h := range s.Hosts {
 		began, silent := since[h.ID]
-		overdue := silent && h.Joined() && now-began >= limits.ExpireHosts
+		gone := silent && now-began >= limits.ExpireHosts
+		overdue := gone && h.Joined()
 		displaced := silent && h.Address != "" && occupied[h.Address] && now-began >= displaceAfter
 		switch {
 		case h.Expired() && !silent:
 			h.ExpiredAt = 0
+			h.Displaced = false
 			change.Hosts = append(change.Hosts, h)
 		case !h.Expired() && (overdue || displaced):
 			h.ExpiredAt = cmp.Or(wall, 1)
+			h.Displaced = !gone
+			change.Hosts = append(change.Hosts, h)
+		case h.Displaced && gone:
+			h.Displaced = false
 			change.Hosts = append(change.Hosts, h)
 		case h.Expired() && overdue && wall-h.ExpiredAt >= limits.RemoveHosts:
 			change.RemoveHosts = append(change.RemoveHosts, h.ID)

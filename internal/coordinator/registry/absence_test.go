@@ -60,3 +60,18 @@ func TestASilentHostExpiresReturnsAndIsRemovedOnlyMuchLater(t *testing.T) {
 		}
 	}
 }
+
+func TestADisplacedHostKeepsItsNameUntilItHasBeenSilentForLong(t *testing.T) {
+	r := New()
+	apply(t, r, 0, Configure{Hosts: []Host{{ID: 0, Name: "victim", Address: "a:1"}, {ID: 1, Name: "squatter", Address: "a:1", JoinKey: TokenHash{1}}}})
+	var absences Absences
+	for _, silence := range []time.Duration{0, displaceAfter, defaultExpireHosts - time.Second, defaultExpireHosts} {
+		now := time.Hour + silence
+		if change, due := absences.Changes(r.Setup(), now, now, func(h coflow.Host) bool { return h == 1 }); due {
+			apply(t, r, now, change)
+		}
+		if h, _ := r.Setup().Host(0); h.Expired() != (silence > 0) || h.Vacated() != (silence == defaultExpireHosts) {
+			t.Errorf("after %v of silence the host is %+v", silence, h)
+		}
+	}
+}

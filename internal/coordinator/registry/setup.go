@@ -36,6 +36,8 @@ type Host struct {
 	JoinKey  TokenHash   // of the key with which the host joined, if it did. It tells a repeated join from another host's.
 
 	ExpiredAt coflow.Time // by the registry's clock, or 0; see Absences
+	Displaced bool        // It has expired early, only because another host says that it has the address.
+	NameInDNS bool        // It chose its own name, and programs may mean a machine by that.
 }
 
 // An Invitation is a token with which hosts may join.
@@ -293,6 +295,9 @@ func (t Tenant) validate() error {
 }
 
 var hostAndPort = regexp.MustCompile(`^([^:\[\] ]+|\[[^\[\] ]+\]):[1-9][0-9]{0,4}$`)
+
+// Valid reports whether a setup could hold the host.
+func (h Host) Valid() bool { return h.validate() == nil }
 
 func (h Host) validate() error {
 	if h.ID > coflow.MaxHost {

@@ -3,6 +3,7 @@ package connlimit
 
 import (
 	"container/list"
+	"fmt"
 	"log/slog"
 	"net"
 	"sync"
@@ -15,8 +16,9 @@ const (
 	MaxAnonymous = 1024
 
 	maxPerCaller  = 2048
-	perCallerHost = 8  // more for each expected host
-	maxLogged     = 10 // refusals of one kind, a second
+	perCallerHost = 8    // more for each expected host
+	maxLogged     = 10   // refusals of one kind, a second
+	maxReason     = 1000 // characters of one refusal
 )
 
 // A Limiter bounds the connections to a port. Anonymous connections share one bound and each caller has its own, so a
@@ -104,6 +106,9 @@ func (s *Slot) AnonymousFor(d time.Duration) bool {
 	return !s.known.Load() && time.Since(s.admitted) >= d
 }
 
+// Close closes the connection.
+func (s *Slot) Close() { _ = s.conn.Close() }
+
 // Release stops counting a connection that has closed, or that is now someone else's to bound.
 func (s *Slot) Release() {
 	s.limiter.mu.Lock()
@@ -147,9 +152,13 @@ func (l *Limiter) Refuse(kind, from string, why error) {
 	l.logged[kind]++
 	quiet := l.logged[kind] > maxLogged
 	l.mu.Unlock()
-	if !quiet {
-		l.log.Warn(kind, "from", from, "error", why, "refused_so_far", total)
+	if quiet {
+		return
 	}
+	if why != nil && len(why.Error()) > maxReason { // It may quote what a stranger has sent.
+		why = fmt.Errorf("%.*s...", maxReason, why)
+	}
+	l.log.Warn(kind, "from", from, "error", why, "refused_so_far", total)
 }
 
 // Refused counts every refusal, logged or not.

@@ -20,6 +20,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/shufflefair/shufflefair/internal/net/budget"
 	"github.com/shufflefair/shufflefair/internal/net/wire"
 	"github.com/shufflefair/shufflefair/internal/sys/clock"
 )
@@ -56,7 +57,7 @@ type frameWriter struct {
 	out      []byte
 	deferred []func() wire.Call // responses that the writer has yet to make
 	drained  chan struct{}      // nil unless someone waits for room
-	written  chan struct{}      // nil unless someone waits for what is in out to be written
+	claims   []*budget.Claim    // on the memory of what is queued
 }
 
 // newFrameWriter starts a writer that runs until ctx ends or fail is called, and then closes conn.
@@ -106,33 +107,54 @@ func (w *frameWriter) awaitRoom(ctx context.Context, aborted <-chan struct{}) er
 	return context.Cause(w.ctx)
 }
 
-// awaitWritten returns once all that has been sent is written, or the connection has ended.
-func (w *frameWriter) awaitWritten() {
+// congested reports whether the backlog is full.
+func (w *frameWriter) congested() bool {
 	w.mu.Lock()
-	if w.written == nil {
-		w.written = make(chan struct{})
+	defer w.mu.Unlock()
+	return len(w.out)+len(w.deferred)*answerSize >= backlog
+}
+
+// releaseWhenWritten releases a claim once all that has been queued is written, or the connection has ended.
+func (w *frameWriter) releaseWhenWritten(claim *budget.Claim) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.ctx.Err() != nil {
+		claim.Release()
+		return
 	}
-	written := w.written
-	w.mu.Unlock()
+	w.claims = append(w.claims, claim)
 	clock.Wake(w.pending)
-	select {
-	case <-written:
-	case <-w.ctx.Done():
+}
+
+// releaseClaims is for a writer that has ended, after which releaseWhenWritten keeps no more.
+func (w *frameWriter) releaseClaims() {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	release(w.claims)
+	w.claims = nil
+}
+
+func release(claims []*budget.Claim) {
+	for _, claim := range claims {
+		claim.Release()
 	}
 }
 
 func (w *frameWriter) write() {
+	defer w.releaseClaims()
 	var batch []byte
 	var responses []func() wire.Call
 	for {
 		select {
 		case <-w.pending:
 		case <-w.ctx.Done():
+		}
+		if w.ctx.Err() != nil {
 			return
 		}
 		w.mu.Lock()
-		written := w.written
-		w.written = nil
+		claims := w.claims
+		w.claims = nil
 		batch, w.out = w.out, batch[:0]
 		responses, w.deferred = w.deferred, responses[:0]
 		if w.drained != nil {
@@ -149,12 +171,9 @@ func (w *frameWriter) write() {
 			_ = w.conn.SetWriteDeadline(time.Now().Add(writeTimeout))
 			if _, err := w.conn.Write(batch); err != nil {
 				w.fail(err)
-				return
 			}
 		}
-		if written != nil {
-			close(written)
-		}
+		release(claims)
 		if cap(batch) > backlog { // An idle connection must not keep a long frame's buffer.
 			batch = nil
 			responses = nil

@@ -21,6 +21,8 @@ import (
 const (
 	maxCalls   = 1 << 17 // in progress on one connection; the handler has tighter bounds
 	maxHeaders = 64
+	// maxHead bounds all of a call but its body, as over HTTP. The handler holds that, and charges only the body.
+	maxHead = 16 << 10
 	// shortFrame is the longest frame that needs no claim on memory. The bounds on connections and on calls cover short
 	// frames.
 	shortFrame = 16 << 10
@@ -40,7 +42,8 @@ type Answer func(response func() wire.Call)
 // Limits bound what one connection can make a server hold.
 type Limits struct {
 	MaxFrame int // A longer frame breaks the connection.
-	// Claim returns an empty claim on behalf of whoever uses the connection, for the bytes of a long frame.
+	// Claim returns an empty claim on behalf of whoever uses the connection, for the bytes of a long frame and
+	// of responses that wait to be written. It is called concurrently.
 	Claim func() budget.Claim
 }
 
@@ -94,23 +97,29 @@ func (s *server) readFrame(frames *wire.FrameReader) error {
 	return s.take(frameType, body)
 }
 
-// deliver sends a handler's response. A long response counts against the limits until it has been written, since the
-// client may not be reading.
-func (s *server) deliver(response wire.Call) {
-	if len(response.Body) <= shortFrame {
-		s.send(frameResponse, &response)
+// deliver queues a response of about that size. The client may not be reading, so a long response, and any that finds
+// the backlog full, counts against the limits until it has been written. With no room for that, a bare refusal takes its place.
+func (s *server) deliver(id uint64, size int, queue func()) {
+	s.forget(id)
+	if size <= shortFrame && !s.congested() {
+		queue()
 		return
 	}
 	claim := s.limits.Claim()
-	defer claim.Release()
-	if !claim.Try(len(response.Body)) {
-		response = wire.Call{ID: response.ID, Status: http.StatusServiceUnavailable}
+	if !claim.Try(size) {
+		s.send(frameResponse, &wire.Call{ID: id, Status: http.StatusServiceUnavailable})
+		return
 	}
-	s.send(frameResponse, &response)
-	s.awaitWritten()
+	queue()
+	s.releaseWhenWritten(&claim)
 }
 
 func (s *server) take(frameType byte, body []byte) error {
+	// A long head does not break the connection, which an agent shares among its host's users.
+	if id, head := wire.MeasureCall(body); head > maxHead {
+		s.send(frameResponse, &wire.Call{ID: id, Status: http.StatusRequestHeaderFieldsTooLarge})
+		return nil
+	}
 	call := new(wire.Call)
 	if err := call.Decode(body); err != nil {
 		return err
@@ -144,11 +153,12 @@ func (s *server) begin(call *wire.Call) error {
 		return fmt.Errorf("%w: call %d repeats an ID, is one too many, or has too many headers", wire.ErrMalformed, id)
 	}
 	abandon, taken := s.fastPath(call, func(response func() wire.Call) {
-		s.forget(id)
-		s.respond(func() wire.Call {
-			made := response()
-			made.ID = id
-			return made
+		s.deliver(id, answerSize, func() {
+			s.respond(func() wire.Call {
+				made := response()
+				made.ID = id
+				return made
+			})
 		})
 	})
 	if !taken {
@@ -158,8 +168,7 @@ func (s *server) begin(call *wire.Call) error {
 			defer cancel()
 			response := s.handle(ctx, call)
 			response.ID = id
-			s.forget(id)
-			s.deliver(response)
+			s.deliver(id, max(len(response.Body), answerSize), func() { s.send(frameResponse, &response) })
 		}()
 	}
 	s.mu.Lock()

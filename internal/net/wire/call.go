@@ -1,5 +1,7 @@
 package wire
 
+import "google.golang.org/protobuf/encoding/protowire"
+
 // A Call is a whole HTTP request or response, as package rpc carries it.
 type Call struct {
 	ID      uint64 // the client's choice, unique on the connection
@@ -17,6 +19,25 @@ func (c *Call) Append(dst []byte) []byte { return encode(dst, c, (*Call).walk) }
 
 // Decode overwrites the call.
 func (c *Call) Decode(src []byte) error { return decode(src, c, (*Call).walk) }
+
+// MeasureCall returns an encoded call's ID, and how many of its bytes are not its body. It allocates nothing, and leaves
+// a malformed call for Decode to refuse.
+func MeasureCall(src []byte) (id uint64, head int) {
+	for len(src) > 0 {
+		number, _, size := protowire.ConsumeField(src)
+		if size < 0 {
+			break
+		}
+		if number == 1 {
+			id, _ = protowire.ConsumeVarint(src[1:])
+		}
+		if number != 5 {
+			head += size
+		}
+		src = src[size:]
+	}
+	return id, head
+}
 
 func (c *Call) walk(f *fields) {
 	integer(f, 1, &c.ID)

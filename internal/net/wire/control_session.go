@@ -127,6 +127,8 @@ type HostEntry struct {
 	// Capacity is that of each port, or 0 if the operator has left it to the agent's configuration.
 	Capacity coflow.Rate
 	Mode     coflow.Mode // the host's own mode, or 0 if it follows the cluster's
+	// NameInDNS says that the host chose its own name, and that programs may mean a machine by it.
+	NameInDNS bool
 }
 
 // Append appends the directory's encoding, which also suits an agent's copy on disk.
@@ -168,6 +170,7 @@ func (e *HostEntry) walk(f *fields) {
 	double(f, 6, &e.Capacity)
 	boolean(f, 7, &e.Expired)
 	integer(f, 8, &e.Mode)
+	boolean(f, 9, &e.NameInDNS)
 }
 
 // A Page replaces one part of an agent's directory.

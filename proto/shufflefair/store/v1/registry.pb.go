@@ -1468,6 +1468,8 @@ type Host struct {
 	JoinKey       []byte  `protobuf:"bytes,6,opt,name=join_key,json=joinKey" json:"join_key,omitempty"`
 	ExpiredAt     int64   `protobuf:"varint,7,opt,name=expired_at,json=expiredAt" json:"expired_at,omitempty"`
 	Mode          uint32  `protobuf:"varint,8,opt,name=mode" json:"mode,omitempty"`
+	Displaced     bool    `protobuf:"varint,9,opt,name=displaced" json:"displaced,omitempty"`
+	NameInDns     bool    `protobuf:"varint,10,opt,name=name_in_dns,json=nameInDns" json:"name_in_dns,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1556,6 +1558,20 @@ func (x *Host) GetMode() uint32 {
 		return x.Mode
 	}
 	return 0
+}
+
+func (x *Host) GetDisplaced() bool {
+	if x != nil {
+		return x.Displaced
+	}
+	return false
+}
+
+func (x *Host) GetNameInDns() bool {
+	if x != nil {
+		return x.NameInDns
+	}
+	return false
 }
 
 type Invitations struct {
@@ -2518,7 +2534,7 @@ const file_shufflefair_store_v1_registry_proto_rawDesc = "" +
 	"max_active\x18\x04 \x01(\x03R\tmaxActive\x12\x1d\n" +
 	"\n" +
 	"max_queued\x18\x05 \x01(\x03R\tmaxQueued\x12\x16\n" +
-	"\x06tokens\x18\x06 \x03(\fR\x06tokens\"\xca\x01\n" +
+	"\x06tokens\x18\x06 \x03(\fR\x06tokens\"\x88\x02\n" +
 	"\x04Host\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +
@@ -2528,7 +2544,10 @@ const file_shufflefair_store_v1_registry_proto_rawDesc = "" +
 	"\bjoin_key\x18\x06 \x01(\fR\ajoinKey\x12\x1d\n" +
 	"\n" +
 	"expired_at\x18\a \x01(\x03R\texpiredAt\x12\x12\n" +
-	"\x04mode\x18\b \x01(\rR\x04mode\"A\n" +
+	"\x04mode\x18\b \x01(\rR\x04mode\x12\x1c\n" +
+	"\tdisplaced\x18\t \x01(\bR\tdisplaced\x12\x1e\n" +
+	"\vname_in_dns\x18\n" +
+	" \x01(\bR\tnameInDns\"A\n" +
 	"\vInvitations\x122\n" +
 	"\x03all\x18\x01 \x03(\v2 .shufflefair.store.v1.InvitationR\x03all\"P\n" +
 	"\n" +
