@@ -1,0 +1,139 @@
+package blackbox
+
+import (
+	"fmt"
+	"io"
+	"net"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/shufflefair/shufflefair/client"
+	"github.com/shufflefair/shufflefair/internal/sys/testenv"
+)
+
+// A byteMeter counts what applications have read.
+type byteMeter struct{ atomic.Int64 }
+
+func (m *byteMeter) Write(p []byte) (int, error) {
+	m.Add(int64(len(p)))
+	return len(p), nil
+}
+
+// expectCountAfterFailover lets everything rest with every agent in contact, and then kills the leader.
+func (x trial) expectCountAfterFailover(id client.ID, delivered int64) {
+	x.t.Helper()
+	time.Sleep(settleTime)
+	x.settle()[0].kill()
+	c, err := x.Get(x.ctx, id)
+	x.hosts[0].must(err)
+	if short := delivered - c.Service; short > 0 {
+		x.t.Errorf("the new leader shows %d bytes, and %d were delivered over %v before the failover: %d short, or %.2f s of the port",
+			c.Service, delivered, settleTime, short, float64(short)/x.capacity)
+	}
+}
+
+// The receiving host goes down with its reader, and the job retries. The sending host and the coordinators stay healthy.
+// Each blow costs the count up to a heartbeat for good. In the control the reader dies alone. A flow within one host has no other witness.
+func TestACountSurvivesReboots(t *testing.T) {
+	testenv.Long(t)
+	for name, story := range map[string]struct {
+		from int
+		harm string
+	}{"control": {0, ""}, "killed": {0, "kill-agent"}, "wiped": {0, "wipe-agent"}, "one host": {1, "kill-agent"}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			x := newTrial(t, 120*time.Second)
+			c := x.register("retried")
+			var delivered byteMeter
+			for attempt := range uint32(16) {
+				task, flow := x.taskOn(1), client.Flow{Attempt: attempt}
+				r, err := task.Receive(x.ctx, c.Ticket, flow)
+				x.hosts[1].must(err)
+				w, err := x.on[hostName(story.from)].Send(x.ctx, c.Ticket, flow, "h1")
+				x.hosts[0].must(err)
+				go w.Write(randomBytes(5e6))
+				_, err = io.CopyN(&delivered, r, 1_000_000+15_000*int64(attempt)) // at every phase of the heartbeat
+				x.hosts[1].must(err)
+				restart := func() {}
+				if story.harm != "" {
+					restart = x.injectOn(story.harm, 1)
+				}
+				task.Close()
+				restart()
+				w.Abort("its reader has died")
+			}
+			x.expectCountAfterFailover(c.ID, delivered.Load())
+		})
+	}
+}
+
+// No program dies and no disk is lost: only the agent that receives a tunnel's bytes is killed.
+func TestATunnelsCountSurvivesKills(t *testing.T) {
+	testenv.Long(t)
+	t.Parallel()
+	x := newTrial(t, 120*time.Second)
+	c := x.register("tunnels")
+	forward, near, far := x.forward("tunnels")
+	defer forward.Wait()
+	defer forward.Process.Kill()
+	var delivered byteMeter
+	for round := range int64(4) {
+		go near.Write(randomBytes(5e6))
+		_, err := io.CopyN(&delivered, far, 1_000_000+60_000*round)
+		x.hosts[1].must(err)
+		x.injectOn("kill-agent", 1)()
+		near.Close()
+		far.Close()
+		time.Sleep(settleTime)
+		server, err := net.Listen("tcp", x.hosts[1].address(serverPort))
+		x.hosts[1].must(err)
+		near, err = net.Dial("tcp", x.hosts[0].address(serverPort))
+		x.hosts[0].must(err)
+		far, err = server.Accept()
+		x.hosts[1].must(err)
+		server.Close()
+	}
+	x.expectCountAfterFailover(c.ID, delivered.Load())
+}
+
+// The sender tells the leader of a flow and its size, since the receiver is cut off. A checkpoint keeps only the name.
+func TestACompleteCoflowShowsItsSizes(t *testing.T) {
+	testenv.Long(t)
+	for _, failover := range []bool{false, true} {
+		t.Run(fmt.Sprint("failover=", failover), func(t *testing.T) {
+			t.Parallel()
+			const size = 500_000
+			x := newTrial(t, 60*time.Second)
+			c := x.register("sized")
+			defer x.injectOn("cut-leases", 1)()
+			x.runTasks(c.Ticket, client.Flow{}, 0, 1, size)
+			time.Sleep(settleTime)
+			x.hosts[0].kill()
+			if failover {
+				x.settle()[0].kill()
+			}
+			if c = x.expectComplete(c.ID, client.FirstFlows(1)); c.Service != size {
+				t.Errorf("the coflow is complete with %d bytes, and its one flow had %d", c.Service, size)
+			}
+		})
+	}
+}
+
+// A retry succeeds at a host that is cut off. The aborted attempt at another host hides its size.
+func TestAnAbortHidesNoFinishedFlow(t *testing.T) {
+	testenv.Long(t)
+	t.Parallel()
+	const size = 500_000
+	x := newTrial(t, 60*time.Second)
+	c := x.register("hidden")
+	r, _ := x.start(c.Ticket, client.Flow{}, "h2", 10*size)
+	_, err := io.CopyN(io.Discard, r, 2*size)
+	x.hosts[2].must(err)
+	r.Close()
+	defer x.injectOn("cut-leases", 1)()
+	x.runTasks(c.Ticket, client.Flow{Attempt: 1}, 0, 1, size)
+	if c = x.expectComplete(c.ID, client.FirstFlows(1)); c.Service < 3*size {
+		t.Errorf("the coflow is complete with %d bytes, and applications have read %d", c.Service, 3*size)
+	}
+}
