@@ -59,12 +59,15 @@ func (a *Agent) catchUp() {
 	}
 }
 
-// learnSetup gives the core what the directory says of this host.
+// learnSetup gives the core what the directory says of this host and of the tenants.
 func (a *Agent) learnSetup(now coflow.Time) {
 	d := &a.directory
 	self := d.byNumber[a.Host()]
 	capacity := cmp.Or(self.Capacity, coflow.Rate(a.node.Self.Capacity))
 	a.core.Learn(now, host.Setup{Version: d.Version, Settings: d.Settings.On(self.Mode), Capacity: capacity})
+	for _, t := range d.Tenants {
+		a.core.LearnWeight(now, d.Version, t.Tenant, t.Weight)
+	}
 }
 
 // takePeersDirectory adopts a directory that a peer has passed on, unless a lease has come meanwhile.

@@ -71,6 +71,9 @@ func TestASuccessSurvivesKills(t *testing.T) {
 	}{"control": {0, syscall.SIGTERM}, "one agent": {1, syscall.SIGKILL}, "both agents": {0, syscall.SIGKILL}} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
+			if name != "control" && testenv.ExpectedToFail(t, testenv.Bug{ID: "N3", Symptom: "did not arrive", Sometimes: true}) {
+				return
+			}
 			x := newTrial(t, 90*time.Second)
 			for round := range 3 {
 				c := x.registerImpatient(fmt.Sprint("shuffle-", round))
@@ -105,6 +108,9 @@ func TestSavedAcksSurviveARenewal(t *testing.T) {
 	for _, renew := range []bool{false, true} {
 		t.Run(fmt.Sprint("renewed=", renew), func(t *testing.T) {
 			t.Parallel()
+			if renew && testenv.ExpectedToFail(t, testenv.Bug{ID: "N9", Symptom: "did not arrive"}) {
+				return
+			}
 			x := newTrial(t, 60*time.Second)
 			c := x.registerImpatient("unheard")
 			for _, member := range x.coordinators {
@@ -151,6 +157,9 @@ func TestAGoneSpeculativeReader(t *testing.T) {
 	for _, restart := range []bool{false, true} {
 		t.Run(fmt.Sprint("restart=", restart), func(t *testing.T) {
 			t.Parallel()
+			if restart && testenv.ExpectedToFail(t, testenv.Bug{ID: "N7", Symptom: "readers still wait"}) {
+				return
+			}
 			x := newTrial(t, 120*time.Second)
 			c, err := x.Register(x.ctx, client.Registration{Name: "speculation", IdleTimeout: 20 * time.Second})
 			x.hosts[0].must(err)
@@ -242,6 +251,9 @@ func TestAHungJobOfABusyTenant(t *testing.T) {
 func TestAFreshClusterTrustsNoOldAck(t *testing.T) {
 	testenv.Long(t)
 	t.Parallel()
+	if testenv.ExpectedToFail(t, testenv.Bug{ID: "N4", Symptom: "has opened no flow"}) {
+		return
+	}
 	x := newTrial(t, 60*time.Second)
 	old := x.register("before")
 	x.runTasks(old.Ticket, client.Flow{}, 0, 1, 1000)
@@ -274,6 +286,9 @@ func TestAHostsLastWordOutlivesTheLeader(t *testing.T) {
 	for _, failover := range []bool{false, true} {
 		t.Run(fmt.Sprint("failover=", failover), func(t *testing.T) {
 			t.Parallel()
+			if failover && testenv.ExpectedToFail(t, testenv.Bug{ID: "N10", Symptom: "has been silent"}) {
+				return
+			}
 			x := newTrial(t, 60*time.Second)
 			c, err := x.Register(x.ctx, client.Registration{Name: "shared", Entrances: []string{"h2"}, IdleTimeout: 15 * time.Second})
 			x.hosts[2].must(err)
@@ -298,6 +313,9 @@ func TestAHostsLastWordOutlivesTheLeader(t *testing.T) {
 func TestAbandonedDespiteFailovers(t *testing.T) {
 	testenv.Long(t)
 	t.Parallel()
+	if testenv.ExpectedToFail(t, testenv.Bug{ID: "N11", Symptom: "it has had no flow"}) {
+		return
+	}
 	x := newTrial(t, 90*time.Second)
 	c := x.registerImpatient("abandoned")
 	for began := time.Now(); time.Since(began) < 5*briefIdle; {

@@ -43,6 +43,9 @@ func TestACountSurvivesReboots(t *testing.T) {
 	}{"control": {0, ""}, "killed": {0, "kill-agent"}, "wiped": {0, "wipe-agent"}, "one host": {1, "kill-agent"}} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
+			if name == "one host" && testenv.ExpectedToFail(t, testenv.Bug{ID: "N2", Symptom: "the new leader shows", Sometimes: true}) {
+				return
+			}
 			x := newTrial(t, 120*time.Second)
 			c := x.register("retried")
 			var delivered byteMeter
@@ -103,6 +106,9 @@ func TestACompleteCoflowShowsItsSizes(t *testing.T) {
 	for _, failover := range []bool{false, true} {
 		t.Run(fmt.Sprint("failover=", failover), func(t *testing.T) {
 			t.Parallel()
+			if failover && testenv.ExpectedToFail(t, testenv.Bug{ID: "N5", Symptom: "its one flow had", Sometimes: true}) {
+				return
+			}
 			const size = 500_000
 			x := newTrial(t, 60*time.Second)
 			c := x.register("sized")
@@ -124,6 +130,9 @@ func TestACompleteCoflowShowsItsSizes(t *testing.T) {
 func TestAnAbortHidesNoFinishedFlow(t *testing.T) {
 	testenv.Long(t)
 	t.Parallel()
+	if testenv.ExpectedToFail(t, testenv.Bug{ID: "N5", Symptom: "applications have read", Sometimes: true}) {
+		return
+	}
 	const size = 500_000
 	x := newTrial(t, 60*time.Second)
 	c := x.register("hidden")

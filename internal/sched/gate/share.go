@@ -77,7 +77,7 @@ func (g *Gate) countActive(t *tenant, h Health, change int) {
 	}
 }
 
-// SetWeight takes a tenant's weight from a lease, which is newer than any ticket.
+// SetWeight changes the weight of a tenant that the gate knows. One that it does not know gets its ticket's.
 func (g *Gate) SetWeight(now coflow.Time, id coflow.Tenant, weight float64) {
 	for _, t := range g.tenants {
 		if t.id != id || t.weight == weight {
@@ -148,6 +148,22 @@ func (g *Gate) share(f *Flow) coflow.Rate {
 	t := f.coflow.tenant
 	h := max(f.health, Faulty)
 	return g.tenantShare(t, h) / coflow.Rate(max(t.shares[h].flows, 1))
+}
+
+// recentShare is a flow's share, or what that has lately been if it was more. Other flows come and go between two
+// reviews, and what a flow has earned meanwhile must not be written off because they happen to be there at a review.
+func (g *Gate) recentShare(f *Flow) coflow.Rate { return max(g.share(f), f.peak/sliceMargin) }
+
+// recentTenantShare is the same for a tenant's healthiest flows together. Its backlog must be sorted by health.
+func (g *Gate) recentTenantShare(t *tenant) coflow.Rate {
+	health := t.backlog[0].health
+	var recent coflow.Rate
+	for _, f := range t.backlog {
+		if f.health == health {
+			recent += f.peak / sliceMargin
+		}
+	}
+	return max(g.tenantShare(t, health), min(recent, g.terms.Capacity*coflow.Rate(g.terms.Rules.Slice)))
 }
 
 // Entitled is the rate that a flow is promised, as far as this port knows.

@@ -123,7 +123,7 @@ func (g *Gate) listBacklog(now coflow.Time, f *Flow) {
 		return
 	}
 	g.accrue(now, f)
-	f.deficit = min(f.deficit, float64(g.share(f).Over(sliceMemory)+g.bulkFrame))
+	f.deficit = min(f.deficit, float64(g.recentShare(f).Over(sliceMemory)+g.bulkFrame))
 	t := f.coflow.tenant
 	t.backlog = append(t.backlog, candidate{f, f.ours})
 	if f.state.Reserved && now-f.matchedAt >= ReviewPeriod/2 {
@@ -146,7 +146,7 @@ func (g *Gate) deal(now coflow.Time, t *tenant, tell []*Flow) []*Flow {
 	})
 	share := g.sliceRate()
 	if len(t.backlog) > 0 {
-		share = g.tenantShare(t, t.backlog[0].health)
+		share = g.recentTenantShare(t)
 		t.forgiveSurplus(float64(share.Over(sliceGrace)))
 		t.spreadCarriedOver(float64(share.Over(sliceMemory)))
 	}
@@ -159,7 +159,7 @@ func (g *Gate) deal(now coflow.Time, t *tenant, tell []*Flow) []*Flow {
 	behind -= g.matchReservations(now, t)
 	// The port then reserves as much more as the tenant is still behind.
 	for _, f := range t.backlog {
-		if f.ours-f.moved < g.share(f.Flow).Over(sliceGrace)+g.bulkFrame { // Otherwise it is not using its turns.
+		if f.ours-f.moved < g.recentShare(f.Flow).Over(sliceGrace)+g.bulkFrame { // Otherwise it is not using its turns.
 			behind -= g.reserve(now, f.Flow, behind, f.end)
 		}
 		if f.ours > f.before || f.peak > f.advertised {

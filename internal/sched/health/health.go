@@ -26,6 +26,8 @@ const (
 	// AnswerTimeout is how much longer than an RTT a peer may owe an answer before it is Faulty. A healthy peer may wait
 	// for its next review to answer.
 	AnswerTimeout = gate.ReviewPeriod * 6 / 5
+	// pingAfter is how long a peer that owes no answer may be silent before it is asked for one.
+	pingAfter = 250 * time.Millisecond
 	// longPathAfter is for how long all RTTs must be over a limit before the path is taken for long.
 	longPathAfter = 300 * time.Millisecond
 	// rttTolerance is what a frame and two wake-ups add to the RTT of a path that is still within the promise.
@@ -105,8 +107,12 @@ func (p *Peer) checkPath(now coflow.Time, sample time.Duration, health gate.Heal
 	}
 }
 
-// Await notes that the peer has been sent something that it must answer: credit, or a reservation.
+// Await notes that the peer has been sent something that it must answer: credit, a reservation or a ping.
 func (p *Peer) Await(now coflow.Time) { p.awaitedAt = cmp.Or(p.awaitedAt, now) }
+
+// NeedsPing reports whether the peer has been silent for a while although it owes no answer. A frozen agent keeps its
+// links up, so only a question can then tell whether it still runs.
+func (p *Peer) NeedsPing(now coflow.Time) bool { return p.awaitedAt == 0 && now-p.heardAt >= pingAfter }
 
 // LinkDown notes that a link to or from the peer has broken.
 func (p *Peer) LinkDown(now coflow.Time) { p.until[gate.Faulty] = now + FaultMemory }

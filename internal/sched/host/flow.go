@@ -145,6 +145,11 @@ func (h *Host) setBacklogged(now coflow.Time, f *flow, backlogged bool) {
 	}
 }
 
+// needsPing reports whether a flow lessens other flows' shares of the slice, on the word of a peer that has gone silent.
+func (h *Host) needsPing(now coflow.Time, f *flow) bool {
+	return f.backlogged && f.readerState == reading && h.terms.Rules.Promises() && f.peer.NeedsPing(now)
+}
+
 // setMoving keeps count of the flows that make up a coflow's width. A pipelined flow, whose backlog comes and goes, is
 // one of them, and an idle tunnel is not.
 func (h *Host) setMoving(now coflow.Time, f *flow, moving bool) {

@@ -123,7 +123,7 @@ func New(now coflow.Time, c Config, s Shell) *Host {
 		jitter: rand.New(rand.NewPCG(c.Incarnation, uint64(c.Host))),
 		lease: lease{
 			terms:     gate.Terms{Rules: policy.New(c.Settings), Capacity: c.Capacity, Floor: true, MaxFrame: c.MaxFrame},
-			weights:   map[coflow.Tenant]float64{},
+			weights:   map[coflow.Tenant]weight{},
 			version:   c.Version,
 			leaseEnds: coflow.Never,
 		},

@@ -23,7 +23,7 @@ type lease struct {
 	terms     gate.Terms // in force
 	gateTerms gate.Terms // as the gates have them, which differs only while the host is observing
 	observing bool
-	weights   map[coflow.Tenant]float64 // as leases have told them
+	weights   map[coflow.Tenant]weight
 
 	fence         wire.Fence  // of the newest lease; older ones are ignored
 	leaseEnds     coflow.Time // or Never at the floor
@@ -31,6 +31,12 @@ type lease struct {
 
 	version wire.SetupVersion // of the setup in terms
 	learned Setup             // the last that came without a lease
+}
+
+// A weight is a tenant's, as of one version of the setup.
+type weight struct {
+	value   float64
+	version wire.SetupVersion
 }
 
 // Lease takes a lease, unless it is for someone else or fenced off. One that is already over still brings its news.
@@ -88,7 +94,6 @@ func (h *Host) placeCoflows(now coflow.Time) {
 			continue
 		}
 		for side, g := range h.gates {
-			g.SetWeight(now, c.ticket.Tenant, cmp.Or(h.weights[c.ticket.Tenant], c.ticket.Weight))
 			g.Place(now, &c.ports[side].gated, c.terms.Queue, float64(c.terms.Factor), c.terms.Rates[side])
 		}
 	}
@@ -119,6 +124,25 @@ func (h *Host) Learn(now coflow.Time, s Setup) {
 		h.learned = s
 		h.applyTerms(now)
 	}
+}
+
+// LearnWeight takes a tenant's weight from a lease or a directory, unless a newer one is known. It holds for all of the
+// tenant's flows, with or without a lease.
+func (h *Host) LearnWeight(now coflow.Time, version wire.SetupVersion, tenant coflow.Tenant, value float64) {
+	if value <= 0 || h.weights[tenant].version.After(version) {
+		return
+	}
+	h.weights[tenant] = weight{value, version}
+	for _, g := range h.gates {
+		g.SetWeight(now, tenant, value)
+	}
+}
+
+// join brings a flow to its gate. The weight in its ticket may be days old, and counts only if no other is known.
+func (h *Host) join(f *flow) {
+	ticket := f.coflow.ticket
+	ticket.Weight = cmp.Or(h.weights[ticket.Tenant].value, ticket.Weight)
+	h.gates[f.side].Join(&f.gated, &f.coflow.ports[f.side].gated, ticket, f.Key, f.offset)
 }
 
 // applyTerms follows any change of the terms. At the floor it first adopts a learned setup that is newer.
@@ -155,7 +179,7 @@ func (h *Host) configureGates(now coflow.Time) {
 // applyNews acts on a lease's news.
 func (h *Host) applyNews(now coflow.Time, l *wire.Lease) {
 	for _, t := range l.Tenants {
-		h.weights[t.Tenant] = t.Weight
+		h.LearnWeight(now, wire.SetupVersion{Epoch: l.Fence.Epoch, Revision: l.Revision}, t.Tenant, t.Weight)
 	}
 	for _, terms := range l.Coflows {
 		if c := h.coflowsByID[terms.Coflow]; c != nil {

@@ -103,8 +103,7 @@ func (h *Host) probeIfStalled(now coflow.Time, c *hostCoflow) {
 		h.latest.Stall = max(h.latest.Stall, now-c.readAt)
 	case c.probedAt == 0 && (urgent || now-c.readAt >= probeAfter):
 		c.probedAt = now
-		// A lone flow needs no second probe, so on a host with many flows its first can wait until then.
-		if longestWaiting != nil && (urgent || waiting > 1 || len(h.inbound.all) <= manyFlows) {
+		if longestWaiting != nil {
 			h.probe(now, longestWaiting)
 		}
 	}

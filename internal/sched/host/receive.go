@@ -110,7 +110,7 @@ func (h *Host) AttachAs(now coflow.Time, t coflow.Ticket, key coflow.FlowKey, re
 	in.readTo = from
 	in.tail = tail{c.readerBase, from}
 	h.noteRetry(now, &in.flow, wire.Begun)
-	h.gates[coflow.Ingress].Join(&in.gated, &c.ports[coflow.Ingress].gated, c.ticket, key, from)
+	h.join(&in.flow)
 	if in.linked() {
 		h.answerOpen(now, in, sameOffset)
 	}
@@ -288,6 +288,9 @@ func (h *Host) hearSender(now coflow.Time, peer coflow.Host, m *wire.Message) *I
 	h.countCredit(now, in, min(in.live, in.credit))
 	h.takeSenderState(now, in, m)
 	h.refreshInbound(now, in)
+	if m.Flags&wire.Ping != 0 {
+		h.reply(now, in, wire.Ack)
+	}
 	if m.Kind != wire.Data {
 		return nil
 	}
@@ -423,6 +426,12 @@ func (h *Host) reviewInbound(now coflow.Time, in *Inbound) {
 	}
 	h.refreshInbound(now, in)
 	h.reviewFlow(now, &in.flow)
+	if h.needsPing(now, &in.flow) {
+		in.peer.Await(now)
+		m := h.receiverState(in, wire.Ack)
+		m.Flags |= wire.Ping
+		h.transmit(now, in.Peer, in.peer, m, nil)
+	}
 	if in.hasReader() {
 		h.addToShare(in, h.gates[coflow.Ingress].Entitled(&in.gated).Over(gate.ReviewPeriod))
 	}

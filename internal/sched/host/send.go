@@ -51,6 +51,7 @@ type Outbound struct {
 	toldReady coflow.Bytes // ready, in the last message
 	finSent   bool         // fin, in the last message
 	askDue    bool         // the receiver must get a message in this step
+	pingDue   bool         // that message must ask for an answer
 
 	// These fields are for count.go.
 	witnessed *witnessedCount // of the incarnation that last resumed the flow
@@ -101,7 +102,7 @@ func (h *Host) open(now coflow.Time, t coflow.Ticket, key coflow.FlowKey, to cof
 	}
 	out.gated.Owner = out
 	h.outbound.add(out)
-	h.gates[coflow.Egress].Join(&out.gated, &c.ports[coflow.Egress].gated, c.ticket, key, from)
+	h.join(&out.flow)
 	h.flowOpened(now, c, coflow.Egress)
 	h.scheduleAsk(out)
 	return out, nil
@@ -185,6 +186,10 @@ func (h *Host) sendState(now coflow.Time, out *Outbound, kind wire.Kind, n coflo
 		m.Flags = wire.Fin
 	} else if out.more {
 		m.Flags = wire.More
+	}
+	if out.pingDue {
+		m.Flags |= wire.Ping
+		out.pingDue = false
 	}
 	if out.phase == needsOpen {
 		m.Kind = wire.Open
@@ -272,6 +277,9 @@ func (h *Host) hearCreditOrAck(now coflow.Time, out *Outbound, m *wire.Message) 
 	} else if m.Flags&wire.Recall != 0 && out.credit > 0 {
 		h.returnCredit(now, out)
 	}
+	if m.Flags&wire.Ping != 0 {
+		h.scheduleAsk(out)
+	}
 	if out.phase == resumed && m.Offset > out.acked {
 		out.acked = m.Offset
 		h.shell.Acked(out, m.Offset)
@@ -345,6 +353,11 @@ func (h *Host) reviewSender(now coflow.Time) {
 		}
 		h.refreshOutbound(now, out)
 		h.reviewFlow(now, &out.flow)
+		if out.phase == resumed && h.needsPing(now, &out.flow) {
+			out.peer.Await(now)
+			out.pingDue = true
+			h.scheduleAsk(out)
+		}
 	})
 }
 

@@ -65,8 +65,6 @@ const (
 	probeAfter = 300 * time.Millisecond
 	// probeAllAfter is how much later all of its flows are probed, if that probe has not been read.
 	probeAllAfter = 150 * time.Millisecond
-	// manyFlows is the number of inbound flows beyond which a host saves probes where it can, at the price of slack.
-	manyFlows = 256
 	// longestIdle is the longest that any one flow goes without a byte, or its programs might give up on it.
 	longestIdle = 10 * time.Second
 	// restingAfter is how long a reader has to catch up, once it has been asked, before it counts as resting.

@@ -59,8 +59,8 @@ type lifecycle struct {
 	retries      retries
 	awaitedHosts []awaitedHost
 
-	backloggedAt coflow.Time // when housekeeping last found a flow backlogged
-	ending       *Ending     // set once the end has been found, though it may not be durable yet
+	starvedAt coflow.Time // when housekeeping last found that the policy may be holding it back
+	ending    *Ending     // set once the end has been found, though it may not be durable yet
 }
 
 // receivers remembers which host received each flow. Jobs number their flows densely, so flows are kept in blocks.
@@ -69,13 +69,13 @@ type receivers map[coflow.FlowID]*flowBlock
 type flowBlock struct {
 	known    uint16 // one bit for each flow
 	hosts    [flowsPerBlock]coflow.Host
-	attempts [flowsPerBlock]uint8 // The lowest bits are enough to tell a retry from a second use of the ID.
+	attempts *[flowsPerBlock]uint32 // nil while all are 0, as they mostly are
 }
 
 // A delivery says which attempt at a flow was acknowledged, and which host received it.
 type delivery struct {
 	host    coflow.Host
-	attempt uint8
+	attempt uint32
 }
 
 // note returns the first delivery that was noted for the flow, and whether that was before this call.
@@ -89,13 +89,22 @@ func (r *receivers) note(flow coflow.FlowID, d delivery) (first delivery, known 
 		(*r)[flow/flowsPerBlock] = block
 	}
 	i := flow % flowsPerBlock
-	known = block.known&(1<<i) != 0
-	if !known {
-		block.known |= 1 << i
-		block.hosts[i] = d.host
+	if block.known&(1<<i) != 0 {
+		first.host = block.hosts[i]
+		if block.attempts != nil {
+			first.attempt = block.attempts[i]
+		}
+		return first, true
+	}
+	block.known |= 1 << i
+	block.hosts[i] = d.host
+	if d.attempt > 0 {
+		if block.attempts == nil {
+			block.attempts = new([flowsPerBlock]uint32)
+		}
 		block.attempts[i] = d.attempt
 	}
-	return delivery{block.hosts[i], block.attempts[i]}, known
+	return d, false
 }
 
 // Seal tells the planner which flows complete a coflow.
@@ -148,7 +157,7 @@ func (c *activeCoflow) acknowledge(now coflow.Time, ack wire.Acked) {
 
 // countDelivery counts a flow towards the seal once, however many of its attempts arrive.
 func (c *activeCoflow) countDelivery(now coflow.Time, ack wire.Acked) {
-	this := delivery{ack.Receiver, uint8(ack.Attempt)}
+	this := delivery{ack.Receiver, ack.Attempt}
 	first, known := c.receivers.note(ack.Flow, this)
 	if known {
 		// Two flows with one ID would stand for one another, and the coflow could complete with either missing.
@@ -237,10 +246,12 @@ func (p *Planner) keepHouse(now coflow.Time) {
 }
 
 func (c *activeCoflow) failIfAbandoned(now coflow.Time) {
-	if c.moving != [2]int{} {
-		c.backloggedAt = now
+	// Only a baseline policy may starve a coflow, and a starved one is backlogged at both ends. Any other backlog that does
+	// not move has a frozen agent at one end, which stops counting after hostTimeout.
+	if !c.shard.planner.rules.Promises() && c.moving[coflow.Egress] > 0 && c.moving[coflow.Ingress] > 0 {
+		c.starvedAt = now
 	}
-	if c.idle > 0 && now-max(c.activeAt, c.backloggedAt) >= c.idle {
+	if c.idle > 0 && now-max(c.activeAt, c.starvedAt) >= c.idle {
 		c.end(coflow.Failed, fmt.Sprintf("abandoned: no flow was seen to open, move or finish for %v%s", c.idle, c.missingEvidence()))
 	}
 }
@@ -251,7 +262,7 @@ func (p *Planner) skipPause(now coflow.Time, pause time.Duration) {
 		h.heardAt = min(h.heardAt+pause, now)
 	}
 	for _, c := range p.active {
-		c.activeAt = min(max(c.activeAt, c.backloggedAt)+pause, now)
+		c.activeAt = min(max(c.activeAt, c.starvedAt)+pause, now)
 	}
 }
 
