@@ -110,9 +110,11 @@ func (p *Peer) checkPath(now coflow.Time, sample time.Duration, health gate.Heal
 // Await notes that the peer has been sent something that it must answer: credit, a reservation or a ping.
 func (p *Peer) Await(now coflow.Time) { p.awaitedAt = cmp.Or(p.awaitedAt, now) }
 
-// NeedsPing reports whether the peer has been silent for a while although it owes no answer. A frozen agent keeps its
-// links up, so only a question can then tell whether it still runs.
-func (p *Peer) NeedsPing(now coflow.Time) bool { return p.awaitedAt == 0 && now-p.heardAt >= pingAfter }
+// NeedsPing reports whether the peer is trusted, although it has been silent for a while and owes no answer. A frozen
+// agent keeps its links up, so only a question can then tell whether it still runs.
+func (p *Peer) NeedsPing(now coflow.Time) bool {
+	return p.awaitedAt == 0 && now-p.heardAt >= pingAfter && p.Health(now) > gate.Faulty
+}
 
 // LinkDown notes that a link to or from the peer has broken.
 func (p *Peer) LinkDown(now coflow.Time) { p.until[gate.Faulty] = now + FaultMemory }
