@@ -144,9 +144,19 @@ Each entry says how one bug showed, what caused it, how it was fixed and which t
 
 ### Scheduling
 
+- 2027-01-05 [G1: A change of policy crashed busy agents](a-change-of-policy-crashed-agents.md)
+- 2027-01-05 [G2: A frozen receiver kept its part of the slice](a-frozen-receiver-kept-its-share.md)
+- 2027-01-05 [G3: A share that came and went was written off](a-share-between-bursts-was-written-off.md)
+- 2027-01-05 [G4: A changed weight did not reach some flows](a-changed-weight-missed-some-flows.md)
+- 2027-01-05 [G5: A reader that woke began its coflow's wait afresh](a-waking-reader-began-the-wait-afresh.md)
+- 2027-01-05 [G6: A crowded host probed too late for a slow path](a-crowded-host-probed-too-late.md)
+- 2027-01-05 [G7: A healthy path of 10 ms was graded faulty](a-healthy-path-was-graded-faulty.md)
 
 ### Counts and endings of coflows
 
+- 2027-01-05 [N1: One frozen agent kept a coflow active for ever](a-frozen-agent-kept-a-coflow-active.md)
+- 2027-01-05 [N6: A busy tenant's hung job was never abandoned](a-busy-tenants-hung-job-was-never-abandoned.md)
+- 2027-01-05 [N8: Attempts that differed by 256 failed their coflow](attempts-256-apart-were-confused.md)
 
 ### Tests
 

@@ -144,7 +144,8 @@ func TestARetryMayHaveAnyHigherAttempt(t *testing.T) {
 		x.runTasks(c.Ticket, client.Flow{}, 0, 1, 100)
 		x.runTasks(c.Ticket, client.Flow{Attempt: attempt}, 0, 2, 100)
 		time.Sleep(time.Second)
-		if c, _ = x.Get(x.ctx, c.ID); c.State != client.Active {
+		c, _ = x.Get(x.ctx, c.ID)
+		if c.State != client.Active {
 			t.Fatalf("after attempts 0 and %d the coflow is %v: %s", attempt, c.State, c.Reason)
 		}
 		x.expectComplete(c.ID, client.FirstFlows(1))
@@ -201,7 +202,8 @@ func TestAnAgentFrozenForGood(t *testing.T) {
 			patience, stop := context.WithTimeout(x.ctx, 150*time.Second) // two time-outs of a minute, and the idle one
 			defer stop()
 			x.Wait(patience, c.ID)
-			if c, _ = x.Get(x.ctx, c.ID); !c.State.Ended() {
+			c, _ = x.Get(x.ctx, c.ID)
+			if !c.State.Ended() {
 				t.Errorf("no byte has moved for 150 s, and a coflow with an idle time-out of %v is %v", briefIdle, c.State)
 			}
 			select {
@@ -227,7 +229,8 @@ func TestAHungJobOfABusyTenant(t *testing.T) {
 			x.hosts[0].must(err)
 			began := time.Now()
 			for ; time.Since(began) < 5*briefIdle; time.Sleep(3 * time.Second) {
-				if c, _ = x.Get(x.ctx, c.ID); c.State.Ended() {
+				c, _ = x.Get(x.ctx, c.ID)
+				if c.State.Ended() {
 					t.Logf("it was %v after %v", c.State, time.Since(began).Round(time.Second))
 					return
 				}
@@ -251,9 +254,6 @@ func TestAHungJobOfABusyTenant(t *testing.T) {
 func TestAFreshClusterTrustsNoOldAck(t *testing.T) {
 	testenv.Long(t)
 	t.Parallel()
-	if testenv.ExpectedToFail(t, testenv.Bug{ID: "N4", Symptom: "has opened no flow"}) {
-		return
-	}
 	x := newTrial(t, 60*time.Second)
 	old := x.register("before")
 	x.runTasks(old.Ticket, client.Flow{}, 0, 1, 1000)
@@ -275,7 +275,8 @@ func TestAFreshClusterTrustsNoOldAck(t *testing.T) {
 	_, err = other.Seal(x.ctx, c.ID, client.FirstFlows(1))
 	x.hosts[0].must(err)
 	time.Sleep(settleTime)
-	if c, _ = other.Get(x.ctx, c.ID); c.State != client.Active {
+	c, _ = other.Get(x.ctx, c.ID)
+	if c.State != client.Active {
 		t.Errorf("coflow %d of tenant web has opened no flow, and is %v with %d bytes; coflow %d was tenant etl's", c.ID, c.State, c.Service, old.ID)
 	}
 }
@@ -320,7 +321,8 @@ func TestAbandonedDespiteFailovers(t *testing.T) {
 	c := x.registerImpatient("abandoned")
 	for began := time.Now(); time.Since(began) < 5*briefIdle; {
 		time.Sleep(5 * time.Second)
-		if c, _ = x.Get(x.ctx, c.ID); c.State.Ended() {
+		c, _ = x.Get(x.ctx, c.ID)
+		if c.State.Ended() {
 			return
 		}
 		leader := x.settle()[0]

@@ -119,7 +119,8 @@ func TestACompleteCoflowShowsItsSizes(t *testing.T) {
 			if failover {
 				x.settle()[0].kill()
 			}
-			if c = x.expectComplete(c.ID, client.FirstFlows(1)); c.Service != size {
+			c = x.expectComplete(c.ID, client.FirstFlows(1))
+			if c.Service != size {
 				t.Errorf("the coflow is complete with %d bytes, and its one flow had %d", c.Service, size)
 			}
 		})
@@ -142,7 +143,8 @@ func TestAnAbortHidesNoFinishedFlow(t *testing.T) {
 	r.Close()
 	defer x.injectOn("cut-leases", 1)()
 	x.runTasks(c.Ticket, client.Flow{Attempt: 1}, 0, 1, size)
-	if c = x.expectComplete(c.ID, client.FirstFlows(1)); c.Service < 3*size {
+	c = x.expectComplete(c.ID, client.FirstFlows(1))
+	if c.Service < 3*size {
 		t.Errorf("the coflow is complete with %d bytes, and applications have read %d", c.Service, 3*size)
 	}
 }

@@ -243,3 +243,39 @@ func TestAttemptsAtAnUnheardReceiverCountByWhatTheirSenderSent(t *testing.T) {
 	l.report(0, wire.Report{Coflows: []wire.HostCoflow{twice}, Acks: []wire.Acked{{Coflow: 1, Attempt: 1, Receiver: 1, Bytes: 7}}})
 	l.wantComplete(14)
 }
+
+func TestABacklogAloneDoesNotKeepACoflowAlive(t *testing.T) {
+	sending := wire.Report{Coflows: []wire.HostCoflow{{Coflow: 1, Ports: [2]wire.PortCoflow{coflow.Egress: {Open: 1, Backlogged: 1}}}}}
+	for name, c := range map[string]struct {
+		policy coflow.Policy
+		living []coflow.Host
+		want   coflow.State
+	}{
+		"a frozen receiver":                  {coflow.Default, []coflow.Host{0}, coflow.Failed},
+		"a frozen receiver under a baseline": {coflow.AaloStrict, []coflow.Host{0}, coflow.Failed},
+		"a frozen sender under a baseline":   {coflow.AaloStrict, []coflow.Host{1}, coflow.Failed},
+		"starved by a baseline":              {coflow.AaloStrict, []coflow.Host{0, 1}, coflow.Active},
+	} {
+		t.Run(name, func(t *testing.T) {
+			l := newTerm(t, Progress{})
+			settings := coflow.DefaultSettings()
+			settings.Policy = c.policy
+			l.Configure(0, Cluster{Settings: settings, Hosts: map[coflow.Host]coflow.Rate{0: wholePort, 1: wholePort}})
+			l.report(0, sending)
+			l.report(1, receiving(0, 1))
+			l.beat(12*time.Minute, c.living...)
+			l.want(c.want, "")
+		})
+	}
+}
+
+func TestAttemptsAreToldApartInFull(t *testing.T) {
+	for _, number := range []uint32{1 << 8, 1 << 16, 1 << 31} {
+		l := newTerm(t, Progress{})
+		l.report(1, attempt(0, number, wire.Delivered, 1))
+		l.report(2, attempt(0, 0, wire.Delivered, 2))
+		l.want(coflow.Active, "")
+		l.report(2, attempt(0, number, wire.Delivered, 2))
+		l.want(coflow.Failed, "received by both")
+	}
+}
