@@ -130,6 +130,16 @@ Each entry says how one bug showed, what caused it, how it was fixed and which t
 - 2027-01-05 [A bad sector passed for a torn write (C3)](a-bad-sector-passed-for-a-torn-write.md)
 - 2027-01-05 [A frame whose sync had failed was read back as durable (D1)](a-failed-sync-was-read-back.md)
 - 2027-01-05 [A refused data directory got advice that could not be followed (R1)](a-refused-directory-got-wrong-advice.md)
+- 2027-01-05 [A busy cluster could not be backed up (C4)](a-busy-cluster-could-not-be-backed-up.md)
+- 2027-01-05 [Reads hung when the last follower was removed (C5)](reads-hung-when-the-last-follower-left.md)
+- 2027-01-05 [A leader that could not replicate led on (C6)](a-leader-that-could-not-replicate-led-on.md)
+- 2027-01-05 [A limit that the registry refused left a cluster that never served (C11)](a-refused-limit-left-a-cluster-that-never-served.md)
+- 2027-01-05 [A jump of the clock shortened the longer of two limits (C12)](a-jump-of-the-clock-shortened-a-limit.md)
+- 2027-01-05 [A hung disk held the lock on the credentials (D3)](a-hung-disk-held-the-credentials-lock.md)
+- 2027-01-05 [A log that nobody read stopped its daemon (D4)](a-stuck-log-stopped-its-daemon.md)
+- 2027-01-05 [Five members on slow disks elected no leader (D7)](slow-disks-elected-no-leader.md)
+- 2027-01-05 [An agent did not restart on a full disk (D8, in part)](an-agent-did-not-restart-on-a-full-disk.md)
+- 2027-01-05 [New secrets were not synced (D11)](new-secrets-were-not-synced.md)
 
 ### Identity and security
 

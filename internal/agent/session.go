@@ -73,7 +73,9 @@ func listenLocal(path string) (net.Listener, error) {
 		return nil, fmt.Errorf("another agent listens at %s: stop it, or pass --socket", path)
 	}
 	if info, err := os.Lstat(path); err == nil && info.Mode().Type() == os.ModeSocket {
-		_ = os.Remove(path) // if this fails, so does Listen
+		if err := os.Remove(path); err != nil {
+			return nil, fmt.Errorf("replacing the socket of an earlier run: %w; mend the disk, or pass a --socket under /run", err)
+		}
 	}
 	if err := os.MkdirAll(filepath.Dir(path), 0o755); err != nil {
 		return nil, err

@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -18,16 +19,15 @@ const (
 	// stagger separates the members' turns to stand, so that votes seldom split.
 	stagger = 25 * time.Millisecond
 
-	// VoteWindow is how long a candidate counts votes. The guard waits it out when a member is silent, so that no
-	// campaign can still be alive in which a forgotten vote was cast.
+	// VoteWindow is how long a candidate counts a vote, from the request that it answers. The guard waits it out when a
+	// member is silent, so that no campaign can still count a forgotten vote.
 	VoteWindow = time.Second
-	// slowVoteWindow replaces VoteWindow among up to three voters. There the guard hears from every candidate, so
-	// elections on slow disks can have longer.
-	slowVoteWindow = 4 * time.Second
+	// askAgainAfter renews the requests well within VoteWindow, so that a vote may take longer than that to reach a slow disk.
+	askAgainAfter = VoteWindow / 4
 )
 
 // election decides when this member stands, and whose pre-votes it grants. Its times are on the running clock, except
-// for asked.
+// for those of the campaign.
 type election struct {
 	role       raft.StateType
 	leader     uint64 // raft.None if there is none
@@ -42,7 +42,56 @@ type election struct {
 	// pre-vote. Otherwise each election on slow disks would be cut short by the next.
 	unwrittenVotes int
 	settleAt       coflow.Time
-	asked          coflow.Time // when its last vote became durable, and so when it asked for the others'
+
+	campaign
+}
+
+// A campaign is this member's latest request for votes. Its times are on the monotonic clock.
+type campaign struct {
+	requests []*raftpb.Message
+	asked    coflow.Time
+	votes    []Message // The library gets them only once they are a majority, since it would count them for good.
+}
+
+// noteRequest keeps a request for a vote that is being sent.
+func (n *Node) noteRequest(m *raftpb.Message) {
+	if len(n.requests) > 0 && n.requests[0].GetTerm() != m.GetTerm() {
+		n.campaign = campaign{}
+	}
+	n.requests = append(n.requests, m)
+	n.asked = n.now
+}
+
+func (n *Node) askAgain() {
+	if n.role != raft.StateCandidate || n.unwrittenVotes > 0 || n.now < n.asked+askAgainAfter {
+		return
+	}
+	requests := n.requests
+	n.requests = nil
+	for _, m := range requests {
+		n.dispatch(m)
+	}
+}
+
+// countVote takes a vote for this member, and reports whether it completes a majority of recent ones. The library has
+// then been given the others.
+func (n *Node) countVote(vote Message) bool {
+	voters := n.log.roster.Voters
+	if vote.Raft.GetTerm() != n.log.state.Term || n.now > vote.Asked+VoteWindow || !Includes(voters, vote.From.Name) {
+		return false
+	}
+	n.votes = slices.DeleteFunc(n.votes, func(v Message) bool {
+		return v.From.Name == vote.From.Name || v.Raft.GetTerm() != n.log.state.Term || n.now > v.Asked+VoteWindow
+	})
+	if len(n.votes)+2 < Majority(len(voters)) { // The two are this vote and the member's own.
+		n.votes = append(n.votes, vote)
+		return false
+	}
+	for _, v := range n.votes {
+		_ = n.raft.Step(v.Raft) // Step refuses only answers from members that have been removed.
+	}
+	n.votes = nil
+	return true
 }
 
 func (n *Node) settled() bool { return n.unwrittenVotes == 0 && n.running >= n.settleAt }
@@ -69,6 +118,7 @@ func (n *Node) electionDue() coflow.Time {
 // that can win.
 func (n *Node) tickElection() {
 	n.expireLeader()
+	n.askAgain()
 	if n.running < max(n.turn(), n.retryAt) {
 		return
 	}
@@ -86,15 +136,15 @@ func (n *Node) expireLeader() {
 }
 
 // heardFrom notes a message of the present term, after the library has seen it.
-func (n *Node) heardFrom(m *raftpb.Message) {
-	switch m.GetType() {
+func (n *Node) heardFrom(m Message) {
+	switch m.Raft.GetType() {
 	case raftpb.MsgApp, raftpb.MsgHeartbeat, raftpb.MsgSnap:
-		if m.GetTerm() != n.resigned {
+		if m.Raft.GetTerm() != n.resigned {
 			n.standAt = n.running + ElectionTimeout
 		}
 	case raftpb.MsgAppResp, raftpb.MsgHeartbeatResp:
 		if n.leading != nil {
-			n.leading.heard[m.GetFrom()] = n.running
+			n.leading.noteAnswer(m, n.running)
 		}
 	}
 }
@@ -117,12 +167,9 @@ func (n *Node) admitToElection(from *peer, m Message) bool {
 		n.expireLeader()
 		from.campaignTerm = m.Raft.GetTerm()
 		from.campaigner = m.Incarnation
+		from.campaignAsked = m.Asked
 	case raftpb.MsgVoteResp:
-		window := VoteWindow
-		if len(n.log.latest.Voters) <= 3 && !n.log.changing() {
-			window = slowVoteWindow
-		}
-		return m.Raft.GetReject() || n.now <= n.asked+window
+		return m.Raft.GetReject() || n.countVote(m)
 	}
 	return true
 }
@@ -133,7 +180,8 @@ func (n *Node) precedes(rival string, log Position) bool {
 	return n.role == raft.StatePreCandidate && n.cfg.Self.Name < rival && log == n.log.last && n.running < n.standAt+ElectionTimeout
 }
 
-// recordVote saves the library's term and vote. Each election that fails doubles the timeout of the next.
+// recordVote saves the library's term and vote. Each election that fails doubles the timeout of the next. The others'
+// disks may be as slow as this member's, so the timeout also allows for two such writes.
 func (n *Node) recordVote(term, candidate uint64) {
 	cast := candidate != raft.None && (term != n.log.state.Term || candidate != n.log.state.Vote)
 	n.log.vote(term, candidate)
@@ -141,12 +189,12 @@ func (n *Node) recordVote(term, candidate uint64) {
 		return
 	}
 	n.unwrittenVotes++
+	began := n.running
 	n.log.whenDurable(func() {
 		failed := max(term-min(n.ledTerm, term), 1) - 1
 		n.unwrittenVotes--
-		n.asked = n.now
 		n.settleAt = n.running + ElectionTimeout/2
-		n.standAt = n.running + ElectionTimeout<<min(failed, 3)
+		n.standAt = n.running + max(ElectionTimeout<<min(failed, 3), 2*min(n.running-began, stalledWrite))
 	})
 }
 

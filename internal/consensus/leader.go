@@ -2,8 +2,10 @@ package consensus
 
 import (
 	"encoding/binary"
+	"errors"
 	"maps"
 	"slices"
+	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -11,8 +13,16 @@ import (
 	"github.com/shufflefair/shufflefair/internal/coflow"
 )
 
-// TransferTimeout is how long a leader holds proposals back for the sake of a Transfer.
-const TransferTimeout = 2 * ElectionTimeout
+const (
+	// TransferTimeout is how long a leader holds proposals back for the sake of a Transfer.
+	TransferTimeout = 2 * ElectionTimeout
+	// starvedAfter is how long a follower with an idle disk may go without the entries that wait for it.
+	starvedAfter = 3 * time.Second
+	// giveWayFor is how long a leader that has starved its followers leaves the election to them. Its log would win.
+	giveWayFor = 8 * ElectionTimeout
+)
+
+var errStarving = errors.New("its entries did not reach the other members, although its heartbeats did: check the network for an MTU that is too large")
 
 // A leaderState lasts for one term in which this member leads. Its times are on the running clock.
 type leaderState struct {
@@ -23,14 +33,27 @@ type leaderState struct {
 	heard       map[uint64]coflow.Time // each follower's last answer
 	snapshots   map[uint64]coflow.Time // when the snapshot on its way to a follower counts as lost
 
+	confirming uint64 // the round of Confirm that is in flight, or zero
+
+	// Entries have a connection of their own, which may fail while heartbeats pass.
+	advanced coflow.Time       // when an entry was last committed, or none waited for that
+	intake   map[uint64]intake // by follower
+
 	transferee   uint64 // raft.None unless a transfer is under way
 	transferEnds coflow.Time
+}
+
+// An intake is how far a follower has come with the leader's entries.
+type intake struct {
+	acknowledged uint64
+	busyAt       coflow.Time // when that index last rose, or the follower last said that it was writing
 }
 
 func (n *Node) startLeading() {
 	n.leading = &leaderState{
 		term: n.log.state.Term, began: n.running, heartbeatAt: n.running + heartbeatPeriod,
 		heard: map[uint64]coflow.Time{}, snapshots: map[uint64]coflow.Time{},
+		advanced: n.running, intake: map[uint64]intake{},
 	}
 }
 
@@ -53,7 +76,16 @@ func (n *Node) tickLeader() {
 		return
 	}
 	l.heartbeatAt = n.running + heartbeatPeriod
-	if !n.hearsMajority() {
+	if n.log.state.Commit == n.log.last.Index {
+		l.advanced = n.running
+	}
+	heard, fed := n.countFollowers()
+	needed := Majority(len(n.log.roster.Voters)) - 1
+	if fed < needed && heard >= needed {
+		n.starvingUntil = n.running + giveWayFor
+	}
+	// A leader that cannot replicate still serves reads and leases, so it stays unless the others are a majority.
+	if heard < needed || fed < needed && heard > needed {
 		// The library looks for its quorum only once in a timeout, so it could take two to notice.
 		for n.raft.BasicStatus().RaftState == raft.StateLeader {
 			n.raft.Tick()
@@ -61,6 +93,9 @@ func (n *Node) tickLeader() {
 		return
 	}
 	n.raft.Tick()
+	if l.confirming != 0 && len(n.log.roster.Voters) == 1 {
+		n.Confirm(n.now, l.confirming) // The library looks at a round only when a follower answers, and the last one has left.
+	}
 	for _, id := range slices.Sorted(maps.Keys(l.snapshots)) {
 		if n.running >= l.snapshots[id] {
 			delete(l.snapshots, id)
@@ -73,18 +108,45 @@ func (n *Node) tickLeader() {
 	n.transferWhenIdle()
 }
 
-func (n *Node) hearsMajority() bool {
-	var heard int
+// countFollowers returns how many other voters answer, and how many of those also get the entries that wait for them.
+func (n *Node) countFollowers() (heard, fed int) {
+	l := n.leading
 	for _, m := range n.log.roster.Voters {
 		id := RaftID(m.Name)
-		if id == n.id || n.running < max(n.leading.began, n.leading.heard[id])+ElectionTimeout {
-			heard++
+		if id == n.id || n.running >= max(l.began, l.heard[id])+ElectionTimeout {
+			continue
+		}
+		heard++
+		patience := starvedAfter
+		if _, sending := l.snapshots[id]; sending {
+			patience += snapshotTimeout(n.log.snapshot)
+		}
+		if in := l.intake[id]; in.acknowledged > n.log.state.Commit || n.running < max(l.advanced, in.busyAt)+patience {
+			fed++
 		}
 	}
-	return heard >= Majority(len(n.log.roster.Voters))
+	return heard, fed
+}
+
+// snapshotTimeout allows for 1 MB/s.
+func snapshotTimeout(s *Snapshot) time.Duration {
+	return time.Second + time.Duration(len(s.State))*time.Microsecond
+}
+
+// noteAnswer takes a follower's answer to a heartbeat or to entries.
+func (l *leaderState) noteAnswer(m Message, now coflow.Time) {
+	id := m.Raft.GetFrom()
+	l.heard[id] = now
+	in := l.intake[id]
+	if m.Raft.GetType() == raftpb.MsgAppResp && !m.Raft.GetReject() && m.Raft.GetIndex() > in.acknowledged {
+		l.intake[id] = intake{m.Raft.GetIndex(), now}
+	} else if m.Writing {
+		l.intake[id] = intake{in.acknowledged, now}
+	}
 }
 
 func (l *leaderState) committed(e Entry, now coflow.Time) {
+	l.advanced = now
 	if e.Term == l.term {
 		l.established = true
 	}
@@ -155,6 +217,7 @@ func (n *Node) propose(now coflow.Time, entries []*raftpb.Entry) (Position, erro
 func (n *Node) Confirm(now coflow.Time, round uint64) {
 	n.setTime(now)
 	if n.Leading() != 0 {
+		n.leading.confirming = round
 		n.raft.ReadIndex(binary.BigEndian.AppendUint64(nil, round))
 		n.advance()
 	}
@@ -163,6 +226,9 @@ func (n *Node) Confirm(now coflow.Time, round uint64) {
 func (n *Node) confirmReads(reads []raft.ReadState) {
 	for _, read := range reads {
 		n.out.Confirmed = binary.BigEndian.Uint64(read.RequestCtx)
+		if n.leading != nil && n.leading.confirming == n.out.Confirmed {
+			n.leading.confirming = 0
+		}
 	}
 }
 

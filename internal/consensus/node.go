@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"slices"
-	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -44,7 +43,8 @@ type Node struct {
 	halted   error // why the member takes no part, once it has left the raft phase
 
 	election
-	leading *leaderState // nil unless this member is the leader
+	leading       *leaderState // nil unless this member is the leader
+	starvingUntil coflow.Time  // This member does not stand before then, since its entries have not been getting through.
 
 	memo       Memo
 	memoRoster Roster // the roster that reviseMemo saw last
@@ -57,8 +57,9 @@ type Node struct {
 // A peer is what a member remembers of another for the length of its own run.
 type peer struct {
 	Member
-	// The peer's latest request for a vote was for this term, and came from this incarnation.
+	// The peer's latest request for a vote was for this term, and came from this incarnation, at this time on its clock.
 	campaignTerm, campaigner uint64
+	campaignAsked            coflow.Time
 	witnessState
 }
 
@@ -211,6 +212,8 @@ func (n *Node) Problem() error {
 		return n.guard.waiting
 	case !Includes(n.log.roster.Voters, n.cfg.Self.Name):
 		return errNotVoter
+	case n.running < n.starvingUntil:
+		return errStarving
 	}
 	return nil
 }
@@ -308,7 +311,7 @@ func (n *Node) receiveRaft(from *peer, m Message) {
 	skipEmptyAppends := kind == raftpb.MsgAppResp && !m.Raft.GetReject() && !n.log.changing()
 	n.handleReady(m.Snapshot, skipEmptyAppends)
 	if m.Raft.GetTerm() == n.log.state.Term {
-		n.heardFrom(m.Raft)
+		n.heardFrom(m)
 	}
 }
 
@@ -398,8 +401,12 @@ func (n *Node) dispatch(m *raftpb.Message) {
 	switch m.GetType() {
 	case raftpb.MsgSnap:
 		out.Snapshot = n.log.snapshot
-		timeout := time.Second + time.Duration(len(out.Snapshot.State))*time.Microsecond // This allows for 1 MB/s.
-		n.leading.awaitSnapshot(m.GetTo(), n.running+timeout)
+		n.leading.awaitSnapshot(m.GetTo(), n.running+snapshotTimeout(out.Snapshot))
+	case raftpb.MsgHeartbeatResp:
+		out.Writing = n.log.writing != nil
+	case raftpb.MsgVote:
+		out.Asked = n.now
+		n.noteRequest(m)
 	case raftpb.MsgVoteResp:
 		// A candidate that has lost its disk may stand in the same term again, and must not count this vote then.
 		candidate := n.peers[m.GetTo()]
@@ -407,6 +414,7 @@ func (n *Node) dispatch(m *raftpb.Message) {
 			return
 		}
 		out.ReplyTo = candidate.campaigner
+		out.Asked = candidate.campaignAsked
 	}
 	if to.Name != "" {
 		n.send(to, out)

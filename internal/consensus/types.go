@@ -12,6 +12,8 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/shufflefair/shufflefair/internal/coflow"
 )
 
 const (
@@ -86,8 +88,10 @@ type Message struct {
 	Incarnation, ReplyTo uint64
 
 	Raft     *raftpb.Message
-	Snapshot *Snapshot // This goes with Raft's MsgSnap, which has only the position.
-	Resigned uint64    // the term that the sender has stopped leading
+	Snapshot *Snapshot   // This goes with Raft's MsgSnap, which has only the position.
+	Resigned uint64      // the term that the sender has stopped leading
+	Writing  bool        // With the answer to a heartbeat, this says that the sender is waiting for its disk.
+	Asked    coflow.Time // when a candidate asked for a vote, on its clock. A vote repeats that of the latest request.
 
 	Inquiry *Inquiry
 	Answer  *Answer

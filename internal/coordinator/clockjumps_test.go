@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/coordinator/registry"
 	"github.com/shufflefair/shufflefair/internal/net/compat"
 	"github.com/shufflefair/shufflefair/internal/sys/clock"
@@ -31,8 +32,31 @@ func TestAJumpOfTheClockExpiresNothing(t *testing.T) {
 		{8 * time.Minute, time.Hour, false},
 		{10 * time.Minute, time.Hour + time.Second, true},
 	} {
-		if due := m.due(wall+step.passed+step.wrongBy, now+step.passed); due != step.due {
+		if _, due := m.expiry(wall+step.passed+step.wrongBy, now+step.passed); due != step.due {
 			t.Errorf("after %v, with a clock wrong by %v: due is %v", step.passed, step.wrongBy, due)
 		}
+	}
+}
+
+func TestAJumpOfTheClockDoesNotShortenTheLongerLimit(t *testing.T) {
+	m := newStateMachine(func() {}, func(err error) { t.Fatal(err) })
+	for _, command := range []registry.Command{
+		registry.Configure{Tenants: []registry.Tenant{{ID: 1, Name: "ads", Weight: 1}}, Limits: &registry.Limits{TenantActive: 1, RetainFor: time.Hour}},
+		registry.Register{Tenant: 1, Name: "ended"},
+		registry.Cancel{By: registry.Caller{Tenant: 1}, Coflow: 1},
+		registry.Register{Tenant: 1, Name: "active"},
+		registry.Register{Tenant: 1, Name: "queued"},
+	} {
+		if err := apply(m, registry.Encode(compat.Newest, wallTime(), command)).err; err != nil {
+			t.Fatal(err)
+		}
+	}
+	wall := wallTime() + 24*time.Hour
+	now := clock.Now()
+	m.expiry(wall, now)
+	expire, due := m.expiry(wall+11*time.Minute, now+11*time.Minute)
+	apply(m, registry.Encode(compat.Newest, wall+11*time.Minute, expire))
+	if ended, queued := m.stateOf(1), m.stateOf(3); !due || ended != coflow.Cancelled || queued != coflow.Failed {
+		t.Errorf("11 minutes after the jump, due is %v, the ended coflow is %v and the queued one %v", due, ended, queued)
 	}
 }

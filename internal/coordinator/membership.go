@@ -86,14 +86,6 @@ func (s membershipService) MoveLeadership(ctx context.Context, request *apiv1.Mo
 	return &apiv1.MoveLeadershipResponse{}, s.replica.Transfer(ctx, request.Name)
 }
 
-func (s membershipService) Backup(ctx context.Context, _ *apiv1.BackupRequest) (*apiv1.BackupResponse, error) {
-	backup, err := s.replica.Backup(ctx)
-	if err == nil {
-		s.log.Info("an administrator took a backup", "from", callOf(ctx).from, "bytes", len(backup))
-	}
-	return &apiv1.BackupResponse{Backup: backup}, err
-}
-
 // Resign hands the leadership to another member, if this one has it. Before Close, it spares the cluster an election.
 func (c *Coordinator) Resign(ctx context.Context) {
 	if err := c.replica.Transfer(ctx, ""); err != nil && !errors.Is(err, replica.ErrNotLeader) {

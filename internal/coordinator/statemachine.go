@@ -143,14 +143,16 @@ func (m *stateMachine) lookUp(look lookUp) (registry.Coflow, registry.Command, e
 	return look(m.registry)
 }
 
-// due reports whether something in the registry has expired. After a jump of the clock it reports false until whatever
-// came before the jump is truly old.
-func (m *stateMachine) due(wall, now coflow.Time) (due bool) {
+// expiry returns the command for what has expired in the registry, and whether anything has. After a jump of the clock,
+// each limit waits until whatever came before the jump is truly that old.
+func (m *stateMachine) expiry(wall, now coflow.Time) (expire registry.Expire, due bool) {
 	limits := m.setup.Load().Enforced()
-	if m.clockJumps.see(wall, now) >= min(limits.RetainFor, limits.QueueFor) {
-		m.read(func(r *registry.Registry) { due = r.Due(wall) })
+	steady := m.clockJumps.see(wall, now)
+	expire = registry.Expire{SpareQueued: steady < limits.QueueFor, SpareEnded: steady < limits.RetainFor}
+	if !expire.SpareQueued || !expire.SpareEnded {
+		m.read(func(r *registry.Registry) { due = expire.Due(r, wall) })
 	}
-	return due
+	return expire, due
 }
 
 func (m *stateMachine) observe(o observer) {

@@ -347,8 +347,8 @@ func (t *term) leaseSender() func(*wire.Lease) {
 func (t *term) housekeeping() {
 	var absences registry.Absences
 	for clock.Pause(t.ctx, housekeepingPeriod) {
-		if t.state.due(wallTime(), clock.Now()) {
-			_, _ = t.propose(t.ctx, registry.Expire{}) // After a failure, the next round tries again.
+		if expire, due := t.state.expiry(wallTime(), clock.Now()); due {
+			_, _ = t.propose(t.ctx, expire) // After a failure, the next round tries again.
 		}
 		t.saveAddresses()
 		t.expireHosts(&absences)

@@ -37,7 +37,7 @@ func (s *site) fill(dir string) {
 func TestAnAgentRestartsOnABadDisk(t *testing.T) {
 	for _, fault := range []string{"none", "full", "read-only"} {
 		t.Run(fault, func(t *testing.T) {
-			if fault != "none" && testenv.ExpectedToFail(t, testenv.Bug{ID: "D8", Symptom: "h1 is not ready", Sometimes: true, Parallel: true}) {
+			if fault == "read-only" && testenv.ExpectedToFail(t, testenv.Bug{ID: "D8", Symptom: "h1 is not ready", Parallel: true}) {
 				return
 			}
 			t.Parallel()
@@ -79,6 +79,7 @@ func TestAnAgentRestartsOnABadDisk(t *testing.T) {
 
 // The receiving host loses power while it renews its key, saves its state and receives files.
 func TestAHostSurvivesPowerCuts(t *testing.T) {
+	t.Parallel()
 	s := newSite(t, 1, 2)
 	d := s.onDrive("h1", 256<<20)
 	s.start("c0", "h0")

@@ -53,6 +53,7 @@ func (s *site) rotate(hosts []string, meanwhile func()) {
 }
 
 func TestTheAuthorityIsReplacedUnderLoadAndKills(t *testing.T) {
+	t.Parallel()
 	for _, victims := range [][]string{{}, {"c0", "c1", "c2"}, {"h0", "h1"}} {
 		t.Run(fmt.Sprint(victims), func(t *testing.T) {
 			t.Parallel()

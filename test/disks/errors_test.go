@@ -15,7 +15,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/shufflefair/shufflefair/client"
-	"github.com/shufflefair/shufflefair/internal/sys/testenv"
 )
 
 // evict does to a node's credentials what a shortage of memory does.
@@ -33,9 +32,6 @@ func TestOneBadDiskStopsNoShuffle(t *testing.T) {
 	for _, who := range []string{"leader", "follower", "agent"} {
 		for _, fault := range []string{"errors", "hung", "hung-uncached", "frozen"} {
 			t.Run(who+"/"+fault, func(t *testing.T) {
-				if fault == "hung-uncached" && testenv.ExpectedToFail(t, testenv.Bug{ID: "D3", Symptom: "one bad disk, for|the fault is not shown", Sometimes: true, Parallel: true}) {
-					return
-				}
 				t.Parallel()
 				s := newSite(t, 3, 2)
 				for _, name := range append(slices.Clone(s.members), "h1") {
@@ -168,9 +164,6 @@ func TestSlowDisksElectALeader(t *testing.T) {
 	for _, row := range [][2]int{{3, 300}, {3, 1200}, {5, 300}, {5, 600}, {5, 900}, {5, 1200}} {
 		members, delay := row[0], time.Duration(row[1])
 		t.Run(fmt.Sprint(members, "/", delay*time.Millisecond), func(t *testing.T) {
-			if delay >= 900 && testenv.ExpectedToFail(t, testenv.Bug{ID: "D7", Symptom: "no leader for 40 s", Sometimes: true, Parallel: true}) {
-				return
-			}
 			t.Parallel()
 			s := newSite(t, members, 2)
 			for _, name := range s.members {

@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"github.com/shufflefair/shufflefair/client"
-	"github.com/shufflefair/shufflefair/internal/sys/testenv"
 )
 
 // stuckLog gives one node a pipe for its log, as journald and container runtimes do. After stick, nobody reads the pipe and it is full.
@@ -39,9 +38,6 @@ func (s *site) stuckLog(node string) (stick func()) {
 func TestOneStuckLogHarmsNobody(t *testing.T) {
 	for _, kind := range []string{"nobody", "follower", "leader", "agent"} {
 		t.Run(kind, func(t *testing.T) {
-			if kind != "nobody" && testenv.ExpectedToFail(t, testenv.Bug{ID: "D4", Symptom: "no shuffle completes|has not ended|it has no lease|tenant set: ", Sometimes: true, Parallel: true}) {
-				return
-			}
 			t.Parallel()
 			s := newSite(t, 3, 2)
 			victim := "c1"

@@ -278,3 +278,23 @@ func TestPowerCutsDuringAnOperatorsCommand(t *testing.T) {
 		})
 	}
 }
+
+func TestWhatACommandHasWrittenSurvivesAPowerCut(t *testing.T) {
+	s := newSite(t, 1, 0)
+	s.start("c0")
+	s.awaitReady("c0")
+	d := s.onDrive("h9", 32<<20)
+	config := "--config=" + s.config("c0")
+	for file, command := range map[string][]string{
+		"cluster/admin.token": {"init", filepath.Join(d.home, "cluster")},
+		"c0/node.pem":         {"certs", "issue", "c0", filepath.Join(d.home, "c0"), config},
+		"authority":           {"certs", "new-authority", filepath.Join(d.home, "authority"), config},
+		"token":               {"certs", "admin-token", filepath.Join(d.home, "token"), config},
+	} {
+		s.run(command...)
+		s.powerCut("h9")
+		if text, err := os.ReadFile(filepath.Join(d.home, file)); len(text) == 0 {
+			t.Errorf("%s is empty or gone: %v", file, err)
+		}
+	}
+}

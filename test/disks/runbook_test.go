@@ -114,6 +114,7 @@ func TestAHiddenLeaderHandsOverInTime(t *testing.T) {
 	testenv.Long(t)
 	needIsolation(t)
 	testenv.Need(t, "nft")
+	t.Parallel() // It mostly waits.
 	for _, rule := range []string{"daddr %s tcp dport %s drop", "saddr %s tcp sport %s drop", "daddr %s tcp dport %s reject with tcp reset"} {
 		s := newSite(t, 3, 2)
 		s.start("c0", "c1", "c2", "h0", "h1")

@@ -16,7 +16,6 @@ import (
 	"time"
 
 	"github.com/shufflefair/shufflefair/client"
-	"github.com/shufflefair/shufflefair/internal/sys/testenv"
 )
 
 // A blackHole stands before the members' ports. Once it has a victim, a connection that the victim has dialled stalls
@@ -87,9 +86,6 @@ func dialled(pid int64, conn net.Conn) bool {
 
 // Only the leader is at fault. The other two hear each other, and clients reach all three.
 func TestALeaderThatCannotReplicateGivesWay(t *testing.T) {
-	if testenv.ExpectedToFail(t, testenv.Bug{ID: "C6", Symptom: "a seal of 1,500 flows|a registration: ", Sometimes: true}) {
-		return
-	}
 	for name, limit := range map[string]int{"control, in which it loses every packet": 0, "it loses large packets": 1400} {
 		t.Run(name, func(t *testing.T) {
 			s := newSite(t, 3, 0)

@@ -7,15 +7,10 @@ import (
 	"sync"
 	"testing"
 	"time"
-
-	"github.com/shufflefair/shufflefair/internal/sys/testenv"
 )
 
 // The only coordinator is replaced as the runbook says, while jobs look their coflows up.
 func TestLookUpsGoOnAfterTheLastFollowerIsRemoved(t *testing.T) {
-	if testenv.ExpectedToFail(t, testenv.Bug{ID: "C5", Symptom: "answers no look-up|member remove: ", Sometimes: true}) {
-		return
-	}
 	s := newSite(t, 1, 0)
 	s.start("c0")
 	s.awaitHealth(1)

@@ -35,9 +35,6 @@ func TestASealedCoflowEndsOnceAMajorityRuns(t *testing.T) {
 
 // The coordinator may refuse to start with this file, or serve. It must not look healthy and serve nothing.
 func TestALimitThatTheRegistryRefusesStopsTheStart(t *testing.T) {
-	if testenv.ExpectedToFail(t, testenv.Bug{ID: "C11", Symptom: "registering: ", Sometimes: true}) {
-		return
-	}
 	s := newSite(t, 1, 0)
 	text := strings.Replace(string(s.read(s.config("c0"))), "[admission]", "[admission]\nkeep_ended = '48h'", 1)
 	s.must(os.WriteFile(s.config("c0"), []byte(text), 0o600))

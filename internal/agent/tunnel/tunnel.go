@@ -38,6 +38,7 @@ import (
 	"github.com/shufflefair/shufflefair/internal/net/connlimit"
 	"github.com/shufflefair/shufflefair/internal/net/stream"
 	"github.com/shufflefair/shufflefair/internal/ops/config"
+	"github.com/shufflefair/shufflefair/internal/sys/durable"
 )
 
 // handshakeTimeout is how long one end waits for the other's agent. Opening a flow needs no turn at a gate.
@@ -136,7 +137,20 @@ func (s *Service) listen() error {
 	}
 	s.limiter.Guard(s.api) // any user of this host can connect, and must not use up the agent's files
 	s.running.Go(func() { s.api.Serve(listener) })
-	return os.WriteFile(AddressFile(s.node.Paths.Socket), []byte(s.address.String()+"\n"), 0o644)
+	s.saveAddress()
+	return nil
+}
+
+// saveAddress does not stop the agent if the disk is full. The file of an earlier run is most often right.
+func (s *Service) saveAddress() {
+	path, text := AddressFile(s.node.Paths.Socket), s.address.String()+"\n"
+	if old, _ := os.ReadFile(path); string(old) == text {
+		return
+	}
+	if err := durable.WriteFile(path, []byte(text), 0o644); err != nil {
+		_ = os.Remove(path) // Programs must not take their tokens to a port that is no longer ours.
+		s.log.Warn("cannot leave the tunnel API's address beside the socket, so programs must be told it", "address", s.address, "error", err)
+	}
 }
 
 // ownHost is the only machine that an exit dials: the one on which this agent takes its peers' calls.

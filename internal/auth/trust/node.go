@@ -17,15 +17,19 @@ import (
 // reloadPeriod is how stale a Node's view of its files may be.
 const reloadPeriod = time.Second
 
+// reloadPatience is how long callers wait for the files to be read.
+const reloadPatience = 100 * time.Millisecond
+
 // ErrImpostor marks a handshake that failed because of the peer's identity, and not because of the network.
 var ErrImpostor = errors.New("peer refused")
 
 // A Node is a running coordinator's or agent's own credentials. It is safe for concurrent use.
 type Node struct {
-	dir      string // empty if the credentials are in memory only
-	keys     atomic.Pointer[keyring]
-	reading  sync.Mutex
-	lastRead time.Time
+	dir       string // empty if the credentials are in memory only
+	keys      atomic.Pointer[keyring]
+	reading   sync.Mutex
+	lastRead  time.Time
+	reloading atomic.Bool
 }
 
 // NewNode uses credentials that are held in memory.
@@ -55,13 +59,23 @@ func LoadNode(dir string) (*Node, error) {
 
 // current returns the keyring, and first rereads the files if that is due. Reading on demand means that an idle Node does
 // no work and needs no closing. Other callers wait meanwhile, because after an idle spell the keyring may be of any age.
+// But a disk that hangs holds them up only once, and briefly.
 func (n *Node) current() *keyring {
 	n.reading.Lock()
 	defer n.reading.Unlock()
-	if n.dir != "" && time.Since(n.lastRead) >= reloadPeriod {
+	if n.dir != "" && time.Since(n.lastRead) >= reloadPeriod && n.reloading.CompareAndSwap(false, true) {
 		n.lastRead = time.Now()
-		if err := n.reload(); err != nil {
-			slog.Warn("keeping the credentials in use, as those on disk are unusable", "dir", n.dir, "err", err)
+		done := make(chan struct{})
+		go func() {
+			defer close(done)
+			defer n.reloading.Store(false)
+			if err := n.reload(); err != nil {
+				slog.Warn("keeping the credentials in use, as those on disk are unusable", "dir", n.dir, "err", err)
+			}
+		}()
+		select {
+		case <-done:
+		case <-time.After(reloadPatience):
 		}
 	}
 	return n.keys.Load()

@@ -42,7 +42,7 @@ func Encode(protocol compat.Protocol, now coflow.Time, command Command) []byte {
 	case Checkpoint:
 		out.Kind = &storev1.Command_Checkpoint{Checkpoint: &storev1.Checkpoint{Coflows: each(c, encodeProgress)}}
 	case Expire:
-		out.Kind = &storev1.Command_Expire{Expire: new(storev1.Expire)}
+		out.Kind = &storev1.Command_Expire{Expire: &storev1.Expire{SpareQueued: c.SpareQueued, SpareEnded: c.SpareEnded}}
 	case Configure:
 		out.Kind = &storev1.Command_Configure{Configure: encodeConfigure(c)}
 		// A member that does not speak the new protocol must stop at the very entry that raises it.
@@ -115,7 +115,7 @@ func (d *decoder) command(in *storev1.Command) Command {
 	case *storev1.Command_Checkpoint:
 		return Checkpoint(each(kind.Checkpoint.Coflows, d.progress))
 	case *storev1.Command_Expire:
-		return Expire{}
+		return Expire{kind.Expire.GetSpareQueued(), kind.Expire.GetSpareEnded()}
 	case *storev1.Command_Configure:
 		return d.configure(kind.Configure)
 	}

@@ -268,28 +268,33 @@ func (l *liveState) copyProgress(id coflow.ID) plan.Progress {
 
 // Expire fails coflows that have queued for too long, and forgets those that ended long enough ago.
 // It leaves abandoned active coflows to the planner, since only the planner knows what their flows do.
-type Expire struct{}
+type Expire struct {
+	SpareQueued, SpareEnded bool // The ages of these coflows may span a jump of the clock.
+}
 
-// Due reports whether an Expire would change anything.
-func (r *Registry) Due(now coflow.Time) bool {
+// Due reports whether an Expire that spares nothing would change anything.
+func (r *Registry) Due(now coflow.Time) bool { return Expire{}.Due(r, now) }
+
+// Due reports whether this Expire would change anything.
+func (e Expire) Due(r *Registry, now coflow.Time) bool {
 	limits := r.setup.Enforced()
 	for _, a := range r.tenants {
-		if a.waitedTooLong(now, limits) || a.keptLongEnough(now, limits) {
+		if !e.SpareQueued && a.waitedTooLong(now, limits) || !e.SpareEnded && a.keptLongEnough(now, limits) {
 			return true
 		}
 	}
 	return r.reservedTooLong(now)
 }
 
-func (Expire) apply(r *Registry, now coflow.Time) (Coflow, error) {
+func (e Expire) apply(r *Registry, now coflow.Time) (Coflow, error) {
 	limits := r.setup.Enforced()
 	for _, t := range r.setup.Tenants {
 		a := r.tenants[t.ID]
-		for a.waitedTooLong(now, limits) {
+		for !e.SpareQueued && a.waitedTooLong(now, limits) {
 			reason := fmt.Sprintf("it was not admitted within %v: register it again under a new name", limits.QueueFor)
 			r.end(now, a.queued[0], plan.Ending{State: coflow.Failed, Reason: reason})
 		}
-		for a.keptLongEnough(now, limits) {
+		for !e.SpareEnded && a.keptLongEnough(now, limits) {
 			r.forgetOldest(a)
 		}
 	}

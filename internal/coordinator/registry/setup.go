@@ -267,13 +267,21 @@ func (s *Setup) index() error {
 	return s.indexIdentity()
 }
 
+// CheckTimeLimit says whether a value will do for Limits.QueueFor, IdleFor or RetainFor.
+func CheckTimeLimit(d time.Duration) error {
+	if d != 0 && (d < time.Second || d > MaxIdle) {
+		return fmt.Errorf("a time limit is %v: set it between 1s and %v, or to 0 for the default", d, MaxIdle)
+	}
+	return nil
+}
+
 func (l Limits) validate() error {
 	if min(l.Active, l.TenantActive, l.TenantQueued, l.Retained) < 0 {
 		return fmt.Errorf("a limit is negative: set it to a count, or to 0 for the default")
 	}
 	for _, d := range []time.Duration{l.QueueFor, l.IdleFor, l.RetainFor} {
-		if d != 0 && (d < time.Second || d > MaxIdle) {
-			return fmt.Errorf("a time limit is %v: set it between 1s and %v, or to 0 for the default", d, MaxIdle)
+		if err := CheckTimeLimit(d); err != nil {
+			return err
 		}
 	}
 	for _, d := range []time.Duration{l.ExpireHosts, l.RemoveHosts} {

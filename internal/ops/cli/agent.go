@@ -40,6 +40,7 @@ Without a coordinator it goes on at the floor.`,
 		if err != nil {
 			return err
 		}
+		defer daemon.flushLog()
 		node, err := config.LoadAgent(daemon.Overrides)
 		if err != nil {
 			return badInput(err)

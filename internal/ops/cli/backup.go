@@ -7,6 +7,7 @@ import (
 	"io"
 	"os"
 
+	"connectrpc.com/connect"
 	"github.com/spf13/cobra"
 
 	"github.com/shufflefair/shufflefair/client"
@@ -51,17 +52,40 @@ tokens, but no token and no key: keep a copy of a coordinator's credentials too.
 		Args: cobra.ExactArgs(1),
 	}
 	return clusterCommand(cmd, defaultTimeout, func(ctx context.Context, c *client.Client, args []string) error {
-		answer, err := membership(c).Backup(ctx, &apiv1.BackupRequest{})
+		size, err := saveBackup(ctx, c, args[0])
+		for connect.CodeOf(err) == connect.CodeNotFound { // The leader has changed, or has given up waiting for us.
+			size, err = saveBackup(ctx, c, args[0])
+		}
 		if err != nil {
 			return err
 		}
-		if err := durable.WriteFile(args[0], answer.Backup, 0o600); err != nil {
-			return err
-		}
-		return emit(cmd, map[string]any{"file": args[0], "bytes": len(answer.Backup)}, func(w io.Writer) {
-			fmt.Fprintf(w, "saved %d bytes to %s\n", len(answer.Backup), args[0])
+		return emit(cmd, map[string]any{"file": args[0], "bytes": size}, func(w io.Writer) {
+			fmt.Fprintf(w, "saved %d bytes to %s\n", size, args[0])
 		})
 	})
+}
+
+// saveBackup fetches one backup, a piece at a time.
+func saveBackup(ctx context.Context, c *client.Client, path string) (size uint64, err error) {
+	draft, err := durable.Create(path, 0o600)
+	if err != nil {
+		return 0, err
+	}
+	defer draft.Discard()
+	for request := (&apiv1.BackupRequest{InPieces: true}); ; {
+		piece, err := membership(c).Backup(ctx, request)
+		if err != nil {
+			return 0, err
+		}
+		if _, err := draft.Write(piece.Backup); err != nil {
+			return 0, err
+		}
+		size += uint64(len(piece.Backup))
+		if size >= piece.Size {
+			return size, draft.Commit()
+		}
+		request = &apiv1.BackupRequest{Id: piece.Id, Offset: size}
+	}
 }
 
 // refoundCommand restores the backup that is its argument, or with none recovers from the data directory.

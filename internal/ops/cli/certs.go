@@ -18,6 +18,7 @@ import (
 	"github.com/shufflefair/shufflefair/client"
 	"github.com/shufflefair/shufflefair/internal/auth/trust"
 	"github.com/shufflefair/shufflefair/internal/ops/config"
+	"github.com/shufflefair/shufflefair/internal/sys/durable"
 	apiv1 "github.com/shufflefair/shufflefair/proto/shufflefair/v1"
 )
 
@@ -132,6 +133,9 @@ func issueCoordinator(_ context.Context, n *localNode, args []string) error {
 	if err := errors.Join(credentials.Write(dir), os.WriteFile(filepath.Join(dir, config.FileName), text, 0o644)); err != nil {
 		return err
 	}
+	if err := durable.SyncTree(dir); err != nil {
+		return err
+	}
 	n.shown, err = trust.LoadNode(dir)
 	return err
 }
@@ -170,7 +174,7 @@ func writeSecret(path string, secret []byte) error {
 		return badInput(err)
 	}
 	_, err = file.Write(secret)
-	return errors.Join(err, file.Close())
+	return errors.Join(err, file.Sync(), file.Close(), durable.SyncDir(filepath.Dir(path)))
 }
 
 func trustAuthority(_ context.Context, n *localNode, args []string) error {

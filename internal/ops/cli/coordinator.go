@@ -35,6 +35,7 @@ are changed live.`,
 		if err != nil {
 			return err
 		}
+		defer daemon.flushLog()
 		node, err := config.LoadCoordinator(daemon.Overrides)
 		if err != nil {
 			return badInput(err)

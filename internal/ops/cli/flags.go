@@ -1,13 +1,16 @@
 package cli
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"os"
 	"path/filepath"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
@@ -122,6 +125,7 @@ func (c *connection) client() (*client.Client, error) {
 
 // daemonOptions are the flags that the coordinator and the agent share.
 type daemonOptions struct {
+	log *logQueue
 	config.Overrides
 	logLevel, logFormat string
 }
@@ -161,13 +165,23 @@ func (d *daemonOptions) logger(cmd *cobra.Command) (*slog.Logger, error) {
 		return nil, badInputf("unknown log level %q: use debug, info, warn or error", d.logLevel)
 	}
 	options := &slog.HandlerOptions{Level: level}
+	var newHandler func(io.Writer) slog.Handler
 	switch d.logFormat {
 	case "text":
-		slog.SetDefault(slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), options)))
+		newHandler = func(w io.Writer) slog.Handler { return slog.NewTextHandler(w, options) }
 	case "json":
-		slog.SetDefault(slog.New(slog.NewJSONHandler(cmd.ErrOrStderr(), options)))
+		newHandler = func(w io.Writer) slog.Handler { return slog.NewJSONHandler(w, options) }
 	default:
 		return nil, badInputf("unknown log format %q: use text or json", d.logFormat)
 	}
+	d.log = &logQueue{to: cmd.ErrOrStderr(), dropped: func(lines int) []byte {
+		var line bytes.Buffer
+		slog.New(newHandler(&line)).Error("dropped lines of this log, because nothing was reading it", "lines", lines)
+		return line.Bytes()
+	}}
+	slog.SetDefault(slog.New(newHandler(d.log)))
 	return slog.Default(), nil
 }
+
+// flushLog gives a slow log time to take the last lines.
+func (d *daemonOptions) flushLog() { d.log.wait(time.Second) }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/ops/config"
+	"github.com/shufflefair/shufflefair/internal/sys/durable"
 )
 
 func init() { register("", newInitCommand) }
@@ -48,6 +49,9 @@ An agent takes one (7403). More hosts can join later, with 'shufflefair join'.`,
 			}
 			if _, err := config.Init(args[0], cluster); err != nil {
 				return badInput(err)
+			}
+			if err := durable.SyncTree(args[0]); err != nil {
+				return err
 			}
 			describeLayout(cmd.OutOrStdout(), config.Layout(args[0]))
 			return nil

@@ -5,9 +5,11 @@ import (
 	"fmt"
 	"net"
 	"strconv"
+	"time"
 
 	"github.com/shufflefair/shufflefair/internal/auth/trust"
 	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/coordinator/registry"
 )
 
 // maxProblems keeps one mistake, repeated for thousands of hosts, from burying the others.
@@ -21,9 +23,11 @@ func (c *Cluster) Validate() error {
 	if c.Settings.Variant != 0 {
 		v.note("settings", errors.New("the variants of the policy have been removed: delete the key variant, or set it to 0"))
 	}
-	if a := c.Admission; a.MaxActive < 0 || a.MaxQueued < 0 || a.AbandonAfter < 0 || a.KeepEnded < 0 {
+	if a := c.Admission; a.MaxActive < 0 || a.MaxQueued < 0 {
 		v.note("admission", errNegative)
 	}
+	v.note("admission abandon_after", registry.CheckTimeLimit(time.Duration(c.Admission.AbandonAfter)))
+	v.note("admission keep_ended", registry.CheckTimeLimit(time.Duration(c.Admission.KeepEnded)))
 	if c.MaxTunnels < 0 {
 		v.note("max_tunnels", errNegative)
 	}

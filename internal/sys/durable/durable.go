@@ -127,3 +127,14 @@ func SyncDir(path string) error {
 	}
 	return errors.Join(dir.Sync(), dir.Close())
 }
+
+// SyncTree makes a new directory durable, with all that is in it. Unlike SyncFileSystem, it does not wait for others' writes.
+func SyncTree(root string) error {
+	err := filepath.WalkDir(root, func(path string, entry fs.DirEntry, err error) error {
+		if err != nil || !entry.IsDir() && !entry.Type().IsRegular() {
+			return err
+		}
+		return SyncDir(path) // This does as well for a file.
+	})
+	return errors.Join(err, SyncDir(filepath.Dir(filepath.Clean(root))))
+}

@@ -272,8 +272,15 @@ func (*MoveLeadershipResponse) Descriptor() ([]byte, []int) {
 	return file_shufflefair_v1_membership_proto_rawDescGZIP(), []int{5}
 }
 
+// An empty request asks for the whole backup at once, which is refused above 16 MiB.
 type BackupRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Begin a backup of any size, and return its first piece.
+	InPieces bool `protobuf:"varint,1,opt,name=in_pieces,json=inPieces,proto3" json:"in_pieces,omitempty"`
+	// Return the piece at this offset of a backup that was begun. The leader holds that until its last piece has been
+	// fetched, or none for 10 s. After that, and at another leader, the answer is not_found: begin again.
+	Id            uint64 `protobuf:"fixed64,2,opt,name=id,proto3" json:"id,omitempty"`
+	Offset        uint64 `protobuf:"varint,3,opt,name=offset,proto3" json:"offset,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -308,9 +315,34 @@ func (*BackupRequest) Descriptor() ([]byte, []int) {
 	return file_shufflefair_v1_membership_proto_rawDescGZIP(), []int{6}
 }
 
+func (x *BackupRequest) GetInPieces() bool {
+	if x != nil {
+		return x.InPieces
+	}
+	return false
+}
+
+func (x *BackupRequest) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *BackupRequest) GetOffset() uint64 {
+	if x != nil {
+		return x.Offset
+	}
+	return 0
+}
+
 type BackupResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Backup        []byte                 `protobuf:"bytes,1,opt,name=backup,proto3" json:"backup,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The backup, or a piece of it.
+	Backup []byte `protobuf:"bytes,1,opt,name=backup,proto3" json:"backup,omitempty"`
+	Id     uint64 `protobuf:"fixed64,2,opt,name=id,proto3" json:"id,omitempty"`
+	// Of the whole backup, in bytes.
+	Size          uint64 `protobuf:"varint,3,opt,name=size,proto3" json:"size,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -352,6 +384,20 @@ func (x *BackupResponse) GetBackup() []byte {
 	return nil
 }
 
+func (x *BackupResponse) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *BackupResponse) GetSize() uint64 {
+	if x != nil {
+		return x.Size
+	}
+	return 0
+}
+
 var File_shufflefair_v1_membership_proto protoreflect.FileDescriptor
 
 const file_shufflefair_v1_membership_proto_rawDesc = "" +
@@ -366,10 +412,15 @@ const file_shufflefair_v1_membership_proto_rawDesc = "" +
 	"\x14RemoveMemberResponse\"+\n" +
 	"\x15MoveLeadershipRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\"\x18\n" +
-	"\x16MoveLeadershipResponse\"\x0f\n" +
-	"\rBackupRequest\"(\n" +
+	"\x16MoveLeadershipResponse\"T\n" +
+	"\rBackupRequest\x12\x1b\n" +
+	"\tin_pieces\x18\x01 \x01(\bR\binPieces\x12\x0e\n" +
+	"\x02id\x18\x02 \x01(\x06R\x02id\x12\x16\n" +
+	"\x06offset\x18\x03 \x01(\x04R\x06offset\"L\n" +
 	"\x0eBackupResponse\x12\x16\n" +
-	"\x06backup\x18\x01 \x01(\fR\x06backup2\xea\x02\n" +
+	"\x06backup\x18\x01 \x01(\fR\x06backup\x12\x0e\n" +
+	"\x02id\x18\x02 \x01(\x06R\x02id\x12\x12\n" +
+	"\x04size\x18\x03 \x01(\x04R\x04size2\xea\x02\n" +
 	"\x11MembershipService\x12P\n" +
 	"\tAddMember\x12 .shufflefair.v1.AddMemberRequest\x1a!.shufflefair.v1.AddMemberResponse\x12Y\n" +
 	"\fRemoveMember\x12#.shufflefair.v1.RemoveMemberRequest\x1a$.shufflefair.v1.RemoveMemberResponse\x12_\n" +

@@ -989,7 +989,10 @@ func (x *Retry) GetOver() uint32 {
 }
 
 type Expire struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The ages of these coflows may span a jump of the clock.
+	SpareQueued   bool `protobuf:"varint,1,opt,name=spare_queued,json=spareQueued" json:"spare_queued,omitempty"`
+	SpareEnded    bool `protobuf:"varint,2,opt,name=spare_ended,json=spareEnded" json:"spare_ended,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1022,6 +1025,20 @@ func (x *Expire) ProtoReflect() protoreflect.Message {
 // Deprecated: Use Expire.ProtoReflect.Descriptor instead.
 func (*Expire) Descriptor() ([]byte, []int) {
 	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *Expire) GetSpareQueued() bool {
+	if x != nil {
+		return x.SpareQueued
+	}
+	return false
+}
+
+func (x *Expire) GetSpareEnded() bool {
+	if x != nil {
+		return x.SpareEnded
+	}
+	return false
 }
 
 // Configure leaves as it is whatever it lacks.
@@ -2489,8 +2506,11 @@ const file_shufflefair_store_v1_registry_proto_rawDesc = "" +
 	"\x05Retry\x12\x12\n" +
 	"\x04flow\x18\x01 \x01(\x04R\x04flow\x12\x14\n" +
 	"\x05begun\x18\x02 \x01(\rR\x05begun\x12\x12\n" +
-	"\x04over\x18\x03 \x01(\rR\x04over\"\b\n" +
-	"\x06Expire\"\xa9\x05\n" +
+	"\x04over\x18\x03 \x01(\rR\x04over\"L\n" +
+	"\x06Expire\x12!\n" +
+	"\fspare_queued\x18\x01 \x01(\bR\vspareQueued\x12\x1f\n" +
+	"\vspare_ended\x18\x02 \x01(\bR\n" +
+	"spareEnded\"\xa9\x05\n" +
 	"\tConfigure\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12:\n" +
