@@ -55,6 +55,7 @@ type Agent struct {
 	caughtUp     chan struct{} // closed once the agent may serve clients
 	incarnation  uint64        // drawn at each start, to tell this agent from its predecessors
 	sharedMemory sock.SharedPool
+	ledger       ledger
 
 	// mu guards all that follows.
 	mu        sync.Mutex
@@ -145,6 +146,7 @@ func Start(node *config.Node[config.Host], o Options) (*Agent, error) {
 	a.enterLife(saved.Directory.Life, saved.Directory.Version.Epoch)
 	a.learnSetup(clock.Now())
 	a.restoreAcks()
+	a.restoreLedger()
 	a.control = a.newControlClient(saved.Directory)
 	a.startInPlace()
 	a.running.Go(func() { a.alarm.Run(a.onAlarm) })
@@ -155,6 +157,8 @@ func Start(node *config.Node[config.Host], o Options) (*Agent, error) {
 	a.running.Go(a.maintainLinks)
 	a.running.Go(a.probeSilentLinks)
 	a.running.Go(a.persistAcks)
+	a.running.Go(a.keepLedger)
+	a.running.Go(a.syncLedger)
 	a.running.Go(a.sampleInterface)
 	a.running.Go(func() { a.persistState(saved) })
 	return a, nil
@@ -172,6 +176,7 @@ func (a *Agent) Close() error {
 	a.running.Wait()
 	if first {
 		_, _ = a.saveAcks(0, nil) // It logs its failure, which is no reason to go on running.
+		a.closeLedger()
 	}
 	return nil
 }

@@ -195,9 +195,12 @@ func (s inPlaceShell) Finished(in *host.Inbound, size coflow.Bytes) {
 func (s inPlaceShell) ReceiveEnded(in *host.Inbound, err error) {
 	if meter, inPlace := in.Owner.(Meter); inPlace {
 		s.later(func() { meter.Ended(err) })
-	} else {
-		s.shell.ReceiveEnded(in, err)
+		return
 	}
+	if err != nil && !strings.HasPrefix(in.Header, InPlaceHeader) {
+		s.later(func() { s.core.LoseInbound(s.now, in, err) })
+	}
+	s.shell.ReceiveEnded(in, err)
 }
 
 func (s inPlaceShell) Ended(id coflow.ID, state coflow.State) {

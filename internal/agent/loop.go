@@ -37,6 +37,9 @@ func (a *Agent) stepAndUnlock() {
 		a.runDeferred()
 		next = a.core.Step(a.now)
 	}
+	if a.core.HasUnsavedTallies() {
+		clock.Wake(a.ledger.wake)
+	}
 	ended := clock.Now()
 	a.core.Stepped(ended)
 	next = min(next, a.uncork())

@@ -37,7 +37,11 @@ func (a *Agent) statePath() string { return filepath.Join(a.node.Paths.Data, sta
 
 // Forget removes from a data directory what belongs to one host, so that the machine can become another.
 func Forget(dataDir string) error {
-	return errors.Join(os.RemoveAll(filepath.Join(dataDir, stateName)), os.RemoveAll(filepath.Join(dataDir, acksName)))
+	var err error
+	for _, name := range []string{stateName, acksName, ledgerName} {
+		err = errors.Join(err, os.RemoveAll(filepath.Join(dataDir, name)))
+	}
+	return err
 }
 
 func (a *Agent) loadState() (state, error) {

@@ -9,6 +9,7 @@ import (
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/net/stream"
 	"github.com/shufflefair/shufflefair/internal/net/wire"
+	"github.com/shufflefair/shufflefair/internal/sched/host"
 )
 
 // An Observer learns what tunnels need to know. It is called with the agent's lock held, so it must neither block nor
@@ -97,8 +98,74 @@ func (a *Agent) Release(id coflow.ID) {
 // that covers the connection.
 func (a *Agent) Lose(t coflow.Ticket, reason string) {
 	a.lock()
-	defer a.stepAndUnlock()
+	defer a.saveTalliesAndUnlock()
 	a.core.Lose(a.now, t, reason)
+}
+
+// A Connection is a tunnel, a binding or a port that this agent answers for at its entrance. Once it has begun, its coflow
+// completes only if it is finished. Its methods return when a successor of this agent would know what they have said.
+type Connection struct {
+	agent   *Agent
+	ticket  coflow.Ticket
+	counted *host.Connection
+}
+
+// OpenConnection counts a connection to which no program can write yet.
+func (a *Agent) OpenConnection(t coflow.Ticket) *Connection {
+	a.lock()
+	defer a.stepAndUnlock()
+	return &Connection{a, t, a.core.OpenConnection(a.now, t)}
+}
+
+// Tally is what the connection's exit must be shown.
+func (c *Connection) Tally() coflow.Tally {
+	c.agent.mu.Lock()
+	defer c.agent.mu.Unlock()
+	return c.counted.Tally()
+}
+
+// Begin must come before a program can write to the connection.
+func (c *Connection) Begin() { c.note((*host.Host).BeginConnection) }
+
+// Finish says that both programs have taken all their bytes.
+func (c *Connection) Finish() { c.note((*host.Host).EndConnection) }
+
+// ClosePort ends a Connection that stands for a port. Each connection that the port has taken must have begun.
+func (c *Connection) ClosePort() { c.note((*host.Host).ClosePort) }
+
+// Break ends the connection in any other way. That is a loss if the connection has begun.
+func (c *Connection) Break(reason string) {
+	c.note(func(core *host.Host, now coflow.Time, counted *host.Connection) {
+		if counted.Begun() {
+			core.Lose(now, c.ticket, reason)
+		}
+		core.EndConnection(now, counted)
+	})
+}
+
+func (c *Connection) note(tell func(*host.Host, coflow.Time, *host.Connection)) {
+	a := c.agent
+	a.lock()
+	defer a.saveTalliesAndUnlock()
+	tell(a.core, a.now, c.counted)
+}
+
+// Witness takes the tally that a host has sent with a tunnel, before the exit takes any of its bytes. The result must be
+// told whether both of the tunnel's flows have ended well.
+func (a *Agent) Witness(t coflow.Ticket, from string, shown coflow.Tally) (ended func(finished bool)) {
+	a.lock()
+	defer a.saveTalliesAndUnlock()
+	entrance, known := a.directory.byName[from]
+	if !known {
+		return func(bool) {}
+	}
+	shown.Host = entrance.Host
+	a.core.Witness(a.now, t, shown)
+	return func(finished bool) {
+		a.lock()
+		defer a.stepAndUnlock()
+		a.core.Witnessed(a.now, t.Coflow, shown, finished)
+	}
 }
 
 // Refuse aborts a flow that has been offered and has no reader.

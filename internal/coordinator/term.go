@@ -101,7 +101,9 @@ func (c *Coordinator) lead(ctx context.Context, number uint64) {
 	epoch := c.Setup().Epoch
 	t.monitoring.summary.Store(new(survey.Summary))
 	t.monitoring.history.Store(new([]survey.Sample))
-	t.planner = plan.New(clock.Now(), plan.Config{Epoch: epoch, Term: number, StateOf: c.state.stateOf, Expects: c.state.expects, Spread: spread})
+	t.planner = plan.New(clock.Now(), plan.Config{
+		Epoch: epoch, Term: number, RegistryTime: wallTime(), StateOf: c.state.stateOf, Expects: c.state.expects, Spread: spread,
+	})
 	t.planner.SetBackoff(t.load.begin(len(c.Setup().Hosts)))
 	t.deferReports.Store(t.load.backoff > 0)
 	c.state.observe(t)

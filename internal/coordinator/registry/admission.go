@@ -283,11 +283,12 @@ func (r *Registry) admit(now coflow.Time, a *tenantState, c *record) {
 // announce tells the observer of an active coflow, which is inherited if it was admitted before the observer came.
 func (r *Registry) announce(c *record, inherited bool) {
 	r.observer.Admit(plan.Admission{
-		Ticket:    r.setup.Ticket(c.Coflow),
-		Hosts:     c.live.hosts,
-		Idle:      cmp.Or(c.live.idle, r.setup.Enforced().IdleFor),
-		Progress:  c.live.copyProgress(c.ID),
-		Inherited: inherited,
+		Ticket:     r.setup.Ticket(c.Coflow),
+		Hosts:      c.live.hosts,
+		Idle:       cmp.Or(c.live.idle, r.setup.Enforced().IdleFor),
+		Progress:   c.live.copyProgress(c.ID),
+		Inherited:  inherited,
+		AdmittedAt: c.AdmittedAt,
 	})
 	if c.Sealed {
 		r.observer.Seal(c.ID, c.live.seal)

@@ -211,6 +211,7 @@ func encodeProgress(p plan.Progress) *storev1.Progress {
 		Retries: each(p.Retries, func(r plan.Retry) *storev1.Retry {
 			return &storev1.Retry{Flow: uint64(r.Flow), Begun: r.Begun, Over: r.Over}
 		}),
+		Tallies: each(p.Tallies, encodeTally),
 	}
 }
 
@@ -220,6 +221,21 @@ func (d *decoder) progress(p *storev1.Progress) plan.Progress {
 		Retries: each(p.GetRetries(), func(r *storev1.Retry) plan.Retry {
 			return plan.Retry{Flow: coflow.FlowID(r.Flow), Begun: r.Begun, Over: r.Over}
 		}),
+		Tallies: each(p.GetTallies(), decodeTally),
+	}
+}
+
+func encodeTally(t coflow.Tally) *storev1.Tally {
+	return &storev1.Tally{
+		Host: uint32(t.Host), Incarnation: t.Incarnation, Kernel: t.Kernel,
+		Opened: t.Opened, Begun: t.Begun, Over: t.Over, Unused: t.Unused, Loss: t.Loss,
+	}
+}
+
+func decodeTally(t *storev1.Tally) coflow.Tally {
+	return coflow.Tally{
+		Host: coflow.Host(t.Host), Incarnation: t.Incarnation, Kernel: t.Kernel,
+		Opened: t.Opened, Begun: t.Begun, Over: t.Over, Unused: t.Unused, Loss: t.Loss,
 	}
 }
 

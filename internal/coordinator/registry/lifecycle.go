@@ -263,7 +263,10 @@ func (saved Checkpoint) apply(r *Registry, _ coflow.Time) (Coflow, error) {
 }
 
 func (l *liveState) copyProgress(id coflow.ID) plan.Progress {
-	return plan.Progress{Coflow: id, Counts: slices.Clone(l.progress.Counts), Acked: slices.Clone(l.progress.Acked), Retries: l.progress.Retries}
+	return plan.Progress{
+		Coflow: id, Counts: slices.Clone(l.progress.Counts), Acked: slices.Clone(l.progress.Acked),
+		Retries: l.progress.Retries, Tallies: l.progress.Tallies,
+	}
 }
 
 // Expire fails coflows that have queued for too long, and forgets those that ended long enough ago.

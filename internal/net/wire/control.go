@@ -23,6 +23,20 @@ type Report struct {
 	Ports   [2]PortTotals  // by side
 	Shares  []Share        // about once a second
 	Counts  []RelayedCount // those that have changed, or all from a full report on. Like Acks, they may not fit in one.
+
+	Tallies    []CoflowTally // as Counts. A coflow is Held while some of its tallies have yet to follow.
+	Kernel     uint64        // the Kernel in this agent's tallies of connections in place, or 0
+	RecordsAge time.Duration // The host has every tally that its agents have made for this long.
+}
+
+// A CoflowTally is a tally of one coflow's connections: the reporting agent's own, a predecessor's, or that of a tunnel's
+// entrance which may have died.
+type CoflowTally struct {
+	Coflow coflow.ID
+	coflow.Tally
+	// For an entrance's tally, Witness is the incarnation of the exit that was shown it, and Finished is how many of its
+	// tunnels have ended well there. What different exits have finished adds up.
+	Witness, Finished uint64
 }
 
 // A RelayedCount is what the reporting host knows of the count of an agent that may have died: one of its own

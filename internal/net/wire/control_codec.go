@@ -33,6 +33,23 @@ func (r *Report) walk(f *fields) {
 	nested(f, 12, &r.Ports[coflow.Ingress], (*PortTotals).walk)
 	list(f, 13, &r.Shares, (*Share).walk)
 	list(f, 15, &r.Counts, (*RelayedCount).walk) // Number 14 is reserved as an example of a field that is not known.
+	list(f, 16, &r.Tallies, (*CoflowTally).walk)
+	integer(f, 17, &r.Kernel)
+	integer(f, 18, &r.RecordsAge)
+}
+
+func (t *CoflowTally) walk(f *fields) {
+	integer(f, 1, &t.Coflow)
+	integer(f, 2, &t.Host)
+	integer(f, 3, &t.Incarnation)
+	integer(f, 4, &t.Kernel)
+	integer(f, 5, &t.Opened)
+	integer(f, 6, &t.Begun)
+	integer(f, 7, &t.Over)
+	integer(f, 8, &t.Unused)
+	text(f, 9, &t.Loss)
+	integer(f, 10, &t.Witness)
+	integer(f, 11, &t.Finished)
 }
 
 func (c *RelayedCount) walk(f *fields) {

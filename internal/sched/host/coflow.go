@@ -22,6 +22,7 @@ type hostCoflow struct {
 	holds        int           // calls of Hold that have not been released
 	busiestHeard coflow.Bytes  // from peers; see gossip.go
 	acks         coflowAcks
+	tallies      coflowTallies
 	counting
 	progress
 

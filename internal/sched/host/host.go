@@ -88,6 +88,7 @@ type Host struct {
 	receiver
 	reporter
 	acknowledger
+	tallier
 	extremes
 
 	life          coflow.Life
@@ -132,6 +133,7 @@ func New(now coflow.Time, c Config, s Shell) *Host {
 		reporter:     reporter{full: true, nextReport: now},
 		acknowledger: acknowledger{finished: map[coflow.Tenant]int{}},
 		formerHolds:  map[coflow.ID]int{},
+		tallier:      tallier{recordsBegin: now},
 		coflowsByID:  map[coflow.ID]*hostCoflow{},
 		peers:        map[coflow.Host]*peer{},
 		pauses:       health.NewPauses(now),

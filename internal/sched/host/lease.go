@@ -196,6 +196,7 @@ func (h *Host) applyNews(now coflow.Time, l *wire.Lease) {
 	for _, e := range l.Ended {
 		if c := h.coflowsByID[e.Coflow]; c != nil && !c.state.Ended() && e.State.Ended() {
 			h.dropAcks(c)
+			c.dropTallies()
 			c.state = e.State
 			c.endedAt = now
 			c.activeAt = now

@@ -97,8 +97,9 @@ func (h *Host) report(now coflow.Time) {
 	h.seq++
 	r := &wire.Report{
 		Host: h.config.Host, Incarnation: h.config.Incarnation, Seq: h.seq, SentAt: now, Lease: h.fence,
-		Full: h.full, Floor: h.terms.Floor, Capacity: h.config.Capacity,
+		Full: h.full, Floor: h.terms.Floor, Capacity: h.config.Capacity, Kernel: h.kernel, RecordsAge: now - h.recordsBegin,
 	}
+	r.Tallies = h.takeTallies(h.full)
 	var counts bool
 	counts, h.nextReport = h.pace.Report(now, h.jitter.Float64())
 	if counts || h.terms.Rules.Policy.IsAalo() { // Aalo's score is a sum that only the leader can make.
@@ -121,7 +122,7 @@ func (h *Host) report(now coflow.Time) {
 			continue
 		}
 		r.Coflows = append(r.Coflows, wire.HostCoflow{
-			Coflow: c.id, Held: c.holds > 0,
+			Coflow: c.id, Held: c.holds > 0 || c.tallies.queued > 0,
 			Ports: [2]wire.PortCoflow{c.ports[0].PortCoflow, c.ports[1].PortCoflow},
 		})
 	}
@@ -141,7 +142,7 @@ func (h *Host) report(now coflow.Time) {
 	h.full = false
 	r.Acks = h.takeAcks(now)
 	r.Counts = h.takeCounts()
-	if len(h.unreported) > 0 || len(h.queuedCounts) > 0 {
+	if len(h.unreported) > 0 || len(h.queuedCounts) > 0 || len(h.queuedTallies) > 0 {
 		h.holdUntil = max(now+reportGap, h.pace.Urgent(now))
 		h.reportBy(now)
 	}

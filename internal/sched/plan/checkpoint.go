@@ -17,7 +17,8 @@ type Progress struct {
 	Coflow  coflow.ID
 	Counts  []Count // After a Merge, they are sorted by host and then by incarnation.
 	Acked   coflow.FlowSet
-	Retries []Retry // sorted by flow
+	Retries []Retry        // sorted by flow
+	Tallies []coflow.Tally // sorted
 }
 
 // A Count is what one incarnation of one agent has received. Each incarnation has its own count, so that a new leader
@@ -52,6 +53,7 @@ func (p *Progress) Merge(more Progress) {
 	}
 	p.Acked = p.Acked.Union(more.Acked)
 	p.Retries = mergeRetries(p.Retries, more.Retries)
+	p.Tallies = mergeTallies(p.Tallies, more.Tallies)
 }
 
 // Service is the attained service that the checkpoint holds.
@@ -122,6 +124,7 @@ func (c *activeCoflow) save() Progress {
 		Counts:  slices.Grow(c.newCounts, len(c.hosts.entries)/2+1), // About half of the hosts receive.
 		Acked:   coflow.SetOf(c.newAcks),
 		Retries: c.retries.save(),
+		Tallies: c.tallies.save(),
 	}
 	for hc := range c.hosts.all {
 		if hc.counted.Bytes > hc.saved {

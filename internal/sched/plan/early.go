@@ -8,7 +8,7 @@ import (
 	"github.com/shufflefair/shufflefair/internal/net/wire"
 )
 
-// maxEarlyRows bounds the acknowledgements, and the relayed counts, that are kept for one coflow.
+// maxEarlyRows bounds the acknowledgements, the relayed counts and the tallies that are kept for one coflow.
 // The registry bounds how many coflows it expects.
 const maxEarlyRows = 4096
 
@@ -17,7 +17,8 @@ type earlyReports struct {
 	rows     map[coflow.Host]row // the latest from each host
 	acks     []wire.Acked
 	counts   []wire.RelayedCount
-	overflow bool // Some acknowledgements or counts were dropped.
+	tallies  []wire.CoflowTally
+	overflow bool // Some acknowledgements, counts or tallies were dropped.
 }
 
 // earlyReportsOf returns nil for a coflow that is not about to be admitted.
@@ -53,6 +54,16 @@ func (s *coflowShard) keepEarlyCount(count wire.RelayedCount) {
 	}
 }
 
+func (s *coflowShard) keepEarlyTally(tally wire.CoflowTally) {
+	switch early := s.earlyReportsOf(tally.Coflow); {
+	case early == nil:
+	case len(early.tallies) < maxEarlyRows:
+		early.tallies = append(early.tallies, tally)
+	default:
+		early.overflow = true
+	}
+}
+
 func (s *coflowShard) keepEarlyAck(ack wire.Acked) {
 	switch early := s.earlyReportsOf(ack.Coflow); {
 	case early == nil:
@@ -79,6 +90,9 @@ func (c *activeCoflow) applyEarlyReports(now coflow.Time) {
 	}
 	for _, count := range early.counts {
 		c.applyRelayedCount(count)
+	}
+	for _, tally := range early.tallies {
+		c.applyTally(now, tally)
 	}
 	for _, ack := range early.acks {
 		c.acknowledge(now, ack)

@@ -40,6 +40,9 @@ type host struct {
 	answers     coflow.Time // when that report was sent, on the agent's clock
 	renews      coflow.Time // the same for a newer report that is still in the backlog, or 0
 	heardAt     coflow.Time // when the last report came, or else when the host was configured
+	sessionAt   coflow.Time // when the session's first report came
+	kernel      uint64      // as in a report
+	forgetting  forgetting
 
 	// These describe the last lease.
 	leasedAt  coflow.Time

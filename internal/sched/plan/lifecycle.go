@@ -43,6 +43,7 @@ type lifecycle struct {
 	ended     coflow.State // set once the end is durable
 	seal      *coflow.Seal
 	idle      time.Duration // See Admission.
+	began     coflow.Time   // when the first leader admitted the coflow
 	inherited bool          // See Admission.
 
 	// settled has the acknowledgements that are in checkpoints, and the counts that no hostCoflow holds.
@@ -58,6 +59,8 @@ type lifecycle struct {
 	sentTails    sentTails
 	retries      retries
 	awaitedHosts []awaitedHost
+	entrances    []coflow.Host // the hosts that the seal names
+	tallies      tallies
 
 	starvedAt coflow.Time // when housekeeping last found that the policy may be holding it back
 	ending    *Ending     // set once the end has been found, though it may not be durable yet
@@ -113,7 +116,8 @@ func (p *Planner) Seal(now coflow.Time, id coflow.ID, s coflow.Seal) {
 	if c == nil || c.seal != nil {
 		return
 	}
-	c.seal = &coflow.Seal{Flows: s.Flows, Tunnels: s.Tunnels} // Leases carry this copy, and agents need no hosts.
+	c.seal = &coflow.Seal{Flows: s.Flows, Tunnels: s.Tunnels, AcceptBroken: s.AcceptBroken} // Leases carry this copy, and agents need no hosts.
+	c.entrances = s.Hosts
 	c.activeAt = now
 	c.retries.restrictTo(s.Flows)
 	acked := c.settled.Acked.Union(coflow.SetOf(c.newAcks))
@@ -240,6 +244,7 @@ func (p *Planner) keepHouse(now coflow.Time) {
 		}
 		c.completeIfAcked(now)
 		c.awaitedHosts = slices.DeleteFunc(c.awaitedHosts, p.hasReported)
+		c.judgeTallies()
 		c.failIfAbandoned(now)
 	}
 	p.limitTenantMemory()

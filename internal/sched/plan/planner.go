@@ -146,9 +146,12 @@ func (p *Planner) Admit(now coflow.Time, a Admission) {
 		statedHosts: a.Hosts,
 		index:       len(p.active),
 		admittedAt:  now,
-		lifecycle:   lifecycle{idle: a.Idle, activeAt: now, inherited: a.Inherited},
+		lifecycle:   lifecycle{idle: a.Idle, activeAt: now, began: now, inherited: a.Inherited},
 	}
-	c.restore(a.Progress)
+	if a.Inherited {
+		c.began = min(now, p.startedAt+a.AdmittedAt-p.config.RegistryTime)
+	}
+	c.restore(now, a.Progress)
 	shard.coflows[id] = c
 	p.active = append(p.active, c)
 	c.score(now)
@@ -156,9 +159,10 @@ func (p *Planner) Admit(now coflow.Time, a Admission) {
 }
 
 // restore starts a coflow from what earlier leaders have saved.
-func (c *activeCoflow) restore(saved Progress) {
+func (c *activeCoflow) restore(now coflow.Time, saved Progress) {
 	c.settled.Merge(Progress{Counts: saved.Counts, Acked: saved.Acked})
 	c.retries.restore(saved.Retries)
+	c.tallies.restore(now, saved.Tallies)
 	c.service = c.settled.Service()
 	c.acked = c.settled.Acked.Len()
 	c.unsized = c.acked

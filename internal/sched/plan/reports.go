@@ -19,9 +19,10 @@ type row struct {
 
 // A batch is what one host shard passes to one coflow shard.
 type batch struct {
-	rows   []row
-	counts []wire.RelayedCount
-	acks   []wire.Acked
+	rows    []row
+	counts  []wire.RelayedCount
+	acks    []wire.Acked
+	tallies []wire.CoflowTally
 }
 
 // prefetchRows is how many rows fit a processor's first cache, together with the state that they touch.
@@ -55,7 +56,8 @@ func (s *hostShard) dispatch(now coflow.Time, r *wire.Report) {
 		return
 	}
 	if !h.inContact || r.Incarnation != h.incarnation {
-		s.beginSession(h, r.Incarnation)
+		h.noteRecords(now, r)
+		s.beginSession(now, h, r.Incarnation)
 	}
 	if r.Seq <= h.seq {
 		return
@@ -71,6 +73,10 @@ func (s *hostShard) dispatch(now coflow.Time, r *wire.Report) {
 	for _, count := range r.Counts {
 		b := &s.batches[count.Coflow%shards]
 		b.counts = append(b.counts, count)
+	}
+	for _, tally := range r.Tallies {
+		b := &s.batches[tally.Coflow%shards]
+		b.tallies = append(b.tallies, tally)
 	}
 	for _, ack := range r.Acks {
 		b := &s.batches[ack.Coflow%shards]
@@ -90,6 +96,7 @@ func (s *hostShard) noteReport(now coflow.Time, h *host, r *wire.Report) {
 	h.answers = r.SentAt
 	h.heardAt = now
 	h.floor = r.Floor
+	h.kernel = r.Kernel
 	h.configured = r.Capacity
 	h.totals = r.Ports
 	if len(r.Shares) > 0 {
@@ -105,6 +112,7 @@ func (s *hostShard) noteReport(now coflow.Time, h *host, r *wire.Report) {
 func (s *coflowShard) applyReports(now coflow.Time, shard int) {
 	s.applyRows(now, shard)
 	s.applyRelayedCounts(shard)
+	s.applyTallies(now, shard)
 	s.applyAcks(now, shard)
 }
 
@@ -153,6 +161,20 @@ func (s *coflowShard) applyRelayedCounts(shard int) {
 			}
 		}
 		b.counts = b.counts[:0]
+	}
+}
+
+func (s *coflowShard) applyTallies(now coflow.Time, shard int) {
+	for _, hosts := range s.planner.hostShards {
+		b := &hosts.batches[shard]
+		for _, tally := range b.tallies {
+			if c := s.coflows[tally.Coflow]; c != nil {
+				c.applyTally(now, tally)
+			} else {
+				s.keepEarlyTally(tally)
+			}
+		}
+		b.tallies = b.tallies[:0]
 	}
 }
 
@@ -296,12 +318,13 @@ func (c *activeCoflow) setPorts(hc *hostCoflow, ports *[2]wire.PortCoflow, held 
 }
 
 // beginSession follows the first report of an incarnation, or the first after a long silence.
-func (s *hostShard) beginSession(h *host, incarnation uint64) {
+func (s *hostShard) beginSession(now coflow.Time, h *host, incarnation uint64) {
 	s.endSession(h)
 	if incarnation != h.incarnation {
 		h.renews = 0
 	}
 	h.inContact = true
+	h.sessionAt = now
 	h.incarnation = incarnation
 	h.seq = 0
 	h.synced = false

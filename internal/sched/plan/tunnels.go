@@ -48,7 +48,7 @@ func (p *Planner) hasReported(awaited awaitedHost) bool {
 	return h.freshAt > awaited.since
 }
 
-// finishSealing completes the coflows with tunnels whose awaited hosts have all reported.
+// finishSealing completes the coflows with tunnels whose awaited hosts have all reported, unless a connection has broken.
 func (p *Planner) finishSealing(now coflow.Time) {
 	catchingUp := len(p.sealing) > 0 && p.isCatchingUp(now)
 	p.sealing = slices.DeleteFunc(p.sealing, func(c *activeCoflow) bool {
@@ -58,10 +58,12 @@ func (p *Planner) finishSealing(now coflow.Time) {
 		if c.inherited && catchingUp {
 			return c.ending != nil
 		}
+		c.failIfLost()
 		for len(c.awaitedHosts) > 0 && p.hasReported(c.awaitedHosts[0]) {
 			c.awaitedHosts = c.awaitedHosts[1:]
 		}
-		if len(c.awaitedHosts) == 0 && c.open == 0 && c.allAcked(now) {
+		if len(c.awaitedHosts) == 0 && c.open == 0 && c.allAcked(now) && c.judgeTallies() == nil {
+			c.failIfForgotten()
 			c.flowBytes = max(c.flowBytes, c.sent())
 			c.end(coflow.Complete, "")
 		}
@@ -88,6 +90,7 @@ func (c *activeCoflow) sent() (total coflow.Bytes) {
 func (c *activeCoflow) missingEvidence() string {
 	p := c.shard.planner
 	known := slices.IndexFunc(c.awaitedHosts, func(awaited awaitedHost) bool { return !awaited.presumed })
+	unsettled := slices.IndexFunc(c.tallies.all, func(t *knownTally) bool { return !t.Settled() })
 	switch {
 	case known >= 0 && p.hosts[c.awaitedHosts[known].host] == nil:
 		return fmt.Sprintf("; %s took part, and was removed from the cluster", p.name(c.awaitedHosts[known].host))
@@ -101,6 +104,8 @@ func (c *activeCoflow) missingEvidence() string {
 		return fmt.Sprintf("; %d of the flows in its seal did not arrive", c.awaitedFlows)
 	case c.retries.running > 0:
 		return fmt.Sprintf("; readers still wait for %d retries", c.retries.running)
+	case unsettled >= 0:
+		return fmt.Sprintf("; a connection on %s has not been seen to end", p.name(c.tallies.all[unsettled].Host))
 	}
 	return ""
 }

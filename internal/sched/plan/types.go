@@ -9,6 +9,8 @@ import (
 // Config is fixed for a planner's life, which is one leader's term.
 type Config struct {
 	Epoch, Term uint64
+	// RegistryTime is the time of the call of New, on the clock of the registry's commands.
+	RegistryTime coflow.Time
 	// StateOf asks the registry about a coflow that an agent reports and the planner does not hold.
 	StateOf func(coflow.ID) coflow.State
 	// Expects asks whether such a coflow may be about to be admitted. It is optional, and is called as StateOf is.
@@ -48,6 +50,8 @@ type Admission struct {
 	Progress Progress      // what earlier leaders have saved
 	// Inherited says that an earlier leader admitted the coflow, so it may have flows on hosts that this one has not heard.
 	Inherited bool
+	// AdmittedAt is when such a coflow was admitted, on the clock of the registry's commands.
+	AdmittedAt coflow.Time
 }
 
 // An Ending is the planner's finding that a coflow is over. It takes effect once the registry has committed it.

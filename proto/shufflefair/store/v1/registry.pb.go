@@ -866,6 +866,7 @@ type Progress struct {
 	// As Seal.flows.
 	Acked         []uint64 `protobuf:"varint,3,rep,packed,name=acked" json:"acked,omitempty"`
 	Retries       []*Retry `protobuf:"bytes,4,rep,name=retries" json:"retries,omitempty"`
+	Tallies       []*Tally `protobuf:"bytes,5,rep,name=tallies" json:"tallies,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -928,6 +929,113 @@ func (x *Progress) GetRetries() []*Retry {
 	return nil
 }
 
+func (x *Progress) GetTallies() []*Tally {
+	if x != nil {
+		return x.Tallies
+	}
+	return nil
+}
+
+type Tally struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Host          uint32                 `protobuf:"varint,1,opt,name=host" json:"host,omitempty"`
+	Incarnation   uint64                 `protobuf:"fixed64,2,opt,name=incarnation" json:"incarnation,omitempty"`
+	Kernel        uint64                 `protobuf:"fixed64,3,opt,name=kernel" json:"kernel,omitempty"`
+	Opened        uint64                 `protobuf:"varint,4,opt,name=opened" json:"opened,omitempty"`
+	Begun         uint64                 `protobuf:"varint,5,opt,name=begun" json:"begun,omitempty"`
+	Over          uint64                 `protobuf:"varint,6,opt,name=over" json:"over,omitempty"`
+	Unused        uint64                 `protobuf:"varint,7,opt,name=unused" json:"unused,omitempty"`
+	Loss          string                 `protobuf:"bytes,8,opt,name=loss" json:"loss,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Tally) Reset() {
+	*x = Tally{}
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Tally) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Tally) ProtoMessage() {}
+
+func (x *Tally) ProtoReflect() protoreflect.Message {
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Tally.ProtoReflect.Descriptor instead.
+func (*Tally) Descriptor() ([]byte, []int) {
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *Tally) GetHost() uint32 {
+	if x != nil {
+		return x.Host
+	}
+	return 0
+}
+
+func (x *Tally) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
+func (x *Tally) GetKernel() uint64 {
+	if x != nil {
+		return x.Kernel
+	}
+	return 0
+}
+
+func (x *Tally) GetOpened() uint64 {
+	if x != nil {
+		return x.Opened
+	}
+	return 0
+}
+
+func (x *Tally) GetBegun() uint64 {
+	if x != nil {
+		return x.Begun
+	}
+	return 0
+}
+
+func (x *Tally) GetOver() uint64 {
+	if x != nil {
+		return x.Over
+	}
+	return 0
+}
+
+func (x *Tally) GetUnused() uint64 {
+	if x != nil {
+		return x.Unused
+	}
+	return 0
+}
+
+func (x *Tally) GetLoss() string {
+	if x != nil {
+		return x.Loss
+	}
+	return ""
+}
+
 type Retry struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Flow          uint64                 `protobuf:"varint,1,opt,name=flow" json:"flow,omitempty"`
@@ -939,7 +1047,7 @@ type Retry struct {
 
 func (x *Retry) Reset() {
 	*x = Retry{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[12]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -951,7 +1059,7 @@ func (x *Retry) String() string {
 func (*Retry) ProtoMessage() {}
 
 func (x *Retry) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[12]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -964,7 +1072,7 @@ func (x *Retry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Retry.ProtoReflect.Descriptor instead.
 func (*Retry) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{12}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Retry) GetFlow() uint64 {
@@ -999,7 +1107,7 @@ type Expire struct {
 
 func (x *Expire) Reset() {
 	*x = Expire{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[13]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1011,7 +1119,7 @@ func (x *Expire) String() string {
 func (*Expire) ProtoMessage() {}
 
 func (x *Expire) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[13]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1024,7 +1132,7 @@ func (x *Expire) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Expire.ProtoReflect.Descriptor instead.
 func (*Expire) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{13}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Expire) GetSpareQueued() bool {
@@ -1066,7 +1174,7 @@ type Configure struct {
 
 func (x *Configure) Reset() {
 	*x = Configure{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[14]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1078,7 +1186,7 @@ func (x *Configure) String() string {
 func (*Configure) ProtoMessage() {}
 
 func (x *Configure) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[14]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1091,7 +1199,7 @@ func (x *Configure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Configure.ProtoReflect.Descriptor instead.
 func (*Configure) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{14}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Configure) GetRevision() uint64 {
@@ -1219,7 +1327,7 @@ type Settings struct {
 
 func (x *Settings) Reset() {
 	*x = Settings{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[15]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1231,7 +1339,7 @@ func (x *Settings) String() string {
 func (*Settings) ProtoMessage() {}
 
 func (x *Settings) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[15]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1244,7 +1352,7 @@ func (x *Settings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settings.ProtoReflect.Descriptor instead.
 func (*Settings) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{15}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Settings) GetPolicy() uint32 {
@@ -1299,7 +1407,7 @@ type Limits struct {
 
 func (x *Limits) Reset() {
 	*x = Limits{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[16]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1311,7 +1419,7 @@ func (x *Limits) String() string {
 func (*Limits) ProtoMessage() {}
 
 func (x *Limits) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[16]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1324,7 +1432,7 @@ func (x *Limits) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Limits.ProtoReflect.Descriptor instead.
 func (*Limits) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{16}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Limits) GetActive() int64 {
@@ -1404,7 +1512,7 @@ type Tenant struct {
 
 func (x *Tenant) Reset() {
 	*x = Tenant{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[17]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1416,7 +1524,7 @@ func (x *Tenant) String() string {
 func (*Tenant) ProtoMessage() {}
 
 func (x *Tenant) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[17]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1429,7 +1537,7 @@ func (x *Tenant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tenant.ProtoReflect.Descriptor instead.
 func (*Tenant) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{17}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Tenant) GetId() uint32 {
@@ -1493,7 +1601,7 @@ type Host struct {
 
 func (x *Host) Reset() {
 	*x = Host{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[18]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1505,7 +1613,7 @@ func (x *Host) String() string {
 func (*Host) ProtoMessage() {}
 
 func (x *Host) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[18]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1518,7 +1626,7 @@ func (x *Host) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Host.ProtoReflect.Descriptor instead.
 func (*Host) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{18}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Host) GetId() uint32 {
@@ -1600,7 +1708,7 @@ type Invitations struct {
 
 func (x *Invitations) Reset() {
 	*x = Invitations{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[19]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1612,7 +1720,7 @@ func (x *Invitations) String() string {
 func (*Invitations) ProtoMessage() {}
 
 func (x *Invitations) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[19]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1625,7 +1733,7 @@ func (x *Invitations) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Invitations.ProtoReflect.Descriptor instead.
 func (*Invitations) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{19}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Invitations) GetAll() []*Invitation {
@@ -1647,7 +1755,7 @@ type Invitation struct {
 
 func (x *Invitation) Reset() {
 	*x = Invitation{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[20]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1659,7 +1767,7 @@ func (x *Invitation) String() string {
 func (*Invitation) ProtoMessage() {}
 
 func (x *Invitation) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[20]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1672,7 +1780,7 @@ func (x *Invitation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Invitation.ProtoReflect.Descriptor instead.
 func (*Invitation) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{20}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Invitation) GetToken() []byte {
@@ -1705,7 +1813,7 @@ type Expiries struct {
 
 func (x *Expiries) Reset() {
 	*x = Expiries{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[21]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1717,7 +1825,7 @@ func (x *Expiries) String() string {
 func (*Expiries) ProtoMessage() {}
 
 func (x *Expiries) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[21]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1730,7 +1838,7 @@ func (x *Expiries) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Expiries.ProtoReflect.Descriptor instead.
 func (*Expiries) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{21}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Expiries) GetAll() []*Expiry {
@@ -1751,7 +1859,7 @@ type Expiry struct {
 
 func (x *Expiry) Reset() {
 	*x = Expiry{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[22]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1763,7 +1871,7 @@ func (x *Expiry) String() string {
 func (*Expiry) ProtoMessage() {}
 
 func (x *Expiry) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[22]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1776,7 +1884,7 @@ func (x *Expiry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Expiry.ProtoReflect.Descriptor instead.
 func (*Expiry) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{22}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Expiry) GetToken() []byte {
@@ -1802,7 +1910,7 @@ type Issuers struct {
 
 func (x *Issuers) Reset() {
 	*x = Issuers{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[23]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1814,7 +1922,7 @@ func (x *Issuers) String() string {
 func (*Issuers) ProtoMessage() {}
 
 func (x *Issuers) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[23]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1827,7 +1935,7 @@ func (x *Issuers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Issuers.ProtoReflect.Descriptor instead.
 func (*Issuers) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{23}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Issuers) GetAll() []*Issuer {
@@ -1851,7 +1959,7 @@ type Issuer struct {
 
 func (x *Issuer) Reset() {
 	*x = Issuer{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[24]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1863,7 +1971,7 @@ func (x *Issuer) String() string {
 func (*Issuer) ProtoMessage() {}
 
 func (x *Issuer) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[24]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1876,7 +1984,7 @@ func (x *Issuer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Issuer.ProtoReflect.Descriptor instead.
 func (*Issuer) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{24}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Issuer) GetName() string {
@@ -1933,7 +2041,7 @@ type Rule struct {
 
 func (x *Rule) Reset() {
 	*x = Rule{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[25]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1945,7 +2053,7 @@ func (x *Rule) String() string {
 func (*Rule) ProtoMessage() {}
 
 func (x *Rule) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[25]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1958,7 +2066,7 @@ func (x *Rule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rule.ProtoReflect.Descriptor instead.
 func (*Rule) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{25}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Rule) GetClaim() string {
@@ -1998,7 +2106,7 @@ type AddedMembers struct {
 
 func (x *AddedMembers) Reset() {
 	*x = AddedMembers{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[26]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2010,7 +2118,7 @@ func (x *AddedMembers) String() string {
 func (*AddedMembers) ProtoMessage() {}
 
 func (x *AddedMembers) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[26]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2023,7 +2131,7 @@ func (x *AddedMembers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddedMembers.ProtoReflect.Descriptor instead.
 func (*AddedMembers) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{26}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *AddedMembers) GetAll() []*AddedMember {
@@ -2043,7 +2151,7 @@ type AddedMember struct {
 
 func (x *AddedMember) Reset() {
 	*x = AddedMember{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[27]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2055,7 +2163,7 @@ func (x *AddedMember) String() string {
 func (*AddedMember) ProtoMessage() {}
 
 func (x *AddedMember) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[27]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2068,7 +2176,7 @@ func (x *AddedMember) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddedMember.ProtoReflect.Descriptor instead.
 func (*AddedMember) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{27}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *AddedMember) GetName() string {
@@ -2102,7 +2210,7 @@ type Registry struct {
 
 func (x *Registry) Reset() {
 	*x = Registry{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[28]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2114,7 +2222,7 @@ func (x *Registry) String() string {
 func (*Registry) ProtoMessage() {}
 
 func (x *Registry) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[28]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2127,7 +2235,7 @@ func (x *Registry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Registry.ProtoReflect.Descriptor instead.
 func (*Registry) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{28}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Registry) GetSetup() *Configure {
@@ -2207,7 +2315,7 @@ type Coflow struct {
 
 func (x *Coflow) Reset() {
 	*x = Coflow{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[29]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2219,7 +2327,7 @@ func (x *Coflow) String() string {
 func (*Coflow) ProtoMessage() {}
 
 func (x *Coflow) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[29]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2232,7 +2340,7 @@ func (x *Coflow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Coflow.ProtoReflect.Descriptor instead.
 func (*Coflow) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{29}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Coflow) GetId() uint64 {
@@ -2373,7 +2481,7 @@ type Unfinished struct {
 
 func (x *Unfinished) Reset() {
 	*x = Unfinished{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[30]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2385,7 +2493,7 @@ func (x *Unfinished) String() string {
 func (*Unfinished) ProtoMessage() {}
 
 func (x *Unfinished) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[30]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2398,7 +2506,7 @@ func (x *Unfinished) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unfinished.ProtoReflect.Descriptor instead.
 func (*Unfinished) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{30}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Unfinished) GetHosts() []uint32 {
@@ -2497,12 +2605,22 @@ const file_shufflefair_store_v1_registry_proto_rawDesc = "" +
 	"\abusiest\x18\x05 \x01(\x03R\abusiest\"F\n" +
 	"\n" +
 	"Checkpoint\x128\n" +
-	"\acoflows\x18\x01 \x03(\v2\x1e.shufflefair.store.v1.ProgressR\acoflows\"\x87\x01\n" +
+	"\acoflows\x18\x01 \x03(\v2\x1e.shufflefair.store.v1.ProgressR\acoflows\"\xbe\x01\n" +
 	"\bProgress\x12\x16\n" +
 	"\x06coflow\x18\x01 \x01(\x04R\x06coflow\x12\x16\n" +
 	"\x06counts\x18\x02 \x03(\x04R\x06counts\x12\x14\n" +
 	"\x05acked\x18\x03 \x03(\x04R\x05acked\x125\n" +
-	"\aretries\x18\x04 \x03(\v2\x1b.shufflefair.store.v1.RetryR\aretries\"E\n" +
+	"\aretries\x18\x04 \x03(\v2\x1b.shufflefair.store.v1.RetryR\aretries\x125\n" +
+	"\atallies\x18\x05 \x03(\v2\x1b.shufflefair.store.v1.TallyR\atallies\"\xc3\x01\n" +
+	"\x05Tally\x12\x12\n" +
+	"\x04host\x18\x01 \x01(\rR\x04host\x12 \n" +
+	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x16\n" +
+	"\x06kernel\x18\x03 \x01(\x06R\x06kernel\x12\x16\n" +
+	"\x06opened\x18\x04 \x01(\x04R\x06opened\x12\x14\n" +
+	"\x05begun\x18\x05 \x01(\x04R\x05begun\x12\x12\n" +
+	"\x04over\x18\x06 \x01(\x04R\x04over\x12\x16\n" +
+	"\x06unused\x18\a \x01(\x04R\x06unused\x12\x12\n" +
+	"\x04loss\x18\b \x01(\tR\x04loss\"E\n" +
 	"\x05Retry\x12\x12\n" +
 	"\x04flow\x18\x01 \x01(\x04R\x04flow\x12\x14\n" +
 	"\x05begun\x18\x02 \x01(\rR\x05begun\x12\x12\n" +
@@ -2650,7 +2768,7 @@ func file_shufflefair_store_v1_registry_proto_rawDescGZIP() []byte {
 	return file_shufflefair_store_v1_registry_proto_rawDescData
 }
 
-var file_shufflefair_store_v1_registry_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
+var file_shufflefair_store_v1_registry_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
 var file_shufflefair_store_v1_registry_proto_goTypes = []any{
 	(*Command)(nil),      // 0: shufflefair.store.v1.Command
 	(*Register)(nil),     // 1: shufflefair.store.v1.Register
@@ -2664,25 +2782,26 @@ var file_shufflefair_store_v1_registry_proto_goTypes = []any{
 	(*Ending)(nil),       // 9: shufflefair.store.v1.Ending
 	(*Checkpoint)(nil),   // 10: shufflefair.store.v1.Checkpoint
 	(*Progress)(nil),     // 11: shufflefair.store.v1.Progress
-	(*Retry)(nil),        // 12: shufflefair.store.v1.Retry
-	(*Expire)(nil),       // 13: shufflefair.store.v1.Expire
-	(*Configure)(nil),    // 14: shufflefair.store.v1.Configure
-	(*Settings)(nil),     // 15: shufflefair.store.v1.Settings
-	(*Limits)(nil),       // 16: shufflefair.store.v1.Limits
-	(*Tenant)(nil),       // 17: shufflefair.store.v1.Tenant
-	(*Host)(nil),         // 18: shufflefair.store.v1.Host
-	(*Invitations)(nil),  // 19: shufflefair.store.v1.Invitations
-	(*Invitation)(nil),   // 20: shufflefair.store.v1.Invitation
-	(*Expiries)(nil),     // 21: shufflefair.store.v1.Expiries
-	(*Expiry)(nil),       // 22: shufflefair.store.v1.Expiry
-	(*Issuers)(nil),      // 23: shufflefair.store.v1.Issuers
-	(*Issuer)(nil),       // 24: shufflefair.store.v1.Issuer
-	(*Rule)(nil),         // 25: shufflefair.store.v1.Rule
-	(*AddedMembers)(nil), // 26: shufflefair.store.v1.AddedMembers
-	(*AddedMember)(nil),  // 27: shufflefair.store.v1.AddedMember
-	(*Registry)(nil),     // 28: shufflefair.store.v1.Registry
-	(*Coflow)(nil),       // 29: shufflefair.store.v1.Coflow
-	(*Unfinished)(nil),   // 30: shufflefair.store.v1.Unfinished
+	(*Tally)(nil),        // 12: shufflefair.store.v1.Tally
+	(*Retry)(nil),        // 13: shufflefair.store.v1.Retry
+	(*Expire)(nil),       // 14: shufflefair.store.v1.Expire
+	(*Configure)(nil),    // 15: shufflefair.store.v1.Configure
+	(*Settings)(nil),     // 16: shufflefair.store.v1.Settings
+	(*Limits)(nil),       // 17: shufflefair.store.v1.Limits
+	(*Tenant)(nil),       // 18: shufflefair.store.v1.Tenant
+	(*Host)(nil),         // 19: shufflefair.store.v1.Host
+	(*Invitations)(nil),  // 20: shufflefair.store.v1.Invitations
+	(*Invitation)(nil),   // 21: shufflefair.store.v1.Invitation
+	(*Expiries)(nil),     // 22: shufflefair.store.v1.Expiries
+	(*Expiry)(nil),       // 23: shufflefair.store.v1.Expiry
+	(*Issuers)(nil),      // 24: shufflefair.store.v1.Issuers
+	(*Issuer)(nil),       // 25: shufflefair.store.v1.Issuer
+	(*Rule)(nil),         // 26: shufflefair.store.v1.Rule
+	(*AddedMembers)(nil), // 27: shufflefair.store.v1.AddedMembers
+	(*AddedMember)(nil),  // 28: shufflefair.store.v1.AddedMember
+	(*Registry)(nil),     // 29: shufflefair.store.v1.Registry
+	(*Coflow)(nil),       // 30: shufflefair.store.v1.Coflow
+	(*Unfinished)(nil),   // 31: shufflefair.store.v1.Unfinished
 }
 var file_shufflefair_store_v1_registry_proto_depIdxs = []int32{
 	1,  // 0: shufflefair.store.v1.Command.register:type_name -> shufflefair.store.v1.Register
@@ -2690,41 +2809,42 @@ var file_shufflefair_store_v1_registry_proto_depIdxs = []int32{
 	7,  // 2: shufflefair.store.v1.Command.cancel:type_name -> shufflefair.store.v1.Cancel
 	8,  // 3: shufflefair.store.v1.Command.end:type_name -> shufflefair.store.v1.End
 	10, // 4: shufflefair.store.v1.Command.checkpoint:type_name -> shufflefair.store.v1.Checkpoint
-	13, // 5: shufflefair.store.v1.Command.expire:type_name -> shufflefair.store.v1.Expire
-	14, // 6: shufflefair.store.v1.Command.configure:type_name -> shufflefair.store.v1.Configure
+	14, // 5: shufflefair.store.v1.Command.expire:type_name -> shufflefair.store.v1.Expire
+	15, // 6: shufflefair.store.v1.Command.configure:type_name -> shufflefair.store.v1.Configure
 	4,  // 7: shufflefair.store.v1.Command.fence:type_name -> shufflefair.store.v1.Fence
 	2,  // 8: shufflefair.store.v1.Command.reserve:type_name -> shufflefair.store.v1.Reserve
 	2,  // 9: shufflefair.store.v1.Register.reserve:type_name -> shufflefair.store.v1.Reserve
 	6,  // 10: shufflefair.store.v1.SealCommand.seal:type_name -> shufflefair.store.v1.Seal
 	9,  // 11: shufflefair.store.v1.End.endings:type_name -> shufflefair.store.v1.Ending
 	11, // 12: shufflefair.store.v1.Checkpoint.coflows:type_name -> shufflefair.store.v1.Progress
-	12, // 13: shufflefair.store.v1.Progress.retries:type_name -> shufflefair.store.v1.Retry
-	15, // 14: shufflefair.store.v1.Configure.settings:type_name -> shufflefair.store.v1.Settings
-	16, // 15: shufflefair.store.v1.Configure.limits:type_name -> shufflefair.store.v1.Limits
-	19, // 16: shufflefair.store.v1.Configure.invited:type_name -> shufflefair.store.v1.Invitations
-	26, // 17: shufflefair.store.v1.Configure.added:type_name -> shufflefair.store.v1.AddedMembers
-	17, // 18: shufflefair.store.v1.Configure.tenants:type_name -> shufflefair.store.v1.Tenant
-	18, // 19: shufflefair.store.v1.Configure.hosts:type_name -> shufflefair.store.v1.Host
-	21, // 20: shufflefair.store.v1.Configure.expiries:type_name -> shufflefair.store.v1.Expiries
-	23, // 21: shufflefair.store.v1.Configure.issuers:type_name -> shufflefair.store.v1.Issuers
-	20, // 22: shufflefair.store.v1.Invitations.all:type_name -> shufflefair.store.v1.Invitation
-	22, // 23: shufflefair.store.v1.Expiries.all:type_name -> shufflefair.store.v1.Expiry
-	24, // 24: shufflefair.store.v1.Issuers.all:type_name -> shufflefair.store.v1.Issuer
-	25, // 25: shufflefair.store.v1.Issuer.rules:type_name -> shufflefair.store.v1.Rule
-	27, // 26: shufflefair.store.v1.AddedMembers.all:type_name -> shufflefair.store.v1.AddedMember
-	14, // 27: shufflefair.store.v1.Registry.setup:type_name -> shufflefair.store.v1.Configure
-	4,  // 28: shufflefair.store.v1.Registry.fences:type_name -> shufflefair.store.v1.Fence
-	29, // 29: shufflefair.store.v1.Registry.live:type_name -> shufflefair.store.v1.Coflow
-	29, // 30: shufflefair.store.v1.Registry.ended:type_name -> shufflefair.store.v1.Coflow
-	3,  // 31: shufflefair.store.v1.Registry.reserved:type_name -> shufflefair.store.v1.Reservation
-	30, // 32: shufflefair.store.v1.Coflow.unfinished:type_name -> shufflefair.store.v1.Unfinished
-	6,  // 33: shufflefair.store.v1.Unfinished.seal:type_name -> shufflefair.store.v1.Seal
-	11, // 34: shufflefair.store.v1.Unfinished.progress:type_name -> shufflefair.store.v1.Progress
-	35, // [35:35] is the sub-list for method output_type
-	35, // [35:35] is the sub-list for method input_type
-	35, // [35:35] is the sub-list for extension type_name
-	35, // [35:35] is the sub-list for extension extendee
-	0,  // [0:35] is the sub-list for field type_name
+	13, // 13: shufflefair.store.v1.Progress.retries:type_name -> shufflefair.store.v1.Retry
+	12, // 14: shufflefair.store.v1.Progress.tallies:type_name -> shufflefair.store.v1.Tally
+	16, // 15: shufflefair.store.v1.Configure.settings:type_name -> shufflefair.store.v1.Settings
+	17, // 16: shufflefair.store.v1.Configure.limits:type_name -> shufflefair.store.v1.Limits
+	20, // 17: shufflefair.store.v1.Configure.invited:type_name -> shufflefair.store.v1.Invitations
+	27, // 18: shufflefair.store.v1.Configure.added:type_name -> shufflefair.store.v1.AddedMembers
+	18, // 19: shufflefair.store.v1.Configure.tenants:type_name -> shufflefair.store.v1.Tenant
+	19, // 20: shufflefair.store.v1.Configure.hosts:type_name -> shufflefair.store.v1.Host
+	22, // 21: shufflefair.store.v1.Configure.expiries:type_name -> shufflefair.store.v1.Expiries
+	24, // 22: shufflefair.store.v1.Configure.issuers:type_name -> shufflefair.store.v1.Issuers
+	21, // 23: shufflefair.store.v1.Invitations.all:type_name -> shufflefair.store.v1.Invitation
+	23, // 24: shufflefair.store.v1.Expiries.all:type_name -> shufflefair.store.v1.Expiry
+	25, // 25: shufflefair.store.v1.Issuers.all:type_name -> shufflefair.store.v1.Issuer
+	26, // 26: shufflefair.store.v1.Issuer.rules:type_name -> shufflefair.store.v1.Rule
+	28, // 27: shufflefair.store.v1.AddedMembers.all:type_name -> shufflefair.store.v1.AddedMember
+	15, // 28: shufflefair.store.v1.Registry.setup:type_name -> shufflefair.store.v1.Configure
+	4,  // 29: shufflefair.store.v1.Registry.fences:type_name -> shufflefair.store.v1.Fence
+	30, // 30: shufflefair.store.v1.Registry.live:type_name -> shufflefair.store.v1.Coflow
+	30, // 31: shufflefair.store.v1.Registry.ended:type_name -> shufflefair.store.v1.Coflow
+	3,  // 32: shufflefair.store.v1.Registry.reserved:type_name -> shufflefair.store.v1.Reservation
+	31, // 33: shufflefair.store.v1.Coflow.unfinished:type_name -> shufflefair.store.v1.Unfinished
+	6,  // 34: shufflefair.store.v1.Unfinished.seal:type_name -> shufflefair.store.v1.Seal
+	11, // 35: shufflefair.store.v1.Unfinished.progress:type_name -> shufflefair.store.v1.Progress
+	36, // [36:36] is the sub-list for method output_type
+	36, // [36:36] is the sub-list for method input_type
+	36, // [36:36] is the sub-list for extension type_name
+	36, // [36:36] is the sub-list for extension extendee
+	0,  // [0:36] is the sub-list for field type_name
 }
 
 func init() { file_shufflefair_store_v1_registry_proto_init() }
@@ -2749,7 +2869,7 @@ func file_shufflefair_store_v1_registry_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_shufflefair_store_v1_registry_proto_rawDesc), len(file_shufflefair_store_v1_registry_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   31,
+			NumMessages:   32,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
