@@ -13,7 +13,7 @@ import (
 	"time"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
-	"github.com/shufflefair/shufflefair/internal/net/wire"
+	"github.com/shufflefair/shufflefair/internal/sched/host"
 	"github.com/shufflefair/shufflefair/internal/sys/clock"
 	"github.com/shufflefair/shufflefair/internal/sys/durable"
 )
@@ -34,8 +34,8 @@ const (
 
 // A ledgerEntry has one of its two fields.
 type ledgerEntry struct {
-	Since time.Time         `json:",omitzero"` // The file has every tally that has been made since then.
-	Tally *wire.CoflowTally `json:",omitempty"`
+	Since time.Time        `json:",omitzero"` // The file has every tally that has been made since then.
+	Tally *host.SavedTally `json:",omitempty"`
 }
 
 // A ledger is used by one goroutine, which never holds the agent's lock while it waits for the disk.
@@ -62,7 +62,7 @@ func appendLedgerLine(dst []byte, e ledgerEntry) []byte {
 }
 
 // parseLedger returns the tallies on the lines that are sound. The time is zero if any line may be missing.
-func parseLedger(file []byte) (tallies []wire.CoflowTally, since time.Time) {
+func parseLedger(file []byte) (tallies []host.SavedTally, since time.Time) {
 	whole := bytes.HasSuffix(file, []byte("\n"))
 	for line := range bytes.Lines(file) {
 		sum, text, _ := bytes.Cut(bytes.TrimSuffix(line, []byte("\n")), []byte(" "))
@@ -197,7 +197,7 @@ func (a *Agent) compactLedger() {
 	}
 }
 
-func (l *ledger) append(tallies []wire.CoflowTally, sync bool) error {
+func (l *ledger) append(tallies []host.SavedTally, sync bool) error {
 	var text []byte
 	for i := range tallies {
 		text = appendLedgerLine(text, ledgerEntry{Tally: &tallies[i]})
@@ -212,7 +212,7 @@ func (l *ledger) append(tallies []wire.CoflowTally, sync bool) error {
 }
 
 // replace leaves the ledger with no file if the old one may no longer be at its path.
-func (l *ledger) replace(tallies []wire.CoflowTally) error {
+func (l *ledger) replace(tallies []host.SavedTally) error {
 	text := appendLedgerLine(nil, ledgerEntry{Since: l.since})
 	for i := range tallies {
 		text = appendLedgerLine(text, ledgerEntry{Tally: &tallies[i]})

@@ -103,7 +103,7 @@ func (a *Agent) Lose(t coflow.Ticket, reason string) {
 }
 
 // A Connection is a tunnel, a binding or a port that this agent answers for at its entrance. Once it has begun, its coflow
-// completes only if it is finished. Its methods return when a successor of this agent would know what they have said.
+// completes only if it ends well. Its methods return when a successor of this agent would know what they have said.
 type Connection struct {
 	agent   *Agent
 	ticket  coflow.Ticket
@@ -117,6 +117,15 @@ func (a *Agent) OpenConnection(t coflow.Ticket) *Connection {
 	return &Connection{a, t, a.core.OpenConnection(a.now, t)}
 }
 
+// BeginConnection counts a connection to which a program can write already. Waiting for the disk would gain nothing.
+func (a *Agent) BeginConnection(t coflow.Ticket) *Connection {
+	a.lock()
+	defer a.stepAndUnlock()
+	counted := a.core.OpenConnection(a.now, t)
+	a.core.BeginConnection(a.now, counted)
+	return &Connection{a, t, counted}
+}
+
 // Tally is what the connection's exit must be shown.
 func (c *Connection) Tally() coflow.Tally {
 	c.agent.mu.Lock()
@@ -127,17 +136,18 @@ func (c *Connection) Tally() coflow.Tally {
 // Begin must come before a program can write to the connection.
 func (c *Connection) Begin() { c.note((*host.Host).BeginConnection) }
 
-// Finish says that both programs have taken all their bytes.
-func (c *Connection) Finish() { c.note((*host.Host).EndConnection) }
+// Accept begins a connection that a port has taken.
+func (c *Connection) Accept() *Connection { return c.agent.BeginConnection(c.ticket) }
 
 // ClosePort ends a Connection that stands for a port. Each connection that the port has taken must have begun.
 func (c *Connection) ClosePort() { c.note((*host.Host).ClosePort) }
 
-// Break ends the connection in any other way. That is a loss if the connection has begun.
-func (c *Connection) Break(reason string) {
+// End takes nil if both programs have taken all their bytes. Anything else is a loss, if the connection has begun.
+// It does nothing after End or ClosePort.
+func (c *Connection) End(err error) {
 	c.note(func(core *host.Host, now coflow.Time, counted *host.Connection) {
-		if counted.Begun() {
-			core.Lose(now, c.ticket, reason)
+		if err != nil && counted.AtStake() {
+			core.Lose(now, c.ticket, err.Error())
 		}
 		core.EndConnection(now, counted)
 	})

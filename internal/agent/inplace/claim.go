@@ -9,6 +9,7 @@ import (
 
 	"github.com/shufflefair/shufflefair/internal/agent/inplace/clamp"
 	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/sched/host"
 )
 
 const (
@@ -55,7 +56,8 @@ type claim struct {
 	ticket  coflow.Ticket
 	conn    *connection
 	closed  bool
-	holding bool   // The claim keeps its coflow from completing, even while it has no flow.
+	holding bool // The claim keeps its coflow from completing, even while it has no flow.
+	counted *host.Connection
 	noteKey uint32 // The kernel keeps the claim under this key. It is 0 if the kernel does not.
 	// awaitsInbound is true until the program has read the other host's bytes, or the claim is aborted.
 	awaitsInbound bool
@@ -169,6 +171,7 @@ func (c *connection) add(t claimTerms, ticket coflow.Ticket) (*claim, error) {
 	cl := &claim{claimTerms: t, ticket: ticket, conn: c, closed: true, awaitsInbound: true, answered: make(chan struct{})}
 	cl.excused = ticket.Coflow.Standing()
 	cl.holding = s.locked.Core().Hold(s.locked.Now(), ticket) == nil // After a seal its flows hold the coflow.
+	cl.counted = s.locked.Core().BeginInPlace(s.locked.Now(), ticket)
 	cl.beganAt = s.locked.Now()
 	cl.inquireAt = cl.beganAt + inquiryPeriod
 	at := len(c.claims)
@@ -294,6 +297,7 @@ func (cl *claim) finishIfDone(st clamp.State) bool {
 	cl.answer(ErrBroken)
 	cl.unsave()
 	s.claims[cl.ticket.Tenant]--
+	s.locked.Core().EndConnection(s.locked.Now(), cl.counted)
 	if cl.holding {
 		s.locked.Core().Release(s.locked.Now(), cl.ticket.Coflow)
 	}

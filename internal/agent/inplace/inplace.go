@@ -142,6 +142,7 @@ func (s *Service) Restore(a *agent.Agent, l *agent.Locked) {
 	if s.kernel == nil {
 		return
 	}
+	l.Core().InheritKernel(s.kernel.Identity())
 	for _, conn := range s.kernel.FindAll() {
 		s.watch(conn)
 	}

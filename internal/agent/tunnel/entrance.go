@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/shufflefair/shufflefair/internal/agent"
 	"github.com/shufflefair/shufflefair/internal/coflow"
 )
 
@@ -20,7 +21,8 @@ type entrance struct {
 	to      string // the target's host, by the cluster's name for it
 	owner   uint32 // the user who asked for it
 	port    *localPort
-	open    context.Context // ends when it takes no more connections
+	backlog *agent.Connection // stands for the connections that the kernel has accepted, and the agent has yet to
+	open    context.Context   // ends when it takes no more connections
 	shut    context.CancelCauseFunc
 	events  chan Event // closed when all is over
 }
@@ -52,17 +54,17 @@ func (s *Service) openEntrance(ctx context.Context, r Request, owner uint32) (_ 
 		return nil, err
 	}
 	s.mu.Lock()
-	defer s.mu.Unlock()
-	if s.ctx.Err() != nil {
-		e.port.close()
-		return nil, context.Cause(s.ctx)
-	}
-	s.spawn(func() {
+	serving := s.spawn(func() {
 		e.serve()
 		s.agent.Release(e.coflow)
 		forget()
 		close(e.events)
 	})
+	s.mu.Unlock()
+	if !serving {
+		e.closePort()
+		return nil, context.Cause(s.ctx)
+	}
 	return e, nil
 }
 
@@ -101,11 +103,23 @@ func (e *entrance) prepare() (err error) {
 	if err != nil {
 		return err
 	}
-	if _, err := e.agent.Hold(r.Ticket); err != nil {
+	ticket, err := e.agent.Hold(r.Ticket)
+	if err != nil {
 		e.port.close()
 		return withCode(err)
 	}
+	e.backlog = e.agent.OpenConnection(ticket)
+	e.backlog.Begin()
 	return nil
+}
+
+// closePort resets whatever is left in the port's backlog, such as a second connection to a port that takes only one.
+func (e *entrance) closePort() {
+	if e.port.stopTaking() {
+		e.backlog.Accept().End(errors.New("its port closed before the agent had accepted it"))
+	}
+	e.port.close()
+	e.backlog.ClosePort()
 }
 
 const firstUserPort = 1024
@@ -126,10 +140,10 @@ func (s *Service) checkDrained(names ...string) error {
 func (e *entrance) serve() {
 	var connections sync.WaitGroup
 	defer connections.Wait()
-	defer e.port.close()
 	for {
 		conn, err := e.port.accept(e.open)
 		if errors.Is(err, net.ErrClosed) {
+			e.backlog.ClosePort()
 			e.notify(Closed, nil, context.Cause(e.open))
 			return
 		} else if err != nil {
@@ -140,13 +154,22 @@ func (e *entrance) serve() {
 		if err := e.checkUser(conn); err != nil {
 			e.limiter.Refuse("refused a connection to a tunnel", conn.RemoteAddr().String(), fmt.Errorf("coflow %d: %w", e.coflow, err))
 			conn.Close()
+			if err == errOwnerUnknown {
+				e.backlog.Accept().End(err)
+			}
 			e.notify(Refused, conn, e.count(err))
 			continue
+		}
+		counted := e.backlog.Accept()
+		if e.request.Once { // The exit is then shown that the port has closed.
+			e.closePort()
 		}
 		e.notify(Accepted, conn, nil)
 		connections.Go(func() {
 			defer conn.Close()
-			if err := e.count(e.carry(conn)); err != nil {
+			err := e.count(e.carry(conn, counted.Tally()))
+			counted.End(err)
+			if err != nil {
 				e.notify(Broken, conn, err)
 			} else {
 				e.notify(Finished, conn, nil)
@@ -179,7 +202,7 @@ func (e *entrance) notify(kind Kind, conn net.Conn, why error) {
 	}
 }
 
-func (e *entrance) carry(conn *net.TCPConn) (err error) {
+func (e *entrance) carry(conn *net.TCPConn, tally coflow.Tally) (err error) {
 	ticket, err := e.checkTicket(e.request.Ticket)
 	if err != nil {
 		return err
@@ -194,7 +217,7 @@ func (e *entrance) carry(conn *net.TCPConn) (err error) {
 	defer place.release()
 	ctx, cancel := context.WithCancelCause(e.ctx)
 	defer func() { cancel(err) }()
-	pair, err := e.openForward(ctx, cancel, e.coflow, e.to, header{verb: dial, port: e.request.Port, ticket: e.request.Ticket})
+	pair, err := e.openForward(ctx, cancel, e.coflow, e.to, header{verb: dial, port: e.request.Port, ticket: e.request.Ticket, tally: tally})
 	if err != nil {
 		return err
 	}

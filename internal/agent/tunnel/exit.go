@@ -56,9 +56,11 @@ func (s *Service) connect(key coflow.FlowKey, from string, h header) (err error)
 	defer conn.Close()
 
 	target := newSocket(conn.(*net.TCPConn), TargetFailed)
+	witnessed := s.agent.Witness(ticket, from, h.tally)
 	if h.verb == keep {
-		return s.keep(pooled{ctx: ctx, cancel: cancel, socket: target, slot: place}, key, from, h)
+		return s.keep(pooled{ctx: ctx, cancel: cancel, socket: target, slot: place}, key, from, h, witnessed)
 	}
+	defer func() { witnessed(err == nil) }()
 	in, back, err := s.answer(ctx, cancel, key, from, h)
 	if err != nil {
 		return err
@@ -90,7 +92,7 @@ type pooledExit struct {
 
 // keep takes over a connection that the exit has dialled, until it ends. The entrance may move it as soon as it has the
 // answer, so it is listed before that is sent.
-func (s *Service) keep(c pooled, key coflow.FlowKey, from string, h header) error {
+func (s *Service) keep(c pooled, key coflow.FlowKey, from string, h header, witnessed func(finished bool)) error {
 	k := &pooledExit{pooled: c, from: from, key: key.Flow}
 	s.mu.Lock()
 	s.pooledExits[k.key] = k
@@ -104,9 +106,10 @@ func (s *Service) keep(c pooled, key coflow.FlowKey, from string, h header) erro
 	defer context.AfterFunc(k.ctx, func() { k.socket.conn.Close() })()
 	in, back, err := s.answer(k.ctx, k.cancel, key, from, h)
 	if err != nil {
+		witnessed(false)
 		return err
 	}
-	k.carryBinding(first, func() (*stream.Reader, error) { return in, nil }, back)
+	witnessed(k.carryBinding(first, func() (*stream.Reader, error) { return in, nil }, back) == nil)
 	k.finishBinding()
 	s.mu.Lock()
 	delete(s.exits, key)
@@ -135,14 +138,17 @@ func (s *Service) followLocked(key coflow.FlowKey, from string, h header) func()
 		if wasParked && k.socket.hungUp() {
 			return errGone
 		}
-		if _, err := s.checkOffer(key, h); err != nil {
+		ticket, err := s.checkOffer(key, h)
+		if err != nil {
 			return err
 		}
+		witnessed := s.agent.Witness(ticket, from, h.tally)
 		in, back, err := s.answer(k.ctx, k.cancel, key, from, h)
 		if err != nil {
+			witnessed(false)
 			return cmp.Or(context.Cause(k.ctx), err)
 		}
-		k.carryBinding(l, func() (*stream.Reader, error) { return in, nil }, back)
+		witnessed(k.carryBinding(l, func() (*stream.Reader, error) { return in, nil }, back) == nil)
 		return nil
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"maps"
@@ -17,6 +18,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/shufflefair/shufflefair/internal/agent"
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/net/budget"
 	"github.com/shufflefair/shufflefair/internal/net/connlimit"
@@ -262,12 +264,13 @@ func (p *pool) open(o Order) error {
 		m.slot.release()
 		return p.count(err)
 	}
+	counted := p.agent.OpenConnection(ticket)
 	m.ctx, m.cancel = context.WithCancelCause(p.ctx)
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.members[o.ID] = m
 	p.limiterSlot.Release()
-	p.startBindingLocked(m, ticket, nil, func() (*flowPair, answer, error) { return p.dial(m, o) })
+	p.startBindingLocked(m, ticket, counted, nil, func() (*flowPair, answer, error) { return p.dial(m, o, counted) })
 	p.serving.Go(func() {
 		defer owed.Release()
 		why := p.awaitEnd(m)
@@ -284,20 +287,27 @@ func (p *pool) move(m *pooledEntrance, o Order) error {
 		m.endBinding(m.last, o.Written)
 	}
 	ticket, err := p.checkTicket(o.Ticket)
-	if err != nil || m == nil {
+	if err != nil {
 		return err
 	}
 	if _, err := p.agent.Hold(o.Ticket); err != nil {
 		return err
 	}
+	counted := p.agent.BeginConnection(ticket)
+	if m == nil { // Its owner does not know that yet, and may have written.
+		counted.End(errors.New("a pooled connection was moved to it, and had ended already"))
+		p.agent.Release(ticket.Coflow)
+		return nil
+	}
 	waiting, err := p.roomForMove(m, ticket.Tenant)
 	p.mu.Lock()
 	if err = cmp.Or(err, context.Cause(m.ctx)); err == nil {
-		p.startBindingLocked(m, ticket, waiting, func() (*flowPair, answer, error) { return p.follow(m, o) })
+		p.startBindingLocked(m, ticket, counted, waiting, func() (*flowPair, answer, error) { return p.follow(m, o, counted) })
 	}
 	p.mu.Unlock()
 	if err != nil {
 		waiting.Release()
+		counted.End(err)
 		p.agent.Release(ticket.Coflow)
 	}
 	return err
@@ -322,7 +332,9 @@ func (p *pool) roomForMove(m *pooledEntrance, tenant coflow.Tenant) (*budget.Cla
 type answer func() (*stream.Reader, error)
 
 // startBindingLocked takes over a hold on the ticket's coflow, and carries a binding whose forward flow open will open.
-func (p *pool) startBindingLocked(m *pooledEntrance, ticket coflow.Ticket, waiting *budget.Claim, open func() (*flowPair, answer, error)) {
+func (p *pool) startBindingLocked(
+	m *pooledEntrance, ticket coflow.Ticket, counted *agent.Connection, waiting *budget.Claim, open func() (*flowPair, answer, error),
+) {
 	l := m.nextBindingLocked()
 	mayOpen, answered := m.lastAnswer, make(chan struct{})
 	m.lastAnswer = answered
@@ -336,7 +348,11 @@ func (p *pool) startBindingLocked(m *pooledEntrance, ticket coflow.Ticket, waiti
 		pair, back, err := open()
 		if err != nil {
 			m.cancel(err)
+			if m.socket == nil { // No program has connected, so nothing is lost.
+				counted.ClosePort()
+			}
 			close(answered)
+			counted.End(err)
 			return
 		}
 		defer pair.forget()
@@ -352,11 +368,12 @@ func (p *pool) startBindingLocked(m *pooledEntrance, ticket coflow.Ticket, waiti
 		if in != nil && err != nil && !isUnconfirmed(err) {
 			m.interrupted.Store(true)
 		}
+		counted.End(err)
 	})
 }
 
 // dial opens a connection's first binding, and waits for its program to connect.
-func (p *pool) dial(m *pooledEntrance, o Order) (_ *flowPair, _ answer, err error) {
+func (p *pool) dial(m *pooledEntrance, o Order, counted *agent.Connection) (_ *flowPair, _ answer, err error) {
 	m.to, err = p.names.resolve(m.ctx, o.Host, p.agent.Hosts())
 	if err != nil {
 		return nil, nil, err
@@ -368,13 +385,13 @@ func (p *pool) dial(m *pooledEntrance, o Order) (_ *flowPair, _ answer, err erro
 	p.pooledEntrances[m.to][m] = true
 	p.mu.Unlock()
 
-	pair, err := p.openFlow(m, header{verb: keep, port: o.Port, ticket: o.Ticket})
+	pair, err := p.openFlow(m, header{verb: keep, port: o.Port, ticket: o.Ticket, tally: counted.Tally()})
 	if err != nil {
 		return nil, nil, err
 	}
 	back, err := pair.awaitAnswer(o.patience())
 	if err == nil {
-		err = p.accept(m, o.ID)
+		err = p.accept(m, o.ID, counted)
 	}
 	if err != nil {
 		m.cancel(err)
@@ -385,11 +402,11 @@ func (p *pool) dial(m *pooledEntrance, o Order) (_ *flowPair, _ answer, err erro
 }
 
 // follow opens a later binding.
-func (p *pool) follow(m *pooledEntrance, o Order) (*flowPair, answer, error) {
+func (p *pool) follow(m *pooledEntrance, o Order, counted *agent.Connection) (*flowPair, answer, error) {
 	if err := context.Cause(m.ctx); err != nil {
 		return nil, nil, err
 	}
-	pair, err := p.openFlow(m, header{verb: follow, after: m.answered.Flow, ticket: o.Ticket})
+	pair, err := p.openFlow(m, header{verb: follow, after: m.answered.Flow, ticket: o.Ticket, tally: counted.Tally()})
 	return pair, func() (*stream.Reader, error) { return pair.awaitAnswer(o.patience()) }, err
 }
 
@@ -432,16 +449,20 @@ func (p *pool) forget(m *pooledEntrance, id uint64) {
 }
 
 // accept gives the owner a port, and waits for its one connection. Other users are turned away.
-func (p *pool) accept(m *pooledEntrance, id uint64) error {
+func (p *pool) accept(m *pooledEntrance, id uint64, counted *agent.Connection) error {
 	port, err := p.listenLocally(0, true)
 	if err != nil {
 		return err
 	}
 	defer port.close()
+	counted.Begin()
 	p.notify(Event{Kind: Listening, ID: id, Host: port.address().IP.String(), Port: port.address().Port})
 	for {
 		conn, err := port.accept(m.ctx)
 		if err != nil {
+			if port.stopTaking() {
+				counted.Accept().End(err)
+			}
 			return cmp.Or(context.Cause(m.ctx), error(&Error{AgentFull, err.Error()}))
 		}
 		if err = checkUser(conn, p.owner); err == nil {
@@ -454,6 +475,9 @@ func (p *pool) accept(m *pooledEntrance, id uint64) error {
 		}
 		p.limiter.Refuse("refused a connection to a tunnel", conn.RemoteAddr().String(), p.count(err))
 		conn.Close()
+		if err == errOwnerUnknown {
+			counted.Accept().End(err)
+		}
 		p.notify(Event{Kind: Refused, ID: id, From: conn.RemoteAddr().String(), Error: *withCode(err)})
 	}
 }

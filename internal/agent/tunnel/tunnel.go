@@ -3,7 +3,7 @@
 // An entrance is a loopback port. Each connection to it becomes two flows, to and from an exit on another host:
 //
 //	program --tcp--> entrance                                         exit --tcp--> target
-//	                 opens the forward flow: "dial PORT TICKET"  ->   checks the port, and dials
+//	                 opens the forward flow: "dial PORT ..."     ->   checks the port, and dials
 //	                                                             <-   opens the reverse flow: "back FLOW"
 //	                 bytes                                       <->  bytes
 //

@@ -46,7 +46,6 @@ func (m *merge) checkNothingDelivers(s *coflowRecord, seal record.Call, t *tally
 		heard := span{f.in.opened, f.in.opened + rollbackLimit}
 		switch {
 		case m.hiddenTunnel(f) && !f.underWay(complete+m.clockError+inKernel):
-		case f.isTunnel() && !f.out.clean && f.out.ended < complete: // it has broken, and its exit is only draining
 		case f.isTunnel() && f.out.opened+m.clockError < seal.Start:
 			t.breach(complete, "coflow %d was shown complete while its tunnel from host %d to host %d was still delivering", s.id, f.src, f.dst)
 			return

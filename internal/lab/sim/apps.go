@@ -49,6 +49,8 @@ type source struct {
 	doomed                               bool // it is the attempt that is aborted
 	begun                                bool // with some agent
 	over                                 bool
+
+	connection *host.Connection // only for a tunnel
 }
 
 // Met implements host.Witness.
@@ -135,7 +137,7 @@ func (m *machine) connect(s *source) {
 	if s.begun {
 		open = m.core.TakeOver
 	}
-	out, err := open(m.local, s.ticket, s.key, s.spec.Dst, s.acked, "")
+	out, err := open(m.local, s.ticket, s.key, s.spec.Dst, s.acked, s.header())
 	if err != nil {
 		m.endSource(s, err)
 		return
@@ -208,7 +210,7 @@ func (m *machine) endSource(s *source, err error) {
 	}
 	switch {
 	case isTunnel(s.key):
-		m.later(func() { m.core.Release(m.local, s.key.Coflow) })
+		m.later(func() { m.closeTunnel(s, err) })
 	case s.model != nil: // its job decides whether to try again
 	case s.doomed && m.core != nil:
 		retry := &source{spec: s.spec, ticket: s.ticket, key: s.key}
@@ -269,6 +271,9 @@ func (m *machine) attach(s *sink) {
 	if err != nil {
 		m.endSink(s, err)
 		return
+	}
+	if isTunnel(s.key) {
+		m.core.Witness(m.local, m.tickets.of(s.key.Coflow), shownTally(in))
 	}
 	m.showReceipts(s)
 	if s.held > 0 {
@@ -383,6 +388,9 @@ func (m *machine) Finished(in *host.Inbound, _ coflow.Bytes) {
 func (m *machine) ReceiveEnded(in *host.Inbound, err error) {
 	if s, ok := in.Owner.(*sink); ok {
 		m.endSink(s, err)
+		if isTunnel(in.Key) {
+			m.later(func() { m.leaveTunnel(in, err) })
+		}
 	}
 }
 

@@ -17,6 +17,8 @@ const (
 type disk struct {
 	directory *registry.Setup
 	acks      []host.SavedAcks
+	tallies   []host.SavedTally
+	since     coflow.Time // The tallies are all that have been made since then, on the world's clock.
 }
 
 // keepAcks writes the acknowledgements to disk again and again, while no leader answers the agent.

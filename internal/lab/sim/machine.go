@@ -322,6 +322,8 @@ func (m *machine) start() {
 		Host: m.id, Incarnation: m.dice.Uint64(), Capacity: setup.Capacity, Settings: setup.Settings, Version: setup.Version, Trace: m.sink,
 	}, m)
 	m.core.RestoreAcks(m.local, m.disk.acks)
+	m.disk.since = min(m.disk.since, m.now)
+	m.core.RestoreTallies(m.local, m.disk.tallies, m.local-(m.now-m.disk.since))
 	m.reattach()
 }
 

@@ -36,6 +36,7 @@ func (m *machine) goDown(f fault.Fault) {
 		if kind == fault.RestartAgent {
 			m.saveAcks()
 		}
+		m.disk.tallies = m.core.AllTallies() // The real agent writes each change as it happens.
 		m.stopAgent(wholeHost)
 	}
 	if f.CostsTasks() {
@@ -47,7 +48,7 @@ func (m *machine) goDown(f fault.Fault) {
 	case kind == fault.RestartAgent: // the tasks go on listening, so only the agent's disk can prevent a second delivery
 		clear(m.confirmed)
 	case kind == fault.WipeAgent || kind == fault.RewindAgent:
-		m.disk = disk{}
+		m.disk = disk{since: coflow.Never}
 		m.refuseFinished()
 	}
 }

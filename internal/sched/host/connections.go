@@ -76,8 +76,8 @@ func (c *Connection) Tally() coflow.Tally {
 	return coflow.Tally{Host: t.Host, Incarnation: t.Incarnation, Opened: t.Opened, Begun: t.Begun, Unused: t.Unused}
 }
 
-// Begun reports whether BeginConnection has counted the connection.
-func (c *Connection) Begun() bool { return c.begun }
+// AtStake reports whether the connection has begun, and not ended.
+func (c *Connection) AtStake() bool { return c.begun && !c.ended }
 
 // OpenConnection counts a tunnel's connection or port, to which no program can write yet. EndConnection must follow.
 func (h *Host) OpenConnection(now coflow.Time, t coflow.Ticket) *Connection {
@@ -309,14 +309,22 @@ func (c *hostCoflow) dropTallies() {
 
 // Telling the next agent.
 
+// A SavedTally is a tally in a form that can outlive the agent.
+type SavedTally struct {
+	Life coflow.Life
+	wire.CoflowTally
+}
+
 // HasUnsavedTallies reports whether any tally has changed since the last SaveTallies.
 func (h *Host) HasUnsavedTallies() bool { return len(h.unsavedTallies) > 0 }
 
 // SaveTallies returns the tallies that have changed since its last call.
-func (h *Host) SaveTallies() (tallies []wire.CoflowTally) {
+func (h *Host) SaveTallies() (tallies []SavedTally) {
 	for _, tally := range h.unsavedTallies {
 		tally.unsaved = false
-		tallies = append(tallies, tally.CoflowTally)
+		if !tally.coflow.state.Ended() {
+			tallies = append(tallies, SavedTally{h.life, tally.CoflowTally})
+		}
 	}
 	clear(h.unsavedTallies)
 	h.unsavedTallies = h.unsavedTallies[:0]
@@ -324,10 +332,10 @@ func (h *Host) SaveTallies() (tallies []wire.CoflowTally) {
 }
 
 // AllTallies returns the tallies of the coflows that have not ended.
-func (h *Host) AllTallies() (tallies []wire.CoflowTally) {
+func (h *Host) AllTallies() (tallies []SavedTally) {
 	for _, c := range h.coflows {
 		for _, tally := range c.tallies.all {
-			tallies = append(tallies, tally.CoflowTally)
+			tallies = append(tallies, SavedTally{h.life, tally.CoflowTally})
 		}
 	}
 	return tallies
@@ -335,10 +343,14 @@ func (h *Host) AllTallies() (tallies []wire.CoflowTally) {
 
 // RestoreTallies takes over what earlier agents have saved, and reports it to the leader. They have saved every tally
 // since a time, which may be before this clock's zero. Stale tallies are still true.
-func (h *Host) RestoreTallies(now coflow.Time, saved []wire.CoflowTally, since coflow.Time) {
+func (h *Host) RestoreTallies(now coflow.Time, saved []SavedTally, since coflow.Time) {
 	h.recordsBegin = min(since, now)
 	for _, news := range saved {
-		if tally := h.keepTally(h.coflowOf(now, news.Coflow), news); tally != nil {
+		if news.Life.Differs(h.life) {
+			continue
+		}
+		h.life = cmp.Or(h.life, news.Life)
+		if tally := h.keepTally(h.coflowOf(now, news.Coflow), news.CoflowTally); tally != nil {
 			h.relayTally(now, tally)
 		}
 	}
