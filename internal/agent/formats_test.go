@@ -10,4 +10,5 @@ import (
 func TestSavedFilesArePinned(t *testing.T) {
 	compattest.PinJSON(t, "state", compattest.Filled[state]())
 	compattest.PinGob(t, "acks", compattest.Filled[[]host.SavedAcks]())
+	compattest.PinJSON(t, "ledger", compattest.Filled[host.SavedTally]())
 }

@@ -91,16 +91,17 @@ func (a *Agent) restoreLedger() {
 	file, err := os.ReadFile(l.path)
 	tallies, since := parseLedger(file)
 	l.since = since
+	now := clock.Now()
 	if since.IsZero() {
 		l.since = time.Now()
 		if !errors.Is(err, fs.ErrNotExist) {
 			a.log.Warn("the record of connections is incomplete; a coflow that depends on it fails", "file", l.path, "error", err)
 		}
-	} else if l.file, err = os.OpenFile(l.path, os.O_WRONLY|os.O_APPEND, 0); err == nil {
+	} else {
+		l.file, _ = os.OpenFile(l.path, os.O_WRONLY|os.O_APPEND, 0) // Without it the first batch writes the file anew.
 		l.size = len(file)
-		l.wholeAt = clock.Now()
+		l.wholeAt = now
 	}
-	now := clock.Now()
 	a.core.RestoreTallies(now, tallies, now-time.Since(l.since))
 	clock.Wake(l.wake)
 }

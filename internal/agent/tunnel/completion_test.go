@@ -77,9 +77,9 @@ func TestUnreadBytesEndInAResetOnceAnAgentHasRestarted(t *testing.T) {
 				if err := must(b.Inject(b.ctx, kind, 0))(); err != nil {
 					b.Fatal(err)
 				}
-				must(b.job.Wait(b.ctx, b.coflow.ID))
+				b.expectFailure("accept broken connections")
 				if _, err := io.ReadAll(reader); !errors.Is(err, syscall.ECONNRESET) {
-					b.Errorf("after the coflow had completed, its reader read on to %v, want a reset", err)
+					b.Errorf("after the coflow had failed, its reader read on to %v, want a reset", err)
 				}
 			})
 		})

@@ -146,6 +146,21 @@ func (b *testbed) complete() client.Coflow {
 	return must(b.job.Wait(b.ctx, b.coflow.ID))
 }
 
+// expectFailure waits for the sealed coflow to fail, for a reason that holds these words.
+func (b *testbed) expectFailure(words string) {
+	b.Helper()
+	if cf, err := b.job.Wait(b.ctx, b.coflow.ID); cf.State != client.Failed || !strings.Contains(cf.Reason, words) {
+		b.Errorf("the coflow is %v (%v), want it to fail with %q", cf.State, err, words)
+	}
+}
+
+// expectLoss seals the coflow, which must fail for a connection.
+func (b *testbed) expectLoss() {
+	b.Helper()
+	must(b.job.Seal(b.ctx, b.coflow.ID, client.Seal{Tunnels: true}))
+	b.expectFailure("accept broken connections")
+}
+
 func (b *testbed) log(host string) string {
 	return string(must(os.ReadFile(filepath.Join(b.Layout.Host(host), cluster.LogName))))
 }

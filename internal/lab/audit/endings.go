@@ -27,6 +27,7 @@ func (m *merge) checkEnding(s *coflowRecord, t *tally) {
 	seal := slices.IndexFunc(s.calls, func(c record.Call) bool { return c.Op == record.Seal && c.Result != record.Refused })
 	if seal >= 0 {
 		m.checkNothingDelivers(s, s.calls[seal], t)
+		m.checkNothingLost(s, s.calls[seal], t)
 		m.checkEndsPromptly(s, t)
 	}
 	m.checkFailureHasCause(s, t)
@@ -51,6 +52,22 @@ func (m *merge) checkNothingDelivers(s *coflowRecord, seal record.Call, t *tally
 			return
 		case !f.isTunnel() && heard.to+m.clockError < min(earned, complete) && !m.outOfContact(f).overlaps(span{heard.from, complete}):
 			t.breach(complete, "coflow %d was shown complete while %v was still delivering to host %d", s.id, f.key, f.dst)
+			return
+		}
+	}
+}
+
+// checkNothingLost finds a complete coflow with a tunnel that carried some of its bytes, and never delivered all.
+func (m *merge) checkNothingLost(s *coflowRecord, seal record.Call, t *tally) {
+	complete := firstSeen(s.calls, func(state coflow.State) bool { return state == coflow.Complete })
+	for i := range s.flows {
+		f := &s.flows[i]
+		if complete == coflow.Never || !f.isTunnel() || f.out == nil || f.out.opened+m.clockError >= seal.Start {
+			continue
+		}
+		if (f.taken() > 0 || f.out.sent.total > 0) && f.taken() < f.out.ready.total {
+			t.breach(complete, "coflow %d was shown complete, and its tunnel from host %d to host %d delivered only %d of %d bytes",
+				s.id, f.src, f.dst, f.taken(), f.out.ready.total)
 			return
 		}
 	}
@@ -115,10 +132,10 @@ func (m *merge) checkEndsPromptly(s *coflowRecord, t *tally) {
 }
 
 // checkFailureHasCause finds a healthy coflow that was failed. A failure has a cause if a fault has harmed one of its
-// hosts, or if no leader could have seen it move for as long as the system waits for a job.
+// hosts or broken one of its connections, or if no leader could have seen it move for as long as the system waits for a job.
 func (m *merge) checkFailureHasCause(s *coflowRecord, t *tally) {
 	failed := firstSeen(s.calls, func(state coflow.State) bool { return state == coflow.Failed })
-	if failed == coflow.Never || m.run.Policy != coflow.Default.String() {
+	if failed == coflow.Never || m.run.Policy != coflow.Default.String() || m.brokeConnection(s, failed) {
 		return
 	}
 	var moving []span
@@ -136,6 +153,28 @@ func (m *merge) checkFailureHasCause(s *coflowRecord, t *tally) {
 		i := slices.IndexFunc(s.calls, func(c record.Call) bool { return c.State == coflow.Failed })
 		t.breach(failed, "coflow %d was failed, though it was moving or nothing had harmed it: %s", s.id, s.calls[i].Reason)
 	}
+}
+
+// brokeConnection reports whether, before a time, a fault had broken one of a coflow's connections or hidden its fate.
+func (m *merge) brokeConnection(s *coflowRecord, before coflow.Time) bool {
+	for i := range s.flows {
+		f := &s.flows[i]
+		if !f.isTunnel() || f.out == nil {
+			continue
+		}
+		broke := !f.out.clean && f.out.ended <= before+m.clockError
+		for j := range m.faults {
+			fault := &m.faults[j]
+			if !touches(fault, f) || fault.Start > before+m.clockError || fault.End < f.out.opened-m.clockError {
+				continue
+			}
+			died := fault.Effect == record.AgentKilled || fault.Effect == record.HostKilled || fault.Effect == record.DiskLost
+			if fault.Start <= f.out.ended+rollbackLimit && (broke || died) {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // seenToMove is when a flow delivered bytes while both of its agents had a leader to tell.

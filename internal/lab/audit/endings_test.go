@@ -51,9 +51,18 @@ func TestCompleteWhileSomethingDelivers(t *testing.T) {
 	}
 	catches(t, report.CompleteAfterAck, 10*sec,
 		plant{"a tunnel", "while its tunnel from host 0 to host 1", tunnel(500*ms, 8*sec)},
-		plant{"a tunnel that has ended", "", tunnel(500*ms, 4*sec)},
+		plant{"a tunnel that has broken", "delivered only", tunnel(500*ms, 4*sec)},
+		plant{"a tunnel that has ended well", "", func(s *scene) {
+			j := s.job("ads")
+			f := j.unnamed(500*ms, coflow.FlowKey{Flow: coflow.FirstTunnelFlow}, 0, 1)
+			f.atSender(500*ms, record.Closed, 1e9, 0)
+			f.frame(600*ms, 1e9)
+			f.end(4*sec, true, true)
+			j.seal(sec)
+			j.get(5*sec, coflow.Complete, 0)
+		}},
 		plant{"a tunnel that came after the seal", "", tunnel(2*sec, 8*sec)},
-		plant{"a tunnel that has broken at its entrance", "", func(s *scene) {
+		plant{"a tunnel that has broken at its entrance", "while its tunnel", func(s *scene) {
 			tunnel(500*ms, 8*sec)(s)
 			s.emit(0, 3*sec, trace.Event{Kind: record.SendFailed, Flow: coflow.FlowKey{Coflow: 1, Flow: coflow.FirstTunnelFlow}})
 		}},

@@ -26,7 +26,7 @@ type Report struct {
 
 	Tallies    []CoflowTally // as Counts. A coflow is Held while some of its tallies have yet to follow.
 	Kernel     uint64        // the Kernel in this agent's tallies of connections in place, or 0
-	RecordsAge time.Duration // The host has every tally that its agents have made for this long.
+	RecordsAge time.Duration // The host has every tally that its agents have made for this long. 0 says nothing.
 }
 
 // A CoflowTally is a tally of one coflow's connections: the reporting agent's own, a predecessor's, or that of a tunnel's

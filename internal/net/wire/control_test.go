@@ -71,7 +71,7 @@ func TestEveryControlFieldIsEncoded(t *testing.T) {
 func TestDecodingLeavesNothingOfTheLastMessage(t *testing.T) {
 	full := fullControlMessages()
 	sparse := []controlMessage{
-		&Report{Coflows: []HostCoflow{{}}, Acks: []Acked{}, Shares: []Share{}},
+		&Report{Coflows: []HostCoflow{{}}, Acks: []Acked{}, Shares: []Share{}, Tallies: []CoflowTally{}},
 		&Lease{
 			Settings: coflow.DefaultSettings(), Tenants: []TenantTerms{{}}, Coflows: []CoflowTerms{{}},
 			Sealed: []Sealed{{Seal: coflow.Seal{Flows: coflow.FlowSet{}, Hosts: []coflow.Host{}}}}, Ended: []Ended{},

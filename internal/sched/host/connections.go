@@ -344,7 +344,7 @@ func (h *Host) AllTallies() (tallies []SavedTally) {
 // RestoreTallies takes over what earlier agents have saved, and reports it to the leader. They have saved every tally
 // since a time, which may be before this clock's zero. Stale tallies are still true.
 func (h *Host) RestoreTallies(now coflow.Time, saved []SavedTally, since coflow.Time) {
-	h.recordsBegin = min(since, now)
+	h.recordsBegin = min(since, now-1)
 	for _, news := range saved {
 		if news.Life.Differs(h.life) {
 			continue

@@ -133,7 +133,7 @@ func New(now coflow.Time, c Config, s Shell) *Host {
 		reporter:     reporter{full: true, nextReport: now},
 		acknowledger: acknowledger{finished: map[coflow.Tenant]int{}},
 		formerHolds:  map[coflow.ID]int{},
-		tallier:      tallier{recordsBegin: now},
+		tallier:      tallier{recordsBegin: now - 1},
 		coflowsByID:  map[coflow.ID]*hostCoflow{},
 		peers:        map[coflow.Host]*peer{},
 		pauses:       health.NewPauses(now),

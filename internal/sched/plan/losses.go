@@ -212,7 +212,8 @@ func (f forgetting) hides(c *activeCoflow) bool {
 // noteRecords takes in how far back the tallies of a host's new agent go. It comes before the host's heardAt is renewed.
 func (h *host) noteRecords(now coflow.Time, r *wire.Report) {
 	began := now - r.RecordsAge
-	if first := h.session == 0; first || began > h.heardAt+longSilence {
+	first := h.session == 0
+	if r.RecordsAge > 0 && (first || r.Incarnation != h.incarnation && began > h.heardAt+longSilence) {
 		h.forgetting = forgetting{until: began, happened: true, beforeTerm: first}
 	}
 }
