@@ -32,14 +32,14 @@ func (b *testbed) forwardArgs(host string) []string {
 	}
 }
 
-// forward runs the command on a host. Interrupting it returns its coflow, once that is complete.
-func (b *testbed) forward(host string) (address string, interrupt func() client.Coflow) {
+// forward runs the command on a host. Interrupting it returns its coflow, once that has ended as wanted.
+func (b *testbed) forward(host string, want client.State, flags ...string) (address string, interrupt func() client.Coflow) {
 	ctx, cancel := context.WithCancel(b.ctx)
 	out, stdout := io.Pipe()
 	exit := make(chan int, 1)
 	go func() {
 		defer stdout.Close()
-		exit <- cli.Run(ctx, b.forwardArgs(host), nil, stdout, os.Stderr)
+		exit <- cli.Run(ctx, append(b.forwardArgs(host), flags...), nil, stdout, os.Stderr)
 	}()
 	var opened struct{ Address string }
 	if err := json.NewDecoder(out).Decode(&opened); err != nil {
@@ -52,14 +52,18 @@ func (b *testbed) forward(host string) (address string, interrupt func() client.
 		if <-exit != 0 {
 			b.Error("forward failed on", host)
 		}
-		return must(b.job.Wait(b.ctx, must(b.job.Find(b.ctx, "", "forwarded")).ID))
+		cf, err := b.job.Wait(b.ctx, must(b.job.Find(b.ctx, "", "forwarded")).ID)
+		if cf.State != want {
+			b.Errorf("the coflow is %v (%v), want it %v", cf.State, err, want)
+		}
+		return cf
 	}
 }
 
 func TestForwardsOnTwoHostsShareAName(t *testing.T) {
 	b := newTestbed(t)
-	_, interruptFirst := b.forward("h0")
-	_, interruptSecond := b.forward("h1")
+	_, interruptFirst := b.forward("h0", client.Complete)
+	_, interruptSecond := b.forward("h1", client.Complete)
 	if first, second := interruptFirst(), interruptSecond(); first.ID != second.ID {
 		t.Errorf("they had the coflows %d and %d", first.ID, second.ID)
 	}
@@ -67,7 +71,7 @@ func TestForwardsOnTwoHostsShareAName(t *testing.T) {
 
 func TestAForwardThatCannotStartLeavesANamedCoflowOpen(t *testing.T) {
 	b := newTestbed(t)
-	address, interrupt := b.forward("h0")
+	address, interrupt := b.forward("h0", client.Complete)
 	_, taken, _ := net.SplitHostPort(address)
 	if cli.Run(b.ctx, append(b.forwardArgs("h0"), "--listen", taken), nil, io.Discard, io.Discard) == 0 {
 		t.Error("it opened a port that was taken")
@@ -88,7 +92,7 @@ func TestCurl(t *testing.T) {
 			b.restart(0)
 		}
 	}))
-	address, interrupt := b.forward("h0")
+	address, interrupt := b.forward("h0", client.Failed)
 	// In HTTP/1.0 only the connection's end marks the body's, so curl would take a clean cut for success.
 	curl := func(path string) ([]byte, error) {
 		return exec.CommandContext(b.ctx, "curl", "--silent", "--noproxy", "*", "--http1.0", "http://"+address+path).Output()
@@ -121,7 +125,7 @@ func TestIperf3(t *testing.T) {
 	}
 	defer server.Wait()
 	defer server.Process.Kill()
-	address, interrupt := b.forward("h0")
+	address, interrupt := b.forward("h0", client.Complete, "--accept-broken") // iperf3 resets its streams when its time is up.
 	host, port, _ := net.SplitHostPort(address)
 
 	var received int64

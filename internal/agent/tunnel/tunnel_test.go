@@ -159,7 +159,7 @@ func TestResetDuringUploadIsNoCleanEnd(t *testing.T) {
 		far.Close()
 		b.expectReset("the client", near)
 	}
-	b.complete()
+	b.expectLoss()
 }
 
 func TestRestartedExitNeverRepeatsBytes(t *testing.T) {
@@ -176,7 +176,7 @@ func TestRestartedExitNeverRepeatsBytes(t *testing.T) {
 			t.Errorf("a second connection brought %q and %v", got, err)
 		}
 	}
-	b.complete()
+	b.expectLoss()
 }
 
 func TestRestartedExitDoesNotDialAgain(t *testing.T) {
@@ -214,7 +214,7 @@ func TestExitDialsOnlyAllowedPorts(t *testing.T) {
 	if !strings.Contains(b.log("h1"), "port that is not allowed") {
 		t.Error("the refusal is not in the log")
 	}
-	b.complete()
+	b.expectLoss()
 }
 
 func code(err error) tunnel.Code {
