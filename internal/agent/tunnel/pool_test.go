@@ -219,7 +219,7 @@ func TestPoolTakesItsConnectionsAlong(t *testing.T) {
 	b.pool.Close()
 	b.expectReset("the client", near)
 	b.expectReset("the target", far)
-	b.expectLoss()
+	b.complete()
 }
 
 func TestDrainRefusesTunnelsAndSparesPools(t *testing.T) {
