@@ -212,6 +212,7 @@ func (a *Agent) newControlClient(saved wire.Directory) *control.Client {
 			a.core.LeaderChanged(a.now)
 		},
 		OnLease: func(l *wire.Lease) {
+			a.letObserverCatchUp()
 			a.lock()
 			if a.leaderIsCurrent() {
 				a.core.Lease(a.now, l)

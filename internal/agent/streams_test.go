@@ -380,6 +380,7 @@ type tunnelObserver chan string
 
 func (tunnelObserver) Unreachable(string, error)     {}
 func (tunnelObserver) HungUp(coflow.FlowKey, string) {}
+func (tunnelObserver) CatchUp()                      {}
 func (o tunnelObserver) Offered(_ coflow.FlowKey, from, header string, _ bool) {
 	o <- from + " " + header
 }

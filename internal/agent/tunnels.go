@@ -24,6 +24,9 @@ type Observer interface {
 	Unreachable(host string, why error)
 	// HungUp tells of another agent's call of HangUp.
 	HungUp(key coflow.FlowKey, from string)
+	// CatchUp alone is called without the lock, and may block briefly. It comes before each lease, and takes the holds that
+	// programs have asked for by then. The answer to that lease can then prove to a seal that nothing is open here.
+	CatchUp()
 }
 
 // Observe sets the one observer. Without one, tunnels are refused.
@@ -188,6 +191,15 @@ func (a *Agent) Refuse(key coflow.FlowKey, reason string) {
 func (a *Agent) refuse(key coflow.FlowKey, reason string) {
 	if in := a.offers[key.Coflow][key]; in != nil {
 		a.core.AbortReceive(a.now, in, reason)
+	}
+}
+
+func (a *Agent) letObserverCatchUp() {
+	a.mu.Lock()
+	observer := a.observer
+	a.mu.Unlock()
+	if observer != nil {
+		observer.CatchUp()
 	}
 }
 

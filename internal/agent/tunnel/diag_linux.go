@@ -112,6 +112,9 @@ func (s *socket) hasUnread() bool {
 // readSoFar returns a number of bytes that the program has certainly read.
 // The agent's own send queue cannot tell what has arrived, because an ACK may be delayed for 40 ms.
 func (s *socket) readSoFar() (uint64, error) {
+	if s.multipath {
+		return 0, errHidden
+	}
 	first, err := s.program()
 	switch {
 	case err != nil:

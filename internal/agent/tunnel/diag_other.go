@@ -26,3 +26,7 @@ func (*socket) writtenSoFar() uint64 { return 0 }
 func dropSegments(syscall.RawConn, tcpFlags) error { return nil }
 
 func bytesWaiting(syscall.RawConn) int { return 0 }
+
+func saveSYNs(syscall.RawConn) error { return nil }
+
+func offeredMultipath(*net.TCPConn) bool { return false }

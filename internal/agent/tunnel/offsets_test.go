@@ -4,6 +4,7 @@ import (
 	"io"
 	"net"
 	"testing"
+	"time"
 
 	"github.com/shufflefair/shufflefair/client"
 	"github.com/shufflefair/shufflefair/internal/agent/tunnel"
@@ -142,4 +143,30 @@ func TestAnOrderToCloseAParkedConnectionResetsItsServer(t *testing.T) {
 	b.park(1, b.coflow)
 	b.order(tunnel.OpClose, 1, client.Coflow{})
 	b.expectReset("the target", far)
+}
+
+// The order, the bytes and the news of the seal all wait for the agent, which could take them in any order.
+func TestASealDoesNotOvertakeAMove(t *testing.T) {
+	b := newPoolbed(t, 0)
+	near, far := b.dial(1, b.coflow)
+	b.orderAt(tunnel.OpPark, client.Coflow{}, 1)
+	for i := range coflow.Bytes(3) {
+		cf := b.register()
+		resume := must(b.Inject(b.ctx, fault.PauseAgent, 0))
+		for range 300 { // These stand for the orders of the pool's other connections.
+			b.order(tunnel.OpPark, 2, client.Coflow{})
+		}
+		b.orderAt(tunnel.OpMove, cf, 1+i)
+		must(near.Write([]byte{1}))
+		b.orderAt(tunnel.OpPark, client.Coflow{}, 2+i)
+		must(b.job.Seal(b.ctx, cf.ID, client.Seal{Tunnels: true, Hosts: []string{"h0"}}))
+		time.Sleep(20 * time.Millisecond)
+		resume()
+		time.Sleep(100 * time.Millisecond)
+		if state := must(b.job.Get(b.ctx, cf.ID)).State; state != client.Active {
+			t.Fatalf("the coflow is %v while its byte is unread", state)
+		}
+		must(io.ReadFull(far, make([]byte, 1)))
+		b.expectComplete(cf, 1)
+	}
 }

@@ -3,9 +3,12 @@ package tunnel
 import (
 	"context"
 	"io"
+	"maps"
 	"math"
+	"slices"
 	"sync"
 	"syscall"
+	"time"
 )
 
 // An orderReader reads a pool's orders, and tells when they have been applied. Orders and bytes come on different
@@ -54,6 +57,12 @@ func (r *orderReader) advance(applied int64) {
 	}
 }
 
+func (r *orderReader) isCaughtUp() bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.applied >= r.read+int64(bytesWaiting(r.raw))
+}
+
 // catchUp returns once the orders that have arrived by now have been applied, or ctx has ended.
 func (r *orderReader) catchUp(ctx context.Context) {
 	r.mu.Lock()
@@ -69,5 +78,34 @@ func (r *orderReader) catchUp(ctx context.Context) {
 		case <-ctx.Done():
 		}
 		r.mu.Lock()
+	}
+}
+
+// Pools may hold up one lease for longestCatchUp, which is well within its life. In the long run, each user's may do so
+// for one part in catchUpShare of the time, so a flood of orders neither starves the host nor harms other users.
+const longestCatchUp, catchUpShare = 400 * time.Millisecond, 10
+
+// CatchUp keeps a seal from overtaking a move that was ordered before it. The coflow could otherwise complete while the
+// order, and the bytes that follow it, wait for an agent that has been stalled.
+func (s observer) CatchUp() {
+	s.catchingUp.Lock()
+	defer s.catchingUp.Unlock()
+	s.mu.Lock()
+	pools := slices.Collect(maps.Keys(s.pools))
+	s.mu.Unlock()
+	var waited time.Duration
+	for _, p := range pools {
+		if p.orders.isCaughtUp() {
+			continue
+		}
+		began := time.Now()
+		debt := max(s.catchUpRepaid[p.owner].Sub(began), 0)
+		allowed := max(longestCatchUp-max(waited, debt/catchUpShare), 0)
+		ctx, cancel := context.WithTimeout(s.ctx, allowed)
+		p.orders.catchUp(ctx)
+		cancel()
+		wait := min(time.Since(began), allowed)
+		waited += wait
+		s.catchUpRepaid[p.owner] = began.Add(debt + catchUpShare*wait)
 	}
 }

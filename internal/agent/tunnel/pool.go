@@ -269,6 +269,7 @@ func (p *pool) open(o Order) error {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.members[o.ID] = m
+	p.pools[p] = true
 	p.limiterSlot.Release()
 	p.startBindingLocked(m, ticket, counted, nil, func() (*flowPair, answer, error) { return p.dial(m, o, counted) })
 	p.serving.Go(func() {
@@ -444,6 +445,7 @@ func (p *pool) forget(m *pooledEntrance, id uint64) {
 	delete(p.pooledEntrances[m.to], m)
 	m.slot.releaseLocked()
 	if len(p.members) == 0 {
+		delete(p.pools, p)
 		p.limiterSlot = p.limiter.Admit(p.control)
 	}
 }

@@ -41,7 +41,7 @@ func (s *Service) listenLocally(number uint16, checksUsers bool) (*localPort, er
 		p.dropped = flagFIN
 	}
 	config := net.ListenConfig{Control: func(network, address string, raw syscall.RawConn) error {
-		return errors.Join(resetOnClose(network, address, raw), dropSegments(raw, p.dropped))
+		return errors.Join(resetOnClose(network, address, raw), dropSegments(raw, p.dropped), saveSYNs(raw))
 	}}
 	config.SetMultipathTCP(false) // Such a socket takes no filter.
 	listener, err := config.Listen(s.ctx, "tcp", net.JoinHostPort(s.address.IP.String(), strconv.Itoa(int(number))))

@@ -6,6 +6,7 @@ import (
 	"net"
 	"sync"
 	"syscall"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -26,6 +27,41 @@ func dropSegments(raw syscall.RawConn, flags tcpFlags) (err error) {
 		}
 	})
 	return errors.Join(closed, err)
+}
+
+// saveSYNs makes a listener keep each connection's first segment, for offeredMultipath.
+func saveSYNs(raw syscall.RawConn) (err error) {
+	closed := raw.Control(func(fd uintptr) { err = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_SAVE_SYN, 1) })
+	return errors.Join(closed, err)
+}
+
+// offeredMultipath reports whether a connection was accepted from a socket of Multipath TCP. It can be asked only once.
+func offeredMultipath(conn *net.TCPConn) bool {
+	raw, err := conn.SyscallConn()
+	if err != nil {
+		return false
+	}
+	var syn [256]byte
+	length := uint32(len(syn))
+	raw.Control(func(fd uintptr) {
+		unix.Syscall6(unix.SYS_GETSOCKOPT, fd, unix.IPPROTO_TCP, unix.TCP_SAVED_SYN, uintptr(unsafe.Pointer(&syn)), uintptr(unsafe.Pointer(&length)), 0)
+	})
+	const ipv6Header, tcpHeader, optionNone, optionMultipath = 40, 20, 1, 30
+	at := ipv6Header + tcpHeader
+	if syn[0]>>4 == 4 {
+		at = 4*int(syn[0]&15) + tcpHeader
+	}
+	for at+1 < min(int(length), len(syn)) {
+		switch syn[at] {
+		case optionMultipath:
+			return true
+		case optionNone:
+			at++
+		default:
+			at += max(int(syn[at+1]), 2)
+		}
+	}
+	return false
 }
 
 // bytesWaiting is how much a read of a socket could return now.

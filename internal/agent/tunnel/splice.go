@@ -53,6 +53,7 @@ func breakOn(err error, cancel context.CancelCauseFunc) error {
 type socket struct {
 	conn       *net.TCPConn
 	fault      Code
+	multipath  bool // The kernel moves the program's bytes out of the socket that it shows, whether they are read or not.
 	halfClosed atomic.Bool
 	device     atomic.Uint32 // the interface to which the program has bound its end, if that is known
 	written    atomic.Uint64 // how many bytes the program has been sent
@@ -63,7 +64,7 @@ type socket struct {
 // newSocket turns keep-alives off for a program on this host, whose kernel reports its death. They would only reset the
 // connection a minute after the program had closed, while its last bytes may still wait for their turn.
 func newSocket(conn *net.TCPConn, fault Code) *socket {
-	s := &socket{conn: conn, fault: fault}
+	s := &socket{conn: conn, fault: fault, multipath: offeredMultipath(conn)}
 	if fault == ClientFailed || s.noteTaken() == nil {
 		conn.SetKeepAlive(false)
 	}

@@ -59,6 +59,9 @@ type Service struct {
 	answers      *budget.Pool // by tenant, the goroutines that owe a pool's owner an event, and that no quota counts
 	moves        *budget.Pool // by tenant, the bindings that a pooled connection has open beyond usualBindings
 
+	catchingUp    sync.Mutex
+	catchUpRepaid map[uint32]time.Time // by user, when the time that CatchUp has waited for its pools no longer counts
+
 	ctx     context.Context
 	cancel  context.CancelCauseFunc
 	running sync.WaitGroup
@@ -67,6 +70,7 @@ type Service struct {
 	entrances       map[coflow.ID]map[*entrance]bool
 	flowPairs       map[coflow.FlowKey]*flowPair        // connections that entered here, by their forward flow
 	exits           map[coflow.FlowKey]bool             // connections that leave here, likewise
+	pools           map[*pool]bool                      // those that have connections
 	pooledEntrances map[string]map[*pooledEntrance]bool // pooled connections that entered here, by the host that they lead to
 	pooledExits     map[coflow.FlowID]*pooledExit       // pooled connections that leave here, by their last forward flow
 	dialFailedAt    map[string]time.Time                // when a dial of each host's agent last failed
@@ -84,6 +88,8 @@ func Start(a *agent.Agent, inPlace *inplace.Service, n *config.Node[config.Host]
 		entrances:       map[coflow.ID]map[*entrance]bool{},
 		flowPairs:       map[coflow.FlowKey]*flowPair{},
 		exits:           map[coflow.FlowKey]bool{},
+		pools:           map[*pool]bool{},
+		catchUpRepaid:   map[uint32]time.Time{},
 		pooledEntrances: map[string]map[*pooledEntrance]bool{},
 		pooledExits:     map[coflow.FlowID]*pooledExit{},
 		dialFailedAt:    map[string]time.Time{},

@@ -22,7 +22,7 @@ const (
 const notePeriod = 2 * time.Second
 
 // errUnconfirmed ends a flow whose bytes have all reached a socket that the agent cannot see. The connection goes on.
-var errUnconfirmed = &Error{Unconfirmed, "the agent cannot see whether the receiving program has read its bytes, as when it is in another network namespace"}
+var errUnconfirmed = &Error{Unconfirmed, "the agent cannot see whether the receiving program has read its bytes, as when it is in another network namespace or uses Multipath TCP"}
 
 func isUnconfirmed(err error) bool { return err != nil && withCode(err).Code == Unconfirmed }
 

@@ -111,3 +111,23 @@ func TestAServerThatIsBoundToAnInterfaceIsWaitedFor(t *testing.T) {
 	must(io.ReadAll(far))
 	must(b.job.Wait(b.ctx, b.coflow.ID))
 }
+
+// The kernel wakes such a reader only for the FIN, which the agent withholds until it has read.
+func TestAReaderWithALowWaterMarkGetsItsLastBytes(t *testing.T) {
+	if testenv.ExpectedToFail(t, testenv.Bug{ID: "T28", Symptom: "never woken"}) {
+		return
+	}
+	b := newTestbed(t)
+	near, far := b.connect(b.open(b.request()), b.listen(allowedPort))
+	raw := must(near.SyscallConn())
+	raw.Control(func(fd uintptr) { unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_RCVLOWAT, 1000) })
+	must(far.Write([]byte("ab")))
+	far.Close()
+	var ready int
+	for deadline := time.Now().Add(3 * time.Second); ready <= 0 && time.Now().Before(deadline); {
+		raw.Control(func(fd uintptr) { ready, _ = unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: unix.POLLIN}}, 100) })
+	}
+	if ready <= 0 {
+		t.Error("the reader is never woken")
+	}
+}

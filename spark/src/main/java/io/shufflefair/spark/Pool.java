@@ -16,6 +16,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 
 /**
@@ -26,13 +27,13 @@ final class Pool {
   private static final String UPGRADE =
       "POST /v1/pool HTTP/1.1\r\nHost: agent\r\n"
           + "Connection: Upgrade\r\nUpgrade: shufflefair-pool\r\n\r\n";
-  private static final byte[] END = new byte[0];
+  private static final Order END = new Order("");
 
   private final Agent agent;
   private final Clock clock;
   private final Socket socket = new Socket(Proxy.NO_PROXY);
   // A connection has only a few orders under way, and abandons a pool whose agent is silent.
-  private final BlockingQueue<byte[]> orders = new LinkedBlockingQueue<>();
+  private final BlockingQueue<Order> orders = new LinkedBlockingQueue<>();
   private final Map<Long, Listener> listeners = new HashMap<>();
   private long lastId;
   private volatile boolean answered;
@@ -44,6 +45,15 @@ final class Pool {
 
     /** The reason is a {@link Failure}, unless one of the connection's own two ends is to blame. */
     void onBroken(Exception why);
+  }
+
+  private static final class Order {
+    final byte[] line;
+    final CompletableFuture<Void> sent = new CompletableFuture<>();
+
+    Order(String line) {
+      this.line = line.getBytes(StandardCharsets.UTF_8);
+    }
   }
 
   Pool(Agent agent, Clock clock) {
@@ -71,10 +81,15 @@ final class Pool {
     send(order);
   }
 
-  synchronized void send(ObjectNode order) {
+  /** The result is done once the order has been written to the agent, or the pool has ended. */
+  synchronized CompletableFuture<Void> send(ObjectNode order) {
+    Order queued = new Order(order + "\n");
     if (ended == null) {
-      orders.add((order + "\n").getBytes(StandardCharsets.UTF_8));
+      orders.add(queued);
+    } else {
+      queued.sent.complete(null);
     }
+    return queued.sent;
   }
 
   synchronized boolean ended() {
@@ -124,17 +139,28 @@ final class Pool {
   }
 
   private void writeOrders() {
+    List<Order> batch = new ArrayList<>();
     try {
       OutputStream out = new BufferedOutputStream(socket.getOutputStream());
-      for (byte[] order = orders.take(); order != END; order = orders.take()) {
-        out.write(order);
+      for (Order order = orders.take(); order != END; order = orders.take()) {
+        batch.add(order);
+        out.write(order.line);
         if (orders.isEmpty()) {
           out.flush();
+          markSent(batch);
         }
       }
     } catch (IOException | InterruptedException e) {
       end(e);
     }
+    markSent(batch);
+  }
+
+  /** Empties the list. What waits for an order runs on another thread, and holds up no orders. */
+  private void markSent(List<Order> batch) {
+    List<Order> done = new ArrayList<>(batch);
+    batch.clear();
+    clock.execute(() -> done.forEach(order -> order.sent.complete(null)));
   }
 
   private void onEvent(JsonNode event) {
@@ -158,11 +184,12 @@ final class Pool {
   private void end(Exception cause) {
     Failure failure = agent.down(cause);
     List<Listener> lost;
+    List<Order> unsent = new ArrayList<>();
     synchronized (this) {
       ended = failure;
       lost = new ArrayList<>(listeners.values());
       listeners.clear();
-      orders.clear();
+      orders.drainTo(unsent);
       orders.add(END);
     }
     try {
@@ -171,5 +198,6 @@ final class Pool {
       cause.addSuppressed(e);
     }
     lost.forEach(listener -> listener.onBroken(failure));
+    markSent(unsent);
   }
 }

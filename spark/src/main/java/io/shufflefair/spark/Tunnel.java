@@ -7,6 +7,12 @@ import java.util.concurrent.CompletableFuture;
 
 /** Carries a connection through both hosts' agents. It breaks when either of them stops. */
 final class Tunnel extends Carrier implements Pool.Listener {
+  /**
+   * A connection is moved or parked only when all of its requests have been answered. An offset
+   * that lies in the past then makes the order apply from the first byte that is yet to be carried.
+   */
+  private static final long ALL_CARRIED = 0;
+
   private final Pool pool;
   private final long id;
   private final long timeoutMs;
@@ -45,16 +51,15 @@ final class Tunnel extends Carrier implements Pool.Listener {
     return AT_ONCE;
   }
 
-  /** There is nothing to wait for: a parked tunnel carries no byte before it has been moved. */
+  /** The agent does not answer a move, but it must have the order before the next request. */
   @Override
   CompletableFuture<Void> move(Ticket ticket) {
-    pool.send(order("move", ticket));
-    return AT_ONCE;
+    return pool.send(order("move", ticket).put("written", ALL_CARRIED));
   }
 
   @Override
   void park() {
-    pool.send(Pool.order("park", id));
+    pool.send(Pool.order("park", id).put("written", ALL_CARRIED));
   }
 
   @Override
