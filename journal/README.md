@@ -104,6 +104,14 @@ Each entry says how one bug showed, what caused it, how it was fixed and which t
 
 ### Tunnels and pools
 
+- [A tunnel acknowledged bytes that nobody had read (T1, A5, T27)](a-tunnel-acknowledged-unread-bytes.md)
+- [A park left bytes behind, and a move gave them to the wrong coflow (T7, A2, A13)](a-park-left-bytes-behind.md)
+- [A seal overtook a move (T26)](a-seal-overtook-a-move.md)
+- [A program that wrote and closed at once was refused (T6)](a-quick-writer-was-refused.md)
+- [A pool said `stale` after the server had had the request (T15)](stale-was-said-after-a-request.md)
+- [Closing a parked connection did not reset its server (T19)](a-parked-server-was-never-reset.md)
+- [A keep-alive reset a slow tunnel (T25)](a-keep-alive-reset-a-slow-tunnel.md)
+- [A pool's unread events filled its agent's memory (X4)](unread-events-filled-an-agent.md)
 
 ### Connections in place
 
