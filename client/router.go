@@ -10,7 +10,9 @@ import (
 	"net"
 	"net/http"
 	"slices"
+	"strconv"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
@@ -51,8 +53,9 @@ type router struct {
 	start     sync.Once
 	watchers  sync.WaitGroup
 
-	generations    *generations
-	pendingCommits sync.Map // from the ID of each provisional coflow to its *redemption
+	generations     *generations
+	adminGeneration atomic.Uint64 // the last that a leader has named; see apiv1.GenerationHeader
+	pendingCommits  sync.Map      // from the ID of each provisional coflow to its *redemption
 
 	mu         sync.Mutex
 	changed    chan struct{} // closed and replaced whenever a member's view changes
@@ -313,15 +316,36 @@ func (r *router) retryInterceptor(call connect.UnaryFunc) connect.UnaryFunc {
 		if _, err := encode(request.Any().(proto.Message)); err != nil {
 			return nil, err
 		}
+		generation := r.adminGeneration.Load()
 		err = r.retry(ctx, func(to route) error {
 			ctx, cancel := context.WithCancel(context.WithValue(ctx, routeKey{}, to))
 			defer cancel()
 			defer context.AfterFunc(to.valid, cancel)()
-			answer, err = call(ctx, request)
+			for {
+				request.Header().Set(apiv1.GenerationHeader, strconv.FormatUint(generation, 10))
+				answer, err = call(ctx, request)
+				current := generationIn(err)
+				if current <= generation {
+					break
+				}
+				generation = current
+				r.adminGeneration.Store(current)
+			}
+			if !answered(err) { // This copy may yet arrive, and the next one voids it.
+				generation++
+			}
 			return err
 		})
 		return answer, err
 	}
+}
+
+// generationIn returns the generation in which a coordinator's refusal asks for the call again, or 0.
+func generationIn(err error) (generation uint64) {
+	if refusal, is := errors.AsType[*connect.Error](err); is {
+		generation, _ = strconv.ParseUint(refusal.Meta().Get(apiv1.GenerationHeader), 10, 64)
+	}
+	return generation
 }
 
 // A routedClient sends requests with one token to the member that the router chose.

@@ -159,6 +159,16 @@ Each entry says how one bug showed, what caused it, how it was fixed and which t
 - 2027-01-05 [X5: Requests were decoded before they were charged](requests-were-decoded-before-they-were-charged.md)
 - 2027-01-05 [X10: A stranger filled the log](a-stranger-filled-the-log.md)
 - 2027-01-05 [X11: A stranger kept hosts from joining](a-stranger-kept-hosts-from-joining.md)
+- 2027-01-05 [C9: A late administrator's call undid a later one](a-late-call-undid-a-setting.md)
+- 2027-01-05 [C8: A deposed leader gave a ticket for a revoked token](a-deposed-leader-gave-a-ticket.md)
+- 2027-01-05 [X9: Provisional tickets escaped admission](provisional-tickets-escaped-admission.md)
+- 2027-01-05 [C7, X12: One tenant's seals filled every coordinator](one-tenants-seals-filled-the-coordinators.md)
+- 2027-01-05 [X8: Revoking, removing and cancelling did not end access](revoking-did-not-end-access.md)
+- 2027-01-05 [L1: Calls for the status expired every lease](status-calls-expired-every-lease.md)
+- 2027-01-05 [L2: One tenant's lists stalled all registrations](lists-stalled-all-registrations.md)
+- 2027-01-05 [D5: A host with useless credentials could not join again](useless-credentials-kept-a-host-out.md)
+- 2027-01-05 [D6: The directory in the safe stopped working after a year](the-directory-in-the-safe-expired.md)
+- 2027-01-05 [D9: A running command did not follow `ca.pem`](a-command-did-not-follow-its-authority.md)
 
 ### Scheduling
 

@@ -27,4 +27,4 @@ The client's side is `coflow.Attempts`, a core with no clock or socket. `TestNoC
 
 ## What is left
 
-A late `Seal` or `Cancel` needs no fence, since every answer to one stays true. The administrator's calls have none: a late `host drain` that a proxy has held can undo a later change.
+A late `Seal` or `Cancel` needs no fence, since every answer to one stays true. The administrator's calls [got theirs later](a-late-call-undid-a-setting.md).

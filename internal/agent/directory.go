@@ -77,6 +77,17 @@ func (d *directory) checkRevoked(peer trust.Identity) error {
 	return nil
 }
 
+// checkAccess refuses the tickets of a removed tenant, and the standing tickets of a revoked token.
+func (d *directory) checkAccess(t coflow.Ticket) error {
+	switch {
+	case slices.Contains(d.RevokedTenants, t.Tenant):
+		return fmt.Errorf("%w: its tenant has been revoked", wire.Denied)
+	case t.Token != 0 && slices.Contains(d.RevokedTokens, t.Token):
+		return fmt.Errorf("%w: the token that asked for it has been revoked; get another standing ticket", wire.Denied)
+	}
+	return nil
+}
+
 // Hosts lists the cluster's hosts. The slice is shared, and never changes.
 func (a *Agent) Hosts() []wire.HostEntry {
 	a.mu.Lock()
@@ -84,7 +95,8 @@ func (a *Agent) Hosts() []wire.HostEntry {
 	return a.directory.hosts
 }
 
-// takeDirectory adopts a new directory, and drops the links to hosts that have moved or been revoked.
+// takeDirectory adopts a new directory. It ends the flows of revoked tickets, and drops the links to hosts that have moved
+// or been revoked.
 func (a *Agent) takeDirectory(received wire.Directory) {
 	d := newDirectory(received, a.node.Hosts)
 	a.lock()
@@ -93,6 +105,9 @@ func (a *Agent) takeDirectory(received wire.Directory) {
 	a.directory = d
 	a.enterLife(d.Life, d.Version.Epoch)
 	a.learnSetup(a.now)
+	if !slices.Equal(d.RevokedTenants, old.RevokedTenants) || !slices.Equal(d.RevokedTokens, old.RevokedTokens) {
+		a.core.Revoke(a.now, func(t coflow.Ticket) bool { return d.checkAccess(t) != nil })
+	}
 	for _, links := range a.links {
 		for peer, l := range links {
 			was, knew := old.byNumber[peer]

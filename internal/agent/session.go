@@ -7,7 +7,6 @@ import (
 	"net"
 	"os"
 	"path/filepath"
-	"slices"
 	"syscall"
 	"time"
 
@@ -245,10 +244,7 @@ func (a *Agent) checkTenant(t coflow.Ticket) error {
 	if err := a.checkLife(t); err != nil {
 		return err
 	}
-	if slices.Contains(a.directory.RevokedTenants, t.Tenant) {
-		return fmt.Errorf("%w: its tenant has been revoked", wire.Denied)
-	}
-	return nil
+	return a.directory.checkAccess(t)
 }
 
 // authorize refuses revoked tenants and numbers that no honest client has, and keeps ordinary clients from what only tunnels may do.

@@ -159,7 +159,7 @@ type Ticket struct {
 	Width     uint32 // ports that the job stated, or 0
 	Inherited Bytes  // busiest-port service taken over from an earlier attempt of the same work
 	Life      Life   // of the cluster that signed it, or 0 in a ticket that an agent has made for itself
-	Token     uint64 // in a standing ticket, the start of the hash of the token that asked for it, or 0
+	Token     uint64 // in a standing ticket, the mark of the token that asked for it; otherwise 0
 }
 
 // A Life tells a cluster from those that the same coordinators formed before or after it, once they had lost their disks.

@@ -21,7 +21,15 @@ type adminService struct{ *Coordinator }
 // applyChange makes an administrator's change, and logs it.
 func (s adminService) applyChange(ctx context.Context, what string, edit func(*registry.Setup, *registry.Configure) error) (*registry.Setup, error) {
 	call := callOf(ctx)
-	setup, err := call.term.reconfigure(ctx, edit)
+	if err := call.raiseGeneration(ctx); err != nil {
+		return nil, err
+	}
+	setup, err := call.term.reconfigure(ctx, func(old *registry.Setup, change *registry.Configure) error {
+		if err := call.checkGeneration(old); err != nil {
+			return err
+		}
+		return edit(old, change)
+	})
 	if err == nil {
 		s.log.Info("an administrator "+what, "from", call.from, "revision", setup.Revision)
 	}
@@ -177,12 +185,13 @@ func (s adminService) RevokeToken(ctx context.Context, request *apiv1.RevokeToke
 			return fmt.Errorf("%w: that is the last administrator's token: create another first", registry.ErrConflict)
 		} else if found {
 			change.Admins = rest
+			change.Revoked = withRevoked(old, old.Admins, rest)
 			return nil
 		}
 		for _, t := range old.Tenants {
-			var found bool
-			t.Tokens, found = without(t.Tokens)
-			if found {
+			if rest, found := without(t.Tokens); found {
+				change.Revoked = withRevoked(old, t.Tokens, rest)
+				t.Tokens = rest
 				change.Tenants = []registry.Tenant{t}
 				return nil
 			}
@@ -195,6 +204,19 @@ func (s adminService) RevokeToken(ctx context.Context, request *apiv1.RevokeToke
 		return fmt.Errorf("%w: no token has that id; `shufflefair token list` shows them", registry.ErrNotFound)
 	})
 	return &apiv1.RevokeTokenResponse{}, err
+}
+
+// withRevoked adds the tokens that are no longer kept to those whose standing tickets agents must refuse. It drops the ones
+// whose tickets have all expired.
+func withRevoked(s *registry.Setup, before, kept []registry.TokenHash) *[]registry.Expiry {
+	now := time.Now()
+	revoked := slices.DeleteFunc(slices.Clone(s.Revoked), func(e registry.Expiry) bool { return e.At < now.Unix() })
+	for _, token := range before {
+		if !slices.Contains(kept, token) {
+			revoked = append(revoked, registry.Expiry{Token: token, At: now.Add(trust.TicketLifetime + time.Hour).Unix()})
+		}
+	}
+	return &revoked
 }
 
 func hostNamed(s *registry.Setup, name string) (registry.Host, error) {

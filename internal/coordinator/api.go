@@ -58,7 +58,8 @@ type call struct {
 	by          registry.Caller
 	from        string
 	term        *term           // nil if a member that does not lead answers
-	token       trust.TokenHash // set only where the handler has to check the token
+	token       trust.TokenHash // the caller's. Join checks it itself.
+	generation  *uint64         // of an administrator's call, if it carries one
 	provisional bool            // A registration may be answered before it is durable.
 }
 
@@ -269,7 +270,8 @@ func (a *apiServer) answer(w http.ResponseWriter, r *http.Request, h http.Handle
 		a.fail(w, r, err)
 		return
 	}
-	h.ServeHTTP(w, r.WithContext(context.WithValue(r.Context(), callKey{}, call{by: by, from: origin(r), term: t})))
+	c := call{by: by, from: origin(r), term: t, token: trust.HashToken(tokenOf(r)), generation: parseGeneration(r.Header.Get(apiv1.GenerationHeader))}
+	h.ServeHTTP(w, r.WithContext(context.WithValue(r.Context(), callKey{}, c)))
 }
 
 // here returns a handler that runs h at this member, whoever leads. A member that has applied none of the log knows no

@@ -17,6 +17,7 @@ import (
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/consensus/replica"
 	"github.com/shufflefair/shufflefair/internal/coordinator/registry"
+	"github.com/shufflefair/shufflefair/internal/sys/clock"
 	apiv1 "github.com/shufflefair/shufflefair/proto/shufflefair/v1"
 )
 
@@ -54,9 +55,10 @@ func await[Request any](ctx context.Context, start method[Request], request *Req
 }
 
 // readOrWrite answers from the registry where it can, so that retries, refusals and mistakes cost no write. Such an answer
-// is read again once the leadership is confirmed, which makes it linearizable.
+// is read again once the leadership is confirmed, which makes it linearizable. A provisional ticket does not wait for its
+// write, so it too needs that confirmation, unless there has been a recent one.
 func (c call) readOrWrite(done reply, look lookUp) {
-	if _, command, _ := c.term.state.lookUp(look); command != nil {
+	if _, command, _ := c.term.state.lookUp(look); command != nil && (!c.provisional || c.term.checks.recent()) {
 		c.write(command, done)
 		return
 	}
@@ -95,7 +97,11 @@ func (c call) write(command registry.Command, done reply) {
 }
 
 func (c call) submit(command registry.Command, done reply) {
+	began := clock.Now()
 	c.term.replica.Submit(replica.Proposal{Entry: registry.Encode(c.term.Setup().Protocol(), wallTime(), command), Done: func(result any, err error) {
+		if err == nil {
+			c.term.checks.ledAt(began)
+		}
 		o, _ := result.(outcome)
 		done(o.coflow, cmp.Or(err, o.err))
 	}})
@@ -269,10 +275,12 @@ func (c call) seal(request *apiv1.SealRequest, done reply) (abandon func()) {
 	c.readOrWrite(done, func(r *registry.Registry) (registry.Coflow, registry.Command, error) {
 		found, err := r.CheckSeal(seal)
 		if isProvisional && errors.Is(err, registry.ErrNotFound) { // The registration is ahead of the seal in the log.
-			return found, seal, nil
-		}
-		if err != nil || found.Sealed {
+			found.Tenant = c.by.Tenant
+		} else if err != nil || found.Sealed {
 			return found, nil, err
+		}
+		if err := r.RoomForSeal(found.Tenant, seal.Seal); err != nil {
+			return registry.Coflow{}, nil, err
 		}
 		return found, seal, nil
 	})
@@ -409,6 +417,7 @@ func (s coflowService) GetStandingTicket(ctx context.Context, request *apiv1.Get
 	tenant, _ := setup.Tenant(id)
 	standing := coflow.StandingTicket(id, tenant.Weight)
 	standing.Life = setup.Life()
+	standing.Token = callOf(ctx).token.Mark()
 	ticket, err := s.node.Trust.SignTicket(standing, time.Now())
 	return &apiv1.GetStandingTicketResponse{Ticket: ticket}, err
 }

@@ -74,6 +74,8 @@ type Coordinator struct {
 	counts  counters
 	backups backups
 	builds  sync.Map // coflow.Host to the build that its agent last announced
+
+	hostScans, coflowScans turns
 }
 
 // A termSlot holds the present term, or none. The slot is replaced whole, and then its channel is closed.

@@ -58,6 +58,9 @@ func (s membershipService) checkListed(name string) error {
 }
 
 func (s membershipService) RemoveMember(ctx context.Context, request *apiv1.RemoveMemberRequest) (*apiv1.RemoveMemberResponse, error) {
+	if err := callOf(ctx).raiseGeneration(ctx); err != nil {
+		return nil, err
+	}
 	if err := s.replica.Remove(ctx, request.Name); err != nil {
 		return nil, err
 	}
@@ -81,6 +84,9 @@ func (s membershipService) listMember(ctx context.Context, name, agents, what st
 func (s membershipService) MoveLeadership(ctx context.Context, request *apiv1.MoveLeadershipRequest) (*apiv1.MoveLeadershipResponse, error) {
 	if request.Name == "" { // Without a name, a repeated call would move the leadership again.
 		return nil, invalid("member: name the one that should lead")
+	}
+	if err := callOf(ctx).raiseGeneration(ctx); err != nil {
+		return nil, err
 	}
 	s.log.Info("an administrator is moving the leadership", "from", callOf(ctx).from, "to", request.Name)
 	return &apiv1.MoveLeadershipResponse{}, s.replica.Transfer(ctx, request.Name)

@@ -56,7 +56,7 @@ func (t *term) reconfigure(ctx context.Context, edit func(*registry.Setup, *regi
 	if err := edit(before, &change); err != nil {
 		return nil, err
 	}
-	_, err := t.propose(ctx, change)
+	_, err := t.propose(t.ctx, change) // Even if the caller gives up, the next change must start from this one's outcome.
 	return t.Setup(), err
 }
 
@@ -157,6 +157,9 @@ func (c *Coordinator) directory() wire.Directory {
 	s := c.Setup()
 	d := wire.Directory{RevokedTenants: s.FormerTenants, Version: wire.SetupVersion{Epoch: s.Epoch, Revision: s.Revision}, Settings: s.Settings}
 	d.Life = s.Life()
+	for _, e := range s.Revoked {
+		d.RevokedTokens = append(d.RevokedTokens, trust.TokenHash(e.Token).Mark())
+	}
 	for _, m := range c.node.Coordinators {
 		d.Members = append(d.Members, m.Agents)
 	}

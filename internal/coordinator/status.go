@@ -57,6 +57,7 @@ func (c *Coordinator) Status(ctx context.Context, by registry.Caller, listHosts 
 		status.AdminTokenIds = tokenIDs(setup.Admins)
 		status.Effort = c.showEffort()
 	}
+	defer c.hostScans.take(by)()
 	views := c.hostViews()
 	for _, h := range setup.Hosts {
 		shown := c.showHost(h, views[h.ID])

@@ -82,6 +82,7 @@ func (c *Coordinator) CountsOf(t coflow.Tenant) (n registry.Counts) {
 
 // Coflows returns a page of coflows, newest first.
 func (c *Coordinator) Coflows(q registry.Query) (found []registry.Coflow) {
+	defer c.coflowScans.take(q.By)()
 	c.state.read(func(r *registry.Registry) { found = r.List(q) })
 	return found
 }

@@ -87,9 +87,6 @@ func TestTheAuthorityIsReplacedUnderLoadAndKills(t *testing.T) {
 func TestAHostWithUselessCredentialsCanJoinAgain(t *testing.T) {
 	for _, cause := range []string{"lost-disk", "missed-rotation", "expired", "torn"} {
 		t.Run(cause, func(t *testing.T) {
-			if cause != "lost-disk" && testenv.ExpectedToFail(t, testenv.Bug{ID: "D5", Symptom: "h2 is not ready|shufflefair join", Parallel: true}) {
-				return
-			}
 			t.Parallel()
 			s := newSite(t, 3, 3)
 			s.start("c0", "c1", "c2", "h0", "h1", "h2")
@@ -170,9 +167,6 @@ func (s *site) age(name string, by time.Duration) {
 
 // docs/operations.md has the operator put one coordinator's directory in a safe on the first day, for a restore.
 func TestTheDirectoryInTheSafeRestoresABackup(t *testing.T) {
-	if testenv.ExpectedToFail(t, testenv.Bug{ID: "D6", Symptom: "node.pem is not valid"}) {
-		return
-	}
 	for _, days := range []time.Duration{300, 400} {
 		t.Run(fmt.Sprint(int(days), "-days-old"), func(t *testing.T) {
 			s := newSite(t, 1, 2)
@@ -202,9 +196,6 @@ func TestTheDirectoryInTheSafeRestoresABackup(t *testing.T) {
 func TestARunningCommandOutlivesSignWith(t *testing.T) {
 	for _, rotate := range []bool{false, true} {
 		t.Run(fmt.Sprint("rotate=", rotate), func(t *testing.T) {
-			if rotate && testenv.ExpectedToFail(t, testenv.Bug{ID: "D9", Symptom: "unknown authority", Sometimes: true, Parallel: true}) {
-				return
-			}
 			t.Parallel()
 			s := newSite(t, 3, 2)
 			s.start("c0", "c1", "c2", "h0", "h1")

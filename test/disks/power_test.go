@@ -15,7 +15,6 @@ import (
 	"time"
 
 	"github.com/shufflefair/shufflefair/client"
-	"github.com/shufflefair/shufflefair/internal/sys/testenv"
 )
 
 // A ledger holds what the cluster has acknowledged.
@@ -220,9 +219,6 @@ func (s *site) cutDuring(name string, nth int, arguments ...string) bool {
 func TestPowerCutsDuringAnOperatorsCommand(t *testing.T) {
 	for _, command := range []string{"recover", "restore", "rotate", "join"} {
 		t.Run(command, func(t *testing.T) {
-			if command == "join" && testenv.ExpectedToFail(t, testenv.Bug{ID: "D5", Symptom: "after a cut at write", Sometimes: true, Parallel: true}) {
-				return
-			}
 			t.Parallel()
 			s := newSite(t, 1, 1)
 			s.onDrive("c0", 128<<20)

@@ -26,7 +26,6 @@ import (
 	"github.com/shufflefair/shufflefair/client"
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/lab/fault"
-	"github.com/shufflefair/shufflefair/internal/sys/testenv"
 	apiv1 "github.com/shufflefair/shufflefair/proto/shufflefair/v1"
 )
 
@@ -180,9 +179,6 @@ func TestCompressedRequestsOfATenantAreBounded(t *testing.T) {
 
 // X12. Bob keeps within every limit: he fills his queue, and seals each coflow with 4,096 flows that do not touch.
 func TestSealsOfOneTenantAreBounded(t *testing.T) {
-	if testenv.ExpectedToFail(t, testenv.Bug{ID: "C7", Symptom: "the node holds", Sometimes: true}) {
-		return
-	}
 	s := newSite(t, 1, 1, 100*coflow.Mbps)
 	var ids []client.FlowID
 	for i := range client.FlowID(4096) {

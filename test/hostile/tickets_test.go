@@ -5,6 +5,7 @@ package hostile
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -54,9 +55,6 @@ func echo(conn net.Conn, n int) int64 {
 
 // X8a. A thief uses a leaked token once. The operator then does all that docs/security.md says.
 func TestALeakedTokenLeavesNothingBehindOnceRevoked(t *testing.T) {
-	if testenv.ExpectedToFail(t, testenv.Bug{ID: "X8", Symptom: "the thief opened", Parallel: true}) {
-		return
-	}
 	t.Parallel()
 	s, port := newSite(t, 1, 2, 100*coflow.Mbps), freePort()
 	s.serve("server", s.TunnelTarget(1), port)
@@ -76,9 +74,6 @@ func TestALeakedTokenLeavesNothingBehindOnceRevoked(t *testing.T) {
 
 // X8b. Bob has a tunnel on his standing ticket when he is removed.
 func TestARemovedTenantsTunnelEnds(t *testing.T) {
-	if testenv.ExpectedToFail(t, testenv.Bug{ID: "X8", Symptom: "after his removal", Parallel: true}) {
-		return
-	}
 	t.Parallel()
 	s, port := newSite(t, 1, 2, 100*coflow.Mbps), freePort()
 	s.serve("server", s.TunnelTarget(1), port)
@@ -98,9 +93,6 @@ func TestARemovedTenantsTunnelEnds(t *testing.T) {
 
 // X8c. The operator cancels a coflow whose ticket has leaked. The thief waits until the agents have forgotten it.
 func TestACancelledCoflowsTicketMovesNothing(t *testing.T) {
-	if testenv.ExpectedToFail(t, testenv.Bug{ID: "X8", Symptom: "after the cancellation", Sometimes: true, Parallel: true}) {
-		return
-	}
 	t.Parallel()
 	s := newSite(t, 1, 2, 1000*coflow.Mbps)
 	cf, from, to := s.register("ann"), s.Client("bob", 0), s.Client("bob", 1)
@@ -143,9 +135,6 @@ func readAnswer(conn net.Conn) (id uint64, body []byte, err error) {
 // X9. Bob may have 2 active coflows. He sends each provisional registration just behind one that raises his generation,
 // so that it is promised and then turned down. He redeems all the promises afterwards.
 func TestProvisionalTicketsDoNotEscapeAdmission(t *testing.T) {
-	if testenv.ExpectedToFail(t, testenv.Bug{ID: "X9", Symptom: "with no failover", Sometimes: true}) {
-		return
-	}
 	s := newSite(t, 3, 2, 100*coflow.Mbps)
 	s.admin("tenant set bob --max-active 2")
 	s.admin("settings --active 100")
@@ -184,5 +173,48 @@ func TestProvisionalTicketsDoNotEscapeAdmission(t *testing.T) {
 	check(t, err)
 	if len(active) > 2 || hers.State != client.Active {
 		t.Errorf("with no failover, bob has %d active coflows; his limit is 2 and the cluster's 100. Ann's first coflow is %v", len(active), hers.State)
+	}
+}
+
+// As X8a, with a tunnel that is open already. One that ann opened with another token must go on.
+func TestARevokedTokensTunnelEndsAndNoOther(t *testing.T) {
+	t.Parallel()
+	s, port := newSite(t, 1, 2, 100*coflow.Mbps), freePort()
+	s.serve("server", s.TunnelTarget(1), port)
+	open := func(c *client.Client) net.Conn {
+		ticket, err := c.StandingTicket(t.Context())
+		check(t, err)
+		conn, _, err := s.tunnel(ticket, "h1", port)
+		check(t, err)
+		return conn
+	}
+	leaked := s.admin("token create --tenant ann")
+	his, hers := open(s.Admin.As(leaked)), open(s.Client("ann", 0))
+	s.admin("token revoke " + trust.HashToken(leaked).ID())
+	eventually(t, func() error {
+		if echo(his, 1000) > 0 {
+			return errors.New("the thief's tunnel still carries bytes")
+		}
+		return nil
+	})
+	if n := echo(hers, 1000); n != 1000 {
+		t.Errorf("ann's own tunnel carried %d bytes of 1000", n)
+	}
+}
+
+// X13. As X8c, on hosts that had not heard of the coflow before it was cancelled.
+func TestACancelledCoflowsTicketMovesNothingOnOtherHosts(t *testing.T) {
+	if testenv.ExpectedToFail(t, testenv.Bug{ID: "X13", Symptom: "its ticket delivered", Sometimes: true, Parallel: true}) {
+		return
+	}
+	t.Parallel()
+	s := newSite(t, 1, 2, 1000*coflow.Mbps)
+	cf := s.register("ann")
+	s.admin(fmt.Sprint("cancel ", cf.ID))
+	time.Sleep(3 * time.Second)
+	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
+	defer cancel()
+	if n, _ := transfer(ctx, s.Client("bob", 0), s.Client("bob", 1), cf.Ticket, 0, "h1", 5_000_000); n > 0 {
+		t.Errorf("3 s after the cancellation its ticket delivered %d bytes", n)
 	}
 }

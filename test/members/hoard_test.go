@@ -11,15 +11,11 @@ import (
 	"time"
 
 	"github.com/shufflefair/shufflefair/client"
-	"github.com/shufflefair/shufflefair/internal/sys/testenv"
 )
 
 // One tenant fills its places and its queue, at the default limits of a cluster with no hosts, and gives each coflow the
 // longest seal that is allowed. It makes four calls at a time. Any of them may be refused. This takes 3 GB of memory.
 func TestOneTenantsSealsAreBounded(t *testing.T) {
-	if testenv.ExpectedToFail(t, testenv.Bug{ID: "C7", Symptom: "the coordinator's memory has reached", Sometimes: true}) {
-		return
-	}
 	const workers, coflows, mostMB = 4, 4600, 1024
 	s := newSite(t, 1, 0)
 	s.start("c0")

@@ -13,7 +13,6 @@ import (
 	"time"
 
 	"github.com/shufflefair/shufflefair/client"
-	"github.com/shufflefair/shufflefair/internal/sys/testenv"
 	apiv1 "github.com/shufflefair/shufflefair/proto/shufflefair/v1"
 )
 
@@ -39,9 +38,6 @@ func (c *heldConn) Write(p []byte) (int, error) {
 func (c *heldConn) Close() error { return c.SetReadDeadline(time.Now()) }
 
 func TestALateCopyOfAnAdministratorsCallUndoesNothing(t *testing.T) {
-	if testenv.ExpectedToFail(t, testenv.Bug{ID: "C9", Symptom: "set the mode to enforce, and it is", Sometimes: true}) {
-		return
-	}
 	s := newSite(t, 3, 0)
 	s.start(s.members...)
 	leader := s.address(s.awaitHealth(3), apiPort)
@@ -91,9 +87,6 @@ func TestALateCopyOfAnAdministratorsCallUndoesNothing(t *testing.T) {
 // The leader is paused, and a token is revoked at its successor. The call with that token begins only after the revocation
 // has been acknowledged. When the old leader resumes, the call races with the news of its successor.
 func TestADeposedLeaderGivesNoTicketForARevokedToken(t *testing.T) {
-	if testenv.ExpectedToFail(t, testenv.Bug{ID: "C8", Symptom: "a revoked token got the ticket", Sometimes: true}) {
-		return
-	}
 	s := newSite(t, 3, 2)
 	s.start("c0", "c1", "c2", "h0", "h1")
 	s.run("doctor", "--wait", "20s")

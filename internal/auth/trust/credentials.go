@@ -28,7 +28,7 @@ type Credentials struct {
 	Authority []byte // a coordinator's copy of the authority's certificate and key
 }
 
-// Write puts the credentials in dir, with the secrets readable by their owner alone.
+// Write puts the credentials in dir, with the secrets readable by their owner alone. It syncs nothing.
 func (c Credentials) Write(dir string) error {
 	err := errors.Join(
 		os.MkdirAll(dir, 0o755),
@@ -39,6 +39,9 @@ func (c Credentials) Write(dir string) error {
 	}
 	return os.WriteFile(filepath.Join(dir, AuthorityFile), c.Authority, 0o600)
 }
+
+// Save is like Write, but a crash leaves each file whole, and node.pem is the last to appear.
+func (c Credentials) Save(dir string) error { return c.replace(dir, Credentials{}) }
 
 // replace changes, from old to c, the files in dir that differ. A crash at any point leaves each file whole, and the
 // roots go first, since a certificate may depend on them.

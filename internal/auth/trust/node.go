@@ -49,6 +49,10 @@ func LoadNode(dir string) (*Node, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%w: copy this machine's directory from `shufflefair init`, or run `shufflefair join`", err)
 	}
+	c, err = c.revive(dir)
+	if err != nil {
+		return nil, fmt.Errorf("renewing the expired certificate in %s: %w", dir, err)
+	}
 	n, err := NewNode(c)
 	if err != nil {
 		return nil, fmt.Errorf("credentials in %s: %w", dir, err)

@@ -149,6 +149,31 @@ func (k *keyring) requestCertificate(ctx context.Context, applicant Applicant, n
 	return k.issue(k.id, applicant.Key(), addresses)
 }
 
+// revive replaces the certificate of a coordinator that has been off until it expired, since it holds the authority.
+// It leaves any other fault for parse to name.
+func (c Credentials) revive(dir string) (Credentials, error) {
+	cert, key, damaged := parsePair(c.Node)
+	authority, missing := ParseAuthority(c.Authority)
+	if damaged != nil || missing != nil || time.Now().Before(cert.Leaf.NotAfter) {
+		return c, nil
+	}
+	id, nameless := identify(cert.Leaf)
+	if nameless != nil || id.Role != Coordinator {
+		return c, nil
+	}
+	applicant := NewApplicant()
+	expired := &keyring{text: c, id: id, cert: cert, key: key, authority: authority}
+	issued, err := expired.requestCertificate(context.Background(), applicant, true, nil)
+	if err != nil {
+		return c, err
+	}
+	next := Credentials{c.Roots, applicant.Credentials(issued).Node, c.Authority}
+	if _, err := next.parse(); err != nil {
+		return c, err
+	}
+	return next, next.replace(dir, c)
+}
+
 // KeepRenewed calls Renew at random times, so that a cluster's hosts never ask all at once, until ctx ends.
 func (n *Node) KeepRenewed(ctx context.Context, ask Renewer) {
 	for {

@@ -4,6 +4,7 @@ import (
 	"crypto/rand"
 	"crypto/sha256"
 	"encoding/base32"
+	"encoding/binary"
 	"encoding/hex"
 	"errors"
 )
@@ -39,6 +40,9 @@ func HashToken(token string) TokenHash { return sha256.Sum256([]byte(token)) }
 
 // ID is a short public name for the token, by which it is listed and revoked.
 func (h TokenHash) ID() string { return hex.EncodeToString(h[:6]) }
+
+// Mark is what stands for the token in a ticket, so that revoking the token can void the ticket.
+func (h TokenHash) Mark() uint64 { return binary.BigEndian.Uint64(h[:]) }
 
 // MarshalText writes the hash in hexadecimal.
 func (h TokenHash) MarshalText() ([]byte, error) { return hex.AppendEncode(nil, h[:]), nil }

@@ -12,7 +12,7 @@ import (
 func encodeConfigure(c Configure) *storev1.Configure {
 	out := &storev1.Configure{
 		Revision: c.Revision, Epoch: c.Epoch, Protocol: uint32(c.Protocol), Admins: each(c.Admins, encodeToken),
-		Life: uint64(c.Life), Era: c.Era, Tenants: each(c.Tenants, encodeTenant), Hosts: each(c.Hosts, encodeHost),
+		Generation: c.Generation, Life: uint64(c.Life), Era: c.Era, Tenants: each(c.Tenants, encodeTenant), Hosts: each(c.Hosts, encodeHost),
 		RemoveTenants: convert[uint32](c.RemoveTenants), RemoveHosts: convert[uint32](c.RemoveHosts),
 	}
 	if s := c.Settings; s != nil {
@@ -35,11 +35,8 @@ func encodeConfigure(c Configure) *storev1.Configure {
 			return &storev1.AddedMember{Name: m.Name, Agents: m.Agents}
 		})}
 	}
-	if c.Expiries != nil {
-		out.Expiries = &storev1.Expiries{All: each(*c.Expiries, func(e Expiry) *storev1.Expiry {
-			return &storev1.Expiry{Token: encodeToken(e.Token), At: e.At}
-		})}
-	}
+	out.Expiries = encodeExpiries(c.Expiries)
+	out.Revoked = encodeExpiries(c.Revoked)
 	if c.Issuers != nil {
 		out.Issuers = &storev1.Issuers{All: each(*c.Issuers, encodeIssuer)}
 	}
@@ -49,7 +46,7 @@ func encodeConfigure(c Configure) *storev1.Configure {
 func (d *decoder) configure(in *storev1.Configure) Configure {
 	c := Configure{
 		Revision: in.Revision, Epoch: in.Epoch, Protocol: narrow[compat.Protocol](d, in.Protocol), Admins: each(in.Admins, d.token),
-		Life: coflow.Life(in.Life), Era: in.Era, Tenants: each(in.Tenants, d.tenant), Hosts: each(in.Hosts, d.host),
+		Generation: in.Generation, Life: coflow.Life(in.Life), Era: in.Era, Tenants: each(in.Tenants, d.tenant), Hosts: each(in.Hosts, d.host),
 		RemoveTenants: convert[coflow.Tenant](in.RemoveTenants), RemoveHosts: convert[coflow.Host](in.RemoveHosts),
 	}
 	if s := in.Settings; s != nil {
@@ -73,9 +70,8 @@ func (d *decoder) configure(in *storev1.Configure) Configure {
 	if in.Added != nil {
 		c.Added = new(each(in.Added.All, func(m *storev1.AddedMember) Member { return Member{Name: m.Name, Agents: m.Agents} }))
 	}
-	if in.Expiries != nil {
-		c.Expiries = new(each(in.Expiries.All, func(e *storev1.Expiry) Expiry { return Expiry{Token: d.token(e.Token), At: e.At} }))
-	}
+	c.Expiries = d.expiries(in.Expiries)
+	c.Revoked = d.expiries(in.Revoked)
 	if in.Issuers != nil {
 		c.Issuers = new(each(in.Issuers.All, decodeIssuer))
 	}
@@ -87,6 +83,7 @@ func encodeSetup(s *Setup) *storev1.Configure {
 		Revision: s.Revision, Epoch: s.Epoch, Settings: &s.Settings, Limits: &s.Limits, Admins: s.Admins, Invited: &s.Invited, Added: &s.Added,
 		Tenants: s.Tenants, Hosts: s.Hosts, RemoveTenants: s.FormerTenants, RemoveHosts: s.FormerHosts,
 		Expiries: &s.Expiries, Issuers: &s.Issuers, Protocol: s.protocol, Life: s.life, Era: s.Era,
+		Generation: s.Generation, Revoked: &s.Revoked,
 	})
 }
 
@@ -99,8 +96,22 @@ func (d *decoder) setup(in *storev1.Configure) *Setup {
 		Revision: c.Revision, Epoch: c.Epoch, Settings: *c.Settings, Limits: *c.Limits, Admins: c.Admins, Invited: *c.Invited, Added: *c.Added,
 		Tenants: c.Tenants, Hosts: c.Hosts, FormerTenants: c.RemoveTenants, FormerHosts: c.RemoveHosts,
 		Expiries: *cmp.Or(c.Expiries, new([]Expiry)), Issuers: *cmp.Or(c.Issuers, new([]Issuer)), protocol: c.Protocol,
-		life: c.Life, Era: c.Era,
+		life: c.Life, Era: c.Era, Generation: c.Generation, Revoked: *cmp.Or(c.Revoked, new([]Expiry)),
 	}
+}
+
+func encodeExpiries(all *[]Expiry) *storev1.Expiries {
+	if all == nil {
+		return nil
+	}
+	return &storev1.Expiries{All: each(*all, func(e Expiry) *storev1.Expiry { return &storev1.Expiry{Token: encodeToken(e.Token), At: e.At} })}
+}
+
+func (d *decoder) expiries(in *storev1.Expiries) *[]Expiry {
+	if in == nil {
+		return nil
+	}
+	return new(each(in.All, func(e *storev1.Expiry) Expiry { return Expiry{Token: d.token(e.Token), At: e.At} }))
 }
 
 func encodeToken(t TokenHash) []byte { return t[:] }

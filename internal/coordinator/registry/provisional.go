@@ -89,8 +89,9 @@ func (r *Registry) Expects(id coflow.ID) bool {
 // and not yet applied. It is not replicated, and not safe for concurrent use.
 type Proposer struct {
 	term      uint64
-	issued    []coflow.ID        // the provisional IDs that the registry has not reserved yet, in order
-	proposed  map[tenantName]int // how many proposals each name has
+	issued    []coflow.ID                   // the provisional IDs that the registry has not reserved yet, in order
+	proposed  map[tenantName]int            // how many proposals each name has
+	unused    map[coflow.Tenant][]coflow.ID // the provisional IDs that may have no coflow yet, in order
 	proposals int
 	withoutID int // how many of the proposals will take the next free ID when they are applied
 }
@@ -102,7 +103,7 @@ type tenantName struct {
 
 // NewProposer returns a term's Proposer, and a command to propose. No ticket is issued until that command has been applied.
 func NewProposer(term uint64) (*Proposer, Reserve) {
-	return &Proposer{term: term, proposed: map[tenantName]int{}}, Reserve{Term: term}
+	return &Proposer{term: term, proposed: map[tenantName]int{}, unused: map[coflow.Tenant][]coflow.ID{}}, Reserve{Term: term}
 }
 
 // Propose must see every registration of the term, and returns what to put in the log. If a provisional ticket is
@@ -117,6 +118,7 @@ func (p *Proposer) Propose(r *Registry, now coflow.Time, reg Register, wanted bo
 	if wanted && reg.ID == 0 && id <= r.lastID+MaxProvisional && p.canAdmit(r, now, reg) {
 		reg.ID = id
 		p.issued = append(p.issued, id)
+		p.unused[reg.Tenant] = append(p.unused[reg.Tenant], id)
 		provisional = &Coflow{
 			ID: id, Tenant: reg.Tenant, Name: reg.Name, State: coflow.Active, Width: uint32(len(reg.hostSet())),
 			RegisteredAt: coflow.Never,
@@ -130,7 +132,7 @@ func (p *Proposer) Propose(r *Registry, now coflow.Time, reg Register, wanted bo
 // canAdmit reports whether a new coflow would have room even if all that is on its way were admitted first.
 func (p *Proposer) canAdmit(r *Registry, now coflow.Time, reg Register) bool {
 	// A deposed leader applies its successor's entries, and must not issue the IDs that follow those.
-	if r.reservingTerm != p.term || r.Check(now, reg) != nil {
+	if r.reservingTerm != p.term || r.Check(now, reg) != nil || p.owes(r, reg.Tenant) {
 		return false
 	}
 	tenant, _ := r.setup.Tenant(reg.Tenant)
@@ -138,6 +140,13 @@ func (p *Proposer) canAdmit(r *Registry, now coflow.Time, reg Register) bool {
 	isNew := a.named[reg.Name] == nil && p.proposed[tenantName{reg.Tenant, reg.Name}] == 0
 	// What a coflow inherits is part of its ticket, and is not known until the entry is applied.
 	return isNew && reg.Continues == "" && len(a.queued) == 0 && r.hasRoom(tenant, reg.Hosts, p.proposals)
+}
+
+// owes reports whether a tenant holds a provisional ticket whose entry the log has turned down, as it does behind a Fence.
+// No limit counts that ticket, and it can still be redeemed. So the tenant gets no other until it has been, or has expired.
+func (p *Proposer) owes(r *Registry, t coflow.Tenant) bool {
+	p.unused[t] = slices.DeleteFunc(p.unused[t], func(id coflow.ID) bool { return r.StateOf(id) != coflow.Unknown })
+	return len(p.unused[t]) > 0 && p.unused[t][0] <= r.lastID
 }
 
 // Done says that a registration which Propose returned has been applied, or never will be.

@@ -56,6 +56,7 @@ type Registry struct {
 	live          map[coflow.ID]*record          // the coflows that have not ended, which are far fewer
 	tenants       map[coflow.Tenant]*tenantState // one for each tenant of setup
 	counts        Counts
+	ranges        int // of all tenants
 	observer      Observer
 }
 
@@ -63,6 +64,7 @@ type Registry struct {
 type tenantState struct {
 	named    map[string]*record // all of its coflows, by name
 	active   int
+	ranges   int        // that its unfinished coflows' seals are charged for
 	activeOn hostCounts // for each host, how many of its active coflows have stated that host
 	queued   []*record  // oldest first
 	ended    []*record  // in the order in which they ended

@@ -55,18 +55,20 @@ type Member struct {
 
 // A Setup is all that the operator has set. A Configure makes a new one, and never changes the old.
 type Setup struct {
-	Revision uint64 // how many Configure commands have been applied
-	Epoch    uint64 // raised when the cluster is formed, and by a restore
-	Era      uint64 // of the last time that the cluster lost history, or 0; see Configure
-	Settings coflow.Settings
-	Limits   Limits
-	Admins   []TokenHash
-	Tenants  []Tenant // sorted by ID
-	Hosts    []Host   // sorted by ID
-	Invited  []Invitation
-	Added    []Member
-	Expiries []Expiry
-	Issuers  []Issuer
+	Revision   uint64 // how many Configure commands have been applied
+	Epoch      uint64 // raised when the cluster is formed, and by a restore
+	Era        uint64 // of the last time that the cluster lost history, or 0; see Configure
+	Generation uint64 // of administrators' calls; those of a lower one are void
+	Settings   coflow.Settings
+	Limits     Limits
+	Admins     []TokenHash
+	Tenants    []Tenant // sorted by ID
+	Hosts      []Host   // sorted by ID
+	Invited    []Invitation
+	Added      []Member
+	Expiries   []Expiry
+	Revoked    []Expiry // the tokens that have been revoked, each until the last ticket that it got has expired
+	Issuers    []Issuer
 
 	// These are the IDs of removed tenants and hosts. They are never used again, since tickets and certificates still name them.
 	FormerTenants []coflow.Tenant
@@ -153,9 +155,10 @@ func (s *Setup) cluster() plan.Cluster {
 type Configure struct {
 	// Revision must be that of the setup from which the change was worked out. So of two leaders that both seed a new
 	// cluster, at revision 0, only the first succeeds.
-	Revision uint64
-	Epoch    uint64      // taken if it is higher
-	Life     coflow.Life // taken if it is higher
+	Revision   uint64
+	Epoch      uint64      // taken if it is higher
+	Life       coflow.Life // taken if it is higher
+	Generation uint64      // taken if it is higher
 	// Era says that IDs and numbers may have been given out which the registry does not know. It counts seconds, and is
 	// taken if it is higher. The numbers of hosts and tenants then go on from it, and coflows' IDs from Era<<eraBits.
 	Era      uint64
@@ -166,6 +169,7 @@ type Configure struct {
 	Invited  *[]Invitation
 	Added    *[]Member
 	Expiries *[]Expiry
+	Revoked  *[]Expiry
 	Issuers  *[]Issuer
 
 	Tenants       []Tenant // added, or replaced by ID
@@ -218,6 +222,8 @@ func (s *Setup) with(c Configure) (*Setup, error) {
 	next.Revision++
 	next.Epoch = max(s.Epoch, c.Epoch)
 	next.life = max(s.life, c.Life)
+	next.Generation = max(s.Generation, c.Generation)
+	next.Revoked = *cmp.Or(c.Revoked, &s.Revoked)
 	next.Era = max(s.Era, c.Era)
 	next.protocol = max(s.protocol, c.Protocol)
 	next.Settings = *cmp.Or(c.Settings, &s.Settings)

@@ -111,6 +111,9 @@ func (r *Registry) insert(c *record) bool {
 	}
 	r.coflows[c.ID] = c
 	a.named[c.Name] = c
+	if c.live != nil {
+		r.countRanges(a, chargedRanges(c.live.seal))
+	}
 	switch c.State {
 	case coflow.Queued:
 		r.live[c.ID] = c

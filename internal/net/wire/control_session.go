@@ -101,6 +101,7 @@ func (v *SetupVersion) walk(f *fields) {
 type Directory struct {
 	Members        []string // where agents reach the coordinators
 	RevokedTenants []coflow.Tenant
+	RevokedTokens  []uint64    // by their marks; see coflow.Ticket
 	Hosts          []HostEntry // sorted by number
 	Version        SetupVersion
 	Settings       coflow.Settings
@@ -146,6 +147,7 @@ func (d *Directory) walk(f *fields) {
 	text(f, 6, &d.Signature)
 	list(f, 7, &d.Tenants, (*TenantEntry).walk)
 	integer(f, 8, &d.Life)
+	list(f, 9, &d.RevokedTokens, func(mark *uint64, f *fields) { integer(f, 1, mark) })
 }
 
 // A TenantEntry lets an agent schedule a tenant's connections that come with no ticket.

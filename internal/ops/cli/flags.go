@@ -103,6 +103,7 @@ func (c *connection) resolve() (err error) {
 	if err != nil {
 		return badInputf("reading the CA certificate: %w", err)
 	}
+	c.CurrentCA = c.currentCA
 	c.Token = os.Getenv("SHUFFLEFAIR_TOKEN")
 	if c.tokenFile != "" {
 		c.CurrentToken, err = client.TokenFile(c.tokenFile)
@@ -112,6 +113,15 @@ func (c *connection) resolve() (err error) {
 		c.Token = c.CurrentToken()
 	}
 	return nil
+}
+
+// currentCA lets a long command outlive a replacement of the authority. While the file is unusable, its first text serves.
+func (c *connection) currentCA() []byte {
+	text, _ := os.ReadFile(c.caFile)
+	if _, err := trust.ClientTLS(text); err != nil {
+		return c.CA
+	}
+	return text
 }
 
 // client connects to the cluster. The caller closes it.

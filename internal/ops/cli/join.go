@@ -1,10 +1,12 @@
 package cli
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
@@ -36,7 +38,8 @@ func newJoinCommand() *cobra.Command {
 		Long: `Join generates a key, has the cluster certify it, and writes all that 'shufflefair agent' needs. The key never leaves this host.
 
 Run it before every start of the agent. A host that has joined already needs no token and no coordinator for that: it takes the
-address that is given, and the cluster follows when the agent starts. A host that has been removed joins anew.`,
+address that is given, and the cluster follows when the agent starts. A host joins anew if it has been removed, if its credentials are
+damaged or have expired, or if it has missed a replacement of the authority.`,
 		Example: "  shufflefair join --coordinators c1.example.com:7400 --ca ca.pem --token-file join.token --address 10.0.1.17",
 		Args:    cobra.NoArgs,
 	}
@@ -77,15 +80,19 @@ func (j *joiner) file() string { return filepath.Join(j.dir, config.FileName) }
 // run joins or moves the host, and returns the words that say what has happened, such as "has joined".
 func (j *joiner) run(ctx context.Context, c *client.Client) (outcome string, err error) {
 	if _, err := os.Stat(filepath.Join(j.dir, trust.NodeFile)); err != nil {
-		return j.join(ctx, c, nil)
+		return j.join(ctx, c)
+	}
+	if _, err := trust.LoadNode(j.dir); err != nil && !errors.Is(err, fs.ErrPermission) {
+		fmt.Fprintf(j.cmd.ErrOrStderr(), "This host joins anew, as its credentials are of no use (%v).\n", err)
+		return j.join(ctx, c)
 	}
 	node, err := config.LoadAgent(config.Overrides{File: j.file()})
 	if err != nil {
 		return "", err
 	}
-	if wasRemoved(ctx, node) {
+	if wasRemoved(ctx, node) || j.missedNewAuthority(ctx, node) {
 		fmt.Fprintf(j.cmd.ErrOrStderr(), "The cluster no longer knows %s, so it joins anew.\n", node.Self.Name)
-		return j.join(ctx, c, node)
+		return j.join(ctx, c)
 	}
 	was := node.Self
 	if j.cmd.Flags().Changed("name") && j.wanted.Name != was.Name {
@@ -117,8 +124,24 @@ func wasRemoved(ctx context.Context, node *config.Node[config.Host]) bool {
 	return connect.CodeOf(node.Trust.Renew(ctx, false, renewer(node.Cluster, node.Trust))) == connect.CodeUnauthenticated
 }
 
-// join enrols the host. If former is not nil, its files are replaced, but only once the cluster has admitted the new host.
-func (j *joiner) join(ctx context.Context, c *client.Client, former *config.Node[config.Host]) (outcome string, err error) {
+// missedNewAuthority reports whether a coordinator that --ca vouches for is signed by an authority that the node lacks.
+func (j *joiner) missedNewAuthority(ctx context.Context, node *config.Node[config.Host]) bool {
+	given, err := os.ReadFile(j.cmd.Flag("ca").Value.String())
+	if err != nil || bytes.Equal(given, node.Trust.Roots()) {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(ctx, membershipTimeout)
+	defer cancel()
+	for _, c := range node.Coordinators {
+		if shown, err := trust.Probe(ctx, c.Agents, given); err == nil && shown.Identity.Cluster == node.Name {
+			return !slices.Contains(node.Trust.Describe().Trusts, shown.SignedBy)
+		}
+	}
+	return false
+}
+
+// join enrols the host. The files of a former host are replaced, but only once the cluster has admitted the new one.
+func (j *joiner) join(ctx context.Context, c *client.Client) (outcome string, err error) {
 	// An unwritable directory must be found before the cluster has given out the name.
 	if err := errors.Join(os.MkdirAll(j.dir, 0o755), unix.Access(j.dir, unix.W_OK)); err != nil {
 		return "", badInputf("cannot write to %s: %w", j.dir, err)
@@ -137,15 +160,19 @@ func (j *joiner) join(ctx context.Context, c *client.Client, former *config.Node
 	if err != nil {
 		return "", err
 	}
-	if former != nil {
+	if former, err := config.Load(j.file()); err == nil {
 		if err := agent.Forget(former.Paths.Data); err != nil {
 			return "", err
 		}
 	}
-	if err := os.WriteFile(j.file(), []byte(answer.Configuration), 0o644); err != nil {
+	// The certificate goes first and comes last, so that a crash leaves a host that joins again, and never a mixture.
+	if err := os.RemoveAll(filepath.Join(j.dir, trust.NodeFile)); err != nil {
 		return "", err
 	}
-	if err := applicant.Credentials(issuanceOf(answer.Grant)).Write(j.dir); err != nil {
+	if err := durable.WriteFile(j.file(), []byte(answer.Configuration), 0o644); err != nil {
+		return "", err
+	}
+	if err := applicant.Credentials(issuanceOf(answer.Grant)).Save(j.dir); err != nil {
 		return "", err
 	}
 	// The cluster will not certify this name twice, so the files must outlast a power loss.

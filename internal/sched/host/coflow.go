@@ -57,6 +57,7 @@ func (h *Host) coflowOf(now coflow.Time, id coflow.ID) *hostCoflow {
 	c := h.coflowsByID[id]
 	if c == nil {
 		c = &hostCoflow{id: id, since: now, progress: progress{readAt: now}}
+		c.state = h.closed.stateOf(id)
 		h.coflowsByID[id] = c
 		h.coflows = append(h.coflows, c)
 		h.nextReview = min(h.nextReview, now+gate.ReviewPeriod)
@@ -270,6 +271,7 @@ func (h *Host) reviewCoflows(now coflow.Time) {
 			return false
 		}
 		h.keepDeliveries(c)
+		h.closed.add(c.id, c.state)
 		delete(h.coflowsByID, c.id)
 		return true
 	})

@@ -21,7 +21,8 @@ type flow struct {
 	Reader coflow.Reader // likewise, if the writer has met one under an earlier agent
 
 	coflow *hostCoflow
-	peer   *peer // nil on the receiving side until a sender has opened the flow
+	token  uint64 // of the ticket that it was opened with
+	peer   *peer  // nil on the receiving side until a sender has opened the flow
 	gated  gate.Flow
 	side   coflow.Side
 	index  int  // in flows.all

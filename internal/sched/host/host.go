@@ -92,6 +92,7 @@ type Host struct {
 	extremes
 
 	life          coflow.Life
+	closed        closedCoflows
 	formerHolds   map[coflow.ID]int // holds on coflows of earlier lives that have not been released
 	coflowsByID   map[coflow.ID]*hostCoflow
 	coflows       []*hostCoflow // the same, oldest first, since a map's order would make runs differ

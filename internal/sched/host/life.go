@@ -34,6 +34,7 @@ func (h *Host) EnterLife(now coflow.Time, life coflow.Life) (forgot bool) {
 	h.coflows = nil
 	clear(h.coflowsByID)
 	h.oldDeliveries = outcomes{}
+	h.closed = closedCoflows{}
 	h.ackVersion++
 	h.LeaderChanged(now)
 	return true

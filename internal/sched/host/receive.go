@@ -99,6 +99,7 @@ func (h *Host) AttachAs(now coflow.Time, t coflow.Ticket, key coflow.FlowKey, re
 	} else if in.hasReader() || in.Reader.Differs(reader) {
 		return nil, fmt.Errorf("%v has a reader: %w", key, ErrDuplicateFlow)
 	}
+	in.token = t.Token
 	sameOffset := in.offset == from
 	in.Reader = cmp.Or(in.Reader, reader)
 	in.readerState = untried

@@ -91,7 +91,7 @@ func (h *Host) open(now coflow.Time, t coflow.Ticket, key coflow.FlowKey, to cof
 	c := h.coflowFor(now, t)
 	from := out.acked
 	out.flow = flow{
-		Key: key, Peer: to, coflow: c, peer: h.peer(to), side: coflow.Egress,
+		Key: key, Peer: to, coflow: c, token: t.Token, peer: h.peer(to), side: coflow.Egress,
 		offset: from, ready: from, want: from, readerState: untried, lostAt: coflow.Never,
 	}
 	if err := h.admitOutbound(now, out); err != nil {

@@ -6,3 +6,7 @@ package apiv1
 
 // MaxRequest is the most bytes that a request may have, which is enough to name 10,000 hosts.
 const MaxRequest = 1 << 20
+
+// GenerationHeader carries the generation of an administrator's call, and in a refusal the cluster's. A call that changes the
+// cluster is refused if its generation is lower than one that the leader has seen. So a late copy of it undoes nothing.
+const GenerationHeader = "Shufflefair-Generation"

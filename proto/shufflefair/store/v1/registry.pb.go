@@ -1168,6 +1168,8 @@ type Configure struct {
 	Protocol      uint32                 `protobuf:"varint,14,opt,name=protocol" json:"protocol,omitempty"`
 	Life          uint64                 `protobuf:"varint,15,opt,name=life" json:"life,omitempty"`
 	Era           uint64                 `protobuf:"varint,16,opt,name=era" json:"era,omitempty"`
+	Generation    uint64                 `protobuf:"varint,17,opt,name=generation" json:"generation,omitempty"`
+	Revoked       *Expiries              `protobuf:"bytes,18,opt,name=revoked" json:"revoked,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1312,6 +1314,20 @@ func (x *Configure) GetEra() uint64 {
 		return x.Era
 	}
 	return 0
+}
+
+func (x *Configure) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+func (x *Configure) GetRevoked() *Expiries {
+	if x != nil {
+		return x.Revoked
+	}
+	return nil
 }
 
 type Settings struct {
@@ -2628,7 +2644,7 @@ const file_shufflefair_store_v1_registry_proto_rawDesc = "" +
 	"\x06Expire\x12!\n" +
 	"\fspare_queued\x18\x01 \x01(\bR\vspareQueued\x12\x1f\n" +
 	"\vspare_ended\x18\x02 \x01(\bR\n" +
-	"spareEnded\"\xa9\x05\n" +
+	"spareEnded\"\x83\x06\n" +
 	"\tConfigure\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12:\n" +
@@ -2646,7 +2662,11 @@ const file_shufflefair_store_v1_registry_proto_rawDesc = "" +
 	"\aissuers\x18\r \x01(\v2\x1d.shufflefair.store.v1.IssuersR\aissuers\x12\x1a\n" +
 	"\bprotocol\x18\x0e \x01(\rR\bprotocol\x12\x12\n" +
 	"\x04life\x18\x0f \x01(\x04R\x04life\x12\x10\n" +
-	"\x03era\x18\x10 \x01(\x04R\x03era\"x\n" +
+	"\x03era\x18\x10 \x01(\x04R\x03era\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x11 \x01(\x04R\n" +
+	"generation\x128\n" +
+	"\arevoked\x18\x12 \x01(\v2\x1e.shufflefair.store.v1.ExpiriesR\arevoked\"x\n" +
 	"\bSettings\x12\x16\n" +
 	"\x06policy\x18\x01 \x01(\rR\x06policy\x12\x14\n" +
 	"\x05slice\x18\x02 \x01(\x01R\x05slice\x12\x14\n" +
@@ -2827,24 +2847,25 @@ var file_shufflefair_store_v1_registry_proto_depIdxs = []int32{
 	19, // 20: shufflefair.store.v1.Configure.hosts:type_name -> shufflefair.store.v1.Host
 	22, // 21: shufflefair.store.v1.Configure.expiries:type_name -> shufflefair.store.v1.Expiries
 	24, // 22: shufflefair.store.v1.Configure.issuers:type_name -> shufflefair.store.v1.Issuers
-	21, // 23: shufflefair.store.v1.Invitations.all:type_name -> shufflefair.store.v1.Invitation
-	23, // 24: shufflefair.store.v1.Expiries.all:type_name -> shufflefair.store.v1.Expiry
-	25, // 25: shufflefair.store.v1.Issuers.all:type_name -> shufflefair.store.v1.Issuer
-	26, // 26: shufflefair.store.v1.Issuer.rules:type_name -> shufflefair.store.v1.Rule
-	28, // 27: shufflefair.store.v1.AddedMembers.all:type_name -> shufflefair.store.v1.AddedMember
-	15, // 28: shufflefair.store.v1.Registry.setup:type_name -> shufflefair.store.v1.Configure
-	4,  // 29: shufflefair.store.v1.Registry.fences:type_name -> shufflefair.store.v1.Fence
-	30, // 30: shufflefair.store.v1.Registry.live:type_name -> shufflefair.store.v1.Coflow
-	30, // 31: shufflefair.store.v1.Registry.ended:type_name -> shufflefair.store.v1.Coflow
-	3,  // 32: shufflefair.store.v1.Registry.reserved:type_name -> shufflefair.store.v1.Reservation
-	31, // 33: shufflefair.store.v1.Coflow.unfinished:type_name -> shufflefair.store.v1.Unfinished
-	6,  // 34: shufflefair.store.v1.Unfinished.seal:type_name -> shufflefair.store.v1.Seal
-	11, // 35: shufflefair.store.v1.Unfinished.progress:type_name -> shufflefair.store.v1.Progress
-	36, // [36:36] is the sub-list for method output_type
-	36, // [36:36] is the sub-list for method input_type
-	36, // [36:36] is the sub-list for extension type_name
-	36, // [36:36] is the sub-list for extension extendee
-	0,  // [0:36] is the sub-list for field type_name
+	22, // 23: shufflefair.store.v1.Configure.revoked:type_name -> shufflefair.store.v1.Expiries
+	21, // 24: shufflefair.store.v1.Invitations.all:type_name -> shufflefair.store.v1.Invitation
+	23, // 25: shufflefair.store.v1.Expiries.all:type_name -> shufflefair.store.v1.Expiry
+	25, // 26: shufflefair.store.v1.Issuers.all:type_name -> shufflefair.store.v1.Issuer
+	26, // 27: shufflefair.store.v1.Issuer.rules:type_name -> shufflefair.store.v1.Rule
+	28, // 28: shufflefair.store.v1.AddedMembers.all:type_name -> shufflefair.store.v1.AddedMember
+	15, // 29: shufflefair.store.v1.Registry.setup:type_name -> shufflefair.store.v1.Configure
+	4,  // 30: shufflefair.store.v1.Registry.fences:type_name -> shufflefair.store.v1.Fence
+	30, // 31: shufflefair.store.v1.Registry.live:type_name -> shufflefair.store.v1.Coflow
+	30, // 32: shufflefair.store.v1.Registry.ended:type_name -> shufflefair.store.v1.Coflow
+	3,  // 33: shufflefair.store.v1.Registry.reserved:type_name -> shufflefair.store.v1.Reservation
+	31, // 34: shufflefair.store.v1.Coflow.unfinished:type_name -> shufflefair.store.v1.Unfinished
+	6,  // 35: shufflefair.store.v1.Unfinished.seal:type_name -> shufflefair.store.v1.Seal
+	11, // 36: shufflefair.store.v1.Unfinished.progress:type_name -> shufflefair.store.v1.Progress
+	37, // [37:37] is the sub-list for method output_type
+	37, // [37:37] is the sub-list for method input_type
+	37, // [37:37] is the sub-list for extension type_name
+	37, // [37:37] is the sub-list for extension extendee
+	0,  // [0:37] is the sub-list for field type_name
 }
 
 func init() { file_shufflefair_store_v1_registry_proto_init() }
