@@ -115,6 +115,20 @@ Each entry says how one bug showed, what caused it, how it was fixed and which t
 
 ### Connections in place
 
+- 2027-01-05 [T2: A coflow in place was complete, and its bytes were lost](a-coflow-in-place-completed-without-its-bytes.md)
+- 2027-01-05 [T5, T8, A7, A11, T30: The end of a socket went unseen](the-end-of-a-socket-went-unseen.md)
+- 2027-01-05 [T3, A4, T9, A12: Connections in place stood still for seconds](probes-stopped-the-trickle.md)
+- 2027-01-05 [A3: A connection in place got a third of its share](a-connection-got-a-third-of-its-share.md)
+- 2027-01-05 [T11: Counts in place were too high and too low](counts-in-place-were-of-grants.md)
+- 2027-01-05 [T4: A socket that was bound to its interface escaped](a-bound-socket-escaped.md)
+- 2027-01-05 [T12: A socket that ignored resets kept its slot](a-deaf-socket-kept-its-slot.md)
+- 2027-01-05 [T13, T18: The kernel intercepted connections by their port alone](the-kernel-intercepted-by-port-alone.md)
+- 2027-01-05 [T14, T31: An interface changed, and the agent did not notice](an-interface-changed-unnoticed.md)
+- 2027-01-05 [T17: Connections towards a paused agent only trickled](a-paused-agent-got-no-floor.md)
+- 2027-01-05 [Part of T10: A claim returned before it held](a-claim-returned-before-it-held.md)
+- 2027-01-05 [T16: Resting programs in a container hid a stall](unseen-programs-hid-a-stall.md)
+- 2027-01-05 [T33: A test raced with the dial that warms a link](a-test-raced-with-a-warming-dial.md)
+- 2027-01-05 [T32: A damaged ACK was repeated with a good checksum](a-damaged-ack-was-repeated.md)
 
 ### Clients and commands
 

@@ -162,10 +162,13 @@ func (k *sink) handle(m *wire.Local, _ *bufchain.Chain) error {
 	a := k.session.agent
 	validPosition := m.Bytes <= m.Offset && k.held <= m.Offset && m.Offset <= k.delivered
 	switch {
-	case (m.Op == wire.OpTaken || m.Op == wire.OpReading) && validPosition:
+	case (m.Op == wire.OpTaken || m.Op == wire.OpReading || m.Op == wire.OpPassedOn) && validPosition:
 		k.advance(m)
 		k.update()
-		if m.Op == wire.OpReading {
+		if m.Op == wire.OpPassedOn {
+			k.in.ReaderIsUnseen(a.now)
+		}
+		if m.Op != wire.OpTaken {
 			a.core.Answered(a.now, k.in, k.read)
 		}
 	case m.Op == wire.OpConfirm && k.unproven:

@@ -4,7 +4,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"slices"
 	"strings"
 	"time"
 
@@ -22,6 +21,10 @@ type header struct {
 	Ours   bool        // The claim was made on the sending host.
 	Closed bool
 	Awaits bool // The sending host expects a flow in return.
+	// Established says that the receiving host has taken the claim up before.
+	Established bool
+	Ruler       ruler        // This measures the bytes that the sending host sends.
+	From        coflow.Bytes // The flow begins at this offset in them.
 }
 
 // Offered implements agent.InPlace. A ticket's signature is checked without the agent's lock.
@@ -53,10 +56,15 @@ func (s *Service) Offered(key coflow.FlowKey, from coflow.Host, text string) {
 // accept takes a flow that the other host has opened. A claim that is known already outlives its ticket.
 func (s *Service) accept(key coflow.FlowKey, from coflow.Host, h header, ticket coflow.Ticket, badTicket error) error {
 	tuple := h.Tuple.Mirror()
-	cl := s.find(tuple, h.Serial, from)
+	cl := s.byName[claimName{tuple, h.Serial, from}]
 	if cl == nil {
 		port := tuple.Local.Port()
-		if badTicket != nil {
+		switch judged := !key.Coflow.Standing(); {
+		case judged && !h.Ours:
+			return fmt.Errorf("%w: its claim is over on %s", ErrBroken, s.node.Self.Name)
+		case judged && h.Established:
+			return fmt.Errorf("%s has lost its bytes, or its record of them", s.node.Self.Name)
+		case badTicket != nil:
 			return badTicket
 		}
 		if h.Ours && !s.node.TunnelPorts.Contains(port) && !s.node.InPlace.UnclaimedPorts.Contains(port) && port != s.node.InPlace.Probe() {
@@ -79,19 +87,7 @@ func (s *Service) accept(key coflow.FlowKey, from coflow.Host, h header, ticket 
 	if h.Awaits && cl.sender == nil { // An empty flow tells the other host that nothing more will come.
 		cl.sender = &sender{claim: cl, stage: finished}
 	}
-	return cl.receive(key)
-}
-
-func (s *Service) find(t clamp.Tuple, serial uint64, peer coflow.Host) *claim {
-	c := s.byTuple[t]
-	if c == nil {
-		return nil
-	}
-	i := slices.IndexFunc(c.claims, func(cl *claim) bool { return cl.Serial == serial && cl.Peer == peer })
-	if i < 0 {
-		return nil
-	}
-	return c.claims[i]
+	return cl.receive(key, h)
 }
 
 // acceptClaim takes in a claim of which this host has no record.
@@ -115,7 +111,7 @@ type refusal string
 
 func (r refusal) Error() string { return string(r) }
 
-func (r refusal) Is(cause error) bool { return strings.HasPrefix(string(r), cause.Error()) }
+func (r refusal) Is(cause error) bool { return strings.Contains(string(r), cause.Error()) }
 
 // refusalIn returns the other host's refusal, or nil if that is not why a flow ended.
 func refusalIn(err error) error {

@@ -77,8 +77,8 @@ func (c *connection) countWire() (lead [2]int) {
 
 // endings are the events after which nothing more passes a port. The index is a coflow.Side.
 var endings = [2]clamp.Events{
-	coflow.Egress:  clamp.FinSent | clamp.Reset | clamp.Gone,
-	coflow.Ingress: clamp.FinSeen | clamp.Reset | clamp.Gone,
+	coflow.Egress:  clamp.FinSent | clamp.Gone,
+	coflow.Ingress: clamp.FinSeen | clamp.Gone,
 }
 
 // reserveForWire tells the gates how much room to keep. It is called in each sweep.

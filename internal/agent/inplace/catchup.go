@@ -8,7 +8,7 @@ import (
 	"github.com/shufflefair/shufflefair/internal/sched/host"
 )
 
-// A coflow's count is of grants, and a starved coflow gets few. The bytes that its connections have sent through their
+// A receiver counts only bytes that grants have announced, and a starved coflow gets few. The bytes that its connections have sent through their
 // standing windows and by the trickle would be missing from that count for many seconds, and would delay its completion.
 // So the sending agent has such bytes granted ahead of all others, once they are overdue. They have passed both ports
 // already, and the grants let nothing more out.

@@ -40,7 +40,7 @@ func (m membership) read(readTicket func(string) (coflow.Ticket, error)) (coflow
 	return coflow.Ticket{}, errors.New("it has neither a ticket nor a tenant")
 }
 
-// claimTerms are what the kernel keeps of a claim, for the next agent.
+// claimTerms are what never changes about a claim.
 type claimTerms struct {
 	membership
 	Serial uint64 // The serial rises with each claim on one connection.
@@ -49,10 +49,22 @@ type claimTerms struct {
 	User   uint32
 }
 
+// claimProgress is what the next agent must know of a claim, besides its terms.
+type claimProgress struct {
+	Established bool         `json:",omitempty"` // Both agents have taken the claim up.
+	Outbound    ruler        // This measures the bytes that leave this host.
+	Size        coflow.Bytes `json:",omitempty"` // So many leave it in all. That is known once the claim's sender drains.
+	Tally       tally
+}
+
 // A claim is one coflow's use of a connection. It is current until it is released or replaced, or the socket ends. It is
-// then closed, and lasts until its bytes have been granted and read.
+// then closed, and lasts until its bytes have been granted and read, or some are lost.
+//
+// The host on which a claim was made judges it, because the coflow waits for that host. It confirms its inbound flow
+// last of all, so the other host keeps the claim for as long as the judge may ask about it.
 type claim struct {
 	claimTerms
+	claimProgress
 	ticket  coflow.Ticket
 	conn    *connection
 	closed  bool
@@ -61,10 +73,8 @@ type claim struct {
 	noteKey uint32 // The kernel keeps the claim under this key. It is 0 if the kernel does not.
 	// awaitsInbound is true until the program has read the other host's bytes, or the claim is aborted.
 	awaitsInbound bool
-	// excused is true if nothing depends on the program's reading: it has released the claim, or the coflow has ended.
-	excused  bool
-	sender   *sender
-	receiver *receiver
+	sender        *sender
+	receiver      *receiver
 
 	beganAt   coflow.Time
 	inquireAt coflow.Time
@@ -142,7 +152,8 @@ func (s *Service) claim(r Request, ticket coflow.Ticket) (*claim, error) {
 // nextSerial uses the clock, because this host may have forgotten the connection while the other has not.
 func (c *connection) nextSerial() uint64 { return max(c.serial+1, uint64(time.Now().UnixNano())) }
 
-// Release closes a connection's claim, if it has one. The connection runs on as one that was never claimed.
+// Release closes a connection's claim, if it has one. The connection runs on as one that was never claimed, but the
+// bytes that were written before must still be read.
 func (s *Service) Release(t clamp.Tuple, user uint32) error {
 	return s.withLock(func() error {
 		c := s.byTuple[t]
@@ -154,7 +165,6 @@ func (s *Service) Release(t clamp.Tuple, user uint32) error {
 		}
 		for _, cl := range c.claims {
 			cl.close()
-			cl.excused = cl.excused || cl.isOf(user)
 		}
 		c.update()
 		return nil
@@ -169,7 +179,8 @@ func (c *connection) add(t claimTerms, ticket coflow.Ticket) (*claim, error) {
 	}
 	s.claims[ticket.Tenant]++
 	cl := &claim{claimTerms: t, ticket: ticket, conn: c, closed: true, awaitsInbound: true, answered: make(chan struct{})}
-	cl.excused = ticket.Coflow.Standing()
+	cl.Outbound = c.nextRuler()
+	s.byName[cl.name()] = cl
 	cl.holding = s.locked.Core().Hold(s.locked.Now(), ticket) == nil // After a seal its flows hold the coflow.
 	cl.counted = s.locked.Core().BeginInPlace(s.locked.Now(), ticket)
 	cl.beganAt = s.locked.Now()
@@ -198,25 +209,45 @@ func (c *connection) begin(t claimTerms, ticket coflow.Ticket) (*claim, error) {
 		return nil, err
 	}
 	cl.closed = false
+	cl.Established = !t.Ours
+	cl.Tally.store(c.Memo())
 	err = cl.save()
 	if err != nil {
 		err = fmt.Errorf("%w: %w", ErrUnavailable, err)
 		cl.abort(err)
 		return nil, err
 	}
+	cl.start()
+	return cl, nil
+}
+
+// start has a current claim take the connection's bytes.
+func (cl *claim) start() {
+	c := cl.conn
 	cl.sender = &sender{claim: cl, awaits: true}
-	c.serial = t.Serial
-	if t.isUnclaimed() {
+	c.serial = cl.Serial
+	if cl.isUnclaimed() {
 		c.ShutTrickle()
 		c.writeOffAdvance()
-		c.advance = advance{tenant: c.service.advanceOf(t.Tenant), quietAt: c.State().Sent}
+		c.advance = advance{tenant: c.service.advanceOf(cl.Tenant), quietAt: c.State().Sent}
 	}
 	if c.mode != clamp.Watched {
 		c.LimitSending(c.limit())
 		c.inject(widenSendWindow)
 	}
-	return cl, nil
 }
+
+// A claimName is how the other host refers to a claim. Its addresses alone may be a newer connection's too.
+type claimName struct {
+	tuple  clamp.Tuple
+	serial uint64
+	peer   coflow.Host
+}
+
+func (cl *claim) name() claimName { return claimName{cl.conn.Tuple, cl.Serial, cl.Peer} }
+
+// isJudged reports whether the fate of the claim's bytes matters. A standing coflow neither completes nor fails.
+func (cl *claim) isJudged() bool { return !cl.ticket.Coflow.Standing() }
 
 func (cl *claim) isOf(user uint32) bool { return cl.Ours && cl.User == user }
 
@@ -245,18 +276,33 @@ func (cl *claim) close() {
 	if s := cl.conn.service; !cl.Ours && s.node.InPlace.UnclaimedPorts.Contains(cl.conn.Local.Port()) {
 		cl.conn.heldUntil = s.locked.Now() + overdueAfter
 	}
-	if cl.ticket.Coflow.Standing() { // That coflow never completes, so no later agent has to wait for these bytes.
-		cl.unsave()
-	} else if cl.noteKey != 0 {
-		_ = cl.save() // If the note stays as it was, the other agent tells the next one that the claim is closed.
-	}
 	cl.conn.Refresh()
 	if cl.sender != nil {
 		cl.sender.drain(cl.conn.State())
 	}
+	if !cl.isJudged() { // No later agent has to wait for these bytes.
+		cl.unsave()
+	} else if cl.noteKey != 0 {
+		_ = cl.save() // If the note stays as it was, the other agent tells the next one that the claim is closed.
+	}
 }
 
-// abort ends a claim at once, with its flows.
+// lose ends a claim of which n bytes will never be read.
+func (cl *claim) lose(n coflow.Bytes, fate string) {
+	why := fmt.Errorf("%w with %d bytes %s on %s", ErrBroken, n, fate, cl.conn.service.node.Self.Name)
+	cl.reportLoss(why)
+	cl.abort(why)
+}
+
+func (cl *claim) reportLoss(why error) {
+	s := cl.conn.service
+	reason := fmt.Sprintf("in place from %v: %v", cl.conn.Tuple, why)
+	s.locked.Core().Lose(s.locked.Now(), cl.ticket, reason)
+	cl.saveLoss(reason)
+}
+
+// abort ends a claim at once, with its flows. Nothing can then show that its bytes were read, so its judge takes them
+// for lost, unless the claim never took hold, or the seal leaves connections out.
 func (cl *claim) abort(why error) {
 	c := cl.conn
 	if why != nil && !cl.closed && cl.isAnswered() && c.interception == notIntercepted && !errors.Is(why, ErrBroken) {
@@ -264,6 +310,9 @@ func (cl *claim) abort(why error) {
 	}
 	if why == nil {
 		why = ErrBroken
+	}
+	if cl.Ours && cl.Established && !errors.Is(why, host.ErrNotSealed) {
+		cl.reportLoss(why)
 	}
 	cl.close()
 	cl.answer(why)
@@ -290,28 +339,18 @@ func (cl *claim) finishIfDone(st clamp.State) bool {
 	if !cl.closed || cl.sender != nil || cl.receiver != nil || cl.awaitsInbound {
 		return false
 	}
-	if leavesUnread(st) && !cl.excused {
-		return false
-	}
 	s := cl.conn.service
 	cl.answer(ErrBroken)
 	cl.unsave()
+	if s.byName[cl.name()] == cl {
+		delete(s.byName, cl.name())
+	}
 	s.claims[cl.ticket.Tenant]--
 	s.locked.Core().EndConnection(s.locked.Now(), cl.counted)
 	if cl.holding {
 		s.locked.Core().Release(s.locked.Now(), cl.ticket.Coflow)
 	}
 	return true
-}
-
-// leavesUnread reports whether the peer has sent its last byte, and the program has not read it. That holds a claim's
-// coflow even when the other host has lost the claim. If the program has closed its socket, the peer's may have seen no
-// error, so only the coflow's time-out can tell the job.
-func leavesUnread(st clamp.State) bool {
-	if st.Has(clamp.Reset | clamp.Gone) {
-		return st.Has(clamp.Discarded)
-	}
-	return st.Has(clamp.FinSeen) && st.Received.Since(st.Read) > 0
 }
 
 // inquire opens an empty flow if a closed claim has long been waiting for the end of its inbound one. The other agent may
@@ -325,16 +364,8 @@ func (cl *claim) inquire(now coflow.Time) {
 	}
 }
 
-// renewGoals renews the points that a claim waits for, since sequence numbers may have wrapped while the agent stood still.
-func (cl *claim) renewGoals(st clamp.State) {
-	if cl.sender != nil && cl.sender.stage == draining {
-		cl.sender.until = st.Written
-	}
-	if cl.awaitsReader() {
-		cl.receiver.until = st.Received
-	}
-}
-
 func (cl *claim) holdsWindow() bool { return !cl.closed || cl.sender != nil && !cl.sender.isGranted() }
 
-func (cl *claim) awaitsReader() bool { return cl.receiver != nil && cl.receiver.finishedAt != 0 }
+func (cl *claim) awaitsReader() bool {
+	return cl.receiver != nil && cl.receiver.finished && !cl.receiver.taken
+}

@@ -164,8 +164,7 @@ func TestAConnectionMayEndWhileItsAgentIsDead(t *testing.T) {
 func TestClosingWithUnreadBytesIsNoAcknowledgement(t *testing.T) {
 	forEachEnding(t, func(b *testbed, cf client.Coflow, reader *net.TCPConn) {
 		reader.Close()
-		b.expectActive(cf)
-		must(b.job.Cancel(b.ctx, cf.ID, "test"))
+		b.expectFailure(cf, "5 bytes unread")
 		b.expectNothingLeft()
 	})
 }

@@ -1,6 +1,7 @@
 package inplace
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"time"
@@ -14,8 +15,10 @@ const (
 	// grants which pile up while TCP is held back by something else, such as a loss.
 	lookahead      = 3 * time.Millisecond
 	leastLookahead = 64 << 10
-	// A socket that ends with no packet, by a timeout, is noticed within refreshPeriod.
+	// What a program does with no packet to show for it is noticed within refreshPeriod.
 	refreshPeriod = time.Second
+	// A socket that has ignored its resets for this long is destroyed.
+	resetPatience = 200 * time.Millisecond
 	// A connection that is this far ahead of its grants is not being held by the kernel.
 	escapedAfter = 16 << 20
 )
@@ -43,8 +46,9 @@ type connection struct {
 
 	heldUntil coflow.Time // On a listed port another claim follows each one, and the window must not open in between.
 	refreshAt coflow.Time
-	mustReset bool // The coflow was cancelled or has failed, or the tenant has too many connections.
-	escaped   bool // The log has said that the kernel does not hold the connection.
+	destroyAt coflow.Time // This is 0 until the first reset.
+	mustReset bool        // The coflow was cancelled or has failed, or the tenant has too many connections.
+	escaped   bool        // The log has said that the kernel does not hold the connection.
 
 	// The injector's lock guards these two fields.
 	pendingInjections injection
@@ -67,13 +71,13 @@ func (c *connection) update() {
 	st := c.State()
 	for _, cl := range c.claims {
 		switch {
-		case isBroken(st):
+		case isBroken(st) && !(cl.isJudged() && cl.Established):
 			cl.abort(ErrBroken)
 		case st.Has(clamp.Gone):
 			cl.close()
 		}
 	}
-	running := !c.mustReset && !isBroken(st) && !st.Has(clamp.Gone)
+	running := !c.mustReset && !st.Has(clamp.Gone)
 	if running && c.interception != notIntercepted && c.current() == nil {
 		c.claimForUser()
 	}
@@ -82,8 +86,7 @@ func (c *connection) update() {
 	wakeBeyond := c.request(st)
 	c.claims = slices.DeleteFunc(c.claims, func(cl *claim) bool { return cl.finishIfDone(st) })
 	c.setMode()
-	c.updateEnding(st)
-	if len(c.claims) == 0 && (c.mode == clamp.Watched || st.Has(clamp.Gone)) && !c.EndingDelayed() {
+	if len(c.claims) == 0 && (c.mode == clamp.Watched || st.Has(clamp.Gone)) {
 		c.service.forget(c)
 		return
 	}
@@ -96,7 +99,7 @@ func (c *connection) update() {
 
 // isBroken reports whether the socket has ended in some other way than by an orderly close.
 func isBroken(st clamp.State) bool {
-	return st.Has(clamp.Reset) || st.Has(clamp.Gone) && !st.Has(clamp.FinSent)
+	return st.Has(clamp.Gone) && (!st.Has(clamp.FinSent) || st.Acked != st.Sent)
 }
 
 // request gives the bytes that TCP could send to the flows that they belong to. It returns the point beyond which a
@@ -187,7 +190,7 @@ func (c *connection) setMode() {
 	c.SetMode(mode)
 	switch {
 	case was == clamp.Watched:
-		c.inject(narrowSendWindow)
+		c.Narrow() // This cannot wait in the injector's queue, since the program writes as soon as its claim is answered.
 	case was == clamp.BothWays:
 		c.inject(widenSendWindow | advertiseReceiveWindow)
 	case mode == clamp.Watched:
@@ -214,9 +217,6 @@ func (c *connection) resume() {
 		c.granted = st.Sent
 		c.requested = c.requested.Plus(ahead)
 	}
-	for _, cl := range c.claims {
-		cl.renewGoals(st)
-	}
 	c.arrivals.expect(c.service.locked.Now(), st)
 	c.LimitSending(c.limit())
 	c.inject(narrowSendWindow | advertiseReceiveWindow)
@@ -225,8 +225,7 @@ func (c *connection) resume() {
 // check does the periodic work that no packet prompts. Each sweep calls it.
 func (c *connection) check() {
 	now := c.service.locked.Now()
-	isEnding := c.State().Events&^clamp.Intercepted != 0
-	if now >= c.refreshAt || isEnding || slices.ContainsFunc(c.claims, (*claim).awaitsReader) {
+	if now >= c.refreshAt || slices.ContainsFunc(c.claims, (*claim).awaitsReader) {
 		c.refreshAt = now + refreshPeriod
 		c.Refresh()
 	}
@@ -239,7 +238,12 @@ func (c *connection) check() {
 	}
 	switch {
 	case c.mustReset:
+		c.destroyAt = cmp.Or(c.destroyAt, now+resetPatience)
 		c.inject(resetSocket)
+		if now >= c.destroyAt {
+			c.destroyAt = now + resetPatience
+			c.inject(destroySocket)
+		}
 		return
 	case c.mode == clamp.Watched || st.Has(clamp.Gone) || len(c.claims) == 0:
 		return

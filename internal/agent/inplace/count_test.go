@@ -42,8 +42,8 @@ func TestTheFloorNeverInflatesTheCount(t *testing.T) {
 				p.close()
 				got := b.complete(cf)
 				t.Logf("it counts %d bytes", got)
-				if got > 2*size {
-					t.Errorf("the coflow counts %d bytes, and only %d were written", got, 2*size)
+				if got != 2*size {
+					t.Errorf("the coflow counts %d bytes, and %d were written and read", got, 2*size)
 				}
 			})
 		}

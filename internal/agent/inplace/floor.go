@@ -26,6 +26,8 @@ const (
 	floorStep = 2 * sweepPeriod
 	// An agent that has restarted links up first, and takes its connections back from the kernel within this time.
 	takeOverTime = 300 * time.Millisecond
+	// An agent that has owed an answer for this long is paused. One that is merely slow must keep control of its port.
+	pausedAfter = 2500 * time.Millisecond
 	// Granted bytes have arrived this long after their announcement.
 	arrivalTime = 50 * time.Millisecond
 	// The trickle is the most that the kernel lets pass a limit, which keeps TCP from backing off behind a zero window.
@@ -70,7 +72,8 @@ type floorFlow struct {
 func (c *connection) keepFloor(st clamp.State) {
 	s := c.service
 	cl := c.claims[len(c.claims)-1]
-	unlinked := cl.isAnswered() && !s.locked.Linked(cl.Peer) || cl.isOverdue()
+	paused := s.locked.Core().Silence(s.locked.Now(), cl.Peer) > pausedAfter
+	unlinked := cl.isAnswered() && (paused || !s.locked.Linked(cl.Peer)) || cl.isOverdue()
 	tolerated := 2 * c.RequestWindow()
 	if cl.isUnclaimed() {
 		tolerated += s.maxAdvance() // An advance arrives before its grant.

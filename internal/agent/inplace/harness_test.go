@@ -59,6 +59,20 @@ type testbed struct {
 // running bounds how many testbeds run at once. They mostly wait.
 var running = make(chan struct{}, 3)
 
+// roomier holds a wider bound for the tests, by name, that have called movesLittle.
+var roomier sync.Map
+
+// movesLittle lets more of a test's subtests run at once. No other test runs beside them.
+func movesLittle(t *testing.T) { roomier.Store(t.Name(), make(chan struct{}, 6)) }
+
+func boundOf(t *testing.T) chan struct{} {
+	test, _, _ := strings.Cut(t.Name(), "/")
+	if bound, found := roomier.Load(test); found {
+		return bound.(chan struct{})
+	}
+	return running
+}
+
 const metricsAddress = "127.0.0.1:7405" // Each host has a loopback of its own.
 
 func newTestbed(t *testing.T, o cluster.Options) *testbed { return newTestbedOn(t, netns.Config{}, o) }
@@ -68,8 +82,9 @@ func newTestbedOn(t *testing.T, links netns.Config, o cluster.Options) *testbed 
 		testenv.Missing(t, errNoNetwork)
 	}
 	t.Parallel()
-	running <- struct{}{}
-	t.Cleanup(func() { <-running })
+	bound := boundOf(t)
+	bound <- struct{}{}
+	t.Cleanup(func() { <-bound })
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
 	t.Cleanup(cancel)
 	links.Hosts = o.Hosts
@@ -205,6 +220,16 @@ func (b *testbed) complete(cf client.Coflow) coflow.Bytes {
 	ended, err := b.job.Wait(b.ctx, cf.ID)
 	b.check(err)
 	return coflow.Bytes(ended.Service)
+}
+
+// expectFailure seals a coflow, and allows far less time for its failure than abandon_after.
+func (b *testbed) expectFailure(cf client.Coflow, words string) {
+	b.Helper()
+	b.job.Seal(b.ctx, cf.ID, client.Seal{Tunnels: true})
+	b.stateWithin(cf, 30*time.Second)
+	if ended := must(b.job.Get(b.ctx, cf.ID)); ended.State != client.Failed || !strings.Contains(ended.Reason, words) {
+		b.Errorf("the coflow is %v because of %q, want it failed with the words %q", ended.State, ended.Reason, words)
+	}
 }
 
 // expectActive gives a sealed coflow ample time to complete too early.

@@ -18,7 +18,7 @@ const (
 	narrowSendWindow                             // The limit on sending has fallen.
 	advertiseReceiveWindow                       // The peer must hear of the receive window.
 	resetSocket                                  // The connection must end with an error.
-	repeatEnding                                 // The program has read everything, so the FIN or ACK that the kernel delayed may arrive.
+	destroySocket                                // The connection ignores resets.
 	undoBackoff                                  // TCP must not wait long to retransmit.
 )
 
@@ -133,7 +133,7 @@ func (c *connection) injectNow(n injection) {
 	if n&undoBackoff != 0 {
 		c.UndoBackoff()
 	}
-	if n&repeatEnding != 0 {
-		c.End()
+	if n&destroySocket != 0 {
+		c.Destroy()
 	}
 }

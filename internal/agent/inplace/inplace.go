@@ -20,7 +20,8 @@
 //	connection.go                      one socket: its grants, its limit and its mode
 //	sender.go, receiver.go             a claim's two flows
 //	inject.go, recovery.go             the packets that make TCP notice a grant, or a path that has healed
-//	capacity.go, catchup.go            how early bytes count against the ports, and towards their coflow
+//	count.go                           where a claim's bytes lie in the connection, and how they are counted
+//	capacity.go, catchup.go            how early bytes count against the ports, and get their grants
 //	floor.go                           what an agent does while the other one is absent
 //	unclaimed.go, advance.go           connections that nobody claims
 //	probe.go                           the server for other hosts' doctors
@@ -71,7 +72,9 @@ type Service struct {
 
 	byTuple    map[clamp.Tuple]*connection // This map holds the newest connection with those addresses.
 	byNumber   map[uint32]*connection
+	byName     map[claimName]*claim
 	claims     map[coflow.Tenant]int
+	lossNotes  map[coflow.ID]uint32
 	floorFlows map[coflow.FlowKey]*floorFlow
 	unclaimedState
 	floor    coflow.Rate    // Each connection gets this much while either of its agents is absent.
@@ -85,6 +88,8 @@ type Service struct {
 	adopted  chan struct{}
 	offers   sync.WaitGroup
 	injector injector
+
+	interfaceComplaint string // Only followInterfaces uses this field.
 }
 
 // Open loads the kernel's programs if the operator has turned them on, and else removes any that are left. If it cannot
@@ -95,6 +100,8 @@ func Open(n *config.Node[config.Host], log *slog.Logger) *Service {
 		log:        log,
 		byTuple:    map[clamp.Tuple]*connection{},
 		byNumber:   map[uint32]*connection{},
+		byName:     map[claimName]*claim{},
+		lossNotes:  map[coflow.ID]uint32{},
 		claims:     map[coflow.Tenant]int{},
 		floorFlows: map[coflow.FlowKey]*floorFlow{},
 		running:    make(chan struct{}),
@@ -160,12 +167,15 @@ func (s *Service) Run(ctx context.Context) {
 	intercepts := len(s.node.InPlace.UnclaimedPorts) > 0
 	if intercepts {
 		s.locateHosts(ctx)
-		helpers.Go(func() {
-			for clock.Pause(ctx, time.Second) {
+	}
+	helpers.Go(func() {
+		for clock.Pause(ctx, time.Second) {
+			s.followInterfaces()
+			if intercepts {
 				s.locateHosts(ctx)
 			}
-		})
-	}
+		}
+	})
 	s.agent.WithLock(s.sweep)
 	close(s.running)
 	defer s.kernel.StopWaiting()
@@ -187,6 +197,18 @@ func (s *Service) Run(ctx context.Context) {
 			}
 		}
 	}
+}
+
+// followInterfaces logs each new kind of failure once.
+func (s *Service) followInterfaces() {
+	complaint := ""
+	if err := s.kernel.FollowInterfaces(); err != nil {
+		complaint = err.Error()
+	}
+	if complaint != "" && complaint != s.interfaceComplaint {
+		s.log.Error("cannot follow the interfaces in in_place.interfaces, so connections may run unscheduled", "error", complaint)
+	}
+	s.interfaceComplaint = complaint
 }
 
 // listen updates each connection for which the kernel wakes the agent.
@@ -299,21 +321,26 @@ func (s *Service) forget(c *connection) {
 
 // Ended implements agent.InPlace. A coflow that is cancelled or fails resets its connections, as it does its tunnels.
 func (s *Service) Ended(id coflow.ID, state coflow.State) {
+	defer s.unsaveLoss(id)
 	for _, c := range s.byNumber {
+		concerned := false
 		for _, cl := range c.claims {
-			cl.excused = cl.excused || cl.ticket.Coflow == id
+			switch {
+			case cl.ticket.Coflow != id:
+				continue
+			case cl.closed:
+				cl.abort(nil)
+			case state == coflow.Cancelled || state == coflow.Failed:
+				c.mustReset = true
+				cl.abort(nil)
+			default:
+				cl.abort(fmt.Errorf("its coflow is %v", state))
+			}
+			concerned = true
 		}
-		cl := c.current()
-		switch {
-		case cl == nil || cl.ticket.Coflow != id:
-			continue
-		case state == coflow.Cancelled || state == coflow.Failed:
-			c.mustReset = true
-			cl.abort(nil)
-		default:
-			cl.abort(fmt.Errorf("its coflow is %v", state))
+		if concerned {
+			c.update()
 		}
-		c.update()
 	}
 }
 

@@ -126,7 +126,7 @@ func TestACoflowWaitsForItsProgramsToRead(t *testing.T) {
 	must(io.ReadFull(p.client, make([]byte, size)))
 	b.complete(cf)
 
-	// After both FINs the kernel no longer finds the socket, so it takes the program's word.
+	// After both FINs no lookup finds the socket.
 	cf = b.register()
 	p = b.claim(b.connect(0, 1), cf)
 	p.client.CloseWrite()
@@ -198,7 +198,7 @@ func TestAnAbsentAgentBreaksNothing(t *testing.T) {
 			}
 			b.check(b.AwaitLeases(b.ctx))
 			counted := func() coflow.Bytes { return coflow.Bytes(must(b.job.Get(b.ctx, cf.ID)).Service) }
-			for before := counted(); counted() < before+coflow.MB; { // Only what the gates grant is counted.
+			for before := counted(); counted() < before+coflow.MB; {
 				time.Sleep(20 * time.Millisecond)
 			}
 			b.expectLoadsUnder(promised)
@@ -279,14 +279,15 @@ func (b *testbed) expectReset(p pair) {
 	}
 }
 
-func TestAResetConnectionLetsItsCoflowEnd(t *testing.T) {
+func TestAResetInMidTransferFailsItsCoflow(t *testing.T) {
 	b := newTestbed(t, cluster.Options{Hosts: 2})
 	cf := b.register()
 	p := b.claim(b.connect(0, 1), cf)
 	b.await(coflow.MB, flood(p.server, p.client))
 	p.client.SetLinger(0)
 	p.client.Close()
-	b.complete(cf)
+	b.expectFailure(cf, "in place")
+	b.expectNothingLeft()
 }
 
 func TestWhatMayNotBeClaimed(t *testing.T) {
@@ -307,8 +308,21 @@ func TestWhatMayNotBeClaimed(t *testing.T) {
 	b.complete(cf)
 	b.expectRefusal(claim(p.claimFor(cf)), tunnel.CoflowClosed, "")
 
-	b.inject(fault.KillAgent, 1)
+	// A dead agent is first one that does not answer, and known to be down from the next dial on, which may come at any
+	// moment. A paused one stays the former.
+	resume := b.inject(fault.PauseAgent, 1)
 	b.expectRefusal(claim(p.claimFor(b.register())), tunnel.PeerUnreachable, "does not answer")
+	b.expectUnscheduled(p)
+	resume()
+	b.expectNothingLeft()
+
+	b.inject(fault.KillAgent, 1)
+	err := claim(p.claimFor(b.register()))
+	if refusal, refused := errors.AsType[*tunnel.Error](err); refused && refusal.Code == tunnel.PeerDown {
+		b.expectRefusal(err, tunnel.PeerDown, "cannot be reached")
+	} else {
+		b.expectRefusal(err, tunnel.PeerUnreachable, "does not answer")
+	}
 	b.expectUnscheduled(p)
 }
 

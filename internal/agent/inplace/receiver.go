@@ -12,18 +12,23 @@ const unlimited coflow.Bytes = 1 << 59
 // A receiver is the agent.Meter of a flow that comes to this host. It confirms the flow once the program has read the
 // last byte from its socket, since a TCP ACK says only that the kernel has it.
 type receiver struct {
-	claim      *claim
-	in         *host.Inbound
-	limit      coflow.Bytes
-	announced  coflow.Bytes
-	finishedAt coflow.Time // This is 0 until the sender has said that all has arrived.
-	until      clamp.Seq   // The flow's bytes end here or before.
+	claim     *claim
+	in        *host.Inbound
+	ruler     ruler
+	from      coflow.Bytes // The flow begins at this offset in the claim.
+	limit     coflow.Bytes
+	announced coflow.Bytes
+	finished  bool // The sender has announced its last byte.
+	taken     bool // The program has read that byte.
 }
 
+// end is the offset in the claim up to which the sender has announced bytes.
+func (r *receiver) end() coflow.Bytes { return r.from + r.announced }
+
 // receive replaces the claim's inbound flow, which its sender must have given up.
-func (cl *claim) receive(key coflow.FlowKey) (err error) {
+func (cl *claim) receive(key coflow.FlowKey, h header) (err error) {
 	s := cl.conn.service
-	r := &receiver{claim: cl, limit: unlimited}
+	r := &receiver{claim: cl, ruler: h.Ruler, from: h.From, limit: unlimited}
 	if !cl.Ours && cl.conn.Local.Port() == s.node.InPlace.Probe() {
 		r.limit = ProbeCredit
 	}
@@ -37,6 +42,12 @@ func (cl *claim) receive(key coflow.FlowKey) (err error) {
 	}
 	cl.receiver = r
 	cl.answer(nil)
+	if !cl.Established && cl.refusal == nil {
+		cl.Established = true
+		if cl.isJudged() {
+			_ = cl.save() // Replacing a note fails only if the kernel has no memory left.
+		}
+	}
 	if cl.conn.interception == awaitingPeer {
 		cl.conn.interception = intercepted
 	}
@@ -49,7 +60,9 @@ func (r *receiver) Announced(n coflow.Bytes) {
 	now := c.service.locked.Now()
 	r.announced += n
 	c.countGrant(coflow.Ingress, n)
-	core.Handed(now, r.in, n)
+	if !r.claim.isJudged() {
+		core.Count(r.in, n)
+	}
 	core.Taken(now, r.in, r.announced, r.limit)
 	c.arrivals.expect(now, c.State())
 	if c.floorFlow != nil {
@@ -61,28 +74,41 @@ func (r *receiver) Announced(n coflow.Bytes) {
 // Finished without a FIN means that the other host has closed the claim.
 func (r *receiver) Finished() {
 	cl := r.claim
-	if cl.receiver != r || r.finishedAt != 0 {
+	if cl.receiver != r || r.finished {
 		return
 	}
+	r.finished = true
 	cl.conn.Refresh()
-	st := cl.conn.State()
-	r.finishedAt = cl.conn.service.locked.Now()
-	r.until = st.Received
-	if !st.Has(clamp.FinSeen) {
+	if !cl.conn.State().Has(clamp.FinSeen) {
 		cl.close()
 	}
 	cl.conn.update()
 }
 
-// confirm needs evidence that the program has read the last byte. The kernel keeps the socket visible until then. If the
-// socket has vanished all the same, only the program's release can stand in for that evidence.
+// confirm ends the flow once the program has read its last byte, and loses the claim once it never can.
 func (r *receiver) confirm(st clamp.State) {
-	locked := r.claim.conn.service.locked
-	switch gone := st.Has(clamp.Gone); {
-	case r.finishedAt == 0:
-	case st.Read.Since(r.until) >= 0, gone && r.claim.excused:
-		r.claim.awaitsInbound = false
-		r.claim.receiver = nil
+	cl := r.claim
+	if cl.isJudged() {
+		r.count(st)
+	}
+	if !r.finished {
+		return
+	}
+	unread := r.end() - r.ruler.offset(st.Read, st.ReceivedTotal)
+	missing := r.end() - r.ruler.offset(st.Received, st.ReceivedTotal)
+	r.taken = r.taken || unread <= 0 || !cl.isJudged()
+	switch {
+	case !r.taken && (st.Has(clamp.Abandoned) || st.Has(clamp.Gone) && missing > 0):
+		cl.lose(unread, "unread")
+	case !r.taken:
+	case cl.isJudged() && cl.Ours && (!cl.closed || cl.sender != nil):
+	default:
+		cl.awaitsInbound = false
+		cl.receiver = nil
+		if cl.isJudged() && cl.Ours { // The other host may forget the claim now, so no later agent must ask about it.
+			cl.unsave()
+		}
+		locked := cl.conn.service.locked
 		locked.Core().Confirm(locked.Now(), r.in)
 	}
 }

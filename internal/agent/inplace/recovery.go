@@ -1,7 +1,6 @@
 package inplace
 
 import (
-	"slices"
 	"time"
 
 	"github.com/shufflefair/shufflefair/internal/agent/inplace/clamp"
@@ -17,17 +16,14 @@ const (
 	// The trickle leaves when TCP's persist timer runs out, which is after one retransmission timeout. A handshake during a
 	// cut can make that many seconds. So a waiting connection that has sent nothing for this long is let send a segment.
 	longestSilence = 400 * time.Millisecond
-	// A program that waits in a read takes its last bytes within this time. Slower ones are noticed by the next sweep.
-	promptRead = time.Millisecond
 )
 
-// A recovery is what the agent needs in order to repeat segments that a connection has lost, or that the kernel has delayed.
+// A recovery is what the agent needs in order to repeat segments that a connection has lost.
 type recovery struct {
 	dueAt       coflow.Time
 	advertiseAt coflow.Time
 	acked       clamp.Seq   // The peer had acknowledged this much at the last look.
 	movedAt     coflow.Time // The peer's ACK had advanced, or the connection had nothing to send, at this look.
-	sawEnding   bool        // The agent has seen that the kernel delays the connection's ending.
 }
 
 // recoverFromLoss keeps a connection from waiting for its own timers after the path has healed.
@@ -51,26 +47,4 @@ func (c *connection) recoverFromLoss(st clamp.State) {
 	}
 	c.recovery.dueAt = now + recoveryPeriod
 	c.recovery.acked = st.Acked
-}
-
-// updateEnding has the kernel delay the connection's ending while a coflow waits for the program's last read, and
-// completes that ending afterwards.
-func (c *connection) updateEnding(st clamp.State) {
-	awaited := !c.mustReset && slices.ContainsFunc(c.claims, func(cl *claim) bool { return !cl.excused })
-	c.AwaitReader(awaited)
-	switch {
-	case !c.EndingDelayed():
-	case !awaited || st.Read.Since(st.Received) >= 0:
-		c.inject(repeatEnding)
-	case !c.recovery.sawEnding:
-		c.recovery.sawEnding = true
-		time.AfterFunc(promptRead, func() { c.service.agent.WithLock(c.refreshAndUpdate) })
-	}
-}
-
-func (c *connection) refreshAndUpdate() {
-	if c.service.byNumber[c.Number] == c {
-		c.Refresh()
-		c.update()
-	}
 }

@@ -3,10 +3,12 @@ package inplace
 import (
 	"cmp"
 	"encoding/json"
+	"maps"
 	"slices"
 
 	"github.com/shufflefair/shufflefair/internal/agent/inplace/clamp"
 	"github.com/shufflefair/shufflefair/internal/auth/trust"
+	"github.com/shufflefair/shufflefair/internal/coflow"
 )
 
 // The kernel keeps a note of each claim until the claim's last byte has been read. An agent that restarts therefore
@@ -15,19 +17,56 @@ import (
 // A savedClaim is the content of a note.
 type savedClaim struct {
 	claimTerms
+	claimProgress
 	Slot   uint32
-	Closed bool `json:",omitempty"`
+	Closed bool   `json:",omitempty"`
+	Loss   string `json:",omitempty"` // A note with a loss has outlived its claim, and stands for the claim's coflow.
 }
 
 // save writes or rewrites the claim's note.
 func (cl *claim) save() error {
 	s := cl.conn.service
-	for cl.noteKey == 0 {
-		s.lastNote++
-		cl.noteKey = s.lastNote
+	if cl.noteKey == 0 {
+		cl.noteKey = s.newNoteKey()
 	}
-	text, _ := json.Marshal(savedClaim{claimTerms: cl.claimTerms, Slot: cl.conn.Number, Closed: cl.closed}) // Strings and numbers cannot fail.
+	text, _ := json.Marshal(savedClaim{claimTerms: cl.claimTerms, claimProgress: cl.claimProgress, Slot: cl.conn.Number, Closed: cl.closed}) // Strings and numbers cannot fail.
 	return s.kernel.SetNote(cl.noteKey, text)
+}
+
+func (s *Service) newNoteKey() uint32 {
+	s.lastNote = max(s.lastNote+1, 1)
+	return s.lastNote
+}
+
+// saveLoss keeps a coflow's first loss until that coflow ends. The claim's own note goes now, and this agent may die
+// before it has told anyone.
+func (cl *claim) saveLoss(reason string) {
+	const longest = 200
+	s := cl.conn.service
+	id := cl.ticket.Coflow
+	if !cl.isJudged() || s.lossNotes[id] != 0 || s.locked.Core().Watch(s.locked.Now(), cl.ticket).Ended() {
+		return
+	}
+	s.lossNotes[id] = s.newNoteKey()
+	text, _ := json.Marshal(savedClaim{claimTerms: cl.claimTerms, Loss: reason[:min(len(reason), longest)]})
+	_ = s.kernel.SetNote(s.lossNotes[id], text) // The core saves and reports the loss too.
+}
+
+func (s *Service) restoreLoss(key uint32, saved savedClaim) {
+	ticket, err := saved.read(trust.ReadTicket)
+	if err != nil {
+		s.kernel.DeleteNote(key)
+		return
+	}
+	s.lossNotes[ticket.Coflow] = key
+	s.locked.Core().Lose(s.locked.Now(), ticket, saved.Loss)
+}
+
+func (s *Service) unsaveLoss(id coflow.ID) {
+	if key := s.lossNotes[id]; key != 0 {
+		s.kernel.DeleteNote(key)
+		delete(s.lossNotes, id)
+	}
 }
 
 func (cl *claim) unsave() {
@@ -37,45 +76,59 @@ func (cl *claim) unsave() {
 	}
 }
 
-// restoreClaims takes over an earlier agent's claims. An old note is deleted only after the new one has been written,
-// so an agent that dies in between may leave two for one claim.
+// restoreClaims takes over an earlier agent's claims, each with its note.
 func (s *Service) restoreClaims() {
-	notes := s.kernel.Notes()
-	var saved []savedClaim
-	for key, text := range notes {
+	saved := map[uint32]savedClaim{}
+	for key, text := range s.kernel.Notes() {
 		s.lastNote = max(s.lastNote, key)
 		var one savedClaim
 		if json.Unmarshal(text, &one) == nil {
-			saved = append(saved, one)
+			saved[key] = one
 		}
 	}
-	slices.SortFunc(saved, func(a, b savedClaim) int { return cmp.Compare(a.Serial, b.Serial) })
-	for _, one := range saved {
-		if c := s.byNumber[one.Slot]; c != nil && one.Serial > c.serial {
-			c.restore(one)
+	bySerial := func(a, b uint32) int { return cmp.Compare(saved[a].Serial, saved[b].Serial) }
+	for _, key := range slices.SortedFunc(maps.Keys(saved), bySerial) {
+		switch c := s.byNumber[saved[key].Slot]; {
+		case saved[key].Loss != "":
+			s.restoreLoss(key, saved[key])
+		case c != nil:
+			c.restore(key, saved[key])
+		default:
+			s.kernel.DeleteNote(key)
 		}
-	}
-	for key := range notes {
-		s.kernel.DeleteNote(key)
 	}
 }
 
 // restore takes over one claim. The kernel goes on holding the connection meanwhile.
-func (c *connection) restore(saved savedClaim) {
+func (c *connection) restore(key uint32, saved savedClaim) {
 	c.granted = c.State().Sent
 	c.requested = c.granted
+	if old := c.current(); old != nil && !saved.Closed {
+		old.close()
+	}
 	ticket, err := saved.read(trust.ReadTicket)
 	var cl *claim
 	if err == nil {
-		cl, err = c.begin(saved.claimTerms, ticket)
+		cl, err = c.add(saved.claimTerms, ticket)
 	}
 	if err != nil {
+		c.service.kernel.DeleteNote(key)
 		c.reportEscape(err)
 		return
 	}
+	cl.noteKey = key
+	cl.claimProgress = saved.claimProgress
 	cl.answer(nil)
 	if saved.Closed {
-		cl.close()
+		cl.sender = &sender{claim: cl, awaits: true, stage: draining}
+	} else {
+		cl.Tally = loadTally(c.Memo())
+		cl.closed = false
+		cl.start()
+	}
+	c.serial = max(c.serial, cl.Serial)
+	if locked := c.service.locked; cl.Tally.Total > 0 {
+		locked.Core().InheritCount(locked.Now(), ticket, cl.Tally.Incarnation, cl.Tally.Total)
 	}
 	c.mode = clamp.Sending
 	c.SetMode(c.mode)

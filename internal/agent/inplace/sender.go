@@ -27,10 +27,11 @@ const (
 // A sender is the direction of a claim that leaves this host. If its flow fails, the sender opens another for the bytes
 // that have not been granted. So no offset has to survive a restart of either agent.
 type sender struct {
-	claim  *claim
-	awaits bool // The sender does not answer a flow of the other host, and so expects one in return.
-	stage  stage
-	until  clamp.Seq // A sender that is draining ends here.
+	claim   *claim
+	awaits  bool // The sender does not answer a flow of the other host, and so expects one in return.
+	stage   stage
+	reached coflow.Bytes // The claim's bytes below this offset are the sender's, or have left without it.
+	more    bool         // The socket holds further bytes of the claim, and the peer has room for them.
 
 	flow           *outflow // The flow is nil after a failure, until reopenAt.
 	reopenAt       coflow.Time
@@ -40,47 +41,88 @@ type sender struct {
 // An outflow is the agent.Valve of one of a sender's flows. It may be called after the sender has given it up.
 type outflow struct {
 	*sender
-	out *host.Outbound
+	out  *host.Outbound
+	from coflow.Bytes // The receiver takes the flow to begin at this offset in the claim.
 }
 
 func (s *sender) drain(st clamp.State) {
 	if s.stage == open {
 		s.stage = draining
-		s.until = st.Written
+		s.claim.Size = s.claim.sentOffset(st.Written, st)
 	}
 }
 
 func (s *sender) isGranted() bool { return s.stage == finished && s.granted == s.ready }
 
 // request takes this sender's part of the bytes up to reach. The flow ends only when the peer's TCP has all of them, and
-// any FIN, so that the other agent can find in its own socket where the flow ends, and why.
+// any FIN, or when the connection has ended.
 func (s *sender) request(st clamp.State, reach clamp.Seq) {
-	c := s.claim.conn
-	ready := s.ready
-	stage := s.stage
+	cl := s.claim
+	ready, stage, more := s.ready, s.stage, s.more
 	if st.Has(clamp.FinSent) {
 		s.drain(st)
 	}
-	if s.stage == draining {
-		reach = clamp.Earlier(reach, s.until)
-	} else if s.claim.isUnclaimed() {
-		reach = reach.Plus(c.RequestWindow())
+	if s.stage == draining && st.Has(clamp.Gone) && cl.isJudged() {
+		if unsent := cl.Size - cl.sentOffset(st.Sent, st); unsent > 0 {
+			cl.lose(unsent, "unsent")
+			return
+		}
 	}
-	if s.stage != finished && reach.Since(c.requested) > 0 {
-		s.ready += coflow.Bytes(reach.Since(c.requested))
-		c.requested = reach
+	if s.stage != finished {
+		s.take(st, reach)
 	}
-	finUnacked := st.Has(clamp.FinSent) && st.Acked != st.Sent
-	delivered := c.requested.Since(s.until) >= 0 && st.Acked.Since(s.until) >= 0 && !finUnacked
-	if s.stage == draining && (delivered || st.Has(clamp.Gone)) {
-		s.stage = finished
+	if s.stage == finished {
+		s.reached, s.more = cl.Size, false
+	}
+	if s.isMisplaced() {
+		s.dropFlow("a newer flow replaces it")
+		s.reopenAt = 0
 	}
 	switch {
 	case s.flow == nil:
 		s.open()
-	case s.ready != ready || s.stage != stage:
+	case s.ready != ready || s.stage != stage || s.more != more:
 		s.flow.supply()
 	}
+}
+
+func (s *sender) take(st clamp.State, reach clamp.Seq) {
+	cl := s.claim
+	c := cl.conn
+	last := cl.sentOffset(st.Written, st)
+	if s.stage == open && cl.isUnclaimed() {
+		reach = reach.Plus(c.RequestWindow())
+	}
+	upTo := cl.sentOffset(reach, st)
+	if s.stage == draining {
+		last = cl.Size
+		upTo = min(upTo, last)
+	}
+	requested := cl.sentOffset(c.requested, st)
+	if n := upTo - requested; n > 0 {
+		s.ready += n
+		c.requested = c.requested.Plus(int(n))
+		requested = upTo
+	}
+	s.reached = max(min(requested, last), 0)
+	s.more = requested >= 0 && min(last, cl.sentOffset(st.Edge, st)) > requested
+	finUnacked := st.Has(clamp.FinSent) && st.Acked != st.Sent
+	delivered := requested >= last && cl.sentOffset(st.Acked, st) >= last && !finUnacked
+	if s.stage == draining && (delivered || st.Has(clamp.Gone)) {
+		s.stage = finished
+	}
+}
+
+// isMisplaced reports whether the flow must be replaced, because bytes have left at the floor without passing through it.
+// The receiver finds the claim's end from the flow's offset and size. So these may lag for a moment, but must never lie
+// beyond the claim's bytes, and must be exact at the end.
+func (s *sender) isMisplaced() bool {
+	if s.flow == nil || !s.claim.isJudged() {
+		return false
+	}
+	c := s.claim.conn
+	lag := s.reached - (s.flow.from + s.ready)
+	return lag < 0 || lag > 0 && (s.stage == finished || c.floorFlow == nil && c.service.locked.Now() >= s.reopenAt)
 }
 
 func (s *sender) open() {
@@ -90,14 +132,18 @@ func (s *sender) open() {
 		return
 	}
 	s.reopenAt = locked.Now() + reopenPeriod
-	h := header{membership: cl.membership, Serial: cl.Serial, Tuple: cl.conn.Tuple, Ours: cl.Ours, Closed: cl.closed, Awaits: s.awaits}
+	h := header{
+		membership: cl.membership, Serial: cl.Serial, Tuple: cl.conn.Tuple, Ours: cl.Ours, Closed: cl.closed, Awaits: s.awaits,
+		Established: cl.Established, Ruler: cl.Outbound, From: s.reached - s.ready,
+	}
 	text, _ := json.Marshal(h) // Strings and numbers cannot fail.
 	out, err := locked.Core().Open(locked.Now(), cl.ticket, newKey(cl.ticket), cl.Peer, 0, agent.InPlaceHeader+string(text))
 	if err != nil {
 		s.failed(err)
 		return
 	}
-	s.flow = &outflow{sender: s, out: out}
+	s.flow = &outflow{sender: s, out: out, from: h.From}
+	out.Metered = true
 	out.Owner = s.flow
 	s.flow.supply()
 }
@@ -109,6 +155,7 @@ func newKey(t coflow.Ticket) coflow.FlowKey {
 
 func (f *outflow) supply() {
 	locked := f.claim.conn.service.locked
+	f.out.HasMore(f.more)
 	locked.Core().Supply(locked.Now(), f.out, f.ready, f.stage == finished)
 }
 
@@ -162,7 +209,7 @@ func (s *sender) failed(err error) {
 		// The claim stays until this host hears how the coflow ended, which decides whether the connection is reset.
 	case !cl.isAnswered(), errors.Is(err, host.ErrNotSealed), errors.Is(err, host.ErrCoflowEnded):
 		cl.abort(err)
-	case cl.closed && errors.Is(err, host.ErrPeerLost):
+	case cl.closed && errors.Is(err, host.ErrPeerLost) && (cl.Ours || !cl.isJudged()): // Else the judge may yet come back and ask.
 		cl.abort(err)
 	}
 }
@@ -174,12 +221,19 @@ func (cl *claim) mayPrecedeHandshake() bool {
 }
 
 func (s *sender) abort(why error) {
+	s.dropFlow(refusalMark + why.Error())
+	s.leave()
+}
+
+// dropFlow keeps what is not yet granted for the next flow.
+func (s *sender) dropFlow(reason string) {
 	if f := s.flow; f != nil {
 		s.flow = nil
+		s.ready -= s.granted
+		s.granted = 0
 		locked := s.claim.conn.service.locked
-		locked.Core().AbortSend(locked.Now(), f.out, refusalMark+why.Error())
+		locked.Core().AbortSend(locked.Now(), f.out, reason)
 	}
-	s.leave()
 }
 
 // leave passes what is not yet granted on to the connection's next claim.

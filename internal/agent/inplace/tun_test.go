@@ -5,7 +5,10 @@ import (
 	"io"
 	"net/netip"
 	"os"
+	"path/filepath"
+	"strings"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -76,4 +79,27 @@ func TestAnInterfaceWithNoLinkHeader(t *testing.T) {
 			b.expectReset(p)
 		})
 	}
+}
+
+func TestAnInterfaceThatIsMadeAgainGetsItsPrograms(t *testing.T) {
+	b := newTestbed(t, cluster.Options{Hosts: 2})
+	for host := range 2 {
+		first := b.openTun(host, 1420)
+		b.reconfigure(host, func(p *config.InPlace) { p.Interfaces = []string{"tun0"} })
+		b.check(b.AwaitLeases(b.ctx))
+		b.run(host, "ip", "link", "delete", "tun0")
+		first.Close()
+	}
+	near := b.openTun(0, 1420)
+	far := b.openTun(1, 1420)
+	go relayPackets(near, far)
+	go relayPackets(far, near)
+	for host := range 2 {
+		pin := filepath.Join(b.Config.InPlace.PinsOf(cluster.HostName(host)), "link_*_"+strings.Split(b.run(host, "ip", "link", "show", "tun0"), ":")[0])
+		for len(must(filepath.Glob(pin))) < 2 {
+			b.check(b.ctx.Err())
+			time.Sleep(20 * time.Millisecond)
+		}
+	}
+	b.expectScheduled(b.claim(b.dial(0, 1, netip.AddrPortFrom(netip.MustParseAddr("192.0.2.2"), serverPort), b.servers[1]), b.register()))
 }

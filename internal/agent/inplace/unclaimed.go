@@ -6,9 +6,11 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
 	"net"
 	"net/netip"
 	"os/user"
+	"slices"
 	"strconv"
 	"time"
 
@@ -20,7 +22,8 @@ import (
 	"github.com/shufflefair/shufflefair/internal/ops/config"
 )
 
-// The kernel intercepts each connection that this host opens to a listed port. Whenever such a connection has no claim,
+// The kernel intercepts each connection that this host opens to a listed port of another host. Whenever
+// such a connection has no claim,
 // the agent makes one for it, in the standing coflow of its user's tenant. That costs no commit, and ranks last.
 
 // An interception says whether a connection must have a claim.
@@ -79,12 +82,47 @@ func (s *Service) locateHosts(ctx context.Context) {
 	if len(entries) == 0 || len(s.located) == len(entries) && &s.located[0] == &entries[0] {
 		return
 	}
-	found := make([][]netip.Addr, len(entries))
+	var servers []string // These are where agents and coordinators listen, the agents first.
+	for _, entry := range entries {
+		servers = append(servers, entry.Address)
+	}
+	for _, c := range s.node.Coordinators {
+		servers = append(servers, c.API, c.Raft, c.Agents)
+	}
+	found := s.lookUp(ctx, servers)
+	hosts := map[netip.Addr]coflow.Host{}
+	var exempt []netip.AddrPort
+	s.located = entries
+	s.names = map[string][]netip.Addr{}
+	for i, server := range servers {
+		s.names[server] = found[i]
+		_, service, _ := net.SplitHostPort(server)
+		port, _ := strconv.ParseUint(service, 10, 16)
+		for _, address := range found[i] {
+			if i < len(entries) {
+				hosts[address.Unmap()] = entries[i].Host
+			}
+			if port != 0 && s.node.InPlace.UnclaimedPorts.Contains(uint16(port)) {
+				exempt = append(exempt, netip.AddrPortFrom(address, uint16(port)))
+			}
+		}
+	}
+	s.agent.WithLock(func() { s.hosts = hosts })
+	err := s.kernel.SetCluster(slices.Collect(maps.Keys(hosts)), exempt)
+	if err != nil {
+		s.located = nil
+		s.log.Warn("cannot tell the kernel of the hosts, so unclaimed connections may run unscheduled", "error", err)
+	}
+}
+
+// lookUp returns each server's addresses. It keeps those that it knew, unless they are due and it finds newer ones.
+func (s *Service) lookUp(ctx context.Context, servers []string) [][]netip.Addr {
+	found := make([][]netip.Addr, len(servers))
 	var lookUps errgroup.Group
 	lookUps.SetLimit(32)
-	for i, entry := range entries {
-		found[i] = s.names[entry.Address]
-		if machine, _, _ := net.SplitHostPort(entry.Address); machine != "" && (found[i] == nil || s.located == nil) {
+	for i, server := range servers {
+		found[i] = s.names[server]
+		if machine, _, _ := net.SplitHostPort(server); machine != "" && (found[i] == nil || s.located == nil) {
 			lookUps.Go(func() error {
 				ctx, cancel := context.WithTimeout(ctx, lookUpTimeout)
 				defer cancel()
@@ -100,16 +138,7 @@ func (s *Service) locateHosts(ctx context.Context) {
 	if err != nil && ctx.Err() == nil {
 		s.log.Warn("cannot find a host's address, so unclaimed connections to it may run unscheduled", "error", err)
 	}
-	hosts := map[netip.Addr]coflow.Host{}
-	s.located = entries
-	s.names = map[string][]netip.Addr{}
-	for i, entry := range entries {
-		s.names[entry.Address] = found[i]
-		for _, address := range found[i] {
-			hosts[address.Unmap()] = entry.Host
-		}
-	}
-	s.agent.WithLock(func() { s.hosts = hosts })
+	return found
 }
 
 // takeOverIntercepted starts from the state in which the kernel has left a connection that it intercepted.

@@ -103,10 +103,10 @@ func (s *socket) searchInterfaces() {
 	}
 }
 
-// hasUnread reports whether bytes are known to wait in the program's socket.
-func (s *socket) hasUnread() bool {
+// hasUnread reports whether bytes are known to wait in the program's socket, and whether that can be seen at all.
+func (s *socket) hasUnread() (unread, seen bool) {
 	answer, err := s.program()
-	return err == nil && answer.Unread > 0
+	return err == nil && answer.Unread > 0, err == nil
 }
 
 // readSoFar returns a number of bytes that the program has certainly read.

@@ -33,7 +33,7 @@ func TestBytesAreUnreadUntilTheProgramTakesThem(t *testing.T) {
 	for i, want := range []bool{true, false} {
 		_, err = program.Read(make([]byte, 1))
 		check(err)
-		if s.hasUnread() != want {
+		if unread, _ := s.hasUnread(); unread != want {
 			t.Errorf("bytes are unread: %t", !want)
 		}
 		if n, err := s.readSoFar(); n != uint64(i+1) || err != nil {

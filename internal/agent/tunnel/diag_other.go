@@ -17,7 +17,7 @@ func stateOf(*net.TCPConn) (ownState, error) { return ownState{}, errors.ErrUnsu
 
 func (*socket) searchInterfaces() {}
 
-func (*socket) hasUnread() bool { return false }
+func (*socket) hasUnread() (unread, seen bool) { return false, false }
 
 func (*socket) readSoFar() (uint64, error) { return 0, errHidden }
 

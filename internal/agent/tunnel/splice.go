@@ -101,7 +101,11 @@ func (s *socket) checkNotReset() error {
 
 // copyFrom gives the program a whole flow.
 func (s *socket) copyFrom(in *stream.Reader) error {
-	in.Forwards(s.hasUnread)
+	in.Forwards(func() bool {
+		unread, seen := s.hasUnread()
+		in.SetBlind(!seen)
+		return unread
+	})
 	_, err := in.WriteTo(s)
 	return err
 }

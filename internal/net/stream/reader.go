@@ -8,6 +8,7 @@ import (
 	"io"
 	"math"
 	"math/rand/v2"
+	"sync/atomic"
 	"time"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
@@ -36,7 +37,8 @@ type Reader struct {
 
 	// These fields are for a reader that Forwards.
 	forwardedUnread func() bool
-	polling         bool // a timer will call forwardedUnread again
+	blind           atomic.Bool // it cannot see its program
+	polling         bool        // a timer will call forwardedUnread again
 	pollGap         time.Duration
 }
 
@@ -195,6 +197,10 @@ func (r *Reader) Forwards(unread func() bool) {
 	r.forwardedUnread = unread
 }
 
+// SetBlind says whether a reader that Forwards is unable to tell what its program has read. The function that was given
+// to Forwards may call it.
+func (r *Reader) SetBlind(blind bool) { r.blind.Store(blind) }
+
 // answer is called when the application comes for bytes, and answers the agent's question if it can. The application
 // counts as reading only once it has had all that was buffered when the agent asked. A slower one has bytes to spare,
 // and needs nothing from the slice.
@@ -215,7 +221,11 @@ func (r *Reader) answer() {
 	default:
 		r.asked = false
 		r.pollGap = 0
-		r.send(r.report(wire.Local{Op: wire.OpReading}), nil)
+		op := wire.OpReading
+		if r.blind.Load() {
+			op = wire.OpPassedOn
+		}
+		r.send(r.report(wire.Local{Op: op}), nil)
 	}
 }
 

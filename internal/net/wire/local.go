@@ -76,6 +76,8 @@ const (
 	OpMet
 	// OpClaimed tells a listener that the flow with Key has another reader.
 	OpClaimed
+	// OpPassedOn answers OpReading for a reader that has passed everything on to a program, and cannot see whether that reads.
+	OpPassedOn
 )
 
 // MaxStart is the furthest that a client may say a flow has come. No flow grows from there to an offset that a peer refuses.
@@ -189,7 +191,7 @@ func (m *Local) ReadFrame(from Source, payload *bufchain.Chain) error {
 	switch {
 	case !compat.Supported().Holds(m.Protocol):
 		return errUnspoken(m.Protocol)
-	case m.Op < OpSend || m.Op > OpClaimed:
+	case m.Op < OpSend || m.Op > OpPassedOn:
 		return fmt.Errorf("%w: unknown op %d", ErrMalformed, m.Op)
 	case !parseOffsets(h[44:], &m.Offset, &m.Limit, &m.Bytes):
 		return fmt.Errorf("%w: an offset is out of range", ErrMalformed)

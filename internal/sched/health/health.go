@@ -51,9 +51,17 @@ type Peer struct {
 	until     [gate.Healthy]coflow.Time // by health: until when the peer has no better one
 }
 
+// Silence is for how long the peer has owed an answer.
+func (p *Peer) Silence(now coflow.Time) time.Duration {
+	if p.awaitedAt == 0 {
+		return 0
+	}
+	return now - p.awaitedAt
+}
+
 // Health is the failure detector's verdict.
 func (p *Peer) Health(now coflow.Time) gate.Health {
-	silent := p.awaitedAt != 0 && now-p.awaitedAt > p.RTT.Smoothed+AnswerTimeout
+	silent := p.Silence(now) > p.RTT.Smoothed+AnswerTimeout
 	switch {
 	case silent, now < p.until[gate.Faulty], p.flags&wire.CPUStarved != 0:
 		return gate.Faulty

@@ -66,6 +66,9 @@ type tail struct{ base, from coflow.Bytes }
 
 // arrive notes that a flow's next n bytes have arrived. They count once they have been Handed.
 func (in *Inbound) arrive(n coflow.Bytes) {
+	if in.Metered {
+		return
+	}
 	c := in.coflow
 	if in.tail.base != c.readerBase {
 		in.tail = tail{c.readerBase, in.offset}
@@ -101,6 +104,15 @@ func (h *Host) Handed(now coflow.Time, in *Inbound, n coflow.Bytes) {
 	c.advanceBases()
 }
 
+// Count adds n bytes of a Metered flow to its coflow's count. It returns what a successor must pass to InheritCount.
+func (h *Host) Count(in *Inbound, n coflow.Bytes) (incarnation uint64, total coflow.Bytes) {
+	c := in.coflow
+	c.addService(coflow.Ingress, n)
+	h.ackVersion++
+	c.advanceBases()
+	return h.config.Incarnation, c.ports[coflow.Ingress].Bytes
+}
+
 // advanceBases must follow every change of the bytes that are in transit or on credit.
 func (c *hostCoflow) advanceBases() {
 	if c.inTransit > 0 {
@@ -132,6 +144,15 @@ func (h *Host) ShowReceipt(now coflow.Time, t coflow.Ticket, key coflow.FlowKey,
 	}
 	if proved := max(w.receiptBase+w.tailSum, r.Base+r.Tail); proved > w.Bytes {
 		w.Bytes = proved
+		h.relay(now, c, w)
+	}
+}
+
+// InheritCount says that an earlier incarnation had counted at least so many bytes of a coflow.
+func (h *Host) InheritCount(now coflow.Time, t coflow.Ticket, incarnation uint64, total coflow.Bytes) {
+	c := h.coflowFor(now, t)
+	if w := h.predecessor(c, incarnation); total > w.Bytes {
+		w.Bytes = total
 		h.relay(now, c, w)
 	}
 }
@@ -204,7 +225,7 @@ func (out *Outbound) witnessCount(m *wire.Message) {
 // That is known only when the flow has ended, or has been resumed by another incarnation.
 func (h *Host) closeTail(now coflow.Time, out *Outbound, upTo coflow.Bytes) {
 	w := out.witnessed
-	if w == nil || out.tail.base != w.Base || upTo <= out.tail.from {
+	if w == nil || out.Metered || out.tail.base != w.Base || upTo <= out.tail.from {
 		return
 	}
 	w.Sent += upTo - out.tail.from

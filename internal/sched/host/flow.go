@@ -19,6 +19,8 @@ type flow struct {
 	Owner  any           // for the shell
 	Writer coflow.Writer // a sender's shell sets it before the next Step
 	Reader coflow.Reader // likewise, if the writer has met one under an earlier agent
+	// Metered says that the flow's frames are only grants. The receiver's shell calls Count for what really arrives.
+	Metered bool
 
 	coflow *hostCoflow
 	token  uint64 // of the ticket that it was opened with

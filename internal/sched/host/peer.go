@@ -1,6 +1,8 @@
 package host
 
 import (
+	"time"
+
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/net/wire"
 	"github.com/shufflefair/shufflefair/internal/sched/health"
@@ -25,6 +27,11 @@ func (h *Host) peer(id coflow.Host) *peer {
 		h.peers[id] = p
 	}
 	return p
+}
+
+// Silence is for how long a peer has owed an answer.
+func (h *Host) Silence(now coflow.Time, peer coflow.Host) time.Duration {
+	return h.peer(peer).Silence(now)
 }
 
 // Receive takes a peer's message. If that is Data and is accepted, Receive returns the flow, whose reader gets the payload.

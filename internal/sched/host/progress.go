@@ -24,12 +24,15 @@ type readerProgress struct {
 type progress struct {
 	readAt   coflow.Time // the last time at which the coflow is known not to have been stalled here
 	probedAt coflow.Time // when the first flow was probed after that, or 0
+
+	doubtedUntil coflow.Time // until then, a reader's word does not show that the coflow moves
 }
 
 // markRead notes that a reader has taken a byte since some time, or that no flow was waiting then.
 func (p *progress) markRead(since coflow.Time) {
 	if since > p.readAt {
-		*p = progress{readAt: since}
+		p.readAt = since
+		p.probedAt = 0
 	}
 }
 
@@ -74,9 +77,17 @@ func (h *Host) Answered(now coflow.Time, in *Inbound, upTo coflow.Bytes) {
 	}
 }
 
+// ReaderIsUnseen says that a reader answers for a program which it cannot see, and which may be resting. For a while, each
+// flow of its coflow that stands still is probed, since any one may be the only one that is read.
+func (in *Inbound) ReaderIsUnseen(now coflow.Time) { in.coflow.doubtedUntil = now + longestIdle }
+
 // probeIfStalled probes a coflow whose readers have had nothing for a while.
 func (h *Host) probeIfStalled(now coflow.Time, c *hostCoflow) {
 	probeAll := c.probedAt != 0 && now-c.probedAt >= probeAllAfter
+	patience := longestIdle
+	if now < c.doubtedUntil {
+		patience = probeAfter
+	}
 	waiting := 0
 	urgent := false
 	var longestWaiting *Inbound
@@ -90,7 +101,7 @@ func (h *Host) probeIfStalled(now coflow.Time, c *hostCoflow) {
 		urgent = urgent || in.reopened || in.backloggedAt >= max(c.readAt, in.movedAt)
 		switch {
 		case in.probing || in.readTo < in.offset: // Its bytes are on their way to its reader.
-		case probeAll || now-max(in.movedAt, in.backloggedAt) >= longestIdle:
+		case probeAll || now-max(in.movedAt, in.backloggedAt) >= patience:
 			h.probe(now, in)
 		case longestWaiting == nil || in.movedAt < longestWaiting.movedAt:
 			longestWaiting = in

@@ -161,3 +161,20 @@ func TestAnAnswerFromBeforeAProbesBytesIsNoRead(t *testing.T) {
 		t.Errorf("a reader that holds %d of %d bytes is taken to have read %d", in.held, in.offset, in.readTo)
 	}
 }
+
+// Every reader says that it has read, though all but any one may be resting.
+func TestAnUnseenReaderHasEveryFlowProbed(t *testing.T) {
+	s := newSqueezed(t, 3, coflow.Ingress)
+	for id := range coflow.FlowID(200) {
+		s.between(coflow.Ingress, coflow.FlowKey{Coflow: 8, Flow: id}, 2)
+	}
+	for beat := range 50 {
+		s.run(100 * ms)
+		for in := range s.hosts[0].Readers(8) {
+			in.ReaderIsUnseen(s.now)
+			if still := s.now - in.movedAt; beat >= 10 && still > 600*ms {
+				t.Fatalf("%v has stood still for %v", in.Key, still)
+			}
+		}
+	}
+}

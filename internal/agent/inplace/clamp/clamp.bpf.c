@@ -20,7 +20,6 @@
 #define STRIDE 12289 // It is odd, and scatters the slots that are taken one after another.
 #define NEXT_PROGRAM -1 // TCX_NEXT, which leaves the packet to whatever else is attached.
 
-#define DROP 2 // TCX_DROP
 #define WANTS_ERRORS (1ul << 9 | 1ul << 26) // INET_FLAGS_RECVERR and INET_FLAGS_RECVERR6
 
 #define MILLISECOND 1000000ull
@@ -28,10 +27,11 @@
 #define FLOOR_STEP (10 * MILLISECOND)
 #define FLOOR_DEPTH (200 * MILLISECOND)
 #define LEAST_STANDING 4096 // This lets a small request out whole.
+#define CHUNK 256 // A checksum is taken over so many bytes at a time.
 #define TRICKLE 16384 // This many bytes a second may pass a limit.
 
 enum mode { WATCHED, SENDING, BOTH_WAYS };
-enum event { FIN_SENT = 1, FIN_SEEN = 2, RESET = 4, GONE = 8, INTERCEPTED = 16, DISCARDED = 32 };
+enum event { FIN_SENT = 1, FIN_SEEN = 2, GONE = 4, ABANDONED = 8, INTERCEPTED = 16 };
 enum receive_window { WINDOW_OPEN, WINDOW_SHUT, WINDOW_REOPENED };
 
 struct tuple {
@@ -51,8 +51,20 @@ struct slot {
 	__u32 events, mode, standing, requested, armed;
 	__u32 taken, user;
 	struct tuple tuple;
-	__u32 awaits_reader, ending_delayed, receive_window, mss;
-	__u32 unused[6];
+	__u32 generation, receive_window, mss, unused;
+	__u64 acked_total, received_total;
+	__u64 memo[3];
+};
+
+// A tag ties a socket to its slot. Addresses could not, since another connection may have them once this one is gone.
+struct tag {
+	__u32 number, generation;
+};
+
+struct endpoint {
+	__u32 address[4];
+	__be16 port;
+	__u16 unused;
 };
 
 struct heartbeat {
@@ -89,6 +101,22 @@ struct {
 	__type(value, struct heartbeat);
 } heartbeat SEC(".maps");
 
+struct {
+	__uint(type, BPF_MAP_TYPE_SK_STORAGE);
+	__uint(map_flags, BPF_F_NO_PREALLOC);
+	__type(key, int);
+	__type(value, struct tag);
+} tags SEC(".maps");
+
+// An address with port 0 is a host of the cluster. One with a port is where an agent or a coordinator listens.
+struct {
+	__uint(type, BPF_MAP_TYPE_HASH);
+	__uint(map_flags, BPF_F_NO_PREALLOC);
+	__uint(max_entries, 1 << 17);
+	__type(key, struct endpoint);
+	__type(value, __u8);
+} cluster SEC(".maps");
+
 // An armed slot puts its number here once, so there is room for all of them.
 struct {
 	__uint(type, BPF_MAP_TYPE_RINGBUF);
@@ -105,7 +133,12 @@ struct {
 } notes SEC(".maps");
 
 // The loader finds these fields in the running kernel by name.
+struct sock_common {
+	volatile __u8 skc_state;
+} __attribute__((preserve_access_index));
+
 struct sock {
+	struct sock_common __sk_common;
 	struct {
 		__u32 val;
 	} sk_uid;
@@ -126,6 +159,7 @@ struct tcp_options_received {
 
 struct tcp_sock {
 	__u32 snd_una, snd_nxt, snd_wnd, write_seq, rcv_nxt, rcv_wnd, copied_seq;
+	__u64 bytes_acked, bytes_received;
 	__u16 advmss;
 	struct tcp_options_received rx_opt;
 } __attribute__((preserve_access_index));
@@ -142,7 +176,7 @@ struct tcp_header {
 struct segment {
 	struct tuple tuple;
 	struct tcp_header tcp;
-	__u32 tcp_offset, end_seq;
+	__u32 tcp_offset, tcp_length, end_seq;
 };
 
 static __always_inline bool after(__u32 a, __u32 b) { return (__s32)(a - b) > 0; }
@@ -197,7 +231,8 @@ static __always_inline bool parse(struct __sk_buff *skb, __u32 link_header, bool
 		return false;
 	s->tuple.local_port = incoming ? s->tcp.dest : s->tcp.source;
 	s->tuple.peer_port = incoming ? s->tcp.source : s->tcp.dest;
-	s->end_seq = bpf_ntohl(s->tcp.seq) + end - s->tcp_offset - 4 * (s->tcp.words >> 4) + (s->tcp.flags & FIN);
+	s->tcp_length = end - s->tcp_offset;
+	s->end_seq = bpf_ntohl(s->tcp.seq) + s->tcp_length - 4 * (s->tcp.words >> 4) + (s->tcp.flags & FIN);
 	return true;
 }
 
@@ -249,14 +284,22 @@ static __always_inline bool is_shut_for_reading(__u32 state)
 }
 
 // record_program notes how far the socket's program has written and read. A FIN is not a byte of its own.
-static __always_inline void record_program(struct slot *slot, struct tcp_sock *tp, struct bpf_sock *sk)
+static __always_inline void record_program(struct slot *slot, struct tcp_sock *tp, __u32 write_seq, __u32 state)
 {
-	// A shutdown on another core changes the state first and write_seq second, so they are read in the other order.
+	advance(&slot->written, write_seq - is_shut_for_writing(state));
+	advance(&slot->read, tp->copied_seq);
+	slot->acked_total = tp->bytes_acked;
+	slot->received_total = tp->bytes_received;
+}
+
+// record_unlocked is record_program for a socket that another core may be changing.
+static __always_inline void record_unlocked(struct slot *slot, struct tcp_sock *tp, struct bpf_sock *sk)
+{
+	// A shutdown changes the state first and write_seq second, so they are read in the other order.
 	__u32 write_seq = *(volatile __u32 *)&tp->write_seq;
 	__u32 state = *(volatile __u32 *)&sk->state;
 	if (state != BPF_TCP_CLOSE)
-		advance(&slot->written, write_seq - is_shut_for_writing(state));
-	advance(&slot->read, tp->copied_seq);
+		record_program(slot, tp, write_seq, state);
 }
 
 // measure notes what the handshake has settled. It takes the largest segment that both ends allow, because TCP starts
@@ -347,50 +390,42 @@ static __always_inline struct heartbeat *find_heartbeat(void)
 	return bpf_map_lookup_elem(&heartbeat, &only);
 }
 
+static __always_inline __u16 fold(__u64 sum)
+{
+	for (int round = 0; round < 4; round++)
+		sum = (sum >> 16) + (sum & 0xffff);
+	return sum;
+}
+
+// is_intact checks a segment's checksum, which TCP has yet to do, unless the card or the kernel vouches for it.
+static __always_inline bool is_intact(struct __sk_buff *skb, struct segment *s)
+{
+	if (skb->gso_size || bpf_csum_level(skb, BPF_CSUM_LEVEL_QUERY) >= 0)
+		return true;
+	__u64 sum = bpf_htonl(IPPROTO_TCP + s->tcp_length);
+	for (int word = 0; word < 4; word++) // The prefix of a mapped address adds nothing to such a sum.
+		sum += (__u64)s->tuple.local[word] + s->tuple.peer[word];
+	if (s->tcp.check == fold(sum)) // It has crossed no wire, so its checksum was never completed.
+		return true;
+	for (__u32 done = 0; done < 65536; done += CHUNK) {
+		__be32 chunk[CHUNK / 4] = {};
+		__s64 length = (__s64)s->tcp_length - done;
+		barrier_var(length); // The verifier must see the bounds on the very number that is passed.
+		if (length <= 0)
+			break;
+		if (bpf_skb_load_bytes(skb, s->tcp_offset + done, chunk, length < CHUNK ? length : CHUNK))
+			return false;
+		sum += (__u32)bpf_csum_diff(NULL, 0, chunk, CHUNK, 0);
+	}
+	return fold(sum) == 0xffff;
+}
+
 // is_plausible applies TCP's own tests, so that a forged segment cannot come back as one that the agent repeats.
 static __always_inline bool is_plausible(struct segment *s, struct slot *slot, struct tcp_sock *tp)
 {
 	__u32 seq = bpf_ntohl(s->tcp.seq);
 	__u32 reach = tp->rcv_wnd + 65536;
 	return !after(bpf_ntohl(s->tcp.ack), slot->sent) && !after(seq, tp->rcv_nxt + reach) && !after(tp->rcv_nxt - reach, seq);
-}
-
-// delay_ending keeps a socket in the kernel's table until its program has read everything. Once both FINs are
-// acknowledged, no lookup finds the socket, and nothing could show whether its last bytes were ever read. So the segment
-// that would complete the shutdown loses its FIN, or the ACK of our own. The peer's next retransmission, or the agent,
-// repeats that segment after the last read.
-static __always_inline void delay_ending(struct __sk_buff *skb, struct segment *s, struct slot *slot, struct tcp_sock *tp, __u32 state)
-{
-	if (!is_shut_for_writing(state))
-		return;
-	bool has_fin = is_shut_for_reading(state);
-	if (has_fin ? bpf_ntohl(s->tcp.ack) != tp->write_seq : !(s->tcp.flags & FIN))
-		return;
-	__u32 rcv_nxt = tp->rcv_nxt;
-	barrier_var(rcv_nxt); // The verifier refuses one load that may read either the socket or the stack.
-	__u32 fin_seq = (has_fin ? rcv_nxt : s->end_seq) - 1;
-	bool delays = slot->awaits_reader && after(fin_seq, tp->copied_seq);
-	slot->ending_delayed = delays;
-	if (!delays)
-		return;
-	__u32 check = s->tcp_offset + offsetof(struct tcp_header, check);
-	if (has_fin) {
-		__be32 ack = bpf_htonl(bpf_ntohl(s->tcp.ack) - 1);
-		bpf_l4_csum_replace(skb, check, s->tcp.ack, ack, sizeof ack);
-		bpf_skb_store_bytes(skb, s->tcp_offset + offsetof(struct tcp_header, ack), &ack, sizeof ack, 0);
-	} else {
-		__be16 was = bpf_htons(s->tcp.words << 8 | s->tcp.flags);
-		__be16 without_fin = was & ~bpf_htons(FIN);
-		bpf_l4_csum_replace(skb, check, was, without_fin, sizeof was);
-		bpf_skb_store_bytes(skb, s->tcp_offset + offsetof(struct tcp_header, words), &without_fin, sizeof was, 0);
-	}
-}
-
-// is_spurious_reset recognises the answer of a peer that has stopped waiting for a delayed ending. All bytes have arrived
-// both ways, and without the delay this socket would have ended cleanly before that reset.
-static __always_inline bool is_spurious_reset(struct slot *slot, struct tcp_sock *tp)
-{
-	return slot->awaits_reader && slot->ending_delayed && !after(slot->peer_seq - 1, tp->rcv_nxt) && !after(tp->write_seq - 1, tp->snd_una);
 }
 
 // take_slot goes round the table as the agent does, so that a slot rests for as long as possible after it is freed.
@@ -406,13 +441,36 @@ static __always_inline struct slot *take_slot(struct heartbeat *agent, __u32 *nu
 	return NULL;
 }
 
+static __always_inline bool tag_socket(struct bpf_sock *sk, struct slot *slot, __u32 number)
+{
+	struct tag *tag = bpf_sk_storage_get(&tags, sk, NULL, BPF_SK_STORAGE_GET_F_CREATE);
+	if (!tag)
+		return false;
+	tag->number = number;
+	tag->generation = ++slot->generation;
+	return true;
+}
+
+// is_listed reports whether connections to a server must be scheduled. The cluster's own links never are.
+static __always_inline bool is_listed(struct heartbeat *agent, struct tuple *t)
+{
+	__u16 port = bpf_ntohs(t->peer_port);
+	if (!(agent->ports[port / 64] >> port % 64 & 1))
+		return false;
+	struct endpoint server = {};
+	__builtin_memcpy(server.address, t->peer, sizeof server.address);
+	if (!bpf_map_lookup_elem(&cluster, &server))
+		return false;
+	server.port = t->peer_port;
+	return !bpf_map_lookup_elem(&cluster, &server);
+}
+
 // intercept gives a slot to a connection that this host is opening to a listed port, before it can move a byte. Its windows
 // stay shut until the agent has seen it, or a program could do its work in connections that are too short to be seen.
 static __always_inline void intercept(struct __sk_buff *skb, struct segment *s)
 {
 	struct heartbeat *agent = find_heartbeat();
-	__u16 port = bpf_ntohs(s->tuple.peer_port);
-	if (!agent || !(agent->ports[port / 64] >> port % 64 & 1))
+	if (!agent || !is_listed(agent, &s->tuple))
 		return;
 	struct bpf_sock *sk = find_socket(skb, &s->tuple, true);
 	if (!sk)
@@ -421,11 +479,20 @@ static __always_inline void intercept(struct __sk_buff *skb, struct segment *s)
 	__u32 ack = bpf_ntohl(s->tcp.ack);
 	bool answers = tp && after(ack, tp->snd_una) && !after(ack, tp->write_seq);
 	__u32 user = tp ? ((struct sock *)tp)->sk_uid.val : 0;
-	bpf_sk_release(sk);
 	__u32 number;
+	struct slot *earlier = answers ? find_slot(&s->tuple, &number) : NULL;
+	if (earlier) // TCP did not take the SYN-ACK before this one.
+		wake_agent(earlier, number, GONE | ABANDONED);
 	struct slot *slot = answers ? take_slot(agent, &number) : NULL;
+	bool tagged = slot && tag_socket(sk, slot, number);
+	bpf_sk_release(sk);
 	if (!slot)
 		return;
+	if (!tagged) {
+		slot->taken = 0;
+		__sync_fetch_and_add(&agent->missed, 1);
+		return;
+	}
 
 	__u64 now = bpf_ktime_get_ns();
 	__u32 room = now > agent->expires ? LEAST_STANDING : 0;
@@ -438,7 +505,8 @@ static __always_inline void intercept(struct __sk_buff *skb, struct segment *s)
 	slot->written = slot->sent = slot->requested = ack;
 	slot->peer_seq = slot->read = peer_seq;
 	slot->events = slot->standing = 0;
-	slot->awaits_reader = slot->ending_delayed = slot->receive_window = 0;
+	slot->receive_window = 0;
+	slot->acked_total = slot->received_total = 0;
 	slot->mode = BOTH_WAYS;
 	slot->armed = 1;
 	slot->user = user;
@@ -459,8 +527,6 @@ static __always_inline int ingress(struct __sk_buff *skb, __u32 link_header)
 	struct heartbeat *agent = slot ? find_heartbeat() : NULL;
 	struct bpf_sock *sk = slot && agent ? find_socket(skb, &s.tuple, false) : NULL;
 	if (!slot || !agent || !sk) {
-		if (slot)
-			wake_agent(slot, number, GONE);
 		if ((s.tcp.flags & (SYN | RST | ACK)) == (SYN | ACK))
 			intercept(skb, &s);
 		return NEXT_PROGRAM;
@@ -470,21 +536,15 @@ static __always_inline int ingress(struct __sk_buff *skb, __u32 link_header)
 	__u32 ack = bpf_ntohl(s.tcp.ack);
 	__u32 events = 0;
 	if (tp)
-		record_program(slot, tp, sk);
-	if (tp && is_ack && is_plausible(&s, slot, tp)) {
+		record_unlocked(slot, tp, sk);
+	if (tp && is_ack && is_plausible(&s, slot, tp) && is_intact(skb, &s)) {
 		if (slot->receive_window == WINDOW_REOPENED && after(s.end_seq, slot->peer_seq))
 			slot->receive_window = WINDOW_OPEN;
 		advance(&slot->peer_seq, s.end_seq);
 		record_ack(slot, ack, ack + (bpf_ntohs(s.tcp.window) << slot->out.scale));
 		events = s.tcp.flags & FIN ? FIN_SEEN : 0;
-		delay_ending(skb, &s, slot, tp, sk->state);
 	}
-	bool drops = tp && s.tcp.flags & RST && is_spurious_reset(slot, tp);
-	if (tp && s.tcp.flags & RST && bpf_ntohl(s.tcp.seq) == tp->rcv_nxt)
-		events = RESET;
 	bpf_sk_release(sk);
-	if (drops)
-		return DROP;
 
 	if (is_ack && slot->mode != WATCHED) {
 		__u64 now = bpf_ktime_get_ns();
@@ -502,20 +562,14 @@ static __always_inline int egress(struct __sk_buff *skb, __u32 link_header)
 	__u32 number;
 	struct slot *slot = parse(skb, link_header, false, &s) ? find_slot(&s.tuple, &number) : NULL;
 	struct heartbeat *agent = slot ? find_heartbeat() : NULL;
-	if (!slot || !agent || s.tcp.flags & SYN)
+	if (!slot || !agent || s.tcp.flags & (SYN | RST))
 		return NEXT_PROGRAM;
 
 	struct bpf_sock *sk = skb->sk;
 	struct tcp_sock *tp = sk ? bpf_skc_to_tcp_sock(sk) : NULL;
 	if (!sk || !tp || sk->state == BPF_TCP_LISTEN) // A listener answers for a socket that has just ended.
 		return NEXT_PROGRAM;
-	if (s.tcp.flags & RST) {
-		advance(&slot->read, tp->copied_seq);
-		bool discards = slot->events & FIN_SEEN && after(slot->peer_seq - 1, tp->copied_seq);
-		wake_agent(slot, number, discards ? RESET | DISCARDED : RESET);
-		return NEXT_PROGRAM;
-	}
-	record_program(slot, tp, sk);
+	record_unlocked(slot, tp, sk);
 	advance(&slot->sent, s.end_seq);
 	__u32 events = s.tcp.flags & FIN ? FIN_SENT : 0;
 	if (!slot->standing) {
@@ -546,6 +600,61 @@ SEC("tc") int on_egress(struct __sk_buff *skb) { return egress(skb, ETH_HLEN); }
 SEC("tc") int on_ingress_ip(struct __sk_buff *skb) { return ingress(skb, 0); }
 SEC("tc") int on_egress_ip(struct __sk_buff *skb) { return egress(skb, 0); }
 
+// No packet tells how a connection has ended for its program, and no lookup finds the socket afterwards. So the next
+// three programs run on TCP's tracepoints.
+
+static __always_inline struct slot *slot_of(struct sock *sk, __u32 *number)
+{
+	struct tag *tag = bpf_sk_storage_get(&tags, sk, NULL, 0);
+	if (!tag)
+		return NULL;
+	*number = tag->number;
+	struct slot *slot = bpf_map_lookup_elem(&slots, number);
+	return slot && slot->generation == tag->generation && !(slot->events & ABANDONED) ? slot : NULL;
+}
+
+SEC("tp_btf/inet_sock_set_state") int on_state(__u64 *arguments)
+{
+	struct sock *sk = (void *)arguments[0];
+	__u32 from = arguments[1], to = arguments[2], number;
+	struct slot *slot = from == BPF_TCP_CLOSE || to == BPF_TCP_CLOSE ? slot_of(sk, &number) : NULL;
+	struct tcp_sock *tp = slot ? bpf_skc_to_tcp_sock(sk) : NULL;
+	if (!slot || !tp)
+		return 0;
+	if (from == BPF_TCP_CLOSE) { // The program may use its socket for another connection.
+		wake_agent(slot, number, to == BPF_TCP_CLOSE ? GONE : GONE | ABANDONED);
+		return 0;
+	}
+	record_program(slot, tp, tp->write_seq, from);
+	advance(&slot->peer_seq, tp->rcv_nxt);
+	wake_agent(slot, number, GONE);
+	return 0;
+}
+
+// on_read runs after each read of any TCP socket. A program can still read what had arrived when its connection ended.
+SEC("tp_btf/tcp_rcv_space_adjust") int on_read(__u64 *arguments)
+{
+	struct sock *sk = (void *)arguments[0];
+	__u32 number;
+	struct slot *slot = sk->__sk_common.skc_state == BPF_TCP_CLOSE ? slot_of(sk, &number) : NULL;
+	struct tcp_sock *tp = slot ? bpf_skc_to_tcp_sock(sk) : NULL;
+	if (!slot || !tp)
+		return 0;
+	advance(&slot->read, tp->copied_seq);
+	wake_agent(slot, number, GONE);
+	return 0;
+}
+
+// on_destroy does not look at copied_seq, which TCP also moves past the bytes that it discards.
+SEC("tp_btf/tcp_destroy_sock") int on_destroy(__u64 *arguments)
+{
+	__u32 number;
+	struct slot *slot = slot_of((void *)arguments[0], &number);
+	if (slot)
+		wake_agent(slot, number, GONE | ABANDONED);
+	return 0;
+}
+
 // describe is not inlined, so that the object says how a socket_info is laid out.
 static __noinline void describe(struct socket_info *info, struct tcp_sock *tp)
 {
@@ -568,21 +677,22 @@ SEC("tc") int inspect(struct __sk_buff *skb)
 		return 0;
 	struct bpf_sock *sk = find_socket(skb, &info.tuple, false);
 	if (!sk) {
-		__sync_fetch_and_or(&slot->events, GONE);
+		if (!slot->standing) // Its handshake has never ended.
+			__sync_fetch_and_or(&slot->events, GONE | ABANDONED);
 		return 0;
 	}
 	struct tcp_sock *tp = bpf_skc_to_tcp_sock(sk);
+	bool is_new = !slot->standing && slot->mode == WATCHED;
 	if (tp) {
 		__u32 state = sk->state;
 		__u32 ack = tp->snd_una;
-		bool is_new = !slot->standing && slot->mode == WATCHED;
 		if (is_new) {
 			measure(slot, tp);
 			slot->ack_and_edge = (__u64)ack << 32 | ack;
 			slot->written = slot->sent = ack - 1;
 			slot->peer_seq = slot->read = tp->copied_seq;
 		}
-		record_program(slot, tp, sk);
+		record_unlocked(slot, tp, sk);
 		record_ack(slot, ack, ack + tp->snd_wnd);
 		advance(&slot->sent, tp->snd_nxt);
 		advance(&slot->peer_seq, tp->rcv_nxt);
@@ -590,7 +700,8 @@ SEC("tc") int inspect(struct __sk_buff *skb)
 			__sync_fetch_and_or(&slot->events, FIN_SENT);
 		if (is_shut_for_reading(state))
 			__sync_fetch_and_or(&slot->events, FIN_SEEN);
-		describe(&info, tp);
+		if (!is_new || tag_socket(sk, slot, number))
+			describe(&info, tp);
 	}
 	bpf_sk_release(sk);
 	bpf_skb_store_bytes(skb, ETH_HLEN, &info, sizeof info, 0);

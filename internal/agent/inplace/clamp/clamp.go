@@ -20,6 +20,8 @@ import (
 	"path/filepath"
 	"runtime"
 	"slices"
+	"strings"
+	"sync/atomic"
 	"unsafe"
 
 	"github.com/cilium/ebpf"
@@ -35,16 +37,17 @@ var object []byte
 
 // A Kernel is the loaded programs. Its user calls it from one goroutine at a time, except where a method says otherwise.
 type Kernel struct {
-	pins       string
-	interfaces []net.Interface
-	loaded     *ebpf.Collection
-	mappings   [][]byte
-	slots      []slot
-	heartbeat  *heartbeat
-	known      []bool                        // These slots have a Conn.
-	addresses  map[netip.Addr]*net.Interface // These were the interfaces' addresses when one was last missing.
-	ring       *ringbuf.Reader
-	ringFile   *os.File
+	pins      string
+	devices   []*device
+	loaded    *ebpf.Collection
+	mappings  [][]byte
+	slots     []slot
+	heartbeat *heartbeat
+	known     []bool                 // These slots have a Conn.
+	addresses map[netip.Addr]*device // These were the interfaces' addresses when one was last missing.
+	detached  bool                   // An interface has been made again, and lacks its programs.
+	ring      *ringbuf.Reader
+	ringFile  *os.File
 }
 
 // Open loads the programs, takes over the maps that are pinned in a directory, and attaches to the named interfaces
@@ -62,17 +65,56 @@ func Open(pins string, interfaces []string) (*Kernel, error) {
 		if len(found.HardwareAddr) != macLength && !carriesBareIP(*found) {
 			return nil, fmt.Errorf("%s is neither an Ethernet interface nor an IP tunnel", name)
 		}
-		k.interfaces = append(k.interfaces, *found)
+		d := &device{name: name}
+		d.latest.Store(found)
+		k.devices = append(k.devices, d)
 	}
 	err := k.load()
 	if err == nil {
 		err = k.attach()
+	}
+	if err == nil {
+		err = k.trace()
 	}
 	if err != nil {
 		k.Close()
 		return nil, explain(err)
 	}
 	return k, nil
+}
+
+// A device is one of the attached interfaces. Its address can change, as a bond's does when it fails over, and so can
+// its index, if it is deleted and made again.
+type device struct {
+	name   string
+	latest atomic.Pointer[net.Interface]
+}
+
+// now returns an interface with index 0 for a nil device.
+func (d *device) now() net.Interface {
+	if d == nil {
+		return net.Interface{}
+	}
+	return *d.latest.Load()
+}
+
+// FollowInterfaces takes in what has changed about the interfaces. It may run beside other calls.
+func (k *Kernel) FollowInterfaces() error {
+	all, err := net.Interfaces()
+	if err != nil {
+		return err
+	}
+	for _, d := range k.devices {
+		i := slices.IndexFunc(all, func(found net.Interface) bool { return found.Name == d.name })
+		if i >= 0 && d.latest.Swap(&all[i]).Index != all[i].Index {
+			k.detached = true
+		}
+	}
+	if k.detached {
+		err = k.attach()
+		k.detached = err != nil
+	}
+	return err
 }
 
 // carriesBareIP reports whether an interface's packets have no link-layer header.
@@ -87,7 +129,7 @@ func explain(err error) error {
 	case errors.Is(err, unix.EACCES):
 		return fmt.Errorf("check that the agent has CAP_PERFMON, and owns the directory of its pins: %w", err)
 	case errors.Is(err, ebpf.ErrNotSupported):
-		return fmt.Errorf("the agent needs Linux 6.6 or later, built with BTF: %w", err)
+		return fmt.Errorf("the agent needs Linux 6.6 or later, built with BTF and CONFIG_BPF_EVENTS: %w", err)
 	case errors.Is(err, ebpf.ErrMapIncompatible):
 		return fmt.Errorf("another release left its maps behind; run `shufflefair in-place remove`: %w", err)
 	}
@@ -155,7 +197,8 @@ func (k *Kernel) openRing() (err error) {
 func (k *Kernel) attach() error {
 	hooks := map[string]ebpf.AttachType{"on_ingress": ebpf.AttachTCXIngress, "on_egress": ebpf.AttachTCXEgress}
 	var wanted []string
-	for _, device := range k.interfaces {
+	for _, d := range k.devices {
+		device := d.now()
 		for name, hook := range hooks {
 			if carriesBareIP(device) {
 				name += "_ip"
@@ -171,7 +214,34 @@ func (k *Kernel) attach() error {
 	return k.detachAllBut(wanted)
 }
 
-const linkPrefix = "link_"
+// These start the names of the pinned links to interfaces, and to tracepoints.
+const (
+	linkPrefix  = "link_"
+	tracePrefix = "trace_"
+)
+
+// trace attaches to TCP's tracepoints. A link to one cannot change its program, so the new link takes the old one's pin.
+// Both programs run in between, which does no harm.
+func (k *Kernel) trace() error {
+	for _, name := range []string{"on_state", "on_read", "on_destroy"} {
+		attached, err := link.AttachTracing(link.TracingOptions{Program: k.loaded.Programs[name]})
+		if err != nil {
+			return fmt.Errorf("attaching %s to its tracepoint: %w", name, err)
+		}
+		defer attached.Close()
+		path := filepath.Join(k.pins, tracePrefix+name)
+		next := path + "_next"
+		_ = os.Remove(next) // A predecessor may have died just here. If the pin stays, the new one fails.
+		err = attached.Pin(next)
+		if err == nil {
+			err = os.Rename(next, path)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
 
 func keepAttached(path string, o link.TCXOptions) error {
 	old, err := link.LoadPinnedLink(path, nil)
@@ -226,7 +296,7 @@ func Remove(pins string) (removed bool, err error) {
 		return false, nil
 	}
 	for _, entry := range entries {
-		isLink, _ := filepath.Match(linkPrefix+"*", entry.Name())
+		isLink := strings.HasPrefix(entry.Name(), linkPrefix) || strings.HasPrefix(entry.Name(), tracePrefix)
 		if isLink || spec.Maps[entry.Name()] != nil {
 			removed = true
 			err = errors.Join(err, os.Remove(filepath.Join(pins, entry.Name())))
@@ -235,7 +305,8 @@ func Remove(pins string) (removed bool, err error) {
 	return removed, err
 }
 
-// Intercept has the kernel hold each connection that this host opens from now on to one of the chosen ports.
+// Intercept has the kernel hold each connection that this host opens from now on to one of the chosen ports on a
+// host that SetCluster has named.
 func (k *Kernel) Intercept(chosen func(port uint16) bool) {
 	for word := range k.heartbeat.Ports {
 		var bits uint64
@@ -246,6 +317,40 @@ func (k *Kernel) Intercept(chosen func(port uint16) bool) {
 		}
 		k.heartbeat.Ports[word] = bits
 	}
+}
+
+// SetCluster names the hosts' addresses, and the servers on them whose connections are never intercepted. It may run
+// beside other calls.
+func (k *Kernel) SetCluster(hosts []netip.Addr, exempt []netip.AddrPort) error {
+	cluster := k.loaded.Maps["cluster"]
+	entries := slices.Clone(exempt) // These go first, or their connections could be intercepted meanwhile.
+	for _, host := range hosts {
+		entries = append(entries, netip.AddrPortFrom(host, 0))
+	}
+	wanted := map[endpoint]bool{}
+	for _, entry := range entries {
+		key := endpoint{Address: entry.Addr().As16()}
+		binary.BigEndian.PutUint16(key.Port[:], entry.Port())
+		wanted[key] = true
+		err := cluster.Put(key, uint8(0))
+		if err != nil {
+			return err
+		}
+	}
+	var stale []endpoint
+	var key endpoint
+	var value uint8
+	old := cluster.Iterate()
+	for old.Next(&key, &value) {
+		if !wanted[key] {
+			stale = append(stale, key)
+		}
+	}
+	err := old.Err()
+	for _, key := range stale {
+		err = errors.Join(err, cluster.Delete(key))
+	}
+	return err
 }
 
 // Heartbeat says that the agent raises the limits until a time, and what rate so many connections are to share from then on.
@@ -284,14 +389,14 @@ func (k *Kernel) Wait(numbers []uint32) ([]uint32, error) {
 func (k *Kernel) StopWaiting() { k.ringFile.Close() }
 
 // interfaceOf finds the attached interface that has a local address.
-func (k *Kernel) interfaceOf(local netip.Addr) (*net.Interface, error) {
+func (k *Kernel) interfaceOf(local netip.Addr) (*device, error) {
 	if k.addresses[local] == nil {
-		k.addresses = map[netip.Addr]*net.Interface{}
-		for i := range k.interfaces {
-			addresses, _ := k.interfaces[i].Addrs() // An interface that is gone has none.
+		k.addresses = map[netip.Addr]*device{}
+		for _, d := range k.devices {
+			addresses, _ := d.latest.Load().Addrs() // An interface that is gone has none.
 			for _, address := range addresses {
 				prefix, _ := netip.ParsePrefix(address.String())
-				k.addresses[prefix.Addr()] = &k.interfaces[i]
+				k.addresses[prefix.Addr()] = d
 			}
 		}
 	}

@@ -20,6 +20,7 @@ func TestGoAndCAgreeOnEveryLayout(t *testing.T) {
 	}
 	shared := map[string]reflect.Type{
 		"tuple":       reflect.TypeFor[tuple](),
+		"endpoint":    reflect.TypeFor[endpoint](),
 		"window":      reflect.TypeFor[window](),
 		"slot":        reflect.TypeFor[slot](),
 		"heartbeat":   reflect.TypeFor[heartbeat](),

@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"net"
 	"time"
 
 	"github.com/shufflefair/shufflefair/internal/sys/clock"
@@ -33,7 +32,7 @@ type Conn struct {
 
 	kernel *Kernel
 	slot   *slot
-	device *net.Interface // The device is nil if the connection's address has left the attached interfaces.
+	device *device // The device is nil if the connection's address has left the attached interfaces.
 }
 
 // Find returns the connection in a slot that the kernel or an earlier process has taken. It returns each one once.
@@ -86,11 +85,13 @@ func (k *Kernel) Adopt(t Tuple) (*Conn, error) {
 		c.slot.In.Limit.Store(uint32(info.RcvNxt))
 		err = numbers.Put(t.key(), number)
 	}
+	if err == nil { // Packets may have passed, or the connection may have ended, before the kernel knew the slot.
+		_, err = c.inspect()
+	}
 	if err != nil {
 		c.Free()
 		return nil, err
 	}
-	c.Refresh() // Packets may have passed before the kernel knew the slot.
 	return c, nil
 }
 
@@ -105,8 +106,6 @@ func (k *Kernel) takeSlot() (number uint32, err error) {
 			s.In = window{}
 			s.Standing = 0
 			s.Events.Store(0)
-			s.AwaitsReader.Store(0)
-			s.EndingDelayed.Store(0)
 			s.ReceiveWindow.Store(0)
 			s.Mode.Store(uint32(Watched))
 			return number, nil
@@ -123,14 +122,19 @@ func (c *Conn) Free() {
 		_ = numbers.Delete(c.key()) // It was there just now.
 	}
 	c.kernel.known[c.Number] = false
+	c.slot.Generation.Add(1)
 	c.slot.Tuple = tuple{}
 	c.slot.Taken.Store(0)
 }
 
 func (c *Conn) inspect() (info socketInfo, err error) {
+	if Events(c.slot.Events.Load()).Has(Gone) { // Its addresses may be another connection's by now.
+		return info, fmt.Errorf("%w from %v", ErrNoSocket, c.Tuple)
+	}
 	info.Tuple = c.key()
 	packet, _ := binary.Append(make([]byte, ethernetHeader), binary.NativeEndian, info) // Its size is fixed.
-	err = run(c.kernel.loaded.Programs["inspect"], packet, c.Number)
+	// A socket that is bound to an interface is found only by a packet from there.
+	err = run(c.kernel.loaded.Programs["inspect"], packet, c.Number, c.device.now().Index)
 	if err == nil {
 		_, err = binary.Decode(packet[ethernetHeader:], binary.NativeEndian, &info)
 	}
@@ -143,7 +147,7 @@ func (c *Conn) inspect() (info socketInfo, err error) {
 // Refresh looks at the socket itself. Otherwise State is as old as the connection's last packet.
 func (c *Conn) Refresh() {
 	if !Events(c.slot.Events.Load()).Has(Gone) {
-		_, _ = c.inspect() // A missing socket shows as Gone, and after any other error the state is merely old.
+		_, _ = c.inspect() // After an error the state is merely old.
 	}
 }
 
@@ -153,6 +157,8 @@ type State struct {
 	Written, Sent, Acked Seq
 	Edge                 Seq // The peer has room up to here.
 	Received, Read       Seq
+	// These are about how many bytes Acked and Received stand for. They tell how often those have wrapped around.
+	AckedTotal, ReceivedTotal int64
 }
 
 // State costs no system call.
@@ -167,6 +173,9 @@ func (c *Conn) State() State {
 		Edge:     Seq(ackAndEdge >> 32),
 		Received: Seq(c.slot.PeerSeq.Load()),
 		Read:     Seq(c.slot.Read.Load()),
+
+		AckedTotal:    c.slot.AckedTotal.Load(),
+		ReceivedTotal: c.slot.ReceivedTotal.Load(),
 	}
 	if events.Has(FinSeen) {
 		s.Received--
@@ -211,18 +220,8 @@ func (c *Conn) Arm(requested Seq) {
 	c.slot.Armed.Store(1)
 }
 
-// AwaitReader says whether the socket must stay visible until its program has read everything. If so, the kernel delays
-// the segment that would end the connection, and the caller should call End after the last read.
-func (c *Conn) AwaitReader(await bool) {
-	var flag uint32
-	if await {
-		flag = 1
-	}
-	c.slot.AwaitsReader.Store(flag)
-}
-
-// EndingDelayed reports whether the connection waits for End.
-func (c *Conn) EndingDelayed() bool { return c.slot.EndingDelayed.Load() != 0 && !c.State().Has(Gone) }
+// Memo returns the connection's memo, whose first content is arbitrary.
+func (c *Conn) Memo() *Memo { return &c.slot.Memo }
 
 // WindowReopened reports whether the peer may still take the socket's receive window for zero.
 func (c *Conn) WindowReopened() bool { return c.slot.ReceiveWindow.Load() == windowReopened }

@@ -23,7 +23,6 @@ const (
 	protocolTCP    = 6
 	hopLimit       = 64
 
-	flagFIN = 1
 	flagRST = 4
 	flagACK = 16
 )
@@ -74,12 +73,11 @@ func (c *Conn) Abort() {
 	}
 }
 
-// End repeats the peer's FIN and its ACK of ours, after the kernel has delayed either.
-func (c *Conn) End() {
-	s := c.lastAck()
-	s.seq--
-	s.flags |= flagFIN
-	c.inject(s)
+// Destroy ends a connection that ignores Abort, as one with a socket filter can. Its program gets ECONNABORTED.
+func (c *Conn) Destroy() {
+	if !c.State().Has(Gone) {
+		_ = destroy(c.Tuple, c.device.now().Index) // The caller sees whether it is Gone.
+	}
 }
 
 // UndoBackoff takes TCP's retransmission timeout back to its base, so that the connection notices at once when a broken
@@ -101,17 +99,18 @@ func (c *Conn) inject(s segment) {
 
 // receive has an IP packet arrive on the connection's interface.
 func (c *Conn) receive(packet []byte) {
-	if c.device == nil || c.State().Has(Gone) {
+	device := c.device.now()
+	if device.Index == 0 || c.State().Has(Gone) {
 		return
 	}
 	frame := make([]byte, ethernetHeader, ethernetHeader+len(packet))
-	copy(frame, c.device.HardwareAddr)
+	copy(frame, device.HardwareAddr)
 	etherType := uint16(etherTypeIPv6)
 	if c.Local.Addr().Is4() {
 		etherType = etherTypeIPv4
 	}
 	network.PutUint16(frame[2*macLength:], etherType)
-	_ = run(c.kernel.loaded.Programs["inject"], append(frame, packet...), uint32(c.device.Index))
+	_ = run(c.kernel.loaded.Programs["inject"], append(frame, packet...), uint32(device.Index), 0)
 }
 
 var network = binary.BigEndian

@@ -37,11 +37,9 @@ type Events uint32
 const (
 	FinSent Events = 1 << iota
 	FinSeen
-	Reset
-	Gone        // The kernel has forgotten the socket's addresses, though its program may still hold it.
+	Gone        // The connection has ended, by a close, a reset or a time-out. Its program may still read what had arrived.
+	Abandoned   // It is Gone, and its program has closed the socket too.
 	Intercepted // This host opened it to a listed port, and the kernel has held it both ways from the start.
-	// Discarded means that the program closed its socket with bytes unread, after the peer had sent all of its own.
-	Discarded
 )
 
 // Has reports whether any of the given events has happened.
@@ -91,7 +89,7 @@ type slot struct {
 	Written    atomic.Uint32 // The program had written up to here when a packet last passed.
 	Sent       atomic.Uint32
 	PeerSeq    atomic.Uint32 // The peer has sent up to here.
-	Read       atomic.Uint32 // The program had read up to here when a packet last passed.
+	Read       atomic.Uint32 // The program had read up to here when a packet last passed. Once the socket is Gone, this is exact.
 	Events     atomic.Uint32
 	Mode       atomic.Uint32
 	Standing   uint32        // A window of this size is sure to let a full segment out.
@@ -101,11 +99,22 @@ type slot struct {
 	User       uint32        // A connection that was intercepted is this user's.
 	Tuple      tuple
 
-	AwaitsReader  atomic.Uint32 // The kernel is to delay the connection's ending until the program has read everything.
-	EndingDelayed atomic.Uint32 // The kernel has done so, and the segment that ends the connection must be repeated.
+	Generation    atomic.Uint32 // Only a socket whose tag has this number belongs to the slot.
 	ReceiveWindow atomic.Uint32 // This is windowReopened, or one of two other states that only the kernel uses.
 	MSS           uint32        // No segment of the connection is larger.
-	_             [6]uint32
+	_             uint32
+	AckedTotal    atomic.Int64
+	ReceivedTotal atomic.Int64
+	Memo          Memo
+}
+
+// A Memo is kept with a connection for the process that inherits it. Unlike a note, it costs no system call.
+type Memo [3]atomic.Uint64
+
+type endpoint struct {
+	Address [16]byte
+	Port    [2]byte
+	_       uint16
 }
 
 // windowReopened means that the socket has advertised a zero window and then a larger one, and has received nothing since.

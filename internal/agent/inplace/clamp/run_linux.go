@@ -1,6 +1,7 @@
 package clamp
 
 import (
+	"encoding/binary"
 	"runtime"
 	"unsafe"
 
@@ -9,7 +10,11 @@ import (
 )
 
 // skbContext is the start of the kernel's struct __sk_buff.
-type skbContext struct{ Len, PacketType, Mark uint32 }
+type skbContext struct {
+	Len, PacketType, Mark uint32
+	_                     [7]uint32
+	Interface             uint32
+}
 
 // testRun is the kernel's argument to BPF_PROG_TEST_RUN.
 type testRun struct {
@@ -21,12 +26,13 @@ type testRun struct {
 	ContextIn, _     uint64
 }
 
-// run runs a program once on a packet with a mark, and leaves the program's changes in the packet.
+// run runs a program once on a packet with a mark, and leaves the program's changes in the packet. The packet comes
+// from the interface with that index, or from loopback if it is 0.
 //
 // The call never blocks, so it does not tell Go's scheduler. The library's own Run does, and the scheduler's hand-over of
 // the thread then took a sixth of a busy agent's time.
-func run(program *ebpf.Program, packet []byte, mark uint32) error {
-	context := &skbContext{Mark: mark}
+func run(program *ebpf.Program, packet []byte, mark uint32, from int) error {
+	context := &skbContext{Mark: mark, Interface: uint32(from)}
 	var pinner runtime.Pinner
 	defer pinner.Unpin()
 	pinner.Pin(context)
@@ -43,4 +49,37 @@ func run(program *ebpf.Program, packet []byte, mark uint32) error {
 		return errno
 	}
 	return nil
+}
+
+// destroyRequest is a SOCK_DESTROY message of sock_diag(7).
+type destroyRequest struct {
+	Header              unix.NlMsghdr
+	Family, Protocol    uint8
+	_                   [6]uint8
+	LocalPort, PeerPort [2]byte
+	Local, Peer         [16]byte
+	Interface           uint32
+	Cookie              uint64
+}
+
+// destroy has the kernel abort a socket. It needs CONFIG_INET_DIAG_DESTROY.
+func destroy(t Tuple, boundTo int) error {
+	const anyCookie = ^uint64(0)
+	request := destroyRequest{Family: unix.AF_INET6, Protocol: unix.IPPROTO_TCP, Interface: uint32(boundTo), Cookie: anyCookie}
+	request.Header = unix.NlMsghdr{Len: uint32(binary.Size(request)), Type: unix.SOCK_DESTROY, Flags: unix.NLM_F_REQUEST}
+	if t.Local.Addr().Is4() {
+		request.Family = unix.AF_INET
+	}
+	network.PutUint16(request.LocalPort[:], t.Local.Port())
+	network.PutUint16(request.PeerPort[:], t.Peer.Port())
+	copy(request.Local[:], t.Local.Addr().AsSlice())
+	copy(request.Peer[:], t.Peer.Addr().AsSlice())
+	fd, err := unix.Socket(unix.AF_NETLINK, unix.SOCK_DGRAM|unix.SOCK_CLOEXEC, unix.NETLINK_SOCK_DIAG)
+	if err != nil {
+		return err
+	}
+	defer unix.Close(fd)
+	message, _ := binary.Append(nil, binary.NativeEndian, request) // Its size is fixed.
+	_, err = unix.Write(fd, message)
+	return err
 }

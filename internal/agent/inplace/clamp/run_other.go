@@ -8,5 +8,8 @@ import (
 	"github.com/cilium/ebpf"
 )
 
-// run is never reached here, because Open fails.
-func run(*ebpf.Program, []byte, uint32) error { return errors.ErrUnsupported }
+// These are never reached here, because Open fails.
+
+func run(*ebpf.Program, []byte, uint32, int) error { return errors.ErrUnsupported }
+
+func destroy(Tuple, int) error { return errors.ErrUnsupported }

@@ -1,0 +1,205 @@
+package inplace_test
+
+import (
+	"io"
+	"net"
+	"testing"
+	"time"
+
+	"github.com/shufflefair/shufflefair/client"
+	"github.com/shufflefair/shufflefair/internal/agent/inplace/clamp"
+	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/lab/cluster"
+	"github.com/shufflefair/shufflefair/internal/lab/fault"
+	"github.com/shufflefair/shufflefair/internal/sys/testenv"
+)
+
+// settle lets the segments that are under way arrive.
+func settle() { time.Sleep(100 * time.Millisecond) }
+
+// whileDead does something while those hosts' agents are dead.
+func (b *testbed) whileDead(hosts []int, do func()) {
+	var restarts []func()
+	for _, host := range hosts {
+		restarts = append(restarts, b.inject(fault.KillAgent, host))
+	}
+	do()
+	for _, restart := range restarts {
+		restart()
+	}
+	b.check(b.AwaitLeases(b.ctx))
+}
+
+// forEachFate ends a claimed connection in each way with each set of agents dead, one coflow after another.
+func forEachFate(t *testing.T, ways map[string]func(*testbed, pair), judge func(*testbed, client.Coflow)) {
+	testenv.Long(t)
+	movesLittle(t)
+	for name, end := range ways {
+		t.Run(name, func(t *testing.T) {
+			b := newTestbed(t, cluster.Options{Hosts: 2})
+			for whose, hosts := range whoseAgents {
+				t.Log("dead:", whose)
+				cf := b.register()
+				p := b.claim(b.connect(0, 1), cf)
+				b.whileDead(hosts, func() { end(b, p) })
+				judge(b, cf)
+				p.close()
+				b.expectNothingLeft()
+			}
+		})
+	}
+}
+
+func TestEveryWayOfLosingBytesFailsTheCoflow(t *testing.T) {
+	forEachFate(t, map[string]func(*testbed, pair){
+		"an upload's last byte": func(b *testbed, p pair) {
+			must(p.client.Write([]byte("upload")))
+			p.client.Close()
+			must(io.ReadFull(p.server, make([]byte, 5)))
+			p.server.Close()
+		},
+		"an answer after both FINs": func(b *testbed, p pair) {
+			p.client.CloseWrite()
+			must(p.server.Write([]byte("answer")))
+			p.server.Close()
+			settle()
+			p.client.Close()
+		},
+		"an upload after both FINs": func(b *testbed, p pair) {
+			p.server.CloseWrite()
+			must(p.client.Write([]byte("upload")))
+			p.client.Close()
+			settle()
+			p.server.Close()
+		},
+		"a write to a peer that has closed": func(b *testbed, p pair) {
+			p.server.Close()
+			must(io.ReadAll(p.client))
+			must(p.client.Write([]byte("late")))
+			p.client.Close()
+		},
+		"bytes that never left": func(b *testbed, p pair) {
+			p.server.SetWriteDeadline(time.Now().Add(100 * time.Millisecond))
+			p.server.Write(make([]byte, 20*coflow.MB))
+			p.server.SetLinger(0)
+			p.server.Close()
+			io.Copy(io.Discard, p.client)
+		},
+	}, func(b *testbed, cf client.Coflow) { b.expectFailure(cf, "in place") })
+}
+
+func TestAConnectionThatLosesNothingFailsNothing(t *testing.T) {
+	forEachFate(t, map[string]func(*testbed, pair){
+		"a reset after the last read": func(b *testbed, p pair) {
+			b.transfer(p.client, p.server, 100)
+			b.transfer(p.server, p.client, 100)
+			p.client.SetLinger(0)
+			p.client.Close()
+		},
+		"a read after the reset": func(b *testbed, p pair) {
+			must(p.server.Write([]byte("answer")))
+			settle()
+			p.server.SetLinger(0)
+			p.server.Close()
+			settle()
+			must(io.ReadFull(p.client, make([]byte, 6)))
+		},
+		"a half-closed reader that does not wait for the end": func(b *testbed, p pair) {
+			p.client.CloseWrite()
+			b.transfer(p.server, p.client, 100)
+			p.client.Close()
+		},
+		"a reader that keeps its ended socket": func(b *testbed, p pair) {
+			p.client.CloseWrite()
+			must(p.server.Write([]byte("answer")))
+			p.server.Close()
+			settle()
+			b.expectToRead(p.client, "answer")
+		},
+	}, func(b *testbed, cf client.Coflow) {
+		b.seal(cf)
+		b.awaitCompletion(cf)
+	})
+}
+
+func TestAReleaseDoesNotExcuseUnreadBytes(t *testing.T) {
+	b := newTestbed(t, cluster.Options{Hosts: 2})
+	strict, lenient := b.register(), b.register()
+	for _, cf := range []client.Coflow{strict, lenient} {
+		p := b.claim(b.connect(0, 1), cf)
+		must(p.server.Write([]byte("answer")))
+		must(p.client.Read(make([]byte, 1)))
+		b.check(b.caller(0).Release(b.ctx, p.claimFor(cf)))
+		p.client.Close()
+	}
+	b.expectFailure(strict, "5 bytes unread")
+	must(b.job.Seal(b.ctx, lenient.ID, client.Seal{Tunnels: true, AcceptBroken: true}))
+	b.awaitCompletion(lenient)
+}
+
+func TestALossFailsOnlyTheCoflowWhoseBytesTheyWere(t *testing.T) {
+	b := newTestbed(t, cluster.Options{Hosts: 2})
+	first, second := b.register(), b.register()
+	p := b.claim(b.connect(0, 1), first)
+	must(p.client.Write([]byte("first")))
+	b.claim(p, second)
+	must(p.client.Write([]byte("second")))
+	b.killAndRestart(0, 1)
+	must(io.ReadFull(p.server, make([]byte, 5)))
+	p.server.Close()
+	if got := b.complete(first); got != 5 {
+		t.Errorf("the first coflow counts %d bytes, want 5", got)
+	}
+	b.expectFailure(second, "in place")
+}
+
+// A reboot takes the kernel's notes with it, so nothing can show whether the server read the upload.
+func TestAServersRebootFailsTheCoflow(t *testing.T) {
+	b := newTestbed(t, cluster.Options{Hosts: 2})
+	cf := b.register()
+	p := b.claim(b.connect(0, 1), cf)
+	must(p.client.Write([]byte("upload")))
+	p.client.Close()
+	b.seal(cf)
+	b.expectActive(cf)
+	b.whileDead([]int{1}, func() {
+		must(clamp.Remove(b.Config.InPlace.PinsOf(cluster.HostName(1))))
+		p.server.Close()
+	})
+	b.expectFailure(cf, "")
+}
+
+// No leader hears of the loss from the agent that sees it, and that agent's disk is lost.
+func TestALossOutlivesItsAgent(t *testing.T) {
+	b := newTestbed(t, cluster.Options{Hosts: 2})
+	cf := b.register()
+	p := b.claim(b.connect(0, 1), cf)
+	must(p.server.Write([]byte("answer")))
+	must(p.client.Read(make([]byte, 1)))
+	restartLeader := b.inject(fault.KillCoordinators, 0)
+	p.client.Close()
+	b.expectNothingLeft()
+	b.inject(fault.WipeAgent, 0)()
+	restartLeader()
+	b.expectFailure(cf, "5 bytes unread")
+}
+
+// Each host reboots in turn while the other's program has yet to read.
+func TestAWritersRebootFailsTheCoflow(t *testing.T) {
+	for host, name := range []string{"the client's host", "the server's host"} {
+		t.Run(name, func(t *testing.T) {
+			b := newTestbed(t, cluster.Options{Hosts: 2})
+			cf := b.register()
+			p := b.claim(b.connect(0, 1), cf)
+			writer := []*net.TCPConn{p.client, p.server}[host]
+			must(writer.Write([]byte("bytes")))
+			b.seal(cf)
+			b.expectActive(cf)
+			b.whileDead([]int{host}, func() {
+				must(clamp.Remove(b.Config.InPlace.PinsOf(cluster.HostName(host))))
+				writer.Close()
+			})
+			b.expectFailure(cf, "")
+		})
+	}
+}

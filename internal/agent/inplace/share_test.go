@@ -1,0 +1,65 @@
+package inplace_test
+
+import (
+	"context"
+	"io"
+	"net"
+	"net/netip"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/shufflefair/shufflefair/client"
+	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/lab/cluster"
+	"github.com/shufflefair/shufflefair/internal/lab/netns"
+	"github.com/shufflefair/shufflefair/internal/ops/config"
+	"github.com/shufflefair/shufflefair/internal/sys/testenv"
+)
+
+// Other tenants keep the port full of coflows that rank higher, so the connection lives on its tenant's share of the slice.
+// The promise forgives one second of that share.
+func TestASqueezedConnectionGetsItsTenantsShare(t *testing.T) {
+	testenv.Long(t)
+	const span = 10 * time.Second
+	settings := coflow.DefaultSettings()
+	settings.Slice = 0.25
+	tenants := []config.Tenant{{Name: cluster.DefaultTenant, Weight: 4}, {Name: "a", Weight: 1}, {Name: "b", Weight: 1}, {Name: "c", Weight: 1}, {Name: "d", Weight: 1}}
+	b := newTestbedOn(t, netns.Config{Congestion: "cubic"}, cluster.Options{Hosts: 3, Tenants: tenants, Settings: settings})
+	p := b.claim(b.connect(1, 0), b.register())
+	large := &stream{}
+	go io.Copy(p.client, noise())
+	go verify(p.server, &large.received)
+	b.await(30*coflow.MB, large)
+
+	go serveNoise(b.servers[2])
+	ctx, stop := context.WithCancel(b.ctx)
+	var others sync.WaitGroup
+	defer others.Wait()
+	defer stop()
+	for i := range 8 {
+		jobs := b.Client(tenants[1+i%4].Name, 0)
+		conn := must(b.network.Dial(b.ctx, 0, netip.AddrPortFrom(b.network.Addr(2), serverPort).String()))
+		context.AfterFunc(ctx, func() { conn.Close() })
+		others.Go(func() {
+			for ctx.Err() == nil {
+				cf := must(jobs.Register(b.ctx, client.Registration{}))
+				if b.caller(0).Claim(ctx, pair{client: conn.(*net.TCPConn), to: 2}.claimFor(cf)) == nil {
+					fetch(conn, int64(coflow.MB))
+				}
+				jobs.Seal(b.ctx, cf.ID, client.Seal{Tunnels: true})
+			}
+		})
+	}
+	time.Sleep(time.Second)
+	before := large.received.Load()
+	if stall := machineStall(func() { time.Sleep(span) }); stall > 100*time.Millisecond {
+		t.Skipf("void: the machine stalled for %v", stall)
+	}
+	got := coflow.Bytes(large.received.Load() - before)
+	share := capacity * coflow.Rate(settings.Slice/2)
+	t.Logf("the tenant got %v, and was due %v", got, share.Over(span))
+	if got < share.Over(span-time.Second) {
+		t.Error("that is over a second's share short")
+	}
+}

@@ -1,0 +1,234 @@
+package inplace_test
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/shufflefair/shufflefair/client"
+	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/lab/cluster"
+	"github.com/shufflefair/shufflefair/internal/lab/fault"
+	"github.com/shufflefair/shufflefair/internal/lab/netns"
+	"github.com/shufflefair/shufflefair/internal/sys/testenv"
+)
+
+// A gapWatch keeps one direction of a connection backlogged, and notes the longest time for which nothing arrived.
+type gapWatch struct {
+	mu         sync.Mutex
+	last       time.Time
+	worst      time.Duration
+	worstEnded time.Time
+	got        atomic.Int64
+}
+
+func watchGaps(from, to *net.TCPConn) *gapWatch {
+	w := &gapWatch{last: time.Now()}
+	from.SetWriteBuffer(128 << 10)
+	go func() {
+		for chunk := make([]byte, 32<<10); ; {
+			if _, err := from.Write(chunk); err != nil {
+				return
+			}
+		}
+	}()
+	go func() {
+		for room := make([]byte, 64<<10); ; {
+			n, err := to.Read(room)
+			if err != nil {
+				return
+			}
+			w.got.Add(int64(n))
+			w.mu.Lock()
+			w.note()
+			w.last = time.Now()
+			w.mu.Unlock()
+		}
+	}()
+	return w
+}
+
+func (w *gapWatch) note() {
+	if gap := time.Since(w.last); gap > w.worst {
+		w.worst, w.worstEnded = gap, time.Now()
+	}
+}
+
+func (w *gapWatch) restart() {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.last, w.worst = time.Now(), 0
+}
+
+func (w *gapWatch) longest() time.Duration {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.note()
+	return w.worst
+}
+
+// machineStall returns how late a sleeper was at worst while during ran.
+func machineStall(during func()) (worst time.Duration) {
+	ctx, stop := context.WithCancel(context.Background())
+	var probe sync.WaitGroup
+	probe.Go(func() {
+		for ctx.Err() == nil {
+			began := time.Now()
+			time.Sleep(10 * time.Millisecond)
+			worst = max(worst, time.Since(began)-10*time.Millisecond)
+		}
+	})
+	during()
+	stop()
+	probe.Wait()
+	return worst
+}
+
+func (b *testbed) expectProgress(watches []*gapWatch, during func()) {
+	b.Helper()
+	for _, w := range watches {
+		w.restart()
+	}
+	stall := machineStall(during)
+	var gaps []time.Duration
+	late := 0
+	for _, w := range watches {
+		gaps = append(gaps, w.longest())
+		if w.longest() > time.Second {
+			late++
+		}
+	}
+	slices.Sort(gaps)
+	summary := fmt.Sprintf("%d of %d coflows stood still for over 1 s; the median's longest gap was %v and the worst %v; the machine stalled for at most %v",
+		late, len(gaps), gaps[len(gaps)/2].Round(time.Millisecond), gaps[len(gaps)-1].Round(time.Millisecond), stall.Round(time.Millisecond))
+	switch {
+	case stall > 100*time.Millisecond:
+		b.Skip("void: " + summary)
+	case late > 0:
+		b.Error(summary)
+	default:
+		b.Log(summary)
+	}
+}
+
+// The largest receive buffer that a host allows decides the unit of its windows.
+var unitsByBuffer = map[string]string{"6 MB": "6291456", "32 MB": "33554432", "128 MB": "134217728", "256 MB": "268435456", "1 GB": "1073741824"}
+
+func (b *testbed) allowReceiveBuffers(most string) {
+	for host := range b.servers {
+		b.run(host, "sysctl", "net.ipv4.tcp_rmem=4096 131072 "+most)
+	}
+}
+
+// Forty coflows of one connection each share a port, and nothing fails.
+func TestEveryCoflowInPlaceMovesEachSecond(t *testing.T) {
+	testenv.Long(t)
+	for name, most := range unitsByBuffer {
+		t.Run("buffers of up to "+name, func(t *testing.T) {
+			b := newTestbedOn(t, netns.Config{Congestion: "cubic"}, cluster.Options{Hosts: 2})
+			b.allowReceiveBuffers(most)
+			var watches []*gapWatch
+			for range 40 {
+				p := b.claim(b.connect(0, 1), b.register())
+				watches = append(watches, watchGaps(p.client, p.server))
+			}
+			b.expectProgress(watches, func() { time.Sleep(15 * time.Second) })
+		})
+	}
+}
+
+func TestCoflowsInPlaceMoveWithoutALeader(t *testing.T) {
+	testenv.Long(t)
+	b := newTestbedOn(t, netns.Config{Congestion: "cubic"}, cluster.Options{Hosts: 3})
+	var watches []*gapWatch
+	for i := range 60 {
+		p := b.claim(b.connect(i%2*2, 1), b.register())
+		if i%4 < 2 {
+			watches = append(watches, watchGaps(p.client, p.server))
+		} else {
+			watches = append(watches, watchGaps(p.server, p.client))
+		}
+	}
+	b.expectProgress(watches, func() {
+		for range 8 {
+			mend := b.inject(fault.KillCoordinators, 0)
+			time.Sleep(2 * time.Second)
+			mend()
+			time.Sleep(2 * time.Second)
+		}
+	})
+}
+
+// The promise excuses a cut and one second after it.
+func TestAConnectionInPlaceMovesSoonAfterACut(t *testing.T) {
+	testenv.Long(t)
+	b := newTestbedOn(t, netns.Config{Congestion: "cubic"}, cluster.Options{Hosts: 2})
+	p := b.claim(b.connect(0, 1), b.register())
+	w := watchGaps(p.client, p.server)
+	time.Sleep(time.Second)
+	other := b.network.Addr(0).String()
+	b.run(1, "nft", "add table netdev cut; add chain netdev cut in { type filter hook ingress device eth0 priority 0; }; add rule netdev cut in ip saddr "+other+" drop")
+	time.Sleep(7 * time.Second)
+	b.run(1, "nft", "delete table netdev cut")
+	time.Sleep(time.Second)
+	b.expectProgress([]*gapWatch{w}, func() { time.Sleep(8 * time.Second) })
+}
+
+// No grant is needed for a connection's first 4 KB, however many connections there are.
+func TestManyConnectionsThatStartAtOnceKeepToThePort(t *testing.T) {
+	if testenv.ExpectedToFail(t, testenv.Bug{ID: "T10", Symptom: "of the port in the busiest 100 ms", Sometimes: true}) {
+		return
+	}
+	b := newTestbedOn(t, netns.Config{Congestion: "cubic"}, cluster.Options{Hosts: 2})
+	cf := b.register()
+	var pairs []pair
+	for range 1000 {
+		pairs = append(pairs, b.claim(b.connect(0, 1), cf))
+	}
+	time.Sleep(time.Second)
+	watching, stop := context.WithTimeout(b.ctx, 2*time.Second)
+	defer stop()
+	go func() {
+		time.Sleep(300 * time.Millisecond)
+		for _, p := range pairs {
+			p.server.Write(make([]byte, 8*coflow.KB))
+		}
+	}()
+	if peak := float64(must(b.network.Peak(watching, 100*time.Millisecond)) / capacity); peak > promised {
+		t.Errorf("the kernel counted %.0f%% of the port in the busiest 100 ms", 100*peak)
+	}
+}
+
+// A warm connection is claimed for the lowest queue on a full port, and writes as soon as the claim has returned.
+func TestAClaimHoldsFromTheMomentThatItReturns(t *testing.T) {
+	testenv.Long(t)
+	b := newTestbedOn(t, netns.Config{Congestion: "cubic"}, cluster.Options{Hosts: 2})
+	for range 8 {
+		hog := b.claim(b.connect(0, 1), b.register())
+		flood(hog.client, hog.server)
+	}
+	lowest := client.Coflow{Ticket: must(b.job.StandingTicket(b.ctx))}
+	data := make([]byte, 2*coflow.MB)
+	var early []int64
+	for range 200 {
+		p := b.connect(0, 1)
+		b.transfer(p.client, p.server, 4*coflow.MB)
+		before := bytesSent(p.client)
+		b.claim(p, lowest)
+		p.client.SetWriteDeadline(time.Now().Add(2 * time.Millisecond))
+		p.client.Write(data)
+		if sent := bytesSent(p.client) - before; sent > 100_000 {
+			early = append(early, sent)
+		}
+		p.client.SetLinger(0)
+		p.close()
+	}
+	if len(early) > 0 {
+		t.Errorf("%d of 200 connections sent over 100 KB at once, and one sent %d bytes", len(early), slices.Max(early))
+	}
+}
