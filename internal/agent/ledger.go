@@ -61,6 +61,13 @@ func appendLedgerLine(dst []byte, e ledgerEntry) []byte {
 	return fmt.Appendf(dst, "%08x %s\n", crc32.ChecksumIEEE(text), text)
 }
 
+func appendTallies(dst []byte, tallies []host.SavedTally) []byte {
+	for i := range tallies {
+		dst = appendLedgerLine(dst, ledgerEntry{Tally: &tallies[i]})
+	}
+	return dst
+}
+
 // parseLedger returns the tallies on the lines that are sound. The time is zero if any line may be missing.
 func parseLedger(file []byte) (tallies []host.SavedTally, since time.Time) {
 	whole := bytes.HasSuffix(file, []byte("\n"))
@@ -126,7 +133,7 @@ func (a *Agent) saveTalliesAndUnlock() {
 
 // keepLedger writes tallies as they change, until the agent stops.
 func (a *Agent) keepLedger() {
-	tidy := time.NewTicker(ledgerLifetime / 10)
+	tidy := time.NewTicker(time.Second)
 	defer tidy.Stop()
 	for {
 		select {
@@ -164,14 +171,20 @@ func (a *Agent) writeLedger() {
 	if l.file == nil {
 		tallies = a.core.AllTallies()
 	}
+	since := time.Now().Add(a.core.RecordsBegin() - clock.Now())
 	written, mustSync := l.next, l.mustSync
 	l.next, l.mustSync = make(chan struct{}), false
 	a.mu.Unlock()
+	text := appendTallies(nil, tallies)
+	if since.Before(l.since.Add(-time.Second)) {
+		l.since = since
+		text = appendLedgerLine(text, ledgerEntry{Since: since})
+	}
 	var err error
 	if l.file == nil {
 		err = l.replace(tallies)
-	} else if len(tallies) > 0 {
-		err = l.append(tallies, mustSync)
+	} else if len(text) > 0 {
+		err = l.append(text, mustSync)
 	}
 	close(written)
 	if err != nil && !l.failing {
@@ -198,11 +211,7 @@ func (a *Agent) compactLedger() {
 	}
 }
 
-func (l *ledger) append(tallies []host.SavedTally, sync bool) error {
-	var text []byte
-	for i := range tallies {
-		text = appendLedgerLine(text, ledgerEntry{Tally: &tallies[i]})
-	}
+func (l *ledger) append(text []byte, sync bool) error {
 	n, err := l.file.Write(text)
 	l.size += n
 	if err == nil && sync {
@@ -214,10 +223,7 @@ func (l *ledger) append(tallies []host.SavedTally, sync bool) error {
 
 // replace leaves the ledger with no file if the old one may no longer be at its path.
 func (l *ledger) replace(tallies []host.SavedTally) error {
-	text := appendLedgerLine(nil, ledgerEntry{Since: l.since})
-	for i := range tallies {
-		text = appendLedgerLine(text, ledgerEntry{Tally: &tallies[i]})
-	}
+	text := appendTallies(appendLedgerLine(nil, ledgerEntry{Since: l.since}), tallies)
 	err := durable.WriteFile(l.path, text, 0o600)
 	if l.file == nil && err != nil {
 		return err

@@ -287,9 +287,6 @@ func TestAHostsLastWordOutlivesTheLeader(t *testing.T) {
 	for _, failover := range []bool{false, true} {
 		t.Run(fmt.Sprint("failover=", failover), func(t *testing.T) {
 			t.Parallel()
-			if failover && testenv.ExpectedToFail(t, testenv.Bug{ID: "N10", Symptom: "has been silent"}) {
-				return
-			}
 			x := newTrial(t, 60*time.Second)
 			c, err := x.Register(x.ctx, client.Registration{Name: "shared", Entrances: []string{"h2"}, IdleTimeout: 15 * time.Second})
 			x.hosts[2].must(err)

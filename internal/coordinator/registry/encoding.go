@@ -212,6 +212,7 @@ func encodeProgress(p plan.Progress) *storev1.Progress {
 			return &storev1.Retry{Flow: uint64(r.Flow), Begun: r.Begun, Over: r.Over}
 		}),
 		Tallies: each(p.Tallies, encodeTally),
+		Excused: convert[uint32](p.Excused),
 	}
 }
 
@@ -222,6 +223,7 @@ func (d *decoder) progress(p *storev1.Progress) plan.Progress {
 			return plan.Retry{Flow: coflow.FlowID(r.Flow), Begun: r.Begun, Over: r.Over}
 		}),
 		Tallies: each(p.GetTallies(), decodeTally),
+		Excused: convert[coflow.Host](p.GetExcused()),
 	}
 }
 

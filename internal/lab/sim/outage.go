@@ -37,6 +37,7 @@ func (m *machine) goDown(f fault.Fault) {
 			m.saveAcks()
 		}
 		m.disk.tallies = m.core.AllTallies() // The real agent writes each change as it happens.
+		m.disk.since = m.now - (m.local - m.core.RecordsBegin())
 		m.stopAgent(wholeHost)
 	}
 	if f.CostsTasks() {

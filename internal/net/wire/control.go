@@ -138,6 +138,7 @@ type Lease struct {
 	Prompt      bool          // the leader waits for a report that was made after this lease came
 	ReportGap   time.Duration // the least time between reports of changes; it also lengthens the heartbeat
 	Backoff     time.Duration // the least time between any two reports, while the leader is overloaded
+	RecordsAge  time.Duration // what the agent may report from now on, since the leader knows what it has forgotten, or 0
 
 	Settings coflow.Settings
 	Capacity coflow.Rate // of each port

@@ -176,6 +176,7 @@ func (l *Lease) walk(f *fields) {
 	integer(f, 14, &l.Revision)
 	boolean(f, 15, &l.Prompt)
 	integer(f, 16, &l.Backoff)
+	integer(f, 24, &l.RecordsAge)
 }
 
 func walkSettings(s *coflow.Settings, f *fields) {

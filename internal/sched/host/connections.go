@@ -341,6 +341,9 @@ func (h *Host) AllTallies() (tallies []SavedTally) {
 	return tallies
 }
 
+// RecordsBegin returns the time since which the host has forgotten no tally that matters. A lease may put it back.
+func (h *Host) RecordsBegin() coflow.Time { return h.recordsBegin }
+
 // RestoreTallies takes over what earlier agents have saved, and reports it to the leader. They have saved every tally
 // since a time, which may be before this clock's zero. Stale tallies are still true.
 func (h *Host) RestoreTallies(now coflow.Time, saved []SavedTally, since coflow.Time) {

@@ -57,6 +57,7 @@ func (h *Host) Lease(now coflow.Time, l *wire.Lease) {
 	if l.Prompt {
 		h.reportBy(h.pace.Urgent(now))
 	}
+	h.recordsBegin = min(h.recordsBegin, now-l.RecordsAge)
 	h.applyNews(now, l)
 
 	// The lifetime counts from our own report, so a lease that was delayed is not a longer one.

@@ -19,6 +19,7 @@ type Progress struct {
 	Acked   coflow.FlowSet
 	Retries []Retry        // sorted by flow
 	Tallies []coflow.Tally // sorted
+	Excused []coflow.Host  // sorted: those that have had nothing open since a seal of tunnels
 }
 
 // A Count is what one incarnation of one agent has received. Each incarnation has its own count, so that a new leader
@@ -54,6 +55,9 @@ func (p *Progress) Merge(more Progress) {
 	p.Acked = p.Acked.Union(more.Acked)
 	p.Retries = mergeRetries(p.Retries, more.Retries)
 	p.Tallies = mergeTallies(p.Tallies, more.Tallies)
+	if len(more.Excused) > 0 { // The list is made anew, since snapshots share it.
+		p.Excused = slices.Compact(slices.Sorted(slices.Values(slices.Concat(p.Excused, more.Excused))))
+	}
 }
 
 // Service is the attained service that the checkpoint holds.
@@ -125,6 +129,7 @@ func (c *activeCoflow) save() Progress {
 		Acked:   coflow.SetOf(c.newAcks),
 		Retries: c.retries.save(),
 		Tallies: c.tallies.save(),
+		Excused: c.newExcused,
 	}
 	for hc := range c.hosts.all {
 		if hc.counted.Bytes > hc.saved {
@@ -135,6 +140,7 @@ func (c *activeCoflow) save() Progress {
 	c.settled.Acked = c.settled.Acked.Union(changed.Acked)
 	c.newCounts = nil
 	c.newAcks = nil
+	c.newExcused = nil
 	c.unsaved = false
 	return changed
 }

@@ -61,6 +61,8 @@ type lifecycle struct {
 	awaitedHosts []awaitedHost
 	entrances    []coflow.Host // the hosts that the seal names
 	tallies      tallies
+	unexcused    []awaitedHost // the hosts that the seal has asked, and that a later leader would have to ask again
+	newExcused   []coflow.Host // the hosts that have left that list since the last checkpoint
 
 	starvedAt coflow.Time // when housekeeping last found that the policy may be holding it back
 	ending    *Ending     // set once the end has been found, though it may not be durable yet
@@ -244,6 +246,7 @@ func (p *Planner) keepHouse(now coflow.Time) {
 		}
 		c.completeIfAcked(now)
 		c.awaitedHosts = slices.DeleteFunc(c.awaitedHosts, p.hasReported)
+		c.excuseHosts()
 		c.judgeTallies()
 		c.failIfAbandoned(now)
 	}

@@ -17,6 +17,8 @@ const (
 	maxTallies = 1 << 16
 	// longSilence is a gap between two agents of a host in which the first may have taken connections that no leader heard of.
 	longSilence = 2 * time.Second
+	// allCoflows is an age that no coflow reaches.
+	allCoflows = 10 * 365 * 24 * time.Hour
 )
 
 // tallies holds what is known of one coflow's connections.
@@ -101,6 +103,10 @@ func (c *activeCoflow) setTally(t *knownTally, to coflow.Tally) {
 		return
 	}
 	c.tallies.set(t, to)
+	c.saveTallySoon(t)
+}
+
+func (c *activeCoflow) saveTallySoon(t *knownTally) {
 	c.unsaved = true
 	if !t.unsaved {
 		t.unsaved = true
@@ -172,27 +178,26 @@ func (c *activeCoflow) judgeTallies() (awaited *knownTally) {
 	return awaited
 }
 
-// failIfForgotten is for a coflow that is about to complete. If a host lost its disk while no leader heard it, and its
-// exits have lost theirs, nobody knows what connections it had. The job has said that the host may have had some. So the
-// coflow fails if it has no tally from that host, or none at all if the seal names no hosts.
+// failIfForgotten is for a coflow that is about to complete. A host that has lost its disk while no leader heard it may
+// have had connections that are in none of its tallies. Their other ends speak for them. So the coflow fails if another
+// host has forgotten too, or if nobody knows of any connection on a host that the job has said may have some.
 func (c *activeCoflow) failIfForgotten() {
-	if !c.failsOnLoss() {
+	p := c.shard.planner
+	if !c.failsOnLoss() || !slices.ContainsFunc(p.hostShards[:], func(s *hostShard) bool { return s.forgetting.hides(c) }) {
 		return
 	}
-	p := c.shard.planner
-	var suspects []*host
-	for _, id := range c.entrances {
-		_, known := slices.BinarySearchFunc(c.tallies.all, id, func(t *knownTally, id coflow.Host) int { return int(t.Host) - int(id) })
-		if h := p.hosts[id]; h != nil && !known {
-			suspects = append(suspects, h)
+	var forgetful []coflow.Host
+	for _, h := range p.sortedHosts {
+		if h.forgetting.hides(c) {
+			forgetful = append(forgetful, h.id)
 		}
 	}
-	if len(c.entrances) == 0 && len(c.tallies.all) == 0 {
-		suspects = p.sortedHosts
-	}
-	for _, h := range suspects {
-		if h.forgetting.hides(c) {
-			c.failForLoss(fmt.Sprintf("%s lost its disk while no leader heard it, so nobody knows what became of its connections", p.name(h.id)))
+	for _, id := range forgetful {
+		named := slices.Contains(c.entrances, id)
+		// A tally of connections in place does not say which hosts they lead to.
+		known := slices.ContainsFunc(c.tallies.all, func(t *knownTally) bool { return !named || t.Host == id || t.Kernel != 0 })
+		if (named || len(c.entrances) == 0) && (len(forgetful) > 1 || !known) {
+			c.failForLoss(fmt.Sprintf("%s lost its disk while no leader heard it, so nobody knows what became of its connections", p.name(id)))
 		}
 	}
 }
@@ -210,10 +215,24 @@ func (f forgetting) hides(c *activeCoflow) bool {
 }
 
 // noteRecords takes in how far back the tallies of a host's new agent go. It comes before the host's heardAt is renewed.
-func (h *host) noteRecords(now coflow.Time, r *wire.Report) {
+func (s *hostShard) noteRecords(now coflow.Time, h *host, r *wire.Report) {
 	began := now - r.RecordsAge
 	first := h.session == 0
-	if r.RecordsAge > 0 && (first || r.Incarnation != h.incarnation && began > h.heardAt+longSilence) {
+	if first && h.joined {
+		h.forgetting = forgetting{until: now - allCoflows, happened: true}
+	} else if r.RecordsAge > 0 && (first || r.Incarnation != h.incarnation && began > h.heardAt+longSilence) {
 		h.forgetting = forgetting{until: began, happened: true, beforeTerm: first}
+		if !s.forgetting.happened || began > s.forgetting.until {
+			s.forgetting = forgetting{until: began, happened: true}
+		}
 	}
+}
+
+// vouchedAge is the RecordsAge for the host's next lease. A host that has just joined, or whose last agent this leader
+// heard to the end, has forgotten nothing. Its agent must be told so, since a later leader could not know.
+func (h *host) vouchedAge(now coflow.Time) time.Duration {
+	if h.forgetting.happened && h.forgetting.until+longSilence < h.recordsBegin {
+		return now - h.forgetting.until
+	}
+	return 0
 }

@@ -29,13 +29,14 @@ const (
 // A Planner is one leader's view of the cluster. Its methods are not safe for concurrent use.
 // Everything is updated by differences, so its cost follows the rate of change and not the size of the cluster.
 type Planner struct {
-	config    Config
-	revision  uint64 // of the setup
-	rules     *policy.Rules
-	weights   map[coflow.Tenant]float64
-	names     map[coflow.Host]string
-	backoff   time.Duration // See SetBackoff.
-	startedAt coflow.Time
+	config     Config
+	revision   uint64 // of the setup
+	rules      *policy.Rules
+	weights    map[coflow.Tenant]float64
+	names      map[coflow.Host]string
+	backoff    time.Duration // See SetBackoff.
+	startedAt  coflow.Time
+	configured bool // Configure has been called.
 
 	coflowShards [shards]*coflowShard
 	hostShards   [shards]*hostShard
@@ -109,6 +110,8 @@ func (p *Planner) Configure(now coflow.Time, cluster Cluster) {
 }
 
 func (p *Planner) configureHosts(now coflow.Time, cluster Cluster) {
+	joining := p.configured
+	p.configured = true
 	p.sortedHosts = slices.DeleteFunc(p.sortedHosts, func(h *host) bool {
 		_, kept := cluster.Hosts[h.id]
 		if !kept {
@@ -120,7 +123,7 @@ func (p *Planner) configureHosts(now coflow.Time, cluster Cluster) {
 	for id, capacity := range cluster.Hosts {
 		h := p.hosts[id]
 		if h == nil {
-			h = &host{id: id, heardAt: now, due: coflow.Never}
+			h = &host{id: id, heardAt: now, joined: joining, due: coflow.Never}
 			p.hosts[id] = h
 			p.sortedHosts = append(p.sortedHosts, h)
 		}
@@ -162,6 +165,7 @@ func (p *Planner) Admit(now coflow.Time, a Admission) {
 func (c *activeCoflow) restore(now coflow.Time, saved Progress) {
 	c.settled.Merge(Progress{Counts: saved.Counts, Acked: saved.Acked})
 	c.retries.restore(saved.Retries)
+	c.settled.Excused = saved.Excused
 	c.tallies.restore(now, saved.Tallies)
 	c.service = c.settled.Service()
 	c.acked = c.settled.Acked.Len()

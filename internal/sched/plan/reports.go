@@ -56,7 +56,7 @@ func (s *hostShard) dispatch(now coflow.Time, r *wire.Report) {
 		return
 	}
 	if !h.inContact || r.Incarnation != h.incarnation {
-		h.noteRecords(now, r)
+		s.noteRecords(now, h, r)
 		s.beginSession(now, h, r.Incarnation)
 	}
 	if r.Seq <= h.seq {
@@ -97,6 +97,7 @@ func (s *hostShard) noteReport(now coflow.Time, h *host, r *wire.Report) {
 	h.heardAt = now
 	h.floor = r.Floor
 	h.kernel = r.Kernel
+	h.recordsBegin = now - r.RecordsAge
 	h.configured = r.Capacity
 	h.totals = r.Ports
 	if len(r.Shares) > 0 {

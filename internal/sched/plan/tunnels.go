@@ -24,6 +24,9 @@ type awaitedHost struct {
 func (c *activeCoflow) awaitHosts(now coflow.Time, named []coflow.Host) {
 	p := c.shard.planner
 	for _, id := range named {
+		if c.isExcused(id) {
+			continue
+		}
 		c.awaitedHosts = append(c.awaitedHosts, awaitedHost{host: id, since: now})
 		if h := p.hosts[id]; h != nil {
 			h.polledAt = now + 1
@@ -33,7 +36,37 @@ func (c *activeCoflow) awaitHosts(now coflow.Time, named []coflow.Host) {
 	if len(named) == 0 {
 		p.polledAt = now + 1
 		for _, h := range p.sortedHosts {
-			c.awaitedHosts = append(c.awaitedHosts, awaitedHost{host: h.id, since: now, presumed: true})
+			if !c.isExcused(h.id) {
+				c.awaitedHosts = append(c.awaitedHosts, awaitedHost{host: h.id, since: now, presumed: true})
+			}
+		}
+	}
+	c.unexcused = c.awaitedHosts
+	c.awaitedHosts = slices.Clone(c.unexcused)
+}
+
+func (c *activeCoflow) isExcused(id coflow.Host) bool {
+	_, excused := slices.BinarySearch(c.settled.Excused, id)
+	return excused
+}
+
+// excuseHosts saves which hosts have had nothing open since the seal. Such a host may be shut down, so no later leader may
+// wait for it. The tallies are saved again with that, since an earlier checkpoint may be lost while this one is not.
+func (c *activeCoflow) excuseHosts() {
+	before := len(c.newExcused)
+	c.unexcused = slices.DeleteFunc(c.unexcused, func(asked awaitedHost) bool {
+		hc := c.hosts.find(asked.host)
+		done := c.shard.planner.hasReported(asked) && (hc == nil || hc.open() == 0) &&
+			!slices.ContainsFunc(c.awaitedHosts, func(awaited awaitedHost) bool { return awaited.host == asked.host })
+		if done {
+			c.newExcused = append(c.newExcused, asked.host)
+		}
+		return done
+	})
+	if len(c.newExcused) > before {
+		c.unsaved = true
+		for _, t := range c.tallies.all {
+			c.saveTallySoon(t)
 		}
 	}
 }

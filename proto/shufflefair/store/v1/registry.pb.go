@@ -867,6 +867,7 @@ type Progress struct {
 	Acked         []uint64 `protobuf:"varint,3,rep,packed,name=acked" json:"acked,omitempty"`
 	Retries       []*Retry `protobuf:"bytes,4,rep,name=retries" json:"retries,omitempty"`
 	Tallies       []*Tally `protobuf:"bytes,5,rep,name=tallies" json:"tallies,omitempty"`
+	Excused       []uint32 `protobuf:"varint,15,rep,packed,name=excused" json:"excused,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -932,6 +933,13 @@ func (x *Progress) GetRetries() []*Retry {
 func (x *Progress) GetTallies() []*Tally {
 	if x != nil {
 		return x.Tallies
+	}
+	return nil
+}
+
+func (x *Progress) GetExcused() []uint32 {
+	if x != nil {
+		return x.Excused
 	}
 	return nil
 }
@@ -2621,13 +2629,14 @@ const file_shufflefair_store_v1_registry_proto_rawDesc = "" +
 	"\abusiest\x18\x05 \x01(\x03R\abusiest\"F\n" +
 	"\n" +
 	"Checkpoint\x128\n" +
-	"\acoflows\x18\x01 \x03(\v2\x1e.shufflefair.store.v1.ProgressR\acoflows\"\xbe\x01\n" +
+	"\acoflows\x18\x01 \x03(\v2\x1e.shufflefair.store.v1.ProgressR\acoflows\"\xd8\x01\n" +
 	"\bProgress\x12\x16\n" +
 	"\x06coflow\x18\x01 \x01(\x04R\x06coflow\x12\x16\n" +
 	"\x06counts\x18\x02 \x03(\x04R\x06counts\x12\x14\n" +
 	"\x05acked\x18\x03 \x03(\x04R\x05acked\x125\n" +
 	"\aretries\x18\x04 \x03(\v2\x1b.shufflefair.store.v1.RetryR\aretries\x125\n" +
-	"\atallies\x18\x05 \x03(\v2\x1b.shufflefair.store.v1.TallyR\atallies\"\xc3\x01\n" +
+	"\atallies\x18\x05 \x03(\v2\x1b.shufflefair.store.v1.TallyR\atallies\x12\x18\n" +
+	"\aexcused\x18\x0f \x03(\rR\aexcused\"\xc3\x01\n" +
 	"\x05Tally\x12\x12\n" +
 	"\x04host\x18\x01 \x01(\rR\x04host\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x16\n" +

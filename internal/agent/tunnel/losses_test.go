@@ -1,0 +1,201 @@
+package tunnel_test
+
+import (
+	"errors"
+	"io"
+	"net"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/shufflefair/shufflefair/client"
+	"github.com/shufflefair/shufflefair/internal/agent/tunnel"
+	"github.com/shufflefair/shufflefair/internal/lab/fault"
+	"github.com/shufflefair/shufflefair/internal/sys/testenv"
+)
+
+// A mishap is what befalls the agents of h0 and h1, and whether any leader hears them meanwhile.
+type mishap struct {
+	near, far fault.Kind
+	outage    bool
+}
+
+var mishaps = map[string]mishap{
+	"the near agent is killed":                  {near: fault.KillAgent},
+	"the near agent is stopped":                 {near: fault.RestartAgent},
+	"the near agent is wiped":                   {near: fault.WipeAgent},
+	"the far agent is wiped":                    {far: fault.WipeAgent},
+	"both are killed in an outage":              {fault.KillAgent, fault.KillAgent, true},
+	"the near one is wiped in an outage":        {fault.WipeAgent, "", true},
+	"the near one is rewound in an outage":      {fault.RewindAgent, "", true},
+	"one is wiped and one killed, in an outage": {fault.WipeAgent, fault.KillAgent, true},
+	"one is killed and one wiped, in an outage": {fault.KillAgent, fault.WipeAgent, true},
+}
+
+func (b *testbed) check(err error) {
+	b.Helper()
+	if err != nil {
+		b.Fatal(err)
+	}
+}
+
+// suffer runs before while the agents are whole and any outage has begun, and returns when all nodes run again.
+func (b *testbed) suffer(m mishap, before func()) {
+	b.check(b.KeepAgentDisk(0))
+	var undo []func() error
+	if m.outage {
+		undo = append(undo, must(b.Inject(b.ctx, fault.KillCoordinators, 0)))
+	}
+	before()
+	for host, kind := range []fault.Kind{m.near, m.far} {
+		if kind != "" {
+			undo = append(undo, must(b.Inject(b.ctx, kind, host)))
+		}
+	}
+	for _, restart := range slices.Backward(undo) {
+		b.check(restart())
+	}
+}
+
+func (b *testbed) openOnce() *tunnel.Tunnel {
+	r := b.request()
+	r.Once = true
+	return b.open(r)
+}
+
+// abandonUpload leaves bytes that their sender takes for delivered, and that the target has not read.
+func (b *testbed) abandonUpload() {
+	near, _ := b.connect(b.openOnce(), b.listen(allowedPort))
+	must(near.Write(noise(fitsInSocket)))
+	b.check(near.Close())
+}
+
+// finishWell ends a connection with every byte read, and waits until its entrance knows.
+func (b *testbed) finishWell(entrance *tunnel.Tunnel, near, far *net.TCPConn) {
+	for _, way := range [][2]*net.TCPConn{{near, far}, {far, near}} {
+		b.check(way[0].CloseWrite())
+		must(io.ReadAll(way[1]))
+	}
+	b.expect(entrance, tunnel.Finished, "")
+}
+
+func TestNoMishapHidesALostUpload(t *testing.T) {
+	testenv.Long(t)
+	all := map[string]mishap{"both are wiped in an outage": {fault.WipeAgent, fault.WipeAgent, true}}
+	for name, m := range mishaps {
+		all[name] = m
+	}
+	for name, m := range all {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			b := newTestbed(t)
+			b.suffer(m, b.abandonUpload)
+			b.sealEntrance()
+			b.expectFailure("accept broken connections")
+		})
+	}
+}
+
+func TestNoMishapFailsACoflowWhoseConnectionHasEndedWell(t *testing.T) {
+	testenv.Long(t)
+	for name, m := range mishaps {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			b := newTestbed(t)
+			entrance := b.openOnce()
+			near, far := b.connect(entrance, b.listen(allowedPort))
+			time.Sleep(time.Second) // A checkpoint shows the connection as open.
+			b.suffer(m, func() {
+				b.finishWell(entrance, near, far)
+				time.Sleep(time.Second) // The exit hears of the end a moment after the entrance.
+			})
+			b.sealEntrance()
+			must(b.job.Wait(b.ctx, b.coflow.ID))
+		})
+	}
+}
+
+func TestASealMayAcceptBrokenConnections(t *testing.T) {
+	for host := range 2 {
+		b := newTestbed(t)
+		b.abandonUpload()
+		b.restart(host)
+		seal := client.Seal{Tunnels: true, AcceptBroken: true}
+		must(b.job.SealAndWait(b.ctx, b.coflow.ID, seal))
+		if _, err := b.job.Seal(b.ctx, b.coflow.ID, client.Seal{Tunnels: true}); !errors.Is(err, client.ErrConflict) {
+			t.Errorf("a stricter seal gave %v, though the coflow is complete only by the first", err)
+		}
+	}
+}
+
+// The kernel completes a connection for an agent that does not run, so its program can write and leave.
+func TestAConnectionThatItsAgentNeverSawFailsItsCoflow(t *testing.T) {
+	testenv.Long(t)
+	for name, m := range map[string]mishap{"killed": {near: fault.KillAgent}, "killed in an outage": {near: fault.KillAgent, outage: true}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			b := newTestbed(t)
+			resume := func() error { return nil }
+			b.suffer(m, func() {
+				entrance := b.openOnce()
+				resume = must(b.Inject(b.ctx, fault.PauseAgent, 0))
+				near := must(net.Dial("tcp", entrance.Address))
+				must(near.Write([]byte("hello")))
+				b.check(near.Close())
+			})
+			b.check(resume())
+			b.expectLoss()
+		})
+	}
+}
+
+func TestAnAgentThatStopsWithAnIdlePortFailsNoCoflow(t *testing.T) {
+	b := newTestbed(t)
+	b.suffer(mishap{near: fault.RestartAgent}, func() {
+		entrance := b.open(b.request())
+		near, far := b.connect(entrance, b.listen(allowedPort))
+		b.finishWell(entrance, near, far)
+	})
+	b.complete()
+}
+
+func TestAnAgentsDeathFailsOnlyTheCoflowThatAPooledConnectionIsIn(t *testing.T) {
+	testenv.Long(t)
+	for host := range 2 {
+		b := newPoolbed(t, 0)
+		earlier := b.register()
+		near, far := b.dial(1, earlier)
+		b.order(tunnel.OpMove, 1, b.coflow)
+		b.exchange(near, far, 1)
+		time.Sleep(time.Second) // Both agents hear that the first binding is over.
+		must(near.Write(noise(fitsInSocket)))
+		b.order(tunnel.OpPark, 1, client.Coflow{})
+		b.restart(host)
+		b.expectLoss()
+		must(b.job.SealAndWait(b.ctx, earlier.ID, client.Seal{Tunnels: true}))
+	}
+}
+
+func TestAConnectionInTheBacklogAtTheSealIsCarried(t *testing.T) {
+	b := newTestbed(t)
+	entrance := b.open(b.request())
+	target := b.listen(allowedPort)
+	resume := must(b.Inject(b.ctx, fault.PauseAgent, 0))
+	const connections = 20
+	for range connections {
+		near := b.own(must(net.Dial("tcp", entrance.Address)))
+		must(near.Write([]byte("hello")))
+		b.check(near.CloseWrite())
+	}
+	b.sealEntrance()
+	entrance.Close()
+	b.check(resume())
+	for range connections {
+		far := b.own(must(target.Accept()))
+		if got := must(io.ReadAll(far)); string(got) != "hello" {
+			t.Fatalf("the target got %q", got)
+		}
+		far.Close()
+	}
+	must(b.job.Wait(b.ctx, b.coflow.ID))
+}
