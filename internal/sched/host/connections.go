@@ -2,6 +2,7 @@ package host
 
 import (
 	"cmp"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -150,10 +151,14 @@ func (h *Host) LoseInbound(now coflow.Time, in *Inbound, err error) {
 	}
 }
 
+// flowNames matches what errors say of a connection's flows, whose numbers mean nothing to a job.
+var flowNames = regexp.MustCompile(`coflow \d+ flow \d+ attempt \d+: (the flow was aborted by its \w+: )?`)
+
 func (h *Host) lose(now coflow.Time, c *hostCoflow, reason string) {
 	if c.tallies.loss != "" || h.ownTally(c, 0) == nil {
 		return
 	}
+	reason = flowNames.ReplaceAllString(reason, "")
 	c.tallies.loss = cmp.Or(strings.ToValidUTF8(reason[:min(len(reason), coflow.MaxLoss)], ""), "no reason was given")
 	// Each of this agent's tallies bears the loss, so that none can be seen to settle without it.
 	for _, kernel := range []uint64{0, h.kernel} {

@@ -1,0 +1,64 @@
+package inplace_test
+
+import (
+	"io"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/shufflefair/shufflefair/client"
+	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/lab/cluster"
+	"github.com/shufflefair/shufflefair/internal/lab/fault"
+	"github.com/shufflefair/shufflefair/internal/ops/config"
+	"github.com/shufflefair/shufflefair/internal/sys/testenv"
+)
+
+// The sender has written and closed, and the server has read nothing, when both hosts reboot. No leader has heard of it.
+func TestARebootFailsACoflowWithAConnectionOpen(t *testing.T) {
+	testenv.Long(t)
+	b := newTestbed(t, cluster.Options{Hosts: 2})
+	cf := b.register()
+	endOutage := b.inject(fault.KillCoordinators, 0)
+	p := b.claim(b.connect(0, 1), cf)
+	must(p.client.Write(make([]byte, 20*coflow.KB)))
+	b.check(p.client.Close())
+	time.Sleep(time.Second) // A claim does not wait for the disk.
+	restarts := []func(){b.inject(fault.KillAgent, 0), b.inject(fault.KillAgent, 1)}
+	p.close()
+	for host := range restarts {
+		pins := must(config.Read(filepath.Join(b.Layout.Host(cluster.HostName(host)), config.FileName))).InPlace.Pins
+		for _, entry := range must(os.ReadDir(pins)) {
+			b.check(os.RemoveAll(filepath.Join(pins, entry.Name())))
+		}
+	}
+	for _, restart := range restarts {
+		restart()
+	}
+	endOutage()
+	b.seal(cf)
+	if ended, err := b.job.Wait(b.ctx, cf.ID); ended.State != client.Failed || !strings.Contains(ended.Reason, "reboot") {
+		t.Errorf("the coflow is %v (%v), and its server has read nothing", ended.State, err)
+	}
+}
+
+func TestALostDiskFailsNoCoflowInPlace(t *testing.T) {
+	testenv.Long(t)
+	b := newTestbed(t, cluster.Options{Hosts: 2})
+	cf := b.register()
+	p := b.claim(b.connect(0, 1), cf)
+	time.Sleep(time.Second) // A checkpoint shows the connection as open.
+	endOutage := b.inject(fault.KillCoordinators, 0)
+	b.inject(fault.WipeAgent, 0)()
+	endOutage()
+	b.check(b.AwaitLeases(b.ctx))
+	b.transfer(p.client, p.server, 20*coflow.KB)
+	b.check(p.client.CloseWrite())
+	must(io.ReadAll(p.server))
+	b.check(p.server.Close())
+	must(io.ReadAll(p.client))
+	b.check(p.client.Close())
+	b.complete(cf)
+}
