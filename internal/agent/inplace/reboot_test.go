@@ -31,7 +31,9 @@ func TestARebootFailsACoflowWithAConnectionOpen(t *testing.T) {
 	for host := range restarts {
 		pins := must(config.Read(filepath.Join(b.Layout.Host(cluster.HostName(host)), config.FileName))).InPlace.Pins
 		for _, entry := range must(os.ReadDir(pins)) {
-			b.check(os.RemoveAll(filepath.Join(pins, entry.Name())))
+			if entry.IsDir() { // The files are the kernel's own.
+				b.check(os.RemoveAll(filepath.Join(pins, entry.Name())))
+			}
 		}
 	}
 	for _, restart := range restarts {
