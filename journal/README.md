@@ -199,6 +199,9 @@ Each entry says how one bug showed, what caused it, how it was fixed and which t
 - 2027-01-05 [N1: One frozen agent kept a coflow active for ever](a-frozen-agent-kept-a-coflow-active.md)
 - 2027-01-05 [N6: A busy tenant's hung job was never abandoned](a-busy-tenants-hung-job-was-never-abandoned.md)
 - 2027-01-05 [N8: Attempts that differed by 256 failed their coflow](attempts-256-apart-were-confused.md)
+- 2027-01-05 [N3: One kill failed a coflow whose flows had all succeeded](a-kill-lost-a-flows-success.md)
+- 2027-01-05 [N7: A speculative reader that left during a restart failed its coflow](a-reader-that-left-in-a-restart-failed-its-coflow.md)
+- 2027-01-05 [N9: Renewing a key voided saved acknowledgements](a-renewal-voided-saved-acknowledgements.md)
 
 ### Tests
 

@@ -2,114 +2,236 @@ package agent
 
 import (
 	"bytes"
-	"crypto/hmac"
 	"crypto/sha256"
+	"encoding/binary"
 	"encoding/gob"
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
 	"time"
 
+	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/sched/host"
 	"github.com/shufflefair/shufflefair/internal/sys/clock"
 	"github.com/shufflefair/shufflefair/internal/sys/durable"
 )
 
-// A leader saves acknowledgements within half a second of hearing them. An agent therefore writes them, and its
-// counts, to its own disk only when it stops, and while no leader answers it.
+// A task may exit as soon as it hears of its flow's success, and until a leader has saved that, only the flow's two agents
+// know of it. So an agent appends each acknowledgement to a file before it tells the task. The file then outlives a kill,
+// and the other agent's covers a loss of power. The agent also writes the file anew, with its counts and a sync, when
+// it stops and while no leader answers it.
+//
+// The file is a series of records: a checksum, a length of four bytes, and a list of host.SavedAcks.
 const (
 	acksName = "acks"
-	// acksPurpose keys the file's checksum, so that it counts only on this host and in this format.
-	acksPurpose = "shufflefair acknowledgements 3"
-	acksPeriod  = 250 * time.Millisecond
+	// acksFormat and the host's identity go into each checksum, so that the file counts only here and in this format.
+	acksFormat = "shufflefair acknowledgements 4"
+	acksPeriod = 250 * time.Millisecond
+	// acksPatience is how long tasks wait for a disk that does not answer. No others wait until it has.
+	acksPatience = 100 * time.Millisecond
 	// unansweredAfter is more than two heartbeats, and than most failovers.
 	unansweredAfter = 500 * time.Millisecond
-	// removeAcksAfter is how long a leader must have answered before the file is removed.
-	removeAcksAfter = 30 * time.Second
+	// The file is written anew, without the coflows that have ended, when it has doubled and grown by acksSlack.
+	acksSlack = 1 << 20
 )
+
+// An acksFile is the state of that file.
+type acksFile struct {
+	wake chan struct{}
+
+	// The agent's lock guards these.
+	held     []func()    // messages to clients, in order, that wait for the next append
+	flying   []func()    // those that wait for the append in progress
+	writing  bool        // An append is in progress.
+	overdue  bool        // Messages have waited for acksPatience, and no append has ended since.
+	patience *time.Timer // runs while messages wait
+
+	// These belong to persistAcks.
+	file      *os.File // nil until it is first appended to
+	size      int64    // of its sound records
+	wholeSize int64    // when it was last written anew
+	version   uint64   // of the core's acknowledgements and counts at that time
+	failing   bool
+}
 
 func (a *Agent) acksPath() string { return filepath.Join(a.node.Paths.Data, acksName) }
 
-func (a *Agent) signAcks(text []byte) []byte {
-	mac := macOf(a.node.Trust.Secret(acksPurpose))
-	mac.Write(text)
-	return mac.Sum(nil)
+func (a *Agent) sumAcks(record []byte) []byte {
+	sum := sha256.New()
+	fmt.Fprintln(sum, acksFormat, a.Name(), a.Host())
+	sum.Write(record)
+	return sum.Sum(nil)
 }
 
-func (a *Agent) readAcks() (saved []host.SavedAcks, err error) {
-	file, err := os.ReadFile(a.acksPath())
-	if err != nil {
-		return nil, err
-	}
-	sum := file[:min(sha256.Size, len(file))]
-	text := file[min(sha256.Size, len(file)):]
-	if !hmac.Equal(sum, a.signAcks(text)) {
-		return nil, errors.New("it is damaged, or was written under another key")
-	}
-	err = gob.NewDecoder(bytes.NewReader(text)).Decode(&saved)
-	return saved, err
-}
-
-// restoreAcks gives the core what the last agent has saved.
-func (a *Agent) restoreAcks() {
-	saved, err := a.readAcks()
-	if err == nil {
-		a.core.RestoreAcks(clock.Now(), saved)
-	} else if !errors.Is(err, fs.ErrNotExist) {
-		a.log.Warn("ignoring the saved acknowledgements; a coflow that lacks them fails as abandoned", "file", a.acksPath(), "error", err)
-	}
-}
-
-func (a *Agent) writeAcks(saved []host.SavedAcks) error {
-	if len(saved) == 0 {
-		_ = os.Remove(a.acksPath()) // A file that stays behind does no harm.
-		return nil
-	}
+func (a *Agent) encodeAcks(saved []host.SavedAcks) []byte {
 	var text bytes.Buffer
-	if err := gob.NewEncoder(&text).Encode(saved); err != nil {
-		return err
-	}
-	return durable.WriteFile(a.acksPath(), append(a.signAcks(text.Bytes()), text.Bytes()...), 0o600)
+	_ = gob.NewEncoder(&text).Encode(saved) // Plain data cannot fail to encode.
+	record := append(binary.LittleEndian.AppendUint32(nil, uint32(text.Len())), text.Bytes()...)
+	return append(a.sumAcks(record), record...)
 }
 
-// persistAcks runs until the agent stops, off the data path.
+// decodeAcks reads records up to the first that is not sound, and returns how many bytes they took.
+func (a *Agent) decodeAcks(file []byte) (saved []host.SavedAcks, size int64) {
+	for rest := file; len(rest) >= sha256.Size+4; rest = file[size:] {
+		sum, record := rest[:sha256.Size], rest[sha256.Size:]
+		length := 4 + int64(binary.LittleEndian.Uint32(record))
+		if length > int64(len(record)) || !bytes.Equal(sum, a.sumAcks(record[:length])) {
+			break
+		}
+		var more []host.SavedAcks
+		if gob.NewDecoder(bytes.NewReader(record[4:length])).Decode(&more) != nil {
+			break
+		}
+		saved = append(saved, more...)
+		size += sha256.Size + length
+	}
+	return saved, size
+}
+
+// restoreAcks gives the core what earlier agents have saved.
+func (a *Agent) restoreAcks() {
+	a.acks.wake = make(chan struct{}, 1)
+	file, err := os.ReadFile(a.acksPath())
+	saved, size := a.decodeAcks(file)
+	if size < int64(len(file)) {
+		err = fmt.Errorf("from byte %d on it is damaged, or was written by another host or release", size)
+	}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		a.log.Warn("ignoring saved acknowledgements; a coflow that lacks them fails as abandoned", "file", a.acksPath(), "error", err)
+	}
+	a.acks.size = size
+	a.core.RestoreAcks(clock.Now(), saved)
+}
+
+// onceAcksAreSaved calls tell, under the agent's lock, once the acknowledgements so far are in the file. Calls keep
+// their order.
+func (a *Agent) onceAcksAreSaved(tell func()) {
+	f := &a.acks
+	switch {
+	case f.overdue, !f.writing && len(f.held) == 0 && !a.core.HasNewAcks():
+		tell()
+		return
+	case f.patience == nil:
+		f.patience = time.AfterFunc(acksPatience, a.giveUpOnAcksFile)
+	case len(f.held)+len(f.flying) == 0:
+		f.patience.Reset(acksPatience)
+	}
+	f.held = append(f.held, tell)
+	clock.Wake(f.wake)
+}
+
+// giveUpOnAcksFile lets the tasks go on, since a sick disk must not stop flows.
+func (a *Agent) giveUpOnAcksFile() {
+	a.lock()
+	defer a.stepAndUnlock()
+	f := &a.acks
+	for _, tell := range append(f.flying, f.held...) {
+		f.overdue = true
+		tell()
+	}
+	f.flying, f.held = nil, nil
+}
+
+// persistAcks writes the file until the agent stops. It never holds the agent's lock while it waits for the disk.
 func (a *Agent) persistAcks() {
-	var written uint64
-	var failure error
-	removeAt := clock.Now() + removeAcksAfter
-	for rest := acksPeriod; a.pause(rest); {
-		rest = acksPeriod
-		now := clock.Now()
-		a.mu.Lock()
-		unanswered := now-a.leasedAt > unansweredAfter
-		a.mu.Unlock()
-		if unanswered {
-			removeAt = now + removeAcksAfter
-			written, failure = a.saveAcks(written, failure)
-			rest += 4 * (clock.Now() - now) // Millions of them must not keep the disk busy.
-		} else if removeAt != 0 && now >= removeAt {
-			_ = a.writeAcks(nil) // That cannot fail.
-			removeAt = 0
-			written = 0
+	f := &a.acks
+	tick := time.NewTicker(acksPeriod)
+	defer tick.Stop()
+	for restUntil := coflow.Time(0); ; {
+		select {
+		case <-f.wake:
+			a.appendAcks()
+		case <-tick.C:
+			a.mu.Lock()
+			began := clock.Now()
+			unanswered := began-a.leasedAt > unansweredAfter
+			a.mu.Unlock()
+			if began >= restUntil && (unanswered || f.failing || f.size > 2*f.wholeSize+acksSlack) {
+				a.rewriteAcks()
+				restUntil = clock.Now() + 4*(clock.Now()-began) // Millions of them must not keep the disk busy.
+			}
+		case <-a.ctx.Done():
+			return
 		}
 	}
 }
 
-// saveAcks writes the file unless it has that version, and returns the one that it has. Only a first failure is logged.
-func (a *Agent) saveAcks(written uint64, lastFailure error) (uint64, error) {
+// appendAcks adds the new acknowledgements to the file, and then lets their tasks hear of them.
+func (a *Agent) appendAcks() {
+	f := &a.acks
+	a.mu.Lock()
+	news := a.core.TakeNewAcks()
+	f.flying, f.held = f.held, nil
+	f.writing = true
+	a.mu.Unlock()
+	if len(news) > 0 && !f.failing { // Otherwise the next rewrite takes them.
+		a.noteAcksWritten(f.append(a.acksPath(), a.encodeAcks(news)))
+	}
+	a.lock()
+	defer a.stepAndUnlock()
+	for _, tell := range f.flying {
+		tell()
+	}
+	f.flying = nil
+	f.writing = false
+	f.overdue = false
+	if len(f.held) > 0 {
+		f.patience.Reset(acksPatience)
+	} else if f.patience != nil {
+		f.patience.Stop()
+	}
+}
+
+func (f *acksFile) append(path string, record []byte) (err error) {
+	if f.file == nil {
+		if f.file, err = os.OpenFile(path, os.O_WRONLY|os.O_CREATE, 0o600); err != nil {
+			return err
+		}
+		if err := f.file.Truncate(f.size); err != nil { // Whatever follows the sound records would hide new ones.
+			return err
+		}
+	}
+	if _, err := f.file.WriteAt(record, f.size); err != nil {
+		return err
+	}
+	f.size += int64(len(record))
+	return nil
+}
+
+// rewriteAcks replaces the file with all that the core has, unless that has not changed.
+func (a *Agent) rewriteAcks() {
+	f := &a.acks
 	a.mu.Lock()
 	saved, version := a.core.SaveAcks()
 	a.mu.Unlock()
-	if version == written {
-		return written, lastFailure
+	if version == f.version && f.size == f.wholeSize && !f.failing {
+		return
 	}
-	err := a.writeAcks(saved)
+	f.close()
+	var record []byte
+	if len(saved) > 0 {
+		record = a.encodeAcks(saved)
+	}
+	err := durable.WriteFile(a.acksPath(), record, 0o600)
+	a.noteAcksWritten(err)
 	if err == nil {
-		return version, nil
+		f.size, f.wholeSize, f.version = int64(len(record)), int64(len(record)), version
 	}
-	if lastFailure == nil {
+}
+
+func (f *acksFile) close() {
+	if f.file != nil {
+		f.file.Close()
+		f.file = nil
+	}
+}
+
+// noteAcksWritten logs only the first failure of a series.
+func (a *Agent) noteAcksWritten(err error) {
+	if err != nil && !a.acks.failing {
 		a.log.Warn("cannot save acknowledgements; a restart before a leader has heard them would lose them", "error", err)
 	}
-	return written, err
+	a.acks.failing = err != nil
 }

@@ -55,6 +55,7 @@ type Agent struct {
 	caughtUp     chan struct{} // closed once the agent may serve clients
 	incarnation  uint64        // drawn at each start, to tell this agent from its predecessors
 	sharedMemory sock.SharedPool
+	acks         acksFile
 	ledger       ledger
 
 	// mu guards all that follows.
@@ -175,7 +176,8 @@ func (a *Agent) Close() error {
 	}
 	a.running.Wait()
 	if first {
-		_, _ = a.saveAcks(0, nil) // It logs its failure, which is no reason to go on running.
+		a.rewriteAcks()
+		a.acks.close()
 		a.closeLedger()
 	}
 	return nil

@@ -40,6 +40,9 @@ func (a *Agent) stepAndUnlock() {
 	if a.core.HasUnsavedTallies() {
 		clock.Wake(a.ledger.wake)
 	}
+	if a.core.HasNewAcks() {
+		clock.Wake(a.acks.wake)
+	}
 	ended := clock.Now()
 	a.core.Stepped(ended)
 	next = min(next, a.uncork())

@@ -265,7 +265,7 @@ func (s *session) authorize(t coflow.Ticket, m *wire.Local) error {
 func (s *session) forget(id coflow.ID) {
 	if s.remembered[id] {
 		delete(s.remembered, id)
-		streamAddress{session: s}.send(wire.Local{Op: wire.OpForget, Key: coflow.FlowKey{Coflow: id}}, nil)
+		streamAddress{session: s}.sendOnceSaved(wire.Local{Op: wire.OpForget, Key: coflow.FlowKey{Coflow: id}})
 	}
 }
 
@@ -302,7 +302,21 @@ func (at streamAddress) closeAfter(delivered coflow.Bytes, err error) {
 		m.Cause = causeOf(err)
 		m.Text = err.Error()
 	}
-	at.send(m, nil)
+	if err == nil && at.key.Flow < coflow.FirstTunnelFlow {
+		at.sendOnceSaved(m)
+	} else {
+		at.send(m, nil)
+	}
+}
+
+// sendOnceSaved is for a flow's success, and for what must not overtake one.
+func (at streamAddress) sendOnceSaved(m wire.Local) {
+	a := at.session.agent
+	a.onceAcksAreSaved(func() {
+		if _, open := a.sessions[at.session]; open {
+			at.send(m, nil)
+		}
+	})
 }
 
 func errUnexpected(m *wire.Local) error {

@@ -71,9 +71,6 @@ func TestASuccessSurvivesKills(t *testing.T) {
 	}{"control": {0, syscall.SIGTERM}, "one agent": {1, syscall.SIGKILL}, "both agents": {0, syscall.SIGKILL}} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			if name != "control" && testenv.ExpectedToFail(t, testenv.Bug{ID: "N3", Symptom: "did not arrive", Sometimes: true}) {
-				return
-			}
 			x := newTrial(t, 90*time.Second)
 			for round := range 3 {
 				c := x.registerImpatient(fmt.Sprint("shuffle-", round))
@@ -108,9 +105,6 @@ func TestSavedAcksSurviveARenewal(t *testing.T) {
 	for _, renew := range []bool{false, true} {
 		t.Run(fmt.Sprint("renewed=", renew), func(t *testing.T) {
 			t.Parallel()
-			if renew && testenv.ExpectedToFail(t, testenv.Bug{ID: "N9", Symptom: "did not arrive"}) {
-				return
-			}
 			x := newTrial(t, 60*time.Second)
 			c := x.registerImpatient("unheard")
 			for _, member := range x.coordinators {
@@ -158,9 +152,6 @@ func TestAGoneSpeculativeReader(t *testing.T) {
 	for _, restart := range []bool{false, true} {
 		t.Run(fmt.Sprint("restart=", restart), func(t *testing.T) {
 			t.Parallel()
-			if restart && testenv.ExpectedToFail(t, testenv.Bug{ID: "N7", Symptom: "readers still wait"}) {
-				return
-			}
 			x := newTrial(t, 120*time.Second)
 			c, err := x.Register(x.ctx, client.Registration{Name: "speculation", IdleTimeout: 20 * time.Second})
 			x.hosts[0].must(err)

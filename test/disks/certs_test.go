@@ -17,7 +17,6 @@ import (
 	"time"
 
 	"github.com/shufflefair/shufflefair/client"
-	"github.com/shufflefair/shufflefair/internal/sys/testenv"
 )
 
 func (s *site) certs(name string, arguments ...string) {
@@ -120,9 +119,6 @@ func TestAHostWithUselessCredentialsCanJoinAgain(t *testing.T) {
 func TestSavedAcknowledgementsOutliveARenewal(t *testing.T) {
 	for _, renew := range []bool{false, true} {
 		t.Run(fmt.Sprint("renew=", renew), func(t *testing.T) {
-			if renew && testenv.ExpectedToFail(t, testenv.Bug{ID: "D10", Symptom: "did not arrive", Sometimes: true, Parallel: true}) {
-				return
-			}
 			t.Parallel()
 			s := newSite(t, 1, 2)
 			s.start("c0", "h0", "h1")

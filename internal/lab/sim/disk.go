@@ -17,7 +17,8 @@ const (
 // A disk is what an agent finds when it starts.
 type disk struct {
 	directory *registry.Setup
-	acks      []host.SavedAcks
+	acks      []host.SavedAcks // synced
+	appended  []host.SavedAcks // since then. The page cache keeps them through a kill, but not through a loss of power.
 	tallies   []host.SavedTally
 	since     coflow.Time // The tallies are all that have been made since then, on the world's clock.
 }
@@ -27,7 +28,21 @@ func (m *machine) keepAcks() {
 	if m.running() && m.now-m.leasedAt > unansweredAfter {
 		m.saveAcks()
 	}
+	if m.core != nil {
+		m.core.TakeNewAcks() // appendAcks makes up for these.
+	}
 	m.after(acksPeriod, m.keepAcks)
 }
 
-func (m *machine) saveAcks() { m.disk.acks, _ = m.core.SaveAcks() }
+func (m *machine) saveAcks() {
+	m.disk.acks, _ = m.core.SaveAcks()
+	m.disk.appended = nil
+}
+
+// appendAcks leaves what a killed agent would: every acknowledgement, but no count that it had not synced.
+func (m *machine) appendAcks() {
+	m.disk.appended, _ = m.core.SaveAcks()
+	for i := range m.disk.appended {
+		m.disk.appended[i].Counts = nil
+	}
+}

@@ -35,6 +35,8 @@ func (m *machine) goDown(f fault.Fault) {
 	if m.core != nil {
 		if kind == fault.RestartAgent {
 			m.saveAcks()
+		} else {
+			m.appendAcks()
 		}
 		m.disk.tallies = m.core.AllTallies() // The real agent writes each change as it happens.
 		m.disk.since = m.now - (m.local - m.core.RecordsBegin())
@@ -45,6 +47,7 @@ func (m *machine) goDown(f fault.Fault) {
 	}
 	switch {
 	case wholeHost:
+		m.disk.appended = nil
 		m.powerOff()
 	case kind == fault.RestartAgent: // the tasks go on listening, so only the agent's disk can prevent a second delivery
 		clear(m.confirmed)

@@ -18,7 +18,9 @@ type acknowledger struct {
 	delayed     []delayedAcks         // oldest first
 	finished    map[coflow.Tenant]int // how many acknowledgements each tenant's coflows keep
 	allFinished int
-	ackVersion  uint64 // grows whenever SaveAcks has more to save
+	ackVersion  uint64        // grows whenever SaveAcks has more to save
+	withNewAcks []*hostCoflow // those that have entries for TakeNewAcks
+	formerRetries
 }
 
 // An ackLog is a coflow's acknowledgements. There may be millions, so each is five varints and is never queued elsewhere.
@@ -26,6 +28,7 @@ type ackLog struct {
 	coflow        coflow.ID
 	bytes         []byte
 	reported, due int // offsets in bytes; the entries between them are for the next report
+	taken         int // the offset up to which TakeNewAcks has returned it
 }
 
 // A loggedAck also has the flow's writer, which only this host's next agent needs, and only for what it has received.
@@ -38,6 +41,10 @@ type loggedAck struct {
 type coflowAcks struct {
 	received, sent ackLog
 	count          int
+}
+
+func (a *coflowAcks) hasNew() bool {
+	return a.received.taken < len(a.received.bytes) || a.sent.taken < len(a.sent.bytes)
 }
 
 // delayedAcks says when a sender's acknowledgements, up to an offset in their log, fall due. See SenderAckDelay.
@@ -72,6 +79,9 @@ func (h *Host) logAck(now coflow.Time, c *hostCoflow, ack loggedAck) {
 	}
 	h.countAcks(c, 1)
 	h.ackVersion++
+	if !c.acks.hasNew() {
+		h.withNewAcks = append(h.withNewAcks, c)
+	}
 	if ack.Receiver == h.config.Host {
 		h.fallDue(&c.acks.received, c.acks.received.add(ack))
 		h.markRankChanged(now, c)

@@ -192,6 +192,7 @@ func (h *Host) review(now coflow.Time) {
 	h.reviewExtremes(now)
 	h.reviewSender(now)
 	h.reviewReceiver(now)
+	h.reviewFormerRetries(now)
 	if h.terms.Rules.Promises() {
 		for _, c := range h.coflows {
 			h.probeIfStalled(now, c)

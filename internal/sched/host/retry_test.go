@@ -146,3 +146,27 @@ func TestAFlowIsNotDeliveredAgainAfterItsReaderHasLeftAndBothAgentsHaveRestarted
 		}
 	}
 }
+
+func TestARetryWhoseReaderLeftDuringARestartIsOver(t *testing.T) {
+	for _, returns := range []bool{false, true} {
+		s := newTestNet(t, 1)
+		a := s.hosts[0]
+		attach := func() {
+			if _, err := a.Attach(s.now, ticket, retry, 0, coflow.MB); err != nil {
+				t.Fatal(err)
+			}
+		}
+		attach()
+		saved := a.TakeNewAcks()
+		a.start()
+		a.RestoreAcks(s.now, saved)
+		s.run(readerTimeout - time.Second)
+		if returns {
+			attach()
+		}
+		s.run(2 * time.Second)
+		if over := slices.ContainsFunc(a.acks(), func(ack wire.Acked) bool { return ack.Stage == wire.Failed }); over == returns {
+			t.Errorf("its reader came back: %v, and the leader was told %+v", returns, a.acks())
+		}
+	}
+}

@@ -1,8 +1,11 @@
 package host
 
 import (
+	"time"
+
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/net/wire"
+	"github.com/shufflefair/shufflefair/internal/sched/gate"
 )
 
 // SavedAcks are one coflow's acknowledgements and counts, in a form that can outlive the agent. Once a flow's tasks
@@ -25,16 +28,37 @@ func (h *Host) SaveAcks() (saved []SavedAcks, version uint64) {
 	return saved, h.ackVersion
 }
 
+// HasNewAcks reports whether TakeNewAcks may have any to return.
+func (h *Host) HasNewAcks() bool { return len(h.withNewAcks) > 0 }
+
+// TakeNewAcks returns the acknowledgements that have been made since its last call, in the form of SaveAcks.
+func (h *Host) TakeNewAcks() (news []SavedAcks) {
+	for _, c := range h.withNewAcks {
+		if !c.acks.hasNew() { // The coflow has ended.
+			continue
+		}
+		s := SavedAcks{Ticket: c.ticket}
+		for i, log := range [...]*ackLog{&c.acks.received, &c.acks.sent} {
+			s.Logs[i] = log.bytes[log.taken:]
+			log.taken = len(log.bytes)
+		}
+		news = append(news, s)
+	}
+	clear(h.withNewAcks)
+	h.withNewAcks = h.withNewAcks[:0]
+	return news
+}
+
 // RestoreAcks takes over what an earlier agent has saved, and reports it to the leader. Stale acknowledgements are
 // still true, and do no harm.
 func (h *Host) RestoreAcks(now coflow.Time, saved []SavedAcks) {
+	seen := map[loggedAck]bool{} // Readers confirm their flows again at each restart, and the copies must not pile up.
 	for _, s := range saved {
 		if s.Ticket.Life.Differs(h.life) {
 			continue
 		}
 		c := h.coflowFor(now, s.Ticket)
 		h.restoreCounts(now, c, s.Counts)
-		seen := map[loggedAck]bool{} // Readers confirm their flows again at each restart, and the copies must not pile up.
 		for _, bytes := range s.Logs {
 			for log := (ackLog{coflow: c.id, bytes: bytes}); log.reported < len(bytes); {
 				ack := log.next()
@@ -47,7 +71,40 @@ func (h *Host) RestoreAcks(now coflow.Time, saved []SavedAcks) {
 					key := coflow.FlowKey{Coflow: c.id, Flow: ack.Flow, Attempt: ack.Attempt}
 					h.rememberDelivery(key, outcome{anyPeer: true, writer: ack.writer, size: ack.Bytes})
 				}
+				if ack.Stage == wire.Begun {
+					h.begun = append(h.begun, ack.Acked)
+				}
 			}
 		}
 	}
+	h.TakeNewAcks() // These are saved already.
+}
+
+// formerRetries are the retries that readers have asked earlier agents for. Their coflows wait for them, and a reader
+// that has left meanwhile has told nobody.
+type formerRetries struct {
+	begun []wire.Acked
+	// waited is counted in reviews, so that a pause of the agent is not held against the readers.
+	waited time.Duration
+}
+
+// reviewFormerRetries tells the leader of the retries whose readers have not come back in time.
+func (h *Host) reviewFormerRetries(now coflow.Time) {
+	if len(h.begun) == 0 {
+		return
+	}
+	h.waited += gate.ReviewPeriod
+	if h.waited <= readerTimeout {
+		return
+	}
+	for _, ack := range h.begun {
+		key := coflow.FlowKey{Coflow: ack.Coflow, Flow: ack.Flow, Attempt: ack.Attempt}
+		_, delivered := h.oldDeliveries.find(key)
+		c, in := h.coflowsByID[key.Coflow], h.inbound.byKey[key]
+		if c != nil && !delivered && (in == nil || !in.hasReader()) { // If it has ended otherwise, saying so twice does no harm.
+			ack.Stage = wire.Failed
+			h.logAck(now, c, loggedAck{Acked: ack})
+		}
+	}
+	h.formerRetries = formerRetries{}
 }
