@@ -101,6 +101,8 @@ Each entry says how one bug showed, what caused it, how it was fixed and which t
 
 ### Endings of connections
 
+- [A lost upload made a complete coflow (T2, A1, T20)](a-lost-upload-made-a-complete-coflow.md)
+- [A failover forgot that a host had answered a seal (N10)](a-failover-forgot-a-hosts-last-word.md)
 
 ### Tunnels and pools
 
