@@ -26,7 +26,7 @@ For that reason the leader waits 3 s after a new agent's first report before it 
 Connections in place outlive their agent. The kernel keeps a random number beside their notes, and a tally names it. A successor with the same number has inherited the connections. After a reboot it has not, and the coflow fails.
 
 The file says since when it is complete. If a host's is younger than the coflow, and no leader heard the host until then, the host may have forgotten connections.
-The coflow then fails if the seal names that host and nobody knows of any connection there, or if a second host has forgotten too.
+Its exits speak for those. If a second host has forgotten too, and nobody knows of any connection on a host that the seal names, the coflow fails.
 
 **An open port counts as a connection.** The kernel accepts connections before the agent sees them, so a program can write and leave while the agent stands still. After a kill nobody can tell whether one did.
 The same held with no fault when a port closed at the seal (T20), so a port now accepts its backlog before it closes.
@@ -35,6 +35,7 @@ The same held with no fault when a port closed at the seal (T20), so a port now 
 
 - An entry for each connection, as for a stream. A long-lived `forward` would reach the bound on acknowledgements, and a pool has a binding for every fetch.
 - Failing every coflow that names a host which has restarted. Nearly all of those have lost nothing.
+- Failing a coflow because one named host has forgotten, and no connection of it is known. The first run of the black-box audit failed three coflows so, whose agent had been down and had refused their only connection.
 - Sparing a refused connection whose program has written nothing yet. Its write can come between the agent's look and the reset.
 
 **Cost.** Coflows fail that used to complete: all with a broken or refused connection, and those whose port was open, though idle, when its agent was killed.

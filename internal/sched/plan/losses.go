@@ -180,7 +180,7 @@ func (c *activeCoflow) judgeTallies() (awaited *knownTally) {
 
 // failIfForgotten is for a coflow that is about to complete. A host that has lost its disk while no leader heard it may
 // have had connections that are in none of its tallies. Their other ends speak for them. So the coflow fails if another
-// host has forgotten too, or if nobody knows of any connection on a host that the job has said may have some.
+// host has forgotten too, and nobody knows of any connection on a host that the job has said may have some.
 func (c *activeCoflow) failIfForgotten() {
 	p := c.shard.planner
 	if !c.failsOnLoss() || !slices.ContainsFunc(p.hostShards[:], func(s *hostShard) bool { return s.forgetting.hides(c) }) {
@@ -196,7 +196,7 @@ func (c *activeCoflow) failIfForgotten() {
 		named := slices.Contains(c.entrances, id)
 		// A tally of connections in place does not say which hosts they lead to.
 		known := slices.ContainsFunc(c.tallies.all, func(t *knownTally) bool { return !named || t.Host == id || t.Kernel != 0 })
-		if (named || len(c.entrances) == 0) && (len(forgetful) > 1 || !known) {
+		if (named || len(c.entrances) == 0) && len(forgetful) > 1 && !known {
 			c.failForLoss(fmt.Sprintf("%s lost its disk while no leader heard it, so nobody knows what became of its connections", p.name(id)))
 		}
 	}

@@ -113,10 +113,10 @@ func TestDisksThatAreLostWhileNoLeaderListens(t *testing.T) {
 		wiped []coflow.Host
 		want  coflow.State
 	}{
-		"the entrance's, with no connection known": {false, []coflow.Host{0}, coflow.Failed},
-		"the entrance's, with its exits intact":    {true, []coflow.Host{0}, coflow.Complete},
-		"the entrance's and another":               {true, []coflow.Host{0, 1}, coflow.Failed},
-		"only others":                              {false, []coflow.Host{1, 2}, coflow.Complete},
+		"the entrance's, whose exits would know": {false, []coflow.Host{0}, coflow.Complete},
+		"the entrance's and another":             {false, []coflow.Host{0, 1}, coflow.Failed},
+		"both, after its connection has ended":   {true, []coflow.Host{0, 1}, coflow.Complete},
+		"only others":                            {false, []coflow.Host{1, 2}, coflow.Complete},
 	} {
 		t.Run(name, func(t *testing.T) {
 			l := newTerm(t, Progress{})
