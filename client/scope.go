@@ -16,6 +16,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/shufflefair/shufflefair/internal/net/compat"
 )
 
 // cancelTimeout is how long Coflow tries to cancel after a failure. A coflow that is not cancelled expires.
@@ -154,6 +156,10 @@ func (c *Client) callAgent(ctx context.Context, path string, fields map[string]a
 	answer, err := toAgent.Do(request)
 	if err != nil {
 		return nil, fmt.Errorf("no agent takes tunnels at %s: check that it runs, and that tunnel_ports is set in its configuration: %w", api, err)
+	}
+	if err := compat.CheckAgent(api, answer.Header.Get(compat.Header)); err != nil {
+		_ = answer.Body.Close()
+		return nil, err
 	}
 	return answer, nil
 }

@@ -23,6 +23,7 @@ func (s *shell) Send(peer coflow.Host, m *wire.Message, out *host.Outbound) {
 
 func (s *shell) Report(r *wire.Report) {
 	if (*Agent)(s).leaderIsCurrent() {
+		r.Draining = s.directory.byNumber[r.Host].Drained
 		s.control.Report(r)
 	}
 }

@@ -122,10 +122,9 @@ func (c *Coordinator) hostViews() map[coflow.Host]plan.HostView {
 	views := map[coflow.Host]plan.HostView{}
 	setup := c.Setup()
 	c.Inspect(func(p *plan.Planner, now coflow.Time) {
-		unfinished := sync.OnceValue(p.Unfinished)
 		for _, view := range p.Hosts(now) {
 			if h, _ := setup.Host(view.Host); h.Draining { // A drain need not wait for coflows that have finished here.
-				view.Coflows = unfinished()[view.Host]
+				view.Coflows = view.Busy
 			}
 			views[view.Host] = view
 		}
@@ -141,6 +140,7 @@ func (c *Coordinator) showHost(h registry.Host, view plan.HostView) *apiv1.Host 
 		Id: uint32(h.ID), Name: h.Name, Address: h.Address, Draining: h.Draining, Expired: h.Expired() && !live, Version: software.version,
 		CapacityMbps: float64(cmp.Or(h.Capacity, view.Capacity) / coflow.Mbps),
 		Live:         live, AtFloor: live && view.Floor, Coflows: uint32(view.Coflows),
+		Drained:      h.Draining && live && view.Draining && view.Busy == 0,
 		Mode:         c.Setup().Settings.On(h.Mode).Mode.String(),
 		PeerProtocol: uint32(software.protocols.Newest), Protocols: showProtocols(software.protocols),
 	}

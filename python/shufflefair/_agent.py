@@ -90,11 +90,15 @@ class Agent:
         connection = http.client.HTTPConnection(address, timeout=ANSWER_TIMEOUT)
         try:
             connection.request("POST", path, json.dumps(body), headers)
-            return Answer(connection)
+            answer = Answer(connection)
         except (OSError, http.client.HTTPException) as error:
             connection.close()
             advice = "check that it runs, and that tunnel_ports is set in its configuration"
             raise Error("no_agent", f"no agent answers at {address} ({error}): {advice}") from error
+        if answer.protocol is None:
+            answer.close()
+            raise Error("bad_request", f"{address} is no agent, or one of a release before 0.2.0: upgrade the agent")
+        return answer
 
     def call(self, path: str, body: dict[str, Any], token: str) -> dict[str, Any]:
         answer = self.open(path, body, token)
@@ -110,6 +114,7 @@ class Answer:
     def __init__(self, connection: http.client.HTTPConnection) -> None:
         self._socket = connection.sock
         self._response = connection.getresponse()
+        self.protocol = self._response.getheader("Shufflefair-Protocol")
 
     def next(self, timeout: float | None = ANSWER_TIMEOUT) -> dict[str, Any]:
         """Returns the next line, or raises the error that it tells of."""

@@ -74,9 +74,8 @@ func (s *Service) routes() http.Handler {
 	return negotiating(mux)
 }
 
-// ProtocolHeader gives, in a request, the range of protocols that the caller speaks, such as "8-9". In the answer it gives
-// the one that was agreed on. A request without the header is served in the agent's oldest protocol.
-const ProtocolHeader = "Shufflefair-Protocol"
+// ProtocolHeader is compat.Header. A request without it is served in the agent's oldest protocol.
+const ProtocolHeader = compat.Header
 
 // negotiating refuses a caller that has no protocol in common with the agent.
 func negotiating(next http.Handler) http.Handler {
@@ -84,6 +83,7 @@ func negotiating(next http.Handler) http.Handler {
 		offer := cmp.Or(r.Header.Get(ProtocolHeader), fmt.Sprint(compat.Oldest))
 		agreed, err := compat.Agree("the agent", "the caller", compat.ParseRange(offer))
 		if err != nil {
+			w.Header().Set(ProtocolHeader, compat.Supported().String())
 			refuse(w, &Error{BadRequest, err.Error()})
 			return
 		}

@@ -9,6 +9,8 @@ import (
 	"net"
 	"net/http"
 	"strconv"
+
+	"github.com/shufflefair/shufflefair/internal/net/compat"
 )
 
 // A Tunnel is an entrance, as the program that asked for it sees it.
@@ -42,7 +44,15 @@ func post(ctx context.Context, api, path string, fields any) (*http.Response, er
 	if err != nil {
 		return nil, err
 	}
-	return direct.Do(request)
+	answer, err := direct.Do(request)
+	if err != nil {
+		return nil, err
+	}
+	if err := compat.CheckAgent(api, answer.Header.Get(compat.Header)); err != nil {
+		answer.Body.Close()
+		return nil, err
+	}
+	return answer, nil
 }
 
 // Open asks the agent at api for an entrance, which lasts until ctx ends or it is closed. A refusal is an *Error.

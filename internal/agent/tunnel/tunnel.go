@@ -26,6 +26,7 @@ import (
 	"net"
 	"net/http"
 	"os"
+	"strings"
 	"sync"
 	"time"
 
@@ -233,6 +234,12 @@ func (s observer) Offered(key coflow.FlowKey, from, text string, hadReader bool)
 func (s observer) Sealed(id coflow.ID, _ coflow.Seal) { s.closeEntrances(id, "sealed") }
 
 func (s observer) Ended(id coflow.ID, state coflow.State) { s.closeEntrances(id, state.String()) }
+
+// CoflowWasCutShort reports whether the coflow was cancelled or failed, and so closed the entrance or broke a connection.
+func (e Event) CoflowWasCutShort() bool {
+	is := func(state coflow.State) bool { return strings.HasSuffix(e.Message, " is "+state.String()) }
+	return e.Code == CoflowClosed && (e.Kind == Broken || is(coflow.Cancelled) || is(coflow.Failed))
+}
 
 func (s *Service) closeEntrances(id coflow.ID, state string) {
 	s.mu.Lock()

@@ -60,6 +60,18 @@ func Agree(self, other string, theirs Range) (Protocol, error) {
 		ErrIncompatible, other, theirs, self, Supported(), older)
 }
 
+// Header gives, in a request to an agent's HTTP API, the range of protocols that the caller speaks, such as "8-9". In the
+// answer it gives the one that was agreed on, or else the agent's range.
+const Header = "Shufflefair-Protocol"
+
+// CheckAgent refuses an agent whose answer had no Header. It is of a release that promises less about a connection.
+func CheckAgent(address, header string) error {
+	if header == "" {
+		return fmt.Errorf("%w: %s is no agent, or one of a release before 0.2.0; upgrade the agent", ErrIncompatible, address)
+	}
+	return nil
+}
+
 // String gives "8" for a single protocol, and "8-9" for more.
 func (r Range) String() string {
 	if r.Oldest == r.Newest {

@@ -17,6 +17,8 @@ type Report struct {
 	Full        bool        // the report holds everything, and not only changes
 	Floor       bool        // the host has no live lease
 	Capacity    coflow.Rate // of each port, as the agent was configured
+	Busy        uint32      // how many coflows have a flow open here, standing ones too
+	Draining    bool        // the agent has heard that its host is drained, and refuses new flows
 
 	Coflows []HostCoflow
 	Acks    []Acked        // Any that do not fit follow in the next reports, even after a full one.

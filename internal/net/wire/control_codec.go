@@ -36,6 +36,8 @@ func (r *Report) walk(f *fields) {
 	list(f, 16, &r.Tallies, (*CoflowTally).walk)
 	integer(f, 17, &r.Kernel)
 	integer(f, 18, &r.RecordsAge)
+	integer(f, 24, &r.Busy)
+	boolean(f, 25, &r.Draining)
 }
 
 func (t *CoflowTally) walk(f *fields) {

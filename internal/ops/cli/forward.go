@@ -16,6 +16,7 @@ import (
 
 	"github.com/shufflefair/shufflefair/client"
 	"github.com/shufflefair/shufflefair/internal/agent/tunnel"
+	"github.com/shufflefair/shufflefair/internal/net/compat"
 )
 
 func init() { register("", newForwardCommand) }
@@ -139,13 +140,20 @@ func (f *forwarder) forward(cmd *cobra.Command) error {
 	}
 	f.request.Listen = t.Port
 	f.seal = client.Seal{Tunnels: true, Hosts: []string{t.Entrance}, AcceptBroken: f.acceptBroken}
-	emit(cmd, map[string]string{"address": t.Address}, func(w io.Writer) {
+	err = emit(cmd, map[string]string{"address": t.Address}, func(w io.Writer) {
 		fmt.Fprintf(w, "%s leads to %s:%d\n", t.Address, f.request.Host, f.request.Port)
 	})
-	for follow(t, notes) != io.EOF && ctx.Err() == nil {
+	if err != nil {
+		t.Close()
+		return err
+	}
+	for {
+		if lost, err := follow(t, notes); !lost || ctx.Err() != nil {
+			return err
+		}
 		fmt.Fprintln(notes, "lost the agent; waiting for it")
 		for t, err = f.open(ctx); err != nil; t, err = f.open(ctx) {
-			if errors.As(err, new(*tunnel.Error)) {
+			if errors.As(err, new(*tunnel.Error)) || errors.Is(err, compat.ErrIncompatible) {
 				return err
 			}
 			select {
@@ -156,7 +164,6 @@ func (f *forwarder) forward(cmd *cobra.Command) error {
 		}
 		fmt.Fprintf(notes, "%s is open again\n", t.Address)
 	}
-	return nil
 }
 
 func (f *forwarder) open(ctx context.Context) (*tunnel.Tunnel, error) {
@@ -173,15 +180,22 @@ func (f *forwarder) apiAddress() string {
 }
 
 func (f *forwarder) noAgent(cause error) error {
+	if errors.Is(cause, compat.ErrIncompatible) {
+		return cause
+	}
 	return fmt.Errorf("no agent takes tunnels at %s: check that it runs, and that tunnel_ports is set in its configuration: %w", f.apiAddress(), cause)
 }
 
-func follow(t *tunnel.Tunnel, notes io.Writer) error {
+// follow reports a tunnel's events until it is over or its agent is lost. It fails if the coflow was cut short.
+func follow(t *tunnel.Tunnel, notes io.Writer) (lost bool, failure error) {
 	defer t.Close()
 	for {
 		event, err := t.Next()
 		if err != nil {
-			return err
+			return err != io.EOF && failure == nil, failure
+		}
+		if event.CoflowWasCutShort() {
+			failure = cmp.Or(failure, errors.New(event.Message))
 		}
 		fmt.Fprintln(notes, strings.Join(strings.Fields(fmt.Sprint(event.Kind, " ", event.From, " ", event.Message)), " "))
 	}

@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -122,23 +121,35 @@ A host stays drained until 'shufflefair host resume'.`,
 	})
 }
 
-// awaitDrained returns once it has seen the hosts idle twice, so that a flow whose report is still on its way is not missed.
+// awaitDrained returns once it has seen the hosts drained twice, so that a flow that was just opening is not missed.
+// A host that the leader does not hear may still have flows, until it has expired.
 func awaitDrained(ctx context.Context, c *client.Client, names []string) ([]*apiv1.Host, error) {
-	for wasIdle := false; ; {
+	for wasDrained := false; ; {
 		hosts, err := findHosts(ctx, c, names)
 		if err != nil {
 			return nil, err
 		}
-		busiest := slices.MaxFunc(hosts, func(a, b *apiv1.Host) int { return cmp.Compare(a.Coflows, b.Coflows) })
-		idle := busiest.Coflows == 0
-		if idle && wasIdle {
+		pending := slices.IndexFunc(hosts, func(h *apiv1.Host) bool { return !h.Drained && !h.Expired })
+		if pending < 0 && wasDrained {
 			return hosts, nil
 		}
-		wasIdle = idle
+		wasDrained = pending < 0
 		if !clock.Pause(ctx, 500*time.Millisecond) {
-			return nil, fmt.Errorf("%s is draining, and still has %d coflows: raise --timeout, or cancel them", busiest.Name, busiest.Coflows)
+			return nil, whyNotDrained(hosts[max(pending, 0)])
 		}
 	}
+}
+
+func whyNotDrained(h *apiv1.Host) error {
+	switch {
+	case !h.Draining:
+		return fmt.Errorf("%s has been resumed", h.Name)
+	case !h.Live:
+		return fmt.Errorf("the leader does not hear from %s, which may still have flows: if it is gone for good, remove it without waiting", h.Name)
+	case h.Coflows == 0:
+		return fmt.Errorf("%s has not yet confirmed its drain: raise --timeout", h.Name)
+	}
+	return fmt.Errorf("%s is draining, and still has %d coflows: raise --timeout, or cancel them", h.Name, h.Coflows)
 }
 
 func newHostResumeCommand() *cobra.Command {

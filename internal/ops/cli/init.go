@@ -53,8 +53,7 @@ An agent takes one (7403). More hosts can join later, with 'shufflefair join'.`,
 			if err := durable.SyncTree(args[0]); err != nil {
 				return err
 			}
-			describeLayout(cmd.OutOrStdout(), config.Layout(args[0]))
-			return nil
+			return say(cmd, func(w io.Writer) { describeLayout(w, config.Layout(args[0])) })
 		},
 	}
 	flags := cmd.Flags()

@@ -46,11 +46,11 @@ This removes them. The connections go on at full speed, unscheduled. Stop the ag
 		case err != nil:
 			return fmt.Errorf("%w: run this as root, or as the agent's user", err)
 		case removed:
-			fmt.Fprintln(cmd.OutOrStdout(), "Removed the programs in", pins)
+			_, err = fmt.Fprintln(cmd.OutOrStdout(), "Removed the programs in", pins)
 		default:
-			fmt.Fprintln(cmd.OutOrStdout(), "There are no programs in", pins)
+			_, err = fmt.Fprintln(cmd.OutOrStdout(), "There are no programs in", pins)
 		}
-		return nil
+		return err
 	}
 	return cmd
 }

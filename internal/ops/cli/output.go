@@ -24,12 +24,34 @@ func wantsJSON(cmd *cobra.Command) bool {
 // emit prints a command's result: value if --json was given, and otherwise whatever forPeople writes.
 func emit(cmd *cobra.Command, value any, forPeople func(w io.Writer)) error {
 	if !wantsJSON(cmd) {
-		forPeople(cmd.OutOrStdout())
-		return nil
+		return say(cmd, forPeople)
 	}
 	out := json.NewEncoder(cmd.OutOrStdout())
 	out.SetIndent("", "  ")
 	return out.Encode(value)
+}
+
+// say prints what write writes, and fails if any of that is lost, as on a full disk.
+func say(cmd *cobra.Command, write func(w io.Writer)) error {
+	out := &checkedWriter{to: cmd.OutOrStdout()}
+	write(out)
+	if out.err != nil {
+		return fmt.Errorf("the command did its work, but its output is lost: %w", out.err)
+	}
+	return nil
+}
+
+// A checkedWriter keeps its first error, and writes nothing after it.
+type checkedWriter struct {
+	to  io.Writer
+	err error
+}
+
+func (w *checkedWriter) Write(p []byte) (n int, _ error) {
+	if w.err == nil {
+		n, w.err = w.to.Write(p)
+	}
+	return n, w.err
 }
 
 // A table lines up columns for people. Nothing appears until flush.

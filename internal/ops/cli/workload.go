@@ -2,6 +2,7 @@ package cli
 
 import (
 	"github.com/spf13/cobra"
+	"io"
 
 	"github.com/shufflefair/shufflefair/internal/lab/workload"
 )
@@ -26,12 +27,13 @@ The same kind, hosts, length and seed always give the same file. docs/benchmarks
 	cmd.Flags().Uint64Var(&shape.Seed, "seed", 1, "picks one of many such workloads")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		if len(args) == 0 {
-			t := newTable(cmd.OutOrStdout(), "kind", "length", "traffic")
-			for _, kind := range workload.Kinds {
-				t.row(kind.Name, kind.Length, kind.About)
-			}
-			t.flush()
-			return nil
+			return say(cmd, func(w io.Writer) {
+				t := newTable(w, "kind", "length", "traffic")
+				for _, kind := range workload.Kinds {
+					t.row(kind.Name, kind.Length, kind.About)
+				}
+				t.flush()
+			})
 		}
 		w, err := workload.Generate(args[0], shape)
 		if err != nil {

@@ -126,6 +126,11 @@ func (h *Host) report(now coflow.Time) {
 			Ports: [2]wire.PortCoflow{c.ports[0].PortCoflow, c.ports[1].PortCoflow},
 		})
 	}
+	for _, c := range h.coflows {
+		if !c.state.Ended() && c.open() > 0 {
+			r.Busy++
+		}
+	}
 	for side, g := range h.gates {
 		r.Ports[side] = wire.PortTotals{Granted: g.Granted, Moved: h.moved[side], Outside: h.outside.rates[side]}
 	}

@@ -32,6 +32,8 @@ type host struct {
 	inContact bool // A session is under way.
 	synced    bool // No report has been missed since a full one.
 	floor     bool
+	draining  bool
+	busy      uint32
 
 	id           coflow.Host
 	session      uint32 // rises whenever the agent restarts, or is given up as silent

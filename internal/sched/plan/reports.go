@@ -96,6 +96,8 @@ func (s *hostShard) noteReport(now coflow.Time, h *host, r *wire.Report) {
 	h.answers = r.SentAt
 	h.heardAt = now
 	h.floor = r.Floor
+	h.busy = r.Busy
+	h.draining = r.Draining
 	h.kernel = r.Kernel
 	h.recordsBegin = now - r.RecordsAge
 	h.configured = r.Capacity

@@ -50,6 +50,8 @@ type HostView struct {
 	Floor       bool
 	Capacity    coflow.Rate
 	Coflows     int
+	Busy        int  // how many coflows have a flow open on it, standing ones too
+	Draining    bool // Its agent has heard that it is drained.
 	Totals      [2]wire.PortTotals
 	Shares      []wire.Share
 }
@@ -108,19 +110,6 @@ func (p *Planner) CoflowsOn(id coflow.Host) (views []HostCoflowView) {
 	return views
 }
 
-// Unfinished counts, for each host, the coflows that have a flow open on it.
-func (p *Planner) Unfinished() map[coflow.Host]int {
-	counts := map[coflow.Host]int{}
-	for _, c := range p.active {
-		for hc := range c.hosts.all {
-			if hc.ports[coflow.Egress].Open+hc.ports[coflow.Ingress].Open > 0 {
-				counts[hc.counted.Host]++
-			}
-		}
-	}
-	return counts
-}
-
 func (c *activeCoflow) viewOn(hc *hostCoflow) HostCoflowView {
 	h := hc.host
 	return HostCoflowView{
@@ -138,6 +127,7 @@ func (p *Planner) Host(now coflow.Time, id coflow.Host) HostView {
 	return HostView{
 		Host: h.id, Contact: h.inContact, HeardAt: h.heardAt, Silent: now - h.heardAt, Incarnation: h.incarnation, Floor: h.floor,
 		Capacity: h.portRate(), Coflows: int(h.coflows), Totals: h.totals, Shares: slices.Clone(h.shares),
+		Busy: int(h.busy), Draining: h.draining,
 	}
 }
 

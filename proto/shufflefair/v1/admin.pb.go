@@ -383,7 +383,7 @@ type Host struct {
 	Live bool `protobuf:"varint,6,opt,name=live,proto3" json:"live,omitempty"`
 	// Its agent last said that it had no lease.
 	AtFloor bool `protobuf:"varint,7,opt,name=at_floor,json=atFloor,proto3" json:"at_floor,omitempty"`
-	// Active coflows that have used it. While it drains, only those with unfinished flows here, so it is drained at 0.
+	// Active coflows that have used it. While it drains, only those with unfinished flows here, standing ones too.
 	Coflows uint32 `protobuf:"varint,8,opt,name=coflows,proto3" json:"coflows,omitempty"`
 	// Of its agent, if the leader has heard from it.
 	Version string `protobuf:"bytes,9,opt,name=version,proto3" json:"version,omitempty"`
@@ -394,7 +394,9 @@ type Host struct {
 	// The newest of protocols, or 0 if the agent has not said.
 	PeerProtocol uint32 `protobuf:"varint,12,opt,name=peer_protocol,json=peerProtocol,proto3" json:"peer_protocol,omitempty"`
 	// The range that its agent speaks, such as "8" or "8-9". Two nodes can talk if their ranges overlap.
-	Protocols     string `protobuf:"bytes,13,opt,name=protocols,proto3" json:"protocols,omitempty"`
+	Protocols string `protobuf:"bytes,13,opt,name=protocols,proto3" json:"protocols,omitempty"`
+	// It drains, and its agent has just reported that it knows that and has no unfinished flow.
+	Drained       bool `protobuf:"varint,14,opt,name=drained,proto3" json:"drained,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -518,6 +520,13 @@ func (x *Host) GetProtocols() string {
 		return x.Protocols
 	}
 	return ""
+}
+
+func (x *Host) GetDrained() bool {
+	if x != nil {
+		return x.Drained
+	}
+	return false
 }
 
 type HostList struct {
@@ -2671,7 +2680,7 @@ const file_shufflefair_v1_admin_proto_rawDesc = "" +
 	"\n" +
 	"max_queued\x18\x05 \x01(\rR\tmaxQueued\x12\x1b\n" +
 	"\ttoken_ids\x18\x06 \x03(\tR\btokenIds\x120\n" +
-	"\acoflows\x18\a \x01(\v2\x16.shufflefair.v1.CountsR\acoflows\"\xd9\x02\n" +
+	"\acoflows\x18\a \x01(\v2\x16.shufflefair.v1.CountsR\acoflows\"\xf3\x02\n" +
 	"\x04Host\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +
@@ -2686,7 +2695,8 @@ const file_shufflefair_v1_admin_proto_rawDesc = "" +
 	" \x01(\bR\aexpired\x12\x12\n" +
 	"\x04mode\x18\v \x01(\tR\x04mode\x12#\n" +
 	"\rpeer_protocol\x18\f \x01(\rR\fpeerProtocol\x12\x1c\n" +
-	"\tprotocols\x18\r \x01(\tR\tprotocols\"6\n" +
+	"\tprotocols\x18\r \x01(\tR\tprotocols\x12\x18\n" +
+	"\adrained\x18\x0e \x01(\bR\adrained\"6\n" +
 	"\bHostList\x12*\n" +
 	"\x05hosts\x18\x01 \x03(\v2\x14.shufflefair.v1.HostR\x05hosts\"\xba\x02\n" +
 	"\x06Member\x12\x12\n" +

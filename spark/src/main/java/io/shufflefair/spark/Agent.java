@@ -114,7 +114,14 @@ class Agent {
     try (OutputStream body = http.getOutputStream()) {
       JSON.writeValue(body, request);
     }
-    if (http.getResponseCode() == HttpURLConnection.HTTP_OK) {
+    int status = http.getResponseCode();
+    if (http.getHeaderField("Shufflefair-Protocol") == null) {
+      http.disconnect();
+      throw new Failure(
+          Reason.BAD_REQUEST,
+          address + " is no agent, or one of a release before 0.2.0: upgrade the agent");
+    }
+    if (status == HttpURLConnection.HTTP_OK) {
       return http;
     }
     try (InputStream refusal = http.getErrorStream()) {
