@@ -144,6 +144,10 @@ Each entry says how one bug showed, what caused it, how it was fixed and which t
 - [HTTPS failed after a whole exchange (K11)](https-failed-after-a-whole-exchange.md)
 - [Replacing a session's token cancelled its stage (K12)](a-replaced-token-cancelled-a-stage.md)
 - [Two races for a stage's ticket threw (K13)](two-races-in-a-stage-threw.md)
+- [A client of 0.1.0 could mix two files (K6)](an-old-client-mixed-two-files.md)
+- [A drain ended while bytes still arrived (K7)](a-drain-ended-while-bytes-arrived.md)
+- [Commands exited 0 against an old cluster, and did not do their work (K8)](commands-did-nothing-to-an-old-cluster.md)
+- [Commands lost their output and exited 0 (K14)](commands-lost-their-output-and-exited-0.md)
 
 ### Streams and files
 

@@ -81,7 +81,8 @@ func TestCommandsGiveNoOrderToACoordinatorBefore020(t *testing.T) {
 	listener, err := tls.Listen("tcp", net.JoinHostPort(ip, "0"), security)
 	check(t, err)
 	defer listener.Close()
-	limits := rpc.Limits{MaxFrame: apiv1.MaxRequest, Claim: func() budget.Claim { return budget.Claim{} }}
+	frames := budget.NewPool(1<<20, 0)
+	limits := rpc.Limits{MaxFrame: apiv1.MaxRequest, Claim: func() budget.Claim { return frames.Claim(nil) }}
 	var orders atomic.Int64
 	_, watching := apiv1.NewCoflowServiceHandler(earlierLeader{})
 	mux := http.NewServeMux()
