@@ -86,10 +86,15 @@ func (b *testbed) listen(port int) net.Listener {
 	return l
 }
 
-func (b *testbed) own(conn net.Conn) *net.TCPConn {
+// bound keeps a connection from outlasting the test.
+func (b *testbed) bound(conn net.Conn) {
 	deadline, _ := b.ctx.Deadline()
 	conn.SetDeadline(deadline)
 	b.Cleanup(func() { conn.Close() })
+}
+
+func (b *testbed) own(conn net.Conn) *net.TCPConn {
+	b.bound(conn)
 	return conn.(*net.TCPConn)
 }
 

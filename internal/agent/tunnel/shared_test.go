@@ -61,7 +61,8 @@ func TestASharedNameWaitsForEveryHostThatRegisteredIt(t *testing.T) {
 			first := make(chan error, 1)
 			err := participate(b, func(connect func() net.Conn) {
 				heal := must(b.Inject(b.ctx, fault.CutAgent, 1))
-				near := b.own(connect())
+				near := connect()
+				b.bound(near)
 				far := b.own(must(target.Accept()))
 				go func() {
 					_, err := b.job.Coflow(b.ctx, "shared", func(*client.Scope) error { return nil })
