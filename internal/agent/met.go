@@ -2,7 +2,9 @@ package agent
 
 import (
 	"slices"
+	"time"
 
+	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/net/wire"
 )
 
@@ -94,4 +96,16 @@ func (k *sink) Met() {
 		m.SetWriter(k.in.Writer)
 		k.send(m, nil)
 	}
+}
+
+// Missing implements host.Timekeeper for sources and sinks.
+func (at streamAddress) Missing(gone time.Duration) {
+	if !at.session.inProcess {
+		at.send(wire.Local{Op: wire.OpMissing, Bytes: coflow.Bytes(gone.Milliseconds())}, nil)
+	}
+}
+
+// missingFor is the time in a client's OpMissing.
+func missingFor(m *wire.Local) time.Duration {
+	return time.Duration(min(int64(m.Bytes), time.Hour.Milliseconds())) * time.Millisecond
 }

@@ -15,6 +15,7 @@ import (
 const (
 	clientReceiveBudget coflow.Bytes = 256 << 20
 	tunnelReceiveBudget coflow.Bytes = 48 << 20 // smaller, since it is the agent's own memory
+	receiveWindowStep   coflow.Bytes = 1 << 10  // or a reader could have its flow sent a byte at a time, which is all headers
 	minReceiveWindow    coflow.Bytes = 16 << 10
 
 	// A full window holds receiveWindowTime of the port, within the two bounds. A flow starts with a quarter of that,
@@ -109,12 +110,13 @@ func (k *sink) advance(m *wire.Local) {
 	_, capacity := s.agent.core.Terms()
 	full := min(max(capacity.Over(receiveWindowTime), minFullReceiveWindow), maxFullReceiveWindow)
 	first := max(full/4, capacity.Over(firstReceiveWindowTime))
-	window := min(first+2*k.read, full)
+	from := k.read - k.read%receiveWindowStep
+	window := min(first+2*from, full)
 	equalPart := s.receiveBudget() / coflow.Bytes(len(s.ends)+1)
 	k.fairWindow = max(min(window, equalPart), k.stride, minReceiveWindow)
 
-	k.fullLimit = k.read + window
-	k.fairLimit = max(k.fairLimit, k.read+k.fairWindow, k.held)
+	k.fullLimit = from + window
+	k.fairLimit = max(k.fairLimit, from+k.fairWindow, k.held)
 	k.updateUnread()
 }
 
@@ -171,6 +173,8 @@ func (k *sink) handle(m *wire.Local, _ *bufchain.Chain) error {
 		if m.Op != wire.OpTaken {
 			a.core.Answered(a.now, k.in, k.read)
 		}
+	case m.Op == wire.OpMissing:
+		a.core.MissedBefore(a.now, k.in, missingFor(m))
 	case m.Op == wire.OpConfirm && k.unproven:
 		a.core.Reconfirm(a.now, k.ticket, k.key, 0, k.in.Writer)
 	case m.Op == wire.OpConfirm && k.finished:

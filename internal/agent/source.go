@@ -89,6 +89,9 @@ func (s *source) handle(m *wire.Local, payload *bufchain.Chain) error {
 	case m.Op == wire.OpEnd && s.size < 0 && m.Offset >= s.end():
 		s.size = m.Offset
 		s.setLimit(s.limit)
+	case m.Op == wire.OpMissing:
+		a := s.session.agent
+		a.core.MissedBefore(a.now, s.out, missingFor(m))
 	case m.Op == wire.OpFlush:
 		s.flushAt = m.Offset
 		s.answerFlush()

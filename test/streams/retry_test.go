@@ -5,6 +5,8 @@ import (
 	"testing"
 
 	"github.com/shufflefair/shufflefair/client"
+	"github.com/shufflefair/shufflefair/internal/lab/fault"
+	"github.com/shufflefair/shufflefair/internal/sys/testenv"
 )
 
 // A task dies after its last byte, and its coflow completes before the retry has reached the host.
@@ -43,5 +45,31 @@ func TestAListenerTakesARetryOfACompleteCoflow(t *testing.T) {
 				t.Errorf("after the retry Accept returned %v", err)
 			}
 		})
+	}
+}
+
+// A job runs both tasks again, and forgets to raise the attempt. Meanwhile both agents have been killed.
+func TestADeliveredAttemptIsNotDeliveredAgain(t *testing.T) {
+	if testenv.ExpectedToFail(t, testenv.Bug{ID: "S12", Symptom: "was delivered again", Sometimes: true}) {
+		return
+	}
+	s := newSite(t)
+	ticket := s.register("ann").Ticket
+	runTasks := func() error {
+		from, to := s.on(0), s.on(1)
+		defer from.Close()
+		defer to.Close()
+		w, err := from.Send(s.ctx, ticket, client.Flow{}, "h1")
+		s.check(err)
+		read := drain(s.receive(to, ticket, 0))
+		_, _ = w.Write([]byte("pay 100")) // Close repeats any error.
+		return errors.Join(w.Close(), <-read)
+	}
+	s.check(runTasks())
+	settle()
+	s.inject(fault.KillAgent, 0)()
+	s.inject(fault.KillAgent, 1)()
+	if err := runTasks(); !errors.Is(err, client.ErrDuplicateFlow) {
+		t.Errorf("the attempt was delivered again: %v", err)
 	}
 }

@@ -3,6 +3,7 @@ package stream
 import (
 	"context"
 	"sync"
+	"time"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/net/budget"
@@ -29,19 +30,20 @@ type base struct {
 	flow    Flow
 	ctx     context.Context // of its whole life
 
-	mu        sync.Mutex
-	changed   sync.Cond
-	conn      *sock.Conn     // on which the stream was last started; what goes to a broken one is sent again on the next
-	how       wire.Start     // how it was started there
-	startedAt int64          // where its opening message is among conn's bytes
-	queued    bool           // conn needs a Flush
-	unwatch   func() bool    // stops watching ctx
-	bytes     bufchain.Chain // a writer's unacknowledged bytes, or a reader's unread ones
-	claim     *budget.Claim  // for a writer's bytes, if the session has a budget
-	confirmed bool           // a reader's application has taken the last byte, which cannot be undone
-	gaveUp    bool           // this end has aborted the flow
-	over      bool           // the stream has ended
-	err       error          // why it has; nil for success
+	mu           sync.Mutex
+	changed      sync.Cond
+	conn         *sock.Conn     // on which the stream was last started; what goes to a broken one is sent again on the next
+	how          wire.Start     // how it was started there
+	startedAt    int64          // where its opening message is among conn's bytes
+	queued       bool           // conn needs a Flush
+	unwatch      func() bool    // stops watching ctx
+	bytes        bufchain.Chain // a writer's unacknowledged bytes, or a reader's unread ones
+	claim        *budget.Claim  // for a writer's bytes, if the session has a budget
+	confirmed    bool           // a reader's application has taken the last byte, which cannot be undone
+	missingSince time.Time      // when the flow's other end went missing, or zero
+	gaveUp       bool           // this end has aborted the flow
+	over         bool           // the stream has ended
+	err          error          // why it has; nil for success
 }
 
 func (b *base) common() *base { return b }
@@ -94,6 +96,24 @@ func (b *base) startOn(conn *sock.Conn, e endpoint) {
 		b.send(wire.Local{Op: wire.OpAbort, Text: b.err.Error()}, nil)
 	} else {
 		e.resend()
+	}
+}
+
+// noteMissing takes an OpMissing.
+func (b *base) noteMissing(m *wire.Local) {
+	b.missingSince = time.Time{}
+	if m.Bytes > 0 {
+		b.missingSince = time.Now().Add(-time.Duration(m.Bytes) * time.Millisecond)
+	}
+}
+
+// repeatMissing tells a new agent how long the flow's other end had been missing when the last agent was lost. Nobody
+// knows where that end has been since.
+func (b *base) repeatMissing(agentLostAt time.Time) {
+	if !b.missingSince.IsZero() && !b.over && !b.confirmed {
+		gone := max(agentLostAt.Sub(b.missingSince), 0)
+		b.missingSince = time.Now().Add(-gone)
+		b.send(wire.Local{Op: wire.OpMissing, Bytes: coflow.Bytes(gone.Milliseconds())}, nil)
 	}
 }
 

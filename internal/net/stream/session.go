@@ -62,6 +62,7 @@ type Session struct {
 	// A stream's lock may be taken while this one is held, and never the other way round.
 	mu          sync.Mutex
 	conn        *sock.Conn // nil while there is none
+	lostAt      time.Time  // when the last one ended
 	started     bool       // run is running
 	everDialled bool       // there has been a connection, so the socket's path is right
 	lastNumber  uint64
@@ -185,6 +186,7 @@ func (s *Session) run(conn *sock.Conn) {
 		conn.Wait()
 		s.mu.Lock()
 		s.conn = nil
+		s.lostAt = time.Now()
 		if refusal := new(Error); errors.As(err, &refusal) || errors.Is(err, wire.ErrMalformed) {
 			s.failAll(err)
 		}
@@ -253,6 +255,7 @@ func (s *Session) resume(conn *sock.Conn) {
 			b.how = wire.Resumed
 		}
 		b.startOn(conn, e)
+		b.repeatMissing(s.lostAt)
 	}
 	for _, e := range s.streams {
 		if _, isListener := e.(*Listener); !isListener {
@@ -306,6 +309,8 @@ func (s *Session) serve(conn *sock.Conn) error {
 			}
 		case m.Cause != 0:
 			b.finish(&Error{m.Cause, m.Text})
+		case m.Op == wire.OpMissing:
+			b.noteMissing(&m)
 		default:
 			e.handle(&m, &payload)
 		}

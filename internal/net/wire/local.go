@@ -78,6 +78,9 @@ const (
 	OpClaimed
 	// OpPassedOn answers OpReading for a reader that has passed everything on to a program, and cannot see whether that reads.
 	OpPassedOn
+	// OpMissing says that the flow's other end has been missing for Bytes milliseconds, or with 0 that it is back. A
+	// client repeats it to a new agent, so that restarts do not make the flow wait longer.
+	OpMissing
 )
 
 // MaxStart is the furthest that a client may say a flow has come. No flow grows from there to an offset that a peer refuses.
@@ -191,7 +194,7 @@ func (m *Local) ReadFrame(from Source, payload *bufchain.Chain) error {
 	switch {
 	case !compat.Supported().Holds(m.Protocol):
 		return errUnspoken(m.Protocol)
-	case m.Op < OpSend || m.Op > OpPassedOn:
+	case m.Op < OpSend || m.Op > OpMissing:
 		return fmt.Errorf("%w: unknown op %d", ErrMalformed, m.Op)
 	case !parseOffsets(h[44:], &m.Offset, &m.Limit, &m.Bytes):
 		return fmt.Errorf("%w: an offset is out of range", ErrMalformed)

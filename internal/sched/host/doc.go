@@ -45,7 +45,7 @@
 //	ask.go       the sender's half
 //	credit.go    the receiver's half
 //	window.go    fitting windows to RTTs and queues; outside.go notices other traffic on the link
-//	meter.go     keeping opens and aborts to a part of the port
+//	meter.go     keeping opens, aborts and tiny frames to a part of the port
 //	progress.go  probes, and whether readers read
 //	gossip.go    telling peers of a coflow's attained service
 //

@@ -2,6 +2,7 @@ package host
 
 import (
 	"errors"
+	"time"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/net/wire"
@@ -37,6 +38,9 @@ type flow struct {
 	more   bool         // the application has bytes beyond ready, which the sender had no room for
 	fin    bool         // ready is the flow's end
 
+	heard   bool // this agent has had a message from the other end
+	missing bool // a Timekeeper has been told that the other end is missing
+
 	readerState readerState
 	stalled     bool // the reader is absent or has no room
 
@@ -58,6 +62,34 @@ type Witness interface{ Met() }
 func (f *flow) tellMet() {
 	if w, ok := f.Owner.(Witness); ok {
 		w.Met()
+	}
+}
+
+// A Timekeeper is an Owner that wants to know for how long a flow's other end has been missing, so that it can tell the
+// next agent. Missing is called as a Shell is: once that end has been gone for a while, and with 0 when it is back.
+type Timekeeper interface{ Missing(gone time.Duration) }
+
+// tellMissing is called in each review.
+func (f *flow) tellMissing(now coflow.Time) {
+	missing := now-f.lostAt >= missingAfter
+	if missing == f.missing {
+		return
+	}
+	f.missing = missing
+	if t, ok := f.Owner.(Timekeeper); ok && missing {
+		t.Missing(now - f.lostAt)
+	} else if ok {
+		t.Missing(0)
+	}
+}
+
+// MissedBefore says for how long earlier agents have waited for a flow's other end. That counts towards PeerTimeout, but
+// for lastChance, unless this agent has heard from that end.
+func (h *Host) MissedBefore(now coflow.Time, e end, gone time.Duration) {
+	f := e.common()
+	f.missing = true
+	if !f.heard {
+		f.lostAt = min(f.lostAt, now-min(gone, max(h.config.PeerTimeout-lastChance, 0)))
 	}
 }
 
@@ -175,6 +207,7 @@ func (h *Host) setMoving(now coflow.Time, f *flow, moving bool) {
 
 // reviewFlow adds a flow to its coflow's figures of this review.
 func (h *Host) reviewFlow(now coflow.Time, f *flow) {
+	f.tellMissing(now)
 	h.setMoving(now, f, f.recentlyBacklogged || f.backlogged)
 	f.recentlyBacklogged = f.backlogged
 	p := &f.coflow.ports[f.side]

@@ -7,20 +7,27 @@ import (
 	"github.com/shufflefair/shufflefair/internal/net/wire"
 )
 
-// No gate grants the messages that open and abort flows, yet they queue ahead of everybody's payload on a link. So a
-// meter keeps them to meteredShare of the port. It is a token bucket that only a flood empties. Tenants then take turns,
-// and so do each tenant's peers, since the flows to a dead one are opened again and again.
+// Gates grant only payload. The messages that open and abort flows, and the headers around a few bytes, queue ahead of
+// everybody's payload on a link all the same. So a meter keeps them to meteredShare of the port. It is a token bucket
+// that only a flood empties. Tenants then take turns, and so do each tenant's paths.
 type meter struct {
 	paidAt        coflow.Time // when the bucket will be full again
-	notices       rota[coflow.Tenant, rota[coflow.Host, []notice]]
+	notices       rota[coflow.Tenant, rota[path, []notice]]
 	abortsWaiting map[coflow.Tenant]int // not counting repeats
 	allWaiting    int
 }
 
-// A notice is an Open or an abort that waits for its turn.
+// A path is one coflow's way to one peer. The flows to a dead peer are opened again and again, and must not hold up others.
+type path struct {
+	coflow coflow.ID
+	peer   coflow.Host
+}
+
+// A notice waits for its turn. It has one of its fields.
 type notice struct {
-	open  *Outbound
-	abort *senderAbort
+	open    *Outbound
+	trickle *Outbound // See holdTrickle.
+	abort   *senderAbort
 }
 
 // A rota gives its keys turns.
@@ -76,17 +83,35 @@ func (h *Host) sendOpen(now coflow.Time, out *Outbound) {
 	out.phase = backingOff
 	out.reopenAt = coflow.Never
 	h.refreshOutbound(now, out)
-	h.queueNotice(out.Tenant(), out.Peer, notice{open: out})
+	h.queueNotice(out.coflow, out.Peer, notice{open: out})
+}
+
+// holdTrickle reports whether a flow's new bytes are so few that they must wait for a turn, in which more may come.
+func (h *Host) holdTrickle(now coflow.Time, out *Outbound, upTo coflow.Bytes, fin bool) bool {
+	out.heldUpTo = 0
+	asked := out.asked()
+	if fin || upTo <= out.ready || out.ready > asked || upTo-asked >= minUnmetered {
+		return false
+	}
+	if !out.trickling {
+		if h.spendSpare(now, trickleCost) {
+			return false
+		}
+		out.trickling = true
+		h.queueNotice(out.coflow, out.Peer, notice{trickle: out})
+	}
+	out.heldUpTo = upTo
+	return true
 }
 
 func (h *Host) queueAbort(a *senderAbort) {
 	a.sentAt = coflow.Never
 	h.countWaiting(a, 1)
-	h.queueNotice(a.coflow.ticket.Tenant, a.peer, notice{abort: a})
+	h.queueNotice(a.coflow, a.peer, notice{abort: a})
 }
 
-func (h *Host) queueNotice(tenant coflow.Tenant, peer coflow.Host, n notice) {
-	queue := h.notices.of(tenant).of(peer)
+func (h *Host) queueNotice(c *hostCoflow, peer coflow.Host, n notice) {
+	queue := h.notices.of(c.ticket.Tenant).of(path{c.id, peer})
 	*queue = append(*queue, n)
 }
 
@@ -108,8 +133,8 @@ func (h *Host) tooManyAborts(tenant coflow.Tenant) bool {
 // sendNotices sends what waits, for as long as the meter has room.
 func (h *Host) sendNotices(now coflow.Time) {
 	for len(h.notices.order) > 0 && h.paidAt-now < meteredBurst {
-		h.notices.serve(func(peers *rota[coflow.Host, []notice]) bool {
-			return peers.serve(func(queue *[]notice) bool {
+		h.notices.serve(func(paths *rota[path, []notice]) bool {
+			return paths.serve(func(queue *[]notice) bool {
 				n := (*queue)[0]
 				(*queue)[0] = notice{}
 				*queue = (*queue)[1:]
@@ -132,8 +157,17 @@ func (h *Host) sendNotice(now coflow.Time, n notice) {
 	if a := n.abort; a != nil {
 		a.sentAt = now
 		h.countWaiting(a, -1)
+		if a.coflow.state == coflow.Forgotten { // Another life of the cluster may use its ID.
+			return
+		}
 		h.spend(now, wire.PeerHeader+len(a.err.Error()))
 		h.transmitAbort(now, a.peer, wire.AbortSend, a.key, a.err)
+	} else if out := n.trickle; out != nil {
+		out.trickling = false
+		if !out.ended && out.heldUpTo > 0 {
+			h.spend(now, trickleCost)
+			h.supply(now, out, out.heldUpTo, false)
+		}
 	} else if out := n.open; !out.ended {
 		out.phase = needsOpen
 		h.spend(now, wire.PeerHeader+len(out.header))

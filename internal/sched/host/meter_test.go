@@ -66,3 +66,20 @@ func TestAnAbortIsRepeatedAfterEachLostLinkUntilItsCoflowEnds(t *testing.T) {
 		t.Error("the abort outlives its coflow")
 	}
 }
+
+func TestAFlowThatWasLongMissedGoesOnIfItsOtherEndIsBack(t *testing.T) {
+	s := newTestNet(t, 2)
+	for _, a := range s.hosts {
+		a.config.PeerTimeout = lastChance + time.Second
+	}
+	out := s.flow(first, 0, 1, 10, coflow.MB)
+	in := s.hosts[1].inbound.byKey[first]
+	for range 2 { // before the two have heard of each other, and after
+		s.hosts[0].MissedBefore(s.now, out, time.Hour)
+		s.hosts[1].MissedBefore(s.now, in, time.Hour)
+		s.run(lastChance + time.Second)
+	}
+	s.hosts[1].Confirm(s.now, in)
+	s.run(ms)
+	s.wantEnd(0, first, nil)
+}

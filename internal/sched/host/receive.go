@@ -349,6 +349,7 @@ func (h *Host) hearOpen(now coflow.Time, peer coflow.Host, m *wire.Message) {
 	in.Header = m.Text
 	in.phase = senderLinked
 	in.lostAt = coflow.Never
+	in.heard = true
 	in.Writer = cmp.Or(in.Writer, writer)
 	h.takeSenderState(now, in, m)
 	if in.hasReader() {

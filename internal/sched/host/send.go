@@ -47,6 +47,10 @@ type Outbound struct {
 	furthest coflow.Bytes // the highest that offset has been, so that bytes which are sent again are not counted again
 	maxWant  coflow.Bytes // the highest want that the receiver has been told
 
+	// These fields are for holdTrickle.
+	heldUpTo  coflow.Bytes // what ready will be once the flow has had its turn, or 0
+	trickling bool         // it waits for that turn
+
 	// These fields are about what the receiver has heard.
 	toldReady coflow.Bytes // ready, in the last message
 	finSent   bool         // fin, in the last message
@@ -111,9 +115,12 @@ func (h *Host) open(now coflow.Time, t coflow.Ticket, key coflow.FlowKey, to cof
 // Supply says that the shell has a flow's bytes up to an offset, and whether that is the end. The offset may fall, if
 // the shell has dropped bytes.
 func (h *Host) Supply(now coflow.Time, out *Outbound, upTo coflow.Bytes, fin bool) {
-	if out.ended {
-		return
+	if !out.ended && !h.holdTrickle(now, out, upTo, fin) {
+		h.supply(now, out, upTo, fin)
 	}
+}
+
+func (h *Host) supply(now coflow.Time, out *Outbound, upTo coflow.Bytes, fin bool) {
 	upTo = max(upTo, out.offset)
 	out.ready = upTo
 	out.fin = fin
@@ -314,6 +321,7 @@ func (h *Host) hearInquiry(now coflow.Time, peer coflow.Host, key coflow.FlowKey
 // takeReceiverState notes what a receiver tells in every message.
 func (h *Host) takeReceiverState(now coflow.Time, out *Outbound, m *wire.Message) {
 	out.lostAt = coflow.Never
+	out.heard = true
 	out.stalled = m.Flags&wire.Stalled != 0
 	h.gates[coflow.Egress].Hear(now, &out.gated, m.Reserved, m.Share)
 	h.hearBusiest(out.coflow, m.Busiest)
@@ -332,6 +340,7 @@ func (h *Host) seek(out *Outbound, offset coflow.Bytes) {
 	out.offset = offset
 	out.dropCredit()
 	out.ready = offset
+	out.heldUpTo = 0
 	out.toldReady = offset
 	out.fin = false
 	out.finSent = false

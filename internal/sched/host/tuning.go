@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/net/wire"
 )
 
 // These are the constants that tune a host's scheduling and its timeouts. Those of the failure detector are in package
@@ -81,6 +82,10 @@ const (
 	// writerTimeout and readerTimeout are how long the clients of an earlier agent have to come back. A live one takes 50 ms.
 	writerTimeout = 5 * time.Second
 	readerTimeout = 5 * time.Second
+	// missingAfter is how long a flow's other end must have been gone for its client to be told.
+	missingAfter = time.Second
+	// lastChance is how long a new agent waits for a flow's other end, however long earlier ones have.
+	lastChance = 10 * time.Second
 	// inquiryPeriod is how often a receiver whose flow has lost its link asks whether the sender still has the flow.
 	inquiryPeriod = time.Second
 	// linger is how long an ended coflow is remembered, and how long one end of a late retry waits for the other.
@@ -89,11 +94,14 @@ const (
 	retryWindow = 5 * time.Minute
 )
 
-// Opens and aborts. See meter.go.
+// Opens, aborts and tiny frames. See meter.go.
 const (
 	// meteredShare is the part of a port that they may take, and meteredBurst how much of that part they may take at once.
 	meteredShare = 0.25
 	meteredBurst = 800 * time.Millisecond
+	// A frame of under minUnmetered bytes costs trickleCost, for its own header and that of its Ask.
+	minUnmetered = 512
+	trickleCost  = 2 * wire.PeerHeader
 	// briefReason is the length in bytes of an abort's reason while the meter is short of room.
 	briefReason = 150
 	// A tenant may have as many aborts waiting as it leaves of abortsPool, and at least abortsReserve.
