@@ -279,12 +279,17 @@ func TestManyWaitingFlowsStayWithinTheBudget(t *testing.T) {
 		writers.Go(func() { b.expect(send(w, size), nil) })
 	}
 	b.transfer(from, to, "h1", flows, 5_000_000)
+	var idle []*stream.Writer // These take the room that the long flow has given back, in which short ones would fit for ever.
 	b.eventually("windows were reclaimed", func() bool {
+		idle = append(idle, b.writer(from, 1<<30+len(idle), "h1"))
 		b.transfer(from, to, "h1", flows+1+int(b.agents[0].Stats().FlowsDone[coflow.Egress]), 100_000)
 		return b.agents[0].Stats().WindowsReclaimed > 0
 	})
 	if reserved := b.agents[0].Stats().Reserved; reserved > windowBudget+flows*minWindow {
 		t.Errorf("%d bytes are reserved", reserved)
+	}
+	for _, w := range idle {
+		w.Abort("it has done its part")
 	}
 	for id := range flows {
 		writers.Go(func() { b.expect(verify(b.reader(to, id), size), nil) })
