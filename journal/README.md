@@ -151,6 +151,18 @@ Each entry says how one bug showed, what caused it, how it was fixed and which t
 
 ### Streams and files
 
+- [Two messages from one tenant broke a link that all share (S1, X1)](two-messages-broke-a-shared-link.md)
+- [After a restart a flow was delivered twice (S2)](a-flow-was-delivered-twice.md)
+- [An abort was lost with its link, and its reader waited for ever (S3)](an-abort-was-lost-with-its-link.md)
+- [Aborts and tiny frames starved other tenants (S4, S13)](aborts-starved-other-tenants.md)
+- [One tenant's waiting flows got another's aborted (S5, X7)](waiting-flows-were-counted-by-coflow.md)
+- [Accept returned a flow twice, once with an error (S6, A8)](accept-returned-a-flow-twice.md)
+- [recv confirmed bytes that were elsewhere, or not on disk (S7)](recv-confirmed-bytes-that-were-elsewhere.md)
+- [After a failed copy a reader skipped bytes (S8)](a-failed-copy-skipped-bytes.md)
+- [A restart forgot that a flow was doomed (S9, A9)](a-restart-forgot-that-a-flow-was-doomed.md)
+- [Accept waited for ever on a cancelled coflow (S10)](accept-waited-on-a-cancelled-coflow.md)
+- [A killed recv left a hidden file (S11)](a-killed-recv-left-a-hidden-file.md)
+- [Completion ended a retry whose receiver listened (A15)](completion-ended-a-listeners-retry.md)
 
 ### The log and the disks
 
