@@ -34,6 +34,7 @@ import (
 	"github.com/shufflefair/shufflefair/internal/net/control"
 	"github.com/shufflefair/shufflefair/internal/net/sock"
 	"github.com/shufflefair/shufflefair/internal/ops/config"
+	"github.com/shufflefair/shufflefair/internal/sys/clock"
 )
 
 // Options are what the configuration file does not say. All of them are optional.
@@ -62,6 +63,7 @@ type Coordinator struct {
 	running sync.WaitGroup
 	opened  chan struct{} // closed once replica is set
 
+	formed      formedNote
 	state       *stateMachine
 	replica     *replica.Replica
 	agentServer *control.Server
@@ -110,6 +112,7 @@ func Start(node *config.Node[config.Coordinator], options Options) (*Coordinator
 		TLS: node.Trust.ServerTLS(trust.Agent), Log: c.log,
 		Identify: c.identifyAgent, OnReports: c.takeReports, OnHello: c.takeHello, Directory: c.directory,
 	})
+	c.formed = findFormedNote(node.Paths.Credentials)
 	c.state = newStateMachine(c.reconfigured, c.stop)
 	c.members = c.newMemberTransport()
 	c.strangers = c.newMemberTransport()
@@ -139,6 +142,9 @@ func Start(node *config.Node[config.Coordinator], options Options) (*Coordinator
 // reconfigured passes a new setup on. It is called under the registry's lock.
 func (c *Coordinator) reconfigured() {
 	c.agentServer.DirectoryChanged()
+	if c.Setup().Revision > 0 {
+		clock.Wake(c.formed.due)
+	}
 	c.issuers.Set(c.Setup().Issuers)
 	c.api.resize(len(c.Setup().Hosts))
 }

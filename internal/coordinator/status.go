@@ -88,7 +88,7 @@ func (c *Coordinator) showSelf() *apiv1.Member {
 	return &apiv1.Member{
 		Name: c.node.Self.Name, Address: c.node.Self.Raft, AgentsAddress: c.node.Self.Agents, Version: version.String(),
 		Role: s.Role, Applied: s.Applied, LastTerm: s.Last.Term, LastIndex: s.Last.Index, Problem: s.Problem,
-		Protocols: compat.Supported().String(), HostsHeard: uint32(c.agentServer.Heard()),
+		Protocols: compat.Supported().String(), HostsHeard: uint32(c.agentServer.Heard()), FormedBefore: c.formed.found,
 	}
 }
 

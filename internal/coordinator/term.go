@@ -90,10 +90,12 @@ func (c *Coordinator) lead(ctx context.Context, number uint64) {
 		if _, err := t.propose(ctx, c.firstCommand(ctx)); err != nil && ctx.Err() == nil {
 			c.log.Warn("cannot seed the cluster from its configuration", "error", err)
 			clock.Pause(ctx, time.Second)
+			continue
 		}
 		if ctx.Err() != nil {
 			return
 		}
+		c.awaitFormedNote(ctx)
 	}
 	if len(c.Setup().Hosts) >= largeCluster && os.Getenv("GOGC") == "" {
 		defer debug.SetGCPercent(debug.SetGCPercent(largeGCPercent))

@@ -57,9 +57,9 @@ func checkUpgraded(status *apiv1.GetStatusResponse) error {
 }
 
 // foundingProtocol is the newest protocol that all members of a new cluster are known to speak.
-func (c *Coordinator) foundingProtocol(ctx context.Context) compat.Protocol {
+func foundingProtocol(members []*apiv1.Member) compat.Protocol {
 	protocol := compat.Newest
-	for _, m := range c.showMembers(ctx) {
+	for _, m := range members {
 		protocol = min(protocol, compat.ParseRange(m.Protocols).Newest)
 	}
 	return max(protocol, compat.Oldest)

@@ -593,7 +593,9 @@ type Member struct {
 	// How many hosts' agents it has just heard. A leader hands over to a member that hears clearly more.
 	HostsHeard uint32 `protobuf:"varint,10,opt,name=hosts_heard,json=hostsHeard,proto3" json:"hosts_heard,omitempty"`
 	// The range that it speaks, as for a host.
-	Protocols     string `protobuf:"bytes,11,opt,name=protocols,proto3" json:"protocols,omitempty"`
+	Protocols string `protobuf:"bytes,11,opt,name=protocols,proto3" json:"protocols,omitempty"`
+	// It had been part of a cluster before its present run. If that data is lost, a new cluster repeats none of its IDs.
+	FormedBefore  bool `protobuf:"varint,12,opt,name=formed_before,json=formedBefore,proto3" json:"formed_before,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -703,6 +705,13 @@ func (x *Member) GetProtocols() string {
 		return x.Protocols
 	}
 	return ""
+}
+
+func (x *Member) GetFormedBefore() bool {
+	if x != nil {
+		return x.FormedBefore
+	}
+	return false
 }
 
 type GetStatusRequest struct {
@@ -2698,7 +2707,7 @@ const file_shufflefair_v1_admin_proto_rawDesc = "" +
 	"\tprotocols\x18\r \x01(\tR\tprotocols\x12\x18\n" +
 	"\adrained\x18\x0e \x01(\bR\adrained\"6\n" +
 	"\bHostList\x12*\n" +
-	"\x05hosts\x18\x01 \x03(\v2\x14.shufflefair.v1.HostR\x05hosts\"\xba\x02\n" +
+	"\x05hosts\x18\x01 \x03(\v2\x14.shufflefair.v1.HostR\x05hosts\"\xdf\x02\n" +
 	"\x06Member\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
@@ -2713,7 +2722,8 @@ const file_shufflefair_v1_admin_proto_rawDesc = "" +
 	"\vhosts_heard\x18\n" +
 	" \x01(\rR\n" +
 	"hostsHeard\x12\x1c\n" +
-	"\tprotocols\x18\v \x01(\tR\tprotocols\"(\n" +
+	"\tprotocols\x18\v \x01(\tR\tprotocols\x12#\n" +
+	"\rformed_before\x18\f \x01(\bR\fformedBefore\"(\n" +
 	"\x10GetStatusRequest\x12\x14\n" +
 	"\x05hosts\x18\x01 \x01(\bR\x05hosts\"\xd8\x06\n" +
 	"\x11GetStatusResponse\x12\x16\n" +
