@@ -27,11 +27,10 @@ TCP_INFO = struct.Struct("B43xI4xI72xQ")
 CLOSE_WAIT = 8
 
 
-def _in_a_callback_of_asyncio() -> bool:
-    """That is where asyncio closes a socket, and nothing there shows whether the task that asked for it has failed."""
+def _in_a_task_of_asyncio() -> bool:
     asyncio = sys.modules.get("asyncio")
     try:
-        return asyncio is not None and asyncio.current_task() is None
+        return asyncio is not None and asyncio.current_task() is not None
     except RuntimeError:  # No loop is running.
         return False
 
@@ -45,6 +44,7 @@ class _Socket(socket.socket):
         self.files: weakref.WeakSet[Any] = weakref.WeakSet()
         self._whole = False
         self._abortive = False  # The program has asked for a reset.
+        self._asynchronous = False
         self._handling = sys.exc_info()[1]  # A retry connects while an earlier exception is being handled.
 
     def makefile(self, *args: Any, **settings: Any) -> Any:
@@ -52,6 +52,10 @@ class _Socket(socket.socket):
         if file.writable():
             self.files.add(file)
         return file
+
+    def setblocking(self, flag: bool) -> None:
+        super().setblocking(flag)
+        self._asynchronous = not flag and _in_a_task_of_asyncio()
 
     def setsockopt(self, level: int, option: int, *value: Any) -> None:
         if (level, option) == (socket.SOL_SOCKET, socket.SO_LINGER):
@@ -68,6 +72,7 @@ class _Socket(socket.socket):
 
     def __exit__(self, kind: object, error: BaseException | None, traceback: object) -> None:
         self._reset_for(error)
+        self._asynchronous = False
         self.close()
 
     def close(self) -> None:
@@ -78,7 +83,8 @@ class _Socket(socket.socket):
             return
         if self._abortive:
             self.connection.reset_socket()
-        elif self._whole or not _in_a_callback_of_asyncio():
+        # asyncio closes a socket in a callback or a finalizer, where nothing shows whether its task has failed.
+        elif self._whole or not self._asynchronous or _in_a_task_of_asyncio():
             self.connection.close_cleanly()
 
     def _exception(self) -> BaseException | None:

@@ -5,6 +5,7 @@
 
 import asyncio
 import contextlib
+import gc
 import multiprocessing
 import os
 import queue
@@ -184,6 +185,16 @@ class Endings(unittest.TestCase):
 
             asyncio.run(send())
 
+        def left_to_the_collector(s):
+            async def send():
+                _, writer = await asyncio.open_connection(sock=s)
+                writer.write(bytes(50_000))
+                await writer.drain()
+
+            asyncio.run(send())
+            gc.collect()
+            fail()
+
         def on_purpose(s):
             s.sendall(bytes(50_000))
             time.sleep(0.2)
@@ -192,7 +203,7 @@ class Endings(unittest.TestCase):
             fail()
 
         outcomes = self.serve(read_to_the_end)
-        for way in in_finally, with_a_shutdown, through_a_file, wrapped, in_asyncio, on_purpose:
+        for way in in_finally, with_a_shutdown, through_a_file, wrapped, in_asyncio, left_to_the_collector, on_purpose:
             with self.subTest(way.__name__):
                 with self.assertRaisesRegex(OSError, "disk"), self.client.coflow() as c:
                     try:
@@ -268,6 +279,14 @@ class Endings(unittest.TestCase):
                     s.sendall(b"?")
                     self.assertEqual(answer.read(), b"?")
             self.assertLess(len(os.listdir("/proc/self/fd")), 100)
+
+    def test_bytes_in_a_wrapped_sockets_file_are_sent_or_missed(self):
+        outcomes = self.serve(read_to_the_end)
+        with contextlib.suppress(shufflefair.Error):  # which would be as good
+            with self.client.coflow() as c:
+                file = socket.socket(fileno=c.connect("h1", PORT).detach()).makefile("wb")
+                file.write(bytes(1000))
+            self.assertEqual(outcomes.get(timeout=30), "a clean end after 1000 bytes")
 
 
 if __name__ == "__main__":

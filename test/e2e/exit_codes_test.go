@@ -30,7 +30,8 @@ func TestADrainWaitsForFlowsThatTheLeaderDoesNotSee(t *testing.T) {
 	}
 	expectWait := func(t *testing.T, s site, flow *bulkFlow) {
 		o := run(t, s.as(s.Layout.AdminToken(), "host drain h1 --wait --timeout 5s"))
-		if flow.awaitMore(t); o.code == 0 {
+		flow.awaitMore(t)
+		if o.code == 0 {
 			t.Errorf("bytes still arrive at h1, and the drain has exited 0:\n%s", o.out)
 		}
 	}

@@ -2,10 +2,12 @@ package tunnel_test
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"io"
 	"net"
 	"net/http"
+	"net/http/httptest"
 	"os"
 	"os/exec"
 	"strconv"
@@ -101,6 +103,35 @@ func TestGosCoflowResetsWhenItsProcessIsKilled(t *testing.T) {
 	_ = job.Wait()
 	for _, far := range servers {
 		b.expectReset("the server", far)
+	}
+}
+
+func TestAFailedGoJobEndsNoTLSStreamCleanly(t *testing.T) {
+	if testenv.ExpectedToFail(t, testenv.Bug{ID: "K15", Symptom: "read a clean end after a part", Parallel: true}) {
+		return
+	}
+	b := newTestbed(t)
+	target := b.listen(allowedPort)
+	certified := httptest.NewTLSServer(nil)
+	defer certified.Close()
+	arrived := make(chan error, 1)
+	go func() {
+		_, err := io.ReadAll(tls.Server(b.own(must(target.Accept())), certified.TLS))
+		arrived <- err
+	}()
+	_, _ = b.job.Coflow(b.ctx, "", func(s *client.Scope) error {
+		conn := tls.Client(must(s.Connect("h1", allowedPort)), &tls.Config{InsecureSkipVerify: true})
+		must(conn.Write(make([]byte, part)))
+		conn.Close() // as a helper of the job would on its way out
+		select {
+		case err := <-arrived:
+			arrived <- err
+		case <-time.After(20 * time.Second):
+		}
+		return errJob
+	})
+	if <-arrived == nil {
+		t.Error("the server read a clean end after a part of the data")
 	}
 }
 
