@@ -220,6 +220,7 @@ Each entry says how one bug showed, what caused it, how it was fixed and which t
 - 2027-01-05 [N3: One kill failed a coflow whose flows had all succeeded](a-kill-lost-a-flows-success.md)
 - 2027-01-05 [N7: A speculative reader that left during a restart failed its coflow](a-reader-that-left-in-a-restart-failed-its-coflow.md)
 - 2027-01-05 [N9: Renewing a key voided saved acknowledgements](a-renewal-voided-saved-acknowledgements.md)
+- 2027-01-05 [N11: Each failover restarted the idle time-out](each-failover-restarted-the-idle-time-out.md)
 
 ### Tests
 

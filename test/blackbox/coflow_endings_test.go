@@ -302,9 +302,6 @@ func TestAHostsLastWordOutlivesTheLeader(t *testing.T) {
 func TestAbandonedDespiteFailovers(t *testing.T) {
 	testenv.Long(t)
 	t.Parallel()
-	if testenv.ExpectedToFail(t, testenv.Bug{ID: "N11", Symptom: "it has had no flow"}) {
-		return
-	}
 	x := newTrial(t, 90*time.Second)
 	c := x.registerImpatient("abandoned")
 	for began := time.Now(); time.Since(began) < 5*briefIdle; {

@@ -211,8 +211,9 @@ func encodeProgress(p plan.Progress) *storev1.Progress {
 		Retries: each(p.Retries, func(r plan.Retry) *storev1.Retry {
 			return &storev1.Retry{Flow: uint64(r.Flow), Begun: r.Begun, Over: r.Over}
 		}),
-		Tallies: each(p.Tallies, encodeTally),
-		Excused: convert[uint32](p.Excused),
+		Tallies:     each(p.Tallies, encodeTally),
+		Excused:     convert[uint32](p.Excused),
+		IdleVersion: p.Idle.Version, IdleFor: int64(p.Idle.For), IdleSealed: p.Idle.Sealed,
 	}
 }
 
@@ -224,6 +225,7 @@ func (d *decoder) progress(p *storev1.Progress) plan.Progress {
 		}),
 		Tallies: each(p.GetTallies(), decodeTally),
 		Excused: convert[coflow.Host](p.GetExcused()),
+		Idle:    plan.Idleness{Version: p.GetIdleVersion(), For: time.Duration(p.GetIdleFor()), Sealed: p.GetIdleSealed()},
 	}
 }
 

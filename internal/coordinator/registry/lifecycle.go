@@ -295,7 +295,7 @@ func (saved Checkpoint) apply(r *Registry, _ coflow.Time) (Coflow, error) {
 func (l *liveState) copyProgress(id coflow.ID) plan.Progress {
 	return plan.Progress{
 		Coflow: id, Counts: slices.Clone(l.progress.Counts), Acked: slices.Clone(l.progress.Acked),
-		Retries: l.progress.Retries, Tallies: l.progress.Tallies, Excused: l.progress.Excused,
+		Retries: l.progress.Retries, Tallies: l.progress.Tallies, Excused: l.progress.Excused, Idle: l.progress.Idle,
 	}
 }
 

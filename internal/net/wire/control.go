@@ -60,6 +60,8 @@ type HostCoflow struct {
 	Coflow coflow.ID
 	Held   bool          // the host still accepts tunnels for the coflow
 	Ports  [2]PortCoflow // by side
+	// StillFor is how long none of its flows has opened, moved or ended here. Only a full report has it.
+	StillFor time.Duration
 }
 
 // A PortCoflow is one coflow's state on one port.

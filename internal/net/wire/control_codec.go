@@ -3,6 +3,7 @@ package wire
 import (
 	"fmt"
 	"math"
+	"time"
 
 	"google.golang.org/protobuf/encoding/protowire"
 
@@ -71,7 +72,8 @@ func (u *HostCoflow) pack(r *row) int {
 	u.Ports[coflow.Ingress].pack((*portColumns)(r[9:]))
 	r[16] = protowire.EncodeBool(u.Ports[coflow.Egress].Waiting)
 	r[17] = protowire.EncodeBool(u.Ports[coflow.Ingress].Waiting)
-	return 18
+	r[18] = uint64(u.StillFor)
+	return 19
 }
 
 func (u *HostCoflow) unpack(r *row) bool {
@@ -79,7 +81,8 @@ func (u *HostCoflow) unpack(r *row) bool {
 	u.Held = r[1] != 0
 	u.Ports[coflow.Egress].Waiting = r[16] != 0
 	u.Ports[coflow.Ingress].Waiting = r[17] != 0
-	return u.Ports[coflow.Egress].unpack((*portColumns)(r[2:])) && u.Ports[coflow.Ingress].unpack((*portColumns)(r[9:]))
+	u.StillFor = time.Duration(r[18])
+	return r[18] <= maxSigned && u.Ports[coflow.Egress].unpack((*portColumns)(r[2:])) && u.Ports[coflow.Ingress].unpack((*portColumns)(r[9:]))
 }
 
 // portColumns are one port's part of a row. They can never grow, since that would move the other port's columns. A new

@@ -27,9 +27,10 @@ type hostCoflow struct {
 	progress
 
 	// These fields are for reports.
-	changed      bool    // it belongs in the next report
-	grown        [2]bool // by side: its count has grown since it was last reported
-	widthFlagged bool    // the leader has been told at once that it may be wide
+	stirredAt    coflow.Time // when one of its flows last opened, moved or ended
+	changed      bool        // it belongs in the next report
+	grown        [2]bool     // by side: its count has grown since it was last reported
+	widthFlagged bool        // the leader has been told at once that it may be wide
 
 	// These fields come from leases.
 	terms wire.CoflowTerms // the latest, or none if their Factor is 0

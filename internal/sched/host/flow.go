@@ -156,6 +156,7 @@ func (s *flows[F]) each(visit func(F)) {
 // flowOpened counts a new flow in its coflow.
 func (h *Host) flowOpened(now coflow.Time, c *hostCoflow, side coflow.Side) {
 	c.ports[side].Open++
+	c.stirredAt = now
 	h.markChanged(c)
 	h.nextReview = min(h.nextReview, now+gate.ReviewPeriod)
 }
@@ -234,6 +235,7 @@ func (h *Host) advance(now coflow.Time, f *flow, n coflow.Bytes) {
 		f.gated.Unread(n)
 	}
 	f.movedAt = now
+	f.coflow.stirredAt = now
 	f.creditAt = now
 	p := &f.coflow.ports[f.side]
 	f.offset += n
@@ -261,6 +263,7 @@ func (h *Host) flowClosed(now coflow.Time, f *flow, err error) {
 		h.noteRetry(now, f, wire.Failed)
 	}
 	p.Open--
+	f.coflow.stirredAt = now
 	if err == nil {
 		p.Finished++
 		f.coflow.markRead(f.movedAt)

@@ -121,10 +121,14 @@ func (h *Host) report(now coflow.Time) {
 		if c.state.Ended() || c.id.Standing() {
 			continue
 		}
-		r.Coflows = append(r.Coflows, wire.HostCoflow{
+		row := wire.HostCoflow{
 			Coflow: c.id, Held: c.holds > 0 || c.tallies.queued > 0,
 			Ports: [2]wire.PortCoflow{c.ports[0].PortCoflow, c.ports[1].PortCoflow},
-		})
+		}
+		if h.full {
+			row.StillFor = (now - c.stirredAt).Truncate(time.Second)
+		}
+		r.Coflows = append(r.Coflows, row)
 	}
 	for _, c := range h.coflows {
 		if !c.state.Ended() && c.open() > 0 {

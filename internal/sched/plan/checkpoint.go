@@ -20,6 +20,7 @@ type Progress struct {
 	Retries []Retry        // sorted by flow
 	Tallies []coflow.Tally // sorted
 	Excused []coflow.Host  // sorted: those that have had nothing open since a seal of tunnels
+	Idle    Idleness
 }
 
 // A Count is what one incarnation of one agent has received. Each incarnation has its own count, so that a new leader
@@ -55,6 +56,9 @@ func (p *Progress) Merge(more Progress) {
 	p.Acked = p.Acked.Union(more.Acked)
 	p.Retries = mergeRetries(p.Retries, more.Retries)
 	p.Tallies = mergeTallies(p.Tallies, more.Tallies)
+	if more.Idle.Version > p.Idle.Version {
+		p.Idle = more.Idle
+	}
 	if len(more.Excused) > 0 { // The list is made anew, since snapshots share it.
 		p.Excused = slices.Compact(slices.Sorted(slices.Values(slices.Concat(p.Excused, more.Excused))))
 	}
@@ -130,6 +134,7 @@ func (c *activeCoflow) save() Progress {
 		Retries: c.retries.save(),
 		Tallies: c.tallies.save(),
 		Excused: c.newExcused,
+		Idle:    c.savedIdleness,
 	}
 	for hc := range c.hosts.all {
 		if hc.counted.Bytes > hc.saved {

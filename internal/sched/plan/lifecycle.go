@@ -64,8 +64,8 @@ type lifecycle struct {
 	unexcused    []awaitedHost // the hosts that the seal has asked, and that a later leader would have to ask again
 	newExcused   []coflow.Host // the hosts that have left that list since the last checkpoint
 
-	starvedAt coflow.Time // when housekeeping last found that the policy may be holding it back
-	ending    *Ending     // set once the end has been found, though it may not be durable yet
+	savedIdleness Idleness // as in the latest checkpoint, or the next if that has yet to be made
+	ending        *Ending  // set once the end has been found, though it may not be durable yet
 }
 
 // receivers remembers which host received each flow. Jobs number their flows densely, so flows are kept in blocks.
@@ -120,7 +120,9 @@ func (p *Planner) Seal(now coflow.Time, id coflow.ID, s coflow.Seal) {
 	}
 	c.seal = &coflow.Seal{Flows: s.Flows, Tunnels: s.Tunnels, AcceptBroken: s.AcceptBroken} // Leases carry this copy, and agents need no hosts.
 	c.entrances = s.Hosts
-	c.activeAt = now
+	if !c.savedIdleness.Sealed { // Otherwise this leader is only being told of an old seal.
+		c.activeAt = now
+	}
 	c.retries.restrictTo(s.Flows)
 	acked := c.settled.Acked.Union(coflow.SetOf(c.newAcks))
 	c.awaitedFlows = acked.Union(s.Flows).Len() - acked.Len()
@@ -175,12 +177,12 @@ func (c *activeCoflow) countDelivery(now coflow.Time, ack wire.Acked) {
 		}
 		return
 	}
-	c.activeAt = now
 	c.flowBytes = min(c.flowBytes+ack.Bytes, math.MaxInt64/2) // The cap keeps the next sum from overflowing.
 	if c.settled.Acked.Has(ack.Flow) {
 		c.unsized--
 		return
 	}
+	c.activeAt = now
 	c.newAcks = append(c.newAcks, ack.Flow)
 	c.acked++
 	c.unsaved = true
@@ -253,24 +255,13 @@ func (p *Planner) keepHouse(now coflow.Time) {
 	p.limitTenantMemory()
 }
 
-func (c *activeCoflow) failIfAbandoned(now coflow.Time) {
-	// Only a baseline policy may starve a coflow, and a starved one is backlogged at both ends. Any other backlog that does
-	// not move has a frozen agent at one end, which stops counting after hostTimeout.
-	if !c.shard.planner.rules.Promises() && c.moving[coflow.Egress] > 0 && c.moving[coflow.Ingress] > 0 {
-		c.starvedAt = now
-	}
-	if c.idle > 0 && now-max(c.activeAt, c.starvedAt) >= c.idle {
-		c.end(coflow.Failed, fmt.Sprintf("abandoned: no flow was seen to open, move or finish for %v%s", c.idle, c.missingEvidence()))
-	}
-}
-
 // skipPause takes a pause of the leader itself out of all time-outs. The leader heard nothing then, whatever hosts did.
 func (p *Planner) skipPause(now coflow.Time, pause time.Duration) {
 	for _, h := range p.sortedHosts {
 		h.heardAt = min(h.heardAt+pause, now)
 	}
 	for _, c := range p.active {
-		c.activeAt = min(max(c.activeAt, c.starvedAt)+pause, now)
+		c.activeAt = min(c.activeAt+pause, now)
 	}
 }
 

@@ -166,6 +166,8 @@ func (c *activeCoflow) restore(now coflow.Time, saved Progress) {
 	c.settled.Merge(Progress{Counts: saved.Counts, Acked: saved.Acked})
 	c.retries.restore(saved.Retries)
 	c.settled.Excused = saved.Excused
+	c.savedIdleness = saved.Idle
+	c.activeAt -= saved.Idle.For
 	c.tallies.restore(now, saved.Tallies)
 	c.service = c.settled.Service()
 	c.acked = c.settled.Acked.Len()

@@ -248,7 +248,7 @@ func (c *activeCoflow) applyRow(now coflow.Time, r *row) {
 		hc.counted = Count{r.hostID, r.incarnation, hc.saved}
 	}
 	if hasStirred(&hc.ports, &r.reported.Ports) {
-		c.activeAt = now
+		c.activeAt = max(c.activeAt, now-r.reported.StillFor)
 	}
 	wasOpen := hc.open() > 0
 	oldRates := hc.rates
@@ -283,18 +283,6 @@ func (c *activeCoflow) applyRow(now coflow.Time, r *row) {
 	if isNew {
 		u.coflowsDelta = 1
 	}
-}
-
-// hasStirred reports whether a flow has opened, moved or ended between two reports. The other figures also change with
-// what other coflows do.
-func hasStirred(before, after *[2]wire.PortCoflow) bool {
-	for side := range after {
-		was, is := &before[side], &after[side]
-		if is.Bytes != was.Bytes || is.Open != was.Open || is.Finished != was.Finished {
-			return true
-		}
-	}
-	return false
 }
 
 // setPorts replaces what is known of the coflow on one host, and keeps the coflow's sums up to date.

@@ -864,10 +864,14 @@ type Progress struct {
 	// The host, the incarnation and the bytes of each count, in turn. A checkpoint has too many for a message each.
 	Counts []uint64 `protobuf:"varint,2,rep,packed,name=counts" json:"counts,omitempty"`
 	// As Seal.flows.
-	Acked         []uint64 `protobuf:"varint,3,rep,packed,name=acked" json:"acked,omitempty"`
-	Retries       []*Retry `protobuf:"bytes,4,rep,name=retries" json:"retries,omitempty"`
-	Tallies       []*Tally `protobuf:"bytes,5,rep,name=tallies" json:"tallies,omitempty"`
-	Excused       []uint32 `protobuf:"varint,15,rep,packed,name=excused" json:"excused,omitempty"`
+	Acked   []uint64 `protobuf:"varint,3,rep,packed,name=acked" json:"acked,omitempty"`
+	Retries []*Retry `protobuf:"bytes,4,rep,name=retries" json:"retries,omitempty"`
+	Tallies []*Tally `protobuf:"bytes,5,rep,name=tallies" json:"tallies,omitempty"`
+	Excused []uint32 `protobuf:"varint,15,rep,packed,name=excused" json:"excused,omitempty"`
+	// How long leaders have seen the coflow do nothing, in nanoseconds, and whether it had its seal by then. The higher version holds.
+	IdleVersion   uint64 `protobuf:"varint,16,opt,name=idle_version,json=idleVersion" json:"idle_version,omitempty"`
+	IdleFor       int64  `protobuf:"varint,17,opt,name=idle_for,json=idleFor" json:"idle_for,omitempty"`
+	IdleSealed    bool   `protobuf:"varint,18,opt,name=idle_sealed,json=idleSealed" json:"idle_sealed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -942,6 +946,27 @@ func (x *Progress) GetExcused() []uint32 {
 		return x.Excused
 	}
 	return nil
+}
+
+func (x *Progress) GetIdleVersion() uint64 {
+	if x != nil {
+		return x.IdleVersion
+	}
+	return 0
+}
+
+func (x *Progress) GetIdleFor() int64 {
+	if x != nil {
+		return x.IdleFor
+	}
+	return 0
+}
+
+func (x *Progress) GetIdleSealed() bool {
+	if x != nil {
+		return x.IdleSealed
+	}
+	return false
 }
 
 type Tally struct {
@@ -2629,14 +2654,18 @@ const file_shufflefair_store_v1_registry_proto_rawDesc = "" +
 	"\abusiest\x18\x05 \x01(\x03R\abusiest\"F\n" +
 	"\n" +
 	"Checkpoint\x128\n" +
-	"\acoflows\x18\x01 \x03(\v2\x1e.shufflefair.store.v1.ProgressR\acoflows\"\xd8\x01\n" +
+	"\acoflows\x18\x01 \x03(\v2\x1e.shufflefair.store.v1.ProgressR\acoflows\"\xb7\x02\n" +
 	"\bProgress\x12\x16\n" +
 	"\x06coflow\x18\x01 \x01(\x04R\x06coflow\x12\x16\n" +
 	"\x06counts\x18\x02 \x03(\x04R\x06counts\x12\x14\n" +
 	"\x05acked\x18\x03 \x03(\x04R\x05acked\x125\n" +
 	"\aretries\x18\x04 \x03(\v2\x1b.shufflefair.store.v1.RetryR\aretries\x125\n" +
 	"\atallies\x18\x05 \x03(\v2\x1b.shufflefair.store.v1.TallyR\atallies\x12\x18\n" +
-	"\aexcused\x18\x0f \x03(\rR\aexcused\"\xc3\x01\n" +
+	"\aexcused\x18\x0f \x03(\rR\aexcused\x12!\n" +
+	"\fidle_version\x18\x10 \x01(\x04R\vidleVersion\x12\x19\n" +
+	"\bidle_for\x18\x11 \x01(\x03R\aidleFor\x12\x1f\n" +
+	"\vidle_sealed\x18\x12 \x01(\bR\n" +
+	"idleSealed\"\xc3\x01\n" +
 	"\x05Tally\x12\x12\n" +
 	"\x04host\x18\x01 \x01(\rR\x04host\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x16\n" +

@@ -1,0 +1,57 @@
+package plan
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/net/wire"
+)
+
+// A coflow is abandoned once no flow has opened, moved or finished for its idle time-out. That time runs on across
+// failovers: checkpoints say how much of it has passed, and full reports say how long each host has seen nothing, in
+// case the coflow has stirred since. Time without a leader does not count.
+
+// Idleness is how long leaders have seen a coflow do nothing.
+type Idleness struct {
+	Version uint64 // Of two, the one with the higher version holds.
+	For     time.Duration
+	Sealed  bool // The coflow had its seal by then.
+}
+
+// hasStirred reports whether a flow has opened, moved or ended between two reports. The other figures also change with
+// what other coflows do.
+func hasStirred(before, after *[2]wire.PortCoflow) bool {
+	for side := range after {
+		was, is := &before[side], &after[side]
+		if is.Bytes != was.Bytes || is.Open != was.Open || is.Finished != was.Finished {
+			return true
+		}
+	}
+	return false
+}
+
+func (c *activeCoflow) failIfAbandoned(now coflow.Time) {
+	// Only a baseline policy may starve a coflow, and a starved one is backlogged at both ends. Any other backlog that does
+	// not move has a frozen agent at one end, which stops counting after hostTimeout.
+	if !c.shard.planner.rules.Promises() && c.moving[coflow.Egress] > 0 && c.moving[coflow.Ingress] > 0 {
+		c.activeAt = now
+	}
+	c.noteIdleness(now)
+	awaitsReports := c.inherited && now < c.shard.planner.startedAt+ackGracePeriod
+	if c.idle > 0 && now-c.activeAt >= c.idle && !awaitsReports {
+		c.end(coflow.Failed, fmt.Sprintf("abandoned: no flow was seen to open, move or finish for %v%s", c.idle, c.missingEvidence()))
+	}
+}
+
+// noteIdleness has the idle time saved when it has fallen, or has grown by a quarter of what this leader has seen of it.
+// So most of every term counts, and a coflow that rests for a day costs only a few dozen rows.
+func (c *activeCoflow) noteIdleness(now coflow.Time) {
+	idle := now - c.activeAt
+	step := max(min(idle, now-c.admittedAt)/4, housekeepingPeriod)
+	if idle >= c.savedIdleness.For && idle < c.savedIdleness.For+step {
+		return
+	}
+	c.savedIdleness = Idleness{c.savedIdleness.Version + 1, idle.Truncate(housekeepingPeriod), c.seal != nil}
+	c.unsaved = true
+}

@@ -1,0 +1,48 @@
+package plan
+
+import (
+	"testing"
+	"time"
+
+	"github.com/shufflefair/shufflefair/internal/coflow"
+)
+
+// Each leader has a minute, and hears of a flow that is open and has one that is delivered.
+func TestTheIdleTimeRunsOnAcrossFailovers(t *testing.T) {
+	for name, c := range map[string]struct {
+		stirsIn, sealedIn int    // the term just before which that happens
+		terms             [2]int // the least and the most that it may last
+	}{
+		"nothing happens": {0, 0, [2]int{10, 14}},
+		"a flow moves":    {8, 0, [2]int{18, 22}},
+		"it is sealed":    {0, 8, [2]int{18, 22}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			var saved Progress
+			for term := range c.terms[1] {
+				l := newTerm(t, saved)
+				l.activeCoflow(1).inherited = term > 0
+				if term >= c.sealedIn {
+					l.Seal(l.now, 1, coflow.Seal{Flows: coflow.SetOf([]coflow.FlowID{0, 1})})
+				}
+				report := receiving(flowSize, 1)
+				report.Acks = ack(0, 1).Acks
+				report.Coflows[0].StillFor = time.Duration(term) * time.Minute
+				if term >= c.stirsIn {
+					report.Coflows[0].StillFor -= time.Duration(c.stirsIn) * time.Minute
+				}
+				l.report(1, report)
+				l.beat(time.Minute, 1)
+				if len(l.found) > 0 {
+					l.want(coflow.Failed, "abandoned")
+					if term+1 < c.terms[0] {
+						t.Fatalf("it was abandoned after only %d terms", term+1)
+					}
+					return
+				}
+				saved = l.saved
+			}
+			t.Fatalf("it is active after %d terms", c.terms[1])
+		})
+	}
+}
