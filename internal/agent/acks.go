@@ -186,7 +186,8 @@ func (a *Agent) appendAcks() {
 
 func (f *acksFile) append(path string, record []byte) (err error) {
 	if f.file == nil {
-		if f.file, err = os.OpenFile(path, os.O_WRONLY|os.O_CREATE, 0o600); err != nil {
+		f.file, err = os.OpenFile(path, os.O_WRONLY|os.O_CREATE, 0o600)
+		if err != nil {
 			return err
 		}
 		if err := f.file.Truncate(f.size); err != nil { // Whatever follows the sound records would hide new ones.
