@@ -102,6 +102,7 @@ Each entry says how one bug showed, what caused it, how it was fixed and which t
 ### Endings of connections
 
 - [A lost upload made a complete coflow (T2, A1, T20)](a-lost-upload-made-a-complete-coflow.md)
+- [A failed dial reset a pooled connection that had all its bytes (T23)](a-failed-dial-reset-a-finished-connection.md)
 - [A failover forgot that a host had answered a seal (N10)](a-failover-forgot-a-hosts-last-word.md)
 
 ### Tunnels and pools

@@ -5,6 +5,7 @@ import (
 	"io"
 	"net"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -228,4 +229,26 @@ func TestTwoOldDisksHideNoLostUpload(t *testing.T) {
 	b.check(b.KeepAgentDisk(1))
 	b.suffer(mishap{fault.RewindAgent, fault.RewindAgent, true}, b.abandonUpload)
 	b.expectLoss()
+}
+
+func TestAFailedDialSparesAPooledConnectionThatNobodyWaitsFor(t *testing.T) {
+	b := newPoolbed(t, 0)
+	reading, far := b.dial(1, b.coflow)
+	must(far.Write([]byte("ab")))
+	must(io.ReadFull(reading, make([]byte, 1)))
+	parked, far := b.dial(2, b.coflow)
+	must(parked.Write([]byte("ab")))
+	b.order(tunnel.OpPark, 2, client.Coflow{})
+	must(io.ReadFull(far, make([]byte, 1)))
+	b.dial(3, b.coflow) // Its answer shows that the agent has read the park.
+
+	must(b.Inject(b.ctx, fault.KillAgent, 1))
+	b.next(tunnel.Broken, 3, tunnel.PeerUnreachable)
+	time.Sleep(500 * time.Millisecond)
+	b.order(tunnel.OpMove, 2, b.coflow)
+	b.next(tunnel.Broken, 2, tunnel.PeerUnreachable)
+	must(io.ReadFull(reading, make([]byte, 1)))
+	if e := b.next(tunnel.Broken, 1, tunnel.PeerUnreachable); !strings.Contains(e.Message, "cannot be reached") {
+		t.Errorf("the dead agent was found only by a time-out: %s", e.Message)
+	}
 }

@@ -486,17 +486,32 @@ func (p *pool) accept(m *pooledEntrance, id uint64, counted *agent.Connection) e
 
 // Unreachable breaks the pooled connections to a host at once, so that their owners need not wait out a time-out to
 // choose what to do. Other tunnels cannot be opened again, and so sit out a cut for as long as they can.
+//
+// So does a pooled connection whose program is not waiting for it, since a reset would fail its coflow: one that is
+// delivering its last bytes after a park, or has bytes that are still unread. Each failed dial looks at it again.
 func (s observer) Unreachable(host string, why error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.dialFailedAt[host] = time.Now()
+	message := fmt.Sprintf("the agent of %s cannot be reached: %v", host, why)
+	inUse := map[*pooledEntrance]*socket{}
 	for m := range s.pooledEntrances[host] {
-		code := PeerUnreachable
-		if m.slot.parking != nil {
-			code = Stale // It has lost nothing, and the agent may be back before it is wanted.
+		switch {
+		case m.slot.parking != nil: // It has lost nothing, and the agent may be back before it is wanted.
+			m.cancel(&Error{Stale, message})
+		case m.socket == nil:
+			m.cancel(&Error{PeerUnreachable, message})
+		case m.last.current.Err() == nil:
+			inUse[m] = m.socket
 		}
-		m.cancel(&Error{code, fmt.Sprintf("the agent of %s cannot be reached: %v", host, why)})
 	}
+	s.spawn(func() { // Asking the kernel takes too long for the agent's lock.
+		for m, socket := range inUse {
+			if unread, _ := socket.hasUnread(); !unread {
+				m.cancel(&Error{PeerUnreachable, message})
+			}
+		}
+	})
 }
 
 // A failed dial makes a host suspect for suspectFor. Flows that wait for its agent dial more often than that.
