@@ -102,6 +102,9 @@ func (a *Agent) restoreAcks() {
 		a.log.Warn("ignoring saved acknowledgements; a coflow that lacks them fails as abandoned", "file", a.acksPath(), "error", err)
 	}
 	a.acks.size = size
+	for _, s := range saved {
+		_ = a.checkLife(s.Ticket) // It may be newer than the saved directory. The core skips those of other lives.
+	}
 	a.core.RestoreAcks(clock.Now(), saved)
 }
 

@@ -1,3 +1,5 @@
+//go:build linux
+
 // Package scale runs real processes for long, or with a large registry. It uses only the binary and the public client.
 package scale
 

@@ -156,7 +156,7 @@ func (l *Limiter) Refuse(kind, from string, why error) {
 		return
 	}
 	if why != nil && len(why.Error()) > maxReason { // It may quote what a stranger has sent.
-		why = fmt.Errorf("%.*s...", maxReason, why)
+		why = fmt.Errorf("%.*s (cut short)", maxReason, why)
 	}
 	l.log.Warn(kind, "from", from, "error", why, "refused_so_far", total)
 }
