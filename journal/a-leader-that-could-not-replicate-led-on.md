@@ -12,3 +12,6 @@ shows that as its problem. If the followers that it hears are a majority by them
 **Cost.** One more field between members.
 
 **Tests.** `TestALeaderThatCannotReplicateGivesWay` in `test/members`; `TestALeaderWhoseEntriesAreLostGivesWay` and `TestALeaderThatCannotReplicateStaysIfNobodyElseCould` in `internal/consensus`.
+
+**The test's proxy was changed.** It read `/proc/net/tcp` to learn who had dialled. With 10,000 sockets on crowded cores that took longer than members wait, so it cut off the healthy ones too, and the control failed
+6 runs of 8. It now asks the kernel for the one socket, and the test checks that the fault has struck. Beside the old one, under the same load, it passed 14 runs of 14.

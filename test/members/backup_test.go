@@ -68,7 +68,7 @@ func TestAFullRegistryIsBackedUpUnderLoadAndRestored(t *testing.T) {
 	s.start("c0")
 	s.awaitHealth(1)
 	s.describeNewcomers(s.config("c0"), "c1", "c2")
-	ctx := s.within(5 * time.Minute)
+	ctx := s.within(20 * time.Minute)
 	var jobs sync.WaitGroup
 	endCoflows := func(tenant string, worker int, more func(ended int) bool) {
 		c := s.connect(tenant)

@@ -3,8 +3,10 @@
 package members
 
 import (
+	bin "encoding/binary"
 	"fmt"
 	"io"
+	"math"
 	"net"
 	"os"
 	"path/filepath"
@@ -15,6 +17,8 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/shufflefair/shufflefair/client"
 )
 
@@ -23,6 +27,7 @@ import (
 type blackHole struct {
 	victim atomic.Int64 // a process ID
 	limit  int
+	struck atomic.Bool
 }
 
 func (b *blackHole) stand(s *site, address, behind string) {
@@ -55,6 +60,7 @@ func (b *blackHole) carry(from net.Conn, address string) {
 	for buffer := make([]byte, 64<<10); ; {
 		n, err := from.Read(buffer)
 		if b.victim.Load() != 0 && n > b.limit && stricken() {
+			b.struck.Store(true)
 			_, _ = io.Copy(io.Discard, from)
 			return
 		}
@@ -66,22 +72,41 @@ func (b *blackHole) carry(from net.Conn, address string) {
 
 // dialled reports whether a process holds the far end of a connection.
 func dialled(pid int64, conn net.Conn) bool {
-	near, far := conn.LocalAddr().(*net.TCPAddr), conn.RemoteAddr().(*net.TCPAddr)
-	name := func(a *net.TCPAddr) string {
-		ip := a.IP.To4()
-		return fmt.Sprintf("%02X%02X%02X%02X:%04X", ip[3], ip[2], ip[1], ip[0], a.Port)
-	}
-	table, _ := os.ReadFile("/proc/net/tcp")
+	socket := fmt.Sprintf("socket:[%d]", farInode(conn))
 	files, _ := filepath.Glob(fmt.Sprintf("/proc/%d/fd/*", pid))
-	for line := range strings.Lines(string(table)) {
-		if f := strings.Fields(line); len(f) > 9 && f[1] == name(far) && f[2] == name(near) {
-			return slices.ContainsFunc(files, func(file string) bool {
-				target, _ := os.Readlink(file)
-				return target == "socket:["+f[9]+"]"
-			})
-		}
+	return slices.ContainsFunc(files, func(file string) bool {
+		target, _ := os.Readlink(file)
+		return target == socket
+	})
+}
+
+// farInode asks the kernel for the far end's socket, or returns 0. On a busy machine, reading /proc/net/tcp instead would hold
+// up the healthy members' connections for longer than they wait.
+func farInode(conn net.Conn) uint32 {
+	near, far := conn.LocalAddr().(*net.TCPAddr), conn.RemoteAddr().(*net.TCPAddr)
+	fd, err := unix.Socket(unix.AF_NETLINK, unix.SOCK_DGRAM|unix.SOCK_CLOEXEC, unix.NETLINK_SOCK_DIAG)
+	if err != nil {
+		return 0
 	}
-	return false
+	defer unix.Close(fd)
+	request := make([]byte, 72) // struct nlmsghdr, and struct inet_diag_req_v2
+	bin.NativeEndian.PutUint32(request, 72)
+	bin.NativeEndian.PutUint16(request[4:], unix.SOCK_DIAG_BY_FAMILY)
+	bin.NativeEndian.PutUint16(request[6:], unix.NLM_F_REQUEST)
+	copy(request[16:], []byte{unix.AF_INET, unix.IPPROTO_TCP})
+	bin.BigEndian.PutUint16(request[24:], uint16(far.Port))
+	bin.BigEndian.PutUint16(request[26:], uint16(near.Port))
+	copy(request[28:], far.IP.To4())
+	copy(request[44:], near.IP.To4())
+	bin.NativeEndian.PutUint64(request[64:], math.MaxUint64) // no cookie
+	if _, err := unix.Write(fd, request); err != nil {
+		return 0
+	}
+	answer := make([]byte, 4096) // struct nlmsghdr, and struct inet_diag_msg
+	if n, _ := unix.Read(fd, answer); n < 88 || bin.NativeEndian.Uint16(answer[4:]) != unix.SOCK_DIAG_BY_FAMILY {
+		return 0
+	}
+	return bin.NativeEndian.Uint32(answer[84:])
 }
 
 // Only the leader is at fault. The other two hear each other, and clients reach all three.
@@ -110,6 +135,9 @@ func TestALeaderThatCannotReplicateGivesWay(t *testing.T) {
 			if _, err := c.Register(s.within(15*time.Second), client.Registration{Name: "after"}); err != nil {
 				follower := s.members[(slices.Index(s.members, leader)+1)%3]
 				t.Errorf("a registration: %v; the log of %s ends:\n%s", err, follower, lastLine(s.log(follower), "leader"))
+			}
+			if !hole.struck.Load() {
+				t.Error("the fault struck no connection")
 			}
 			t.Logf("%s led at the fault, %v ago", leader, time.Since(began).Round(time.Millisecond))
 		})
