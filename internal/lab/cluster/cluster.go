@@ -139,8 +139,10 @@ func (o Options) configure() *config.Cluster {
 	block := byte(1 + (firstBlock+blocksTaken.Add(1))%254)
 	port := 10_000 + rand.N(20_000) // below the kernel's own choices
 	hub := netip.AddrFrom4([4]byte{127, block, 0, 1})
+	// Two processes may draw one block, and the servers behind tunnels have fixed ports. So hosts start anywhere in it.
+	first := rand.N(50 * hostsPerSubnet)
 	hostAddr := func(h int) netip.Addr {
-		return netip.AddrFrom4([4]byte{127, block, byte(1 + h/hostsPerSubnet), byte(1 + h%hostsPerSubnet)})
+		return netip.AddrFrom4([4]byte{127, block, byte(1 + (first+h)/hostsPerSubnet), byte(1 + (first+h)%hostsPerSubnet)})
 	}
 	if !wideLoopback {
 		hub = netip.AddrFrom4([4]byte{127, 0, 0, 1})
