@@ -226,7 +226,7 @@ Each entry says how one bug showed, what caused it, how it was fixed and which t
 ### Tests
 
 - 2027-01-05 [S0: A test took good bytes for wrong ones](a-test-took-good-bytes-for-wrong.md)
-
+- 2027-01-05 [R20: A limit on slow hosts was a coin toss](a-limit-on-slow-hosts-was-a-coin-toss.md)
 
 ## Records
 

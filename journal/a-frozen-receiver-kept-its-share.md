@@ -9,7 +9,6 @@
 **Fix.** Either end of a backlogged flow pings a trusted peer that has been silent for 250 ms. The peer then owes an answer like any other.
 
 **Cost.** A new flag in the messages between agents, and up to four pings a second for each peer whose flows all wait.
-On simulated hosts that carry 60% of their ports, small p99 over 64 seeds was 17.8, against 17.9 before G2, G3 and G6. Groups of 16 seeds range from 16 to 19, so the limit of 17 in
-`TestSmallShufflesPassLargeOnesOnHostsThatAreSlowerThanTheirPorts` has little slack: a first version, which also pinged faulty peers, failed it with 17.1.
+On simulated hosts that carry 60% of their ports, small p99 over 64 seeds was 17.8, against 17.9 before G2, G3 and G6. That is within [the noise of this figure](a-limit-on-slow-hosts-was-a-coin-toss.md).
 
 **Tests.** `TestFlowsToAPausedAgentLeaveTheSlice` in `internal/lab/sim` fails without the fix. `TestATenantsShareGrowsWhileANeighboursReceiverIsStopped` in `test/e2e` showed the bug on real processes, though not in our one run just before the fix.

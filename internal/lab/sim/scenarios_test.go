@@ -64,16 +64,16 @@ func withSlowHosts(t *testing.T, hosts int, seed uint64, part float64) Config {
 }
 
 // One run's p99 is a few coflows on two hosts, and moves between 10 and 28 with the seed or with any change at all.
-// The mean is about 14. It is 23 without the brake, and 20 with one that bears six times the queue.
+// The mean is about 18. It is 55 without the brake, and 21 with one that bears three times the queue.
 func TestSmallShufflesPassLargeOnesOnHostsThatAreSlowerThanTheirPorts(t *testing.T) {
 	testenv.Long(t)
 	t.Parallel()
-	const seeds = 16
+	const seeds = 64
 	slowed := 1.0
 	for seed := range uint64(seeds) {
 		slowed *= math.Pow(play(t, withSlowHosts(t, 20, 1+seed, 0.6)).Sizes["small"].Slowdown.P99, 1.0/seeds)
 	}
-	atMost(t, "the geometric mean of small p99 slowdown", slowed, 17)
+	atMost(t, "the geometric mean of small p99 slowdown", slowed, 19)
 	if slowed < 8 {
 		t.Errorf("small p99 slowdown is %.1f, so the hosts were not slow", slowed)
 	}
