@@ -131,6 +131,7 @@ Each entry says how one bug showed, what caused it, how it was fixed and which t
 - 2027-01-05 [Part of T10: A claim returned before it held](a-claim-returned-before-it-held.md)
 - 2027-01-05 [T16: Resting programs in a container hid a stall](unseen-programs-hid-a-stall.md)
 - 2027-01-05 [T33: A test raced with the dial that warms a link](a-test-raced-with-a-warming-dial.md)
+- 2027-01-05 [T34: Three tests starved one another's servers](three-tests-starved-their-servers.md)
 - 2027-01-05 [T32: A damaged ACK was repeated with a good checksum](a-damaged-ack-was-repeated.md)
 
 ### Clients and commands

@@ -17,6 +17,7 @@ import (
 // The floor passes a floor flow's gates, and the absent agent may grant the same bytes once it is back.
 func TestTheFloorNeverInflatesTheCount(t *testing.T) {
 	testenv.Long(t)
+	movesLittle(t)
 	const size = 800 * coflow.KB
 	for _, kind := range []fault.Kind{fault.PauseAgent, fault.KillAgent} {
 		for host := range 2 {

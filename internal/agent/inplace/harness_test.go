@@ -59,15 +59,18 @@ type testbed struct {
 // running bounds how many testbeds run at once. They mostly wait.
 var running = make(chan struct{}, 3)
 
-// roomier holds a wider bound for the tests, by name, that have called movesLittle.
-var roomier sync.Map
+// ownBounds holds other bounds, by the name of a test.
+var ownBounds sync.Map
 
-// movesLittle lets more of a test's subtests run at once. No other test runs beside them.
-func movesLittle(t *testing.T) { roomier.Store(t.Name(), make(chan struct{}, 6)) }
+// runAtOnce says how many of a test's subtests run at once. No other test runs beside them.
+func runAtOnce(t *testing.T, n int) { ownBounds.Store(t.Name(), make(chan struct{}, n)) }
+
+// movesLittle is for a test whose subtests do hardly anything but wait.
+func movesLittle(t *testing.T) { runAtOnce(t, 6) }
 
 func boundOf(t *testing.T) chan struct{} {
 	test, _, _ := strings.Cut(t.Name(), "/")
-	if bound, found := roomier.Load(test); found {
+	if bound, found := ownBounds.Load(test); found {
 		return bound.(chan struct{})
 	}
 	return running

@@ -202,6 +202,7 @@ func (b *testbed) fetchAsCoflow(ctx context.Context, from, to int, size int64, l
 // One coflow at a time has the port. The others get the slice and probes, and the gates' probes are far smaller than a segment.
 func TestStarvedConnectionsKeepMoving(t *testing.T) {
 	testenv.Long(t)
+	runAtOnce(t, 1) // Under the race detector, 150 servers that fill their sockets take all that a few cores can give.
 	for _, links := range []netns.Config{{MTU: 1500, Congestion: "cubic"}, {MTU: 9000, Congestion: "bbr"}, {MTU: 60_000, Congestion: "cubic"}, {MTU: 60_000, Congestion: "bbr"}} {
 		t.Run(fmt.Sprint(links.Congestion, " with MTU ", links.MTU), func(t *testing.T) {
 			b := newTestbedOn(t, links, cluster.Options{Hosts: 2})
