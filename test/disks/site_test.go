@@ -198,19 +198,6 @@ func (s *site) end(signal syscall.Signal, names []string) {
 func (s *site) kill(names ...string) { s.end(syscall.SIGKILL, names) }
 func (s *site) stop(names ...string) { s.end(syscall.SIGTERM, names) }
 
-// copyDisk copies a running member's data directory, and returns a function that puts the copy back.
-func (s *site) copyDisk(name string) (rewind func()) {
-	kept, err := os.MkdirTemp(s.dir, "copy")
-	s.must(err)
-	s.signal(syscall.SIGSTOP, name)
-	s.must(os.CopyFS(kept, os.DirFS(s.disk(name))))
-	s.signal(syscall.SIGCONT, name)
-	return func() {
-		s.must(os.RemoveAll(s.disk(name)))
-		s.must(os.CopyFS(s.disk(name), os.DirFS(kept)))
-	}
-}
-
 func (s *site) add(name string) {
 	s.Helper()
 	var out string
