@@ -304,6 +304,11 @@ func TestFaultsMidShuffle(t *testing.T) {
 		if stats.StageRetries+stats.FailedTasks != 0 || stats.Counters["brokenTunnels"] == 0 || stats.Sum("waitMs.") == 0 {
 			t.Errorf("want broken tunnels and waiting, and nothing else, from an agent's death: %+v", stats)
 		}
+		for _, cf := range must(r.Admin.List(r.ctx, client.Filter{}))(r) {
+			if cf.State == client.Failed {
+				t.Errorf("coflow %q has failed, though no task has: %s", cf.Name, cf.Reason)
+			}
+		}
 
 		stats = survive("executor killed", func(client.Coflow) { r.killExecutor(2) })
 		if stats.StageRetries == 0 || stats.Sum("fallbacks.") != 0 {
