@@ -97,14 +97,6 @@ func (a *Agent) Release(id coflow.ID) {
 	a.core.Release(a.now, id)
 }
 
-// Lose says that one of a coflow's connections has ended with bytes untaken. It must come before the Release of the hold
-// that covers the connection.
-func (a *Agent) Lose(t coflow.Ticket, reason string) {
-	a.lock()
-	defer a.saveTalliesAndUnlock()
-	a.core.Lose(a.now, t, reason)
-}
-
 // A Connection is a tunnel, a binding or a port that this agent answers for at its entrance. Once it has begun, its coflow
 // completes only if it ends well. Its methods return when a successor of this agent would know what they have said.
 type Connection struct {

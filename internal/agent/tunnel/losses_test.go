@@ -91,6 +91,7 @@ func TestNoMishapHidesALostUpload(t *testing.T) {
 			t.Parallel()
 			b := newTestbed(t)
 			b.suffer(m, b.abandonUpload)
+			b.check(b.AwaitLeases(b.ctx))
 			b.sealEntrance()
 			b.expectFailure("accept broken connections")
 		})
@@ -110,6 +111,7 @@ func TestNoMishapFailsACoflowWhoseConnectionHasEndedWell(t *testing.T) {
 				b.finishWell(entrance, near, far)
 				time.Sleep(time.Second) // The exit hears of the end a moment after the entrance.
 			})
+			b.check(b.AwaitLeases(b.ctx))
 			b.sealEntrance()
 			must(b.job.Wait(b.ctx, b.coflow.ID))
 		})

@@ -134,6 +134,18 @@ func TestDisksThatAreLostWhileNoLeaderListens(t *testing.T) {
 	}
 }
 
+func TestACoflowWhoseEntranceHasLostItsDiskWaitsForALateExit(t *testing.T) {
+	l := newTerm(t, Progress{})
+	l = l.failOver()
+	l.restart(0, wire.Report{RecordsAge: time.Millisecond})
+	l.Seal(l.now, 1, ofHost0)
+	l.beat(3*ackGracePeriod, 0, 2)
+	l.want(coflow.Active, "")
+	l.report(1, wire.Report{Tallies: []wire.CoflowTally{{Coflow: 1, Tally: coflow.Tally{Opened: 1, Begun: 1}, Witness: 1}}})
+	l.beat(2*ackGracePeriod, 0, 1, 2)
+	l.want(coflow.Failed, "died with a tunnel")
+}
+
 func TestALeaderVouchesForAHostThatHasForgottenNothing(t *testing.T) {
 	l := newTerm(t, Progress{})
 	hosts := map[coflow.Host]coflow.Rate{0: wholePort, 1: wholePort}

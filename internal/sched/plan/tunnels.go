@@ -95,8 +95,7 @@ func (p *Planner) finishSealing(now coflow.Time) {
 		for len(c.awaitedHosts) > 0 && p.hasReported(c.awaitedHosts[0]) {
 			c.awaitedHosts = c.awaitedHosts[1:]
 		}
-		if len(c.awaitedHosts) == 0 && c.open == 0 && c.allAcked(now) && c.judgeTallies() == nil {
-			c.failIfForgotten()
+		if len(c.awaitedHosts) == 0 && c.open == 0 && c.allAcked(now) && c.judgeTallies() == nil && !c.judgeForgotten(now) {
 			c.flowBytes = max(c.flowBytes, c.sent())
 			c.end(coflow.Complete, "")
 		}
