@@ -5,6 +5,8 @@ import (
 	"context"
 	"errors"
 	"os"
+	"os/exec"
+	"path/filepath"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -34,6 +36,16 @@ func must[T any](v T, err error) T {
 	return v
 }
 
+// released builds the program for the nodes. Under the race detector a flood would starve them of processor time, and
+// these tests are about the link.
+func released(t *testing.T) func(node string) string {
+	program := filepath.Join(t.TempDir(), "shufflefair")
+	if out, err := exec.Command("go", "build", "-buildvcs=false", "-o", program, "../../../cmd/shufflefair").CombinedOutput(); err != nil {
+		t.Fatalf("building shufflefair: %v\n%s", err, out)
+	}
+	return func(string) string { return program }
+}
+
 // Bob opens flows and aborts them at once, by the public client. He never writes a byte. Ann has one endless flow between
 // the same hosts, and is the only tenant that is backlogged.
 func TestOneTenantsAbortsDoNotStopAnothersFlow(t *testing.T) {
@@ -41,6 +53,7 @@ func TestOneTenantsAbortsDoNotStopAnothersFlow(t *testing.T) {
 	if errors.Is(isolation, netns.ErrUnavailable) {
 		testenv.Missing(t, isolation)
 	}
+	program := released(t)
 	const port, length = 100 * coflow.Mbps, 20 * time.Second
 	for name, c := range map[string]struct {
 		eachMillisecond int
@@ -54,6 +67,7 @@ func TestOneTenantsAbortsDoNotStopAnothersFlow(t *testing.T) {
 			t.Cleanup(func() { network.Close() })
 			s := cluster.ForTest(t, cluster.Options{
 				Hosts: 2, Members: 1, Capacity: port, Network: network, Tenants: []config.Tenant{{Name: "ann", Weight: 1}, {Name: "bob", Weight: 1}},
+				Executable: program,
 			})
 			var running sync.WaitGroup
 			defer running.Wait()
