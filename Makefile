@@ -7,12 +7,16 @@ PACKAGES_AT_ONCE ?= $(shell echo $$(( ($$(nproc 2>/dev/null || getconf _NPROCESS
 # Most packages wait for half of their time, so even a small machine takes two at once. The exceptions are these, whose
 # audits are void if the machine stalls.
 AUDITED = ./test/blackbox ./internal/lab/runbench
-UNAUDITED = $$(go list ./test/... ./... | grep -vxF "$$(go list $(AUDITED))")
+# These attack clusters of the plain binary and time the outcome, so their long tests get cores of their own.
+FAULTS = ./test/disks ./test/hostile ./test/members ./test/scale ./test/streams ./test/streams/shaped
+UNAUDITED = $$(go list ./test/... ./... | grep -vxF "$$(go list $(AUDITED) $(FAULTS))")
 # lint has vetted the code, so the tests need not do that again.
 GO_TEST = go test -timeout 45m -vet=off
 # The black-box audit builds the binary itself, so Go's cache of results cannot tell when it is out of date.
 TEST_AUDITED = $(GO_TEST) -p $(PACKAGES_AT_ONCE) -count=1
 TEST_UNAUDITED = $(GO_TEST) -p $(patsubst 1,2,$(PACKAGES_AT_ONCE))
+# Each test of a known bug adds a line to this file.
+KNOWN_BUGS = $(CURDIR)/bin/known-bugs.txt
 # Without the race detector, even two cores can carry four of a package's tests at once.
 SHORT = -short $(if $(filter 1,$(PACKAGES_AT_ONCE)),-parallel 4)
 # On a machine with over twelve cores, this runs two targets side by side.
@@ -23,7 +27,7 @@ HAVE_JAVA = command -v javac >/dev/null && command -v mvn >/dev/null && python3 
 NEED_JAVA = a JDK, Maven and pip; on Debian: apt-get install openjdk-17-jdk-headless maven python3-pip
 SHA256SUM = $(if $(shell command -v sha256sum),sha256sum,shasum -a 256)
 
-.PHONY: build lint test test-all test-long test-stress audit short-audited short-unaudited test-go test-spark spark spark-demo release release-binaries clean
+.PHONY: build lint test test-all test-long test-stress audit short-audited short-unaudited test-go test-faults test-spark spark spark-demo release release-binaries clean
 
 build:
 	$(BUILD) -o bin/shufflefair ./cmd/shufflefair
@@ -37,8 +41,12 @@ test-all: test
 	@$(MAKE) --no-print-directory test-long
 
 # test-long is what test-all adds to test.
+test-long: export SHUFFLEFAIR_TEST_KNOWN_BUGS = $(KNOWN_BUGS)
 test-long:
+	@mkdir -p bin && : > $(KNOWN_BUGS)
 	@$(MAKE_BOTH) test-go test-spark
+	@$(MAKE) --no-print-directory test-faults
+	@sort -u $(KNOWN_BUGS)
 
 # test-stress is for a release: adversarial workloads, slow hosts and floods at full size, on real processes.
 # It needs a quiet machine with at least 16 cores, and is not part of test-all.
@@ -65,9 +73,12 @@ short-audited:
 
 # The simulator's scenarios are not built under the race detector, which would make them twenty times slower.
 test-go:
-	$(TEST_UNAUDITED) -race $(UNAUDITED)
+	$(TEST_UNAUDITED) -count=1 -race $(UNAUDITED)
 	$(TEST_AUDITED) -race $(AUDITED)
-	$(GO_TEST) ./internal/lab/sim
+	$(GO_TEST) -count=1 ./internal/lab/sim
+
+test-faults:
+	tools/test-apart "$(GO_TEST) -count=1 -parallel 8" $(FAULTS)
 
 test-spark:
 	@if $(HAVE_JAVA); then \
