@@ -29,7 +29,8 @@ import (
 	apiv1 "github.com/shufflefair/shufflefair/proto/shufflefair/v1"
 )
 
-const servicePort = 8080
+// servicePort differs from the port of the tunnels' tests, whose clusters may draw the same addresses at the same time.
+const servicePort = 8093
 
 // A fleet is a site whose hosts are provisioned as an autoscaler would: 'join' with one token, and then the agent.
 type fleet struct {
