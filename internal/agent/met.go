@@ -1,6 +1,8 @@
 package agent
 
 import (
+	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -16,6 +18,10 @@ import (
 // enough that the message is in the writer's socket, which outlives the agent.
 //
 // Tunnels die with their agent, and are told nothing.
+
+// readerOf is the number of the reader that has sent m. Those that name none share one, since to a writer 0 means that
+// it has met no reader.
+func readerOf(m *wire.Local) coflow.Reader { return cmp.Or(m.Reader, math.MaxUint64) }
 
 // An introduction is how far a writer has been told of its reader.
 type introduction uint8

@@ -210,7 +210,7 @@ func (s *session) open(m *wire.Local) error {
 			if m.Stream != 0 {
 				at.close(nil)
 			}
-			a.core.ExpectReader(a.now, at.key, m.Reader)
+			a.core.ExpectReader(a.now, at.key, readerOf(m))
 			a.core.Reconfirm(a.now, ticket, at.key, a.takeReceipts(ticket, at.key, m), m.Writer())
 			s.remembered[ticket.Coflow] = true
 		}

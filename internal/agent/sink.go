@@ -74,7 +74,7 @@ func (a *Agent) openSink(at streamAddress, ticket coflow.Ticket, m *wire.Local) 
 	proven := a.takeReceipts(ticket, at.key, m)
 	k := &sink{streamAddress: at, ticket: ticket, delivered: m.Offset, unproven: proven != m.Offset}
 	k.advance(m)
-	in, err := a.core.AttachAs(a.now, ticket, at.key, m.Reader, k.held, k.allowed())
+	in, err := a.core.AttachAs(a.now, ticket, at.key, readerOf(m), k.held, k.allowed())
 	if err != nil {
 		k.setUnread(0)
 		claim.Release()
