@@ -3,6 +3,8 @@ package consensus
 import (
 	"fmt"
 	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
 )
 
 // The guard's proofs ask the voters that the disks name. But the cluster may have grown since an old disk was copied,
@@ -67,6 +69,26 @@ func (n *Node) checkGrowth(self Answer, heard []Answer, h horizon) error {
 	// The configuration and the memo may be as old as the disk. A leader that has outgrown them all will call.
 	if alone && (n.now < g.began+listenFor || len(heard) < len(g.heard(n.now, g.began-1))) {
 		return errInquiring
+	}
+	return nil
+}
+
+// A loneStart is where a member stood when it began a run as the only voter.
+type loneStart struct {
+	term   uint64
+	roster uint64 // its index
+}
+
+// checkRival returns an error if a message shows that this member was wrong to start alone. Nobody else can win a later
+// term until it adds a voter. It must not follow such a leader, who would take what it has committed alone for the cluster's entries.
+func (n *Node) checkRival(m Message) error {
+	start := n.loneStart
+	if start == nil || n.log.latest.Index != start.roster || m.Raft.GetTerm() <= start.term {
+		return nil
+	}
+	switch m.Raft.GetType() {
+	case raftpb.MsgApp, raftpb.MsgHeartbeat, raftpb.MsgSnap:
+		return fmt.Errorf("it has run alone on an old or empty disk, while %s leads the cluster: stop it, empty its data directory, and list every member in its configuration", m.From.Name)
 	}
 	return nil
 }

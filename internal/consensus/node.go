@@ -47,7 +47,8 @@ type Node struct {
 	starvingUntil coflow.Time  // This member does not stand before then, since its entries have not been getting through.
 
 	memo       Memo
-	memoRoster Roster // the roster that reviseMemo saw last
+	memoRoster Roster     // the roster that reviseMemo saw last
+	loneStart  *loneStart // nil unless this run began as the only voter
 
 	peers     map[uint64]*peer // whoever has been heard from, by RaftID
 	applied   uint64           // the last index that Output has handed over
@@ -277,6 +278,8 @@ func (n *Node) startRaft() {
 	n.election = election{ledTerm: n.log.state.Term}
 	if len(n.log.roster.Voters) > 1 {
 		n.standAt = n.running + ElectionTimeout
+	} else if Includes(n.log.roster.Voters, n.cfg.Self.Name) && !n.log.changing() {
+		n.loneStart = &loneStart{term: n.log.state.Term, roster: n.log.latest.Index}
 	}
 }
 
@@ -290,6 +293,10 @@ func (n *Node) Halt(reason error) {
 }
 
 func (n *Node) receiveRaft(from *peer, m Message) {
+	if err := n.checkRival(m); err != nil {
+		n.Halt(err)
+		return
+	}
 	kind := m.Raft.GetType()
 	switch kind {
 	case raftpb.MsgApp, raftpb.MsgSnap, raftpb.MsgVote, raftpb.MsgPreVote, raftpb.MsgTimeoutNow:

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/shufflefair/shufflefair/client"
+	"github.com/shufflefair/shufflefair/internal/sys/testenv"
 )
 
 // One member of three returns with a copy of its disk from the time when it was the only member. The other two are
@@ -62,16 +63,39 @@ func TestAnOldDiskOfALoneMemberMakesNoSecondLeader(t *testing.T) {
 
 // The same with an empty disk, while c0's own configuration still lists only c0. The others are paused for the first
 // second of its run, which stands for a network that comes up late.
+//
+// A lone member insists that its file list the first newcomer. So either the file is put back afterwards, and only roster.json
+// tells of the others, or roster.json is lost with the disk, and only the file does.
 func TestAnEmptyDiskOfAOnceLoneMemberMakesNoSecondCluster(t *testing.T) {
+	t.Run("with its first configuration", func(t *testing.T) {
+		emptyTheFounder(t, func(s *site, first []byte) { s.must(os.WriteFile(s.config("c0"), first, 0o600)) })
+	})
+	t.Run("without roster.json", func(t *testing.T) {
+		emptyTheFounder(t, func(s *site, _ []byte) { s.must(os.Remove(filepath.Join(s.home("c0"), "roster.json"))) })
+	})
+}
+
+// Nothing on such a machine differs from one that must start alone.
+func TestAFounderThatLosesEveryTraceOfTheOthersMakesNoSecondCluster(t *testing.T) {
+	if testenv.ExpectedToFail(t, testenv.Bug{ID: "C21", Symptom: "c0 alone acknowledged|c0 denies|c0 acknowledged|c0 says", Sometimes: true}) {
+		return
+	}
+	emptyTheFounder(t, func(s *site, first []byte) {
+		s.must(os.WriteFile(s.config("c0"), first, 0o600))
+		s.must(os.Remove(filepath.Join(s.home("c0"), "roster.json")))
+	})
+}
+
+// emptyTheFounder grows a cluster from c0, and restarts that with an empty disk. Before, it calls alsoLose with c0's first configuration.
+func emptyTheFounder(t *testing.T, alsoLose func(s *site, first []byte)) {
 	s := newSite(t, 1, 0)
 	s.start("c0")
 	s.awaitHealth(1)
-	s.describeNewcomers(filepath.Join(s.dir, "copy.toml"), "c1", "c2")
+	first := s.read(s.config("c0"))
+	s.describeNewcomers(s.config("c0"), "c1", "c2")
 	s.start("c1", "c2")
 	time.Sleep(time.Second)
-	if out, err := s.try("member", "add", "c1", s.address("c1", raftPort)); err != nil {
-		t.Skipf("a lone member that does not list the newcomer refuses it, which is safe: %s", out)
-	}
+	s.add("c1")
 	s.add("c2")
 	s.awaitHealth(3)
 	acknowledged := s.register(s.connect("ads"), "acknowledged")
@@ -79,6 +103,7 @@ func TestAnEmptyDiskOfAOnceLoneMemberMakesNoSecondCluster(t *testing.T) {
 	s.kill("c0")
 	s.register(s.connect("ads", "c1", "c2"), "without c0")
 	s.must(os.RemoveAll(s.disk("c0")))
+	alsoLose(s, first)
 	s.signal(syscall.SIGSTOP, "c1", "c2")
 	s.start("c0")
 	time.Sleep(time.Second)

@@ -125,3 +125,47 @@ func TestALoneLogThatHasLostItsEndIsRefused(t *testing.T) {
 		}
 	})
 }
+
+// Nothing tells such a founder that it is old, until the real leader reaches it. By then it has committed entries of its own.
+func TestAFounderThatWasRolledBackWholeStopsWhenTheRealLeaderCalls(t *testing.T) {
+	for name, test := range map[string]struct{ restarts, transfers int }{
+		"in the same term": {0, 0}, "in a later term": {0, 2}, "in an earlier term": {3, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			withLeader(t, 1, func(c *cluster, founder *node, _ []*node) {
+				rewind := c.copyDisk(founder)
+				for range 2 {
+					n := c.configure()
+					c.start(n)
+					c.must(c.leader().Add(c.Context(), n.member()))
+				}
+				time.Sleep(2 * time.Second)
+				rewind()
+				others := c.except(founder)
+				c.put("second")
+				for range test.transfers {
+					c.must(c.leader().Transfer(c.Context(), c.except(founder, c.leader())[0].cfg.Name))
+				}
+				c.part(founder, others...)
+				founder.cfg.Lead = nil // It repeats the others' terms.
+				for range 1 + test.restarts {
+					c.stop(founder)
+					c.start(founder)
+					time.Sleep(time.Second)
+				}
+				for range 20 {
+					_, err := founder.Propose(c.Context(), []byte("astray"))
+					c.must(err)
+				}
+				c.heal()
+				time.Sleep(10 * time.Second)
+				if s := founder.Status(); s.CaughtUp || !strings.Contains(s.Problem, "empty its data directory") {
+					c.Fatalf("it takes part with %q: %+v", founder.state.all(), s)
+				}
+				c.wipe(founder)
+				c.start(founder)
+				c.expect("first", "second")
+			})
+		})
+	}
+}
