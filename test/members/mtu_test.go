@@ -113,35 +113,43 @@ func farInode(conn net.Conn) uint32 {
 func TestALeaderThatCannotReplicateGivesWay(t *testing.T) {
 	for name, limit := range map[string]int{"control, in which it loses every packet": 0, "it loses large packets": 1400} {
 		t.Run(name, func(t *testing.T) {
-			s := newSite(t, 3, 0)
-			hole := &blackHole{limit: limit}
-			for _, name := range s.members {
-				hole.stand(s, s.address(name, raftPort), s.address(name, raftPort+100))
-				s.startWith(name, "--listen-raft", s.address(name, raftPort+100))
+			for range 5 { // On a busy machine the victim may have stopped leading before the fault. Such a run shows nothing.
+				if starveFollowers(t, limit) || t.Failed() {
+					return
+				}
 			}
-			leader := s.awaitHealth(3)
-			c := s.connect("ads")
-			cf := s.register(c, "before")
-			hole.victim.Store(int64(s.running[leader].Process.Pid))
-
-			var flows []client.FlowID
-			for i := range client.FlowID(1500) {
-				flows = append(flows, 2*i)
-			}
-			began := time.Now()
-			if _, err := c.Seal(s.within(15*time.Second), cf.ID, client.Flows(flows...)); err != nil {
-				t.Errorf("a seal of 1,500 flows: %v", err)
-			}
-			if _, err := c.Register(s.within(15*time.Second), client.Registration{Name: "after"}); err != nil {
-				follower := s.members[(slices.Index(s.members, leader)+1)%3]
-				t.Errorf("a registration: %v; the log of %s ends:\n%s", err, follower, lastLine(s.log(follower), "leader"))
-			}
-			if !hole.struck.Load() {
-				t.Error("the fault struck no connection")
-			}
-			t.Logf("%s led at the fault, %v ago", leader, time.Since(began).Round(time.Millisecond))
+			t.Error("the fault struck no connection")
 		})
 	}
+}
+
+// starveFollowers loses the leader's packets above a size, and reports whether it sent any.
+func starveFollowers(t *testing.T, limit int) (struck bool) {
+	s := newSite(t, 3, 0)
+	hole := &blackHole{limit: limit}
+	for _, name := range s.members {
+		hole.stand(s, s.address(name, raftPort), s.address(name, raftPort+100))
+		s.startWith(name, "--listen-raft", s.address(name, raftPort+100))
+	}
+	leader := s.awaitHealth(3)
+	c := s.connect("ads")
+	cf := s.register(c, "before")
+	hole.victim.Store(int64(s.running[leader].Process.Pid))
+
+	var flows []client.FlowID
+	for i := range client.FlowID(1500) {
+		flows = append(flows, 2*i)
+	}
+	began := time.Now()
+	if _, err := c.Seal(s.within(15*time.Second), cf.ID, client.Flows(flows...)); err != nil {
+		t.Errorf("a seal of 1,500 flows: %v", err)
+	}
+	if _, err := c.Register(s.within(15*time.Second), client.Registration{Name: "after"}); err != nil {
+		follower := s.members[(slices.Index(s.members, leader)+1)%3]
+		t.Errorf("a registration: %v; the log of %s ends:\n%s", err, follower, lastLine(s.log(follower), "leader"))
+	}
+	t.Logf("%s led at the fault, %v ago", leader, time.Since(began).Round(time.Millisecond))
+	return hole.struck.Load()
 }
 
 func lastLine(text, with string) (last string) {
