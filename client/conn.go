@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"io"
@@ -12,23 +13,28 @@ import (
 	"time"
 )
 
+// maxFarewell is the longest write that may be a protocol's closing message, such as that of TLS.
+const maxFarewell = 64
+
 // A Conn is a connection that a Scope has made. It differs from other TCP connections in how it ends.
 //
 // Its server is shown a clean end only when the job has said that it has sent everything: by calling CloseWrite, or by
 // returning nil. Close does not say that, since a job also closes its connections when it fails. If the job fails or its
 // process dies first, the server gets a reset. So call CloseWrite if the job goes on to wait for what the server does at
-// the end of the stream, or makes thousands of connections.
+// the end of the stream, or makes thousands of connections. If its last write has failed, only CloseWrite ends it cleanly.
 type Conn struct {
 	*net.TCPConn
 	scope *Scope
-	// library says that a protocol library has it, which marks the ends of its own messages and never calls CloseWrite.
+	// library says that a protocol library may have it, which never calls CloseWrite.
 	library bool
 
-	heard     atomic.Bool // the job has read something
-	answered  atomic.Bool // and has written nothing since
-	whole     atomic.Bool // the job has called CloseWrite
-	abortive  atomic.Bool // the job has asked for a reset, with SetLinger(0)
-	closeOnce sync.Once
+	heard      atomic.Bool  // the job has read something
+	unanswered atomic.Int64 // how much it has written since
+	http       atomic.Bool  // its last write has been answered in HTTP, whose requests mark their own ends
+	cutShort   atomic.Bool  // its last write has failed
+	whole      atomic.Bool  // it has called CloseWrite
+	abortive   atomic.Bool  // it has asked for a reset, with SetLinger(0)
+	closeOnce  sync.Once
 }
 
 // resetOnClose makes the kernel reset a socket. Left alone, it would close those of a process that dies cleanly.
@@ -43,37 +49,58 @@ func closeCleanly(conn *net.TCPConn) error {
 	return errors.Join(conn.SetLinger(-1), conn.Close())
 }
 
-func (c *Conn) noteRead(n int64) {
-	if n > 0 {
-		c.heard.Store(true)
-		c.answered.Store(true)
+// noteRead takes in the beginning of what the job has read.
+func (c *Conn) noteRead(start []byte) {
+	c.heard.Store(true)
+	if c.unanswered.Swap(0) > 0 {
+		c.http.Store(bytes.HasPrefix(start, []byte("HTTP/1.")))
+	}
+}
+
+// noteWrite comes before the write, which its answer may overtake.
+func (c *Conn) noteWrite(length int) {
+	c.http.Store(false)
+	c.unanswered.Add(int64(length))
+}
+
+func (c *Conn) noteWritten(n int64, err error) {
+	if n > 0 || !errors.Is(err, net.ErrClosed) { // What comes after Close is no part of the stream.
+		c.cutShort.Store(err != nil)
 	}
 }
 
 // Read is as in TCP.
 func (c *Conn) Read(p []byte) (int, error) {
 	n, err := c.TCPConn.Read(p)
-	c.noteRead(int64(n))
+	if n > 0 {
+		c.noteRead(p[:n])
+	}
 	return n, err
 }
 
 // WriteTo is as in TCP.
 func (c *Conn) WriteTo(w io.Writer) (int64, error) {
 	n, err := c.TCPConn.WriteTo(w)
-	c.noteRead(n)
+	if n > 0 {
+		c.noteRead(nil)
+	}
 	return n, err
 }
 
 // Write is as in TCP.
 func (c *Conn) Write(p []byte) (int, error) {
-	c.answered.Store(false)
-	return c.TCPConn.Write(p)
+	c.noteWrite(len(p))
+	n, err := c.TCPConn.Write(p)
+	c.noteWritten(int64(n), err)
+	return n, err
 }
 
 // ReadFrom is as in TCP.
 func (c *Conn) ReadFrom(r io.Reader) (int64, error) {
-	c.answered.Store(false)
-	return c.TCPConn.ReadFrom(r)
+	c.noteWrite(maxFarewell + 1) // The length is not known yet.
+	n, err := c.TCPConn.ReadFrom(r)
+	c.noteWritten(n, err)
+	return n, err
 }
 
 // CloseWrite says that the job has sent everything, and shows the server a clean end at once.
@@ -91,15 +118,18 @@ func (c *Conn) SetLinger(seconds int) error {
 	return nil
 }
 
+// givenUp reports whether the connection must be reset, even if the job succeeds.
+func (c *Conn) givenUp() bool { return c.abortive.Load() || c.cutShort.Load() && !c.whole.Load() }
+
 // Close ends the job's use of the connection. Closing it with an answer unread breaks it, as in TCP.
 func (c *Conn) Close() error {
 	err := net.ErrClosed
 	c.closeOnce.Do(func() {
 		defer c.scope.forget(c)
 		switch {
-		case c.abortive.Load():
+		case c.givenUp():
 			err = c.TCPConn.Close()
-		case c.whole.Load(), c.library && c.answered.Load():
+		case c.whole.Load(), c.library && c.http.Load():
 			err = closeCleanly(c.TCPConn)
 		default:
 			err = c.withholdEnd()
@@ -137,13 +167,14 @@ func (c *Conn) awaitVerdict(kept net.Conn) bool {
 	job := c.scope.job
 	defer context.AfterFunc(job, func() { _ = kept.SetReadDeadline(time.Unix(1, 0)) })()
 	_, err := kept.Read(make([]byte, 1))
+	unanswered := c.unanswered.Load()
 	switch {
-	case err == io.EOF && (c.answered.Load() || c.library && c.heard.Load()):
-		// The server has given its last answer and hung up. TLS writes a closing message after that answer.
+	case err == io.EOF && c.heard.Load() && (unanswered == 0 || c.library && unanswered <= maxFarewell):
+		// The server has given its last answer and hung up. A library may write a closing message after that answer.
 		return true
 	case err == io.EOF, errors.Is(err, os.ErrDeadlineExceeded):
 		<-job.Done()
-		return context.Cause(job) == errSucceeded
+		return context.Cause(job) == errSucceeded && !c.givenUp() // Close may have interrupted a write.
 	}
 	return false // It is broken, or an answer has come that nobody will read.
 }

@@ -225,7 +225,8 @@ func (s *Scope) connect(host string, port uint16, library bool) (_ *Conn, err er
 }
 
 // DialContext is Connect for a library that takes a dialer, such as http.Transport. The coflow's context governs.
-// Such a library never calls CloseWrite, so its Close ends a connection at once if it has read an answer to its last write.
+// Such a library never calls CloseWrite, so its Close ends a connection at once if it has read an answer in HTTP/1 to its
+// last write. Otherwise the end is kept back, as Conn describes.
 func (s *Scope) DialContext(_ context.Context, _, address string) (net.Conn, error) {
 	host, digits, _ := net.SplitHostPort(address)
 	port, err := strconv.ParseUint(digits, 10, 16)
@@ -266,7 +267,7 @@ func (s *Scope) finish() error {
 	}
 	for conn := range s.open {
 		s.watchers.Go(func() {
-			if !conn.abortive.Load() {
+			if !conn.givenUp() {
 				_ = conn.CloseWrite() // the agent tells what became of a socket that is closed or broken
 				_, _ = io.Copy(io.Discard, conn)
 			}

@@ -8,6 +8,6 @@
 
 **Fix.** A socket remembers its files, and the block flushes them before it half-closes. A flush that fails resets the socket and fails the block. The agent confirms only what the server has read.
 
-**Cost.** None. The block cannot see the buffers of an object that has taken the socket over, such as a file of a TLS socket or asyncio's transport: the program must flush those (K16).
+**Cost.** None. The buffers of a TLS socket's file and of an asyncio writer were [mended later](more-ways-to-a-short-clean-end.md) (K16).
 
 **Tests.** `TestHowAPythonBlockEnds`, in the cases `bytes_in_a_sockets_file`, `success_means` and `a_server_that_hangs_up`.

@@ -13,7 +13,7 @@ or that asyncio closes, where no exception can be seen, keeps its end back until
 
 In Go nothing shows why `Close` was called. So only `CloseWrite`, or the job's returning nil, gives a clean end. We rejected a short grace after `Close`: a job that sends its parts side by side
 reports one part's failure only when the others are done, minutes later. A closed connection is let go earlier if the server has answered the last write and hung up, or if it came
-from `DialContext` and its last write has been answered. Otherwise HTTP clients would pile connections up.
+from `DialContext` and its last write has been answered in HTTP/1. Otherwise HTTP clients would pile connections up.
 
 **Cost.** `Scope.Connect` returns a `*client.Conn`, which embeds the `*net.TCPConn` that it used to return. A Go job that closes a connection and then waits for the server to see the end must call `CloseWrite` first,
 or it waits until its coflow is abandoned. At most 4,096 closed connections may wait for a job's end; then `Connect` fails and says why. A Python socket takes one more descriptor.

@@ -10,7 +10,7 @@ from pathlib import Path
 from typing import Any
 
 from ._agent import Agent, Deadline, Error, persist
-from ._connection import Connection
+from ._connection import Connection, files_of_all_sockets
 
 # After an exception the coflow is cancelled if that can be done in this time. Otherwise it expires.
 CANCEL_PATIENCE = 5.0
@@ -145,6 +145,10 @@ class Coflow:
         connections = self._end()
         if self._failure and not self._accept_broken:
             raise self._failure
+        if wrapped := [connection for connection in connections if connection.is_wrapped()]:
+            files = files_of_all_sockets()
+            for connection in wrapped:
+                connection.adopt(files)
         for step in Connection.half_close, Connection.finish:
             for connection in connections:
                 try:

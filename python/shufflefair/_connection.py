@@ -8,6 +8,9 @@ the program has shown that it has sent everything.
 from __future__ import annotations
 
 import contextlib
+import gc
+import glob
+import io
 import os
 import select
 import socket
@@ -15,6 +18,7 @@ import struct
 import sys
 import threading
 import weakref
+from multiprocessing import reduction
 from typing import Any
 
 from ._agent import ANSWER_TIMEOUT, Agent, Answer, Deadline, Error
@@ -35,6 +39,41 @@ def _in_a_task_of_asyncio() -> bool:
         return False
 
 
+def _a_child_holds(inode: int) -> bool:
+    """Reports whether a child of this process has a descriptor of a socket. In doubt it may have."""
+    try:
+        os.waitid(os.P_ALL, 0, os.WEXITED | os.WNOHANG | os.WNOWAIT)
+    except ChildProcessError:
+        return False
+    except AttributeError:
+        return True
+    lists = glob.glob("/proc/self/task/*/children")
+    children = []
+    for path in lists:
+        with contextlib.suppress(OSError), open(path) as file:  # A thread or a child may end at any time.
+            children += file.read().split()
+    for child in children:
+        for path in glob.glob(f"/proc/{child}/fd/*"):
+            with contextlib.suppress(OSError):
+                if os.readlink(path) == f"socket:[{inode}]":
+                    return True
+    return not lists
+
+
+def files_of_all_sockets() -> dict[int, list[tuple[socket.socket, Any]]]:
+    """Returns the process's sockets, each with a file that it has made for writing, by their descriptors.
+
+    Nothing but the garbage collector knows of the object with which TLS has taken a socket over.
+    """
+    files: dict[int, list[tuple[socket.socket, Any]]] = {}
+    for file in gc.get_objects():
+        if type(file) in (io.TextIOWrapper, io.BufferedWriter):
+            with contextlib.suppress(AttributeError, OSError, ValueError):  # It is closed, or no socket's.
+                if file.writable():
+                    files.setdefault(file.fileno(), []).append((getattr(file, "buffer", file).raw._sock, file))
+    return files
+
+
 class _Socket(socket.socket):
     """The program's descriptor. It tells its connection under what circumstances it is closed."""
 
@@ -45,6 +84,8 @@ class _Socket(socket.socket):
         self._whole = False
         self._abortive = False  # The program has asked for a reset.
         self._asynchronous = False
+        self._duplicated = False
+        self._cut_short = False  # The program has tried to send more than it has sent.
         self._handling = sys.exc_info()[1]  # A retry connects while an earlier exception is being handled.
 
     def makefile(self, *args: Any, **settings: Any) -> Any:
@@ -52,6 +93,34 @@ class _Socket(socket.socket):
         if file.writable():
             self.files.add(file)
         return file
+
+    def dup(self) -> Any:
+        self._duplicated = True
+        return super().dup()
+
+    def sendall(self, *args: Any) -> None:
+        try:
+            super().sendall(*args)
+        except OSError:  # Nobody knows how much of it was sent.
+            self._cut_short = True
+            raise
+
+    def send(self, data: Any, *args: Any) -> int:
+        if not self._asynchronous:
+            return super().send(data, *args)
+        self._cut_short = True  # asyncio keeps what the kernel does not take, and offers it again later.
+        sent = super().send(data, *args)
+        self._cut_short = sent < memoryview(data).nbytes
+        return sent
+
+    def sendmsg(self, buffers: Any, *args: Any) -> int:
+        if not self._asynchronous:
+            return super().sendmsg(buffers, *args)
+        buffers = list(buffers)
+        self._cut_short = True
+        sent = super().sendmsg(buffers, *args)
+        self._cut_short = sent < sum(memoryview(data).nbytes for data in buffers)
+        return sent
 
     def setblocking(self, flag: bool) -> None:
         super().setblocking(flag)
@@ -66,7 +135,7 @@ class _Socket(socket.socket):
 
     def shutdown(self, how: int) -> None:
         # Many programs call this on their way out, whatever has happened.
-        if how == socket.SHUT_RD or not self._reset_for(self._exception()):
+        if how == socket.SHUT_RD or not (self._reset_for(self._exception()) or self.reset_if_cut_short()):
             super().shutdown(how)
             self._whole = self._whole or how != socket.SHUT_RD
 
@@ -83,8 +152,12 @@ class _Socket(socket.socket):
             return
         if self._abortive:
             self.connection.reset_socket()
+        elif self._whole:
+            self.connection.close_cleanly()
+        elif self.reset_if_cut_short() or self._duplicated or self.connection.is_inherited():
+            return  # Another descriptor may go on writing, and nothing shows whether that will fail.
         # asyncio closes a socket in a callback or a finalizer, where nothing shows whether its task has failed.
-        elif self._whole or not self._asynchronous or _in_a_task_of_asyncio():
+        elif not self._asynchronous or _in_a_task_of_asyncio():
             self.connection.close_cleanly()
 
     def _exception(self) -> BaseException | None:
@@ -99,11 +172,30 @@ class _Socket(socket.socket):
         self.connection.reset_socket()
         return True
 
+    def reset_if_cut_short(self) -> bool:
+        if not self._cut_short or self._whole or self.connection is None:
+            return False
+        self.connection.why_reset = self.connection.why_reset or "it was reset, since its last write was cut short"
+        self.connection.reset_socket()
+        return True
+
     def close_at_once(self) -> None:
         """Closes the descriptor even if it has files that are open. Using them then fails."""
         descriptor = self.detach()
         if descriptor >= 0:
             os.close(descriptor)
+
+
+def _take_over(descriptor: Any) -> socket.socket:
+    return socket.socket(fileno=descriptor.detach())
+
+
+def _hand_over(s: _Socket) -> tuple[Any, ...]:
+    s._duplicated = True
+    return _take_over, (reduction.DupFd(s.fileno()),)
+
+
+reduction.register(_Socket, _hand_over)  # multiprocessing passes only plain sockets by itself.
 
 
 class Connection:
@@ -113,6 +205,7 @@ class Connection:
         self._target = f"{request['host']}:{request['port']}"
         self._owner = os.getpid()
         self._lock = threading.RLock()  # The garbage collector may close a file at any point.
+        self._wrapped_files: list[tuple[socket.socket, Any]] = []
         self.why_reset = ""
         self.withheld = False
         """The program has closed the socket without showing that it had sent everything."""
@@ -142,7 +235,6 @@ class Connection:
             return
         with self._lock, contextlib.suppress(OSError), contextlib.closing(self._kept):
             self._kept.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, CLEAN)
-            self._kept.shutdown(socket.SHUT_WR)  # A forked process may hold it open.
 
     def reset_socket(self) -> None:
         """If another descriptor holds the socket open, the reset comes when that is closed or the coflow is cancelled."""
@@ -153,6 +245,16 @@ class Connection:
     def reset(self) -> None:
         self.reset_socket()
         self._events.close()
+
+    def is_inherited(self) -> bool:
+        return os.getpid() == self._owner and _a_child_holds(self._identity.st_ino)
+
+    def is_wrapped(self) -> bool:
+        """Reports whether another object has taken the program's descriptor over, and still has it."""
+        return self.socket.fileno() < 0 and not self._program_has_closed()
+
+    def adopt(self, files: dict[int, list[tuple[socket.socket, Any]]]) -> None:
+        self._wrapped_files = files.get(self._descriptor, [])
 
     def _program_has_closed(self) -> bool:
         """Asks the kernel, since another object may have taken the descriptor over, as that of TLS does."""
@@ -174,6 +276,7 @@ class Connection:
         if not self._program_has_closed():
             return False
         if self._server_has_answered_and_hung_up():
+            self._send_end()
             self.close_cleanly()
         self.withheld = self._kept.fileno() >= 0
         poll = select.poll()
@@ -183,19 +286,25 @@ class Connection:
     def half_close(self, deadline: Deadline) -> None:
         """Sends what the socket's files still hold, and then the end."""
         waiting_for = f"the connection to {self._target} does not take the last bytes"
-        for file in list(self.socket.files):
+        for owner, file in [(self.socket, file) for file in self.socket.files] + self._wrapped_files:
             if file.closed:
                 continue
             timeout = deadline.remaining(waiting_for)
             try:
-                self.socket.settimeout(timeout)
+                owner.settimeout(timeout)
                 file.flush()
             except OSError as error:
                 self.reset_socket()
                 deadline.remaining(waiting_for)
                 raise Error("client_failed", f"a file of the connection to {self._target} lost bytes: {error}") from None
+        if self.socket.reset_if_cut_short():
+            return
+        self._send_end()
         if self._program_has_closed():
             self.close_cleanly()
+
+    def _send_end(self) -> None:
+        """Ends the stream even if a forked process holds the socket open."""
         with self._lock, contextlib.suppress(OSError):  # It may be closed, or broken, which the agent will tell.
             self._kept.shutdown(socket.SHUT_WR)
 
@@ -208,7 +317,8 @@ class Connection:
         except Error as error:
             self.reset_socket()
             deadline.remaining(waiting_for)
-            raise Error(error.code, f"the connection to {self._target} broke: {self.why_reset or error.message}") from None
+            why = f"{self.why_reset} ({error.message})" if self.why_reset else error.message
+            raise Error(error.code, f"the connection to {self._target} broke: {why}") from None
         finally:
             self._events.close()
         self.close_cleanly()

@@ -8,6 +8,7 @@ import contextlib
 import gc
 import multiprocessing
 import os
+import pickle
 import queue
 import socket
 import struct
@@ -16,6 +17,7 @@ import sys
 import threading
 import time
 import unittest
+from multiprocessing import reduction
 
 import shufflefair
 
@@ -287,6 +289,85 @@ class Endings(unittest.TestCase):
                 file = socket.socket(fileno=c.connect("h1", PORT).detach()).makefile("wb")
                 file.write(bytes(1000))
             self.assertEqual(outcomes.get(timeout=30), "a clean end after 1000 bytes")
+
+    def test_bytes_in_a_wrapped_sockets_text_file_are_sent(self):
+        outcomes = self.serve(read_to_the_end)
+        with self.client.coflow() as c:
+            file = socket.socket(fileno=c.connect("h1", PORT).detach()).makefile("w")
+            file.write("hello")
+        self.assertEqual(outcomes.get(timeout=30), "a clean end after 5 bytes")
+
+    def test_bytes_in_an_asyncio_writer_are_sent_or_missed(self):
+        size = 12_000_000  # more than a socket takes at once
+        writers = []
+
+        async def send(s, flush):
+            _, writer = await asyncio.open_connection(sock=s)
+            writers.append(writer)
+            writer.write(bytes(size))
+            writer.close()
+            if flush:
+                await writer.wait_closed()
+
+        outcomes = self.serve(read_to_the_end)
+        with self.client.coflow() as c:
+            asyncio.run(send(c.connect("h1", PORT), flush=True))
+        self.assertEqual(outcomes.get(timeout=30), f"a clean end after {size} bytes")
+        with self.assertRaisesRegex(shufflefair.Error, "cut short"), self.client.coflow() as c:
+            s = c.connect("h1", PORT)
+            s.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, 1 << 16)
+            asyncio.run(send(s, flush=False))
+        self.assertEqual(outcomes.get(timeout=30), "reset")
+
+    def test_a_send_that_timed_out_ends_in_a_reset(self):
+        """The job notes the error and raises it later, so none is in flight when it closes the socket."""
+        closed = threading.Event()
+        outcomes = self.serve(lambda connection: closed.wait() and read_to_the_end(connection))
+        with self.assertRaisesRegex(OSError, "disk"), self.client.coflow() as c:
+            with c.connect("h1", PORT) as s, contextlib.suppress(socket.timeout):
+                s.settimeout(0.5)
+                s.sendall(bytes(200_000_000))
+            closed.set()
+            outcome = outcomes.get(timeout=30)
+            raise OSError("the disk has failed")
+        self.assertEqual(outcome, "reset")
+
+    def test_closing_one_descriptor_leaves_the_others_their_stream(self):
+        """A program that hands a socket on closes its own copy at once. Each way returns the rest of the upload."""
+
+        def a_duplicate(s):
+            copy = s.dup()
+            return lambda: (copy.sendall(bytes(5)), copy.close())
+
+        def a_command(s):
+            command = subprocess.Popen(["cat"], stdin=subprocess.PIPE, stdout=s)
+            return lambda: command.communicate(bytes(5))
+
+        def a_fork(s):
+            forking = multiprocessing.get_context("fork")
+            go = forking.Event()
+            child = forking.Process(target=lambda: go.wait() and s.sendall(bytes(5)))
+            child.start()
+            return lambda: (go.set(), child.join())
+
+        def a_pickle(s):
+            copy = pickle.loads(reduction.ForkingPickler.dumps(s))  # as for a worker of a pool
+            return lambda: (copy.sendall(bytes(5)), copy.close())
+
+        outcomes = self.serve(read_to_the_end)
+        for way in a_duplicate, a_command, a_fork, a_pickle:
+            for fails, want in (False, "a clean end after 10 bytes"), (True, "reset"):
+                with self.subTest(way.__name__, fails=fails):
+                    with contextlib.suppress(ValueError), self.client.coflow() as c:
+                        with c.connect("h1", PORT) as s:
+                            s.sendall(bytes(5))
+                            go_on = way(s)
+                        with contextlib.suppress(OSError):
+                            go_on()
+                        time.sleep(0.3)  # A clean end would reach the server before the coflow is cancelled.
+                        if fails:
+                            raise ValueError
+                    self.assertEqual(outcomes.get(timeout=30), want)
 
 
 if __name__ == "__main__":

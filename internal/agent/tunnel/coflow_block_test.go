@@ -24,7 +24,6 @@ func TestHowAPythonBlockEnds(t *testing.T) {
 	testenv.Long(t)
 	testenv.Need(t, "python3")
 	t.Parallel()
-	const unseenBuffer = "bytes_in_a_wrapped_sockets_file_are_sent_or_missed"
 	for _, name := range []string{
 		"an_exception_inside_the_sockets_own_with_resets_it",
 		"a_job_that_is_terminated_resets_its_sockets",
@@ -40,12 +39,13 @@ func TestHowAPythonBlockEnds(t *testing.T) {
 		"a_retry_needs_the_jobs_word",
 		"a_forked_process_that_exits_leaves_the_block_alone",
 		"wrapped_sockets_in_turn_hold_few_files",
-		unseenBuffer,
+		"bytes_in_a_wrapped_sockets_file_are_sent_or_missed",
+		"bytes_in_a_wrapped_sockets_text_file_are_sent",
+		"bytes_in_an_asyncio_writer_are_sent_or_missed",
+		"a_send_that_timed_out_ends_in_a_reset",
+		"closing_one_descriptor_leaves_the_others_their_stream",
 	} {
 		t.Run(name, func(t *testing.T) {
-			if name == unseenBuffer && testenv.ExpectedToFail(t, testenv.Bug{ID: "K16", Symptom: "a clean end after 0 bytes", Parallel: true}) {
-				return
-			}
 			t.Parallel()
 			b := newTestbed(t)
 			must(b.job.Cancel(b.ctx, b.coflow.ID, "not needed"))

@@ -72,6 +72,59 @@ func TestHowGosCoflowFails(t *testing.T) {
 	}
 }
 
+// An answer to one piece of an upload does not make the upload whole.
+func TestAFailedGoJobResetsAConnectionThatHasBeenAnswered(t *testing.T) {
+	t.Parallel()
+	b := newTestbed(t)
+	target := b.listen(allowedPort)
+	for name, exchange := range map[string]func(near net.Conn, far *net.TCPConn){
+		"acknowledged its part": func(near net.Conn, far *net.TCPConn) {
+			must(far.Write([]byte{1}))
+			must(near.Read(make([]byte, 1)))
+		},
+		"said no more than its greeting": func(_ net.Conn, far *net.TCPConn) { must(0, far.CloseWrite()) },
+	} {
+		arrived := make(chan error, 1)
+		_, _ = b.job.Coflow(b.ctx, "", func(s *client.Scope) error {
+			near, far := b.sendPart(s, target)
+			exchange(near, far)
+			go func() { _, err := io.ReadAll(far); arrived <- err }()
+			near.Close()
+			time.Sleep(300 * time.Millisecond) // A clean end would reach the server in this time.
+			return errJob
+		})
+		if err := <-arrived; !errors.Is(err, syscall.ECONNRESET) {
+			t.Errorf("a server that had %s read to %v, want a reset", name, err)
+		}
+	}
+}
+
+// The job goes on, and may succeed. Its first server must not take the part for the whole.
+func TestGosCoflowResetsAConnectionWhoseLastWriteFailed(t *testing.T) {
+	t.Parallel()
+	b := newTestbed(t)
+	target := b.listen(allowedPort)
+	for _, closes := range []bool{true, false} {
+		arrived := make(chan error, 1)
+		must(b.job.Coflow(b.ctx, "", func(s *client.Scope) error {
+			near, far := b.sendPart(s, target)
+			go func() { _, err := io.ReadAll(far); far.Close(); arrived <- err }()
+			must(0, near.SetWriteDeadline(time.Now()))
+			if _, err := near.Write(make([]byte, part)); err == nil {
+				t.Error("a write after the deadline gave no error")
+			}
+			if closes {
+				near.Close()
+			}
+			s.AcceptBroken()
+			return nil
+		}))
+		if err := <-arrived; !errors.Is(err, syscall.ECONNRESET) {
+			t.Errorf("with Close %v, the server read to %v, want a reset", closes, err)
+		}
+	}
+}
+
 func TestGosCoflowResetsWhenItsProcessIsKilled(t *testing.T) {
 	const agentVariable = "TEST_DOOMED_JOBS_AGENT"
 	if agent := os.Getenv(agentVariable); agent != "" {
