@@ -1,10 +1,14 @@
 package consensus_test
 
 import (
+	"cmp"
 	"fmt"
 	"testing"
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/consensus"
 )
 
@@ -70,7 +74,7 @@ func TestSlowDisksElectALeader(t *testing.T) {
 	for _, size := range []int{3, 5} {
 		for _, lag := range []time.Duration{600, 1200, 1900} {
 			for fast := range 3 {
-				t.Run(fmt.Sprint(size, " members, ", lag, " ms, ", fast, " fast"), func(t *testing.T) {
+				t.Run(fmt.Sprint(size, " members, ", int(lag), " ms, ", fast, " fast"), func(t *testing.T) {
 					err := play(size, 1, func(w *world) {
 						all := w.byRole()
 						for _, m := range all[fast:] {
@@ -86,6 +90,58 @@ func TestSlowDisksElectALeader(t *testing.T) {
 					}
 				})
 			}
+		}
+	}
+}
+
+// The guard waits out only VoteWindow, so no vote may count for longer, however often its candidate asks again.
+func TestAVoteCountsOnlyWithinItsWindow(t *testing.T) {
+	// Of five members, three are left. So a candidate needs the votes of both others.
+	elects := func(delay func(w *world, vote *consensus.Message) time.Duration) (elected bool) {
+		err := play(5, 1, func(w *world) {
+			w.intercept = func(m *consensus.Message) time.Duration {
+				if m.Raft.GetType() != raftpb.MsgVoteResp {
+					return 0
+				}
+				return delay(w, m)
+			}
+			for _, m := range w.byRole()[:2] {
+				m.Kill()
+			}
+			elected = w.commits(30 * time.Second)
+		})
+		if err != nil {
+			t.Error(err)
+		}
+		return elected
+	}
+	for lag, counts := range map[time.Duration]bool{consensus.VoteWindow * 6 / 10: true, consensus.VoteWindow * 11 / 10: false} {
+		early := map[uint64]string{} // by term, who voted first
+		oneIsLate := func(_ *world, vote *consensus.Message) time.Duration {
+			term := vote.Raft.GetTerm()
+			early[term] = cmp.Or(early[term], vote.From.Name)
+			if early[term] == vote.From.Name {
+				return 0
+			}
+			return lag
+		}
+		if elects(oneIsLate) != counts {
+			t.Errorf("a vote that takes %v should count: %v", lag, counts)
+		}
+
+		clear(early)
+		voted := map[uint64]coflow.Time{}
+		oneFallsSilent := func(w *world, vote *consensus.Message) time.Duration {
+			term := vote.Raft.GetTerm()
+			if early[term] == "" {
+				early[term], voted[term] = vote.From.Name, w.now
+			} else if early[term] == vote.From.Name || w.now < voted[term]+lag {
+				return -1
+			}
+			return 0
+		}
+		if elects(oneFallsSilent) != counts {
+			t.Errorf("a vote that waits %v for the next should count: %v", lag, counts)
 		}
 	}
 }
