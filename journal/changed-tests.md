@@ -151,3 +151,18 @@ Torture seeds 500511 (`--scale 250`) and 520130 (`--scale 2500`) were false alar
 **The replacement of the test of a spoilt byte** differs from the one that [was reviewed](a-test-took-good-bytes-for-wrong.md) only in the names of packages and of one type.
 
 **The outside audit** came into `test/audit` with no change to a check, limit, load or fault. It gained build tags, and 45 statements moved from the header of an `if` to the line before it.
+
+## The log and the disks: an independent reader
+
+The bugs' tests in `test/members`, `test/disks` and `internal/consensus` were compared with their originals. No limit, timing, load or seed differs.
+
+| test | verdict |
+| --- | --- |
+| `TestAnEmptyDiskOfAOnceLoneMemberMakesNoSecondCluster` | **It had come to test nothing, and was replaced.** It skipped itself once a lone member refused an unlisted newcomer. It now lists the newcomers, and runs the old fault with the old timing: with the first configuration put back, and without `roster.json`. With both it fails, which is C21. |
+| `TestDamageIsATornWriteOnlyInTheLastFrame` | Stricter. Every old case is still there, with the mark as a crash leaves it. |
+| `FuzzOpen` | Equal. Without a salt, its frames still pass the checksum. |
+| `TestHorizonFrom`, `TestAJumpOfTheClockExpiresNothing` | Equal: only a call changed. |
+| The proxy of `TestALeaderThatCannotReplicateGivesWay` | Equal, and the check that the fault struck is stricter. But that check would fail if a busy machine moved the leadership just before the fault. Such a run shows nothing, so it is now repeated, up to five times. Any other failure ends the test. |
+
+Twelve bugs were planted in the fixes: in the memo, the configured members, the mark, the salt, the search for later frames, a lost end, the lone leader's read, giving way and the votes. Ten were caught.
+The two that let a vote count after its window were not, so `TestAVoteCountsOnlyWithinItsWindow` was added, which catches both.
