@@ -22,6 +22,7 @@ const maxFarewell = 64
 // returning nil. Close does not say that, since a job also closes its connections when it fails. If the job fails or its
 // process dies first, the server gets a reset. So call CloseWrite if the job goes on to wait for what the server does at
 // the end of the stream, or makes thousands of connections. If its last write has failed, only CloseWrite ends it cleanly.
+// The same goes for Close and CloseWrite of a tls.Conn on top of it.
 type Conn struct {
 	*net.TCPConn
 	scope *Scope
@@ -34,7 +35,9 @@ type Conn struct {
 	cutShort   atomic.Bool  // its last write has failed
 	whole      atomic.Bool  // it has called CloseWrite
 	abortive   atomic.Bool  // it has asked for a reset, with SetLinger(0)
-	closeOnce  sync.Once
+
+	farewell  atomic.Pointer[[]byte] // the closing message of TLS, while it is kept back
+	closeOnce sync.Once
 }
 
 // resetOnClose makes the kernel reset a socket. Left alone, it would close those of a process that dies cleanly.
@@ -89,6 +92,11 @@ func (c *Conn) WriteTo(w io.Writer) (int64, error) {
 
 // Write is as in TCP.
 func (c *Conn) Write(p []byte) (int, error) {
+	c.sendFarewell(c.TCPConn)
+	if isClosingTLS(p) {
+		c.farewell.Store(new(bytes.Clone(p)))
+		return len(p), nil
+	}
 	c.noteWrite(len(p))
 	n, err := c.TCPConn.Write(p)
 	c.noteWritten(int64(n), err)
@@ -97,6 +105,7 @@ func (c *Conn) Write(p []byte) (int, error) {
 
 // ReadFrom is as in TCP.
 func (c *Conn) ReadFrom(r io.Reader) (int64, error) {
+	c.sendFarewell(c.TCPConn)
 	c.noteWrite(maxFarewell + 1) // The length is not known yet.
 	n, err := c.TCPConn.ReadFrom(r)
 	c.noteWritten(n, err)
@@ -105,6 +114,7 @@ func (c *Conn) ReadFrom(r io.Reader) (int64, error) {
 
 // CloseWrite says that the job has sent everything, and shows the server a clean end at once.
 func (c *Conn) CloseWrite() error {
+	c.sendFarewell(c.TCPConn)
 	err := c.TCPConn.CloseWrite()
 	if err == nil {
 		c.whole.Store(true)
@@ -154,6 +164,7 @@ func (c *Conn) withholdEnd() error {
 	go func() {
 		defer c.scope.withheld.Add(-1)
 		if c.awaitVerdict(kept) {
+			c.sendFarewell(kept)
 			_ = closeCleanly(kept.(*net.TCPConn)) // the agent tells what became of it
 		} else {
 			_ = kept.Close()
@@ -171,6 +182,7 @@ func (c *Conn) awaitVerdict(kept net.Conn) bool {
 	switch {
 	case err == io.EOF && c.heard.Load() && (unanswered == 0 || c.library && unanswered <= maxFarewell):
 		// The server has given its last answer and hung up. A library may write a closing message after that answer.
+		c.farewell.Store(nil) // Nobody would read it.
 		return true
 	case err == io.EOF, errors.Is(err, os.ErrDeadlineExceeded):
 		<-job.Done()

@@ -137,7 +137,7 @@ Each entry says how one bug showed, what caused it, how it was fixed and which t
 ### Clients and commands
 
 - [A failed job ended its streams cleanly (K1)](a-failed-job-ended-its-streams-cleanly.md)
-- [More ways in which a block ended a part cleanly (K16, K20 to K22)](more-ways-to-a-short-clean-end.md)
+- [More ways in which a block ended a part cleanly (K15, K16, K20 to K22)](more-ways-to-a-short-clean-end.md)
 - [A block succeeded with bytes unsent or unread (K2)](a-block-succeeded-with-bytes-unsent.md)
 - [A Spark task that read on another thread hung (K3)](a-task-on-another-thread-hung.md)
 - [A silent server stalled Spark for ten minutes (K4)](a-silent-server-stalled-spark.md)

@@ -17,6 +17,6 @@ from `DialContext` and its last write has been answered in HTTP/1. Otherwise HTT
 
 **Cost.** `Scope.Connect` returns a `*client.Conn`, which embeds the `*net.TCPConn` that it used to return. A Go job that closes a connection and then waits for the server to see the end must call `CloseWrite` first,
 or it waits until its coflow is abandoned. At most 4,096 closed connections may wait for a job's end; then `Connect` fails and says why. A Python socket takes one more descriptor.
-A Python program that ends a whole stream inside an `except` clause gets a reset and an error. What a library writes on its way out, such as TLS's closing message from Go's `tls.Conn.Close`, still arrives (K15).
+A Python program that ends a whole stream inside an `except` clause gets a reset and an error. [More cases](more-ways-to-a-short-clean-end.md) were mended later.
 
 **Tests.** `TestHowAPythonBlockEnds`, `TestGosCoflowResetsWhatAFailedJobHasClosed`, `TestHowGosCoflowFails`, `TestGosCoflowResetsWhenItsProcessIsKilled` and `TestGosCoflowLetsGoOfConnectionsThatHaveTheirAnswers` in `internal/agent/tunnel`.

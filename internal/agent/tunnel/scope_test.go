@@ -160,9 +160,8 @@ func TestGosCoflowResetsWhenItsProcessIsKilled(t *testing.T) {
 }
 
 func TestAFailedGoJobEndsNoTLSStreamCleanly(t *testing.T) {
-	if testenv.ExpectedToFail(t, testenv.Bug{ID: "K15", Symptom: "read a clean end after a part", Parallel: true}) {
-		return
-	}
+	testenv.Long(t)
+	t.Parallel()
 	b := newTestbed(t)
 	target := b.listen(allowedPort)
 	certified := httptest.NewTLSServer(nil)
@@ -186,6 +185,57 @@ func TestAFailedGoJobEndsNoTLSStreamCleanly(t *testing.T) {
 	if <-arrived == nil {
 		t.Error("the server read a clean end after a part of the data")
 	}
+}
+
+// A strict server takes a stream for whole only if TLS's closing message has come.
+func TestAGoJobThatSucceedsEndsItsTLSStreams(t *testing.T) {
+	t.Parallel()
+	b := newTestbed(t)
+	target := b.listen(allowedPort)
+	certified := httptest.NewTLSServer(nil)
+	defer certified.Close()
+	for _, version := range []uint16{tls.VersionTLS12, tls.VersionTLS13} {
+		for _, atOnce := range []bool{false, true} {
+			arrived := make(chan error, 1)
+			go func() {
+				far := b.own(must(target.Accept()))
+				defer far.Close()
+				got, err := io.ReadAll(tls.Server(endless{far}, certified.TLS))
+				if len(got) != part {
+					err = errors.Join(err, io.ErrShortWrite)
+				}
+				arrived <- err
+			}()
+			must(b.job.Coflow(b.ctx, "", func(s *client.Scope) error {
+				conn := tls.Client(must(s.Connect("h1", allowedPort)), &tls.Config{InsecureSkipVerify: true, MaxVersion: version})
+				must(conn.Write(make([]byte, part)))
+				if atOnce {
+					must(0, conn.CloseWrite())
+					arrived <- <-arrived
+				}
+				must(0, conn.Close())
+				time.Sleep(300 * time.Millisecond)
+				if !atOnce && len(arrived) > 0 {
+					t.Errorf("%s: the server saw the end before the job had returned", tls.VersionName(version))
+				}
+				return nil
+			}))
+			if err := <-arrived; err != nil {
+				t.Errorf("%s, with CloseWrite %v: %v", tls.VersionName(version), atOnce, err)
+			}
+		}
+	}
+}
+
+// An endless connection takes TCP's end for an error.
+type endless struct{ net.Conn }
+
+func (c endless) Read(p []byte) (int, error) {
+	n, err := c.Conn.Read(p)
+	if err == io.EOF {
+		err = io.ErrUnexpectedEOF
+	}
+	return n, err
 }
 
 func TestGosCloseWriteEndsAConnectionAtOnce(t *testing.T) {
