@@ -15,6 +15,7 @@ import (
 	"strconv"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/shufflefair/shufflefair/internal/net/compat"
@@ -80,8 +81,9 @@ func (c *Client) registerOrWithdraw(ctx context.Context, r Registration) (Coflow
 	}
 	brief, cancel := context.WithTimeout(context.WithoutCancel(ctx), cancelTimeout)
 	defer cancel()
-	if cf.ID == 0 { // The registration may have taken effect, and its answer been lost.
-		cf, _ = c.Find(brief, r.Tenant, r.Name)
+	if _, refused := errors.AsType[*Refusal](err); cf.ID == 0 && !refused {
+		// The registration may have taken effect, or may yet. Repeating it settles that, where looking for it would not.
+		cf, _ = c.TryRegister(brief, r)
 	}
 	if cf.ID != 0 {
 		withdrawn, _ := c.Cancel(brief, cf.ID, "the job gave up waiting")
@@ -177,7 +179,7 @@ func (c *Client) hostName(ctx context.Context) (string, error) {
 
 // Connect returns a connection to a port on another host, whose bytes in both directions belong to the coflow. The
 // host is given by its name in the cluster, its address or its DNS name. If the server refuses, the first read or
-// write fails.
+// write fails, or at times Connect itself.
 func (s *Scope) Connect(host string, port uint16) (*Conn, error) { return s.connect(host, port, false) }
 
 func (s *Scope) connect(host string, port uint16, library bool) (_ *Conn, err error) {
@@ -199,7 +201,9 @@ func (s *Scope) connect(host string, port uint16, library bool) (_ *Conn, err er
 		return nil, err
 	}
 	dialled, err := (&net.Dialer{Control: resetOnClose}).DialContext(s.ctx, "tcp", net.JoinHostPort(listening.Host, strconv.Itoa(listening.Port)))
-	if err != nil {
+	if errors.Is(err, syscall.ECONNRESET) { // The connection was made, and broke before the dial had returned.
+		return nil, whyBroken(events, err)
+	} else if err != nil {
 		return nil, err
 	}
 	conn := &Conn{TCPConn: dialled.(*net.TCPConn), scope: s, library: library}
@@ -222,6 +226,16 @@ func (s *Scope) connect(host string, port uint16, library bool) (_ *Conn, err er
 		}
 	})
 	return conn, nil
+}
+
+// whyBroken returns the agent's word on a connection that has been reset, or else symptom.
+func whyBroken(events *json.Decoder, symptom error) error {
+	for range 2 { // It may first say that it has accepted the connection.
+		if _, err := nextEvent(events); err != nil {
+			return err
+		}
+	}
+	return symptom
 }
 
 // DialContext is Connect for a library that takes a dialer, such as http.Transport. The coflow's context governs.

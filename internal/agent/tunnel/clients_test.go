@@ -48,7 +48,13 @@ func TestTheGoClientsCoflow(t *testing.T) {
 			t.Errorf("coflow %s is %v, want %v", name, got.State, want)
 		}
 	}
-	_, err := b.job.Coflow(b.ctx, "refused", func(s *client.Scope) error { return must(s.Connect("h1", allowedPort)).Close() })
+	_, err := b.job.Coflow(b.ctx, "refused", func(s *client.Scope) error {
+		conn, err := s.Connect("h1", allowedPort) // The refusal can overtake the dial.
+		if err != nil {
+			return err
+		}
+		return conn.Close()
+	})
 	if broken, _ := errors.AsType[*client.TunnelError](err); broken == nil || broken.Code != "target_failed" {
 		t.Errorf("with no server: %v", err)
 	}

@@ -18,6 +18,7 @@ import (
 
 	"github.com/shufflefair/shufflefair/client"
 	"github.com/shufflefair/shufflefair/internal/lab/cluster"
+	"github.com/shufflefair/shufflefair/internal/lab/fault"
 	"github.com/shufflefair/shufflefair/internal/sys/testenv"
 )
 
@@ -236,6 +237,28 @@ func (c endless) Read(p []byte) (int, error) {
 		err = io.ErrUnexpectedEOF
 	}
 	return n, err
+}
+
+// The leader stands still for longer than the job waits, and then finds the registration among its requests.
+func TestGosCoflowWithdrawsARegistrationThatIsStillOnItsWay(t *testing.T) {
+	testenv.Long(t)
+	t.Parallel()
+	b := newTestbed(t)
+	for range 10 {
+		resume := must(b.Inject(b.ctx, fault.PauseLeader, 0))
+		resumed := make(chan error, 1)
+		time.AfterFunc(400*time.Millisecond, func() { resumed <- resume() })
+		ctx, cancel := context.WithTimeout(b.ctx, 200*time.Millisecond)
+		_, _ = b.job.Coflow(ctx, "", func(*client.Scope) error { return errJob })
+		cancel()
+		must(0, <-resumed)
+	}
+	must(b.job.Cancel(b.ctx, b.coflow.ID, "not needed"))
+	for _, cf := range must(b.job.List(b.ctx, client.Filter{})) {
+		if !cf.State.Ended() {
+			t.Errorf("coflow %d is still %v", cf.ID, cf.State)
+		}
+	}
 }
 
 func TestGosCloseWriteEndsAConnectionAtOnce(t *testing.T) {
