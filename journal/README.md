@@ -166,6 +166,11 @@ Each entry says how one bug showed, what caused it, how it was fixed and which t
 - [Accept waited for ever on a cancelled coflow (S10)](accept-waited-on-a-cancelled-coflow.md)
 - [A killed recv left a hidden file (S11)](a-killed-recv-left-a-hidden-file.md)
 - [Completion ended a retry whose receiver listened (A15)](completion-ended-a-listeners-retry.md)
+- [A kill let a delivered attempt be delivered again (S12)](a-kill-let-an-attempt-be-delivered-again.md)
+- [Flows timed out while they waited at the meter (S20)](flows-timed-out-at-the-meter.md)
+- [One tenant's aborts made a host forget another's (S21)](aborts-were-charged-to-the-first-tenant.md)
+- [Most aborts of a wide task were not repeated (S22)](a-wide-tasks-aborts-were-not-repeated.md)
+- [A writer forgot a reader that had no number (S23)](a-writer-forgot-a-reader-without-a-number.md)
 
 ### The log and the disks
 

@@ -6,7 +6,7 @@
 
 **Cause.** The abort was sent once. A reader that has not met its writer does not know whom to ask.
 
-**Fix.** The sending agent keeps each tenant's last 4,096 aborts of flows with no acknowledged byte, until their coflows end. It sends them again within a second of each lost link. The writer's client [repeats its abort](a-restart-forgot-that-a-flow-was-doomed.md) to a new agent.
+**Fix.** The sending agent keeps each tenant's last 4,096 aborts ([now more](a-wide-tasks-aborts-were-not-repeated.md)) of flows with no acknowledged byte, until their coflows end. It sends them again within a second of each lost link. The writer's client [repeats its abort](a-restart-forgot-that-a-flow-was-doomed.md) to a new agent.
 
 **Cost.** Up to about 1 MB for each tenant. A dead host is dialled once a second while such an abort is kept for it.
 

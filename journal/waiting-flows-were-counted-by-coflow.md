@@ -10,7 +10,8 @@
 
 **Cost.** A tenant may have 100,000 flows waiting on a host in all, where each of its coflows had a limit of its own.
 
-**Still unexplained.** With the agents under the race detector, and three such clusters on three cores, the other tenant's flows failed in all six runs, the control's too: the receiving host "has not answered for 1m0s".
-Probably the overloaded link breaks, and her flows are opened again behind 100,000 others each time. A smaller burst at [the meter](aborts-starved-other-tenants.md) has not been tried. The test's agents now run without the detector.
+**Under the race detector.** With the agents built that way, and several such clusters on two or three cores, the other tenant's flows fail, the control's too: the receiving host "has not answered for 1m0s".
+An independent reader saw the same at `089a240`, so [the meter](aborts-starved-other-tenants.md) is not the cause. The starved agent does not read its link for 1.5 s, and the kernel gives the link up. All flows are then opened again,
+which starves it further, until even handshakes time out. The review had run this test without the detector, and its agents now always do.
 
 **Tests.** `TestOneTenantsWaitingFlowsDoNotAbortAnothers` in `test/streams`, and `TestOneTenantsWaitingFlowsAbortNoOthers` in `test/hostile`.

@@ -6,7 +6,6 @@ import (
 
 	"github.com/shufflefair/shufflefair/client"
 	"github.com/shufflefair/shufflefair/internal/lab/fault"
-	"github.com/shufflefair/shufflefair/internal/sys/testenv"
 )
 
 // A task dies after its last byte, and its coflow completes before the retry has reached the host.
@@ -50,9 +49,6 @@ func TestAListenerTakesARetryOfACompleteCoflow(t *testing.T) {
 
 // A job runs both tasks again, and forgets to raise the attempt. Meanwhile both agents have been killed.
 func TestADeliveredAttemptIsNotDeliveredAgain(t *testing.T) {
-	if testenv.ExpectedToFail(t, testenv.Bug{ID: "S12", Symptom: "was delivered again", Sometimes: true}) {
-		return
-	}
 	s := newSite(t)
 	ticket := s.register("ann").Ticket
 	runTasks := func() error {

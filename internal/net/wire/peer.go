@@ -120,7 +120,7 @@ type Message struct {
 
 	// These are in Open and Resume alone.
 	Reader coflow.Reader // in Resume, the flow's reader; in Open, the one that an earlier Resume has named
-	Tenant coflow.Tenant // in Open: the receiver sees no ticket until the flow has a reader
+	Tenant coflow.Tenant // in Open and AbortSend: the receiver sees no ticket until the flow has a reader
 
 	Text string // in Open, a header for the receiving agent, such as a tunnel's target; in an abort, the reason
 }

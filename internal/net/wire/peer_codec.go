@@ -29,13 +29,13 @@ const (
 //	36  Offset, Bytes, Ready, Want, Reserved, Busiest, Share, Clock, Echo
 //
 // A receiver's messages have Base and Counted in the places of Ready and Want. Resume has Incarnation in that of Bytes.
-// The body of Open and of Resume starts with Reader and Tenant.
+// The body of Open, Resume and AbortSend starts with Reader and Tenant.
 const PeerHeader = 100
 
 // partiesSize is the length of Reader and Tenant.
 const partiesSize = 12
 
-func (k Kind) namesParties() bool { return k == Open || k == Resume }
+func (k Kind) namesParties() bool { return k == Open || k == Resume || k == AbortSend }
 
 // Size is the length of m's frame, without any payload.
 func (m *Message) Size() int {

@@ -40,11 +40,12 @@ func (h *Host) sendAbort(now coflow.Time, to coflow.Host, kind wire.Kind, key co
 	if !h.spendSpare(now, wire.PeerHeader+len(err.Error())) {
 		err = brief(err)
 	}
-	h.transmitAbort(now, to, kind, key, err)
+	h.transmitAbort(now, to, kind, key, 0, err)
 }
 
-func (h *Host) transmitAbort(now coflow.Time, to coflow.Host, kind wire.Kind, key coflow.FlowKey, err error) {
-	h.message = wire.Message{Key: key, Kind: kind, Bytes: coflow.Bytes(causeNumber(err)), Text: err.Error()}
+// transmitAbort needs the tenant only if the peer may never have heard of the flow.
+func (h *Host) transmitAbort(now coflow.Time, to coflow.Host, kind wire.Kind, key coflow.FlowKey, tenant coflow.Tenant, err error) {
+	h.message = wire.Message{Key: key, Kind: kind, Tenant: tenant, Bytes: coflow.Bytes(causeNumber(err)), Text: err.Error()}
 	h.transmit(now, to, h.peer(to), &h.message, nil)
 }
 
@@ -69,6 +70,7 @@ type senderAbort struct {
 // pastAborts are each tenant's latest aborts, oldest first, until their coflows end.
 type pastAborts struct {
 	abortsOf   map[coflow.Tenant][]*senderAbort
+	allKept    int
 	nextRepeat coflow.Time
 }
 
@@ -76,7 +78,7 @@ type pastAborts struct {
 func (h *Host) tellAbort(now coflow.Time, out *Outbound, err error) {
 	a := &senderAbort{peer: out.Peer, key: out.Key, coflow: out.coflow, err: brief(err), sentAt: now}
 	if h.spendSpare(now, wire.PeerHeader+len(err.Error())) {
-		h.transmitAbort(now, out.Peer, wire.AbortSend, out.Key, err)
+		h.transmitAbort(now, out.Peer, wire.AbortSend, out.Key, out.Tenant(), err)
 	} else {
 		h.queueAbort(a)
 	}
@@ -88,7 +90,10 @@ func (h *Host) tellAbort(now coflow.Time, out *Outbound, err error) {
 		h.abortsOf = map[coflow.Tenant][]*senderAbort{}
 	}
 	kept := append(h.abortsOf[out.Tenant()], a)
-	h.abortsOf[out.Tenant()] = kept[max(len(kept)-maxPastAborts, 0):]
+	excess := max(len(kept)-max(abortsPool-h.allKept, pastAbortsReserve), 0)
+	clear(kept[:excess])
+	h.abortsOf[out.Tenant()] = kept[excess:]
+	h.allKept += 1 - excess
 }
 
 // repeatAborts sends those aborts again whose link has since been lost, and forgets those of ended coflows.
@@ -105,6 +110,7 @@ func (h *Host) repeatAborts(now coflow.Time) {
 				h.queueAbort(a)
 			}
 		}
+		h.allKept -= len(h.abortsOf[tenant]) - len(kept)
 		h.abortsOf[tenant] = kept
 		if len(kept) == 0 {
 			delete(h.abortsOf, tenant)

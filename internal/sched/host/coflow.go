@@ -47,6 +47,7 @@ type portCoflow struct {
 	wire.PortCoflow // as it is reported
 	gated           gate.Coflow
 	outcomes        outcomes
+	regainedAt      map[coflow.Host]coflow.Time // when a flow that had lost that peer last heard from it again
 
 	// During a review these two gather the next values of Stalled and Waiting.
 	stalling uint32
@@ -68,6 +69,13 @@ func (h *Host) coflowOf(now coflow.Time, id coflow.ID) *hostCoflow {
 		c.activeAt = now
 	}
 	return c
+}
+
+// hearTenant takes a sender's word for whose coflow it is, so that what it costs here counts against that tenant.
+func (c *hostCoflow) hearTenant(tenant coflow.Tenant) {
+	if !c.ticketed {
+		c.ticket.Tenant = tenant
+	}
 }
 
 // coflowFor finds or adds a ticket's coflow, and makes it known to the gates. A ticket of another life gets a coflow

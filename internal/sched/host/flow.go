@@ -93,6 +93,29 @@ func (h *Host) MissedBefore(now coflow.Time, e end, gone time.Duration) {
 	}
 }
 
+// hear notes a message from the flow's other end.
+func (f *flow) hear(now coflow.Time) {
+	if f.lostAt != coflow.Never {
+		p := &f.coflow.ports[f.side]
+		if p.regainedAt == nil {
+			p.regainedAt = map[coflow.Host]coflow.Time{}
+		}
+		p.regainedAt[f.Peer] = now
+	}
+	f.lostAt = coflow.Never
+	f.heard = true
+}
+
+// timedOut reports whether a flow's other end has been missing for too long. Very many flows on a slow port take longer
+// than that to pass the meter, so none is given up while others of its coflow are still coming back from that host.
+func (h *Host) timedOut(now coflow.Time, f *flow) bool {
+	if now-f.lostAt < h.config.PeerTimeout {
+		return false
+	}
+	at, regained := f.coflow.ports[f.side].regainedAt[f.Peer]
+	return !regained || now-at >= min(catchUpGap, h.config.PeerTimeout)
+}
+
 // Tenant is the tenant whose flow it is.
 func (f *flow) Tenant() coflow.Tenant { return f.coflow.ticket.Tenant }
 

@@ -161,7 +161,7 @@ func (h *Host) sendNotice(now coflow.Time, n notice) {
 			return
 		}
 		h.spend(now, wire.PeerHeader+len(a.err.Error()))
-		h.transmitAbort(now, a.peer, wire.AbortSend, a.key, a.err)
+		h.transmitAbort(now, a.peer, wire.AbortSend, a.key, a.coflow.ticket.Tenant, a.err)
 	} else if out := n.trickle; out != nil {
 		out.trickling = false
 		if !out.ended && out.heldUpTo > 0 {

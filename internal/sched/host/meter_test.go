@@ -83,3 +83,107 @@ func TestAFlowThatWasLongMissedGoesOnIfItsOtherEndIsBack(t *testing.T) {
 	s.run(ms)
 	s.wantEnd(0, first, nil)
 }
+
+// On so slow a port it takes twice the time-out to open the flows again, and both hosts are there all along.
+func TestNoFlowTimesOutWhileItsCoflowIsBeingOpenedAgain(t *testing.T) {
+	const capacity, flows = coflow.Mbps, 2000
+	for name, restarted := range map[string]int{"the link breaks": -1, "the sender restarts": 0, "the receiver restarts": 1} {
+		t.Run(name, func(t *testing.T) {
+			s := newTestNet(t, 2)
+			slowDown := func(a *testHost) {
+				a.lease(func(l *wire.Lease) { l.Capacity, l.Settings.Lease = capacity, time.Minute })
+			}
+			key := func(id int) coflow.FlowKey { return coflow.FlowKey{Coflow: first.Coflow, Flow: coflow.FlowID(id)} }
+			for id := range flows {
+				out := s.flow(key(id), 0, 1, 0, coflow.MB)
+				s.hosts[0].Supply(s.now, out, 0, false)
+			}
+			s.run(10 * ms)
+			s.breakLink(0, 1)
+			if restarted >= 0 {
+				s.hosts[restarted].start()
+			}
+			slowDown(s.hosts[0])
+			for id := range flows {
+				var err error
+				switch restarted {
+				case 0:
+					_, err = s.hosts[0].TakeOver(s.now, ticket, key(id), 1, 0, "")
+				case 1:
+					var in *Inbound
+					in, err = s.hosts[1].Attach(s.now, ticket, key(id), 0, coflow.MB)
+					s.hosts[1].ExpectSender(in, 0)
+					s.hosts[1].ExpectWriter(s.now, in, 1)
+				}
+				if err != nil {
+					t.Fatal(err)
+				}
+			}
+			s.run(8 * time.Second)
+			for _, a := range s.hosts {
+				for key, err := range a.ends {
+					t.Fatalf("on host %d %d flows have ended, %v with: %v", a.id, len(a.ends), key, err)
+				}
+			}
+			s.hosts[1].paused = true
+			s.breakLink(0, 1)
+			s.run(s.hosts[0].config.PeerTimeout + time.Second)
+			if n := len(s.hosts[0].ends); n != flows {
+				t.Errorf("only %d flows have ended with a host that stays away", n)
+			}
+		})
+	}
+}
+
+// The receiver has no ticket of the flood's coflow, and no Open of it ever comes.
+func TestOneTenantsAbortsMakeNobodyForgetAnothers(t *testing.T) {
+	s := newTestNet(t, 2)
+	a := s.hosts[0]
+	abort := func(t coflow.Ticket, id coflow.FlowID) {
+		out, err := a.Open(s.now, t, coflow.FlowKey{Coflow: t.Coflow, Flow: id}, 1, 0, "")
+		if err != nil {
+			s.t.Fatal(err)
+		}
+		a.AbortSend(s.now, out, strings.Repeat("x", 2000))
+	}
+	abort(ticket, first.Flow)
+	s.run(ms)
+	for id := range coflow.FlowID(30_000) {
+		abort(coflow.Ticket{Coflow: 8, Tenant: 2, Weight: 1}, id)
+		if id%1000 == 0 {
+			s.run(100 * ms)
+		}
+	}
+	if _, err := s.hosts[1].Attach(s.now, ticket, first, 0, coflow.MB); !errors.Is(err, ErrAborted) {
+		t.Errorf("the reader of a flow that was aborted got %v", err)
+	}
+}
+
+// A wide task fails while one of its receivers is out of reach, and a flood has taken all the room that it may.
+func TestTheAbortsOfAWideTaskAreAllRepeated(t *testing.T) {
+	for name, c := range map[string]struct{ flood, flows coflow.FlowID }{"alone": {0, 20_000}, "beside a flood": {110_000, 4000}} {
+		t.Run(name, func(t *testing.T) {
+			s := newTestNet(t, 3)
+			a := s.hosts[0]
+			for id := range c.flood {
+				out, err := a.Open(s.now, coflow.Ticket{Coflow: 8, Tenant: 2, Weight: 1}, coflow.FlowKey{Coflow: 8, Flow: id}, 2, 0, "")
+				if err != nil {
+					t.Fatal(err)
+				}
+				a.AbortSend(s.now, out, "")
+			}
+			s.run(time.Second)
+			for id := range c.flows {
+				a.AbortSend(s.now, s.flow(coflow.FlowKey{Coflow: first.Coflow, Flow: id}, 0, 1, 10, coflow.MB), "the task failed")
+			}
+			if kept := len(a.abortsOf[2]); kept > abortsPool {
+				t.Errorf("%d of the flood's aborts are kept", kept)
+			}
+			s.breakLink(0, 1)
+			s.run(2 * inquiryPeriod)
+			if n := len(s.hosts[1].ends); n != int(c.flows) {
+				t.Errorf("%d of %d readers were told", n, c.flows)
+			}
+		})
+	}
+}

@@ -314,9 +314,7 @@ func (h *Host) takeSenderState(now coflow.Time, in *Inbound, m *wire.Message) {
 // hearOpen links a flow to its sender, or refuses it.
 func (h *Host) hearOpen(now coflow.Time, peer coflow.Host, m *wire.Message) {
 	c := h.coflowOf(now, m.Key.Coflow)
-	if !c.ticketed {
-		c.ticket.Tenant = m.Tenant
-	}
+	c.hearTenant(m.Tenant)
 	writer := coflow.Writer(m.Bytes)
 	if in := h.inbound.byKey[m.Key]; in != nil && !in.Writer.Differs(writer) {
 		h.ExpectReader(now, m.Key, m.Reader)
@@ -348,8 +346,7 @@ func (h *Host) hearOpen(now coflow.Time, peer coflow.Host, m *wire.Message) {
 	in.Peer = peer
 	in.Header = m.Text
 	in.phase = senderLinked
-	in.lostAt = coflow.Never
-	in.heard = true
+	in.hear(now)
 	in.Writer = cmp.Or(in.Writer, writer)
 	h.takeSenderState(now, in, m)
 	if in.hasReader() {
@@ -385,8 +382,10 @@ func (h *Host) answerOpen(now coflow.Time, in *Inbound, sameOffset bool) {
 func (h *Host) hearAbort(now coflow.Time, peer coflow.Host, in *Inbound, m *wire.Message) {
 	err := abortError(m)
 	if in == nil { // A reader may still come for the flow, and must be told.
-		past := &h.coflowOf(now, m.Key.Coflow).ports[coflow.Ingress].outcomes
+		c := h.coflowOf(now, m.Key.Coflow)
+		past := &c.ports[coflow.Ingress].outcomes
 		if _, known := past.find(m.Key); !known {
+			c.hearTenant(m.Tenant)
 			past.add(m.Key, outcome{peer: peer, err: err})
 		}
 	} else if !in.opened() || in.Peer == peer {
@@ -401,7 +400,7 @@ func (h *Host) reviewReceiver(now coflow.Time) {
 			in.orphanedFor += gate.ReviewPeriod
 		}
 		switch {
-		case now-in.lostAt >= h.config.PeerTimeout && !in.finished:
+		case h.timedOut(now, &in.flow) && !in.finished:
 			h.failInbound(now, in, fmt.Errorf("%w: it has not come back for %v", ErrPeerLost, h.config.PeerTimeout))
 		case !in.hasReader() && in.orphanedFor > readerTimeout:
 			h.failInbound(now, in, fmt.Errorf("%w: its agent restarted, and the reader did not come back within %v", ErrPeerLost, readerTimeout))

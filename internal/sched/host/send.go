@@ -320,8 +320,7 @@ func (h *Host) hearInquiry(now coflow.Time, peer coflow.Host, key coflow.FlowKey
 
 // takeReceiverState notes what a receiver tells in every message.
 func (h *Host) takeReceiverState(now coflow.Time, out *Outbound, m *wire.Message) {
-	out.lostAt = coflow.Never
-	out.heard = true
+	out.hear(now)
 	out.stalled = m.Flags&wire.Stalled != 0
 	h.gates[coflow.Egress].Hear(now, &out.gated, m.Reserved, m.Share)
 	h.hearBusiest(out.coflow, m.Busiest)
@@ -356,7 +355,7 @@ func (h *Host) reviewSender(now coflow.Time) {
 			h.failOutbound(now, out, fmt.Errorf("%w: %w", ErrPeerLost, out.unreachable))
 			return
 		}
-		if now-out.lostAt >= h.config.PeerTimeout {
+		if h.timedOut(now, &out.flow) {
 			h.failOutbound(now, out, fmt.Errorf("%w: it has not answered for %v", ErrPeerLost, h.config.PeerTimeout))
 			return
 		}

@@ -86,6 +86,8 @@ const (
 	missingAfter = time.Second
 	// lastChance is how long a new agent waits for a flow's other end, however long earlier ones have.
 	lastChance = 10 * time.Second
+	// catchUpGap is how long the time-out of a coflow's lost flows is put off by each that comes back from the same host.
+	catchUpGap = 10 * time.Second
 	// inquiryPeriod is how often a receiver whose flow has lost its link asks whether the sender still has the flow.
 	inquiryPeriod = time.Second
 	// linger is how long an ended coflow is remembered, and how long one end of a late retry waits for the other.
@@ -106,6 +108,6 @@ const (
 	briefReason = 150
 	// A tenant may have as many aborts waiting as it leaves of abortsPool, and at least abortsReserve.
 	abortsPool, abortsReserve = 100_000, 1000
-	// maxPastAborts is how many of a tenant's aborts are kept to be sent again.
-	maxPastAborts = 4096
+	// The same goes for those that are kept to be sent again, with this reserve.
+	pastAbortsReserve = 4096
 )
