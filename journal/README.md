@@ -220,6 +220,7 @@ Each entry says how one bug showed, what caused it, how it was fixed and which t
 - 2027-01-05 [G5: A reader that woke began its coflow's wait afresh](a-waking-reader-began-the-wait-afresh.md)
 - 2027-01-05 [G6: A crowded host probed too late for a slow path](a-crowded-host-probed-too-late.md)
 - 2027-01-05 [G7: A healthy path of 10 ms was graded faulty](a-healthy-path-was-graded-faulty.md)
+- 2027-01-05 [G9: A resting coflow kept the old policy's threshold](a-resting-coflow-kept-an-old-threshold.md)
 
 ### Counts and endings of coflows
 
@@ -230,6 +231,8 @@ Each entry says how one bug showed, what caused it, how it was fixed and which t
 - 2027-01-05 [N7: A speculative reader that left during a restart failed its coflow](a-reader-that-left-in-a-restart-failed-its-coflow.md)
 - 2027-01-05 [N9: Renewing a key voided saved acknowledgements](a-renewal-voided-saved-acknowledgements.md)
 - 2027-01-05 [N11: Each failover restarted the idle time-out](each-failover-restarted-the-idle-time-out.md)
+- 2027-01-05 [N12: A slow reader's coflow was abandoned while it read](a-slow-reader-was-abandoned.md)
+- 2027-01-05 [N13: A slow sync let a success go unsaved](a-slow-sync-let-a-success-go-unsaved.md)
 
 ### Tests
 

@@ -8,7 +8,7 @@ The outside audit called it A6.
 **Cause.** An agent wrote its acknowledgements to disk only when it stopped in good order, or after half a second with no leader.
 
 **Fix.** An agent appends each acknowledgement to its file before it tells the task of the success. A goroutine does that in batches, without the agent's lock. It does not sync, since the page cache outlives a kill and the other agent covers a loss of power.
-If the disk does not answer within 100 ms, tasks go on without it until it does.
+If the disk does not answer within [a second](a-slow-sync-let-a-success-go-unsaved.md), tasks go on without it until it does.
 
 **What remains.** If both hosts lose power or their disks before a leader has heard, the coflow still fails, with that reason. Only a sync before every success could narrow that further.
 

@@ -29,8 +29,9 @@ const (
 	// acksFormat and the host's identity go into each checksum, so that the file counts only here and in this format.
 	acksFormat = "shufflefair acknowledgements 4"
 	acksPeriod = 250 * time.Millisecond
-	// acksPatience is how long tasks wait for a disk that does not answer. No others wait until it has.
-	acksPatience = 100 * time.Millisecond
+	// acksPatience is how long tasks wait for a disk that does not answer. No others wait until it has. An append may
+	// have to follow a rewrite, so this covers two syncs of a busy disk.
+	acksPatience = time.Second
 	// unansweredAfter is more than two heartbeats, and than most failovers.
 	unansweredAfter = 500 * time.Millisecond
 	// The file is written anew, without the coflows that have ended, when it has doubled and grown by acksSlack.

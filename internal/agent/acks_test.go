@@ -4,6 +4,7 @@ import (
 	"os"
 	"syscall"
 	"testing"
+	"time"
 )
 
 func TestATornRecordHidesNoLaterAcknowledgement(t *testing.T) {
@@ -43,5 +44,26 @@ func TestAHungDiskHoldsUpNoFlow(t *testing.T) {
 	to := b.client(1)
 	for id := range 20 {
 		b.transfer(from, to, "h1", id, 10)
+	}
+}
+
+// The disk takes as long as two syncs do when it is busy.
+func TestASuccessWaitsForASlowDisk(t *testing.T) {
+	const delay = 400 * time.Millisecond
+	b := newTestbed(t, 2)
+	a := b.agents[0]
+	path := a.acksPath()
+	b.expect(syscall.Mkfifo(path, 0o600), nil)
+	b.expect(os.Link(path, path+".pipe"), nil)
+	began := time.Now()
+	opened := make(chan *os.File)
+	time.AfterFunc(delay, func() { opened <- must(os.OpenFile(path+".pipe", os.O_RDWR, 0)) })
+	b.transfer(b.client(0), b.client(1), "h1", 0, 10)
+	took := time.Since(began)
+	replaced := must(os.Stat(path)).Mode().IsRegular() // as it is once no leader has answered for a while
+	pipe := <-opened
+	t.Cleanup(func() { pipe.Close() })
+	if took < delay && !replaced {
+		t.Errorf("the writer heard of its success after %v, when nothing had been saved", took)
 	}
 }

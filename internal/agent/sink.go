@@ -170,7 +170,9 @@ func (k *sink) handle(m *wire.Local, _ *bufchain.Chain) error {
 		if m.Op == wire.OpPassedOn {
 			k.in.ReaderIsUnseen(a.now)
 		}
-		if m.Op != wire.OpTaken {
+		if m.Op == wire.OpTaken {
+			a.core.StillReading(a.now, k.in)
+		} else {
 			a.core.Answered(a.now, k.in, k.read)
 		}
 	case m.Op == wire.OpMissing:

@@ -59,6 +59,10 @@ type socket struct {
 	written    atomic.Uint64 // how many bytes the program has been sent
 	taken      atomic.Uint64 // how many of them it is known to have read
 	noting     atomic.Bool   // noteLater has a timer running
+
+	// noteLater tells the flow that was last given to the program whenever taken has passed told.
+	flow atomic.Pointer[stream.Reader]
+	told atomic.Uint64
 }
 
 // newSocket turns keep-alives off for a program on this host, whose kernel reports its death. They would only reset the
@@ -101,6 +105,7 @@ func (s *socket) checkNotReset() error {
 
 // copyFrom gives the program a whole flow.
 func (s *socket) copyFrom(in *stream.Reader) error {
+	s.flow.Store(in)
 	in.Forwards(func() bool {
 		unread, seen := s.hasUnread()
 		in.SetBlind(!seen)

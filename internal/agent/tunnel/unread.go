@@ -99,5 +99,8 @@ func (s *socket) noteLater() {
 		if s.noteTaken() != errHidden {
 			s.noteLater()
 		}
+		if in, taken := s.flow.Load(), s.taken.Load(); in != nil && s.told.Swap(taken) < taken {
+			in.ProgramHasRead()
+		}
 	})
 }

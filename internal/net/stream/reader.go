@@ -29,6 +29,7 @@ type Reader struct {
 	reported coflow.Bytes  // how much had been read when the agent was last told
 	stride   coflow.Bytes  // how much more is read before the next report
 	whole    bool          // held is the flow's size
+	takenAt  time.Time     // when OpTaken was last sent, or else when the flow was opened
 
 	// The agent asks from time to time whether the application is reading. See answer.
 	asked   bool
@@ -50,6 +51,7 @@ func (s *Session) Receive(ctx context.Context, flow Flow, explicit bool) (*Reade
 
 func (s *Session) receive(ctx context.Context, r *Reader, flow Flow, how wire.Start) (*Reader, error) {
 	r.id = 1 + rand.N[coflow.Reader](math.MaxUint64)
+	r.takenAt = time.Now()
 	if err := s.open(ctx, r, flow, how); err != nil {
 		return nil, err
 	}
@@ -174,15 +176,32 @@ func (r *Reader) await() error {
 	return io.EOF
 }
 
-// consumed follows each read, and tells the agent once a stride has been read.
+// consumed follows each read, and tells the agent once a stride has been read, or at least once in a takenPeriod.
 func (r *Reader) consumed() {
 	stride := max(r.stride, 1)
 	if r.forwardedUnread != nil && r.bytes.Len() == 0 {
 		stride = min(stride, PromptAck)
 	}
-	if !r.whole && r.held-coflow.Bytes(r.bytes.Len())-r.reported >= stride {
+	if !r.whole && r.held-coflow.Bytes(r.bytes.Len())-r.reported >= stride || time.Since(r.takenAt) >= takenPeriod {
+		r.sendTaken()
+	}
+}
+
+// takenPeriod is how often a slow reader shows that it still reads, which keeps its coflow from being abandoned.
+const takenPeriod = time.Second
+
+func (r *Reader) sendTaken() {
+	if !r.over && !r.confirmed {
+		r.takenAt = time.Now()
 		r.send(r.report(wire.Local{Op: wire.OpTaken}), nil)
 	}
+}
+
+// ProgramHasRead is for a reader that Forwards. It says that the program has taken more of what was passed on to it.
+func (r *Reader) ProgramHasRead() {
+	r.mu.Lock()
+	defer r.unlock()
+	r.sendTaken()
 }
 
 // While the agent waits for an answer, a reader that forwards its bytes polls whether they have been read. The gap

@@ -62,6 +62,8 @@ type HostCoflow struct {
 	Ports  [2]PortCoflow // by side
 	// StillFor is how long none of its flows has opened, moved or ended here. Only a full report has it.
 	StillFor time.Duration
+	// Read says that a reader has taken bytes from its buffer since the last report, while none have moved on the ports.
+	Read bool
 }
 
 // A PortCoflow is one coflow's state on one port.

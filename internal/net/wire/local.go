@@ -51,7 +51,8 @@ const (
 	// OpFlush, from a writer, asks to be told when all bytes up to Offset have left the host. To a writer, it says that
 	// they have.
 	OpFlush
-	// OpTaken says that the reader holds the flow up to Offset, and that the last Bytes of that are unread.
+	// OpTaken says that the reader holds the flow up to Offset, and that the last Bytes of that are unread. It also
+	// shows that the application still reads, so a slow one sends it about once a second.
 	OpTaken
 	// OpConfirm says that the application has taken the last byte.
 	OpConfirm

@@ -43,7 +43,9 @@ func (f *Flow) Joined() bool { return f.coflow != nil }
 func (g *Gate) Join(f *Flow, c *Coflow, t coflow.Ticket, key coflow.FlowKey, offset coflow.Bytes) {
 	if len(c.flows) == 0 {
 		c.tenant = g.tenant(t)
-		c.queue = min(c.queue, g.terms.Rules.Lowest()) // The policy may have changed while the coflow had no flows here.
+		// The policy and its thresholds may have changed while the coflow had no flows here.
+		c.queue = min(c.queue, g.terms.Rules.Lowest())
+		g.demote(c)
 		g.coflows = append(g.coflows, c)
 	}
 	c.flows = append(c.flows, f)

@@ -85,3 +85,17 @@ func TestFlowsFinishWhateverSettingsChangeUnderThem(t *testing.T) {
 		}
 	}
 }
+
+// The fair policy has one queue, which no coflow ever leaves. No leader places a standing coflow, nor any at the floor.
+func TestACoflowThatIsBetweenFlowsGetsTheNewPolicysThresholds(t *testing.T) {
+	s := newTestNet(t, 2)
+	s.changePolicy(coflow.Fair)
+	s.hosts[0].AbortSend(s.now, s.flow(first, 0, 1, coflow.MB, coflow.MB), "a test")
+	s.run(ms)
+	s.changePolicy(coflow.Default)
+	out := s.flow(coflow.FlowKey{Coflow: first.Coflow, Flow: 1}, 0, 1, coflow.GB, coflow.GB)
+	s.run(time.Second)
+	if out.gated.Queue() == 0 {
+		t.Errorf("after %d bytes the coflow is still in the top queue", out.offset)
+	}
+}

@@ -12,6 +12,9 @@ import (
 // sharePeriod is how often a report carries the tenants' shares.
 const sharePeriod = time.Second
 
+// readsMatterAfter is how long a coflow's ports must have been still before the leader is told that it is being read.
+const readsMatterAfter = time.Second / 2
+
 // A reporter makes a host's reports. A report has only what has changed since the last, unless it is a full one.
 type reporter struct {
 	changed      []*hostCoflow     // those that belong in the next report
@@ -58,6 +61,16 @@ func (h *Host) markRankChanged(now coflow.Time, c *hostCoflow) {
 		h.reportBy(h.pace.Urgent(now))
 	case demoted && contended, now-c.since >= Heartbeat, h.terms.Rules.IsCentral():
 		h.reportBy(h.pace.Change(now))
+	}
+}
+
+// StillReading says that a flow's application has taken bytes. A slow one can take minutes to make room for more, and
+// its coflow must not pass for abandoned meanwhile.
+func (h *Host) StillReading(now coflow.Time, in *Inbound) {
+	if c := in.coflow; now-c.stirredAt >= readsMatterAfter {
+		c.stirredAt = now
+		c.read = true
+		h.markChanged(c)
 	}
 }
 
@@ -122,7 +135,7 @@ func (h *Host) report(now coflow.Time) {
 			continue
 		}
 		row := wire.HostCoflow{
-			Coflow: c.id, Held: c.holds > 0 || c.tallies.queued > 0,
+			Coflow: c.id, Held: c.holds > 0 || c.tallies.queued > 0, Read: c.read,
 			Ports: [2]wire.PortCoflow{c.ports[0].PortCoflow, c.ports[1].PortCoflow},
 		}
 		if h.full {
@@ -144,6 +157,7 @@ func (h *Host) report(now coflow.Time) {
 	}
 	for _, c := range h.changed {
 		c.changed = false
+		c.read = false
 		c.grown = [2]bool{}
 	}
 	clear(h.changed)

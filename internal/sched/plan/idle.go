@@ -8,9 +8,9 @@ import (
 	"github.com/shufflefair/shufflefair/internal/net/wire"
 )
 
-// A coflow is abandoned once no flow has opened, moved or finished for its idle time-out. That time runs on across
-// failovers: checkpoints say how much of it has passed, and full reports say how long each host has seen nothing, in
-// case the coflow has stirred since. Time without a leader does not count.
+// A coflow is abandoned once no flow has opened, moved or finished for its idle time-out. A flow also moves while its
+// reader works through a buffer. That time runs on across failovers: checkpoints say how much of it has passed, and full
+// reports say how long each host has seen nothing, in case the coflow has stirred since. Time without a leader does not count.
 
 // Idleness is how long leaders have seen a coflow do nothing.
 type Idleness struct {
