@@ -210,6 +210,11 @@ Each entry says how one bug showed, what caused it, how it was fixed and which t
 - 2027-01-05 [D5: A host with useless credentials could not join again](useless-credentials-kept-a-host-out.md)
 - 2027-01-05 [D6: The directory in the safe stopped working after a year](the-directory-in-the-safe-expired.md)
 - 2027-01-05 [D9: A running command did not follow `ca.pem`](a-command-did-not-follow-its-authority.md)
+- 2027-01-05 [X20, X21: A cluster got its disks back, and the agents ignored it](a-cluster-got-its-disks-back-and-was-ignored.md)
+- 2027-01-05 [X23, X24: Estimates of decoded sizes crowded out large seals](estimates-crowded-out-large-seals.md)
+- 2027-01-05 [X26: The agents' port closed the cluster's own connections](the-agents-port-closed-the-clusters-own-connections.md)
+- 2027-01-05 [X27: Forged JWTs slowed forwarded calls](forged-jwts-slowed-forwarded-calls.md)
+- 2027-01-05 [X28: One bad address spoilt other hosts' moves](one-bad-address-spoilt-all-moves.md)
 
 ### Scheduling
 

@@ -11,3 +11,4 @@
 **Cost.** None.
 
 **Tests.** `TestAStrangerCannotFillTheLog` in `test/hostile`.
+Its request is compressed, and is now refused for that alone. `TestAStrangersUncompressedRenewalsCannotFillTheLog` is the one that fails without the clipping.

@@ -166,3 +166,16 @@ The bugs' tests in `test/members`, `test/disks` and `internal/consensus` were co
 
 Twelve bugs were planted in the fixes: in the memo, the configured members, the mark, the salt, the search for later frames, a lost end, the lone leader's read, giving way and the votes. Ten were caught.
 The two that let a vote count after its window were not, so `TestAVoteCountsOnlyWithinItsWindow` was added, which catches both.
+
+## Identity and security, by an independent reader
+
+The tests of `test/hostile`, `test/scale` and of lives and late calls were compared line by line with the review's originals. No limit, load or timing has changed.
+
+| change | verdict |
+| --- | --- |
+| `test/hostile` runs its nodes without the race detector, and some of its tests in parallel. | Equal for the limits on memory, which were set without the detector. Races in the nodes under these attacks go unseen. |
+| It encodes its frames with `wire.Local`. | Equal. The attacks set the same fields. |
+| `TestADeposedLeaderGivesNoTicketForARevokedToken` finds its process before the timer starts. | Equal. |
+| Calls of `Lead` name a life. | Equal. Epochs and terms are as they were. |
+| The soak runs only if `SOAK` is set, and `TestPollingKeepsThePromises` always. | Stricter: both were skipped by default. |
+| Unchanged, but weakened by another fix: `TestAStrangerCannotFillTheLog` passes without its own, since compressed requests are refused. | An uncompressed relative was added, which fails without it. |

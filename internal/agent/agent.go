@@ -73,6 +73,7 @@ type Agent struct {
 	payload   bufchain.Chain // scratch: that frame's payload
 
 	epoch        uint64      // the highest that the agent has heard of
+	overruled    uint64      // the highest epoch that a leader's word has replaced; no ticket leads back to it
 	leadersLife  coflow.Life // that of the newest leader
 	directory    directory
 	links        [2]map[coflow.Host]*link // by side
@@ -205,6 +206,7 @@ func (a *Agent) newControlClient(saved wire.Directory) *control.Client {
 			a.lock()
 			defer a.stepAndUnlock()
 			a.leadersLife = life
+			a.overruled = max(a.overruled, a.epoch)
 			a.epoch = epoch // The newest leader's word counts for more than a saved directory's.
 			a.enterLife(life, epoch)
 		},

@@ -32,7 +32,7 @@ func (a *Agent) enterLife(life coflow.Life, epoch uint64) {
 
 // checkLife refuses a ticket of another life. A ticket may also be the first that the agent hears of a new one.
 func (a *Agent) checkLife(t coflow.Ticket) error {
-	if began := uint64(t.Life); began > a.epoch {
+	if began := uint64(t.Life); began > max(a.epoch, a.overruled) {
 		a.enterLife(t.Life, began)
 	}
 	if t.Life.Differs(a.core.Life()) {

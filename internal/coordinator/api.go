@@ -51,6 +51,8 @@ type apiServer struct {
 	bodies   *budget.Pool // bytes of those requests, and of calls on the fast path
 	frames   *budget.Pool // bytes of long frames of package rpc
 	slots    sync.Map     // net.Conn to *connlimit.Slot
+
+	strangersBodies *budget.Pool // instead of bodies, for callers with no known token
 }
 
 // A call is what the server has found out about a request.
@@ -75,6 +77,7 @@ func newAPIServer(c *Coordinator) *apiServer {
 	a.requests = budget.NewPool(0, 0)
 	a.refusals = budget.NewPool(8192, 256)
 	a.bodies = budget.NewPool(maxBodies, 2*apiv1.MaxRequest)
+	a.strangersBodies = budget.NewPool(maxStrangersBodies, 2*apiv1.MaxRequest)
 	a.frames = budget.NewPool(maxBodies, 2*apiv1.MaxRequest)
 	a.resize(len(c.node.Hosts))
 	options := []connect.HandlerOption{

@@ -16,6 +16,7 @@ import (
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"github.com/shufflefair/shufflefair/internal/auth/trust"
 	"github.com/shufflefair/shufflefair/internal/coordinator/registry"
@@ -36,6 +37,8 @@ const (
 	maxWrites = 1024
 
 	maxAnonymousBody = 32 << 10 // enough to join, or to renew a certificate
+	// maxStrangersBodies is to callers with no known token what maxBodies is to the others, whose room they must not take.
+	maxStrangersBodies = 16 << 20
 )
 
 var errTooLong = connect.NewError(connect.CodeResourceExhausted, fmt.Errorf("the request is too long: send at most %d bytes", apiv1.MaxRequest))
@@ -101,6 +104,9 @@ func (a *apiServer) bound(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	body := &bodyClaim{claim: a.bodies.Claim(caller), vouched: known || invited}
+	if !body.vouched {
+		body.claim = a.strangersBodies.Claim(caller)
+	}
 	defer body.close()
 	defer awaitWindow(w, r)
 	if !body.fit(int(min(r.ContentLength, size))) {
@@ -174,7 +180,19 @@ func decodedSize(part []byte, inJSON bool) int {
 	return len(part) + elements*elementSize
 }
 
-// A bodyClaim covers the largest that a call has held: its request as sent, that request decoded, or its response.
+// elementsIn counts the elements of a request's lists. No request has lists within lists.
+func elementsIn(m protoreflect.Message) (elements int) {
+	for field, value := range m.Range {
+		if field.IsList() {
+			elements += value.List().Len()
+		} else if field.Kind() == protoreflect.MessageKind && !field.IsMap() {
+			elements += elementsIn(value.Message())
+		}
+	}
+	return elements
+}
+
+// A bodyClaim covers the largest that a call holds: its request as sent, that request decoded, or its response.
 type bodyClaim struct {
 	mu      sync.Mutex // A forwarded request's body is read by another goroutine, even after the handler returns.
 	claim   budget.Claim
@@ -196,6 +214,16 @@ func (b *bodyClaim) fit(size int) bool {
 	return true
 }
 
+// shrink gives back what an estimate has charged beyond size.
+func (b *bodyClaim) shrink(size int) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if !b.closed && size < b.size {
+		b.claim.Set(max(size-freeBody, 0))
+		b.size = size
+	}
+}
+
 func (b *bodyClaim) close() {
 	b.mu.Lock()
 	defer b.mu.Unlock()
@@ -203,10 +231,12 @@ func (b *bodyClaim) close() {
 	b.claim.Release()
 }
 
-// charging counts a call's response.
+// charging counts a call's request at its true size, since the call may wait for minutes, and then its response.
 func charging(next connect.UnaryFunc) connect.UnaryFunc {
 	return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
 		body := ctx.Value(bodyKey{}).(*bodyClaim)
+		decoded := request.Any().(proto.Message)
+		body.shrink(proto.Size(decoded) + elementsIn(decoded.ProtoReflect())*elementSize)
 		response, err := next(ctx, request)
 		if err == nil && !body.fit(proto.Size(response.Any().(proto.Message))) {
 			return nil, errTooMany

@@ -2,6 +2,9 @@ package coordinator
 
 import (
 	"context"
+	"errors"
+	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
@@ -26,7 +29,7 @@ import (
 
 const (
 	formedName    = "formed"
-	formedText    = "This coordinator has been part of a cluster. If it forms another, that one will repeat none of its coflow IDs.\n"
+	formedText    = "This coordinator has been part of a cluster, in epoch %d. If it forms another, that one will repeat none of its coflow IDs.\n"
 	formedTimeout = time.Second
 	foundingTries = 4
 )
@@ -42,7 +45,7 @@ func (c *Coordinator) firstCommand(ctx context.Context) registry.Configure {
 		members = c.showMembers(ctx)
 	}
 	first := seed(c.node.Cluster, foundingProtocol(members))
-	first.Epoch = newEpoch()
+	first.Epoch = max(newEpoch(), c.formed.epoch+1)
 	first.Life = coflow.Life(first.Epoch)
 	if slices.ContainsFunc(members, (*apiv1.Member).GetFormedBefore) {
 		c.log.Warn("forming the cluster anew from its configuration, as no member has any data; to get the old one back, restore a backup")
@@ -51,37 +54,61 @@ func (c *Coordinator) firstCommand(ctx context.Context) registry.Configure {
 	return first
 }
 
-// A formedNote is the file that says that this member has been part of a cluster.
+// regainAgents raises the epoch if this member has been in a later one, as when it has run for a while without its data
+// directory. The agents have seen that epoch, and follow no leader of an earlier one.
+func (t *term) regainAgents() error {
+	setup := t.Setup()
+	if setup.Epoch >= t.formed.epoch {
+		return nil
+	}
+	t.log.Warn("the data directory is older than a cluster that this member has been part of since; going on from it as from a backup")
+	_, err := t.propose(t.ctx, registry.Configure{Revision: setup.Revision, Epoch: max(newEpoch(), t.formed.epoch+1), Era: replica.Era()})
+	return err
+}
+
+// A formedNote is the file that says that this member has been part of a cluster, and in which epoch at the latest.
 type formedNote struct {
 	path    string        // empty if the credentials are in memory only
 	found   bool          // at the member's start
-	due     chan struct{} // has a token once the member has a setup
-	written chan struct{} // closed once there is nothing more to do
+	epoch   uint64        // as it was found
+	due     chan struct{} // has a token when the member has a new setup
+	written chan struct{} // closed once the file is there, or cannot be
 }
 
 func findFormedNote(credentials string) formedNote {
 	n := formedNote{due: make(chan struct{}, 1), written: make(chan struct{})}
 	if credentials != "" {
 		n.path = filepath.Join(credentials, formedName)
-		_, err := os.Stat(n.path)
-		n.found = err == nil
+		text, err := os.ReadFile(n.path)
+		n.found = err == nil || errors.Is(err, fs.ErrPermission)
+		_, _ = fmt.Sscanf(string(text), formedText, &n.epoch) // A damaged note names no epoch.
+	}
+	if n.path == "" || n.found {
+		close(n.written)
 	}
 	return n
 }
 
-// noteFormed leaves the note, once the member has a setup.
+// noteFormed leaves the note once the member has a setup, and renews it whenever the epoch has risen.
 func (c *Coordinator) noteFormed() {
-	defer close(c.formed.written)
-	if c.formed.path == "" || c.formed.found {
-		return
-	}
-	select {
-	case <-c.formed.due:
-	case <-c.ctx.Done():
-		return
-	}
-	if err := durable.WriteFile(c.formed.path, []byte(formedText), 0o644); err != nil {
-		c.log.Info("cannot leave a note beside the credentials; if all members lose their disks, coflow IDs will start from 1 again", "error", err)
+	noted, tried := c.formed.epoch, c.formed.found
+	for c.formed.path != "" {
+		select {
+		case <-c.formed.due:
+		case <-c.ctx.Done():
+			return
+		}
+		epoch := c.Setup().Epoch
+		if tried && epoch <= noted {
+			continue
+		}
+		if err := durable.WriteFile(c.formed.path, fmt.Appendf(nil, formedText, epoch), 0o644); err != nil {
+			c.log.Info("cannot leave a note beside the credentials; if all members lose their disks, coflow IDs will start from 1 again", "error", err)
+		}
+		if !tried {
+			close(c.formed.written)
+		}
+		noted, tried = epoch, true
 	}
 }
 

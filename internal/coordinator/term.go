@@ -97,6 +97,11 @@ func (c *Coordinator) lead(ctx context.Context, number uint64) {
 		}
 		c.awaitFormedNote(ctx)
 	}
+	for t.regainAgents() != nil {
+		if !clock.Pause(ctx, time.Second) {
+			return
+		}
+	}
 	if len(c.Setup().Hosts) >= largeCluster && os.Getenv("GOGC") == "" {
 		defer debug.SetGCPercent(debug.SetGCPercent(largeGCPercent))
 	}

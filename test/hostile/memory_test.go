@@ -20,12 +20,15 @@ import (
 	"testing"
 	"time"
 
+	"connectrpc.com/connect"
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/shufflefair/shufflefair/client"
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/lab/fault"
+	"github.com/shufflefair/shufflefair/internal/net/wire"
+	"github.com/shufflefair/shufflefair/internal/sys/testenv"
 	apiv1 "github.com/shufflefair/shufflefair/proto/shufflefair/v1"
 )
 
@@ -225,4 +228,44 @@ func TestAnswersThatATenantDoesNotReadAreBounded(t *testing.T) {
 		time.Sleep(200 * time.Millisecond)
 	})
 	s.register("ann")
+}
+
+// As X10, with no compression, which is now refused before the certificate is read. The name is as long as a stranger's may be.
+func TestAStrangersUncompressedRenewalsCannotFillTheLog(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 1, 1, 100*coflow.Mbps)
+	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
+	check(t, err)
+	cert, err := x509.CreateCertificate(rand.Reader, &x509.Certificate{Subject: pkix.Name{CommonName: strings.Repeat("\x01", 30_000)}}, &x509.Certificate{}, key.Public(), key)
+	check(t, err)
+	enrolment := client.Service(s.Admin.As(""), apiv1.NewEnrolmentServiceClient)
+	const renewals = 20
+	for range renewals {
+		if _, err := enrolment.Renew(t.Context(), &apiv1.RenewRequest{Certificate: cert}); connect.CodeOf(err) != connect.CodeUnauthenticated {
+			t.Fatalf("the renewal ended with %.200v", err)
+		}
+		time.Sleep(100 * time.Millisecond)
+	}
+	time.Sleep(time.Second)
+	if logged := len(s.logOf(s.Layout.Coordinator("c0"))); logged > renewals*30_000 {
+		t.Errorf("%d renewals of 30 kB left %d kB in the coordinator's log", renewals, logged/1000)
+	}
+}
+
+// X25. Bob tells one agent that it has delivered two million flows, whose IDs are far apart.
+func TestSparseFlowsOfOneTenantAreBounded(t *testing.T) {
+	if testenv.ExpectedToFail(t, testenv.Bug{ID: "X25", Symptom: "the node holds", Sometimes: true}) {
+		return
+	}
+	s := newSite(t, 1, 1, 100*coflow.Mbps)
+	conn, tickets := s.toAgent(0), [...]string{s.register("bob").Ticket, s.register("bob").Ticket}
+	const batch = 10_000
+	besiege(t, s.MemberPID(0), 200, func(i int) {
+		var claims []byte
+		for flow := range uint64(batch) {
+			claims = local{op: wire.OpReconfirm, flow: (uint64(i)*batch + flow) << 8, ticket: tickets[i%2]}.appendTo(claims)
+		}
+		_ = conn.SetWriteDeadline(time.Now().Add(10 * time.Second))
+		_, _ = conn.Write(claims)
+	})
 }

@@ -3,6 +3,7 @@
 package members
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -12,6 +13,7 @@ import (
 	"github.com/shufflefair/shufflefair/client"
 	"github.com/shufflefair/shufflefair/internal/auth/trust"
 	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/sys/testenv"
 	apiv1 "github.com/shufflefair/shufflefair/proto/shufflefair/v1"
 )
 
@@ -115,6 +117,26 @@ func TestAClusterThatRepeatsItsIDsTakesNothingOfTheLastLife(t *testing.T) {
 	}
 }
 
+// X22. As above, but the job that holds the old ID belongs to the same tenant.
+func TestAnIDOfTheLastLifeNamesNoNewCoflow(t *testing.T) {
+	if testenv.ExpectedToFail(t, testenv.Bug{ID: "X22", Symptom: "is told that it is complete", Sometimes: true}) {
+		return
+	}
+	s := newSite(t, 1, 0)
+	s.start("c0")
+	ads := s.connect("ads")
+	old := s.register(ads, "unfinished")
+	s.kill("c0")
+	s.must(os.RemoveAll(s.disk("c0")))
+	s.must(os.RemoveAll(filepath.Join(s.home("c0"), "formed")))
+	s.start("c0")
+	_, err := ads.SealAndWait(s.within(20*time.Second), s.register(ads, "new").ID, client.FirstFlows(0))
+	s.must(err)
+	if _, err := ads.Wait(s.within(5*time.Second), old.ID); err == nil {
+		t.Errorf("a job that waits for coflow %d of the last life is told that it is complete", old.ID)
+	}
+}
+
 // A tenant that was created after a backup still holds tickets, which name it by its number.
 func TestARestoreGivesNoTenantsNumberTwice(t *testing.T) {
 	s := newSite(t, 1, 0)
@@ -141,5 +163,70 @@ func TestARestoreGivesNoTenantsNumberTwice(t *testing.T) {
 	s.awaitHealth(1)
 	if numberOfNew("next") == lost {
 		t.Errorf("the tickets of a tenant that the restore has undone now stand for another, number %d", lost)
+	}
+}
+
+// X20. The coordinators start once without their volumes, and so form a new cluster, which the agents follow. Then the
+// volumes are back.
+func TestAClusterThatGetsItsDisksBackIsObeyedByTheAgents(t *testing.T) { regainDisks(t, true) }
+
+// X21. The same, but the members have no notes of it, so that the epoch stays low and the agents have to be restarted.
+// A ticket of the life in between is then newer than all that the leader says.
+func TestNoTicketLeadsAnAgentOutOfItsLeadersLife(t *testing.T) { regainDisks(t, false) }
+
+func regainDisks(t *testing.T, withNotes bool) {
+	s := newSite(t, 3, 2)
+	s.start("c0", "c1", "c2", "h0", "h1")
+	s.run("doctor", "--wait", "20s")
+	ads := s.connect("ads")
+	waiting := s.register(ads, "waiting")
+
+	s.kill(s.members...)
+	for _, name := range s.members {
+		s.must(os.Rename(s.disk(name), s.disk(name)+".unmounted"))
+	}
+	s.start(s.members...)
+	s.run("doctor", "--wait", "20s")
+	stray := s.register(ads, "stray")
+	s.awaitSaved(stray.Ticket)
+	s.kill(s.members...)
+	for _, name := range s.members {
+		s.must(os.RemoveAll(s.disk(name)))
+		s.must(os.Rename(s.disk(name)+".unmounted", s.disk(name)))
+		if !withNotes {
+			s.must(os.Remove(filepath.Join(s.home(name), "formed")))
+		}
+	}
+	s.start(s.members...)
+	if !withNotes {
+		s.stop("h0", "h1")
+		s.start("h0", "h1")
+	}
+
+	s.run("doctor", "--wait", "20s")
+	if err := s.transfer(s.within(10*time.Second), ads, stray, "bytes"); err == nil || !strings.Contains(err.Error(), "another life") {
+		t.Errorf("a flow with a ticket of the life in between ended with %v", err)
+	}
+	s.must(s.transfer(s.within(10*time.Second), ads, waiting, "bytes"))
+	if _, err := ads.SealAndWait(s.within(15*time.Second), waiting.ID, client.FirstFlows(1)); err != nil {
+		t.Errorf("a coflow whose flow was delivered does not complete: %v", err)
+	}
+}
+
+// awaitSaved returns once every member's note and every agent's saved state names the ticket's life.
+func (s *site) awaitSaved(ticket string) {
+	claims, err := trust.ReadTicket(ticket)
+	s.must(err)
+	files := []string{filepath.Join(s.disk("h0"), "agent.json"), filepath.Join(s.disk("h1"), "agent.json")}
+	for _, name := range s.members {
+		files = append(files, filepath.Join(s.home(name), "formed"))
+	}
+	for _, file := range files {
+		if !eventually(30*time.Second, func() bool {
+			text, _ := os.ReadFile(file)
+			return strings.Contains(string(text), fmt.Sprint(claims.Life))
+		}) {
+			s.must(fmt.Errorf("%s does not name life %d", file, claims.Life))
+		}
 	}
 }

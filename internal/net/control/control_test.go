@@ -286,3 +286,26 @@ func TestDirectoryReachesAgentsAndNamesNewMembers(t *testing.T) {
 		t.Error("a failover sent the directory again")
 	}
 }
+
+// After a coordinator's restart all agents dial at once, and none has shown a certificate yet.
+func TestEveryHostOfALargeClusterMayDialAtOnce(t *testing.T) {
+	const hosts = 2000
+	m := startMember(t, trusttest.New(t), "127.0.0.1:0")
+	var d wire.Directory
+	for h := range coflow.Host(hosts) {
+		d.Hosts = append(d.Hosts, wire.HostEntry{Host: h, Name: fmt.Sprint("h", h)})
+	}
+	m.publish(d)
+	published := func() bool {
+		paged := m.pagedDirectory.Load()
+		return paged != nil && reflect.DeepEqual(paged.digests, paginate(d).digests)
+	}
+	eventually(t, "the directory is published", published)
+	for range hosts {
+		conn, _ := net.Pipe()
+		m.limiter.Admit(conn)
+	}
+	if closed := m.Stats().Refused; closed > 0 {
+		t.Errorf("%d of %d connections were closed", closed, hosts)
+	}
+}
