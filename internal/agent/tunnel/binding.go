@@ -28,6 +28,7 @@ type pooled struct {
 	last    *binding // the newest
 	open    int      // how many bindings are not over
 	closing error    // why the connection is to be reset once they are
+	alone   bool     // The exit has gone, so the connection is not worth parking.
 }
 
 // A binding is the time that a pooled connection spends in one coflow, with a flow each way. It carries its program's
@@ -38,7 +39,8 @@ type pooled struct {
 type binding struct {
 	current context.Context // ends once until is set
 	end     context.CancelFunc
-	until   uint64 // the offset at which the program's bytes no longer belong to the binding, or askLater
+	until   uint64    // the offset at which the program's bytes no longer belong to the binding, or askLater
+	cutAt   time.Time // when the far agent first could not be dialled, while an earlier binding was open
 
 	// Each of these is closed when the binding is done with a step. The next binding waits for that.
 	read    chan struct{} // it has read its last byte from the socket
@@ -113,6 +115,8 @@ func (c *pooled) finishBinding() {
 	case c.open > 0 || c.ctx.Err() != nil:
 	case c.closing != nil:
 		c.cancel(c.closing)
+	case c.alone:
+		c.cancel(errGone)
 	default:
 		c.slot.parkLocked(c.cancel)
 	}

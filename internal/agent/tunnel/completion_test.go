@@ -55,6 +55,7 @@ func forEachReader(t *testing.T, test func(b *testbed, writer, reader *net.TCPCo
 }
 
 func TestAHalfClosedReaderKeepsItsCoflowActiveUntilItHasRead(t *testing.T) {
+	t.Parallel()
 	forEachReader(t, func(b *testbed, writer, reader *net.TCPConn) {
 		reader.CloseWrite()
 		last := b.leaveOneByteUnread(writer, reader)
@@ -68,6 +69,7 @@ func TestAHalfClosedReaderKeepsItsCoflowActiveUntilItHasRead(t *testing.T) {
 }
 
 func TestUnreadBytesEndInAResetOnceAnAgentHasRestarted(t *testing.T) {
+	t.Parallel()
 	for name, kind := range map[string]fault.Kind{"killed": fault.KillAgent, "stopped": fault.RestartAgent} {
 		t.Run(name, func(t *testing.T) {
 			forEachReader(t, func(b *testbed, writer, reader *net.TCPConn) {
@@ -87,6 +89,7 @@ func TestUnreadBytesEndInAResetOnceAnAgentHasRestarted(t *testing.T) {
 }
 
 func TestATargetThatHasNotAcceptedKeepsItsCoflowActive(t *testing.T) {
+	t.Parallel()
 	b := newTestbed(t)
 	entrance := b.open(b.request())
 	target := b.listen(allowedPort)
@@ -103,6 +106,7 @@ func TestATargetThatHasNotAcceptedKeepsItsCoflowActive(t *testing.T) {
 }
 
 func TestAParkedConnectionKeepsItsCoflowActiveUntilItsProgramHasRead(t *testing.T) {
+	t.Parallel()
 	b := newPoolbed(t, 0)
 	near, far := b.dial(1, b.coflow)
 	must(far.Write([]byte("ab")))
@@ -130,6 +134,7 @@ func TestUnreadBytesHoldUpNoMove(t *testing.T) {
 
 // The leader never hears the exit, so all that it knows of the exit's bytes comes from the entrance.
 func TestTheCountIsWholeThoughTheExitIsUnheard(t *testing.T) {
+	t.Parallel()
 	for _, restart := range []bool{false, true} {
 		b := newTestbed(t)
 		must(b.Inject(b.ctx, fault.CutAgent, 1))

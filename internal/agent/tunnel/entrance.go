@@ -114,9 +114,23 @@ func (e *entrance) prepare() (err error) {
 }
 
 // closePort resets whatever is left in the port's backlog, such as a second connection to a port that takes only one.
+// That is a loss unless the connection is another user's.
 func (e *entrance) closePort() {
-	if e.port.stopTaking() {
+	e.shut(nil)
+	for {
+		conn, err := e.port.accept(e.open)
+		if errors.Is(err, net.ErrClosed) {
+			break
+		} else if err != nil {
+			e.backlog.Accept().End(err)
+			break
+		}
+		if err := e.checkUser(conn); err != nil {
+			e.refuse(conn, err)
+			continue
+		}
 		e.backlog.Accept().End(errors.New("its port closed before the agent had accepted it"))
+		conn.Close()
 	}
 	e.port.close()
 	e.backlog.ClosePort()
@@ -140,9 +154,12 @@ func (s *Service) checkDrained(names ...string) error {
 func (e *entrance) serve() {
 	var connections sync.WaitGroup
 	defer connections.Wait()
-	for {
+	for aborted := false; ; {
 		conn, err := e.port.accept(e.open)
 		if errors.Is(err, net.ErrClosed) {
+			if aborted && e.request.Once {
+				e.backlog.Accept().End(errAborted)
+			}
 			e.backlog.ClosePort()
 			e.notify(Closed, nil, context.Cause(e.open))
 			return
@@ -152,12 +169,8 @@ func (e *entrance) serve() {
 			continue
 		}
 		if err := e.checkUser(conn); err != nil {
-			e.limiter.Refuse("refused a connection to a tunnel", conn.RemoteAddr().String(), fmt.Errorf("coflow %d: %w", e.coflow, err))
-			conn.Close()
-			if err == errOwnerUnknown {
-				e.backlog.Accept().End(err)
-			}
-			e.notify(Refused, conn, e.count(err))
+			aborted = aborted || err == errAborted
+			e.refuse(conn, err)
 			continue
 		}
 		counted := e.backlog.Accept()
@@ -186,6 +199,16 @@ func (e *entrance) checkUser(conn *net.TCPConn) error {
 		return nil
 	}
 	return checkUser(conn, e.owner)
+}
+
+// refuse resets a connection that has not passed checkUser.
+func (e *entrance) refuse(conn *net.TCPConn, why error) {
+	e.limiter.Refuse("refused a connection to a tunnel", conn.RemoteAddr().String(), fmt.Errorf("coflow %d: %w", e.coflow, why))
+	conn.Close()
+	if why == errOwnerUnknown {
+		e.backlog.Accept().End(why)
+	}
+	e.notify(Refused, conn, e.count(why))
 }
 
 func (e *entrance) notify(kind Kind, conn net.Conn, why error) {

@@ -115,6 +115,12 @@ func (s *Service) keep(c pooled, key coflow.FlowKey, from string, h header, witn
 	delete(s.exits, key)
 	s.mu.Unlock()
 	<-k.ctx.Done()
+	s.mu.Lock()
+	last := k.key
+	s.mu.Unlock()
+	if withCode(context.Cause(k.ctx)).Code == CoflowClosed { // The entrance may have parked just before the coflow ended.
+		s.agent.HangUp(coflow.FlowKey{Coflow: key.Coflow, Flow: last}, from)
+	}
 	return nil
 }
 
@@ -153,11 +159,17 @@ func (s *Service) followLocked(key coflow.FlowKey, from string, h header) func()
 	}
 }
 
-// HungUp resets a pooled connection whose entrance has gone. A parked one has no flow that would tell.
+// HungUp resets a pooled connection whose other end has gone. A parked one has no flow that would tell.
 func (s observer) HungUp(key coflow.FlowKey, from string) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if k := s.pooledExits[key.Flow]; k != nil && k.from == from {
 		k.cancel(&Error{ClientFailed, closedByProgram})
+	}
+	if m := s.answered[key.Flow]; m != nil && m.to == from {
+		m.alone = true
+		if m.open == 0 {
+			m.cancel(errGone)
+		}
 	}
 }

@@ -3,11 +3,13 @@ package tunnel_test
 import (
 	"context"
 	"errors"
+	"flag"
 	"io"
 	"math/rand/v2"
 	"net"
 	"os"
 	"path/filepath"
+	"runtime"
 	"strconv"
 	"strings"
 	"syscall"
@@ -24,12 +26,16 @@ import (
 
 func TestMain(m *testing.M) {
 	cluster.RunChild()
+	// Each test has a cluster. The race detector would have each of its processes sleep for a second as it exits.
+	os.Setenv("GORACE", os.Getenv("GORACE")+" atexit_sleep_ms=0")
+	flag.Set("test.parallel", strconv.Itoa(min(runtime.GOMAXPROCS(0), maxClusters))) // The command line overrides this.
 	os.Exit(m.Run())
 }
 
 const (
 	allowedPort = 8080
 	capacity    = 80 * coflow.Mbps
+	maxClusters = 8
 )
 
 // A testbed is two hosts and a coflow. Programs connect on h0 to reach a port on h1.
@@ -80,8 +86,14 @@ func (b *testbed) targetIP() string {
 	return ip
 }
 
+// listen may have to wait. A listener that has just been closed lives on in any child that another test is starting.
 func (b *testbed) listen(port int) net.Listener {
-	l := must(net.Listen("tcp", net.JoinHostPort(b.targetIP(), strconv.Itoa(port))))
+	address := net.JoinHostPort(b.targetIP(), strconv.Itoa(port))
+	l, err := net.Listen("tcp", address)
+	for ; errors.Is(err, syscall.EADDRINUSE) && b.ctx.Err() == nil; l, err = net.Listen("tcp", address) {
+		time.Sleep(10 * time.Millisecond)
+	}
+	must(l, err)
 	b.Cleanup(func() { l.Close() })
 	return l
 }

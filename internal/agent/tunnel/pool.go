@@ -64,7 +64,7 @@ func (o Order) patience() time.Duration {
 // A pool is one program's connections, which it keeps warm and hands from coflow to coflow. They end with the pool.
 type pool struct {
 	*Service
-	control   net.Conn
+	control   *net.TCPConn
 	orders    *orderReader
 	owner     uint32
 	life      context.Context
@@ -102,6 +102,8 @@ const (
 	// closingGrace is how long a connection that its owner has closed may take to finish its bindings. If its programs have
 	// read all that was sent, that takes a round trip, and its coflow has then lost nothing.
 	closingGrace = time.Second
+	// movedGrace is how long a connection that has been moved waits for the far agent, for the sake of its earlier coflow.
+	movedGrace = 5 * time.Second
 )
 
 func (s *Service) servePool(w http.ResponseWriter, r *http.Request) {
@@ -119,9 +121,9 @@ func (s *Service) servePool(w http.ResponseWriter, r *http.Request) {
 	if err != nil {
 		return
 	}
-	p := &pool{Service: s, control: control, owner: owner, limiterSlot: connlimit.SlotOf(r), members: map[uint64]*pooledEntrance{}}
+	p := &pool{Service: s, control: control.(*net.TCPConn), owner: owner, limiterSlot: connlimit.SlotOf(r), members: map[uint64]*pooledEntrance{}}
 	p.claiming = make(chan struct{}, maxClaiming)
-	raw, _ := control.(*net.TCPConn).SyscallConn() // It fails only for a nil connection.
+	raw, _ := p.control.SyscallConn() // It fails only for a nil connection.
 	early, _ := buffered.Peek(buffered.Reader.Buffered())
 	p.orders = &orderReader{raw: raw, applied: -1}
 	s.mu.Lock()
@@ -134,7 +136,7 @@ func (s *Service) servePool(w http.ResponseWriter, r *http.Request) {
 func (p *pool) serve(orders io.Reader) {
 	var end context.CancelCauseFunc
 	p.life, end = context.WithCancelCause(p.ctx)
-	context.AfterFunc(p.life, func() { p.control.Close() })
+	context.AfterFunc(p.life, p.hangUp)
 	p.control.SetDeadline(time.Time{})
 	io.WriteString(p.control, "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: "+PoolProtocol+"\r\n\r\n")
 	lines := bufio.NewScanner(orders)
@@ -169,8 +171,14 @@ func (p *pool) notify(e Event) {
 	defer p.notifying.Unlock()
 	p.control.SetWriteDeadline(time.Now().Add(time.Minute))
 	if json.NewEncoder(p.control).Encode(e) != nil {
-		p.control.Close()
+		p.hangUp()
 	}
+}
+
+// hangUp ends the pool once the orders that have arrived are read. A move among them may stand for bytes that are lost.
+func (p *pool) hangUp() {
+	p.control.CloseRead()
+	p.control.CloseWrite()
 }
 
 func (p *pool) apply(o Order) error {
@@ -362,7 +370,7 @@ func (p *pool) startBindingLocked(
 		err = m.carryBinding(l, func() (_ *stream.Reader, err error) {
 			defer close(answered)
 			if in, err = back(); breakOn(err, m.cancel) == nil {
-				m.answered = pair.key
+				p.noteAnswer(m, pair.key)
 			}
 			return in, err
 		}, pair.out)
@@ -371,6 +379,15 @@ func (p *pool) startBindingLocked(
 		}
 		counted.End(err)
 	})
+}
+
+// noteAnswer lists a connection under the forward flow by which its exit now knows it.
+func (p *pool) noteAnswer(m *pooledEntrance, key coflow.FlowKey) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	delete(p.answered, m.answered.Flow)
+	m.answered = key
+	p.answered[key.Flow] = m
 }
 
 // dial opens a connection's first binding, and waits for its program to connect.
@@ -443,6 +460,7 @@ func (p *pool) forget(m *pooledEntrance, id uint64) {
 	defer p.mu.Unlock()
 	delete(p.members, id)
 	delete(p.pooledEntrances[m.to], m)
+	delete(p.answered, m.answered.Flow)
 	m.slot.releaseLocked()
 	if len(p.members) == 0 {
 		delete(p.pools, p)
@@ -459,11 +477,13 @@ func (p *pool) accept(m *pooledEntrance, id uint64, counted *agent.Connection) e
 	defer port.close()
 	counted.Begin()
 	p.notify(Event{Kind: Listening, ID: id, Host: port.address().IP.String(), Port: port.address().Port})
-	for {
+	for aborted := false; ; {
 		conn, err := port.accept(m.ctx)
 		if err != nil {
 			if port.stopTaking() {
 				counted.Accept().End(err)
+			} else if aborted {
+				counted.Accept().End(errAborted)
 			}
 			return cmp.Or(context.Cause(m.ctx), error(&Error{AgentFull, err.Error()}))
 		}
@@ -477,6 +497,7 @@ func (p *pool) accept(m *pooledEntrance, id uint64, counted *agent.Connection) e
 		}
 		p.limiter.Refuse("refused a connection to a tunnel", conn.RemoteAddr().String(), p.count(err))
 		conn.Close()
+		aborted = aborted || err == errAborted
 		if err == errOwnerUnknown {
 			counted.Accept().End(err)
 		}
@@ -489,6 +510,7 @@ func (p *pool) accept(m *pooledEntrance, id uint64, counted *agent.Connection) e
 //
 // So does a pooled connection whose program is not waiting for it, since a reset would fail its coflow: one that is
 // delivering its last bytes after a park, or has bytes that are still unread. Each failed dial looks at it again.
+// One that is delivering them after a move has a program that waits, and so is spared only for movedGrace.
 func (s observer) Unreachable(host string, why error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -501,7 +523,10 @@ func (s observer) Unreachable(host string, why error) {
 			m.cancel(&Error{Stale, message})
 		case m.socket == nil:
 			m.cancel(&Error{PeerUnreachable, message})
-		case m.last.current.Err() == nil:
+		case m.last.current.Err() != nil:
+		case m.open > 1 && m.last.cutAt.IsZero():
+			m.last.cutAt = time.Now()
+		case m.open == 1 || time.Since(m.last.cutAt) > movedGrace:
 			inUse[m] = m.socket
 		}
 	}

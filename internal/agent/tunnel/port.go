@@ -85,16 +85,20 @@ func (p *localPort) stopTaking() (waiting bool) {
 }
 
 // errOwnerUnknown refuses a connection that may have been the owner's, and whose bytes are then lost.
-var errOwnerUnknown = &Error{ClientFailed, "it closed before the agent could tell whose it was, which this kernel then hides: wait for the event 'accepted', or open the tunnel to any user"}
+var errOwnerUnknown = &Error{ClientFailed, "the agent could not tell whose it was, because it had closed or the agent is out of files: wait for the event 'accepted', or open the tunnel to any user"}
+
+// errAborted refuses a connection that its program has reset. Any user can do that at will, so it is a loss only to a
+// port that waits in vain for its owner's one connection.
+var errAborted = &Error{WrongUser, "it was reset before the agent could tell whose it was"}
 
 // checkUser admits a connection of the owner, and lets its FIN through.
 func checkUser(conn *net.TCPConn, owner uint32) error {
 	user, err := userOf(conn.RemoteAddr().(*net.TCPAddr).AddrPort(), conn.LocalAddr().(*net.TCPAddr).AddrPort())
 	switch {
-	case errors.Is(err, errOrphan):
-		return errOwnerUnknown
+	case errors.Is(err, errHidden) && wasReset(conn):
+		return errAborted
 	case err != nil:
-		return &Error{WrongUser, err.Error()}
+		return errOwnerUnknown
 	case user != owner:
 		return &Error{WrongUser, fmt.Sprintf("user %d tried a tunnel of user %d", user, owner)}
 	}
@@ -103,6 +107,17 @@ func checkUser(conn *net.TCPConn, owner uint32) error {
 		return err
 	}
 	return dropSegments(raw, 0)
+}
+
+// wasReset is asked about a program's socket that has vanished, which it does a moment before its reset is sent.
+func wasReset(conn *net.TCPConn) bool {
+	for range 100 {
+		if own, _ := stateOf(conn); own.reset {
+			return true
+		}
+		time.Sleep(time.Millisecond)
+	}
+	return false
 }
 
 var errOrphan = errors.New("the socket has been closed, and this kernel shows all such sockets as root's")

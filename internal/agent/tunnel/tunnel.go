@@ -73,6 +73,7 @@ type Service struct {
 	exits           map[coflow.FlowKey]bool             // connections that leave here, likewise
 	pools           map[*pool]bool                      // those that have connections
 	pooledEntrances map[string]map[*pooledEntrance]bool // pooled connections that entered here, by the host that they lead to
+	answered        map[coflow.FlowID]*pooledEntrance   // the same, by their last forward flow that was answered
 	pooledExits     map[coflow.FlowID]*pooledExit       // pooled connections that leave here, by their last forward flow
 	dialFailedAt    map[string]time.Time                // when a dial of each host's agent last failed
 	quotas          map[account]*quota
@@ -92,6 +93,7 @@ func Start(a *agent.Agent, inPlace *inplace.Service, n *config.Node[config.Host]
 		pools:           map[*pool]bool{},
 		catchUpRepaid:   map[uint32]time.Time{},
 		pooledEntrances: map[string]map[*pooledEntrance]bool{},
+		answered:        map[coflow.FlowID]*pooledEntrance{},
 		pooledExits:     map[coflow.FlowID]*pooledExit{},
 		dialFailedAt:    map[string]time.Time{},
 		quotas:          map[account]*quota{},

@@ -265,6 +265,7 @@ func TestBadRequestsAreRefused(t *testing.T) {
 
 func TestStalledRequestsAreDroppedAndSpareOpenTunnels(t *testing.T) {
 	testenv.Long(t)
+	t.Parallel()
 	b := newTestbed(t)
 	before := b.open(b.request())
 	target := b.listen(allowedPort)

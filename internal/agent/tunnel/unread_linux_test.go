@@ -114,7 +114,7 @@ func TestAServerThatIsBoundToAnInterfaceIsWaitedFor(t *testing.T) {
 
 // The kernel wakes such a reader only for the FIN, which the agent withholds until it has read.
 func TestAReaderWithALowWaterMarkGetsItsLastBytes(t *testing.T) {
-	if testenv.ExpectedToFail(t, testenv.Bug{ID: "T28", Symptom: "never woken"}) {
+	if testenv.ExpectedToFail(t, testenv.Bug{ID: "T28", Symptom: "never woken", Parallel: true}) {
 		return
 	}
 	b := newTestbed(t)

@@ -1,0 +1,142 @@
+package tunnel_test
+
+import (
+	"bufio"
+	"errors"
+	"io"
+	"net"
+	"net/http"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/shufflefair/shufflefair/client"
+	"github.com/shufflefair/shufflefair/internal/agent/tunnel"
+	"github.com/shufflefair/shufflefair/internal/lab/fault"
+	"github.com/shufflefair/shufflefair/internal/sys/testenv"
+)
+
+// newNarrowPoolbed has a pool whose connection holds few events.
+func newNarrowPoolbed(t *testing.T) poolbed {
+	b := newTestbed(t)
+	narrow := net.Dialer{Control: func(_, _ string, raw syscall.RawConn) error {
+		return raw.Control(func(fd uintptr) {
+			syscall.SetsockoptInt(int(fd), syscall.IPPROTO_TCP, syscall.TCP_MAXSEG, 1000)
+			syscall.SetsockoptInt(int(fd), syscall.SOL_SOCKET, syscall.SO_RCVBUF, 4096)
+		})
+	}}
+	control := b.own(must(narrow.Dial("tcp", b.api())))
+	must(io.WriteString(control, "POST /v1/pool HTTP/1.1\r\nHost: h0\r\nConnection: Upgrade\r\nUpgrade: "+tunnel.PoolProtocol+"\r\n\r\n"))
+	must(http.ReadResponse(bufio.NewReader(control), nil))
+	return poolbed{b, tunnel.PoolOn(control), b.listen(allowedPort)}
+}
+
+// stall keeps the agent from reading further orders. It is stuck in writing refusals, which the owner does not read.
+func (b poolbed) stall() {
+	for range 1500 {
+		b.check(b.pool.Send(tunnel.Order{Op: "nothing", ID: 2}))
+	}
+	time.Sleep(time.Second)
+}
+
+// uploadUnread moves a parked connection to a new coflow and writes a byte, once the agent has been kept from reading orders.
+func (b poolbed) uploadUnread(hinder func()) (client.Coflow, *net.TCPConn) {
+	near, far := b.dial(1, b.coflow)
+	b.park(1, b.coflow)
+	cf := b.register()
+	hinder()
+	b.orderAt(tunnel.OpMove, cf, 1)
+	must(near.Write([]byte{1}))
+	b.orderAt(tunnel.OpPark, client.Coflow{}, 2)
+	return cf, far
+}
+
+func (b poolbed) expectArrivedIfComplete(cf client.Coflow, far *net.TCPConn) {
+	b.Helper()
+	ended := b.sealedState(cf, 10*time.Second)
+	far.SetDeadline(time.Now().Add(time.Second))
+	if n, _ := far.Read(make([]byte, 1)); n == 0 && ended.State == client.Complete {
+		b.Error("the coflow is complete, and its byte never arrived")
+	}
+}
+
+// The order and the byte die in the agent's sockets, and no node ever hears that the coflow had a connection.
+func TestAMoveThatDiesWithItsAgentMakesNoCompleteCoflow(t *testing.T) {
+	if testenv.ExpectedToFail(t, testenv.Bug{ID: "T21", Symptom: "its byte never arrived", Sometimes: true, Parallel: true}) {
+		return
+	}
+	b := newPoolbed(t, 0)
+	var resume func() error
+	cf, far := b.uploadUnread(func() {
+		resume = must(b.Inject(b.ctx, fault.PauseAgent, 0))
+		time.Sleep(200 * time.Millisecond) // All of the agent's threads stop.
+	})
+	b.restart(0)
+	b.check(resume())
+	b.expectArrivedIfComplete(cf, far)
+}
+
+func TestAnAgentThatStopsReadsTheMovesThatHaveArrived(t *testing.T) {
+	testenv.Long(t)
+	t.Parallel()
+	b := newNarrowPoolbed(t)
+	cf, _ := b.uploadUnread(b.stall)
+	time.Sleep(time.Second) // The orders reach the agent's socket.
+	b.check(must(b.Inject(b.ctx, fault.RestartAgent, 0))())
+	b.coflow = cf
+	b.expectLoss()
+}
+
+func TestASealDoesNotOvertakeAMoveThatWaitsForLong(t *testing.T) {
+	if testenv.ExpectedToFail(t, testenv.Bug{ID: "T43", Symptom: "its byte never arrived", Sometimes: true, Parallel: true}) {
+		return
+	}
+	b := newNarrowPoolbed(t)
+	b.expectArrivedIfComplete(b.uploadUnread(b.stall))
+}
+
+// The coflow ends between the client's last read and the exit's hearing of it. The entrance then parks a connection that
+// the exit resets, and a move would fail the next coflow.
+func TestAnOwnerIsToldWhenACoflowsEndResetsOnlyTheExit(t *testing.T) {
+	t.Parallel()
+	b := newPoolbed(t, 0)
+	near, far := b.dial(1, b.coflow)
+	must(far.Write([]byte("ab")))
+	must(io.ReadFull(near, make([]byte, 1)))
+	b.orderAt(tunnel.OpPark, client.Coflow{}, 1)
+	time.Sleep(500 * time.Millisecond) // The forward flow ends.
+	resume := must(b.Inject(b.ctx, fault.PauseAgent, 1))
+	time.Sleep(200 * time.Millisecond) // All of the agent's threads stop.
+	b.check(must(b.Inject(b.ctx, fault.BreakLinks, 0))())
+	time.Sleep(200 * time.Millisecond)
+	must(io.ReadFull(near, make([]byte, 1)))
+	time.Sleep(300 * time.Millisecond) // The entrance sees the read.
+	must(b.job.Cancel(b.ctx, b.coflow.ID, ""))
+	time.Sleep(300 * time.Millisecond)
+	b.check(resume())
+	far.SetDeadline(time.Now().Add(3 * time.Second))
+	if _, err := far.Read(make([]byte, 1)); !errors.Is(err, syscall.ECONNRESET) {
+		t.Skip("the exit heard of the read first")
+	}
+	near.SetDeadline(time.Now().Add(15 * time.Second))
+	b.expectReset("the client", near)
+}
+
+func TestAFailedDialSparesAMovedConnectionForAWhile(t *testing.T) {
+	t.Parallel()
+	b := newPoolbed(t, 0)
+	near, far := b.dial(1, b.coflow)
+	must(near.Write([]byte("ab")))
+	b.orderAt(tunnel.OpMove, b.register(), 3)
+	must(io.ReadFull(far, make([]byte, 1)))
+	b.dial(2, b.register()) // Its answer shows that the agent has read the move.
+
+	began := time.Now()
+	must(b.Inject(b.ctx, fault.KillAgent, 1))
+	b.next(tunnel.Broken, 2, tunnel.PeerUnreachable)
+	e := b.next(tunnel.Broken, 1, tunnel.PeerUnreachable)
+	if took := time.Since(began); took < 5*time.Second || !strings.Contains(e.Message, "cannot be reached") {
+		t.Errorf("after %v, the connection broke with: %s", took, e.Message)
+	}
+}

@@ -1,0 +1,112 @@
+package tunnel_test
+
+import (
+	"io"
+	"net"
+	"os"
+	"strconv"
+	"syscall"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/shufflefair/shufflefair/internal/agent/tunnel"
+	"github.com/shufflefair/shufflefair/internal/lab/fault"
+	"github.com/shufflefair/shufflefair/internal/sys/testenv"
+)
+
+// whilePaused runs f while the kernel completes connections for the agent of h0, which sees none of them.
+func (b *testbed) whilePaused(f func()) {
+	resume := must(b.Inject(b.ctx, fault.PauseAgent, 0))
+	time.Sleep(200 * time.Millisecond) // All of the agent's threads stop.
+	f()
+	b.check(resume())
+}
+
+func (b *testbed) writeAndReset(dialer *net.Dialer, address string) {
+	conn := b.own(must(dialer.Dial("tcp", address)))
+	must(conn.Write([]byte("hello")))
+	conn.SetLinger(0)
+	b.check(conn.Close())
+}
+
+func TestAnotherUserFailsNoCoflow(t *testing.T) {
+	if os.Geteuid() != 0 {
+		testenv.Missing(t, "only root can connect as another user")
+	}
+	t.Parallel()
+	const nobody = 65534
+	stranger := &net.Dialer{Control: func(_, _ string, raw syscall.RawConn) (err error) {
+		raw.Control(func(fd uintptr) { err = syscall.Fchown(int(fd), nobody, nobody) })
+		return err
+	}}
+	b := newTestbed(t)
+	target := b.listen(allowedPort)
+	for _, entrance := range []*tunnel.Tunnel{b.openOnce(), b.open(b.request())} {
+		var near *net.TCPConn
+		b.whilePaused(func() {
+			b.writeAndReset(stranger, entrance.Address)
+			near = b.own(must(net.Dial("tcp", entrance.Address)))
+			b.own(must(stranger.Dial("tcp", entrance.Address)))
+			b.writeAndReset(stranger, entrance.Address)
+		})
+		b.finishWell(entrance, near, b.own(must(target.Accept())))
+	}
+	b.complete()
+}
+
+func TestASecondConnectionToAPortForOneFailsItsCoflow(t *testing.T) {
+	t.Parallel()
+	b := newTestbed(t)
+	target := b.listen(allowedPort)
+	entrance := b.openOnce()
+	var near *net.TCPConn
+	b.whilePaused(func() {
+		near = b.own(must(net.Dial("tcp", entrance.Address)))
+		must(b.own(must(net.Dial("tcp", entrance.Address))).Write([]byte("hello")))
+	})
+	b.finishWell(entrance, near, b.own(must(target.Accept())))
+	b.expectLoss()
+}
+
+// A kernel repeats an ignored close for a minute or two, and then forgets the socket. This one gives up sooner.
+func TestAWriterThatItsKernelHasForgottenFailsItsCoflow(t *testing.T) {
+	t.Parallel()
+	b := newTestbed(t)
+	entrance := b.open(b.request())
+	b.whilePaused(func() {
+		near := b.own(must(net.Dial("tcp", entrance.Address)))
+		must(near.SyscallConn()).Control(func(fd uintptr) { unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, 100) })
+		must(io.WriteString(near, "hello"))
+		b.check(near.Close())
+		time.Sleep(2 * time.Second)
+	})
+	b.expectLoss()
+}
+
+func TestAConnectionThatIsResetBeforeItsAgentSeesItFailsItsCoflow(t *testing.T) {
+	t.Parallel()
+	upload := func(b *testbed, address string) { b.whilePaused(func() { b.writeAndReset(new(net.Dialer), address) }) }
+	t.Run("at a port for one", func(t *testing.T) {
+		b := newTestbed(t)
+		upload(b, b.openOnce().Address)
+		b.expectLoss()
+	})
+	t.Run("in a pool", func(t *testing.T) {
+		b := newPoolbed(t, 0)
+		b.order(tunnel.OpOpen, 1, b.coflow)
+		e := b.next(tunnel.Listening, 1, "")
+		upload(b.testbed, net.JoinHostPort(e.Host, strconv.Itoa(e.Port)))
+		b.pool.Close()
+		b.expectLoss()
+	})
+	t.Run("at a port for many", func(t *testing.T) {
+		if testenv.ExpectedToFail(t, testenv.Bug{ID: "T44", Symptom: "the coflow is complete", Sometimes: true}) {
+			return
+		}
+		b := newTestbed(t)
+		upload(b, b.open(b.request()).Address)
+		b.expectLoss()
+	})
+}

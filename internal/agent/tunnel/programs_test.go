@@ -1,0 +1,68 @@
+package tunnel_test
+
+import (
+	"bytes"
+	"net"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strconv"
+	"testing"
+	"time"
+
+	"github.com/shufflefair/shufflefair/client"
+	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/sys/testenv"
+)
+
+// Ordinary programs close in ordinary ways, and no seal need accept broken connections for them.
+func TestOrdinaryClientsAndServersCompleteTheirCoflow(t *testing.T) {
+	testenv.Long(t)
+	testenv.Need(t, "curl")
+	testenv.Need(t, "python3")
+	t.Parallel()
+	dir, file := t.TempDir(), noise(300*coflow.KB)
+	if err := os.WriteFile(filepath.Join(dir, "file"), file, 0o644); err != nil {
+		t.Fatal(err)
+	}
+	for name, serve := range map[string]func(*testbed){
+		"Go": func(b *testbed) { go http.Serve(b.listen(allowedPort), http.FileServer(http.Dir(dir))) },
+		"Python": func(b *testbed) {
+			port := strconv.Itoa(allowedPort)
+			server := exec.Command("python3", "-m", "http.server", "--bind", b.targetIP(), "--directory", dir, port)
+			b.check(server.Start())
+			b.Cleanup(func() {
+				server.Process.Kill()
+				server.Wait()
+			})
+			for b.ctx.Err() == nil {
+				if conn, err := net.Dial("tcp", net.JoinHostPort(b.targetIP(), port)); err == nil {
+					conn.Close()
+					return
+				}
+				time.Sleep(50 * time.Millisecond)
+			}
+		},
+	} {
+		t.Run("a server in "+name, func(t *testing.T) {
+			b := newTestbed(t)
+			serve(b)
+			address, interrupt := b.forward("h0", client.Complete)
+			url := "http://" + address + "/file"
+			const fetch = "import sys, urllib.request as r; sys.stdout.buffer.write(r.build_opener(r.ProxyHandler({})).open(sys.argv[1]).read())"
+			for range 3 {
+				for _, command := range [][]string{
+					{"curl", "--silent", "--noproxy", "*", url},
+					{"curl", "--silent", "--noproxy", "*", "--http1.0", url},
+					{"python3", "-c", fetch, url},
+				} {
+					if got, err := exec.CommandContext(b.ctx, command[0], command[1:]...).Output(); err != nil || !bytes.Equal(got, file) {
+						t.Errorf("%v got %d bytes, not the file: %v", command, len(got), err)
+					}
+				}
+			}
+			interrupt()
+		})
+	}
+}
