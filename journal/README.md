@@ -102,7 +102,11 @@ Each entry says how one bug showed, what caused it, how it was fixed and which t
 ### Endings of connections
 
 - [A lost upload made a complete coflow (T2, A1, T20)](a-lost-upload-made-a-complete-coflow.md)
-- [A failed dial reset a pooled connection that had all its bytes (T23)](a-failed-dial-reset-a-finished-connection.md)
+- [A failed dial reset a pooled connection that had all its bytes (T23, A17)](a-failed-dial-reset-a-finished-connection.md)
+- [One coflow's failure failed the next (T24)](one-coflows-failure-failed-the-next.md)
+- [Another user could fail a coflow (T40)](another-user-could-fail-a-coflow.md)
+- [A writer of unknown owner was taken for a stranger (T41)](an-unknown-writer-was-taken-for-a-stranger.md)
+- [A stopping agent dropped its pools' moves (T42)](a-stopping-agent-dropped-moves.md)
 - [A failover forgot that a host had answered a seal (N10)](a-failover-forgot-a-hosts-last-word.md)
 
 ### Tunnels and pools

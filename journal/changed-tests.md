@@ -179,3 +179,19 @@ The tests of `test/hostile`, `test/scale` and of lives and late calls were compa
 | Calls of `Lead` name a life. | Equal. Epochs and terms are as they were. |
 | The soak runs only if `SOAK` is set, and `TestPollingKeepsThePromises` always. | Stricter: both were skipped by default. |
 | Unchanged, but weakened by another fix: `TestAStrangerCannotFillTheLog` passes without its own, since compressed requests are refused. | An uncompressed relative was added, which fails without it. |
+
+## Tunnels and pools
+
+An independent reader compared the review's tests of delivery with their originals. No limit, timing, load or assertion differs.
+
+| test | verdict |
+| --- | --- |
+| `TestUnreadBytesEndInAResetOnceAnAgentHasRestarted`, `TestResetDuringUploadIsNoCleanEnd`, `TestRestartedExitNeverRepeatsBytes` | Stricter. They had demanded a complete coflow after lost bytes. They now demand a failure with its reason, and keep their other checks. |
+| `TestExitDialsOnlyAllowedPorts` | Equal. Its refused connections wrote nothing, but their fate is that of any that did. |
+| `TestCurl` | Right to expect a failure, since it kills an agent. But nothing then showed that curl's coflow can complete. `TestOrdinaryClientsAndServersCompleteTheirCoflow` now does. |
+| `TestIperf3` | Equal. iperf3 ends with bytes unread, and the test still demands a complete coflow with the full count. |
+| `TestBytesAreUnreadUntilTheProgramTakesThem` | Stricter: it demands exact positions. |
+| `TestStandingTicketOpensOnlyTunnelsAndNeedsNoCoordinator` | Equal. Its three earlier requests have one byte each, so the offset is right. Without it the agent may read the order after the request, as the documents say. |
+| `TestCompleteWhileSomethingDelivers`, `TestFaultsMidShuffle` | Stricter. The audit's new excuse for a failure needs a fault that touched a connection of that coflow while it was open, or within a second. |
+
+The same reader merged the two tests of T21, let tests that mostly wait run in parallel, and made a test's server wait for a port that is still taken. No limit changed.

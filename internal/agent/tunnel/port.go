@@ -95,7 +95,7 @@ var errAborted = &Error{WrongUser, "it was reset before the agent could tell who
 func checkUser(conn *net.TCPConn, owner uint32) error {
 	user, err := userOf(conn.RemoteAddr().(*net.TCPAddr).AddrPort(), conn.LocalAddr().(*net.TCPAddr).AddrPort())
 	switch {
-	case errors.Is(err, errHidden) && wasReset(conn):
+	case errors.Is(err, errHidden) && wasAborted(conn):
 		return errAborted
 	case err != nil:
 		return errOwnerUnknown
@@ -109,15 +109,11 @@ func checkUser(conn *net.TCPConn, owner uint32) error {
 	return dropSegments(raw, 0)
 }
 
-// wasReset is asked about a program's socket that has vanished, which it does a moment before its reset is sent.
-func wasReset(conn *net.TCPConn) bool {
-	for range 100 {
-		if own, _ := stateOf(conn); own.reset {
-			return true
-		}
-		time.Sleep(time.Millisecond)
-	}
-	return false
+// wasAborted is asked about a program's socket that has vanished. One that was closed cleanly does so only after its
+// kernel has repeated the FIN for a long time. Any user can make a socket vanish sooner.
+func wasAborted(conn *net.TCPConn) bool {
+	own, _ := stateOf(conn)
+	return own.reset || own.silent < time.Second
 }
 
 var errOrphan = errors.New("the socket has been closed, and this kernel shows all such sockets as root's")

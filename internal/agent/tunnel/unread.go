@@ -22,15 +22,16 @@ const (
 const notePeriod = 2 * time.Second
 
 // errUnconfirmed ends a flow whose bytes have all reached a socket that the agent cannot see. The connection goes on.
-var errUnconfirmed = &Error{Unconfirmed, "the agent cannot see whether the receiving program has read its bytes, as when it is in another network namespace or uses Multipath TCP"}
+var errUnconfirmed = &Error{Unconfirmed, "the agent cannot see whether the receiving program has read its bytes, as when it is in another network namespace, uses Multipath TCP, or has closed and is forgotten"}
 
 func isUnconfirmed(err error) bool { return err != nil && withCode(err).Code == Unconfirmed }
 
 // ownState is what the kernel tells of the agent's own socket.
 type ownState struct {
 	reset    bool
-	unacked  uint64 // bytes that the program's kernel has not acknowledged
-	received uint64 // bytes that have come from the program
+	unacked  uint64        // bytes that the program's kernel has not acknowledged
+	received uint64        // bytes that have come from the program
+	silent   time.Duration // since the last of them
 }
 
 // ends returns the addresses of the program's socket and of the agent's.

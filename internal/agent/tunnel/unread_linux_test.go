@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/shufflefair/shufflefair/client"
 	"github.com/shufflefair/shufflefair/internal/agent/tunnel"
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/sys/testenv"
@@ -129,5 +130,22 @@ func TestAReaderWithALowWaterMarkGetsItsLastBytes(t *testing.T) {
 	}
 	if ready <= 0 {
 		t.Error("the reader is never woken")
+	}
+}
+
+// The kernel's remnant of a closed socket is the proof that nothing was unread. A host with a full table of those keeps none.
+func TestAServerThatItsKernelSoonForgetsFailsNoCoflow(t *testing.T) {
+	if testenv.ExpectedToFail(t, testenv.Bug{ID: "T45", Symptom: "want it complete", Sometimes: true, Parallel: true}) {
+		return
+	}
+	b := newTestbed(t)
+	near, far := b.connect(b.open(b.request()), b.listen(allowedPort))
+	must(far.SyscallConn()).Control(func(fd uintptr) { unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_LINGER2, 1) })
+	far.Close()
+	must(io.ReadAll(near))
+	time.Sleep(3 * time.Second)
+	near.Close()
+	if cf := b.sealedState(b.coflow, time.Minute); cf.State != client.Complete {
+		t.Errorf("the coflow is %v, want it complete: %s", cf.State, cf.Reason)
 	}
 }
