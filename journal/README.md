@@ -219,6 +219,7 @@ Each entry says how one bug showed, what caused it, how it was fixed and which t
 - 2027-01-05 [X26: The agents' port closed the cluster's own connections](the-agents-port-closed-the-clusters-own-connections.md)
 - 2027-01-05 [X27: Forged JWTs slowed forwarded calls](forged-jwts-slowed-forwarded-calls.md)
 - 2027-01-05 [X28: One bad address spoilt other hosts' moves](one-bad-address-spoilt-all-moves.md)
+- 2027-01-05 [X29: Calls for the status flooded the members with questions](status-calls-flooded-the-members.md)
 
 ### Scheduling
 

@@ -78,6 +78,7 @@ type Coordinator struct {
 	builds  sync.Map // coflow.Host to the build that its agent last announced
 
 	hostScans, coflowScans turns
+	rollCalls              rollCalls
 }
 
 // A termSlot holds the present term, or none. The slot is replaced whole, and then its channel is closed.

@@ -126,7 +126,7 @@ func (s insightService) GetOverview(ctx context.Context, _ *apiv1.GetOverviewReq
 	}
 	defer end()
 	setup := s.Setup()
-	o := &apiv1.GetOverviewResponse{Cluster: s.node.Name, Members: s.showMembers(ctx), Settings: showSettings(setup.Settings)}
+	o := &apiv1.GetOverviewResponse{Cluster: s.node.Name, Members: s.rollCalls.take(ctx, s.showMembers), Settings: showSettings(setup.Settings)}
 	stats := s.Stats()
 	o.Coflows = showCounts(stats.Coflows)
 	if !call.by.Admin {

@@ -42,7 +42,7 @@ func (c *Coordinator) Status(ctx context.Context, by registry.Caller, listHosts 
 	setup := c.Setup()
 	self := c.replica.Status()
 	status := &apiv1.GetStatusResponse{
-		Member: c.node.Self.Name, Leader: self.Leader, Term: self.Term, Epoch: setup.Epoch, Members: c.showMembers(ctx),
+		Member: c.node.Self.Name, Leader: self.Leader, Term: self.Term, Epoch: setup.Epoch, Members: c.rollCalls.take(ctx, c.showMembers),
 		Settings: showSettings(setup.Settings), Limits: showLimits(setup.Enforced()), HostsObserving: uint32(setup.Observers()),
 		Protocol: uint32(setup.Protocol()), HostVersions: map[string]uint32{},
 	}

@@ -1,9 +1,12 @@
 package coordinator
 
 import (
+	"context"
 	"sync"
+	"sync/atomic"
 
 	"github.com/shufflefair/shufflefair/internal/coordinator/registry"
+	apiv1 "github.com/shufflefair/shufflefair/proto/shufflefair/v1"
 )
 
 // turns lets read-only calls that scan all hosts or all coflows run one at a time. So the planner or the log, whose lock
@@ -24,4 +27,38 @@ func (t *turns) take(by registry.Caller) (done func()) {
 		t.all.Unlock()
 		own.Unlock()
 	}
+}
+
+// maxRollCalls is how many calls for the status may each ask the members for themselves.
+const maxRollCalls = 8
+
+// rollCalls lets a crowd of calls for the status share their questions to the members. Thousands of those at once would
+// keep the leader from its heartbeats and leases.
+type rollCalls struct {
+	callers atomic.Int64
+	running sync.Mutex // held by the shared roll call
+	mu      sync.Mutex
+	next    func() []*apiv1.Member // the shared roll call that has not begun, or nil
+}
+
+// take returns the answers to a roll call that began after the call. The caller must not change them.
+func (r *rollCalls) take(ctx context.Context, ask func(context.Context) []*apiv1.Member) []*apiv1.Member {
+	defer r.callers.Add(-1)
+	if r.callers.Add(1) <= maxRollCalls {
+		return ask(ctx)
+	}
+	r.mu.Lock()
+	if r.next == nil {
+		r.next = sync.OnceValue(func() []*apiv1.Member {
+			r.running.Lock()
+			defer r.running.Unlock()
+			r.mu.Lock()
+			r.next = nil
+			r.mu.Unlock()
+			return ask(context.WithoutCancel(ctx))
+		})
+	}
+	shared := r.next
+	r.mu.Unlock()
+	return shared()
 }

@@ -1,12 +1,14 @@
 package coordinator
 
 import (
+	"context"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/shufflefair/shufflefair/internal/coordinator/registry"
+	apiv1 "github.com/shufflefair/shufflefair/proto/shufflefair/v1"
 )
 
 // One tenant's 2,000 lists wait while the log applies an entry. They must not gather at the registry's lock, where each
@@ -37,4 +39,34 @@ func TestListsQueueAwayFromTheLogAndByCaller(t *testing.T) {
 	c.coflowScans.all.Lock()
 	scanning()
 	lists.Wait()
+}
+
+func TestACrowdOfStatusCallsSharesItsRollCalls(t *testing.T) {
+	const crowd = 2000
+	var r rollCalls
+	var asked, waiting atomic.Uint64
+	answer := make(chan struct{})
+	ask := func(context.Context) []*apiv1.Member {
+		number := asked.Add(1)
+		<-answer
+		return []*apiv1.Member{{Applied: number}}
+	}
+	var calls sync.WaitGroup
+	for range crowd {
+		calls.Go(func() {
+			before := asked.Load()
+			waiting.Add(1)
+			if r.take(t.Context(), ask)[0].Applied <= before {
+				t.Error("a call got the answers to a roll call that had begun before it")
+			}
+		})
+	}
+	for waiting.Load() < crowd {
+		time.Sleep(time.Millisecond)
+	}
+	if n := asked.Load(); n > maxRollCalls+1 {
+		t.Errorf("%d roll calls are in progress", n)
+	}
+	close(answer)
+	calls.Wait()
 }
