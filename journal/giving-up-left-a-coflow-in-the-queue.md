@@ -6,8 +6,8 @@
 
 **Cause.** Both clients registered before their clean-up began, and Python never learnt the ID of a queued coflow.
 
-**Fix.** Both cancel the coflow when they give up, and find it by its name if they have no ID, which also covers a registration whose answer was lost. Go repeats the registration to learn the ID, since a search could overtake a request that is still on its way (K23). `forward` does so for a coflow that has no name.
+**Fix.** Both cancel the coflow when they give up, by its name if they have no ID. They first repeat the registration, since a search could overtake a request that is still on its way (K23). `forward` does so for a coflow that has no name.
 
 **Cost.** `/v1/cancel` also takes a `name`. Giving up can take 5 s longer while there is no leader.
 
-**Tests.** `TestGosCoflowLeavesNoCoflowWhenItGivesUpInTheQueue`, `TestGosCoflowWithdrawsARegistrationThatIsStillOnItsWay`, and the case `giving_up` of `TestHowAPythonBlockEnds`.
+**Tests.** `TestGosCoflowLeavesNoCoflowWhenItGivesUpInTheQueue`, `TestGosCoflowWithdrawsARegistrationThatIsStillOnItsWay`, and the cases `giving_up` of `TestHowAPythonBlockEnds`.

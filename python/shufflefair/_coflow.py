@@ -63,6 +63,8 @@ class Client:
         except BaseException as error:
             # Unless it was refused, it may be queued. It would be admitted later, and hold its tenant's place.
             if not isinstance(error, Error):
+                with contextlib.suppress(Error, OSError):  # Or the cancel could overtake a request that is still on its way.
+                    self._call("/v1/register", {"name": name}, Deadline(0))
                 self._cancel({"name": name, "reason": "the job gave up waiting"})
             raise
 

@@ -18,6 +18,7 @@ import threading
 import time
 import unittest
 from multiprocessing import reduction
+from unittest import mock
 
 import shufflefair
 
@@ -141,6 +142,21 @@ class Endings(unittest.TestCase):
             with self.assertRaises(TimeoutError), self.client.coflow("impatient", timeout=1):
                 pass
         with self.client.coflow("next", timeout=10):  # the cluster is idle
+            pass
+
+    def test_giving_up_withdraws_a_registration_that_is_still_on_its_way(self):
+        no_leader = shufflefair.Error("no_coordinator", "the request is held up")
+        real, refusals = self.client._agent.call, [no_leader]
+
+        def call(*args):
+            if refusals:
+                raise refusals.pop()
+            return real(*args)
+
+        with mock.patch.object(self.client._agent, "call", call):
+            with self.assertRaises(TimeoutError), self.client.coflow("late", timeout=0):
+                pass
+        with self.assertRaisesRegex(shufflefair.Error, "cancelled"), self.client.coflow("late"):  # The request arrives.
             pass
 
     def test_every_other_way_of_failing_resets_too(self):

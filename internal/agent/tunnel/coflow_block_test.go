@@ -33,6 +33,7 @@ func TestHowAPythonBlockEnds(t *testing.T) {
 		"a_socket_that_was_wrapped_is_ended_too",
 		"a_forked_worker_does_not_hold_the_block_up",
 		"giving_up_in_the_queue_leaves_no_coflow",
+		"giving_up_withdraws_a_registration_that_is_still_on_its_way",
 		"every_other_way_of_failing_resets_too",
 		"a_job_that_is_killed_resets_its_sockets",
 		"a_socket_that_is_closed_in_good_order_ends_at_once",
