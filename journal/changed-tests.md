@@ -195,3 +195,15 @@ An independent reader compared the review's tests of delivery with their origina
 | `TestCompleteWhileSomethingDelivers`, `TestFaultsMidShuffle` | Stricter. The audit's new excuse for a failure needs a fault that touched a connection of that coflow while it was open, or within a second. |
 
 The same reader merged the two tests of T21, let tests that mostly wait run in parallel, and made a test's server wait for a port that is still taken. No limit changed.
+
+## The clients, Spark and the commands
+
+An independent reader compared the tests of K1 to K14 with the review's originals.
+
+| change | verdict |
+| --- | --- |
+| `TestGosCoflowCarriesHTTPS` and the example in docs/tunnels.md call `AcceptBroken` after reading the answer. | **Consent given.** A closing message of TLS 1.3 is encrypted, and looks like two bytes of data, so only the job can say that an unread one is no loss. The rounds, the three ways and the check of the answer are unchanged. `TestGosCoflowTakesARetryOnlyOnTheJobsWord` shows that a break still fails without the word. The guide now says how much the word covers. |
+| `TestASharedNameWaits…` takes any `net.Conn`. | Equal. Only a cast is gone; the deadline and the assertions are the same. |
+| The other tests of the review gained `Long`, `Parallel`, and `Missing` for `Skip`. | Equal or stricter. No limit, timing or load has changed. |
+| `TestTheGoClientsCoflow` lets `Connect` itself report a refusal. | Changed by this reader, so it has had no second one. Under load the reset overtook the dial, and the test panicked. It still wants `target_failed` and a cancelled coflow. |
+| The tests of K15 and K16 lost their marks. | They are otherwise unchanged, and pass. |
