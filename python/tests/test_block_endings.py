@@ -11,6 +11,7 @@ import os
 import pickle
 import queue
 import socket
+import ssl
 import struct
 import subprocess
 import sys
@@ -312,6 +313,56 @@ class Endings(unittest.TestCase):
             file = socket.socket(fileno=c.connect("h1", PORT).detach()).makefile("w")
             file.write("hello")
         self.assertEqual(outcomes.get(timeout=30), "a clean end after 5 bytes")
+
+    def test_text_in_a_wrapped_sockets_two_way_file_is_sent_or_missed(self):
+        outcomes = self.serve(read_to_the_end)
+        with contextlib.suppress(shufflefair.Error):  # which would be as good
+            with self.client.coflow() as c:
+                file = socket.socket(fileno=c.connect("h1", PORT).detach()).makefile("rw")
+                file.write("hello")
+            self.assertEqual(outcomes.get(timeout=30), "a clean end after 5 bytes")
+
+    def serve_tls(self):
+        """Returns a queue like `serve`, and a client's context. Neither side needs a certificate."""
+        server, client = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER), ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+        client.check_hostname, client.verify_mode = False, ssl.CERT_NONE
+        for context in server, client:
+            context.maximum_version = ssl.TLSVersion.TLSv1_2
+            context.set_ciphers("aNULL:@SECLEVEL=0")
+
+        def read(connection):
+            try:
+                with server.wrap_socket(connection.dup(), server_side=True, suppress_ragged_eofs=False) as secure:
+                    return read_to_the_end(secure)
+            except ssl.SSLError:
+                return "reset"
+
+        return self.serve(read), client
+
+    def test_a_failed_job_ends_no_tls_stream(self):
+        outcomes, context = self.serve_tls()
+        with self.assertRaises(ValueError), self.client.coflow() as c:
+            with context.wrap_socket(c.connect("h1", PORT)) as s:
+                s.sendall(bytes(5))
+                raise ValueError
+        self.assertEqual(outcomes.get(timeout=30), "reset")
+
+    def test_a_failed_task_of_asyncio_ends_no_tls_stream(self):
+        outcomes, context = self.serve_tls()
+
+        async def send(s):
+            _, writer = await asyncio.open_connection(sock=s, ssl=context, server_hostname="h1")
+            try:
+                writer.write(bytes(5))
+                raise ValueError
+            finally:
+                writer.close()
+                with contextlib.suppress(OSError):
+                    await writer.wait_closed()
+
+        with self.assertRaises(ValueError), self.client.coflow() as c:
+            asyncio.run(send(c.connect("h1", PORT)))
+        self.assertEqual(outcomes.get(timeout=30), "reset")
 
     def test_bytes_in_an_asyncio_writer_are_sent_or_missed(self):
         size = 12_000_000  # more than a socket takes at once
