@@ -180,6 +180,7 @@ Each entry says how one bug showed, what caused it, how it was fixed and which t
 
 - 2027-01-05 [An old disk made a second leader (C1)](an-old-disk-made-a-second-leader.md)
 - 2027-01-05 [A second leader became a follower with a log of its own (C20)](a-second-leader-became-a-follower.md)
+- 2027-01-05 [A revocation denied its own token (C22)](a-revocation-denied-its-own-token.md)
 - 2027-01-05 [A bad sector passed for a torn write (C3)](a-bad-sector-passed-for-a-torn-write.md)
 - 2027-01-05 [A frame whose sync had failed was read back as durable (D1)](a-failed-sync-was-read-back.md)
 - 2027-01-05 [A refused data directory got advice that could not be followed (R1)](a-refused-directory-got-wrong-advice.md)

@@ -201,6 +201,9 @@ func (s adminService) RevokeToken(ctx context.Context, request *apiv1.RevokeToke
 			change.Invited = new(slices.DeleteFunc(slices.Clone(old.Invited), withdrawn))
 			return nil
 		}
+		if slices.ContainsFunc(old.Revoked, func(e registry.Expiry) bool { return trust.TokenHash(e.Token).ID() == request.Id }) {
+			return nil // The client repeats a call whose answer was lost, as at a change of leader.
+		}
 		return fmt.Errorf("%w: no token has that id; `shufflefair token list` shows them", registry.ErrNotFound)
 	})
 	return &apiv1.RevokeTokenResponse{}, err

@@ -50,7 +50,9 @@ func TestATenantsLife(t *testing.T) {
 		t.Errorf("a tenant's status shows %v", status)
 	}
 
-	must(admin.RevokeToken(ctx, &apiv1.RevokeTokenRequest{Id: token.Id}))(t)
+	for range 2 { // A client repeats a call whose answer was lost.
+		must(admin.RevokeToken(ctx, &apiv1.RevokeTokenRequest{Id: token.Id}))(t)
+	}
 	if _, err := job.Get(ctx, first.ID); !errors.Is(err, client.ErrDenied) {
 		t.Errorf("a revoked token got %v", err)
 	}

@@ -1,0 +1,13 @@
+# A revocation denied its own token (C22)
+
+2027-01-05
+
+**How it showed.** On overloaded cores, `TestADeposedLeaderGivesNoTicketForARevokedToken` failed once in twelve runs: revoking a token just after a leader was paused gave "no token has that id".
+
+**Cause.** By reading: the client repeats a call whose answer is lost, as it is at a change of leader. If the first copy has taken effect, the second finds no such token.
+
+**Fix.** A token on the list of revoked ones, where it stays until its tickets have expired, counts as revoked. The repeat of `host remove`, `tenant remove` or the withdrawal of an invitation can still say "not found". The removal has then taken effect.
+
+**Cost.** None.
+
+**Test.** `TestATenantsLife` in `internal/coordinator` revokes its token twice.
