@@ -60,6 +60,14 @@ func (a *Agent) WithLock(f func()) bool {
 	return true
 }
 
+// BeginInPlace says that a program may write to a connection in place. It returns once that would outlive this host's
+// memory, or the disk is overdue.
+func (a *Agent) BeginInPlace(counted *host.Connection) {
+	a.lock()
+	defer a.saveTalliesAndUnlock()
+	a.core.BeginConnection(a.now, counted)
+}
+
 // Core is the agent's core.
 func (l *Locked) Core() *host.Host { return l.core }
 

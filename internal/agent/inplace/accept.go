@@ -19,6 +19,7 @@ type header struct {
 	Serial uint64
 	Tuple  clamp.Tuple // This is the sending host's view.
 	Ours   bool        // The claim was made on the sending host.
+	Judge  uint64      // See claimTerms.
 	Closed bool
 	Awaits bool // The sending host expects a flow in return.
 	// Established says that the receiving host has taken the claim up before.
@@ -43,6 +44,9 @@ func (s *Service) Offered(key coflow.FlowKey, from coflow.Host, text string) {
 		}
 		s.agent.WithLock(func() {
 			err := errors.Join(s.unavailable, malformed)
+			if malformed == nil && !h.Ours && !key.Coflow.Standing() && h.Judge != s.identity {
+				err = fmt.Errorf("%s %w", s.node.Self.Name, errForgotten)
+			}
 			if err == nil && s.locked.IsOffered(key) {
 				err = s.accept(key, from, h, ticket, badTicket)
 			}
@@ -92,7 +96,7 @@ func (s *Service) accept(key coflow.FlowKey, from coflow.Host, h header, ticket 
 
 // acceptClaim takes in a claim of which this host has no record.
 func (c *connection) acceptClaim(h header, from coflow.Host, ticket coflow.Ticket) (*claim, error) {
-	t := claimTerms{membership: h.membership, Serial: h.Serial, Peer: from, Ours: !h.Ours}
+	t := claimTerms{membership: h.membership, Serial: h.Serial, Peer: from, Ours: !h.Ours, Judge: h.Judge}
 	isNew := h.Ours && !h.Closed && h.Serial > c.serial
 	if cl := c.current(); isNew && cl != nil && cl.Ours {
 		return nil, fmt.Errorf("%w: its other end has claimed it", ErrNotOwner)
@@ -102,6 +106,9 @@ func (c *connection) acceptClaim(h header, from coflow.Host, ticket coflow.Ticke
 	}
 	return c.add(t, ticket) // The claim is over, but its last bytes must still be read.
 }
+
+// errForgotten is the refusal of a judge that cannot know how its claim has ended.
+var errForgotten = errors.New("has lost track of its claim, as after a reboot")
 
 // refusalMark starts the reason of an abort after which the other host must not open its flow again.
 const refusalMark = "the claim is void: "

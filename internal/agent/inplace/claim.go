@@ -47,6 +47,7 @@ type claimTerms struct {
 	Peer   coflow.Host
 	Ours   bool // The claim was made on this host.
 	User   uint32
+	Judge  uint64 // This is the Identity of the kernel on the host where the claim was made.
 }
 
 // claimProgress is what the next agent must know of a claim, besides its terms.
@@ -110,6 +111,14 @@ func (s *Service) Claim(ctx context.Context, r Request) error {
 	if err != nil {
 		return err
 	}
+	err = s.awaitAnswer(ctx, cl)
+	if err == nil { // Until now a reboot could lose nothing of the claim's.
+		s.agent.BeginInPlace(cl.counted)
+	}
+	return err
+}
+
+func (s *Service) awaitAnswer(ctx context.Context, cl *claim) error {
 	ctx, cancel := context.WithTimeout(ctx, answerTimeout)
 	defer cancel()
 	select {
@@ -145,7 +154,7 @@ func (s *Service) claim(r Request, ticket coflow.Ticket) (*claim, error) {
 	case !cl.isUnclaimed() && cl.ticket.Coflow == ticket.Coflow:
 		return cl, nil
 	}
-	terms := claimTerms{membership: membership{Ticket: r.Ticket}, Serial: c.nextSerial(), Peer: r.Peer, Ours: true, User: r.User}
+	terms := claimTerms{membership: membership{Ticket: r.Ticket}, Serial: c.nextSerial(), Peer: r.Peer, Ours: true, User: r.User, Judge: s.identity}
 	return c.begin(terms, ticket)
 }
 
@@ -182,7 +191,10 @@ func (c *connection) add(t claimTerms, ticket coflow.Ticket) (*claim, error) {
 	cl.Outbound = c.nextRuler()
 	s.byName[cl.name()] = cl
 	cl.holding = s.locked.Core().Hold(s.locked.Now(), ticket) == nil // After a seal its flows hold the coflow.
-	cl.counted = s.locked.Core().BeginInPlace(s.locked.Now(), ticket)
+	cl.counted = s.locked.Core().OpenInPlace(s.locked.Now(), ticket)
+	if !t.Ours {
+		s.locked.Core().BeginConnection(s.locked.Now(), cl.counted)
+	}
 	cl.beganAt = s.locked.Now()
 	cl.inquireAt = cl.beganAt + inquiryPeriod
 	at := len(c.claims)
@@ -302,7 +314,8 @@ func (cl *claim) reportLoss(why error) {
 }
 
 // abort ends a claim at once, with its flows. Nothing can then show that its bytes were read, so its judge takes them
-// for lost, unless the claim never took hold, or the seal leaves connections out.
+// for lost, unless the claim never took hold, or the seal leaves connections out. The other host speaks for a judge that
+// has forgotten the claim.
 func (cl *claim) abort(why error) {
 	c := cl.conn
 	if why != nil && !cl.closed && cl.isAnswered() && c.interception == notIntercepted && !errors.Is(why, ErrBroken) {
@@ -311,7 +324,7 @@ func (cl *claim) abort(why error) {
 	if why == nil {
 		why = ErrBroken
 	}
-	if cl.Ours && cl.Established && !errors.Is(why, host.ErrNotSealed) {
+	if cl.Ours && cl.Established && !errors.Is(why, host.ErrNotSealed) || errors.Is(why, errForgotten) {
 		cl.reportLoss(why)
 	}
 	cl.close()
@@ -359,9 +372,16 @@ func (cl *claim) inquire(now coflow.Time) {
 	switch {
 	case !cl.closed || cl.sender != nil || !cl.awaitsInbound || cl.awaitsReader():
 		cl.inquireAt = now + inquiryPeriod
-	case now >= cl.inquireAt:
+	case now >= cl.inquireAt && !cl.awaitsLateAnswer():
 		cl.sender = &sender{claim: cl, stage: finished, awaits: true}
 	}
+}
+
+// awaitsLateAnswer reports whether the other host must not hear yet that the claim is closed. Its program cannot tell
+// that this one has closed its socket, and until the seal it may still write bytes that would be lost.
+func (cl *claim) awaitsLateAnswer() bool {
+	locked := cl.conn.service.locked
+	return cl.Ours && cl.Established && cl.isJudged() && cl.conn.State().Has(clamp.Gone) && !locked.Core().IsSealed(locked.Now(), cl.ticket)
 }
 
 func (cl *claim) holdsWindow() bool { return !cl.closed || cl.sender != nil && !cl.sender.isGranted() }

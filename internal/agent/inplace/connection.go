@@ -231,6 +231,9 @@ func (c *connection) check() {
 	}
 	for _, cl := range c.claims {
 		cl.inquire(now)
+		if cl.receiver != nil {
+			cl.receiver.checkArrival(now)
+		}
 	}
 	st := c.State()
 	if c.mode != clamp.Watched { // A socket that has ended can still owe its last bytes.

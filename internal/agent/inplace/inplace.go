@@ -65,7 +65,8 @@ type Service struct {
 	node        *config.Node[config.Host]
 	log         *slog.Logger
 	kernel      *clamp.Kernel
-	unavailable error // This says why kernel is nil.
+	identity    uint64 // This is the kernel's Identity, or 0.
+	unavailable error  // This says why kernel is nil.
 
 	agent  *agent.Agent
 	locked *agent.Locked
@@ -124,6 +125,7 @@ func Open(n *config.Node[config.Host], log *slog.Logger) *Service {
 		return s
 	}
 	s.kernel = kernel
+	s.identity = kernel.Identity()
 	s.unclaimedState = newUnclaimedState(n.InPlace, log)
 	kernel.Intercept(n.InPlace.UnclaimedPorts.Contains)
 	log.Info("scheduling connections in place", "interfaces", n.InPlace.Interfaces, "pins", pins)
@@ -149,7 +151,7 @@ func (s *Service) Restore(a *agent.Agent, l *agent.Locked) {
 	if s.kernel == nil {
 		return
 	}
-	l.Core().InheritKernel(s.kernel.Identity())
+	l.Core().InheritKernel(s.identity)
 	for _, conn := range s.kernel.FindAll() {
 		s.watch(conn)
 	}

@@ -5,9 +5,11 @@ import (
 	"net"
 	"testing"
 	"time"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/shufflefair/shufflefair/client"
-	"github.com/shufflefair/shufflefair/internal/agent/inplace/clamp"
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/lab/cluster"
 	"github.com/shufflefair/shufflefair/internal/lab/fault"
@@ -122,6 +124,84 @@ func TestAConnectionThatLosesNothingFailsNothing(t *testing.T) {
 	})
 }
 
+// The other end hears no reset, so its program keeps its socket and would wait for ever.
+func TestAnEndDuringACutFailsTheCoflow(t *testing.T) {
+	testenv.Long(t)
+	for host, name := range []string{"the client", "the server"} {
+		t.Run(name, func(t *testing.T) {
+			b := newTestbed(t, cluster.Options{Hosts: 2})
+			cf := b.register()
+			p := b.claim(b.connect(0, 1), cf)
+			writer := []*net.TCPConn{p.client, p.server}[host]
+			b.duringCut(func() {
+				must(writer.Write([]byte("bytes")))
+				writer.SetLinger(0)
+				writer.Close()
+			})
+			b.expectFailure(cf, "in place")
+		})
+	}
+}
+
+func (b *testbed) duringCut(do func()) {
+	heal := must(b.network.Cut(1))
+	do()
+	settle()
+	b.check(heal())
+}
+
+// The writer cannot know that its peer has gone, and sees no error.
+func TestALateWriteToAPeerThatHasGoneFailsTheCoflow(t *testing.T) {
+	testenv.Long(t)
+	for name, leave := range map[string]func(*testbed, pair) (writer *net.TCPConn){
+		"the client has closed": func(b *testbed, p pair) *net.TCPConn {
+			b.transfer(p.client, p.server, 100)
+			p.client.Close()
+			return p.server
+		},
+		"the server's reset was lost": func(b *testbed, p pair) *net.TCPConn {
+			p.server.SetLinger(0)
+			b.duringCut(func() { p.server.Close() })
+			return p.client
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			b := newTestbed(t, cluster.Options{Hosts: 2})
+			cf := b.register()
+			p := b.claim(b.connect(0, 1), cf)
+			writer := leave(b, p)
+			time.Sleep(3 * time.Second) // The agents have long since told each other all that they know.
+			if _, err := writer.Write([]byte("late")); err != nil {
+				t.Skip("void: the writer has heard of the end: ", err)
+			}
+			p.close()
+			b.expectFailure(cf, "in place")
+		})
+	}
+}
+
+// A disconnect discards what has arrived, and TCP then takes those bytes for read.
+func TestADisconnectIsNoAcknowledgement(t *testing.T) {
+	b := newTestbed(t, cluster.Options{Hosts: 2})
+	cf := b.register()
+	p := b.claim(b.connect(0, 1), cf)
+	must(p.client.Write([]byte("upload")))
+	must(p.server.Read(make([]byte, 1)))
+	restart := b.inject(fault.KillAgent, 1)
+	var pipe [2]int
+	b.check(unix.Pipe2(pipe[:], unix.O_CLOEXEC))
+	defer unix.Close(pipe[0])
+	defer unix.Close(pipe[1])
+	must(p.server.SyscallConn()).Control(func(fd uintptr) {
+		nowhere := unix.RawSockaddr{Family: unix.AF_UNSPEC}
+		unix.Syscall(unix.SYS_CONNECT, fd, uintptr(unsafe.Pointer(&nowhere)), unsafe.Sizeof(nowhere))
+		unix.Splice(int(fd), nil, pipe[1], nil, 100, unix.SPLICE_F_NONBLOCK)
+	})
+	p.close()
+	restart()
+	b.expectFailure(cf, "in place")
+}
+
 func TestAReleaseDoesNotExcuseUnreadBytes(t *testing.T) {
 	b := newTestbed(t, cluster.Options{Hosts: 2})
 	strict, lenient := b.register(), b.register()
@@ -163,7 +243,7 @@ func TestAServersRebootFailsTheCoflow(t *testing.T) {
 	b.seal(cf)
 	b.expectActive(cf)
 	b.whileDead([]int{1}, func() {
-		must(clamp.Remove(b.Config.InPlace.PinsOf(cluster.HostName(1))))
+		b.forgetKernel(1)
 		p.server.Close()
 	})
 	b.expectFailure(cf, "")
@@ -196,7 +276,7 @@ func TestAWritersRebootFailsTheCoflow(t *testing.T) {
 			b.seal(cf)
 			b.expectActive(cf)
 			b.whileDead([]int{host}, func() {
-				must(clamp.Remove(b.Config.InPlace.PinsOf(cluster.HostName(host))))
+				b.forgetKernel(host)
 				writer.Close()
 			})
 			b.expectFailure(cf, "")

@@ -1,6 +1,8 @@
 package inplace
 
 import (
+	"time"
+
 	"github.com/shufflefair/shufflefair/internal/agent/inplace/clamp"
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/sched/host"
@@ -8,6 +10,9 @@ import (
 
 // A reader always has room, as far as its agent is concerned. Its own window tells the sender how much it has.
 const unlimited coflow.Bytes = 1 << 59
+
+// stragglerPatience is how long after the end of their flow the last segments of an ended connection may arrive.
+const stragglerPatience = 2 * time.Second
 
 // A receiver is the agent.Meter of a flow that comes to this host. It confirms the flow once the program has read the
 // last byte from its socket, since a TCP ACK says only that the kernel has it.
@@ -18,8 +23,9 @@ type receiver struct {
 	from      coflow.Bytes // The flow begins at this offset in the claim.
 	limit     coflow.Bytes
 	announced coflow.Bytes
-	finished  bool // The sender has announced its last byte.
-	taken     bool // The program has read that byte.
+	finished  bool        // The sender has announced its last byte.
+	taken     bool        // The program has read that byte.
+	overdueAt coflow.Time // All bytes must have reached the socket by then. It is 0 before the end, and after that check.
 }
 
 // end is the offset in the claim up to which the sender has announced bytes.
@@ -41,13 +47,13 @@ func (cl *claim) receive(key coflow.FlowKey, h header) (err error) {
 		s.locked.Core().AbortReceive(s.locked.Now(), old.in, "a newer flow has replaced it")
 	}
 	cl.receiver = r
-	cl.answer(nil)
 	if !cl.Established && cl.refusal == nil {
 		cl.Established = true
 		if cl.isJudged() {
 			_ = cl.save() // Replacing a note fails only if the kernel has no memory left.
 		}
 	}
+	cl.answer(nil) // The note comes first, since the program may write as soon as it has its answer.
 	if cl.conn.interception == awaitingPeer {
 		cl.conn.interception = intercepted
 	}
@@ -71,15 +77,17 @@ func (r *receiver) Announced(n coflow.Bytes) {
 	}
 }
 
-// Finished without a FIN means that the other host has closed the claim.
+// Finished without a FIN means that the other host has closed the claim. That does not close it for its judge, whose
+// program may have missed a reset, and write on.
 func (r *receiver) Finished() {
 	cl := r.claim
 	if cl.receiver != r || r.finished {
 		return
 	}
 	r.finished = true
+	r.overdueAt = cl.conn.service.locked.Now() + stragglerPatience
 	cl.conn.Refresh()
-	if !cl.conn.State().Has(clamp.FinSeen) {
+	if !cl.conn.State().Has(clamp.FinSeen) && !(cl.Ours && cl.isJudged()) {
 		cl.close()
 	}
 	cl.conn.update()
@@ -110,6 +118,23 @@ func (r *receiver) confirm(st clamp.State) {
 		}
 		locked := cl.conn.service.locked
 		locked.Core().Confirm(locked.Now(), r.in)
+	}
+}
+
+// checkArrival loses the claim if its flow has ended with bytes that never came. A flow ends before TCP has delivered it
+// only if the sender's socket is gone, and a reset that is lost would leave this one waiting for ever.
+func (r *receiver) checkArrival(now coflow.Time) {
+	cl := r.claim
+	if r.taken || r.overdueAt == 0 || now < r.overdueAt {
+		return
+	}
+	next, found := cl.conn.Expected()
+	if !found {
+		return
+	}
+	r.overdueAt = 0
+	if missing := r.end() - r.ruler.offset(next, cl.conn.State().ReceivedTotal); missing > 0 {
+		cl.lose(missing, "missing")
 	}
 }
 

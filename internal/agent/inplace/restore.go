@@ -107,6 +107,10 @@ func (c *connection) restore(key uint32, saved savedClaim) {
 		old.close()
 	}
 	ticket, err := saved.read(trust.ReadTicket)
+	if saved.Ours && !saved.Established && !ticket.Coflow.Standing() { // Its program was never told yes, and may claim again.
+		c.service.kernel.DeleteNote(key)
+		return
+	}
 	var cl *claim
 	if err == nil {
 		cl, err = c.add(saved.claimTerms, ticket)
@@ -116,6 +120,7 @@ func (c *connection) restore(key uint32, saved savedClaim) {
 		c.reportEscape(err)
 		return
 	}
+	c.service.locked.Core().BeginConnection(c.service.locked.Now(), cl.counted)
 	cl.noteKey = key
 	cl.claimProgress = saved.claimProgress
 	cl.answer(nil)

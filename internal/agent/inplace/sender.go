@@ -133,8 +133,8 @@ func (s *sender) open() {
 	}
 	s.reopenAt = locked.Now() + reopenPeriod
 	h := header{
-		membership: cl.membership, Serial: cl.Serial, Tuple: cl.conn.Tuple, Ours: cl.Ours, Closed: cl.closed, Awaits: s.awaits,
-		Established: cl.Established, Ruler: cl.Outbound, From: s.reached - s.ready,
+		membership: cl.membership, Serial: cl.Serial, Tuple: cl.conn.Tuple, Ours: cl.Ours, Judge: cl.Judge, Awaits: s.awaits,
+		Closed: cl.closed && !cl.awaitsLateAnswer(), Established: cl.Established, Ruler: cl.Outbound, From: s.reached - s.ready,
 	}
 	text, _ := json.Marshal(h) // Strings and numbers cannot fail.
 	out, err := locked.Core().Open(locked.Now(), cl.ticket, newKey(cl.ticket), cl.Peer, 0, agent.InPlaceHeader+string(text))

@@ -168,6 +168,12 @@ func (h *Host) Watch(now coflow.Time, t coflow.Ticket) coflow.State {
 	return h.coflowFor(now, t).state
 }
 
+// IsSealed reports whether this host has heard of a coflow's seal, or of its end.
+func (h *Host) IsSealed(now coflow.Time, t coflow.Ticket) bool {
+	c := h.coflowFor(now, t)
+	return c.seal != nil || c.state.Ended()
+}
+
 // Readers yields those of a coflow's inbound flows that have a reader.
 func (h *Host) Readers(id coflow.ID) iter.Seq[*Inbound] {
 	return func(yield func(*Inbound) bool) {

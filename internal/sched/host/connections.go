@@ -85,11 +85,9 @@ func (h *Host) OpenConnection(now coflow.Time, t coflow.Ticket) *Connection {
 	return h.openConnection(now, t, 0)
 }
 
-// BeginInPlace counts a connection in place. EndConnection must follow, unless the agent stops first.
-func (h *Host) BeginInPlace(now coflow.Time, t coflow.Ticket) *Connection {
-	c := h.openConnection(now, t, h.kernel)
-	h.BeginConnection(now, c)
-	return c
+// OpenInPlace is OpenConnection for a connection in place, which the next agent can inherit.
+func (h *Host) OpenInPlace(now coflow.Time, t coflow.Ticket) *Connection {
+	return h.openConnection(now, t, h.kernel)
 }
 
 func (h *Host) openConnection(now coflow.Time, t coflow.Ticket, kernel uint64) *Connection {
@@ -192,7 +190,7 @@ func (h *Host) Witnessed(now coflow.Time, id coflow.ID, shown coflow.Tally, fini
 }
 
 // InheritKernel names the kernel's state of the connections in place, with a number other than 0. It follows
-// RestoreTallies, and comes before the first BeginInPlace. The agent must then begin all connections that it finds in
+// RestoreTallies, and comes before the first OpenInPlace. The agent must then begin all connections that it finds in
 // the kernel before its next Step, since that settles the tallies of those predecessors which had the same state.
 func (h *Host) InheritKernel(kernel uint64) {
 	h.kernel = kernel

@@ -638,7 +638,7 @@ SEC("tp_btf/tcp_rcv_space_adjust") int on_read(__u64 *arguments)
 	__u32 number;
 	struct slot *slot = sk->__sk_common.skc_state == BPF_TCP_CLOSE ? slot_of(sk, &number) : NULL;
 	struct tcp_sock *tp = slot ? bpf_skc_to_tcp_sock(sk) : NULL;
-	if (!slot || !tp)
+	if (!slot || !tp || !tp->bytes_received) // A disconnect clears that, and moves copied_seq past what it discards.
 		return 0;
 	advance(&slot->read, tp->copied_seq);
 	wake_agent(slot, number, GONE);

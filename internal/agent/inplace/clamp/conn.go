@@ -151,6 +151,12 @@ func (c *Conn) Refresh() {
 	}
 }
 
+// Expected returns the first byte that the socket lacks. Unlike State's Received, it never lies beyond a gap.
+func (c *Conn) Expected() (next Seq, found bool) {
+	info, err := c.inspect()
+	return info.RcvNxt, err == nil
+}
+
 // A State is how far a connection has come. Written and Received leave out the FIN, which Sent and Acked count.
 type State struct {
 	Events
