@@ -9,12 +9,14 @@ PACKAGES_AT_ONCE ?= $(shell echo $$(( ($$(nproc 2>/dev/null || getconf _NPROCESS
 AUDITED = ./test/blackbox ./internal/lab/runbench
 # These attack clusters of the plain binary and time the outcome, so their long tests get cores of their own.
 FAULTS = ./test/disks ./test/hostile ./test/members ./test/scale ./test/streams ./test/streams/shaped
+# Some of this package's tests are timed. They run beside those attacks, and the others with everything else.
+PARTLY_TIMED = ./internal/agent/inplace
 UNAUDITED = $$(go list ./test/... ./... | grep -vxF "$$(go list $(AUDITED) $(FAULTS))")
 # lint has vetted the code, so the tests need not do that again.
 GO_TEST = go test -timeout 45m -vet=off
 # The black-box audit builds the binary itself, so Go's cache of results cannot tell when it is out of date.
 TEST_AUDITED = $(GO_TEST) -p $(PACKAGES_AT_ONCE) -count=1
-TEST_UNAUDITED = $(GO_TEST) -p $(patsubst 1,2,$(PACKAGES_AT_ONCE))
+TEST_UNAUDITED = SHUFFLEFAIR_TEST_TIMED=skip $(GO_TEST) -p $(patsubst 1,2,$(PACKAGES_AT_ONCE))
 # Each test of a known bug adds a line to this file.
 KNOWN_BUGS = $(CURDIR)/bin/known-bugs.txt
 # Without the race detector, even two cores can carry four of a package's tests at once.
@@ -78,7 +80,7 @@ test-go:
 	$(GO_TEST) -count=1 ./internal/lab/sim
 
 test-faults:
-	tools/test-apart "$(GO_TEST) -count=1 -parallel 8" $(FAULTS)
+	SHUFFLEFAIR_TEST_TIMED=only tools/test-apart "$(GO_TEST) -count=1 -parallel 8" $(FAULTS) $(PARTLY_TIMED)
 
 test-spark:
 	@if $(HAVE_JAVA); then \

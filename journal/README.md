@@ -137,6 +137,7 @@ Each entry says how one bug showed, what caused it, how it was fixed and which t
 - 2027-01-05 [T33: A test raced with the dial that warms a link](a-test-raced-with-a-warming-dial.md)
 - 2027-01-05 [T34: Three tests starved one another's servers](three-tests-starved-their-servers.md)
 - 2027-01-05 [T32: A damaged ACK was repeated with a good checksum](a-damaged-ack-was-repeated.md)
+- 2027-01-05 [T50 to T54, part of A18: More ways for a coflow in place to hide a loss](more-losses-in-place.md)
 
 ### Clients and commands
 

@@ -207,3 +207,21 @@ An independent reader compared the tests of K1 to K14 with the review's original
 | The other tests of the review gained `Long`, `Parallel`, and `Missing` for `Skip`. | Equal or stricter. No limit, timing or load has changed. |
 | `TestTheGoClientsCoflow` lets `Connect` itself report a refusal. | Changed by this reader, so it has had no second one. Under load the reset overtook the dial, and the test panicked. It still wants `target_failed` and a cancelled coflow. |
 | The tests of K15 and K16 lost their marks. | They are otherwise unchanged, and pass. |
+
+## Connections in place: an independent reader
+
+The bugs' tests in `internal/agent/inplace` were compared with their originals. No limit, timing, load or seed differs.
+
+| test | verdict |
+| --- | --- |
+| `TestClosingWithUnreadBytesIsNoAcknowledgement` | Stricter. It demanded only that the coflow stay active, and now demands a failure that names the bytes. |
+| `TestAResetInMidTransferFailsItsCoflow` | Right. Its predecessor demanded the completion that T2 forbids. |
+| `TestTheFloorNeverInflatesTheCount` | Stricter: the count must be exact. |
+| `TestWhatMayNotBeClaimed` | As strict. The old demand stands for a paused agent. For a dead one the documents allow both answers, and each must have its own words. |
+| `TestStarvedConnectionsKeepMoving` | As strict. Each subtest has its own cluster, with the old load and limit. Running them one at a time hides no stall: see below. |
+| `TestATenantHoldsNoMoreSlotsThanItsLimit` | Equal, and it now runs without a flag. |
+
+A copy of `TestStarvedConnectionsKeepMoving` ran three subtests at once, as before, under the race detector on four cores, and noted when each server first wrote. In 12 subtests the first byte took up to 0.86 s,
+but at most 0.66 s from that write. Later waits took up to 0.76 s while a mere sleeper in the test's process was up to 0.38 s late, and at most 0.40 s when it was on time.
+
+The package's tests that hold a delay or a rate to a limit are listed in `timedTests`. `make test-all` now runs them on cores of their own and without the race detector. None of them has changed.

@@ -38,6 +38,7 @@ func TestMain(m *testing.M) {
 	if os.Geteuid() == 0 {
 		errNoNetwork = netns.Isolate()
 	}
+	chooseTests()
 	os.Exit(m.Run())
 }
 

@@ -132,6 +132,8 @@ func TestAnEndDuringACutFailsTheCoflow(t *testing.T) {
 			b := newTestbed(t, cluster.Options{Hosts: 2})
 			cf := b.register()
 			p := b.claim(b.connect(0, 1), cf)
+			p.client.SetKeepAlive(false)
+			p.server.SetKeepAlive(false)
 			writer := []*net.TCPConn{p.client, p.server}[host]
 			b.duringCut(func() {
 				must(writer.Write([]byte("bytes")))

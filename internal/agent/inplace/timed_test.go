@@ -1,0 +1,56 @@
+package inplace_test
+
+import (
+	"flag"
+	"fmt"
+	"os"
+	"reflect"
+	"runtime"
+	"strings"
+	"testing"
+)
+
+// timedTests hold a delay or a rate to a limit. On a crowded machine they measure the machine.
+var timedTests = []func(*testing.T){
+	TestAClaimHoldsFromTheMomentThatItReturns,
+	TestAConnectionInPlaceMovesSoonAfterACut,
+	TestAConnectionThatLeavesTheClusterIsLeftAloneWithNoAgent,
+	TestAConnectionTowardsAPausedAgentGetsTheFloor,
+	TestACountInPlaceIsAtLeastWhatWasDelivered,
+	TestALongRetransmissionTimeoutStallsNothing,
+	TestALostWindowUpdateIsRepeated,
+	TestAShortMessageWaitsForNoGrant,
+	TestASqueezedConnectionGetsItsTenantsShare,
+	TestAStarvedConnectionsCountKeepsUp,
+	TestBothPortsKeepTheirCapacity,
+	TestCoflowsInPlaceMoveWithoutALeader,
+	TestConnectionsResumeSoonAfterACut,
+	TestEveryCoflowInPlaceMovesEachSecond,
+	TestGoingAroundGainsNothing,
+	TestListingTheAgentsOwnPortStopsNoStream,
+	TestNoConnectionStallsAcrossFailovers,
+	TestNothingPilesUpDuringACut,
+	TestRestingProgramsInAContainerHideNoStall,
+	TestStandingWindowsCountAgainstThePorts,
+	TestStarvedConnectionsKeepMoving,
+}
+
+// chooseTests lets the Makefile run the timed tests apart from the others: SHUFFLEFAIR_TEST_TIMED may be "skip" or
+// "only". Without it, all tests run. The command line's -run and -skip take precedence.
+func chooseTests() {
+	var names []string
+	for _, test := range timedTests {
+		name := runtime.FuncForPC(reflect.ValueOf(test).Pointer()).Name()
+		names = append(names, name[strings.LastIndex(name, ".")+1:])
+	}
+	pattern := "^(" + strings.Join(names, "|") + ")$"
+	switch choice := os.Getenv("SHUFFLEFAIR_TEST_TIMED"); choice {
+	case "":
+	case "skip":
+		flag.Set("test.skip", pattern)
+	case "only":
+		flag.Set("test.run", pattern)
+	default:
+		panic(fmt.Sprintf(`SHUFFLEFAIR_TEST_TIMED is %q, and may be "skip" or "only"`, choice))
+	}
+}
