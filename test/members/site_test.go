@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -67,7 +68,7 @@ func newSite(t *testing.T, members, hosts int, tenants ...string) *site {
 	if err != nil {
 		t.Fatal(err)
 	}
-	s := &site{T: t, dir: dir, subnet: fmt.Sprintf("127.%d.%d", 200+rand.N(50), rand.N(256)), running: map[string]*exec.Cmd{}}
+	s := &site{T: t, dir: dir, subnet: reserveSubnet(t), running: map[string]*exec.Cmd{}}
 	t.Cleanup(s.close)
 	if len(tenants) == 0 {
 		tenants = []string{"ads", "search"}
@@ -84,6 +85,20 @@ func newSite(t *testing.T, members, hosts int, tenants ...string) *site {
 	}
 	s.run(describe...)
 	return s
+}
+
+// reserveSubnet returns a block of loopback addresses that no other site on this machine uses until the test ends.
+func reserveSubnet(t *testing.T) string {
+	for {
+		subnet := fmt.Sprintf("127.%d.%d", 200+rand.N(50), rand.N(256))
+		claim, err := net.Listen("tcp", fmt.Sprintf("%s.254:%d", subnet, apiPort))
+		if err == nil {
+			t.Cleanup(func() { _ = claim.Close() })
+			return subnet
+		} else if !errors.Is(err, syscall.EADDRINUSE) {
+			t.Fatal(err)
+		}
+	}
 }
 
 func (s *site) close() {
