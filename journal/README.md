@@ -176,6 +176,7 @@ Each entry says how one bug showed, what caused it, how it was fixed and which t
 - [One tenant's aborts made a host forget another's (S21)](aborts-were-charged-to-the-first-tenant.md)
 - [Most aborts of a wide task were not repeated (S22)](a-wide-tasks-aborts-were-not-repeated.md)
 - [A writer forgot a reader that had no number (S23)](a-writer-forgot-a-reader-without-a-number.md)
+- [A restart forgot a reader that had died (S24)](a-dead-reader-was-forgotten.md)
 
 ### The log and the disks
 

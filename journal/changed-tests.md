@@ -225,3 +225,15 @@ A copy of `TestStarvedConnectionsKeepMoving` ran three subtests at once, as befo
 but at most 0.66 s from that write. Later waits took up to 0.76 s while a mere sleeper in the test's process was up to 0.38 s late, and at most 0.40 s when it was on time.
 
 The package's tests that hold a delay or a rate to a limit are listed in `timedTests`. `make test-all` now runs them on cores of their own and without the race detector. None of them has changed.
+
+## The tests of streams
+
+An independent reader compared the review's tests of streams with those in `test/streams`, and read each older test that the fixes changed.
+
+| change | verdict |
+| --- | --- |
+| The tests of waiting flows and of shaped links run the released program, never one with the race detector. | Equal. The review ran them without the detector, and no limit or load has changed. With it, [`089a240` fails in the same way](waiting-flows-were-counted-by-coflow.md), control and all. |
+| The test of a huge offset builds its frames with `wire.Local`. | Stricter, since the old frames were refused for their protocol. Without the fix the other tenant's flow moves 0 bytes. |
+| `TestManyWaitingFlowsStayWithinTheBudget` adds idle flows until windows are reclaimed. | Sound. The bound is the same, and more flows must now fit within it. |
+| A simulated writer learns of its reader at `Resume`, not 250 ms after its first byte. | Sound. It follows the agent, which lets no byte leave before that. |
+| The pinned samples have a reader and a tenant. | Equal. |

@@ -93,6 +93,10 @@ func (h *Host) logAck(now coflow.Time, c *hostCoflow, ack loggedAck) {
 // stageBits is the room that a Stage takes below its attempt in a log.
 const stageBits = 2
 
+// readerLeft is a stage that only this host's next agent hears of. The flow's reader gave up before its first byte, so
+// the writer may be yet to come, and the reader's task may be gone by then.
+const readerLeft wire.Stage = 1<<stageBits - 1
+
 // add appends an entry, and returns the log's new length.
 func (l *ackLog) add(ack loggedAck) int {
 	l.coflow = ack.Coflow
@@ -150,7 +154,9 @@ func (h *Host) takeAcks(now coflow.Time) (acks []wire.Acked) {
 	left := len(h.unreported)
 	h.unreported = slices.DeleteFunc(h.unreported, func(l *ackLog) bool {
 		for part := (maxAcks - len(acks)) / left; part > 0 && l.reported < l.due; part-- {
-			acks = append(acks, l.next().Acked)
+			if ack := l.next(); ack.Stage != readerLeft {
+				acks = append(acks, ack.Acked)
+			}
 		}
 		left--
 		return l.reported == l.due

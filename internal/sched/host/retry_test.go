@@ -170,3 +170,27 @@ func TestARetryWhoseReaderLeftDuringARestartIsOver(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyTheNextAgentHearsThatAReaderHasLeft(t *testing.T) {
+	s := newTestNet(t, 2)
+	b := s.hosts[1]
+	in, err := b.Attach(s.now, ticket, first, 0, coflow.MB)
+	if err != nil {
+		t.Fatal(err)
+	}
+	b.AbortReceive(s.now, in, "its task died")
+	for range 2 {
+		s.run(time.Second)
+		saved, _ := b.SaveAcks()
+		b.start()
+		b.RestoreAcks(s.now, saved)
+	}
+	if _, err := s.hosts[0].Open(s.now, ticket, first, 1, 0, ""); err != nil {
+		t.Fatal(err)
+	}
+	s.run(time.Second)
+	s.wantEnd(0, first, ErrAborted)
+	if b.acknowledged() {
+		t.Error("the leader was told of the flow")
+	}
+}

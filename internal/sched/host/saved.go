@@ -1,6 +1,7 @@
 package host
 
 import (
+	"fmt"
 	"time"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
@@ -49,6 +50,8 @@ func (h *Host) TakeNewAcks() (news []SavedAcks) {
 	return news
 }
 
+var errReaderLeft = fmt.Errorf("%w by its receiver, before its agent restarted", ErrAborted)
+
 // RestoreAcks takes over what an earlier agent has saved, and reports it to the leader. Stale acknowledgements are
 // still true, and do no harm.
 func (h *Host) RestoreAcks(now coflow.Time, saved []SavedAcks) {
@@ -67,12 +70,14 @@ func (h *Host) RestoreAcks(now coflow.Time, saved []SavedAcks) {
 				}
 				seen[ack] = true
 				h.logAck(now, c, ack)
-				if ack.Stage == wire.Delivered && ack.Receiver == h.config.Host { // Its writer may come back, and must not deliver it again.
-					key := coflow.FlowKey{Coflow: c.id, Flow: ack.Flow, Attempt: ack.Attempt}
+				key := coflow.FlowKey{Coflow: c.id, Flow: ack.Flow, Attempt: ack.Attempt}
+				switch {
+				case ack.Stage == wire.Delivered && ack.Receiver == h.config.Host: // Its writer may come back, and must not deliver it again.
 					h.rememberDelivery(key, outcome{anyPeer: true, writer: ack.writer, size: ack.Bytes})
-				}
-				if ack.Stage == wire.Begun {
+				case ack.Stage == wire.Begun:
 					h.begun = append(h.begun, ack.Acked)
+				case ack.Stage == readerLeft:
+					c.ports[coflow.Ingress].outcomes.add(key, outcome{err: errReaderLeft})
 				}
 			}
 		}
