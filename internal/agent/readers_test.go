@@ -6,6 +6,7 @@ import (
 	"io"
 	"net"
 	"os"
+	"strings"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -291,5 +292,14 @@ func TestNoNumberFromAClientBreaksALink(t *testing.T) {
 		if n := a.Stats().BadFrames; n > 0 {
 			t.Errorf("%s had %d bad frames", a.Name(), n)
 		}
+	}
+}
+
+func TestAnAbortsReasonIsCutByItsBytes(t *testing.T) {
+	b := newTestbed(t, 2)
+	b.writer(b.client(0), 0, "h1").Abort(strings.Repeat("𝄞", maxReason))
+	_, err := io.ReadAll(b.reader(b.client(1), 0))
+	if !errors.Is(err, wire.Aborted) || strings.Count(err.Error(), "𝄞") > maxReason/4 {
+		t.Errorf("the reader got: %v", err)
 	}
 }

@@ -23,7 +23,7 @@ const (
 	fastPort = 4000 * coflow.Mbps
 	// maxSessionQueue is how many bytes may wait for a client before the agent hangs up on it.
 	maxSessionQueue = 96 << 20
-	// maxReason bounds the length of an abort's reason, which both ends remember.
+	// maxReason bounds the bytes of an abort's reason, which both ends remember and which is cleaned under the lock.
 	maxReason = 500
 )
 
@@ -173,7 +173,7 @@ func (s *session) serve() error {
 		switch {
 		case e == nil: // The stream has just been closed.
 		case m.Op == wire.OpAbort:
-			e.abort(coflow.Printable(fmt.Sprintf("%.*s", maxReason, m.Text)))
+			e.abort(coflow.Printable(m.Text[:min(len(m.Text), maxReason)]))
 		default:
 			return e.handle(&m, &payload)
 		}
