@@ -8,10 +8,10 @@ started=()
 trap 'kill "${started[@]}" 2>/dev/null; wait; rm -rf "$work"' EXIT
 if [ -z "${OLD:-}" ]; then
 	mkdir "$work/source" && git archive "${RELEASE:-8d5730e}" | tar -x -C "$work/source" || exit 2
-	OLD=$work/old && go build -C "$work/source" -o "$OLD" ./cmd/shufflefair || exit 2
+	OLD=$work/old.bin && go build -C "$work/source" -o "$OLD" ./cmd/shufflefair || exit 2
 fi
 if [ -z "${NEW:-}" ]; then
-	NEW=$work/new && go build -o "$NEW" ./cmd/shufflefair || exit 2
+	NEW=$work/new.bin && go build -o "$NEW" ./cmd/shufflefair || exit 2
 fi
 failed=0
 fail() { echo "FAIL: $*"; failed=1; }
