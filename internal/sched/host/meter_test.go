@@ -86,7 +86,7 @@ func TestAFlowThatWasLongMissedGoesOnIfItsOtherEndIsBack(t *testing.T) {
 
 // On so slow a port it takes twice the time-out to open the flows again, and both hosts are there all along.
 func TestNoFlowTimesOutWhileItsCoflowIsBeingOpenedAgain(t *testing.T) {
-	const capacity, flows = coflow.Mbps, 2000
+	const capacity, flows = coflow.Mbps / 10, 200
 	for name, restarted := range map[string]int{"the link breaks": -1, "the sender restarts": 0, "the receiver restarts": 1} {
 		t.Run(name, func(t *testing.T) {
 			s := newTestNet(t, 2)
@@ -161,6 +161,7 @@ func TestOneTenantsAbortsMakeNobodyForgetAnothers(t *testing.T) {
 
 // A wide task fails while one of its receivers is out of reach, and a flood has taken all the room that it may.
 func TestTheAbortsOfAWideTaskAreAllRepeated(t *testing.T) {
+	t.Parallel()
 	for name, c := range map[string]struct{ flood, flows coflow.FlowID }{"alone": {0, 20_000}, "beside a flood": {110_000, 4000}} {
 		t.Run(name, func(t *testing.T) {
 			s := newTestNet(t, 3)
