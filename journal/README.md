@@ -246,6 +246,7 @@ Each entry says how one bug showed, what caused it, how it was fixed and which t
 - 2027-01-05 [N11: Each failover restarted the idle time-out](each-failover-restarted-the-idle-time-out.md)
 - 2027-01-05 [N12: A slow reader's coflow was abandoned while it read](a-slow-reader-was-abandoned.md)
 - 2027-01-05 [N13: A slow sync let a success go unsaved](a-slow-sync-let-a-success-go-unsaved.md)
+- 2027-01-05 [N14: A silent exit hid a lost tunnel](a-silent-exit-hid-a-lost-tunnel.md)
 
 ### Tests
 

@@ -26,7 +26,7 @@ For that reason the leader waits 3 s after a new agent's first report before it 
 Connections in place outlive their agent. The kernel keeps a random number beside their notes, and a tally names it. A successor with the same number has inherited the connections. After a reboot it has not, and the coflow fails.
 
 The file says since when it is complete. If a host's is younger than the coflow, and no leader heard the host until then, the host may have forgotten connections.
-Its exits speak for those, so a new leader then waits up to 30 s for all hosts. If a second host has forgotten too, and nobody knows of any connection on a host that the seal names, the coflow fails.
+Its exits speak for those, so the leader then [waits for all hosts](a-silent-exit-hid-a-lost-tunnel.md). If a second host has forgotten too, and nobody knows of any connection on a host that the seal names, the coflow fails.
 
 **An open port counts as a connection.** The kernel accepts connections before the agent sees them, so a program can write and leave while the agent stands still. After a kill nobody can tell whether one did.
 The same held with no fault when a port closed at the seal (T20), so a port now accepts its backlog before it closes.

@@ -61,6 +61,7 @@ type lifecycle struct {
 	awaitedHosts []awaitedHost
 	entrances    []coflow.Host // the hosts that the seal names
 	tallies      tallies
+	awaitedExit  *host         // See judgeForgotten.
 	unexcused    []awaitedHost // the hosts that the seal has asked, and that a later leader would have to ask again
 	newExcused   []coflow.Host // the hosts that have left that list since the last checkpoint
 

@@ -17,8 +17,6 @@ const (
 	maxTallies = 1 << 16
 	// longSilence is a gap between two agents of a host in which the first may have taken connections that no leader heard of.
 	longSilence = 2 * time.Second
-	// witnessPatience is how long a new leader waits for all hosts, if a coflow's entrance has lost its disk.
-	witnessPatience = 30 * time.Second
 	// allCoflows is an age that no coflow reaches.
 	allCoflows = 10 * 365 * 24 * time.Hour
 )
@@ -183,11 +181,11 @@ func (c *activeCoflow) judgeTallies() (awaited *knownTally) {
 // judgeForgotten is for a coflow that is about to complete. A host that has lost its disk while no leader heard it may
 // have had connections that are in none of its tallies. Their other ends speak for them. So the coflow fails if another
 // host has forgotten too, and nobody knows of any connection on a host that the job has said may have some.
-// It reports whether the coflow must first wait for such other ends.
-func (c *activeCoflow) judgeForgotten(now coflow.Time) (waits bool) {
+// Any host may be such an other end. It returns one that has not reported since the loss, and must be waited for, or nil.
+func (c *activeCoflow) judgeForgotten() (awaited *host) {
 	p := c.shard.planner
 	if !c.failsOnLoss() || !slices.ContainsFunc(p.hostShards[:], func(s *hostShard) bool { return s.forgetting.hides(c) }) {
-		return false
+		return nil
 	}
 	var forgetful []coflow.Host
 	for _, h := range p.sortedHosts {
@@ -203,11 +201,14 @@ func (c *activeCoflow) judgeForgotten(now coflow.Time) (waits bool) {
 		case !named && len(c.entrances) > 0:
 		case len(forgetful) > 1 && !known:
 			c.failForLoss(fmt.Sprintf("%s lost its disk while no leader heard it, so nobody knows what became of its connections", p.name(id)))
-		case now < p.startedAt+witnessPatience:
-			waits = waits || slices.ContainsFunc(p.sortedHosts, func(h *host) bool { return !h.synced })
+		default:
+			lostAt := p.hosts[id].forgetting.until
+			if i := slices.IndexFunc(p.sortedHosts, func(h *host) bool { return !h.synced || h.freshAt <= lostAt }); i >= 0 {
+				awaited = p.sortedHosts[i]
+			}
 		}
 	}
-	return waits
+	return awaited
 }
 
 // A forgetting says until when a host's agents may have had connections that are on no record. The zero value is never.

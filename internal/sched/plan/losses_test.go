@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -177,5 +178,33 @@ func TestANewLeaderAwaitsOnlyTheHostsThatHadSomethingOpen(t *testing.T) {
 		l.want(coflow.Active, "")
 		l.beat(time.Second, 0)
 		l.want(coflow.Complete, "")
+	}
+}
+
+// The exit is cut off for minutes, either before the leader's term or in it.
+func TestNoSilenceOfAnExitCompletesACoflowWhoseEntranceHasLostItsDisk(t *testing.T) {
+	for name, heardOnce := range map[string]bool{"never heard": false, "heard once": true} {
+		for _, returns := range []bool{false, true} {
+			t.Run(fmt.Sprint(name, ", returns=", returns), func(t *testing.T) {
+				l := newTerm(t, Progress{}).failOver()
+				if heardOnce {
+					l.beat(ackGracePeriod, 0, 1, 2)
+				}
+				l.beat(2*longSilence, 2)
+				l.restart(0, wire.Report{RecordsAge: time.Millisecond})
+				l.Seal(l.now, 1, ofHost0)
+				l.beat(5*time.Minute, 0, 2)
+				l.want(coflow.Active, "")
+				if !returns {
+					l.beat(6*time.Minute, 0, 2)
+					l.want(coflow.Failed, "host 1 has been silent")
+					return
+				}
+				l.report(1, wire.Report{Tallies: []wire.CoflowTally{{Coflow: 1, Tally: coflow.Tally{Opened: 1, Begun: 1, Incarnation: 99}, Witness: 1}}})
+				l.restart(1, wire.Report{})
+				l.beat(2*ackGracePeriod, 0, 1, 2)
+				l.want(coflow.Failed, "died with a tunnel")
+			})
+		}
 	}
 }

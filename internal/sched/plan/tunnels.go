@@ -95,9 +95,12 @@ func (p *Planner) finishSealing(now coflow.Time) {
 		for len(c.awaitedHosts) > 0 && p.hasReported(c.awaitedHosts[0]) {
 			c.awaitedHosts = c.awaitedHosts[1:]
 		}
-		if len(c.awaitedHosts) == 0 && c.open == 0 && c.allAcked(now) && c.judgeTallies() == nil && !c.judgeForgotten(now) {
-			c.flowBytes = max(c.flowBytes, c.sent())
-			c.end(coflow.Complete, "")
+		if len(c.awaitedHosts) == 0 && c.open == 0 && c.allAcked(now) && c.judgeTallies() == nil {
+			c.awaitedExit = c.judgeForgotten()
+			if c.awaitedExit == nil {
+				c.flowBytes = max(c.flowBytes, c.sent())
+				c.end(coflow.Complete, "")
+			}
 		}
 		return c.ending != nil
 	})
@@ -138,6 +141,8 @@ func (c *activeCoflow) missingEvidence() string {
 		return fmt.Sprintf("; readers still wait for %d retries", c.retries.running)
 	case unsettled >= 0:
 		return fmt.Sprintf("; a connection on %s has not been seen to end", p.name(c.tallies.all[unsettled].Host))
+	case c.awaitedExit != nil:
+		return fmt.Sprintf("; one of its hosts lost its disk, and %s has been silent, which might know of a connection from there", p.name(c.awaitedExit.id))
 	}
 	return ""
 }
