@@ -247,6 +247,7 @@ Each entry says how one bug showed, what caused it, how it was fixed and which t
 - 2027-01-05 [N12: A slow reader's coflow was abandoned while it read](a-slow-reader-was-abandoned.md)
 - 2027-01-05 [N13: A slow sync let a success go unsaved](a-slow-sync-let-a-success-go-unsaved.md)
 - 2027-01-05 [N14: A silent exit hid a lost tunnel](a-silent-exit-hid-a-lost-tunnel.md)
+- 2027-01-05 [N15: A connection that ran at the floor was abandoned](a-connection-at-the-floor-was-abandoned.md)
 
 ### Tests
 

@@ -75,3 +75,29 @@ func TestAStarvedConnectionsCountKeepsUp(t *testing.T) {
 		}
 	}
 }
+
+// The living agent counts none of the bytes that move at the floor.
+func TestACoflowThatMovesAtTheFloorIsNotAbandoned(t *testing.T) {
+	testenv.Long(t)
+	movesLittle(t)
+	const idle = 8 * time.Second
+	for host := range 2 {
+		t.Run(fmt.Sprint(host), func(t *testing.T) {
+			b := newTestbed(t, cluster.Options{Hosts: 2})
+			cf := must(b.job.Register(b.ctx, client.Registration{IdleTimeout: idle}))
+			p := b.claim(b.connect(0, 1), cf)
+			b.transfer(p.client, p.server, coflow.MB)
+			b.inject(fault.KillAgent, host)
+			go io.Copy(p.client, noise())
+			go io.Copy(io.Discard, p.server)
+			time.Sleep(2 * idle)
+			b.expectActive(cf)
+			p.client.SetWriteDeadline(time.Now())
+			ended, err := b.job.Wait(b.ctx, cf.ID)
+			if ended.State != client.Failed {
+				t.Errorf("its writer has stopped, and the coflow is %v: %v", ended.State, err)
+			}
+			p.close()
+		})
+	}
+}

@@ -62,8 +62,9 @@ type HostCoflow struct {
 	Ports  [2]PortCoflow // by side
 	// StillFor is how long none of its flows has opened, moved or ended here. Only a full report has it.
 	StillFor time.Duration
-	// Read says that a reader has taken bytes from its buffer since the last report, while none have moved on the ports.
-	Read bool
+	// Stirred says that a flow has moved since the last report, in a way that no count shows: a slow reader has taken bytes
+	// from its buffer, or a connection in place has run at the floor.
+	Stirred bool
 }
 
 // A PortCoflow is one coflow's state on one port.

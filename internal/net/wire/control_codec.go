@@ -73,7 +73,7 @@ func (u *HostCoflow) pack(r *row) int {
 	r[16] = protowire.EncodeBool(u.Ports[coflow.Egress].Waiting)
 	r[17] = protowire.EncodeBool(u.Ports[coflow.Ingress].Waiting)
 	r[18] = uint64(u.StillFor)
-	r[19] = protowire.EncodeBool(u.Read)
+	r[19] = protowire.EncodeBool(u.Stirred)
 	return 20
 }
 
@@ -83,7 +83,7 @@ func (u *HostCoflow) unpack(r *row) bool {
 	u.Ports[coflow.Egress].Waiting = r[16] != 0
 	u.Ports[coflow.Ingress].Waiting = r[17] != 0
 	u.StillFor = time.Duration(r[18])
-	u.Read = r[19] != 0
+	u.Stirred = r[19] != 0
 	return r[18] <= maxSigned && u.Ports[coflow.Egress].unpack((*portColumns)(r[2:])) && u.Ports[coflow.Ingress].unpack((*portColumns)(r[9:]))
 }
 

@@ -185,7 +185,9 @@ func (h *Host) sendFrame(now coflow.Time, out *Outbound, n coflow.Bytes) {
 	h.traceBytes(now, trace.Sent, coflow.Egress, &out.flow, out.offset, n)
 	h.grant(now, &out.flow, n)
 	h.advance(now, &out.flow, n)
-	if out.offset > out.furthest && !out.Uncounted {
+	if out.Uncounted {
+		h.markStirred(now, out.coflow)
+	} else if out.offset > out.furthest {
 		out.coflow.addService(coflow.Egress, min(n, out.offset-out.furthest))
 		out.furthest = out.offset
 	}

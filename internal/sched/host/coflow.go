@@ -28,7 +28,7 @@ type hostCoflow struct {
 
 	// These fields are for reports.
 	stirredAt    coflow.Time // when one of its flows last opened, moved or ended
-	read         bool        // see wire.HostCoflow.Read
+	stirred      bool        // see wire.HostCoflow.Stirred
 	changed      bool        // it belongs in the next report
 	grown        [2]bool     // by side: its count has grown since it was last reported
 	widthFlagged bool        // the leader has been told at once that it may be wide

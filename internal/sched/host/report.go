@@ -67,11 +67,16 @@ func (h *Host) markRankChanged(now coflow.Time, c *hostCoflow) {
 // StillReading says that a flow's application has taken bytes. A slow one can take minutes to make room for more, and
 // its coflow must not pass for abandoned meanwhile.
 func (h *Host) StillReading(now coflow.Time, in *Inbound) {
-	if c := in.coflow; now-c.stirredAt >= readsMatterAfter {
-		c.stirredAt = now
-		c.read = true
-		h.markChanged(c)
+	if now-in.coflow.stirredAt >= readsMatterAfter {
+		h.markStirred(now, in.coflow)
 	}
+}
+
+// markStirred has the next report say that a coflow has moved, although its counts may not have.
+func (h *Host) markStirred(now coflow.Time, c *hostCoflow) {
+	c.stirredAt = now
+	c.stirred = true
+	h.markChanged(c)
 }
 
 func (c *hostCoflow) open() int {
@@ -135,7 +140,7 @@ func (h *Host) report(now coflow.Time) {
 			continue
 		}
 		row := wire.HostCoflow{
-			Coflow: c.id, Held: c.holds > 0 || c.tallies.queued > 0, Read: c.read,
+			Coflow: c.id, Held: c.holds > 0 || c.tallies.queued > 0, Stirred: c.stirred,
 			Ports: [2]wire.PortCoflow{c.ports[0].PortCoflow, c.ports[1].PortCoflow},
 		}
 		if h.full {
@@ -157,7 +162,7 @@ func (h *Host) report(now coflow.Time) {
 	}
 	for _, c := range h.changed {
 		c.changed = false
-		c.read = false
+		c.stirred = false
 		c.grown = [2]bool{}
 	}
 	clear(h.changed)

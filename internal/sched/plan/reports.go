@@ -247,7 +247,7 @@ func (c *activeCoflow) applyRow(now coflow.Time, r *row) {
 		hc.saved = c.settled.count(r.hostID, r.incarnation)
 		hc.counted = Count{r.hostID, r.incarnation, hc.saved}
 	}
-	if r.reported.Read || hasStirred(&hc.ports, &r.reported.Ports) {
+	if r.reported.Stirred || hasStirred(&hc.ports, &r.reported.Ports) {
 		c.activeAt = max(c.activeAt, now-r.reported.StillFor)
 	}
 	wasOpen := hc.open() > 0
