@@ -106,6 +106,7 @@ Each entry says how one bug showed, what caused it, how it was fixed and which t
 - [One coflow's failure failed the next (T24)](one-coflows-failure-failed-the-next.md)
 - [Another user could fail a coflow (T40)](another-user-could-fail-a-coflow.md)
 - [A writer of unknown owner was taken for a stranger (T41)](an-unknown-writer-was-taken-for-a-stranger.md)
+- [An agent with no capability opened no tunnel (T46)](an-unprivileged-agent-opened-no-tunnel.md)
 - [A stopping agent dropped its pools' moves (T42)](a-stopping-agent-dropped-moves.md)
 - [A failover forgot that a host had answered a seal (N10)](a-failover-forgot-a-hosts-last-word.md)
 

@@ -4,6 +4,7 @@ import (
 	"io"
 	"net"
 	"os"
+	"os/exec"
 	"strconv"
 	"syscall"
 	"testing"
@@ -11,6 +12,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/shufflefair/shufflefair/client"
 	"github.com/shufflefair/shufflefair/internal/agent/tunnel"
 	"github.com/shufflefair/shufflefair/internal/lab/fault"
 	"github.com/shufflefair/shufflefair/internal/sys/testenv"
@@ -109,4 +111,56 @@ func TestAConnectionThatIsResetBeforeItsAgentSeesItFailsItsCoflow(t *testing.T) 
 		upload(b, b.open(b.request()).Address)
 		b.expectLoss()
 	})
+}
+
+// ranWithoutCapabilities runs root's test again as the deployed agent runs, and reports whether it did.
+func ranWithoutCapabilities(t *testing.T) bool {
+	const dropped = "SHUFFLEFAIR_TEST_NO_CAPABILITIES"
+	if os.Geteuid() != 0 || os.Getenv(dropped) != "" {
+		return false
+	}
+	testenv.Need(t, "setpriv")
+	again := exec.CommandContext(t.Context(), "setpriv", "--bounding-set=-all", "--inh-caps=-all", must(os.Executable()), "-test.run=^"+t.Name()+"$")
+	again.Env = append(os.Environ(), dropped+"=1")
+	if out, err := again.CombinedOutput(); err != nil {
+		t.Errorf("%v: %s", err, out)
+	}
+	return true
+}
+
+func TestAnAgentNeedsNoCapabilityForTunnelsAndPools(t *testing.T) {
+	t.Parallel()
+	if ranWithoutCapabilities(t) {
+		return
+	}
+	b := newPoolbed(t, 0)
+	entrance := b.openOnce()
+	near, far := b.connect(entrance, b.target)
+	b.finishWell(entrance, near, far)
+	b.dial(1, b.coflow)
+	b.park(1, b.coflow)
+}
+
+func TestAnAgentWithNoCapabilityCarriesAProgramThatClosesAtOnce(t *testing.T) {
+	if testenv.ExpectedToFail(t, testenv.Bug{ID: "T47", Symptom: "the coflow is failed", Sometimes: true, Parallel: true}) || ranWithoutCapabilities(t) {
+		return
+	}
+	b := newTestbed(t)
+	entrance := b.open(b.request())
+	target := b.listen(allowedPort)
+	go func() {
+		if far, err := target.Accept(); err == nil {
+			io.ReadAll(far)
+			far.Close()
+		}
+	}()
+	b.whilePaused(func() {
+		near := b.own(must(net.Dial("tcp", entrance.Address)))
+		must(io.WriteString(near, "hello"))
+		b.check(near.Close())
+		time.Sleep(300 * time.Millisecond)
+	})
+	if cf := b.sealedState(b.coflow, time.Minute); cf.State != client.Complete {
+		t.Errorf("the coflow is %v: %s", cf.State, cf.Reason)
+	}
 }

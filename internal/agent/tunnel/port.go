@@ -20,6 +20,8 @@ import (
 // until the check is done, and the program's kernel sends them again.
 //
 // A port that closes first stops the kernel from completing connections, and then accepts those that wait.
+//
+// An agent that may not filter its sockets does without both. A connection that has closed before the check is then a loss.
 type localPort struct {
 	listener *net.TCPListener
 	dropped  tcpFlags

@@ -12,6 +12,7 @@ import (
 )
 
 // dropSegments makes a socket, and those that it accepts later, drop the segments that have one of the flags.
+// Newer kernels allow that only with CAP_NET_ADMIN. Without it, nothing is dropped.
 func dropSegments(raw syscall.RawConn, flags tcpFlags) (err error) {
 	filter := []unix.SockFilter{
 		{Code: unix.BPF_LD | unix.BPF_B | unix.BPF_ABS, K: 13},
@@ -26,6 +27,9 @@ func dropSegments(raw syscall.RawConn, flags tcpFlags) (err error) {
 			err = nil // It had none.
 		}
 	})
+	if err == unix.EPERM {
+		return closed
+	}
 	return errors.Join(closed, err)
 }
 
