@@ -260,3 +260,4 @@ Each entry says how one bug showed, what caused it, how it was fixed and which t
 - 2027-01-04 [Every measurement that the documents once reported, commit by commit](measurements.md)
 - 2027-01-04 [The evidence for each promise, and the bugs that the checks found](guarantees-and-their-evidence.md)
 - 2027-01-04 [The black-box audits, in order](black-box-audits.md)
+- 2027-01-05 [What the fixes cost](what-the-fixes-cost.md)
