@@ -12,4 +12,4 @@ An address that the registry would refuse is also no longer proposed, since it s
 
 **Cost.** When a new host takes over a dead one's address, tunnels to that address are refused as ambiguous for up to `expire-hosts`, and no longer for 2 s. Tunnels to its name work. An agent asks DNS about a marked name once a minute.
 
-**Tests.** The three `TestAJoinTokenCannot...` in `test/hostile`, `TestANameThatAHostChoseNeverOutranksTheMachineItStandsFor` and `TestADisplacedHostKeepsItsNameUntilItHasBeenSilentForLong`.
+**Tests.** `TestAJoinTokenCannotChangeALiveHost`, `TestAJoinTokenCannotTakeAnotherMachinesDNSName` and `TestAJoinTokenCannotEvictAHostWhoseAgentRestarts` in `test/hostile`, `TestANameThatAHostChoseNeverOutranksTheMachineItStandsFor` and `TestADisplacedHostKeepsItsNameUntilItHasBeenSilentForLong`.
