@@ -13,6 +13,9 @@ An independent reader attacked [the fix of T2](a-coflow-in-place-completed-witho
 | T54 | A writer's socket ended during a cut, so its bytes and its reset were lost. The coflow stayed active until the reader's keep-alive, or `abandon_after`. | Bytes that have not come 2 s after their flow's end are lost. | `TestAnEndDuringACutFailsTheCoflow` |
 | A18 | A reboot failed a coflow whose claim was still waiting for the other agent. | The judge counts a claim as begun only when it says yes. | `TestARebootDuringAnUnansweredClaimFailsNothing` |
 
+**T55, partly mended.** The floor can send bytes for which a sender has already asked. Its flow still needed those grants, and a starved coflow got none, so its count and its completion lagged for many seconds.
+They now count as arrears. `TestTheCountOfAStarvedCoflowKeepsUpAfterTheFloor` found 7 of 8 counts short in each run before, and now finds one short in 2 of about 45 runs. Both times it stood at exactly 25,000 bytes, for no known reason.
+
 **What is left.** The rest of A18 has no fix. If a host reboots just after a read, all that survives is the same whether its program had read or not, and only failure is safe.
 A server's write belongs to no claim if it comes after both its client's close and the seal, or after a reset by its client that was lost.
 

@@ -33,6 +33,9 @@ func (c *connection) checkArrears(st clamp.State) {
 	now := c.service.locked.Now()
 	if now >= c.arrears.checkAt {
 		ungranted := clamp.Earlier(st.Sent, st.Written).Since(c.granted)
+		if st.Sent.Since(st.Written) >= 0 { // What is still requested has left at the floor, and the flow cannot end without it.
+			ungranted = max(ungranted, c.requested.Since(c.granted))
+		}
 		c.arrears = arrears{checkAt: now + catchUpPeriod, recent: ungranted, overdue: min(c.arrears.recent, ungranted)}
 		c.askForOverdue()
 	}

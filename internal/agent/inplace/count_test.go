@@ -101,3 +101,38 @@ func TestACoflowThatMovesAtTheFloorIsNotAbandoned(t *testing.T) {
 		})
 	}
 }
+
+// The floor sends bytes for which their senders have already asked, and older coflows leave those no turn afterwards.
+func TestTheCountOfAStarvedCoflowKeepsUpAfterTheFloor(t *testing.T) {
+	if testenv.ExpectedToFail(t, testenv.Bug{ID: "T55", Symptom: "had been read", Sometimes: true}) {
+		return
+	}
+	b := newTestbed(t, cluster.Options{Hosts: 3})
+	for range 40 {
+		hog := b.claim(b.connect(0, 2), b.register())
+		flood(hog.client, hog.server)
+	}
+	const size = 60 * coflow.KB
+	var coflows []client.Coflow
+	var pairs []pair
+	for i := range 8 {
+		coflows = append(coflows, b.register())
+		pairs = append(pairs, b.claim(b.connect(1, 0), coflows[i]))
+	}
+	for _, p := range pairs {
+		must(p.server.Write(make([]byte, size)))
+	}
+	settle()
+	restart := b.inject(fault.KillAgent, 1)
+	for _, p := range pairs {
+		must(io.ReadFull(p.client, make([]byte, size)))
+	}
+	restart()
+	b.check(b.AwaitLeases(b.ctx))
+	time.Sleep(2 * time.Second) // The promise excuses a second after a fault, and then allows another.
+	for _, cf := range coflows {
+		if counted := coflow.Bytes(must(b.job.Get(b.ctx, cf.ID)).Service); counted != size {
+			t.Errorf("coflow %d counts %d bytes, and %d had been read", cf.ID, counted, size)
+		}
+	}
+}
