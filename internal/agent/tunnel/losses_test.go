@@ -162,6 +162,18 @@ func TestAnAgentThatStopsWithAnIdlePortFailsNoCoflow(t *testing.T) {
 	b.complete()
 }
 
+func TestAnAgentThatIsKilledWithAnUnusedPortFailsNoCoflow(t *testing.T) {
+	if testenv.ExpectedToFail(t, testenv.Bug{ID: "A20", Symptom: "died with a tunnel or its port open", Parallel: true}) {
+		return
+	}
+	b := newTestbed(t)
+	b.suffer(mishap{near: fault.KillAgent}, func() { b.openOnce() })
+	b.check(b.AwaitLeases(b.ctx))
+	b.sealEntrance()
+	_, err := b.job.Wait(b.ctx, b.coflow.ID)
+	b.check(err)
+}
+
 func TestAnAgentsDeathFailsOnlyTheCoflowThatAPooledConnectionIsIn(t *testing.T) {
 	testenv.Long(t)
 	for host := range 2 {
