@@ -253,3 +253,16 @@ The ported tests of G1 to G8 and of N1 to N11 differ from the review's only in n
 
 So the old limit failed its own code on most seeds, and the fixes have changed the figure by 1%, give or take 1.2%. The planted brake fails the new limit in all four groups of 64.
 The limit still suits only these seeds, which are a little easier than most: three of the nine other groups of 64 on sound code came to between 19.0 and 19.2. Neither test can tell a loss of under 5% from noise.
+
+## A second reading of the readers' own changes
+
+Another independent reader read the changes that the readers above made to existing tests, and ran nothing. None repeats a failure until it passes.
+
+| change | verdict |
+| --- | --- |
+| The two tests of a move that dies with its agent were merged. | **Weaker:** the coflow might stay active, and the move without an offset was gone. The stricter test is back, unchanged. |
+| `timedTests` and `make test-faults`. | Every test still runs, with its limits. But 21 tests of connections in place now run on cores of their own and without the race detector, which is a lighter load. |
+| The test of a founder's empty disk no longer skips; `TestATenantsLife` revokes twice. | Stricter. |
+| The test of a path that drops large packets repeats a run whose fault struck nothing. | As strict. A failed assertion is final, and five misses fail. |
+| `TestTheGoClientsCoflow`; the list of a report's fields. | As strict. |
+| Ten tests of tunnels run in parallel, eight at most, and wait for a port that is taken. | As strict. The load differs, and no limit. |

@@ -148,3 +148,31 @@ func TestAnAbortHidesNoFinishedFlow(t *testing.T) {
 		t.Errorf("the coflow is complete with %d bytes, and applications have read %d", c.Service, 3*size)
 	}
 }
+
+// The receiving host goes down with its reader, and the sender's agent, which is the only other witness, dies too.
+func TestACountSurvivesARebootAndTheSendersKill(t *testing.T) {
+	testenv.Long(t)
+	t.Parallel()
+	if testenv.ExpectedToFail(t, testenv.Bug{ID: "A10", Symptom: "the new leader shows", Sometimes: true}) {
+		return
+	}
+	x := newTrial(t, 120*time.Second)
+	c := x.register("retried")
+	var delivered byteMeter
+	for attempt := range uint32(6) {
+		sender, receiver, flow := x.taskOn(0), x.taskOn(1), client.Flow{Attempt: attempt}
+		r, err := receiver.Receive(x.ctx, c.Ticket, flow)
+		x.hosts[1].must(err)
+		w, err := sender.Send(x.ctx, c.Ticket, flow, "h1")
+		x.hosts[0].must(err)
+		go w.Write(randomBytes(5e6))
+		_, err = io.CopyN(&delivered, r, 1_000_000+40_000*int64(attempt)) // at every phase of the heartbeat
+		x.hosts[1].must(err)
+		restartSender, restartReceiver := x.injectOn("kill-agent", 0), x.injectOn("kill-agent", 1)
+		sender.Close()
+		receiver.Close()
+		restartSender()
+		restartReceiver()
+	}
+	x.expectCountAfterFailover(c.ID, delivered.Load())
+}

@@ -77,6 +77,25 @@ func TestAMoveThatDiesWithItsAgentMakesNoCompleteCoflow(t *testing.T) {
 	b.expectArrivedIfComplete(cf, far)
 }
 
+// As above, for a move that names no offset. The coflow must fail, and not merely stay active.
+func TestAMoveThatItsAgentNeverReadMakesNoCompleteCoflow(t *testing.T) {
+	if testenv.ExpectedToFail(t, testenv.Bug{ID: "T21", Symptom: "the coflow is complete", Sometimes: true}) {
+		return
+	}
+	b := newPoolbed(t, 0)
+	earlier := b.register()
+	near, _ := b.dial(1, earlier)
+	b.park(1, earlier)
+	resume := must(b.Inject(b.ctx, fault.PauseAgent, 0))
+	time.Sleep(200 * time.Millisecond) // All of the agent's threads stop.
+	b.order(tunnel.OpMove, 1, b.coflow)
+	must(near.Write([]byte("hello")))
+	b.order(tunnel.OpPark, 1, client.Coflow{})
+	b.restart(0)
+	b.check(resume())
+	b.expectLoss()
+}
+
 func TestAnAgentThatStopsReadsTheMovesThatHaveArrived(t *testing.T) {
 	testenv.Long(t)
 	t.Parallel()
