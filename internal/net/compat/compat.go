@@ -20,12 +20,12 @@ type Protocol uint8
 
 // The protocols that this build speaks. Oldest is never above the Newest of the previous release.
 const (
-	Oldest Protocol = 8
-	Newest Protocol = 8
+	Oldest Protocol = 9
+	Newest Protocol = 9
 )
 
-// First is the first protocol that a rolling upgrade can leave. Lower numbers are of builds without `upgrade finish`.
-const First Protocol = 8
+// First is the first protocol that a rolling upgrade can leave. Lower numbers are of builds before release 0.2.0.
+const First Protocol = 9
 
 // ErrIncompatible says that two builds have no protocol in common. Trying again does not help.
 var ErrIncompatible = errors.New("incompatible releases")
