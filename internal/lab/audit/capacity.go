@@ -2,39 +2,44 @@ package audit
 
 import "github.com/shufflefair/shufflefair/internal/coflow"
 
-// capacities follow what the operator changes while the cluster runs. A higher capacity is allowed from the moment at
-// which it is asked for. A lower one binds a host from the first lease that tells it, and through all later restarts of
-// its agent, whatever becomes of its disk.
-type capacities struct{ set, binding coflow.Rate }
-
-// loosen takes a capacity that the operator has asked for.
-func (h *host) loosen(set coflow.Rate) {
-	h.set = set
-	if set > h.binding {
-		h.bind(set)
-	}
+// A limit follows a capacity or a slice that the operator changes while the cluster runs. A higher one is allowed from the
+// moment at which it is asked for. A lower one binds a host from the first lease that tells it, and through all later
+// restarts of its agent, whatever becomes of its disk.
+type limit struct {
+	set, binding float64
+	grain        float64 // the record rounds what the operator has set by less than this
 }
 
-// tighten takes the capacity that a lease has told. The record rounds the operator's down to a byte a second.
-func (h *host) tighten(told coflow.Rate) {
-	if told < h.binding && told < h.set+1 {
-		h.bind(h.set)
-	}
+// sliceGrain is the unit of the slice in an event of the kind record.SliceSet.
+const sliceGrain = 1e-9
+
+// ask takes a value that the operator has asked for, and reports whether that binds at once.
+func (l *limit) ask(set float64) bool {
+	l.set = set
+	return set > l.binding && l.bind()
 }
 
-// bind starts the ports' windows afresh, since what was granted before answered to another limit.
-func (h *host) bind(capacity coflow.Rate) {
-	if capacity == h.binding {
-		return
-	}
+// tell takes the value that a lease has told, and reports whether that makes the operator's bind.
+func (l *limit) tell(told float64) bool { return told < l.binding && told < l.set+l.grain && l.bind() }
+
+func (l *limit) bind() (changed bool) {
+	changed = l.binding != l.set
+	l.binding = l.set
+	return changed
+}
+
+// rebind starts the ports' windows afresh, since what was granted before answered to another limit.
+func (h *host) rebind(at coflow.Time) {
 	h.closePorts()
-	h.binding = capacity
 	h.openPorts()
+	if h.audit.checksReleases {
+		h.released.own = append(h.released.own, creditMove{at: at, capacity: coflow.Rate(h.capacityLimit.binding)})
+	}
 }
 
 func (h *host) openPorts() {
 	for side := range h.ports {
-		h.ports[side] = newPort(h.host, coflow.Side(side), h.binding, h.audit.run.Slice)
+		h.ports[side] = newPort(h.host, coflow.Side(side), coflow.Rate(h.capacityLimit.binding), h.sliceLimit.binding)
 	}
 }
 

@@ -33,7 +33,7 @@ type digest struct {
 
 const (
 	digestSuffix = ".digest"
-	digestMagic  = "shufflefair digest 4\n"
+	digestMagic  = "shufflefair digest 5\n"
 	maxDigest    = 1 << 30
 )
 
@@ -100,6 +100,7 @@ func (d *digest) code(c *codec) {
 	list(c, &d.excess, func(s *excessWindow) {
 		c.time(&s.at)
 		number(c, sizes, &s.prompt)
+		number(c, sizes, &s.capacity)
 	})
 	list(c, &d.late, func(l *lateCredit) {
 		c.span(&l.span)

@@ -270,18 +270,3 @@ func (f *flow) isTunnel() bool { return f.key.Flow >= coflow.FirstTunnelFlow }
 func (m *merge) hiddenTunnel(f *flow) bool {
 	return f.isTunnel() && f.out != nil && f.out.sent.total == 0 && m.run.Kind != record.Simulated
 }
-
-// lowered is when one of a flow's hosts may have gone by a lower capacity. It does so until it has heard of the undoing.
-func (m *merge) lowered(f *flow) spans {
-	lowered := m.under(f, record.CapacityLowered)
-	if len(lowered) == 0 {
-		return nil
-	}
-	unheard := m.under(f, record.AgentKilled, record.AgentPaused, record.AgentCut, record.LeaderLost, record.LeaderIsolated)
-	for i, x := range lowered {
-		for _, apart := range unheard.touching(span{x.to - recovery, x.to}) {
-			lowered[i].to = max(lowered[i].to, apart.to)
-		}
-	}
-	return union(lowered)
-}

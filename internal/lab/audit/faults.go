@@ -111,9 +111,9 @@ func (m *merge) outlasts(from, to coflow.Time) bool {
 	return slices.ContainsFunc(spans{{from + m.clockError, to}}.minus(m.trouble), func(calm span) bool { return calm.to > calm.from+m.patience })
 }
 
-// observed returns when the host at either end of a flow did not enforce.
+// observed returns when the host at either end of a flow did not enforce, or may have run another policy.
 func (m *merge) observed(f *flow) spans {
-	return union(slices.Concat(m.digests[f.src].observed, m.digests[f.dst].observed))
+	return union(slices.Concat(m.digests[f.src].observed, m.digests[f.dst].observed, m.otherPolicy[f.src], m.otherPolicy[f.dst]))
 }
 
 // observers counts the hosts that did not enforce for some part of the run.

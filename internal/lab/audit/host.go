@@ -14,7 +14,8 @@ type host struct {
 	audit *Audit
 	clock record.Clock
 	ports [2]port
-	capacities
+
+	capacityLimit, sliceLimit limit
 
 	batch    []trace.Event // not folded in yet
 	releases []release     // not handed to their destinations yet
@@ -36,9 +37,10 @@ type host struct {
 func newHost(a *Audit, id coflow.Host, clock record.Clock) *host {
 	h := &host{audit: a, clock: clock, floorFrom: coflow.Never, blindFrom: always, observingFrom: coflow.Never}
 	h.digest = digest{host: id, grid: a.grid, appLost: coflow.Never}
-	h.capacities = capacities{set: a.run.Capacity, binding: a.run.Capacity}
+	h.capacityLimit = limit{set: float64(a.run.Capacity), binding: float64(a.run.Capacity), grain: 1}
+	h.sliceLimit = limit{set: a.run.Slice, binding: a.run.Slice, grain: sliceGrain}
 	h.openPorts()
-	h.released = releaseCheck{blind: true, meter: h.ports[coflow.Ingress].capacity}
+	h.released = releaseCheck{blind: true, capacity: a.run.Capacity, meter: h.ports[coflow.Ingress].capacity, nextAt: coflow.Never}
 	return h
 }
 
@@ -94,7 +96,9 @@ func (h *host) fold(e *trace.Event) {
 		h.enforce(at)
 	case trace.Leased:
 		h.floorFrom = min(e.Until, e.At+h.audit.run.Lease) + floorGrace
-		h.tighten(e.Rate)
+		if capacity, slice := h.capacityLimit.tell(float64(e.Rate)), h.sliceLimit.tell(e.Slice); capacity || slice {
+			h.rebind(at)
+		}
 	case trace.Granted:
 		var p *gateAccount
 		if e.Side == coflow.Egress {
@@ -102,14 +106,14 @@ func (h *host) fold(e *trace.Event) {
 		} else {
 			r := h.receiver(e.Flow)
 			p = &r.gateAccount
-			h.noteCredit(creditMove{at, e.Bytes, &r.credit})
+			h.noteCredit(creditMove{at: at, bytes: e.Bytes, credit: &r.credit})
 		}
 		p.granted += e.Bytes
 		if h.observingFrom == coflow.Never {
 			h.ports[e.Side].grant(e.At, at, e.Bytes, p, e.At >= h.floorFrom)
 		}
 	case trace.Returned:
-		h.noteCredit(creditMove{at, -e.Bytes, &h.receiver(e.Flow).credit})
+		h.noteCredit(creditMove{at: at, bytes: -e.Bytes, credit: &h.receiver(e.Flow).credit})
 	case trace.Sent:
 		s := h.sender(e.Flow)
 		h.move(coflow.Egress, at, e.Bytes, &s.gateAccount)
@@ -206,7 +210,13 @@ func (h *host) application(at coflow.Time, e *trace.Event) {
 		h.gaps++
 		h.noteCredit(creditMove{at: at})
 	case record.CapacitySet:
-		h.loosen(coflow.Rate(e.Bytes))
+		if h.capacityLimit.ask(float64(e.Bytes)) {
+			h.rebind(at)
+		}
+	case record.SliceSet:
+		if h.sliceLimit.ask(float64(e.Bytes) * sliceGrain) {
+			h.rebind(at)
+		}
 	case record.AppLost:
 		h.appLost = min(h.appLost, at)
 	}

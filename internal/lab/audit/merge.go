@@ -38,6 +38,9 @@ type merge struct {
 	staleness  report.Histogram
 	trouble    spans // when a time-out may not have been running
 
+	changes     map[setting][]record.Change
+	otherPolicy []spans // by host, when it may have run a policy that the operator had switched to
+
 	registrations []*registration
 	coflows       []*coflowRecord // by ID
 	tenants       []string        // sorted
@@ -96,6 +99,7 @@ func newMerge(run record.Run, digests []*digest, history *record.History) *merge
 		m.weights = append(m.weights, run.Weights[name])
 	}
 	m.takeFaults(history)
+	m.takeChanges(history)
 
 	byID := map[coflow.ID]*coflowRecord{}
 	find := func(id coflow.ID) *coflowRecord {
@@ -322,6 +326,11 @@ func (m *merge) verdicts() map[string]report.Verdict {
 	if n := m.observers(); n > 0 {
 		for _, name := range coflow.NeedEnforcement {
 			note(name, "it is suspended while a host only observes, as %d of %d did for some or all of the run", n, len(m.digests))
+		}
+	}
+	if len(m.changes[setting{name: record.Policy}]) > 0 {
+		for _, name := range []string{report.Progress, report.TenantShare} {
+			note(name, "it is suspended while a host may run another policy, as host 0 did for %v", m.otherPolicy[0].within(span{0, m.length}).length())
 		}
 	}
 	void := func(name, format string, args ...any) {

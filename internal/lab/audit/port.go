@@ -47,7 +47,7 @@ func newPort(host coflow.Host, side coflow.Side, capacity coflow.Rate, slice flo
 	depth := float64(capacity) * bucket.Seconds()
 	return port{
 		host: host, side: side,
-		capacity:  newMeter(window, capacityLimit),
+		capacity:  newCapacityMeter(capacity),
 		floor:     newMeter(floorOfPort*window+depth, 1),
 		flowFloor: newMeter(floorOfFlow*slice*window+depth, 1),
 	}
@@ -99,6 +99,18 @@ func newMeter(unit, limit float64) meter {
 	return meter{unit: unit, limit: coflow.Bytes(unit * limit), complainedAt: always}
 }
 
+func newCapacityMeter(capacity coflow.Rate) meter {
+	return newMeter(float64(capacity)*rateWindow.Seconds(), capacityLimit)
+}
+
+// resize makes a meter of capacity that of another capacity, and keeps its findings.
+func (m *meter) resize(capacity coflow.Rate) {
+	resized := newCapacityMeter(capacity)
+	resized.tally = m.close()
+	resized.complainedAt = m.complainedAt
+	*m = resized
+}
+
 // exceeded reports a breach once for each window's length that it lasts.
 func (m *meter) exceeded(at coflow.Time, sum coflow.Bytes) bool {
 	m.checked++
@@ -113,7 +125,7 @@ func (m *meter) exceeded(at coflow.Time, sum coflow.Bytes) bool {
 func (m *meter) percent(sum coflow.Bytes) float64 { return 100 * float64(sum) / m.unit }
 
 func (m *meter) close() tally {
-	m.worst = float64(m.most) / m.unit
+	m.worst = max(m.worst, float64(m.most)/m.unit)
 	return m.tally
 }
 

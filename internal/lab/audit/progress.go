@@ -87,7 +87,7 @@ func (m *merge) checkProgress(s *coflowRecord, e *evidence) (longest time.Durati
 			sure = sure.minus(blocked)
 			counted = append(counted, sure...)
 			e.backlog.flowsStalled += before - sure.length()
-			for _, x := range sure.minus(slow).minus(m.lowered(f)) {
+			for _, x := range sure.minus(slow) {
 				x.from += warmUp + 2*m.run.RoundTrip
 				if x.from < x.to && m.run.RoundTrip <= slowPath {
 					f.claims = append(f.claims, claim{x, w})

@@ -26,6 +26,10 @@ type releaseCheck struct {
 	sum     coflow.Bytes
 	meter   meter
 
+	capacity coflow.Rate // the meter's
+	next     coflow.Rate // the one that it will have from nextAt on
+	nextAt   coflow.Time // or coflow.Never
+
 	late    ring[lateCredit] // spent within rateWindow
 	lateSum coflow.Bytes
 	unsaved int // how many of the newest are not in the digest
@@ -42,6 +46,8 @@ type lateCredit struct {
 type excessWindow struct {
 	at     coflow.Time
 	prompt coflow.Bytes // what was released in it besides late credit
+
+	capacity coflow.Bytes // of the port then, in a second
 }
 
 // A credit is what one flow's sender may hold. The record does not say which grant a release used, so the releaseCheck
@@ -52,11 +58,14 @@ type credit struct {
 	heldSince   coflow.Time  // when the oldest of the held credit was granted
 }
 
-// A creditMove is a grant, a return if bytes is negative, or the start of a gap in the record if credit is nil.
+// A creditMove is a grant, or a return if bytes is negative. Without credit it is a change of the port's capacity if it has
+// one, and otherwise the start of a gap in the record.
 type creditMove struct {
 	at     coflow.Time
 	bytes  coflow.Bytes
 	credit *credit
+
+	capacity coflow.Rate
 }
 
 type release struct {
@@ -107,7 +116,7 @@ const overReleased = "senders released %.1f%% of the capacity of the ingress por
 // saveExcess keeps the window that ends at a time, with its late credit, for the merge to judge.
 func (h *host) saveExcess(at coflow.Time) {
 	f := &h.released
-	h.excess = append(h.excess, excessWindow{at, f.sum})
+	h.excess = append(h.excess, excessWindow{at, f.sum, f.capacity.Over(time.Second)})
 	for i := max(0, f.late.size-f.unsaved); i < f.late.size; i++ {
 		h.late = append(h.late, *f.late.at(i))
 	}
@@ -116,7 +125,7 @@ func (h *host) saveExcess(at coflow.Time) {
 
 // checkExcess judges a destination's excess windows, now that the faults and stalls are known.
 func (m *merge) checkExcess(d *digest) {
-	port := newPort(d.host, coflow.Ingress, m.run.Capacity, m.run.Slice).capacity
+	port := newCapacityMeter(m.run.Capacity)
 	excuses := make([]excuse, len(d.late))
 	for i, l := range d.late {
 		excuses[i] = m.excuseOf(l, d.host)
@@ -130,6 +139,7 @@ func (m *merge) checkExcess(d *digest) {
 		for ; first < next && d.late[first].to <= s.at-rateWindow; first++ {
 			late[excuses[first]] -= d.late[first].bytes
 		}
+		port.resize(coflow.Rate(s.capacity))
 		sure := s.prompt + late[unexcused]
 		if port.exceeded(s.at, sure) {
 			port.breach(s.at, overReleased, port.percent(sure), d.host)
@@ -177,6 +187,10 @@ func holdsCredit(e record.Effect) bool {
 
 func (f *releaseCheck) apply(m creditMove) {
 	f.advance(m.at)
+	if m.capacity > 0 {
+		f.changeCapacity(m.at, m.capacity)
+		return
+	}
 	c := m.credit
 	f.blind = c == nil
 	switch {
@@ -190,8 +204,23 @@ func (f *releaseCheck) apply(m creditMove) {
 	}
 }
 
+// changeCapacity takes a capacity that binds the destination's gate from now on. Credit that was granted under a higher one
+// has a window in which to be spent, so a lower one holds for the windows that begin after that.
+func (f *releaseCheck) changeCapacity(now coflow.Time, to coflow.Rate) {
+	f.next = to
+	f.nextAt = now
+	if to < f.capacity {
+		f.nextAt += 2 * rateWindow
+	}
+}
+
 // advance ages the credit and slides the windows up to a time.
 func (f *releaseCheck) advance(now coflow.Time) {
+	if now >= f.nextAt {
+		f.capacity = f.next
+		f.nextAt = coflow.Never
+		f.meter.resize(f.capacity)
+	}
 	for f.recent.size > 0 && f.recent.first().at < now-freshFor {
 		old := f.recent.pop()
 		c := old.credit

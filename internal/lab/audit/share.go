@@ -19,11 +19,14 @@ const (
 type portLoad struct {
 	flows   []*flow // by tenant
 	changes []change
+	// reserved is, for each tenant that has a flow here, the slice in bytes a second times the tenant's weight.
+	reserved map[int]timeline
 }
 
-// A change is one flow's backlog starting or stopping on a port.
+// A change is one flow's backlog starting or stopping on a port, or a tenant's new weight.
 type change struct {
 	at      coflow.Time
+	weight  float64 // the new one, or 0
 	weights float64 // of the tenants backlogged from then on
 	tenant  int32
 	flows   int32 // of that tenant, backlogged from then on
@@ -47,7 +50,7 @@ func (m *merge) checkShares() map[string]report.Share {
 			}
 		}
 	}
-	parallel(len(loads), func(p int) { loads[p].trace(m.weights) })
+	parallel(len(loads), func(p int) { loads[p].trace(m, coflow.Host(p/2)) })
 
 	shares := map[string]report.Share{}
 	parallel(len(loads), func(p int) {
@@ -76,19 +79,32 @@ func (m *merge) checkShares() map[string]report.Share {
 	return shares
 }
 
-// trace works out the port's changes from its flows' backlogs.
-func (c *portLoad) trace(weights []float64) {
+// trace works out the port's changes from its flows' backlogs and from the operator's changes.
+func (c *portLoad) trace(m *merge, h coflow.Host) {
 	slices.SortStableFunc(c.flows, func(a, b *flow) int { return a.tenant - b.tenant })
+	slice := m.sliceOn(h)
+	c.reserved = map[int]timeline{}
 	for _, f := range c.flows {
+		if c.reserved[f.tenant] == nil {
+			c.reserved[f.tenant] = slice.times(m.weightOn(h, f.tenant, slices.Min))
+			for _, s := range m.weightOn(h, f.tenant, slices.Max)[1:] {
+				c.changes = append(c.changes, change{at: s.from, tenant: int32(f.tenant), weight: s.value})
+			}
+		}
 		for _, x := range f.present {
 			c.changes = append(c.changes, change{at: x.from, tenant: int32(f.tenant), flows: 1}, change{at: x.to, tenant: int32(f.tenant), flows: -1})
 		}
 	}
 	slices.SortStableFunc(c.changes, func(a, b change) int { return cmp.Compare(a.at, b.at) })
+	weights := slices.Clone(m.weights)
 	backlogged := make([]int32, len(weights))
 	sum := 0.0
 	for i := range c.changes {
 		x := &c.changes[i]
+		if x.weight > 0 {
+			sum += float64(min(backlogged[x.tenant], 1)) * (x.weight - weights[x.tenant])
+			weights[x.tenant] = x.weight
+		}
 		backlogged[x.tenant] += x.flows
 		if n := backlogged[x.tenant]; n == 0 || n == 1 && x.flows > 0 {
 			sum += float64(x.flows) * weights[x.tenant]
@@ -101,6 +117,7 @@ func (c *portLoad) trace(weights []float64) {
 // A cursor follows one tenant through a port's changes.
 type cursor struct {
 	ahead          []change
+	reserved       timeline
 	tenant         int32
 	weights, flows float64
 }
@@ -108,7 +125,7 @@ type cursor struct {
 // cursor starts at a time when the tenant is backlogged on the port.
 func (c *portLoad) cursor(tenant int, at coflow.Time) cursor {
 	past, _ := slices.BinarySearchFunc(c.changes, at+1, func(x change, t coflow.Time) int { return cmp.Compare(x.at, t) })
-	k := cursor{ahead: c.changes[past:], tenant: int32(tenant), weights: 1, flows: 1}
+	k := cursor{ahead: c.changes[past:], reserved: c.reserved[tenant].since(at), tenant: int32(tenant), weights: 1, flows: 1}
 	for _, x := range slices.Backward(c.changes[:past]) {
 		if x.tenant == k.tenant {
 			k.weights = c.changes[past-1].weights
@@ -121,18 +138,22 @@ func (c *portLoad) cursor(tenant int, at coflow.Time) cursor {
 
 // advance moves to a time, and returns that of the next change.
 func (k *cursor) advance(to coflow.Time) coflow.Time {
+	k.reserved = k.reserved.since(to)
 	for ; len(k.ahead) > 0; k.ahead = k.ahead[1:] {
 		x := &k.ahead[0]
 		if x.at > to {
-			return x.at
+			return min(x.at, k.reserved.end(0))
 		}
 		k.weights = x.weights
 		if x.tenant == k.tenant {
 			k.flows = float64(x.flows)
 		}
 	}
-	return coflow.Never
+	return k.reserved.end(0)
 }
+
+// share is the tenant's, in bytes a second.
+func (k *cursor) share() float64 { return k.reserved[0].value / k.weights }
 
 // A ledger holds one tenant's account on one port, by step of the grid.
 type ledger struct {
@@ -224,7 +245,6 @@ func (l *ledger) accrue(f *flow) {
 	if len(f.claims) == 0 {
 		return
 	}
-	reserved := l.run.Slice * float64(l.run.Capacity) * l.weights[f.tenant]
 	supply := slices.Collect(f.out.ready.marks())
 	first := max(f.claims[0].wait.from, 0) / l.grid
 	l.accrued = append(l.accrued[:0], make([]float64, f.claims[len(f.claims)-1].to/l.grid-first+1)...)
@@ -242,20 +262,20 @@ func (l *ledger) accrue(f *flow) {
 		for now := c.from; now < c.to; {
 			step := now / l.grid
 			due := 0.0
-			fewest := ports[l.side].weights
+			largest := ports[l.side].share()
 			for end := min(c.to, (step+1)*l.grid); now < end; {
 				next := min(end, ports[0].advance(now), ports[1].advance(now))
-				due += float64(next-now) / max(ports[0].weights*ports[0].flows, ports[1].weights*ports[1].flows)
+				due += float64(next-now) * min(ports[0].share()/ports[0].flows, ports[1].share()/ports[1].flows)
 				now = next
-				fewest = min(fewest, ports[l.side].weights)
+				largest = max(largest, ports[l.side].share())
 			}
 			for ; len(supply) > 0 && supply[0].from < now; supply = supply[1:] {
 				ready += float64(supply[0].bytes)
 			}
-			due = max(0, min(reserved*due/float64(time.Second), min(ready, float64(current.top))-accrued))
+			due = max(0, min(due/float64(time.Second), min(ready, float64(current.top))-accrued))
 			accrued += due
 			l.owed[step] += due
-			l.largest[step] = max(l.largest[step], reserved/fewest)
+			l.largest[step] = max(l.largest[step], largest)
 			l.accrued[step-first] += due
 		}
 	}

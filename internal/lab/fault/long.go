@@ -47,14 +47,19 @@ func (d generator) mix(start, length, longest time.Duration) []Fault {
 		// Each change of leader restarts the leader's time-outs, so in half of the runs the long fault meets none.
 		faults = append(dropOverlapping(faults, long[0], d.rng.IntN(2) == 0), long...)
 	}
+	return Witnessed(faults, d.load.Hosts)
+}
+
+// Witnessed returns the faults without the losses of an agent's disk that have no witness.
+func Witnessed(faults []Fault, hosts int) []Fault {
 	return slices.DeleteFunc(slices.Clone(faults), func(f Fault) bool {
-		return (f.Kind == WipeAgent || f.Kind == RewindAgent) && !d.hasWitness(f, faults)
+		return (f.Kind == WipeAgent || f.Kind == RewindAgent) && !hasWitness(f, faults, hosts)
 	})
 }
 
 // hasWitness reports whether an agent that has lost its disk can ask someone who knows what it has forgotten: a member,
 // or a peer that has been well since the change. With nobody, no scheduler can both keep to that change and make progress.
-func (d generator) hasWitness(loss Fault, all []Fault) bool {
+func hasWitness(loss Fault, all []Fault, hosts int) bool {
 	unwell := map[int]bool{}
 	alone := false
 	for _, f := range all {
@@ -67,7 +72,7 @@ func (d generator) hasWitness(loss Fault, all []Fault) bool {
 			unwell[f.Target] = true
 		}
 	}
-	return !alone || len(unwell) < d.load.Hosts-1
+	return !alone || len(unwell) < hosts-1
 }
 
 // dropOverlapping removes the faults of the coordinators that must not overlap a long one, or with steady, all that do.

@@ -1,6 +1,7 @@
 package record
 
 import (
+	"math"
 	"sync"
 	"time"
 
@@ -29,6 +30,8 @@ const (
 
 	// CapacitySet says that the operator has asked for ports of Bytes a second on this host.
 	CapacitySet
+	// SliceSet says that the operator has asked for a slice of Bytes parts in a billion.
+	SliceSet
 )
 
 // An App records what the applications on one host do and see. Its methods may be called concurrently.
@@ -78,6 +81,11 @@ func (a *App) ReceiveEnded(flow coflow.FlowKey, clean bool) {
 // CapacitySet says that the operator is about to change the capacity of the host's ports.
 func (a *App) CapacitySet(to coflow.Rate) {
 	a.emit(CapacitySet, coflow.FlowKey{}, 0, 0, to.Over(time.Second))
+}
+
+// SliceSet says that the operator is about to change the slice.
+func (a *App) SliceSet(to float64) {
+	a.emit(SliceSet, coflow.FlowKey{}, 0, 0, coflow.Bytes(math.Round(to*1e9)))
 }
 
 func (a *App) emit(kind trace.Kind, flow coflow.FlowKey, peer coflow.Host, offset, n coflow.Bytes) {

@@ -79,7 +79,7 @@ const (
 	DiskLost    Effect = "disk-lost"    // the agent came back with an empty or an old disk
 
 	LeaderIsolated  Effect = "leader-isolated"  // one member, which led at Start, reached no agent
-	CapacityLowered Effect = "capacity-lowered" // the operator gave Hosts less than the run's capacity
+	CapacityLowered Effect = "capacity-lowered" // it excuses nothing, and a Change says what Hosts were given
 )
 
 // LongOutage is the shortest absence of an agent for which its tasks and its peers may give up on it. They wait for a
@@ -105,6 +105,28 @@ type Stall struct {
 	Peer  *coflow.Host  `json:"peer,omitempty"`  // if set, only the path between Hosts and it stalled
 }
 
+// A Setting is something that the operator can change while the cluster runs.
+type Setting string
+
+// The settings.
+const (
+	Capacity Setting = "capacity" // of one host's ports, in bytes a second
+	Weight   Setting = "weight"   // of one tenant
+	Slice    Setting = "slice"
+	Policy   Setting = "policy" // its value is that of a coflow.Policy
+)
+
+// A Change is the operator's. Asked is read before the command is sent, and Committed once a leader has confirmed it or
+// a later change of the same setting. Committed is coflow.Never if none has.
+type Change struct {
+	Setting   Setting     `json:"setting"`
+	Host      coflow.Host `json:"host,omitempty"`
+	Tenant    string      `json:"tenant,omitempty"`
+	Value     float64     `json:"value"`
+	Asked     coflow.Time `json:"asked"`
+	Committed coflow.Time `json:"committed"`
+}
+
 // A History is everything about a run that is not tied to one host. Its methods may be called concurrently, and in
 // any order of time.
 type History struct {
@@ -112,6 +134,22 @@ type History struct {
 	Calls  []Call  `json:"calls"`
 	Faults []Fault `json:"faults"`
 	Stalls []Stall `json:"stalls"`
+
+	Changes []Change `json:"changes,omitempty"`
+}
+
+// AddChange notes a change as it is asked for, and returns what notes that it is committed.
+func (h *History) AddChange(c Change) (committed func(coflow.Time)) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	c.Committed = coflow.Never
+	i := len(h.Changes)
+	h.Changes = append(h.Changes, c)
+	return func(at coflow.Time) {
+		h.mu.Lock()
+		defer h.mu.Unlock()
+		h.Changes[i].Committed = at
+	}
 }
 
 // AddCall notes a call once it has returned, or been given up on.
@@ -181,5 +219,6 @@ func (h *History) read(r io.Reader) error {
 	h.Calls = append(h.Calls, part.Calls...)
 	h.Faults = append(h.Faults, part.Faults...)
 	h.Stalls = append(h.Stalls, part.Stalls...)
+	h.Changes = append(h.Changes, part.Changes...)
 	return nil
 }

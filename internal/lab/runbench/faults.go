@@ -11,7 +11,9 @@ import (
 	"github.com/shufflefair/shufflefair/internal/lab/cluster"
 	"github.com/shufflefair/shufflefair/internal/lab/fault"
 	"github.com/shufflefair/shufflefair/internal/lab/load"
+	"github.com/shufflefair/shufflefair/internal/lab/record"
 	"github.com/shufflefair/shufflefair/internal/ops/config"
+	"github.com/shufflefair/shufflefair/internal/sys/clock"
 	apiv1 "github.com/shufflefair/shufflefair/proto/shufflefair/v1"
 )
 
@@ -74,8 +76,11 @@ func (a *faultPlayer) notice(s cluster.Injection, change int) {
 	switch {
 	case s.Kind == fault.LowerCapacity:
 		a.lowered[s.Target] += change
-		a.apps[coflow.Host(s.Target)].CapacitySet(fault.Capacity(a.capacity, a.lowered[s.Target]))
-		a.background.Go(func() { a.setCapacity(s.Target) })
+		host := coflow.Host(s.Target)
+		capacity := fault.Capacity(a.capacity, a.lowered[s.Target])
+		a.apps[host].CapacitySet(capacity)
+		committed := a.history.AddChange(record.Change{Setting: record.Capacity, Host: host, Value: float64(capacity), Asked: clock.Now()})
+		a.background.Go(func() { a.setCapacity(s.Target, committed) })
 	case s.Kind == fault.LateRequests && change > 0:
 		during, stop := context.WithCancel(a.ctx)
 		a.stopTries[s.Planned] = stop
@@ -88,7 +93,7 @@ func (a *faultPlayer) notice(s cluster.Injection, change int) {
 }
 
 // setCapacity gives a host the capacity that the faults now call for. The client tries until a leader has taken it.
-func (a *faultPlayer) setCapacity(host int) {
+func (a *faultPlayer) setCapacity(host int, committed func(coflow.Time)) {
 	a.setting.Lock()
 	defer a.setting.Unlock()
 	for a.ctx.Err() == nil {
@@ -96,6 +101,7 @@ func (a *faultPlayer) setCapacity(host int) {
 		mbps := float64(fault.Capacity(a.capacity, a.lowered[host]) / coflow.Mbps)
 		a.mu.Unlock()
 		if _, err := a.cluster.Admin.Admin().PutHost(a.ctx, &apiv1.PutHostRequest{Name: cluster.HostName(host), CapacityMbps: &mbps}); err == nil {
+			committed(clock.Now())
 			return
 		}
 		time.Sleep(100 * time.Millisecond)

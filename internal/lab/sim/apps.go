@@ -42,7 +42,8 @@ type source struct {
 	key    coflow.FlowKey
 	out    *host.Outbound // nil while there is no agent
 	index  int
-	model  *appModel // or nil
+	model  *appModel     // or nil
+	burst  time.Duration // if not 0, its producer works for so long on each piece
 
 	size, written, supplied, sent, acked coflow.Bytes
 	met                                  bool // it has been told that the flow has a reader
@@ -155,6 +156,9 @@ func (m *machine) connect(s *source) {
 // produce writes a pipelined flow in pieces, at its producer's rate.
 func (m *machine) produce(s *source) {
 	piece := min(max(s.size/pieces, 1), m.Workload.Link.Over(pieceTime), s.size-s.written)
+	if s.burst > 0 {
+		piece = min(max(s.spec.Produce.Over(s.burst), 1), s.size-s.written)
+	}
 	m.after(s.spec.Produce.Time(piece), func() {
 		if !s.over {
 			m.write(s, s.written+piece)

@@ -56,7 +56,7 @@ func (m *machine) setup() host.Setup {
 	}
 	entry, _ := m.directory.Host(m.id)
 	return host.Setup{
-		Version: wire.SetupVersion{Revision: m.directory.Revision}, Settings: m.settings.On(entry.Mode), Capacity: cmp.Or(entry.Capacity, m.Workload.Link),
+		Version: wire.SetupVersion{Revision: m.directory.Revision}, Settings: m.directory.Settings.On(entry.Mode), Capacity: cmp.Or(entry.Capacity, m.Workload.Link),
 	}
 }
 
@@ -70,9 +70,18 @@ func (m *machine) learn(directory *registry.Setup) {
 		return
 	}
 	m.core.Learn(m.local, m.setup())
+	m.learnWeights()
 	if !m.saving {
 		m.saving = true
 		m.after(savePeriod-m.now%savePeriod, m.save)
+	}
+}
+
+func (m *machine) learnWeights() {
+	if m.directory != nil {
+		for _, t := range m.directory.Tenants {
+			m.core.LearnWeight(m.local, m.setup().Version, t.ID, t.Weight)
+		}
 	}
 }
 
@@ -87,7 +96,7 @@ func (m *machine) save() {
 func (m *machine) restart() {
 	m.directory = m.disk.directory
 	q := question{m.id, m.deaths}
-	if !fault.Has(m.Faults, fault.LowerCapacity) { // nobody could tell it anything new
+	if !fault.Has(m.Faults, fault.LowerCapacity) && len(m.Changes) == 0 { // nobody could tell it anything new
 		m.caughtUp(q)
 		return
 	}

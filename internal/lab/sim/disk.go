@@ -29,7 +29,7 @@ func (m *machine) keepAcks() {
 		m.saveAcks()
 	}
 	if m.core != nil {
-		m.core.TakeNewAcks() // appendAcks makes up for these.
+		m.core.TakeNewAcks() // diskAfterKill makes up for these.
 	}
 	m.after(acksPeriod, m.keepAcks)
 }
@@ -39,10 +39,17 @@ func (m *machine) saveAcks() {
 	m.disk.appended = nil
 }
 
-// appendAcks leaves what a killed agent would: every acknowledgement, but no count that it had not synced.
-func (m *machine) appendAcks() {
-	m.disk.appended, _ = m.core.SaveAcks()
-	for i := range m.disk.appended {
-		m.disk.appended[i].Counts = nil
+// diskAfterKill is what the agent would leave if it were killed now: every acknowledgement, but no count that it has not synced.
+func (m *machine) diskAfterKill() disk {
+	d := m.disk
+	if m.core == nil {
+		return d
 	}
+	d.appended, _ = m.core.SaveAcks()
+	for i := range d.appended {
+		d.appended[i].Counts = nil
+	}
+	d.tallies = m.core.AllTallies() // The real agent writes each change as it happens.
+	d.since = m.now - (m.local - m.core.RecordsBegin())
+	return d
 }

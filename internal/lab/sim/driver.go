@@ -131,7 +131,7 @@ func (c *control) launch(r *run, index int, attempt uint32) {
 		r.connecting++
 	}
 	spec := r.flow(index)
-	c.tell(spec.Src, c.hop, &source{spec: spec, ticket: c.tickets.of(r.id), key: key})
+	c.tell(spec.Src, c.hop, &source{spec: spec, ticket: c.tickets.of(r.id), key: key, burst: c.Bursts[r.spec.ID]})
 }
 
 func (c *control) hearTask(news taskNews) {

@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
-	"github.com/shufflefair/shufflefair/internal/coordinator/registry"
 	"github.com/shufflefair/shufflefair/internal/lab/fault"
 	"github.com/shufflefair/shufflefair/internal/lab/raftsim"
 	"github.com/shufflefair/shufflefair/internal/lab/record"
@@ -29,6 +28,9 @@ func (c *control) schedule(f fault.Fault, machines []*machine) {
 		note.Hosts = []coflow.Host{m.id}
 		if f.Kind.StopsAgent() {
 			m.confirmed = map[coflow.ID][]*sink{}
+		}
+		if f.Kind == fault.RewindAgent && c.DiskAge > 0 {
+			m.agenda.add(max(start-c.DiskAge, warmUp), func() { m.oldDisks[f] = m.diskAfterKill() })
 		}
 	default:
 		var old raftsim.Disk
@@ -74,22 +76,8 @@ func (c *control) noticeHostFault(f fault.Fault, change int) {
 		h.muted += change
 	case f.Kind == fault.LowerCapacity:
 		h.lowered += change
-		c.setCapacity(coflow.Host(f.Target))
+		c.change(record.Capacity, f.Target)
 	}
-}
-
-// setCapacity changes a host's capacity as an operator would, and tries again until a leader has committed that.
-func (c *control) setCapacity(id coflow.Host) {
-	c.whenLed(func() {
-		setup := c.registry.Setup()
-		host, _ := setup.Host(id)
-		host.Capacity = fault.Capacity(c.Workload.Link, c.hosts[id].lowered)
-		c.leader.propose(registry.Configure{Revision: setup.Revision, Hosts: []registry.Host{host}}, func(_ registry.Coflow, err error) {
-			if err != nil {
-				c.after(c.hop, func() { c.setCapacity(id) })
-			}
-		})
-	})
 }
 
 // breakAgain resets the machine's links at a time, and then periodically until the end.
@@ -115,7 +103,7 @@ func (m *machine) applyFault(f fault.Fault, change int) {
 		}
 	case fault.LowerCapacity:
 		m.lowered += change
-		m.app.CapacitySet(fault.Capacity(m.Workload.Link, m.lowered))
+		m.noteCapacity()
 	case fault.RetryHere:
 		m.retryHere += change
 	case fault.RetryElsewhere:

@@ -322,6 +322,7 @@ func (m *machine) start() {
 	m.core = host.New(m.local, host.Config{
 		Host: m.id, Incarnation: m.dice.Uint64(), Capacity: setup.Capacity, Settings: setup.Settings, Version: setup.Version, Trace: m.sink,
 	}, m)
+	m.learnWeights()
 	m.core.RestoreAcks(m.local, slices.Concat(m.disk.acks, m.disk.appended))
 	m.disk.since = min(m.disk.since, m.now)
 	m.core.RestoreTallies(m.local, m.disk.tallies, m.local-(m.now-m.disk.since))

@@ -24,6 +24,8 @@ type outage struct {
 	downSince coflow.Time // when the agent last stopped
 	deaths    int         // of the agent, so that a timer can tell that it belongs to an earlier one
 	lowered   int         // faults in force on the host's capacity
+
+	oldDisks map[fault.Fault]disk // what each fault of the kind rewind-agent will go back to
 }
 
 // goDown starts a fault that stops the agent.
@@ -33,13 +35,10 @@ func (m *machine) goDown(f fault.Fault) {
 	kind := f.Kind
 	wholeHost := kind.KillsHost()
 	if m.core != nil {
+		m.disk = m.diskAfterKill()
 		if kind == fault.RestartAgent {
 			m.saveAcks()
-		} else {
-			m.appendAcks()
 		}
-		m.disk.tallies = m.core.AllTallies() // The real agent writes each change as it happens.
-		m.disk.since = m.now - (m.local - m.core.RecordsBegin())
 		m.stopAgent(wholeHost)
 	}
 	if f.CostsTasks() {
@@ -53,6 +52,9 @@ func (m *machine) goDown(f fault.Fault) {
 		clear(m.confirmed)
 	case kind == fault.WipeAgent || kind == fault.RewindAgent:
 		m.disk = disk{since: coflow.Never}
+		if old, kept := m.oldDisks[f]; kept {
+			m.disk = old
+		}
 		m.refuseFinished()
 	}
 }

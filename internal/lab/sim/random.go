@@ -24,9 +24,12 @@ var randomKinds = []string{
 
 // Brief draws a whole run on a small cluster from a seed: the workload, the settings, the network and the faults.
 // Two in three play peak or greedy, and the rest any of randomKinds.
-func Brief(seed uint64) (Config, error) {
+func Brief(seed uint64) (Config, error) { return brief(seed, "greedy") }
+
+// brief plays the second kind of workload in one run of three.
+func brief(seed uint64, second string) (Config, error) {
 	dice := rand.New(rand.NewPCG(seed, 0x51))
-	kind := []string{"peak", "greedy", pick(dice, randomKinds...)}[seed%3]
+	kind := []string{"peak", second, pick(dice, randomKinds...)}[seed%3]
 	w, err := workload.Generate(kind, workload.Shape{Hosts: 4 + dice.IntN(5), Length: randomLength, Seed: seed})
 	if err != nil {
 		return Config{}, err
@@ -43,14 +46,27 @@ func Brief(seed uint64) (Config, error) {
 	return c, err
 }
 
+// FirstSeedWithExtras is the first seed for which Harsh also draws what random_extras.go has. Lower ones keep their meaning,
+// since tests and documents name them.
+const FirstSeedWithExtras = 800_000
+
 // Harsh draws the run that Brief does, with slow coflows added, and with faults of every kind and length.
 func Harsh(seed uint64) (Config, error) {
-	c, err := Brief(seed)
+	extras := seed >= FirstSeedWithExtras
+	dice := rand.New(rand.NewPCG(seed, 0x53))
+	second := "greedy"
+	if extras { // Only where a coflow has little but the slice does it show whether that is paid.
+		second = pick(dice, "greedy", "squeeze", "squeeze", "squeeze")
+	}
+	c, err := brief(seed, second)
 	if err != nil {
 		return c, err
 	}
 	addTrickles(c.Workload, rand.New(rand.NewPCG(seed, 0x52)))
 	c.Faults = fault.Random(seed, Members, c.Workload)
+	if extras {
+		addExtras(&c, dice)
+	}
 	return c, nil
 }
 

@@ -48,6 +48,7 @@ type Config struct {
 	Settings coflow.Settings // the zero value stands for the defaults; Scale is always the workload's
 	Seed     uint64
 	Faults   []fault.Fault
+	Changes  []Change // in order of time
 
 	RoundTrip time.Duration // 0 for the default
 	Commit    time.Duration // 0 for the default
@@ -56,6 +57,9 @@ type Config struct {
 	SlowHosts float64       // if not 0, one host in ten can carry only this part of its ports' capacity
 	Unstated  bool          // jobs do not state their hosts
 	Outside   []coflow.Host // those that also receive an endless TCP stream which no agent schedules
+	DiskAge   time.Duration // if not 0, rewind-agent goes back by so much, and not to the run's beginning
+	// Bursts has, by a coflow's ID in the workload, how long its flows' producers work on each piece.
+	Bursts map[string]time.Duration
 
 	Record   string                                 // a directory for the record, if any
 	Threads  int                                    // 0 to suit the machine
@@ -217,6 +221,7 @@ func (s *simulation) newMachine(id coflow.Host) *machine {
 		m.agenda.add(warmUp, m.keepAcks)
 	}
 	m.deadReaders = map[coflow.FlowKey]bool{}
+	m.oldDisks = map[fault.Fault]disk{}
 	if slices.Contains(s.Outside, id) {
 		m.outside = newOutsideStream()
 		m.agenda.add(0, m.watchLink)
@@ -273,6 +278,9 @@ func (s *simulation) newControl() error {
 	}
 	for _, f := range s.Faults {
 		c.schedule(f, s.machines)
+	}
+	for _, change := range s.Changes {
+		c.scheduleChange(change, s.machines)
 	}
 	return nil
 }

@@ -41,8 +41,9 @@ func newTortureCommand() *cobra.Command {
 		Long: `Each seed draws a workload, settings, a network that loses, delays and repeats control messages, drifting clocks, and
 over a minute of crashes, pauses and partitions, with two leaders at once. One fault outlasts a time-out, for up to 12
 minutes or for good. Meanwhile hosts reboot, agents lose their disks, capacities change, tasks are retried, jobs use tunnels and
-requests arrive late. A seed fails if a promise breaks or a job is left unfinished, and then the command that replays it is printed.`,
-		Example: "  shufflefair torture --count 100\n  shufflefair torture --seed 17 --record run17",
+requests arrive late. Seeds from 800000 on also draw unequal ports, flows that come in bursts, live changes of the policy, the
+weights and the slice, an agent that freezes for good, and agents that come back with old disks. A seed fails if a promise breaks or a job is left unfinished, and then the command that replays it is printed.`,
+		Example: "  shufflefair torture --seed 800000 --count 100\n  shufflefair torture --seed 17 --record run17",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			if count == 0 || !(scale >= 1) || count > 1 && record != "" {
@@ -73,7 +74,8 @@ requests arrive late. A seed fails if a promise breaks or a job is left unfinish
 					summing.Lock()
 					defer summing.Unlock()
 					if count == 1 {
-						fmt.Fprintf(cmd.ErrOrStderr(), "%s, slice %g, round trip %v, faults %v\n", config.Name, config.Settings.Slice, config.RoundTrip, config.Faults)
+						fmt.Fprintf(cmd.ErrOrStderr(), "%s, slice %g, round trip %v, faults %v, changes %v\n",
+							config.Name, config.Settings.Slice, config.RoundTrip, config.Faults, config.Changes)
 						r.Print(cmd.ErrOrStderr())
 					}
 					if err := sum.add(config, r); err != nil {
