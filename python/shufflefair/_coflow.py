@@ -10,7 +10,8 @@ from pathlib import Path
 from typing import Any
 
 from ._agent import Agent, Deadline, Error, persist
-from ._connection import Connection, files_of_all_sockets
+from ._connection import Connection
+from ._wrappers import files_of
 
 # After an exception the coflow is cancelled if that can be done in this time. Otherwise it expires.
 CANCEL_PATIENCE = 5.0
@@ -147,9 +148,9 @@ class Coflow:
         connections = self._end()
         if self._failure and not self._accept_broken:
             raise self._failure
-        if wrapped := [connection for connection in connections if connection.is_wrapped()]:
-            files = files_of_all_sockets()
-            for connection in wrapped:
+        if unsure := [connection for connection in connections if connection.may_have_unknown_files()]:
+            files = files_of({connection.inode for connection in unsure})
+            for connection in unsure:
                 connection.adopt(files)
         for step in Connection.half_close, Connection.finish:
             for connection in connections:

@@ -8,9 +8,8 @@ the program has shown that it has sent everything.
 from __future__ import annotations
 
 import contextlib
-import gc
+import functools
 import glob
-import io
 import os
 import select
 import socket
@@ -18,10 +17,12 @@ import struct
 import sys
 import threading
 import weakref
+from collections.abc import Callable
 from multiprocessing import reduction
 from typing import Any
 
 from ._agent import ANSWER_TIMEOUT, Agent, Answer, Deadline, Error
+from ._wrappers import caller, in_a_finalizer, intercept
 
 RESET = struct.pack("ii", 1, 0)  # The values of SO_LINGER.
 CLEAN = struct.pack("ii", 0, 0)
@@ -60,20 +61,6 @@ def _a_child_holds(inode: int) -> bool:
     return not lists
 
 
-def files_of_all_sockets() -> dict[int, list[tuple[socket.socket, Any]]]:
-    """Returns the process's sockets, each with a file that it has made for writing, by their descriptors.
-
-    Nothing but the garbage collector knows of the object with which TLS has taken a socket over.
-    """
-    files: dict[int, list[tuple[socket.socket, Any]]] = {}
-    for file in gc.get_objects():
-        if type(file) in (io.TextIOWrapper, io.BufferedWriter):
-            with contextlib.suppress(AttributeError, OSError, ValueError):  # It is closed, or no socket's.
-                if file.writable():
-                    files.setdefault(file.fileno(), []).append((getattr(file, "buffer", file).raw._sock, file))
-    return files
-
-
 class _Socket(socket.socket):
     """The program's descriptor. It tells its connection under what circumstances it is closed."""
 
@@ -86,6 +73,7 @@ class _Socket(socket.socket):
         self._asynchronous = False
         self._duplicated = False
         self._cut_short = False  # The program has tried to send more than it has sent.
+        self._transport: Callable[[], Any] | None = None  # It gives asyncio's transport, once a write has looked for that.
         self._handling = sys.exc_info()[1]  # A retry connects while an earlier exception is being handled.
 
     def makefile(self, *args: Any, **settings: Any) -> Any:
@@ -108,6 +96,7 @@ class _Socket(socket.socket):
     def send(self, data: Any, *args: Any) -> int:
         if not self._asynchronous:
             return super().send(data, *args)
+        self._watch_asyncios_tls()
         self._cut_short = True  # asyncio keeps what the kernel does not take, and offers it again later.
         sent = super().send(data, *args)
         self._cut_short = sent < memoryview(data).nbytes
@@ -125,6 +114,46 @@ class _Socket(socket.socket):
     def setblocking(self, flag: bool) -> None:
         super().setblocking(flag)
         self._asynchronous = not flag and _in_a_task_of_asyncio()
+        self._transport = None
+
+    def detach(self) -> int:
+        secure = caller("ssl", "SSLSocket")
+        if secure is not None and self.fileno() >= 0 and secure.fileno() == self.fileno():
+            intercept(secure, "unwrap", self._end_tls)
+            intercept(secure, "shutdown", self._end_tls)
+        return super().detach()
+
+    def _end_tls(self, secure: socket.socket, end: Callable[..., Any], how: int | None = None) -> Any:
+        """Stands in for `unwrap` and `shutdown` of the TLS socket that has taken this one over."""
+        if how != socket.SHUT_RD and secure.fileno() >= 0 and self._is_cut_short_by(self._exception()):
+            os.close(secure.detach())
+            self.connection.reset_socket()
+            return secure
+        result = end() if how is None else end(how)
+        self._whole = self._whole or how != socket.SHUT_RD
+        return result
+
+    def _watch_asyncios_tls(self) -> None:
+        """TLS's closing message is encrypted and may be sent much later, so it must be stopped before it is made."""
+        if self._transport is None:
+            found = caller("asyncio", "Transport")
+            self._transport = weakref.ref(found) if found else lambda: None
+        transport = self._transport()
+        protocol = transport and transport.get_protocol()  # This changes when a connection turns to TLS.
+        if hasattr(protocol, "_start_shutdown") and "_start_shutdown" not in vars(protocol):
+            intercept(protocol, "_start_shutdown", functools.partial(self._end_asyncios_tls, self._transport))
+
+    def _end_asyncios_tls(self, get_transport: Callable[[], Any], _: object, end: Callable[[], None]) -> None:
+        transport = get_transport()
+        if transport is None or transport.is_closing():
+            end()
+        elif self._is_cut_short_by(self._exception()):
+            transport.abort()
+            self.connection.reset_socket()
+        elif in_a_finalizer():  # Nothing shows whether the task has failed, so only the block may end the stream.
+            transport.close()
+        else:
+            end()
 
     def setsockopt(self, level: int, option: int, *value: Any) -> None:
         if (level, option) == (socket.SOL_SOCKET, socket.SO_LINGER):
@@ -166,10 +195,16 @@ class _Socket(socket.socket):
 
     def _reset_for(self, error: BaseException | None) -> bool:
         """Resets the socket if an exception has cut its stream short, and reports whether it did."""
-        if error is None or self._whole or self.connection is None or self.fileno() < 0:
+        if self.fileno() < 0 or not self._is_cut_short_by(error):
+            return False
+        self.connection.reset_socket()
+        return True
+
+    def _is_cut_short_by(self, error: BaseException | None) -> bool:
+        """Reports whether an exception has cut the stream short, and if so notes that as the reason for its reset."""
+        if error is None or self._whole or self.connection is None:
             return False
         self.connection.why_reset = f"it was reset, since it was ended while {type(error).__name__} was being raised or handled"
-        self.connection.reset_socket()
         return True
 
     def reset_if_cut_short(self) -> bool:
@@ -181,7 +216,7 @@ class _Socket(socket.socket):
 
     def close_at_once(self) -> None:
         """Closes the descriptor even if it has files that are open. Using them then fails."""
-        descriptor = self.detach()
+        descriptor = super().detach()
         if descriptor >= 0:
             os.close(descriptor)
 
@@ -205,7 +240,7 @@ class Connection:
         self._target = f"{request['host']}:{request['port']}"
         self._owner = os.getpid()
         self._lock = threading.RLock()  # The garbage collector may close a file at any point.
-        self._wrapped_files: list[tuple[socket.socket, Any]] = []
+        self._found_files: list[tuple[socket.socket, Any]] = []
         self.why_reset = ""
         self.withheld = False
         """The program has closed the socket without showing that it had sent everything."""
@@ -247,14 +282,19 @@ class Connection:
         self._events.close()
 
     def is_inherited(self) -> bool:
-        return os.getpid() == self._owner and _a_child_holds(self._identity.st_ino)
+        return os.getpid() == self._owner and _a_child_holds(self.inode)
 
-    def is_wrapped(self) -> bool:
-        """Reports whether another object has taken the program's descriptor over, and still has it."""
-        return self.socket.fileno() < 0 and not self._program_has_closed()
+    @property
+    def inode(self) -> int:
+        return self._identity.st_ino
+
+    def may_have_unknown_files(self) -> bool:
+        """Reports whether a file may write to it through another file, a duplicate or an object that took it over."""
+        wrapped = self.socket.fileno() < 0 and not self._program_has_closed()
+        return wrapped or self.socket._duplicated or any(not file.closed for file in self.socket.files)
 
     def adopt(self, files: dict[int, list[tuple[socket.socket, Any]]]) -> None:
-        self._wrapped_files = files.get(self._descriptor, [])
+        self._found_files = files.get(self.inode, [])
 
     def _program_has_closed(self) -> bool:
         """Asks the kernel, since another object may have taken the descriptor over, as that of TLS does."""
@@ -286,7 +326,7 @@ class Connection:
     def half_close(self, deadline: Deadline) -> None:
         """Sends what the socket's files still hold, and then the end."""
         waiting_for = f"the connection to {self._target} does not take the last bytes"
-        for owner, file in [(self.socket, file) for file in self.socket.files] + self._wrapped_files:
+        for owner, file in [(self.socket, file) for file in self.socket.files] + self._found_files:
             if file.closed:
                 continue
             timeout = deadline.remaining(waiting_for)

@@ -6,6 +6,8 @@
 import asyncio
 import contextlib
 import gc
+import io
+import itertools
 import multiprocessing
 import os
 import pickle
@@ -322,7 +324,7 @@ class Endings(unittest.TestCase):
                 file.write("hello")
             self.assertEqual(outcomes.get(timeout=30), "a clean end after 5 bytes")
 
-    def serve_tls(self):
+    def serve_tls(self, below_tls=False):
         """Returns a queue like `serve`, and a client's context. Neither side needs a certificate."""
         server, client = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER), ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
         client.check_hostname, client.verify_mode = False, ssl.CERT_NONE
@@ -333,7 +335,7 @@ class Endings(unittest.TestCase):
         def read(connection):
             try:
                 with server.wrap_socket(connection.dup(), server_side=True, suppress_ragged_eofs=False) as secure:
-                    return read_to_the_end(secure)
+                    return read_to_the_end(connection if below_tls else secure)
             except ssl.SSLError:
                 return "reset"
 
@@ -362,6 +364,101 @@ class Endings(unittest.TestCase):
 
         with self.assertRaises(ValueError), self.client.coflow() as c:
             asyncio.run(send(c.connect("h1", PORT)))
+        self.assertEqual(outcomes.get(timeout=30), "reset")
+
+    def test_text_in_any_file_of_a_socket_is_sent(self):
+        ways = {
+            "two-way, of a wrapped socket": lambda s: socket.socket(fileno=s.detach()).makefile("rw"),
+            "around the socket's file": lambda s: io.TextIOWrapper(s.makefile("wb")),
+            "around its two-way file": lambda s: io.TextIOWrapper(s.makefile("rwb")),
+            "of a duplicate": lambda s: s.dup().makefile("w"),
+        }
+        outcomes = self.serve(read_to_the_end)
+        for name, way in ways.items():
+            with self.subTest(name):
+                with self.client.coflow() as c:
+                    file = way(c.connect("h1", PORT))
+                    file.write("hello")
+                self.assertEqual(outcomes.get(timeout=30), "a clean end after 5 bytes")
+
+    def test_only_a_job_that_succeeds_ends_its_tls_stream(self):
+        """Each way sends `size` bytes, calls `go_on`, and ends the stream whatever that has raised."""
+        outcomes, context = self.serve_tls()
+
+        def unwrapping(s, size, go_on):
+            secure = context.wrap_socket(s)
+            try:
+                secure.sendall(bytes(size))
+                go_on()
+            finally:
+                with contextlib.suppress(OSError):  # The server sends no closing message of its own.
+                    secure.unwrap()
+                secure.close()
+
+        def in_asyncio(s, size, go_on, upgrade=False):
+            async def send():
+                s.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, 1 << 16)  # Most of a large write must wait in asyncio.
+                if upgrade:
+                    _, writer = await asyncio.open_connection(sock=s)
+                    await writer.start_tls(context, server_hostname="h1")
+                else:
+                    _, writer = await asyncio.open_connection(sock=s, ssl=context, server_hostname="h1")
+                try:
+                    writer.write(bytes(size))
+                    go_on()
+                finally:
+                    writer.close()
+                    with contextlib.suppress(OSError):
+                        await writer.wait_closed()
+
+            asyncio.run(send())
+
+        def upgraded_in_asyncio(s, size, go_on):
+            in_asyncio(s, size, go_on, upgrade=hasattr(asyncio.StreamWriter, "start_tls"))
+
+        def fail():
+            raise ValueError
+
+        for way, size in itertools.product((unwrapping, in_asyncio, upgraded_in_asyncio), (5, 2_000_000)):
+            with self.subTest(way.__name__, size=size):
+                with self.client.coflow() as c:
+                    c.accept_broken()
+                    way(c.connect("h1", PORT), size, lambda: None)
+                self.assertEqual(outcomes.get(timeout=30), f"a clean end after {size} bytes")
+                with self.assertRaises(ValueError), self.client.coflow() as c:
+                    way(c.connect("h1", PORT), size, fail)
+                self.assertEqual(outcomes.get(timeout=30), "reset")
+
+    def test_a_failed_job_shuts_no_tls_socket_down(self):
+        """Most servers take TCP's end for TLS's."""
+        outcomes, context = self.serve_tls(below_tls=True)
+        with self.assertRaises(ValueError), self.client.coflow() as c:
+            with context.wrap_socket(c.connect("h1", PORT)) as s:
+                try:
+                    s.sendall(bytes(5))
+                    raise ValueError
+                finally:
+                    s.shutdown(socket.SHUT_RDWR)
+                    outcome = outcomes.get(timeout=30)
+        self.assertEqual(outcome, "reset")
+
+    def test_the_collector_ends_no_tls_stream_of_a_failed_task(self):
+        outcomes, context = self.serve_tls()
+
+        async def send(s):
+            _, writer = await asyncio.open_connection(sock=s, ssl=context, server_hostname="h1")
+            writer.write(bytes(5))
+            raise ValueError
+
+        async def send_and_go_on(s):
+            with contextlib.suppress(ValueError):
+                await send(s)
+            gc.collect()
+            await asyncio.sleep(0.5)  # A clean end would reach the server before the coflow is cancelled.
+
+        with self.assertRaises(ValueError), self.client.coflow() as c:
+            asyncio.run(send_and_go_on(c.connect("h1", PORT)))
+            raise ValueError
         self.assertEqual(outcomes.get(timeout=30), "reset")
 
     def test_bytes_in_an_asyncio_writer_are_sent_or_missed(self):

@@ -24,10 +24,6 @@ func TestHowAPythonBlockEnds(t *testing.T) {
 	testenv.Long(t)
 	testenv.Need(t, "python3")
 	t.Parallel()
-	open := map[string]testenv.Bug{
-		"text_in_a_wrapped_sockets_two_way_file_is_sent_or_missed": {ID: "K24", Symptom: "a clean end after 0 bytes", Parallel: true},
-		"a_failed_task_of_asyncio_ends_no_tls_stream":              {ID: "K25", Symptom: "a clean end after 5 bytes", Parallel: true},
-	}
 	for _, name := range []string{
 		"an_exception_inside_the_sockets_own_with_resets_it",
 		"a_job_that_is_terminated_resets_its_sockets",
@@ -50,13 +46,14 @@ func TestHowAPythonBlockEnds(t *testing.T) {
 		"text_in_a_wrapped_sockets_two_way_file_is_sent_or_missed",
 		"a_failed_job_ends_no_tls_stream",
 		"a_failed_task_of_asyncio_ends_no_tls_stream",
+		"text_in_any_file_of_a_socket_is_sent",
+		"only_a_job_that_succeeds_ends_its_tls_stream",
+		"a_failed_job_shuts_no_tls_socket_down",
+		"the_collector_ends_no_tls_stream_of_a_failed_task",
 		"a_send_that_timed_out_ends_in_a_reset",
 		"closing_one_descriptor_leaves_the_others_their_stream",
 	} {
 		t.Run(name, func(t *testing.T) {
-			if bug, isOpen := open[name]; isOpen && testenv.ExpectedToFail(t, bug) {
-				return
-			}
 			t.Parallel()
 			b := newTestbed(t)
 			must(b.job.Cancel(b.ctx, b.coflow.ID, "not needed"))

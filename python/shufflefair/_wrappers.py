@@ -1,0 +1,68 @@
+"""Finds the objects that the standard library has put around a socket, and that write to it or end it behind its back."""
+
+from __future__ import annotations
+
+import contextlib
+import functools
+import gc
+import io
+import os
+import socket
+import sys
+import threading
+import traceback
+import weakref
+from collections.abc import Callable, Collection
+from typing import Any
+
+_asking = threading.Lock()
+
+
+def files_of(inodes: Collection[int]) -> dict[int, list[tuple[socket.socket, Any]]]:
+    """Returns the open files that write to the sockets with these inodes, each with the socket that it has.
+
+    Only the garbage collector knows of them all. A two-way file does not say what it writes to, but every file passes
+    `isatty` down, so each is asked that while the sockets listen for the question.
+    """
+    objects = gc.get_objects()
+    files: dict[int, list[tuple[socket.socket, Any]]] = {}
+    asked: list[tuple[int, socket.socket]] = []
+    with _asking, contextlib.ExitStack() as undo:
+        for raw in objects:
+            if type(raw) is socket.SocketIO:
+                with contextlib.suppress(OSError, ValueError):  # It is closed.
+                    if raw.writable() and (inode := os.fstat(raw.fileno()).st_ino) in inodes:
+                        raw.isatty = functools.partial(asked.append, (inode, raw._sock))
+                        undo.callback(delattr, raw, "isatty")
+        for file in objects:
+            if type(file) in (io.TextIOWrapper, io.BufferedWriter):
+                with contextlib.suppress(Exception):  # It is closed, or somebody else's.
+                    file.isatty()
+                if asked:
+                    inode, owner = asked[0]
+                    files.setdefault(inode, []).append((owner, file))
+                    asked.clear()
+    return files
+
+
+def caller(module: str, kind: str) -> Any:
+    """Returns the nearest object of a class whose method is running on this thread, or None."""
+    wanted = getattr(sys.modules.get(module), kind, ())  # Nothing is imported, so a program pays only for what it uses.
+    for frame, _ in traceback.walk_stack(sys._getframe()):
+        if frame.f_globals.get("__name__", "").startswith(module) and isinstance(found := frame.f_locals.get("self"), wanted):
+            return found
+    return None
+
+
+def in_a_finalizer() -> bool:
+    return any(frame.f_code.co_name == "__del__" for frame, _ in traceback.walk_stack(sys._getframe()))
+
+
+def intercept(owner: Any, name: str, replacement: Callable[..., Any]) -> None:
+    """Has one object's method call `replacement(owner, method, *arguments)` instead. It does not keep the object alive."""
+    reference, function = weakref.ref(owner), getattr(type(owner), name)
+
+    def method(*args: Any, **settings: Any) -> Any:
+        return replacement(reference(), functools.partial(function, reference()), *args, **settings)
+
+    setattr(owner, name, method)
