@@ -157,6 +157,8 @@ Each entry says how one bug showed, what caused it, how it was fixed and which t
 - [A drain ended while bytes still arrived (K7)](a-drain-ended-while-bytes-arrived.md)
 - [Commands exited 0 against an old cluster, and did not do their work (K8)](commands-did-nothing-to-an-old-cluster.md)
 - [Commands lost their output and exited 0 (K14)](commands-lost-their-output-and-exited-0.md)
+- 2027-01-05 [K24: A Python block succeeded with text still in a file](text-stayed-in-a-python-file.md)
+- 2027-01-05 [K25: A failed Python job ended its TLS stream cleanly](a-failed-python-job-ended-its-tls-stream.md)
 
 ### Streams and files
 
@@ -178,6 +180,7 @@ Each entry says how one bug showed, what caused it, how it was fixed and which t
 - [Most aborts of a wide task were not repeated (S22)](a-wide-tasks-aborts-were-not-repeated.md)
 - [A writer forgot a reader that had no number (S23)](a-writer-forgot-a-reader-without-a-number.md)
 - [A restart forgot a reader that had died (S24)](a-dead-reader-was-forgotten.md)
+- 2027-01-05 [S25: A restart forgot a writer that had died](a-dead-writer-was-forgotten.md)
 
 ### The log and the disks
 

@@ -8,7 +8,7 @@
 
 **Fix.** Clients hold that knowledge, and repeat it to each new agent. Both are told as soon as the two ends have met, and again when the other goes missing. Each keeps its own early aborts until their coflow ends.
 
-If an end aborts before it has met the other, and then its process and its agent both go, nobody is left who knows. The other end then waits as for one that never came, until its coflow ends. That was [mended for readers](a-dead-reader-was-forgotten.md), and is open for writers (S25).
+If an end aborts before it has met the other, and then its process and its agent both go, nobody is left who knows. The other end then waits as for one that never came, until its coflow ends. That was [mended for readers](a-dead-reader-was-forgotten.md), and [for writers](a-dead-writer-was-forgotten.md).
 
 **Cost.** One more message to each end of a flow. A client keeps up to 10,000 aborted streams for each live coflow.
 

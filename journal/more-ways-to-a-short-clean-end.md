@@ -15,7 +15,7 @@ An independent reader attacked [the fix of K1](a-failed-job-ended-its-streams-cl
 **Cost.** In Go, the connections of libraries other than HTTP/1 clients now keep their ends back like any other, until their servers hang up or the job returns. A Go job that writes until a deadline must call `CloseWrite`, and so must one that closes a `tls.Conn` and then waits for its server.
 A Python process with children reads their lists of descriptors at each `close`. A block that leaves a wrapped socket open walks the heap once.
 
-**Still open.** K24 and K25, among the README's known issues.
+[K24](text-stayed-in-a-python-file.md) and [K25](a-failed-python-job-ended-its-tls-stream.md) were mended later.
 
 **What no block can know.** Python's `s.close()`, with no error in flight and every write done, is the program's word that the stream is whole, even if it raises next.
 In Go, so is a `Close` after the server has answered the last write and ended its own direction. What other libraries write on their way out is data like any other.

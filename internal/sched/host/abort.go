@@ -83,16 +83,21 @@ func (h *Host) tellAbort(now coflow.Time, out *Outbound, err error) {
 		h.queueAbort(a)
 	}
 	// A reader that has had bytes has met its writer, and will inquire. A tunnel's reader comes only after its writer.
-	if out.acked > 0 || out.Key.Flow >= coflow.FirstTunnelFlow {
-		return
+	if out.acked == 0 && out.Key.Flow < coflow.FirstTunnelFlow {
+		h.keepAbort(a)
+		h.noteGivenUp(now, &out.flow, out.Peer)
 	}
+}
+
+func (h *Host) keepAbort(a *senderAbort) {
 	if h.abortsOf == nil {
 		h.abortsOf = map[coflow.Tenant][]*senderAbort{}
 	}
-	kept := append(h.abortsOf[out.Tenant()], a)
+	tenant := a.coflow.ticket.Tenant
+	kept := append(h.abortsOf[tenant], a)
 	excess := max(len(kept)-max(abortsPool-h.allKept, pastAbortsReserve), 0)
 	clear(kept[:excess])
-	h.abortsOf[out.Tenant()] = kept[excess:]
+	h.abortsOf[tenant] = kept[excess:]
 	h.allKept += 1 - excess
 }
 

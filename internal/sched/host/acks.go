@@ -93,9 +93,14 @@ func (h *Host) logAck(now coflow.Time, c *hostCoflow, ack loggedAck) {
 // stageBits is the room that a Stage takes below its attempt in a log.
 const stageBits = 2
 
-// readerLeft is a stage that only this host's next agent hears of. The flow's reader gave up before its first byte, so
-// the writer may be yet to come, and the reader's task may be gone by then.
-const readerLeft wire.Stage = 1<<stageBits - 1
+// givenUp is a stage that only this host's next agent hears of. This end of the flow gave up before its first byte, so
+// the other may be yet to come, and this end's task may be gone by then.
+const givenUp wire.Stage = 1<<stageBits - 1
+
+func (h *Host) noteGivenUp(now coflow.Time, f *flow, receiver coflow.Host) {
+	ack := wire.Acked{Coflow: f.Key.Coflow, Flow: f.Key.Flow, Attempt: f.Key.Attempt, Stage: givenUp, Receiver: receiver}
+	h.logAck(now, f.coflow, loggedAck{Acked: ack})
+}
 
 // add appends an entry, and returns the log's new length.
 func (l *ackLog) add(ack loggedAck) int {
@@ -154,7 +159,7 @@ func (h *Host) takeAcks(now coflow.Time) (acks []wire.Acked) {
 	left := len(h.unreported)
 	h.unreported = slices.DeleteFunc(h.unreported, func(l *ackLog) bool {
 		for part := (maxAcks - len(acks)) / left; part > 0 && l.reported < l.due; part-- {
-			if ack := l.next(); ack.Stage != readerLeft {
+			if ack := l.next(); ack.Stage != givenUp {
 				acks = append(acks, ack.Acked)
 			}
 		}

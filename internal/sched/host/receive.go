@@ -190,8 +190,7 @@ func (h *Host) Reconfirm(now coflow.Time, t coflow.Ticket, key coflow.FlowKey, s
 // AbortReceive gives a flow up.
 func (h *Host) AbortReceive(now coflow.Time, in *Inbound, reason string) {
 	if !in.ended && in.hasReader() && in.offset == 0 {
-		ack := wire.Acked{Coflow: in.Key.Coflow, Flow: in.Key.Flow, Attempt: in.Key.Attempt, Stage: readerLeft, Receiver: h.config.Host}
-		h.logAck(now, in.coflow, loggedAck{Acked: ack})
+		h.noteGivenUp(now, &in.flow, h.config.Host)
 	}
 	h.failInbound(now, in, fmt.Errorf("%w by its receiver: %s", ErrAborted, reason))
 }

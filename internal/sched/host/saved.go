@@ -50,7 +50,7 @@ func (h *Host) TakeNewAcks() (news []SavedAcks) {
 	return news
 }
 
-var errReaderLeft = fmt.Errorf("%w by its receiver, before its agent restarted", ErrAborted)
+var errGivenUp = fmt.Errorf("%w by its other end, before the agent there restarted", ErrAborted)
 
 // RestoreAcks takes over what an earlier agent has saved, and reports it to the leader. Stale acknowledgements are
 // still true, and do no harm.
@@ -76,8 +76,10 @@ func (h *Host) RestoreAcks(now coflow.Time, saved []SavedAcks) {
 					h.rememberDelivery(key, outcome{anyPeer: true, writer: ack.writer, size: ack.Bytes})
 				case ack.Stage == wire.Begun:
 					h.begun = append(h.begun, ack.Acked)
-				case ack.Stage == readerLeft:
-					c.ports[coflow.Ingress].outcomes.add(key, outcome{err: errReaderLeft})
+				case ack.Stage == givenUp && ack.Receiver == h.config.Host:
+					c.ports[coflow.Ingress].outcomes.add(key, outcome{err: errGivenUp})
+				case ack.Stage == givenUp: // It counts as lost with the last link, and so is sent again.
+					h.keepAbort(&senderAbort{peer: ack.Receiver, key: key, coflow: c, err: errGivenUp, sentAt: h.peer(ack.Receiver).lostAt})
 				}
 			}
 		}
