@@ -159,6 +159,8 @@ Each entry says how one bug showed, what caused it, how it was fixed and which t
 - [Commands lost their output and exited 0 (K14)](commands-lost-their-output-and-exited-0.md)
 - 2027-01-05 [K24: A Python block succeeded with text still in a file](text-stayed-in-a-python-file.md)
 - 2027-01-05 [K25: A failed Python job ended its TLS stream cleanly](a-failed-python-job-ended-its-tls-stream.md)
+- 2027-01-05 [K26: A tenant's first stage had no standing ticket](a-tenants-first-stage-had-no-standing-ticket.md)
+- 2027-01-05 [K27: A stage ran on after its coflow was cancelled](a-cancelled-stage-ran-on.md)
 
 ### Streams and files
 

@@ -86,6 +86,11 @@ class Agent {
     call("/v1/seal", request);
   }
 
+  /** Returns a coflow's state and the reason for it, once it has ended or else after 2 s. */
+  JsonNode awaitEnd(long id) throws Failure {
+    return call("/v1/wait", JSON.createObjectNode().put("id", id));
+  }
+
   InetSocketAddress address() {
     URI uri = URI.create("http://" + address);
     return new InetSocketAddress(uri.getHost(), uri.getPort());

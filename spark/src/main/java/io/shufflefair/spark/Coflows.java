@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
 
 /**
@@ -39,9 +40,12 @@ final class Coflows {
   /** A registration that takes this long is the first sign of an outage. */
   private static final long OVERDUE_MS = 1_000;
 
+  private static final long WATCH_MS = 3_000;
+
   private final Tenants tenants;
   private final Clock clock;
   private final Function<Origin, String> prefix;
+  private final BiConsumer<Integer, String> cancelStage;
   private final Map<String, Coflow> open = new HashMap<>(); // by stage attempt
   private final Set<Coflow> unsealed = new LinkedHashSet<>(); // closed, and owed a seal
   private final Map<String, Integer> successors = new LruMap<>(); // by stage attempt
@@ -61,16 +65,23 @@ final class Coflows {
     String ticket; // null while there is none that works
     Failure failure = new Failure(Reason.NOT_ADMITTED, "the coflow is being registered");
     boolean registering;
+    boolean watched; // a question about its state is under way
     boolean mayExist; // it was asked for while the coordinators seemed to be there
     long askedAt = Long.MIN_VALUE / 2;
     long usedAt;
   }
 
-  Coflows(Tenants tenants, Clock clock, Function<Origin, String> prefix) {
+  Coflows(
+      Tenants tenants,
+      Clock clock,
+      Function<Origin, String> prefix,
+      BiConsumer<Integer, String> cancelStage) {
     this.tenants = tenants;
     this.clock = clock;
     this.prefix = prefix;
+    this.cancelStage = cancelStage;
     clock.every(RETRY_MS, this::sweep);
+    clock.every(WATCH_MS, this::watchAll);
   }
 
   /** Registers a stage attempt that is starting, so that its first fetch need not wait for that. */
@@ -232,6 +243,40 @@ final class Coflows {
 
   private static boolean isOutage(Failure failure) {
     return failure.reason == Reason.NO_COORDINATOR || failure.reason == Reason.AGENT_DOWN;
+  }
+
+  /** A stage whose tasks have fetched all that they need would not notice a cancellation itself. */
+  private synchronized void watchAll() {
+    for (Coflow coflow : open.values()) {
+      if (coflow.ticket != null && !coflow.watched) {
+        coflow.watched = true;
+        long id = coflow.id;
+        clock.execute(() -> watch(coflow, id));
+      }
+    }
+  }
+
+  private void watch(Coflow coflow, long id) {
+    try {
+      JsonNode found = coflow.tenant.agent.awaitEnd(id);
+      String why = coflow.name + " was cancelled: " + found.path("reason").asText();
+      if (found.path("state").asText().equals("cancelled") && cancelled(coflow, why)) {
+        cancelStage.accept(coflow.stage, why);
+      }
+    } catch (Failure askedAgainSoon) {
+      // An outage is no reason to stop a stage.
+    } finally {
+      synchronized (this) {
+        coflow.watched = false;
+      }
+    }
+  }
+
+  /** Notes a cancellation, and reports whether the coflow's stage attempt is still running. */
+  private synchronized boolean cancelled(Coflow coflow, String why) {
+    coflow.ticket = null;
+    coflow.failure = new Failure(Reason.CANCELLED, why);
+    return open.get(coflow.attempt) == coflow;
   }
 
   private void sweep() {

@@ -81,7 +81,7 @@ final class Driver implements DriverPlugin {
     Tenants.Tenant own = new Tenants.Tenant(agent);
     own.setStandingTicket(hello.path("standing_ticket").textValue());
     Tenants tenants = new Tenants(own, Settings.tokenDir(conf), clock);
-    coflows = new Coflows(tenants, clock, this::describe);
+    coflows = new Coflows(tenants, clock, this::describe, this::cancel);
     // These events only save time, so it does no harm that Spark drops some when it is busy.
     spark.addSparkListener(
         new SparkListener() {
@@ -169,7 +169,7 @@ final class Driver implements DriverPlugin {
         }
         return null;
       case CANCEL:
-        spark.cancelStage((int) words[1], "(shufflefair: " + words[2] + ")");
+        cancel((int) words[1], (String) words[2]);
         return null;
       case COUNT:
         metrics.add((Map<?, ?>) words[1]);
@@ -194,6 +194,14 @@ final class Driver implements DriverPlugin {
       return new String[] {TICKET, ticket.text, ticket.standingText};
     } catch (Failure failure) {
       return new String[] {failure.reason.code(), failure.getMessage()};
+    }
+  }
+
+  private void cancel(int stage, String why) {
+    try {
+      spark.cancelStage(stage, "(shufflefair: " + why + ")");
+    } catch (RuntimeException stopping) { // Spark ends a JVM in which any thread throws.
+      LOG.debug("shufflefair: cannot cancel stage {}", stage, stopping);
     }
   }
 

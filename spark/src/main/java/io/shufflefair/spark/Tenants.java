@@ -2,6 +2,9 @@ package io.shufflefair.spark;
 
 import io.shufflefair.spark.Failure.Reason;
 import java.io.IOException;
+import java.nio.file.DirectoryIteratorException;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -14,6 +17,7 @@ final class Tenants {
   private static final long RENEW_MS = TimeUnit.MINUTES.toMillis(1);
 
   private static final long TICK_MS = 5_000;
+  private static final String SUFFIX = ".token";
 
   private final Tenant own;
   private final Path directory;
@@ -54,10 +58,30 @@ final class Tenants {
     this.clock = clock;
     clock.every(TICK_MS, own::renewIfDue);
     clock.every(TICK_MS, () -> others.values().forEach(Tenant::renewIfDue));
+    if (directory != null) {
+      clock.execute(this::meetAll);
+      clock.every(TICK_MS, this::meetAll);
+    }
+  }
+
+  /** A tenant's first stage may come in an outage, when it is too late for a standing ticket. */
+  private void meetAll() {
+    try (DirectoryStream<Path> files = Files.newDirectoryStream(directory, "*" + SUFFIX)) {
+      for (Path file : files) {
+        String name = file.getFileName().toString();
+        try {
+          named(name.substring(0, name.length() - SUFFIX.length()));
+        } catch (Failure toldToItsFirstStage) {
+          // The other tenants are not affected.
+        }
+      }
+    } catch (IOException | DirectoryIteratorException toldToTheFirstStage) {
+      // The directory may be there at the next tick.
+    }
   }
 
   /** Returns the driver's own tenant for an empty name. Its token is read anew for every call. */
-  Tenant named(String name) throws Failure {
+  synchronized Tenant named(String name) throws Failure {
     if (name.isEmpty()) {
       return own;
     }
@@ -66,7 +90,7 @@ final class Tenants {
     }
     Supplier<String> token;
     try {
-      token = Settings.follow(directory.resolve(name + ".token"));
+      token = Settings.follow(directory.resolve(name + SUFFIX));
     } catch (IOException e) {
       throw unknown(name, "it cannot read " + e.getMessage());
     }

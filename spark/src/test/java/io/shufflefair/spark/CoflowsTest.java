@@ -6,6 +6,8 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import io.shufflefair.spark.Failure.Reason;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -13,11 +15,15 @@ import java.util.Map;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 
 @Timeout(60)
 class CoflowsTest {
@@ -26,8 +32,13 @@ class CoflowsTest {
   private final Clock clock = new Clock();
   private final Registry registry = new Registry();
   private final Tenants.Tenant tenant = new Tenants.Tenant(registry);
+  private final BlockingQueue<String> cancelledStages = new LinkedBlockingQueue<>();
   private final Coflows coflows =
-      new Coflows(new Tenants(tenant, null, clock), clock, origin -> "spark/my-app/7/");
+      new Coflows(
+          new Tenants(tenant, null, clock),
+          clock,
+          origin -> "spark/my-app/7/",
+          (stage, why) -> cancelledStages.add(stage + ": " + why));
 
   /** Its tickets read "NAME after EARLIER". */
   private static final class Registry extends Agent {
@@ -35,6 +46,7 @@ class CoflowsTest {
     final Map<String, Reason> refusals = new ConcurrentHashMap<>();
     final AtomicReference<Reason> nextSeal = new AtomicReference<>();
     final BlockingQueue<String> sealed = new LinkedBlockingQueue<>();
+    final CountDownLatch greeted = new CountDownLatch(1);
     volatile String hosts; // of the last seal
 
     Registry() {
@@ -53,6 +65,26 @@ class CoflowsTest {
           .objectNode()
           .put("id", names.indexOf(name) + 1)
           .put("ticket", (name + " after " + continues).replace("spark/my-app/7/", ""));
+    }
+
+    @Override
+    Agent with(Supplier<String> token) {
+      return this;
+    }
+
+    @Override
+    JsonNode hello() {
+      greeted.countDown();
+      return JsonNodeFactory.instance.objectNode().put("standing_ticket", "standing");
+    }
+
+    @Override
+    synchronized JsonNode awaitEnd(long id) {
+      boolean cancelled = refusals.get(names.get((int) id - 1)) == Reason.CANCELLED;
+      return JsonNodeFactory.instance
+          .objectNode()
+          .put("state", cancelled ? "cancelled" : "active")
+          .put("reason", "a mistake");
     }
 
     @Override
@@ -98,6 +130,31 @@ class CoflowsTest {
     String first = ticket(3, 0, null);
     registry.refusals.put("spark/my-app/7/stage-3.0", Reason.CANCELLED);
     assertEquals(Reason.CANCELLED, assertThrows(Failure.class, () -> ticket(3, 0, first)).reason);
+  }
+
+  @Test
+  void aCancellationStopsAStageThatFetchesNoMore() throws Exception {
+    ticket(3, 0, null);
+    ticket(4, 0, null);
+    registry.refusals.put("spark/my-app/7/stage-4.0", Reason.CANCELLED);
+    String cancelled;
+    do {
+      coflows.inUse(3, 0);
+      coflows.inUse(4, 0);
+    } while ((cancelled = cancelledStages.poll(100, TimeUnit.MILLISECONDS)) == null);
+    assertEquals("4: spark/my-app/7/stage-4.0 was cancelled: a mistake", cancelled);
+    assertEquals(Reason.CANCELLED, assertThrows(Failure.class, () -> ticket(4, 0, null)).reason);
+    assertEquals(0, cancelledStages.size());
+  }
+
+  @Test
+  void aTenantsStandingTicketIsFetchedBeforeItsFirstStage(@TempDir Path tokens) throws Exception {
+    Files.write(tokens.resolve("ads.token"), new byte[] {'x'});
+    Tenants tenants = new Tenants(tenant, tokens, clock);
+    registry.greeted.await(); // The driver's own ticket is not due for a minute.
+    while (tenants.named("ads").standingTicket == null) {
+      Thread.sleep(10);
+    }
   }
 
   @Test
