@@ -202,6 +202,8 @@ Each entry says how one bug showed, what caused it, how it was fixed and which t
 - 2027-01-05 [Five members on slow disks elected no leader (D7)](slow-disks-elected-no-leader.md)
 - 2027-01-05 [An agent did not restart on a full disk (D8, in part)](an-agent-did-not-restart-on-a-full-disk.md)
 - 2027-01-05 [New secrets were not synced (D11)](new-secrets-were-not-synced.md)
+- 2027-01-05 [An old ID named a new coflow (X22, C30)](an-old-id-named-a-new-coflow.md)
+- 2027-01-05 [A stray ticket led a restarted agent out of its life (X30)](a-stray-ticket-led-a-restarted-agent-away.md)
 
 ### Identity and security
 

@@ -72,9 +72,10 @@ type Agent struct {
 	frame     []byte         // scratch: the header of the frame that is being queued
 	payload   bufchain.Chain // scratch: that frame's payload
 
-	epoch        uint64      // the highest that the agent has heard of
+	epoch        uint64      // the leader's, or a higher one that the agent has heard of since
 	overruled    uint64      // the highest epoch that a leader's word has replaced; no ticket leads back to it
 	leadersLife  coflow.Life // that of the newest leader
+	ledAt        coflow.Time // when that last vouched for it
 	directory    directory
 	links        [2]map[coflow.Host]*link // by side
 	stripedLinks int                      // how many links have dialled stripes
@@ -145,11 +146,12 @@ func Start(node *config.Node[config.Host], o Options) (*Agent, error) {
 		MaxFlows:    maxFlows,
 		Trace:       o.Trace,
 	}, inPlaceShell{(*shell)(a)})
+	a.overruled = saved.Overruled
 	a.enterLife(saved.Directory.Life, saved.Directory.Version.Epoch)
 	a.learnSetup(clock.Now())
+	a.control = a.newControlClient(saved.Directory)
 	a.restoreAcks()
 	a.restoreLedger()
-	a.control = a.newControlClient(saved.Directory)
 	a.startInPlace()
 	a.running.Go(func() { a.alarm.Run(a.onAlarm) })
 	a.running.Go(func() { a.control.Run(a.ctx) })
@@ -205,10 +207,7 @@ func (a *Agent) newControlClient(saved wire.Directory) *control.Client {
 		OnLife: func(life coflow.Life, epoch uint64) {
 			a.lock()
 			defer a.stepAndUnlock()
-			a.leadersLife = life
-			a.overruled = max(a.overruled, a.epoch)
-			a.epoch = epoch // The newest leader's word counts for more than a saved directory's.
-			a.enterLife(life, epoch)
+			a.followLeader(life, epoch)
 		},
 		OnLeader: func() {
 			a.lock()
@@ -218,10 +217,9 @@ func (a *Agent) newControlClient(saved wire.Directory) *control.Client {
 		OnLease: func(l *wire.Lease) {
 			a.letObserverCatchUp()
 			a.lock()
-			if a.leaderIsCurrent() {
-				a.core.Lease(a.now, l)
-				a.leasedAt = a.now
-			}
+			a.followLeader(a.leadersLife, l.Fence.Epoch)
+			a.core.Lease(a.now, l)
+			a.leasedAt = a.now
 			a.stepAndUnlock()
 			markLeased()
 		},

@@ -10,6 +10,20 @@ import (
 
 var errOtherLife = errors.New("the peer belongs to another life of the cluster, until one of the two hears from a leader")
 
+// followLeader takes a leader's word for the life, in its claim and in each lease. That counts for more than any directory's or ticket's.
+func (a *Agent) followLeader(life coflow.Life, epoch uint64) {
+	a.overruled = max(a.overruled, a.epoch)
+	a.epoch = epoch
+	a.leadersLife = life
+	a.ledAt = a.now
+	a.enterLife(life, epoch)
+}
+
+// isLed reports whether a leader has vouched for the agent's life just now, and may still be there.
+func (a *Agent) isLed() bool {
+	return a.control.Leader() != "" && a.now-a.ledAt < a.core.Setup().Settings.Lease
+}
+
 // enterLife takes a coordinator's word that the cluster was in that life at that epoch, unless the agent knows better.
 func (a *Agent) enterLife(life coflow.Life, epoch uint64) {
 	if epoch < a.epoch {
@@ -30,9 +44,9 @@ func (a *Agent) enterLife(life coflow.Life, epoch uint64) {
 	}
 }
 
-// checkLife refuses a ticket of another life. A ticket may also be the first that the agent hears of a new one.
+// checkLife refuses a ticket of another life. To an agent that has no leader, a ticket may also be the first news of one.
 func (a *Agent) checkLife(t coflow.Ticket) error {
-	if began := uint64(t.Life); began > max(a.epoch, a.overruled) {
+	if began := uint64(t.Life); began > max(a.epoch, a.overruled) && !a.isLed() {
 		a.enterLife(t.Life, began)
 	}
 	if t.Life.Differs(a.core.Life()) {
@@ -52,6 +66,3 @@ func (a *Agent) checkPeersLife(theirs coflow.Life) error {
 	}
 	return nil
 }
-
-// leaderIsCurrent reports false if the leader is left over from a life that the agent has since left.
-func (a *Agent) leaderIsCurrent() bool { return !a.leadersLife.Differs(a.core.Life()) }

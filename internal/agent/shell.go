@@ -22,10 +22,8 @@ func (s *shell) Send(peer coflow.Host, m *wire.Message, out *host.Outbound) {
 }
 
 func (s *shell) Report(r *wire.Report) {
-	if (*Agent)(s).leaderIsCurrent() {
-		r.Draining = s.directory.byNumber[r.Host].Drained
-		s.control.Report(r)
-	}
+	r.Draining = s.directory.byNumber[r.Host].Drained
+	s.control.Report(r)
 }
 
 func (s *shell) Seek(out *host.Outbound, offset coflow.Bytes) { out.Owner.(*source).seek(offset) }

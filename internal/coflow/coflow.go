@@ -8,7 +8,7 @@ import (
 	"time"
 )
 
-// An ID names a coflow. The registry counts them up from 1, so a lower ID is an older coflow.
+// An ID names a coflow. Each leader counts them up from a reading of its clock, so a lower ID is an older coflow.
 type ID uint64
 
 // A Host is a machine with one agent, one egress port and one ingress port. Hosts are numbered from 0.

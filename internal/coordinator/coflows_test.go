@@ -206,20 +206,27 @@ func TestListPagesThroughEverything(t *testing.T) {
 	ctx := patient(t)
 	job := connect(t, c, "ads")
 	var registering sync.WaitGroup
+	ids := make(chan client.ID, 1100)
 	for range 110 {
 		registering.Go(func() {
 			for range 10 {
-				if _, err := job.TryRegister(ctx, client.Registration{}); err != nil {
+				cf, err := job.TryRegister(ctx, client.Registration{})
+				if err != nil {
 					t.Error(err)
 				}
+				ids <- cf.ID
 			}
 		})
 	}
 	registering.Wait()
+	var newest client.ID
+	for range 1100 {
+		newest = max(newest, <-ids)
+	}
 	for limit, want := range map[int]int{0: 1100, 7: 7, 1000: 1000, 1001: 1001, 5000: 1100} {
 		found := must(job.List(ctx, client.Filter{Limit: limit}))(t)
 		for i, cf := range found {
-			if cf.ID != client.ID(1100-i) || cf.Ticket != "" {
+			if cf.ID != newest-client.ID(i) || cf.Ticket != "" {
 				t.Fatalf("place %d has %+v", i, cf)
 			}
 		}
@@ -286,7 +293,7 @@ func TestTenantsCannotTouchEachOther(t *testing.T) {
 	cf := must(owner.Register(ctx, client.Registration{Name: "secret"}))(t)
 
 	_, absent := thief.Get(ctx, cf.ID+1)
-	want := strings.Replace(absent.Error(), "coflow 2", "coflow 1", 1)
+	want := strings.Replace(absent.Error(), fmt.Sprint("coflow ", cf.ID+1), fmt.Sprint("coflow ", cf.ID), 1)
 	hidden := func(_ client.Coflow, err error) {
 		t.Helper()
 		if !errors.Is(err, client.ErrNotFound) || err.Error() != want {

@@ -5,9 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 
 	"connectrpc.com/connect"
@@ -20,22 +22,33 @@ import (
 )
 
 // A life of the cluster lasts from the moment that its members form it until they all lose their disks. A restore goes
-// on with the backup's life. Agents and jobs may outlast a life, so two things keep what they remember from doing harm:
+// on with the backup's life. Agents and jobs may outlast a life, so three things keep what they remember from doing harm:
 //
 //   - Each life has a name, coflow.Life, which tickets, the directory and the leader's claim carry. Agents refuse what
 //     belongs to another life, and forget all coflows when the life changes.
-//   - Jobs hold bare IDs, which are short only because a first life counts them from 1. So each member leaves a note beside
-//     its credentials, and a cluster whose members find one while it forms takes IDs and numbers from the clock, as a restore does.
+//   - Jobs hold bare IDs, and no leader can know that its log has all that were given out. So each takes them from the clock.
+//   - Each member leaves a note beside its credentials. A cluster whose members find one while it forms takes the numbers
+//     of new hosts and tenants from the clock, as a restore does.
 
 const (
 	formedName    = "formed"
-	formedText    = "This coordinator has been part of a cluster, in epoch %d. If it forms another, that one will repeat none of its coflow IDs.\n"
-	formedTimeout = time.Second
+	formedText    = "This coordinator has been part of a cluster, in epoch %d.\n"
 	foundingTries = 4
 )
 
 // newEpoch returns an epoch above any that an earlier life or restore has used, unless the clock has been set back.
 func newEpoch() uint64 { return uint64(time.Now().UnixMilli()) }
+
+// unusedID returns an ID from which a new leader can count on, given the last in its log. No cluster registers coflows as
+// fast as the clock ticks, so the clock is above even the IDs that were lost with disks. If the log shows that some leader's
+// clock was ahead of this one, the lost IDs may be just above the log's, and only a long and random step avoids them.
+func unusedID(last coflow.ID, now time.Time) coflow.ID {
+	if ticks := coflow.ID(replica.Ticks(now)); ticks > last {
+		return ticks
+	}
+	const step = 1 << 30
+	return last + step + rand.N[coflow.ID](step)
+}
 
 // firstCommand begins a life. It asks all members, since one may have been too far behind to leave a note of the last.
 func (c *Coordinator) firstCommand(ctx context.Context) registry.Configure {
@@ -68,30 +81,26 @@ func (t *term) regainAgents() error {
 
 // A formedNote is the file that says that this member has been part of a cluster, and in which epoch at the latest.
 type formedNote struct {
-	path    string        // empty if the credentials are in memory only
-	found   bool          // at the member's start
-	epoch   uint64        // as it was found
-	due     chan struct{} // has a token when the member has a new setup
-	written chan struct{} // closed once the file is there, or cannot be
+	path  string        // empty if the credentials are in memory only
+	found bool          // at the member's start
+	epoch uint64        // as it was found
+	due   chan struct{} // has a token when the member has a new setup
 }
 
 func findFormedNote(credentials string) formedNote {
-	n := formedNote{due: make(chan struct{}, 1), written: make(chan struct{})}
+	n := formedNote{due: make(chan struct{}, 1)}
 	if credentials != "" {
 		n.path = filepath.Join(credentials, formedName)
 		text, err := os.ReadFile(n.path)
 		n.found = err == nil || errors.Is(err, fs.ErrPermission)
-		_, _ = fmt.Sscanf(string(text), formedText, &n.epoch) // A damaged note names no epoch.
-	}
-	if n.path == "" || n.found {
-		close(n.written)
+		_, _ = fmt.Sscanf(string(text), strings.TrimSpace(formedText), &n.epoch) // A damaged note names no epoch.
 	}
 	return n
 }
 
 // noteFormed leaves the note once the member has a setup, and renews it whenever the epoch has risen.
 func (c *Coordinator) noteFormed() {
-	noted, tried := c.formed.epoch, c.formed.found
+	noted := c.formed.epoch
 	for c.formed.path != "" {
 		select {
 		case <-c.formed.due:
@@ -99,24 +108,12 @@ func (c *Coordinator) noteFormed() {
 			return
 		}
 		epoch := c.Setup().Epoch
-		if tried && epoch <= noted {
+		if epoch <= noted {
 			continue
 		}
 		if err := durable.WriteFile(c.formed.path, fmt.Appendf(nil, formedText, epoch), 0o644); err != nil {
-			c.log.Info("cannot leave a note beside the credentials; if all members lose their disks, coflow IDs will start from 1 again", "error", err)
+			c.log.Info("cannot leave a note beside the credentials, which helps if all members lose their disks", "error", err)
 		}
-		if !tried {
-			close(c.formed.written)
-		}
-		noted, tried = epoch, true
-	}
-}
-
-// awaitFormedNote keeps a leader from giving out IDs before it has left its note, unless its disk is too slow to wait for.
-func (c *Coordinator) awaitFormedNote(ctx context.Context) {
-	select {
-	case <-c.formed.written:
-	case <-time.After(formedTimeout):
-	case <-ctx.Done():
+		noted = epoch
 	}
 }

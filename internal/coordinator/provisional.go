@@ -23,10 +23,11 @@ type pendingRegistration struct {
 	then   func(registry.Coflow, error) // answers the client's call to redeem the ticket, if that has come
 }
 
-// reserveProvisionalIDs proposes to set aside the IDs that the last leader may have given out. It does not wait for the
-// log, since the term can do all else meanwhile. If the entry is lost, the first registration does its work.
+// reserveProvisionalIDs proposes to set aside the IDs that the last leader may have given out, and to skip to unused ones.
+// It does not wait for the log, since the term can do all else meanwhile. If the entry is lost, the first registration does its work.
 func (t *term) reserveProvisionalIDs() {
 	proposer, reserve := registry.NewProposer(t.number)
+	t.state.read(func(r *registry.Registry) { reserve = proposer.SkipTo(unusedID(r.LastID(), time.Now())) })
 	t.provisionals.proposer = proposer
 	t.provisionals.pending = map[coflow.ID]*pendingRegistration{}
 	t.replica.Submit(replica.Proposal{Entry: registry.Encode(t.Setup().Protocol(), wallTime(), reserve), First: true, Done: func(any, error) {}})

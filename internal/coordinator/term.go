@@ -95,7 +95,6 @@ func (c *Coordinator) lead(ctx context.Context, number uint64) {
 		if ctx.Err() != nil {
 			return
 		}
-		c.awaitFormedNote(ctx)
 	}
 	for t.regainAgents() != nil {
 		if !clock.Pause(ctx, time.Second) {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -13,7 +14,6 @@ import (
 	"github.com/shufflefair/shufflefair/client"
 	"github.com/shufflefair/shufflefair/internal/auth/trust"
 	"github.com/shufflefair/shufflefair/internal/coflow"
-	"github.com/shufflefair/shufflefair/internal/sys/testenv"
 	apiv1 "github.com/shufflefair/shufflefair/proto/shufflefair/v1"
 )
 
@@ -76,8 +76,8 @@ func TestAClusterThatFormsAgainIsObeyedByTheAgents(t *testing.T) {
 }
 
 // The coordinators lose even their notes of an earlier life, as when their machines are set up again from the first
-// day's files. IDs then start from 1 again, and the agents alone must tell the two lives apart.
-func TestAClusterThatRepeatsItsIDsTakesNothingOfTheLastLife(t *testing.T) {
+// day's files. Nothing tells them that there was one.
+func TestAClusterWithNoNotesTakesNothingOfTheLastLife(t *testing.T) {
 	for _, agents := range []string{"run on", "restart"} {
 		t.Run(agents, func(t *testing.T) {
 			s := newSite(t, 1, 2)
@@ -97,8 +97,8 @@ func TestAClusterThatRepeatsItsIDsTakesNothingOfTheLastLife(t *testing.T) {
 			s.start("c0")
 			search := s.connect("search")
 			fresh := s.register(search, "new")
-			if fresh.ID != old.ID {
-				t.Fatalf("the new coflow is %d and the old one %d, so this test shows nothing", fresh.ID, old.ID)
+			if fresh.ID <= old.ID {
+				t.Errorf("the new coflow is %d and the old one %d", fresh.ID, old.ID)
 			}
 			_, err := search.Seal(s.within(10*time.Second), fresh.ID, client.FirstFlows(1))
 			s.must(err)
@@ -119,9 +119,6 @@ func TestAClusterThatRepeatsItsIDsTakesNothingOfTheLastLife(t *testing.T) {
 
 // X22. As above, but the job that holds the old ID belongs to the same tenant.
 func TestAnIDOfTheLastLifeNamesNoNewCoflow(t *testing.T) {
-	if testenv.ExpectedToFail(t, testenv.Bug{ID: "X22", Symptom: "is told that it is complete", Sometimes: true}) {
-		return
-	}
 	s := newSite(t, 1, 0)
 	s.start("c0")
 	ads := s.connect("ads")
@@ -134,6 +131,31 @@ func TestAnIDOfTheLastLifeNamesNoNewCoflow(t *testing.T) {
 	s.must(err)
 	if _, err := ads.Wait(s.within(5*time.Second), old.ID); err == nil {
 		t.Errorf("a job that waits for coflow %d of the last life is told that it is complete", old.ID)
+	}
+}
+
+// C30. The only member comes back with an old disk, so the life goes on, and the agents remember what the disk has lost.
+func TestAnOldDiskRepeatsNoID(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 1, 2)
+	s.start("c0", "h0", "h1")
+	s.run("doctor", "--wait", "20s")
+	ads := s.connect("ads")
+	s.register(ads, "kept")
+	rewind := s.copyDisk("c0")
+	s.kill("c0")
+	s.start("c0")
+	lost := s.register(ads, "lost")
+	s.must(s.transfer(s.within(10*time.Second), ads, lost, "the lost coflow's bytes"))
+	s.kill("c0")
+	rewind()
+	s.start("c0")
+	fresh := s.register(ads, "new")
+	if fresh.ID == lost.ID {
+		t.Errorf("ID %d was given out twice", lost.ID)
+	}
+	if ended, err := ads.SealAndWait(s.within(3*time.Second), fresh.ID, client.FirstFlows(1)); err == nil {
+		t.Errorf("the new coflow is %v with %d bytes, and nobody has opened its flow", ended.State, ended.Service)
 	}
 }
 
@@ -174,7 +196,42 @@ func TestAClusterThatGetsItsDisksBackIsObeyedByTheAgents(t *testing.T) { regainD
 // A ticket of the life in between is then newer than all that the leader says.
 func TestNoTicketLeadsAnAgentOutOfItsLeadersLife(t *testing.T) { regainDisks(t, false) }
 
+// X30. The same, and the agents restart once more after they have saved the old life's directory.
+func TestNoTicketLeadsARestartedAgentOutOfItsLife(t *testing.T) {
+	restart := func(s *site, old client.Coflow, lose func()) {
+		s.awaitSaved(old.Ticket, s.agentStates()...)
+		s.stop("h0", "h1")
+		lose()
+		s.start("h0", "h1")
+	}
+	t.Run("that has no leader", func(t *testing.T) {
+		t.Parallel()
+		s, ads, waiting, stray := regainedSite(t, false)
+		s.run("doctor", "--wait", "20s")
+		restart(s, waiting, func() { s.kill(s.members...) })
+		checkLives(s, ads, waiting, stray, func() { s.start(s.members...) })
+	})
+	t.Run("that has never seen the other", func(t *testing.T) {
+		t.Parallel()
+		s, ads, waiting, stray := regainedSite(t, false)
+		s.run("doctor", "--wait", "20s")
+		restart(s, waiting, func() {
+			s.must(os.RemoveAll(s.disk("h0")))
+			s.must(os.RemoveAll(s.disk("h1")))
+		})
+		s.awaitSaved(waiting.Ticket, s.agentStates()...)
+		checkLives(s, ads, waiting, stray, func() {})
+	})
+}
+
 func regainDisks(t *testing.T, withNotes bool) {
+	s, ads, waiting, stray := regainedSite(t, withNotes)
+	s.run("doctor", "--wait", "20s")
+	checkLives(s, ads, waiting, stray, func() {})
+}
+
+// regainedSite returns a cluster that is back in its first life, with a coflow of that life and one of the life in between.
+func regainedSite(t *testing.T, withNotes bool) (_ *site, _ *client.Client, _, _ client.Coflow) {
 	s := newSite(t, 3, 2)
 	s.start("c0", "c1", "c2", "h0", "h1")
 	s.run("doctor", "--wait", "20s")
@@ -188,7 +245,11 @@ func regainDisks(t *testing.T, withNotes bool) {
 	s.start(s.members...)
 	s.run("doctor", "--wait", "20s")
 	stray := s.register(ads, "stray")
-	s.awaitSaved(stray.Ticket)
+	files := s.agentStates()
+	for _, name := range s.members {
+		files = append(files, filepath.Join(s.home(name), "formed"))
+	}
+	s.awaitSaved(stray.Ticket, files...)
 	s.kill(s.members...)
 	for _, name := range s.members {
 		s.must(os.RemoveAll(s.disk(name)))
@@ -202,29 +263,33 @@ func regainDisks(t *testing.T, withNotes bool) {
 		s.stop("h0", "h1")
 		s.start("h0", "h1")
 	}
+	return s, ads, waiting, stray
+}
 
-	s.run("doctor", "--wait", "20s")
+// checkLives uses the tickets of both coflows. It calls startMembers before it needs them.
+func checkLives(s *site, ads *client.Client, waiting, stray client.Coflow, startMembers func()) {
 	if err := s.transfer(s.within(10*time.Second), ads, stray, "bytes"); err == nil || !strings.Contains(err.Error(), "another life") {
-		t.Errorf("a flow with a ticket of the life in between ended with %v", err)
+		s.Errorf("a flow with a ticket of the life in between ended with %v", err)
 	}
 	s.must(s.transfer(s.within(10*time.Second), ads, waiting, "bytes"))
+	startMembers()
 	if _, err := ads.SealAndWait(s.within(15*time.Second), waiting.ID, client.FirstFlows(1)); err != nil {
-		t.Errorf("a coflow whose flow was delivered does not complete: %v", err)
+		s.Errorf("a coflow whose flow was delivered does not complete: %v", err)
 	}
 }
 
-// awaitSaved returns once every member's note and every agent's saved state names the ticket's life.
-func (s *site) awaitSaved(ticket string) {
+func (s *site) agentStates() []string {
+	return []string{filepath.Join(s.disk("h0"), "agent.json"), filepath.Join(s.disk("h1"), "agent.json")}
+}
+
+// awaitSaved returns once every file names the ticket's life.
+func (s *site) awaitSaved(ticket string, files ...string) {
 	claims, err := trust.ReadTicket(ticket)
 	s.must(err)
-	files := []string{filepath.Join(s.disk("h0"), "agent.json"), filepath.Join(s.disk("h1"), "agent.json")}
-	for _, name := range s.members {
-		files = append(files, filepath.Join(s.home(name), "formed"))
-	}
 	for _, file := range files {
 		if !eventually(30*time.Second, func() bool {
 			text, _ := os.ReadFile(file)
-			return strings.Contains(string(text), fmt.Sprint(claims.Life))
+			return regexp.MustCompile(fmt.Sprint(`("Life":|epoch )`, claims.Life)).Match(text)
 		}) {
 			s.must(fmt.Errorf("%s does not name life %d", file, claims.Life))
 		}

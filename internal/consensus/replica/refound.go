@@ -69,7 +69,13 @@ const (
 var firstEra = time.Date(2000, 1, 1, 0, 0, 0, 0, time.UTC)
 
 // Era returns the present era, by this machine's clock.
-func Era() uint64 { return uint64(max(time.Since(firstEra), 0) / time.Second) }
+func Era() uint64 { return Ticks(time.Now()) >> EraBits }
+
+// Ticks counts the time since the first era, in steps that no cluster's entries can outrun.
+func Ticks(at time.Time) uint64 {
+	since := max(at.Sub(firstEra), 0)
+	return uint64(since/time.Second)<<EraBits + uint64(since%time.Second)<<EraBits/uint64(time.Second)
+}
 
 // Refound makes a stopped member the only one of its cluster, with the state in backup, or with a nil backup the
 // state in its own directory. Whatever only the others knew is lost. The new log counts as newer than any of

@@ -45,7 +45,7 @@ func newStage(tb testing.TB) stage {
 }
 
 // flow sends to h0, until the test ends, with each program resting for so long after every 10 kB.
-func (s stage) flow(tenant, name string, from int, senderRests, receiverRests time.Duration) {
+func (s stage) flow(tenant, name string, from int, senderRests, receiverRests time.Duration) client.ID {
 	sender := s.Client(tenant, from)
 	receiver := s.Client(tenant, 0)
 	cf, err := sender.Register(s.ctx, client.Registration{Name: name})
@@ -70,6 +70,7 @@ func (s stage) flow(tenant, name string, from int, senderRests, receiverRests ti
 	}
 	pump(w.Write, senderRests)
 	pump(func(p []byte) (int, error) { return io.ReadFull(r, p) }, receiverRests)
+	return cf.ID
 }
 
 func (s stage) explain(token string, args ...string) (code int, output string) {
@@ -158,7 +159,7 @@ func BenchmarkHowOftenItIsRight(b *testing.B) {
 func TestATenantLearnsNothingOfAnothers(t *testing.T) {
 	t.Parallel()
 	s := newStage(t)
-	s.flow("search", "takeover", 2, 0, 0)
+	rival := fmt.Sprint(s.flow("search", "takeover", 2, 0, 0))
 	s.flow("ads", "slow", 1, 0, 0)
 	coordinatortest.Eventually(t, "a tenant to hear of a rival", func() bool {
 		_, words := s.explain(s.Layout.TenantToken("ads"), "slow")
@@ -170,9 +171,9 @@ func TestATenantLearnsNothingOfAnothers(t *testing.T) {
 	})
 	coordinatortest.Eventually(t, "an administrator to hear its name", func() bool {
 		_, words := s.explain(s.Layout.AdminToken(), "slow", "--tenant", "ads")
-		return strings.Contains(words, `coflow 1 ("takeover" of search`)
+		return strings.Contains(words, "coflow "+rival+` ("takeover" of search`)
 	})
-	if code, output := s.explain(s.Layout.TenantToken("ads"), "1"); code != 2 || !strings.Contains(output, "you have no coflow 1") {
+	if code, output := s.explain(s.Layout.TenantToken("ads"), rival); code != 2 || !strings.Contains(output, "you have no coflow "+rival) {
 		t.Errorf("asked about another's coflow, it exited with %d: %s", code, output)
 	}
 }

@@ -154,11 +154,11 @@ func decodeFence(f *storev1.Fence) Fence {
 }
 
 func encodeReserve(x Reserve) *storev1.Reserve {
-	return &storev1.Reserve{Term: x.Term, Ids: convert[uint64](x.IDs)}
+	return &storev1.Reserve{Term: x.Term, Ids: convert[uint64](x.IDs), Above: uint64(x.Above)}
 }
 
 func decodeReserve(x *storev1.Reserve) Reserve {
-	return Reserve{Term: x.GetTerm(), IDs: convert[coflow.ID](x.GetIds())}
+	return Reserve{Term: x.GetTerm(), IDs: convert[coflow.ID](x.GetIds()), Above: coflow.ID(x.GetAbove())}
 }
 
 func encodeSeal(s coflow.Seal) *storev1.Seal {

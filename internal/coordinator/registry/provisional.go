@@ -28,6 +28,8 @@ const (
 type Reserve struct {
 	Term uint64      // the leader's. The first Reserve of a term sets aside all IDs that the last leader may have issued.
 	IDs  []coflow.ID // the IDs that this leader has issued, in order
+	// Above counts only in the first Reserve of a term. All IDs of the term are higher.
+	Above coflow.ID
 }
 
 // A reservation is an ID that has no coflow yet.
@@ -44,6 +46,7 @@ func (x Reserve) apply(r *Registry, now coflow.Time) (Coflow, error) {
 			}
 		}
 		r.reservingTerm = x.Term
+		r.lastID = max(r.lastID, x.Above)
 	}
 	for _, id := range x.IDs {
 		r.reserve(now, id)
@@ -89,6 +92,7 @@ func (r *Registry) Expects(id coflow.ID) bool {
 // and not yet applied. It is not replicated, and not safe for concurrent use.
 type Proposer struct {
 	term      uint64
+	above     coflow.ID
 	issued    []coflow.ID                   // the provisional IDs that the registry has not reserved yet, in order
 	proposed  map[tenantName]int            // how many proposals each name has
 	unused    map[coflow.Tenant][]coflow.ID // the provisional IDs that may have no coflow yet, in order
@@ -104,6 +108,12 @@ type tenantName struct {
 // NewProposer returns a term's Proposer, and a command to propose. No ticket is issued until that command has been applied.
 func NewProposer(term uint64) (*Proposer, Reserve) {
 	return &Proposer{term: term, proposed: map[tenantName]int{}, unused: map[coflow.Tenant][]coflow.ID{}}, Reserve{Term: term}
+}
+
+// SkipTo makes the term's IDs higher than id. Call it before Propose, and propose its command in place of NewProposer's.
+func (p *Proposer) SkipTo(id coflow.ID) Reserve {
+	p.above = id
+	return Reserve{Term: p.term, Above: id}
 }
 
 // Propose must see every registration of the term, and returns what to put in the log. If a provisional ticket is
@@ -125,6 +135,9 @@ func (p *Proposer) Propose(r *Registry, now coflow.Time, reg Register, wanted bo
 		}
 	}
 	reg.Reserve = Reserve{Term: p.term, IDs: slices.Clone(p.issued)}
+	if r.reservingTerm != p.term {
+		reg.Reserve.Above = p.above
+	}
 	p.count(reg, +1)
 	return reg, provisional
 }

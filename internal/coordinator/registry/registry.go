@@ -129,6 +129,9 @@ func (r *Registry) CountsOf(t coflow.Tenant) Counts {
 	return Counts{Queued: len(a.queued), Active: a.active, Ended: len(a.ended)}
 }
 
+// LastID is the highest ID that has been given out, set aside or skipped.
+func (r *Registry) LastID() coflow.ID { return r.lastID }
+
 // StateOf answers for any ID, also one that has been forgotten or has not been given out yet.
 func (r *Registry) StateOf(id coflow.ID) coflow.State {
 	switch c := r.coflows[id]; {

@@ -84,6 +84,7 @@ type session struct {
 	wake    chan struct{}
 	address string
 	claim   wire.Fence                 // zero unless the member says that it leads
+	life    coflow.Life                // that goes with the claim
 	hello   atomic.Pointer[wire.Hello] // waiting to be written
 	offered *wire.SetupVersion         // of the member's directory, once it has said
 	base    *directoryCopy             // what the member's pages apply to, or nil if none are expected
@@ -302,6 +303,7 @@ func (c *Client) takeLeadership(s *session, body []byte) error {
 	s.base = nil // The member has forgotten any hello.
 	if leadership.Leading {
 		s.claim = wire.Fence{Epoch: leadership.Epoch, Term: leadership.Term, Seq: 1}
+		s.life = leadership.Life
 	}
 	if s.claim.Compare(c.newest) > 0 {
 		c.newest = s.claim

@@ -19,9 +19,15 @@ func (c *Client) Offer(d wire.Directory) {
 	offered := directoryCopy{directory: d, digests: paginate(d).digests}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if d.Version.After(c.directoryCopy.directory.Version) {
+	if c.prefers(d) {
 		c.adopt(offered)
 	}
+}
+
+// prefers reports whether a directory that is not the leader's should replace the agent's. None leads it out of its leader's life.
+func (c *Client) prefers(d wire.Directory) bool {
+	leader := c.leader.Load()
+	return d.Version.After(c.directoryCopy.directory.Version) && (leader == nil || !leader.life.Differs(d.Life))
 }
 
 func (c *Client) adopt(r directoryCopy) {
@@ -92,7 +98,7 @@ func (c *Client) takePage(s *session, body []byte) error {
 	if s.claim == (wire.Fence{}) {
 		s.base = nil // A follower answers only once.
 	}
-	if c.leader.Load() == s || next.directory.Version.After(c.directoryCopy.directory.Version) {
+	if c.leader.Load() == s || c.prefers(next.directory) {
 		c.adopt(next)
 	}
 	c.askFollowers()

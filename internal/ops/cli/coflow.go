@@ -101,7 +101,7 @@ func newSealCommand() *cobra.Command {
 		Short: "Name the flows that make a coflow complete",
 		Long: `Seal closes a coflow, given by ID or name, to all flows but those that it names, which need not be open yet.
 The coflow is complete once a receiver has acknowledged each of them.`,
-		Example: "  shufflefair seal nightly-42 --flows 16\n  shufflefair seal 1207 --ids 0-7,100",
+		Example: "  shufflefair seal nightly-42 --flows 16\n  shufflefair seal 893885519494370 --ids 0-7,100",
 	}
 	count := cmd.Flags().Uint32("flows", 0, "the flows numbered from 0 up to, and not including, this `count`")
 	ids := cmd.Flags().StringSlice("ids", nil, "flows by `number`, such as 0-7,100")

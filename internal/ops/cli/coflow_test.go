@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/json"
 	"path/filepath"
+	"fmt"
 	"strings"
 	"testing"
 
@@ -24,14 +25,15 @@ func TestTheCoflowCommands(t *testing.T) {
 	}
 	tenant := c.TenantToken("ads")
 	admin := c.Layout.AdminToken()
+	var first uint64 // The steps call it #1, and the next ID #2.
 	for _, step := range []struct {
 		token, line string
 		code        int
 		says        string
 	}{
 		{tenant, "register a --hosts h0,h1", exitOK, "sft1"},
-		{tenant, "register a", exitOK, "Coflow 1 (a) is active."},
-		{admin, "register b --tenant ads", exitOK, "Coflow 2 (b) is active."},
+		{tenant, "register a", exitOK, "Coflow #1 (a) is active."},
+		{admin, "register b --tenant ads", exitOK, "Coflow #2 (b) is active."},
 		{tenant, "register c --no-wait", exitOK, "is queued."},
 		{tenant, "register d --no-wait", exitFailed, "queue of 1 is full; retry in"},
 		{tenant, "register d --timeout 1s", exitFailed, "deadline exceeded"},
@@ -40,13 +42,13 @@ func TestTheCoflowCommands(t *testing.T) {
 		{tenant, "seal b", exitUsage, "flows ids tunnels"},
 		{tenant, "seal b --ids 9-3", exitUsage, "names no flows"},
 		{tenant, "seal b --flows 2 --ids 1-3,100", exitOK, "is active, and sealed."},
-		{tenant, "seal 2 --flows 4", exitFailed, "already sealed"},
+		{tenant, "seal #2 --flows 4", exitFailed, "already sealed"},
 		{tenant, "list --state active", exitOK, "b     active  5  "},
 		{tenant, "list --state busy", exitUsage, "unknown state"},
 		{admin, "cancel b --tenant ads --reason maintenance", exitOK, "is cancelled: maintenance."},
 		{tenant, "wait b", exitFailed, "maintenance"},
-		{tenant, "seal a --flows 0", exitOK, "Coflow 1"},
-		{tenant, "wait 1", exitOK, "is complete: 0 B in"},
+		{tenant, "seal a --flows 0", exitOK, "Coflow #1"},
+		{tenant, "wait #1", exitOK, "is complete: 0 B in"},
 		{tenant, "show c", exitOK, "queued for"},
 		{tenant, "show 99", exitUsage, "no coflow 99"},
 		{c.TenantToken("search"), "show a", exitUsage, "no coflow named"},
@@ -56,7 +58,12 @@ func TestTheCoflowCommands(t *testing.T) {
 		{tenant, "cancel c --reason \x1b[2Jgone", exitOK, "is cancelled: ?[2Jgone."},
 		{tenant, "doctor --wait 8s", exitFailed, "Waiting for agents: the leader does not hear from h0"},
 	} {
-		if code, stdout, stderr := run(step.token, step.line); code != step.code || !strings.Contains(stdout+stderr, step.says) {
+		ids := strings.NewReplacer("#1", fmt.Sprint(first), "#2", fmt.Sprint(first+1))
+		code, stdout, stderr := run(step.token, ids.Replace(step.line))
+		if first == 0 {
+			_, _ = fmt.Sscanf(stderr, "Coflow %d", &first)
+		}
+		if code != step.code || !strings.Contains(stdout+stderr, ids.Replace(step.says)) {
 			t.Errorf("%q exited with %d, and said:\n%s%swant %d and %q", step.line, code, stdout, stderr, step.code, step.says)
 		}
 	}

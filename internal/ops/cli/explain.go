@@ -25,7 +25,7 @@ receiver or job, its tenant's allowance, or a host at the floor. It also gives t
 whether it is flagged as wide, its bottleneck port, and who is ahead of it there.
 
 Other tenants' coflows are only counted, unless the token is an administrator's.`,
-		Example: "  shufflefair explain nightly-42\n  shufflefair explain 1207 --json",
+		Example: "  shufflefair explain nightly-42\n  shufflefair explain 893885519494370 --json",
 		Args:    cobra.ExactArgs(1),
 	}
 	find := coflowArgument(cmd)

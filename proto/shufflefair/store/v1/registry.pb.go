@@ -336,6 +336,7 @@ type Reserve struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Term          uint64                 `protobuf:"varint,1,opt,name=term" json:"term,omitempty"`
 	Ids           []uint64               `protobuf:"varint,2,rep,packed,name=ids" json:"ids,omitempty"`
+	Above         uint64                 `protobuf:"varint,3,opt,name=above" json:"above,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -382,6 +383,13 @@ func (x *Reserve) GetIds() []uint64 {
 		return x.Ids
 	}
 	return nil
+}
+
+func (x *Reserve) GetAbove() uint64 {
+	if x != nil {
+		return x.Above
+	}
+	return 0
 }
 
 type Reservation struct {
@@ -2617,10 +2625,11 @@ const file_shufflefair_store_v1_registry_proto_rawDesc = "" +
 	"generation\x12\x0e\n" +
 	"\x02id\x18\a \x01(\x04R\x02id\x127\n" +
 	"\areserve\x18\b \x01(\v2\x1d.shufflefair.store.v1.ReserveR\areserve\x12\x1c\n" +
-	"\tentrances\x18\t \x03(\rR\tentrances\"/\n" +
+	"\tentrances\x18\t \x03(\rR\tentrances\"E\n" +
 	"\aReserve\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x10\n" +
-	"\x03ids\x18\x02 \x03(\x04R\x03ids\"-\n" +
+	"\x03ids\x18\x02 \x03(\x04R\x03ids\x12\x14\n" +
+	"\x05above\x18\x03 \x01(\x04R\x05above\"-\n" +
 	"\vReservation\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x0e\n" +
 	"\x02at\x18\x02 \x01(\x03R\x02at\"?\n" +
