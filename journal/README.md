@@ -231,6 +231,7 @@ Each entry says how one bug showed, what caused it, how it was fixed and which t
 - 2027-01-05 [X27: Forged JWTs slowed forwarded calls](forged-jwts-slowed-forwarded-calls.md)
 - 2027-01-05 [X28: One bad address spoilt other hosts' moves](one-bad-address-spoilt-all-moves.md)
 - 2027-01-05 [X29: Calls for the status flooded the members with questions](status-calls-flooded-the-members.md)
+- 2027-01-05 [X13: A cancelled coflow's ticket worked on hosts that had not heard of it](a-cancelled-ticket-worked-on-other-hosts.md)
 
 ### Scheduling
 

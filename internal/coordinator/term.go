@@ -107,8 +107,11 @@ func (c *Coordinator) lead(ctx context.Context, number uint64) {
 	epoch := c.Setup().Epoch
 	t.monitoring.summary.Store(new(survey.Summary))
 	t.monitoring.history.Store(new([]survey.Sample))
+	var closedUpTo coflow.ID
+	c.state.read(func(r *registry.Registry) { closedUpTo = r.ClosedUpTo() })
 	t.planner = plan.New(clock.Now(), plan.Config{
-		Epoch: epoch, Term: number, RegistryTime: wallTime(), StateOf: c.state.stateOf, Expects: c.state.expects, Spread: spread,
+		Epoch: epoch, Term: number, RegistryTime: wallTime(), ClosedUpTo: closedUpTo,
+		StateOf: c.state.stateOf, Expects: c.state.expects, Spread: spread,
 	})
 	t.planner.SetBackoff(t.load.begin(len(c.Setup().Hosts)))
 	t.deferReports.Store(t.load.backoff > 0)

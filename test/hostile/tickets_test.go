@@ -20,7 +20,7 @@ import (
 	"github.com/shufflefair/shufflefair/client"
 	"github.com/shufflefair/shufflefair/internal/auth/trust"
 	"github.com/shufflefair/shufflefair/internal/coflow"
-	"github.com/shufflefair/shufflefair/internal/sys/testenv"
+	"github.com/shufflefair/shufflefair/internal/lab/fault"
 	apiv1 "github.com/shufflefair/shufflefair/proto/shufflefair/v1"
 )
 
@@ -204,9 +204,6 @@ func TestARevokedTokensTunnelEndsAndNoOther(t *testing.T) {
 
 // X13. As X8c, on hosts that had not heard of the coflow before it was cancelled.
 func TestACancelledCoflowsTicketMovesNothingOnOtherHosts(t *testing.T) {
-	if testenv.ExpectedToFail(t, testenv.Bug{ID: "X13", Symptom: "its ticket delivered", Sometimes: true, Parallel: true}) {
-		return
-	}
 	t.Parallel()
 	s := newSite(t, 1, 2, 1000*coflow.Mbps)
 	cf := s.register("ann")
@@ -216,5 +213,30 @@ func TestACancelledCoflowsTicketMovesNothingOnOtherHosts(t *testing.T) {
 	defer cancel()
 	if n, _ := transfer(ctx, s.Client("bob", 0), s.Client("bob", 1), cf.Ticket, 0, "h1", 5_000_000); n > 0 {
 		t.Errorf("3 s after the cancellation its ticket delivered %d bytes", n)
+	}
+}
+
+// As X13, after the nodes that knew of the cancellation have restarted. An older coflow of ann's must still be served.
+func TestACancelledCoflowsTicketMovesNothingAfterRestarts(t *testing.T) {
+	for name, kill := range map[string]fault.Kind{"agents": fault.KillAgent, "leader": fault.KillMember} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := newSite(t, 1, 1, 1000*coflow.Mbps)
+			older, cf := s.register("ann"), s.register("ann")
+			_, err := s.Client("ann", 0).Cancel(t.Context(), cf.ID, "")
+			check(t, err)
+			restart, err := s.Inject(t.Context(), kill, 0)
+			check(t, err)
+			check(t, restart())
+			s.register("bob")
+			time.Sleep(3 * time.Second)
+			ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+			defer cancel()
+			if n, _ := transfer(ctx, s.Client("bob", 0), s.Client("bob", 0), cf.Ticket, 0, "h0", 5_000_000); n > 0 {
+				t.Errorf("its ticket delivered %d bytes", n)
+			}
+			_, err = transfer(ctx, s.Client("ann", 0), s.Client("ann", 0), older.Ticket, 0, "h0", 5_000_000)
+			check(t, err)
+		})
 	}
 }

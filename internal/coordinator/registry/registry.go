@@ -146,6 +146,19 @@ func (r *Registry) StateOf(id coflow.ID) coflow.State {
 	return coflow.Forgotten
 }
 
+// ClosedUpTo returns an ID above which no coflow has been cancelled, has failed or is forgotten. A new leader waits for
+// the answer, so only the newest coflows are looked at.
+func (r *Registry) ClosedUpTo() coflow.ID {
+	const newest = 1 << 14
+	id := r.lastID
+	for ; id > 0 && r.lastID-id < newest; id-- {
+		if state := r.StateOf(id); state.Ended() && state != coflow.Complete {
+			break
+		}
+	}
+	return id
+}
+
 // Get returns a coflow that the caller may see.
 func (r *Registry) Get(by Caller, id coflow.ID) (Coflow, error) {
 	c, err := r.find(by, id)

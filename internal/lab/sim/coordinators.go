@@ -121,7 +121,9 @@ func (c *control) between(low, high time.Duration) time.Duration {
 func (c *control) lead(member int, term uint64) {
 	c.terms = term
 	l := &leader{c: c, term: term, member: member}
-	l.planner = plan.New(c.now, plan.Config{Term: l.term, RegistryTime: c.now, StateOf: c.registry.StateOf, Expects: c.registry.Expects})
+	l.planner = plan.New(c.now, plan.Config{
+		Term: l.term, RegistryTime: c.now, ClosedUpTo: c.registry.ClosedUpTo(), StateOf: c.registry.StateOf, Expects: c.registry.Expects,
+	})
 	c.latest = l
 	c.leader = l
 	c.registry.Replay(l)

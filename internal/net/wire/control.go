@@ -19,6 +19,7 @@ type Report struct {
 	Capacity    coflow.Rate // of each port, as the agent was configured
 	Busy        uint32      // how many coflows have a flow open here, standing ones too
 	Draining    bool        // the agent has heard that its host is drained, and refuses new flows
+	Prompt      bool        // flows wait for a lease that answers this report
 
 	Coflows []HostCoflow
 	Acks    []Acked        // Any that do not fit follow in the next reports, even after a full one.
@@ -157,6 +158,10 @@ type Lease struct {
 	Coflows []CoflowTerms // those whose terms have changed, and all that have rates
 	Sealed  []Sealed      // Any that do not fit follow in the next leases.
 	Ended   []Ended
+	Closed  []Closed
+
+	// ClosedUpTo is like a Closed for all tenants. It covers the coflows that ended before the leader's term.
+	ClosedUpTo coflow.ID
 }
 
 // Begins returns the time, on the agent's clock, from which the lease's lifetime counts.
@@ -186,4 +191,10 @@ type Sealed struct {
 type Ended struct {
 	Coflow coflow.ID
 	State  coflow.State
+}
+
+// Closed tells a host that none of a tenant's coflows with an ID above UpTo has been cancelled or has failed.
+type Closed struct {
+	Tenant coflow.Tenant
+	UpTo   coflow.ID
 }

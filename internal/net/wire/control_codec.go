@@ -39,6 +39,7 @@ func (r *Report) walk(f *fields) {
 	integer(f, 18, &r.RecordsAge)
 	integer(f, 24, &r.Busy)
 	boolean(f, 25, &r.Draining)
+	boolean(f, 50, &r.Prompt)
 }
 
 func (t *CoflowTally) walk(f *fields) {
@@ -164,6 +165,7 @@ func (l *Lease) Set(from *Lease) {
 	l.Coflows = append(old.Coflows[:0], from.Coflows...)
 	l.Sealed = append(old.Sealed[:0], from.Sealed...)
 	l.Ended = append(old.Ended[:0], from.Ended...)
+	l.Closed = append(old.Closed[:0], from.Closed...)
 }
 
 func (l *Lease) walk(f *fields) {
@@ -184,6 +186,8 @@ func (l *Lease) walk(f *fields) {
 	boolean(f, 15, &l.Prompt)
 	integer(f, 16, &l.Backoff)
 	integer(f, 24, &l.RecordsAge)
+	list(f, 50, &l.Closed, (*Closed).walk)
+	integer(f, 51, &l.ClosedUpTo)
 }
 
 func walkSettings(s *coflow.Settings, f *fields) {
@@ -243,4 +247,9 @@ func walkFlowRange(r *coflow.FlowRange, f *fields) {
 func (e *Ended) walk(f *fields) {
 	integer(f, 1, &e.Coflow)
 	integer(f, 2, &e.State)
+}
+
+func (c *Closed) walk(f *fields) {
+	integer(f, 1, &c.Tenant)
+	integer(f, 2, &c.UpTo)
 }

@@ -38,6 +38,8 @@ type hostCoflow struct {
 	seal  *coflow.Seal     // or nil
 	state coflow.State     // Unknown until it has ended
 
+	doubtedUntil coflow.Time // see doubt.go; 0 if no flow has waited
+
 	endedAt      coflow.Time
 	activeAt     coflow.Time // when it ended or last took a late retry; for a standing coflow, when it was last in use
 	endAnnounced bool        // Shell.Ended has been called

@@ -85,6 +85,7 @@ type Host struct {
 	sender
 	meter
 	pastAborts
+	doubter
 	receiver
 	reporter
 	acknowledger

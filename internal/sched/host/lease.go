@@ -59,6 +59,7 @@ func (h *Host) Lease(now coflow.Time, l *wire.Lease) {
 	}
 	h.recordsBegin = min(h.recordsBegin, now-l.RecordsAge)
 	h.applyNews(now, l)
+	h.settleDoubts(now, l)
 
 	// The lifetime counts from our own report, so a lease that was delayed is not a longer one.
 	ends := l.Begins() + l.Settings.Lease

@@ -35,6 +35,7 @@ func (h *Host) EnterLife(now coflow.Time, life coflow.Life) (forgot bool) {
 	clear(h.coflowsByID)
 	h.oldDeliveries = outcomes{}
 	h.closed = closedCoflows{}
+	h.doubter = doubter{}
 	h.formerRetries = formerRetries{}
 	h.ackVersion++
 	h.LeaderChanged(now)

@@ -117,6 +117,7 @@ func (h *Host) report(now coflow.Time) {
 		Host: h.config.Host, Incarnation: h.config.Incarnation, Seq: h.seq, SentAt: now, Lease: h.fence,
 		Full: h.full, Floor: h.terms.Floor, Capacity: h.config.Capacity, Kernel: h.kernel, RecordsAge: now - h.recordsBegin,
 	}
+	r.Prompt = h.hasDoubts()
 	r.Tallies = h.takeTallies(h.full)
 	var counts bool
 	counts, h.nextReport = h.pace.Report(now, h.jitter.Float64())

@@ -16,7 +16,7 @@ import (
 //	needsOpen      -> awaitingResume  when Open is sent, in the next step
 //	awaitingResume -> resumed         when Resume arrives, which takes a reader
 //	either of those -> backingOff     when the link breaks, or Reopen arrives
-//	needsOpen      -> backingOff      when the meter has no room for Open
+//	needsOpen      -> backingOff      when the meter has no room for Open, or the coflow is in doubt
 //	backingOff     -> needsOpen       at reopenAt, or in its turn at the meter
 //
 // The flow can end in any phase. Invariant: a flow has credit only while it is resumed.
@@ -171,6 +171,7 @@ func (h *Host) stepSender(now coflow.Time) coflow.Time {
 	for _, out := range h.toAsk {
 		switch {
 		case !out.askDue || out.ended || out.phase == backingOff:
+		case out.phase == needsOpen && h.withhold(now, out):
 		case out.phase == needsOpen:
 			h.sendOpen(now, out)
 		default:

@@ -54,6 +54,7 @@ type host struct {
 	revision  uint64      // of the setup
 	moreSeals bool        // The lease could not take all of the host's seals.
 	leases    uint64      // its number
+	closures  uint64      // the version of the closures that the host has been told
 
 	// The clocks do not agree, so leases date the reports: one that names markerLease was made after markerAt, when that
 	// lease left. The newest report is known to have been made after freshAt.
@@ -209,9 +210,12 @@ func (s *hostShard) buildLease(now coflow.Time, h *host) *wire.Lease {
 		Coflows:     l.Coflows[:0],
 		Sealed:      h.takeSeals(l.Sealed[:0]),
 		Ended:       h.ended,
+		Closed:      p.closures.appendNewer(l.Closed[:0], h.closures),
+		ClosedUpTo:  p.config.ClosedUpTo,
 	}
 	h.begins = l.Begins()
 	h.revision = l.Revision
+	h.closures = p.closures.version
 	h.ended = h.ended[:0]
 	h.moreSeals = len(h.sealed) > 0
 	if h.moreSeals && now-h.freshAt < longestLeaseQueue {

@@ -95,7 +95,7 @@ func (s *hostShard) scheduleLease(now coflow.Time, h *host, urgency urgency) {
 // needsAnswer reports whether a report that has just been taken in calls for a lease.
 func (p *Planner) needsAnswer(h *host, r *wire.Report) bool {
 	switch {
-	case r.Full || r.Floor || !h.synced || p.rules.IsCentral():
+	case r.Full || r.Floor || r.Prompt || !h.synced || p.rules.IsCentral():
 		return true
 	case h.revision != p.revision || h.moreSeals:
 		return true

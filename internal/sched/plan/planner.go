@@ -45,6 +45,7 @@ type Planner struct {
 	sortedHosts []*host         // the same hosts, by number
 	active      []*activeCoflow // of all shards, in no order
 	sealing     []*activeCoflow // the coflows that are sealed with tunnels, and still wait for hosts to report
+	closures    closures
 
 	polledAt           coflow.Time // A seal waits for a report that every host has made at or after this time.
 	nextHousekeeping   coflow.Time
@@ -194,6 +195,9 @@ func (p *Planner) End(id coflow.ID, state coflow.State) {
 	c.shard.ended = append(c.shard.ended, c)
 	delete(c.shard.coflows, id)
 	c.shard.rememberEnd(id, state)
+	if state != coflow.Complete {
+		p.closures.note(c.ticket)
+	}
 }
 
 // Plan brings the order of coflows up to date, and emits the leases that are due.

@@ -90,6 +90,7 @@ func (s *hostShard) noteReport(now coflow.Time, h *host, r *wire.Report) {
 	}
 	if r.Full { // The rows of a full report bring all of the host's seals back.
 		h.sealed = nil
+		h.closures = 0
 	}
 	h.synced = r.Full || h.synced && r.Seq == h.seq+1
 	h.seq = r.Seq

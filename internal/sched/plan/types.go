@@ -11,6 +11,8 @@ type Config struct {
 	Epoch, Term uint64
 	// RegistryTime is the time of the call of New, on the clock of the registry's commands.
 	RegistryTime coflow.Time
+	// ClosedUpTo is an ID above which no coflow was cancelled or failed before the term.
+	ClosedUpTo coflow.ID
 	// StateOf asks the registry about a coflow that an agent reports and the planner does not hold.
 	StateOf func(coflow.ID) coflow.State
 	// Expects asks whether such a coflow may be about to be admitted. It is optional, and is called as StateOf is.

@@ -1,0 +1,26 @@
+package plan
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/net/wire"
+)
+
+func TestAFloodOfCancellationsAddsOneRowToALease(t *testing.T) {
+	l := newTerm(t, Progress{})
+	l.report(0, wire.Report{})
+	for id := coflow.ID(1000); id > 2; id-- {
+		l.Admit(l.now, Admission{Ticket: coflow.Ticket{Coflow: id, Tenant: 4, Weight: 1}})
+		l.End(id, coflow.Cancelled)
+	}
+	l.End(1, coflow.Complete)
+	for _, want := range [][]wire.Closed{{{Tenant: 4, UpTo: 1000}}, nil} {
+		before := l.leases[0].Fence
+		l.report(0, wire.Report{SentAt: 1, Prompt: true})
+		if got := l.leases[0]; got.Fence == before || !slices.Equal(got.Closed, want) {
+			t.Errorf("the answer is %+v, and should have %v", got, want)
+		}
+	}
+}
