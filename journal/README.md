@@ -232,6 +232,8 @@ Each entry says how one bug showed, what caused it, how it was fixed and which t
 - 2027-01-05 [X28: One bad address spoilt other hosts' moves](one-bad-address-spoilt-all-moves.md)
 - 2027-01-05 [X29: Calls for the status flooded the members with questions](status-calls-flooded-the-members.md)
 - 2027-01-05 [X13: A cancelled coflow's ticket worked on hosts that had not heard of it](a-cancelled-ticket-worked-on-other-hosts.md)
+- 2027-01-05 [X50: The seals of queued coflows could block an active one's](queued-seals-blocked-an-active-one.md)
+- 2027-01-05 [X51: The registry's lists of hosts were in no pool](lists-of-hosts-had-no-bound.md)
 
 ### Scheduling
 

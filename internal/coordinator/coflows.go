@@ -208,7 +208,7 @@ func (c call) admit(request *apiv1.RegisterRequest, done reply) {
 			if !r.AddsEntrance(again) {
 				return found, nil, nil
 			}
-			if err := r.Check(wallTime(), again); err != nil {
+			if err := cmp.Or(r.Check(wallTime(), again), r.RoomForHosts(again)); err != nil {
 				return registry.Coflow{}, nil, err
 			}
 			return found, again, nil
@@ -224,7 +224,7 @@ func (c call) admit(request *apiv1.RegisterRequest, done reply) {
 		if request.ProvisionalTicket != "" { // The ticket holds even if one of the stated hosts has left since.
 			reg.ID, err = c.provisionalID(request.ProvisionalTicket, tenant)
 		}
-		if err := cmp.Or(err, r.Check(wallTime(), reg)); err != nil {
+		if err := cmp.Or(err, r.Check(wallTime(), reg), r.RoomForHosts(reg)); err != nil {
 			return registry.Coflow{}, nil, err
 		}
 		return registry.Coflow{}, reg, nil
@@ -279,7 +279,7 @@ func (c call) seal(request *apiv1.SealRequest, done reply) (abandon func()) {
 		} else if err != nil || found.Sealed {
 			return found, nil, err
 		}
-		if err := r.RoomForSeal(found.Tenant, seal.Seal); err != nil {
+		if err := r.RoomForSeal(found, seal.Seal); err != nil {
 			return registry.Coflow{}, nil, err
 		}
 		return found, seal, nil

@@ -85,7 +85,7 @@ type Register struct {
 }
 
 func (reg Register) hostSet() []coflow.Host {
-	return slices.Compact(slices.Sorted(slices.Values(reg.Hosts)))
+	return union(reg.Hosts, nil)
 }
 
 // Check returns the error that applying reg would give. A leader asks first, so that refusals cost no log entry.
@@ -149,7 +149,9 @@ func (reg Register) apply(r *Registry, now coflow.Time) (Coflow, error) {
 	a := r.tenants[reg.Tenant]
 	if c := a.named[reg.Name]; c != nil {
 		if r.AddsEntrance(reg) {
+			r.countLists(c, -1)
 			c.entrances = union(c.entrances, reg.Entrances)
+			r.countLists(c, +1)
 		}
 		return c.Coflow, nil
 	}
@@ -181,6 +183,7 @@ func (reg Register) apply(r *Registry, now coflow.Time) (Coflow, error) {
 		a.queued = append(a.queued, c)
 		r.counts.Queued++
 	}
+	r.countLists(c, +1)
 	return c.Coflow, nil
 }
 
@@ -245,7 +248,9 @@ func (r *Registry) admitQueued(now coflow.Time) {
 		}
 		c := next.queued[0]
 		r.dequeue(next, c)
+		r.countLists(c, -1)
 		r.admit(now, next, c)
+		r.countLists(c, +1)
 	}
 }
 

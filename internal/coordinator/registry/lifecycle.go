@@ -67,7 +67,7 @@ func (c *record) withEntrances(s Seal) Seal {
 func union(a, b []coflow.Host) []coflow.Host {
 	all := slices.Concat(a, b)
 	slices.Sort(all)
-	return slices.Compact(all)
+	return slices.Clone(slices.Compact(all)) // The repeats must not keep their memory.
 }
 
 // A liveState is what is kept of a coflow only until it ends.
@@ -157,34 +157,6 @@ func (r *Registry) CheckSeal(s Seal) (Coflow, error) {
 	return c.Coflow, nil
 }
 
-// The seals of unfinished coflows share a pool of ranges, by the rule of package budget. The first few of each are free, so
-// a job that numbers its flows densely is never refused.
-const (
-	sealPool    = 3 << 20
-	sealReserve = 4 * MaxSealRanges
-	freeRanges  = 16
-)
-
-func chargedRanges(s coflow.Seal) int { return max(len(s.Flows)-freeRanges, 0) }
-
-func (r *Registry) countRanges(a *tenantState, change int) {
-	a.ranges += change
-	r.ranges += change
-}
-
-// RoomForSeal returns a Refusal if the tenant's unfinished coflows hold too many ranges for one more seal. Only a leader
-// asks, before it proposes the seal, so a seal that is in the log always takes effect.
-func (r *Registry) RoomForSeal(t coflow.Tenant, s coflow.Seal) error {
-	a := r.tenants[t]
-	if a == nil || chargedRanges(s) <= max((sealPool-r.ranges-a.ranges)/2, sealReserve-a.ranges, 0) {
-		return nil
-	}
-	return &Refusal{
-		Reason:     fmt.Sprintf("the seals of your unfinished coflows have %d ranges of flows: let some end, or number the flows densely", a.ranges),
-		RetryAfter: time.Second,
-	}
-}
-
 func (s Seal) apply(r *Registry, _ coflow.Time) (Coflow, error) {
 	if found, err := r.CheckSeal(s); err != nil || found.Sealed {
 		return found, err
@@ -194,8 +166,9 @@ func (s Seal) apply(r *Registry, _ coflow.Time) (Coflow, error) {
 	c.Sealed = true
 	c.Flows = s.Seal.Flows.Len()
 	c.digest = s.digest()
+	r.countLists(c, -1)
 	c.live.seal = s.Seal
-	r.countRanges(r.tenants[c.Tenant], chargedRanges(s.Seal))
+	r.countLists(c, +1)
 	c.Tunnels = s.Seal.Tunnels
 	if c.State == coflow.Active {
 		r.observer.Seal(c.ID, s.Seal)
@@ -238,6 +211,7 @@ func (endings End) apply(r *Registry, now coflow.Time) (Coflow, error) {
 
 func (r *Registry) end(now coflow.Time, c *record, e plan.Ending) {
 	a := r.tenants[c.Tenant]
+	r.countLists(c, -1)
 	if c.State == coflow.Active {
 		r.countActive(a, c, -1)
 	} else {
@@ -248,13 +222,12 @@ func (r *Registry) end(now coflow.Time, c *record, e plan.Ending) {
 	c.EndedAt = now
 	c.Service = max(c.Service, e.Service)
 	c.Busiest = max(c.busiestPort(), e.Busiest)
-	r.countRanges(a, -chargedRanges(c.live.seal))
 	c.live = nil
 	delete(r.live, c.ID)
 	a.keepEnded(c)
 	r.counts.Ended++
 	r.observer.End(c.ID, c.State)
-	for len(a.ended) > r.setup.Enforced().Retained {
+	for len(a.ended) > r.setup.Enforced().Retained || a.endedEntrances > maxEndedEntrances {
 		r.forgetOldest(a)
 	}
 }
@@ -350,6 +323,7 @@ func (r *Registry) forgetOldest(a *tenantState) {
 	c := a.ended[0]
 	a.ended[0] = nil
 	a.ended = a.ended[1:]
+	a.endedEntrances -= len(c.entrances)
 	delete(a.named, c.Name)
 	delete(r.coflows, c.ID)
 	r.counts.Ended--

@@ -56,7 +56,7 @@ type Registry struct {
 	live          map[coflow.ID]*record          // the coflows that have not ended, which are far fewer
 	tenants       map[coflow.Tenant]*tenantState // one for each tenant of setup
 	counts        Counts
-	ranges        int // of all tenants
+	lists         [2]int // by pool, what all tenants hold; see lists.go
 	observer      Observer
 }
 
@@ -64,10 +64,12 @@ type Registry struct {
 type tenantState struct {
 	named    map[string]*record // all of its coflows, by name
 	active   int
-	ranges   int        // that its unfinished coflows' seals are charged for
+	lists    [2]holding // by pool
 	activeOn hostCounts // for each host, how many of its active coflows have stated that host
 	queued   []*record  // oldest first
 	ended    []*record  // in the order in which they ended
+
+	endedEntrances int // of all the coflows in ended
 
 	generation coflow.Generation // See Fence.
 }
@@ -78,6 +80,7 @@ func (a *tenantState) keepEnded(c *record) {
 		c.highestEnded = max(c.ID, a.ended[len(a.ended)-1].highestEnded)
 	}
 	a.ended = append(a.ended, c)
+	a.endedEntrances += len(c.entrances)
 }
 
 // Counts say how many coflows are in each stage.

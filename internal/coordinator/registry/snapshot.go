@@ -112,7 +112,7 @@ func (r *Registry) insert(c *record) bool {
 	r.coflows[c.ID] = c
 	a.named[c.Name] = c
 	if c.live != nil {
-		r.countRanges(a, chargedRanges(c.live.seal))
+		r.countLists(c, +1)
 	}
 	switch c.State {
 	case coflow.Queued:
@@ -125,6 +125,9 @@ func (r *Registry) insert(c *record) bool {
 	case coflow.Complete, coflow.Cancelled, coflow.Failed:
 		a.keepEnded(c)
 		r.counts.Ended++
+		for a.endedEntrances > maxEndedEntrances { // An earlier release had no such bound.
+			r.forgetOldest(a)
+		}
 	default:
 		return false
 	}

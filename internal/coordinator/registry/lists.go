@@ -1,0 +1,92 @@
+package registry
+
+import (
+	"time"
+
+	"github.com/shufflefair/shufflefair/internal/coflow"
+)
+
+// Callers give the registry lists: a seal has ranges and hosts, and a registration has hosts. Those of unfinished coflows
+// come from two pools, by the rule of package budget. Only a leader asks for room, before it proposes a command, so a
+// command that is in the log always takes effect.
+//
+// A queued coflow gives nothing back until active ones have ended, so it must never take the room that they need. It may
+// use only half of a pool, and does not count against the reserve of its tenant's active coflows.
+const (
+	seals = iota
+	registrations
+)
+
+// These sizes are in ranges, of 16 bytes each.
+const (
+	listPool      = 3 << 20
+	listReserve   = 4 * MaxSealRanges
+	freeRanges    = 16 // of each list, so that a narrow job which numbers its flows densely is never refused
+	hostsPerRange = 4
+)
+
+// maxEndedEntrances bounds the entrances of one tenant's ended coflows. Beyond it the oldest coflows are forgotten.
+const maxEndedEntrances = 2 << 20
+
+// A holding is what a tenant has of one pool.
+type holding struct{ active, queued int }
+
+func chargeFor(ranges, hosts int) int { return max(ranges+hosts/hostsPerRange-freeRanges, 0) }
+
+// countLists charges an unfinished coflow's lists if sign is +1, and gives them back if it is -1. Each change to those
+// lists, or to the coflow's state, must come between the two.
+func (r *Registry) countLists(c *record, sign int) {
+	for pool, charge := range [...]int{
+		seals:         chargeFor(len(c.live.seal.Flows), len(c.live.seal.Hosts)),
+		registrations: chargeFor(0, len(c.live.hosts)+len(c.entrances)),
+	} {
+		r.lists[pool] += sign * charge
+		if held := &r.tenants[c.Tenant].lists[pool]; c.State == coflow.Queued {
+			held.queued += sign * charge
+		} else {
+			held.active += sign * charge
+		}
+	}
+}
+
+// roomInPool returns a Refusal if a tenant's coflow in that state may not take so much more.
+func (r *Registry) roomInPool(pool int, t coflow.Tenant, state coflow.State, charge int, reason string) error {
+	a := r.tenants[t]
+	if a == nil {
+		return nil
+	}
+	held := a.lists[pool].active + a.lists[pool].queued
+	room := max((listPool-r.lists[pool]-held)/2, listReserve-a.lists[pool].active)
+	if state == coflow.Queued {
+		room = max((listPool/2-r.lists[pool]-held)/2, listReserve-held)
+	}
+	if charge <= max(room, 0) {
+		return nil
+	}
+	return &Refusal{Reason: reason, RetryAfter: time.Second}
+}
+
+// RoomForSeal returns a Refusal if the seals of the tenant's unfinished coflows leave no room for this one.
+func (r *Registry) RoomForSeal(c Coflow, s coflow.Seal) error {
+	hosts := len(s.Hosts)
+	if known := r.live[c.ID]; known != nil && hosts > 0 {
+		hosts += len(known.entrances)
+	}
+	return r.roomInPool(seals, c.Tenant, c.State, chargeFor(len(s.Flows), hosts),
+		"the seals of your unfinished coflows have too many ranges of flows or hosts: let some end, or number the flows densely")
+}
+
+// RoomForHosts is like RoomForSeal, for the hosts that a registration names. A provisional ticket is never refused.
+func (r *Registry) RoomForHosts(reg Register) error {
+	state := coflow.Queued
+	charge := chargeFor(0, len(reg.Hosts)+len(reg.Entrances))
+	if r.AddsEntrance(reg) {
+		c := r.tenants[reg.Tenant].named[reg.Name]
+		state = c.State
+		named := len(c.live.hosts) + len(c.entrances)
+		charge = chargeFor(0, named+len(reg.Entrances)) - chargeFor(0, named)
+	} else if reg.ID != 0 {
+		return nil
+	}
+	return r.roomInPool(registrations, reg.Tenant, state, charge, "your unfinished coflows name too many hosts between them: let some end")
+}
