@@ -234,6 +234,8 @@ Each entry says how one bug showed, what caused it, how it was fixed and which t
 - 2027-01-05 [X13: A cancelled coflow's ticket worked on hosts that had not heard of it](a-cancelled-ticket-worked-on-other-hosts.md)
 - 2027-01-05 [X50: The seals of queued coflows could block an active one's](queued-seals-blocked-an-active-one.md)
 - 2027-01-05 [X51: The registry's lists of hosts were in no pool](lists-of-hosts-had-no-bound.md)
+- 2027-01-05 [X25, X52: Sparse flows, and coflows on many hosts, grew the leader](sparse-flows-grew-the-leader.md)
+- 2027-01-05 [L3: The leader held four times what it needed](the-leader-held-four-times-its-data.md)
 
 ### Scheduling
 

@@ -94,6 +94,7 @@ spec:
             httpGet: {path: /healthz, port: metrics}
             initialDelaySeconds: 30
           # No limit on CPU: a throttled leader misses its heartbeats.
+          # The memory suits 2,000 hosts: see "What you need" in docs/operations.md.
           resources:
             requests: {cpu: "2", memory: 2Gi}
           securityContext: *confined

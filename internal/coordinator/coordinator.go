@@ -42,6 +42,8 @@ type Options struct {
 	Logger *slog.Logger
 	// TrustDisk is an operator's assurance that the data directory is neither empty by accident nor old.
 	TrustDisk bool
+	// OwnsProcess lets the member steer the garbage collector.
+	OwnsProcess bool
 	// Timed is told how long each operation took. It is called concurrently, and must not block.
 	Timed func(Operation, time.Duration)
 	// Completed is told, within a second or so, of each coflow that completes while this member leads.
@@ -133,6 +135,9 @@ func Start(node *config.Node[config.Coordinator], options Options) (*Coordinator
 	}
 	close(c.opened)
 	c.running.Go(c.noteFormed)
+	if options.OwnsProcess {
+		c.running.Go(c.keepHeapToBudget)
+	}
 	c.running.Go(func() { c.issuers.Run(c.ctx) })
 	c.running.Go(func() { c.agentServer.Serve(c.ctx, listeners[1]) })
 	c.running.Go(func() { c.api.serve(listeners[0], forAPI) })

@@ -2,8 +2,6 @@ package coordinator
 
 import (
 	"context"
-	"os"
-	"runtime/debug"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -27,10 +25,6 @@ const (
 
 	planPeriodPerHost = 4 * time.Microsecond
 	maxPlanPeriod     = 8 * time.Millisecond
-
-	// The leader of a large cluster trades memory for fewer garbage collections, since it falls behind during each.
-	largeCluster   = 1000
-	largeGCPercent = 300
 
 	// manyChanges is the number of changed coflows whose waiters take longer to answer than starting a goroutine does.
 	manyChanges = 16
@@ -100,9 +94,6 @@ func (c *Coordinator) lead(ctx context.Context, number uint64) {
 		if !clock.Pause(ctx, time.Second) {
 			return
 		}
-	}
-	if len(c.Setup().Hosts) >= largeCluster && os.Getenv("GOGC") == "" {
-		defer debug.SetGCPercent(debug.SetGCPercent(largeGCPercent))
 	}
 	epoch := c.Setup().Epoch
 	t.monitoring.summary.Store(new(survey.Summary))

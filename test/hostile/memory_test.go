@@ -15,6 +15,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"os"
 	"strings"
 	"syscall"
 	"testing"
@@ -26,8 +27,10 @@ import (
 
 	"github.com/shufflefair/shufflefair/client"
 	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/lab/cluster"
 	"github.com/shufflefair/shufflefair/internal/lab/fault"
 	"github.com/shufflefair/shufflefair/internal/net/wire"
+	"github.com/shufflefair/shufflefair/internal/ops/config"
 	"github.com/shufflefair/shufflefair/internal/sys/testenv"
 	apiv1 "github.com/shufflefair/shufflefair/proto/shufflefair/v1"
 )
@@ -254,9 +257,6 @@ func TestAStrangersUncompressedRenewalsCannotFillTheLog(t *testing.T) {
 
 // X25. Bob tells one agent that it has delivered two million flows, whose IDs are far apart.
 func TestSparseFlowsOfOneTenantAreBounded(t *testing.T) {
-	if testenv.ExpectedToFail(t, testenv.Bug{ID: "X25", Symptom: "the node holds", Sometimes: true}) {
-		return
-	}
 	s := newSite(t, 1, 1, 100*coflow.Mbps)
 	conn, tickets := s.toAgent(0), [...]string{s.register("bob").Ticket, s.register("bob").Ticket}
 	const batch = 10_000
@@ -268,4 +268,38 @@ func TestSparseFlowsOfOneTenantAreBounded(t *testing.T) {
 		_ = conn.SetWriteDeadline(time.Now().Add(10 * time.Second))
 		_, _ = conn.Write(claims)
 	})
+}
+
+// L3. The leader of 1,000 hosts has about 400 MB live. By docs/operations.md it then needs 900 MB, and not four times 400.
+func TestALargeClustersLeaderKeepsToItsMemory(t *testing.T) {
+	testenv.Long(t)
+	const hosts, running, documentedMB, batch, batches = 1000, 2, 900, 10_000, 200
+	s := site{t: t, Cluster: cluster.ForTest(t, cluster.Options{
+		Hosts: running, Members: 1, Capacity: 100 * coflow.Mbps, Tenants: []config.Tenant{{Name: "ann", Weight: 1}, {Name: "bob", Weight: 1}},
+		Executable: func(string) string { return os.Getenv(built) },
+	})}
+	for i := running; i < hosts; i++ {
+		_, err := s.Admin.Admin().PutHost(t.Context(), &apiv1.PutHostRequest{Name: cluster.HostName(i), Address: new(fmt.Sprint("127.0.0.1:", i))})
+		check(t, err)
+	}
+	restart, err := s.Inject(t.Context(), fault.KillMember, 0) // Its next term begins with all of them.
+	check(t, err)
+	check(t, restart())
+	most := 0
+	for host, tenant := range [running]string{"ann", "bob"} {
+		conn, tickets := s.toAgent(host), [...]string{s.register(tenant).Ticket, s.register(tenant).Ticket}
+		for i := range uint64(batches) {
+			var claims []byte
+			for flow := range uint64(batch) {
+				claims = local{op: wire.OpReconfirm, flow: (i*batch + flow) << 8, ticket: tickets[i%2]}.appendTo(claims)
+			}
+			_, err := conn.Write(claims)
+			check(t, err)
+			most = max(most, megabytes(s.MemberPID(0)))
+		}
+	}
+	t.Logf("the leader grew to %d MB", most)
+	if most > documentedMB {
+		t.Errorf("that is over the %d MB of the documents", documentedMB)
+	}
 }

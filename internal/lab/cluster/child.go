@@ -184,7 +184,7 @@ func (c *child) startMember(o childConfig, where config.Overrides, log *slog.Log
 	if err != nil {
 		return err
 	}
-	options := coordinator.Options{Logger: log, Dial: c.dialer(o, node.Cluster), PlannerLag: c.plannerLag, BeforeWrite: c.beforeWrite}
+	options := coordinator.Options{Logger: log, OwnsProcess: true, Dial: c.dialer(o, node.Cluster), PlannerLag: c.plannerLag, BeforeWrite: c.beforeWrite}
 	measures := metrics.NewCoordinator(&options)
 	member, err := coordinator.Start(node, options)
 	if err != nil {

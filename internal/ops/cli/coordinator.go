@@ -27,7 +27,7 @@ are changed live.`,
 		Example: "  shufflefair coordinator --config cluster/coordinators/c1/shufflefair.toml",
 		Args:    cobra.NoArgs,
 	}
-	var options coordinator.Options
+	options := coordinator.Options{OwnsProcess: true}
 	daemon := daemonFlags(cmd, trust.Coordinator)
 	cmd.Flags().BoolVar(&options.TrustDisk, "trust-disk", false, "vote at once, on your word that the data directory is neither wiped nor an old copy")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {

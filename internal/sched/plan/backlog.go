@@ -14,8 +14,8 @@ const (
 	keptRows    = 4096     // A bundle that has grown beyond this is not used again.
 )
 
-// keptBundles bounds the spare bundles.
-const keptBundles = 512
+// keptBundles and keptRoom bound the spare bundles, and the rows that they have room for together.
+const keptBundles, keptRoom = 512, 4 * rowsPerTurn
 
 // A Bundle is a copy of some reports, whose rows share a few reusable slices. If each report had slices of its own, a
 // planner that fell behind would make so much garbage that it fell further behind.
@@ -50,6 +50,9 @@ func (b *Bundle) Set(reports ...*wire.Report) *Bundle {
 	return b
 }
 
+// room is how many rows the bundle can hold without growing.
+func (b *Bundle) room() int { return cap(b.reports) + cap(b.coflows) + cap(b.acks) + cap(b.tallies) }
+
 // keep appends rows to a shared slice, and returns the copy.
 func keep[T any](store *[]T, rows []T) []T {
 	*store = append(*store, rows...)
@@ -60,6 +63,7 @@ func keep[T any](store *[]T, rows []T) []T {
 type Backlog struct {
 	queue, inUse, spare []*Bundle
 	rows                int
+	spareRoom           int
 	list                []*wire.Report // the reports of the bundles in use
 }
 
@@ -72,6 +76,7 @@ func (b *Backlog) Spare() *Bundle {
 	bundle := b.spare[last]
 	b.spare[last] = nil
 	b.spare = b.spare[:last]
+	b.spareRoom -= bundle.room()
 	return bundle
 }
 
@@ -84,7 +89,8 @@ func (b *Backlog) Add(bundle *Bundle) {
 // Next returns about rowsPerTurn of the reports that have waited longest. They are valid until the next call.
 func (b *Backlog) Next() (reports []*wire.Report, more bool) {
 	for _, bundle := range b.inUse {
-		if len(b.spare) < keptBundles && bundle.rows <= keptRows {
+		if len(b.spare) < keptBundles && bundle.rows <= keptRows && b.spareRoom+bundle.room() <= keptRoom {
+			b.spareRoom += bundle.room()
 			b.spare = append(b.spare, bundle)
 		}
 	}

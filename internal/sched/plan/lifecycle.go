@@ -1,7 +1,6 @@
 package plan
 
 import (
-	"cmp"
 	"fmt"
 	"math"
 	"slices"
@@ -26,14 +25,8 @@ const (
 const (
 	// MaxFlows is the most flows that one coflow may have.
 	MaxFlows = 1 << 24
-	// flowsPerBlock is how many consecutive flow IDs share a flowBlock.
-	flowsPerBlock = 16
 	// maxFlowBlocks bounds one coflow. It leaves room for the partly filled blocks at the ends of a seal's ranges.
 	maxFlowBlocks = MaxFlows / flowsPerBlock * 65 / 64
-	// tenantFlowBlocks bounds all of a tenant's coflows together, to about a gigabyte.
-	tenantFlowBlocks = 8 * maxFlowBlocks
-	// fewFlowBlocks is the size up to which a coflow does not count towards its tenant's bound.
-	fewFlowBlocks = 128
 )
 
 // A lifecycle holds what decides when a coflow ends, and what a later leader must know of the coflow.
@@ -67,50 +60,6 @@ type lifecycle struct {
 
 	savedIdleness Idleness // as in the latest checkpoint, or the next if that has yet to be made
 	ending        *Ending  // set once the end has been found, though it may not be durable yet
-}
-
-// receivers remembers which host received each flow. Jobs number their flows densely, so flows are kept in blocks.
-type receivers map[coflow.FlowID]*flowBlock
-
-type flowBlock struct {
-	known    uint16 // one bit for each flow
-	hosts    [flowsPerBlock]coflow.Host
-	attempts *[flowsPerBlock]uint32 // nil while all are 0, as they mostly are
-}
-
-// A delivery says which attempt at a flow was acknowledged, and which host received it.
-type delivery struct {
-	host    coflow.Host
-	attempt uint32
-}
-
-// note returns the first delivery that was noted for the flow, and whether that was before this call.
-func (r *receivers) note(flow coflow.FlowID, d delivery) (first delivery, known bool) {
-	if *r == nil {
-		*r = receivers{}
-	}
-	block := (*r)[flow/flowsPerBlock]
-	if block == nil {
-		block = new(flowBlock)
-		(*r)[flow/flowsPerBlock] = block
-	}
-	i := flow % flowsPerBlock
-	if block.known&(1<<i) != 0 {
-		first.host = block.hosts[i]
-		if block.attempts != nil {
-			first.attempt = block.attempts[i]
-		}
-		return first, true
-	}
-	block.known |= 1 << i
-	block.hosts[i] = d.host
-	if d.attempt > 0 {
-		if block.attempts == nil {
-			block.attempts = new([flowsPerBlock]uint32)
-		}
-		block.attempts[i] = d.attempt
-	}
-	return d, false
 }
 
 // Seal tells the planner which flows complete a coflow.
@@ -193,7 +142,7 @@ func (c *activeCoflow) countDelivery(now coflow.Time, ack wire.Acked) {
 }
 
 // flowBlocks measures the memory that the coflow's flows take. A retry takes about as much as a block.
-func (c *activeCoflow) flowBlocks() int { return len(c.receivers) + len(c.retries.byFlow) }
+func (c *activeCoflow) flowBlocks() int { return c.receivers.usedBlocks() + len(c.retries.byFlow) }
 
 // completeIfAcked is for a coflow without tunnels. One that has tunnels is completed by finishSealing.
 func (c *activeCoflow) completeIfAcked(now coflow.Time) {
@@ -253,7 +202,7 @@ func (p *Planner) keepHouse(now coflow.Time) {
 		c.judgeTallies()
 		c.failIfAbandoned(now)
 	}
-	p.limitTenantMemory()
+	p.limitMemory()
 }
 
 // skipPause takes a pause of the leader itself out of all time-outs. The leader heard nothing then, whatever hosts did.
@@ -263,24 +212,5 @@ func (p *Planner) skipPause(now coflow.Time, pause time.Duration) {
 	}
 	for _, c := range p.active {
 		c.activeAt = min(c.activeAt+pause, now)
-	}
-}
-
-// limitTenantMemory fails the largest coflows of a tenant that has too many flows to remember. Otherwise that tenant
-// could cost all others their leader.
-func (p *Planner) limitTenantMemory() {
-	var large []*activeCoflow
-	for _, c := range p.active {
-		if c.ending == nil && c.flowBlocks() > fewFlowBlocks {
-			large = append(large, c)
-		}
-	}
-	slices.SortStableFunc(large, func(a, b *activeCoflow) int { return cmp.Compare(a.flowBlocks(), b.flowBlocks()) })
-	blocks := map[coflow.Tenant]int{}
-	for _, c := range large {
-		blocks[c.ticket.Tenant] += c.flowBlocks()
-		if blocks[c.ticket.Tenant] > p.config.tenantFlowBlocks {
-			c.end(coflow.Failed, "its tenant's active coflows have too many flows between them: run fewer at once, and number their flows densely")
-		}
 	}
 }

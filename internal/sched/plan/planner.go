@@ -56,7 +56,7 @@ type Planner struct {
 
 // New returns a planner that knows nothing yet.
 func New(now coflow.Time, c Config) *Planner {
-	c.tenantFlowBlocks = cmp.Or(c.tenantFlowBlocks, tenantFlowBlocks)
+	c.tenantMemory = cmp.Or(c.tenantMemory, tenantMemory)
 	p := &Planner{
 		config:           c,
 		rules:            policy.New(coflow.DefaultSettings()),

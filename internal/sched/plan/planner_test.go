@@ -202,7 +202,7 @@ func TestACoflowOfTooManyFlowsFails(t *testing.T) {
 
 func TestATenantWithTooManyFlowsLosesOnlyItsLargestCoflows(t *testing.T) {
 	p := plannerOfTwoHosts()
-	p.config.tenantFlowBlocks = 1000
+	p.config.tenantMemory = 1000 * loneFlowSize
 	r := wire.Report{Seq: 1}
 	for id, c := range map[coflow.ID]struct {
 		tenant     coflow.Tenant

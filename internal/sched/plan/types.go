@@ -21,7 +21,7 @@ type Config struct {
 	// If it is set, StateOf may be called concurrently.
 	Spread func(threads, shards int, do func(shard int))
 
-	tenantFlowBlocks int // Tests lower this bound.
+	tenantMemory int // Tests lower this bound.
 }
 
 // A Cluster is what the operator has set.

@@ -1,0 +1,72 @@
+package plan
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"github.com/shufflefair/shufflefair/internal/coflow"
+)
+
+// The leader remembers each flow and each host of a coflow until the coflow ends. Nothing can refuse those once they have
+// been reported, so a tenant that has too many loses its largest coflows. Otherwise it could cost all others their leader.
+const (
+	// tenantMemory bounds the bytes of one tenant's active coflows. All tenants together may have twice as much.
+	tenantMemory = 512 << 20
+	// smallCoflow is the size up to which a coflow does not count. The limit on active coflows bounds those.
+	smallCoflow = 4 << 10
+)
+
+// These are the bytes that one of each takes in the planner, the registry and a snapshot together.
+const (
+	loneFlowSize  = 40
+	flowBlockSize = 120
+	attemptsSize  = 4 * flowsPerBlock
+	rangeSize     = 80
+	retrySize     = 100
+	hostSize      = 200
+	awaitedSize   = 24
+	tallySize     = 300
+)
+
+// memory estimates what the coflow takes, in bytes.
+func (c *activeCoflow) memory() int {
+	return c.receivers.memory() + len(c.settled.Acked)*rangeSize + len(c.retries.byFlow)*retrySize +
+		cap(c.hosts.entries)*hostSize + (cap(c.awaitedHosts)+cap(c.unexcused))*awaitedSize + len(c.tallies.all)*tallySize
+}
+
+// limitMemory fails the largest coflows of the tenant that holds most, until all are within their bounds.
+func (p *Planner) limitMemory() {
+	held := map[coflow.Tenant]int{}
+	total, most := 0, 0
+	counts := func(c *activeCoflow) bool { return c.ending == nil && c.memory() > smallCoflow }
+	for _, c := range p.active {
+		if counts(c) {
+			held[c.ticket.Tenant] += c.memory()
+			total += c.memory()
+			most = max(most, held[c.ticket.Tenant])
+		}
+	}
+	limit := p.config.tenantMemory
+	if most <= limit && total <= 2*limit {
+		return
+	}
+	largestFirst := map[coflow.Tenant][]*activeCoflow{}
+	for _, c := range slices.SortedStableFunc(slices.Values(p.active), func(a, b *activeCoflow) int { return cmp.Compare(b.memory(), a.memory()) }) {
+		if counts(c) {
+			largestFirst[c.ticket.Tenant] = append(largestFirst[c.ticket.Tenant], c)
+		}
+	}
+	tenants := slices.Sorted(maps.Keys(held))
+	for {
+		greediest := slices.MaxFunc(tenants, func(a, b coflow.Tenant) int { return cmp.Compare(held[a], held[b]) })
+		if held[greediest] <= limit && total <= 2*limit {
+			return
+		}
+		c := largestFirst[greediest][0]
+		largestFirst[greediest] = largestFirst[greediest][1:]
+		held[greediest] -= c.memory()
+		total -= c.memory()
+		c.end(coflow.Failed, "its tenant's active coflows have too many flows or hosts between them: run fewer at once, and number their flows densely")
+	}
+}
