@@ -33,6 +33,8 @@ type node struct {
 	cmd                 *exec.Cmd
 	exited              chan struct{}
 	meant               *atomic.Bool // its end is our doing
+	deaths              []int64
+	clock               string // the file that sets its wall clock
 }
 
 type cluster struct {
@@ -58,7 +60,7 @@ func run(stdin string, args ...string) string {
 }
 
 func newCluster(bin, state string, p plan) *cluster {
-	c := &cluster{record: &record{Plan: p, Stalls: map[string][]event{}}, bin: bin, state: state, dir: state + "/c",
+	c := &cluster{record: &record{Plan: p, Stalls: map[string][]event{}, Deaths: map[int][]int64{}}, bin: bin, state: state, dir: state + "/c",
 		workers: map[string]*worker{}, logs: map[string][]*eventLog{}, tokens: map[string]string{}, clients: map[string]*client.Client{}}
 	check(os.RemoveAll(c.dir))
 	run("link set lo up\naddress add "+hub+"/32 dev lo\n", "ip", "-batch", "-")
@@ -129,7 +131,8 @@ func (c *cluster) newNode(name, ip, group, role string) *node {
 	holder := exec.Command("sleep", "7200")
 	holder.SysProcAttr = &syscall.SysProcAttr{Cloneflags: syscall.CLONE_NEWNET}
 	check(holder.Start())
-	n := &node{name: name, ip: ip, dir: c.dir + "/" + group + "/" + name, role: role, netns: holder.Process.Pid}
+	n := &node{name: name, ip: ip, dir: c.dir + "/" + group + "/" + name, role: role, netns: holder.Process.Pid, clock: c.state + "/" + name + ".clock"}
+	n.setClock(0)
 	run(fmt.Sprintf("link add %[1]s type veth peer name eth0 netns %[2]d\naddress add %[4]s/32 dev %[1]s\nlink set %[1]s up\nroute add %[3]s dev %[1]s\n",
 		name, n.netns, ip, hub), "ip", "-batch", "-")
 	run(fmt.Sprintf("link set lo up\naddress add %[1]s/32 dev eth0\nlink set eth0 up\nroute add %[2]s dev eth0\nroute add default via %[2]s\n", ip, hub),
@@ -147,6 +150,7 @@ func (c *cluster) start(n *node, flags ...string) {
 	defer log.Close()
 	cmd, exited, meant := exec.Command(args[0], args[1:]...), make(chan struct{}), new(atomic.Bool)
 	cmd.Stderr = log
+	cmd.Env = append(os.Environ(), "WALL_CLOCK_SHIFT="+n.clock)
 	check(cmd.Start())
 	n.cmd, n.exited, n.meant = cmd, exited, meant
 	go func() {
@@ -202,8 +206,7 @@ func workersOf(hosts []int) (names []string) {
 // kill ends some nodes at the same moment.
 func kill(nodes ...*node) {
 	for _, n := range nodes {
-		n.meant.Store(true)
-		n.signal(syscall.SIGKILL)
+		n.end(syscall.SIGKILL)
 	}
 	for _, n := range nodes {
 		<-n.exited
@@ -212,9 +215,14 @@ func kill(nodes ...*node) {
 
 func (n *node) signal(sig syscall.Signal) { n.cmd.Process.Signal(sig) }
 
-func (n *node) stop(sig syscall.Signal) {
+func (n *node) end(sig syscall.Signal) {
 	n.meant.Store(true)
+	n.deaths = append(n.deaths, now())
 	n.signal(sig)
+}
+
+func (n *node) stop(sig syscall.Signal) {
+	n.end(sig)
 	<-n.exited
 }
 
@@ -311,7 +319,7 @@ type worker struct {
 type task struct {
 	*end
 	w     *worker
-	begun chan struct{} // it has read a byte
+	begun chan struct{} // it has read a byte; for a server that writes, the key
 	done  chan struct{}
 	broke chan struct{} // for a pool's client: its connection has ended, perhaps after the task
 }

@@ -237,6 +237,17 @@ func (l *load) flow(cf client.Coflow, id uint64, f flow, ended chan struct{}, be
 				}
 			}
 		}
+		// So can one that pulls nothing.
+		if first == recv && recv.Err == "" && f.Via == viaPool && f.Pull && f.Size == 0 {
+			select {
+			case <-send.done:
+			case <-l.ctx.Done():
+			case <-recv.broke:
+				if !l.within(time.Second, send.done) && !closed(send.begun) {
+					send.abort()
+				}
+			}
+		}
 		if first.Err == "" && l.within(time.Hour, other.done) && send.Err == "" && (!f.Half || recv.Err == "") {
 			if !f.Again || redo {
 				return

@@ -23,8 +23,10 @@ type plan struct {
 	Coordinators, Hosts, Mbps int
 	Slice                     float64
 	Encrypt, InPlace          bool
-	Faults                    string  // parts of the names of the faults to use; empty for all
-	Calm                      float64 // stretches the time between faults
+	Faults                    string        // parts of the names of the faults to use; empty for all
+	Calm                      float64       // stretches the time between faults
+	Clocks                    time.Duration // how far a wall clock may be set wrong
+	OldDisks                  bool          // the agents' faults are those of onOldDisks
 }
 
 func (p plan) port() float64 { return float64(p.Mbps) * 1e6 / 8 }
@@ -58,7 +60,8 @@ func main() {
 	seed, length := must(strconv.ParseUint(args[2], 10, 64)), must(strconv.ParseInt(args[3], 10, 64))*sec
 	p := plan{Seed: seed, Coordinators: setting("COORDINATORS", 3+2*int(seed%2)), Hosts: 8, Mbps: setting("MBPS", 200),
 		Slice: setting("SLICE", []float64{0.1, 0.1, 0.1, 0.2, 0.05}[seed%5]), Encrypt: seed%3 == 0, InPlace: setting("IN_PLACE", false),
-		Faults: os.Getenv("AUDIT_FAULTS"), Calm: setting("CALM", 1.0)}
+		Faults: os.Getenv("AUDIT_FAULTS"), Calm: setting("CALM", 1.0),
+		Clocks: setting("CLOCK_DAYS", time.Duration(0)) * 24 * time.Hour, OldDisks: setting("OLD_DISKS", false)}
 	if story := os.Getenv("AUDIT_STORY"); story != "" {
 		tell(story, args[0], args[1], p)
 		return
@@ -150,6 +153,9 @@ func (c *cluster) gather() {
 		w.mu.Lock()
 	}
 	c.mu.Lock()
+	for h, n := range c.agents {
+		c.Deaths[h] = n.deaths
+	}
 	byTask := map[uint32]*attempt{}
 	for _, a := range c.Attempts {
 		byTask[a.Send.Task], byTask[a.Recv.Task] = a, a

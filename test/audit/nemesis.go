@@ -24,10 +24,10 @@ type deck map[string]func()
 func (c *cluster) havoc(until int64) {
 	var lanes sync.WaitGroup
 	var coordinators, agents sync.Mutex // a node has one fault at a time
-	for lane, gap := range []int64{3 * sec, 6 * sec, 6 * sec, 4 * sec, 15 * sec} {
-		needs := [][]*sync.Mutex{{&coordinators}, {&agents}, nil, nil, {&coordinators, &agents}}[lane]
+	for lane, gap := range []int64{3 * sec, 6 * sec, 6 * sec, 4 * sec, 15 * sec, 2 * sec} {
+		needs := [][]*sync.Mutex{{&coordinators}, {&agents}, nil, nil, {&coordinators, &agents}, nil}[lane]
 		n := &nemesis{c, rand.New(rand.NewPCG(c.Plan.Seed, 100+uint64(lane)))}
-		cards := []func() deck{n.onCoordinators, n.onAgents, n.onPaths, n.onClients, n.together}[lane]()
+		cards := []func() deck{n.onCoordinators, n.onAgents, n.onPaths, n.onClients, n.together, n.onClocks}[lane]()
 		var names []string
 		for name := range cards {
 			if slices.ContainsFunc(strings.Split(c.Plan.Faults, ","), func(want string) bool { return strings.Contains(name, want) }) {
@@ -251,6 +251,9 @@ func (n *nemesis) onCoordinators() deck {
 }
 
 func (n *nemesis) onAgents() deck {
+	if n.Plan.OldDisks {
+		return n.onOldDisks()
+	}
 	paused, wiped := func(f *fault) { f.Paused = true }, func(f *fault) { f.Wiped = f.Agents }
 	with := func(what string, count int, f func(hosts []int), marks ...func(*fault)) func() {
 		return func() {

@@ -89,6 +89,11 @@ func (v *verdict) waits(a *attempt, f func(from, to int64)) {
 				until = min(until, f.From)
 			}
 		}
+		for _, at := range v.Deaths[a.Src] { // a fault that began before the attempt may kill the agent later
+			if at > a.Send.Started {
+				until = min(until, at)
+			}
+		}
 	}
 	for _, e := range a.Reads {
 		if from, to := max(e.From, a.readyAt(e.Off)), min(e.To, until); from < to {

@@ -149,6 +149,7 @@ type record struct {
 	Calls    []call
 	Attempts []*attempt
 	Faults   []*fault
+	Deaths   map[int][]int64    // by host: when its agent was killed or told to stop
 	Stalls   map[string][]event // by worker
 	Notes    []finding          // what the driver saw for itself
 }

@@ -83,6 +83,9 @@ func (v *server) serve(ctx context.Context, o order) error {
 	case <-ctx.Done():
 		return ctx.Err()
 	case conn := <-v.arrival(o.Key):
+		if o.Spec.Pull {
+			v.say(reply{Task: o.Task, Begun: true})
+		}
 		err := v.exchange(ctx, conn, o)
 		if err == nil && o.Spec.Via == viaPool {
 			go v.greet(conn)
