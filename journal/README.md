@@ -210,6 +210,7 @@ Each entry says how one bug showed, what caused it, how it was fixed and which t
 - 2027-01-05 [C2, N4: A cluster that formed anew trusted the last one's acknowledgements](a-new-cluster-trusted-old-acknowledgements.md)
 - 2027-01-05 [D2: A restore gave a host's number twice](a-restore-gave-a-hosts-number-twice.md)
 - 2027-01-05 [X6: A join token took over a live host](a-join-token-took-over-a-live-host.md)
+- 2027-01-05 [A41: Tickets stayed expired after a clock was put right](tickets-stayed-expired-after-a-clock-was-put-right.md)
 - 2027-01-05 [X2: Unread answers filled a coordinator](unread-answers-filled-a-coordinator.md)
 - 2027-01-05 [X3: A call's headers had no bound](a-calls-headers-had-no-bound.md)
 - 2027-01-05 [X5: Requests were decoded before they were charged](requests-were-decoded-before-they-were-charged.md)

@@ -87,7 +87,8 @@ func (k *keyring) ticketKey(now time.Time) (private ed25519.PrivateKey, endorsed
 	t := &k.tickets
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if now.Sub(t.drawn).Abs() >= ticketKeyLifetime {
+	// The key expires by the wall clock, which may have been set since. So Round drops the monotonic reading.
+	if now.Round(0).Sub(t.drawn).Abs() >= ticketKeyLifetime {
 		public, private, _ := ed25519.GenerateKey(nil) // The system's random generator cannot fail.
 		key := binary.BigEndian.AppendUint64(public, uint64(now.Add(ticketKeyLifetime+TicketLifetime).Unix()))
 		endorsement, err := sign(k.authority.key, endorsementLabel, key)
