@@ -57,6 +57,7 @@ type Agent struct {
 	sharedMemory sock.SharedPool
 	acks         acksFile
 	ledger       ledger
+	survivor     survivor
 
 	// mu guards all that follows.
 	mu        sync.Mutex
@@ -152,6 +153,7 @@ func Start(node *config.Node[config.Host], o Options) (*Agent, error) {
 	a.control = a.newControlClient(saved.Directory)
 	a.restoreAcks()
 	a.restoreLedger()
+	a.inherit()
 	a.startInPlace()
 	a.running.Go(func() { a.alarm.Run(a.onAlarm) })
 	a.running.Go(func() { a.control.Run(a.ctx) })
@@ -182,6 +184,7 @@ func (a *Agent) Close() error {
 		a.rewriteAcks()
 		a.acks.close()
 		a.closeLedger()
+		a.survivor.close()
 	}
 	return nil
 }

@@ -24,8 +24,8 @@ type Observer interface {
 	Unreachable(host string, why error)
 	// HungUp tells of another agent's call of HangUp.
 	HungUp(key coflow.FlowKey, from string)
-	// CatchUp alone is called without the lock, and may block briefly. It comes before each lease, and takes the holds that
-	// programs have asked for by then. The answer to that lease can then prove to a seal that nothing is open here.
+	// CatchUp alone is called without the lock. It comes before each lease, and calls FallBehind for the holds that programs
+	// have asked for by then, and that are yet to be taken. The answer to that lease can then prove to a seal that nothing is open.
 	CatchUp()
 }
 
@@ -55,8 +55,16 @@ func (a *Agent) Session() *stream.Session {
 	return s
 }
 
-func socketPair() (near, far *net.UnixConn, err error) {
-	fds, err := syscall.Socketpair(syscall.AF_UNIX, syscall.SOCK_STREAM, 0)
+func socketPair() (near, far *net.UnixConn, err error) { return socketPairOf(syscall.SOCK_STREAM) }
+
+func socketPairOf(kind int) (near, far *net.UnixConn, err error) {
+	syscall.ForkLock.RLock() // No child may inherit them.
+	fds, err := syscall.Socketpair(syscall.AF_UNIX, kind, 0)
+	if err == nil {
+		syscall.CloseOnExec(fds[0])
+		syscall.CloseOnExec(fds[1])
+	}
+	syscall.ForkLock.RUnlock()
 	if err != nil {
 		return nil, nil, os.NewSyscallError("socketpair", err)
 	}
@@ -74,7 +82,14 @@ func socketPair() (near, far *net.UnixConn, err error) {
 }
 
 // Hold checks a ticket and keeps its coflow from completing until Release, since this host may yet open tunnels for it.
-func (a *Agent) Hold(ticket string) (coflow.Ticket, error) {
+func (a *Agent) Hold(ticket string) (coflow.Ticket, error) { return a.hold(ticket, (*host.Host).Hold) }
+
+// HoldForOrder is Hold for a pool's order. A seal that has overtaken the order does not refuse it.
+func (a *Agent) HoldForOrder(ticket string) (coflow.Ticket, error) {
+	return a.hold(ticket, (*host.Host).HoldForOrder)
+}
+
+func (a *Agent) hold(ticket string, take func(*host.Host, coflow.Time, coflow.Ticket) error) (coflow.Ticket, error) {
 	t, err := a.checkTicket(ticket)
 	if err != nil {
 		return t, err
@@ -84,7 +99,7 @@ func (a *Agent) Hold(ticket string) (coflow.Ticket, error) {
 	if err := a.checkTenant(t); err != nil {
 		return t, err
 	}
-	if err := a.core.Hold(a.now, t); err != nil {
+	if err := take(a.core, a.now, t); err != nil {
 		return t, &stream.Error{Cause: causeOf(err), Text: err.Error()}
 	}
 	return t, nil
@@ -97,19 +112,36 @@ func (a *Agent) Release(id coflow.ID) {
 	a.core.Release(a.now, id)
 }
 
+// FallBehind keeps this host from answering some tenants' seals, until the result is called.
+func (a *Agent) FallBehind(tenants []coflow.Tenant) (caughtUp func()) {
+	a.lock()
+	defer a.unlock()
+	for _, t := range tenants {
+		a.core.FallBehind(t)
+	}
+	return func() {
+		a.lock()
+		defer a.stepAndUnlock()
+		for _, t := range tenants {
+			a.core.DrawLevel(a.now, t)
+		}
+	}
+}
+
 // A Connection is a tunnel, a binding or a port that this agent answers for at its entrance. Once it has begun, its coflow
 // completes only if it ends well. Its methods return when a successor of this agent would know what they have said.
 type Connection struct {
 	agent   *Agent
 	ticket  coflow.Ticket
 	counted *host.Connection
+	watch   uint64 // the ID under which the survivor has its port, or 0
 }
 
 // OpenConnection counts a connection to which no program can write yet.
 func (a *Agent) OpenConnection(t coflow.Ticket) *Connection {
 	a.lock()
 	defer a.stepAndUnlock()
-	return &Connection{a, t, a.core.OpenConnection(a.now, t)}
+	return &Connection{agent: a, ticket: t, counted: a.core.OpenConnection(a.now, t)}
 }
 
 // BeginConnection counts a connection to which a program can write already. Waiting for the disk would gain nothing.
@@ -118,7 +150,7 @@ func (a *Agent) BeginConnection(t coflow.Ticket) *Connection {
 	defer a.stepAndUnlock()
 	counted := a.core.OpenConnection(a.now, t)
 	a.core.BeginConnection(a.now, counted)
-	return &Connection{a, t, counted}
+	return &Connection{agent: a, ticket: t, counted: counted}
 }
 
 // Tally is what the connection's exit must be shown.
@@ -127,9 +159,6 @@ func (c *Connection) Tally() coflow.Tally {
 	defer c.agent.mu.Unlock()
 	return c.counted.Tally()
 }
-
-// Begin must come before a program can write to the connection.
-func (c *Connection) Begin() { c.note((*host.Host).BeginConnection) }
 
 // Accept begins a connection that a port has taken.
 func (c *Connection) Accept() *Connection { return c.agent.BeginConnection(c.ticket) }
@@ -149,6 +178,7 @@ func (c *Connection) End(err error) {
 }
 
 func (c *Connection) note(tell func(*host.Host, coflow.Time, *host.Connection)) {
+	c.UnwatchPort()
 	a := c.agent
 	a.lock()
 	defer a.saveTalliesAndUnlock()

@@ -109,7 +109,7 @@ func (e *entrance) prepare() (err error) {
 		return withCode(err)
 	}
 	e.backlog = e.agent.OpenConnection(ticket)
-	e.backlog.Begin()
+	e.port.begin(e.backlog)
 	return nil
 }
 

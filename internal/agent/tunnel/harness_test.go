@@ -36,6 +36,7 @@ const (
 	allowedPort = 8080
 	capacity    = 80 * coflow.Mbps
 	maxClusters = 8
+	otherTenant = "other"
 )
 
 // A testbed is two hosts and a coflow. Programs connect on h0 to reach a port on h1.
@@ -52,7 +53,8 @@ func newTestbed(t *testing.T) *testbed { return newLimitedTestbed(t, 0) }
 func newLimitedTestbed(t *testing.T, maxTunnels int) *testbed {
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
 	t.Cleanup(cancel)
-	c := cluster.ForTest(t, cluster.Options{Hosts: 2, Members: 1, Capacity: capacity, Faulty: true, Edit: func(c *config.Cluster) {
+	tenants := []config.Tenant{{Name: cluster.DefaultTenant, Weight: 1}, {Name: otherTenant, Weight: 1}}
+	c := cluster.ForTest(t, cluster.Options{Hosts: 2, Members: 1, Capacity: capacity, Tenants: tenants, Faulty: true, Edit: func(c *config.Cluster) {
 		c.TunnelPorts = config.Ports{{First: allowedPort, Last: allowedPort}}
 		c.MaxTunnels = maxTunnels
 	}})

@@ -163,9 +163,7 @@ func TestAnAgentThatStopsWithAnIdlePortFailsNoCoflow(t *testing.T) {
 }
 
 func TestAnAgentThatIsKilledWithAnUnusedPortFailsNoCoflow(t *testing.T) {
-	if testenv.ExpectedToFail(t, testenv.Bug{ID: "A20", Symptom: "died with a tunnel or its port open", Parallel: true}) {
-		return
-	}
+	t.Parallel()
 	b := newTestbed(t)
 	b.suffer(mishap{near: fault.KillAgent}, func() { b.openOnce() })
 	b.check(b.AwaitLeases(b.ctx))

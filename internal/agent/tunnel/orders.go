@@ -1,10 +1,15 @@
 package tunnel
 
 import (
+	"bytes"
+	"cmp"
 	"context"
+	"errors"
 	"io"
 	"maps"
 	"math"
+	"net"
+	"os"
 	"slices"
 	"sync"
 	"syscall"
@@ -13,61 +18,162 @@ import (
 
 // An orderReader reads a pool's orders, and tells when they have been applied. Orders and bytes come on different
 // sockets, so a connection that has bytes must first let the orders catch up which its program wrote before them.
+//
+// It only peeks at orders, and takes them out of the socket once they are applied and recorded. Whenever the agent dies,
+// each move is therefore in its ledger, or in the socket for its survivor to find.
+//
+// Its positions count bytes from the start of the orders.
 type orderReader struct {
-	raw syscall.RawConn
+	conn   *net.TCPConn
+	raw    syscall.RawConn
+	record func() // returns once what has been applied would outlive the agent
 
 	mu       sync.Mutex
-	read     int64         // how many bytes have been read
-	applied  int64         // the orders that end within so many bytes have been applied
+	taken    int64         // What follows is still in the socket.
+	read     int64         // Read has returned what comes before.
+	applied  int64         // The orders that end by then have been applied.
 	progress chan struct{} // closed when applied rises; nil while nobody waits for that
+	quietAt  int64         // where isCaughtUp last found that no more had been sent
+	last     int64         // where stop has ended the orders, or else MaxInt64
+	due      int64         // See onceApplied.
+	onDue    func()
+}
+
+// stoppedPatience is how long a stopped reader waits for orders that are still in their owner's socket.
+const stoppedPatience = time.Second
+
+func newOrderReader(conn *net.TCPConn, record func()) *orderReader {
+	raw, _ := conn.SyscallConn() // It fails only for a nil connection.
+	return &orderReader{conn: conn, raw: raw, record: record, applied: -1, last: math.MaxInt64}
 }
 
 // Read must be called only when all whole orders in the earlier bytes have been applied.
 func (r *orderReader) Read(p []byte) (n int, err error) {
 	r.advance(r.read)
-	closed := r.raw.Read(func(fd uintptr) (done bool) {
+	r.record()
+	try := func(fd uintptr) (done bool) {
 		r.mu.Lock()
 		defer r.mu.Unlock()
-		for n, err = 0, syscall.EINTR; err == syscall.EINTR; {
-			n, err = syscall.Read(int(fd), p)
-		}
-		n = max(n, 0)
-		r.read += int64(n)
+		n, err = r.takeAndPeek(int(fd), p)
 		return err != syscall.EAGAIN
-	})
-	switch {
-	case closed != nil:
-		return 0, closed
-	case n == 0 && err == nil:
+	}
+	closed := r.raw.Read(try)
+	if !errors.Is(closed, os.ErrDeadlineExceeded) {
+		return n, cmp.Or(closed, err)
+	}
+	for began := time.Now(); ; time.Sleep(time.Millisecond) {
+		if closed := r.raw.Control(func(fd uintptr) { try(fd) }); closed != nil || err != syscall.EAGAIN {
+			return n, cmp.Or(closed, err)
+		} else if time.Since(began) > stoppedPatience {
+			return 0, io.EOF
+		}
+	}
+}
+
+// takeAndPeek returns whole lines if there is any, so that what is left in the socket starts with an order.
+func (r *orderReader) takeAndPeek(fd int, p []byte) (int, error) {
+	for r.taken < r.read {
+		n, _, err := syscall.Recvfrom(fd, p[:min(int64(len(p)), r.read-r.taken)], syscall.MSG_DONTWAIT)
+		if n <= 0 {
+			return 0, cmp.Or(err, io.EOF)
+		}
+		r.taken += int64(n)
+	}
+	if r.read >= r.last {
 		return 0, io.EOF
 	}
-	return n, err
+	n, _, err := syscall.Recvfrom(fd, p, syscall.MSG_PEEK|syscall.MSG_DONTWAIT)
+	if err == nil && n == 0 || err == syscall.ECONNRESET {
+		return 0, io.EOF
+	} else if err != nil {
+		return 0, err
+	}
+	n = cmp.Or(bytes.LastIndexByte(p[:n], '\n')+1, n)
+	r.read += int64(n)
+	return n, nil
 }
+
+// stop makes Read end after the orders that the owner has sent by now.
+func (r *orderReader) stop() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.last = min(r.last, r.sentLocked())
+	r.conn.SetReadDeadline(time.Unix(1, 0)) // This wakes Read.
+}
+
+// sentLocked returns the position up to which the owner has written, or a little more. What does not fit the agent's
+// socket waits in the owner's.
+func (r *orderReader) sentLocked() int64 {
+	var unsent uint64
+	if r.conn.RemoteAddr() != nil { // A socket that had been reset when the survivor took it up has no peer.
+		written := (&socket{conn: r.conn, fault: ClientFailed}).writtenSoFar()
+		own, _ := stateOf(r.conn)
+		unsent = written - min(written, own.received)
+	}
+	return r.arrivedLocked() + int64(unsent)
+}
+
+func (r *orderReader) arrivedLocked() int64 { return r.taken + int64(bytesWaiting(r.raw)) }
 
 // finish says that no more orders will be applied.
 func (r *orderReader) finish() { r.advance(math.MaxInt64) }
 
 func (r *orderReader) advance(applied int64) {
 	r.mu.Lock()
-	defer r.mu.Unlock()
 	r.applied = applied
 	if r.progress != nil {
 		close(r.progress)
 		r.progress = nil
 	}
+	r.mu.Unlock()
+	r.callIfDue()
 }
 
+// onceApplied calls f when the orders that the owner has sent by now have been applied, or when onceApplied is called again.
+func (r *orderReader) onceApplied(f func()) {
+	r.mu.Lock()
+	replaced := r.onDue
+	r.due, r.onDue = r.sentLocked(), f
+	r.mu.Unlock()
+	if replaced != nil {
+		replaced()
+	}
+	r.callIfDue()
+}
+
+func (r *orderReader) callIfDue() {
+	r.mu.Lock()
+	f := r.onDue
+	if f == nil || r.applied < r.due {
+		r.mu.Unlock()
+		return
+	}
+	r.onDue = nil
+	r.mu.Unlock()
+	f()
+}
+
+// isCaughtUp reports whether every order that the owner has sent by now has been applied.
 func (r *orderReader) isCaughtUp() bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return r.applied >= r.read+int64(bytesWaiting(r.raw))
+	if r.applied < r.arrivedLocked() {
+		return false
+	}
+	// Orders wait in the owner's socket only behind others, so that need not be looked at while none come.
+	if r.applied > r.quietAt && r.applied < r.sentLocked() {
+		return false
+	}
+	r.quietAt = r.applied
+	r.due = min(r.due, r.applied) // It may have been a little too high.
+	return true
 }
 
 // catchUp returns once the orders that have arrived by now have been applied, or ctx has ended.
 func (r *orderReader) catchUp(ctx context.Context) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	for arrived := r.read + int64(bytesWaiting(r.raw)); r.applied < arrived && ctx.Err() == nil; {
+	for arrived := r.arrivedLocked(); r.applied < arrived && ctx.Err() == nil; {
 		if r.progress == nil {
 			r.progress = make(chan struct{})
 		}
@@ -81,31 +187,20 @@ func (r *orderReader) catchUp(ctx context.Context) {
 	}
 }
 
-// Pools may hold up one lease for longestCatchUp, which is well within its life. In the long run, each user's may do so
-// for one part in catchUpShare of the time, so a flood of orders neither starves the host nor harms other users.
-const longestCatchUp, catchUpShare = 400 * time.Millisecond, 10
-
 // CatchUp keeps a seal from overtaking a move that was ordered before it. The coflow could otherwise complete while the
-// order, and the bytes that follow it, wait for an agent that has been stalled.
+// order, and the bytes that follow it, wait for an agent that has been stalled. Only the pool's own tenants wait for it.
 func (s observer) CatchUp() {
-	s.catchingUp.Lock()
-	defer s.catchingUp.Unlock()
 	s.mu.Lock()
 	pools := slices.Collect(maps.Keys(s.pools))
 	s.mu.Unlock()
-	var waited time.Duration
 	for _, p := range pools {
 		if p.orders.isCaughtUp() {
+			p.orders.callIfDue()
 			continue
 		}
-		began := time.Now()
-		debt := max(s.catchUpRepaid[p.owner].Sub(began), 0)
-		allowed := max(longestCatchUp-max(waited, debt/catchUpShare), 0)
-		ctx, cancel := context.WithTimeout(s.ctx, allowed)
-		p.orders.catchUp(ctx)
-		cancel()
-		wait := min(time.Since(began), allowed)
-		waited += wait
-		s.catchUpRepaid[p.owner] = began.Add(debt + catchUpShare*wait)
+		s.mu.Lock()
+		tenants := slices.Clone(p.tenants)
+		s.mu.Unlock()
+		p.orders.onceApplied(s.agent.FallBehind(tenants))
 	}
 }

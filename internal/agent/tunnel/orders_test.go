@@ -63,9 +63,7 @@ func (b poolbed) expectArrivedIfComplete(cf client.Coflow, far *net.TCPConn) {
 
 // The order and the byte die in the agent's sockets, and no node ever hears that the coflow had a connection.
 func TestAMoveThatDiesWithItsAgentMakesNoCompleteCoflow(t *testing.T) {
-	if testenv.ExpectedToFail(t, testenv.Bug{ID: "T21", Symptom: "its byte never arrived", Sometimes: true, Parallel: true}) {
-		return
-	}
+	t.Parallel()
 	b := newPoolbed(t, 0)
 	var resume func() error
 	cf, far := b.uploadUnread(func() {
@@ -79,9 +77,7 @@ func TestAMoveThatDiesWithItsAgentMakesNoCompleteCoflow(t *testing.T) {
 
 // As above, for a move that names no offset. The coflow must fail, and not merely stay active.
 func TestAMoveThatItsAgentNeverReadMakesNoCompleteCoflow(t *testing.T) {
-	if testenv.ExpectedToFail(t, testenv.Bug{ID: "T21", Symptom: "the coflow is complete", Sometimes: true}) {
-		return
-	}
+	t.Parallel()
 	b := newPoolbed(t, 0)
 	earlier := b.register()
 	near, _ := b.dial(1, earlier)
@@ -108,11 +104,45 @@ func TestAnAgentThatStopsReadsTheMovesThatHaveArrived(t *testing.T) {
 }
 
 func TestASealDoesNotOvertakeAMoveThatWaitsForLong(t *testing.T) {
-	if testenv.ExpectedToFail(t, testenv.Bug{ID: "T43", Symptom: "its byte never arrived", Sometimes: true, Parallel: true}) {
-		return
-	}
+	t.Parallel()
 	b := newNarrowPoolbed(t)
 	b.expectArrivedIfComplete(b.uploadUnread(b.stall))
+}
+
+// The agent knows the coflow, so it hears of the seal before it reads the order.
+func TestOnlyAPoolsOwnTenantWaitsForItsOrders(t *testing.T) {
+	t.Parallel()
+	b := newNarrowPoolbed(t)
+	near, far := b.dial(1, b.coflow)
+	b.orderAt(tunnel.OpPark, client.Coflow{}, 1)
+	b.stall()
+	b.orderAt(tunnel.OpMove, b.coflow, 1)
+	must(near.Write([]byte{1}))
+	b.orderAt(tunnel.OpPark, client.Coflow{}, 2)
+	b.sealEntrance()
+
+	other := b.Client(otherTenant, 0)
+	must(other.SealAndWait(b.ctx, must(other.Register(b.ctx, client.Registration{})).ID, client.Seal{Tunnels: true}))
+	b.expectStaysActive()
+	go func() {
+		for _, err := b.pool.Next(); err == nil; _, err = b.pool.Next() {
+		}
+	}()
+	must(io.ReadFull(far, make([]byte, 1)))
+	b.expectComplete(b.coflow, 3)
+}
+
+func TestAPoolMovesNoConnectionToATenantThatItHasNotOpenedOneFor(t *testing.T) {
+	t.Parallel()
+	b := newPoolbed(t, 0)
+	theirs := must(b.Client(otherTenant, 0).Register(b.ctx, client.Registration{}))
+	b.dial(1, b.coflow)
+	b.order(tunnel.OpMove, 1, theirs)
+	b.next(tunnel.Broken, 1, tunnel.BadRequest)
+	near, far := b.dial(2, b.coflow)
+	b.dial(3, theirs)
+	b.order(tunnel.OpMove, 2, theirs)
+	b.exchange(near, far, 1)
 }
 
 // The coflow ends between the client's last read and the exit's hearing of it. The entrance then parks a connection that

@@ -13,6 +13,7 @@ import (
 	"net"
 	"net/http"
 	"net/netip"
+	"os"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -71,11 +72,17 @@ type pool struct {
 	serving   sync.WaitGroup
 	notifying sync.Mutex
 	claiming  chan struct{} // has an element for each claim that is being made
+	hungUp    atomic.Bool
+
+	// Only the goroutine that applies orders uses these.
+	unwatch func() // ends the survivor's watch; nil before the first connection
+	moved   bool   // A move has been applied, and may not be in the ledger.
 
 	// The service's lock guards these. A pool with members is bounded by their quotas,
 	// and an empty pool by the connection limiter.
 	members     map[uint64]*pooledEntrance
 	limiterSlot *connlimit.Slot
+	tenants     []coflow.Tenant // those for which it has opened a connection
 }
 
 // A pooledEntrance is a pooled connection at its entrance.
@@ -123,9 +130,8 @@ func (s *Service) servePool(w http.ResponseWriter, r *http.Request) {
 	}
 	p := &pool{Service: s, control: control.(*net.TCPConn), owner: owner, limiterSlot: connlimit.SlotOf(r), members: map[uint64]*pooledEntrance{}}
 	p.claiming = make(chan struct{}, maxClaiming)
-	raw, _ := p.control.SyscallConn() // It fails only for a nil connection.
 	early, _ := buffered.Peek(buffered.Reader.Buffered())
-	p.orders = &orderReader{raw: raw, applied: -1}
+	p.orders = newOrderReader(p.control, p.recordMoves)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if !s.spawn(func() { p.serve(io.MultiReader(bytes.NewReader(early), p.orders)) }) {
@@ -136,8 +142,8 @@ func (s *Service) servePool(w http.ResponseWriter, r *http.Request) {
 func (p *pool) serve(orders io.Reader) {
 	var end context.CancelCauseFunc
 	p.life, end = context.WithCancelCause(p.ctx)
-	context.AfterFunc(p.life, p.hangUp)
 	p.control.SetDeadline(time.Time{})
+	spare := context.AfterFunc(p.ctx, func() { p.hangUp(context.Cause(p.ctx)) })
 	io.WriteString(p.control, "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: "+PoolProtocol+"\r\n\r\n")
 	lines := bufio.NewScanner(orders)
 	lines.Buffer(nil, maxRequest)
@@ -151,8 +157,14 @@ func (p *pool) serve(orders io.Reader) {
 			p.notify(Event{Kind: Broken, ID: o.ID, Error: *withCode(err)})
 		}
 	}
+	spare()
+	p.recordMoves()
+	if p.unwatch != nil {
+		p.unwatch()
+	}
 	p.control.Close()
 	p.mu.Lock()
+	delete(p.pools, p)
 	members := slices.Collect(maps.Values(p.members))
 	p.mu.Unlock()
 	why := &Error{ClientFailed, "its pool has closed"}
@@ -170,15 +182,36 @@ func (p *pool) notify(e Event) {
 	p.notifying.Lock()
 	defer p.notifying.Unlock()
 	p.control.SetWriteDeadline(time.Now().Add(time.Minute))
-	if json.NewEncoder(p.control).Encode(e) != nil {
-		p.hangUp()
+	if !p.hungUp.Load() && errors.Is(json.NewEncoder(p.control).Encode(e), os.ErrDeadlineExceeded) {
+		p.hangUp(&Error{ClientFailed, "its pool's owner reads no events"})
 	}
 }
 
-// hangUp ends the pool once the orders that have arrived are read. A move among them may stand for bytes that are lost.
-func (p *pool) hangUp() {
-	p.control.CloseRead()
-	p.control.CloseWrite()
+// hangUp ends the pool once the orders that have been sent are read. A move among them may stand for bytes that are lost.
+// The connections are reset first, so that no write can follow a later move.
+func (p *pool) hangUp(why error) {
+	p.hungUp.Store(true)
+	p.control.SetWriteDeadline(time.Unix(1, 0))
+	var sockets []*socket
+	p.mu.Lock()
+	for _, m := range p.members {
+		m.cancel(why)
+		if m.socket != nil {
+			sockets = append(sockets, m.socket)
+		}
+	}
+	p.mu.Unlock()
+	for _, s := range sockets {
+		s.conn.Close()
+	}
+	p.orders.stop()
+}
+
+func (p *pool) recordMoves() {
+	if p.moved {
+		p.moved = false
+		p.agent.AwaitLedger()
+	}
 }
 
 func (p *pool) apply(o Order) error {
@@ -263,12 +296,18 @@ func (p *pool) open(o Order) error {
 	if o.Port == 0 {
 		return errNoPort
 	}
+	if p.unwatch == nil {
+		p.unwatch, err = p.agent.WatchPool(p.orders.raw)
+		if err != nil {
+			return &Error{AgentFull, "the agent cannot record the pool: " + err.Error()}
+		}
+	}
 	m := &pooledEntrance{pooled: pooled{orders: p.orders}}
 	m.slot, err = p.reserve(ticket.Tenant, entering)
 	if err != nil {
 		return err
 	}
-	if _, err := p.agent.Hold(o.Ticket); err != nil {
+	if _, err := p.agent.HoldForOrder(o.Ticket); err != nil {
 		m.slot.release()
 		return p.count(err)
 	}
@@ -278,6 +317,9 @@ func (p *pool) open(o Order) error {
 	defer p.mu.Unlock()
 	p.members[o.ID] = m
 	p.pools[p] = true
+	if !slices.Contains(p.tenants, ticket.Tenant) {
+		p.tenants = append(p.tenants, ticket.Tenant)
+	}
 	p.limiterSlot.Release()
 	p.startBindingLocked(m, ticket, counted, nil, func() (*flowPair, answer, error) { return p.dial(m, o, counted) })
 	p.serving.Go(func() {
@@ -299,16 +341,22 @@ func (p *pool) move(m *pooledEntrance, o Order) error {
 	if err != nil {
 		return err
 	}
-	if _, err := p.agent.Hold(o.Ticket); err != nil {
+	if _, err := p.agent.HoldForOrder(o.Ticket); err != nil {
 		return err
 	}
 	counted := p.agent.BeginConnection(ticket)
+	p.moved = true
 	if m == nil { // Its owner does not know that yet, and may have written.
 		counted.End(errors.New("a pooled connection was moved to it, and had ended already"))
 		p.agent.Release(ticket.Coflow)
 		return nil
 	}
-	waiting, err := p.roomForMove(m, ticket.Tenant)
+	var waiting *budget.Claim
+	if slices.Contains(p.tenants, ticket.Tenant) {
+		waiting, err = p.roomForMove(m, ticket.Tenant)
+	} else { // That tenant's seals do not wait for this pool's orders.
+		err = &Error{BadRequest, "the ticket is of a tenant for which this pool has opened no connection: open one with it"}
+	}
 	p.mu.Lock()
 	if err = cmp.Or(err, context.Cause(m.ctx)); err == nil {
 		p.startBindingLocked(m, ticket, counted, waiting, func() (*flowPair, answer, error) { return p.follow(m, o, counted) })
@@ -463,7 +511,6 @@ func (p *pool) forget(m *pooledEntrance, id uint64) {
 	delete(p.answered, m.answered.Flow)
 	m.slot.releaseLocked()
 	if len(p.members) == 0 {
-		delete(p.pools, p)
 		p.limiterSlot = p.limiter.Admit(p.control)
 	}
 }
@@ -475,7 +522,7 @@ func (p *pool) accept(m *pooledEntrance, id uint64, counted *agent.Connection) e
 		return err
 	}
 	defer port.close()
-	counted.Begin()
+	port.begin(counted)
 	p.notify(Event{Kind: Listening, ID: id, Host: port.address().IP.String(), Port: port.address().Port})
 	for aborted := false; ; {
 		conn, err := port.accept(m.ctx)

@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/shufflefair/shufflefair/internal/agent"
 )
 
 // A localPort is a loopback port on which programs connect. The kernel completes a connection before the agent accepts
@@ -21,9 +23,14 @@ import (
 //
 // A port that closes first stops the kernel from completing connections, and then accepts those that wait.
 //
-// An agent that may not filter its sockets does without both. A connection that has closed before the check is then a loss.
+// An agent that may not filter its sockets drops no FINs. A connection that has closed before the check is then a loss.
+//
+// While the agent waits for a connection, its survivor has a copy of the port.
 type localPort struct {
 	listener *net.TCPListener
+	file     *os.File // a copy of the listener, which can be waited for without accepting
+	raw      syscall.RawConn
+	counted  *agent.Connection
 	dropped  tcpFlags
 }
 
@@ -53,37 +60,55 @@ func (s *Service) listenLocally(number uint16, checksUsers bool) (*localPort, er
 		return nil, &Error{BadRequest, err.Error()}
 	}
 	p.listener = listener.(*net.TCPListener)
+	p.file, err = p.listener.File()
+	if err != nil {
+		listener.Close()
+		return nil, &Error{AgentFull, err.Error()}
+	}
+	p.raw, _ = p.file.SyscallConn() // It fails only for a nil file.
 	return p, nil
+}
+
+// begin must come before a program is told of the port.
+func (p *localPort) begin(counted *agent.Connection) {
+	p.counted = counted
+	counted.BeginPort(p.raw)
 }
 
 func (p *localPort) address() *net.TCPAddr { return p.listener.Addr().(*net.TCPAddr) }
 
-func (p *localPort) close() { p.listener.Close() }
+func (p *localPort) close() {
+	p.raw.Control(func(fd uintptr) { syscall.Shutdown(int(fd), syscall.SHUT_RD) }) // The survivor's copy must stop listening too.
+	p.file.Close()
+	p.listener.Close()
+}
 
 // accept returns the next connection. Once open has ended and none is waiting, it closes the port and returns net.ErrClosed.
+// The last connection that it returned must have been counted, or refused.
 func (p *localPort) accept(open context.Context) (*net.TCPConn, error) {
-	defer context.AfterFunc(open, func() { p.listener.SetDeadline(time.Unix(1, 0)) })()
-	for {
+	defer context.AfterFunc(open, func() { p.file.SetDeadline(time.Unix(1, 0)) })()
+	for !isReadable(p.raw) {
 		if open.Err() != nil && !p.stopTaking() {
 			p.close()
 			return nil, net.ErrClosed
 		}
-		conn, err := p.listener.AcceptTCP()
-		if !errors.Is(err, os.ErrDeadlineExceeded) {
-			return conn, err
+		p.counted.WatchPort(p.raw)
+		err := p.raw.Read(func(fd uintptr) (done bool) { return awaitReadable(int(fd), 0) })
+		if err != nil && !errors.Is(err, os.ErrDeadlineExceeded) {
+			return nil, net.ErrClosed
 		}
-		p.listener.SetDeadline(time.Time{})
 	}
+	if open.Err() != nil {
+		p.stopTaking()
+	}
+	p.counted.UnwatchPort()
+	return p.listener.AcceptTCP()
 }
 
 // stopTaking lets no more connections join the backlog, and reports whether any is in it.
 func (p *localPort) stopTaking() (waiting bool) {
-	raw, err := p.listener.SyscallConn()
-	if err != nil {
-		return false
-	}
-	dropSegments(raw, p.dropped|flagSYN)
-	return isReadable(raw)
+	dropSegments(p.raw, p.dropped|flagSYN)
+	return isReadable(p.raw)
 }
 
 // errOwnerUnknown refuses a connection that may have been the owner's, and whose bytes are then lost.
@@ -120,12 +145,16 @@ func wasAborted(conn *net.TCPConn) bool {
 
 var errOrphan = errors.New("the socket has been closed, and this kernel shows all such sockets as root's")
 
-func isReadable(raw syscall.RawConn) bool {
-	var ready int
-	raw.Control(func(fd uintptr) {
-		for err := error(unix.EINTR); err == unix.EINTR; {
-			ready, err = unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: unix.POLLIN}}, 0)
+func isReadable(raw syscall.RawConn) (ready bool) {
+	raw.Control(func(fd uintptr) { ready = awaitReadable(int(fd), 0) })
+	return ready
+}
+
+func awaitReadable(fd int, patience time.Duration) bool {
+	for {
+		ready, err := unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: unix.POLLIN}}, int(patience.Milliseconds()))
+		if err != unix.EINTR {
+			return ready > 0
 		}
-	})
-	return ready > 0
+	}
 }

@@ -33,6 +33,13 @@ func dropSegments(raw syscall.RawConn, flags tcpFlags) (err error) {
 	return errors.Join(closed, err)
 }
 
+// ignoreSegments makes a listener deaf, which takes no capability. It asks for a hop limit that no segment has.
+func ignoreSegments(listener int) error {
+	const highest = 255
+	_ = unix.SetsockoptInt(listener, unix.IPPROTO_IPV6, unix.IPV6_MINHOPCOUNT, highest) // A socket of IPv4 refuses this.
+	return unix.SetsockoptInt(listener, unix.IPPROTO_IP, unix.IP_MINTTL, highest)
+}
+
 // saveSYNs makes a listener keep each connection's first segment, for offeredMultipath.
 func saveSYNs(raw syscall.RawConn) (err error) {
 	closed := raw.Control(func(fd uintptr) { err = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_SAVE_SYN, 1) })

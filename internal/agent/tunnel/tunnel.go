@@ -60,9 +60,6 @@ type Service struct {
 	answers      *budget.Pool // by tenant, the goroutines that owe a pool's owner an event, and that no quota counts
 	moves        *budget.Pool // by tenant, the bindings that a pooled connection has open beyond usualBindings
 
-	catchingUp    sync.Mutex
-	catchUpRepaid map[uint32]time.Time // by user, when the time that CatchUp has waited for its pools no longer counts
-
 	ctx     context.Context
 	cancel  context.CancelCauseFunc
 	running sync.WaitGroup
@@ -71,7 +68,7 @@ type Service struct {
 	entrances       map[coflow.ID]map[*entrance]bool
 	flowPairs       map[coflow.FlowKey]*flowPair        // connections that entered here, by their forward flow
 	exits           map[coflow.FlowKey]bool             // connections that leave here, likewise
-	pools           map[*pool]bool                      // those that have connections
+	pools           map[*pool]bool                      // those that have had a connection
 	pooledEntrances map[string]map[*pooledEntrance]bool // pooled connections that entered here, by the host that they lead to
 	answered        map[coflow.FlowID]*pooledEntrance   // the same, by their last forward flow that was answered
 	pooledExits     map[coflow.FlowID]*pooledExit       // pooled connections that leave here, by their last forward flow
@@ -91,7 +88,6 @@ func Start(a *agent.Agent, inPlace *inplace.Service, n *config.Node[config.Host]
 		flowPairs:       map[coflow.FlowKey]*flowPair{},
 		exits:           map[coflow.FlowKey]bool{},
 		pools:           map[*pool]bool{},
-		catchUpRepaid:   map[uint32]time.Time{},
 		pooledEntrances: map[string]map[*pooledEntrance]bool{},
 		answered:        map[coflow.FlowID]*pooledEntrance{},
 		pooledExits:     map[coflow.FlowID]*pooledExit{},

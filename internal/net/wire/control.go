@@ -21,6 +21,9 @@ type Report struct {
 	Draining    bool        // the agent has heard that its host is drained, and refuses new flows
 	Prompt      bool        // flows wait for a lease that answers this report
 
+	// Behind lists the tenants whose programs had given orders before that lease came, which the agent has yet to read.
+	Behind []coflow.Tenant
+
 	Coflows []HostCoflow
 	Acks    []Acked        // Any that do not fit follow in the next reports, even after a full one.
 	Ports   [2]PortTotals  // by side

@@ -16,6 +16,7 @@ func (r *Report) Append(dst []byte) []byte { return encode(dst, r, (*Report).wal
 // Decode overwrites the report, reusing its slices. If it succeeds, no number is negative, infinite or NaN.
 func (r *Report) Decode(src []byte) error {
 	r.Counts = nil // Relayed counts follow only a fault, so their memory is not worth keeping.
+	r.Behind = nil // Each report may keep its own, which is nearly always empty.
 	return decode(src, r, (*Report).walk)
 }
 
@@ -40,6 +41,7 @@ func (r *Report) walk(f *fields) {
 	integer(f, 24, &r.Busy)
 	boolean(f, 25, &r.Draining)
 	boolean(f, 50, &r.Prompt)
+	list(f, 40, &r.Behind, func(t *coflow.Tenant, f *fields) { integer(f, 1, t) })
 }
 
 func (t *CoflowTally) walk(f *fields) {

@@ -17,9 +17,10 @@ const readsMatterAfter = time.Second / 2
 
 // A reporter makes a host's reports. A report has only what has changed since the last, unless it is a full one.
 type reporter struct {
-	changed      []*hostCoflow     // those that belong in the next report
-	queuedCounts []*witnessedCount // the relayed counts that belong in the next reports
-	shares       []wire.Share      // what each tenant has received and been entitled to
+	changed      []*hostCoflow         // those that belong in the next report
+	queuedCounts []*witnessedCount     // the relayed counts that belong in the next reports
+	behind       map[coflow.Tenant]int // see FallBehind
+	shares       []wire.Share          // what each tenant has received and been entitled to
 
 	seq        uint64
 	full       bool        // the next report must be a full one
@@ -118,6 +119,7 @@ func (h *Host) report(now coflow.Time) {
 		Full: h.full, Floor: h.terms.Floor, Capacity: h.config.Capacity, Kernel: h.kernel, RecordsAge: now - h.recordsBegin,
 	}
 	r.Prompt = h.hasDoubts()
+	r.Behind = h.tenantsBehind()
 	r.Tallies = h.takeTallies(h.full)
 	var counts bool
 	counts, h.nextReport = h.pace.Report(now, h.jitter.Float64())

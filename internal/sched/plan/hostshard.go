@@ -61,6 +61,8 @@ type host struct {
 	freshAt, markerAt coflow.Time
 	markerLease       uint64      // 0 if the next lease is to be the marker
 	polledAt          coflow.Time // A seal waits for a report that the host has made at or after this time.
+	// behind has what stands for freshAt with the tenants whose orders the agent has yet to read.
+	behind map[coflow.Tenant]coflow.Time
 
 	capacity   coflow.Rate // as the operator has set it, or 0
 	configured coflow.Rate // the capacity in the agent's own configuration

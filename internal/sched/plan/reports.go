@@ -106,6 +106,9 @@ func (s *hostShard) noteReport(now coflow.Time, h *host, r *wire.Report) {
 	if len(r.Shares) > 0 {
 		h.shares = append(h.shares[:0], r.Shares...)
 	}
+	if h.synced {
+		h.noteBehind(r.Behind)
+	}
 	if h.synced && h.markerLease != 0 && r.Lease.Compare(s.planner.fence(h.markerLease)) >= 0 {
 		h.freshAt = h.markerAt
 		h.markerLease = 0

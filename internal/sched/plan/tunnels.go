@@ -13,8 +13,9 @@ import (
 
 // An awaitedHost is a host whose report a coflow with tunnels still needs.
 type awaitedHost struct {
-	host  coflow.Host
-	since coflow.Time // Only a report that was made after this time counts.
+	host   coflow.Host
+	tenant coflow.Tenant // the coflow's, if the host is asked for its seal
+	since  coflow.Time   // Only a report that was made after this time counts.
 	// presumed says that the host is not known to have taken part. It is awaited only because the seal names no hosts.
 	presumed bool
 }
@@ -27,7 +28,7 @@ func (c *activeCoflow) awaitHosts(now coflow.Time, named []coflow.Host) {
 		if c.isExcused(id) {
 			continue
 		}
-		c.awaitedHosts = append(c.awaitedHosts, awaitedHost{host: id, since: now})
+		c.awaitedHosts = append(c.awaitedHosts, awaitedHost{host: id, tenant: c.ticket.Tenant, since: now})
 		if h := p.hosts[id]; h != nil {
 			h.polledAt = now + 1
 			p.hostShardOf(id).scheduleLease(h.polledAt, h, atOnce)
@@ -37,7 +38,7 @@ func (c *activeCoflow) awaitHosts(now coflow.Time, named []coflow.Host) {
 		p.polledAt = now + 1
 		for _, h := range p.sortedHosts {
 			if !c.isExcused(h.id) {
-				c.awaitedHosts = append(c.awaitedHosts, awaitedHost{host: h.id, since: now, presumed: true})
+				c.awaitedHosts = append(c.awaitedHosts, awaitedHost{host: h.id, tenant: c.ticket.Tenant, since: now, presumed: true})
 			}
 		}
 	}
@@ -78,7 +79,31 @@ func (p *Planner) hasReported(awaited awaitedHost) bool {
 	if h == nil {
 		return awaited.presumed
 	}
+	if freshAt, behind := h.behind[awaited.tenant]; behind {
+		return freshAt > awaited.since
+	}
 	return h.freshAt > awaited.since
+}
+
+// noteBehind comes before a report renews freshAt, which it does not for these tenants.
+func (h *host) noteBehind(tenants []coflow.Tenant) {
+	before := h.behind
+	h.behind = nil
+	for _, t := range tenants {
+		if h.behind == nil {
+			h.behind = map[coflow.Tenant]coflow.Time{}
+		}
+		freshAt, was := before[t]
+		if !was {
+			freshAt = h.freshAt
+		}
+		h.behind[t] = freshAt
+	}
+}
+
+func (h *host) isBehind(tenant coflow.Tenant) bool {
+	_, behind := h.behind[tenant]
+	return behind && h.inContact
 }
 
 // finishSealing completes the coflows with tunnels whose awaited hosts have all reported, unless a connection has broken.
@@ -126,7 +151,12 @@ func (c *activeCoflow) missingEvidence() string {
 	p := c.shard.planner
 	known := slices.IndexFunc(c.awaitedHosts, func(awaited awaitedHost) bool { return !awaited.presumed })
 	unsettled := slices.IndexFunc(c.tallies.all, func(t *knownTally) bool { return !t.Settled() })
+	behind := slices.IndexFunc(c.awaitedHosts, func(awaited awaitedHost) bool {
+		return p.hosts[awaited.host] != nil && p.hosts[awaited.host].isBehind(awaited.tenant)
+	})
 	switch {
+	case behind >= 0:
+		return fmt.Sprintf("; a pool of its tenant on %s has orders that wait: its owner must read its events", p.name(c.awaitedHosts[behind].host))
 	case known >= 0 && p.hosts[c.awaitedHosts[known].host] == nil:
 		return fmt.Sprintf("; %s took part, and was removed from the cluster", p.name(c.awaitedHosts[known].host))
 	case known >= 0:

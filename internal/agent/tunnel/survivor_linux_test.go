@@ -1,0 +1,153 @@
+package tunnel_test
+
+import (
+	"fmt"
+	"net"
+	"os"
+	"path/filepath"
+	"strconv"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/shufflefair/shufflefair/client"
+	"github.com/shufflefair/shufflefair/internal/agent"
+	"github.com/shufflefair/shufflefair/internal/agent/tunnel"
+	"github.com/shufflefair/shufflefair/internal/lab/fault"
+	"github.com/shufflefair/shufflefair/internal/sys/testenv"
+)
+
+// survivor returns the process that the agent of h0 has started.
+func (b *testbed) survivor() *os.Process {
+	b.Helper()
+	want := fmt.Sprintf("%s\x00%d\x00", agent.SurvivorName, b.AgentPID(0))
+	for ; b.ctx.Err() == nil; time.Sleep(10 * time.Millisecond) {
+		for _, path := range must(filepath.Glob("/proc/[0-9]*/cmdline")) {
+			if line, _ := os.ReadFile(path); string(line) == want {
+				return must(os.FindProcess(must(strconv.Atoi(filepath.Base(filepath.Dir(path))))))
+			}
+		}
+	}
+	b.Fatal("the agent has no survivor")
+	return nil
+}
+
+// pause returns the function that kills the paused agent of h0, and starts the next.
+func (b *testbed) pause() (replace func()) {
+	resume := must(b.Inject(b.ctx, fault.PauseAgent, 0))
+	time.Sleep(200 * time.Millisecond) // All of the agent's threads stop.
+	return func() {
+		b.restart(0)
+		b.check(resume())
+	}
+}
+
+func (b *testbed) expectCompletes(cf client.Coflow) {
+	b.Helper()
+	if got := b.sealedState(cf, time.Minute); got.State != client.Complete {
+		b.Errorf("coflow %d is %v: %s", cf.ID, got.State, got.Reason)
+	}
+}
+
+func TestAnUnreadMoveFailsItsCoflowAndNoOther(t *testing.T) {
+	t.Parallel()
+	b := newPoolbed(t, 0)
+	left, untouched := b.register(), b.register()
+	near, _ := b.dial(1, left)
+	b.orderAt(tunnel.OpMove, b.coflow, 1) // The coflow has a tally here, and that is settled.
+	b.orderAt(tunnel.OpPark, client.Coflow{}, 1)
+	time.Sleep(time.Second) // Both bindings end.
+	replace := b.pause()
+	b.orderAt(tunnel.OpMove, b.coflow, 1)
+	must(near.Write([]byte{1}))
+	replace()
+	b.restart(0) // The next agent has recorded what it was left.
+	b.expectLoss()
+	b.expectCompletes(left)
+	b.expectCompletes(untouched)
+}
+
+// fill sends orders that do nothing, until the paused agent's socket is full and more wait in the owner's.
+func (b poolbed) fill() {
+	for range 8000 {
+		b.check(b.pool.Send(tunnel.Order{Op: tunnel.OpPark, ID: 2, Host: "a name that only takes up some room"}))
+	}
+}
+
+func TestAMoveThatIsStillInItsOwnersSocketIsNotMissed(t *testing.T) {
+	testenv.Long(t)
+	t.Parallel()
+	b := newPoolbed(t, 0)
+	untouched := b.register()
+	var replace func()
+	cf, _ := b.uploadUnread(func() {
+		replace = b.pause()
+		b.fill()
+	})
+	replace()
+	b.coflow = cf
+	b.expectLoss()
+	b.expectCompletes(untouched)
+}
+
+func TestAPoolThatHasClosedCastsNoDoubt(t *testing.T) {
+	t.Parallel()
+	b := newPoolbed(t, 0)
+	earlier := b.register()
+	near, _ := b.dial(1, earlier)
+	b.park(1, earlier)
+	b.pool.Close()
+	b.expectReset("the client", near)
+	b.check(b.survivor().Kill())
+	b.restart(0)
+	b.expectCompletes(b.coflow)
+}
+
+func TestAKillFailsNoCoflowWhosePortsAreIdle(t *testing.T) {
+	t.Parallel()
+	b := newPoolbed(t, 0)
+	used := b.open(b.request())
+	near, far := b.connect(used, b.target)
+	b.finishWell(used, near, far)
+	b.open(b.request())
+	b.order(tunnel.OpOpen, 1, b.coflow)
+	b.next(tunnel.Listening, 1, "")
+	b.restart(0)
+	b.expectCompletes(b.coflow)
+}
+
+func TestAnIdlePortExcusesNoOtherConnection(t *testing.T) {
+	t.Parallel()
+	b := newTestbed(t)
+	b.abandonUpload()
+	b.openOnce()
+	b.restart(0)
+	b.restart(0) // The port is settled once, and not again.
+	b.expectLoss()
+}
+
+func TestWithoutItsSurvivorAPortFailsItsCoflow(t *testing.T) {
+	t.Parallel()
+	b := newTestbed(t)
+	entrance := b.openOnce()
+	survivor := b.survivor()
+	replace := b.pause()
+	must(b.own(must(net.Dial("tcp", entrance.Address))).Write([]byte("hello")))
+	b.check(survivor.Kill())
+	replace()
+	b.expectLoss()
+}
+
+func TestAPortClosesWhileTheSurvivorHasItsCopy(t *testing.T) {
+	t.Parallel()
+	b := newTestbed(t)
+	entrance := b.open(b.request())
+	survivor := b.survivor()
+	b.check(survivor.Signal(syscall.SIGSTOP))
+	defer survivor.Kill()
+	b.complete()
+	if conn, err := net.DialTimeout("tcp", entrance.Address, time.Second); err == nil {
+		conn.Close()
+		t.Error("the port still takes connections")
+	}
+}

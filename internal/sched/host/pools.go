@@ -1,0 +1,68 @@
+package host
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/shufflefair/shufflefair/internal/coflow"
+)
+
+// FallBehind says that a tenant's program has given orders which the agent has yet to read, and which may open connections
+// in any of the tenant's coflows. Until DrawLevel has undone each call, the host's reports answer none of that tenant's seals.
+func (h *Host) FallBehind(tenant coflow.Tenant) {
+	if h.behind == nil {
+		h.behind = map[coflow.Tenant]int{}
+	}
+	h.behind[tenant]++
+}
+
+// DrawLevel undoes one FallBehind.
+func (h *Host) DrawLevel(now coflow.Time, tenant coflow.Tenant) {
+	h.behind[tenant]--
+	if h.behind[tenant] <= 0 {
+		delete(h.behind, tenant)
+		h.reportBy(h.pace.Urgent(now))
+	}
+}
+
+// HoldForOrder is Hold for an order, which may have been given before a seal that the host has heard of since.
+func (h *Host) HoldForOrder(now coflow.Time, t coflow.Ticket) error {
+	c := h.coflowFor(now, t)
+	if c.state.Ended() || !c.sealedBehind || h.behind[t.Tenant] == 0 {
+		return h.Hold(now, t)
+	}
+	c.holds++
+	h.markRankChanged(now, c)
+	return nil
+}
+
+func (h *Host) tenantsBehind() []coflow.Tenant {
+	if len(h.behind) == 0 {
+		return nil
+	}
+	return slices.Sorted(maps.Keys(h.behind))
+}
+
+// TallyOf returns the present state of the tally that counts a connection, if the connection is at stake.
+func (h *Host) TallyOf(c *Connection) (_ SavedTally, atStake bool) {
+	if !c.AtStake() {
+		return SavedTally{}, false
+	}
+	return SavedTally{h.life, c.tally.CoflowTally}, true
+}
+
+// SettlePorts ends ports of a dead agent that are known to have held no connection. Each is given as a state of its tally
+// that counts all connections which were taken from it. No port may be given twice, even to another agent.
+func (h *Host) SettlePorts(now coflow.Time, ports []SavedTally) {
+	h.RestoreTallies(now, ports, h.recordsBegin)
+	for _, port := range ports {
+		if port.Life.Differs(h.life) {
+			continue
+		}
+		if tally := h.keepTally(h.coflowOf(now, port.Coflow), port.CoflowTally); tally != nil {
+			tally.Over++
+			tally.Unused++
+			h.tallyChanged(tally)
+		}
+	}
+}
