@@ -11,6 +11,7 @@ import (
 	"net/http"
 	"slices"
 	"strconv"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -315,6 +316,9 @@ func (r *router) retryInterceptor(call connect.UnaryFunc) connect.UnaryFunc {
 	return func(ctx context.Context, request connect.AnyRequest) (answer connect.AnyResponse, err error) {
 		if _, err := encode(request.Any().(proto.Message)); err != nil {
 			return nil, err
+		}
+		if !strings.HasPrefix(request.Spec().Procedure, "/"+apiv1.CoflowServiceName+"/") {
+			request.Header().Set(apiv1.CallHeader, fmt.Sprintf("%x-%x", rand.Uint64(), rand.Uint64()))
 		}
 		generation := r.adminGeneration.Load()
 		err = r.retry(ctx, func(to route) error {

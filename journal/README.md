@@ -204,6 +204,7 @@ Each entry says how one bug showed, what caused it, how it was fixed and which t
 - 2027-01-05 [New secrets were not synced (D11)](new-secrets-were-not-synced.md)
 - 2027-01-05 [An old ID named a new coflow (X22, C30)](an-old-id-named-a-new-coflow.md)
 - 2027-01-05 [A stray ticket led a restarted agent out of its life (X30)](a-stray-ticket-led-a-restarted-agent-away.md)
+- 2027-01-05 [An administrator's repeated call took effect twice (C31, C32)](a-repeated-call-took-effect-twice.md)
 
 ### Identity and security
 

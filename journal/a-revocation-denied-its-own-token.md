@@ -6,7 +6,7 @@
 
 **Cause.** By reading: the client repeats a call whose answer is lost, as it is at a change of leader. If the first copy has taken effect, the second finds no such token.
 
-**Fix.** A token on the list of revoked ones, where it stays until its tickets have expired, counts as revoked. The repeat of `host remove`, `tenant remove` or the withdrawal of an invitation can still say "not found". The removal has then taken effect.
+**Fix.** A token on the list of revoked ones, where it stays until its tickets have expired, counts as revoked. The repeat of `host remove`, `tenant remove` or the withdrawal of an invitation was [mended later](a-repeated-call-took-effect-twice.md).
 
 **Cost.** None.
 

@@ -18,8 +18,30 @@ import (
 
 type adminService struct{ *Coordinator }
 
-// applyChange makes an administrator's change, and logs it.
+// applyChange makes an administrator's change, unless an earlier copy of the call has.
 func (s adminService) applyChange(ctx context.Context, what string, edit func(*registry.Setup, *registry.Configure) error) (*registry.Setup, error) {
+	return s.applyCopy(ctx, what, "", func(old *registry.Setup, change *registry.Configure) error {
+		if _, done := old.Call(callOf(ctx).id); done {
+			return nil
+		}
+		return edit(old, change)
+	})
+}
+
+// addToken is applyChange for a call that makes a token. Nobody has heard the token that an earlier copy made, so edit is
+// given a test for that one, and must drop it.
+func (s adminService) addToken(ctx context.Context, what string, token trust.TokenHash,
+	edit func(old *registry.Setup, change *registry.Configure, unheard func(registry.TokenHash) bool) error,
+) error {
+	_, err := s.applyCopy(ctx, what+" "+token.ID(), token.ID(), func(old *registry.Setup, change *registry.Configure) error {
+		earlier, _ := old.Call(callOf(ctx).id)
+		return edit(old, change, func(t registry.TokenHash) bool { return trust.TokenHash(t).ID() == earlier.Token })
+	})
+	return err
+}
+
+// applyCopy makes the change that one copy of a call asks for, remembers the call with the token that it makes, and logs it.
+func (s adminService) applyCopy(ctx context.Context, what, token string, edit func(*registry.Setup, *registry.Configure) error) (*registry.Setup, error) {
 	call := callOf(ctx)
 	if err := call.raiseGeneration(ctx); err != nil {
 		return nil, err
@@ -27,6 +49,9 @@ func (s adminService) applyChange(ctx context.Context, what string, edit func(*r
 	setup, err := call.term.reconfigure(ctx, func(old *registry.Setup, change *registry.Configure) error {
 		if err := call.checkGeneration(old); err != nil {
 			return err
+		}
+		if call.id != 0 {
+			change.Calls = []registry.AdminCall{{ID: call.id, Token: token}}
 		}
 		return edit(old, change)
 	})
@@ -110,10 +135,8 @@ func withoutOwnModes(hosts []registry.Host) (changed []registry.Host) {
 }
 
 func (s adminService) PutTenant(ctx context.Context, request *apiv1.PutTenantRequest) (*apiv1.PutTenantResponse, error) {
-	var t registry.Tenant
 	setup, err := s.applyChange(ctx, "set tenant "+request.Name, func(old *registry.Setup, change *registry.Configure) error {
-		var known bool
-		t, known = old.TenantNamed(request.Name)
+		t, known := old.TenantNamed(request.Name)
 		if !known {
 			if err := trust.CheckName(request.Name); err != nil {
 				return invalid("tenant: %v", err)
@@ -128,6 +151,10 @@ func (s adminService) PutTenant(ctx context.Context, request *apiv1.PutTenantReq
 	})
 	if err != nil {
 		return nil, err
+	}
+	t, err := tenantNamed(setup, request.Name)
+	if err != nil {
+		return nil, fmt.Errorf("the tenant was set, and has been removed since: %w", err)
 	}
 	return &apiv1.PutTenantResponse{Tenant: s.showTenant(setup, t)}, nil
 }
@@ -159,16 +186,16 @@ func (s adminService) CreateToken(ctx context.Context, request *apiv1.CreateToke
 	}
 	token := trust.NewToken()
 	hash := trust.HashToken(token)
-	_, err := s.applyChange(ctx, "created token "+hash.ID(), func(old *registry.Setup, change *registry.Configure) error {
+	err := s.addToken(ctx, "created token", hash, func(old *registry.Setup, change *registry.Configure, unheard func(registry.TokenHash) bool) error {
 		if life != 0 {
 			change.Expiries = new(append(liveExpiries(old), registry.Expiry{Token: hash, At: time.Now().Add(life).Unix()}))
 		}
 		if request.Admin {
-			change.Admins = append(withoutExpired(old, old.Admins), hash)
+			change.Admins = append(slices.DeleteFunc(withoutExpired(old, old.Admins), unheard), hash)
 			return nil
 		}
 		t, err := tenantNamed(old, request.Tenant)
-		t.Tokens = append(withoutExpired(old, t.Tokens), hash)
+		t.Tokens = append(slices.DeleteFunc(withoutExpired(old, t.Tokens), unheard), hash)
 		change.Tenants = []registry.Tenant{t}
 		return err
 	})
@@ -202,7 +229,7 @@ func (s adminService) RevokeToken(ctx context.Context, request *apiv1.RevokeToke
 			return nil
 		}
 		if slices.ContainsFunc(old.Revoked, func(e registry.Expiry) bool { return trust.TokenHash(e.Token).ID() == request.Id }) {
-			return nil // The client repeats a call whose answer was lost, as at a change of leader.
+			return nil // It has been revoked already.
 		}
 		return fmt.Errorf("%w: no token has that id; `shufflefair token list` shows them", registry.ErrNotFound)
 	})
@@ -239,25 +266,27 @@ func (s adminService) PutHost(ctx context.Context, request *apiv1.PutHostRequest
 			return nil, invalid("host: %v", err)
 		}
 	}
-	var changed []registry.Host
 	names := append([]string{request.Name}, request.MoreNames...)
-	_, err := s.applyChange(ctx, "set "+someHosts(names), func(old *registry.Setup, change *registry.Configure) error {
+	setup, err := s.applyChange(ctx, "set "+someHosts(names), func(old *registry.Setup, change *registry.Configure) error {
 		for _, name := range names {
 			h, err := updatedHost(old, name, request)
 			if err != nil {
 				return err
 			}
-			changed = append(changed, h)
+			change.Hosts = append(change.Hosts, h)
 		}
-		change.Hosts = changed
 		return nil
 	})
 	if err != nil {
 		return nil, err
 	}
 	views := s.hostViews()
-	shown := make([]*apiv1.Host, len(changed))
-	for i, h := range changed {
+	shown := make([]*apiv1.Host, len(names))
+	for i, name := range names {
+		h, err := hostNamed(setup, name)
+		if err != nil {
+			return nil, fmt.Errorf("the host was set, and has been removed since: %w", err)
+		}
 		shown[i] = s.showHost(h, views[h.ID])
 	}
 	return &apiv1.PutHostResponse{Host: shown[0], MoreHosts: shown[1:]}, nil

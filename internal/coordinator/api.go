@@ -62,6 +62,7 @@ type call struct {
 	term        *term           // nil if a member that does not lead answers
 	token       trust.TokenHash // the caller's. Join checks it itself.
 	generation  *uint64         // of an administrator's call, if it carries one
+	id          uint64          // shared by all copies of an administrator's call, or 0
 	provisional bool            // A registration may be answered before it is durable.
 }
 

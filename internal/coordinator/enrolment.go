@@ -40,8 +40,9 @@ func (s enrolmentService) Invite(ctx context.Context, request *apiv1.InviteReque
 	}
 	token := trust.NewToken()
 	hash := trust.HashToken(token)
-	_, err := s.applyChange(ctx, "created join token "+hash.ID(), func(old *registry.Setup, change *registry.Configure) error {
-		change.Invited = new(append(unexpired(old), registry.Invitation{Token: hash, Host: request.Host, Expires: time.Now().Add(life).Unix()}))
+	err := s.addToken(ctx, "created join token", hash, func(old *registry.Setup, change *registry.Configure, unheard func(registry.TokenHash) bool) error {
+		kept := slices.DeleteFunc(unexpired(old), func(i registry.Invitation) bool { return unheard(i.Token) })
+		change.Invited = new(append(kept, registry.Invitation{Token: hash, Host: request.Host, Expires: time.Now().Add(life).Unix()}))
 		return nil
 	})
 	return &apiv1.InviteResponse{Token: token, Id: hash.ID()}, err

@@ -38,6 +38,9 @@ func (s membershipService) AddMember(ctx context.Context, request *apiv1.AddMemb
 	if err := s.listMember(ctx, m.Name, newcomer.AgentsAddress, "is adding member "+m.Name); err != nil {
 		return nil, err
 	}
+	if !slices.ContainsFunc(s.Setup().Added, func(listed registry.Member) bool { return listed.Name == m.Name }) {
+		return nil, fmt.Errorf("%w: %s has been removed since this call began", replica.ErrRefused, m.Name)
+	}
 	return &apiv1.AddMemberResponse{}, s.replica.Add(ctx, m)
 }
 
@@ -58,9 +61,14 @@ func (s membershipService) checkListed(name string) error {
 }
 
 func (s membershipService) RemoveMember(ctx context.Context, request *apiv1.RemoveMemberRequest) (*apiv1.RemoveMemberResponse, error) {
-	if err := callOf(ctx).raiseGeneration(ctx); err != nil {
+	call := callOf(ctx)
+	if err := call.raiseGeneration(ctx); err != nil {
 		return nil, err
 	}
+	if _, done := s.Setup().Call(call.id); done { // The member may have been added again since.
+		return &apiv1.RemoveMemberResponse{}, nil
+	}
+	ctx = context.WithValue(call.term.ctx, callKey{}, call) // If the caller gives up between the two steps, agents would dial the member for ever.
 	if err := s.replica.Remove(ctx, request.Name); err != nil {
 		return nil, err
 	}

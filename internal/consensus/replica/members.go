@@ -71,6 +71,9 @@ func (r *Replica) Add(ctx context.Context, m Member) error {
 		if err := r.writable(); err != nil {
 			return err
 		}
+		if !consensus.Includes(r.roster().Everyone(), m.Name) {
+			break // It will never catch up, and its vote is refused.
+		}
 	}
 	return r.reconfigure(ctx, consensus.Change{Member: m, Suffrage: consensus.Voter})
 }
@@ -136,6 +139,8 @@ func (r *Replica) proposeChange(node *consensus.Node, now time.Duration, change 
 	switch {
 	case votes && change.Suffrage == consensus.Learner: // The member only changes its address, and keeps its vote.
 		change.Suffrage = consensus.Voter
+	case change.Suffrage == consensus.Voter && !consensus.Includes(node.Roster().Everyone(), change.Name):
+		return fmt.Errorf("%w: %s was removed while it was catching up", ErrRefused, change.Name)
 	case votes && change.Suffrage == consensus.Removed && len(voters) == 1:
 		return fmt.Errorf("%w: %s is the last member", ErrRefused, change.Name)
 	}

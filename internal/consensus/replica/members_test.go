@@ -2,6 +2,7 @@ package replica
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"testing"
 	"time"
@@ -160,6 +161,24 @@ func FuzzReadBackup(f *testing.F) {
 	f.Fuzz(func(t *testing.T, backup []byte) {
 		if _, state, err := readBackup(backup, "test"); err == nil && !bytes.HasSuffix(backup, state) {
 			t.Fatalf("invented the state %q", state)
+		}
+	})
+}
+
+// C32. The call that adds a member may outlast its caller's patience.
+func TestAMemberThatIsRemovedWhileItCatchesUpGetsNoVote(t *testing.T) {
+	withLeader(t, 3, func(c *cluster, leader *node, _ []*node) {
+		fresh := c.configure()
+		fresh.cfg.BeforeWrite = func() error { return errors.New("the disk is full") }
+		c.start(fresh)
+		ctx, cancel := context.WithTimeout(c.Context(), time.Minute)
+		defer cancel()
+		added := make(chan error, 1)
+		go func() { added <- leader.Add(ctx, fresh.member()) }()
+		c.within(10*time.Second, "a learner", func() bool { return len(leader.Roster()) == 4 })
+		c.must(leader.Remove(c.Context(), fresh.cfg.Name))
+		if err := <-added; !errors.Is(err, ErrRefused) || len(leader.Roster()) != 3 {
+			c.Fatalf("adding it ended with %v, and the members are %v", err, leader.Roster())
 		}
 	})
 }

@@ -53,6 +53,15 @@ type Member struct {
 	Agents string // where agents dial it
 }
 
+// An AdminCall is an administrator's call that has taken effect, and may be repeated because its answer was lost.
+type AdminCall struct {
+	ID    uint64
+	Token string // the ID of the token that it made, if any
+}
+
+// maxCalls is how many of the latest AdminCalls a setup keeps.
+const maxCalls = 1024
+
 // A Setup is all that the operator has set. A Configure makes a new one, and never changes the old.
 type Setup struct {
 	Revision   uint64 // how many Configure commands have been applied
@@ -69,6 +78,7 @@ type Setup struct {
 	Expiries   []Expiry
 	Revoked    []Expiry // the tokens that have been revoked, each until the last ticket that it got has expired
 	Issuers    []Issuer
+	Calls      []AdminCall // oldest first
 
 	// These are the IDs of removed tenants and hosts. They are never used again, since tickets and certificates still name them.
 	FormerTenants []coflow.Tenant
@@ -123,6 +133,16 @@ func (s *Setup) NextHost() coflow.Host {
 	return max(unused(s.Hosts, s.FormerHosts), coflow.Host(s.Era))
 }
 
+// Call returns the latest copy of an administrator's call that has taken effect.
+func (s *Setup) Call(id uint64) (AdminCall, bool) {
+	for _, c := range slices.Backward(s.Calls) {
+		if c.ID == id {
+			return c, true
+		}
+	}
+	return AdminCall{}, false
+}
+
 // Caller says whose token has this hash.
 func (s *Setup) Caller(token TokenHash) (Caller, bool) {
 	by, known := s.callers[token]
@@ -171,6 +191,7 @@ type Configure struct {
 	Expiries *[]Expiry
 	Revoked  *[]Expiry
 	Issuers  *[]Issuer
+	Calls    []AdminCall // added
 
 	Tenants       []Tenant // added, or replaced by ID
 	Hosts         []Host   // likewise
@@ -232,6 +253,10 @@ func (s *Setup) with(c Configure) (*Setup, error) {
 	next.Added = *cmp.Or(c.Added, &s.Added)
 	next.Expiries = *cmp.Or(c.Expiries, &s.Expiries)
 	next.Issuers = *cmp.Or(c.Issuers, &s.Issuers)
+	if len(c.Calls) > 0 {
+		next.Calls = slices.Concat(s.Calls, c.Calls)
+		next.Calls = next.Calls[max(0, len(next.Calls)-maxCalls):]
+	}
 	if len(c.Admins) > 0 {
 		next.Admins = c.Admins
 	}

@@ -10,3 +10,6 @@ const MaxRequest = 1 << 20
 // GenerationHeader carries the generation of an administrator's call, and in a refusal the cluster's. A call that changes the
 // cluster is refused if its generation is lower than one that the leader has seen. So a late copy of it undoes nothing.
 const GenerationHeader = "Shufflefair-Generation"
+
+// CallHeader carries a random text that all copies of one administrator's call share, so that it takes effect only once.
+const CallHeader = "Shufflefair-Call"
