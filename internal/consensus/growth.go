@@ -88,7 +88,34 @@ func (n *Node) checkRival(m Message) error {
 	}
 	switch m.Raft.GetType() {
 	case raftpb.MsgApp, raftpb.MsgHeartbeat, raftpb.MsgSnap:
-		return fmt.Errorf("it has run alone on an old or empty disk, while %s leads the cluster: stop it, empty its data directory, and list every member in its configuration", m.From.Name)
+		return fmt.Errorf("%s leads the cluster", m.From.Name)
 	}
 	return nil
+}
+
+// Disown halts a member that was wrong to start alone, as the evidence shows. Its log is not the cluster's, so it also
+// stops answering: another member's guard could copy that log.
+func (n *Node) Disown(evidence error) {
+	if n.disowned == nil {
+		if n.leading != nil {
+			n.stopLeading()
+		}
+		n.disowned = fmt.Errorf("it has started alone on an old or empty disk, but %w: stop it, empty its data directory, and list every member in its configuration", evidence)
+		n.Halt(n.disowned)
+	}
+}
+
+// Disowned returns why the member's log must not be used again, or nil.
+func (n *Node) Disowned() error { return n.disowned }
+
+// withoutStrays drops the answers of members that have gone on alone from an old or empty disk, and do not know it yet.
+// Such a member lacks a committed change of members, which only it could have made, and yet it takes part or its log is ahead.
+func withoutStrays(self Answer, heard []Answer) []Answer {
+	all := append(slices.Clone(heard), self)
+	return slices.DeleteFunc(heard, func(a Answer) bool {
+		alone := len(a.Latest.Voters) == 1 && a.Latest.Voters[0].Name == a.Name
+		return alone && slices.ContainsFunc(all, func(other Answer) bool {
+			return other.RosterIndex > a.Latest.Index && (a.CaughtUp || other.Last.Before(a.Last))
+		})
+	})
 }

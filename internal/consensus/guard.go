@@ -116,7 +116,7 @@ func (n *Node) proveHorizon() (horizon, error) {
 	self := n.describe()
 	// Another member may have counted this one's old acknowledgements, and then restarted and lost its disk. So only the
 	// answers to inquiries that left after the last restart was seen are sure to reflect what that member committed.
-	heard := g.heard(n.now, g.restartSeen)
+	heard := withoutStrays(self, g.heard(n.now, g.restartSeen))
 	h, err := horizonFrom(self, heard, g.began)
 	if err == nil {
 		err = cmp.Or(n.checkGrowth(self, heard, h), n.checkLostEnd(heard))
@@ -230,7 +230,7 @@ func (n *Node) fetch() {
 	if n.now < g.fetchAt {
 		return
 	}
-	source := newestOf(Answer{}, g.heard(n.now, g.restartSeen))
+	source := newestOf(Answer{}, withoutStrays(n.describe(), g.heard(n.now, g.restartSeen)))
 	if source.Last.Before(g.horizon.last) {
 		return
 	}

@@ -24,6 +24,7 @@ type Answer struct {
 	Asked       coflow.Time // the inquiry's
 	Incarnation uint64
 	Latest      Roster // as of the sender's last entry, whereas Members are those known to be committed
+	RosterIndex uint64 // of the entry that made Members, or 0
 
 	Nonce  Nonce           // The asker cites this if it gives a shutdown notice.
 	Notice *ShutdownNotice // of the asker's previous run, or of its present one
@@ -45,7 +46,7 @@ func (n *Node) answer(from *peer, m Message) {
 }
 
 func (n *Node) describe() Answer {
-	return Answer{Status: n.Status(), Incarnation: n.cfg.Incarnation, Latest: n.log.latest}
+	return Answer{Status: n.Status(), Incarnation: n.cfg.Incarnation, Latest: n.log.latest, RosterIndex: n.log.roster.Index}
 }
 
 // A poll asks some members again and again, and keeps their latest answers. Its times are on the monotonic clock.

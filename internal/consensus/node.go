@@ -49,6 +49,7 @@ type Node struct {
 	memo       Memo
 	memoRoster Roster     // the roster that reviseMemo saw last
 	loneStart  *loneStart // nil unless this run began as the only voter
+	disowned   error      // see Disown
 
 	peers     map[uint64]*peer // whoever has been heard from, by RaftID
 	applied   uint64           // the last index that Output has handed over
@@ -118,7 +119,7 @@ func (n *Node) Tick(now coflow.Time) {
 // Receive takes a message from another member.
 func (n *Node) Receive(now coflow.Time, m Message) {
 	n.setTime(now)
-	if m.ReplyTo != 0 && m.ReplyTo != n.cfg.Incarnation {
+	if m.ReplyTo != 0 && m.ReplyTo != n.cfg.Incarnation || n.disowned != nil {
 		return
 	}
 	from := n.peer(m.From)
@@ -294,7 +295,7 @@ func (n *Node) Halt(reason error) {
 
 func (n *Node) receiveRaft(from *peer, m Message) {
 	if err := n.checkRival(m); err != nil {
-		n.Halt(err)
+		n.Disown(err)
 		return
 	}
 	kind := m.Raft.GetType()

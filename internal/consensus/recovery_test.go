@@ -450,3 +450,31 @@ func TestAShutdownNoticeDoesNotOutliveTheNextRun(t *testing.T) {
 		})
 	}
 }
+
+// C34. A leader stops gracefully with entries that only it has, and returns with an empty disk while the third is away.
+func TestAWipedLeaderDoesNotWaitForEntriesThatItNeverCommitted(t *testing.T) {
+	err := play(3, 0, func(w *world) {
+		members := w.byRole()
+		leader := members[0]
+		w.cut(members[2])
+		w.put()
+		w.intercept = func(m *consensus.Message) time.Duration {
+			if m.Raft.GetType() == raftpb.MsgApp {
+				return -1
+			}
+			return 0
+		}
+		w.offer()
+		w.wait(10 * time.Millisecond)
+		w.leave(leader)
+		w.intercept = nil
+		leader.ReplaceDisk(raftsim.Disk{})
+		leader.Start()
+		w.put()
+		clear(w.side)
+		w.converge()
+	})
+	if err != nil {
+		t.Error(err)
+	}
+}

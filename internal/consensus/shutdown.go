@@ -107,6 +107,7 @@ func (n *Node) awaitNoticeExpiry(heard []Answer) error {
 type shutdown struct {
 	poll
 	began     coflow.Time
+	last      Position        // covers all that others may rely on this member for
 	wall      time.Time       // the wall time at began
 	witnesses []Answer        // nil until they are chosen
 	notice    *ShutdownNotice // nil until the disk names the witnesses
@@ -117,12 +118,17 @@ func (n *Node) Leave(now coflow.Time, wall time.Time) {
 	n.setTime(now)
 	voters := n.log.roster.Voters
 	needed := n.Problem() == nil && !n.log.changing() && len(voters) > 2
+	last := n.log.last
 	if n.leading != nil {
+		// Only the leader itself has counted its copies of its own term's entries, and it will commit no more of them.
+		if committed := n.log.position(n.log.state.Commit); committed.Term == n.log.state.Term {
+			last = committed
+		}
 		n.stopLeading()
 	}
 	n.Halt(errStopped)
 	if needed {
-		n.shutdown = &shutdown{poll: poll{members: voters, askAt: now}, began: now, wall: wall}
+		n.shutdown = &shutdown{poll: poll{members: voters, askAt: now}, last: last, began: now, wall: wall}
 		n.tickShutdown()
 	}
 }
@@ -171,7 +177,7 @@ func (n *Node) chooseWitnesses(heard []Answer) {
 	n.log.whenDurable(func() {
 		s.askAt = n.now
 		s.notice = &ShutdownNotice{
-			Incarnation: n.cfg.Incarnation, Term: n.log.state.Term, Last: n.log.last, Roster: n.log.roster.Index, Witnesses: witnesses,
+			Incarnation: n.cfg.Incarnation, Term: n.log.state.Term, Last: s.last, Roster: n.log.roster.Index, Witnesses: witnesses,
 		}
 	})
 }

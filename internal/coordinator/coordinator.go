@@ -66,6 +66,7 @@ type Coordinator struct {
 	opened  chan struct{} // closed once replica is set
 
 	formed      formedNote
+	growth      growth
 	state       *stateMachine
 	replica     *replica.Replica
 	agentServer *control.Server
@@ -113,7 +114,7 @@ func Start(node *config.Node[config.Coordinator], options Options) (*Coordinator
 	c.current.Store(&termSlot{replaced: make(chan struct{})})
 	c.agentServer = control.NewServer(control.ServerConfig{
 		TLS: node.Trust.ServerTLS(trust.Agent), Log: c.log,
-		Identify: c.identifyAgent, OnReports: c.takeReports, OnHello: c.takeHello, Directory: c.directory,
+		Identify: c.identifyAgent, OnReports: c.takeReports, OnHello: c.takeHello, OnGrowth: c.takeGrowth, Directory: c.directory,
 	})
 	c.formed = findFormedNote(node.Paths.Credentials)
 	c.state = newStateMachine(c.reconfigured, c.stop)

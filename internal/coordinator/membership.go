@@ -34,6 +34,7 @@ func (s membershipService) AddMember(ctx context.Context, request *apiv1.AddMemb
 	if err := s.checkListed(m.Name); err != nil {
 		return nil, err
 	}
+	s.beginGrowing()
 	// Agents must be able to find the new member before it can be elected.
 	if err := s.listMember(ctx, m.Name, newcomer.AgentsAddress, "is adding member "+m.Name); err != nil {
 		return nil, err

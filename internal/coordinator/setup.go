@@ -153,10 +153,15 @@ func (t *term) expireHosts(absences *registry.Absences) {
 	}
 }
 
+func versionOf(s *registry.Setup) wire.SetupVersion {
+	return wire.SetupVersion{Epoch: s.Epoch, Revision: s.Revision}
+}
+
 func (c *Coordinator) directory() wire.Directory {
 	s := c.Setup()
-	d := wire.Directory{RevokedTenants: s.FormerTenants, Version: wire.SetupVersion{Epoch: s.Epoch, Revision: s.Revision}, Settings: s.Settings}
+	d := wire.Directory{RevokedTenants: s.FormerTenants, Version: versionOf(s), Settings: s.Settings}
 	d.Life = s.Life()
+	d.Growth = c.proveGrowth(s)
 	for _, e := range s.Revoked {
 		d.RevokedTokens = append(d.RevokedTokens, trust.TokenHash(e.Token).Mark())
 	}

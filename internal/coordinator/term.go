@@ -76,6 +76,9 @@ type plannerTask func(*plan.Planner, coflow.Time)
 // lead runs one term, and returns when the term has ended.
 func (c *Coordinator) lead(ctx context.Context, number uint64) {
 	<-c.opened
+	if !c.mayLead() {
+		return
+	}
 	t := &term{Coordinator: c, ctx: ctx, number: number, began: clock.Now(), endings: make(chan struct{}, maxEndings)}
 	t.wakePlanner = make(chan struct{}, 1)
 	t.checks.pacer = clock.Pacer{Gap: checkGap, Burst: checkBurst}

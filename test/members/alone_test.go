@@ -75,15 +75,100 @@ func TestAnEmptyDiskOfAOnceLoneMemberMakesNoSecondCluster(t *testing.T) {
 	})
 }
 
-// Nothing on such a machine differs from one that must start alone.
+// Nothing on such a machine differs from one that must start alone. But a client that has seen the others is still running.
 func TestAFounderThatLosesEveryTraceOfTheOthersMakesNoSecondCluster(t *testing.T) {
+	emptyTheFounder(t, loseEveryTrace)
+}
+
+// The same, and nobody who has seen the others can reach it.
+func TestAFounderThatNobodyTellsOfTheOthersMakesNoSecondCluster(t *testing.T) {
 	if testenv.ExpectedToFail(t, testenv.Bug{ID: "C21", Symptom: "c0 alone acknowledged|c0 denies|c0 acknowledged|c0 says", Sometimes: true}) {
 		return
 	}
 	emptyTheFounder(t, func(s *site, first []byte) {
-		s.must(os.WriteFile(s.config("c0"), first, 0o600))
-		s.must(os.Remove(filepath.Join(s.home("c0"), "roster.json")))
+		loseEveryTrace(s, first)
+		s.closeClients()
 	})
+}
+
+func loseEveryTrace(s *site, firstConfig []byte) {
+	s.must(os.WriteFile(s.config("c0"), firstConfig, 0o600))
+	s.must(os.Remove(filepath.Join(s.home("c0"), "roster.json")))
+}
+
+// The founder is rolled back whole, and the other members are paused. Only the agents know better. They reach it once it leads.
+func TestAgentsStopAFounderThatWasRolledBackAndKeepTheirCoflows(t *testing.T) {
+	for _, disk := range []string{"old", "empty"} {
+		t.Run(disk, func(t *testing.T) {
+			t.Parallel()
+			s := newSite(t, 1, 2)
+			s.start("c0", "h0", "h1")
+			s.run("doctor", "--wait", "20s")
+			first := s.read(s.config("c0"))
+			rewind := s.copyDisk("c0")
+			s.describeNewcomers(s.config("c0"), "c1", "c2")
+			s.start("c1", "c2")
+			s.add("c1")
+			s.add("c2")
+			s.awaitHealth(3)
+			for _, file := range s.agentStates() {
+				if !eventually(30*time.Second, func() bool { return strings.Contains(string(s.read(file)), s.address("c2", agentsPort)) }) {
+					t.Fatalf("%s does not name c2", file)
+				}
+			}
+			s.kill("c0")
+			ads := s.connect("ads", "c1", "c2")
+			cf := s.register(ads, "under way")
+			s.must(s.transfer(s.within(10*time.Second), ads, cf, "bytes"))
+
+			rewind()
+			if disk == "empty" {
+				s.must(os.RemoveAll(s.disk("c0")))
+			}
+			loseEveryTrace(s, first)
+			s.signal(syscall.SIGSTOP, "c1", "c2", "h0", "h1")
+			terms := strings.Count(s.log("c0"), "msg=leading")
+			s.start("c0")
+			eventually(30*time.Second, func() bool { return strings.Count(s.log("c0"), "msg=leading") > terms })
+			s.signal(syscall.SIGCONT, "h0", "h1")
+			if !eventually(30*time.Second, func() bool { _, err := os.Stat(filepath.Join(s.disk("c0"), "disowned")); return err == nil }) {
+				t.Error("c0 goes on alone")
+			}
+			if taken, err := s.connect("search", "c0").Register(s.within(time.Second), client.Registration{}); err == nil {
+				t.Errorf("c0 acknowledged coflow %d", taken.ID)
+			}
+			s.kill("c0")
+			s.start("c0")
+			if !eventually(10*time.Second, func() bool { return strings.Contains(s.log("c0"), "in an earlier run") }) {
+				t.Error("c0 starts again")
+			}
+			s.signal(syscall.SIGCONT, "c1", "c2")
+			if _, err := ads.SealAndWait(s.within(20*time.Second), cf.ID, client.FirstFlows(1)); err != nil {
+				t.Errorf("a coflow whose flow was delivered does not complete: %v", err)
+			}
+		})
+	}
+}
+
+// All members are gone for good, and the operator starts one anew. The agents remember the others.
+func TestAnOperatorCanFormALoneClusterWhereALargerOneWas(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 1, 2)
+	s.start("c0", "h0", "h1")
+	s.awaitHealth(1)
+	first := s.read(s.config("c0"))
+	s.describeNewcomers(s.config("c0"), "c1")
+	s.start("c1")
+	s.add("c1")
+	s.run("doctor", "--wait", "20s")
+	s.kill("c0", "c1")
+	s.must(os.RemoveAll(s.disk("c0")))
+	loseEveryTrace(s, first)
+	s.startWith("c0", "--trust-disk")
+	s.run("doctor", "--wait", "20s")
+	s.stop("c0")
+	s.start("c0")
+	s.run("doctor", "--wait", "20s")
 }
 
 // emptyTheFounder grows a cluster from c0, and restarts that with an empty disk. Before, it calls alsoLose with c0's first configuration.

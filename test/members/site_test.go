@@ -16,6 +16,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -59,6 +60,9 @@ type site struct {
 	dir, subnet string
 	members     []string
 	running     map[string]*exec.Cmd
+
+	mu      sync.Mutex
+	clients []*client.Client
 }
 
 // newSite writes the files, and starts nothing. The tenants are ads and search, unless others are named.
@@ -295,7 +299,18 @@ func (s *site) connectWith(config client.Config) *client.Client {
 	c, err := client.New(config)
 	s.must(err)
 	s.Cleanup(func() { _ = c.Close() })
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.clients = append(s.clients, c)
 	return c
+}
+
+func (s *site) closeClients() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, c := range s.clients {
+		_ = c.Close()
+	}
 }
 
 func (s *site) within(d time.Duration) context.Context {

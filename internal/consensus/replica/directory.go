@@ -19,6 +19,8 @@ const (
 	// format numbers the layout of a data directory. It changes only if a new field of protobuf will not do.
 	format    = 2
 	ownerFile = "member.json"
+	// disownedFile says why the log beside it is not the cluster's. See consensus.Node.Disown.
+	disownedFile = "disowned"
 
 	mendByEmptying = "if the other members are healthy, empty the directory and start again, and it will catch up from them; if there are none, move it aside and restore a backup"
 	mendByBackup   = "Take a backup with the version that wrote it, move the data directories aside, and restore the backup with this version"
@@ -150,6 +152,22 @@ func claimEmpty(dir string, self owner) error {
 	}
 	text, _ := json.Marshal(self) // Strings and a number cannot fail to encode.
 	return errors.Join(durable.WriteFile(filepath.Join(dir, ownerFile), text, 0o600), durable.SyncDir(filepath.Dir(dir)))
+}
+
+// checkDisowned keeps a member from starting again on a log that it has disowned, unless an operator vouches for that.
+func (c *Config) checkDisowned() error {
+	why, err := os.ReadFile(filepath.Join(c.Dir, disownedFile))
+	switch {
+	case err != nil:
+		return nil
+	case c.TrustDisk:
+		return c.forgetDisowned()
+	}
+	return fmt.Errorf("%w: in an earlier run %s", ErrForeign, why)
+}
+
+func (c *Config) forgetDisowned() error {
+	return errors.Join(os.RemoveAll(filepath.Join(c.Dir, disownedFile)), durable.SyncDir(c.Dir))
 }
 
 func (d *directory) close() error { return errors.Join(d.Log.Close(), d.lock.Close()) }

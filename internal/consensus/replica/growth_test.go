@@ -162,6 +162,10 @@ func TestAFounderThatWasRolledBackWholeStopsWhenTheRealLeaderCalls(t *testing.T)
 				if s := founder.Status(); s.CaughtUp || !strings.Contains(s.Problem, "empty its data directory") {
 					c.Fatalf("it takes part with %q: %+v", founder.state.all(), s)
 				}
+				c.stop(founder)
+				if _, err := Open(founder.cfg, new(list)); !errors.Is(err, ErrForeign) {
+					c.Fatalf("starting it again on that disk: %v", err)
+				}
 				c.wipe(founder)
 				c.start(founder)
 				c.expect("first", "second")

@@ -113,10 +113,14 @@ func Refound(ctx context.Context, cfg Config, sm StateMachine, backup []byte, re
 	}
 	// The snapshot's rename is the moment of change, since it overtakes the log.
 	at := Position{Term: max(era<<eraTermBits, max(last.Term, disk.Last().Term, disk.State.Term)+1), Index: era << EraBits}
-	return dir.Write(&consensus.Write{
+	err = dir.Write(&consensus.Write{
 		Snapshot: &consensus.Snapshot{Position: at, Roster: consensus.Roster{Index: at.Index, Voters: []Member{cfg.self()}}, State: state.Bytes()},
 		State:    consensus.HardState{Term: at.Term, Vote: consensus.Refounded, Commit: at.Index},
 	})
+	if err != nil {
+		return err
+	}
+	return cfg.forgetDisowned()
 }
 
 // othersStopped checks that no part of the old cluster goes on beside the new one, as far as can be seen.

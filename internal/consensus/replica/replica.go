@@ -13,6 +13,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"net"
+	"path/filepath"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -21,6 +22,7 @@ import (
 	"github.com/shufflefair/shufflefair/internal/consensus"
 	"github.com/shufflefair/shufflefair/internal/net/compat"
 	"github.com/shufflefair/shufflefair/internal/sys/clock"
+	"github.com/shufflefair/shufflefair/internal/sys/durable"
 )
 
 const (
@@ -119,6 +121,7 @@ type Replica struct {
 	stepping sync.Mutex
 	node     *consensus.Node
 	tickAt   time.Duration
+	disowned bool // saveDisowned has been called
 	links    map[route]*link
 	current  *leadership // nil unless the node leads
 
@@ -145,6 +148,9 @@ func Open(cfg Config, sm StateMachine) (*Replica, error) {
 	dir, disk, err := openDirectory(cfg)
 	if err != nil {
 		return nil, err
+	}
+	if err := cfg.checkDisowned(); err != nil {
+		return nil, errors.Join(err, dir.close())
 	}
 	if err := restore(sm, &disk.Snapshot); err != nil {
 		return nil, errors.Join(fmt.Errorf("%s: %w; %s", cfg.Dir, err, mendByEmptying), dir.close())
@@ -217,6 +223,10 @@ func (r *Replica) step(use func(node *consensus.Node, now time.Duration)) {
 		}
 		if out.Write != nil {
 			r.writes <- write{out.Memo, out.Write}
+		}
+		if why := r.node.Disowned(); why != nil && !r.disowned && r.ctx.Err() == nil {
+			r.disowned = true
+			r.tasks.Go(func() { r.saveDisowned(why) })
 		}
 		r.enqueueApply(out)
 		r.followLeadership()
@@ -299,6 +309,18 @@ func (r *Replica) Leader() (Member, <-chan struct{}) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	return r.leader, r.changed
+}
+
+// Disown halts a member that was wrong to start alone, and keeps it from starting again until its directory is emptied.
+func (r *Replica) Disown(evidence error) {
+	r.step(func(node *consensus.Node, _ time.Duration) { node.Disown(evidence) })
+}
+
+// saveDisowned leaves disownedFile, once there is cause.
+func (r *Replica) saveDisowned(why error) {
+	r.persist(func() error {
+		return durable.WriteFile(filepath.Join(r.cfg.Dir, disownedFile), []byte(why.Error()), 0o600)
+	}, func(error) {}, time.Second)
 }
 
 // Close stops the member as abruptly as a crash, and waits for Lead to return. To stop gracefully, call Transfer

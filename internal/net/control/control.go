@@ -9,6 +9,8 @@
 //	Report                                    ->
 //	                                          <-    Lease
 //	KeepAlive  to any member, after a silence ->
+//	Growth     the cluster has had several    ->
+//	           members; see wire.Directory
 //
 // An agent that has no leader also says Hello to a follower whose directory is newer than its own, and gets the pages
 // that differ once.
@@ -34,6 +36,7 @@ const (
 	frameLease
 	frameVersion
 	frameKeepAlive
+	frameGrowth
 )
 
 const (

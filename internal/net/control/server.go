@@ -44,6 +44,8 @@ type ServerConfig struct {
 	OnReports func([]*wire.Report)
 	// OnHello is called, in a goroutine of its own, when an agent starts to follow this leader. Optional.
 	OnHello func(coflow.Host, wire.Hello)
+	// OnGrowth is given what an agent holds as wire.Directory.Growth. Optional.
+	OnGrowth func(proof string)
 	// Directory returns the current directory. It is called from another goroutine after Lead, Follow and DirectoryChanged.
 	Directory func() wire.Directory
 
@@ -73,6 +75,8 @@ type Server struct {
 	leadership     atomic.Pointer[wire.Leadership]
 	pagedDirectory atomic.Pointer[pagedDirectory] // valid only while its leadership is the present one
 
+	announcing sync.Mutex
+
 	mu     sync.RWMutex
 	agents map[coflow.Host][]*agentConn   // A host's leases go to its last connection.
 	listed map[coflow.Host]wire.HostEntry // as the directory has them
@@ -92,6 +96,7 @@ func NewServer(config ServerConfig) *Server {
 	for range min(max(runtime.GOMAXPROCS(0)/2, 1), maxShards) {
 		s.shards = append(s.shards, &shard{server: s, wake: make(chan struct{}, 1)})
 	}
+	s.leadership.Store(new(wire.Leadership))
 	s.Follow()
 	return s
 }
@@ -109,13 +114,24 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) {
 
 // Lead tells every agent that this member leads. Call it once the planner is ready for their reports.
 func (s *Server) Lead(life coflow.Life, epoch, term uint64) {
-	s.announce(wire.Leadership{Leading: true, Life: life, Epoch: epoch, Term: term})
+	s.announce(func(l *wire.Leadership) { l.Leading, l.Life, l.Epoch, l.Term = true, life, epoch, term })
 }
 
 // Follow tells every agent that this member does not lead.
-func (s *Server) Follow() { s.announce(wire.Leadership{}) }
+func (s *Server) Follow() {
+	s.announce(func(l *wire.Leadership) { *l = wire.Leadership{Alone: l.Alone, Since: l.Since} })
+}
 
-func (s *Server) announce(leadership wire.Leadership) {
+// SetAlone tells every agent whether this member has been the only one since it started; see wire.Leadership.
+func (s *Server) SetAlone(alone bool, since wire.SetupVersion) {
+	s.announce(func(l *wire.Leadership) { l.Alone, l.Since = alone, since })
+}
+
+func (s *Server) announce(edit func(*wire.Leadership)) {
+	s.announcing.Lock()
+	defer s.announcing.Unlock()
+	leadership := *s.leadership.Load()
+	edit(&leadership)
 	leadership.Protocols = compat.Supported()
 	s.leadership.Store(&leadership)
 	s.wakeWriters()

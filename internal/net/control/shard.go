@@ -198,6 +198,8 @@ func (sh *shard) readFrom(a *agentConn) error {
 		case err != nil:
 		case frameType == frameHello:
 			err = sh.server.takeHello(a, body)
+		case frameType == frameGrowth && sh.server.config.OnGrowth != nil:
+			sh.server.config.OnGrowth(string(body))
 		case frameType == frameReport && sh.server.leadership.Load().Leading:
 			err = sh.takeReport(a, body)
 		}

@@ -1314,7 +1314,9 @@ type WatchLeaderRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// If set, the answer is held until the member's view differs from this, or for 30 seconds.
 	// A follower tells of an election only if it lasts, and otherwise of its outcome.
-	Known         *Leadership `protobuf:"bytes,1,opt,name=known,proto3" json:"known,omitempty"`
+	Known *Leadership `protobuf:"bytes,1,opt,name=known,proto3" json:"known,omitempty"`
+	// The last that any member has given. It stops a member that has started alone, on an old or empty disk.
+	Growth        string `protobuf:"bytes,2,opt,name=growth,proto3" json:"growth,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1356,11 +1358,20 @@ func (x *WatchLeaderRequest) GetKnown() *Leadership {
 	return nil
 }
 
+func (x *WatchLeaderRequest) GetGrowth() string {
+	if x != nil {
+		return x.Growth
+	}
+	return ""
+}
+
 type WatchLeaderResponse struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Leadership *Leadership            `protobuf:"bytes,1,opt,name=leadership,proto3" json:"leadership,omitempty"`
 	// The range of protocols that the member speaks, such as "8" or "8-9".
-	Protocols     string `protobuf:"bytes,2,opt,name=protocols,proto3" json:"protocols,omitempty"`
+	Protocols string `protobuf:"bytes,2,opt,name=protocols,proto3" json:"protocols,omitempty"`
+	// A proof that the cluster has more than one member, if it has.
+	Growth        string `protobuf:"bytes,3,opt,name=growth,proto3" json:"growth,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1405,6 +1416,13 @@ func (x *WatchLeaderResponse) GetLeadership() *Leadership {
 func (x *WatchLeaderResponse) GetProtocols() string {
 	if x != nil {
 		return x.Protocols
+	}
+	return ""
+}
+
+func (x *WatchLeaderResponse) GetGrowth() string {
+	if x != nil {
+		return x.Growth
 	}
 	return ""
 }
@@ -1504,14 +1522,16 @@ const file_shufflefair_v1_coflow_proto_rawDesc = "" +
 	"\x06leader\x18\x01 \x01(\tR\x06leader\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x18\n" +
 	"\aleading\x18\x03 \x01(\bR\aleading\x12\x16\n" +
-	"\x06member\x18\x04 \x01(\tR\x06member\"F\n" +
+	"\x06member\x18\x04 \x01(\tR\x06member\"^\n" +
 	"\x12WatchLeaderRequest\x120\n" +
-	"\x05known\x18\x01 \x01(\v2\x1a.shufflefair.v1.LeadershipR\x05known\"o\n" +
+	"\x05known\x18\x01 \x01(\v2\x1a.shufflefair.v1.LeadershipR\x05known\x12\x16\n" +
+	"\x06growth\x18\x02 \x01(\tR\x06growth\"\x87\x01\n" +
 	"\x13WatchLeaderResponse\x12:\n" +
 	"\n" +
 	"leadership\x18\x01 \x01(\v2\x1a.shufflefair.v1.LeadershipR\n" +
 	"leadership\x12\x1c\n" +
-	"\tprotocols\x18\x02 \x01(\tR\tprotocols*}\n" +
+	"\tprotocols\x18\x02 \x01(\tR\tprotocols\x12\x16\n" +
+	"\x06growth\x18\x03 \x01(\tR\x06growth*}\n" +
 	"\x05State\x12\x15\n" +
 	"\x11STATE_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fSTATE_QUEUED\x10\x01\x12\x10\n" +

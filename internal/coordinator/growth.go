@@ -1,0 +1,109 @@
+package coordinator
+
+import (
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+
+	"github.com/shufflefair/shufflefair/internal/coordinator/registry"
+	"github.com/shufflefair/shufflefair/internal/net/wire"
+)
+
+// A founder whose machine is rolled back to a time when it ran alone has no trace of the other members. But agents and
+// clients have. While the cluster has several members, these sign the setup's version and hand that out as a proof of growth.
+// Agents and clients show the proof to each member that they connect to, and one that has started alone with an older setup stops.
+
+const growthFormat = "%d %d %s" // the epoch, the revision and the signature
+
+var errOutgrown = errors.New("an agent or a client has since seen it with other members " +
+	"(if those are gone for good, use `shufflefair recover` or `restore`, or start it once with --trust-disk to form a new cluster)")
+
+// growth is what a member knows of proofs of growth.
+type growth struct {
+	disowned atomic.Bool
+
+	mu     sync.Mutex
+	adding bool               // This run has begun to add a member.
+	led    bool               // in this run
+	alone  *wire.SetupVersion // as this run began, if it did so as the only member and has added none
+	shown  wire.SetupVersion  // the newest of which a proof has been shown
+	signed wire.SetupVersion  // that of proof
+	proof  string
+}
+
+// proveGrowth returns a proof for the setup, or "" if the cluster has only one member.
+func (c *Coordinator) proveGrowth(s *registry.Setup) string {
+	g := &c.growth
+	version := versionOf(s)
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if g.signed == version {
+		return g.proof
+	}
+	if len(c.replica.Members()) <= 1 && !g.adding {
+		return ""
+	}
+	signature, err := c.node.Trust.SignGrowth(version.Append(nil))
+	if err != nil { // The directory cannot be signed either, which is logged.
+		return ""
+	}
+	g.signed, g.proof = version, fmt.Sprintf(growthFormat, version.Epoch, version.Revision, signature)
+	return g.proof
+}
+
+// takeGrowth takes what anyone says is a proof.
+func (c *Coordinator) takeGrowth(proof string) {
+	var version wire.SetupVersion
+	var signature string
+	if _, err := fmt.Sscanf(proof, growthFormat, &version.Epoch, &version.Revision, &signature); err != nil {
+		return
+	}
+	g := &c.growth
+	g.mu.Lock()
+	matters := version.After(g.shown) && (g.alone != nil && version.After(*g.alone) || !g.led && version.After(versionOf(c.Setup())))
+	g.mu.Unlock()
+	if !matters || len(c.replica.Members()) > 1 || !c.node.Trust.IsSignedGrowth(version.Append(nil), signature) {
+		return
+	}
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if version.After(g.shown) {
+		g.shown = version
+	}
+	c.stopIfOutgrown()
+}
+
+// mayLead is asked as each term begins. Only then has a member applied all of its log, so that it can judge the proofs.
+func (c *Coordinator) mayLead() bool {
+	g := &c.growth
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if !g.led && len(c.replica.Members()) == 1 && !c.options.TrustDisk {
+		g.alone = new(versionOf(c.Setup()))
+		c.agentServer.SetAlone(true, *g.alone)
+	}
+	g.led = true
+	c.stopIfOutgrown()
+	return !g.disowned.Load()
+}
+
+// stopIfOutgrown is called under the lock.
+func (c *Coordinator) stopIfOutgrown() {
+	if g := &c.growth; g.alone != nil && g.shown.After(*g.alone) {
+		g.disowned.Store(true)
+		c.replica.Disown(errOutgrown)
+	}
+}
+
+// beginGrowing must come before the change of the setup that names a new member, so that the proof for that is not taken for evidence.
+func (c *Coordinator) beginGrowing() {
+	g := &c.growth
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if g.alone != nil && !g.disowned.Load() {
+		g.alone = nil
+		c.agentServer.SetAlone(false, wire.SetupVersion{})
+	}
+	g.adding = true
+}
