@@ -121,7 +121,7 @@ func Start(node *config.Node[config.Host], o Options) (*Agent, error) {
 	if err != nil {
 		return nil, fmt.Errorf("listening for other agents: %w; stop what holds that address, or pass --listen", err)
 	}
-	jobs, err := listenLocal(node.Paths.Socket)
+	jobs, err := a.listenLocal(node.Paths.Socket)
 	if err != nil {
 		peers.Close()
 		return nil, err

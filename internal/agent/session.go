@@ -63,17 +63,22 @@ type streamAddress struct {
 }
 
 // listenLocal lets every user of the host connect, since it takes a ticket to do anything.
-func listenLocal(path string) (net.Listener, error) {
+func (a *Agent) listenLocal(path string) (net.Listener, error) {
 	if longest := len(syscall.RawSockaddrUnix{}.Path) - 1; len(path) > longest {
 		return nil, fmt.Errorf("the socket's path %s is over %d bytes long: pass a shorter one with --socket", path, longest)
 	}
-	if conn, err := net.Dial("unix", path); err == nil {
+	if conn, err := sock.DialLocal(path); err == nil {
 		conn.Close()
 		return nil, fmt.Errorf("another agent listens at %s: stop it, or pass --socket", path)
 	}
 	if info, err := os.Lstat(path); err == nil && info.Mode().Type() == os.ModeSocket {
 		if err := os.Remove(path); err != nil {
-			return nil, fmt.Errorf("replacing the socket of an earlier run: %w; mend the disk, or pass a --socket under /run", err)
+			standIn, refusal := sock.ListenStandIn(path)
+			if refusal != nil {
+				return nil, fmt.Errorf("replacing the socket of an earlier run: %w, and standing in for it: %w; mend the disk, or pass a --socket under /run", err, refusal)
+			}
+			a.log.Warn("cannot replace the socket, so only clients in this network namespace can reach the agent; mend the disk and restart", "error", err)
+			return standIn, nil
 		}
 	}
 	if err := os.MkdirAll(filepath.Dir(path), 0o755); err != nil {

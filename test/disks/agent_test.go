@@ -17,7 +17,6 @@ import (
 	"time"
 
 	"github.com/shufflefair/shufflefair/client"
-	"github.com/shufflefair/shufflefair/internal/sys/testenv"
 )
 
 // fill takes all the room in dir.
@@ -37,9 +36,6 @@ func (s *site) fill(dir string) {
 func TestAnAgentRestartsOnABadDisk(t *testing.T) {
 	for _, fault := range []string{"none", "full", "read-only"} {
 		t.Run(fault, func(t *testing.T) {
-			if fault == "read-only" && testenv.ExpectedToFail(t, testenv.Bug{ID: "D8", Symptom: "h1 is not ready", Parallel: true}) {
-				return
-			}
 			t.Parallel()
 			s := newSite(t, 1, 2)
 			d := s.onDrive("h1", 32<<20)

@@ -2,7 +2,9 @@ package sock
 
 import (
 	"context"
+	"errors"
 	"net"
+	"syscall"
 )
 
 // Dial opens a connection that TCP does not pace. Credit has paced a link's frames already. A kernel that held them
@@ -14,4 +16,15 @@ func Dial(ctx context.Context, network, address string) (net.Conn, error) {
 // Listen accepts connections like those that Dial opens.
 func Listen(address string) (net.Listener, error) {
 	return (&net.ListenConfig{Control: unpaced}).Listen(context.Background(), "tcp", address)
+}
+
+// DialLocal connects to the Unix socket at path, or to its stand-in; see ListenStandIn.
+func DialLocal(path string) (*net.UnixConn, error) {
+	conn, err := net.DialUnix("unix", nil, &net.UnixAddr{Name: path, Net: "unix"})
+	if errors.Is(err, syscall.ECONNREFUSED) {
+		if standIn := dialStandIn(path); standIn != nil {
+			return standIn, nil
+		}
+	}
+	return conn, err
 }

@@ -64,3 +64,8 @@ func HungUp(net.Conn) bool { return false }
 func unpaced(string, string, syscall.RawConn) error { return nil }
 
 func (*Conn) cork(bool) {}
+
+// ListenStandIn needs Linux's abstract sockets.
+func ListenStandIn(string) (*net.UnixListener, error) { return nil, errors.ErrUnsupported }
+
+func dialStandIn(string) *net.UnixConn { return nil }

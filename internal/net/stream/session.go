@@ -45,9 +45,7 @@ type Dialer func() (*net.UnixConn, error)
 
 // Unix dials the agent that listens at path.
 func Unix(path string) Dialer {
-	return func() (*net.UnixConn, error) {
-		return net.DialUnix("unix", nil, &net.UnixAddr{Name: path, Net: "unix"})
-	}
+	return func() (*net.UnixConn, error) { return sock.DialLocal(path) }
 }
 
 // A Session carries any number of streams over one connection, which it opens on demand and again whenever it breaks.

@@ -2,11 +2,11 @@ package cli
 
 import (
 	"fmt"
-	"net"
 
 	"github.com/spf13/cobra"
 
 	"github.com/shufflefair/shufflefair/internal/agent/inplace/clamp"
+	"github.com/shufflefair/shufflefair/internal/net/sock"
 	"github.com/shufflefair/shufflefair/internal/ops/config"
 )
 
@@ -35,7 +35,7 @@ This removes them. The connections go on at full speed, unscheduled. Stop the ag
 		if err != nil {
 			return badInput(err)
 		}
-		agent, err := net.Dial("unix", node.Paths.Socket)
+		agent, err := sock.DialLocal(node.Paths.Socket)
 		if err == nil {
 			agent.Close()
 			return fmt.Errorf("the agent of %s is running, and would go on taking claims: stop it first", node.Self.Name)
