@@ -200,11 +200,13 @@ Each entry says how one bug showed, what caused it, how it was fixed and which t
 - 2027-01-05 [A hung disk held the lock on the credentials (D3)](a-hung-disk-held-the-credentials-lock.md)
 - 2027-01-05 [A log that nobody read stopped its daemon (D4)](a-stuck-log-stopped-its-daemon.md)
 - 2027-01-05 [Five members on slow disks elected no leader (D7)](slow-disks-elected-no-leader.md)
-- 2027-01-05 [An agent did not restart on a full disk (D8, in part)](an-agent-did-not-restart-on-a-full-disk.md)
+- 2027-01-05 [An agent did not restart on a full or read-only disk (D8)](an-agent-did-not-restart-on-a-full-disk.md)
 - 2027-01-05 [New secrets were not synced (D11)](new-secrets-were-not-synced.md)
 - 2027-01-05 [An old ID named a new coflow (X22, C30)](an-old-id-named-a-new-coflow.md)
 - 2027-01-05 [A stray ticket led a restarted agent out of its life (X30)](a-stray-ticket-led-a-restarted-agent-away.md)
 - 2027-01-05 [An administrator's repeated call took effect twice (C31, C32)](a-repeated-call-took-effect-twice.md)
+- 2027-01-05 [A founder strayed, and only the leader could tell it (C21, C33, C34)](a-founder-strayed-and-nobody-told-it.md)
+- 2027-01-05 [One member dead and one crashed: why the wait stays (C10)](one-dead-and-one-crashed.md)
 
 ### Identity and security
 

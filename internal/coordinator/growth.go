@@ -41,7 +41,7 @@ func (c *Coordinator) proveGrowth(s *registry.Setup) string {
 	if g.signed == version {
 		return g.proof
 	}
-	if len(c.replica.Members()) <= 1 && !g.adding {
+	if len(c.replica.Members()) <= 1 && (!g.adding || s.FormedAlone) {
 		return ""
 	}
 	signature, err := c.node.Trust.SignGrowth(version.Append(nil))
@@ -61,7 +61,7 @@ func (c *Coordinator) takeGrowth(proof string) {
 	}
 	g := &c.growth
 	g.mu.Lock()
-	matters := version.After(g.shown) && (g.alone != nil && version.After(*g.alone) || !g.led && version.After(versionOf(c.Setup())))
+	matters := version.After(g.shown) && (g.alone != nil && version.After(*g.alone) || !g.led)
 	g.mu.Unlock()
 	if !matters || len(c.replica.Members()) > 1 || !c.node.Trust.IsSignedGrowth(version.Append(nil), signature) {
 		return
@@ -80,12 +80,31 @@ func (c *Coordinator) mayLead() bool {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	if !g.led && len(c.replica.Members()) == 1 && !c.options.TrustDisk {
-		g.alone = new(versionOf(c.Setup()))
+		g.alone = new(startOf(c.Setup()))
 		c.agentServer.SetAlone(true, *g.alone)
 	}
 	g.led = true
 	c.stopIfOutgrown()
 	return !g.disowned.Load()
+}
+
+// startOf returns the version up to which a member with this setup knows the cluster's history. One that formed the cluster
+// alone knows none, however new its epoch.
+func startOf(s *registry.Setup) wire.SetupVersion {
+	if s.FormedAlone {
+		return wire.SetupVersion{}
+	}
+	return versionOf(s)
+}
+
+// takeOperatorsWord records that a cluster which formed alone was meant to, if the member was started with --trust-disk.
+func (t *term) takeOperatorsWord() error {
+	setup := t.Setup()
+	if !setup.FormedAlone || !t.options.TrustDisk {
+		return nil
+	}
+	_, err := t.propose(t.ctx, registry.Configure{Revision: setup.Revision, FormedAlone: new(false)})
+	return err
 }
 
 // stopIfOutgrown is called under the lock.

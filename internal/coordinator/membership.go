@@ -83,6 +83,7 @@ func (s membershipService) listMember(ctx context.Context, name, agents, what st
 		added := slices.DeleteFunc(slices.Clone(old.Added), func(m registry.Member) bool { return m.Name == name })
 		if agents != "" {
 			added = append(added, registry.Member{Name: name, Agents: agents})
+			change.FormedAlone = new(false)
 		}
 		change.Added = &added
 		return nil
@@ -137,7 +138,7 @@ func Refound(ctx context.Context, node *config.Node[config.Coordinator], backup 
 		if r.Setup().Revision == 0 {
 			return fmt.Errorf("%w: this member never received the registry: use another, or restore a backup", replica.ErrRefused)
 		}
-		_, err := r.Apply(wallTime(), registry.Configure{Revision: r.Setup().Revision, Epoch: max(newEpoch(), r.Setup().Epoch+1), Era: era})
+		_, err := r.Apply(wallTime(), registry.Configure{Revision: r.Setup().Revision, Epoch: max(newEpoch(), r.Setup().Epoch+1), Era: era, FormedAlone: new(false)})
 		setup := r.Setup()
 		counts := r.Counts()
 		result = Refounded{node.Self.Name, setup.Epoch, len(setup.Tenants), len(setup.Hosts), counts.Active + counts.Queued}

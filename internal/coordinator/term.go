@@ -93,7 +93,7 @@ func (c *Coordinator) lead(ctx context.Context, number uint64) {
 			return
 		}
 	}
-	for t.regainAgents() != nil {
+	for t.regainAgents() != nil || t.takeOperatorsWord() != nil {
 		if !clock.Pause(ctx, time.Second) {
 			return
 		}

@@ -98,7 +98,7 @@ func loseEveryTrace(s *site, firstConfig []byte) {
 
 // The founder is rolled back whole, and the other members are paused. Only the agents know better. They reach it once it leads.
 func TestAgentsStopAFounderThatWasRolledBackAndKeepTheirCoflows(t *testing.T) {
-	for _, disk := range []string{"old", "empty"} {
+	for _, disk := range []string{"old", "empty", "empty, and it restarts"} {
 		t.Run(disk, func(t *testing.T) {
 			t.Parallel()
 			s := newSite(t, 1, 2)
@@ -122,14 +122,21 @@ func TestAgentsStopAFounderThatWasRolledBackAndKeepTheirCoflows(t *testing.T) {
 			s.must(s.transfer(s.within(10*time.Second), ads, cf, "bytes"))
 
 			rewind()
-			if disk == "empty" {
+			if disk != "old" {
 				s.must(os.RemoveAll(s.disk("c0")))
 			}
 			loseEveryTrace(s, first)
 			s.signal(syscall.SIGSTOP, "c1", "c2", "h0", "h1")
-			terms := strings.Count(s.log("c0"), "msg=leading")
-			s.start("c0")
-			eventually(30*time.Second, func() bool { return strings.Count(s.log("c0"), "msg=leading") > terms })
+			lead := func() {
+				terms := strings.Count(s.log("c0"), "msg=leading")
+				s.start("c0")
+				eventually(30*time.Second, func() bool { return strings.Count(s.log("c0"), "msg=leading") > terms })
+			}
+			lead()
+			if disk == "empty, and it restarts" {
+				s.kill("c0")
+				lead()
+			}
 			s.signal(syscall.SIGCONT, "h0", "h1")
 			if !eventually(30*time.Second, func() bool { _, err := os.Stat(filepath.Join(s.disk("c0"), "disowned")); return err == nil }) {
 				t.Error("c0 goes on alone")

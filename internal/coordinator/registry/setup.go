@@ -80,6 +80,9 @@ type Setup struct {
 	Issuers    []Issuer
 	Calls      []AdminCall // oldest first
 
+	// FormedAlone says that one member formed the cluster unasked, and has added none. It may have lost its disk in a larger one.
+	FormedAlone bool
+
 	// These are the IDs of removed tenants and hosts. They are never used again, since tickets and certificates still name them.
 	FormerTenants []coflow.Tenant
 	FormerHosts   []coflow.Host
@@ -193,6 +196,8 @@ type Configure struct {
 	Issuers  *[]Issuer
 	Calls    []AdminCall // added
 
+	FormedAlone *bool
+
 	Tenants       []Tenant // added, or replaced by ID
 	Hosts         []Host   // likewise
 	RemoveTenants []coflow.Tenant
@@ -253,6 +258,7 @@ func (s *Setup) with(c Configure) (*Setup, error) {
 	next.Added = *cmp.Or(c.Added, &s.Added)
 	next.Expiries = *cmp.Or(c.Expiries, &s.Expiries)
 	next.Issuers = *cmp.Or(c.Issuers, &s.Issuers)
+	next.FormedAlone = *cmp.Or(c.FormedAlone, &s.FormedAlone)
 	if len(c.Calls) > 0 {
 		next.Calls = slices.Concat(s.Calls, c.Calls)
 		next.Calls = next.Calls[max(0, len(next.Calls)-maxCalls):]
