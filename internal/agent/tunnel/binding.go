@@ -8,6 +8,7 @@ import (
 	"math"
 	"os"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -22,6 +23,8 @@ type pooled struct {
 	slot    *slot
 	orders  *orderReader // nil at the exit
 	relayed uint64       // how many of the program's bytes have been read; one binding at a time adds to it
+	// abandoned says why the socket was reset before the bindings were over. Only an entrance does that.
+	abandoned atomic.Pointer[Error]
 
 	// The service's lock guards these.
 	socket  *socket  // set before the first binding is carried
@@ -46,8 +49,9 @@ type binding struct {
 	read    chan struct{} // it has read its last byte from the socket
 	written chan struct{} // it has written its last byte to the socket
 	taken   chan struct{} // the program has read that byte
+	over    chan struct{} // At the entrance, it has ended, and so have all before it.
 
-	mayRead, mayWrite, mayWatch <-chan struct{} // the same of the previous binding; nil for the first
+	mayRead, mayWrite, mayWatch, mayBreak <-chan struct{} // the same of the previous binding; nil for the first
 }
 
 // askLater stands for an offset that must be asked of the kernel, once the program has connected.
@@ -55,10 +59,10 @@ const askLater = math.MaxUint64
 
 // nextBindingLocked returns the binding that follows the connection's last. It must be passed to finishBinding in the end.
 func (c *pooled) nextBindingLocked() *binding {
-	l := &binding{read: make(chan struct{}), written: make(chan struct{}), taken: make(chan struct{})}
+	l := &binding{read: make(chan struct{}), written: make(chan struct{}), taken: make(chan struct{}), over: make(chan struct{})}
 	l.current, l.end = context.WithCancel(c.ctx)
 	if c.last != nil {
-		l.mayRead, l.mayWrite, l.mayWatch = c.last.read, c.last.written, c.last.taken
+		l.mayRead, l.mayWrite, l.mayWatch, l.mayBreak = c.last.read, c.last.written, c.last.taken, c.last.over
 	}
 	c.last = l
 	c.open++
@@ -100,10 +104,19 @@ func (c *pooled) endBinding(l *binding, offset *uint64) bool {
 func (c *pooled) carryBinding(l *binding, incoming func() (*stream.Reader, error), out *stream.Writer) error {
 	var sent error
 	var sending sync.WaitGroup
-	sending.Go(func() { sent = breakOn(c.send(l, out), c.cancel) })
-	received := breakOn(c.receive(l, incoming), c.cancel)
+	sending.Go(func() { sent = c.breakOn(l, c.send(l, out)) })
+	received := c.breakOn(l, c.receive(l, incoming))
 	sending.Wait()
 	return cmp.Or(sent, received)
+}
+
+// breakOn breaks the connection for a binding's error. An abandoned one first lets the earlier bindings finish.
+func (c *pooled) breakOn(l *binding, err error) error {
+	if why := c.abandoned.Load(); why != nil && err != nil {
+		c.await(l.mayBreak)
+		err = why
+	}
+	return breakOn(err, c.cancel)
 }
 
 // finishBinding parks the connection if no other binding is open, or else resets it if it was closing.

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"net"
 	"net/netip"
-	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -79,7 +78,6 @@ func stateOf(conn *net.TCPConn) (state ownState, err error) {
 			return
 		}
 		state = ownState{reset: info.State == unix.BPF_TCP_CLOSE, unacked: uint64(unacked), received: info.Bytes_received}
-		state.silent = time.Duration(info.Last_data_recv) * time.Millisecond
 		if info.State == unix.BPF_TCP_CLOSE_WAIT {
 			state.received-- // The FIN counts as a byte.
 		}

@@ -4,6 +4,7 @@ package tunnel
 
 import (
 	"errors"
+	"log/slog"
 	"net"
 	"net/netip"
 	"syscall"
@@ -28,5 +29,13 @@ func dropSegments(syscall.RawConn, tcpFlags) error { return nil }
 func bytesWaiting(syscall.RawConn) int { return 0 }
 
 func saveSYNs(syscall.RawConn) error { return nil }
+
+type callers struct{}
+
+func (*callers) start(*slog.Logger) {}
+
+func (*callers) close() {}
+
+func (*callers) userOf(*net.TCPConn) (user uint32, noted bool) { return 0, false }
 
 func offeredMultipath(*net.TCPConn) bool { return false }

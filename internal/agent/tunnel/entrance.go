@@ -154,12 +154,9 @@ func (s *Service) checkDrained(names ...string) error {
 func (e *entrance) serve() {
 	var connections sync.WaitGroup
 	defer connections.Wait()
-	for aborted := false; ; {
+	for {
 		conn, err := e.port.accept(e.open)
 		if errors.Is(err, net.ErrClosed) {
-			if aborted && e.request.Once {
-				e.backlog.Accept().End(errAborted)
-			}
 			e.backlog.ClosePort()
 			e.notify(Closed, nil, context.Cause(e.open))
 			return
@@ -169,7 +166,6 @@ func (e *entrance) serve() {
 			continue
 		}
 		if err := e.checkUser(conn); err != nil {
-			aborted = aborted || err == errAborted
 			e.refuse(conn, err)
 			continue
 		}
@@ -198,7 +194,7 @@ func (e *entrance) checkUser(conn *net.TCPConn) error {
 	if e.request.AnyUser {
 		return nil
 	}
-	return checkUser(conn, e.owner)
+	return e.Service.checkUser(conn, e.owner)
 }
 
 // refuse resets a connection that has not passed checkUser.

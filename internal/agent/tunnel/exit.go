@@ -58,7 +58,7 @@ func (s *Service) connect(key coflow.FlowKey, from string, h header) (err error)
 	target := newSocket(conn.(*net.TCPConn), TargetFailed)
 	witnessed := s.agent.Witness(ticket, from, h.tally)
 	if h.verb == keep {
-		return s.keep(pooled{ctx: ctx, cancel: cancel, socket: target, slot: place}, key, from, h, witnessed)
+		return s.keep(&pooledExit{pooled: pooled{ctx: ctx, cancel: cancel, socket: target, slot: place}, from: from, key: key.Flow}, key, h, witnessed)
 	}
 	defer func() { witnessed(err == nil) }()
 	in, back, err := s.answer(ctx, cancel, key, from, h)
@@ -92,8 +92,8 @@ type pooledExit struct {
 
 // keep takes over a connection that the exit has dialled, until it ends. The entrance may move it as soon as it has the
 // answer, so it is listed before that is sent.
-func (s *Service) keep(c pooled, key coflow.FlowKey, from string, h header, witnessed func(finished bool)) error {
-	k := &pooledExit{pooled: c, from: from, key: key.Flow}
+func (s *Service) keep(k *pooledExit, key coflow.FlowKey, h header, witnessed func(finished bool)) error {
+	from := k.from
 	s.mu.Lock()
 	s.pooledExits[k.key] = k
 	first := k.nextBindingLocked()

@@ -189,3 +189,37 @@ func TestAFailedDialSparesAMovedConnectionForAWhile(t *testing.T) {
 		t.Errorf("after %v, the connection broke with: %s", took, e.Message)
 	}
 }
+
+// The earlier coflow's bytes are all read, but the agents cannot tell each other until the program has been given up.
+func TestALongCutSparesTheCoflowThatAConnectionWasMovedFrom(t *testing.T) {
+	testenv.Long(t)
+	t.Parallel()
+	for name, duringCut := range map[string]bool{"moved before the cut": false, "moved during the cut": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			b := newPoolbed(t, 0)
+			next := b.register()
+			near, far := b.dial(1, b.coflow)
+			must(near.Write([]byte("ab")))
+			if !duringCut {
+				b.orderAt(tunnel.OpMove, next, 3)
+			}
+			must(io.ReadFull(far, make([]byte, 1)))
+			time.Sleep(500 * time.Millisecond) // Both bytes arrive, and any move is answered.
+			mend := must(b.CutLinks())
+			time.Sleep(500 * time.Millisecond)
+			must(io.ReadFull(far, make([]byte, 1)))
+			if duringCut {
+				b.check(b.pool.Send(tunnel.Order{Op: tunnel.OpMove, ID: 1, Ticket: next.Ticket, Written: new(uint64(3)), PatienceMs: 1000}))
+			}
+			must(near.Write([]byte("c")))
+			b.next(tunnel.Broken, 1, tunnel.PeerUnreachable)
+			b.expectReset("the client", near)
+			b.check(mend())
+			b.expectComplete(b.coflow, 4)
+			b.expectReset("the target", far)
+			b.coflow = next
+			b.expectLoss()
+		})
+	}
+}

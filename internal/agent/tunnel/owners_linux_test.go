@@ -104,13 +104,47 @@ func TestAConnectionThatIsResetBeforeItsAgentSeesItFailsItsCoflow(t *testing.T) 
 		b.expectLoss()
 	})
 	t.Run("at a port for many", func(t *testing.T) {
-		if testenv.ExpectedToFail(t, testenv.Bug{ID: "T44", Symptom: "the coflow is complete", Sometimes: true}) {
-			return
-		}
 		b := newTestbed(t)
 		upload(b, b.open(b.request()).Address)
 		b.expectLoss()
 	})
+}
+
+func TestALaterConnectionHidesNoEarlierOneThatWasReset(t *testing.T) {
+	t.Parallel()
+	ranWithoutCapabilities(t) // It holds with them too.
+	b := newTestbed(t)
+	target := b.listen(allowedPort)
+	entrance := b.openOnce()
+	b.whilePaused(func() { b.writeAndReset(new(net.Dialer), entrance.Address) })
+	near, far := b.connect(entrance, target)
+	b.finishWell(entrance, near, far)
+	b.expectLoss()
+}
+
+func TestAScanOfAPortFailsNoCoflow(t *testing.T) {
+	t.Parallel()
+	if ranWithoutCapabilities(t) {
+		return
+	}
+	b := newTestbed(t)
+	target := b.listen(allowedPort)
+	go func() { // An agent that may filter its sockets carries the connection that closes cleanly.
+		if far, err := target.Accept(); err == nil {
+			io.ReadAll(far)
+			far.Close()
+		}
+	}()
+	entrance := b.open(b.request())
+	b.whilePaused(func() {
+		for _, linger := range []int{0, -1} {
+			conn := b.own(must(net.Dial("tcp", entrance.Address)))
+			conn.SetLinger(linger)
+			b.check(conn.Close())
+		}
+		time.Sleep(300 * time.Millisecond) // The close is acknowledged.
+	})
+	b.expectCompletes(b.coflow)
 }
 
 // ranWithoutCapabilities runs root's test again as the deployed agent runs, and reports whether it did.

@@ -88,9 +88,10 @@ type pool struct {
 // A pooledEntrance is a pooled connection at its entrance.
 type pooledEntrance struct {
 	pooled
-	to       string         // the target's host, by the cluster's name for it
-	carrying sync.WaitGroup // its bindings
-	inGrace  bool           // close has set its timer
+	to        string         // the target's host, by the cluster's name for it
+	carrying  sync.WaitGroup // its bindings
+	onAbandon chan struct{}  // closed once abandoned is set and the socket is reset
+	inGrace   bool           // close has set its timer
 
 	// A binding opens its flow only once the one before has been answered, so that the exit gets them in order.
 	lastAnswer       <-chan struct{} // closed when the newest binding has been answered, or has failed
@@ -109,7 +110,7 @@ const (
 	// closingGrace is how long a connection that its owner has closed may take to finish its bindings. If its programs have
 	// read all that was sent, that takes a round trip, and its coflow has then lost nothing.
 	closingGrace = time.Second
-	// movedGrace is how long a connection that has been moved waits for the far agent, for the sake of its earlier coflow.
+	// movedGrace is how long a connection that has been moved keeps its program waiting for a far agent that cannot be dialled.
 	movedGrace = 5 * time.Second
 )
 
@@ -302,7 +303,7 @@ func (p *pool) open(o Order) error {
 			return &Error{AgentFull, "the agent cannot record the pool: " + err.Error()}
 		}
 	}
-	m := &pooledEntrance{pooled: pooled{orders: p.orders}}
+	m := &pooledEntrance{pooled: pooled{orders: p.orders}, onAbandon: make(chan struct{})}
 	m.slot, err = p.reserve(ticket.Tenant, entering)
 	if err != nil {
 		return err
@@ -324,10 +325,19 @@ func (p *pool) open(o Order) error {
 	p.startBindingLocked(m, ticket, counted, nil, func() (*flowPair, answer, error) { return p.dial(m, o, counted) })
 	p.serving.Go(func() {
 		defer owed.Release()
-		why := p.awaitEnd(m)
-		owed.Set(1)
-		p.forget(m, o.ID)
-		p.notify(Event{Kind: Broken, ID: o.ID, Error: *withCode(p.count(why))})
+		select {
+		case <-m.onAbandon:
+			p.dismiss(o.ID)
+			p.notify(Event{Kind: Broken, ID: o.ID, Error: *withCode(p.count(m.abandoned.Load()))})
+			p.awaitEnd(m)
+			p.forget(m)
+		case <-m.ctx.Done():
+			why := p.awaitEnd(m)
+			owed.Set(1)
+			p.dismiss(o.ID)
+			p.forget(m)
+			p.notify(Event{Kind: Broken, ID: o.ID, Error: *withCode(p.count(why))})
+		}
 	})
 	return nil
 }
@@ -398,6 +408,8 @@ func (p *pool) startBindingLocked(
 	m.carrying.Go(func() {
 		defer waiting.Release()
 		defer m.finishBinding()
+		defer close(l.over)
+		defer m.await(l.mayBreak)
 		defer p.agent.Release(ticket.Coflow)
 		if mayOpen != nil {
 			<-mayOpen
@@ -417,7 +429,11 @@ func (p *pool) startBindingLocked(
 		var in *stream.Reader
 		err = m.carryBinding(l, func() (_ *stream.Reader, err error) {
 			defer close(answered)
-			if in, err = back(); breakOn(err, m.cancel) == nil {
+			in, err = back()
+			if errors.As(err, new(unanswered)) {
+				m.abandon(withCode(err))
+			}
+			if m.breakOn(l, err) == nil {
 				p.noteAnswer(m, pair.key)
 			}
 			return in, err
@@ -503,15 +519,37 @@ func (p *pool) awaitEnd(m *pooledEntrance) error {
 	return why
 }
 
-func (p *pool) forget(m *pooledEntrance, id uint64) {
+// dismiss frees a connection's ID.
+func (p *pool) dismiss(id uint64) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	delete(p.members, id)
+	if len(p.members) == 0 {
+		p.limiterSlot = p.limiter.Admit(p.control)
+	}
+}
+
+func (p *pool) forget(m *pooledEntrance) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
 	delete(p.pooledEntrances[m.to], m)
 	delete(p.answered, m.answered.Flow)
 	m.slot.releaseLocked()
-	if len(p.members) == 0 {
-		p.limiterSlot = p.limiter.Admit(p.control)
+}
+
+// abandon gives up waiting for the far agent. It resets the program's socket, so that the owner can try another way. Earlier
+// bindings whose program is done with them need no socket. They wait on as other tunnels do, for the sake of their coflows.
+func (m *pooledEntrance) abandon(why *Error) {
+	m.slot.service.mu.Lock()
+	hasEarlier := m.open > 1
+	m.slot.service.mu.Unlock()
+	if !hasEarlier {
+		m.cancel(why)
+	} else if m.ctx.Err() == nil && m.abandoned.CompareAndSwap(nil, why) {
+		m.socket.noteTaken()
+		m.closeAfterBindings(why)
+		m.socket.conn.Close()
+		close(m.onAbandon)
 	}
 }
 
@@ -524,17 +562,15 @@ func (p *pool) accept(m *pooledEntrance, id uint64, counted *agent.Connection) e
 	defer port.close()
 	port.begin(counted)
 	p.notify(Event{Kind: Listening, ID: id, Host: port.address().IP.String(), Port: port.address().Port})
-	for aborted := false; ; {
+	for {
 		conn, err := port.accept(m.ctx)
 		if err != nil {
 			if port.stopTaking() {
 				counted.Accept().End(err)
-			} else if aborted {
-				counted.Accept().End(errAborted)
 			}
 			return cmp.Or(context.Cause(m.ctx), error(&Error{AgentFull, err.Error()}))
 		}
-		if err = checkUser(conn, p.owner); err == nil {
+		if err = p.checkUser(conn, p.owner); err == nil {
 			context.AfterFunc(m.ctx, func() { conn.Close() })
 			socket := newSocket(conn, ClientFailed)
 			p.mu.Lock()
@@ -544,7 +580,6 @@ func (p *pool) accept(m *pooledEntrance, id uint64, counted *agent.Connection) e
 		}
 		p.limiter.Refuse("refused a connection to a tunnel", conn.RemoteAddr().String(), p.count(err))
 		conn.Close()
-		aborted = aborted || err == errAborted
 		if err == errOwnerUnknown {
 			counted.Accept().End(err)
 		}
@@ -557,7 +592,7 @@ func (p *pool) accept(m *pooledEntrance, id uint64, counted *agent.Connection) e
 //
 // So does a pooled connection whose program is not waiting for it, since a reset would fail its coflow: one that is
 // delivering its last bytes after a park, or has bytes that are still unread. Each failed dial looks at it again.
-// One that is delivering them after a move has a program that waits, and so is spared only for movedGrace.
+// One that is delivering them after a move has a program that waits, and so is abandoned after movedGrace.
 func (s observer) Unreachable(host string, why error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -580,7 +615,7 @@ func (s observer) Unreachable(host string, why error) {
 	s.spawn(func() { // Asking the kernel takes too long for the agent's lock.
 		for m, socket := range inUse {
 			if unread, _ := socket.hasUnread(); !unread {
-				m.cancel(&Error{PeerUnreachable, message})
+				m.abandon(&Error{PeerUnreachable, message})
 			}
 		}
 	})

@@ -48,6 +48,7 @@ func (s *Service) listenLocally(number uint16, checksUsers bool) (*localPort, er
 	p := new(localPort)
 	if checksUsers {
 		p.dropped = flagFIN
+		s.callers.start(s.log)
 	}
 	config := net.ListenConfig{Control: func(network, address string, raw syscall.RawConn) error {
 		return errors.Join(resetOnClose(network, address, raw), dropSegments(raw, p.dropped), saveSYNs(raw))
@@ -112,21 +113,23 @@ func (p *localPort) stopTaking() (waiting bool) {
 }
 
 // errOwnerUnknown refuses a connection that may have been the owner's, and whose bytes are then lost.
-var errOwnerUnknown = &Error{ClientFailed, "the agent could not tell whose it was, because it had closed or the agent is out of files: wait for the event 'accepted', or open the tunnel to any user"}
+var errOwnerUnknown = &Error{ClientFailed, "the agent could not tell whose it was, because it had ended or the agent is out of files: wait for the event 'accepted', or open the tunnel to any user"}
 
-// errAborted refuses a connection that its program has reset. Any user can do that at will, so it is a loss only to a
-// port that waits in vain for its owner's one connection.
-var errAborted = &Error{WrongUser, "it was reset before the agent could tell whose it was"}
-
-// checkUser admits a connection of the owner, and lets its FIN through.
-func checkUser(conn *net.TCPConn, owner uint32) error {
+// checkUser admits a connection of the owner, and lets its FIN through. Of those that it refuses, errOwnerUnknown marks each
+// that is neither known to be another user's, nor known to have brought no byte.
+func (s *Service) checkUser(conn *net.TCPConn, owner uint32) error {
 	user, err := userOf(conn.RemoteAddr().(*net.TCPAddr).AddrPort(), conn.LocalAddr().(*net.TCPAddr).AddrPort())
-	switch {
-	case errors.Is(err, errHidden) && wasAborted(conn):
-		return errAborted
-	case err != nil:
-		return errOwnerUnknown
-	case user != owner:
+	if err != nil {
+		var noted bool
+		user, noted = s.callers.userOf(conn)
+		if !noted || user == owner {
+			if (&socket{conn: conn}).hungUp() {
+				return &Error{WrongUser, "it had ended, with no byte, before the agent could tell whose it was"}
+			}
+			return errOwnerUnknown
+		}
+	}
+	if user != owner {
 		return &Error{WrongUser, fmt.Sprintf("user %d tried a tunnel of user %d", user, owner)}
 	}
 	raw, err := conn.SyscallConn()
@@ -134,13 +137,6 @@ func checkUser(conn *net.TCPConn, owner uint32) error {
 		return err
 	}
 	return dropSegments(raw, 0)
-}
-
-// wasAborted is asked about a program's socket that has vanished. One that was closed cleanly does so only after its
-// kernel has repeated the FIN for a long time. Any user can make a socket vanish sooner.
-func wasAborted(conn *net.TCPConn) bool {
-	own, _ := stateOf(conn)
-	return own.reset || own.silent < time.Second
 }
 
 var errOrphan = errors.New("the socket has been closed, and this kernel shows all such sockets as root's")

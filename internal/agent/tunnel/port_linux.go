@@ -40,29 +40,44 @@ func ignoreSegments(listener int) error {
 	return unix.SetsockoptInt(listener, unix.IPPROTO_IP, unix.IP_MINTTL, highest)
 }
 
-// saveSYNs makes a listener keep each connection's first segment, for offeredMultipath.
+// saveSYNs makes a listener keep each connection's first segment, for savedSYN.
 func saveSYNs(raw syscall.RawConn) (err error) {
 	closed := raw.Control(func(fd uintptr) { err = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_SAVE_SYN, 1) })
 	return errors.Join(closed, err)
 }
 
-// offeredMultipath reports whether a connection was accepted from a socket of Multipath TCP. It can be asked only once.
-func offeredMultipath(conn *net.TCPConn) bool {
+// savedSYN returns the TCP header of an accepted connection's first segment, or nil. It can be asked only once.
+func savedSYN(conn *net.TCPConn) []byte {
 	raw, err := conn.SyscallConn()
 	if err != nil {
-		return false
+		return nil
 	}
-	var syn [256]byte
-	length := uint32(len(syn))
+	var packet [256]byte
+	length := uint32(len(packet))
 	raw.Control(func(fd uintptr) {
-		unix.Syscall6(unix.SYS_GETSOCKOPT, fd, unix.IPPROTO_TCP, unix.TCP_SAVED_SYN, uintptr(unsafe.Pointer(&syn)), uintptr(unsafe.Pointer(&length)), 0)
+		_, _, errno := unix.Syscall6(unix.SYS_GETSOCKOPT, fd, unix.IPPROTO_TCP, unix.TCP_SAVED_SYN, uintptr(unsafe.Pointer(&packet)), uintptr(unsafe.Pointer(&length)), 0)
+		if errno != 0 {
+			length = 0
+		}
 	})
-	const ipv6Header, tcpHeader, optionNone, optionMultipath = 40, 20, 1, 30
-	at := ipv6Header + tcpHeader
-	if syn[0]>>4 == 4 {
-		at = 4*int(syn[0]&15) + tcpHeader
+	start := uint32(ipv6Header)
+	if packet[0]>>4 == 4 {
+		start = 4 * uint32(packet[0]&15)
 	}
-	for at+1 < min(int(length), len(syn)) {
+	if length < start+tcpHeader {
+		return nil
+	}
+	return packet[start:length]
+}
+
+// These are the headers' lengths without options.
+const ipv6Header, tcpHeader = 40, 20
+
+// offeredMultipath reports whether a connection was accepted from a socket of Multipath TCP. It uses up savedSYN.
+func offeredMultipath(conn *net.TCPConn) bool {
+	const optionNone, optionMultipath = 1, 30
+	syn := savedSYN(conn)
+	for at := tcpHeader; at+1 < len(syn); {
 		switch syn[at] {
 		case optionMultipath:
 			return true

@@ -54,6 +54,7 @@ type Service struct {
 	coordinators *client.Client
 	log          *slog.Logger
 	names        resolver
+	callers      callers
 	api          *http.Server
 	limiter      *connlimit.Limiter
 	address      *net.TCPAddr // the API's
@@ -180,6 +181,7 @@ func (s *Service) Close() error {
 	}
 	s.running.Wait()
 	s.session.Close()
+	s.callers.close()
 	return nil
 }
 

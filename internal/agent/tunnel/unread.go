@@ -29,9 +29,8 @@ func isUnconfirmed(err error) bool { return err != nil && withCode(err).Code == 
 // ownState is what the kernel tells of the agent's own socket.
 type ownState struct {
 	reset    bool
-	unacked  uint64        // bytes that the program's kernel has not acknowledged
-	received uint64        // bytes that have come from the program
-	silent   time.Duration // since the last of them
+	unacked  uint64 // bytes that the program's kernel has not acknowledged
+	received uint64 // bytes that have come from the program
 }
 
 // ends returns the addresses of the program's socket and of the agent's.

@@ -26,6 +26,7 @@ const oldDiskName = "old-disk"
 type activeFault struct {
 	fault.Kind
 	targets []*process
+	noDials bool // See CutLinks.
 }
 
 var (
@@ -60,7 +61,16 @@ func (c *Cluster) Inject(ctx context.Context, kind fault.Kind, target int) (undo
 
 // injectAt is Inject for a caller that has found the leader, and passes it as the target of the kinds that aim at it.
 func (c *Cluster) injectAt(kind fault.Kind, target int) (undo func() error, err error) {
-	active := &activeFault{Kind: kind, targets: c.members}
+	return c.inject(&activeFault{Kind: kind, targets: c.members}, target)
+}
+
+// CutLinks is break-links, and no agent can dial another until it is undone. It needs a cluster that was started with Faulty.
+func (c *Cluster) CutLinks() (undo func() error, err error) {
+	return c.inject(&activeFault{Kind: fault.BreakLinks, noDials: true}, 0)
+}
+
+func (c *Cluster) inject(active *activeFault, target int) (undo func() error, err error) {
+	kind := active.Kind
 	switch {
 	case kind.OnAgent():
 		active.targets = []*process{c.agentOf(target)}
@@ -184,6 +194,11 @@ func (c *Cluster) conditionsOf(p *process) conditions {
 		FullDisk: c.isUnder(p, fault.FullDisk), SlowDisk: c.isUnder(p, fault.SlowDisk),
 	}
 	for _, active := range c.active {
+		if active.noDials {
+			for _, h := range c.Config.Hosts {
+				now.Cuts[h.Address] = cutBoth
+			}
+		}
 		for m, member := range c.Config.Coordinators {
 			switch directions := cuts[active.Kind]; {
 			case directions == 0:
