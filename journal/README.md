@@ -254,6 +254,10 @@ Each entry says how one bug showed, what caused it, how it was fixed and which t
 
 ### Counts and endings of coflows
 
+- 2027-01-05 [Counts stayed short after reboots](counts-stayed-short-after-reboots.md) (N2, A10), and the design that replaced them
+- 2027-01-05 [A complete coflow showed less than its flows had](a-complete-coflow-showed-less-than-its-flows-had.md) (N5)
+- 2027-01-05 [An attempt that started again counted twice](an-attempt-that-started-again-counted-twice.md) (A14)
+- 2027-01-05 [A starved count in place waited for grants](a-starved-count-in-place-waited-for-grants.md) (T55)
 - 2027-01-05 [N1: One frozen agent kept a coflow active for ever](a-frozen-agent-kept-a-coflow-active.md)
 - 2027-01-05 [N6: A busy tenant's hung job was never abandoned](a-busy-tenants-hung-job-was-never-abandoned.md)
 - 2027-01-05 [N8: Attempts that differed by 256 failed their coflow](attempts-256-apart-were-confused.md)

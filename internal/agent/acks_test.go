@@ -20,12 +20,12 @@ func TestATornRecordHidesNoLaterAcknowledgement(t *testing.T) {
 	b.transfer(from, to, "h1", 1, 10)
 	a := b.agents[1]
 	b.eventually("both flows were in the file", func() bool {
-		saved, _ := a.decodeAcks(must(os.ReadFile(path)))
+		saved, _, _ := a.decodeAcks(must(os.ReadFile(path)))
 		logged := 0
 		for _, s := range saved {
 			logged += len(s.Logs[0])
 		}
-		first, _ := a.decodeAcks(whole)
+		first, _, _ := a.decodeAcks(whole)
 		return logged >= 2*len(first[0].Logs[0])
 	})
 }

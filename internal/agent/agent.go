@@ -82,7 +82,6 @@ type Agent struct {
 	stripedLinks int                      // how many links have dialled stripes
 	sending      map[coflow.Host]int      // how many flows go to each peer that has any
 	sessions     map[*session]struct{}
-	writing      []*session                                     // have pending writes
 	offers       map[coflow.ID]map[coflow.FlowKey]*host.Inbound // flows that have no reader
 	listeners    map[coflow.ID]*listener
 	observer     Observer
@@ -163,6 +162,7 @@ func Start(node *config.Node[config.Host], o Options) (*Agent, error) {
 	a.running.Go(a.maintainLinks)
 	a.running.Go(a.probeSilentLinks)
 	a.running.Go(a.persistAcks)
+	a.running.Go(a.tidyAcks)
 	a.running.Go(a.keepLedger)
 	a.running.Go(a.syncLedger)
 	a.running.Go(a.sampleInterface)
@@ -181,8 +181,7 @@ func (a *Agent) Close() error {
 	}
 	a.running.Wait()
 	if first {
-		a.rewriteAcks()
-		a.acks.close()
+		a.closeAcks()
 		a.closeLedger()
 		a.survivor.close()
 	}

@@ -39,6 +39,6 @@
 //	state.go      the saved settings and directory; catchup.go brings them up to date
 //	acks.go       the saved acknowledgements
 //	ledger.go     the saved tallies of connections
-//	receipt.go    how a reader proves what it has had; pending.go decides when bytes count as delivered
+//	receipt.go    how a reader proves what it has had
 //	met.go        how each end of a flow learns that the other has come
 package agent

@@ -10,5 +10,7 @@ import (
 func TestSavedFilesArePinned(t *testing.T) {
 	compattest.PinJSON(t, "state", compattest.Filled[state]())
 	compattest.PinGob(t, "acks", compattest.Filled[[]host.SavedAcks]())
+	compattest.Pin(t, "marks", compattest.Filled[[]host.SavedMark](), func(marks []host.SavedMark) []byte { return appendMarks(nil, marks) },
+		func(text []byte) ([]host.SavedMark, error) { return parseMarks(nil, text), nil })
 	compattest.PinJSON(t, "ledger", compattest.Filled[host.SavedTally]())
 }

@@ -29,7 +29,6 @@ func (a *Agent) stepAndUnlock() {
 		a.mu.Unlock()
 		return
 	}
-	a.countWritten()
 	a.introduceReaders()
 	a.runDeferred()
 	next := a.core.Step(a.now)
@@ -40,9 +39,7 @@ func (a *Agent) stepAndUnlock() {
 	if a.core.HasUnsavedTallies() {
 		clock.Wake(a.ledger.wake)
 	}
-	if a.core.HasNewAcks() {
-		clock.Wake(a.acks.wake)
-	}
+	a.wakeAcksFile()
 	ended := clock.Now()
 	a.core.Stepped(ended)
 	next = min(next, a.uncork())

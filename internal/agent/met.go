@@ -100,7 +100,7 @@ func (k *sink) Met() {
 		k.senderKnown = true
 		m := wire.Local{Op: wire.OpMet, Peer: k.session.agent.directory.byNumber[k.in.Peer].Name}
 		m.SetWriter(k.in.Writer)
-		k.send(m, nil)
+		k.send(m)
 	}
 }
 

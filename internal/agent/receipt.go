@@ -12,7 +12,7 @@ import (
 )
 
 // receipts signs and checks the receipts that come with each delivery. A restarted agent learns from its clients how far
-// their flows had come and what its predecessors had counted. A job must not be able to inflate either figure.
+// their flows had come, and a job must not be able to inflate that figure.
 //
 // The secret is derived from the host's key, so that it outlives the data directory. The secrets of earlier keys are
 // saved in that directory.
@@ -65,18 +65,11 @@ func (r *receipts) genuine(key coflow.FlowKey, receipt wire.Receipt) bool {
 	return slices.ContainsFunc(r.secrets[1:], func(secret string) bool { return receipt.MAC == r.sum(macOf(secret), key, receipt) })
 }
 
-// takeReceipts gives the core the genuine receipts that a reader shows. It returns the Offset that m claims for the flow,
-// or 0 if no receipt proves that offset. The flow goes on either way, because its client may be honest and an earlier
-// secret may have been lost with a disk.
-func (a *Agent) takeReceipts(ticket coflow.Ticket, key coflow.FlowKey, m *wire.Local) (proven coflow.Bytes) {
-	for receipt := range m.OlderReceipts.All {
-		if a.receipts.genuine(key, receipt) {
-			a.core.ShowReceipt(a.now, ticket, key, receipt)
-		}
-	}
-	if m.Receipt.Offset != m.Offset || !a.receipts.genuine(key, m.Receipt) {
+// proven returns the Offset that a reader claims for its flow, or 0 if its receipt does not prove that. The flow goes on
+// either way, because the reader may be honest and an earlier secret may have been lost with a disk.
+func (r *receipts) proven(key coflow.FlowKey, m *wire.Local) coflow.Bytes {
+	if m.Receipt.Offset != m.Offset || !r.genuine(key, m.Receipt) {
 		return 0
 	}
-	a.core.ShowReceipt(a.now, ticket, key, m.Receipt)
 	return m.Offset
 }

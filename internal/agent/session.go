@@ -39,10 +39,9 @@ type session struct {
 	ends      map[uint64]localEnd // by stream number
 
 	// These fields are for the client's inbound flows. sink.allowed turns the first two into each flow's limit.
-	congested bool           // the client is not reading its socket, so none of its flows gets credit
-	scarce    bool           // so much is unread in the client that each flow keeps to its fair window
-	unread    coflow.Bytes   // the sum over its sinks
-	pending   []pendingWrite // oldest first
+	congested bool         // the client is not reading its socket, so none of its flows gets credit
+	scarce    bool         // so much is unread in the client that each flow keeps to its fair window
+	unread    coflow.Bytes // the sum over its sinks
 
 	heldBack []*source // those whose OpMet has not been written, oldest first
 	// remembered has the coflows whose finished or aborted flows the client remembers.
@@ -147,7 +146,6 @@ func (a *Agent) serveSession(socket *net.UnixConn, inProcess bool) {
 			from.bytes.Reset() // Its bytes may keep shared memory mapped.
 		}
 	}
-	s.dropPending()
 	s.releaseClaims()
 	a.stepAndUnlock()
 	conn.Finish()
@@ -216,7 +214,7 @@ func (s *session) open(m *wire.Local) error {
 				at.close(nil)
 			}
 			a.core.ExpectReader(a.now, at.key, readerOf(m))
-			a.core.Reconfirm(a.now, ticket, at.key, a.takeReceipts(ticket, at.key, m), m.Writer())
+			a.core.Reconfirm(a.now, ticket, at.key, a.receipts.proven(at.key, m), m.Writer())
 			s.remembered[ticket.Coflow] = true
 		}
 	}
@@ -291,6 +289,11 @@ func (at streamAddress) sendVia(queue func(*outlet, *bufchain.Chain) int, m wire
 	return waiting
 }
 
+func (s *session) isOpen() bool {
+	_, open := s.agent.sessions[s]
+	return open
+}
+
 func (s *session) hangUp() {
 	s.cancel()
 	s.conn.Close()
@@ -301,15 +304,19 @@ func (at streamAddress) close(err error) { at.closeAfter(0, err) }
 
 // closeAfter is like close, and also says how many bytes were delivered.
 func (at streamAddress) closeAfter(delivered coflow.Bytes, err error) {
+	k, receiving := at.session.ends[at.number].(*sink)
 	delete(at.session.ends, at.number)
 	m := wire.Local{Op: wire.OpClosed, Key: at.key, Offset: delivered}
 	if err != nil {
 		m.Cause = causeOf(err)
 		m.Text = err.Error()
 	}
-	if err == nil && at.key.Flow < coflow.FirstTunnelFlow {
+	switch {
+	case err == nil && at.key.Flow < coflow.FirstTunnelFlow:
 		at.sendOnceSaved(m)
-	} else {
+	case receiving:
+		k.send(m)
+	default:
 		at.send(m, nil)
 	}
 }
@@ -318,7 +325,7 @@ func (at streamAddress) closeAfter(delivered coflow.Bytes, err error) {
 func (at streamAddress) sendOnceSaved(m wire.Local) {
 	a := at.session.agent
 	a.onceAcksAreSaved(func() {
-		if _, open := a.sessions[at.session]; open {
+		if at.session.isOpen() {
 			at.send(m, nil)
 		}
 	})

@@ -77,7 +77,7 @@ func (a *Agent) withdrawOffer(key coflow.FlowKey) {
 	}
 }
 
-func (s *shell) Ask(in *host.Inbound) { in.Owner.(*sink).send(wire.Local{Op: wire.OpReading}, nil) }
+func (s *shell) Ask(in *host.Inbound) { in.Owner.(*sink).send(wire.Local{Op: wire.OpReading}) }
 
 func (s *shell) Finished(in *host.Inbound, size coflow.Bytes) { in.Owner.(*sink).finish(size) }
 

@@ -71,7 +71,7 @@ func (a *Agent) openSink(at streamAddress, ticket coflow.Ticket, m *wire.Local) 
 	if err != nil {
 		return err
 	}
-	proven := a.takeReceipts(ticket, at.key, m)
+	proven := a.receipts.proven(at.key, m)
 	k := &sink{streamAddress: at, ticket: ticket, delivered: m.Offset, unproven: proven != m.Offset}
 	k.advance(m)
 	in, err := a.core.AttachAs(a.now, ticket, at.key, readerOf(m), k.held, k.allowed())
@@ -79,6 +79,9 @@ func (a *Agent) openSink(at streamAddress, ticket coflow.Ticket, m *wire.Local) 
 		k.setUnread(0)
 		claim.Release()
 		return err
+	}
+	if !k.unproven {
+		a.core.Proven(in)
 	}
 	a.setInboundClaim(in, claim)
 	if sender, known := a.directory.byName[m.Peer]; known {
@@ -189,7 +192,8 @@ func (k *sink) handle(m *wire.Local, _ *bufchain.Chain) error {
 	return nil
 }
 
-// deliver queues payload for the client. It is flushed at once unless the sender has more bytes ready.
+// deliver gives the client payload, once the marks that stand for it have been saved. It is then flushed at once, unless
+// the sender has more bytes ready.
 func (k *sink) deliver(payload *bufchain.Chain, more bool) {
 	n := coflow.Bytes(payload.Len())
 	if n == 0 {
@@ -201,15 +205,35 @@ func (k *sink) deliver(payload *bufchain.Chain, more bool) {
 	m.SetWriter(k.in.Writer)
 	k.delivered += n
 	if !k.unproven {
-		m.Receipt = s.agent.receipts.sign(k.key, s.agent.core.Receipt(k.in))
+		m.Receipt = s.agent.receipts.sign(k.key, wire.Receipt{Offset: k.delivered})
 	}
 	k.updateUnread()
+	held := new(bufchain.Chain)
+	payload.MoveTo(held)
+	s.agent.onceMarksAreSaved(func() {
+		if s.isOpen() {
+			k.queuePayload(m, held, more)
+		}
+		held.Reset()
+	})
+}
+
+// send gives the client a message after the payload that has come so far.
+func (k *sink) send(m wire.Local) {
+	k.session.agent.onceMarksAreSaved(func() {
+		if k.session.isOpen() {
+			k.streamAddress.send(m, nil)
+		}
+	})
+}
+
+func (k *sink) queuePayload(m wire.Local, payload *bufchain.Chain, more bool) {
+	s := k.session
 	queue := s.agent.queue
 	if more {
 		queue = s.agent.queueCorked
 	}
 	waiting := k.sendVia(queue, m, payload)
-	s.trackWrite(k.in, n)
 	if waiting > minCongestion && !s.congested && waiting > s.congestionLimit() {
 		s.setCongested(true)
 		s.agent.running.Go(s.awaitDrained)
@@ -242,7 +266,7 @@ func (k *sink) finish(size coflow.Bytes) {
 	k.finished = true
 	m := wire.Local{Op: wire.OpEnd, Offset: size}
 	m.SetWriter(k.in.Writer)
-	k.send(m, nil)
+	k.send(m)
 }
 
 func (k *sink) abort(reason string) {

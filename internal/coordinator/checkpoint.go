@@ -12,9 +12,9 @@ import (
 
 const (
 	// A registration waits while the entry before it is copied, written and applied. So a large checkpoint is cut into
-	// pieces of about countsPerEntry, which are spread over the period.
-	countsPerEntry = 1024
-	maxPieces      = 16
+	// pieces of about marksPerEntry, which are spread over the period.
+	marksPerEntry = 1024
+	maxPieces     = 16
 	// maxCheckpoints bounds the entries in flight. When a slow disk reaches the bound, the counts stay unsaved in the planner.
 	maxCheckpoints = 32 * maxPieces
 )
@@ -54,11 +54,11 @@ func cut(progress []plan.Progress) [][]plan.Progress {
 	if len(progress) == 0 {
 		return nil
 	}
-	counts := 0
+	marks := 0
 	for i := range progress {
-		counts += len(progress[i].Counts)
+		marks += len(progress[i].Marks) + len(progress[i].Folded)
 	}
-	pieces := min(1+counts/countsPerEntry, maxPieces)
+	pieces := min(1+marks/marksPerEntry, maxPieces)
 	return slices.Collect(slices.Chunk(progress, (len(progress)+pieces-1)/pieces))
 }
 

@@ -34,7 +34,7 @@ func (x trial) expectCountAfterFailover(id client.ID, delivered int64) {
 }
 
 // The receiving host goes down with its reader, and the job retries. The sending host and the coordinators stay healthy.
-// Each blow costs the count up to a heartbeat for good. In the control the reader dies alone. A flow within one host has no other witness.
+// No report has the last bytes before a blow. In the control the reader dies alone. A flow within one host has no other witness.
 func TestACountSurvivesReboots(t *testing.T) {
 	testenv.Long(t)
 	for name, story := range map[string]struct {
@@ -43,9 +43,6 @@ func TestACountSurvivesReboots(t *testing.T) {
 	}{"control": {0, ""}, "killed": {0, "kill-agent"}, "wiped": {0, "wipe-agent"}, "one host": {1, "kill-agent"}} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			if name == "one host" && testenv.ExpectedToFail(t, testenv.Bug{ID: "N2", Symptom: "the new leader shows", Sometimes: true}) {
-				return
-			}
 			x := newTrial(t, 120*time.Second)
 			c := x.register("retried")
 			var delivered byteMeter
@@ -100,15 +97,12 @@ func TestATunnelsCountSurvivesKills(t *testing.T) {
 	x.expectCountAfterFailover(c.ID, delivered.Load())
 }
 
-// The sender tells the leader of a flow and its size, since the receiver is cut off. A checkpoint keeps only the name.
+// The sender tells the leader of a flow and its size, since the receiver is cut off. Then only a checkpoint has the size.
 func TestACompleteCoflowShowsItsSizes(t *testing.T) {
 	testenv.Long(t)
 	for _, failover := range []bool{false, true} {
 		t.Run(fmt.Sprint("failover=", failover), func(t *testing.T) {
 			t.Parallel()
-			if failover && testenv.ExpectedToFail(t, testenv.Bug{ID: "N5", Symptom: "its one flow had", Sometimes: true}) {
-				return
-			}
 			const size = 500_000
 			x := newTrial(t, 60*time.Second)
 			c := x.register("sized")
@@ -127,13 +121,10 @@ func TestACompleteCoflowShowsItsSizes(t *testing.T) {
 	}
 }
 
-// A retry succeeds at a host that is cut off. The aborted attempt at another host hides its size.
+// A retry succeeds at a host that is cut off. The aborted attempt at another host must not hide its size.
 func TestAnAbortHidesNoFinishedFlow(t *testing.T) {
 	testenv.Long(t)
 	t.Parallel()
-	if testenv.ExpectedToFail(t, testenv.Bug{ID: "N5", Symptom: "applications have read", Sometimes: true}) {
-		return
-	}
 	const size = 500_000
 	x := newTrial(t, 60*time.Second)
 	c := x.register("hidden")
@@ -153,9 +144,20 @@ func TestAnAbortHidesNoFinishedFlow(t *testing.T) {
 func TestACountSurvivesARebootAndTheSendersKill(t *testing.T) {
 	testenv.Long(t)
 	t.Parallel()
-	if testenv.ExpectedToFail(t, testenv.Bug{ID: "A10", Symptom: "the new leader shows", Sometimes: true}) {
+	harmBothEnds(t, "kill-agent")
+}
+
+func TestACountSurvivesTwoLostDisks(t *testing.T) {
+	testenv.Long(t)
+	t.Parallel()
+	if testenv.ExpectedToFail(t, testenv.Bug{ID: "N30", Symptom: "the new leader shows", Sometimes: true}) {
 		return
 	}
+	harmBothEnds(t, "wipe-agent")
+}
+
+// harmBothEnds strikes both agents of a flow, whose tasks die too, and then checks the count.
+func harmBothEnds(t *testing.T, harm string) {
 	x := newTrial(t, 120*time.Second)
 	c := x.register("retried")
 	var delivered byteMeter
@@ -168,11 +170,40 @@ func TestACountSurvivesARebootAndTheSendersKill(t *testing.T) {
 		go w.Write(randomBytes(5e6))
 		_, err = io.CopyN(&delivered, r, 1_000_000+40_000*int64(attempt)) // at every phase of the heartbeat
 		x.hosts[1].must(err)
-		restartSender, restartReceiver := x.injectOn("kill-agent", 0), x.injectOn("kill-agent", 1)
+		restartSender, restartReceiver := x.injectOn(harm, 0), x.injectOn(harm, 1)
 		sender.Close()
 		receiver.Close()
 		restartSender()
 		restartReceiver()
 	}
 	x.expectCountAfterFailover(c.ID, delivered.Load())
+}
+
+// An agent dies with a reader whose bytes have been counted, and the job has the same attempt sent again from its first byte.
+func TestAnAttemptThatStartsAgainCountsOnce(t *testing.T) {
+	testenv.Long(t)
+	t.Parallel()
+	const size = 400_000
+	x := newTrial(t, 60*time.Second)
+	c := x.register("again")
+	sender, receiver := x.taskOn(0), x.taskOn(1)
+	r, err := receiver.Receive(x.ctx, c.Ticket, client.Flow{})
+	x.hosts[1].must(err)
+	w, err := sender.Send(x.ctx, c.Ticket, client.Flow{}, "h1")
+	x.hosts[0].must(err)
+	_, err = w.Write(randomBytes(size / 2))
+	x.hosts[0].must(err)
+	_, err = io.CopyN(io.Discard, r, size/2)
+	x.hosts[1].must(err)
+	time.Sleep(settleTime)
+	restartSender, restartReceiver := x.injectOn("kill-agent", 0), x.injectOn("kill-agent", 1)
+	sender.Close()
+	receiver.Close()
+	restartSender()
+	restartReceiver()
+	x.runTasks(c.Ticket, client.Flow{}, 0, 1, size)
+	c = x.expectComplete(c.ID, client.FirstFlows(1))
+	if c.Service != size {
+		t.Errorf("the coflow is complete with %d bytes, and its one flow had %d", c.Service, size)
+	}
 }

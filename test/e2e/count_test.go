@@ -34,7 +34,7 @@ func TestAFinalCountIsWhatWasDelivered(t *testing.T) {
 
 	const claim = 1 << 50
 	for name, lie := range map[string][]wire.Local{
-		"a confirmation of a flow that never was": {{Op: wire.OpReconfirm, Offset: claim, Receipt: wire.Receipt{Incarnation: 1, Offset: claim, Base: claim, MAC: 1}}},
+		"a confirmation of a flow that never was": {{Op: wire.OpReconfirm, Offset: claim, Receipt: wire.Receipt{Offset: claim, MAC: 1}}},
 		"a reader that resumes far ahead": {
 			{Op: wire.OpReceive, Stream: 1, Start: wire.Resumed, Offset: claim},
 			{Op: wire.OpSend, Stream: 2, Start: wire.Resumed, Offset: claim, Peer: "h2"},
@@ -95,13 +95,11 @@ func TestAFinalCountIsWhatWasDelivered(t *testing.T) {
 		}
 	})
 
-	t.Run("a true receipt that claims another agent and a greater count", func(t *testing.T) {
+	t.Run("a true receipt that is altered to claim a greater size", func(t *testing.T) {
 		cf := s.register(t, "bob")
 		forged := getReceipt(t, cf)
-		forged.Incarnation++
-		forged.Base = claim
-		older := wire.ReceiptList("").With(forged)
-		sendToAgent(t, dial(t, "unix", s.Socket(2)), cf, wire.Local{Op: wire.OpReconfirm, Offset: size, Receipt: forged, OlderReceipts: older})
+		forged.Offset = claim
+		sendToAgent(t, dial(t, "unix", s.Socket(2)), cf, wire.Local{Op: wire.OpReconfirm, Offset: claim, Receipt: forged})
 		if cf, err := s.Admin.SealAndWait(t.Context(), cf.ID, client.FirstFlows(1)); err != nil || cf.Service > size {
 			t.Errorf("the coflow shows %d bytes, and delivered %d: %v", cf.Service, size, err)
 		}

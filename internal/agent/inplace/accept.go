@@ -24,8 +24,9 @@ type header struct {
 	Awaits bool // The sending host expects a flow in return.
 	// Established says that the receiving host has taken the claim up before.
 	Established bool
-	Ruler       ruler        // This measures the bytes that the sending host sends.
-	From        coflow.Bytes // The flow begins at this offset in them.
+	Ruler       ruler         // This measures the bytes that the sending host sends.
+	Mark        coflow.FlowID // This is the number of their mark.
+	From        coflow.Bytes  // The flow begins at this offset in them.
 }
 
 // Offered implements agent.InPlace. A ticket's signature is checked without the agent's lock.

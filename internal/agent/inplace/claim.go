@@ -52,10 +52,10 @@ type claimTerms struct {
 
 // claimProgress is what the next agent must know of a claim, besides its terms.
 type claimProgress struct {
-	Established bool         `json:",omitempty"` // Both agents have taken the claim up.
-	Outbound    ruler        // This measures the bytes that leave this host.
-	Size        coflow.Bytes `json:",omitempty"` // So many leave it in all. That is known once the claim's sender drains.
-	Tally       tally
+	Established bool          `json:",omitempty"` // Both agents have taken the claim up.
+	Outbound    ruler         // This measures the bytes that leave this host.
+	Size        coflow.Bytes  `json:",omitempty"` // So many leave it in all. That is known once the claim's sender drains.
+	Mark        coflow.FlowID `json:",omitempty"` // This is the number of those bytes' mark, or 0 if they are not counted.
 }
 
 // A claim is one coflow's use of a connection. It is current until it is released or replaced, or the socket ends. It is
@@ -210,6 +210,10 @@ func (c *connection) begin(t claimTerms, ticket coflow.Ticket) (*claim, error) {
 	if c.mustReset {
 		return nil, fmt.Errorf("%w with its coflow", ErrBroken)
 	}
+	core := c.service.locked.Core()
+	if !ticket.Coflow.Standing() && !core.HasRoomForMarks(ticket.Tenant) {
+		return nil, fmt.Errorf("%w: %s has too many of the tenant's to report; try again in a moment", ErrFull, c.service.node.Self.Name)
+	}
 	// A claim's bytes must not wait behind a debt of the lowest queue, so that is written off.
 	if old := c.current(); old != nil && old.isUnclaimed() {
 		old.abort(nil)
@@ -222,7 +226,7 @@ func (c *connection) begin(t claimTerms, ticket coflow.Ticket) (*claim, error) {
 	}
 	cl.closed = false
 	cl.Established = !t.Ours
-	cl.Tally.store(c.Memo())
+	cl.Mark = core.NewMark(c.service.locked.Now(), ticket)
 	err = cl.save()
 	if err != nil {
 		err = fmt.Errorf("%w: %w", ErrUnavailable, err)

@@ -5,8 +5,8 @@ import (
 	"github.com/shufflefair/shufflefair/internal/coflow"
 )
 
-// Grants say little about what a connection has moved: TCP may leave them unused, and the floor needs none. So a claim's
-// bytes are counted by TCP's own sequence numbers, which both hosts share and no restart of an agent disturbs.
+// Grants say little about what a connection has moved: TCP may leave them unused, and the floor needs none. So each direction of a claim
+// has a mark, which is measured by TCP's own sequence numbers, which both hosts share and no restart of an agent disturbs.
 
 // A ruler turns one direction's sequence numbers, which wrap around, into offsets in a claim's bytes.
 type ruler struct {
@@ -37,40 +37,31 @@ func (c *connection) nextRuler() ruler {
 	return ruler{Start: start, Before: st.AckedTotal + int64(start.Since(st.Acked))}
 }
 
-// A tally is what this host has counted of a claim. The kernel keeps it, so that the next agent neither counts those
-// bytes again, nor loses them if this one dies before its next report.
-type tally struct {
-	Counted     coflow.Bytes // The claim's inbound bytes below this offset have been counted.
-	Incarnation uint64       // This agent counted the last of them.
-	Total       coflow.Bytes // That agent's count of the whole coflow was then this much.
-}
-
-func loadTally(m *clamp.Memo) tally {
-	return tally{Counted: coflow.Bytes(m[0].Load()), Incarnation: m[1].Load(), Total: coflow.Bytes(m[2].Load())}
-}
-
-// store writes in such an order that an agent which dies halfway leaves no count too high.
-func (t tally) store(m *clamp.Memo) {
-	m[0].Store(uint64(t.Counted))
-	if m[1].Load() != t.Incarnation {
-		m[2].Store(0)
-		m[1].Store(t.Incarnation)
-	}
-	m[2].Store(uint64(t.Total))
-}
-
-// count adds the bytes that have arrived, as far as the sender has said that they are this claim's.
-func (r *receiver) count(st clamp.State) {
-	cl := r.claim
-	upTo := min(r.ruler.offset(st.Received, st.ReceivedTotal), r.end())
-	if upTo <= cl.Tally.Counted {
+// mark tells the core how many of the claim's outbound bytes TCP has sent, and whether that is all.
+func (s *sender) mark(st clamp.State, final bool) {
+	cl := s.claim
+	if cl.Mark == 0 {
 		return
 	}
-	incarnation, total := cl.conn.service.locked.Core().Count(r.in, upTo-cl.Tally.Counted)
-	cl.Tally = tally{Counted: upTo, Incarnation: incarnation, Total: total}
-	if cl.closed { // The connection's memo belongs to its current claim.
-		_ = cl.save() // Replacing a note fails only if the kernel has no memory left.
+	sent := cl.sentOffset(st.Sent, st)
+	if s.stage == open {
+		sent = min(sent, cl.sentOffset(st.Written, st))
 	} else {
-		cl.Tally.store(cl.conn.Memo())
+		sent = min(sent, cl.Size)
+	}
+	if sent > s.marked || final {
+		s.marked = max(s.marked, sent)
+		locked := cl.conn.service.locked
+		locked.Core().Mark(locked.Now(), cl.ticket, cl.Mark, s.marked, final)
+	}
+}
+
+// mark tells the core how many bytes have arrived, as far as the sender has said that they are this claim's.
+func (r *receiver) mark(st clamp.State) {
+	arrived := min(r.ruler.offset(st.Received, st.ReceivedTotal), r.end())
+	if r.markNumber != 0 && arrived > r.marked {
+		r.marked = arrived
+		locked := r.claim.conn.service.locked
+		locked.Core().Mark(locked.Now(), r.claim.ticket, r.markNumber, arrived, false)
 	}
 }

@@ -104,9 +104,6 @@ func TestACoflowThatMovesAtTheFloorIsNotAbandoned(t *testing.T) {
 
 // The floor sends bytes for which their senders have already asked, and older coflows leave those no turn afterwards.
 func TestTheCountOfAStarvedCoflowKeepsUpAfterTheFloor(t *testing.T) {
-	if testenv.ExpectedToFail(t, testenv.Bug{ID: "T55", Symptom: "had been read", Sometimes: true}) {
-		return
-	}
 	b := newTestbed(t, cluster.Options{Hosts: 3})
 	for range 40 {
 		hog := b.claim(b.connect(0, 2), b.register())

@@ -153,6 +153,7 @@ func (f *floorFlow) ask(st clamp.State, ticket coflow.Ticket) {
 			return
 		}
 		out.Owner = f
+		out.Metered = true
 		out.Uncounted = true
 		f.out = out
 		f.ticket = ticket

@@ -17,15 +17,17 @@ const stragglerPatience = 2 * time.Second
 // A receiver is the agent.Meter of a flow that comes to this host. It confirms the flow once the program has read the
 // last byte from its socket, since a TCP ACK says only that the kernel has it.
 type receiver struct {
-	claim     *claim
-	in        *host.Inbound
-	ruler     ruler
-	from      coflow.Bytes // The flow begins at this offset in the claim.
-	limit     coflow.Bytes
-	announced coflow.Bytes
-	finished  bool        // The sender has announced its last byte.
-	taken     bool        // The program has read that byte.
-	overdueAt coflow.Time // All bytes must have reached the socket by then. It is 0 before the end, and after that check.
+	claim      *claim
+	in         *host.Inbound
+	ruler      ruler
+	markNumber coflow.FlowID
+	from       coflow.Bytes // The flow begins at this offset in the claim.
+	marked     coflow.Bytes // The core has been told that so many of the claim's bytes have arrived.
+	limit      coflow.Bytes
+	announced  coflow.Bytes
+	finished   bool        // The sender has announced its last byte.
+	taken      bool        // The program has read that byte.
+	overdueAt  coflow.Time // All bytes must have reached the socket by then. It is 0 before the end, and after that check.
 }
 
 // end is the offset in the claim up to which the sender has announced bytes.
@@ -34,7 +36,7 @@ func (r *receiver) end() coflow.Bytes { return r.from + r.announced }
 // receive replaces the claim's inbound flow, which its sender must have given up.
 func (cl *claim) receive(key coflow.FlowKey, h header) (err error) {
 	s := cl.conn.service
-	r := &receiver{claim: cl, ruler: h.Ruler, from: h.From, limit: unlimited}
+	r := &receiver{claim: cl, ruler: h.Ruler, markNumber: h.Mark, from: h.From, limit: unlimited}
 	if !cl.Ours && cl.conn.Local.Port() == s.node.InPlace.Probe() {
 		r.limit = ProbeCredit
 	}
@@ -66,9 +68,8 @@ func (r *receiver) Announced(n coflow.Bytes) {
 	now := c.service.locked.Now()
 	r.announced += n
 	c.countGrant(coflow.Ingress, n)
-	if !r.claim.isJudged() {
-		core.Count(r.in, n)
-	}
+	core.Count(r.in, n)
+	r.mark(c.State())
 	core.Taken(now, r.in, r.announced, r.limit)
 	c.arrivals.expect(now, c.State())
 	if c.floorFlow != nil {
@@ -96,9 +97,7 @@ func (r *receiver) Finished() {
 // confirm ends the flow once the program has read its last byte, and loses the claim once it never can.
 func (r *receiver) confirm(st clamp.State) {
 	cl := r.claim
-	if cl.isJudged() {
-		r.count(st)
-	}
+	r.mark(st)
 	if !r.finished {
 		return
 	}

@@ -127,13 +127,13 @@ func (c *connection) restore(key uint32, saved savedClaim) {
 	if saved.Closed {
 		cl.sender = &sender{claim: cl, awaits: true, stage: draining}
 	} else {
-		cl.Tally = loadTally(c.Memo())
 		cl.closed = false
 		cl.start()
 	}
 	c.serial = max(c.serial, cl.Serial)
-	if locked := c.service.locked; cl.Tally.Total > 0 {
-		locked.Core().InheritCount(locked.Now(), ticket, cl.Tally.Incarnation, cl.Tally.Total)
+	if locked := c.service.locked; cl.Mark == 0 && cl.isJudged() { // An agent of protocol 8 has made the note.
+		cl.Mark = locked.Core().NewMark(locked.Now(), ticket)
+		_ = cl.save() // Replacing a note fails only if the kernel has no memory left.
 	}
 	c.mode = clamp.Sending
 	c.SetMode(c.mode)

@@ -32,6 +32,7 @@ type sender struct {
 	stage   stage
 	reached coflow.Bytes // The claim's bytes below this offset are the sender's, or have left without it.
 	more    bool         // The socket holds further bytes of the claim, and the peer has room for them.
+	marked  coflow.Bytes // The core has been told that so many have been sent.
 
 	flow           *outflow // The flow is nil after a failure, until reopenAt.
 	reopenAt       coflow.Time
@@ -62,6 +63,7 @@ func (s *sender) request(st clamp.State, reach clamp.Seq) {
 	if st.Has(clamp.FinSent) {
 		s.drain(st)
 	}
+	s.mark(st, false)
 	if s.stage == draining && st.Has(clamp.Gone) && cl.isJudged() {
 		if unsent := cl.Size - cl.sentOffset(st.Sent, st); unsent > 0 {
 			cl.lose(unsent, "unsent")
@@ -134,7 +136,7 @@ func (s *sender) open() {
 	s.reopenAt = locked.Now() + reopenPeriod
 	h := header{
 		membership: cl.membership, Serial: cl.Serial, Tuple: cl.conn.Tuple, Ours: cl.Ours, Judge: cl.Judge, Awaits: s.awaits,
-		Closed: cl.closed && !cl.awaitsLateAnswer(), Established: cl.Established, Ruler: cl.Outbound, From: s.reached - s.ready,
+		Closed: cl.closed && !cl.awaitsLateAnswer(), Established: cl.Established, Ruler: cl.Outbound, Mark: cl.Mark, From: s.reached - s.ready,
 	}
 	text, _ := json.Marshal(h) // Strings and numbers cannot fail.
 	out, err := locked.Core().Open(locked.Now(), cl.ticket, newKey(cl.ticket), cl.Peer, 0, agent.InPlaceHeader+string(text))
@@ -239,6 +241,7 @@ func (s *sender) dropFlow(reason string) {
 // leave passes what is not yet granted on to the connection's next claim.
 func (s *sender) leave() {
 	c := s.claim.conn
+	s.mark(c.State(), true)
 	c.requested = c.requested.Plus(int(s.granted - s.ready))
 	s.claim.sender = nil
 }

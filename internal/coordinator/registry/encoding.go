@@ -206,7 +206,12 @@ func encodeProgress(p plan.Progress) *storev1.Progress {
 	for _, c := range p.Counts {
 		counts = append(counts, uint64(c.Host), c.Incarnation, uint64(c.Bytes))
 	}
+	marks := make([]uint64, 0, 3*len(p.Marks))
+	for _, m := range p.Marks {
+		marks = append(marks, uint64(m.Flow), uint64(m.Attempt), uint64(m.Bytes))
+	}
 	return &storev1.Progress{
+		Marks: marks, Folded: encodeFlows(p.Folded), FoldedBytes: int64(p.FoldedBytes), Busiest: int64(p.Busiest),
 		Coflow: uint64(p.Coflow), Counts: counts, Acked: encodeFlows(p.Acked),
 		Retries: each(p.Retries, func(r plan.Retry) *storev1.Retry {
 			return &storev1.Retry{Flow: uint64(r.Flow), Begun: r.Begun, Over: r.Over}
@@ -219,6 +224,7 @@ func encodeProgress(p plan.Progress) *storev1.Progress {
 
 func (d *decoder) progress(p *storev1.Progress) plan.Progress {
 	return plan.Progress{
+		Marks: d.marks(p.GetMarks()), Folded: d.flows(p.GetFolded()), FoldedBytes: coflow.Bytes(p.GetFoldedBytes()), Busiest: coflow.Bytes(p.GetBusiest()),
 		Coflow: coflow.ID(p.GetCoflow()), Counts: d.counts(p.GetCounts()), Acked: d.flows(p.GetAcked()),
 		Retries: each(p.GetRetries(), func(r *storev1.Retry) plan.Retry {
 			return plan.Retry{Flow: coflow.FlowID(r.Flow), Begun: r.Begun, Over: r.Over}
@@ -241,6 +247,18 @@ func decodeTally(t *storev1.Tally) coflow.Tally {
 		Host: coflow.Host(t.Host), Incarnation: t.Incarnation, Kernel: t.Kernel,
 		Opened: t.Opened, Begun: t.Begun, Over: t.Over, Unused: t.Unused, Loss: t.Loss,
 	}
+}
+
+func (d *decoder) marks(numbers []uint64) []plan.Mark {
+	if len(numbers) == 0 || !d.require(len(numbers)%3 == 0) {
+		return nil
+	}
+	marks := make([]plan.Mark, len(numbers)/3)
+	for i := range marks {
+		marks[i] = plan.Mark{Flow: coflow.FlowID(numbers[3*i]), Attempt: uint32(numbers[3*i+1]), Bytes: coflow.Bytes(numbers[3*i+2])}
+		d.require(uint64(marks[i].Attempt) == numbers[3*i+1] && marks[i].Bytes >= 0)
+	}
+	return marks
 }
 
 func (d *decoder) counts(numbers []uint64) []plan.Count {

@@ -240,16 +240,12 @@ func clip(text string, n int) string {
 	return string([]rune(text)[:n/4])
 }
 
-// busiestPort is the most that one port is known to have carried. Checkpoints count only what hosts received.
+// busiestPort is the most that one port is known to have carried.
 func (c *record) busiestPort() coflow.Bytes {
 	if c.live == nil {
 		return c.Busiest
 	}
-	var most coflow.Bytes
-	for received := range c.live.progress.ByHost() {
-		most = max(most, received)
-	}
-	return most
+	return c.live.progress.BusiestPort()
 }
 
 // Checkpoint saves attained service and acknowledgements, for the next leader.
@@ -267,7 +263,8 @@ func (saved Checkpoint) apply(r *Registry, _ coflow.Time) (Coflow, error) {
 
 func (l *liveState) copyProgress(id coflow.ID) plan.Progress {
 	return plan.Progress{
-		Coflow: id, Counts: slices.Clone(l.progress.Counts), Acked: slices.Clone(l.progress.Acked),
+		Coflow: id, Marks: slices.Clone(l.progress.Marks), Folded: l.progress.Folded, FoldedBytes: l.progress.FoldedBytes,
+		Busiest: l.progress.Busiest, Counts: l.progress.Counts, Acked: slices.Clone(l.progress.Acked),
 		Retries: l.progress.Retries, Tallies: l.progress.Tallies, Excused: l.progress.Excused, Idle: l.progress.Idle,
 	}
 }

@@ -31,23 +31,23 @@ func (r *Registry) Snapshot() *Snapshot {
 		s.fences = append(s.fences, Fence{t.ID, r.tenants[t.ID].generation})
 	}
 	// The log waits for this copy, so it is made in a few large allocations.
-	counts := 0
+	marks := 0
 	for _, c := range r.live {
-		counts += len(c.live.progress.Counts)
+		marks += len(c.live.progress.Marks)
 	}
 	records := make([]record, 0, len(r.live))
 	states := make([]liveState, 0, len(r.live))
-	allCounts := make([]plan.Count, 0, counts)
+	allMarks := make([]plan.Mark, 0, marks)
 	for _, c := range r.live {
 		records = append(records, *c)
 		states = append(states, *c.live)
 		copied := &records[len(records)-1]
 		live := &states[len(states)-1]
 		copied.live = live
-		first := len(allCounts)
-		allCounts = append(allCounts, live.progress.Counts...)
+		first := len(allMarks)
+		allMarks = append(allMarks, live.progress.Marks...)
 		live.progress.Coflow = c.ID
-		live.progress.Counts = allCounts[first:] // Of the progress, only the counts are ever changed in place.
+		live.progress.Marks = allMarks[first:] // Of the progress, only the marks are ever changed in place.
 		s.live = append(s.live, copied)
 	}
 	return s

@@ -224,6 +224,23 @@ func TestServiceRollback(t *testing.T) {
 			j.get(6*sec, coflow.Active, count)
 		}
 	}
+	senderToo := func(loss record.Effect, at coflow.Time) func(*scene) {
+		return func(s *scene) {
+			rebooted(99_999, 3*sec)(s)
+			s.fault(record.AgentKilled, at, at+100*ms, 0)
+			s.fault(loss, at, at+100*ms, 0)
+		}
+	}
+	completed := func(count coflow.Bytes) func(*scene) {
+		return func(s *scene) {
+			j := s.job("ads")
+			f := j.send(0, 0, 1, 100)
+			f.frame(ms, 100)
+			f.end(2*ms, true, true)
+			j.seal(3 * ms)
+			j.get(sec, coflow.Complete, count)
+		}
+	}
 	// resent has a flow's 100 bytes go out a second time, after one of its agents was killed.
 	resent := func(count coflow.Bytes, killed coflow.Host) func(*scene) {
 		return func(s *scene) {
@@ -263,13 +280,19 @@ func TestServiceRollback(t *testing.T) {
 			restarted(j)
 			j.send(0, 0, 1, 100).end(ms, false, false)
 		})},
-		plant{"lost with an earlier agent, beside an aborted flow, and the sender's agent died too", "", failover(399_999, func(j *job) {
+		plant{"lost with an earlier agent, beside an aborted flow, and the sender's agent died too", "400000 had been delivered", failover(399_999, func(j *job) {
 			restarted(j)
 			j.fault(record.AgentKilled, sec, 2*sec, 0)
 			j.send(0, 0, 1, 100).end(ms, false, false)
 		})},
 		plant{"lost in a reboot, though the sender lives", "100000 had been delivered", rebooted(99_999, 3*sec)},
-		plant{"lost in a reboot, while the sender does not know whether the flow resumes", "", rebooted(99_999, 6*sec)},
+		plant{"lost in a reboot, while the sender does not know whether the flow resumes", "100000 had been delivered", rebooted(99_999, 6*sec)},
+		plant{"both hosts lose their power", "", senderToo(record.HostKilled, sec)},
+		plant{"the sender loses its disk as the receiver reboots", "", senderToo(record.DiskLost, sec)},
+		plant{"the sender is only killed as the receiver reboots", "100000 had been delivered", senderToo(record.AgentKilled, sec)},
+		plant{"the sender loses its disk when it has had time to tell", "100000 had been delivered", senderToo(record.DiskLost, 2100*ms)},
+		plant{"complete with less than its flow's size", "its flows had 100", completed(99)},
+		plant{"complete with its flow's size", "", completed(100)},
 		plant{"a retry for which its coflow was still waiting", "400100 had been delivered", func(s *scene) {
 			j := s.job("ads")
 			firstTry := j.send(0, 0, 1, 100)

@@ -14,12 +14,11 @@ const (
 	rollbackLimit = time.Second
 	// diesWithin is how long before the leader an agent may fail and still count as dying with it.
 	diesWithin = 100 * time.Millisecond
-	// silentLink is how long a sender may take to notice that its receiver's host has gone down without a word.
-	silentLink = 2 * time.Second
 )
 
 // checkRollback checks service_rollback for one coflow: each count that was shown after a failover.
 func (m *merge) checkRollback(s *coflowRecord, t *tally) {
+	s.checkFinalCount(t)
 	if m.clockError == anySkew {
 		return
 	}
@@ -47,6 +46,32 @@ func (m *merge) checkRollback(s *coflowRecord, t *tally) {
 	}
 	if len(after) > 0 && len(s.flows) > 0 && m.missing == 0 {
 		m.checkSent(s, after, t)
+	}
+}
+
+// checkFinalCount checks that a complete coflow shows at least the sizes of the flows in its seal.
+func (s *coflowRecord) checkFinalCount(t *tally) {
+	sealed := slices.IndexFunc(s.calls, func(c record.Call) bool { return c.Op == record.Seal && c.Result == record.Answered })
+	shown := slices.IndexFunc(s.calls, func(c record.Call) bool { return c.State == coflow.Complete && showsService(c) })
+	if sealed < 0 || shown < 0 {
+		return
+	}
+	sizes := map[coflow.FlowID]coflow.Bytes{} // Any one of a flow's whole attempts may have completed the coflow.
+	for i := range s.flows {
+		f := &s.flows[i]
+		if f.in == nil || !f.in.clean || f.key.Flow >= coflow.FlowID(s.calls[sealed].Flows) {
+			continue
+		}
+		if size, known := sizes[f.key.Flow]; !known || f.in.taken.total < size {
+			sizes[f.key.Flow] = f.in.taken.total
+		}
+	}
+	var total coflow.Bytes
+	for _, size := range sizes {
+		total += size
+	}
+	if c := s.calls[shown]; c.Service < total {
+		t.breach(c.End, "coflow %d was shown complete with %d bytes of service, and its flows had %d", s.id, c.Service, total)
 	}
 }
 
@@ -139,12 +164,11 @@ func (m *merge) failoversBefore(at coflow.Time) (starts []coflow.Time) {
 
 // deliveredInContact counts the bytes delivered before a failover that a leader could have heard of:
 // either their agents were in contact with one for the second after, or they were for the second before the
-// failover. What an agent took to its grave in between is excused only if no witness was left to tell of it.
+// failover. What an agent took to its grave in between is excused only if both hosts have lost their memory of it.
 func (m *merge) deliveredInContact(s *coflowRecord, failover coflow.Time) bounds {
 	var least, most []level
 	deadline := failover - rollbackLimit - m.clockError
 	lastWord := failover - diesWithin - m.clockError
-	unwitnessed := m.unwitnessedKills(s, span{deadline, lastWord})
 	counted := m.countedUntil(s)
 	for i := range s.flows {
 		f := &s.flows[i]
@@ -152,14 +176,13 @@ func (m *merge) deliveredInContact(s *coflowRecord, failover coflow.Time) bounds
 			continue
 		}
 		apart := m.outOfContact(f)
-		killed := unwitnessed[f.dst]
 		heard := !apart.overlaps(span{deadline, lastWord})
 		until := min(failover, counted(f))
 		for mark := range f.in.taken.marks() {
 			if mark.to > until {
 				break
 			}
-			if heard && !killed.overlaps(span{mark.from, lastWord}) || !apart.overlaps(span{mark.from, mark.to + rollbackLimit}) {
+			if !apart.overlaps(span{mark.from, mark.to + rollbackLimit}) || heard && !m.forgottenAtBothEnds(f, mark.span) {
 				least = append(least, level{mark.to, mark.bytes})
 				most = append(most, level{mark.from, mark.bytes})
 			}
@@ -201,59 +224,27 @@ func (m *merge) outOfContact(f *flow) spans {
 	return m.under(f, record.AgentKilled, record.AgentPaused, record.AgentCut, record.LeaderLost, record.LeaderIsolated)
 }
 
-// unwitnessedKills returns, by host, the deaths of a receiving agent that neither the coflow's readers nor its senders could
-// make up for in time. The span is the second before a failover.
-func (m *merge) unwitnessedKills(s *coflowRecord, lastSecond span) map[coflow.Host]spans {
-	kills := map[coflow.Host]spans{}
-	for host := range m.readersGone(s) {
-		for _, kill := range m.under(&flow{src: host, dst: host}, record.AgentKilled) {
-			if slices.ContainsFunc(s.flows, func(f flow) bool { return f.dst == host && m.senderCannotTell(&f, kill, lastSecond) }) {
-				kills[host] = append(kills[host], kill)
-			}
-		}
-	}
-	return kills
+// forgottenAtBothEnds reports whether no record may be left of the bytes that a flow delivered at some time: its reader is
+// gone, and both of its hosts have lost their power or their disks too soon after.
+func (m *merge) forgottenAtBothEnds(f *flow, delivered span) bool {
+	return m.forgets(f.dst, delivered) && m.forgets(f.src, delivered) && (!f.in.clean || f.isTunnel() || m.readerLeft(f))
 }
 
-// senderCannotTell reports whether a flow's sender may have been unable to tell a leader, before the last second, how many
-// bytes a killed receiver had had from it.
-func (m *merge) senderCannotTell(f *flow, kill, lastSecond span) bool {
-	if f.in == nil || f.in.opened > kill.to {
-		return false
-	}
-	if f.out == nil || kill.from+silentLink > lastSecond.from {
-		return true
-	}
-	// Until a sender knows that its flow will not resume, it cannot count bytes that it might have to send again.
-	inDoubt := f.in.ended <= kill.to && f.out.ended > lastSecond.from
-	// The sender's agent is needed from the flow's last bytes before the kill on.
-	needed := span{min(kill.from, f.in.taken.last()) - rollbackLimit, lastSecond.to}
-	died := m.under(&flow{src: f.src, dst: f.src}, record.AgentKilled).overlaps(needed)
-	unreported := m.outOfContact(f).overlaps(span{f.in.taken.last(), f.in.taken.last() + rollbackLimit}) || f.in.ended >= kill.from
-	return unreported && (inDoubt || died || m.outOfContact(f).overlaps(lastSecond))
-}
-
-// readersGone names the hosts that have received bytes of a coflow for which no reader may be left to show a receipt,
-// and that may not have had the time to report those bytes.
-func (m *merge) readersGone(s *coflowRecord) map[coflow.Host]bool {
-	hosts := map[coflow.Host]bool{}
-	for i := range s.flows {
-		f := &s.flows[i]
-		if f.in == nil {
-			continue
+// forgets reports whether a host has lost its disk before it had had a second to tell a leader of a delivery, or its power
+// before it had had a second to sync.
+func (m *merge) forgets(host coflow.Host, delivered span) bool {
+	return slices.ContainsFunc(m.faults, func(loss record.Fault) bool {
+		if loss.Effect != record.DiskLost && loss.Effect != record.HostKilled || !among(loss.Hosts, host) || loss.End < delivered.from {
+			return false
 		}
-		lost := span{f.in.ended, f.in.ended}
-		if f.key.Flow >= coflow.FirstTunnelFlow {
-			lost.from = f.in.opened
-		} else if f.in.clean {
-			lost.from = coflow.Never
+		here := &flow{src: host, dst: host}
+		unable := m.outOfContact(here)
+		if loss.Effect == record.HostKilled {
+			unable = m.under(here, record.AgentKilled, record.AgentPaused)
 		}
-		lost.to = min(lost.to, coflow.Never-rollbackLimit) + rollbackLimit
-		if s.horizon != coflow.Never || m.readerLeft(f) || lost.from != coflow.Never && m.outOfContact(f).overlaps(lost) {
-			hosts[f.dst] = true
-		}
-	}
-	return hosts
+		able := spans{{delivered.to, max(loss.Start, delivered.to)}}.minus(unable)
+		return !slices.ContainsFunc(able, func(s span) bool { return s.to-s.from >= rollbackLimit })
+	})
 }
 
 // checkSent checks that no count is more than had been sent when it was shown. A byte that was sent again counts once.

@@ -92,6 +92,30 @@ type port struct {
 
 	waveAt coflow.Time // of the last opening in the script, which is at index wave
 	wave   int
+
+	flows []flow // those that have not been seen to finish
+}
+
+// A flow moves at an even rate.
+type flow struct {
+	id          coflow.FlowID
+	size        coflow.Bytes
+	from, until coflow.Time
+}
+
+func (f flow) at(now coflow.Time) coflow.Bytes {
+	return coflow.Bytes(min(max(float64(now-f.from)/float64(f.until-f.from+1), 0), 1) * float64(f.size))
+}
+
+// appendMarks appends a mark for each open flow. A real host has fewer to tell, since not all flows move in each heartbeat.
+func (p *port) appendMarks(marks []wire.Mark, id coflow.ID, now coflow.Time) []wire.Mark {
+	p.flows = slices.DeleteFunc(p.flows, func(f flow) bool {
+		if f.from < now && now < f.until {
+			marks = append(marks, wire.Mark{Coflow: id, Flow: f.id, Bytes: f.at(now)})
+		}
+		return f.until <= now
+	})
+	return marks
 }
 
 func (p *port) at(now coflow.Time) wire.PortCoflow {
@@ -208,6 +232,11 @@ func (a *agent) send() {
 		if u := c.hostCoflow; changed || r.Full && c.started || counts && grown {
 			r.Coflows = append(r.Coflows, wire.HostCoflow{Coflow: c.id, Ports: [2]wire.PortCoflow{u.ports[0].at(now), u.ports[1].at(now)}})
 		}
+		for side, open := range c.open {
+			if open && (r.Full || counts && (coflow.Side(side) == coflow.Ingress || a.pace.CountsSent(c.id))) {
+				r.Marks = c.hostCoflow.ports[side].appendMarks(r.Marks, c.id, now)
+			}
+		}
 		if r.Full {
 			for _, ack := range c.hostCoflow.acks {
 				a.queueAck(now, c.hostCoflow, ack)
@@ -235,6 +264,7 @@ func (a *agent) send() {
 	r.Full = false
 	r.Coflows = r.Coflows[:0]
 	r.Acks = r.Acks[:0]
+	r.Marks = r.Marks[:0]
 	r.Shares = r.Shares[:0]
 }
 

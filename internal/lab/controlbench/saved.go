@@ -14,18 +14,18 @@ const (
 	samplePeriod = 20 * time.Millisecond
 )
 
-// A sample is a long-lived coflow whose durable count is looked up. Its ports' rates are known, so the count tells its
+// A sample is a long-lived coflow whose durable count is looked up. Its flows' rates are known, so the count tells its
 // own age.
 type sample struct {
-	id      coflow.ID
-	tenant  int
-	ingress []port
+	id     coflow.ID
+	tenant int
+	flows  []flow
 }
 
 func (c *worker) keepSample(id coflow.ID, tenant int, onHosts map[coflow.Host]*hostCoflow) {
 	s := sample{id: id, tenant: tenant}
 	for _, u := range onHosts {
-		s.ingress = append(s.ingress, u.ports[coflow.Ingress])
+		s.flows = append(s.flows, u.ports[coflow.Ingress].flows...)
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -38,8 +38,8 @@ func (c *worker) keepSample(id coflow.ID, tenant int, onHosts map[coflow.Host]*h
 func (s *sample) age(now coflow.Time, count coflow.Bytes) time.Duration {
 	return time.Millisecond * time.Duration(sort.Search(int(time.Minute/time.Millisecond), func(ms int) bool {
 		var delivered coflow.Bytes
-		for i := range s.ingress {
-			delivered += s.ingress[i].at(now - time.Duration(ms)*time.Millisecond).Bytes
+		for _, f := range s.flows {
+			delivered += f.at(now - time.Duration(ms)*time.Millisecond)
 		}
 		return delivered <= count
 	}))

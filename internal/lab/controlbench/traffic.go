@@ -135,6 +135,7 @@ func (s *shuffle) script(first coflow.Host, start, horizon coflow.Time, rules *p
 				p.from = opens
 				ports = ports + 1
 			}
+			p.flows = append(p.flows, flow{coflow.FlowID(i), f.Bytes, opens, ends})
 			p.total = p.total + f.Bytes
 			p.largest = max(p.largest, f.Bytes)
 			p.until = max(p.until, ends)
@@ -157,6 +158,9 @@ func (s *shuffle) script(first coflow.Host, start, horizon coflow.Time, rules *p
 			p := &u.ports[side]
 			if s.longLived {
 				p.from -= longLife
+				for i := range p.flows {
+					p.flows[i].from -= longLife
+				}
 			}
 			// An agent reports when its own count takes a coflow across a threshold.
 			score := float64(p.total) * factor

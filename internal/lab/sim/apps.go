@@ -70,8 +70,7 @@ type sink struct {
 	clogged bool // it rests without even reading its socket
 	whole   bool
 
-	receipts     []wire.Receipt // for what it holds
-	stuckReceipt wire.Receipt   // for the last frame to arrive
+	sender coflow.Host // of what it holds
 
 	model    *appModel    // or nil
 	nextRead coflow.Bytes // the most that its appModel lets it read at once, or 0
@@ -279,26 +278,12 @@ func (m *machine) attach(s *sink) {
 	if isTunnel(s.key) {
 		m.core.Witness(m.local, m.tickets.of(s.key.Coflow), shownTally(in))
 	}
-	m.showReceipts(s)
+	m.core.Proven(in)
 	if s.held > 0 {
-		m.core.ExpectSender(in, s.receipts[len(s.receipts)-1].Sender)
+		m.core.ExpectSender(in, s.sender)
 	}
 	s.in = in
 	in.Owner = s
-}
-
-func (m *machine) showReceipts(s *sink) {
-	for _, receipt := range s.receipts {
-		m.core.ShowReceipt(m.local, m.tickets.of(s.key.Coflow), s.key, receipt)
-	}
-}
-
-// keepReceipt keeps the last receipt from each agent, as the client library does.
-func (s *sink) keepReceipt(receipt wire.Receipt) {
-	if last := len(s.receipts) - 1; last >= 0 && s.receipts[last].Incarnation == receipt.Incarnation {
-		s.receipts = s.receipts[:last]
-	}
-	s.receipts = append(s.receipts, receipt)
 }
 
 // rest makes a slow reader of a sink, for a while.
@@ -325,7 +310,7 @@ func (m *machine) read(in *host.Inbound, data *wire.Message) {
 	s := in.Owner.(*sink)
 	inOrder := data.Offset == s.held+s.stuck // there is no payload, so this is the check of every byte
 	s.stuck += data.Bytes
-	s.stuckReceipt = m.core.Receipt(in)
+	s.sender = in.Peer
 	m.delivered += data.Bytes
 	if !s.clogged || !inOrder {
 		m.hand(s, inOrder)
@@ -335,10 +320,6 @@ func (m *machine) read(in *host.Inbound, data *wire.Message) {
 // hand gives a sink what its agent has for it.
 func (m *machine) hand(s *sink, right bool) {
 	if s.in != nil {
-		m.core.Handed(m.local, s.in, s.stuck)
-		if s.stuck > 0 {
-			s.keepReceipt(s.stuckReceipt)
-		}
 		s.held = s.held + s.stuck
 		s.stuck = 0
 		m.take(s, right)
@@ -446,7 +427,6 @@ func (m *machine) reattach() {
 	}
 	for _, id := range sortedKeys(m.confirmed) {
 		for _, s := range m.confirmed[id] {
-			m.showReceipts(s)
 			m.core.Reconfirm(m.local, m.tickets.of(id), s.key, s.held, 0)
 		}
 	}

@@ -17,10 +17,16 @@ const (
 // A disk is what an agent finds when it starts.
 type disk struct {
 	directory *registry.Setup
-	acks      []host.SavedAcks // synced
-	appended  []host.SavedAcks // since then. The page cache keeps them through a kill, but not through a loss of power.
+	synced    savedAcks
+	appended  savedAcks // since then. The page cache keeps them through a kill, but not through a loss of power.
 	tallies   []host.SavedTally
 	since     coflow.Time // The tallies are all that have been made since then, on the world's clock.
+}
+
+// savedAcks are a part of the agent's file of acknowledgements and marks.
+type savedAcks struct {
+	acks  []host.SavedAcks
+	marks []host.SavedMark
 }
 
 // keepAcks writes the acknowledgements to disk again and again, while no leader answers the agent.
@@ -30,25 +36,23 @@ func (m *machine) keepAcks() {
 	}
 	if m.core != nil {
 		m.core.TakeNewAcks() // diskAfterKill makes up for these.
+		m.core.SaveMarks(nil)
 	}
 	m.after(acksPeriod, m.keepAcks)
 }
 
 func (m *machine) saveAcks() {
-	m.disk.acks, _ = m.core.SaveAcks()
-	m.disk.appended = nil
+	m.disk.synced, m.disk.appended = m.diskAfterKill().appended, savedAcks{}
 }
 
-// diskAfterKill is what the agent would leave if it were killed now: every acknowledgement, but no count that it has not synced.
+// diskAfterKill is what the agent would leave if it were killed now: every acknowledgement and every mark.
 func (m *machine) diskAfterKill() disk {
 	d := m.disk
 	if m.core == nil {
 		return d
 	}
-	d.appended, _ = m.core.SaveAcks()
-	for i := range d.appended {
-		d.appended[i].Counts = nil
-	}
+	d.appended.acks, _ = m.core.SaveAcks()
+	d.appended.marks = m.core.AllMarks()
 	d.tallies = m.core.AllTallies() // The real agent writes each change as it happens.
 	d.since = m.now - (m.local - m.core.RecordsBegin())
 	return d

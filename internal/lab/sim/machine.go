@@ -323,7 +323,8 @@ func (m *machine) start() {
 		Host: m.id, Incarnation: m.dice.Uint64(), Capacity: setup.Capacity, Settings: setup.Settings, Version: setup.Version, Trace: m.sink,
 	}, m)
 	m.learnWeights()
-	m.core.RestoreAcks(m.local, slices.Concat(m.disk.acks, m.disk.appended))
+	m.core.RestoreMarks(m.local, slices.Concat(m.disk.synced.marks, m.disk.appended.marks))
+	m.core.RestoreAcks(m.local, slices.Concat(m.disk.synced.acks, m.disk.appended.acks))
 	m.disk.since = min(m.disk.since, m.now)
 	m.core.RestoreTallies(m.local, m.disk.tallies, m.local-(m.now-m.disk.since))
 	m.reattach()

@@ -46,7 +46,7 @@ func (m *machine) goDown(f fault.Fault) {
 	}
 	switch {
 	case wholeHost:
-		m.disk.appended = nil
+		m.disk.appended = savedAcks{}
 		m.powerOff()
 	case kind == fault.RestartAgent: // the tasks go on listening, so only the agent's disk can prevent a second delivery
 		clear(m.confirmed)

@@ -22,8 +22,8 @@ type Reader struct {
 	id       coflow.Reader
 	explicit bool // only Confirm acknowledges the flow
 
-	held     coflow.Bytes // the offset up to which bytes have been read or are buffered
-	receipts receipts
+	held     coflow.Bytes  // the offset up to which bytes have been read or are buffered
+	receipt  wire.Receipt  // for all that it holds
 	writer   coflow.Writer // whose bytes those are
 	sender   string        // that writer's host
 	reported coflow.Bytes  // how much had been read when the agent was last told
@@ -66,45 +66,27 @@ func (r *Reader) opening() wire.Local {
 	m.Reader = r.id
 	m.Peer = r.sender
 	m.SetWriter(r.writer)
-	r.receipts.show(&m)
+	m.Receipt = r.receipt
 	return r.report(m)
-}
-
-// receipts are the last that each agent has given for one flow. A new agent rebuilds its predecessors' counts from them.
-type receipts struct {
-	latest wire.Receipt // It is for all that the reader holds.
-	older  wire.ReceiptList
-}
-
-func (r *receipts) add(receipt wire.Receipt) {
-	if r.latest.Offset > 0 && r.latest.Incarnation != receipt.Incarnation {
-		r.older = r.older.With(r.latest)
-	}
-	r.latest = receipt
-}
-
-func (r *receipts) show(m *wire.Local) {
-	m.Receipt = r.latest
-	m.OlderReceipts = r.older
 }
 
 // A confirmation is what a new agent must know of a flow that an earlier one has finished.
 type confirmation struct {
-	flow     Flow
-	size     coflow.Bytes
-	receipts receipts
-	writer   coflow.Writer
-	reader   coflow.Reader
+	flow    Flow
+	size    coflow.Bytes
+	receipt wire.Receipt
+	writer  coflow.Writer
+	reader  coflow.Reader
 }
 
 func (r *Reader) confirmation() confirmation {
-	return confirmation{r.flow, r.held, r.receipts, r.writer, r.id}
+	return confirmation{r.flow, r.held, r.receipt, r.writer, r.id}
 }
 
 func (c confirmation) request() wire.Local {
 	m := c.flow.request(wire.OpReconfirm)
 	m.Offset = c.size
-	c.receipts.show(&m)
+	m.Receipt = c.receipt
 	m.Reader = c.reader
 	m.SetWriter(c.writer)
 	return m
@@ -142,7 +124,7 @@ func (r *Reader) handle(m *wire.Local, payload *bufchain.Chain) {
 	case m.Op == wire.OpData && m.Offset == r.held && !r.whole:
 		r.held += coflow.Bytes(payload.Len())
 		r.stride = m.Bytes
-		r.receipts.add(m.Receipt)
+		r.receipt = m.Receipt
 		payload.MoveTo(&r.bytes)
 	default:
 		r.giveUp(&Error{wire.Violation, fmt.Sprintf("the agent is at byte %d of the flow and its reader at %d", m.Offset, r.held)})

@@ -25,12 +25,12 @@ type Report struct {
 	Behind []coflow.Tenant
 
 	Coflows []HostCoflow
-	Acks    []Acked        // Any that do not fit follow in the next reports, even after a full one.
-	Ports   [2]PortTotals  // by side
-	Shares  []Share        // about once a second
-	Counts  []RelayedCount // those that have changed, or all from a full report on. Like Acks, they may not fit in one.
+	Acks    []Acked       // Any that do not fit follow in the next reports, even after a full one.
+	Ports   [2]PortTotals // by side
+	Shares  []Share       // about once a second
+	Marks   []Mark        // those that have risen, or all from a full report on. Like Acks, they may not fit in one.
 
-	Tallies    []CoflowTally // as Counts. A coflow is Held while some of its tallies have yet to follow.
+	Tallies    []CoflowTally // as Marks. A coflow is Held while some of its tallies or marks have yet to follow.
 	Kernel     uint64        // the Kernel in this agent's tallies of connections in place, or 0
 	RecordsAge time.Duration // The host has every tally that its agents have made for this long. 0 says nothing.
 }
@@ -45,18 +45,14 @@ type CoflowTally struct {
 	Witness, Finished uint64
 }
 
-// A RelayedCount is what the reporting host knows of the count of an agent that may have died: one of its own
-// predecessors, or a receiver to which it has lost its link. That agent's own reports may be newer or older.
-type RelayedCount struct {
-	Coflow      coflow.ID
-	Host        coflow.Host
-	Incarnation uint64
-	Bytes       coflow.Bytes // The incarnation has counted at least this much on its ingress port.
-
-	// A sender adds that it has sent so many bytes since the count stood at Base, and will never send them again.
-	// What different senders say of one Base adds up.
-	Sender     uint64 // its incarnation
-	Base, Sent coflow.Bytes
+// A Mark says that so many bytes of one attempt at a flow have been sent. Either end may say so, at any time and in any
+// order. From coflow.FirstTunnelFlow on, Flow is no flow's, but a number that both ends have agreed on for connections.
+type Mark struct {
+	Coflow  coflow.ID
+	Flow    coflow.FlowID
+	Bytes   coflow.Bytes
+	Attempt uint32
+	Final   bool // No more will be sent.
 }
 
 // A HostCoflow is one coflow's state on one host.
@@ -73,7 +69,7 @@ type HostCoflow struct {
 
 // A PortCoflow is one coflow's state on one port.
 type PortCoflow struct {
-	Bytes       coflow.Bytes // attained service: each byte once, when it has been sent or is safely with its reader
+	Bytes       coflow.Bytes // what has passed the port under this agent; marks make up the attained service
 	Largest     coflow.Bytes // the most that one flow has carried
 	Open        uint32       // unfinished flows
 	Backlogged  uint32       // the open flows that have bytes ready and a reader
@@ -132,7 +128,7 @@ func (f Fence) Compare(other Fence) int {
 const Heartbeat = 200 * time.Millisecond
 
 // SenderCountHeartbeats is how many heartbeats may pass between updates of a sender's byte count, when the gap is
-// MaxReportGap. Byte counts are most of what the leader reads, and only the receivers' counts make up the attained service.
+// MaxReportGap. Byte counts are most of what the leader reads, and a sender's matter only if its receiver dies.
 const SenderCountHeartbeats = 3
 
 // MaxReportGap keeps a heartbeat and a round of checkpoints well within the second that a failover may roll back.

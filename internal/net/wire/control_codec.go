@@ -15,7 +15,6 @@ func (r *Report) Append(dst []byte) []byte { return encode(dst, r, (*Report).wal
 
 // Decode overwrites the report, reusing its slices. If it succeeds, no number is negative, infinite or NaN.
 func (r *Report) Decode(src []byte) error {
-	r.Counts = nil // Relayed counts follow only a fault, so their memory is not worth keeping.
 	r.Behind = nil // Each report may keep its own, which is nearly always empty.
 	return decode(src, r, (*Report).walk)
 }
@@ -34,7 +33,7 @@ func (r *Report) walk(f *fields) {
 	nested(f, 11, &r.Ports[coflow.Egress], (*PortTotals).walk)
 	nested(f, 12, &r.Ports[coflow.Ingress], (*PortTotals).walk)
 	list(f, 13, &r.Shares, (*Share).walk)
-	list(f, 15, &r.Counts, (*RelayedCount).walk) // Number 14 is reserved as an example of a field that is not known.
+	rows(f, 15, &r.Marks, (*Mark).pack, (*Mark).unpack) // Number 14 is reserved as an example of a field that is not known.
 	list(f, 16, &r.Tallies, (*CoflowTally).walk)
 	integer(f, 17, &r.Kernel)
 	integer(f, 18, &r.RecordsAge)
@@ -58,14 +57,18 @@ func (t *CoflowTally) walk(f *fields) {
 	integer(f, 11, &t.Finished)
 }
 
-func (c *RelayedCount) walk(f *fields) {
-	integer(f, 1, &c.Coflow)
-	integer(f, 2, &c.Incarnation)
-	integer(f, 3, &c.Bytes)
-	integer(f, 4, &c.Host)
-	integer(f, 5, &c.Sender)
-	integer(f, 6, &c.Base)
-	integer(f, 7, &c.Sent)
+func (m *Mark) pack(r *row) int {
+	r[0] = uint64(m.Coflow)
+	r[1] = uint64(m.Flow)
+	r[2] = uint64(m.Bytes)
+	r[3] = uint64(m.Attempt)
+	r[4] = protowire.EncodeBool(m.Final)
+	return 5
+}
+
+func (m *Mark) unpack(r *row) bool {
+	*m = Mark{Coflow: coflow.ID(r[0]), Flow: coflow.FlowID(r[1]), Bytes: coflow.Bytes(r[2]), Attempt: uint32(r[3]), Final: r[4] != 0}
+	return r[2] <= maxSigned && r[3] <= math.MaxUint32
 }
 
 func (u *HostCoflow) pack(r *row) int {

@@ -71,7 +71,7 @@ func TestEveryControlFieldIsEncoded(t *testing.T) {
 func TestDecodingLeavesNothingOfTheLastMessage(t *testing.T) {
 	full := fullControlMessages()
 	sparse := []controlMessage{
-		&Report{Coflows: []HostCoflow{{}}, Acks: []Acked{}, Shares: []Share{}, Tallies: []CoflowTally{}},
+		&Report{Coflows: []HostCoflow{{}}, Acks: []Acked{}, Marks: []Mark{}, Shares: []Share{}, Tallies: []CoflowTally{}},
 		&Lease{
 			Settings: coflow.DefaultSettings(), Tenants: []TenantTerms{{}}, Coflows: []CoflowTerms{{}},
 			Sealed: []Sealed{{Seal: coflow.Seal{Flows: coflow.FlowSet{}, Hosts: []coflow.Host{}}}}, Ended: []Ended{}, Closed: []Closed{},
@@ -118,8 +118,7 @@ func TestBadValuesAreRefused(t *testing.T) {
 	for name, m := range map[string]controlMessage{
 		"NaN capacity":    &Report{Capacity: coflow.Rate(math.NaN())},
 		"negative bytes":  &Report{Coflows: []HostCoflow{{Ports: [2]PortCoflow{{Bytes: -1}}}}},
-		"negative count":  &Report{Counts: []RelayedCount{{Bytes: -1}}},
-		"negative tail":   &Report{Counts: []RelayedCount{{Sent: -1}}},
+		"negative mark":   &Report{Marks: []Mark{{Bytes: -1}}},
 		"huge bytes":      &Report{Ports: [2]PortTotals{{Moved: math.MaxInt64}}},
 		"negative time":   &Report{SentAt: -1},
 		"endless list":    &Report{Acks: make([]Acked, maxListLength+1)},

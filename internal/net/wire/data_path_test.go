@@ -51,10 +51,10 @@ func readInto(m framed, frame []byte) (payload []byte, err error) {
 var (
 	someKey     = coflow.FlowKey{Coflow: 1 << 40, Flow: coflow.FirstTunnelFlow + 2, Attempt: 3}
 	someOpen    = Message{Protocol: compat.Newest, Key: someKey, Kind: Open, Flags: Fin | More, Offset: 5, Bytes: 6, Ready: 7, Want: 8, Reserved: 9, Busiest: 77, Share: 1.5, Echo: 77, Clock: 10, Reader: 1<<63 + 3, Tenant: 11, Text: "header"}
-	someResume  = Message{Protocol: compat.Newest, Key: someKey, Kind: Resume, Offset: 5, Incarnation: 1<<63 + 1, Base: 7, Counted: 8}
-	someReceipt = Receipt{Incarnation: 1<<63 + 2, Offset: 3, Base: 4, Tail: 5, Sender: 6, MAC: 7}
+	someResume  = Message{Protocol: compat.Newest, Key: someKey, Kind: Resume, Offset: 5, Incarnation: 1<<63 + 1, Mark: 7}
+	someReceipt = Receipt{Offset: 3, MAC: 7}
 	someData    = Message{Key: someKey, Kind: Data, Offset: 1 << 50, Bytes: 7}
-	someLocal   = Local{Protocol: compat.Newest, Op: OpData, Start: Resumed, Cause: Aborted, Stream: 9, Key: someKey, Offset: 1, Limit: 2, Bytes: 3, Reader: 1<<63 + 4, Receipt: someReceipt, OlderReceipts: ReceiptList("").With(someReceipt), Ticket: "t", Peer: "pe", Text: "why"}
+	someLocal   = Local{Protocol: compat.Newest, Op: OpData, Start: Resumed, Cause: Aborted, Stream: 9, Key: someKey, Offset: 1, Limit: 2, Bytes: 3, Reader: 1<<63 + 4, Receipt: someReceipt, Ticket: "t", Peer: "pe", Text: "why"}
 	somePayload = []byte("payload")
 )
 
@@ -76,18 +76,6 @@ func TestEveryFieldTravels(t *testing.T) {
 		if err != nil || !reflect.DeepEqual(c.got, c.sent) || !bytes.Equal(payload, c.payload) {
 			t.Errorf("%+v came back as %+v with %q, %v", c.sent, c.got, payload, err)
 		}
-	}
-}
-
-func TestAReceiptListKeepsTheNewest(t *testing.T) {
-	var list ReceiptList
-	var want []Receipt
-	for i := range uint64(maxOlderReceipts + 2) {
-		want = append(want, Receipt{Incarnation: i, MAC: 9})
-		list = list.With(want[i])
-	}
-	if got := slices.Collect(list.All); !slices.Equal(got, want[2:]) || len(list) != maxOlderReceipts*receiptSize {
-		t.Errorf("it holds %v in %d bytes", got, len(list))
 	}
 }
 

@@ -67,7 +67,6 @@ func TestDataPathFormatsArePinned(t *testing.T) {
 	local.Op = OpData
 	local.Start = Resumed
 	local.Cause = Aborted
-	local.OlderReceipts = someLocal.OlderReceipts
 	pinFrame(t, "local", local, somePayload)
 
 	encode := func(g Greeting) []byte { return g.AppendFrame(nil) }

@@ -143,8 +143,7 @@ type Local struct {
 	Reader               coflow.Reader
 	Ticket, Peer, Text   string
 
-	Receipt       Receipt     // the flow's latest
-	OlderReceipts ReceiptList // in OpReceive and OpReconfirm: the last one from each earlier agent
+	Receipt Receipt // the flow's latest
 }
 
 // Writer returns the flow's writer, for the ops that name it.
@@ -153,9 +152,9 @@ func (m *Local) Writer() coflow.Writer { return coflow.Writer(m.Limit) }
 // SetWriter is the inverse of Writer.
 func (m *Local) SetWriter(w coflow.Writer) { m.Limit = coflow.Bytes(w) }
 
-// A Local travels as a header, then its four strings, then its payload. It never leaves the machine, so it has no checksum.
+// A Local travels as a header, then its three strings, then its payload. It never leaves the machine, so it has no checksum.
 //
-//	 0  Protocol, Op, Start, Cause   4  lengths of the payload (4 bytes), Ticket, Peer, Text and OlderReceipts (2 each)
+//	 0  Protocol, Op, Start, Cause   4  lengths of the payload (4 bytes), Ticket, Peer and Text (2 each), and two zeros
 //	16  Stream    24  Key    44  Offset, Limit, Bytes    68  Reader    76  Receipt
 const localHeader = 76 + receiptSize
 
@@ -166,10 +165,11 @@ func (m *Local) AppendFrame(b []byte, payload *bufchain.Chain) []byte {
 		length = payload.Len()
 	}
 	b = little.AppendUint32(append(b, byte(cmp.Or(m.Protocol, compat.Newest)), byte(m.Op), byte(m.Start), byte(m.Cause)), uint32(length))
-	texts := [...]string{clip(m.Ticket), clip(m.Peer), clip(m.Text), clip(string(m.OlderReceipts))}
+	texts := [...]string{clip(m.Ticket), clip(m.Peer), clip(m.Text)}
 	for _, text := range texts {
 		b = little.AppendUint16(b, uint16(len(text)))
 	}
+	b = append(b, 0, 0)
 	b = appendOffsets(appendKey(little.AppendUint64(b, m.Stream), m.Key), m.Offset, m.Limit, m.Bytes)
 	b = little.AppendUint64(b, uint64(m.Reader))
 	b = m.Receipt.Append(b)
@@ -191,7 +191,7 @@ func (m *Local) ReadFrame(from Source, payload *bufchain.Chain) error {
 	m.Reader = coflow.Reader(little.Uint64(h[68:]))
 	m.Receipt = parseReceipt(h[76:])
 	length := little.Uint32(h[4:])
-	lengths := [...]uint16{little.Uint16(h[8:]), little.Uint16(h[10:]), little.Uint16(h[12:]), little.Uint16(h[14:])}
+	lengths := [...]uint16{little.Uint16(h[8:]), little.Uint16(h[10:]), little.Uint16(h[12:])}
 	switch {
 	case !compat.Supported().Holds(m.Protocol):
 		return errUnspoken(m.Protocol)
@@ -199,10 +199,10 @@ func (m *Local) ReadFrame(from Source, payload *bufchain.Chain) error {
 		return fmt.Errorf("%w: unknown op %d", ErrMalformed, m.Op)
 	case !parseOffsets(h[44:], &m.Offset, &m.Limit, &m.Bytes):
 		return fmt.Errorf("%w: an offset is out of range", ErrMalformed)
-	case length > MaxPayload || length > 0 && m.Op != OpData || max(lengths[0], lengths[1], lengths[2], lengths[3]) > MaxText:
+	case length > MaxPayload || length > 0 && m.Op != OpData || max(lengths[0], lengths[1], lengths[2]) > MaxText:
 		return fmt.Errorf("%w: it is too long", ErrMalformed)
 	}
-	for i, field := range [...]*string{&m.Ticket, &m.Peer, &m.Text, (*string)(&m.OlderReceipts)} {
+	for i, field := range [...]*string{&m.Ticket, &m.Peer, &m.Text} {
 		text, err := from.Next(int(lengths[i]))
 		if err != nil {
 			return err

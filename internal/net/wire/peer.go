@@ -109,11 +109,6 @@ type Message struct {
 	Share    coflow.Rate  // an upper bound of the flow's share of that port's slice
 	Busiest  coflow.Bytes // the most of the coflow's bytes that the author knows to have passed through any one port
 
-	// These let a sender tell the leader a receiver's count of the coflow, should the receiver die.
-	Incarnation uint64       // in Resume: the receiver's
-	Counted     coflow.Bytes // from the receiver: its count now
-	Base        coflow.Bytes // from the receiver: its count when none of the coflow's flows last had credit, or bytes in transit
-
 	// Clock is the author's time of sending. Echo is the last Clock that the author has received, plus the time since it
 	// arrived. So the other host measures the RTT as its present time minus Echo, as with TCP's timestamps.
 	Clock, Echo Stamp
@@ -121,6 +116,9 @@ type Message struct {
 	// These are in Open and Resume alone.
 	Reader coflow.Reader // in Resume, the flow's reader; in Open, the one that an earlier Resume has named
 	Tenant coflow.Tenant // in Open and AbortSend: the receiver sees no ticket until the flow has a reader
+	// These two let both ends keep the same mark.
+	Incarnation uint64       // the author's
+	Mark        coflow.Bytes // how many of the flow's bytes the author knows to have been sent
 
 	Text string // in Open, a header for the receiving agent, such as a tunnel's target; in an abort, the reason
 }

@@ -28,12 +28,11 @@ const (
 //	12  Kind, Protocol, Flags              16  Key: coflow, flow, attempt
 //	36  Offset, Bytes, Ready, Want, Reserved, Busiest, Share, Clock, Echo
 //
-// A receiver's messages have Base and Counted in the places of Ready and Want. Resume has Incarnation in that of Bytes.
-// The body of Open, Resume and AbortSend starts with Reader and Tenant.
+// The body of Open, Resume and AbortSend starts with Reader, Tenant, Incarnation and Mark.
 const PeerHeader = 100
 
-// partiesSize is the length of Reader and Tenant.
-const partiesSize = 12
+// partiesSize is the length of those four.
+const partiesSize = 28
 
 func (k Kind) namesParties() bool { return k == Open || k == Resume || k == AbortSend }
 
@@ -47,8 +46,7 @@ func (m *Message) Size() int {
 
 // InRange reports whether a peer would accept m's numbers. A peer takes any other frame for a fault of the link.
 func (m *Message) InRange() bool {
-	first, second := m.byDirection()
-	all := m.Offset | m.Bytes | *first | *second | m.Reserved | m.Busiest
+	all := m.Offset | m.Bytes | m.Ready | m.Want | m.Reserved | m.Busiest | m.Mark
 	return uint64(all) < maxOffset && m.Share >= 0 && m.Share < maxOffset
 }
 
@@ -94,23 +92,9 @@ func parseOffsets(b []byte, offsets ...*coflow.Bytes) (ok bool) {
 	return all < maxOffset
 }
 
-// byDirection returns the two fields that a message of m's kind has in the places that senders and receivers use differently.
-func (m *Message) byDirection() (first, second *coflow.Bytes) {
-	if m.Kind.FromSender() {
-		return &m.Ready, &m.Want
-	}
-	return &m.Base, &m.Counted
-}
-
 // parseNumbers reads a header's fields from Offset to Busiest.
 func (m *Message) parseNumbers(b []byte) (ok bool) {
-	first, second := m.byDirection()
-	ok = parseOffsets(b, &m.Offset) && parseOffsets(b[16:], first, second, &m.Reserved, &m.Busiest)
-	if m.Kind == Resume {
-		m.Incarnation = little.Uint64(b[8:])
-		return ok
-	}
-	return ok && parseOffsets(b[8:], &m.Bytes)
+	return parseOffsets(b, &m.Offset, &m.Bytes, &m.Ready, &m.Want, &m.Reserved, &m.Busiest)
 }
 
 // AppendFrame appends all of m's frame but the payload, which follows it on the wire and matters only for Data.
@@ -119,14 +103,7 @@ func (m *Message) AppendFrame(b []byte, payload *bufchain.Chain) []byte {
 	text := clip(m.Text)
 	b = append(b, make([]byte, 12)...)
 	b = appendKey(little.AppendUint16(append(b, byte(m.Kind), byte(cmp.Or(m.Protocol, compat.Newest))), uint16(m.Flags)), m.Key)
-	b = appendOffsets(b, m.Offset)
-	if m.Kind == Resume {
-		b = little.AppendUint64(b, m.Incarnation)
-	} else {
-		b = appendOffsets(b, m.Bytes)
-	}
-	first, second := m.byDirection()
-	b = appendOffsets(b, *first, *second, m.Reserved, m.Busiest)
+	b = appendOffsets(b, m.Offset, m.Bytes, m.Ready, m.Want, m.Reserved, m.Busiest)
 	b = little.AppendUint64(b, math.Float64bits(float64(m.Share)))
 	b = little.AppendUint32(little.AppendUint32(b, uint32(m.Clock)), uint32(m.Echo))
 	var sum, length uint32
@@ -136,6 +113,7 @@ func (m *Message) AppendFrame(b []byte, payload *bufchain.Chain) []byte {
 	} else {
 		if m.Kind.namesParties() {
 			b = little.AppendUint32(little.AppendUint64(b, uint64(m.Reader)), uint32(m.Tenant))
+			b = appendOffsets(little.AppendUint64(b, m.Incarnation), m.Mark)
 		}
 		b = append(b, text...)
 		sum = crc32.Checksum(b[start+PeerHeader:], bufchain.Castagnoli)
@@ -194,6 +172,10 @@ func (m *Message) ReadFrame(from Source, payload *bufchain.Chain) error {
 	if m.Kind.namesParties() {
 		m.Reader = coflow.Reader(little.Uint64(body))
 		m.Tenant = coflow.Tenant(little.Uint32(body[8:]))
+		m.Incarnation = little.Uint64(body[12:])
+		if !parseOffsets(body[20:], &m.Mark) {
+			return fmt.Errorf("%w: a mark is out of range", ErrMalformed)
+		}
 	}
 	m.Text = string(body[textAt:])
 	return nil

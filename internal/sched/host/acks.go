@@ -18,7 +18,7 @@ type acknowledger struct {
 	delayed     []delayedAcks         // oldest first
 	finished    map[coflow.Tenant]int // how many acknowledgements each tenant's coflows keep
 	allFinished int
-	ackVersion  uint64        // grows whenever SaveAcks has more to save
+	ackVersion  uint64        // grows whenever SaveAcks or AllMarks has more to save
 	withNewAcks []*hostCoflow // those that have entries for TakeNewAcks
 	formerRetries
 }
@@ -76,6 +76,9 @@ func (h *Host) noteRetry(now coflow.Time, f *flow, stage wire.Stage) {
 func (h *Host) logAck(now coflow.Time, c *hostCoflow, ack loggedAck) {
 	if ack.Flow >= coflow.FirstTunnelFlow || c.state.Ended() {
 		return
+	}
+	if ack.Stage == wire.Delivered {
+		h.supersedeMark(c, ack.Acked)
 	}
 	h.countAcks(c, 1)
 	h.ackVersion++

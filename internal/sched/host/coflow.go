@@ -23,7 +23,7 @@ type hostCoflow struct {
 	busiestHeard coflow.Bytes  // from peers; see gossip.go
 	acks         coflowAcks
 	tallies      coflowTallies
-	counting
+	marks        coflowMarks
 	progress
 
 	// These fields are for reports.
@@ -136,7 +136,7 @@ func (h *Host) admit(c *hostCoflow, key coflow.FlowKey, side coflow.Side, open i
 		err = ErrNotSealed
 	case open >= h.config.MaxFlows:
 		err = fmt.Errorf("%w open; try again when some have finished", ErrTooManyFlows)
-	case h.tooManyAcks(c):
+	case h.tooManyAcks(c), c.ticketed && c.isCounted() && !h.HasRoomForMarks(c.ticket.Tenant):
 		err = fmt.Errorf("%w to remember for this tenant; try again when some of its coflows have ended", ErrTooManyFlows)
 	default:
 		return nil

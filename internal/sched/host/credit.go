@@ -147,7 +147,7 @@ func (h *Host) expireCredit(now coflow.Time) {
 }
 
 // countCredit must follow every change of a flow's credit. It takes so much of that for live and the rest for expired,
-// and updates the sums of the port, the peer and the coflow.
+// and updates the sums of the port and the peer.
 func (h *Host) countCredit(now coflow.Time, in *Inbound, live coflow.Bytes) {
 	was := in.outstandingCredit
 	p := in.peer
@@ -158,8 +158,6 @@ func (h *Host) countCredit(now coflow.Time, in *Inbound, live coflow.Bytes) {
 	h.inWindow += in.inWindow - was.inWindow
 	p.expired += in.expired - was.expired
 	p.credit += in.credit - was.live - was.expired
-	in.coflow.onCredit += in.credit - was.live - was.expired
-	in.coflow.advanceBases()
 	if p.withheld && !h.congested(p) {
 		p.withheld = false
 		for _, other := range h.inbound.all {

@@ -53,7 +53,7 @@
 //
 //	report.go    what a report holds; pace.go decides when one is sent
 //	acks.go      the flows that have been delivered
-//	count.go     attained service, also that of agents which have died
+//	marks.go     attained service, also that of agents which have died
 //	connections.go  tallies, which tell whether every connection has ended well
 //	saved.go     what the next agent takes over
 package host

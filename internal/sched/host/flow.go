@@ -20,8 +20,9 @@ type flow struct {
 	Owner  any           // for the shell
 	Writer coflow.Writer // a sender's shell sets it before the next Step
 	Reader coflow.Reader // likewise, if the writer has met one under an earlier agent
-	// Metered says that the flow's frames are only grants. The receiver's shell calls Count for what really arrives.
+	// Metered says that the flow's frames are only grants. The shells call Count and Mark for what they stand for.
 	Metered bool
+	flowMark
 
 	coflow *hostCoflow
 	token  uint64 // of the ticket that it was opened with
@@ -265,9 +266,10 @@ func (h *Host) advance(now coflow.Time, f *flow, n coflow.Bytes) {
 	f.credit -= n
 	p.Largest = max(p.Largest, f.offset)
 	h.moved[f.side] += n
+	h.markPassed(f, n)
 }
 
-// addService adds to a coflow's attained service.
+// addService adds to what a coflow has moved through a port.
 func (c *hostCoflow) addService(side coflow.Side, n coflow.Bytes) {
 	c.ports[side].Bytes += n
 	c.grown[side] = true
@@ -280,6 +282,7 @@ func (h *Host) flowClosed(now coflow.Time, f *flow, err error) {
 		h.gates[f.side].Leave(now, &f.gated)
 	}
 	f.ended = true
+	f.hurryMark()
 	p := &f.coflow.ports[f.side]
 	p.outcomes.add(f.Key, outcome{peer: f.Peer, writer: f.Writer, size: f.offset, err: err})
 	if err != nil && !errors.Is(err, ErrDuplicateFlow) { // A refused duplicate says nothing of the attempt itself.

@@ -28,6 +28,7 @@ var (
 const (
 	defaultMaxFlows    = 100_000
 	defaultMaxFinished = 1 << 21
+	defaultMaxMarks    = 1 << 19
 	defaultPeerTimeout = time.Minute
 )
 
@@ -40,6 +41,7 @@ type Config struct {
 	Version     wire.SetupVersion // of the setup that Capacity and Settings come from
 	MaxFlows    int               // on each side; 0 for the default
 	MaxFinished int               // how many delivered flows are remembered for one tenant's live coflows, and half the bound for all; 0 for the default
+	MaxMarks    int               // likewise, how many marks are kept of flows that are open, or that no checkpoint may hold yet
 	MaxFrame    coflow.Bytes      // an optional cap on one Data message
 	PeerTimeout time.Duration     // a flow whose other end is gone for this long fails; 0 for the default
 	Trace       trace.Sink        // optional
@@ -89,6 +91,7 @@ type Host struct {
 	receiver
 	reporter
 	acknowledger
+	marker
 	tallier
 	extremes
 
@@ -119,6 +122,7 @@ type Host struct {
 func New(now coflow.Time, c Config, s Shell) *Host {
 	c.MaxFlows = cmp.Or(c.MaxFlows, defaultMaxFlows)
 	c.MaxFinished = cmp.Or(c.MaxFinished, defaultMaxFinished)
+	c.MaxMarks = cmp.Or(c.MaxMarks, defaultMaxMarks)
 	c.PeerTimeout = cmp.Or(c.PeerTimeout, defaultPeerTimeout)
 	h := &Host{
 		config: c,
@@ -134,6 +138,7 @@ func New(now coflow.Time, c Config, s Shell) *Host {
 		receiver:     receiver{inbound: newFlows[*Inbound](), nextExpiry: coflow.Never},
 		reporter:     reporter{full: true, nextReport: now},
 		acknowledger: acknowledger{finished: map[coflow.Tenant]int{}},
+		marker:       marker{marksOf: map[coflow.Tenant]int{}},
 		formerHolds:  map[coflow.ID]int{},
 		tallier:      tallier{recordsBegin: now - 1},
 		coflowsByID:  map[coflow.ID]*hostCoflow{},
@@ -194,6 +199,7 @@ func (h *Host) review(now coflow.Time) {
 	h.reviewSender(now)
 	h.reviewReceiver(now)
 	h.reviewFormerRetries(now)
+	h.forgetOldMarks()
 	if h.terms.Rules.Promises() {
 		for _, c := range h.coflows {
 			h.probeIfStalled(now, c)

@@ -147,7 +147,6 @@ func (a *testHost) hand(in *Inbound, n coflow.Bytes) {
 	if a.onFrame != nil {
 		a.onFrame(in, n)
 	} else if !a.clogged {
-		a.Handed(a.net.now, in, n)
 		a.Taken(a.net.now, in, in.offset, in.limit)
 	}
 }

@@ -54,6 +54,9 @@ func (h *Host) Lease(now coflow.Time, l *wire.Lease) {
 	}
 	h.fence = l.Fence
 	h.pace.Hear(l)
+	if !l.Resync && !h.full {
+		h.answeredAt = l.Answers
+	}
 	if l.Prompt {
 		h.reportBy(h.pace.Urgent(now))
 	}
@@ -199,6 +202,7 @@ func (h *Host) applyNews(now coflow.Time, l *wire.Lease) {
 	for _, e := range l.Ended {
 		if c := h.coflowsByID[e.Coflow]; c != nil && !c.state.Ended() && e.State.Ended() {
 			h.dropAcks(c)
+			h.dropMarks(c)
 			c.dropTallies()
 			c.state = e.State
 			c.endedAt = now

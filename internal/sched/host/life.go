@@ -26,6 +26,7 @@ func (h *Host) EnterLife(now coflow.Time, life coflow.Life) (forgot bool) {
 		c.state = coflow.Forgotten
 		h.failFlows(now, c, ErrOtherLife, func(*flow) bool { return true })
 		h.dropAcks(c)
+		h.dropMarks(c)
 		h.closeEnded(now, c)
 		if c.holds > 0 {
 			h.formerHolds[c.id] += c.holds

@@ -44,10 +44,6 @@ type Inbound struct {
 	limit    coflow.Bytes // the reader has room up to it
 	reviewed coflow.Bytes // offset, at the last review
 
-	// These fields are for count.go.
-	transit coflow.Bytes // received, and not yet Handed
-	tail    tail         // as in the flow's latest receipt
-
 	askedAt    coflow.Time // since when the sender's ask has waited here
 	inquiredAt coflow.Time // when the sender was last asked whether it still has the flow
 	// orphanedFor is how long the flow has waited for a reader to come back, or 0 if it never had one. It is counted in
@@ -109,7 +105,6 @@ func (h *Host) AttachAs(now coflow.Time, t coflow.Ticket, key coflow.FlowKey, re
 	in.reviewed = from
 	in.limit = limit
 	in.readTo = from
-	in.tail = tail{c.readerBase, from}
 	h.noteRetry(now, &in.flow, wire.Begun)
 	h.join(&in.flow)
 	if in.linked() {
@@ -130,6 +125,7 @@ func (h *Host) ExpectSender(in *Inbound, sender coflow.Host) {
 func (h *Host) newInbound(c *hostCoflow, key coflow.FlowKey) *Inbound {
 	in := &Inbound{flow: flow{Key: key, coflow: c, side: coflow.Ingress, lostAt: coflow.Never}}
 	in.gated.Owner = in
+	in.inheritMark()
 	h.inbound.add(in)
 	return in
 }
@@ -157,7 +153,6 @@ func (h *Host) Confirm(now coflow.Time, in *Inbound) {
 		return
 	}
 	in.held = in.offset
-	h.Handed(now, in, in.transit)
 	if in.linked() {
 		h.reply(now, in, wire.Done)
 	}
@@ -239,8 +234,6 @@ func (h *Host) receiverState(in *Inbound, kind wire.Kind) *wire.Message {
 	*m = wire.Message{Key: in.Key, Kind: kind, Offset: in.held}
 	m.Reserved, m.Share = h.gates[coflow.Ingress].Advertise(&in.gated)
 	m.Busiest = in.coflow.busiest()
-	m.Base = in.coflow.senderBase
-	m.Counted = in.coflow.ports[coflow.Ingress].Bytes
 	in.acked = in.held
 	if in.stalled {
 		m.Flags = wire.Stalled
@@ -276,7 +269,9 @@ func (h *Host) hearSender(now coflow.Time, peer coflow.Host, m *wire.Message) *I
 		return nil // The sender has not heard Resume yet.
 	case m.Kind == wire.Data:
 		h.traceBytes(now, trace.Received, coflow.Ingress, &in.flow, in.offset, m.Bytes)
-		in.arrive(m.Bytes)
+		if !in.Metered {
+			h.Count(in, m.Bytes)
+		}
 		h.advance(now, &in.flow, m.Bytes)
 		h.gates[coflow.Ingress].Arrived(now, m.Bytes)
 		in.probing = false
@@ -349,6 +344,7 @@ func (h *Host) hearOpen(now coflow.Time, peer coflow.Host, m *wire.Message) {
 	in.Peer = peer
 	in.Header = m.Text
 	in.phase = senderLinked
+	h.exchangeMarks(&in.flow, m, m.Flags&wire.HadReader == 0)
 	in.hear(now)
 	in.Writer = cmp.Or(in.Writer, writer)
 	h.takeSenderState(now, in, m)
@@ -377,6 +373,7 @@ func (h *Host) answerOpen(now coflow.Time, in *Inbound, sameOffset bool) {
 	m := h.receiverState(in, wire.Resume)
 	m.Offset = in.offset
 	m.Incarnation = h.config.Incarnation
+	m.Mark = in.reached
 	m.Reader = in.Reader
 	h.transmit(now, in.Peer, in.peer, m, nil)
 	h.refreshInbound(now, in)
@@ -477,8 +474,6 @@ func (h *Host) failInbound(now coflow.Time, in *Inbound, err error) {
 
 func (h *Host) endInbound(now coflow.Time, in *Inbound, err error) {
 	h.writeOff(now, in)
-	in.coflow.inTransit -= in.transit // These bytes may never be handed over, and must not hold the bases back.
-	in.coflow.advanceBases()
 	h.inbound.remove(in)
 	if in.hasReader() {
 		h.addToShare(in, 0)

@@ -17,10 +17,9 @@ const readsMatterAfter = time.Second / 2
 
 // A reporter makes a host's reports. A report has only what has changed since the last, unless it is a full one.
 type reporter struct {
-	changed      []*hostCoflow         // those that belong in the next report
-	queuedCounts []*witnessedCount     // the relayed counts that belong in the next reports
-	behind       map[coflow.Tenant]int // see FallBehind
-	shares       []wire.Share          // what each tenant has received and been entitled to
+	changed []*hostCoflow         // those that belong in the next report
+	behind  map[coflow.Tenant]int // see FallBehind
+	shares  []wire.Share          // what each tenant has received and been entitled to
 
 	seq        uint64
 	full       bool        // the next report must be a full one
@@ -28,7 +27,7 @@ type reporter struct {
 	sharedAt   coflow.Time // when shares were last reported
 	pace       Pace
 	nextReport coflow.Time
-	// holdUntil spaces out reports that are full of acknowledgements or counts. Sent back to back they would displace each other,
+	// holdUntil spaces out reports that are full of acknowledgements or marks. Sent back to back they would displace each other,
 	// and every gap costs a full report.
 	holdUntil coflow.Time
 }
@@ -123,6 +122,8 @@ func (h *Host) report(now coflow.Time) {
 	r.Tallies = h.takeTallies(h.full)
 	var counts bool
 	counts, h.nextReport = h.pace.Report(now, h.jitter.Float64())
+	var moreMarks bool
+	r.Marks, moreMarks = h.takeMarks(now, h.full, counts)
 	if counts || h.terms.Rules.Policy.IsAalo() { // Aalo's score is a sum that only the leader can make.
 		for _, c := range h.coflows {
 			if c.grown[coflow.Ingress] || c.grown[coflow.Egress] && h.pace.CountsSent(c.id) {
@@ -135,7 +136,6 @@ func (h *Host) report(now coflow.Time) {
 		coflows = h.coflows
 		h.fullAt = now
 		h.repeatAcks(now)
-		h.repeatCounts()
 	}
 	r.Coflows = make([]wire.HostCoflow, 0, len(coflows))
 	for _, c := range coflows {
@@ -143,7 +143,7 @@ func (h *Host) report(now coflow.Time) {
 			continue
 		}
 		row := wire.HostCoflow{
-			Coflow: c.id, Held: c.holds > 0 || c.tallies.queued > 0, Stirred: c.stirred,
+			Coflow: c.id, Held: c.holds > 0 || c.tallies.queued > 0 || c.marks.overdue, Stirred: c.stirred,
 			Ports: [2]wire.PortCoflow{c.ports[0].PortCoflow, c.ports[1].PortCoflow},
 		}
 		if h.full {
@@ -172,8 +172,7 @@ func (h *Host) report(now coflow.Time) {
 	h.changed = h.changed[:0]
 	h.full = false
 	r.Acks = h.takeAcks(now)
-	r.Counts = h.takeCounts()
-	if len(h.unreported) > 0 || len(h.queuedCounts) > 0 || len(h.queuedTallies) > 0 {
+	if len(h.unreported) > 0 || moreMarks || len(h.queuedTallies) > 0 {
 		h.holdUntil = max(now+reportGap, h.pace.Urgent(now))
 		h.reportBy(now)
 	}

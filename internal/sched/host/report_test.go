@@ -200,9 +200,8 @@ func TestBytesThatDieWithTheirAgentCountOnceAtEachEnd(t *testing.T) {
 	held := receiver.got
 	receiver.clogged = true
 	s.run(2 * Heartbeat)
-	earlier := receiver.counted(coflow.Ingress)
-	if receiver.got != size || earlier != held {
-		t.Errorf("%d bytes came, the reader got %d, and %d are counted", receiver.got, held, earlier)
+	if receiver.got != size || held == size {
+		t.Errorf("%d bytes came, and the reader got %d", receiver.got, held)
 	}
 
 	s.breakLink(0, 1)
@@ -214,19 +213,15 @@ func TestBytesThatDieWithTheirAgentCountOnceAtEachEnd(t *testing.T) {
 	s.run(10 * time.Millisecond)
 	sender.Supply(s.now, out, size, true)
 	s.run(2 * Heartbeat)
-	if sent, received := sender.counted(coflow.Egress), earlier+receiver.counted(coflow.Ingress); sent != size || received != size {
+	if sent, received := sender.marked(), receiver.marked(); sent != size || received != size || sender.counted(coflow.Egress) != size {
 		t.Errorf("of %d bytes, %d count as sent and %d as received", size, sent, received)
 	}
 }
 
 func TestAFlowsLastBytesAreReportedAtOnceAndOnlyOnce(t *testing.T) {
 	for how, end := range map[string]func(*testHost, *Inbound){
-		"confirmed before they were known to be handed over": func(a *testHost, in *Inbound) { a.Confirm(a.net.now, in) },
-		"handed over after an abort": func(a *testHost, in *Inbound) {
-			a.AbortReceive(a.net.now, in, "")
-			a.net.run(time.Millisecond)
-			a.Handed(a.net.now, in, coflow.MB)
-		},
+		"confirmed": func(a *testHost, in *Inbound) { a.Confirm(a.net.now, in) },
+		"aborted":   func(a *testHost, in *Inbound) { a.AbortReceive(a.net.now, in, "") },
 	} {
 		s := newTestNet(t, 2)
 		receiver := s.hosts[1]
@@ -235,11 +230,10 @@ func TestAFlowsLastBytesAreReportedAtOnceAndOnlyOnce(t *testing.T) {
 		s.run(50 * time.Millisecond)
 		end(receiver, receiver.finished[0])
 		s.run(time.Millisecond)
-		atOnce := receiver.counted(coflow.Ingress)
-		receiver.Handed(s.now, receiver.finished[0], coflow.MB)
+		atOnce := receiver.marked()
 		s.run(Heartbeat)
-		if atOnce != coflow.MB || receiver.counted(coflow.Ingress) != coflow.MB {
-			t.Errorf("%s, %d bytes were counted, and then %d", how, atOnce, receiver.counted(coflow.Ingress))
+		if atOnce != coflow.MB || receiver.marked() != coflow.MB {
+			t.Errorf("%s, %d bytes were counted, and then %d", how, atOnce, receiver.marked())
 		}
 	}
 }
@@ -251,7 +245,7 @@ func TestACountThatMerelyGrowsIsReportedWithinAHeartbeat(t *testing.T) {
 	for range 10 {
 		delivered := receiver.got
 		s.run(Heartbeat)
-		if reported := receiver.counted(coflow.Ingress); reported < delivered {
+		if reported := min(receiver.marked(), receiver.counted(coflow.Ingress)); reported < delivered {
 			t.Fatalf("%d bytes had come a heartbeat ago, and %d are reported", delivered, reported)
 		}
 	}

@@ -9,21 +9,19 @@ import (
 	"github.com/shufflefair/shufflefair/internal/sched/gate"
 )
 
-// SavedAcks are one coflow's acknowledgements and counts, in a form that can outlive the agent. Once a flow's tasks
+// SavedAcks are one coflow's acknowledgements, in a form that can outlive the agent. Once a flow's tasks
 // have exited, its two agents hold the only evidence that it arrived, until a leader has saved that.
 type SavedAcks struct {
 	Ticket coflow.Ticket
 	Logs   [2][]byte
-	Counts []wire.RelayedCount // the agent's own, and those that it relays
 }
 
-// SaveAcks returns the acknowledgements and counts of the coflows that have not ended, and a number that grows whenever
-// they do. The bytes are never changed afterwards, so they may be read while the host goes on.
+// SaveAcks returns the acknowledgements of the coflows that have not ended, and a number that grows whenever they or the
+// marks do. The bytes are never changed afterwards, so they may be read while the host goes on.
 func (h *Host) SaveAcks() (saved []SavedAcks, version uint64) {
 	for _, c := range h.coflows {
-		counts := h.countsToSave(c)
-		if c.acks.count > 0 || len(counts) > 0 {
-			saved = append(saved, SavedAcks{c.ticket, [2][]byte{c.acks.received.bytes, c.acks.sent.bytes}, counts})
+		if c.acks.count > 0 {
+			saved = append(saved, SavedAcks{c.ticket, [2][]byte{c.acks.received.bytes, c.acks.sent.bytes}})
 		}
 	}
 	return saved, h.ackVersion
@@ -61,7 +59,6 @@ func (h *Host) RestoreAcks(now coflow.Time, saved []SavedAcks) {
 			continue
 		}
 		c := h.coflowFor(now, s.Ticket)
-		h.restoreCounts(now, c, s.Counts)
 		for _, bytes := range s.Logs {
 			for log := (ackLog{coflow: c.id, bytes: bytes}); log.reported < len(bytes); {
 				ack := log.next()

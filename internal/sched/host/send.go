@@ -56,10 +56,6 @@ type Outbound struct {
 	finSent   bool         // fin, in the last message
 	askDue    bool         // the receiver must get a message in this step
 	pingDue   bool         // that message must ask for an answer
-
-	// These fields are for count.go.
-	witnessed *witnessedCount // of the incarnation that last resumed the flow
-	tail      tail            // against that incarnation's count
 }
 
 // linked reports whether the flow is open on the present link.
@@ -105,6 +101,7 @@ func (h *Host) open(now coflow.Time, t coflow.Ticket, key coflow.FlowKey, to cof
 		return nil, fmt.Errorf("%v: %w", key, ErrDuplicateFlow)
 	}
 	out.gated.Owner = out
+	out.inheritMark()
 	h.outbound.add(out)
 	h.join(&out.flow)
 	h.flowOpened(now, c, coflow.Egress)
@@ -205,6 +202,8 @@ func (h *Host) sendState(now coflow.Time, out *Outbound, kind wire.Kind, n coflo
 		m.Bytes = coflow.Bytes(out.Writer)
 		m.Reader = out.Reader
 		m.Tenant = out.Tenant()
+		m.Incarnation = h.config.Incarnation
+		m.Mark = out.reached
 		if out.hadReader || out.Reader != 0 || out.offset > 0 {
 			m.Flags |= wire.HadReader
 		}
@@ -229,9 +228,6 @@ func (h *Host) hearReceiver(now coflow.Time, peer coflow.Host, m *wire.Message) 
 		return
 	}
 	h.takeReceiverState(now, out, m)
-	if out.phase == resumed {
-		out.witnessCount(m)
-	}
 	switch m.Kind {
 	case wire.AbortReceive:
 		h.endOutbound(now, out, abortError(m))
@@ -263,7 +259,7 @@ func (h *Host) hearResume(now coflow.Time, out *Outbound, m *wire.Message) {
 		h.failOutbound(now, out, fmt.Errorf("%w: its reader has lost the bytes from %d on", ErrAborted, m.Offset))
 		return
 	}
-	h.witnessResume(now, out, m)
+	h.exchangeMarks(&out.flow, m, !out.hadReader && !out.takenOver)
 	out.phase = resumed
 	out.hadReader = true
 	out.Reader = cmp.Or(out.Reader, m.Reader)
@@ -271,7 +267,6 @@ func (h *Host) hearResume(now coflow.Time, out *Outbound, m *wire.Message) {
 	if m.Offset != out.offset {
 		h.seek(out, m.Offset)
 	}
-	out.witnessCount(m)
 	h.refreshOutbound(now, out)
 }
 
@@ -382,7 +377,6 @@ func (h *Host) GiveUpOn(peer coflow.Host, why error) {
 // lostReceiver follows the loss of the link to a peer. The peer's flows back off together, for longer the longer it has
 // been gone.
 func (h *Host) lostReceiver(now coflow.Time, peer coflow.Host) {
-	h.relayCountsOf(now, peer)
 	h.peer(peer).lostAt = now
 	reopenAt := coflow.Time(0)
 	for _, out := range h.outbound.all {
@@ -436,8 +430,6 @@ func (h *Host) failOutbound(now coflow.Time, out *Outbound, err error) {
 func (h *Host) endOutbound(now coflow.Time, out *Outbound, err error) {
 	out.dropCredit()
 	h.commit(out, 0, 0)
-	h.closeTail(now, out, out.offset)
-	h.relayTunnelCount(out)
 	h.outbound.remove(out)
 	h.flowClosed(now, &out.flow, err)
 	if err != nil {

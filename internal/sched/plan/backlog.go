@@ -23,6 +23,7 @@ type Bundle struct {
 	reports []wire.Report
 	coflows []wire.HostCoflow
 	acks    []wire.Acked
+	marks   []wire.Mark
 	tallies []wire.CoflowTally
 	shares  []wire.Share
 	rows    int
@@ -30,20 +31,20 @@ type Bundle struct {
 
 // Rows measures the work that a report makes: one row for each item in its lists, and one for the rest.
 func Rows(r *wire.Report) int {
-	return 1 + len(r.Coflows) + len(r.Acks) + len(r.Counts) + len(r.Tallies)
+	return 1 + len(r.Coflows) + len(r.Acks) + len(r.Marks) + len(r.Tallies)
 }
 
 // Set replaces the bundle's reports. It may allocate, and then be made to assist the garbage collector, so the caller
 // should hold no lock that others need.
 func (b *Bundle) Set(reports ...*wire.Report) *Bundle {
-	*b = Bundle{b.reports[:0], b.coflows[:0], b.acks[:0], b.tallies[:0], b.shares[:0], 0}
+	*b = Bundle{b.reports[:0], b.coflows[:0], b.acks[:0], b.marks[:0], b.tallies[:0], b.shares[:0], 0}
 	for _, r := range reports {
 		kept := *r
 		kept.Coflows = keep(&b.coflows, r.Coflows)
 		kept.Acks = keep(&b.acks, r.Acks)
 		kept.Tallies = keep(&b.tallies, r.Tallies)
 		kept.Shares = keep(&b.shares, r.Shares)
-		kept.Counts = slices.Clone(r.Counts) // These are too rare to be worth a shared slice.
+		kept.Marks = keep(&b.marks, r.Marks)
 		b.reports = append(b.reports, kept)
 		b.rows += Rows(r)
 	}

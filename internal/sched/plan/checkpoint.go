@@ -2,7 +2,6 @@ package plan
 
 import (
 	"cmp"
-	"iter"
 	"slices"
 	"time"
 
@@ -14,17 +13,22 @@ const CheckpointPeriod = 50 * time.Millisecond
 
 // Progress is a checkpoint of one coflow, or the part of a checkpoint that has changed.
 type Progress struct {
-	Coflow  coflow.ID
-	Counts  []Count // After a Merge, they are sorted by host and then by incarnation.
-	Acked   coflow.FlowSet
-	Retries []Retry        // sorted by flow
-	Tallies []coflow.Tally // sorted
-	Excused []coflow.Host  // sorted: those that have had nothing open since a seal of tunnels
-	Idle    Idleness
+	Coflow coflow.ID
+	Marks  []Mark // After a Merge, they are sorted by flow and then by attempt.
+	// Folded has the flows whose first attempts' marks are final, and FoldedBytes is the sum of those marks.
+	Folded      coflow.FlowSet
+	FoldedBytes coflow.Bytes
+	Busiest     coflow.Bytes // the most through one port
+	Counts      []Count      // sorted by host and then by incarnation
+	Acked       coflow.FlowSet
+	Retries     []Retry        // sorted by flow
+	Tallies     []coflow.Tally // sorted
+	Excused     []coflow.Host  // sorted: those that have had nothing open since a seal of tunnels
+	Idle        Idleness
 }
 
-// A Count is what one incarnation of one agent has received. Each incarnation has its own count, so that a new leader
-// neither adds a repeated report twice nor loses the bytes of an agent that has died.
+// A Count is what one incarnation of one agent had received. Leaders saved these in place of marks up to protocol 8.
+// Marks may stand for the same bytes, so the counts' sum is only a floor for the service.
 type Count struct {
 	Host        coflow.Host
 	Incarnation uint64
@@ -36,22 +40,16 @@ func (c Count) compare(other Count) int {
 }
 
 // Sort makes a checkpoint quicker to merge. The planner leaves the sorting to a thread that has more time.
-func (p *Progress) Sort() { slices.SortFunc(p.Counts, Count.compare) }
+func (p *Progress) Sort() { slices.SortFunc(p.Marks, Mark.compare) }
 
 // Merge folds in a checkpoint. Order and repetition do not matter.
 func (p *Progress) Merge(more Progress) {
-	i := 0
-	for _, c := range more.Counts {
-		isNext := i < len(p.Counts) && p.Counts[i].Host == c.Host && p.Counts[i].Incarnation == c.Incarnation
-		if !isNext { // A sorted checkpoint seldom needs this search.
-			var found bool
-			i, found = slices.BinarySearchFunc(p.Counts, c, Count.compare)
-			if !found {
-				p.Counts = slices.Insert(p.Counts, i, c)
-			}
-		}
-		p.Counts[i].Bytes = max(p.Counts[i].Bytes, c.Bytes)
-		i++
+	p.mergeMarks(more)
+	p.Busiest = max(p.Busiest, more.Busiest)
+	if len(more.Counts) > 0 { // The list is made anew, since snapshots share it.
+		all := slices.Concat(p.Counts, more.Counts)
+		slices.SortFunc(all, func(a, b Count) int { return cmp.Or(a.compare(b), cmp.Compare(b.Bytes, a.Bytes)) })
+		p.Counts = slices.CompactFunc(all, func(a, b Count) bool { return a.compare(b) == 0 })
 	}
 	p.Acked = p.Acked.Union(more.Acked)
 	p.Retries = mergeRetries(p.Retries, more.Retries)
@@ -65,35 +63,34 @@ func (p *Progress) Merge(more Progress) {
 }
 
 // Service is the attained service that the checkpoint holds.
-func (p *Progress) Service() (total coflow.Bytes) {
+func (p *Progress) Service() coflow.Bytes {
+	var counted coflow.Bytes
 	for _, c := range p.Counts {
-		total += c.Bytes
+		counted += c.Bytes
+	}
+	return max(p.marked(), counted)
+}
+
+func (p *Progress) marked() coflow.Bytes {
+	total := p.FoldedBytes
+	for _, m := range p.Marks {
+		total = addBytes(total, m.Bytes)
 	}
 	return total
 }
 
-// ByHost yields what each host has received over all of its incarnations.
-func (p *Progress) ByHost() iter.Seq[coflow.Bytes] {
-	return func(yield func(coflow.Bytes) bool) {
-		var received coflow.Bytes
-		for i, c := range p.Counts {
-			received += c.Bytes
-			if i+1 < len(p.Counts) && p.Counts[i+1].Host == c.Host {
-				continue
-			}
-			if !yield(received) {
-				return
-			}
+// BusiestPort is the most that one port is known to have carried.
+func (p *Progress) BusiestPort() coflow.Bytes {
+	most := p.Busiest
+	var received coflow.Bytes
+	for i, c := range p.Counts {
+		if i > 0 && p.Counts[i-1].Host != c.Host {
 			received = 0
 		}
+		received += c.Bytes
+		most = max(most, received)
 	}
-}
-
-func (p *Progress) count(host coflow.Host, incarnation uint64) coflow.Bytes {
-	if i, found := slices.BinarySearchFunc(p.Counts, Count{Host: host, Incarnation: incarnation}, Count.compare); found {
-		return p.Counts[i].Bytes
-	}
-	return 0
+	return most
 }
 
 // Checkpoint returns what has changed in the next coflow shard. All shards at once would make a log entry so large that
@@ -111,12 +108,12 @@ func (p *Planner) Checkpoint() []Progress {
 		for _, c := range p.coflowShards[p.checkpoints%shards].coflows {
 			if c.unsaved {
 				unsaved = append(unsaved, c)
-				rows += len(c.hosts.entries)
+				rows += 1 + len(c.marks.unsaved)
 			}
 		}
 	}
 	saved := make([]Progress, len(unsaved))
-	p.runShards(rows/savesPerRow, func(shard int) {
+	p.runShards(rows, func(shard int) {
 		for i := len(saved) * shard / shards; i < len(saved)*(shard+1)/shards; i++ {
 			saved[i] = unsaved[i].save()
 		}
@@ -129,21 +126,15 @@ func (p *Planner) Checkpoint() []Progress {
 func (c *activeCoflow) save() Progress {
 	changed := Progress{
 		Coflow:  c.ticket.Coflow,
-		Counts:  slices.Grow(c.newCounts, len(c.hosts.entries)/2+1), // About half of the hosts receive.
+		Busiest: c.busiest,
 		Acked:   coflow.SetOf(c.newAcks),
 		Retries: c.retries.save(),
 		Tallies: c.tallies.save(),
 		Excused: c.newExcused,
 		Idle:    c.savedIdleness,
 	}
-	for hc := range c.hosts.all {
-		if hc.counted.Bytes > hc.saved {
-			changed.Counts = append(changed.Counts, hc.counted)
-			hc.saved = hc.counted.Bytes
-		}
-	}
+	c.marks.save(&changed)
 	c.settled.Acked = c.settled.Acked.Union(changed.Acked)
-	c.newCounts = nil
 	c.newAcks = nil
 	c.newExcused = nil
 	c.unsaved = false

@@ -37,11 +37,11 @@ type coflowShard struct {
 
 // An activeCoflow is all that the planner knows of one coflow. The fields that reports touch come first, for the cache.
 type activeCoflow struct {
-	hosts   hostTable
-	busiest coflow.Bytes // the most through one port
-	largest coflow.Bytes // the most in one flow
-	service coflow.Bytes // the sum of all incarnations' counts
-	// The coflow is scored again when busiest or service reaches its limit here.
+	hosts    hostTable
+	busiest  coflow.Bytes // the most through one port
+	largest  coflow.Bytes // the most in one flow
+	received coflow.Bytes // the sum over the ingress ports of the hosts in contact
+	// The coflow is scored again when busiest or moved reaches its limit here.
 	rescoreAtBusiest, rescoreAtService coflow.Bytes
 
 	ports         int    // how many have backlogged flows
@@ -143,7 +143,7 @@ func (c *activeCoflow) shape(now coflow.Time) policy.Shape {
 		Ports:    c.ports,
 		Moving:   max(c.moving[coflow.Egress], c.moving[coflow.Ingress]),
 		Finished: max(c.finished[coflow.Egress], c.finished[coflow.Ingress]),
-		Total:    c.service,
+		Total:    c.moved(),
 		Busiest:  c.busiest + c.ticket.Inherited,
 		Largest:  c.largest,
 	}
@@ -166,7 +166,7 @@ func (c *activeCoflow) score(now coflow.Time) bool {
 	factor := float32(rules.Factor(shape))
 	growth := min(1+countDrift, rules.Threshold(queue)/score)
 	c.rescoreAtBusiest = coflow.Bytes(float64(shape.Busiest)*growth) - c.ticket.Inherited
-	c.rescoreAtService = coflow.Bytes(float64(c.service) * growth)
+	c.rescoreAtService = coflow.Bytes(float64(c.moved()) * growth)
 	drifted := factor > c.factor*(1+factorDrift) || factor < c.factor/(1+factorDrift)
 	if queue == c.queue && !drifted {
 		return false
@@ -185,7 +185,7 @@ func (s *coflowShard) addUpdate(h *host, hostID coflow.Host, id coflow.ID) *upda
 }
 
 func (c *activeCoflow) addUpdate(hc *hostCoflow) *update {
-	return c.shard.addUpdate(hc.host, hc.counted.Host, c.ticket.Coflow)
+	return c.shard.addUpdate(hc.host, hc.id, c.ticket.Coflow)
 }
 
 func (c *activeCoflow) termsOf(hc *hostCoflow) terms {

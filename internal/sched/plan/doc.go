@@ -6,7 +6,7 @@
 //
 // The work goes in three steps:
 //
-//   - Hear applies reports to the coflows that they mention (reports.go, count.go, retry.go).
+//   - Hear applies reports to the coflows that they mention (reports.go, marks.go, retry.go).
 //   - Plan scores the coflows that have changed, plans rates, and emits the leases that are due (coflowshard.go, rates.go,
 //     hostshard.go). The pace of leases and reports is set in pace.go.
 //   - Endings and Checkpoint return what the leader must commit (lifecycle.go, tunnels.go, checkpoint.go).

@@ -8,7 +8,7 @@ import (
 	"github.com/shufflefair/shufflefair/internal/net/wire"
 )
 
-// maxEarlyRows bounds the acknowledgements, the relayed counts and the tallies that are kept for one coflow.
+// maxEarlyRows bounds the acknowledgements, the marks and the tallies that are kept for one coflow.
 // The registry bounds how many coflows it expects.
 const maxEarlyRows = 4096
 
@@ -16,9 +16,9 @@ const maxEarlyRows = 4096
 type earlyReports struct {
 	rows     map[coflow.Host]row // the latest from each host
 	acks     []wire.Acked
-	counts   []wire.RelayedCount
+	marks    []wire.Mark
 	tallies  []wire.CoflowTally
-	overflow bool // Some acknowledgements, counts or tallies were dropped.
+	overflow bool // Some acknowledgements, marks or tallies were dropped.
 }
 
 // earlyReportsOf returns nil for a coflow that is not about to be admitted.
@@ -44,11 +44,11 @@ func (s *coflowShard) keepEarlyRow(r row) {
 	}
 }
 
-func (s *coflowShard) keepEarlyCount(count wire.RelayedCount) {
-	switch early := s.earlyReportsOf(count.Coflow); {
+func (s *coflowShard) keepEarlyMark(mark wire.Mark) {
+	switch early := s.earlyReportsOf(mark.Coflow); {
 	case early == nil:
-	case len(early.counts) < maxEarlyRows:
-		early.counts = append(early.counts, count)
+	case len(early.marks) < maxEarlyRows:
+		early.marks = append(early.marks, mark)
 	default:
 		early.overflow = true
 	}
@@ -88,8 +88,8 @@ func (c *activeCoflow) applyEarlyReports(now coflow.Time) {
 			r.host.synced = r.host.synced && !early.overflow
 		}
 	}
-	for _, count := range early.counts {
-		c.applyRelayedCount(count)
+	for _, mark := range early.marks {
+		c.applyMark(mark)
 	}
 	for _, tally := range early.tallies {
 		c.applyTally(now, tally)

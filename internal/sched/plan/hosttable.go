@@ -10,10 +10,9 @@ import (
 // A hostCoflow is a coflow's state on one host, as that host last reported it.
 type hostCoflow struct {
 	host    *host
-	counted Count        // what the host's present incarnation has received. The coflow's service includes it.
-	saved   coflow.Bytes // how much of counted is in a checkpoint
-	session uint32       // the host's session when it last reported the coflow, or 0 once the host has been dropped
-	held    bool         // The host still takes tunnels for the coflow.
+	id      coflow.Host
+	session uint32 // the host's session when it last reported the coflow, or 0 once the host has been dropped
+	held    bool   // The host still takes tunnels for the coflow.
 	ports   [2]wire.PortCoflow
 	rates   [2]coflow.Rate // as planned
 	heardAt coflow.Time
@@ -78,7 +77,7 @@ func (t *hostTable) findOrAdd(h coflow.Host, expected int) *hostCoflow {
 	if len(t.entries) == cap(t.entries) {
 		t.grow(max(expected-len(t.entries), len(t.entries), 2))
 	}
-	t.entries = append(t.entries, hostCoflow{counted: Count{Host: h}})
+	t.entries = append(t.entries, hostCoflow{id: h})
 	*t.slotOf(h) = slot{h, uint32(len(t.entries))}
 	return &t.entries[len(t.entries)-1]
 }
@@ -87,7 +86,7 @@ func (t *hostTable) grow(more int) {
 	t.entries = slices.Grow(t.entries, more)
 	t.slots = make([]slot, 2*cap(t.entries))
 	for i := range t.entries {
-		h := t.entries[i].counted.Host
+		h := t.entries[i].id
 		*t.slotOf(h) = slot{h, uint32(i + 1)}
 	}
 }

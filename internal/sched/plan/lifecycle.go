@@ -2,7 +2,6 @@ package plan
 
 import (
 	"fmt"
-	"math"
 	"slices"
 	"time"
 
@@ -39,17 +38,14 @@ type lifecycle struct {
 	began     coflow.Time   // when the first leader admitted the coflow
 	inherited bool          // See Admission.
 
-	// settled has the acknowledgements that are in checkpoints, and the counts that no hostCoflow holds.
-	settled   Progress
-	newCounts []Count         // the settled counts that have changed since the last checkpoint
-	newAcks   []coflow.FlowID // the flows that have been acknowledged since the last checkpoint
+	// settled has the acknowledgements that are in checkpoints, and the hosts that those excuse.
+	settled Progress
+	newAcks []coflow.FlowID // the flows that have been acknowledged since the last checkpoint
 
-	acked        uint64       // how many flows are in settled and newAcks together
-	unsized      uint64       // how many of those only a checkpoint has named, so that their sizes are unknown
-	flowBytes    coflow.Bytes // the sum of the known sizes
-	awaitedFlows uint64       // how many of the seal's flows nobody has acknowledged
+	acked        uint64 // how many flows are in settled and newAcks together
+	unsized      uint64 // how many of those only a checkpoint has named
+	awaitedFlows uint64 // how many of the seal's flows nobody has acknowledged
 	receivers    receivers
-	sentTails    sentTails
 	retries      retries
 	awaitedHosts []awaitedHost
 	entrances    []coflow.Host // the hosts that the seal names
@@ -57,6 +53,9 @@ type lifecycle struct {
 	awaitedExit  *host         // See judgeForgotten.
 	unexcused    []awaitedHost // the hosts that the seal has asked, and that a later leader would have to ask again
 	newExcused   []coflow.Host // the hosts that have left that list since the last checkpoint
+
+	marks         marks
+	formerService coflow.Bytes // what earlier leaders have saved, which may have been counted without marks
 
 	savedIdleness Idleness // as in the latest checkpoint, or the next if that has yet to be made
 	ending        *Ending  // set once the end has been found, though it may not be durable yet
@@ -105,6 +104,7 @@ func (c *activeCoflow) acknowledge(now coflow.Time, ack wire.Acked) {
 		c.unsaved = true
 	}
 	if ack.Stage == wire.Delivered {
+		c.markDelivery(ack)
 		c.countDelivery(now, ack)
 	}
 	if c.acked > MaxFlows || c.flowBlocks() > maxFlowBlocks {
@@ -127,7 +127,6 @@ func (c *activeCoflow) countDelivery(now coflow.Time, ack wire.Acked) {
 		}
 		return
 	}
-	c.flowBytes = min(c.flowBytes+ack.Bytes, math.MaxInt64/2) // The cap keeps the next sum from overflowing.
 	if c.settled.Acked.Has(ack.Flow) {
 		c.unsized--
 		return
@@ -151,24 +150,19 @@ func (c *activeCoflow) completeIfAcked(now coflow.Time) {
 	}
 }
 
-// allAcked reports whether every flow of the seal has arrived, and no retry is running. A checkpoint lacks the flows'
-// sizes, so a new leader first gives agents a while to repeat the acknowledgements that only a checkpoint has.
+// allAcked reports whether every flow of the seal has arrived, and no retry is running. A checkpoint may lack the latest
+// retries and marks, so a new leader first gives agents a while to repeat the acknowledgements that only a checkpoint has.
 func (c *activeCoflow) allAcked(now coflow.Time) bool {
 	sizesSettled := c.unsized == 0 || now >= c.shard.planner.startedAt+ackGracePeriod
 	return c.awaitedFlows == 0 && c.retries.running == 0 && sizesSettled
 }
 
-// end records the coflow's ending. Its final service is the sum of the receivers' counts, which include aborted attempts.
-// But if the finished flows alone come to more, some receiver has not reported, and the senders' counts are the better figure.
+// end records the coflow's ending.
 func (c *activeCoflow) end(state coflow.State, reason string) {
 	if c.ending != nil {
 		return
 	}
-	service := c.service
-	if service < c.flowBytes {
-		service = max(c.flowBytes, c.sent())
-	}
-	c.ending = &Ending{Coflow: c.ticket.Coflow, State: state, Reason: reason, Service: service, Busiest: c.busiest}
+	c.ending = &Ending{Coflow: c.ticket.Coflow, State: state, Reason: reason, Service: c.service(), Busiest: c.busiest}
 	c.shard.endings = append(c.shard.endings, *c.ending)
 }
 

@@ -48,7 +48,7 @@ func TestHostsThatAreCutOffKeepTheirTunnelsCoflowActive(t *testing.T) {
 			l.beat(time.Second, 0, 1, 2)
 			l.want(coflow.Active, "")
 			l.report(0, receiving(5, 0))
-			l.report(1, receiving(5, 0))
+			l.report(1, receivingOn(1, 5, 0))
 			l.wantComplete(10)
 		})
 		t.Run(name+", and they stay away", func(t *testing.T) {
@@ -212,7 +212,7 @@ func TestRetriesComeOutAlikeInAnyOrderOfReportsAndCheckpoints(t *testing.T) {
 func TestTunnelsToAnUnheardExitCountByWhatTheirEntranceSent(t *testing.T) {
 	l := newTerm(t, Progress{})
 	sent := wire.HostCoflow{Coflow: 1, Ports: [2]wire.PortCoflow{coflow.Egress: {Bytes: 7, Finished: 1}}}
-	l.report(0, wire.Report{Coflows: []wire.HostCoflow{sent}})
+	l.report(0, wire.Report{Coflows: []wire.HostCoflow{sent}, Marks: []wire.Mark{{Coflow: 1, Flow: coflow.FirstTunnelFlow, Bytes: 7}}})
 	l.Seal(l.now, 1, coflow.Seal{Tunnels: true, Hosts: []coflow.Host{0}})
 	l.beat(300*time.Millisecond, 0)
 	l.wantComplete(7)
@@ -240,7 +240,7 @@ func TestAttemptsAtAnUnheardReceiverCountByWhatTheirSenderSent(t *testing.T) {
 	l := newTerm(t, Progress{})
 	l.Seal(l.now, 1, coflow.Seal{Flows: coflow.FirstFlows(1)})
 	twice := wire.HostCoflow{Coflow: 1, Ports: [2]wire.PortCoflow{coflow.Egress: {Bytes: 14, Finished: 1}}}
-	l.report(0, wire.Report{Coflows: []wire.HostCoflow{twice}, Acks: []wire.Acked{{Coflow: 1, Attempt: 1, Receiver: 1, Bytes: 7}}})
+	l.report(0, wire.Report{Coflows: []wire.HostCoflow{twice}, Marks: []wire.Mark{{Coflow: 1, Bytes: 7}}, Acks: []wire.Acked{{Coflow: 1, Attempt: 1, Receiver: 1, Bytes: 7}}})
 	l.wantComplete(14)
 }
 

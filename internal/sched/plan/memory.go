@@ -23,6 +23,7 @@ const (
 	flowBlockSize = 120
 	attemptsSize  = 4 * flowsPerBlock
 	rangeSize     = 80
+	markSize      = 100
 	retrySize     = 100
 	hostSize      = 200
 	awaitedSize   = 24
@@ -31,7 +32,7 @@ const (
 
 // memory estimates what the coflow takes, in bytes.
 func (c *activeCoflow) memory() int {
-	return c.receivers.memory() + len(c.settled.Acked)*rangeSize + len(c.retries.byFlow)*retrySize +
+	return c.receivers.memory() + c.marks.memory() + len(c.settled.Acked)*rangeSize + len(c.retries.byFlow)*retrySize +
 		cap(c.hosts.entries)*hostSize + (cap(c.awaitedHosts)+cap(c.unexcused))*awaitedSize + len(c.tallies.all)*tallySize
 }
 

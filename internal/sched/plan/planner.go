@@ -22,8 +22,7 @@ const (
 	rowsPerThread    = 768 // This much work takes several times as long as waking a thread.
 	rowsPerLease     = 4   // to build one lease
 	rowsPerCoflow    = 4   // to score one coflow, or to update its hosts
-	dispatchesPerRow = 4   // Putting a row into a batch is cheaper than applying it,
-	savesPerRow      = 8   // and so is putting a count into a checkpoint.
+	dispatchesPerRow = 4   // Putting a row into a batch is cheaper than applying it.
 )
 
 // A Planner is one leader's view of the cluster. Its methods are not safe for concurrent use.
@@ -164,18 +163,17 @@ func (p *Planner) Admit(now coflow.Time, a Admission) {
 
 // restore starts a coflow from what earlier leaders have saved.
 func (c *activeCoflow) restore(now coflow.Time, saved Progress) {
-	c.settled.Merge(Progress{Counts: saved.Counts, Acked: saved.Acked})
+	c.settled.Merge(Progress{Acked: saved.Acked})
 	c.retries.restore(saved.Retries)
 	c.settled.Excused = saved.Excused
 	c.savedIdleness = saved.Idle
 	c.activeAt -= saved.Idle.For
 	c.tallies.restore(now, saved.Tallies)
-	c.service = c.settled.Service()
+	c.marks.restore(saved)
+	c.formerService = saved.Service()
 	c.acked = c.settled.Acked.Len()
 	c.unsized = c.acked
-	for _, count := range c.settled.Counts {
-		c.busiest = max(c.busiest, count.Bytes)
-	}
+	c.busiest = saved.BusiestPort()
 }
 
 // End forgets a coflow whose end is durable, and lets its hosts know.

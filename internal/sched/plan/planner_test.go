@@ -87,8 +87,14 @@ func (l *term) wantComplete(service coflow.Bytes) {
 	}
 }
 
-func receiving(n coflow.Bytes, open uint32) wire.Report {
-	return wire.Report{Coflows: []wire.HostCoflow{{Coflow: 1, Ports: [2]wire.PortCoflow{coflow.Ingress: {Bytes: n, Largest: n, Open: open, Backlogged: open}}}}}
+func receiving(n coflow.Bytes, open uint32) wire.Report { return receivingOn(0, n, open) }
+
+// receivingOn has all bytes come by one of several pairs of agents, whose tunnels share a mark.
+func receivingOn(pair coflow.FlowID, n coflow.Bytes, open uint32) wire.Report {
+	return wire.Report{
+		Coflows: []wire.HostCoflow{{Coflow: 1, Ports: [2]wire.PortCoflow{coflow.Ingress: {Bytes: n, Largest: n, Open: open, Backlogged: open}}}},
+		Marks:   []wire.Mark{{Coflow: 1, Flow: coflow.FirstTunnelFlow + pair, Bytes: n}},
+	}
 }
 
 func ack(flow coflow.FlowID, receiver coflow.Host) wire.Report {
@@ -155,18 +161,18 @@ func TestACompleteCoflowShowsAllItsBytesOnce(t *testing.T) {
 		"the receiver is cut off": {func(l *term) { l.report(0, ack(1, 1)) }, 2 * flowSize},
 		"it restarts, and counts only the rest": {func(l *term) {
 			l.incarnations[1]++
-			l.report(1, receiving(20, 0))
+			l.mark(1, wire.Mark{Flow: 1, Bytes: 20})
 			l.report(1, ack(1, 1))
 		}, 2 * flowSize},
 		"it counts an aborted attempt too": {func(l *term) {
-			l.report(1, receiving(2*flowSize+7, 0))
+			l.mark(1, wire.Mark{Flow: 1, Attempt: 1, Bytes: 7})
 			l.report(1, ack(1, 1))
 		}, 2*flowSize + 7},
 	} {
 		t.Run(name, func(t *testing.T) {
 			l := newTerm(t, Progress{})
 			l.Seal(l.now, 1, coflow.Seal{Flows: coflow.FirstFlows(2)})
-			l.report(1, receiving(flowSize+10, 1))
+			l.mark(1, wire.Mark{Bytes: flowSize}, wire.Mark{Flow: 1, Bytes: 10})
 			l.report(1, ack(0, 1))
 			l.report(0, ack(0, 1))
 			l.want(coflow.Active, "")
@@ -176,7 +182,7 @@ func TestACompleteCoflowShowsAllItsBytesOnce(t *testing.T) {
 	}
 }
 
-func TestANewLeaderWaitsForTheSizesThatItsCheckpointLacks(t *testing.T) {
+func TestANewLeaderWaitsForAgentsToRepeatWhatOnlyItsCheckpointHas(t *testing.T) {
 	old := newTerm(t, Progress{})
 	old.report(0, ack(0, 1))
 	old.pass(shards * CheckpointPeriod)
@@ -229,14 +235,14 @@ func TestOneIDAtTwoReceiversFailsTheCoflow(t *testing.T) {
 
 func TestANewLeaderAddsUpLivingAndDeadAgentsOnce(t *testing.T) {
 	old := newTerm(t, Progress{})
-	old.report(0, receiving(100, 1))
+	old.mark(0, wire.Mark{Bytes: flowSize})
 	old.report(1, receiving(50, 1))
 	old.report(0, ack(0, 0))
 	old.pass(450 * time.Millisecond)
 
 	l := newTerm(t, old.saved)
 	l.incarnations[0]++ // it died with the leader
-	l.report(0, receiving(7, 1))
+	l.report(0, receivingOn(1, 7, 1))
 	l.report(1, receiving(120, 1))
 	l.report(1, receiving(120, 1))
 	if view, _ := l.Coflow(1); view.Service != 227 {
@@ -339,10 +345,10 @@ func TestACheckpointKeepsWhatAnAgentReportedJustBeforeItDied(t *testing.T) {
 	l.pass(Period) // and with it the coflow's checkpoint
 	l.report(0, receiving(100, 1))
 	l.incarnations[0]++
-	l.report(0, receiving(7, 1))
+	l.report(0, receivingOn(1, 7, 1))
 	l.pass(shards * CheckpointPeriod)
 	if l.saved.Service() != 107 {
-		t.Errorf("saved %+v, want 100 + 7", l.saved.Counts)
+		t.Errorf("saved %+v, want 100 + 7", l.saved.Marks)
 	}
 }
 

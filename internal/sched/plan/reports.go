@@ -9,18 +9,17 @@ import (
 
 // A row is what one report says of one coflow, with all that the coflow's shard must know of the report.
 type row struct {
-	reported    *wire.HostCoflow
-	host        *host
-	incarnation uint64
-	session     uint32
-	hostID      coflow.Host
-	full        bool // The report is a full one.
+	reported *wire.HostCoflow
+	host     *host
+	session  uint32
+	hostID   coflow.Host
+	full     bool // The report is a full one.
 }
 
 // A batch is what one host shard passes to one coflow shard.
 type batch struct {
 	rows    []row
-	counts  []wire.RelayedCount
+	marks   []wire.Mark
 	acks    []wire.Acked
 	tallies []wire.CoflowTally
 }
@@ -68,11 +67,11 @@ func (s *hostShard) dispatch(now coflow.Time, r *wire.Report) {
 	}
 	for i := range r.Coflows {
 		b := &s.batches[r.Coflows[i].Coflow%shards]
-		b.rows = append(b.rows, row{&r.Coflows[i], h, h.incarnation, h.session, h.id, r.Full})
+		b.rows = append(b.rows, row{&r.Coflows[i], h, h.session, h.id, r.Full})
 	}
-	for _, count := range r.Counts {
-		b := &s.batches[count.Coflow%shards]
-		b.counts = append(b.counts, count)
+	for _, mark := range r.Marks {
+		b := &s.batches[mark.Coflow%shards]
+		b.marks = append(b.marks, mark)
 	}
 	for _, tally := range r.Tallies {
 		b := &s.batches[tally.Coflow%shards]
@@ -115,10 +114,10 @@ func (s *hostShard) noteReport(now coflow.Time, h *host, r *wire.Report) {
 	}
 }
 
-// applyReports takes the counts before the acknowledgements, so that a coflow does not complete without its last bytes.
+// applyReports takes the marks before the acknowledgements, so that a coflow does not complete without its last bytes.
 func (s *coflowShard) applyReports(now coflow.Time, shard int) {
 	s.applyRows(now, shard)
-	s.applyRelayedCounts(shard)
+	s.applyMarks(shard)
 	s.applyTallies(now, shard)
 	s.applyAcks(now, shard)
 }
@@ -157,17 +156,17 @@ func (s *coflowShard) applyInactiveRow(r *row) {
 	}
 }
 
-func (s *coflowShard) applyRelayedCounts(shard int) {
+func (s *coflowShard) applyMarks(shard int) {
 	for _, hosts := range s.planner.hostShards {
 		b := &hosts.batches[shard]
-		for _, count := range b.counts {
-			if c := s.coflows[count.Coflow]; c != nil {
-				c.applyRelayedCount(count)
+		for _, mark := range b.marks {
+			if c := s.coflows[mark.Coflow]; c != nil {
+				c.applyMark(mark)
 			} else {
-				s.keepEarlyCount(count)
+				s.keepEarlyMark(mark)
 			}
 		}
-		b.counts = b.counts[:0]
+		b.marks = b.marks[:0]
 	}
 }
 
@@ -234,7 +233,7 @@ func (s *coflowShard) prefetch(rows []row, coflows []*activeCoflow) {
 	}
 	for _, hc := range entries {
 		if hc != nil {
-			sum += int(hc.counted.Host) + int(hc.ports[coflow.Egress].Finished) + int(hc.ports[coflow.Ingress].Finished) + int(hc.heardAt)
+			sum += int(hc.id) + int(hc.ports[coflow.Egress].Finished) + int(hc.ports[coflow.Ingress].Finished) + int(hc.heardAt)
 		}
 	}
 	s.prefetched = sum
@@ -248,8 +247,6 @@ func (c *activeCoflow) applyRow(now coflow.Time, r *row) {
 		c.dropHost(now, hc)
 		hc.host = r.host
 		hc.session = r.session
-		hc.saved = c.settled.count(r.hostID, r.incarnation)
-		hc.counted = Count{r.hostID, r.incarnation, hc.saved}
 	}
 	if r.reported.Stirred || hasStirred(&hc.ports, &r.reported.Ports) {
 		c.activeAt = max(c.activeAt, now-r.reported.StillFor)
@@ -258,12 +255,7 @@ func (c *activeCoflow) applyRow(now coflow.Time, r *row) {
 	oldRates := hc.rates
 	c.setPorts(hc, &r.reported.Ports, r.reported.Held)
 	hc.heardAt = now
-	if received := hc.ports[coflow.Ingress].Bytes; received > hc.counted.Bytes {
-		c.service += received - hc.counted.Bytes
-		hc.counted.Bytes = received
-		c.unsaved = true
-	}
-	if c.busiest >= c.rescoreAtBusiest || c.service >= c.rescoreAtService {
+	if c.busiest >= c.rescoreAtBusiest || c.moved() >= c.rescoreAtService {
 		c.scoreSoon()
 	}
 
@@ -307,6 +299,7 @@ func (c *activeCoflow) setPorts(hc *hostCoflow, ports *[2]wire.PortCoflow, held 
 			hc.rates[side] = 0
 		}
 	}
+	c.received += ports[coflow.Ingress].Bytes - hc.ports[coflow.Ingress].Bytes
 	hc.ports = *ports
 	hc.held = held
 	c.open += hc.open() - wasOpen
@@ -356,18 +349,15 @@ func (p *Planner) sweepLostHosts(now coflow.Time) {
 	}
 }
 
-// dropHost forgets the coflow's state on one host, except for the bytes that the host has received.
+// dropHost forgets the coflow's state on one host. Its marks stay.
 func (c *activeCoflow) dropHost(now coflow.Time, hc *hostCoflow) {
 	if hc.session == 0 {
 		return
 	}
 	if hc.open() > 0 { // Forgetting the host's flows does not end them.
-		c.awaitedHosts = append(c.awaitedHosts, awaitedHost{host: hc.counted.Host, since: now})
+		c.awaitedHosts = append(c.awaitedHosts, awaitedHost{host: hc.id, since: now})
 	}
 	c.setPorts(hc, &[2]wire.PortCoflow{}, false)
 	c.addUpdate(hc).coflowsDelta = -1
 	hc.session = 0
-	if hc.counted.Bytes > 0 {
-		c.keepCount(hc.counted)
-	}
 }

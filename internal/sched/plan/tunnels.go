@@ -123,7 +123,6 @@ func (p *Planner) finishSealing(now coflow.Time) {
 		if len(c.awaitedHosts) == 0 && c.open == 0 && c.allAcked(now) && c.judgeTallies() == nil {
 			c.awaitedExit = c.judgeForgotten()
 			if c.awaitedExit == nil {
-				c.flowBytes = max(c.flowBytes, c.sent())
 				c.end(coflow.Complete, "")
 			}
 		}
@@ -135,15 +134,6 @@ func (p *Planner) finishSealing(now coflow.Time) {
 // exit, and only the last leader knew which exits had flows open, or bytes that no checkpoint holds.
 func (p *Planner) isCatchingUp(now coflow.Time) bool {
 	return now < p.startedAt+ackGracePeriod && slices.ContainsFunc(p.sortedHosts, func(h *host) bool { return !h.synced })
-}
-
-// sent is what the coflow's senders have reported. It stands in for the count of a receiver that has not reported, and
-// whose count no sender has relayed. It includes the few bytes that were in flight when a tunnel broke.
-func (c *activeCoflow) sent() (total coflow.Bytes) {
-	for hc := range c.hosts.all {
-		total += hc.ports[coflow.Egress].Bytes
-	}
-	return total
 }
 
 // missingEvidence says which evidence an abandoned coflow was waiting for, as the end of a sentence.

@@ -84,7 +84,7 @@ func (p *Planner) Coflows(skip, n int) []CoflowView {
 func (p *Planner) view(c *activeCoflow) CoflowView {
 	shape := c.shape(coflow.Never)
 	return CoflowView{
-		ID: c.ticket.Coflow, Tenant: c.ticket.Tenant, Service: c.service, Queue: c.queue, Factor: float64(c.factor),
+		ID: c.ticket.Coflow, Tenant: c.ticket.Tenant, Service: c.moved(), Queue: c.queue, Factor: float64(c.factor),
 		Score: p.rules.Score(shape), Shape: shape, Open: c.open, Acked: c.acked,
 	}
 }

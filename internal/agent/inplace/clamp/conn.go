@@ -226,8 +226,5 @@ func (c *Conn) Arm(requested Seq) {
 	c.slot.Armed.Store(1)
 }
 
-// Memo returns the connection's memo, whose first content is arbitrary.
-func (c *Conn) Memo() *Memo { return &c.slot.Memo }
-
 // WindowReopened reports whether the peer may still take the socket's receive window for zero.
 func (c *Conn) WindowReopened() bool { return c.slot.ReceiveWindow.Load() == windowReopened }

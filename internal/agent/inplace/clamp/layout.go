@@ -105,11 +105,8 @@ type slot struct {
 	_             uint32
 	AckedTotal    atomic.Int64
 	ReceivedTotal atomic.Int64
-	Memo          Memo
+	_             [3]uint64 // Earlier releases have used these, and a pinned map keeps its layout.
 }
-
-// A Memo is kept with a connection for the process that inherits it. Unlike a note, it costs no system call.
-type Memo [3]atomic.Uint64
 
 type endpoint struct {
 	Address [16]byte

@@ -869,7 +869,7 @@ func (x *Checkpoint) GetCoflows() []*Progress {
 type Progress struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Coflow uint64                 `protobuf:"varint,1,opt,name=coflow" json:"coflow,omitempty"`
-	// The host, the incarnation and the bytes of each count, in turn. A checkpoint has too many for a message each.
+	// The host, the incarnation and the bytes of each count, in turn. Only protocols up to 8 have made these.
 	Counts []uint64 `protobuf:"varint,2,rep,packed,name=counts" json:"counts,omitempty"`
 	// As Seal.flows.
 	Acked   []uint64 `protobuf:"varint,3,rep,packed,name=acked" json:"acked,omitempty"`
@@ -877,9 +877,16 @@ type Progress struct {
 	Tallies []*Tally `protobuf:"bytes,5,rep,name=tallies" json:"tallies,omitempty"`
 	Excused []uint32 `protobuf:"varint,15,rep,packed,name=excused" json:"excused,omitempty"`
 	// How long leaders have seen the coflow do nothing, in nanoseconds, and whether it had its seal by then. The higher version holds.
-	IdleVersion   uint64 `protobuf:"varint,16,opt,name=idle_version,json=idleVersion" json:"idle_version,omitempty"`
-	IdleFor       int64  `protobuf:"varint,17,opt,name=idle_for,json=idleFor" json:"idle_for,omitempty"`
-	IdleSealed    bool   `protobuf:"varint,18,opt,name=idle_sealed,json=idleSealed" json:"idle_sealed,omitempty"`
+	IdleVersion uint64 `protobuf:"varint,16,opt,name=idle_version,json=idleVersion" json:"idle_version,omitempty"`
+	IdleFor     int64  `protobuf:"varint,17,opt,name=idle_for,json=idleFor" json:"idle_for,omitempty"`
+	IdleSealed  bool   `protobuf:"varint,18,opt,name=idle_sealed,json=idleSealed" json:"idle_sealed,omitempty"`
+	// The flow, the attempt and the bytes of each mark, in turn. A checkpoint has too many for a message each.
+	Marks []uint64 `protobuf:"varint,30,rep,packed,name=marks" json:"marks,omitempty"`
+	// As Seal.flows: the flows whose first attempts' marks are final, and the sum of those marks.
+	Folded      []uint64 `protobuf:"varint,31,rep,packed,name=folded" json:"folded,omitempty"`
+	FoldedBytes int64    `protobuf:"varint,32,opt,name=folded_bytes,json=foldedBytes" json:"folded_bytes,omitempty"`
+	// The most bytes through one port.
+	Busiest       int64 `protobuf:"varint,33,opt,name=busiest" json:"busiest,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -975,6 +982,34 @@ func (x *Progress) GetIdleSealed() bool {
 		return x.IdleSealed
 	}
 	return false
+}
+
+func (x *Progress) GetMarks() []uint64 {
+	if x != nil {
+		return x.Marks
+	}
+	return nil
+}
+
+func (x *Progress) GetFolded() []uint64 {
+	if x != nil {
+		return x.Folded
+	}
+	return nil
+}
+
+func (x *Progress) GetFoldedBytes() int64 {
+	if x != nil {
+		return x.FoldedBytes
+	}
+	return 0
+}
+
+func (x *Progress) GetBusiest() int64 {
+	if x != nil {
+		return x.Busiest
+	}
+	return 0
 }
 
 type Tally struct {
@@ -2732,7 +2767,7 @@ const file_shufflefair_store_v1_registry_proto_rawDesc = "" +
 	"\abusiest\x18\x05 \x01(\x03R\abusiest\"F\n" +
 	"\n" +
 	"Checkpoint\x128\n" +
-	"\acoflows\x18\x01 \x03(\v2\x1e.shufflefair.store.v1.ProgressR\acoflows\"\xb7\x02\n" +
+	"\acoflows\x18\x01 \x03(\v2\x1e.shufflefair.store.v1.ProgressR\acoflows\"\xa2\x03\n" +
 	"\bProgress\x12\x16\n" +
 	"\x06coflow\x18\x01 \x01(\x04R\x06coflow\x12\x16\n" +
 	"\x06counts\x18\x02 \x03(\x04R\x06counts\x12\x14\n" +
@@ -2743,7 +2778,11 @@ const file_shufflefair_store_v1_registry_proto_rawDesc = "" +
 	"\fidle_version\x18\x10 \x01(\x04R\vidleVersion\x12\x19\n" +
 	"\bidle_for\x18\x11 \x01(\x03R\aidleFor\x12\x1f\n" +
 	"\vidle_sealed\x18\x12 \x01(\bR\n" +
-	"idleSealed\"\xc3\x01\n" +
+	"idleSealed\x12\x14\n" +
+	"\x05marks\x18\x1e \x03(\x04R\x05marks\x12\x16\n" +
+	"\x06folded\x18\x1f \x03(\x04R\x06folded\x12!\n" +
+	"\ffolded_bytes\x18  \x01(\x03R\vfoldedBytes\x12\x18\n" +
+	"\abusiest\x18! \x01(\x03R\abusiest\"\xc3\x01\n" +
 	"\x05Tally\x12\x12\n" +
 	"\x04host\x18\x01 \x01(\rR\x04host\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x16\n" +

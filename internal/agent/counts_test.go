@@ -11,27 +11,30 @@ import (
 	"slices"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/shufflefair/shufflefair/internal/auth/trust"
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/net/bufchain"
+	"github.com/shufflefair/shufflefair/internal/net/compat/compattest"
 	"github.com/shufflefair/shufflefair/internal/net/control"
 	"github.com/shufflefair/shufflefair/internal/net/sock"
 	"github.com/shufflefair/shufflefair/internal/net/stream"
 	"github.com/shufflefair/shufflefair/internal/net/wire"
 	"github.com/shufflefair/shufflefair/internal/ops/config"
+	"github.com/shufflefair/shufflefair/internal/sched/host"
 )
 
-// A fakeLeader stands for the leader, and adds up what each incarnation of an agent says that it has received.
+// A fakeLeader stands for the leader, and adds up the marks that h1's agents tell it.
 type fakeLeader struct {
 	mu      sync.Mutex
-	counts  map[uint64]coflow.Bytes
-	proved  map[uint64]coflow.Bytes // what readers have proved of each to its successors
-	arrived coflow.Bytes            // the most that had passed a gate when one of those was made
+	heard   map[uint64]bool // incarnations
+	marks   map[coflow.FlowID]coflow.Bytes
+	arrived coflow.Bytes // the most that had passed a gate when one of those was told
 }
 
 func (b *testbed) newFakeLeader(listener net.Listener) *fakeLeader {
-	l := &fakeLeader{counts: map[uint64]coflow.Bytes{}, proved: map[uint64]coflow.Bytes{}}
+	l := &fakeLeader{heard: map[uint64]bool{}, marks: map[coflow.FlowID]coflow.Bytes{}}
 	server := control.NewServer(control.ServerConfig{
 		TLS: b.trust.Coordinator("c").ServerTLS(trust.Agent),
 		Identify: func(state tls.ConnectionState) (coflow.Host, error) {
@@ -53,22 +56,31 @@ func (l *fakeLeader) hear(reports []*wire.Report) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	for _, r := range reports {
-		for _, u := range r.Coflows {
-			l.counts[r.Incarnation] = u.Ports[coflow.Ingress].Bytes
-			l.arrived = max(l.arrived, r.Ports[coflow.Ingress].Moved)
+		l.heard[r.Incarnation] = true
+		if r.Host != 1 {
+			continue
 		}
-		for _, c := range r.Counts {
-			if c.Host == r.Host {
-				l.proved[c.Incarnation] = c.Bytes
-			}
+		l.arrived = max(l.arrived, r.Ports[coflow.Ingress].Moved)
+		for _, m := range r.Marks {
+			l.marks[m.Flow] = max(l.marks[m.Flow], m.Bytes)
+		}
+		for _, ack := range r.Acks {
+			l.marks[ack.Flow] = max(l.marks[ack.Flow], ack.Bytes)
 		}
 	}
+}
+
+// forget is as if the leader had died with no checkpoint.
+func (l *fakeLeader) forget() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	clear(l.marks)
 }
 
 func (l *fakeLeader) totals() (counted, arrived coflow.Bytes) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	for _, n := range l.counts {
+	for _, n := range l.marks {
 		counted += n
 	}
 	return counted, l.arrived
@@ -86,20 +98,15 @@ func (b *testbed) awaitArrival(leader *fakeLeader, total coflow.Bytes) {
 	})
 }
 
-// awaitProofs waits until exactly so many bytes have been proved of dead agents.
-func (b *testbed) awaitProofs(l *fakeLeader, want coflow.Bytes) {
-	b.eventually("the new agent had told what its client proved", func() bool {
-		l.mu.Lock()
-		defer l.mu.Unlock()
-		var proved coflow.Bytes
-		for _, n := range l.proved {
-			proved += n
-		}
-		return proved == want
+// awaitCount waits until the count is exactly so many bytes.
+func (b *testbed) awaitCount(l *fakeLeader, want coflow.Bytes) {
+	b.eventually(fmt.Sprint("the count was ", want), func() bool {
+		counted, _ := l.totals()
+		return counted == want
 	})
 }
 
-// restartWithoutCounts restarts h1's agent as a kill would: what it saves as it stops is lost.
+// restartWithoutCounts restarts h1's agent without what it has saved of its flows.
 func (b *testbed) restartWithoutCounts(whileDown func()) {
 	b.agents[1].Close()
 	_ = os.Remove(b.agents[1].acksPath()) // It may have had nothing to save.
@@ -174,23 +181,21 @@ func TestBytesCountOnceThoughTheirAgentDiesWithAClientThatIsNotReading(t *testin
 			b.expect(to.readUntil(total/3), nil)
 			awaitCount(to.held)
 
-			var earlier coflow.Bytes
 			b.restartWithoutCounts(func() {
 				if to.readUntil(total) == nil && capacity < fastPort {
 					t.Fatal("the agent took nothing with it")
 				}
 				to.conn.Close()
-				earlier, _ = leader.totals()
+				leader.forget()
 			})
-			rest := total - to.held
 
 			to.connect(b.rawClient(1))
 			b.expect(to.readUntil(total), nil)
-			awaitCount(earlier + rest)
+			awaitCount(total)
 			if counted, _ := leader.totals(); counted > total {
 				t.Errorf("%d bytes were counted, of %d", counted, total)
 			}
-			b.awaitProofs(leader, total-rest)
+			b.awaitCount(leader, total)
 		})
 	}
 }
@@ -223,32 +228,88 @@ func TestAReaderThatAnswersIsAskedAgain(t *testing.T) {
 	b.expect(sent(), wire.Aborted)
 }
 
-func TestAReaderProvesTheCountOfEachAgentThatItHasOutlived(t *testing.T) {
+func TestAReaderProvesItsCountThroughLostDisks(t *testing.T) {
 	const size = 1000
 	b, leader := newLeaderBed(t, fastPort/4)
-	from := b.client(0)
-	to := b.client(1)
-	exiting := b.client(1)
-	b.transfer(from, exiting, "h1", 1, 50_000)
-	exiting.Close() // Its receipts go with it, and later ones cover its bytes.
-	r := b.reader(to, 0)
-	w := b.writer(from, 0, "h1")
+	r := b.reader(b.client(1), 0)
+	w := b.writer(b.client(0), 0, "h1")
 	for range 3 {
 		must(w.Write(make([]byte, size)))
 		must(io.CopyN(io.Discard, r, size))
-		b.restartWithoutCounts(func() {
-			leader.mu.Lock()
-			defer leader.mu.Unlock()
-			clear(leader.proved) // as if the leader had died too
-		})
+		b.restartWithoutCounts(leader.forget)
 	}
-	b.awaitProofs(leader, 50_000+3*size)
+	b.agents[0].Close()
+	b.restartWithoutCounts(leader.forget)
+	b.awaitCount(leader, 3*size)
+}
+
+// What a kill would leave is what the file holds at that moment.
+func TestAReaderGetsNoByteBeforeItsMarkIsInTheFile(t *testing.T) {
+	const size = 1000
+	b, _ := newLeaderBed(t, fastPort/4)
+	a := b.agents[1]
+	r := b.reader(b.client(1), 0)
+	w := b.writer(b.client(0), 0, "h1")
+	for round := range coflow.Bytes(3) {
+		a.mu.Lock()
+		a.acks.payload.patience, a.acks.appendTime = time.Minute, 0 // A crowded machine must not pass for a sick disk.
+		a.mu.Unlock()
+		a.acks.mu.Lock() // The disk is busy for a moment.
+		time.AfterFunc(20*time.Millisecond, a.acks.mu.Unlock)
+		must(w.Write(make([]byte, size)))
+		must(io.CopyN(io.Discard, r, size))
+		file, _ := os.ReadFile(a.acksPath())
+		_, marks, _ := a.decodeAcks(file)
+		if !slices.ContainsFunc(marks, func(m host.SavedMark) bool { return m.Bytes == (round+1)*size }) {
+			t.Fatalf("%d bytes have been read, and the file has %+v", (round+1)*size, marks)
+		}
+	}
+}
+
+func TestPayloadGoesOnWhileTheDiskStalls(t *testing.T) {
+	const size = 8_000_000
+	b := newTestbed(t, 2)
+	for _, a := range b.agents {
+		a.acks.mu.Lock()
+		defer a.acks.mu.Unlock()
+	}
+	r := b.reader(b.client(1), 0)
+	go b.writer(b.client(0), 0, "h1").Write(make([]byte, size))
+	must(io.CopyN(io.Discard, r, size))
+}
+
+func TestNoMarkIsLostWhileTheFileIsWrittenAnew(t *testing.T) {
+	const size, rounds = 100, 1000
+	b := newTestbed(t, 2) // With no leader the file is written anew again and again.
+	a := b.agents[1]
+	r := b.reader(b.client(1), 0)
+	w := b.writer(b.client(0), 0, "h1")
+	for round, began := coflow.Bytes(1), time.Now(); time.Since(began) < 5*acksPeriod && round <= rounds; round++ {
+		must(w.Write(make([]byte, size)))
+		must(io.CopyN(io.Discard, r, size))
+		b.eventually("the file had the last mark", func() bool {
+			file, _ := os.ReadFile(a.acksPath())
+			_, marks, _ := a.decodeAcks(file)
+			return slices.ContainsFunc(marks, func(m host.SavedMark) bool { return m.Bytes == round*size })
+		})
+		time.Sleep(time.Millisecond)
+	}
+}
+
+func FuzzParseMarks(f *testing.F) {
+	f.Add(appendMarks(nil, compattest.Filled[[]host.SavedMark]()))
+	f.Fuzz(func(t *testing.T, text []byte) {
+		marks := parseMarks(nil, text)
+		if again := parseMarks(nil, appendMarks(nil, marks)); !slices.Equal(marks, again) {
+			t.Errorf("%+v came back as %+v", marks, again)
+		}
+	})
 }
 
 // complete tells an agent that the coflow is, in a lease for each incarnation that has reported.
 func (l *fakeLeader) complete(a *Agent) {
 	l.mu.Lock()
-	incarnations := slices.Collect(maps.Keys(l.counts))
+	incarnations := slices.Collect(maps.Keys(l.heard))
 	l.mu.Unlock()
 	a.lock()
 	defer a.stepAndUnlock()

@@ -1,0 +1,182 @@
+package plan
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/net/wire"
+)
+
+// A coflow's attained service is the sum of its marks, which package host explains. Whatever is heard of a mark, from
+// either end or from a checkpoint, is a lower bound. The planner keeps the highest, so news may come late, twice or in
+// any order. A mark that is final is folded: it is added to a sum, and only its number is kept, in a set of ranges.
+
+// A Mark is the most bytes that anyone has seen sent of one attempt at a flow, or of some connections.
+type Mark struct {
+	Flow    coflow.FlowID
+	Attempt uint32
+	Bytes   coflow.Bytes
+}
+
+func (m Mark) compare(other Mark) int {
+	if m.Flow != other.Flow {
+		return cmp.Compare(m.Flow, other.Flow)
+	}
+	return cmp.Compare(m.Attempt, other.Attempt)
+}
+
+// addBytes saturates, so that no sum of marks can overflow.
+func addBytes(a, b coflow.Bytes) coflow.Bytes {
+	const most = math.MaxInt64 / 2
+	return min(a+min(b, most), most)
+}
+
+// mergeMarks is the part of Merge that concerns marks. It changes p.Marks in place.
+func (p *Progress) mergeMarks(more Progress) {
+	if len(more.Folded) > 0 {
+		// A leader folds each mark once, and starts from all that earlier ones have saved. So an overlap is a repetition.
+		if all := p.Folded.Union(more.Folded); all.Len() == p.Folded.Len()+more.Folded.Len() {
+			p.Folded = all
+			p.FoldedBytes = addBytes(p.FoldedBytes, more.FoldedBytes)
+			p.Marks = slices.DeleteFunc(p.Marks, func(m Mark) bool { return m.Attempt == 0 && more.Folded.Has(m.Flow) })
+		}
+	}
+	news := more.Marks
+	if !slices.IsSortedFunc(news, Mark.compare) {
+		news = slices.SortedFunc(slices.Values(news), Mark.compare)
+	}
+	var added []Mark
+	i := 0
+	for _, m := range news {
+		for i < len(p.Marks) && p.Marks[i].compare(m) < 0 {
+			i++
+		}
+		switch last := len(added) - 1; {
+		case i < len(p.Marks) && p.Marks[i].compare(m) == 0:
+			p.Marks[i].Bytes = max(p.Marks[i].Bytes, m.Bytes)
+		case last >= 0 && added[last].compare(m) == 0:
+			added[last].Bytes = max(added[last].Bytes, m.Bytes)
+		case m.Attempt > 0 || !p.Folded.Has(m.Flow):
+			added = append(added, m)
+		}
+	}
+	p.Marks = insertMarks(p.Marks, added)
+}
+
+// insertMarks merges two sorted lists into the first, from their ends.
+func insertMarks(marks, added []Mark) []Mark {
+	old := len(marks)
+	marks = append(marks, added...)
+	for left := len(added); left > 0; {
+		if to := old + left - 1; old > 0 && marks[old-1].compare(added[left-1]) > 0 {
+			old--
+			marks[to] = marks[old]
+		} else {
+			left--
+			marks[to] = added[left]
+		}
+	}
+	return marks
+}
+
+// marks are those of one coflow.
+type marks struct {
+	total   coflow.Bytes // of all, the folded ones too
+	open    map[markKey]openMark
+	unsaved []markKey
+	folded  coflow.FlowSet
+	folding int // how many of the open ones are of delivered flows, which the next checkpoint folds
+}
+
+type markKey struct {
+	flow    coflow.FlowID
+	attempt uint64 // A key without padding is hashed faster.
+}
+
+type openMark struct {
+	bytes          coflow.Bytes
+	final, unsaved bool
+}
+
+// memory estimates what the marks take, in bytes. It leaves out those that are about to be folded.
+func (m *marks) memory() int { return (len(m.open)-m.folding)*markSize + len(m.folded)*rangeSize }
+
+// raise reports whether a mark was news. Only first attempts are folded, since a set of flows cannot name the others.
+func (m *marks) raise(heard wire.Mark) bool {
+	key := markKey{heard.Flow, uint64(heard.Attempt)}
+	was, known := m.open[key]
+	final := was.final || heard.Final && heard.Attempt == 0
+	if heard.Bytes <= was.bytes && final == was.final || !known && heard.Attempt == 0 && m.folded.Has(heard.Flow) {
+		return false
+	}
+	if m.open == nil {
+		m.open = map[markKey]openMark{}
+	}
+	if !was.unsaved {
+		m.unsaved = append(m.unsaved, key)
+	}
+	if final && !was.final && heard.Flow < coflow.FirstTunnelFlow {
+		m.folding++
+	}
+	m.open[key] = openMark{max(was.bytes, heard.Bytes), final, true}
+	m.total = addBytes(m.total, max(heard.Bytes-was.bytes, 0))
+	return true
+}
+
+// save puts the marks that have risen since the last call into a checkpoint, and folds those that are final.
+func (m *marks) save(to *Progress) {
+	var final []coflow.FlowID
+	to.Marks = slices.Grow(to.Marks, len(m.unsaved)-m.folding)
+	for _, key := range m.unsaved {
+		mark := m.open[key]
+		if mark.final {
+			final = append(final, key.flow)
+			to.FoldedBytes = addBytes(to.FoldedBytes, mark.bytes)
+			delete(m.open, key)
+		} else {
+			to.Marks = append(to.Marks, Mark{key.flow, uint32(key.attempt), mark.bytes})
+			m.open[key] = openMark{bytes: mark.bytes}
+		}
+	}
+	to.Folded = coflow.SetOf(final)
+	m.folded = m.folded.Union(to.Folded)
+	m.folding = 0
+	m.unsaved = nil
+	if len(m.open) == 0 { // A map never shrinks.
+		m.open = nil
+	}
+}
+
+func (m *marks) restore(saved Progress) {
+	*m = marks{total: saved.marked(), open: make(map[markKey]openMark, len(saved.Marks)), folded: saved.Folded}
+	for _, mark := range saved.Marks {
+		m.open[markKey{mark.Flow, uint64(mark.Attempt)}] = openMark{bytes: mark.Bytes}
+	}
+}
+
+// applyMark takes in a mark from either end.
+func (c *activeCoflow) applyMark(mark wire.Mark) {
+	if c.ending != nil || !c.marks.raise(mark) {
+		return
+	}
+	c.unsaved = true
+	if c.moved() >= c.rescoreAtService {
+		c.scoreSoon()
+	}
+}
+
+// markDelivery takes an acknowledgement's size for a final mark. A size of 0 may also be one that could not be proved,
+// and then leaves a mark that has risen as it is.
+func (c *activeCoflow) markDelivery(ack wire.Acked) {
+	if ack.Bytes > 0 || c.marks.open[markKey{flow: ack.Flow}].bytes == 0 {
+		c.applyMark(wire.Mark{Flow: ack.Flow, Attempt: ack.Attempt, Bytes: ack.Bytes, Final: true})
+	}
+}
+
+// service is the coflow's attained service.
+func (c *activeCoflow) service() coflow.Bytes { return max(c.marks.total, c.formerService) }
+
+// moved is the service that the coflow is scored by. Hosts report their ports' sums sooner than their marks.
+func (c *activeCoflow) moved() coflow.Bytes { return max(c.service(), c.received) }

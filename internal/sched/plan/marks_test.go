@@ -1,0 +1,142 @@
+package plan
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/net/wire"
+)
+
+func (l *term) mark(from coflow.Host, marks ...wire.Mark) {
+	for i := range marks {
+		marks[i].Coflow = 1
+	}
+	l.report(from, wire.Report{Marks: marks})
+}
+
+func (l *term) wantService(want coflow.Bytes) {
+	l.t.Helper()
+	l.pass(shards * CheckpointPeriod)
+	if shown, saved := l.activeCoflow(1).service(), l.saved.Service(); shown != want || saved != want {
+		l.t.Fatalf("%d bytes are shown and %d saved, want %d", shown, saved, want)
+	}
+}
+
+// nextLeader returns a leader that starts from the checkpoints.
+func (l *term) nextLeader() *term {
+	next := newTerm(l.t, l.saved)
+	next.saved.Marks = slices.Clone(l.saved.Marks)
+	return next
+}
+
+func TestEachByteCountsOnceWhoeverTellsOfItInAnyOrder(t *testing.T) {
+	for seed := range uint64(50) {
+		dice := rand.New(rand.NewPCG(seed, 0))
+		l := newTerm(t, Progress{})
+		var most [6][2]coflow.Bytes
+		var total coflow.Bytes
+		for range 40 {
+			flow, attempt, teller := dice.IntN(len(most)), dice.IntN(2), coflow.Host(dice.IntN(3))
+			bytes := coflow.Bytes(dice.IntN(flowSize + 1))
+			l.incarnations[teller] = dice.Uint64N(3)
+			if dice.IntN(6) == 0 {
+				r := ack(coflow.FlowID(flow), 0)
+				r.Acks[0].Attempt = uint32(attempt)
+				bytes = flowSize
+				l.report(teller, r)
+			} else {
+				l.mark(teller, wire.Mark{Flow: coflow.FlowID(flow), Attempt: uint32(attempt), Bytes: bytes})
+			}
+			total += max(bytes-most[flow][attempt], 0)
+			most[flow][attempt] = max(most[flow][attempt], bytes)
+			if dice.IntN(2) == 0 {
+				l.wantService(total)
+				if dice.IntN(2) == 0 {
+					l = l.nextLeader()
+				}
+			}
+		}
+	}
+}
+
+func TestCheckpointsOfMarksMergeInAnyOrderAndTwice(t *testing.T) {
+	for seed := range uint64(200) {
+		dice := rand.New(rand.NewPCG(seed, 0))
+		var m marks
+		var checkpoints []Progress
+		for range 10 {
+			for range dice.IntN(8) {
+				m.raise(wire.Mark{Flow: coflow.FlowID(dice.IntN(12)), Attempt: dice.Uint32N(2), Bytes: coflow.Bytes(dice.IntN(100)), Final: dice.IntN(4) == 0})
+			}
+			var p Progress
+			m.save(&p)
+			checkpoints = append(checkpoints, p, p)
+		}
+		var saved Progress
+		for _, i := range dice.Perm(len(checkpoints)) {
+			before := saved.Service()
+			saved.Merge(checkpoints[i])
+			if saved.Service() < before || saved.Service() > m.total {
+				t.Fatalf("seed %d: the count went from %d to %d, of %d", seed, before, saved.Service(), m.total)
+			}
+		}
+		if saved.Service() != m.total || len(saved.Marks) != len(m.open) || !slices.IsSortedFunc(saved.Marks, Mark.compare) {
+			t.Fatalf("seed %d: %+v is saved of %+v", seed, saved, m)
+		}
+	}
+}
+
+func TestFinishedFlowsAndConnectionsTakeNoMarks(t *testing.T) {
+	const flows = 100
+	l := newTerm(t, Progress{})
+	for id := range coflow.FlowID(flows) {
+		r := ack(id, 0)
+		r.Acks[0].Bytes *= coflow.Bytes(id % 2) // Every other flow is empty.
+		l.mark(1, wire.Mark{Flow: id, Bytes: r.Acks[0].Bytes / 2}, wire.Mark{Flow: coflow.FirstTunnelFlow + 9 + id, Bytes: 1})
+		l.report(0, r)
+		l.mark(0, wire.Mark{Flow: coflow.FirstTunnelFlow + 9 + id, Bytes: flowSize, Final: true})
+	}
+	l.wantService(flows * flowSize * 3 / 2)
+	if size := l.activeCoflow(1).marks.memory(); size != 2*rangeSize || len(l.saved.Marks) > 0 || len(l.saved.Folded) != 2 {
+		t.Errorf("the planner keeps %d bytes, and the checkpoint is %+v", size, l.saved)
+	}
+}
+
+func TestASizeThatWasNotProvedLeavesAMarkToRise(t *testing.T) {
+	l := newTerm(t, Progress{})
+	l.mark(0, wire.Mark{Bytes: 10})
+	l.report(0, wire.Report{Acks: []wire.Acked{{Coflow: 1}}})
+	l.wantService(10)
+	l.mark(1, wire.Mark{Bytes: 30})
+	l.wantService(30)
+}
+
+func TestATenantWithTooManyMarksLosesOnlyItsOwnLargestCoflow(t *testing.T) {
+	l := newTerm(t, Progress{})
+	l.config.tenantMemory = 500 * markSize
+	l.Admit(l.now, Admission{Ticket: coflow.Ticket{Coflow: 3, Weight: 1}})
+	l.Admit(l.now, Admission{Ticket: coflow.Ticket{Coflow: 4, Tenant: 1, Weight: 1}})
+	var r wire.Report
+	for id, n := range map[coflow.ID]int{1: 400, 3: 200, 4: 300} {
+		for flow := range coflow.FlowID(n) {
+			r.Marks = append(r.Marks, wire.Mark{Coflow: id, Flow: flow, Bytes: 1})
+		}
+	}
+	l.report(0, r)
+	l.pass(housekeepingPeriod)
+	l.want(coflow.Failed, "too many")
+	if slices.ContainsFunc(l.found, func(e Ending) bool { return e.Coflow != 1 }) {
+		t.Errorf("the endings are %+v", l.found)
+	}
+}
+
+func TestCountsOfAnEarlierProtocolAreAFloor(t *testing.T) {
+	l := newTerm(t, Progress{Counts: []Count{{Host: 0, Incarnation: 1, Bytes: 30}, {Host: 1, Incarnation: 1, Bytes: 40}}})
+	l.mark(0, wire.Mark{Bytes: 50})
+	l.wantService(70)
+	l = l.nextLeader()
+	l.report(0, ack(0, 0))
+	l.wantService(flowSize)
+}
