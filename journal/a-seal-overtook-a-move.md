@@ -9,6 +9,6 @@
 **Fix.** Before it takes a lease, the agent applies the orders that have arrived. Only the answer to a lease can prove to a seal that nothing is open.
 
 **Cost.** One system call for each pool and lease. So that a flood of orders cannot starve the host, the wait is at most 0.4 s for a lease, and a tenth of the time for each user.
-A seal can still overtake an order that stays unread for longer, as when its owner reads no events. That is T43 in the README.
+A seal could still overtake an order that stayed unread for longer, so [a later fix](a-seal-overtook-a-move-that-waited.md) replaced the wait.
 
 **Tests.** `TestASealDoesNotOvertakeAMove` in `internal/agent/tunnel`.

@@ -6,7 +6,7 @@
 
 **Cause.** The agent closed a pool's connection with orders unread, both when it stopped and when it could not write an event.
 
-**Fix.** It shuts the connection down instead, and reads the orders that have arrived. Each move among them counts as a loss. A kill still hides them, which is T21 in the README.
+**Fix.** It shuts the connection down instead, and reads the orders that have arrived. Each move among them counts as a loss. A kill [hid them for longer](a-move-died-with-its-agent.md).
 
 **Cost.** A stop takes as much longer as those orders need.
 

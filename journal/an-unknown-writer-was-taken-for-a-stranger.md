@@ -7,7 +7,7 @@ The same happened to a program that reset its connection, and by reading to any 
 
 **Cause.** [The check of users](a-quick-writer-was-refused.md) took every failed look-up for proof of a stranger.
 
-**Fix.** A failed look-up is a loss. The exception is a socket that was reset, or vanished within a second, as any user's can. That is a loss only to a port that waits for one connection of its owner, and never gets it. For other ports see T44 in the README.
+**Fix.** A failed look-up is a loss. The exception is a socket that was reset, or vanished within a second, as any user's can. That is a loss only to a port that waits for one connection of its owner, and never gets it. [A later fix](a-reset-writer-was-taken-for-a-stranger.md) removed that exception.
 
 **Cost.** While an agent is over a second late, or out of files, another user's connection can fail the coflow.
 

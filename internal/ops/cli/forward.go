@@ -33,8 +33,8 @@ It registers a coflow, and seals it when interrupted; connections that are open 
 joins a coflow that someone else will seal. The operator must have listed PORT in tunnel_ports. Only your own user may
 connect, and every connection is reported. If an agent restarts, open connections are reset and the port comes back.
 
-The coflow fails if a connection has broken, or if this host's agent was killed while the port was open, since bytes may
-have been lost that their sender took for delivered. --accept-broken says that the programs deal with that themselves.`,
+The coflow fails if a connection has broken, or may have waited in the port when this host's agent was killed, since bytes
+may have been lost that their sender took for delivered. --accept-broken says that the programs deal with that themselves.`,
 		Example: `  shufflefair forward h1:8080 --listen 9000 &
   curl -O http://127.0.0.1:9000/big.tar`,
 		Args: cobra.ExactArgs(1),

@@ -1,0 +1,31 @@
+# A move died with its agent, and an idle port failed its coflow (T21, A20)
+
+2027-01-05
+
+**How it showed.** A pool's owner sent `move` and wrote, and the agent was killed before it had read the order. The coflow completed without those bytes (T21).
+An agent was killed with a tunnel's port open that no program had used, and the coflow failed although nothing was lost (A20).
+
+**Cause.** Both are sockets that take a program's word while the agent stands still, and their contents died with the agent. The system had to guess. It guessed well of pools, and ill of ports.
+
+**Fix.** The sockets outlive the agent. With its first port or pool, an agent starts a *survivor*: a second process of the same binary, which is given copies of them and does nothing else.
+When the agent has died, the survivor notes which ports hold no connection and which moves are unread, writes that to a file beside the ledger, and exits. The next agent waits for it, and reads the file before its first report.
+An idle port is then settled, and an unread move is a loss of the coflow that it names, and of no other. Owners need not change.
+
+Nothing may fall between the two processes:
+
+- The agent only peeks at orders. It takes them out of the socket once their moves are in the ledger.
+- It withdraws a port before it accepts a connection, and gives it back with a tally that counts that connection.
+- The survivor looks only when all of the agent's sockets are closed, so a later move can be followed by no write that succeeds. It also reads the orders that were still in the owner's socket.
+
+If the survivor dies too, as in a container whose first process was the agent, nobody guesses well. A port fails its coflow, as before. A pool may have been moved to any coflow, so the host's record of connections counts as lost, as after a reboot.
+
+**What was rejected.**
+
+- An answer to `move` that owners wait for. It costs a round trip for each fetch, and does nothing for the owners that exist.
+- Always failing the coflows to which a dead pool could have been moved. Nearly all of them have lost nothing. That is now only the last resort.
+
+**Cost.** One more process on a host with tunnels, of about 20 MB, most of them shared. A port takes a second file, and a connection two messages to the survivor. A batch of orders with a move waits for one append to the ledger before the next is read.
+After a kill, an agent's start waits some milliseconds for the survivor, and 3 s for one that is stuck.
+A crash that takes the survivor along while any pool is open fails every older coflow whose seal names the host, or no host, and does not accept broken connections. So does a crash while a pool has an unread line that is no order.
+
+**Tests.** In `internal/agent/tunnel`: `TestAMoveThatDiesWithItsAgentMakesNoCompleteCoflow`, `TestAMoveThatItsAgentNeverReadMakesNoCompleteCoflow`, `TestAnAgentThatIsKilledWithAnUnusedPortFailsNoCoflow`, and those of `survivor_linux_test.go`.
