@@ -243,6 +243,8 @@ Each entry says how one bug showed, what caused it, how it was fixed and which t
 - 2027-01-05 [X51: The registry's lists of hosts were in no pool](lists-of-hosts-had-no-bound.md)
 - 2027-01-05 [X25, X52: Sparse flows, and coflows on many hosts, grew the leader](sparse-flows-grew-the-leader.md)
 - 2027-01-05 [L3: The leader held four times what it needed](the-leader-held-four-times-its-data.md)
+- 2027-01-05 [X53: Three things that a caller could grow had no bound](three-tables-had-no-bound.md)
+- 2027-01-05 [X54: One caller could fill six pools against the others](one-caller-could-fill-six-pools.md)
 
 ### Scheduling
 

@@ -105,6 +105,7 @@ func (a *Agent) serveSession(socket *net.UnixConn, inProcess bool) {
 	if capacity >= fastPort {
 		shared = &a.sharedMemory
 	}
+	user := sock.PeerUser(socket)
 	conn, err := sock.AcceptLocal(socket, shared)
 	if err != nil {
 		a.log.Debug("cannot take a client's connection", "error", err)
@@ -124,7 +125,7 @@ func (a *Agent) serveSession(socket *net.UnixConn, inProcess bool) {
 		s.claimFor(s)
 	} else {
 		s.claimFor(anonymous{})
-		s.slot = a.limits.anonymous.Admit(limitedConn{s})
+		s.slot = a.limits.anonymous.AdmitFrom(limitedConn{s}, user)
 	}
 	a.mu.Lock()
 	a.sessions[s] = struct{}{}
@@ -261,7 +262,10 @@ func (s *session) authorize(t coflow.Ticket, m *wire.Local) error {
 	if !s.inProcess && t.Coflow.Standing() {
 		return fmt.Errorf("%w: a standing ticket opens only tunnels; register a coflow", wire.Denied)
 	}
-	return s.agent.checkTenant(t)
+	if err := s.agent.checkTenant(t); err != nil {
+		return err
+	}
+	return s.agent.core.AdmitCoflow(t.Coflow, t.Tenant)
 }
 
 // forget tells the client that it need not remember a coflow's flows any longer.

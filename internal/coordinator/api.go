@@ -35,6 +35,8 @@ const (
 	// maxHeld bounds the calls that are held while there is no leader. All of them reach the new leader at once, when
 	// it is busiest.
 	maxHeld = 2048
+	// heldReserve is how many more each tenant may have held, so that a flood gets no other's call turned away.
+	heldReserve = 64
 	// forwardedFor names the client of a call that another member has passed on.
 	forwardedFor = "Shufflefair-Forwarded-For"
 )
@@ -53,6 +55,7 @@ type apiServer struct {
 	slots    sync.Map     // net.Conn to *connlimit.Slot
 
 	strangersBodies *budget.Pool // instead of bodies, for callers with no known token
+	renewals        *budget.Pool // renewals in progress, by address
 }
 
 // A call is what the server has found out about a request.
@@ -80,6 +83,7 @@ func newAPIServer(c *Coordinator) *apiServer {
 	a.bodies = budget.NewPool(maxBodies, 2*apiv1.MaxRequest)
 	a.strangersBodies = budget.NewPool(maxStrangersBodies, 2*apiv1.MaxRequest)
 	a.frames = budget.NewPool(maxBodies, 2*apiv1.MaxRequest)
+	a.renewals = budget.NewPool(0, maxRenewals)
 	a.resize(len(c.node.Hosts))
 	options := []connect.HandlerOption{
 		connect.WithReadMaxBytes(apiv1.MaxRequest),
@@ -248,6 +252,9 @@ func (a *apiServer) awaitLeader(r *http.Request) (*term, string, <-chan struct{}
 		}
 		if timeout == nil {
 			leave, entered := a.callers.enter(activity{kind: held}, maxHeld)
+			if by, known := r.Context().Value(callerKey{}).(registry.Caller); known && !entered {
+				leave, entered = a.callers.enter(activity{heldInReserve, by}, heldReserve)
+			}
 			if !entered {
 				return nil, "", nil
 			}

@@ -39,6 +39,8 @@ const (
 	maxAnonymousBody = 32 << 10 // enough to join, or to renew a certificate
 	// maxStrangersBodies is to callers with no known token what maxBodies is to the others, whose room they must not take.
 	maxStrangersBodies = 16 << 20
+	// maxRenewals bounds the renewals in progress from one address. Anyone may ask for one, and must not keep hosts from theirs.
+	maxRenewals = 32
 )
 
 var errTooLong = connect.NewError(connect.CodeResourceExhausted, fmt.Errorf("the request is too long: send at most %d bytes", apiv1.MaxRequest))
@@ -57,7 +59,10 @@ type (
 	watching struct{}
 )
 
-type bodyKey struct{}
+type (
+	bodyKey   struct{}
+	callerKey struct{} // under which a request's context has what callerOf returned
+)
 
 // resize fits the bounds on requests to the cluster, since a tenant may be watching for the leader from every host.
 func (a *apiServer) resize(hosts int) {
@@ -97,6 +102,15 @@ func (a *apiServer) bound(w http.ResponseWriter, r *http.Request) {
 			r.Context().Value(slotKey{}).(*connlimit.Slot).Identify(caller)
 		}
 	}
+	_, isRenewal := caller.(renewing)
+	if isRenewal {
+		turn := a.renewals.Claim(machineOf(origin(r)))
+		defer turn.Release()
+		if !turn.Try(1) {
+			a.refuse(w, r, caller)
+			return
+		}
+	}
 	place := a.requests.Claim(caller)
 	defer place.Release()
 	if !place.Try(1) {
@@ -127,10 +141,10 @@ func (a *apiServer) bound(w http.ResponseWriter, r *http.Request) {
 		a.fail(w, r, unavailable(errBadToken))
 		return
 	}
-	r = r.WithContext(context.WithValue(r.Context(), bodyKey{}, body)) // The server reads the original request's Body.
+	r = r.WithContext(context.WithValue(context.WithValue(r.Context(), callerKey{}, caller), bodyKey{}, body)) // The server reads the original request's Body.
 	if r.ContentLength != 0 {
 		inJSON := strings.Contains(r.Header.Get("Content-Type"), "json") && !strings.Contains(r.Header.Get("Content-Type"), "proto")
-		r.Body = &watchedBody{ReadCloser: http.MaxBytesReader(w, r.Body, size), claim: body, limiter: a.limiter, from: origin(r), inJSON: inJSON}
+		r.Body = &watchedBody{ReadCloser: http.MaxBytesReader(w, r.Body, size), claim: body, limiter: a.limiter, from: origin(r), inJSON: inJSON, listless: isRenewal}
 	}
 	a.mux.ServeHTTP(w, r)
 }
@@ -249,16 +263,21 @@ func charging(next connect.UnaryFunc) connect.UnaryFunc {
 // fail before any method of a service is called.
 type watchedBody struct {
 	io.ReadCloser
-	claim   *bodyClaim
-	inJSON  bool
-	decoded int
-	limiter *connlimit.Limiter
-	from    string
+	claim    *bodyClaim
+	inJSON   bool
+	listless bool // The request has no lists, and so does not swell.
+	decoded  int
+	limiter  *connlimit.Limiter
+	from     string
 }
 
 func (b *watchedBody) Read(p []byte) (int, error) {
 	n, err := b.ReadCloser.Read(p)
-	b.decoded += decodedSize(p[:n], b.inJSON)
+	if b.listless {
+		b.decoded += n
+	} else {
+		b.decoded += decodedSize(p[:n], b.inJSON)
+	}
 	if !b.claim.fit(b.decoded) {
 		b.limiter.Refuse("refused one of too many requests", b.from, nil)
 		return 0, errTooMany
@@ -284,6 +303,7 @@ const (
 	waiting
 	inspecting
 	held // waiting for a leader to be elected
+	heldInReserve
 )
 
 // writeOf returns the activity that a command counts against. A registration counts against its tenant, because an

@@ -22,6 +22,9 @@ import (
 
 const maxInvitationLife = 366 * 24 * time.Hour
 
+// maxJoinedHosts is the size from which a token that admits any host admits no more. Many bounds grow with the hosts.
+const maxJoinedHosts = 16_384
+
 type enrolmentService struct{ adminService }
 
 // unexpired returns the invitations that are still valid. Adding an invitation saves only those, and so drops the rest.
@@ -138,6 +141,9 @@ func admit(s *registry.Setup, token trust.TokenHash, self config.Host, key []byt
 	case known && invitation.Host == "":
 		return h, connect.NewError(connect.CodePermissionDenied,
 			fmt.Errorf("the cluster has a host %[1]s: choose another name, wait until it has expired, or replace it with `shufflefair token invite --host %[1]s`", self.Name))
+	case !known && invitation.Host == "" && len(s.Hosts) >= maxJoinedHosts:
+		return h, connect.NewError(connect.CodePermissionDenied,
+			fmt.Errorf("the cluster has %d hosts: remove some, or admit this one with `shufflefair token invite --host %s`", len(s.Hosts), self.Name))
 	case !known:
 		h = registry.Host{ID: s.NextHost(), Name: self.Name}
 	}

@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"context"
+	"math"
 	"net"
 	"net/http"
 	"sync/atomic"
@@ -9,7 +10,11 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/shufflefair/shufflefair/internal/auth/trust"
+	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/consensus/replica"
+	"github.com/shufflefair/shufflefair/internal/coordinator/registry"
+	"github.com/shufflefair/shufflefair/internal/ops/config"
 )
 
 func TestCallsHeldThroughAnElectionShareAFewDials(t *testing.T) {
@@ -50,4 +55,36 @@ func TestAMemberWithoutALeaderHoldsOnlySoManyCalls(t *testing.T) {
 			time.Sleep(2 * electionTimeout)
 		}
 	})
+}
+
+// X54
+func TestAFloodOfHeldCallsTurnsNoOtherTenantsAway(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := &apiServer{Coordinator: &Coordinator{replica: new(replica.Replica)}}
+		f.current.Store(new(termSlot))
+		var turnedAway atomic.Int32
+		route := f.route(nil, http.HandlerFunc(func(http.ResponseWriter, *http.Request) { turnedAway.Add(1) }))
+		for tenant, calls := range []int{maxHeld + heldReserve + 10, heldReserve} {
+			ctx := context.WithValue(t.Context(), callerKey{}, registry.Caller{Tenant: coflow.Tenant(tenant)})
+			for range calls {
+				go route.ServeHTTP(nil, new(http.Request).WithContext(ctx))
+			}
+			synctest.Wait()
+		}
+		if turnedAway.Load() != 10 {
+			t.Errorf("%d were turned away at once", turnedAway.Load())
+		}
+	})
+}
+
+// X53
+func TestAJoinTokenAdmitsOnlySoManyHosts(t *testing.T) {
+	s := &registry.Setup{Hosts: make([]registry.Host, maxJoinedHosts), Invited: []registry.Invitation{
+		{Token: trust.TokenHash{1}, Expires: math.MaxInt64}, {Token: trust.TokenHash{2}, Host: "new", Expires: math.MaxInt64},
+	}}
+	for token, admitted := range map[byte]bool{1: false, 2: true} {
+		if _, err := admit(s, trust.TokenHash{token}, config.Host{Name: "new", Address: "new:1"}, nil, nil); err == nil != admitted {
+			t.Errorf("token %d: %v", token, err)
+		}
+	}
 }

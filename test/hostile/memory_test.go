@@ -15,7 +15,6 @@ import (
 	"fmt"
 	"io"
 	"net"
-	"os"
 	"strings"
 	"syscall"
 	"testing"
@@ -30,8 +29,6 @@ import (
 	"github.com/shufflefair/shufflefair/internal/lab/cluster"
 	"github.com/shufflefair/shufflefair/internal/lab/fault"
 	"github.com/shufflefair/shufflefair/internal/net/wire"
-	"github.com/shufflefair/shufflefair/internal/ops/config"
-	"github.com/shufflefair/shufflefair/internal/sys/testenv"
 	apiv1 "github.com/shufflefair/shufflefair/proto/shufflefair/v1"
 )
 
@@ -102,8 +99,8 @@ func zipped(text []byte) []byte {
 	return out.Bytes()
 }
 
-// toPool opens a pool whose owner reads nothing, and has little room for what it is sent.
-func (s site) toPool(host int) net.Conn {
+// toTunnelAPI connects with little room for what it is sent.
+func (s site) toTunnelAPI(host int) net.Conn {
 	api, err := s.TunnelAPI(host)
 	check(s.t, err)
 	dialer := net.Dialer{Control: func(_, _ string, raw syscall.RawConn) error {
@@ -115,7 +112,13 @@ func (s site) toPool(host int) net.Conn {
 	conn, err := dialer.Dial("tcp", api)
 	check(s.t, err)
 	s.t.Cleanup(func() { conn.Close() })
-	_, err = io.WriteString(conn, "POST /v1/pool HTTP/1.1\r\nHost: agent\r\nConnection: Upgrade\r\nUpgrade: shufflefair-pool\r\n\r\n")
+	return conn
+}
+
+// toPool opens a pool whose owner reads nothing.
+func (s site) toPool(host int) net.Conn {
+	conn := s.toTunnelAPI(host)
+	_, err := io.WriteString(conn, "POST /v1/pool HTTP/1.1\r\nHost: agent\r\nConnection: Upgrade\r\nUpgrade: shufflefair-pool\r\n\r\n")
 	check(s.t, err)
 	return conn
 }
@@ -272,12 +275,8 @@ func TestSparseFlowsOfOneTenantAreBounded(t *testing.T) {
 
 // L3. The leader of 1,000 hosts has about 400 MB live. By docs/operations.md it then needs 900 MB, and not four times 400.
 func TestALargeClustersLeaderKeepsToItsMemory(t *testing.T) {
-	testenv.Long(t)
 	const hosts, running, documentedMB, batch, batches = 1000, 2, 900, 10_000, 200
-	s := site{t: t, Cluster: cluster.ForTest(t, cluster.Options{
-		Hosts: running, Members: 1, Capacity: 100 * coflow.Mbps, Tenants: []config.Tenant{{Name: "ann", Weight: 1}, {Name: "bob", Weight: 1}},
-		Executable: func(string) string { return os.Getenv(built) },
-	})}
+	s := newSite(t, 1, running, 100*coflow.Mbps)
 	for i := running; i < hosts; i++ {
 		_, err := s.Admin.Admin().PutHost(t.Context(), &apiv1.PutHostRequest{Name: cluster.HostName(i), Address: new(fmt.Sprint("127.0.0.1:", i))})
 		check(t, err)

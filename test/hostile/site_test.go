@@ -61,11 +61,18 @@ type site struct {
 }
 
 func newSite(t *testing.T, members, hosts int, capacity coflow.Rate) site {
+	return newSiteWith(t, members, hosts, capacity, func(*config.Cluster) {})
+}
+
+func newSiteWith(t *testing.T, members, hosts int, capacity coflow.Rate, edit func(*config.Cluster)) site {
 	testenv.Long(t)
 	return site{t: t, Cluster: cluster.ForTest(t, cluster.Options{
 		Hosts: hosts, Members: members, Capacity: capacity, Tenants: []config.Tenant{{Name: "ann", Weight: 1}, {Name: "bob", Weight: 1}},
 		Executable: func(string) string { return os.Getenv(built) },
-		Edit:       func(c *config.Cluster) { c.TunnelPorts = config.Ports{{First: 1024, Last: 65535}} },
+		Edit: func(c *config.Cluster) {
+			c.TunnelPorts = config.Ports{{First: 1024, Last: 65535}}
+			edit(c)
+		},
 	})}
 }
 

@@ -5,11 +5,11 @@ import (
 	"io"
 	"net"
 	"strconv"
+	"sync"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/net/connlimit"
 	"github.com/shufflefair/shufflefair/internal/sys/clock"
 )
 
@@ -21,7 +21,6 @@ const (
 
 	probeUnits = 16 // The port then hangs up, so that it is no sink for strangers.
 	probeTime  = 15 * time.Second
-	maxProbes  = 16
 )
 
 func (s *Service) serveProbes(ctx context.Context) {
@@ -32,20 +31,22 @@ func (s *Service) serveProbes(ctx context.Context) {
 		return
 	}
 	defer context.AfterFunc(ctx, func() { listener.Close() })()
-	var probes errgroup.Group
+	var probes sync.WaitGroup
 	defer probes.Wait()
-	probes.SetLimit(maxProbes)
+	limiter := connlimit.New(s.log)
 	for ctx.Err() == nil {
 		conn, err := listener.Accept()
 		if err != nil {
 			clock.Pause(ctx, 100*time.Millisecond)
 			continue
 		}
-		probes.Go(func() error {
+		slot := limiter.Admit(conn)
+		probes.Go(func() {
+			defer slot.Release()
 			defer conn.Close()
 			defer context.AfterFunc(ctx, func() { conn.Close() })()
 			conn.SetDeadline(time.Now().Add(probeTime))
-			return answerProbe(conn)
+			_ = answerProbe(conn)
 		})
 	}
 }

@@ -70,7 +70,7 @@ func (s *Service) claim(ctx context.Context, c Claim, user uint32) error {
 		return &Error{ClientFailed, fmt.Sprintf("%s has no connection from %v: connect first, and then claim", s.node.Self.Name, t)}
 	}
 	if owner != user {
-		s.log.Warn("refused a claim on another user's connection", "connection", t, "user", user, "owner", owner)
+		s.limiter.Refuse("refused a claim on another user's connection", fmt.Sprint("user ", user), fmt.Errorf("%v is user %d's", t, owner))
 		return &Error{WrongUser, fmt.Sprintf("user %d tried to claim a connection of user %d", user, owner)}
 	}
 	hosts := s.agent.Hosts()

@@ -47,10 +47,11 @@ func (s *Service) openEntrance(ctx context.Context, r Request, owner uint32) (_ 
 	forget := func() {
 		e.shut(nil)
 		s.list(e, false)
-		place.release()
+		context.AfterFunc(ctx, place.release) // Until then the request's connection may wait for an owner that does not read.
 	}
 	if err := e.prepare(); err != nil {
 		forget()
+		place.release()
 		return nil, err
 	}
 	s.mu.Lock()

@@ -4,11 +4,14 @@ import (
 	"context"
 	"crypto/sha256"
 	"fmt"
+	"maps"
 	"net"
 	"strconv"
 	"time"
 
 	"github.com/shufflefair/shufflefair/client"
+	"github.com/shufflefair/shufflefair/internal/auth/trust"
+	"github.com/shufflefair/shufflefair/internal/coflow"
 )
 
 // A greeting may name a server on this host, to learn at once whether other hosts' tunnels will reach it.
@@ -62,6 +65,30 @@ type (
 	tokenDigest [sha256.Size]byte
 )
 
+type standingTickets map[tokenDigest]keptTicket
+
+type keptTicket struct {
+	text   string
+	tenant coflow.Tenant
+}
+
+// keep makes room at the cost of the tenant that has most, since a tenant can spell its token in countless ways.
+func (all standingTickets) keep(token tokenDigest, ticket string) {
+	claims, _ := trust.ReadTicket(ticket) // It comes from the coordinators.
+	if len(all) >= maxStanding {
+		held := map[coflow.Tenant]int{}
+		var greediest coflow.Tenant
+		for _, kept := range all {
+			held[kept.tenant]++
+			if held[kept.tenant] > held[greediest] {
+				greediest = kept.tenant
+			}
+		}
+		maps.DeleteFunc(all, func(_ tokenDigest, kept keptTicket) bool { return kept.tenant == greediest })
+	}
+	all[token] = keptTicket{ticket, claims.Tenant}
+}
+
 // standingTicket asks the coordinators, which checks the token. If none answers, the last answer for that token stands,
 // so that a job can start during an outage on a host where its tenant has run before.
 func (s *Service) standingTicket(ctx context.Context, caller *client.Client) (string, error) {
@@ -70,13 +97,10 @@ func (s *Service) standingTicket(ctx context.Context, caller *client.Client) (st
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if err == nil {
-		if len(s.standing) >= maxStanding {
-			clear(s.standing)
-		}
-		s.standing[token] = ticket
+		s.standing.keep(token, ticket)
 		return ticket, nil
 	}
-	ticket = s.standing[token]
+	ticket = s.standing[token].text
 	_, unusable := s.node.Trust.CheckTicket(ticket, time.Now())
 	if unusable != nil || withCode(relayed(err)).Code != NoCoordinator {
 		delete(s.standing, token)

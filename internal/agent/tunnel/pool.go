@@ -525,7 +525,7 @@ func (p *pool) dismiss(id uint64) {
 	defer p.mu.Unlock()
 	delete(p.members, id)
 	if len(p.members) == 0 {
-		p.limiterSlot = p.limiter.Admit(p.control)
+		p.limiterSlot = p.limiter.AdmitFrom(p.control, p.owner)
 	}
 }
 

@@ -75,7 +75,7 @@ type Service struct {
 	pooledExits     map[coflow.FlowID]*pooledExit       // pooled connections that leave here, by their last forward flow
 	dialFailedAt    map[string]time.Time                // when a dial of each host's agent last failed
 	quotas          map[account]*quota
-	standing        map[tokenDigest]string
+	standing        standingTickets
 	outcomes        map[Code]uint64
 	unregistered    uint64 // forward flows that were opened with a standing ticket
 }
@@ -94,7 +94,7 @@ func Start(a *agent.Agent, inPlace *inplace.Service, n *config.Node[config.Host]
 		pooledExits:     map[coflow.FlowID]*pooledExit{},
 		dialFailedAt:    map[string]time.Time{},
 		quotas:          map[account]*quota{},
-		standing:        map[tokenDigest]string{},
+		standing:        standingTickets{},
 		outcomes:        map[Code]uint64{},
 	}
 	s.ctx, s.cancel = context.WithCancelCause(context.Background())
@@ -141,10 +141,19 @@ func (s *Service) listen() error {
 		MaxHeaderBytes: maxRequest,
 		ErrorLog:       slog.NewLogLogger(s.log.Handler(), slog.LevelWarn),
 	}
-	s.limiter.Guard(s.api) // any user of this host can connect, and must not use up the agent's files
+	connlimit.GuardWith(s.api, s.admitByUser) // any user of this host can connect, and must not use up the agent's files
 	s.running.Go(func() { s.api.Serve(listener) })
 	s.saveAddress()
 	return nil
+}
+
+// admitByUser keeps one user's flood from closing another's connections to the API. Unknown users count as one.
+func (s *Service) admitByUser(conn net.Conn) *connlimit.Slot {
+	user, err := userOf(conn.RemoteAddr().(*net.TCPAddr).AddrPort(), s.address.AddrPort())
+	if err != nil {
+		return s.limiter.AdmitFrom(conn, nil)
+	}
+	return s.limiter.AdmitFrom(conn, user)
 }
 
 // saveAddress does not stop the agent if the disk is full. The file of an earlier run is most often right.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"net/netip"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -19,18 +20,22 @@ const (
 	perCallerHost = 8    // more for each expected host
 	maxLogged     = 10   // refusals of one kind, a second
 	maxReason     = 1000 // characters of one refusal
+
+	// manyOfOneSource keeps a flood from countless addresses from turning on a source that has a few.
+	manyOfOneSource = MaxAnonymous / 16
 )
 
 // A Limiter bounds the connections to a port. Anonymous connections share one bound and each caller has its own, so a
 // flood pushes out only its own kind. At a bound the oldest connection is closed, or a few silent ones could lock every
-// newcomer out.
+// newcomer out. Among the anonymous ones, a source that has very many loses its own first.
 type Limiter struct {
 	log     *slog.Logger
 	refused atomic.Uint64
 
 	mu        sync.Mutex
-	hosts     int       // in the cluster, if the port takes connections from all of them
-	anonymous list.List // of *Slot, the oldest first
+	hosts     int         // in the cluster, if the port takes connections from all of them
+	anonymous list.List   // of *Slot, the oldest first
+	sources   map[any]int // how many of those each source has
 	callers   map[any]*list.List
 	second    int64          // the Unix time of the last refusal
 	logged    map[string]int // refusals in that second, by kind, so that one attack cannot hide another
@@ -47,6 +52,7 @@ type Slot struct {
 	limiter  *Limiter
 	conn     Conn
 	admitted time.Time
+	source   any
 	known    atomic.Bool
 	caller   any        // once known
 	list     *list.List // the list that it is in, or nil once it has been released or evicted
@@ -55,7 +61,7 @@ type Slot struct {
 
 // New makes a limiter that warns in log.
 func New(log *slog.Logger) *Limiter {
-	return &Limiter{log: log, callers: map[any]*list.List{}, logged: map[string]int{}}
+	return &Limiter{log: log, sources: map[any]int{}, callers: map[any]*list.List{}, logged: map[string]int{}}
 }
 
 // Expect raises the bounds for a port to which each of so many hosts connects: its agent with no token, and a few
@@ -66,9 +72,18 @@ func (l *Limiter) Expect(hosts int) {
 	l.hosts = hosts
 }
 
-// Admit counts conn as anonymous, and may close another connection to make room.
+// Admit counts conn as anonymous, and may close another connection to make room. Its source is its IP address.
 func (l *Limiter) Admit(conn Conn) *Slot {
-	s := &Slot{limiter: l, conn: conn, admitted: time.Now()}
+	var source netip.Addr
+	if remote, ok := conn.RemoteAddr().(*net.TCPAddr); ok {
+		source = remote.AddrPort().Addr()
+	}
+	return l.AdmitFrom(conn, source)
+}
+
+// AdmitFrom is like Admit. The source is any comparable value, such as a local user.
+func (l *Limiter) AdmitFrom(conn Conn, source any) *Slot {
+	s := &Slot{limiter: l, conn: conn, admitted: time.Now(), source: source}
 	l.mu.Lock()
 	evicted := s.moveTo(&l.anonymous, MaxAnonymous+l.hosts)
 	l.mu.Unlock()
@@ -117,6 +132,12 @@ func (s *Slot) Release() {
 }
 
 func (s *Slot) unlist() {
+	if l := s.limiter; s.list == &l.anonymous {
+		l.sources[s.source]--
+		if l.sources[s.source] == 0 {
+			delete(l.sources, s.source)
+		}
+	}
 	if s.list != nil {
 		s.list.Remove(s.element)
 		s.list = nil
@@ -126,12 +147,29 @@ func (s *Slot) unlist() {
 func (s *Slot) moveTo(in *list.List, bound int) (evicted *Slot) {
 	s.unlist()
 	if in.Len() >= bound {
-		evicted = in.Front().Value.(*Slot)
+		evicted = s.limiter.victimIn(in)
 		evicted.unlist()
+	}
+	if in == &s.limiter.anonymous {
+		s.limiter.sources[s.source]++
 	}
 	s.list = in
 	s.element = in.PushBack(s)
 	return evicted
+}
+
+func (l *Limiter) victimIn(full *list.List) *Slot {
+	oldest := full.Front()
+	if full == &l.anonymous {
+		most := 0
+		for _, n := range l.sources {
+			most = max(most, n)
+		}
+		for most >= manyOfOneSource && l.sources[oldest.Value.(*Slot).source] < most {
+			oldest = oldest.Next()
+		}
+	}
+	return oldest.Value.(*Slot)
 }
 
 func (s *Slot) evict() {

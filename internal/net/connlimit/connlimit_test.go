@@ -56,3 +56,30 @@ func TestOneAttackCannotHideAnother(t *testing.T) {
 		}
 	})
 }
+
+type connFrom struct {
+	conn
+	address byte
+}
+
+func (c *connFrom) RemoteAddr() net.Addr { return &net.TCPAddr{IP: net.IP{10, 0, 0, c.address}} }
+
+// X54
+func TestAFloodOfAnonymousConnectionsClosesNoneOfAnotherSource(t *testing.T) {
+	d := New(slog.New(slog.DiscardHandler))
+	var honest [2 * manyOfOneSource]connFrom
+	for i := range honest {
+		d.Admit(&honest[i])
+	}
+	for i := range 3 * MaxAnonymous {
+		d.Admit(&connFrom{address: byte(1 + i%2)})
+	}
+	for i := range honest {
+		if honest[i].closed {
+			t.Fatalf("the other source lost connection %d", i)
+		}
+	}
+	if d.anonymous.Len() != MaxAnonymous {
+		t.Errorf("%d connections are open", d.anonymous.Len())
+	}
+}

@@ -11,9 +11,14 @@ type slotKey struct{}
 
 // Guard applies the limiter to every connection of an HTTP server.
 func (l *Limiter) Guard(s *http.Server) {
+	GuardWith(s, func(conn net.Conn) *Slot { return l.Admit(conn) })
+}
+
+// GuardWith is like Guard, for a server that knows its callers by more than their addresses.
+func GuardWith(s *http.Server, admit func(net.Conn) *Slot) {
 	var slots sync.Map // net.Conn to *Slot
 	s.ConnContext = func(ctx context.Context, conn net.Conn) context.Context {
-		slot := l.Admit(conn)
+		slot := admit(conn)
 		slots.Store(conn, slot)
 		return context.WithValue(ctx, slotKey{}, slot)
 	}

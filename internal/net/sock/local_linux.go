@@ -26,6 +26,19 @@ func AcceptLocal(conn *net.UnixConn, pool *SharedPool) (*Conn, error) {
 	return newLocalConn(conn, memory, err)
 }
 
+// PeerUser returns the user at the other end of a connection, or -1.
+func PeerUser(conn *net.UnixConn) int {
+	user := -1
+	if raw, err := conn.SyscallConn(); err == nil {
+		_ = raw.Control(func(fd uintptr) {
+			if peer, err := unix.GetsockoptUcred(int(fd), unix.SOL_SOCKET, unix.SO_PEERCRED); err == nil {
+				user = int(peer.Uid)
+			}
+		})
+	}
+	return user
+}
+
 // JoinLocal takes over a client's end of a connection to its agent, and picks the protocol.
 func JoinLocal(conn *net.UnixConn, timeout time.Duration) (*Conn, error) {
 	var memory *sharedMemory

@@ -55,6 +55,9 @@ func JoinLocal(conn *net.UnixConn, timeout time.Duration) (*Conn, error) {
 	return c.agree(protocols)
 }
 
+// PeerUser cannot tell here.
+func PeerUser(*net.UnixConn) int { return -1 }
+
 // TuneLink does nothing here. Keep-alives find a dead link, later.
 func TuneLink(syscall.RawConn, time.Duration) error { return nil }
 

@@ -75,6 +75,28 @@ func (h *Host) coflowOf(now coflow.Time, id coflow.ID) *hostCoflow {
 	return c
 }
 
+// A tenant may have as many coflows on a host as it leaves of coflowsPool, and at least coflowsReserve. Admission does not
+// bound them, since tickets outlast their coflows.
+const coflowsPool, coflowsReserve = 100_000, 1000
+
+// AdmitCoflow returns the reason why a tenant may not bring a coflow to this host, or nil.
+func (h *Host) AdmitCoflow(id coflow.ID, tenant coflow.Tenant) error {
+	if len(h.coflows) < coflowsPool/2 || h.coflowsByID[id] != nil {
+		return nil
+	}
+	if h.coflowsOf == nil {
+		h.coflowsOf = map[coflow.Tenant]int{}
+		for _, c := range h.coflows {
+			h.coflowsOf[c.ticket.Tenant]++
+		}
+	}
+	if h.coflowsOf[tenant] >= max(coflowsPool-len(h.coflows), coflowsReserve) {
+		return fmt.Errorf("coflow %d: %w, or coflows of this tenant; try again when some have ended", id, ErrTooManyFlows)
+	}
+	h.coflowsOf[tenant]++
+	return nil
+}
+
 // hearTenant takes a sender's word for whose coflow it is, so that what it costs here counts against that tenant.
 func (c *hostCoflow) hearTenant(tenant coflow.Tenant) {
 	if !c.ticketed {
@@ -153,6 +175,9 @@ func (c *hostCoflow) allows(id coflow.FlowID) bool {
 
 // Hold says that this host takes tunnels for a coflow, which then cannot complete until Release.
 func (h *Host) Hold(now coflow.Time, t coflow.Ticket) error {
+	if err := h.AdmitCoflow(t.Coflow, t.Tenant); err != nil {
+		return err
+	}
 	c := h.coflowFor(now, t)
 	switch {
 	case c.state.Ended():
@@ -294,6 +319,7 @@ func (h *Host) reviewCoflows(now coflow.Time) {
 		delete(h.coflowsByID, c.id)
 		return true
 	})
+	h.coflowsOf = nil
 	h.forgetOutcomes()
 }
 

@@ -99,8 +99,9 @@ type Host struct {
 	closed        closedCoflows
 	formerHolds   map[coflow.ID]int // holds on coflows of earlier lives that have not been released
 	coflowsByID   map[coflow.ID]*hostCoflow
-	coflows       []*hostCoflow // the same, oldest first, since a map's order would make runs differ
-	oldDeliveries outcomes      // of ended coflows, and those that an earlier agent has saved
+	coflows       []*hostCoflow         // the same, oldest first, since a map's order would make runs differ
+	coflowsOf     map[coflow.Tenant]int // how many each tenant has, if AdmitCoflow has needed that since the last review
+	oldDeliveries deliveries            // of ended coflows, and those that an earlier agent has saved
 
 	peers   map[coflow.Host]*peer
 	queues  [2]health.QueueDelay // by side

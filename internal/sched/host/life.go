@@ -34,7 +34,7 @@ func (h *Host) EnterLife(now coflow.Time, life coflow.Life) (forgot bool) {
 	}
 	h.coflows = nil
 	clear(h.coflowsByID)
-	h.oldDeliveries = outcomes{}
+	h.oldDeliveries = deliveries{}
 	h.closed = closedCoflows{}
 	h.doubter = doubter{}
 	h.formerRetries = formerRetries{}

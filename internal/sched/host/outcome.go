@@ -2,6 +2,8 @@ package host
 
 import (
 	"fmt"
+	"maps"
+	"slices"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
 )
@@ -9,7 +11,7 @@ import (
 // A host remembers how flows ended, to answer a peer or a reader that comes late. These constants are in bytes of memory.
 const (
 	outcomeBudget       = 24 << 20 // for all coflows
-	oldDeliveriesBudget = 4 << 20  // for each generation of the deliveries of ended coflows
+	oldDeliveriesBudget = 8 << 20  // for the deliveries of ended coflows, and of earlier agents
 	outcomeSize         = 160      // besides an error's text
 )
 
@@ -66,7 +68,7 @@ func (h *Host) deliveredBy(c *hostCoflow, key coflow.FlowKey, peer coflow.Host, 
 // cut off when its Done was sent can then still be told of its success.
 func (h *Host) keepDeliveries(c *hostCoflow) {
 	for _, generation := range c.ports[coflow.Ingress].outcomes {
-		if generation.size > oldDeliveriesBudget { // One huge coflow must not displace all others.
+		if generation.size > oldDeliveriesBudget/2 { // One huge coflow must not displace all others.
 			continue
 		}
 		for key, how := range generation.byKey {
@@ -77,11 +79,37 @@ func (h *Host) keepDeliveries(c *hostCoflow) {
 	}
 }
 
+// deliveries are the outcomes of delivered flows that no coflow holds.
+type deliveries struct {
+	byKey    map[coflow.FlowKey]outcome
+	byTenant map[coflow.Tenant][]coflow.FlowKey // oldest first
+}
+
+func (d *deliveries) find(key coflow.FlowKey) (how outcome, known bool) {
+	how, known = d.byKey[key]
+	return how, known
+}
+
+// rememberDelivery takes a flow of a coflow that the host still has. It makes room at the expense of the tenant that takes most.
 func (h *Host) rememberDelivery(key coflow.FlowKey, how outcome) {
-	if h.oldDeliveries[0].size >= oldDeliveriesBudget {
-		h.oldDeliveries = outcomes{1: h.oldDeliveries[0]}
+	d := &h.oldDeliveries
+	if d.byKey == nil {
+		*d = deliveries{map[coflow.FlowKey]outcome{}, map[coflow.Tenant][]coflow.FlowKey{}}
 	}
-	h.oldDeliveries.add(key, how)
+	if len(d.byKey) >= oldDeliveriesBudget/outcomeSize {
+		greediest := slices.MaxFunc(slices.Sorted(maps.Keys(d.byTenant)), func(a, b coflow.Tenant) int { return len(d.byTenant[a]) - len(d.byTenant[b]) })
+		keys := d.byTenant[greediest]
+		oldest := len(keys)/4 + 1
+		for _, key := range keys[:oldest] {
+			delete(d.byKey, key)
+		}
+		d.byTenant[greediest] = slices.Clone(keys[oldest:])
+	}
+	if _, known := d.byKey[key]; !known {
+		tenant := h.coflowsByID[key.Coflow].ticket.Tenant
+		d.byTenant[tenant] = append(d.byTenant[tenant], key)
+	}
+	d.byKey[key] = how
 }
 
 // ExpectWriter says which writer a newly attached reader has heard of, if any. No other may write the flow, and that

@@ -311,6 +311,10 @@ func (h *Host) takeSenderState(now coflow.Time, in *Inbound, m *wire.Message) {
 
 // hearOpen links a flow to its sender, or refuses it.
 func (h *Host) hearOpen(now coflow.Time, peer coflow.Host, m *wire.Message) {
+	if err := h.AdmitCoflow(m.Key.Coflow, m.Tenant); err != nil {
+		h.sendAbort(now, peer, wire.AbortReceive, m.Key, err)
+		return
+	}
 	c := h.coflowOf(now, m.Key.Coflow)
 	c.hearTenant(m.Tenant)
 	writer := coflow.Writer(m.Bytes)
@@ -381,6 +385,9 @@ func (h *Host) answerOpen(now coflow.Time, in *Inbound, sameOffset bool) {
 
 func (h *Host) hearAbort(now coflow.Time, peer coflow.Host, in *Inbound, m *wire.Message) {
 	err := abortError(m)
+	if h.AdmitCoflow(m.Key.Coflow, m.Tenant) != nil {
+		return
+	}
 	if in == nil { // A reader may still come for the flow, and must be told.
 		c := h.coflowOf(now, m.Key.Coflow)
 		past := &c.ports[coflow.Ingress].outcomes
