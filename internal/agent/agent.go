@@ -52,6 +52,7 @@ type Agent struct {
 	limits       limits
 	alarm        *clock.Alarm
 	leased       chan struct{} // closed by the first lease
+	startedAt    time.Time
 	caughtUp     chan struct{} // closed once the agent may serve clients
 	incarnation  uint64        // drawn at each start, to tell this agent from its predecessors
 	sharedMemory sock.SharedPool
@@ -101,6 +102,7 @@ func Start(node *config.Node[config.Host], o Options) (*Agent, error) {
 		options:     o,
 		log:         cmp.Or(o.Logger, slog.New(slog.DiscardHandler)),
 		leased:      make(chan struct{}),
+		startedAt:   time.Now(),
 		caughtUp:    make(chan struct{}),
 		incarnation: rand.Uint64(),
 		links:       [2]map[coflow.Host]*link{{}, {}},
@@ -217,6 +219,9 @@ func (a *Agent) newControlClient(saved wire.Directory) *control.Client {
 			a.core.LeaderChanged(a.now)
 		},
 		OnLease: func(l *wire.Lease) {
+			if l.WallClock != 0 {
+				a.node.Trust.HearLeadersClock(time.Unix(l.WallClock, 0))
+			}
 			a.letObserverCatchUp()
 			a.lock()
 			a.followLeader(a.leadersLife, l.Fence.Epoch)

@@ -10,6 +10,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/shufflefair/shufflefair/internal/auth/trust"
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/net/bufchain"
 	"github.com/shufflefair/shufflefair/internal/net/compat"
@@ -25,6 +26,8 @@ const (
 	maxSessionQueue = 96 << 20
 	// maxReason bounds the bytes of an abort's reason, which both ends remember and which is cleaned under the lock.
 	maxReason = 500
+	// firstLeasePatience is how long after its start an agent waits for a lease before it calls a ticket expired.
+	firstLeasePatience = 3 * time.Second
 )
 
 // A session is one client's connection.
@@ -237,6 +240,14 @@ func (s *session) open(m *wire.Local) error {
 // checkTicket runs without the lock, because the first check of a ticket verifies a signature.
 func (a *Agent) checkTicket(text string) (coflow.Ticket, error) {
 	ticket, err := a.node.Trust.CheckTicket(text, time.Now())
+	if errors.Is(err, trust.ErrTicketExpired) { // This host's clock may be wrong, and the first lease brings the leader's.
+		select {
+		case <-a.leased:
+		case <-a.ctx.Done():
+		case <-time.After(time.Until(a.startedAt.Add(firstLeasePatience))):
+		}
+		ticket, err = a.node.Trust.CheckTicket(text, time.Now())
+	}
 	if err != nil {
 		return ticket, fmt.Errorf("%w: %w", wire.Denied, err)
 	}

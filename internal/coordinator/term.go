@@ -338,11 +338,12 @@ func (t *term) leaseSender() func(*wire.Lease) {
 	if t.options.PlannerLag != nil {
 		lag = t.options.PlannerLag()
 	}
-	if lag == 0 {
-		return t.agentServer.Send
-	}
+	wallClock := max(time.Now().Unix(), 0)
 	return func(l *wire.Lease) {
-		if late := new(wire.Lease); late.Decode(l.Append(nil)) == nil {
+		l.WallClock = wallClock
+		if lag == 0 {
+			t.agentServer.Send(l)
+		} else if late := new(wire.Lease); late.Decode(l.Append(nil)) == nil {
 			time.AfterFunc(lag, func() { t.agentServer.Send(late) })
 		}
 	}

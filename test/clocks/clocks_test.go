@@ -239,9 +239,6 @@ func TestTicketsAreGoodOnceALeadersClockIsPutRight(t *testing.T) {
 }
 
 func TestAFlowOutlastsAJumpOfWeeks(t *testing.T) {
-	if testenv.ExpectedToFail(t, testenv.Bug{ID: "A42", Symptom: "expired ticket", Parallel: true}) {
-		return
-	}
 	s := newSite(t)
 	finish := s.begin(s.register())
 	s.setClocks(15*day, "h1")

@@ -115,10 +115,25 @@ func (n *Node) CheckTicket(ticket string, now time.Time) (coflow.Ticket, error) 
 		}
 		k.tickets.remember(ticket, c)
 	}
-	if now.Unix() > c.Expiry {
+	if now.Unix() > c.Expiry && n.leaderHasPassed(c.Expiry) {
 		return coflow.Ticket{}, fmt.Errorf("%w (coflow %d, valid until %s)", ErrTicketExpired, c.Ticket.Coflow, time.Unix(c.Expiry, 0).UTC().Format(time.RFC3339))
 	}
 	return c.Ticket, nil
+}
+
+// A clockReading is what another machine's wall clock showed at a moment on this one's monotonic clock.
+type clockReading struct {
+	shown time.Time
+	at    time.Time
+}
+
+// HearLeadersClock keeps tickets valid for as long as the leader's clock says, even if this node's is ahead.
+func (n *Node) HearLeadersClock(shown time.Time) { n.leaders.Store(&clockReading{shown, time.Now()}) }
+
+// leaderHasPassed also reports true if no leader has been heard.
+func (n *Node) leaderHasPassed(unix int64) bool {
+	heard := n.leaders.Load()
+	return heard == nil || heard.shown.Add(time.Since(heard.at)).Unix() > unix
 }
 
 func (k *keyring) verifyTicket(ticket string) (claims, error) {

@@ -161,6 +161,8 @@ type Lease struct {
 
 	// ClosedUpTo is like a Closed for all tenants. It covers the coflows that ended before the leader's term.
 	ClosedUpTo coflow.ID
+	// WallClock is the leader's, in Unix seconds, or 0. It says when tickets expire.
+	WallClock int64
 }
 
 // Begins returns the time, on the agent's clock, from which the lease's lifetime counts.

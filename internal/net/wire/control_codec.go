@@ -193,6 +193,7 @@ func (l *Lease) walk(f *fields) {
 	integer(f, 24, &l.RecordsAge)
 	list(f, 50, &l.Closed, (*Closed).walk)
 	integer(f, 51, &l.ClosedUpTo)
+	integer(f, 52, &l.WallClock)
 }
 
 func walkSettings(s *coflow.Settings, f *fields) {
