@@ -12,7 +12,8 @@ func TestTheCoflowsOfOneTenantOnAHostAreBounded(t *testing.T) {
 	s := newTestNet(t, 2)
 	held := coflow.ID(0)
 	for s.hosts[1].Hold(s.now, coflow.Ticket{Coflow: 100 + held, Tenant: 1, Weight: 1}) == nil {
-		if held++; held > coflowsPool/2 {
+		held++
+		if held > coflowsPool/2 {
 			t.Fatalf("the host has taken %d coflows", held)
 		}
 	}
