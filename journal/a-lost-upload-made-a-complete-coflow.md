@@ -42,7 +42,7 @@ The same held with no fault when a port closed at the seal (T20), so a port now 
 A tunnel waits for three appends to a file before its first byte moves. While no leader answers it waits for their syncs too, each for at most 250 ms. A stalled or full disk stops no connection.
 A host sends up to one more urgent report for each busy period of a coflow, and a checkpoint has one more row for each host with connections. Reports, leases, checkpoints, seals and tunnels' headers have new fields.
 
-**Still open.** T22 and T45, in the README.
+**Since then** the file has [moved to memory](a-lost-disk-hid-a-lost-connection.md), and a host that has forgotten fails its coflows. The README lists what is still open.
 
 **Tests.** In `internal/agent/tunnel`: `TestAnUploadThatWasLostMakesNoCompleteCoflow`, and those of `losses_test.go`, such as `TestNoMishapHidesALostUpload`, `TestNoMishapFailsACoflowWhoseConnectionHasEndedWell` and
 `TestAConnectionInTheBacklogAtTheSealIsCarried`. In `internal/agent/inplace`: `TestARebootFailsACoflowWithAConnectionOpen` and `TestALostDiskFailsNoCoflowInPlace`. `internal/sched/plan/losses_test.go` tests the leader's rules.

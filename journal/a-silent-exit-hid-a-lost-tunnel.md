@@ -11,4 +11,6 @@ A leader [waited for such exits](a-lost-upload-made-a-complete-coflow.md) only i
 
 **Cost.** If another host is down for long at that time, such a coflow fails as abandoned, even if nothing was lost. The reason names that host. Removing the host ends the wait.
 
+**Since then** [a stricter rule](a-lost-disk-hid-a-lost-connection.md) has replaced the wait, and its cost.
+
 **Tests.** `TestNoSilenceOfAnExitCompletesACoflowWhoseEntranceHasLostItsDisk` in `internal/sched/plan`.

@@ -153,7 +153,7 @@ func Start(node *config.Node[config.Host], o Options) (*Agent, error) {
 	a.learnSetup(clock.Now())
 	a.control = a.newControlClient(saved.Directory)
 	a.restoreAcks()
-	a.restoreLedger()
+	a.restoreLedger(saved)
 	a.inherit()
 	a.startInPlace()
 	a.running.Go(func() { a.alarm.Run(a.onAlarm) })
@@ -166,7 +166,6 @@ func Start(node *config.Node[config.Host], o Options) (*Agent, error) {
 	a.running.Go(a.persistAcks)
 	a.running.Go(a.tidyAcks)
 	a.running.Go(a.keepLedger)
-	a.running.Go(a.syncLedger)
 	a.running.Go(a.sampleInterface)
 	a.running.Go(func() { a.persistState(saved) })
 	return a, nil
@@ -225,6 +224,9 @@ func (a *Agent) newControlClient(saved wire.Directory) *control.Client {
 			a.letObserverCatchUp()
 			a.lock()
 			a.followLeader(a.leadersLife, l.Fence.Epoch)
+			if a.core.IsBlank() || l.RecordsFrom != a.core.RecordsFrom() {
+				clock.Wake(a.ledger.wake)
+			}
 			a.core.Lease(a.now, l)
 			a.leasedAt = a.now
 			a.stepAndUnlock()

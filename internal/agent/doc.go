@@ -39,6 +39,7 @@
 //	state.go      the saved settings and directory; catchup.go brings them up to date
 //	acks.go       the saved acknowledgements
 //	ledger.go     the saved tallies of connections; survivor.go learns what was left in ports and pools
+//	memory.go     where in the machine's memory they are saved
 //	receipt.go    how a reader proves what it has had
 //	met.go        how each end of a flow learns that the other has come
 package agent

@@ -49,6 +49,7 @@ func newTestbed(t *testing.T, hosts int, edits ...func(*config.Cluster)) *testbe
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { os.RemoveAll(dir) })
+	t.Cleanup(func() { ForgetMemory(dir) })
 	b := &testbed{T: t, ctx: ctx, trust: trusttest.New(t), agents: make([]*Agent, hosts), detour: map[string]string{}}
 	b.ticket = b.trust.Ticket(coflow.Ticket{Coflow: 1, Weight: 1})
 

@@ -60,8 +60,7 @@ func (a *Agent) WithLock(f func()) bool {
 	return true
 }
 
-// BeginInPlace says that a program may write to a connection in place. It returns once that would outlive this host's
-// memory, or the disk is overdue.
+// BeginInPlace says that a program may write to a connection in place. It returns once that is in the ledger.
 func (a *Agent) BeginInPlace(counted *host.Connection) {
 	a.lock()
 	defer a.saveTalliesAndUnlock()

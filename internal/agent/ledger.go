@@ -2,14 +2,15 @@ package agent
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"hash/crc32"
 	"io/fs"
+	"iter"
 	"os"
 	"path/filepath"
-	"sync/atomic"
 	"time"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
@@ -20,39 +21,47 @@ import (
 
 // The ledger is the file in which an agent keeps its tallies of connections, so that its successor can tell the leader
 // which were open when it died. Each line has a checksum and an entry. Lines are appended, and merge in any order.
+//
+// It is kept in the machine's memory, and not on a disk. Nothing shows that a disk is not an old copy, whereas a file in
+// memory is either current or gone. See memory.go.
 const (
+	// ledgerName is that of the file in the data directory, which earlier releases kept. An agent that has no place in
+	// memory keeps it too. Its tallies are true, but it is never taken to have them all.
 	ledgerName = "connections"
-	// ledgerPatience is how long a connection waits for the disk. After that the leader and the exit are its only witnesses.
-	ledgerPatience = 250 * time.Millisecond
-	// ledgerSyncPeriod is how soon lines are synced while a leader answers. While none does, a connection waits for the sync.
-	ledgerSyncPeriod = 250 * time.Millisecond
+	// introductionPatience is how long a connection waits for a blank agent's first lease.
+	introductionPatience = 2 * time.Second
+	// ledgerRetryPause follows a failed write. Writing it all anew for each connection would only add to the trouble.
+	ledgerRetryPause = 25 * time.Millisecond
 	// The file is written anew, without the coflows that have ended, when it has doubled and grown by ledgerSlack, or has
 	// grown at all and is ledgerLifetime old.
 	ledgerSlack    = 256 << 10
 	ledgerLifetime = 30 * time.Second
 )
 
-// A ledgerEntry has one of its two fields.
+// A ledgerEntry has one of its fields.
 type ledgerEntry struct {
-	Since time.Time        `json:",omitzero"` // The file has every tally that has been made since then.
+	Since time.Time        `json:",omitzero"`  // The file has every tally that has been made since then. See bootTime.
+	From  coflow.ID        `json:",omitempty"` // See host.Host.RecordsFrom.
 	Tally *host.SavedTally `json:",omitempty"`
 }
 
-// A ledger is used by one goroutine, which never holds the agent's lock while it waits for the disk.
-type ledger struct {
-	path  string
-	since time.Time
-	wake  chan struct{}
+// bootTime stands for the zero of the machine's monotonic clock, which the ledger uses since nobody can set it.
+var bootTime = time.Unix(0, 0).UTC()
 
-	// The agent's lock guards these two.
-	next     chan struct{} // closed once the next batch has been written
-	mustSync bool          // That batch must be synced first.
+// A ledger is used by one goroutine, which never holds the agent's lock while it writes.
+type ledger struct {
+	path     string
+	inMemory bool
+	identity string // tells the ledger from those of other places and boots
+	since    coflow.Time
+	from     coflow.ID
+	wake     chan struct{}
+	next     chan struct{} // closed once the next batch has been written; the agent's lock guards it
 
 	file      *os.File // nil if the next batch must write the file anew
 	size      int
 	wholeSize int // when it was last written anew
 	wholeAt   coflow.Time
-	unsynced  atomic.Pointer[os.File]
 	failing   bool
 }
 
@@ -68,18 +77,32 @@ func appendTallies(dst []byte, tallies []host.SavedTally) []byte {
 	return dst
 }
 
+// ledgerEntries yields the entry of each line, or nil if the line is damaged.
+func ledgerEntries(file []byte) iter.Seq[*ledgerEntry] {
+	return func(yield func(*ledgerEntry) bool) {
+		for line := range bytes.Lines(file) {
+			sum, text, _ := bytes.Cut(bytes.TrimSuffix(line, []byte("\n")), []byte(" "))
+			e := new(ledgerEntry)
+			if string(sum) != fmt.Sprintf("%08x", crc32.ChecksumIEEE(text)) || json.Unmarshal(text, e) != nil {
+				e = nil
+			}
+			if !yield(e) {
+				return
+			}
+		}
+	}
+}
+
 // parseLedger returns the tallies on the lines that are sound. The time is zero if any line may be missing.
 func parseLedger(file []byte) (tallies []host.SavedTally, since time.Time) {
 	whole := bytes.HasSuffix(file, []byte("\n"))
-	for line := range bytes.Lines(file) {
-		sum, text, _ := bytes.Cut(bytes.TrimSuffix(line, []byte("\n")), []byte(" "))
-		var e ledgerEntry
+	for e := range ledgerEntries(file) {
 		switch {
-		case string(sum) != fmt.Sprintf("%08x", crc32.ChecksumIEEE(text)) || json.Unmarshal(text, &e) != nil:
+		case e == nil:
 			whole = false
 		case e.Tally != nil:
 			tallies = append(tallies, *e.Tally)
-		default:
+		case !e.Since.IsZero():
 			since = e.Since
 		}
 	}
@@ -89,44 +112,83 @@ func parseLedger(file []byte) (tallies []host.SavedTally, since time.Time) {
 	return tallies, since
 }
 
-// restoreLedger gives the core what earlier agents have saved.
-func (a *Agent) restoreLedger() {
+// restoreLedger gives the core what earlier agents have saved. The last one's state says which ledger it kept.
+func (a *Agent) restoreLedger(last state) {
 	l := &a.ledger
-	l.path = filepath.Join(a.node.Paths.Data, ledgerName)
 	l.wake = make(chan struct{}, 1)
 	l.next = make(chan struct{})
+	onDisk := filepath.Join(a.node.Paths.Data, ledgerName)
+	memory, err := findMemory(a.node)
+	l.inMemory = err == nil
+	l.path, l.identity = memory.path, memory.identity
+	if !l.inMemory {
+		l.path, l.identity = onDisk, onDisk
+		a.log.Warn("there is no place in memory for the record of connections, so a restart fails the coflows that depend on it", "error", err)
+	}
 	file, err := os.ReadFile(l.path)
 	tallies, since := parseLedger(file)
-	l.since = since
 	now := clock.Now()
-	if since.IsZero() {
-		l.since = time.Now()
-		if !errors.Is(err, fs.ErrNotExist) {
-			a.log.Warn("the record of connections is incomplete; a coflow that depends on it fails", "file", l.path, "error", err)
+	l.since = now
+	former, formerErr := os.ReadFile(onDisk)
+	switch {
+	case errors.Is(err, fs.ErrNotExist) && formerErr != nil && last.Ledger == "":
+		a.core.StartBlank()
+	case formerErr != nil && !since.IsZero() && (last.Ledger == l.identity || last.Ledger == ""):
+		l.since = since.Sub(bootTime)
+		for e := range ledgerEntries(file) {
+			l.from = cmp.Or(e.From, l.from)
 		}
-	} else {
-		l.file, _ = os.OpenFile(l.path, os.O_WRONLY|os.O_APPEND, 0) // Without it the first batch writes the file anew.
-		l.size = len(file)
-		l.wholeAt = now
+	default:
+		more, _ := parseLedger(former)
+		tallies = append(tallies, more...)
+		a.log.Warn("the record of connections is incomplete, as after a reboot; a coflow that depends on it fails", "file", l.path)
 	}
-	a.core.RestoreTallies(now, tallies, now-time.Since(l.since))
-	clock.Wake(l.wake)
+	a.core.RestoreTallies(now, tallies, l.since)
+	a.core.CoverFrom(l.from)
+	if !l.inMemory {
+		return
+	}
+	a.writeLedger()
+	if !l.failing {
+		_ = os.Remove(onDisk) // If it stays, the next agent doubts its ledger too.
+	}
 }
 
-// saveTalliesAndUnlock is stepAndUnlock, and returns once the tallies would outlive this agent, or the disk is overdue.
+// ErrUnheard is the refusal of an agent that could not vouch for a connection. See host.Host.StartBlank.
+var ErrUnheard = errors.New("this agent is new or has lost all its records, and no coordinator has answered it yet; try again")
+
+// awaitIntroduction returns nil once the agent may take connections for a coflow. A standing one keeps no tallies.
+func (a *Agent) awaitIntroduction(id coflow.ID) error {
+	if id.Standing() || !a.isBlank() {
+		return nil
+	}
+	select {
+	case <-a.leased:
+	case <-time.After(introductionPatience):
+	case <-a.ctx.Done():
+	}
+	if a.isBlank() {
+		return ErrUnheard
+	}
+	return nil
+}
+
+func (a *Agent) isBlank() bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.core.IsBlank()
+}
+
+// saveTalliesAndUnlock is stepAndUnlock, and returns once the next agent would have the tallies, or know that it lacks some.
 func (a *Agent) saveTalliesAndUnlock() {
-	if !a.core.HasUnsavedTallies() {
+	if !a.core.HasUnsavedTallies() || !a.ledger.inMemory {
 		a.stepAndUnlock()
 		return
 	}
 	written := a.ledger.next
-	a.ledger.mustSync = a.ledger.mustSync || a.now-a.leasedAt > unansweredAfter
 	a.stepAndUnlock()
-	overdue := time.NewTimer(ledgerPatience)
-	defer overdue.Stop()
 	select {
 	case <-written:
-	case <-overdue.C:
 	case <-a.ctx.Done():
 	}
 }
@@ -146,19 +208,9 @@ func (a *Agent) keepLedger() {
 	}
 }
 
-// syncLedger syncs the file in the background, so that no connection waits behind that.
-func (a *Agent) syncLedger() {
-	for a.pause(ledgerSyncPeriod) {
-		if file := a.ledger.unsynced.Swap(nil); file != nil {
-			_ = file.Sync() // It may have been replaced meanwhile. A line that is lost is noticed by its checksum.
-		}
-	}
-}
-
 func (a *Agent) closeLedger() {
 	a.writeLedger()
 	if file := a.ledger.file; file != nil {
-		_ = file.Sync() // as in syncLedger
 		file.Close()
 	}
 }
@@ -171,20 +223,28 @@ func (a *Agent) writeLedger() {
 	if l.file == nil {
 		tallies = a.core.AllTallies()
 	}
-	since := time.Now().Add(a.core.RecordsBegin() - clock.Now())
-	written, mustSync := l.next, l.mustSync
-	l.next, l.mustSync = make(chan struct{}), false
+	from := a.core.RecordsFrom()
+	written := l.next
+	l.next = make(chan struct{})
+	blank := a.core.IsBlank()
 	a.mu.Unlock()
+	if blank { // A file would be a trace, and the next agent would take connections before any leader had heard the host.
+		close(written)
+		return
+	}
 	text := appendTallies(nil, tallies)
-	if since.Before(l.since.Add(-time.Second)) {
-		l.since = since
-		text = appendLedgerLine(text, ledgerEntry{Since: since})
+	if from != l.from {
+		l.from = from
+		text = appendLedgerLine(text, ledgerEntry{From: from})
 	}
 	var err error
 	if l.file == nil {
 		err = l.replace(tallies)
 	} else if len(text) > 0 {
-		err = l.append(text, mustSync)
+		err = l.append(text)
+	}
+	if err != nil {
+		l.markIncomplete()
 	}
 	close(written)
 	if err != nil && !l.failing {
@@ -192,8 +252,7 @@ func (a *Agent) writeLedger() {
 	}
 	l.failing = err != nil
 	if l.failing {
-		l.markIncomplete()
-		a.pause(ledgerPatience / 10) // Writing it all anew for each connection would only add to the trouble.
+		a.pause(ledgerRetryPause)
 	} else if l.size > 2*l.wholeSize+ledgerSlack || l.size > l.wholeSize && clock.Now() > l.wholeAt+ledgerLifetime {
 		a.compactLedger()
 	}
@@ -211,19 +270,16 @@ func (a *Agent) compactLedger() {
 	}
 }
 
-func (l *ledger) append(text []byte, sync bool) error {
+func (l *ledger) append(text []byte) error {
 	n, err := l.file.Write(text)
 	l.size += n
-	if err == nil && sync {
-		return l.file.Sync()
-	}
-	l.unsynced.Store(l.file)
 	return err
 }
 
 // replace leaves the ledger with no file if the old one may no longer be at its path.
 func (l *ledger) replace(tallies []host.SavedTally) error {
-	text := appendTallies(appendLedgerLine(nil, ledgerEntry{Since: l.since}), tallies)
+	text := appendLedgerLine(nil, ledgerEntry{Since: bootTime.Add(l.since)})
+	text = appendTallies(appendLedgerLine(text, ledgerEntry{From: l.from}), tallies)
 	err := durable.WriteFile(l.path, text, 0o600)
 	if l.file == nil && err != nil {
 		return err
@@ -239,11 +295,13 @@ func (l *ledger) replace(tallies []host.SavedTally) error {
 	return errors.Join(err, openErr)
 }
 
-// markIncomplete takes the last newline off the file, which a full disk allows, and has the next batch write it anew.
+// markIncomplete takes the last newline off the file, which needs no room, and has the next batch write it anew.
 func (l *ledger) markIncomplete() {
 	if l.file != nil {
-		_ = l.file.Truncate(int64(max(l.size-1, 0))) // A disk that refuses this too leaves nothing to try.
 		l.file.Close()
 		l.file = nil
+	}
+	if text, err := os.ReadFile(l.path); err != nil || os.Truncate(l.path, int64(len(bytes.TrimRight(text, "\n")))) != nil {
+		_ = os.Remove(l.path) // This needs no descriptor.
 	}
 }

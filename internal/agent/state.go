@@ -32,6 +32,7 @@ type state struct {
 	Directory  wire.Directory
 	Overruled  uint64   // see Agent.overruled
 	Secrets    []string // for receipts, the newest first
+	Ledger     string   // the identity of the ledger that the agent keeps
 }
 
 func (a *Agent) statePath() string { return filepath.Join(a.node.Paths.Data, stateName) }
@@ -97,6 +98,9 @@ func (a *Agent) persistState(saved state) {
 		current.Version = setup.Version
 		current.Directory = a.directory.Directory
 		current.Overruled = a.overruled
+		if !a.core.IsBlank() {
+			current.Ledger = a.ledger.identity
+		}
 		a.mu.Unlock()
 		if reflect.DeepEqual(current, saved) {
 			continue

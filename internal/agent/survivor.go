@@ -69,7 +69,7 @@ type survivorProcess struct {
 
 // inherit takes over the findings of the last agent's survivor. It follows restoreLedger, and precedes the first report.
 func (a *Agent) inherit() {
-	file, hadPools, found := openFindings(a.ledger.path + ".findings")
+	file, hadPools, found := openFindings(a.ledger.path + findingsSuffix)
 	a.survivor.findings = file
 	now := clock.Now()
 	a.core.SettlePorts(now, found.IdlePorts)
@@ -294,6 +294,6 @@ func (c *Connection) UnwatchPort() {
 // distrustLedger makes this agent's records begin now, as they do when the ledger is damaged.
 func (a *Agent) distrustLedger(now coflow.Time) {
 	a.ledger.markIncomplete()
-	a.ledger.since = time.Now()
+	a.ledger.since = now
 	a.core.RestoreTallies(now, nil, now)
 }

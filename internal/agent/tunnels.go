@@ -94,6 +94,9 @@ func (a *Agent) hold(ticket string, take func(*host.Host, coflow.Time, coflow.Ti
 	if err != nil {
 		return t, err
 	}
+	if err := a.awaitIntroduction(t.Coflow); err != nil {
+		return t, err
+	}
 	a.lock()
 	defer a.stepAndUnlock()
 	if err := a.checkTenant(t); err != nil {

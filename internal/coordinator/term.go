@@ -101,12 +101,11 @@ func (c *Coordinator) lead(ctx context.Context, number uint64) {
 	epoch := c.Setup().Epoch
 	t.monitoring.summary.Store(new(survey.Summary))
 	t.monitoring.history.Store(new([]survey.Sample))
-	var closedUpTo coflow.ID
-	c.state.read(func(r *registry.Registry) { closedUpTo = r.ClosedUpTo() })
-	t.planner = plan.New(clock.Now(), plan.Config{
-		Epoch: epoch, Term: number, RegistryTime: wallTime(), ClosedUpTo: closedUpTo,
-		StateOf: c.state.stateOf, Expects: c.state.expects, Spread: spread,
+	config := plan.Config{Epoch: epoch, Term: number, StateOf: c.state.stateOf, Expects: c.state.expects, Spread: spread}
+	c.state.read(func(r *registry.Registry) {
+		config.FirstID, config.FirstTerm, config.ClosedUpTo = r.NextTermsFirstID(), !r.HasHadLeader(), r.ClosedUpTo()
 	})
+	t.planner = plan.New(clock.Now(), config)
 	t.planner.SetBackoff(t.load.begin(len(c.Setup().Hosts)))
 	t.deferReports.Store(t.load.backoff > 0)
 	c.state.observe(t)

@@ -19,6 +19,7 @@ import (
 	"time"
 
 	"github.com/shufflefair/shufflefair/client"
+	"github.com/shufflefair/shufflefair/internal/agent"
 	"github.com/shufflefair/shufflefair/internal/agent/tunnel"
 	"github.com/shufflefair/shufflefair/internal/lab/cluster"
 	"github.com/shufflefair/shufflefair/internal/lab/fault"
@@ -282,11 +283,11 @@ func TestNoClockHidesALostUpload(t *testing.T) {
 	for name, jump := range map[string]time.Duration{"right": 0, "ahead": time.Hour, "behind": -time.Hour} {
 		for whose, nodes := range map[string][]string{"coordinators": members, "agents": {"h0", "h1"}} {
 			t.Run(whose+" "+name, func(t *testing.T) {
-				if whose == "coordinators" && jump < 0 && testenv.ExpectedToFail(t, testenv.Bug{ID: "A43", Symptom: "the coflow is complete", Parallel: true}) {
-					return
-				}
 				s := newSite(t)
-				s.loseUpload(func() { s.setClocks(jump, nodes...) })
+				s.loseUpload(func() {
+					s.check(agent.ForgetMemory(string(s.Layout))) // The hosts have rebooted too.
+					s.setClocks(jump, nodes...)
+				})
 			})
 		}
 	}
@@ -297,10 +298,6 @@ func TestNoClockFailsASoundCoflow(t *testing.T) {
 	for name, jump := range map[string]time.Duration{"right": 0, "ahead": time.Hour, "behind": -time.Hour} {
 		for whose, nodes := range map[string][]string{"coordinators": members, "agents": {"h0", "h1"}} {
 			t.Run(whose+" "+name, func(t *testing.T) {
-				known := whose == "coordinators" && jump > 0 || whose == "agents" && jump < 0
-				if known && testenv.ExpectedToFail(t, testenv.Bug{ID: "A44", Symptom: "lost its disk", Parallel: true}) {
-					return
-				}
 				s := newSite(t)
 				time.Sleep(time.Second) // Both agents write their files.
 				cf := s.register()

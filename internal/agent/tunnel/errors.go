@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"strings"
 
+	"github.com/shufflefair/shufflefair/internal/agent"
 	"github.com/shufflefair/shufflefair/internal/net/wire"
 )
 
@@ -67,6 +68,8 @@ func withCode(err error) *Error {
 	switch {
 	case errors.Is(err, wire.CoflowEnded), errors.Is(err, wire.NotSealed):
 		return &Error{CoflowClosed, err.Error()}
+	case errors.Is(err, agent.ErrUnheard):
+		return &Error{NoCoordinator, err.Error()}
 	case errors.Is(err, wire.Denied):
 		return &Error{BadToken, err.Error()}
 	case errors.Is(err, wire.Overloaded):

@@ -2,6 +2,7 @@ package tunnel_test
 
 import (
 	"errors"
+	"fmt"
 	"io"
 	"net"
 	"slices"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/shufflefair/shufflefair/client"
 	"github.com/shufflefair/shufflefair/internal/agent/tunnel"
+	"github.com/shufflefair/shufflefair/internal/lab/cluster"
 	"github.com/shufflefair/shufflefair/internal/lab/fault"
 	"github.com/shufflefair/shufflefair/internal/sys/testenv"
 )
@@ -215,14 +217,84 @@ func TestAConnectionInTheBacklogAtTheSealIsCarried(t *testing.T) {
 
 func TestTwoOldDisksHideNoLostUpload(t *testing.T) {
 	testenv.Long(t)
-	if testenv.ExpectedToFail(t, testenv.Bug{ID: "T22", Symptom: "the coflow is complete", Sometimes: true, Parallel: true}) {
-		return
-	}
+	t.Parallel()
 	b := newTestbed(t)
 	time.Sleep(time.Second) // Both agents write their files.
 	b.check(b.KeepAgentDisk(1))
 	b.suffer(mishap{fault.RewindAgent, fault.RewindAgent, true}, b.abandonUpload)
 	b.expectLoss()
+}
+
+// No other machine knows of these uploads, and another connection of the coflow is known to have ended well.
+func TestNoLossOfItsEntrancesRecordsHidesAnUploadThatNobodyElseSaw(t *testing.T) {
+	testenv.Long(t)
+	uploads := map[string]func(*testbed) (undo func() error){
+		"within one host": func(b *testbed) func() error {
+			r := b.request()
+			r.Host, r.Once = cluster.HostName(0), true
+			ip, _, _ := net.SplitHostPort(b.Config.Hosts[0].Address)
+			target := must(net.Listen("tcp", net.JoinHostPort(ip, fmt.Sprint(allowedPort))))
+			defer target.Close()
+			near, _ := b.connect(b.open(r), target)
+			must(near.Write(noise(fitsInSocket)))
+			b.check(near.Close())
+			return func() error { return nil }
+		},
+		"to a paused agent": func(b *testbed) func() error {
+			entrance := b.openOnce()
+			resume := must(b.Inject(b.ctx, fault.PauseAgent, 0))
+			near := must(net.Dial("tcp", entrance.Address))
+			must(near.Write([]byte("hello")))
+			b.check(near.Close())
+			return resume
+		},
+	}
+	for name, upload := range uploads {
+		for _, kinds := range [][]fault.Kind{
+			{fault.WipeAgent}, {fault.RewindAgent}, {fault.RebootHost, fault.WipeAgent}, {fault.RebootHost, fault.RewindAgent},
+		} {
+			t.Run(fmt.Sprint(name, kinds), func(t *testing.T) {
+				t.Parallel()
+				b := newTestbed(t)
+				entrance := b.openOnce()
+				target := b.listen(allowedPort)
+				near, far := b.connect(entrance, target)
+				b.finishWell(entrance, near, far)
+				target.Close()
+				time.Sleep(time.Second) // A checkpoint has that connection.
+				b.check(b.KeepAgentDisk(0))
+				undo := []func() error{must(b.Inject(b.ctx, fault.KillCoordinators, 0))}
+				undo = append(undo, upload(b))
+				for _, kind := range kinds {
+					undo = append(undo, must(b.Inject(b.ctx, kind, 0)))
+				}
+				for _, restart := range slices.Backward(undo) {
+					b.check(restart())
+				}
+				b.check(b.AwaitLeases(b.ctx))
+				b.sealEntrance()
+				b.expectFailure("accept broken connections")
+			})
+		}
+	}
+}
+
+func TestARebootFailsOnlyTheOlderCoflowsThatMayHaveHadAnEntranceThere(t *testing.T) {
+	testenv.Long(t)
+	t.Parallel()
+	b := newTestbed(t)
+	elsewhere, accepting := b.register(), b.register()
+	b.suffer(mishap{near: fault.RebootHost}, func() {})
+	b.check(b.AwaitLeases(b.ctx))
+	younger := b.register()
+	time.Sleep(time.Second) // A lease tells the agent that its ledger is older than that coflow.
+	b.suffer(mishap{near: fault.WipeAgent, outage: true}, func() {})
+	b.check(b.AwaitLeases(b.ctx))
+	must(b.job.SealAndWait(b.ctx, younger.ID, client.Seal{Tunnels: true}))
+	must(b.job.SealAndWait(b.ctx, elsewhere.ID, client.Seal{Tunnels: true, Hosts: []string{cluster.HostName(1)}}))
+	must(b.job.SealAndWait(b.ctx, accepting.ID, client.Seal{Tunnels: true, AcceptBroken: true}))
+	b.sealEntrance()
+	b.expectFailure("has lost its record of connections")
 }
 
 func TestAFailedDialSparesAPooledConnectionThatNobodyWaitsFor(t *testing.T) {

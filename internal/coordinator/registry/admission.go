@@ -177,7 +177,8 @@ func (reg Register) apply(r *Registry, now coflow.Time) (Coflow, error) {
 	a.named[c.Name] = c
 	tenant, _ := r.setup.Tenant(reg.Tenant)
 	if reg.ID != 0 || len(a.queued) == 0 && r.hasRoom(tenant, hosts, 0) {
-		r.admit(now, a, c)
+		// A provisional ticket's own entry reserves its ID. Any other has come later.
+		r.admit(now, a, c, reg.ID != 0 && !slices.Contains(reg.Reserve.IDs, id))
 	} else {
 		c.State = coflow.Queued
 		a.queued = append(a.queued, c)
@@ -249,7 +250,7 @@ func (r *Registry) admitQueued(now coflow.Time) {
 		c := next.queued[0]
 		r.dequeue(next, c)
 		r.countLists(c, -1)
-		r.admit(now, next, c)
+		r.admit(now, next, c, false)
 		r.countLists(c, +1)
 	}
 }
@@ -278,22 +279,22 @@ func (r *Registry) dequeue(a *tenantState, c *record) {
 	r.counts.Queued--
 }
 
-func (r *Registry) admit(now coflow.Time, a *tenantState, c *record) {
+func (r *Registry) admit(now coflow.Time, a *tenantState, c *record, redeemed bool) {
 	c.State = coflow.Active
 	c.AdmittedAt = now
 	r.countActive(a, c, +1)
-	r.announce(c, false)
+	r.announce(c, false, redeemed)
 }
 
 // announce tells the observer of an active coflow, which is inherited if it was admitted before the observer came.
-func (r *Registry) announce(c *record, inherited bool) {
+func (r *Registry) announce(c *record, inherited, redeemed bool) {
 	r.observer.Admit(plan.Admission{
-		Ticket:     r.setup.Ticket(c.Coflow),
-		Hosts:      c.live.hosts,
-		Idle:       cmp.Or(c.live.idle, r.setup.Enforced().IdleFor),
-		Progress:   c.live.copyProgress(c.ID),
-		Inherited:  inherited,
-		AdmittedAt: c.AdmittedAt,
+		Ticket:    r.setup.Ticket(c.Coflow),
+		Hosts:     c.live.hosts,
+		Idle:      cmp.Or(c.live.idle, r.setup.Enforced().IdleFor),
+		Progress:  c.live.copyProgress(c.ID),
+		Inherited: inherited,
+		Redeemed:  redeemed,
 	})
 	if c.Sealed {
 		r.observer.Seal(c.ID, c.live.seal)

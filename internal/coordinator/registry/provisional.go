@@ -54,6 +54,17 @@ func (x Reserve) apply(r *Registry, now coflow.Time) (Coflow, error) {
 	return Coflow{}, nil
 }
 
+// HasHadLeader reports whether any leader has committed the Reserve that begins its term.
+func (r *Registry) HasHadLeader() bool { return r.reservingTerm != 0 }
+
+// NextTermsFirstID returns an ID above all that earlier leaders can have given out, and not above any that a new one will.
+func (r *Registry) NextTermsFirstID() coflow.ID {
+	if !r.HasHadLeader() {
+		return r.lastID + 1
+	}
+	return r.lastID + MaxProvisional + 1
+}
+
 // reserve ignores an ID that is not above lastID. Such an ID has been reserved before, and may have been used since.
 func (r *Registry) reserve(now coflow.Time, id coflow.ID) {
 	if id <= r.lastID {

@@ -3,12 +3,14 @@ package registry
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"testing"
 
 	"pgregory.net/rapid"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/sched/plan"
 )
 
 func lead(t fataler, r *Registry, term uint64) *Proposer {
@@ -141,5 +143,33 @@ func TestAProvisionalTicketIsGoodOnceAndNotForEver(t *testing.T) {
 	}
 	if state := r.StateOf(2); state != coflow.Forgotten {
 		t.Errorf("agents would be told that an expired one is %v", state)
+	}
+}
+
+type admissions struct {
+	Observer
+	redeemed map[coflow.ID]bool
+}
+
+func (a admissions) Admit(admitted plan.Admission) {
+	a.redeemed[admitted.Ticket.Coflow] = admitted.Redeemed
+}
+
+func TestThePlannerLearnsWhichTicketsAreOlderThanTheirAdmission(t *testing.T) {
+	r := newCluster(t, Limits{}, 1, 1)
+	p := lead(t, r, 1)
+	seen := admissions{r.observer, map[coflow.ID]bool{}}
+	r.observer = seen
+	prompt, _ := p.Propose(r, 0, Register{Name: "a"}, true)
+	lost, _ := p.Propose(r, 0, Register{Name: "b"}, true)
+	apply(t, r, 0, prompt)
+	first := r.NextTermsFirstID()
+	next := lead(t, r, 2)
+	for _, reg := range []Register{{Name: "b", ID: lost.ID}, {Name: "c"}} {
+		reg, _ = next.Propose(r, 0, reg, false)
+		apply(t, r, 0, reg)
+	}
+	if want := map[coflow.ID]bool{prompt.ID: false, lost.ID: true, first: false}; !maps.Equal(seen.redeemed, want) {
+		t.Errorf("got %v, want %v", seen.redeemed, want)
 	}
 }

@@ -112,7 +112,7 @@ func (r *Registry) Replay(o Observer) {
 	o.Configure(r.setup.cluster())
 	for _, c := range slices.SortedFunc(maps.Values(r.live), byID) {
 		if c.State == coflow.Active {
-			r.announce(c, true)
+			r.announce(c, true, false)
 		}
 	}
 }

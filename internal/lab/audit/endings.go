@@ -3,6 +3,7 @@ package audit
 import (
 	"cmp"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
@@ -132,10 +133,10 @@ func (m *merge) checkEndsPromptly(s *coflowRecord, t *tally) {
 }
 
 // checkFailureHasCause finds a healthy coflow that was failed. A failure has a cause if a fault has harmed one of its
-// hosts or broken one of its connections, or if no leader could have seen it move for as long as the system waits for a job.
+// hosts, broken one of its connections or taken an entrance's record of them, or if no leader could have seen it move for as long as the system waits for a job.
 func (m *merge) checkFailureHasCause(s *coflowRecord, t *tally) {
 	failed := firstSeen(s.calls, func(state coflow.State) bool { return state == coflow.Failed })
-	if failed == coflow.Never || m.run.Policy != coflow.Default.String() || m.brokeConnection(s, failed) {
+	if failed == coflow.Never || m.run.Policy != coflow.Default.String() || m.brokeConnection(s, failed) || m.entranceForgot(s, failed) {
 		return
 	}
 	var moving []span
@@ -175,6 +176,30 @@ func (m *merge) brokeConnection(s *coflowRecord, before coflow.Time) bool {
 		}
 	}
 	return false
+}
+
+// entranceForgot reports whether a coflow failed for the lost record of one of its entrances, and one has in fact lost its
+// memory between the registration and that time. Nothing can then show that no program wrote to it just before.
+func (m *merge) entranceForgot(s *coflowRecord, before coflow.Time) bool {
+	if !slices.ContainsFunc(s.calls, func(c record.Call) bool { return strings.Contains(c.Reason, "has lost its record of connections") }) {
+		return false
+	}
+	return slices.ContainsFunc(m.faults, func(fault record.Fault) bool {
+		forgets := fault.Effect == record.HostKilled || fault.Effect == record.DiskLost
+		return forgets && fault.Start <= before+m.clockError && m.agentBackAt(fault) >= s.askedAt-m.clockError &&
+			slices.ContainsFunc(s.flows, func(f flow) bool { return f.isTunnel() && f.out != nil && among(fault.Hosts, f.src) })
+	})
+}
+
+// agentBackAt returns when the agent that a fault has killed runs again, which later faults may put off.
+func (m *merge) agentBackAt(fault record.Fault) coflow.Time {
+	back := fault.End
+	for _, next := range m.faults { // They are in order of their starts.
+		if next.Effect == record.AgentKilled && slices.Equal(next.Hosts, fault.Hosts) && next.Start <= back {
+			back = max(back, next.End)
+		}
+	}
+	return back
 }
 
 // seenToMove is when a flow delivered bytes while both of its agents had a leader to tell.

@@ -110,6 +110,27 @@ func TestEndingsThatComeLateOrWithoutCause(t *testing.T) {
 	)
 }
 
+func TestALostRecordIsACauseOnlyAtAnEntranceThatLostIt(t *testing.T) {
+	failed := func(reason string, effect record.Effect, at coflow.Time, host coflow.Host) func(*scene) {
+		return func(s *scene) {
+			j := s.job("ads")
+			f := j.unnamed(10*sec, coflow.FlowKey{Flow: coflow.FirstTunnelFlow}, 0, 1)
+			f.serve(10*sec, 20*sec, 1)
+			f.end(20*sec+ms, false, false)
+			j.call(20*sec, record.Call{Op: record.Get, Coflow: j.id, State: coflow.Failed, Reason: reason})
+			s.fault(effect, at, at+sec, host)
+		}
+	}
+	const lost = "host h0 has lost its record of connections"
+	catches(t, report.CompleteAfterAck, 30*sec,
+		plant{"its entrance rebooted", "", failed(lost, record.HostKilled, 2*sec, 0)},
+		plant{"for another reason", "was failed", failed("a reason", record.HostKilled, 2*sec, 0)},
+		plant{"its exit rebooted", "was failed", failed(lost, record.HostKilled, 2*sec, 1)},
+		plant{"its entrance's agent was killed", "was failed", failed(lost, record.AgentKilled, 2*sec, 0)},
+		plant{"its entrance rebooted later", "was failed", failed(lost, record.HostKilled, 25*sec, 0)},
+	)
+}
+
 func TestAWriterWhoseReaderDiedWithItsHost(t *testing.T) {
 	toldAt := func(at coflow.Time) func(*scene) {
 		return func(s *scene) {

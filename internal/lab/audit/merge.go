@@ -71,6 +71,8 @@ type coflowRecord struct {
 	tenant int           // into merge.tenants, or -1 if no recorded client registered it
 	calls  []record.Call // of its registration
 	flows  []flow        // by ID, then attempt
+	// askedAt is when its name was first registered. That call may have taken effect, though it got no answer.
+	askedAt coflow.Time
 	// horizon is when the record of some application that had a part in it stops, or coflow.Never.
 	horizon coflow.Time
 }
@@ -158,6 +160,7 @@ func (m *merge) takeCalls(calls []record.Call, find func(coflow.ID) *coflowRecor
 		slices.SortStableFunc(r.calls, func(a, b record.Call) int { return cmp.Compare(a.Start, b.Start) })
 		s := find(id)
 		s.tenant = slices.Index(m.tenants, r.tenant)
+		s.askedAt = r.calls[0].Start
 		s.calls = slices.DeleteFunc(slices.Clone(r.calls), func(c record.Call) bool { return c.Coflow != id })
 	}
 }

@@ -24,6 +24,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/shufflefair/shufflefair/client"
+	"github.com/shufflefair/shufflefair/internal/agent"
 	"github.com/shufflefair/shufflefair/internal/agent/tunnel"
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/lab/netns"
@@ -291,6 +292,7 @@ func (c *Cluster) Close() error {
 		}
 		stops.Wait()
 	}
+	_ = agent.ForgetMemory(string(c.Layout)) // Otherwise the next agent on this machine tidies up.
 	if c.temporary {
 		return errors.Join(c.Err(), os.RemoveAll(string(c.Layout)))
 	}

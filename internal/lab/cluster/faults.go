@@ -13,6 +13,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/shufflefair/shufflefair/internal/agent"
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/lab/fault"
 	"github.com/shufflefair/shufflefair/internal/sys/clock"
@@ -96,6 +97,10 @@ func (c *Cluster) inject(active *activeFault, target int) (undo func() error, er
 		err = c.replaceDisks(active.targets[0], false)
 	case fault.RewindMember, fault.RewindAgent:
 		err = c.replaceDisks(active.targets[0], true)
+	case fault.KillHost, fault.RebootHost:
+		for _, dir := range active.targets[0].config.Dirs {
+			err = errors.Join(err, agent.ForgetMemory(dir))
+		}
 	}
 	return undo, err
 }

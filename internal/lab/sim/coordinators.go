@@ -122,7 +122,7 @@ func (c *control) lead(member int, term uint64) {
 	c.terms = term
 	l := &leader{c: c, term: term, member: member}
 	l.planner = plan.New(c.now, plan.Config{
-		Term: l.term, RegistryTime: c.now, ClosedUpTo: c.registry.ClosedUpTo(), StateOf: c.registry.StateOf, Expects: c.registry.Expects,
+		Term: l.term, FirstID: c.registry.NextTermsFirstID(), ClosedUpTo: c.registry.ClosedUpTo(), StateOf: c.registry.StateOf, Expects: c.registry.Expects,
 	})
 	c.latest = l
 	c.leader = l

@@ -19,8 +19,14 @@ type disk struct {
 	directory *registry.Setup
 	synced    savedAcks
 	appended  savedAcks // since then. The page cache keeps them through a kill, but not through a loss of power.
-	tallies   []host.SavedTally
-	since     coflow.Time // The tallies are all that have been made since then, on the world's clock.
+}
+
+// A ledger is what an agent leaves of its connections. The real one is in the machine's memory, and so is never old.
+// Here a lost disk takes it along, as a new machine would.
+type ledger struct {
+	tallies []host.SavedTally
+	since   coflow.Time // The tallies are all that have been made since then, on the world's clock.
+	from    coflow.ID
 }
 
 // savedAcks are a part of the agent's file of acknowledgements and marks.
@@ -53,7 +59,5 @@ func (m *machine) diskAfterKill() disk {
 	}
 	d.appended.acks, _ = m.core.SaveAcks()
 	d.appended.marks = m.core.AllMarks()
-	d.tallies = m.core.AllTallies() // The real agent writes each change as it happens.
-	d.since = m.now - (m.local - m.core.RecordsBegin())
 	return d
 }

@@ -325,8 +325,12 @@ func (m *machine) start() {
 	m.learnWeights()
 	m.core.RestoreMarks(m.local, slices.Concat(m.disk.synced.marks, m.disk.appended.marks))
 	m.core.RestoreAcks(m.local, slices.Concat(m.disk.synced.acks, m.disk.appended.acks))
-	m.disk.since = min(m.disk.since, m.now)
-	m.core.RestoreTallies(m.local, m.disk.tallies, m.local-(m.now-m.disk.since))
+	m.ledger.since = min(m.ledger.since, m.now)
+	m.core.RestoreTallies(m.local, m.ledger.tallies, m.local-(m.now-m.ledger.since))
+	m.core.CoverFrom(m.ledger.from)
+	if m.deaths == 0 { // The run begins with hosts that a leader has vouched for.
+		m.core.CoverFrom(1)
+	}
 	m.reattach()
 }
 

@@ -30,9 +30,11 @@ type Report struct {
 	Shares  []Share       // about once a second
 	Marks   []Mark        // those that have risen, or all from a full report on. Like Acks, they may not fit in one.
 
-	Tallies    []CoflowTally // as Marks. A coflow is Held while some of its tallies or marks have yet to follow.
-	Kernel     uint64        // the Kernel in this agent's tallies of connections in place, or 0
-	RecordsAge time.Duration // The host has every tally that its agents have made for this long. 0 says nothing.
+	Tallies     []CoflowTally // as Marks. A coflow is Held while some of its tallies or marks have yet to follow.
+	Kernel      uint64        // the Kernel in this agent's tallies of connections in place, or 0
+	RecordsAge  time.Duration // The host has every tally that its agents have made for this long. 0 says nothing.
+	RecordsFrom coflow.ID     // A leader has said that they cover this coflow and all with higher IDs. 0 says nothing.
+	Blank       bool          // The agent has found no trace of an earlier one, and has yet to get a lease.
 }
 
 // A CoflowTally is a tally of one coflow's connections: the reporting agent's own, a predecessor's, or that of a tunnel's
@@ -145,7 +147,7 @@ type Lease struct {
 	Prompt      bool          // the leader waits for a report that was made after this lease came
 	ReportGap   time.Duration // the least time between reports of changes; it also lengthens the heartbeat
 	Backoff     time.Duration // the least time between any two reports, while the leader is overloaded
-	RecordsAge  time.Duration // what the agent may report from now on, since the leader knows what it has forgotten, or 0
+	RecordsFrom coflow.ID     // what the agent may report from now on, or 0
 
 	Settings coflow.Settings
 	Capacity coflow.Rate // of each port

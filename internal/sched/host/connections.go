@@ -18,9 +18,12 @@ import (
 // A tally must outlive its agent even if no leader has heard it, so it is kept in three places:
 //
 //   - The leader saves it in checkpoints.
-//   - The agent writes it to its disk before a program can use the connection, and its successor reports it.
+//   - The agent writes it to its ledger before a program can use the connection, and its successor reports it.
 //   - A tunnel's exit is shown the entrance's tally, and counts the connections that it has finished. It tells the leader
-//     both when the entrance may have died. That proves a loss, or that there was none, if the entrance's disk is gone too.
+//     both when the entrance may have died. That can prove that the entrance died with nothing left to lose.
+//
+// Only the ledger is certain to have every connection. Each report says how far back it goes, and an older coflow fails
+// if the host may have been its entrance.
 
 const (
 	// talliesPerReport keeps a report far below what the leader will read, also when all links have broken at once.
@@ -33,6 +36,8 @@ const (
 type tallier struct {
 	kernel         uint64 // See InheritKernel.
 	recordsBegin   coflow.Time
+	recordsFrom    coflow.ID
+	blank          bool         // See StartBlank.
 	queuedTallies  []*keptTally // those that belong in the next reports
 	unsavedTallies []*keptTally
 }
@@ -344,12 +349,32 @@ func (h *Host) AllTallies() (tallies []SavedTally) {
 	return tallies
 }
 
-// RecordsBegin returns the time since which the host has forgotten no tally that matters. A lease may put it back.
+// RecordsBegin returns the time since which the host has forgotten no tally.
 func (h *Host) RecordsBegin() coflow.Time { return h.recordsBegin }
+
+// RecordsFrom returns the lowest ID of which a leader has said that it was given out after RecordsBegin, or 0.
+func (h *Host) RecordsFrom() coflow.ID { return h.recordsFrom }
+
+// CoverFrom takes such an ID from a lease, or from the ledger after RestoreTallies.
+func (h *Host) CoverFrom(id coflow.ID) {
+	if id != 0 && (h.recordsFrom == 0 || id < h.recordsFrom) {
+		h.recordsFrom = id
+	}
+}
+
+// StartBlank says that the agent has found no trace of an earlier one. It must then take no connection while IsBlank, so
+// that the first leader to hear of the host knows that it has had none.
+func (h *Host) StartBlank() { h.blank = true }
+
+// IsBlank reports whether the host has started blank, and no leader has answered it yet.
+func (h *Host) IsBlank() bool { return h.blank }
 
 // RestoreTallies takes over what earlier agents have saved, and reports it to the leader. They have saved every tally
 // since a time, which may be before this clock's zero. Stale tallies are still true.
 func (h *Host) RestoreTallies(now coflow.Time, saved []SavedTally, since coflow.Time) {
+	if since > h.recordsBegin {
+		h.recordsFrom = 0
+	}
 	h.recordsBegin = min(since, now-1)
 	for _, news := range saved {
 		if news.Life.Differs(h.life) {

@@ -60,7 +60,8 @@ func (h *Host) Lease(now coflow.Time, l *wire.Lease) {
 	if l.Prompt {
 		h.reportBy(h.pace.Urgent(now))
 	}
-	h.recordsBegin = min(h.recordsBegin, now-l.RecordsAge)
+	h.CoverFrom(l.RecordsFrom)
+	h.blank = false
 	h.applyNews(now, l)
 	h.settleDoubts(now, l)
 

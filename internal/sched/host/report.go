@@ -115,7 +115,8 @@ func (h *Host) report(now coflow.Time) {
 	h.seq++
 	r := &wire.Report{
 		Host: h.config.Host, Incarnation: h.config.Incarnation, Seq: h.seq, SentAt: now, Lease: h.fence,
-		Full: h.full, Floor: h.terms.Floor, Capacity: h.config.Capacity, Kernel: h.kernel, RecordsAge: now - h.recordsBegin,
+		Full: h.full, Floor: h.terms.Floor, Capacity: h.config.Capacity, Kernel: h.kernel,
+		RecordsAge: now - h.recordsBegin, RecordsFrom: h.recordsFrom, Blank: h.blank,
 	}
 	r.Prompt = h.hasDoubts()
 	r.Behind = h.tenantsBehind()

@@ -35,18 +35,19 @@ type host struct {
 	draining  bool
 	busy      uint32
 
-	id           coflow.Host
-	session      uint32 // rises whenever the agent restarts, or is given up as silent
-	incarnation  uint64
-	seq          uint64      // of the last report
-	answers      coflow.Time // when that report was sent, on the agent's clock
-	renews       coflow.Time // the same for a newer report that is still in the backlog, or 0
-	heardAt      coflow.Time // when the last report came, or else when the host was configured
-	sessionAt    coflow.Time // when the session's first report came
-	kernel       uint64      // as in a report
-	forgetting   forgetting
-	recordsBegin coflow.Time // as the last report says
-	joined       bool        // The host was added during this term.
+	id            coflow.Host
+	session       uint32 // rises whenever the agent restarts, or is given up as silent
+	incarnation   uint64
+	seq           uint64      // of the last report
+	answers       coflow.Time // when that report was sent, on the agent's clock
+	renews        coflow.Time // the same for a newer report that is still in the backlog, or 0
+	heardAt       coflow.Time // when the last report came, or else when the host was configured
+	sessionAt     coflow.Time // when the session's first report came
+	kernel        uint64      // as in a report
+	formerRecords records     // the worst of its earlier agents in this term
+	records       records
+	awaitsID      bool // The host is in its shard's awaitingID.
+	joined        bool // The host was added during this term.
 
 	// These describe the last lease.
 	leasedAt  coflow.Time
@@ -98,7 +99,7 @@ type hostShard struct {
 	reports    []*wire.Report // to be dispatched in its next turn
 	batches    [shards]batch  // by coflow shard
 	lostHosts  bool           // A session has ended since the last sweep.
-	forgetting forgetting     // covers those of all its hosts, so that few coflows need a look at each
+	awaitingID []*host        // See dateRecords.
 
 	withMoreSeals  *host       // the last host whose lease could not take all of its seals
 	nextExtraLease coflow.Time // when such a host may next be given a lease for them
@@ -204,7 +205,7 @@ func (s *hostShard) buildLease(now coflow.Time, h *host) *wire.Lease {
 		Prompt:      h.polledAt > h.freshAt,
 		ReportGap:   p.ReportGap(),
 		Backoff:     p.backoff,
-		RecordsAge:  h.vouchedAge(now),
+		RecordsFrom: h.records.from,
 		Settings:    p.rules.Settings.On(h.mode),
 		Capacity:    h.portRate(),
 		Revision:    p.revision,

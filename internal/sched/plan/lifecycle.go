@@ -35,7 +35,8 @@ type lifecycle struct {
 	ended     coflow.State // set once the end is durable
 	seal      *coflow.Seal
 	idle      time.Duration // See Admission.
-	began     coflow.Time   // when the first leader admitted the coflow
+	dated     bool          // The coflow has had no ticket before this leader admitted it.
+	inOrder   bool          // Nor has any with a higher ID.
 	inherited bool          // See Admission.
 
 	// settled has the acknowledgements that are in checkpoints, and the hosts that those excuse.
@@ -48,9 +49,7 @@ type lifecycle struct {
 	receivers    receivers
 	retries      retries
 	awaitedHosts []awaitedHost
-	entrances    []coflow.Host // the hosts that the seal names
 	tallies      tallies
-	awaitedExit  *host         // See judgeForgotten.
 	unexcused    []awaitedHost // the hosts that the seal has asked, and that a later leader would have to ask again
 	newExcused   []coflow.Host // the hosts that have left that list since the last checkpoint
 
@@ -68,8 +67,7 @@ func (p *Planner) Seal(now coflow.Time, id coflow.ID, s coflow.Seal) {
 		return
 	}
 	c.seal = &coflow.Seal{Flows: s.Flows, Tunnels: s.Tunnels, AcceptBroken: s.AcceptBroken} // Leases carry this copy, and agents need no hosts.
-	c.entrances = s.Hosts
-	if !c.savedIdleness.Sealed { // Otherwise this leader is only being told of an old seal.
+	if !c.savedIdleness.Sealed {                                                            // Otherwise this leader is only being told of an old seal.
 		c.activeAt = now
 	}
 	c.retries.restrictTo(s.Flows)
@@ -194,6 +192,7 @@ func (p *Planner) keepHouse(now coflow.Time) {
 		c.awaitedHosts = slices.DeleteFunc(c.awaitedHosts, p.hasReported)
 		c.excuseHosts()
 		c.judgeTallies()
+		c.failIfForgotten()
 		c.failIfAbandoned(now)
 	}
 	p.limitMemory()

@@ -3,7 +3,6 @@ package plan
 import (
 	"fmt"
 	"slices"
-	"time"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/net/wire"
@@ -12,14 +11,8 @@ import (
 // A coflow of connections completes only if each agent's tally of them is settled, and none has a loss. Package host
 // explains how tallies are kept. Here the leader merges them, and judges those that a dead agent has left unsettled.
 
-const (
-	// maxTallies bounds the tallies of one coflow, and also the exits' words on them.
-	maxTallies = 1 << 16
-	// longSilence is a gap between two agents of a host in which the first may have taken connections that no leader heard of.
-	longSilence = 2 * time.Second
-	// allCoflows is an age that no coflow reaches.
-	allCoflows = 10 * 365 * 24 * time.Hour
-)
+// maxTallies bounds the tallies of one coflow, and also the exits' words on them.
+const maxTallies = 1 << 16
 
 // tallies holds what is known of one coflow's connections.
 type tallies struct {
@@ -178,70 +171,100 @@ func (c *activeCoflow) judgeTallies() (awaited *knownTally) {
 	return awaited
 }
 
-// judgeForgotten is for a coflow that is about to complete. A host that has lost its disk while no leader heard it may
-// have had connections that are in none of its tallies. Their other ends speak for them. So the coflow fails if another
-// host has forgotten too, and nobody knows of any connection on a host that the job has said may have some.
-// Any host may be such an other end. It returns one that has not reported since the loss, and must be waited for, or nil.
-func (c *activeCoflow) judgeForgotten() (awaited *host) {
+// hasForgotten reports whether a host that the seal has asked may have had a connection of the coflow which is on no record.
+// A program can write to a port, and leave, before any other machine hears of that. So no other host's word can make up for it.
+func (c *activeCoflow) hasForgotten(asked awaitedHost) bool {
 	p := c.shard.planner
-	if !c.failsOnLoss() || !slices.ContainsFunc(p.hostShards[:], func(s *hostShard) bool { return s.forgetting.hides(c) }) {
-		return nil
+	h := p.hosts[asked.host]
+	return c.failsOnLoss() && h != nil && p.hasReported(asked) && !(h.records.cover(c) && h.formerRecords.cover(c))
+}
+
+// failIfForgotten fails the coflow if a host that may have been its entrance has a record that is younger than the coflow.
+func (c *activeCoflow) failIfForgotten() {
+	i := slices.IndexFunc(c.unexcused, c.hasForgotten)
+	if i < 0 {
+		return
 	}
-	var forgetful []coflow.Host
-	for _, h := range p.sortedHosts {
-		if h.forgetting.hides(c) {
-			forgetful = append(forgetful, h.id)
-		}
+	what := c.shard.planner.name(c.unexcused[i].host) + " has lost its record of connections, as after a reboot, so bytes may be lost"
+	if c.unexcused[i].presumed {
+		what += " (a seal that names its hosts depends on no others)"
 	}
-	for _, id := range forgetful {
-		named := slices.Contains(c.entrances, id)
-		// A tally of connections in place does not say which hosts they lead to.
-		known := slices.ContainsFunc(c.tallies.all, func(t *knownTally) bool { return !named || t.Host == id || t.Kernel != 0 })
-		switch {
-		case !named && len(c.entrances) > 0:
-		case len(forgetful) > 1 && !known:
-			c.failForLoss(fmt.Sprintf("%s lost its disk while no leader heard it, so nobody knows what became of its connections", p.name(id)))
-		default:
-			lostAt := p.hosts[id].forgetting.until
-			if i := slices.IndexFunc(p.sortedHosts, func(h *host) bool { return !h.synced || h.freshAt <= lostAt }); i >= 0 {
-				awaited = p.sortedHosts[i]
+	c.failForLoss(what)
+}
+
+// records say how far back a host's ledger goes. No two machines' clocks agree, so only this leader can compare that with
+// the time of an admission. For later leaders it tells the agent an ID, since IDs are given out in order.
+type records struct {
+	begin coflow.Time
+	from  coflow.ID // The ledger is older than this coflow and all with higher IDs. It is 0 if none is known.
+}
+
+func (r records) cover(c *activeCoflow) bool {
+	return r.from != 0 && c.ticket.Coflow >= r.from || c.dated && c.admittedAt >= r.begin
+}
+
+// wholeRecords cover every coflow.
+var wholeRecords = records{from: 1}
+
+// worse returns records that cover only what both do.
+func (r records) worse(other records) records {
+	if r.from == 0 || other.from == 0 {
+		return records{begin: max(r.begin, other.begin)}
+	}
+	return records{max(r.begin, other.begin), max(r.from, other.from)}
+}
+
+func (r *records) coverFrom(id coflow.ID) {
+	if id != 0 && (r.from == 0 || id < r.from) {
+		r.from = id
+	}
+}
+
+// noteRecords takes in what a report says of the host's ledger. A delay makes that seem younger, so the oldest word counts.
+func (s *hostShard) noteRecords(now coflow.Time, h *host, r *wire.Report) {
+	p := s.planner
+	first := h.session == 0
+	if first || r.Incarnation != h.incarnation {
+		h.formerRecords = h.formerRecords.worse(h.records) // A dead agent's report may come late, and must not undo its successor's.
+		h.records = records{begin: coflow.Never}
+	}
+	h.records.begin = min(h.records.begin, now-r.RecordsAge)
+	h.records.coverFrom(r.RecordsFrom)
+	// A blank agent takes no connection until a leader has heard it. So if none can have heard its host, that has had none.
+	isNew := first && r.Blank && (h.joined || p.config.FirstTerm)
+	switch {
+	case isNew || r.RecordsAge == 0:
+		h.records.coverFrom(1)
+	case h.records.begin <= p.startedAt:
+		h.records.coverFrom(p.config.FirstID)
+	}
+	if h.records.from == 0 && !h.awaitsID {
+		h.awaitsID = true
+		s.awaitingID = append(s.awaitingID, h)
+		for _, c := range p.active {
+			if c.inOrder && c.admittedAt >= h.records.begin {
+				h.records.coverFrom(c.ticket.Coflow)
 			}
 		}
 	}
-	return awaited
 }
 
-// A forgetting says until when a host's agents may have had connections that are on no record. The zero value is never.
-type forgetting struct {
-	until      coflow.Time
-	happened   bool
-	beforeTerm bool // This leader has heard none of those agents. For all it knows, there were none in its term.
-}
-
-// hides reports whether the host may have forgotten connections of a coflow.
-func (f forgetting) hides(c *activeCoflow) bool {
-	return f.happened && c.began < f.until && (c.inherited || !f.beforeTerm)
-}
-
-// noteRecords takes in how far back the tallies of a host's new agent go. It comes before the host's heardAt is renewed.
-func (s *hostShard) noteRecords(now coflow.Time, h *host, r *wire.Report) {
-	began := now - r.RecordsAge
-	first := h.session == 0
-	if first && h.joined {
-		h.forgetting = forgetting{until: now - allCoflows, happened: true}
-	} else if r.RecordsAge > 0 && (first || r.Incarnation != h.incarnation && began > h.heardAt+longSilence) {
-		h.forgetting = forgetting{until: began, happened: true, beforeTerm: first}
-		if !s.forgetting.happened || began > s.forgetting.until {
-			s.forgetting = forgetting{until: began, happened: true}
+// dateRecords follows the admission of a coflow, and tells the hosts that lack an ID that their ledgers are older than it.
+// Nothing less shows that this leader was still the one to give out IDs after a ledger began.
+func (p *Planner) dateRecords(now coflow.Time, c *activeCoflow) {
+	c.inOrder = c.dated && c.ticket.Coflow > p.highestID // One that has queued may have been overtaken.
+	p.highestID = max(p.highestID, c.ticket.Coflow)
+	if !c.inOrder {
+		return
+	}
+	for _, s := range p.hostShards {
+		for _, h := range s.awaitingID {
+			h.awaitsID = false
+			h.records.coverFrom(c.ticket.Coflow)
+			if h.inContact {
+				s.scheduleLease(now, h, atOnce)
+			}
 		}
+		s.awaitingID = emptied(s.awaitingID)
 	}
-}
-
-// vouchedAge is the RecordsAge for the host's next lease. A host that has just joined, or whose last agent this leader
-// heard to the end, has forgotten nothing. Its agent must be told so, since a later leader could not know.
-func (h *host) vouchedAge(now coflow.Time) time.Duration {
-	if h.forgetting.happened && h.forgetting.until+longSilence < h.recordsBegin {
-		return now - h.forgetting.until
-	}
-	return 0
 }

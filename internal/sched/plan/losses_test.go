@@ -2,6 +2,7 @@ package plan
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -29,7 +30,8 @@ func (l *term) failOver() *term {
 	next := newTerm(l.t, l.saved)
 	next.incarnations = l.incarnations
 	next.activeCoflow(1).inherited = true
-	next.activeCoflow(1).began = -l.now
+	next.activeCoflow(1).dated = false
+	next.activeCoflow(1).inOrder = false
 	return next
 }
 
@@ -108,61 +110,157 @@ func TestConnectionsInPlaceSurviveTheirAgentButNotTheirKernel(t *testing.T) {
 	}
 }
 
-func TestDisksThatAreLostWhileNoLeaderListens(t *testing.T) {
+const forgotten = "has lost its record of connections"
+
+func TestRecordsThatAreLost(t *testing.T) {
 	for name, c := range map[string]struct {
 		known bool
 		wiped []coflow.Host
+		seal  coflow.Seal
 		want  coflow.State
 	}{
-		"the entrance's, whose exits would know": {false, []coflow.Host{0}, coflow.Complete},
-		"the entrance's and another":             {false, []coflow.Host{0, 1}, coflow.Failed},
-		"both, after its connection has ended":   {true, []coflow.Host{0, 1}, coflow.Complete},
-		"only others":                            {false, []coflow.Host{1, 2}, coflow.Complete},
+		"the entrance's":                       {false, []coflow.Host{0}, ofHost0, coflow.Failed},
+		"the entrance's and another":           {false, []coflow.Host{0, 1}, ofHost0, coflow.Failed},
+		"both, after a connection has ended":   {true, []coflow.Host{0, 1}, ofHost0, coflow.Failed},
+		"only others":                          {false, []coflow.Host{1, 2}, ofHost0, coflow.Complete},
+		"any, if the seal names none":          {true, []coflow.Host{2}, coflow.Seal{Tunnels: true}, coflow.Failed},
+		"all, if the seal accepts broken ones": {true, []coflow.Host{0, 1, 2}, coflow.Seal{Tunnels: true, AcceptBroken: true}, coflow.Complete},
 	} {
-		t.Run(name, func(t *testing.T) {
-			l := newTerm(t, Progress{})
-			if c.known {
-				l.report(0, tallied(coflow.Tally{Opened: 1, Begun: 1, Over: 1}))
-			}
-			l = l.failOver()
-			for _, h := range c.wiped {
-				l.restart(h, wire.Report{RecordsAge: time.Millisecond})
-			}
-			l.Seal(l.now, 1, ofHost0)
-			l.beat(time.Second, 0, 1, 2)
-			l.want(c.want, "")
-		})
+		for _, listening := range []bool{false, true} {
+			t.Run(fmt.Sprint(name, ", leader listens=", listening), func(t *testing.T) {
+				l := newTerm(t, Progress{})
+				if c.known {
+					l.report(0, tallied(coflow.Tally{Opened: 1, Begun: 1, Over: 1}))
+				}
+				l = l.failOver()
+				if listening {
+					l.beat(time.Second, 0, 1, 2)
+				}
+				for _, h := range c.wiped {
+					l.restart(h, wire.Report{RecordsAge: time.Millisecond})
+				}
+				l.Seal(l.now, 1, c.seal)
+				l.beatSince(l.now, time.Second, c.wiped...)
+				l.want(c.want, map[coflow.State]string{coflow.Failed: forgotten}[c.want])
+			})
+		}
 	}
 }
 
-func TestACoflowWhoseEntranceHasLostItsDiskWaitsForALateExit(t *testing.T) {
-	l := newTerm(t, Progress{})
-	l = l.failOver()
-	l.restart(0, wire.Report{RecordsAge: time.Millisecond})
-	l.Seal(l.now, 1, ofHost0)
-	l.beat(3*ackGracePeriod, 0, 2)
-	l.want(coflow.Active, "")
-	l.report(1, wire.Report{Tallies: []wire.CoflowTally{{Coflow: 1, Tally: coflow.Tally{Opened: 1, Begun: 1}, Witness: 1}}})
-	l.beat(2*ackGracePeriod, 0, 1, 2)
-	l.want(coflow.Failed, "died with a tunnel")
+// beatSince is a beat of all hosts, in which some say that their records began at a time.
+func (l *term) beatSince(began coflow.Time, span time.Duration, forgetful ...coflow.Host) {
+	for end := l.now + span; l.now < end; l.pass(50 * time.Millisecond) {
+		for h := range coflow.Host(3) {
+			var r wire.Report
+			if slices.Contains(forgetful, h) {
+				r.RecordsAge = max(l.now-began, 1)
+			}
+			l.report(h, r)
+		}
+	}
 }
 
-func TestALeaderVouchesForAHostThatHasForgottenNothing(t *testing.T) {
-	l := newTerm(t, Progress{})
-	hosts := map[coflow.Host]coflow.Rate{0: wholePort, 1: wholePort}
-	l.Configure(l.now, Cluster{Settings: coflow.DefaultSettings(), Hosts: hosts})
-	hosts[2] = wholePort
-	l.Configure(l.now, Cluster{Settings: coflow.DefaultSettings(), Hosts: hosts})
-	l.report(0, wire.Report{RecordsAge: time.Hour})
-	l.report(1, wire.Report{RecordsAge: time.Hour})
-	l.restart(0, wire.Report{RecordsAge: time.Millisecond})
-	l.report(2, wire.Report{RecordsAge: time.Millisecond})
-	l.pass(2 * longSilence)
-	l.restart(1, wire.Report{RecordsAge: time.Millisecond})
-	for h, want := range []bool{true, false, true} {
-		if age := l.leases[h].RecordsAge; age >= time.Hour != want {
-			t.Errorf("host %d is told that its records are %v old", h, age)
+func TestARecordThatIsOlderThanTheCoflowFailsNothingAndWaitsForNoOtherHost(t *testing.T) {
+	l := newTerm(t, Progress{}).failOver()
+	l.restart(0, wire.Report{RecordsAge: time.Hour, RecordsFrom: 1})
+	l.Seal(l.now, 1, ofHost0)
+	l.beat(2*ackGracePeriod, 0)
+	l.want(coflow.Complete, "")
+}
+
+func TestALostRecordCountsOnlyUntilItsHostHasAnsweredTheSeal(t *testing.T) {
+	for want, lostFirst := range map[coflow.State]bool{coflow.Failed: true, coflow.Complete: false} {
+		l := newTerm(t, Progress{})
+		seal := coflow.Seal{Tunnels: true, Hosts: []coflow.Host{0, 1}}
+		l.report(1, receiving(1, 1))
+		l.Seal(l.now, 1, seal)
+		var forgetful []coflow.Host
+		if lostFirst {
+			forgetful = append(forgetful, 0)
 		}
+		l.beatSince(l.now, 2*housekeepingPeriod, forgetful...)
+		l = l.failOver() // The first leader's ending, if it found one, is lost.
+		l.Seal(l.now, 1, seal)
+		l.beatSince(l.now, 2*ackGracePeriod, 0)
+		l.want(want, "")
+	}
+}
+
+func TestARecordMustBeOlderThanACoflowsProvisionalTicket(t *testing.T) {
+	l := newTerm(t, Progress{})
+	l.End(1, coflow.Unknown)
+	l.beatSince(-time.Second, time.Second, 0)
+	l.Admit(l.now, Admission{Ticket: coflow.Ticket{Coflow: 1, Weight: 1}, Redeemed: true})
+	l.Seal(l.now, 1, ofHost0)
+	l.beatSince(-time.Second, time.Second, 0)
+	l.want(coflow.Failed, forgotten)
+}
+
+func TestALeaderTellsAnAgentWhichCoflowsItsRecordCovers(t *testing.T) {
+	l := newTerm(t, Progress{})
+	l.config.FirstID = 65
+	admit := func(a Admission, id coflow.ID, want ...coflow.ID) {
+		t.Helper()
+		a.Ticket = coflow.Ticket{Coflow: id, Weight: 1}
+		l.Admit(l.now, a)
+		l.pass(2 * Period)
+		if got := []coflow.ID{l.leases[0].RecordsFrom, l.leases[1].RecordsFrom}; !slices.Equal(got, want) {
+			t.Errorf("after coflow %d the agents are told %v, want %v", id, got, want)
+		}
+	}
+	l.Admit(l.now, Admission{Ticket: coflow.Ticket{Coflow: 70, Weight: 1}})
+	l.pass(time.Second)
+	l.report(0, wire.Report{RecordsAge: time.Hour})
+	l.report(1, wire.Report{RecordsAge: time.Millisecond})
+	admit(Admission{}, 69, 65, 0) // It has queued.
+	admit(Admission{Redeemed: true}, 71, 65, 0)
+	admit(Admission{}, 72, 65, 72)
+	admit(Admission{}, 73, 65, 72)
+	l.report(2, wire.Report{RecordsAge: 3 * Period})
+	if told := l.leases[2].RecordsFrom; told != 73 {
+		t.Errorf("an agent that is heard late is told %d", told)
+	}
+}
+
+func TestADeadAgentsLateReportHidesNoLostRecord(t *testing.T) {
+	l := newTerm(t, Progress{})
+	l.pass(time.Second)
+	l.restart(0, wire.Report{RecordsAge: time.Millisecond})
+	l.restart(0, wire.Report{RecordsAge: time.Hour, RecordsFrom: 1})
+	l.Seal(l.now, 1, ofHost0)
+	l.beat(time.Second, 0)
+	l.want(coflow.Failed, forgotten)
+}
+
+func TestALeaderVouchesOnlyForAHostsFirstAgent(t *testing.T) {
+	young := wire.Report{RecordsAge: time.Millisecond}
+	blank := wire.Report{RecordsAge: time.Millisecond, Blank: true}
+	for name, c := range map[string]struct {
+		joined, firstTerm bool
+		agents            []wire.Report
+		want              coflow.State
+	}{
+		"in the cluster's first term":        {false, true, []wire.Report{blank}, coflow.Complete},
+		"or of a host that has just joined":  {true, false, []wire.Report{blank}, coflow.Complete},
+		"not if another may have heard it":   {false, false, []wire.Report{blank}, coflow.Failed},
+		"not if the agent has found a trace": {true, true, []wire.Report{young}, coflow.Failed},
+		"not if it has heard another":        {true, true, []wire.Report{blank, blank}, coflow.Failed},
+	} {
+		t.Run(name, func(t *testing.T) {
+			l := newTerm(t, Progress{})
+			l.config.FirstTerm = c.firstTerm
+			l.hosts[0].joined = c.joined
+			l.beat(time.Second, 1, 2)
+			for _, first := range c.agents {
+				l.restart(0, first)
+			}
+			if told := l.leases[0].RecordsFrom; (told == 1) != (c.want == coflow.Complete) {
+				t.Errorf("the agent is told that its records begin at coflow %d", told)
+			}
+			l.Seal(l.now, 1, ofHost0)
+			l.beatSince(l.now, time.Second, 0)
+			l.want(c.want, "")
+		})
 	}
 }
 
@@ -181,30 +279,21 @@ func TestANewLeaderAwaitsOnlyTheHostsThatHadSomethingOpen(t *testing.T) {
 	}
 }
 
-// The exit is cut off for minutes, either before the leader's term or in it.
+// The exit is cut off, either before the leader's term or in it.
 func TestNoSilenceOfAnExitCompletesACoflowWhoseEntranceHasLostItsDisk(t *testing.T) {
 	for name, heardOnce := range map[string]bool{"never heard": false, "heard once": true} {
-		for _, returns := range []bool{false, true} {
-			t.Run(fmt.Sprint(name, ", returns=", returns), func(t *testing.T) {
-				l := newTerm(t, Progress{}).failOver()
-				if heardOnce {
-					l.beat(ackGracePeriod, 0, 1, 2)
-				}
-				l.beat(2*longSilence, 2)
-				l.restart(0, wire.Report{RecordsAge: time.Millisecond})
-				l.Seal(l.now, 1, ofHost0)
-				l.beat(5*time.Minute, 0, 2)
-				l.want(coflow.Active, "")
-				if !returns {
-					l.beat(6*time.Minute, 0, 2)
-					l.want(coflow.Failed, "host 1 has been silent")
-					return
-				}
-				l.report(1, wire.Report{Tallies: []wire.CoflowTally{{Coflow: 1, Tally: coflow.Tally{Opened: 1, Begun: 1, Incarnation: 99}, Witness: 1}}})
-				l.restart(1, wire.Report{})
-				l.beat(2*ackGracePeriod, 0, 1, 2)
-				l.want(coflow.Failed, "died with a tunnel")
-			})
-		}
+		t.Run(name, func(t *testing.T) {
+			l := newTerm(t, Progress{}).failOver()
+			if heardOnce {
+				l.beat(ackGracePeriod, 0, 1, 2)
+			}
+			l.beat(4*time.Second, 2)
+			l.restart(0, wire.Report{RecordsAge: time.Millisecond})
+			l.Seal(l.now, 1, ofHost0)
+			for began := l.now; l.now < began+2*ackGracePeriod; l.beat(100*time.Millisecond, 2) {
+				l.report(0, wire.Report{RecordsAge: l.now - began + 1})
+			}
+			l.want(coflow.Failed, forgotten)
+		})
 	}
 }

@@ -47,6 +47,7 @@ type Planner struct {
 	closures    closures
 
 	polledAt           coflow.Time // A seal waits for a report that every host has made at or after this time.
+	highestID          coflow.ID   // of all that have been admitted
 	nextHousekeeping   coflow.Time
 	nextRates          coflow.Time
 	housekeepingRounds uint64
@@ -123,7 +124,7 @@ func (p *Planner) configureHosts(now coflow.Time, cluster Cluster) {
 	for id, capacity := range cluster.Hosts {
 		h := p.hosts[id]
 		if h == nil {
-			h = &host{id: id, heardAt: now, joined: joining, due: coflow.Never}
+			h = &host{id: id, heardAt: now, joined: joining, due: coflow.Never, records: wholeRecords, formerRecords: wholeRecords}
 			p.hosts[id] = h
 			p.sortedHosts = append(p.sortedHosts, h)
 		}
@@ -149,11 +150,9 @@ func (p *Planner) Admit(now coflow.Time, a Admission) {
 		statedHosts: a.Hosts,
 		index:       len(p.active),
 		admittedAt:  now,
-		lifecycle:   lifecycle{idle: a.Idle, activeAt: now, began: now, inherited: a.Inherited},
+		lifecycle:   lifecycle{idle: a.Idle, activeAt: now, inherited: a.Inherited, dated: !a.Inherited && !a.Redeemed},
 	}
-	if a.Inherited {
-		c.began = min(now, p.startedAt+a.AdmittedAt-p.config.RegistryTime)
-	}
+	p.dateRecords(now, c)
 	c.restore(now, a.Progress)
 	shard.coflows[id] = c
 	p.active = append(p.active, c)

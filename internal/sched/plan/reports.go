@@ -54,8 +54,8 @@ func (s *hostShard) dispatch(now coflow.Time, r *wire.Report) {
 	if h == nil {
 		return
 	}
+	s.noteRecords(now, h, r)
 	if !h.inContact || r.Incarnation != h.incarnation {
-		s.noteRecords(now, h, r)
 		s.beginSession(now, h, r.Incarnation)
 	}
 	if r.Seq <= h.seq {
@@ -99,7 +99,6 @@ func (s *hostShard) noteReport(now coflow.Time, h *host, r *wire.Report) {
 	h.busy = r.Busy
 	h.draining = r.Draining
 	h.kernel = r.Kernel
-	h.recordsBegin = now - r.RecordsAge
 	h.configured = r.Capacity
 	h.totals = r.Ports
 	if len(r.Shares) > 0 {

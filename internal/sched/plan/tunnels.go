@@ -57,7 +57,7 @@ func (c *activeCoflow) excuseHosts() {
 	before := len(c.newExcused)
 	c.unexcused = slices.DeleteFunc(c.unexcused, func(asked awaitedHost) bool {
 		hc := c.hosts.find(asked.host)
-		done := c.shard.planner.hasReported(asked) && (hc == nil || hc.open() == 0) &&
+		done := c.shard.planner.hasReported(asked) && (hc == nil || hc.open() == 0) && !c.hasForgotten(asked) &&
 			!slices.ContainsFunc(c.awaitedHosts, func(awaited awaitedHost) bool { return awaited.host == asked.host })
 		if done {
 			c.newExcused = append(c.newExcused, asked.host)
@@ -121,10 +121,8 @@ func (p *Planner) finishSealing(now coflow.Time) {
 			c.awaitedHosts = c.awaitedHosts[1:]
 		}
 		if len(c.awaitedHosts) == 0 && c.open == 0 && c.allAcked(now) && c.judgeTallies() == nil {
-			c.awaitedExit = c.judgeForgotten()
-			if c.awaitedExit == nil {
-				c.end(coflow.Complete, "")
-			}
+			c.failIfForgotten()
+			c.end(coflow.Complete, "")
 		}
 		return c.ending != nil
 	})
@@ -161,8 +159,6 @@ func (c *activeCoflow) missingEvidence() string {
 		return fmt.Sprintf("; readers still wait for %d retries", c.retries.running)
 	case unsettled >= 0:
 		return fmt.Sprintf("; a connection on %s has not been seen to end", p.name(c.tallies.all[unsettled].Host))
-	case c.awaitedExit != nil:
-		return fmt.Sprintf("; one of its hosts lost its disk, and %s has been silent, which might know of a connection from there", p.name(c.awaitedExit.id))
 	}
 	return ""
 }

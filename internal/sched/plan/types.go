@@ -9,8 +9,10 @@ import (
 // Config is fixed for a planner's life, which is one leader's term.
 type Config struct {
 	Epoch, Term uint64
-	// RegistryTime is the time of the call of New, on the clock of the registry's commands.
-	RegistryTime coflow.Time
+	// FirstID is the lowest ID that no earlier leader can have given out.
+	FirstID coflow.ID
+	// FirstTerm says that there has been no earlier leader.
+	FirstTerm bool
 	// ClosedUpTo is an ID above which no coflow was cancelled or failed before the term.
 	ClosedUpTo coflow.ID
 	// StateOf asks the registry about a coflow that an agent reports and the planner does not hold.
@@ -52,8 +54,8 @@ type Admission struct {
 	Progress Progress      // what earlier leaders have saved
 	// Inherited says that an earlier leader admitted the coflow, so it may have flows on hosts that this one has not heard.
 	Inherited bool
-	// AdmittedAt is when such a coflow was admitted, on the clock of the registry's commands.
-	AdmittedAt coflow.Time
+	// Redeemed says that the coflow's provisional ticket has been in use for some time.
+	Redeemed bool
 }
 
 // An Ending is the planner's finding that a coflow is over. It takes effect once the registry has committed it.

@@ -1,0 +1,82 @@
+package agent
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/net/wire"
+	"github.com/shufflefair/shufflefair/internal/sys/clock"
+)
+
+// introduce gives a host's agent its first lease.
+func (b *testbed) introduce(host int) {
+	a := b.agents[host]
+	a.lock()
+	defer a.stepAndUnlock()
+	a.core.Lease(a.now, &wire.Lease{
+		Host: a.Host(), Incarnation: a.incarnation, Fence: wire.Fence{Term: 1, Seq: 1}, Answers: a.now,
+		Settings: coflow.DefaultSettings(), Capacity: coflow.Mbps,
+	})
+}
+
+func TestWhichLedgersAnAgentTrusts(t *testing.T) {
+	type finding struct{ whole, blank, tally bool }
+	loseDisk := func(a *Agent) error { return os.RemoveAll(a.node.Paths.Data) }
+	reboot := func(a *Agent) error { return os.Remove(a.ledger.path) }
+	for name, c := range map[string]struct {
+		mishap func(*Agent) error
+		want   finding
+	}{
+		"a restart":     {func(*Agent) error { return nil }, finding{whole: true, tally: true}},
+		"an empty disk": {loseDisk, finding{whole: true, tally: true}},
+		"a reboot":      {reboot, finding{}},
+		"both":          {func(a *Agent) error { return errors.Join(loseDisk(a), reboot(a)) }, finding{blank: true}},
+		"an upgrade": {func(a *Agent) error {
+			file := must(os.ReadFile(a.ledger.path))
+			return errors.Join(reboot(a), os.WriteFile(filepath.Join(a.node.Paths.Data, ledgerName), file, 0o600))
+		}, finding{tally: true}},
+		"an agent elsewhere in between": {func(a *Agent) error {
+			a.ledger.identity = "another"
+			a.persistState(must(a.loadState()))
+			return nil
+		}, finding{tally: true}},
+		"a failed write": {func(a *Agent) error {
+			a.ledger.markIncomplete()
+			return nil
+		}, finding{tally: true}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			b := newTestbed(t, 1)
+			b.introduce(0)
+			first := b.agents[0]
+			first.BeginConnection(must(first.Hold(b.ticket)))
+			first.Close()
+			stopped := clock.Now()
+			b.expect(c.mishap(first), nil)
+			for range 2 { // What one agent doubts, the next must doubt too.
+				b.restart(0)
+				a := b.agents[0]
+				a.mu.Lock()
+				got := finding{a.core.RecordsBegin() < stopped, a.core.IsBlank(), len(a.core.AllTallies()) > 0}
+				a.mu.Unlock()
+				if got != c.want {
+					t.Errorf("got %+v, want %+v", got, c.want)
+				}
+			}
+		})
+	}
+}
+
+func TestABlankAgentTakesConnectionsOnlyForStandingCoflows(t *testing.T) {
+	t.Parallel()
+	b := newTestbed(t, 1)
+	b.restart(0)
+	must(b.agents[0].Hold(b.trust.Ticket(coflow.StandingTicket(0, 1))))
+	_, err := b.agents[0].Hold(b.ticket)
+	b.expect(err, ErrUnheard)
+	b.introduce(0)
+	must(b.agents[0].Hold(b.ticket))
+}

@@ -1,0 +1,7 @@
+//go:build !linux
+
+package agent
+
+func isInMemory(string) bool { return false }
+
+func bootID() string { return "" }
