@@ -41,8 +41,8 @@ func (r *Report) walk(f *fields) {
 	integer(f, 20, &r.RecordsFrom)
 	integer(f, 24, &r.Busy)
 	boolean(f, 25, &r.Draining)
-	boolean(f, 50, &r.Prompt)
 	list(f, 40, &r.Behind, func(t *coflow.Tenant, f *fields) { integer(f, 1, t) })
+	boolean(f, 50, &r.Prompt)
 }
 
 func (t *CoflowTally) walk(f *fields) {
