@@ -20,6 +20,7 @@ type Report struct {
 	Busy        uint32      // how many coflows have a flow open here, standing ones too
 	Draining    bool        // the agent has heard that its host is drained, and refuses new flows
 	Prompt      bool        // flows wait for a lease that answers this report
+	MoreAcks    bool        // some acknowledgements have had to wait for a later report
 
 	// Behind lists the tenants whose programs had given orders before that lease came, which the agent has yet to read.
 	Behind []coflow.Tenant
@@ -147,6 +148,7 @@ type Lease struct {
 	Prompt      bool          // the leader waits for a report that was made after this lease came
 	ReportGap   time.Duration // the least time between reports of changes; it also lengthens the heartbeat
 	Backoff     time.Duration // the least time between any two reports, while the leader is overloaded
+	AckRate     uint32        // how many acknowledgements of each tenant the host may report in a second, or 0 for any number
 	RecordsFrom coflow.ID     // what the agent may report from now on, or 0
 
 	Settings coflow.Settings

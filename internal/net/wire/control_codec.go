@@ -43,6 +43,7 @@ func (r *Report) walk(f *fields) {
 	boolean(f, 25, &r.Draining)
 	list(f, 40, &r.Behind, func(t *coflow.Tenant, f *fields) { integer(f, 1, t) })
 	boolean(f, 50, &r.Prompt)
+	boolean(f, 51, &r.MoreAcks)
 }
 
 func (t *CoflowTally) walk(f *fields) {
@@ -196,6 +197,7 @@ func (l *Lease) walk(f *fields) {
 	list(f, 50, &l.Closed, (*Closed).walk)
 	integer(f, 51, &l.ClosedUpTo)
 	integer(f, 52, &l.WallClock)
+	integer(f, 53, &l.AckRate)
 }
 
 func walkSettings(s *coflow.Settings, f *fields) {

@@ -20,12 +20,14 @@ type acknowledger struct {
 	allFinished int
 	ackVersion  uint64        // grows whenever SaveAcks or AllMarks has more to save
 	withNewAcks []*hostCoflow // those that have entries for TakeNewAcks
+	ackPace     ackPace
 	formerRetries
 }
 
 // An ackLog is a coflow's acknowledgements. There may be millions, so each is five varints and is never queued elsewhere.
 type ackLog struct {
 	coflow        coflow.ID
+	tenant        coflow.Tenant
 	bytes         []byte
 	reported, due int // offsets in bytes; the entries between them are for the next report
 	taken         int // the offset up to which TakeNewAcks has returned it
@@ -81,6 +83,8 @@ func (h *Host) logAck(now coflow.Time, c *hostCoflow, ack loggedAck) {
 		h.supersedeMark(c, ack.Acked)
 	}
 	h.countAcks(c, 1)
+	c.acks.received.tenant = c.ticket.Tenant
+	c.acks.sent.tenant = c.ticket.Tenant
 	h.ackVersion++
 	if !c.acks.hasNew() {
 		h.withNewAcks = append(h.withNewAcks, c)
@@ -160,12 +164,13 @@ func (h *Host) takeAcks(now coflow.Time) (acks []wire.Acked) {
 		}
 	}
 	left := len(h.unreported)
+	h.ackPace.begin(now, h.unreported)
 	h.unreported = slices.DeleteFunc(h.unreported, func(l *ackLog) bool {
-		for part := (maxAcks - len(acks)) / left; part > 0 && l.reported < l.due; part-- {
+		h.ackPace.take(l, (maxAcks-len(acks))/left, func() {
 			if ack := l.next(); ack.Stage != givenUp {
 				acks = append(acks, ack.Acked)
 			}
-		}
+		})
 		left--
 		return l.reported == l.due
 	})

@@ -3,8 +3,10 @@ package host
 import (
 	"errors"
 	"testing"
+	"time"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/net/wire"
 )
 
 // X53. A tenant has hoarded the tickets of ended coflows, and no leader says that they have ended.
@@ -42,5 +44,37 @@ func TestATenantsDeliveriesDisplaceNoOtherTenants(t *testing.T) {
 	}
 	if _, known := a.oldDeliveries.find(first); !known || len(a.oldDeliveries.byKey) > room {
 		t.Errorf("of %d deliveries that are remembered, the other tenant's is one: %v", len(a.oldDeliveries.byKey), known)
+	}
+}
+
+// X55. Another tenant's acknowledgement, in the middle of the flood, must not wait.
+func TestAFloodOfAcknowledgementsKeepsToTheLeadersRate(t *testing.T) {
+	s := newTestNet(t, 1)
+	a := s.hosts[0]
+	reported := func(id coflow.ID) (acks int) {
+		for _, r := range a.reports {
+			for _, ack := range r.Acks {
+				if ack.Coflow == id {
+					acks++
+				}
+			}
+		}
+		return acks
+	}
+	a.lease(func(l *wire.Lease) { l.AckRate = 500 })
+	const flood = 50_000
+	for flow := range coflow.FlowID(flood) {
+		a.Reconfirm(s.now, coflow.Ticket{Coflow: 8, Tenant: 1, Weight: 1}, coflow.FlowKey{Coflow: 8, Flow: flow}, 0, 0)
+	}
+	s.run(time.Second)
+	a.Reconfirm(s.now, ticket, first, 0, 0)
+	s.run(reportGap + ms)
+	if his, hers := reported(8), reported(7); his < minAckBurst || his > minAckBurst+520 || hers != 1 || !a.reports[len(a.reports)-1].MoreAcks {
+		t.Fatalf("the leader was sent %d of the flood, and %d of the other tenant's", his, hers)
+	}
+	a.lease(func(l *wire.Lease) { l.AckRate = 1_000_000 })
+	s.run(5 * reportGap)
+	if his := reported(8); his != flood || a.reports[len(a.reports)-1].MoreAcks {
+		t.Errorf("at a higher rate the leader was sent %d", his)
 	}
 }

@@ -54,6 +54,7 @@ func (h *Host) Lease(now coflow.Time, l *wire.Lease) {
 	}
 	h.fence = l.Fence
 	h.pace.Hear(l)
+	h.ackPace.rate = float64(l.AckRate)
 	if !l.Resync && !h.full {
 		h.answeredAt = l.Answers
 	}

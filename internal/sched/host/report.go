@@ -173,6 +173,7 @@ func (h *Host) report(now coflow.Time) {
 	h.changed = h.changed[:0]
 	h.full = false
 	r.Acks = h.takeAcks(now)
+	r.MoreAcks = h.ackPace.throttled
 	if len(h.unreported) > 0 || moreMarks || len(h.queuedTallies) > 0 {
 		h.holdUntil = max(now+reportGap, h.pace.Urgent(now))
 		h.reportBy(now)

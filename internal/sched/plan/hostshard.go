@@ -33,6 +33,7 @@ type host struct {
 	synced    bool // No report has been missed since a full one.
 	floor     bool
 	draining  bool
+	moreAcks  bool // as in its last report
 	busy      uint32
 
 	id            coflow.Host
@@ -50,12 +51,13 @@ type host struct {
 	joined        bool // The host was added during this term.
 
 	// These describe the last lease.
-	leasedAt  coflow.Time
-	begins    coflow.Time // on the agent's clock
-	revision  uint64      // of the setup
-	moreSeals bool        // The lease could not take all of the host's seals.
-	leases    uint64      // its number
-	closures  uint64      // the version of the closures that the host has been told
+	leasedAt    coflow.Time
+	begins      coflow.Time // on the agent's clock
+	revision    uint64      // of the setup
+	moreSeals   bool        // The lease could not take all of the host's seals.
+	leases      uint64      // its number
+	closures    uint64      // the version of the closures that the host has been told
+	hadMoreAcks bool        // The lease had the rate for a host with more acknowledgements.
 
 	// The clocks do not agree, so leases date the reports: one that names markerLease was made after markerAt, when that
 	// lease left. The newest report is known to have been made after freshAt.
@@ -95,11 +97,12 @@ type update struct {
 // A hostShard takes the reports of a share of the hosts, and builds their leases. In its turn it writes only to itself
 // and to those hosts.
 type hostShard struct {
-	planner    *Planner
-	reports    []*wire.Report // to be dispatched in its next turn
-	batches    [shards]batch  // by coflow shard
-	lostHosts  bool           // A session has ended since the last sweep.
-	awaitingID []*host        // See dateRecords.
+	planner      *Planner
+	reports      []*wire.Report // to be dispatched in its next turn
+	batches      [shards]batch  // by coflow shard
+	lostHosts    bool           // A session has ended since the last sweep.
+	withMoreAcks int            // how many of its hosts have moreAcks
+	awaitingID   []*host        // See dateRecords.
 
 	withMoreSeals  *host       // the last host whose lease could not take all of its seals
 	nextExtraLease coflow.Time // when such a host may next be given a lease for them
@@ -205,6 +208,7 @@ func (s *hostShard) buildLease(now coflow.Time, h *host) *wire.Lease {
 		Prompt:      h.polledAt > h.freshAt,
 		ReportGap:   p.ReportGap(),
 		Backoff:     p.backoff,
+		AckRate:     p.ackRate(h),
 		RecordsFrom: h.records.from,
 		Settings:    p.rules.Settings.On(h.mode),
 		Capacity:    h.portRate(),
@@ -219,6 +223,7 @@ func (s *hostShard) buildLease(now coflow.Time, h *host) *wire.Lease {
 	h.begins = l.Begins()
 	h.revision = l.Revision
 	h.closures = p.closures.version
+	h.hadMoreAcks = h.moreAcks
 	h.ended = h.ended[:0]
 	h.moreSeals = len(h.sealed) > 0
 	if h.moreSeals && now-h.freshAt < longestLeaseQueue {

@@ -97,7 +97,7 @@ func (p *Planner) needsAnswer(h *host, r *wire.Report) bool {
 	switch {
 	case r.Full || r.Floor || r.Prompt || !h.synced || p.rules.IsCentral():
 		return true
-	case h.revision != p.revision || h.moreSeals:
+	case h.revision != p.revision || h.moreSeals || h.moreAcks && !h.hadMoreAcks:
 		return true
 	case max(h.polledAt, p.polledAt) > h.freshAt:
 		return true
@@ -105,6 +105,32 @@ func (p *Planner) needsAnswer(h *host, r *wire.Report) bool {
 	// A lease may have been lost without a trace. Then the one that the agent holds is older than the last that was sent.
 	lost := r.Lease != p.fence(h.leases) && h.heardAt-h.leasedAt >= lostAfter
 	return lost || r.SentAt-h.begins >= p.renewAfter()
+}
+
+// acksPerSecond is how many acknowledgements of one tenant the leader reads. At the peak of 2,000 hosts,
+// all tenants together make a twentieth of that.
+const acksPerSecond = 1_000_000
+
+// ackRate divides acksPerSecond among all hosts. Those that have more than their part divide as much again.
+func (p *Planner) ackRate(h *host) uint32 {
+	hosts := len(p.sortedHosts)
+	if h.moreAcks {
+		hosts = 0
+		for _, s := range p.hostShards {
+			hosts += s.withMoreAcks
+		}
+	}
+	return uint32(acksPerSecond / max(hosts, 1))
+}
+
+func (s *hostShard) setMoreAcks(h *host, more bool) {
+	if h.moreAcks {
+		s.withMoreAcks--
+	}
+	h.moreAcks = more
+	if more {
+		s.withMoreAcks++
+	}
 }
 
 // renewAfter is the age from which a lease is renewed at its host's next report. With the longest heartbeats the age is

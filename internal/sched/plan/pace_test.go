@@ -169,3 +169,18 @@ func TestAChangeOfTheSetupOrALostLeaseIsToldAtTheNextReport(t *testing.T) {
 		}
 	}
 }
+
+// X55
+func TestHostsWithManyAcknowledgementsShareTheLeadersRate(t *testing.T) {
+	l := newTerm(t, Progress{})
+	for _, step := range []struct {
+		host   coflow.Host
+		more   bool
+		shares uint32
+	}{{0, false, 3}, {1, false, 3}, {0, true, 1}, {1, true, 2}} {
+		l.report(step.host, wire.Report{SentAt: 1, MoreAcks: step.more}) // No lease is due for renewal.
+		if got := l.leases[step.host].AckRate; got != acksPerSecond/step.shares {
+			t.Errorf("%+v gives the rate %d", step, got)
+		}
+	}
+}

@@ -96,6 +96,7 @@ func (s *hostShard) noteReport(now coflow.Time, h *host, r *wire.Report) {
 	h.answers = r.SentAt
 	h.heardAt = now
 	h.floor = r.Floor
+	s.setMoreAcks(h, r.MoreAcks)
 	h.busy = r.Busy
 	h.draining = r.Draining
 	h.kernel = r.Kernel
@@ -322,6 +323,7 @@ func (s *hostShard) beginSession(now coflow.Time, h *host, incarnation uint64) {
 func (s *hostShard) endSession(h *host) {
 	s.lostHosts = s.lostHosts || h.inContact
 	h.session++
+	s.setMoreAcks(h, false)
 	h.inContact = false
 	h.terms = nil
 	h.sealed = nil
