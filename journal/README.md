@@ -110,6 +110,7 @@ Each entry says how one bug showed, what caused it, how it was fixed and which t
 - [An agent with no capability opened no tunnel (T46)](an-unprivileged-agent-opened-no-tunnel.md)
 - [A stopping agent dropped its pools' moves (T42)](a-stopping-agent-dropped-moves.md)
 - [A move died with its agent, and an idle port failed its coflow (T21, A20)](a-move-died-with-its-agent.md)
+- [A cancelled coflow failed the one before it (A40)](a-cancelled-coflow-failed-the-one-before.md)
 - [A seal overtook a move that had waited for long (T43)](a-seal-overtook-a-move-that-waited.md)
 - [A writer that reset its connection was taken for a stranger (T44, T47)](a-reset-writer-was-taken-for-a-stranger.md)
 - [A failover forgot that a host had answered a seal (N10)](a-failover-forgot-a-hosts-last-word.md)

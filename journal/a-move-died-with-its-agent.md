@@ -26,6 +26,6 @@ If the survivor dies too, as in a container whose first process was the agent, n
 
 **Cost.** One more process on a host with tunnels, of about 20 MB, most of them shared. A port takes a second file, and a connection two messages to the survivor. A batch of orders with a move waits for one append to the ledger before the next is read.
 After a kill, an agent's start waits some milliseconds for the survivor, and 3 s for one that is stuck.
-A crash that takes the survivor along while any pool is open fails every older coflow whose seal names the host, or no host, and does not accept broken connections. So does a crash while a pool has an unread line that is no order.
+A crash that takes the survivor along while any pool is open fails every older coflow whose seal names the host, or no host, and does not accept broken connections. So does a crash while a pool's first unread line is no order, or while the unread moves have over 16,384 tickets. A hostile user can lay those in wait, but cannot cause the crash.
 
 **Tests.** In `internal/agent/tunnel`: `TestAMoveThatDiesWithItsAgentMakesNoCompleteCoflow`, `TestAMoveThatItsAgentNeverReadMakesNoCompleteCoflow`, `TestAnAgentThatIsKilledWithAnUnusedPortFailsNoCoflow`, and those of `survivor_linux_test.go`.

@@ -69,6 +69,9 @@ type survivorProcess struct {
 
 // inherit takes over the findings of the last agent's survivor. It follows restoreLedger, and precedes the first report.
 func (a *Agent) inherit() {
+	if !a.ledger.inMemory { // No agent trusts its predecessor's records then.
+		return
+	}
 	file, hadPools, found := openFindings(a.ledger.path + findingsSuffix)
 	a.survivor.findings = file
 	now := clock.Now()
@@ -246,6 +249,9 @@ func (a *Agent) WatchPool(orders syscall.RawConn) (closed func(), err error) {
 
 // AwaitLedger returns once the next agent would know of every connection that has begun.
 func (a *Agent) AwaitLedger() {
+	if !a.ledger.inMemory {
+		return
+	}
 	a.mu.Lock()
 	written := a.ledger.next
 	a.mu.Unlock()

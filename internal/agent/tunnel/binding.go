@@ -23,8 +23,9 @@ type pooled struct {
 	slot    *slot
 	orders  *orderReader // nil at the exit
 	relayed uint64       // how many of the program's bytes have been read; one binding at a time adds to it
-	// abandoned says why the socket was reset before the bindings were over. Only an entrance does that.
-	abandoned atomic.Pointer[Error]
+
+	abandoned atomic.Pointer[abandonment] // See fail.
+	onAbandon chan struct{}               // closed once an abandoned socket has been reset; nil at the exit
 
 	// The service's lock guards these.
 	socket  *socket  // set before the first binding is carried
@@ -32,6 +33,12 @@ type pooled struct {
 	open    int      // how many bindings are not over
 	closing error    // why the connection is to be reset once they are
 	alone   bool     // The exit has gone, so the connection is not worth parking.
+}
+
+// An abandonment is the reset of a socket whose bindings are not all over.
+type abandonment struct {
+	why     error
+	written uint64 // by the program, until then
 }
 
 // A binding is the time that a pooled connection spends in one coflow, with a flow each way. It carries its program's
@@ -49,7 +56,7 @@ type binding struct {
 	read    chan struct{} // it has read its last byte from the socket
 	written chan struct{} // it has written its last byte to the socket
 	taken   chan struct{} // the program has read that byte
-	over    chan struct{} // At the entrance, it has ended, and so have all before it.
+	over    chan struct{} // it has ended, and so have all before it
 
 	mayRead, mayWrite, mayWatch, mayBreak <-chan struct{} // the same of the previous binding; nil for the first
 }
@@ -84,7 +91,7 @@ func (c *pooled) endBinding(l *binding, offset *uint64) bool {
 	if offset != nil {
 		until = *offset
 	} else if socket != nil {
-		until = socket.writtenSoFar()
+		until = c.writtenSoFar()
 	}
 	mu.Lock()
 	defer mu.Unlock()
@@ -110,17 +117,65 @@ func (c *pooled) carryBinding(l *binding, incoming func() (*stream.Reader, error
 	return cmp.Or(sent, received)
 }
 
-// breakOn breaks the connection for a binding's error. An abandoned one first lets the earlier bindings finish.
+// breakOn is fail for an error that breaks the connection, and passes the error on.
 func (c *pooled) breakOn(l *binding, err error) error {
-	if why := c.abandoned.Load(); why != nil && err != nil {
-		c.await(l.mayBreak)
-		err = why
+	if a := c.abandoned.Load(); a != nil && err != nil {
+		err = a.why
 	}
-	return breakOn(err, c.cancel)
+	return breakOn(err, c.breaker(l))
 }
 
-// finishBinding parks the connection if no other binding is open, or else resets it if it was closing.
-func (c *pooled) finishBinding() {
+func (c *pooled) breaker(l *binding) context.CancelCauseFunc {
+	return func(why error) { c.fail(l, why) }
+}
+
+// fail breaks the connection for the sake of one binding, and does not block. The socket is reset at once. But an earlier
+// binding needs no socket if its program is done with it, so those may first finish, as their coflows may have lost nothing.
+func (c *pooled) fail(l *binding, why error) {
+	// A connection is stale if its exit has gone. What the owner must then be told depends on how the earlier bindings end.
+	stale := withCode(why).Code == Stale && c.abandoned.Load() == nil
+	if isClosed(l.mayBreak) || stale || c.ctx.Err() != nil {
+		c.cancel(why)
+		return
+	}
+	first := c.abandoned.Load() == nil && c.abandoned.CompareAndSwap(nil, &abandonment{why, c.socket.writtenSoFar()})
+	go func() {
+		if first {
+			c.socket.noteTaken()
+			c.closeAfterBindings(why)
+			c.socket.conn.Close()
+			if c.onAbandon != nil {
+				close(c.onAbandon)
+			}
+		}
+		c.await(l.mayBreak)
+		c.cancel(why)
+	}()
+}
+
+// isClosed is true of a nil channel too.
+func isClosed(turn <-chan struct{}) bool {
+	select {
+	case <-turn:
+		return true
+	default:
+		return turn == nil
+	}
+}
+
+// writtenSoFar is the socket's, also after that has been abandoned.
+func (c *pooled) writtenSoFar() uint64 {
+	n := c.socket.writtenSoFar()
+	if a := c.abandoned.Load(); a != nil {
+		return a.written
+	}
+	return n
+}
+
+// finishBinding waits for the earlier bindings. It then parks the connection if no other is open, or resets it if it was closing.
+func (c *pooled) finishBinding(l *binding) {
+	c.await(l.mayBreak)
+	close(l.over)
 	c.slot.service.mu.Lock()
 	defer c.slot.service.mu.Unlock()
 	c.open--
@@ -208,7 +263,7 @@ func (c *pooled) nextStretch(l *binding) (uint64, error) {
 		return 0, err
 	}
 	if l.until == askLater {
-		l.until = c.socket.writtenSoFar()
+		l.until = c.writtenSoFar()
 	}
 	return l.until - min(c.relayed, l.until), nil
 }

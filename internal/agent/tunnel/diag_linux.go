@@ -123,7 +123,10 @@ func (s *socket) readSoFar() (uint64, error) {
 		// The program has closed with nothing unread, or no remnant would be left. Later bytes get a reset, and no ACK.
 		written := s.written.Load()
 		own, err := stateOf(s.conn)
-		return written - min(own.unacked, written), err
+		if err != nil {
+			return 0, err
+		}
+		return written - min(own.unacked, written), nil
 	case first.info == nil:
 		return 0, nil
 	}

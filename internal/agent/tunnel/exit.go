@@ -110,7 +110,7 @@ func (s *Service) keep(k *pooledExit, key coflow.FlowKey, h header, witnessed fu
 		return err
 	}
 	witnessed(k.carryBinding(first, func() (*stream.Reader, error) { return in, nil }, back) == nil)
-	k.finishBinding()
+	k.finishBinding(first)
 	s.mu.Lock()
 	delete(s.exits, key)
 	s.mu.Unlock()
@@ -139,8 +139,8 @@ func (s *Service) followLocked(key coflow.FlowKey, from string, h header) func()
 	wasParked := k.slot.parking != nil
 	l := k.nextBindingLocked()
 	return func() (err error) {
-		defer k.finishBinding()
-		defer func() { breakOn(err, k.cancel) }()
+		defer k.finishBinding(l)
+		defer func() { k.breakOn(l, err) }()
 		if wasParked && k.socket.hungUp() {
 			return errGone
 		}
@@ -149,7 +149,7 @@ func (s *Service) followLocked(key coflow.FlowKey, from string, h header) func()
 			return err
 		}
 		witnessed := s.agent.Witness(ticket, from, h.tally)
-		in, back, err := s.answer(k.ctx, k.cancel, key, from, h)
+		in, back, err := s.answer(k.ctx, k.breaker(l), key, from, h)
 		if err != nil {
 			witnessed(false)
 			return cmp.Or(context.Cause(k.ctx), err)

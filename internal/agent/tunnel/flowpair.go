@@ -65,11 +65,6 @@ func (p *flowPair) answered(reverseID coflow.FlowID, from string) bool {
 	return p.reverseID == reverseID
 }
 
-// unanswered is the error of an exit that has been silent for too long.
-type unanswered struct{ error }
-
-func (u unanswered) Unwrap() error { return u.error }
-
 // awaitAnswer returns the reverse flow.
 func (p *flowPair) awaitAnswer(patience time.Duration) (*stream.Reader, error) {
 	select {
@@ -77,7 +72,7 @@ func (p *flowPair) awaitAnswer(patience time.Duration) (*stream.Reader, error) {
 	case <-p.ctx.Done():
 		return nil, context.Cause(p.ctx)
 	case <-time.After(patience):
-		return nil, unanswered{&Error{PeerUnreachable, "the agent of " + p.to + " does not answer"}}
+		return nil, &Error{PeerUnreachable, "the agent of " + p.to + " does not answer"}
 	}
 	in, err := p.service.session.Receive(p.ctx, stream.Flow{Ticket: p.ticket, ID: p.reverseID}, true)
 	if err != nil {

@@ -12,9 +12,7 @@ import (
 
 func TestTheEndOfAConnectionsNextCoflowSparesOneWhoseBytesWereRead(t *testing.T) {
 	testenv.Long(t)
-	if testenv.ExpectedToFail(t, testenv.Bug{ID: "A40", Symptom: "although all its bytes had been read", Sometimes: true, Parallel: true}) {
-		return
-	}
+	t.Parallel()
 	b := newPoolbed(t, 0)
 	for id := range uint64(3) {
 		first, next := b.register(), b.register()
@@ -30,5 +28,25 @@ func TestTheEndOfAConnectionsNextCoflowSparesOneWhoseBytesWereRead(t *testing.T)
 			t.Fatalf("the first coflow is %v (%v), although all its bytes had been read", cf.State, err)
 		}
 		must(b.pool.Next()) // The connection has broken.
+	}
+}
+
+func TestTheEndOfAConnectionsNextCoflowHidesNoUnreadByte(t *testing.T) {
+	t.Parallel()
+	b := newPoolbed(t, 0)
+	for i := range uint64(2) {
+		b.coflow = b.register()
+		next := b.register()
+		near, far := b.dial(i+1, b.coflow)
+		ends := [2]io.ReadWriter{near, far}
+		must(ends[i].Write([]byte("ab")))
+		must(io.ReadFull(ends[1-i], make([]byte, 1)))
+		b.order(tunnel.OpMove, i+1, next)
+		time.Sleep(500 * time.Millisecond) // Both agents take the move up.
+		must(b.job.Cancel(b.ctx, next.ID, "enough"))
+		must(b.pool.Next()) // The connection has broken.
+		b.expectLoss()
+		b.expectReset("the client", near)
+		b.expectReset("the target", far)
 	}
 }

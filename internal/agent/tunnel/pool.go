@@ -88,10 +88,9 @@ type pool struct {
 // A pooledEntrance is a pooled connection at its entrance.
 type pooledEntrance struct {
 	pooled
-	to        string         // the target's host, by the cluster's name for it
-	carrying  sync.WaitGroup // its bindings
-	onAbandon chan struct{}  // closed once abandoned is set and the socket is reset
-	inGrace   bool           // close has set its timer
+	to       string         // the target's host, by the cluster's name for it
+	carrying sync.WaitGroup // its bindings
+	inGrace  bool           // close has set its timer
 
 	// A binding opens its flow only once the one before has been answered, so that the exit gets them in order.
 	lastAnswer       <-chan struct{} // closed when the newest binding has been answered, or has failed
@@ -303,7 +302,7 @@ func (p *pool) open(o Order) error {
 			return &Error{AgentFull, "the agent cannot record the pool: " + err.Error()}
 		}
 	}
-	m := &pooledEntrance{pooled: pooled{orders: p.orders}, onAbandon: make(chan struct{})}
+	m := &pooledEntrance{pooled: pooled{orders: p.orders, onAbandon: make(chan struct{})}}
 	m.slot, err = p.reserve(ticket.Tenant, entering)
 	if err != nil {
 		return err
@@ -322,13 +321,13 @@ func (p *pool) open(o Order) error {
 		p.tenants = append(p.tenants, ticket.Tenant)
 	}
 	p.limiterSlot.Release()
-	p.startBindingLocked(m, ticket, counted, nil, func() (*flowPair, answer, error) { return p.dial(m, o, counted) })
+	p.startBindingLocked(m, ticket, counted, nil, func(l *binding) (*flowPair, answer, error) { return p.dial(m, l, o, counted) })
 	p.serving.Go(func() {
 		defer owed.Release()
 		select {
 		case <-m.onAbandon:
 			p.dismiss(o.ID)
-			p.notify(Event{Kind: Broken, ID: o.ID, Error: *withCode(p.count(m.abandoned.Load()))})
+			p.notify(Event{Kind: Broken, ID: o.ID, Error: *withCode(p.count(m.abandoned.Load().why))})
 			p.awaitEnd(m)
 			p.forget(m)
 		case <-m.ctx.Done():
@@ -369,7 +368,7 @@ func (p *pool) move(m *pooledEntrance, o Order) error {
 	}
 	p.mu.Lock()
 	if err = cmp.Or(err, context.Cause(m.ctx)); err == nil {
-		p.startBindingLocked(m, ticket, counted, waiting, func() (*flowPair, answer, error) { return p.follow(m, o, counted) })
+		p.startBindingLocked(m, ticket, counted, waiting, func(l *binding) (*flowPair, answer, error) { return p.follow(m, l, o, counted) })
 	}
 	p.mu.Unlock()
 	if err != nil {
@@ -400,23 +399,21 @@ type answer func() (*stream.Reader, error)
 
 // startBindingLocked takes over a hold on the ticket's coflow, and carries a binding whose forward flow open will open.
 func (p *pool) startBindingLocked(
-	m *pooledEntrance, ticket coflow.Ticket, counted *agent.Connection, waiting *budget.Claim, open func() (*flowPair, answer, error),
+	m *pooledEntrance, ticket coflow.Ticket, counted *agent.Connection, waiting *budget.Claim, open func(*binding) (*flowPair, answer, error),
 ) {
 	l := m.nextBindingLocked()
 	mayOpen, answered := m.lastAnswer, make(chan struct{})
 	m.lastAnswer = answered
 	m.carrying.Go(func() {
 		defer waiting.Release()
-		defer m.finishBinding()
-		defer close(l.over)
-		defer m.await(l.mayBreak)
+		defer m.finishBinding(l)
 		defer p.agent.Release(ticket.Coflow)
 		if mayOpen != nil {
 			<-mayOpen
 		}
-		pair, back, err := open()
+		pair, back, err := open(l)
 		if err != nil {
-			m.cancel(err)
+			m.fail(l, err)
 			if m.socket == nil { // No program has connected, so nothing is lost.
 				counted.ClosePort()
 			}
@@ -430,9 +427,6 @@ func (p *pool) startBindingLocked(
 		err = m.carryBinding(l, func() (_ *stream.Reader, err error) {
 			defer close(answered)
 			in, err = back()
-			if errors.As(err, new(unanswered)) {
-				m.abandon(withCode(err))
-			}
 			if m.breakOn(l, err) == nil {
 				p.noteAnswer(m, pair.key)
 			}
@@ -455,7 +449,7 @@ func (p *pool) noteAnswer(m *pooledEntrance, key coflow.FlowKey) {
 }
 
 // dial opens a connection's first binding, and waits for its program to connect.
-func (p *pool) dial(m *pooledEntrance, o Order, counted *agent.Connection) (_ *flowPair, _ answer, err error) {
+func (p *pool) dial(m *pooledEntrance, l *binding, o Order, counted *agent.Connection) (_ *flowPair, _ answer, err error) {
 	m.to, err = p.names.resolve(m.ctx, o.Host, p.agent.Hosts())
 	if err != nil {
 		return nil, nil, err
@@ -467,7 +461,7 @@ func (p *pool) dial(m *pooledEntrance, o Order, counted *agent.Connection) (_ *f
 	p.pooledEntrances[m.to][m] = true
 	p.mu.Unlock()
 
-	pair, err := p.openFlow(m, header{verb: keep, port: o.Port, ticket: o.Ticket, tally: counted.Tally()})
+	pair, err := p.openFlow(m, l, header{verb: keep, port: o.Port, ticket: o.Ticket, tally: counted.Tally()})
 	if err != nil {
 		return nil, nil, err
 	}
@@ -484,20 +478,20 @@ func (p *pool) dial(m *pooledEntrance, o Order, counted *agent.Connection) (_ *f
 }
 
 // follow opens a later binding.
-func (p *pool) follow(m *pooledEntrance, o Order, counted *agent.Connection) (*flowPair, answer, error) {
+func (p *pool) follow(m *pooledEntrance, l *binding, o Order, counted *agent.Connection) (*flowPair, answer, error) {
 	if err := context.Cause(m.ctx); err != nil {
 		return nil, nil, err
 	}
-	pair, err := p.openFlow(m, header{verb: follow, after: m.answered.Flow, ticket: o.Ticket, tally: counted.Tally()})
+	pair, err := p.openFlow(m, l, header{verb: follow, after: m.answered.Flow, ticket: o.Ticket, tally: counted.Tally()})
 	return pair, func() (*stream.Reader, error) { return pair.awaitAnswer(o.patience()) }, err
 }
 
-func (p *pool) openFlow(m *pooledEntrance, h header) (*flowPair, error) {
+func (p *pool) openFlow(m *pooledEntrance, l *binding, h header) (*flowPair, error) {
 	ticket, err := p.checkTicket(h.ticket)
 	if err != nil {
 		return nil, err
 	}
-	return p.openForward(m.ctx, m.cancel, ticket.Coflow, m.to, h)
+	return p.openForward(m.ctx, m.breaker(l), ticket.Coflow, m.to, h)
 }
 
 // awaitEnd returns why a connection has ended, once its bindings have too. It tells the exit, which may be parked.
@@ -535,22 +529,6 @@ func (p *pool) forget(m *pooledEntrance) {
 	delete(p.pooledEntrances[m.to], m)
 	delete(p.answered, m.answered.Flow)
 	m.slot.releaseLocked()
-}
-
-// abandon gives up waiting for the far agent. It resets the program's socket, so that the owner can try another way. Earlier
-// bindings whose program is done with them need no socket. They wait on as other tunnels do, for the sake of their coflows.
-func (m *pooledEntrance) abandon(why *Error) {
-	m.slot.service.mu.Lock()
-	hasEarlier := m.open > 1
-	m.slot.service.mu.Unlock()
-	if !hasEarlier {
-		m.cancel(why)
-	} else if m.ctx.Err() == nil && m.abandoned.CompareAndSwap(nil, why) {
-		m.socket.noteTaken()
-		m.closeAfterBindings(why)
-		m.socket.conn.Close()
-		close(m.onAbandon)
-	}
 }
 
 // accept gives the owner a port, and waits for its one connection. Other users are turned away.
@@ -592,13 +570,13 @@ func (p *pool) accept(m *pooledEntrance, id uint64, counted *agent.Connection) e
 //
 // So does a pooled connection whose program is not waiting for it, since a reset would fail its coflow: one that is
 // delivering its last bytes after a park, or has bytes that are still unread. Each failed dial looks at it again.
-// One that is delivering them after a move has a program that waits, and so is abandoned after movedGrace.
+// One that is delivering them after a move has a program that waits, and so is spared only for movedGrace.
 func (s observer) Unreachable(host string, why error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.dialFailedAt[host] = time.Now()
 	message := fmt.Sprintf("the agent of %s cannot be reached: %v", host, why)
-	inUse := map[*pooledEntrance]*socket{}
+	inUse := map[*pooledEntrance]*binding{}
 	for m := range s.pooledEntrances[host] {
 		switch {
 		case m.slot.parking != nil: // It has lost nothing, and the agent may be back before it is wanted.
@@ -609,13 +587,13 @@ func (s observer) Unreachable(host string, why error) {
 		case m.open > 1 && m.last.cutAt.IsZero():
 			m.last.cutAt = time.Now()
 		case m.open == 1 || time.Since(m.last.cutAt) > movedGrace:
-			inUse[m] = m.socket
+			inUse[m] = m.last
 		}
 	}
 	s.spawn(func() { // Asking the kernel takes too long for the agent's lock.
-		for m, socket := range inUse {
-			if unread, _ := socket.hasUnread(); !unread {
-				m.abandon(&Error{PeerUnreachable, message})
+		for m, last := range inUse {
+			if unread, _ := m.socket.hasUnread(); !unread {
+				m.fail(last, &Error{PeerUnreachable, message})
 			}
 		}
 	})

@@ -132,10 +132,13 @@ func readMoves(fd int, take func(ticket string) bool) bool {
 	orders.stop()
 	lines := bufio.NewScanner(orders)
 	lines.Buffer(nil, maxRequest)
-	for lines.Scan() {
+	for first := true; lines.Scan(); first = false {
 		var o Order
-		// A line that does not parse may be the rest of a move that the agent had begun to read.
-		if json.Unmarshal(lines.Bytes(), &o) != nil || o.Op == OpMove && !take(o.Ticket) {
+		err := json.Unmarshal(lines.Bytes(), &o)
+		if err != nil && first { // It may be the rest of a move that the agent had begun to read.
+			return false
+		}
+		if err == nil && o.Op == OpMove && !take(o.Ticket) {
 			return false
 		}
 	}

@@ -90,6 +90,34 @@ func TestAMoveThatIsStillInItsOwnersSocketIsNotMissed(t *testing.T) {
 	b.expectCompletes(untouched)
 }
 
+func TestWithoutItsSurvivorAPoolCastsDoubtOnItsHost(t *testing.T) {
+	testenv.Long(t)
+	t.Parallel()
+	for name, signal := range map[string]os.Signal{"killed": syscall.SIGKILL, "stopped": syscall.SIGSTOP} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			b := newPoolbed(t, 0)
+			lenient, elsewhere := b.register(), b.register()
+			var replace func()
+			cf, _ := b.uploadUnread(func() {
+				survivor := b.survivor()
+				t.Cleanup(func() { survivor.Kill() })
+				replace = b.pause()
+				b.check(survivor.Signal(signal))
+			})
+			replace()
+			b.restart(0) // The doubt outlives the agent that found it.
+			b.coflow = cf
+			b.expectLoss()
+			must(b.job.SealAndWait(b.ctx, lenient.ID, client.Seal{Tunnels: true, AcceptBroken: true}))
+			must(b.job.SealAndWait(b.ctx, elsewhere.ID, client.Seal{Tunnels: true, Hosts: []string{"h1"}}))
+			b.check(b.AwaitLeases(b.ctx))
+			time.Sleep(time.Second) // The leader dates an agent's records by a report, which takes a moment to come.
+			b.expectCompletes(b.register())
+		})
+	}
+}
+
 func TestAPoolThatHasClosedCastsNoDoubt(t *testing.T) {
 	t.Parallel()
 	b := newPoolbed(t, 0)
