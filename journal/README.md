@@ -260,6 +260,7 @@ Each entry says how one bug showed, what caused it, how it was fixed and which t
 - 2027-01-05 [G6: A crowded host probed too late for a slow path](a-crowded-host-probed-too-late.md)
 - 2027-01-05 [G7: A healthy path of 10 ms was graded faulty](a-healthy-path-was-graded-faulty.md)
 - 2027-01-05 [G9: A resting coflow kept the old policy's threshold](a-resting-coflow-kept-an-old-threshold.md)
+- 2027-01-05 [A45: A thousand handshakes kept each other from ending](a-thousand-handshakes-kept-each-other-from-ending.md)
 
 ### Counts and endings of coflows
 

@@ -80,8 +80,9 @@ type Agent struct {
 	ledAt        coflow.Time // when that last vouched for it
 	directory    directory
 	links        [2]map[coflow.Host]*link // by side
-	stripedLinks int                      // how many links have dialled stripes
-	sending      map[coflow.Host]int      // how many flows go to each peer that has any
+	turns        handshakeTurns
+	stripedLinks int                 // how many links have dialled stripes
+	sending      map[coflow.Host]int // how many flows go to each peer that has any
 	sessions     map[*session]struct{}
 	offers       map[coflow.ID]map[coflow.FlowKey]*host.Inbound // flows that have no reader
 	listeners    map[coflow.ID]*listener

@@ -64,7 +64,7 @@ func (m *greetedConn) Close() error { return m.socket.Close() }
 
 // dialStripe opens a further connection for a link.
 func (a *Agent) dialStripe(host coflow.Host, header linkHeader) (*sock.Conn, error) {
-	m, err := a.dialAndGreet(a.ctx, host)
+	m, err := a.dialAndGreet(a.ctx, host, nil)
 	if err != nil {
 		return nil, err
 	}
@@ -73,25 +73,28 @@ func (a *Agent) dialStripe(host coflow.Host, header linkHeader) (*sock.Conn, err
 
 // exchangeDirectories exchanges greetings with a peer, and so directories, without opening a link.
 func (a *Agent) exchangeDirectories(host coflow.Host) {
-	m, err := a.dialAndGreet(a.ctx, host)
+	m, err := a.dialAndGreet(a.ctx, host, nil)
 	if err == nil {
 		m.Close()
 	}
 }
 
-// dialAndGreet dials a peer and exchanges greetings with it.
-func (a *Agent) dialAndGreet(ctx context.Context, host coflow.Host) (*greetedConn, error) {
+// dialAndGreet dials a peer and exchanges greetings with it. If that is to open a link, it waits for its turns.
+func (a *Agent) dialAndGreet(ctx context.Context, host coflow.Host, opening *link) (*greetedConn, error) {
 	a.mu.Lock()
 	peer := a.directory.byNumber[host]
 	a.mu.Unlock()
 	if peer.Address == "" || peer.Revoked {
 		return nil, errors.New("the host has left the cluster")
 	}
+	dialled := a.awaitTurn(ctx, opening, dialTurn)
 	conn, err := a.connect(ctx, peer.Address)
+	dialled()
 	if err != nil {
 		a.tellUnreachable(peer, err)
 		return nil, err
 	}
+	defer a.awaitTurn(ctx, opening, handshakeTurn)()
 	return a.handshake(ctx, tls.Client(conn, a.node.Trust.AgentTLS(peer.Host, peer.Name)), coflow.Egress)
 }
 

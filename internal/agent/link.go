@@ -14,6 +14,7 @@ import (
 	"github.com/shufflefair/shufflefair/internal/net/sock"
 	"github.com/shufflefair/shufflefair/internal/net/wire"
 	"github.com/shufflefair/shufflefair/internal/sched/host"
+	"github.com/shufflefair/shufflefair/internal/sys/clock"
 )
 
 // maxLinkQueue bounds the bytes that wait for a link. Credit keeps them to a few milliseconds of the port, so this much
@@ -34,6 +35,8 @@ type link struct {
 	early      []peerFrame     // messages from before that, which cannot be encoded until there is a protocol
 	earlyBytes int             // roughly what the frames of those messages will take
 	protocol   compat.Protocol // agreed on in the handshake
+	queued     *turn           // while an attempt waits for a turn
+	begunAt    coflow.Time     // when the last such wait ended
 	stripes
 	id     uint64 // drawn by the sender
 	peer   coflow.Host
@@ -75,6 +78,9 @@ func (a *Agent) sendToPeer(peer coflow.Host, m *wire.Message) {
 		waiting = a.transmit(l, m)
 	} else {
 		waiting = l.hold(m, &a.payload)
+		if l.queued != nil {
+			a.turns.list(l.queued, m.Key.Coflow)
+		}
 	}
 	if waiting > maxLinkQueue {
 		a.later(func() { a.dropLink(l, errLinkFull) })
@@ -107,11 +113,14 @@ func (a *Agent) newLink(peer coflow.Host, side coflow.Side, id uint64) *link {
 // dial brings up a link that has been entered in a.links.
 func (a *Agent) dial(l *link) {
 	m, err := hedge(l.ctx, &a.running, func(ctx context.Context) (*greetedConn, error) {
-		return a.dialAndGreet(ctx, l.peer)
+		return a.dialAndGreet(ctx, l.peer, l)
 	}, func() (wait time.Duration, another bool) {
 		a.mu.Lock()
 		defer a.mu.Unlock()
-		return rehandshakeAfter, len(l.early) > 0
+		if wait := l.begunAt + rehandshakeAfter - clock.Now(); l.begunAt != 0 && wait > 0 {
+			return wait, false
+		}
+		return rehandshakeAfter, len(l.early) > 0 && l.queued == nil
 	})
 	var conn *sock.Conn
 	if err == nil { // Only the winning attempt sends a header, since the acceptor keeps the last link that sends one.

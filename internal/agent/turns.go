@@ -1,0 +1,111 @@
+package agent
+
+import (
+	"context"
+	"runtime"
+	"sync"
+	"time"
+
+	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/sys/clock"
+)
+
+// A handshake costs about a millisecond of processor time. A thousand at once would all be slow enough to be hedged, and
+// the hedges would keep them from ever ending. The same goes for the dials before them. So a link takes one turn to dial,
+// and another to shake hands. Coflows get the turns in rotation, so that a wide one holds up no other.
+const (
+	turnsPerThread = 32
+	// A peer that is dead, paused or far away keeps the next from starting only for so long.
+	dialTurn      = 20 * time.Millisecond
+	handshakeTurn = 100 * time.Millisecond
+)
+
+// A turn is one attempt's leave to dial, or to begin its handshake.
+type turn struct {
+	granted chan struct{}
+	over    bool // It has been granted, or its attempt has left.
+}
+
+// handshakeTurns is guarded by the agent's lock.
+type handshakeTurns struct {
+	taken    int
+	waiting  map[coflow.ID][]*turn // A turn is listed for each coflow that waits for its link.
+	rotation []coflow.ID           // the keys of waiting
+}
+
+func (ts *handshakeTurns) list(t *turn, id coflow.ID) {
+	if ts.waiting == nil {
+		ts.waiting = map[coflow.ID][]*turn{}
+	}
+	queue := ts.waiting[id]
+	if len(queue) == 0 {
+		ts.rotation = append(ts.rotation, id)
+	}
+	if len(queue) == 0 || queue[len(queue)-1] != t {
+		ts.waiting[id] = append(queue, t)
+	}
+}
+
+// grant deals out the turns that are free.
+func (ts *handshakeTurns) grant() {
+	for ts.taken < turnsPerThread*runtime.GOMAXPROCS(0) && len(ts.rotation) > 0 {
+		id := ts.rotation[0]
+		ts.rotation = ts.rotation[1:]
+		queue := ts.waiting[id]
+		if t := queue[0]; !t.over {
+			t.over = true
+			ts.taken++
+			close(t.granted)
+		}
+		if len(queue) > 1 {
+			ts.waiting[id] = queue[1:]
+			ts.rotation = append(ts.rotation, id)
+		} else {
+			delete(ts.waiting, id)
+		}
+	}
+}
+
+// awaitTurn returns when it is the link's turn, or ctx has ended. The turn lasts until done is called, or at most for
+// length. What opens no link needs no turn, and l is then nil.
+func (a *Agent) awaitTurn(ctx context.Context, l *link, length time.Duration) (done func()) {
+	if l == nil {
+		return func() {}
+	}
+	t := &turn{granted: make(chan struct{})}
+	a.mu.Lock()
+	l.queued = t
+	if len(l.early) == 0 {
+		a.turns.list(t, 0) // It is only being warmed.
+	}
+	for i := range l.early {
+		a.turns.list(t, l.early[i].Key.Coflow)
+	}
+	a.turns.grant()
+	a.mu.Unlock()
+	select {
+	case <-t.granted:
+	case <-ctx.Done():
+	}
+
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if l.queued == t {
+		l.queued, l.begunAt = nil, clock.Now()
+	}
+	if !t.over {
+		t.over = true
+		return func() {}
+	}
+	free := sync.OnceFunc(func() {
+		a.mu.Lock()
+		defer a.mu.Unlock()
+		a.turns.taken--
+		a.turns.grant()
+	})
+	overdue := time.AfterFunc(length, free)
+	return func() {
+		overdue.Stop()
+		free()
+	}
+}
