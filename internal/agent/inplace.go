@@ -42,6 +42,8 @@ type Valve interface {
 type Meter interface {
 	// Announced says that the sender has been granted n more bytes.
 	Announced(n coflow.Bytes)
+	// Asked wants a call of the core's Answered, once the program is seen to read.
+	Asked()
 	Finished()
 	Ended(error)
 }
@@ -79,6 +81,9 @@ func (l *Locked) Linked(peer coflow.Host) bool {
 	in := l.links[coflow.Ingress][peer]
 	return out != nil && out.conn != nil || in != nil && in.conn != nil
 }
+
+// HostCount is how many hosts the cluster has, or 0 if this agent has not heard.
+func (l *Locked) HostCount() int { return len(l.directory.hosts) }
 
 // Tenant finds a tenant by its name.
 func (l *Locked) Tenant(name string) (wire.TenantEntry, bool) {
@@ -183,10 +188,9 @@ func (s inPlaceShell) Offered(in *host.Inbound) {
 	}
 }
 
-// Ask is answered at once for a flow in place, whose sender supplies only what the reader's window has room for.
 func (s inPlaceShell) Ask(in *host.Inbound) {
-	if _, inPlace := in.Owner.(Meter); inPlace {
-		s.later(func() { s.core.Answered(s.now, in, 1<<62) })
+	if meter, inPlace := in.Owner.(Meter); inPlace {
+		s.later(meter.Asked)
 	} else {
 		s.shell.Ask(in)
 	}

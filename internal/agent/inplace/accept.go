@@ -27,6 +27,7 @@ type header struct {
 	Ruler       ruler         // This measures the bytes that the sending host sends.
 	Mark        coflow.FlowID // This is the number of their mark.
 	From        coflow.Bytes  // The flow begins at this offset in them.
+	Quota       quota         // The sending host keeps room for so much of the receiving host's head starts.
 }
 
 // Offered implements agent.InPlace. A ticket's signature is checked without the agent's lock.

@@ -8,20 +8,22 @@ import (
 	"github.com/shufflefair/shufflefair/internal/coflow"
 )
 
-// A stream's bytes pass a port when they are granted, but a connection's pass when its TCP chooses: earlier through its
-// standing window, an advance or the trickle, and later after a loss. So over any 100 ms a port carries what its gate has
+// A stream's bytes pass a port when they are granted, but a connection's pass when its TCP chooses: earlier with a
+// head start, and later in a turn or after a loss. So over any 100 ms a port carries what its gate has
 // granted, plus the growth of its connections' lead over their grants. The agent has the gate keep room for the most
-// that this growth can be: what the lead has grown by already, and the windows that are open and unused.
+// that this growth can be: what the lead has grown by already, the head starts that could still be used, and the unused grants.
 
 const (
 	capacityWindow = 100 * time.Millisecond // The promise of port capacity is over this span.
-	// The room for standing windows is at most this much of each 100 ms, and so is the room for unused grants.
-	// Otherwise idle or stalled connections could shut the port.
-	mostForWindows = 12 * time.Millisecond
-	// A connection that uses its standing window makes its agents exchange about this many bytes of messages.
+	// A connection that starts to write makes its agents exchange about this many bytes of messages.
 	messagesPerBurst = 256
-	// The room for bytes that have passed already is at most this, so that the gate can always keep its other promises.
-	mostForLead = 50 * time.Millisecond
+
+	// The next constants bound the room in each 100 ms, so that idle or stalled connections cannot shut the port.
+	mostForMessages = 6 * time.Millisecond
+	mostForUnused   = 12 * time.Millisecond
+	// This is for unused grants that leave with TCP's next probe, and this for all of the room.
+	mostForTurns = 50 * time.Millisecond
+	mostRoom     = 75 * time.Millisecond
 )
 
 // A wireAccount compares what the connections have moved through one port with what they were granted.
@@ -83,31 +85,35 @@ var endings = [2]clamp.Events{
 
 // reserveForWire tells the gates how much room to keep. It is called in each sweep.
 func (s *Service) reserveForWire() {
-	var standing, unused [2]coflow.Bytes
+	var messages, turns, unused [2]coflow.Bytes
 	for _, c := range s.byNumber {
-		if !c.passesGates() {
-			continue
-		}
 		events := c.State().Events
-		for side, lead := range c.countWire() {
-			if !events.Has(endings[side]) {
-				standing[side] += coflow.Bytes(max(c.standingWindow()-max(lead, 0), c.WindowUnit()) + messagesPerBurst)
-				unused[side] += coflow.Bytes(max(-lead, 0))
+		leads := c.countWire()
+		c.enterCensus(leads, events)
+		for side, lead := range leads {
+			if !c.passesGates() || events.Has(endings[side]) {
+				continue
+			}
+			messages[side] += messagesPerBurst
+			unused[side] += coflow.Bytes(max(-lead, 0))
+			if part, whole := c.LeastSendable(coflow.Side(side)); -lead >= part {
+				turns[side] += coflow.Bytes(min(-lead, whole))
 			}
 		}
 	}
+	headStarts := s.closeCensus()
 	_, capacity := s.locked.Core().Terms()
 	for side := range s.wire {
 		a := &s.wire[side]
-		if len(s.byNumber) == 0 { // The sweeps may stop now, and must leave no room reserved.
+		if len(s.byNumber) == 0 { // The sweeps may stop now, and must leave only the room that is always kept.
 			*a = wireAccount{}
 		}
 		copy(a.history[1:], a.history[:])
 		a.history[0] = a.lead - max(a.mostUnused-unused[side], 0)
 		a.mostUnused = 0
 		grown := a.lead - slices.Min(a.history[:])
-		most := capacity.Over(mostForWindows)
-		room := min(standing[side], most) + min(unused[side], most) + min(grown, capacity.Over(mostForLead))
-		s.locked.Core().KeepRoom(coflow.Side(side), room)
+		room := grown + coflow.Bytes(headStarts[side]) + min(messages[side], capacity.Over(mostForMessages)) +
+			min(turns[side], capacity.Over(mostForTurns)) + min(unused[side]-turns[side], capacity.Over(mostForUnused))
+		s.locked.Core().KeepRoom(coflow.Side(side), min(room, capacity.Over(mostRoom)))
 	}
 }

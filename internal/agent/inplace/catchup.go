@@ -5,11 +5,10 @@ import (
 
 	"github.com/shufflefair/shufflefair/internal/agent/inplace/clamp"
 	"github.com/shufflefair/shufflefair/internal/coflow"
-	"github.com/shufflefair/shufflefair/internal/sched/host"
 )
 
-// A receiver counts only bytes that grants have announced, and a starved coflow gets few. The bytes that its connections have sent through their
-// standing windows and by the trickle would be missing from that count for many seconds, and would delay its completion.
+// A receiver counts only bytes that grants have announced, and a starved coflow gets few. The bytes that its connections have sent with a head
+// start would be missing from that count for many seconds, and would delay its completion.
 // So the sending agent has such bytes granted ahead of all others, once they are overdue. They have passed both ports
 // already, and the grants let nothing more out.
 
@@ -37,30 +36,22 @@ func (c *connection) checkArrears(st clamp.State) {
 			ungranted = max(ungranted, c.requested.Since(c.granted))
 		}
 		c.arrears = arrears{checkAt: now + catchUpPeriod, recent: ungranted, overdue: min(c.arrears.recent, ungranted)}
-		c.askForOverdue()
+		c.askUrgently()
 	}
 }
 
-// askForOverdue asks on the oldest flow that has bytes to be granted. A standing coflow has no count to keep right.
-func (c *connection) askForOverdue() {
-	if c.arrears.overdue <= 0 {
-		return
-	}
+// askUrgently asks for what is overdue, and for the rest of a turn, on the oldest flow that has bytes to be granted.
+func (c *connection) askUrgently() {
 	locked := c.service.locked
+	missing := c.missingFromTurn(c.State())
 	for _, cl := range c.claims {
-		if s := cl.sender; s != nil && s.flow != nil && s.ready > s.granted && !cl.ticket.Coflow.Standing() {
-			locked.Core().CatchUp(locked.Now(), s.flow.out, coflow.Bytes(c.arrears.overdue))
+		n := missing
+		if cl.isJudged() { // A standing coflow has no count to keep right.
+			n = max(n, c.arrears.overdue)
+		}
+		if s := cl.sender; n > 0 && s != nil && s.flow != nil && s.ready > s.granted {
+			locked.Core().CatchUp(locked.Now(), s.flow.out, coflow.Bytes(n))
 			return
 		}
-	}
-}
-
-// withholdAfterProbe keeps a probe from opening the standing window of a connection that has more to send. Otherwise
-// each byte that a probe covers would let another out, ahead of all other coflows.
-func (c *connection) withholdAfterProbe(granted int) {
-	if coflow.Bytes(granted) <= host.LargestProbe && c.State().Written.Since(c.granted) > 0 {
-		c.withheld = min(c.withheld+granted, c.standingWindow())
-	} else {
-		c.withheld = 0
 	}
 }

@@ -189,6 +189,7 @@ func (c *connection) add(t claimTerms, ticket coflow.Ticket) (*claim, error) {
 	s.claims[ticket.Tenant]++
 	cl := &claim{claimTerms: t, ticket: ticket, conn: c, closed: true, awaitsInbound: true, answered: make(chan struct{})}
 	cl.Outbound = c.nextRuler()
+	c.joinPath(t.Peer)
 	s.byName[cl.name()] = cl
 	cl.holding = s.locked.Core().Hold(s.locked.Now(), ticket) == nil // After a seal its flows hold the coflow.
 	cl.counted = s.locked.Core().OpenInPlace(s.locked.Now(), ticket)
@@ -243,9 +244,12 @@ func (cl *claim) start() {
 	cl.sender = &sender{claim: cl, awaits: true}
 	c.serial = cl.Serial
 	if cl.isUnclaimed() {
-		c.ShutTrickle()
-		c.writeOffAdvance()
-		c.advance = advance{tenant: c.service.advanceOf(cl.Tenant), quietAt: c.State().Sent}
+		c.writeOffHeadStart()
+		c.headStart.tenant = c.service.advanceOf(cl.Tenant)
+		c.headStart.quietAt = c.State().Sent
+	} else if c.headStart.tenant != nil {
+		c.writeOffHeadStart()
+		c.headStart.tenant = nil
 	}
 	if c.mode != clamp.Watched {
 		c.LimitSending(c.limit())
@@ -338,10 +342,10 @@ func (cl *claim) abort(why error) {
 		cl.sender.abort(why)
 	}
 	if cl.isUnclaimed() && c.current() == nil {
-		c.writeOffAdvance()
-		prepaid := max(c.granted.Since(c.State().Sent), 0) // The next claim must count its first bytes too.
-		c.granted = c.granted.Plus(-prepaid)
-		c.requested = c.requested.Plus(-prepaid)
+		c.writeOffHeadStart()
+		unused := max(c.granted.Since(c.State().Sent), 0) // The next claim must count its first bytes too.
+		c.granted = c.granted.Plus(-unused)
+		c.requested = c.requested.Plus(-unused)
 	}
 	if cl.receiver != nil {
 		cl.receiver.abort(why)
@@ -389,6 +393,11 @@ func (cl *claim) awaitsLateAnswer() bool {
 }
 
 func (cl *claim) holdsWindow() bool { return !cl.closed || cl.sender != nil && !cl.sender.isGranted() }
+
+func (cl *claim) needsGrants() bool {
+	s := cl.sender
+	return !cl.closed || s != nil && (s.reached < cl.Size || s.granted < s.ready)
+}
 
 func (cl *claim) awaitsReader() bool {
 	return cl.receiver != nil && cl.receiver.finished && !cl.receiver.taken

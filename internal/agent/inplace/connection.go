@@ -24,8 +24,7 @@ const (
 )
 
 // A connection is one socket on this host. The agent requests grants for what the program writes, and raises the limit on
-// the socket's window as they come. The limit lies one standing window beyond the grants, because the agent learns of a
-// write only from a packet.
+// the socket's window as they come. The limit lies beyond the grants only by a head start.
 type connection struct {
 	*clamp.Conn
 	service *Service
@@ -35,10 +34,9 @@ type connection struct {
 	interception       interception
 	mode               clamp.Mode
 	requested, granted clamp.Seq // Flows have been given the bytes up to requested, and the gates have granted those up to granted.
-	withheld           int       // This much of the standing window stays shut until the next full grant.
-	overdraft          int       // The limit lies this much further on, because the trickle was too slow.
 	arrears            arrears
-	advance            advance
+	headStart          headStart
+	turn               turn
 	floorFlow          *floorFlow
 	arrivals           arrivals
 	wire               wireCount
@@ -82,7 +80,7 @@ func (c *connection) update() {
 		c.claimForUser()
 	}
 	c.setMode()
-	c.advanceShortMessage(st)
+	c.adjustHeadStart(st)
 	wakeBeyond := c.request(st)
 	c.claims = slices.DeleteFunc(c.claims, func(cl *claim) bool { return cl.finishIfDone(st) })
 	c.setMode()
@@ -92,7 +90,7 @@ func (c *connection) update() {
 	}
 	c.Arm(wakeBeyond)
 	if newer := c.State(); newer != st { // A packet passed before the slot was armed, and may be the last.
-		c.advanceShortMessage(newer)
+		c.adjustHeadStart(newer)
 		c.request(newer)
 	}
 }
@@ -132,39 +130,34 @@ func (c *connection) lookahead() int {
 
 // grant lets n more bytes out.
 func (c *connection) grant(n int) {
+	st := c.State()
+	forTurn := min(n, c.missingFromTurn(st))
 	c.granted = c.granted.Plus(n)
 	c.arrears.repay(n)
-	c.overdraft = max(c.overdraft-n, 0)
-	c.withholdAfterProbe(n)
-	c.advance.change(-min(n, c.advance.debt))
+	c.repayHeadStart(n-forTurn, st)
 	c.LimitSending(c.limit())
-	// Each repeated ACK restarts TCP's persist timer, so one that lets nothing out would only put off the trickle.
+	// Each repeated ACK restarts TCP's persist timer, so one that lets nothing out would only put off a turn.
 	if c.LetsSend(c.limit(), c.State()) {
 		c.injectForGrant(n)
 	}
 }
 
-// limit is how far the connection may send. An unclaimed connection requests grants for its standing window in
-// advance, so that a new connection brings no free bytes.
+// limit is how far the connection may send.
 func (c *connection) limit() clamp.Seq {
-	if cl := c.current(); cl != nil && cl.isUnclaimed() {
-		return c.granted.Plus(c.advance.debt + c.overdraft)
+	// A released claim's last bytes can share their segment with later ones, which nobody will ask for.
+	if len(c.claims) > 0 && !c.isKeptShut() && !slices.ContainsFunc(c.claims, (*claim).needsGrants) {
+		return c.granted.Plus(max(c.headStart.bytes, c.SegmentWindow()))
 	}
-	return c.granted.Plus(c.standingWindow() - c.withheld + c.overdraft)
+	return c.granted.Plus(c.headStart.bytes)
 }
 
-// standingWindow is how far each end may send beyond its grants. The gates keep room for it, so it is as small as it can be.
-func (c *connection) standingWindow() int {
-	if cl := c.current(); cl != nil && cl.isUnclaimed() {
-		return 0
-	}
-	return c.SegmentWindow()
-}
+// isKeptShut reports whether the connection must not run free although it has no claim.
+func (c *connection) isKeptShut() bool { return c.mustReset || c.service.locked.Now() < c.heldUntil }
 
 // setMode has the kernel hold the connection for as long as a claim is current or has bytes that wait for grants.
 func (c *connection) setMode() {
 	mode := clamp.Watched
-	if c.mustReset || c.service.locked.Now() < c.heldUntil || slices.ContainsFunc(c.claims, (*claim).holdsWindow) {
+	if c.isKeptShut() || slices.ContainsFunc(c.claims, (*claim).holdsWindow) {
 		mode = clamp.Sending
 	}
 	if mode == clamp.Watched {
@@ -179,10 +172,9 @@ func (c *connection) setMode() {
 	c.mode = mode
 	if was == clamp.Watched {
 		st := c.State()
+		c.writeOffHeadStart()
 		c.granted = st.Sent
 		c.requested = st.Sent
-		c.withheld = 0
-		c.overdraft = 0
 		c.arrivals.expect(c.service.locked.Now(), st)
 		c.restartWireCount()
 		c.LimitSending(c.limit())
@@ -207,8 +199,6 @@ func (c *connection) resume() {
 		return
 	}
 	st := c.State()
-	c.withheld = 0
-	c.overdraft = 0
 	c.restartWireCount()
 	if c.interception == awaitingPeer && c.floorFlow == nil {
 		c.LimitReceiving(st.Received)
@@ -234,6 +224,9 @@ func (c *connection) check() {
 		if cl.receiver != nil {
 			cl.receiver.checkArrival(now)
 		}
+		if cl.receiver != nil {
+			cl.receiver.checkReader(now)
+		}
 	}
 	st := c.State()
 	if c.mode != clamp.Watched { // A socket that has ended can still owe its last bytes.
@@ -252,9 +245,12 @@ func (c *connection) check() {
 		return
 	}
 	if st.Sent == st.Written {
-		c.advance.quietAt = st.Written
+		c.headStart.quietAt = st.Written
 	}
 	c.keepFloor(st)
+	c.LimitSending(c.limit())
+	c.checkTurn(st)
+	c.attendToWait(st)
 	c.recoverFromLoss(st)
 	// An ACK that closes the window can overtake the injection that opens it. TCP would then wait for its next probe.
 	if st.Acked == st.Sent && st.Written.Since(st.Sent) > 0 && c.LetsSend(c.limit(), st) {

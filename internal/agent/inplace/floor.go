@@ -30,7 +30,7 @@ const (
 	pausedAfter = 2500 * time.Millisecond
 	// Granted bytes have arrived this long after their announcement.
 	arrivalTime = 50 * time.Millisecond
-	// The trickle is the most that the kernel lets pass a limit, which keeps TCP from backing off behind a zero window.
+	// Grants that were left unused can still arrive later than that, by TCP's probes, at up to this rate.
 	trickle coflow.Rate = 16384
 )
 
@@ -76,7 +76,7 @@ func (c *connection) keepFloor(st clamp.State) {
 	unlinked := cl.isAnswered() && (paused || !s.locked.Linked(cl.Peer)) || cl.isOverdue()
 	tolerated := 2 * c.RequestWindow()
 	if cl.isUnclaimed() {
-		tolerated += s.maxAdvance() // An advance arrives before its grant.
+		tolerated += shortMessage // A head start arrives before its grant.
 	}
 	overrun := c.arrivals.unannounced(s.locked.Now(), st) > tolerated
 	switch f := c.floorFlow; {
@@ -165,7 +165,7 @@ func (f *floorFlow) ask(st clamp.State, ticket coflow.Ticket) {
 
 func (f *floorFlow) accept(key coflow.FlowKey) {
 	locked := f.conn.service.locked
-	back, err := locked.Accept(f.ticket, key, unlimited, discardingMeter{})
+	back, err := locked.Accept(f.ticket, key, unlimited, floorMeter{f})
 	if err != nil {
 		locked.Refuse(key, err.Error())
 		return
@@ -206,9 +206,14 @@ func (f *floorFlow) Ended(error) {
 	f.granted = 0
 }
 
-// discardingMeter is the agent.Meter of a floor flow. Those bytes are only room on the ports, and count as delivered nowhere.
-type discardingMeter struct{}
+// A floorMeter is the agent.Meter of a floor flow. Those bytes are only room on the ports, and count as delivered nowhere.
+type floorMeter struct{ flow *floorFlow }
 
-func (discardingMeter) Announced(coflow.Bytes) {}
-func (discardingMeter) Finished()              {}
-func (discardingMeter) Ended(error)            {}
+func (floorMeter) Announced(coflow.Bytes) {}
+func (floorMeter) Finished()              {}
+func (floorMeter) Ended(error)            {}
+
+func (m floorMeter) Asked() {
+	locked := m.flow.conn.service.locked
+	locked.Core().Answered(locked.Now(), m.flow.back, m.flow.granted)
+}

@@ -12,18 +12,19 @@
 // Package clamp enforces the windows in the kernel. While an agent is down, the kernel keeps its claims and lets its
 // connections run at the floor, so a restart breaks nothing.
 //
-// Three kinds of bytes leave before their grants. The standing window is one segment, and shows the agent a new write.
-// The trickle is a few bytes with each of TCP's window probes, and keeps a waiting connection from backing off. An
-// advance lets an unclaimed connection send a short message at once.
+// The kernel holds back each byte that has not been granted. The one exception is a head start, for which both gates keep
+// room.
 //
 //	claim.go, accept.go, restore.go    a claim's life on its own host, on the other, and across a restart
 //	connection.go                      one socket: its grants, its limit and its mode
 //	sender.go, receiver.go             a claim's two flows
 //	inject.go, recovery.go             the packets that make TCP notice a grant, or a path that has healed
 //	count.go                           where a claim's bytes lie in the connection, and how they are counted
+//	headstart.go                       which bytes may leave before their grants
+//	turn.go                            how a starved connection keeps moving
 //	capacity.go, catchup.go            how early bytes count against the ports, and get their grants
 //	floor.go                           what an agent does while the other one is absent
-//	unclaimed.go, advance.go           connections that nobody claims
+//	unclaimed.go                       connections that nobody claims
 //	probe.go                           the server for other hosts' doctors
 package inplace
 
@@ -77,13 +78,17 @@ type Service struct {
 	claims     map[coflow.Tenant]int
 	lossNotes  map[coflow.ID]uint32
 	floorFlows map[coflow.FlowKey]*floorFlow
+	paths      map[coflow.Host]*pathAccount
 	unclaimedState
-	floor    coflow.Rate    // Each connection gets this much while either of its agents is absent.
-	wire     [2]wireAccount // The index is a coflow.Side.
-	lastNote uint32         // This is the highest key that a claim's note has had.
-	searchAt coflow.Time
-	warnAt   coflow.Time
-	stats    Stats
+	budget, lent int            // Head starts may take so many bytes of each port, and so many are lent on the egress port.
+	settled      int            // The egress port has long kept room for so much, besides what it always keeps.
+	quota        quota          // This is each other host's part of the ingress port's budget.
+	floor        coflow.Rate    // Each connection gets this much while either of its agents is absent.
+	wire         [2]wireAccount // The index is a coflow.Side.
+	lastNote     uint32         // This is the highest key that a claim's note has had.
+	searchAt     coflow.Time
+	warnAt       coflow.Time
+	stats        Stats
 
 	running  chan struct{} // The channel is closed once the agent may grant.
 	adopted  chan struct{}
@@ -105,6 +110,7 @@ func Open(n *config.Node[config.Host], log *slog.Logger) *Service {
 		lossNotes:  map[coflow.ID]uint32{},
 		claims:     map[coflow.Tenant]int{},
 		floorFlows: map[coflow.FlowKey]*floorFlow{},
+		paths:      map[coflow.Host]*pathAccount{},
 		running:    make(chan struct{}),
 		adopted:    make(chan struct{}, 1),
 		injector:   injector{wake: make(chan struct{}, 1)},
@@ -265,6 +271,7 @@ func (s *Service) renewHeartbeat() {
 	}
 	s.floor = floor / coflow.Rate(max(len(s.byNumber), 1))
 	s.injector.setCapacity(capacity)
+	s.setQuota(capacity)
 	now := s.locked.Now()
 	expired := s.kernel.Heartbeat(now+heartbeat, floor, len(s.byNumber))
 	if expired < clock.Now() {
@@ -317,7 +324,7 @@ func (s *Service) forget(c *connection) {
 	delete(s.byNumber, c.Number)
 	c.countWire()
 	c.stopFloorFlow()
-	c.writeOffAdvance()
+	c.writeOffHeadStart()
 	c.Free()
 }
 

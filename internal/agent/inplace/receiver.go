@@ -14,6 +14,13 @@ const unlimited coflow.Bytes = 1 << 59
 // stragglerPatience is how long after the end of their flow the last segments of an ended connection may arrive.
 const stragglerPatience = 2 * time.Second
 
+const (
+	// readerPeriod is how often a socket is looked at while the core waits for its program to read.
+	readerPeriod = 100 * time.Millisecond
+	// lateTurn is how long after their grant the bytes that leave with TCP's probe have normally been read.
+	lateTurn = 250 * time.Millisecond
+)
+
 // A receiver is the agent.Meter of a flow that comes to this host. It confirms the flow once the program has read the
 // last byte from its socket, since a TCP ACK says only that the kernel has it.
 type receiver struct {
@@ -28,6 +35,11 @@ type receiver struct {
 	finished   bool        // The sender has announced its last byte.
 	taken      bool        // The program has read that byte.
 	overdueAt  coflow.Time // All bytes must have reached the socket by then. It is 0 before the end, and after that check.
+
+	asked   bool      // The core wants to know whether the program reads.
+	readWas clamp.Seq // It had read up to here when the core asked.
+	lookAt  coflow.Time
+	lateAt  coflow.Time // A turn's bytes have arrived by then, although they wait for TCP's timer. It is 0 if none are due.
 }
 
 // end is the offset in the claim up to which the sender has announced bytes.
@@ -38,7 +50,7 @@ func (cl *claim) receive(key coflow.FlowKey, h header) (err error) {
 	s := cl.conn.service
 	r := &receiver{claim: cl, ruler: h.Ruler, markNumber: h.Mark, from: h.From, limit: unlimited}
 	if !cl.Ours && cl.conn.Local.Port() == s.node.InPlace.Probe() {
-		r.limit = ProbeCredit
+		r.limit = ProbeCredit + coflow.Bytes(cl.conn.WindowUnit()) // TCP cannot use a part of a unit.
 	}
 	r.in, err = s.locked.Accept(cl.ticket, key, r.limit, r)
 	if err != nil {
@@ -49,6 +61,8 @@ func (cl *claim) receive(key coflow.FlowKey, h header) (err error) {
 		s.locked.Core().AbortReceive(s.locked.Now(), old.in, "a newer flow has replaced it")
 	}
 	cl.receiver = r
+	r.in.ProbeSize = coflow.Bytes(cl.conn.turnSize(coflow.Ingress))
+	cl.conn.hearQuota(h.Quota)
 	if !cl.Established && cl.refusal == nil {
 		cl.Established = true
 		if cl.isJudged() {
@@ -72,9 +86,44 @@ func (r *receiver) Announced(n coflow.Bytes) {
 	r.mark(c.State())
 	core.Taken(now, r.in, r.announced, r.limit)
 	c.arrivals.expect(now, c.State())
+	if part, whole := c.LeastSendable(coflow.Ingress); r.lateAt == 0 && int(n) < whole && c.turnSize(coflow.Ingress) == part {
+		r.lateAt = now + lateTurn
+	}
 	if c.floorFlow != nil {
 		c.stopFloorFlow()
 		c.setMode()
+	}
+}
+
+func (r *receiver) Asked() {
+	r.asked = true
+	r.readWas = r.claim.conn.State().Read
+	r.lookAt = 0
+	r.checkReader(r.claim.conn.service.locked.Now())
+}
+
+// checkReader answers the core once the program has read anything, or has nothing to read. A flow whose program rests
+// must not stand for its coflow's progress.
+func (r *receiver) checkReader(now coflow.Time) {
+	c := r.claim.conn
+	reads := func() bool {
+		st := c.State()
+		return st.Read != r.readWas || st.Received.Since(st.Read) <= 0
+	}
+	if r.lateAt != 0 && now >= r.lateAt { // The core was answered before these bytes came, and took them for read.
+		r.lateAt = 0
+		c.Refresh()
+		if !reads() {
+			r.in.ReaderIsUnseen(now)
+		}
+	}
+	if r.asked && !reads() && now >= r.lookAt {
+		r.lookAt = now + readerPeriod
+		c.Refresh()
+	}
+	if r.asked && reads() {
+		r.asked = false
+		c.service.locked.Core().Answered(now, r.in, r.announced)
 	}
 }
 

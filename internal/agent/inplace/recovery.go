@@ -13,17 +13,40 @@ const (
 	recoveryPeriod = 200 * time.Millisecond
 	// A window update is repeated less often than the sender's persist timer runs out, since each one restarts that timer.
 	advertisePeriod = 800 * time.Millisecond
-	// The trickle leaves when TCP's persist timer runs out, which is after one retransmission timeout. A handshake during a
-	// cut can make that many seconds. So a waiting connection that has sent nothing for this long is let send a segment.
-	longestSilence = 400 * time.Millisecond
+	// The kernel closes a window whose unit is large. That must open again before TCP probes it, and begins to back off.
+	reopenAfter = 50 * time.Millisecond
 )
 
 // A recovery is what the agent needs in order to repeat segments that a connection has lost.
 type recovery struct {
 	dueAt       coflow.Time
 	advertiseAt coflow.Time
-	acked       clamp.Seq   // The peer had acknowledged this much at the last look.
-	movedAt     coflow.Time // The peer's ACK had advanced, or the connection had nothing to send, at this look.
+	acked       clamp.Seq // The peer had acknowledged this much at the last look.
+
+	sent          clamp.Seq   // The connection had sent this much at the last sweep.
+	sentAt        coflow.Time // A sweep last saw that grow at this time.
+	reopened      bool        // The window has been opened again since then.
+	acknowledgeAt coflow.Time
+}
+
+// attendToWait keeps TCP ready to send while the connection waits for grants, and delivers an ACK that was held back.
+func (c *connection) attendToWait(st clamp.State) {
+	r := &c.recovery
+	now := c.service.locked.Now()
+	if st.Sent != r.sent {
+		r.sent = st.Sent
+		r.sentAt = now
+		r.reopened = false
+	}
+	waits := st.Acked == st.Sent && st.Written.Since(st.Sent) > 0
+	if waits && !r.reopened && now >= r.sentAt+reopenAfter && c.HasLargeUnit() {
+		r.reopened = true
+		c.inject(widenSendWindow)
+	}
+	if c.OwesAck() && now >= r.acknowledgeAt {
+		r.acknowledgeAt = now + recoveryPeriod/4
+		c.inject(advertiseReceiveWindow)
+	}
 }
 
 // recoverFromLoss keeps a connection from waiting for its own timers after the path has healed.
@@ -38,12 +61,6 @@ func (c *connection) recoverFromLoss(st clamp.State) {
 	if c.WindowReopened() && now >= c.recovery.advertiseAt {
 		c.recovery.advertiseAt = now + advertisePeriod
 		c.inject(advertiseReceiveWindow)
-	}
-	if st.Acked != c.recovery.acked || st.Acked != st.Sent || st.Written.Since(st.Sent) <= 0 {
-		c.recovery.movedAt = now
-	} else if now >= c.recovery.movedAt+longestSilence {
-		c.overdraft += max(st.Sent.Plus(c.SegmentWindow()).Since(c.limit()), 0)
-		c.grant(0)
 	}
 	c.recovery.dueAt = now + recoveryPeriod
 	c.recovery.acked = st.Acked

@@ -76,7 +76,7 @@ func (s *sender) request(st clamp.State, reach clamp.Seq) {
 	if s.stage == finished {
 		s.reached, s.more = cl.Size, false
 	}
-	if s.isMisplaced() {
+	if s.isMisplaced() || s.mustRestateQuota() {
 		s.dropFlow("a newer flow replaces it")
 		s.reopenAt = 0
 	}
@@ -92,9 +92,6 @@ func (s *sender) take(st clamp.State, reach clamp.Seq) {
 	cl := s.claim
 	c := cl.conn
 	last := cl.sentOffset(st.Written, st)
-	if s.stage == open && cl.isUnclaimed() {
-		reach = reach.Plus(c.RequestWindow())
-	}
 	upTo := cl.sentOffset(reach, st)
 	if s.stage == draining {
 		last = cl.Size
@@ -127,6 +124,12 @@ func (s *sender) isMisplaced() bool {
 	return lag < 0 || lag > 0 && (s.stage == finished || c.floorFlow == nil && c.service.locked.Now() >= s.reopenAt)
 }
 
+// mustRestateQuota reports whether the flow must be replaced, so that a new header tells the other host of a change.
+func (s *sender) mustRestateQuota() bool {
+	c := s.claim.conn
+	return s.flow != nil && s.stage == open && s.claim.isAnswered() && c.headStart.path.told != c.service.quota
+}
+
 func (s *sender) open() {
 	cl := s.claim
 	locked := cl.conn.service.locked
@@ -137,6 +140,7 @@ func (s *sender) open() {
 	h := header{
 		membership: cl.membership, Serial: cl.Serial, Tuple: cl.conn.Tuple, Ours: cl.Ours, Judge: cl.Judge, Awaits: s.awaits,
 		Closed: cl.closed && !cl.awaitsLateAnswer(), Established: cl.Established, Ruler: cl.Outbound, Mark: cl.Mark, From: s.reached - s.ready,
+		Quota: cl.conn.service.quota,
 	}
 	text, _ := json.Marshal(h) // Strings and numbers cannot fail.
 	out, err := locked.Core().Open(locked.Now(), cl.ticket, newKey(cl.ticket), cl.Peer, 0, agent.InPlaceHeader+string(text))
@@ -144,6 +148,7 @@ func (s *sender) open() {
 		s.failed(err)
 		return
 	}
+	cl.conn.headStart.path.told = h.Quota
 	s.flow = &outflow{sender: s, out: out, from: h.From}
 	out.Metered = true
 	out.Owner = s.flow
@@ -166,14 +171,16 @@ func (f *outflow) Granted(upTo coflow.Bytes) {
 		return
 	}
 	c := f.claim.conn
+	before := c.State()
 	c.countGrant(coflow.Egress, upTo-f.granted)
 	c.grant(int(upTo - f.granted))
+	c.beginTurn(before)
 	f.granted = upTo
 	if c.requested == c.State().Written { // No packet shows what was written behind a full window.
 		c.Refresh()
 	}
 	c.update()
-	c.askForOverdue()
+	c.askUrgently()
 }
 
 func (f *outflow) Rewound() {

@@ -179,11 +179,9 @@ func TestAConnectionInPlaceMovesSoonAfterACut(t *testing.T) {
 	b.expectProgress([]*gapWatch{w}, func() { time.Sleep(8 * time.Second) })
 }
 
-// No grant is needed for a connection's first 4 KB, however many connections there are.
+// Their first segments alone are twice what the port carries in 100 ms.
 func TestManyConnectionsThatStartAtOnceKeepToThePort(t *testing.T) {
-	if testenv.ExpectedToFail(t, testenv.Bug{ID: "T10", Symptom: "of the port in the busiest 100 ms", Sometimes: true}) {
-		return
-	}
+	testenv.Long(t)
 	b := newTestbedOn(t, netns.Config{Congestion: "cubic"}, cluster.Options{Hosts: 2})
 	cf := b.register()
 	var pairs []pair

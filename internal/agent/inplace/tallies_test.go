@@ -93,9 +93,7 @@ func TestBytesAtTheKernelsFloorAreCounted(t *testing.T) {
 
 // Four hosts each send four short messages to a fifth, whose port is full.
 func TestLoansKeepToThePort(t *testing.T) {
-	if testenv.ExpectedToFail(t, testenv.Bug{ID: "T10", Symptom: "of the port in the busiest 100 ms", Sometimes: true}) {
-		return
-	}
+	testenv.Long(t)
 	b := newTestbedOn(t, netns.Config{Congestion: "cubic"}, intercepting(6))
 	honest := b.claim(b.connect(5, 0), b.register())
 	var pairs []pair

@@ -25,14 +25,20 @@ var timedTests = []func(*testing.T){
 	TestBothPortsKeepTheirCapacity,
 	TestCoflowsInPlaceMoveWithoutALeader,
 	TestConnectionsResumeSoonAfterACut,
+	TestConnectionsSurviveALongWait,
 	TestEveryCoflowInPlaceMovesEachSecond,
 	TestGoingAroundGainsNothing,
+	TestHeadStartsFromManyHostsKeepToThePort,
 	TestListingTheAgentsOwnPortStopsNoStream,
+	TestLoansKeepToThePort,
+	TestManyConnectionsThatStartAtOnceKeepToThePort,
 	TestNoConnectionStallsAcrossFailovers,
 	TestNothingPilesUpDuringACut,
 	TestRestingProgramsInAContainerHideNoStall,
+	TestRestingReadersInPlaceHideNoStall,
 	TestStandingWindowsCountAgainstThePorts,
 	TestStarvedConnectionsKeepMoving,
+	TestTheTurnsOfManyCoflowsKeepToThePort,
 }
 
 // chooseTests lets the Makefile run the timed tests apart from the others: SHUFFLEFAIR_TEST_TIMED may be "skip" or

@@ -80,9 +80,6 @@ func squeezeHost0(t *testing.T, others map[string]float64, rounds []round, load 
 // The victim's tasks give each flow up after 280 ms. They come to host 1 from host 0, which is full, and from an idle host in turn.
 func TestTheShareOfFlowsThatAreSoonGivenUp(t *testing.T) {
 	testenv.Long(t)
-	if testenv.ExpectedToFail(t, testenv.Bug{ID: "G8", Symptom: "tenant_share +BROKEN", Parallel: true}) {
-		return
-	}
 	squeezeHost0(t, map[string]float64{victim: 1}, noFaults, func(s *script) {
 		s.admit(victim, func(j *scriptedJob) {
 			j.deliver(transfer{dst: 1, size: s.Workload.Link.Over(7 * time.Second)})
@@ -94,12 +91,9 @@ func TestTheShareOfFlowsThatAreSoonGivenUp(t *testing.T) {
 	})
 }
 
-// A heavy neighbour's reader rests for 100 ms after each small read, and so is seldom backlogged. The gates count it all the time.
+// A heavy neighbour's reader rests for 100 ms after each small read, and so is seldom backlogged.
 func TestTheShareBesideAReaderThatNaps(t *testing.T) {
 	testenv.Long(t)
-	if testenv.ExpectedToFail(t, testenv.Bug{ID: "G8", Symptom: "tenant_share +BROKEN", Parallel: true}) {
-		return
-	}
 	squeezeHost0(t, map[string]float64{victim: 1, neighbour: 20}, noFaults, func(s *script) {
 		s.shuffle(victim, []transfer{giant(0, 1)}, nothing)
 		x := giant(0, 2)

@@ -78,6 +78,7 @@ const (
 	Noisy                        // the author has lately had a short scheduling stall, as healthy machines do
 	CPUStarved                   // the author has lately lost much time to scheduling stalls, as under a CPU quota
 	Ping                         // on Ask or Ack: the author has heard nothing for a while, and wants any message in answer
+	Napping                      // from the receiver: its reader has lately left bytes unread for a while
 )
 
 // A Stamp is a clock's reading in microseconds, which wraps around. 0 stands for none.

@@ -34,6 +34,7 @@ type Flow struct {
 	pausedUntil coflow.Time
 
 	reservation
+	newFlow
 }
 
 // Joined reports whether the flow is at a gate.
@@ -62,7 +63,7 @@ func (g *Gate) Leave(now coflow.Time, f *Flow) {
 	}
 	c := f.coflow
 	if f.moved < f.end {
-		c.tenant.carriedOver += max(f.deficit, 0)
+		c.tenant.carriedOver += max(f.deficit+float64(max(f.ours-f.moved, 0)), 0)
 	}
 	f.coflow = nil
 	c.flows = without(c.flows, f)

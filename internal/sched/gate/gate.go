@@ -35,6 +35,7 @@ type Gate struct {
 	tenants []*tenant
 	active  [Healthy + 1]activeSet // by the least health that a flow must have to count
 
+	newFlows []*Flow     // those for ServeNewFlows
 	paused   []*Flow     // the flows that have used up their rate at the floor
 	nextPlan coflow.Time // when planned rates are next paid, or Never
 	weighted weighted

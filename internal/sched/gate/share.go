@@ -61,6 +61,7 @@ func (g *Gate) SetBacklog(now coflow.Time, f *Flow, health Health) {
 	if f.state.Reserved {
 		g.refresh(f)
 	}
+	g.listIfNew(now, f)
 }
 
 // countActive adds one of a tenant's flows to an active set, or with -1 takes one away.

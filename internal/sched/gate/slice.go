@@ -62,6 +62,7 @@ func (g *Gate) Hear(now coflow.Time, f *Flow, reserved coflow.Bytes, share coflo
 		f.theirs = reserved
 		g.match(now, f)
 	}
+	g.listIfNew(now, f)
 }
 
 // match follows a new reservation by either port, and starts the flow's virtual clock if it was not in the slice.
@@ -69,7 +70,7 @@ func (g *Gate) match(now coflow.Time, f *Flow) {
 	if !f.state.Reserved {
 		f.matchedAt = now
 		f.state.VirtualClock = now
-		f.state.Overdue = g.tight() && f.health == Healthy
+		f.state.Overdue = g.tight() && f.health == Healthy || now < f.newUntil && (f.inherited || f.matched)
 	}
 	g.refresh(f)
 }
@@ -153,7 +154,7 @@ func (g *Gate) deal(now coflow.Time, t *tenant, tell []*Flow) []*Flow {
 	t.deficit = min(max(t.deficit, 0), float64(share.Over(sliceMemory)))
 	t.matchBudget = min(t.matchBudget+headroom*sliceMargin*float64(share.Over(ReviewPeriod)), float64(share.Over(sliceMemory/2)))
 	behind := 0.0
-	if t.deficit > float64(g.tenantShare(t, Faulty).Over(sliceGrace)) { // That is the least that its share can be.
+	if g.isBehind(t) {
 		behind = t.deficit
 	}
 	behind -= g.matchReservations(now, t)
@@ -169,6 +170,11 @@ func (g *Gate) deal(now coflow.Time, t *tenant, tell []*Flow) []*Flow {
 	clear(t.backlog)
 	t.backlog = t.backlog[:0]
 	return tell
+}
+
+// isBehind reports whether the slice must serve a tenant. It goes by the least that the tenant's share can be.
+func (g *Gate) isBehind(t *tenant) bool {
+	return t.deficit > float64(g.tenantShare(t, Faulty).Over(sliceGrace))
 }
 
 // matchReservations matches what other ports have reserved for a tenant, and returns how many bytes that took. Flows

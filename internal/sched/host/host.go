@@ -169,6 +169,7 @@ func (h *Host) Step(now coflow.Time) (next coflow.Time) {
 	if now >= h.nextReview {
 		h.review(now)
 	}
+	h.advertiseBoth(now, (*gate.Gate).ServeNewFlows)
 	next = min(h.stepReceiver(now), h.stepSender(now))
 	h.gates[coflow.Egress].Overhead(now, h.headers)
 	h.headers = 0
@@ -208,13 +209,18 @@ func (h *Host) review(now coflow.Time) {
 	}
 	h.nextReview = coflow.Never
 	h.reviewCoflows(now)
-	for _, f := range h.gates[coflow.Egress].Review(now) {
-		h.advertise(now, f.Owner.(*Outbound))
-	}
-	h.advertiseAll(now, h.gates[coflow.Ingress].Review(now))
+	h.advertiseBoth(now, (*gate.Gate).Review)
 	if len(h.coflows) > 0 || !h.gates[coflow.Egress].Idle() || !h.gates[coflow.Ingress].Idle() {
 		h.nextReview = now + gate.ReviewPeriod
 	}
+}
+
+// advertiseBoth has each gate make reservations, and tells the flows' other ends of them.
+func (h *Host) advertiseBoth(now coflow.Time, reserve func(*gate.Gate, coflow.Time) []*gate.Flow) {
+	for _, f := range reserve(h.gates[coflow.Egress], now) {
+		h.advertise(now, f.Owner.(*Outbound))
+	}
+	h.advertiseAll(now, reserve(h.gates[coflow.Ingress], now))
 }
 
 func (h *Host) traceTerms(now coflow.Time, kind trace.Kind, until coflow.Time) {

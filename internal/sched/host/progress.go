@@ -16,6 +16,7 @@ type readerProgress struct {
 	readTo           coflow.Bytes // the offset up to which the application is known to have read
 	readerAskedAt    coflow.Time  // when the reader was asked, or 0 if it has answered
 	readerAskedAbout coflow.Time  // when the last of the bytes that it was asked about had arrived
+	nappedAt         coflow.Time  // when the reader was last found to be slow to answer
 	probing          bool         // a probe's bytes have yet to arrive
 	reopened         bool         // the flow was opened after a fault or as a retry, and no byte has arrived since
 }
@@ -39,12 +40,13 @@ func (p *progress) markRead(since coflow.Time) {
 // reviewReader asks a reader that has had bytes whether it has read them, and takes it for resting if it does not
 // answer.
 func (h *Host) reviewReader(now coflow.Time, in *Inbound) {
+	if in.noteNap(now) && in.linked() {
+		h.reply(now, in, wire.Ack)
+	}
 	switch {
-	case !in.hasReader() || in.readerState == resting || in.readTo >= in.offset:
+	case !in.mayHaveUnread():
 	case in.readerAskedAt == 0:
-		in.readerAskedAt = now
-		in.readerAskedAbout = in.movedAt
-		h.shell.Ask(in)
+		h.askReader(now, in)
 	case now-in.readerAskedAt >= restingAfter && in.backlogged:
 		in.readerState = resting
 		in.gated.Unread(in.offset - in.readTo)
@@ -55,12 +57,46 @@ func (h *Host) reviewReader(now coflow.Time, in *Inbound) {
 	}
 }
 
+// mayHaveUnread reports whether a reader that is not resting has had bytes since its last answer.
+func (in *Inbound) mayHaveUnread() bool {
+	return in.hasReader() && in.readerState != resting && in.readTo < in.offset
+}
+
+func (h *Host) askReader(now coflow.Time, in *Inbound) {
+	in.readerAskedAt = now
+	in.readerAskedAbout = in.movedAt
+	h.shell.Ask(in)
+}
+
+// askServedReaders asks those whose reserved bytes have just come. The slice serves a flow soon after a review, so its reader
+// could nap after each turn, and be awake for every review.
+func (h *Host) askServedReaders(now coflow.Time) {
+	for _, in := range h.served {
+		if !in.ended && in.mayHaveUnread() && in.readerAskedAt == 0 {
+			h.askReader(now, in)
+		}
+	}
+	clear(h.served)
+	h.served = h.served[:0]
+}
+
+// noteNap brings napping up to date, and reports whether that has changed.
+func (in *Inbound) noteNap(now coflow.Time) bool {
+	if in.readerAskedAt != 0 && now-in.readerAskedAt >= shortestNap {
+		in.nappedAt = now
+	}
+	was := in.napping
+	in.napping = in.nappedAt != 0 && now-in.nappedAt < napMemory
+	return in.napping != was
+}
+
 // Answered follows Shell.Ask: the application has read up to an offset, and has come for more.
 func (h *Host) Answered(now coflow.Time, in *Inbound, upTo coflow.Bytes) {
 	if in.ended {
 		return
 	}
 	was := in.readerState
+	tell := in.noteNap(now)
 	if upTo > in.readTo {
 		in.readTo = upTo
 		in.coflow.markRead(in.readerAskedAbout)
@@ -68,11 +104,10 @@ func (h *Host) Answered(now coflow.Time, in *Inbound, upTo coflow.Bytes) {
 	in.readerState = reading
 	in.readerAskedAt = 0
 	h.refreshInbound(now, in)
-	if was != resting {
-		return
+	if was == resting {
+		in.backloggedAt = now // A flow is not backlogged while its reader rests, so a new backlog begins here.
 	}
-	in.backloggedAt = now // A flow is not backlogged while its reader rests, so a new backlog begins here.
-	if in.linked() {
+	if (tell || was == resting) && in.linked() {
 		h.reply(now, in, wire.Ack)
 	}
 }
@@ -123,15 +158,15 @@ func (h *Host) probeIfStalled(now coflow.Time, c *hostCoflow) {
 // probe puts a flow before all others for a few bytes of credit.
 func (h *Host) probe(now coflow.Time, in *Inbound) {
 	in.probing = true
-	h.gates[coflow.Ingress].Probe(&in.gated, in.Peer)
+	h.gates[coflow.Ingress].ProbeFor(&in.gated, in.Peer, min(in.ProbeSize, LargestProbe))
 	h.refreshInbound(now, in)
 }
 
-// LargestProbe is the most that CatchUp has granted at once.
+// LargestProbe is the most that one probe grants.
 const LargestProbe = unaskedCredit
 
-// CatchUp asks the receiver for a probe of up to n bytes that have been sent ahead of their grants, as those of a
-// connection in place can be. Until such bytes are granted, their coflow's count lacks them.
+// CatchUp asks the receiver for a probe of up to n bytes. A connection in place needs that for bytes that it has sent
+// ahead of their grants, which its coflow's count lacks until then, and to top up a grant that is too small to use.
 func (h *Host) CatchUp(now coflow.Time, out *Outbound, n coflow.Bytes) {
 	if !out.ended && out.phase == resumed && out.credit == 0 {
 		h.sendState(now, out, wire.Ask, n)

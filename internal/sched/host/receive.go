@@ -34,6 +34,8 @@ type Inbound struct {
 	outstandingCredit
 	readerProgress
 	Header string // from the sender's shell
+	// ProbeSize is the least grant that the sender can use, up to LargestProbe. The shell may set it.
+	ProbeSize coflow.Bytes
 
 	phase    receivePhase
 	finished bool // every byte has arrived, so the flow waits only for Confirm
@@ -70,6 +72,7 @@ func (in *Inbound) HadReader() bool { return in.orphanedFor > 0 }
 type receiver struct {
 	inbound        flows[*Inbound]
 	arrived        []*Inbound   // those that have finished since the last step
+	served         []*Inbound   // those whose last reserved bytes have come since the last step
 	credited       []*Inbound   // those that may have live credit
 	live, inWindow coflow.Bytes // the sums of those fields of outstandingCredit
 	nextExpiry     coflow.Time
@@ -215,6 +218,7 @@ func (h *Host) stepReceiver(now coflow.Time) coflow.Time {
 	}
 	clear(h.arrived)
 	h.arrived = h.arrived[:0]
+	h.askServedReaders(now)
 	if now >= h.nextExpiry {
 		h.expireCredit(now)
 	}
@@ -237,6 +241,9 @@ func (h *Host) receiverState(in *Inbound, kind wire.Kind) *wire.Message {
 	in.acked = in.held
 	if in.stalled {
 		m.Flags = wire.Stalled
+	}
+	if in.napping {
+		m.Flags |= wire.Napping
 	}
 	if in.readerState == reading {
 		m.Flags |= wire.Reading
@@ -271,6 +278,9 @@ func (h *Host) hearSender(now coflow.Time, peer coflow.Host, m *wire.Message) *I
 		h.traceBytes(now, trace.Received, coflow.Ingress, &in.flow, in.offset, m.Bytes)
 		if !in.Metered {
 			h.Count(in, m.Bytes)
+		}
+		if reserved := in.gated.Reserved(); in.offset < reserved && reserved <= in.offset+m.Bytes {
+			h.served = append(h.served, in)
 		}
 		h.advance(now, &in.flow, m.Bytes)
 		h.gates[coflow.Ingress].Arrived(now, m.Bytes)

@@ -318,6 +318,7 @@ func (h *Host) hearInquiry(now coflow.Time, peer coflow.Host, key coflow.FlowKey
 func (h *Host) takeReceiverState(now coflow.Time, out *Outbound, m *wire.Message) {
 	out.hear(now)
 	out.stalled = m.Flags&wire.Stalled != 0
+	out.napping = m.Flags&wire.Napping != 0
 	h.gates[coflow.Egress].Hear(now, &out.gated, m.Reserved, m.Share)
 	h.hearBusiest(out.coflow, m.Busiest)
 	if m.Flags&wire.Reading != 0 {

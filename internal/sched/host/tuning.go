@@ -33,7 +33,7 @@ const (
 	recallFrom = 6
 	// unaskedCredit is how much credit a sender accepts beyond its asks, which leaves room for probes. Any more would let
 	// one receiver claim its sender's whole window.
-	unaskedCredit = coflow.KB
+	unaskedCredit = 2 << 10
 	// minAckBytes is the least that a review acknowledges while credit is coming, on which the acknowledgement could ride.
 	minAckBytes = 64 * coflow.KB
 )
@@ -70,6 +70,9 @@ const (
 	longestIdle = 10 * time.Second
 	// restingAfter is how long a reader has to catch up, once it has been asked, before it counts as resting.
 	restingAfter = 150 * time.Millisecond
+	// A reader that takes shortestNap to answer counts as napping for napMemory. Naps that are further apart cost other
+	// flows less than the slice's margin.
+	shortestNap, napMemory = 5 * time.Millisecond, 3 * time.Second
 	// longWait is how long a backlog must last to show that a flow waits for the network, and not for its programs.
 	longWait = 500 * time.Millisecond
 )

@@ -2,7 +2,8 @@
 
 // SPDX-License-Identifier: BSD-3-Clause OR GPL-2.0
 //
-// These programs lower the TCP window in the ACKs of chosen connections. They queue and copy nothing.
+// These programs lower the TCP window in the ACKs of chosen connections, and hold back the segments that pass a limit all
+// the same. They queue and copy nothing.
 // layout.go mirrors the structures, and says what each field means.
 
 #include <stdbool.h>
@@ -19,6 +20,7 @@
 #define MAX_CONNS 32768
 #define STRIDE 12289 // It is odd, and scatters the slots that are taken one after another.
 #define NEXT_PROGRAM -1 // TCX_NEXT, which leaves the packet to whatever else is attached.
+#define REFUSE 2 // TCX_DROP. TCP learns of that at once, and keeps the segment as unsent.
 
 #define WANTS_ERRORS (1ul << 9 | 1ul << 26) // INET_FLAGS_RECVERR and INET_FLAGS_RECVERR6
 
@@ -26,13 +28,16 @@
 #define SECOND (1000 * MILLISECOND)
 #define FLOOR_STEP (10 * MILLISECOND)
 #define FLOOR_DEPTH (200 * MILLISECOND)
+#define ANSWER_PERIOD (100 * MILLISECOND) // This is shorter than the time between two of TCP's probes.
 #define LEAST_STANDING 4096 // This lets a small request out whole.
+#define HOP_LIMIT 64
 #define CHUNK 256 // A checksum is taken over so many bytes at a time.
-#define TRICKLE 16384 // This many bytes a second may pass a limit.
+#define TRICKLE 16384 // This many bytes a second may pass a limit on receiving.
 
 enum mode { WATCHED, SENDING, BOTH_WAYS };
 enum event { FIN_SENT = 1, FIN_SEEN = 2, GONE = 4, ABANDONED = 8, INTERCEPTED = 16 };
 enum receive_window { WINDOW_OPEN, WINDOW_SHUT, WINDOW_REOPENED };
+enum held { HELD_BYTES = 1, HELD_ACK = 2 };
 
 struct tuple {
 	__u32 local[4], peer[4];
@@ -40,8 +45,8 @@ struct tuple {
 };
 
 struct window {
-	__u64 floor_paid_at, trickle_paid_until;
-	__u32 limit, scale, last_ack, unused;
+	__u64 floor_paid_at, paid_until;
+	__u32 limit, scale, last_ack, held;
 };
 
 struct slot {
@@ -338,7 +343,7 @@ static __always_inline void wake_agent(struct slot *slot, __u32 number, __u32 ev
 
 // pay_floor raises a limit in the agent's stead. A connection that waits sends only a probe every 200 ms, so it is
 // paid for that long at once.
-static __always_inline void pay_floor(struct window *w, __u32 ack, __u32 standing, struct heartbeat *agent, __u64 now)
+static __always_inline void pay_floor(struct window *w, __u32 ack, struct slot *slot, struct heartbeat *agent, __u64 now)
 {
 	__u64 since = w->floor_paid_at > agent->expires ? w->floor_paid_at : agent->expires;
 	if (now < since + FLOOR_STEP)
@@ -346,23 +351,27 @@ static __always_inline void pay_floor(struct window *w, __u32 ack, __u32 standin
 	w->floor_paid_at = now;
 	__u64 unpaid = now - since < FLOOR_DEPTH ? now - since : FLOOR_DEPTH;
 	__u64 floor = agent->floor / (agent->connections ?: 1);
-	__u64 most = standing + floor * FLOOR_DEPTH / SECOND;
-	__u64 room = later(w->limit, ack) - ack + floor * unpaid / SECOND;
+	__u64 most = slot->standing + floor * FLOOR_DEPTH / SECOND;
+	__u64 paid = floor * unpaid / SECOND;
+	// Crowded connections would all have saved up for a segment at the same moment. So they draw lots for whole ones.
+	if (floor * FLOOR_DEPTH / SECOND < slot->mss)
+		paid = bpf_get_prandom_u32() % slot->mss < paid ? slot->mss : 0;
+	__u64 room = later(w->limit, ack) - ack + paid;
 	w->limit = later(w->limit, ack + (room < most ? room : most));
 }
 
-// may_trickle decides whether a window that has reached its limit stays open by one unit. TCP then sends that much
+// may_trickle decides whether a receive window that has reached its limit stays open by one unit. TCP then sends that much
 // with each probe, whereas behind a closed window it backs off for minutes. A program that writes little at a time
 // could use the unit on every round trip, so what passes the limit is held to a rate.
 static __always_inline bool may_trickle(struct window *w, __u32 ack, __u64 now)
 {
 	if (after(ack, w->limit) && after(ack, w->last_ack)) {
-		__u64 from = w->trickle_paid_until > now ? w->trickle_paid_until : now;
+		__u64 from = w->paid_until > now ? w->paid_until : now;
 		__u64 passed = ack - later(w->limit, w->last_ack);
 		__u64 unit = 1 << w->scale;
-		w->trickle_paid_until = from + (passed < unit ? passed : unit) * SECOND / TRICKLE;
+		w->paid_until = from + (passed < unit ? passed : unit) * SECOND / TRICKLE;
 	}
-	return w->trickle_paid_until <= now + SECOND;
+	return w->paid_until <= now + SECOND;
 }
 
 static __always_inline void lower_window(struct __sk_buff *skb, struct segment *s, __u32 units)
@@ -374,7 +383,7 @@ static __always_inline void lower_window(struct __sk_buff *skb, struct segment *
 	bpf_skb_store_bytes(skb, s->tcp_offset + offsetof(struct tcp_header, window), &window, sizeof window, 0);
 }
 
-static __always_inline void clamp(struct __sk_buff *skb, struct segment *s, struct window *w, __u64 now)
+static __always_inline void clamp_receiving(struct __sk_buff *skb, struct segment *s, struct window *w, __u64 now)
 {
 	__u32 ack = bpf_ntohl(s->tcp.ack);
 	__u32 units = (later(*(volatile __u32 *)&w->limit, ack) - ack) >> w->scale;
@@ -382,6 +391,32 @@ static __always_inline void clamp(struct __sk_buff *skb, struct segment *s, stru
 		units = may_trickle(w, ack, now);
 	w->last_ack = ack;
 	lower_window(skb, s, units);
+}
+
+// clamp_sending leaves the window open for more than the limit in two cases, and relies on is_held for those.
+static __always_inline void clamp_sending(struct __sk_buff *skb, struct segment *s, struct slot *slot)
+{
+	struct window *w = &slot->out;
+	__u32 ack = bpf_ntohl(s->tcp.ack);
+	__u32 unit = 1 << w->scale;
+	__u32 edge = *(volatile __u32 *)&w->limit;
+	// Only a segment shows the program's next write.
+	if (!after(slot->written, edge))
+		edge = later(edge, slot->written + slot->mss + unit);
+	__u32 units = (later(edge, ack) - ack) >> w->scale;
+	// Behind a closed window TCP backs off for minutes. But it would try a large unit at once, and each segment that is held
+	// shrinks its congestion window. So that stays closed for as long as the connection moves.
+	if (!units)
+		units = unit < slot->mss || ack == w->last_ack;
+	w->last_ack = ack;
+	lower_window(skb, s, units);
+}
+
+// is_held reports whether a segment has new bytes beyond the limit.
+static __always_inline bool is_held(struct segment *s, struct slot *slot)
+{
+	__u32 end = s->end_seq - (s->tcp.flags & FIN);
+	return after(end, slot->sent) && after(end, *(volatile __u32 *)&slot->out.limit);
 }
 
 static __always_inline struct heartbeat *find_heartbeat(void)
@@ -426,6 +461,42 @@ static __always_inline bool is_plausible(struct segment *s, struct slot *slot, s
 	__u32 seq = bpf_ntohl(s->tcp.seq);
 	__u32 reach = tp->rcv_wnd + 65536;
 	return !after(bpf_ntohl(s->tcp.ack), slot->sent) && !after(seq, tp->rcv_nxt + reach) && !after(tp->rcv_nxt - reach, seq);
+}
+
+static __always_inline __u64 sum_words(void *words, __u32 size) { return (__u32)bpf_csum_diff(NULL, 0, words, size, 0); }
+
+// answer turns a segment that is held back into the peer's last ACK, and has that arrive. TCP would otherwise take its
+// probes for unanswered, and soon end the connection.
+static __always_inline void answer(struct __sk_buff *skb, __u32 link_header, struct slot *slot)
+{
+	struct tuple t = slot->tuple;
+	__u64 ack_and_edge = slot->ack_and_edge;
+	__u32 ack = ack_and_edge;
+	__u32 units = (later(ack_and_edge >> 32, ack) - ack) >> slot->out.scale;
+	struct tcp_header tcp = {
+		.source = t.peer_port, .dest = t.local_port, .seq = bpf_htonl(slot->peer_seq), .ack = bpf_htonl(ack),
+		.words = sizeof tcp / 4 << 4, .flags = ACK, .window = bpf_htons(units < 0xffff ? units : 0xffff),
+	};
+	tcp.check = ~fold(bpf_htonl(IPPROTO_TCP + sizeof tcp) + sum_words(&t, offsetof(struct tuple, local_port)) + sum_words(&tcp, sizeof tcp));
+
+	__u8 own_address[ETH_ALEN];
+	long failed = link_header && (bpf_skb_load_bytes(skb, ETH_ALEN, own_address, ETH_ALEN) || bpf_skb_store_bytes(skb, 0, own_address, ETH_ALEN, 0));
+	if (skb->protocol == bpf_htons(ETH_P_IP)) {
+		struct iphdr ip = {
+			.version = 4, .ihl = sizeof ip / 4, .tot_len = bpf_htons(sizeof ip + sizeof tcp), .ttl = HOP_LIMIT, .protocol = IPPROTO_TCP,
+		};
+		ip.saddr = t.peer[3];
+		ip.daddr = t.local[3];
+		ip.check = ~fold(sum_words(&ip, sizeof ip));
+		failed |= bpf_skb_store_bytes(skb, link_header, &ip, sizeof ip, 0) | bpf_skb_store_bytes(skb, link_header + sizeof ip, &tcp, sizeof tcp, 0);
+	} else {
+		struct ipv6hdr ip = {.version = 6, .payload_len = bpf_htons(sizeof tcp), .nexthdr = IPPROTO_TCP, .hop_limit = HOP_LIMIT};
+		__builtin_memcpy(&ip.saddr, t.peer, 16);
+		__builtin_memcpy(&ip.daddr, t.local, 16);
+		failed |= bpf_skb_store_bytes(skb, link_header, &ip, sizeof ip, 0) | bpf_skb_store_bytes(skb, link_header + sizeof ip, &tcp, sizeof tcp, 0);
+	}
+	if (!failed)
+		bpf_clone_redirect(skb, skb->ifindex, BPF_F_INGRESS);
 }
 
 // take_slot goes round the table as the agent does, so that a slot rests for as long as possible after it is freed.
@@ -497,8 +568,8 @@ static __always_inline void intercept(struct __sk_buff *skb, struct segment *s)
 	__u64 now = bpf_ktime_get_ns();
 	__u32 room = now > agent->expires ? LEAST_STANDING : 0;
 	__u32 peer_seq = bpf_ntohl(s->tcp.seq) + 1;
-	struct window shut = {.floor_paid_at = now, .trickle_paid_until = now + SECOND + FLOOR_DEPTH};
-	slot->out = slot->in = shut;
+	slot->out = slot->in = (struct window){.floor_paid_at = now};
+	slot->in.paid_until = now + SECOND + FLOOR_DEPTH;
 	slot->out.limit = ack + room;
 	slot->in.limit = peer_seq + room;
 	slot->ack_and_edge = (__u64)(ack + bpf_ntohs(s->tcp.window)) << 32 | ack;
@@ -548,14 +619,14 @@ static __always_inline int ingress(struct __sk_buff *skb, __u32 link_header)
 
 	if (is_ack && slot->mode != WATCHED) {
 		__u64 now = bpf_ktime_get_ns();
-		pay_floor(&slot->out, slot->ack_and_edge, slot->standing, agent, now);
-		clamp(skb, &s, &slot->out, now);
+		pay_floor(&slot->out, slot->ack_and_edge, slot, agent, now);
+		clamp_sending(skb, &s, slot);
 	}
 	wake_agent(slot, number, events);
 	return NEXT_PROGRAM;
 }
 
-// egress sees a program's backlog, and holds what this host receives while one of the two agents is absent.
+// egress sees a program's backlog, holds back what passes the limit on sending, and holds what this host receives while one of the two agents is absent.
 static __always_inline int egress(struct __sk_buff *skb, __u32 link_header)
 {
 	struct segment s = {};
@@ -570,8 +641,7 @@ static __always_inline int egress(struct __sk_buff *skb, __u32 link_header)
 	if (!sk || !tp || sk->state == BPF_TCP_LISTEN) // A listener answers for a socket that has just ended.
 		return NEXT_PROGRAM;
 	record_unlocked(slot, tp, sk);
-	advance(&slot->sent, s.end_seq);
-	__u32 events = s.tcp.flags & FIN ? FIN_SENT : 0;
+	__u32 events = 0;
 	if (!slot->standing) {
 		measure(slot, tp);
 		events |= INTERCEPTED;
@@ -583,10 +653,28 @@ static __always_inline int egress(struct __sk_buff *skb, __u32 link_header)
 
 	__u32 ack = bpf_ntohl(s.tcp.ack);
 	__u64 now = bpf_ktime_get_ns();
+	if (slot->mode != WATCHED && is_held(&s, slot)) {
+		pay_floor(&slot->out, slot->sent, slot, agent, now);
+		if (is_held(&s, slot)) {
+			__sync_fetch_and_or(&slot->out.held, ack == slot->in.last_ack ? HELD_BYTES : HELD_BYTES | HELD_ACK);
+			wake_agent(slot, number, events);
+			if (now >= slot->out.paid_until) {
+				slot->out.paid_until = now + ANSWER_PERIOD;
+				answer(skb, link_header, slot);
+			}
+			return REFUSE;
+		}
+	}
+	advance(&slot->sent, s.end_seq);
+	if (s.tcp.flags & FIN)
+		events |= FIN_SENT;
+	if (slot->out.held & HELD_ACK)
+		__sync_fetch_and_and(&slot->out.held, ~HELD_ACK);
 	if (slot->mode == BOTH_WAYS || (slot->mode == SENDING && now > agent->expires)) {
-		pay_floor(&slot->in, ack, slot->standing, agent, now);
-		clamp(skb, &s, &slot->in, now);
+		pay_floor(&slot->in, ack, slot, agent, now);
+		clamp_receiving(skb, &s, &slot->in, now);
 	} else {
+		slot->in.last_ack = ack;
 		slot->in.limit = ack + slot->standing;
 	}
 	wake_agent(slot, number, events);

@@ -1,5 +1,6 @@
 // Package clamp holds a program's own TCP connection to a limit, by having the kernel lower the window in its ACKs.
-// The bytes wait in the program's socket, and nothing copies them.
+// A segment that would pass the limit all the same is refused on its way out, so TCP keeps it as unsent. The bytes wait
+// in the program's socket, and nothing copies them.
 //
 // The programs, their maps and their attachments are pinned, so they outlive the process that loaded them. While that
 // process's heartbeat is overdue, the kernel raises each limit at a floor rate by itself.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/sys/clock"
 )
 
@@ -15,12 +16,8 @@ var (
 	ErrFull     = errors.New("the kernel's table of connections is full")
 )
 
-// These mirror clamp.bpf.c.
-const (
-	stride = 12289
-	// A trickle that is paid this far ahead stays shut for one of TCP's probes, and then starts with no burst.
-	shutTrickle = 1200 * time.Millisecond
-)
+// stride mirrors clamp.bpf.c.
+const stride = 12289
 
 // A slot that the kernel has taken is ready when its handshake ends, or after this long if that never does.
 const handshakeTime = time.Second
@@ -195,26 +192,45 @@ func (c *Conn) RequestWindow() int { return int(c.slot.Standing) }
 // SegmentWindow is the least window through which the connection's next write is sure to be seen.
 func (c *Conn) SegmentWindow() int { return int(c.slot.MSS) + c.WindowUnit() }
 
-// WindowUnit is the step in which windows are expressed, and so what the trickle lets out at a time.
+// WindowUnit is the step in which windows are expressed.
 func (c *Conn) WindowUnit() int { return 1 << max(c.slot.Out.Scale, c.slot.In.Scale) }
 
+// HasLargeUnit reports whether one unit of the send window holds a segment.
+func (c *Conn) HasLargeUnit() bool { return 1<<c.slot.Out.Scale >= c.slot.MSS }
+
+// LeastSendable returns what a sender with a backlog needs in order to send with its next probe, and to send at once.
+func (c *Conn) LeastSendable(side coflow.Side) (withProbe, atOnce int) {
+	unit := 1 << c.slot.Out.Scale
+	if side == coflow.Ingress {
+		unit = 1 << c.slot.In.Scale
+	}
+	mss := int(c.slot.MSS)
+	return min(unit, mss), (mss + unit - 1) / unit * unit
+}
+
 // LetsSend reports whether a limit would let TCP send at once. TCP sends only whole segments or all that it has, and
-// the window is rounded down to its unit.
+// the window is rounded down to its unit unless the limit covers all.
 func (c *Conn) LetsSend(limit Seq, s State) bool {
 	next := min(int(c.slot.MSS), s.Written.Since(s.Sent))
-	return limit.Since(s.Sent) >= next+1<<c.slot.Out.Scale && s.Edge.Since(s.Sent) >= next
+	if s.Written.Since(limit) > 0 {
+		limit = s.Acked.Plus(limit.Since(s.Acked) >> c.slot.Out.Scale << c.slot.Out.Scale)
+	}
+	return limit.Since(s.Sent) >= next && s.Edge.Since(s.Sent) >= next
 }
 
 // User owns a connection that was Intercepted.
 func (c *Conn) User() uint32 { return c.slot.User }
 
-// ShutTrickle keeps a connection from passing its limit on sending for a moment.
-func (c *Conn) ShutTrickle() { c.slot.Out.TricklePaidUntil = uint64(clock.Now() + shutTrickle) }
+// IsHeld reports whether the kernel has held a segment back since the last Widen or Narrow.
+func (c *Conn) IsHeld() bool { return c.slot.Out.Held.Load()&heldBytes != 0 }
+
+// OwesAck reports whether the peer lacks an ACK, because the segment that had it was held back.
+func (c *Conn) OwesAck() bool { return c.slot.Out.Held.Load()&heldAck != 0 }
 
 // SetMode takes effect with the next ACK.
 func (c *Conn) SetMode(m Mode) { c.slot.Mode.Store(uint32(m)) }
 
-// LimitSending takes effect with the next ACK that arrives.
+// LimitSending holds further bytes back at once. TCP learns of it with the next ACK that arrives.
 func (c *Conn) LimitSending(upTo Seq) { c.slot.Out.Limit.Store(uint32(upTo)) }
 
 // LimitReceiving takes effect with the next ACK that leaves.

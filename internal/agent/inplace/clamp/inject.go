@@ -43,14 +43,21 @@ func (c *Conn) lastAck() segment {
 }
 
 // Widen makes a higher limit on sending take effect at once. TCP does its sending during the call.
-func (c *Conn) Widen() { c.inject(c.lastAck()) }
+func (c *Conn) Widen() {
+	if c.IsHeld() { // Otherwise TCP would try the same segment again.
+		c.Narrow()
+	} else {
+		c.inject(c.lastAck())
+	}
+}
 
 // Narrow makes a lower limit on sending take effect at once. A repeated ACK can shrink a window only by closing it.
 func (c *Conn) Narrow() {
+	c.slot.Out.Held.And(^uint32(heldBytes))
 	closing := c.lastAck()
 	closing.window = 0
 	c.inject(closing)
-	c.Widen()
+	c.inject(c.lastAck())
 }
 
 // Advertise makes a higher limit on receiving take effect at once. TCP answers a byte that it already has with an ACK,

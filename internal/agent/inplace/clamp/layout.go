@@ -74,13 +74,18 @@ func (key tuple) parse() Tuple {
 
 // A window is one direction of a connection.
 type window struct {
-	FloorPaidAt      uint64
-	TricklePaidUntil uint64
-	Limit            atomic.Uint32 // The sender may send up to here.
-	Scale            uint32        // The window field counts in units of two to this power.
-	LastAck          uint32
-	_                uint32
+	FloorPaidAt uint64
+	PaidUntil   uint64        // This paces the answers to held segments when sending, and the trickle when receiving.
+	Limit       atomic.Uint32 // The sender may send up to here.
+	Scale       uint32        // The window field counts in units of two to this power.
+	LastAck     uint32
+	Held        atomic.Uint32 // This has heldBytes and heldAck, for the sending direction.
 }
+
+const (
+	heldBytes = 1 << iota // The kernel has held a segment back, so TCP's window is wider than the limit.
+	heldAck               // That segment had a new ACK, and no other has left since.
+)
 
 // A slot is one connection, in memory that the kernel and the agent share.
 type slot struct {
