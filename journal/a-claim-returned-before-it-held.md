@@ -6,7 +6,7 @@
 
 **Cause.** The ACK that takes back a warm connection's wide window waited in a queue, while the claim was answered.
 
-**Fix.** Both agents hand that ACK to TCP at once. The rest of T10 is among [the known issues](../README.md#known-issues).
+**Fix.** Both agents hand that ACK to TCP at once. The rest of T10 [was mended later](connections-in-place-overfilled-their-ports.md).
 
 **Cost.** Two system calls under the agent's lock for each connection that it starts to hold.
 
