@@ -51,7 +51,7 @@ func TestTheFloorNeverInflatesTheCount(t *testing.T) {
 	}
 }
 
-// One coflow at a time has the port, and the others move little but their trickle.
+// One coflow at a time has the port, and the others move little but their probes.
 func TestAStarvedConnectionsCountKeepsUp(t *testing.T) {
 	testenv.Long(t)
 	b := newTestbed(t, cluster.Options{Hosts: 2})

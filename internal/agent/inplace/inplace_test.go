@@ -191,7 +191,7 @@ func TestAnAbsentAgentBreaksNothing(t *testing.T) {
 			for _, host := range hosts {
 				restarts = append(restarts, b.inject(fault.KillAgent, host))
 			}
-			b.await(200*coflow.KB, streams...) // The trickle alone would not move that much.
+			b.await(200*coflow.KB, streams...) // Probes alone would not move that much.
 			b.expectLoadsUnder(coflow.DefaultSettings().Slice)
 			for _, restart := range restarts {
 				restart()

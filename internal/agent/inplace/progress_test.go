@@ -137,7 +137,7 @@ func (m stallMeter) Read(p []byte) (int, error) {
 	return n, err
 }
 
-// New coflows keep the ports full, so the old ones live on the slice, probes and the trickle. The links drop packets.
+// New coflows keep the ports full, so the old ones live on the slice and probes. The links drop packets.
 func TestNoConnectionStallsAcrossFailovers(t *testing.T) {
 	testenv.Long(t)
 	for _, congestion := range []string{"cubic", "bbr"} {

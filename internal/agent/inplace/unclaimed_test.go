@@ -235,7 +235,7 @@ func TestGoingAroundGainsNothing(t *testing.T) {
 	}
 }
 
-// No credit comes from a paused agent, and the trickle would take eight seconds.
+// No credit comes from a paused agent.
 func TestAShortMessageWaitsForNoGrant(t *testing.T) {
 	b := newTestbed(t, intercepting(2))
 	p := b.connect(0, 1)

@@ -55,6 +55,9 @@ func (g *Gate) SetTerms(now coflow.Time, t Terms) {
 		return
 	}
 	rulesChanged := t.Rules != g.terms.Rules
+	if g.kept > 0 { // The room stays the same part of the port.
+		g.kept = coflow.Bytes(float64(g.kept) * float64(t.Capacity/g.terms.Capacity))
+	}
 	g.terms = t
 	g.bucket.rate = t.Capacity
 	if t.Floor {

@@ -277,3 +277,15 @@ func TestAPIFOGivesWhatAScanWould(t *testing.T) {
 		}
 	}
 }
+
+// An idle agent does not renew the room that it keeps, and that must not shut a port which has become slower.
+func TestKeptRoomStaysTheSamePartOfAPort(t *testing.T) {
+	terms := Terms{Rules: policy.New(coflow.DefaultSettings()), Capacity: 25_000 * coflow.Mbps}
+	g := New(0, coflow.Egress, terms)
+	g.KeepRoom(terms.Capacity.Over(2 * time.Millisecond))
+	terms.Capacity = 100 * coflow.Mbps
+	g.SetTerms(0, terms)
+	if kept := terms.Capacity.Time(g.kept).Round(time.Millisecond); kept != 2*time.Millisecond {
+		t.Errorf("it keeps %v of every 100 ms", kept)
+	}
+}
