@@ -26,7 +26,7 @@ type progress struct {
 	readAt   coflow.Time // the last time at which the coflow is known not to have been stalled here
 	probedAt coflow.Time // when the first flow was probed after that, or 0
 
-	doubtedUntil coflow.Time // until then, a reader's word does not show that the coflow moves
+	unseenUntil coflow.Time // until then, a reader's word does not show that the coflow moves
 }
 
 // markRead notes that a reader has taken a byte since some time, or that no flow was waiting then.
@@ -114,13 +114,13 @@ func (h *Host) Answered(now coflow.Time, in *Inbound, upTo coflow.Bytes) {
 
 // ReaderIsUnseen says that a reader answers for a program which it cannot see, and which may be resting. For a while, each
 // flow of its coflow that stands still is probed, since any one may be the only one that is read.
-func (in *Inbound) ReaderIsUnseen(now coflow.Time) { in.coflow.doubtedUntil = now + longestIdle }
+func (in *Inbound) ReaderIsUnseen(now coflow.Time) { in.coflow.unseenUntil = now + longestIdle }
 
 // probeIfStalled probes a coflow whose readers have had nothing for a while.
 func (h *Host) probeIfStalled(now coflow.Time, c *hostCoflow) {
 	probeAll := c.probedAt != 0 && now-c.probedAt >= probeAllAfter
 	patience := longestIdle
-	if now < c.doubtedUntil {
+	if now < c.unseenUntil {
 		patience = probeAfter
 	}
 	waiting := 0
