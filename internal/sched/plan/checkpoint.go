@@ -42,6 +42,16 @@ func (c Count) compare(other Count) int {
 // Sort makes a checkpoint quicker to merge. The planner leaves the sorting to a thread that has more time.
 func (p *Progress) Sort() { slices.SortFunc(p.Marks, Mark.compare) }
 
+// uniteLike returns the union of a set and some more flows. The acknowledged flows are usually the folded ones, and there
+// may be millions of ranges of them, so the result shares the memory of like if it is equal to that.
+func uniteLike(like, set, more coflow.FlowSet) coflow.FlowSet {
+	all := set.Union(more)
+	if len(more) > 0 && slices.Equal(all, like) {
+		return like
+	}
+	return all
+}
+
 // Merge folds in a checkpoint. Order and repetition do not matter.
 func (p *Progress) Merge(more Progress) {
 	p.mergeMarks(more)
@@ -51,7 +61,7 @@ func (p *Progress) Merge(more Progress) {
 		slices.SortFunc(all, func(a, b Count) int { return cmp.Or(a.compare(b), cmp.Compare(b.Bytes, a.Bytes)) })
 		p.Counts = slices.CompactFunc(all, func(a, b Count) bool { return a.compare(b) == 0 })
 	}
-	p.Acked = p.Acked.Union(more.Acked)
+	p.Acked = uniteLike(p.Folded, p.Acked, more.Acked)
 	p.Retries = mergeRetries(p.Retries, more.Retries)
 	p.Tallies = mergeTallies(p.Tallies, more.Tallies)
 	if more.Idle.Version > p.Idle.Version {
@@ -134,7 +144,7 @@ func (c *activeCoflow) save() Progress {
 		Idle:    c.savedIdleness,
 	}
 	c.marks.save(&changed)
-	c.settled.Acked = c.settled.Acked.Union(changed.Acked)
+	c.settled.Acked = uniteLike(c.marks.folded, c.settled.Acked, changed.Acked)
 	c.newAcks = nil
 	c.newExcused = nil
 	c.unsaved = false

@@ -22,7 +22,7 @@ const (
 	loneFlowSize  = 40
 	flowBlockSize = 120
 	attemptsSize  = 4 * flowsPerBlock
-	rangeSize     = 80
+	rangeSize     = 48
 	markSize      = 100
 	retrySize     = 100
 	hostSize      = 200
