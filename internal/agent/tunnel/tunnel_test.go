@@ -3,6 +3,7 @@ package tunnel_test
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"io"
 	"net"
 	"net/http"
@@ -246,8 +247,8 @@ func TestBadRequestsAreRefused(t *testing.T) {
 		{"register", token, `{"name":`, "bad_request"},
 		{"tunnel", "", `{"ticket":"` + b.coflow.Ticket + `","host":"h1"}`, "no port"},
 		{"tunnel", "", `{"onec":true}`, "unknown field"},
-		{"register", token, `{"name":"a"}`, `"id":2,"ticket"`},
-		{"seal", token, `{"id":2}`, "{}"},
+		{"register", token, `{"name":"a"}`, fmt.Sprintf(`"id":%d,"ticket"`, b.coflow.ID+1)},
+		{"seal", token, fmt.Sprintf(`{"id":%d}`, b.coflow.ID+1), "{}"},
 		{"register", token, `{"name":"a"}`, "coflow_closed"},
 	} {
 		request := must(http.NewRequestWithContext(b.ctx, http.MethodPost, "http://"+b.api()+"/v1/"+c[0], strings.NewReader(c[2])))
