@@ -43,7 +43,8 @@ const (
 	// unansweredAfter is more than two heartbeats, and than most failovers.
 	unansweredAfter = 500 * time.Millisecond
 	// The file is written anew, without the coflows that have ended, when it has doubled and grown by acksSlack.
-	acksSlack = 4 << 20
+	// The next agent serves nobody until it has read all of it.
+	acksSlack = 256 << 10
 )
 
 // An acksFile is the state of that file.
