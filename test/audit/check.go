@@ -250,6 +250,10 @@ func (v *verdict) completeAfterAck(p string) {
 		sealed := slices.ContainsFunc(calls, func(k call) bool { return k.Sealed })
 		if final := calls[len(calls)-1]; final.State == client.Failed && v.doomed(name) != never {
 			v.checked[p]++
+			if f := v.failures[name]; f.forgotten {
+				v.allow("record-lost", p, f.seen, "%s failed (%s), though no fault had broken a connection of it", name, final.Detail)
+				continue
+			}
 			rightly++
 			if final.Detail == "" {
 				v.fail(p, v.failures[name].seen, "%s failed, and gives no reason", name)

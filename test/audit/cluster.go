@@ -11,7 +11,9 @@ import (
 	"net/http"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -60,9 +62,10 @@ func run(stdin string, args ...string) string {
 }
 
 func newCluster(bin, state string, p plan) *cluster {
-	c := &cluster{record: &record{Plan: p, Stalls: map[string][]event{}, Deaths: map[int][]int64{}}, bin: bin, state: state, dir: state + "/c",
+	c := &cluster{record: &record{Plan: p, Stalls: map[string][]event{}, Deaths: map[int][]int64{}, Entrances: map[string][]string{}}, bin: bin, state: state, dir: state + "/c",
 		workers: map[string]*worker{}, logs: map[string][]*eventLog{}, tokens: map[string]string{}, clients: map[string]*client.Client{}}
 	check(os.RemoveAll(c.dir))
+	run("", "mount", "-t", "tmpfs", "none", "/dev/shm")
 	run("link set lo up\naddress add "+hub+"/32 dev lo\n", "ip", "-batch", "-")
 	check(os.WriteFile("/proc/sys/net/ipv4/ip_forward", []byte("1"), 0))
 	var coords, hosts, tenants, api []string
@@ -133,6 +136,7 @@ func (c *cluster) newNode(name, ip, group, role string) *node {
 	check(holder.Start())
 	n := &node{name: name, ip: ip, dir: c.dir + "/" + group + "/" + name, role: role, netns: holder.Process.Pid, clock: c.state + "/" + name + ".clock"}
 	n.setClock(0)
+	check(os.Mkdir(n.memory(), 0o777))
 	run(fmt.Sprintf("link add %[1]s type veth peer name eth0 netns %[2]d\naddress add %[4]s/32 dev %[1]s\nlink set %[1]s up\nroute add %[3]s dev %[1]s\n",
 		name, n.netns, ip, hub), "ip", "-batch", "-")
 	run(fmt.Sprintf("link set lo up\naddress add %[1]s/32 dev eth0\nlink set eth0 up\nroute add %[2]s dev eth0\nroute add default via %[2]s\n", ip, hub),
@@ -145,7 +149,8 @@ func (n *node) inside(args ...string) []string {
 }
 
 func (c *cluster) start(n *node, flags ...string) {
-	args := n.inside(append([]string{c.bin, n.role, "--config", n.dir + "/shufflefair.toml"}, flags...)...)
+	ownMemory := []string{"unshare", "--mount", "sh", "-ec", `mount --bind $0 /dev/shm; exec "$@"`, n.memory()}
+	args := n.inside(slices.Concat(ownMemory, []string{c.bin, n.role, "--config", n.dir + "/shufflefair.toml"}, flags)...)
 	log := must(os.OpenFile(c.state+"/"+n.name+".log", os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600))
 	defer log.Close()
 	cmd, exited, meant := exec.Command(args[0], args[1:]...), make(chan struct{}), new(atomic.Bool)
@@ -169,6 +174,20 @@ func (n *node) fill() (undo func()) {
 
 func (n *node) pins() string { return n.dir + "/bpf/pins" }
 
+// memory is what the node sees as /dev/shm.
+func (n *node) memory() string { return "/dev/shm/" + n.name }
+
+// killHelpers ends the processes that a dead agent has left on its host.
+func (c *cluster) killHelpers(n *node) {
+	network := must(os.Readlink(fmt.Sprint("/proc/", n.netns, "/ns/net")))
+	for _, dir := range must(filepath.Glob("/proc/[0-9]*")) {
+		program, _ := os.Readlink(dir + "/exe")
+		if its, _ := os.Readlink(dir + "/ns/net"); its == network && program == c.bin {
+			syscall.Kill(must(strconv.Atoi(filepath.Base(dir))), syscall.SIGKILL)
+		}
+	}
+}
+
 // reboot kills some hosts' agents with all their programs, runs down, and starts the agents again. Silent hosts send
 // no packet meanwhile, so their peers hear of no closed connection.
 func (c *cluster) reboot(hosts []int, silent bool, down func()) {
@@ -181,6 +200,9 @@ func (c *cluster) reboot(hosts []int, silent bool, down func()) {
 		heal = filter("drop", true, ips(nodes...), []string{"10.88.0.0/16"})
 	}
 	kill(nodes...)
+	for _, n := range nodes {
+		c.killHelpers(n)
+	}
 	var all sync.WaitGroup
 	for _, name := range workersOf(hosts) {
 		all.Go(c.workers[name].kill)
@@ -189,6 +211,8 @@ func (c *cluster) reboot(hosts []int, silent bool, down func()) {
 	down()
 	for _, n := range nodes {
 		check(os.RemoveAll(n.pins()))
+		check(os.RemoveAll(n.memory()))
+		check(os.Mkdir(n.memory(), 0o777))
 	}
 	heal()
 	for _, n := range nodes {

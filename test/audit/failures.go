@@ -4,6 +4,7 @@ package main
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 	"strings"
 
@@ -14,6 +15,8 @@ import (
 type failure struct {
 	seen  int64 // the end of the first answer that said so
 	cause int64 // when the fault began that broke one of its connections, or never
+	// forgotten says that none is known to have broken, and that the cause is the reboot of a host which the seal asked.
+	forgotten bool
 }
 
 // findFailures looks for the cause of each failure. Only a fault that began before the failure was seen can be one, so
@@ -21,9 +24,41 @@ type failure struct {
 func (v *verdict) findFailures() {
 	for name, calls := range v.calls {
 		if i := slices.IndexFunc(calls, func(k call) bool { return k.State == client.Failed }); i >= 0 {
-			v.failures[name] = failure{calls[i].To, never}
+			v.failures[name] = failure{seen: calls[i].To, cause: never}
 		}
 	}
+	v.findCauses()
+	for name, f := range v.failures {
+		if at := v.forgottenAt(name, f.seen); f.cause == never && at != never {
+			v.failures[name] = failure{f.seen, at, true}
+		}
+	}
+	v.findCauses()
+}
+
+// forgottenAt is when the host rebooted that a coflow's failure blames for a lost record, or never. The reboot must have
+// come in the coflow's life, and the seal must have named that host or none.
+func (v *verdict) forgottenAt(name string, seen int64) int64 {
+	calls := v.calls[name]
+	var host int
+	if _, err := fmt.Sscanf(calls[len(calls)-1].Detail, "host h%d has lost its record of connections", &host); err != nil {
+		return never
+	}
+	named, sealed := v.Entrances[name]
+	if !sealed || len(named) > 0 && !slices.Contains(named, hostName(host)) {
+		return never
+	}
+	born := calls[0].From
+	for _, f := range v.Faults {
+		// The fault ends when the agent is started, which takes a moment more to begin its record.
+		if len(f.Workers) > 0 && slices.Contains(f.Agents, host) && born <= f.To+sec && f.From <= seen {
+			return f.From
+		}
+	}
+	return never
+}
+
+func (v *verdict) findCauses() {
 	for again := true; again; { // one failure can lead to the next, through a pooled connection
 		again = false
 		for name, f := range v.failures {

@@ -160,6 +160,9 @@ func (l *load) job(tenant, kind, fate string, flows ...flow) {
 				seal.Hosts = append(seal.Hosts, hostName(f.entrance()))
 			}
 		}
+		l.mu.Lock()
+		l.Entrances[name] = seal.Hosts
+		l.mu.Unlock()
 	}
 	if flows[0].Early {
 		underWay.Wait()

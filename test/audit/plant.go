@@ -180,7 +180,7 @@ func plant(r *record, honest *verdict) (missed []string) {
 			continue
 		}
 		planted++
-		spoiled := &record{Plan: r.Plan, Start: r.Start, Calls: slices.Clone(r.Calls), Attempts: slices.Clone(r.Attempts), Faults: r.Faults, Deaths: r.Deaths, Stalls: r.Stalls, Notes: r.Notes}
+		spoiled := &record{Plan: r.Plan, Start: r.Start, Calls: slices.Clone(r.Calls), Attempts: slices.Clone(r.Attempts), Faults: r.Faults, Deaths: r.Deaths, Entrances: r.Entrances, Stalls: r.Stalls, Notes: r.Notes}
 		d.spoil(spoiled)
 		if !slices.ContainsFunc(judge(spoiled, d.promise).found[d.promise], func(text string) bool {
 			return !slices.Contains(honest.found[d.promise], text)

@@ -142,16 +142,17 @@ type fault struct {
 }
 
 type record struct {
-	mu       sync.Mutex
-	Plan     plan
-	Start    int64
-	Began    time.Time // the same, by the clock of the logs
-	Calls    []call
-	Attempts []*attempt
-	Faults   []*fault
-	Deaths   map[int][]int64    // by host: when its agent was killed or told to stop
-	Stalls   map[string][]event // by worker
-	Notes    []finding          // what the driver saw for itself
+	mu        sync.Mutex
+	Plan      plan
+	Start     int64
+	Began     time.Time // the same, by the clock of the logs
+	Calls     []call
+	Attempts  []*attempt
+	Faults    []*fault
+	Deaths    map[int][]int64     // by host: when its agent was killed or told to stop
+	Entrances map[string][]string // by name, for coflows of connections: the hosts that the seal named
+	Stalls    map[string][]event  // by worker
+	Notes     []finding           // what the driver saw for itself
 }
 
 type finding struct{ Promise, Text string }
