@@ -109,16 +109,18 @@ func TestASealDoesNotOvertakeAMoveThatWaitsForLong(t *testing.T) {
 	b.expectArrivedIfComplete(b.uploadUnread(b.stall))
 }
 
-// The agent knows the coflow, so it hears of the seal before it reads the order.
+// Another connection is in the coflow, so the agent hears of the seal before it reads the order.
 func TestOnlyAPoolsOwnTenantWaitsForItsOrders(t *testing.T) {
 	t.Parallel()
 	b := newNarrowPoolbed(t)
 	near, far := b.dial(1, b.coflow)
 	b.orderAt(tunnel.OpPark, client.Coflow{}, 1)
+	b.dial(3, b.coflow)
 	b.stall()
 	b.orderAt(tunnel.OpMove, b.coflow, 1)
 	must(near.Write([]byte{1}))
 	b.orderAt(tunnel.OpPark, client.Coflow{}, 2)
+	b.order(tunnel.OpPark, 3, client.Coflow{})
 	b.sealEntrance()
 
 	other := b.Client(otherTenant, 0)
@@ -129,7 +131,7 @@ func TestOnlyAPoolsOwnTenantWaitsForItsOrders(t *testing.T) {
 		}
 	}()
 	must(io.ReadFull(far, make([]byte, 1)))
-	b.expectComplete(b.coflow, 3)
+	b.expectComplete(b.coflow, 5)
 }
 
 func TestAPoolMovesNoConnectionToATenantThatItHasNotOpenedOneFor(t *testing.T) {
