@@ -7,8 +7,9 @@
 **Cause.** Not the ended coflows, as we had guessed. At 1,000 hosts the leader had 880 MB resident and 174 MB live. Of that, 62 MB were the backlog's spare bundles, each of which kept the size of its largest burst,
 and under 15 MB were ended coflows. The garbage collector was allowed four times the live heap, whatever its size.
 
-**Fix.** The spare bundles have room for 131,072 rows together. The collector's percentage falls from 300 to 50 as the heap nears a budget of 256 MiB plus 384 KiB a host.
-We did not use the runtime's memory limit. Beyond that limit it collects without a pause, so a flood would cost every lease.
+**Fix.** The spare bundles have room for 131,072 rows together. The runtime gets a memory limit: 256 MiB plus 384 KiB a host, or one and a half times the live heap if that is more.
+A fixed limit would have it collect without a pause beyond that, so a flood would cost every lease. Lowering only the collector's percentage left the test's leader at up to 940 MB,
+since freed memory went back to the kernel too slowly.
 
 **Cost.** A large cluster's leader collects more often once it has over a quarter of its budget live.
 

@@ -8,38 +8,54 @@ import (
 	"github.com/shufflefair/shufflefair/internal/sys/clock"
 )
 
-// The garbage collector lets the heap grow by a percentage of what is live. A leader falls behind during each collection,
-// so that of a large cluster allows a large percentage. That must not multiply whatever a burst or a flood has made live,
-// so the percentage falls as the heap nears its budget. A hard limit would have the collector run without a pause beyond
-// that, and cost every lease.
+// A leader falls behind during each garbage collection, so that of a large cluster lets its heap grow to four times what
+// is live. That must not multiply whatever a burst or a flood has made live, so the runtime is also given a limit. A fixed
+// limit would have the collector run without a pause once the live data had reached it, and cost every lease. So the limit
+// stays half as much again above that data.
 const (
 	baseHeap    = 256 << 20
 	heapPerHost = 384 << 10
 
-	largeCluster                                  = 1000 // hosts
-	leastGCPercent, usualGCPercent, mostGCPercent = 50, 100, 300
+	largeCluster                   = 1000 // hosts
+	usualGCPercent, largeGCPercent = 100, 300
 )
 
-func gcPercent(live uint64, hosts int, leading bool) int {
-	most := usualGCPercent
-	if leading && hosts >= largeCluster {
-		most = mostGCPercent
-	}
-	budget := baseHeap + heapPerHost*hosts
-	return min(max(100*budget/max(int(live), 1)-100, leastGCPercent), most)
-}
-
-// keepHeapToBudget steers the process's garbage collector until the member stops, unless the operator has set GOGC.
+// keepHeapToBudget steers the process's garbage collector until the member stops, unless the operator does.
 func (c *Coordinator) keepHeapToBudget() {
-	if os.Getenv("GOGC") != "" {
+	if os.Getenv("GOGC") != "" || os.Getenv("GOMEMLIMIT") != "" {
 		return
 	}
-	live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
-	for set := usualGCPercent; clock.Pause(c.ctx, housekeepingPeriod); {
-		metrics.Read(live)
-		if percent := gcPercent(live[0].Value.Uint64(), len(c.Setup().Hosts), c.leading() != nil); percent != set {
-			set = percent
+	percent := usualGCPercent
+	var limit int64
+	for clock.Pause(c.ctx, housekeepingPeriod) {
+		hosts := len(c.Setup().Hosts)
+		wanted := usualGCPercent
+		if hosts >= largeCluster && c.leading() != nil {
+			wanted = largeGCPercent
+		}
+		if wanted != percent {
+			percent = wanted
 			debug.SetGCPercent(percent)
 		}
+		live, besides := measureMemory()
+		needed := max(baseHeap+heapPerHost*int64(hosts), live*3/2) + besides
+		if needed > limit || needed < limit-limit/8 { // Each change stops the world for a moment.
+			limit = needed + needed/32
+			debug.SetMemoryLimit(limit)
+		}
 	}
+}
+
+// measureMemory returns the live heap, and what else counts towards the runtime's limit and cannot be collected.
+func measureMemory() (live, besides int64) {
+	samples := []metrics.Sample{
+		{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/total:bytes"},
+		{Name: "/memory/classes/heap/objects:bytes"}, {Name: "/memory/classes/heap/free:bytes"}, {Name: "/memory/classes/heap/released:bytes"},
+	}
+	metrics.Read(samples)
+	besides = int64(samples[1].Value.Uint64())
+	for _, s := range samples[2:] {
+		besides -= int64(s.Value.Uint64())
+	}
+	return int64(samples[0].Value.Uint64()), besides
 }
