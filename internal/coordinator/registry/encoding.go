@@ -3,6 +3,7 @@ package registry
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -210,9 +211,14 @@ func encodeProgress(p plan.Progress) *storev1.Progress {
 	for _, m := range p.Marks {
 		marks = append(marks, uint64(m.Flow), uint64(m.Attempt), uint64(m.Bytes))
 	}
+	acked := encodeFlows(p.Acked)
+	folded := acked
+	if !slices.Equal(p.Folded, p.Acked) {
+		folded = encodeFlows(p.Folded)
+	}
 	return &storev1.Progress{
-		Marks: marks, Folded: encodeFlows(p.Folded), FoldedBytes: int64(p.FoldedBytes), Busiest: int64(p.Busiest),
-		Coflow: uint64(p.Coflow), Counts: counts, Acked: encodeFlows(p.Acked),
+		Marks: marks, Folded: folded, FoldedBytes: int64(p.FoldedBytes), Busiest: int64(p.Busiest),
+		Coflow: uint64(p.Coflow), Counts: counts, Acked: acked,
 		Retries: each(p.Retries, func(r plan.Retry) *storev1.Retry {
 			return &storev1.Retry{Flow: uint64(r.Flow), Begun: r.Begun, Over: r.Over}
 		}),

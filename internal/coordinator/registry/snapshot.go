@@ -58,10 +58,14 @@ func (s *Snapshot) Encode() []byte {
 	slices.SortFunc(s.live, byID)
 	data := appendHeader(make([]byte, 0, 100*len(s.ended)+512*len(s.live)), s.setup.Protocol()) // The capacity is an estimate.
 	data = appendMessage(data, &storev1.Registry{
-		Setup: encodeSetup(s.setup), LastId: uint64(s.lastID), Fences: each(s.fences, encodeFence), Live: each(s.live, encodeRecord),
+		Setup: encodeSetup(s.setup), LastId: uint64(s.lastID), Fences: each(s.fences, encodeFence),
 		ReservingTerm: s.reservingTerm, Reserved: each(s.reserved, encodeReservation),
 	})
 	// Protobuf messages that are laid end to end merge, so the many ended coflows need not all be converted at once.
+	// One that is unfinished may have millions of ranges.
+	for one := range slices.Chunk(s.live, 1) {
+		data = appendMessage(data, &storev1.Registry{Live: each(one, encodeRecord)})
+	}
 	for some := range slices.Chunk(s.ended, 256) {
 		data = appendMessage(data, &storev1.Registry{Ended: each(some, encodeRecord)})
 	}
