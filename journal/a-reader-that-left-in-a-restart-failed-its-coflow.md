@@ -8,6 +8,6 @@
 
 **Fix.** The new agent says so itself, for each saved retry whose reader has not come back within 5 s. Since [acknowledgements outlive a kill](a-kill-lost-a-flows-success.md), that holds after a kill too.
 
-**What remains.** An agent that has also lost its disk does not know of the retry, and the coflow fails as before.
+An agent that has also lost its disk does not know of the retry. [The leader sees to that](the-end-of-a-reader-went-unseen.md).
 
 **Tests.** `TestAGoneSpeculativeReader` in `test/blackbox`, and `TestARetryWhoseReaderLeftDuringARestartIsOver` in `internal/sched/host`.

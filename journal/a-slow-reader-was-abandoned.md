@@ -8,7 +8,7 @@
 
 **Fix.** A stream's reader tells its agent at least once a second that it reads. For a tunnel the agent asks the kernel every 2 s, as it did already. If nothing else of the coflow has moved on that host, the next report says that it is being read.
 
-**What remains.** The leader does not learn of reads on a host that is cut off from it, by a program in another network namespace, or on a connection in place. There the time-out must cover the time that the reader takes to make room.
+**What remains.** The leader does not learn of reads on a host that is cut off from it. Reads in place and in other namespaces [came later](the-end-of-a-reader-went-unseen.md).
 
 **Cost.** A new column in reports, and one look at the clock for each read.
 

@@ -182,4 +182,7 @@ type Seal struct {
 	Hosts []Host
 	// AcceptBroken lets the coflow complete although connections of it have broken. The job has retried them, or has its answer.
 	AcceptBroken bool
+	// Unspoken are the Hosts for which AcceptBroken does not hold yet, in order. Other callers have registered the coflow's
+	// name there, and must give that word themselves. The registry fills it in.
+	Unspoken []Host
 }

@@ -276,6 +276,8 @@ func (c call) seal(request *apiv1.SealRequest, done reply) (abandon func()) {
 		found, err := r.CheckSeal(seal)
 		if isProvisional && errors.Is(err, registry.ErrNotFound) { // The registration is ahead of the seal in the log.
 			found.Tenant = c.by.Tenant
+		} else if err == nil && found.Sealed && r.SpeaksForMore(seal) {
+			return found, seal, nil
 		} else if err != nil || found.Sealed {
 			return found, nil, err
 		}

@@ -21,6 +21,7 @@ type header struct {
 	Ours   bool        // The claim was made on the sending host.
 	Judge  uint64      // See claimTerms.
 	Closed bool
+	Gone   bool `json:",omitempty"` // The sender's socket has ended, and the flow's end does not close the claim.
 	Awaits bool // The sending host expects a flow in return.
 	// Established says that the receiving host has taken the claim up before.
 	Established bool
@@ -69,7 +70,7 @@ func (s *Service) accept(key coflow.FlowKey, from coflow.Host, h header, ticket 
 		case judged && !h.Ours:
 			return fmt.Errorf("%w: its claim is over on %s", ErrBroken, s.node.Self.Name)
 		case judged && h.Established:
-			return fmt.Errorf("%s has lost its bytes, or its record of them", s.node.Self.Name)
+			return fmt.Errorf("%s has lost its bytes, or its record of them, as after a reboot", s.node.Self.Name)
 		case badTicket != nil:
 			return badTicket
 		}

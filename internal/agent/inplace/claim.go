@@ -62,7 +62,8 @@ type claimProgress struct {
 // then closed, and lasts until its bytes have been granted and read, or some are lost.
 //
 // The host on which a claim was made judges it, because the coflow waits for that host. It confirms its inbound flow
-// last of all, so the other host keeps the claim for as long as the judge may ask about it.
+// last of all, so the other host keeps the claim for as long as the judge may ask about it. Only the judge begins the
+// claim in its tally: once it has seen a good end, nothing that befalls the other host matters.
 type claim struct {
 	claimTerms
 	claimProgress
@@ -193,9 +194,6 @@ func (c *connection) add(t claimTerms, ticket coflow.Ticket) (*claim, error) {
 	s.byName[cl.name()] = cl
 	cl.holding = s.locked.Core().Hold(s.locked.Now(), ticket) == nil // After a seal its flows hold the coflow.
 	cl.counted = s.locked.Core().OpenInPlace(s.locked.Now(), ticket)
-	if !t.Ours {
-		s.locked.Core().BeginConnection(s.locked.Now(), cl.counted)
-	}
 	cl.beganAt = s.locked.Now()
 	cl.inquireAt = cl.beganAt + inquiryPeriod
 	at := len(c.claims)
@@ -380,16 +378,16 @@ func (cl *claim) inquire(now coflow.Time) {
 	switch {
 	case !cl.closed || cl.sender != nil || !cl.awaitsInbound || cl.awaitsReader():
 		cl.inquireAt = now + inquiryPeriod
-	case now >= cl.inquireAt && !cl.awaitsLateAnswer():
+	case now >= cl.inquireAt && (cl.receiver == nil || !cl.awaitsLateAnswer()):
 		cl.sender = &sender{claim: cl, stage: finished, awaits: true}
 	}
 }
 
 // awaitsLateAnswer reports whether the other host must not hear yet that the claim is closed. Its program cannot tell
-// that this one has closed its socket, and until the seal it may still write bytes that would be lost.
+// that this one has closed its socket, and may still write bytes that would be lost. Only a seal can say that they do not matter.
 func (cl *claim) awaitsLateAnswer() bool {
 	locked := cl.conn.service.locked
-	return cl.Ours && cl.Established && cl.isJudged() && cl.conn.State().Has(clamp.Gone) && !locked.Core().IsSealed(locked.Now(), cl.ticket)
+	return cl.Ours && cl.Established && cl.isJudged() && cl.conn.State().Has(clamp.Gone) && !locked.Core().ForgivesLosses(locked.Now(), cl.ticket)
 }
 
 func (cl *claim) holdsWindow() bool { return !cl.closed || cl.sender != nil && !cl.sender.isGranted() }

@@ -222,6 +222,7 @@ func (c *connection) check() {
 	for _, cl := range c.claims {
 		cl.inquire(now)
 		if cl.receiver != nil {
+			cl.receiver.noteReads(now)
 			cl.receiver.checkArrival(now)
 		}
 		if cl.receiver != nil {

@@ -1,8 +1,12 @@
 package inplace_test
 
 import (
+	"bytes"
+	"encoding/json"
+	"fmt"
 	"io"
 	"net"
+	"strconv"
 	"testing"
 	"time"
 	"unsafe"
@@ -10,9 +14,11 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/shufflefair/shufflefair/client"
+	"github.com/shufflefair/shufflefair/internal/agent/tunnel"
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/lab/cluster"
 	"github.com/shufflefair/shufflefair/internal/lab/fault"
+	"github.com/shufflefair/shufflefair/internal/lab/netns"
 	"github.com/shufflefair/shufflefair/internal/sys/testenv"
 )
 
@@ -110,6 +116,8 @@ func TestAConnectionThatLosesNothingFailsNothing(t *testing.T) {
 			p.client.CloseWrite()
 			b.transfer(p.server, p.client, 100)
 			p.client.Close()
+			settle()
+			p.server.Close() // Until then it could write more, which would be lost.
 		},
 		"a reader that keeps its ended socket": func(b *testbed, p pair) {
 			p.client.CloseWrite()
@@ -159,6 +167,11 @@ func TestALateWriteToAPeerThatHasGoneFailsTheCoflow(t *testing.T) {
 		"the client has closed": func(b *testbed, p pair) *net.TCPConn {
 			b.transfer(p.client, p.server, 100)
 			p.client.Close()
+			return p.server
+		},
+		"the client's reset was lost": func(b *testbed, p pair) *net.TCPConn {
+			p.client.SetLinger(0)
+			b.duringCut(func() { p.client.Close() })
 			return p.server
 		},
 		"the server's reset was lost": func(b *testbed, p pair) *net.TCPConn {
@@ -283,5 +296,79 @@ func TestAWritersRebootFailsTheCoflow(t *testing.T) {
 			})
 			b.expectFailure(cf, "")
 		})
+	}
+}
+
+func TestAServerThatAnswersAfterItsClientsCloseAndTheSeal(t *testing.T) {
+	testenv.Long(t)
+	for _, then := range []string{"answers", "closes", "does not matter"} {
+		t.Run(then, func(t *testing.T) {
+			b := newTestbed(t, cluster.Options{Hosts: 2})
+			cf := b.register()
+			p := b.claim(b.connect(0, 1), cf)
+			b.transfer(p.client, p.server, 100)
+			p.client.Close()
+			if then == "does not matter" {
+				must(b.job.SealAndWait(b.ctx, cf.ID, client.Seal{Tunnels: true, AcceptBroken: true}))
+				return
+			}
+			b.seal(cf)
+			b.expectActive(cf)
+			b.expectActive(cf)
+			if then == "closes" {
+				p.server.Close()
+				b.complete(cf)
+				return
+			}
+			must(p.server.Write([]byte("late")))
+			b.expectFailure(cf, "in place")
+		})
+	}
+}
+
+func TestASlowReaderInPlaceKeepsItsCoflow(t *testing.T) {
+	testenv.Long(t)
+	const idle = 5 * time.Second
+	b := newTestbed(t, cluster.Options{Hosts: 2})
+	cf := must(b.job.Register(b.ctx, client.Registration{IdleTimeout: idle}))
+	p := b.claim(b.connect(0, 1), cf)
+	must(p.client.Write(make([]byte, 10_000)))
+	for began := time.Now(); time.Since(began) < 2*idle; time.Sleep(100 * time.Millisecond) {
+		if _, err := p.server.Read(make([]byte, 20)); err != nil {
+			t.Fatalf("a steady reader got %v: %s", err, must(b.job.Get(b.ctx, cf.ID)).Reason)
+		}
+	}
+	b.expectFailure(cf, "abandoned")
+}
+
+func TestASlowReaderInAnotherNamespaceKeepsItsTunnelsCoflow(t *testing.T) {
+	testenv.Long(t)
+	testenv.Need(t, "nft")
+	const idle = 8 * time.Second
+	b := newTestbedOn(t, netns.Config{}, cluster.Options{Hosts: 3})
+	b.run(1, "nft", fmt.Sprintf("add table ip t; add chain ip t out { type nat hook output priority 0; }; "+
+		"add rule ip t out ip daddr %v tcp dport %d dnat to %v", b.network.Addr(1), serverPort, b.network.Addr(2)))
+	cf := must(b.job.Register(b.ctx, client.Registration{IdleTimeout: idle}))
+	request := must(json.Marshal(tunnel.Request{Ticket: cf.Ticket, Host: "h1", Port: serverPort}))
+	answer := must(b.caller(0).HTTP.Post("http://"+b.caller(0).API+"/v1/tunnel", "", bytes.NewReader(request)))
+	defer answer.Body.Close()
+	var e tunnel.Event
+	b.check(json.NewDecoder(answer.Body).Decode(&e))
+	var near net.Conn
+	b.check(b.network.On(0, func() (err error) {
+		near, err = net.Dial("tcp", net.JoinHostPort(e.Host, strconv.Itoa(e.Port)))
+		return err
+	}))
+	defer near.Close()
+	go near.Write(make([]byte, 2*coflow.MB))
+	far := must(b.servers[2].Accept())
+	defer far.Close()
+	for began := time.Now(); time.Since(began) < 2*idle; time.Sleep(100 * time.Millisecond) {
+		if _, err := far.Read(make([]byte, 6000)); err != nil {
+			break
+		}
+	}
+	if got := must(b.job.Get(b.ctx, cf.ID)); got.State != client.Active {
+		t.Errorf("its reader reads ten times a second, and the coflow is %v: %s", got.State, got.Reason)
 	}
 }

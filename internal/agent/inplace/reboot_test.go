@@ -64,3 +64,55 @@ func TestALostDiskFailsNoCoflowInPlace(t *testing.T) {
 	b.check(p.client.Close())
 	b.complete(cf)
 }
+
+// The leader has last heard of the connection as open, and only the client's host knows better.
+func TestARebootOfTheServersHostFailsNothingOnceTheClientsHasSeenTheEnd(t *testing.T) {
+	testenv.Long(t)
+	b := newTestbed(t, cluster.Options{Hosts: 2})
+	cf := b.register()
+	p := b.claim(b.connect(0, 1), cf)
+	time.Sleep(time.Second) // A checkpoint shows the connection as open.
+	endOutage := b.inject(fault.KillCoordinators, 0)
+	b.transfer(p.client, p.server, 100)
+	p.close()
+	for b.metric(0, "in_place_connections") != "0" && b.ctx.Err() == nil {
+		time.Sleep(10 * time.Millisecond)
+	}
+	restart := b.inject(fault.RebootHost, 1)
+	b.forgetKernel(1)
+	restart()
+	endOutage()
+	must(b.job.SealAndWait(b.ctx, cf.ID, client.Seal{Tunnels: true, Hosts: []string{"h0"}}))
+}
+
+func TestARebootOfTheServersHostFailsACoflowWithBytesUnread(t *testing.T) {
+	testenv.Long(t)
+	b := newTestbed(t, cluster.Options{Hosts: 2})
+	cf := b.register()
+	p := b.claim(b.connect(0, 1), cf)
+	must(p.client.Write([]byte("upload")))
+	p.client.Close()
+	restart := b.inject(fault.RebootHost, 1)
+	b.forgetKernel(1)
+	b.duringCut(func() { p.server.Close() }) // A reboot sends no reset.
+	restart()
+	must(b.job.Seal(b.ctx, cf.ID, client.Seal{Tunnels: true, Hosts: []string{"h0"}}))
+	b.expectFailure(cf, "in place")
+}
+
+// The server has read all, and could still answer. The client's agent must find out that it never will.
+func TestARebootOfTheServersHostEndsTheWaitForALateAnswer(t *testing.T) {
+	testenv.Long(t)
+	b := newTestbed(t, cluster.Options{Hosts: 2})
+	cf := b.register()
+	p := b.claim(b.connect(0, 1), cf)
+	b.transfer(p.client, p.server, 100)
+	p.client.Close()
+	must(b.job.Seal(b.ctx, cf.ID, client.Seal{Tunnels: true, Hosts: []string{"h0"}}))
+	b.expectActive(cf)
+	restart := b.inject(fault.RebootHost, 1)
+	b.forgetKernel(1)
+	b.duringCut(func() { p.server.Close() })
+	restart()
+	b.expectFailure(cf, "in place")
+}

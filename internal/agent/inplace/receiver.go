@@ -34,6 +34,8 @@ type receiver struct {
 	announced  coflow.Bytes
 	finished   bool        // The sender has announced its last byte.
 	taken      bool        // The program has read that byte.
+	gone       bool        // See header.
+	read       clamp.Seq   // The program had read up to here at the last look.
 	overdueAt  coflow.Time // All bytes must have reached the socket by then. It is 0 before the end, and after that check.
 
 	asked   bool      // The core wants to know whether the program reads.
@@ -48,7 +50,7 @@ func (r *receiver) end() coflow.Bytes { return r.from + r.announced }
 // receive replaces the claim's inbound flow, which its sender must have given up.
 func (cl *claim) receive(key coflow.FlowKey, h header) (err error) {
 	s := cl.conn.service
-	r := &receiver{claim: cl, ruler: h.Ruler, markNumber: h.Mark, from: h.From, limit: unlimited}
+	r := &receiver{claim: cl, ruler: h.Ruler, markNumber: h.Mark, from: h.From, gone: h.Gone, limit: unlimited}
 	if !cl.Ours && cl.conn.Local.Port() == s.node.InPlace.Probe() {
 		r.limit = ProbeCredit + coflow.Bytes(cl.conn.WindowUnit()) // TCP cannot use a part of a unit.
 	}
@@ -137,7 +139,7 @@ func (r *receiver) Finished() {
 	r.finished = true
 	r.overdueAt = cl.conn.service.locked.Now() + stragglerPatience
 	cl.conn.Refresh()
-	if !cl.conn.State().Has(clamp.FinSeen) && !(cl.Ours && cl.isJudged()) {
+	if !cl.conn.State().Has(clamp.FinSeen) && !r.gone && !(cl.Ours && cl.isJudged()) {
 		cl.close()
 	}
 	cl.conn.update()
@@ -166,6 +168,15 @@ func (r *receiver) confirm(st clamp.State) {
 		}
 		locked := cl.conn.service.locked
 		locked.Core().Confirm(locked.Now(), r.in)
+	}
+}
+
+// noteReads keeps a slow reader's coflow from passing for abandoned.
+func (r *receiver) noteReads(now coflow.Time) {
+	c := r.claim.conn
+	if read := c.State().Read; read != r.read {
+		r.read = read
+		c.service.locked.Core().StillReading(now, r.in)
 	}
 }
 

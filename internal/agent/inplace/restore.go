@@ -120,7 +120,9 @@ func (c *connection) restore(key uint32, saved savedClaim) {
 		c.reportEscape(err)
 		return
 	}
-	c.service.locked.Core().BeginConnection(c.service.locked.Now(), cl.counted)
+	if cl.Ours {
+		c.service.locked.Core().BeginConnection(c.service.locked.Now(), cl.counted)
+	}
 	cl.noteKey = key
 	cl.claimProgress = saved.claimProgress
 	cl.answer(nil)

@@ -44,6 +44,7 @@ type outflow struct {
 	*sender
 	out  *host.Outbound
 	from coflow.Bytes // The receiver takes the flow to begin at this offset in the claim.
+	gone bool         // See header.
 }
 
 func (s *sender) drain(st clamp.State) {
@@ -76,7 +77,7 @@ func (s *sender) request(st clamp.State, reach clamp.Seq) {
 	if s.stage == finished {
 		s.reached, s.more = cl.Size, false
 	}
-	if s.isMisplaced() || s.mustRestateQuota() {
+	if s.isMisplaced() || s.mustRestateQuota() || s.hidesReset(st) {
 		s.dropFlow("a newer flow replaces it")
 		s.reopenAt = 0
 	}
@@ -130,6 +131,11 @@ func (s *sender) mustRestateQuota() bool {
 	return s.flow != nil && s.stage == open && s.claim.isAnswered() && c.headStart.path.told != c.service.quota
 }
 
+// hidesReset reports whether the flow's end would pass for a release, although the socket has been reset. The reset may be lost.
+func (s *sender) hidesReset(st clamp.State) bool {
+	return s.flow != nil && !s.flow.gone && isBroken(st) && s.claim.awaitsLateAnswer()
+}
+
 func (s *sender) open() {
 	cl := s.claim
 	locked := cl.conn.service.locked
@@ -140,7 +146,7 @@ func (s *sender) open() {
 	h := header{
 		membership: cl.membership, Serial: cl.Serial, Tuple: cl.conn.Tuple, Ours: cl.Ours, Judge: cl.Judge, Awaits: s.awaits,
 		Closed: cl.closed && !cl.awaitsLateAnswer(), Established: cl.Established, Ruler: cl.Outbound, Mark: cl.Mark, From: s.reached - s.ready,
-		Quota: cl.conn.service.quota,
+		Quota: cl.conn.service.quota, Gone: cl.awaitsLateAnswer(),
 	}
 	text, _ := json.Marshal(h) // Strings and numbers cannot fail.
 	out, err := locked.Core().Open(locked.Now(), cl.ticket, newKey(cl.ticket), cl.Peer, 0, agent.InPlaceHeader+string(text))
@@ -149,7 +155,7 @@ func (s *sender) open() {
 		return
 	}
 	cl.conn.headStart.path.told = h.Quota
-	s.flow = &outflow{sender: s, out: out, from: h.From}
+	s.flow = &outflow{sender: s, out: out, from: h.From, gone: h.Gone}
 	out.Metered = true
 	out.Owner = s.flow
 	s.flow.supply()

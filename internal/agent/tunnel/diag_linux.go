@@ -77,7 +77,7 @@ func stateOf(conn *net.TCPConn) (state ownState, err error) {
 		if info, err = unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO); err != nil {
 			return
 		}
-		state = ownState{reset: info.State == unix.BPF_TCP_CLOSE, unacked: uint64(unacked), received: info.Bytes_received}
+		state = ownState{reset: info.State == unix.BPF_TCP_CLOSE, unacked: uint64(unacked), acked: info.Bytes_acked, received: info.Bytes_received}
 		if info.State == unix.BPF_TCP_CLOSE_WAIT {
 			state.received-- // The FIN counts as a byte.
 		}

@@ -318,3 +318,27 @@ func TestAFailedDialSparesAPooledConnectionThatNobodyWaitsFor(t *testing.T) {
 		t.Errorf("the dead agent was found only by a time-out: %s", e.Message)
 	}
 }
+
+func TestOneCallersWordExcusesNoLossOfAnotherWhoSharesItsName(t *testing.T) {
+	testenv.Long(t)
+	for _, speaks := range []bool{false, true} {
+		t.Run(fmt.Sprint("the other speaks=", speaks), func(t *testing.T) {
+			t.Parallel()
+			b := newTestbed(t)
+			for _, host := range []string{"h0", "h1"} {
+				b.coflow = must(b.job.Register(b.ctx, client.Registration{Name: "shared", Entrances: []string{host}, IdleTimeout: 15 * time.Second}))
+			}
+			b.abandonUpload()
+			b.restart(1)
+			must(b.job.Seal(b.ctx, b.coflow.ID, client.Seal{Tunnels: true, Hosts: []string{"h1"}, AcceptBroken: true}))
+			b.suffer(mishap{outage: true}, func() {})
+			if !speaks {
+				b.expectFailure("shares its name")
+				return
+			}
+			b.check(b.AwaitLeases(b.ctx))
+			b.expectStaysActive()
+			must(b.job.SealAndWait(b.ctx, b.coflow.ID, client.Seal{Tunnels: true, Hosts: []string{"h0"}, AcceptBroken: true}))
+		})
+	}
+}

@@ -60,7 +60,7 @@ type socket struct {
 	taken      atomic.Uint64 // how many of them it is known to have read
 	noting     atomic.Bool   // noteLater has a timer running
 
-	// noteLater tells the flow that was last given to the program whenever taken has passed told.
+	// noteLater tells the flow that was last given to the program whenever the program has read beyond told.
 	flow atomic.Pointer[stream.Reader]
 	told atomic.Uint64
 }
@@ -81,6 +81,7 @@ func (s *socket) drain(out *stream.Writer) error {
 		return writeErr
 	}
 	if err == io.EOF {
+		_ = s.noteTaken() // If the program has closed, its kernel may forget the socket within moments.
 		err = s.checkNotReset()
 	}
 	if err != nil {

@@ -30,6 +30,7 @@ func isUnconfirmed(err error) bool { return err != nil && withCode(err).Code == 
 type ownState struct {
 	reset    bool
 	unacked  uint64 // bytes that the program's kernel has not acknowledged
+	acked    uint64 // about how many it has
 	received uint64 // bytes that have come from the program
 }
 
@@ -86,20 +87,27 @@ func (s *socket) noteTaken() error {
 	return err
 }
 
-// noteLater calls noteTaken from time to time, until the program has caught up or its socket is out of sight.
+// noteLater calls noteTaken from time to time, until the program has caught up. It also tells the flow whenever the
+// program has read on. All that shows of a program that is out of sight is the room that it makes in its socket.
 func (s *socket) noteLater() {
 	if s.noting.Load() || s.noting.Swap(true) {
 		return
 	}
 	time.AfterFunc(notePeriod, func() {
 		s.noting.Store(false)
-		if _, closed := stateOf(s.conn); closed != nil || s.taken.Load() >= s.written.Load() {
+		own, closed := stateOf(s.conn)
+		if closed != nil || s.taken.Load() >= s.written.Load() {
 			return
 		}
-		if s.noteTaken() != errHidden {
+		hidden := s.noteTaken() == errHidden
+		if !hidden || own.unacked > 0 {
 			s.noteLater()
 		}
-		if in, taken := s.flow.Load(), s.taken.Load(); in != nil && s.told.Swap(taken) < taken {
+		reached := s.taken.Load()
+		if hidden {
+			reached = own.acked
+		}
+		if in := s.flow.Load(); in != nil && s.told.Swap(reached) < reached {
 			in.ProgramHasRead()
 		}
 	})

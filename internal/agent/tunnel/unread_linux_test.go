@@ -15,6 +15,7 @@ import (
 	"github.com/shufflefair/shufflefair/client"
 	"github.com/shufflefair/shufflefair/internal/agent/tunnel"
 	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/lab/fault"
 	"github.com/shufflefair/shufflefair/internal/sys/testenv"
 )
 
@@ -135,15 +136,31 @@ func TestAReaderWithALowWaterMarkGetsItsLastBytes(t *testing.T) {
 
 // The kernel's remnant of a closed socket is the proof that nothing was unread. A host with a full table of those keeps none.
 func TestAServerThatItsKernelSoonForgetsFailsNoCoflow(t *testing.T) {
-	if testenv.ExpectedToFail(t, testenv.Bug{ID: "T45", Symptom: "want it complete", Sometimes: true, Parallel: true}) {
-		return
-	}
+	t.Parallel()
 	b := newTestbed(t)
 	near, far := b.connect(b.open(b.request()), b.listen(allowedPort))
 	must(far.SyscallConn()).Control(func(fd uintptr) { unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_LINGER2, 1) })
 	far.Close()
 	must(io.ReadAll(near))
 	time.Sleep(3 * time.Second)
+	near.Close()
+	if cf := b.sealedState(b.coflow, time.Minute); cf.State != client.Complete {
+		t.Errorf("the coflow is %v, want it complete: %s", cf.State, cf.Reason)
+	}
+}
+
+func TestAServerThatIsForgottenWhileItsAgentStandsStillFailsNoCoflow(t *testing.T) {
+	testenv.Long(t)
+	if testenv.ExpectedToFail(t, testenv.Bug{ID: "T45", Symptom: "want it complete", Sometimes: true, Parallel: true}) {
+		return
+	}
+	b := newTestbed(t)
+	near, far := b.connect(b.open(b.request()), b.listen(allowedPort))
+	must(far.SyscallConn()).Control(func(fd uintptr) { unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_LINGER2, 1) })
+	resume := must(b.Inject(b.ctx, fault.PauseAgent, 1))
+	far.Close()
+	time.Sleep(3 * time.Second)
+	b.check(resume())
 	near.Close()
 	if cf := b.sealedState(b.coflow, time.Minute); cf.State != client.Complete {
 		t.Errorf("the coflow is %v, want it complete: %s", cf.State, cf.Reason)

@@ -163,12 +163,16 @@ func decodeReserve(x *storev1.Reserve) Reserve {
 }
 
 func encodeSeal(s coflow.Seal) *storev1.Seal {
-	return &storev1.Seal{Flows: encodeFlows(s.Flows), Tunnels: s.Tunnels, Hosts: convert[uint32](s.Hosts), AcceptBroken: s.AcceptBroken}
+	return &storev1.Seal{
+		Flows: encodeFlows(s.Flows), Tunnels: s.Tunnels, Hosts: convert[uint32](s.Hosts), AcceptBroken: s.AcceptBroken,
+		Unspoken: convert[uint32](s.Unspoken),
+	}
 }
 
 func (d *decoder) seal(s *storev1.Seal) coflow.Seal {
 	return coflow.Seal{
 		Flows: d.flows(s.GetFlows()), Tunnels: s.GetTunnels(), Hosts: convert[coflow.Host](s.GetHosts()), AcceptBroken: s.GetAcceptBroken(),
+		Unspoken: convert[coflow.Host](s.GetUnspoken()),
 	}
 }
 

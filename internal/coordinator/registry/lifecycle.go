@@ -58,9 +58,22 @@ type record struct {
 // hold the name. A seal that names none stands for all hosts already.
 func (c *record) withEntrances(s Seal) Seal {
 	if len(s.Seal.Hosts) > 0 && len(c.entrances) > 0 {
+		if s.Seal.AcceptBroken {
+			s.Seal.Unspoken = without(c.entrances, s.Seal.Hosts)
+		}
 		s.Seal.Hosts = union(s.Seal.Hosts, c.entrances)
 	}
 	return s
+}
+
+// without returns a new slice, or nil if that would be empty.
+func without(all, some []coflow.Host) (rest []coflow.Host) {
+	for _, h := range all {
+		if _, found := slices.BinarySearch(some, h); !found {
+			rest = append(rest, h)
+		}
+	}
+	return rest
 }
 
 // union returns a new, sorted slice.
@@ -157,12 +170,23 @@ func (r *Registry) CheckSeal(s Seal) (Coflow, error) {
 	return c.Coflow, nil
 }
 
+// SpeaksForMore reports whether a seal that CheckSeal takes for a retry accepts the broken connections of further hosts.
+func (r *Registry) SpeaksForMore(s Seal) bool {
+	c := r.coflows[s.Coflow]
+	return c != nil && !c.State.Ended() && len(without(c.live.seal.Unspoken, s.Seal.Hosts)) < len(c.live.seal.Unspoken)
+}
+
 func (s Seal) apply(r *Registry, _ coflow.Time) (Coflow, error) {
-	if found, err := r.CheckSeal(s); err != nil || found.Sealed {
+	found, err := r.CheckSeal(s)
+	if err != nil || found.Sealed && !r.SpeaksForMore(s) {
 		return found, err
 	}
 	c := r.coflows[s.Coflow]
+	own := s.Seal.Hosts
 	s = c.withEntrances(s)
+	if c.Sealed {
+		s.Seal.Unspoken = without(c.live.seal.Unspoken, own)
+	}
 	c.Sealed = true
 	c.Flows = s.Seal.Flows.Len()
 	c.digest = s.digest()

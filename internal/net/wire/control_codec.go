@@ -247,6 +247,7 @@ func (s *Sealed) walk(f *fields) {
 	boolean(f, 3, &s.Seal.Tunnels)
 	list(f, 4, &s.Seal.Hosts, func(h *coflow.Host, f *fields) { integer(f, 1, h) })
 	boolean(f, 5, &s.Seal.AcceptBroken)
+	list(f, 6, &s.Seal.Unspoken, func(h *coflow.Host, f *fields) { integer(f, 1, h) })
 }
 
 func walkFlowRange(r *coflow.FlowRange, f *fields) {

@@ -196,10 +196,10 @@ func (h *Host) Watch(now coflow.Time, t coflow.Ticket) coflow.State {
 	return h.coflowFor(now, t).state
 }
 
-// IsSealed reports whether this host has heard of a coflow's seal, or of its end.
-func (h *Host) IsSealed(now coflow.Time, t coflow.Ticket) bool {
+// ForgivesLosses reports whether this host has heard that no lost connection can fail a coflow any more.
+func (h *Host) ForgivesLosses(now coflow.Time, t coflow.Ticket) bool {
 	c := h.coflowFor(now, t)
-	return c.seal != nil || c.state.Ended()
+	return c.seal != nil && (c.seal.AcceptBroken || !c.seal.Tunnels) || c.state.Ended()
 }
 
 // Readers yields those of a coflow's inbound flows that have a reader.

@@ -12,7 +12,7 @@ import (
 
 // No seal names a coflow's connections, and a program that has written and closed hears nothing more of its bytes. So
 // agents must prove that every connection ended well. An agent keeps a tally for each coflow, of the connections that it
-// answers for: tunnels at their entrance, and connections in place at both ends. The leader completes the coflow only if
+// answers for: tunnels at their entrance, and connections in place where they were claimed. The leader completes the coflow only if
 // each tally is settled and has no loss. An agent that dies with a connection open leaves a tally that nobody will settle.
 //
 // A tally must outlive its agent even if no leader has heard it, so it is kept in three places:

@@ -195,7 +195,7 @@ func (h *Host) applyNews(now coflow.Time, l *wire.Lease) {
 	}
 	for _, s := range l.Sealed {
 		if c := h.coflowsByID[s.Coflow]; c != nil && c.seal == nil {
-			c.seal = &coflow.Seal{Flows: slices.Clone(s.Seal.Flows), Tunnels: s.Seal.Tunnels}
+			c.seal = &coflow.Seal{Flows: slices.Clone(s.Seal.Flows), Tunnels: s.Seal.Tunnels, AcceptBroken: s.Seal.AcceptBroken}
 			c.sealedBehind = h.behind[c.ticket.Tenant] > 0
 			h.failFlows(now, c, ErrNotSealed, func(f *flow) bool { return !c.allows(f.Key.Flow) })
 			h.shell.Sealed(c.id, *c.seal)

@@ -49,6 +49,7 @@ type lifecycle struct {
 	receivers    receivers
 	retries      retries
 	awaitedHosts []awaitedHost
+	unspoken     []coflow.Host // See coflow.Seal.
 	tallies      tallies
 	unexcused    []awaitedHost // the hosts that the seal has asked, and that a later leader would have to ask again
 	newExcused   []coflow.Host // the hosts that have left that list since the last checkpoint
@@ -60,10 +61,14 @@ type lifecycle struct {
 	ending        *Ending  // set once the end has been found, though it may not be durable yet
 }
 
-// Seal tells the planner which flows complete a coflow.
+// Seal tells the planner which flows complete a coflow. A second call can only shorten the seal's Unspoken.
 func (p *Planner) Seal(now coflow.Time, id coflow.ID, s coflow.Seal) {
 	c := p.activeCoflow(id)
-	if c == nil || c.seal != nil {
+	if c == nil {
+		return
+	}
+	c.unspoken = s.Unspoken
+	if c.seal != nil {
 		return
 	}
 	c.seal = &coflow.Seal{Flows: s.Flows, Tunnels: s.Tunnels, AcceptBroken: s.AcceptBroken} // Leases carry this copy, and agents need no hosts.
@@ -100,6 +105,9 @@ func (c *activeCoflow) acknowledge(now coflow.Time, ack wire.Acked) {
 	if isAwaitedRetry && c.retries.note(ack) {
 		c.activeAt = now
 		c.unsaved = true
+	}
+	if isAwaitedRetry {
+		c.retries.noteReader(ack, c.shard.planner.hosts[ack.Receiver])
 	}
 	if ack.Stage == wire.Delivered {
 		c.markDelivery(ack)
@@ -188,6 +196,7 @@ func (p *Planner) keepHouse(now coflow.Time) {
 			c.shard.endings = append(c.shard.endings, *c.ending)
 			continue
 		}
+		c.dropGoneRetries()
 		c.completeIfAcked(now)
 		c.awaitedHosts = slices.DeleteFunc(c.awaitedHosts, p.hasReported)
 		c.excuseHosts()

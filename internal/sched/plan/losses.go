@@ -171,12 +171,25 @@ func (c *activeCoflow) judgeTallies() (awaited *knownTally) {
 	return awaited
 }
 
+// awaitedWord returns a host whose connections may have lost bytes, and whose caller has yet to accept that, as the one who
+// sealed has for its own. That caller will seal in its turn, or cancel the coflow.
+func (c *activeCoflow) awaitedWord() (id coflow.Host, awaited bool) {
+	for _, id := range c.unspoken {
+		if slices.ContainsFunc(c.tallies.all, func(t *knownTally) bool { return t.Host == id && (t.Loss != "" || !t.Settled()) }) ||
+			slices.ContainsFunc(c.unexcused, func(asked awaitedHost) bool { return asked.host == id && c.hasForgotten(asked) }) {
+			return id, true
+		}
+	}
+	return 0, false
+}
+
 // hasForgotten reports whether a host that the seal has asked may have had a connection of the coflow which is on no record.
 // A program can write to a port, and leave, before any other machine hears of that. So no other host's word can make up for it.
 func (c *activeCoflow) hasForgotten(asked awaitedHost) bool {
 	p := c.shard.planner
 	h := p.hosts[asked.host]
-	return c.failsOnLoss() && h != nil && p.hasReported(asked) && !(h.records.cover(c) && h.formerRecords.cover(c))
+	matters := c.failsOnLoss() || slices.Contains(c.unspoken, asked.host)
+	return matters && h != nil && p.hasReported(asked) && !(h.records.cover(c) && h.formerRecords.cover(c))
 }
 
 // failIfForgotten fails the coflow if a host that may have been its entrance has a record that is younger than the coflow.

@@ -297,3 +297,35 @@ func TestNoSilenceOfAnExitCompletesACoflowWhoseEntranceHasLostItsDisk(t *testing
 		})
 	}
 }
+
+func TestARetryIsOverOnceNoHostHasItsReader(t *testing.T) {
+	for name, c := range map[string]struct {
+		failOver, returns bool
+		beating           []coflow.Host
+		want              coflow.State
+	}{
+		"its agent has lost its disk":        {beating: []coflow.Host{1}, want: coflow.Complete},
+		"also after a failover":              {failOver: true, beating: []coflow.Host{0, 1, 2}, want: coflow.Complete},
+		"but not if the reader has returned": {returns: true, beating: []coflow.Host{0, 1, 2}, want: coflow.Active},
+		"nor while its host is silent":       {beating: []coflow.Host{0, 2}, want: coflow.Active},
+		"or any host, after a failover":      {failOver: true, beating: []coflow.Host{0, 1}, want: coflow.Active},
+	} {
+		t.Run(name, func(t *testing.T) {
+			l := newTerm(t, Progress{})
+			waiting := wire.Report{Acks: []wire.Acked{{Coflow: 1, Attempt: 1, Stage: wire.Begun, Receiver: 1}, {Coflow: 1, Receiver: 2}}}
+			l.report(1, waiting)
+			if c.failOver {
+				l = l.failOver()
+			}
+			l.Seal(l.now, 1, coflow.Seal{Flows: coflow.FirstFlows(1)})
+			l.restart(1, wire.Report{})
+			if c.returns {
+				l.report(1, waiting)
+			}
+			l.beat(readerPatience/2, c.beating...)
+			l.want(coflow.Active, "")
+			l.beat(2*readerPatience, c.beating...)
+			l.want(c.want, "")
+		})
+	}
+}

@@ -3,6 +3,7 @@ package plan
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/net/wire"
@@ -51,6 +52,7 @@ type retries struct {
 	byFlow  map[coflow.FlowID]Retry
 	running int // how many of them the coflow waits for
 	unsaved []coflow.FlowID
+	readers map[coflow.FlowID]retryReader // of those that are running, as far as this leader has heard
 }
 
 // note takes in an acknowledgement of a later attempt, and reports whether that was news.
@@ -87,6 +89,7 @@ func (r *retries) restrictTo(flows coflow.FlowSet) {
 	for id, retry := range r.byFlow {
 		if retry.running() && !flows.Has(id) {
 			r.merge(Retry{Flow: id, Over: retry.Begun})
+			delete(r.readers, id)
 		}
 	}
 }
@@ -104,5 +107,59 @@ func (r *retries) save() (changed []Retry) {
 func (r *retries) restore(saved []Retry) {
 	for _, retry := range saved {
 		r.merge(retry)
+	}
+}
+
+// A retryReader is the agent that has last said that it has the reader of a flow's running retry.
+type retryReader struct {
+	host        *host
+	incarnation uint64
+}
+
+const (
+	// readerPatience is twice as long as a new agent waits for the readers of its predecessor.
+	readerPatience = 10 * time.Second
+	// repeatingAnAck is ample for an agent to repeat one acknowledgement.
+	repeatingAnAck = 2 * time.Microsecond
+)
+
+// noteReader follows an acknowledgement of a retry.
+func (r *retries) noteReader(ack wire.Acked, h *host) {
+	switch retry := r.byFlow[ack.Flow]; {
+	case !retry.running():
+		delete(r.readers, ack.Flow)
+	case h != nil && ack.Stage == wire.Begun && ack.Attempt == retry.Begun:
+		if r.readers == nil {
+			r.readers = map[coflow.FlowID]retryReader{}
+		}
+		r.readers[ack.Flow] = retryReader{h, h.incarnation}
+	}
+}
+
+// dropGoneRetries stops waiting for the retries whose readers no agent has. An agent says so itself, unless it has lost its
+// disk. Each tells each leader of the readers that it has, so one that has long reported without that has none.
+func (c *activeCoflow) dropGoneRetries() {
+	if c.retries.running == 0 {
+		return
+	}
+	patience := readerPatience + time.Duration(c.acked)*repeatingAnAck
+	mayYetTell := func(h *host) bool { return !h.inContact || !h.synced || h.freshAt <= h.sessionAt+patience }
+	var gone []Retry
+	for id, reader := range c.retries.readers {
+		if reader.host.incarnation != reader.incarnation && !mayYetTell(reader.host) {
+			gone = append(gone, c.retries.byFlow[id])
+		}
+	}
+	if len(c.retries.readers) < c.retries.running && !slices.ContainsFunc(c.shard.planner.sortedHosts, mayYetTell) {
+		for id, retry := range c.retries.byFlow { // Only a checkpoint has these, and it does not say where their readers were.
+			if _, known := c.retries.readers[id]; !known && retry.running() {
+				gone = append(gone, retry)
+			}
+		}
+	}
+	for _, retry := range gone {
+		delete(c.retries.readers, retry.Flow)
+		c.retries.note(wire.Acked{Flow: retry.Flow, Attempt: retry.Begun, Stage: wire.Failed})
+		c.unsaved = true
 	}
 }

@@ -122,7 +122,9 @@ func (p *Planner) finishSealing(now coflow.Time) {
 		}
 		if len(c.awaitedHosts) == 0 && c.open == 0 && c.allAcked(now) && c.judgeTallies() == nil {
 			c.failIfForgotten()
-			c.end(coflow.Complete, "")
+			if _, awaited := c.awaitedWord(); !awaited {
+				c.end(coflow.Complete, "")
+			}
 		}
 		return c.ending != nil
 	})
@@ -139,6 +141,7 @@ func (c *activeCoflow) missingEvidence() string {
 	p := c.shard.planner
 	known := slices.IndexFunc(c.awaitedHosts, func(awaited awaitedHost) bool { return !awaited.presumed })
 	unsettled := slices.IndexFunc(c.tallies.all, func(t *knownTally) bool { return !t.Settled() })
+	unspoken, awaitsWord := c.awaitedWord()
 	behind := slices.IndexFunc(c.awaitedHosts, func(awaited awaitedHost) bool {
 		return p.hosts[awaited.host] != nil && p.hosts[awaited.host].isBehind(awaited.tenant)
 	})
@@ -157,6 +160,8 @@ func (c *activeCoflow) missingEvidence() string {
 		return fmt.Sprintf("; %d of the flows in its seal did not arrive", c.awaitedFlows)
 	case c.retries.running > 0:
 		return fmt.Sprintf("; readers still wait for %d retries", c.retries.running)
+	case awaitsWord:
+		return fmt.Sprintf("; a connection on %s may have lost bytes, and the caller who shares its name there has not accepted that", p.name(unspoken))
 	case unsettled >= 0:
 		return fmt.Sprintf("; a connection on %s has not been seen to end", p.name(c.tallies.all[unsettled].Host))
 	}

@@ -571,6 +571,7 @@ type Seal struct {
 	Tunnels       bool     `protobuf:"varint,2,opt,name=tunnels" json:"tunnels,omitempty"`
 	Hosts         []uint32 `protobuf:"varint,3,rep,packed,name=hosts" json:"hosts,omitempty"`
 	AcceptBroken  bool     `protobuf:"varint,4,opt,name=accept_broken,json=acceptBroken" json:"accept_broken,omitempty"`
+	Unspoken      []uint32 `protobuf:"varint,19,rep,packed,name=unspoken" json:"unspoken,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -631,6 +632,13 @@ func (x *Seal) GetAcceptBroken() bool {
 		return x.AcceptBroken
 	}
 	return false
+}
+
+func (x *Seal) GetUnspoken() []uint32 {
+	if x != nil {
+		return x.Unspoken
+	}
+	return nil
 }
 
 type Cancel struct {
@@ -2746,12 +2754,13 @@ const file_shufflefair_store_v1_registry_proto_rawDesc = "" +
 	"\x06tenant\x18\x01 \x01(\rR\x06tenant\x12\x14\n" +
 	"\x05admin\x18\x02 \x01(\bR\x05admin\x12\x16\n" +
 	"\x06coflow\x18\x03 \x01(\x04R\x06coflow\x12.\n" +
-	"\x04seal\x18\x04 \x01(\v2\x1a.shufflefair.store.v1.SealR\x04seal\"q\n" +
+	"\x04seal\x18\x04 \x01(\v2\x1a.shufflefair.store.v1.SealR\x04seal\"\x8d\x01\n" +
 	"\x04Seal\x12\x14\n" +
 	"\x05flows\x18\x01 \x03(\x04R\x05flows\x12\x18\n" +
 	"\atunnels\x18\x02 \x01(\bR\atunnels\x12\x14\n" +
 	"\x05hosts\x18\x03 \x03(\rR\x05hosts\x12#\n" +
-	"\raccept_broken\x18\x04 \x01(\bR\facceptBroken\"f\n" +
+	"\raccept_broken\x18\x04 \x01(\bR\facceptBroken\x12\x1a\n" +
+	"\bunspoken\x18\x13 \x03(\rR\bunspoken\"f\n" +
 	"\x06Cancel\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\rR\x06tenant\x12\x14\n" +
 	"\x05admin\x18\x02 \x01(\bR\x05admin\x12\x16\n" +
