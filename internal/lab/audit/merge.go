@@ -284,7 +284,7 @@ func (m *merge) findings() report.Findings {
 		Excused: report.Excused{
 			BacklogMS: report.MS(m.backlog.all), FaultMS: report.MS(m.backlog.fault),
 			StallMS: report.MS(m.backlog.machine), PathMS: report.MS(m.backlog.path), UnrecordedMS: report.MS(m.backlog.unrecorded),
-			FlowBacklogMS: report.MS(m.backlog.flows), FlowStallMS: report.MS(m.backlog.flowsStalled),
+			FlowBacklogMS: report.MS(m.backlog.flows), FlowStallMS: report.MS(m.backlog.flowsStalled), FlowSlowPathMS: report.MS(m.backlog.flowsSlow),
 		},
 	}
 }

@@ -17,13 +17,13 @@ const (
 // backlogCounts split backlogged time by what excused it.
 type backlogCounts struct {
 	all, unrecorded, fault, machine, path time.Duration // of coflows, each excused only while all its flows are
-	flows, flowsStalled                   time.Duration // of flows, by which tenant_share excuses
+	flows, flowsStalled, flowsSlow        time.Duration // of flows, by which tenant_share excuses
 }
 
 func (b *backlogCounts) add(more backlogCounts) {
 	*b = backlogCounts{
 		b.all + more.all, b.unrecorded + more.unrecorded, b.fault + more.fault, b.machine + more.machine, b.path + more.path,
-		b.flows + more.flows, b.flowsStalled + more.flowsStalled,
+		b.flows + more.flows, b.flowsStalled + more.flowsStalled, b.flowsSlow + more.flowsSlow,
 	}
 }
 
@@ -87,9 +87,14 @@ func (m *merge) checkProgress(s *coflowRecord, e *evidence) (longest time.Durati
 			sure = sure.minus(blocked)
 			counted = append(counted, sure...)
 			e.backlog.flowsStalled += before - sure.length()
-			for _, x := range sure.minus(slow) {
+			promised := sure.minus(slow)
+			if m.run.RoundTrip > slowPath {
+				promised = nil
+			}
+			e.backlog.flowsSlow += sure.length() - promised.length()
+			for _, x := range promised {
 				x.from += warmUp + 2*m.run.RoundTrip
-				if x.from < x.to && m.run.RoundTrip <= slowPath {
+				if x.from < x.to {
 					f.claims = append(f.claims, claim{x, w})
 				}
 			}

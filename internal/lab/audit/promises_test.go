@@ -379,7 +379,7 @@ func TestPortCapacity(t *testing.T) {
 		plant{"held for longer than a probe can miss", released, hoard(500*ms, func(s *scene) { s.run.Kind = record.Emulated })},
 		plant{"credit held by a paused sender", "", hoard(5*ms+1, func(s *scene) { s.fault(record.AgentPaused, 996*ms, sec, 0) })},
 		plant{"credit held by a sender whose machine stalled", "", hoard(50*ms, func(s *scene) { s.stall(960*ms, sec, 0) })},
-		plant{"credit held up by a slow path", "", hoard(50*ms, func(s *scene) { s.fault(record.PathSlow, 0, 2*sec, 0) })},
+		plant{"a slow path is no stall", released, hoard(50*ms, func(s *scene) { s.fault(record.PathSlow, 0, 2*sec, 0) })},
 		plant{"105% exactly", "", one(func(f *stream) { f.serve(0, sec, 1050) })},
 		plant{"a grant lost from the record", "", one(func(f *stream) { f.frame(ms, 10); f.atReceiver(ms, record.GateLost, 0, 0); f.spend(sec, 10) })},
 	)
@@ -620,6 +620,16 @@ func TestTenantShare(t *testing.T) {
 			f.serve(until, until+sec, (waiting+later)/1000)
 		})
 	}
+	changed := func(c record.Change) func(*scene) {
+		c.Asked = epoch
+		return func(s *scene) { s.history.AddChange(c)(epoch) }
+	}
+	servedAt := func(rate coflow.Bytes, more func(*scene)) func(*scene) {
+		return func(s *scene) {
+			rivals(func(j *job) { j.send(0, 1, 2, 1e9).serve(0, 130*sec, rate) })(s)
+			more(s)
+		}
+	}
 	const words = "tenant search got"
 	catches(t, report.TenantShare, 130*sec,
 		plant{"4% short", "got 1440000 bytes through the ingress port of host 2 and was owed 1499750", rivals(func(j *job) { j.send(0, 1, 2, 1e9).serve(0, 130*sec, 24) })},
@@ -641,6 +651,23 @@ func TestTenantShare(t *testing.T) {
 		plant{"a second lost", "", starved(70990*ms, func(*scene) {})},
 		plant{"its agent's fault", "", starved(80*sec, func(s *scene) { s.fault(record.AgentPaused, 70*sec, 79*sec, 1) })},
 		plant{"a slow path", "", starved(80*sec, func(s *scene) { s.fault(record.PathSlow, 70*sec, 79*sec, 1) })},
+		plant{"a lowered capacity is no excuse", words, starved(80*sec, changed(record.Change{Setting: record.Capacity, Host: 1, Value: 250_000}))},
+		plant{"a share of a lowered capacity", "", servedAt(10, changed(record.Change{Setting: record.Capacity, Host: 1, Value: 100_000}))},
+		plant{"short of a lowered capacity", words, servedAt(9, changed(record.Change{Setting: record.Capacity, Host: 1, Value: 100_000}))},
+		plant{"a share of a narrowed slice", "", servedAt(5, changed(record.Change{Setting: record.Slice, Value: 0.02}))},
+		plant{"short of a widened slice", words, servedAt(25, changed(record.Change{Setting: record.Slice, Value: 0.11}))},
+		plant{"a share beside a raised weight", "", servedAt(10, changed(record.Change{Setting: record.Weight, Tenant: "ads", Value: 9}))},
+		plant{"short of a raised weight", words, servedAt(25, changed(record.Change{Setting: record.Weight, Tenant: "search", Value: 1.2}))},
+		plant{"short beside a lowered weight", words, servedAt(25, changed(record.Change{Setting: record.Weight, Tenant: "ads", Value: 2.5}))},
+		plant{"a raised weight of which its host cannot have heard", "", servedAt(25, func(s *scene) {
+			changed(record.Change{Setting: record.Weight, Tenant: "search", Value: 2})(s)
+			s.fault(record.AgentCut, 0, 130*sec, 2)
+		})},
+		plant{"under another policy", "", starved(80*sec, changed(record.Change{Setting: record.Policy, Value: float64(coflow.Fair)}))},
+		plant{"after another policy", words, starved(80*sec, func(s *scene) {
+			changed(record.Change{Setting: record.Policy, Value: float64(coflow.Fair)})(s)
+			s.history.AddChange(record.Change{Setting: record.Policy, Asked: epoch + 60*sec})(epoch + 60*sec)
+		})},
 		plant{"limited by its far end", "", rivals(func(j *job) {
 			for range 10 { // the egress of host 1 owes each 10, which the ingress of host 2 must settle for
 				j.send(0, 1, coflow.Host(2+min(j.flows, 1)), 1e9).serve(0, 130*sec, 10)

@@ -182,7 +182,7 @@ func (m *merge) excuseOf(l lateCredit, receiver coflow.Host) excuse {
 
 // holdsCredit reports whether a fault can stop a sender that has credit, or credit on its way to one.
 func holdsCredit(e record.Effect) bool {
-	return e == record.AgentPaused || e == record.AgentSlow || e == record.PathBroken || e == record.PathSlow
+	return e == record.AgentPaused || e == record.PathBroken
 }
 
 func (f *releaseCheck) apply(m creditMove) {

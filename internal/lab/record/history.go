@@ -66,7 +66,6 @@ type Effect string
 const (
 	AgentKilled  Effect = "agent-killed"
 	AgentPaused  Effect = "agent-paused"
-	AgentSlow    Effect = "agent-slow"  // Hosts lack the processor for their ports, which excuses only credit that is spent late
 	AgentCut     Effect = "agent-cut"   // Hosts reach the coordinators badly or not at all, which excuses no stall
 	PathBroken   Effect = "path-broken" // between Hosts and Peers
 	PathSlow     Effect = "path-slow"   // a round trip of over 10 ms between Hosts and Peers

@@ -61,6 +61,8 @@ type Excused struct {
 	// A coflow is excused only while all its flows are, so stalls of both kinds are summed over flows as well.
 	FlowBacklogMS float64 `json:"flows_backlogged_ms"`
 	FlowStallMS   float64 `json:"flows_stall_ms"`
+	// FlowSlowPathMS is the flows' further time on paths that are too long for tenant_share.
+	FlowSlowPathMS float64 `json:"flows_slow_path_ms,omitempty"`
 }
 
 // A Share sets what a tenant received beside what it was guaranteed, over the whole run.

@@ -75,6 +75,9 @@ func (f Findings) Print(w io.Writer) {
 	if e := f.Excused; e.FlowStallMS > 0 {
 		fmt.Fprintf(w, "Counted by flows, %s of %s fell in stalls.\n", Duration(e.FlowStallMS), Duration(e.FlowBacklogMS))
 	}
+	if e := f.Excused; e.FlowSlowPathMS > 0 {
+		fmt.Fprintf(w, "Counted by flows, %s of %s fell on paths that are too long for tenant_share.\n", Duration(e.FlowSlowPathMS), Duration(e.FlowBacklogMS))
+	}
 	for _, name := range Promises {
 		v := f.Promises[name]
 		if v.Note != "" {

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/lab/record"
 	"github.com/shufflefair/shufflefair/internal/sched/host"
 )
 
@@ -15,6 +16,8 @@ const (
 	// At such short RTTs CUBIC does as Reno would with these two figures (RFC 9438, section 4.3).
 	outsideGrowth   = 0.53 // packets for each RTT
 	outsideDecrease = 0.7
+	// promisedRoundTrip is the longest on which tenant_share holds.
+	promisedRoundTrip = 10 * time.Millisecond
 )
 
 // An outsideStream is an endless TCP stream into a host, which no agent schedules. It keeps the queue of the ingress link
@@ -25,6 +28,8 @@ type outsideStream struct {
 	acks      []coflow.Time // when its sender will hear of each packet in flight, in order
 	packets   int           // carried so far
 	recovered coflow.Time   // losses until then belong to the one that it has already answered
+
+	longPath []record.Fault // when the queue made the round trip to the host longer than tenant_share covers
 }
 
 // newOutsideStream returns a stream that is past its slow start.
@@ -42,6 +47,7 @@ func (o *outsideStream) advance(now, free coflow.Time, roundTrip time.Duration) 
 			if free-at < outsideQueue {
 				free = max(free, at) + outsidePacket
 				o.packets++
+				o.timePath(at, free, roundTrip)
 			} else if at >= o.recovered {
 				o.window = max(o.window*outsideDecrease, 2)
 				o.recovered = free + roundTrip
@@ -50,6 +56,28 @@ func (o *outsideStream) advance(now, free coflow.Time, roundTrip time.Duration) 
 		}
 	}
 	return free
+}
+
+// timePath takes a packet that waits in the queue between two times.
+func (o *outsideStream) timePath(from, to coflow.Time, roundTrip time.Duration) {
+	n := len(o.longPath)
+	switch {
+	case to-from+roundTrip <= promisedRoundTrip:
+	case n > 0 && from <= o.longPath[n-1].End:
+		o.longPath[n-1].End = to
+	default:
+		o.longPath = append(o.longPath, record.Fault{Name: "outside", Effect: record.PathSlow, Start: from, End: to})
+	}
+}
+
+func (m *machine) noteLongPaths(history *record.History) {
+	if m.outside == nil {
+		return
+	}
+	for _, f := range m.outside.longPath {
+		f.Hosts = []coflow.Host{m.id}
+		history.AddFault(f)
+	}
 }
 
 // watchLink gives the core its link's counters from now on, as an agent does.

@@ -268,14 +268,6 @@ func (s *simulation) newControl() error {
 	if len(c.outcomes) > 0 {
 		c.agenda.add(warmUp+c.outcomes[0].At, c.arrive)
 	}
-	for _, m := range s.machines {
-		if m.processor.rate != 0 {
-			c.history.AddFault(record.Fault{Name: "slow-hosts", Effect: record.AgentSlow, End: coflow.Never, Hosts: []coflow.Host{m.id}})
-		}
-	}
-	if len(s.Outside) > 0 { // its queue makes every path to the host longer than tenant_share covers
-		c.history.AddFault(record.Fault{Name: "outside", Effect: record.PathSlow, End: coflow.Never, Hosts: s.Outside})
-	}
 	for _, f := range s.Faults {
 		c.schedule(f, s.machines)
 	}
@@ -335,6 +327,9 @@ func (c Config) healedAt() (last coflow.Time) {
 // finish audits the run, and saves its record if the Config asks for one.
 func (s *simulation) finish() (*report.Report, error) {
 	s.about.End = s.engine.end
+	for _, m := range s.machines {
+		m.noteLongPaths(&s.control.history)
+	}
 	r := report.New(s.about, s.control.outcomes, s.audit.Finish(s.about.End, &s.control.history))
 	if s.Record == "" {
 		return r, nil
