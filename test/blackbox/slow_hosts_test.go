@@ -74,8 +74,8 @@ func TestSlowHosts(t *testing.T) {
 			}
 			run(name, name, name)
 			// No one can tell brief stops that are a fault from those that are noise, so the promise must hold either
-			// way. Only at the floor with a slice of over 22% is there no room for both, and there they are noise.
-			if brief := name == "nudge-agent" || name == "noisy-host"; brief && *slice <= 0.22 {
+			// way. Only at the floor with a slice of over 25% is there no room for both, and there they are noise.
+			if brief := name == "nudge-agent" || name == "noisy-host"; brief && *slice <= 0.25 {
 				run(name+",excused", name+" excuse", name+" excuse")
 			} else if brief {
 				run(name+",excused", name+" excuse", name)

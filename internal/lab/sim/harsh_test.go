@@ -88,6 +88,11 @@ func TestHarshRunsThatOnceFailed(t *testing.T) {
 
 func TestHarshRuns(t *testing.T) { playHarsh(t, 0, 1, 2) }
 
+func TestHarshRunsWithExtras(t *testing.T) {
+	testenv.Long(t)
+	playHarsh(t, FirstSeedWithExtras, FirstSeedWithExtras+1, FirstSeedWithExtras+2, 800305)
+}
+
 func playHarsh(t *testing.T, seeds ...uint64) {
 	for _, seed := range seeds {
 		t.Run(fmt.Sprint("shufflefair torture --scale 250 --seed ", seed), func(t *testing.T) {

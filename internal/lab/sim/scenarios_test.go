@@ -90,6 +90,16 @@ func TestPromisesHoldOnHostsThatCarryHalfOfTheirPorts(t *testing.T) {
 	}
 }
 
+// Such a host once took its own queue for a long path, and let it grow to half a second. And its receivers gave away
+// the room for credit that it used late.
+func TestPromisesHoldOnHostsThatCarryTwoFifthsOfTheirPorts(t *testing.T) {
+	testenv.Long(t)
+	t.Parallel()
+	if play(t, withSlowHosts(t, 100, 2, 0.4)).Promises[report.TenantShare].Checked == 0 {
+		t.Error("the run was too short to check the share")
+	}
+}
+
 // Some 2,000 coflows wait at the slow host. With a packet for each of their messages, they stalled for 9 s.
 func TestPromisesHoldUnderAFloodAtASlowHost(t *testing.T) {
 	testenv.Long(t)

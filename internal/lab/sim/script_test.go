@@ -61,8 +61,12 @@ type script struct {
 
 // playScript plays a load on a testbed. Every job must end, and the audit must find evidence for each promise that is at stake.
 func playScript(t *testing.T, st testbed, load func(*script)) {
+	playScriptWithSlice(t, *scriptSlice, st, load)
+}
+
+func playScriptWithSlice(t *testing.T, slice float64, st testbed, load func(*script)) {
 	t.Parallel()
-	s := newScript(t, st)
+	s := newScript(t, slice, st)
 	s.open++
 	s.agenda.add(warmUp, func() { load(s) })
 	s.agenda.add(s.stopAt, s.done)
@@ -88,13 +92,13 @@ func playScript(t *testing.T, st testbed, load func(*script)) {
 	}
 }
 
-func newScript(t *testing.T, st testbed) *script {
+func newScript(t *testing.T, slice float64, st testbed) *script {
 	w := &workload.Workload{Hosts: st.hosts, Link: st.capacity, Scale: float64(25_000 * coflow.Mbps / st.capacity)}
 	for _, name := range slices.Sorted(maps.Keys(st.weights)) {
 		w.Tenants = append(w.Tenants, workload.Tenant{Name: name, Weight: st.weights[name]})
 	}
 	config := Config{Workload: w, Settings: coflow.DefaultSettings(), Seed: *scriptSeed, Threads: 1}
-	config.Settings.Slice = *scriptSlice
+	config.Settings.Slice = slice
 	// The audit lets a flow wait for two round trips before it is owed anything, so it must know of a healthy long path.
 	for _, r := range st.rounds {
 		if strings.Contains(r.faults, "delay-8ms") {

@@ -33,13 +33,24 @@ func TestSlowHosts(t *testing.T) {
 			}
 			run(slowdown, slowdown, slowdown)
 			// No one can tell brief stops that are a fault from those that are noise, so the promise must hold either
-			// way. Only at the floor with a slice of over 22% is there no room for both, and there they are noise.
-			if brief := slowdown == "nudge-agent" || slowdown == "noisy-host"; brief && *scriptSlice <= 0.22 {
+			// way. Only at the floor with a slice of over 25% is there no room for both, and there they are noise.
+			if brief := slowdown == "nudge-agent" || slowdown == "noisy-host"; brief && *scriptSlice <= 0.25 {
 				run(slowdown+",excused", slowdown+" excuse", slowdown+" excuse")
 			} else if brief {
 				run(slowdown+",excused", slowdown+" excuse", slowdown)
 			}
 		}
+	}
+}
+
+// Up to a slice of 25%, a port at the floor can keep the promise whether or not a host's brief stops are a fault.
+func TestBriefStopsAtTheFloorWithAWideSlice(t *testing.T) {
+	testenv.Long(t)
+	t.Parallel()
+	for _, faults := range []string{"nudge-agent", "nudge-agent excuse", "noisy-host", "noisy-host excuse"} {
+		t.Run(faults, func(t *testing.T) {
+			playScriptWithSlice(t, 0.25, testbed{6, 100 * coflow.Mbps, mixedWeights, []round{{"kill-all " + faults, 65 * time.Second, 1}}}, mixedLoad)
+		})
 	}
 }
 

@@ -165,10 +165,13 @@ func (g *Gate) OpensAt(now coflow.Time, f *Flow, n, held coflow.Bytes) coflow.Ti
 	kept := g.kept
 	if g.terms.Floor && kept > 0 { // The bucket alone keeps the floor for granted bytes. The slice must still fit.
 		limit /= 2
-		kept = min(kept, (g.bucket.rate-g.sliceRate()).Over(window)/2)
+		kept = min(kept, g.SpareRoom())
 	}
 	return g.windows.opensAt(now, n, held+kept, limit)
 }
+
+// SpareRoom is half of what the slice leaves of the port in 100 ms. So much may be kept for bytes that may never come.
+func (g *Gate) SpareRoom() coflow.Bytes { return (g.bucket.rate - g.sliceRate()).Over(window) / 2 }
 
 // Grant charges n bytes to a flow. OpensAt must have allowed them.
 func (g *Gate) Grant(now coflow.Time, f *Flow, n coflow.Bytes) {

@@ -15,7 +15,7 @@ const (
 	Absent Health = iota
 	// Faulty is for a peer that is silent, keeps stalling or is far away.
 	Faulty
-	// Suspect is for a peer that shows what a noisy machine would. It counts as Healthy on a tight port.
+	// Suspect is for a peer that shows what a noisy machine would. It counts as Healthy on a port that cannot carry the slice twice.
 	Suspect
 	// Healthy is for all other peers.
 	Healthy
@@ -42,7 +42,7 @@ func (g *Gate) Backlogged() bool { return g.active[Faulty].tenants > 0 }
 
 // SetBacklog says whether a flow is backlogged, and if so in what health.
 func (g *Gate) SetBacklog(now coflow.Time, f *Flow, health Health) {
-	if health == Suspect && g.tight() {
+	if health == Suspect && !g.fitsTwice() {
 		health = Healthy
 	}
 	if f.health == health {
@@ -134,7 +134,13 @@ func (g *Gate) sliceRate() coflow.Rate {
 	return g.terms.Capacity * coflow.Rate(min(g.terms.Rules.Slice*sliceMargin, maxSlice))
 }
 
-// tight reports whether the port could not carry the slice twice. That takes the floor, and a slice of over 22%.
+// fitsTwice reports whether the port can carry the slice twice, as it may have to if nobody knows whether a Suspect peer is
+// at fault. Only at the floor, and with a slice of over 25%, can it not.
+func (g *Gate) fitsTwice() bool {
+	return 2*g.terms.Capacity*coflow.Rate(g.terms.Rules.Slice) <= g.bucket.rate
+}
+
+// tight reports whether the port could not carry the slice twice with a margin. That takes the floor, and a slice of over 22%.
 func (g *Gate) tight() bool {
 	return g.sliceRate()+g.terms.Capacity*coflow.Rate(g.terms.Rules.Slice) > g.bucket.rate
 }

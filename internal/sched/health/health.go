@@ -93,9 +93,9 @@ func (p *Peer) Hear(now coflow.Time, m *wire.Message, queue *QueueDelay) {
 	if m.Echo == 0 || sample <= 0 {
 		return
 	}
-	p.RTT.update(now, sample)
+	p.RTT.update(now, sample, queue.Flooded)
 	if p.flags&wire.Shared == 0 { // Otherwise the queue is most likely on the peer's link.
-		queue.update(sample - p.RTT.Base())
+		queue.update(now, sample-p.RTT.Base())
 	}
 	p.checkPath(now, sample, gate.Suspect, PromisedRTT)
 	// A busy port keeps a queue of a few milliseconds standing. That must not push a path within the promise over the limit.
@@ -121,8 +121,11 @@ func (p *Peer) Await(now coflow.Time) { p.awaitedAt = cmp.Or(p.awaitedAt, now) }
 // NeedsPing reports whether the peer is trusted, although it has been silent for a while and owes no answer. A frozen
 // agent keeps its links up, so only a question can then tell whether it still runs.
 func (p *Peer) NeedsPing(now coflow.Time) bool {
-	return p.awaitedAt == 0 && now-p.heardAt >= pingAfter && p.Health(now) > gate.Faulty
+	return p.Quiet(now) && p.Health(now) > gate.Faulty
 }
+
+// Quiet reports whether the peer has been silent for a while, and owes no answer.
+func (p *Peer) Quiet(now coflow.Time) bool { return p.awaitedAt == 0 && now-p.heardAt >= pingAfter }
 
 // LinkDown notes that a link to or from the peer has broken.
 func (p *Peer) LinkDown(now coflow.Time) { p.until[gate.Faulty] = now + FaultMemory }

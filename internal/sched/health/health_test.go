@@ -15,7 +15,7 @@ func TestTheBaseRTTLeavesOutQueuesAndFollowsAPathThatHasChanged(t *testing.T) {
 	now := time.Second
 	samples := func(rtt, span time.Duration) {
 		for end := now + span; now < end; now += ms {
-			r.update(now, rtt)
+			r.update(now, rtt, false)
 		}
 	}
 	samples(2*ms, ms)
@@ -35,8 +35,8 @@ func TestTheBaseRTTLeavesOutQueuesAndFollowsAPathThatHasChanged(t *testing.T) {
 
 func TestOneVeryLateAnswerDoesNotSwampTheSmoothedRTT(t *testing.T) {
 	var r RTT
-	r.update(time.Second, ms)
-	r.update(time.Minute, 50*time.Second)
+	r.update(time.Second, ms, false)
+	r.update(time.Minute, 50*time.Second, false)
 	if r.Smoothed > 200*ms {
 		t.Errorf("it is %v", r.Smoothed)
 	}
@@ -47,9 +47,9 @@ func TestAFewSlowRoundTripsAreNotTheHostsOwnQueue(t *testing.T) {
 		var q QueueDelay
 		for i := range 1000 {
 			if i%10 < slowInTen {
-				q.update(100 * ms)
+				q.update(0, 100*ms)
 			} else {
-				q.update(0)
+				q.update(0, 0)
 			}
 		}
 		if q.Median > 3*ms != own {

@@ -18,6 +18,7 @@ import (
 // against the port, and after that against its sender. Invariant: live + expired == flow.credit.
 type outstandingCredit struct {
 	live, expired coflow.Bytes
+	late          coflow.Bytes // expired, until it is lateCreditTTL old, and then 0
 	inWindow      coflow.Bytes // what live counts for against the port's window; see windowCharge
 	recalled      bool         // the flow's sender has been asked to return it, and has had none since
 	listed        bool         // the flow is in receiver.credited
@@ -45,7 +46,7 @@ func (h *Host) giveCredit(now coflow.Time) coflow.Time {
 		if !probe && h.inWindow > 0 && h.inWindow+n > h.creditLimit(f) {
 			return coflow.Never // Only credit that is used, returned or expires makes room.
 		}
-		if opens := g.OpensAt(now, f, n, h.live); opens > now {
+		if opens := g.OpensAt(now, f, n, h.live+min(h.late, g.SpareRoom())); opens > now {
 			return opens
 		}
 		h.grantCredit(now, in, n)
@@ -154,7 +155,12 @@ func (h *Host) countCredit(now coflow.Time, in *Inbound, live coflow.Bytes) {
 	in.live = live
 	in.expired = in.credit - live
 	in.inWindow = h.windowCharge(&in.flow, live, creditWindow)
+	in.late = 0
+	if now-in.creditAt < lateCreditTTL {
+		in.late = in.expired
+	}
 	h.live += in.live - was.live
+	h.late += in.late - was.late
 	h.inWindow += in.inWindow - was.inWindow
 	p.expired += in.expired - was.expired
 	p.credit += in.credit - was.live - was.expired
@@ -171,7 +177,7 @@ func (h *Host) countCredit(now coflow.Time, in *Inbound, live coflow.Bytes) {
 // writeOff gives up on a flow's credit. Its sender may have used it, so the port counts it as if the bytes had come.
 func (h *Host) writeOff(now coflow.Time, in *Inbound) {
 	if in.credit > 0 {
-		h.gates[coflow.Ingress].Arrived(now, in.live)
+		h.gates[coflow.Ingress].Arrived(now, in.live+in.late)
 		in.credit = 0
 		h.countCredit(now, in, 0)
 	}

@@ -51,10 +51,11 @@ type flow struct {
 	// Invariant while the flow is open: backlogged implies recentlyBacklogged, which implies moving.
 	backlogged, recentlyBacklogged, moving bool
 
-	creditAt     coflow.Time // since when its credit has lain unused
-	backloggedAt coflow.Time // since when it has been backlogged without a break
-	movedAt      coflow.Time // when its bytes last passed
-	lostAt       coflow.Time // since when its other end has not been heard, or Never
+	creditAt     coflow.Time   // since when its credit has lain unused
+	backloggedAt coflow.Time   // since when it has been backlogged without a break
+	movedAt      coflow.Time   // when its bytes last passed
+	lostAt       coflow.Time   // since when its other end has not been heard, or Never
+	unanswered   time.Duration // for how long this host has run and waited for an answer, while the flow was unwatched
 }
 
 // A Witness is an Owner that wants to know when a flow's other end has come. Its application outlives the agent, and can
@@ -111,6 +112,9 @@ func (f *flow) hear(now coflow.Time) {
 // timedOut reports whether a flow's other end has been missing for too long. Very many flows on a slow port take longer
 // than that to pass the meter, so none is given up while others of its coflow are still coming back from that host.
 func (h *Host) timedOut(now coflow.Time, f *flow) bool {
+	if f.unanswered >= h.config.PeerTimeout {
+		return true
+	}
 	if now-f.lostAt < h.config.PeerTimeout {
 		return false
 	}
@@ -209,9 +213,18 @@ func (h *Host) setBacklogged(now coflow.Time, f *flow, backlogged bool) {
 	}
 }
 
-// needsPing reports whether a flow lessens other flows' shares of the slice, on the word of a peer that has gone silent.
+// needsPing reports whether a flow's peer has gone silent, and the flow is unwatched or lessens other flows' shares of the slice.
 func (h *Host) needsPing(now coflow.Time, f *flow) bool {
+	if f.unwatched() {
+		return f.peer.Quiet(now)
+	}
 	return f.backlogged && f.readerState == reading && h.terms.Rules.Promises() && f.peer.NeedsPing(now)
+}
+
+// unwatched reports whether a flow has a link and has outlived its coflow. A frozen agent keeps its links up, and no leader
+// will abandon that coflow, so the flow itself must notice.
+func (f *flow) unwatched() bool {
+	return f.coflow.state == coflow.Complete && f.peer != nil && f.lostAt == coflow.Never
 }
 
 // setMoving keeps count of the flows that make up a coflow's width. A pipelined flow, whose backlog comes and goes, is
@@ -237,6 +250,10 @@ func (h *Host) setMoving(now coflow.Time, f *flow, moving bool) {
 // reviewFlow adds a flow to its coflow's figures of this review.
 func (h *Host) reviewFlow(now coflow.Time, f *flow) {
 	f.tellMissing(now)
+	f.unanswered += gate.ReviewPeriod
+	if !f.unwatched() || f.peer.Silence(now) < gate.ReviewPeriod {
+		f.unanswered = 0
+	}
 	h.setMoving(now, f, f.recentlyBacklogged || f.backlogged)
 	f.recentlyBacklogged = f.backlogged
 	p := &f.coflow.ports[f.side]

@@ -1,6 +1,8 @@
 package host
 
 import (
+	"time"
+
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/net/wire"
 )
@@ -118,7 +120,7 @@ func (in *Inbound) ReaderIsUnseen(now coflow.Time) { in.coflow.unseenUntil = now
 
 // probeIfStalled probes a coflow whose readers have had nothing for a while.
 func (h *Host) probeIfStalled(now coflow.Time, c *hostCoflow) {
-	probeAll := c.probedAt != 0 && now-c.probedAt >= probeAllAfter
+	probeAll := c.probedAt != 0 && now-c.probedAt >= h.probeTime()
 	patience := longestIdle
 	if now < c.unseenUntil {
 		patience = probeAfter
@@ -153,6 +155,14 @@ func (h *Host) probeIfStalled(now coflow.Time, c *hostCoflow) {
 			h.probe(now, longestWaiting)
 		}
 	}
+}
+
+// probeTime is how long a coflow's first probe has to be read. On a flooded host it queues, and more would only add to that.
+func (h *Host) probeTime() time.Duration {
+	if queue := &h.queues[coflow.Ingress]; queue.Flooded {
+		return probeAllAfter + min(queue.Median, probeAllAfter)
+	}
+	return probeAllAfter
 }
 
 // probe puts a flow before all others for a few bytes of credit.

@@ -70,12 +70,12 @@ func (in *Inbound) HadReader() bool { return in.orphanedFor > 0 }
 
 // A receiver is the receiving half of a host.
 type receiver struct {
-	inbound        flows[*Inbound]
-	arrived        []*Inbound   // those that have finished since the last step
-	served         []*Inbound   // those whose last reserved bytes have come since the last step
-	credited       []*Inbound   // those that may have live credit
-	live, inWindow coflow.Bytes // the sums of those fields of outstandingCredit
-	nextExpiry     coflow.Time
+	inbound              flows[*Inbound]
+	arrived              []*Inbound   // those that have finished since the last step
+	served               []*Inbound   // those whose last reserved bytes have come since the last step
+	credited             []*Inbound   // those that may have live credit
+	live, late, inWindow coflow.Bytes // the sums of those fields of outstandingCredit
+	nextExpiry           coflow.Time
 }
 
 // Attach gives a flow its reader, which holds the bytes below from and has room up to limit.
@@ -432,6 +432,9 @@ func (h *Host) reviewInbound(now coflow.Time, in *Inbound) {
 		in.inquiredAt = now
 		h.message = wire.Message{Key: in.Key, Kind: wire.Inquire}
 		h.transmit(now, in.Peer, h.peer(in.Peer), &h.message, nil)
+	}
+	if in.late > 0 { // It may have grown too old.
+		h.countCredit(now, in, in.live)
 	}
 	stalled := !in.hasReader() || in.limit <= in.offset && in.ready > in.offset
 	unacked := in.held-in.acked >= minAckBytes || in.held > in.acked && !in.backlogged

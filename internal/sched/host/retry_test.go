@@ -2,6 +2,7 @@ package host
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -192,5 +193,27 @@ func TestOnlyTheNextAgentHearsThatAReaderHasLeft(t *testing.T) {
 	s.wantEnd(0, first, ErrAborted)
 	if b.acknowledged() {
 		t.Error("the leader was told of the flow")
+	}
+}
+
+// No leader will abandon a coflow that is complete, so its hosts must notice a frozen agent by themselves.
+func TestALateRetryEndsOnlyIfItsOtherEndFreezes(t *testing.T) {
+	for name, room := range map[string]coflow.Bytes{"while it moves": coflow.GB, "while its reader rests": 1000} {
+		for frozen := range 2 {
+			t.Run(fmt.Sprint(name, ", host ", frozen), func(t *testing.T) {
+				s := newTestNet(t, 2)
+				s.hosts[0].lease(func(l *wire.Lease) { l.Capacity = port / 100 })
+				s.flow(retry, 0, 1, coflow.GB, room)
+				s.endCoflow(coflow.Complete)
+				timeout := s.hosts[0].config.PeerTimeout
+				s.run(timeout + time.Second)
+				if len(s.hosts[0].ends)+len(s.hosts[1].ends) > 0 {
+					t.Fatalf("with both agents running, it ended: %v, %v", s.hosts[0].ends, s.hosts[1].ends)
+				}
+				s.hosts[frozen].paused = true
+				s.run(timeout + time.Second)
+				s.wantEnd(1-frozen, retry, ErrPeerLost)
+			})
+		}
 	}
 }

@@ -358,7 +358,7 @@ func (h *Host) reviewSender(now coflow.Time) {
 		}
 		h.refreshOutbound(now, out)
 		h.reviewFlow(now, &out.flow)
-		if out.phase == resumed && h.needsPing(now, &out.flow) {
+		if (out.phase == resumed || out.unwatched()) && h.needsPing(now, &out.flow) {
 			out.peer.Await(now)
 			out.pingDue = true
 			h.scheduleAsk(out)

@@ -26,9 +26,11 @@ const (
 	urgentCredit = time.Millisecond
 	// creditHold is how long a sender keeps credit that it cannot use, before it returns that.
 	creditHold = 8 * time.Millisecond
-	// creditTTL is how late credit may be before a receiver stops counting it, so that a dead or paused sender cannot
-	// block the port.
+	// creditTTL is how late credit may be before a receiver stops counting it against its window, so that a dead or paused
+	// sender cannot block the port.
 	creditTTL = 20 * time.Millisecond
+	// lateCreditTTL is until what age the port's capacity keeps room for such credit, which a slow sender may still use.
+	lateCreditTTL = time.Second
 	// recallFrom is the first queue whose unused credit is recalled for a new coflow, in whose way those bytes would be.
 	recallFrom = 6
 	// unaskedCredit is how much credit a sender accepts beyond its asks, which leaves room for probes. Any more would let
@@ -42,10 +44,11 @@ const (
 const (
 	// maxRTT is the RTT up to which windows grow.
 	maxRTT = 50 * time.Millisecond
-	// bulkQueue and urgentQueue are how long round trips may queue before a port's window shrinks for large coflows, and
-	// for small ones.
-	bulkQueue   = 3 * time.Millisecond
-	urgentQueue = 25 * time.Millisecond
+	// bulkQueue, urgentQueue and overdueQueue are how long round trips may queue before a port's window shrinks for large
+	// coflows, for small ones, and for the slice.
+	bulkQueue    = 3 * time.Millisecond
+	urgentQueue  = 25 * time.Millisecond
+	overdueQueue = 50 * time.Millisecond
 	// negligibleOutside is the part of a link below which other traffic is taken for headers and acknowledgements.
 	negligibleOutside = 0.15
 )

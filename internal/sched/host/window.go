@@ -13,16 +13,21 @@ import (
 
 // portWindow returns how much of a window a class may use. A host that is slower than its ports would fill queues in which
 // nothing has priority, so the window shrinks by the queue that it causes, down to one frame. Small coflows tolerate a far
-// longer queue than large ones do, and overdue bytes any. On a shared link the queue is not ours to drain.
+// longer queue than large ones do, and overdue bytes a longer one still. Those keep half of their window, since the queue
+// may be one of probes, and all of it if their peer answers promptly. On a shared link the queue is not ours to drain.
 func (h *Host) portWindow(side coflow.Side, class gate.Class, window time.Duration) time.Duration {
-	if h.observing || class < gate.TopClass || h.outside.shared() {
+	if h.observing || class == gate.OverdueClass || h.outside.shared() {
 		return window
+	}
+	queue := h.queues[side].Median
+	if class == gate.FaultyClass {
+		return window - min(max(queue-overdueQueue, 0), window/2)
 	}
 	tolerated := urgentQueue
 	if class == gate.BulkClass {
 		tolerated = bulkQueue
 	}
-	excess := h.queues[side].Median - tolerated - h.gates[side].Stretch()
+	excess := queue - tolerated - h.gates[side].Stretch()
 	return window - min(max(excess, 0), window)
 }
 
@@ -48,8 +53,13 @@ func (h *Host) expectedRTT(f *flow) time.Duration {
 }
 
 // windowCharge is how much n bytes of a flow count against a port's window of some length. The rest of them is in
-// flight, or waits at a slow peer. So a port's window is in effect longer by the RTT of its paths.
+// flight, or waits at a slow peer. So a port's window is in effect longer by the RTT of its paths. A host that has
+// lately been flooded has its own queue in all those RTTs, and does not let them fill it again.
 func (h *Host) windowCharge(f *flow, n coflow.Bytes, window time.Duration) coflow.Bytes {
 	elsewhere := f.peer.RTT.Smoothed - h.queues[f.side].Median - sendWindow
-	return coflow.Bytes(float64(n) * float64(window) / float64(window+min(max(f.RTT(), elsewhere), maxRTT)))
+	longest := maxRTT
+	if h.queues[f.side].Flooded && !h.outside.shared() {
+		longest = max(health.PromisedRTT, time.Duration(h.terms.Rules.Slice*float64(2*overdueQueue))) // The slice must still fit.
+	}
+	return coflow.Bytes(float64(n) * float64(window) / float64(window+min(max(f.RTT(), elsewhere), longest)))
 }
