@@ -266,6 +266,10 @@ Each entry says how one bug showed, what caused it, how it was fixed and which t
 - 2027-01-05 [G8: Naps and short flows cost a tenant its share](naps-and-short-flows-cost-a-share.md)
 - 2027-01-05 [G9: A resting coflow kept the old policy's threshold](a-resting-coflow-kept-an-old-threshold.md)
 - 2027-01-05 [A45: A thousand handshakes kept each other from ending](a-thousand-handshakes-kept-each-other-from-ending.md)
+- 2027-01-05 [G30: A late retry waited for ever for a frozen agent](a-late-retry-waited-for-a-frozen-agent.md)
+- 2027-01-05 [G31: A slow host took its own queue for a long path](a-slow-host-took-its-queue-for-a-path.md)
+- 2027-01-05 [G32: Credit that a slow sender used late overfilled a port](late-credit-overfilled-a-port.md)
+- 2027-01-05 [G33: Brief stops diluted a slice that fitted twice](brief-stops-diluted-a-slice-that-fitted-twice.md)
 
 ### Counts and endings of coflows
 
@@ -289,6 +293,7 @@ Each entry says how one bug showed, what caused it, how it was fixed and which t
 
 - 2027-01-05 [S0: A test took good bytes for wrong ones](a-test-took-good-bytes-for-wrong.md)
 - 2027-01-05 [R20: A limit on slow hosts was a coin toss](a-limit-on-slow-hosts-was-a-coin-toss.md)
+- 2027-01-05 [A30: The audit excused more than the promises do](the-audit-excused-more-than-the-promises.md)
 
 ## Records
 

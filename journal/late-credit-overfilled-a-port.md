@@ -1,0 +1,13 @@
+# Credit that a slow sender used late overfilled a port (G32)
+
+2027-01-05
+
+**How it showed.** The audit had excused all late credit of a slow host or a long path, though the promise excuses only that of a sender which stalls. Without the excuse, senders released up to 119% of a port in 100 ms.
+
+**Cause.** A receiver stopped counting credit that was 20 ms late, and gave the room to others. A slow sender then used its credit after all.
+
+**Fix.** Such credit leaves the receiver's window as before, but the capacity limit keeps room for it until it is a second old. That room is at most half of what the slice leaves of the port, so frozen senders cannot shut it.
+
+**Cost.** A sender that freezes keeps up to a few percent of its receivers' ports idle for a second.
+
+**Test.** `TestPromisesHoldOnHostsThatCarryTwoFifthsOfTheirPorts`, and `TestSlowHosts` under the stricter audit, in `internal/lab/sim`.
