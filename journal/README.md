@@ -270,6 +270,7 @@ Each entry says how one bug showed, what caused it, how it was fixed and which t
 - 2027-01-05 [G31: A slow host took its own queue for a long path](a-slow-host-took-its-queue-for-a-path.md)
 - 2027-01-05 [G32: Credit that a slow sender used late overfilled a port](late-credit-overfilled-a-port.md)
 - 2027-01-05 [G33: Brief stops diluted a slice that fitted twice](brief-stops-diluted-a-slice-that-fitted-twice.md)
+- 2027-01-05 [G36: Probes did not fit a slow port](probes-did-not-fit-a-slow-port.md)
 
 ### Counts and endings of coflows
 

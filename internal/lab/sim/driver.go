@@ -183,9 +183,14 @@ func (c *control) retryTask(r *run, news taskNews) {
 func (c *control) conclude(r *run, got registry.Coflow, err error) {
 	delete(c.runs, r.id)
 	complete := err == nil && got.State == coflow.Complete
-	if !complete && r.job.runs < c.mostRuns() {
+	if r.id == 0 && got.State == coflow.Failed && slices.ContainsFunc(c.Faults, freezesForGood) {
+		r.job.crowdedOut++
+	}
+	if !complete && r.job.runs-r.job.crowdedOut < c.mostRuns() {
 		c.begin(r.job)
 		return
 	}
 	c.finish(r.job, complete)
 }
+
+func freezesForGood(f fault.Fault) bool { return f.Kind == fault.PauseAgent && f.End() == coflow.Never }

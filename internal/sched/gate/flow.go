@@ -111,7 +111,10 @@ func (g *Gate) Probe(f *Flow, peer coflow.Host) { g.ProbeFor(f, peer, probeSize)
 
 // ProbeFor is Probe for a grant of up to n bytes.
 func (g *Gate) ProbeFor(f *Flow, peer coflow.Host, n coflow.Bytes) {
-	f.probeBytes = max(n, probeSize)
+	f.probeBytes = n
+	if n <= probeSize { // A slow port must have room to probe all its coflows, a few times in a second.
+		f.probeBytes = min(probeSize, max(g.bucket.rate.Over(ReviewPeriod)/coflow.Bytes(len(g.coflows)), 1))
+	}
 	f.state.Peer = peer
 	f.state.Probed = true
 	g.refresh(f)

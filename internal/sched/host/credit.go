@@ -54,10 +54,12 @@ func (h *Host) giveCredit(now coflow.Time) coflow.Time {
 	return coflow.Never
 }
 
-// congested reports whether the credit that a sender holds is queueing on its way here.
+// congested reports whether the credit that a sender holds is queueing on its way here, or more would expire on its
+// long way than the port can keep room for.
 func (h *Host) congested(p *peer) bool {
 	if !h.observing {
-		return p.expired > 0
+		distant := p.RTT.Smoothed > maxRTT+creditTTL+h.queues[coflow.Ingress].Median
+		return p.expired > 0 || distant && h.live+h.late >= h.gateTerms.Capacity.Over(distantCredit)
 	}
 	if p.withheld { // Putting its flows back takes a look at all flows, so it waits for room for several frames.
 		return p.credit > h.peerWindow()/2

@@ -31,6 +31,9 @@ const (
 	creditTTL = 20 * time.Millisecond
 	// lateCreditTTL is until what age the port's capacity keeps room for such credit, which a slow sender may still use.
 	lateCreditTTL = time.Second
+	// distantCredit is the most that may be out when a sender gets credit whose round trip outlasts creditTTL. A port with
+	// the widest slice can keep room for so much.
+	distantCredit = 25 * time.Millisecond
 	// recallFrom is the first queue whose unused credit is recalled for a new coflow, in whose way those bytes would be.
 	recallFrom = 6
 	// unaskedCredit is how much credit a sender accepts beyond its asks, which leaves room for probes. Any more would let
