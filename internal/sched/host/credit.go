@@ -58,7 +58,7 @@ func (h *Host) giveCredit(now coflow.Time) coflow.Time {
 // long way than the port can keep room for.
 func (h *Host) congested(p *peer) bool {
 	if !h.observing {
-		distant := p.RTT.Smoothed > maxRTT+creditTTL+h.queues[coflow.Ingress].Median
+		distant := p.RTT.Smoothed > maxRTT+creditTTL && !h.queues[coflow.Ingress].Flooded // A flood has its own bound.
 		return p.expired > 0 || distant && h.live+h.late >= h.gateTerms.Capacity.Over(distantCredit)
 	}
 	if p.withheld { // Putting its flows back takes a look at all flows, so it waits for room for several frames.

@@ -59,7 +59,10 @@ func (h *Host) windowCharge(f *flow, n coflow.Bytes, window time.Duration) coflo
 	elsewhere := f.peer.RTT.Smoothed - h.queues[f.side].Median - sendWindow
 	longest := maxRTT
 	if h.queues[f.side].Flooded && !h.outside.shared() {
-		longest = max(health.PromisedRTT, time.Duration(h.terms.Rules.Slice*float64(2*overdueQueue))) // The slice must still fit.
+		longest = health.PromisedRTT
+		if f.gated.InSlice() { // A wide slice must still fit.
+			longest = max(longest, time.Duration(h.terms.Rules.Slice*float64(2*overdueQueue)))
+		}
 	}
 	return coflow.Bytes(float64(n) * float64(window) / float64(window+min(max(f.RTT(), elsewhere), longest)))
 }
