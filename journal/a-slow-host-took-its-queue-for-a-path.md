@@ -14,6 +14,7 @@ The slice's bytes ignored the queue in any case. And since probes came back late
 - a coflow's first probe has up to 150 ms longer to be read.
 
 The window of the slice shrinks by up to half once the queue is over 50 ms, except towards peers that answer promptly. Shrinking it further broke the share under a flood of probes.
+And a coflow's first probe avoids a peer whose round trip is over 150 ms.
 Slowing the gate's token bucket instead was tried. It starved more coflows, whose probes then filled the host.
 
 **Cost.** If most of a host's paths suddenly grow by over 30 ms, it takes that for a queue for longer: by 32 round trips, or about 10 s at 300 ms. The longest of the runs above took 2% longer.

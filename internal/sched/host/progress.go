@@ -127,7 +127,7 @@ func (h *Host) probeIfStalled(now coflow.Time, c *hostCoflow) {
 	}
 	waiting := 0
 	urgent := false
-	var longestWaiting *Inbound
+	var first *Inbound
 	for _, f := range c.ports[coflow.Ingress].gated.Flows() {
 		in := f.Owner.(*Inbound)
 		if !in.backlogged || in.readerState == resting {
@@ -140,8 +140,8 @@ func (h *Host) probeIfStalled(now coflow.Time, c *hostCoflow) {
 		case in.probing || in.readTo < in.offset: // Its bytes are on their way to its reader.
 		case probeAll || now-max(in.movedAt, in.backloggedAt) >= patience:
 			h.probe(now, in)
-		case longestWaiting == nil || in.movedAt < longestWaiting.movedAt:
-			longestWaiting = in
+		case first == nil || in.probesBefore(first):
+			first = in
 		}
 	}
 	switch {
@@ -151,10 +151,19 @@ func (h *Host) probeIfStalled(now coflow.Time, c *hostCoflow) {
 		h.latest.Stall = max(h.latest.Stall, now-c.readAt)
 	case c.probedAt == 0 && (urgent || now-c.readAt >= probeAfter):
 		c.probedAt = now
-		if longestWaiting != nil {
-			h.probe(now, longestWaiting)
+		if first != nil {
+			h.probe(now, first)
 		}
 	}
+}
+
+// probesBefore reports whether a flow suits its coflow's first probe better than another. That is the one that has waited
+// longer, unless a round trip is so long that it matters.
+func (in *Inbound) probesBefore(other *Inbound) bool {
+	if ours, theirs := in.peer.RTT.Smoothed, other.peer.RTT.Smoothed; max(ours, theirs) > probeAllAfter {
+		return ours < theirs
+	}
+	return in.movedAt < other.movedAt
 }
 
 // probeTime is how long a coflow's first probe has to be read. On a flooded host it queues, and more would only add to that.
