@@ -10,10 +10,10 @@ The slice's bytes ignored the queue in any case. And since probes came back late
 **Fix.** A port is *flooded* for 1.4 s after its round trips have queued for over 30 ms. Meanwhile:
 
 - a base RTT rises only on the evidence of 32 samples;
-- windows cover at most 10 ms of a round trip, or more for a slice of over 10%;
+- windows cover at most 10 ms of a round trip, or more for a slice of over 10%, and probes take no room in them;
 - a coflow's first probe has up to 150 ms longer to be read.
 
-The window of the slice shrinks by up to half once the queue is over 50 ms, except towards peers that answer promptly. Shrinking it further broke the share under a flood of probes.
+The window of the slice shrinks by up to three eighths once the queue is over 50 ms, except towards peers that answer promptly. The range is narrow: a half broke the share under a flood of probes, and a quarter broke it in this run.
 And a coflow's first probe avoids a peer whose round trip is over 150 ms.
 Slowing the gate's token bucket instead was tried. It starved more coflows, whose probes then filled the host.
 

@@ -107,13 +107,13 @@ func (g *Gate) SetWaiting(f *Flow, need Need, waits bool) {
 
 // Probe puts a flow before all others for one tiny grant, so that its coflow makes progress. Probes go in the order of
 // their peers, so that those to one peer leave in one packet.
-func (g *Gate) Probe(f *Flow, peer coflow.Host) { g.ProbeFor(f, peer, probeSize) }
+func (g *Gate) Probe(f *Flow, peer coflow.Host) { g.ProbeFor(f, peer, ProbeSize) }
 
 // ProbeFor is Probe for a grant of up to n bytes.
 func (g *Gate) ProbeFor(f *Flow, peer coflow.Host, n coflow.Bytes) {
 	f.probeBytes = n
-	if n <= probeSize { // A slow port must have room to probe all its coflows, a few times in a second.
-		f.probeBytes = min(probeSize, max(g.bucket.rate.Over(ReviewPeriod)/coflow.Bytes(len(g.coflows)), 1))
+	if n <= ProbeSize { // A slow port must have room to probe all its coflows, a few times in a second.
+		f.probeBytes = min(ProbeSize, max(g.bucket.rate.Over(ReviewPeriod)/coflow.Bytes(len(g.coflows)), 1))
 	}
 	f.state.Peer = peer
 	f.state.Probed = true

@@ -93,10 +93,10 @@ func TestAProbeGoesFirstForOneTinyGrant(t *testing.T) {
 	f := flows[0]
 	small := b.add(2, 1, 0)
 	b.Probe(f, 0)
-	if b.First(NeedGrant) != f || b.Quota(f) != probeSize {
+	if b.First(NeedGrant) != f || b.Quota(f) != ProbeSize {
 		t.Fatalf("it has rank %+v and may have %d bytes", f.rank, b.Quota(f))
 	}
-	b.Grant(0, f, probeSize)
+	b.Grant(0, f, ProbeSize)
 	if b.First(NeedGrant) != small {
 		t.Error("it has kept its place")
 	}

@@ -264,7 +264,7 @@ func TestASmallGrantCostsAReservedFlowNoWholeTurn(t *testing.T) {
 		f.ours = coflow.GB
 		b.Hear(coflow.Time(i)*time.Millisecond, f, coflow.GB, fullPort)
 	}
-	b.Grant(time.Millisecond, flows[0], probeSize)
+	b.Grant(time.Millisecond, flows[0], ProbeSize)
 	if b.First(NeedGrant) != flows[0] {
 		t.Error("a few bytes cost it its turn")
 	}

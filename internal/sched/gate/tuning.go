@@ -29,8 +29,8 @@ const (
 	// planPeriod is how often planned rates are paid out. Finer steps would have each gate reorder its flows for every
 	// frame.
 	planPeriod = 20 * time.Millisecond
-	// probeSize is the most that a probe carries. Thousands of flows may be probed at once.
-	probeSize coflow.Bytes = 32
+	// ProbeSize is the most that a probe carries. Thousands of flows may be probed at once.
+	ProbeSize coflow.Bytes = 32
 )
 
 // The capacity limit.

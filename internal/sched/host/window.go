@@ -13,7 +13,7 @@ import (
 
 // portWindow returns how much of a window a class may use. A host that is slower than its ports would fill queues in which
 // nothing has priority, so the window shrinks by the queue that it causes, down to one frame. Small coflows tolerate a far
-// longer queue than large ones do, and overdue bytes a longer one still. Those keep half of their window, since the queue
+// longer queue than large ones do, and overdue bytes a longer one still. Those keep most of their window, since the queue
 // may be one of probes, and all of it if their peer answers promptly. On a shared link the queue is not ours to drain.
 func (h *Host) portWindow(side coflow.Side, class gate.Class, window time.Duration) time.Duration {
 	if h.observing || class == gate.OverdueClass || h.outside.shared() {
@@ -21,7 +21,7 @@ func (h *Host) portWindow(side coflow.Side, class gate.Class, window time.Durati
 	}
 	queue := h.queues[side].Median
 	if class == gate.FaultyClass {
-		return window - min(max(queue-overdueQueue, 0), window/2)
+		return window - min(max(queue-overdueQueue, 0), window*3/8)
 	}
 	tolerated := urgentQueue
 	if class == gate.BulkClass {
@@ -59,6 +59,9 @@ func (h *Host) windowCharge(f *flow, n coflow.Bytes, window time.Duration) coflo
 	elsewhere := f.peer.RTT.Smoothed - h.queues[f.side].Median - sendWindow
 	longest := maxRTT
 	if h.queues[f.side].Flooded && !h.outside.shared() {
+		if n <= gate.ProbeSize { // Thousands of probes must not take the place of the slice.
+			return min(n, 1)
+		}
 		longest = health.PromisedRTT
 		if f.gated.InSlice() { // A wide slice must still fit.
 			longest = max(longest, time.Duration(h.terms.Rules.Slice*float64(2*overdueQueue)))
