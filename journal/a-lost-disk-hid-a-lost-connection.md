@@ -28,6 +28,7 @@ Each leader tells an agent the first ID that it knows to be younger than the led
 - Keeping the ledger on disk, and failing whenever it cannot be proved current. It never can, so every kill would fail its host's coflows.
 
 **Cost.** A reboot now fails each active coflow with a strict seal that names the host, or names no hosts, even if nothing was lost: a reboot with a good disk looks just like one with an old disk.
+So may a coflow that was registered after the reboot, if its leader is replaced before it has heard the new agent, since no later leader can tell which came first.
 An agent with no tmpfs, as on macOS, has that cost at each restart. So has the first start after an upgrade, and one in a new container whose socket is not on the node's `/run`.
 So has a host whose first agent is first heard by a later leader than the one that added it. A blank agent that reaches no leader refuses connections with `no_coordinator`.
 Connections no longer wait for a sync. Reports and leases have other fields. The file `connections` of the data directory is read once, and removed.

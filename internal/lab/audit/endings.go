@@ -179,27 +179,30 @@ func (m *merge) brokeConnection(s *coflowRecord, before coflow.Time) bool {
 }
 
 // entranceForgot reports whether a coflow failed for the lost record of one of its entrances, and one has in fact lost its
-// memory between the registration and that time. Nothing can then show that no program wrote to it just before.
+// memory before that time, and no leader had heard it again by the registration. Nothing can then show that no program wrote
+// to it just before.
 func (m *merge) entranceForgot(s *coflowRecord, before coflow.Time) bool {
 	if !slices.ContainsFunc(s.calls, func(c record.Call) bool { return strings.Contains(c.Reason, "has lost its record of connections") }) {
 		return false
 	}
 	return slices.ContainsFunc(m.faults, func(fault record.Fault) bool {
 		forgets := fault.Effect == record.HostKilled || fault.Effect == record.DiskLost
-		return forgets && fault.Start <= before+m.clockError && m.agentBackAt(fault) >= s.askedAt-m.clockError &&
+		return forgets && fault.Start <= before+m.clockError && m.heardAgainAt(fault) >= s.askedAt-m.clockError &&
 			slices.ContainsFunc(s.flows, func(f flow) bool { return f.isTunnel() && f.out != nil && among(fault.Hosts, f.src) })
 	})
 }
 
-// agentBackAt returns when the agent that a fault has killed runs again, which later faults may put off.
-func (m *merge) agentBackAt(fault record.Fault) coflow.Time {
+// heardAgainAt returns by when a leader has answered the agent that a fault has killed. Other faults may put that off.
+func (m *merge) heardAgainAt(fault record.Fault) coflow.Time {
+	apart := []record.Effect{record.AgentKilled, record.AgentPaused, record.AgentCut, record.LeaderLost, record.LeaderIsolated}
 	back := fault.End
 	for _, next := range m.faults { // They are in order of their starts.
-		if next.Effect == record.AgentKilled && slices.Equal(next.Hosts, fault.Hosts) && next.Start <= back {
+		concerns := len(next.Hosts) == 0 || slices.ContainsFunc(fault.Hosts, func(h coflow.Host) bool { return among(next.Hosts, h) })
+		if concerns && slices.Contains(apart, next.Effect) && next.Start <= back+recovery {
 			back = max(back, next.End)
 		}
 	}
-	return back
+	return back + recovery
 }
 
 // seenToMove is when a flow delivered bytes while both of its agents had a leader to tell.

@@ -113,6 +113,7 @@ func TestEndingsThatComeLateOrWithoutCause(t *testing.T) {
 func TestALostRecordIsACauseOnlyAtAnEntranceThatLostIt(t *testing.T) {
 	failed := func(reason string, effect record.Effect, at coflow.Time, host coflow.Host) func(*scene) {
 		return func(s *scene) {
+			s.run.Idle = 60 * sec
 			j := s.job("ads")
 			f := j.unnamed(10*sec, coflow.FlowKey{Flow: coflow.FirstTunnelFlow}, 0, 1)
 			f.serve(10*sec, 20*sec, 1)
