@@ -20,7 +20,9 @@ The first version hung a released claim whose last bytes shared a segment with l
 **Cost.**
 
 - The quota is an equal part for every host of the cluster, so large clusters have few head starts. Without one, a message waits for a round trip between the agents, or for a probe on a full port,
-  and TCP shrinks its congestion window once.
+  and TCP shrinks its congestion window.
+- On a port of 10 Gbps and three cores, one run each of `bench link` gave the same rates before and after: 9.7 to 9.9 Gbps for 1 and for 8 connections, and under 4 for 2,000.
+  With the quota forced to nought, 8 connections reached 7.2 Gbps and a single one 2.6.
 - A host that schedules in place always keeps 2% of each port's limit free, and more as it has connections.
 - A connection of a starved coflow can wait for 10 s, where it used to trickle.
 - Headers have a new field, and a sender accepts 2 KB of credit that it has not asked for, and no longer 1 kB.
