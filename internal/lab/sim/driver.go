@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -78,7 +79,7 @@ const (
 // mostRuns is how often a job may register its coflow. Only harsh faults may make one fail.
 func (c Config) mostRuns() int {
 	if fault.Harsh(c.Faults) {
-		return maxRuns
+		return cmp.Or(c.jobRuns, maxRuns)
 	}
 	return 1
 }
@@ -183,14 +184,9 @@ func (c *control) retryTask(r *run, news taskNews) {
 func (c *control) conclude(r *run, got registry.Coflow, err error) {
 	delete(c.runs, r.id)
 	complete := err == nil && got.State == coflow.Complete
-	if r.id == 0 && got.State == coflow.Failed && slices.ContainsFunc(c.Faults, freezesForGood) {
-		r.job.crowdedOut++
-	}
-	if !complete && r.job.runs-r.job.crowdedOut < c.mostRuns() {
+	if !complete && r.job.runs < c.mostRuns() {
 		c.begin(r.job)
 		return
 	}
 	c.finish(r.job, complete)
 }
-
-func freezesForGood(f fault.Fault) bool { return f.Kind == fault.PauseAgent && f.End() == coflow.Never }

@@ -45,9 +45,6 @@ type job struct {
 	outcome *report.Outcome
 	runs    int
 	over    bool
-
-	// crowdedOut counts the runs that expired in the queue, while coflows that wait for a frozen agent took their places.
-	crowdedOut int
 }
 
 // A waiter is a call that the leader holds until a coflow has left a state.

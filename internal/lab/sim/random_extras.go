@@ -16,6 +16,8 @@ import (
 // addExtras adds to a harsh run what a cluster meets besides faults, and two faults that leave a host worse off than a kill.
 func addExtras(c *Config, dice *rand.Rand) {
 	r := extras{c, dice}
+	// On a slow port one job can meet many faults, and coflows that wait for a frozen agent keep others in the queue until they expire.
+	r.jobRuns = 4 * maxRuns
 	r.DiskAge = pick(dice, 300*time.Millisecond, 2*time.Second, 10*time.Second, 30*time.Second)
 	for _, part := range []struct {
 		oneIn int

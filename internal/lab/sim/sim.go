@@ -66,6 +66,7 @@ type Config struct {
 	Progress func(virtual time.Duration, ended int) // optional; called now and then
 
 	longestTrip time.Duration // of a healthy path, where an impairment makes that longer than RoundTrip
+	jobRuns     int           // if not 0, it replaces maxRuns
 	eager       bool          // every thread is woken for every window, however little there is to do
 }
 
