@@ -505,7 +505,8 @@ func (p *pool) awaitEnd(m *pooledEntrance) error {
 	if why.Code == Stale && m.interrupted.Load() { // The server may have had a request.
 		why = &Error{PeerUnreachable, "the connection's other end has gone"}
 	}
-	if why.Code != PeerUnreachable && m.answered.Flow != 0 {
+	mayBeHeard := why.Code != PeerUnreachable || m.abandoned.Load() != nil // An abandoned one may have sat out a cut.
+	if mayBeHeard && m.answered.Flow != 0 {
 		for _, key := range slices.Compact([]coflow.FlowKey{m.answered, m.opened}) {
 			p.agent.HangUp(key, m.to)
 		}

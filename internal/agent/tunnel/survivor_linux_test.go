@@ -56,14 +56,14 @@ func TestAnUnreadMoveFailsItsCoflowAndNoOther(t *testing.T) {
 	near, _ := b.dial(1, left)
 	b.orderAt(tunnel.OpMove, b.coflow, 1) // The coflow has a tally here, and that is settled.
 	b.orderAt(tunnel.OpPark, client.Coflow{}, 1)
-	time.Sleep(time.Second) // Both bindings end.
+	b.expectCompletes(left)
+	time.Sleep(time.Second) // The second binding ends too.
 	replace := b.pause()
 	b.orderAt(tunnel.OpMove, b.coflow, 1)
 	must(near.Write([]byte{1}))
 	replace()
 	b.restart(0) // The next agent has recorded what it was left.
 	b.expectLoss()
-	b.expectCompletes(left)
 	b.expectCompletes(untouched)
 }
 
