@@ -172,6 +172,15 @@ func (c *pooled) writtenSoFar() uint64 {
 	return n
 }
 
+// wasAbandonedAfter reports whether a binding that has a successor has read all that the program wrote to an abandoned
+// socket. The exit may not have heard of that binding's end yet.
+func (c *pooled) wasAbandonedAfter(l *binding) bool {
+	a := c.abandoned.Load()
+	c.slot.service.mu.Lock()
+	defer c.slot.service.mu.Unlock()
+	return a != nil && c.relayed >= a.written && l != c.last
+}
+
 // finishBinding waits for the earlier bindings. It then parks the connection if no other is open, or resets it if it was closing.
 func (c *pooled) finishBinding(l *binding) {
 	c.await(l.mayBreak)
@@ -236,6 +245,9 @@ func (c *pooled) send(l *binding, out *stream.Writer) error {
 				c.endBinding(l, new(c.relayed))
 				break
 			}
+		}
+		if err != nil && c.wasAbandonedAfter(l) {
+			break
 		}
 		if err != nil && !errors.Is(err, os.ErrDeadlineExceeded) {
 			return cmp.Or(context.Cause(c.ctx), c.socket.failed(err))
