@@ -248,6 +248,37 @@ func TestAFlowOutlastsAJumpOfWeeks(t *testing.T) {
 	s.shuffle()
 }
 
+func TestATicketOutlastsAJumpOfTheLeadersClock(t *testing.T) {
+	if testenv.ExpectedToFail(t, testenv.Bug{ID: "A47", Symptom: "expired ticket", Sometimes: true, Parallel: true}) {
+		return
+	}
+	s := newSite(t)
+	cf := s.register()
+	s.setClocks(15*day, everyone...)
+	time.Sleep(2 * time.Second) // The agents hear what the leader's clock says.
+	s.begin(cf)()
+}
+
+func TestAnExpiredTicketHoldsUpNoOtherFlow(t *testing.T) {
+	if testenv.ExpectedToFail(t, testenv.Bug{ID: "A48", Symptom: "a good ticket's flow began", Sometimes: true, Parallel: true}) {
+		return
+	}
+	s := newSite(t)
+	s.setClocks(-30*day, members...)
+	expired := s.register()
+	s.setClocks(0, members...)
+	good := s.register()
+	s.inject(fault.KillCoordinators, 0)
+	s.inject(fault.KillAgent, 0)()
+	back := time.Now()
+	go s.job.Send(s.ctx, expired.Ticket, client.Flow{}, "h1")
+	time.Sleep(200 * time.Millisecond)
+	s.begin(good)
+	if took := time.Since(back); took > 2*time.Second {
+		t.Errorf("a good ticket's flow began %v after its agent was back, of which 1 s is excused", took)
+	}
+}
+
 // loseUpload leaves a tunnel's bytes unread while no coordinator runs. Both agents then lose their disks.
 // It calls meanwhile when every node is down, and wants the coflow to fail.
 func (s *site) loseUpload(meanwhile func()) {

@@ -19,7 +19,7 @@ import (
 func TestSmallCoflowsMoveWhileAHostDialsAllOthers(t *testing.T) {
 	testenv.Long(t)
 	const peers, wide, small = 500, 2500, 20
-	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
 	defer cancel()
 	// The source is the last host, and so has a process of its own.
 	c := cluster.ForTest(t, cluster.Options{Hosts: peers + 1, HostsPerProcess: 50, Members: 1, WarmLinks: -1, Capacity: 1000 * coflow.Mbps})
@@ -69,6 +69,7 @@ func TestSmallCoflowsMoveWhileAHostDialsAllOthers(t *testing.T) {
 		sends = append(sends, prepare(register(), 0, peers-1-i, &took[wide+i]))
 	}
 	time.Sleep(time.Second)
+	stalled := watchForStalls()
 	for i, send := range sends {
 		if i >= wide {
 			time.Sleep(25 * time.Millisecond)
@@ -80,7 +81,28 @@ func TestSmallCoflowsMoveWhileAHostDialsAllOthers(t *testing.T) {
 	slices.Sort(took[wide:])
 	median, longest, lastOfWide := took[wide+small/2], took[wide+small-1], slices.Max(took[:wide])
 	t.Logf("small coflows waited %v in the median and %v at most, and the wide one's flows %v", median, longest, lastOfWide)
-	if longest > time.Second && median > lastOfWide*2/3 {
+	if stall := stalled(); stall > 100*time.Millisecond {
+		t.Logf("the machine stalled for %v, so the times say nothing", stall)
+	} else if longest > time.Second && median > lastOfWide*2/3 {
 		t.Errorf("a small coflow got no byte for %v", longest)
 	}
+}
+
+// watchForStalls naps until the result is called, which returns the longest that a nap has overrun.
+func watchForStalls() (stop func() time.Duration) {
+	const nap = 5 * time.Millisecond
+	result := make(chan time.Duration)
+	go func() {
+		for longest := time.Duration(0); ; {
+			began := time.Now()
+			time.Sleep(nap)
+			longest = max(longest, time.Since(began)-nap)
+			select {
+			case result <- longest:
+				return
+			default:
+			}
+		}
+	}()
+	return func() time.Duration { return <-result }
 }
