@@ -334,9 +334,10 @@ func TestASlowReaderInPlaceKeepsItsCoflow(t *testing.T) {
 	p := b.claim(b.connect(0, 1), cf)
 	must(p.client.Write(make([]byte, 10_000)))
 	for began := time.Now(); time.Since(began) < 2*idle; time.Sleep(100 * time.Millisecond) {
-		if _, err := p.server.Read(make([]byte, 20)); err != nil {
-			t.Fatalf("a steady reader got %v: %s", err, must(b.job.Get(b.ctx, cf.ID)).Reason)
-		}
+		must(p.server.Read(make([]byte, 20)))
+	}
+	if got := must(b.job.Get(b.ctx, cf.ID)); got.State != client.Active {
+		t.Fatalf("its reader reads ten times a second, and the coflow is %v: %s", got.State, got.Reason)
 	}
 	b.expectFailure(cf, "abandoned")
 }
