@@ -16,6 +16,9 @@
 From seed 800000 on, `torture` also draws unequal ports, flows that come in bursts, live changes of the policy, the weights and the slice, an agent that freezes for good, and disks that are up to 30 s old.
 One run in four has no fault that excuses a backlog. That found [G30](a-late-retry-waited-for-a-frozen-agent.md).
 
+Of 600 such seeds at `--scale 250`, on builds from before and after these fixes, one showed G30 and two showed errors of the simulated jobs, which gave up too soon or looked up a forgotten coflow.
+With G1 or G4 put back, the first 40 seeds find each.
+
 **What stays.** Some checks ask for more than the promises, and only those have further excuses: that a coflow ends within 15 s, that its failure has a cause, and that it waits for a retry of a flow which has arrived once.
 
 **Cost.** The format of digests has changed, so earlier records of many hosts cannot be audited again.

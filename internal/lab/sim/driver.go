@@ -183,6 +183,10 @@ func (c *control) retryTask(r *run, news taskNews) {
 // conclude takes the coordinators' last word on a run. Whether a failure had a cause is for the audit to judge.
 func (c *control) conclude(r *run, got registry.Coflow, err error) {
 	delete(c.runs, r.id)
+	if id := r.job.outcome.Coflow; id != r.job.ended {
+		r.job.ended = id
+		r.job.endedAt = c.now
+	}
 	complete := err == nil && got.State == coflow.Complete
 	if !complete && r.job.runs < c.mostRuns() {
 		c.begin(r.job)

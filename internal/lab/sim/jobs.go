@@ -19,6 +19,7 @@ const (
 	// Every watchPeriod, the oldest few coflows are looked up, to give the audit counts of service to compare.
 	watchPeriod = 200 * time.Millisecond
 	watched     = 4
+	watchEnded  = time.Minute // for how long a coflow is still looked up after its end
 )
 
 var errLost = errors.New("no leader answered")
@@ -45,6 +46,9 @@ type job struct {
 	outcome *report.Outcome
 	runs    int
 	over    bool
+
+	ended   coflow.ID   // the coflow of its last run that has ended
+	endedAt coflow.Time // when the job heard of that
 }
 
 // A waiter is a call that the leader holds until a coflow has left a state.
@@ -372,7 +376,8 @@ func (c *control) finish(j *job, complete bool) {
 func (c *control) watch() {
 	c.running = slices.DeleteFunc(c.running, func(j *job) bool { return j.over })
 	for _, j := range c.running[:min(watched, len(c.running))] {
-		if id := j.outcome.Coflow; id != 0 && c.leader != nil {
+		// A job whose next run is being refused still names its last, which the registry will forget.
+		if id := j.outcome.Coflow; id != 0 && c.leader != nil && (id != j.ended || c.now < j.endedAt+watchEnded) {
 			c.lookUp(id)
 		}
 	}
