@@ -40,9 +40,10 @@ const (
 
 // A ledgerEntry has one of its fields.
 type ledgerEntry struct {
-	Since time.Time        `json:",omitzero"`  // The file has every tally that has been made since then. See bootTime.
-	From  coflow.ID        `json:",omitempty"` // See host.Host.RecordsFrom.
-	Tally *host.SavedTally `json:",omitempty"`
+	Since  time.Time        `json:",omitzero"`  // The file has every tally that has been made since then. See bootTime.
+	From   coflow.ID        `json:",omitempty"` // See host.Host.RecordsFrom.
+	Tally  *host.SavedTally `json:",omitempty"`
+	Spared []host.Spared    `json:",omitempty"`
 }
 
 // bootTime stands for the zero of the machine's monotonic clock, which the ledger uses since nobody can set it.
@@ -55,6 +56,7 @@ type ledger struct {
 	identity string // tells the ledger from those of other places and boots
 	since    coflow.Time
 	from     coflow.ID
+	spared   []host.Spared
 	wake     chan struct{}
 	next     chan struct{} // closed once the next batch has been written; the agent's lock guards it
 
@@ -137,6 +139,7 @@ func (a *Agent) restoreLedger(last state) {
 		l.since = since.Sub(bootTime)
 		for e := range ledgerEntries(file) {
 			l.from = cmp.Or(e.From, l.from)
+			l.spared = append(l.spared, e.Spared...)
 		}
 	default:
 		more, _ := parseLedger(former)
@@ -145,6 +148,7 @@ func (a *Agent) restoreLedger(last state) {
 	}
 	a.core.RestoreTallies(now, tallies, l.since)
 	a.core.CoverFrom(l.from)
+	a.core.RestoreSpared(l.spared)
 	if !l.inMemory {
 		return
 	}
@@ -279,6 +283,9 @@ func (l *ledger) append(text []byte) error {
 // replace leaves the ledger with no file if the old one may no longer be at its path.
 func (l *ledger) replace(tallies []host.SavedTally) error {
 	text := appendLedgerLine(nil, ledgerEntry{Since: bootTime.Add(l.since)})
+	if len(l.spared) > 0 {
+		text = appendLedgerLine(text, ledgerEntry{Spared: l.spared})
+	}
 	text = appendTallies(appendLedgerLine(text, ledgerEntry{From: l.from}), tallies)
 	err := durable.WriteFile(l.path, text, 0o600)
 	if l.file == nil && err != nil {

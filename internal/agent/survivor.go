@@ -1,12 +1,15 @@
 package agent
 
 import (
+	"bytes"
 	"encoding/json"
 	"errors"
 	"io"
+	"maps"
 	"net"
 	"os"
 	"os/exec"
+	"slices"
 	"strconv"
 	"sync"
 	"sync/atomic"
@@ -14,6 +17,7 @@ import (
 	"time"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/net/wire"
 	"github.com/shufflefair/shufflefair/internal/sched/host"
 	"github.com/shufflefair/shufflefair/internal/sys/clock"
 )
@@ -24,32 +28,41 @@ import (
 // has found to a file beside the ledger, and exits. Package tunnel has its code.
 //
 // If the survivor dies too, the next agent assumes the worst. A port's tally stays open. A pool may have been moved to any
-// coflow, so the ledger counts as incomplete.
+// coflow of its tenants, so their records count as lost.
 
 // SurvivorName is the survivor's argument 0, and argument 1 is its agent's process ID. Its file 3 brings Watches, and it
 // writes its Findings to file 4, from FindingsOffset on.
 const SurvivorName = "shufflefair-survivor"
 
-// The findings file starts with one byte, which says whether the agent has pools. The agent and its survivor share a lock on it.
+// FindingsOffset is the length of the findings file's first page, in which the agent lists the tenants that have pools.
+// The agent and its survivor share a lock on the file.
+const FindingsOffset = 4096
+
 const (
-	noPools, somePools = '0', '1'
-	FindingsOffset     = 1
+	// SurvivorPatience is how long an agent waits for the last one's survivor, which is then done without.
+	SurvivorPatience = 3 * time.Second
+	// watchPatience is how long a connection waits for a survivor that takes no messages, which is then replaced.
+	watchPatience = 500 * time.Millisecond
+	// survivorPause lies between the starts of two survivors.
+	survivorPause = 250 * time.Millisecond
 )
 
-// survivorPatience bounds each wait for a survivor, which is then done without.
-const survivorPatience = 3 * time.Second
+// allTenants stands for a list of tenants that is not known.
+var allTenants = []coflow.Tenant{wire.OtherTenants}
 
 // A Watch is a message to the survivor. It brings a socket, or else withdraws the socket that came with its ID.
+// One with no ID says that the survivor has been given all pools.
 type Watch struct {
-	ID   uint64
-	Port *host.SavedTally `json:",omitempty"` // the tally that counts a port; nil for a pool
+	ID      uint64
+	Port    *host.SavedTally `json:",omitempty"` // the tally that counts a port; nil for a pool
+	Tenants []coflow.Tenant  `json:",omitempty"` // those for which a pool has opened a connection
 }
 
 // Findings are what a survivor has found in its agent's sockets.
 type Findings struct {
-	IdlePorts []host.SavedTally // one for each port in which no connection was waiting
-	Moves     []string          // the tickets of the moves that the agent had not recorded
-	AllMoves  bool              // Moves lacks none.
+	IdlePorts  []host.SavedTally // one for each port in which no connection was waiting
+	Moves      []string          // the tickets of the moves that the agent had not recorded
+	AllMovesOf []coflow.Tenant   // Moves lacks none from these tenants' pools.
 }
 
 // A survivor is the agent's side of that process.
@@ -58,17 +71,21 @@ type survivor struct {
 	process  atomic.Pointer[survivorProcess]
 	lastID   atomic.Uint64
 
-	mu    sync.Mutex // is never taken under the agent's lock
-	pools int
+	mu      sync.Mutex // is never taken under the agent's lock
+	pools   map[*PoolWatch]bool
+	tenants map[coflow.Tenant]int // how many pools each has
+	kept    bool                  // keepSurvivor has begun.
 }
 
 type survivorProcess struct {
 	*os.Process
 	watches *net.UnixConn
+	ended   chan struct{}
 }
 
 // inherit takes over the findings of the last agent's survivor. It follows restoreLedger, and precedes the first report.
 func (a *Agent) inherit() {
+	a.survivor.pools, a.survivor.tenants = map[*PoolWatch]bool{}, map[coflow.Tenant]int{}
 	if !a.ledger.inMemory { // No agent trusts its predecessor's records then.
 		return
 	}
@@ -81,87 +98,132 @@ func (a *Agent) inherit() {
 			a.core.Lose(now, t, "its agent died before it had read the order to move a pooled connection there")
 		}
 	}
-	if hadPools && !found.AllMoves {
-		a.log.Warn("the last agent died with a pool open, and its survivor has left no word; coflows that may have had connections here fail")
-		a.distrustLedger(now)
-	}
+	doubted := slices.DeleteFunc(slices.Clone(hadPools), func(t coflow.Tenant) bool { return slices.Contains(found.AllMovesOf, t) })
 	if file != nil && file.Truncate(FindingsOffset) != nil { // No port may be settled twice.
-		a.distrustLedger(now)
+		doubted = allTenants
 	}
-	if hadPools {
+	if len(doubted) > 0 {
+		a.log.Warn("the last agent died with pools open, whose orders are lost; their tenants' coflows fail if they may have had connections here", "tenants", doubted)
+		a.doubtTenants(now, doubted)
+	}
+	if len(hadPools) > 0 {
 		a.writeLedger()
 	}
-	_ = a.survivor.notePools(noPools) // WatchPool finds out if this fails.
+	_ = a.survivor.noteTenants() // PoolWatch.Add finds out if this fails.
 }
 
 // openFindings waits until the last survivor has exited, and returns the locked file with what it holds.
-func openFindings(path string) (file *os.File, hadPools bool, found Findings) {
+func openFindings(path string) (file *os.File, hadPools []coflow.Tenant, found Findings) {
 	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o600)
 	if err != nil {
-		return nil, false, found
+		return nil, allTenants, found
 	}
 	lock := func() error { return syscall.Flock(int(file.Fd()), syscall.LOCK_EX|syscall.LOCK_NB) }
-	for began := time.Now(); lock() == syscall.EWOULDBLOCK && time.Since(began) < survivorPatience; {
+	for began := time.Now(); lock() == syscall.EWOULDBLOCK && time.Since(began) < SurvivorPatience; {
 		time.Sleep(time.Millisecond)
 	}
 	stuck := lock() == syscall.EWOULDBLOCK
 	text, err := io.ReadAll(file)
-	hadPools = err != nil || len(text) > 0 && text[0] != noPools
+	page := text[:min(len(text), FindingsOffset)]
+	if list := bytes.TrimRight(page, "\x00"); err != nil || len(list) > 0 && json.Unmarshal(list, &hadPools) != nil {
+		hadPools = allTenants
+	}
 	if stuck { // Whatever it writes later goes to a file that nobody reads.
 		file.Close()
-		if os.WriteFile(path+".new", text[:min(len(text), FindingsOffset)], 0o600) != nil || os.Rename(path+".new", path) != nil {
-			return nil, true, found
+		if err != nil || os.WriteFile(path+".new", page, 0o600) != nil || os.Rename(path+".new", path) != nil {
+			return nil, allTenants, found
 		}
 		return openFindings(path)
 	}
-	if len(text) <= FindingsOffset || json.Unmarshal(text[FindingsOffset:], &found) != nil {
+	if json.Unmarshal(text[len(page):], &found) != nil {
 		found = Findings{}
 	}
 	return file, hadPools, found
 }
 
-func (s *survivor) notePools(mark byte) error {
+// noteTenants writes the first page, which no kill can tear.
+func (s *survivor) noteTenants() error {
 	if s.findings == nil {
 		return nil
 	}
-	_, err := s.findings.WriteAt([]byte{mark}, 0)
+	list, _ := json.Marshal(slices.Collect(maps.Keys(s.tenants))) // Numbers cannot fail to encode.
+	if len(list) > FindingsOffset {
+		list, _ = json.Marshal(allTenants)
+	}
+	_, err := s.findings.WriteAt(append(list, make([]byte, FindingsOffset-len(list))...), 0)
 	return err
 }
 
-// start starts the process unless it runs. One that missed a pool would wrongly say that it has read all moves.
-func (s *survivor) start() error {
+// startSurvivor starts the first survivor, unless that has been done.
+func (a *Agent) startSurvivor() {
+	s := &a.survivor
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.process.Load() != nil || s.pools > 0 || s.findings == nil {
+	if !s.kept && s.findings != nil {
+		s.kept = true
+		go a.keepSurvivor(a.startSurvivorLocked())
+	}
+}
+
+// keepSurvivor replaces each survivor that ends, or that is nil because it could not be started, until the agent stops.
+func (a *Agent) keepSurvivor(p *survivorProcess) {
+	for {
+		if p != nil {
+			<-p.ended
+		}
+		if !a.pause(survivorPause) {
+			return
+		}
+		a.survivor.mu.Lock()
+		p = a.startSurvivorLocked()
+		a.survivor.mu.Unlock()
+	}
+}
+
+func (a *Agent) startSurvivorLocked() *survivorProcess {
+	if a.ctx.Err() != nil {
 		return nil
 	}
+	p, err := a.survivor.start()
+	if err != nil {
+		a.peerLimiter.Refuse("cannot start a survivor; if this agent is killed, coflows may fail that have lost nothing", "", err)
+	}
+	return p
+}
+
+// start starts a process, and gives it the pools. It gets a port only when that next becomes idle.
+func (s *survivor) start() (*survivorProcess, error) {
 	near, far, err := socketPairOf(syscall.SOCK_SEQPACKET)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	defer far.Close()
 	farFile, err := far.File()
 	if err != nil {
 		near.Close()
-		return err
+		return nil, err
 	}
 	defer farFile.Close()
 	cmd := &exec.Cmd{
 		Path: "/proc/self/exe", Args: []string{SurvivorName, strconv.Itoa(os.Getpid())}, Dir: "/",
-		Env: []string{"GOMAXPROCS=1"}, ExtraFiles: []*os.File{farFile, s.findings},
-		SysProcAttr: &syscall.SysProcAttr{Setsid: true}, // A signal to the agent's group must not reach it.
+		Env: []string{"GOMAXPROCS=1"}, ExtraFiles: []*os.File{farFile, s.findings}, SysProcAttr: survivorAttributes(),
 	}
 	if err := cmd.Start(); err != nil {
 		near.Close()
-		return err
+		return nil, err
 	}
-	p := &survivorProcess{cmd.Process, near}
+	p := &survivorProcess{cmd.Process, near, make(chan struct{})}
 	s.process.Store(p)
 	go func() {
-		_ = cmd.Wait() // It ends only if it is killed.
+		_ = cmd.Wait() // It ends only if it is killed, or has run out of files.
 		s.dismiss(p)
+		close(p.ended)
 	}()
-	return nil
+	for pool := range s.pools {
+		s.send(pool.watch, pool.orders)
+	}
+	s.send(Watch{}, nil)
+	return p, nil
 }
 
 func (s *survivor) dismiss(p *survivorProcess) {
@@ -177,7 +239,7 @@ func (s *survivor) send(w Watch, socket syscall.RawConn) {
 		return
 	}
 	text, _ := json.Marshal(w) // Plain data cannot fail to encode.
-	p.watches.SetWriteDeadline(time.Now().Add(survivorPatience))
+	p.watches.SetWriteDeadline(time.Now().Add(watchPatience))
 	var err error
 	if socket == nil {
 		_, err = p.watches.Write(text)
@@ -209,6 +271,8 @@ func (s *survivor) offer(w Watch, socket syscall.RawConn) bool {
 }
 
 func (s *survivor) close() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
 	if p := s.process.Load(); p != nil {
 		s.dismiss(p)
 	}
@@ -217,34 +281,64 @@ func (s *survivor) close() {
 	}
 }
 
-func (a *Agent) startSurvivor() {
-	if err := a.survivor.start(); err != nil {
-		a.peerLimiter.Refuse("cannot start a survivor; if this agent is killed, coflows may fail that have lost nothing", "", err)
-	}
+// A PoolWatch has the survivor look into a pool's socket. From its first Add until Close, no order may be taken out of that
+// socket before AwaitLedger has followed it.
+type PoolWatch struct {
+	agent  *Agent
+	orders syscall.RawConn
+	watch  Watch
 }
 
-// WatchPool must come before a pool has a connection. Until the result is called, no order may be taken out of the pool's
-// socket before AwaitLedger has followed it.
-func (a *Agent) WatchPool(orders syscall.RawConn) (closed func(), err error) {
-	a.startSurvivor()
-	s := &a.survivor
+// WatchPool does nothing until a tenant is added.
+func (a *Agent) WatchPool(orders syscall.RawConn) *PoolWatch {
+	return &PoolWatch{a, orders, Watch{ID: a.survivor.lastID.Add(1)}}
+}
+
+// Add must have succeeded before the pool has a connection of the tenant.
+func (w *PoolWatch) Add(tenant coflow.Tenant) error {
+	if slices.Contains(w.watch.Tenants, tenant) {
+		return nil
+	}
+	s := &w.agent.survivor
+	if s.findings == nil && w.agent.ledger.inMemory {
+		return errors.New("it could not open the file for that when it started")
+	}
+	w.agent.startSurvivor()
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if err := s.notePools(somePools); err != nil {
-		return nil, err
+	more := Watch{ID: w.watch.ID, Tenants: append(slices.Clone(w.watch.Tenants), tenant)}
+	s.send(more, w.orders)
+	s.pools[w] = true
+	s.tenants[tenant]++
+	if err := s.noteTenants(); err != nil {
+		s.forget(tenant)
+		return err
 	}
-	s.pools++
-	w := Watch{ID: s.lastID.Add(1)}
-	s.send(w, orders)
-	return func() {
-		s.mu.Lock()
-		defer s.mu.Unlock()
-		s.send(w, nil)
-		s.pools--
-		if s.pools == 0 {
-			_ = s.notePools(noPools) // A mark that stays errs on the safe side.
-		}
-	}, nil
+	w.watch = more
+	return nil
+}
+
+// Close must come before the pool's socket is closed.
+func (w *PoolWatch) Close() {
+	s := &w.agent.survivor
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if !s.pools[w] {
+		return
+	}
+	delete(s.pools, w)
+	for _, tenant := range w.watch.Tenants {
+		s.forget(tenant)
+	}
+	_ = s.noteTenants() // A tenant that stays listed errs on the safe side.
+	s.send(Watch{ID: w.watch.ID}, nil)
+}
+
+func (s *survivor) forget(tenant coflow.Tenant) {
+	s.tenants[tenant]--
+	if s.tenants[tenant] == 0 {
+		delete(s.tenants, tenant)
+	}
 }
 
 // AwaitLedger returns once the next agent would know of every connection that has begun.
@@ -297,9 +391,9 @@ func (c *Connection) UnwatchPort() {
 	}
 }
 
-// distrustLedger makes this agent's records begin now, as they do when the ledger is damaged.
-func (a *Agent) distrustLedger(now coflow.Time) {
+// doubtTenants makes some tenants' records begin now, as all do when the ledger is damaged.
+func (a *Agent) doubtTenants(now coflow.Time, tenants []coflow.Tenant) {
 	a.ledger.markIncomplete()
-	a.ledger.since = now
-	a.core.RestoreTallies(now, nil, now)
+	a.core.DoubtTenants(now, tenants)
+	a.ledger.since, a.ledger.spared = now, a.core.Spared()
 }

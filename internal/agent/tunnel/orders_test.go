@@ -26,10 +26,15 @@ func newNarrowPoolbed(t *testing.T) poolbed {
 			syscall.SetsockoptInt(int(fd), syscall.SOL_SOCKET, syscall.SO_RCVBUF, 4096)
 		})
 	}}
-	control := b.own(must(narrow.Dial("tcp", b.api())))
+	return poolbed{b, tunnel.PoolOn(b.upgrade(&narrow)), b.listen(allowedPort)}
+}
+
+// upgrade returns the connection of a new pool.
+func (b *testbed) upgrade(dialer *net.Dialer) *net.TCPConn {
+	control := b.own(must(dialer.Dial("tcp", b.api())))
 	must(io.WriteString(control, "POST /v1/pool HTTP/1.1\r\nHost: h0\r\nConnection: Upgrade\r\nUpgrade: "+tunnel.PoolProtocol+"\r\n\r\n"))
 	must(http.ReadResponse(bufio.NewReader(control), nil))
-	return poolbed{b, tunnel.PoolOn(control), b.listen(allowedPort)}
+	return control
 }
 
 // stall keeps the agent from reading further orders. It is stuck in writing refusals, which the owner does not read.
@@ -224,4 +229,17 @@ func TestALongCutSparesTheCoflowThatAConnectionWasMovedFrom(t *testing.T) {
 			b.expectLoss()
 		})
 	}
+}
+
+func TestAMoveCountsAfterALineThatIsTooLong(t *testing.T) {
+	t.Parallel()
+	b := newPoolbed(t, 0)
+	var resume func() error
+	cf, far := b.uploadUnread(func() {
+		resume = must(b.Inject(b.ctx, fault.PauseAgent, 0))
+		time.Sleep(200 * time.Millisecond) // All of the agent's threads stop.
+		b.check(b.pool.Send(tunnel.Order{Op: tunnel.OpOpen, ID: 2, Host: strings.Repeat("x", 20_000)}))
+	})
+	b.check(resume())
+	b.expectArrivedIfComplete(cf, far)
 }

@@ -75,8 +75,8 @@ type pool struct {
 	hungUp    atomic.Bool
 
 	// Only the goroutine that applies orders uses these.
-	unwatch func() // ends the survivor's watch; nil before the first connection
-	moved   bool   // A move has been applied, and may not be in the ledger.
+	watch *agent.PoolWatch
+	moved bool // A move has been applied, and may not be in the ledger.
 
 	// The service's lock guards these. A pool with members is bounded by their quotas,
 	// and an empty pool by the connection limiter.
@@ -132,6 +132,7 @@ func (s *Service) servePool(w http.ResponseWriter, r *http.Request) {
 	p.claiming = make(chan struct{}, maxClaiming)
 	early, _ := buffered.Peek(buffered.Reader.Buffered())
 	p.orders = newOrderReader(p.control, p.recordMoves)
+	p.watch = s.agent.WatchPool(p.orders.raw)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if !s.spawn(func() { p.serve(io.MultiReader(bytes.NewReader(early), p.orders)) }) {
@@ -145,23 +146,13 @@ func (p *pool) serve(orders io.Reader) {
 	p.control.SetDeadline(time.Time{})
 	spare := context.AfterFunc(p.ctx, func() { p.hangUp(context.Cause(p.ctx)) })
 	io.WriteString(p.control, "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: "+PoolProtocol+"\r\n\r\n")
-	lines := bufio.NewScanner(orders)
-	lines.Buffer(nil, maxRequest)
-	for lines.Scan() {
-		var o Order
-		err := decodeStrictly(lines.Bytes(), &o)
-		if err == nil {
-			err = p.apply(o)
-		}
-		if err != nil {
-			p.notify(Event{Kind: Broken, ID: o.ID, Error: *withCode(err)})
-		}
+	for p.applyAll(orders) == bufio.ErrTooLong {
+		p.hangUp(&Error{ClientFailed, "its pool's owner has sent a line that is too long"})
 	}
 	spare()
 	p.recordMoves()
-	if p.unwatch != nil {
-		p.unwatch()
-	}
+	p.watch.Close()
+	p.control.CloseWrite() // The survivor may be slow to close its copy.
 	p.control.Close()
 	p.mu.Lock()
 	delete(p.pools, p)
@@ -175,6 +166,22 @@ func (p *pool) serve(orders io.Reader) {
 	end(why)
 	p.serving.Wait()
 	p.limiterSlot.Release()
+}
+
+func (p *pool) applyAll(orders io.Reader) error {
+	lines := bufio.NewScanner(orders)
+	lines.Buffer(nil, maxRequest)
+	for lines.Scan() {
+		var o Order
+		err := decodeStrictly(lines.Bytes(), &o)
+		if err == nil {
+			err = p.apply(o)
+		}
+		if err != nil {
+			p.notify(Event{Kind: Broken, ID: o.ID, Error: *withCode(err)})
+		}
+	}
+	return lines.Err()
 }
 
 // notify hangs up on an owner that does not read, since a missed event would leave it waiting.
@@ -296,11 +303,8 @@ func (p *pool) open(o Order) error {
 	if o.Port == 0 {
 		return errNoPort
 	}
-	if p.unwatch == nil {
-		p.unwatch, err = p.agent.WatchPool(p.orders.raw)
-		if err != nil {
-			return &Error{AgentFull, "the agent cannot record the pool: " + err.Error()}
-		}
+	if err := p.watch.Add(ticket.Tenant); err != nil {
+		return &Error{AgentFull, "the agent cannot record the pool: " + err.Error()}
 	}
 	m := &pooledEntrance{pooled: pooled{orders: p.orders, onAbandon: make(chan struct{})}}
 	m.slot, err = p.reserve(ticket.Tenant, entering)

@@ -2,6 +2,7 @@ package tunnel
 
 import (
 	"bufio"
+	"bytes"
 	"encoding/json"
 	"maps"
 	"net"
@@ -9,13 +10,14 @@ import (
 	"os/signal"
 	"slices"
 	"strconv"
-	"sync"
 	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/shufflefair/shufflefair/internal/agent"
+	"github.com/shufflefair/shufflefair/internal/auth/trust"
+	"github.com/shufflefair/shufflefair/internal/coflow"
 )
 
 // Any program that runs an agent with tunnels must also be able to be its survivor, which package agent describes.
@@ -32,8 +34,15 @@ func init() {
 	syscall.Exit(0)
 }
 
-// maxMovesFound bounds the distinct tickets that a survivor passes on.
-const maxMovesFound = 1 << 14
+// These bound what the survivor reads of each tenant's pools, so that junk in them harms no other tenant.
+const (
+	maxMovesFound = 1 << 10 // distinct tickets
+	maxBytesRead  = 4 << 20
+	// readingTime leaves the survivor time to write what it has, before the next agent gives up on it.
+	readingTime = agent.SurvivorPatience - time.Second
+	// shortestMove is less than the length of any ticket.
+	shortestMove = 100
+)
 
 // A watched is one of the agent's sockets.
 type watched struct {
@@ -49,43 +58,65 @@ func survive(agentID, watches int, findings *os.File) {
 		return
 	}
 	// The agent's files close one by one. Until all have, a program can still order a move, and write with no error.
-	if err == nil {
-		awaitReadable(dying, time.Second)
-	} else if err != unix.ESRCH {
+	if err == nil && !awaitReadable(dying, agent.SurvivorPatience) {
+		return
+	} else if err != nil && err != unix.ESRCH {
 		time.Sleep(100 * time.Millisecond) // The kernel is too old to tell.
 	}
-	found := agent.Findings{AllMoves: true}
-	moves := map[string]bool{}
-	var mu sync.Mutex
-	var reading sync.WaitGroup
+	var found agent.Findings
+	pools := map[coflow.Tenant][]watched{} // by the first of each one's tenants
 	for _, s := range sockets {
-		if s.Port != nil {
-			if closeIfIdle(s.fd) {
-				found.IdlePorts = append(found.IdlePorts, *s.Port)
-			}
-			continue
+		if s.Port != nil && closeIfIdle(s.fd) {
+			found.IdlePorts = append(found.IdlePorts, *s.Port)
+		} else if len(s.Tenants) > 0 {
+			pools[s.Tenants[0]] = append(pools[s.Tenants[0]], s)
 		}
-		reading.Go(func() {
-			all := readMoves(s.fd, func(ticket string) bool {
-				mu.Lock()
-				defer mu.Unlock()
-				if len(moves) < maxMovesFound {
-					moves[ticket] = true
-				}
-				return moves[ticket]
-			})
-			mu.Lock()
-			defer mu.Unlock()
-			found.AllMoves = found.AllMoves && all
-		})
 	}
-	reading.Wait()
-	found.Moves = slices.Collect(maps.Keys(moves))
+	found.Moves, found.AllMovesOf = readPools(pools)
 	text, _ := json.Marshal(found)                      // Plain data cannot fail to encode.
 	_, _ = findings.WriteAt(text, agent.FindingsOffset) // A part does not parse.
 }
 
-// collectWatches returns the sockets that were watched when the agent died, and whether every message was understood.
+// readPools returns the tickets of unread moves, and the tenants of whose pools it has missed none.
+func readPools(pools map[coflow.Tenant][]watched) (moves []string, allOf []coflow.Tenant) {
+	unread := map[coflow.Tenant]int{} // how many of each tenant's pools
+	read := make(chan *moveReader)
+	for _, own := range pools {
+		for _, pool := range own {
+			for _, tenant := range pool.Tenants {
+				unread[tenant]++
+			}
+		}
+		go func() {
+			r := &moveReader{tickets: map[string]bool{}, bytesLeft: maxBytesRead}
+			for _, pool := range own {
+				if r.readMoves(pool.fd) {
+					r.whole = append(r.whole, pool.Tenants...)
+				}
+			}
+			read <- r
+		}()
+	}
+	timeout := time.After(readingTime)
+reading:
+	for range pools {
+		select {
+		case r := <-read:
+			moves = slices.AppendSeq(moves, maps.Keys(r.tickets))
+			for _, tenant := range r.whole {
+				unread[tenant]--
+				if unread[tenant] == 0 {
+					allOf = append(allOf, tenant)
+				}
+			}
+		case <-timeout:
+			break reading
+		}
+	}
+	return moves, allOf
+}
+
+// collectWatches returns the sockets that were watched when the agent died, and whether it has missed no pool and no message.
 func collectWatches(from int) (sockets map[uint64]watched, whole bool) {
 	sockets = map[uint64]watched{}
 	text, rights := make([]byte, maxRequest), make([]byte, unix.CmsgSpace(4))
@@ -99,16 +130,18 @@ func collectWatches(from int) (sockets map[uint64]watched, whole bool) {
 		case err == unix.EINTR:
 			continue
 		case err == nil && n == 0:
-			return sockets, true
+			return sockets, whole
 		case err != nil || flags&(unix.MSG_TRUNC|unix.MSG_CTRUNC) != 0 || json.Unmarshal(text[:n], &w) != nil:
 			return nil, false
+		}
+		whole = whole || w.ID == 0
+		if old, known := sockets[w.ID]; known {
+			unix.Close(old.fd)
+			delete(sockets, w.ID)
 		}
 		if messages, _ := unix.ParseSocketControlMessage(rights[:rightsLength]); len(messages) > 0 {
 			fds, _ := unix.ParseUnixRights(&messages[0]) // The agent sends nothing else.
 			sockets[w.ID] = watched{w, fds[0]}
-		} else if old, known := sockets[w.ID]; known {
-			unix.Close(old.fd)
-			delete(sockets, w.ID)
 		}
 	}
 }
@@ -119,8 +152,15 @@ func closeIfIdle(listener int) bool {
 	return ignoreSegments(listener) == nil && !awaitReadable(listener, 0)
 }
 
-// readMoves passes on the ticket of each move that a pool's owner has sent, and reports whether all were read and taken.
-func readMoves(fd int, take func(ticket string) bool) bool {
+// A moveReader reads one tenant's pools.
+type moveReader struct {
+	tickets   map[string]bool
+	bytesLeft int
+	whole     []coflow.Tenant // the tenants of each pool that it has read to the end
+}
+
+// readMoves notes the ticket of each move that a pool's owner has sent, and reports whether it has missed none.
+func (r *moveReader) readMoves(fd int) bool {
 	file := os.NewFile(uintptr(fd), "pool")
 	conn, err := net.FileConn(file)
 	file.Close()
@@ -133,13 +173,19 @@ func readMoves(fd int, take func(ticket string) bool) bool {
 	lines := bufio.NewScanner(orders)
 	lines.Buffer(nil, maxRequest)
 	for first := true; lines.Scan(); first = false {
+		r.bytesLeft -= len(lines.Bytes()) + 1
+		if r.bytesLeft < 0 || len(r.tickets) >= maxMovesFound {
+			return false
+		} else if !first && len(lines.Bytes()) < shortestMove {
+			continue
+		}
 		var o Order
-		err := json.Unmarshal(lines.Bytes(), &o)
-		if err != nil && first { // It may be the rest of a move that the agent had begun to read.
+		err := json.NewDecoder(bytes.NewReader(lines.Bytes())).Decode(&o) // Like the agent, it ignores what follows an order.
+		if err != nil && first {                                          // It may be the rest of a move that the agent had begun to read.
 			return false
 		}
-		if err == nil && o.Op == OpMove && !take(o.Ticket) {
-			return false
+		if err == nil && o.Op == OpMove && len(o.Ticket) <= trust.MaxTicket {
+			r.tickets[o.Ticket] = true
 		}
 	}
 	return lines.Err() == nil

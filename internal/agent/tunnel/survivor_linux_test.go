@@ -1,11 +1,14 @@
 package tunnel_test
 
 import (
+	"errors"
 	"fmt"
+	"io"
 	"net"
 	"os"
 	"path/filepath"
 	"strconv"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -178,4 +181,125 @@ func TestAPortClosesWhileTheSurvivorHasItsCopy(t *testing.T) {
 		conn.Close()
 		t.Error("the port still takes connections")
 	}
+}
+
+// otherTenantsPool is a second pool on h0, with a parked connection. Its control takes any bytes.
+func (b poolbed) otherTenantsPool() (other poolbed, control *net.TCPConn) {
+	bed := *b.testbed
+	bed.job = b.Client(otherTenant, 0)
+	bed.coflow = bed.register()
+	control = b.upgrade(new(net.Dialer))
+	other = poolbed{&bed, tunnel.PoolOn(control), b.target}
+	earlier := other.register()
+	other.dial(1, earlier)
+	other.park(1, earlier)
+	return other, control
+}
+
+func TestJunkInAPoolFailsOnlyItsOwnTenantsCoflows(t *testing.T) {
+	testenv.Long(t)
+	t.Parallel()
+	var tickets strings.Builder
+	for i := range 17000 {
+		fmt.Fprintf(&tickets, `{"op":"move","id":1,"ticket":"%0100d"}`+"\n", i)
+	}
+	for name, junk := range map[string]string{
+		"no order": "junk\n", "a long line": "{}\n" + strings.Repeat("x", 100_000), "tickets": tickets.String(),
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			b := newPoolbed(t, 0)
+			earlier := b.register()
+			b.dial(1, earlier)
+			b.park(1, earlier)
+			hostile, control := b.otherTenantsPool()
+			replace := b.pause()
+			control.SetWriteDeadline(time.Now().Add(2 * time.Second))
+			_, unsent := control.Write([]byte(junk))
+			replace()
+			b.restart(0) // The ledger keeps the tenants apart.
+			b.expectCompletes(b.coflow)
+			if unsent == nil { // The junk may hide a move.
+				hostile.expectLoss()
+			}
+		})
+	}
+}
+
+// This is what the crash of a container does.
+func TestWithoutItsSurvivorAPoolCastsNoDoubtOnOtherTenants(t *testing.T) {
+	t.Parallel()
+	b := newPoolbed(t, 0)
+	crash := func() {
+		survivor := b.survivor()
+		replace := b.pause()
+		b.check(survivor.Kill())
+		replace()
+		b.check(b.AwaitLeases(b.ctx))
+		time.Sleep(time.Second) // The leader dates an agent's records by a report, which takes a moment to come.
+	}
+	other, _ := b.otherTenantsPool()
+	crash()
+	b.expectCompletes(b.coflow)
+
+	b.coflow = b.register()
+	later := other.register()
+	b.pool = b.openPool()
+	earlier := b.register()
+	b.dial(1, earlier)
+	b.park(1, earlier)
+	crash()
+	b.expectLoss()
+	other.expectLoss()
+	other.expectCompletes(later)
+}
+
+func TestASurvivorThatIsKilledIsReplaced(t *testing.T) {
+	t.Parallel()
+	b := newPoolbed(t, 0)
+	untouched := b.register()
+	var replace func()
+	cf, _ := b.uploadUnread(func() {
+		first := b.survivor()
+		b.check(first.Kill())
+		for b.survivor().Pid == first.Pid {
+		}
+		b.otherTenantsPool() // A new pool waits until the survivor has been given the old ones.
+		replace = b.pause()
+	})
+	replace()
+	b.coflow = cf
+	b.expectLoss()
+	b.expectCompletes(untouched)
+}
+
+func TestAStoppedSurvivorHidesNoDeathFromPrograms(t *testing.T) {
+	t.Parallel()
+	b := newPoolbed(t, 0)
+	_, control := b.otherTenantsPool()
+	entrance := b.openOnce()
+	survivor := b.survivor()
+	defer survivor.Kill()
+	b.check(survivor.Signal(syscall.SIGSTOP))
+	replace := b.pause()
+	near := b.own(must(net.Dial("tcp", entrance.Address)))
+	replace()
+	for who, conn := range map[string]net.Conn{"the client": near, "the pool's owner": control} {
+		conn.SetDeadline(time.Now().Add(10 * time.Second))
+		if _, err := io.ReadAll(conn); errors.Is(err, os.ErrDeadlineExceeded) {
+			t.Errorf("%s still waits", who)
+		}
+	}
+}
+
+func TestAPoolEndsWhileTheSurvivorHasItsCopy(t *testing.T) {
+	t.Parallel()
+	b := newPoolbed(t, 0)
+	_, control := b.otherTenantsPool()
+	survivor := b.survivor()
+	defer survivor.Kill()
+	b.check(survivor.Signal(syscall.SIGSTOP))
+	b.check(control.CloseWrite())
+	control.SetDeadline(time.Now().Add(10 * time.Second))
+	must(io.ReadAll(control))
 }

@@ -36,6 +36,19 @@ type Report struct {
 	RecordsAge  time.Duration // The host has every tally that its agents have made for this long. 0 says nothing.
 	RecordsFrom coflow.ID     // A leader has said that they cover this coflow and all with higher IDs. 0 says nothing.
 	Blank       bool          // The agent has found no trace of an earlier one, and has yet to get a lease.
+
+	// Spared says for which tenants the records go further back than RecordsAge and RecordsFrom say. It is mostly empty.
+	Spared []TenantRecords
+}
+
+// OtherTenants stands in a list for all tenants that it does not name.
+const OtherTenants = ^coflow.Tenant(0)
+
+// TenantRecords are RecordsAge and RecordsFrom for one tenant, or for OtherTenants.
+type TenantRecords struct {
+	Tenant coflow.Tenant
+	Age    time.Duration
+	From   coflow.ID
 }
 
 // A CoflowTally is a tally of one coflow's connections: the reporting agent's own, a predecessor's, or that of a tunnel's

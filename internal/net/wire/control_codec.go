@@ -15,7 +15,7 @@ func (r *Report) Append(dst []byte) []byte { return encode(dst, r, (*Report).wal
 
 // Decode overwrites the report, reusing its slices. If it succeeds, no number is negative, infinite or NaN.
 func (r *Report) Decode(src []byte) error {
-	r.Behind = nil // Each report may keep its own, which is nearly always empty.
+	r.Behind, r.Spared = nil, nil // Each report may keep its own, which are nearly always empty.
 	return decode(src, r, (*Report).walk)
 }
 
@@ -42,8 +42,15 @@ func (r *Report) walk(f *fields) {
 	integer(f, 24, &r.Busy)
 	boolean(f, 25, &r.Draining)
 	list(f, 40, &r.Behind, func(t *coflow.Tenant, f *fields) { integer(f, 1, t) })
+	list(f, 41, &r.Spared, (*TenantRecords).walk)
 	boolean(f, 50, &r.Prompt)
 	boolean(f, 51, &r.MoreAcks)
+}
+
+func (t *TenantRecords) walk(f *fields) {
+	integer(f, 1, &t.Tenant)
+	integer(f, 2, &t.Age)
+	integer(f, 3, &t.From)
 }
 
 func (t *CoflowTally) walk(f *fields) {

@@ -37,6 +37,7 @@ type tallier struct {
 	kernel         uint64 // See InheritKernel.
 	recordsBegin   coflow.Time
 	recordsFrom    coflow.ID
+	spared         []Spared     // See DoubtTenants.
 	blank          bool         // See StartBlank.
 	queuedTallies  []*keptTally // those that belong in the next reports
 	unsavedTallies []*keptTally

@@ -120,6 +120,7 @@ func (h *Host) report(now coflow.Time) {
 	}
 	r.Prompt = h.hasDoubts()
 	r.Behind = h.tenantsBehind()
+	r.Spared = h.reportSpared(now)
 	r.Tallies = h.takeTallies(h.full)
 	var counts bool
 	counts, h.nextReport = h.pace.Report(now, h.jitter.Float64())

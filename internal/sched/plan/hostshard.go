@@ -36,19 +36,20 @@ type host struct {
 	moreAcks  bool // as in its last report
 	busy      uint32
 
-	id            coflow.Host
-	session       uint32 // rises whenever the agent restarts, or is given up as silent
-	incarnation   uint64
-	seq           uint64      // of the last report
-	answers       coflow.Time // when that report was sent, on the agent's clock
-	renews        coflow.Time // the same for a newer report that is still in the backlog, or 0
-	heardAt       coflow.Time // when the last report came, or else when the host was configured
-	sessionAt     coflow.Time // when the session's first report came
-	kernel        uint64      // as in a report
-	formerRecords records     // the worst of its earlier agents in this term
-	records       records
-	awaitsID      bool // The host is in its shard's awaitingID.
-	joined        bool // The host was added during this term.
+	id                   coflow.Host
+	session              uint32 // rises whenever the agent restarts, or is given up as silent
+	incarnation          uint64
+	seq                  uint64      // of the last report
+	answers              coflow.Time // when that report was sent, on the agent's clock
+	renews               coflow.Time // the same for a newer report that is still in the backlog, or 0
+	heardAt              coflow.Time // when the last report came, or else when the host was configured
+	sessionAt            coflow.Time // when the session's first report came
+	kernel               uint64      // as in a report
+	formerRecords        records     // the worst of its earlier agents in this term
+	spared, formerSpared spared      // the same two for each tenant, where they differ
+	records              records
+	awaitsID             bool // The host is in its shard's awaitingID.
+	joined               bool // The host was added during this term.
 
 	// These describe the last lease.
 	leasedAt    coflow.Time

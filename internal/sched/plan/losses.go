@@ -189,7 +189,7 @@ func (c *activeCoflow) hasForgotten(asked awaitedHost) bool {
 	p := c.shard.planner
 	h := p.hosts[asked.host]
 	matters := c.failsOnLoss() || slices.Contains(c.unspoken, asked.host)
-	return matters && h != nil && p.hasReported(asked) && !(h.records.cover(c) && h.formerRecords.cover(c))
+	return matters && h != nil && p.hasReported(asked) && !h.recordsCover(c)
 }
 
 // failIfForgotten fails the coflow if a host that may have been its entrance has a record that is younger than the coflow.
@@ -238,11 +238,13 @@ func (s *hostShard) noteRecords(now coflow.Time, h *host, r *wire.Report) {
 	p := s.planner
 	first := h.session == 0
 	if first || r.Incarnation != h.incarnation {
+		h.retireSpared()
 		h.formerRecords = h.formerRecords.worse(h.records) // A dead agent's report may come late, and must not undo its successor's.
 		h.records = records{begin: coflow.Never}
 	}
 	h.records.begin = min(h.records.begin, now-r.RecordsAge)
 	h.records.coverFrom(r.RecordsFrom)
+	h.noteSpared(now, r.Spared)
 	// A blank agent takes no connection until a leader has heard it. So if none can have heard its host, that has had none.
 	isNew := first && r.Blank && (h.joined || p.config.FirstTerm)
 	switch {
