@@ -72,6 +72,8 @@ class _Socket(socket.socket):
         self._abortive = False  # The program has asked for a reset.
         self._asynchronous = False
         self._duplicated = False
+        self._exposed = False  # The program has asked for the descriptor, and so may have made a file of it.
+        self._secure: Callable[[], Any] = lambda: None  # It gives the TLS socket that has taken this one over.
         self._cut_short = False  # The program has tried to send more than it has sent.
         self._transport: Callable[[], Any] | None = None  # It gives asyncio's transport, once a write has looked for that.
         self._handling = sys.exc_info()[1]  # A retry connects while an earlier exception is being handled.
@@ -81,6 +83,10 @@ class _Socket(socket.socket):
         if file.writable():
             self.files.add(file)
         return file
+
+    def fileno(self) -> int:
+        self._exposed = self._exposed or sys._getframe(1).f_globals is not globals()
+        return super().fileno()
 
     def dup(self) -> Any:
         self._duplicated = True
@@ -119,16 +125,33 @@ class _Socket(socket.socket):
     def detach(self) -> int:
         secure = caller("ssl", "SSLSocket")
         if secure is not None and self.fileno() >= 0 and secure.fileno() == self.fileno():
+            self._secure = weakref.ref(secure)
+            intercept(secure, "sendall", self._send_all_by_tls)
             intercept(secure, "unwrap", self._end_tls)
             intercept(secure, "shutdown", self._end_tls)
         return super().detach()
 
+    def _send_all_by_tls(self, _: object, send: Callable[..., None], *args: Any, **settings: Any) -> None:
+        try:
+            send(*args, **settings)
+        except OSError:
+            self._cut_short = True
+            raise
+
+    def _close_tls_at_once(self) -> None:
+        """`close` would wait for its files, and after `detach` OpenSSL would go on using the descriptor's number."""
+        if (secure := self._secure()) is not None:
+            secure._real_close()
+
     def _end_tls(self, secure: socket.socket, end: Callable[..., Any], how: int | None = None) -> Any:
         """Stands in for `unwrap` and `shutdown` of the TLS socket that has taken this one over."""
-        if how != socket.SHUT_RD and secure.fileno() >= 0 and self._is_cut_short_by(self._exception()):
-            os.close(secure.detach())
-            self.connection.reset_socket()
-            return secure
+        if how != socket.SHUT_RD and secure.fileno() >= 0:
+            if self._is_cut_short_by(self._exception()):
+                self._close_tls_at_once()
+                self.connection.reset_socket()
+                return secure
+            if self.reset_if_cut_short():
+                return secure
         result = end() if how is None else end(how)
         self._whole = self._whole or how != socket.SHUT_RD
         return result
@@ -211,6 +234,7 @@ class _Socket(socket.socket):
         if not self._cut_short or self._whole or self.connection is None:
             return False
         self.connection.why_reset = self.connection.why_reset or "it was reset, since its last write was cut short"
+        self._close_tls_at_once()
         self.connection.reset_socket()
         return True
 
@@ -240,7 +264,7 @@ class Connection:
         self._target = f"{request['host']}:{request['port']}"
         self._owner = os.getpid()
         self._lock = threading.RLock()  # The garbage collector may close a file at any point.
-        self._found_files: list[tuple[socket.socket, Any]] = []
+        self._found_files: list[tuple[socket.socket | None, Any]] = []
         self.why_reset = ""
         self.withheld = False
         """The program has closed the socket without showing that it had sent everything."""
@@ -289,11 +313,11 @@ class Connection:
         return self._identity.st_ino
 
     def may_have_unknown_files(self) -> bool:
-        """Reports whether a file may write to it through another file, a duplicate or an object that took it over."""
-        wrapped = self.socket.fileno() < 0 and not self._program_has_closed()
-        return wrapped or self.socket._duplicated or any(not file.closed for file in self.socket.files)
+        """Reports whether a file may write to it through its descriptor, another file, a duplicate or an object that took it over."""
+        shared = (self.socket.fileno() < 0 or self.socket._exposed) and not self._program_has_closed()
+        return shared or self.socket._duplicated or any(not file.closed for file in self.socket.files)
 
-    def adopt(self, files: dict[int, list[tuple[socket.socket, Any]]]) -> None:
+    def adopt(self, files: dict[int, list[tuple[socket.socket | None, Any]]]) -> None:
         self._found_files = files.get(self.inode, [])
 
     def _program_has_closed(self) -> bool:
@@ -331,7 +355,12 @@ class Connection:
                 continue
             timeout = deadline.remaining(waiting_for)
             try:
-                owner.settimeout(timeout)
+                if owner is None:  # Such a file writes to the descriptor, where only the kernel can bound a wait.
+                    self._kept.setblocking(True)
+                    microseconds = 0 if timeout is None else max(int(timeout * 1e6), 1)
+                    self._kept.setsockopt(socket.SOL_SOCKET, socket.SO_SNDTIMEO, struct.pack("ll", *divmod(microseconds, 10**6)))
+                else:
+                    owner.settimeout(timeout)
                 file.flush()
             except OSError as error:
                 self.reset_socket()

@@ -8,6 +8,7 @@ import gc
 import io
 import os
 import socket
+import stat
 import sys
 import threading
 import traceback
@@ -18,21 +19,22 @@ from typing import Any
 _asking = threading.Lock()
 
 
-def files_of(inodes: Collection[int]) -> dict[int, list[tuple[socket.socket, Any]]]:
-    """Returns the open files that write to the sockets with these inodes, each with the socket that it has.
+def files_of(inodes: Collection[int]) -> dict[int, list[tuple[socket.socket | None, Any]]]:
+    """Returns the open files that write to the sockets with these inodes, each with the socket that it has, if any.
 
     Only the garbage collector knows of them all. A two-way file does not say what it writes to, but every file passes
     `isatty` down, so each is asked that while the sockets listen for the question.
     """
     objects = gc.get_objects()
-    files: dict[int, list[tuple[socket.socket, Any]]] = {}
-    asked: list[tuple[int, socket.socket]] = []
+    files: dict[int, list[tuple[socket.socket | None, Any]]] = {}
+    asked: list[tuple[int, socket.socket | None]] = []
     with _asking, contextlib.ExitStack() as undo:
         for raw in objects:
-            if type(raw) is socket.SocketIO:
+            if type(raw) in (socket.SocketIO, io.FileIO):
                 with contextlib.suppress(OSError, ValueError):  # It is closed.
-                    if raw.writable() and (inode := os.fstat(raw.fileno()).st_ino) in inodes:
-                        raw.isatty = functools.partial(asked.append, (inode, raw._sock))
+                    status = os.fstat(raw.fileno())
+                    if raw.writable() and stat.S_ISSOCK(status.st_mode) and (inode := status.st_ino) in inodes:
+                        raw.isatty = functools.partial(asked.append, (inode, getattr(raw, "_sock", None)))
                         undo.callback(delattr, raw, "isatty")
         for file in objects:
             if type(file) in (io.TextIOWrapper, io.BufferedWriter):

@@ -324,7 +324,7 @@ class Endings(unittest.TestCase):
                 file.write("hello")
             self.assertEqual(outcomes.get(timeout=30), "a clean end after 5 bytes")
 
-    def serve_tls(self, below_tls=False):
+    def serve_tls(self, below_tls=False, after=None):
         """Returns a queue like `serve`, and a client's context. Neither side needs a certificate."""
         server, client = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER), ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
         client.check_hostname, client.verify_mode = False, ssl.CERT_NONE
@@ -335,6 +335,8 @@ class Endings(unittest.TestCase):
         def read(connection):
             try:
                 with server.wrap_socket(connection.dup(), server_side=True, suppress_ragged_eofs=False) as secure:
+                    if after:
+                        after.wait(timeout=30)
                     return read_to_the_end(connection if below_tls else secure)
             except ssl.SSLError:
                 return "reset"
@@ -380,6 +382,33 @@ class Endings(unittest.TestCase):
                     file = way(c.connect("h1", PORT))
                     file.write("hello")
                 self.assertEqual(outcomes.get(timeout=30), "a clean end after 5 bytes")
+
+    def test_text_in_a_file_of_the_descriptor_is_sent(self):
+        ways = {
+            "borrowed": lambda s: open(s.fileno(), "w", closefd=False),
+            "taken over": lambda s: open(s.detach(), "w"),
+            "duplicated": lambda s: os.fdopen(os.dup(s.fileno()), "w"),
+            "with more than the socket takes at once": lambda s: open(s.fileno(), "w", buffering=1 << 25, closefd=False),
+        }
+        outcomes = self.serve(read_to_the_end)
+        for (name, way), size in zip(ways.items(), (5, 5, 5, 12_000_000)):
+            with self.subTest(name):
+                with self.client.coflow() as c:
+                    file = way(c.connect("h1", PORT))
+                    file.write("x" * size)
+                self.assertEqual(outcomes.get(timeout=30), f"a clean end after {size} bytes")
+
+    def test_a_send_through_tls_that_timed_out_ends_in_a_reset(self):
+        go_on = threading.Event()
+        outcomes, context = self.serve_tls(below_tls=True, after=go_on)
+        with self.assertRaises(shufflefair.Error), self.client.coflow() as c:
+            s = context.wrap_socket(c.connect("h1", PORT))
+            s.settimeout(0.2)
+            with self.assertRaises(OSError):
+                while True:
+                    s.sendall(bytes(1 << 20))
+            go_on.set()
+        self.assertEqual(outcomes.get(timeout=30), "reset")
 
     def test_only_a_job_that_succeeds_ends_its_tls_stream(self):
         """Each way sends `size` bytes, calls `go_on`, and ends the stream whatever that has raised."""

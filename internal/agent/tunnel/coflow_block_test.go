@@ -47,6 +47,8 @@ func TestHowAPythonBlockEnds(t *testing.T) {
 		"a_failed_job_ends_no_tls_stream",
 		"a_failed_task_of_asyncio_ends_no_tls_stream",
 		"text_in_any_file_of_a_socket_is_sent",
+		"text_in_a_file_of_the_descriptor_is_sent",
+		"a_send_through_tls_that_timed_out_ends_in_a_reset",
 		"only_a_job_that_succeeds_ends_its_tls_stream",
 		"a_failed_job_shuts_no_tls_socket_down",
 		"the_collector_ends_no_tls_stream_of_a_failed_task",
