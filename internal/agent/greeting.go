@@ -43,7 +43,7 @@ func (a *Agent) greet(m *greetedConn, side coflow.Side) error {
 	if err != nil {
 		return err
 	}
-	theirs, protocol, err := exchangeGreetings(m.secure, side, ours)
+	theirs, protocol, err := exchangeGreetings(m.secure, side, ours, func(incarnation uint64) { a.dropStaleLinks(m.peer.Host, incarnation) })
 	if err != nil {
 		return err
 	}
@@ -51,7 +51,6 @@ func (a *Agent) greet(m *greetedConn, side coflow.Side) error {
 	m.encrypt = ours.Encrypt || theirs.Encrypt
 	m.incarnation = theirs.Incarnation
 	m.life = theirs.Life
-	a.dropStaleLinks(m.peer.Host, m.incarnation)
 	switch {
 	case needsDirectory(theirs, ours):
 		return sendDirectory(m.secure, side, directory)
@@ -66,14 +65,19 @@ func (a *Agent) greet(m *greetedConn, side coflow.Side) error {
 }
 
 // exchangeGreetings also agrees on a protocol. It answers even a dialer with which it has none in common, so that both
-// ends can say what is wrong.
-func exchangeGreetings(secure io.ReadWriter, side coflow.Side, ours wire.Greeting) (theirs wire.Greeting, _ compat.Protocol, err error) {
+// ends can say what is wrong. It calls met before it answers, so a dialer that has the answer is known to the acceptor.
+func exchangeGreetings(
+	secure io.ReadWriter, side coflow.Side, ours wire.Greeting, met func(incarnation uint64),
+) (theirs wire.Greeting, _ compat.Protocol, err error) {
 	if side == coflow.Egress {
 		if _, err := secure.Write(ours.AppendFrame(nil)); err != nil {
 			return theirs, 0, err
 		}
 	}
 	protocol, err := theirs.ReadFrame(secure)
+	if err == nil {
+		met(theirs.Incarnation)
+	}
 	if side == coflow.Ingress && (err == nil || errors.Is(err, compat.ErrIncompatible)) {
 		_, writeErr := secure.Write(ours.AppendFrame(nil))
 		err = cmp.Or(err, writeErr)
