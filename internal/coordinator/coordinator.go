@@ -116,7 +116,7 @@ func Start(node *config.Node[config.Coordinator], options Options) (*Coordinator
 		TLS: node.Trust.ServerTLS(trust.Agent), Log: c.log,
 		Identify: c.identifyAgent, OnReports: c.takeReports, OnHello: c.takeHello, OnGrowth: c.takeGrowth, Directory: c.directory,
 	})
-	c.formed = findFormedNote(node.Paths.Credentials)
+	c.formed.find(node.Paths.Credentials)
 	c.state = newStateMachine(c.reconfigured, c.stop)
 	c.members = c.newMemberTransport()
 	c.strangers = c.newMemberTransport()
@@ -136,6 +136,7 @@ func Start(node *config.Node[config.Coordinator], options Options) (*Coordinator
 	}
 	close(c.opened)
 	c.running.Go(c.noteFormed)
+	c.running.Go(c.showGrowth)
 	if options.OwnsProcess {
 		c.running.Go(c.keepHeapToBudget)
 	}

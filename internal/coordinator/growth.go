@@ -1,22 +1,32 @@
 package coordinator
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"net/http"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/shufflefair/shufflefair/internal/coordinator/registry"
 	"github.com/shufflefair/shufflefair/internal/net/wire"
+	"github.com/shufflefair/shufflefair/internal/sys/clock"
+	apiv1 "github.com/shufflefair/shufflefair/proto/shufflefair/v1"
 )
 
 // A founder whose machine is rolled back to a time when it ran alone has no trace of the other members. But agents and
 // clients have. While the cluster has several members, these sign the setup's version and hand that out as a proof of growth.
 // Agents and clients show the proof to each member that they connect to, and one that has started alone with an older setup stops.
+// Members that have no leader show it too.
 
-const growthFormat = "%d %d %s" // the epoch, the revision and the signature
+const (
+	growthFormat      = "%d %d %s" // the epoch, the revision and the signature
+	showGrowthPeriod  = time.Second
+	showGrowthTimeout = 5 * time.Second
+)
 
-var errOutgrown = errors.New("an agent or a client has since seen it with other members " +
+var errOutgrown = errors.New("an agent, a client or a member has since seen it with other members " +
 	"(if those are gone for good, use `shufflefair recover` or `restore`, or start it once with --trust-disk to form a new cluster)")
 
 // growth is what a member knows of proofs of growth.
@@ -74,6 +84,30 @@ func (c *Coordinator) takeGrowth(proof string) {
 	c.stopIfOutgrown()
 }
 
+// showGrowth shows the proof to the other members while this one has no leader. One of them may be a founder that has wrongly
+// started alone, and then no leader can call it either.
+func (c *Coordinator) showGrowth() {
+	for clock.Pause(c.ctx, showGrowthPeriod) {
+		if leader, _ := c.replica.Leader(); leader.Name != "" {
+			continue
+		}
+		proof := c.proveGrowth(c.Setup())
+		if proof == "" {
+			continue
+		}
+		ctx, cancel := context.WithTimeout(c.ctx, showGrowthTimeout)
+		var calls sync.WaitGroup
+		for _, m := range c.replica.Members() {
+			if m.Name != c.node.Self.Name {
+				peer := apiv1.NewCoflowServiceClient(&http.Client{Transport: c.members}, "https://"+m.Address)
+				calls.Go(func() { _, _ = peer.WatchLeader(ctx, &apiv1.WatchLeaderRequest{Growth: proof}) }) // The next round tries again.
+			}
+		}
+		calls.Wait()
+		cancel()
+	}
+}
+
 // mayLead is asked as each term begins. Only then has a member applied all of its log, so that it can judge the proofs.
 func (c *Coordinator) mayLead() bool {
 	g := &c.growth
@@ -125,4 +159,5 @@ func (c *Coordinator) beginGrowing() {
 		c.agentServer.SetAlone(false, wire.SetupVersion{})
 	}
 	g.adding = true
+	c.formed.setLoneTerm(0) // If it is rolled back after this, it must not win the agents back with a new epoch.
 }

@@ -9,7 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
+	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
@@ -17,6 +17,7 @@ import (
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/consensus/replica"
 	"github.com/shufflefair/shufflefair/internal/coordinator/registry"
+	"github.com/shufflefair/shufflefair/internal/sys/clock"
 	"github.com/shufflefair/shufflefair/internal/sys/durable"
 	apiv1 "github.com/shufflefair/shufflefair/proto/shufflefair/v1"
 )
@@ -33,6 +34,7 @@ import (
 const (
 	formedName    = "formed"
 	formedText    = "This coordinator has been part of a cluster, in epoch %d.\n"
+	aloneText     = "It has led that alone, in term %d.\n"
 	foundingTries = 4
 )
 
@@ -69,10 +71,12 @@ func (c *Coordinator) firstCommand(ctx context.Context) registry.Configure {
 }
 
 // regainAgents raises the epoch if this member has been in a later one, as when it has run for a while without its data
-// directory. The agents have seen that epoch, and follow no leader of an earlier one.
+// directory. The agents have seen that epoch, and follow no leader of an earlier one. The same goes for a term that the
+// only member has led before, since no other member can tell it that its disk is old.
 func (t *term) regainAgents() error {
 	setup := t.Setup()
-	if setup.Epoch >= t.formed.epoch {
+	repeatsTerm := t.number <= t.formed.term && len(t.replica.Members()) == 1
+	if setup.Epoch > t.formed.epoch || setup.Epoch == t.formed.epoch && !repeatsTerm {
 		return nil
 	}
 	t.log.Warn("the data directory is older than a cluster that this member has been part of since; going on from it as from a backup")
@@ -85,36 +89,48 @@ type formedNote struct {
 	path  string        // empty if the credentials are in memory only
 	found bool          // at the member's start
 	epoch uint64        // as it was found
-	due   chan struct{} // has a token when the member has a new setup
+	term  uint64        // as it was found: the last that the member led as the only one, or 0 if it has had others since
+	due   chan struct{} // has a token when the member has a new setup or a new loneTerm
+
+	loneTerm atomic.Uint64 // what the file should have in place of term
 }
 
-func findFormedNote(credentials string) formedNote {
-	n := formedNote{due: make(chan struct{}, 1)}
+func (n *formedNote) find(credentials string) {
+	n.due = make(chan struct{}, 1)
 	if credentials != "" {
 		n.path = filepath.Join(credentials, formedName)
 		text, err := os.ReadFile(n.path)
 		n.found = err == nil || errors.Is(err, fs.ErrPermission)
-		_, _ = fmt.Sscanf(string(text), strings.TrimSpace(formedText), &n.epoch) // A damaged note names no epoch.
+		_, _ = fmt.Sscanf(string(text), formedText+aloneText, &n.epoch, &n.term) // A damaged note names no epoch.
+		n.loneTerm.Store(n.term)
 	}
-	return n
 }
 
-// noteFormed leaves the note once the member has a setup, and renews it whenever the epoch has risen.
+func (n *formedNote) setLoneTerm(term uint64) {
+	n.loneTerm.Store(term)
+	clock.Wake(n.due)
+}
+
+// noteFormed leaves the note once the member has a setup, and renews it whenever the epoch has risen or the lone term has changed.
 func (c *Coordinator) noteFormed() {
-	noted := c.formed.epoch
+	notedEpoch, notedTerm := c.formed.epoch, c.formed.term
 	for c.formed.path != "" {
 		select {
 		case <-c.formed.due:
 		case <-c.ctx.Done():
 			return
 		}
-		epoch := c.Setup().Epoch
-		if epoch <= noted {
+		epoch, term := max(c.Setup().Epoch, notedEpoch), c.formed.loneTerm.Load()
+		if epoch == notedEpoch && term == notedTerm {
 			continue
 		}
-		if err := durable.WriteFile(c.formed.path, fmt.Appendf(nil, formedText, epoch), 0o644); err != nil {
+		text := fmt.Appendf(nil, formedText, epoch)
+		if term != 0 {
+			text = fmt.Appendf(text, aloneText, term)
+		}
+		if err := durable.WriteFile(c.formed.path, text, 0o644); err != nil {
 			c.log.Info("cannot leave a note beside the credentials, which helps if all members lose their disks", "error", err)
 		}
-		noted = epoch
+		notedEpoch, notedTerm = epoch, term
 	}
 }

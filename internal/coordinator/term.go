@@ -98,6 +98,9 @@ func (c *Coordinator) lead(ctx context.Context, number uint64) {
 			return
 		}
 	}
+	if len(c.replica.Members()) == 1 {
+		c.formed.setLoneTerm(number)
+	}
 	epoch := c.Setup().Epoch
 	t.monitoring.summary.Store(new(survey.Summary))
 	t.monitoring.history.Store(new([]survey.Sample))

@@ -149,6 +149,7 @@ func TestAnOldDiskRepeatsNoID(t *testing.T) {
 	s.must(s.transfer(s.within(10*time.Second), ads, lost, "the lost coflow's bytes"))
 	s.kill("c0")
 	rewind()
+	s.must(os.RemoveAll(filepath.Join(s.home("c0"), "formed"))) // It would give the old disk away.
 	s.start("c0")
 	fresh := s.register(ads, "new")
 	if fresh.ID == lost.ID {

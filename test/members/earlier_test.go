@@ -21,9 +21,14 @@ func (s *site) contents(dir string) map[string]string {
 	return all
 }
 
-// A build that spoke protocol 3 wrote these files. It had three tenants, and one unfinished coflow.
+// Builds that spoke protocols 3 and 8 wrote these files. Each had three tenants, and one unfinished coflow.
 func TestAnEarlierBuildsDirectoryIsRefusedUntouchedAndItsBackupRestores(t *testing.T) {
-	const data, backup = "testdata/protocol3/data", "testdata/protocol3/backup"
+	for _, build := range []string{"protocol3", "protocol8"} {
+		t.Run(build, func(t *testing.T) { refuseAndRestore(t, "testdata/"+build+"/data", "testdata/"+build+"/backup") })
+	}
+}
+
+func refuseAndRestore(t *testing.T, data, backup string) {
 	s := newSite(t, 1, 0)
 	s.must(os.CopyFS(s.disk("c0"), os.DirFS(data)))
 	config := "--config=" + s.config("c0")

@@ -64,7 +64,7 @@ const maxCalls = 1024
 
 // A Setup is all that the operator has set. A Configure makes a new one, and never changes the old.
 type Setup struct {
-	Revision   uint64 // how many Configure commands have been applied
+	Revision   uint64 // rises with each Configure that is applied
 	Epoch      uint64 // raised when the cluster is formed, and by a restore
 	Era        uint64 // of the last time that the cluster lost history, or 0; see Configure
 	Generation uint64 // of administrators' calls; those of a lower one are void
@@ -239,6 +239,10 @@ func (r *Registry) setSetup(s *Setup) {
 	}
 }
 
+// membersStep is how far a change of members raises the revision. A founder that is rolled back to before the change must
+// not overtake it by changes of its own, or it would take the proofs of the cluster's growth for old ones.
+const membersStep = 1 << 20
+
 // with returns the setup that follows from a change, or an error if that would not be valid.
 func (s *Setup) with(c Configure) (*Setup, error) {
 	if c.Revision != s.Revision {
@@ -246,6 +250,9 @@ func (s *Setup) with(c Configure) (*Setup, error) {
 	}
 	next := *s
 	next.Revision++
+	if c.Added != nil {
+		next.Revision += membersStep
+	}
 	next.Epoch = max(s.Epoch, c.Epoch)
 	next.life = max(s.life, c.Life)
 	next.Generation = max(s.Generation, c.Generation)

@@ -84,7 +84,7 @@ func (p *PageDigest) unpack(r *row) bool {
 // setup replaces.
 type SetupVersion struct {
 	Epoch    uint64 // raised when the cluster is formed, and by a restore
-	Revision uint64 // counts the changes of the setup
+	Revision uint64 // rises with each change of the setup
 }
 
 // After reports whether v is newer than other.
