@@ -170,6 +170,7 @@ Each entry says how one bug showed, what caused it, how it was fixed and which t
 - 2027-01-05 [K25: A failed Python job ended its TLS stream cleanly](a-failed-python-job-ended-its-tls-stream.md)
 - 2027-01-05 [K26: A tenant's first stage had no standing ticket](a-tenants-first-stage-had-no-standing-ticket.md)
 - 2027-01-05 [K27: A stage ran on after its coflow was cancelled](a-cancelled-stage-ran-on.md)
+- 2027-01-05 [K30, K31: A Python block missed a descriptor's files, and a failed write through TLS](a-python-block-missed-two-more-losses.md)
 
 ### Streams and files
 
@@ -216,6 +217,9 @@ Each entry says how one bug showed, what caused it, how it was fixed and which t
 - 2027-01-05 [An administrator's repeated call took effect twice (C31, C32)](a-repeated-call-took-effect-twice.md)
 - 2027-01-05 [A founder strayed, and only the leader could tell it (C21, C33, C34)](a-founder-strayed-and-nobody-told-it.md)
 - 2027-01-05 [One member dead and one crashed: why the wait stays (C10)](one-dead-and-one-crashed.md)
+- 2027-01-05 [A founder that had strayed went on, though it was told (C40, C41, C43)](a-stray-founder-was-told-and-went-on.md)
+- 2027-01-05 [Agents ignored a lone member that was put back from a copy (C42)](agents-ignored-a-lone-members-old-disk.md)
+- 2027-01-05 [An agent answered a greeting before it dropped the old link (S30)](an-answer-overtook-the-drop-of-a-link.md)
 
 ### Identity and security
 

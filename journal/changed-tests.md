@@ -266,3 +266,15 @@ Another independent reader read the changes that the readers above made to exist
 | The test of a path that drops large packets repeats a run whose fault struck nothing. | As strict. A failed assertion is final, and five misses fail. |
 | `TestTheGoClientsCoflow`; the list of a report's fields. | As strict. |
 | Ten tests of tunnels run in parallel, eight at most, and wait for a port that is taken. | As strict. The load differs, and no limit. |
+
+## IDs from the clock, and proofs of growth: an independent reader
+
+| change | verdict |
+| --- | --- |
+| `TestListPagesThroughEverything`, `TestTenantsCannotTouchEachOther`, `TestTheCoflowCommands` and `TestATenantLearnsNothingOfAnothers` no longer take the first ID for 1. | As strict. Each still checks the exact IDs. |
+| `TestAClusterThatRepeatsItsIDs…` became `TestAClusterWithNoNotes…`. | **Weaker:** no test then gave two lives one ID, which a clock that is set back can still do. `TestAnIDThatTwoLivesShareTakesNothingFromTheFirst` in `internal/agent` does so again, and fails if an agent keeps its acknowledgements. |
+| `regainDisks` was split, and `awaitSaved` matches the field. | The same steps and limits. Stricter. |
+| C20's test also checks that the restart is refused. | Stricter. |
+| The tests of C21, D8, X22, K24, K25 and S25 lost their marks. | Otherwise unchanged. C21's passes since a client of the test has seen the grown cluster, and a copy without that client shows the limit. |
+
+This reader made two changes. `TestAnOldDiskRepeatsNoID` removes the file `formed`, so that it still depends on the leader's clock alone. The test of an earlier build's directory also runs on one of protocol 8.

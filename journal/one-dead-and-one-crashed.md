@@ -22,4 +22,12 @@ Agents are no way out, since a majority must be able to commit without them, so 
 
 So the wait stays. If only a minority could ever be rewound, the last idea would cover quick restarts; it would give up the case above for that. Five members bear one dead and one crashed.
 
+**What an independent reader made of this.** The proof holds: under that rule there is no fix. But the rule asks for more than the promises do, which bear only a minority of old disks.
+Nor does the system bear two rewound machines in general: take the images a moment before B's crash, and A and B go on without the entry. So C10 has two parts.
+
+- **A long downtime is a limit.** B and C must be able to commit while A is cut off. A cannot tell that, followed by B's rollback and C's death, from B's being down for as long. One rewound machine is enough for this history.
+- **A quick restart, as in the test, is a choice.** The timed pledge would keep every promise, and give up one history of two rewound machines that is safe today.
+
+C10 is therefore listed as an open bug, and not as a limit.
+
 **Test.** `TestASealedCoflowEndsOnceAMajorityRuns` in `test/members` is expected to fail.
