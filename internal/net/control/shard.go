@@ -204,7 +204,8 @@ func (sh *shard) readFrom(a *agentConn) error {
 		case frameType == frameHello:
 			err = sh.server.takeHello(a, body)
 		case frameType == frameGrowth && sh.server.config.OnGrowth != nil:
-			if a.proofs++; a.proofs <= maxProofs {
+			a.proofs++
+			if a.proofs <= maxProofs {
 				sh.server.config.OnGrowth(string(body))
 			}
 		case frameType == frameReport && sh.server.leadership.Load().Leading:
