@@ -20,10 +20,11 @@ type Report struct {
 	Busy        uint32      // how many coflows have a flow open here, standing ones too
 	Draining    bool        // the agent has heard that its host is drained, and refuses new flows
 	Prompt      bool        // flows wait for a lease that answers this report
-	MoreAcks    bool        // some acknowledgements have had to wait for a later report
 
 	// Behind lists the tenants whose programs had given orders before that lease came, which the agent has yet to read.
 	Behind []coflow.Tenant
+	// MoreAcks lists the tenants of which some acknowledgements have had to wait for a later report.
+	MoreAcks []coflow.Tenant
 
 	Coflows []HostCoflow
 	Acks    []Acked       // Any that do not fit follow in the next reports, even after a full one.
@@ -176,6 +177,9 @@ type Lease struct {
 	Ended   []Ended
 	Closed  []Closed
 
+	// AckRates replace AckRate for the tenants that the last report named in MoreAcks.
+	AckRates []AckRate
+
 	// ClosedUpTo is like a Closed for all tenants. It covers the coflows that ended before the leader's term.
 	ClosedUpTo coflow.ID
 	// WallClock is the leader's, in Unix seconds, or 0. It says when tickets expire.
@@ -209,6 +213,12 @@ type Sealed struct {
 type Ended struct {
 	Coflow coflow.ID
 	State  coflow.State
+}
+
+// An AckRate is how many of one tenant's acknowledgements a host may report in a second.
+type AckRate struct {
+	Tenant coflow.Tenant
+	Rate   uint32
 }
 
 // Closed tells a host that none of a tenant's coflows with an ID above UpTo has been cancelled or has failed.

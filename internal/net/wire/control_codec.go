@@ -3,6 +3,7 @@ package wire
 import (
 	"fmt"
 	"math"
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/encoding/protowire"
@@ -15,7 +16,7 @@ func (r *Report) Append(dst []byte) []byte { return encode(dst, r, (*Report).wal
 
 // Decode overwrites the report, reusing its slices. If it succeeds, no number is negative, infinite or NaN.
 func (r *Report) Decode(src []byte) error {
-	r.Behind, r.Spared = nil, nil // Each report may keep its own, which are nearly always empty.
+	r.Behind, r.Spared, r.MoreAcks = nil, nil, nil // Each report may keep its own, which are nearly always empty.
 	return decode(src, r, (*Report).walk)
 }
 
@@ -44,7 +45,7 @@ func (r *Report) walk(f *fields) {
 	list(f, 40, &r.Behind, func(t *coflow.Tenant, f *fields) { integer(f, 1, t) })
 	list(f, 41, &r.Spared, (*TenantRecords).walk)
 	boolean(f, 50, &r.Prompt)
-	boolean(f, 51, &r.MoreAcks)
+	list(f, 52, &r.MoreAcks, func(t *coflow.Tenant, f *fields) { integer(f, 1, t) })
 }
 
 func (t *TenantRecords) walk(f *fields) {
@@ -181,6 +182,7 @@ func (l *Lease) Set(from *Lease) {
 	l.Sealed = append(old.Sealed[:0], from.Sealed...)
 	l.Ended = append(old.Ended[:0], from.Ended...)
 	l.Closed = append(old.Closed[:0], from.Closed...)
+	l.AckRates = slices.Clone(from.AckRates)
 }
 
 func (l *Lease) walk(f *fields) {
@@ -205,6 +207,7 @@ func (l *Lease) walk(f *fields) {
 	integer(f, 51, &l.ClosedUpTo)
 	integer(f, 52, &l.WallClock)
 	integer(f, 53, &l.AckRate)
+	list(f, 54, &l.AckRates, (*AckRate).walk)
 }
 
 func walkSettings(s *coflow.Settings, f *fields) {
@@ -265,6 +268,11 @@ func walkFlowRange(r *coflow.FlowRange, f *fields) {
 func (e *Ended) walk(f *fields) {
 	integer(f, 1, &e.Coflow)
 	integer(f, 2, &e.State)
+}
+
+func (r *AckRate) walk(f *fields) {
+	integer(f, 1, &r.Tenant)
+	integer(f, 2, &r.Rate)
 }
 
 func (c *Closed) walk(f *fields) {

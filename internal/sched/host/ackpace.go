@@ -1,6 +1,8 @@
 package host
 
 import (
+	"slices"
+
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/net/wire"
 )
@@ -13,10 +15,14 @@ const minAckBurst = 1024
 
 // An ackPace is a token bucket for each tenant.
 type ackPace struct {
-	rate      float64 // for each tenant, a second; 0 for no limit
-	tenants   map[coflow.Tenant]*tenantAcks
-	reckoned  coflow.Time
-	throttled bool // The last report has left some waiting.
+	rate     uint32         // as in the last lease
+	rates    []wire.AckRate // likewise
+	tenants  map[coflow.Tenant]*tenantAcks
+	reckoned coflow.Time
+
+	// These describe the last report.
+	waiting []coflow.Tenant // It has left some of theirs.
+	crowded bool            // It had no room for some that their rate allowed.
 }
 
 type tenantAcks struct {
@@ -24,13 +30,33 @@ type tenantAcks struct {
 	logs  int // that have yet to take their part of this report
 }
 
+// rateOf returns how many of a tenant's acknowledgements may leave in a second, or 0 for any number.
+func (p *ackPace) rateOf(tenant coflow.Tenant) float64 {
+	if i := slices.IndexFunc(p.rates, func(r wire.AckRate) bool { return r.Tenant == tenant }); i >= 0 {
+		return float64(p.rates[i].Rate)
+	}
+	return float64(p.rate)
+}
+
+// ackBurst lets a rate be reached with reports as far apart as they can be.
+func ackBurst(rate float64) float64 { return max(rate*wire.MaxReportGap.Seconds(), minAckBurst) }
+
+// hear takes a lease's rates, and reports whether that of a waiting tenant has at least doubled.
+func (p *ackPace) hear(l *wire.Lease) (raised bool) {
+	old := *p
+	p.rate, p.rates = l.AckRate, slices.Clone(l.AckRates)
+	return slices.ContainsFunc(p.waiting, func(t coflow.Tenant) bool { return p.rateOf(t) >= 2*old.rateOf(t) })
+}
+
 // begin prepares a report, for which those logs have entries.
 func (p *ackPace) begin(now coflow.Time, logs []*ackLog) {
-	for _, t := range p.tenants {
-		t.spent = max(t.spent-p.rate*(now-p.reckoned).Seconds(), 0)
+	for tenant, t := range p.tenants {
+		rate := p.rateOf(tenant) // What was spent at a higher rate is no debt.
+		t.spent = max(min(t.spent, ackBurst(rate))-rate*(now-p.reckoned).Seconds(), 0)
 	}
 	p.reckoned = now
-	p.throttled = false
+	p.waiting = nil
+	p.crowded = false
 	if p.tenants == nil {
 		p.tenants = map[coflow.Tenant]*tenantAcks{}
 	}
@@ -45,17 +71,24 @@ func (p *ackPace) begin(now coflow.Time, logs []*ackLog) {
 // take gives a log its part of what its tenant may still report, but no more than most. It calls next for each entry.
 func (p *ackPace) take(l *ackLog, most int, next func()) {
 	t := p.tenants[l.tenant]
+	rate := p.rateOf(l.tenant)
 	part := most
-	if p.rate > 0 {
-		room := int(max(p.rate*wire.MaxReportGap.Seconds(), minAckBurst) - t.spent)
+	if rate > 0 {
+		room := int(ackBurst(rate) - t.spent)
 		part = min(most, (room+t.logs-1)/t.logs)
 	}
 	t.logs--
 	for taken := 0; taken < part && l.reported < l.due; taken++ {
 		next()
-		if p.rate > 0 {
+		if rate > 0 {
 			t.spent++
 		}
 	}
-	p.throttled = p.throttled || l.reported < l.due
+	if l.reported == l.due {
+		return
+	}
+	p.crowded = p.crowded || part == most
+	if !slices.Contains(p.waiting, l.tenant) {
+		p.waiting = append(p.waiting, l.tenant)
+	}
 }

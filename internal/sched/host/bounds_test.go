@@ -51,16 +51,7 @@ func TestATenantsDeliveriesDisplaceNoOtherTenants(t *testing.T) {
 func TestAFloodOfAcknowledgementsKeepsToTheLeadersRate(t *testing.T) {
 	s := newTestNet(t, 1)
 	a := s.hosts[0]
-	reported := func(id coflow.ID) (acks int) {
-		for _, r := range a.reports {
-			for _, ack := range r.Acks {
-				if ack.Coflow == id {
-					acks++
-				}
-			}
-		}
-		return acks
-	}
+	reported := a.reportedAcks
 	a.lease(func(l *wire.Lease) { l.AckRate = 500 })
 	const flood = 50_000
 	for flow := range coflow.FlowID(flood) {
@@ -69,12 +60,55 @@ func TestAFloodOfAcknowledgementsKeepsToTheLeadersRate(t *testing.T) {
 	s.run(time.Second)
 	a.Reconfirm(s.now, ticket, first, 0, 0)
 	s.run(reportGap + ms)
-	if his, hers := reported(8), reported(7); his < minAckBurst || his > minAckBurst+520 || hers != 1 || !a.reports[len(a.reports)-1].MoreAcks {
+	if his, hers := reported(8), reported(7); his < minAckBurst || his > minAckBurst+520 || hers != 1 || len(a.reports[len(a.reports)-1].MoreAcks) != 1 {
 		t.Fatalf("the leader was sent %d of the flood, and %d of the other tenant's", his, hers)
 	}
 	a.lease(func(l *wire.Lease) { l.AckRate = 1_000_000 })
 	s.run(5 * reportGap)
-	if his := reported(8); his != flood || a.reports[len(a.reports)-1].MoreAcks {
+	if his := reported(8); his != flood || len(a.reports[len(a.reports)-1].MoreAcks) != 0 {
 		t.Errorf("at a higher rate the leader was sent %d", his)
+	}
+}
+
+// reportedAcks counts a coflow's acknowledgements in all reports.
+func (a *testHost) reportedAcks(id coflow.ID) (acks int) {
+	for _, r := range a.reports {
+		for _, ack := range r.Acks {
+			if ack.Coflow == id {
+				acks++
+			}
+		}
+	}
+	return acks
+}
+
+// X70, X71. The lease is that of 2,000 hosts, all of which tenant 1 floods. Tenant 0 has a burst on this one alone.
+func TestAFloodOfAcknowledgementsAddsNoReportsAndHoldsUpNoOtherTenant(t *testing.T) {
+	s := newTestNet(t, 1)
+	a := s.hosts[0]
+	lease := func(rates ...wire.AckRate) {
+		a.lease(func(l *wire.Lease) { l.ReportGap, l.AckRate, l.AckRates = wire.MaxReportGap, 500, rates })
+	}
+	const flows = 20_000
+	confirm := func(t coflow.Ticket) {
+		for flow := range coflow.FlowID(flows) {
+			a.Reconfirm(s.now, t, coflow.FlowKey{Coflow: t.Coflow, Flow: flow}, 0, 0)
+		}
+	}
+	lease()
+	confirm(coflow.Ticket{Coflow: 8, Tenant: 1, Weight: 1})
+	s.run(time.Second)
+	if len(a.reports) > 5 {
+		t.Errorf("the flood has caused %d reports in a second", len(a.reports))
+	}
+	confirm(ticket)
+	s.run(wire.MaxReportGap)
+	if waiting := a.reports[len(a.reports)-1].MoreAcks; len(waiting) != 2 {
+		t.Fatalf("the leader was told of the tenants %v", waiting)
+	}
+	lease(wire.AckRate{Tenant: 1, Rate: 500}, wire.AckRate{Tenant: 0, Rate: 1_000_000})
+	s.run(5 * reportGap)
+	if his, hers := a.reportedAcks(8), a.reportedAcks(7); his > minAckBurst+800 || hers != flows {
+		t.Errorf("the leader was sent %d of the flood, and %d of the other tenant's", his, hers)
 	}
 }

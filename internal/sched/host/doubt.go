@@ -28,6 +28,7 @@ type doubter struct {
 	closedOf     map[coflow.Tenant]coflow.ID // for each tenant
 	answered     coflow.Time                 // The leader has said if a coflow that came here before this time has ended.
 	withheld     []*Outbound
+	unasked      bool // A doubt has arisen since the last report.
 	leaderIsSlow bool
 }
 
@@ -43,6 +44,7 @@ func (h *Host) withhold(now coflow.Time, out *Outbound) bool {
 	}
 	if c.doubtedUntil == 0 {
 		c.doubtedUntil = now + doubtPatience
+		h.unasked = true
 		h.reportBy(h.pace.Urgent(now + 1)) // Only a report from after this moment is sure to name the coflow.
 	}
 	if now >= c.doubtedUntil {
@@ -60,10 +62,13 @@ func (out *Outbound) isWithheld() bool {
 	return !out.ended && out.phase == backingOff && out.reopenAt == out.coflow.doubtedUntil
 }
 
-// hasDoubts reports whether the next report must be answered at once.
+// hasDoubts reports whether the next report must be answered at once. It must even if the flows that waited are gone,
+// or their coflow's patience would run out, and the leader would pass for slow.
 func (h *Host) hasDoubts() bool {
+	unasked := h.unasked
+	h.unasked = false
 	h.withheld = slices.DeleteFunc(h.withheld, func(out *Outbound) bool { return !out.isWithheld() })
-	return len(h.withheld) > 0
+	return unasked || len(h.withheld) > 0
 }
 
 // settleDoubts follows a lease's news, which has failed the flows of the coflows that have ended. The others may open.

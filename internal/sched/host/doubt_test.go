@@ -75,3 +75,18 @@ func TestNoCoflowWaitsForALeaderThatIsGoneOrSlow(t *testing.T) {
 	a.expireLease()
 	want("at the floor", false)
 }
+
+// X72. Without an answer, a second flow would find the coflow's patience over, and nothing would wait for the leader any more.
+func TestADoubtIsAskedAboutEvenIfItsFlowIsGone(t *testing.T) {
+	s := newTestNet(t, 2)
+	a := s.hosts[0]
+	s.run(ms)
+	a.lease(func(l *wire.Lease) { l.ClosedUpTo, l.Backoff = 100, 10*ms })
+	out := s.flow(first, 0, 1, coflow.MB, coflow.GB)
+	s.run(ms)
+	a.AbortSend(s.now, out, "given up")
+	s.run(10 * ms)
+	if last := a.reports[len(a.reports)-1]; !last.Prompt {
+		t.Errorf("the leader was not asked: %+v", last)
+	}
+}

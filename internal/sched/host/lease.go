@@ -54,7 +54,9 @@ func (h *Host) Lease(now coflow.Time, l *wire.Lease) {
 	}
 	h.fence = l.Fence
 	h.pace.Hear(l)
-	h.ackPace.rate = float64(l.AckRate)
+	if h.ackPace.hear(l) {
+		h.reportBy(h.pace.Urgent(now))
+	}
 	if !l.Resync && !h.full {
 		h.answeredAt = l.Answers
 	}

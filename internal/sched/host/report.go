@@ -174,8 +174,11 @@ func (h *Host) report(now coflow.Time) {
 	h.changed = h.changed[:0]
 	h.full = false
 	r.Acks = h.takeAcks(now)
-	r.MoreAcks = h.ackPace.throttled
-	if len(h.unreported) > 0 || moreMarks || len(h.queuedTallies) > 0 {
+	r.MoreAcks = h.ackPace.waiting
+	if len(r.MoreAcks) > 0 { // A report costs the leader more than the few that a low rate would allow it.
+		h.reportBy(h.pace.Change(now))
+	}
+	if h.ackPace.crowded || moreMarks || len(h.queuedTallies) > 0 {
 		h.holdUntil = max(now+reportGap, h.pace.Urgent(now))
 		h.reportBy(now)
 	}

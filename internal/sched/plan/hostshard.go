@@ -33,7 +33,6 @@ type host struct {
 	synced    bool // No report has been missed since a full one.
 	floor     bool
 	draining  bool
-	moreAcks  bool // as in its last report
 	busy      uint32
 
 	id                   coflow.Host
@@ -52,13 +51,15 @@ type host struct {
 	joined               bool // The host was added during this term.
 
 	// These describe the last lease.
-	leasedAt    coflow.Time
-	begins      coflow.Time // on the agent's clock
-	revision    uint64      // of the setup
-	moreSeals   bool        // The lease could not take all of the host's seals.
-	leases      uint64      // its number
-	closures    uint64      // the version of the closures that the host has been told
-	hadMoreAcks bool        // The lease had the rate for a host with more acknowledgements.
+	leasedAt  coflow.Time
+	begins    coflow.Time // on the agent's clock
+	revision  uint64      // of the setup
+	moreSeals bool        // The lease could not take all of the host's seals.
+	leases    uint64      // its number
+	closures  uint64      // the version of the closures that the host has been told
+
+	// These are the tenants that had more acknowledgements, as of the last report and of the last lease.
+	moreAcks, hadMoreAcks []coflow.Tenant
 
 	// The clocks do not agree, so leases date the reports: one that names markerLease was made after markerAt, when that
 	// lease left. The newest report is known to have been made after freshAt.
@@ -99,11 +100,11 @@ type update struct {
 // and to those hosts.
 type hostShard struct {
 	planner      *Planner
-	reports      []*wire.Report // to be dispatched in its next turn
-	batches      [shards]batch  // by coflow shard
-	lostHosts    bool           // A session has ended since the last sweep.
-	withMoreAcks int            // how many of its hosts have moreAcks
-	awaitingID   []*host        // See dateRecords.
+	reports      []*wire.Report        // to be dispatched in its next turn
+	batches      [shards]batch         // by coflow shard
+	lostHosts    bool                  // A session has ended since the last sweep.
+	withMoreAcks map[coflow.Tenant]int // how many of its hosts have each tenant in moreAcks
+	awaitingID   []*host               // See dateRecords.
 
 	withMoreSeals  *host       // the last host whose lease could not take all of its seals
 	nextExtraLease coflow.Time // when such a host may next be given a lease for them
@@ -209,7 +210,8 @@ func (s *hostShard) buildLease(now coflow.Time, h *host) *wire.Lease {
 		Prompt:      h.polledAt > h.freshAt,
 		ReportGap:   p.ReportGap(),
 		Backoff:     p.backoff,
-		AckRate:     p.ackRate(h),
+		AckRate:     uint32(acksPerSecond / len(p.sortedHosts)),
+		AckRates:    p.ackRates(h),
 		RecordsFrom: h.records.from,
 		Settings:    p.rules.Settings.On(h.mode),
 		Capacity:    h.portRate(),

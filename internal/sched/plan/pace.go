@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"slices"
 	"time"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
@@ -97,7 +98,7 @@ func (p *Planner) needsAnswer(h *host, r *wire.Report) bool {
 	switch {
 	case r.Full || r.Floor || r.Prompt || !h.synced || p.rules.IsCentral():
 		return true
-	case h.revision != p.revision || h.moreSeals || h.moreAcks && !h.hadMoreAcks:
+	case h.revision != p.revision || h.moreSeals || h.needsAckRate():
 		return true
 	case max(h.polledAt, p.polledAt) > h.freshAt:
 		return true
@@ -107,29 +108,39 @@ func (p *Planner) needsAnswer(h *host, r *wire.Report) bool {
 	return lost || r.SentAt-h.begins >= p.renewAfter()
 }
 
-// acksPerSecond is how many acknowledgements of one tenant the leader reads. At the peak of 2,000 hosts,
-// all tenants together make a twentieth of that.
+// acksPerSecond is how many acknowledgements of one tenant the leader reads, divided among all hosts. At the peak of
+// 2,000 hosts, all tenants together make a twentieth of that.
 const acksPerSecond = 1_000_000
 
-// ackRate divides acksPerSecond among all hosts. Those that have more than their part divide as much again.
-func (p *Planner) ackRate(h *host) uint32 {
-	hosts := len(p.sortedHosts)
-	if h.moreAcks {
-		hosts = 0
+// ackRates is for the tenants that have more than their part of acksPerSecond on a host. Each tenant's such hosts divide
+// as much again, so that one tenant's flood does not lower another's rate.
+func (p *Planner) ackRates(h *host) (rates []wire.AckRate) {
+	for _, tenant := range h.moreAcks {
+		hosts := 0
 		for _, s := range p.hostShards {
-			hosts += s.withMoreAcks
+			hosts += s.withMoreAcks[tenant]
 		}
+		rates = append(rates, wire.AckRate{Tenant: tenant, Rate: uint32(acksPerSecond / hosts)})
 	}
-	return uint32(acksPerSecond / max(hosts, 1))
+	return rates
 }
 
-func (s *hostShard) setMoreAcks(h *host, more bool) {
-	if h.moreAcks {
-		s.withMoreAcks--
+func (h *host) needsAckRate() bool {
+	return slices.ContainsFunc(h.moreAcks, func(t coflow.Tenant) bool { return !slices.Contains(h.hadMoreAcks, t) })
+}
+
+func (s *hostShard) setMoreAcks(h *host, tenants []coflow.Tenant) {
+	for _, tenant := range h.moreAcks {
+		if s.withMoreAcks[tenant]--; s.withMoreAcks[tenant] == 0 {
+			delete(s.withMoreAcks, tenant)
+		}
 	}
-	h.moreAcks = more
-	if more {
-		s.withMoreAcks++
+	h.moreAcks = slices.Clone(tenants)
+	for _, tenant := range tenants {
+		if s.withMoreAcks == nil {
+			s.withMoreAcks = map[coflow.Tenant]int{}
+		}
+		s.withMoreAcks[tenant]++
 	}
 }
 

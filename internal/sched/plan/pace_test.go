@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -170,17 +171,24 @@ func TestAChangeOfTheSetupOrALostLeaseIsToldAtTheNextReport(t *testing.T) {
 	}
 }
 
-// X55
+// X55, X70. Each tenant's rate depends only on how many hosts have more of its own.
 func TestHostsWithManyAcknowledgementsShareTheLeadersRate(t *testing.T) {
 	l := newTerm(t, Progress{})
 	for _, step := range []struct {
 		host   coflow.Host
-		more   bool
-		shares uint32
-	}{{0, false, 3}, {1, false, 3}, {0, true, 1}, {1, true, 2}} {
+		more   []coflow.Tenant
+		shares []uint32
+	}{
+		{0, nil, nil}, {1, nil, nil}, {0, []coflow.Tenant{1}, []uint32{1}}, {1, []coflow.Tenant{1}, []uint32{2}},
+		{1, []coflow.Tenant{1, 2}, []uint32{2, 1}}, {1, []coflow.Tenant{3}, []uint32{1}}, {0, []coflow.Tenant{1, 3}, []uint32{1, 2}},
+	} {
 		l.report(step.host, wire.Report{SentAt: 1, MoreAcks: step.more}) // No lease is due for renewal.
-		if got := l.leases[step.host].AckRate; got != acksPerSecond/step.shares {
-			t.Errorf("%+v gives the rate %d", step, got)
+		var want []wire.AckRate
+		for i, tenant := range step.more {
+			want = append(want, wire.AckRate{Tenant: tenant, Rate: acksPerSecond / step.shares[i]})
+		}
+		if got := l.leases[step.host]; got.AckRate != acksPerSecond/3 || !slices.Equal(got.AckRates, want) {
+			t.Errorf("%+v gives the rates %d and %v", step, got.AckRate, got.AckRates)
 		}
 	}
 }

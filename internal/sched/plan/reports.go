@@ -323,7 +323,7 @@ func (s *hostShard) beginSession(now coflow.Time, h *host, incarnation uint64) {
 func (s *hostShard) endSession(h *host) {
 	s.lostHosts = s.lostHosts || h.inContact
 	h.session++
-	s.setMoreAcks(h, false)
+	s.setMoreAcks(h, nil)
 	h.inContact = false
 	h.terms = nil
 	h.sealed = nil
