@@ -79,7 +79,7 @@ func (a *Agent) sendToPeer(peer coflow.Host, m *wire.Message) {
 	} else {
 		waiting = l.hold(m, &a.payload)
 		if l.queued != nil {
-			a.turns.list(l.queued, m.Key.Coflow)
+			a.turns.list(l.queued, m.Tenant, m.Key.Coflow)
 		}
 	}
 	if waiting > maxLinkQueue {

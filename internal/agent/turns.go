@@ -12,7 +12,8 @@ import (
 
 // A handshake costs about a millisecond of processor time. A thousand at once would all be slow enough to be hedged, and
 // the hedges would keep them from ever ending. The same goes for the dials before them. So a link takes one turn to dial,
-// and another to shake hands. Coflows get the turns in rotation, so that a wide one holds up no other.
+// and another to shake hands. Tenants get the turns in rotation, and so do each tenant's coflows, so that neither a wide
+// coflow nor a crowd of narrow ones holds up the others.
 const (
 	turnsPerThread = 32
 	// A peer that is dead, paused or far away keeps the next from starting only for so long.
@@ -29,39 +30,63 @@ type turn struct {
 // handshakeTurns is guarded by the agent's lock.
 type handshakeTurns struct {
 	taken    int
+	tenants  map[coflow.Tenant]*tenantTurns
+	rotation []coflow.Tenant // the keys of tenants
+}
+
+type tenantTurns struct {
 	waiting  map[coflow.ID][]*turn // A turn is listed for each coflow that waits for its link.
 	rotation []coflow.ID           // the keys of waiting
 }
 
-func (ts *handshakeTurns) list(t *turn, id coflow.ID) {
-	if ts.waiting == nil {
-		ts.waiting = map[coflow.ID][]*turn{}
+func (ts *handshakeTurns) list(t *turn, tenant coflow.Tenant, id coflow.ID) {
+	if ts.tenants == nil {
+		ts.tenants = map[coflow.Tenant]*tenantTurns{}
 	}
-	queue := ts.waiting[id]
+	own := ts.tenants[tenant]
+	if own == nil {
+		own = &tenantTurns{waiting: map[coflow.ID][]*turn{}}
+		ts.tenants[tenant] = own
+		ts.rotation = append(ts.rotation, tenant)
+	}
+	queue := own.waiting[id]
 	if len(queue) == 0 {
-		ts.rotation = append(ts.rotation, id)
+		own.rotation = append(own.rotation, id)
 	}
 	if len(queue) == 0 || queue[len(queue)-1] != t {
-		ts.waiting[id] = append(queue, t)
+		own.waiting[id] = append(queue, t)
 	}
+}
+
+// next takes a turn off the list of the coflow that is next.
+func (own *tenantTurns) next() *turn {
+	id := own.rotation[0]
+	own.rotation = own.rotation[1:]
+	queue := own.waiting[id]
+	if len(queue) > 1 {
+		own.waiting[id] = queue[1:]
+		own.rotation = append(own.rotation, id)
+	} else {
+		delete(own.waiting, id)
+	}
+	return queue[0]
 }
 
 // grant deals out the turns that are free.
 func (ts *handshakeTurns) grant() {
 	for ts.taken < turnsPerThread*runtime.GOMAXPROCS(0) && len(ts.rotation) > 0 {
-		id := ts.rotation[0]
+		tenant := ts.rotation[0]
 		ts.rotation = ts.rotation[1:]
-		queue := ts.waiting[id]
-		if t := queue[0]; !t.over {
+		own := ts.tenants[tenant]
+		if t := own.next(); !t.over {
 			t.over = true
 			ts.taken++
 			close(t.granted)
 		}
-		if len(queue) > 1 {
-			ts.waiting[id] = queue[1:]
-			ts.rotation = append(ts.rotation, id)
+		if len(own.rotation) > 0 {
+			ts.rotation = append(ts.rotation, tenant)
 		} else {
-			delete(ts.waiting, id)
+			delete(ts.tenants, tenant)
 		}
 	}
 }
@@ -76,10 +101,10 @@ func (a *Agent) awaitTurn(ctx context.Context, l *link, length time.Duration) (d
 	a.mu.Lock()
 	l.queued = t
 	if len(l.early) == 0 {
-		a.turns.list(t, 0) // It is only being warmed.
+		a.turns.list(t, 0, 0) // It is only being warmed.
 	}
 	for i := range l.early {
-		a.turns.list(t, l.early[i].Key.Coflow)
+		a.turns.list(t, l.early[i].Tenant, l.early[i].Key.Coflow)
 	}
 	a.turns.grant()
 	a.mu.Unlock()

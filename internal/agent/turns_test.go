@@ -3,6 +3,8 @@ package agent
 import (
 	"runtime"
 	"testing"
+
+	"github.com/shufflefair/shufflefair/internal/coflow"
 )
 
 func TestCoflowsGetTurnsInRotation(t *testing.T) {
@@ -11,7 +13,7 @@ func TestCoflowsGetTurnsInRotation(t *testing.T) {
 	wide := make([]*turn, 3*most)
 	for i := range wide {
 		wide[i] = &turn{granted: make(chan struct{})}
-		ts.list(wide[i], 1)
+		ts.list(wide[i], 0, 1)
 	}
 	ts.grant()
 	if ts.taken != most || !wide[most-1].over || wide[most].over {
@@ -19,7 +21,7 @@ func TestCoflowsGetTurnsInRotation(t *testing.T) {
 	}
 
 	last := wide[len(wide)-1]
-	ts.list(last, 2)
+	ts.list(last, 0, 2)
 	ts.taken -= 2
 	ts.grant()
 	if !last.over || !wide[most].over || wide[most+1].over {
@@ -30,7 +32,21 @@ func TestCoflowsGetTurnsInRotation(t *testing.T) {
 		ts.taken = 0
 		ts.grant()
 	}
-	if len(ts.waiting) != 0 {
-		t.Errorf("%d coflows are still listed", len(ts.waiting))
+	if len(ts.tenants) != 0 {
+		t.Errorf("%d tenants are still listed", len(ts.tenants))
+	}
+}
+
+// X73. Tenant 1 has a coflow of its own for each of 2,000 hosts.
+func TestACrowdOfNarrowCoflowsHoldsUpNoOtherTenantsLink(t *testing.T) {
+	ts := handshakeTurns{taken: turnsPerThread*runtime.GOMAXPROCS(0) - 2}
+	for id := range coflow.ID(2000) {
+		ts.list(&turn{granted: make(chan struct{})}, 1, id)
+	}
+	hers := &turn{granted: make(chan struct{})}
+	ts.list(hers, 2, 2000)
+	ts.grant()
+	if !hers.over {
+		t.Error("two free turns did not go to one link of each tenant")
 	}
 }
