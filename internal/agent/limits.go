@@ -32,6 +32,7 @@ type limits struct {
 	answers   *budget.Pool       // bytes of messages that clients have left unread, beyond maxUnreadAnswers each
 	windows   *budget.Pool       // bytes of sources' minimum windows
 	tunnels   *budget.Pool       // bytes that tunnels have read from programs, and that are not yet acknowledged
+	postponed *budget.Pool       // bytes of frames that wait for the leader's clock
 
 	flows   [2]*budget.Pool                 // open flows, by side
 	offers  *budget.Pool                    // inbound flows that have no reader
@@ -46,6 +47,7 @@ func newLimits(anonymous *connlimit.Limiter) limits {
 		answers:   budget.NewPool(64<<20, 1<<20),
 		windows:   budget.NewPool(80<<20, 1<<20),
 		tunnels:   budget.NewPool(112<<20, 4<<20),
+		postponed: budget.NewPool(32<<20, 256<<10),
 		flows:     [2]*budget.Pool{budget.NewPool(flowsPool, flowsReserve), budget.NewPool(flowsPool, flowsReserve)},
 		offers:    budget.NewPool(flowsPool, flowsReserve),
 		inbound:   map[*host.Inbound]*budget.Claim{},
@@ -69,7 +71,7 @@ type claims struct {
 	slot    *connlimit.Slot // its place among the anonymous clients, or nil once it has shown a ticket
 	tenant  any             // the caller that it counts against: a coflow.Tenant, anonymous{}, or the tunnels' session
 	client  budget.Claim
-	frame   budget.Claim // only the session's own goroutine uses it
+	frame   budget.Claim // under session.handling
 	answers budget.Claim
 
 	unreadAnswers int // an upper bound of the bytes of messages that wait to be written, leaving out payload
@@ -116,6 +118,8 @@ func (s *session) Next(n int) ([]byte, error) { return s.conn.Next(n) }
 
 // NextChain waits for room before it reads a payload, since a client may send half of one and stop.
 func (s *session) NextChain(payload *bufchain.Chain, n int) error {
+	s.handling.Lock()
+	defer s.handling.Unlock()
 	defer s.frame.Release()
 	if !s.frame.Try(n) {
 		s.conn.BeforeRead()

@@ -7,6 +7,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"sync"
 	"syscall"
 	"time"
 
@@ -26,8 +27,6 @@ const (
 	maxSessionQueue = 96 << 20
 	// maxReason bounds the bytes of an abort's reason, which both ends remember and which is cleaned under the lock.
 	maxReason = 500
-	// firstLeasePatience is how long after its start an agent waits for a lease before it calls a ticket expired.
-	firstLeasePatience = 3 * time.Second
 )
 
 // A session is one client's connection.
@@ -40,6 +39,9 @@ type session struct {
 	protocol  compat.Protocol     // that of the client's first frame, or 0 until then
 	inProcess bool                // the client is this agent's tunnels, and may use their flow IDs
 	ends      map[uint64]localEnd // by stream number
+
+	handling  sync.Mutex // is held while a frame is handled, and is taken before the agent's lock
+	postponed postponed
 
 	// These fields are for the client's inbound flows. sink.allowed turns the first two into each flow's limit.
 	congested bool         // the client is not reading its socket, so none of its flows gets credit
@@ -161,6 +163,7 @@ func (s *session) serve() error {
 	var payload bufchain.Chain
 	defer payload.Reset()
 	defer context.AfterFunc(s.ctx, s.conn.Close)()
+	defer s.postponed.waiting.Wait()
 	return a.readLoop(s.conn, func() error {
 		if err := m.ReadFrame(s, &payload); err != nil {
 			return err
@@ -170,22 +173,28 @@ func (s *session) serve() error {
 			s.protocol = m.Protocol
 			a.mu.Unlock()
 		}
-		if m.Op <= wire.OpReconfirm { // These are the ops that carry a ticket.
-			return s.open(&m)
-		}
-		payload.Presum()
-		a.lock()
-		defer s.awaitClient()
-		e := s.ends[m.Stream]
-		switch {
-		case e == nil: // The stream has just been closed.
-		case m.Op == wire.OpAbort:
-			e.abort(coflow.Printable(m.Text[:min(len(m.Text), maxReason)]))
-		default:
-			return e.handle(&m, &payload)
-		}
-		return nil
+		return s.handleOrPostpone(&m, &payload)
 	})
+}
+
+func carriesTicket(m *wire.Local) bool { return m.Op <= wire.OpReconfirm }
+
+func (s *session) handle(m *wire.Local, payload *bufchain.Chain) error {
+	if carriesTicket(m) {
+		return s.open(m)
+	}
+	payload.Presum()
+	s.agent.lock()
+	defer s.awaitClient()
+	e := s.ends[m.Stream]
+	switch {
+	case e == nil: // The stream has just been closed.
+	case m.Op == wire.OpAbort:
+		e.abort(coflow.Printable(m.Text[:min(len(m.Text), maxReason)]))
+	default:
+		return e.handle(m, payload)
+	}
+	return nil
 }
 
 // open starts a stream. A refusal closes only that stream.
@@ -240,12 +249,8 @@ func (s *session) open(m *wire.Local) error {
 // checkTicket runs without the lock, because the first check of a ticket verifies a signature.
 func (a *Agent) checkTicket(text string) (coflow.Ticket, error) {
 	ticket, err := a.node.Trust.CheckTicket(text, time.Now())
-	if errors.Is(err, trust.ErrTicketExpired) { // This host's clock may be wrong, and the first lease brings the leader's.
-		select {
-		case <-a.leased:
-		case <-a.ctx.Done():
-		case <-time.After(time.Until(a.startedAt.Add(firstLeasePatience))):
-		}
+	if errors.Is(err, trust.ErrTicketExpired) { // See postpone.go.
+		a.awaitLeadersClock()
 		ticket, err = a.node.Trust.CheckTicket(text, time.Now())
 	}
 	if err != nil {

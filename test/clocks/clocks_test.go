@@ -259,10 +259,8 @@ func TestATicketOutlastsAJumpOfTheLeadersClock(t *testing.T) {
 	s.begin(cf)()
 }
 
+// A48
 func TestAnExpiredTicketHoldsUpNoOtherFlow(t *testing.T) {
-	if testenv.ExpectedToFail(t, testenv.Bug{ID: "A48", Symptom: "a good ticket's flow began", Sometimes: true, Parallel: true}) {
-		return
-	}
 	s := newSite(t)
 	s.setClocks(-30*day, members...)
 	expired := s.register()
