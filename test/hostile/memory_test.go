@@ -15,6 +15,9 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"regexp"
+	"slices"
+	"strconv"
 	"strings"
 	"syscall"
 	"testing"
@@ -273,10 +276,11 @@ func TestSparseFlowsOfOneTenantAreBounded(t *testing.T) {
 	})
 }
 
-// L3. The leader of 1,000 hosts has about 250 MB live, and more during a snapshot. That fits its budget, so by docs/operations.md
-// it needs 900 MB, and not four times what is live.
+// L3. By docs/operations.md the leader of 1,000 hosts needs 900 MB, or twice its live data if that is more, and not four times.
+// The first 2.6 million flows are about 250 MB, and more during a snapshot, so for those it is 900 MB.
 func TestALargeClustersLeaderKeepsToItsMemory(t *testing.T) {
-	const hosts, running, documentedMB, batch, batches = 1000, 2, 900, 10_000, 130
+	const hosts, running, documentedMB, batch, batches, withinBudget = 1000, 2, 900, 10_000, 200, 260
+	t.Setenv("GODEBUG", "gctrace=1") // Each collection logs what is live.
 	s := newSite(t, 1, running, 100*coflow.Mbps)
 	for i := running; i < hosts; i++ {
 		_, err := s.Admin.Admin().PutHost(t.Context(), &apiv1.PutHostRequest{Name: cluster.HostName(i), Address: new(fmt.Sprint("127.0.0.1:", i))})
@@ -285,7 +289,7 @@ func TestALargeClustersLeaderKeepsToItsMemory(t *testing.T) {
 	restart, err := s.Inject(t.Context(), fault.KillMember, 0) // Its next term begins with all of them.
 	check(t, err)
 	check(t, restart())
-	most := 0
+	var sizes []int // after each batch
 	for host, tenant := range [running]string{"ann", "bob"} {
 		conn, tickets := s.toAgent(host), [...]string{s.register(tenant).Ticket, s.register(tenant).Ticket}
 		for i := range uint64(batches) {
@@ -295,11 +299,18 @@ func TestALargeClustersLeaderKeepsToItsMemory(t *testing.T) {
 			}
 			_, err := conn.Write(claims)
 			check(t, err)
-			most = max(most, megabytes(s.MemberPID(0)))
+			sizes = append(sizes, megabytes(s.MemberPID(0)))
 		}
 	}
-	t.Logf("the leader grew to %d MB", most)
-	if most > documentedMB {
-		t.Errorf("that is over the %d MB of the documents", documentedMB)
+	time.Sleep(time.Second) // A collection may be under way.
+	live := 0
+	for _, match := range regexp.MustCompile(`->(\d+) MB, \d+ MB goal`).FindAllStringSubmatch(s.logOf(s.Layout.Coordinator("c0")), -1) {
+		mebibytes, _ := strconv.Atoi(match[1])
+		live = max(live, mebibytes<<20/1e6)
+	}
+	early, most := slices.Max(sizes[:withinBudget]), slices.Max(sizes)
+	t.Logf("the leader grew to %d MB, and then to %d MB with up to %d MB live", early, most, live)
+	if early > documentedMB || most > max(documentedMB, 2*live) {
+		t.Error("that is more than the documents say")
 	}
 }
