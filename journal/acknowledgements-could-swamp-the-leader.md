@@ -9,7 +9,7 @@ A test shows the agent's rate. We have not reproduced the rest, which takes more
 **Fix.** Each lease gives a rate for each tenant's acknowledgements: a million a second, divided among all hosts. A host that has more says so, and is answered at once.
 Such hosts divide another million. The rest wait in the agent's log, which was bounded already.
 
-**Cost.** At 2,000 hosts, a tenant that finishes over 1,024 flows at once on one host waits a round trip to the leader for the rest. While another floods every host, it gets 500 a second on each.
+**Cost.** At 2,000 hosts, a tenant that finishes over 1,024 flows at once on one host waits a round trip to the leader for the rest. At first it got only 500 a second while another flooded every host, which [is mended](one-tenants-acknowledgements-slowed-the-others.md).
 Leases and reports have one more field.
 
 **Tests.** `TestAFloodOfAcknowledgementsKeepsToTheLeadersRate` in `internal/sched/host`, and `TestHostsWithManyAcknowledgementsShareTheLeadersRate` in `internal/sched/plan`.
