@@ -131,7 +131,8 @@ func (h *host) needsAckRate() bool {
 
 func (s *hostShard) setMoreAcks(h *host, tenants []coflow.Tenant) {
 	for _, tenant := range h.moreAcks {
-		if s.withMoreAcks[tenant]--; s.withMoreAcks[tenant] == 0 {
+		s.withMoreAcks[tenant]--
+		if s.withMoreAcks[tenant] == 0 {
 			delete(s.withMoreAcks, tenant)
 		}
 	}
