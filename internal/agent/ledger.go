@@ -127,6 +127,12 @@ func (a *Agent) restoreLedger(last state) {
 		l.path, l.identity = onDisk, onDisk
 		a.log.Warn("there is no place in memory for the record of connections, so a restart fails the coflows that depend on it", "error", err)
 	}
+	if _, err := os.Stat(l.path + findingsSuffix); l.inMemory && (err != nil || len(memory.rivals) > 0) {
+		l.markIncomplete() // Without the findings, nothing shows whether the last agent had a pool.
+	}
+	for _, rival := range memory.rivals {
+		_ = removeLedger(rival) // If it stays, the next agent doubts its ledger too.
+	}
 	file, err := os.ReadFile(l.path)
 	tallies, since := parseLedger(file)
 	now := clock.Now()

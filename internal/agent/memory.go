@@ -20,6 +20,8 @@ const (
 	sharedMemory = "/dev/shm"
 	// ownerSuffix ends the name of a link beside each ledger, which leads to its host's credentials.
 	ownerSuffix = ".owner"
+	// hostSuffix ends that of a link whose text is the same for all ledgers of one host.
+	hostSuffix = ".host"
 	// findingsSuffix ends that of the survivor's findings.
 	findingsSuffix = ".findings"
 )
@@ -28,19 +30,21 @@ const (
 type memory struct {
 	path     string
 	identity string
+	rivals   []string // the paths of the host's other ledgers
 }
 
 // findMemory prefers the socket's directory, which outlives a container too, if that is in memory and apart from the data.
 func findMemory(node *config.Node[config.Host]) (memory, error) {
-	place, _ := filepath.Abs(filepath.Dir(node.Paths.Socket))
+	socketDir, _ := filepath.Abs(filepath.Dir(node.Paths.Socket))
+	place := socketDir
 	if !isInMemory(place) || sameDevice(place, node.Paths.Data) {
 		place = sharedMemory
 	}
 	if !isInMemory(place) {
 		return memory{}, fmt.Errorf("neither %s nor the socket's directory is a tmpfs: pass a --socket under /run", sharedMemory)
 	}
-	dir := filepath.Join(place, fmt.Sprint("shufflefair-", os.Geteuid()))
-	if err := makePrivate(dir); err != nil {
+	dir, err := makePrivate(place)
+	if err != nil {
 		return memory{}, err
 	}
 	tidyMemoryOnce.Do(func() { tidyMemory(dir) })
@@ -48,19 +52,60 @@ func findMemory(node *config.Node[config.Host]) (memory, error) {
 	name := sha256.Sum256(fmt.Appendf(nil, "%s %d %s", node.Trust.Identity().Cluster, node.Self.Number, credentials))
 	path := filepath.Join(dir, fmt.Sprintf("%s-%x", ledgerName, name[:12]))
 	_ = os.Symlink(credentials, path+ownerSuffix) // Without the link the ledger is never tidied away.
-	return memory{path, path + " " + bootID()}, nil
+	return memory{path, path + " " + bootID(), findRivals(node, path, privateDirs(socketDir, sharedMemory))}, nil
 }
 
-// makePrivate makes a directory, or makes sure that no other user can have written to it.
-func makePrivate(dir string) error {
-	if err := os.Mkdir(dir, 0o700); !errors.Is(err, fs.ErrExist) {
-		return err
+// findRivals marks a ledger as a host's, and returns the others with that mark. An agent keeps another ledger if its
+// socket or its credentials are elsewhere, and whichever of the two was not in use has grown old.
+func findRivals(node *config.Node[config.Host], path string, dirs []string) (rivals []string) {
+	mark := fmt.Sprintf("%x", sha256.Sum256(fmt.Appendf(nil, "%d %s %s", node.Self.Number, node.Self.Address, node.Trust.Roots())))
+	_ = os.Remove(path + hostSuffix)
+	_ = os.Symlink(mark, path+hostSuffix) // If there is no room for this, there is none for the ledger.
+	for _, other := range ledgersIn(dirs) {
+		if text, _ := os.Readlink(other + hostSuffix); text == mark && !sameFile(other+hostSuffix, path+hostSuffix) {
+			rivals = append(rivals, other)
+		}
 	}
-	info, err := os.Lstat(dir)
-	if err == nil && (info.Mode() != fs.ModeDir|0o700 || int(info.Sys().(*syscall.Stat_t).Uid) != os.Geteuid()) {
-		err = fmt.Errorf("%s is not this user's private directory: remove it", dir)
+	return rivals
+}
+
+func privateName() string { return fmt.Sprint("shufflefair-", os.Geteuid()) }
+
+// privateDirs returns this user's directories of ledgers in some places, to which no other user can have written.
+func privateDirs(places ...string) (dirs []string) {
+	name := privateName()
+	for _, place := range places {
+		entries, _ := os.ReadDir(place)
+		for _, e := range entries {
+			if !e.IsDir() || !strings.HasPrefix(e.Name()+".", name+".") {
+				continue
+			}
+			if info, err := e.Info(); err == nil && info.Mode().Perm() == 0o700 && int(info.Sys().(*syscall.Stat_t).Uid) == os.Geteuid() {
+				dirs = append(dirs, filepath.Join(place, e.Name()))
+			}
+		}
 	}
-	return err
+	return dirs
+}
+
+// makePrivate returns the first of those, and makes one if there is none. Any user can take the usual name in /dev/shm.
+func makePrivate(place string) (dir string, err error) {
+	if len(privateDirs(place)) == 0 {
+		err = os.Mkdir(filepath.Join(place, privateName()), 0o700)
+	}
+	if errors.Is(err, fs.ErrExist) && len(privateDirs(place)) == 0 {
+		_, err = os.MkdirTemp(place, privateName()+".")
+	}
+	if dirs := privateDirs(place); len(dirs) > 0 {
+		return dirs[0], nil
+	}
+	return "", cmp.Or(err, fmt.Errorf("no directory in %s is private to this user", place))
+}
+
+func sameFile(a, b string) bool {
+	first, _ := os.Lstat(a)
+	second, _ := os.Lstat(b)
+	return os.SameFile(first, second)
 }
 
 func sameDevice(a, b string) bool {
@@ -72,9 +117,9 @@ var tidyMemoryOnce sync.Once
 
 // tidyMemory removes the ledgers of hosts whose credentials have left this machine. A mistake can only fail coflows.
 func tidyMemory(dir string) {
-	for _, link := range ownerLinks(dir) {
-		if _, err := os.Stat(link); errors.Is(err, fs.ErrNotExist) {
-			_ = removeLedger(link) // Another agent may have been quicker.
+	for _, path := range ledgersIn([]string{dir}) {
+		if _, err := os.Stat(path + ownerSuffix); errors.Is(err, fs.ErrNotExist) {
+			_ = removeLedger(path) // Another agent may have been quicker.
 		}
 	}
 }
@@ -82,20 +127,29 @@ func tidyMemory(dir string) {
 // ForgetMemory does what a reboot would to the ledgers in /dev/shm of this user's agents whose credentials are under dir.
 func ForgetMemory(dir string) error {
 	dir, err := filepath.Abs(dir)
-	for _, link := range ownerLinks(filepath.Join(sharedMemory, fmt.Sprint("shufflefair-", os.Geteuid()))) {
-		if owner, _ := os.Readlink(link); strings.HasPrefix(owner+"/", dir+"/") {
-			err = errors.Join(err, removeLedger(link))
+	for _, path := range ledgersIn(privateDirs(sharedMemory)) {
+		if owner, _ := os.Readlink(path + ownerSuffix); strings.HasPrefix(owner+"/", dir+"/") {
+			err = errors.Join(err, removeLedger(path))
 		}
 	}
 	return err
 }
 
-func ownerLinks(dir string) []string {
-	links, _ := filepath.Glob(filepath.Join(dir, "*"+ownerSuffix))
-	return links
+func ledgersIn(dirs []string) (paths []string) {
+	for _, dir := range dirs {
+		entries, _ := os.ReadDir(dir)
+		for _, e := range entries {
+			if name, found := strings.CutSuffix(e.Name(), ownerSuffix); found {
+				paths = append(paths, filepath.Join(dir, name))
+			}
+		}
+	}
+	return paths
 }
 
-func removeLedger(link string) error {
-	path := strings.TrimSuffix(link, ownerSuffix)
-	return errors.Join(os.RemoveAll(path), os.RemoveAll(path+findingsSuffix), os.RemoveAll(link))
+func removeLedger(path string) (err error) {
+	for _, suffix := range []string{"", findingsSuffix, hostSuffix, ownerSuffix} {
+		err = errors.Join(err, os.RemoveAll(path+suffix))
+	}
+	return err
 }

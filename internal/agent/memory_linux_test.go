@@ -8,6 +8,7 @@ import (
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/net/wire"
+	"github.com/shufflefair/shufflefair/internal/ops/config"
 	"github.com/shufflefair/shufflefair/internal/sys/clock"
 )
 
@@ -42,6 +43,9 @@ func TestWhichLedgersAnAgentTrusts(t *testing.T) {
 			a.ledger.identity = "another"
 			a.persistState(must(a.loadState()))
 			return nil
+		}, finding{tally: true}},
+		"a cleaner that has removed the findings": {func(a *Agent) error {
+			return os.Remove(a.ledger.path + findingsSuffix)
 		}, finding{tally: true}},
 		"a failed write": {func(a *Agent) error {
 			a.ledger.markIncomplete()
@@ -79,4 +83,66 @@ func TestABlankAgentTakesConnectionsOnlyForStandingCoflows(t *testing.T) {
 	b.expect(err, ErrUnheard)
 	b.introduce(0)
 	must(b.agents[0].Hold(b.ticket))
+}
+
+// Its disk is the old one, and so is the ledger that goes with that.
+func TestAnAgentThatReturnsToItsOldPlaceDoubtsTheLedgerThere(t *testing.T) {
+	inMemory := func(t *testing.T) string {
+		dir := must(os.MkdirTemp(sharedMemory, "socket"))
+		t.Cleanup(func() { os.RemoveAll(dir) })
+		return dir
+	}
+	for name, places := range map[string]func(t *testing.T, old, other *config.Paths){
+		"from a copy of its directory": func(t *testing.T, _, other *config.Paths) { other.Credentials = other.Data },
+		"from a socket in memory":      func(t *testing.T, _, other *config.Paths) { other.Socket = filepath.Join(inMemory(t), "s") },
+		"to a socket in memory":        func(t *testing.T, old, _ *config.Paths) { old.Socket = filepath.Join(inMemory(t), "s") },
+	} {
+		t.Run(name, func(t *testing.T) {
+			b := newTestbed(t, 1)
+			old := b.nodes[0].Paths
+			old.Credentials = old.Data
+			other := old
+			other.Data += "-copy"
+			places(t, &old, &other)
+			var began coflow.Time
+			for _, paths := range []config.Paths{old, other, old} {
+				b.agents[0].Close()
+				b.nodes[0].Paths = paths
+				began = clock.Now()
+				b.start(0)
+				b.introduce(0)
+			}
+			a := b.agents[0]
+			a.mu.Lock()
+			defer a.mu.Unlock()
+			if a.core.RecordsBegin() < began-1 {
+				t.Error("it vouches for the time in which it kept another ledger")
+			}
+		})
+	}
+}
+
+func TestAPrivateDirectoryIsFoundAgain(t *testing.T) {
+	for name, prepare := range map[string]func(place, usual string) error{
+		"under a group's directory": func(place, _ string) error { return os.Chmod(place, 0o770|os.ModeSetgid) },
+		"if a file has its name":    func(_, usual string) error { return os.WriteFile(usual, nil, 0o700) },
+		"or a link":                 func(_, usual string) error { return os.Symlink(t.TempDir(), usual) },
+		"or an open directory":      func(_, usual string) error { return errors.Join(os.Mkdir(usual, 0o700), os.Chmod(usual, 0o777)) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			place := t.TempDir()
+			usual := filepath.Join(place, privateName())
+			if err := prepare(place, usual); err != nil {
+				t.Fatal(err)
+			}
+			_, free := os.Lstat(usual)
+			first, second := must(makePrivate(place)), must(makePrivate(place))
+			if free == nil {
+				os.Remove(usual)
+			}
+			if third := must(makePrivate(place)); first != second || first != third || (first == usual) != (free != nil) {
+				t.Errorf("three agents took %s, %s and %s", first, second, third)
+			}
+		})
+	}
 }
