@@ -8,12 +8,14 @@ import (
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/consensus/replica"
 	"github.com/shufflefair/shufflefair/internal/coordinator/registry"
+	"github.com/shufflefair/shufflefair/internal/sys/clock"
 )
 
 // provisionals tracks the registrations that were answered with a provisional ticket, until their entries are applied.
 type provisionals struct {
 	mu       sync.Mutex // taken under the registry's lock
 	proposer *registry.Proposer
+	issued   registry.IssueTimes
 	pending  map[coflow.ID]*pendingRegistration
 }
 
@@ -42,6 +44,7 @@ func (p *provisionals) propose(m *stateMachine, reg registry.Register, wanted bo
 		reg, provisional = p.proposer.Propose(r, wallTime(), reg, wanted)
 		if provisional != nil {
 			p.pending[provisional.ID] = &pendingRegistration{tenant: provisional.Tenant}
+			p.issued.Note(r, provisional.ID, clock.Now())
 		}
 	})
 	return reg, provisional, func(found registry.Coflow, err error) {
@@ -59,6 +62,13 @@ func (p *provisionals) propose(m *stateMachine, reg registry.Register, wanted bo
 			then(found, err)
 		}
 	}
+}
+
+// ticketedAt returns since when a coflow that is being admitted may have had a ticket.
+func (p *provisionals) ticketedAt(id coflow.ID) coflow.Time {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.issued.Admit(id, clock.Now())
 }
 
 // holds reports whether the caller has a provisional ticket for a coflow that may not be in the registry yet. Call it

@@ -152,7 +152,11 @@ func (t *term) Configure(c plan.Cluster) {
 }
 
 func (t *term) Admit(a plan.Admission) {
-	t.post(func(p *plan.Planner, now coflow.Time) { p.Admit(now, a) })
+	ticketedAt := t.provisionals.ticketedAt(a.Ticket.Coflow) // The client may have its answer before the planner runs.
+	t.post(func(p *plan.Planner, now coflow.Time) {
+		a.Age = now - ticketedAt
+		p.Admit(now, a)
+	})
 	t.noteChange(a.Ticket.Coflow)
 }
 

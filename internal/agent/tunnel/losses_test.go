@@ -7,6 +7,7 @@ import (
 	"net"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -341,4 +342,22 @@ func TestOneCallersWordExcusesNoLossOfAnotherWhoSharesItsName(t *testing.T) {
 			must(b.job.SealAndWait(b.ctx, b.coflow.ID, client.Seal{Tunnels: true, Hosts: []string{"h0"}, AcceptBroken: true}))
 		})
 	}
+}
+
+// The ticket is in use, and both hosts reboot unheard, before the registration has committed.
+func TestARebootWhileARegistrationCommitsHidesNoLostUpload(t *testing.T) {
+	testenv.Long(t)
+	t.Parallel()
+	b := newTestbed(t)
+	must(b.Inject(b.ctx, fault.SlowDisk, 0))
+	heal := []func() error{must(b.Inject(b.ctx, fault.CutAgent, 0)), must(b.Inject(b.ctx, fault.CutAgent, 1))}
+	time.Sleep(200 * time.Millisecond) // The processes hear of that.
+	b.coflow = must(b.job.Register(b.ctx, client.Registration{Provisional: true}))
+	b.check(syscall.Kill(b.MemberPID(0), syscall.SIGSTOP))
+	b.abandonUpload()
+	b.suffer(mishap{near: fault.RebootHost, far: fault.RebootHost}, func() {})
+	b.check(syscall.Kill(b.MemberPID(0), syscall.SIGCONT))
+	b.check(errors.Join(heal[0](), heal[1](), b.AwaitLeases(b.ctx)))
+	b.sealEntrance()
+	b.expectFailure("accept broken connections")
 }

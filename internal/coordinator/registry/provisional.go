@@ -187,3 +187,27 @@ func (p *Proposer) count(reg Register, change int) {
 		p.withoutID += change
 	}
 }
+
+// IssueTimes says when one leader gave out the provisional tickets that are not yet admitted, in order of their IDs. A
+// ticket works from then on, however long its commit takes.
+type IssueTimes []reservation
+
+// Note adds a ticket that a Proposer has just issued. Any clock will do.
+func (t *IssueTimes) Note(r *Registry, id coflow.ID, now coflow.Time) {
+	t.dropUpTo(r.lastID)
+	*t = append(*t, reservation{id, now})
+}
+
+// Admit returns since when a coflow that is admitted now, or one with a higher ID, may have had a ticket.
+func (t *IssueTimes) Admit(id coflow.ID, now coflow.Time) (since coflow.Time) {
+	t.dropUpTo(id - 1)
+	if len(*t) > 0 {
+		now = (*t)[0].at
+	}
+	t.dropUpTo(id)
+	return now
+}
+
+func (t *IssueTimes) dropUpTo(id coflow.ID) {
+	*t = slices.DeleteFunc(*t, func(x reservation) bool { return x.id <= id })
+}

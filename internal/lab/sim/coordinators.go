@@ -47,6 +47,7 @@ type leader struct {
 	member      int
 	planner     *plan.Planner
 	proposer    *registry.Proposer
+	issued      registry.IssueTimes
 	provisional map[coflow.ID]func(registry.Coflow, error) // who waits for each provisional registration that is not yet applied
 	gone        bool
 	handingOver bool
@@ -247,6 +248,7 @@ func (l *leader) Configure(cluster plan.Cluster) { l.planner.Configure(l.c.now, 
 
 // Admit implements registry.Observer.
 func (l *leader) Admit(a plan.Admission) {
+	a.Age = l.c.now - l.issued.Admit(a.Ticket.Coflow, l.c.now)
 	l.planner.Admit(l.c.now, a)
 	l.c.changed(a.Ticket.Coflow)
 }

@@ -35,9 +35,11 @@ type lifecycle struct {
 	ended     coflow.State // set once the end is durable
 	seal      *coflow.Seal
 	idle      time.Duration // See Admission.
-	dated     bool          // The coflow has had no ticket before this leader admitted it.
-	inOrder   bool          // Nor has any with a higher ID.
 	inherited bool          // See Admission.
+
+	ticketedAt coflow.Time
+	dated      bool // The coflow has had no ticket before ticketedAt.
+	inOrder    bool // Nor has any with a higher ID.
 
 	// settled has the acknowledgements that are in checkpoints, and the hosts that those excuse.
 	settled Progress

@@ -206,14 +206,14 @@ func (c *activeCoflow) failIfForgotten() {
 }
 
 // records say how far back a host's ledger goes. No two machines' clocks agree, so only this leader can compare that with
-// the time of an admission. For later leaders it tells the agent an ID, since IDs are given out in order.
+// the time of a first ticket. For later leaders it tells the agent an ID, since IDs are given out in order.
 type records struct {
 	begin coflow.Time
 	from  coflow.ID // The ledger is older than this coflow and all with higher IDs. It is 0 if none is known.
 }
 
 func (r records) cover(c *activeCoflow) bool {
-	return r.from != 0 && c.ticket.Coflow >= r.from || c.dated && c.admittedAt >= r.begin
+	return r.from != 0 && c.ticket.Coflow >= r.from || c.dated && c.ticketedAt >= r.begin
 }
 
 // wholeRecords cover every coflow.
@@ -257,14 +257,14 @@ func (s *hostShard) noteRecords(now coflow.Time, h *host, r *wire.Report) {
 		h.awaitsID = true
 		s.awaitingID = append(s.awaitingID, h)
 		for _, c := range p.active {
-			if c.inOrder && c.admittedAt >= h.records.begin {
+			if c.inOrder && c.ticketedAt >= h.records.begin {
 				h.records.coverFrom(c.ticket.Coflow)
 			}
 		}
 	}
 }
 
-// dateRecords follows the admission of a coflow, and tells the hosts that lack an ID that their ledgers are older than it.
+// dateRecords follows the admission of a coflow, and tells the hosts that lack an ID if their ledgers are older than it.
 // Nothing less shows that this leader was still the one to give out IDs after a ledger began.
 func (p *Planner) dateRecords(now coflow.Time, c *activeCoflow) {
 	c.inOrder = c.dated && c.ticket.Coflow > p.highestID // One that has queued may have been overtaken.
@@ -273,13 +273,16 @@ func (p *Planner) dateRecords(now coflow.Time, c *activeCoflow) {
 		return
 	}
 	for _, s := range p.hostShards {
-		for _, h := range s.awaitingID {
+		s.awaitingID = slices.DeleteFunc(s.awaitingID, func(h *host) bool {
+			if h.records.begin > c.ticketedAt {
+				return false
+			}
 			h.awaitsID = false
 			h.records.coverFrom(c.ticket.Coflow)
 			if h.inContact {
 				s.scheduleLease(now, h, atOnce)
 			}
-		}
-		s.awaitingID = emptied(s.awaitingID)
+			return true
+		})
 	}
 }

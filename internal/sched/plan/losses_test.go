@@ -196,6 +196,32 @@ func TestARecordMustBeOlderThanACoflowsProvisionalTicket(t *testing.T) {
 	l.want(coflow.Failed, forgotten)
 }
 
+// The host reboots while the registration commits. It is heard before or after the admission.
+func TestARecordMustBeOlderThanATicketWhoseCommitWasSlow(t *testing.T) {
+	for _, heardFirst := range []bool{false, true} {
+		l := newTerm(t, Progress{})
+		l.End(1, coflow.Unknown)
+		l.highestID = 0
+		l.pass(time.Second)
+		rebooted := l.now
+		if heardFirst {
+			l.beatSince(rebooted, 100*time.Millisecond, 0)
+		}
+		l.Admit(l.now, Admission{Ticket: coflow.Ticket{Coflow: 1, Weight: 1}, Age: l.now - rebooted + time.Millisecond})
+		l.beatSince(rebooted, time.Second, 0)
+		if told := l.leases[0].RecordsFrom; told != 0 {
+			t.Errorf("the agent is told that its records begin at coflow %d", told)
+		}
+		l.Admit(l.now, Admission{Ticket: coflow.Ticket{Coflow: 2, Weight: 1}})
+		l.Seal(l.now, 1, ofHost0)
+		l.beatSince(rebooted, time.Second, 0)
+		l.want(coflow.Failed, forgotten)
+		if told := l.leases[0].RecordsFrom; told != 2 {
+			t.Errorf("after the next coflow the agent is told %d", told)
+		}
+	}
+}
+
 func TestALeaderTellsAnAgentWhichCoflowsItsRecordCovers(t *testing.T) {
 	l := newTerm(t, Progress{})
 	l.config.FirstID = 65

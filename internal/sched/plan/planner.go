@@ -150,7 +150,7 @@ func (p *Planner) Admit(now coflow.Time, a Admission) {
 		statedHosts: a.Hosts,
 		index:       len(p.active),
 		admittedAt:  now,
-		lifecycle:   lifecycle{idle: a.Idle, activeAt: now, inherited: a.Inherited, dated: !a.Inherited && !a.Redeemed},
+		lifecycle:   lifecycle{idle: a.Idle, activeAt: now, inherited: a.Inherited, dated: !a.Inherited && !a.Redeemed, ticketedAt: now - a.Age},
 	}
 	p.dateRecords(now, c)
 	c.restore(now, a.Progress)

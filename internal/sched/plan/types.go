@@ -56,6 +56,8 @@ type Admission struct {
 	Inherited bool
 	// Redeemed says that the coflow's provisional ticket has been in use for some time.
 	Redeemed bool
+	// Age is how long ago this leader may have given out the first ticket, of this coflow or of one with a higher ID.
+	Age time.Duration
 }
 
 // An Ending is the planner's finding that a coflow is over. It takes effect once the registry has committed it.
