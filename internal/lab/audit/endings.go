@@ -2,8 +2,9 @@ package audit
 
 import (
 	"cmp"
+	"regexp"
 	"slices"
-	"strings"
+	"strconv"
 	"time"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
@@ -133,7 +134,8 @@ func (m *merge) checkEndsPromptly(s *coflowRecord, t *tally) {
 }
 
 // checkFailureHasCause finds a healthy coflow that was failed. A failure has a cause if a fault has harmed one of its
-// hosts, broken one of its connections or taken an entrance's record of them, or if no leader could have seen it move for as long as the system waits for a job.
+// hosts, broken one of its connections or taken an entrance's record of them, or if no leader could have seen it move
+// for as long as the system waits for a job.
 func (m *merge) checkFailureHasCause(s *coflowRecord, t *tally) {
 	failed := firstSeen(s.calls, func(state coflow.State) bool { return state == coflow.Failed })
 	if failed == coflow.Never || m.run.Policy != coflow.Default.String() || m.brokeConnection(s, failed) || m.entranceForgot(s, failed) {
@@ -178,31 +180,47 @@ func (m *merge) brokeConnection(s *coflowRecord, before coflow.Time) bool {
 	return false
 }
 
-// entranceForgot reports whether a coflow failed for the lost record of one of its entrances, and one has in fact lost its
-// memory before that time, and no leader had heard it again by the registration. Nothing can then show that no program wrote
-// to it just before.
+// lostRecord matches the reason of a coflow that has failed for a host's lost record, and gives that host's number.
+var lostRecord = regexp.MustCompile(`host h(\d+) has lost its record of connections`)
+
+// entranceForgot reports whether a coflow failed for the lost record of one of its entrances, and that very host has lost its
+// memory before that time. Its next agent must be younger than the registration. Or else the leader must have been lost
+// before it could tell that agent of the coflow, so that no later one knows which came first (N52).
 func (m *merge) entranceForgot(s *coflowRecord, before coflow.Time) bool {
-	if !slices.ContainsFunc(s.calls, func(c record.Call) bool { return strings.Contains(c.Reason, "has lost its record of connections") }) {
+	failure := s.calls[slices.IndexFunc(s.calls, func(c record.Call) bool { return c.State == coflow.Failed })]
+	blamed := lostRecord.FindStringSubmatch(failure.Reason)
+	if blamed == nil {
 		return false
 	}
+	number, _ := strconv.Atoi(blamed[1])
+	host := coflow.Host(number)
+	if !slices.ContainsFunc(s.flows, func(f flow) bool { return f.isTunnel() && f.out != nil && f.src == host }) {
+		return false
+	}
+	asked := s.askedAt - m.clockError
+	leaderLost := slices.ContainsFunc(m.faults, func(f record.Fault) bool {
+		return f.Effect == record.LeaderLost && f.End >= asked && f.Start <= before+m.clockError
+	})
 	return slices.ContainsFunc(m.faults, func(fault record.Fault) bool {
-		forgets := fault.Effect == record.HostKilled || fault.Effect == record.DiskLost
-		return forgets && fault.Start <= before+m.clockError && m.heardAgainAt(fault) >= s.askedAt-m.clockError &&
-			slices.ContainsFunc(s.flows, func(f flow) bool { return f.isTunnel() && f.out != nil && among(fault.Hosts, f.src) })
+		// Only in the simulator does a lost disk take the memory with it.
+		forgets := fault.Effect == record.HostKilled || fault.Effect == record.DiskLost && m.run.Kind == record.Simulated
+		if !forgets || !among(fault.Hosts, host) || fault.Start > before+m.clockError {
+			return false
+		}
+		startedAt := m.clearOf(host, fault.End, 0, record.AgentKilled)
+		toldAt := m.clearOf(host, fault.End, recovery, record.AgentKilled, record.AgentPaused, record.AgentCut, record.LeaderLost, record.LeaderIsolated)
+		return startedAt >= asked || leaderLost && toldAt >= asked
 	})
 }
 
-// heardAgainAt returns by when a leader has answered the agent that a fault has killed. Other faults may put that off.
-func (m *merge) heardAgainAt(fault record.Fault) coflow.Time {
-	apart := []record.Effect{record.AgentKilled, record.AgentPaused, record.AgentCut, record.LeaderLost, record.LeaderIsolated}
-	back := fault.End
+// clearOf returns when, counting from a time, a host has first been free of some faults for a span.
+func (m *merge) clearOf(host coflow.Host, from coflow.Time, span time.Duration, effects ...record.Effect) coflow.Time {
 	for _, next := range m.faults { // They are in order of their starts.
-		concerns := len(next.Hosts) == 0 || slices.ContainsFunc(fault.Hosts, func(h coflow.Host) bool { return among(next.Hosts, h) })
-		if concerns && slices.Contains(apart, next.Effect) && next.Start <= back+recovery {
-			back = max(back, next.End)
+		if (len(next.Hosts) == 0 || among(next.Hosts, host)) && slices.Contains(effects, next.Effect) && next.Start-span <= from {
+			from = max(from, next.End)
 		}
 	}
-	return back + recovery
+	return min(from, coflow.Never-span) + span
 }
 
 // seenToMove is when a flow delivered bytes while both of its agents had a leader to tell.

@@ -129,6 +129,28 @@ func TestALostRecordIsACauseOnlyAtAnEntranceThatLostIt(t *testing.T) {
 		plant{"its exit rebooted", "was failed", failed(lost, record.HostKilled, 2*sec, 1)},
 		plant{"its entrance's agent was killed", "was failed", failed(lost, record.AgentKilled, 2*sec, 0)},
 		plant{"its entrance rebooted later", "was failed", failed(lost, record.HostKilled, 25*sec, 0)},
+		plant{"another host is blamed", "was failed", failed("host h2 has lost its record of connections", record.HostKilled, 2*sec, 0)},
+	)
+}
+
+func TestAnEarlierRebootIsACauseOnlyIfNoLeaderCouldTellItsAgent(t *testing.T) {
+	failed := func(deafUntil, leaderLostAt coflow.Time) func(*scene) {
+		return func(s *scene) {
+			s.run.Idle = 60 * sec
+			s.fault(record.HostKilled, 2*sec, 3*sec, 0)
+			s.fault(record.AgentCut, 2*sec, deafUntil, 0)
+			s.fault(record.LeaderLost, leaderLostAt, leaderLostAt+sec)
+			j := s.register(6*sec, "ads", coflow.Active)
+			f := j.unnamed(10*sec, coflow.FlowKey{Flow: coflow.FirstTunnelFlow}, 0, 1)
+			f.serve(10*sec, 20*sec, 1)
+			f.end(20*sec+ms, false, false)
+			j.call(20*sec, record.Call{Op: record.Get, Coflow: j.id, State: coflow.Failed, Reason: "host h0 has lost its record of connections"})
+		}
+	}
+	catches(t, report.CompleteAfterAck, 30*sec,
+		plant{"the leader was lost first", "", failed(9*sec, 7*sec)},
+		plant{"it had told the agent", "was failed", failed(3*sec, 7*sec)},
+		plant{"it still led", "was failed", failed(9*sec, 25*sec)},
 	)
 }
 
