@@ -373,3 +373,23 @@ func TestASlowReaderInAnotherNamespaceKeepsItsTunnelsCoflow(t *testing.T) {
 		t.Errorf("its reader reads ten times a second, and the coflow is %v: %s", got.State, got.Reason)
 	}
 }
+
+func TestAnotherCallersWordEndsNoWaitForALateAnswer(t *testing.T) {
+	testenv.Long(t)
+	for _, answers := range []bool{false, true} {
+		t.Run(fmt.Sprint("the server answers=", answers), func(t *testing.T) {
+			b := newTestbed(t, cluster.Options{Hosts: 2})
+			cf := must(b.job.Register(b.ctx, client.Registration{Name: "shared", Entrances: []string{"h0", "h1"}}))
+			p := b.claim(b.connect(0, 1), cf)
+			b.transfer(p.client, p.server, 100)
+			p.client.Close()
+			must(b.job.Seal(b.ctx, cf.ID, client.Seal{Tunnels: true, Hosts: []string{"h1"}, AcceptBroken: true}))
+			b.expectActive(cf)
+			if answers {
+				must(p.server.Write([]byte("late")))
+				b.expectActive(cf)
+			}
+			must(b.job.SealAndWait(b.ctx, cf.ID, client.Seal{Tunnels: true, Hosts: []string{"h0"}, AcceptBroken: true}))
+		})
+	}
+}

@@ -361,3 +361,28 @@ func TestARebootWhileARegistrationCommitsHidesNoLostUpload(t *testing.T) {
 	b.sealEntrance()
 	b.expectFailure("accept broken connections")
 }
+
+// A leader of the earlier life has heard h0, so h0 takes connections although none of this life has.
+func TestTheFirstLeaderOfANewLifeVouchesForNoHostOfTheLast(t *testing.T) {
+	testenv.Long(t)
+	t.Parallel()
+	b := newTestbed(t)
+	b.check(b.AwaitLeases(b.ctx))
+	heal := must(b.Inject(b.ctx, fault.CutAgent, 0))
+	time.Sleep(3 * time.Second) // The lease runs out, and the member leaves its note that it has been part of a cluster.
+	b.check(must(b.Inject(b.ctx, fault.WipeMember, 0))())
+	b.coflow = must(b.Client(cluster.DefaultTenant, 1).Register(b.ctx, client.Registration{}))
+	entrance, err := tunnel.Open(b.ctx, b.api(), b.request())
+	for ; err != nil && b.ctx.Err() == nil; time.Sleep(100 * time.Millisecond) { // The old lease may last a little longer.
+		entrance, err = tunnel.Open(b.ctx, b.api(), b.request())
+	}
+	defer must(entrance, err).Close()
+	resume := must(b.Inject(b.ctx, fault.PauseAgent, 0))
+	near := must(net.Dial("tcp", entrance.Address))
+	must(near.Write([]byte("hello")))
+	b.check(near.Close())
+	reboot, wipe := must(b.Inject(b.ctx, fault.RebootHost, 0)), must(b.Inject(b.ctx, fault.WipeAgent, 0))
+	b.check(errors.Join(resume(), heal(), wipe(), reboot(), b.AwaitLeases(b.ctx)))
+	b.sealEntrance()
+	b.expectFailure("has lost its record of connections")
+}

@@ -201,6 +201,8 @@ func (h *Host) applyNews(now coflow.Time, l *wire.Lease) {
 			c.sealedBehind = h.behind[c.ticket.Tenant] > 0
 			h.failFlows(now, c, ErrNotSealed, func(f *flow) bool { return !c.allows(f.Key.Flow) })
 			h.shell.Sealed(c.id, *c.seal)
+		} else if c != nil && s.Seal.AcceptBroken { // The caller on this host has given its word too.
+			c.seal.AcceptBroken = true
 		}
 	}
 	for _, e := range l.Ended {

@@ -149,7 +149,9 @@ func (u *update) apply() {
 		h.terms = append(h.terms, u.terms)
 	}
 	if u.seal != nil {
-		h.sealed = append(h.sealed, wire.Sealed{Coflow: id, Seal: *u.seal})
+		_, unspoken := slices.BinarySearch(u.seal.Unspoken, h.id)
+		told := coflow.Seal{Flows: u.seal.Flows, Tunnels: u.seal.Tunnels, AcceptBroken: u.seal.AcceptBroken && !unspoken}
+		h.sealed = append(h.sealed, wire.Sealed{Coflow: id, Seal: told})
 	}
 	if u.ended.Ended() {
 		h.sealed = slices.DeleteFunc(h.sealed, func(s wire.Sealed) bool { return s.Coflow == id })

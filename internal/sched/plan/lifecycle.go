@@ -51,7 +51,6 @@ type lifecycle struct {
 	receivers    receivers
 	retries      retries
 	awaitedHosts []awaitedHost
-	unspoken     []coflow.Host // See coflow.Seal.
 	tallies      tallies
 	unexcused    []awaitedHost // the hosts that the seal has asked, and that a later leader would have to ask again
 	newExcused   []coflow.Host // the hosts that have left that list since the last checkpoint
@@ -69,18 +68,18 @@ func (p *Planner) Seal(now coflow.Time, id coflow.ID, s coflow.Seal) {
 	if c == nil {
 		return
 	}
-	c.unspoken = s.Unspoken
-	if c.seal != nil {
+	again := c.seal != nil
+	c.seal = &coflow.Seal{Flows: s.Flows, Tunnels: s.Tunnels, AcceptBroken: s.AcceptBroken, Unspoken: s.Unspoken} // Agents need no hosts.
+	c.shard.sealed = append(c.shard.sealed, c)
+	if again {
 		return
 	}
-	c.seal = &coflow.Seal{Flows: s.Flows, Tunnels: s.Tunnels, AcceptBroken: s.AcceptBroken} // Leases carry this copy, and agents need no hosts.
-	if !c.savedIdleness.Sealed {                                                            // Otherwise this leader is only being told of an old seal.
+	if !c.savedIdleness.Sealed { // Otherwise this leader is only being told of an old seal.
 		c.activeAt = now
 	}
 	c.retries.restrictTo(s.Flows)
 	acked := c.settled.Acked.Union(coflow.SetOf(c.newAcks))
 	c.awaitedFlows = acked.Union(s.Flows).Len() - acked.Len()
-	c.shard.sealed = append(c.shard.sealed, c)
 	if s.Tunnels {
 		c.awaitHosts(now, s.Hosts)
 		p.sealing = append(p.sealing, c)

@@ -174,7 +174,10 @@ func (c *activeCoflow) judgeTallies() (awaited *knownTally) {
 // awaitedWord returns a host whose connections may have lost bytes, and whose caller has yet to accept that, as the one who
 // sealed has for its own. That caller will seal in its turn, or cancel the coflow.
 func (c *activeCoflow) awaitedWord() (id coflow.Host, awaited bool) {
-	for _, id := range c.unspoken {
+	if c.seal == nil {
+		return 0, false
+	}
+	for _, id := range c.seal.Unspoken {
 		if slices.ContainsFunc(c.tallies.all, func(t *knownTally) bool { return t.Host == id && (t.Loss != "" || !t.Settled()) }) ||
 			slices.ContainsFunc(c.unexcused, func(asked awaitedHost) bool { return asked.host == id && c.hasForgotten(asked) }) {
 			return id, true
@@ -188,7 +191,7 @@ func (c *activeCoflow) awaitedWord() (id coflow.Host, awaited bool) {
 func (c *activeCoflow) hasForgotten(asked awaitedHost) bool {
 	p := c.shard.planner
 	h := p.hosts[asked.host]
-	matters := c.failsOnLoss() || slices.Contains(c.unspoken, asked.host)
+	matters := c.failsOnLoss() || slices.Contains(c.seal.Unspoken, asked.host)
 	return matters && h != nil && p.hasReported(asked) && !h.recordsCover(c)
 }
 

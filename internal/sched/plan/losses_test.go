@@ -8,6 +8,7 @@ import (
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/net/wire"
+	"github.com/shufflefair/shufflefair/internal/sys/testenv"
 )
 
 var ofHost0 = coflow.Seal{Tunnels: true, Hosts: []coflow.Host{0}}
@@ -354,4 +355,17 @@ func TestARetryIsOverOnceNoHostHasItsReader(t *testing.T) {
 			l.want(c.want, "")
 		})
 	}
+}
+
+// The first leader knows that the record is older than the coflow, and its lease that says so is lost.
+func TestAFailoverFailsNoCoflowThatIsYoungerThanTheRecord(t *testing.T) {
+	if testenv.ExpectedToFail(t, testenv.Bug{ID: "N52", Symptom: forgotten}) {
+		return
+	}
+	l := newTerm(t, Progress{})
+	l.beatSince(-time.Minute, time.Second, 0)
+	l = l.failOver()
+	l.Seal(l.now, 1, ofHost0)
+	l.beatSince(-time.Hour, time.Second, 0)
+	l.want(coflow.Complete, "")
 }

@@ -11,7 +11,7 @@ type Config struct {
 	Epoch, Term uint64
 	// FirstID is the lowest ID that no earlier leader can have given out.
 	FirstID coflow.ID
-	// FirstTerm says that there has been no earlier leader.
+	// FirstTerm says that there has been no earlier leader, in any life of the cluster.
 	FirstTerm bool
 	// ClosedUpTo is an ID above which no coflow was cancelled or failed before the term.
 	ClosedUpTo coflow.ID
