@@ -104,6 +104,7 @@ Each entry says how one bug showed, what caused it, how it was fixed and which t
 - [A lost upload made a complete coflow (T2, A1, T20)](a-lost-upload-made-a-complete-coflow.md)
 - [A lost or old disk hid a lost connection (T22, T70, A43, A44)](a-lost-disk-hid-a-lost-connection.md)
 - [Two more ways to a complete coflow with a loss (T71, T72)](two-more-complete-coflows-with-a-loss.md)
+- [Five more ways to a complete coflow with a loss (T100 to T104, N50, N51)](five-ways-past-the-ledger.md)
 - [The end of a reader went unseen (N40, N41, most of T45, part of A18)](the-end-of-a-reader-went-unseen.md)
 - [A failed dial reset a pooled connection that had all its bytes (T23, A17)](a-failed-dial-reset-a-finished-connection.md)
 - [One coflow's failure failed the next (T24)](one-coflows-failure-failed-the-next.md)

@@ -278,3 +278,13 @@ Another independent reader read the changes that the readers above made to exist
 | The tests of C21, D8, X22, K24, K25 and S25 lost their marks. | Otherwise unchanged. C21's passes since a client of the test has seen the grown cluster, and a copy without that client shows the limit. |
 
 This reader made two changes. `TestAnOldDiskRepeatsNoID` removes the file `formed`, so that it still depends on the leader's clock alone. The test of an earlier build's directory also runs on one of protocol 8.
+
+## The ledger in memory: an independent reader
+
+| change | verdict |
+| --- | --- |
+| The simulator's audit accepts a lost record as a cause of failure. | **A true cause, but too wide.** Any entrance's fault excused a reason that blamed another host. A reboot *before* the registration counted with no failover, and a lost disk counted on real processes, where it loses no record. All three are closed. What is left of the wider window is N52, an open bug that the audit now names. |
+| Four tests of the planner's old rule are replaced. | Stricter against a false `complete`. Three cases that had to complete must now fail, since the old rule guessed (T22); that cost is A18. |
+| A server closes in `TestAConnectionThatLosesNothingFailsNothing`. | The old case was wrong: that server could still write bytes that are lost. A new test has both outcomes. |
+| `TestNoClockHidesALostUpload` reboots too. | Stricter. Without that the ledger survives, and no clock is consulted. |
+| Simulated wipes and rewinds lose the ledger, and so do injected reboots. | Harsher than the product's case. Only tests of real processes cover a wipe that keeps it. |
