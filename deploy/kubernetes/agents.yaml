@@ -21,7 +21,7 @@ spec:
       automountServiceAccountToken: false
       enableServiceLinks: false
       securityContext:
-        runAsUser: 0 # directories on the node belong to root; it has no capability
+        runAsUser: 0 # directories on the node belong to root
         seccompProfile: {type: RuntimeDefault}
       initContainers:
         - name: join
@@ -40,7 +40,7 @@ spec:
             - name: NODE_IP
               valueFrom:
                 fieldRef: {fieldPath: status.hostIP}
-          securityContext: &confined
+          securityContext:
             allowPrivilegeEscalation: false
             readOnlyRootFilesystem: true
             capabilities: {drop: [ALL]}
@@ -69,7 +69,11 @@ spec:
           # No limit on CPU: a throttled agent leaves its ports idle.
           resources:
             requests: {cpu: "2", memory: 512Mi}
-          securityContext: *confined
+          securityContext:
+            allowPrivilegeEscalation: false
+            readOnlyRootFilesystem: true
+            # Without these two, another user of the node can fail a tunnel's coflow. A node without tunnels needs neither.
+            capabilities: {drop: [ALL], add: [BPF, NET_ADMIN]}
           volumeMounts:
             - {name: state, mountPath: /var/lib/shufflefair}
             - {name: socket, mountPath: /run/shufflefair}

@@ -32,10 +32,12 @@ func saveSYNs(syscall.RawConn) error { return nil }
 
 type callers struct{}
 
-func (*callers) start(*slog.Logger) {}
+func (*callers) unavailable() error { return errors.New("this is not Linux") }
+
+func (*callers) guard(*net.TCPAddr, uint32, *slog.Logger) (end func()) { return func() {} }
 
 func (*callers) close() {}
 
-func (*callers) userOf(*net.TCPConn) (user uint32, noted bool) { return 0, false }
+func (*callers) strangerOf(*net.TCPConn) (user uint32, noted bool) { return 0, false }
 
 func offeredMultipath(*net.TCPConn) bool { return false }

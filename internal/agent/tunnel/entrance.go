@@ -100,7 +100,11 @@ func (e *entrance) prepare() (err error) {
 	if err := e.checkDrained(e.node.Self.Name); err != nil {
 		return err
 	}
-	e.port, err = e.listenLocally(r.Listen, !r.AnyUser)
+	owner := &e.owner
+	if r.AnyUser {
+		owner = nil
+	}
+	e.port, err = e.listenLocally(r.Listen, owner)
 	if err != nil {
 		return err
 	}

@@ -3,10 +3,12 @@ package tunnel
 import (
 	"context"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"maps"
 	"net"
 	"strconv"
+	"syscall"
 	"time"
 
 	"github.com/shufflefair/shufflefair/client"
@@ -31,6 +33,9 @@ func (s *Service) hello(ctx context.Context, caller *client.Client, g greeting) 
 		ports = append(ports, object{"first": r.First, "last": r.Last})
 	}
 	answer := object{"host": s.node.Self.Name, "ports": ports, "in_place": s.describeInPlace(), "pool_offsets": true}
+	if len(ports) > 0 {
+		answer["guard"] = s.describeGuard()
+	}
 	if caller != nil {
 		ticket, err := s.standingTicket(ctx, caller)
 		if err != nil {
@@ -39,6 +44,30 @@ func (s *Service) hello(ctx context.Context, caller *client.Client, g greeting) 
 		answer["standing_ticket"] = ticket
 	}
 	return answer, nil
+}
+
+// Guard is what /v1/hello says of the agent's means to keep other users from failing a coflow at a tunnel's port.
+type Guard struct {
+	Enabled bool   `json:"enabled"`
+	Reason  string `json:"reason,omitempty"` // This says why it is not.
+	Denied  bool   `json:"denied,omitempty"` // The agent lacks a capability.
+}
+
+func (s *Service) describeGuard() Guard {
+	switch err := s.callers.unavailable(); {
+	case errors.Is(err, syscall.EPERM):
+		return Guard{Reason: "the agent lacks CAP_BPF or CAP_NET_ADMIN", Denied: true}
+	case err != nil:
+		return Guard{Reason: err.Error()}
+	}
+	return Guard{Enabled: true}
+}
+
+// Guard asks whether the agent guards its ports. It returns nil if tunnels are off.
+func (c Caller) Guard(ctx context.Context) (*Guard, error) {
+	var hello struct{ Guard *Guard }
+	err := c.call(ctx, "/v1/hello", object{}, &hello)
+	return hello.Guard, err
 }
 
 func (s *Service) checkServer(ctx context.Context, g greeting) error {

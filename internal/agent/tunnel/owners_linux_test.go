@@ -3,9 +3,12 @@ package tunnel_test
 import (
 	"io"
 	"net"
+	"net/netip"
 	"os"
 	"os/exec"
+	"slices"
 	"strconv"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -15,6 +18,7 @@ import (
 	"github.com/shufflefair/shufflefair/client"
 	"github.com/shufflefair/shufflefair/internal/agent/tunnel"
 	"github.com/shufflefair/shufflefair/internal/lab/fault"
+	"github.com/shufflefair/shufflefair/internal/ops/doctor"
 	"github.com/shufflefair/shufflefair/internal/sys/testenv"
 )
 
@@ -33,16 +37,105 @@ func (b *testbed) writeAndReset(dialer *net.Dialer, address string) {
 	b.check(conn.Close())
 }
 
-func TestAnotherUserFailsNoCoflow(t *testing.T) {
+const nobody = 65534
+
+var stranger = &net.Dialer{Control: func(_, _ string, raw syscall.RawConn) (err error) {
+	raw.Control(func(fd uintptr) { err = syscall.Fchown(int(fd), nobody, nobody) })
+	return err
+}}
+
+// ranAsDeployed runs the test again with the capabilities of the agent's systemd unit, and reports whether it did. It adds
+// CAP_CHOWN, for stranger. The test gets a loopback interface of its own, since one takes only 64 agents' programs.
+func ranAsDeployed(t *testing.T) bool {
 	if os.Geteuid() != 0 {
 		testenv.Missing(t, "only root can connect as another user")
 	}
 	t.Parallel()
-	const nobody = 65534
-	stranger := &net.Dialer{Control: func(_, _ string, raw syscall.RawConn) (err error) {
-		raw.Control(func(fd uintptr) { err = syscall.Fchown(int(fd), nobody, nobody) })
-		return err
-	}}
+	const again = "SHUFFLEFAIR_TEST_AS_DEPLOYED"
+	if os.Getenv(again) != "" {
+		return false
+	}
+	testenv.Need(t, "unshare", "ip", "setpriv")
+	unit := string(must(os.ReadFile("../../../deploy/systemd/shufflefair-agent.service")))
+	kept := "-all,+chown"
+	for line := range strings.Lines(unit) {
+		if list, found := strings.CutPrefix(line, "AmbientCapabilities="); found {
+			for _, name := range strings.Fields(list) {
+				kept += ",+" + strings.ToLower(strings.TrimPrefix(name, "CAP_"))
+			}
+		}
+	}
+	test := exec.CommandContext(t.Context(), "unshare", "--net", "sh", "-ec", `ip link set lo up; exec "$@"`, "sh",
+		"setpriv", "--bounding-set="+kept, "--inh-caps=-all", must(os.Executable()), "-test.run=^"+t.Name()+"$")
+	test.Env = append(os.Environ(), again+"=1")
+	if out, err := test.CombinedOutput(); err != nil {
+		t.Errorf("%v: %s", err, out)
+	}
+	return true
+}
+
+// The flood would push the first connection out of any table of recent callers, and leave the owner no room in the backlog.
+func TestAnotherUsersFloodFailsNoCoflow(t *testing.T) {
+	if ranAsDeployed(t) {
+		return
+	}
+	b := newTestbed(t)
+	target := b.listen(allowedPort)
+	entrance := b.open(b.request())
+	to := netip.MustParseAddrPort(entrance.Address)
+	var near *net.TCPConn
+	b.whilePaused(func() {
+		b.writeAndReset(stranger, entrance.Address)
+		for range 30_000 {
+			fd := must(unix.Socket(unix.AF_INET, unix.SOCK_STREAM|unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC, 0))
+			b.check(unix.Fchown(fd, nobody, nobody))
+			b.check(unix.SetsockoptLinger(fd, unix.SOL_SOCKET, unix.SO_LINGER, &unix.Linger{Onoff: 1}))
+			unix.Connect(fd, &unix.SockaddrInet4{Addr: to.Addr().As4(), Port: int(to.Port())})
+			unix.Write(fd, []byte("hello"))
+			unix.Close(fd)
+		}
+		near = b.own(must(net.DialTimeout("tcp", entrance.Address, 10*time.Second)))
+	})
+	b.finishWell(entrance, near, b.own(must(target.Accept())))
+	b.expectCompletes(b.coflow)
+
+	next := must(net.Listen("tcp", entrance.Address)) // The guard has ended with the port.
+	defer next.Close()
+	b.own(must(stranger.DialContext(b.ctx, "tcp", entrance.Address)))
+}
+
+func TestTheDoctorSaysWhetherPortsAreGuarded(t *testing.T) {
+	expect := func(t *testing.T, want doctor.Verdict) {
+		b := newTestbed(t)
+		host := client.Config{Coordinators: b.Config.APIAddresses(), Token: b.Secrets.AdminToken, CA: b.Secrets.Authority.PEM(), Agent: b.Socket(0)}
+		findings := must(doctor.Examine(b.ctx, doctor.Target{Client: host}))
+		if !slices.ContainsFunc(findings, func(f doctor.Finding) bool { return f.Check == "tunnel ports" && f.Verdict == want }) {
+			t.Errorf("no %v of tunnel ports in %v", want, findings)
+		}
+	}
+	t.Parallel()
+	t.Run("deployed", func(t *testing.T) {
+		if !ranAsDeployed(t) {
+			expect(t, doctor.OK)
+		}
+	})
+	t.Run("unprivileged", func(t *testing.T) {
+		if !ranWithoutCapabilities(t) {
+			expect(t, doctor.Warning)
+		}
+	})
+}
+
+func TestTheDeployedAgentCarriesAProgramThatClosesAtOnce(t *testing.T) {
+	if !ranAsDeployed(t) {
+		closeAtOnce(t)
+	}
+}
+
+func TestAnotherUserFailsNoCoflow(t *testing.T) {
+	if ranAsDeployed(t) {
+		return
+	}
 	b := newTestbed(t)
 	target := b.listen(allowedPort)
 	for _, entrance := range []*tunnel.Tunnel{b.openOnce(), b.open(b.request())} {
@@ -147,7 +240,7 @@ func TestAScanOfAPortFailsNoCoflow(t *testing.T) {
 	b.expectCompletes(b.coflow)
 }
 
-// ranWithoutCapabilities runs root's test again as the deployed agent runs, and reports whether it did.
+// ranWithoutCapabilities runs root's test again with no capability, and reports whether it did.
 func ranWithoutCapabilities(t *testing.T) bool {
 	const dropped = "SHUFFLEFAIR_TEST_NO_CAPABILITIES"
 	if os.Geteuid() != 0 || os.Getenv(dropped) != "" {
@@ -179,6 +272,10 @@ func TestAnAgentWithNoCapabilityCarriesAProgramThatClosesAtOnce(t *testing.T) {
 	if testenv.ExpectedToFail(t, testenv.Bug{ID: "T47", Symptom: "the coflow is failed", Sometimes: true, Parallel: true}) || ranWithoutCapabilities(t) {
 		return
 	}
+	closeAtOnce(t)
+}
+
+func closeAtOnce(t *testing.T) {
 	b := newTestbed(t)
 	entrance := b.open(b.request())
 	target := b.listen(allowedPort)

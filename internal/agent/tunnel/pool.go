@@ -538,7 +538,7 @@ func (p *pool) forget(m *pooledEntrance) {
 
 // accept gives the owner a port, and waits for its one connection. Other users are turned away.
 func (p *pool) accept(m *pooledEntrance, id uint64, counted *agent.Connection) error {
-	port, err := p.listenLocally(0, true)
+	port, err := p.listenLocally(0, &p.owner)
 	if err != nil {
 		return err
 	}

@@ -32,6 +32,7 @@ type localPort struct {
 	raw      syscall.RawConn
 	counted  *agent.Connection
 	dropped  tcpFlags
+	unguard  func()
 }
 
 // tcpFlags are the bits of a TCP header's fourteenth byte.
@@ -42,16 +43,15 @@ const (
 	flagSYN
 )
 
-// listenLocally opens a port, which is any that is free if number is 0. If it checksUsers, each of its connections must
+// listenLocally opens a port, which is any that is free if number is 0. If it has an owner, each of its connections must
 // pass through checkUser.
-func (s *Service) listenLocally(number uint16, checksUsers bool) (*localPort, error) {
-	p := new(localPort)
-	if checksUsers {
+func (s *Service) listenLocally(number uint16, owner *uint32) (*localPort, error) {
+	p := &localPort{unguard: func() {}}
+	if owner != nil {
 		p.dropped = flagFIN
-		s.callers.start(s.log)
 	}
 	config := net.ListenConfig{Control: func(network, address string, raw syscall.RawConn) error {
-		return errors.Join(resetOnClose(network, address, raw), dropSegments(raw, p.dropped), saveSYNs(raw))
+		return errors.Join(resetOnClose(network, address, raw), dropSegments(raw, p.dropped|flagSYN), saveSYNs(raw))
 	}}
 	config.SetMultipathTCP(false) // Such a socket takes no filter.
 	listener, err := config.Listen(s.ctx, "tcp", net.JoinHostPort(s.address.IP.String(), strconv.Itoa(int(number))))
@@ -67,6 +67,13 @@ func (s *Service) listenLocally(number uint16, checksUsers bool) (*localPort, er
 		return nil, &Error{AgentFull, err.Error()}
 	}
 	p.raw, _ = p.file.SyscallConn() // It fails only for a nil file.
+	if owner != nil {
+		p.unguard = s.callers.guard(p.address(), *owner, s.log)
+	}
+	if err := dropSegments(p.raw, p.dropped); err != nil { // Only now may programs connect.
+		p.close()
+		return nil, &Error{AgentFull, err.Error()}
+	}
 	return p, nil
 }
 
@@ -79,6 +86,7 @@ func (p *localPort) begin(counted *agent.Connection) {
 func (p *localPort) address() *net.TCPAddr { return p.listener.Addr().(*net.TCPAddr) }
 
 func (p *localPort) close() {
+	p.unguard()
 	p.raw.Control(func(fd uintptr) { syscall.Shutdown(int(fd), syscall.SHUT_RD) }) // The survivor's copy must stop listening too.
 	p.file.Close()
 	p.listener.Close()
@@ -121,8 +129,8 @@ func (s *Service) checkUser(conn *net.TCPConn, owner uint32) error {
 	user, err := userOf(conn.RemoteAddr().(*net.TCPAddr).AddrPort(), conn.LocalAddr().(*net.TCPAddr).AddrPort())
 	if err != nil {
 		var noted bool
-		user, noted = s.callers.userOf(conn)
-		if !noted || user == owner {
+		user, noted = s.callers.strangerOf(conn)
+		if !noted {
 			if (&socket{conn: conn}).hungUp() {
 				return &Error{WrongUser, "it had ended, with no byte, before the agent could tell whose it was"}
 			}

@@ -75,6 +75,7 @@ func Examine(ctx context.Context, p Target) ([]Finding, error) {
 	e.localAgent()
 	e.shaping(ctx)
 	e.inPlace(ctx)
+	e.tunnelPorts(ctx)
 	return e.findings, ctx.Err()
 }
 

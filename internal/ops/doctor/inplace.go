@@ -7,7 +7,6 @@ import (
 	"io"
 	"math/rand/v2"
 	"net"
-	"net/http"
 	"os"
 	"slices"
 	"strconv"
@@ -28,7 +27,7 @@ var errNotHeld = errors.New("it ran on past its credit")
 // inPlace sends as fast as it can to another agent's probe port, which gives only a little credit.
 func (e *examination) inPlace(ctx context.Context) {
 	const check = "in place"
-	address, err := os.ReadFile(tunnel.AddressFile(e.Client.Agent))
+	agent, err := e.tunnelAPI()
 	if err != nil {
 		if e.Config != nil && len(e.Config.InPlace.Interfaces) > 0 {
 			e.addFinding(check, Skipped, "found no agent's API: run this on a host, or pass --agent")
@@ -37,7 +36,6 @@ func (e *examination) inPlace(ctx context.Context) {
 	}
 	ctx, cancel := context.WithTimeout(ctx, 3*callTimeout)
 	defer cancel()
-	agent := tunnel.Caller{API: strings.TrimSpace(string(address)), HTTP: &http.Client{Transport: &http.Transport{DialContext: e.dial, DisableKeepAlives: true}}}
 	state, err := agent.InPlace(ctx)
 	peers := slices.DeleteFunc(slices.Clone(e.status.GetHosts()), func(h *apiv1.Host) bool { return h.Name == e.Host || !h.Live || h.Draining })
 	switch {

@@ -1,0 +1,36 @@
+package doctor
+
+import (
+	"context"
+	"net/http"
+	"os"
+	"strings"
+
+	"github.com/shufflefair/shufflefair/internal/agent/tunnel"
+)
+
+func (e *examination) tunnelAPI() (tunnel.Caller, error) {
+	address, err := os.ReadFile(tunnel.AddressFile(e.Client.Agent))
+	transport := &http.Transport{DialContext: e.dial, DisableKeepAlives: true}
+	return tunnel.Caller{API: strings.TrimSpace(string(address)), HTTP: &http.Client{Transport: transport}}, err
+}
+
+// tunnelPorts says whether another user of this host can fail a coflow. The check in place reports an API that does not answer.
+func (e *examination) tunnelPorts(ctx context.Context) {
+	const check, risk = "tunnel ports", "another user of this host can fail a coflow by writing to its port"
+	agent, err := e.tunnelAPI()
+	if err != nil {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	switch guard, _ := agent.Guard(ctx); {
+	case guard == nil:
+	case guard.Enabled:
+		e.addFinding(check, OK, "the agent can tell other users' connections from their owners', even after a reset")
+	case guard.Denied:
+		e.addFinding(check, Warning, "%s, so %s: grant both, as the files in deploy/ do", guard.Reason, risk)
+	default:
+		e.addFinding(check, Skipped, "%s (%s)", risk, guard.Reason)
+	}
+}
