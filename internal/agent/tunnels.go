@@ -5,6 +5,7 @@ import (
 	"net"
 	"os"
 	"syscall"
+	"time"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/net/stream"
@@ -87,6 +88,20 @@ func (a *Agent) Hold(ticket string) (coflow.Ticket, error) { return a.hold(ticke
 // HoldForOrder is Hold for a pool's order. A seal that has overtaken the order does not refuse it.
 func (a *Agent) HoldForOrder(ticket string) (coflow.Ticket, error) {
 	return a.hold(ticket, (*host.Host).HoldForOrder)
+}
+
+// LoseOrder follows the refusal of a move, after which its program may have written. Only a genuine ticket that has not been
+// revoked can so fail its coflow. It may have expired.
+func (a *Agent) LoseOrder(ticket string, why error) {
+	t, err := a.node.Trust.CheckTicket(ticket, time.Time{})
+	if err != nil {
+		return
+	}
+	a.lock()
+	defer a.stepAndUnlock()
+	if a.checkTenant(t) == nil {
+		a.core.LoseOrder(a.now, t, "the agent refused to move a pooled connection there: "+why.Error())
+	}
 }
 
 func (a *Agent) hold(ticket string, take func(*host.Host, coflow.Time, coflow.Ticket) error) (coflow.Ticket, error) {

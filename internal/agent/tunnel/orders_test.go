@@ -243,3 +243,23 @@ func TestAMoveCountsAfterALineThatIsTooLong(t *testing.T) {
 	b.check(resume())
 	b.expectArrivedIfComplete(cf, far)
 }
+
+// An agent that has lost everything takes only standing coflows, until a leader has answered it.
+func TestAMoveThatIsRefusedMakesNoCompleteCoflow(t *testing.T) {
+	t.Parallel()
+	bed := newTestbed(t)
+	standing := client.Coflow{Ticket: must(bed.job.StandingTicket(bed.ctx))}
+	mend := must(bed.Inject(bed.ctx, fault.CutAgent, 0))
+	reboot := must(bed.Inject(bed.ctx, fault.RebootHost, 0))
+	bed.check(must(bed.Inject(bed.ctx, fault.WipeAgent, 0))())
+	bed.check(reboot())
+	b := poolbed{bed, bed.openPool(), bed.listen(allowedPort)}
+	near, _ := b.dial(1, standing)
+	time.Sleep(time.Second) // The leader dates an agent's records by a report, which takes a moment to come.
+	b.coflow = b.register()
+	b.orderAt(tunnel.OpMove, b.coflow, 1)
+	must(near.Write([]byte{1}))
+	b.next(tunnel.Broken, 1, tunnel.NoCoordinator)
+	b.check(mend())
+	b.expectLoss()
+}

@@ -351,14 +351,15 @@ func (p *pool) move(m *pooledEntrance, o Order) error {
 		m.endBinding(m.last, o.Written)
 	}
 	ticket, err := p.checkTicket(o.Ticket)
-	if err != nil {
-		return err
+	if err == nil {
+		_, err = p.agent.HoldForOrder(o.Ticket)
 	}
-	if _, err := p.agent.HoldForOrder(o.Ticket); err != nil {
+	p.moved = true
+	if err != nil {
+		p.agent.LoseOrder(o.Ticket, err)
 		return err
 	}
 	counted := p.agent.BeginConnection(ticket)
-	p.moved = true
 	if m == nil { // Its owner does not know that yet, and may have written.
 		counted.End(errors.New("a pooled connection was moved to it, and had ended already"))
 		p.agent.Release(ticket.Coflow)

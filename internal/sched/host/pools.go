@@ -27,13 +27,24 @@ func (h *Host) DrawLevel(now coflow.Time, tenant coflow.Tenant) {
 
 // HoldForOrder is Hold for an order, which may have been given before a seal that the host has heard of since.
 func (h *Host) HoldForOrder(now coflow.Time, t coflow.Ticket) error {
-	c := h.coflowFor(now, t)
-	if c.state.Ended() || !c.sealedBehind || h.behind[t.Tenant] == 0 {
+	c := h.coflowsByID[t.Coflow]
+	if c == nil || c.state.Ended() || !c.sealedBehind || h.behind[t.Tenant] == 0 {
 		return h.Hold(now, t)
 	}
 	c.holds++
 	h.markRankChanged(now, c)
 	return nil
+}
+
+// LoseOrder is Lose for an order that was refused, unless that came after the seal. It may go beyond the bound of
+// AdmitCoflow, but only up to twice the pool.
+func (h *Host) LoseOrder(now coflow.Time, t coflow.Ticket, reason string) {
+	if h.coflowsByID[t.Coflow] == nil && len(h.coflows) >= 2*coflowsPool {
+		return
+	}
+	if c := h.coflowFor(now, t); c.seal == nil || c.sealedBehind && h.behind[t.Tenant] > 0 {
+		h.lose(now, c, reason)
+	}
 }
 
 func (h *Host) tenantsBehind() []coflow.Tenant {
