@@ -116,6 +116,9 @@ Each entry says how one bug showed, what caused it, how it was fixed and which t
 - [A cancelled coflow failed the one before it (A40)](a-cancelled-coflow-failed-the-one-before.md)
 - [A seal overtook a move that had waited for long (T43)](a-seal-overtook-a-move-that-waited.md)
 - [A writer that reset its connection was taken for a stranger (T44, T47)](a-reset-writer-was-taken-for-a-stranger.md)
+- [One tenant's pool failed every tenant's coflows, and other faults of the survivor (T110 to T112)](one-tenants-pool-failed-all-coflows.md)
+- [A move that was refused or never read made a complete coflow (T113, T116, T117)](a-refused-move-made-a-complete-coflow.md)
+- [The guard of a port never ran as deployed (T114, T115)](a-ports-guard-never-ran-as-deployed.md)
 - [A failover forgot that a host had answered a seal (N10)](a-failover-forgot-a-hosts-last-word.md)
 
 ### Tunnels and pools

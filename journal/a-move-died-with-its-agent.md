@@ -17,7 +17,7 @@ Nothing may fall between the two processes:
 - It withdraws a port before it accepts a connection, and gives it back with a tally that counts that connection.
 - The survivor looks only when all of the agent's sockets are closed, so a later move can be followed by no write that succeeds. It also reads the orders that were still in the owner's socket.
 
-If the survivor dies too, as in a container whose first process was the agent, nobody guesses well. A port fails its coflow, as before. A pool may have been moved to any coflow, so the host's record of connections counts as lost, as after a reboot.
+If the survivor dies too, as in a container whose first process was the agent, nobody guesses well. A port fails its coflow, as before. A pool may have been moved to any coflow of its tenants, so [their records](one-tenants-pool-failed-all-coflows.md) on that host count as lost, as after a reboot.
 
 **What was rejected.**
 
@@ -26,6 +26,6 @@ If the survivor dies too, as in a container whose first process was the agent, n
 
 **Cost.** One more process on a host with tunnels, of about 20 MB, most of them shared. A port takes a second file, and a connection two messages to the survivor. A batch of orders with a move waits for one append to the ledger before the next is read.
 After a kill, an agent's start waits some milliseconds for the survivor, and 3 s for one that is stuck.
-A crash that takes the survivor along while any pool is open fails every older coflow whose seal names the host, or no host, and does not accept broken connections. So does a crash while a pool's first unread line is no order, or while the unread moves have over 16,384 tickets. A hostile user can lay those in wait, but cannot cause the crash.
+A crash that takes the survivor along fails each older coflow of a tenant that had a pool, if its seal names the host, or no host, and does not accept broken connections.
 
 **Tests.** In `internal/agent/tunnel`: `TestAMoveThatDiesWithItsAgentMakesNoCompleteCoflow`, `TestAMoveThatItsAgentNeverReadMakesNoCompleteCoflow`, `TestAnAgentThatIsKilledWithAnUnusedPortFailsNoCoflow`, and those of `survivor_linux_test.go`.

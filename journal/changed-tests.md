@@ -288,3 +288,14 @@ This reader made two changes. `TestAnOldDiskRepeatsNoID` removes the file `forme
 | A server closes in `TestAConnectionThatLosesNothingFailsNothing`. | The old case was wrong: that server could still write bytes that are lost. A new test has both outcomes. |
 | `TestNoClockHidesALostUpload` reboots too. | Stricter. Without that the ledger survives, and no clock is consulted. |
 | Simulated wipes and rewinds lose the ledger, and so do injected reboots. | Harsher than the product's case. Only tests of real processes cover a wipe that keeps it. |
+
+## The survivor and the owners of ports: an independent reader
+
+| change | verdict |
+| --- | --- |
+| The marks of T21, T43, T44 and A20 were removed, and most became `t.Parallel()`. | As strict. No limit, timing or load has changed. |
+| The tunnels' testbed has a second tenant. | As strict. It is idle unless a test uses it. |
+| `TestBadRequestsAreRefused` expects the next ID, and not 2. | As strict. |
+| The report's pinned sample was made anew. | Sound, since its protocol is not released. |
+| `TestAnotherUserFailsNoCoflow` passed only with all of root's capabilities. | **It hid T114.** This reader has it run with the unit's, and on a loopback interface of its own. Its steps are unchanged. |
+| The case `stopped` of `TestWithoutItsSurvivorAPoolCastsDoubtOnItsHost` is unchanged, but its survivor is now woken. | `TestWhatAStuckSurvivorWritesLateIsNeverRead` covers the path that it took. |

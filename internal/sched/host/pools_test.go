@@ -1,0 +1,21 @@
+package host
+
+import (
+	"testing"
+
+	"github.com/shufflefair/shufflefair/internal/coflow"
+)
+
+func TestAnOrderKeepsToTheBoundOnCoflows(t *testing.T) {
+	h := newTestNet(t, 1).hosts[0]
+	next := coflow.Ticket{Coflow: 1, Tenant: 1, Weight: 1}
+	for ; h.HoldForOrder(0, next) == nil; next.Coflow++ {
+		if next.Coflow > coflowsPool {
+			t.Fatalf("the host has taken %d coflows", next.Coflow)
+		}
+	}
+	h.LoseOrder(0, next, "it was refused")
+	if saved := h.SaveTallies(); len(saved) != 1 || saved[0].Coflow != next.Coflow || saved[0].Loss == "" {
+		t.Errorf("the refusal has left the tallies %v", saved)
+	}
+}
