@@ -175,6 +175,7 @@ Each entry says how one bug showed, what caused it, how it was fixed and which t
 - 2027-01-05 [K26: A tenant's first stage had no standing ticket](a-tenants-first-stage-had-no-standing-ticket.md)
 - 2027-01-05 [K27: A stage ran on after its coflow was cancelled](a-cancelled-stage-ran-on.md)
 - 2027-01-05 [K30, K31: A Python block missed a descriptor's files, and a failed write through TLS](a-python-block-missed-two-more-losses.md)
+- 2027-01-05 [K28: A second tenant's Spark job was cancelled](a-session-of-another-tenant-was-cancelled.md)
 
 ### Streams and files
 

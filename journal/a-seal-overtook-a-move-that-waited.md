@@ -11,7 +11,7 @@ The leader takes no such report as the host's answer to a seal of those tenants.
 
 The agent must know whose seals a pool can concern. So a pool moves connections only among the tenants for which it has opened one.
 
-**Cost.** Reports have a new field, which is nearly always empty. A pool whose orders never stop waiting holds up its own tenant's seals, and no other's. A move to a tenant that is new to the pool is refused as `bad_request`.
+**Cost.** Reports have a new field, which is nearly always empty. A pool whose orders never stop waiting holds up its own tenant's seals, and no other's. A move to a tenant that is new to the pool is [refused as `stale`](a-session-of-another-tenant-was-cancelled.md).
 
 **Tests.** In `internal/agent/tunnel`: `TestASealDoesNotOvertakeAMoveThatWaitsForLong`, `TestOnlyAPoolsOwnTenantWaitsForItsOrders` and `TestAPoolMovesNoConnectionToATenantThatItHasNotOpenedOneFor`.
 In `internal/sched/plan`: `TestAHostAnswersNoSealOfATenantWhoseOrdersWait`.

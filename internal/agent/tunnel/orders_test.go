@@ -145,7 +145,7 @@ func TestAPoolMovesNoConnectionToATenantThatItHasNotOpenedOneFor(t *testing.T) {
 	theirs := must(b.Client(otherTenant, 0).Register(b.ctx, client.Registration{}))
 	b.dial(1, b.coflow)
 	b.order(tunnel.OpMove, 1, theirs)
-	b.next(tunnel.Broken, 1, tunnel.BadRequest)
+	b.next(tunnel.Broken, 1, tunnel.Stale)
 	near, far := b.dial(2, b.coflow)
 	b.dial(3, theirs)
 	b.order(tunnel.OpMove, 2, theirs)

@@ -369,7 +369,7 @@ func (p *pool) move(m *pooledEntrance, o Order) error {
 	if slices.Contains(p.tenants, ticket.Tenant) {
 		waiting, err = p.roomForMove(m, ticket.Tenant)
 	} else { // That tenant's seals do not wait for this pool's orders.
-		err = &Error{BadRequest, "the ticket is of a tenant for which this pool has opened no connection: open one with it"}
+		err = &Error{Stale, "the ticket is of a tenant for which this pool has opened no connection: open one with it"}
 	}
 	p.mu.Lock()
 	if err = cmp.Or(err, context.Cause(m.ctx)); err == nil {
