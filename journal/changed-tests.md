@@ -299,3 +299,21 @@ This reader made two changes. `TestAnOldDiskRepeatsNoID` removes the file `forme
 | The report's pinned sample was made anew. | Sound, since its protocol is not released. |
 | `TestAnotherUserFailsNoCoflow` passed only with all of root's capabilities. | **It hid T114.** This reader has it run with the unit's, and on a loopback interface of its own. Its steps are unchanged. |
 | The case `stopped` of `TestWithoutItsSurvivorAPoolCastsDoubtOnItsHost` is unchanged, but its survivor is now woken. | `TestWhatAStuckSurvivorWritesLateIsNeverRead` covers the path that it took. |
+
+## The list of bounds: an independent reader
+
+We read [the list](../docs/security.md#bounds) against every call that listens, every method of the API, every kind of local and peer frame, every pool, and the code that was added after `1262573`.
+**No listener or kind of request was missing, and the figures that we compared are those of the code.** The list lacked the ledger and the file of acknowledgements, head starts, the kernel's table of callers,
+the remembered calls and the cost of a proof of growth. All were bounded, and now have their lines. We did not attack each older bound again.
+
+Four bounds let one tenant hurt another, and are mended: [X70 and X71](one-tenants-acknowledgements-slowed-the-others.md), [X73](narrow-coflows-held-up-other-tenants-links.md) and [X74](any-user-could-fill-the-ledgers-place.md).
+One is still too wide: a tenant can cause N31 on purpose, with trickling flows. The wait of X13 holds up no other tenant, but [could be switched off](a-tenant-could-make-the-leader-pass-for-slow.md).
+A41 and A45 hold, and the fix of A42 had caused [A48](an-expired-ticket-held-up-its-client.md).
+
+| change | verdict |
+| --- | --- |
+| `TestALargeClustersLeaderKeepsToItsMemory`, cut from 4 to 2.6 million flows after it had failed | The test was wrong, but the cut hid half of the rule. With 4 million flows, 400 to 830 MB were live, and the leader took 700 to 1,190 MB. The documents promise 900 MB only up to 450 MB live, and twice the live data beyond that. The load is back at 4 million. The first 2.6 million must keep to 900 MB, and all to that rule. |
+| `TestATenantWithTooManyFlowsLosesOnlyItsLargestCoflows` | As strict. It has the same thousand flows, in bytes. |
+| `TestDecodingLeavesNothingOfTheLastMessage` | Stricter by each new list. |
+| The tests of X13, X25, A42 and A48 | Only their marks are gone. |
+| Our own: the two tests of X55, `TestCoflowsGetTurnsInRotation`, and the pinned report | Ported to lists of tenants, with the same limits. Nobody else has read these changes. |

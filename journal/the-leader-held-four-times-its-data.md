@@ -14,4 +14,4 @@ since freed memory went back to the kernel too slowly.
 **Cost.** A large cluster's leader collects more often once it has over a quarter of its budget live.
 
 **Tests.** `TestALargeClustersLeaderKeepsToItsMemory` in `test/hostile`, and `TestABacklogKeepsLittleOfABurst` in `internal/sched/plan`.
-At full size: `shufflefair bench control --agents 2000 --coflows 3000 --duration 270s`.
+The first has [two limits](changed-tests.md#the-list-of-bounds-an-independent-reader), one for each half of the rule. At full size: `shufflefair bench control --agents 2000 --coflows 3000 --duration 270s`.
