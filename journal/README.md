@@ -265,6 +265,7 @@ Each entry says how one bug showed, what caused it, how it was fixed and which t
 - 2027-01-05 [X70, X71: One tenant's acknowledgements slowed the others'](one-tenants-acknowledgements-slowed-the-others.md)
 - 2027-01-05 [X72: A tenant could make the leader pass for slow](a-tenant-could-make-the-leader-pass-for-slow.md)
 - 2027-01-05 [X73: Many narrow coflows held up other tenants' links](narrow-coflows-held-up-other-tenants-links.md)
+- 2027-01-05 [X74: Any user could fill the ledger's place](any-user-could-fill-the-ledgers-place.md)
 - 2027-01-05 [A48: An expired ticket held up its client's other flows](an-expired-ticket-held-up-its-client.md)
 
 ### Scheduling

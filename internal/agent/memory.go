@@ -18,6 +18,8 @@ import (
 const (
 	// sharedMemory is a file system in memory that every Linux machine has. A container has one of its own.
 	sharedMemory = "/dev/shm"
+	// runtimeDir is the one that the agent's systemd unit makes. Unlike sharedMemory, tenants cannot fill it.
+	runtimeDir = "/run/shufflefair"
 	// ownerSuffix ends the name of a link beside each ledger, which leads to its host's credentials.
 	ownerSuffix = ".owner"
 	// hostSuffix ends that of a link whose text is the same for all ledgers of one host.
@@ -33,13 +35,23 @@ type memory struct {
 	rivals   []string // the paths of the host's other ledgers
 }
 
-// findMemory prefers the socket's directory, which outlives a container too, if that is in memory and apart from the data.
+// choosePlace prefers the socket's directory, which outlives a container too, and then a runtime directory of this user's.
+// Either must be in memory and apart from the data.
+func choosePlace(socketDir, runtime, data string) string {
+	suits := func(dir string) bool { return isInMemory(dir) && !sameDevice(dir, data) }
+	var info syscall.Stat_t
+	switch {
+	case suits(socketDir):
+		return socketDir
+	case suits(runtime) && syscall.Stat(runtime, &info) == nil && int(info.Uid) == os.Geteuid():
+		return runtime
+	}
+	return sharedMemory
+}
+
 func findMemory(node *config.Node[config.Host]) (memory, error) {
 	socketDir, _ := filepath.Abs(filepath.Dir(node.Paths.Socket))
-	place := socketDir
-	if !isInMemory(place) || sameDevice(place, node.Paths.Data) {
-		place = sharedMemory
-	}
+	place := choosePlace(socketDir, runtimeDir, node.Paths.Data)
 	if !isInMemory(place) {
 		return memory{}, fmt.Errorf("neither %s nor the socket's directory is a tmpfs: pass a --socket under /run", sharedMemory)
 	}
@@ -52,7 +64,7 @@ func findMemory(node *config.Node[config.Host]) (memory, error) {
 	name := sha256.Sum256(fmt.Appendf(nil, "%s %d %s", node.Trust.Identity().Cluster, node.Self.Number, credentials))
 	path := filepath.Join(dir, fmt.Sprintf("%s-%x", ledgerName, name[:12]))
 	_ = os.Symlink(credentials, path+ownerSuffix) // Without the link the ledger is never tidied away.
-	return memory{path, path + " " + bootID(), findRivals(node, path, privateDirs(socketDir, sharedMemory))}, nil
+	return memory{path, path + " " + bootID(), findRivals(node, path, privateDirs(socketDir, runtimeDir, sharedMemory))}, nil
 }
 
 // findRivals marks a ledger as a host's, and returns the others with that mark. An agent keeps another ledger if its

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
@@ -144,5 +145,21 @@ func TestAPrivateDirectoryIsFoundAgain(t *testing.T) {
 				t.Errorf("three agents took %s, %s and %s", first, second, third)
 			}
 		})
+	}
+}
+
+// X74
+func TestTheLedgerGoesWhereTenantsCannotWrite(t *testing.T) {
+	const disk = "/proc" // It is surely no tmpfs.
+	runtime := must(os.MkdirTemp(sharedMemory, "run"))
+	defer os.Remove(runtime)
+	for _, c := range [][3]string{{disk, runtime, runtime}, {disk, runtime + "/none", sharedMemory}, {runtime, sharedMemory, runtime}} {
+		if got := choosePlace(c[0], c[1], disk); got != c[2] {
+			t.Errorf("with the socket in %s and the runtime directory %s, the ledger is in %s", c[0], c[1], got)
+		}
+	}
+	unit := string(must(os.ReadFile("../../deploy/systemd/shufflefair-agent.service")))
+	if !strings.Contains(unit, "\nRuntimeDirectory="+filepath.Base(runtimeDir)+"\nRuntimeDirectoryPreserve=yes\n") {
+		t.Errorf("the systemd unit does not keep %s", runtimeDir)
 	}
 }
