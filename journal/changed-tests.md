@@ -312,7 +312,7 @@ A41 and A45 hold, and the fix of A42 had caused [A48](an-expired-ticket-held-up-
 
 | change | verdict |
 | --- | --- |
-| `TestALargeClustersLeaderKeepsToItsMemory`, cut from 4 to 2.6 million flows after it had failed | The test was wrong, but the cut hid half of the rule. With 4 million flows, 400 to 830 MB were live, and the leader took 700 to 1,190 MB. The documents promise 900 MB only up to 450 MB live, and twice the live data beyond that. The load is back at 4 million. The first 2.6 million must keep to 900 MB, and all to that rule. |
+| `TestALargeClustersLeaderKeepsToItsMemory`, cut from 4 to 2.6 million flows after it had failed | The test was wrong, but the cut hid half of the rule. With 4 million flows, 400 to 830 MB were live, and the leader took 700 to 1,190 MB. The documents promise 900 MB only up to 450 MB live, and twice the live data beyond that. The load is back at 4 million. The first 2.6 million must keep to 900 MB, and all to that rule. With `GOGC=300`, as before the fix, one run took 838 MB at the lighter load, which would have passed, and 1,249 MB with 373 MB live, which fails. |
 | `TestATenantWithTooManyFlowsLosesOnlyItsLargestCoflows` | As strict. It has the same thousand flows, in bytes. |
 | `TestDecodingLeavesNothingOfTheLastMessage` | Stricter by each new list. |
 | The tests of X13, X25, A42 and A48 | Only their marks are gone. |
