@@ -141,8 +141,8 @@ Each entry says how one bug showed, what caused it, how it was fixed and which t
 - 2027-01-05 [T11: Counts in place were too high and too low](counts-in-place-were-of-grants.md)
 - 2027-01-05 [T4: A socket that was bound to its interface escaped](a-bound-socket-escaped.md)
 - 2027-01-05 [T12: A socket that ignored resets kept its slot](a-deaf-socket-kept-its-slot.md)
-- 2027-01-05 [T13, T18: The kernel intercepted connections by their port alone](the-kernel-intercepted-by-port-alone.md)
-- 2027-01-05 [T14, T31: An interface changed, and the agent did not notice](an-interface-changed-unnoticed.md)
+- 2027-01-05 [T13: The kernel intercepted connections by their port alone](the-kernel-intercepted-by-port-alone.md)
+- 2027-01-05 [T14: An interface changed, and the agent did not notice](an-interface-changed-unnoticed.md)
 - 2027-01-05 [T17: Connections towards a paused agent only trickled](a-paused-agent-got-no-floor.md)
 - 2027-01-05 [Part of T10: A claim returned before it held](a-claim-returned-before-it-held.md)
 - 2027-01-05 [T10: Connections in place overfilled their ports](connections-in-place-overfilled-their-ports.md)
@@ -151,12 +151,20 @@ Each entry says how one bug showed, what caused it, how it was fixed and which t
 - 2027-01-05 [T33: A test raced with the dial that warms a link](a-test-raced-with-a-warming-dial.md)
 - 2027-01-05 [T34: Three tests starved one another's servers](three-tests-starved-their-servers.md)
 - 2027-01-05 [T32: A damaged ACK was repeated with a good checksum](a-damaged-ack-was-repeated.md)
-- 2027-01-05 [T50 to T54, part of A18: More ways for a coflow in place to hide a loss](more-losses-in-place.md)
+- 2027-01-05 [A review of the ways for a coflow in place to hide a loss](more-losses-in-place.md)
+- 2027-01-05 [T50: A repeated claim was granted by one agent alone](a-repeated-claim-was-granted-by-one-agent-alone.md)
+- 2027-01-05 [T51: A reboot hid a claim that no leader had heard of](a-reboot-hid-a-claim-that-no-leader-had-heard-of.md)
+- 2027-01-05 [T52: A late write to a peer that had gone was judged by nobody](a-late-write-to-a-peer-that-had-gone-was-judged-by-nobody.md)
+- 2027-01-05 [T53: A disconnect was taken for a read](a-disconnect-was-taken-for-a-read.md)
+- 2027-01-05 [T54: An end during a cut left its coflow active](an-end-during-a-cut-left-its-coflow-active.md)
+- 2027-01-05 [A18, in part: A reboot failed a coflow whose claim was unanswered](a-reboot-failed-a-coflow-whose-claim-was-unanswered.md)
+- 2027-01-05 [T31: An interface that was made again had no programs](a-new-interface-had-no-programs.md)
+- 2027-01-05 [T18: Connections that left the cluster were held to the floor](connections-that-left-the-cluster-were-held.md)
 
 ### Clients and commands
 
 - [A failed job ended its streams cleanly (K1)](a-failed-job-ended-its-streams-cleanly.md)
-- [More ways in which a block ended a part cleanly (K15, K16, K20 to K22)](more-ways-to-a-short-clean-end.md)
+- [A review of the ways in which a block ended a part cleanly](more-ways-to-a-short-clean-end.md)
 - [A block succeeded with bytes unsent or unread (K2)](a-block-succeeded-with-bytes-unsent.md)
 - [A Spark task that read on another thread hung (K3)](a-task-on-another-thread-hung.md)
 - [A silent server stalled Spark for ten minutes (K4)](a-silent-server-stalled-spark.md)
@@ -176,13 +184,18 @@ Each entry says how one bug showed, what caused it, how it was fixed and which t
 - 2027-01-05 [K27: A stage ran on after its coflow was cancelled](a-cancelled-stage-ran-on.md)
 - 2027-01-05 [K30, K31: A Python block missed a descriptor's files, and a failed write through TLS](a-python-block-missed-two-more-losses.md)
 - 2027-01-05 [K28: A second tenant's Spark job was cancelled](a-session-of-another-tenant-was-cancelled.md)
+- 2027-01-05 [K20: Any answer was taken for the end of an upload](any-answer-was-taken-for-the-end-of-an-upload.md)
+- 2027-01-05 [K21: A close after a failed write ended a stream cleanly](a-close-after-a-failed-write-ended-a-stream-cleanly.md)
+- 2027-01-05 [K22: Closing one descriptor cut off the others](closing-one-descriptor-cut-off-the-others.md)
+- 2027-01-05 [K15: A failed Go job ended its TLS stream cleanly](a-failed-go-job-ended-its-tls-stream-cleanly.md)
+- 2027-01-05 [K16: A Python block succeeded with bytes in a wrapper](a-python-block-succeeded-with-bytes-in-a-wrapper.md)
 
 ### Streams and files
 
 - [Two messages from one tenant broke a link that all share (S1, X1)](two-messages-broke-a-shared-link.md)
 - [After a restart a flow was delivered twice (S2)](a-flow-was-delivered-twice.md)
 - [An abort was lost with its link, and its reader waited for ever (S3)](an-abort-was-lost-with-its-link.md)
-- [Aborts and tiny frames starved other tenants (S4, S13)](aborts-starved-other-tenants.md)
+- [Aborts starved other tenants (S4)](aborts-starved-other-tenants.md)
 - [One tenant's waiting flows got another's aborted (S5, X7)](waiting-flows-were-counted-by-coflow.md)
 - [Accept returned a flow twice, once with an error (S6, A8)](accept-returned-a-flow-twice.md)
 - [recv confirmed bytes that were elsewhere, or not on disk (S7)](recv-confirmed-bytes-that-were-elsewhere.md)
@@ -198,6 +211,7 @@ Each entry says how one bug showed, what caused it, how it was fixed and which t
 - [A writer forgot a reader that had no number (S23)](a-writer-forgot-a-reader-without-a-number.md)
 - [A restart forgot a reader that had died (S24)](a-dead-reader-was-forgotten.md)
 - 2027-01-05 [S25: A restart forgot a writer that had died](a-dead-writer-was-forgotten.md)
+- 2027-01-05 [S13: Tiny frames starved other tenants](tiny-frames-starved-other-tenants.md)
 
 ### The log and the disks
 
@@ -248,7 +262,7 @@ Each entry says how one bug showed, what caused it, how it was fixed and which t
 - 2027-01-05 [D6: The directory in the safe stopped working after a year](the-directory-in-the-safe-expired.md)
 - 2027-01-05 [D9: A running command did not follow `ca.pem`](a-command-did-not-follow-its-authority.md)
 - 2027-01-05 [X20, X21: A cluster got its disks back, and the agents ignored it](a-cluster-got-its-disks-back-and-was-ignored.md)
-- 2027-01-05 [X23, X24: Estimates of decoded sizes crowded out large seals](estimates-crowded-out-large-seals.md)
+- 2027-01-05 [X23: Estimates of decoded sizes crowded out large seals](estimates-crowded-out-large-seals.md)
 - 2027-01-05 [X26: The agents' port closed the cluster's own connections](the-agents-port-closed-the-clusters-own-connections.md)
 - 2027-01-05 [X27: Forged JWTs slowed forwarded calls](forged-jwts-slowed-forwarded-calls.md)
 - 2027-01-05 [X28: One bad address spoilt other hosts' moves](one-bad-address-spoilt-all-moves.md)
@@ -267,6 +281,7 @@ Each entry says how one bug showed, what caused it, how it was fixed and which t
 - 2027-01-05 [X73: Many narrow coflows held up other tenants' links](narrow-coflows-held-up-other-tenants-links.md)
 - 2027-01-05 [X74: Any user could fill the ledger's place](any-user-could-fill-the-ledgers-place.md)
 - 2027-01-05 [A48: An expired ticket held up its client's other flows](an-expired-ticket-held-up-its-client.md)
+- 2027-01-05 [X24: Seals that waited kept their estimated size](waiting-seals-kept-their-estimates.md)
 
 ### Scheduling
 

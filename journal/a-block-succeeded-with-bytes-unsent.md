@@ -8,6 +8,6 @@
 
 **Fix.** A socket remembers its files, and the block flushes them before it half-closes. A flush that fails resets the socket and fails the block. The agent confirms only what the server has read.
 
-**Cost.** None. The buffers of a TLS socket's file and of an asyncio writer were [mended later](more-ways-to-a-short-clean-end.md) (K16).
+**Cost.** None. The buffers of a TLS socket's file and of an asyncio writer were [mended later](a-python-block-succeeded-with-bytes-in-a-wrapper.md) (K16).
 
 **Tests.** `TestHowAPythonBlockEnds`, in the cases `bytes_in_a_sockets_file`, `success_means` and `a_server_that_hangs_up`.

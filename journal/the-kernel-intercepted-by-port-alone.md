@@ -1,8 +1,8 @@
-# The kernel intercepted connections by their port alone (T13, T18)
+# The kernel intercepted connections by their port alone (T13)
 
 2027-01-05
 
-**How it showed.** If `unclaimed_ports` covered the agents' own port, a tunnel moved 100 kB in 10 s. While an agent was down, connections that left the cluster were held to the floor.
+**How it showed.** If `unclaimed_ports` covered the agents' own port, a tunnel moved 100 kB in 10 s.
 
 **Cause.** The kernel knew only the listed ports, and left all other decisions to the agent.
 
@@ -10,4 +10,4 @@
 
 **Cost.** One more pinned map.
 
-**Tests,** in `internal/agent/inplace`. `TestListingTheAgentsOwnPortStopsNoStream` and `TestAConnectionThatLeavesTheClusterIsLeftAloneWithNoAgent`.
+**Test,** in `internal/agent/inplace`. `TestListingTheAgentsOwnPortStopsNoStream`.
