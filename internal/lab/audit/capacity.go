@@ -28,10 +28,11 @@ func (l *limit) bind() (changed bool) {
 	return changed
 }
 
-// rebind starts the ports' windows afresh, since what was granted before answered to another limit.
+// rebind follows a change of either limit.
 func (h *host) rebind(at coflow.Time) {
-	h.closePorts()
-	h.openPorts()
+	for side := range h.ports {
+		h.ports[side].rebind(coflow.Rate(h.capacityLimit.binding), h.sliceLimit.binding)
+	}
 	if h.audit.checksReleases {
 		h.released.own = append(h.released.own, creditMove{at: at, capacity: coflow.Rate(h.capacityLimit.binding)})
 	}
@@ -46,8 +47,8 @@ func (h *host) openPorts() {
 func (h *host) closePorts() {
 	for i := range h.ports {
 		p := &h.ports[i]
-		p.expire(coflow.Never)
 		h.capacity.add(p.capacity.close())
+		h.capacity.add(p.higher.close())
 		h.floor.add(p.floor.close())
 		h.floor.add(p.flowFloor.close())
 	}

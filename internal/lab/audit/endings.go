@@ -17,8 +17,6 @@ const (
 	noticeWithin = 15 * time.Second
 	// inFlight is how long before a coflow is seen to fail its bytes must have stopped, if it failed for being still.
 	inFlight = 5 * time.Second
-	// inKernel is how long a program may take to read what a tunnel's exit has written to its socket.
-	inKernel = time.Second
 )
 
 // checkEnding checks the parts of complete_after_ack that only long faults, tunnels and retries put to the test.
@@ -48,7 +46,6 @@ func (m *merge) checkNothingDelivers(s *coflowRecord, seal record.Call, t *tally
 		}
 		heard := span{f.in.opened, f.in.opened + rollbackLimit}
 		switch {
-		case m.hiddenTunnel(f) && !f.underWay(complete+m.clockError+inKernel):
 		case f.isTunnel() && f.out.opened+m.clockError < seal.Start:
 			t.breach(complete, "coflow %d was shown complete while its tunnel from host %d to host %d was still delivering", s.id, f.src, f.dst)
 			return

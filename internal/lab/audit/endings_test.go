@@ -61,6 +61,16 @@ func TestCompleteWhileSomethingDelivers(t *testing.T) {
 			j.seal(sec)
 			j.get(5*sec, coflow.Complete, 0)
 		}},
+		plant{"a real program's tunnel, read just afterwards", "while its tunnel", func(s *scene) {
+			s.run.Kind = record.Emulated
+			j := s.job("ads")
+			f := j.unnamed(500*ms, coflow.FlowKey{Flow: coflow.FirstTunnelFlow}, 0, 1)
+			f.atSender(500*ms, record.Closed, 1e9, 0)
+			f.atReceiver(5010*ms, record.Took, 0, 1e9)
+			f.end(5011*ms, true, true)
+			j.seal(sec)
+			j.get(5*sec, coflow.Complete, 0)
+		}},
 		plant{"a tunnel that came after the seal", "", tunnel(2*sec, 8*sec)},
 		plant{"a tunnel that has broken at its entrance", "while its tunnel", func(s *scene) {
 			tunnel(500*ms, 8*sec)(s)
@@ -197,5 +207,30 @@ func TestACapacityThatWasChangedLive(t *testing.T) {
 		plant{"a lease had told of it", "egress port of host 0", afterRestart(map[coflow.Time]trace.Event{1500 * ms: told})},
 		plant{"the host never heard", "", afterRestart(nil)},
 		plant{"it was raised again", "", afterRestart(map[coflow.Time]trace.Event{1500 * ms: told, 2 * sec: raised})},
+	)
+}
+
+func TestAWindowThatSpansAChange(t *testing.T) {
+	// Host 0 is granted so much just before the events, and just after them.
+	around := func(before, after coflow.Bytes, events ...trace.Event) func(*scene) {
+		return func(s *scene) {
+			f := s.job("ads").send(0, 0, 1, 1e9)
+			f.atSender(1010*ms, trace.Granted, 0, before)
+			for i, e := range events {
+				s.emit(0, 1020*ms+coflow.Time(i), e)
+			}
+			f.atSender(1030*ms, trace.Granted, 0, after)
+		}
+	}
+	set := func(to coflow.Bytes) trace.Event { return trace.Event{Kind: record.CapacitySet, Bytes: to} }
+	told := trace.Event{Kind: trace.Leased, Until: epoch + 3*sec, Rate: 250_000, Slice: 0.1}
+	const words = "egress port of host 0"
+	catches(t, report.PortCapacity, 2*sec,
+		plant{"of the slice", words, around(60_000, 60_000, trace.Event{Kind: record.SliceSet, Bytes: 0.2e9})},
+		plant{"to a higher capacity", words, around(100_000, 120_000, set(2e6))},
+		plant{"within the higher capacity", "", around(100_000, 110_000, set(2e6))},
+		plant{"to a lower capacity", words, around(100_000, 20_000, set(250_000), told)},
+		plant{"over the lower capacity afterwards", words, around(10_000, 30_000, set(250_000), told)},
+		plant{"within both capacities", "", around(80_000, 25_000, set(250_000), told)},
 	)
 }

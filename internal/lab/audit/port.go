@@ -34,6 +34,10 @@ type port struct {
 	all, atFloor coflow.Bytes // the sums of grants
 
 	capacity, floor, flowFloor meter
+
+	// The oldest grants of the window may be from before the capacity was lowered. They count only towards the higher one.
+	inherited coflow.Bytes
+	higher    meter
 }
 
 type grant struct {
@@ -48,17 +52,37 @@ func newPort(host coflow.Host, side coflow.Side, capacity coflow.Rate, slice flo
 	return port{
 		host: host, side: side,
 		capacity:  newCapacityMeter(capacity),
+		higher:    newCapacityMeter(capacity),
 		floor:     newMeter(floorOfPort*window+depth, 1),
 		flowFloor: newMeter(floorOfFlow*slice*window+depth, 1),
 	}
+}
+
+// rebind gives the port other limits, and keeps its window. A window that spans the change answers to the higher capacity.
+// Only a lease lowers a limit, so no window at the floor spans that.
+func (p *port) rebind(capacity coflow.Rate, slice float64) {
+	next := newPort(p.host, p.side, capacity, slice)
+	higher := p.capacity
+	if p.inherited > 0 && p.higher.limit > higher.limit {
+		higher = p.higher
+	}
+	p.inherited = 0
+	if higher.limit > next.capacity.limit {
+		p.inherited = p.all
+		p.higher.become(higher)
+	}
+	p.capacity.become(next.capacity)
+	p.floor.become(next.floor)
+	p.flowFloor.become(next.flowFloor)
 }
 
 // grant takes a grant that was made at local on the gate's clock, which is at on the run's.
 func (p *port) grant(local, at coflow.Time, n coflow.Bytes, to *gateAccount, floored bool) {
 	p.expire(local - rateWindow)
 	p.all += n
-	if p.capacity.exceeded(at, p.all) {
-		p.capacity.breach(at, "the %v port of host %d granted %d bytes in 100 ms, %.1f%% of its capacity", p.side, p.host, p.all, p.capacity.percent(p.all))
+	p.checkCapacity(&p.capacity, at, p.all-p.inherited)
+	if p.inherited > 0 {
+		p.checkCapacity(&p.higher, at, p.all)
 	}
 	if !floored {
 		p.grants.push(grant{local, n, nil})
@@ -75,11 +99,18 @@ func (p *port) grant(local, at coflow.Time, n coflow.Bytes, to *gateAccount, flo
 	}
 }
 
+func (p *port) checkCapacity(m *meter, at coflow.Time, sum coflow.Bytes) {
+	if m.exceeded(at, sum) {
+		m.breach(at, "the %v port of host %d granted %d bytes in 100 ms, %.1f%% of its capacity", p.side, p.host, sum, m.percent(sum))
+	}
+}
+
 // expire takes the grants up to a time out of the window.
 func (p *port) expire(upTo coflow.Time) {
 	for p.grants.size > 0 && p.grants.first().at <= upTo {
 		old := p.grants.pop()
 		p.all -= old.bytes
+		p.inherited = max(p.inherited-old.bytes, 0)
 		if old.floored != nil {
 			p.atFloor -= old.bytes
 			old.floored.atFloor -= old.bytes
@@ -104,11 +135,11 @@ func newCapacityMeter(capacity coflow.Rate) meter {
 }
 
 // resize makes a meter of capacity that of another capacity, and keeps its findings.
-func (m *meter) resize(capacity coflow.Rate) {
-	resized := newCapacityMeter(capacity)
-	resized.tally = m.close()
-	resized.complainedAt = m.complainedAt
-	*m = resized
+func (m *meter) resize(capacity coflow.Rate) { m.become(newCapacityMeter(capacity)) }
+
+// become gives a meter the limit of another, and keeps its findings.
+func (m *meter) become(other meter) {
+	*m = meter{tally: m.close(), unit: other.unit, limit: other.limit, complainedAt: m.complainedAt}
 }
 
 // exceeded reports a breach once for each window's length that it lasts.
