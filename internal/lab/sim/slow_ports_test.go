@@ -34,9 +34,5 @@ func TestProbesOfThousandsOfCoflowsFitASlowPort(t *testing.T) {
 }
 
 func TestAThousandCoflowsOpenAgainOnASlowPort(t *testing.T) {
-	testenv.Long(t)
-	if testenv.ExpectedToFail(t, testenv.Bug{ID: "G37", Symptom: "progress +BROKEN", Parallel: true}) {
-		return
-	}
 	crowdSlowPort(t, 1000, 1, round{"break-links", 100 * ms, 0}, func(*script) {})
 }

@@ -83,7 +83,30 @@ func (h *Host) sendOpen(now coflow.Time, out *Outbound) {
 	out.phase = backingOff
 	out.reopenAt = coflow.Never
 	h.refreshOutbound(now, out)
-	h.queueNotice(out.coflow, out.Peer, notice{open: out})
+	out.meteredAt = now
+	if !out.hasNotice {
+		out.hasNotice = true
+		h.queueNotice(out.coflow, out.Peer, notice{open: out})
+	}
+}
+
+// atMeter reports whether a flow waits for its turn to open.
+func (out *Outbound) atMeter() bool {
+	return !out.ended && out.phase == backingOff && out.reopenAt == coflow.Never
+}
+
+// openIfStalled lets a flow pass the meter if its coflow has long had none that could move. That costs the port about as
+// much as the coflow's probes would if the flow were open.
+func (h *Host) openIfStalled(now coflow.Time, out *Outbound) {
+	c := out.coflow
+	switch {
+	case out.phase == resumed && out.backlogged:
+		c.couldSendAt = now
+	case out.atMeter() && len(out.header) < minUnmetered && now-max(out.meteredAt, c.couldSendAt) >= probeAfter:
+		c.couldSendAt = now
+		out.phase = needsOpen
+		h.sendState(now, out, wire.Ask, 0)
+	}
 }
 
 // holdTrickle reports whether a flow's new bytes are so few that they must wait for a turn, in which more may come.
@@ -168,10 +191,14 @@ func (h *Host) sendNotice(now coflow.Time, n notice) {
 			h.spend(now, trickleCost)
 			h.supply(now, out, out.heldUpTo, false)
 		}
-	} else if out := n.open; !out.ended {
-		out.phase = needsOpen
-		h.spend(now, wire.PeerHeader+len(out.header))
-		h.sendState(now, out, wire.Ask, 0)
-		h.refreshOutbound(now, out)
+	} else {
+		out := n.open
+		out.hasNotice = false
+		if out.atMeter() {
+			out.phase = needsOpen
+			h.spend(now, wire.PeerHeader+len(out.header))
+			h.sendState(now, out, wire.Ask, 0)
+			h.refreshOutbound(now, out)
+		}
 	}
 }

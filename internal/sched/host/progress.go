@@ -29,6 +29,7 @@ type progress struct {
 	probedAt coflow.Time // when the first flow was probed after that, or 0
 
 	unseenUntil coflow.Time // until then, a reader's word does not show that the coflow moves
+	couldSendAt coflow.Time // when one of its outbound flows was last open and backlogged, or passed the meter out of turn
 }
 
 // markRead notes that a reader has taken a byte since some time, or that no flow was waiting then.

@@ -17,7 +17,7 @@ import (
 //	awaitingResume -> resumed         when Resume arrives, which takes a reader
 //	either of those -> backingOff     when the link breaks, or Reopen arrives
 //	needsOpen      -> backingOff      when the meter has no room for Open, or the coflow is in doubt
-//	backingOff     -> needsOpen       at reopenAt, or in its turn at the meter
+//	backingOff     -> needsOpen       at reopenAt, in its turn at the meter, or once its coflow has stalled there
 //
 // The flow can end in any phase. Invariant: a flow has credit only while it is resumed.
 type sendPhase uint8
@@ -46,6 +46,10 @@ type Outbound struct {
 	acked    coflow.Bytes // the reader holds the bytes below this offset
 	furthest coflow.Bytes // the highest that offset has been, so that bytes which are sent again are not counted again
 	maxWant  coflow.Bytes // the highest want that the receiver has been told
+
+	// These fields are for sendOpen.
+	meteredAt coflow.Time // since when it has waited at the meter
+	hasNotice bool        // the meter holds a turn for it
 
 	// These fields are for holdTrickle.
 	heldUpTo  coflow.Bytes // what ready will be once the flow has had its turn, or 0
@@ -356,6 +360,7 @@ func (h *Host) reviewSender(now coflow.Time) {
 			h.failOutbound(now, out, fmt.Errorf("%w: it has not answered for %v", ErrPeerLost, h.config.PeerTimeout))
 			return
 		}
+		h.openIfStalled(now, out)
 		h.refreshOutbound(now, out)
 		h.reviewFlow(now, &out.flow)
 		if (out.phase == resumed || out.unwatched()) && h.needsPing(now, &out.flow) {
