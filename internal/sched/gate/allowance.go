@@ -20,10 +20,10 @@ type tenant struct {
 
 	// These fields are for the slice. Amounts are in bytes.
 	shares      [Healthy + 1]share
-	deficit     float64     // what its flows have been due on both of their ports, less all that they have moved
-	carriedOver float64     // the deficits of flows that were given up, which go to its other flows
-	matchBudget float64     // how much of the other ports' reservations this one may still match
-	backlog     []candidate // during a review
+	deficit     float64 // what its flows have been due on both of their ports, less all that they have moved
+	carriedOver float64 // the deficits of flows that were given up, which go to its other flows
+	matchBudget float64 // how much of the other ports' reservations this one may still match
+	backlog     []*Flow // during a review
 
 	// These fields are for the allowance. The arrays are by queue.
 	ranksAs [policy.MaxQueues]uint8        // the highest queue in which its coflows are served

@@ -90,6 +90,7 @@ func (g *Gate) Seek(f *Flow, offset coflow.Bytes) {
 	f.granted = offset
 	f.moved = offset
 	f.ours = 0
+	f.told = 0
 	f.theirs = 0
 	f.state.Probed = false
 	g.refresh(f)

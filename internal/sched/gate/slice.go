@@ -23,6 +23,7 @@ import (
 type reservation struct {
 	health       Health
 	ours, theirs coflow.Bytes // the offsets up to which this port and the other have reserved
+	told         coflow.Bytes // ours, as it was last advertised
 	moved        coflow.Bytes // the offset up to which bytes have really passed
 	end          coflow.Bytes // the offset at which its bytes are known to run out
 	matchedAt    coflow.Time  // since when some of its bytes have been reserved on both ports
@@ -52,6 +53,7 @@ func (g *Gate) Advertise(f *Flow) (reserved coflow.Bytes, share coflow.Rate) {
 	if f.Joined() {
 		f.advertised = headroom * max(f.peak, g.share(f))
 	}
+	f.told = f.ours
 	return f.ours, f.advertised
 }
 
@@ -126,23 +128,17 @@ func (g *Gate) listBacklog(now coflow.Time, f *Flow) {
 	g.accrue(now, f)
 	f.deficit = min(f.deficit, float64(g.recentShare(f).Over(sliceMemory)+g.bulkFrame))
 	t := f.coflow.tenant
-	t.backlog = append(t.backlog, candidate{f, f.ours})
+	t.backlog = append(t.backlog, f)
 	if f.state.Reserved && now-f.matchedAt >= ReviewPeriod/2 {
 		f.state.Overdue = true
 		g.refresh(f)
 	}
 }
 
-// A candidate is a backlogged flow, with how far this port had reserved it before the review.
-type candidate struct {
-	*Flow
-	before coflow.Bytes
-}
-
 // deal gives a tenant's flows their turns: first those that other ports have reserved, and then, if the tenant is
 // behind, any that have a deficit.
 func (g *Gate) deal(now coflow.Time, t *tenant, tell []*Flow) []*Flow {
-	slices.SortStableFunc(t.backlog, func(a, b candidate) int {
+	slices.SortStableFunc(t.backlog, func(a, b *Flow) int {
 		return cmp.Or(cmp.Compare(b.health, a.health), cmp.Compare(b.deficit, a.deficit))
 	})
 	share := g.sliceRate()
@@ -160,11 +156,11 @@ func (g *Gate) deal(now coflow.Time, t *tenant, tell []*Flow) []*Flow {
 	behind -= g.matchReservations(now, t)
 	// The port then reserves as much more as the tenant is still behind.
 	for _, f := range t.backlog {
-		if f.ours-f.moved < g.recentShare(f.Flow).Over(sliceGrace)+g.bulkFrame { // Otherwise it is not using its turns.
-			behind -= g.reserve(now, f.Flow, behind, f.end)
+		if f.ours-f.moved < g.recentShare(f).Over(sliceGrace)+g.bulkFrame { // Otherwise it is not using its turns.
+			behind -= g.reserve(now, f, behind, f.end)
 		}
-		if f.ours > f.before || f.peak > f.advertised {
-			tell = append(tell, f.Flow)
+		if f.ours > f.told || f.peak > f.advertised { // A host may have left that to a message which it then did not send.
+			tell = append(tell, f)
 		}
 	}
 	clear(t.backlog)
@@ -184,11 +180,11 @@ func (g *Gate) matchReservations(now coflow.Time, t *tenant) float64 {
 	budget := t.matchBudget
 	spare := budget
 	for _, f := range t.backlog {
-		spare -= g.lateBytes(f.Flow)
+		spare -= g.lateBytes(f)
 	}
 	for _, f := range t.backlog {
-		late := g.lateBytes(f.Flow)
-		n := g.reserve(now, f.Flow, min(t.matchBudget, late+max(spare, 0)), f.theirs)
+		late := g.lateBytes(f)
+		n := g.reserve(now, f, min(t.matchBudget, late+max(spare, 0)), f.theirs)
 		spare -= n - late
 		t.matchBudget -= n
 	}

@@ -273,3 +273,31 @@ func TestASmallGrantCostsAReservedFlowNoWholeTurn(t *testing.T) {
 		t.Error("it kept its turn after a frame")
 	}
 }
+
+// A receiver leaves the news of a reservation to the credit that follows, and its sender may withdraw its ask before that.
+func TestAReservationIsToldUntilAMessageHasCarriedIt(t *testing.T) {
+	b := newBench(100*coflow.Mbps, false)
+	f := b.add(1, 1, coflow.TB)
+	review := func() (tell bool) {
+		b.now += ReviewPeriod
+		return len(b.Review(b.now)) > 0
+	}
+	b.Hear(b.now, f, 1000, b.terms.Capacity)
+	b.SetBuffered(f, 1000, false)
+	for range 20 {
+		review()
+		b.Advertise(f)
+	}
+	b.SetBuffered(f, 2000, false)
+	b.Hear(b.now, f, 2000, b.terms.Capacity)
+	if !review() || f.Reserved() != 2000 {
+		t.Fatalf("it has reserved up to %d, or keeps that to itself", f.Reserved())
+	}
+	if !review() {
+		t.Error("no message has carried the reservation, and none is asked for")
+	}
+	b.Advertise(f)
+	if review() {
+		t.Error("it is told again")
+	}
+}

@@ -188,3 +188,37 @@ func TestTheAbortsOfAWideTaskAreAllRepeated(t *testing.T) {
 		})
 	}
 }
+
+func TestACoflowThatHasStalledAtTheMeterOpensOneFlowAtATime(t *testing.T) {
+	const capacity, coflows, flows = coflow.Mbps / 10, 100, 20
+	s := newTestNet(t, 2)
+	a := s.hosts[0]
+	a.lease(func(l *wire.Lease) { l.Capacity, l.Settings.Lease = capacity, time.Minute })
+	var all [coflows][]*Outbound
+	for c := range coflow.ID(coflows) {
+		for f := range coflow.FlowID(flows) {
+			out, err := a.Open(s.now, coflow.Ticket{Coflow: 100 + c, Tenant: 2, Weight: 1}, coflow.FlowKey{Coflow: 100 + c, Flow: f}, 1, 0, "")
+			if err != nil {
+				t.Fatal(err)
+			}
+			all[c] = append(all[c], out)
+		}
+	}
+	const span = probeAfter + 200*ms
+	s.run(span)
+	opened := 0
+	for c, outs := range all {
+		before := opened
+		for _, out := range outs {
+			if out.linked() {
+				opened++
+			}
+		}
+		if opened == before {
+			t.Fatalf("coflow %d has opened no flow", c)
+		}
+	}
+	if most := coflows + 1 + int((capacity*meteredShare).Over(span+meteredBurst)/wire.PeerHeader); opened > most {
+		t.Errorf("%d flows have opened, where %d may", opened, most)
+	}
+}
