@@ -144,7 +144,7 @@ func (g *Gate) deal(now coflow.Time, t *tenant, tell []*Flow) []*Flow {
 	share := g.sliceRate()
 	if len(t.backlog) > 0 {
 		share = g.recentTenantShare(t)
-		t.forgiveSurplus(float64(share.Over(sliceGrace)))
+		t.forgiveSurplus(float64(g.tenantShare(t, t.backlog[0].health).Over(sliceGrace))) // Its recent share may be far larger.
 		t.spreadCarriedOver(float64(share.Over(sliceMemory)))
 	}
 	t.deficit = min(max(t.deficit, 0), float64(share.Over(sliceMemory)))

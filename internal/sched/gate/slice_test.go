@@ -301,3 +301,24 @@ func TestAReservationIsToldUntilAMessageHasCarriedIt(t *testing.T) {
 		t.Error("it is told again")
 	}
 }
+
+// Its flows are paid ahead all at once, and what its share has lately been makes that look like nothing.
+func TestATenantWhoseShareHasCollapsedIsPaidOnTime(t *testing.T) {
+	b, flows := squeezed(16)
+	b.pass(2 * time.Second)
+	b.SetWeight(b.now, 0, 1000)
+	for _, f := range flows {
+		b.Hear(b.now, f, coflow.GB, b.terms.Capacity)
+	}
+	share := b.tenantShare(flows[0].coflow.tenant, Healthy)
+	var ahead, most coflow.Bytes
+	for range 100 {
+		before := passed(flows...)
+		b.pass(ReviewPeriod)
+		ahead += passed(flows...) - before - share.Over(ReviewPeriod)
+		most = max(most, ahead)
+		if short := share.Time(most - ahead); short > 900*time.Millisecond {
+			t.Fatalf("at %v it is %v of its share short", b.now, short)
+		}
+	}
+}
