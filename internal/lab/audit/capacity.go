@@ -1,6 +1,13 @@
 package audit
 
-import "github.com/shufflefair/shufflefair/internal/coflow"
+import (
+	"slices"
+	"time"
+
+	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/lab/record"
+	"github.com/shufflefair/shufflefair/internal/sched/trace"
+)
 
 // A limit follows a capacity or a slice that the operator changes while the cluster runs. A higher one is allowed from the
 // moment at which it is asked for. A lower one binds a host from the first lease that tells it, and through all later
@@ -52,4 +59,42 @@ func (h *host) closePorts() {
 		h.floor.add(p.floor.close())
 		h.floor.add(p.flowFloor.close())
 	}
+}
+
+// leasedTerms are what a host says that it went by, under leases with no gap between them.
+type leasedTerms struct {
+	span
+	capacity coflow.Bytes // in a second
+	slice    int64        // in units of sliceGrain
+}
+
+func (h *host) noteLease(at coflow.Time, e *trace.Event) {
+	l := leasedTerms{span{at, at + min(e.Until-e.At, h.audit.run.Lease)}, e.Rate.Over(time.Second), int64(e.Slice / sliceGrain)}
+	if n := len(h.leased) - 1; n >= 0 && h.leased[n].capacity == l.capacity && h.leased[n].slice == l.slice && at <= h.leased[n].to {
+		h.leased[n].to = max(h.leased[n].to, l.to)
+	} else {
+		h.leased = append(h.leased, l)
+	}
+}
+
+// checkLeases finds a host that never took up a lower capacity or slice. Its ports are held to what it says that it was
+// told, so they would not show that.
+func (m *merge) checkLeases(d *digest) {
+	check := func(t *tally, key setting, first, grain float64, used func(leasedTerms) float64) {
+		if len(m.changes[key]) == 0 {
+			return
+		}
+		allowed := m.inForce(d.host, key, first, slices.Max)
+		for _, l := range d.leased {
+			for i, s := range allowed {
+				// One lease may have been given before the stretch.
+				from := max(l.from, s.from) + m.run.Lease + floorGrace
+				if used(l) > s.value+grain && from < min(l.to, allowed.end(i)) {
+					t.breach(from, "host %d still went by a %s of %g, which the operator had lowered to %g", d.host, key.name, used(l), s.value)
+				}
+			}
+		}
+	}
+	check(&m.capacity, setting{name: record.Capacity, host: d.host}, float64(m.run.Capacity), 1, func(l leasedTerms) float64 { return float64(l.capacity) })
+	check(&m.floor, setting{name: record.Slice}, m.run.Slice, sliceGrain, func(l leasedTerms) float64 { return float64(l.slice) * sliceGrain })
 }

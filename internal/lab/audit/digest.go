@@ -23,6 +23,7 @@ type digest struct {
 	staleness                report.Histogram
 	excess                   []excessWindow // in order of time
 	late                     []lateCredit   // all that was spent within the excess windows, in order of time
+	leased                   []leasedTerms  // in order of time
 
 	blind    spans       // when the gates' events are missing
 	observed spans       // when the promises that need enforcement were suspended
@@ -106,6 +107,11 @@ func (d *digest) code(c *codec) {
 		c.span(&l.span)
 		number(c, names, &l.sender)
 		number(c, sizes, &l.bytes)
+	})
+	list(c, &d.leased, func(l *leasedTerms) {
+		c.span(&l.span)
+		number(c, sizes, &l.capacity)
+		number(c, sizes, &l.slice)
 	})
 	list(c, &d.blind, c.span)
 	list(c, &d.observed, c.span)

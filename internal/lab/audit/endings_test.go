@@ -234,3 +234,30 @@ func TestAWindowThatSpansAChange(t *testing.T) {
 		plant{"within both capacities", "", around(80_000, 25_000, set(250_000), told)},
 	)
 }
+
+func TestAHostThatIgnoresALoweredLimit(t *testing.T) {
+	// The operator makes a change at 1 s. Host 0 goes on with the first terms in the leases that it takes until some time.
+	ignores := func(c record.Change, until coflow.Time, more func(*scene)) func(*scene) {
+		return func(s *scene) {
+			s.outage = span{-sec, 10 * sec}
+			c.Asked = epoch + sec
+			s.history.AddChange(c)(epoch + sec)
+			for at := coflow.Time(0); at <= until; at += 500 * ms {
+				s.emit(0, at, trace.Event{Kind: trace.Leased, Until: epoch + at + 2*sec, Rate: capacity, Slice: 0.1})
+			}
+			s.job("ads").send(0, 0, 1, 1e9).serve(0, sec, 1)
+			more(s)
+		}
+	}
+	lower := record.Change{Setting: record.Capacity, Value: 250_000}
+	catches(t, report.PortCapacity, 8*sec,
+		plant{"a capacity", "host 0 still went by", ignores(lower, 3*sec, func(*scene) {})},
+		plant{"for a second", "", ignores(lower, 2*sec, func(*scene) {})},
+		plant{"while a leader was cut off", "", ignores(lower, 3*sec, func(s *scene) { s.fault(record.LeaderIsolated, 0, 2*sec) })},
+		plant{"a higher one", "", ignores(record.Change{Setting: record.Capacity, Value: 2e6}, 3*sec, func(*scene) {})},
+	)
+	t.Run("floor", func(t *testing.T) {
+		catches(t, report.Floor, 8*sec,
+			plant{"a slice", "host 0 still went by", ignores(record.Change{Setting: record.Slice, Value: 0.01}, 3*sec, func(*scene) {})})
+	})
+}

@@ -96,6 +96,7 @@ func (h *host) fold(e *trace.Event) {
 		h.enforce(at)
 	case trace.Leased:
 		h.floorFrom = min(e.Until, e.At+h.audit.run.Lease) + floorGrace
+		h.noteLease(at, e)
 		if capacity, slice := h.capacityLimit.tell(float64(e.Rate)), h.sliceLimit.tell(e.Slice); capacity || slice {
 			h.rebind(at)
 		}

@@ -183,6 +183,7 @@ func (m *merge) takeDigest(d *digest, find func(coflow.ID) *coflowRecord) {
 	m.grid = max(m.grid, d.grid)
 	m.capacity.add(d.capacity)
 	m.checkExcess(d)
+	m.checkLeases(d)
 	m.floor.add(d.floor)
 	m.staleness.Merge(&d.staleness)
 	m.exactlyOnce.add(d.payload)
