@@ -302,6 +302,7 @@ Each entry says how one bug showed, what caused it, how it was fixed and which t
 - 2027-01-05 [G36: Probes did not fit a slow port](probes-did-not-fit-a-slow-port.md)
 - 2027-01-05 [G37: Coflows stalled while they opened again](coflows-stalled-while-they-opened-again.md)
 - 2027-01-05 [G50: A reservation was never told](a-reservation-was-never-told.md)
+- 2027-01-05 [G51: A share that had collapsed was paid late](a-collapsed-share-was-paid-late.md)
 
 ### Counts and endings of coflows
 
@@ -326,7 +327,7 @@ Each entry says how one bug showed, what caused it, how it was fixed and which t
 - 2027-01-05 [S0: A test took good bytes for wrong ones](a-test-took-good-bytes-for-wrong.md)
 - 2027-01-05 [R20: A limit on slow hosts was a coin toss](a-limit-on-slow-hosts-was-a-coin-toss.md)
 - 2027-01-05 [A30: The audit excused more than the promises do](the-audit-excused-more-than-the-promises.md)
-- 2027-01-05 [A60, A61: The audit looked away at changes of settings, and gave tunnels a second](the-audit-looked-away-at-changes-and-tunnels.md)
+- 2027-01-05 [A60 to A62: The audit looked away at changes of settings, and gave tunnels a second](the-audit-looked-away-at-changes-and-tunnels.md)
 
 ## Records
 
