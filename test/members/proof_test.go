@@ -78,7 +78,6 @@ func TestAMemberWithNoLeaderStopsAFounderThatWasRolledBack(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			s, rollBack := grownSite(t)
-			s.run("member", "lead", "c0")
 			s.signal(syscall.SIGSTOP, "c1", "c2")
 			s.kill("c0")
 			rollBack()
@@ -127,7 +126,6 @@ func TestAnOldProofStopsNoMemberThatIsRightlyAlone(t *testing.T) {
 			s.add("c1")
 			s.add("c2")
 			s.awaitHealth(3)
-			s.run("member", "lead", "c0")
 			proof := s.awaitProof()
 			if way == "remove" {
 				s.run("member", "remove", "c2")
