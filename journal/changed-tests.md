@@ -297,6 +297,7 @@ This reader made two changes. `TestAnOldDiskRepeatsNoID` removes the file `forme
 | The tunnels' testbed has a second tenant. | As strict. It is idle unless a test uses it. |
 | `TestBadRequestsAreRefused` expects the next ID, and not 2. | As strict. |
 | The report's pinned sample was made anew. | Sound, since its protocol is not released. |
+| `TestAPoolMovesNoConnectionToATenantThatItHasNotOpenedOneFor` expects `stale`, and not `bad_request` (K28). | As strict. |
 | `TestAnotherUserFailsNoCoflow` passed only with all of root's capabilities. | **It hid T114.** This reader has it run with the unit's, and on a loopback interface of its own. Its steps are unchanged. |
 | The case `stopped` of `TestWithoutItsSurvivorAPoolCastsDoubtOnItsHost` is unchanged, but its survivor is now woken. | `TestWhatAStuckSurvivorWritesLateIsNeverRead` covers the path that it took. |
 

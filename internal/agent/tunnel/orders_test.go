@@ -263,3 +263,19 @@ func TestAMoveThatIsRefusedMakesNoCompleteCoflow(t *testing.T) {
 	b.check(mend())
 	b.expectLoss()
 }
+
+// The move will be refused, but that tenant's seals do not wait for the pool's orders.
+func TestASealDoesNotOvertakeAMoveToATenantThatIsNewToThePool(t *testing.T) {
+	if testenv.ExpectedToFail(t, testenv.Bug{ID: "T118", Symptom: "its byte never arrived", Sometimes: true, Parallel: true}) {
+		return
+	}
+	b := newNarrowPoolbed(t)
+	near, far := b.dial(1, b.coflow)
+	b.park(1, b.coflow)
+	b.job = b.Client(otherTenant, 0)
+	theirs := b.register()
+	b.stall()
+	b.orderAt(tunnel.OpMove, theirs, 1)
+	must(near.Write([]byte{1}))
+	b.expectArrivedIfComplete(theirs, far)
+}
