@@ -318,3 +318,16 @@ A41 and A45 hold, and the fix of A42 had caused [A48](an-expired-ticket-held-up-
 | `TestDecodingLeavesNothingOfTheLastMessage` | Stricter by each new list. |
 | The tests of X13, X25, A42 and A48 | Only their marks are gone. |
 | Our own: the two tests of X55, `TestCoflowsGetTurnsInRotation`, and the pinned report | Ported to lists of tenants, with the same limits. Nobody else has read these changes. |
+
+## Counts as marks: an independent reader
+
+| change | verdict |
+| --- | --- |
+| The marks of N2, N5 and A10 were removed, and A10's steps became `harmBothEnds`. | As strict. No limit, timing or load has changed. |
+| The simulator's audit has one excuse in place of the old ones, and checks final sizes. Two of `TestServiceRollback`'s excused cases are breaches. | Stricter. The excuse also covers a loss of power, which is an open bug (N32) and no limit. |
+| The planner's tests report marks where they reported sums. | As strict. They expect the same counts. |
+| `TestBytesThatDieWithTheirAgentCountOnceAtEachEnd` no longer checks that only handed bytes count. | Rightly so: the promise bounds a count by what was sent. Each end must still show exactly the size. |
+| The tests of tails, relayed counts and lists of receipts are gone. | So is their code. Those of readers alone, senders alone, saved counts, bounds and backlogs have successors. |
+| The forged receipt claims a greater size, and not another agent. | As strict. A receipt has nothing else left to forge. |
+
+This reader renewed the unreleased pinned samples of marks and checkpoints, and made the synthetic agents of `bench control` keep to their leases' budget for marks, as real ones do.

@@ -25,7 +25,7 @@ That case is [a limit](../docs/guarantees.md#byte-counts-after-crashes) (N30), a
 
 **Cost.** A report has a row for each flow that has moved, where it had one for each coflow, and so has a checkpoint. Each batch of frames costs both agents an append, and its reader waits for one.
 With `bench control --agents 2000 --coflows 3000`, once each on five cores for everything, the leader took 2.2 cores and 1,079 MB, where it had taken 1.6 and 676 MB. The p99 age of saved counts rose from 521 to 769 ms,
-and 47 leases expired, since the machine was full. With a million flows that all move in every heartbeat, the counts were 6 s old (N31).
+and 47 leases expired, since the machine was full. With a million flows that all move in every heartbeat, the counts were 6 s old, [until sums stood in for them](a-wide-shuffle-overloaded-the-leader.md) (N31).
 Reports, checkpoints, receipts, `Open`, `Resume` and the file `acks` have new formats. Counts in old checkpoints stay as a floor.
 
 **Tests.** `TestACountSurvivesReboots` and `TestACountSurvivesARebootAndTheSendersKill` in `test/blackbox`; `marks_test.go` in `sched/host` and `sched/plan`; `counts_test.go` in `agent`.

@@ -14,6 +14,8 @@ import (
 	"sync"
 	"time"
 
+	"google.golang.org/protobuf/encoding/protowire"
+
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/net/wire"
 	"github.com/shufflefair/shufflefair/internal/sched/host"
@@ -123,11 +125,8 @@ func (a *Agent) encodeAcks(dst []byte, acks []host.SavedAcks, marks []host.Saved
 
 func appendMarks(b []byte, marks []host.SavedMark) []byte {
 	for _, m := range marks {
-		attemptAndFinal := uint64(m.Attempt) << 1
-		if m.Final {
-			attemptAndFinal |= 1
-		}
-		for _, n := range [...]uint64{uint64(m.Life), uint64(m.Tenant), uint64(m.Coflow), uint64(m.Flow), uint64(m.Bytes), attemptAndFinal} {
+		attemptAndFlags := uint64(m.Attempt)<<2 | protowire.EncodeBool(m.Sum)<<1 | protowire.EncodeBool(m.Final)
+		for _, n := range [...]uint64{uint64(m.Life), uint64(m.Tenant), uint64(m.Coflow), uint64(m.Flow), uint64(m.Bytes), attemptAndFlags, uint64(m.Sink)} {
 			b = binary.AppendUvarint(b, n)
 		}
 	}
@@ -137,7 +136,7 @@ func appendMarks(b []byte, marks []host.SavedMark) []byte {
 // parseMarks appends the marks up to the first that is not sound.
 func parseMarks(marks []host.SavedMark, b []byte) []host.SavedMark {
 	for {
-		var n [6]uint64
+		var n [7]uint64
 		for i := range n {
 			value, width := binary.Uvarint(b)
 			if width <= 0 {
@@ -146,7 +145,8 @@ func parseMarks(marks []host.SavedMark, b []byte) []host.SavedMark {
 			n[i] = value
 			b = b[width:]
 		}
-		m := wire.Mark{Coflow: coflow.ID(n[2]), Flow: coflow.FlowID(n[3]), Bytes: coflow.Bytes(n[4]), Attempt: uint32(n[5] >> 1), Final: n[5]&1 != 0}
+		m := wire.Mark{Coflow: coflow.ID(n[2]), Flow: coflow.FlowID(n[3]), Bytes: coflow.Bytes(n[4]), Attempt: uint32(n[5] >> 2), Sink: wire.Sink(n[6])}
+		m.Sum, m.Final = n[5]&2 != 0, n[5]&1 != 0
 		marks = append(marks, host.SavedMark{Life: coflow.Life(n[0]), Tenant: coflow.Tenant(n[1]), Mark: m})
 	}
 }

@@ -56,7 +56,7 @@ func cut(progress []plan.Progress) [][]plan.Progress {
 	}
 	marks := 0
 	for i := range progress {
-		marks += len(progress[i].Marks) + len(progress[i].Folded)
+		marks += len(progress[i].Marks) + len(progress[i].Folded) + len(progress[i].Sinks)
 	}
 	pieces := min(1+marks/marksPerEntry, maxPieces)
 	return slices.Collect(slices.Chunk(progress, (len(progress)+pieces-1)/pieces))

@@ -72,6 +72,10 @@ type claim struct {
 	closed  bool
 	holding bool // The claim keeps its coflow from completing, even while it has no flow.
 	counted *host.Connection
+
+	arrived     coflow.Bytes // The core has been told that so many inbound bytes have arrived.
+	countedFrom coflow.Bytes // It may have heard of those below this before the claim was taken up again.
+
 	noteKey uint32 // The kernel keeps the claim under this key. It is 0 if the kernel does not.
 	// awaitsInbound is true until the program has read the other host's bytes, or the claim is aborted.
 	awaitsInbound bool

@@ -52,16 +52,15 @@ func (s *sender) mark(st clamp.State, final bool) {
 	if sent > s.marked || final {
 		s.marked = max(s.marked, sent)
 		locked := cl.conn.service.locked
-		locked.Core().Mark(locked.Now(), cl.ticket, cl.Mark, s.marked, final)
+		locked.Core().MarkSent(locked.Now(), cl.ticket, cl.Mark, cl.Peer, s.marked, final)
 	}
 }
 
 // mark tells the core how many bytes have arrived, as far as the sender has said that they are this claim's.
 func (r *receiver) mark(st clamp.State) {
 	arrived := min(r.ruler.offset(st.Received, st.ReceivedTotal), r.end())
-	if r.markNumber != 0 && arrived > r.marked {
-		r.marked = arrived
-		locked := r.claim.conn.service.locked
-		locked.Core().Mark(locked.Now(), r.claim.ticket, r.markNumber, arrived, false)
+	if cl := r.claim; r.markNumber != 0 && arrived > cl.arrived {
+		cl.conn.service.locked.Core().MarkArrived(r.in, r.markNumber, arrived, max(arrived-max(cl.arrived, cl.countedFrom), 0))
+		cl.arrived = arrived
 	}
 }

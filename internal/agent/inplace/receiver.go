@@ -29,7 +29,6 @@ type receiver struct {
 	ruler      ruler
 	markNumber coflow.FlowID
 	from       coflow.Bytes // The flow begins at this offset in the claim.
-	marked     coflow.Bytes // The core has been told that so many of the claim's bytes have arrived.
 	limit      coflow.Bytes
 	announced  coflow.Bytes
 	finished   bool        // The sender has announced its last byte.
@@ -63,6 +62,10 @@ func (cl *claim) receive(key coflow.FlowKey, h header) (err error) {
 		s.locked.Core().AbortReceive(s.locked.Now(), old.in, "a newer flow has replaced it")
 	}
 	cl.receiver = r
+	if cl.arrived == 0 && r.from > 0 {
+		cl.countedFrom = r.from
+		r.in.BeganElsewhere()
+	}
 	r.in.ProbeSize = coflow.Bytes(cl.conn.turnSize(coflow.Ingress))
 	cl.conn.hearQuota(h.Quota)
 	if !cl.Established && cl.refusal == nil {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/net/compat"
+	"github.com/shufflefair/shufflefair/internal/net/wire"
 	"github.com/shufflefair/shufflefair/internal/sched/plan"
 	storev1 "github.com/shufflefair/shufflefair/proto/shufflefair/store/v1"
 )
@@ -211,9 +212,13 @@ func encodeProgress(p plan.Progress) *storev1.Progress {
 	for _, c := range p.Counts {
 		counts = append(counts, uint64(c.Host), c.Incarnation, uint64(c.Bytes))
 	}
-	marks := make([]uint64, 0, 3*len(p.Marks))
+	marks := make([]uint64, 0, 4*len(p.Marks))
 	for _, m := range p.Marks {
-		marks = append(marks, uint64(m.Flow), uint64(m.Attempt), uint64(m.Bytes))
+		marks = append(marks, uint64(m.Flow), uint64(m.Attempt), uint64(m.Bytes), uint64(m.Sink))
+	}
+	sinks := make([]uint64, 0, 3*len(p.Sinks))
+	for _, s := range p.Sinks {
+		sinks = append(sinks, uint64(s.Sink), uint64(s.Folded), uint64(s.Sum))
 	}
 	acked := encodeFlows(p.Acked)
 	folded := acked
@@ -222,6 +227,7 @@ func encodeProgress(p plan.Progress) *storev1.Progress {
 	}
 	return &storev1.Progress{
 		Marks: marks, Folded: folded, FoldedBytes: int64(p.FoldedBytes), Busiest: int64(p.Busiest),
+		Sinks: sinks, WithSums: int64(p.WithSums),
 		Coflow: uint64(p.Coflow), Counts: counts, Acked: acked,
 		Retries: each(p.Retries, func(r plan.Retry) *storev1.Retry {
 			return &storev1.Retry{Flow: uint64(r.Flow), Begun: r.Begun, Over: r.Over}
@@ -235,6 +241,7 @@ func encodeProgress(p plan.Progress) *storev1.Progress {
 func (d *decoder) progress(p *storev1.Progress) plan.Progress {
 	return plan.Progress{
 		Marks: d.marks(p.GetMarks()), Folded: d.flows(p.GetFolded()), FoldedBytes: coflow.Bytes(p.GetFoldedBytes()), Busiest: coflow.Bytes(p.GetBusiest()),
+		Sinks: d.sinks(p.GetSinks()), WithSums: coflow.Bytes(p.GetWithSums()),
 		Coflow: coflow.ID(p.GetCoflow()), Counts: d.counts(p.GetCounts()), Acked: d.flows(p.GetAcked()),
 		Retries: each(p.GetRetries(), func(r *storev1.Retry) plan.Retry {
 			return plan.Retry{Flow: coflow.FlowID(r.Flow), Begun: r.Begun, Over: r.Over}
@@ -260,15 +267,29 @@ func decodeTally(t *storev1.Tally) coflow.Tally {
 }
 
 func (d *decoder) marks(numbers []uint64) []plan.Mark {
+	if len(numbers) == 0 || !d.require(len(numbers)%4 == 0) {
+		return nil
+	}
+	marks := make([]plan.Mark, len(numbers)/4)
+	for i := range marks {
+		n := numbers[4*i:]
+		marks[i] = plan.Mark{Flow: coflow.FlowID(n[0]), Attempt: uint32(n[1]), Bytes: coflow.Bytes(n[2]), Sink: wire.Sink(n[3])}
+		d.require(uint64(marks[i].Attempt) == n[1] && marks[i].Bytes >= 0)
+	}
+	return marks
+}
+
+func (d *decoder) sinks(numbers []uint64) []plan.SinkBytes {
 	if len(numbers) == 0 || !d.require(len(numbers)%3 == 0) {
 		return nil
 	}
-	marks := make([]plan.Mark, len(numbers)/3)
-	for i := range marks {
-		marks[i] = plan.Mark{Flow: coflow.FlowID(numbers[3*i]), Attempt: uint32(numbers[3*i+1]), Bytes: coflow.Bytes(numbers[3*i+2])}
-		d.require(uint64(marks[i].Attempt) == numbers[3*i+1] && marks[i].Bytes >= 0)
+	sinks := make([]plan.SinkBytes, len(numbers)/3)
+	for i := range sinks {
+		n := numbers[3*i:]
+		sinks[i] = plan.SinkBytes{Sink: wire.Sink(n[0]), Folded: coflow.Bytes(n[1]), Sum: coflow.Bytes(n[2])}
+		d.require(sinks[i].Folded >= 0 && sinks[i].Sum >= 0)
 	}
-	return marks
+	return sinks
 }
 
 func (d *decoder) counts(numbers []uint64) []plan.Count {

@@ -288,6 +288,7 @@ func (saved Checkpoint) apply(r *Registry, _ coflow.Time) (Coflow, error) {
 func (l *liveState) copyProgress(id coflow.ID) plan.Progress {
 	return plan.Progress{
 		Coflow: id, Marks: slices.Clone(l.progress.Marks), Folded: l.progress.Folded, FoldedBytes: l.progress.FoldedBytes,
+		Sinks: l.progress.Sinks, WithSums: l.progress.WithSums,
 		Busiest: l.progress.Busiest, Counts: l.progress.Counts, Acked: slices.Clone(l.progress.Acked),
 		Retries: l.progress.Retries, Tallies: l.progress.Tallies, Excused: l.progress.Excused, Idle: l.progress.Idle,
 	}

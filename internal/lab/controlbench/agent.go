@@ -93,12 +93,14 @@ type port struct {
 	waveAt coflow.Time // of the last opening in the script, which is at index wave
 	wave   int
 
-	flows []flow // those that have not been seen to finish
+	flows []flow       // those that have not been seen to finish
+	past  coflow.Bytes // the sizes of the others
 }
 
 // A flow moves at an even rate.
 type flow struct {
 	id          coflow.FlowID
+	receiver    coflow.Host
 	size        coflow.Bytes
 	from, until coflow.Time
 }
@@ -110,12 +112,23 @@ func (f flow) at(now coflow.Time) coflow.Bytes {
 // appendMarks appends a mark for each open flow. A real host has fewer to tell, since not all flows move in each heartbeat.
 func (p *port) appendMarks(marks []wire.Mark, id coflow.ID, now coflow.Time) []wire.Mark {
 	p.flows = slices.DeleteFunc(p.flows, func(f flow) bool {
-		if f.from < now && now < f.until {
-			marks = append(marks, wire.Mark{Coflow: id, Flow: f.id, Bytes: f.at(now)})
+		if f.until <= now {
+			p.past += f.size
+		} else if f.from < now {
+			marks = append(marks, wire.Mark{Coflow: id, Flow: f.id, Bytes: f.at(now), Sink: wire.HostSink(f.receiver)})
 		}
 		return f.until <= now
 	})
 	return marks
+}
+
+// sum is what a host with more flows than its budget tells in place of their marks.
+func (p *port) sum(now coflow.Time) coflow.Bytes {
+	sum := p.past
+	for _, f := range p.flows {
+		sum += f.at(now)
+	}
+	return sum
 }
 
 func (p *port) at(now coflow.Time) wire.PortCoflow {
@@ -143,6 +156,7 @@ type agent struct {
 	fullAt     coflow.Time
 	sharedAt   coflow.Time
 	pace       host.Pace
+	markBudget uint32
 	leaseEnds  coflow.Time   // of the last lease that was live when it came, or 0
 	termAt     coflow.Time   // when the first such lease of the present term came
 	margin     time.Duration // the least that a lease has had left
@@ -222,6 +236,11 @@ func (a *agent) send() {
 		beat = now + every - (now-due)%every // A late report does not put off the next.
 	}
 	a.nextReport.Store(int64(beat))
+	var flows uint32
+	for _, c := range a.schedules {
+		flows += c.hostCoflow.ports[coflow.Egress].open + c.hostCoflow.ports[coflow.Ingress].open
+	}
+	r.Crowded = a.markBudget > 0 && flows > a.markBudget
 	for i := range a.schedules {
 		c := &a.schedules[i]
 		changed := c.changes <= now
@@ -232,8 +251,11 @@ func (a *agent) send() {
 		if u := c.hostCoflow; changed || r.Full && c.started || counts && grown {
 			r.Coflows = append(r.Coflows, wire.HostCoflow{Coflow: c.id, Ports: [2]wire.PortCoflow{u.ports[0].at(now), u.ports[1].at(now)}})
 		}
+		if in := &c.hostCoflow.ports[coflow.Ingress]; r.Crowded && c.open[coflow.Ingress] && (r.Full || counts || changed) {
+			r.Marks = append(r.Marks, wire.Mark{Coflow: c.id, Bytes: in.sum(now), Sink: wire.HostSink(r.Host), Sum: true})
+		}
 		for side, open := range c.open {
-			if open && (r.Full || counts && (coflow.Side(side) == coflow.Ingress || a.pace.CountsSent(c.id))) {
+			if open && !r.Crowded && (r.Full || counts && (coflow.Side(side) == coflow.Ingress || a.pace.CountsSent(c.id))) {
 				r.Marks = c.hostCoflow.ports[side].appendMarks(r.Marks, c.id, now)
 			}
 		}
@@ -292,6 +314,7 @@ func (a *agent) takeLease(l *wire.Lease) {
 	}
 	a.report.Lease = l.Fence
 	a.pace.Hear(l)
+	a.markBudget = l.MarkBudget
 	if l.Prompt {
 		a.reportBy(a.pace.Urgent(now))
 	}

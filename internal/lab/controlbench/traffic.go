@@ -135,7 +135,7 @@ func (s *shuffle) script(first coflow.Host, start, horizon coflow.Time, rules *p
 				p.from = opens
 				ports = ports + 1
 			}
-			p.flows = append(p.flows, flow{coflow.FlowID(i), f.Bytes, opens, ends})
+			p.flows = append(p.flows, flow{coflow.FlowID(i), first + f.Dst, f.Bytes, opens, ends})
 			p.total = p.total + f.Bytes
 			p.largest = max(p.largest, f.Bytes)
 			p.until = max(p.until, ends)

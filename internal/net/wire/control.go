@@ -2,6 +2,7 @@ package wire
 
 import (
 	"cmp"
+	"math"
 	"time"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
@@ -20,6 +21,7 @@ type Report struct {
 	Busy        uint32      // how many coflows have a flow open here, standing ones too
 	Draining    bool        // the agent has heard that its host is drained, and refuses new flows
 	Prompt      bool        // flows wait for a lease that answers this report
+	Crowded     bool        // the host is over its MarkBudget, and may be withholding marks
 
 	// Behind lists the tenants whose programs had given orders before that lease came, which the agent has yet to read.
 	Behind []coflow.Tenant
@@ -68,8 +70,22 @@ type Mark struct {
 	Coflow  coflow.ID
 	Flow    coflow.FlowID
 	Bytes   coflow.Bytes
+	Sink    Sink // where the bytes went
 	Attempt uint32
 	Final   bool // No more will be sent.
+	Sum     bool // Bytes is all that the sink has received of the coflow. It stands for no one flow.
+}
+
+// A Sink is a receiver whose marks one sum can stand in for. For streams and connections in place, which outlive agents,
+// it is a host. For tunnels it is one agent.
+type Sink uint64
+
+// HostSink is the sink of a host's streams and connections in place.
+func HostSink(h coflow.Host) Sink { return Sink(h) }
+
+// TunnelSink is the sink of one agent's tunnels.
+func TunnelSink(h coflow.Host, incarnation uint64) Sink {
+	return Sink(h) | Sink(1+incarnation%math.MaxUint32)<<32
 }
 
 // A HostCoflow is one coflow's state on one host.
@@ -164,6 +180,8 @@ type Lease struct {
 	Backoff     time.Duration // the least time between any two reports, while the leader is overloaded
 	AckRate     uint32        // how many acknowledgements of each tenant the host may report in a second, or 0 for any number
 	RecordsFrom coflow.ID     // what the agent may report from now on, or 0
+	MarkBudget  uint32        // A host that has more flows or marks than this reports sums in their place. 0 is no limit.
+	HighestID   coflow.ID     // of the coflows that the leader has scheduled
 
 	Settings coflow.Settings
 	Capacity coflow.Rate // of each port
@@ -179,6 +197,8 @@ type Lease struct {
 
 	// AckRates replace AckRate for the tenants that the last report named in MoreAcks.
 	AckRates []AckRate
+	// Missing tells a Crowded host which others have just fallen silent or lost their records, and with them their sums.
+	Missing []coflow.Host
 
 	// ClosedUpTo is like a Closed for all tenants. It covers the coflows that ended before the leader's term.
 	ClosedUpTo coflow.ID

@@ -46,6 +46,7 @@ func (r *Report) walk(f *fields) {
 	list(f, 41, &r.Spared, (*TenantRecords).walk)
 	boolean(f, 50, &r.Prompt)
 	list(f, 52, &r.MoreAcks, func(t *coflow.Tenant, f *fields) { integer(f, 1, t) })
+	boolean(f, 60, &r.Crowded)
 }
 
 func (t *TenantRecords) walk(f *fields) {
@@ -74,11 +75,14 @@ func (m *Mark) pack(r *row) int {
 	r[2] = uint64(m.Bytes)
 	r[3] = uint64(m.Attempt)
 	r[4] = protowire.EncodeBool(m.Final)
-	return 5
+	r[5] = uint64(m.Sink)
+	r[6] = protowire.EncodeBool(m.Sum)
+	return 7
 }
 
 func (m *Mark) unpack(r *row) bool {
 	*m = Mark{Coflow: coflow.ID(r[0]), Flow: coflow.FlowID(r[1]), Bytes: coflow.Bytes(r[2]), Attempt: uint32(r[3]), Final: r[4] != 0}
+	m.Sink, m.Sum = Sink(r[5]), r[6] != 0
 	return r[2] <= maxSigned && r[3] <= math.MaxUint32
 }
 
@@ -183,6 +187,7 @@ func (l *Lease) Set(from *Lease) {
 	l.Ended = append(old.Ended[:0], from.Ended...)
 	l.Closed = append(old.Closed[:0], from.Closed...)
 	l.AckRates = slices.Clone(from.AckRates)
+	l.Missing = slices.Clone(from.Missing)
 }
 
 func (l *Lease) walk(f *fields) {
@@ -208,6 +213,9 @@ func (l *Lease) walk(f *fields) {
 	integer(f, 52, &l.WallClock)
 	integer(f, 53, &l.AckRate)
 	list(f, 54, &l.AckRates, (*AckRate).walk)
+	integer(f, 60, &l.MarkBudget)
+	integer(f, 61, &l.HighestID)
+	list(f, 62, &l.Missing, func(h *coflow.Host, f *fields) { integer(f, 1, h) })
 }
 
 func walkSettings(s *coflow.Settings, f *fields) {

@@ -75,6 +75,7 @@ func TestDecodingLeavesNothingOfTheLastMessage(t *testing.T) {
 		&Lease{
 			Settings: coflow.DefaultSettings(), Tenants: []TenantTerms{{}}, Coflows: []CoflowTerms{{}},
 			Sealed: []Sealed{{Seal: coflow.Seal{Flows: coflow.FlowSet{}, Hosts: []coflow.Host{}, Unspoken: []coflow.Host{}}}}, Ended: []Ended{}, Closed: []Closed{}, AckRates: []AckRate{},
+			Missing: []coflow.Host{},
 		},
 	}
 	for i, sent := range sparse {

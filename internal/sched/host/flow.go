@@ -303,7 +303,7 @@ func (h *Host) flowClosed(now coflow.Time, f *flow, err error) {
 		h.gates[f.side].Leave(now, &f.gated)
 	}
 	f.ended = true
-	f.hurryMark()
+	f.hurryMark(err)
 	p := &f.coflow.ports[f.side]
 	p.outcomes.add(f.Key, outcome{peer: f.Peer, writer: f.Writer, size: f.offset, err: err})
 	if err != nil && !errors.Is(err, ErrDuplicateFlow) { // A refused duplicate says nothing of the attempt itself.

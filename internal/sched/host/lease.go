@@ -52,6 +52,7 @@ func (h *Host) Lease(now coflow.Time, l *wire.Lease) {
 	if missedLease || l.Resync && l.Answers >= h.fullAt {
 		h.LeaderChanged(now)
 	}
+	h.hearOfSums(now, l)
 	h.fence = l.Fence
 	h.pace.Hear(l)
 	if h.ackPace.hear(l) {

@@ -15,9 +15,10 @@ import (
 //
 //   - An attempt at a stream has the mark of its flow and attempt. Its acknowledgement, which has its size, takes over.
 //   - Tunnels die with either agent, so all that go from one agent to another share a mark, which is their sum.
-//   - One direction of a connection in place outlives its flows. Its shell takes a number from NewMark, and calls Mark.
+//   - One direction of a connection in place outlives its flows. Its shell takes a number from NewMark, and says how far it has come.
 //
 // The shell saves a mark before a reader gets the bytes, so that even the death of all who have seen them loses nothing.
+// A host with many flows reports sums in place of most marks: see sums.go.
 
 const (
 	// marksPerReport keeps a report far below what the leader will read, however many flows have moved.
@@ -34,6 +35,7 @@ type marker struct {
 	allMarks     int
 	answeredAt   coflow.Time // A leader has read all reports up to the one that was made then.
 	sweptAt      coflow.Time // answeredAt, when marks were last forgotten
+	summer
 }
 
 // coflowMarks are the marks that a host keeps of one coflow.
@@ -42,6 +44,7 @@ type coflowMarks struct {
 	all     []*mark       // the same and some forgotten ones, since a map's order would make runs differ
 	overdue bool          // Some have not fitted the last report.
 	issued  coflow.FlowID // how many numbers NewMark has given out
+	coflowSums
 }
 
 // A mark is a wire.Mark as a host keeps it.
@@ -51,6 +54,7 @@ type mark struct {
 	tenant    coflow.Tenant
 	tunnelled [2]coflow.Bytes // by side: what this agent's tunnels have added, if they share the mark
 	toldAt    coflow.Time
+	markWait
 	due       markDue
 	unsaved   bool // It is in unsavedMarks.
 	forgotten bool
@@ -70,6 +74,7 @@ const (
 type flowMark struct {
 	reached coflow.Bytes  // So many of the flow's bytes are known to have been sent.
 	mark    *mark         // nil until it is needed
+	sink    wire.Sink     // of the shared mark
 	shared  coflow.FlowID // for a tunnel's flow, the number of its mark; 0 if an earlier agent had that
 }
 
@@ -84,10 +89,20 @@ func (c *hostCoflow) isCounted() bool { return !c.state.Ended() && !c.id.Standin
 
 // markPassed follows n bytes of a flow that have just been sent or received. A job may have invented the offset at which
 // its flow resumed, so they raise the mark by no more than their number.
-func (h *Host) markPassed(f *flow, n coflow.Bytes) { h.reach(f, min(f.reached+n, f.offset)) }
+func (h *Host) markPassed(f *flow, n coflow.Bytes) {
+	h.reach(f, min(f.reached+n, f.offset))
+	if f.side == coflow.Ingress && f.Key.Flow < coflow.FirstTunnelFlow && !f.Metered {
+		f.coflow.marks.ofHost.bytes += n
+	}
+}
 
 // Proven says that a reader has a receipt for the offset at which it has attached.
-func (h *Host) Proven(in *Inbound) { h.reach(&in.flow, in.held) }
+func (h *Host) Proven(in *Inbound) {
+	if in.held > 0 {
+		in.BeganElsewhere()
+	}
+	h.reach(&in.flow, in.held)
+}
 
 // reach notes that so many of a flow's bytes have been sent.
 func (h *Host) reach(f *flow, bytes coflow.Bytes) {
@@ -96,12 +111,13 @@ func (h *Host) reach(f *flow, bytes coflow.Bytes) {
 		return
 	}
 	f.reached = bytes
-	key := f.Key
+	key, sink := f.Key, h.sinkOf(f)
 	if key.Flow >= coflow.FirstTunnelFlow {
 		if f.shared == 0 {
 			return
 		}
 		key = coflow.FlowKey{Coflow: key.Coflow, Flow: f.shared}
+		sink = f.sink
 	}
 	if f.mark == nil || f.mark.forgotten {
 		f.mark = h.markOf(f.coflow, key)
@@ -109,17 +125,29 @@ func (h *Host) reach(f *flow, bytes coflow.Bytes) {
 	if f.shared != 0 {
 		f.mark.tunnelled[f.side] += more
 		bytes = f.mark.tunnelled[f.side]
+		if f.side == coflow.Ingress {
+			f.coflow.marks.ofTunnels.bytes += more
+		}
 	}
 	due := withReceivedCounts
 	if f.side == coflow.Egress {
 		due = withSentCounts
 	}
-	h.raise(f.mark, bytes, due)
+	h.mayWait(f.mark, f.Peer, f.side)
+	h.raise(f.mark, bytes, sink, due)
+}
+
+// sinkOf is the sink of a stream.
+func (h *Host) sinkOf(f *flow) wire.Sink {
+	if f.side == coflow.Ingress {
+		return wire.HostSink(h.config.Host)
+	}
+	return wire.HostSink(f.Peer)
 }
 
 // inheritMark has a new flow go on from the mark that an earlier agent has saved.
-func (f *flow) inheritMark() {
-	if m := f.coflow.marks.byKey[f.Key]; m != nil {
+func (h *Host) inheritMark(f *flow) {
+	if m := f.coflow.marks.byKey[f.Key]; m != nil && m.Sink == h.sinkOf(f) {
 		f.reached = m.Bytes
 	}
 }
@@ -132,8 +160,10 @@ func (h *Host) exchangeMarks(f *flow, m *wire.Message, first bool) {
 	}
 	if first && f.shared == 0 {
 		own, other := agentID(h.config.Host, h.config.Incarnation), agentID(f.Peer, m.Incarnation)
+		f.sink = wire.TunnelSink(f.Peer, m.Incarnation)
 		if f.side == coflow.Ingress {
 			own, other = other, own
+			f.sink = wire.TunnelSink(h.config.Host, h.config.Incarnation)
 		}
 		f.shared = markNumber(own, other)
 	}
@@ -149,15 +179,17 @@ func markNumber(a, b uint64) coflow.FlowID {
 }
 
 // hurryMark puts an ended flow's mark into the report that tells of the end, which may complete the coflow.
-func (f *flow) hurryMark() {
+// A sum can go on standing in for the mark of a tunnel that has ended well.
+func (f *flow) hurryMark(err error) {
 	if f.mark != nil && f.mark.due != told {
 		f.mark.due = withNextReport
+		f.mark.pressing = f.mark.pressing || f.shared == 0 || err != nil
 	}
 }
 
 // The marks of connections in place.
 
-// NewMark returns a number for Mark, or 0 if the coflow is not counted. The numbers are consecutive, so that the leader
+// NewMark returns a number for MarkSent and MarkArrived, or 0 if the coflow is not counted. The numbers are consecutive, so that the leader
 // needs no memory for those whose marks are final.
 func (h *Host) NewMark(now coflow.Time, t coflow.Ticket) coflow.FlowID {
 	c := h.coflowFor(now, t)
@@ -174,10 +206,25 @@ func (h *Host) HasRoomForMarks(tenant coflow.Tenant) bool {
 	return h.marksOf[tenant] < 2*h.config.MaxMarks-h.allMarks
 }
 
-// Mark says that so many bytes of a connection in place have been sent, and whether no more will be.
-func (h *Host) Mark(now coflow.Time, t coflow.Ticket, number coflow.FlowID, bytes coflow.Bytes, final bool) {
+// MarkSent says that so many bytes of a connection in place have been sent to a peer, and whether no more will be.
+func (h *Host) MarkSent(now coflow.Time, t coflow.Ticket, number coflow.FlowID, to coflow.Host, bytes coflow.Bytes, final bool) {
 	if c := h.coflowFor(now, t); c.isCounted() && number >= coflow.FirstTunnelFlow {
-		h.mergeMark(c, wire.Mark{Flow: number, Bytes: bytes, Final: final})
+		m := h.markOf(c, coflow.FlowKey{Coflow: c.id, Flow: number})
+		h.mayWait(m, to, coflow.Egress)
+		h.mergeMark(m, wire.Mark{Bytes: bytes, Sink: wire.HostSink(to), Final: final})
+	}
+}
+
+// MarkArrived says that so many bytes of a connection in place have arrived, of which the last n have never been named before.
+func (h *Host) MarkArrived(in *Inbound, number coflow.FlowID, bytes, n coflow.Bytes) {
+	if c := in.coflow; c.isCounted() && number >= coflow.FirstTunnelFlow {
+		c.marks.ofHost.bytes += n
+		in.mark = h.markOf(c, coflow.FlowKey{Coflow: c.id, Flow: number})
+		h.mayWait(in.mark, in.Peer, coflow.Ingress)
+		h.mergeMark(in.mark, wire.Mark{Bytes: bytes, Sink: wire.HostSink(h.config.Host)})
+		if in.ended {
+			in.hurryMark(nil)
+		}
 	}
 }
 
@@ -206,18 +253,19 @@ func (h *Host) markOf(c *hostCoflow, key coflow.FlowKey) *mark {
 	return m
 }
 
-func (h *Host) mergeMark(c *hostCoflow, news wire.Mark) {
-	m := h.markOf(c, coflow.FlowKey{Coflow: c.id, Flow: news.Flow, Attempt: news.Attempt})
-	h.raise(m, news.Bytes, withNextReport)
+func (h *Host) mergeMark(m *mark, news wire.Mark) {
+	h.raise(m, news.Bytes, news.Sink, withNextReport)
 	if news.Final && !m.Final {
 		m.Final = true
+		m.pressing = true
 		h.markRisen(m, withNextReport)
 	}
 }
 
-func (h *Host) raise(m *mark, bytes coflow.Bytes, due markDue) {
+func (h *Host) raise(m *mark, bytes coflow.Bytes, sink wire.Sink, due markDue) {
 	if bytes > m.Bytes {
 		m.Bytes = bytes
+		m.Sink = sink
 		h.markRisen(m, due)
 	} else if m.due != told { // The other end of a flow within this host has been first.
 		m.due = max(m.due, due)
@@ -289,12 +337,17 @@ func (h *Host) takeMarks(now coflow.Time, full, counts bool) (marks []wire.Mark,
 	if full {
 		for _, c := range h.coflows {
 			for _, m := range c.marks.all {
+				m.pressing = m.pressing || m.due == told // The last leader may have needed it, and not have saved it.
 				h.queueMark(m, withNextReport)
 			}
 		}
 	}
+	crowded := h.isCrowded()
 	h.untoldMarks = slices.DeleteFunc(h.untoldMarks, func(m *mark) bool {
-		if m.due != withNextReport && (!counts || m.due == withSentCounts && !h.pace.CountsSent(m.Coflow)) && !m.forgotten {
+		if crowded && h.withholdMark(m) {
+			return false
+		}
+		if m.due != withNextReport && !m.pressing && (!counts || m.due == withSentCounts && !h.pace.CountsSent(m.Coflow)) && !m.forgotten {
 			return false
 		}
 		fits := len(marks) < marksPerReport
@@ -304,6 +357,7 @@ func (h *Host) takeMarks(now coflow.Time, full, counts bool) (marks []wire.Mark,
 		}
 		if !fits {
 			m.due = withNextReport
+			m.pressing = true
 			more = true
 			return false
 		}
@@ -311,10 +365,11 @@ func (h *Host) takeMarks(now coflow.Time, full, counts bool) (marks []wire.Mark,
 			marks = append(marks, m.Mark)
 		}
 		m.due = told
+		m.pressing = false
 		m.toldAt = now
 		return true
 	})
-	return marks, more
+	return h.appendSums(marks, full, counts), more
 }
 
 // Telling the next agent.
@@ -364,7 +419,10 @@ func (h *Host) RestoreMarks(now coflow.Time, saved []SavedMark) {
 		h.life = max(h.life, s.Life)
 		if c := h.coflowOf(now, s.Coflow); c.isCounted() {
 			c.hearTenant(s.Tenant)
-			h.mergeMark(c, s.Mark)
+			m := h.markOf(c, coflow.FlowKey{Coflow: c.id, Flow: s.Flow, Attempt: s.Attempt})
+			m.pressing = true
+			h.mergeMark(m, s.Mark)
+			c.marks.partial = true
 		}
 	}
 	h.SaveMarks(nil) // These are saved already.

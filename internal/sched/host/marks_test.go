@@ -309,7 +309,7 @@ func TestABacklogOfMarksIsSpreadOverReportsAndHoldsItsCoflow(t *testing.T) {
 	s := newTestNet(t, 1)
 	h := s.hosts[0]
 	for range marks {
-		h.Mark(s.now, ticket, h.NewMark(s.now, ticket), 1, true)
+		h.MarkSent(s.now, ticket, h.NewMark(s.now, ticket), 0, 1, true)
 	}
 	for range 2 {
 		h.reports = nil

@@ -128,7 +128,7 @@ func (h *Host) ExpectSender(in *Inbound, sender coflow.Host) {
 func (h *Host) newInbound(c *hostCoflow, key coflow.FlowKey) *Inbound {
 	in := &Inbound{flow: flow{Key: key, coflow: c, side: coflow.Ingress, lostAt: coflow.Never}}
 	in.gated.Owner = in
-	in.inheritMark()
+	h.inheritMark(&in.flow)
 	h.inbound.add(in)
 	return in
 }

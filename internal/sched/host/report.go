@@ -119,6 +119,7 @@ func (h *Host) report(now coflow.Time) {
 		RecordsAge: now - h.recordsBegin, RecordsFrom: h.recordsFrom, Blank: h.blank,
 	}
 	r.Prompt = h.hasDoubts()
+	r.Crowded = h.isCrowded()
 	r.Behind = h.tenantsBehind()
 	r.Spared = h.reportSpared(now)
 	r.Tallies = h.takeTallies(h.full)

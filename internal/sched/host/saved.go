@@ -59,6 +59,7 @@ func (h *Host) RestoreAcks(now coflow.Time, saved []SavedAcks) {
 			continue
 		}
 		c := h.coflowFor(now, s.Ticket)
+		c.marks.partial = true
 		for _, bytes := range s.Logs {
 			for log := (ackLog{coflow: c.id, bytes: bytes}); log.reported < len(bytes); {
 				ack := log.next()

@@ -105,7 +105,7 @@ func (h *Host) open(now coflow.Time, t coflow.Ticket, key coflow.FlowKey, to cof
 		return nil, fmt.Errorf("%v: %w", key, ErrDuplicateFlow)
 	}
 	out.gated.Owner = out
-	out.inheritMark()
+	h.inheritMark(&out.flow)
 	h.outbound.add(out)
 	h.join(&out.flow)
 	h.flowOpened(now, c, coflow.Egress)

@@ -18,6 +18,8 @@ type Progress struct {
 	// Folded has the flows whose first attempts' marks are final, and FoldedBytes is the sum of those marks.
 	Folded      coflow.FlowSet
 	FoldedBytes coflow.Bytes
+	Sinks       []SinkBytes  // After a Merge, they are sorted.
+	WithSums    coflow.Bytes // the attained service, if the sinks' sums have made it more than the marks come to
 	Busiest     coflow.Bytes // the most through one port
 	Counts      []Count      // sorted by host and then by incarnation
 	Acked       coflow.FlowSet
@@ -40,7 +42,10 @@ func (c Count) compare(other Count) int {
 }
 
 // Sort makes a checkpoint quicker to merge. The planner leaves the sorting to a thread that has more time.
-func (p *Progress) Sort() { slices.SortFunc(p.Marks, Mark.compare) }
+func (p *Progress) Sort() {
+	slices.SortFunc(p.Marks, Mark.compare)
+	slices.SortFunc(p.Sinks, SinkBytes.compare)
+}
 
 // uniteLike returns the union of a set and some more flows. The acknowledged flows are usually the folded ones, and there
 // may be millions of ranges of them, so the result shares the memory of like if it is equal to that.
@@ -78,7 +83,7 @@ func (p *Progress) Service() coflow.Bytes {
 	for _, c := range p.Counts {
 		counted += c.Bytes
 	}
-	return max(p.marked(), counted)
+	return max(p.marked(), p.WithSums, counted)
 }
 
 func (p *Progress) marked() coflow.Bytes {
@@ -118,7 +123,7 @@ func (p *Planner) Checkpoint() []Progress {
 		for _, c := range p.coflowShards[p.checkpoints%shards].coflows {
 			if c.unsaved {
 				unsaved = append(unsaved, c)
-				rows += 1 + len(c.marks.unsaved)
+				rows += 1 + len(c.marks.unsaved) + len(c.marks.unsavedSinks)
 			}
 		}
 	}

@@ -33,6 +33,7 @@ type host struct {
 	synced    bool // No report has been missed since a full one.
 	floor     bool
 	draining  bool
+	crowded   bool
 	busy      uint32
 
 	id                   coflow.Host
@@ -214,6 +215,8 @@ func (s *hostShard) buildLease(now coflow.Time, h *host) *wire.Lease {
 		Backoff:     p.backoff,
 		AckRate:     uint32(acksPerSecond / len(p.sortedHosts)),
 		AckRates:    p.ackRates(h),
+		MarkBudget:  p.markBudget(),
+		HighestID:   p.highestID,
 		RecordsFrom: h.records.from,
 		Settings:    p.rules.Settings.On(h.mode),
 		Capacity:    h.portRate(),
@@ -224,6 +227,9 @@ func (s *hostShard) buildLease(now coflow.Time, h *host) *wire.Lease {
 		Ended:       h.ended,
 		Closed:      p.closures.appendNewer(l.Closed[:0], h.closures),
 		ClosedUpTo:  p.config.ClosedUpTo,
+	}
+	if h.crowded {
+		l.Missing = p.missing
 	}
 	h.begins = l.Begins()
 	h.revision = l.Revision

@@ -12,12 +12,57 @@ import (
 // A coflow's attained service is the sum of its marks, which package host explains. Whatever is heard of a mark, from
 // either end or from a checkpoint, is a lower bound. The planner keeps the highest, so news may come late, twice or in
 // any order. A mark that is final is folded: it is added to a sum, and only its number is kept, in a set of ranges.
+//
+// A host with many flows tells only the sum of what it has received, and its senders tell nothing. That sum and the marks
+// of the same sink are lower bounds of the same bytes, so each sink counts for the larger of the two.
 
 // A Mark is the most bytes that anyone has seen sent of one attempt at a flow, or of some connections.
 type Mark struct {
 	Flow    coflow.FlowID
 	Attempt uint32
 	Bytes   coflow.Bytes
+	Sink    wire.Sink
+}
+
+// SinkBytes are what a checkpoint has of one sink, apart from its open marks.
+type SinkBytes struct {
+	Sink   wire.Sink
+	Folded coflow.Bytes // its part of FoldedBytes
+	Sum    coflow.Bytes // the highest that it has told
+}
+
+func (s SinkBytes) compare(other SinkBytes) int { return cmp.Compare(s.Sink, other.Sink) }
+
+// mergeSinks makes a new list, since snapshots share the old one. It adds up the folded bytes only if they are news.
+func mergeSinks(old, more []SinkBytes, newlyFolded bool) []SinkBytes {
+	if len(more) == 0 {
+		return old
+	}
+	if !slices.IsSortedFunc(more, SinkBytes.compare) {
+		more = slices.SortedFunc(slices.Values(more), SinkBytes.compare)
+	}
+	all := make([]SinkBytes, 0, max(len(old), len(more)))
+	for _, s := range more {
+		for ; len(old) > 0 && old[0].Sink <= s.Sink; old = old[1:] {
+			all = append(all, old[0])
+		}
+		if len(all) == 0 || all[len(all)-1].Sink != s.Sink {
+			all = append(all, SinkBytes{Sink: s.Sink})
+		}
+		merged := &all[len(all)-1]
+		merged.Sum = max(merged.Sum, s.Sum)
+		if newlyFolded {
+			merged.Folded = addBytes(merged.Folded, s.Folded)
+		}
+	}
+	return append(all, old...)
+}
+
+// raise takes the higher of two marks of one attempt. They differ in their sinks only if a job has misused the flow's ID.
+func (m *Mark) raise(other Mark) {
+	if other.Bytes > m.Bytes {
+		*m = other
+	}
 }
 
 func (m Mark) compare(other Mark) int {
@@ -35,14 +80,18 @@ func addBytes(a, b coflow.Bytes) coflow.Bytes {
 
 // mergeMarks is the part of Merge that concerns marks. It changes p.Marks in place.
 func (p *Progress) mergeMarks(more Progress) {
+	newlyFolded := false
 	if len(more.Folded) > 0 {
 		// A leader folds each mark once, and starts from all that earlier ones have saved. So an overlap is a repetition.
 		if all := p.Folded.Union(more.Folded); all.Len() == p.Folded.Len()+more.Folded.Len() {
+			newlyFolded = true
 			p.Folded = all
 			p.FoldedBytes = addBytes(p.FoldedBytes, more.FoldedBytes)
 			p.Marks = slices.DeleteFunc(p.Marks, func(m Mark) bool { return m.Attempt == 0 && more.Folded.Has(m.Flow) })
 		}
 	}
+	p.Sinks = mergeSinks(p.Sinks, more.Sinks, newlyFolded)
+	p.WithSums = max(p.WithSums, more.WithSums)
 	news := more.Marks
 	if !slices.IsSortedFunc(news, Mark.compare) {
 		news = slices.SortedFunc(slices.Values(news), Mark.compare)
@@ -55,9 +104,9 @@ func (p *Progress) mergeMarks(more Progress) {
 		}
 		switch last := len(added) - 1; {
 		case i < len(p.Marks) && p.Marks[i].compare(m) == 0:
-			p.Marks[i].Bytes = max(p.Marks[i].Bytes, m.Bytes)
+			p.Marks[i].raise(m)
 		case last >= 0 && added[last].compare(m) == 0:
-			added[last].Bytes = max(added[last].Bytes, m.Bytes)
+			added[last].raise(m)
 		case m.Attempt > 0 || !p.Folded.Has(m.Flow):
 			added = append(added, m)
 		}
@@ -88,7 +137,60 @@ type marks struct {
 	unsaved []markKey
 	folded  coflow.FlowSet
 	folding int // how many of the open ones are of delivered flows, which the next checkpoint folds
+
+	sinks        map[wire.Sink]*sink
+	unsavedSinks []*sink
+	unmarked     coflow.Bytes // by how much the sinks' sums are ahead of their marks
 }
+
+type sink struct {
+	SinkBytes              // Folded has only what the next checkpoint adds.
+	marked    coflow.Bytes // the sum of its marks, the folded ones too
+	unsaved   bool
+}
+
+func (s *sink) unmarked() coflow.Bytes { return max(s.Sum-s.marked, 0) }
+
+func (m *marks) sinkOf(id wire.Sink) *sink {
+	s := m.sinks[id]
+	if s == nil {
+		if m.sinks == nil {
+			m.sinks = map[wire.Sink]*sink{}
+		}
+		s = &sink{SinkBytes: SinkBytes{Sink: id}}
+		m.sinks[id] = s
+	}
+	return s
+}
+
+// update adds to a sink's marked bytes, and raises its sum.
+func (m *marks) update(s *sink, marked, sum coflow.Bytes) {
+	m.unmarked -= s.unmarked()
+	s.marked = max(addBytes(s.marked, marked), 0)
+	s.Sum = max(s.Sum, sum)
+	m.unmarked += s.unmarked()
+}
+
+func (m *marks) saveSoon(s *sink) {
+	if !s.unsaved {
+		s.unsaved = true
+		m.unsavedSinks = append(m.unsavedSinks, s)
+	}
+}
+
+// raiseSum reports whether a sink's sum was news.
+func (m *marks) raiseSum(heard wire.Mark) bool {
+	s := m.sinkOf(heard.Sink)
+	if heard.Bytes <= s.Sum {
+		return false
+	}
+	m.update(s, 0, heard.Bytes)
+	m.saveSoon(s)
+	return true
+}
+
+// withSums is what all sinks count for together.
+func (m *marks) withSums() coflow.Bytes { return addBytes(m.total, max(m.unmarked, 0)) }
 
 type markKey struct {
 	flow    coflow.FlowID
@@ -97,14 +199,20 @@ type markKey struct {
 
 type openMark struct {
 	bytes          coflow.Bytes
+	sink           *sink
 	final, unsaved bool
 }
 
 // memory estimates what the marks take, in bytes. It leaves out those that are about to be folded.
-func (m *marks) memory() int { return (len(m.open)-m.folding)*markSize + len(m.folded)*rangeSize }
+func (m *marks) memory() int {
+	return (len(m.open)-m.folding)*markSize + len(m.folded)*rangeSize + max(len(m.sinks)-1, 0)*sinkSize
+}
 
 // raise reports whether a mark was news. Only first attempts are folded, since a set of flows cannot name the others.
 func (m *marks) raise(heard wire.Mark) bool {
+	if heard.Sum {
+		return m.raiseSum(heard)
+	}
 	key := markKey{heard.Flow, uint64(heard.Attempt)}
 	was, known := m.open[key]
 	final := was.final || heard.Final && heard.Attempt == 0
@@ -120,8 +228,18 @@ func (m *marks) raise(heard wire.Mark) bool {
 	if final && !was.final && heard.Flow < coflow.FirstTunnelFlow {
 		m.folding++
 	}
-	m.open[key] = openMark{max(was.bytes, heard.Bytes), final, true}
-	m.total = addBytes(m.total, max(heard.Bytes-was.bytes, 0))
+	to := was.sink
+	if !known || heard.Bytes > was.bytes && heard.Sink != to.Sink {
+		to = m.sinkOf(heard.Sink)
+	}
+	if known && to != was.sink { // A job has misused the flow's ID.
+		m.update(was.sink, -was.bytes, 0)
+		m.update(to, was.bytes, 0)
+	}
+	more := max(heard.Bytes-was.bytes, 0)
+	m.open[key] = openMark{was.bytes + more, to, final, true}
+	m.total = addBytes(m.total, more)
+	m.update(to, more, 0)
 	return true
 }
 
@@ -134,11 +252,22 @@ func (m *marks) save(to *Progress) {
 		if mark.final {
 			final = append(final, key.flow)
 			to.FoldedBytes = addBytes(to.FoldedBytes, mark.bytes)
+			mark.sink.Folded = addBytes(mark.sink.Folded, mark.bytes)
+			m.saveSoon(mark.sink)
 			delete(m.open, key)
 		} else {
-			to.Marks = append(to.Marks, Mark{key.flow, uint32(key.attempt), mark.bytes})
-			m.open[key] = openMark{bytes: mark.bytes}
+			to.Marks = append(to.Marks, Mark{key.flow, uint32(key.attempt), mark.bytes, mark.sink.Sink})
+			m.open[key] = openMark{bytes: mark.bytes, sink: mark.sink}
 		}
+	}
+	to.Sinks = slices.Grow(to.Sinks, len(m.unsavedSinks))
+	for _, s := range m.unsavedSinks {
+		to.Sinks = append(to.Sinks, s.SinkBytes)
+		s.Folded, s.unsaved = 0, false
+	}
+	m.unsavedSinks = m.unsavedSinks[:0]
+	if m.unmarked > 0 {
+		to.WithSums = m.withSums()
 	}
 	to.Folded = coflow.SetOf(final)
 	m.folded = m.folded.Union(to.Folded)
@@ -151,8 +280,13 @@ func (m *marks) save(to *Progress) {
 
 func (m *marks) restore(saved Progress) {
 	*m = marks{total: saved.marked(), open: make(map[markKey]openMark, len(saved.Marks)), folded: saved.Folded}
+	for _, s := range saved.Sinks {
+		m.update(m.sinkOf(s.Sink), s.Folded, s.Sum)
+	}
 	for _, mark := range saved.Marks {
-		m.open[markKey{mark.Flow, uint64(mark.Attempt)}] = openMark{bytes: mark.Bytes}
+		to := m.sinkOf(mark.Sink)
+		m.open[markKey{mark.Flow, uint64(mark.Attempt)}] = openMark{bytes: mark.Bytes, sink: to}
+		m.update(to, mark.Bytes, 0)
 	}
 }
 
@@ -171,12 +305,12 @@ func (c *activeCoflow) applyMark(mark wire.Mark) {
 // and then leaves a mark that has risen as it is.
 func (c *activeCoflow) markDelivery(ack wire.Acked) {
 	if ack.Bytes > 0 || c.marks.open[markKey{flow: ack.Flow}].bytes == 0 {
-		c.applyMark(wire.Mark{Flow: ack.Flow, Attempt: ack.Attempt, Bytes: ack.Bytes, Final: true})
+		c.applyMark(wire.Mark{Flow: ack.Flow, Attempt: ack.Attempt, Bytes: ack.Bytes, Sink: wire.HostSink(ack.Receiver), Final: true})
 	}
 }
 
 // service is the coflow's attained service.
-func (c *activeCoflow) service() coflow.Bytes { return max(c.marks.total, c.formerService) }
+func (c *activeCoflow) service() coflow.Bytes { return max(c.marks.withSums(), c.formerService) }
 
 // moved is the service that the coflow is scored by. Hosts report their ports' sums sooner than their marks.
 func (c *activeCoflow) moved() coflow.Bytes { return max(c.service(), c.received) }

@@ -4,6 +4,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/net/wire"
@@ -139,4 +140,77 @@ func TestCountsOfAnEarlierProtocolAreAFloor(t *testing.T) {
 	l = l.nextLeader()
 	l.report(0, ack(0, 0))
 	l.wantService(flowSize)
+}
+
+func TestEachSinkCountsForTheLargerOfItsSumAndItsMarks(t *testing.T) {
+	const sinks, flows = 3, 4
+	for seed := range uint64(50) {
+		dice := rand.New(rand.NewPCG(seed, 0))
+		l := newTerm(t, Progress{})
+		var sums [sinks]coflow.Bytes
+		var most [sinks][flows]coflow.Bytes
+		for range 40 {
+			sink, i, bytes := dice.IntN(sinks), dice.IntN(flows), coflow.Bytes(dice.IntN(flowSize+1))
+			flow, host := coflow.FlowID(sink*flows+i), coflow.Host(sink)
+			switch dice.IntN(6) {
+			case 0:
+				l.report(host, ack(flow, host))
+				most[sink][i] = flowSize
+			case 1, 2:
+				l.mark(host, wire.Mark{Bytes: flows * bytes, Sink: wire.HostSink(host), Sum: true})
+				sums[sink] = max(sums[sink], flows*bytes)
+			default:
+				l.mark(0, wire.Mark{Flow: flow, Bytes: bytes, Sink: wire.HostSink(host)})
+				most[sink][i] = max(most[sink][i], bytes)
+			}
+			var total coflow.Bytes
+			for sink, marks := range most {
+				total += max(sums[sink], marks[0]+marks[1]+marks[2]+marks[3])
+			}
+			if dice.IntN(2) == 0 {
+				l.wantService(total)
+				if dice.IntN(2) == 0 {
+					l = l.nextLeader()
+				}
+			}
+		}
+	}
+}
+
+func TestAFlowThatWentToTwoHostsCountsForNoMoreThanWasSent(t *testing.T) {
+	l := newTerm(t, Progress{})
+	l.mark(0, wire.Mark{Bytes: 10, Sink: 1}, wire.Mark{Bytes: 10, Sink: 1, Sum: true})
+	l.wantService(10)
+	l.mark(0, wire.Mark{Bytes: 100, Sink: 2}, wire.Mark{Bytes: 100, Sink: 2, Sum: true})
+	l.wantService(110)
+	l.nextLeader().wantService(110)
+}
+
+func TestLeasesShareOutTheMarksAndNameAFewMissingHosts(t *testing.T) {
+	const hosts = 200
+	for silent, named := range map[coflow.Host]int{0: 0, 2: 2, maxMissing + 1: 0} {
+		p := New(0, Config{})
+		cluster := Cluster{Settings: coflow.DefaultSettings(), Hosts: map[coflow.Host]coflow.Rate{}}
+		for h := range coflow.Host(hosts) {
+			cluster.Hosts[h] = coflow.Mbps
+		}
+		p.Configure(0, cluster)
+		p.Admit(0, Admission{Ticket: coflow.Ticket{Coflow: 7, Weight: 1}})
+		var last wire.Lease
+		for now, seq := Period, uint64(1); now < 2*wire.Heartbeat+missingPeriod; now, seq = now+missingPeriod, seq+1 {
+			for h := range coflow.Host(hosts) {
+				if seq == 1 || h < hosts-silent {
+					p.Hear(now, &wire.Report{Host: h, Seq: seq, SentAt: now, Full: seq == 1, Crowded: true, RecordsAge: time.Hour})
+				}
+			}
+			p.Plan(now, func(l *wire.Lease) {
+				if l.Host == 0 {
+					last = *l
+				}
+			})
+		}
+		if len(last.Missing) != named || last.MarkBudget != marksPerHeartbeat/hosts || last.HighestID != 7 {
+			t.Errorf("with %d hosts silent, the last lease was %+v", silent, last)
+		}
+	}
 }

@@ -24,6 +24,7 @@ const (
 	attemptsSize  = 4 * flowsPerBlock
 	rangeSize     = 48
 	markSize      = 100
+	sinkSize      = 100
 	retrySize     = 100
 	hostSize      = 200
 	awaitedSize   = 24

@@ -45,11 +45,13 @@ type Planner struct {
 	active      []*activeCoflow // of all shards, in no order
 	sealing     []*activeCoflow // the coflows that are sealed with tunnels, and still wait for hosts to report
 	closures    closures
+	missing     []coflow.Host // See findMissing.
 
 	polledAt           coflow.Time // A seal waits for a report that every host has made at or after this time.
 	highestID          coflow.ID   // of all that have been admitted
 	nextHousekeeping   coflow.Time
 	nextRates          coflow.Time
+	nextMissing        coflow.Time
 	housekeepingRounds uint64
 	checkpoints        uint64 // how many times a shard has been saved
 }
@@ -213,6 +215,9 @@ func (p *Planner) Plan(now coflow.Time, emit func(*wire.Lease)) {
 	p.runShards(rows, func(shard int) { p.coflowShards[shard].queueUpdates(now) })
 	if now >= p.nextRates {
 		p.planRates(now)
+	}
+	if now >= p.nextMissing {
+		p.findMissing(now)
 	}
 	p.finishSealing(now)
 	p.emitLeases(now, emit)

@@ -99,6 +99,7 @@ func (s *hostShard) noteReport(now coflow.Time, h *host, r *wire.Report) {
 	s.setMoreAcks(h, r.MoreAcks)
 	h.busy = r.Busy
 	h.draining = r.Draining
+	h.crowded = r.Crowded
 	h.kernel = r.Kernel
 	h.configured = r.Capacity
 	h.totals = r.Ports

@@ -888,13 +888,17 @@ type Progress struct {
 	IdleVersion uint64 `protobuf:"varint,16,opt,name=idle_version,json=idleVersion" json:"idle_version,omitempty"`
 	IdleFor     int64  `protobuf:"varint,17,opt,name=idle_for,json=idleFor" json:"idle_for,omitempty"`
 	IdleSealed  bool   `protobuf:"varint,18,opt,name=idle_sealed,json=idleSealed" json:"idle_sealed,omitempty"`
-	// The flow, the attempt and the bytes of each mark, in turn. A checkpoint has too many for a message each.
+	// The flow, the attempt, the bytes and the sink of each mark, in turn. A checkpoint has too many for a message each.
 	Marks []uint64 `protobuf:"varint,30,rep,packed,name=marks" json:"marks,omitempty"`
 	// As Seal.flows: the flows whose first attempts' marks are final, and the sum of those marks.
 	Folded      []uint64 `protobuf:"varint,31,rep,packed,name=folded" json:"folded,omitempty"`
 	FoldedBytes int64    `protobuf:"varint,32,opt,name=folded_bytes,json=foldedBytes" json:"folded_bytes,omitempty"`
 	// The most bytes through one port.
-	Busiest       int64 `protobuf:"varint,33,opt,name=busiest" json:"busiest,omitempty"`
+	Busiest int64 `protobuf:"varint,33,opt,name=busiest" json:"busiest,omitempty"`
+	// The number, the folded bytes and the highest sum of each sink, in turn.
+	Sinks []uint64 `protobuf:"varint,34,rep,packed,name=sinks" json:"sinks,omitempty"`
+	// The attained service, if the sinks' sums have made it more than the marks come to.
+	WithSums      int64 `protobuf:"varint,35,opt,name=with_sums,json=withSums" json:"with_sums,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1016,6 +1020,20 @@ func (x *Progress) GetFoldedBytes() int64 {
 func (x *Progress) GetBusiest() int64 {
 	if x != nil {
 		return x.Busiest
+	}
+	return 0
+}
+
+func (x *Progress) GetSinks() []uint64 {
+	if x != nil {
+		return x.Sinks
+	}
+	return nil
+}
+
+func (x *Progress) GetWithSums() int64 {
+	if x != nil {
+		return x.WithSums
 	}
 	return 0
 }
@@ -2776,7 +2794,7 @@ const file_shufflefair_store_v1_registry_proto_rawDesc = "" +
 	"\abusiest\x18\x05 \x01(\x03R\abusiest\"F\n" +
 	"\n" +
 	"Checkpoint\x128\n" +
-	"\acoflows\x18\x01 \x03(\v2\x1e.shufflefair.store.v1.ProgressR\acoflows\"\xa2\x03\n" +
+	"\acoflows\x18\x01 \x03(\v2\x1e.shufflefair.store.v1.ProgressR\acoflows\"\xd5\x03\n" +
 	"\bProgress\x12\x16\n" +
 	"\x06coflow\x18\x01 \x01(\x04R\x06coflow\x12\x16\n" +
 	"\x06counts\x18\x02 \x03(\x04R\x06counts\x12\x14\n" +
@@ -2791,7 +2809,9 @@ const file_shufflefair_store_v1_registry_proto_rawDesc = "" +
 	"\x05marks\x18\x1e \x03(\x04R\x05marks\x12\x16\n" +
 	"\x06folded\x18\x1f \x03(\x04R\x06folded\x12!\n" +
 	"\ffolded_bytes\x18  \x01(\x03R\vfoldedBytes\x12\x18\n" +
-	"\abusiest\x18! \x01(\x03R\abusiest\"\xc3\x01\n" +
+	"\abusiest\x18! \x01(\x03R\abusiest\x12\x14\n" +
+	"\x05sinks\x18\" \x03(\x04R\x05sinks\x12\x1b\n" +
+	"\twith_sums\x18# \x01(\x03R\bwithSums\"\xc3\x01\n" +
 	"\x05Tally\x12\x12\n" +
 	"\x04host\x18\x01 \x01(\rR\x04host\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x16\n" +

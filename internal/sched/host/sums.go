@@ -1,0 +1,116 @@
+package host
+
+import (
+	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/net/wire"
+)
+
+// A shuffle among 2,000 hosts has four million flows, and no leader can read a mark for each in every heartbeat. So a host
+// with more flows than its lease's budget withholds marks, and tells the sum of what it has received of each coflow instead.
+// It still saves them, and tells a mark as soon as no sum may stand in for it:
+//
+//   - Either end tells it when the leader misses the other, when a link between them breaks, or when its flow fails.
+//   - A receiver tells it if an earlier agent may have received some of the coflow's streams or connections in place,
+//     since the sum then lacks those. Each agent's tunnels have a sum of their own, which lacks nothing.
+//   - The mark of a flow within one host has no second witness, and is never withheld.
+
+// A summer is what a host keeps of sums, apart from each coflow's own.
+type summer struct {
+	markBudget int       // 0 for no limit
+	wholeAbove coflow.ID // Coflows with higher IDs have begun under this agent.
+}
+
+// coflowSums are what this agent has received of one coflow.
+type coflowSums struct {
+	ofHost    sum // in streams and in connections in place
+	ofTunnels sum
+	partial   bool // An earlier agent has had a part of the coflow.
+}
+
+type sum struct {
+	bytes, told coflow.Bytes
+	needed      bool // It has stood in for a mark.
+}
+
+// A markWait decides whether a mark may be withheld.
+type markWait struct {
+	peer     *peer  // nil if it may not
+	faults   uint32 // the peer's, when the mark rose after it was last told
+	inbound  bool
+	pressing bool // It must go into the next report.
+}
+
+// hearOfSums takes a lease, before its fence is adopted.
+func (h *Host) hearOfSums(now coflow.Time, l *wire.Lease) {
+	h.markBudget = int(l.MarkBudget)
+	if h.fence == (wire.Fence{}) || h.fence.Epoch != l.Fence.Epoch {
+		h.wholeAbove = l.HighestID
+	}
+	for _, peer := range l.Missing {
+		h.releaseMarksOf(now, peer)
+	}
+}
+
+// BeganElsewhere says that some of a flow's bytes may have come before this agent counted them.
+func (in *Inbound) BeganElsewhere() { in.coflow.marks.partial = true }
+
+func (h *Host) isCrowded() bool {
+	return h.markBudget > 0 && max(h.allMarks, len(h.outbound.all)+len(h.inbound.all)) > h.markBudget
+}
+
+// mayWait comes before a mark rises, and names the host at its other end.
+func (h *Host) mayWait(m *mark, other coflow.Host, side coflow.Side) {
+	m.inbound = m.inbound || side == coflow.Ingress
+	if m.due == told && other != h.config.Host {
+		m.peer = h.peer(other)
+		m.faults = m.peer.faults
+	}
+}
+
+// releaseMarksOf follows a sign that a peer's agent may have died, perhaps with a sum that it had yet to tell.
+func (h *Host) releaseMarksOf(now coflow.Time, peer coflow.Host) {
+	h.peer(peer).faults++
+	if h.isCrowded() {
+		h.reportBy(h.pace.Urgent(now + reportGap))
+	}
+}
+
+// withholdMark reports whether a sum stands in for a mark, and has that sum told if it is this host's.
+func (h *Host) withholdMark(m *mark) bool {
+	if m.forgotten || m.pressing || m.peer == nil {
+		return false
+	}
+	if m.peer.faults != m.faults {
+		m.pressing = true
+		return false
+	}
+	switch c := m.coflow; {
+	case !m.inbound:
+	case m.Sink != wire.HostSink(h.config.Host):
+		c.marks.ofTunnels.needed = true
+	case c.marks.partial || c.id <= h.wholeAbove:
+		return false
+	default:
+		c.marks.ofHost.needed = true
+	}
+	return true
+}
+
+// appendSums appends the sums that are due. A flow's end changes its coflow, so the report that tells of it has them.
+func (h *Host) appendSums(marks []wire.Mark, full, counts bool) []wire.Mark {
+	coflows := h.changed
+	if full || counts {
+		coflows = h.coflows
+	}
+	for _, c := range coflows {
+		tell := func(s *sum, sink wire.Sink) {
+			if s.needed && (full || s.bytes > s.told) {
+				s.told = s.bytes
+				marks = append(marks, wire.Mark{Coflow: c.id, Bytes: s.bytes, Sink: sink, Sum: true})
+			}
+		}
+		tell(&c.marks.ofHost, wire.HostSink(h.config.Host))
+		tell(&c.marks.ofTunnels, wire.TunnelSink(h.config.Host, h.config.Incarnation))
+	}
+	return marks
+}

@@ -1,0 +1,237 @@
+package host
+
+import (
+	"testing"
+	"time"
+
+	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/net/wire"
+	"github.com/shufflefair/shufflefair/internal/sched/plan"
+	"github.com/shufflefair/shufflefair/internal/sys/testenv"
+)
+
+const (
+	crowdFlows = 40
+	crowdBytes = 1000 // each flow's, in each round
+)
+
+// A crowd has host 0 send host 1 more flows than their budget for marks. A leader hears both.
+type crowd struct {
+	*testNet
+	leader    *plan.Planner
+	saved     plan.Progress
+	flows     []*Outbound
+	written   coflow.Bytes
+	marksTold int
+}
+
+func newCrowd(t *testing.T, firstFlow coflow.FlowID) *crowd {
+	c := &crowd{testNet: newTestNet(t, 2)}
+	c.failOver()
+	for _, a := range c.hosts {
+		c.limit(a, 0)
+	}
+	c.open(firstFlow)
+	return c
+}
+
+func (c *crowd) limit(a *testHost, highest coflow.ID) {
+	a.fence = wire.Fence{}
+	a.lease(func(l *wire.Lease) { l.MarkBudget, l.HighestID = 4, highest })
+}
+
+func (c *crowd) open(firstFlow coflow.FlowID) {
+	c.flows, c.written = nil, 0
+	for i := range coflow.FlowID(crowdFlows) {
+		key := numbered(firstFlow + i)
+		out, err := c.hosts[0].Open(c.now, ticket, key, 1, 0, "")
+		if err == nil {
+			_, err = c.hosts[1].Attach(c.now, ticket, key, 0, coflow.GB)
+		}
+		if err != nil {
+			c.t.Fatal(err)
+		}
+		c.flows = append(c.flows, out)
+	}
+}
+
+func (c *crowd) failOver() {
+	c.leader = plan.New(c.now, plan.Config{})
+	c.leader.Configure(c.now, plan.Cluster{Settings: coflow.DefaultSettings(), Hosts: map[coflow.Host]coflow.Rate{0: port, 1: port}})
+	c.leader.Admit(c.now, plan.Admission{Ticket: ticket, Progress: c.saved})
+	for _, a := range c.hosts {
+		a.LeaderChanged(c.now)
+	}
+}
+
+func (c *crowd) write() {
+	c.written += crowdBytes
+	for _, out := range c.flows {
+		c.hosts[0].Supply(c.now, out, c.written, false)
+	}
+	c.run(20 * ms)
+}
+
+// wantRounds checks the saved count after the time that a failover may roll back.
+func (c *crowd) wantRounds(rounds coflow.Bytes) {
+	c.t.Helper()
+	c.run(time.Second / 2)
+	for _, a := range c.hosts {
+		for _, r := range a.reports {
+			c.marksTold += len(r.Marks)
+		}
+		c.leader.Hear(c.now, a.reports...)
+		a.reports = nil
+	}
+	for range 20 {
+		for _, p := range c.leader.Checkpoint() {
+			c.saved.Merge(p)
+		}
+	}
+	if got, want := c.saved.Service(), rounds*crowdFlows*crowdBytes; got != want {
+		c.t.Fatalf("the count is %d, want %d", got, want)
+	}
+}
+
+// replaceReceiver starts an agent with an empty disk, whose readers are gone.
+func (c *crowd) replaceReceiver() {
+	c.breakLink(0, 1)
+	a := c.hosts[1]
+	a.reports = nil
+	a.incarnation++
+	a.start()
+	c.limit(a, ticket.Coflow)
+}
+
+func forStreamsAndTunnels(t *testing.T, test func(*crowd, coflow.FlowID)) {
+	for name, first := range map[string]coflow.FlowID{"streams": 0, "tunnels": coflow.FirstTunnelFlow} {
+		t.Run(name, func(t *testing.T) { test(newCrowd(t, first), first) })
+	}
+}
+
+func TestWhatACrowdedHostTellsDoesNotGrowWithItsFlows(t *testing.T) {
+	forStreamsAndTunnels(t, func(c *crowd, _ coflow.FlowID) {
+		const rounds = 6
+		for round := range coflow.Bytes(rounds) {
+			c.write()
+			c.wantRounds(round + 1)
+			if round%2 == 0 {
+				c.failOver()
+			}
+		}
+		if c.marksTold > 3*rounds || len(c.saved.Marks) > 0 {
+			c.t.Errorf("%d marks and sums were told, and %d marks are saved", c.marksTold, len(c.saved.Marks))
+		}
+	})
+}
+
+func TestSendersTellWithheldMarksOnceTheirReceiverIsGone(t *testing.T) {
+	forStreamsAndTunnels(t, func(c *crowd, first coflow.FlowID) {
+		c.write()
+		c.wantRounds(1)
+		c.write()
+		c.replaceReceiver()
+		c.wantRounds(2)
+
+		// The next agent's sum starts from nothing, and its bytes count on top of the others.
+		c.failOver()
+		c.open(first + crowdFlows)
+		c.write()
+		c.wantRounds(3)
+	})
+}
+
+func TestSendersTellWithheldMarksOnceTheirReceiverIsSilent(t *testing.T) {
+	forStreamsAndTunnels(t, func(c *crowd, _ coflow.FlowID) {
+		c.write()
+		c.wantRounds(1)
+		c.write()
+		sender := c.hosts[0]
+		c.hosts[1].paused = true
+		c.hosts[1].reports = nil
+		for range 60 {
+			c.run(10 * ms)
+			c.leader.Hear(c.now, sender.reports...)
+			sender.reports = nil
+			c.leader.Plan(c.now, func(l *wire.Lease) {
+				if l.Host == sender.id {
+					sender.lease(func(to *wire.Lease) { to.MarkBudget, to.Missing = 4, l.Missing })
+				}
+			})
+		}
+		c.hosts[0].paused = true
+		c.wantRounds(2)
+	})
+}
+
+func TestAReceiverTellsWithheldMarksOnceTheirSenderIsGone(t *testing.T) {
+	forStreamsAndTunnels(t, func(c *crowd, first coflow.FlowID) {
+		c.write()
+		c.breakLink(0, 1)
+		c.hosts[0].incarnation++
+		c.hosts[0].start()
+		c.wantRounds(1)
+		c.replaceReceiver()
+		c.open(first + crowdFlows)
+		c.write()
+		c.wantRounds(2)
+	})
+}
+
+func TestFinishedFlowsCountOnceBesideASum(t *testing.T) {
+	forStreamsAndTunnels(t, func(c *crowd, _ coflow.FlowID) {
+		c.write()
+		c.wantRounds(1)
+		for _, out := range c.flows[:crowdFlows/2] {
+			c.hosts[0].Supply(c.now, out, c.written, true)
+		}
+		c.run(10 * ms)
+		for _, in := range c.hosts[1].finished {
+			c.hosts[1].Confirm(c.now, in)
+		}
+		c.flows = c.flows[crowdFlows/2:]
+		for rounds := range coflow.Bytes(3) {
+			c.wantRounds(1 + rounds)
+			c.failOver()
+			c.write()
+			c.write()
+		}
+	})
+}
+
+func TestASumStandsInForTheMarksOfConnectionsInPlace(t *testing.T) {
+	c := newCrowd(t, 0)
+	c.run(20 * ms)
+	sender, receiver := c.hosts[0], c.hosts[1]
+	var numbers [crowdFlows]coflow.FlowID
+	for i := range numbers {
+		numbers[i] = sender.NewMark(c.now, ticket)
+	}
+	for round := coflow.Bytes(1); round <= 3; round++ {
+		for i, number := range numbers {
+			sender.MarkSent(c.now, ticket, number, 1, round*crowdBytes, round == 3 && i%2 == 0)
+			receiver.MarkArrived(receiver.inbound.byKey[c.flows[i].Key], number, round*crowdBytes, crowdBytes)
+		}
+		c.wantRounds(round)
+	}
+	if c.marksTold != 3+crowdFlows/2 {
+		t.Errorf("%d marks and sums were told, want three sums and the final marks", c.marksTold)
+	}
+}
+
+func TestARestartedReceiverTellsNoMoreThanAnother(t *testing.T) {
+	if testenv.ExpectedToFail(t, testenv.Bug{ID: "N33", Symptom: "marks and sums were told"}) {
+		return
+	}
+	c := newCrowd(t, 0)
+	c.replaceReceiver()
+	c.open(crowdFlows)
+	const rounds = 6
+	for round := range coflow.Bytes(rounds) {
+		c.write()
+		c.wantRounds(round + 1)
+	}
+	if c.marksTold > 2*crowdFlows+3*rounds {
+		t.Errorf("%d marks and sums were told", c.marksTold)
+	}
+}

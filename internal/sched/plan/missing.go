@@ -1,0 +1,53 @@
+package plan
+
+import (
+	"slices"
+	"time"
+
+	"github.com/shufflefair/shufflefair/internal/coflow"
+)
+
+// Crowded hosts withhold marks for as long as the receivers' sums stand in for them. An idle flow would not notice that its
+// other host has died, so the leader says which hosts are missing, and those that share marks with them tell these.
+const (
+	// marksPerHeartbeat is how many marks of moving flows the leader reads in a heartbeat.
+	marksPerHeartbeat = 1 << 17
+	// missingAfter is by how much a host must have missed its heartbeat, and missingFor how long leases then name it.
+	missingAfter, missingFor = 150 * time.Millisecond, 10 * time.Second
+	// maxMissing is more than a rack. If more hosts are silent, the likely cause is a failover or the leader's own load,
+	// which all their marks would only make worse.
+	maxMissing    = 64
+	missingPeriod = 50 * time.Millisecond
+)
+
+// markBudget divides marksPerHeartbeat among all hosts.
+func (p *Planner) markBudget() uint32 {
+	return uint32(max(marksPerHeartbeat/max(len(p.sortedHosts), 1), 1))
+}
+
+// findMissing lists the missing hosts, and hurries the crowded hosts' leases if any is new.
+func (p *Planner) findMissing(now coflow.Time) {
+	p.nextMissing = now + missingPeriod
+	silentAfter := p.CountedWithin()[coflow.Ingress] + missingAfter
+	var missing []coflow.Host
+	for _, h := range p.sortedHosts {
+		silence := now - h.heardAt
+		if h.seq == 0 { // It may still be looking for this leader.
+			silence -= ackGracePeriod
+		}
+		rebooted := h.records.begin > 0 && h.records.begin <= now && now-h.records.begin < missingFor
+		if silence > silentAfter && silence < missingFor || rebooted {
+			missing = append(missing, h.id)
+		}
+	}
+	if len(missing) > maxMissing {
+		missing = nil
+	}
+	news := slices.ContainsFunc(missing, func(id coflow.Host) bool { return !slices.Contains(p.missing, id) })
+	p.missing = missing
+	for _, h := range p.sortedHosts {
+		if news && h.crowded {
+			p.hostShardOf(h.id).scheduleLease(now, h, urgent)
+		}
+	}
+}
