@@ -243,6 +243,14 @@ func count(attempts []*attempt, arrived bool) (n int) {
 	return n
 }
 
+// leftUnheard says whether one of a connection's programs had written and left by t, with no error, and the other never
+// read it. A client that pulls nothing has still written its key.
+func (a *attempt) leftUnheard(t int64) bool {
+	left := func(e end) bool { return e.Err == "" && e.Finished != 0 && e.Finished < t }
+	return a.connection() && a.firstByte() == never &&
+		(left(a.Send) && (a.written() > 0 || a.Recv.GivenUp) || left(a.Recv) && a.Pull && a.Send.GivenUp)
+}
+
 func (v *verdict) completeAfterAck(p string) {
 	var rightly int
 	for name, calls := range v.calls {
@@ -290,6 +298,8 @@ func (v *verdict) completeAfterAck(p string) {
 		// Connections and retries that were delivering before the seal must be waited for.
 		for _, a := range v.attempts[name] {
 			switch whole := a.Recv.Err == "" && a.taken() != never; {
+			case a.leftUnheard(sealing) && !arrived(a.ID, a.Number+1):
+				v.fail(p, first.To, "%v: a program wrote to it and left with no error before the seal, and the coflow is complete though its peer got nothing", a)
 			case a.firstByte() > sealing || arrived(a.ID, a.Number):
 			case a.connection() && whole:
 				v.fail(p, first.To, "%v: its coflow was complete %.3f s before its last byte was taken%s", a, s(a.taken()-first.To),

@@ -4,6 +4,7 @@ package main
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 
@@ -98,6 +99,21 @@ func plant(r *record, honest *verdict) (missed []string) {
 			other.Agents = append(other.Agents, h)
 		}
 	}
+	// A host that the run did not have is blamed for a lost record. It has no fault but the one that is planted.
+	bystander := r.Plan.Hosts
+	forgot := "host " + hostName(bystander) + " has lost its record of connections"
+	reboots := func(after int64) func(*record) {
+		at, hosts := calm.Send.Started+after, []int{bystander}
+		return func(r *record) {
+			r.Faults = append(slices.Clip(r.Faults), &fault{From: at, To: at, Agents: hosts, Unsure: hosts, Workers: workersOf(hosts)})
+		}
+	}
+	sealNames := func(hosts ...string) func(*record) {
+		return func(r *record) {
+			r.Entrances = maps.Clone(r.Entrances)
+			r.Entrances[calm.Name] = hosts
+		}
+	}
 	type defect struct {
 		promise, name string
 		spoil         func(*record)
@@ -114,6 +130,10 @@ func plant(r *record, honest *verdict) (missed []string) {
 		{"complete_after_ack", "complete though a connection lost bytes", onCalm(func(a *attempt) {
 			a.Reads, a.Recv.Err = append(a.Reads, event{Off: a.Size - 1}), "reset"
 		})},
+		{"complete_after_ack", "complete though a connection delivered nothing", onCalm(func(a *attempt) { a.Reads, a.Recv.Err = nil, "reset" })},
+		{"complete_after_ack", "a lost record with no reboot", fails(forgot, sealNames())},
+		{"complete_after_ack", "a lost record that the seal did not ask for", fails(forgot, reboots(0), sealNames(hostName(calm.entrance())))},
+		{"complete_after_ack", "a record that was lost before the registration", fails(forgot, reboots(-10*sec), sealNames())},
 		{"exactly_once", "a clean end one byte early", flows(good, func(a *attempt) { a.EOFAt-- })},
 		{"exactly_once", "success before the last read", flows(good, func(a *attempt) { a.Success = a.taken() - 1 })},
 		{"exactly_once", "an end that hangs", flows(good, func(a *attempt) { a.Recv.Finished = 0 })},

@@ -13,6 +13,7 @@ import (
 	"strings"
 	"sync"
 	"syscall"
+	"time"
 )
 
 const (
@@ -75,6 +76,13 @@ func (v *server) greet(conn *net.TCPConn) {
 		v.log.add(evWrong, 0, now(), now(), 0, 0)
 	} else {
 		v.arrival(key) <- conn
+		time.AfterFunc(10*time.Second, func() { // its task died with an earlier process, and its coflow waits for a reader
+			select {
+			case conn := <-v.arrival(key):
+				conn.Close()
+			default:
+			}
+		})
 	}
 }
 
