@@ -62,7 +62,7 @@ func run(stdin string, args ...string) string {
 }
 
 func newCluster(bin, state string, p plan) *cluster {
-	c := &cluster{record: &record{Plan: p, Stalls: map[string][]event{}, Deaths: map[int][]int64{}, Entrances: map[string][]string{}}, bin: bin, state: state, dir: state + "/c",
+	c := &cluster{record: &record{Plan: p, Stalls: map[string][]event{}, Deaths: map[int][]int64{}, Returns: map[int][]int64{}, Entrances: map[string][]string{}}, bin: bin, state: state, dir: state + "/c",
 		workers: map[string]*worker{}, logs: map[string][]*eventLog{}, tokens: map[string]string{}, clients: map[string]*client.Client{}}
 	check(os.RemoveAll(c.dir))
 	run("", "mount", "-t", "tmpfs", "none", "/dev/shm")
@@ -215,9 +215,27 @@ func (c *cluster) reboot(hosts []int, silent bool, down func()) {
 		check(os.Mkdir(n.memory(), 0o777))
 	}
 	heal()
+	for _, h := range hosts {
+		go c.noteReturn(h, c.agents[h].starts(c.state))
+	}
 	for _, n := range nodes {
 		c.start(n)
 	}
+}
+
+// starts is how often an agent has said that it has started.
+func (n *node) starts(state string) int {
+	return strings.Count(string(must(os.ReadFile(state+"/"+n.name+".log"))), `msg="agent started"`)
+}
+
+// noteReturn records when a rebooted host has an agent again.
+func (c *cluster) noteReturn(host, before int) {
+	for c.agents[host].starts(c.state) == before {
+		sleep(10 * ms)
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.Returns[host] = append(c.Returns[host], now())
 }
 
 func workersOf(hosts []int) (names []string) {

@@ -36,8 +36,8 @@ func (v *verdict) findFailures() {
 	v.findCauses()
 }
 
-// forgottenAt is when the host rebooted that a coflow's failure blames for a lost record, or never. The reboot must have
-// come in the coflow's life, and the seal must have named that host or none.
+// forgottenAt is when the host rebooted that a coflow's failure blames for a lost record, or never. The coflow must be
+// older than that host's next agent, and the seal must have named that host or none.
 func (v *verdict) forgottenAt(name string, seen int64) int64 {
 	calls := v.calls[name]
 	var host int
@@ -48,14 +48,31 @@ func (v *verdict) forgottenAt(name string, seen int64) int64 {
 	if !sealed || len(named) > 0 && !slices.Contains(named, hostName(host)) {
 		return never
 	}
-	born := calls[0].From
+	const transit = 50 * ms // A leader cannot know how long the agent's word of its age was under way.
 	for _, f := range v.Faults {
-		// The fault ends when the agent is started, which takes a moment more to begin its record.
-		if len(f.Workers) > 0 && slices.Contains(f.Agents, host) && born <= f.To+sec && f.From <= seen {
+		if len(f.Workers) == 0 || !slices.Contains(f.Agents, host) || f.From > seen {
+			continue
+		}
+		back := f.To
+		if i := slices.IndexFunc(v.Returns[host], func(at int64) bool { return at > f.From }); i >= 0 {
+			back = max(back, v.Returns[host][i])
+		}
+		if v.registered(name)-transit <= back {
 			return f.From
 		}
 	}
 	return never
+}
+
+// registered is when a coflow was first asked for.
+func (v *verdict) registered(name string) int64 {
+	at := never
+	for _, k := range v.calls[name] {
+		if k.Op == "try" || strings.HasPrefix(k.Op, "register") {
+			at = min(at, k.From)
+		}
+	}
+	return at
 }
 
 func (v *verdict) findCauses() {

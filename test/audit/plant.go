@@ -103,7 +103,7 @@ func plant(r *record, honest *verdict) (missed []string) {
 	bystander := r.Plan.Hosts
 	forgot := "host " + hostName(bystander) + " has lost its record of connections"
 	reboots := func(after int64) func(*record) {
-		at, hosts := calm.Send.Started+after, []int{bystander}
+		at, hosts := honest.registered(calm.Name)+after, []int{bystander}
 		return func(r *record) {
 			r.Faults = append(slices.Clip(r.Faults), &fault{From: at, To: at, Agents: hosts, Unsure: hosts, Workers: workersOf(hosts)})
 		}
@@ -132,8 +132,8 @@ func plant(r *record, honest *verdict) (missed []string) {
 		})},
 		{"complete_after_ack", "complete though a connection delivered nothing", onCalm(func(a *attempt) { a.Reads, a.Recv.Err = nil, "reset" })},
 		{"complete_after_ack", "a lost record with no reboot", fails(forgot, sealNames())},
-		{"complete_after_ack", "a lost record that the seal did not ask for", fails(forgot, reboots(0), sealNames(hostName(calm.entrance())))},
-		{"complete_after_ack", "a record that was lost before the registration", fails(forgot, reboots(-10*sec), sealNames())},
+		{"complete_after_ack", "a lost record that the seal did not ask for", fails(forgot, reboots(ms), sealNames(hostName(calm.entrance())))},
+		{"complete_after_ack", "a record that was lost before the registration", fails(forgot, reboots(-200*ms), sealNames())},
 		{"exactly_once", "a clean end one byte early", flows(good, func(a *attempt) { a.EOFAt-- })},
 		{"exactly_once", "success before the last read", flows(good, func(a *attempt) { a.Success = a.taken() - 1 })},
 		{"exactly_once", "an end that hangs", flows(good, func(a *attempt) { a.Recv.Finished = 0 })},
@@ -200,7 +200,7 @@ func plant(r *record, honest *verdict) (missed []string) {
 			continue
 		}
 		planted++
-		spoiled := &record{Plan: r.Plan, Start: r.Start, Calls: slices.Clone(r.Calls), Attempts: slices.Clone(r.Attempts), Faults: r.Faults, Deaths: r.Deaths, Entrances: r.Entrances, Stalls: r.Stalls, Notes: r.Notes}
+		spoiled := &record{Plan: r.Plan, Start: r.Start, Calls: slices.Clone(r.Calls), Attempts: slices.Clone(r.Attempts), Faults: r.Faults, Deaths: r.Deaths, Returns: r.Returns, Entrances: r.Entrances, Stalls: r.Stalls, Notes: r.Notes}
 		d.spoil(spoiled)
 		if !slices.ContainsFunc(judge(spoiled, d.promise).found[d.promise], func(text string) bool {
 			return !slices.Contains(honest.found[d.promise], text)

@@ -150,6 +150,7 @@ type record struct {
 	Attempts  []*attempt
 	Faults    []*fault
 	Deaths    map[int][]int64     // by host: when its agent was killed or told to stop
+	Returns   map[int][]int64     // by host: when its agent had started after a reboot
 	Entrances map[string][]string // by name, for coflows of connections: the hosts that the seal named
 	Stalls    map[string][]event  // by worker
 	Notes     []finding           // what the driver saw for itself
