@@ -11,6 +11,9 @@ import (
 	"github.com/shufflefair/shufflefair/client"
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/lab/cluster"
+	"github.com/shufflefair/shufflefair/internal/lab/probe"
+	"github.com/shufflefair/shufflefair/internal/lab/record"
+	"github.com/shufflefair/shufflefair/internal/sys/clock"
 	"github.com/shufflefair/shufflefair/internal/sys/testenv"
 )
 
@@ -69,7 +72,7 @@ func TestSmallCoflowsMoveWhileAHostDialsAllOthers(t *testing.T) {
 		sends = append(sends, prepare(register(), 0, peers-1-i, &took[wide+i]))
 	}
 	time.Sleep(time.Second)
-	stalled := watchForStalls()
+	began, stalled := time.Now(), watchForStalls(ctx)
 	for i, send := range sends {
 		if i >= wide {
 			time.Sleep(25 * time.Millisecond)
@@ -77,32 +80,28 @@ func TestSmallCoflowsMoveWhileAHostDialsAllOthers(t *testing.T) {
 		all.Go(send)
 	}
 	all.Wait()
+	backlogged, stalls := time.Since(began), stalled()
 	// A machine that is too slow to open so many sockets in a second must still let the small coflows overtake.
 	slices.Sort(took[wide:])
 	median, longest, lastOfWide := took[wide+small/2], took[wide+small-1], slices.Max(took[:wide])
 	t.Logf("small coflows waited %v in the median and %v at most, and the wide one's flows %v", median, longest, lastOfWide)
-	if stall := stalled(); stall > 100*time.Millisecond {
-		t.Logf("the machine stalled for %v, so the times say nothing", stall)
-	} else if longest > time.Second && median > lastOfWide*2/3 {
-		t.Errorf("a small coflow got no byte for %v", longest)
+	if stalls > backlogged/20 {
+		t.Skipf("void: the machine stalled for %v of %v", stalls, backlogged)
+	}
+	if longest-stalls > time.Second && median > lastOfWide*2/3 {
+		t.Errorf("a small coflow got no byte for %v, and the machine stalled for %v", longest, stalls)
 	}
 }
 
-// watchForStalls naps until the result is called, which returns the longest that a nap has overrun.
-func watchForStalls() (stop func() time.Duration) {
-	const nap = 5 * time.Millisecond
-	result := make(chan time.Duration)
-	go func() {
-		for longest := time.Duration(0); ; {
-			began := time.Now()
-			time.Sleep(nap)
-			longest = max(longest, time.Since(began)-nap)
-			select {
-			case result <- longest:
-				return
-			default:
-			}
-		}
-	}()
-	return func() time.Duration { return <-result }
+// watchForStalls adds up the stalls of the machine that the promises excuse, until the result is called.
+func watchForStalls(ctx context.Context) (stop func() time.Duration) {
+	ctx, cancel := context.WithCancel(ctx)
+	var total time.Duration
+	var watching sync.WaitGroup
+	watching.Go(func() { probe.Machine(ctx, clock.Now, func(s record.Stall) { total += s.End - s.Start }) })
+	return func() time.Duration {
+		cancel()
+		watching.Wait()
+		return total
+	}
 }
