@@ -108,12 +108,16 @@ func (g *Gate) SetWaiting(f *Flow, need Need, waits bool) {
 
 // Probe puts a flow before all others for one tiny grant, so that its coflow makes progress. Probes go in the order of
 // their peers, so that those to one peer leave in one packet.
-func (g *Gate) Probe(f *Flow, peer coflow.Host) { g.ProbeFor(f, peer, ProbeSize) }
+func (g *Gate) Probe(f *Flow, peer coflow.Host) { g.ProbeFor(0, f, peer, ProbeSize) }
 
-// ProbeFor is Probe for a grant of up to n bytes.
-func (g *Gate) ProbeFor(f *Flow, peer coflow.Host, n coflow.Bytes) {
+// ProbeFor is Probe for a grant of up to n bytes. One that is larger than ProbeSize waits for the slice, and for older ones.
+func (g *Gate) ProbeFor(now coflow.Time, f *Flow, peer coflow.Host, n coflow.Bytes) {
 	f.probeBytes = n
+	if !f.state.Probed || f.state.LargeProbeAt == 0 { // Asking again costs no place.
+		f.state.LargeProbeAt = now
+	}
 	if n <= ProbeSize { // A slow port must have room to probe all its coflows, a few times in a second.
+		f.state.LargeProbeAt = 0
 		f.probeBytes = min(ProbeSize, max(g.bucket.rate.Over(ReviewPeriod)/coflow.Bytes(len(g.coflows)), 1))
 	}
 	f.state.Peer = peer

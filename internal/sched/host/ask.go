@@ -150,7 +150,7 @@ func (h *Host) takeCredit(now coflow.Time, out *Outbound, m *wire.Message) {
 	}
 	out.credit += m.Bytes
 	if m.Flags&wire.Probe != 0 {
-		h.gates[coflow.Egress].ProbeFor(&out.gated, out.Peer, min(m.Bytes, LargestProbe))
+		h.gates[coflow.Egress].ProbeFor(now, &out.gated, out.Peer, min(m.Bytes, LargestProbe))
 		if out.want > out.offset+out.credit {
 			return
 		}

@@ -178,7 +178,7 @@ func (h *Host) probeTime() time.Duration {
 // probe puts a flow before all others for a few bytes of credit.
 func (h *Host) probe(now coflow.Time, in *Inbound) {
 	in.probing = true
-	h.gates[coflow.Ingress].ProbeFor(&in.gated, in.Peer, min(in.ProbeSize, LargestProbe))
+	h.gates[coflow.Ingress].ProbeFor(now, &in.gated, in.Peer, min(in.ProbeSize, LargestProbe))
 	h.refreshInbound(now, in)
 }
 
@@ -194,9 +194,9 @@ func (h *Host) CatchUp(now coflow.Time, out *Outbound, n coflow.Bytes) {
 }
 
 // hearCatchUp answers an Ask that has Bytes.
-func (h *Host) hearCatchUp(in *Inbound, n coflow.Bytes) {
+func (h *Host) hearCatchUp(now coflow.Time, in *Inbound, n coflow.Bytes) {
 	if in.hasReader() && in.credit == 0 {
 		in.probing = true
-		h.gates[coflow.Ingress].ProbeFor(&in.gated, in.Peer, min(n, LargestProbe))
+		h.gates[coflow.Ingress].ProbeFor(now, &in.gated, in.Peer, min(n, LargestProbe))
 	}
 }

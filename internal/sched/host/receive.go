@@ -292,7 +292,7 @@ func (h *Host) hearSender(now coflow.Time, peer coflow.Host, m *wire.Message) *I
 		in.credit -= m.Bytes
 		in.probing = false
 	case m.Kind == wire.Ask && m.Bytes > 0:
-		h.hearCatchUp(in, m.Bytes)
+		h.hearCatchUp(now, in, m.Bytes)
 	}
 	h.countCredit(now, in, min(in.live, in.credit))
 	h.takeSenderState(now, in, m)

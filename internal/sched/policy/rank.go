@@ -44,6 +44,8 @@ type FlowState struct {
 	// These are for probes.
 	Probed bool        // it is to pass a few bytes, because its coflow has made no progress
 	Peer   coflow.Host // its other end
+	// LargeProbeAt is when its probe was asked for, if that is for a segment of a connection in place, and else 0.
+	LargeProbeAt coflow.Time
 
 	// These are for the slice.
 	Reserved     bool        // both of its ports have reserved its next bytes
@@ -67,6 +69,8 @@ func rankDefault(s *FlowState) Rank {
 	// Each queue has an odd place, which leaves an even one in front of it for coflows within their planned rates.
 	place := 2*uint64(s.RanksAs) + 1
 	switch {
+	case s.Probed && s.LargeProbeAt != 0 && (!s.Overdue || s.Yields): // These can fill a port, so they take turns, behind the slice.
+		return Rank{Overdue, 2, uint64(s.LargeProbeAt)}
 	case s.Probed: // Probes to one peer are adjacent, so that they leave in one packet.
 		return Rank{Level: Overdue, Turn: uint64(s.Peer)<<32 | uint64(uint32(s.Key.Coflow))}
 	case s.Overdue:
@@ -107,10 +111,10 @@ func (s *FlowState) inQueue(level Level, place uint64) Rank {
 	return Rank{level, place<<placeShift | uint64(s.Queue)<<queueShift | arrival, s.turn()}
 }
 
-// inSlice ranks reserved bytes by virtual clock: after probes, which have Coflow 0, and those that yield last.
+// inSlice ranks reserved bytes by virtual clock: after tiny probes and before large ones, but those that yield last.
 func (s *FlowState) inSlice(level Level) Rank {
 	if s.Yields {
-		return Rank{level, 2, uint64(s.VirtualClock)}
+		return Rank{level, 3, uint64(s.VirtualClock)}
 	}
 	return Rank{level, 1, uint64(s.VirtualClock)}
 }

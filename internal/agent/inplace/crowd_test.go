@@ -1,0 +1,70 @@
+package inplace_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/shufflefair/shufflefair/client"
+	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/lab/cluster"
+	"github.com/shufflefair/shufflefair/internal/lab/netns"
+	"github.com/shufflefair/shufflefair/internal/ops/config"
+	"github.com/shufflefair/shufflefair/internal/sys/testenv"
+)
+
+const (
+	slowCapacity = 4 * coflow.Mbps
+	crowd        = 200 // Their probes are over twice what a slow port carries.
+	otherTenant  = "other"
+)
+
+func newSlowTestbed(t *testing.T) *testbed {
+	tenants := []config.Tenant{{Name: cluster.DefaultTenant, Weight: 1}, {Name: otherTenant, Weight: 1}}
+	return newTestbedOn(t, netns.Config{Congestion: "cubic"}, cluster.Options{Hosts: 3, Tenants: tenants, Edit: func(c *config.Cluster) {
+		for host := range c.Hosts {
+			c.Hosts[host].Capacity = config.Rate(slowCapacity)
+		}
+	}})
+}
+
+// startCrowd starts coflows of one connection each.
+func (b *testbed) startCrowd(from, to int) (watches []*gapWatch) {
+	var pairs []pair
+	for range crowd {
+		pairs = append(pairs, b.claim(b.connect(from, to), b.register()))
+	}
+	for _, p := range pairs {
+		watches = append(watches, watchGaps(p.client, p.server))
+	}
+	return watches
+}
+
+// The other tenant's coflow is the newest, on the host with the highest number, and so came last among the probes.
+func TestACrowdOfProbesStarvesNoOtherTenant(t *testing.T) {
+	testenv.Long(t)
+	const span = 6 * time.Second
+	for name, c := range map[string]struct{ crowdFrom, crowdTo, from, to int }{"ingress": {1, 0, 2, 0}, "egress": {0, 1, 0, 2}} {
+		t.Run(name, func(t *testing.T) {
+			b := newSlowTestbed(t)
+			p := b.connect(c.from, c.to)
+			b.startCrowd(c.crowdFrom, c.crowdTo)
+			b.claim(p, must(b.Client(otherTenant, 0).Register(b.ctx, client.Registration{})))
+			watch := watchGaps(p.client, p.server)
+			b.expectProgress([]*gapWatch{watch}, func() { time.Sleep(span) })
+			got := coflow.Bytes(watch.got.Load())
+			share := slowCapacity * coflow.Rate(coflow.DefaultSettings().Slice/2)
+			t.Logf("the tenant got %v, and was due %v", got, share.Over(span))
+			if got < share.Over(span-time.Second) {
+				t.Error("that is over a second's share short")
+			}
+		})
+	}
+}
+
+func TestEachCoflowOfACrowdMovesEachSecond(t *testing.T) {
+	if testenv.ExpectedToFail(t, testenv.Bug{ID: "T91", Symptom: "coflows stood still for over 1 s", Sometimes: true, Parallel: true}) {
+		return
+	}
+	b := newSlowTestbed(t)
+	b.expectProgress(b.startCrowd(1, 0), func() { time.Sleep(4 * time.Second) })
+}
