@@ -77,3 +77,31 @@ func TestTheShareBesideNapsOfAnyLength(t *testing.T) {
 		})
 	}
 }
+
+// A napHabit is a reader's nap of some length, once in a period.
+type napHabit struct{ nap, period time.Duration }
+
+func (h napHabit) of(s *script, x transfer) transfer {
+	var next coflow.Time
+	x.pace = func(now coflow.Time, _ coflow.Bytes) (time.Duration, coflow.Bytes) {
+		if now <= congestionBegins || now >= s.stopAt || now < next {
+			return 0, 0
+		}
+		next = now + h.period
+		return h.nap, 0
+	}
+	return x
+}
+
+// The victim's reader is awake for most of the time, and its heavy neighbour's hardly ever.
+func TestTheShareOfAReaderThatNapsBesideAnother(t *testing.T) {
+	testenv.Long(t)
+	for _, own := range []napHabit{{8 * ms, 300 * ms}, {20 * ms, time.Second}, {110 * ms, 2 * time.Second}, {10 * ms, 50 * ms}} {
+		t.Run(fmt.Sprint(own.nap, " in ", own.period), func(t *testing.T) {
+			squeezeHost0(t, map[string]float64{victim: 1, neighbour: 20}, noFaults, func(s *script) {
+				s.shuffle(victim, []transfer{own.of(s, giant(0, 1))}, nothing)
+				s.shuffle(neighbour, []transfer{napHabit{100 * ms, 102 * ms}.of(s, giant(0, 2))}, nothing)
+			})
+		})
+	}
+}

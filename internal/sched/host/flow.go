@@ -43,7 +43,7 @@ type flow struct {
 	missing bool // a Timekeeper has been told that the other end is missing
 
 	readerState readerState
-	napping     bool // the reader has lately been slow to come for its bytes
+	napping     bool // the flow is making up for its reader's naps
 	stalled     bool // the reader is absent or has no room
 
 	// A flow is backlogged while it has bytes to move and nothing but the scheduler holds them back. It counts as moving,
@@ -195,7 +195,7 @@ func (h *Host) setBacklogged(now coflow.Time, f *flow, backlogged bool) {
 	grade := gate.Absent
 	if backlogged && f.readerState == reading {
 		grade = f.peer.Health(now)
-		if f.napping { // It may be backlogged all the time or hardly ever, so it keeps its share and lessens no other's.
+		if f.napping { // It may count as backlogged in a nap or not, so it keeps its share and lessens no other's.
 			grade = min(grade, gate.Suspect)
 		}
 	} else if backlogged && f.readerState == untried {

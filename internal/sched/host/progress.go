@@ -18,7 +18,6 @@ type readerProgress struct {
 	readTo           coflow.Bytes // the offset up to which the application is known to have read
 	readerAskedAt    coflow.Time  // when the reader was asked, or 0 if it has answered
 	readerAskedAbout coflow.Time  // when the last of the bytes that it was asked about had arrived
-	nappedAt         coflow.Time  // when the reader was last found to be slow to answer
 	probing          bool         // a probe's bytes have yet to arrive
 	reopened         bool         // the flow was opened after a fault or as a retry, and no byte has arrived since
 }
@@ -43,7 +42,7 @@ func (p *progress) markRead(since coflow.Time) {
 // reviewReader asks a reader that has had bytes whether it has read them, and takes it for resting if it does not
 // answer.
 func (h *Host) reviewReader(now coflow.Time, in *Inbound) {
-	if in.noteNap(now) && in.linked() {
+	if in.reviewNaps(now) && in.linked() {
 		h.reply(now, in, wire.Ack)
 	}
 	switch {
@@ -68,29 +67,8 @@ func (in *Inbound) mayHaveUnread() bool {
 func (h *Host) askReader(now coflow.Time, in *Inbound) {
 	in.readerAskedAt = now
 	in.readerAskedAbout = in.movedAt
+	in.naps.askAt = now + napAskPeriod
 	h.shell.Ask(in)
-}
-
-// askServedReaders asks those whose reserved bytes have just come. The slice serves a flow soon after a review, so its reader
-// could nap after each turn, and be awake for every review.
-func (h *Host) askServedReaders(now coflow.Time) {
-	for _, in := range h.served {
-		if !in.ended && in.mayHaveUnread() && in.readerAskedAt == 0 {
-			h.askReader(now, in)
-		}
-	}
-	clear(h.served)
-	h.served = h.served[:0]
-}
-
-// noteNap brings napping up to date, and reports whether that has changed.
-func (in *Inbound) noteNap(now coflow.Time) bool {
-	if in.readerAskedAt != 0 && now-in.readerAskedAt >= shortestNap {
-		in.nappedAt = now
-	}
-	was := in.napping
-	in.napping = in.nappedAt != 0 && now-in.nappedAt < napMemory
-	return in.napping != was
 }
 
 // Answered follows Shell.Ask: the application has read up to an offset, and has come for more.
@@ -99,7 +77,7 @@ func (h *Host) Answered(now coflow.Time, in *Inbound, upTo coflow.Bytes) {
 		return
 	}
 	was := in.readerState
-	tell := in.noteNap(now)
+	in.countNap(now)
 	if upTo > in.readTo {
 		in.readTo = upTo
 		in.coflow.markRead(in.readerAskedAbout)
@@ -107,10 +85,11 @@ func (h *Host) Answered(now coflow.Time, in *Inbound, upTo coflow.Bytes) {
 	in.readerState = reading
 	in.readerAskedAt = 0
 	h.refreshInbound(now, in)
-	if was == resting {
-		in.backloggedAt = now // A flow is not backlogged while its reader rests, so a new backlog begins here.
+	if was != resting {
+		return
 	}
-	if (tell || was == resting) && in.linked() {
+	in.backloggedAt = now // A flow is not backlogged while its reader rests, so a new backlog begins here.
+	if in.linked() {
 		h.reply(now, in, wire.Ack)
 	}
 }

@@ -33,6 +33,7 @@ type Inbound struct {
 	flow
 	outstandingCredit
 	readerProgress
+	naps   naps
 	Header string // from the sender's shell
 	// ProbeSize is the least grant that the sender can use, up to LargestProbe. The shell may set it.
 	ProbeSize coflow.Bytes
@@ -72,7 +73,7 @@ func (in *Inbound) HadReader() bool { return in.orphanedFor > 0 }
 type receiver struct {
 	inbound              flows[*Inbound]
 	arrived              []*Inbound   // those that have finished since the last step
-	served               []*Inbound   // those whose last reserved bytes have come since the last step
+	served               []*Inbound   // those that are watched for naps, and have had bytes since the last step
 	credited             []*Inbound   // those that may have live credit
 	live, late, inWindow coflow.Bytes // the sums of those fields of outstandingCredit
 	nextExpiry           coflow.Time
@@ -279,7 +280,7 @@ func (h *Host) hearSender(now coflow.Time, peer coflow.Host, m *wire.Message) *I
 		if !in.Metered {
 			h.Count(in, m.Bytes)
 		}
-		if reserved := in.gated.Reserved(); in.offset < reserved && reserved <= in.offset+m.Bytes {
+		if in.isWatchedForNaps(now, m.Bytes) {
 			h.served = append(h.served, in)
 		}
 		h.advance(now, &in.flow, m.Bytes)

@@ -76,9 +76,14 @@ const (
 	longestIdle = 10 * time.Second
 	// restingAfter is how long a reader has to catch up, once it has been asked, before it counts as resting.
 	restingAfter = 150 * time.Millisecond
-	// A reader that takes shortestNap to answer counts as napping for napMemory. Naps that are further apart cost other
-	// flows less than the slice's margin.
-	shortestNap, napMemory = 5 * time.Millisecond, 3 * time.Second
+	// A reader that takes shortestNap to answer has napped. For napMemory it is then asked whenever bytes come, but only
+	// once in napAskPeriod.
+	shortestNap  = 2 * time.Millisecond
+	napAskPeriod = 2 * time.Millisecond
+	napMemory    = 3 * time.Second
+	// A flow counts as napping for napMargin times as long as its reader was seen to nap, and owes at most mostNapOwed.
+	napMargin   = 1.1
+	mostNapOwed = time.Second
 	// longWait is how long a backlog must last to show that a flow waits for the network, and not for its programs.
 	longWait = 500 * time.Millisecond
 )
