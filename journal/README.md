@@ -147,6 +147,7 @@ Each entry says how one bug showed, what caused it, how it was fixed and which t
 - 2027-01-05 [Part of T10: A claim returned before it held](a-claim-returned-before-it-held.md)
 - 2027-01-05 [T10: Connections in place overfilled their ports](connections-in-place-overfilled-their-ports.md)
 - 2027-01-05 [T80: A program that rested counted as reading](a-resting-program-counted-as-reading.md)
+- 2027-01-05 [T90: Large probes starved other tenants](large-probes-starved-other-tenants.md)
 - 2027-01-05 [T16: Resting programs in a container hid a stall](unseen-programs-hid-a-stall.md)
 - 2027-01-05 [T33: A test raced with the dial that warms a link](a-test-raced-with-a-warming-dial.md)
 - 2027-01-05 [T34: Three tests starved one another's servers](three-tests-starved-their-servers.md)
@@ -293,6 +294,7 @@ Each entry says how one bug showed, what caused it, how it was fixed and which t
 - 2027-01-05 [G6: A crowded host probed too late for a slow path](a-crowded-host-probed-too-late.md)
 - 2027-01-05 [G7: A healthy path of 10 ms was graded faulty](a-healthy-path-was-graded-faulty.md)
 - 2027-01-05 [G8: Naps and short flows cost a tenant its share](naps-and-short-flows-cost-a-share.md)
+- 2027-01-05 [G25: One short nap cost a tenant its share](one-short-nap-cost-a-share.md)
 - 2027-01-05 [G9: A resting coflow kept the old policy's threshold](a-resting-coflow-kept-an-old-threshold.md)
 - 2027-01-05 [A45: A thousand handshakes kept each other from ending](a-thousand-handshakes-kept-each-other-from-ending.md)
 - 2027-01-05 [G30: A late retry waited for ever for a frozen agent](a-late-retry-waited-for-a-frozen-agent.md)

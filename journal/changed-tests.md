@@ -331,3 +331,11 @@ A41 and A45 hold, and the fix of A42 had caused [A48](an-expired-ticket-held-up-
 | The forged receipt claims a greater size, and not another agent. | As strict. A receipt has nothing else left to forge. |
 
 This reader renewed the unreleased pinned samples of marks and checkpoints, and made the synthetic agents of `bench control` keep to their leases' budget for marks, as real ones do.
+
+## Head starts and naps: an independent reader
+
+| change | verdict |
+| --- | --- |
+| The two tests of G8 lost their marks. | As strict. They differ from the review's only in names. With the service of new flows turned off, `TestTheShareOfFlowsOfAnyLifetime` fails. |
+| The two tests of T10 lost their marks, and joined `timedTests`. | The same limits and loads. Like the other timed tests, they now run without the race detector. |
+| `headlines.golden` was renewed for G8, and again for G25. | It records figures, and sets no limit. |

@@ -1,12 +1,14 @@
 package inplace_test
 
 import (
+	"io"
 	"testing"
 	"time"
 
 	"github.com/shufflefair/shufflefair/client"
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/lab/cluster"
+	"github.com/shufflefair/shufflefair/internal/lab/fault"
 	"github.com/shufflefair/shufflefair/internal/lab/netns"
 	"github.com/shufflefair/shufflefair/internal/ops/config"
 	"github.com/shufflefair/shufflefair/internal/sys/testenv"
@@ -67,4 +69,42 @@ func TestEachCoflowOfACrowdMovesEachSecond(t *testing.T) {
 	}
 	b := newSlowTestbed(t)
 	b.expectProgress(b.startCrowd(1, 0), func() { time.Sleep(4 * time.Second) })
+}
+
+// The connections of one coflow need up to 16 KB each in order to move, and the pause gets them all probed.
+func TestACoflowMovesBesideManyConnectionsWithLargeUnits(t *testing.T) {
+	if testenv.ExpectedToFail(t, testenv.Bug{ID: "T92", Symptom: "coflows stood still for over 1 s", Sometimes: true, Parallel: true}) {
+		return
+	}
+	b := newTestbedOn(t, netns.Config{MTU: 9000, Congestion: "cubic"}, cluster.Options{Hosts: 2})
+	b.allowReceiveBuffers(unitsByBuffer["1 GB"])
+	b.run(0, "sysctl", "net.ipv4.tcp_wmem=4096 262144 4194304")
+	lowest := client.Coflow{Ticket: must(b.job.StandingTicket(b.ctx))}
+	var pairs []pair
+	for range 320 {
+		pairs = append(pairs, b.claim(b.connect(0, 1), lowest))
+	}
+	busy := b.claim(b.connect(0, 1), b.register())
+	watch := watchGaps(busy.client, busy.server)
+	time.Sleep(200 * time.Millisecond)
+	for i, p := range pairs {
+		go func() {
+			defer p.client.CloseWrite()
+			if i%8 >= 3 {
+				io.CopyN(p.client, noise(), int64(60*coflow.KB))
+				return
+			}
+			for range 120 {
+				io.CopyN(p.client, noise(), 500)
+				time.Sleep(30 * time.Millisecond)
+			}
+		}()
+		go io.Copy(io.Discard, p.server)
+	}
+	time.Sleep(1500 * time.Millisecond)
+	resume := b.inject(fault.PauseAgent, 0)
+	time.Sleep(150 * time.Millisecond)
+	resume()
+	time.Sleep(time.Second) // The promise excuses that.
+	b.expectProgress([]*gapWatch{watch}, func() { time.Sleep(4 * time.Second) })
 }

@@ -13,6 +13,7 @@ import (
 // timedTests hold a delay or a rate to a limit. On a crowded machine they measure the machine.
 var timedTests = []func(*testing.T){
 	TestAClaimHoldsFromTheMomentThatItReturns,
+	TestACoflowMovesBesideManyConnectionsWithLargeUnits,
 	TestAConnectionInPlaceMovesSoonAfterACut,
 	TestAConnectionThatLeavesTheClusterIsLeftAloneWithNoAgent,
 	TestAConnectionTowardsAPausedAgentGetsTheFloor,

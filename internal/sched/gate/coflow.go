@@ -20,6 +20,8 @@ type Coflow struct {
 
 	rate    coflow.Rate  // as the leader has planned it
 	planned coflow.Bytes // the tokens that are left of that rate
+
+	largeProbes largeProbes
 }
 
 // NewCoflow starts a coflow in the top queue, unless it has inherited service.

@@ -29,6 +29,7 @@ type Flow struct {
 	entries [needs]entry // its places in the gate's priority queues
 
 	probeBytes coflow.Bytes // the most that the latest probe may carry
+	probedAt   coflow.Time  // when its last probe was granted
 
 	paused      bool // by the floor's limit on one flow
 	pausedUntil coflow.Time
@@ -113,8 +114,10 @@ func (g *Gate) Probe(f *Flow, peer coflow.Host) { g.ProbeFor(0, f, peer, ProbeSi
 // ProbeFor is Probe for a grant of up to n bytes. One that is larger than ProbeSize waits for the slice, and for older ones.
 func (g *Gate) ProbeFor(now coflow.Time, f *Flow, peer coflow.Host, n coflow.Bytes) {
 	f.probeBytes = n
-	if !f.state.Probed || f.state.LargeProbeAt == 0 { // Asking again costs no place.
-		f.state.LargeProbeAt = now
+	// A segment can take several probes, which are of no use until all are there. So those that follow keep the first one's place.
+	follows := f.state.LargeProbeAt != 0 && (f.state.Probed || now-f.probedAt < probeSeries)
+	if n > ProbeSize && !follows {
+		f.state.LargeProbeAt = f.coflow.placeLargeProbe(now)
 	}
 	if n <= ProbeSize { // A slow port must have room to probe all its coflows, a few times in a second.
 		f.state.LargeProbeAt = 0
@@ -123,6 +126,28 @@ func (g *Gate) ProbeFor(now coflow.Time, f *Flow, peer coflow.Host, n coflow.Byt
 	f.state.Peer = peer
 	f.state.Probed = true
 	g.refresh(f)
+}
+
+// largeProbes counts a coflow's large probes that wait. The count may be too high for probeSeries.
+type largeProbes struct {
+	waiting   int
+	countedAt coflow.Time
+}
+
+// placeLargeProbe puts a probe back for each of its coflow's that are waiting, since progress is promised to coflows.
+func (c *Coflow) placeLargeProbe(now coflow.Time) coflow.Time {
+	p := &c.largeProbes
+	if now-p.countedAt >= probeSeries {
+		*p = largeProbes{countedAt: now}
+		for _, f := range c.flows {
+			if f.state.Probed && f.state.LargeProbeAt != 0 {
+				p.waiting++
+			}
+		}
+	}
+	place := now + coflow.Time(p.waiting)*ReviewPeriod
+	p.waiting++
+	return place
 }
 
 // Queue returns the queue in which the flow is served.

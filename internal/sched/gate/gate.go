@@ -188,6 +188,9 @@ func (g *Gate) Grant(now coflow.Time, f *Flow, n coflow.Bytes) {
 	if f.state.Reserved {
 		f.state.VirtualClock += g.share(f).Time(n)
 	}
+	if f.state.Probed {
+		f.probedAt = now
+	}
 	f.state.Probed = false
 	f.entries[NeedGrant].since = g.nextTurn()
 	if g.side == coflow.Ingress {

@@ -31,6 +31,8 @@ const (
 	planPeriod = 20 * time.Millisecond
 	// ProbeSize is the most that a probe carries. Thousands of flows may be probed at once.
 	ProbeSize coflow.Bytes = 32
+	// probeSeries is how soon after the grant of a large probe the next one counts as its continuation.
+	probeSeries = ReviewPeriod / 2
 )
 
 // The capacity limit.

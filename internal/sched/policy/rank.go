@@ -44,7 +44,7 @@ type FlowState struct {
 	// These are for probes.
 	Probed bool        // it is to pass a few bytes, because its coflow has made no progress
 	Peer   coflow.Host // its other end
-	// LargeProbeAt is when its probe was asked for, if that is for a segment of a connection in place, and else 0.
+	// LargeProbeAt orders the probes that are for a segment of a connection in place. It is 0 for a tiny one.
 	LargeProbeAt coflow.Time
 
 	// These are for the slice.
