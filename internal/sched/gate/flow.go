@@ -29,7 +29,7 @@ type Flow struct {
 	entries [needs]entry // its places in the gate's priority queues
 
 	probeBytes coflow.Bytes // the most that the latest probe may carry
-	probedAt   coflow.Time  // when its last probe was granted
+	probedAt   coflow.Time  // when the first of its series of large probes was granted, or 0
 
 	paused      bool // by the floor's limit on one flow
 	pausedUntil coflow.Time
@@ -118,6 +118,7 @@ func (g *Gate) ProbeFor(now coflow.Time, f *Flow, peer coflow.Host, n coflow.Byt
 	follows := f.state.LargeProbeAt != 0 && (f.state.Probed || now-f.probedAt < probeSeries)
 	if n > ProbeSize && !follows {
 		f.state.LargeProbeAt = f.coflow.placeLargeProbe(now)
+		f.probedAt = 0
 	}
 	if n <= ProbeSize { // A slow port must have room to probe all its coflows, a few times in a second.
 		f.state.LargeProbeAt = 0

@@ -188,7 +188,7 @@ func (g *Gate) Grant(now coflow.Time, f *Flow, n coflow.Bytes) {
 	if f.state.Reserved {
 		f.state.VirtualClock += g.share(f).Time(n)
 	}
-	if f.state.Probed {
+	if f.state.Probed && f.probedAt == 0 {
 		f.probedAt = now
 	}
 	f.state.Probed = false
