@@ -148,6 +148,7 @@ Each entry says how one bug showed, what caused it, how it was fixed and which t
 - 2027-01-05 [T10: Connections in place overfilled their ports](connections-in-place-overfilled-their-ports.md)
 - 2027-01-05 [T80: A program that rested counted as reading](a-resting-program-counted-as-reading.md)
 - 2027-01-05 [T90: Large probes starved other tenants](large-probes-starved-other-tenants.md)
+- 2027-01-05 [T93: A probe counted as read before it had arrived](a-probe-counted-as-read-before-it-came.md)
 - 2027-01-05 [T16: Resting programs in a container hid a stall](unseen-programs-hid-a-stall.md)
 - 2027-01-05 [T33: A test raced with the dial that warms a link](a-test-raced-with-a-warming-dial.md)
 - 2027-01-05 [T34: Three tests starved one another's servers](three-tests-starved-their-servers.md)

@@ -40,7 +40,7 @@ type receiver struct {
 	asked   bool      // The core wants to know whether the program reads.
 	readWas clamp.Seq // It had read up to here when the core asked.
 	lookAt  coflow.Time
-	lateAt  coflow.Time // A turn's bytes have arrived by then, although they wait for TCP's timer. It is 0 if none are due.
+	lateAt  coflow.Time // A probe's bytes have arrived by then, even if they wait for TCP's timer. It is 0 if none are due.
 }
 
 // end is the offset in the claim up to which the sender has announced bytes.
@@ -93,6 +93,8 @@ func (r *receiver) Announced(n coflow.Bytes) {
 	c.arrivals.expect(now, c.State())
 	if part, whole := c.LeastSendable(coflow.Ingress); r.lateAt == 0 && int(n) < whole && c.turnSize(coflow.Ingress) == part {
 		r.lateAt = now + lateTurn
+	} else if r.lateAt == 0 && int(n) <= largestProbe { // A probe's announcement can overtake its bytes.
+		r.lateAt = now + arrivalTime
 	}
 	if c.floorFlow != nil {
 		c.stopFloorFlow()
