@@ -9,6 +9,7 @@
 **Fix.** Leases divide 131,072 marks a heartbeat among the hosts. A host with more flows than its part withholds their marks, and tells the sum of what it has received of each coflow.
 Each mark names its *sink*: the receiving host, or for tunnels the receiving agent. A sink's sum and the total of its marks are lower bounds of the same bytes, so the sink counts for the larger.
 Withheld marks are still saved on disk, and are told once a sum may have been lost: when a link breaks, a flow fails, or a lease names the peer as missing.
+Tunnels can complete a coflow before their exits are heard, so a crowded agent also tells what its tunnels have sent, and they count for the larger total.
 
 We first let hosts notice a silent peer by themselves. An idle flow never does, and a dead host's sum is only overtaken once *all* of its senders have told their marks. So the leader names it.
 We rejected pacing the marks: all would reach the leader in the end, and take its memory.

@@ -88,6 +88,17 @@ func TunnelSink(h coflow.Host, incarnation uint64) Sink {
 	return Sink(h) | Sink(1+incarnation%math.MaxUint32)<<32
 }
 
+const sourceBit = 1 << 31
+
+// AsSource turns a TunnelSink into the name of a sum of what that agent's tunnels have sent.
+func (s Sink) AsSource() Sink { return s | sourceBit }
+
+// IsSource reports whether AsSource has made the name.
+func (s Sink) IsSource() bool { return s&sourceBit != 0 }
+
+// IsOfTunnels reports whether TunnelSink has made the name.
+func (s Sink) IsOfTunnels() bool { return s>>32 != 0 }
+
 // A HostCoflow is one coflow's state on one host.
 type HostCoflow struct {
 	Coflow coflow.ID
@@ -197,7 +208,7 @@ type Lease struct {
 
 	// AckRates replace AckRate for the tenants that the last report named in MoreAcks.
 	AckRates []AckRate
-	// Missing tells a Crowded host which others have just fallen silent or lost their records, and with them their sums.
+	// Missing tells a Crowded host which others are silent or have just lost their records, and with them their sums.
 	Missing []coflow.Host
 
 	// ClosedUpTo is like a Closed for all tenants. It covers the coflows that ended before the leader's term.

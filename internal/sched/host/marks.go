@@ -127,6 +127,8 @@ func (h *Host) reach(f *flow, bytes coflow.Bytes) {
 		bytes = f.mark.tunnelled[f.side]
 		if f.side == coflow.Ingress {
 			f.coflow.marks.ofTunnels.bytes += more
+		} else {
+			f.coflow.marks.sent.bytes += more
 		}
 	}
 	due := withReceivedCounts
@@ -183,7 +185,7 @@ func markNumber(a, b uint64) coflow.FlowID {
 func (f *flow) hurryMark(err error) {
 	if f.mark != nil && f.mark.due != told {
 		f.mark.due = withNextReport
-		f.mark.pressing = f.mark.pressing || f.shared == 0 || err != nil
+		f.mark.pressing = f.mark.pressing || f.shared == 0 || f.Metered || err != nil
 	}
 }
 

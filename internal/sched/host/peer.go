@@ -12,8 +12,9 @@ import (
 type peer struct {
 	health.Peer
 
-	lostAt coflow.Time // when the link to it was last lost
-	faults uint32      // how often a link to or from it has been lost, or a lease has called it missing
+	lostAt        coflow.Time // when the link to it was last lost
+	faults        uint32      // how often a link to or from it has been lost, or a lease has called it missing
+	withheldMarks bool        // some that are shared with it, since the last of those
 
 	credit   coflow.Bytes // the sum over its flows to this host
 	expired  coflow.Bytes // the part of credit that has expired

@@ -20,10 +20,11 @@ type summer struct {
 	wholeAbove coflow.ID // Coflows with higher IDs have begun under this agent.
 }
 
-// coflowSums are what this agent has received of one coflow.
+// coflowSums are what this agent has moved of one coflow.
 type coflowSums struct {
 	ofHost    sum // in streams and in connections in place
 	ofTunnels sum
+	sent      sum  // what its tunnels have sent, in case a coflow completes before their exits are heard
 	partial   bool // An earlier agent has had a part of the coflow.
 }
 
@@ -69,8 +70,10 @@ func (h *Host) mayWait(m *mark, other coflow.Host, side coflow.Side) {
 
 // releaseMarksOf follows a sign that a peer's agent may have died, perhaps with a sum that it had yet to tell.
 func (h *Host) releaseMarksOf(now coflow.Time, peer coflow.Host) {
-	h.peer(peer).faults++
-	if h.isCrowded() {
+	p := h.peer(peer)
+	p.faults++
+	if p.withheldMarks {
+		p.withheldMarks = false
 		h.reportBy(h.pace.Urgent(now + reportGap))
 	}
 }
@@ -86,18 +89,21 @@ func (h *Host) withholdMark(m *mark) bool {
 	}
 	switch c := m.coflow; {
 	case !m.inbound:
-	case m.Sink != wire.HostSink(h.config.Host):
+		c.marks.sent.needed = c.marks.sent.needed || m.Sink.IsOfTunnels()
+	case m.Sink.IsOfTunnels():
 		c.marks.ofTunnels.needed = true
 	case c.marks.partial || c.id <= h.wholeAbove:
 		return false
 	default:
 		c.marks.ofHost.needed = true
 	}
+	m.peer.withheldMarks = true
 	return true
 }
 
 // appendSums appends the sums that are due. A flow's end changes its coflow, so the report that tells of it has them.
 func (h *Host) appendSums(marks []wire.Mark, full, counts bool) []wire.Mark {
+	tunnels := wire.TunnelSink(h.config.Host, h.config.Incarnation)
 	coflows := h.changed
 	if full || counts {
 		coflows = h.coflows
@@ -110,7 +116,10 @@ func (h *Host) appendSums(marks []wire.Mark, full, counts bool) []wire.Mark {
 			}
 		}
 		tell(&c.marks.ofHost, wire.HostSink(h.config.Host))
-		tell(&c.marks.ofTunnels, wire.TunnelSink(h.config.Host, h.config.Incarnation))
+		tell(&c.marks.ofTunnels, tunnels)
+		if full || c.changed {
+			tell(&c.marks.sent, tunnels.AsSource())
+		}
 	}
 	return marks
 }

@@ -35,6 +35,18 @@ func newCrowd(t *testing.T, firstFlow coflow.FlowID) *crowd {
 	return c
 }
 
+// finish ends flows well.
+func (c *crowd) finish(flows []*Outbound) {
+	for _, out := range flows {
+		c.hosts[0].Supply(c.now, out, c.written, true)
+	}
+	c.run(10 * ms)
+	for _, in := range c.hosts[1].finished {
+		c.hosts[1].Confirm(c.now, in)
+	}
+	c.run(10 * ms)
+}
+
 func (c *crowd) limit(a *testHost, highest coflow.ID) {
 	a.fence = wire.Fence{}
 	a.lease(func(l *wire.Lease) { l.MarkBudget, l.HighestID = 4, highest })
@@ -182,13 +194,7 @@ func TestFinishedFlowsCountOnceBesideASum(t *testing.T) {
 	forStreamsAndTunnels(t, func(c *crowd, _ coflow.FlowID) {
 		c.write()
 		c.wantRounds(1)
-		for _, out := range c.flows[:crowdFlows/2] {
-			c.hosts[0].Supply(c.now, out, c.written, true)
-		}
-		c.run(10 * ms)
-		for _, in := range c.hosts[1].finished {
-			c.hosts[1].Confirm(c.now, in)
-		}
+		c.finish(c.flows[:crowdFlows/2])
 		c.flows = c.flows[crowdFlows/2:]
 		for rounds := range coflow.Bytes(3) {
 			c.wantRounds(1 + rounds)
@@ -216,6 +222,35 @@ func TestASumStandsInForTheMarksOfConnectionsInPlace(t *testing.T) {
 	}
 	if c.marksTold != 3+crowdFlows/2 {
 		t.Errorf("%d marks and sums were told, want three sums and the final marks", c.marksTold)
+	}
+}
+
+func TestTunnelsToAnUnheardExitCountByTheirCrowdedEntrancesSum(t *testing.T) {
+	c := newCrowd(t, coflow.FirstTunnelFlow)
+	c.write()
+	c.finish(c.flows[:crowdFlows/2])
+	c.hosts[1].paused = true
+	c.hosts[1].reports = nil
+	c.wantRounds(1)
+	c.hosts[1].paused = false
+	c.failOver()
+	c.wantRounds(1)
+}
+
+// An agent forgets only the marks that it has told.
+func TestTheMarksOfEndedConnectionsInPlaceAreNotWithheld(t *testing.T) {
+	c := newCrowd(t, coflow.FirstTunnelFlow)
+	c.run(20 * ms)
+	receiver := c.hosts[1]
+	for _, out := range c.flows {
+		in := receiver.inbound.byKey[out.Key]
+		in.Metered = true
+		receiver.MarkArrived(in, c.hosts[0].NewMark(c.now, ticket), crowdBytes, crowdBytes)
+	}
+	c.finish(c.flows)
+	c.wantRounds(1)
+	if left := len(receiver.untoldMarks); left > 0 {
+		t.Errorf("%d marks are withheld for good", left)
 	}
 }
 

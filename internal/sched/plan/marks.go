@@ -15,6 +15,7 @@ import (
 //
 // A host with many flows tells only the sum of what it has received, and its senders tell nothing. That sum and the marks
 // of the same sink are lower bounds of the same bytes, so each sink counts for the larger of the two.
+// Tunnels can complete a coflow on their entrances' word alone, so those also tell the sums of what they have sent.
 
 // A Mark is the most bytes that anyone has seen sent of one attempt at a flow, or of some connections.
 type Mark struct {
@@ -141,6 +142,9 @@ type marks struct {
 	sinks        map[wire.Sink]*sink
 	unsavedSinks []*sink
 	unmarked     coflow.Bytes // by how much the sinks' sums are ahead of their marks
+
+	// These are two lower bounds of the tunnels' bytes: what their sinks count for, and what their sources have told.
+	intoTunnelSinks, fromSources coflow.Bytes
 }
 
 type sink struct {
@@ -165,10 +169,17 @@ func (m *marks) sinkOf(id wire.Sink) *sink {
 
 // update adds to a sink's marked bytes, and raises its sum.
 func (m *marks) update(s *sink, marked, sum coflow.Bytes) {
-	m.unmarked -= s.unmarked()
+	was := *s
 	s.marked = max(addBytes(s.marked, marked), 0)
 	s.Sum = max(s.Sum, sum)
-	m.unmarked += s.unmarked()
+	if s.Sink.IsSource() {
+		m.fromSources += s.Sum - was.Sum
+		return
+	}
+	m.unmarked += s.unmarked() - was.unmarked()
+	if s.Sink.IsOfTunnels() {
+		m.intoTunnelSinks += max(s.marked, s.Sum) - max(was.marked, was.Sum)
+	}
 }
 
 func (m *marks) saveSoon(s *sink) {
@@ -190,7 +201,9 @@ func (m *marks) raiseSum(heard wire.Mark) bool {
 }
 
 // withSums is what all sinks count for together.
-func (m *marks) withSums() coflow.Bytes { return addBytes(m.total, max(m.unmarked, 0)) }
+func (m *marks) withSums() coflow.Bytes {
+	return addBytes(m.total, max(m.unmarked, 0)+max(m.fromSources-m.intoTunnelSinks, 0))
+}
 
 type markKey struct {
 	flow    coflow.FlowID
@@ -266,7 +279,7 @@ func (m *marks) save(to *Progress) {
 		s.Folded, s.unsaved = 0, false
 	}
 	m.unsavedSinks = m.unsavedSinks[:0]
-	if m.unmarked > 0 {
+	if m.withSums() > m.total {
 		to.WithSums = m.withSums()
 	}
 	to.Folded = coflow.SetOf(final)

@@ -12,7 +12,7 @@ import (
 const (
 	// marksPerHeartbeat is how many marks of moving flows the leader reads in a heartbeat.
 	marksPerHeartbeat = 1 << 17
-	// missingAfter is by how much a host must have missed its heartbeat, and missingFor how long leases then name it.
+	// missingAfter is by how much a host must have missed its heartbeat, and missingFor how long it then comes before others.
 	missingAfter, missingFor = 150 * time.Millisecond, 10 * time.Second
 	// maxMissing is more than a rack. If more hosts are silent, the likely cause is a failover or the leader's own load,
 	// which all their marks would only make worse.
@@ -29,7 +29,7 @@ func (p *Planner) markBudget() uint32 {
 func (p *Planner) findMissing(now coflow.Time) {
 	p.nextMissing = now + missingPeriod
 	silentAfter := p.CountedWithin()[coflow.Ingress] + missingAfter
-	var missing []coflow.Host
+	var missing, longSilent []coflow.Host
 	for _, h := range p.sortedHosts {
 		silence := now - h.heardAt
 		if h.seq == 0 { // It may still be looking for this leader.
@@ -38,8 +38,11 @@ func (p *Planner) findMissing(now coflow.Time) {
 		rebooted := h.records.begin > 0 && h.records.begin <= now && now-h.records.begin < missingFor
 		if silence > silentAfter && silence < missingFor || rebooted {
 			missing = append(missing, h.id)
+		} else if silence >= missingFor && len(longSilent) < maxMissing { // It may be cut off, and still be receiving.
+			longSilent = append(longSilent, h.id)
 		}
 	}
+	missing = append(missing, longSilent[:min(len(longSilent), max(maxMissing-len(missing), 0))]...)
 	if len(missing) > maxMissing {
 		missing = nil
 	}
