@@ -22,7 +22,7 @@ from multiprocessing import reduction
 from typing import Any
 
 from ._agent import ANSWER_TIMEOUT, Agent, Answer, Deadline, Error
-from ._wrappers import caller, in_a_finalizer, intercept
+from ._wrappers import caller, in_a_finalizer, intercept, stand_in
 
 RESET = struct.pack("ii", 1, 0)  # The values of SO_LINGER.
 CLEAN = struct.pack("ii", 0, 0)
@@ -75,6 +75,7 @@ class _Socket(socket.socket):
         self._exposed = False  # The program has asked for the descriptor, and so may have made a file of it.
         self._secure: Callable[[], Any] = lambda: None  # It gives the TLS socket that has taken this one over.
         self._cut_short = False  # The program has tried to send more than it has sent.
+        self._half_sent: set[Any] = set()  # the files whose last `sendfile` has failed
         self._transport: Callable[[], Any] | None = None  # It gives asyncio's transport, once a write has looked for that.
         self._handling = sys.exc_info()[1]  # A retry connects while an earlier exception is being handled.
 
@@ -93,15 +94,14 @@ class _Socket(socket.socket):
         return super().dup()
 
     def sendall(self, *args: Any) -> None:
-        try:
-            super().sendall(*args)
-        except OSError:  # Nobody knows how much of it was sent.
-            self._cut_short = True
-            raise
+        self._watch_sendall(self, super().sendall, *args)
+
+    def sendfile(self, *args: Any, **settings: Any) -> int:
+        return self._watch_sendfile(self, super().sendfile, *args, **settings)
 
     def send(self, data: Any, *args: Any) -> int:
         if not self._asynchronous:
-            return super().send(data, *args)
+            return self._watch_send(self, super().send, data, *args)
         self._watch_asyncios_tls()
         self._cut_short = True  # asyncio keeps what the kernel does not take, and offers it again later.
         sent = super().send(data, *args)
@@ -126,17 +126,33 @@ class _Socket(socket.socket):
         secure = caller("ssl", "SSLSocket")
         if secure is not None and self.fileno() >= 0 and secure.fileno() == self.fileno():
             self._secure = weakref.ref(secure)
-            intercept(secure, "sendall", self._send_all_by_tls)
-            intercept(secure, "unwrap", self._end_tls)
-            intercept(secure, "shutdown", self._end_tls)
+            writes = {"send": self._watch_send, "sendall": self._watch_sendall, "sendfile": self._watch_sendfile}
+            stand_in(secure, {**writes, "unwrap": self._end_tls, "shutdown": self._end_tls})
         return super().detach()
 
-    def _send_all_by_tls(self, _: object, send: Callable[..., None], *args: Any, **settings: Any) -> None:
+    def _watch_send(self, _: object, send: Callable[..., int], *args: Any, **settings: Any) -> int:
+        try:
+            return send(*args, **settings)
+        except socket.timeout:  # A program can try again, but nobody knows how much of a file's write was sent.
+            self._cut_short = self._cut_short or caller("socket", "SocketIO") is not None
+            raise
+
+    def _watch_sendall(self, _: object, send: Callable[..., None], *args: Any, **settings: Any) -> None:
         try:
             send(*args, **settings)
-        except OSError:
+        except OSError:  # Nobody knows how much of it was sent.
             self._cut_short = True
             raise
+
+    def _watch_sendfile(self, _: object, send: Callable[..., int], file: Any, *args: Any, **settings: Any) -> int:
+        try:
+            sent = send(file, *args, **settings)
+        except OSError:  # The file's position says from where the program can go on.
+            self._half_sent.add(file)
+            raise
+        if self._half_sent:
+            self._half_sent.discard(file)
+        return sent
 
     def _close_tls_at_once(self) -> None:
         """`close` would wait for its files, and after `detach` OpenSSL would go on using the descriptor's number."""
@@ -231,7 +247,7 @@ class _Socket(socket.socket):
         return True
 
     def reset_if_cut_short(self) -> bool:
-        if not self._cut_short or self._whole or self.connection is None:
+        if not (self._cut_short or self._half_sent) or self._whole or self.connection is None:
             return False
         self.connection.why_reset = self.connection.why_reset or "it was reset, since its last write was cut short"
         self._close_tls_at_once()

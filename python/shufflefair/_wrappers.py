@@ -68,3 +68,20 @@ def intercept(owner: Any, name: str, replacement: Callable[..., Any]) -> None:
         return replacement(reference(), functools.partial(function, reference()), *args, **settings)
 
     setattr(owner, name, method)
+
+
+def stand_in(owner: Any, replacements: dict[str, Callable[..., Any]]) -> None:
+    """Is like `intercept`, for methods that a program may hold in place of the object. Those keep it alive, as usual."""
+    owner._replacements = replacements
+    owner.__class__ = _subclass(type(owner), tuple(replacements))
+
+
+@functools.lru_cache(maxsize=64)
+def _subclass(kind: type, names: tuple[str, ...]) -> type:
+    def relay(name: str) -> Callable[..., Any]:
+        def method(self: Any, *args: Any, **settings: Any) -> Any:
+            return self._replacements[name](self, functools.partial(getattr(kind, name), self), *args, **settings)
+
+        return method
+
+    return type(kind.__name__, (kind,), {"__slots__": (), "__module__": kind.__module__, **{name: relay(name) for name in names}})

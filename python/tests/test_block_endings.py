@@ -17,6 +17,7 @@ import ssl
 import struct
 import subprocess
 import sys
+import tempfile
 import threading
 import time
 import unittest
@@ -524,6 +525,80 @@ class Endings(unittest.TestCase):
             outcome = outcomes.get(timeout=30)
             raise OSError("the disk has failed")
         self.assertEqual(outcome, "reset")
+
+    def time_out(self, write):
+        """Checks a block whose job goes on after `write` has timed out."""
+        go_on = threading.Event()
+        outcomes = self.serve(lambda connection: go_on.wait() and read_to_the_end(connection))
+        with self.assertRaisesRegex(shufflefair.Error, "cut short|lost bytes"), self.client.coflow() as c:
+            s = c.connect("h1", PORT)
+            s.settimeout(0.2)
+            with self.assertRaises(socket.timeout):
+                while True:
+                    write(s)
+            go_on.set()
+        self.assertEqual(outcomes.get(timeout=30), "reset")
+
+    def test_a_files_write_that_timed_out_ends_in_a_reset(self):
+        files = []
+
+        def write(s):
+            files[:] = files or [s.makefile("wb")]
+            files[0].write(bytes(1 << 20))
+
+        self.time_out(write)
+
+    def test_a_sendfile_that_timed_out_ends_in_a_reset(self):
+        with tempfile.TemporaryFile() as file:
+            file.truncate(1 << 20)
+            self.time_out(lambda s: (file.seek(0), s.sendfile(file)))
+
+    def test_a_job_may_go_on_from_where_it_timed_out(self):
+        go_on = threading.Event()
+        outcomes = self.serve(lambda connection: go_on.wait() and read_to_the_end(connection))
+        with tempfile.TemporaryFile() as file, self.client.coflow() as c:
+            file.truncate(1 << 20)
+            s, size = c.connect("h1", PORT), 0
+            s.settimeout(0.2)
+            with self.assertRaises(socket.timeout):
+                while True:
+                    size += s.send(bytes(1 << 20))
+            with self.assertRaises(socket.timeout):
+                while True:
+                    file.seek(0)
+                    size += s.sendfile(file)
+            go_on.set()
+            s.settimeout(None)
+            s.sendfile(file, file.tell())
+        self.assertEqual(outcomes.get(timeout=30), f"a clean end after {size + (1 << 20)} bytes")
+
+    def test_a_tls_socket_needs_no_name(self):
+        outcomes, context = self.serve_tls(below_tls=True)
+        with self.client.coflow() as c:
+            send = context.wrap_socket(c.connect("h1", PORT)).sendall
+            send(b"hello")
+        self.assertRegex(outcomes.get(timeout=30), "a clean end after [1-9]")
+
+    def test_a_files_write_through_tls_that_timed_out_ends_in_a_reset(self):
+        go_on = threading.Event()
+        outcomes, context = self.serve_tls(below_tls=True, after=go_on)
+        with self.assertRaisesRegex(shufflefair.Error, "cut short|lost bytes"), self.client.coflow() as c:
+            s = context.wrap_socket(c.connect("h1", PORT))
+            s.settimeout(0.2)
+            file = s.makefile("wb")
+            with self.assertRaises(OSError):
+                while True:
+                    file.write(bytes(1 << 20))
+            go_on.set()
+        self.assertEqual(outcomes.get(timeout=30), "reset")
+
+    def test_a_copy_of_the_descriptor_outlives_its_socket(self):
+        outcomes = self.serve(read_to_the_end)
+        with self.client.coflow(timeout=5) as c:
+            with c.connect("h1", PORT) as s:
+                file = os.fdopen(os.dup(s.fileno()), "w")
+            file.write("hello")
+        self.assertEqual(outcomes.get(timeout=30), "a clean end after 5 bytes")
 
     def test_closing_one_descriptor_leaves_the_others_their_stream(self):
         """A program that hands a socket on closes its own copy at once. Each way returns the rest of the upload."""

@@ -53,21 +53,39 @@ func TestHowAPythonBlockEnds(t *testing.T) {
 		"a_failed_job_shuts_no_tls_socket_down",
 		"the_collector_ends_no_tls_stream_of_a_failed_task",
 		"a_send_that_timed_out_ends_in_a_reset",
+		"a_files_write_that_timed_out_ends_in_a_reset",
+		"a_sendfile_that_timed_out_ends_in_a_reset",
+		"a_files_write_through_tls_that_timed_out_ends_in_a_reset",
+		"a_job_may_go_on_from_where_it_timed_out",
+		"a_tls_socket_needs_no_name",
 		"closing_one_descriptor_leaves_the_others_their_stream",
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			b := newTestbed(t)
-			must(b.job.Cancel(b.ctx, b.coflow.ID, "not needed"))
-			must(b.Admin.Admin().PutTenant(b.ctx, &apiv1.PutTenantRequest{Name: cluster.DefaultTenant, MaxActive: new(uint32(1))}))
-			tests := exec.CommandContext(b.ctx, "python3", "-B", "../../../python/tests/test_block_endings.py", "Endings.test_"+name)
-			tests.Env = append(os.Environ(), "PYTHONPATH=../../../python", "TEST_SERVER_IP="+b.targetIP(),
-				"SHUFFLEFAIR_AGENT="+b.Socket(0), "SHUFFLEFAIR_TOKEN_FILE=", "SHUFFLEFAIR_TOKEN="+b.Secrets.TenantTokens[cluster.DefaultTenant])
-			if out, err := tests.CombinedOutput(); err != nil {
-				t.Errorf("%v\n%s", err, out)
-			}
+			runBlock(t, name)
 		})
 	}
+}
+
+func runBlock(t *testing.T, name string) {
+	b := newTestbed(t)
+	must(b.job.Cancel(b.ctx, b.coflow.ID, "not needed"))
+	must(b.Admin.Admin().PutTenant(b.ctx, &apiv1.PutTenantRequest{Name: cluster.DefaultTenant, MaxActive: new(uint32(1))}))
+	tests := exec.CommandContext(b.ctx, "python3", "-B", "../../../python/tests/test_block_endings.py", "Endings.test_"+name)
+	tests.Env = append(os.Environ(), "PYTHONPATH=../../../python", "TEST_SERVER_IP="+b.targetIP(),
+		"SHUFFLEFAIR_AGENT="+b.Socket(0), "SHUFFLEFAIR_TOKEN_FILE=", "SHUFFLEFAIR_TOKEN="+b.Secrets.TenantTokens[cluster.DefaultTenant])
+	if out, err := tests.CombinedOutput(); err != nil {
+		t.Errorf("%v\n%s", err, out)
+	}
+}
+
+func TestAPythonBlockEndsACopyOfAClosedSocketsDescriptor(t *testing.T) {
+	testenv.Long(t)
+	testenv.Need(t, "python3")
+	if testenv.ExpectedToFail(t, testenv.Bug{ID: "R33", Symptom: "TimeoutError", Sometimes: true, Parallel: true}) {
+		return
+	}
+	runBlock(t, "a_copy_of_the_descriptor_outlives_its_socket")
 }
 
 func TestGosCoflowLeavesNoCoflowWhenItGivesUpInTheQueue(t *testing.T) {
