@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"syscall"
@@ -64,17 +65,36 @@ func findMemory(node *config.Node[config.Host]) (memory, error) {
 	name := sha256.Sum256(fmt.Appendf(nil, "%s %d %s", node.Trust.Identity().Cluster, node.Self.Number, credentials))
 	path := filepath.Join(dir, fmt.Sprintf("%s-%x", ledgerName, name[:12]))
 	_ = os.Symlink(credentials, path+ownerSuffix) // Without the link the ledger is never tidied away.
-	return memory{path, path + " " + bootID(), findRivals(node, path, privateDirs(socketDir, runtimeDir, sharedMemory))}, nil
+	own := []string{path}
+	if place == socketDir && place != sharedMemory {
+		own = append(own, leaveTrace(path, credentials)...)
+	}
+	return memory{path, path + " " + bootID(), findRivals(node, own, privateDirs(socketDir, runtimeDir, sharedMemory))}, nil
 }
 
-// findRivals marks a ledger as a host's, and returns the others with that mark. An agent keeps another ledger if its
+// leaveTrace notes in sharedMemory, where every agent looks, that there is a ledger elsewhere. It returns the note's path, if any.
+func leaveTrace(ledger, credentials string) []string {
+	dir, err := makePrivate(sharedMemory)
+	if err != nil {
+		return nil
+	}
+	name := sha256.Sum256([]byte(ledger))
+	path := filepath.Join(dir, fmt.Sprintf("elsewhere-%x", name[:12]))
+	_ = os.Symlink(credentials, path+ownerSuffix) // It may be there already.
+	return []string{path}
+}
+
+// findRivals marks a ledger and its trace as a host's, and returns the others with that mark. An agent keeps another ledger if its
 // socket or its credentials are elsewhere, and whichever of the two was not in use has grown old.
-func findRivals(node *config.Node[config.Host], path string, dirs []string) (rivals []string) {
+func findRivals(node *config.Node[config.Host], own, dirs []string) (rivals []string) {
 	mark := fmt.Sprintf("%x", sha256.Sum256(fmt.Appendf(nil, "%d %s %s", node.Self.Number, node.Self.Address, node.Trust.Roots())))
-	_ = os.Remove(path + hostSuffix)
-	_ = os.Symlink(mark, path+hostSuffix) // If there is no room for this, there is none for the ledger.
+	for _, path := range own {
+		_ = os.Remove(path + hostSuffix)
+		_ = os.Symlink(mark, path+hostSuffix) // If there is no room for this, there is none for a ledger.
+	}
 	for _, other := range ledgersIn(dirs) {
-		if text, _ := os.Readlink(other + hostSuffix); text == mark && !sameFile(other+hostSuffix, path+hostSuffix) {
+		isOther := func(path string) bool { return sameFile(other+hostSuffix, path+hostSuffix) }
+		if text, _ := os.Readlink(other + hostSuffix); text == mark && !slices.ContainsFunc(own, isOther) {
 			rivals = append(rivals, other)
 		}
 	}

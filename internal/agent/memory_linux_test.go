@@ -96,7 +96,10 @@ func TestAnAgentThatReturnsToItsOldPlaceDoubtsTheLedgerThere(t *testing.T) {
 	for name, places := range map[string]func(t *testing.T, old, other *config.Paths){
 		"from a copy of its directory": func(t *testing.T, _, other *config.Paths) { other.Credentials = other.Data },
 		"from a socket in memory":      func(t *testing.T, _, other *config.Paths) { other.Socket = filepath.Join(inMemory(t), "s") },
-		"to a socket in memory":        func(t *testing.T, old, _ *config.Paths) { old.Socket = filepath.Join(inMemory(t), "s") },
+		"from one socket in memory to another": func(t *testing.T, old, other *config.Paths) {
+			old.Socket, other.Socket = filepath.Join(inMemory(t), "s"), filepath.Join(inMemory(t), "s")
+		},
+		"to a socket in memory": func(t *testing.T, old, _ *config.Paths) { old.Socket = filepath.Join(inMemory(t), "s") },
 	} {
 		t.Run(name, func(t *testing.T) {
 			b := newTestbed(t, 1)
@@ -120,6 +123,19 @@ func TestAnAgentThatReturnsToItsOldPlaceDoubtsTheLedgerThere(t *testing.T) {
 				t.Error("it vouches for the time in which it kept another ledger")
 			}
 		})
+	}
+}
+
+func TestALedgersOwnTraceIsNoRival(t *testing.T) {
+	node := *newTestbed(t, 1).nodes[0]
+	node.Self.Address = "elsewhere:1" // The testbed's agent has a ledger too.
+	dir := must(os.MkdirTemp(sharedMemory, "socket"))
+	defer os.RemoveAll(dir)
+	node.Paths.Socket = filepath.Join(dir, "s")
+	for range 2 {
+		if rivals := must(findMemory(&node)).rivals; len(rivals) > 0 {
+			t.Errorf("a restart would doubt its ledger for %v", rivals)
+		}
 	}
 }
 
