@@ -37,9 +37,9 @@ func (h *Host) HoldForOrder(now coflow.Time, t coflow.Ticket) error {
 }
 
 // LoseOrder is Lose for an order that was refused, unless that came after the seal. It may go beyond the bound of
-// AdmitCoflow, but only up to twice the pool.
+// AdmitCoflow, but only up to twice the pool. From there on, each tenant still has its reserve.
 func (h *Host) LoseOrder(now coflow.Time, t coflow.Ticket, reason string) {
-	if h.coflowsByID[t.Coflow] == nil && len(h.coflows) >= 2*coflowsPool {
+	if len(h.coflows) >= 2*coflowsPool && h.AdmitCoflow(t.Coflow, t.Tenant) != nil {
 		return
 	}
 	if c := h.coflowFor(now, t); c.seal == nil || c.sealedBehind && h.behind[t.Tenant] > 0 {

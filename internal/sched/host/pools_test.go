@@ -19,3 +19,15 @@ func TestAnOrderKeepsToTheBoundOnCoflows(t *testing.T) {
 		t.Errorf("the refusal has left the tallies %v", saved)
 	}
 }
+
+func TestATenantsRefusedOrdersHideNoOtherTenantsLoss(t *testing.T) {
+	h := newTestNet(t, 1).hosts[0]
+	for id := range coflow.ID(2 * coflowsPool) { // They are as many as refused orders can bring.
+		h.Watch(0, coflow.Ticket{Coflow: 100 + id, Tenant: 1, Weight: 1})
+	}
+	h.LoseOrder(0, coflow.Ticket{Coflow: 1, Tenant: 1, Weight: 1}, "it was refused")
+	h.LoseOrder(0, coflow.Ticket{Coflow: 2, Tenant: 2, Weight: 1}, "it was refused")
+	if saved := h.SaveTallies(); len(saved) != 1 || saved[0].Coflow != 2 || saved[0].Loss == "" {
+		t.Errorf("the refusals have left the tallies %v", saved)
+	}
+}
