@@ -103,8 +103,17 @@ Each entry says how one bug showed, what caused it, how it was fixed and which t
 
 - [A lost upload made a complete coflow (T2, A1, T20)](a-lost-upload-made-a-complete-coflow.md)
 - [A lost or old disk hid a lost connection (T22, T70, A43, A44)](a-lost-disk-hid-a-lost-connection.md)
-- [Two more ways to a complete coflow with a loss (T71, T72)](two-more-complete-coflows-with-a-loss.md)
-- [Five more ways to a complete coflow with a loss (T100 to T104, N50, N51)](five-ways-past-the-ledger.md)
+- [A server answered after its client's close and the seal (T71)](a-server-answered-after-the-seal.md)
+- [One caller's word excused another's loss (T72)](one-callers-word-excused-anothers-loss.md)
+- [A ledger was trusted without its findings (T100)](a-ledger-was-trusted-without-its-findings.md)
+- [A slow commit hid a reboot (T101)](a-slow-commit-hid-a-reboot.md)
+- [An agent trusted the ledger at its old place (T102)](an-agent-trusted-the-ledger-at-its-old-place.md)
+- [A ledger beside another socket went unseen (R32)](a-ledger-beside-another-socket-went-unseen.md)
+- [A new life's first leader vouched for hosts of the last (T103)](a-new-lifes-leader-vouched-for-old-hosts.md)
+- [One caller's word ended another's wait (T104)](one-callers-word-ended-anothers-wait.md)
+- [Any user could take the ledger's directory (N50)](any-user-could-take-the-ledgers-directory.md)
+- [A setgid directory lost the ledger (N51)](a-setgid-directory-lost-the-ledger.md)
+- [Why a reboot still fails coflows (A18, N52)](why-a-reboot-still-fails-coflows.md)
 - [The end of a reader went unseen (N40, N41, most of T45, part of A18)](the-end-of-a-reader-went-unseen.md)
 - [A failed dial reset a pooled connection that had all its bytes (T23, A17)](a-failed-dial-reset-a-finished-connection.md)
 - [One coflow's failure failed the next (T24)](one-coflows-failure-failed-the-next.md)
@@ -116,9 +125,15 @@ Each entry says how one bug showed, what caused it, how it was fixed and which t
 - [A cancelled coflow failed the one before it (A40)](a-cancelled-coflow-failed-the-one-before.md)
 - [A seal overtook a move that had waited for long (T43)](a-seal-overtook-a-move-that-waited.md)
 - [A writer that reset its connection was taken for a stranger (T44, T47)](a-reset-writer-was-taken-for-a-stranger.md)
-- [One tenant's pool failed every tenant's coflows, and other faults of the survivor (T110 to T112)](one-tenants-pool-failed-all-coflows.md)
-- [A move that was refused or never read made a complete coflow (T113, T116, T117)](a-refused-move-made-a-complete-coflow.md)
-- [The guard of a port never ran as deployed (T114, T115)](a-ports-guard-never-ran-as-deployed.md)
+- [One tenant's pool failed every tenant's coflows (T110)](one-tenants-pool-failed-all-coflows.md)
+- [A killed survivor was not replaced (T111)](a-killed-survivor-was-not-replaced.md)
+- [A stopped survivor hid its agent's death (T112)](a-stopped-survivor-hid-a-death.md)
+- [A long line hid the moves behind it (T113)](a-long-line-hid-the-moves-behind-it.md)
+- [A move that was refused made a complete coflow (T116)](a-refused-move-made-a-complete-coflow.md)
+- [Orders passed a host's bound on coflows (T117)](orders-passed-the-bound-on-coflows.md)
+- [One tenant's refused moves hid another's (R30)](one-tenants-refused-moves-hid-anothers.md)
+- [The guard of a port never ran as deployed (T114)](a-ports-guard-never-ran-as-deployed.md)
+- [A flood defeated the guard of a port (T115)](a-flood-defeated-a-ports-guard.md)
 - [A failover forgot that a host had answered a seal (N10)](a-failover-forgot-a-hosts-last-word.md)
 
 ### Tunnels and pools
@@ -184,7 +199,10 @@ Each entry says how one bug showed, what caused it, how it was fixed and which t
 - 2027-01-05 [K25: A failed Python job ended its TLS stream cleanly](a-failed-python-job-ended-its-tls-stream.md)
 - 2027-01-05 [K26: A tenant's first stage had no standing ticket](a-tenants-first-stage-had-no-standing-ticket.md)
 - 2027-01-05 [K27: A stage ran on after its coflow was cancelled](a-cancelled-stage-ran-on.md)
-- 2027-01-05 [K30, K31: A Python block missed a descriptor's files, and a failed write through TLS](a-python-block-missed-two-more-losses.md)
+- 2027-01-05 [K30: Text stayed in a file of a socket's descriptor](text-stayed-in-a-descriptors-file.md)
+- 2027-01-05 [K31: A failed write through TLS ended cleanly](a-failed-write-through-tls-ended-cleanly.md)
+- 2027-01-05 [R31: A file's failed write ended cleanly](a-files-failed-write-ended-cleanly.md)
+- 2027-01-05 [R34: A TLS socket with no name could not send](a-tls-socket-with-no-name-could-not-send.md)
 - 2027-01-05 [K28: A second tenant's Spark job was cancelled](a-session-of-another-tenant-was-cancelled.md)
 - 2027-01-05 [K20: Any answer was taken for the end of an upload](any-answer-was-taken-for-the-end-of-an-upload.md)
 - 2027-01-05 [K21: A close after a failed write ended a stream cleanly](a-close-after-a-failed-write-ended-a-stream-cleanly.md)
@@ -238,7 +256,9 @@ Each entry says how one bug showed, what caused it, how it was fixed and which t
 - 2027-01-05 [An administrator's repeated call took effect twice (C31, C32)](a-repeated-call-took-effect-twice.md)
 - 2027-01-05 [A founder strayed, and only the leader could tell it (C21, C33, C34)](a-founder-strayed-and-nobody-told-it.md)
 - 2027-01-05 [One member dead and one crashed: why the wait stays (C10)](one-dead-and-one-crashed.md)
-- 2027-01-05 [A founder that had strayed went on, though it was told (C40, C41, C43)](a-stray-founder-was-told-and-went-on.md)
+- 2027-01-05 [A founder that had strayed went on, though it was told (C40)](a-stray-founder-was-told-and-went-on.md)
+- 2027-01-05 [A founder overtook the proofs of growth (C41)](a-founder-overtook-the-proofs.md)
+- 2027-01-05 [Forged proofs kept a shared reader busy (C43)](forged-proofs-kept-a-reader-busy.md)
 - 2027-01-05 [Agents ignored a lone member that was put back from a copy (C42)](agents-ignored-a-lone-members-old-disk.md)
 - 2027-01-05 [An agent answered a greeting before it dropped the old link (S30)](an-answer-overtook-the-drop-of-a-link.md)
 

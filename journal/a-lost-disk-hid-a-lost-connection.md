@@ -33,7 +33,7 @@ An agent with no tmpfs, as on macOS, has that cost at each restart. So has the f
 So has a host whose first agent is first heard by a later leader than the one that added it. A blank agent that reaches no leader refuses connections with `no_coordinator`.
 Connections no longer wait for a sync. Reports and leases have other fields. The file `connections` of the data directory is read once, and removed.
 
-An independent reader found [five more ways](five-ways-past-the-ledger.md).
+An independent reader found five more ways, T100 to T104, which are [listed](README.md#bugs) after this entry.
 
 **Tests.** In `internal/agent/tunnel`: `TestTwoOldDisksHideNoLostUpload`, `TestNoLossOfItsEntrancesRecordsHidesAnUploadThatNobodyElseSaw` and `TestARebootFailsOnlyTheOlderCoflowsThatMayHaveHadAnEntranceThere`.
 In `internal/sched/plan`: `TestRecordsThatAreLost` and the tests after it. `TestWhichLedgersAnAgentTrusts` in `internal/agent`, and `TestThePlannerLearnsWhichTicketsAreOlderThanTheirAdmission` in `internal/coordinator/registry`.

@@ -339,3 +339,21 @@ This reader renewed the unreleased pinned samples of marks and checkpoints, and 
 | The two tests of G8 lost their marks. | As strict. They differ from the review's only in names. With the service of new flows turned off, `TestTheShareOfFlowsOfAnyLifetime` fails. |
 | The two tests of T10 lost their marks, and joined `timedTests`. | The same limits and loads. Like the other timed tests, they now run without the race detector. |
 | `headlines.golden` was renewed for G8, and again for G25. | It records figures, and sets no limit. |
+
+## The last readers' own changes: another independent reader
+
+None of these changes a seed, or repeats a failure until it passes.
+
+| change | verdict |
+| --- | --- |
+| `TestAnOldDiskRepeatsNoID` removes `formed`. | As strict as before C42. It fails if a leader counts on from its log. |
+| An earlier build's directory, also of protocol 8. | Stricter. The old case is unchanged. |
+| The tests of proofs no longer move the leadership first. | Sound. Those of C40 and C41 still fail without their fixes. |
+| `TestALargeClustersLeaderKeepsToItsMemory` | Stricter than the cut test, with the first load again. **It is weaker than its first form**, which allowed 900 MB for all 4 million flows. That form asked for more than [the documents](../docs/operations.md) do: one and a half times the live data and a third more is twice. But that rule came with the fix. |
+| The two tests of X55; `TestCoflowsGetTurnsInRotation` | As strict, with the same limits. The planner's has more steps. |
+| The pinned report; the list in `TestDecodingLeavesNothingOfTheLastMessage`; A48's mark; two helpers that were extracted. | As strict or stricter. |
+| `TestAnotherUserFailsNoCoflow` | Stricter. It has the same steps, and fewer capabilities. |
+| The case `stopped`, and `TestWhatAStuckSurvivorWritesLateIsNeverRead` | Sound. Only the unit test now has a survivor that stays stuck. |
+| The audit's excuse for a lost record | Stricter. The blamed host must be an entrance that lost its memory, and the wide window needs a lost leader. |
+
+The tests of T100, T102, T117, N50, N51 and C43 also fail with their fixes taken out. This reader only added cases, and moved the body of `TestHowAPythonBlockEnds` into a function.

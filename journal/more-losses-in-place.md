@@ -15,7 +15,7 @@ An independent reader attacked [the fix of T2](a-coflow-in-place-completed-witho
 They now count as arrears. `TestTheCountOfAStarvedCoflowKeepsUpAfterTheFloor` found 7 of 8 counts short in each run before, and now finds one short in 2 of about 45 runs. Both times it stood at exactly 25,000 bytes, for no known reason.
 
 **What is left.** The rest of A18 has no fix. If a host reboots just after a read, all that survives is the same whether its program had read or not, and only failure is safe.
-A server's write after both its client's close and the seal [was mended later](two-more-complete-coflows-with-a-loss.md).
+A server's write after both its client's close and the seal [was mended later](a-server-answered-after-the-seal.md).
 
 **Cost.** A claim waits for one write to the ledger, and for its sync while no leader answers, at most 250 ms. That has not been measured, and no test cuts the power to show the need.
 A claim whose client has closed keeps its slots until the server closes or the coflow is sealed. Notes and headers have one more field.
