@@ -28,3 +28,6 @@ The synthetic agents model the budget, but no fault.
 A restarted agent's sum lacks what came before, so it tells every mark of the streams and connections in place of older coflows (N33).
 
 **Tests.** `sums_test.go` in `sched/host`. In `sched/plan`: `TestEachSinkCountsForTheLargerOfItsSumAndItsMarks`, `TestAFlowThatWentToTwoHostsCountsForNoMoreThanWasSent` and `TestLeasesShareOutTheMarksAndNameAFewMissingHosts`.
+
+With the budget forced to one mark, so that every host was crowded, 30 seeds of `torture --scale 250` and two runs of the outside audit in place kept `service_rollback`.
+Those two runs broke `progress` on five shared cores, by up to 1.7 s. So did `1262573` with the same seed, by 2.5 s, so marks are not the cause.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/net/wire"
+	"github.com/shufflefair/shufflefair/internal/sys/testenv"
 )
 
 func (l *term) mark(from coflow.Host, marks ...wire.Mark) {
@@ -212,5 +213,23 @@ func TestLeasesShareOutTheMarksAndNameAFewMissingHosts(t *testing.T) {
 		if len(last.Missing) != named || last.MarkBudget != marksPerHeartbeat/hosts || last.HighestID != 7 {
 			t.Errorf("with %d hosts silent, the last lease was %+v", silent, last)
 		}
+	}
+}
+
+// The entrance has lost its disk in an outage, and finds the new leader before the exit does.
+func TestAFinalCountWaitsForAnExitWhoseEntranceHasLostItsMarks(t *testing.T) {
+	if testenv.ExpectedToFail(t, testenv.Bug{ID: "N34", Symptom: "complete with a count of 0"}) {
+		return
+	}
+	l := newTerm(t, Progress{})
+	l.Seal(l.now, 1, coflow.Seal{Tunnels: true, Hosts: []coflow.Host{0}})
+	l.beat(300*time.Millisecond, 0)
+	l.report(1, receiving(7, 0))
+	l.beat(ackGracePeriod, 0, 1)
+	if len(l.found) == 0 || l.found[0].State != coflow.Complete {
+		t.Fatalf("the endings are %+v", l.found)
+	}
+	if count := l.found[0].Service; count != 7 {
+		t.Errorf("it is complete with a count of %d, and its tunnel had 7 bytes", count)
 	}
 }
