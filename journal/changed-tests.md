@@ -357,3 +357,16 @@ None of these changes a seed, or repeats a failure until it passes.
 | The audit's excuse for a lost record | Stricter. The blamed host must be an entrance that lost its memory, and the wide window needs a lost leader. |
 
 The tests of T100, T102, T117, N50, N51 and C43 also fail with their fixes taken out. This reader only added cases, and moved the body of `TestHowAPythonBlockEnds` into a function.
+
+## The simulator's audit and its jobs (A30), by an independent reader
+
+| change | verdict |
+| --- | --- |
+| `tenant_share` follows live changes. | Stricter. Until a host has had a leader for a second, either value may rightly be in force there. An agent that ignored a raised capacity was caught in 1 of 4 seeds. One that ignored a raised slice or a weight was caught in none of 6 and 5, so only the planted records vouch for those. |
+| `progress` and `tenant_share` are suspended under another policy. | Fair, since the promises are those of one policy. An agent that never switched back was caught in 4 of 4 seeds. A host that is cut off is excused even if it never ran the other policy. |
+| The limits of ports follow a live change of the slice. | **Weaker:** each change began the windows afresh, and an agent that ignored a lower slice passed. [Both are mended](the-audit-looked-away-at-changes-and-tunnels.md). |
+| Releases are summed against a lowered capacity after 200 ms; slow hosts and paths excuse no late credit; `--outside` excuses only measured time. | Stricter. |
+| Real tunnels had a second to be read. | **Weaker than the promise,** and removed. |
+| Jobs of the newer seeds may run 16 times, and jobs stop looking up a coflow a minute after its end. | As strict as the promises, which do not say that a job finishes. Each failure still needs a cause. |
+| Both `TestSlowHosts` go from a slice of 22% to 25%. | Stricter. The black-box one is not part of CI. At 25%, four of its cases passed on real processes. But `nudge-agent,excused` fell short of a share by 1 to 10 s in four of six runs in which two or four clusters shared five cores. |
+| The tests of `health` got new arguments. | As strict. |
