@@ -204,7 +204,7 @@ func (m *merge) entranceForgot(s *coflowRecord, before coflow.Time) bool {
 		if !forgets || !among(fault.Hosts, host) || fault.Start > before+m.clockError {
 			return false
 		}
-		startedAt := m.clearOf(host, fault.End, 0, record.AgentKilled)
+		startedAt := m.clearOf(host, fault.End, 0, record.AgentKilled, record.AgentPaused) // A frozen host starts no agent.
 		toldAt := m.clearOf(host, fault.End, recovery, record.AgentKilled, record.AgentPaused, record.AgentCut, record.LeaderLost, record.LeaderIsolated)
 		return startedAt >= asked || leaderLost && toldAt >= asked
 	})
