@@ -124,6 +124,8 @@ Each entry says how one bug showed, what caused it, how it was fixed and which t
 - [A move died with its agent, and an idle port failed its coflow (T21, A20)](a-move-died-with-its-agent.md)
 - [A cancelled coflow failed the one before it (A40)](a-cancelled-coflow-failed-the-one-before.md)
 - [A seal overtook a move that had waited for long (T43)](a-seal-overtook-a-move-that-waited.md)
+- [A seal overtook a move to a tenant that was new to the pool (T118, in part)](a-seal-overtook-a-move-to-a-new-tenant.md)
+- [A new survivor was not given the idle ports (T120)](a-new-survivor-lacked-the-idle-ports.md)
 - [A writer that reset its connection was taken for a stranger (T44, T47)](a-reset-writer-was-taken-for-a-stranger.md)
 - [One tenant's pool failed every tenant's coflows (T110)](one-tenants-pool-failed-all-coflows.md)
 - [A killed survivor was not replaced (T111)](a-killed-survivor-was-not-replaced.md)

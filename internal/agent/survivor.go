@@ -2,6 +2,7 @@ package agent
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"io"
@@ -71,6 +72,8 @@ type survivor struct {
 	process  atomic.Pointer[survivorProcess]
 	lastID   atomic.Uint64
 
+	idlePorts map[*Connection]syscall.RawConn // The agent's lock guards it.
+
 	mu      sync.Mutex // is never taken under the agent's lock
 	pools   map[*PoolWatch]bool
 	tenants map[coflow.Tenant]int // how many pools each has
@@ -86,6 +89,7 @@ type survivorProcess struct {
 // inherit takes over the findings of the last agent's survivor. It follows restoreLedger, and precedes the first report.
 func (a *Agent) inherit() {
 	a.survivor.pools, a.survivor.tenants = map[*PoolWatch]bool{}, map[coflow.Tenant]int{}
+	a.survivor.idlePorts = map[*Connection]syscall.RawConn{}
 	if !a.ledger.inMemory { // No agent trusts its predecessor's records then.
 		return
 	}
@@ -188,10 +192,15 @@ func (a *Agent) startSurvivorLocked() *survivorProcess {
 	if err != nil {
 		a.peerLimiter.Refuse("cannot start a survivor; if this agent is killed, coflows may fail that have lost nothing", "", err)
 	}
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	for c, listener := range a.survivor.idlePorts {
+		c.offerPortLocked(listener)
+	}
 	return p
 }
 
-// start starts a process, and gives it the pools. It gets a port only when that next becomes idle.
+// start starts a process, and gives it the pools.
 func (s *survivor) start() (*survivorProcess, error) {
 	near, far, err := socketPairOf(syscall.SOCK_SEQPACKET)
 	if err != nil {
@@ -375,9 +384,17 @@ func (c *Connection) WatchPort(listener syscall.RawConn) {
 }
 
 func (c *Connection) watchPortLocked(listener syscall.RawConn) {
+	c.agent.survivor.idlePorts[c] = listener
+	if c.watch == 0 {
+		c.offerPortLocked(listener)
+	}
+}
+
+// offerPortLocked keeps the port's ID, so that a survivor which is given it twice settles it once.
+func (c *Connection) offerPortLocked(listener syscall.RawConn) {
 	s := &c.agent.survivor
-	if tally, counted := c.agent.core.TallyOf(c.counted); counted && c.watch == 0 {
-		if id := s.lastID.Add(1); s.offer(Watch{ID: id, Port: &tally}, listener) {
+	if tally, counted := c.agent.core.TallyOf(c.counted); counted {
+		if id := cmp.Or(c.watch, s.lastID.Add(1)); s.offer(Watch{ID: id, Port: &tally}, listener) {
 			c.watch = id
 		}
 	}
@@ -385,9 +402,14 @@ func (c *Connection) watchPortLocked(listener syscall.RawConn) {
 
 // UnwatchPort must come before a connection is taken from the port.
 func (c *Connection) UnwatchPort() {
-	if c.watch != 0 {
-		c.agent.survivor.send(Watch{ID: c.watch}, nil)
-		c.watch = 0
+	a := c.agent
+	a.mu.Lock()
+	id := c.watch
+	c.watch = 0
+	delete(a.survivor.idlePorts, c)
+	a.mu.Unlock()
+	if id != 0 {
+		a.survivor.send(Watch{ID: id}, nil)
 	}
 }
 

@@ -104,6 +104,19 @@ func (a *Agent) LoseOrder(ticket string, why error) {
 	}
 }
 
+// MayDelaySeals reports whether an unread order with this ticket may hold up its tenant's seals. The ticket must be genuine
+// and not revoked, but may have expired while the order waited.
+func (a *Agent) MayDelaySeals(ticket string) bool {
+	const longestWait = 10 * time.Minute
+	t, err := a.node.Trust.CheckTicket(ticket, time.Now().Add(-longestWait))
+	if err != nil {
+		return false
+	}
+	a.lock()
+	defer a.stepAndUnlock()
+	return a.checkTenant(t) == nil
+}
+
 func (a *Agent) hold(ticket string, take func(*host.Host, coflow.Time, coflow.Ticket) error) (coflow.Ticket, error) {
 	t, err := a.checkTicket(ticket)
 	if err != nil {
@@ -152,7 +165,7 @@ type Connection struct {
 	agent   *Agent
 	ticket  coflow.Ticket
 	counted *host.Connection
-	watch   uint64 // the ID under which the survivor has its port, or 0
+	watch   uint64 // the ID under which a survivor has been given its port, or 0; the agent's lock guards it
 }
 
 // OpenConnection counts a connection to which no program can write yet.

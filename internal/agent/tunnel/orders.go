@@ -14,6 +14,8 @@ import (
 	"sync"
 	"syscall"
 	"time"
+
+	"github.com/shufflefair/shufflefair/internal/coflow"
 )
 
 // An orderReader reads a pool's orders, and tells when they have been applied. Orders and bytes come on different
@@ -30,6 +32,7 @@ type orderReader struct {
 
 	mu       sync.Mutex
 	taken    int64         // What follows is still in the socket.
+	begun    []byte        // what has been taken of an order whose end has not
 	read     int64         // Read has returned what comes before.
 	applied  int64         // The orders that end by then have been applied.
 	progress chan struct{} // closed when applied rises; nil while nobody waits for that
@@ -78,6 +81,8 @@ func (r *orderReader) takeAndPeek(fd int, p []byte) (int, error) {
 			return 0, cmp.Or(err, io.EOF)
 		}
 		r.taken += int64(n)
+		r.begun = append(r.begun, p[:n]...)
+		r.begun = r.begun[max(bytes.LastIndexByte(r.begun, '\n')+1, len(r.begun)-maxRequest):]
 	}
 	if r.read >= r.last {
 		return 0, io.EOF
@@ -91,6 +96,19 @@ func (r *orderReader) takeAndPeek(fd int, p []byte) (int, error) {
 	n = cmp.Or(bytes.LastIndexByte(p[:n], '\n')+1, n)
 	r.read += int64(n)
 	return n, nil
+}
+
+// lookAhead returns the orders that have arrived and may not have been applied, up to about most bytes.
+func (r *orderReader) lookAhead(most int) []byte {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	text := make([]byte, len(r.begun)+min(most, bytesWaiting(r.raw)))
+	end := copy(text, r.begun)
+	r.raw.Control(func(fd uintptr) {
+		n, _, _ := syscall.Recvfrom(int(fd), text[end:], syscall.MSG_PEEK|syscall.MSG_DONTWAIT) // A socket that fails has no orders.
+		end += max(n, 0)
+	})
+	return text[:end]
 }
 
 // stop makes Read end after the orders that the owner has sent by now.
@@ -188,11 +206,13 @@ func (r *orderReader) catchUp(ctx context.Context) {
 }
 
 // CatchUp keeps a seal from overtaking a move that was ordered before it. The coflow could otherwise complete while the
-// order, and the bytes that follow it, wait for an agent that has been stalled. Only the pool's own tenants wait for it.
+// order, and the bytes that follow it, wait for an agent that has been stalled. Only the pool's own tenants wait for it,
+// and those to whose coflows it is about to move a connection.
 func (s observer) CatchUp() {
 	s.mu.Lock()
 	pools := slices.Collect(maps.Keys(s.pools))
 	s.mu.Unlock()
+	scouts := map[coflow.Tenant]*scout{} // by the first of each pool's tenants
 	for _, p := range pools {
 		if p.orders.isCaughtUp() {
 			p.orders.callIfDue()
@@ -201,6 +221,9 @@ func (s observer) CatchUp() {
 		s.mu.Lock()
 		tenants := slices.Clone(p.tenants)
 		s.mu.Unlock()
-		p.orders.onceApplied(s.agent.FallBehind(tenants))
+		if scouts[tenants[0]] == nil {
+			scouts[tenants[0]] = &scout{agent: s.agent, bytesLeft: maxBytesScouted, refusalsLeft: maxTicketsRefused}
+		}
+		p.orders.onceApplied(s.agent.FallBehind(scouts[tenants[0]].addTenants(tenants, p.orders)))
 	}
 }

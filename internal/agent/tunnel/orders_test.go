@@ -264,18 +264,60 @@ func TestAMoveThatIsRefusedMakesNoCompleteCoflow(t *testing.T) {
 	b.expectLoss()
 }
 
-// The move will be refused, but that tenant's seals do not wait for the pool's orders.
-func TestASealDoesNotOvertakeAMoveToATenantThatIsNewToThePool(t *testing.T) {
-	if testenv.ExpectedToFail(t, testenv.Bug{ID: "T118", Symptom: "its byte never arrived", Sometimes: true, Parallel: true}) {
-		return
-	}
-	b := newNarrowPoolbed(t)
+// moveToNewTenant has a stalled pool move a connection to a tenant for which it has opened none, and writes a byte.
+func (b poolbed) moveToNewTenant(before func()) (client.Coflow, *net.TCPConn) {
 	near, far := b.dial(1, b.coflow)
 	b.park(1, b.coflow)
 	b.job = b.Client(otherTenant, 0)
 	theirs := b.register()
 	b.stall()
+	before()
 	b.orderAt(tunnel.OpMove, theirs, 1)
 	must(near.Write([]byte{1}))
+	return theirs, far
+}
+
+// The move will be refused, and its coflow must then fail.
+func TestASealDoesNotOvertakeAMoveToATenantThatIsNewToThePool(t *testing.T) {
+	t.Parallel()
+	b := newNarrowPoolbed(t)
+	theirs, far := b.moveToNewTenant(func() {})
 	b.expectArrivedIfComplete(theirs, far)
+	go func() {
+		for _, err := b.pool.Next(); err == nil; _, err = b.pool.Next() {
+		}
+	}()
+	b.coflow = theirs
+	b.expectLoss()
+}
+
+func TestASealDoesNotOvertakeAMoveToANewTenantThatIsStillInItsOwnersSocket(t *testing.T) {
+	if testenv.ExpectedToFail(t, testenv.Bug{ID: "T118", Symptom: "its byte never arrived", Sometimes: true, Parallel: true}) {
+		return
+	}
+	b := newNarrowPoolbed(t)
+	b.expectArrivedIfComplete(b.moveToNewTenant(func() {
+		for range 40 {
+			b.check(b.pool.Send(tunnel.Order{Op: tunnel.OpPark, ID: 2, Host: strings.Repeat("x", 8000)}))
+		}
+	}))
+}
+
+func TestAForgedTicketInAPoolHoldsUpNoSeal(t *testing.T) {
+	t.Parallel()
+	b := newNarrowPoolbed(t)
+	b.dial(1, b.coflow)
+	b.job = b.Client(otherTenant, 0)
+	theirs := b.register()
+	forged := []byte(theirs.Ticket)
+	if inSignature := &forged[len(forged)-10]; *inSignature == 'A' {
+		*inSignature = 'B'
+	} else {
+		*inSignature = 'A'
+	}
+	b.stall()
+	b.orderAt(tunnel.OpMove, client.Coflow{Ticket: string(forged)}, 1)
+	if got := b.sealedState(theirs, 30*time.Second); got.State != client.Complete {
+		t.Errorf("the coflow is %v: %s", got.State, got.Reason)
+	}
 }

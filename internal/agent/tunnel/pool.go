@@ -132,6 +132,7 @@ func (s *Service) servePool(w http.ResponseWriter, r *http.Request) {
 	p.claiming = make(chan struct{}, maxClaiming)
 	early, _ := buffered.Peek(buffered.Reader.Buffered())
 	p.orders = newOrderReader(p.control, p.recordMoves)
+	p.orders.begun = bytes.Clone(early)
 	p.watch = s.agent.WatchPool(p.orders.raw)
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -368,7 +369,7 @@ func (p *pool) move(m *pooledEntrance, o Order) error {
 	var waiting *budget.Claim
 	if slices.Contains(p.tenants, ticket.Tenant) {
 		waiting, err = p.roomForMove(m, ticket.Tenant)
-	} else { // That tenant's seals do not wait for this pool's orders.
+	} else { // That tenant's seals wait only for the moves that a scout finds.
 		err = &Error{Stale, "the ticket is of a tenant for which this pool has opened no connection: open one with it"}
 	}
 	p.mu.Lock()

@@ -40,8 +40,6 @@ const (
 	maxBytesRead  = 4 << 20
 	// readingTime leaves the survivor time to write what it has, before the next agent gives up on it.
 	readingTime = agent.SurvivorPatience - time.Second
-	// shortestMove is less than the length of any ticket.
-	shortestMove = 100
 )
 
 // A watched is one of the agent's sockets.

@@ -273,6 +273,32 @@ func TestASurvivorThatIsKilledIsReplaced(t *testing.T) {
 	b.expectCompletes(untouched)
 }
 
+func TestANewSurvivorIsGivenTheIdlePorts(t *testing.T) {
+	t.Parallel()
+	for name, used := range map[string]bool{"idle": false, "a connection waits": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			b := newPoolbed(t, 0)
+			entrance := b.openOnce()
+			first := b.survivor()
+			b.check(first.Kill())
+			for b.survivor().Pid == first.Pid {
+			}
+			b.otherTenantsPool() // A new pool waits until the survivor has been given the ports.
+			replace := b.pause()
+			if used {
+				must(b.own(must(net.Dial("tcp", entrance.Address))).Write([]byte("hello")))
+			}
+			replace()
+			if used {
+				b.expectLoss()
+			} else {
+				b.expectCompletes(b.coflow)
+			}
+		})
+	}
+}
+
 func TestAStoppedSurvivorHidesNoDeathFromPrograms(t *testing.T) {
 	t.Parallel()
 	b := newPoolbed(t, 0)

@@ -171,7 +171,8 @@ func (t *ticketKeys) remember(ticket string, c claims) {
 	t.checked[ticket] = c
 }
 
-// ReadTicket returns what a ticket claims and checks nothing. It is for clients, which hold their own tickets.
+// ReadTicket returns what a ticket claims and checks nothing. It is for clients, which hold their own tickets, and for
+// choosing which tickets to check.
 func ReadTicket(ticket string) (coflow.Ticket, error) {
 	c, _, err := decodeTicket(ticket)
 	return c.Ticket, err
