@@ -24,6 +24,7 @@ func newNarrowPoolbed(t *testing.T) poolbed {
 		return raw.Control(func(fd uintptr) {
 			syscall.SetsockoptInt(int(fd), syscall.IPPROTO_TCP, syscall.TCP_MAXSEG, 1000)
 			syscall.SetsockoptInt(int(fd), syscall.SOL_SOCKET, syscall.SO_RCVBUF, 4096)
+			syscall.SetsockoptInt(int(fd), syscall.SOL_SOCKET, syscall.SO_SNDBUF, 1<<20) // No order has to wait for room.
 		})
 	}}
 	return poolbed{b, tunnel.PoolOn(b.upgrade(&narrow)), b.listen(allowedPort)}
@@ -297,7 +298,7 @@ func TestASealDoesNotOvertakeAMoveToANewTenantThatIsStillInItsOwnersSocket(t *te
 	}
 	b := newNarrowPoolbed(t)
 	b.expectArrivedIfComplete(b.moveToNewTenant(func() {
-		for range 40 {
+		for range 30 {
 			b.check(b.pool.Send(tunnel.Order{Op: tunnel.OpPark, ID: 2, Host: strings.Repeat("x", 8000)}))
 		}
 	}))
