@@ -301,6 +301,7 @@ Each entry says how one bug showed, what caused it, how it was fixed and which t
 - 2027-01-05 [A42: A host whose clock was weeks ahead refused every ticket](a-fast-clock-expired-every-ticket.md)
 - 2027-01-05 [X55: One tenant's acknowledgements could swamp the leader](acknowledgements-could-swamp-the-leader.md)
 - 2027-01-05 [X70, X71: One tenant's acknowledgements slowed the others'](one-tenants-acknowledgements-slowed-the-others.md)
+- 2027-01-05 [R35: The removal of the last host could crash the leader](the-last-hosts-removal-crashed-the-leader.md)
 - 2027-01-05 [X72: A tenant could make the leader pass for slow](a-tenant-could-make-the-leader-pass-for-slow.md)
 - 2027-01-05 [X73: Many narrow coflows held up other tenants' links](narrow-coflows-held-up-other-tenants-links.md)
 - 2027-01-05 [X74: Any user could fill the ledger's place](any-user-could-fill-the-ledgers-place.md)

@@ -213,7 +213,7 @@ func (s *hostShard) buildLease(now coflow.Time, h *host) *wire.Lease {
 		Prompt:      h.polledAt > h.freshAt,
 		ReportGap:   p.ReportGap(),
 		Backoff:     p.backoff,
-		AckRate:     uint32(acksPerSecond / len(p.sortedHosts)),
+		AckRate:     uint32(acksPerSecond / max(len(p.sortedHosts), 1)),
 		AckRates:    p.ackRates(h),
 		MarkBudget:  p.markBudget(),
 		HighestID:   p.highestID,

@@ -192,3 +192,13 @@ func TestHostsWithManyAcknowledgementsShareTheLeadersRate(t *testing.T) {
 		}
 	}
 }
+
+func TestTheLastHostCanLeaveWhileItsLeaseIsDue(t *testing.T) {
+	l := newTerm(t, Progress{})
+	l.Hear(l.now, &wire.Report{Seq: 1, Full: true})
+	l.Plan(l.now, func(*wire.Lease) {})
+	h := l.hosts[0]
+	l.hostShardOf(h.id).scheduleLease(l.now, h, atOnce)
+	l.Configure(l.now, Cluster{Settings: coflow.DefaultSettings()})
+	l.pass(time.Second)
+}
