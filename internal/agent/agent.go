@@ -156,6 +156,7 @@ func Start(node *config.Node[config.Host], o Options) (*Agent, error) {
 	a.restoreAcks()
 	a.restoreLedger(saved)
 	a.inherit()
+	a.nameLedger()
 	a.startInPlace()
 	a.running.Go(func() { a.alarm.Run(a.onAlarm) })
 	a.running.Go(func() { a.control.Run(a.ctx) })

@@ -3,6 +3,8 @@ package agent
 import (
 	"bytes"
 	"cmp"
+	"crypto/sha256"
+	"encoding/binary"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -161,6 +163,14 @@ func (a *Agent) restoreLedger(last state) {
 	a.writeLedger()
 	if !l.failing {
 		_ = os.Remove(onDisk) // If it stays, the next agent doubts its ledger too.
+	}
+}
+
+// nameLedger follows all that can make the records begin anew. The name changes whenever they do.
+func (a *Agent) nameLedger() {
+	if l := &a.ledger; l.inMemory {
+		sum := sha256.Sum256(fmt.Appendf(nil, "%s %d", l.identity, l.since))
+		a.core.NameLedger(binary.BigEndian.Uint64(sum[:]))
 	}
 }
 

@@ -49,6 +49,23 @@ func (t *term) checkpoint() {
 	}
 }
 
+// saveDatings saves how far back the hosts' ledgers go, until the term ends. A host's later ledger replaces its earlier
+// one, so these proposals do not overlap.
+func (t *term) saveDatings() {
+	taken := make(chan registry.Date, 1)
+	for clock.Pause(t.ctx, plan.CheckpointPeriod) {
+		var news registry.Date
+		t.post(func(p *plan.Planner, _ coflow.Time) { taken <- p.Datings() })
+		select {
+		case news = <-taken:
+		case <-t.ctx.Done():
+		}
+		if len(news) > 0 {
+			t.insist(registry.Encode(t.Setup().Protocol(), wallTime(), news))
+		}
+	}
+}
+
 // cut divides a checkpoint into at most maxPieces pieces.
 func cut(progress []plan.Progress) [][]plan.Progress {
 	if len(progress) == 0 {
@@ -69,14 +86,19 @@ func (t *term) save(progress registry.Checkpoint) {
 	}
 	entry := registry.Encode(t.Setup().Protocol(), wallTime(), progress)
 	began := time.Now()
+	if t.insist(entry) {
+		t.options.Timed(Checkpointing, time.Since(began))
+	}
+}
+
+// insist proposes an entry until it is durable. It returns false if the term ends first.
+func (t *term) insist(entry []byte) bool {
 	for {
-		_, err := t.replica.Propose(t.ctx, entry)
-		if err == nil {
-			t.options.Timed(Checkpointing, time.Since(began))
-			return
+		if _, err := t.replica.Propose(t.ctx, entry); err == nil {
+			return true
 		}
 		if !clock.Pause(t.ctx, retryPause) {
-			return
+			return false
 		}
 	}
 }

@@ -107,6 +107,7 @@ func (c *Coordinator) lead(ctx context.Context, number uint64) {
 	config := plan.Config{Epoch: epoch, Term: number, StateOf: c.state.stateOf, Expects: c.state.expects, Spread: spread}
 	c.state.read(func(r *registry.Registry) {
 		config.FirstID, config.FirstTerm, config.ClosedUpTo = r.NextTermsFirstID(), r.IsNew(), r.ClosedUpTo()
+		config.Datings = r.Datings()
 	})
 	t.planner = plan.New(clock.Now(), config)
 	t.planner.SetBackoff(t.load.begin(len(c.Setup().Hosts)))
@@ -119,6 +120,7 @@ func (c *Coordinator) lead(ctx context.Context, number uint64) {
 	c.log.Info("leading", "term", number, "prepared_in", clock.Now()-t.began)
 
 	t.workers.Go(t.checkpoint)
+	t.workers.Go(t.saveDatings)
 	t.workers.Go(t.housekeeping)
 	t.workers.Go(t.adjustBackoff)
 	t.workers.Go(t.survey)

@@ -43,6 +43,8 @@ func Encode(protocol compat.Protocol, now coflow.Time, command Command) []byte {
 		out.Kind = &storev1.Command_End{End: &storev1.End{Endings: each(c, encodeEnding)}}
 	case Checkpoint:
 		out.Kind = &storev1.Command_Checkpoint{Checkpoint: &storev1.Checkpoint{Coflows: each(c, encodeProgress)}}
+	case Date:
+		out.Kind = &storev1.Command_Date{Date: &storev1.Date{Datings: each(c, encodeDating)}}
 	case Expire:
 		out.Kind = &storev1.Command_Expire{Expire: &storev1.Expire{SpareQueued: c.SpareQueued, SpareEnded: c.SpareEnded}}
 	case Configure:
@@ -116,6 +118,8 @@ func (d *decoder) command(in *storev1.Command) Command {
 		return End(each(kind.End.Endings, d.ending))
 	case *storev1.Command_Checkpoint:
 		return Checkpoint(each(kind.Checkpoint.Coflows, d.progress))
+	case *storev1.Command_Date:
+		return Date(each(kind.Date.GetDatings(), decodeDating))
 	case *storev1.Command_Expire:
 		return Expire{kind.Expire.GetSpareQueued(), kind.Expire.GetSpareEnded()}
 	case *storev1.Command_Configure:

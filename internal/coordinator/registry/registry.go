@@ -31,7 +31,7 @@ var (
 	ErrForeign = fmt.Errorf("%w", ErrNotFound)
 )
 
-// A Command is one entry of the replicated log: a Register, Fence, Reserve, Seal, Cancel, End, Checkpoint, Expire or Configure.
+// A Command is one entry of the replicated log: a Register, Fence, Reserve, Seal, Cancel, End, Checkpoint, Date, Expire or Configure.
 // The registry may keep its slices.
 type Command interface {
 	apply(r *Registry, now coflow.Time) (Coflow, error)
@@ -57,6 +57,7 @@ type Registry struct {
 	tenants       map[coflow.Tenant]*tenantState // one for each tenant of setup
 	counts        Counts
 	lists         [2]int // by pool, what all tenants hold; see lists.go
+	datings       map[coflow.Host]plan.Dating
 	observer      Observer
 }
 

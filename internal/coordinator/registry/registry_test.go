@@ -181,7 +181,7 @@ func filled[T any]() (v T) {
 }
 
 func everyCommand() []Command {
-	return []Command{filled[Register](), filled[Fence](), filled[Seal](), filled[Cancel](), filled[End](), filled[Checkpoint](), filled[Expire](), filled[Configure]()}
+	return []Command{filled[Register](), filled[Fence](), filled[Seal](), filled[Cancel](), filled[End](), filled[Checkpoint](), filled[Date](), filled[Expire](), filled[Configure]()}
 }
 
 // This fails when someone adds a field and forgets its encoding.

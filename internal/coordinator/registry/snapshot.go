@@ -18,13 +18,14 @@ type Snapshot struct {
 	reservingTerm uint64
 	live, ended   []*record
 	fences        []Fence // one for each tenant
+	datings       []plan.Dating
 }
 
 // Snapshot copies the unfinished coflows, and shares the rest, which never change.
 func (r *Registry) Snapshot() *Snapshot {
 	s := &Snapshot{
 		setup: r.setup, lastID: r.lastID, reserved: slices.Clone(r.reserved), reservingTerm: r.reservingTerm,
-		ended: make([]*record, 0, r.counts.Ended),
+		ended: make([]*record, 0, r.counts.Ended), datings: r.sortedDatings(),
 	}
 	for _, t := range r.setup.Tenants {
 		s.ended = append(s.ended, r.tenants[t.ID].ended...)
@@ -59,7 +60,7 @@ func (s *Snapshot) Encode() []byte {
 	data := appendHeader(make([]byte, 0, 100*len(s.ended)+512*len(s.live)), s.setup.Protocol()) // The capacity is an estimate.
 	data = appendMessage(data, &storev1.Registry{
 		Setup: encodeSetup(s.setup), LastId: uint64(s.lastID), Fences: each(s.fences, encodeFence),
-		ReservingTerm: s.reservingTerm, Reserved: each(s.reserved, encodeReservation),
+		ReservingTerm: s.reservingTerm, Reserved: each(s.reserved, encodeReservation), Datings: each(s.datings, encodeDating),
 	})
 	// Protobuf messages that are laid end to end merge, so the many ended coflows need not all be converted at once.
 	// One that is unfinished may have millions of ranges.
@@ -92,6 +93,10 @@ func Restore(data []byte) (*Registry, error) {
 	r.lastID = s.lastID
 	r.reserved = s.reserved
 	r.reservingTerm = s.reservingTerm
+	r.datings = map[coflow.Host]plan.Dating{}
+	for _, d := range s.datings {
+		r.datings[d.Host] = d
+	}
 	for _, f := range s.fences {
 		a := r.tenants[f.Tenant]
 		if a == nil {
@@ -160,7 +165,7 @@ func decodeSnapshot(data []byte) (*Snapshot, error) {
 	s := &Snapshot{
 		setup: d.setup(in.Setup), lastID: coflow.ID(in.LastId), fences: each(in.Fences, decodeFence),
 		live: each(in.Live, d.record), ended: each(in.Ended, d.record),
-		reservingTerm: in.ReservingTerm, reserved: each(in.Reserved, decodeReservation),
+		reservingTerm: in.ReservingTerm, reserved: each(in.Reserved, decodeReservation), datings: each(in.Datings, decodeDating),
 	}
 	return s, d.err
 }

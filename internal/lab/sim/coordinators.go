@@ -124,6 +124,7 @@ func (c *control) lead(member int, term uint64) {
 	l := &leader{c: c, term: term, member: member}
 	l.planner = plan.New(c.now, plan.Config{
 		Term: l.term, FirstID: c.registry.NextTermsFirstID(), ClosedUpTo: c.registry.ClosedUpTo(), StateOf: c.registry.StateOf, Expects: c.registry.Expects,
+		Datings: c.registry.Datings(),
 	})
 	c.latest = l
 	c.leader = l
@@ -142,7 +143,10 @@ func (c *control) lead(member int, term uint64) {
 	})
 	l.every(plan.CheckpointPeriod, func() {
 		if part := l.planner.Checkpoint(); len(part) > 0 {
-			l.checkpoint(part)
+			l.insist(registry.Checkpoint(part))
+		}
+		if news := l.planner.Datings(); len(news) > 0 {
+			l.insist(registry.Date(news))
 		}
 		if c.registry.Due(c.now) {
 			l.propose(registry.Expire{}, nil)
@@ -167,11 +171,11 @@ func (l *leader) announce() {
 	}
 }
 
-// checkpoint repeats its proposal until that is durable, since each holds only what has changed.
-func (l *leader) checkpoint(part registry.Checkpoint) {
+// insist repeats a proposal until that is durable, since each holds only what has changed.
+func (l *leader) insist(part registry.Command) {
 	l.propose(part, func(_ registry.Coflow, err error) {
 		if errors.Is(err, errLost) {
-			l.checkpoint(part)
+			l.insist(part)
 		}
 	})
 }

@@ -27,6 +27,7 @@ type ledger struct {
 	tallies []host.SavedTally
 	since   coflow.Time // The tallies are all that have been made since then, on the world's clock.
 	from    coflow.ID
+	name    uint64
 }
 
 // savedAcks are a part of the agent's file of acknowledgements and marks.

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -319,8 +320,9 @@ func (m *machine) tellControl(delay time.Duration, body any) {
 // start runs a new agent, with what the disk holds and the streams that the applications still have.
 func (m *machine) start() {
 	setup := m.setup()
+	incarnation := m.dice.Uint64()
 	m.core = host.New(m.local, host.Config{
-		Host: m.id, Incarnation: m.dice.Uint64(), Capacity: setup.Capacity, Settings: setup.Settings, Version: setup.Version, Trace: m.sink,
+		Host: m.id, Incarnation: incarnation, Capacity: setup.Capacity, Settings: setup.Settings, Version: setup.Version, Trace: m.sink,
 	}, m)
 	m.learnWeights()
 	m.core.RestoreMarks(m.local, slices.Concat(m.disk.synced.marks, m.disk.appended.marks))
@@ -328,6 +330,8 @@ func (m *machine) start() {
 	m.ledger.since = min(m.ledger.since, m.now)
 	m.core.RestoreTallies(m.local, m.ledger.tallies, m.local-(m.now-m.ledger.since))
 	m.core.CoverFrom(m.ledger.from)
+	m.ledger.name = cmp.Or(m.ledger.name, incarnation)
+	m.core.NameLedger(m.ledger.name)
 	if m.deaths == 0 { // The run begins with hosts that a leader has vouched for.
 		m.core.CoverFrom(1)
 	}

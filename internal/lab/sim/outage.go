@@ -40,7 +40,7 @@ func (m *machine) goDown(f fault.Fault) {
 		if kind == fault.RestartAgent {
 			m.saveAcks()
 		}
-		m.ledger = ledger{m.core.AllTallies(), m.now - (m.local - m.core.RecordsBegin()), m.core.RecordsFrom()}
+		m.ledger = ledger{m.core.AllTallies(), m.now - (m.local - m.core.RecordsBegin()), m.core.RecordsFrom(), m.ledger.name}
 		m.stopAgent(wholeHost)
 	}
 	if f.CostsTasks() {

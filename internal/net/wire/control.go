@@ -38,6 +38,7 @@ type Report struct {
 	Kernel      uint64        // the Kernel in this agent's tallies of connections in place, or 0
 	RecordsAge  time.Duration // The host has every tally that its agents have made for this long. 0 says nothing.
 	RecordsFrom coflow.ID     // A leader has said that they cover this coflow and all with higher IDs. 0 says nothing.
+	Ledger      uint64        // the same for all agents whose records are the same ones, with the same beginning
 	Blank       bool          // The agent has found no trace of an earlier one, and has yet to get a lease.
 
 	// Spared says for which tenants the records go further back than RecordsAge and RecordsFrom say. It is mostly empty.

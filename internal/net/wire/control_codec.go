@@ -40,6 +40,7 @@ func (r *Report) walk(f *fields) {
 	integer(f, 18, &r.RecordsAge)
 	boolean(f, 19, &r.Blank)
 	integer(f, 20, &r.RecordsFrom)
+	integer(f, 21, &r.Ledger)
 	integer(f, 24, &r.Busy)
 	boolean(f, 25, &r.Draining)
 	list(f, 40, &r.Behind, func(t *coflow.Tenant, f *fields) { integer(f, 1, t) })

@@ -37,6 +37,7 @@ type tallier struct {
 	kernel         uint64 // See InheritKernel.
 	recordsBegin   coflow.Time
 	recordsFrom    coflow.ID
+	ledger         uint64       // See NameLedger.
 	spared         []Spared     // See DoubtTenants.
 	blank          bool         // See StartBlank.
 	queuedTallies  []*keptTally // those that belong in the next reports
@@ -362,6 +363,10 @@ func (h *Host) CoverFrom(id coflow.ID) {
 		h.recordsFrom = id
 	}
 }
+
+// NameLedger gives the records a name, by which leaders remember how far back they go. It precedes the first report.
+// Two agents may use one name only if the later has inherited all the records of the earlier.
+func (h *Host) NameLedger(name uint64) { h.ledger = name }
 
 // StartBlank says that the agent has found no trace of an earlier one. It must then take no connection while IsBlank, so
 // that the first leader to hear of the host knows that it has had none.

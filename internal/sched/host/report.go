@@ -116,7 +116,7 @@ func (h *Host) report(now coflow.Time) {
 	r := &wire.Report{
 		Host: h.config.Host, Incarnation: h.config.Incarnation, Seq: h.seq, SentAt: now, Lease: h.fence,
 		Full: h.full, Floor: h.terms.Floor, Capacity: h.config.Capacity, Kernel: h.kernel,
-		RecordsAge: now - h.recordsBegin, RecordsFrom: h.recordsFrom, Blank: h.blank,
+		RecordsAge: now - h.recordsBegin, RecordsFrom: h.recordsFrom, Ledger: h.ledger, Blank: h.blank,
 	}
 	r.Prompt = h.hasDoubts()
 	r.Crowded = h.isCrowded()

@@ -48,8 +48,10 @@ type host struct {
 	formerRecords        records     // the worst of its earlier agents in this term
 	spared, formerSpared spared      // the same two for each tenant, where they differ
 	records              records
-	awaitsID             bool // The host is in its shard's awaitingID.
-	joined               bool // The host was added during this term.
+	ledger               uint64  // as in a report
+	kept                 records // what the agent or the log has of records.from
+	awaitsID             bool    // The host is in its shard's awaitingID.
+	joined               bool    // The host was added during this term.
 
 	// These describe the last lease.
 	leasedAt  coflow.Time

@@ -209,7 +209,7 @@ func (c *activeCoflow) failIfForgotten() {
 }
 
 // records say how far back a host's ledger goes. No two machines' clocks agree, so only this leader can compare that with
-// the time of a first ticket. For later leaders it tells the agent an ID, since IDs are given out in order.
+// the time of a first ticket. For later leaders it tells the agent and the log an ID, since IDs are given out in order.
 type records struct {
 	begin coflow.Time
 	from  coflow.ID // The ledger is older than this coflow and all with higher IDs. It is 0 if none is known.
@@ -244,9 +244,14 @@ func (s *hostShard) noteRecords(now coflow.Time, h *host, r *wire.Report) {
 		h.retireSpared()
 		h.formerRecords = h.formerRecords.worse(h.records) // A dead agent's report may come late, and must not undo its successor's.
 		h.records = records{begin: coflow.Never}
+		h.ledger, h.kept = r.Ledger, records{}
+		if saved := p.config.Datings[h.id]; saved.Ledger == r.Ledger {
+			h.kept.from = saved.From
+		}
 	}
 	h.records.begin = min(h.records.begin, now-r.RecordsAge)
-	h.records.coverFrom(r.RecordsFrom)
+	h.kept.coverFrom(r.RecordsFrom)
+	h.records.coverFrom(h.kept.from)
 	h.noteSpared(now, r.Spared)
 	// A blank agent takes no connection until a leader has heard it. So if none can have heard its host, that has had none.
 	isNew := first && r.Blank && (h.joined || p.config.FirstTerm)

@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"testing"
@@ -17,8 +18,9 @@ func tallied(t coflow.Tally) wire.Report {
 	return wire.Report{Tallies: []wire.CoflowTally{{Coflow: 1, Tally: t}}}
 }
 
-// restart gives a host a new agent, whose first report is r.
+// restart gives a host a new agent, whose first report is r. It has a new ledger, unless r names one.
 func (l *term) restart(h coflow.Host, r wire.Report) {
+	l.ledgers[h] = cmp.Or(r.Ledger, l.ledgers[h]+1)
 	l.incarnations[h]++
 	l.seq[h] = 0
 	l.leases[h] = wire.Lease{}
@@ -29,7 +31,11 @@ func (l *term) restart(h coflow.Host, r wire.Report) {
 func (l *term) failOver() *term {
 	l.pass(shards * CheckpointPeriod)
 	next := newTerm(l.t, l.saved)
-	next.incarnations = l.incarnations
+	next.incarnations, next.ledgers = l.incarnations, l.ledgers
+	next.config.Datings = map[coflow.Host]Dating{}
+	for _, d := range l.Datings() {
+		next.config.Datings[d.Host] = d
+	}
 	next.activeCoflow(1).inherited = true
 	next.activeCoflow(1).dated = false
 	next.activeCoflow(1).inOrder = false
@@ -359,12 +365,68 @@ func TestARetryIsOverOnceNoHostHasItsReader(t *testing.T) {
 
 // The first leader knows that the record is older than the coflow, and its lease that says so is lost.
 func TestAFailoverFailsNoCoflowThatIsYoungerThanTheRecord(t *testing.T) {
-	if testenv.ExpectedToFail(t, testenv.Bug{ID: "N52", Symptom: forgotten}) {
-		return
-	}
 	l := newTerm(t, Progress{})
 	l.beatSince(-time.Minute, time.Second, 0)
 	l = l.failOver()
+	l.Seal(l.now, 1, ofHost0)
+	l.beatSince(-time.Hour, time.Second, 0)
+	l.want(coflow.Complete, "")
+}
+
+func TestASavedDatingHoldsOnlyForItsLedger(t *testing.T) {
+	for want, ledger := range map[coflow.State]uint64{coflow.Complete: 7, coflow.Failed: 8} {
+		l := newTerm(t, Progress{})
+		l.restart(0, wire.Report{RecordsAge: time.Minute, Ledger: 7})
+		l = l.failOver()
+		l.restart(0, wire.Report{RecordsAge: time.Hour, Ledger: ledger})
+		l.Seal(l.now, 1, ofHost0)
+		l.beatSince(-time.Hour, time.Second, 0)
+		l.want(want, map[coflow.State]string{coflow.Failed: forgotten}[want])
+	}
+}
+
+func TestASavedDatingCoversNoOlderCoflow(t *testing.T) {
+	l := newTerm(t, Progress{})
+	l.pass(time.Second)
+	l.restart(0, wire.Report{RecordsAge: time.Millisecond})
+	l.Admit(l.now, Admission{Ticket: coflow.Ticket{Coflow: 3, Weight: 1}})
+	l = l.failOver()
+	l.Seal(l.now, 1, ofHost0)
+	l.beatSince(-time.Hour, time.Second, 0)
+	l.want(coflow.Failed, forgotten)
+	if told := l.leases[0].RecordsFrom; told != 3 {
+		t.Errorf("the next leader tells the agent %d", told)
+	}
+}
+
+func TestALeadersWordForANewHostOutlivesIt(t *testing.T) {
+	l := newTerm(t, Progress{})
+	l.hosts[0].joined = true
+	l.pass(time.Second)
+	l.restart(0, wire.Report{RecordsAge: time.Millisecond, Blank: true})
+	l = l.failOver()
+	l.Seal(l.now, 1, ofHost0)
+	l.beatSince(l.now, time.Second, 0)
+	l.want(coflow.Complete, "")
+}
+
+func TestADatingIsSavedOnceAndOnlyIfItsAgentLacksIt(t *testing.T) {
+	l := newTerm(t, Progress{})
+	for _, want := range [][]Dating{{{Host: 0, From: 1}}, nil} {
+		l.report(0, wire.Report{RecordsAge: time.Hour})
+		l.report(1, wire.Report{RecordsAge: time.Hour, RecordsFrom: 1})
+		if got := l.Datings(); !slices.Equal(got, want) {
+			t.Errorf("the leader saves %v, want %v", got, want)
+		}
+	}
+}
+
+// The host rebooted an hour before the coflow was registered, and the leader of that time never heard it.
+func TestAFailoverFailsNoCoflowThatIsYoungerThanAnUnheardRecord(t *testing.T) {
+	if testenv.ExpectedToFail(t, testenv.Bug{ID: "N60", Symptom: forgotten}) {
+		return
+	}
+	l := newTerm(t, Progress{}).failOver()
 	l.Seal(l.now, 1, ofHost0)
 	l.beatSince(-time.Hour, time.Second, 0)
 	l.want(coflow.Complete, "")

@@ -126,7 +126,7 @@ func (p *Planner) configureHosts(now coflow.Time, cluster Cluster) {
 	for id, capacity := range cluster.Hosts {
 		h := p.hosts[id]
 		if h == nil {
-			h = &host{id: id, heardAt: now, joined: joining, due: coflow.Never, records: wholeRecords, formerRecords: wholeRecords}
+			h = &host{id: id, heardAt: now, joined: joining, due: coflow.Never, records: wholeRecords, formerRecords: wholeRecords, kept: wholeRecords}
 			p.hosts[id] = h
 			p.sortedHosts = append(p.sortedHosts, h)
 		}

@@ -24,6 +24,7 @@ type term struct {
 	now          coflow.Time
 	seq          [3]uint64
 	incarnations [3]uint64
+	ledgers      [3]uint64
 	leases       [3]wire.Lease
 	saved        Progress
 	found        []Ending
@@ -41,6 +42,7 @@ func (l *term) report(h coflow.Host, r wire.Report) {
 	l.seq[h]++
 	r.Host = h
 	r.Incarnation = l.incarnations[h]
+	r.Ledger = l.ledgers[h]
 	r.Seq = l.seq[h]
 	r.Full = l.seq[h] == 1
 	r.Lease = l.leases[h].Fence

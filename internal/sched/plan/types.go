@@ -13,6 +13,8 @@ type Config struct {
 	FirstID coflow.ID
 	// FirstTerm says that there has been no earlier leader, in any life of the cluster.
 	FirstTerm bool
+	// Datings are what earlier leaders have saved of the hosts' ledgers.
+	Datings map[coflow.Host]Dating
 	// ClosedUpTo is an ID above which no coflow was cancelled or failed before the term.
 	ClosedUpTo coflow.ID
 	// StateOf asks the registry about a coflow that an agent reports and the planner does not hold.

@@ -36,6 +36,7 @@ type Command struct {
 	//	*Command_Configure
 	//	*Command_Fence
 	//	*Command_Reserve
+	//	*Command_Date
 	Kind          isCommand_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -166,6 +167,15 @@ func (x *Command) GetReserve() *Reserve {
 	return nil
 }
 
+func (x *Command) GetDate() *Date {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_Date); ok {
+			return x.Date
+		}
+	}
+	return nil
+}
+
 type isCommand_Kind interface {
 	isCommand_Kind()
 }
@@ -206,6 +216,10 @@ type Command_Reserve struct {
 	Reserve *Reserve `protobuf:"bytes,10,opt,name=reserve,oneof"`
 }
 
+type Command_Date struct {
+	Date *Date `protobuf:"bytes,20,opt,name=date,oneof"`
+}
+
 func (*Command_Register) isCommand_Kind() {}
 
 func (*Command_Seal) isCommand_Kind() {}
@@ -223,6 +237,8 @@ func (*Command_Configure) isCommand_Kind() {}
 func (*Command_Fence) isCommand_Kind() {}
 
 func (*Command_Reserve) isCommand_Kind() {}
+
+func (*Command_Date) isCommand_Kind() {}
 
 type Register struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1198,6 +1214,111 @@ func (x *Retry) GetOver() uint32 {
 	return 0
 }
 
+type Date struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Datings       []*Dating              `protobuf:"bytes,1,rep,name=datings" json:"datings,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Date) Reset() {
+	*x = Date{}
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Date) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Date) ProtoMessage() {}
+
+func (x *Date) ProtoReflect() protoreflect.Message {
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Date.ProtoReflect.Descriptor instead.
+func (*Date) Descriptor() ([]byte, []int) {
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *Date) GetDatings() []*Dating {
+	if x != nil {
+		return x.Datings
+	}
+	return nil
+}
+
+// A host's ledger of connections is older than the coflow `from`, and than all with higher IDs.
+type Dating struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Host          uint32                 `protobuf:"varint,1,opt,name=host" json:"host,omitempty"`
+	Ledger        uint64                 `protobuf:"fixed64,2,opt,name=ledger" json:"ledger,omitempty"`
+	From          uint64                 `protobuf:"varint,3,opt,name=from" json:"from,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Dating) Reset() {
+	*x = Dating{}
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Dating) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Dating) ProtoMessage() {}
+
+func (x *Dating) ProtoReflect() protoreflect.Message {
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Dating.ProtoReflect.Descriptor instead.
+func (*Dating) Descriptor() ([]byte, []int) {
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *Dating) GetHost() uint32 {
+	if x != nil {
+		return x.Host
+	}
+	return 0
+}
+
+func (x *Dating) GetLedger() uint64 {
+	if x != nil {
+		return x.Ledger
+	}
+	return 0
+}
+
+func (x *Dating) GetFrom() uint64 {
+	if x != nil {
+		return x.From
+	}
+	return 0
+}
+
 type Expire struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The ages of these coflows may span a jump of the clock.
@@ -1209,7 +1330,7 @@ type Expire struct {
 
 func (x *Expire) Reset() {
 	*x = Expire{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[14]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1221,7 +1342,7 @@ func (x *Expire) String() string {
 func (*Expire) ProtoMessage() {}
 
 func (x *Expire) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[14]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1234,7 +1355,7 @@ func (x *Expire) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Expire.ProtoReflect.Descriptor instead.
 func (*Expire) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{14}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Expire) GetSpareQueued() bool {
@@ -1280,7 +1401,7 @@ type Configure struct {
 
 func (x *Configure) Reset() {
 	*x = Configure{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[15]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1292,7 +1413,7 @@ func (x *Configure) String() string {
 func (*Configure) ProtoMessage() {}
 
 func (x *Configure) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[15]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1305,7 +1426,7 @@ func (x *Configure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Configure.ProtoReflect.Descriptor instead.
 func (*Configure) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{15}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Configure) GetRevision() uint64 {
@@ -1459,7 +1580,7 @@ type AdminCall struct {
 
 func (x *AdminCall) Reset() {
 	*x = AdminCall{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[16]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1471,7 +1592,7 @@ func (x *AdminCall) String() string {
 func (*AdminCall) ProtoMessage() {}
 
 func (x *AdminCall) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[16]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1484,7 +1605,7 @@ func (x *AdminCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdminCall.ProtoReflect.Descriptor instead.
 func (*AdminCall) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{16}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *AdminCall) GetId() uint64 {
@@ -1514,7 +1635,7 @@ type Settings struct {
 
 func (x *Settings) Reset() {
 	*x = Settings{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[17]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1526,7 +1647,7 @@ func (x *Settings) String() string {
 func (*Settings) ProtoMessage() {}
 
 func (x *Settings) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[17]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1539,7 +1660,7 @@ func (x *Settings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settings.ProtoReflect.Descriptor instead.
 func (*Settings) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{17}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Settings) GetPolicy() uint32 {
@@ -1594,7 +1715,7 @@ type Limits struct {
 
 func (x *Limits) Reset() {
 	*x = Limits{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[18]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1606,7 +1727,7 @@ func (x *Limits) String() string {
 func (*Limits) ProtoMessage() {}
 
 func (x *Limits) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[18]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1619,7 +1740,7 @@ func (x *Limits) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Limits.ProtoReflect.Descriptor instead.
 func (*Limits) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{18}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Limits) GetActive() int64 {
@@ -1699,7 +1820,7 @@ type Tenant struct {
 
 func (x *Tenant) Reset() {
 	*x = Tenant{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[19]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1711,7 +1832,7 @@ func (x *Tenant) String() string {
 func (*Tenant) ProtoMessage() {}
 
 func (x *Tenant) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[19]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1724,7 +1845,7 @@ func (x *Tenant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tenant.ProtoReflect.Descriptor instead.
 func (*Tenant) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{19}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Tenant) GetId() uint32 {
@@ -1788,7 +1909,7 @@ type Host struct {
 
 func (x *Host) Reset() {
 	*x = Host{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[20]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1800,7 +1921,7 @@ func (x *Host) String() string {
 func (*Host) ProtoMessage() {}
 
 func (x *Host) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[20]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1813,7 +1934,7 @@ func (x *Host) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Host.ProtoReflect.Descriptor instead.
 func (*Host) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{20}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Host) GetId() uint32 {
@@ -1895,7 +2016,7 @@ type Invitations struct {
 
 func (x *Invitations) Reset() {
 	*x = Invitations{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[21]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1907,7 +2028,7 @@ func (x *Invitations) String() string {
 func (*Invitations) ProtoMessage() {}
 
 func (x *Invitations) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[21]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1920,7 +2041,7 @@ func (x *Invitations) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Invitations.ProtoReflect.Descriptor instead.
 func (*Invitations) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{21}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Invitations) GetAll() []*Invitation {
@@ -1942,7 +2063,7 @@ type Invitation struct {
 
 func (x *Invitation) Reset() {
 	*x = Invitation{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[22]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1954,7 +2075,7 @@ func (x *Invitation) String() string {
 func (*Invitation) ProtoMessage() {}
 
 func (x *Invitation) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[22]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1967,7 +2088,7 @@ func (x *Invitation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Invitation.ProtoReflect.Descriptor instead.
 func (*Invitation) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{22}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Invitation) GetToken() []byte {
@@ -2000,7 +2121,7 @@ type Expiries struct {
 
 func (x *Expiries) Reset() {
 	*x = Expiries{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[23]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2012,7 +2133,7 @@ func (x *Expiries) String() string {
 func (*Expiries) ProtoMessage() {}
 
 func (x *Expiries) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[23]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2025,7 +2146,7 @@ func (x *Expiries) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Expiries.ProtoReflect.Descriptor instead.
 func (*Expiries) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{23}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Expiries) GetAll() []*Expiry {
@@ -2046,7 +2167,7 @@ type Expiry struct {
 
 func (x *Expiry) Reset() {
 	*x = Expiry{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[24]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2058,7 +2179,7 @@ func (x *Expiry) String() string {
 func (*Expiry) ProtoMessage() {}
 
 func (x *Expiry) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[24]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2071,7 +2192,7 @@ func (x *Expiry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Expiry.ProtoReflect.Descriptor instead.
 func (*Expiry) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{24}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Expiry) GetToken() []byte {
@@ -2097,7 +2218,7 @@ type Issuers struct {
 
 func (x *Issuers) Reset() {
 	*x = Issuers{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[25]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2109,7 +2230,7 @@ func (x *Issuers) String() string {
 func (*Issuers) ProtoMessage() {}
 
 func (x *Issuers) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[25]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2122,7 +2243,7 @@ func (x *Issuers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Issuers.ProtoReflect.Descriptor instead.
 func (*Issuers) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{25}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Issuers) GetAll() []*Issuer {
@@ -2146,7 +2267,7 @@ type Issuer struct {
 
 func (x *Issuer) Reset() {
 	*x = Issuer{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[26]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2158,7 +2279,7 @@ func (x *Issuer) String() string {
 func (*Issuer) ProtoMessage() {}
 
 func (x *Issuer) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[26]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2171,7 +2292,7 @@ func (x *Issuer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Issuer.ProtoReflect.Descriptor instead.
 func (*Issuer) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{26}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Issuer) GetName() string {
@@ -2228,7 +2349,7 @@ type Rule struct {
 
 func (x *Rule) Reset() {
 	*x = Rule{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[27]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2240,7 +2361,7 @@ func (x *Rule) String() string {
 func (*Rule) ProtoMessage() {}
 
 func (x *Rule) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[27]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2253,7 +2374,7 @@ func (x *Rule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rule.ProtoReflect.Descriptor instead.
 func (*Rule) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{27}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Rule) GetClaim() string {
@@ -2293,7 +2414,7 @@ type AddedMembers struct {
 
 func (x *AddedMembers) Reset() {
 	*x = AddedMembers{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[28]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2305,7 +2426,7 @@ func (x *AddedMembers) String() string {
 func (*AddedMembers) ProtoMessage() {}
 
 func (x *AddedMembers) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[28]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2318,7 +2439,7 @@ func (x *AddedMembers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddedMembers.ProtoReflect.Descriptor instead.
 func (*AddedMembers) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{28}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *AddedMembers) GetAll() []*AddedMember {
@@ -2338,7 +2459,7 @@ type AddedMember struct {
 
 func (x *AddedMember) Reset() {
 	*x = AddedMember{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[29]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2350,7 +2471,7 @@ func (x *AddedMember) String() string {
 func (*AddedMember) ProtoMessage() {}
 
 func (x *AddedMember) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[29]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2363,7 +2484,7 @@ func (x *AddedMember) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddedMember.ProtoReflect.Descriptor instead.
 func (*AddedMember) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{29}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *AddedMember) GetName() string {
@@ -2391,13 +2512,14 @@ type Registry struct {
 	Ended         []*Coflow      `protobuf:"bytes,5,rep,name=ended" json:"ended,omitempty"`
 	ReservingTerm uint64         `protobuf:"varint,6,opt,name=reserving_term,json=reservingTerm" json:"reserving_term,omitempty"`
 	Reserved      []*Reservation `protobuf:"bytes,7,rep,name=reserved" json:"reserved,omitempty"`
+	Datings       []*Dating      `protobuf:"bytes,20,rep,name=datings" json:"datings,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Registry) Reset() {
 	*x = Registry{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[30]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2409,7 +2531,7 @@ func (x *Registry) String() string {
 func (*Registry) ProtoMessage() {}
 
 func (x *Registry) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[30]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2422,7 +2544,7 @@ func (x *Registry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Registry.ProtoReflect.Descriptor instead.
 func (*Registry) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{30}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Registry) GetSetup() *Configure {
@@ -2474,6 +2596,13 @@ func (x *Registry) GetReserved() []*Reservation {
 	return nil
 }
 
+func (x *Registry) GetDatings() []*Dating {
+	if x != nil {
+		return x.Datings
+	}
+	return nil
+}
+
 type Coflow struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Id     uint64                 `protobuf:"varint,1,opt,name=id" json:"id,omitempty"`
@@ -2502,7 +2631,7 @@ type Coflow struct {
 
 func (x *Coflow) Reset() {
 	*x = Coflow{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[31]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2514,7 +2643,7 @@ func (x *Coflow) String() string {
 func (*Coflow) ProtoMessage() {}
 
 func (x *Coflow) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[31]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2527,7 +2656,7 @@ func (x *Coflow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Coflow.ProtoReflect.Descriptor instead.
 func (*Coflow) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{31}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Coflow) GetId() uint64 {
@@ -2668,7 +2797,7 @@ type Unfinished struct {
 
 func (x *Unfinished) Reset() {
 	*x = Unfinished{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[32]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2680,7 +2809,7 @@ func (x *Unfinished) String() string {
 func (*Unfinished) ProtoMessage() {}
 
 func (x *Unfinished) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[32]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2693,7 +2822,7 @@ func (x *Unfinished) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unfinished.ProtoReflect.Descriptor instead.
 func (*Unfinished) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{32}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Unfinished) GetHosts() []uint32 {
@@ -2728,7 +2857,7 @@ var File_shufflefair_store_v1_registry_proto protoreflect.FileDescriptor
 
 const file_shufflefair_store_v1_registry_proto_rawDesc = "" +
 	"\n" +
-	"#shufflefair/store/v1/registry.proto\x12\x14shufflefair.store.v1\"\xb0\x04\n" +
+	"#shufflefair/store/v1/registry.proto\x12\x14shufflefair.store.v1\"\xe2\x04\n" +
 	"\aCommand\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x12<\n" +
 	"\bregister\x18\x02 \x01(\v2\x1e.shufflefair.store.v1.RegisterH\x00R\bregister\x127\n" +
@@ -2742,7 +2871,8 @@ const file_shufflefair_store_v1_registry_proto_rawDesc = "" +
 	"\tconfigure\x18\b \x01(\v2\x1f.shufflefair.store.v1.ConfigureH\x00R\tconfigure\x123\n" +
 	"\x05fence\x18\t \x01(\v2\x1b.shufflefair.store.v1.FenceH\x00R\x05fence\x129\n" +
 	"\areserve\x18\n" +
-	" \x01(\v2\x1d.shufflefair.store.v1.ReserveH\x00R\areserveB\x06\n" +
+	" \x01(\v2\x1d.shufflefair.store.v1.ReserveH\x00R\areserve\x120\n" +
+	"\x04date\x18\x14 \x01(\v2\x1a.shufflefair.store.v1.DateH\x00R\x04dateB\x06\n" +
 	"\x04kind\"\x85\x02\n" +
 	"\bRegister\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\rR\x06tenant\x12\x12\n" +
@@ -2824,7 +2954,13 @@ const file_shufflefair_store_v1_registry_proto_rawDesc = "" +
 	"\x05Retry\x12\x12\n" +
 	"\x04flow\x18\x01 \x01(\x04R\x04flow\x12\x14\n" +
 	"\x05begun\x18\x02 \x01(\rR\x05begun\x12\x12\n" +
-	"\x04over\x18\x03 \x01(\rR\x04over\"L\n" +
+	"\x04over\x18\x03 \x01(\rR\x04over\">\n" +
+	"\x04Date\x126\n" +
+	"\adatings\x18\x01 \x03(\v2\x1c.shufflefair.store.v1.DatingR\adatings\"H\n" +
+	"\x06Dating\x12\x12\n" +
+	"\x04host\x18\x01 \x01(\rR\x04host\x12\x16\n" +
+	"\x06ledger\x18\x02 \x01(\x06R\x06ledger\x12\x12\n" +
+	"\x04from\x18\x03 \x01(\x04R\x04from\"L\n" +
 	"\x06Expire\x12!\n" +
 	"\fspare_queued\x18\x01 \x01(\bR\vspareQueued\x12\x1f\n" +
 	"\vspare_ended\x18\x02 \x01(\bR\n" +
@@ -2925,7 +3061,7 @@ const file_shufflefair_store_v1_registry_proto_rawDesc = "" +
 	"\x03all\x18\x01 \x03(\v2!.shufflefair.store.v1.AddedMemberR\x03all\"9\n" +
 	"\vAddedMember\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
-	"\x06agents\x18\x02 \x01(\tR\x06agents\"\xdb\x02\n" +
+	"\x06agents\x18\x02 \x01(\tR\x06agents\"\x93\x03\n" +
 	"\bRegistry\x125\n" +
 	"\x05setup\x18\x01 \x01(\v2\x1f.shufflefair.store.v1.ConfigureR\x05setup\x12\x17\n" +
 	"\alast_id\x18\x02 \x01(\x04R\x06lastId\x123\n" +
@@ -2933,7 +3069,8 @@ const file_shufflefair_store_v1_registry_proto_rawDesc = "" +
 	"\x04live\x18\x04 \x03(\v2\x1c.shufflefair.store.v1.CoflowR\x04live\x122\n" +
 	"\x05ended\x18\x05 \x03(\v2\x1c.shufflefair.store.v1.CoflowR\x05ended\x12%\n" +
 	"\x0ereserving_term\x18\x06 \x01(\x04R\rreservingTerm\x12=\n" +
-	"\breserved\x18\a \x03(\v2!.shufflefair.store.v1.ReservationR\breserved\"\x84\x04\n" +
+	"\breserved\x18\a \x03(\v2!.shufflefair.store.v1.ReservationR\breserved\x126\n" +
+	"\adatings\x18\x14 \x03(\v2\x1c.shufflefair.store.v1.DatingR\adatings\"\x84\x04\n" +
 	"\x06Coflow\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\rR\x06tenant\x12\x12\n" +
@@ -2977,7 +3114,7 @@ func file_shufflefair_store_v1_registry_proto_rawDescGZIP() []byte {
 	return file_shufflefair_store_v1_registry_proto_rawDescData
 }
 
-var file_shufflefair_store_v1_registry_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
+var file_shufflefair_store_v1_registry_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
 var file_shufflefair_store_v1_registry_proto_goTypes = []any{
 	(*Command)(nil),      // 0: shufflefair.store.v1.Command
 	(*Register)(nil),     // 1: shufflefair.store.v1.Register
@@ -2993,25 +3130,27 @@ var file_shufflefair_store_v1_registry_proto_goTypes = []any{
 	(*Progress)(nil),     // 11: shufflefair.store.v1.Progress
 	(*Tally)(nil),        // 12: shufflefair.store.v1.Tally
 	(*Retry)(nil),        // 13: shufflefair.store.v1.Retry
-	(*Expire)(nil),       // 14: shufflefair.store.v1.Expire
-	(*Configure)(nil),    // 15: shufflefair.store.v1.Configure
-	(*AdminCall)(nil),    // 16: shufflefair.store.v1.AdminCall
-	(*Settings)(nil),     // 17: shufflefair.store.v1.Settings
-	(*Limits)(nil),       // 18: shufflefair.store.v1.Limits
-	(*Tenant)(nil),       // 19: shufflefair.store.v1.Tenant
-	(*Host)(nil),         // 20: shufflefair.store.v1.Host
-	(*Invitations)(nil),  // 21: shufflefair.store.v1.Invitations
-	(*Invitation)(nil),   // 22: shufflefair.store.v1.Invitation
-	(*Expiries)(nil),     // 23: shufflefair.store.v1.Expiries
-	(*Expiry)(nil),       // 24: shufflefair.store.v1.Expiry
-	(*Issuers)(nil),      // 25: shufflefair.store.v1.Issuers
-	(*Issuer)(nil),       // 26: shufflefair.store.v1.Issuer
-	(*Rule)(nil),         // 27: shufflefair.store.v1.Rule
-	(*AddedMembers)(nil), // 28: shufflefair.store.v1.AddedMembers
-	(*AddedMember)(nil),  // 29: shufflefair.store.v1.AddedMember
-	(*Registry)(nil),     // 30: shufflefair.store.v1.Registry
-	(*Coflow)(nil),       // 31: shufflefair.store.v1.Coflow
-	(*Unfinished)(nil),   // 32: shufflefair.store.v1.Unfinished
+	(*Date)(nil),         // 14: shufflefair.store.v1.Date
+	(*Dating)(nil),       // 15: shufflefair.store.v1.Dating
+	(*Expire)(nil),       // 16: shufflefair.store.v1.Expire
+	(*Configure)(nil),    // 17: shufflefair.store.v1.Configure
+	(*AdminCall)(nil),    // 18: shufflefair.store.v1.AdminCall
+	(*Settings)(nil),     // 19: shufflefair.store.v1.Settings
+	(*Limits)(nil),       // 20: shufflefair.store.v1.Limits
+	(*Tenant)(nil),       // 21: shufflefair.store.v1.Tenant
+	(*Host)(nil),         // 22: shufflefair.store.v1.Host
+	(*Invitations)(nil),  // 23: shufflefair.store.v1.Invitations
+	(*Invitation)(nil),   // 24: shufflefair.store.v1.Invitation
+	(*Expiries)(nil),     // 25: shufflefair.store.v1.Expiries
+	(*Expiry)(nil),       // 26: shufflefair.store.v1.Expiry
+	(*Issuers)(nil),      // 27: shufflefair.store.v1.Issuers
+	(*Issuer)(nil),       // 28: shufflefair.store.v1.Issuer
+	(*Rule)(nil),         // 29: shufflefair.store.v1.Rule
+	(*AddedMembers)(nil), // 30: shufflefair.store.v1.AddedMembers
+	(*AddedMember)(nil),  // 31: shufflefair.store.v1.AddedMember
+	(*Registry)(nil),     // 32: shufflefair.store.v1.Registry
+	(*Coflow)(nil),       // 33: shufflefair.store.v1.Coflow
+	(*Unfinished)(nil),   // 34: shufflefair.store.v1.Unfinished
 }
 var file_shufflefair_store_v1_registry_proto_depIdxs = []int32{
 	1,  // 0: shufflefair.store.v1.Command.register:type_name -> shufflefair.store.v1.Register
@@ -3019,44 +3158,47 @@ var file_shufflefair_store_v1_registry_proto_depIdxs = []int32{
 	7,  // 2: shufflefair.store.v1.Command.cancel:type_name -> shufflefair.store.v1.Cancel
 	8,  // 3: shufflefair.store.v1.Command.end:type_name -> shufflefair.store.v1.End
 	10, // 4: shufflefair.store.v1.Command.checkpoint:type_name -> shufflefair.store.v1.Checkpoint
-	14, // 5: shufflefair.store.v1.Command.expire:type_name -> shufflefair.store.v1.Expire
-	15, // 6: shufflefair.store.v1.Command.configure:type_name -> shufflefair.store.v1.Configure
+	16, // 5: shufflefair.store.v1.Command.expire:type_name -> shufflefair.store.v1.Expire
+	17, // 6: shufflefair.store.v1.Command.configure:type_name -> shufflefair.store.v1.Configure
 	4,  // 7: shufflefair.store.v1.Command.fence:type_name -> shufflefair.store.v1.Fence
 	2,  // 8: shufflefair.store.v1.Command.reserve:type_name -> shufflefair.store.v1.Reserve
-	2,  // 9: shufflefair.store.v1.Register.reserve:type_name -> shufflefair.store.v1.Reserve
-	6,  // 10: shufflefair.store.v1.SealCommand.seal:type_name -> shufflefair.store.v1.Seal
-	9,  // 11: shufflefair.store.v1.End.endings:type_name -> shufflefair.store.v1.Ending
-	11, // 12: shufflefair.store.v1.Checkpoint.coflows:type_name -> shufflefair.store.v1.Progress
-	13, // 13: shufflefair.store.v1.Progress.retries:type_name -> shufflefair.store.v1.Retry
-	12, // 14: shufflefair.store.v1.Progress.tallies:type_name -> shufflefair.store.v1.Tally
-	17, // 15: shufflefair.store.v1.Configure.settings:type_name -> shufflefair.store.v1.Settings
-	18, // 16: shufflefair.store.v1.Configure.limits:type_name -> shufflefair.store.v1.Limits
-	21, // 17: shufflefair.store.v1.Configure.invited:type_name -> shufflefair.store.v1.Invitations
-	28, // 18: shufflefair.store.v1.Configure.added:type_name -> shufflefair.store.v1.AddedMembers
-	19, // 19: shufflefair.store.v1.Configure.tenants:type_name -> shufflefair.store.v1.Tenant
-	20, // 20: shufflefair.store.v1.Configure.hosts:type_name -> shufflefair.store.v1.Host
-	23, // 21: shufflefair.store.v1.Configure.expiries:type_name -> shufflefair.store.v1.Expiries
-	25, // 22: shufflefair.store.v1.Configure.issuers:type_name -> shufflefair.store.v1.Issuers
-	23, // 23: shufflefair.store.v1.Configure.revoked:type_name -> shufflefair.store.v1.Expiries
-	16, // 24: shufflefair.store.v1.Configure.calls:type_name -> shufflefair.store.v1.AdminCall
-	22, // 25: shufflefair.store.v1.Invitations.all:type_name -> shufflefair.store.v1.Invitation
-	24, // 26: shufflefair.store.v1.Expiries.all:type_name -> shufflefair.store.v1.Expiry
-	26, // 27: shufflefair.store.v1.Issuers.all:type_name -> shufflefair.store.v1.Issuer
-	27, // 28: shufflefair.store.v1.Issuer.rules:type_name -> shufflefair.store.v1.Rule
-	29, // 29: shufflefair.store.v1.AddedMembers.all:type_name -> shufflefair.store.v1.AddedMember
-	15, // 30: shufflefair.store.v1.Registry.setup:type_name -> shufflefair.store.v1.Configure
-	4,  // 31: shufflefair.store.v1.Registry.fences:type_name -> shufflefair.store.v1.Fence
-	31, // 32: shufflefair.store.v1.Registry.live:type_name -> shufflefair.store.v1.Coflow
-	31, // 33: shufflefair.store.v1.Registry.ended:type_name -> shufflefair.store.v1.Coflow
-	3,  // 34: shufflefair.store.v1.Registry.reserved:type_name -> shufflefair.store.v1.Reservation
-	32, // 35: shufflefair.store.v1.Coflow.unfinished:type_name -> shufflefair.store.v1.Unfinished
-	6,  // 36: shufflefair.store.v1.Unfinished.seal:type_name -> shufflefair.store.v1.Seal
-	11, // 37: shufflefair.store.v1.Unfinished.progress:type_name -> shufflefair.store.v1.Progress
-	38, // [38:38] is the sub-list for method output_type
-	38, // [38:38] is the sub-list for method input_type
-	38, // [38:38] is the sub-list for extension type_name
-	38, // [38:38] is the sub-list for extension extendee
-	0,  // [0:38] is the sub-list for field type_name
+	14, // 9: shufflefair.store.v1.Command.date:type_name -> shufflefair.store.v1.Date
+	2,  // 10: shufflefair.store.v1.Register.reserve:type_name -> shufflefair.store.v1.Reserve
+	6,  // 11: shufflefair.store.v1.SealCommand.seal:type_name -> shufflefair.store.v1.Seal
+	9,  // 12: shufflefair.store.v1.End.endings:type_name -> shufflefair.store.v1.Ending
+	11, // 13: shufflefair.store.v1.Checkpoint.coflows:type_name -> shufflefair.store.v1.Progress
+	13, // 14: shufflefair.store.v1.Progress.retries:type_name -> shufflefair.store.v1.Retry
+	12, // 15: shufflefair.store.v1.Progress.tallies:type_name -> shufflefair.store.v1.Tally
+	15, // 16: shufflefair.store.v1.Date.datings:type_name -> shufflefair.store.v1.Dating
+	19, // 17: shufflefair.store.v1.Configure.settings:type_name -> shufflefair.store.v1.Settings
+	20, // 18: shufflefair.store.v1.Configure.limits:type_name -> shufflefair.store.v1.Limits
+	23, // 19: shufflefair.store.v1.Configure.invited:type_name -> shufflefair.store.v1.Invitations
+	30, // 20: shufflefair.store.v1.Configure.added:type_name -> shufflefair.store.v1.AddedMembers
+	21, // 21: shufflefair.store.v1.Configure.tenants:type_name -> shufflefair.store.v1.Tenant
+	22, // 22: shufflefair.store.v1.Configure.hosts:type_name -> shufflefair.store.v1.Host
+	25, // 23: shufflefair.store.v1.Configure.expiries:type_name -> shufflefair.store.v1.Expiries
+	27, // 24: shufflefair.store.v1.Configure.issuers:type_name -> shufflefair.store.v1.Issuers
+	25, // 25: shufflefair.store.v1.Configure.revoked:type_name -> shufflefair.store.v1.Expiries
+	18, // 26: shufflefair.store.v1.Configure.calls:type_name -> shufflefair.store.v1.AdminCall
+	24, // 27: shufflefair.store.v1.Invitations.all:type_name -> shufflefair.store.v1.Invitation
+	26, // 28: shufflefair.store.v1.Expiries.all:type_name -> shufflefair.store.v1.Expiry
+	28, // 29: shufflefair.store.v1.Issuers.all:type_name -> shufflefair.store.v1.Issuer
+	29, // 30: shufflefair.store.v1.Issuer.rules:type_name -> shufflefair.store.v1.Rule
+	31, // 31: shufflefair.store.v1.AddedMembers.all:type_name -> shufflefair.store.v1.AddedMember
+	17, // 32: shufflefair.store.v1.Registry.setup:type_name -> shufflefair.store.v1.Configure
+	4,  // 33: shufflefair.store.v1.Registry.fences:type_name -> shufflefair.store.v1.Fence
+	33, // 34: shufflefair.store.v1.Registry.live:type_name -> shufflefair.store.v1.Coflow
+	33, // 35: shufflefair.store.v1.Registry.ended:type_name -> shufflefair.store.v1.Coflow
+	3,  // 36: shufflefair.store.v1.Registry.reserved:type_name -> shufflefair.store.v1.Reservation
+	15, // 37: shufflefair.store.v1.Registry.datings:type_name -> shufflefair.store.v1.Dating
+	34, // 38: shufflefair.store.v1.Coflow.unfinished:type_name -> shufflefair.store.v1.Unfinished
+	6,  // 39: shufflefair.store.v1.Unfinished.seal:type_name -> shufflefair.store.v1.Seal
+	11, // 40: shufflefair.store.v1.Unfinished.progress:type_name -> shufflefair.store.v1.Progress
+	41, // [41:41] is the sub-list for method output_type
+	41, // [41:41] is the sub-list for method input_type
+	41, // [41:41] is the sub-list for extension type_name
+	41, // [41:41] is the sub-list for extension extendee
+	0,  // [0:41] is the sub-list for field type_name
 }
 
 func init() { file_shufflefair_store_v1_registry_proto_init() }
@@ -3074,6 +3216,7 @@ func file_shufflefair_store_v1_registry_proto_init() {
 		(*Command_Configure)(nil),
 		(*Command_Fence)(nil),
 		(*Command_Reserve)(nil),
+		(*Command_Date)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -3081,7 +3224,7 @@ func file_shufflefair_store_v1_registry_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_shufflefair_store_v1_registry_proto_rawDesc), len(file_shufflefair_store_v1_registry_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   33,
+			NumMessages:   35,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
