@@ -113,7 +113,9 @@ Each entry says how one bug showed, what caused it, how it was fixed and which t
 - [One caller's word ended another's wait (T104)](one-callers-word-ended-anothers-wait.md)
 - [Any user could take the ledger's directory (N50)](any-user-could-take-the-ledgers-directory.md)
 - [A setgid directory lost the ledger (N51)](a-setgid-directory-lost-the-ledger.md)
-- [Why a reboot still fails coflows (A18, N52)](why-a-reboot-still-fails-coflows.md)
+- [Why a reboot still fails coflows (A18)](why-a-reboot-still-fails-coflows.md)
+- [A failover forgot how old a ledger was (N52)](a-failover-forgot-how-old-a-ledger-was.md)
+- [A last word before a planned reboot (N62, open)](a-last-word-before-a-reboot.md)
 - [The end of a reader went unseen (N40, N41, most of T45, part of A18)](the-end-of-a-reader-went-unseen.md)
 - [A failed dial reset a pooled connection that had all its bytes (T23, A17)](a-failed-dial-reset-a-finished-connection.md)
 - [One coflow's failure failed the next (T24)](one-coflows-failure-failed-the-next.md)

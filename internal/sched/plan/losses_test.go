@@ -431,3 +431,17 @@ func TestAFailoverFailsNoCoflowThatIsYoungerThanAnUnheardRecord(t *testing.T) {
 	l.beatSince(-time.Hour, time.Second, 0)
 	l.want(coflow.Complete, "")
 }
+
+// The host was added under the first leader, and its first agent starts under the second.
+func TestAFailoverFailsNoCoflowForAHostThatWasNeverHeard(t *testing.T) {
+	if testenv.ExpectedToFail(t, testenv.Bug{ID: "N61", Symptom: forgotten}) {
+		return
+	}
+	l := newTerm(t, Progress{})
+	l.hosts[0].joined = true
+	l = l.failOver()
+	l.restart(0, wire.Report{RecordsAge: time.Millisecond, Blank: true})
+	l.Seal(l.now, 1, coflow.Seal{Tunnels: true})
+	l.beatSince(l.now, time.Second, 0)
+	l.want(coflow.Complete, "")
+}
