@@ -24,3 +24,17 @@ func TestAConnectionThatWasParkedInACutFailsNothingWhenItsAgentDies(t *testing.T
 	b.check(mend())
 	b.expectCompletes(b.coflow)
 }
+
+// The client has read its whole answer, and has yet to park the connection. Only the link between the agents fails.
+func TestAFailedDialFailsNoCoflowWhosePooledBytesWereAllRead(t *testing.T) {
+	if testenv.ExpectedToFail(t, testenv.Bug{ID: "A71", Symptom: "is failed", Sometimes: true, Parallel: true}) {
+		return
+	}
+	b := newPoolbed(t, 0)
+	b.dial(1, b.coflow)
+	time.Sleep(time.Second) // Both agents hear of the reads.
+	mend := must(b.CutLinks())
+	b.next(tunnel.Broken, 1, tunnel.PeerUnreachable)
+	b.check(mend())
+	b.expectCompletes(b.coflow)
+}
