@@ -27,3 +27,31 @@ Only a registration's p99 is clearly worse, by about 0.9 ms. `peak` varies more 
 No promise broke and no lease expired in any run.
 
 **Not measured:** the time to open a tunnel, which now waits for a write to the agent's disk; Spark; and what the new tracepoints add to other programs' reads on hosts that schedule in place.
+
+## The second batch
+
+`1262573` has all of the first batch. It ran in turn with `46c210f`, three times each, on the same kind of machine. `bench link` ran against the slightly earlier `665bab4`.
+The last three rows are of `bench control --agents 2000 --coflows 0 --wide 3000 --duration 12s`.
+
+| | `1262573` | second batch |
+| --- | --- | --- |
+| `peak`: small p99 slowdown | 4.20; 3.58; 4.12 | 5.04; 4.49; 6.14 |
+| `peak`: mean CCT, ms | 746; 738; 746 | 745; 741; 753 |
+| One link: Gbps of streams and of tunnels | 25.0 | 24.9 to 25.0 |
+| One link: Gbps in place | 25.0 | 24.8 |
+| In place: the sending agent's cores | 1.14; 1.09; 1.09 | 1.19; 1.22; 1.21 |
+| In place: the receiving agent's cores | 0.42; 0.41; 0.40 | 0.64; 0.64; 0.64 |
+| A lone coflow of 10 MB: median, ms | 7.26; 7.75; 7.36 | 8.23; 7.57; 7.39 |
+| 2,000 agents: the leader's cores | 1.87; 1.78; 1.75 | 1.82; 2.01; 2.10 |
+| 2,000 agents: the leader's MB | 491; 538; 522 | 598; 591; 662 |
+| 2,000 agents: registration p99, ms | 6.54; 5.87; 6.88 | 6.88; 6.74; 6.81 |
+| 2,000 agents: p99 age of saved counts, ms | 496; 482; 491 | 506; 458; 501 |
+| Wide coflows: the leader's cores | 1.28; 1.14; 1.05 | 1.45; 1.29; 1.34 |
+| Wide coflows: the leader's MB | 850; 931; 961 | 951; 948; 969 |
+| Wide coflows: p99 age of saved counts, ms | 449; 482; 449 | 454; 454; 472 |
+
+Small coflows' p99 in `peak` is about a fifth worse. Those runs also waited two or three times as long for their host's processors, so not all of that need be the fixes'. No lease expired in any run.
+In the first run of the second batch the machine was short of processors for much of the time, and encrypted streams reached 17 Gbps; in the other two they reached 24.8, as before.
+
+**Not measured:** a failover at 2,000 agents on quiet cores (on five crowded ones, 25 leases expired); the leader's memory over minutes at that size; Spark; and connections in place in a large cluster, whose hosts have few head starts or none.
+With none, one connection reached 2.6 of 10 Gbps in a single run.

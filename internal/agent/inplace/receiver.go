@@ -41,6 +41,8 @@ type receiver struct {
 	readWas clamp.Seq // It had read up to here when the core asked.
 	lookAt  coflow.Time
 	lateAt  coflow.Time // A probe's bytes have arrived by then, even if they wait for TCP's timer. It is 0 if none are due.
+	byTimer bool        // They do wait for that timer.
+	lateWas clamp.Seq   // The program had read up to here when they were announced.
 }
 
 // end is the offset in the claim up to which the sender has announced bytes.
@@ -92,9 +94,9 @@ func (r *receiver) Announced(n coflow.Bytes) {
 	core.Taken(now, r.in, r.announced, r.limit)
 	c.arrivals.expect(now, c.State())
 	if part, whole := c.LeastSendable(coflow.Ingress); r.lateAt == 0 && int(n) < whole && c.turnSize(coflow.Ingress) == part {
-		r.lateAt = now + lateTurn
+		r.lateAt, r.byTimer, r.lateWas = now+lateTurn, true, c.State().Read
 	} else if r.lateAt == 0 && int(n) <= largestProbe { // A probe's announcement can overtake its bytes.
-		r.lateAt = now + arrivalTime
+		r.lateAt, r.byTimer = now+arrivalTime, false
 	}
 	if c.floorFlow != nil {
 		c.stopFloorFlow()
@@ -120,7 +122,10 @@ func (r *receiver) checkReader(now coflow.Time) {
 	if r.lateAt != 0 && now >= r.lateAt { // The core was answered before these bytes came, and took them for read.
 		r.lateAt = 0
 		c.Refresh()
-		if !reads() {
+		// An empty socket shows no reader if the timer has not sent them yet.
+		st := c.State()
+		stillDue := r.byTimer && st.Read == r.lateWas && r.ruler.offset(st.Read, st.ReceivedTotal) < r.end()
+		if !reads() || stillDue {
 			r.in.ReaderIsUnseen(now)
 		}
 	}
