@@ -28,4 +28,4 @@ With `bench control --agents 2000 --coflows 3000`, once each on five cores for e
 and 47 leases expired, since the machine was full. With a million flows that all move in every heartbeat, the counts were 6 s old, [until sums stood in for them](a-wide-shuffle-overloaded-the-leader.md) (N31).
 Reports, checkpoints, receipts, `Open`, `Resume` and the file `acks` have new formats. Counts in old checkpoints stay as a floor.
 
-**Tests.** `TestACountSurvivesReboots` and `TestACountSurvivesARebootAndTheSendersKill` in `test/blackbox`; `marks_test.go` in `sched/host` and `sched/plan`; `counts_test.go` in `agent`.
+**Tests.** `TestACountSurvivesReboots`, `TestATunnelsCountSurvivesKills` and `TestACountSurvivesARebootAndTheSendersKill` in `test/blackbox`; `marks_test.go` in `sched/host` and `sched/plan`; `counts_test.go` in `agent`.
