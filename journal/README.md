@@ -358,6 +358,8 @@ Each entry says how one bug showed, what caused it, how it was fixed and which t
 - 2027-01-05 [R20: A limit on slow hosts was a coin toss](a-limit-on-slow-hosts-was-a-coin-toss.md)
 - 2027-01-05 [A30: The audit excused more than the promises do](the-audit-excused-more-than-the-promises.md)
 - 2027-01-05 [A60 to A62: The audit looked away at changes of settings, and gave tunnels a second](the-audit-looked-away-at-changes-and-tunnels.md)
+- 2027-01-05 [A49: The audit's server never read a request](the-audits-server-never-read-a-request.md)
+- 2027-01-05 [A74: The outside audit overlooked a connection that delivered nothing](the-audit-overlooked-a-connection-that-delivered-nothing.md)
 
 ## Records
 

@@ -370,3 +370,23 @@ The tests of T100, T102, T117, N50, N51 and C43 also fail with their fixes taken
 | Jobs of the newer seeds may run 16 times, and jobs stop looking up a coflow a minute after its end. | As strict as the promises, which do not say that a job finishes. Each failure still needs a cause. |
 | Both `TestSlowHosts` go from a slice of 22% to 25%. | Stricter. The black-box one is not part of CI. At 25%, four of its cases passed on real processes. But `nudge-agent,excused` fell short of a share by 1 to 10 s in four of six runs in which two or four clusters shared five cores. |
 | The tests of `health` got new arguments. | As strict. |
+
+## The outside audit's harness: a second reader
+
+This reader had written none of the harness or the product, and read all changes to `test/audit` since `1262573`.
+
+| change | verdict |
+| --- | --- |
+| A19: a server that never saw a pooled client's key is given up. | Sound as to the hang. **But it left a gap**, as the older rule for clients that push did: nothing then judged whether the coflow had completed. That is [closed](the-audit-overlooked-a-connection-that-delivered-nothing.md). |
+| A21: a wait also ends at the recorded death of the writer's agent. | Sound. It applies only if the writer had left and the reader ended in an error, as the rule beside it does. |
+| Reboots empty `/dev/shm` and kill the survivor; wrong clocks; old disks. | Stricter. Wrong clocks excuse nothing, and old disks only what an empty disk did. |
+| The exception `record-lost` | **It weakens a check, and was too wide.** It excused coflows that were registered up to a second after the reboot, which hid some of N52 and N60, and no planted defect guarded it. See below. |
+| `TestSmallCoflowsMoveWhileAHostDialsAllOthers` (A45) | With the turns taken out it failed 5 runs of 5, by 2.6 to 6.5 s. With them it passed 4 of 4, at 0.15 s or less. **Its guard was wider than the promise:** one stall of 101 ms made any wait pass. Now stalls are subtracted, and the run is skipped as void if they exceed 5% of it. |
+
+The test of A45 still passes a wait of over a second if the small coflows overtake the wide one. The promise grants no such thing, so the test guards the fix, and is no evidence for `progress`.
+
+**What `record-lost` still excuses.** The blamed host must have rebooted, the seal must name it or no host, and the coflow must be older than that host's next agent, give or take 50 ms.
+We accept that no system could do better there, on two conditions of this one: a ticket opens tunnels with no leader, and a disk may come back old. A leader cannot then tell a host that was down from one that was cut off, took a connection, and forgot it.
+The price is high: 24 to 140 sound coflows fail in each random run. Of 125 in two earlier runs, 101 had no connection at that host, and 98 were registered after the reboot had begun. So the verdict on the promises stays "broken", as A18.
+
+This reader's own changes await another: that narrower exception and its three planted defects, the check of A74, the mend of [A49](the-audits-server-never-read-a-request.md), and the guard of A45's test. All but A49's only make a check stricter.
