@@ -102,7 +102,10 @@ Each entry says how one bug showed, what caused it, how it was fixed and which t
 ### Endings of connections
 
 - [A lost upload made a complete coflow (T2, A1, T20)](a-lost-upload-made-a-complete-coflow.md)
-- [A lost or old disk hid a lost connection (T22, T70, A43, A44)](a-lost-disk-hid-a-lost-connection.md)
+- 2027-01-05 [T22: A lost or old disk hid a lost connection](a-lost-disk-hid-a-lost-connection.md)
+- 2027-01-05 [A43: A wrong clock hid a lost upload](a-wrong-clock-hid-a-lost-upload.md)
+- 2027-01-05 [A44: A wrong clock failed a sound coflow](a-wrong-clock-failed-a-sound-coflow.md)
+- 2027-01-05 [T70: A coflow was dated from its admission, though its ticket was older](a-coflow-was-dated-from-its-admission.md)
 - [A server answered after its client's close and the seal (T71)](a-server-answered-after-the-seal.md)
 - [One caller's word excused another's loss (T72)](one-callers-word-excused-anothers-loss.md)
 - [A ledger was trusted without its findings (T100)](a-ledger-was-trusted-without-its-findings.md)
@@ -116,14 +119,17 @@ Each entry says how one bug showed, what caused it, how it was fixed and which t
 - [Why a reboot still fails coflows (A18)](why-a-reboot-still-fails-coflows.md)
 - [A failover forgot how old a ledger was (N52)](a-failover-forgot-how-old-a-ledger-was.md)
 - [A last word before a planned reboot (N62, open)](a-last-word-before-a-reboot.md)
-- [The end of a reader went unseen (N40, N41, most of T45, part of A18)](the-end-of-a-reader-went-unseen.md)
+- 2027-01-05 [most of T45, part of A18: What a reader did went unseen](the-end-of-a-reader-went-unseen.md)
+- 2027-01-05 [N40: Nobody could say that a retry was over](nobody-could-say-that-a-retry-was-over.md)
+- 2027-01-05 [N41: A slow reader out of sight was abandoned](a-slow-reader-out-of-sight-was-abandoned.md)
 - [A failed dial reset a pooled connection that had all its bytes (T23, A17)](a-failed-dial-reset-a-finished-connection.md)
 - [One coflow's failure failed the next (T24)](one-coflows-failure-failed-the-next.md)
 - [Another user could fail a coflow (T40)](another-user-could-fail-a-coflow.md)
 - [A writer of unknown owner was taken for a stranger (T41)](an-unknown-writer-was-taken-for-a-stranger.md)
 - [An agent with no capability opened no tunnel (T46)](an-unprivileged-agent-opened-no-tunnel.md)
 - [A stopping agent dropped its pools' moves (T42)](a-stopping-agent-dropped-moves.md)
-- [A move died with its agent, and an idle port failed its coflow (T21, A20)](a-move-died-with-its-agent.md)
+- 2027-01-05 [T21: A move died with its agent](a-move-died-with-its-agent.md)
+- 2027-01-05 [A20: An idle port failed its coflow](an-idle-port-failed-its-coflow.md)
 - [A cancelled coflow failed the one before it (A40)](a-cancelled-coflow-failed-the-one-before.md)
 - [A seal overtook a move that had waited for long (T43)](a-seal-overtook-a-move-that-waited.md)
 - [A seal overtook a move to a tenant that was new to the pool (T118, in part)](a-seal-overtook-a-move-to-a-new-tenant.md)
@@ -155,7 +161,8 @@ Each entry says how one bug showed, what caused it, how it was fixed and which t
 
 - 2027-01-05 [T2: A coflow in place was complete, and its bytes were lost](a-coflow-in-place-completed-without-its-bytes.md)
 - 2027-01-05 [T5, T8, A7, A11, T30: The end of a socket went unseen](the-end-of-a-socket-went-unseen.md)
-- 2027-01-05 [T3, A4, T9, A12: Connections in place stood still for seconds](probes-stopped-the-trickle.md)
+- 2027-01-05 [T3, A4: Connections in place stood still for seconds](probes-stopped-the-trickle.md)
+- 2027-01-05 [T9, A12: A connection in place slept on after a cut](a-connection-in-place-slept-after-a-cut.md)
 - 2027-01-05 [A3: A connection in place got a third of its share](a-connection-got-a-third-of-its-share.md)
 - 2027-01-05 [T11: Counts in place were too high and too low](counts-in-place-were-of-grants.md)
 - 2027-01-05 [T4: A socket that was bound to its interface escaped](a-bound-socket-escaped.md)
@@ -256,10 +263,13 @@ Each entry says how one bug showed, what caused it, how it was fixed and which t
 - 2027-01-05 [Five members on slow disks elected no leader (D7)](slow-disks-elected-no-leader.md)
 - 2027-01-05 [An agent did not restart on a full or read-only disk (D8)](an-agent-did-not-restart-on-a-full-disk.md)
 - 2027-01-05 [New secrets were not synced (D11)](new-secrets-were-not-synced.md)
-- 2027-01-05 [An old ID named a new coflow (X22, C30)](an-old-id-named-a-new-coflow.md)
+- 2027-01-05 [X22: An old ID named a new coflow](an-old-id-named-a-new-coflow.md)
+- 2027-01-05 [C30: An old disk repeated an ID](an-old-disk-repeated-an-id.md)
 - 2027-01-05 [A stray ticket led a restarted agent out of its life (X30)](a-stray-ticket-led-a-restarted-agent-away.md)
 - 2027-01-05 [An administrator's repeated call took effect twice (C31, C32)](a-repeated-call-took-effect-twice.md)
-- 2027-01-05 [A founder strayed, and only the leader could tell it (C21, C33, C34)](a-founder-strayed-and-nobody-told-it.md)
+- 2027-01-05 [C21: A founder strayed, and only the leader could tell it](a-founder-strayed-and-nobody-told-it.md)
+- 2027-01-05 [C33: Members could copy a strayed founder's log](members-copied-a-strayed-founders-log.md)
+- 2027-01-05 [C34: A wiped leader waited for entries that only it had held](a-wiped-leader-waited-for-its-own-entries.md)
 - 2027-01-05 [One member dead and one crashed: why the wait stays (C10)](one-dead-and-one-crashed.md)
 - 2027-01-05 [A founder that had strayed went on, though it was told (C40)](a-stray-founder-was-told-and-went-on.md)
 - 2027-01-05 [A founder overtook the proofs of growth (C41)](a-founder-overtook-the-proofs.md)
@@ -288,7 +298,8 @@ Each entry says how one bug showed, what caused it, how it was fixed and which t
 - 2027-01-05 [D5: A host with useless credentials could not join again](useless-credentials-kept-a-host-out.md)
 - 2027-01-05 [D6: The directory in the safe stopped working after a year](the-directory-in-the-safe-expired.md)
 - 2027-01-05 [D9: A running command did not follow `ca.pem`](a-command-did-not-follow-its-authority.md)
-- 2027-01-05 [X20, X21: A cluster got its disks back, and the agents ignored it](a-cluster-got-its-disks-back-and-was-ignored.md)
+- 2027-01-05 [X20: A cluster got its disks back, and the agents ignored it](a-cluster-got-its-disks-back-and-was-ignored.md)
+- 2027-01-05 [X21: A ticket led an agent into a past life](a-ticket-led-an-agent-into-a-past-life.md)
 - 2027-01-05 [X23: Estimates of decoded sizes crowded out large seals](estimates-crowded-out-large-seals.md)
 - 2027-01-05 [X26: The agents' port closed the cluster's own connections](the-agents-port-closed-the-clusters-own-connections.md)
 - 2027-01-05 [X27: Forged JWTs slowed forwarded calls](forged-jwts-slowed-forwarded-calls.md)
@@ -297,13 +308,15 @@ Each entry says how one bug showed, what caused it, how it was fixed and which t
 - 2027-01-05 [X13: A cancelled coflow's ticket worked on hosts that had not heard of it](a-cancelled-ticket-worked-on-other-hosts.md)
 - 2027-01-05 [X50: The seals of queued coflows could block an active one's](queued-seals-blocked-an-active-one.md)
 - 2027-01-05 [X51: The registry's lists of hosts were in no pool](lists-of-hosts-had-no-bound.md)
-- 2027-01-05 [X25, X52: Sparse flows, and coflows on many hosts, grew the leader](sparse-flows-grew-the-leader.md)
+- 2027-01-05 [X25: Sparse flows grew the leader](sparse-flows-grew-the-leader.md)
+- 2027-01-05 [X52: Coflows on many hosts grew the leader](coflows-on-many-hosts-grew-the-leader.md)
 - 2027-01-05 [L3: The leader held four times what it needed](the-leader-held-four-times-its-data.md)
 - 2027-01-05 [X53: Three things that a caller could grow had no bound](three-tables-had-no-bound.md)
 - 2027-01-05 [X54: One caller could fill six pools against the others](one-caller-could-fill-six-pools.md)
 - 2027-01-05 [A42: A host whose clock was weeks ahead refused every ticket](a-fast-clock-expired-every-ticket.md)
 - 2027-01-05 [X55: One tenant's acknowledgements could swamp the leader](acknowledgements-could-swamp-the-leader.md)
-- 2027-01-05 [X70, X71: One tenant's acknowledgements slowed the others'](one-tenants-acknowledgements-slowed-the-others.md)
+- 2027-01-05 [X70: One tenant's acknowledgements slowed the others'](one-tenants-acknowledgements-slowed-the-others.md)
+- 2027-01-05 [X71: Paced acknowledgements multiplied the reports](paced-acknowledgements-multiplied-the-reports.md)
 - 2027-01-05 [R35: The removal of the last host could crash the leader](the-last-hosts-removal-crashed-the-leader.md)
 - 2027-01-05 [X72: A tenant could make the leader pass for slow](a-tenant-could-make-the-leader-pass-for-slow.md)
 - 2027-01-05 [X73: Many narrow coflows held up other tenants' links](narrow-coflows-held-up-other-tenants-links.md)
@@ -357,7 +370,9 @@ Each entry says how one bug showed, what caused it, how it was fixed and which t
 - 2027-01-05 [S0: A test took good bytes for wrong ones](a-test-took-good-bytes-for-wrong.md)
 - 2027-01-05 [R20: A limit on slow hosts was a coin toss](a-limit-on-slow-hosts-was-a-coin-toss.md)
 - 2027-01-05 [A30: The audit excused more than the promises do](the-audit-excused-more-than-the-promises.md)
-- 2027-01-05 [A60 to A62: The audit looked away at changes of settings, and gave tunnels a second](the-audit-looked-away-at-changes-and-tunnels.md)
+- 2027-01-05 [A60: The audit looked away at changes of settings](the-audit-looked-away-at-changes-and-tunnels.md)
+- 2027-01-05 [A61: The audit gave tunnels a second](the-audit-gave-tunnels-a-second.md)
+- 2027-01-05 [A62: The audit took a host's word for its slice](the-audit-took-a-hosts-word-for-its-slice.md)
 - 2027-01-05 [A49: The audit's server never read a request](the-audits-server-never-read-a-request.md)
 - 2027-01-05 [A74: The outside audit overlooked a connection that delivered nothing](the-audit-overlooked-a-connection-that-delivered-nothing.md)
 

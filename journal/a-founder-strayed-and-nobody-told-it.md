@@ -1,21 +1,18 @@
-# A founder strayed, and only the leader could tell it (C21, C33, C34)
+# A founder strayed, and only the leader could tell it (C21)
 
 2027-01-05
 
-**How it showed.** A founder that was rolled back whole answered alone until the real leader reached it (C21). With an empty disk it also began a later life, which the agents followed: they forgot their coflows, and ignored the real cluster from then on.
-[Its halt](a-second-leader-became-a-follower.md) lasted only until a restart. Before and after it, the founder answered the inquiries of restarting members, which could copy its log over the cluster's (C33).
+**How it showed.** A founder that was rolled back whole answered alone until the real leader reached it. With an empty disk it also began a later life, which the agents followed: they forgot their coflows, and ignored the real cluster from then on.
+[Its halt](a-second-leader-became-a-follower.md) lasted only until a restart.
 
 **Cause.** The founder has no trace of the others. Agents and clients have, and nobody asked them.
 
 **Fix.** Members of a cluster of several sign the version of its setup. Agents get that proof in the directory, and Go clients when they watch the leader. Both show it on each new connection, before any report or call.
 A member that started alone with an older setup, or formed its cluster alone and unasked, disowns its log, durably, and falls silent. It also tells agents with which version it started alone, so that one with a newer proof ignores it from the first frame. The signature keeps a hostile host or tenant from stopping a cluster of one.
-A guard ignores a lone member that lacks a committed change of members and is yet ahead.
 
 **What no fix can cover.** Until someone who knows reaches it, the founder sees exactly what a cluster of one sees, and that must start. Agents dial at least once a second, so among dozens one comes within its 250 ms of listening.
 
-**A relative (C34).** A leader that stopped gracefully named the end of its log in its notice. If it was then wiped, it waited for entries that only it had held, until the absent member returned. Nobody else counts a leader's own copy, so it now names its last commit.
-
 **Cost.** About 110 bytes in the directory and in each `WatchLeader` call, and new fields there, in the log, in a leader's claim and in answers between members. Forming a cluster of one where a larger one was takes `--trust-disk` once, if its agents or clients are still there.
 
-**Tests.** `TestAFounderThatLosesEveryTraceOfTheOthersMakesNoSecondCluster`, `TestAgentsStopAFounderThatWasRolledBackAndKeepTheirCoflows` and `TestAnOperatorCanFormALoneClusterWhereALargerOneWas` in `test/members`; `TestAForgedProofOfGrowthStopsNobody` in `internal/coordinator`;
-`TestNoMemberCopiesTheLogOfAFounderThatHasStrayed` and `TestAWipedLeaderDoesNotWaitForEntriesThatItNeverCommitted` in `internal/consensus`. `TestAFounderThatNobodyTellsOfTheOthersMakesNoSecondCluster` shows the limit.
+**Tests.** `TestAFounderThatLosesEveryTraceOfTheOthersMakesNoSecondCluster`, `TestAgentsStopAFounderThatWasRolledBackAndKeepTheirCoflows` and `TestAnOperatorCanFormALoneClusterWhereALargerOneWas` in `test/members`; `TestAForgedProofOfGrowthStopsNobody` in `internal/coordinator`.
+`TestAFounderThatNobodyTellsOfTheOthersMakesNoSecondCluster` shows the limit.

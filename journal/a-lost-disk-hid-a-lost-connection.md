@@ -1,4 +1,4 @@
-# A lost or old disk hid a lost connection (T22, T70, A43, A44)
+# A lost or old disk hid a lost connection (T22)
 
 2027-01-05
 
@@ -17,8 +17,7 @@ That also ends [the wait for every host](a-silent-exit-hid-a-lost-tunnel.md), in
 A host's very first agent has no ledger either, and must fail nothing. An agent that finds no trace of another, in memory or on disk, is *blank*, and takes no connection for a registered coflow until it has had a lease.
 So a leader that is the cluster's first, or has itself seen the host join, knows that a blank agent of a host that it has never heard has no past. It tells the agent so.
 
-**A43, A44, T70.** The leader used to compare a ledger's age with a coflow's by wall clocks, so a clock that was wrong gave a wrong answer either way. It also dated a coflow from its admission, though a provisional ticket works before that.
-Now the ledger's age is on the monotonic clock, and a leader uses it only for coflows that it has itself given their first tickets. For all others it goes by IDs, which are given out in order.
+**No wall clock.** The ledger's age is on the monotonic clock, and a leader uses it only for coflows that it has itself given their first tickets. For all others it goes by IDs, which are given out in order.
 Each leader tells an agent the first ID that it knows to be younger than the ledger, and the agent keeps that in the ledger.
 
 **What was rejected.**
@@ -33,8 +32,7 @@ An agent with no tmpfs, as on macOS, has that cost at each restart. So has the f
 So has a host whose first agent is first heard by a later leader than the one that added it. A blank agent that reaches no leader refuses connections with `no_coordinator`.
 Connections no longer wait for a sync. Reports and leases have other fields. The file `connections` of the data directory is read once, and removed.
 
-An independent reader found five more ways, T100 to T104, which are [listed](README.md#bugs) after this entry.
+An independent reader found five more ways, T100 to T104, which have [their own entries](README.md#bugs).
 
 **Tests.** In `internal/agent/tunnel`: `TestTwoOldDisksHideNoLostUpload`, `TestNoLossOfItsEntrancesRecordsHidesAnUploadThatNobodyElseSaw` and `TestARebootFailsOnlyTheOlderCoflowsThatMayHaveHadAnEntranceThere`.
-In `internal/sched/plan`: `TestRecordsThatAreLost` and the tests after it. `TestWhichLedgersAnAgentTrusts` in `internal/agent`, and `TestThePlannerLearnsWhichTicketsAreOlderThanTheirAdmission` in `internal/coordinator/registry`.
-In `test/clocks`: `TestNoClockHidesALostUpload` and `TestNoClockFailsASoundCoflow`.
+In `internal/sched/plan`: `TestRecordsThatAreLost` and the tests after it. `TestWhichLedgersAnAgentTrusts` in `internal/agent`.

@@ -1,11 +1,10 @@
-# A move died with its agent, and an idle port failed its coflow (T21, A20)
+# A move died with its agent (T21)
 
 2027-01-05
 
-**How it showed.** A pool's owner sent `move` and wrote, and the agent was killed before it had read the order. The coflow completed without those bytes (T21).
-An agent was killed with a tunnel's port open that no program had used, and the coflow failed although nothing was lost (A20).
+**How it showed.** A pool's owner sent `move` and wrote, and the agent was killed before it had read the order. The coflow completed without those bytes.
 
-**Cause.** Both are sockets that take a program's word while the agent stands still, and their contents died with the agent. The system had to guess. It guessed well of pools, and ill of ports.
+**Cause.** A pool's socket, like [a tunnel's port](an-idle-port-failed-its-coflow.md), takes a program's word while the agent stands still, and its contents died with the agent. The system had to guess. It guessed well of pools, and ill of ports.
 
 **Fix.** The sockets outlive the agent. With its first port or pool, an agent starts a *survivor*: a second process of the same binary, which is given copies of them and does nothing else.
 When the agent has died, the survivor notes which ports hold no connection and which moves are unread, writes that to a file beside the ledger, and exits. The next agent waits for it, and reads the file before its first report.
@@ -28,4 +27,4 @@ If the survivor dies too, as in a container whose first process was the agent, n
 After a kill, an agent's start waits some milliseconds for the survivor, and 3 s for one that is stuck.
 A crash that takes the survivor along fails each older coflow of a tenant that had a pool, if its seal names the host, or no host, and does not accept broken connections.
 
-**Tests.** In `internal/agent/tunnel`: `TestAMoveThatDiesWithItsAgentMakesNoCompleteCoflow`, `TestAMoveThatItsAgentNeverReadMakesNoCompleteCoflow`, `TestAnAgentThatIsKilledWithAnUnusedPortFailsNoCoflow`, and those of `survivor_linux_test.go`.
+**Tests.** In `internal/agent/tunnel`: `TestAMoveThatDiesWithItsAgentMakesNoCompleteCoflow`, `TestAMoveThatItsAgentNeverReadMakesNoCompleteCoflow`, and those of `survivor_linux_test.go`.

@@ -1,9 +1,8 @@
-# An old ID named a new coflow (X22, C30)
+# An old ID named a new coflow (X22)
 
 2027-01-05
 
-**How it showed.** The coordinators lost their disks and the note `formed`. A job that waited for its old coflow was told that a new one's completion was its own (X22).
-A relative was worse. The only coordinator came back with an old disk, in the same life, and gave out an ID again. The agents still held that ID's acknowledgements, so a coflow that had opened no flow was complete (C30).
+**How it showed.** The coordinators lost their disks and the note `formed`. A job that waited for its old coflow was told that a new one's completion was its own.
 
 **Cause.** IDs were counted on from the log, and no member can know that its log is all that there has been.
 
@@ -17,4 +16,4 @@ If calls named the life, a bare ID in a script or in `curl` would stay exposed, 
 
 **Cost.** IDs have 15 digits, and take up to 8 bytes in a report or a lease where they took 1 to 4. They stay below 2^53 until the year 2272. The log's `Reserve` has a new field. A leader no longer waits for its note before it serves.
 
-**Tests.** `TestAnIDOfTheLastLifeNamesNoNewCoflow` and `TestAnOldDiskRepeatsNoID` in `test/members`; `TestLostIDsAreNotGivenOutAgainWhateverTheClocksSay` in `internal/coordinator`.
+**Tests.** `TestAnIDOfTheLastLifeNamesNoNewCoflow` in `test/members`; `TestLostIDsAreNotGivenOutAgainWhateverTheClocksSay` in `internal/coordinator`.

@@ -390,3 +390,15 @@ We accept that no system could do better there, on two conditions of this one: a
 The price is high: 24 to 140 sound coflows fail in each random run. Of 125 in two earlier runs, 101 had no connection at that host, and 98 were registered after the reboot had begun. So the verdict on the promises stays "broken", as A18.
 
 This reader's own changes await another: that narrower exception and its three planted defects, the check of A74, the mend of [A49](the-audits-server-never-read-a-request.md), and the guard of A45's test. All but A49's only make a check stricter.
+
+## A last reader, of the changes up to `a4e0ee0`
+
+This reader had written none of them.
+
+| change | verdict |
+| --- | --- |
+| T90's test asked for half of the share where it had asked for five-sixths, and no longer checked progress (`680f3dc`). | **Weaker, and made after the test had failed.** It must be undone. |
+| A63's excuse, for an entrance that has forgotten a connection. | **Too wide.** It covered a whole pause, though the simulator starts the agent within 0.7 s. |
+| The second reader's changes to the outside audit's harness (`aa7f540`, `8917b87`, `5bdcb1b`). | Sound. A45's test remains no evidence for `progress`. |
+| The lighter workload that came with N31's fix (`36fbb74`). | Justified. But the synthetic agents do not send the marks that follow a fault. |
+| The tests that changed with N52 and T118. | As strict, or stricter. |

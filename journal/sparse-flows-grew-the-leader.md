@@ -1,9 +1,8 @@
-# Sparse flows, and coflows on many hosts, grew the leader (X25, X52)
+# Sparse flows grew the leader (X25)
 
 2027-01-05
 
-**How it showed.** Two million flows with IDs far apart took the leader to 800 MB in 20 s, and one tenant could reach over 3 GB (X25). The list of bounds showed three relatives (X52).
-A coflow's state on each host was in no bound, so 8,500 coflows that had touched 2,000 hosts took 3 GB. Nor were the ranges of acknowledged flows. And the bound was for each tenant, so forty had forty times as much.
+**How it showed.** Two million flows with IDs far apart took the leader to 800 MB in 20 s, and one tenant could reach over 3 GB.
 
 **Cause.** The bound counted blocks of 16 flows at the cost of a dense block. A lone flow had a whole block too.
 
@@ -13,5 +12,4 @@ The same attack now takes the leader to 350 MB.
 
 **Cost.** A tenant can have about three coflows of 16 million flows active at once, where it could have eight.
 
-**Tests.** `TestSparseFlowsOfOneTenantAreBounded` in `test/hostile`; `TestACoflowTakesNoMoreMemoryThanItIsChargedFor`, `TestTheHostsOfATenantsCoflowsCountTowardsItsMemory`
-and `TestAllTenantsTogetherAreBoundedAtTheCostOfTheGreediest` in `internal/sched/plan`.
+**Tests.** `TestSparseFlowsOfOneTenantAreBounded` in `test/hostile`; `TestACoflowTakesNoMoreMemoryThanItIsChargedFor` in `internal/sched/plan`.

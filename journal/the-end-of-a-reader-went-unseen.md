@@ -1,4 +1,4 @@
-# What a reader did went unseen (N40, N41, most of T45, part of A18)
+# What a reader did went unseen (most of T45, part of A18)
 
 2027-01-05
 
@@ -6,12 +6,10 @@ In each of these a coflow failed although nothing was lost.
 
 | ID | how it showed, and its cause | fix | tests |
 | --- | --- | --- | --- |
-| N40 | A speculative reader left, and its agent lost its disk. Nobody could say that [its retry was over](a-reader-that-left-in-a-restart-failed-its-coflow.md). | Every agent tells every leader of the retries that it has readers for. The leader drops one once its host's new agent has reported for 10 s without it. If only a checkpoint knows the retry, every host must have. | `plan`: `TestARetryIsOverOnceNoHostHasItsReader` |
-| N41 | A [slow reader](a-slow-reader-was-abandoned.md) was abandoned in place, or behind a tunnel in another namespace, since no agent told of its reads. | In place the agent watches the socket's read pointer. Of a program that is out of sight it watches the bytes that the program's kernel acknowledges. | `inplace`: `TestASlowReaderInPlaceKeepsItsCoflow`, `TestASlowReaderInAnotherNamespaceKeepsItsTunnelsCoflow` |
 | T45 | The kernel forgot a closed socket before the agent's next look, which came every 2 s. | The agent also looks as soon as it reads the program's end. | `tunnel`: `TestAServerThatItsKernelSoonForgetsFailsNoCoflow` |
 | A18 | The server's host rebooted after the client's agent had seen a good end, but before a leader had. The server's open tally failed the coflow. | Only the host that made a claim answers for it. The other still reports the losses that it sees. | `inplace`: `TestARebootOfTheServersHostFailsNothingOnceTheClientsHasSeenTheEnd`, `TestARebootOfTheServersHostFailsACoflowWithBytesUnread` |
 
-**What remains.** The rest of T45 and of A18 is in the README's limits. A program that is out of sight shows only when it opens its window, so it must read about a sixteenth of its buffer, or 64 kB, within the time-out.
+**What remains.** The rest of T45 and of A18 is in the README's limits.
 
 **Cost.** One more look at a program's socket for each tunnel.
 
