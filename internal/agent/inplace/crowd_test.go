@@ -42,25 +42,25 @@ func (b *testbed) startCrowd(from, to int) (watches []*gapWatch) {
 }
 
 // The other tenant's coflow is the newest, on the host with the highest number, and so came last among the probes.
-// It got under a quarter of its share. This test does not ask for the whole, since T91 can still stall the coflow for 2 s.
 func TestACrowdOfProbesStarvesNoOtherTenant(t *testing.T) {
 	testenv.Long(t)
 	const span = 6 * time.Second
 	for name, c := range map[string]struct{ crowdFrom, crowdTo, from, to int }{"ingress": {1, 0, 2, 0}, "egress": {0, 1, 0, 2}} {
 		t.Run(name, func(t *testing.T) {
+			if testenv.ExpectedToFail(t, testenv.Bug{ID: "T91", Symptom: "coflows stood still for over 1 s|over a second's share short", Sometimes: true, Parallel: true}) {
+				return
+			}
 			b := newSlowTestbed(t)
 			p := b.connect(c.from, c.to)
 			b.startCrowd(c.crowdFrom, c.crowdTo)
 			b.claim(p, must(b.Client(otherTenant, 0).Register(b.ctx, client.Registration{})))
 			watch := watchGaps(p.client, p.server)
-			if stall := machineStall(func() { time.Sleep(span) }); stall > 100*time.Millisecond {
-				t.Skipf("void: the machine stalled for %v", stall)
-			}
+			b.expectProgress([]*gapWatch{watch}, func() { time.Sleep(span) })
 			got := coflow.Bytes(watch.got.Load())
 			share := slowCapacity * coflow.Rate(coflow.DefaultSettings().Slice/2)
 			t.Logf("the tenant got %v, and was due %v", got, share.Over(span))
-			if got < share.Over(span)/2 {
-				t.Error("that is under half of it")
+			if got < share.Over(span-time.Second) {
+				t.Error("that is over a second's share short")
 			}
 		})
 	}
