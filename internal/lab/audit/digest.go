@@ -24,6 +24,7 @@ type digest struct {
 	excess                   []excessWindow // in order of time
 	late                     []lateCredit   // all that was spent within the excess windows, in order of time
 	leased                   []leasedTerms  // in order of time
+	starts                   []coflow.Time  // of its agents, in order
 
 	blind    spans       // when the gates' events are missing
 	observed spans       // when the promises that need enforcement were suspended
@@ -34,7 +35,7 @@ type digest struct {
 
 const (
 	digestSuffix = ".digest"
-	digestMagic  = "shufflefair digest 5\n"
+	digestMagic  = "shufflefair digest 6\n"
 	maxDigest    = 1 << 30
 )
 
@@ -113,6 +114,7 @@ func (d *digest) code(c *codec) {
 		number(c, sizes, &l.capacity)
 		number(c, sizes, &l.slice)
 	})
+	list(c, &d.starts, c.time)
 	list(c, &d.blind, c.span)
 	list(c, &d.observed, c.span)
 	c.time(&d.appLost)

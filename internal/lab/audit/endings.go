@@ -204,10 +204,18 @@ func (m *merge) entranceForgot(s *coflowRecord, before coflow.Time) bool {
 		if !forgets || !among(fault.Hosts, host) || fault.Start > before+m.clockError {
 			return false
 		}
-		startedAt := m.clearOf(host, fault.End, 0, record.AgentKilled, record.AgentPaused) // A frozen host starts no agent.
 		toldAt := m.clearOf(host, fault.End, recovery, record.AgentKilled, record.AgentPaused, record.AgentCut, record.LeaderLost, record.LeaderIsolated)
-		return startedAt >= asked || leaderLost && toldAt >= asked
+		return m.nextStart(host, fault) >= asked || leaderLost && toldAt >= asked
 	})
+}
+
+// nextStart returns when a host's first agent after a fault has started, or the fault's end if the record shows no later start.
+func (m *merge) nextStart(host coflow.Host, fault record.Fault) coflow.Time {
+	starts := m.digests[host].starts
+	if i, _ := slices.BinarySearch(starts, fault.Start+1); i < len(starts) {
+		return max(starts[i], fault.End)
+	}
+	return fault.End
 }
 
 // clearOf returns when, counting from a time, a host has first been free of some faults for a span.

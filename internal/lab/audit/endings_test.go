@@ -164,6 +164,31 @@ func TestAnEarlierRebootIsACauseOnlyIfNoLeaderCouldTellItsAgent(t *testing.T) {
 	)
 }
 
+func TestARebootIsACauseOnlyUntilTheNextAgentHasStarted(t *testing.T) {
+	// The host is back at 3 s, but paused until 8 s. The coflow is registered at 6 s.
+	failed := func(starts ...coflow.Time) func(*scene) {
+		return func(s *scene) {
+			s.run.Idle = 60 * sec
+			s.fault(record.HostKilled, 2*sec, 3*sec, 0)
+			s.fault(record.AgentPaused, sec, 8*sec, 0)
+			for _, at := range starts {
+				s.emit(0, at, trace.Event{Kind: trace.Started})
+			}
+			j := s.register(6*sec, "ads", coflow.Active)
+			f := j.unnamed(10*sec, coflow.FlowKey{Flow: coflow.FirstTunnelFlow}, 0, 1)
+			f.serve(10*sec, 20*sec, 1)
+			f.end(20*sec+ms, false, false)
+			j.call(20*sec, record.Call{Op: record.Get, Coflow: j.id, State: coflow.Failed, Reason: "host h0 has lost its record of connections"})
+		}
+	}
+	catches(t, report.CompleteAfterAck, 30*sec,
+		plant{"it started after the registration", "", failed(6100 * ms)},
+		plant{"it started early in the pause", "was failed", failed(3700 * ms)},
+		plant{"only a later agent is younger", "was failed", failed(3700*ms, 9*sec)},
+		plant{"no start is on the record", "was failed", failed()},
+	)
+}
+
 func TestAWriterWhoseReaderDiedWithItsHost(t *testing.T) {
 	toldAt := func(at coflow.Time) func(*scene) {
 		return func(s *scene) {

@@ -86,6 +86,7 @@ func (h *host) fold(e *trace.Event) {
 	case trace.Answered:
 		h.answer(e.At, e.Until)
 	case trace.Started:
+		h.starts = append(h.starts, at)
 		h.floorFrom = min(h.floorFrom, e.At+floorGrace)
 		h.changes = nil
 		h.enforce(at)
