@@ -391,6 +391,11 @@ The price is high: 24 to 140 sound coflows fail in each random run. Of 125 in tw
 
 This reader's own changes await another: that narrower exception and its three planted defects, the check of A74, the mend of [A49](the-audits-server-never-read-a-request.md), and the guard of A45's test. All but A49's only make a check stricter.
 
+## A test of a final count
+
+`TestAFinalCountWaitsForAnExitWhoseEntranceHasLostItsMarks` (N34) told of a new leader, but admitted its coflow as if that leader had registered it. Two other tests require such a coflow to complete at once.
+It now inherits the coflow, and passes with or without [the fix](a-final-count-lacked-a-tunnel.md). The new tests are stricter, since their exit never reports. This change awaits an independent reader.
+
 ## A last reader, of the changes up to `a4e0ee0`
 
 This reader had written none of them.

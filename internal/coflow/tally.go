@@ -15,6 +15,8 @@ type Tally struct {
 	Opened, Begun, Over uint64
 	// Unused counts those that have ended without carrying anything to an exit, such as ports.
 	Unused uint64
+	// Bytes is what the tunnels had carried, both ways, when the last of them ended. So what completes a coflow also has its size.
+	Bytes Bytes `json:",omitempty"`
 
 	// Loss says how a connection of the coflow ended with bytes untaken, if the agent knows of one that did.
 	Loss string `json:",omitempty"`
@@ -37,6 +39,7 @@ func (t Tally) Merge(other Tally) Tally {
 	t.Begun = max(t.Begun, other.Begun)
 	t.Over = max(t.Over, other.Over)
 	t.Unused = max(t.Unused, other.Unused)
+	t.Bytes = max(t.Bytes, other.Bytes)
 	t.Loss = max(t.Loss, other.Loss)
 	return t
 }

@@ -9,16 +9,17 @@ import (
 	"strings"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/sched/host"
 )
 
 // A verb says what a flow is for.
 type verb string
 
 const (
-	dial   verb = "dial"   // "dial PORT TICKET TALLY": the forward flow of a new connection
-	keep   verb = "keep"   // "keep PORT TICKET TALLY": the same, for a pooled one
-	follow verb = "follow" // "follow FLOW TICKET TALLY": the forward flow of the binding after the one whose forward flow was FLOW
-	back   verb = "back"   // "back FLOW": the reverse flow that answers FLOW
+	dial   verb = "dial"    // "dial PORT TICKET TALLY": the forward flow of a new connection
+	keep   verb = "keep"    // "keep PORT TICKET TALLY": the same, for a pooled one
+	follow verb = "follow"  // "follow FLOW TICKET TALLY": the forward flow of the binding after the one whose forward flow was FLOW
+	back   verb = host.Back // "back FLOW": the reverse flow that answers FLOW
 )
 
 // A header opens one of a connection's two flows.

@@ -259,14 +259,14 @@ func (d *decoder) progress(p *storev1.Progress) plan.Progress {
 func encodeTally(t coflow.Tally) *storev1.Tally {
 	return &storev1.Tally{
 		Host: uint32(t.Host), Incarnation: t.Incarnation, Kernel: t.Kernel,
-		Opened: t.Opened, Begun: t.Begun, Over: t.Over, Unused: t.Unused, Loss: t.Loss,
+		Opened: t.Opened, Begun: t.Begun, Over: t.Over, Unused: t.Unused, Bytes: int64(t.Bytes), Loss: t.Loss,
 	}
 }
 
 func decodeTally(t *storev1.Tally) coflow.Tally {
 	return coflow.Tally{
 		Host: coflow.Host(t.Host), Incarnation: t.Incarnation, Kernel: t.Kernel,
-		Opened: t.Opened, Begun: t.Begun, Over: t.Over, Unused: t.Unused, Loss: t.Loss,
+		Opened: t.Opened, Begun: t.Begun, Over: t.Over, Unused: t.Unused, Bytes: coflow.Bytes(t.Bytes), Loss: t.Loss,
 	}
 }
 

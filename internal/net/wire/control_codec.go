@@ -68,6 +68,7 @@ func (t *CoflowTally) walk(f *fields) {
 	text(f, 9, &t.Loss)
 	integer(f, 10, &t.Witness)
 	integer(f, 11, &t.Finished)
+	integer(f, 30, &t.Bytes)
 }
 
 func (m *Mark) pack(r *row) int {

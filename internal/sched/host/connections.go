@@ -22,6 +22,8 @@ import (
 //   - A tunnel's exit is shown the entrance's tally, and counts the connections that it has finished. It tells the leader
 //     both when the entrance may have died. That can prove that the entrance died with nothing left to lose.
 //
+// A tally of tunnels also has their bytes, since the marks on the entrance's disk may be lost while its ledger is not.
+//
 // Only the ledger is certain to have every connection. Each report says how far back it goes, and an older coflow fails
 // if the host may have been its entrance.
 
@@ -137,6 +139,9 @@ func (h *Host) endConnection(now coflow.Time, c *Connection, unused bool) {
 	}
 	if unused {
 		c.tally.Unused++
+	}
+	if c.tally.Kernel == 0 {
+		c.tally.Bytes = max(c.tally.Bytes, c.tally.coflow.marks.entered)
 	}
 	h.tallyChanged(c.tally)
 	h.reportIfOver(now, c.tally.coflow)

@@ -3,6 +3,7 @@ package host
 import (
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
@@ -44,6 +45,7 @@ type coflowMarks struct {
 	all     []*mark       // the same and some forgotten ones, since a map's order would make runs differ
 	overdue bool          // Some have not fitted the last report.
 	issued  coflow.FlowID // how many numbers NewMark has given out
+	entered coflow.Bytes  // what the tunnels that enter at this agent have carried, both ways
 	coflowSums
 }
 
@@ -76,7 +78,11 @@ type flowMark struct {
 	mark    *mark         // nil until it is needed
 	sink    wire.Sink     // of the shared mark
 	shared  coflow.FlowID // for a tunnel's flow, the number of its mark; 0 if an earlier agent had that
+	entered bool          // It is a flow of a tunnel whose entrance is this agent.
 }
+
+// Back begins the header of a tunnel's flow that goes from its exit to its entrance.
+const Back = "back"
 
 func (m *mark) key() coflow.FlowKey {
 	return coflow.FlowKey{Coflow: m.Coflow, Flow: m.Flow, Attempt: m.Attempt}
@@ -125,6 +131,9 @@ func (h *Host) reach(f *flow, bytes coflow.Bytes) {
 	if f.shared != 0 {
 		f.mark.tunnelled[f.side] += more
 		bytes = f.mark.tunnelled[f.side]
+		if f.entered {
+			f.coflow.marks.entered += more
+		}
 		if f.side == coflow.Ingress {
 			f.coflow.marks.ofTunnels.bytes += more
 		} else {
@@ -155,7 +164,7 @@ func (h *Host) inheritMark(f *flow) {
 }
 
 // exchangeMarks takes in a peer's Open or Resume. First says that no earlier agent on either host has carried the flow.
-func (h *Host) exchangeMarks(f *flow, m *wire.Message, first bool) {
+func (h *Host) exchangeMarks(f *flow, m *wire.Message, header string, first bool) {
 	if f.Key.Flow < coflow.FirstTunnelFlow {
 		h.reach(f, m.Mark)
 		return
@@ -168,6 +177,7 @@ func (h *Host) exchangeMarks(f *flow, m *wire.Message, first bool) {
 			f.sink = wire.TunnelSink(h.config.Host, h.config.Incarnation)
 		}
 		f.shared = markNumber(own, other)
+		f.entered = strings.HasPrefix(header, Back) == (f.side == coflow.Ingress)
 	}
 }
 

@@ -359,7 +359,7 @@ func (h *Host) hearOpen(now coflow.Time, peer coflow.Host, m *wire.Message) {
 	in.Peer = peer
 	in.Header = m.Text
 	in.phase = senderLinked
-	h.exchangeMarks(&in.flow, m, m.Flags&wire.HadReader == 0)
+	h.exchangeMarks(&in.flow, m, in.Header, m.Flags&wire.HadReader == 0)
 	in.hear(now)
 	in.Writer = cmp.Or(in.Writer, writer)
 	h.takeSenderState(now, in, m)

@@ -263,7 +263,7 @@ func (h *Host) hearResume(now coflow.Time, out *Outbound, m *wire.Message) {
 		h.failOutbound(now, out, fmt.Errorf("%w: its reader has lost the bytes from %d on", ErrAborted, m.Offset))
 		return
 	}
-	h.exchangeMarks(&out.flow, m, !out.hadReader && !out.takenOver)
+	h.exchangeMarks(&out.flow, m, out.header, !out.hadReader && !out.takenOver)
 	out.phase = resumed
 	out.hadReader = true
 	out.Reader = cmp.Or(out.Reader, m.Reader)

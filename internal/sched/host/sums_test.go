@@ -270,3 +270,29 @@ func TestARestartedReceiverTellsNoMoreThanAnother(t *testing.T) {
 		t.Errorf("%d marks and sums were told", c.marksTold)
 	}
 }
+
+// Neither of the entrance's sums has both ways.
+func TestATallyHasWhatItsTunnelsCarriedBothWays(t *testing.T) {
+	c := newCrowd(t, coflow.FirstTunnelFlow)
+	entrance, exit := c.hosts[0], c.hosts[1]
+	counted := [...]*Connection{entrance.OpenConnection(c.now, ticket), exit.OpenConnection(c.now, ticket)}
+	key := numbered(coflow.FirstTunnelFlow + crowdFlows)
+	answer, err := exit.Open(c.now, ticket, key, 0, 0, Back+" 1")
+	if err == nil {
+		_, err = entrance.Attach(c.now, ticket, key, 0, coflow.GB)
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	exit.Supply(c.now, answer, crowdFlows*crowdBytes, false)
+	c.write()
+	c.run(100 * ms)
+	entrance.EndConnection(c.now, counted[0])
+	exit.EndConnection(c.now, counted[1]) // None of the tunnels has entered there.
+	exit.paused = true
+	exit.reports = nil
+	c.wantRounds(2)
+	exit.paused = false
+	c.failOver()
+	c.wantRounds(2)
+}

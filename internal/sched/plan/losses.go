@@ -95,6 +95,7 @@ func (c *activeCoflow) setTally(t *knownTally, to coflow.Tally) {
 	if to == t.Tally {
 		return
 	}
+	c.marks.tallied = addBytes(c.marks.tallied, to.Bytes-t.Bytes)
 	c.tallies.set(t, to)
 	c.saveTallySoon(t)
 }

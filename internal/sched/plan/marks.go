@@ -15,7 +15,8 @@ import (
 //
 // A host with many flows tells only the sum of what it has received, and its senders tell nothing. That sum and the marks
 // of the same sink are lower bounds of the same bytes, so each sink counts for the larger of the two.
-// Tunnels can complete a coflow on their entrances' word alone, so those also tell the sums of what they have sent.
+// Tunnels can complete a coflow on their entrances' word alone, so their tallies say how much the tunnels had carried when the
+// last of them ended. A crowded host also tells the sum of what its tunnels have sent.
 
 // A Mark is the most bytes that anyone has seen sent of one attempt at a flow, or of some connections.
 type Mark struct {
@@ -143,8 +144,8 @@ type marks struct {
 	unsavedSinks []*sink
 	unmarked     coflow.Bytes // by how much the sinks' sums are ahead of their marks
 
-	// These are two lower bounds of the tunnels' bytes: what their sinks count for, and what their sources have told.
-	intoTunnelSinks, fromSources coflow.Bytes
+	// These are lower bounds of the tunnels' bytes: what their sinks count for, what their sources have told, and their tallies.
+	intoTunnelSinks, fromSources, tallied coflow.Bytes
 }
 
 type sink struct {
@@ -202,7 +203,7 @@ func (m *marks) raiseSum(heard wire.Mark) bool {
 
 // withSums is what all sinks count for together.
 func (m *marks) withSums() coflow.Bytes {
-	return addBytes(m.total, max(m.unmarked, 0)+max(m.fromSources-m.intoTunnelSinks, 0))
+	return addBytes(m.total, max(m.unmarked, 0)+max(max(m.fromSources, m.tallied)-m.intoTunnelSinks, 0))
 }
 
 type markKey struct {
@@ -293,6 +294,9 @@ func (m *marks) save(to *Progress) {
 
 func (m *marks) restore(saved Progress) {
 	*m = marks{total: saved.marked(), open: make(map[markKey]openMark, len(saved.Marks)), folded: saved.Folded}
+	for _, t := range saved.Tallies {
+		m.tallied = addBytes(m.tallied, t.Bytes)
+	}
 	for _, s := range saved.Sinks {
 		m.update(m.sinkOf(s.Sink), s.Folded, s.Sum)
 	}

@@ -8,7 +8,6 @@ import (
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/net/wire"
-	"github.com/shufflefair/shufflefair/internal/sys/testenv"
 )
 
 func (l *term) mark(from coflow.Host, marks ...wire.Mark) {
@@ -218,10 +217,8 @@ func TestLeasesShareOutTheMarksAndNameAFewMissingHosts(t *testing.T) {
 
 // The entrance has lost its disk in an outage, and finds the new leader before the exit does.
 func TestAFinalCountWaitsForAnExitWhoseEntranceHasLostItsMarks(t *testing.T) {
-	if testenv.ExpectedToFail(t, testenv.Bug{ID: "N34", Symptom: "complete with a count of 0"}) {
-		return
-	}
 	l := newTerm(t, Progress{})
+	l.activeCoflow(1).inherited = true
 	l.Seal(l.now, 1, coflow.Seal{Tunnels: true, Hosts: []coflow.Host{0}})
 	l.beat(300*time.Millisecond, 0)
 	l.report(1, receiving(7, 0))
@@ -232,4 +229,23 @@ func TestAFinalCountWaitsForAnExitWhoseEntranceHasLostItsMarks(t *testing.T) {
 	if count := l.found[0].Service; count != 7 {
 		t.Errorf("it is complete with a count of %d, and its tunnel had 7 bytes", count)
 	}
+}
+
+// The entrances have only their ledgers, and the exit is never heard.
+func TestATallyStandsInForTheMarksOfItsTunnels(t *testing.T) {
+	finished := func(entrance coflow.Host, bytes coflow.Bytes) wire.Report {
+		tally := coflow.Tally{Host: entrance, Incarnation: 9, Opened: 1, Begun: 1, Over: 1, Bytes: bytes}
+		return wire.Report{Tallies: []wire.CoflowTally{{Coflow: 1, Tally: tally}}}
+	}
+	l := newTerm(t, Progress{})
+	l.report(0, ack(0, 0))
+	l.mark(0, wire.Mark{Flow: coflow.FirstTunnelFlow, Bytes: 3, Sink: wire.TunnelSink(2, 0)})
+	l.report(0, finished(0, 7))
+	l.report(0, finished(0, 7))
+	l.wantService(flowSize + 7)
+	l = l.nextLeader()
+	l.report(1, finished(1, 20))
+	l.Seal(l.now, 1, coflow.Seal{Tunnels: true, Hosts: []coflow.Host{0, 1}})
+	l.beat(2*ackGracePeriod, 0, 1)
+	l.wantComplete(flowSize + 27)
 }

@@ -1064,6 +1064,7 @@ type Tally struct {
 	Over          uint64                 `protobuf:"varint,6,opt,name=over" json:"over,omitempty"`
 	Unused        uint64                 `protobuf:"varint,7,opt,name=unused" json:"unused,omitempty"`
 	Loss          string                 `protobuf:"bytes,8,opt,name=loss" json:"loss,omitempty"`
+	Bytes         int64                  `protobuf:"varint,15,opt,name=bytes" json:"bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1152,6 +1153,13 @@ func (x *Tally) GetLoss() string {
 		return x.Loss
 	}
 	return ""
+}
+
+func (x *Tally) GetBytes() int64 {
+	if x != nil {
+		return x.Bytes
+	}
+	return 0
 }
 
 type Retry struct {
@@ -2941,7 +2949,7 @@ const file_shufflefair_store_v1_registry_proto_rawDesc = "" +
 	"\ffolded_bytes\x18  \x01(\x03R\vfoldedBytes\x12\x18\n" +
 	"\abusiest\x18! \x01(\x03R\abusiest\x12\x14\n" +
 	"\x05sinks\x18\" \x03(\x04R\x05sinks\x12\x1b\n" +
-	"\twith_sums\x18# \x01(\x03R\bwithSums\"\xc3\x01\n" +
+	"\twith_sums\x18# \x01(\x03R\bwithSums\"\xd9\x01\n" +
 	"\x05Tally\x12\x12\n" +
 	"\x04host\x18\x01 \x01(\rR\x04host\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x16\n" +
@@ -2950,7 +2958,8 @@ const file_shufflefair_store_v1_registry_proto_rawDesc = "" +
 	"\x05begun\x18\x05 \x01(\x04R\x05begun\x12\x12\n" +
 	"\x04over\x18\x06 \x01(\x04R\x04over\x12\x16\n" +
 	"\x06unused\x18\a \x01(\x04R\x06unused\x12\x12\n" +
-	"\x04loss\x18\b \x01(\tR\x04loss\"E\n" +
+	"\x04loss\x18\b \x01(\tR\x04loss\x12\x14\n" +
+	"\x05bytes\x18\x0f \x01(\x03R\x05bytes\"E\n" +
 	"\x05Retry\x12\x12\n" +
 	"\x04flow\x18\x01 \x01(\x04R\x04flow\x12\x14\n" +
 	"\x05begun\x18\x02 \x01(\rR\x05begun\x12\x12\n" +
