@@ -366,6 +366,7 @@ Each entry says how one bug showed, what caused it, how it was fixed and which t
 - 2027-01-05 [N13: A slow sync let a success go unsaved](a-slow-sync-let-a-success-go-unsaved.md)
 - 2027-01-05 [N14: A silent exit hid a lost tunnel](a-silent-exit-hid-a-lost-tunnel.md)
 - 2027-01-05 [N15: A connection that ran at the floor was abandoned](a-connection-at-the-floor-was-abandoned.md)
+- 2027-01-05 [G60: Full reports put off a sender's acknowledgement](full-reports-put-off-a-senders-acknowledgement.md)
 
 ### Tests
 

@@ -142,17 +142,19 @@ func (h *Host) fallDue(l *ackLog, upTo int) {
 	l.due = upTo
 }
 
-// repeatAcks has all acknowledgements reported again, for a full report.
+// repeatAcks has all acknowledgements reported again, for a full report. Those that are delayed already keep their times,
+// or a series of full reports would put them off for as long as it lasts.
 func (h *Host) repeatAcks(now coflow.Time) {
 	h.unreported = nil
-	h.delayed = nil
 	for _, c := range h.coflows {
 		for _, log := range [...]*ackLog{&c.acks.received, &c.acks.sent} {
 			log.reported = 0
 			log.due = 0
 		}
 		h.fallDue(&c.acks.received, len(c.acks.received.bytes))
-		h.delayed = append(h.delayed, delayedAcks{now + SenderAckDelay, c, len(c.acks.sent.bytes)})
+		if sent := len(c.acks.sent.bytes); sent > 0 {
+			h.delayed = append(h.delayed, delayedAcks{now + SenderAckDelay, c, sent})
+		}
 	}
 }
 

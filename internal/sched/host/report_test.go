@@ -180,6 +180,22 @@ func TestASenderReportsDeliveriesAgainToANewLeader(t *testing.T) {
 	}
 }
 
+// On a path that loses messages each gap calls for a full report, and the receiver may be dead.
+func TestFullReportsDoNotPutOffASendersAcknowledgement(t *testing.T) {
+	s := newTestNet(t, 2)
+	s.flow(first, 0, 1, coflow.MB, coflow.GB)
+	s.run(20 * time.Millisecond)
+	s.hosts[1].Confirm(s.now, s.hosts[1].finished[0])
+	sender := s.hosts[0]
+	for range SenderAckDelay/(100*ms) + 2 {
+		sender.LeaderChanged(s.now)
+		s.run(100 * ms)
+	}
+	if len(sender.acks()) == 0 {
+		t.Error("it has told no leader")
+	}
+}
+
 // counted is the host's latest count, if it has only one coflow.
 func (a *testHost) counted(side coflow.Side) (n coflow.Bytes) {
 	for _, r := range a.reports {
