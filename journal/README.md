@@ -345,6 +345,8 @@ Each entry says how one bug showed, what caused it, how it was fixed and which t
 - 2027-01-05 [G37: Coflows stalled while they opened again](coflows-stalled-while-they-opened-again.md)
 - 2027-01-05 [G50: A reservation was never told](a-reservation-was-never-told.md)
 - 2027-01-05 [G51: A share that had collapsed was paid late](a-collapsed-share-was-paid-late.md)
+- 2027-01-05 [G61: A flow that could not move passed the meter](a-flow-that-could-not-move-passed-the-meter.md)
+- 2027-01-05 [G62: A reservation came before its reader](a-reservation-came-before-its-reader.md)
 
 ### Counts and endings of coflows
 

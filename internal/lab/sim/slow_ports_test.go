@@ -36,3 +36,34 @@ func TestProbesOfThousandsOfCoflowsFitASlowPort(t *testing.T) {
 func TestAThousandCoflowsOpenAgainOnASlowPort(t *testing.T) {
 	crowdSlowPort(t, 1000, 1, round{"break-links", 100 * ms, 0}, func(*script) {})
 }
+
+// Each coflow may open one flow out of turn, and most of its flows could not move if they were open.
+func TestTheFlowThatOpensOutOfTurnIsOneThatCanMove(t *testing.T) {
+	testenv.Long(t)
+	t.Parallel()
+	play := func(t *testing.T, fault round, flows func(*script) []transfer) {
+		rounds := []round{{length: 40 * time.Second}, fault, {length: 10 * time.Second}}
+		playScript(t, testbed{3, coflow.Mbps, map[string]float64{victim: 1}, rounds}, func(s *script) {
+			s.admitThousands(t)
+			start := func() { s.shuffle(victim, flows(s), nothing) }
+			for i := range time.Duration(500) {
+				s.after(i*50*ms, start)
+			}
+			for i := range time.Duration(20) { // These come after the fault has begun.
+				s.after(48*time.Second+i*500*ms, start)
+			}
+		})
+	}
+	t.Run("readers that rest", func(t *testing.T) {
+		play(t, round{"break-links", 100 * ms, 0}, func(s *script) []transfer {
+			unread := giant(0, 1)
+			unread.pace = func(now coflow.Time, _ coflow.Bytes) (time.Duration, coflow.Bytes) { return max(s.stopAt-now, 0), 0 }
+			return []transfer{unread, giant(0, 1), unread}
+		})
+	})
+	t.Run("a dead receiver", func(t *testing.T) {
+		play(t, round{"kill-agent", 20 * time.Second, 2}, func(*script) []transfer {
+			return []transfer{giant(0, 1), giant(0, 2), giant(0, 2), giant(0, 2)}
+		})
+	})
+}

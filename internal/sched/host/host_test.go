@@ -310,6 +310,36 @@ func TestAStarvedCoflowIsServedWithHalfASecondToSpare(t *testing.T) {
 	}
 }
 
+// A receiver takes no reservation for a flow that has no reader. This flow is so short that its sender makes no other.
+func TestAReservationThatCameBeforeTheReaderIsToldAgain(t *testing.T) {
+	const size = 1000
+	s := newTestNet(t, 3)
+	s.flow(first, 0, 1, 100*coflow.GB, 100*coflow.GB)
+	s.run(200 * ms)
+	s.hosts[1].paused = true // So the tenant falls behind.
+	s.run(time.Second)
+	key := coflow.FlowKey{Coflow: first.Coflow, Flow: 1}
+	tk := s.hosts[0].coflowsByID[key.Coflow].ticket
+	out, err := s.hosts[0].Open(s.now, tk, key, 2, 0, "")
+	if err != nil {
+		t.Fatal(err)
+	}
+	s.hosts[0].Supply(s.now, out, size, true)
+	s.run(400 * ms)
+	if !out.gated.Unmatched() {
+		t.Fatal("the sender has reserved nothing")
+	}
+	s.hosts[2].gates[coflow.Ingress].KeepRoom(coflow.TB) // The port is full, so no bytes bring the news along.
+	in, err := s.hosts[2].Attach(s.now, tk, key, 0, coflow.GB)
+	if err != nil {
+		t.Fatal(err)
+	}
+	s.run(time.Second)
+	if got := in.gated.Reserved(); got != size {
+		t.Errorf("the receiver takes %d bytes for reserved, and the sender %d", got, out.gated.Reserved())
+	}
+}
+
 func TestFlowsThatMayNotBe(t *testing.T) {
 	s := newTestNet(t, 3)
 	s.flow(first, 0, 1, coflow.GB, coflow.GB)

@@ -1,6 +1,7 @@
 package host
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
@@ -95,17 +96,43 @@ func (out *Outbound) atMeter() bool {
 	return !out.ended && out.phase == backingOff && out.reopenAt == coflow.Never
 }
 
-// openIfStalled lets a flow pass the meter if its coflow has long had none that could move. That costs the port about as
-// much as the coflow's probes would if the flow were open.
-func (h *Host) openIfStalled(now coflow.Time, out *Outbound) {
+// noteIfStalled is called in each review. If a coflow has long had no flow that could move, it chooses the one of those
+// at the meter that is likeliest to.
+func (out *Outbound) noteIfStalled(now coflow.Time) {
 	c := out.coflow
 	switch {
-	case out.phase == resumed && out.backlogged:
+	case out.phase == resumed && out.backlogged && out.readerState != resting && out.peer.Silence(now) < probeAfter:
 		c.couldSendAt = now
 	case out.atMeter() && len(out.header) < minUnmetered && now-max(out.meteredAt, c.couldSendAt) >= probeAfter:
-		c.couldSendAt = now
-		out.phase = needsOpen
-		h.sendState(now, out, wire.Ask, 0)
+		if c.nextToOpen == nil || out.opensBefore(now, c.nextToOpen) {
+			c.nextToOpen = out
+		}
+	}
+}
+
+// opensBefore prefers a flow that has bytes for a reader, then the healthier peer, and then the longer wait.
+func (out *Outbound) opensBefore(now coflow.Time, other *Outbound) bool {
+	if out.hasBytesForReader() != other.hasBytesForReader() {
+		return out.hasBytesForReader()
+	}
+	return cmp.Or(cmp.Compare(other.peer.Health(now), out.peer.Health(now)), cmp.Compare(out.meteredAt, other.meteredAt)) < 0
+}
+
+func (out *Outbound) hasBytesForReader() bool {
+	return out.ready > out.offset && out.readerState != resting
+}
+
+// openStalled lets the chosen flows pass the meter. That costs the port about as much as their coflows' probes would if
+// the flows were open.
+func (h *Host) openStalled(now coflow.Time) {
+	for _, c := range h.coflows {
+		if out := c.nextToOpen; out != nil && out.atMeter() && now-c.couldSendAt >= probeAfter {
+			c.couldSendAt = now
+			out.phase = needsOpen
+			h.sendState(now, out, wire.Ask, 0)
+			h.refreshOutbound(now, out)
+		}
+		c.nextToOpen = nil
 	}
 }
 

@@ -29,6 +29,7 @@ type progress struct {
 
 	unseenUntil coflow.Time // until then, a reader's word does not show that the coflow moves
 	couldSendAt coflow.Time // when one of its outbound flows was last open and backlogged, or passed the meter out of turn
+	nextToOpen  *Outbound   // during a review, the flow that may pass the meter out of turn
 }
 
 // markRead notes that a reader has taken a byte since some time, or that no flow was waiting then.

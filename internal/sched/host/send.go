@@ -271,6 +271,9 @@ func (h *Host) hearResume(now coflow.Time, out *Outbound, m *wire.Message) {
 	if m.Offset != out.offset {
 		h.seek(out, m.Offset)
 	}
+	if out.gated.Unmatched() { // The receiver took no reservation while it had no reader.
+		h.scheduleAsk(out)
+	}
 	h.refreshOutbound(now, out)
 }
 
@@ -360,7 +363,7 @@ func (h *Host) reviewSender(now coflow.Time) {
 			h.failOutbound(now, out, fmt.Errorf("%w: it has not answered for %v", ErrPeerLost, h.config.PeerTimeout))
 			return
 		}
-		h.openIfStalled(now, out)
+		out.noteIfStalled(now)
 		h.refreshOutbound(now, out)
 		h.reviewFlow(now, &out.flow)
 		if (out.phase == resumed || out.unwatched()) && h.needsPing(now, &out.flow) {
@@ -369,6 +372,7 @@ func (h *Host) reviewSender(now coflow.Time) {
 			h.scheduleAsk(out)
 		}
 	})
+	h.openStalled(now)
 }
 
 // GiveUpOn says that dialling a peer again will not help. Its flows fail at the next review, which paces those who retry.
