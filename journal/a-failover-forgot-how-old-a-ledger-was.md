@@ -13,10 +13,7 @@ The log thus says just what a late lease would have said, and no coflow complete
 
 **Cost.** Reports have one more number. The log has a new command, about once for each reboot or join, and snapshots have a row for each such host.
 
-**What remains.** Both of these only fail coflows, and are in the [README](../README.md#known-issues).
-
-- N60: the coflow's leader never heard the new agent, or was lost before either its lease or its commit got through. A fix needs a bound on each coflow's age that outlives its leader, on monotonic clocks.
-- N61: a new host is first heard by a later leader than the one that added it. The log would have to mark hosts that nobody has heard, a blank agent's first lease would have to wait until that mark is removed, and a restored backup would have to drop all marks.
+**What remained.** The coflow's leader may never have heard the new agent (N60), and [a new host may first be heard by a later leader](a-failover-forgot-that-a-host-was-new.md) (N61).
 
 **Tests.** In `internal/sched/plan`: `TestAFailoverFailsNoCoflowThatIsYoungerThanTheRecord` and the four after it. `TestTheLogTellsTheNextLeaderHowOldALedgerIs` in `internal/agent/tunnel`,
 and `TestTheBestDatingOfEachHostsLastLedgerSurvivesASnapshot` in `internal/coordinator/registry`.

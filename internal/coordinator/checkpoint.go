@@ -60,8 +60,8 @@ func (t *term) saveDatings() {
 		case news = <-taken:
 		case <-t.ctx.Done():
 		}
-		if len(news) > 0 {
-			t.insist(registry.Encode(t.Setup().Protocol(), wallTime(), news))
+		if len(news) > 0 && t.insist(registry.Encode(t.Setup().Protocol(), wallTime(), news)) {
+			t.post(func(p *plan.Planner, now coflow.Time) { p.SavedDatings(now, news) })
 		}
 	}
 }

@@ -106,8 +106,7 @@ func (c *Coordinator) lead(ctx context.Context, number uint64) {
 	t.monitoring.history.Store(new([]survey.Sample))
 	config := plan.Config{Epoch: epoch, Term: number, StateOf: c.state.stateOf, Expects: c.state.expects, Spread: spread}
 	c.state.read(func(r *registry.Registry) {
-		config.FirstID, config.FirstTerm, config.ClosedUpTo = r.NextTermsFirstID(), r.IsNew(), r.ClosedUpTo()
-		config.Datings = r.Datings()
+		config.FirstID, config.ClosedUpTo = r.NextTermsFirstID(), r.ClosedUpTo()
 	})
 	t.planner = plan.New(clock.Now(), config)
 	t.planner.SetBackoff(t.load.begin(len(c.Setup().Hosts)))

@@ -2,12 +2,17 @@ package tunnel_test
 
 import (
 	"cmp"
+	"context"
+	"errors"
+	"path/filepath"
 	"testing"
 	"time"
 
 	"github.com/shufflefair/shufflefair/client"
 	"github.com/shufflefair/shufflefair/internal/agent"
+	"github.com/shufflefair/shufflefair/internal/lab/cluster"
 	"github.com/shufflefair/shufflefair/internal/lab/fault"
+	"github.com/shufflefair/shufflefair/internal/ops/config"
 	"github.com/shufflefair/shufflefair/internal/sys/testenv"
 )
 
@@ -39,6 +44,35 @@ func TestTheLogTellsTheNextLeaderHowOldALedgerIs(t *testing.T) {
 				t.Error(err)
 			}
 		})
+	}
+}
+
+// h1 has its first agent only under the second leader. Once that has had a lease, a blank successor has a past.
+func TestAHostThatALaterLeaderHearsFirstFailsNoCoflow(t *testing.T) {
+	testenv.Long(t)
+	t.Parallel()
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+	defer cancel()
+	c := cluster.ForTest(t, cluster.Options{Hosts: 2, Members: 1, NoAgents: true})
+	job := c.Client(cluster.DefaultTenant, 0)
+	b := &testbed{t, c, ctx, job, must(job.Register(ctx, client.Registration{}))}
+	runAgent := func() *agent.Agent {
+		node := must(config.LoadAgent(config.Overrides{File: filepath.Join(c.Layout.Host("h1"), config.FileName)}))
+		b.check(errors.Join(agent.ForgetMemory(c.Layout.Host("h1")), agent.Forget(node.Paths.Data)))
+		return must(agent.Start(node, agent.Options{}))
+	}
+	second := b.register()
+	for _, turn := range []struct {
+		id   client.ID
+		want client.State
+	}{{b.coflow.ID, client.Complete}, {second.ID, client.Failed}} {
+		b.check(must(b.Inject(ctx, fault.KillCoordinators, 0))())
+		a := runAgent()
+		cf, err := job.SealAndWait(ctx, turn.id, client.Seal{Tunnels: true, Hosts: []string{"h1"}})
+		if cf.State != turn.want {
+			t.Errorf("the coflow is %v (%v), want %v", cf.State, err, turn.want)
+		}
+		b.check(a.Close())
 	}
 }
 

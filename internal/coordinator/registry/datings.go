@@ -14,14 +14,9 @@ import (
 type Date []plan.Dating
 
 func (news Date) apply(r *Registry, _ coflow.Time) (Coflow, error) {
-	all := make(map[coflow.Host]plan.Dating, len(r.datings)+len(news)) // It is made anew, since others share it.
-	for _, h := range r.setup.Hosts {
-		if d, dated := r.datings[h.ID]; dated {
-			all[h.ID] = d
-		}
-	}
+	all := r.copyDatings()
 	for _, d := range news {
-		if known, dated := all[d.Host]; !dated || known.Ledger != d.Ledger || d.From < known.From {
+		if known := all[d.Host]; known.From == 0 || known.Ledger != d.Ledger || d.From != 0 && d.From < known.From {
 			all[d.Host] = d
 		}
 	}
@@ -29,17 +24,50 @@ func (news Date) apply(r *Registry, _ coflow.Time) (Coflow, error) {
 	return Coflow{}, nil
 }
 
-// Datings returns what Date has saved. The map never changes.
-func (r *Registry) Datings() map[coflow.Host]plan.Dating { return r.datings }
+// copyDatings leaves out the hosts that have been removed. Each change makes the map anew, since others share it.
+func (r *Registry) copyDatings() map[coflow.Host]plan.Dating {
+	all := make(map[coflow.Host]plan.Dating, len(r.datings))
+	for _, h := range r.setup.Hosts {
+		if d, dated := r.datings[h.ID]; dated {
+			all[h.ID] = d
+		}
+	}
+	return all
+}
+
+// markUnheard comes before a change of the setup takes effect. A cluster that has lost history may have given any host a lease.
+func (r *Registry) markUnheard(c Configure) {
+	switch {
+	case c.Era != 0:
+		r.datings = r.copyDatings()
+		maps.DeleteFunc(r.datings, func(_ coflow.Host, d plan.Dating) bool { return d.Unheard })
+	case c.MarkUnheard && len(c.Hosts) > 0:
+		r.datings = r.copyDatings()
+		for _, h := range c.Hosts {
+			if _, known := r.setup.Host(h.ID); !known {
+				r.datings[h.ID] = plan.Dating{Host: h.ID, Unheard: true}
+			}
+		}
+	}
+}
+
+// cluster is what a planner is configured with.
+func (r *Registry) cluster() plan.Cluster {
+	c := r.setup.cluster()
+	if len(r.datings) > 0 {
+		c.Datings = r.datings
+	}
+	return c
+}
 
 func (r *Registry) sortedDatings() []plan.Dating {
 	return slices.SortedFunc(maps.Values(r.datings), func(a, b plan.Dating) int { return cmp.Compare(a.Host, b.Host) })
 }
 
 func encodeDating(d plan.Dating) *storev1.Dating {
-	return &storev1.Dating{Host: uint32(d.Host), Ledger: d.Ledger, From: uint64(d.From)}
+	return &storev1.Dating{Host: uint32(d.Host), Ledger: d.Ledger, From: uint64(d.From), Unheard: d.Unheard}
 }
 
 func decodeDating(d *storev1.Dating) plan.Dating {
-	return plan.Dating{Host: coflow.Host(d.Host), Ledger: d.Ledger, From: coflow.ID(d.From)}
+	return plan.Dating{Host: coflow.Host(d.Host), Ledger: d.Ledger, From: coflow.ID(d.From), Unheard: d.Unheard}
 }

@@ -1,9 +1,11 @@
 package registry
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 
+	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/sched/plan"
 )
 
@@ -19,4 +21,39 @@ func TestTheBestDatingOfEachHostsLastLedgerSurvivesASnapshot(t *testing.T) {
 	if got := restored.sortedDatings(); !slices.Equal(got, want) {
 		t.Errorf("got %v, want %v", got, want)
 	}
+}
+
+func TestAHostIsUnheardFromItsJoiningUntilItsFirstDatingOrALossOfHistory(t *testing.T) {
+	r := newCluster(t, Limits{}, 2, 1)
+	configure := func(c Configure) {
+		c.Revision = r.Setup().Revision
+		apply(t, r, 0, c)
+	}
+	expect := func(want ...coflow.Host) {
+		t.Helper()
+		restored, err := Restore(r.Snapshot().Encode())
+		if err != nil {
+			t.Fatal(err)
+		}
+		var got []coflow.Host
+		for _, d := range restored.sortedDatings() {
+			if d.Unheard {
+				got = append(got, d.Host)
+			}
+		}
+		if !slices.Equal(got, want) {
+			t.Errorf("the hosts %v are unheard, want %v", got, want)
+		}
+	}
+	host := func(id coflow.Host) Host {
+		return Host{ID: id, Name: fmt.Sprint("new", id), Address: fmt.Sprint("new", id, ":1")}
+	}
+	configure(Configure{Hosts: []Host{host(10)}}) // as an earlier build would
+	configure(Configure{Hosts: []Host{host(10), host(11), host(12), host(13)}, MarkUnheard: true})
+	expect(11, 12, 13)
+	apply(t, r, 0, Date{{Host: 11, Ledger: 1, From: 1}, {Host: 12}})
+	configure(Configure{Hosts: []Host{host(11), host(12)}, MarkUnheard: true})
+	expect(13)
+	configure(Configure{Hosts: []Host{host(14)}, MarkUnheard: true, Era: 1})
+	expect()
 }

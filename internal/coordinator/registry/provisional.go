@@ -57,9 +57,6 @@ func (x Reserve) apply(r *Registry, now coflow.Time) (Coflow, error) {
 // HasHadLeader reports whether any leader has committed the Reserve that begins its term.
 func (r *Registry) HasHadLeader() bool { return r.reservingTerm != 0 }
 
-// IsNew reports whether no leader can have heard any agent yet, not even in an earlier life of the cluster.
-func (r *Registry) IsNew() bool { return !r.HasHadLeader() && r.setup.Era == 0 }
-
 // NextTermsFirstID returns an ID above all that earlier leaders can have given out, and not above any that a new one will.
 func (r *Registry) NextTermsFirstID() coflow.ID {
 	if !r.HasHadLeader() {

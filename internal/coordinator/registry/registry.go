@@ -110,7 +110,7 @@ func (r *Registry) Replay(o Observer) {
 		r.observer = noObserver{}
 		return
 	}
-	o.Configure(r.setup.cluster())
+	o.Configure(r.cluster())
 	for _, c := range slices.SortedFunc(maps.Values(r.live), byID) {
 		if c.State == coflow.Active {
 			r.announce(c, true, false)

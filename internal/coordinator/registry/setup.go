@@ -197,6 +197,9 @@ type Configure struct {
 	Calls    []AdminCall // added
 
 	FormedAlone *bool
+	// MarkUnheard has the hosts that are added marked as plan.Dating says. Earlier builds' entries lack it, since their
+	// leaders gave leases without a word in the log.
+	MarkUnheard bool
 
 	Tenants       []Tenant // added, or replaced by ID
 	Hosts         []Host   // likewise
@@ -224,8 +227,9 @@ func (c Configure) apply(r *Registry, now coflow.Time) (Coflow, error) {
 		delete(r.tenants, id)
 	}
 	r.lastID = max(r.lastID, coflow.ID(next.Era)<<eraBits)
+	r.markUnheard(c)
 	r.setSetup(next)
-	r.observer.Configure(next.cluster())
+	r.observer.Configure(r.cluster())
 	r.admitQueued(now)
 	return Coflow{}, nil
 }

@@ -124,7 +124,6 @@ func (c *control) lead(member int, term uint64) {
 	l := &leader{c: c, term: term, member: member}
 	l.planner = plan.New(c.now, plan.Config{
 		Term: l.term, FirstID: c.registry.NextTermsFirstID(), ClosedUpTo: c.registry.ClosedUpTo(), StateOf: c.registry.StateOf, Expects: c.registry.Expects,
-		Datings: c.registry.Datings(),
 	})
 	c.latest = l
 	c.leader = l

@@ -6,17 +6,31 @@ import "github.com/shufflefair/shufflefair/internal/coflow"
 // just that, but may never arrive. So the log keeps it too, and later leaders take it as if the agent had reported it.
 type Dating struct {
 	Host   coflow.Host
-	Ledger uint64 // as in a report
-	From   coflow.ID
+	Ledger uint64    // as in a report
+	From   coflow.ID // 0 if none is known
+	// Unheard stands in place of all that for a host that has never had a lease. It gets none until the log has another Dating.
+	Unheard bool
 }
 
 // Datings returns what the leader has found out since the last call, unless the agents have shown that they know it.
+// SavedDatings must follow.
 func (p *Planner) Datings() (news []Dating) {
 	for _, h := range p.sortedHosts {
-		if from := h.records.from; from != 0 && (h.kept.from == 0 || from < h.kept.from) {
+		from := h.records.from
+		if from != 0 && (h.kept.from == 0 || from < h.kept.from) || h.unheard && h.session != 0 {
 			h.kept.from = from
-			news = append(news, Dating{h.id, h.ledger, from})
+			news = append(news, Dating{Host: h.id, Ledger: h.ledger, From: from})
 		}
 	}
 	return news
+}
+
+// SavedDatings says that this leader has committed what Datings returned.
+func (p *Planner) SavedDatings(now coflow.Time, saved []Dating) {
+	for _, d := range saved {
+		if h := p.hosts[d.Host]; h != nil && h.unheard {
+			h.unheard = false
+			p.hostShardOf(h.id).scheduleLease(now, h, atOnce)
+		}
+	}
 }

@@ -51,7 +51,7 @@ type host struct {
 	ledger               uint64  // as in a report
 	kept                 records // what the agent or the log has of records.from
 	awaitsID             bool    // The host is in its shard's awaitingID.
-	joined               bool    // The host was added during this term.
+	unheard              bool    // No leader has given the host a lease, and none may yet. See Dating.
 
 	// These describe the last lease.
 	leasedAt  coflow.Time
@@ -172,6 +172,9 @@ func (s *hostShard) emitLeases(now coflow.Time, emit func(*wire.Lease)) {
 		}
 		if h := scheduled.host; scheduled.due == h.due {
 			h.due = coflow.Never
+			if h.unheard {
+				return true
+			}
 			h.leasedAt = now
 			lease := s.buildLease(now, h)
 			if Check(lease) == nil {

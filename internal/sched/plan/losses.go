@@ -240,13 +240,12 @@ func (r *records) coverFrom(id coflow.ID) {
 // noteRecords takes in what a report says of the host's ledger. A delay makes that seem younger, so the oldest word counts.
 func (s *hostShard) noteRecords(now coflow.Time, h *host, r *wire.Report) {
 	p := s.planner
-	first := h.session == 0
-	if first || r.Incarnation != h.incarnation {
+	if h.session == 0 || r.Incarnation != h.incarnation {
 		h.retireSpared()
 		h.formerRecords = h.formerRecords.worse(h.records) // A dead agent's report may come late, and must not undo its successor's.
 		h.records = records{begin: coflow.Never}
 		h.ledger, h.kept = r.Ledger, records{}
-		if saved := p.config.Datings[h.id]; saved.Ledger == r.Ledger {
+		if saved := p.datings[h.id]; saved.Ledger == r.Ledger {
 			h.kept.from = saved.From
 		}
 	}
@@ -254,8 +253,8 @@ func (s *hostShard) noteRecords(now coflow.Time, h *host, r *wire.Report) {
 	h.kept.coverFrom(r.RecordsFrom)
 	h.records.coverFrom(h.kept.from)
 	h.noteSpared(now, r.Spared)
-	// A blank agent takes no connection until a leader has heard it. So if none can have heard its host, that has had none.
-	isNew := first && r.Blank && (h.joined || p.config.FirstTerm)
+	// A blank agent takes no connection until it has had a lease. So a host that has had neither a lease nor another kind of agent has had none.
+	isNew := r.Blank && h.unheard && h.formerRecords.from == wholeRecords.from
 	switch {
 	case isNew || r.RecordsAge == 0:
 		h.records.coverFrom(1)

@@ -32,14 +32,25 @@ func (l *term) failOver() *term {
 	l.pass(shards * CheckpointPeriod)
 	next := newTerm(l.t, l.saved)
 	next.incarnations, next.ledgers = l.incarnations, l.ledgers
-	next.config.Datings = map[coflow.Host]Dating{}
-	for _, d := range l.Datings() {
-		next.config.Datings[d.Host] = d
+	datings := map[coflow.Host]Dating{}
+	if !l.logStalls {
+		l.saveDatings()
 	}
+	for _, d := range l.datings {
+		datings[d.Host] = d
+	}
+	next.configureHosts(0, Cluster{}) // The hosts come anew, with what the log has of them.
+	next.configureHosts(0, Cluster{Hosts: map[coflow.Host]coflow.Rate{0: wholePort, 1: wholePort, 2: wholePort}, Datings: datings})
 	next.activeCoflow(1).inherited = true
 	next.activeCoflow(1).dated = false
 	next.activeCoflow(1).inOrder = false
 	return next
+}
+
+// join makes a host one that has just been added, for the leader and for its log.
+func (l *term) join(h coflow.Host) {
+	l.hosts[h].unheard = true
+	l.datings = append(l.datings, Dating{Host: h, Unheard: true})
 }
 
 func TestALossFailsACoflowAtItsSealUnlessThatAcceptsIt(t *testing.T) {
@@ -269,20 +280,20 @@ func TestALeaderVouchesOnlyForAHostsFirstAgent(t *testing.T) {
 	young := wire.Report{RecordsAge: time.Millisecond}
 	blank := wire.Report{RecordsAge: time.Millisecond, Blank: true}
 	for name, c := range map[string]struct {
-		joined, firstTerm bool
-		agents            []wire.Report
-		want              coflow.State
+		joined bool
+		agents []wire.Report
+		want   coflow.State
 	}{
-		"in the cluster's first term":        {false, true, []wire.Report{blank}, coflow.Complete},
-		"or of a host that has just joined":  {true, false, []wire.Report{blank}, coflow.Complete},
-		"not if another may have heard it":   {false, false, []wire.Report{blank}, coflow.Failed},
-		"not if the agent has found a trace": {true, true, []wire.Report{young}, coflow.Failed},
-		"not if it has heard another":        {true, true, []wire.Report{blank, blank}, coflow.Failed},
+		"of a host that has just joined":     {true, []wire.Report{blank}, coflow.Complete},
+		"not if another may have heard it":   {false, []wire.Report{blank}, coflow.Failed},
+		"not if the agent has found a trace": {true, []wire.Report{young}, coflow.Failed},
+		"not if it has heard another":        {true, []wire.Report{blank, blank}, coflow.Failed},
 	} {
 		t.Run(name, func(t *testing.T) {
 			l := newTerm(t, Progress{})
-			l.config.FirstTerm = c.firstTerm
-			l.hosts[0].joined = c.joined
+			if c.joined {
+				l.join(0)
+			}
 			l.beat(time.Second, 1, 2)
 			for _, first := range c.agents {
 				l.restart(0, first)
@@ -401,7 +412,7 @@ func TestASavedDatingCoversNoOlderCoflow(t *testing.T) {
 
 func TestALeadersWordForANewHostOutlivesIt(t *testing.T) {
 	l := newTerm(t, Progress{})
-	l.hosts[0].joined = true
+	l.join(0)
 	l.pass(time.Second)
 	l.restart(0, wire.Report{RecordsAge: time.Millisecond, Blank: true})
 	l = l.failOver()
@@ -434,14 +445,48 @@ func TestAFailoverFailsNoCoflowThatIsYoungerThanAnUnheardRecord(t *testing.T) {
 
 // The host was added under the first leader, and its first agent starts under the second.
 func TestAFailoverFailsNoCoflowForAHostThatWasNeverHeard(t *testing.T) {
-	if testenv.ExpectedToFail(t, testenv.Bug{ID: "N61", Symptom: forgotten}) {
-		return
-	}
 	l := newTerm(t, Progress{})
-	l.hosts[0].joined = true
+	l.join(0)
 	l = l.failOver()
 	l.restart(0, wire.Report{RecordsAge: time.Millisecond, Blank: true})
 	l.Seal(l.now, 1, coflow.Seal{Tunnels: true})
 	l.beatSince(l.now, time.Second, 0)
 	l.want(coflow.Complete, "")
+}
+
+// The leader may have been replaced, and its successor may have let an earlier agent take connections.
+func TestANewHostGetsNoLeaseUntilTheLogKnowsThatItWasHeard(t *testing.T) {
+	blank := wire.Report{RecordsAge: time.Millisecond, Blank: true}
+	for want, earlier := range map[coflow.ID]wire.Report{1: blank, 0: {RecordsAge: time.Millisecond}} {
+		l := newTerm(t, Progress{})
+		l.join(0)
+		l.logStalls = true
+		l.pass(time.Second)
+		for _, first := range []wire.Report{earlier, blank} {
+			l.restart(0, first)
+			l.pass(time.Second)
+			if l.leases[0].Fence.Seq != 0 {
+				t.Fatal("the agent has a lease")
+			}
+		}
+		l.saveDatings()
+		l.pass(Period)
+		if got := l.leases[0]; got.Fence.Seq != 1 || got.RecordsFrom != want {
+			t.Errorf("lease %d says that the records begin at coflow %d, want %d", got.Fence.Seq, got.RecordsFrom, want)
+		}
+	}
+}
+
+func TestNoLaterLeaderVouchesForAHostThatHasHadALease(t *testing.T) {
+	for _, wasBlank := range []bool{false, true} {
+		l := newTerm(t, Progress{})
+		l.join(0)
+		l.pass(time.Second)
+		l.restart(0, wire.Report{RecordsAge: time.Millisecond, Blank: wasBlank})
+		l = l.failOver()
+		l.restart(0, wire.Report{RecordsAge: time.Millisecond, Blank: true})
+		l.Seal(l.now, 1, ofHost0)
+		l.beatSince(l.now, time.Second, 0)
+		l.want(coflow.Failed, forgotten)
+	}
 }

@@ -28,14 +28,14 @@ const (
 // A Planner is one leader's view of the cluster. Its methods are not safe for concurrent use.
 // Everything is updated by differences, so its cost follows the rate of change and not the size of the cluster.
 type Planner struct {
-	config     Config
-	revision   uint64 // of the setup
-	rules      *policy.Rules
-	weights    map[coflow.Tenant]float64
-	names      map[coflow.Host]string
-	backoff    time.Duration // See SetBackoff.
-	startedAt  coflow.Time
-	configured bool // Configure has been called.
+	config    Config
+	revision  uint64 // of the setup
+	rules     *policy.Rules
+	weights   map[coflow.Tenant]float64
+	names     map[coflow.Host]string
+	backoff   time.Duration // See SetBackoff.
+	startedAt coflow.Time
+	datings   map[coflow.Host]Dating // as of the last Configure
 
 	coflowShards [shards]*coflowShard
 	hostShards   [shards]*hostShard
@@ -113,8 +113,7 @@ func (p *Planner) Configure(now coflow.Time, cluster Cluster) {
 }
 
 func (p *Planner) configureHosts(now coflow.Time, cluster Cluster) {
-	joining := p.configured
-	p.configured = true
+	p.datings = cluster.Datings
 	p.sortedHosts = slices.DeleteFunc(p.sortedHosts, func(h *host) bool {
 		_, kept := cluster.Hosts[h.id]
 		if !kept {
@@ -126,7 +125,8 @@ func (p *Planner) configureHosts(now coflow.Time, cluster Cluster) {
 	for id, capacity := range cluster.Hosts {
 		h := p.hosts[id]
 		if h == nil {
-			h = &host{id: id, heardAt: now, joined: joining, due: coflow.Never, records: wholeRecords, formerRecords: wholeRecords, kept: wholeRecords}
+			h = &host{id: id, heardAt: now, due: coflow.Never, records: wholeRecords, formerRecords: wholeRecords, kept: wholeRecords}
+			h.unheard = p.datings[id].Unheard
 			p.hosts[id] = h
 			p.sortedHosts = append(p.sortedHosts, h)
 		}

@@ -28,6 +28,8 @@ type term struct {
 	leases       [3]wire.Lease
 	saved        Progress
 	found        []Ending
+	datings      []Dating // as the log has them, the latest last
+	logStalls    bool     // No dating is saved.
 }
 
 func newTerm(t *testing.T, saved Progress) *term {
@@ -50,7 +52,16 @@ func (l *term) report(h coflow.Host, r wire.Report) {
 		r.SentAt = time.Duration(r.Seq-1) * time.Second // so that each is due a lease
 	}
 	l.Hear(l.now, &r)
+	if heard := l.hosts[h]; heard != nil && heard.unheard && !l.logStalls {
+		l.saveDatings()
+	}
 	l.pass(Period)
+}
+
+func (l *term) saveDatings() {
+	news := l.Datings()
+	l.datings = append(l.datings, news...)
+	l.SavedDatings(l.now, news)
 }
 
 func (l *term) pass(span time.Duration) {

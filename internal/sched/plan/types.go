@@ -11,10 +11,6 @@ type Config struct {
 	Epoch, Term uint64
 	// FirstID is the lowest ID that no earlier leader can have given out.
 	FirstID coflow.ID
-	// FirstTerm says that there has been no earlier leader, in any life of the cluster.
-	FirstTerm bool
-	// Datings are what earlier leaders have saved of the hosts' ledgers.
-	Datings map[coflow.Host]Dating
 	// ClosedUpTo is an ID above which no coflow was cancelled or failed before the term.
 	ClosedUpTo coflow.ID
 	// StateOf asks the registry about a coflow that an agent reports and the planner does not hold.
@@ -28,7 +24,7 @@ type Config struct {
 	tenantMemory int // Tests lower this bound.
 }
 
-// A Cluster is what the operator has set.
+// A Cluster is what the operator has set, and what the log knows of the hosts.
 type Cluster struct {
 	Revision uint64
 	Settings coflow.Settings
@@ -36,6 +32,7 @@ type Cluster struct {
 	Hosts    map[coflow.Host]coflow.Rate // every known host's capacity, or 0 to use what its agent reports
 	Modes    map[coflow.Host]coflow.Mode // of the hosts whose mode differs from that in Settings
 	Names    map[coflow.Host]string      // optional; they appear in the reasons why coflows fail
+	Datings  map[coflow.Host]Dating      // what the log has of the hosts' ledgers
 }
 
 // Observes reports whether any host is in observe mode.

@@ -1272,6 +1272,7 @@ type Dating struct {
 	Host          uint32                 `protobuf:"varint,1,opt,name=host" json:"host,omitempty"`
 	Ledger        uint64                 `protobuf:"fixed64,2,opt,name=ledger" json:"ledger,omitempty"`
 	From          uint64                 `protobuf:"varint,3,opt,name=from" json:"from,omitempty"`
+	Unheard       bool                   `protobuf:"varint,4,opt,name=unheard" json:"unheard,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1325,6 +1326,13 @@ func (x *Dating) GetFrom() uint64 {
 		return x.From
 	}
 	return 0
+}
+
+func (x *Dating) GetUnheard() bool {
+	if x != nil {
+		return x.Unheard
+	}
+	return false
 }
 
 type Expire struct {
@@ -1403,6 +1411,7 @@ type Configure struct {
 	Revoked       *Expiries              `protobuf:"bytes,18,opt,name=revoked" json:"revoked,omitempty"`
 	Calls         []*AdminCall           `protobuf:"bytes,19,rep,name=calls" json:"calls,omitempty"`
 	FormedAlone   *bool                  `protobuf:"varint,20,opt,name=formed_alone,json=formedAlone" json:"formed_alone,omitempty"`
+	MarkUnheard   bool                   `protobuf:"varint,21,opt,name=mark_unheard,json=markUnheard" json:"mark_unheard,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1573,6 +1582,13 @@ func (x *Configure) GetCalls() []*AdminCall {
 func (x *Configure) GetFormedAlone() bool {
 	if x != nil && x.FormedAlone != nil {
 		return *x.FormedAlone
+	}
+	return false
+}
+
+func (x *Configure) GetMarkUnheard() bool {
+	if x != nil {
+		return x.MarkUnheard
 	}
 	return false
 }
@@ -2965,15 +2981,16 @@ const file_shufflefair_store_v1_registry_proto_rawDesc = "" +
 	"\x05begun\x18\x02 \x01(\rR\x05begun\x12\x12\n" +
 	"\x04over\x18\x03 \x01(\rR\x04over\">\n" +
 	"\x04Date\x126\n" +
-	"\adatings\x18\x01 \x03(\v2\x1c.shufflefair.store.v1.DatingR\adatings\"H\n" +
+	"\adatings\x18\x01 \x03(\v2\x1c.shufflefair.store.v1.DatingR\adatings\"b\n" +
 	"\x06Dating\x12\x12\n" +
 	"\x04host\x18\x01 \x01(\rR\x04host\x12\x16\n" +
 	"\x06ledger\x18\x02 \x01(\x06R\x06ledger\x12\x12\n" +
-	"\x04from\x18\x03 \x01(\x04R\x04from\"L\n" +
+	"\x04from\x18\x03 \x01(\x04R\x04from\x12\x18\n" +
+	"\aunheard\x18\x04 \x01(\bR\aunheard\"L\n" +
 	"\x06Expire\x12!\n" +
 	"\fspare_queued\x18\x01 \x01(\bR\vspareQueued\x12\x1f\n" +
 	"\vspare_ended\x18\x02 \x01(\bR\n" +
-	"spareEnded\"\xe4\x06\n" +
+	"spareEnded\"\x87\a\n" +
 	"\tConfigure\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12:\n" +
@@ -2997,7 +3014,8 @@ const file_shufflefair_store_v1_registry_proto_rawDesc = "" +
 	"generation\x128\n" +
 	"\arevoked\x18\x12 \x01(\v2\x1e.shufflefair.store.v1.ExpiriesR\arevoked\x125\n" +
 	"\x05calls\x18\x13 \x03(\v2\x1f.shufflefair.store.v1.AdminCallR\x05calls\x12(\n" +
-	"\fformed_alone\x18\x14 \x01(\bB\x05\xaa\x01\x02\b\x01R\vformedAlone\"1\n" +
+	"\fformed_alone\x18\x14 \x01(\bB\x05\xaa\x01\x02\b\x01R\vformedAlone\x12!\n" +
+	"\fmark_unheard\x18\x15 \x01(\bR\vmarkUnheard\"1\n" +
 	"\tAdminCall\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\tR\x05token\"x\n" +
