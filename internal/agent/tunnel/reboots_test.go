@@ -10,6 +10,7 @@ import (
 
 	"github.com/shufflefair/shufflefair/client"
 	"github.com/shufflefair/shufflefair/internal/agent"
+	"github.com/shufflefair/shufflefair/internal/coordinator"
 	"github.com/shufflefair/shufflefair/internal/lab/cluster"
 	"github.com/shufflefair/shufflefair/internal/lab/fault"
 	"github.com/shufflefair/shufflefair/internal/ops/config"
@@ -73,6 +74,34 @@ func TestAHostThatALaterLeaderHearsFirstFailsNoCoflow(t *testing.T) {
 			t.Errorf("the coflow is %v (%v), want %v", cf.State, err, turn.want)
 		}
 		b.check(a.Close())
+	}
+}
+
+// Agents forget the tallies of a coflow that has failed, and a log that has lost its end makes that coflow active again.
+func TestARecoveryCompletesNoCoflowThatHadFailed(t *testing.T) {
+	testenv.Long(t)
+	t.Parallel()
+	b := newTestbed(t)
+	lenient := b.register()
+	b.check(b.KeepDisk(0))
+	near, far := b.connect(b.openOnce(), b.listen(allowedPort))
+	must(near.Write([]byte("never read")))
+	b.check(near.Close())
+	must(far.Read(make([]byte, 1)))
+	b.check(far.Close())
+	b.expectLoss()
+	time.Sleep(time.Second) // The agents hear of the end.
+	start := must(b.Inject(b.ctx, fault.RewindMember, 0))
+	node := must(config.LoadCoordinator(config.Overrides{File: filepath.Join(b.Layout.Coordinator("c0"), config.FileName)}))
+	must(coordinator.Refound(b.ctx, node, nil))
+	b.check(start())
+	b.check(b.AwaitLeases(b.ctx))
+	b.sealEntrance()
+	b.expectFailure("restored")
+	for id, accept := range map[client.ID]bool{lenient.ID: true, b.register().ID: false} {
+		if _, err := b.job.SealAndWait(b.ctx, id, client.Seal{Tunnels: true, AcceptBroken: accept}); err != nil {
+			t.Error(err)
+		}
 	}
 }
 

@@ -295,6 +295,7 @@ func (r *Registry) announce(c *record, inherited, redeemed bool) {
 		Progress:  c.live.copyProgress(c.ID),
 		Inherited: inherited,
 		Redeemed:  redeemed,
+		Revived:   c.ID < r.intactFrom,
 	})
 	if c.Sealed {
 		r.observer.Seal(c.ID, c.live.seal)

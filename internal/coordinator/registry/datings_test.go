@@ -57,3 +57,22 @@ func TestAHostIsUnheardFromItsJoiningUntilItsFirstDatingOrALossOfHistory(t *test
 	configure(Configure{Hosts: []Host{host(14)}, MarkUnheard: true, Era: 1})
 	expect()
 }
+
+func TestCoflowsFromBeforeALossOfHistoryAreRevived(t *testing.T) {
+	r := newCluster(t, Limits{}, 1, 1)
+	apply(t, r, 0, Reserve{Term: 1, Above: 1 << 40}) // This leader's clock is ahead of the era.
+	old := apply(t, r, 0, Register{Name: "old"})
+	apply(t, r, 0, Configure{Revision: r.Setup().Revision, Era: 1})
+	r, err := Restore(r.Snapshot().Encode())
+	if err != nil {
+		t.Fatal(err)
+	}
+	apply(t, r, 0, Reserve{Term: 2})
+	provisional := apply(t, r, 0, Register{Name: "provisional", ID: old.ID + MaxProvisional})
+	young := apply(t, r, 0, Register{Name: "young"})
+	for id, want := range map[coflow.ID]bool{old.ID: true, provisional.ID: true, young.ID: false} {
+		if got := observe(r).active[id].Revived; got != want {
+			t.Errorf("coflow %d is revived: %v", id, got)
+		}
+	}
+}

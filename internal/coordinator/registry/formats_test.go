@@ -44,7 +44,7 @@ func TestFormatsArePinned(t *testing.T) {
 	snapshot := &Snapshot{
 		setup: compattest.Filled[*Setup](), lastID: 1004, reservingTerm: 1005, reserved: []reservation{{1006, 1007}},
 		live: []*record{live}, ended: []*record{{Coflow: Coflow{ID: 1009}}}, fences: compattest.Filled[[]Fence](),
-		datings: compattest.Filled[[]plan.Dating](),
+		datings: compattest.Filled[[]plan.Dating](), intactFrom: 1010,
 	}
 	snapshot.setup.protocol = compat.Newest
 	compattest.Pin(t, "snapshot", snapshot, (*Snapshot).Encode, decodeSnapshot)

@@ -227,6 +227,9 @@ func (c Configure) apply(r *Registry, now coflow.Time) (Coflow, error) {
 		delete(r.tenants, id)
 	}
 	r.lastID = max(r.lastID, coflow.ID(next.Era)<<eraBits)
+	if c.Era != 0 {
+		r.intactFrom = r.NextTermsFirstID()
+	}
 	r.markUnheard(c)
 	r.setSetup(next)
 	r.observer.Configure(r.cluster())

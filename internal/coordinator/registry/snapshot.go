@@ -19,13 +19,14 @@ type Snapshot struct {
 	live, ended   []*record
 	fences        []Fence // one for each tenant
 	datings       []plan.Dating
+	intactFrom    coflow.ID
 }
 
 // Snapshot copies the unfinished coflows, and shares the rest, which never change.
 func (r *Registry) Snapshot() *Snapshot {
 	s := &Snapshot{
 		setup: r.setup, lastID: r.lastID, reserved: slices.Clone(r.reserved), reservingTerm: r.reservingTerm,
-		ended: make([]*record, 0, r.counts.Ended), datings: r.sortedDatings(),
+		ended: make([]*record, 0, r.counts.Ended), datings: r.sortedDatings(), intactFrom: r.intactFrom,
 	}
 	for _, t := range r.setup.Tenants {
 		s.ended = append(s.ended, r.tenants[t.ID].ended...)
@@ -59,7 +60,7 @@ func (s *Snapshot) Encode() []byte {
 	slices.SortFunc(s.live, byID)
 	data := appendHeader(make([]byte, 0, 100*len(s.ended)+512*len(s.live)), s.setup.Protocol()) // The capacity is an estimate.
 	data = appendMessage(data, &storev1.Registry{
-		Setup: encodeSetup(s.setup), LastId: uint64(s.lastID), Fences: each(s.fences, encodeFence),
+		Setup: encodeSetup(s.setup), LastId: uint64(s.lastID), Fences: each(s.fences, encodeFence), IntactFrom: uint64(s.intactFrom),
 		ReservingTerm: s.reservingTerm, Reserved: each(s.reserved, encodeReservation), Datings: each(s.datings, encodeDating),
 	})
 	// Protobuf messages that are laid end to end merge, so the many ended coflows need not all be converted at once.
@@ -91,6 +92,7 @@ func Restore(data []byte) (*Registry, error) {
 	r := New()
 	r.setSetup(s.setup)
 	r.lastID = s.lastID
+	r.intactFrom = s.intactFrom
 	r.reserved = s.reserved
 	r.reservingTerm = s.reservingTerm
 	r.datings = map[coflow.Host]plan.Dating{}
@@ -164,7 +166,7 @@ func decodeSnapshot(data []byte) (*Snapshot, error) {
 	var d decoder
 	s := &Snapshot{
 		setup: d.setup(in.Setup), lastID: coflow.ID(in.LastId), fences: each(in.Fences, decodeFence),
-		live: each(in.Live, d.record), ended: each(in.Ended, d.record),
+		live: each(in.Live, d.record), ended: each(in.Ended, d.record), intactFrom: coflow.ID(in.IntactFrom),
 		reservingTerm: in.ReservingTerm, reserved: each(in.Reserved, decodeReservation), datings: each(in.Datings, decodeDating),
 	}
 	return s, d.err

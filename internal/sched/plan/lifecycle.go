@@ -36,6 +36,7 @@ type lifecycle struct {
 	seal      *coflow.Seal
 	idle      time.Duration // See Admission.
 	inherited bool          // See Admission.
+	revived   bool          // See Admission.
 
 	ticketedAt coflow.Time
 	dated      bool // The coflow has had no ticket before ticketedAt.

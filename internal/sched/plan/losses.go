@@ -193,13 +193,17 @@ func (c *activeCoflow) hasForgotten(asked awaitedHost) bool {
 	p := c.shard.planner
 	h := p.hosts[asked.host]
 	matters := c.failsOnLoss() || slices.Contains(c.seal.Unspoken, asked.host)
-	return matters && h != nil && p.hasReported(asked) && !h.recordsCover(c)
+	return matters && h != nil && p.hasReported(asked) && (c.revived || !h.recordsCover(c))
 }
 
 // failIfForgotten fails the coflow if a host that may have been its entrance has a record that is younger than the coflow.
 func (c *activeCoflow) failIfForgotten() {
 	i := slices.IndexFunc(c.unexcused, c.hasForgotten)
 	if i < 0 {
+		return
+	}
+	if c.revived {
+		c.failForLoss("the cluster has been restored or recovered since it was registered, so a broken connection may be on no record")
 		return
 	}
 	what := c.shard.planner.name(c.unexcused[i].host) + " has lost its record of connections, as after a reboot, so bytes may be lost"

@@ -154,6 +154,7 @@ func (p *Planner) Admit(now coflow.Time, a Admission) {
 		admittedAt:  now,
 		lifecycle:   lifecycle{idle: a.Idle, activeAt: now, inherited: a.Inherited, dated: !a.Inherited && !a.Redeemed, ticketedAt: now - a.Age},
 	}
+	c.revived = a.Revived
 	p.dateRecords(now, c)
 	c.restore(now, a.Progress)
 	shard.coflows[id] = c

@@ -55,6 +55,8 @@ type Admission struct {
 	Inherited bool
 	// Redeemed says that the coflow's provisional ticket has been in use for some time.
 	Redeemed bool
+	// Revived says that the cluster has since lost history. The coflow may have ended in that, and agents then dropped its tallies.
+	Revived bool
 	// Age is how long ago this leader may have given out the first ticket, of this coflow or of one with a higher ID.
 	Age time.Duration
 }

@@ -2537,6 +2537,7 @@ type Registry struct {
 	ReservingTerm uint64         `protobuf:"varint,6,opt,name=reserving_term,json=reservingTerm" json:"reserving_term,omitempty"`
 	Reserved      []*Reservation `protobuf:"bytes,7,rep,name=reserved" json:"reserved,omitempty"`
 	Datings       []*Dating      `protobuf:"bytes,20,rep,name=datings" json:"datings,omitempty"`
+	IntactFrom    uint64         `protobuf:"varint,21,opt,name=intact_from,json=intactFrom" json:"intact_from,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2625,6 +2626,13 @@ func (x *Registry) GetDatings() []*Dating {
 		return x.Datings
 	}
 	return nil
+}
+
+func (x *Registry) GetIntactFrom() uint64 {
+	if x != nil {
+		return x.IntactFrom
+	}
+	return 0
 }
 
 type Coflow struct {
@@ -3088,7 +3096,7 @@ const file_shufflefair_store_v1_registry_proto_rawDesc = "" +
 	"\x03all\x18\x01 \x03(\v2!.shufflefair.store.v1.AddedMemberR\x03all\"9\n" +
 	"\vAddedMember\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
-	"\x06agents\x18\x02 \x01(\tR\x06agents\"\x93\x03\n" +
+	"\x06agents\x18\x02 \x01(\tR\x06agents\"\xb4\x03\n" +
 	"\bRegistry\x125\n" +
 	"\x05setup\x18\x01 \x01(\v2\x1f.shufflefair.store.v1.ConfigureR\x05setup\x12\x17\n" +
 	"\alast_id\x18\x02 \x01(\x04R\x06lastId\x123\n" +
@@ -3097,7 +3105,9 @@ const file_shufflefair_store_v1_registry_proto_rawDesc = "" +
 	"\x05ended\x18\x05 \x03(\v2\x1c.shufflefair.store.v1.CoflowR\x05ended\x12%\n" +
 	"\x0ereserving_term\x18\x06 \x01(\x04R\rreservingTerm\x12=\n" +
 	"\breserved\x18\a \x03(\v2!.shufflefair.store.v1.ReservationR\breserved\x126\n" +
-	"\adatings\x18\x14 \x03(\v2\x1c.shufflefair.store.v1.DatingR\adatings\"\x84\x04\n" +
+	"\adatings\x18\x14 \x03(\v2\x1c.shufflefair.store.v1.DatingR\adatings\x12\x1f\n" +
+	"\vintact_from\x18\x15 \x01(\x04R\n" +
+	"intactFrom\"\x84\x04\n" +
 	"\x06Coflow\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\rR\x06tenant\x12\x12\n" +
