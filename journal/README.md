@@ -118,6 +118,7 @@ Each entry says how one bug showed, what caused it, how it was fixed and which t
 - [A setgid directory lost the ledger (N51)](a-setgid-directory-lost-the-ledger.md)
 - [Why a reboot still fails coflows (A18)](why-a-reboot-still-fails-coflows.md)
 - [A failover forgot how old a ledger was (N52)](a-failover-forgot-how-old-a-ledger-was.md)
+- [A failover forgot how old a coflow was (N60)](a-failover-forgot-how-old-a-coflow-was.md)
 - [A failover forgot that a host was new (N61)](a-failover-forgot-that-a-host-was-new.md)
 - [A restore completed a coflow that had failed (N80)](a-restore-completed-a-failed-coflow.md)
 - [A last word before a planned reboot (N62, open)](a-last-word-before-a-reboot.md)

@@ -13,7 +13,7 @@ The log thus says just what a late lease would have said, and no coflow complete
 
 **Cost.** Reports have one more number. The log has a new command, about once for each reboot or join, and snapshots have a row for each such host.
 
-**What remained.** The coflow's leader may never have heard the new agent (N60), and [a new host may first be heard by a later leader](a-failover-forgot-that-a-host-was-new.md) (N61).
+**What remained.** [The coflow's leader may never have heard the new agent](a-failover-forgot-how-old-a-coflow-was.md) (N60), and [a new host may first be heard by a later leader](a-failover-forgot-that-a-host-was-new.md) (N61).
 
 **Tests.** In `internal/sched/plan`: `TestAFailoverFailsNoCoflowThatIsYoungerThanTheRecord` and the four after it. `TestTheLogTellsTheNextLeaderHowOldALedgerIs` in `internal/agent/tunnel`,
 and `TestTheBestDatingOfEachHostsLastLedgerSurvivesASnapshot` in `internal/coordinator/registry`.

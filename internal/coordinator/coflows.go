@@ -110,6 +110,9 @@ func (c call) submit(command registry.Command, done reply) {
 // writeRegistration answers with a provisional ticket if it can. It submits the entry before it answers, so that the
 // client's seal follows the registration in the log.
 func (c call) writeRegistration(reg registry.Register, leave func(), done reply) {
+	if reg.ID == 0 { // A ticket that is being redeemed is of unknown age.
+		reg.Asked = c.term.clocks.passed(readOwnClock())
+	}
 	reg, provisional, applied := c.term.provisionals.propose(c.term.state, reg, c.provisional)
 	c.submit(reg, func(found registry.Coflow, err error) {
 		leave()

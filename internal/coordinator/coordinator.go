@@ -78,6 +78,7 @@ type Coordinator struct {
 	current atomic.Pointer[termSlot]
 	counts  counters
 	backups backups
+	clocks  memberClocks
 	builds  sync.Map // coflow.Host to the build that its agent last announced
 
 	hostScans, coflowScans turns
@@ -137,6 +138,7 @@ func Start(node *config.Node[config.Coordinator], options Options) (*Coordinator
 	close(c.opened)
 	c.running.Go(c.noteFormed)
 	c.running.Go(c.showGrowth)
+	c.running.Go(c.readClocks)
 	if options.OwnsProcess {
 		c.running.Go(c.keepHeapToBudget)
 	}

@@ -170,3 +170,10 @@ func TestTheClusterComesBackFromItsDisks(t *testing.T) {
 		t.Errorf("ID %d was given out again", next.ID)
 	}
 }
+
+func TestEachMemberReadsTheOthersClocks(t *testing.T) {
+	t.Parallel()
+	for _, member := range coordinatortest.New(t, 3).Members {
+		coordinatortest.Eventually(t, "a member has read both other clocks", func() bool { return member.ClocksRead() == 2 })
+	}
+}

@@ -17,6 +17,7 @@ import (
 	"github.com/shufflefair/shufflefair/internal/net/compat"
 	"github.com/shufflefair/shufflefair/internal/ops/version"
 	"github.com/shufflefair/shufflefair/internal/sched/plan"
+	"github.com/shufflefair/shufflefair/internal/sys/clock"
 	apiv1 "github.com/shufflefair/shufflefair/proto/shufflefair/v1"
 )
 
@@ -34,7 +35,8 @@ func (s adminService) GetStatus(ctx context.Context, request *apiv1.GetStatusReq
 }
 
 func (s adminService) GetMember(context.Context, *apiv1.GetMemberRequest) (*apiv1.GetMemberResponse, error) {
-	return &apiv1.GetMemberResponse{Member: s.showSelf()}, nil
+	now := readOwnClock()
+	return &apiv1.GetMemberResponse{Member: s.showSelf(), Clock: now.Clock, ClockReading: int64(now.At)}, nil
 }
 
 // Status describes the cluster as this member sees it, leaving out what the caller may not know.
@@ -115,6 +117,7 @@ func (c *Coordinator) showMember(ctx context.Context, m replica.Member) *apiv1.M
 	if err != nil {
 		return &apiv1.Member{Name: m.Name, Address: m.Address, Role: replica.Unreachable, Problem: connect.CodeOf(err).String()}
 	}
+	c.clocks.note(clock.Now(), m.Name, registry.Reading{Clock: answer.Clock, At: coflow.Time(answer.ClockReading)})
 	return answer.Member
 }
 

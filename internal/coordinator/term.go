@@ -154,6 +154,10 @@ func (t *term) Configure(c plan.Cluster) {
 
 func (t *term) Admit(a plan.Admission) {
 	ticketedAt := t.provisionals.ticketedAt(a.Ticket.Coflow) // The client may have its answer before the planner runs.
+	if a.Inherited {
+		asked, registeredAt := t.state.registry.Asked(a.Ticket.Coflow)
+		ticketedAt, a.Aged = firstTicket(readOwnClock(), wallTime(), asked, registeredAt)
+	}
 	t.post(func(p *plan.Planner, now coflow.Time) {
 		a.Age = now - ticketedAt
 		p.Admit(now, a)

@@ -48,6 +48,24 @@ func TestTheLogTellsTheNextLeaderHowOldALedgerIs(t *testing.T) {
 	}
 }
 
+// No leader hears the rebooted host until the one that registered both coflows is gone.
+func TestALaterLeaderKnowsWhichCoflowsAreYoungerThanAnUnheardReboot(t *testing.T) {
+	testenv.Long(t)
+	t.Parallel()
+	b := newTestbed(t)
+	speak := must(b.Inject(b.ctx, fault.MuteAgent, 0))
+	b.suffer(mishap{near: fault.RebootHost}, func() {})
+	time.Sleep(3 * time.Second) // A report that is delayed makes the ledger seem younger.
+	younger := b.register()
+	b.suffer(mishap{outage: true}, func() { b.check(speak()) })
+	b.check(b.AwaitLeases(b.ctx))
+	b.sealEntrance()
+	b.expectFailure("has lost its record of connections")
+	if _, err := b.job.SealAndWait(b.ctx, younger.ID, client.Seal{Tunnels: true}); err != nil {
+		t.Error(err)
+	}
+}
+
 // h1 has its first agent only under the second leader. Once that has had a lease, a blank successor has a past.
 func TestAHostThatALaterLeaderHearsFirstFailsNoCoflow(t *testing.T) {
 	testenv.Long(t)

@@ -82,6 +82,8 @@ type Register struct {
 	// ID is that of a provisional ticket, or 0. A coflow with such a ticket is admitted whatever the limits say.
 	ID      coflow.ID
 	Reserve Reserve // This takes effect first, even if the registration is refused.
+	// Asked has times that the members' clocks had passed before the coflow had any ticket.
+	Asked []Reading
 }
 
 func (reg Register) hostSet() []coflow.Host {
@@ -165,7 +167,7 @@ func (reg Register) apply(r *Registry, now coflow.Time) (Coflow, error) {
 	hosts := reg.hostSet()
 	c := &record{
 		Coflow: Coflow{ID: id, Tenant: reg.Tenant, Name: reg.Name, Width: uint32(len(hosts)), RegisteredAt: now},
-		live:   &liveState{hosts: hosts, idle: reg.Idle},
+		live:   &liveState{hosts: hosts, idle: reg.Idle, asked: reg.Asked},
 
 		entrances: union(nil, reg.Entrances),
 	}

@@ -71,3 +71,23 @@ func encodeDating(d plan.Dating) *storev1.Dating {
 func decodeDating(d *storev1.Dating) plan.Dating {
 	return plan.Dating{Host: coflow.Host(d.Host), Ledger: d.Ledger, From: coflow.ID(d.From), Unheard: d.Unheard}
 }
+
+// A Reading is a time on the monotonic clock of that name. See clock.Name.
+type Reading struct {
+	Clock uint64
+	At    coflow.Time
+}
+
+// Asked returns that field of an unfinished coflow's Register, and the wall time of its entry.
+func (r *Registry) Asked(id coflow.ID) (asked []Reading, registeredAt coflow.Time) {
+	if c := r.live[id]; c != nil {
+		return c.live.asked, c.RegisteredAt
+	}
+	return nil, 0
+}
+
+func encodeReading(r Reading) *storev1.Reading {
+	return &storev1.Reading{Clock: r.Clock, At: int64(r.At)}
+}
+
+func decodeReading(r *storev1.Reading) Reading { return Reading{r.Clock, coflow.Time(r.At)} }

@@ -40,6 +40,7 @@ func TestFormatsArePinned(t *testing.T) {
 
 	live := &record{Coflow: compattest.Filled[Coflow](), digest: 1001, live: &liveState{
 		hosts: []coflow.Host{1002}, idle: 1003, seal: compattest.Filled[coflow.Seal](), progress: compattest.Filled[plan.Progress](),
+		asked: []Reading{{1011, 1012}},
 	}}
 	snapshot := &Snapshot{
 		setup: compattest.Filled[*Setup](), lastID: 1004, reservingTerm: 1005, reserved: []reservation{{1006, 1007}},

@@ -89,6 +89,7 @@ type liveState struct {
 	idle     time.Duration
 	seal     coflow.Seal
 	progress plan.Progress
+	asked    []Reading // See Register.
 }
 
 // A Caller is the one on whose behalf a coflow is read or changed.

@@ -190,6 +190,7 @@ func encodeRecord(r *record) *storev1.Coflow {
 	if l := r.live; l != nil {
 		out.Unfinished = &storev1.Unfinished{
 			Hosts: convert[uint32](l.hosts), Idle: int64(l.idle), Seal: encodeSeal(l.seal), Progress: encodeProgress(l.progress),
+			Asked: each(l.asked, encodeReading),
 		}
 	}
 	return out
@@ -204,6 +205,7 @@ func (d *decoder) record(in *storev1.Coflow) *record {
 	}}
 	if u := in.Unfinished; u != nil {
 		r.live = &liveState{hosts: convert[coflow.Host](u.Hosts), idle: time.Duration(u.Idle), seal: d.seal(u.Seal), progress: d.progress(u.Progress)}
+		r.live.asked = each(u.Asked, decodeReading)
 	}
 	return r
 }

@@ -213,8 +213,8 @@ func (c *activeCoflow) failIfForgotten() {
 	c.failForLoss(what)
 }
 
-// records say how far back a host's ledger goes. No two machines' clocks agree, so only this leader can compare that with
-// the time of a first ticket. For later leaders it tells the agent and the log an ID, since IDs are given out in order.
+// records say how far back a host's ledger goes. No two machines' clocks agree, so a leader can compare that with a first
+// ticket only if it has the time of that on its own. For later leaders it tells the agent and the log an ID, since IDs are given out in order.
 type records struct {
 	begin coflow.Time
 	from  coflow.ID // The ledger is older than this coflow and all with higher IDs. It is 0 if none is known.
@@ -279,7 +279,7 @@ func (s *hostShard) noteRecords(now coflow.Time, h *host, r *wire.Report) {
 // dateRecords follows the admission of a coflow, and tells the hosts that lack an ID if their ledgers are older than it.
 // Nothing less shows that this leader was still the one to give out IDs after a ledger began.
 func (p *Planner) dateRecords(now coflow.Time, c *activeCoflow) {
-	c.inOrder = c.dated && c.ticket.Coflow > p.highestID // One that has queued may have been overtaken.
+	c.inOrder = c.dated && !c.inherited && c.ticket.Coflow > p.highestID // One that has queued may have been overtaken.
 	p.highestID = max(p.highestID, c.ticket.Coflow)
 	if !c.inOrder {
 		return

@@ -434,7 +434,38 @@ func TestADatingIsSavedOnceAndOnlyIfItsAgentLacksIt(t *testing.T) {
 
 // The host rebooted an hour before the coflow was registered, and the leader of that time never heard it.
 func TestAFailoverFailsNoCoflowThatIsYoungerThanAnUnheardRecord(t *testing.T) {
-	if testenv.ExpectedToFail(t, testenv.Bug{ID: "N60", Symptom: forgotten}) {
+	l := newTerm(t, Progress{}).failOver()
+	l.readmit(Admission{Inherited: true, Aged: true, Age: time.Minute})
+	l.Seal(l.now, 1, ofHost0)
+	l.beatSince(-time.Hour, time.Second, 0)
+	l.want(coflow.Complete, "")
+}
+
+// readmit admits coflow 1 in another way.
+func (l *term) readmit(a Admission) {
+	l.End(1, coflow.Unknown)
+	l.highestID = 0
+	a.Ticket, a.Idle = coflow.Ticket{Coflow: 1, Weight: 1}, 10*time.Minute
+	l.Admit(l.now, a)
+}
+
+// A coflow with a higher ID may be the older, so an inherited one's age tells an agent nothing.
+func TestTheAgeOfAnInheritedCoflowHoldsForItAlone(t *testing.T) {
+	for want, age := range map[coflow.State]time.Duration{coflow.Complete: time.Minute, coflow.Failed: time.Hour + time.Millisecond} {
+		l := newTerm(t, Progress{}).failOver()
+		l.readmit(Admission{Inherited: true, Aged: true, Age: age})
+		l.Seal(l.now, 1, ofHost0)
+		l.beatSince(-time.Hour, time.Second, 0)
+		l.want(want, map[coflow.State]string{coflow.Failed: forgotten}[want])
+		if told := l.leases[0].RecordsFrom; told != 0 {
+			t.Errorf("the agent is told that its records begin at coflow %d", told)
+		}
+	}
+}
+
+// As above, but the log has no time for the coflow on the new leader's clock.
+func TestAFailoverFailsNoCoflowOfUnknownAgeThatIsYoungerThanAnUnheardRecord(t *testing.T) {
+	if testenv.ExpectedToFail(t, testenv.Bug{ID: "N81", Symptom: forgotten}) {
 		return
 	}
 	l := newTerm(t, Progress{}).failOver()

@@ -59,6 +59,8 @@ type Admission struct {
 	Revived bool
 	// Age is how long ago this leader may have given out the first ticket, of this coflow or of one with a higher ID.
 	Age time.Duration
+	// Aged says that an inherited coflow has an Age too. That is since any leader may have given out a ticket of this coflow alone.
+	Aged bool
 }
 
 // An Ending is the planner's finding that a coflow is over. It takes effect once the registry has committed it.

@@ -1177,8 +1177,11 @@ func (*GetMemberRequest) Descriptor() ([]byte, []int) {
 }
 
 type GetMemberResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Member        *Member                `protobuf:"bytes,1,opt,name=member,proto3" json:"member,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Member *Member                `protobuf:"bytes,1,opt,name=member,proto3" json:"member,omitempty"`
+	// For the other members: the name of its machine's monotonic clock, or 0, and what that showed in nanoseconds.
+	Clock         uint64 `protobuf:"fixed64,2,opt,name=clock,proto3" json:"clock,omitempty"`
+	ClockReading  int64  `protobuf:"varint,3,opt,name=clock_reading,json=clockReading,proto3" json:"clock_reading,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1218,6 +1221,20 @@ func (x *GetMemberResponse) GetMember() *Member {
 		return x.Member
 	}
 	return nil
+}
+
+func (x *GetMemberResponse) GetClock() uint64 {
+	if x != nil {
+		return x.Clock
+	}
+	return 0
+}
+
+func (x *GetMemberResponse) GetClockReading() int64 {
+	if x != nil {
+		return x.ClockReading
+	}
+	return 0
 }
 
 type UpdateSettingsRequest struct {
@@ -2766,9 +2783,11 @@ const file_shufflefair_v1_admin_proto_rawDesc = "" +
 	"\n" +
 	"to_members\x18\x06 \x01(\x04R\ttoMembers\x12!\n" +
 	"\ffrom_members\x18\a \x01(\x04R\vfromMembers\"\x12\n" +
-	"\x10GetMemberRequest\"C\n" +
+	"\x10GetMemberRequest\"~\n" +
 	"\x11GetMemberResponse\x12.\n" +
-	"\x06member\x18\x01 \x01(\v2\x16.shufflefair.v1.MemberR\x06member\"}\n" +
+	"\x06member\x18\x01 \x01(\v2\x16.shufflefair.v1.MemberR\x06member\x12\x14\n" +
+	"\x05clock\x18\x02 \x01(\x06R\x05clock\x12#\n" +
+	"\rclock_reading\x18\x03 \x01(\x03R\fclockReading\"}\n" +
 	"\x15UpdateSettingsRequest\x124\n" +
 	"\bsettings\x18\x01 \x01(\v2\x18.shufflefair.v1.SettingsR\bsettings\x12.\n" +
 	"\x06limits\x18\x02 \x01(\v2\x16.shufflefair.v1.LimitsR\x06limits\"~\n" +

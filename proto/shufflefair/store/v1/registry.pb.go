@@ -251,6 +251,7 @@ type Register struct {
 	Id            uint64                 `protobuf:"varint,7,opt,name=id" json:"id,omitempty"`
 	Reserve       *Reserve               `protobuf:"bytes,8,opt,name=reserve" json:"reserve,omitempty"`
 	Entrances     []uint32               `protobuf:"varint,9,rep,packed,name=entrances" json:"entrances,omitempty"`
+	Asked         []*Reading             `protobuf:"bytes,10,rep,name=asked" json:"asked,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -348,6 +349,65 @@ func (x *Register) GetEntrances() []uint32 {
 	return nil
 }
 
+func (x *Register) GetAsked() []*Reading {
+	if x != nil {
+		return x.Asked
+	}
+	return nil
+}
+
+type Reading struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Clock         uint64                 `protobuf:"fixed64,1,opt,name=clock" json:"clock,omitempty"`
+	At            int64                  `protobuf:"varint,2,opt,name=at" json:"at,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Reading) Reset() {
+	*x = Reading{}
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Reading) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Reading) ProtoMessage() {}
+
+func (x *Reading) ProtoReflect() protoreflect.Message {
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Reading.ProtoReflect.Descriptor instead.
+func (*Reading) Descriptor() ([]byte, []int) {
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Reading) GetClock() uint64 {
+	if x != nil {
+		return x.Clock
+	}
+	return 0
+}
+
+func (x *Reading) GetAt() int64 {
+	if x != nil {
+		return x.At
+	}
+	return 0
+}
+
 type Reserve struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Term          uint64                 `protobuf:"varint,1,opt,name=term" json:"term,omitempty"`
@@ -359,7 +419,7 @@ type Reserve struct {
 
 func (x *Reserve) Reset() {
 	*x = Reserve{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[2]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -371,7 +431,7 @@ func (x *Reserve) String() string {
 func (*Reserve) ProtoMessage() {}
 
 func (x *Reserve) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[2]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -384,7 +444,7 @@ func (x *Reserve) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reserve.ProtoReflect.Descriptor instead.
 func (*Reserve) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{2}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Reserve) GetTerm() uint64 {
@@ -418,7 +478,7 @@ type Reservation struct {
 
 func (x *Reservation) Reset() {
 	*x = Reservation{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[3]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -430,7 +490,7 @@ func (x *Reservation) String() string {
 func (*Reservation) ProtoMessage() {}
 
 func (x *Reservation) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[3]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -443,7 +503,7 @@ func (x *Reservation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reservation.ProtoReflect.Descriptor instead.
 func (*Reservation) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{3}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Reservation) GetId() uint64 {
@@ -470,7 +530,7 @@ type Fence struct {
 
 func (x *Fence) Reset() {
 	*x = Fence{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[4]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -482,7 +542,7 @@ func (x *Fence) String() string {
 func (*Fence) ProtoMessage() {}
 
 func (x *Fence) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[4]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -495,7 +555,7 @@ func (x *Fence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fence.ProtoReflect.Descriptor instead.
 func (*Fence) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{4}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Fence) GetTenant() uint32 {
@@ -524,7 +584,7 @@ type SealCommand struct {
 
 func (x *SealCommand) Reset() {
 	*x = SealCommand{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[5]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -536,7 +596,7 @@ func (x *SealCommand) String() string {
 func (*SealCommand) ProtoMessage() {}
 
 func (x *SealCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[5]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -549,7 +609,7 @@ func (x *SealCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SealCommand.ProtoReflect.Descriptor instead.
 func (*SealCommand) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{5}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *SealCommand) GetTenant() uint32 {
@@ -594,7 +654,7 @@ type Seal struct {
 
 func (x *Seal) Reset() {
 	*x = Seal{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[6]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -606,7 +666,7 @@ func (x *Seal) String() string {
 func (*Seal) ProtoMessage() {}
 
 func (x *Seal) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[6]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -619,7 +679,7 @@ func (x *Seal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seal.ProtoReflect.Descriptor instead.
 func (*Seal) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{6}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Seal) GetFlows() []uint64 {
@@ -669,7 +729,7 @@ type Cancel struct {
 
 func (x *Cancel) Reset() {
 	*x = Cancel{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[7]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -681,7 +741,7 @@ func (x *Cancel) String() string {
 func (*Cancel) ProtoMessage() {}
 
 func (x *Cancel) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[7]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -694,7 +754,7 @@ func (x *Cancel) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cancel.ProtoReflect.Descriptor instead.
 func (*Cancel) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{7}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Cancel) GetTenant() uint32 {
@@ -734,7 +794,7 @@ type End struct {
 
 func (x *End) Reset() {
 	*x = End{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[8]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -746,7 +806,7 @@ func (x *End) String() string {
 func (*End) ProtoMessage() {}
 
 func (x *End) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[8]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -759,7 +819,7 @@ func (x *End) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use End.ProtoReflect.Descriptor instead.
 func (*End) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{8}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *End) GetEndings() []*Ending {
@@ -783,7 +843,7 @@ type Ending struct {
 
 func (x *Ending) Reset() {
 	*x = Ending{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[9]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -795,7 +855,7 @@ func (x *Ending) String() string {
 func (*Ending) ProtoMessage() {}
 
 func (x *Ending) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[9]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -808,7 +868,7 @@ func (x *Ending) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ending.ProtoReflect.Descriptor instead.
 func (*Ending) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{9}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Ending) GetCoflow() uint64 {
@@ -855,7 +915,7 @@ type Checkpoint struct {
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[10]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -867,7 +927,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[10]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -880,7 +940,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{10}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Checkpoint) GetCoflows() []*Progress {
@@ -921,7 +981,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[11]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -933,7 +993,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[11]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -946,7 +1006,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{11}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Progress) GetCoflow() uint64 {
@@ -1071,7 +1131,7 @@ type Tally struct {
 
 func (x *Tally) Reset() {
 	*x = Tally{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[12]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1083,7 +1143,7 @@ func (x *Tally) String() string {
 func (*Tally) ProtoMessage() {}
 
 func (x *Tally) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[12]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1096,7 +1156,7 @@ func (x *Tally) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tally.ProtoReflect.Descriptor instead.
 func (*Tally) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{12}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Tally) GetHost() uint32 {
@@ -1173,7 +1233,7 @@ type Retry struct {
 
 func (x *Retry) Reset() {
 	*x = Retry{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[13]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1185,7 +1245,7 @@ func (x *Retry) String() string {
 func (*Retry) ProtoMessage() {}
 
 func (x *Retry) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[13]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1198,7 +1258,7 @@ func (x *Retry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Retry.ProtoReflect.Descriptor instead.
 func (*Retry) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{13}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Retry) GetFlow() uint64 {
@@ -1231,7 +1291,7 @@ type Date struct {
 
 func (x *Date) Reset() {
 	*x = Date{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[14]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1243,7 +1303,7 @@ func (x *Date) String() string {
 func (*Date) ProtoMessage() {}
 
 func (x *Date) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[14]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1256,7 +1316,7 @@ func (x *Date) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Date.ProtoReflect.Descriptor instead.
 func (*Date) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{14}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Date) GetDatings() []*Dating {
@@ -1279,7 +1339,7 @@ type Dating struct {
 
 func (x *Dating) Reset() {
 	*x = Dating{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[15]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1291,7 +1351,7 @@ func (x *Dating) String() string {
 func (*Dating) ProtoMessage() {}
 
 func (x *Dating) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[15]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1304,7 +1364,7 @@ func (x *Dating) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Dating.ProtoReflect.Descriptor instead.
 func (*Dating) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{15}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Dating) GetHost() uint32 {
@@ -1346,7 +1406,7 @@ type Expire struct {
 
 func (x *Expire) Reset() {
 	*x = Expire{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[16]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1358,7 +1418,7 @@ func (x *Expire) String() string {
 func (*Expire) ProtoMessage() {}
 
 func (x *Expire) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[16]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1371,7 +1431,7 @@ func (x *Expire) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Expire.ProtoReflect.Descriptor instead.
 func (*Expire) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{16}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Expire) GetSpareQueued() bool {
@@ -1418,7 +1478,7 @@ type Configure struct {
 
 func (x *Configure) Reset() {
 	*x = Configure{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[17]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1430,7 +1490,7 @@ func (x *Configure) String() string {
 func (*Configure) ProtoMessage() {}
 
 func (x *Configure) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[17]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1443,7 +1503,7 @@ func (x *Configure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Configure.ProtoReflect.Descriptor instead.
 func (*Configure) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{17}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Configure) GetRevision() uint64 {
@@ -1604,7 +1664,7 @@ type AdminCall struct {
 
 func (x *AdminCall) Reset() {
 	*x = AdminCall{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[18]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1616,7 +1676,7 @@ func (x *AdminCall) String() string {
 func (*AdminCall) ProtoMessage() {}
 
 func (x *AdminCall) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[18]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1629,7 +1689,7 @@ func (x *AdminCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdminCall.ProtoReflect.Descriptor instead.
 func (*AdminCall) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{18}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *AdminCall) GetId() uint64 {
@@ -1659,7 +1719,7 @@ type Settings struct {
 
 func (x *Settings) Reset() {
 	*x = Settings{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[19]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1671,7 +1731,7 @@ func (x *Settings) String() string {
 func (*Settings) ProtoMessage() {}
 
 func (x *Settings) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[19]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1684,7 +1744,7 @@ func (x *Settings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settings.ProtoReflect.Descriptor instead.
 func (*Settings) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{19}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Settings) GetPolicy() uint32 {
@@ -1739,7 +1799,7 @@ type Limits struct {
 
 func (x *Limits) Reset() {
 	*x = Limits{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[20]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1751,7 +1811,7 @@ func (x *Limits) String() string {
 func (*Limits) ProtoMessage() {}
 
 func (x *Limits) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[20]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1764,7 +1824,7 @@ func (x *Limits) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Limits.ProtoReflect.Descriptor instead.
 func (*Limits) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{20}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Limits) GetActive() int64 {
@@ -1844,7 +1904,7 @@ type Tenant struct {
 
 func (x *Tenant) Reset() {
 	*x = Tenant{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[21]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1856,7 +1916,7 @@ func (x *Tenant) String() string {
 func (*Tenant) ProtoMessage() {}
 
 func (x *Tenant) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[21]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1869,7 +1929,7 @@ func (x *Tenant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tenant.ProtoReflect.Descriptor instead.
 func (*Tenant) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{21}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Tenant) GetId() uint32 {
@@ -1933,7 +1993,7 @@ type Host struct {
 
 func (x *Host) Reset() {
 	*x = Host{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[22]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1945,7 +2005,7 @@ func (x *Host) String() string {
 func (*Host) ProtoMessage() {}
 
 func (x *Host) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[22]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1958,7 +2018,7 @@ func (x *Host) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Host.ProtoReflect.Descriptor instead.
 func (*Host) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{22}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Host) GetId() uint32 {
@@ -2040,7 +2100,7 @@ type Invitations struct {
 
 func (x *Invitations) Reset() {
 	*x = Invitations{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[23]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2052,7 +2112,7 @@ func (x *Invitations) String() string {
 func (*Invitations) ProtoMessage() {}
 
 func (x *Invitations) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[23]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2065,7 +2125,7 @@ func (x *Invitations) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Invitations.ProtoReflect.Descriptor instead.
 func (*Invitations) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{23}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Invitations) GetAll() []*Invitation {
@@ -2087,7 +2147,7 @@ type Invitation struct {
 
 func (x *Invitation) Reset() {
 	*x = Invitation{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[24]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2099,7 +2159,7 @@ func (x *Invitation) String() string {
 func (*Invitation) ProtoMessage() {}
 
 func (x *Invitation) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[24]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2112,7 +2172,7 @@ func (x *Invitation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Invitation.ProtoReflect.Descriptor instead.
 func (*Invitation) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{24}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Invitation) GetToken() []byte {
@@ -2145,7 +2205,7 @@ type Expiries struct {
 
 func (x *Expiries) Reset() {
 	*x = Expiries{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[25]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2157,7 +2217,7 @@ func (x *Expiries) String() string {
 func (*Expiries) ProtoMessage() {}
 
 func (x *Expiries) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[25]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2170,7 +2230,7 @@ func (x *Expiries) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Expiries.ProtoReflect.Descriptor instead.
 func (*Expiries) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{25}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Expiries) GetAll() []*Expiry {
@@ -2191,7 +2251,7 @@ type Expiry struct {
 
 func (x *Expiry) Reset() {
 	*x = Expiry{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[26]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2203,7 +2263,7 @@ func (x *Expiry) String() string {
 func (*Expiry) ProtoMessage() {}
 
 func (x *Expiry) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[26]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2216,7 +2276,7 @@ func (x *Expiry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Expiry.ProtoReflect.Descriptor instead.
 func (*Expiry) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{26}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Expiry) GetToken() []byte {
@@ -2242,7 +2302,7 @@ type Issuers struct {
 
 func (x *Issuers) Reset() {
 	*x = Issuers{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[27]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2254,7 +2314,7 @@ func (x *Issuers) String() string {
 func (*Issuers) ProtoMessage() {}
 
 func (x *Issuers) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[27]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2267,7 +2327,7 @@ func (x *Issuers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Issuers.ProtoReflect.Descriptor instead.
 func (*Issuers) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{27}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Issuers) GetAll() []*Issuer {
@@ -2291,7 +2351,7 @@ type Issuer struct {
 
 func (x *Issuer) Reset() {
 	*x = Issuer{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[28]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2303,7 +2363,7 @@ func (x *Issuer) String() string {
 func (*Issuer) ProtoMessage() {}
 
 func (x *Issuer) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[28]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2316,7 +2376,7 @@ func (x *Issuer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Issuer.ProtoReflect.Descriptor instead.
 func (*Issuer) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{28}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Issuer) GetName() string {
@@ -2373,7 +2433,7 @@ type Rule struct {
 
 func (x *Rule) Reset() {
 	*x = Rule{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[29]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2385,7 +2445,7 @@ func (x *Rule) String() string {
 func (*Rule) ProtoMessage() {}
 
 func (x *Rule) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[29]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2398,7 +2458,7 @@ func (x *Rule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rule.ProtoReflect.Descriptor instead.
 func (*Rule) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{29}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Rule) GetClaim() string {
@@ -2438,7 +2498,7 @@ type AddedMembers struct {
 
 func (x *AddedMembers) Reset() {
 	*x = AddedMembers{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[30]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2450,7 +2510,7 @@ func (x *AddedMembers) String() string {
 func (*AddedMembers) ProtoMessage() {}
 
 func (x *AddedMembers) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[30]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2463,7 +2523,7 @@ func (x *AddedMembers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddedMembers.ProtoReflect.Descriptor instead.
 func (*AddedMembers) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{30}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *AddedMembers) GetAll() []*AddedMember {
@@ -2483,7 +2543,7 @@ type AddedMember struct {
 
 func (x *AddedMember) Reset() {
 	*x = AddedMember{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[31]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2495,7 +2555,7 @@ func (x *AddedMember) String() string {
 func (*AddedMember) ProtoMessage() {}
 
 func (x *AddedMember) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[31]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2508,7 +2568,7 @@ func (x *AddedMember) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddedMember.ProtoReflect.Descriptor instead.
 func (*AddedMember) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{31}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *AddedMember) GetName() string {
@@ -2544,7 +2604,7 @@ type Registry struct {
 
 func (x *Registry) Reset() {
 	*x = Registry{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[32]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2556,7 +2616,7 @@ func (x *Registry) String() string {
 func (*Registry) ProtoMessage() {}
 
 func (x *Registry) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[32]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2569,7 +2629,7 @@ func (x *Registry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Registry.ProtoReflect.Descriptor instead.
 func (*Registry) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{32}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Registry) GetSetup() *Configure {
@@ -2663,7 +2723,7 @@ type Coflow struct {
 
 func (x *Coflow) Reset() {
 	*x = Coflow{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[33]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2675,7 +2735,7 @@ func (x *Coflow) String() string {
 func (*Coflow) ProtoMessage() {}
 
 func (x *Coflow) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[33]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2688,7 +2748,7 @@ func (x *Coflow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Coflow.ProtoReflect.Descriptor instead.
 func (*Coflow) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{33}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Coflow) GetId() uint64 {
@@ -2823,13 +2883,14 @@ type Unfinished struct {
 	Idle          int64                  `protobuf:"varint,2,opt,name=idle" json:"idle,omitempty"`
 	Seal          *Seal                  `protobuf:"bytes,3,opt,name=seal" json:"seal,omitempty"`
 	Progress      *Progress              `protobuf:"bytes,4,opt,name=progress" json:"progress,omitempty"`
+	Asked         []*Reading             `protobuf:"bytes,5,rep,name=asked" json:"asked,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Unfinished) Reset() {
 	*x = Unfinished{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[34]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2841,7 +2902,7 @@ func (x *Unfinished) String() string {
 func (*Unfinished) ProtoMessage() {}
 
 func (x *Unfinished) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[34]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2854,7 +2915,7 @@ func (x *Unfinished) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unfinished.ProtoReflect.Descriptor instead.
 func (*Unfinished) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{34}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Unfinished) GetHosts() []uint32 {
@@ -2885,6 +2946,13 @@ func (x *Unfinished) GetProgress() *Progress {
 	return nil
 }
 
+func (x *Unfinished) GetAsked() []*Reading {
+	if x != nil {
+		return x.Asked
+	}
+	return nil
+}
+
 var File_shufflefair_store_v1_registry_proto protoreflect.FileDescriptor
 
 const file_shufflefair_store_v1_registry_proto_rawDesc = "" +
@@ -2905,7 +2973,7 @@ const file_shufflefair_store_v1_registry_proto_rawDesc = "" +
 	"\areserve\x18\n" +
 	" \x01(\v2\x1d.shufflefair.store.v1.ReserveH\x00R\areserve\x120\n" +
 	"\x04date\x18\x14 \x01(\v2\x1a.shufflefair.store.v1.DateH\x00R\x04dateB\x06\n" +
-	"\x04kind\"\x85\x02\n" +
+	"\x04kind\"\xba\x02\n" +
 	"\bRegister\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\rR\x06tenant\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x14\n" +
@@ -2917,7 +2985,12 @@ const file_shufflefair_store_v1_registry_proto_rawDesc = "" +
 	"generation\x12\x0e\n" +
 	"\x02id\x18\a \x01(\x04R\x02id\x127\n" +
 	"\areserve\x18\b \x01(\v2\x1d.shufflefair.store.v1.ReserveR\areserve\x12\x1c\n" +
-	"\tentrances\x18\t \x03(\rR\tentrances\"E\n" +
+	"\tentrances\x18\t \x03(\rR\tentrances\x123\n" +
+	"\x05asked\x18\n" +
+	" \x03(\v2\x1d.shufflefair.store.v1.ReadingR\x05asked\"/\n" +
+	"\aReading\x12\x14\n" +
+	"\x05clock\x18\x01 \x01(\x06R\x05clock\x12\x0e\n" +
+	"\x02at\x18\x02 \x01(\x03R\x02at\"E\n" +
 	"\aReserve\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x10\n" +
 	"\x03ids\x18\x02 \x03(\x04R\x03ids\x12\x14\n" +
@@ -3131,13 +3204,14 @@ const file_shufflefair_store_v1_registry_proto_rawDesc = "" +
 	"unfinished\x18\x10 \x01(\v2 .shufflefair.store.v1.UnfinishedR\n" +
 	"unfinished\x12\x18\n" +
 	"\atunnels\x18\x11 \x01(\bR\atunnels\x12\x1c\n" +
-	"\tentrances\x18\x12 \x03(\rR\tentrances\"\xa2\x01\n" +
+	"\tentrances\x18\x12 \x03(\rR\tentrances\"\xd7\x01\n" +
 	"\n" +
 	"Unfinished\x12\x14\n" +
 	"\x05hosts\x18\x01 \x03(\rR\x05hosts\x12\x12\n" +
 	"\x04idle\x18\x02 \x01(\x03R\x04idle\x12.\n" +
 	"\x04seal\x18\x03 \x01(\v2\x1a.shufflefair.store.v1.SealR\x04seal\x12:\n" +
-	"\bprogress\x18\x04 \x01(\v2\x1e.shufflefair.store.v1.ProgressR\bprogressBNZEgithub.com/shufflefair/shufflefair/proto/shufflefair/store/v1;storev1\x92\x03\x04\b\x02 \x03b\beditionsp\xe8\a"
+	"\bprogress\x18\x04 \x01(\v2\x1e.shufflefair.store.v1.ProgressR\bprogress\x123\n" +
+	"\x05asked\x18\x05 \x03(\v2\x1d.shufflefair.store.v1.ReadingR\x05askedBNZEgithub.com/shufflefair/shufflefair/proto/shufflefair/store/v1;storev1\x92\x03\x04\b\x02 \x03b\beditionsp\xe8\a"
 
 var (
 	file_shufflefair_store_v1_registry_proto_rawDescOnce sync.Once
@@ -3151,91 +3225,94 @@ func file_shufflefair_store_v1_registry_proto_rawDescGZIP() []byte {
 	return file_shufflefair_store_v1_registry_proto_rawDescData
 }
 
-var file_shufflefair_store_v1_registry_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
+var file_shufflefair_store_v1_registry_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
 var file_shufflefair_store_v1_registry_proto_goTypes = []any{
 	(*Command)(nil),      // 0: shufflefair.store.v1.Command
 	(*Register)(nil),     // 1: shufflefair.store.v1.Register
-	(*Reserve)(nil),      // 2: shufflefair.store.v1.Reserve
-	(*Reservation)(nil),  // 3: shufflefair.store.v1.Reservation
-	(*Fence)(nil),        // 4: shufflefair.store.v1.Fence
-	(*SealCommand)(nil),  // 5: shufflefair.store.v1.SealCommand
-	(*Seal)(nil),         // 6: shufflefair.store.v1.Seal
-	(*Cancel)(nil),       // 7: shufflefair.store.v1.Cancel
-	(*End)(nil),          // 8: shufflefair.store.v1.End
-	(*Ending)(nil),       // 9: shufflefair.store.v1.Ending
-	(*Checkpoint)(nil),   // 10: shufflefair.store.v1.Checkpoint
-	(*Progress)(nil),     // 11: shufflefair.store.v1.Progress
-	(*Tally)(nil),        // 12: shufflefair.store.v1.Tally
-	(*Retry)(nil),        // 13: shufflefair.store.v1.Retry
-	(*Date)(nil),         // 14: shufflefair.store.v1.Date
-	(*Dating)(nil),       // 15: shufflefair.store.v1.Dating
-	(*Expire)(nil),       // 16: shufflefair.store.v1.Expire
-	(*Configure)(nil),    // 17: shufflefair.store.v1.Configure
-	(*AdminCall)(nil),    // 18: shufflefair.store.v1.AdminCall
-	(*Settings)(nil),     // 19: shufflefair.store.v1.Settings
-	(*Limits)(nil),       // 20: shufflefair.store.v1.Limits
-	(*Tenant)(nil),       // 21: shufflefair.store.v1.Tenant
-	(*Host)(nil),         // 22: shufflefair.store.v1.Host
-	(*Invitations)(nil),  // 23: shufflefair.store.v1.Invitations
-	(*Invitation)(nil),   // 24: shufflefair.store.v1.Invitation
-	(*Expiries)(nil),     // 25: shufflefair.store.v1.Expiries
-	(*Expiry)(nil),       // 26: shufflefair.store.v1.Expiry
-	(*Issuers)(nil),      // 27: shufflefair.store.v1.Issuers
-	(*Issuer)(nil),       // 28: shufflefair.store.v1.Issuer
-	(*Rule)(nil),         // 29: shufflefair.store.v1.Rule
-	(*AddedMembers)(nil), // 30: shufflefair.store.v1.AddedMembers
-	(*AddedMember)(nil),  // 31: shufflefair.store.v1.AddedMember
-	(*Registry)(nil),     // 32: shufflefair.store.v1.Registry
-	(*Coflow)(nil),       // 33: shufflefair.store.v1.Coflow
-	(*Unfinished)(nil),   // 34: shufflefair.store.v1.Unfinished
+	(*Reading)(nil),      // 2: shufflefair.store.v1.Reading
+	(*Reserve)(nil),      // 3: shufflefair.store.v1.Reserve
+	(*Reservation)(nil),  // 4: shufflefair.store.v1.Reservation
+	(*Fence)(nil),        // 5: shufflefair.store.v1.Fence
+	(*SealCommand)(nil),  // 6: shufflefair.store.v1.SealCommand
+	(*Seal)(nil),         // 7: shufflefair.store.v1.Seal
+	(*Cancel)(nil),       // 8: shufflefair.store.v1.Cancel
+	(*End)(nil),          // 9: shufflefair.store.v1.End
+	(*Ending)(nil),       // 10: shufflefair.store.v1.Ending
+	(*Checkpoint)(nil),   // 11: shufflefair.store.v1.Checkpoint
+	(*Progress)(nil),     // 12: shufflefair.store.v1.Progress
+	(*Tally)(nil),        // 13: shufflefair.store.v1.Tally
+	(*Retry)(nil),        // 14: shufflefair.store.v1.Retry
+	(*Date)(nil),         // 15: shufflefair.store.v1.Date
+	(*Dating)(nil),       // 16: shufflefair.store.v1.Dating
+	(*Expire)(nil),       // 17: shufflefair.store.v1.Expire
+	(*Configure)(nil),    // 18: shufflefair.store.v1.Configure
+	(*AdminCall)(nil),    // 19: shufflefair.store.v1.AdminCall
+	(*Settings)(nil),     // 20: shufflefair.store.v1.Settings
+	(*Limits)(nil),       // 21: shufflefair.store.v1.Limits
+	(*Tenant)(nil),       // 22: shufflefair.store.v1.Tenant
+	(*Host)(nil),         // 23: shufflefair.store.v1.Host
+	(*Invitations)(nil),  // 24: shufflefair.store.v1.Invitations
+	(*Invitation)(nil),   // 25: shufflefair.store.v1.Invitation
+	(*Expiries)(nil),     // 26: shufflefair.store.v1.Expiries
+	(*Expiry)(nil),       // 27: shufflefair.store.v1.Expiry
+	(*Issuers)(nil),      // 28: shufflefair.store.v1.Issuers
+	(*Issuer)(nil),       // 29: shufflefair.store.v1.Issuer
+	(*Rule)(nil),         // 30: shufflefair.store.v1.Rule
+	(*AddedMembers)(nil), // 31: shufflefair.store.v1.AddedMembers
+	(*AddedMember)(nil),  // 32: shufflefair.store.v1.AddedMember
+	(*Registry)(nil),     // 33: shufflefair.store.v1.Registry
+	(*Coflow)(nil),       // 34: shufflefair.store.v1.Coflow
+	(*Unfinished)(nil),   // 35: shufflefair.store.v1.Unfinished
 }
 var file_shufflefair_store_v1_registry_proto_depIdxs = []int32{
 	1,  // 0: shufflefair.store.v1.Command.register:type_name -> shufflefair.store.v1.Register
-	5,  // 1: shufflefair.store.v1.Command.seal:type_name -> shufflefair.store.v1.SealCommand
-	7,  // 2: shufflefair.store.v1.Command.cancel:type_name -> shufflefair.store.v1.Cancel
-	8,  // 3: shufflefair.store.v1.Command.end:type_name -> shufflefair.store.v1.End
-	10, // 4: shufflefair.store.v1.Command.checkpoint:type_name -> shufflefair.store.v1.Checkpoint
-	16, // 5: shufflefair.store.v1.Command.expire:type_name -> shufflefair.store.v1.Expire
-	17, // 6: shufflefair.store.v1.Command.configure:type_name -> shufflefair.store.v1.Configure
-	4,  // 7: shufflefair.store.v1.Command.fence:type_name -> shufflefair.store.v1.Fence
-	2,  // 8: shufflefair.store.v1.Command.reserve:type_name -> shufflefair.store.v1.Reserve
-	14, // 9: shufflefair.store.v1.Command.date:type_name -> shufflefair.store.v1.Date
-	2,  // 10: shufflefair.store.v1.Register.reserve:type_name -> shufflefair.store.v1.Reserve
-	6,  // 11: shufflefair.store.v1.SealCommand.seal:type_name -> shufflefair.store.v1.Seal
-	9,  // 12: shufflefair.store.v1.End.endings:type_name -> shufflefair.store.v1.Ending
-	11, // 13: shufflefair.store.v1.Checkpoint.coflows:type_name -> shufflefair.store.v1.Progress
-	13, // 14: shufflefair.store.v1.Progress.retries:type_name -> shufflefair.store.v1.Retry
-	12, // 15: shufflefair.store.v1.Progress.tallies:type_name -> shufflefair.store.v1.Tally
-	15, // 16: shufflefair.store.v1.Date.datings:type_name -> shufflefair.store.v1.Dating
-	19, // 17: shufflefair.store.v1.Configure.settings:type_name -> shufflefair.store.v1.Settings
-	20, // 18: shufflefair.store.v1.Configure.limits:type_name -> shufflefair.store.v1.Limits
-	23, // 19: shufflefair.store.v1.Configure.invited:type_name -> shufflefair.store.v1.Invitations
-	30, // 20: shufflefair.store.v1.Configure.added:type_name -> shufflefair.store.v1.AddedMembers
-	21, // 21: shufflefair.store.v1.Configure.tenants:type_name -> shufflefair.store.v1.Tenant
-	22, // 22: shufflefair.store.v1.Configure.hosts:type_name -> shufflefair.store.v1.Host
-	25, // 23: shufflefair.store.v1.Configure.expiries:type_name -> shufflefair.store.v1.Expiries
-	27, // 24: shufflefair.store.v1.Configure.issuers:type_name -> shufflefair.store.v1.Issuers
-	25, // 25: shufflefair.store.v1.Configure.revoked:type_name -> shufflefair.store.v1.Expiries
-	18, // 26: shufflefair.store.v1.Configure.calls:type_name -> shufflefair.store.v1.AdminCall
-	24, // 27: shufflefair.store.v1.Invitations.all:type_name -> shufflefair.store.v1.Invitation
-	26, // 28: shufflefair.store.v1.Expiries.all:type_name -> shufflefair.store.v1.Expiry
-	28, // 29: shufflefair.store.v1.Issuers.all:type_name -> shufflefair.store.v1.Issuer
-	29, // 30: shufflefair.store.v1.Issuer.rules:type_name -> shufflefair.store.v1.Rule
-	31, // 31: shufflefair.store.v1.AddedMembers.all:type_name -> shufflefair.store.v1.AddedMember
-	17, // 32: shufflefair.store.v1.Registry.setup:type_name -> shufflefair.store.v1.Configure
-	4,  // 33: shufflefair.store.v1.Registry.fences:type_name -> shufflefair.store.v1.Fence
-	33, // 34: shufflefair.store.v1.Registry.live:type_name -> shufflefair.store.v1.Coflow
-	33, // 35: shufflefair.store.v1.Registry.ended:type_name -> shufflefair.store.v1.Coflow
-	3,  // 36: shufflefair.store.v1.Registry.reserved:type_name -> shufflefair.store.v1.Reservation
-	15, // 37: shufflefair.store.v1.Registry.datings:type_name -> shufflefair.store.v1.Dating
-	34, // 38: shufflefair.store.v1.Coflow.unfinished:type_name -> shufflefair.store.v1.Unfinished
-	6,  // 39: shufflefair.store.v1.Unfinished.seal:type_name -> shufflefair.store.v1.Seal
-	11, // 40: shufflefair.store.v1.Unfinished.progress:type_name -> shufflefair.store.v1.Progress
-	41, // [41:41] is the sub-list for method output_type
-	41, // [41:41] is the sub-list for method input_type
-	41, // [41:41] is the sub-list for extension type_name
-	41, // [41:41] is the sub-list for extension extendee
-	0,  // [0:41] is the sub-list for field type_name
+	6,  // 1: shufflefair.store.v1.Command.seal:type_name -> shufflefair.store.v1.SealCommand
+	8,  // 2: shufflefair.store.v1.Command.cancel:type_name -> shufflefair.store.v1.Cancel
+	9,  // 3: shufflefair.store.v1.Command.end:type_name -> shufflefair.store.v1.End
+	11, // 4: shufflefair.store.v1.Command.checkpoint:type_name -> shufflefair.store.v1.Checkpoint
+	17, // 5: shufflefair.store.v1.Command.expire:type_name -> shufflefair.store.v1.Expire
+	18, // 6: shufflefair.store.v1.Command.configure:type_name -> shufflefair.store.v1.Configure
+	5,  // 7: shufflefair.store.v1.Command.fence:type_name -> shufflefair.store.v1.Fence
+	3,  // 8: shufflefair.store.v1.Command.reserve:type_name -> shufflefair.store.v1.Reserve
+	15, // 9: shufflefair.store.v1.Command.date:type_name -> shufflefair.store.v1.Date
+	3,  // 10: shufflefair.store.v1.Register.reserve:type_name -> shufflefair.store.v1.Reserve
+	2,  // 11: shufflefair.store.v1.Register.asked:type_name -> shufflefair.store.v1.Reading
+	7,  // 12: shufflefair.store.v1.SealCommand.seal:type_name -> shufflefair.store.v1.Seal
+	10, // 13: shufflefair.store.v1.End.endings:type_name -> shufflefair.store.v1.Ending
+	12, // 14: shufflefair.store.v1.Checkpoint.coflows:type_name -> shufflefair.store.v1.Progress
+	14, // 15: shufflefair.store.v1.Progress.retries:type_name -> shufflefair.store.v1.Retry
+	13, // 16: shufflefair.store.v1.Progress.tallies:type_name -> shufflefair.store.v1.Tally
+	16, // 17: shufflefair.store.v1.Date.datings:type_name -> shufflefair.store.v1.Dating
+	20, // 18: shufflefair.store.v1.Configure.settings:type_name -> shufflefair.store.v1.Settings
+	21, // 19: shufflefair.store.v1.Configure.limits:type_name -> shufflefair.store.v1.Limits
+	24, // 20: shufflefair.store.v1.Configure.invited:type_name -> shufflefair.store.v1.Invitations
+	31, // 21: shufflefair.store.v1.Configure.added:type_name -> shufflefair.store.v1.AddedMembers
+	22, // 22: shufflefair.store.v1.Configure.tenants:type_name -> shufflefair.store.v1.Tenant
+	23, // 23: shufflefair.store.v1.Configure.hosts:type_name -> shufflefair.store.v1.Host
+	26, // 24: shufflefair.store.v1.Configure.expiries:type_name -> shufflefair.store.v1.Expiries
+	28, // 25: shufflefair.store.v1.Configure.issuers:type_name -> shufflefair.store.v1.Issuers
+	26, // 26: shufflefair.store.v1.Configure.revoked:type_name -> shufflefair.store.v1.Expiries
+	19, // 27: shufflefair.store.v1.Configure.calls:type_name -> shufflefair.store.v1.AdminCall
+	25, // 28: shufflefair.store.v1.Invitations.all:type_name -> shufflefair.store.v1.Invitation
+	27, // 29: shufflefair.store.v1.Expiries.all:type_name -> shufflefair.store.v1.Expiry
+	29, // 30: shufflefair.store.v1.Issuers.all:type_name -> shufflefair.store.v1.Issuer
+	30, // 31: shufflefair.store.v1.Issuer.rules:type_name -> shufflefair.store.v1.Rule
+	32, // 32: shufflefair.store.v1.AddedMembers.all:type_name -> shufflefair.store.v1.AddedMember
+	18, // 33: shufflefair.store.v1.Registry.setup:type_name -> shufflefair.store.v1.Configure
+	5,  // 34: shufflefair.store.v1.Registry.fences:type_name -> shufflefair.store.v1.Fence
+	34, // 35: shufflefair.store.v1.Registry.live:type_name -> shufflefair.store.v1.Coflow
+	34, // 36: shufflefair.store.v1.Registry.ended:type_name -> shufflefair.store.v1.Coflow
+	4,  // 37: shufflefair.store.v1.Registry.reserved:type_name -> shufflefair.store.v1.Reservation
+	16, // 38: shufflefair.store.v1.Registry.datings:type_name -> shufflefair.store.v1.Dating
+	35, // 39: shufflefair.store.v1.Coflow.unfinished:type_name -> shufflefair.store.v1.Unfinished
+	7,  // 40: shufflefair.store.v1.Unfinished.seal:type_name -> shufflefair.store.v1.Seal
+	12, // 41: shufflefair.store.v1.Unfinished.progress:type_name -> shufflefair.store.v1.Progress
+	2,  // 42: shufflefair.store.v1.Unfinished.asked:type_name -> shufflefair.store.v1.Reading
+	43, // [43:43] is the sub-list for method output_type
+	43, // [43:43] is the sub-list for method input_type
+	43, // [43:43] is the sub-list for extension type_name
+	43, // [43:43] is the sub-list for extension extendee
+	0,  // [0:43] is the sub-list for field type_name
 }
 
 func init() { file_shufflefair_store_v1_registry_proto_init() }
@@ -3261,7 +3338,7 @@ func file_shufflefair_store_v1_registry_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_shufflefair_store_v1_registry_proto_rawDesc), len(file_shufflefair_store_v1_registry_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   35,
+			NumMessages:   36,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,15 @@
+package coordinator
+
+import "github.com/shufflefair/shufflefair/internal/sys/clock"
+
+// ClocksRead returns how many other members' clocks this one has read. On one machine, a true reading is this clock's past.
+func (c *Coordinator) ClocksRead() (n int) {
+	c.clocks.mu.Lock()
+	defer c.clocks.mu.Unlock()
+	for _, s := range c.clocks.seen {
+		if s.Clock == clock.Name() && s.At <= s.by && s.by-s.At <= clockLifetime {
+			n++
+		}
+	}
+	return n
+}
