@@ -317,6 +317,7 @@ Each entry says how one bug showed, what caused it, how it was fixed and which t
 - 2027-01-05 [X53: Three things that a caller could grow had no bound](three-tables-had-no-bound.md)
 - 2027-01-05 [X54: One caller could fill six pools against the others](one-caller-could-fill-six-pools.md)
 - 2027-01-05 [A42: A host whose clock was weeks ahead refused every ticket](a-fast-clock-expired-every-ticket.md)
+- 2027-01-05 [A47: A jump of the leader's clock expired every ticket](a-jump-of-the-leaders-clock-expired-every-ticket.md)
 - 2027-01-05 [X55: One tenant's acknowledgements could swamp the leader](acknowledgements-could-swamp-the-leader.md)
 - 2027-01-05 [X70: One tenant's acknowledgements slowed the others'](one-tenants-acknowledgements-slowed-the-others.md)
 - 2027-01-05 [X71: Paced acknowledgements multiplied the reports](paced-acknowledgements-multiplied-the-reports.md)

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/shufflefair/shufflefair/internal/auth/trust"
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/coordinator/registry"
 	"github.com/shufflefair/shufflefair/internal/sys/clock"
@@ -73,10 +74,47 @@ func readOwnClock() registry.Reading { return registry.Reading{Clock: clock.Name
 // firstTicket returns a time on this member's clock before which a coflow had no ticket. A monotonic clock can stand still or go
 // back with its virtual machine, so the wall clocks count too if they make the coflow older.
 func firstTicket(now registry.Reading, wall coflow.Time, asked []registry.Reading, registeredAt coflow.Time) (_ coflow.Time, known bool) {
-	i := slices.IndexFunc(asked, func(r registry.Reading) bool { return r.Clock == now.Clock && r.At <= now.At })
-	if i < 0 {
-		return 0, false
+	at, known := askedAt(now, asked)
+	age := max(now.At-at, wall-registeredAt)
+	return now.At - age - drift(age), known
+}
+
+func askedAt(now registry.Reading, asked []registry.Reading) (_ coflow.Time, known bool) {
+	for _, r := range asked {
+		if r.Clock == now.Clock && r.At <= now.At {
+			return r.At, true
+		}
 	}
-	age := max(now.At-asked[i].At, wall-registeredAt)
-	return now.At - age - drift(age), true
+	return 0, false
+}
+
+// ticketClock is the wall time by which agents are to judge tickets.
+func (t *term) ticketClock() coflow.Time {
+	return min(wallTime(), clock.Now()+coflow.Time(t.ticketOffset.Load()))
+}
+
+// setTicketClock keeps to the slowest of the wall clocks that unfinished coflows were registered by, as if that had run on.
+// So a jump expires none of their tickets. Those given out since the jump have not expired by either clock.
+func (t *term) setTicketClock() {
+	now := readOwnClock()
+	offset := wallTime() - now.At
+	t.state.read(func(r *registry.Registry) {
+		for asked, registeredAt := range r.AllAsked {
+			at, known := askedAt(now, asked)
+			if !known {
+				at = t.began
+			}
+			if now.At-at < trust.TicketLifetime {
+				offset = min(offset, registeredAt-at)
+			}
+		}
+	})
+	t.ticketOffset.Store(int64(offset))
+}
+
+// followWallClock looks at the coflows only while the two clocks are apart.
+func (t *term) followWallClock() {
+	if (wallTime() - clock.Now() - coflow.Time(t.ticketOffset.Load())).Abs() > minJump {
+		t.setTicketClock()
+	}
 }

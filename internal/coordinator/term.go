@@ -60,6 +60,7 @@ type term struct {
 	deferReports  atomic.Bool
 	backlogFullAt atomic.Int64 // when reports were last left in their sockets
 
+	ticketOffset atomic.Int64 // See ticketClock.
 	monitoring   monitoring
 	recorder     recorder
 	waiters      waiters
@@ -114,6 +115,7 @@ func (c *Coordinator) lead(ctx context.Context, number uint64) {
 	c.state.observe(t)
 	context.AfterFunc(ctx, t.waiters.failAll)
 	t.reserveProvisionalIDs()
+	t.setTicketClock()
 	c.install(t)
 	c.agentServer.Lead(c.Setup().Life(), epoch, number)
 	c.log.Info("leading", "term", number, "prepared_in", clock.Now()-t.began)
@@ -349,7 +351,7 @@ func (t *term) leaseSender() func(*wire.Lease) {
 	if t.options.PlannerLag != nil {
 		lag = t.options.PlannerLag()
 	}
-	wallClock := max(time.Now().Unix(), 0)
+	wallClock := max(int64(t.ticketClock()/time.Second), 0)
 	return func(l *wire.Lease) {
 		l.WallClock = wallClock
 		if lag == 0 {
@@ -367,6 +369,7 @@ func (t *term) housekeeping() {
 		if expire, due := t.state.expiry(wallTime(), clock.Now()); due {
 			_, _ = t.propose(t.ctx, expire) // After a failure, the next round tries again.
 		}
+		t.followWallClock()
 		t.saveAddresses()
 		t.expireHosts(&absences)
 	}

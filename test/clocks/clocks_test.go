@@ -15,6 +15,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -249,14 +250,55 @@ func TestAFlowOutlastsAJumpOfWeeks(t *testing.T) {
 }
 
 func TestATicketOutlastsAJumpOfTheLeadersClock(t *testing.T) {
-	if testenv.ExpectedToFail(t, testenv.Bug{ID: "A47", Symptom: "expired ticket", Sometimes: true, Parallel: true}) {
-		return
-	}
 	s := newSite(t)
 	cf := s.register()
 	s.setClocks(15*day, everyone...)
 	time.Sleep(2 * time.Second) // The agents hear what the leader's clock says.
 	s.begin(cf)()
+}
+
+// No process that saw the jump is left. The ticket has expired all the same once no coflow from before the jump is unfinished.
+func TestATicketOutlastsAJumpOfTheClocksAndARestartOfEveryNode(t *testing.T) {
+	s := newSite(t)
+	cf := s.register()
+	restarts := []func(){s.inject(fault.KillAgent, 0), s.inject(fault.KillAgent, 1), s.inject(fault.KillCoordinators, 0)}
+	s.setClocks(15*day, everyone...)
+	restarts[2]()
+	s.register() // There is a leader.
+	restarts[0]()
+	restarts[1]()
+	s.check(s.AwaitLeases(s.ctx))
+	s.begin(cf)()
+	for ; ; time.Sleep(100 * time.Millisecond) {
+		s.check(s.ctx.Err())
+		_, err := tunnel.Open(s.ctx, must(s.TunnelAPI(0)), tunnel.Request{Ticket: cf.Ticket, Host: "h1", Port: serverPort})
+		if err != nil && strings.Contains(err.Error(), "expired ticket") {
+			return
+		}
+	}
+}
+
+func TestATicketOutlastsTheCorrectionOfTheLeadersClock(t *testing.T) {
+	s := newSite(t)
+	s.setClocks(-30*day, members...)
+	time.Sleep(2 * time.Second)
+	cf := s.register()
+	s.setClocks(0, members...)
+	time.Sleep(2 * time.Second) // The agents hear what the leader's clock says.
+	s.begin(cf)()
+}
+
+func TestAStandingTicketOutlastsAJumpOfTheLeadersClock(t *testing.T) {
+	if testenv.ExpectedToFail(t, testenv.Bug{ID: "N82", Symptom: "expired ticket", Sometimes: true, Parallel: true}) {
+		return
+	}
+	s := newSite(t)
+	ticket := must(s.job.StandingTicket(s.ctx))
+	s.setClocks(15*day, everyone...)
+	time.Sleep(2 * time.Second)
+	entrance, err := tunnel.Open(s.ctx, must(s.TunnelAPI(0)), tunnel.Request{Ticket: ticket, Host: "h1", Port: serverPort})
+	s.check(err)
+	entrance.Close()
 }
 
 // A48

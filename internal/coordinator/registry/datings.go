@@ -86,6 +86,15 @@ func (r *Registry) Asked(id coflow.ID) (asked []Reading, registeredAt coflow.Tim
 	return nil, 0
 }
 
+// AllAsked yields the same for each unfinished coflow, in no order.
+func (r *Registry) AllAsked(yield func([]Reading, coflow.Time) bool) {
+	for _, c := range r.live {
+		if !yield(c.live.asked, c.RegisteredAt) {
+			return
+		}
+	}
+}
+
 func encodeReading(r Reading) *storev1.Reading {
 	return &storev1.Reading{Clock: r.Clock, At: int64(r.At)}
 }

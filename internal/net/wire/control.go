@@ -214,7 +214,7 @@ type Lease struct {
 
 	// ClosedUpTo is like a Closed for all tenants. It covers the coflows that ended before the leader's term.
 	ClosedUpTo coflow.ID
-	// WallClock is the leader's, in Unix seconds, or 0. It says when tickets expire.
+	// WallClock is the leader's, in Unix seconds, or 0. It says when tickets expire, and may be held back after a jump.
 	WallClock int64
 }
 
