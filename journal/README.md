@@ -121,6 +121,7 @@ Each entry says how one bug showed, what caused it, how it was fixed and which t
 - [A failover forgot how old a coflow was (N60)](a-failover-forgot-how-old-a-coflow-was.md)
 - [A failover forgot that a host was new (N61)](a-failover-forgot-that-a-host-was-new.md)
 - [A restore completed a coflow that had failed (N80)](a-restore-completed-a-failed-coflow.md)
+- [A quick reboot undid its host's answer to a seal (N83)](a-quick-reboot-undid-an-answer.md)
 - [A last word before a planned reboot (N62, open)](a-last-word-before-a-reboot.md)
 - 2027-01-05 [most of T45, part of A18: What a reader did went unseen](the-end-of-a-reader-went-unseen.md)
 - 2027-01-05 [N40: Nobody could say that a retry was over](nobody-could-say-that-a-retry-was-over.md)

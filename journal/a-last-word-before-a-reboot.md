@@ -28,6 +28,16 @@ Each connection after a word then follows a committed raise, and after a raise t
 **What it would cost.** After every reboot, planned or not, a host would refuse tunnels and claims of registered coflows until it had reached a leader, as only a blank one does today.
 So would any agent that follows a word, so only a shutdown of the machine should leave one, and not a restart of the agent. No promise forbids that wait, so this is an open bug and not a limit.
 
+**A second look.** An agent that is told to stop cannot tell a reboot from a restart. If it leaves a word, a successor in the same boot must wait for a leader, and a restart during an outage would stop tunnels. If it leaves none, the reboot fails coflows.
+So the word needs a signal of its own, and a drain is the natural one. That also gives a simpler design, with nothing on disk:
+
+- A drained agent with no port, pool or claim notes in its ledger that it is at rest, and reports that. It and its successors then take no connection until a lease says otherwise.
+- Once all of its tallies are in the log, the leader marks the host as [a new one is marked](a-failover-forgot-that-a-host-was-new.md), with how far back its ledger went.
+- The next ledger inherits that from the commit which removes the mark. Every agent without a whole ledger starts blank.
+
+It was left out all the same. The last point stops tunnels after every crash of a host during an outage, and after every restart of an agent that has no tmpfs.
+And the mark must follow every checkpoint with one of the host's tallies, also those of coflows that are not yet admitted. A mistake there completes a coflow that has lost bytes, which is far worse than the failure that it would spare.
+
 **What it would not mend.** A loss of power, or a stop while no leader answers, leaves no word. That stays A18.
 
 **Test.** `TestAPlannedRebootFailsNoCoflow` in `internal/agent/tunnel` is expected to fail.

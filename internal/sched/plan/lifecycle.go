@@ -2,7 +2,6 @@ package plan
 
 import (
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
@@ -200,8 +199,7 @@ func (p *Planner) keepHouse(now coflow.Time) {
 		}
 		c.dropGoneRetries()
 		c.completeIfAcked(now)
-		c.awaitedHosts = slices.DeleteFunc(c.awaitedHosts, p.hasReported)
-		c.excuseHosts()
+		c.excuseHosts(func(awaitedHost) bool { return true })
 		c.judgeTallies()
 		c.failIfForgotten()
 		c.failIfAbandoned(now)

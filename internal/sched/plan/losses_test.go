@@ -521,3 +521,33 @@ func TestNoLaterLeaderVouchesForAHostThatHasHadALease(t *testing.T) {
 		l.want(coflow.Failed, forgotten)
 	}
 }
+
+// The host is back before the leader has next kept house.
+func TestARebootJustAfterItsHostHasAnsweredTheSealFailsNothing(t *testing.T) {
+	for name, c := range map[string]struct {
+		last    wire.Report
+		answers bool
+		want    coflow.State
+	}{
+		"it had nothing open":     {answers: true, want: coflow.Complete},
+		"it had not answered":     {want: coflow.Failed},
+		"it had a flow open":      {receiving(1, 1), true, coflow.Failed},
+		"it still took tunnels":   {wire.Report{Coflows: []wire.HostCoflow{{Coflow: 1, Held: true}}}, true, coflow.Failed},
+		"it was behind":           {wire.Report{Behind: []coflow.Tenant{0}}, true, coflow.Failed},
+		"a connection was in use": {tallied(coflow.Tally{Opened: 1, Begun: 1}), true, coflow.Failed},
+	} {
+		t.Run(name, func(t *testing.T) {
+			l := newTerm(t, Progress{})
+			l.pass(100 * time.Millisecond)
+			l.Seal(l.now, 1, coflow.Seal{Tunnels: true})
+			for i := 0; c.answers && i < 3; i++ {
+				l.report(0, c.last)
+				l.pass(50 * time.Millisecond)
+			}
+			rebooted := l.now
+			l.restart(0, wire.Report{RecordsAge: 1})
+			l.beatSince(rebooted, 2*ackGracePeriod, 0)
+			l.want(c.want, "")
+		})
+	}
+}

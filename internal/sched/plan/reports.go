@@ -33,6 +33,7 @@ func (p *Planner) Hear(now coflow.Time, reports ...*wire.Report) {
 		return
 	}
 	rows := 0
+	p.excuseBeforeReboots(reports)
 	for _, r := range reports {
 		s := p.hostShardOf(r.Host)
 		s.reports = append(s.reports, r)

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/net/wire"
 )
 
 // No seal can name a tunnel's flows, and a tunnel opens without a coordinator. So the evidence that a coflow's tunnels
@@ -53,9 +54,13 @@ func (c *activeCoflow) isExcused(id coflow.Host) bool {
 
 // excuseHosts saves which hosts have had nothing open since the seal. Such a host may be shut down, so no later leader may
 // wait for it. The tallies are saved again with that, since an earlier checkpoint may be lost while this one is not.
-func (c *activeCoflow) excuseHosts() {
+func (c *activeCoflow) excuseHosts(among func(awaitedHost) bool) {
+	c.awaitedHosts = slices.DeleteFunc(c.awaitedHosts, func(awaited awaitedHost) bool { return among(awaited) && c.shard.planner.hasReported(awaited) })
 	before := len(c.newExcused)
 	c.unexcused = slices.DeleteFunc(c.unexcused, func(asked awaitedHost) bool {
+		if !among(asked) {
+			return false
+		}
 		hc := c.hosts.find(asked.host)
 		done := c.shard.planner.hasReported(asked) && (hc == nil || hc.open() == 0) && !c.hasForgotten(asked) &&
 			!slices.ContainsFunc(c.awaitedHosts, func(awaited awaitedHost) bool { return awaited.host == asked.host })
@@ -68,6 +73,23 @@ func (c *activeCoflow) excuseHosts() {
 		c.unsaved = true
 		for _, t := range c.tallies.all {
 			c.saveTallySoon(t)
+		}
+	}
+}
+
+// excuseBeforeReboots lets the last answers of hosts count, if these reports say that they have lost their records since.
+func (p *Planner) excuseBeforeReboots(reports []*wire.Report) {
+	if len(p.sealing) == 0 {
+		return
+	}
+	for _, r := range reports {
+		h := p.hosts[r.Host]
+		if h == nil || !h.inContact || r.Incarnation == h.incarnation || r.Ledger == h.ledger {
+			continue
+		}
+		concerned := func(asked awaitedHost) bool { return asked.host == h.id }
+		for _, c := range p.sealing {
+			c.excuseHosts(concerned)
 		}
 	}
 }
