@@ -16,6 +16,9 @@ import (
 // maxFarewell is the longest write that may be a protocol's closing message, such as that of TLS.
 const maxFarewell = 64
 
+// writePatience is how long a write may go on after its job has returned. Its connection is then reset.
+const writePatience = time.Second
+
 // A Conn is a connection that a Scope has made. It differs from other TCP connections in how it ends.
 //
 // Its server is shown a clean end only when the job has said that it has sent everything: by calling CloseWrite, or by
@@ -24,7 +27,9 @@ const maxFarewell = 64
 // the end of the stream, or makes thousands of connections. If its last write has failed, only CloseWrite ends it cleanly.
 // The same goes for Close and CloseWrite of a tls.Conn on top of it.
 type Conn struct {
-	*net.TCPConn
+	// TCPConn is not embedded, or net.Buffers would write to it unseen.
+	TCPConn *net.TCPConn
+	tcpMethods
 	scope *Scope
 	// library says that a protocol library may have it, which never calls CloseWrite.
 	library bool
@@ -33,11 +38,30 @@ type Conn struct {
 	unanswered atomic.Int64 // how much it has written since
 	http       atomic.Bool  // its last write has been answered in HTTP, whose requests mark their own ends
 	cutShort   atomic.Bool  // its last write has failed
+	writing    atomic.Int64 // how many writes of a slice or a regular file have not returned
 	whole      atomic.Bool  // it has called CloseWrite
 	abortive   atomic.Bool  // it has asked for a reset, with SetLinger(0)
 
 	farewell  atomic.Pointer[[]byte] // the closing message of TLS, while it is kept back
 	closeOnce sync.Once
+}
+
+// tcpMethods are those of a net.TCPConn that a Conn leaves as they are.
+type tcpMethods interface {
+	LocalAddr() net.Addr
+	RemoteAddr() net.Addr
+	SetDeadline(time.Time) error
+	SetReadDeadline(time.Time) error
+	SetWriteDeadline(time.Time) error
+	SetReadBuffer(int) error
+	SetWriteBuffer(int) error
+	SetNoDelay(bool) error
+	SetKeepAlive(bool) error
+	SetKeepAlivePeriod(time.Duration) error
+	SetKeepAliveConfig(net.KeepAliveConfig) error
+	MultipathTCP() (bool, error)
+	CloseRead() error
+	File() (*os.File, error)
 }
 
 // resetOnClose makes the kernel reset a socket. Left alone, it would close those of a process that dies cleanly.
@@ -98,6 +122,8 @@ func (c *Conn) Write(p []byte) (int, error) {
 		return len(p), nil
 	}
 	c.noteWrite(len(p))
+	c.writing.Add(1)
+	defer c.writing.Add(-1)
 	n, err := c.TCPConn.Write(p)
 	c.noteWritten(int64(n), err)
 	return n, err
@@ -107,9 +133,41 @@ func (c *Conn) Write(p []byte) (int, error) {
 func (c *Conn) ReadFrom(r io.Reader) (int64, error) {
 	c.sendFarewell(c.TCPConn)
 	c.noteWrite(maxFarewell + 1) // The length is not known yet.
+	if isRegularFile(r) {        // Another source may be resting, with all that it has brought sent.
+		c.writing.Add(1)
+		defer c.writing.Add(-1)
+	}
 	n, err := c.TCPConn.ReadFrom(r)
 	c.noteWritten(n, err)
 	return n, err
+}
+
+func isRegularFile(r io.Reader) bool {
+	file, is := r.(interface{ Stat() (os.FileInfo, error) })
+	if !is {
+		return false
+	}
+	info, err := file.Stat()
+	return err == nil && info.Mode().IsRegular()
+}
+
+// awaitWrites reports whether the writes of a job that has returned are over. One may have sent everything, and be about to return.
+func (c *Conn) awaitWrites() bool {
+	for began := time.Now(); c.writing.Load() > 0; time.Sleep(time.Millisecond) {
+		if time.Since(began) > writePatience {
+			return false
+		}
+	}
+	return true
+}
+
+// SyscallConn is as in TCP. A write through it that fails goes unseen, so the job must then fail too.
+func (c *Conn) SyscallConn() (syscall.RawConn, error) {
+	raw, err := c.TCPConn.SyscallConn()
+	if err != nil {
+		return nil, err
+	}
+	return struct{ syscall.RawConn }{raw}, nil // This hides the methods through which a file would copy itself without ReadFrom.
 }
 
 // CloseWrite says that the job has sent everything, and shows the server a clean end at once.
@@ -191,7 +249,7 @@ func (c *Conn) awaitVerdict(kept net.Conn) bool {
 	return false // It is broken, or an answer has come that nobody will read.
 }
 
-// A libraryConn hides the methods of a Conn through which package net could write without Write.
+// A libraryConn hides ReadFrom and WriteTo, in which a Conn cannot see what passes.
 type libraryConn struct{ net.Conn }
 
 func (c libraryConn) CloseWrite() error { return c.Conn.(*Conn).CloseWrite() }

@@ -206,7 +206,8 @@ func (s *Scope) connect(host string, port uint16, library bool) (_ *Conn, err er
 	} else if err != nil {
 		return nil, err
 	}
-	conn := &Conn{TCPConn: dialled.(*net.TCPConn), scope: s, library: library}
+	tcp := dialled.(*net.TCPConn)
+	conn := &Conn{TCPConn: tcp, tcpMethods: tcp, scope: s, library: library}
 	// The job must not have the socket before the agent has accepted it, since the agent cannot tell who owned a closed one.
 	if _, err := nextEvent(events); err != nil {
 		_ = dialled.Close()
@@ -281,6 +282,9 @@ func (s *Scope) finish() error {
 	}
 	for conn := range s.open {
 		s.watchers.Go(func() {
+			if !conn.awaitWrites() {
+				conn.cutShort.Store(true)
+			}
 			if !conn.givenUp() {
 				_ = conn.CloseWrite() // the agent tells what became of a socket that is closed or broken
 				_, _ = io.Copy(io.Discard, conn)

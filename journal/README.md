@@ -219,6 +219,15 @@ Each entry says how one bug showed, what caused it, how it was fixed and which t
 - 2027-01-05 [K31: A failed write through TLS ended cleanly](a-failed-write-through-tls-ended-cleanly.md)
 - 2027-01-05 [R31: A file's failed write ended cleanly](a-files-failed-write-ended-cleanly.md)
 - 2027-01-05 [R34: A TLS socket with no name could not send](a-tls-socket-with-no-name-could-not-send.md)
+- 2027-01-05 [K40: A backup replaced a link or a device](a-backup-replaced-a-link-or-a-device.md)
+- 2027-01-05 [K41: An interrupted pipeline ended its flow cleanly](an-interrupted-pipeline-ended-its-flow-cleanly.md)
+- 2027-01-05 [K42: A Go job's failed copy ended cleanly](a-go-jobs-failed-copy-ended-cleanly.md)
+- 2027-01-05 [K43: A write outlasted its block](a-write-outlasted-its-block.md)
+- 2027-01-05 [K44: A write that a signal had interrupted ended cleanly](an-interrupted-write-ended-cleanly.md)
+- 2027-01-05 [K45: A duplicate ended a failed stream cleanly](a-duplicate-ended-a-failed-stream-cleanly.md)
+- 2027-01-05 [K46: A cancelled write of asyncio ended cleanly](a-cancelled-write-of-asyncio-ended-cleanly.md)
+- 2027-01-05 [K47: A failed task ended its stream with `write_eof`](a-failed-task-ended-its-stream-with-write-eof.md)
+- 2027-01-05 [K48: A failed job's shutdown woke no thread](a-failed-jobs-shutdown-woke-no-thread.md)
 - 2027-01-05 [K28: A second tenant's Spark job was cancelled](a-session-of-another-tenant-was-cancelled.md)
 - 2027-01-05 [K20: Any answer was taken for the end of an upload](any-answer-was-taken-for-the-end-of-an-upload.md)
 - 2027-01-05 [K21: A close after a failed write ended a stream cleanly](a-close-after-a-failed-write-ended-a-stream-cleanly.md)

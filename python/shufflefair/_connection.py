@@ -16,6 +16,7 @@ import socket
 import struct
 import sys
 import threading
+import time
 import weakref
 from collections.abc import Callable
 from multiprocessing import reduction
@@ -30,6 +31,9 @@ CLEAN = struct.pack("ii", 0, 0)
 # Of Linux's struct tcp_info: the state, the milliseconds since data was last sent and received, and the bytes received.
 TCP_INFO = struct.Struct("B43xI4xI72xQ")
 CLOSE_WAIT = 8
+
+# A socket's end waits this long for another thread's write, which may have sent everything and be about to return.
+WRITE_PATIENCE = 1.0
 
 
 def _in_a_task_of_asyncio() -> bool:
@@ -61,6 +65,19 @@ def _a_child_holds(inode: int) -> bool:
     return not lists
 
 
+def _disconnect(descriptor: int) -> None:
+    """Resets a socket, and wakes the threads that wait in it. A close does neither while one of them holds it open.
+
+    Where this fails, the reset comes when the socket's last user lets go of it, or when the coflow is cancelled.
+    """
+    if sys.platform == "linux":
+        with contextlib.suppress(ImportError, OSError, AttributeError):
+            import ctypes
+
+            nowhere = bytes(16)  # an address of the family AF_UNSPEC, which Python's own `connect` refuses
+            ctypes.CDLL(None).connect(descriptor, nowhere, len(nowhere))
+
+
 class _Socket(socket.socket):
     """The program's descriptor. It tells its connection under what circumstances it is closed."""
 
@@ -69,6 +86,7 @@ class _Socket(socket.socket):
         self.connection: Connection | None = None  # It stays None in a copy that dup() makes.
         self.files: weakref.WeakSet[Any] = weakref.WeakSet()
         self._whole = False
+        self._ending = False  # asyncio will end the stream once it has sent what it holds.
         self._abortive = False  # The program has asked for a reset.
         self._asynchronous = False
         self._duplicated = False
@@ -76,8 +94,16 @@ class _Socket(socket.socket):
         self._secure: Callable[[], Any] = lambda: None  # It gives the TLS socket that has taken this one over.
         self._cut_short = False  # The program has tried to send more than it has sent.
         self._half_sent: set[Any] = set()  # the files whose last `sendfile` has failed
+        self._writes: list[None] = []  # one for each `sendall` or `sendfile` that has not returned
+        self._asyncios_sendfile: Any = None  # the future of the last one
+        self._copy_of: _Socket | None = None
         self._transport: Callable[[], Any] | None = None  # It gives asyncio's transport, once a write has looked for that.
         self._handling = sys.exc_info()[1]  # A retry connects while an earlier exception is being handled.
+
+    @property
+    def _original(self) -> _Socket:
+        """The socket that `connect` returned, which keeps track of its copies' writes too."""
+        return self._copy_of or self
 
     def makefile(self, *args: Any, **settings: Any) -> Any:
         file = super().makefile(*args, **settings)
@@ -86,35 +112,42 @@ class _Socket(socket.socket):
         return file
 
     def fileno(self) -> int:
-        self._exposed = self._exposed or sys._getframe(1).f_globals is not globals()
+        frame = sys._getframe(1)
+        self._exposed = self._exposed or frame.f_globals is not globals()
+        if frame.f_code.co_name == "_sock_sendfile_native_impl":  # asyncio's `sendfile` writes to the bare descriptor.
+            self._original._asyncios_sendfile = frame.f_locals.get("fut")
         return super().fileno()
 
     def dup(self) -> Any:
         self._duplicated = True
-        return super().dup()
+        copy = super().dup()
+        copy._copy_of = self._original
+        return copy
 
     def sendall(self, *args: Any) -> None:
-        self._watch_sendall(self, super().sendall, *args)
+        self._original._watch_sendall(self, super().sendall, *args)
 
     def sendfile(self, *args: Any, **settings: Any) -> int:
-        return self._watch_sendfile(self, super().sendfile, *args, **settings)
+        return self._original._watch_sendfile(self, super().sendfile, *args, **settings)
 
     def send(self, data: Any, *args: Any) -> int:
-        if not self._asynchronous:
-            return self._watch_send(self, super().send, data, *args)
-        self._watch_asyncios_tls()
-        self._cut_short = True  # asyncio keeps what the kernel does not take, and offers it again later.
+        original = self._original
+        if not self._asynchronous and sys._getframe(1).f_globals.get("__name__") != "asyncio.selector_events":
+            return original._watch_send(self, super().send, data, *args)
+        self._watch_asyncios_ends()
+        original._cut_short = True  # asyncio keeps what the kernel does not take, and offers it again later.
         sent = super().send(data, *args)
-        self._cut_short = sent < memoryview(data).nbytes
+        original._cut_short = sent < memoryview(data).nbytes
         return sent
 
     def sendmsg(self, buffers: Any, *args: Any) -> int:
         if not self._asynchronous:
             return super().sendmsg(buffers, *args)
         buffers = list(buffers)
-        self._cut_short = True
+        self._watch_asyncios_ends()
+        self._original._cut_short = True
         sent = super().sendmsg(buffers, *args)
-        self._cut_short = sent < sum(memoryview(data).nbytes for data in buffers)
+        self._original._cut_short = sent < sum(memoryview(data).nbytes for data in buffers)
         return sent
 
     def setblocking(self, flag: bool) -> None:
@@ -126,30 +159,41 @@ class _Socket(socket.socket):
         secure = caller("ssl", "SSLSocket")
         if secure is not None and self.fileno() >= 0 and secure.fileno() == self.fileno():
             self._secure = weakref.ref(secure)
-            writes = {"send": self._watch_send, "sendall": self._watch_sendall, "sendfile": self._watch_sendfile}
+            original = self._original
+            writes = {"send": original._watch_send, "sendall": original._watch_sendall, "sendfile": original._watch_sendfile}
             stand_in(secure, {**writes, "unwrap": self._end_tls, "shutdown": self._end_tls})
         return super().detach()
+
+    # A signal's handler can raise anything in the middle of a write. A bad argument raises before a byte is sent.
 
     def _watch_send(self, _: object, send: Callable[..., int], *args: Any, **settings: Any) -> int:
         try:
             return send(*args, **settings)
-        except socket.timeout:  # A program can try again, but nobody knows how much of a file's write was sent.
-            self._cut_short = self._cut_short or caller("socket", "SocketIO") is not None
+        except BaseException as error:  # A program can try again, but nobody knows how much of a file's write was sent.
+            if isinstance(error, (socket.timeout, TimeoutError)) or not isinstance(error, (OSError, TypeError)):
+                self._cut_short = self._cut_short or caller("socket", "SocketIO") is not None
             raise
 
     def _watch_sendall(self, _: object, send: Callable[..., None], *args: Any, **settings: Any) -> None:
+        self._writes.append(None)
         try:
             send(*args, **settings)
-        except OSError:  # Nobody knows how much of it was sent.
-            self._cut_short = True
+        except BaseException as error:  # Nobody knows how much of it was sent.
+            self._cut_short = self._cut_short or not isinstance(error, TypeError)
             raise
+        finally:
+            self._writes.pop()
 
     def _watch_sendfile(self, _: object, send: Callable[..., int], file: Any, *args: Any, **settings: Any) -> int:
+        self._writes.append(None)
         try:
             sent = send(file, *args, **settings)
-        except OSError:  # The file's position says from where the program can go on.
-            self._half_sent.add(file)
+        except BaseException as error:  # The file's position says from where the program can go on.
+            if isinstance(error, OSError) or not isinstance(error, (ValueError, TypeError)):
+                self._half_sent.add(file)
             raise
+        finally:
+            self._writes.pop()
         if self._half_sent:
             self._half_sent.discard(file)
         return sent
@@ -172,15 +216,25 @@ class _Socket(socket.socket):
         self._whole = self._whole or how != socket.SHUT_RD
         return result
 
-    def _watch_asyncios_tls(self) -> None:
-        """TLS's closing message is encrypted and may be sent much later, so it must be stopped before it is made."""
+    def _watch_asyncios_ends(self) -> None:
+        """The end of the stream, or TLS's closing message, may be sent long after the task has asked for it."""
         if self._transport is None:
             found = caller("asyncio", "Transport")
             self._transport = weakref.ref(found) if found else lambda: None
+            if hasattr(found, "__dict__"):
+                intercept(found, "write_eof", self._end_asyncios_stream)
         transport = self._transport()
         protocol = transport and transport.get_protocol()  # This changes when a connection turns to TLS.
         if hasattr(protocol, "_start_shutdown") and "_start_shutdown" not in vars(protocol):
             intercept(protocol, "_start_shutdown", functools.partial(self._end_asyncios_tls, self._transport))
+
+    def _end_asyncios_stream(self, transport: Any, end: Callable[[], None]) -> None:
+        if not transport.is_closing() and not self._ending and self._is_cut_short_by(self._exception()):
+            transport.abort()
+            self.connection.reset_socket()
+        else:
+            self._ending = True
+            end()
 
     def _end_asyncios_tls(self, get_transport: Callable[[], Any], _: object, end: Callable[[], None]) -> None:
         transport = get_transport()
@@ -203,9 +257,15 @@ class _Socket(socket.socket):
 
     def shutdown(self, how: int) -> None:
         # Many programs call this on their way out, whatever has happened.
-        if how == socket.SHUT_RD or not (self._reset_for(self._exception()) or self.reset_if_cut_short()):
+        original = self._original
+        if how != socket.SHUT_RD and self.fileno() >= 0 and original._is_cut_short_by(self._exception()):
+            original.connection.reset_socket()
+            self.close_at_once()
+        elif how != socket.SHUT_RD and original.reset_if_cut_short():
+            self.close_at_once()
+        else:
             super().shutdown(how)
-            self._whole = self._whole or how != socket.SHUT_RD
+            original._whole = original._whole or how != socket.SHUT_RD
 
     def __exit__(self, kind: object, error: BaseException | None, traceback: object) -> None:
         self._reset_for(error)
@@ -247,12 +307,21 @@ class _Socket(socket.socket):
         return True
 
     def reset_if_cut_short(self) -> bool:
-        if not (self._cut_short or self._half_sent) or self._whole or self.connection is None:
+        if self._whole or self.connection is None or not self._has_sent_a_part():
             return False
         self.connection.why_reset = self.connection.why_reset or "it was reset, since its last write was cut short"
         self._close_tls_at_once()
         self.connection.reset_socket()
         return True
+
+    def _has_sent_a_part(self) -> bool:
+        until = time.monotonic() + WRITE_PATIENCE
+        while self._writes and time.monotonic() < until:
+            time.sleep(0.001)
+        sendfile = self._asyncios_sendfile
+        if sendfile is not None and (not sendfile.done() or sendfile.cancelled()):
+            return True
+        return bool(self._writes or self._cut_short or self._half_sent)
 
     def close_at_once(self) -> None:
         """Closes the descriptor even if it has files that are open. Using them then fails."""
@@ -312,8 +381,10 @@ class Connection:
             self._kept.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, CLEAN)
 
     def reset_socket(self) -> None:
-        """If another descriptor holds the socket open, the reset comes when that is closed or the coflow is cancelled."""
+        """A forked process only closes its own descriptors."""
         with self._lock:
+            if os.getpid() == self._owner and self._kept.fileno() >= 0:
+                _disconnect(self._kept.fileno())
             self._kept.close()
             self.socket.close_at_once()
 

@@ -12,6 +12,8 @@ import multiprocessing
 import os
 import pickle
 import queue
+import select
+import signal
 import socket
 import ssl
 import struct
@@ -28,6 +30,7 @@ import shufflefair
 
 SERVER_IP = os.environ["TEST_SERVER_IP"]  # h1's
 PORT = 8080
+TOO_MUCH = 200_000_000  # for a server that does not read
 
 
 def read_to_the_end(connection):
@@ -571,6 +574,142 @@ class Endings(unittest.TestCase):
             s.settimeout(None)
             s.sendfile(file, file.tell())
         self.assertEqual(outcomes.get(timeout=30), f"a clean end after {size + (1 << 20)} bytes")
+
+    def cut_short(self, job):
+        """Checks a block whose job returns although its write has stopped half way. The server reads only afterwards."""
+        if not hasattr(self, "outcomes"):
+            self.go_on = threading.Semaphore(0)
+            self.outcomes = self.serve(lambda connection: self.go_on.acquire() and read_to_the_end(connection))
+        with self.assertRaisesRegex(shufflefair.Error, "cut short|lost bytes"), self.client.coflow() as c:
+            try:
+                job(c.connect("h1", PORT))
+            finally:
+                self.go_on.release()
+        self.assertEqual(self.outcomes.get(timeout=30), "reset")
+
+    def test_a_write_that_a_signal_interrupts_ends_in_a_reset(self):
+        class Alarm(Exception):
+            pass
+
+        def interrupt(s, write):
+            def ring(*_):
+                raise Alarm
+
+            def ring_when_full():
+                while select.select([], [s], [], 0)[1]:
+                    time.sleep(0.01)
+                time.sleep(1)  # The write comes to rest.
+                signal.pthread_kill(threading.main_thread().ident, signal.SIGALRM)
+
+            signal.signal(signal.SIGALRM, ring)
+            threading.Thread(target=ring_when_full).start()
+            with self.assertRaises(Alarm):
+                write()
+
+        with tempfile.TemporaryFile() as file:
+            file.truncate(TOO_MUCH)
+            self.cut_short(lambda s: interrupt(s, lambda: s.sendall(bytes(TOO_MUCH))))
+            self.cut_short(lambda s: interrupt(s, lambda: s.makefile("wb").write(bytes(TOO_MUCH))))
+            self.cut_short(lambda s: (s.settimeout(60), interrupt(s, lambda: s.sendfile(file))))
+
+    def test_a_duplicate_ends_no_failed_stream(self):
+        def time_out(s):
+            with s.dup() as copy, self.assertRaises(socket.timeout):
+                copy.settimeout(0.2)
+                copy.sendall(bytes(TOO_MUCH))
+
+        self.cut_short(time_out)
+        self.go_on.release()
+        with self.assertRaises(ValueError), self.client.coflow() as c:
+            copy = c.connect("h1", PORT).dup()
+            try:
+                copy.sendall(bytes(100))
+                time.sleep(0.3)
+                raise ValueError
+            finally:
+                copy.shutdown(socket.SHUT_WR)
+                outcome = self.outcomes.get(timeout=30)
+        self.assertEqual(outcome, "reset")
+
+    def test_a_cancelled_write_of_asyncio_ends_in_a_reset(self):
+        def cancel(s, name, what):
+            async def write():
+                with self.assertRaises(asyncio.TimeoutError):
+                    await asyncio.wait_for(getattr(asyncio.get_running_loop(), name)(s, what), 0.5)
+
+            s.setblocking(False)
+            asyncio.run(write())
+
+        with tempfile.TemporaryFile() as file:
+            file.truncate(TOO_MUCH)
+            self.cut_short(lambda s: cancel(s, "sock_sendall", bytes(TOO_MUCH)))
+            self.cut_short(lambda s: cancel(s, "sock_sendfile", file))
+
+    def test_a_failed_task_ends_no_stream_with_write_eof(self):
+        """The writer still holds bytes, so asyncio ends the stream later, in a callback."""
+
+        async def upload(s, fails):
+            s.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, 1 << 16)
+            _, writer = await asyncio.open_connection(sock=s)
+            with contextlib.suppress(ValueError):
+                try:
+                    writer.write(bytes(2_000_000))
+                    await asyncio.get_running_loop().run_in_executor(None, accepted.get)
+                    writer.write(bytes(2_000_000))
+                    if fails:
+                        raise ValueError
+                finally:
+                    writer.write_eof()
+                    go_on.release()
+            return await asyncio.get_running_loop().run_in_executor(None, outcomes.get, True, 30)
+
+        accepted, go_on = queue.Queue(), threading.Semaphore(0)
+        outcomes = self.serve(lambda connection: accepted.put(None) or go_on.acquire() and read_to_the_end(connection))
+        for fails, want in (False, "a clean end after 4000000 bytes"), (True, "reset"):
+            with self.client.coflow() as c:
+                c.accept_broken()
+                outcome = asyncio.run(upload(c.connect("h1", PORT), fails))
+            self.assertEqual(outcome, want)
+
+    def test_a_write_that_outlasts_the_block_ends_in_a_reset(self):
+        def send(s):
+            with contextlib.suppress(OSError):
+                s.sendall(bytes(TOO_MUCH))
+
+        def read_slowly(connection):
+            connection.recv(1)
+            begun.set()
+            time.sleep(3)
+            return read_to_the_end(connection)
+
+        begun = threading.Event()
+        outcomes = self.serve(read_slowly)
+        with self.assertRaisesRegex(shufflefair.Error, "cut short"), self.client.coflow() as c:
+            threading.Thread(target=send, args=[c.connect("h1", PORT)], daemon=True).start()
+            begun.wait()
+        self.assertEqual(outcomes.get(timeout=30), "reset")
+
+    def test_a_failed_jobs_shutdown_wakes_its_threads(self):
+        def wait_in(call, *args):
+            with contextlib.suppress(OSError):
+                call(*args)
+
+        begun = threading.Event()
+        self.serve(lambda connection: (connection.recv(1), begun.set(), time.sleep(300)))
+        with self.assertRaises(ValueError), self.client.coflow() as c:
+            s = c.connect("h1", PORT)
+            threads = [threading.Thread(target=wait_in, args=args, daemon=True) for args in [(s.recv, 1), (s.sendall, bytes(TOO_MUCH))]]
+            try:
+                for thread in threads:
+                    thread.start()
+                begun.wait()
+                raise ValueError
+            finally:
+                s.shutdown(socket.SHUT_RDWR)
+                for thread in threads:
+                    thread.join(20)
+                stuck = [thread for thread in threads if thread.is_alive()]
+        self.assertEqual(stuck, [])
 
     def test_a_tls_socket_needs_no_name(self):
         outcomes, context = self.serve_tls(below_tls=True)

@@ -57,6 +57,12 @@ func TestHowAPythonBlockEnds(t *testing.T) {
 		"a_sendfile_that_timed_out_ends_in_a_reset",
 		"a_files_write_through_tls_that_timed_out_ends_in_a_reset",
 		"a_job_may_go_on_from_where_it_timed_out",
+		"a_write_that_a_signal_interrupts_ends_in_a_reset",
+		"a_duplicate_ends_no_failed_stream",
+		"a_cancelled_write_of_asyncio_ends_in_a_reset",
+		"a_failed_task_ends_no_stream_with_write_eof",
+		"a_write_that_outlasts_the_block_ends_in_a_reset",
+		"a_failed_jobs_shutdown_wakes_its_threads",
 		"a_tls_socket_needs_no_name",
 		"closing_one_descriptor_leaves_the_others_their_stream",
 	} {

@@ -1,6 +1,7 @@
 package tunnel_test
 
 import (
+	"bytes"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -122,6 +123,62 @@ func TestGosCoflowResetsAConnectionWhoseLastWriteFailed(t *testing.T) {
 		}))
 		if err := <-arrived; !errors.Is(err, syscall.ECONNRESET) {
 			t.Errorf("with Close %v, the server read to %v, want a reset", closes, err)
+		}
+	}
+}
+
+// Both of these sources look for a way to the socket that avoids Write and ReadFrom.
+func TestGosCoflowSeesAFailedCopy(t *testing.T) {
+	t.Parallel()
+	b := newTestbed(t)
+	target := b.listen(allowedPort)
+	file := must(os.CreateTemp(t.TempDir(), ""))
+	defer file.Close()
+	must(0, file.Truncate(part))
+	for _, source := range []io.Reader{&net.Buffers{make([]byte, part)}, file} {
+		arrived := make(chan error, 1)
+		_, err := b.job.Coflow(b.ctx, "", func(s *client.Scope) error {
+			near := must(s.Connect("h1", allowedPort))
+			far := b.own(must(target.Accept()))
+			must(near.Write(make([]byte, part)))
+			must(io.ReadFull(far, make([]byte, part)))
+			go func() { _, err := io.ReadAll(far); far.Close(); arrived <- err }()
+			must(0, near.SetWriteDeadline(time.Now()))
+			if _, err := io.Copy(near, source); err == nil {
+				t.Error("a copy after the deadline gave no error")
+			}
+			return nil
+		})
+		if read := <-arrived; err == nil || !errors.Is(read, syscall.ECONNRESET) {
+			t.Errorf("from a %T the call gave %v, and the server read to %v, want an error and a reset", source, err, read)
+		}
+	}
+}
+
+func TestGosCoflowResetsAConnectionWhoseWriteOutlastsTheJob(t *testing.T) {
+	t.Parallel()
+	b := newTestbed(t)
+	target := b.listen(allowedPort)
+	const tooMuch = 100 << 20 // for a server that does not read
+	file := must(os.CreateTemp(t.TempDir(), ""))
+	defer file.Close()
+	must(0, file.Truncate(tooMuch))
+	for _, source := range []io.Reader{bytes.NewReader(make([]byte, tooMuch)), file} {
+		arrived := make(chan error, 1)
+		_, err := b.job.Coflow(b.ctx, "", func(s *client.Scope) error {
+			near := must(s.Connect("h1", allowedPort))
+			far := b.own(must(target.Accept()))
+			go func() {
+				_, _ = io.Copy(near, source)
+				_, err := io.Copy(io.Discard, far)
+				far.Close()
+				arrived <- err
+			}()
+			must(far.Read(make([]byte, 1)))
+			return nil
+		})
+		if read := <-arrived; err == nil || !errors.Is(read, syscall.ECONNRESET) {
+			t.Errorf("from a %T the call gave %v, and the server read to %v, want an error and a reset", source, err, read)
 		}
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"os"
 
 	"connectrpc.com/connect"
@@ -48,13 +49,18 @@ func newBackupCommand() *cobra.Command {
 		GroupID: groupOperate,
 		Short:   "Save the registry of a running cluster: settings, tenants, hosts and coflows",
 		Long: `Backup writes all that the cluster has acknowledged to FILE, which appears whole or not at all. It holds hashes of
-tokens, but no token and no key: keep a copy of a coordinator's credentials too.`,
+tokens, but no token and no key: keep a copy of a coordinator's credentials too. A symbolic link is followed, and a
+pipe or a device is refused.`,
 		Args: cobra.ExactArgs(1),
 	}
 	return clusterCommand(cmd, defaultTimeout, func(ctx context.Context, c *client.Client, args []string) error {
-		size, err := saveBackup(ctx, c, args[0])
+		path, err := backupPath(args[0])
+		if err != nil {
+			return badInputf("cannot write %s: %w", args[0], err)
+		}
+		size, err := saveBackup(ctx, c, path)
 		for connect.CodeOf(err) == connect.CodeNotFound { // The leader has changed, or has given up waiting for us.
-			size, err = saveBackup(ctx, c, args[0])
+			size, err = saveBackup(ctx, c, path)
 		}
 		if err != nil {
 			return err
@@ -63,6 +69,19 @@ tokens, but no token and no key: keep a copy of a coordinator's credentials too.
 			fmt.Fprintf(w, "saved %d bytes to %s\n", size, args[0])
 		})
 	})
+}
+
+// backupPath returns the file to which a path leads. A backup replaces that, and so it must be no link, pipe or device.
+func backupPath(path string) (string, error) {
+	info, err := os.Stat(path)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return "", err
+	}
+	target, err := followLinks(path)
+	if err == nil && (descriptorPath.MatchString(target) || info != nil && !info.Mode().IsRegular()) {
+		err = errors.New("a backup appears whole or not at all, so name a regular file, and copy that")
+	}
+	return target, err
 }
 
 // saveBackup fetches one backup, a piece at a time.

@@ -148,6 +148,8 @@ receiver has acknowledged the last byte. A broken link or a restarted agent only
 	seal := cmd.Flags().Bool("seal", false, "seal the coflow with this flow as its only one; this needs your token")
 	_ = cmd.MarkFlagRequired("to")
 	return clusterCommand(cmd, 0, func(ctx context.Context, c *client.Client, args []string) error {
+		interrupted, stop := watchInterrupts(ctx)
+		defer stop()
 		in := cmd.InOrStdin()
 		size := int64(-1)
 		if namesFile(args) {
@@ -186,6 +188,8 @@ receiver has acknowledged the last byte. A broken link or a restarted agent only
 		go func() {
 			if _, err := t.copy("sending", watched, struct{ io.Reader }{in}, size); err != nil {
 				w.Abort(err.Error())
+			} else if size < 0 && interrupted() { // A signal to a whole pipeline also ends the input.
+				w.Abort("send was interrupted")
 			}
 			_ = w.Close() // Wait returns the outcome.
 		}()
