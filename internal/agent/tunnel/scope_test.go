@@ -25,6 +25,9 @@ import (
 
 const part = 50_000
 
+// tooMuch is more than a server takes that does not read.
+const tooMuch = 100 << 20
+
 var errJob = errors.New("the disk has failed")
 
 // sendPart returns both ends of a connection whose server has read a part of an upload.
@@ -134,19 +137,19 @@ func TestGosCoflowSeesAFailedCopy(t *testing.T) {
 	target := b.listen(allowedPort)
 	file := must(os.CreateTemp(t.TempDir(), ""))
 	defer file.Close()
-	must(0, file.Truncate(part))
-	for _, source := range []io.Reader{&net.Buffers{make([]byte, part)}, file} {
+	must(0, file.Truncate(tooMuch))
+	for _, source := range []io.Reader{&net.Buffers{make([]byte, tooMuch)}, file} {
 		arrived := make(chan error, 1)
 		_, err := b.job.Coflow(b.ctx, "", func(s *client.Scope) error {
 			near := must(s.Connect("h1", allowedPort))
 			far := b.own(must(target.Accept()))
 			must(near.Write(make([]byte, part)))
 			must(io.ReadFull(far, make([]byte, part)))
-			go func() { _, err := io.ReadAll(far); far.Close(); arrived <- err }()
-			must(0, near.SetWriteDeadline(time.Now()))
+			must(0, near.SetWriteDeadline(time.Now().Add(200*time.Millisecond)))
 			if _, err := io.Copy(near, source); err == nil {
-				t.Error("a copy after the deadline gave no error")
+				t.Error("a copy that nobody read gave no error")
 			}
+			go func() { _, err := io.ReadAll(far); far.Close(); arrived <- err }()
 			return nil
 		})
 		if read := <-arrived; err == nil || !errors.Is(read, syscall.ECONNRESET) {
@@ -159,7 +162,6 @@ func TestGosCoflowResetsAConnectionWhoseWriteOutlastsTheJob(t *testing.T) {
 	t.Parallel()
 	b := newTestbed(t)
 	target := b.listen(allowedPort)
-	const tooMuch = 100 << 20 // for a server that does not read
 	file := must(os.CreateTemp(t.TempDir(), ""))
 	defer file.Close()
 	must(0, file.Truncate(tooMuch))
