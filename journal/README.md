@@ -361,6 +361,8 @@ Each entry says how one bug showed, what caused it, how it was fixed and which t
 - 2027-01-05 [G51: A share that had collapsed was paid late](a-collapsed-share-was-paid-late.md)
 - 2027-01-05 [G61: A flow that could not move passed the meter](a-flow-that-could-not-move-passed-the-meter.md)
 - 2027-01-05 [G62: A reservation came before its reader](a-reservation-came-before-its-reader.md)
+- 2027-01-05 [G63, open: Brief stops among noisy hosts](brief-stops-among-noisy-hosts.md)
+- 2027-01-05 [G64: Naps diluted a wide slice at the floor](naps-diluted-a-wide-slice-at-the-floor.md)
 
 ### Counts and endings of coflows
 

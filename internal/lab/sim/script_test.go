@@ -160,6 +160,12 @@ var faultsByName = map[string]func(injection){
 		b.note(record.AgentPaused)
 	},
 	"noisy-host": func(b injection) { b.preempt(20*ms, 180*ms) },
+	"noisy-hosts": func(b injection) { // all of them, one after the other
+		for _, b.host = range b.sim.machines {
+			b.preempt(12*ms, 488*ms)
+			b.from += 17 * ms
+		}
+	},
 	"hogged-host": func(b injection) {
 		b.note(record.AgentPaused)
 		b.preempt(25*ms, 75*ms)

@@ -105,3 +105,30 @@ func TestTheShareOfAReaderThatNapsBesideAnother(t *testing.T) {
 		})
 	}
 }
+
+// napBesideVictim has a very heavy neighbour's readers nap on the crowded ingress of host 0.
+func napBesideVictim(t *testing.T, slice float64, rounds []round, readers int, habit napHabit) {
+	weights := map[string]float64{"red": 4, "green": 4, "blue": 4, victim: 1, neighbour: 200}
+	playScriptWithSlice(t, slice, testbed{5, 20 * coflow.Mbps, weights, rounds}, func(s *script) {
+		congest(s)
+		s.shuffle(victim, fanIn(1), nothing)
+		flows := fanIn(readers)
+		for i, x := range flows {
+			flows[i] = habit.of(s, x)
+		}
+		s.shuffle(neighbour, flows, nothing)
+	})
+}
+
+// Such a port has no room to count the neighbour as reading in its naps too.
+func TestTheShareBesideNapsAtTheFloorWithTheWidestSlice(t *testing.T) {
+	testenv.Long(t)
+	napBesideVictim(t, 0.4, cutOff, 1, napHabit{100 * ms, 105 * ms})
+}
+
+func TestTheShareBesideReadersThatNapTogether(t *testing.T) {
+	if testenv.ExpectedToFail(t, testenv.Bug{ID: "G65", Symptom: "tenant_share +BROKEN", Parallel: true}) {
+		return
+	}
+	napBesideVictim(t, 0.1, noFaults, 2, napHabit{30 * ms, 31 * ms})
+}

@@ -65,6 +65,14 @@ func TestATenantWithOnlyANoisyHost(t *testing.T) {
 	})
 }
 
+// Every host stops for 12 ms twice a second, as on overloaded cores, and only the stops of host 1 are a fault.
+func TestBriefStopsThatAreAFaultAmongNoisyHosts(t *testing.T) {
+	if testenv.ExpectedToFail(t, testenv.Bug{ID: "G63", Symptom: "tenant_share +BROKEN", Parallel: true}) {
+		return
+	}
+	playScript(t, testbed{6, 100 * coflow.Mbps, mixedWeights, []round{{"noisy-hosts nudge-agent excuse", 65 * time.Second, 1}}}, mixedLoad)
+}
+
 func TestThousandsOfStreams(t *testing.T) {
 	testenv.Long(t)
 	var rounds []round

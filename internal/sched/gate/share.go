@@ -64,6 +64,14 @@ func (g *Gate) SetBacklog(now coflow.Time, f *Flow, health Health) {
 	g.listIfNew(now, f)
 }
 
+// Harmless is the best health in which a flow lessens no Healthy flow's share.
+func (g *Gate) Harmless() Health {
+	if g.fitsTwice() {
+		return Suspect
+	}
+	return Faulty
+}
+
 // countActive adds one of a tenant's flows to an active set, or with -1 takes one away.
 func (g *Gate) countActive(t *tenant, h Health, change int) {
 	set := &g.active[h]

@@ -195,8 +195,8 @@ func (h *Host) setBacklogged(now coflow.Time, f *flow, backlogged bool) {
 	grade := gate.Absent
 	if backlogged && f.readerState == reading {
 		grade = f.peer.Health(now)
-		if f.napping { // It may count as backlogged in a nap or not, so it keeps its share and lessens no other's.
-			grade = min(grade, gate.Suspect)
+		if f.napping { // It may count as backlogged in a nap or not, so it keeps what share it can, and lessens no other's.
+			grade = min(grade, h.gates[f.side].Harmless())
 		}
 	} else if backlogged && f.readerState == untried {
 		grade = gate.Faulty
