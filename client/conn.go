@@ -41,6 +41,7 @@ type Conn struct {
 	writing    atomic.Int64 // how many writes of a slice or a regular file have not returned
 	whole      atomic.Bool  // it has called CloseWrite
 	abortive   atomic.Bool  // it has asked for a reset, with SetLinger(0)
+	copied     atomic.Bool  // it has called File, and may go on with the copy
 
 	farewell  atomic.Pointer[[]byte] // the closing message of TLS, while it is kept back
 	closeOnce sync.Once
@@ -61,7 +62,6 @@ type tcpMethods interface {
 	SetKeepAliveConfig(net.KeepAliveConfig) error
 	MultipathTCP() (bool, error)
 	CloseRead() error
-	File() (*os.File, error)
 }
 
 // resetOnClose makes the kernel reset a socket. Left alone, it would close those of a process that dies cleanly.
@@ -186,6 +186,31 @@ func (c *Conn) SetLinger(seconds int) error {
 	return nil
 }
 
+// File is as in TCP. The job or its children may go on with the copy after Close. Closing the copy ends nothing: the
+// stream ends with the job, or with CloseWrite. The copy's writes are not watched, so the job must fail if one does.
+func (c *Conn) File() (*os.File, error) {
+	c.copied.Store(true)
+	return c.TCPConn.File()
+}
+
+// unblock undoes what a copy's Fd does to all descriptors of a socket. Nothing could interrupt a read otherwise.
+func (c *Conn) unblock() {
+	if raw, err := c.SyscallConn(); err == nil && c.copied.Load() {
+		_ = raw.Control(func(fd uintptr) { _ = syscall.SetNonblock(int(fd), true) })
+	}
+}
+
+// reset closes one descriptor of the connection, and resets it even if the job has left a copy open.
+func (c *Conn) reset(descriptor interface {
+	syscall.Conn
+	io.Closer
+}) error {
+	if raw, err := descriptor.SyscallConn(); err == nil && c.copied.Load() && (c.givenUp() || !c.whole.Load()) {
+		_ = raw.Control(disconnect) // It may have been closed already.
+	}
+	return descriptor.Close()
+}
+
 // givenUp reports whether the connection must be reset, even if the job succeeds.
 func (c *Conn) givenUp() bool { return c.abortive.Load() || c.cutShort.Load() && !c.whole.Load() }
 
@@ -196,7 +221,7 @@ func (c *Conn) Close() error {
 		defer c.scope.forget(c)
 		switch {
 		case c.givenUp():
-			err = c.TCPConn.Close()
+			err = c.reset(c.TCPConn)
 		case c.whole.Load(), c.library && c.http.Load():
 			err = closeCleanly(c.TCPConn)
 		default:
@@ -208,10 +233,16 @@ func (c *Conn) Close() error {
 
 // withholdEnd closes the job's descriptor, and keeps the socket open with another. On an error the socket is reset.
 func (c *Conn) withholdEnd() error {
-	file, err := c.File()
-	_ = c.TCPConn.Close()
+	file, err := c.TCPConn.File()
 	if err != nil {
+		_ = c.reset(c.TCPConn)
 		return err
+	}
+	_ = c.TCPConn.Close()
+	if c.copied.Load() {
+		c.scope.withheld.Add(1)
+		context.AfterFunc(c.scope.job, func() { c.endWithJob(file) })
+		return nil
 	}
 	defer file.Close()
 	kept, err := net.FileConn(file)
@@ -223,12 +254,33 @@ func (c *Conn) withholdEnd() error {
 		defer c.scope.withheld.Add(-1)
 		if c.awaitVerdict(kept) {
 			c.sendFarewell(kept)
+			_ = kept.(*net.TCPConn).CloseWrite()  // Another descriptor may hold the socket open.
 			_ = closeCleanly(kept.(*net.TCPConn)) // the agent tells what became of it
 		} else {
 			_ = kept.Close()
 		}
 	}()
 	return nil
+}
+
+// endWithJob ends a connection that the job has closed, and of which it had a copy. Until the job's end, the answer and the
+// socket's mode were left to that copy.
+func (c *Conn) endWithJob(file *os.File) {
+	defer c.scope.withheld.Add(-1)
+	var kept net.Conn
+	if context.Cause(c.scope.job) == errSucceeded && !c.givenUp() {
+		kept, _ = net.FileConn(file)
+	}
+	if kept == nil {
+		_ = c.reset(file)
+		return
+	}
+	_ = file.Close()
+	defer context.AfterFunc(c.scope.ctx, func() { _ = kept.Close() })()
+	c.sendFarewell(kept)
+	_ = kept.(*net.TCPConn).CloseWrite() // the agent tells what became of it
+	_, _ = io.Copy(io.Discard, kept)
+	_ = closeCleanly(kept.(*net.TCPConn))
 }
 
 // awaitVerdict reports whether a connection that the job has closed may end cleanly.

@@ -287,6 +287,7 @@ func (s *Scope) finish() error {
 			}
 			if !conn.givenUp() {
 				_ = conn.CloseWrite() // the agent tells what became of a socket that is closed or broken
+				conn.unblock()
 				_, _ = io.Copy(io.Discard, conn)
 			}
 			_ = conn.Close()
@@ -306,6 +307,6 @@ func (s *Scope) abandon() {
 	defer s.mu.Unlock()
 	s.endJob(nil)
 	for conn := range s.open {
-		_ = conn.TCPConn.Close()
+		_ = conn.reset(conn.TCPConn)
 	}
 }

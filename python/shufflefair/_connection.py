@@ -44,8 +44,8 @@ def _in_a_task_of_asyncio() -> bool:
         return False
 
 
-def _a_child_holds(inode: int) -> bool:
-    """Reports whether a child of this process has a descriptor of a socket. In doubt it may have."""
+def _a_descendant_holds(inode: int) -> bool:
+    """Reports whether a child of this process, or a child of that, has a descriptor of a socket. In doubt it may have."""
     try:
         os.waitid(os.P_ALL, 0, os.WEXITED | os.WNOHANG | os.WNOWAIT)
     except ChildProcessError:
@@ -53,15 +53,16 @@ def _a_child_holds(inode: int) -> bool:
     except AttributeError:
         return True
     lists = glob.glob("/proc/self/task/*/children")
-    children = []
-    for path in lists:
+    for path in lists:  # It grows by those of each child.
+        children = []
         with contextlib.suppress(OSError), open(path) as file:  # A thread or a child may end at any time.
-            children += file.read().split()
-    for child in children:
-        for path in glob.glob(f"/proc/{child}/fd/*"):
-            with contextlib.suppress(OSError):
-                if os.readlink(path) == f"socket:[{inode}]":
-                    return True
+            children = file.read().split()
+        for child in children:
+            for link in glob.glob(f"/proc/{child}/fd/*"):
+                with contextlib.suppress(OSError):
+                    if os.readlink(link) == f"socket:[{inode}]":
+                        return True
+            lists += glob.glob(f"/proc/{child}/task/*/children")
     return not lists
 
 
@@ -278,6 +279,7 @@ class _Socket(socket.socket):
         super().close()  # While it has files that are open, this waits for the last of them to call it again.
         if not was_open or self.fileno() >= 0 or self.connection is None:
             return
+        self._duplicated = self._duplicated or (self._exposed and self.connection.has_copy())
         if self._abortive:
             self.connection.reset_socket()
         elif self._whole:
@@ -393,7 +395,19 @@ class Connection:
         self._events.close()
 
     def is_inherited(self) -> bool:
-        return os.getpid() == self._owner and _a_child_holds(self.inode)
+        return os.getpid() == self._owner and _a_descendant_holds(self.inode)
+
+    def has_copy(self) -> bool:
+        """Reports whether this process has a descriptor of the socket besides the block's. In doubt it may have."""
+        try:
+            descriptors = set(map(int, os.listdir("/proc/self/fd" if sys.platform == "linux" else "/dev/fd")))
+        except OSError:
+            return True
+        for descriptor in descriptors - {self._kept.fileno()}:
+            with contextlib.suppress(OSError):  # It has been closed since.
+                if os.path.samestat(os.fstat(descriptor), self._identity):
+                    return True
+        return False
 
     @property
     def inode(self) -> int:

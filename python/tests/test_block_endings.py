@@ -739,6 +739,45 @@ class Endings(unittest.TestCase):
             file.write("hello")
         self.assertEqual(outcomes.get(timeout=30), "a clean end after 5 bytes")
 
+    def test_a_copy_of_the_descriptor_ends_no_stream_of_a_failed_job(self):
+        outcomes = self.serve(read_to_the_end)
+        with self.assertRaises(ValueError), self.client.coflow() as c:
+            with c.connect("h1", PORT) as s:
+                copy = os.dup(s.fileno())
+            with open(copy, "wb") as file:
+                file.write(bytes(5))
+            time.sleep(0.3)  # A clean end would reach the server before the coflow is cancelled.
+            raise ValueError
+        self.assertEqual(outcomes.get(timeout=30), "reset")
+
+    def test_a_grandchild_ends_no_stream_of_a_failed_job(self):
+        outcomes = self.serve(read_to_the_end)
+        script = "exec 3<&0; cat <&3 & exec >&-; echo >&2; wait"  # Only the shell's child keeps the socket.
+        with self.assertRaises(ValueError), self.client.coflow() as c:
+            with c.connect("h1", PORT) as s:
+                shell = subprocess.Popen(["sh", "-c", script], stdin=subprocess.PIPE, stdout=s, stderr=subprocess.PIPE)
+                shell.stderr.readline()
+            shell.communicate(bytes(5))
+            time.sleep(0.3)
+            raise ValueError
+        self.assertEqual(outcomes.get(timeout=30), "reset")
+
+    def test_a_copy_that_is_left_open_holds_up_no_reset(self):
+        outcomes = self.serve(read_to_the_end)
+        with self.assertRaises(shufflefair.Error), self.client.coflow(timeout=20) as c:
+            with c.connect("h1", PORT) as s:
+                self.addCleanup(os.close, os.dup(s.fileno()))
+                s.sendall(bytes(5))
+                s.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+        self.assertEqual(outcomes.get(timeout=30), "reset")
+
+    def test_a_socket_whose_descriptor_was_not_copied_ends_at_once(self):
+        outcomes = self.serve(read_to_the_end)
+        with self.client.coflow() as c:
+            with c.connect("h1", PORT) as s:
+                os.write(s.fileno(), bytes(5))
+            self.assertEqual(outcomes.get(timeout=30), "a clean end after 5 bytes")
+
     def test_closing_one_descriptor_leaves_the_others_their_stream(self):
         """A program that hands a socket on closes its own copy at once. Each way returns the rest of the upload."""
 

@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"io"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -65,6 +66,10 @@ func TestHowAPythonBlockEnds(t *testing.T) {
 		"a_failed_jobs_shutdown_wakes_its_threads",
 		"a_tls_socket_needs_no_name",
 		"closing_one_descriptor_leaves_the_others_their_stream",
+		"a_copy_of_the_descriptor_ends_no_stream_of_a_failed_job",
+		"a_grandchild_ends_no_stream_of_a_failed_job",
+		"a_copy_that_is_left_open_holds_up_no_reset",
+		"a_socket_whose_descriptor_was_not_copied_ends_at_once",
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -88,9 +93,7 @@ func runBlock(t *testing.T, name string) {
 func TestAPythonBlockEndsACopyOfAClosedSocketsDescriptor(t *testing.T) {
 	testenv.Long(t)
 	testenv.Need(t, "python3")
-	if testenv.ExpectedToFail(t, testenv.Bug{ID: "R33", Symptom: "TimeoutError", Sometimes: true, Parallel: true}) {
-		return
-	}
+	t.Parallel()
 	runBlock(t, "a_copy_of_the_descriptor_outlives_its_socket")
 }
 
@@ -131,6 +134,76 @@ func TestGosCoflowResetsWhatAFailedJobHasClosed(t *testing.T) {
 	})
 	if <-arrived == nil {
 		t.Error("the server read a clean end after a part of the data")
+	}
+}
+
+// The job closes its connection, and goes on with a copy from File, as one does that hands it to a command.
+func TestGosCoflowEndsACopyOfAConnection(t *testing.T) {
+	t.Parallel()
+	b := newTestbed(t)
+	target := b.listen(allowedPort)
+	for _, c := range []struct {
+		name  string
+		job   func(conn *client.Conn, copied *os.File, far *net.TCPConn) error
+		whole bool
+	}{
+		{"the copy stays open", func(conn *client.Conn, copied *os.File, _ *net.TCPConn) error {
+			conn.Close()
+			must(copied.WriteString("hello"))
+			return nil
+		}, true},
+		{"both stay open, and block", func(_ *client.Conn, copied *os.File, _ *net.TCPConn) error {
+			copied.Fd()
+			must(copied.WriteString("hello"))
+			return nil
+		}, true},
+		{"the copy reads the answer", func(conn *client.Conn, copied *os.File, far *net.TCPConn) error {
+			conn.Close()
+			must(far.Write([]byte("go")))
+			time.Sleep(200 * time.Millisecond)
+			copied.SetDeadline(time.Now().Add(10 * time.Second))
+			if _, err := io.ReadFull(copied, make([]byte, 2)); err != nil {
+				return err
+			}
+			must(copied.WriteString("hello"))
+			return copied.Close()
+		}, true},
+		{"the job fails after the server's last word", func(conn *client.Conn, copied *os.File, far *net.TCPConn) error {
+			must(far.Write([]byte("go")))
+			far.CloseWrite()
+			must(io.ReadAll(conn))
+			conn.Close()
+			must(copied.WriteString("he"))
+			copied.Close()
+			time.Sleep(300 * time.Millisecond) // A clean end would reach the server before the coflow is cancelled.
+			return errors.New("the disk has failed")
+		}, false},
+		{"the job gives the connection up", func(conn *client.Conn, _ *os.File, _ *net.TCPConn) error {
+			conn.SetLinger(0)
+			return conn.Close()
+		}, false},
+	} {
+		ctx, cancel := context.WithTimeout(b.ctx, 20*time.Second)
+		arrived := make(chan string, 1)
+		_, err := b.job.Coflow(ctx, "", func(s *client.Scope) error {
+			conn := must(s.Connect("h1", allowedPort))
+			copied, far := must(conn.File()), b.own(must(target.Accept()))
+			t.Cleanup(func() { copied.Close() })
+			go func() {
+				defer far.Close()
+				if text, err := io.ReadAll(far); err == nil {
+					arrived <- string(text)
+				} else {
+					arrived <- "a reset"
+				}
+			}()
+			return c.job(conn, copied, far)
+		})
+		want := map[bool]string{true: "hello", false: "a reset"}[c.whole]
+		if got := <-arrived; got != want || (err == nil) != c.whole || ctx.Err() != nil {
+			t.Errorf("%s: the server got %q, and the call %v", c.name, got, err)
+		}
+		cancel()
 	}
 }
 
