@@ -136,7 +136,11 @@ Each entry says how one bug showed, what caused it, how it was fixed and which t
 - 2027-01-05 [A20: An idle port failed its coflow](an-idle-port-failed-its-coflow.md)
 - [A cancelled coflow failed the one before it (A40)](a-cancelled-coflow-failed-the-one-before.md)
 - [A seal overtook a move that had waited for long (T43)](a-seal-overtook-a-move-that-waited.md)
-- [A seal overtook a move to a tenant that was new to the pool (T118, in part)](a-seal-overtook-a-move-to-a-new-tenant.md)
+- [A seal overtook a move to a tenant that was new to the pool (T118)](a-seal-overtook-a-move-to-a-new-tenant.md)
+- 2027-01-05 [R33: A copy of a descriptor outlived its socket](a-copy-of-a-descriptor-outlived-its-socket.md)
+- 2027-01-05 [T132: A copy from File outlived its connection](a-copy-from-file-outlived-its-connection.md)
+- 2027-01-05 [A71: A failed dial came before the park](a-failed-dial-came-before-the-park.md)
+- 2027-01-05 [A70: A park died with its agent](a-park-died-with-its-agent.md)
 - [A new survivor was not given the idle ports (T120)](a-new-survivor-lacked-the-idle-ports.md)
 - [A writer that reset its connection was taken for a stranger (T44, T47)](a-reset-writer-was-taken-for-a-stranger.md)
 - [One tenant's pool failed every tenant's coflows (T110)](one-tenants-pool-failed-all-coflows.md)

@@ -5,23 +5,21 @@
 **How it showed.** A pool's owner read no events, moved a connection to a coflow of a tenant for which it had opened none, and wrote a byte. The coflow was sealed and completed without it.
 
 **Cause.** [Only a pool's own tenants waited](a-seal-overtook-a-move-that-waited.md) for its orders. The agent refuses such a move and records a loss, but only when it reads it.
+A first fix peeked at the orders before each lease. That had to be brief, so it missed a move behind 256 kB of orders or 16 bad tickets, and one that was still in its owner's socket.
 
-**Fix, in part.** Before each lease, the agent peeks at the unread orders of each pool that is behind. If a move has a good ticket of another tenant, that tenant's seals wait for the pool too.
-A ticket that is forged, revoked, or ten minutes past its expiry holds up nobody. Whoever has a good one could do so already, by opening a connection with it.
+**Fix.** When a lease finds a pool behind, a *scout* searches all orders that the owner had sent by then. Leases do not wait for it, but all tenants' seals do: reports name the oldest lease whose search has not ended.
+A seal waits only for the searches that began before it, so new pools and new orders cannot put it off again and again.
 
-**What is left.** The agent misses a move
+If the scout finds a move with a good ticket of another tenant, that tenant waits for the pool's orders too. A ticket that is forged, revoked, or ten minutes past its expiry holds up nobody beyond the search.
 
-- that is still in its owner's socket, because the agent's is full, which takes about 100 kB of unread orders;
-- that lies beyond the first 256 kB of unread orders in all of a tenant's pools on the host, or behind 16 bad tickets of other tenants;
-- that dies with both the agent and its survivor, or that the survivor has no time to read. Only the pool's own tenants are then in doubt.
+The scout can see only the agent's socket, which now holds about 3 MB. If orders stay in the owner's socket for 2 s, the agent resets the pool's connections, and reads its orders to the end. Its moves then count as losses.
+No order of such a pool waits for anything, and its owner gets 1 s in all to hand over the rest.
 
-**What was considered for that,** on paper only.
+**What is left (T130).** A crash can destroy orders: if the survivor dies too, or finds more than it may read. Only the pool's own tenants are then in doubt.
+All that remains is the same whether the orders held such a move or not. So the one cure is to fail all tenants' coflows for one tenant's pool, at each such crash. That was the bug T110.
 
-- *Read ahead into a buffer.* An order that has left the socket dies with the agent, where the survivor cannot find it. And any bound on the buffer leaves the same gap behind it.
-- *Let all tenants wait briefly, then close the pool and drain it.* This would close the first two gaps. But one tenant could fill new pools in turn and hold up all seals on the host, unless it were also barred from pools for a while.
-  It would also reset honest pools, whose orders the agent leaves unread on purpose while their tenant has too many answers or moves waiting. Reports would need a way to say that all tenants are behind. It is the next thing to try.
+**Cost.** While any pool is behind, a seal that needs its host waits for a search. That is a moment, or 2 s for a pool that hides orders, and more for a flood: the agent must read what the sockets hold, and check each ticket of another tenant.
+A pool with over about 3 MB of orders waiting is closed. That is less if `net.ipv4.tcp_rmem` allows under 6 MB. Reports have a new field, 42, which an older leader ignores. Leases no longer wait for orders to be parsed.
 
-**Cost.** While pools are behind, a lease waits for up to 256 kB of each tenant's orders to be parsed. That was not measured. No format has changed.
-
-**Tests.** In `internal/agent/tunnel`: `TestASealDoesNotOvertakeAMoveToATenantThatIsNewToThePool` and `TestAForgedTicketInAPoolHoldsUpNoSeal`.
-`TestASealDoesNotOvertakeAMoveToANewTenantThatIsStillInItsOwnersSocket` shows what is left, and is expected to fail.
+**Tests.** In `internal/agent/tunnel`: `TestASealDoesNotOvertakeAMoveToATenantThatIsNewToThePool`, `TestASealDoesNotOvertakeAMoveToANewTenantThatIsStillInItsOwnersSocket`, `TestAPoolThatHidesItsOrdersHoldsUpNoSealAndLosesNoMove`,
+`TestForgedTicketsHideNoMoveToANewTenant`, `TestAForgedTicketInAPoolHoldsUpNoSeal` and `TestAPoolWithALongBacklogIsKept`. In `internal/sched/plan`: `TestASealWaitsForTheSearchesThatBeganBeforeItsLease`.

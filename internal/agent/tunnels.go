@@ -4,6 +4,7 @@ import (
 	"errors"
 	"net"
 	"os"
+	"strings"
 	"syscall"
 	"time"
 
@@ -25,8 +26,9 @@ type Observer interface {
 	Unreachable(host string, why error)
 	// HungUp tells of another agent's call of HangUp.
 	HungUp(key coflow.FlowKey, from string)
-	// CatchUp alone is called without the lock. It comes before each lease, and calls FallBehind for the holds that programs
-	// have asked for by then, and that are yet to be taken. The answer to that lease can then prove to a seal that nothing is open.
+	// CatchUp alone is called without the lock. It comes before each lease, and calls FallBehind or BeginSearch for the holds
+	// that programs have asked for by then, and that are yet to be taken. The answer to that lease can then prove to a seal
+	// that nothing is open.
 	CatchUp()
 }
 
@@ -159,6 +161,18 @@ func (a *Agent) FallBehind(tenants []coflow.Tenant) (caughtUp func()) {
 	}
 }
 
+// BeginSearch keeps this host from answering any seal with a lease that it has yet to take, until the result is called.
+func (a *Agent) BeginSearch() (end func()) {
+	a.lock()
+	defer a.unlock()
+	search := a.core.BeginSearch()
+	return func() {
+		a.lock()
+		defer a.stepAndUnlock()
+		a.core.EndSearch(a.now, search)
+	}
+}
+
 // A Connection is a tunnel, a binding or a port that this agent answers for at its entrance. Once it has begun, its coflow
 // completes only if it ends well. Its methods return when a successor of this agent would know what they have said.
 type Connection struct {
@@ -216,22 +230,45 @@ func (c *Connection) note(tell func(*host.Host, coflow.Time, *host.Connection)) 
 	tell(a.core, a.now, c.counted)
 }
 
-// Witness takes the tally that a host has sent with a tunnel, before the exit takes any of its bytes. The result must be
-// told whether both of the tunnel's flows have ended well.
-func (a *Agent) Witness(t coflow.Ticket, from string, shown coflow.Tally) (ended func(finished bool)) {
+// GiveAccount records the entrance's account of a binding that has ended, in case this agent dies before the exit has answered.
+func (c *Connection) GiveAccount(digest uint64) {
+	c.note(func(core *host.Host, now coflow.Time, counted *host.Connection) {
+		if counted.AtStake() {
+			core.GiveAccount(now, c.ticket.Coflow, counted.Tally(), wire.Entrance, digest)
+		}
+	})
+}
+
+// A Witnessed must be told whether both of a tunnel's flows have ended well. If not, a pooled connection's exit may give
+// the digest of its account of the binding. Otherwise that is 0.
+type Witnessed func(finished bool, account uint64)
+
+// Witness takes the tally that a host has sent with a tunnel, before the exit takes any of its bytes.
+func (a *Agent) Witness(t coflow.Ticket, from string, shown coflow.Tally) Witnessed {
 	a.lock()
 	defer a.saveTalliesAndUnlock()
 	entrance, known := a.directory.byName[from]
 	if !known {
-		return func(bool) {}
+		return func(bool, uint64) {}
 	}
 	shown.Host = entrance.Host
 	a.core.Witness(a.now, t, shown)
-	return func(finished bool) {
+	return func(finished bool, account uint64) {
 		a.lock()
 		defer a.stepAndUnlock()
 		a.core.Witnessed(a.now, t.Coflow, shown, finished)
+		if account != 0 {
+			a.core.GiveAccount(a.now, t.Coflow, shown, wire.Exit, account)
+		}
 	}
+}
+
+// These begin the headers of a pooled connection's forward flows: its first, and the later ones.
+const KeepHeader, FollowHeader = "keep", "follow"
+
+// isPooled is true of a flow whose failure proves no loss, since the accounts of its two ends may yet agree.
+func isPooled(in *host.Inbound) bool {
+	return strings.HasPrefix(in.Header, KeepHeader) || strings.HasPrefix(in.Header, FollowHeader)
 }
 
 // Refuse aborts a flow that has been offered and has no reader.
@@ -276,8 +313,20 @@ func (a *Agent) hearHangup(peer coflow.Host, key coflow.FlowKey) {
 func (a *Agent) tellUnreachable(peer wire.HostEntry, why error) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	l := a.links[coflow.Egress][peer.Host]
-	if a.observer != nil && (l == nil || l.conn == nil) {
+	if a.observer != nil && !a.isLinkedTo(peer.Host) {
 		a.observer.Unreachable(peer.Name, why)
 	}
+}
+
+// IsLinkedTo reports whether a link to a host's agent is up.
+func (a *Agent) IsLinkedTo(name string) bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	peer, known := a.directory.byName[name]
+	return known && a.isLinkedTo(peer.Host)
+}
+
+func (a *Agent) isLinkedTo(peer coflow.Host) bool {
+	l := a.links[coflow.Egress][peer]
+	return l != nil && l.conn != nil
 }

@@ -50,6 +50,7 @@ type binding struct {
 	current context.Context // ends once until is set
 	end     context.CancelFunc
 	until   uint64    // the offset at which the program's bytes no longer belong to the binding, or askLater
+	sent    uint64    // the offset at which they did end; set before read is closed
 	cutAt   time.Time // when the far agent first could not be dialled, while an earlier binding was open
 
 	// Each of these is closed when the binding is done with a step. The next binding waits for that.
@@ -253,6 +254,7 @@ func (c *pooled) send(l *binding, out *stream.Writer) error {
 			return cmp.Or(context.Cause(c.ctx), c.socket.failed(err))
 		}
 	}
+	l.sent = c.relayed
 	close(l.read)
 	return out.Close()
 }

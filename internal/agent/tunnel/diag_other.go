@@ -28,6 +28,8 @@ func dropSegments(syscall.RawConn, tcpFlags) error { return nil }
 
 func bytesWaiting(syscall.RawConn) int { return 0 }
 
+func makeRoom(syscall.RawConn, int) {}
+
 func saveSYNs(syscall.RawConn) error { return nil }
 
 type callers struct{}

@@ -6,7 +6,9 @@ import (
 	"fmt"
 	"net"
 	"strconv"
+	"sync"
 
+	"github.com/shufflefair/shufflefair/internal/agent"
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/net/stream"
 )
@@ -60,7 +62,7 @@ func (s *Service) connect(key coflow.FlowKey, from string, h header) (err error)
 	if h.verb == keep {
 		return s.keep(&pooledExit{pooled: pooled{ctx: ctx, cancel: cancel, socket: target, slot: place}, from: from, key: key.Flow}, key, h, witnessed)
 	}
-	defer func() { witnessed(err == nil) }()
+	defer func() { witnessed(err == nil, 0) }()
 	in, back, err := s.answer(ctx, cancel, key, from, h)
 	if err != nil {
 		return err
@@ -88,12 +90,15 @@ type pooledExit struct {
 	pooled
 	from string
 	key  coflow.FlowID // the last binding's forward flow, by which the next binding names the connection
+
+	lastLook func() (bindingAccount, bool) // the server's, just before the reset
 }
 
 // keep takes over a connection that the exit has dialled, until it ends. The entrance may move it as soon as it has the
 // answer, so it is listed before that is sent.
-func (s *Service) keep(k *pooledExit, key coflow.FlowKey, h header, witnessed func(finished bool)) error {
+func (s *Service) keep(k *pooledExit, key coflow.FlowKey, h header, witnessed agent.Witnessed) error {
 	from := k.from
+	k.lastLook = sync.OnceValues(k.socket.serversAccount)
 	s.mu.Lock()
 	s.pooledExits[k.key] = k
 	first := k.nextBindingLocked()
@@ -103,13 +108,18 @@ func (s *Service) keep(k *pooledExit, key coflow.FlowKey, h header, witnessed fu
 		defer s.mu.Unlock()
 		delete(s.pooledExits, k.key)
 	}()
-	defer context.AfterFunc(k.ctx, func() { k.socket.conn.Close() })()
+	reset := func() {
+		k.lastLook()
+		k.socket.conn.Close()
+	}
+	defer reset()
+	defer context.AfterFunc(k.ctx, reset)()
 	in, back, err := s.answer(k.ctx, k.cancel, key, from, h)
 	if err != nil {
-		witnessed(false)
+		witnessed(false, 0)
 		return err
 	}
-	witnessed(k.carryBinding(first, func() (*stream.Reader, error) { return in, nil }, back) == nil)
+	witnessed(k.carry(first, key.Flow, in, back))
 	k.finishBinding(first)
 	s.mu.Lock()
 	delete(s.exits, key)
@@ -122,6 +132,17 @@ func (s *Service) keep(k *pooledExit, key coflow.FlowKey, h header, witnessed fu
 		s.agent.HangUp(coflow.FlowKey{Coflow: key.Coflow, Flow: last}, from)
 	}
 	return nil
+}
+
+// carry carries a binding to its end. If the connection has broken, it returns the digest of the exit's account.
+func (k *pooledExit) carry(l *binding, forward coflow.FlowID, in *stream.Reader, back *stream.Writer) (finished bool, digest uint64) {
+	err := k.carryBinding(l, func() (*stream.Reader, error) { return in, nil }, back)
+	if err != nil && k.ctx.Err() != nil {
+		if a, seen := k.lastLook(); seen {
+			digest = a.digest(forward)
+		}
+	}
+	return err == nil, digest
 }
 
 var errGone = &Error{Stale, "the connection's other end has closed while it was parked"}
@@ -151,10 +172,10 @@ func (s *Service) followLocked(key coflow.FlowKey, from string, h header) func()
 		witnessed := s.agent.Witness(ticket, from, h.tally)
 		in, back, err := s.answer(k.ctx, k.breaker(l), key, from, h)
 		if err != nil {
-			witnessed(false)
+			witnessed(false, 0)
 			return cmp.Or(context.Cause(k.ctx), err)
 		}
-		witnessed(k.carryBinding(l, func() (*stream.Reader, error) { return in, nil }, back) == nil)
+		witnessed(k.carry(l, key.Flow, in, back))
 		return nil
 	}
 }

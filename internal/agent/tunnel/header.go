@@ -8,6 +8,7 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/shufflefair/shufflefair/internal/agent"
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/sched/host"
 )
@@ -16,10 +17,10 @@ import (
 type verb string
 
 const (
-	dial   verb = "dial"    // "dial PORT TICKET TALLY": the forward flow of a new connection
-	keep   verb = "keep"    // "keep PORT TICKET TALLY": the same, for a pooled one
-	follow verb = "follow"  // "follow FLOW TICKET TALLY": the forward flow of the binding after the one whose forward flow was FLOW
-	back   verb = host.Back // "back FLOW": the reverse flow that answers FLOW
+	dial   verb = "dial"             // "dial PORT TICKET TALLY": the forward flow of a new connection
+	keep   verb = agent.KeepHeader   // "keep PORT TICKET TALLY": the same, for a pooled one
+	follow verb = agent.FollowHeader // "follow FLOW TICKET TALLY": the forward flow of the binding after the one whose forward flow was FLOW
+	back   verb = host.Back          // "back FLOW": the reverse flow that answers FLOW
 )
 
 // A header opens one of a connection's two flows.

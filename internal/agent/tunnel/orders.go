@@ -6,16 +6,12 @@ import (
 	"context"
 	"errors"
 	"io"
-	"maps"
 	"math"
 	"net"
 	"os"
-	"slices"
 	"sync"
 	"syscall"
 	"time"
-
-	"github.com/shufflefair/shufflefair/internal/coflow"
 )
 
 // An orderReader reads a pool's orders, and tells when they have been applied. Orders and bytes come on different
@@ -28,7 +24,8 @@ import (
 type orderReader struct {
 	conn   *net.TCPConn
 	raw    syscall.RawConn
-	record func() // returns once what has been applied would outlive the agent
+	record func()        // returns once what has been applied would outlive the agent
+	waited time.Duration // by Read, since it was stopped
 
 	mu       sync.Mutex
 	taken    int64         // What follows is still in the socket.
@@ -42,7 +39,7 @@ type orderReader struct {
 	onDue    func()
 }
 
-// stoppedPatience is how long a stopped reader waits for orders that are still in their owner's socket.
+// stoppedPatience is how long a stopped reader waits, in all, for orders that are still in their owner's socket.
 const stoppedPatience = time.Second
 
 func newOrderReader(conn *net.TCPConn, record func()) *orderReader {
@@ -64,12 +61,15 @@ func (r *orderReader) Read(p []byte) (n int, err error) {
 	if !errors.Is(closed, os.ErrDeadlineExceeded) {
 		return n, cmp.Or(closed, err)
 	}
-	for began := time.Now(); ; time.Sleep(time.Millisecond) {
+	for {
 		if closed := r.raw.Control(func(fd uintptr) { try(fd) }); closed != nil || err != syscall.EAGAIN {
 			return n, cmp.Or(closed, err)
-		} else if time.Since(began) > stoppedPatience {
+		} else if r.waited > stoppedPatience {
 			return 0, io.EOF
 		}
+		began := time.Now()
+		time.Sleep(time.Millisecond)
+		r.waited += min(time.Since(began), stoppedPatience/10) // The process may have stood still.
 	}
 }
 
@@ -98,17 +98,27 @@ func (r *orderReader) takeAndPeek(fd int, p []byte) (int, error) {
 	return n, nil
 }
 
-// lookAhead returns the orders that have arrived and may not have been applied, up to about most bytes.
-func (r *orderReader) lookAhead(most int) []byte {
+// lookAhead returns the orders from a position on that have arrived and may not have been applied, and where they end.
+func (r *orderReader) lookAhead(from int64) (text []byte, end int64) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	text := make([]byte, len(r.begun)+min(most, bytesWaiting(r.raw)))
-	end := copy(text, r.begun)
+	text = make([]byte, len(r.begun)+bytesWaiting(r.raw))
+	length := copy(text, r.begun)
 	r.raw.Control(func(fd uintptr) {
-		n, _, _ := syscall.Recvfrom(int(fd), text[end:], syscall.MSG_PEEK|syscall.MSG_DONTWAIT) // A socket that fails has no orders.
-		end += max(n, 0)
+		n, _, _ := syscall.Recvfrom(int(fd), text[length:], syscall.MSG_PEEK|syscall.MSG_DONTWAIT) // A socket that fails has no orders.
+		length += max(n, 0)
 	})
-	return text[:end]
+	start := r.taken - int64(len(r.begun))
+	end = start + int64(length)
+	return text[min(max(from, start), end)-start : length], end
+}
+
+// positions returns how far the orders have come at each stage.
+func (r *orderReader) positions() (arrived, sent, applied int64) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	sent = r.sentLocked()
+	return r.arrivedLocked(), sent, r.applied
 }
 
 // stop makes Read end after the orders that the owner has sent by now.
@@ -202,28 +212,5 @@ func (r *orderReader) catchUp(ctx context.Context) {
 		case <-ctx.Done():
 		}
 		r.mu.Lock()
-	}
-}
-
-// CatchUp keeps a seal from overtaking a move that was ordered before it. The coflow could otherwise complete while the
-// order, and the bytes that follow it, wait for an agent that has been stalled. Only the pool's own tenants wait for it,
-// and those to whose coflows it is about to move a connection.
-func (s observer) CatchUp() {
-	s.mu.Lock()
-	pools := slices.Collect(maps.Keys(s.pools))
-	s.mu.Unlock()
-	scouts := map[coflow.Tenant]*scout{} // by the first of each pool's tenants
-	for _, p := range pools {
-		if p.orders.isCaughtUp() {
-			p.orders.callIfDue()
-			continue
-		}
-		s.mu.Lock()
-		tenants := slices.Clone(p.tenants)
-		s.mu.Unlock()
-		if scouts[tenants[0]] == nil {
-			scouts[tenants[0]] = &scout{agent: s.agent, bytesLeft: maxBytesScouted, refusalsLeft: maxTicketsRefused}
-		}
-		p.orders.onceApplied(s.agent.FallBehind(scouts[tenants[0]].addTenants(tenants, p.orders)))
 	}
 }

@@ -20,6 +20,10 @@ import (
 // newNarrowPoolbed has a pool whose connection holds few events.
 func newNarrowPoolbed(t *testing.T) poolbed {
 	b := newTestbed(t)
+	return poolbed{b, tunnel.PoolOn(b.upgradeNarrow()), b.listen(allowedPort)}
+}
+
+func (b *testbed) upgradeNarrow() *net.TCPConn {
 	narrow := net.Dialer{Control: func(_, _ string, raw syscall.RawConn) error {
 		return raw.Control(func(fd uintptr) {
 			syscall.SetsockoptInt(int(fd), syscall.IPPROTO_TCP, syscall.TCP_MAXSEG, 1000)
@@ -27,7 +31,7 @@ func newNarrowPoolbed(t *testing.T) poolbed {
 			syscall.SetsockoptInt(int(fd), syscall.SOL_SOCKET, syscall.SO_SNDBUF, 1<<20) // No order has to wait for room.
 		})
 	}}
-	return poolbed{b, tunnel.PoolOn(b.upgrade(&narrow)), b.listen(allowedPort)}
+	return b.upgrade(&narrow)
 }
 
 // upgrade returns the connection of a new pool.
@@ -293,15 +297,60 @@ func TestASealDoesNotOvertakeAMoveToATenantThatIsNewToThePool(t *testing.T) {
 }
 
 func TestASealDoesNotOvertakeAMoveToANewTenantThatIsStillInItsOwnersSocket(t *testing.T) {
-	if testenv.ExpectedToFail(t, testenv.Bug{ID: "T118", Symptom: "its byte never arrived", Sometimes: true, Parallel: true}) {
-		return
-	}
+	t.Parallel()
 	b := newNarrowPoolbed(t)
 	b.expectArrivedIfComplete(b.moveToNewTenant(func() {
 		for range 30 {
 			b.check(b.pool.Send(tunnel.Order{Op: tunnel.OpPark, ID: 2, Host: strings.Repeat("x", 8000)}))
 		}
 	}))
+}
+
+// clog has the agent stuck in writing refusals, and then sends about so many bytes of orders that do nothing.
+func (b poolbed) clog(padding int) {
+	for range 5000 {
+		b.check(b.pool.Send(tunnel.Order{Op: "nothing", ID: 2}))
+	}
+	for range padding / 8000 {
+		b.check(b.pool.Send(tunnel.Order{Op: tunnel.OpPark, ID: 2, Host: strings.Repeat("x", 8000)}))
+	}
+}
+
+func TestForgedTicketsHideNoMoveToANewTenant(t *testing.T) {
+	testenv.Long(t)
+	t.Parallel()
+	b := newNarrowPoolbed(t)
+	forged := []byte(must(b.Client(otherTenant, 0).Register(b.ctx, client.Registration{})).Ticket)
+	forge(forged)
+	b.expectArrivedIfComplete(b.moveToNewTenant(func() {
+		b.clog(0)
+		for range 40 {
+			b.order(tunnel.OpMove, 2, client.Coflow{Ticket: string(forged)})
+		}
+	}))
+}
+
+// A backlog that the agent can see costs the pool nothing, and holds up no other tenant.
+func TestAPoolWithALongBacklogIsKept(t *testing.T) {
+	t.Parallel()
+	b := newNarrowPoolbed(t)
+	near, far := b.dial(1, b.coflow)
+	b.clog(1 << 20)
+	other := b.Client(otherTenant, 0)
+	must(other.SealAndWait(b.ctx, must(other.Register(b.ctx, client.Registration{})).ID, client.Seal{Tunnels: true}))
+	go func() {
+		for _, err := b.pool.Next(); err == nil; _, err = b.pool.Next() {
+		}
+	}()
+	b.exchange(near, far, 1)
+}
+
+func forge(ticket []byte) {
+	if inSignature := &ticket[len(ticket)-10]; *inSignature == 'A' {
+		*inSignature = 'B'
+	} else {
+		*inSignature = 'A'
+	}
 }
 
 func TestAForgedTicketInAPoolHoldsUpNoSeal(t *testing.T) {
@@ -311,11 +360,7 @@ func TestAForgedTicketInAPoolHoldsUpNoSeal(t *testing.T) {
 	b.job = b.Client(otherTenant, 0)
 	theirs := b.register()
 	forged := []byte(theirs.Ticket)
-	if inSignature := &forged[len(forged)-10]; *inSignature == 'A' {
-		*inSignature = 'B'
-	} else {
-		*inSignature = 'A'
-	}
+	forge(forged)
 	b.stall()
 	b.orderAt(tunnel.OpMove, client.Coflow{Ticket: string(forged)}, 1)
 	if got := b.sealedState(theirs, 30*time.Second); got.State != client.Complete {

@@ -1,20 +1,21 @@
 package tunnel_test
 
 import (
+	"io"
+	"net"
 	"testing"
 	"time"
 
 	"github.com/shufflefair/shufflefair/client"
 	"github.com/shufflefair/shufflefair/internal/agent/tunnel"
+	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/sys/testenv"
 )
 
 // Both programs have read all their bytes, and the connection is parked. But its agents cannot tell each other so before
 // the entrance's is killed.
 func TestAConnectionThatWasParkedInACutFailsNothingWhenItsAgentDies(t *testing.T) {
-	if testenv.ExpectedToFail(t, testenv.Bug{ID: "A70", Symptom: "is failed", Sometimes: true, Parallel: true}) {
-		return
-	}
+	t.Parallel()
 	b := newPoolbed(t, 0)
 	b.dial(1, b.coflow) // It exchanges a byte each way.
 	mend := must(b.CutLinks())
@@ -25,9 +26,66 @@ func TestAConnectionThatWasParkedInACutFailsNothingWhenItsAgentDies(t *testing.T
 	b.expectCompletes(b.coflow)
 }
 
-// The client has read its whole answer, and has yet to park the connection. Only the link between the agents fails.
+// The cut outlasts the time for which a leader otherwise waits for a dead agent's exits.
+func TestACoflowThatIsSealedInTheCutWaitsForTheExitsAccount(t *testing.T) {
+	testenv.Long(t)
+	t.Parallel()
+	b := newPoolbed(t, 0)
+	earlier := b.register()
+	near, far := b.dial(1, earlier)
+	b.orderAt(tunnel.OpMove, b.coflow, 1)
+	b.exchange(near, far, 5000)
+	b.expectCompletes(earlier)
+	mend := must(b.CutLinks())
+	b.orderAt(tunnel.OpPark, client.Coflow{}, 2)
+	b.sealEntrance()
+	time.Sleep(2 * time.Second)
+	b.restart(0)
+	time.Sleep(6 * time.Second)
+	b.check(mend())
+	b.expectComplete(b.coflow, 5001)
+}
+
+func TestAParkInACutHidesNoLoss(t *testing.T) {
+	testenv.Long(t)
+	t.Parallel()
+	type write func(near, far *net.TCPConn)
+	clientWrites := func(near, _ *net.TCPConn) { must(near.Write([]byte{1})) }
+	serverWrites := func(_, far *net.TCPConn) { must(far.Write([]byte{1})) }
+	for name, c := range map[string]struct {
+		beforeCut, inCut write
+		written          coflow.Bytes
+	}{
+		"the server has not read":           {beforeCut: clientWrites, written: 2},
+		"the client has not read":           {beforeCut: serverWrites, written: 1},
+		"the client has written in the cut": {inCut: clientWrites, written: 2},
+		"the server has written in the cut": {inCut: serverWrites, written: 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			b := newPoolbed(t, 0)
+			near, far := b.dial(1, b.coflow)
+			if c.beforeCut != nil {
+				c.beforeCut(near, far)
+				time.Sleep(200 * time.Millisecond) // The byte arrives.
+			}
+			mend := must(b.CutLinks())
+			if c.inCut != nil {
+				c.inCut(near, far)
+			}
+			b.orderAt(tunnel.OpPark, client.Coflow{}, c.written)
+			time.Sleep(time.Second)
+			b.restart(0)
+			b.check(mend())
+			b.expectLoss()
+		})
+	}
+}
+
+// The client has read its whole answer, and never parks the connection. Only the link between the agents fails.
+// The next test is the same to both agents.
 func TestAFailedDialFailsNoCoflowWhosePooledBytesWereAllRead(t *testing.T) {
-	if testenv.ExpectedToFail(t, testenv.Bug{ID: "A71", Symptom: "is failed", Sometimes: true, Parallel: true}) {
+	if testenv.ExpectedToFail(t, testenv.Bug{ID: "T131", Symptom: "is failed", Sometimes: true, Parallel: true}) {
 		return
 	}
 	b := newPoolbed(t, 0)
@@ -35,6 +93,36 @@ func TestAFailedDialFailsNoCoflowWhosePooledBytesWereAllRead(t *testing.T) {
 	time.Sleep(time.Second) // Both agents hear of the reads.
 	mend := must(b.CutLinks())
 	b.next(tunnel.Broken, 1, tunnel.PeerUnreachable)
+	b.check(mend())
+	b.expectCompletes(b.coflow)
+}
+
+// The client waits for the rest of its answer, which the server is slow to make. All that was written has been read.
+func TestAFailedDialFailsTheCoflowOfAClientThatWaitsForMore(t *testing.T) {
+	t.Parallel()
+	b := newPoolbed(t, 0)
+	near, _ := b.dial(1, b.coflow)
+	time.Sleep(time.Second) // Both agents hear of the reads.
+	mend := must(b.CutLinks())
+	b.next(tunnel.Broken, 1, tunnel.PeerUnreachable)
+	b.expectReset("the client", near)
+	b.check(mend())
+	b.expectLoss()
+}
+
+// Dials fail before the client's last read, and between that and its park.
+func TestAnOwnerHasTimeToParkInACut(t *testing.T) {
+	t.Parallel()
+	b := newPoolbed(t, 0)
+	near, far := b.dial(1, b.coflow)
+	must(far.Write([]byte("ab")))
+	must(io.ReadFull(near, make([]byte, 1)))
+	mend := must(b.CutLinks())
+	time.Sleep(500 * time.Millisecond)
+	must(io.ReadFull(near, make([]byte, 1)))
+	time.Sleep(300 * time.Millisecond)
+	b.orderAt(tunnel.OpPark, client.Coflow{}, 1)
+	time.Sleep(2 * time.Second)
 	b.check(mend())
 	b.expectCompletes(b.coflow)
 }

@@ -25,6 +25,7 @@ import (
 	"github.com/shufflefair/shufflefair/internal/net/connlimit"
 	"github.com/shufflefair/shufflefair/internal/net/stream"
 	"github.com/shufflefair/shufflefair/internal/net/wire"
+	"github.com/shufflefair/shufflefair/internal/sys/clock"
 )
 
 // PoolProtocol is what a request to /v1/pool asks to be upgraded to: a line of JSON for each Order, and one for each Event.
@@ -73,6 +74,10 @@ type pool struct {
 	notifying sync.Mutex
 	claiming  chan struct{} // has an element for each claim that is being made
 	hungUp    atomic.Bool
+	scout     *scout
+
+	admitting     context.Context // ends when the agent hangs up
+	stopAdmitting context.CancelFunc
 
 	// Only the goroutine that applies orders uses these.
 	watch *agent.PoolWatch
@@ -88,9 +93,10 @@ type pool struct {
 // A pooledEntrance is a pooled connection at its entrance.
 type pooledEntrance struct {
 	pooled
-	to       string         // the target's host, by the cluster's name for it
-	carrying sync.WaitGroup // its bindings
-	inGrace  bool           // close has set its timer
+	to        string         // the target's host, by the cluster's name for it
+	carrying  sync.WaitGroup // its bindings
+	isWatched bool           // breakIfWaiting has it; the service's lock guards this
+	inGrace   bool           // close has set its timer
 
 	// A binding opens its flow only once the one before has been answered, so that the exit gets them in order.
 	lastAnswer       <-chan struct{} // closed when the newest binding has been answered, or has failed
@@ -111,6 +117,8 @@ const (
 	closingGrace = time.Second
 	// movedGrace is how long a connection that has been moved keeps its program waiting for a far agent that cannot be dialled.
 	movedGrace = 5 * time.Second
+	// parkGrace is how long an owner has to park a connection whose far agent cannot be dialled, from its last read or write.
+	parkGrace = time.Second
 )
 
 func (s *Service) servePool(w http.ResponseWriter, r *http.Request) {
@@ -129,7 +137,8 @@ func (s *Service) servePool(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	p := &pool{Service: s, control: control.(*net.TCPConn), owner: owner, limiterSlot: connlimit.SlotOf(r), members: map[uint64]*pooledEntrance{}}
-	p.claiming = make(chan struct{}, maxClaiming)
+	p.claiming, p.scout = make(chan struct{}, maxClaiming), newScout()
+	p.admitting, p.stopAdmitting = context.WithCancel(s.ctx)
 	early, _ := buffered.Peek(buffered.Reader.Buffered())
 	p.orders = newOrderReader(p.control, p.recordMoves)
 	p.orders.begun = bytes.Clone(early)
@@ -151,6 +160,7 @@ func (p *pool) serve(orders io.Reader) {
 		p.hangUp(&Error{ClientFailed, "its pool's owner has sent a line that is too long"})
 	}
 	spare()
+	p.stopAdmitting()
 	p.recordMoves()
 	p.watch.Close()
 	p.control.CloseWrite() // The survivor may be slow to close its copy.
@@ -159,12 +169,11 @@ func (p *pool) serve(orders io.Reader) {
 	delete(p.pools, p)
 	members := slices.Collect(maps.Values(p.members))
 	p.mu.Unlock()
-	why := &Error{ClientFailed, "its pool has closed"}
 	for _, m := range members {
-		m.close(why, nil)
+		m.close(errPoolClosed, nil)
 	}
 	p.orders.finish()
-	end(why)
+	end(errPoolClosed)
 	p.serving.Wait()
 	p.limiterSlot.Release()
 }
@@ -196,9 +205,10 @@ func (p *pool) notify(e Event) {
 }
 
 // hangUp ends the pool once the orders that have been sent are read. A move among them may stand for bytes that are lost.
-// The connections are reset first, so that no write can follow a later move.
+// The connections are reset first, so that no write can follow a later move. No order waits for anything from then on.
 func (p *pool) hangUp(why error) {
 	p.hungUp.Store(true)
+	p.stopAdmitting()
 	p.control.SetWriteDeadline(time.Unix(1, 0))
 	var sockets []*socket
 	p.mu.Lock()
@@ -260,8 +270,13 @@ func (m *pooledEntrance) close(why error, offset *uint64) {
 	}
 }
 
+var errPoolClosed = &Error{ClientFailed, "its pool has closed"}
+
 // admit checks an order that starts a goroutine. While the tenant is owed too many answers, further orders stay unread.
 func (p *pool) admit(o Order) (coflow.Ticket, *budget.Claim, error) {
+	if p.hungUp.Load() {
+		return coflow.Ticket{}, nil, errPoolClosed
+	}
 	ticket, err := p.checkTicket(o.Ticket)
 	if err != nil {
 		return ticket, nil, err
@@ -270,7 +285,7 @@ func (p *pool) admit(o Order) (coflow.Ticket, *budget.Claim, error) {
 		return ticket, nil, errLongHostName
 	}
 	owed := new(p.answers.Claim(ticket.Tenant))
-	return ticket, owed, owed.Await(p.life, 1)
+	return ticket, owed, owed.Await(p.admitting, 1)
 }
 
 func (p *pool) claimSoon(o Order) error {
@@ -306,6 +321,9 @@ func (p *pool) open(o Order) error {
 	}
 	if err := p.watch.Add(ticket.Tenant); err != nil {
 		return &Error{AgentFull, "the agent cannot record the pool: " + err.Error()}
+	}
+	if len(p.tenants) == 0 {
+		makeRoom(p.orders.raw, ordersRoom)
 	}
 	m := &pooledEntrance{pooled: pooled{orders: p.orders, onAbandon: make(chan struct{})}}
 	m.slot, err = p.reserve(ticket.Tenant, entering)
@@ -348,6 +366,7 @@ func (p *pool) open(o Order) error {
 
 // move ends a connection's binding, and starts the next. The connection is nil if it has ended.
 func (p *pool) move(m *pooledEntrance, o Order) error {
+	p.noteMove(o.Ticket) // The scout passes over what has been applied.
 	if m != nil {
 		m.endBinding(m.last, o.Written)
 	}
@@ -369,7 +388,7 @@ func (p *pool) move(m *pooledEntrance, o Order) error {
 	var waiting *budget.Claim
 	if slices.Contains(p.tenants, ticket.Tenant) {
 		waiting, err = p.roomForMove(m, ticket.Tenant)
-	} else { // That tenant's seals wait only for the moves that a scout finds.
+	} else { // If the orders were lost in a crash, nothing would cast doubt on that tenant.
 		err = &Error{Stale, "the ticket is of a tenant for which this pool has opened no connection: open one with it"}
 	}
 	p.mu.Lock()
@@ -429,6 +448,9 @@ func (p *pool) startBindingLocked(
 		}
 		defer pair.forget()
 		m.opened = pair.key
+		carrying, carried := context.WithCancel(m.ctx)
+		defer carried()
+		context.AfterFunc(l.current, func() { m.accountIfSlow(carrying, l, pair.key.Flow, counted) })
 		var in *stream.Reader
 		err = m.carryBinding(l, func() (_ *stream.Reader, err error) {
 			defer close(answered)
@@ -572,7 +594,7 @@ func (p *pool) accept(m *pooledEntrance, id uint64, counted *agent.Connection) e
 	}
 }
 
-// Unreachable breaks the pooled connections to a host at once, so that their owners need not wait out a time-out to
+// Unreachable breaks the pooled connections to a host soon, so that their owners need not wait out a time-out to
 // choose what to do. Other tunnels cannot be opened again, and so sit out a cut for as long as they can.
 //
 // So does a pooled connection whose program is not waiting for it, since a reset would fail its coflow: one that is
@@ -590,20 +612,58 @@ func (s observer) Unreachable(host string, why error) {
 			m.cancel(&Error{Stale, message})
 		case m.socket == nil:
 			m.cancel(&Error{PeerUnreachable, message})
-		case m.last.current.Err() != nil:
+		case m.last.current.Err() != nil || m.isWatched:
 		case m.open > 1 && m.last.cutAt.IsZero():
 			m.last.cutAt = time.Now()
-		case m.open == 1 || time.Since(m.last.cutAt) > movedGrace:
+		case m.open == 1 || time.Since(m.last.cutAt) > movedGrace-parkGrace:
+			m.isWatched = true
 			inUse[m] = m.last
 		}
 	}
-	s.spawn(func() { // Asking the kernel takes too long for the agent's lock.
-		for m, last := range inUse {
-			if unread, _ := m.socket.hasUnread(); !unread {
-				m.fail(last, &Error{PeerUnreachable, message})
-			}
+	if len(inUse) > 0 {
+		s.spawn(func() { s.breakIfWaiting(host, inUse, &Error{PeerUnreachable, message}) })
+	}
+}
+
+// breakIfWaiting fails those bindings whose programs neither read, write nor park for parkGrace, while a host stays out of
+// reach. A program that has its whole answer looks just like one that waits for more, until it parks.
+func (s *Service) breakIfWaiting(host string, inUse map[*pooledEntrance]*binding, why error) {
+	defer func() {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		for m := range inUse {
+			m.isWatched = false
 		}
-	})
+	}()
+	before := map[*pooledEntrance]activity{}
+	for m := range inUse {
+		before[m] = m.socket.activity()
+	}
+	if !clock.Pause(s.ctx, parkGrace) {
+		return
+	}
+	reading, cancel := context.WithTimeout(s.ctx, parkGrace) // The agent may have stood still, with a park unread.
+	defer cancel()
+	for m, last := range inUse {
+		now := m.socket.activity()
+		m.orders.catchUp(reading)
+		if !now.unread && now == before[m] && last.current.Err() == nil && !s.agent.IsLinkedTo(host) {
+			m.fail(last, why)
+		}
+	}
+}
+
+// An activity changes whenever a program reads or writes.
+type activity struct {
+	read, written uint64
+	unread        bool
+}
+
+func (s *socket) activity() (a activity) {
+	a.unread, _ = s.hasUnread()
+	a.read, _ = s.readSoFar()
+	a.written = s.writtenSoFar()
+	return a
 }
 
 // A failed dial makes a host suspect for suspectFor. Flows that wait for its agent dial more often than that.

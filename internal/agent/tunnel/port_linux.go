@@ -96,6 +96,16 @@ func bytesWaiting(raw syscall.RawConn) (n int) {
 	return n
 }
 
+// makeRoom lets a socket hold about n unread bytes. SO_RCVBUF is bounded by rmem_max, which is mostly small. But the kernel
+// also makes room for a low-water mark, up to half of what tcp_rmem allows, and does not take it back.
+func makeRoom(raw syscall.RawConn, n int) {
+	raw.Control(func(fd uintptr) {
+		if unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_RCVLOWAT, n) == nil {
+			_ = unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_RCVLOWAT, 1) // It has just worked.
+		}
+	})
+}
+
 // orphansKeepTheirOwners finds out whether the kernel names the owner of a socket that has been closed, and whose FIN has
 // not been acknowledged. Older kernels name root.
 var orphansKeepTheirOwners = sync.OnceValue(func() bool {

@@ -3,47 +3,148 @@ package tunnel
 import (
 	"bytes"
 	"encoding/json"
+	"maps"
+	"math"
 	"slices"
+	"sync"
+	"time"
 
-	"github.com/shufflefair/shufflefair/internal/agent"
 	"github.com/shufflefair/shufflefair/internal/auth/trust"
 	"github.com/shufflefair/shufflefair/internal/coflow"
 )
 
+// A seal must not overtake a move that was ordered before it. The coflow could otherwise complete while the order, and the
+// bytes that follow it, wait for an agent that has been stalled. That holds also for a move that will be refused.
+//
+// So when a lease finds a pool behind, the pool's own tenants wait until its orders have been applied. All others wait only
+// until a scout has searched those orders for moves to their coflows. A pool whose orders cannot all be seen is ended.
+
 const (
-	// These bound what a lease waits for, whatever one tenant's pools hold.
-	maxBytesScouted, maxTicketsRefused = 256 << 10, 16
+	// ordersRoom is the least that the agent's socket should hold of a pool's orders: a move and a park for each of defaultMaxTunnels.
+	ordersRoom = 3 << 20
+	// scoutPatience is how long a scout waits for orders that are still in their owner's socket.
+	scoutPatience = 2 * time.Second
+	// maxScouting bounds the scouts that are reading, each of which has a copy of what a socket holds.
+	maxScouting = 4
 	// shortestMove is less than the length of any ticket.
 	shortestMove = 100
 )
 
-// A scout looks through the unread orders of one tenant's pools, before one lease, for moves to other tenants. Such a move
-// may be refused, but its program may have written by then, so its coflow must not complete first.
+// A scout searches one pool's unread orders for moves to other tenants.
 type scout struct {
-	agent                   *agent.Agent
-	bytesLeft, refusalsLeft int
+	searched int64 // the position before which no order has been missed; only the scout's goroutine uses it
+
+	mu      sync.Mutex      // is taken before the agent's lock
+	awaited []coflow.Tenant // those whose seals wait for the pool whenever it is behind
+	running bool
+	endNext func() // ends the next search, which stands for all leases since this one began; nil if none has come
 }
 
-// addTenants adds to a pool's tenants those for which an unread move has a good ticket.
-func (s *scout) addTenants(tenants []coflow.Tenant, orders *orderReader) []coflow.Tenant {
-	if s.bytesLeft <= 0 {
-		return tenants
+func newScout() *scout { return &scout{searched: math.MinInt64} }
+
+// CatchUp has seals wait for the orders that have been sent by now.
+func (s observer) CatchUp() {
+	s.mu.Lock()
+	pools := slices.Collect(maps.Keys(s.pools))
+	s.mu.Unlock()
+	for _, p := range pools {
+		if p.orders.isCaughtUp() {
+			p.orders.callIfDue()
+		} else {
+			p.fallBehind()
+		}
 	}
-	text := orders.lookAhead(s.bytesLeft)
-	s.bytesLeft -= len(text)
+}
+
+func (p *pool) fallBehind() {
+	s := p.scout
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.endNext == nil {
+		s.endNext = p.agent.BeginSearch()
+	}
+	p.mu.Lock()
+	for _, tenant := range p.tenants {
+		if !slices.Contains(s.awaited, tenant) {
+			s.awaited = append(s.awaited, tenant)
+		}
+	}
+	s.running = s.running || p.spawn(p.runScout)
+	p.mu.Unlock()
+	p.orders.onceApplied(p.agent.FallBehind(slices.Clone(s.awaited)))
+}
+
+func (p *pool) runScout() {
+	for s := p.scout; ; {
+		s.mu.Lock()
+		end := s.endNext
+		s.endNext, s.running = nil, end != nil
+		s.mu.Unlock()
+		if end == nil {
+			return
+		}
+		p.search()
+		end()
+	}
+}
+
+// search returns once noteMove has had each move that the owner has sent by now.
+func (p *pool) search() {
+	due := int64(math.MaxInt64)
+	for waited, looked := time.Duration(0), int64(-1); ; {
+		arrived, sent, applied := p.orders.positions()
+		due = min(due, sent) // It may have been a little too high.
+		if applied >= due {
+			return
+		}
+		if arrived > looked {
+			looked = arrived
+			p.searchArrived()
+		}
+		if arrived >= due {
+			return
+		}
+		if waited >= scoutPatience && !p.hungUp.Load() {
+			why := &Error{ClientFailed, "its pool has more orders waiting than the agent can hold: the owner must read its events"}
+			p.limiter.Refuse("closed a pool", p.control.RemoteAddr().String(), why)
+			p.hangUp(why)
+		}
+		pause := min(time.Millisecond+waited/4, 50*time.Millisecond)
+		time.Sleep(pause)
+		waited += pause // The time for which the agent stands still is not the owner's fault.
+	}
+}
+
+func (p *pool) searchArrived() {
+	p.scouting <- struct{}{}
+	defer func() { <-p.scouting }()
+	text, end := p.orders.lookAhead(p.scout.searched)
 	for line := range bytes.Lines(text) {
 		var o Order
-		if len(line) < shortestMove || json.NewDecoder(bytes.NewReader(line)).Decode(&o) != nil || o.Op != OpMove {
-			continue
-		}
-		claimed, err := trust.ReadTicket(o.Ticket)
-		switch {
-		case err != nil || slices.Contains(tenants, claimed.Tenant) || s.refusalsLeft == 0:
-		case s.agent.MayDelaySeals(o.Ticket):
-			tenants = append(tenants, claimed.Tenant)
-		default:
-			s.refusalsLeft--
+		if len(line) >= shortestMove && json.NewDecoder(bytes.NewReader(line)).Decode(&o) == nil && o.Op == OpMove {
+			p.noteMove(o.Ticket)
 		}
 	}
-	return tenants
+	unfinished := len(text) - (bytes.LastIndexByte(text, '\n') + 1)
+	p.scout.searched = end - int64(min(unfinished, maxRequest))
+}
+
+// noteMove takes a move that has yet to be applied. During a search it has the ticket's tenant wait for the pool, unless the
+// ticket is bad. Whoever has a good one could achieve the same by opening a connection.
+func (p *pool) noteMove(ticket string) {
+	s := p.scout
+	claimed, err := trust.ReadTicket(ticket)
+	isNew := func() bool { return s.running && !slices.Contains(s.awaited, claimed.Tenant) }
+	s.mu.Lock()
+	matters := err == nil && isNew()
+	s.mu.Unlock()
+	if !matters || !p.agent.MayDelaySeals(ticket) { // Leases do not wait for the check of a signature.
+		return
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if isNew() {
+		s.awaited = append(s.awaited, claimed.Tenant)
+		p.orders.onceApplied(p.agent.FallBehind(slices.Clone(s.awaited)))
+	}
 }

@@ -70,7 +70,7 @@ func TestAnUnreadMoveFailsItsCoflowAndNoOther(t *testing.T) {
 	b.expectCompletes(untouched)
 }
 
-// fill sends orders that do nothing, until the paused agent's socket is full and more wait in the owner's.
+// fill sends orders that do nothing. They fill a socket of the usual size. See also overfill.
 func (b poolbed) fill() {
 	for range 8000 {
 		b.check(b.pool.Send(tunnel.Order{Op: tunnel.OpPark, ID: 2, Host: "a name that only takes up some room"}))
@@ -328,4 +328,22 @@ func TestAPoolEndsWhileTheSurvivorHasItsCopy(t *testing.T) {
 	b.check(control.CloseWrite())
 	control.SetDeadline(time.Now().Add(10 * time.Second))
 	must(io.ReadAll(control))
+}
+
+func TestAMoveToANewTenantThatDiesWithAgentAndSurvivorMakesNoCompleteCoflow(t *testing.T) {
+	if testenv.ExpectedToFail(t, testenv.Bug{ID: "T130", Symptom: "its byte never arrived", Sometimes: true, Parallel: true}) {
+		return
+	}
+	b := newPoolbed(t, 0)
+	near, far := b.dial(1, b.coflow)
+	b.park(1, b.coflow)
+	b.job = b.Client(otherTenant, 0)
+	theirs := b.register()
+	survivor := b.survivor()
+	replace := b.pause()
+	b.orderAt(tunnel.OpMove, theirs, 1)
+	must(near.Write([]byte{1}))
+	b.check(survivor.Kill())
+	replace()
+	b.expectArrivedIfComplete(theirs, far)
 }

@@ -57,9 +57,10 @@ type Service struct {
 	callers      callers
 	api          *http.Server
 	limiter      *connlimit.Limiter
-	address      *net.TCPAddr // the API's
-	answers      *budget.Pool // by tenant, the goroutines that owe a pool's owner an event, and that no quota counts
-	moves        *budget.Pool // by tenant, the bindings that a pooled connection has open beyond usualBindings
+	address      *net.TCPAddr  // the API's
+	answers      *budget.Pool  // by tenant, the goroutines that owe a pool's owner an event, and that no quota counts
+	moves        *budget.Pool  // by tenant, the bindings that a pooled connection has open beyond usualBindings
+	scouting     chan struct{} // has an element for each scout that is reading
 
 	ctx     context.Context
 	cancel  context.CancelCauseFunc
@@ -85,6 +86,7 @@ func Start(a *agent.Agent, inPlace *inplace.Service, n *config.Node[config.Host]
 	s := &Service{
 		agent: a, inPlace: inPlace, session: a.Session(), node: n, log: log, limiter: connlimit.New(log),
 		answers: budget.NewPool(backlogSize, backlogReserve), moves: budget.NewPool(backlogSize, backlogReserve),
+		scouting:        make(chan struct{}, maxScouting),
 		entrances:       map[coflow.ID]map[*entrance]bool{},
 		flowPairs:       map[coflow.FlowKey]*flowPair{},
 		exits:           map[coflow.FlowKey]bool{},

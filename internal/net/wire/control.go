@@ -25,6 +25,8 @@ type Report struct {
 
 	// Behind lists the tenants whose programs had given orders before that lease came, which the agent has yet to read.
 	Behind []coflow.Tenant
+	// Unsearched, unless it is zero, says that Behind may be incomplete for this lease and the later ones.
+	Unsearched Fence
 	// MoreAcks lists the tenants of which some acknowledgements have had to wait for a later report.
 	MoreAcks []coflow.Tenant
 
@@ -63,7 +65,19 @@ type CoflowTally struct {
 	// For an entrance's tally, Witness is the incarnation of the exit that was shown it, and Finished is how many of its
 	// tunnels have ended well there. What different exits have finished adds up.
 	Witness, Finished uint64
+	// Ends, unless it is 0, makes this an account of one binding of a pooled connection, and Witness its digest.
+	// If the binding's two ends give the same account, it counts as finished.
+	Ends Ends `json:",omitempty"`
 }
+
+// Ends is a set of a tunnel's ends.
+type Ends uint8
+
+// The ends.
+const (
+	Entrance Ends = 1 << iota
+	Exit
+)
 
 // A Mark says that so many bytes of one attempt at a flow have been sent. Either end may say so, at any time and in any
 // order. From coflow.FirstTunnelFlow on, Flow is no flow's, but a number that both ends have agreed on for connections.

@@ -45,6 +45,7 @@ func (r *Report) walk(f *fields) {
 	boolean(f, 25, &r.Draining)
 	list(f, 40, &r.Behind, func(t *coflow.Tenant, f *fields) { integer(f, 1, t) })
 	list(f, 41, &r.Spared, (*TenantRecords).walk)
+	nested(f, 42, &r.Unsearched, (*Fence).walk)
 	boolean(f, 50, &r.Prompt)
 	list(f, 52, &r.MoreAcks, func(t *coflow.Tenant, f *fields) { integer(f, 1, t) })
 	boolean(f, 60, &r.Crowded)
@@ -68,6 +69,7 @@ func (t *CoflowTally) walk(f *fields) {
 	text(f, 9, &t.Loss)
 	integer(f, 10, &t.Witness)
 	integer(f, 11, &t.Finished)
+	integer(f, 12, &t.Ends)
 	integer(f, 30, &t.Bytes)
 }
 

@@ -39,7 +39,7 @@ type hostCoflow struct {
 	state coflow.State     // Unknown until it has ended
 
 	doubtedUntil coflow.Time // see doubt.go; 0 if no flow has waited
-	sealedBehind bool        // The seal came while its tenant had orders unread. See FallBehind.
+	sealedBehind bool        // The seal came while its tenant may have had orders unread. See FallBehind.
 
 	endedAt      coflow.Time
 	activeAt     coflow.Time // when it ended or last took a late retry; for a standing coflow, when it was last in use

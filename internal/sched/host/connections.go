@@ -32,6 +32,8 @@ const (
 	talliesPerReport = 1 << 14
 	// maxTallies bounds the tallies of other agents that a host keeps for one coflow. It ignores further ones.
 	maxTallies = 1 << 15
+	// maxWithAccounts is that bound for accounts, which must crowd out no tally, here or at the leader.
+	maxWithAccounts = 1 << 12
 )
 
 // A tallier is what a host keeps of tallies, apart from each coflow's own.
@@ -52,6 +54,8 @@ type coflowTallies struct {
 	all     []*keptTally // the same, the oldest first, since a map's order would make runs differ
 	queued  int          // how many of them wait for a report
 	loss    string       // the first that this agent has learned of
+
+	accounted bool // This host has given an account as an entrance. See GiveAccount.
 }
 
 // A tallyOwner tells one of a coflow's tallies from the others.
@@ -154,9 +158,9 @@ func (h *Host) Lose(now coflow.Time, t coflow.Ticket, reason string) {
 }
 
 // LoseInbound follows the failure of a tunnel's flow to this host. Bytes that have arrived prove a loss, even if the
-// entrance has died without a word.
+// entrance has died without a word. They do not if it may be the flow of a binding that has an account. The tallies then decide.
 func (h *Host) LoseInbound(now coflow.Time, in *Inbound, err error) {
-	if in.Key.Flow >= coflow.FirstTunnelFlow && in.offset > 0 {
+	if in.Key.Flow >= coflow.FirstTunnelFlow && in.offset > 0 && !in.coflow.tallies.accounted {
 		h.lose(now, in.coflow, err.Error())
 	}
 }
@@ -201,6 +205,18 @@ func (h *Host) Witnessed(now coflow.Time, id coflow.ID, shown coflow.Tally, fini
 	}
 }
 
+// GiveAccount keeps one end's account of a binding that the given tally counts. The digest must not be 0. An exit gives at most
+// one, and only of a binding that it has not finished. An entrance's is reported by its successor, since it speaks for itself until then.
+func (h *Host) GiveAccount(now coflow.Time, id coflow.ID, of coflow.Tally, end wire.Ends, digest uint64) {
+	c := h.coflowsByID[id]
+	if c == nil {
+		return
+	}
+	if account := h.keepTally(c, wire.CoflowTally{Tally: of, Witness: digest, Ends: end}); account != nil && end == wire.Exit {
+		h.relayTally(now, account)
+	}
+}
+
 // InheritKernel names the kernel's state of the connections in place, with a number other than 0. It follows
 // RestoreTallies, and comes before the first OpenInPlace. The agent must then begin all connections that it finds in
 // the kernel before its next Step, since that settles the tallies of those predecessors which had the same state.
@@ -228,18 +244,20 @@ func (h *Host) keepTally(c *hostCoflow, news wire.CoflowTally) *keptTally {
 		return nil
 	}
 	news.Coflow = c.id
+	c.tallies.accounted = c.tallies.accounted || news.Ends&wire.Entrance != 0
 	owner := tallyOwner{news.Host, news.Incarnation, news.Kernel, news.Witness}
 	tally := c.tallies.byOwner[owner]
 	if tally != nil {
 		before := tally.CoflowTally
 		tally.Tally = tally.Merge(news.Tally)
 		tally.Finished = max(tally.Finished, news.Finished)
+		tally.Ends |= news.Ends
 		if tally.CoflowTally != before {
 			h.tallyChanged(tally)
 		}
 		return tally
 	}
-	if news.Witness != 0 && len(c.tallies.all) >= maxTallies {
+	if news.Witness != 0 && len(c.tallies.all) >= maxTallies || news.Ends != 0 && len(c.tallies.all) >= maxWithAccounts {
 		return nil
 	}
 	if c.tallies.byOwner == nil {

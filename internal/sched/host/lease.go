@@ -61,7 +61,7 @@ func (h *Host) Lease(now coflow.Time, l *wire.Lease) {
 	if !l.Resync && !h.full {
 		h.answeredAt = l.Answers
 	}
-	if l.Prompt {
+	if l.Prompt && len(h.searches) == 0 { // A search's end brings a report, and an earlier one would only bring another prompt.
 		h.reportBy(h.pace.Urgent(now))
 	}
 	h.CoverFrom(l.RecordsFrom)
@@ -199,7 +199,7 @@ func (h *Host) applyNews(now coflow.Time, l *wire.Lease) {
 	for _, s := range l.Sealed {
 		if c := h.coflowsByID[s.Coflow]; c != nil && c.seal == nil {
 			c.seal = &coflow.Seal{Flows: slices.Clone(s.Seal.Flows), Tunnels: s.Seal.Tunnels, AcceptBroken: s.Seal.AcceptBroken}
-			c.sealedBehind = h.behind[c.ticket.Tenant] > 0
+			c.sealedBehind = h.behind[c.ticket.Tenant] > 0 || len(h.searches) > 0
 			h.failFlows(now, c, ErrNotSealed, func(f *flow) bool { return !c.allows(f.Key.Flow) })
 			h.shell.Sealed(c.id, *c.seal)
 		} else if c != nil && s.Seal.AcceptBroken { // The caller on this host has given its word too.

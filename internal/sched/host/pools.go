@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/net/wire"
 )
 
 // FallBehind says that a tenant's program has given orders which the agent has yet to read, and which may open connections
@@ -23,6 +24,34 @@ func (h *Host) DrawLevel(now coflow.Time, tenant coflow.Tenant) {
 		delete(h.behind, tenant)
 		h.reportBy(h.pace.Urgent(now))
 	}
+}
+
+// BeginSearch says that programs have given orders of which the agent does not know yet which tenants they concern. It must
+// call FallBehind for those, and then EndSearch with the result. Until then the leader takes no later lease as answered.
+func (h *Host) BeginSearch() wire.Fence {
+	if h.searches == nil {
+		h.searches = map[wire.Fence]int{}
+	}
+	next := h.fence
+	next.Seq++
+	h.searches[next]++
+	return next
+}
+
+// EndSearch undoes one BeginSearch.
+func (h *Host) EndSearch(now coflow.Time, search wire.Fence) {
+	h.searches[search]--
+	if h.searches[search] <= 0 {
+		delete(h.searches, search)
+		h.reportBy(h.pace.Urgent(now))
+	}
+}
+
+func (h *Host) oldestSearch() wire.Fence {
+	if len(h.searches) == 0 {
+		return wire.Fence{}
+	}
+	return slices.MinFunc(slices.Collect(maps.Keys(h.searches)), wire.Fence.Compare)
 }
 
 // HoldForOrder is Hold for an order, which may have been given before a seal that the host has heard of since.

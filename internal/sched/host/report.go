@@ -17,9 +17,10 @@ const readsMatterAfter = time.Second / 2
 
 // A reporter makes a host's reports. A report has only what has changed since the last, unless it is a full one.
 type reporter struct {
-	changed []*hostCoflow         // those that belong in the next report
-	behind  map[coflow.Tenant]int // see FallBehind
-	shares  []wire.Share          // what each tenant has received and been entitled to
+	changed  []*hostCoflow         // those that belong in the next report
+	behind   map[coflow.Tenant]int // see FallBehind
+	searches map[wire.Fence]int    // see BeginSearch
+	shares   []wire.Share          // what each tenant has received and been entitled to
 
 	seq        uint64
 	full       bool        // the next report must be a full one
@@ -121,6 +122,7 @@ func (h *Host) report(now coflow.Time) {
 	r.Prompt = h.hasDoubts()
 	r.Crowded = h.isCrowded()
 	r.Behind = h.tenantsBehind()
+	r.Unsearched = h.oldestSearch()
 	r.Spared = h.reportSpared(now)
 	r.Tallies = h.takeTallies(h.full)
 	var counts bool

@@ -31,3 +31,21 @@ func TestAHostAnswersNoSealOfATenantWhoseOrdersWait(t *testing.T) {
 		}
 	}
 }
+
+func TestASealWaitsForTheSearchesThatBeganBeforeItsLease(t *testing.T) {
+	l := newTerm(t, Progress{})
+	l.beat(time.Second, 0, 1, 2)
+	l.Seal(l.now, 1, ofHost0)
+	search := func(unsearched func() wire.Fence) {
+		for range 30 {
+			l.report(0, wire.Report{Unsearched: unsearched()})
+			l.pass(100 * time.Millisecond)
+		}
+	}
+	next := func() wire.Fence { return l.fence(l.hosts[0].leases + 1) }
+	first := next()
+	search(func() wire.Fence { return first })
+	l.want(coflow.Active, "")
+	search(next) // There is always a search, but each one ends.
+	l.want(coflow.Complete, "")
+}

@@ -21,12 +21,16 @@ type tallies struct {
 	lost    *knownTally // the first that was seen to have a loss
 	// finished is how many of a tally's tunnels each exit has finished. Exits repeat that to a new leader.
 	finished map[witnessOf]uint64
+	// accounts says which ends have given each account of a binding. Hosts repeat those too.
+	accounts map[witnessOf]wire.Ends
 }
 
 type knownTally struct {
 	coflow.Tally
 	learnedAt coflow.Time // Its agent had started by this time.
 	finished  uint64      // by all exits together
+	unmatched int         // how many of its entrance's accounts no exit has given
+	openAt    coflow.Time // about when those last waited for the coflow's flows to end
 	unsaved   bool
 }
 
@@ -58,7 +62,9 @@ func (c *activeCoflow) applyTally(now coflow.Time, heard wire.CoflowTally) {
 		return
 	}
 	t := c.tallies.find(now, heard.Tally)
-	if key := (witnessOf{t, heard.Witness}); heard.Finished > c.tallies.finished[key] && len(c.tallies.finished) < maxTallies {
+	if heard.Ends != 0 {
+		c.tallies.applyAccount(t, heard)
+	} else if key := (witnessOf{t, heard.Witness}); heard.Finished > c.tallies.finished[key] && len(c.tallies.finished) < maxTallies {
 		if c.tallies.finished == nil {
 			c.tallies.finished = map[witnessOf]uint64{}
 		}
@@ -71,6 +77,30 @@ func (c *activeCoflow) applyTally(now coflow.Time, heard wire.CoflowTally) {
 		merged.Over = max(merged.Over, merged.Begun)
 	}
 	c.setTally(t, merged)
+}
+
+// applyAccount counts a binding as finished once both of its ends have given the same account.
+func (ts *tallies) applyAccount(t *knownTally, heard wire.CoflowTally) {
+	const both = wire.Entrance | wire.Exit
+	key := witnessOf{t, heard.Witness}
+	before := ts.accounts[key]
+	after := before | heard.Ends&both
+	if after == before || before == 0 && len(ts.accounts) >= maxTallies {
+		return
+	}
+	if ts.accounts == nil {
+		ts.accounts = map[witnessOf]wire.Ends{}
+	}
+	ts.accounts[key] = after
+	if before == wire.Entrance {
+		t.unmatched--
+	}
+	switch after {
+	case wire.Entrance:
+		t.unmatched++
+	case both:
+		t.finished++
+	}
 }
 
 // find returns what is known of a tally, and adds an empty one if nothing is.
@@ -161,7 +191,9 @@ func (c *activeCoflow) judgeTallies() (awaited *knownTally) {
 			settled.Over = settled.Begun
 			c.setTally(t, settled)
 		case !c.failsOnLoss():
-		case h.freshAt <= max(t.learnedAt, h.sessionAt)+ackGracePeriod: // Exits may yet vouch for the connections.
+		case t.unmatched > 0 && c.open > 0: // An exit gives its account only when its flows have ended.
+			awaited, t.openAt = t, h.heardAt
+		case h.freshAt <= max(t.learnedAt, h.sessionAt, t.openAt)+ackGracePeriod: // Exits may yet vouch for the connections.
 			awaited = t
 		case t.Kernel != 0:
 			c.failForLoss(fmt.Sprintf("%s lost track of an open connection in place, as after a reboot, so bytes may be lost", p.name(t.Host)))

@@ -98,6 +98,34 @@ func TestAnAgentThatDiesWithAConnectionOpen(t *testing.T) {
 	}
 }
 
+func TestTwoAccountsOfABindingMustAgree(t *testing.T) {
+	type account struct {
+		end    wire.Ends
+		digest uint64
+	}
+	for name, c := range map[string]struct {
+		given []account
+		want  coflow.State
+	}{
+		"both bindings":        {[]account{{wire.Entrance, 1}, {wire.Exit, 1}, {wire.Exit, 3}, {wire.Entrance, 3}}, coflow.Complete},
+		"one of them, twice":   {[]account{{wire.Entrance, 1}, {wire.Exit, 1}, {wire.Entrance, 1}, {wire.Exit, 1}}, coflow.Failed},
+		"accounts that differ": {[]account{{wire.Entrance, 1}, {wire.Exit, 1}, {wire.Exit, 3}, {wire.Entrance, 5}}, coflow.Failed},
+	} {
+		t.Run(name, func(t *testing.T) {
+			l := newTerm(t, Progress{})
+			open := coflow.Tally{Opened: 2, Begun: 2}
+			l.report(0, tallied(open))
+			l.restart(0, wire.Report{})
+			l.Seal(l.now, 1, ofHost0)
+			for _, a := range c.given {
+				l.report(coflow.Host(a.end-1), wire.Report{Tallies: []wire.CoflowTally{{Coflow: 1, Tally: open, Witness: a.digest, Ends: a.end}}})
+			}
+			l.beat(ackGracePeriod+2*time.Second, 0, 1, 2)
+			l.want(c.want, "")
+		})
+	}
+}
+
 func TestAnAgentThatOnlyAnExitHasHeardOfIsNotTakenForDead(t *testing.T) {
 	l := newTerm(t, Progress{})
 	l.beat(2*ackGracePeriod, 0, 1, 2)

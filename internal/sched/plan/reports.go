@@ -110,7 +110,9 @@ func (s *hostShard) noteReport(now coflow.Time, h *host, r *wire.Report) {
 	if h.synced {
 		h.noteBehind(r.Behind)
 	}
-	if h.synced && h.markerLease != 0 && r.Lease.Compare(s.planner.fence(h.markerLease)) >= 0 {
+	marker := s.planner.fence(h.markerLease)
+	searched := r.Unsearched == wire.Fence{} || r.Unsearched.Compare(marker) > 0
+	if h.synced && h.markerLease != 0 && r.Lease.Compare(marker) >= 0 && searched {
 		h.freshAt = h.markerAt
 		h.markerLease = 0
 	}

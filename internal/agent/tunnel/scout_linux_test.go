@@ -1,0 +1,78 @@
+package tunnel_test
+
+import (
+	"net"
+	"strings"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/shufflefair/shufflefair/client"
+	"github.com/shufflefair/shufflefair/internal/agent/tunnel"
+	"github.com/shufflefair/shufflefair/internal/lab/fault"
+)
+
+// overfill repeats an order until the agent's socket is full, and more wait in the owner's.
+func overfill(control *net.TCPConn, order string) {
+	_ = control.SetWriteBuffer(1 << 20) // If it fails, so do the writes.
+	isFull := func() (full bool) {
+		for range 50 {
+			must(control.SyscallConn()).Control(func(fd uintptr) { full = must(unix.IoctlGetInt(int(fd), unix.SIOCOUTQNSD)) > 0 })
+			if !full {
+				break
+			}
+			time.Sleep(10 * time.Millisecond)
+		}
+		return full
+	}
+	orders := []byte(strings.Repeat(order+"\n", 2000))
+	for !isFull() {
+		must(control.Write(orders))
+	}
+	for range 16 { // The agent's kernel may yet find a little room.
+		must(control.Write(orders))
+	}
+}
+
+func TestASurvivorFindsAMoveBehindAFullSocket(t *testing.T) {
+	t.Parallel()
+	bed := newTestbed(t)
+	control := bed.upgrade(&net.Dialer{})
+	b := poolbed{bed, tunnel.PoolOn(control), bed.listen(allowedPort)}
+	untouched := b.register()
+	var replace func()
+	cf, _ := b.uploadUnread(func() {
+		replace = b.pause()
+		overfill(control, `{"op":"park","id":2}`)
+	})
+	replace()
+	b.coflow = cf
+	b.expectLoss()
+	b.expectCompletes(untouched)
+}
+
+// The agent's socket is full, so the move stays in the owner's for as long as the pool lives.
+func TestAPoolThatHidesItsOrdersHoldsUpNoSealAndLosesNoMove(t *testing.T) {
+	t.Parallel()
+	bed := newTestbed(t)
+	control := bed.upgradeNarrow()
+	b := poolbed{bed, tunnel.PoolOn(control), bed.listen(allowedPort)}
+	near, _ := b.dial(1, b.coflow)
+	b.park(1, b.coflow)
+	b.job = b.Client(otherTenant, 0)
+	theirs, untouched := b.register(), b.register()
+
+	mend := must(b.Inject(b.ctx, fault.CutAgent, 0)) // With no lease, the agent does not look at the pool yet.
+	overfill(control, `{"op":"nothing","id":2}`)
+	b.orderAt(tunnel.OpMove, theirs, 1)
+	must(near.Write([]byte{1}))
+	b.check(mend())
+
+	if got := b.sealedState(theirs, 60*time.Second); got.State != client.Failed {
+		t.Errorf("the coflow that lost a byte is %v", got.State)
+	}
+	if got := b.sealedState(untouched, 30*time.Second); got.State != client.Complete {
+		t.Errorf("the tenant's other coflow is %v: %s", got.State, got.Reason)
+	}
+}
