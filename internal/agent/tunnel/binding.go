@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/shufflefair/shufflefair/internal/net/stream"
+	"github.com/shufflefair/shufflefair/internal/net/wire"
 )
 
 // A pooled is one end of a connection that outlives its coflows. The connection is bound to one coflow after another, and
@@ -133,6 +134,9 @@ func (c *pooled) breaker(l *binding) context.CancelCauseFunc {
 // fail breaks the connection for the sake of one binding, and does not block. The socket is reset at once. But an earlier
 // binding needs no socket if its program is done with it, so those may first finish, as their coflows may have lost nothing.
 func (c *pooled) fail(l *binding, why error) {
+	if errors.Is(why, wire.CoflowEnded) && c.isPast(l) {
+		return
+	}
 	// A connection is stale if its exit has gone. What the owner must then be told depends on how the earlier bindings end.
 	stale := withCode(why).Code == Stale && c.abandoned.Load() == nil
 	if isClosed(l.mayBreak) || stale || c.ctx.Err() != nil {
@@ -152,6 +156,14 @@ func (c *pooled) fail(l *binding, why error) {
 		c.await(l.mayBreak)
 		c.cancel(why)
 	}()
+}
+
+// isPast reports whether the socket has been given all of a binding's bytes, and has moved on to a later one. The end of that
+// binding's coflow then leaves no gap, and a reset would withhold nothing. If the other end lacks bytes, it resets the connection.
+func (c *pooled) isPast(l *binding) bool {
+	c.slot.service.mu.Lock()
+	defer c.slot.service.mu.Unlock()
+	return l != c.last && isClosed(l.read) && isClosed(l.written) && c.abandoned.Load() == nil
 }
 
 // isClosed is true of a nil channel too.

@@ -114,7 +114,7 @@ func (s *Service) keep(k *pooledExit, key coflow.FlowKey, h header, witnessed ag
 	}
 	defer reset()
 	defer context.AfterFunc(k.ctx, reset)()
-	in, back, err := s.answer(k.ctx, k.cancel, key, from, h)
+	in, back, err := s.answer(k.ctx, k.breaker(first), key, from, h)
 	if err != nil {
 		witnessed(false, 0)
 		return err

@@ -46,6 +46,20 @@ func TestACoflowThatIsSealedInTheCutWaitsForTheExitsAccount(t *testing.T) {
 	b.expectComplete(b.coflow, 5001)
 }
 
+func TestAConnectionThatWasParkedInACutFailsNothingWhenItsExitsAgentDies(t *testing.T) {
+	if testenv.ExpectedToFail(t, testenv.Bug{ID: "T133", Symptom: "is failed", Sometimes: true, Parallel: true}) {
+		return
+	}
+	b := newPoolbed(t, 0)
+	b.dial(1, b.coflow)
+	mend := must(b.CutLinks())
+	b.orderAt(tunnel.OpPark, client.Coflow{}, 1)
+	time.Sleep(2 * time.Second)
+	b.restart(1)
+	b.check(mend())
+	b.expectCompletes(b.coflow)
+}
+
 func TestAParkInACutHidesNoLoss(t *testing.T) {
 	testenv.Long(t)
 	t.Parallel()
