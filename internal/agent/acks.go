@@ -25,8 +25,9 @@ import (
 
 // A task may exit as soon as it hears of its flow's success, and until a leader has saved that, only the flow's two agents
 // know of it. The same goes for the bytes that a reader has had. So an agent appends each acknowledgement to a file before
-// it tells the task, and each mark before the reader gets the bytes. The file then outlives a kill, and the other agent's
-// covers a loss of power. The agent also writes the file anew, with a sync, when it stops and while no leader answers it.
+// it tells the task, and each mark before the reader gets the bytes. The file then outlives a kill. It outlives a loss of
+// power once it is synced, which nothing waits for, and until then the other agent's file covers that. The agent also writes
+// the file anew when it stops, and while no leader answers it.
 //
 // The file is a series of records, which merge in any order. Each is a checksum, a length of four bytes, and either a list
 // of host.SavedAcks in gob's encoding or, if the length has the bit marksRecord, a list of host.SavedMark as varints.
@@ -42,6 +43,8 @@ const (
 	marksPatience = 50 * time.Millisecond
 	// slowAppends is the mean time of an append beyond which payload does not wait, since that would limit its rate.
 	slowAppends = 2 * time.Millisecond
+	// syncGap is the least time between two syncs, since each delays the disk's other users.
+	syncGap = 50 * time.Millisecond
 	// unansweredAfter is more than two heartbeats, and than most failovers.
 	unansweredAfter = 500 * time.Millisecond
 	// The file is written anew, without the coflows that have ended, when it has doubled and grown by acksSlack.
@@ -51,7 +54,8 @@ const (
 
 // An acksFile is the state of that file.
 type acksFile struct {
-	wake chan struct{}
+	wake     chan struct{}
+	unsynced chan struct{} // wakes syncAcks
 
 	// The agent's lock guards these.
 	payload, successes waitingList
@@ -62,6 +66,7 @@ type acksFile struct {
 	mu      sync.Mutex
 	current appendedFile
 	next    *appendedFile // While the file is written anew, its successor gets every record too.
+	syncErr error         // A sync has failed since the file was last written anew. Appends go on, and still outlive a kill.
 
 	// These belong to tidyAcks.
 	wholeSize int64  // when the file was last written anew
@@ -176,6 +181,7 @@ func (a *Agent) decodeAcks(file []byte) (acks []host.SavedAcks, marks []host.Sav
 func (a *Agent) restoreAcks() {
 	f := &a.acks
 	f.wake = make(chan struct{}, 1)
+	f.unsynced = make(chan struct{}, 1)
 	a.initWaitingList(&f.payload, marksPatience)
 	a.initWaitingList(&f.successes, acksPatience)
 	file, err := os.ReadFile(a.acksPath())
@@ -187,6 +193,9 @@ func (a *Agent) restoreAcks() {
 		a.log.Warn("ignoring saved acknowledgements; a coflow that lacks them fails as abandoned", "file", a.acksPath(), "error", err)
 	}
 	f.current.size = size
+	if size > 0 { // The last agent may have died before its sync.
+		clock.Wake(f.unsynced)
+	}
 	// A life may be newer than the saved directory. The core skips what belongs to others.
 	for _, s := range acks {
 		_ = a.checkLife(s.Ticket)
@@ -331,6 +340,41 @@ func (a *Agent) appendRecords(records []byte) {
 	if f.next != nil {
 		f.next.append("", records)
 	}
+	clock.Wake(f.unsynced)
+}
+
+// syncAcks syncs the file after appends, until the agent stops. It opens the file by itself, and so holds no lock meanwhile.
+func (a *Agent) syncAcks() {
+	f := &a.acks
+	named := false // The file's name has been synced.
+	for rest := time.Duration(0); a.pause(rest); {
+		select {
+		case <-f.unsynced:
+		case <-a.ctx.Done():
+			return
+		}
+		began := clock.Now()
+		err := durable.SyncFile(a.acksPath())
+		if err == nil && !named {
+			err = durable.SyncDir(a.node.Paths.Data)
+			named = err == nil
+		}
+		if err != nil {
+			a.failedToSyncAcks(err)
+		}
+		rest = min(max(syncGap, 4*(clock.Now()-began)), acksPeriod) // A busy disk is left mostly to others.
+	}
+}
+
+// failedToSyncAcks has the file written anew, since a second sync would not bring back the pages that the kernel has dropped.
+func (a *Agent) failedToSyncAcks(err error) {
+	f := &a.acks
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.syncErr == nil && f.current.err == nil {
+		a.warnOfAcksFile(err)
+	}
+	f.syncErr = err
 }
 
 // append opens the file at path if it has none.
@@ -356,7 +400,7 @@ func (a *Agent) tidyAcks() {
 		unanswered := began-a.leasedAt > unansweredAfter
 		a.mu.Unlock()
 		f.mu.Lock()
-		due := unanswered || f.current.err != nil || f.current.size > 2*f.wholeSize+acksSlack
+		due := unanswered || f.current.err != nil || f.syncErr != nil || f.current.size > 2*f.wholeSize+acksSlack
 		f.mu.Unlock()
 		if due {
 			a.rewriteAcks()
@@ -372,9 +416,9 @@ func (a *Agent) rewriteAcks() {
 	_, version := a.core.SaveAcks()
 	a.mu.Unlock()
 	f.mu.Lock()
-	was := f.current
+	was, syncErr := f.current, f.syncErr
 	f.mu.Unlock()
-	if version == f.version && was.size == f.wholeSize && was.err == nil {
+	if version == f.version && was.size == f.wholeSize && was.err == nil && syncErr == nil {
 		return
 	}
 	next := new(appendedFile)
@@ -385,6 +429,8 @@ func (a *Agent) rewriteAcks() {
 	if replaced {
 		f.current, *next = *next, f.current
 		f.wholeSize, f.version = f.current.size, version
+		f.syncErr = nil
+		clock.Wake(f.unsynced) // It may have had appends since the draft's own sync.
 	}
 	f.mu.Unlock()
 	next.file.Close() // It is the one of the two that is not in use, or nil.

@@ -166,6 +166,7 @@ func Start(node *config.Node[config.Host], o Options) (*Agent, error) {
 	a.running.Go(a.maintainLinks)
 	a.running.Go(a.probeSilentLinks)
 	a.running.Go(a.persistAcks)
+	a.running.Go(a.syncAcks)
 	a.running.Go(a.tidyAcks)
 	a.running.Go(a.keepLedger)
 	a.running.Go(a.sampleInterface)

@@ -3,7 +3,11 @@
 package disks
 
 import (
+	"bytes"
+	"fmt"
 	"io"
+	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -11,7 +15,7 @@ import (
 	"github.com/shufflefair/shufflefair/internal/sys/testenv"
 )
 
-// A flow within one host loses both of its ends and its reader at once. Its last marks were appended, but not synced.
+// A flow within one host loses both of its ends and its reader at once. Its last marks were appended, but not yet synced.
 func TestACountSurvivesAPowerCut(t *testing.T) {
 	if testenv.ExpectedToFail(t, testenv.Bug{ID: "N32", Symptom: "the new leader shows", Sometimes: true, Parallel: true}) {
 		return
@@ -48,5 +52,67 @@ func TestACountSurvivesAPowerCut(t *testing.T) {
 	s.must(err)
 	if int64(shown.Service) < delivered {
 		t.Errorf("the new leader shows %d bytes, and %d were read", shown.Service, delivered)
+	}
+}
+
+// deliverWithin starts a flow within h1, and returns a function that has so many more bytes read.
+func (s *site) deliverWithin(task *client.Client, cf client.Coflow) (deliver func(size int64)) {
+	r, err := task.Receive(s.within(time.Minute), cf.Ticket, client.Flow{})
+	s.must(err)
+	w, err := task.Send(s.within(time.Minute), cf.Ticket, client.Flow{}, "h1")
+	s.must(err)
+	return func(size int64) {
+		_, err = w.Write(make([]byte, size))
+		s.must(err)
+		_, err = io.CopyN(io.Discard, r, size)
+		s.must(err)
+	}
+}
+
+// The file is also synced whenever it is written anew, but that is seldom, and changes what it holds. A busy machine may be
+// late with any one sync, so the test has several rounds.
+func TestAppendedMarksAreSynced(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 1, 2)
+	s.onDrive("h1", 32<<20)
+	s.start("c0")
+	s.awaitReady("c0")
+	c, path := s.connect("ads"), filepath.Join(s.disk("h1"), "acks")
+	for round := range 15 {
+		s.start("h1")
+		s.awaitReady("h1")
+		task := c.OnHost(s.socket("h1"))
+		deliver := s.deliverWithin(task, s.register(c, fmt.Sprint("round", round)))
+		deliver(1000)
+		earlier, _ := os.ReadFile(path)
+		deliver(1000)
+		appended, _ := os.ReadFile(path)
+		time.Sleep(time.Duration(1+round) * 100 * time.Millisecond)
+		s.powerCut("h1")
+		_ = task.Close()
+		after, _ := os.ReadFile(path)
+		if len(appended) > len(earlier) && bytes.HasPrefix(appended, earlier) && bytes.HasPrefix(after, appended) {
+			return
+		}
+	}
+	t.Error("no append has outlived a loss of power")
+}
+
+func TestAFlowGoesOnWhileASyncHangs(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 1, 2)
+	d := s.onDrive("h1", 32<<20)
+	s.start("c0", "h1")
+	s.awaitReady("c0", "h1")
+	c := s.connect("ads")
+	task := c.OnHost(s.socket("h1"))
+	defer task.Close()
+	deliver := s.deliverWithin(task, s.register(c, "hung"))
+	deliver(1000)
+	d.set(hung)
+	defer d.set(well)
+	for range 100 {
+		deliver(1000)
+		time.Sleep(10 * time.Millisecond)
 	}
 }

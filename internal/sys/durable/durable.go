@@ -120,12 +120,15 @@ func WriteFile(path string, text []byte, mode fs.FileMode) error {
 }
 
 // SyncDir makes the names in a directory durable.
-func SyncDir(path string) error {
-	dir, err := os.Open(path)
+func SyncDir(path string) error { return SyncFile(path) }
+
+// SyncFile makes durable what has been written to a file, through any descriptor.
+func SyncFile(path string) error {
+	file, err := os.Open(path)
 	if err != nil {
 		return err
 	}
-	return errors.Join(dir.Sync(), dir.Close())
+	return errors.Join(file.Sync(), file.Close())
 }
 
 // SyncTree makes a new directory durable, with all that is in it. Unlike SyncFileSystem, it does not wait for others' writes.
@@ -134,7 +137,7 @@ func SyncTree(root string) error {
 		if err != nil || !entry.IsDir() && !entry.Type().IsRegular() {
 			return err
 		}
-		return SyncDir(path) // This does as well for a file.
+		return SyncFile(path)
 	})
 	return errors.Join(err, SyncDir(filepath.Dir(filepath.Clean(root))))
 }
