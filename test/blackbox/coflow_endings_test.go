@@ -316,3 +316,45 @@ func TestAbandonedDespiteFailovers(t *testing.T) {
 	}
 	t.Errorf("it has had no flow for %v, and a coflow with an idle time-out of %v is %v", 5*briefIdle, briefIdle, c.State)
 }
+
+// A flow succeeds while no leader hears either host, and both then lose their disks. A reader that lives on confirms the
+// flow again. One that has exited leaves nothing to show that the flow arrived.
+func TestASuccessSurvivesTwoLostDisks(t *testing.T) {
+	testenv.Long(t)
+	t.Parallel()
+	for name, readerExits := range map[string]bool{"the reader lives": false, "the reader exits": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			if readerExits && testenv.ExpectedToFail(t, testenv.Bug{ID: "A73", Symptom: "every flow has succeeded at both ends", Sometimes: true}) {
+				return
+			}
+			x := newTrial(t, 90*time.Second)
+			register := x.register
+			if readerExits {
+				register = x.registerImpatient
+			}
+			c := register("forgotten")
+			mendSender, mendReceiver := x.injectOn("cut-leases", 0), x.injectOn("cut-leases", 1)
+			sender, receiver := x.taskOn(0), x.taskOn(1)
+			w, err := sender.Send(x.ctx, c.Ticket, client.Flow{}, "h1")
+			x.hosts[0].must(err)
+			r, err := receiver.Receive(x.ctx, c.Ticket, client.Flow{}, client.ConfirmExplicitly)
+			x.hosts[1].must(err)
+			sent := make(chan error, 1)
+			go func() { _, err := w.Write(randomBytes(1000)); sent <- errors.Join(err, w.Close()) }()
+			_, err = io.Copy(io.Discard, r)
+			x.hosts[1].must(errors.Join(err, r.Confirm(x.ctx), <-sent))
+			sender.Close()
+			if readerExits {
+				receiver.Close()
+			}
+			restartSender, restartReceiver := x.injectOn("wipe-agent", 0), x.injectOn("wipe-agent", 1)
+			x.network.reset(between("h", "c")) // The reports that the cut has held back are lost.
+			mendSender()
+			mendReceiver()
+			restartSender()
+			restartReceiver()
+			x.expectComplete(c.ID, client.FirstFlows(1))
+		})
+	}
+}

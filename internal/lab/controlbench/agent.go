@@ -77,7 +77,7 @@ func (c *schedule) refresh() {
 	}
 }
 
-// A senderAck is a sender's acknowledgement, which is reported only once it is due.
+// A senderAck is a sender's acknowledgement that a full report has made it repeat, once that is due.
 type senderAck struct {
 	due        coflow.Time
 	hostCoflow *hostCoflow
@@ -211,7 +211,7 @@ func (a *agent) catchUp(now coflow.Time, c *schedule) {
 }
 
 func (a *agent) queueAck(now coflow.Time, u *hostCoflow, ack wire.Acked) {
-	if ack.Receiver == a.report.Host {
+	if ack.Receiver == a.report.Host || !a.report.Full {
 		a.report.Acks = append(a.report.Acks, ack)
 	} else {
 		a.senderAcks = append(a.senderAcks, senderAck{now + host.SenderAckDelay, u, ack})

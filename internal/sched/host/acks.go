@@ -14,8 +14,9 @@ const maxAcks = 1 << 15
 // An acknowledger keeps each delivered flow until its coflow's end is durable, since a new leader may not have heard of
 // it.
 type acknowledger struct {
-	unreported  []*ackLog             // the logs that have entries for the next report
-	delayed     []delayedAcks         // oldest first
+	unreported  []*ackLog     // the logs that have entries for the next report
+	repeating   []*hostCoflow // those whose senders' acknowledgements wait for repeatAt, after a full report
+	repeatAt    coflow.Time
 	finished    map[coflow.Tenant]int // how many acknowledgements each tenant's coflows keep
 	allFinished int
 	ackVersion  uint64        // grows whenever SaveAcks or AllMarks has more to save
@@ -43,17 +44,11 @@ type loggedAck struct {
 type coflowAcks struct {
 	received, sent ackLog
 	count          int
+	repeating      bool // The coflow is in the host's repeating.
 }
 
 func (a *coflowAcks) hasNew() bool {
 	return a.received.taken < len(a.received.bytes) || a.sent.taken < len(a.sent.bytes)
-}
-
-// delayedAcks says when a sender's acknowledgements, up to an offset in their log, fall due. See SenderAckDelay.
-type delayedAcks struct {
-	at     coflow.Time
-	coflow *hostCoflow
-	upTo   int
 }
 
 // acknowledge notes that a flow of that size has been delivered.
@@ -92,8 +87,8 @@ func (h *Host) logAck(now coflow.Time, c *hostCoflow, ack loggedAck) {
 	if ack.Receiver == h.config.Host {
 		h.fallDue(&c.acks.received, c.acks.received.add(ack))
 		h.markRankChanged(now, c)
-	} else {
-		h.delayed = append(h.delayed, delayedAcks{now + SenderAckDelay, c, c.acks.sent.add(ack)})
+	} else if upTo := c.acks.sent.add(ack); !c.acks.repeating {
+		h.fallDue(&c.acks.sent, upTo)
 	}
 }
 
@@ -142,28 +137,35 @@ func (h *Host) fallDue(l *ackLog, upTo int) {
 	l.due = upTo
 }
 
-// repeatAcks has all acknowledgements reported again, for a full report. Those that are delayed already keep their times,
+// repeatAcks has all acknowledgements reported again, for a full report. If some are delayed already they keep their time,
 // or a series of full reports would put them off for as long as it lasts.
 func (h *Host) repeatAcks(now coflow.Time) {
+	if len(h.repeating) == 0 {
+		h.repeatAt = now + SenderAckDelay
+	}
 	h.unreported = nil
+	h.repeating = nil
 	for _, c := range h.coflows {
 		for _, log := range [...]*ackLog{&c.acks.received, &c.acks.sent} {
 			log.reported = 0
 			log.due = 0
 		}
 		h.fallDue(&c.acks.received, len(c.acks.received.bytes))
-		if sent := len(c.acks.sent.bytes); sent > 0 {
-			h.delayed = append(h.delayed, delayedAcks{now + SenderAckDelay, c, sent})
+		c.acks.repeating = len(c.acks.sent.bytes) > 0
+		if c.acks.repeating {
+			h.repeating = append(h.repeating, c)
 		}
 	}
 }
 
 // takeAcks gives each coflow an equal part of a report, so that one's backlog delays no other's completion.
 func (h *Host) takeAcks(now coflow.Time) (acks []wire.Acked) {
-	for ; len(h.delayed) > 0 && h.delayed[0].at <= now; h.delayed = h.delayed[1:] {
-		if e := h.delayed[0]; !e.coflow.state.Ended() {
-			h.fallDue(&e.coflow.acks.sent, e.upTo)
+	if now >= h.repeatAt {
+		for _, c := range h.repeating {
+			c.acks.repeating = false
+			h.fallDue(&c.acks.sent, len(c.acks.sent.bytes))
 		}
+		h.repeating = nil
 	}
 	left := len(h.unreported)
 	h.ackPace.begin(now, h.unreported)

@@ -15,8 +15,8 @@ const (
 	// drainedPart bounds what Drained adds to a coflow's completion time, to one part in so many.
 	drainedPart = 16
 
-	// SenderAckDelay is how long a sender keeps an acknowledgement to itself. The leader needs it only if the receiver has died
-	// or is cut off, and by then most coflows have ended.
+	// SenderAckDelay is how long after a full report a sender repeats its acknowledgements. A new leader thus hears the
+	// receivers first, who also know of retries. At any other time a sender's acknowledgement goes with its next report.
 	SenderAckDelay = 500 * time.Millisecond
 )
 

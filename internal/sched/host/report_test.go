@@ -17,7 +17,7 @@ func (a *testHost) acks() (all []wire.Acked) {
 	return all
 }
 
-func TestASenderReportsADeliveryOnlyIfItsCoflowLingers(t *testing.T) {
+func TestASenderReportsADeliveryWithItsNextReport(t *testing.T) {
 	for _, ends := range []bool{false, true} {
 		s := newTestNet(t, 2)
 		s.flow(first, 0, 1, coflow.MB, coflow.GB)
@@ -25,7 +25,7 @@ func TestASenderReportsADeliveryOnlyIfItsCoflowLingers(t *testing.T) {
 		sender := s.hosts[0]
 		receiver := s.hosts[1]
 		receiver.Confirm(s.now, receiver.finished[0])
-		s.run(SenderAckDelay)
+		s.run(reportGap)
 		want := []wire.Acked{{Coflow: first.Coflow, Receiver: 1, Bytes: coflow.MB}}
 		if !slices.Equal(receiver.acks(), want) || sender.acknowledged() {
 			t.Fatalf("the receiver has said %v and the sender %v", receiver.acks(), sender.acks())
@@ -38,6 +38,23 @@ func TestASenderReportsADeliveryOnlyIfItsCoflowLingers(t *testing.T) {
 		if !slices.Equal(sender.acks(), want) {
 			t.Errorf("the sender has said %v, want %v", sender.acks(), want)
 		}
+	}
+}
+
+func TestANewLeaderHearsOfADeliveryFromItsReceiverFirst(t *testing.T) {
+	s := newTestNet(t, 2)
+	s.flow(first, 0, 1, coflow.MB, coflow.GB)
+	s.run(100 * time.Millisecond)
+	sender, receiver := s.hosts[0], s.hosts[1]
+	receiver.Confirm(s.now, receiver.finished[0])
+	s.run(time.Second)
+	for _, a := range s.hosts {
+		a.reports = nil
+		a.LeaderChanged(s.now)
+	}
+	s.run(SenderAckDelay - ms)
+	if len(receiver.acks()) != 1 || len(sender.acks()) != 0 {
+		t.Errorf("the receiver has said %v and the sender %v", receiver.acks(), sender.acks())
 	}
 }
 

@@ -96,7 +96,7 @@ func (p *Planner) Endings() (found []Ending) {
 	return found
 }
 
-// acknowledge accepts an acknowledgement from either end of a flow. The sender reports its own later, in case the
+// acknowledge accepts an acknowledgement from either end of a flow. The sender reports its own too, in case the
 // receiver has died or is cut off.
 func (c *activeCoflow) acknowledge(now coflow.Time, ack wire.Acked) {
 	if c.ending != nil {
