@@ -308,7 +308,7 @@ We read [the list](../docs/security.md#bounds) against every call that listens, 
 the remembered calls and the cost of a proof of growth. All were bounded, and now have their lines. We did not attack each older bound again.
 
 Four bounds let one tenant hurt another, and are mended: [X70 and X71](one-tenants-acknowledgements-slowed-the-others.md), [X73](narrow-coflows-held-up-other-tenants-links.md) and [X74](any-user-could-fill-the-ledgers-place.md).
-One is still too wide: a tenant can cause N31 on purpose, with trickling flows. The wait of X13 holds up no other tenant, but [could be switched off](a-tenant-could-make-the-leader-pass-for-slow.md).
+One is still too wide: a tenant can cause N31 on purpose, with trickling flows ([since mended](one-tenant-could-flood-the-leader-with-marks.md)). The wait of X13 holds up no other tenant, but [could be switched off](a-tenant-could-make-the-leader-pass-for-slow.md).
 A41 and A45 hold, and the fix of A42 had caused [A48](an-expired-ticket-held-up-its-client.md).
 
 | change | verdict |
@@ -395,6 +395,11 @@ This reader's own changes await another: that narrower exception and its three p
 
 `TestAFinalCountWaitsForAnExitWhoseEntranceHasLostItsMarks` (N34) told of a new leader, but admitted its coflow as if that leader had registered it. Two other tests require such a coflow to complete at once.
 It now inherits the coflow, and passes with or without [the fix](a-final-count-lacked-a-tunnel.md). The new tests are stricter, since their exit never reports. This change awaits an independent reader.
+
+## A test of a sender's delay
+
+`TestASenderReportsADeliveryOnlyIfItsCoflowLingers` required the half second that [was a bug](a-sender-kept-a-delivery-to-itself.md). As `TestASenderReportsADeliveryWithItsNextReport` it requires the acknowledgement within a heartbeat,
+and still that it causes no report of its own, and is dropped if the coflow ends first. The synthetic agents of `bench control` follow suit, which adds to their load. This change awaits an independent reader.
 
 ## A last reader, of the changes up to `a4e0ee0`
 

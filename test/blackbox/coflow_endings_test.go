@@ -335,6 +335,7 @@ func TestASuccessSurvivesTwoLostDisks(t *testing.T) {
 			}
 			c := register("forgotten")
 			mendSender, mendReceiver := x.injectOn("cut-leases", 0), x.injectOn("cut-leases", 1)
+			time.Sleep(time.Second) // What a cut holds back first outlives a reset, so that must be a mere heartbeat.
 			sender, receiver := x.taskOn(0), x.taskOn(1)
 			w, err := sender.Send(x.ctx, c.Ticket, client.Flow{}, "h1")
 			x.hosts[0].must(err)
@@ -349,7 +350,9 @@ func TestASuccessSurvivesTwoLostDisks(t *testing.T) {
 				receiver.Close()
 			}
 			restartSender, restartReceiver := x.injectOn("wipe-agent", 0), x.injectOn("wipe-agent", 1)
-			x.network.reset(between("h", "c")) // The reports that the cut has held back are lost.
+			for _, host := range x.hosts[:2] { // The reports that the cuts have held back are lost.
+				x.network.reset(between(host.name, "c"))
+			}
 			mendSender()
 			mendReceiver()
 			restartSender()

@@ -27,7 +27,7 @@ type Report struct {
 	Behind []coflow.Tenant
 	// Unsearched, unless it is zero, says that Behind may be incomplete for this lease and the later ones.
 	Unsearched Fence
-	// MoreAcks lists the tenants of which some acknowledgements have had to wait for a later report.
+	// MoreAcks lists the tenants of which some acknowledgements or marks have had to wait for a later report.
 	MoreAcks []coflow.Tenant
 
 	Coflows []HostCoflow
@@ -204,7 +204,7 @@ type Lease struct {
 	Prompt      bool          // the leader waits for a report that was made after this lease came
 	ReportGap   time.Duration // the least time between reports of changes; it also lengthens the heartbeat
 	Backoff     time.Duration // the least time between any two reports, while the leader is overloaded
-	AckRate     uint32        // how many acknowledgements of each tenant the host may report in a second, or 0 for any number
+	AckRate     uint32        // how many acknowledgements of each tenant the host may report in a second, and as many marks; or 0 for any number
 	RecordsFrom coflow.ID     // what the agent may report from now on, or 0
 	MarkBudget  uint32        // A host that has more flows or marks than this reports sums in their place. 0 is no limit.
 	HighestID   coflow.ID     // of the coflows that the leader has scheduled
@@ -261,7 +261,7 @@ type Ended struct {
 	State  coflow.State
 }
 
-// An AckRate is how many of one tenant's acknowledgements a host may report in a second.
+// An AckRate is how many of one tenant's acknowledgements a host may report in a second, and also how many of its marks.
 type AckRate struct {
 	Tenant coflow.Tenant
 	Rate   uint32

@@ -9,6 +9,7 @@ import (
 
 // An acknowledgement costs a tenant next to nothing, and a few dozen hosts can make more of them than the leader can read.
 // So leases say at what rate each tenant's may be reported. The rest wait in their logs, and the leader is told so.
+// A tenant's marks keep to the same rate, with a bucket of their own, so that neither kind holds up the other.
 
 // minAckBurst is how many of a tenant's acknowledgements may leave at once, however low the rate.
 const minAckBurst = 1024
@@ -26,8 +27,8 @@ type ackPace struct {
 }
 
 type tenantAcks struct {
-	spent float64
-	logs  int // that have yet to take their part of this report
+	spent, spentOnMarks float64
+	logs                int // that have yet to take their part of this report
 }
 
 // rateOf returns how many of a tenant's acknowledgements may leave in a second, or 0 for any number.
@@ -48,23 +49,50 @@ func (p *ackPace) hear(l *wire.Lease) (raised bool) {
 	return slices.ContainsFunc(p.waiting, func(t coflow.Tenant) bool { return p.rateOf(t) >= 2*old.rateOf(t) })
 }
 
-// begin prepares a report, for which those logs have entries.
-func (p *ackPace) begin(now coflow.Time, logs []*ackLog) {
+// begin prepares a report.
+func (p *ackPace) begin(now coflow.Time) {
 	for tenant, t := range p.tenants {
 		rate := p.rateOf(tenant) // What was spent at a higher rate is no debt.
-		t.spent = max(min(t.spent, ackBurst(rate))-rate*(now-p.reckoned).Seconds(), 0)
+		earned := rate * (now - p.reckoned).Seconds()
+		t.spent = max(min(t.spent, ackBurst(rate))-earned, 0)
+		t.spentOnMarks = max(min(t.spentOnMarks, ackBurst(rate))-earned, 0)
 	}
 	p.reckoned = now
 	p.waiting = nil
 	p.crowded = false
-	if p.tenants == nil {
-		p.tenants = map[coflow.Tenant]*tenantAcks{}
-	}
-	for _, l := range logs {
-		if p.tenants[l.tenant] == nil {
-			p.tenants[l.tenant] = new(tenantAcks)
+}
+
+func (p *ackPace) of(tenant coflow.Tenant) *tenantAcks {
+	t := p.tenants[tenant]
+	if t == nil {
+		if p.tenants == nil {
+			p.tenants = map[coflow.Tenant]*tenantAcks{}
 		}
-		p.tenants[l.tenant].logs++
+		t = new(tenantAcks)
+		p.tenants[tenant] = t
+	}
+	return t
+}
+
+// takeMark reports whether one more of a tenant's marks may leave.
+func (p *ackPace) takeMark(tenant coflow.Tenant) bool {
+	rate := p.rateOf(tenant)
+	if rate == 0 {
+		return true
+	}
+	t := p.of(tenant)
+	if t.spentOnMarks+1 > ackBurst(rate) {
+		p.noteWaiting(tenant)
+		return false
+	}
+	t.spentOnMarks++
+	return true
+}
+
+// expect names the logs that have entries for the report, before any takes its part.
+func (p *ackPace) expect(logs []*ackLog) {
+	for _, l := range logs {
+		p.of(l.tenant).logs++
 	}
 }
 
@@ -88,7 +116,11 @@ func (p *ackPace) take(l *ackLog, most int, next func()) {
 		return
 	}
 	p.crowded = p.crowded || part == most
-	if !slices.Contains(p.waiting, l.tenant) {
-		p.waiting = append(p.waiting, l.tenant)
+	p.noteWaiting(l.tenant)
+}
+
+func (p *ackPace) noteWaiting(tenant coflow.Tenant) {
+	if !slices.Contains(p.waiting, tenant) {
+		p.waiting = append(p.waiting, tenant)
 	}
 }

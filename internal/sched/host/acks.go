@@ -168,7 +168,7 @@ func (h *Host) takeAcks(now coflow.Time) (acks []wire.Acked) {
 		h.repeating = nil
 	}
 	left := len(h.unreported)
-	h.ackPace.begin(now, h.unreported)
+	h.ackPace.expect(h.unreported)
 	h.unreported = slices.DeleteFunc(h.unreported, func(l *ackLog) bool {
 		h.ackPace.take(l, (maxAcks-len(acks))/left, func() {
 			if ack := l.next(); ack.Stage != givenUp {

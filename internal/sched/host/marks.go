@@ -30,12 +30,13 @@ const (
 
 // A marker is what a host keeps of marks, apart from each coflow's own.
 type marker struct {
-	untoldMarks  []*mark // those that have risen since they were last reported, the oldest first
-	unsavedMarks []*mark
-	marksOf      map[coflow.Tenant]int // how many each tenant's coflows keep
-	allMarks     int
-	answeredAt   coflow.Time // A leader has read all reports up to the one that was made then.
-	sweptAt      coflow.Time // answeredAt, when marks were last forgotten
+	untoldMarks      []*mark // those that have risen since they were last reported, the oldest first
+	unsavedMarks     []*mark
+	withOverdueMarks []*hostCoflow
+	marksOf          map[coflow.Tenant]int // how many each tenant's coflows keep
+	allMarks         int
+	answeredAt       coflow.Time // A leader has read all reports up to the one that was made then.
+	sweptAt          coflow.Time // answeredAt, when marks were last forgotten
 	summer
 }
 
@@ -43,7 +44,7 @@ type marker struct {
 type coflowMarks struct {
 	byKey   map[coflow.FlowKey]*mark
 	all     []*mark       // the same and some forgotten ones, since a map's order would make runs differ
-	overdue bool          // Some have not fitted the last report.
+	overdue bool          // Some have not fitted the last report, or their tenant's rate.
 	issued  coflow.FlowID // how many numbers NewMark has given out
 	entered coflow.Bytes  // what the tunnels that enter at this agent have carried, both ways
 	coflowSums
@@ -344,7 +345,8 @@ func (h *Host) queueMark(m *mark, due markDue) {
 	m.due = max(m.due, due)
 }
 
-// takeMarks returns the marks that are due and fit one report, and whether more are due. For a full report all are.
+// takeMarks returns the marks that are due and that their tenants' rates allow, and whether some did not fit one report.
+// For a full report all are due.
 func (h *Host) takeMarks(now coflow.Time, full, counts bool) (marks []wire.Mark, more bool) {
 	if full {
 		for _, c := range h.coflows {
@@ -354,34 +356,47 @@ func (h *Host) takeMarks(now coflow.Time, full, counts bool) (marks []wire.Mark,
 			}
 		}
 	}
+	for _, c := range h.withOverdueMarks {
+		c.marks.overdue = false
+		h.markChanged(c)
+	}
+	h.withOverdueMarks = nil
 	crowded := h.isCrowded()
 	h.untoldMarks = slices.DeleteFunc(h.untoldMarks, func(m *mark) bool {
+		if m.forgotten {
+			return true
+		}
 		if crowded && h.withholdMark(m) {
 			return false
 		}
-		if m.due != withNextReport && !m.pressing && (!counts || m.due == withSentCounts && !h.pace.CountsSent(m.Coflow)) && !m.forgotten {
+		if m.due != withNextReport && !m.pressing && (!counts || m.due == withSentCounts && !h.pace.CountsSent(m.Coflow)) {
 			return false
 		}
 		fits := len(marks) < marksPerReport
-		if c := m.coflow; c.marks.overdue == fits {
-			c.marks.overdue = !fits
-			h.markChanged(c)
-		}
-		if !fits {
-			m.due = withNextReport
-			m.pressing = true
-			more = true
+		if !fits || !h.ackPace.takeMark(m.tenant) {
+			more = more || !fits
+			h.postponeMark(m)
 			return false
 		}
-		if !m.forgotten {
-			marks = append(marks, m.Mark)
-		}
+		marks = append(marks, m.Mark)
 		m.due = told
 		m.pressing = false
 		m.toldAt = now
 		return true
 	})
 	return h.appendSums(marks, full, counts), more
+}
+
+// postponeMark keeps a mark for the next report that has room. Until then its sum is told, and its coflow's tunnels are not over.
+func (h *Host) postponeMark(m *mark) {
+	m.due = withNextReport
+	m.pressing = true
+	m.needSum()
+	if c := m.coflow; !c.marks.overdue {
+		c.marks.overdue = true
+		h.withOverdueMarks = append(h.withOverdueMarks, c)
+		h.markChanged(c)
+	}
 }
 
 // Telling the next agent.

@@ -127,6 +127,7 @@ func (h *Host) report(now coflow.Time) {
 	r.Tallies = h.takeTallies(h.full)
 	var counts bool
 	counts, h.nextReport = h.pace.Report(now, h.jitter.Float64())
+	h.ackPace.begin(now)
 	var moreMarks bool
 	r.Marks, moreMarks = h.takeMarks(now, h.full, counts)
 	if counts || h.terms.Rules.Policy.IsAalo() { // Aalo's score is a sum that only the leader can make.

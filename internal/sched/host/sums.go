@@ -13,6 +13,8 @@ import (
 //   - A receiver tells it if an earlier agent may have received some of the coflow's streams or connections in place,
 //     since the sum then lacks those. Each agent's tunnels have a sum of their own, which lacks nothing.
 //   - The mark of a flow within one host has no second witness, and is never withheld.
+//
+// A tenant can bring each of those about, so the marks that are told also keep to a rate: see ackpace.go.
 
 // A summer is what a host keeps of sums, apart from each coflow's own.
 type summer struct {
@@ -80,25 +82,31 @@ func (h *Host) releaseMarksOf(now coflow.Time, peer coflow.Host) {
 
 // withholdMark reports whether a sum stands in for a mark, and has that sum told if it is this host's.
 func (h *Host) withholdMark(m *mark) bool {
-	if m.forgotten || m.pressing || m.peer == nil {
+	if m.pressing || m.peer == nil {
 		return false
 	}
 	if m.peer.faults != m.faults {
 		m.pressing = true
 		return false
 	}
-	switch c := m.coflow; {
-	case !m.inbound:
-		c.marks.sent.needed = c.marks.sent.needed || m.Sink.IsOfTunnels()
-	case m.Sink.IsOfTunnels():
-		c.marks.ofTunnels.needed = true
-	case c.marks.partial || c.id <= h.wholeAbove:
+	if c := m.coflow; m.inbound && !m.Sink.IsOfTunnels() && (c.marks.partial || c.id <= h.wholeAbove) {
 		return false
-	default:
-		c.marks.ofHost.needed = true
 	}
+	m.needSum()
 	m.peer.withheldMarks = true
 	return true
+}
+
+// needSum has this host tell the sum that has a mark's bytes, if it keeps one.
+func (m *mark) needSum() {
+	switch sums := &m.coflow.marks.coflowSums; {
+	case m.inbound && m.Sink.IsOfTunnels():
+		sums.ofTunnels.needed = true
+	case m.inbound:
+		sums.ofHost.needed = true
+	case m.Sink.IsOfTunnels():
+		sums.sent.needed = true
+	}
 }
 
 // appendSums appends the sums that are due. A flow's end changes its coflow, so the report that tells of it has them.

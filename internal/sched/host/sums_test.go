@@ -1,6 +1,8 @@
 package host
 
 import (
+	"maps"
+	"slices"
 	"testing"
 	"time"
 
@@ -295,4 +297,99 @@ func TestATallyHasWhatItsTunnelsCarriedBothWays(t *testing.T) {
 	exit.paused = false
 	c.failOver()
 	c.wantRounds(2)
+}
+
+// No sum is known to stand in for these marks, so none is withheld. The lease is that of 2,000 hosts.
+func TestAFloodOfMarksKeepsToItsTenantsRate(t *testing.T) {
+	const flows, rounds, rate = 3000, 5, 500
+	for name, story := range map[string]struct {
+		from              int
+		aborts, restarted bool
+	}{"within one host": {from: 1}, "aborted": {aborts: true}, "after a restart": {restarted: true}} {
+		t.Run(name, func(t *testing.T) {
+			c := &crowd{testNet: newTestNet(t, 2)}
+			c.failOver()
+			sender, receiver := c.hosts[story.from], c.hosts[1]
+			lease := func(rate uint32) {
+				for _, a := range c.hosts {
+					a.lease(func(l *wire.Lease) {
+						l.MarkBudget, l.AckRate = 65, rate
+						if story.restarted {
+							l.HighestID = ticket.Coflow
+						}
+					})
+				}
+			}
+			toldOf := func(a *testHost, id coflow.ID) (n int, highest map[coflow.FlowID]coflow.Bytes, sum coflow.Bytes) {
+				highest = map[coflow.FlowID]coflow.Bytes{}
+				for _, r := range a.reports {
+					for _, m := range r.Marks {
+						if m.Coflow == id && m.Sum {
+							sum = m.Bytes
+						} else if m.Coflow == id {
+							n++
+							highest[m.Flow] = m.Bytes
+						}
+					}
+				}
+				return n, highest, sum
+			}
+			open := func(ticket coflow.Ticket, from *testHost, id coflow.FlowID) *Outbound {
+				key := coflow.FlowKey{Coflow: ticket.Coflow, Flow: id}
+				out, err := from.Open(c.now, ticket, key, 1, 0, "")
+				if err == nil {
+					_, err = receiver.Attach(c.now, ticket, key, 0, coflow.GB)
+				}
+				if err != nil {
+					t.Fatal(err)
+				}
+				return out
+			}
+			for _, a := range c.hosts {
+				a.fence = wire.Fence{}
+			}
+			lease(rate)
+			for id := range coflow.FlowID(flows) {
+				c.flows = append(c.flows, open(ticket, sender, id))
+			}
+			for round := range coflow.Bytes(rounds) {
+				for _, out := range c.flows {
+					sender.Supply(c.now, out, round+1, false)
+				}
+				c.run(Heartbeat)
+				lease(rate)
+			}
+			if story.aborts {
+				for _, out := range c.flows {
+					sender.AbortSend(c.now, out, "on purpose")
+				}
+			}
+			other := coflow.Ticket{Coflow: ticket.Coflow + 1, Tenant: ticket.Tenant + 1, Weight: 1}
+			receiver.Supply(c.now, open(other, receiver, 0), 1, false)
+			c.run(2 * Heartbeat)
+			for _, a := range c.hosts {
+				if n, _, _ := toldOf(a, ticket.Coflow); n > minAckBurst+2*rate {
+					t.Errorf("host %d has told %d marks", a.id, n)
+				}
+			}
+			if _, _, sum := toldOf(receiver, ticket.Coflow); sum != flows*rounds {
+				t.Errorf("meanwhile its sum is %d", sum)
+			}
+			if n, _, _ := toldOf(receiver, other.Coflow); n != 1 {
+				t.Errorf("%d marks of another tenant were told", n)
+			}
+			last := receiver.reports[len(receiver.reports)-1]
+			if !slices.Equal(last.MoreAcks, []coflow.Tenant{ticket.Tenant}) || !receiver.coflowsByID[ticket.Coflow].marks.overdue {
+				t.Errorf("the leader was told that the tenants %v have more", last.MoreAcks)
+			}
+
+			lease(1_000_000)
+			c.run(Heartbeat)
+			_, highest, _ := toldOf(receiver, ticket.Coflow)
+			maps.DeleteFunc(highest, func(_ coflow.FlowID, n coflow.Bytes) bool { return n != rounds })
+			if len(highest) != flows || receiver.coflowsByID[ticket.Coflow].marks.overdue {
+				t.Errorf("at a higher rate, %d of the last marks were told", len(highest))
+			}
+		})
+	}
 }

@@ -109,7 +109,7 @@ func (p *Planner) needsAnswer(h *host, r *wire.Report) bool {
 }
 
 // acksPerSecond is how many acknowledgements of one tenant the leader reads, divided among all hosts. At the peak of
-// 2,000 hosts, all tenants together make a twentieth of that.
+// 2,000 hosts, all tenants together make a tenth of that. The same rates hold for marks.
 const acksPerSecond = 1_000_000
 
 // ackRates is for the tenants that have more than their part of acksPerSecond on a host. Each tenant's such hosts divide
