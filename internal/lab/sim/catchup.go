@@ -25,7 +25,6 @@ const (
 type knownSetup struct {
 	directory  *registry.Setup
 	disk       disk
-	leasedAt   coflow.Time
 	saving     bool // the directory is newer than the disk, and the agent's timer has yet to write it
 	unanswered int  // questions of an agent that is catching up
 }

@@ -8,11 +8,8 @@ import (
 	"github.com/shufflefair/shufflefair/internal/sched/host"
 )
 
-// These are as in the real agent.
-const (
-	acksPeriod      = 250 * time.Millisecond // it saves its acknowledgements so often
-	unansweredAfter = 500 * time.Millisecond // once it has had no lease for so long
-)
+// acksPeriod is the longest that the real agent rests between two syncs of its acknowledgements and marks.
+const acksPeriod = 250 * time.Millisecond
 
 // A disk is what an agent finds when it starts.
 type disk struct {
@@ -36,12 +33,10 @@ type savedAcks struct {
 	marks []host.SavedMark
 }
 
-// keepAcks writes the acknowledgements to disk again and again, while no leader answers the agent.
+// keepAcks syncs the acknowledgements and marks again and again, also those that a killed agent had only appended.
 func (m *machine) keepAcks() {
-	if m.running() && m.now-m.leasedAt > unansweredAfter {
+	if m.running() && (m.core.HasNewAcks() || m.core.HasUnsavedMarks() || len(m.disk.appended.acks)+len(m.disk.appended.marks) > 0) {
 		m.saveAcks()
-	}
-	if m.core != nil {
 		m.core.TakeNewAcks() // diskAfterKill makes up for these.
 		m.core.SaveMarks(nil)
 	}

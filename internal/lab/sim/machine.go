@@ -212,7 +212,6 @@ func (m *machine) hear(body any) {
 		}
 	case *leaseFrom:
 		if m.core != nil && m.deaf == 0 {
-			m.leasedAt = m.now
 			m.learn(body.directory)
 			m.core.Lease(m.local, &body.Lease)
 		}
