@@ -112,6 +112,8 @@ Each entry says how one bug showed, what caused it, how it was fixed and which t
 - [A slow commit hid a reboot (T101)](a-slow-commit-hid-a-reboot.md)
 - [An agent trusted the ledger at its old place (T102)](an-agent-trusted-the-ledger-at-its-old-place.md)
 - [A ledger beside another socket went unseen (R32)](a-ledger-beside-another-socket-went-unseen.md)
+- 2027-01-05 [K49: A ledger on another tmpfs passed for the same](a-ledger-on-another-tmpfs-passed-for-the-same.md)
+- 2027-01-05 [K50: A read-only ledger passed for current](a-read-only-ledger-passed-for-current.md)
 - [A new life's first leader vouched for hosts of the last (T103)](a-new-lifes-leader-vouched-for-old-hosts.md)
 - [One caller's word ended another's wait (T104)](one-callers-word-ended-anothers-wait.md)
 - [Any user could take the ledger's directory (N50)](any-user-could-take-the-ledgers-directory.md)

@@ -56,6 +56,7 @@ type ledger struct {
 	path     string
 	inMemory bool
 	identity string // tells the ledger from those of other places and boots
+	device   uint64 // tells it from one at the same path of another file system, such as a container's /dev/shm
 	since    coflow.Time
 	from     coflow.ID
 	spared   []host.Spared
@@ -124,7 +125,7 @@ func (a *Agent) restoreLedger(last state) {
 	onDisk := filepath.Join(a.node.Paths.Data, ledgerName)
 	memory, err := findMemory(a.node)
 	l.inMemory = err == nil
-	l.path, l.identity = memory.path, memory.identity
+	l.path, l.identity, l.device = memory.path, memory.identity, memory.device
 	if !l.inMemory {
 		l.path, l.identity = onDisk, onDisk
 		a.log.Warn("there is no place in memory for the record of connections, so a restart fails the coflows that depend on it", "error", err)
@@ -140,10 +141,11 @@ func (a *Agent) restoreLedger(last state) {
 	now := clock.Now()
 	l.since = now
 	former, formerErr := os.ReadFile(onDisk)
+	wasLastKept := last.Ledger == l.identity && (last.LedgerDevice == l.device || last.LedgerDevice == 0)
 	switch {
 	case errors.Is(err, fs.ErrNotExist) && formerErr != nil && last.Ledger == "":
 		a.core.StartBlank()
-	case formerErr != nil && !since.IsZero() && (last.Ledger == l.identity || last.Ledger == ""):
+	case formerErr != nil && !since.IsZero() && (wasLastKept || last.Ledger == ""):
 		l.since = since.Sub(bootTime)
 		for e := range ledgerEntries(file) {
 			l.from = cmp.Or(e.From, l.from)

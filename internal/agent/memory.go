@@ -33,6 +33,7 @@ const (
 type memory struct {
 	path     string
 	identity string
+	device   uint64
 	rivals   []string // the paths of the host's other ledgers
 }
 
@@ -54,7 +55,7 @@ func findMemory(node *config.Node[config.Host]) (memory, error) {
 	socketDir, _ := filepath.Abs(filepath.Dir(node.Paths.Socket))
 	place := choosePlace(socketDir, runtimeDir, node.Paths.Data)
 	if !isInMemory(place) {
-		return memory{}, fmt.Errorf("neither %s nor the socket's directory is a tmpfs: pass a --socket under /run", sharedMemory)
+		return memory{}, fmt.Errorf("neither %s nor the socket's directory is a writable tmpfs: pass a --socket under /run", sharedMemory)
 	}
 	dir, err := makePrivate(place)
 	if err != nil {
@@ -69,7 +70,7 @@ func findMemory(node *config.Node[config.Host]) (memory, error) {
 	if place == socketDir && place != sharedMemory {
 		own = append(own, leaveTrace(path, credentials)...)
 	}
-	return memory{path, path + " " + bootID(), findRivals(node, own, privateDirs(socketDir, runtimeDir, sharedMemory))}, nil
+	return memory{path, path + " " + bootID(), deviceOf(dir), findRivals(node, own, privateDirs(socketDir, runtimeDir, sharedMemory))}, nil
 }
 
 // leaveTrace notes in sharedMemory, where every agent looks, that there is a ledger elsewhere. It returns the note's path, if any.
@@ -138,6 +139,13 @@ func sameFile(a, b string) bool {
 	first, _ := os.Lstat(a)
 	second, _ := os.Lstat(b)
 	return os.SameFile(first, second)
+}
+
+// deviceOf returns 0 if it cannot tell.
+func deviceOf(path string) uint64 {
+	var info syscall.Stat_t
+	_ = syscall.Stat(path, &info)
+	return uint64(info.Dev)
 }
 
 func sameDevice(a, b string) bool {

@@ -7,9 +7,10 @@ import (
 	"golang.org/x/sys/unix"
 )
 
+// isInMemory is false for a tmpfs that is read-only here. A ledger in it could not even be marked as out of date.
 func isInMemory(dir string) bool {
 	var fs unix.Statfs_t
-	return unix.Statfs(dir, &fs) == nil && fs.Type == unix.TMPFS_MAGIC
+	return unix.Statfs(dir, &fs) == nil && fs.Type == unix.TMPFS_MAGIC && fs.Flags&unix.ST_RDONLY == 0
 }
 
 // bootID is empty if the kernel does not tell it.

@@ -4,13 +4,17 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"runtime"
 	"strings"
 	"testing"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/net/wire"
 	"github.com/shufflefair/shufflefair/internal/ops/config"
 	"github.com/shufflefair/shufflefair/internal/sys/clock"
+	"github.com/shufflefair/shufflefair/internal/sys/testenv"
 )
 
 // introduce gives a host's agent its first lease.
@@ -45,6 +49,16 @@ func TestWhichLedgersAnAgentTrusts(t *testing.T) {
 			a.persistState(must(a.loadState()))
 			return nil
 		}, finding{tally: true}},
+		"an agent with another tmpfs at that path in between": {func(a *Agent) error {
+			a.ledger.device++
+			a.persistState(must(a.loadState()))
+			return nil
+		}, finding{tally: true}},
+		"an agent that did not note its tmpfs": {func(a *Agent) error {
+			a.ledger.device = 0
+			a.persistState(must(a.loadState()))
+			return nil
+		}, finding{whole: true, tally: true}},
 		"a cleaner that has removed the findings": {func(a *Agent) error {
 			return os.Remove(a.ledger.path + findingsSuffix)
 		}, finding{tally: true}},
@@ -123,6 +137,29 @@ func TestAnAgentThatReturnsToItsOldPlaceDoubtsTheLedgerThere(t *testing.T) {
 				t.Error("it vouches for the time in which it kept another ledger")
 			}
 		})
+	}
+}
+
+func TestALedgersPlaceIsToldFromOtherMounts(t *testing.T) {
+	node := *newTestbed(t, 1).nodes[0]
+	node.Self.Address = "elsewhere:1" // The testbed's agent has a ledger too.
+	node.Paths.Socket = "/dev/none/s"
+	runtime.LockOSThread() // The thread ends with the test, and its mounts with it.
+	if err := unix.Unshare(unix.CLONE_NEWNS); err != nil {
+		testenv.Missing(t, "it takes a mount namespace: "+err.Error())
+	}
+	must(0, unix.Mount("", "/", "", unix.MS_REC|unix.MS_PRIVATE, ""))
+	var found [2]memory
+	for i := range found {
+		must(0, unix.Mount("none", sharedMemory, "tmpfs", 0, ""))
+		found[i] = must(findMemory(&node))
+	}
+	if found[0].identity == found[1].identity && found[0].device == found[1].device {
+		t.Errorf("nothing tells the ledgers of two file systems apart: %+v", found)
+	}
+	must(0, unix.Mount("", sharedMemory, "", unix.MS_REMOUNT|unix.MS_BIND|unix.MS_RDONLY, ""))
+	if m, err := findMemory(&node); err == nil {
+		t.Errorf("the agent would pass for the keeper of %s, which it cannot write", m.path)
 	}
 }
 

@@ -33,6 +33,8 @@ type state struct {
 	Overruled  uint64   // see Agent.overruled
 	Secrets    []string // for receipts, the newest first
 	Ledger     string   // the identity of the ledger that the agent keeps
+
+	LedgerDevice uint64 `json:",omitempty"` // that ledger's file system; 0 if it is not known
 }
 
 func (a *Agent) statePath() string { return filepath.Join(a.node.Paths.Data, stateName) }
@@ -99,7 +101,7 @@ func (a *Agent) persistState(saved state) {
 		current.Directory = a.directory.Directory
 		current.Overruled = a.overruled
 		if !a.core.IsBlank() {
-			current.Ledger = a.ledger.identity
+			current.Ledger, current.LedgerDevice = a.ledger.identity, a.ledger.device
 		}
 		a.mu.Unlock()
 		if reflect.DeepEqual(current, saved) {
