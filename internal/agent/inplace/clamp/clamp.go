@@ -51,7 +51,7 @@ type Kernel struct {
 	ringFile  *os.File
 }
 
-// Open loads the programs, takes over the maps that are pinned in a directory, and attaches to the named interfaces
+// Open takes over the maps and programs that are pinned in a directory, or loads them, and attaches to the named interfaces
 // and to no others.
 func Open(pins string, interfaces []string) (*Kernel, error) {
 	if runtime.GOOS != "linux" {
@@ -149,9 +149,13 @@ func (k *Kernel) load() error {
 	if err != nil {
 		return fmt.Errorf("the agent needs a directory of its own on a BPF file system: %w", err)
 	}
-	k.loaded, err = ebpf.NewCollectionWithOptions(spec, ebpf.CollectionOptions{Maps: ebpf.MapOptions{PinPath: k.pins}})
-	if err != nil {
-		return err
+	k.loaded = k.inherit(spec)
+	if k.loaded == nil {
+		k.loaded, err = ebpf.NewCollectionWithOptions(spec, ebpf.CollectionOptions{Maps: ebpf.MapOptions{PinPath: k.pins}})
+		if err != nil {
+			return err
+		}
+		k.pinPrograms()
 	}
 	k.slots, err = share[slot](k, "slots")
 	if err != nil {
@@ -225,14 +229,17 @@ const (
 // Both programs run in between, which does no harm.
 func (k *Kernel) trace() error {
 	for _, name := range []string{"on_state", "on_read", "on_destroy"} {
+		path := filepath.Join(k.pins, tracePrefix+name)
+		next := path + "_next"
+		_ = os.Remove(next) // A predecessor may have died just before renaming it. If the pin stays, the new one fails.
+		if isLinked(path, k.loaded.Programs[name]) {
+			continue
+		}
 		attached, err := link.AttachTracing(link.TracingOptions{Program: k.loaded.Programs[name]})
 		if err != nil {
 			return fmt.Errorf("attaching %s to its tracepoint: %w", name, err)
 		}
 		defer attached.Close()
-		path := filepath.Join(k.pins, tracePrefix+name)
-		next := path + "_next"
-		_ = os.Remove(next) // A predecessor may have died just here. If the pin stays, the new one fails.
 		err = attached.Pin(next)
 		if err == nil {
 			err = os.Rename(next, path)
@@ -242,6 +249,22 @@ func (k *Kernel) trace() error {
 		}
 	}
 	return nil
+}
+
+// isLinked reports whether a pinned link runs just that program.
+func isLinked(path string, program *ebpf.Program) bool {
+	pinned, err := link.LoadPinnedLink(path, nil)
+	if err != nil {
+		return false
+	}
+	defer pinned.Close()
+	linkInfo, linkErr := pinned.Info()
+	info, err := program.Info()
+	if linkErr != nil || err != nil {
+		return false
+	}
+	id, _ := info.ID()
+	return linkInfo.Program == id
 }
 
 func keepAttached(path string, o link.TCXOptions) error {
@@ -298,7 +321,7 @@ func Remove(pins string) (removed bool, err error) {
 	}
 	for _, entry := range entries {
 		isLink := strings.HasPrefix(entry.Name(), linkPrefix) || strings.HasPrefix(entry.Name(), tracePrefix)
-		if isLink || spec.Maps[entry.Name()] != nil {
+		if isLink || strings.HasPrefix(entry.Name(), programPrefix) || spec.Maps[entry.Name()] != nil {
 			removed = true
 			err = errors.Join(err, os.Remove(filepath.Join(pins, entry.Name())))
 		}

@@ -83,3 +83,13 @@ func destroy(t Tuple, boundTo int) error {
 	_, err = unix.Write(fd, message)
 	return err
 }
+
+// isPrivileged reports whether this process has the capabilities with which it could load the programs.
+func isPrivileged() bool {
+	var sets [2]unix.CapUserData
+	if unix.Capget(&unix.CapUserHeader{Version: unix.LINUX_CAPABILITY_VERSION_3}, &sets[0]) != nil {
+		return false
+	}
+	const needed = 1<<unix.CAP_BPF | 1<<unix.CAP_PERFMON | 1<<unix.CAP_NET_ADMIN
+	return (uint64(sets[1].Effective)<<32|uint64(sets[0].Effective))&needed == needed
+}

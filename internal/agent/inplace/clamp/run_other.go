@@ -13,3 +13,5 @@ import (
 func run(*ebpf.Program, []byte, uint32, int) error { return errors.ErrUnsupported }
 
 func destroy(Tuple, int) error { return errors.ErrUnsupported }
+
+func isPrivileged() bool { return false }
