@@ -200,6 +200,10 @@ Each entry says how one bug showed, what caused it, how it was fixed and which t
 - 2027-01-05 [T31: An interface that was made again had no programs](a-new-interface-had-no-programs.md)
 - 2027-01-05 [T18: Connections that left the cluster were held to the floor](connections-that-left-the-cluster-were-held.md)
 - 2027-01-05 [T94: A probe that TCP's timer had not sent counted as read](a-late-probe-counted-as-read.md)
+- 2027-01-05 [T92: The slice starved large probes](the-slice-starved-large-probes.md)
+- 2027-01-05 [T150: A probe that was lost counted as read](a-lost-probe-counted-as-read.md)
+- 2027-01-05 [T151: A slow answer cost a probe its place](a-slow-answer-cost-a-probe-its-place.md)
+- 2027-01-05 [A72: An agent loaded its programs at every start](an-agent-loaded-its-programs-at-every-start.md)
 
 ### Clients and commands
 

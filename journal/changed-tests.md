@@ -407,7 +407,7 @@ This reader had written none of them.
 
 | change | verdict |
 | --- | --- |
-| T90's test asked for half of the share where it had asked for five-sixths, and no longer checked progress (`680f3dc`). | **Weaker, and made after the test had failed.** It must be undone. |
+| T90's test asked for half of the share where it had asked for five-sixths, and no longer checked progress (`680f3dc`). | **Weaker, and made after the test had failed.** It has been undone, and [the system mended](large-probes-starved-other-tenants.md). |
 | A63's excuse, for an entrance that has forgotten a connection. | **Too wide.** It covered a whole pause, though the simulator starts the agent within 0.7 s. |
 | The second reader's changes to the outside audit's harness (`aa7f540`, `8917b87`, `5bdcb1b`). | Sound. A45's test remains no evidence for `progress`. |
 | The lighter workload that came with N31's fix (`36fbb74`). | Justified. But the synthetic agents do not send the marks that follow a fault. |

@@ -223,6 +223,7 @@ func (c *connection) check() {
 		cl.inquire(now)
 		if cl.receiver != nil {
 			cl.receiver.noteReads(now)
+			cl.receiver.sizeProbe()
 			cl.receiver.checkArrival(now)
 		}
 		if cl.receiver != nil {

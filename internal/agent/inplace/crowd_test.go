@@ -47,9 +47,6 @@ func TestACrowdOfProbesStarvesNoOtherTenant(t *testing.T) {
 	const span = 6 * time.Second
 	for name, c := range map[string]struct{ crowdFrom, crowdTo, from, to int }{"ingress": {1, 0, 2, 0}, "egress": {0, 1, 0, 2}} {
 		t.Run(name, func(t *testing.T) {
-			if testenv.ExpectedToFail(t, testenv.Bug{ID: "T91", Symptom: "coflows stood still for over 1 s|over a second's share short", Sometimes: true, Parallel: true}) {
-				return
-			}
 			b := newSlowTestbed(t)
 			p := b.connect(c.from, c.to)
 			b.startCrowd(c.crowdFrom, c.crowdTo)
@@ -79,9 +76,7 @@ func TestEachCoflowOfACrowdMovesEachSecond(t *testing.T) {
 
 // The connections of one coflow need up to 16 KB each in order to move, and the pause gets them all probed.
 func TestACoflowMovesBesideManyConnectionsWithLargeUnits(t *testing.T) {
-	if testenv.ExpectedToFail(t, testenv.Bug{ID: "T92", Symptom: "coflows stood still for over 1 s", Sometimes: true, Parallel: true}) {
-		return
-	}
+	testenv.Long(t)
 	b := newTestbedOn(t, netns.Config{MTU: 9000, Congestion: "cubic"}, cluster.Options{Hosts: 2})
 	b.allowReceiveBuffers(unitsByBuffer["1 GB"])
 	b.run(0, "sysctl", "net.ipv4.tcp_wmem=4096 262144 4194304")

@@ -3,7 +3,10 @@ package inplace_test
 import (
 	"context"
 	"io"
+	"net"
 	"net/netip"
+	"strconv"
+	"strings"
 	"testing"
 	"time"
 
@@ -182,4 +185,30 @@ func TestTheLastBytesOfAReleasedClaimLeaveWithLaterOnes(t *testing.T) {
 	must(p.client.Write(make([]byte, 8*coflow.KB)))
 	resume()
 	b.expectEachServerToRead([]pair{p}, 16*coflow.KB)
+}
+
+// The probes of the other connections never arrive, so their programs have nothing to read, as if they had read it all.
+func TestProbesThatAreLostHideNoStall(t *testing.T) {
+	testenv.Long(t)
+	testenv.Need(t, "nft")
+	b := newTestbedOn(t, netns.Config{Congestion: "cubic"}, cluster.Options{Hosts: 2})
+	lowest := client.Coflow{Ticket: must(b.job.StandingTicket(b.ctx))}
+	var lossy []pair
+	var ports []string
+	for i := range 40 {
+		lossy = append(lossy, b.claim(b.connect(0, 1), lowest))
+		ports = append(ports, strconv.Itoa(lossy[i].client.LocalAddr().(*net.TCPAddr).Port))
+	}
+	b.run(0, "nft", "add table netdev cut; add chain netdev cut out { type filter hook egress device eth0 priority 0; }; "+
+		"add rule netdev cut out tcp sport { "+strings.Join(ports, ", ")+" } tcp dport 8080 drop")
+	read := b.claim(b.connect(0, 1), lowest)
+	busy := b.claim(b.connect(0, 1), b.register())
+	b.await(coflow.MB, flood(busy.client, busy.server))
+	b.expectProgress([]*gapWatch{watchGaps(read.client, read.server)}, func() {
+		time.Sleep(time.Second)
+		for _, p := range lossy {
+			p.client.Write(make([]byte, 30*coflow.KB))
+		}
+		time.Sleep(4 * time.Second)
+	})
 }

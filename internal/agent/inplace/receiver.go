@@ -40,8 +40,8 @@ type receiver struct {
 	asked   bool      // The core wants to know whether the program reads.
 	readWas clamp.Seq // It had read up to here when the core asked.
 	lookAt  coflow.Time
-	lateAt  coflow.Time // A probe's bytes have arrived by then, even if they wait for TCP's timer. It is 0 if none are due.
-	byTimer bool        // They do wait for that timer.
+	lateAt  coflow.Time // A grant's bytes have arrived by then, even if they wait for TCP's timer. It is 0 if none are due.
+	small   bool        // That grant may be a probe.
 	lateWas clamp.Seq   // The program had read up to here when they were announced.
 }
 
@@ -68,7 +68,7 @@ func (cl *claim) receive(key coflow.FlowKey, h header) (err error) {
 		cl.countedFrom = r.from
 		r.in.BeganElsewhere()
 	}
-	r.in.ProbeSize = coflow.Bytes(cl.conn.turnSize(coflow.Ingress))
+	r.sizeProbe()
 	cl.conn.hearQuota(h.Quota)
 	if !cl.Established && cl.refusal == nil {
 		cl.Established = true
@@ -83,6 +83,18 @@ func (cl *claim) receive(key coflow.FlowKey, h header) (err error) {
 	return nil
 }
 
+// sizeProbe has the next probe grant just what the sender lacks, since the port must keep room for any more.
+func (r *receiver) sizeProbe() {
+	c := r.claim.conn
+	size := c.turnSize(coflow.Ingress)
+	_, whole := c.LeastSendable(coflow.Ingress)
+	if unused := -c.wire.inboundLead; unused > 0 && unused < size {
+		size -= unused
+	}
+	r.in.ProbeSize = coflow.Bytes(size)
+	r.in.ProbesAreSlow = whole > largestProbe
+}
+
 func (r *receiver) Announced(n coflow.Bytes) {
 	c := r.claim.conn
 	core := c.service.locked.Core()
@@ -93,10 +105,11 @@ func (r *receiver) Announced(n coflow.Bytes) {
 	r.mark(c.State())
 	core.Taken(now, r.in, r.announced, r.limit)
 	c.arrivals.expect(now, c.State())
-	if part, whole := c.LeastSendable(coflow.Ingress); r.lateAt == 0 && int(n) < whole && c.turnSize(coflow.Ingress) == part {
-		r.lateAt, r.byTimer, r.lateWas = now+lateTurn, true, c.State().Read
-	} else if r.lateAt == 0 && int(n) <= largestProbe { // A probe's announcement can overtake its bytes.
-		r.lateAt, r.byTimer = now+arrivalTime, false
+	if r.lateAt == 0 { // An announcement can overtake its bytes.
+		r.lateAt, r.small, r.lateWas = now+arrivalTime, int(n) <= largestProbe, c.State().Read
+		if _, whole := c.LeastSendable(coflow.Ingress); int(n) < whole && r.in.ProbesAreSlow {
+			r.lateAt, r.small = now+lateTurn, true
+		}
 	}
 	if c.floorFlow != nil {
 		c.stopFloorFlow()
@@ -121,12 +134,14 @@ func (r *receiver) checkReader(now coflow.Time) {
 	}
 	if r.lateAt != 0 && now >= r.lateAt { // The core was answered before these bytes came, and took them for read.
 		r.lateAt = 0
-		c.Refresh()
-		// An empty socket shows no reader if the timer has not sent them yet.
-		st := c.State()
-		stillDue := r.byTimer && st.Read == r.lateWas && r.ruler.offset(st.Read, st.ReceivedTotal) < r.end()
-		if !reads() || stillDue {
-			r.in.ReaderIsUnseen(now)
+		if r.small || c.State().Read == r.lateWas {
+			c.Refresh()
+		}
+		// An empty socket shows no reader while bytes are lost, or have yet to be sent.
+		part, _ := c.LeastSendable(coflow.Ingress)
+		stillDue := c.State().Read == r.lateWas && -c.countWire()[coflow.Ingress] >= part
+		if r.small && !reads() || stillDue {
+			c.service.locked.Core().ProbeUnseen(now, r.in)
 		}
 	}
 	if r.asked && !reads() && now >= r.lookAt {

@@ -37,6 +37,7 @@ var timedTests = []func(*testing.T){
 	TestManyConnectionsThatStartAtOnceKeepToThePort,
 	TestNoConnectionStallsAcrossFailovers,
 	TestNothingPilesUpDuringACut,
+	TestProbesThatAreLostHideNoStall,
 	TestRestingProgramsInAContainerHideNoStall,
 	TestRestingReadersInPlaceHideNoStall,
 	TestStandingWindowsCountAgainstThePorts,

@@ -25,6 +25,9 @@ type tenant struct {
 	matchBudget float64 // how much of the other ports' reservations this one may still match
 	backlog     []*Flow // during a review
 
+	largeProbes pifo   // its flows that wait for the grant of one
+	probeTurn   uint64 // when it last had its turn at those
+
 	// These fields are for the allowance. The arrays are by queue.
 	ranksAs [policy.MaxQueues]uint8        // the highest queue in which its coflows are served
 	used    [policy.MaxQueues]coflow.Bytes // since the last review

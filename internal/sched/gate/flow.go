@@ -28,8 +28,9 @@ type Flow struct {
 	rank    policy.Rank  // Invariant: while the flow is joined, refresh has followed every change to state.
 	entries [needs]entry // its places in the gate's priority queues
 
+	probeEntry entry        // its place among its tenant's large probes
 	probeBytes coflow.Bytes // the most that the latest probe may carry
-	probedAt   coflow.Time  // when the first of its series of large probes was granted, or 0
+	probedAt   coflow.Time  // when the first of its series of large probes was granted, or the last was answered; or 0
 
 	paused      bool // by the floor's limit on one flow
 	pausedUntil coflow.Time
@@ -111,7 +112,7 @@ func (g *Gate) SetWaiting(f *Flow, need Need, waits bool) {
 // their peers, so that those to one peer leave in one packet.
 func (g *Gate) Probe(f *Flow, peer coflow.Host) { g.ProbeFor(0, f, peer, ProbeSize) }
 
-// ProbeFor is Probe for a grant of up to n bytes. One that is larger than ProbeSize waits for the slice, and for older ones.
+// ProbeFor is Probe for a grant of up to n bytes. One that is larger than ProbeSize takes its turn; see probes.go.
 func (g *Gate) ProbeFor(now coflow.Time, f *Flow, peer coflow.Host, n coflow.Bytes) {
 	f.probeBytes = n
 	// A segment can take several probes, which are of no use until all are there. So those that follow keep the first one's place.
@@ -164,7 +165,7 @@ type Class int
 // Between TopClass and BulkClass, each of the top queues is a class.
 const (
 	OverdueClass Class = iota
-	FaultyClass        // overdue too, but from or to a Faulty peer
+	FaultyClass        // overdue too, but from or to a Faulty peer; and large probes
 	TopClass
 	BulkClass = TopClass + policy.TopQueues
 )
@@ -174,7 +175,7 @@ func (g *Gate) Class(f *Flow) Class {
 	switch {
 	case !g.Urgent(f):
 		return BulkClass
-	case f.rank.Level == policy.Overdue && f.health < Suspect:
+	case f.rank.Level == policy.Overdue && (f.health < Suspect || g.ranksAsLargeProbe(f)):
 		return FaultyClass
 	case f.rank.Level == policy.Overdue:
 		return OverdueClass
@@ -215,5 +216,10 @@ func (g *Gate) requeue(f *Flow, need Need) {
 		// the receiver has set its port aside, and credit that goes back still counts against the limit there.
 		rank = policy.Rank{Level: rank.Level, Turn: e.since}
 	}
-	g.waiting[need].set(e, rank, e.waits && !f.paused)
+	queued := e.waits && !f.paused
+	if need == NeedGrant {
+		g.requeueProbe(f, queued)
+		queued = queued && !g.ranksAsLargeProbe(f)
+	}
+	g.waiting[need].set(e, rank, queued)
 }

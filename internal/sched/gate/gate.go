@@ -2,7 +2,6 @@ package gate
 
 import (
 	"math"
-	"math/bits"
 	"time"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
@@ -30,6 +29,7 @@ type Gate struct {
 	windows   windows
 
 	waiting [needs]pifo
+	probes  probeTurns
 	turns   uint64    // counts events, to tell which flow has waited longest
 	coflows []*Coflow // those that have flows here
 	tenants []*tenant
@@ -110,13 +110,14 @@ func (g *Gate) Stretch() time.Duration { return g.bucket.timerSlack + g.bucket.s
 // First returns the flow with the lowest rank among those that have a need, or nil.
 func (g *Gate) First(need Need) *Flow {
 	q := &g.waiting[need]
-	if q.levels == 0 {
-		return nil
-	}
-	if g.terms.Rules.WeightedLevels() {
+	if q.levels != 0 && g.terms.Rules.WeightedLevels() {
 		return q.heaps[g.weighted.pick(q.levels, g.frame)][0].entry.flow
 	}
-	return q.heaps[bits.TrailingZeros16(q.levels)][0].entry.flow
+	first := q.first()
+	if need == NeedGrant && g.probes.waiting > 0 && g.probesPrecede(first) {
+		return g.firstLargeProbe()
+	}
+	return first
 }
 
 // Outranks reports whether a ranks before b by more than the round robin within a coflow.
@@ -130,6 +131,8 @@ func (g *Gate) Urgent(f *Flow) bool { return g.terms.Rules.Urgent(f.rank.Level) 
 // RankEnds is the offset up to which a flow's bytes have its present rank.
 func (f *Flow) RankEnds() coflow.Bytes {
 	switch {
+	case f.AwaitsLargeProbe() && f.state.Overdue && !f.state.Yields: // A few reserved bytes must not take a whole probe with them.
+		return min(f.granted+f.probeBytes, f.Reserved())
 	case f.state.Probed:
 		return f.granted + f.probeBytes
 	case f.state.Reserved && f.rank.Level != policy.Top:
@@ -140,7 +143,11 @@ func (f *Flow) RankEnds() coflow.Bytes {
 
 // Quota is the most that a flow may have in its next grant.
 func (g *Gate) Quota(f *Flow) coflow.Bytes {
-	n := min(g.Frame(f), f.RankEnds()-f.granted)
+	n := g.Frame(f)
+	if f.AwaitsLargeProbe() {
+		n = max(n, g.probeFrame())
+	}
+	n = min(n, f.RankEnds()-f.granted)
 	if c := f.coflow; c.queue == 0 { // A wide coflow must not ride the top queue for a whole frame.
 		n = min(n, max(c.demoteAt-c.bytes, g.frame/8, 1))
 	}
@@ -166,6 +173,8 @@ func (g *Gate) OpensAt(now coflow.Time, f *Flow, n, held coflow.Bytes) coflow.Ti
 	if g.terms.Floor && kept > 0 { // The bucket alone keeps the floor for granted bytes. The slice must still fit.
 		limit /= 2
 		kept = min(kept, g.SpareRoom())
+	} else if kept > 0 {
+		kept = min(kept, g.mostKept(f, held))
 	}
 	return g.windows.opensAt(now, n, held+kept, limit)
 }
@@ -175,6 +184,7 @@ func (g *Gate) SpareRoom() coflow.Bytes { return (g.bucket.rate - g.sliceRate())
 
 // Grant charges n bytes to a flow. OpensAt must have allowed them.
 func (g *Gate) Grant(now coflow.Time, f *Flow, n coflow.Bytes) {
+	g.countForProbes(f, n)
 	g.Granted += n
 	g.bucket.take(now, n, g.Urgent(f))
 	if g.side == coflow.Ingress {

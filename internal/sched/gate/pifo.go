@@ -1,6 +1,10 @@
 package gate
 
-import "github.com/shufflefair/shufflefair/internal/sched/policy"
+import (
+	"math/bits"
+
+	"github.com/shufflefair/shufflefair/internal/sched/policy"
+)
 
 // A pifo is a push-in, first-out queue of flows: a binary heap for each level. The zero value is empty.
 type pifo struct {
@@ -22,6 +26,14 @@ type entry struct {
 	queued bool   // it is in a heap, which means that the flow waits and is not paused
 	level  policy.Level
 	index  int
+}
+
+// first returns the flow with the lowest rank, or nil.
+func (q *pifo) first() *Flow {
+	if q.levels == 0 {
+		return nil
+	}
+	return q.heaps[bits.TrailingZeros16(q.levels)][0].entry.flow
 }
 
 // set puts an entry into the queue, moves it or takes it out.

@@ -31,7 +31,7 @@ const (
 	planPeriod = 20 * time.Millisecond
 	// ProbeSize is the most that a probe carries. Thousands of flows may be probed at once.
 	ProbeSize coflow.Bytes = 32
-	// probeSeries is for how long after the grant of a large probe further ones count as its continuation.
+	// probeSeries is for how long after the answer to a large probe further ones count as its continuation.
 	probeSeries = ReviewPeriod / 2
 )
 

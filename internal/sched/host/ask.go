@@ -245,6 +245,12 @@ func (h *Host) returnCredit(now coflow.Time, out *Outbound) {
 	g := h.gates[coflow.Egress]
 	n := out.credit
 	out.dropCredit()
+	if out.gated.AwaitsLargeProbe() { // A few bytes would be of no use, and would go before the slice. It keeps its place here.
+		h.sendState(now, out, wire.Return, n)
+		h.CatchUp(now, out, min(n, LargestProbe))
+		h.refreshOutbound(now, out)
+		return
+	}
 	if out.gated.Probed() || now-out.movedAt >= probeAllAfter {
 		g.Probe(&out.gated, out.Peer)
 		out.credit = min(n, g.Quota(&out.gated), out.ready-out.offset)

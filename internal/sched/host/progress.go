@@ -5,6 +5,7 @@ import (
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/net/wire"
+	"github.com/shufflefair/shufflefair/internal/sched/gate"
 )
 
 // The promises are about bytes that applications read, and a reader may rest with room in its buffer for a long time.
@@ -99,6 +100,15 @@ func (h *Host) Answered(now coflow.Time, in *Inbound, upTo coflow.Bytes) {
 // flow of its coflow that stands still is probed, since any one may be the only one that is read.
 func (in *Inbound) ReaderIsUnseen(now coflow.Time) { in.coflow.unseenUntil = now + longestIdle }
 
+// ProbeUnseen is ReaderIsUnseen for news that comes too late to wait for the next review.
+func (h *Host) ProbeUnseen(now coflow.Time, in *Inbound) {
+	isNews := now >= in.coflow.unseenUntil
+	in.ReaderIsUnseen(now)
+	if isNews && !in.ended && h.terms.Rules.Promises() {
+		h.probeIfStalled(now, in.coflow)
+	}
+}
+
 // probeIfStalled probes a coflow whose readers have had nothing for a while.
 func (h *Host) probeIfStalled(now coflow.Time, c *hostCoflow) {
 	probeAll := c.probedAt != 0 && now-c.probedAt >= h.probeTime()
@@ -125,12 +135,16 @@ func (h *Host) probeIfStalled(now coflow.Time, c *hostCoflow) {
 			first = in
 		}
 	}
+	firstAfter := probeAfter
+	if waiting > 1 && first != nil && first.ProbesAreSlow { // There must be time for two such probes, one after the other.
+		firstAfter -= gate.ReviewPeriod
+	}
 	switch {
 	case waiting == 0:
 		c.markRead(now)
 	case probeAll:
 		h.latest.Stall = max(h.latest.Stall, now-c.readAt)
-	case c.probedAt == 0 && (urgent || now-c.readAt >= probeAfter):
+	case c.probedAt == 0 && (urgent || now-c.readAt >= firstAfter):
 		c.probedAt = now
 		if first != nil {
 			h.probe(now, first)
@@ -160,6 +174,14 @@ func (h *Host) probe(now coflow.Time, in *Inbound) {
 	in.probing = true
 	h.gates[coflow.Ingress].ProbeFor(now, &in.gated, in.Peer, min(in.ProbeSize, LargestProbe))
 	h.refreshInbound(now, in)
+}
+
+// endProbing follows each message that uses or returns credit.
+func (in *Inbound) endProbing(now coflow.Time) {
+	if in.probing {
+		in.gated.ProbeAnswered(now)
+	}
+	in.probing = false
 }
 
 // LargestProbe is the most that one probe grants.

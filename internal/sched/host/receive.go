@@ -37,6 +37,8 @@ type Inbound struct {
 	Header string // from the sender's shell
 	// ProbeSize is the least grant that the sender can use, up to LargestProbe. The shell may set it.
 	ProbeSize coflow.Bytes
+	// ProbesAreSlow says that a probe's bytes leave some 200 ms after their grant. The shell may set it.
+	ProbesAreSlow bool
 
 	phase    receivePhase
 	finished bool // every byte has arrived, so the flow waits only for Confirm
@@ -285,13 +287,13 @@ func (h *Host) hearSender(now coflow.Time, peer coflow.Host, m *wire.Message) *I
 		}
 		h.advance(now, &in.flow, m.Bytes)
 		h.gates[coflow.Ingress].Arrived(now, m.Bytes)
-		in.probing = false
+		in.endProbing(now)
 		in.reopened = false
 	case m.Kind == wire.Return:
 		h.traceBytes(now, trace.Returned, coflow.Ingress, &in.flow, 0, m.Bytes)
 		h.gates[coflow.Ingress].Refund(&in.gated, m.Bytes)
 		in.credit -= m.Bytes
-		in.probing = false
+		in.endProbing(now)
 	case m.Kind == wire.Ask && m.Bytes > 0:
 		h.hearCatchUp(now, in, m.Bytes)
 	}

@@ -54,6 +54,11 @@ type FlowState struct {
 	VirtualClock coflow.Time // when its next reserved byte would leave, at its fair share
 }
 
+// IsLargeProbe reports whether the flow waits for a large probe, and has no better claim from the slice.
+func (s *FlowState) IsLargeProbe() bool {
+	return s.Probed && s.LargeProbeAt != 0 && (!s.Overdue || s.Yields)
+}
+
 // Rank returns a flow's place in the order. Every mechanism that favours or holds back a flow does so through the
 // FlowState that it passes here.
 func (r *Rules) Rank(s *FlowState) Rank { return r.rank(s) }
@@ -69,9 +74,9 @@ func rankDefault(s *FlowState) Rank {
 	// Each queue has an odd place, which leaves an even one in front of it for coflows within their planned rates.
 	place := 2*uint64(s.RanksAs) + 1
 	switch {
-	case s.Probed && s.LargeProbeAt != 0 && (!s.Overdue || s.Yields): // These can fill a port, so they take turns, behind the slice.
+	case s.IsLargeProbe(): // These can fill a port, so they take turns, behind the slice.
 		return Rank{Overdue, 2, uint64(s.LargeProbeAt)}
-	case s.Probed: // Probes to one peer are adjacent, so that they leave in one packet.
+	case s.Probed && s.LargeProbeAt == 0: // Probes to one peer are adjacent, so that they leave in one packet.
 		return Rank{Level: Overdue, Turn: uint64(s.Peer)<<32 | uint64(uint32(s.Key.Coflow))}
 	case s.Overdue:
 		return s.inSlice(Overdue)

@@ -1,0 +1,13 @@
+# A slow answer cost a probe its place (T151)
+
+2027-01-05
+
+**How it showed.** On crowded cores `TestTheTurnsOfManyCoflowsKeepToThePort` failed with stalls of up to 4 s. The longest were [T90](large-probes-starved-other-tenants.md)'s fixed order. Some of just over a second remained.
+
+**Cause.** A sender that is late gives a probe's credit back, and asks again. The probe kept its place only for 50 ms after its grant, and so waited for all other coflows a second time.
+
+**Fix.** The 50 ms count from the sender's answer.
+
+**Cost.** A sender that keeps giving its probes back keeps them at the head of its tenant's queue.
+
+**Test.** `TestALargeProbeKeepsItsPlaceHoweverLateItComesBack` in `internal/sched/host`.
