@@ -43,11 +43,17 @@ func (b *testbed) upgrade(dialer *net.Dialer) *net.TCPConn {
 }
 
 // stall keeps the agent from reading further orders. It is stuck in writing refusals, which the owner does not read.
+// How many of those its socket takes varies from run to run.
 func (b poolbed) stall() {
-	for range 1500 {
-		b.check(b.pool.Send(tunnel.Order{Op: "nothing", ID: 2}))
+	for orders := 1500; ; orders = 1000 {
+		for range orders {
+			b.check(b.pool.Send(tunnel.Order{Op: "nothing", ID: 2}))
+		}
+		time.Sleep(time.Second)
+		if b.check(b.ctx.Err()); b.pool.HasUnreadOrders() {
+			return
+		}
 	}
-	time.Sleep(time.Second)
 }
 
 // uploadUnread moves a parked connection to a new coflow and writes a byte, once the agent has been kept from reading orders.
