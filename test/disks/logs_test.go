@@ -93,3 +93,20 @@ func TestOneStuckLogHarmsNobody(t *testing.T) {
 		})
 	}
 }
+
+// D20. The reader of the logs dies, as when journald or a container's runtime is restarted.
+func TestALogWhoseReaderIsGoneStopsNoDaemon(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 1, 2)
+	r, w, err := os.Pipe()
+	s.must(err)
+	defer w.Close()
+	s.adjust = func(_ string, cmd *exec.Cmd) { cmd.Stdout, cmd.Stderr = w, w }
+	s.must(r.Close())
+	s.start("c0", "h0", "h1")
+	c, ctx := s.connect("ads"), s.within(30*time.Second)
+	cf, err := c.Register(ctx, client.Registration{})
+	s.must(err)
+	s.awaitReady("h0", "h1")
+	s.must(s.transfer(ctx, c, cf, "text"))
+}

@@ -8,8 +8,10 @@ import (
 	"io"
 	"log/slog"
 	"os"
+	"os/signal"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -184,6 +186,7 @@ func (d *daemonOptions) logger(cmd *cobra.Command) (*slog.Logger, error) {
 	default:
 		return nil, badInputf("unknown log format %q: use text or json", d.logFormat)
 	}
+	signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE) // Otherwise a log whose reader has gone would kill the daemon.
 	d.log = &logQueue{to: cmd.ErrOrStderr(), dropped: func(lines int) []byte {
 		var line bytes.Buffer
 		slog.New(newHandler(&line)).Error("dropped lines of this log, because nothing was reading it", "lines", lines)
