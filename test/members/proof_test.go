@@ -191,3 +191,34 @@ func TestALoneMemberThatIsPutBackFromACopyIsObeyedByTheAgents(t *testing.T) {
 		t.Errorf("a coflow whose flow was delivered does not complete: %v", err)
 	}
 }
+
+// The whole machine is put back, with its note, so nothing tells the member that it has led before. The runbook says what to do.
+func TestALoneMachineThatIsPutBackWholeIsNamedAndRecovered(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 1, 2)
+	s.start("c0", "h0", "h1")
+	s.run("doctor", "--wait", "20s")
+	ads := s.connect("ads")
+	waiting := s.register(ads, "waiting")
+	s.stop("c0")
+	image := t.TempDir()
+	s.must(os.CopyFS(image, os.DirFS(s.home("c0"))))
+	for range 2 {
+		s.start("c0")
+		s.run("doctor", "--wait", "20s")
+		s.stop("c0")
+	}
+	s.must(os.RemoveAll(s.home("c0")))
+	s.must(os.CopyFS(s.home("c0"), os.DirFS(image)))
+	s.start("c0")
+	s.must(s.transfer(s.within(10*time.Second), ads, waiting, "bytes"))
+	if !eventually(20*time.Second, func() bool { return strings.Contains(s.log("h0"), "shufflefair recover") }) {
+		t.Error("the agent does not say why it follows no leader")
+	}
+	s.stop("c0")
+	s.run("recover", "--yes", "--config", s.config("c0"))
+	s.start("c0")
+	if _, err := ads.SealAndWait(s.within(20*time.Second), waiting.ID, client.FirstFlows(1)); err != nil {
+		t.Errorf("a coflow whose flow was delivered does not complete: %v", err)
+	}
+}

@@ -321,6 +321,10 @@ func (c *Client) takeLeadership(s *session, body []byte) error {
 		s.claim = wire.Fence{Epoch: leadership.Epoch, Term: leadership.Term, Seq: 1}
 		s.life = leadership.Life
 	}
+	if s.claim != (wire.Fence{}) && s.claim.Compare(c.newest) < 0 {
+		c.config.Log.Warn("ignoring a leader whose term has ended; if the coordinators have been put back from copies, run `shufflefair recover`",
+			"address", s.address, "term", s.claim.Term, "newest", c.newest.Term)
+	}
 	if s.claim.Compare(c.newest) > 0 {
 		c.newest = s.claim
 		c.leader.Store(nil)
