@@ -48,7 +48,8 @@ type Agent struct {
 	stop         context.CancelFunc
 	running      sync.WaitGroup
 	control      *control.Client
-	peerLimiter  *connlimit.Limiter // bounds unfinished handshakes, and rate-limits the log of all refusals
+	peerLimiter  *connlimit.Limiter    // bounds unfinished handshakes, and rate-limits the log of all refusals
+	handshakes   *connlimit.Handshakes // of the connections that are accepted
 	limits       limits
 	alarm        *clock.Alarm
 	leased       chan struct{} // closed by the first lease
@@ -114,6 +115,7 @@ func Start(node *config.Node[config.Host], o Options) (*Agent, error) {
 		windows:     windowPool{holders: map[*source]struct{}{}},
 	}
 	a.peerLimiter = connlimit.New(a.log)
+	a.handshakes = connlimit.NewHandshakes(strangersHandshakes)
 	a.limits = newLimits(connlimit.New(a.log))
 	saved, err := a.loadState()
 	if err != nil {
@@ -160,7 +162,7 @@ func Start(node *config.Node[config.Host], o Options) (*Agent, error) {
 	a.startInPlace()
 	a.running.Go(func() { a.alarm.Run(a.onAlarm) })
 	a.running.Go(func() { a.control.Run(a.ctx) })
-	a.running.Go(func() { a.accept(peers, a.acceptPeer) })
+	a.running.Go(func() { a.accept(a.handshakes.Listener(peers), a.acceptPeer) })
 	a.running.Go(func() { a.accept(jobs, func(c net.Conn) { a.serveSession(c.(*net.UnixConn), false) }) })
 	a.running.Go(a.catchUp)
 	a.running.Go(a.maintainLinks)

@@ -32,6 +32,8 @@ const (
 	rehandshakeAfter = 400 * time.Millisecond
 	connectTimeout   = 1200 * time.Millisecond
 	handshakeTimeout = 10 * time.Second
+	// strangersHandshakes, in a second for each thread, take under half of its time. Those of peers do not count once they end.
+	strangersHandshakes = 1000
 
 	// linkUserTimeout is how long a link's bytes may go unacknowledged before the kernel gives the link up.
 	linkUserTimeout = 1500 * time.Millisecond
@@ -167,8 +169,11 @@ func (a *Agent) acceptPeer(socket net.Conn) {
 	slot := a.peerLimiter.Admit(socket)
 	var header linkHeader
 	var conn *sock.Conn
-	m, err := a.handshake(a.ctx, tls.Server(socket, a.node.Trust.ServerTLS(trust.Agent)), coflow.Ingress)
+	endTurn := func() {}
+	security := a.handshakes.Pace(a.node.Trust.ServerTLS(trust.Agent), func(end func()) { endTurn = end })
+	m, err := a.handshake(a.ctx, tls.Server(socket, security), coflow.Ingress)
 	if err == nil {
+		endTurn()
 		conn, err = a.exchangeHeader(m, coflow.Ingress, &header)
 	}
 	slot.Release()

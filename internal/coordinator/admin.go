@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -47,7 +48,7 @@ func (s adminService) applyCopy(ctx context.Context, what, token string, edit fu
 		return nil, err
 	}
 	setup, err := call.term.reconfigure(ctx, func(old *registry.Setup, change *registry.Configure) error {
-		if err := call.checkGeneration(old); err != nil {
+		if err := cmp.Or(call.checkToken(), call.checkGeneration(old)); err != nil {
 			return err
 		}
 		if call.id != 0 {

@@ -9,6 +9,7 @@ import (
 	"net"
 	"net/http"
 	"net/http/httputil"
+	"runtime"
 	"slices"
 	"strings"
 	"sync"
@@ -23,6 +24,7 @@ import (
 	"github.com/shufflefair/shufflefair/internal/net/connlimit"
 	"github.com/shufflefair/shufflefair/internal/net/rpc"
 	"github.com/shufflefair/shufflefair/internal/net/wire"
+	"github.com/shufflefair/shufflefair/internal/sys/clock"
 	apiv1 "github.com/shufflefair/shufflefair/proto/shufflefair/v1"
 )
 
@@ -37,6 +39,9 @@ const (
 	maxHeld = 2048
 	// heldReserve is how many more each tenant may have held, so that a flood gets no other's call turned away.
 	heldReserve = 64
+	// handshakesPerThread, in a second on each of the API's and the members' ports, take about a quarter of its time.
+	handshakesPerThread = 500
+
 	// forwardedFor names the client of a call that another member has passed on.
 	forwardedFor = "Shufflefair-Forwarded-For"
 )
@@ -56,6 +61,9 @@ type apiServer struct {
 
 	strangersBodies *budget.Pool // instead of bodies, for callers with no known token
 	renewals        *budget.Pool // renewals in progress, by address
+
+	pacing        sync.Mutex
+	strangersPace clock.Pacer
 }
 
 // A call is what the server has found out about a request.
@@ -64,6 +72,7 @@ type call struct {
 	from        string
 	term        *term           // nil if a member that does not lead answers
 	token       trust.TokenHash // the caller's. Join checks it itself.
+	secret      string          // the token itself, if it has been accepted
 	generation  *uint64         // of an administrator's call, if it carries one
 	id          uint64          // shared by all copies of an administrator's call, or 0
 	provisional bool            // A registration may be answered before it is durable.
@@ -84,6 +93,7 @@ func newAPIServer(c *Coordinator) *apiServer {
 	a.strangersBodies = budget.NewPool(maxStrangersBodies, 2*apiv1.MaxRequest)
 	a.frames = budget.NewPool(maxBodies, 2*apiv1.MaxRequest)
 	a.renewals = budget.NewPool(0, maxRenewals)
+	a.strangersPace = clock.Pacer{Gap: strangersGap / time.Duration(runtime.GOMAXPROCS(0)), Burst: strangersBurst}
 	a.resize(len(c.node.Hosts))
 	options := []connect.HandlerOption{
 		connect.WithReadMaxBytes(apiv1.MaxRequest),
@@ -135,7 +145,7 @@ func (a *apiServer) serve(clients, members net.Listener) {
 	forClients.ConnContext = func(ctx context.Context, conn net.Conn) context.Context {
 		slot := a.limiter.Admit(conn.(*tls.Conn).NetConn())
 		a.slots.Store(conn, slot)
-		return context.WithValue(ctx, slotKey{}, slot)
+		return context.WithValue(context.WithValue(ctx, passKey{}, new(passCheck)), slotKey{}, slot)
 	}
 	forClients.ConnState = func(conn net.Conn, state http.ConnState) {
 		if state == http.StateClosed || state == http.StateHijacked {
@@ -148,6 +158,7 @@ func (a *apiServer) serve(clients, members net.Listener) {
 			}
 		}
 	}
+	handshakes := connlimit.NewHandshakes(handshakesPerThread)
 	security := a.node.Trust.APITLS()
 	security.NextProtos = append(security.NextProtos, rpc.Protocol)
 	forClients.TLSNextProto = map[string]func(*http.Server, *tls.Conn, http.Handler){rpc.Protocol: a.serveRPC}
@@ -156,7 +167,7 @@ func (a *apiServer) serve(clients, members net.Listener) {
 			a.stop(fmt.Errorf("serving the API: %w", err))
 		}
 	}
-	a.running.Go(func() { run(forClients, tls.NewListener(clients, security)) })
+	a.running.Go(func() { run(forClients, tls.NewListener(handshakes.Listener(clients), handshakes.Pace(security, nil))) })
 	a.running.Go(func() { run(forMembers, members) })
 	<-a.ctx.Done()
 	_ = forClients.Close()
@@ -166,7 +177,9 @@ func (a *apiServer) serve(clients, members net.Listener) {
 func (a *apiServer) serveRPC(s *http.Server, conn *tls.Conn, h http.Handler) {
 	ctx := h.(interface{ BaseContext() context.Context }).BaseContext() // This is ConnContext's, as for HTTP/2.
 	slot := ctx.Value(slotKey{}).(*connlimit.Slot)
-	limits := rpc.Limits{MaxFrame: apiv1.MaxRequest + maxHeaders, Claim: func() budget.Claim { return a.frames.Claim(slot.Caller()) }}
+	limits := rpc.Limits{
+		MaxFrame: apiv1.MaxRequest + maxHeaders, Claim: func() budget.Claim { return a.frames.Claim(slot.Caller()) }, HandlerAdmits: true,
+	}
 	if err := rpc.Serve(ctx, conn, a.fastPath(slot, conn.RemoteAddr().String()), s.Handler, limits); errors.Is(err, wire.ErrMalformed) {
 		a.limiter.Refuse("dropped a connection to the API", conn.RemoteAddr().String(), err)
 	}
@@ -281,7 +294,7 @@ func (a *apiServer) answer(w http.ResponseWriter, r *http.Request, h http.Handle
 		a.fail(w, r, err)
 		return
 	}
-	c := call{by: by, from: origin(r), term: t, token: trust.HashToken(tokenOf(r)), generation: parseGeneration(r.Header.Get(apiv1.GenerationHeader))}
+	c := call{by: by, from: origin(r), term: t, token: trust.HashToken(tokenOf(r)), secret: tokenOf(r), generation: parseGeneration(r.Header.Get(apiv1.GenerationHeader))}
 	h.ServeHTTP(w, r.WithContext(context.WithValue(r.Context(), callKey{}, c)))
 }
 
@@ -330,7 +343,8 @@ func (a *apiServer) forward(w http.ResponseWriter, r *http.Request, leader strin
 	}()
 	// The leader is slow to read a request whose token it doubts, which would use up the window of others' calls.
 	transport := a.strangers
-	if r.Context().Value(bodyKey{}).(*bodyClaim).vouched {
+	body := r.Context().Value(bodyKey{}).(*bodyClaim)
+	if body.vouched {
 		transport = a.members
 	}
 	proxy := httputil.ReverseProxy{
@@ -340,9 +354,12 @@ func (a *apiServer) forward(w http.ResponseWriter, r *http.Request, leader strin
 			p.Out.URL.Host = leader
 			p.Out.Header.Set(forwardedFor, r.RemoteAddr)
 		},
+		ModifyResponse: body.bufferAnswer,
 		ErrorHandler: func(w http.ResponseWriter, _ *http.Request, err error) {
 			if errors.As(err, new(*http.MaxBytesError)) {
 				a.fail(w, r, errTooLong)
+			} else if err == errTooMany {
+				a.fail(w, r, err)
 			} else {
 				a.fail(w, r, unavailable(fmt.Errorf("lost the leader (%v)", err)))
 			}

@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -18,10 +19,13 @@ import (
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
 
+	"github.com/shufflefair/shufflefair/internal/auth/issuer"
 	"github.com/shufflefair/shufflefair/internal/auth/trust"
 	"github.com/shufflefair/shufflefair/internal/coordinator/registry"
 	"github.com/shufflefair/shufflefair/internal/net/budget"
 	"github.com/shufflefair/shufflefair/internal/net/connlimit"
+	"github.com/shufflefair/shufflefair/internal/net/rpc"
+	"github.com/shufflefair/shufflefair/internal/sys/clock"
 	apiv1 "github.com/shufflefair/shufflefair/proto/shufflefair/v1"
 )
 
@@ -41,6 +45,13 @@ const (
 	maxStrangersBodies = 16 << 20
 	// maxRenewals bounds the renewals in progress from one address. Anyone may ask for one, and must not keep hosts from theirs.
 	maxRenewals = 32
+	// maxAwaitingKeys bounds the calls that wait for an issuer's keys. When those come, all their JWTs are checked at once.
+	maxAwaitingKeys = 256
+
+	// Connections that have shown no token share one call in the Go client's framing for each strangersGap and thread, after a burst.
+	strangersGap   = 500 * time.Microsecond
+	strangersBurst = 5000
+	forgedJWTCost  = 8 // in such calls, since its signature is checked up to three times
 )
 
 var errTooLong = connect.NewError(connect.CodeResourceExhausted, fmt.Errorf("the request is too long: send at most %d bytes", apiv1.MaxRequest))
@@ -59,8 +70,13 @@ type (
 	watching struct{}
 )
 
+// agents stands for all agents that show their passes. An agent's connection carries the calls of all its host's users, so
+// it must not count against whichever of them comes first. Each of those calls still counts against its own token.
+type agents struct{}
+
 type (
 	bodyKey   struct{}
+	passKey   struct{} // under which a client's connection has its passCheck
 	callerKey struct{} // under which a request's context has what callerOf returned
 )
 
@@ -80,6 +96,8 @@ func (a *apiServer) callerOf(r *http.Request) (caller any, known bool) {
 		return joining{i.Token}, false
 	}
 	switch {
+	case a.isAgentsOwn(r):
+		return agents{}, false
 	case r.URL.Path == apiv1.EnrolmentServiceRenewProcedure:
 		return renewing{}, false
 	case r.URL.Path == apiv1.CoflowServiceWatchLeaderProcedure && r.ContentLength != 0: // An empty one is answered at once.
@@ -88,18 +106,41 @@ func (a *apiServer) callerOf(r *http.Request) (caller any, known bool) {
 	return anonymous{}, false
 }
 
+// A passCheck is the verdict on the first pass that a connection has shown. Checking more would let a stranger keep the
+// member busy with signatures, and all agents repeat their watches at each step of an election.
+type passCheck struct {
+	once sync.Once
+	id   trust.Identity // zero unless the pass is genuine
+}
+
+// isAgentsOwn reports whether a request is one of the two that an agent makes for itself, and comes straight from a host
+// of the cluster.
+func (a *apiServer) isAgentsOwn(r *http.Request) bool {
+	check, direct := r.Context().Value(passKey{}).(*passCheck)
+	if !direct || r.URL.Path != apiv1.CoflowServiceWatchLeaderProcedure && r.URL.Path != apiv1.EnrolmentServiceRenewProcedure {
+		return false
+	}
+	check.once.Do(func() { check.id = a.node.Trust.CheckPass(tokenOf(r)) })
+	h, listed := a.Setup().Host(check.id.Host)
+	return check.id.Role == trust.Agent && listed && h.Name == check.id.Name
+}
+
 // bound comes before every handler. It limits what each caller, and all of them together, can make a member hold. A request
 // is charged before it is decoded, and until its answer has left.
 func (a *apiServer) bound(w http.ResponseWriter, r *http.Request) {
 	caller, known := a.callerOf(r)
 	_, invited := caller.(joining)
+	vouched := known || invited || caller == agents{}
 	size := int64(apiv1.MaxRequest)
 	if !forwarded(r) { // The member that forwarded a request has bounded its size.
+		slot := r.Context().Value(slotKey{}).(*connlimit.Slot)
 		if !known {
 			size = maxAnonymousBody
 		}
-		if known || invited {
-			r.Context().Value(slotKey{}).(*connlimit.Slot).Identify(caller)
+		if vouched {
+			slot.Identify(caller)
+		} else if rpc.Carries(r) && slot.Caller() == nil {
+			a.paceStranger(r)
 		}
 	}
 	_, isRenewal := caller.(renewing)
@@ -117,7 +158,8 @@ func (a *apiServer) bound(w http.ResponseWriter, r *http.Request) {
 		a.refuse(w, r, caller)
 		return
 	}
-	body := &bodyClaim{claim: a.bodies.Claim(caller), vouched: known || invited}
+	rpc.Admitted(r)
+	body := &bodyClaim{claim: a.bodies.Claim(caller), vouched: vouched}
 	if !body.vouched {
 		body.claim = a.strangersBodies.Claim(caller)
 	}
@@ -147,6 +189,24 @@ func (a *apiServer) bound(w http.ResponseWriter, r *http.Request) {
 		r.Body = &watchedBody{ReadCloser: http.MaxBytesReader(w, r.Body, size), claim: body, limiter: a.limiter, from: origin(r), inJSON: inJSON, listless: isRenewal}
 	}
 	a.mux.ServeHTTP(w, r)
+}
+
+// paceStranger holds up a call, and so all that follow it on its connection. A refusal costs the member more than a
+// stranger's next call costs the stranger.
+func (a *apiServer) paceStranger(r *http.Request) {
+	cost := 1
+	if issuer.IsJWT(tokenOf(r)) {
+		cost = forgedJWTCost
+	}
+	var wait time.Duration
+	a.pacing.Lock()
+	for range cost {
+		wait = a.strangersPace.Take(clock.Now())
+	}
+	a.pacing.Unlock()
+	if wait > 0 {
+		clock.Pause(r.Context(), wait)
+	}
 }
 
 // refuse answers a request for which its caller has no place. Refusals that the caller leaves unread have a bound of their
@@ -212,7 +272,7 @@ type bodyClaim struct {
 	claim   budget.Claim
 	size    int
 	closed  bool
-	vouched bool // The caller has shown a token that this member knows.
+	vouched bool // The caller has shown a token or a pass that this member knows.
 }
 
 func (b *bodyClaim) fit(size int) bool {
@@ -243,6 +303,25 @@ func (b *bodyClaim) close() {
 	defer b.mu.Unlock()
 	b.closed = true
 	b.claim.Release()
+}
+
+// bufferAnswer reads the leader's answer to a forwarded call, and charges it to the caller. An answer that was passed on only
+// as fast as the caller reads it would wait in the connection between the members, where nothing counts it.
+func (b *bodyClaim) bufferAnswer(answer *http.Response) error {
+	defer answer.Body.Close()
+	var whole bytes.Buffer
+	for {
+		_, err := io.CopyN(&whole, answer.Body, 32<<10)
+		switch {
+		case !b.fit(whole.Len()):
+			return errTooMany
+		case err == io.EOF:
+			answer.Body = io.NopCloser(&whole)
+			return nil
+		case err != nil:
+			return err
+		}
+	}
 }
 
 // charging counts a call's request at its true size, since the call may wait for minutes, and then its response.
@@ -304,6 +383,7 @@ const (
 	inspecting
 	held // waiting for a leader to be elected
 	heldInReserve
+	awaitingKeys
 )
 
 // writeOf returns the activity that a command counts against. A registration counts against its tenant, because an

@@ -423,7 +423,11 @@ func (s coflowService) GetStandingTicket(ctx context.Context, request *apiv1.Get
 	standing := coflow.StandingTicket(id, tenant.Weight)
 	standing.Life = setup.Life()
 	standing.Token = callOf(ctx).token.Mark()
-	ticket, err := s.node.Trust.SignTicket(standing, time.Now())
+	now, life := time.Now(), trust.TicketLifetime
+	if end := setup.ExpiryOf(callOf(ctx).token); end != 0 { // Nobody would revoke a token that has expired.
+		life = min(life, time.Unix(end, 0).Sub(now))
+	}
+	ticket, err := s.node.Trust.SignTicketFor(standing, now, life)
 	return &apiv1.GetStandingTicketResponse{Ticket: ticket}, err
 }
 

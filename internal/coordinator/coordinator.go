@@ -139,6 +139,7 @@ func Start(node *config.Node[config.Coordinator], options Options) (*Coordinator
 	c.running.Go(c.noteFormed)
 	c.running.Go(c.showGrowth)
 	c.running.Go(c.readClocks)
+	c.running.Go(c.followAuthority)
 	if options.OwnsProcess {
 		c.running.Go(c.keepHeapToBudget)
 	}

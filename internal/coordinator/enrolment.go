@@ -100,6 +100,7 @@ func (s enrolmentService) Join(ctx context.Context, request *apiv1.JoinRequest) 
 		return nil, invalid("request: %v", err)
 	}
 	inDNS := addressesOf(ctx, self.Name)
+	done := call.term.joins.take(call.token) // An administrator, or another token's join, then waits for only one of them.
 	setup, err := call.term.reconfigure(ctx, func(old *registry.Setup, change *registry.Configure) error {
 		h, err := admit(old, call.token, self, request.Key, inDNS)
 		self.Number = h.ID
@@ -109,6 +110,7 @@ func (s enrolmentService) Join(ctx context.Context, request *apiv1.JoinRequest) 
 		}
 		return err
 	})
+	done()
 	if err != nil {
 		return nil, err
 	}

@@ -38,9 +38,13 @@ func transient(err error) bool {
 
 func (a *apiServer) translating(next connect.UnaryFunc) connect.UnaryFunc {
 	return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
-		answer, err := next(identifyCall(ctx, request), request)
+		call, _ := ctx.Value(callKey{}).(call)
+		var answer connect.AnyResponse
+		err := call.checkToken()
+		if err == nil {
+			answer, err = next(identifyCall(ctx, request), request)
+		}
 		if err != nil {
-			call, _ := ctx.Value(callKey{}).(call)
 			return nil, a.translate(err, call.from)
 		}
 		return answer, nil

@@ -62,6 +62,21 @@ func (c *Coordinator) proveGrowth(s *registry.Setup) string {
 	return g.proof
 }
 
+// followAuthority has the directory and its proof signed again whenever this member begins to sign with another authority.
+// Nobody would accept the old signatures once that authority is retired.
+func (c *Coordinator) followAuthority() {
+	var signer string
+	for clock.Pause(c.ctx, time.Second) {
+		if authority, err := c.node.Trust.Authority(); err == nil && authority.Name() != signer {
+			signer = authority.Name()
+			c.growth.mu.Lock()
+			c.growth.signed, c.growth.proof = wire.SetupVersion{}, ""
+			c.growth.mu.Unlock()
+			c.agentServer.DirectoryChanged()
+		}
+	}
+}
+
 // takeGrowth takes what anyone says is a proof.
 func (c *Coordinator) takeGrowth(proof string) {
 	var version wire.SetupVersion

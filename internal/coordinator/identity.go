@@ -57,12 +57,30 @@ func (c *Coordinator) identify(token string) (registry.Caller, error) {
 // and an issuer may have a new key.
 func (c *Coordinator) reauthenticate(ctx context.Context, token string, refusal error) (registry.Caller, error) {
 	if errors.Is(refusal, issuer.ErrNoKeys) || errors.Is(refusal, issuer.ErrSignature) {
+		leave, entered := c.api.callers.enter(activity{kind: awaitingKeys}, maxAwaitingKeys)
+		if !entered {
+			return registry.Caller{}, unavailable(errors.New("the issuer's keys are being fetched"))
+		}
+		defer leave()
 		c.issuers.AwaitRefresh(ctx)
 	}
 	if err := c.replica.Confirm(ctx); err != nil {
 		return registry.Caller{}, err
 	}
 	return c.authenticate(token)
+}
+
+// checkToken refuses a call whose token has been revoked since its headers came. A caller can hold its body back, or keep
+// many changes waiting for their turn.
+func (c call) checkToken() error {
+	if c.secret == "" {
+		return nil
+	}
+	by, err := c.term.authenticate(c.secret)
+	if err == nil && by != c.by { // An issuer's rules have changed.
+		return unavailable(errors.New("the token has just come to stand for another caller"))
+	}
+	return err
 }
 
 func hasExpired(s *registry.Setup, token registry.TokenHash) bool {

@@ -68,6 +68,8 @@ func (c *Coordinator) splitMemberPort(port net.Listener) (forRaft, forAPI net.Li
 	security := c.node.Trust.ServerTLS(trust.Coordinator)
 	security.NextProtos = []string{protocolRaft, protocolHTTP}
 	limiter := connlimit.New(c.log)
+	handshakes := connlimit.NewHandshakes(handshakesPerThread)
+	security, port = handshakes.Pace(security, nil), handshakes.Listener(port)
 	admit := func(raw net.Conn, slot *connlimit.Slot) {
 		ctx, cancel := context.WithTimeout(c.ctx, handshakeTimeout)
 		defer cancel()

@@ -68,6 +68,7 @@ type term struct {
 	provisionals provisionals
 	checks       leadershipChecks
 	configuring  sync.Mutex // allows one change of the setup at a time
+	joins        turns      // by token, for configuring
 	moved        sync.Map   // coflow.Host to the address that its agent has announced, until that is saved
 }
 

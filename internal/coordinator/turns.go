@@ -5,20 +5,19 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/shufflefair/shufflefair/internal/coordinator/registry"
 	apiv1 "github.com/shufflefair/shufflefair/proto/shufflefair/v1"
 )
 
-// turns lets read-only calls that scan all hosts or all coflows run one at a time. So the planner or the log, whose lock
-// they need, waits for one scan at most. Each caller's calls first queue among themselves, so another caller waits for
+// turns lets joins, and calls that scan all hosts or all coflows, run one at a time. So whoever else needs the same lock,
+// such as the planner or the log, waits for one of them at most. Each caller's calls first queue among themselves, so another caller waits for
 // only one of them. The bound on requests in progress limits the queues.
 type turns struct {
-	callers sync.Map // registry.Caller to *sync.Mutex
+	callers sync.Map // from a caller or a join token to *sync.Mutex
 	all     sync.Mutex
 }
 
 // take waits for the caller's turn.
-func (t *turns) take(by registry.Caller) (done func()) {
+func (t *turns) take(by any) (done func()) {
 	found, _ := t.callers.LoadOrStore(by, new(sync.Mutex))
 	own := found.(*sync.Mutex)
 	own.Lock()

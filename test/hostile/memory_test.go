@@ -8,6 +8,7 @@ import (
 	"crypto/ecdsa"
 	"crypto/elliptic"
 	"crypto/rand"
+	"crypto/tls"
 	"crypto/x509"
 	"crypto/x509/pkix"
 	"encoding/binary"
@@ -24,6 +25,7 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
@@ -312,5 +314,64 @@ func TestALargeClustersLeaderKeepsToItsMemory(t *testing.T) {
 	t.Logf("the leader grew to %d MB, and then to %d MB with up to %d MB live", early, most, live)
 	if early > documentedMB || most > max(documentedMB, 2*live) {
 		t.Error("that is more than the documents say")
+	}
+}
+
+// X82. Bob asks a follower for long lists, and has no room for the answers.
+func TestForwardedAnswersThatATenantDoesNotReadAreBounded(t *testing.T) {
+	s := newSite(t, 3, 1, 100*coflow.Mbps)
+	var making errgroup.Group
+	making.SetLimit(50)
+	for i := range 1000 {
+		making.Go(func() error {
+			cf, err := s.Client("bob", 0).TryRegister(t.Context(), client.Registration{Name: fmt.Sprintf("%0250d", i)})
+			if err == nil {
+				_, err = s.Client("bob", 0).Cancel(t.Context(), cf.ID, strings.Repeat("x", 500))
+			}
+			return err
+		})
+	}
+	check(t, making.Wait())
+	leader, err := s.Leader(t.Context())
+	check(t, err)
+	follower := (leader + 1) % 3
+	const data, headers, settings, endStream, endHeaders = 0, 1, 4, 1, 4
+	path, token := apiv1.CoflowServiceListProcedure, "Bearer "+s.Secrets.TenantTokens["bob"]
+	// POST, https, the path, the content's type and the token
+	head := fmt.Appendf(nil, "\x83\x87\x04%c%s\x0f\x10\x11application/proto\x0f\x08%c%s", len(path), path, len(token), token)
+	body, err := proto.Marshal(&apiv1.ListRequest{Limit: 1000})
+	check(t, err)
+	conn := s.toAPI(follower, "h2")
+	go func() { _, _ = io.Copy(io.Discard, conn) }()
+	_, err = conn.Write(appendH2Frame([]byte("PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n"), settings, 0, 0, []byte{0, 4, 0, 0, 0, 0})) // an initial window of 0
+	check(t, err)
+	besiege(t, s.MemberPID(follower), 1200, func(i int) {
+		stream := uint32(2*i + 1)
+		_, _ = conn.Write(appendH2Frame(appendH2Frame(nil, headers, endHeaders, stream, head), data, endStream, stream, body))
+		time.Sleep(5 * time.Millisecond)
+	})
+	s.register("ann")
+}
+
+// X87. A stranger sends calls in the Go client's framing as fast as he can, on many connections.
+func TestCallsThatComeFasterThanTheyAreRefusedAreBounded(t *testing.T) {
+	s := newSite(t, 1, 1, 100*coflow.Mbps)
+	var calls []byte
+	for id := range uint64(30_000) {
+		calls = appendCall(calls, id+1, apiv1.CoflowServiceListProcedure, nil)
+	}
+	var conns []net.Conn
+	for range 300 {
+		conn := s.toAPI(0, framing)
+		check(t, conn.(*tls.Conn).Handshake())
+		conns = append(conns, conn)
+	}
+	for _, conn := range conns {
+		go func() { _, _ = io.Copy(io.Discard, conn) }()
+		go func() { _, _ = conn.Write(calls) }()
+	}
+	besiege(t, s.MemberPID(0), 30, func(int) { time.Sleep(100 * time.Millisecond) })
+	if !t.Failed() {
+		s.register("ann")
 	}
 }

@@ -127,7 +127,7 @@ func (s *Service) listen() error {
 	if err != nil || !s.address.IP.IsLoopback() {
 		return fmt.Errorf("listen_tunnel_api is %q: set it to a loopback address, such as %s", address, DefaultAPI)
 	}
-	s.coordinators, err = client.New(client.Config{Coordinators: s.node.APIAddresses(), CurrentCA: s.node.Trust.Roots})
+	s.coordinators, err = client.New(client.Config{Coordinators: s.node.APIAddresses(), CurrentCA: s.node.Trust.Roots, CurrentToken: s.node.Trust.Pass})
 	if err != nil {
 		return err
 	}

@@ -10,6 +10,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"sync"
 
 	"github.com/shufflefair/shufflefair/internal/sys/durable"
 )
@@ -91,10 +92,12 @@ type keyring struct {
 	authority     *Authority // nil on an agent
 	recoveryToken TokenHash
 	tickets       ticketKeys
+	pass          func() string
 }
 
 func (c Credentials) parse() (k *keyring, err error) {
 	k = &keyring{text: c}
+	k.pass = sync.OnceValue(k.makePass)
 	k.roots, err = parseRoots(c.Roots)
 	if err != nil {
 		return nil, err

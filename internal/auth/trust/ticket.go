@@ -69,11 +69,16 @@ type ticketKeys struct {
 
 // SignTicket makes the ticket for a coflow, valid from now for TicketLifetime. Only a coordinator can.
 func (n *Node) SignTicket(t coflow.Ticket, now time.Time) (string, error) {
+	return n.SignTicketFor(t, now, TicketLifetime)
+}
+
+// SignTicketFor is like SignTicket, for a ticket with a shorter life.
+func (n *Node) SignTicketFor(t coflow.Ticket, now time.Time, life time.Duration) (string, error) {
 	private, endorsed, err := n.current().ticketKey(now)
 	if err != nil {
 		return "", err
 	}
-	raw, err := binary.Append(nil, binary.BigEndian, claims{t, now.Add(TicketLifetime).Unix()})
+	raw, err := binary.Append(nil, binary.BigEndian, claims{t, now.Add(life).Unix()})
 	if err != nil {
 		return "", err
 	}

@@ -87,6 +87,8 @@ type Server struct {
 // NewServer returns a server that does nothing until Serve.
 func NewServer(config ServerConfig) *Server {
 	config.Log = cmp.Or(config.Log, slog.New(slog.DiscardHandler))
+	// The pace of accept is enough for agents. Strangers could open many connections first, and say hello on all at once.
+	config.TLS = connlimit.NewHandshakes(int(2*time.Second/handshakeGap)).Pace(config.TLS, nil)
 	s := &Server{
 		config:   config,
 		limiter:  connlimit.New(config.Log),

@@ -45,7 +45,23 @@ type Limits struct {
 	// Claim returns an empty claim on behalf of whoever uses the connection, for the bytes of a long frame and
 	// of responses that wait to be written. It is called concurrently.
 	Claim func() budget.Claim
+
+	// HandlerAdmits says that the handler bounds its own calls. The next frame is then read only once the handler has
+	// called Admitted, or has returned. Otherwise calls could pile up faster than it can refuse them.
+	HandlerAdmits bool
 }
+
+type admittedKey struct{}
+
+// Admitted tells the server that a request has a place within the handler's bounds. It does nothing for another server's request.
+func Admitted(r *http.Request) {
+	if admitted, ours := r.Context().Value(admittedKey{}).(func()); ours {
+		admitted()
+	}
+}
+
+// Carries reports whether a request has come through this package.
+func Carries(r *http.Request) bool { return r.Context().Value(admittedKey{}) != nil }
 
 type server struct {
 	*frameWriter
@@ -164,12 +180,18 @@ func (s *server) begin(call *wire.Call) error {
 	if !taken {
 		ctx, cancel := context.WithCancel(s.ctx)
 		abandon = cancel
+		judged := make(chan struct{})
+		goOn := sync.OnceFunc(func() { close(judged) })
 		go func() {
 			defer cancel()
-			response := s.handle(ctx, call)
+			defer goOn()
+			response := s.handle(context.WithValue(ctx, admittedKey{}, goOn), call)
 			response.ID = id
 			s.deliver(id, max(len(response.Body), answerSize), func() { s.send(frameResponse, &response) })
 		}()
+		if s.limits.HandlerAdmits {
+			<-judged
+		}
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()

@@ -94,7 +94,7 @@ func renewNow(ctx context.Context, n *localNode, _ []string) error {
 // renewer asks the coordinators on an agent's behalf. It connects anew each time, as the authorities may have changed.
 func renewer(cluster *config.Cluster, node *trust.Node) trust.Renewer {
 	return func(ctx context.Context, r trust.Renewal) (trust.Issuance, error) {
-		c, err := client.New(client.Config{Coordinators: cluster.APIAddresses(), CA: node.Roots()})
+		c, err := client.New(client.Config{Coordinators: cluster.APIAddresses(), CA: node.Roots(), Token: node.Pass()})
 		if err != nil {
 			return trust.Issuance{}, err
 		}

@@ -1,0 +1,40 @@
+package trust
+
+import (
+	"crypto/x509"
+	"encoding/base64"
+	"strings"
+)
+
+// A pass is what an agent shows to the coordinators' API in place of a token. It allows no call that a stranger may not
+// make, but it keeps the agent out of the bounds that strangers share. It is the prefix, a certificate, a comma, and a
+// signature by that certificate's key, both in base64.
+const (
+	passPrefix = "sfh1"
+	passLabel  = "shufflefair pass"
+)
+
+// Pass returns this node's pass.
+func (n *Node) Pass() string { return n.current().pass() }
+
+func (k *keyring) makePass() string {
+	signature, _ := sign(k.key, passLabel, k.cert.Leaf.Raw) // The system's random generator cannot fail.
+	return passPrefix + base64.RawURLEncoding.EncodeToString(k.cert.Leaf.Raw) + "," + base64.RawURLEncoding.EncodeToString(signature)
+}
+
+// CheckPass returns the node of this cluster that has made a pass, or else the zero Identity.
+func (n *Node) CheckPass(pass string) Identity {
+	text, isPass := strings.CutPrefix(pass, passPrefix)
+	certText, signatureText, _ := strings.Cut(text, ",")
+	der, _ := base64.RawURLEncoding.DecodeString(certText) // What cannot be decoded fails the checks below.
+	signature, _ := base64.RawURLEncoding.DecodeString(signatureText)
+	cert, err := x509.ParseCertificate(der)
+	if !isPass || err != nil {
+		return Identity{}
+	}
+	id, err := verify(cert, n.current().pool)
+	if err != nil || !signedBy(cert, passLabel, der, signature) {
+		return Identity{}
+	}
+	return id
+}
