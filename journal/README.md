@@ -290,7 +290,7 @@ Each entry says how one bug showed, what caused it, how it was fixed and which t
 - 2027-01-05 [X22: An old ID named a new coflow](an-old-id-named-a-new-coflow.md)
 - 2027-01-05 [C30: An old disk repeated an ID](an-old-disk-repeated-an-id.md)
 - 2027-01-05 [A stray ticket led a restarted agent out of its life (X30)](a-stray-ticket-led-a-restarted-agent-away.md)
-- 2027-01-05 [An administrator's repeated call took effect twice (C31, C32)](a-repeated-call-took-effect-twice.md)
+- 2027-01-05 [An administrator's repeated call took effect twice (C31)](a-repeated-call-took-effect-twice.md)
 - 2027-01-05 [C21: A founder strayed, and only the leader could tell it](a-founder-strayed-and-nobody-told-it.md)
 - 2027-01-05 [C33: Members could copy a strayed founder's log](members-copied-a-strayed-founders-log.md)
 - 2027-01-05 [C34: A wiped leader waited for entries that only it had held](a-wiped-leader-waited-for-its-own-entries.md)
@@ -300,6 +300,10 @@ Each entry says how one bug showed, what caused it, how it was fixed and which t
 - 2027-01-05 [Forged proofs kept a shared reader busy (C43)](forged-proofs-kept-a-reader-busy.md)
 - 2027-01-05 [Agents ignored a lone member that was put back from a copy (C42)](agents-ignored-a-lone-members-old-disk.md)
 - 2027-01-05 [An agent answered a greeting before it dropped the old link (S30)](an-answer-overtook-the-drop-of-a-link.md)
+- 2027-01-05 [A log with no reader killed its daemon (D20)](a-log-with-no-reader-killed-its-daemon.md)
+- 2027-01-05 [The directory kept a retired authority's signature (D21)](the-directory-kept-a-retired-signature.md)
+- 2027-01-05 [A change of members was left half done (C32)](a-change-of-members-was-left-half-done.md)
+- 2027-01-05 [Agents did not say why they ignored a leader (C50)](agents-did-not-say-why-they-ignored-a-leader.md)
 
 ### Identity and security
 
@@ -348,6 +352,14 @@ Each entry says how one bug showed, what caused it, how it was fixed and which t
 - 2027-01-05 [X74: Any user could fill the ledger's place](any-user-could-fill-the-ledgers-place.md)
 - 2027-01-05 [A48: An expired ticket held up its client's other flows](an-expired-ticket-held-up-its-client.md)
 - 2027-01-05 [X24: Seals that waited kept their estimated size](waiting-seals-kept-their-estimates.md)
+- 2027-01-05 [A stranger's watches hid the leader from every agent (X80)](a-strangers-watches-hid-the-leader-from-agents.md)
+- 2027-01-05 [One user's long call held up all calls of a host (X81)](one-users-long-call-held-up-a-hosts-calls.md)
+- 2027-01-05 [Answers that a tenant did not read filled a follower (X82)](unread-answers-filled-a-follower.md)
+- 2027-01-05 [A call outlived its token's revocation (X83)](a-call-outlived-its-tokens-revocation.md)
+- 2027-01-05 [A standing ticket outlived its expired token (X84)](a-standing-ticket-outlived-an-expired-token.md)
+- 2027-01-05 [Joins held up the revocation of their own token (X85)](joins-held-up-their-tokens-revocation.md)
+- 2027-01-05 [Replayed hellos took all of a node's time (X86)](replayed-hellos-took-a-nodes-time.md)
+- 2027-01-05 [A stranger's calls came faster than they were refused (X87)](calls-came-faster-than-they-were-refused.md)
 
 ### Scheduling
 
@@ -411,6 +423,7 @@ Each entry says how one bug showed, what caused it, how it was fixed and which t
 - 2027-01-05 [A63: A pause excused a lost record for too long](a-pause-excused-a-lost-record-for-too-long.md)
 - 2027-01-05 [A49: The audit's server never read a request](the-audits-server-never-read-a-request.md)
 - 2027-01-05 [A74: The outside audit overlooked a connection that delivered nothing](the-audit-overlooked-a-connection-that-delivered-nothing.md)
+- 2027-01-05 [A test's stall seldom stalled the agent (X88)](a-tests-stall-seldom-stalled.md)
 
 ## Records
 

@@ -1,4 +1,4 @@
-# An administrator's repeated call took effect twice (C31, C32)
+# An administrator's repeated call took effect twice (C31)
 
 2027-01-05
 
@@ -12,15 +12,12 @@
 | adding or removing a member | undo the opposite change, if that had come between |
 | moving the leadership; finishing an upgrade; joining | do no harm |
 
-Two calls have several steps (C32). `member add` went on waiting for a newcomer that had been removed, and could still have given it a vote. A `member remove` that was cancelled midway left the member's address in the agents' directory.
-
 **Cause.** [Generations](a-late-call-undid-a-setting.md) void a copy that comes late, but nothing said that an earlier copy had succeeded.
 
 **Fix.** All copies of a call share a random header. The entry that makes the change also records the call, and the setup keeps the last 1,024. A repeat then changes nothing, except that it replaces a token which nobody has heard.
-Only a member that is still listed gets a vote, and a removal runs to its end without its caller.
 
 A call that revokes its own token is still refused when it is repeated, with the true reason that the token has been revoked.
 
 **Cost.** Up to 30 kB in a snapshot, and a new field in the log.
 
-**Tests.** `TestACallWhoseAnswerIsLostTakesEffectOnce` in `internal/coordinator`; `TestAMemberThatIsRemovedWhileItCatchesUpGetsNoVote` in `internal/consensus/replica`. The cancelled removal was found by reading, and has no test.
+**Tests.** `TestACallWhoseAnswerIsLostTakesEffectOnce` in `internal/coordinator`.

@@ -28,6 +28,8 @@ Nor does the system bear two rewound machines in general: take the images a mome
 - **A long downtime is a limit.** B and C must be able to commit while A is cut off. A cannot tell that, followed by B's rollback and C's death, from B's being down for as long. One rewound machine is enough for this history.
 - **A quick restart, as in the test, is a choice.** The timed pledge would keep every promise, and give up one history of two rewound machines that is safe today.
 
+A second reader tried agents as timed witnesses of the pledge. That only adds their machines to those that the history rewinds, and today's wait is safe however many are rewound after B's crash.
+
 C10 is therefore listed as an open bug, and not as a limit.
 
 **Test.** `TestASealedCoflowEndsOnceAMajorityRuns` in `test/members` is expected to fail.

@@ -1,0 +1,13 @@
+# A log with no reader killed its daemon (D20)
+
+2027-01-05
+
+**How it showed.** The process that read a daemon's stderr ended, as when a log collector is restarted. The daemon died at its next line, which any stranger can cause.
+
+**Cause.** Go ends a program that writes to a broken pipe on stderr, unless the program asks for that signal.
+
+**Fix.** Daemons ask for it, and ignore it. Their lines are lost meanwhile.
+
+**Cost.** None.
+
+**Tests.** `TestALogWhoseReaderIsGoneStopsNoDaemon` in `test/disks`.
