@@ -50,7 +50,8 @@ func (b poolbed) stall() {
 			b.check(b.pool.Send(tunnel.Order{Op: "nothing", ID: 2}))
 		}
 		time.Sleep(time.Second)
-		if b.check(b.ctx.Err()); b.pool.HasUnreadOrders() {
+		b.check(b.ctx.Err())
+		if b.pool.HasUnreadOrders() {
 			return
 		}
 	}
