@@ -386,6 +386,7 @@ Each entry says how one bug showed, what caused it, how it was fixed and which t
 - 2027-01-05 [G62: A reservation came before its reader](a-reservation-came-before-its-reader.md)
 - 2027-01-05 [G63, open: Brief stops among noisy hosts](brief-stops-among-noisy-hosts.md)
 - 2027-01-05 [G64: Naps diluted a wide slice at the floor](naps-diluted-a-wide-slice-at-the-floor.md)
+- 2027-01-05 [G66: A few flows kept a tenant waiting](a-few-flows-kept-a-tenant-waiting.md)
 
 ### Counts and endings of coflows
 

@@ -144,7 +144,9 @@ func (g *Gate) deal(now coflow.Time, t *tenant, tell []*Flow) []*Flow {
 	share := g.sliceRate()
 	if len(t.backlog) > 0 {
 		share = g.recentTenantShare(t)
-		t.forgiveSurplus(float64(g.tenantShare(t, t.backlog[0].health).Over(sliceGrace))) // Its recent share may be far larger.
+		tolerated := float64(g.tenantShare(t, t.backlog[0].health).Over(sliceGrace)) // Its recent share may be far larger.
+		t.forgiveSurplus(tolerated)
+		t.bringTurnsForward(tolerated)
 		t.spreadCarriedOver(float64(share.Over(sliceMemory)))
 	}
 	t.deficit = min(max(t.deficit, 0), float64(share.Over(sliceMemory)))
@@ -218,6 +220,34 @@ func (t *tenant) forgiveSurplus(tolerated float64) {
 		surplus -= f.deficit
 	}
 	t.carriedOver += max(min(surplus-tolerated, t.deficit), 0)
+}
+
+// bringTurnsForward is for a tenant that has fallen twice as far behind as is tolerated. Its flows that are due are then
+// too few or cannot move, and forgiving a little of each surplus takes too long. So the next in line are due at once.
+// Not if all its peers are Faulty, as on a flooded host, where more turns would only add to the flood.
+func (t *tenant) bringTurnsForward(tolerated float64) {
+	if t.deficit <= 2*tolerated || t.backlog[0].health < Suspect {
+		return
+	}
+	surplus := 0.0
+	for _, f := range t.backlog {
+		surplus += f.surplus()
+	}
+	missing := min(t.deficit, surplus) - tolerated
+	for _, f := range t.backlog {
+		if missing > 0 && f.surplus() > 0 {
+			missing -= f.surplus()
+			f.deficit = 1
+		}
+	}
+}
+
+// surplus is what a flow has been paid ahead, once it has used its turn.
+func (f *Flow) surplus() float64 {
+	if f.ours > f.moved {
+		return 0
+	}
+	return max(-f.deficit, 0)
 }
 
 // reserve pays a flow's deficit, up to an amount and an offset, and returns how many bytes that took.

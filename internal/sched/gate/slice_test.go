@@ -322,3 +322,38 @@ func TestATenantWhoseShareHasCollapsedIsPaidOnTime(t *testing.T) {
 		}
 	}
 }
+
+// Nearly all of its flows are paid ahead at once. The turns of the others must not put off the tenant's payment.
+func TestAFewFlowsKeepNoTenantFromBeingPaidOnTime(t *testing.T) {
+	for name, odd := range map[string]func(*bench, *Flow){
+		"to a frozen peer": func(b *bench, f *Flow) {
+			b.SetBacklog(b.now, f, Faulty)
+			b.SetWaiting(f, NeedGrant, false)
+		},
+		"with a slow peer":        func(b *bench, f *Flow) { b.SetWaiting(f, NeedGrant, false) },
+		"that are not paid ahead": func(*bench, *Flow) {},
+	} {
+		t.Run(name, func(t *testing.T) {
+			b, flows := squeezed(200)
+			b.pass(2 * time.Second)
+			b.SetWeight(b.now, 0, 1000)
+			for _, f := range flows[:20] {
+				odd(b, f)
+			}
+			for _, f := range flows[20:] {
+				b.Hear(b.now, f, coflow.GB, b.terms.Capacity)
+			}
+			share := b.tenantShare(flows[0].coflow.tenant, Healthy)
+			var ahead, most coflow.Bytes
+			for range 300 {
+				before := passed(flows...)
+				b.pass(ReviewPeriod)
+				ahead += passed(flows...) - before - share.Over(ReviewPeriod)
+				most = max(most, ahead)
+				if short := share.Time(most - ahead); short > 900*time.Millisecond {
+					t.Fatalf("at %v it is %v of its share short", b.now, short)
+				}
+			}
+		})
+	}
+}
