@@ -11,6 +11,8 @@ In seed 840029 of `torture --scale 250` a host rebooted, and then heard no lease
 The name is a hash of the ledger's place, the machine's boot and the moment at which the records begin. So it outlives a restart of the agent, and changes whenever records are lost.
 The log thus says just what a late lease would have said, and no coflow completes that could not have before.
 
+A leader also finds that a ledger from before its own start is older than all of its IDs. That is wrong if it was paused just after its election, and another has led meanwhile. So it now waits for a commit of its own. This was found by reading, and no test shows it.
+
 **Cost.** Reports have one more number. The log has a new command, about once for each reboot or join, and snapshots have a row for each such host.
 
 **What remained.** [The coflow's leader may never have heard the new agent](a-failover-forgot-how-old-a-coflow-was.md) (N60), and [a new host may first be heard by a later leader](a-failover-forgot-that-a-host-was-new.md) (N61).

@@ -8,6 +8,7 @@ import (
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/consensus/replica"
 	"github.com/shufflefair/shufflefair/internal/coordinator/registry"
+	"github.com/shufflefair/shufflefair/internal/sched/plan"
 	"github.com/shufflefair/shufflefair/internal/sys/clock"
 )
 
@@ -29,10 +30,17 @@ type pendingRegistration struct {
 // It does not wait for the log, since the term can do all else meanwhile. If the entry is lost, the first registration does its work.
 func (t *term) reserveProvisionalIDs() {
 	proposer, reserve := registry.NewProposer(t.number)
-	t.state.read(func(r *registry.Registry) { reserve = proposer.SkipTo(unusedID(r.LastID(), time.Now())) })
+	var first coflow.ID
+	t.state.read(func(r *registry.Registry) {
+		first, reserve = r.NextTermsFirstID(), proposer.SkipTo(unusedID(r.LastID(), time.Now()))
+	})
 	t.provisionals.proposer = proposer
 	t.provisionals.pending = map[coflow.ID]*pendingRegistration{}
-	t.replica.Submit(replica.Proposal{Entry: registry.Encode(t.Setup().Protocol(), wallTime(), reserve), First: true, Done: func(any, error) {}})
+	t.replica.Submit(replica.Proposal{Entry: registry.Encode(t.Setup().Protocol(), wallTime(), reserve), First: true, Done: func(_ any, err error) {
+		if err == nil {
+			t.post(func(p *plan.Planner, _ coflow.Time) { p.SetFirstID(first) })
+		}
+	}})
 }
 
 // propose returns the entry for a registration, and a function to call with the entry's outcome. If the client may have

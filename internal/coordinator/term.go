@@ -107,9 +107,7 @@ func (c *Coordinator) lead(ctx context.Context, number uint64) {
 	t.monitoring.summary.Store(new(survey.Summary))
 	t.monitoring.history.Store(new([]survey.Sample))
 	config := plan.Config{Epoch: epoch, Term: number, StateOf: c.state.stateOf, Expects: c.state.expects, Spread: spread}
-	c.state.read(func(r *registry.Registry) {
-		config.FirstID, config.ClosedUpTo = r.NextTermsFirstID(), r.ClosedUpTo()
-	})
+	c.state.read(func(r *registry.Registry) { config.ClosedUpTo = r.ClosedUpTo() })
 	t.planner = plan.New(clock.Now(), config)
 	t.planner.SetBackoff(t.load.begin(len(c.Setup().Hosts)))
 	t.deferReports.Store(t.load.backoff > 0)

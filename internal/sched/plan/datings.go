@@ -12,6 +12,10 @@ type Dating struct {
 	Unheard bool
 }
 
+// SetFirstID sets that field of Config. It follows a commit of this leader's that began after New. Until then a later leader
+// may have given out such IDs before the planner's start, while this one was paused.
+func (p *Planner) SetFirstID(id coflow.ID) { p.config.FirstID = id }
+
 // Datings returns what the leader has found out since the last call, unless the agents have shown that they know it.
 // SavedDatings must follow.
 func (p *Planner) Datings() (news []Dating) {

@@ -9,7 +9,7 @@ import (
 // Config is fixed for a planner's life, which is one leader's term.
 type Config struct {
 	Epoch, Term uint64
-	// FirstID is the lowest ID that no earlier leader can have given out.
+	// FirstID is the lowest ID that no earlier leader can have given out, or 0 until SetFirstID.
 	FirstID coflow.ID
 	// ClosedUpTo is an ID above which no coflow was cancelled or failed before the term.
 	ClosedUpTo coflow.ID
