@@ -12,12 +12,13 @@
 - The exit gives one when the connection breaks. It counts what the server has read, and all that it has written until its socket is reset.
 
 If the two agree, each program has read all that the other wrote, and the binding counts as one that the exit has finished. Otherwise the tally stays open, and the coflow fails as before.
-The leader waits for the exit's account while the coflow has flows open, and for 3 s after. A flow's failure is no longer proof of a loss at a pooled connection's exit, nor at an entrance that has given an account. The tallies show any that there was.
+The leader waits for the exit's account while the coflow has flows open, and for 3 s after. A flow's failure is no longer proof of a loss at a pooled connection's exit, nor at any entrance. The tallies show any that there was.
+That also spares a connection which the entrance had finished, and whose last acknowledgement the cut held back.
 
 **What is left.** The kill must come some 0.4 s after the park and the last read. If the exit's agent dies instead, what the server wrote dies in its socket, so nobody can show that there was nothing (T133).
 An account that the exit gave ahead of time would not do: it knows of no park, and the server may write between that account and the kill.
 
-**Cost.** A tally has a new field, which an older leader ignores. Each binding has one more goroutine, and a slow one adds a line to the ledger. A coflow that has really lost a pooled connection with its entrance's agent may fail later:
-once that host has a new agent, and with an account once its other flows have ended.
+**Cost.** A tally has a new field, which an older leader ignores. Each binding has one more goroutine, and a slow one adds a line to the ledger. A coflow that has really lost a connection with its entrance's agent may fail later:
+3 s after that host has a new agent, and with an account once its other flows have ended.
 
-**Tests.** In `internal/agent/tunnel`: `TestAConnectionThatWasParkedInACutFailsNothingWhenItsAgentDies`, `TestACoflowThatIsSealedInTheCutWaitsForTheExitsAccount` and `TestAParkInACutHidesNoLoss`. In `internal/sched/plan`: `TestTwoAccountsOfABindingMustAgree`.
+**Tests.** In `internal/agent/tunnel`: `TestAConnectionThatWasParkedInACutFailsNothingWhenItsAgentDies`, `TestAConnectionThatWasFinishedInACutFailsNothingWhenItsAgentDies`, `TestACoflowThatIsSealedInTheCutWaitsForTheExitsAccount` and `TestAParkInACutHidesNoLoss`. In `internal/sched/plan`: `TestTwoAccountsOfABindingMustAgree`.

@@ -20,6 +20,7 @@ A reader that polls with `SO_RCVLOWAT` above its last bytes is woken only by the
 - **Send the end after a pause.** Nothing shows the option from outside, so every resting reader would get it too. A half-closed one then vanishes from `sock_diag` at once, and any other when it closes, before the agent has seen it read. Their coflows would fail.
 - **Hold the program's own end back meanwhile,** with a socket filter. That keeps its socket in sight, but needs a capability that the deployed agents lack, and comes too late for a program that has half-closed.
 - **Read the option with `pidfd_getfd`.** That needs the right to trace every job on the host.
+- **Read or lower the option with BPF.** The agent's program on `lo` cannot. An iterator over sockets could, with `CAP_PERFMON`, and so could a program on every job's cgroup. Either lets the agent into all sockets of the host.
 
 An independent reader tried the second way on plain sockets, with `IP_MINTTL` in place of the filter, which needs no capability. The reader woke, and its socket stayed in sight with its unread bytes after a close or a half-close.
 But the option holds back the program's data too. Once it is lifted for that, a half-close takes the socket out of sight at once, as the end does to one that had half-closed before.

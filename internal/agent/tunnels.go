@@ -266,9 +266,11 @@ func (a *Agent) Witness(t coflow.Ticket, from string, shown coflow.Tally) Witnes
 // These begin the headers of a pooled connection's forward flows: its first, and the later ones.
 const KeepHeader, FollowHeader = "keep", "follow"
 
-// isPooled is true of a flow whose failure proves no loss, since the accounts of its two ends may yet agree.
-func isPooled(in *host.Inbound) bool {
-	return strings.HasPrefix(in.Header, KeepHeader) || strings.HasPrefix(in.Header, FollowHeader)
+// isLeftToTallies is true of a flow whose failure proves no loss. The accounts of a pooled connection's two ends may yet agree.
+// And a reverse flow may be offered again to the successor of an entrance that had finished it, whose tally says so.
+func isLeftToTallies(in *host.Inbound) bool {
+	verb, _, _ := strings.Cut(in.Header, " ")
+	return verb == KeepHeader || verb == FollowHeader || verb == host.Back
 }
 
 // Refuse aborts a flow that has been offered and has no reader.

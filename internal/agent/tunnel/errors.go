@@ -7,6 +7,7 @@ import (
 
 	"github.com/shufflefair/shufflefair/internal/agent"
 	"github.com/shufflefair/shufflefair/internal/net/wire"
+	"github.com/shufflefair/shufflefair/internal/sched/host"
 )
 
 // A Code tells a program what went wrong, and so who is to blame.
@@ -66,7 +67,7 @@ func withCode(err error) *Error {
 		}
 	}
 	switch {
-	case errors.Is(err, wire.CoflowEnded), errors.Is(err, wire.NotSealed):
+	case errors.Is(err, wire.CoflowEnded), errors.Is(err, wire.NotSealed), strings.Contains(err.Error(), host.ErrCoflowEnded.Error()):
 		return &Error{CoflowClosed, err.Error()}
 	case errors.Is(err, agent.ErrUnheard):
 		return &Error{NoCoordinator, err.Error()}

@@ -26,6 +26,24 @@ func TestAConnectionThatWasParkedInACutFailsNothingWhenItsAgentDies(t *testing.T
 	b.expectCompletes(b.coflow)
 }
 
+// The entrance has the end of the answer before the cut, and sees the last read during it. Its successor is offered that flow again.
+func TestAConnectionThatWasFinishedInACutFailsNothingWhenItsAgentDies(t *testing.T) {
+	t.Parallel()
+	b := newPoolbed(t, 0)
+	near, far := b.dial(1, b.coflow)
+	must(far.Write([]byte("ab")))
+	must(io.ReadFull(near, make([]byte, 1)))
+	b.orderAt(tunnel.OpPark, client.Coflow{}, 1)
+	time.Sleep(500 * time.Millisecond) // The forward flow ends.
+	mend := must(b.CutLinks())
+	time.Sleep(200 * time.Millisecond)
+	must(io.ReadFull(near, make([]byte, 1)))
+	time.Sleep(2 * time.Second)
+	b.restart(0)
+	b.check(mend())
+	b.expectCompletes(b.coflow)
+}
+
 // The cut outlasts the time for which a leader otherwise waits for a dead agent's exits.
 func TestACoflowThatIsSealedInTheCutWaitsForTheExitsAccount(t *testing.T) {
 	testenv.Long(t)

@@ -54,8 +54,6 @@ type coflowTallies struct {
 	all     []*keptTally // the same, the oldest first, since a map's order would make runs differ
 	queued  int          // how many of them wait for a report
 	loss    string       // the first that this agent has learned of
-
-	accounted bool // This host has given an account as an entrance. See GiveAccount.
 }
 
 // A tallyOwner tells one of a coflow's tallies from the others.
@@ -158,9 +156,9 @@ func (h *Host) Lose(now coflow.Time, t coflow.Ticket, reason string) {
 }
 
 // LoseInbound follows the failure of a tunnel's flow to this host. Bytes that have arrived prove a loss, even if the
-// entrance has died without a word. They do not if it may be the flow of a binding that has an account. The tallies then decide.
+// entrance has died without a word.
 func (h *Host) LoseInbound(now coflow.Time, in *Inbound, err error) {
-	if in.Key.Flow >= coflow.FirstTunnelFlow && in.offset > 0 && !in.coflow.tallies.accounted {
+	if in.Key.Flow >= coflow.FirstTunnelFlow && in.offset > 0 {
 		h.lose(now, in.coflow, err.Error())
 	}
 }
@@ -244,7 +242,6 @@ func (h *Host) keepTally(c *hostCoflow, news wire.CoflowTally) *keptTally {
 		return nil
 	}
 	news.Coflow = c.id
-	c.tallies.accounted = c.tallies.accounted || news.Ends&wire.Entrance != 0
 	owner := tallyOwner{news.Host, news.Incarnation, news.Kernel, news.Witness}
 	tally := c.tallies.byOwner[owner]
 	if tally != nil {
