@@ -145,6 +145,7 @@ Each entry says how one bug showed, what caused it, how it was fixed and which t
 - 2027-01-05 [A70: A park died with its agent](a-park-died-with-its-agent.md)
 - 2027-01-05 [A85: An ended coflow reset a connection that had moved on](an-ended-coflow-reset-a-connection-that-had-moved-on.md)
 - [A new survivor was not given the idle ports (T120)](a-new-survivor-lacked-the-idle-ports.md)
+- 2027-01-05 [K51: A new survivor got only some of the idle ports](a-new-survivor-got-only-some-idle-ports.md)
 - [A writer that reset its connection was taken for a stranger (T44, T47)](a-reset-writer-was-taken-for-a-stranger.md)
 - [One tenant's pool failed every tenant's coflows (T110)](one-tenants-pool-failed-all-coflows.md)
 - [A killed survivor was not replaced (T111)](a-killed-survivor-was-not-replaced.md)

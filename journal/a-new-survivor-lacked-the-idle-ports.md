@@ -7,7 +7,7 @@
 **Cause.** A survivor got a port only at the moment when that became idle.
 
 **Fix.** The agent keeps a list of its idle ports, and offers them to each new survivor. A port keeps its ID, so one that is offered twice is settled once.
-An offer never waits. Of many hundreds of ports some may therefore be left out, and a kill then fails their coflows as before.
+An offer never waits. Those that find no room are [made again](a-new-survivor-got-only-some-idle-ports.md).
 
 **Cost.** An entry in a map for each idle port.
 

@@ -46,6 +46,8 @@ const (
 	watchPatience = 500 * time.Millisecond
 	// survivorPause lies between the starts of two survivors.
 	survivorPause = 250 * time.Millisecond
+	// offerPause is the time that a new survivor gets to take the ports which have filled its socket.
+	offerPause = 20 * time.Millisecond
 )
 
 // allTenants stands for a list of tenants that is not known.
@@ -84,6 +86,7 @@ type survivorProcess struct {
 	*os.Process
 	watches *net.UnixConn
 	ended   chan struct{}
+	lacks   []*Connection // the idle ports that it has yet to be given; the agent's lock guards it
 }
 
 // inherit takes over the findings of the last agent's survivor. It follows restoreLedger, and precedes the first report.
@@ -173,6 +176,8 @@ func (a *Agent) startSurvivor() {
 func (a *Agent) keepSurvivor(p *survivorProcess) {
 	for {
 		if p != nil {
+			for !a.offerLackingPorts(p) && a.survivor.process.Load() == p && a.pause(offerPause) {
+			}
 			<-p.ended
 		}
 		if !a.pause(survivorPause) {
@@ -191,13 +196,27 @@ func (a *Agent) startSurvivorLocked() *survivorProcess {
 	p, err := a.survivor.start()
 	if err != nil {
 		a.peerLimiter.Refuse("cannot start a survivor; if this agent is killed, coflows may fail that have lost nothing", "", err)
+		return nil
 	}
 	a.mu.Lock()
-	defer a.mu.Unlock()
-	for c, listener := range a.survivor.idlePorts {
-		c.offerPortLocked(listener)
-	}
+	p.lacks = slices.Collect(maps.Keys(a.survivor.idlePorts))
+	a.mu.Unlock()
+	a.offerLackingPorts(p)
 	return p
+}
+
+// offerLackingPorts reports whether the survivor has taken them all. Its socket holds only a few hundred messages.
+func (a *Agent) offerLackingPorts(p *survivorProcess) bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	for ; len(p.lacks) > 0; p.lacks = p.lacks[1:] {
+		c := p.lacks[0]
+		if listener, idle := a.survivor.idlePorts[c]; idle && !c.offerPortLocked(listener) {
+			return false
+		}
+	}
+	p.lacks = nil
+	return true
 }
 
 // start starts a process, and gives it the pools.
@@ -221,7 +240,7 @@ func (s *survivor) start() (*survivorProcess, error) {
 		near.Close()
 		return nil, err
 	}
-	p := &survivorProcess{cmd.Process, near, make(chan struct{})}
+	p := &survivorProcess{Process: cmd.Process, watches: near, ended: make(chan struct{})}
 	s.process.Store(p)
 	go func() {
 		_ = cmd.Wait() // It ends only if it is killed, or has run out of files.
@@ -390,14 +409,18 @@ func (c *Connection) watchPortLocked(listener syscall.RawConn) {
 	}
 }
 
-// offerPortLocked keeps the port's ID, so that a survivor which is given it twice settles it once.
-func (c *Connection) offerPortLocked(listener syscall.RawConn) {
+// offerPortLocked keeps the port's ID, so that a survivor which is given it twice settles it once. It returns false if
+// the survivor should have the port, and has not taken it.
+func (c *Connection) offerPortLocked(listener syscall.RawConn) bool {
 	s := &c.agent.survivor
 	if tally, counted := c.agent.core.TallyOf(c.counted); counted {
-		if id := cmp.Or(c.watch, s.lastID.Add(1)); s.offer(Watch{ID: id, Port: &tally}, listener) {
-			c.watch = id
+		id := cmp.Or(c.watch, s.lastID.Add(1))
+		if !s.offer(Watch{ID: id, Port: &tally}, listener) {
+			return false
 		}
+		c.watch = id
 	}
+	return true
 }
 
 // UnwatchPort must come before a connection is taken from the port.

@@ -299,6 +299,26 @@ func TestANewSurvivorIsGivenTheIdlePorts(t *testing.T) {
 	}
 }
 
+func TestANewSurvivorIsGivenMorePortsThanItsSocketHolds(t *testing.T) {
+	testenv.Long(t)
+	t.Parallel()
+	const ports = 500
+	b := newTestbed(t)
+	for range ports {
+		b.openOnce()
+	}
+	first := b.survivor()
+	b.check(first.Kill())
+	for b.survivor().Pid == first.Pid {
+	}
+	for held, began := 0, time.Now(); held < ports; time.Sleep(10 * time.Millisecond) {
+		if time.Since(began) > time.Minute {
+			t.Fatalf("the survivor has %d files for %d ports", held, ports)
+		}
+		held = len(must(os.ReadDir(fmt.Sprintf("/proc/%d/fd", b.survivor().Pid))))
+	}
+}
+
 func TestAStoppedSurvivorHidesNoDeathFromPrograms(t *testing.T) {
 	t.Parallel()
 	b := newPoolbed(t, 0)
