@@ -2,6 +2,7 @@ package inplace_test
 
 import (
 	"context"
+	"fmt"
 	"io"
 	"net"
 	"net/netip"
@@ -58,6 +59,46 @@ func TestASqueezedConnectionGetsItsTenantsShare(t *testing.T) {
 	}
 	got := coflow.Bytes(large.received.Load() - before)
 	share := capacity * coflow.Rate(settings.Slice/2)
+	t.Logf("the tenant got %v, and was due %v", got, share.Over(span))
+	if got < share.Over(span-time.Second) {
+		t.Error("that is over a second's share short")
+	}
+}
+
+// The cluster lists so many hosts that each pair's quota is under a segment. Only two of them run.
+func TestAConnectionWithNoHeadStartGetsAWideShareOfAFastPort(t *testing.T) {
+	if testenv.ExpectedToFail(t, testenv.Bug{ID: "T152", Symptom: "over a second's share short", Sometimes: true, Parallel: true}) {
+		return
+	}
+	const fast, span = 10_000 * coflow.Mbps, 4 * time.Second
+	settings := coflow.DefaultSettings()
+	settings.Slice = 0.4
+	b := newTestbedOn(t, netns.Config{Congestion: "cubic"}, cluster.Options{Hosts: 2, Settings: settings, WarmLinks: -1, Edit: func(c *config.Cluster) {
+		for host := 2; host < 2100; host++ {
+			c.Hosts = append(c.Hosts, config.Host{Name: cluster.HostName(host), Number: coflow.Host(host), Address: fmt.Sprint("127.0.0.1:", 20000+host)})
+		}
+		for host := range c.Hosts {
+			c.Hosts[host].Capacity = config.Rate(fast)
+		}
+	}})
+	p := b.claim(b.connect(0, 1), b.register())
+	go func() {
+		for chunk := make([]byte, 256<<10); ; {
+			if _, err := p.client.Write(chunk); err != nil {
+				return
+			}
+		}
+	}()
+	var got coflow.Bytes
+	p.server.SetReadDeadline(time.Now().Add(span))
+	for room := make([]byte, 256<<10); ; {
+		n, err := p.server.Read(room)
+		if err != nil {
+			break
+		}
+		got += coflow.Bytes(n)
+	}
+	share := fast * coflow.Rate(settings.Slice)
 	t.Logf("the tenant got %v, and was due %v", got, share.Over(span))
 	if got < share.Over(span-time.Second) {
 		t.Error("that is over a second's share short")

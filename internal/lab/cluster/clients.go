@@ -85,8 +85,8 @@ func (c *Cluster) leaderNow(ctx context.Context) int {
 func (c *Cluster) AwaitLeases(ctx context.Context) error {
 	return c.poll(ctx, func() error {
 		status, err := c.Admin.Admin().GetStatus(ctx, &apiv1.GetStatusRequest{})
-		if leased := int(status.GetHostsLive()) - int(status.GetHostsAtFloor()); err == nil && leased < len(c.Config.Hosts) {
-			return fmt.Errorf("only %d of %d agents have a lease", leased, len(c.Config.Hosts))
+		if leased := int(status.GetHostsLive()) - int(status.GetHostsAtFloor()); err == nil && leased < c.options.Hosts {
+			return fmt.Errorf("only %d of %d agents have a lease", leased, c.options.Hosts)
 		}
 		return err
 	})

@@ -42,7 +42,7 @@ type Options struct {
 	Dir             string                // for credentials, disks and logs; if empty, one that Close removes
 	HostsPerProcess int                   // 1 if 0
 	Network         *netns.Network        // puts each agent in a namespace; loopback if nil
-	Edit            func(*config.Cluster) // changes the configuration just before it is written
+	Edit            func(*config.Cluster) // changes the configuration just before it is written; hosts that it adds get no agents
 	WarmLinks       int                   // as in agent.Options
 	Record          string                // a directory in which agents record what their gates did
 
@@ -211,7 +211,7 @@ func (c *Cluster) launch(ctx context.Context) (err error) {
 	if _, err := c.Leader(ctx); err != nil || c.options.NoAgents {
 		return err
 	}
-	for hosts := range slices.Chunk(c.Config.Hosts, c.options.HostsPerProcess) {
+	for hosts := range slices.Chunk(c.Config.Hosts[:c.options.Hosts], c.options.HostsPerProcess) {
 		var dirs []string
 		for _, h := range hosts {
 			dirs = append(dirs, c.Layout.Host(h.Name))
