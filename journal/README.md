@@ -204,6 +204,7 @@ Each entry says how one bug showed, what caused it, how it was fixed and which t
 - 2027-01-05 [T92: The slice starved large probes](the-slice-starved-large-probes.md)
 - 2027-01-05 [T150: A probe that was lost counted as read](a-lost-probe-counted-as-read.md)
 - 2027-01-05 [T151: A slow answer cost a probe its place](a-slow-answer-cost-a-probe-its-place.md)
+- 2027-01-05 [T153: A recall took back a large probe](a-recall-took-back-a-large-probe.md)
 - 2027-01-05 [A72: An agent loaded its programs at every start](an-agent-loaded-its-programs-at-every-start.md)
 
 ### Clients and commands

@@ -54,3 +54,17 @@ func TestALargeProbeKeepsItsPlaceHoweverLateItComesBack(t *testing.T) {
 		t.Error("it waits behind a later one")
 	}
 }
+
+// A busy coflow in the top queue has credit recalled with each of its grants, so the probe would never get through.
+func TestARecallLeavesALargeProbeAlone(t *testing.T) {
+	s := newTestNet(t, 2)
+	sender := s.hosts[0]
+	out := s.giantFlow(first, 0, 1)
+	s.run(5 * ms)
+	out.dropCredit()
+	sender.takeCredit(s.now, out, &wire.Message{Kind: wire.Credit, Flags: wire.Probe, Bytes: LargestProbe})
+	sender.hearCreditOrAck(s.now, out, &wire.Message{Kind: wire.Ack, Flags: wire.Recall})
+	if out.credit != LargestProbe {
+		t.Errorf("it has kept %d bytes", out.credit)
+	}
+}

@@ -284,7 +284,7 @@ func (h *Host) hearCreditOrAck(now coflow.Time, out *Outbound, m *wire.Message) 
 	}
 	if m.Kind == wire.Credit {
 		h.takeCredit(now, out, m)
-	} else if m.Flags&wire.Recall != 0 && out.credit > 0 {
+	} else if m.Flags&wire.Recall != 0 && out.credit > 0 && !out.gated.AwaitsLargeProbe() { // A probe outranks the new coflow.
 		h.returnCredit(now, out)
 	}
 	if m.Flags&wire.Ping != 0 {
