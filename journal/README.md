@@ -198,6 +198,7 @@ Each entry says how one bug showed, what caused it, how it was fixed and which t
 - 2027-01-05 [T53: A disconnect was taken for a read](a-disconnect-was-taken-for-a-read.md)
 - 2027-01-05 [T54: An end during a cut left its coflow active](an-end-during-a-cut-left-its-coflow-active.md)
 - 2027-01-05 [A18, in part: A reboot failed a coflow whose claim was unanswered](a-reboot-failed-a-coflow-whose-claim-was-unanswered.md)
+- 2027-01-05 [K52: A socket that was bound to its interface could not be claimed](a-bound-socket-could-not-be-claimed.md)
 - 2027-01-05 [T31: An interface that was made again had no programs](a-new-interface-had-no-programs.md)
 - 2027-01-05 [T18: Connections that left the cluster were held to the floor](connections-that-left-the-cluster-were-held.md)
 - 2027-01-05 [T94: A probe that TCP's timer had not sent counted as read](a-late-probe-counted-as-read.md)

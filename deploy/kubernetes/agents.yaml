@@ -1,5 +1,6 @@
 # One agent on each node that is labelled shufflefair/agent=true.
-# Jobs reach it by mounting the node's /run/shufflefair, which holds its socket and no secret.
+# Jobs reach it by mounting the node's /run/shufflefair, which holds its socket. Mount that read-only: it also holds
+# the agent's record of connections, which a job that runs as root could change.
 apiVersion: apps/v1
 kind: DaemonSet
 metadata:

@@ -1,6 +1,7 @@
 package inplace_test
 
 import (
+	"errors"
 	"net"
 	"net/netip"
 	"strconv"
@@ -63,6 +64,22 @@ func TestASocketThatIsBoundToItsInterfaceIsScheduled(t *testing.T) {
 		}
 		b.expectHeld(p)
 	})
+}
+
+func TestASocketThatIsBoundToItsInterfaceCanBeClaimed(t *testing.T) {
+	testenv.Long(t)
+	b := newTestbed(t, cluster.Options{Hosts: 2})
+	p := b.connect(0, 1)
+	b.check(bindToDevice("", "", must(p.client.SyscallConn())))
+	cf := b.register()
+	b.claim(p, cf)
+	b.seal(cf)
+	must(p.client.Write([]byte{1}))
+	must(p.server.Read(make([]byte, 1)))
+	b.check(errors.Join(p.client.Close(), p.server.Close()))
+	if state := b.stateWithin(cf, time.Minute); state != client.Complete {
+		t.Errorf("the coflow is %v", state)
+	}
 }
 
 // deafToResets attaches a socket filter, which any user may do, that drops each segment with the RST flag.

@@ -65,7 +65,7 @@ func (s *Service) claim(ctx context.Context, c Claim, user uint32) error {
 		return withClaimCode(err)
 	}
 	t := c.tuple()
-	owner, err := userOf(t.Local, t.Peer)
+	owner, err := userOfOutgoing(t.Local, t.Peer)
 	if err != nil {
 		return &Error{ClientFailed, fmt.Sprintf("%s has no connection from %v: connect first, and then claim", s.node.Self.Name, t)}
 	}

@@ -49,9 +49,34 @@ type socketState struct {
 
 // userOf asks the kernel who owns the local TCP socket that is connected from one address to another.
 func userOf(from, to netip.AddrPort) (uint32, error) {
+	return userBehind(from, to, func(netip.Addr) uint32 { return loopbackIndex })
+}
+
+// userOfOutgoing is userOf for a connection that leads to another host.
+func userOfOutgoing(from, to netip.AddrPort) (uint32, error) {
+	return userBehind(from, to, interfaceWith)
+}
+
+// interfaceWith returns the index of the interface that holds an address, or 0.
+func interfaceWith(address netip.Addr) uint32 {
+	interfaces, _ := net.Interfaces()
+	for _, i := range interfaces {
+		held, _ := i.Addrs()
+		for _, a := range held {
+			if network, is := a.(*net.IPNet); is && network.IP.Equal(address.AsSlice()) {
+				return uint32(i.Index)
+			}
+		}
+	}
+	return 0
+}
+
+// userBehind also finds a socket that is bound to the interface through which it sends. One that is bound to any other
+// must not count, since another user may make that with the same addresses.
+func userBehind(from, to netip.AddrPort, through func(netip.Addr) uint32) (uint32, error) {
 	answer, err := lookUp(from, to, 0)
 	if err == errHidden {
-		answer, err = lookUp(from, to, loopbackIndex)
+		answer, err = lookUp(from, to, through(from.Addr()))
 	}
 	if err == nil && answer.User == 0 && answer.Inode == 0 && (answer.info == nil || !orphansKeepTheirOwners()) {
 		err = errOrphan
