@@ -412,3 +412,24 @@ This reader had written none of them.
 | The second reader's changes to the outside audit's harness (`aa7f540`, `8917b87`, `5bdcb1b`). | Sound. A45's test remains no evidence for `progress`. |
 | The lighter workload that came with N31's fix (`36fbb74`). | Justified. But the synthetic agents do not send the marks that follow a fault. |
 | The tests that changed with N52 and T118. | As strict, or stricter. |
+
+## The simulator's audit: an agent's start, and a handover's end
+
+These two changes await an independent reader. No existing test has changed with them.
+
+| change | effect |
+| --- | --- |
+| [A63](a-pause-excused-a-lost-record-for-too-long.md): a lost record is excused until the next agent's recorded start. | Narrower by up to a whole pause. Wider by up to 0.7 s where an agent really started that late without a pause. |
+| [A80](a-handover-was-on-the-record-too-early.md): the end of a handover is on the record. | Wider by the handover's length, which was 20 ms in the seed that showed it. |
+
+Their author had written none of the fixes of G25, G37, G50 and G51, and tried to break them.
+
+| fix | verdict |
+| --- | --- |
+| G25 | It held in nearly all random runs with a slice of up to 25%. **Broken** at the floor with a wider one ([G64](naps-diluted-a-wide-slice-at-the-floor.md)), and by readers that nap together (G65, open). |
+| G37 | **Broken** by a coflow's flows that cannot move ([G61](a-flow-that-could-not-move-passed-the-meter.md)). |
+| G50 | Its own case held. It had a relative ([G62](a-reservation-came-before-its-reader.md)). |
+| G51 | **Broken** by a tenant with many flows ([G66](a-few-flows-kept-a-tenant-waiting.md)). |
+
+No raise of a weight, the slice or a capacity went unpaid in 230 random runs with live changes. `torture` is weak on weights because a heavy tenant pushes the others over their allowances, and so is served without the slice.
+`TestAShareThatIsRaisedLiveIsPaid` keeps its victim squeezed. It caught each of four planted agents that ignored a raise, by 42 to 59 s of a share.

@@ -51,6 +51,7 @@ type leader struct {
 	provisional map[coflow.ID]func(registry.Coflow, error) // who waits for each provisional registration that is not yet applied
 	gone        bool
 	handingOver bool
+	unreached   bool        // It hands over because too few agents reach it.
 	proposed    []*proposal // and not answered yet
 }
 
@@ -184,6 +185,9 @@ func (c *control) depose() {
 	l := c.latest
 	if l == nil {
 		return
+	}
+	if l.unreached { // It has gone on answering since it began to hand over.
+		c.noteHandover()
 	}
 	c.latest = nil
 	c.leader = nil

@@ -58,6 +58,12 @@ func (l *leader) watchReach() {
 }
 
 func (c *control) handOver(l *leader, heir int) {
-	c.history.AddFault(record.Fault{Name: string(fault.CutLeaderAgents), Effect: record.LeaderLost, Start: c.now, End: c.now})
+	c.noteHandover()
+	l.unreached = true
 	l.transfer(heir)
+}
+
+// noteHandover puts the beginning or the end of a handover on the record.
+func (c *control) noteHandover() {
+	c.history.AddFault(record.Fault{Name: string(fault.CutLeaderAgents), Effect: record.LeaderLost, Start: c.now, End: c.now})
 }
