@@ -1,0 +1,67 @@
+package tunnel_test
+
+import (
+	"io"
+	"testing"
+	"time"
+
+	"github.com/shufflefair/shufflefair/internal/agent/tunnel"
+	"github.com/shufflefair/shufflefair/internal/lab/fault"
+	"github.com/shufflefair/shufflefair/internal/sys/testenv"
+)
+
+// forgetAllUnheard reboots the near host with an empty disk. No leader hears it until the result is called.
+func (b *testbed) forgetAllUnheard() (speak func() error) {
+	speak = must(b.Inject(b.ctx, fault.MuteAgent, 0))
+	boot := must(b.Inject(b.ctx, fault.RebootHost, 0))
+	b.check(must(b.Inject(b.ctx, fault.WipeAgent, 0))())
+	b.check(boot())
+	return speak
+}
+
+// The host has taken no connection since its reboot, and the coflow is younger than that.
+func TestTheRestartOfABlankAgentFailsNoCoflowThatIsYoungerThanItsReboot(t *testing.T) {
+	if testenv.ExpectedToFail(t, testenv.Bug{ID: "A86", Symptom: "has lost its record of connections", Sometimes: true, Parallel: true}) {
+		return
+	}
+	b := newTestbed(t)
+	speak := b.forgetAllUnheard()
+	time.Sleep(3 * time.Second) // A report that is delayed makes the ledger seem younger.
+	younger := b.register()
+	b.restart(0)
+	b.check(speak())
+	b.check(b.AwaitLeases(b.ctx))
+	b.expectCompletes(younger)
+}
+
+// The exit has seen both programs finish, and cannot tell the entrance so before its agent is killed.
+func TestATunnelThatEndedInACutFailsNothingWhenItsExitsAgentDies(t *testing.T) {
+	if testenv.ExpectedToFail(t, testenv.Bug{ID: "A87", Symptom: "is failed", Sometimes: true, Parallel: true}) {
+		return
+	}
+	b := newTestbed(t)
+	near, far := b.connect(b.openOnce(), b.listen(allowedPort))
+	must(near.Write([]byte("ab")))
+	b.check(near.Close())
+	must(io.ReadFull(far, make([]byte, 1)))
+	time.Sleep(time.Second) // The end reaches the exit.
+	mend := must(b.CutLinks())
+	must(io.ReadAll(far))
+	b.check(far.Close())
+	time.Sleep(2 * time.Second)
+	b.restart(1)
+	b.check(mend())
+	b.expectCompletes(b.coflow)
+}
+
+func TestATicketOpensATunnelOnAHostThatHasLostEverythingAndHearsNoLeader(t *testing.T) {
+	if testenv.ExpectedToFail(t, testenv.Bug{ID: "A88", Symptom: "no coordinator has answered it yet", Parallel: true}) {
+		return
+	}
+	b := newTestbed(t)
+	b.forgetAllUnheard()
+	b.coflow = b.register()
+	entrance, err := tunnel.Open(b.ctx, b.api(), b.request())
+	b.check(err)
+	entrance.Close()
+}
