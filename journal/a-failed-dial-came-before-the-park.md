@@ -14,5 +14,5 @@ Never resetting would do, but owners could then try no other way past a dead age
 
 **Cost.** A client that waits for a dead agent learns of that 1 s later.
 
-**Tests.** In `internal/agent/tunnel`: `TestAnOwnerHasTimeToParkInACut`. `TestAFailedDialFailsNoCoflowWhosePooledBytesWereAllRead` shows what is left, and is expected to fail.
+**Tests.** In `internal/agent/tunnel`: `TestAFailedDialSparesAClientThatIsBusyUntilItParks` and `TestAnOwnerHasTimeToParkInACut`. `TestAFailedDialFailsNoCoflowWhosePooledBytesWereAllRead` shows what is left, and is expected to fail.
 `TestAFailedDialFailsTheCoflowOfAClientThatWaitsForMore` is its twin: the agents see the same, and the coflow must fail.

@@ -142,7 +142,7 @@ func TestAFailedDialFailsTheCoflowOfAClientThatWaitsForMore(t *testing.T) {
 	b.expectLoss()
 }
 
-// Dials fail before the client's last read, and between that and its park.
+// The client's last read and its park both fall into the cut.
 func TestAnOwnerHasTimeToParkInACut(t *testing.T) {
 	t.Parallel()
 	b := newPoolbed(t, 0)
@@ -156,5 +156,25 @@ func TestAnOwnerHasTimeToParkInACut(t *testing.T) {
 	b.orderAt(tunnel.OpPark, client.Coflow{}, 1)
 	time.Sleep(2 * time.Second)
 	b.check(mend())
+	b.expectCompletes(b.coflow)
+}
+
+// The client has nothing to read when the first dials fail, and is never still for long before it parks.
+func TestAFailedDialSparesAClientThatIsBusyUntilItParks(t *testing.T) {
+	t.Parallel()
+	b := newPoolbed(t, 0)
+	near, far := b.dial(1, b.coflow)
+	mend := must(b.CutLinks())
+	const pieces = 30
+	for range pieces {
+		if _, err := near.Write([]byte{1}); err != nil {
+			t.Fatal(err)
+		}
+		time.Sleep(100 * time.Millisecond)
+	}
+	b.orderAt(tunnel.OpPark, client.Coflow{}, 1+pieces)
+	time.Sleep(2 * time.Second)
+	b.check(mend())
+	must(io.ReadFull(far, make([]byte, pieces)))
 	b.expectCompletes(b.coflow)
 }
