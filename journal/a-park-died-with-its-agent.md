@@ -21,4 +21,5 @@ An account that the exit gave ahead of time would not do: it knows of no park, a
 **Cost.** A tally has a new field, which an older leader ignores. Each binding has one more goroutine, and a slow one adds a line to the ledger. A coflow that has really lost a connection with its entrance's agent may fail later:
 3 s after that host has a new agent, and with an account once its other flows have ended.
 
-**Tests.** In `internal/agent/tunnel`: `TestAConnectionThatWasParkedInACutFailsNothingWhenItsAgentDies`, `TestAConnectionThatWasFinishedInACutFailsNothingWhenItsAgentDies`, `TestACoflowThatIsSealedInTheCutWaitsForTheExitsAccount` and `TestAParkInACutHidesNoLoss`. In `internal/sched/plan`: `TestTwoAccountsOfABindingMustAgree`.
+**Tests.** In `internal/agent/tunnel`: `TestAConnectionThatWasParkedInACutFailsNothingWhenItsAgentDies`, `TestAConnectionThatWasFinishedInACutFailsNothingWhenItsAgentDies`, `TestACoflowThatIsSealedInTheCutWaitsForTheExitsAccount`,
+`TestAParkedUploadWaitsForItsServerAfterTheEntrancesAgentDies` and `TestAParkInACutHidesNoLoss`. In `internal/sched/plan`: `TestTwoAccountsOfABindingMustAgree`.

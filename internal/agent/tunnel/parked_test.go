@@ -109,7 +109,38 @@ func TestAParkInACutHidesNoLoss(t *testing.T) {
 			time.Sleep(time.Second)
 			b.restart(0)
 			b.check(mend())
+			// A cut takes a moment. If the park has slipped through, the coflow rightly waits for the server, as in the next test.
+			if b.sealedState(b.coflow, 20*time.Second).State == client.Active && c.written == 2 {
+				far.Close()
+			}
 			b.expectLoss()
+		})
+	}
+}
+
+// The exit has heard of the park, and has the last byte in the server's socket. It needs the entrance no more.
+func TestAParkedUploadWaitsForItsServerAfterTheEntrancesAgentDies(t *testing.T) {
+	testenv.Long(t)
+	t.Parallel()
+	for name, reads := range map[string]bool{"the server reads": true, "the server closes": false} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			b := newPoolbed(t, 0)
+			near, far := b.dial(1, b.coflow)
+			must(near.Write([]byte{1}))
+			b.orderAt(tunnel.OpPark, client.Coflow{}, 2)
+			time.Sleep(3 * time.Second) // The reverse flow ends, and the entrance gives its account.
+			b.restart(0)
+			if got := b.sealedState(b.coflow, 5*time.Second); got.State != client.Active {
+				t.Fatalf("the coflow is %v: %s", got.State, got.Reason)
+			}
+			if reads {
+				must(io.ReadFull(far, make([]byte, 1)))
+				b.expectCompletes(b.coflow)
+			} else {
+				far.Close()
+				b.expectLoss()
+			}
 		})
 	}
 }
