@@ -394,12 +394,22 @@ This reader's own changes await another: that narrower exception and its three p
 ## A test of a final count
 
 `TestAFinalCountWaitsForAnExitWhoseEntranceHasLostItsMarks` (N34) told of a new leader, but admitted its coflow as if that leader had registered it. Two other tests require such a coflow to complete at once.
-It now inherits the coflow, and passes with or without [the fix](a-final-count-lacked-a-tunnel.md). The new tests are stricter, since their exit never reports. This change awaits an independent reader.
+It now inherits the coflow, and passes with or without [the fix](a-final-count-lacked-a-tunnel.md). The new tests are stricter, since their exit never reports.
 
 ## A test of a sender's delay
 
 `TestASenderReportsADeliveryOnlyIfItsCoflowLingers` required the half second that [was a bug](a-sender-kept-a-delivery-to-itself.md). As `TestASenderReportsADeliveryWithItsNextReport` it requires the acknowledgement within a heartbeat,
-and still that it causes no report of its own, and is dropped if the coflow ends first. The synthetic agents of `bench control` follow suit, which adds to their load. This change awaits an independent reader.
+and still that it causes no report of its own, and is dropped if the coflow ends first. The synthetic agents of `bench control` follow suit, which adds to their load.
+
+## An independent reader, of the changes to counts
+
+| change | verdict |
+| --- | --- |
+| N34's test inherits its coflow. | Right for its story of a new leader, but it no longer shows anything of the fix. The three new tests do, and fail without it. The old test also stood for a case that is left, which had no test or row: that is now N74. |
+| The test of a sender's delay. | As strict. It requires the acknowledgement after 220 ms in place of 700, and fails if that is held back. The delay after a full report has a new test. |
+| The synthetic agents report senders' acknowledgements at once. | Faithful, and a heavier load. |
+| The simulator syncs marks and acknowledgements every 250 ms, also under a leader. | As the agent does on a sound disk. A simulated power cut now loses less, and no check was changed for it. Slow syncs are not simulated. |
+| `headlines.golden`, and the pinned samples. | No figure moves by over 2%. The samples were only added to. |
 
 ## A last reader, of the changes up to `a4e0ee0`
 

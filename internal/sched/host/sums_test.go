@@ -393,3 +393,81 @@ func TestAFloodOfMarksKeepsToItsTenantsRate(t *testing.T) {
 		})
 	}
 }
+
+// leaseAsAmongThousands gives both hosts the budget and the rate that each of 2,000 has.
+func (c *crowd) leaseAsAmongThousands() {
+	for _, a := range c.hosts {
+		a.lease(func(l *wire.Lease) { l.MarkBudget, l.AckRate = 65, 500 })
+	}
+}
+
+// Only the sender knows how far the aborted attempts had come, and their marks wait for its rate.
+func TestAFinalCountHasTheMarksThatWaitedForTheirRate(t *testing.T) {
+	const batches = 50
+	c := &crowd{testNet: newTestNet(t, 2)}
+	c.failOver()
+	c.leaseAsAmongThousands()
+	for batch := range coflow.FlowID(batches) {
+		c.open((1 + batch) * crowdFlows)
+		c.write()
+	}
+	c.replaceReceiver()
+	c.leaseAsAmongThousands()
+	c.open(0)
+	c.write()
+	c.finish(c.flows)
+	c.leader.Seal(c.now, ticket.Coflow, coflow.Seal{Flows: coflow.FirstFlows(crowdFlows)})
+	for range 50 {
+		c.run(100 * ms)
+		c.leaseAsAmongThousands()
+		for _, a := range c.hosts {
+			c.leader.Hear(c.now, a.reports...)
+			a.reports = nil
+		}
+		c.leader.Plan(c.now, func(*wire.Lease) {})
+		if ends := c.leader.Endings(); len(ends) > 0 {
+			if want := coflow.Bytes((1 + batches) * crowdFlows * crowdBytes); ends[0].State != coflow.Complete || ends[0].Service != want {
+				t.Errorf("it is %v with a count of %d, want %d", ends[0].State, ends[0].Service, want)
+			}
+			return
+		}
+	}
+	t.Error("it has not ended")
+}
+
+// Each coflow has one flow, which moves a byte in each heartbeat.
+func TestATenantsCoflowsKeepToARate(t *testing.T) {
+	if testenv.ExpectedToFail(t, testenv.Bug{ID: "N73", Symptom: "rows of one tenant"}) {
+		return
+	}
+	const coflows, rounds = 800, 10
+	c := &crowd{testNet: newTestNet(t, 2)}
+	c.leaseAsAmongThousands()
+	sender, receiver := c.hosts[0], c.hosts[1]
+	for id := range coflow.ID(coflows) {
+		own := coflow.Ticket{Coflow: ticket.Coflow + id, Tenant: ticket.Tenant, Weight: 1}
+		out, err := sender.Open(c.now, own, coflow.FlowKey{Coflow: own.Coflow}, 1, 0, "")
+		if err == nil {
+			_, err = receiver.Attach(c.now, own, out.Key, 0, coflow.GB)
+		}
+		if err != nil {
+			t.Fatal(err)
+		}
+		c.flows = append(c.flows, out)
+	}
+	for round := range coflow.Bytes(rounds) {
+		for _, out := range c.flows {
+			sender.Supply(c.now, out, round+1, false)
+		}
+		c.run(Heartbeat)
+		c.leaseAsAmongThousands()
+	}
+	rows := 0
+	for _, r := range receiver.reports {
+		rows += plan.Rows(r)
+	}
+	const marksAndAcks = 2 * (minAckBurst + 500*rounds*Heartbeat/time.Second) // as many as both may be together
+	if rows > int(marksAndAcks) {
+		t.Errorf("one host has told %d rows of one tenant in %v", rows, rounds*Heartbeat)
+	}
+}

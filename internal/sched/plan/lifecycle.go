@@ -56,6 +56,7 @@ type lifecycle struct {
 	newExcused   []coflow.Host // the hosts that have left that list since the last checkpoint
 
 	marks         marks
+	marksWait     marksWait
 	formerService coflow.Bytes // what earlier leaders have saved, which may have been counted without marks
 
 	savedIdleness Idleness // as in the latest checkpoint, or the next if that has yet to be made
@@ -152,7 +153,11 @@ func (c *activeCoflow) flowBlocks() int { return c.receivers.usedBlocks() + len(
 
 // completeIfAcked is for a coflow without tunnels. One that has tunnels is completed by finishSealing.
 func (c *activeCoflow) completeIfAcked(now coflow.Time) {
-	if c.seal != nil && !c.seal.Tunnels && c.allAcked(now) {
+	switch {
+	case c.seal == nil || c.seal.Tunnels:
+	case !c.allAcked(now):
+		c.marksWait = marksWait{}
+	case !c.awaitsMarks(now):
 		c.end(coflow.Complete, "")
 	}
 }

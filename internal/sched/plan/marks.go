@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math"
 	"slices"
+	"time"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/net/wire"
@@ -324,6 +325,35 @@ func (c *activeCoflow) markDelivery(ack wire.Acked) {
 	if ack.Bytes > 0 || c.marks.open[markKey{flow: ack.Flow}].bytes == 0 {
 		c.applyMark(wire.Mark{Flow: ack.Flow, Attempt: ack.Attempt, Bytes: ack.Bytes, Sink: wire.HostSink(ack.Receiver), Final: true})
 	}
+}
+
+// marksPatience is over twice as long as the marks of a shuffle among 2,000 hosts take at their tenant's rate.
+const marksPatience = 10 * time.Second
+
+// A marksWait is that of a coflow whose flows have all arrived.
+type marksWait struct {
+	ends     coflow.Time // 0 until it has begun
+	nextLook coflow.Time // A look takes all of the coflow's hosts, and each repeated acknowledgement asks for one.
+}
+
+// awaitsMarks reports whether the count must not be made final yet, because a host has marks that wait for their tenant's rate.
+// No acknowledgement stands in for those of aborted attempts. A host that dies, or never catches up, only delays the coflow.
+func (c *activeCoflow) awaitsMarks(now coflow.Time) bool {
+	w := &c.marksWait
+	if c.open == 0 || w.ends != 0 && now >= w.ends {
+		return false
+	}
+	if now < w.nextLook {
+		return true
+	}
+	for hc := range c.hosts.all {
+		if hc.held && slices.Contains(hc.host.moreAcks, c.ticket.Tenant) {
+			*w = marksWait{cmp.Or(w.ends, now+marksPatience), now + updateGap}
+			c.activeAt = now
+			return true
+		}
+	}
+	return false
 }
 
 // service is the coflow's attained service.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/net/wire"
+	"github.com/shufflefair/shufflefair/internal/sys/testenv"
 )
 
 func (l *term) mark(from coflow.Host, marks ...wire.Mark) {
@@ -248,4 +249,49 @@ func TestATallyStandsInForTheMarksOfItsTunnels(t *testing.T) {
 	l.Seal(l.now, 1, coflow.Seal{Tunnels: true, Hosts: []coflow.Host{0, 1}})
 	l.beat(2*ackGracePeriod, 0, 1)
 	l.wantComplete(flowSize + 27)
+}
+
+func TestACoflowWaitsOnlyAWhileAndOnlyForItsOwnMarks(t *testing.T) {
+	for name, story := range map[string]struct {
+		held    bool
+		waiting []coflow.Tenant
+		waits   bool
+	}{
+		"its marks wait":        {true, []coflow.Tenant{0}, true},
+		"another coflow's wait": {false, []coflow.Tenant{0}, false},
+		"another tenant's wait": {true, []coflow.Tenant{1}, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			l := newTerm(t, Progress{})
+			l.activeCoflow(1).idle = 2 * time.Second
+			l.report(1, wire.Report{Coflows: []wire.HostCoflow{{Coflow: 1, Held: story.held}}, MoreAcks: story.waiting}) // Then it dies.
+			l.report(2, receiving(0, 1))
+			l.report(0, ack(0, 0))
+			l.Seal(l.now, 1, coflow.Seal{Flows: coflow.FirstFlows(1)})
+			l.pass(Period)
+			if story.waits {
+				l.pass(marksPatience - time.Second)
+				l.want(coflow.Active, "")
+				l.pass(time.Second + 2*housekeepingPeriod)
+			}
+			l.wantComplete(flowSize)
+		})
+	}
+}
+
+// The entrance has rebooted with an empty disk, and the seal neither names the exit nor minds a lost record.
+func TestAFinalCountHasATunnelThatOnlyAnAbsentExitKnows(t *testing.T) {
+	if testenv.ExpectedToFail(t, testenv.Bug{ID: "N74", Symptom: "complete with a count of 0"}) {
+		return
+	}
+	l := newTerm(t, Progress{}).failOver()
+	l.restart(0, wire.Report{RecordsAge: 1})
+	l.Seal(l.now, 1, coflow.Seal{Tunnels: true, AcceptBroken: true, Hosts: []coflow.Host{0}})
+	l.beat(2*ackGracePeriod, 0, 2)
+	l.report(1, receiving(7, 0))
+	l.beat(2*ackGracePeriod, 0, 1, 2)
+	l.want(coflow.Complete, "")
+	if count := l.found[0].Service; count != 7 {
+		t.Errorf("it is complete with a count of %d, and its tunnel had 7 bytes", count)
+	}
 }
