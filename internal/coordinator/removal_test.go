@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/shufflefair/shufflefair/client"
 	"github.com/shufflefair/shufflefair/internal/coordinator/coordinatortest"
@@ -31,7 +32,9 @@ func TestARemovalRunsToItsEndWithoutItsCaller(t *testing.T) {
 		request.Header.Set("Connect-Timeout-Ms", "250")
 		answer := must(admin.Do(request))(t)
 		_ = answer.Body.Close()
-		return answer.StatusCode != http.StatusServiceUnavailable && answer.StatusCode != http.StatusBadRequest // as on a crowded machine
+		time.Sleep(200 * time.Millisecond)
+		// On a crowded machine the call may be refused, or lose its leader.
+		return answer.StatusCode != http.StatusServiceUnavailable && len(member.Stats().Replica.Members) == 4
 	})
-	eventually(t, "agents to be told", func() bool { return len(member.Stats().Replica.Members) == 4 && len(member.Setup().Added) == 0 })
+	eventually(t, "agents to be told", func() bool { return len(member.Setup().Added) == 0 })
 }

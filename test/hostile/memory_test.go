@@ -34,6 +34,7 @@ import (
 	"github.com/shufflefair/shufflefair/internal/lab/cluster"
 	"github.com/shufflefair/shufflefair/internal/lab/fault"
 	"github.com/shufflefair/shufflefair/internal/net/wire"
+	"github.com/shufflefair/shufflefair/internal/sys/testenv"
 	apiv1 "github.com/shufflefair/shufflefair/proto/shufflefair/v1"
 )
 
@@ -374,4 +375,29 @@ func TestCallsThatComeFasterThanTheyAreRefusedAreBounded(t *testing.T) {
 	if !t.Failed() {
 		s.register("ann")
 	}
+}
+
+// A stranger asks for the dashboard 8,000 times on each of a thousand connections at once, and reads the answers.
+func TestRequestsOnManyHTTP2ConnectionsAtOnceAreBounded(t *testing.T) {
+	if testenv.ExpectedToFail(t, testenv.Bug{ID: "X89", Symptom: "and may have 600", Sometimes: true}) {
+		return
+	}
+	t.Setenv("GOMAXPROCS", "2") // for the nodes
+	s := newSite(t, 1, 1, 100*coflow.Mbps)
+	const settings, headers, endStreamAndHeaders = 4, 1, 5
+	attack := appendH2Frame([]byte("PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n"), settings, 0, 0, nil)
+	for stream := range uint32(8000) {
+		attack = appendH2Frame(attack, headers, endStreamAndHeaders, 2*stream+1, []byte{0x82, 0x87, 0x84}) // GET https /
+	}
+	var conns []net.Conn
+	for range 1000 {
+		conn := s.toAPI(0, "h2")
+		check(t, conn.(*tls.Conn).Handshake())
+		conns = append(conns, conn)
+	}
+	for _, conn := range conns {
+		go func() { _, _ = io.Copy(io.Discard, conn) }()
+		go func() { _, _ = conn.Write(attack) }()
+	}
+	besiege(t, s.MemberPID(0), 30, func(int) { time.Sleep(100 * time.Millisecond) })
 }
