@@ -6,8 +6,8 @@
 
 **Cause.** A sender that is late gives a probe's credit back, and asks again. The probe kept its place only for 50 ms after its grant, and so waited for all other coflows a second time.
 
-**Fix.** The 50 ms count from the sender's answer.
+**Fix.** The 50 ms count from the sender's answer, for a coflow's first probe. Doing so for its further ones too let those gather at the head of the queue, and brought [T92](the-slice-starved-large-probes.md) back under load.
 
-**Cost.** A sender that keeps giving its probes back keeps them at the head of its tenant's queue.
+**Cost.** A sender that keeps giving its probes back keeps one for each coflow at the head of its tenant's queue.
 
 **Test.** `TestALargeProbeKeepsItsPlaceHoweverLateItComesBack` in `internal/sched/host`.

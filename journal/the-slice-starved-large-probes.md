@@ -11,6 +11,6 @@ A probed flow with overdue bytes did go first, but behind the whole crowd's ([T9
 
 **Cost.** On a port that can carry no more than its slice, probes take up to a fifth of that. At the floor with a slice over 22% they earn nothing.
 
-**What is left.** Such a segment takes five probes, each with a round trip between the agents. With twelve copies, where an agent often waits 100 ms for a core, that can still add up to over a second.
+**What is left.** Such a segment takes five probes, each with a round trip between the agents. With twelve copies, where an agent often waits 100 ms for a core, that added up to over a second in 2 runs of 48, and at most to 1.23 s.
 
 **Tests.** `TestACoflowMovesBesideManyConnectionsWithLargeUnits` in `internal/agent/inplace`, and `TestALargeProbePassesASliceThatFillsThePort` in `internal/sched/gate`.

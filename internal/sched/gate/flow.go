@@ -29,6 +29,7 @@ type Flow struct {
 	entries [needs]entry // its places in the gate's priority queues
 
 	probeEntry entry        // its place among its tenant's large probes
+	probeLeads bool         // no other of its coflow's was waiting when that probe took its place
 	probeBytes coflow.Bytes // the most that the latest probe may carry
 	probedAt   coflow.Time  // when the first of its series of large probes was granted, or the last was answered; or 0
 
@@ -119,6 +120,7 @@ func (g *Gate) ProbeFor(now coflow.Time, f *Flow, peer coflow.Host, n coflow.Byt
 	follows := f.state.LargeProbeAt != 0 && (f.state.Probed || now-f.probedAt < probeSeries)
 	if n > ProbeSize && !follows {
 		f.state.LargeProbeAt = f.coflow.placeLargeProbe(now)
+		f.probeLeads = f.state.LargeProbeAt == now
 		f.probedAt = 0
 	}
 	if n <= ProbeSize { // A slow port must have room to probe all its coflows, a few times in a second.
