@@ -425,12 +425,13 @@ This reader had written none of them.
 
 ## The simulator's audit: an agent's start, and a handover's end
 
-These two changes await an independent reader. No existing test has changed with them.
+These changes await an independent reader. No existing test has changed with them, but for one more seed.
 
 | change | effect |
 | --- | --- |
 | [A63](a-pause-excused-a-lost-record-for-too-long.md): a lost record is excused until the next agent's recorded start. | Narrower by up to a whole pause. Wider by up to 0.7 s where an agent really started that late without a pause. |
 | [A80](a-handover-was-on-the-record-too-early.md): the end of a handover is on the record. | Wider by the handover's length, which was 20 ms in the seed that showed it. |
+| [A81](simulated-registrations-bore-no-clocks.md): simulated registrations bear the members' clock. | No check has changed. The simulator now runs N60's fix, and no longer the case of a leader whose machine has rebooted. |
 
 Their author had written none of the fixes of G25, G37, G50 and G51, and tried to break them.
 

@@ -182,7 +182,7 @@ var lostRecord = regexp.MustCompile(`host h(\d+) has lost its record of connecti
 
 // entranceForgot reports whether a coflow failed for the lost record of one of its entrances, and that very host has lost its
 // memory before that time. Its next agent must be younger than the registration. Or else the leader must have been lost
-// before it could tell that agent of the coflow, so that no later one knows which came first (N81; the simulator keeps no members' clocks).
+// before it could tell that agent of the coflow, so that no later one knows which came first (N81).
 func (m *merge) entranceForgot(s *coflowRecord, before coflow.Time) bool {
 	failure := s.calls[slices.IndexFunc(s.calls, func(c record.Call) bool { return c.State == coflow.Failed })]
 	blamed := lostRecord.FindStringSubmatch(failure.Reason)

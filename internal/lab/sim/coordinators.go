@@ -256,6 +256,9 @@ func (l *leader) Configure(cluster plan.Cluster) { l.planner.Configure(l.c.now, 
 // Admit implements registry.Observer.
 func (l *leader) Admit(a plan.Admission) {
 	a.Age = l.c.now - l.issued.Admit(a.Ticket.Coflow, l.c.now)
+	if asked, _ := l.c.registry.Asked(a.Ticket.Coflow); a.Inherited && len(asked) > 0 {
+		a.Age, a.Aged = l.c.now-asked[0].At, true
+	}
 	l.planner.Admit(l.c.now, a)
 	l.c.changed(a.Ticket.Coflow)
 }

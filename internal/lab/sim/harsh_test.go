@@ -90,7 +90,7 @@ func TestHarshRuns(t *testing.T) { playHarsh(t, 0, 1, 2) }
 
 func TestHarshRunsWithExtras(t *testing.T) {
 	testenv.Long(t)
-	playHarsh(t, FirstSeedWithExtras, FirstSeedWithExtras+1, FirstSeedWithExtras+2, 800305, 803024)
+	playHarsh(t, FirstSeedWithExtras, FirstSeedWithExtras+1, FirstSeedWithExtras+2, 800305, 803024, 804811)
 }
 
 func playHarsh(t *testing.T, seeds ...uint64) {

@@ -267,6 +267,9 @@ func (l *leader) register(a registerRequest, answer func(registry.Coflow, error)
 		}
 		return
 	}
+	if a.ID == 0 { // All members have one clock here, since their machines never reboot.
+		a.Asked = []registry.Reading{{At: l.c.now}}
+	}
 	reg, early := l.proposer.Propose(l.c.registry, l.c.now, a.Register, a.provisional)
 	if early != nil {
 		l.issued.Note(l.c.registry, reg.ID, l.c.now)
