@@ -124,6 +124,12 @@ Each entry says how one bug showed, what caused it, how it was fixed and which t
 - [A failover forgot that a host was new (N61)](a-failover-forgot-that-a-host-was-new.md)
 - [A restore completed a coflow that had failed (N80)](a-restore-completed-a-failed-coflow.md)
 - [A quick reboot undid its host's answer to a seal (N83)](a-quick-reboot-undid-an-answer.md)
+- [A paused machine made a coflow seem younger (N84)](a-paused-machine-made-a-coflow-younger.md)
+- [A time namespace made a ledger seem older (N85)](a-time-namespace-made-a-ledger-older.md)
+- [A paused leader could date a ledger by its own start (N88)](a-paused-leader-dated-a-ledger-by-its-start.md)
+- [A deposed leader could date a ledger by its successor's coflow (N89)](a-deposed-leader-dated-its-successors-coflow.md)
+- [A leader vouched for a new host that had a past (N90)](a-leader-vouched-for-a-host-with-a-past.md)
+- [An upgrade forgot that coflows had been restored (N91)](an-upgrade-forgot-a-restore.md)
 - [A last word before a planned reboot (N62, open)](a-last-word-before-a-reboot.md)
 - 2027-01-05 [most of T45, part of A18: What a reader did went unseen](the-end-of-a-reader-went-unseen.md)
 - 2027-01-05 [N40: Nobody could say that a retry was over](nobody-could-say-that-a-retry-was-over.md)
@@ -346,6 +352,8 @@ Each entry says how one bug showed, what caused it, how it was fixed and which t
 - 2027-01-05 [X54: One caller could fill six pools against the others](one-caller-could-fill-six-pools.md)
 - 2027-01-05 [A42: A host whose clock was weeks ahead refused every ticket](a-fast-clock-expired-every-ticket.md)
 - 2027-01-05 [A47: A jump of the leader's clock expired every ticket](a-jump-of-the-leaders-clock-expired-every-ticket.md)
+- 2027-01-05 [N86: An old coflow kept expired tickets alive](an-old-coflow-kept-expired-tickets-alive.md)
+- 2027-01-05 [N87: A jump of the clocks revived a revoked ticket](a-jump-revived-a-revoked-ticket.md)
 - 2027-01-05 [X55: One tenant's acknowledgements could swamp the leader](acknowledgements-could-swamp-the-leader.md)
 - 2027-01-05 [X70: One tenant's acknowledgements slowed the others'](one-tenants-acknowledgements-slowed-the-others.md)
 - 2027-01-05 [X71: Paced acknowledgements multiplied the reports](paced-acknowledgements-multiplied-the-reports.md)

@@ -14,13 +14,13 @@ Every error makes the coflow older, which can only fail it:
 
 - A delayed answer makes the time in the registration earlier. A delayed report makes the ledger younger.
 - A clock is named by its machine's boot and its time namespace. So a member that restarts keeps its clock, and one that reboots has none in the log.
-- A virtual machine's monotonic clock can stand still, or be put back. So the age by the wall clocks is taken if it is greater. Both kinds of clock must be wrong to make a coflow younger.
+- A virtual machine's monotonic clock can stand still, or be put back. So the age by the wall clocks is taken if it is greater, and so is that by [a majority of the members' clocks](a-paused-machine-made-a-coflow-younger.md).
 - A registration that redeems a provisional ticket bears no times, since the ticket is older than it.
 - The age says nothing of other coflows, so no agent is told an ID because of it.
 
 **Cost.** A registration has about 20 more bytes for each machine with a member, in the log and, until its coflow ends, in snapshots. Each member asks each other one question every 2 s.
 
-**What remains** is N81, in the [README](../README.md#known-issues): the same failure, where the leader finds no time on its own clock.
+**What remains** is N81, in the [README](../README.md#known-issues): the same failure, where the leader finds no time on its own clock, or on too few others.
 
 **Tests.** `TestAFailoverFailsNoCoflowThatIsYoungerThanAnUnheardRecord` and the next in `internal/sched/plan`, and `TestALaterLeaderKnowsWhichCoflowsAreYoungerThanAnUnheardReboot` in `internal/agent/tunnel`.
 In `internal/coordinator`: `TestARegistrationBearsATimeThatEachMembersClockHasPassed`, `TestNoSingleClockMakesAnInheritedCoflowYounger` and `TestEachMemberReadsTheOthersClocks`.

@@ -11,7 +11,7 @@ In seed 840029 of `torture --scale 250` a host rebooted, and then heard no lease
 The name is a hash of the ledger's place, the machine's boot and the moment at which the records begin. So it outlives a restart of the agent, and changes whenever records are lost.
 The log thus says just what a late lease would have said, and no coflow completes that could not have before.
 
-A leader also finds that a ledger from before its own start is older than all of its IDs. That is wrong if it was paused just after its election, and another has led meanwhile. So it now waits for a commit of its own. This was found by reading, and no test shows it.
+A leader also finds that a ledger from before its own start is older than all of its IDs. For that it [waits for a commit of its own](a-paused-leader-dated-a-ledger-by-its-start.md).
 
 **Cost.** Reports have one more number. The log has a new command, about once for each reboot or join, and snapshots have a row for each such host.
 

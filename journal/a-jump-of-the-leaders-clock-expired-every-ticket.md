@@ -7,10 +7,10 @@
 **Cause.** [A ticket has expired if its host's clock and the leader's both say so](a-fast-clock-expired-every-ticket.md), and both had jumped.
 
 **Fix.** The log has each registration's wall time, and now [its monotonic time too](a-failover-forgot-how-old-a-coflow-was.md). Leases carry the slowest of the wall clocks that unfinished coflows were registered by, as if that had run on.
-A new leader works that out from the log, so it holds through restarts of every node. If it finds no time on its own monotonic clock, it counts from the start of its term.
+A new leader works that out from the log, so it holds through restarts of every node. A coflow with no time on its own monotonic clock [does not count](an-old-coflow-kept-expired-tickets-alive.md).
 
-**Cost.** Every ticket's expiry goes by that slower clock until the last coflow from before the jump has ended, or for 14 days. Meanwhile the leader looks at all unfinished coflows four times a second.
+**Cost.** The expiry of every ticket, [but for standing ones](a-jump-revived-a-revoked-ticket.md), goes by that slower clock until the last coflow from before the jump has ended, or for 14 days. Meanwhile the leader looks at all unfinished coflows four times a second.
 
-**What remains** is N82, in the [README](../README.md#known-issues): the log knows nothing of standing tickets.
+**What remains** is N82, in the [README](../README.md#known-issues): the log knows nothing of standing tickets, and a reboot of the leader's machine hides a jump.
 
 **Tests.** `TestATicketOutlastsAJumpOfTheLeadersClock` and the three after it, in `test/clocks`.

@@ -444,3 +444,26 @@ Their author had written none of the fixes of G25, G37, G50 and G51, and tried t
 
 No raise of a weight, the slice or a capacity went unpaid in 230 random runs with live changes. `torture` is weak on weights because a heavy tenant pushes the others over their allowances, and so is served without the slice.
 `TestAShareThatIsRaisedLiveIsPaid` keeps its victim squeezed. It caught each of four planted agents that ignored a raise, by 42 to 59 s of a share.
+
+## Reboots, restores and clocks: an independent reader
+
+This reader had written none of the fixes.
+
+| change | verdict |
+| --- | --- |
+| The planner's harness commits datings, and passes them on at a failover. | As strict. It does what the coordinator does. |
+| N60's test has the coflow's age as input, and its old body is N81's. | Sound, since the old body still runs. Neither covered a second machine, which `test/clocks` now does. |
+| N61's test and `TestALeadersWordForANewHostOutlivesIt` use `join`. | As strict. |
+| `TestALeaderVouchesOnlyForAHostsFirstAgent` lost its case of a first term. | As strict: a first term's hosts are marked like any others. `TestALeaderThatCannotCommitGivesANewHostNoLease` covers those. |
+| The registry's fixtures have the new fields, and A47's test lost its mark. | As strict, or stricter. |
+
+| fix | verdict |
+| --- | --- |
+| N60 | **Broken** by a paused machine ([N84](a-paused-machine-made-a-coflow-younger.md)), and by an agent's time namespace ([N85](a-time-namespace-made-a-ledger-older.md)). |
+| N61 | **Broken** in a narrow case ([N90](a-leader-vouched-for-a-host-with-a-past.md)). |
+| N80 | Held, but for a restore by an earlier build ([N91](an-upgrade-forgot-a-restore.md)). |
+| N83 | Held. |
+| N88 | Held. It had a relative ([N89](a-deposed-leader-dated-its-successors-coflow.md)). |
+| A47 | **Broken**: it revived expired tickets ([N86](an-old-coflow-kept-expired-tickets-alive.md)) and revoked ones ([N87](a-jump-revived-a-revoked-ticket.md)). |
+
+With N84's fix, the planner's two tests of N60 give the age through `SetAges` and not `Admit`, with the same ages and outcomes.

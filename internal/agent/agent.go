@@ -224,7 +224,7 @@ func (a *Agent) newControlClient(saved wire.Directory) *control.Client {
 		},
 		OnLease: func(l *wire.Lease) {
 			if l.WallClock != 0 {
-				a.node.Trust.HearLeadersClock(time.Unix(l.WallClock, 0))
+				a.node.Trust.HearLeadersClock(time.Unix(l.WallClock, 0), time.Duration(l.TicketLag)*time.Second)
 			}
 			a.letObserverCatchUp()
 			a.lock()

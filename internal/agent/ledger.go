@@ -40,9 +40,10 @@ const (
 	ledgerLifetime = 30 * time.Second
 )
 
-// A ledgerEntry has one of its fields.
+// A ledgerEntry has one of its fields, but Offset comes with Since.
 type ledgerEntry struct {
 	Since  time.Time        `json:",omitzero"`  // The file has every tally that has been made since then. See bootTime.
+	Offset *time.Duration   `json:",omitempty"` // The writer's clock.Offset, which is part of all times in the file.
 	From   coflow.ID        `json:",omitempty"` // See host.Host.RecordsFrom.
 	Tally  *host.SavedTally `json:",omitempty"`
 	Spared []host.Spared    `json:",omitempty"`
@@ -146,11 +147,18 @@ func (a *Agent) restoreLedger(last state) {
 	case errors.Is(err, fs.ErrNotExist) && formerErr != nil && last.Ledger == "":
 		a.core.StartBlank()
 	case formerErr != nil && !since.IsZero() && (wasLastKept || last.Ledger == ""):
-		l.since = since.Sub(bootTime)
+		var shift time.Duration
 		for e := range ledgerEntries(file) {
+			if e.Offset != nil {
+				shift = clock.Offset() - *e.Offset
+			}
 			l.from = cmp.Or(e.From, l.from)
-			l.spared = append(l.spared, e.Spared...)
+			for _, s := range e.Spared {
+				s.Begin += shift
+				l.spared = append(l.spared, s)
+			}
 		}
+		l.since = since.Sub(bootTime) + shift
 	default:
 		more, _ := parseLedger(former)
 		tallies = append(tallies, more...)
@@ -171,7 +179,7 @@ func (a *Agent) restoreLedger(last state) {
 // nameLedger follows all that can make the records begin anew. The name changes whenever they do.
 func (a *Agent) nameLedger() {
 	if l := &a.ledger; l.inMemory {
-		sum := sha256.Sum256(fmt.Appendf(nil, "%s %d", l.identity, l.since))
+		sum := sha256.Sum256(fmt.Appendf(nil, "%s %d", l.identity, l.since-clock.Offset()))
 		a.core.NameLedger(binary.BigEndian.Uint64(sum[:]))
 	}
 }
@@ -300,7 +308,7 @@ func (l *ledger) append(text []byte) error {
 
 // replace leaves the ledger with no file if the old one may no longer be at its path.
 func (l *ledger) replace(tallies []host.SavedTally) error {
-	text := appendLedgerLine(nil, ledgerEntry{Since: bootTime.Add(l.since)})
+	text := appendLedgerLine(nil, ledgerEntry{Since: bootTime.Add(l.since), Offset: new(clock.Offset())})
 	if len(l.spared) > 0 {
 		text = appendLedgerLine(text, ledgerEntry{Spared: l.spared})
 	}

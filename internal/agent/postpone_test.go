@@ -35,7 +35,7 @@ func TestStreamsWithATicketThatSeemsExpiredWaitAlone(t *testing.T) {
 				time.Sleep(50 * time.Millisecond)
 			}
 
-			a.node.Trust.HearLeadersClock(time.Now().Add(-c.leaderBehind))
+			a.node.Trust.HearLeadersClock(time.Now().Add(-c.leaderBehind), 0)
 			close(a.leased)
 			got, err := io.ReadAll(r)
 			if c.leaderBehind == 0 {

@@ -5,7 +5,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/coordinator/registry"
+	"github.com/shufflefair/shufflefair/internal/net/wire"
+	"github.com/shufflefair/shufflefair/internal/sched/plan"
 )
 
 func TestARegistrationBearsATimeThatEachMembersClockHasPassed(t *testing.T) {
@@ -38,5 +41,48 @@ func TestNoSingleClockMakesAnInheritedCoflowYounger(t *testing.T) {
 		if known != (c.age != 0) || known && c.now.At-at != c.age {
 			t.Errorf("%s: the age is %v (known: %v), want %v", name, c.now.At-at, known, c.age)
 		}
+	}
+}
+
+func TestAnotherMembersClockMakesAnInheritedCoflowOlderAndNeverYounger(t *testing.T) {
+	const s = time.Second
+	asked := []registry.Reading{{Clock: 1, At: 900 * s}, {Clock: 2, At: 100 * s}}
+	for name, c := range map[string]struct {
+		read  registry.Reading
+		first time.Duration
+		count int
+	}{
+		"the leader stood still": {registry.Reading{Clock: 2, At: 200 * s}, 899900 * time.Millisecond, 1},
+		"the other stood still":  {registry.Reading{Clock: 2, At: 101 * s}, 990 * s, 1},
+		"the other was rewound":  {registry.Reading{Clock: 2, At: 90 * s}, 990 * s, 0},
+		"the other has rebooted": {registry.Reading{Clock: 3, At: 200 * s}, 990 * s, 0},
+	} {
+		if first, count := byWitnesses(990*s, asked, []witness{{c.read, 1000 * s}}); first != c.first || count != c.count {
+			t.Errorf("%s: got %v by %d clocks, want %v by %d", name, first, count, c.first, c.count)
+		}
+	}
+}
+
+// N89. The leader was paused. Meanwhile its successor registered a coflow, and then a host rebooted.
+func TestALeaderDatesNoLedgerByItsSuccessorsCoflow(t *testing.T) {
+	for registeredIn, dated := range map[uint64]bool{1: true, 2: false} {
+		c := &Coordinator{state: newStateMachine(func() {}, func(error) {})}
+		c.current.Store(new(termSlot))
+		r := c.state.registry
+		_, err := r.Apply(0, registry.Configure{
+			Settings: new(coflow.DefaultSettings()), Tenants: []registry.Tenant{{Name: "ads", Weight: 1}},
+			Hosts: []registry.Host{{Name: "h0", Address: "h0:1"}},
+		})
+		leader := &term{Coordinator: c, number: 1, planner: plan.New(0, plan.Config{Term: 1})}
+		c.state.observe(leader)
+		if _, bad := r.Apply(0, registry.Register{Name: "job", Reserve: registry.Reserve{Term: registeredIn}}); err != nil || bad != nil {
+			t.Fatal(err, bad)
+		}
+		leader.withPlanner(func(p *plan.Planner, now coflow.Time) {
+			p.Hear(now, &wire.Report{Incarnation: 1, Ledger: 1, Seq: 1, Full: true, RecordsAge: now - 1})
+			if got := p.Datings(); len(got) > 0 != dated {
+				t.Errorf("a coflow of term %d gave the datings %v", registeredIn, got)
+			}
+		})
 	}
 }

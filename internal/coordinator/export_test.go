@@ -13,3 +13,10 @@ func (c *Coordinator) ClocksRead() (n int) {
 	}
 	return n
 }
+
+// HasPlanner reports whether a term has come as far as to make its planner.
+func (c *Coordinator) HasPlanner() bool {
+	c.state.mu.RLock()
+	defer c.state.mu.RUnlock()
+	return c.state.observer != nil
+}

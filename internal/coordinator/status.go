@@ -112,13 +112,17 @@ func (c *Coordinator) showMember(ctx context.Context, m replica.Member) *apiv1.M
 	if m.Name == c.node.Self.Name {
 		return c.showSelf()
 	}
-	peer := apiv1.NewAdminServiceClient(&http.Client{Transport: c.members}, "https://"+m.Address)
-	answer, err := peer.GetMember(ctx, &apiv1.GetMemberRequest{})
+	answer, err := c.askMember(ctx, m)
 	if err != nil {
 		return &apiv1.Member{Name: m.Name, Address: m.Address, Role: replica.Unreachable, Problem: connect.CodeOf(err).String()}
 	}
-	c.clocks.note(clock.Now(), m.Name, registry.Reading{Clock: answer.Clock, At: coflow.Time(answer.ClockReading)})
+	c.clocks.note(clock.Now(), m.Name, readingOf(answer))
 	return answer.Member
+}
+
+func (c *Coordinator) askMember(ctx context.Context, m replica.Member) (*apiv1.GetMemberResponse, error) {
+	peer := apiv1.NewAdminServiceClient(&http.Client{Transport: c.members}, "https://"+m.Address)
+	return peer.GetMember(ctx, &apiv1.GetMemberRequest{})
 }
 
 func (c *Coordinator) hostViews() map[coflow.Host]plan.HostView {

@@ -60,7 +60,7 @@ type term struct {
 	deferReports  atomic.Bool
 	backlogFullAt atomic.Int64 // when reports were last left in their sockets
 
-	ticketOffset atomic.Int64 // See ticketClock.
+	ticketOffset atomic.Int64 // See ticketLag.
 	monitoring   monitoring
 	recorder     recorder
 	waiters      waiters
@@ -106,7 +106,7 @@ func (c *Coordinator) lead(ctx context.Context, number uint64) {
 	epoch := c.Setup().Epoch
 	t.monitoring.summary.Store(new(survey.Summary))
 	t.monitoring.history.Store(new([]survey.Sample))
-	config := plan.Config{Epoch: epoch, Term: number, StateOf: c.state.stateOf, Expects: c.state.expects, Spread: spread}
+	config := plan.Config{Epoch: epoch, Term: number, StateOf: c.state.stateOf, Expects: c.state.expects, Spread: spread, AgesFollow: true}
 	c.state.read(func(r *registry.Registry) { config.ClosedUpTo = r.ClosedUpTo() })
 	t.planner = plan.New(clock.Now(), config)
 	t.planner.SetBackoff(t.load.begin(len(c.Setup().Hosts)))
@@ -119,6 +119,7 @@ func (c *Coordinator) lead(ctx context.Context, number uint64) {
 	c.agentServer.Lead(c.Setup().Life(), epoch, number)
 	c.log.Info("leading", "term", number, "prepared_in", clock.Now()-t.began)
 
+	t.workers.Go(t.ageInherited)
 	t.workers.Go(t.checkpoint)
 	t.workers.Go(t.saveDatings)
 	t.workers.Go(t.housekeeping)
@@ -155,10 +156,8 @@ func (t *term) Configure(c plan.Cluster) {
 
 func (t *term) Admit(a plan.Admission) {
 	ticketedAt := t.provisionals.ticketedAt(a.Ticket.Coflow) // The client may have its answer before the planner runs.
-	if a.Inherited {
-		asked, registeredAt := t.state.registry.Asked(a.Ticket.Coflow)
-		ticketedAt, a.Aged = firstTicket(readOwnClock(), wallTime(), asked, registeredAt)
-	}
+	// A leader may apply its successor's entries just before its term ends, and cannot tell how old those are.
+	a.Redeemed = a.Redeemed || t.state.registry.HasLeaderAfter(t.number)
 	t.post(func(p *plan.Planner, now coflow.Time) {
 		a.Age = now - ticketedAt
 		p.Admit(now, a)
@@ -350,9 +349,10 @@ func (t *term) leaseSender() func(*wire.Lease) {
 	if t.options.PlannerLag != nil {
 		lag = t.options.PlannerLag()
 	}
-	wallClock := max(int64(t.ticketClock()/time.Second), 0)
+	wall := wallTime()
+	wallClock, ticketLag := max(int64(wall/time.Second), 0), int64(t.ticketLag(wall)/time.Second)
 	return func(l *wire.Lease) {
-		l.WallClock = wallClock
+		l.WallClock, l.TicketLag = wallClock, ticketLag
 		if lag == 0 {
 			t.agentServer.Send(l)
 		} else if late := new(wire.Lease); late.Decode(l.Append(nil)) == nil {

@@ -74,6 +74,19 @@ type site struct {
 	clocks string // a directory with a file for each node
 }
 
+// nodeScript takes the directory of clocks and the binary. See setMonotonic for the node's other two files.
+const nodeScript = `#!/bin/sh
+export WALL_CLOCK_SHIFT='%s'/$(basename "$2")
+set -- '%s' "$@"
+if [ -e "$WALL_CLOCK_SHIFT.name" ]; then
+	set -- unshare --mount sh -c 'mount --bind "$0" /proc/$$/timens_offsets && exec "$@"' "$WALL_CLOCK_SHIFT.name" "$@"
+fi
+if [ -e "$WALL_CLOCK_SHIFT.monotonic" ]; then
+	set -- unshare --time --monotonic="$(cat "$WALL_CLOCK_SHIFT.monotonic")" "$@"
+fi
+exec "$@"
+`
+
 func newSite(t *testing.T) *site {
 	testenv.Long(t)
 	t.Parallel()
@@ -83,7 +96,7 @@ func newSite(t *testing.T) *site {
 	s.setClocks(0, everyone...)
 	// The script tells each node where its clock is.
 	script := filepath.Join(s.clocks, "node")
-	text := fmt.Sprintf("#!/bin/sh\nWALL_CLOCK_SHIFT='%s'/$(basename \"$2\") exec '%s' \"$@\"\n", s.clocks, os.Getenv(binaryVariable))
+	text := fmt.Sprintf(nodeScript, s.clocks, os.Getenv(binaryVariable))
 	// Another process writes it, since a file cannot be run while a child of ours may have inherited it open.
 	must(exec.Command("sh", "-c", `printf %s "$1" >"$0" && chmod +x "$0"`, script, text).Output())
 	s.Cluster = cluster.ForTest(t, cluster.Options{

@@ -120,7 +120,7 @@ func (n *Node) CheckTicket(ticket string, now time.Time) (coflow.Ticket, error) 
 		}
 		k.tickets.remember(ticket, c)
 	}
-	if now.Unix() > c.Expiry && n.leaderHasPassed(c.Expiry) {
+	if now.Unix() > c.Expiry && n.leaderHasPassed(c) {
 		return coflow.Ticket{}, fmt.Errorf("%w (coflow %d, valid until %s)", ErrTicketExpired, c.Ticket.Coflow, time.Unix(c.Expiry, 0).UTC().Format(time.RFC3339))
 	}
 	return c.Ticket, nil
@@ -130,15 +130,26 @@ func (n *Node) CheckTicket(ticket string, now time.Time) (coflow.Ticket, error) 
 type clockReading struct {
 	shown time.Time
 	at    time.Time
+	lag   time.Duration
 }
 
 // HearLeadersClock keeps tickets valid for as long as the leader's clock says, even if this node's is ahead.
-func (n *Node) HearLeadersClock(shown time.Time) { n.leaders.Store(&clockReading{shown, time.Now()}) }
+// Coflows' tickets last longer by lag. Standing ones must not, since their tokens' ends go by the leader's clock.
+func (n *Node) HearLeadersClock(shown time.Time, lag time.Duration) {
+	n.leaders.Store(&clockReading{shown, time.Now(), lag})
+}
 
 // leaderHasPassed also reports true if no leader has been heard.
-func (n *Node) leaderHasPassed(unix int64) bool {
+func (n *Node) leaderHasPassed(c claims) bool {
 	heard := n.leaders.Load()
-	return heard == nil || heard.shown.Add(time.Since(heard.at)).Unix() > unix
+	if heard == nil {
+		return true
+	}
+	now := heard.shown.Add(time.Since(heard.at))
+	if !c.Ticket.Coflow.Standing() {
+		now = now.Add(-heard.lag)
+	}
+	return now.Unix() > c.Expiry
 }
 
 func (k *keyring) verifyTicket(ticket string) (claims, error) {

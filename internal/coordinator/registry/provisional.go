@@ -57,6 +57,9 @@ func (x Reserve) apply(r *Registry, now coflow.Time) (Coflow, error) {
 // HasHadLeader reports whether any leader has committed the Reserve that begins its term.
 func (r *Registry) HasHadLeader() bool { return r.reservingTerm != 0 }
 
+// HasLeaderAfter is like HasHadLeader, for the terms after one.
+func (r *Registry) HasLeaderAfter(term uint64) bool { return r.reservingTerm > term }
+
 // NextTermsFirstID returns an ID above all that earlier leaders can have given out, and not above any that a new one will.
 func (r *Registry) NextTermsFirstID() coflow.ID {
 	if !r.HasHadLeader() {

@@ -129,6 +129,12 @@ func (c *control) lead(member int, term uint64) {
 	c.latest = l
 	c.leader = l
 	c.registry.Replay(l)
+	l.planner.SetAges(func(id coflow.ID) (coflow.Time, bool) {
+		if asked, _ := c.registry.Asked(id); len(asked) > 0 {
+			return asked[0].At, true
+		}
+		return 0, false
+	})
 	proposer, reserve := registry.NewProposer(l.term)
 	l.proposer = proposer
 	l.provisional = map[coflow.ID]func(registry.Coflow, error){}
@@ -256,9 +262,6 @@ func (l *leader) Configure(cluster plan.Cluster) { l.planner.Configure(l.c.now, 
 // Admit implements registry.Observer.
 func (l *leader) Admit(a plan.Admission) {
 	a.Age = l.c.now - l.issued.Admit(a.Ticket.Coflow, l.c.now)
-	if asked, _ := l.c.registry.Asked(a.Ticket.Coflow); a.Inherited && len(asked) > 0 {
-		a.Age, a.Aged = l.c.now-asked[0].At, true
-	}
 	l.planner.Admit(l.c.now, a)
 	l.c.changed(a.Ticket.Coflow)
 }

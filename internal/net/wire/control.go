@@ -228,8 +228,10 @@ type Lease struct {
 
 	// ClosedUpTo is like a Closed for all tenants. It covers the coflows that ended before the leader's term.
 	ClosedUpTo coflow.ID
-	// WallClock is the leader's, in Unix seconds, or 0. It says when tickets expire, and may be held back after a jump.
+	// WallClock is the leader's, in Unix seconds, or 0. It says when tickets expire.
 	WallClock int64
+	// TicketLag is by how many seconds that has jumped ahead. Coflows' tickets last so much longer, but no standing ones.
+	TicketLag int64
 }
 
 // Begins returns the time, on the agent's clock, from which the lease's lifetime counts.

@@ -217,6 +217,7 @@ func (l *Lease) walk(f *fields) {
 	integer(f, 52, &l.WallClock)
 	integer(f, 53, &l.AckRate)
 	list(f, 54, &l.AckRates, (*AckRate).walk)
+	integer(f, 55, &l.TicketLag)
 	integer(f, 60, &l.MarkBudget)
 	integer(f, 61, &l.HighestID)
 	list(f, 62, &l.Missing, func(h *coflow.Host, f *fields) { integer(f, 1, h) })

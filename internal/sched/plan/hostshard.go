@@ -52,6 +52,7 @@ type host struct {
 	kept                 records // what the agent or the log has of records.from
 	awaitsID             bool    // The host is in its shard's awaitingID.
 	unheard              bool    // No leader has given the host a lease, and none may yet. See Dating.
+	hasPast              bool    // This leader has heard an agent there that was not blank.
 
 	// These describe the last lease.
 	leasedAt  coflow.Time

@@ -231,7 +231,7 @@ func (c *activeCoflow) hasForgotten(asked awaitedHost) bool {
 // failIfForgotten fails the coflow if a host that may have been its entrance has a record that is younger than the coflow.
 func (c *activeCoflow) failIfForgotten() {
 	i := slices.IndexFunc(c.unexcused, c.hasForgotten)
-	if i < 0 {
+	if i < 0 || c.awaitsAge() {
 		return
 	}
 	if c.revived {
@@ -290,7 +290,8 @@ func (s *hostShard) noteRecords(now coflow.Time, h *host, r *wire.Report) {
 	h.records.coverFrom(h.kept.from)
 	h.noteSpared(now, r.Spared)
 	// A blank agent takes no connection until it has had a lease. So a host that has had neither a lease nor another kind of agent has had none.
-	isNew := r.Blank && h.unheard && h.formerRecords.from == wholeRecords.from
+	h.hasPast = h.hasPast || !r.Blank
+	isNew := h.unheard && !h.hasPast
 	switch {
 	case isNew || r.RecordsAge == 0:
 		h.records.coverFrom(1)
@@ -311,7 +312,7 @@ func (s *hostShard) noteRecords(now coflow.Time, h *host, r *wire.Report) {
 // dateRecords follows the admission of a coflow, and tells the hosts that lack an ID if their ledgers are older than it.
 // Nothing less shows that this leader was still the one to give out IDs after a ledger began.
 func (p *Planner) dateRecords(now coflow.Time, c *activeCoflow) {
-	c.inOrder = c.dated && !c.inherited && c.ticket.Coflow > p.highestID // One that has queued may have been overtaken.
+	c.inOrder = c.dated && c.ticket.Coflow > p.highestID // One that has queued may have been overtaken.
 	p.highestID = max(p.highestID, c.ticket.Coflow)
 	if !c.inOrder {
 		return

@@ -463,25 +463,60 @@ func TestADatingIsSavedOnceAndOnlyIfItsAgentLacksIt(t *testing.T) {
 // The host rebooted an hour before the coflow was registered, and the leader of that time never heard it.
 func TestAFailoverFailsNoCoflowThatIsYoungerThanAnUnheardRecord(t *testing.T) {
 	l := newTerm(t, Progress{}).failOver()
-	l.readmit(Admission{Inherited: true, Aged: true, Age: time.Minute})
+	l.inheritAged(time.Minute)
 	l.Seal(l.now, 1, ofHost0)
 	l.beatSince(-time.Hour, time.Second, 0)
 	l.want(coflow.Complete, "")
 }
 
-// readmit admits coflow 1 in another way.
-func (l *term) readmit(a Admission) {
+// inheritAged admits coflow 1 again, as one that is inherited and has a known age.
+func (l *term) inheritAged(age time.Duration) {
 	l.End(1, coflow.Unknown)
 	l.highestID = 0
-	a.Ticket, a.Idle = coflow.Ticket{Coflow: 1, Weight: 1}, 10*time.Minute
-	l.Admit(l.now, a)
+	l.Admit(l.now, Admission{Ticket: coflow.Ticket{Coflow: 1, Weight: 1}, Idle: 10 * time.Minute, Inherited: true})
+	l.SetAges(func(coflow.ID) (coflow.Time, bool) { return l.now - age, true })
+}
+
+func TestAnInheritedCoflowWaitsForItsAgeOnlyIfThatMatters(t *testing.T) {
+	for want, known := range map[coflow.State]bool{coflow.Complete: true, coflow.Failed: false} {
+		l := newTerm(t, Progress{}).failOver()
+		l.config.AgesFollow = true
+		l.Seal(l.now, 1, ofHost0)
+		l.beatSince(-time.Hour, 2*ackGracePeriod, 0)
+		if len(l.found) > 0 {
+			t.Fatalf("the coflow has ended: %v", l.found)
+		}
+		l.SetAges(func(coflow.ID) (coflow.Time, bool) { return -time.Minute, known })
+		l.beatSince(-time.Hour, time.Second, 0)
+		l.want(want, "")
+	}
+	l := newTerm(t, Progress{}).failOver()
+	l.config.AgesFollow = true
+	l.Seal(l.now, 1, ofHost0)
+	l.beat(2*ackGracePeriod, 0)
+	l.want(coflow.Complete, "")
+}
+
+// The earlier agent needed no lease to take connections, however far back its records went.
+func TestNoLeaderVouchesForANewHostAfterAnAgentWithWholeRecords(t *testing.T) {
+	l := newTerm(t, Progress{})
+	l.join(0)
+	l.logStalls = true
+	l.pass(time.Second)
+	l.restart(0, wire.Report{RecordsAge: time.Hour, RecordsFrom: 1})
+	l.restart(0, wire.Report{RecordsAge: time.Millisecond, Blank: true})
+	rebooted := l.now
+	l.saveDatings()
+	l.Seal(l.now, 1, ofHost0)
+	l.beatSince(rebooted, time.Second, 0)
+	l.want(coflow.Failed, forgotten)
 }
 
 // A coflow with a higher ID may be the older, so an inherited one's age tells an agent nothing.
 func TestTheAgeOfAnInheritedCoflowHoldsForItAlone(t *testing.T) {
 	for want, age := range map[coflow.State]time.Duration{coflow.Complete: time.Minute, coflow.Failed: time.Hour + time.Millisecond} {
 		l := newTerm(t, Progress{}).failOver()
-		l.readmit(Admission{Inherited: true, Aged: true, Age: age})
+		l.inheritAged(age)
 		l.Seal(l.now, 1, ofHost0)
 		l.beatSince(-time.Hour, time.Second, 0)
 		l.want(want, map[coflow.State]string{coflow.Failed: forgotten}[want])

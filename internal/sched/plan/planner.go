@@ -152,7 +152,7 @@ func (p *Planner) Admit(now coflow.Time, a Admission) {
 		statedHosts: a.Hosts,
 		index:       len(p.active),
 		admittedAt:  now,
-		lifecycle:   lifecycle{idle: a.Idle, activeAt: now, inherited: a.Inherited, dated: a.Aged || !a.Inherited && !a.Redeemed, ticketedAt: now - a.Age},
+		lifecycle:   lifecycle{idle: a.Idle, activeAt: now, inherited: a.Inherited, dated: !a.Inherited && !a.Redeemed, ticketedAt: now - a.Age},
 	}
 	c.revived = a.Revived
 	p.dateRecords(now, c)

@@ -142,7 +142,7 @@ func (p *Planner) finishSealing(now coflow.Time) {
 		for len(c.awaitedHosts) > 0 && p.hasReported(c.awaitedHosts[0]) {
 			c.awaitedHosts = c.awaitedHosts[1:]
 		}
-		if len(c.awaitedHosts) == 0 && c.open == 0 && c.allAcked(now) && c.judgeTallies() == nil {
+		if len(c.awaitedHosts) == 0 && c.open == 0 && c.allAcked(now) && c.judgeTallies() == nil && !c.awaitsAge() {
 			c.failIfForgotten()
 			if _, awaited := c.awaitedWord(); !awaited {
 				c.end(coflow.Complete, "")

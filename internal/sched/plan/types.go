@@ -11,6 +11,8 @@ type Config struct {
 	Epoch, Term uint64
 	// FirstID is the lowest ID that no earlier leader can have given out, or 0 until SetFirstID.
 	FirstID coflow.ID
+	// AgesFollow says that SetAges will soon be called.
+	AgesFollow bool
 	// ClosedUpTo is an ID above which no coflow was cancelled or failed before the term.
 	ClosedUpTo coflow.ID
 	// StateOf asks the registry about a coflow that an agent reports and the planner does not hold.
@@ -53,14 +55,12 @@ type Admission struct {
 	Progress Progress      // what earlier leaders have saved
 	// Inherited says that an earlier leader admitted the coflow, so it may have flows on hosts that this one has not heard.
 	Inherited bool
-	// Redeemed says that the coflow's provisional ticket has been in use for some time.
+	// Redeemed says that the coflow's ticket has been in use for an unknown time, as a provisional one has.
 	Redeemed bool
 	// Revived says that the cluster has since lost history. The coflow may have ended in that, and agents then dropped its tallies.
 	Revived bool
 	// Age is how long ago this leader may have given out the first ticket, of this coflow or of one with a higher ID.
 	Age time.Duration
-	// Aged says that an inherited coflow has an Age too. That is since any leader may have given out a ticket of this coflow alone.
-	Aged bool
 }
 
 // An Ending is the planner's finding that a coflow is over. It takes effect once the registry has committed it.

@@ -3,8 +3,10 @@ package clock
 import (
 	"crypto/sha256"
 	"encoding/binary"
+	"fmt"
 	"os"
 	"sync"
+	"time"
 )
 
 // Name tells the clock that Now reads from those of other machines, boots and time namespaces. It is 0 if that cannot be done.
@@ -13,7 +15,19 @@ var Name = sync.OnceValue(func() uint64 {
 	if len(boot) == 0 {
 		return 0
 	}
-	offsets, _ := os.ReadFile("/proc/self/timens_offsets") // A kernel without this has no time namespaces.
-	sum := sha256.Sum256(append(boot, offsets...))
+	sum := sha256.Sum256(append(boot, offsets()...))
 	return binary.BigEndian.Uint64(sum[:])
 })
+
+// Offset is how far this process's time namespace puts Now ahead of the machine's own monotonic clock.
+var Offset = sync.OnceValue(func() time.Duration {
+	var seconds, nanoseconds time.Duration
+	_, _ = fmt.Sscanf(string(offsets()), "monotonic %d %d", &seconds, &nanoseconds)
+	return seconds*time.Second + nanoseconds
+})
+
+// offsets is empty on a kernel that has no time namespaces.
+func offsets() []byte {
+	text, _ := os.ReadFile("/proc/self/timens_offsets")
+	return text
+}
