@@ -371,6 +371,9 @@ Each entry says how one bug showed, what caused it, how it was fixed and which t
 - 2027-01-05 [Joins held up the revocation of their own token (X85)](joins-held-up-their-tokens-revocation.md)
 - 2027-01-05 [Replayed hellos took all of a node's time (X86)](replayed-hellos-took-a-nodes-time.md)
 - 2027-01-05 [A stranger's calls came faster than they were refused (X87)](calls-came-faster-than-they-were-refused.md)
+- 2027-01-05 [A stranger's hellos kept members apart (X90)](a-strangers-hellos-kept-members-apart.md)
+- 2027-01-05 [Closed connections left a debt of calls (X91)](closed-connections-left-a-debt-of-calls.md)
+- 2027-01-05 [A tenant's calls depose a leader (X93, open)](a-tenants-calls-depose-a-leader.md)
 
 ### Scheduling
 

@@ -8,6 +8,6 @@
 
 **Fix.** A handshake takes a turn once its hello has come, and further connections wait in the kernel's backlog. For each thread, up to eight, an agent answers 1,000 hellos a second, and a coordinator 500 on each of those two ports. A peer that proves itself to an agent gives its turn back at once, so a crowd of honest dialers is not slowed. The same flow now keeps about 80% of its rate, and the leader its term.
 
-**Cost.** During such a flood a new connection waits behind the backlog: up to 4 s at an agent with one thread, where it took under 2 s.
+**Cost.** During such a flood a new connection waits behind the backlog: up to 4 s at an agent with one thread, where it took under 2 s. That proved to be [a bug of its own](a-strangers-hellos-kept-members-apart.md).
 
 **Tests.** `TestReplayedHellosTakeOnlyAPartOfANodesTime` in `test/hostile`.

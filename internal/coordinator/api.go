@@ -62,7 +62,7 @@ type apiServer struct {
 	strangersBodies *budget.Pool // instead of bodies, for callers with no known token
 	renewals        *budget.Pool // renewals in progress, by address
 
-	pacing        sync.Mutex
+	pacing        chan struct{} // held by the stranger whose call is next
 	strangersPace clock.Pacer
 }
 
@@ -93,6 +93,7 @@ func newAPIServer(c *Coordinator) *apiServer {
 	a.strangersBodies = budget.NewPool(maxStrangersBodies, 2*apiv1.MaxRequest)
 	a.frames = budget.NewPool(maxBodies, 2*apiv1.MaxRequest)
 	a.renewals = budget.NewPool(0, maxRenewals)
+	a.pacing = make(chan struct{}, 1)
 	a.strangersPace = clock.Pacer{Gap: strangersGap / time.Duration(runtime.GOMAXPROCS(0)), Burst: strangersBurst}
 	a.resize(len(c.node.Hosts))
 	options := []connect.HandlerOption{
@@ -143,7 +144,8 @@ func (a *apiServer) serve(clients, members net.Listener) {
 	forClients.HTTP2.MaxReadFrameSize = 16 << 10
 	forClients.HTTP2.MaxReceiveBufferPerConnection = 128 << 10
 	forClients.ConnContext = func(ctx context.Context, conn net.Conn) context.Context {
-		slot := a.limiter.Admit(conn.(*tls.Conn).NetConn())
+		ctx, cancel := context.WithCancel(ctx)
+		slot := a.limiter.Admit(evictable{conn.(*tls.Conn).NetConn(), cancel})
 		a.slots.Store(conn, slot)
 		return context.WithValue(context.WithValue(ctx, passKey{}, new(passCheck)), slotKey{}, slot)
 	}
@@ -172,6 +174,17 @@ func (a *apiServer) serve(clients, members net.Listener) {
 	<-a.ctx.Done()
 	_ = forClients.Close()
 	_ = forMembers.Close()
+}
+
+// An evictable connection ends its calls when the limiter closes it. Its reader may be waiting for one, and would not notice.
+type evictable struct {
+	net.Conn
+	endCalls context.CancelFunc
+}
+
+func (c evictable) Close() error {
+	defer c.endCalls()
+	return c.Conn.Close()
 }
 
 func (a *apiServer) serveRPC(s *http.Server, conn *tls.Conn, h http.Handler) {

@@ -192,21 +192,23 @@ func (a *apiServer) bound(w http.ResponseWriter, r *http.Request) {
 }
 
 // paceStranger holds up a call, and so all that follow it on its connection. A refusal costs the member more than a
-// stranger's next call costs the stranger.
+// stranger's next call costs the stranger. A call is charged only when it is next, so closed connections leave no debt.
 func (a *apiServer) paceStranger(r *http.Request) {
 	cost := 1
 	if issuer.IsJWT(tokenOf(r)) {
 		cost = forgedJWTCost
 	}
+	select {
+	case a.pacing <- struct{}{}:
+		defer func() { <-a.pacing }()
+	case <-r.Context().Done():
+		return
+	}
 	var wait time.Duration
-	a.pacing.Lock()
 	for range cost {
 		wait = a.strangersPace.Take(clock.Now())
 	}
-	a.pacing.Unlock()
-	if wait > 0 {
-		clock.Pause(r.Context(), wait)
-	}
+	time.Sleep(wait) // That is a few milliseconds, which are due even if the caller has gone.
 }
 
 // refuse answers a request for which its caller has no place. Refusals that the caller leaves unread have a bound of their

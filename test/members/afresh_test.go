@@ -14,6 +14,7 @@ import (
 	"github.com/shufflefair/shufflefair/client"
 	"github.com/shufflefair/shufflefair/internal/auth/trust"
 	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/sys/testenv"
 	apiv1 "github.com/shufflefair/shufflefair/proto/shufflefair/v1"
 )
 
@@ -186,6 +187,35 @@ func TestARestoreGivesNoTenantsNumberTwice(t *testing.T) {
 	s.awaitHealth(1)
 	if numberOfNew("next") == lost {
 		t.Errorf("the tickets of a tenant that the restore has undone now stand for another, number %d", lost)
+	}
+}
+
+// A token that was made after a backup has leaked. The restored cluster refuses it, but agents take its standing tickets.
+func TestATokenThatARestoreHasUndoneCanBeRevoked(t *testing.T) {
+	if testenv.ExpectedToFail(t, testenv.Bug{ID: "X95", Symptom: "cannot be revoked: .*no token has that id", Parallel: true}) {
+		return
+	}
+	s := newSite(t, 1, 0)
+	s.start("c0")
+	s.awaitHealth(1)
+	backup := filepath.Join(s.dir, "backup")
+	s.run("backup", backup)
+	leaked, err := s.connect("admin").Admin().CreateToken(s.within(10*time.Second), &apiv1.CreateTokenRequest{Tenant: "ads"})
+	s.must(err)
+	ticket, err := s.connect("admin").As(leaked.Token).StandingTicket(s.within(10 * time.Second))
+	s.must(err)
+	before, err := trust.ReadTicket(ticket)
+	s.must(err)
+	s.kill("c0")
+	s.must(os.RemoveAll(s.disk("c0")))
+	s.run("restore", backup, "--yes", "--config", s.config("c0"))
+	s.start("c0")
+	s.awaitHealth(1)
+	after, err := trust.ReadTicket(s.register(s.connect("ads"), "job").Ticket)
+	s.must(err)
+	_, err = s.connect("admin").Admin().RevokeToken(s.within(10*time.Second), &apiv1.RevokeTokenRequest{Id: leaked.Id})
+	if err != nil && after.Life == before.Life { // A new life would void the ticket too.
+		t.Errorf("the token's standing ticket cannot be revoked: %v", err)
 	}
 }
 

@@ -1,12 +1,14 @@
 package registry
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/sys/testenv"
 )
 
 func TestASilentHostExpiresReturnsAndIsRemovedOnlyMuchLater(t *testing.T) {
@@ -72,6 +74,29 @@ func TestADisplacedHostKeepsItsNameUntilItHasBeenSilentForLong(t *testing.T) {
 		}
 		if h, _ := r.Setup().Host(0); h.Expired() != (silence > 0) || h.Vacated() != (silence == defaultExpireHosts) {
 			t.Errorf("after %v of silence the host is %+v", silence, h)
+		}
+	}
+}
+
+// Each day a hundred hosts replace those of the day before. Every agent's directory has an entry for each former host.
+func TestRemovedHostsAreForgottenInTheEnd(t *testing.T) {
+	if testenv.ExpectedToFail(t, testenv.Bug{ID: "X94", Symptom: "removed hosts are still listed"}) {
+		return
+	}
+	const day, daily, year = 24 * time.Hour, 100, 365
+	r := New()
+	for days := range 2 * year {
+		setup := r.Setup()
+		change, next := Configure{Revision: setup.Revision}, setup.NextHost()
+		for _, h := range setup.Hosts {
+			change.RemoveHosts = append(change.RemoveHosts, h.ID)
+		}
+		for id := next; id < next+daily; id++ {
+			change.Hosts = append(change.Hosts, Host{ID: id, Name: fmt.Sprint("h", id), JoinKey: TokenHash{1}})
+		}
+		apply(t, r, time.Duration(days)*day, change)
+		if listed := len(r.Setup().FormerHosts); listed > (year+30)*daily {
+			t.Fatalf("after %d days %d removed hosts are still listed", days, listed)
 		}
 	}
 }

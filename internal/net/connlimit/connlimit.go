@@ -73,12 +73,13 @@ func (l *Limiter) Expect(hosts int) {
 }
 
 // Admit counts conn as anonymous, and may close another connection to make room. Its source is its IP address.
-func (l *Limiter) Admit(conn Conn) *Slot {
-	var source netip.Addr
+func (l *Limiter) Admit(conn Conn) *Slot { return l.AdmitFrom(conn, sourceOf(conn)) }
+
+func sourceOf(conn Conn) netip.Addr {
 	if remote, ok := conn.RemoteAddr().(*net.TCPAddr); ok {
-		source = remote.AddrPort().Addr()
+		return remote.AddrPort().Addr()
 	}
-	return l.AdmitFrom(conn, source)
+	return netip.Addr{}
 }
 
 // AdmitFrom is like Admit. The source is any comparable value, such as a local user.

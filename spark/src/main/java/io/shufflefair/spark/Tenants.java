@@ -13,7 +13,7 @@ import java.util.function.Supplier;
 
 /** The tenants that a driver acts for: its own, and those whose tokens are in its directory. */
 final class Tenants {
-  /** A standing ticket lasts for 14 days, but only until the token behind it is revoked. */
+  /** A standing ticket lasts for 14 days, but only until its token expires or is revoked. */
   private static final long RENEW_MS = TimeUnit.MINUTES.toMillis(1);
 
   private static final long TICK_MS = 5_000;
