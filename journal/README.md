@@ -150,6 +150,9 @@ Each entry says how one bug showed, what caused it, how it was fixed and which t
 - 2027-01-05 [A71: A failed dial came before the park](a-failed-dial-came-before-the-park.md)
 - 2027-01-05 [A70: A park died with its agent](a-park-died-with-its-agent.md)
 - 2027-01-05 [A85: An ended coflow reset a connection that had moved on](an-ended-coflow-reset-a-connection-that-had-moved-on.md)
+- 2027-01-05 [T134: An exit's word did not show that a pooled connection had begun](an-exit-did-not-show-that-a-connection-had-begun.md)
+- 2027-01-05 [T135: A removed host's connection passed for one that never began](a-removed-hosts-connection-passed-for-unused.md)
+- 2027-01-05 [T136: A flood of orders held up all seals](a-flood-of-orders-held-up-all-seals.md)
 - [A new survivor was not given the idle ports (T120)](a-new-survivor-lacked-the-idle-ports.md)
 - 2027-01-05 [K51: A new survivor got only some of the idle ports](a-new-survivor-got-only-some-idle-ports.md)
 - [A writer that reset its connection was taken for a stranger (T44, T47)](a-reset-writer-was-taken-for-a-stranger.md)

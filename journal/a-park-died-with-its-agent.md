@@ -12,7 +12,7 @@
 - The exit gives one when the connection breaks. It counts what the server has read, and all that it has written until its socket is reset.
 
 If the two agree, each program has read all that the other wrote, and the binding counts as one that the exit has finished. Otherwise the tally stays open, and the coflow fails as before.
-The leader waits for the exit's account while the coflow has flows open, and for 3 s after. A flow's failure is no longer proof of a loss at a pooled connection's exit, nor at any entrance. The tallies show any that there was.
+The leader waits for the exit's account while the coflow has flows open, and for 3 s after. A flow's failure is no longer proof of a loss at a pooled connection's exit, nor at any entrance. The tallies show any that there was, since [T134](an-exit-did-not-show-that-a-connection-had-begun.md).
 That also spares a connection which the entrance had finished, and whose last acknowledgement the cut held back.
 
 **What is left.** The kill must come some 0.4 s after the park and the last read. If the exit's agent dies instead, what the server wrote dies in its socket, so nobody can show that there was nothing (T133).

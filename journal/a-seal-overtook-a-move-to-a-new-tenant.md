@@ -17,8 +17,9 @@ No order of such a pool waits for anything, and its owner gets 1 s in all to han
 
 **What is left (T130).** A crash can destroy orders: if the survivor dies too, or finds more than it may read. Only the pool's own tenants are then in doubt.
 All that remains is the same whether the orders held such a move or not. So the one cure is to fail all tenants' coflows for one tenant's pool, at each such crash. That was the bug T110.
+[A flood of orders](a-flood-of-orders-held-up-all-seals.md) can hide such a move too.
 
-**Cost.** While any pool is behind, a seal that needs its host waits for a search. That is a moment, or 2 s for a pool that hides orders, and more for a flood: the agent must read what the sockets hold, and check each ticket of another tenant.
+**Cost.** While any pool is behind, a seal that needs its host waits for a search. That is a moment, or 2 s for a pool that hides orders, and some seconds for a flood.
 A pool with over about 3 MB of orders waiting is closed. That is less if `net.ipv4.tcp_rmem` allows under 6 MB. Reports have a new field, 42, which an older leader ignores. Leases no longer wait for orders to be parsed.
 
 **Tests.** In `internal/agent/tunnel`: `TestASealDoesNotOvertakeAMoveToATenantThatIsNewToThePool`, `TestASealDoesNotOvertakeAMoveToANewTenantThatIsStillInItsOwnersSocket`, `TestAPoolThatHidesItsOrdersHoldsUpNoSealAndLosesNoMove`,

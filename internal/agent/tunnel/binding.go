@@ -305,6 +305,7 @@ func (c *pooled) receive(l *binding, incoming func() (*stream.Reader, error)) er
 	if err := c.socket.copyFrom(in); err != nil {
 		return err
 	}
+	c.socket.onFirst = nil // It concerns only the first binding.
 	// The exit ends a binding of its own accord only when its program has closed.
 	if c.endBinding(l, nil) && c.orders != nil {
 		c.closeAfterBindings(&Error{TargetFailed, closedByProgram})

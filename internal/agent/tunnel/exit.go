@@ -60,6 +60,10 @@ func (s *Service) connect(key coflow.FlowKey, from string, h header) (err error)
 	target := newSocket(conn.(*net.TCPConn), TargetFailed)
 	witnessed := s.agent.Witness(ticket, from, h.tally)
 	if h.verb == keep {
+		// The header left before the client had connected. A byte proves that it has, even if the entrance is never heard again.
+		begun := h.tally
+		begun.Begun++
+		target.onFirst = func() { s.agent.Witness(ticket, from, begun) }
 		return s.keep(&pooledExit{pooled: pooled{ctx: ctx, cancel: cancel, socket: target, slot: place}, from: from, key: key.Flow}, key, h, witnessed)
 	}
 	defer func() { witnessed(err == nil, 0) }()

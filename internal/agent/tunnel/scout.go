@@ -3,6 +3,7 @@ package tunnel
 import (
 	"bytes"
 	"encoding/json"
+	"errors"
 	"maps"
 	"math"
 	"slices"
@@ -18,10 +19,13 @@ import (
 //
 // So when a lease finds a pool behind, the pool's own tenants wait until its orders have been applied. All others wait only
 // until a scout has searched those orders for moves to their coflows. A pool whose orders cannot all be seen is ended.
+// No tenant can make the others wait for more than maxSearched, so a flood beyond that can hide a move that will be refused.
 
 const (
 	// ordersRoom is the least that the agent's socket should hold of a pool's orders: a move and a park for each of defaultMaxTunnels.
 	ordersRoom = 3 << 20
+	// maxSearched bounds the orders of one tenant's pools that are searched at once. One pool's two sockets hold no more.
+	maxSearched = 2*ordersRoom + 4<<20
 	// scoutPatience is how long a scout waits for orders that are still in their owner's socket.
 	scoutPatience = 2 * time.Second
 	// maxScouting bounds the scouts that are reading, each of which has a copy of what a socket holds.
@@ -88,9 +92,22 @@ func (p *pool) runScout() {
 	}
 }
 
-// search returns once noteMove has had each move that the owner has sent by now.
+var errFlood = errors.New("its tenant's pools have too many waiting, so other tenants' seals do not wait for them")
+
+// search returns once noteMove has had each move that the owner has sent by now, or at once if its tenant has no room for that.
 func (p *pool) search() {
-	due := int64(math.MaxInt64)
+	_, due, applied := p.orders.positions()
+	if max(applied, p.scout.searched) >= due {
+		return
+	}
+	p.mu.Lock()
+	room := p.searches.Claim(p.tenants[0])
+	p.mu.Unlock()
+	if !room.Try(int(min(due-applied, maxSearched))) {
+		p.limiter.Refuse("did not search a pool's orders", p.control.RemoteAddr().String(), errFlood)
+		return
+	}
+	defer room.Release()
 	for waited, looked := time.Duration(0), int64(-1); ; {
 		arrived, sent, applied := p.orders.positions()
 		due = min(due, sent) // It may have been a little too high.

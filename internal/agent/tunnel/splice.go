@@ -59,6 +59,7 @@ type socket struct {
 	written    atomic.Uint64 // how many bytes the program has been sent
 	taken      atomic.Uint64 // how many of them it is known to have read
 	noting     atomic.Bool   // noteLater has a timer running
+	onFirst    func()        // unless it is nil, called before the program is sent its first byte
 
 	// noteLater tells the flow that was last given to the program whenever the program has read beyond told.
 	flow atomic.Pointer[stream.Reader]
@@ -144,6 +145,10 @@ func (s *socket) fill(ctx context.Context, in *stream.Reader) error {
 }
 
 func (s *socket) Write(p []byte) (int, error) {
+	if s.onFirst != nil && len(p) > 0 {
+		s.onFirst()
+		s.onFirst = nil
+	}
 	n, err := s.conn.Write(p)
 	s.written.Add(uint64(n))
 	s.noteLater()

@@ -36,8 +36,8 @@ func init() {
 
 // These bound what the survivor reads of each tenant's pools, so that junk in them harms no other tenant.
 const (
-	maxMovesFound = 1 << 10              // distinct tickets
-	maxBytesRead  = 2*ordersRoom + 4<<20 // what the agent's socket and the owner's can hold
+	maxMovesFound = 1 << 10 // distinct tickets
+	maxBytesRead  = maxSearched
 	// readingTime leaves the survivor time to write what it has, before the next agent gives up on it.
 	readingTime = agent.SurvivorPatience - time.Second
 )

@@ -60,6 +60,7 @@ type Service struct {
 	address      *net.TCPAddr  // the API's
 	answers      *budget.Pool  // by tenant, the goroutines that owe a pool's owner an event, and that no quota counts
 	moves        *budget.Pool  // by tenant, the bindings that a pooled connection has open beyond usualBindings
+	searches     *budget.Pool  // by tenant, the bytes of orders that scouts are searching
 	scouting     chan struct{} // has an element for each scout that is reading
 
 	ctx     context.Context
@@ -86,6 +87,7 @@ func Start(a *agent.Agent, inPlace *inplace.Service, n *config.Node[config.Host]
 	s := &Service{
 		agent: a, inPlace: inPlace, session: a.Session(), node: n, log: log, limiter: connlimit.New(log),
 		answers: budget.NewPool(backlogSize, backlogReserve), moves: budget.NewPool(backlogSize, backlogReserve),
+		searches:        budget.NewPool(0, maxSearched),
 		scouting:        make(chan struct{}, maxScouting),
 		entrances:       map[coflow.ID]map[*entrance]bool{},
 		flowPairs:       map[coflow.FlowKey]*flowPair{},

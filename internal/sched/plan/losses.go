@@ -34,6 +34,11 @@ type knownTally struct {
 	unsaved   bool
 }
 
+// mayHaveBegunMore reports whether a tunnel may be open that was last heard of before its client had connected.
+func (t *knownTally) mayHaveBegunMore() bool {
+	return t.Kernel == 0 && t.Opened > max(t.Begun, t.Unused+t.finished)
+}
+
 type witnessOf struct {
 	tally       *knownTally
 	incarnation uint64
@@ -178,10 +183,11 @@ func (c *activeCoflow) failIfLost() {
 func (c *activeCoflow) judgeTallies() (awaited *knownTally) {
 	p := c.shard.planner
 	for _, t := range c.tallies.all {
-		if t.Settled() {
+		h := p.hosts[t.Host]
+		if t.Settled() && (h != nil || !t.mayHaveBegunMore() || c.isExcused(t.Host)) { // A removed host will never tell more.
 			continue
 		}
-		switch h := p.hosts[t.Host]; {
+		switch {
 		case h == nil:
 			c.failForLoss(fmt.Sprintf("%s was removed from the cluster with a connection open, so bytes may be lost", p.name(t.Host)))
 		case h.incarnation == t.Incarnation || !h.synced || h.freshAt <= t.learnedAt: // Its agent lives, or may.
