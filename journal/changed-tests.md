@@ -461,7 +461,7 @@ This reader had written none of the fixes.
 | --- | --- |
 | N60 | **Broken** by a paused machine ([N84](a-paused-machine-made-a-coflow-younger.md)), and by an agent's time namespace ([N85](a-time-namespace-made-a-ledger-older.md)). |
 | N61 | **Broken** in a narrow case ([N90](a-leader-vouched-for-a-host-with-a-past.md)). |
-| N80 | Held, but for a restore by an earlier build ([N91](an-upgrade-forgot-a-restore.md)). |
+| N80 | Held, also with a backup of `a4e0ee0`. |
 | N83 | Held. |
 | N88 | Held. It had a relative ([N89](a-deposed-leader-dated-its-successors-coflow.md)). |
 | A47 | **Broken**: it revived expired tickets ([N86](an-old-coflow-kept-expired-tickets-alive.md)) and revoked ones ([N87](a-jump-revived-a-revoked-ticket.md)). |

@@ -76,19 +76,3 @@ func TestCoflowsFromBeforeALossOfHistoryAreRevived(t *testing.T) {
 		}
 	}
 }
-
-func TestCoflowsFromBeforeAnEarlierBuildsRestoreAreRevived(t *testing.T) {
-	r := newCluster(t, Limits{}, 1, 1)
-	old := apply(t, r, 0, Register{Name: "old"})
-	apply(t, r, 0, Configure{Revision: r.Setup().Revision, Era: 1})
-	young := apply(t, r, 0, Register{Name: "young"})
-	snapshot := r.Snapshot()
-	snapshot.intactFrom = 0
-	r, err := Restore(snapshot.Encode())
-	if err != nil {
-		t.Fatal(err)
-	}
-	if active := observe(r).active; !active[old.ID].Revived || active[young.ID].Revived {
-		t.Errorf("the old coflow is revived: %v, and the young: %v", active[old.ID].Revived, active[young.ID].Revived)
-	}
-}

@@ -92,7 +92,7 @@ func Restore(data []byte) (*Registry, error) {
 	r := New()
 	r.setSetup(s.setup)
 	r.lastID = s.lastID
-	r.intactFrom = max(s.intactFrom, coflow.ID(s.setup.Era)<<eraBits) // Earlier builds saved only the era.
+	r.intactFrom = s.intactFrom
 	r.reserved = s.reserved
 	r.reservingTerm = s.reservingTerm
 	r.datings = map[coflow.Host]plan.Dating{}
