@@ -467,3 +467,12 @@ This reader had written none of the fixes.
 | A47 | **Broken**: it revived expired tickets ([N86](an-old-coflow-kept-expired-tickets-alive.md)) and revoked ones ([N87](a-jump-revived-a-revoked-ticket.md)). |
 
 With N84's fix, the planner's two tests of N60 give the age through `SetAges` and not `Admit`, with the same ages and outcomes.
+
+## The coordinator's bounds (an independent reader)
+
+| change | verdict |
+| --- | --- |
+| X88: the tunnel tests' `stall` repeats until orders wait unread. | Stricter. Its first round is the old one, and no limit or assertion has changed. |
+| The new tests of X80, X81 and X87. | Each fails with its fix taken out. |
+| X86's fix. | It bounds the processor's time. But it was **broken** as a defence of new connections ([X90](a-strangers-hellos-kept-members-apart.md)). 2,000 honest clients are back 4 s after a restart of a member with one thread. |
+| X87's fix. | **Broken** by calls on connections that are closed ([X91](closed-connections-left-a-debt-of-calls.md)). |
