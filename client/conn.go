@@ -38,7 +38,7 @@ type Conn struct {
 	unanswered atomic.Int64 // how much it has written since
 	http       atomic.Bool  // its last write has been answered in HTTP, whose requests mark their own ends
 	cutShort   atomic.Bool  // its last write has failed
-	writing    atomic.Int64 // how many writes of a slice or a regular file have not returned
+	writing    atomic.Int64 // how many writes have not returned
 	whole      atomic.Bool  // it has called CloseWrite
 	abortive   atomic.Bool  // it has asked for a reset, with SetLinger(0)
 	copied     atomic.Bool  // it has called File, and may go on with the copy
@@ -122,27 +122,39 @@ func (c *Conn) Write(p []byte) (int, error) {
 		return len(p), nil
 	}
 	c.noteWrite(len(p))
-	c.writing.Add(1)
-	defer c.writing.Add(-1)
-	n, err := c.TCPConn.Write(p)
+	n, err := countedWriter{c}.Write(p)
 	c.noteWritten(int64(n), err)
 	return n, err
 }
 
+// A countedWriter lets awaitWrites see its writes.
+type countedWriter struct{ conn *Conn }
+
+func (w countedWriter) Write(p []byte) (int, error) {
+	w.conn.writing.Add(1)
+	defer w.conn.writing.Add(-1)
+	return w.conn.TCPConn.Write(p)
+}
+
 // ReadFrom is as in TCP.
-func (c *Conn) ReadFrom(r io.Reader) (int64, error) {
+func (c *Conn) ReadFrom(r io.Reader) (n int64, err error) {
 	c.sendFarewell(c.TCPConn)
 	c.noteWrite(maxFarewell + 1) // The length is not known yet.
-	if isRegularFile(r) {        // Another source may be resting, with all that it has brought sent.
+	if isRegularFile(r) {
 		c.writing.Add(1)
 		defer c.writing.Add(-1)
+		n, err = c.TCPConn.ReadFrom(r)
+	} else { // Such a source may be resting, with all that it has brought sent, so only its writes count.
+		n, err = io.Copy(countedWriter{c}, r)
 	}
-	n, err := c.TCPConn.ReadFrom(r)
 	c.noteWritten(n, err)
 	return n, err
 }
 
 func isRegularFile(r io.Reader) bool {
+	if part, is := r.(*io.LimitedReader); is {
+		r = part.R
+	}
 	file, is := r.(interface{ Stat() (os.FileInfo, error) })
 	if !is {
 		return false

@@ -250,6 +250,13 @@ Each entry says how one bug showed, what caused it, how it was fixed and which t
 - 2027-01-05 [K46: A cancelled write of asyncio ended cleanly](a-cancelled-write-of-asyncio-ended-cleanly.md)
 - 2027-01-05 [K47: A failed task ended its stream with `write_eof`](a-failed-task-ended-its-stream-with-write-eof.md)
 - 2027-01-05 [K48: A failed job's shutdown woke no thread](a-failed-jobs-shutdown-woke-no-thread.md)
+- 2027-01-05 [K60: A seal of flows alone hid a lost connection](a-seal-of-flows-hid-a-lost-connection.md)
+- 2027-01-05 [K62: Many small writes of asyncio ended cleanly](many-small-writes-of-asyncio-ended-cleanly.md)
+- 2027-01-05 [K63: A duplicate ended a failed job's TLS](a-duplicate-ended-a-failed-jobs-tls.md)
+- 2027-01-05 [K64: A copy outlasted its Go job](a-copy-outlasted-its-go-job.md)
+- 2027-01-05 [K65: A refused buffer reset a socket](a-refused-buffer-reset-a-socket.md)
+- 2027-01-05 [K66: `forward` did not name its coflow](forward-did-not-name-its-coflow.md)
+- 2027-01-05 [K67: A backup took a dash for a file](a-backup-took-a-dash-for-a-file.md)
 - 2027-01-05 [K28: A second tenant's Spark job was cancelled](a-session-of-another-tenant-was-cancelled.md)
 - 2027-01-05 [K20: Any answer was taken for the end of an upload](any-answer-was-taken-for-the-end-of-an-upload.md)
 - 2027-01-05 [K21: A close after a failed write ended a stream cleanly](a-close-after-a-failed-write-ended-a-stream-cleanly.md)

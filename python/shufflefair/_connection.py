@@ -133,7 +133,7 @@ class _Socket(socket.socket):
 
     def send(self, data: Any, *args: Any) -> int:
         original = self._original
-        if not self._asynchronous and sys._getframe(1).f_globals.get("__name__") != "asyncio.selector_events":
+        if not self._is_asyncios_write():
             return original._watch_send(self, super().send, data, *args)
         self._watch_asyncios_ends()
         original._cut_short = True  # asyncio keeps what the kernel does not take, and offers it again later.
@@ -142,14 +142,20 @@ class _Socket(socket.socket):
         return sent
 
     def sendmsg(self, buffers: Any, *args: Any) -> int:
-        if not self._asynchronous:
+        if not self._is_asyncios_write():
             return super().sendmsg(buffers, *args)
         buffers = list(buffers)
         self._watch_asyncios_ends()
+        transport = self._transport()
+        held = transport.get_write_buffer_size() if transport else 0  # It offers only so many of its buffers at a time.
         self._original._cut_short = True
         sent = super().sendmsg(buffers, *args)
-        self._original._cut_short = sent < sum(memoryview(data).nbytes for data in buffers)
+        self._original._cut_short = sent < max(held, sum(memoryview(data).nbytes for data in buffers))
         return sent
+
+    def _is_asyncios_write(self) -> bool:
+        """Only `send` and `sendmsg` may ask, since this looks at their caller."""
+        return self._asynchronous or sys._getframe(2).f_globals.get("__name__") == "asyncio.selector_events"
 
     def setblocking(self, flag: bool) -> None:
         super().setblocking(flag)
@@ -180,7 +186,7 @@ class _Socket(socket.socket):
         try:
             send(*args, **settings)
         except BaseException as error:  # Nobody knows how much of it was sent.
-            self._cut_short = self._cut_short or not isinstance(error, TypeError)
+            self._cut_short = self._cut_short or not isinstance(error, (TypeError, BufferError))
             raise
         finally:
             self._writes.pop()
@@ -206,15 +212,12 @@ class _Socket(socket.socket):
 
     def _end_tls(self, secure: socket.socket, end: Callable[..., Any], how: int | None = None) -> Any:
         """Stands in for `unwrap` and `shutdown` of the TLS socket that has taken this one over."""
-        if how != socket.SHUT_RD and secure.fileno() >= 0:
-            if self._is_cut_short_by(self._exception()):
-                self._close_tls_at_once()
-                self.connection.reset_socket()
-                return secure
-            if self.reset_if_cut_short():
-                return secure
+        original = self._original
+        if how != socket.SHUT_RD and secure.fileno() >= 0 and (self._reset_if_failing() or original.reset_if_cut_short()):
+            self._close_tls_at_once()
+            return secure
         result = end() if how is None else end(how)
-        self._whole = self._whole or how != socket.SHUT_RD
+        original._whole = original._whole or how != socket.SHUT_RD
         return result
 
     def _watch_asyncios_ends(self) -> None:
@@ -230,9 +233,9 @@ class _Socket(socket.socket):
             intercept(protocol, "_start_shutdown", functools.partial(self._end_asyncios_tls, self._transport))
 
     def _end_asyncios_stream(self, transport: Any, end: Callable[[], None]) -> None:
-        if not transport.is_closing() and not self._ending and self._is_cut_short_by(self._exception()):
+        if not transport.is_closing() and not self._ending and self._is_failing():
             transport.abort()
-            self.connection.reset_socket()
+            self._original.connection.reset_socket()
         else:
             self._ending = True
             end()
@@ -241,9 +244,9 @@ class _Socket(socket.socket):
         transport = get_transport()
         if transport is None or transport.is_closing():
             end()
-        elif self._is_cut_short_by(self._exception()):
+        elif self._is_failing():
             transport.abort()
-            self.connection.reset_socket()
+            self._original.connection.reset_socket()
         elif in_a_finalizer():  # Nothing shows whether the task has failed, so only the block may end the stream.
             transport.close()
         else:
@@ -259,10 +262,7 @@ class _Socket(socket.socket):
     def shutdown(self, how: int) -> None:
         # Many programs call this on their way out, whatever has happened.
         original = self._original
-        if how != socket.SHUT_RD and self.fileno() >= 0 and original._is_cut_short_by(self._exception()):
-            original.connection.reset_socket()
-            self.close_at_once()
-        elif how != socket.SHUT_RD and original.reset_if_cut_short():
+        if how != socket.SHUT_RD and (self.fileno() >= 0 and self._reset_if_failing() or original.reset_if_cut_short()):
             self.close_at_once()
         else:
             super().shutdown(how)
@@ -294,12 +294,19 @@ class _Socket(socket.socket):
         error = sys.exc_info()[1]
         return None if error is self._handling else error
 
-    def _reset_for(self, error: BaseException | None) -> bool:
-        """Resets the socket if an exception has cut its stream short, and reports whether it did."""
-        if self.fileno() < 0 or not self._is_cut_short_by(error):
-            return False
-        self.connection.reset_socket()
-        return True
+    def _is_failing(self) -> bool:
+        """Reports whether a new exception is cutting the stream short. A copy asks that for its original."""
+        return self._original._is_cut_short_by(self._exception())
+
+    def _reset_if_failing(self) -> bool:
+        if failing := self._is_failing():
+            self._original.connection.reset_socket()
+        return failing
+
+    def _reset_for(self, error: BaseException | None) -> None:
+        """Resets the socket if an exception has cut its stream short. Closing a copy ends nothing, so it resets nothing."""
+        if self.fileno() >= 0 and self._is_cut_short_by(error):
+            self.connection.reset_socket()
 
     def _is_cut_short_by(self, error: BaseException | None) -> bool:
         """Reports whether an exception has cut the stream short, and if so notes that as the reason for its reset."""

@@ -711,6 +711,71 @@ class Endings(unittest.TestCase):
                 stuck = [thread for thread in threads if thread.is_alive()]
         self.assertEqual(stuck, [])
 
+    def test_a_failed_job_ends_no_stream_through_a_wrapped_duplicate(self):
+        def unwrapping(copy):
+            secure = context.wrap_socket(copy)
+            with contextlib.suppress(ValueError), secure:
+                try:
+                    secure.sendall(bytes(5))
+                    raise ValueError
+                finally:
+                    with contextlib.suppress(OSError):
+                        secure.unwrap()
+
+        def in_asyncio(copy):
+            async def send():
+                _, writer = await asyncio.open_connection(sock=copy, ssl=context, server_hostname="h1")
+                with contextlib.suppress(ValueError):
+                    try:
+                        writer.write(bytes(5))
+                        raise ValueError
+                    finally:
+                        writer.close()
+                        with contextlib.suppress(OSError):
+                            await writer.wait_closed()
+
+            asyncio.run(send())
+
+        outcomes, context = self.serve_tls()
+        for way in unwrapping, in_asyncio:
+            with self.subTest(way.__name__):
+                with self.assertRaises(ValueError), self.client.coflow() as c:
+                    way(c.connect("h1", PORT).dup())
+                    time.sleep(0.3)  # A clean end would reach the server before the coflow is cancelled.
+                    raise ValueError
+                self.assertEqual(outcomes.get(timeout=30), "reset")
+
+    def test_many_small_writes_in_an_asyncio_writer_are_sent_or_missed(self):
+        """From Python 3.12 on, asyncio offers the kernel only so many of them at a time."""
+        count = 50_000
+        writers = []
+
+        async def send(s, flush):
+            _, writer = await asyncio.open_connection(sock=s)
+            writers.append(writer)
+            writer.writelines([b"x"] * count)
+            writer.close()
+            if flush:
+                await writer.wait_closed()
+
+        outcomes = self.serve(read_to_the_end)
+        with self.client.coflow() as c:
+            asyncio.run(send(c.connect("h1", PORT), flush=True))
+        self.assertEqual(outcomes.get(timeout=30), f"a clean end after {count} bytes")
+        with contextlib.suppress(shufflefair.Error):  # which would be as good
+            with self.client.coflow() as c:
+                asyncio.run(send(c.connect("h1", PORT), flush=False))
+            self.assertEqual(outcomes.get(timeout=30), f"a clean end after {count} bytes")
+
+    def test_a_sendall_that_refuses_its_argument_cuts_nothing_short(self):
+        outcomes = self.serve(read_to_the_end)
+        with self.client.coflow() as c, c.connect("h1", PORT) as s:
+            every_other = memoryview(bytes(10))[::2]
+            with self.assertRaises(BufferError):
+                s.sendall(every_other)
+            s.sendall(bytes(every_other))
+        self.assertEqual(outcomes.get(timeout=30), "a clean end after 5 bytes")
+
     def test_a_tls_socket_needs_no_name(self):
         outcomes, context = self.serve_tls(below_tls=True)
         with self.client.coflow() as c:

@@ -162,3 +162,23 @@ func TestIperf3(t *testing.T) {
 		t.Errorf("the coflow was served %d bytes, and iperf3 received %d", served, received)
 	}
 }
+
+// Without a name, nothing else would tell its user which coflow to wait for.
+func TestAForwardSaysWhichCoflowItHasSealed(t *testing.T) {
+	b := newTestbed(t)
+	ctx, interrupt := context.WithCancel(b.ctx)
+	defer interrupt()
+	out, stdout := io.Pipe()
+	defer stdout.Close()
+	go func() {
+		bufio.NewReader(out).ReadString('\n')
+		interrupt()
+		io.Copy(io.Discard, out)
+	}()
+	var notes strings.Builder
+	code := cli.Run(ctx, b.forwardArgs("h0"), nil, stdout, &notes)
+	want := "shufflefair wait " + strconv.FormatUint(uint64(must(b.job.Find(b.ctx, "", "forwarded")).ID), 10)
+	if code != 0 || !strings.Contains(notes.String(), want) {
+		t.Errorf("it exited %d and said %q, want 0 and %q", code, notes.String(), want)
+	}
+}

@@ -386,3 +386,51 @@ func TestTheFirstLeaderOfANewLifeVouchesForNoHostOfTheLast(t *testing.T) {
 	b.sealEntrance()
 	b.expectFailure("has lost its record of connections")
 }
+
+// A job may forget that its seal must say Tunnels, or may share its coflow's name with one that has only streams.
+func TestASealOfFlowsAloneHidesNoLostConnection(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		use  func(*testbed)
+		want client.State
+	}{
+		"it has broken": {func(b *testbed) {
+			_, far := b.connect(b.openOnce(), b.listen(allowedPort))
+			b.check(far.SetLinger(0))
+			b.check(far.Close())
+		}, client.Failed},
+		"the seal breaks it": {func(b *testbed) { b.abandonUpload() }, client.Failed},
+		"it has ended well": {func(b *testbed) {
+			entrance := b.openOnce()
+			near, far := b.connect(entrance, b.listen(allowedPort))
+			b.finishWell(entrance, near, far)
+		}, client.Complete},
+		"its port was never used": {func(b *testbed) { b.open(b.request()) }, client.Complete},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			b := newTestbed(t)
+			c.use(b)
+			time.Sleep(time.Second) // Such a seal asks no host, so the leader must have heard of the connection.
+			if ended, err := b.job.SealAndWait(b.ctx, b.coflow.ID, client.Seal{}); ended.State != c.want {
+				t.Errorf("the coflow is %v (%v), want %v", ended.State, err, c.want)
+			}
+		})
+	}
+}
+
+func TestASealOfFlowsAloneHidesNoConnectionOfUnheardHosts(t *testing.T) {
+	if testenv.ExpectedToFail(t, testenv.Bug{ID: "K61", Symptom: "the coflow is complete", Sometimes: true, Parallel: true}) {
+		return
+	}
+	b := newTestbed(t)
+	for host := range 2 {
+		defer must(b.Inject(b.ctx, fault.CutAgent, host))()
+	}
+	b.abandonUpload()
+	must(b.job.Seal(b.ctx, b.coflow.ID, client.Seal{}))
+	time.Sleep(2 * time.Second)
+	if must(b.job.Get(b.ctx, b.coflow.ID)).State == client.Complete {
+		t.Error("the coflow is complete, and its server has read nothing")
+	}
+}

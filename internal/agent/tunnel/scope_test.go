@@ -165,7 +165,7 @@ func TestGosCoflowResetsAConnectionWhoseWriteOutlastsTheJob(t *testing.T) {
 	file := must(os.CreateTemp(t.TempDir(), ""))
 	defer file.Close()
 	must(0, file.Truncate(tooMuch))
-	for _, source := range []io.Reader{bytes.NewReader(make([]byte, tooMuch)), file} {
+	for _, source := range []io.Reader{bytes.NewReader(make([]byte, tooMuch)), file, io.NewSectionReader(file, 0, tooMuch)} {
 		arrived := make(chan error, 1)
 		_, err := b.job.Coflow(b.ctx, "", func(s *client.Scope) error {
 			near := must(s.Connect("h1", allowedPort))

@@ -50,7 +50,7 @@ func newBackupCommand() *cobra.Command {
 		Short:   "Save the registry of a running cluster: settings, tenants, hosts and coflows",
 		Long: `Backup writes all that the cluster has acknowledged to FILE, which appears whole or not at all. It holds hashes of
 tokens, but no token and no key: keep a copy of a coordinator's credentials too. A symbolic link is followed, and a
-pipe or a device is refused.`,
+pipe, a device or "-" is refused.`,
 		Args: cobra.ExactArgs(1),
 	}
 	return clusterCommand(cmd, defaultTimeout, func(ctx context.Context, c *client.Client, args []string) error {
@@ -78,7 +78,7 @@ func backupPath(path string) (string, error) {
 		return "", err
 	}
 	target, err := followLinks(path)
-	if err == nil && (descriptorPath.MatchString(target) || info != nil && !info.Mode().IsRegular()) {
+	if err == nil && (path == "-" || descriptorPath.MatchString(target) || info != nil && !info.Mode().IsRegular()) {
 		err = errors.New("a backup appears whole or not at all, so name a regular file, and copy that")
 	}
 	return target, err

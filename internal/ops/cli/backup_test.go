@@ -33,3 +33,9 @@ func TestABackupReplacesNoLinkAndNoPipe(t *testing.T) {
 		}
 	}
 }
+
+// `backup - | gzip` would keep a line of text, and leave the backup in a file named "-".
+func TestABackupTakesNoDashForAFile(t *testing.T) {
+	d := newRunbookTest(t)
+	d.exits(exitUsage, "name a regular file", d.asAdmin("backup", "-")...)
+}

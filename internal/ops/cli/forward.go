@@ -34,7 +34,8 @@ joins a coflow that someone else will seal. The operator must have listed PORT i
 connect, and every connection is reported. If an agent restarts, open connections are reset and the port comes back.
 
 The coflow fails if a connection has broken, or may have waited in the port when this host's agent was killed, since bytes
-may have been lost that their sender took for delivered. --accept-broken says that the programs deal with that themselves.`,
+may have been lost that their sender took for delivered. --accept-broken says that the programs deal with that themselves.
+Exit status 0 says that the coflow is sealed, and not that it is complete: "shufflefair wait" tells that.`,
 		Example: `  shufflefair forward h1:8080 --listen 9000 &
   curl -O http://127.0.0.1:9000/big.tar`,
 		Args: cobra.ExactArgs(1),
@@ -117,15 +118,18 @@ func (f *forwarder) sealCoflow(cmd *cobra.Command, c *client.Client, id client.I
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(cmd.Context()), 10*time.Second)
 	defer cancel()
 	_, err := c.Seal(ctx, id, f.seal)
-	if err == nil {
-		return nil
-	}
 	if errors.Is(err, client.ErrConflict) {
 		if cf, _ := c.Get(ctx, id); cf.Tunnels {
-			return nil
+			err = nil
 		}
 	}
-	return fmt.Errorf("sealing coflow %d: %w", id, err)
+	if err != nil {
+		return fmt.Errorf("sealing coflow %d: %w", id, err)
+	}
+	if f.seal.Tunnels {
+		fmt.Fprintf(cmd.ErrOrStderr(), "coflow %d is sealed; \"shufflefair wait %[1]d\" tells whether its bytes arrive\n", id)
+	}
+	return nil
 }
 
 // forward keeps the port open until it is interrupted or the coflow closes.

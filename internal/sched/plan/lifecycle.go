@@ -151,11 +151,14 @@ func (c *activeCoflow) countDelivery(now coflow.Time, ack wire.Acked) {
 // flowBlocks measures the memory that the coflow's flows take. A retry takes about as much as a block.
 func (c *activeCoflow) flowBlocks() int { return c.receivers.usedBlocks() + len(c.retries.byFlow) }
 
-// completeIfAcked is for a coflow without tunnels. One that has tunnels is completed by finishSealing.
+// completeIfAcked is for a seal without tunnels. One that has tunnels is completed by finishSealing.
+// Such a seal asks no host, and resets any connection that the coflow has after all. Those that are known still count.
 func (c *activeCoflow) completeIfAcked(now coflow.Time) {
 	switch {
 	case c.seal == nil || c.seal.Tunnels:
-	case !c.allAcked(now):
+	case c.tallies.lost != nil:
+		c.failIfLost()
+	case !c.allAcked(now) || c.tallies.unsettled() != nil:
 		c.marksWait = marksWait{}
 	case !c.awaitsMarks(now):
 		c.end(coflow.Complete, "")

@@ -143,6 +143,14 @@ func (c *activeCoflow) saveTallySoon(t *knownTally) {
 	}
 }
 
+// unsettled returns a tally that shows a connection or a port as open, or nil.
+func (ts *tallies) unsettled() *knownTally {
+	if i := slices.IndexFunc(ts.all, func(t *knownTally) bool { return !t.Settled() }); i >= 0 {
+		return ts.all[i]
+	}
+	return nil
+}
+
 // save returns the tallies that have changed since the last call.
 func (ts *tallies) save() (changed []coflow.Tally) {
 	for _, t := range ts.unsaved {
@@ -162,7 +170,7 @@ func (ts *tallies) restore(now coflow.Time, saved []coflow.Tally) {
 
 // failsOnLoss reports whether the coflow is sealed so that a broken connection fails it.
 func (c *activeCoflow) failsOnLoss() bool {
-	return c.seal != nil && c.seal.Tunnels && !c.seal.AcceptBroken
+	return c.seal != nil && !c.seal.AcceptBroken
 }
 
 func (c *activeCoflow) failForLoss(what string) {

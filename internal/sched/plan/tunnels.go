@@ -162,7 +162,7 @@ func (p *Planner) isCatchingUp(now coflow.Time) bool {
 func (c *activeCoflow) missingEvidence() string {
 	p := c.shard.planner
 	known := slices.IndexFunc(c.awaitedHosts, func(awaited awaitedHost) bool { return !awaited.presumed })
-	unsettled := slices.IndexFunc(c.tallies.all, func(t *knownTally) bool { return !t.Settled() })
+	unsettled := c.tallies.unsettled()
 	unspoken, awaitsWord := c.awaitedWord()
 	behind := slices.IndexFunc(c.awaitedHosts, func(awaited awaitedHost) bool {
 		return p.hosts[awaited.host] != nil && p.hosts[awaited.host].isBehind(awaited.tenant)
@@ -184,8 +184,8 @@ func (c *activeCoflow) missingEvidence() string {
 		return fmt.Sprintf("; readers still wait for %d retries", c.retries.running)
 	case awaitsWord:
 		return fmt.Sprintf("; a connection on %s may have lost bytes, and the caller who shares its name there has not accepted that", p.name(unspoken))
-	case unsettled >= 0:
-		return fmt.Sprintf("; a connection on %s has not been seen to end", p.name(c.tallies.all[unsettled].Host))
+	case unsettled != nil:
+		return fmt.Sprintf("; a connection on %s has not been seen to end", p.name(unsettled.Host))
 	}
 	return ""
 }

@@ -1,0 +1,13 @@
+# A copy outlasted its Go job (K64)
+
+2027-01-05
+
+**How it showed.** A goroutine was blocked in `io.Copy` from a section of a file when its job returned. The server read a clean end after a part, and the coflow completed.
+
+**Cause.** [K43's fix](a-write-outlasted-its-block.md) saw only `Write`, and a copy from a whole regular file.
+
+**Fix.** A copy from any other source goes through writes that are counted. It may still rest in its source, with all that it has brought sent.
+
+**Cost.** A copy from another socket is no longer spliced. Files, also under `io.CopyN`, still go by `sendfile`.
+
+**Tests.** `TestGosCoflowResetsAConnectionWhoseWriteOutlastsTheJob` in `internal/agent/tunnel`.
