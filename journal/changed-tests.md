@@ -476,3 +476,20 @@ With N84's fix, the planner's two tests of N60 give the age through `SetAges` an
 | The new tests of X80, X81 and X87. | Each fails with its fix taken out. |
 | X86's fix. | It bounds the processor's time. But it was **broken** as a defence of new connections ([X90](a-strangers-hellos-kept-members-apart.md)). 2,000 honest clients are back 4 s after a restart of a member with one thread. |
 | X87's fix. | **Broken** by calls on connections that are closed ([X91](closed-connections-left-a-debt-of-calls.md)). |
+
+## The blocks and commands (K40 to K52): an independent reader
+
+No existing test changed with these fixes. R33's test lost only its mark. The tests of K40 and K42 to K48 each fail with the code from before them.
+
+| fix | verdict |
+| --- | --- |
+| K40 | It held for links, loops, devices and descriptors. A dash was a relative ([K67](a-backup-took-a-dash-for-a-file.md)). |
+| K42 | It held. A `Conn` still has every method of a `*net.TCPConn`, which a test now checks. |
+| K43 | **Broken** in Go by a copy from any other source ([K64](a-copy-outlasted-its-go-job.md)). |
+| K44 | It held, but reset too much ([K65](a-refused-buffer-reset-a-socket.md)). |
+| K45 | **Broken** by a duplicate under TLS ([K63](a-duplicate-ended-a-failed-jobs-tls.md)). |
+| K46 to K48 | They held on Python 3.9 to 3.13. The older watch on asyncio's writer did not, from 3.12 on ([K62](many-small-writes-of-asyncio-ended-cleanly.md)). |
+| K41, K49 to K52 | No fault, by reading only. |
+
+Ordinary jobs with `http.client`, `requests`, threads, non-blocking sockets and asyncio ran without a needless reset.
+The reader gave K43's Go test a third source, and left the rest of that test as it was.
