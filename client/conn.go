@@ -39,6 +39,8 @@ type Conn struct {
 	http       atomic.Bool  // its last write has been answered in HTTP, whose requests mark their own ends
 	cutShort   atomic.Bool  // its last write has failed
 	writing    atomic.Int64 // how many writes have not returned
+	writes     atomic.Int64 // how many have begun
+	copying    atomic.Int64 // how many calls of ReadFrom may make further writes
 	whole      atomic.Bool  // it has called CloseWrite
 	abortive   atomic.Bool  // it has asked for a reset, with SetLinger(0)
 	copied     atomic.Bool  // it has called File, and may go on with the copy
@@ -131,6 +133,7 @@ func (c *Conn) Write(p []byte) (int, error) {
 type countedWriter struct{ conn *Conn }
 
 func (w countedWriter) Write(p []byte) (int, error) {
+	w.conn.writes.Add(1)
 	w.conn.writing.Add(1)
 	defer w.conn.writing.Add(-1)
 	return w.conn.TCPConn.Write(p)
@@ -145,6 +148,8 @@ func (c *Conn) ReadFrom(r io.Reader) (n int64, err error) {
 		defer c.writing.Add(-1)
 		n, err = c.TCPConn.ReadFrom(r)
 	} else { // Such a source may be resting, with all that it has brought sent, so only its writes count.
+		c.copying.Add(1)
+		defer c.copying.Add(-1)
 		n, err = io.Copy(countedWriter{c}, r)
 	}
 	c.noteWritten(n, err)
@@ -164,10 +169,12 @@ func isRegularFile(r io.Reader) bool {
 }
 
 // awaitWrites reports whether the writes of a job that has returned are over. One may have sent everything, and be about to return.
+// A copy that has not returned is over only if it has rested in its source all that time.
 func (c *Conn) awaitWrites() bool {
-	for began := time.Now(); c.writing.Load() > 0; time.Sleep(time.Millisecond) {
+	before := c.writes.Load()
+	for began := time.Now(); c.writing.Load() > 0 || c.copying.Load() > 0; time.Sleep(time.Millisecond) {
 		if time.Since(began) > writePatience {
-			return false
+			return c.writing.Load() == 0 && c.writes.Load() == before
 		}
 	}
 	return true

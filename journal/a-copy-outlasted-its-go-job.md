@@ -6,8 +6,9 @@
 
 **Cause.** [K43's fix](a-write-outlasted-its-block.md) saw only `Write`, and a copy from a whole regular file.
 
-**Fix.** A copy from any other source goes through writes that are counted. It may still rest in its source, with all that it has brought sent.
+**Fix.** A copy from any other source goes through writes that are counted. The block waits a second for it, and resets unless it has returned, or has rested in its source all that time.
+A first try looked only for a write under way, and under load often looked between two.
 
-**Cost.** A copy from another socket is no longer spliced. Files, also under `io.CopyN`, still go by `sendfile`.
+**Cost.** A block that leaves a copy resting ends a second later. A copy from another socket is no longer spliced. Files, also under `io.CopyN`, still go by `sendfile`.
 
-**Tests.** `TestGosCoflowResetsAConnectionWhoseWriteOutlastsTheJob` in `internal/agent/tunnel`.
+**Tests.** `TestGosCoflowResetsAConnectionWhoseWriteOutlastsTheJob` and `TestGosCoflowEndsACopyThatRestsCleanly` in `internal/agent/tunnel`.

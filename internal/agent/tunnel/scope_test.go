@@ -185,6 +185,28 @@ func TestGosCoflowResetsAConnectionWhoseWriteOutlastsTheJob(t *testing.T) {
 	}
 }
 
+// A job that relays its input, as netcat does, leaves that copy behind.
+func TestGosCoflowEndsACopyThatRestsCleanly(t *testing.T) {
+	t.Parallel()
+	b := newTestbed(t)
+	target := b.listen(allowedPort)
+	input, typed := io.Pipe()
+	defer typed.Close()
+	arrived := make(chan error, 1)
+	_, err := b.job.Coflow(b.ctx, "", func(s *client.Scope) error {
+		near := must(s.Connect("h1", allowedPort))
+		far := b.own(must(target.Accept()))
+		go io.Copy(near, input)
+		must(typed.Write([]byte("?")))
+		must(far.Read(make([]byte, 1)))
+		go func() { _, err := io.ReadAll(far); far.Close(); arrived <- err }()
+		return nil
+	})
+	if read := <-arrived; err != nil || read != nil {
+		t.Errorf("the call gave %v, and the server read to %v, want a clean end", err, read)
+	}
+}
+
 func TestGosCoflowResetsWhenItsProcessIsKilled(t *testing.T) {
 	const agentVariable = "TEST_DOOMED_JOBS_AGENT"
 	if agent := os.Getenv(agentVariable); agent != "" {
