@@ -44,6 +44,7 @@ const (
 type ledgerEntry struct {
 	Since  time.Time        `json:",omitzero"`  // The file has every tally that has been made since then. See bootTime.
 	Offset *time.Duration   `json:",omitempty"` // The writer's clock.Offset, which is part of all times in the file.
+	Blank  bool             `json:",omitempty"` // The writer had had no lease, nor had any agent before it. See host.Host.StartBlank.
 	From   coflow.ID        `json:",omitempty"` // See host.Host.RecordsFrom.
 	Tally  *host.SavedTally `json:",omitempty"`
 	Spared []host.Spared    `json:",omitempty"`
@@ -59,6 +60,7 @@ type ledger struct {
 	identity string // tells the ledger from those of other places and boots
 	device   uint64 // tells it from one at the same path of another file system, such as a container's /dev/shm
 	since    coflow.Time
+	blank    bool // what the file says, or is to say
 	from     coflow.ID
 	spared   []host.Spared
 	wake     chan struct{}
@@ -143,9 +145,15 @@ func (a *Agent) restoreLedger(last state) {
 	l.since = now
 	former, formerErr := os.ReadFile(onDisk)
 	wasLastKept := last.Ledger == l.identity && (last.LedgerDevice == l.device || last.LedgerDevice == 0)
-	switch {
-	case errors.Is(err, fs.ErrNotExist) && formerErr != nil && last.Ledger == "":
+	hasNoPast := errors.Is(err, fs.ErrNotExist)
+	for e := range ledgerEntries(file) {
+		hasNoPast = hasNoPast || e != nil && e.Blank
+	}
+	if hasNoPast && formerErr != nil && last.Ledger == "" {
 		a.core.StartBlank()
+	}
+	switch {
+	case a.core.IsBlank() && err != nil:
 	case formerErr != nil && !since.IsZero() && (wasLastKept || last.Ledger == ""):
 		var shift time.Duration
 		for e := range ledgerEntries(file) {
@@ -250,25 +258,27 @@ func (a *Agent) writeLedger() {
 	l := &a.ledger
 	a.mu.Lock()
 	tallies := a.core.SaveTallies()
-	if l.file == nil {
+	blank := a.core.IsBlank()
+	anew := l.file == nil || blank != l.blank
+	if anew {
 		tallies = a.core.AllTallies()
 	}
 	from := a.core.RecordsFrom()
 	written := l.next
 	l.next = make(chan struct{})
-	blank := a.core.IsBlank()
 	a.mu.Unlock()
-	if blank { // A file would be a trace, and the next agent would take connections before any leader had heard the host.
+	if blank && !l.inMemory { // A file on the disk would be a trace, and the next agent would take connections before any leader had heard the host.
 		close(written)
 		return
 	}
+	l.blank = blank
 	text := appendTallies(nil, tallies)
 	if from != l.from {
 		l.from = from
 		text = appendLedgerLine(text, ledgerEntry{From: from})
 	}
 	var err error
-	if l.file == nil {
+	if anew {
 		err = l.replace(tallies)
 	} else if len(text) > 0 {
 		err = l.append(text)
@@ -309,6 +319,9 @@ func (l *ledger) append(text []byte) error {
 // replace leaves the ledger with no file if the old one may no longer be at its path.
 func (l *ledger) replace(tallies []host.SavedTally) error {
 	text := appendLedgerLine(nil, ledgerEntry{Since: bootTime.Add(l.since), Offset: new(clock.Offset())})
+	if l.blank {
+		text = appendLedgerLine(text, ledgerEntry{Blank: true})
+	}
 	if len(l.spared) > 0 {
 		text = appendLedgerLine(text, ledgerEntry{Spared: l.spared})
 	}

@@ -100,6 +100,29 @@ func TestABlankAgentTakesConnectionsOnlyForStandingCoflows(t *testing.T) {
 	must(b.agents[0].Hold(b.ticket))
 }
 
+func TestABlankAgentsSuccessorIsBlankUntilOneHasHadALease(t *testing.T) {
+	t.Parallel()
+	b := newTestbed(t, 1)
+	expect := func(after string, blank bool, olderThan coflow.Time, older bool) {
+		t.Helper()
+		b.restart(0)
+		a := b.agents[0]
+		a.mu.Lock()
+		defer a.mu.Unlock()
+		if got := a.core.RecordsBegin() < olderThan; a.core.IsBlank() != blank || got != older {
+			t.Errorf("after %s: blank is %v, and that the records are inherited is %v", after, a.core.IsBlank(), got)
+		}
+	}
+	expect("a restart", true, clock.Now(), true)
+	b.agents[0].Close()
+	b.agents[0].ledger.markIncomplete()
+	expect("a failed write", true, clock.Now(), false)
+	b.introduce(0)
+	b.agents[0].Close()
+	b.expect(os.RemoveAll(b.agents[0].node.Paths.Data), nil)
+	expect("a lease and an empty disk", false, clock.Now(), true)
+}
+
 // Its disk is the old one, and so is the ledger that goes with that.
 func TestAnAgentThatReturnsToItsOldPlaceDoubtsTheLedgerThere(t *testing.T) {
 	inMemory := func(t *testing.T) string {

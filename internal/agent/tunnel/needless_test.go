@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/shufflefair/shufflefair/client"
 	"github.com/shufflefair/shufflefair/internal/agent/tunnel"
 	"github.com/shufflefair/shufflefair/internal/lab/fault"
 	"github.com/shufflefair/shufflefair/internal/sys/testenv"
@@ -21,9 +22,7 @@ func (b *testbed) forgetAllUnheard() (speak func() error) {
 
 // The host has taken no connection since its reboot, and the coflow is younger than that.
 func TestTheRestartOfABlankAgentFailsNoCoflowThatIsYoungerThanItsReboot(t *testing.T) {
-	if testenv.ExpectedToFail(t, testenv.Bug{ID: "A86", Symptom: "has lost its record of connections", Sometimes: true, Parallel: true}) {
-		return
-	}
+	t.Parallel()
 	b := newTestbed(t)
 	speak := b.forgetAllUnheard()
 	time.Sleep(3 * time.Second) // A report that is delayed makes the ledger seem younger.
@@ -32,6 +31,8 @@ func TestTheRestartOfABlankAgentFailsNoCoflowThatIsYoungerThanItsReboot(t *testi
 	b.check(speak())
 	b.check(b.AwaitLeases(b.ctx))
 	b.expectCompletes(younger)
+	must(b.job.Seal(b.ctx, b.coflow.ID, client.Seal{Tunnels: true})) // This one is older.
+	b.expectFailure("has lost its record of connections")
 }
 
 // The exit has seen both programs finish, and cannot tell the entrance so before its agent is killed.
