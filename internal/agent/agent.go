@@ -59,6 +59,7 @@ type Agent struct {
 	sharedMemory sock.SharedPool
 	acks         acksFile
 	ledger       ledger
+	accounts     exitAccounts
 	survivor     survivor
 
 	// mu guards all that follows.

@@ -209,7 +209,7 @@ func (s inPlaceShell) ReceiveEnded(in *host.Inbound, err error) {
 		s.later(func() { meter.Ended(err) })
 		return
 	}
-	if err != nil && !strings.HasPrefix(in.Header, InPlaceHeader) && !isLeftToTallies(in) {
+	if err != nil && !strings.HasPrefix(in.Header, InPlaceHeader) && !s.isLeftToTallies(in) {
 		s.later(func() { s.core.LoseInbound(s.now, in, err) })
 	}
 	s.shell.ReceiveEnded(in, err)

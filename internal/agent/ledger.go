@@ -48,6 +48,7 @@ type ledgerEntry struct {
 	From   coflow.ID        `json:",omitempty"` // See host.Host.RecordsFrom.
 	Tally  *host.SavedTally `json:",omitempty"`
 	Spared []host.Spared    `json:",omitempty"`
+	Exits  []ExitAccount    `json:",omitempty"`
 }
 
 // bootTime stands for the zero of the machine's monotonic clock, which the ledger uses since nobody can set it.
@@ -83,6 +84,13 @@ func appendTallies(dst []byte, tallies []host.SavedTally) []byte {
 		dst = appendLedgerLine(dst, ledgerEntry{Tally: &tallies[i]})
 	}
 	return dst
+}
+
+func appendAccounts(dst []byte, accounts []ExitAccount) []byte {
+	if len(accounts) == 0 {
+		return dst
+	}
+	return appendLedgerLine(dst, ledgerEntry{Exits: accounts})
 }
 
 // ledgerEntries yields the entry of each line, or nil if the line is damaged.
@@ -147,7 +155,10 @@ func (a *Agent) restoreLedger(last state) {
 	wasLastKept := last.Ledger == l.identity && (last.LedgerDevice == l.device || last.LedgerDevice == 0)
 	hasNoPast := errors.Is(err, fs.ErrNotExist)
 	for e := range ledgerEntries(file) {
-		hasNoPast = hasNoPast || e != nil && e.Blank
+		if e != nil {
+			hasNoPast = hasNoPast || e.Blank
+			a.accounts.add(e.Exits...)
+		}
 	}
 	if hasNoPast && formerErr != nil && last.Ledger == "" {
 		a.core.StartBlank()
@@ -263,6 +274,7 @@ func (a *Agent) writeLedger() {
 	if anew {
 		tallies = a.core.AllTallies()
 	}
+	accounts := a.accounts.save(anew)
 	from := a.core.RecordsFrom()
 	written := l.next
 	l.next = make(chan struct{})
@@ -272,14 +284,14 @@ func (a *Agent) writeLedger() {
 		return
 	}
 	l.blank = blank
-	text := appendTallies(nil, tallies)
+	text := appendAccounts(appendTallies(nil, tallies), accounts)
 	if from != l.from {
 		l.from = from
 		text = appendLedgerLine(text, ledgerEntry{From: from})
 	}
 	var err error
 	if anew {
-		err = l.replace(tallies)
+		err = l.replace(tallies, accounts)
 	} else if len(text) > 0 {
 		err = l.append(text)
 	}
@@ -302,9 +314,9 @@ func (a *Agent) writeLedger() {
 func (a *Agent) compactLedger() {
 	l := &a.ledger
 	a.mu.Lock()
-	tallies := a.core.AllTallies()
+	tallies, accounts := a.core.AllTallies(), a.accounts.all
 	a.mu.Unlock()
-	if l.replace(tallies) != nil {
+	if l.replace(tallies, accounts) != nil {
 		l.wholeSize = l.size
 		l.wholeAt = clock.Now()
 	}
@@ -317,7 +329,7 @@ func (l *ledger) append(text []byte) error {
 }
 
 // replace leaves the ledger with no file if the old one may no longer be at its path.
-func (l *ledger) replace(tallies []host.SavedTally) error {
+func (l *ledger) replace(tallies []host.SavedTally, accounts []ExitAccount) error {
 	text := appendLedgerLine(nil, ledgerEntry{Since: bootTime.Add(l.since), Offset: new(clock.Offset())})
 	if l.blank {
 		text = appendLedgerLine(text, ledgerEntry{Blank: true})
@@ -326,6 +338,7 @@ func (l *ledger) replace(tallies []host.SavedTally) error {
 		text = appendLedgerLine(text, ledgerEntry{Spared: l.spared})
 	}
 	text = appendTallies(appendLedgerLine(text, ledgerEntry{From: l.from}), tallies)
+	text = appendAccounts(text, accounts)
 	err := durable.WriteFile(l.path, text, 0o600)
 	if l.file == nil && err != nil {
 		return err

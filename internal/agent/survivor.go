@@ -28,6 +28,8 @@ import (
 // its survivor, a small process that does nothing until the agent has died. It then looks into the sockets, writes what it
 // has found to a file beside the ledger, and exits. Package tunnel has its code.
 //
+// An exit also gives it the servers' sockets of bindings that stand still, since only a look after the death shows all that a server wrote.
+//
 // If the survivor dies too, the next agent assumes the worst. A port's tally stays open. A pool may have been moved to any
 // coflow of its tenants, so their records count as lost.
 
@@ -59,6 +61,7 @@ type Watch struct {
 	ID      uint64
 	Port    *host.SavedTally `json:",omitempty"` // the tally that counts a port; nil for a pool
 	Tenants []coflow.Tenant  `json:",omitempty"` // those for which a pool has opened a connection
+	Binding coflow.FlowID    `json:",omitempty"` // for a server's socket, the binding's forward flow
 }
 
 // Findings are what a survivor has found in its agent's sockets.
@@ -66,6 +69,7 @@ type Findings struct {
 	IdlePorts  []host.SavedTally // one for each port in which no connection was waiting
 	Moves      []string          // the tickets of the moves that the agent had not recorded
 	AllMovesOf []coflow.Tenant   // Moves lacks none from these tenants' pools.
+	Accounts   []ExitAccount     `json:",omitempty"` // one for each server's socket that had not been reset
 }
 
 // A survivor is the agent's side of that process.
@@ -100,6 +104,7 @@ func (a *Agent) inherit() {
 	a.survivor.findings = file
 	now := clock.Now()
 	a.core.SettlePorts(now, found.IdlePorts)
+	a.accounts.add(found.Accounts...)
 	for _, text := range found.Moves {
 		if t, err := a.node.Trust.CheckTicket(text, time.Time{}); err == nil { // It may have expired only since.
 			a.core.Lose(now, t, "its agent died before it had read the order to move a pooled connection there")
@@ -113,7 +118,7 @@ func (a *Agent) inherit() {
 		a.log.Warn("the last agent died with pools open, whose orders are lost; their tenants' coflows fail if they may have had connections here", "tenants", doubted)
 		a.doubtTenants(now, doubted)
 	}
-	if len(hadPools) > 0 {
+	if len(hadPools) > 0 || len(found.Accounts) > 0 {
 		a.writeLedger()
 	}
 	_ = a.survivor.noteTenants() // PoolWatch.Add finds out if this fails.
@@ -281,7 +286,7 @@ func (s *survivor) send(w Watch, socket syscall.RawConn) {
 	}
 }
 
-// offer is a send that never waits, for a port. It reports whether the survivor will get it.
+// offer is a send that never waits. It reports whether the survivor will get it.
 func (s *survivor) offer(w Watch, socket syscall.RawConn) bool {
 	p := s.process.Load()
 	if p == nil {

@@ -268,9 +268,10 @@ const KeepHeader, FollowHeader = "keep", "follow"
 
 // isLeftToTallies is true of a flow whose failure proves no loss. The accounts of a pooled connection's two ends may yet agree.
 // And a reverse flow may be offered again to the successor of an entrance that had finished it, whose tally says so.
-func isLeftToTallies(in *host.Inbound) bool {
+// So may a forward flow to that of an exit which has kept an account of it.
+func (s inPlaceShell) isLeftToTallies(in *host.Inbound) bool {
 	verb, _, _ := strings.Cut(in.Header, " ")
-	return verb == KeepHeader || verb == FollowHeader || verb == host.Back
+	return verb == KeepHeader || verb == FollowHeader || verb == host.Back || in.Key.Flow >= coflow.FirstTunnelFlow && s.accounts.concern(in.Key.Flow)
 }
 
 // Refuse aborts a flow that has been offered and has no reader.

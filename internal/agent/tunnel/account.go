@@ -4,11 +4,14 @@ import (
 	"context"
 	"crypto/sha256"
 	"encoding/binary"
+	"errors"
 	"fmt"
+	"io"
 	"time"
 
 	"github.com/shufflefair/shufflefair/internal/agent"
 	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/net/stream"
 	"github.com/shufflefair/shufflefair/internal/sys/clock"
 )
 
@@ -17,15 +20,25 @@ import (
 //
 // The entrance gives one only of a binding that has ended, and the exit only of a connection that it has reset. So if the
 // two are the same, each program has read all that the other wrote, and the leader can count the binding as finished.
+//
+// The same holds if the exit has only fixed the binding's last byte, and for a plain tunnel whose programs have both ended
+// their streams. The exit keeps such accounts in its ledger, and an entrance that has lost its exit asks the next agent.
 type bindingAccount struct{ toServer, toClient uint64 }
 
 // accountPeriod is how often an entrance looks at a binding that has ended, and is not over.
 const accountPeriod = 200 * time.Millisecond
 
+// askPatience is how long an entrance waits for the exit to compare their accounts.
+const askPatience = 2 * time.Second
+
 // digest is never 0. The binding is named by its forward flow.
 func (a bindingAccount) digest(forward coflow.FlowID) uint64 {
 	sum := sha256.Sum256(fmt.Append(nil, uint64(forward), a.toServer, a.toClient))
 	return binary.BigEndian.Uint64(sum[:]) | 1
+}
+
+func (a bindingAccount) ofExit(forward coflow.FlowID) agent.ExitAccount {
+	return agent.ExitAccount{Forward: forward, Digest: a.digest(forward)}
 }
 
 // accountIfSlow gives the entrance's account whenever the client has caught up with an answer that stands still, until ctx ends.
@@ -59,4 +72,106 @@ func (s *socket) serversAccount() (_ bindingAccount, seen bool) {
 	a := bindingAccount{toServer: s.taken.Load(), toClient: s.writtenSoFar()}
 	own, closed := stateOf(s.conn)
 	return a, closed == nil && !own.reset
+}
+
+// hasTaken reports whether the program is known to have read the first n bytes.
+func (s *socket) hasTaken(n uint64) bool {
+	if _, closed := stateOf(s.conn); closed == nil && s.taken.Load() < n {
+		_ = s.noteTaken() // What cannot be seen is not taken.
+	}
+	return s.taken.Load() >= n
+}
+
+// ifSlow runs f in the background, unless over is called within accountPeriod. That also ends f's context.
+func ifSlow(ctx context.Context, f func(context.Context)) (over func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	timer := time.AfterFunc(accountPeriod, func() { f(ctx) })
+	return func() {
+		timer.Stop()
+		cancel()
+	}
+}
+
+// awaitAll reports whether all steps were done by the time that ctx ended.
+func awaitAll(ctx context.Context, steps ...<-chan struct{}) bool {
+	for _, step := range steps {
+		select {
+		case <-step:
+		case <-ctx.Done():
+		}
+		if !isClosed(step) {
+			return false
+		}
+	}
+	return true
+}
+
+// prepareAccount sees to it that the next agent has an account of a binding, once its server has caught up.
+func (k *pooledExit) prepareAccount(ctx context.Context, l *binding, forward coflow.FlowID) {
+	if unwatch := k.lendWhenStill(ctx, l, forward); unwatch != nil {
+		defer unwatch()
+	}
+	if awaitAll(ctx, l.read, l.taken) && k.socket.taken.Load() >= l.received {
+		k.slot.service.agent.KeepAccount(bindingAccount{l.received, l.sent}.ofExit(forward))
+	}
+}
+
+// lendWhenStill gives the survivor the socket of a binding that may have been parked unheard. Until its last byte is fixed,
+// the server may write after any look that this agent takes. The result is nil if that byte is fixed first.
+func (k *pooledExit) lendWhenStill(ctx context.Context, l *binding, forward coflow.FlowID) (unwatch func()) {
+	s := k.socket
+	moved := func() uint64 {
+		own, _ := stateOf(s.conn)
+		return own.received + s.written.Load()
+	}
+	raw, _ := s.conn.SyscallConn() // It fails only for a nil connection.
+	for before := moved(); unwatch == nil && !isClosed(l.read) && clock.Pause(ctx, accountPeriod); {
+		now := moved()
+		if now == before {
+			s.lent.Store(true)
+			unwatch = k.slot.service.agent.WatchServer(forward, raw)
+		}
+		before = now
+	}
+	return unwatch
+}
+
+// lostNothing reports whether a binding that has broken had ended, and its programs had read all of it.
+func (m *pooledEntrance) lostNothing(l *binding, pair *flowPair, why error) bool {
+	received := m.socket.written.Load()
+	if isClosed(l.written) {
+		received = l.received
+	}
+	code := withCode(why).Code
+	return (code == PeerUnreachable || code == Stale) && isClosed(l.read) && m.socket.hasTaken(received) &&
+		pair.exitAgrees(bindingAccount{l.sent, received})
+}
+
+// exitAgrees reports whether the exit's host has the same account as the entrance.
+func (p *flowPair) exitAgrees(a bindingAccount) bool {
+	ctx, cancel := context.WithTimeout(p.service.ctx, askPatience)
+	defer cancel()
+	h := header{verb: ask, after: p.key.Flow, ticket: p.ticket, digest: a.digest(p.key.Flow)}
+	question, err := p.service.session.Send(ctx, stream.Flow{Ticket: p.ticket, ID: newFlowID()}, p.to, h.String())
+	return err == nil && question.Close() == nil
+}
+
+// compareAccounts is the other end of exitAgrees.
+func (s *Service) compareAccounts(key coflow.FlowKey, h header) error {
+	if _, err := s.checkOffer(key, h); err != nil {
+		return err
+	}
+	if !s.agent.HasAccount(agent.ExitAccount{Forward: h.after, Digest: h.digest}) {
+		return errors.New("the exit has no such account")
+	}
+	ctx, cancel := context.WithTimeout(s.ctx, askPatience)
+	defer cancel()
+	question, err := s.session.Receive(ctx, stream.Flow{Ticket: h.ticket, ID: key.Flow}, true)
+	if err != nil {
+		return err
+	}
+	if _, err := question.Read(make([]byte, 1)); err != io.EOF {
+		return fmt.Errorf("the question has not ended: %v", err)
+	}
+	return question.Confirm(ctx)
 }

@@ -48,11 +48,12 @@ type abandonment struct {
 //
 // A binding may open while earlier ones are unfinished, but each direction of the socket belongs to one at a time, in order.
 type binding struct {
-	current context.Context // ends once until is set
-	end     context.CancelFunc
-	until   uint64    // the offset at which the program's bytes no longer belong to the binding, or askLater
-	sent    uint64    // the offset at which they did end; set before read is closed
-	cutAt   time.Time // when the far agent first could not be dialled, while an earlier binding was open
+	current  context.Context // ends once until is set
+	end      context.CancelFunc
+	until    uint64    // the offset at which the program's bytes no longer belong to the binding, or askLater
+	sent     uint64    // the offset at which they did end; set before read is closed
+	received uint64    // the offset at which the other program's bytes ended; set before written is closed
+	cutAt    time.Time // when the far agent first could not be dialled, while an earlier binding was open
 
 	// Each of these is closed when the binding is done with a step. The next binding waits for that.
 	read    chan struct{} // it has read its last byte from the socket
@@ -148,7 +149,7 @@ func (c *pooled) fail(l *binding, why error) {
 		if first {
 			c.socket.noteTaken()
 			c.closeAfterBindings(why)
-			c.socket.conn.Close()
+			c.socket.reset()
 			if c.onAbandon != nil {
 				close(c.onAbandon)
 			}
@@ -310,12 +311,12 @@ func (c *pooled) receive(l *binding, incoming func() (*stream.Reader, error)) er
 	if c.endBinding(l, nil) && c.orders != nil {
 		c.closeAfterBindings(&Error{TargetFailed, closedByProgram})
 	}
-	written := c.socket.written.Load()
+	l.received = c.socket.written.Load()
 	close(l.written)
 	if err := c.await(l.mayWatch); err != nil {
 		return err
 	}
-	unread := c.socket.awaitRead(c.ctx, written)
+	unread := c.socket.awaitRead(c.ctx, l.received)
 	close(l.taken)
 	return confirm(c.ctx, in, unread)
 }

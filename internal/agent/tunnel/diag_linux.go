@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net"
 	"net/netip"
+	"syscall"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -252,4 +253,12 @@ func infoAmong(attributes []byte) *unix.TCPInfo {
 		attributes = attributes[min(padded, len(attributes)):]
 	}
 	return nil
+}
+
+// disconnect resets a socket even if another process has a copy of it.
+func disconnect(raw syscall.RawConn) {
+	_ = raw.Control(func(fd uintptr) { // It may have been closed already.
+		nowhere := unix.RawSockaddr{Family: unix.AF_UNSPEC}
+		unix.Syscall(unix.SYS_CONNECT, fd, uintptr(unsafe.Pointer(&nowhere)), unsafe.Sizeof(nowhere))
+	})
 }

@@ -45,3 +45,6 @@ func (*callers) close() {}
 func (*callers) strangerOf(*net.TCPConn) (user uint32, noted bool) { return 0, false }
 
 func offeredMultipath(*net.TCPConn) bool { return false }
+
+// disconnect has nothing to do, since only Linux has a survivor.
+func disconnect(syscall.RawConn) {}

@@ -250,5 +250,5 @@ func (e *entrance) carry(conn *net.TCPConn, tally coflow.Tally) (err error) {
 	if err != nil {
 		return err
 	}
-	return splice(ctx, cancel, newSocket(conn, ClientFailed), in, pair.out)
+	return splice(ctx, cancel, newSocket(conn, ClientFailed), in, pair.out, pair.exitAgrees)
 }

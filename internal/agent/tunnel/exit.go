@@ -71,7 +71,12 @@ func (s *Service) connect(key coflow.FlowKey, from string, h header) (err error)
 	if err != nil {
 		return err
 	}
-	return splice(ctx, cancel, target, in, back)
+	defer ifSlow(ctx, func(ctx context.Context) {
+		if awaitAll(ctx, target.drained, target.filled) {
+			s.agent.KeepAccount(bindingAccount{target.taken.Load(), target.length}.ofExit(key.Flow))
+		}
+	})()
+	return splice(ctx, cancel, target, in, back, nil)
 }
 
 // answer takes a forward flow and opens its reverse flow.
@@ -114,7 +119,7 @@ func (s *Service) keep(k *pooledExit, key coflow.FlowKey, h header, witnessed ag
 	}()
 	reset := func() {
 		k.lastLook()
-		k.socket.conn.Close()
+		k.socket.reset()
 	}
 	defer reset()
 	defer context.AfterFunc(k.ctx, reset)()
@@ -140,10 +145,12 @@ func (s *Service) keep(k *pooledExit, key coflow.FlowKey, h header, witnessed ag
 
 // carry carries a binding to its end. If the connection has broken, it returns the digest of the exit's account.
 func (k *pooledExit) carry(l *binding, forward coflow.FlowID, in *stream.Reader, back *stream.Writer) (finished bool, digest uint64) {
+	defer ifSlow(k.ctx, func(ctx context.Context) { k.prepareAccount(ctx, l, forward) })()
 	err := k.carryBinding(l, func() (*stream.Reader, error) { return in, nil }, back)
 	if err != nil && k.ctx.Err() != nil {
 		if a, seen := k.lastLook(); seen {
 			digest = a.digest(forward)
+			k.slot.service.agent.KeepAccount(a.ofExit(forward))
 		}
 	}
 	return err == nil, digest

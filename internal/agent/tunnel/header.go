@@ -21,6 +21,7 @@ const (
 	keep   verb = agent.KeepHeader   // "keep PORT TICKET TALLY": the same, for a pooled one
 	follow verb = agent.FollowHeader // "follow FLOW TICKET TALLY": the forward flow of the binding after the one whose forward flow was FLOW
 	back   verb = host.Back          // "back FLOW": the reverse flow that answers FLOW
+	ask    verb = "ask"              // "ask FLOW TICKET DIGEST": an empty flow, which the exit confirms if it has that account of FLOW
 )
 
 // A header opens one of a connection's two flows.
@@ -30,6 +31,7 @@ type header struct {
 	after  coflow.FlowID
 	ticket string
 	tally  coflow.Tally // the entrance's, as the exit must be shown it
+	digest uint64       // of the entrance's account
 }
 
 // tallyFormat has a tally's Incarnation, Opened, Begun and Unused.
@@ -40,6 +42,8 @@ func (h header) String() string {
 	switch h.verb {
 	case back:
 		return fmt.Sprintf("%s %d", h.verb, h.after)
+	case ask:
+		return fmt.Sprintf("%s %d %s %d", h.verb, h.after, h.ticket, h.digest)
 	case follow:
 		return fmt.Sprintf("%s %d %s %s", h.verb, h.after, h.ticket, tally)
 	}
@@ -57,7 +61,10 @@ func parseHeader(text string) (header, error) {
 	number, err := strconv.ParseUint(words[1], 10, 64)
 	isFlow := coflow.FlowID(number) >= coflow.FirstTunnelFlow
 	var tally coflow.Tally
-	if err == nil && len(words) == 4 {
+	var digest uint64
+	if err == nil && len(words) == 4 && v == ask {
+		digest, err = strconv.ParseUint(words[3], 10, 64)
+	} else if err == nil && len(words) == 4 {
 		_, err = fmt.Sscanf(words[3], tallyFormat, &tally.Incarnation, &tally.Opened, &tally.Begun, &tally.Unused)
 	}
 	switch {
@@ -66,6 +73,8 @@ func parseHeader(text string) (header, error) {
 		return header{verb: v, port: uint16(number), ticket: words[2], tally: tally}, nil
 	case len(words) == 4 && v == follow && isFlow:
 		return header{verb: v, after: coflow.FlowID(number), ticket: words[2], tally: tally}, nil
+	case len(words) == 4 && v == ask && isFlow:
+		return header{verb: v, after: coflow.FlowID(number), ticket: words[2], digest: digest}, nil
 	case len(words) == 2 && v == back && isFlow:
 		return header{verb: v, after: coflow.FlowID(number)}, nil
 	}

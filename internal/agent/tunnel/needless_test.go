@@ -37,9 +37,7 @@ func TestTheRestartOfABlankAgentFailsNoCoflowThatIsYoungerThanItsReboot(t *testi
 
 // The exit has seen both programs finish, and cannot tell the entrance so before its agent is killed.
 func TestATunnelThatEndedInACutFailsNothingWhenItsExitsAgentDies(t *testing.T) {
-	if testenv.ExpectedToFail(t, testenv.Bug{ID: "A87", Symptom: "is failed", Sometimes: true, Parallel: true}) {
-		return
-	}
+	t.Parallel()
 	b := newTestbed(t)
 	near, far := b.connect(b.openOnce(), b.listen(allowedPort))
 	must(near.Write([]byte("ab")))

@@ -65,9 +65,7 @@ func TestACoflowThatIsSealedInTheCutWaitsForTheExitsAccount(t *testing.T) {
 }
 
 func TestAConnectionThatWasParkedInACutFailsNothingWhenItsExitsAgentDies(t *testing.T) {
-	if testenv.ExpectedToFail(t, testenv.Bug{ID: "T133", Symptom: "is failed", Sometimes: true, Parallel: true}) {
-		return
-	}
+	t.Parallel()
 	b := newPoolbed(t, 0)
 	b.dial(1, b.coflow)
 	mend := must(b.CutLinks())

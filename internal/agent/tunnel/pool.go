@@ -462,6 +462,9 @@ func (p *pool) startBindingLocked(
 		}, pair.out)
 		if in != nil && err != nil && !isUnconfirmed(err) {
 			m.interrupted.Store(true)
+			if m.lostNothing(l, pair, err) {
+				err = nil
+			}
 		}
 		if err != nil && withCode(err).Code == CoflowClosed { // If that is this binding's own coflow, nobody reads the reason.
 			err = fmt.Errorf("its pooled connection was reset for another coflow that it was carrying: %w", err)

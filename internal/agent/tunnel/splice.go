@@ -5,10 +5,12 @@ import (
 	"context"
 	"errors"
 	"io"
+	"math"
 	"net"
 	"sync"
 	"sync/atomic"
 	"syscall"
+	"time"
 
 	"github.com/shufflefair/shufflefair/internal/net/stream"
 )
@@ -28,17 +30,32 @@ func watch(flow interface{ Wait() error }, cancel context.CancelCauseFunc) {
 }
 
 // splice joins a socket to its two flows, which end with ctx. Unless the connection has broken, the socket is then closed cleanly.
-func splice(ctx context.Context, cancel context.CancelCauseFunc, s *socket, in *stream.Reader, out *stream.Writer) error {
-	spare := context.AfterFunc(ctx, func() { s.conn.Close() })
+//
+// At an entrance, a broken connection whose client has ended its stream is not reset before exitAgrees has been asked. At an exit that is nil.
+func splice(ctx context.Context, cancel context.CancelCauseFunc, s *socket, in *stream.Reader, out *stream.Writer, exitAgrees func(bindingAccount) bool) error {
+	spare := context.AfterFunc(ctx, func() {
+		if exitAgrees != nil && isClosed(s.drained) {
+			s.conn.SetWriteDeadline(time.Unix(1, 0))
+		} else {
+			s.conn.Close()
+		}
+	})
 	var sent, received error
 	var sending sync.WaitGroup
 	sending.Go(func() { sent = breakOn(s.drain(out), cancel) })
 	received = breakOn(s.fill(ctx, in), cancel)
 	sending.Wait()
-	if !spare() {
-		return context.Cause(ctx)
+	if spare() {
+		return cmp.Or(s.conn.SetLinger(-1), sent, received)
 	}
-	return cmp.Or(s.conn.SetLinger(-1), sent, received)
+	if exitAgrees != nil && isClosed(s.drained) && withCode(context.Cause(ctx)).Code == PeerUnreachable {
+		written := s.written.Load()
+		if s.hasTaken(written) && exitAgrees(bindingAccount{s.length, written}) && s.conn.SetLinger(-1) == nil {
+			return nil
+		}
+	}
+	s.conn.Close()
+	return context.Cause(ctx)
 }
 
 // breakOn cancels a connection if one of its flows has ended in an error that breaks it, and passes the error on.
@@ -60,6 +77,12 @@ type socket struct {
 	taken      atomic.Uint64 // how many of them it is known to have read
 	noting     atomic.Bool   // noteLater has a timer running
 	onFirst    func()        // unless it is nil, called before the program is sent its first byte
+	lent       atomic.Bool   // A survivor may have a copy.
+
+	// A pooled connection uses none of these.
+	drained chan struct{} // closed once all of the program's stream has been read
+	filled  chan struct{} // closed once the program has been shown the end of the other's
+	length  uint64        // of the program's stream; set before drained is closed
 
 	// noteLater tells the flow that was last given to the program whenever the program has read beyond told.
 	flow atomic.Pointer[stream.Reader]
@@ -69,15 +92,23 @@ type socket struct {
 // newSocket turns keep-alives off for a program on this host, whose kernel reports its death. They would only reset the
 // connection a minute after the program had closed, while its last bytes may still wait for their turn.
 func newSocket(conn *net.TCPConn, fault Code) *socket {
-	s := &socket{conn: conn, fault: fault, multipath: offeredMultipath(conn)}
+	s := &socket{conn: conn, fault: fault, multipath: offeredMultipath(conn), drained: make(chan struct{}), filled: make(chan struct{})}
 	if fault == ClientFailed || s.noteTaken() == nil {
 		conn.SetKeepAlive(false)
 	}
 	return s
 }
 
+// reset closes a socket that has not been told to end cleanly.
+func (s *socket) reset() {
+	if raw, err := s.conn.SyscallConn(); err == nil && s.lent.Load() {
+		disconnect(raw)
+	}
+	s.conn.Close()
+}
+
 func (s *socket) drain(out *stream.Writer) error {
-	err, writeErr := out.Relay(s.conn)
+	length, err, writeErr := out.RelayUpTo(s.conn, math.MaxUint64)
 	if writeErr != nil {
 		return writeErr
 	}
@@ -88,6 +119,8 @@ func (s *socket) drain(out *stream.Writer) error {
 	if err != nil {
 		return s.failed(err)
 	}
+	s.length = length
+	close(s.drained)
 	return out.Close()
 }
 
@@ -141,6 +174,7 @@ func (s *socket) fill(ctx context.Context, in *stream.Reader) error {
 	if err := s.conn.CloseWrite(); err != nil {
 		return s.failed(err)
 	}
+	close(s.filled)
 	return confirm(ctx, in, unread)
 }
 

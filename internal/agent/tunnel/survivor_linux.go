@@ -70,9 +70,32 @@ func survive(agentID, watches int, findings *os.File) {
 			pools[s.Tenants[0]] = append(pools[s.Tenants[0]], s)
 		}
 	}
+	for _, s := range sockets {
+		if s.Binding != 0 {
+			found.Accounts = appendAccount(found.Accounts, s)
+		}
+	}
 	found.Moves, found.AllMovesOf = readPools(pools)
 	text, _ := json.Marshal(found)                      // Plain data cannot fail to encode.
 	_, _ = findings.WriteAt(text, agent.FindingsOffset) // A part does not parse.
+}
+
+// appendAccount takes the exit's last look at a server's socket, and resets it.
+func appendAccount(accounts []agent.ExitAccount, server watched) []agent.ExitAccount {
+	file := os.NewFile(uintptr(server.fd), "server")
+	conn, err := net.FileConn(file)
+	file.Close()
+	if err != nil {
+		return accounts
+	}
+	defer conn.Close()
+	if conn.RemoteAddr() == nil { // It has been reset.
+		return accounts
+	}
+	if a, seen := newSocket(conn.(*net.TCPConn), TargetFailed).serversAccount(); seen {
+		accounts = append(accounts, a.ofExit(server.Binding))
+	}
+	return accounts
 }
 
 // readPools returns the tickets of unread moves, and the tenants of whose pools it has missed none.

@@ -237,8 +237,11 @@ func (s observer) Offered(key coflow.FlowKey, from, text string, hadReader bool)
 	case !s.exits[key]:
 		s.exits[key] = true
 		serve := func() error { return s.connect(key, from, h) }
-		if h.verb == follow {
+		switch h.verb {
+		case follow:
 			serve = s.followLocked(key, from, h)
+		case ask:
+			serve = func() error { return s.compareAccounts(key, h) }
 		}
 		s.spawn(func() { s.exit(key, from, serve) })
 	}

@@ -2,7 +2,6 @@ package stream
 
 import (
 	"io"
-	"math"
 	"os"
 	"sync"
 	"syscall"
@@ -47,14 +46,9 @@ func (w *Writer) affordable() coflow.Bytes {
 
 var relayBuffers = sync.Pool{New: func() any { return new([bufchain.MaxPiece]byte) }}
 
-// Relay writes what it reads from a socket, until either gives an error; the socket's end is io.EOF. It reads only what
-// the flow has room for, so an idle or stalled connection holds no buffer. Nothing else may write meanwhile.
-func (w *Writer) Relay(from syscall.Conn) (readErr, writeErr error) {
-	_, readErr, writeErr = w.RelayUpTo(from, math.MaxUint64)
-	return readErr, writeErr
-}
-
-// RelayUpTo is Relay that stops, with no error, after so many bytes. It returns how many it has read.
+// RelayUpTo writes what it reads from a socket, until either gives an error; the socket's end is io.EOF. It stops with no error
+// after so many bytes, and returns how many it has read. It reads only what the flow has room for, so an idle or stalled
+// connection holds no buffer. Nothing else may write meanwhile.
 func (w *Writer) RelayUpTo(from syscall.Conn, most uint64) (total uint64, readErr, writeErr error) {
 	raw, readErr := from.SyscallConn()
 	var buffer *[bufchain.MaxPiece]byte
