@@ -148,6 +148,9 @@ Each entry says how one bug showed, what caused it, how it was fixed and which t
 - 2027-01-05 [T132: A copy from File outlived its connection](a-copy-from-file-outlived-its-connection.md)
 - 2027-01-05 [A71: A failed dial came before the park](a-failed-dial-came-before-the-park.md)
 - 2027-01-05 [A70: A park died with its agent](a-park-died-with-its-agent.md)
+- 2027-01-05 [T133: A binding ended unheard, and its exit died](a-binding-ended-unheard-and-its-exit-died.md)
+- 2027-01-05 [A87: A tunnel ended unheard, and its exit died](a-tunnel-ended-unheard-and-its-exit-died.md)
+- 2027-01-05 [A86: A blank agent's restart made its records younger](a-blank-agents-restart-made-its-records-younger.md)
 - 2027-01-05 [A85: An ended coflow reset a connection that had moved on](an-ended-coflow-reset-a-connection-that-had-moved-on.md)
 - 2027-01-05 [T134: An exit's word did not show that a pooled connection had begun](an-exit-did-not-show-that-a-connection-had-begun.md)
 - 2027-01-05 [T135: A removed host's connection passed for one that never began](a-removed-hosts-connection-passed-for-unused.md)

@@ -15,7 +15,7 @@ If the two agree, each program has read all that the other wrote, and the bindin
 The leader waits for the exit's account while the coflow has flows open, and for 3 s after. A flow's failure is no longer proof of a loss at a pooled connection's exit, nor at any entrance. The tallies show any that there was, since [T134](an-exit-did-not-show-that-a-connection-had-begun.md).
 That also spares a connection which the entrance had finished, and whose last acknowledgement the cut held back.
 
-**What is left.** The kill must come some 0.4 s after the park and the last read. If the exit's agent dies instead, what the server wrote dies in its socket, so nobody can show that there was nothing (T133).
+**What is left.** The kill must come some 0.4 s after the park and the last read. The death of the exit's agent is [T133](a-binding-ended-unheard-and-its-exit-died.md).
 An account that the exit gave ahead of time would not do: it knows of no park, and the server may write between that account and the kill.
 
 **Cost.** A tally has a new field, which an older leader ignores. Each binding has one more goroutine, and a slow one adds a line to the ledger. A coflow that has really lost a connection with its entrance's agent may fail later:

@@ -68,8 +68,10 @@ func TestAnExitsDeathInACutHidesNoLossOfAPooledConnection(t *testing.T) {
 				b.orderAt(tunnel.OpPark, client.Coflow{}, c.written)
 			}
 			time.Sleep(time.Second) // The exit has prepared for its death.
+			resume := func() error { return nil }
 			if c.inPause != nil {
-				must(b.Inject(b.ctx, fault.PauseAgent, 1))
+				resume = must(b.Inject(b.ctx, fault.PauseAgent, 1))
+				time.Sleep(200 * time.Millisecond) // All of the agent's threads stop.
 				c.inPause(near, far)
 			}
 			mend := must(b.CutLinks())
@@ -77,6 +79,7 @@ func TestAnExitsDeathInACutHidesNoLossOfAPooledConnection(t *testing.T) {
 			b.orderAt(tunnel.OpPark, client.Coflow{}, c.written)
 			time.Sleep(time.Second)
 			b.restart(1)
+			b.check(resume())
 			b.check(mend())
 			// A cut takes a moment. If the server's byte has slipped through, the coflow rightly waits for the client.
 			if b.sealedState(b.coflow, 10*time.Second).State == client.Active {
@@ -141,7 +144,7 @@ func TestWhichTunnelsOutlastTheirExitsDeathInACut(t *testing.T) {
 				b.expectLoss()
 				return
 			}
-			b.expectComplete(b.coflow, 3)
+			b.expectComplete(b.coflow, 5) // Two bytes crossed in connect.
 			if rest, err := io.ReadAll(near); len(rest) > 0 || err != nil {
 				t.Errorf("the client has read %q and %v, want a clean end", rest, err)
 			}

@@ -21,9 +21,11 @@ import (
 )
 
 // survivor returns the process that the agent of h0 has started.
-func (b *testbed) survivor() *os.Process {
+func (b *testbed) survivor() *os.Process { return b.survivorOf(0) }
+
+func (b *testbed) survivorOf(host int) *os.Process {
 	b.Helper()
-	want := fmt.Sprintf("%s\x00%d\x00", agent.SurvivorName, b.AgentPID(0))
+	want := fmt.Sprintf("%s\x00%d\x00", agent.SurvivorName, b.AgentPID(host))
 	for ; b.ctx.Err() == nil; time.Sleep(10 * time.Millisecond) {
 		for _, path := range must(filepath.Glob("/proc/[0-9]*/cmdline")) {
 			if line, _ := os.ReadFile(path); string(line) == want {
@@ -181,6 +183,19 @@ func TestAPortClosesWhileTheSurvivorHasItsCopy(t *testing.T) {
 		conn.Close()
 		t.Error("the port still takes connections")
 	}
+}
+
+func TestAStoppedSurvivorDelaysNoServersReset(t *testing.T) {
+	t.Parallel()
+	b := newPoolbed(t, 0)
+	_, far := b.dial(1, b.coflow)
+	survivor := b.survivorOf(1)
+	defer survivor.Kill()
+	time.Sleep(500 * time.Millisecond) // It is given the server's socket.
+	b.check(survivor.Signal(syscall.SIGSTOP))
+	must(b.job.Cancel(b.ctx, b.coflow.ID, "enough"))
+	b.check(far.SetReadDeadline(time.Now().Add(30 * time.Second)))
+	b.expectReset("the server", far)
 }
 
 // otherTenantsPool is a second pool on h0, with a parked connection. Its control takes any bytes.
