@@ -452,6 +452,7 @@ Each entry says how one bug showed, what caused it, how it was fixed and which t
 - 2027-01-05 [A63: A pause excused a lost record for too long](a-pause-excused-a-lost-record-for-too-long.md)
 - 2027-01-05 [A80: A handover was on the record before it had happened](a-handover-was-on-the-record-too-early.md)
 - 2027-01-05 [A81: The simulator's registrations bore no clocks](simulated-registrations-bore-no-clocks.md)
+- 2027-01-05 [A82: The audit counted an idle time from a late answer](the-audit-counted-an-idle-time-from-a-late-answer.md)
 - 2027-01-05 [A49: The audit's server never read a request](the-audits-server-never-read-a-request.md)
 - 2027-01-05 [A74: The outside audit overlooked a connection that delivered nothing](the-audit-overlooked-a-connection-that-delivered-nothing.md)
 - 2027-01-05 [A test's stall seldom stalled the agent (X88)](a-tests-stall-seldom-stalled.md)

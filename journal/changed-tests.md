@@ -432,6 +432,7 @@ These changes await an independent reader. No existing test has changed with the
 | [A63](a-pause-excused-a-lost-record-for-too-long.md): a lost record is excused until the next agent's recorded start. | Narrower by up to a whole pause. Wider by up to 0.7 s where an agent really started that late without a pause. |
 | [A80](a-handover-was-on-the-record-too-early.md): the end of a handover is on the record. | Wider by the handover's length, which was 20 ms in the seed that showed it. |
 | [A81](simulated-registrations-bore-no-clocks.md): simulated registrations bear the members' clock. | No check has changed. The simulator now runs N60's fix, and no longer the case of a leader whose machine has rebooted. |
+| [A82](the-audit-counted-an-idle-time-from-a-late-answer.md): a coflow can be idle from when its first flow opened. | Wider by the time for which its flows ran on a provisional ticket. |
 
 Their author had written none of the fixes of G25, G37, G50 and G51, and tried to break them.
 

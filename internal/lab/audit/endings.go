@@ -139,12 +139,14 @@ func (m *merge) checkFailureHasCause(s *coflowRecord, t *tally) {
 		return
 	}
 	var moving []span
+	began := s.calls[0].Start
 	for i := range s.flows {
 		if f := &s.flows[i]; f.in != nil {
+			began = min(began, f.in.opened) // It may have had a provisional ticket.
 			moving = append(moving, m.seenToMove(f)...)
 		}
 	}
-	still := spans{{s.calls[0].Start, failed}}.minus(union(moving))
+	still := spans{{began, failed}}.minus(union(moving))
 	lasted := func(d time.Duration, by coflow.Time) bool {
 		return slices.ContainsFunc(still, func(x span) bool { return x.to-x.from >= d && x.to >= by })
 	}

@@ -120,6 +120,21 @@ func TestEndingsThatComeLateOrWithoutCause(t *testing.T) {
 	)
 }
 
+// The flow runs on a provisional ticket, and the only answer that names its coflow comes at 10 s.
+func TestACoflowIsIdleFromItsLastByteEvenIfItsRegistrationIsAnsweredLater(t *testing.T) {
+	failed := func(movesUntil coflow.Time) func(*scene) {
+		return func(s *scene) {
+			s.run.Idle = 20 * sec
+			j := s.register(10*sec, "ads", coflow.Active)
+			f := j.send(sec, 0, 1, 1e9)
+			f.serve(sec, movesUntil, 1)
+			f.end(23*sec, false, false)
+			j.fail(23 * sec)
+		}
+	}
+	catches(t, report.CompleteAfterAck, 30*sec, plant{"after the time-out", "", failed(2 * sec)}, plant{"too soon", "was failed", failed(9 * sec)})
+}
+
 func TestALostRecordIsACauseOnlyAtAnEntranceThatLostIt(t *testing.T) {
 	failed := func(reason string, effect record.Effect, at coflow.Time, host coflow.Host) func(*scene) {
 		return func(s *scene) {
