@@ -11,6 +11,6 @@ A coflow of tunnels waited for such marks, and one of streams did not.
 
 **What is left.** The leader does not wait for a host that has yet to report at all since an attempt was aborted, and never did. A tenant whose marks are over 10 s late (N33) can still get a short count.
 
-**Cost.** Such a coflow completes up to a second after its last mark. No other is affected, and no format has changed.
+**Cost.** Such a coflow completes with its last mark ([at first, up to a second later](a-final-count-lacked-marks-that-did-not-fit.md)). No other is affected, and no format has changed.
 
 **Tests.** `TestAFinalCountHasTheMarksThatWaitedForTheirRate` in `sched/host`, and `TestACoflowWaitsOnlyAWhileAndOnlyForItsOwnMarks` in `sched/plan`.

@@ -387,12 +387,13 @@ func (h *Host) takeMarks(now coflow.Time, full, counts bool) (marks []wire.Mark,
 	return h.appendSums(marks, full, counts), more
 }
 
-// postponeMark keeps a mark for the next report that has room. Until then its sum is told, and its coflow's tunnels are not over.
+// postponeMark keeps a mark for the next report that has room. Until then its sum is told, and its coflow does not complete.
 func (h *Host) postponeMark(m *mark) {
 	m.due = withNextReport
 	m.pressing = true
 	m.needSum()
 	if c := m.coflow; !c.marks.overdue {
+		h.ackPace.noteWaiting(m.tenant)
 		c.marks.overdue = true
 		h.withOverdueMarks = append(h.withOverdueMarks, c)
 		h.markChanged(c)

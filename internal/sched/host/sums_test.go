@@ -471,3 +471,37 @@ func TestATenantsCoflowsKeepToARate(t *testing.T) {
 		t.Errorf("one host has told %d rows of one tenant in %v", rows, rounds*Heartbeat)
 	}
 }
+
+// The same, with no rate: the sender has more such marks than a report has room for.
+func TestAFinalCountHasTheMarksThatDidNotFitAReport(t *testing.T) {
+	testenv.Long(t)
+	const batches = marksPerReport/crowdFlows + 10
+	c := &crowd{testNet: newTestNet(t, 2)}
+	c.failOver()
+	for batch := range coflow.FlowID(batches) {
+		c.open((1 + batch) * crowdFlows)
+		c.write()
+	}
+	c.replaceReceiver()
+	c.open(0)
+	c.write()
+	c.finish(c.flows)
+	c.hosts[0].reports, c.hosts[1].reports = nil, nil
+	c.failOver()
+	c.leader.Seal(c.now, ticket.Coflow, coflow.Seal{Flows: coflow.FirstFlows(crowdFlows)})
+	for range 3000 {
+		c.run(ms)
+		for _, a := range c.hosts {
+			c.leader.Hear(c.now, a.reports...)
+			a.reports = nil
+		}
+		c.leader.Plan(c.now, func(*wire.Lease) {})
+		if ends := c.leader.Endings(); len(ends) > 0 {
+			if want := coflow.Bytes((1 + batches) * crowdFlows * crowdBytes); ends[0].State != coflow.Complete || ends[0].Service != want {
+				t.Errorf("it is %v with a count of %d, want %d", ends[0].State, ends[0].Service, want)
+			}
+			return
+		}
+	}
+	t.Error("it has not ended")
+}

@@ -336,8 +336,9 @@ type marksWait struct {
 	nextLook coflow.Time // A look takes all of the coflow's hosts, and each repeated acknowledgement asks for one.
 }
 
-// awaitsMarks reports whether the count must not be made final yet, because a host has marks that wait for their tenant's rate.
-// No acknowledgement stands in for those of aborted attempts. A host that dies, or never catches up, only delays the coflow.
+// awaitsMarks reports whether the count must not be made final yet, because a host has marks that wait for their tenant's rate,
+// or for room in a report. No acknowledgement stands in for those of aborted attempts.
+// A host that dies, or never catches up, only delays the coflow.
 func (c *activeCoflow) awaitsMarks(now coflow.Time) bool {
 	w := &c.marksWait
 	if c.open == 0 || w.ends != 0 && now >= w.ends {
@@ -354,6 +355,14 @@ func (c *activeCoflow) awaitsMarks(now coflow.Time) bool {
 		}
 	}
 	return false
+}
+
+// lookAgainSoon follows a host's last marks, which may be all that the coflow has waited for.
+func (c *activeCoflow) lookAgainSoon() {
+	if c.marksWait.nextLook != 0 {
+		c.marksWait.nextLook = 0
+		c.shard.toComplete = append(c.shard.toComplete, c)
+	}
 }
 
 // service is the coflow's attained service.

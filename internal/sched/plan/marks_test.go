@@ -295,3 +295,33 @@ func TestAFinalCountHasATunnelThatOnlyAnAbsentExitKnows(t *testing.T) {
 		t.Errorf("it is complete with a count of %d, and its tunnel had 7 bytes", count)
 	}
 }
+
+// The reader's receipt could not be checked, and the sender's mark waits for its rate.
+func TestAnUnprovedSizeHidesNoLateMark(t *testing.T) {
+	if testenv.ExpectedToFail(t, testenv.Bug{ID: "N95", Symptom: "the count is 0"}) {
+		return
+	}
+	l := newTerm(t, Progress{})
+	l.report(1, wire.Report{Acks: []wire.Acked{{Coflow: 1, Receiver: 1}}})
+	l.pass(shards * CheckpointPeriod)
+	l.mark(0, wire.Mark{Bytes: flowSize, Sink: wire.HostSink(1)})
+	l.pass(shards * CheckpointPeriod)
+	if count := l.saved.Service(); count != flowSize {
+		t.Errorf("the count is %d, and the sender has told of %d bytes", count, flowSize)
+	}
+}
+
+func TestACoflowCompletesWithTheLastOfItsMarks(t *testing.T) {
+	l := newTerm(t, Progress{})
+	l.report(1, wire.Report{Coflows: []wire.HostCoflow{{Coflow: 1, Held: true}}, MoreAcks: []coflow.Tenant{0}})
+	l.report(0, ack(0, 0))
+	l.Seal(l.now, 1, coflow.Seal{Flows: coflow.FirstFlows(1)})
+	l.pass(4 * Period)
+	l.want(coflow.Active, "")
+	l.report(1, wire.Report{Coflows: []wire.HostCoflow{{Coflow: 1}}, Marks: []wire.Mark{{Coflow: 1, Flow: 1, Bytes: 7}}})
+	l.pass(Period)
+	if len(l.found) == 0 {
+		t.Fatal("it goes on waiting")
+	}
+	l.wantComplete(flowSize + 7)
+}
