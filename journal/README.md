@@ -424,6 +424,8 @@ Each entry says how one bug showed, what caused it, how it was fixed and which t
 - 2027-01-05 [A sender kept a delivery to itself](a-sender-kept-a-delivery-to-itself.md) (A73, in part)
 - 2027-01-05 [One tenant could flood the leader with marks](one-tenant-could-flood-the-leader-with-marks.md) (N71), and what was tried for N33
 - 2027-01-05 [A final count lacked marks that waited for their rate](a-final-count-lacked-marks-that-waited.md) (N72)
+- 2027-01-05 [A final count lacked marks that did not fit a report](a-final-count-lacked-marks-that-did-not-fit.md) (N96)
+- 2027-01-05 [A lost disk took what memory could have kept](a-lost-disk-took-what-memory-could-keep.md) (A73 and N30, in part)
 - 2027-01-05 [One tenant's coflows make all counts late](one-tenants-coflows-make-all-counts-late.md) (N73, open)
 - 2027-01-05 [A complete coflow showed less than its flows had](a-complete-coflow-showed-less-than-its-flows-had.md) (N5)
 - 2027-01-05 [An attempt that started again counted twice](an-attempt-that-started-again-counted-twice.md) (A14)

@@ -494,3 +494,23 @@ No existing test changed with these fixes. R33's test lost only its mark. The te
 
 Ordinary jobs with `http.client`, `requests`, threads, non-blocking sockets and asyncio ran without a needless reset.
 The reader gave K43's Go test a third source, and left the rest of that test as it was.
+
+## N72's fix, read by someone who had not written it
+
+| question | verdict |
+| --- | --- |
+| Can a coflow hang? | No. The wait ends after 10 s, and begins again only with a retry of its own or a new leader. |
+| Can another tenant delay it? | Not through its rate. Since N96's fix it can by filling a host's reports, for as long as the marks that are ahead take. |
+| Are ordinary shuffles slower? | No, unless a host has marks of that coflow left over. Acknowledgements replace those of finished flows. A coflow that did wait lost up to a second more, which is mended. |
+| Is the count whole? | **No**: not for marks that did not fit a report ([N96](a-final-count-lacked-marks-that-did-not-fit.md), mended). |
+| Can an unproved size of 0 overtake its mark? | **Yes**, and the mark is ignored once a checkpoint has passed (N95, open). A sender that is cut off does the same without any rate. |
+
+## With the copy of acknowledgements in memory
+
+These have yet to be checked by someone else.
+
+| change | why |
+| --- | --- |
+| `TestACountSurvivesTwoLostDisks`, and the exiting reader of `TestASuccessSurvivesTwoLostDisks`, lost their marks. | They pass with the same faults. Marked twins reboot the hosts too. |
+| `TestACountSurvivesAPowerCut` also empties the host's memory. | A real loss of power does. Its old body passes, and is `TestACountSurvivesItsDisksPowerCut`. |
+| Three tests' helpers in `agent` that remove or spoil the file `acks` also remove its copy. | The copy would otherwise stand in for what they test. For the same reason three stories of wiped disks in `test/blackbox` have twins that reboot. |

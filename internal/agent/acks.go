@@ -27,7 +27,7 @@ import (
 // know of it. The same goes for the bytes that a reader has had. So an agent appends each acknowledgement to a file before
 // it tells the task, and each mark before the reader gets the bytes. The file then outlives a kill. It outlives a loss of
 // power once it is synced, which nothing waits for, and until then the other agent's file covers that. The agent also writes
-// the file anew when it stops, and while no leader answers it.
+// the file anew when it stops, and while no leader answers it. A copy in memory outlives a lost disk: see ackscopy.go.
 //
 // The file is a series of records, which merge in any order. Each is a checksum, a length of four bytes, and either a list
 // of host.SavedAcks in gob's encoding or, if the length has the bit marksRecord, a list of host.SavedMark as varints.
@@ -72,6 +72,8 @@ type acksFile struct {
 	wholeSize int64  // when the file was last written anew
 	version   uint64 // of the core's acknowledgements and marks at that time
 	warned    bool   // The last attempt at that has failed.
+
+	copy acksCopy
 
 	// These two are scratch for appendAcks.
 	marks   []host.SavedMark
@@ -177,8 +179,8 @@ func (a *Agent) decodeAcks(file []byte) (acks []host.SavedAcks, marks []host.Sav
 	return acks, marks, size
 }
 
-// restoreAcks gives the core what earlier agents have saved.
-func (a *Agent) restoreAcks() {
+// restoreAcks gives the core what earlier agents have saved. The ledger's path is empty if it is not in memory.
+func (a *Agent) restoreAcks(ledgerPath string) {
 	f := &a.acks
 	f.wake = make(chan struct{}, 1)
 	f.unsynced = make(chan struct{}, 1)
@@ -196,6 +198,11 @@ func (a *Agent) restoreAcks() {
 	if size > 0 { // The last agent may have died before its sync.
 		clock.Wake(f.unsynced)
 	}
+	if ledgerPath != "" {
+		f.copy.path = ledgerPath + acksSuffix
+		moreAcks, moreMarks, _ := a.decodeAcks(a.readAcksCopy())
+		acks, marks = append(acks, moreAcks...), append(marks, moreMarks...)
+	}
 	// A life may be newer than the saved directory. The core skips what belongs to others.
 	for _, s := range acks {
 		_ = a.checkLife(s.Ticket)
@@ -205,6 +212,7 @@ func (a *Agent) restoreAcks() {
 	}
 	a.core.RestoreMarks(clock.Now(), marks)
 	a.core.RestoreAcks(clock.Now(), acks)
+	a.rewriteAcksCopy()
 }
 
 // initWaitingList has a list give up on the disk after a while, since a sick one must not stop flows.
@@ -305,6 +313,9 @@ func (a *Agent) appendAcks() {
 	a.mu.Unlock()
 
 	f.records = a.encodeAcks(f.records[:0], acks, f.marks)
+	if len(f.records) > 0 {
+		a.appendToAcksCopy(f.records)
+	}
 	began := clock.Now()
 	if len(f.records) > 0 {
 		a.appendRecords(f.records)
@@ -484,6 +495,8 @@ func (a *Agent) closeAcks() {
 	f.payload.tellAll() // Their clients are gone, and their payload must be let go.
 	f.successes.tellAll()
 	a.mu.Unlock()
+	a.rewriteAcksCopy()
+	f.copy.close()
 	a.rewriteAcks()
 	f.current.file.Close()
 }

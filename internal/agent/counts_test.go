@@ -110,6 +110,7 @@ func (b *testbed) awaitCount(l *fakeLeader, want coflow.Bytes) {
 func (b *testbed) restartWithoutCounts(whileDown func()) {
 	b.agents[1].Close()
 	_ = os.Remove(b.agents[1].acksPath()) // It may have had nothing to save.
+	_ = os.Remove(b.agents[1].acks.copy.path)
 	whileDown()
 	b.start(1)
 }

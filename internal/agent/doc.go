@@ -37,7 +37,7 @@
 // These serve an agent that restarts:
 //
 //	state.go      the saved settings and directory; catchup.go brings them up to date
-//	acks.go       the saved acknowledgements
+//	acks.go       the saved acknowledgements; ackscopy.go keeps them in memory too
 //	ledger.go     the saved tallies of connections; survivor.go learns what was left in ports and pools
 //	memory.go     where in the machine's memory they are saved
 //	receipt.go    how a reader proves what it has had

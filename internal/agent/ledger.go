@@ -129,17 +129,16 @@ func parseLedger(file []byte) (tallies []host.SavedTally, since time.Time) {
 }
 
 // restoreLedger gives the core what earlier agents have saved. The last one's state says which ledger it kept.
-func (a *Agent) restoreLedger(last state) {
+func (a *Agent) restoreLedger(last state, memory memory, noMemory error) {
 	l := &a.ledger
 	l.wake = make(chan struct{}, 1)
 	l.next = make(chan struct{})
 	onDisk := filepath.Join(a.node.Paths.Data, ledgerName)
-	memory, err := findMemory(a.node)
-	l.inMemory = err == nil
+	l.inMemory = noMemory == nil
 	l.path, l.identity, l.device = memory.path, memory.identity, memory.device
 	if !l.inMemory {
 		l.path, l.identity = onDisk, onDisk
-		a.log.Warn("there is no place in memory for the record of connections, so a restart fails the coflows that depend on it", "error", err)
+		a.log.Warn("there is no place in memory for the record of connections, so a restart fails the coflows that depend on it", "error", noMemory)
 	}
 	if _, err := os.Stat(l.path + findingsSuffix); l.inMemory && (err != nil || len(memory.rivals) > 0) {
 		l.markIncomplete() // Without the findings, nothing shows whether the last agent had a pool.

@@ -27,6 +27,9 @@ const (
 	hostSuffix = ".host"
 	// findingsSuffix ends that of the survivor's findings.
 	findingsSuffix = ".findings"
+	// acksSuffix ends that of the copy of acknowledgements and marks, and draftSuffix follows while it is written anew.
+	acksSuffix  = ".acks"
+	draftSuffix = ".draft"
 )
 
 // A memory is a place for a host's ledger that outlives the agent and its disk, but not the machine's boot.
@@ -188,7 +191,7 @@ func ledgersIn(dirs []string) (paths []string) {
 }
 
 func removeLedger(path string) (err error) {
-	for _, suffix := range []string{"", findingsSuffix, hostSuffix, ownerSuffix} {
+	for _, suffix := range []string{"", findingsSuffix, acksSuffix, acksSuffix + draftSuffix, hostSuffix, ownerSuffix} {
 		err = errors.Join(err, os.RemoveAll(path+suffix))
 	}
 	return err

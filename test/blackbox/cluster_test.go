@@ -263,6 +263,21 @@ func (n *node) wipe() {
 	n.must(os.Mkdir(data, 0o700))
 }
 
+// reboot removes what a node that is down has left in the machine's memory. A link there leads to its directory.
+func (n *node) reboot() {
+	links, err := filepath.Glob("/dev/shm/shufflefair-*/*.owner")
+	n.must(err)
+	for _, link := range links {
+		if owner, _ := os.Readlink(link); strings.HasPrefix(owner+"/", n.dir+"/") {
+			files, err := filepath.Glob(strings.TrimSuffix(link, ".owner") + "*")
+			n.must(err)
+			for _, file := range files {
+				n.must(os.RemoveAll(file))
+			}
+		}
+	}
+}
+
 // saveDisk copies the disk of a running node, for rewind.
 func (n *node) saveDisk() {
 	n.pause()

@@ -317,15 +317,22 @@ func TestAbandonedDespiteFailovers(t *testing.T) {
 	t.Errorf("it has had no flow for %v, and a coflow with an idle time-out of %v is %v", 5*briefIdle, briefIdle, c.State)
 }
 
-// A flow succeeds while no leader hears either host, and both then lose their disks. A reader that lives on confirms the
-// flow again. One that has exited leaves nothing to show that the flow arrived.
+// A flow succeeds while no leader hears either host, and both then lose their disks. Their memory still has the flow,
+// and a reader that lives on confirms it again. One that has exited leaves nothing to show for it after two reboots.
 func TestASuccessSurvivesTwoLostDisks(t *testing.T) {
 	testenv.Long(t)
 	t.Parallel()
-	for name, readerExits := range map[string]bool{"the reader lives": false, "the reader exits": true} {
+	for name, story := range map[string]struct {
+		readerExits bool
+		harm        string
+	}{
+		"the reader lives": {false, "wipe-agent"}, "lives, reboots": {false, "wipe-host"},
+		"the reader exits": {true, "wipe-agent"}, "exits, reboots": {true, "wipe-host"},
+	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			if readerExits && testenv.ExpectedToFail(t, testenv.Bug{ID: "A73", Symptom: "every flow has succeeded at both ends", Sometimes: true}) {
+			readerExits := story.readerExits
+			if readerExits && story.harm == "wipe-host" && testenv.ExpectedToFail(t, testenv.Bug{ID: "A73", Symptom: "every flow has succeeded at both ends", Sometimes: true}) {
 				return
 			}
 			x := newTrial(t, 90*time.Second)
@@ -349,7 +356,7 @@ func TestASuccessSurvivesTwoLostDisks(t *testing.T) {
 			if readerExits {
 				receiver.Close()
 			}
-			restartSender, restartReceiver := x.injectOn("wipe-agent", 0), x.injectOn("wipe-agent", 1)
+			restartSender, restartReceiver := x.injectOn(story.harm, 0), x.injectOn(story.harm, 1)
 			for _, host := range x.hosts[:2] { // The reports that the cuts have held back are lost.
 				x.network.reset(between(host.name, "c"))
 			}

@@ -14,6 +14,10 @@ import (
 
 // injectOn injects a fault into a host.
 func (x trial) injectOn(name string, host int) (undo func()) {
+	if name == "wipe-host" { // It is not drawn at random.
+		defer x.hosts[host].reboot()
+		name = "wipe-agent"
+	}
 	return hostFaults[name].inject(target{cluster: x.cluster, host: x.hosts[host]})
 }
 

@@ -14,10 +14,11 @@ func TestReceiptsOutliveTheirAgent(t *testing.T) {
 	needLongFlag(t)
 	const size = 400_000
 	for name, events := range map[string]struct{ before, during []string }{
-		"killed":         {nil, []string{"kill-agent"}},
-		"wiped":          {nil, []string{"wipe-agent"}},
-		"renewed, wiped": {[]string{"renew"}, []string{"wipe-agent"}},
-		"renewed twice":  {nil, []string{"renew", "kill-agent", "renew", "kill-agent"}},
+		"killed":                      {nil, []string{"kill-agent"}},
+		"wiped":                       {nil, []string{"wipe-agent"}},
+		"renewed, wiped":              {[]string{"renew"}, []string{"wipe-agent"}},
+		"renewed, wiped and rebooted": {[]string{"renew"}, []string{"wipe-host"}},
+		"renewed twice":               {nil, []string{"renew", "kill-agent", "renew", "kill-agent"}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			x := newLongTrial(t)

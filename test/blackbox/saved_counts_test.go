@@ -40,7 +40,7 @@ func TestACountSurvivesReboots(t *testing.T) {
 	for name, story := range map[string]struct {
 		from int
 		harm string
-	}{"control": {0, ""}, "killed": {0, "kill-agent"}, "wiped": {0, "wipe-agent"}, "one host": {1, "kill-agent"}} {
+	}{"control": {0, ""}, "killed": {0, "kill-agent"}, "wiped": {0, "wipe-agent"}, "wiped and rebooted": {0, "wipe-host"}, "one host": {1, "kill-agent"}} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			x := newTrial(t, 120*time.Second)
@@ -150,10 +150,16 @@ func TestACountSurvivesARebootAndTheSendersKill(t *testing.T) {
 func TestACountSurvivesTwoLostDisks(t *testing.T) {
 	testenv.Long(t)
 	t.Parallel()
+	harmBothEnds(t, "wipe-agent")
+}
+
+func TestACountSurvivesTwoLostDisksAndReboots(t *testing.T) {
+	testenv.Long(t)
+	t.Parallel()
 	if testenv.ExpectedToFail(t, testenv.Bug{ID: "N30", Symptom: "the new leader shows", Sometimes: true}) {
 		return
 	}
-	harmBothEnds(t, "wipe-agent")
+	harmBothEnds(t, "wipe-host")
 }
 
 // harmBothEnds strikes both agents of a flow, whose tasks die too, and then checks the count.

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/shufflefair/shufflefair/client"
+	"github.com/shufflefair/shufflefair/internal/agent"
 	"github.com/shufflefair/shufflefair/internal/sys/testenv"
 )
 
@@ -20,6 +21,16 @@ func TestACountSurvivesAPowerCut(t *testing.T) {
 	if testenv.ExpectedToFail(t, testenv.Bug{ID: "N32", Symptom: "the new leader shows", Sometimes: true, Parallel: true}) {
 		return
 	}
+	countThroughPowerCuts(t, func(s *site) { s.must(agent.ForgetMemory(s.home("h1"))) })
+}
+
+// Only the disk loses its power, and the agent is killed. The machine's memory still has the marks.
+func TestACountSurvivesItsDisksPowerCut(t *testing.T) {
+	t.Parallel()
+	countThroughPowerCuts(t, func(*site) {})
+}
+
+func countThroughPowerCuts(t *testing.T, whileOff func(*site)) {
 	const size = 100_000
 	s := newSite(t, 1, 2)
 	s.onDrive("h1", 32<<20)
@@ -40,6 +51,7 @@ func TestACountSurvivesAPowerCut(t *testing.T) {
 		s.must(err)
 		delivered += n
 		s.powerCut("h1")
+		whileOff(s)
 		_ = task.Close()
 		s.start("h1")
 		s.awaitReady("h1")

@@ -27,7 +27,8 @@ type ledger struct {
 	name    uint64
 }
 
-// savedAcks are a part of the agent's file of acknowledgements and marks.
+// savedAcks are a part of the agent's file of acknowledgements and marks. Its copy in memory needs no model: after a kill the
+// file has all that it has, and a loss of power takes it. So does a lost disk here, which is worse than a real one.
 type savedAcks struct {
 	acks  []host.SavedAcks
 	marks []host.SavedMark

@@ -1,0 +1,146 @@
+package agent
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/shufflefair/shufflefair/internal/auth/trust/trusttest"
+	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/net/wire"
+	"github.com/shufflefair/shufflefair/internal/sched/host"
+	"github.com/shufflefair/shufflefair/internal/sys/clock"
+	"github.com/shufflefair/shufflefair/internal/sys/testenv"
+)
+
+// loggedAcks is how many bytes of acknowledgements an agent holds.
+func loggedAcks(a *Agent) (size int) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	saved, _ := a.core.SaveAcks()
+	for _, s := range saved {
+		size += len(s.Logs[0]) + len(s.Logs[1])
+	}
+	return size
+}
+
+func TestWhichCopiesOfAcknowledgementsAnAgentTakes(t *testing.T) {
+	const noFlows, firstFlow, bothFlows = 0, 1, 2
+	type files struct {
+		disk, memory string
+		old          []byte // the disk's file after the first flow
+	}
+	for name, c := range map[string]struct {
+		mishap func(b *testbed, f files)
+		want   int
+	}{
+		"a restart":     {func(*testbed, files) {}, bothFlows},
+		"an empty disk": {func(b *testbed, f files) { b.expect(os.RemoveAll(filepath.Dir(f.disk)), nil) }, bothFlows},
+		"an old disk":   {func(b *testbed, f files) { b.expect(os.WriteFile(f.disk, f.old, 0o600), nil) }, bothFlows},
+		"a reboot, and later an empty disk": {func(b *testbed, f files) {
+			b.expect(os.Remove(f.memory), nil)
+			b.start(1)
+			left := must(os.ReadFile(f.memory)) // by a kill
+			b.agents[1].Close()
+			b.expect(os.WriteFile(f.memory, left, 0o600), nil)
+			b.expect(os.Remove(f.disk), nil)
+		}, bothFlows},
+		"a torn copy and an old disk": {func(b *testbed, f files) {
+			b.expect(os.Truncate(f.memory, must(os.Stat(f.memory)).Size()-1), nil)
+			b.expect(os.WriteFile(f.disk, f.old, 0o600), nil)
+		}, firstFlow},
+		"another host's copy": {func(b *testbed, f files) {
+			b.expect(os.Remove(f.disk), nil)
+			b.expect(os.Rename(b.agents[0].acks.copy.path, f.memory), nil)
+		}, noFlows},
+		"a new cluster with the same names and paths": {func(b *testbed, f files) {
+			b.expect(os.RemoveAll(filepath.Dir(f.disk)), nil)
+			b.nodes[1].Trust = trusttest.New(b.T).Agent(1)
+		}, noFlows},
+		"a new life of the cluster": {func(b *testbed, f files) {
+			b.expect(os.Remove(f.disk), nil)
+			saved := must(b.agents[1].loadState())
+			b.agents[1].directory.Life, b.agents[1].directory.Version.Epoch = 8, 8
+			b.agents[1].persistState(saved)
+		}, noFlows},
+	} {
+		t.Run(name, func(t *testing.T) {
+			b := newTestbed(t, 2)
+			b.ticket = b.trust.Ticket(coflow.Ticket{Coflow: 1, Weight: 1, Life: 7})
+			from, to := b.client(0), b.client(1)
+			a := b.agents[1]
+			f := files{disk: a.acksPath(), memory: a.acks.copy.path}
+			b.transfer(from, to, "h1", 0, 10)
+			each := loggedAcks(a)
+			b.eventually("the file had the first flow", func() bool {
+				f.old, _ = os.ReadFile(f.disk)
+				acks, _, _ := a.decodeAcks(f.old)
+				return len(acks) > 0
+			})
+			b.transfer(from, to, "h1", 1, 10)
+			from.Close()
+			to.Close()
+			b.agents[0].Close()
+			a.Close()
+			c.mishap(b, f)
+			b.start(1)
+			if got := loggedAcks(b.agents[1]); got != c.want*each || b.agents[1].acks.copy.path != f.memory {
+				t.Errorf("the next agent has %d bytes of acknowledgements, want %d flows of %d", got, c.want, each)
+			}
+		})
+	}
+}
+
+// The agent has stopped, so that the test may stand in for the goroutine that appends.
+func TestTheCopyOfAcknowledgementsIsBounded(t *testing.T) {
+	a := newTestbed(t, 1).agents[0]
+	a.Close()
+	c := &a.acks.copy
+	defer c.close()
+	marks := make([]host.SavedMark, maxAcksCopy/markRoom+1)
+	for i := range marks {
+		marks[i].Mark = wire.Mark{Coflow: 1, Flow: coflow.FlowID(i), Bytes: 1}
+	}
+	a.core.RestoreMarks(clock.Now(), marks[:1000])
+	records := a.encodeAcks(nil, nil, marks[:1000])
+	for range 10 * acksSlack / len(records) {
+		a.appendToAcksCopy(records)
+		if size := must(os.Stat(c.path)).Size(); size > int64(3*len(records)+acksSlack) {
+			t.Fatalf("the copy of %d bytes has grown to %d", len(records), size)
+		}
+	}
+	a.core.RestoreMarks(clock.Now(), marks)
+	a.appendToAcksCopy(a.encodeAcks(nil, nil, marks))
+	if _, err := os.Stat(c.path); err == nil {
+		t.Errorf("there is a copy of %d marks", len(marks))
+	}
+	a.core.EnterLife(clock.Now(), 1)
+	a.core.EnterLife(clock.Now(), 2)
+	c.retryAt = 0
+	a.appendToAcksCopy(records)
+	must(os.Stat(c.path))
+}
+
+func TestTheCopyOfAcknowledgementsLeavesRoomForTheLedger(t *testing.T) {
+	dir := must(os.MkdirTemp("", "small"))
+	defer os.Remove(dir)
+	if err := unix.Mount("none", dir, "tmpfs", 0, "size=1m"); err != nil {
+		testenv.Missing(t, "the right to mount a tmpfs")
+	}
+	defer func() { _ = unix.Unmount(dir, unix.MNT_DETACH) }()
+	b := newTestbed(t, 2)
+	b.agents[1].Close()
+	b.nodes[1].Paths.Socket = filepath.Join(dir, "s")
+	b.start(1)
+	b.transfer(b.client(0), b.client(1), "h1", 0, 10)
+	b.restart(1)
+	a := b.agents[1]
+	if left := must(filepath.Glob(filepath.Join(dir, "*", "*"+acksSuffix+"*"))); len(left) > 0 || filepath.Dir(filepath.Dir(a.ledger.path)) != dir {
+		t.Errorf("the ledger is %s, and beside it are %v", a.ledger.path, left)
+	}
+	if loggedAcks(a) == 0 {
+		t.Error("the disk alone has not kept the flow")
+	}
+}
