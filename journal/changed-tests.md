@@ -513,4 +513,4 @@ These have yet to be checked by someone else.
 | --- | --- |
 | `TestACountSurvivesTwoLostDisks`, and the exiting reader of `TestASuccessSurvivesTwoLostDisks`, lost their marks. | They pass with the same faults. Marked twins reboot the hosts too. |
 | `TestACountSurvivesAPowerCut` also empties the host's memory. | A real loss of power does. Its old body passes, and is `TestACountSurvivesItsDisksPowerCut`. |
-| Three tests' helpers in `agent` that remove or spoil the file `acks` also remove its copy. | The copy would otherwise stand in for what they test. For the same reason three stories of wiped disks in `test/blackbox` have twins that reboot. |
+| Three tests' helpers in `agent` that remove or spoil the file `acks` also remove its copy, and so does N34's test on real processes. | The copy would otherwise stand in for what they test. For the same reason three stories of wiped disks in `test/blackbox` have twins that reboot. |

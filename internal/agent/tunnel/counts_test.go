@@ -2,6 +2,9 @@ package tunnel_test
 
 import (
 	"io"
+	"os"
+	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/shufflefair/shufflefair/internal/lab/fault"
@@ -24,6 +27,11 @@ func TestAFinalCountHasATunnelThatOnlyItsEntrancesLedgerKnows(t *testing.T) {
 		must(io.CopyN(io.Discard, near, down))
 		b.finishWell(entrance, near, far)
 		must(b.Inject(b.ctx, fault.KillAgent, 1))
+		for _, link := range must(filepath.Glob("/dev/shm/shufflefair-*/*.owner")) { // The copy of its marks would know too.
+			if owner, _ := os.Readlink(link); strings.HasPrefix(owner+"/", b.Layout.Host("h0")+"/") {
+				b.check(os.RemoveAll(strings.TrimSuffix(link, ".owner") + ".acks"))
+			}
+		}
 	})
 	b.sealEntrance()
 	if count := must(b.job.Wait(b.ctx, b.coflow.ID)).Service; count < up+down || count > up+down+framing {
