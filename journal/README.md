@@ -458,6 +458,7 @@ Each entry says how one bug showed, what caused it, how it was fixed and which t
 - 2027-01-05 [A49: The audit's server never read a request](the-audits-server-never-read-a-request.md)
 - 2027-01-05 [A74: The outside audit overlooked a connection that delivered nothing](the-audit-overlooked-a-connection-that-delivered-nothing.md)
 - 2027-01-05 [A test's stall seldom stalled the agent (X88)](a-tests-stall-seldom-stalled.md)
+- 2027-01-05 [A100: A test lost the pipe that its agent waited on](a-test-lost-the-pipe-that-its-agent-waited-on.md)
 
 ## Records
 

@@ -2,6 +2,7 @@ package agent
 
 import (
 	"os"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -30,15 +31,24 @@ func TestATornRecordHidesNoLaterAcknowledgement(t *testing.T) {
 	})
 }
 
-// Opening a pipe for writing blocks until it has a reader, as any call to a hung disk does.
+// hangDisk puts a pipe in the place of the agent's file. Opening a pipe for writing blocks until it has a reader, as any
+// call to a hung disk does. The disk comes back when release is called, or else just before the test closes the agent.
+func (b *testbed) hangDisk(a *Agent) (release func()) {
+	link := a.acksPath() + ".pipe" // The agent may rename a new file over the pipe while one of its calls waits there.
+	b.expect(syscall.Mkfifo(link, 0o600), nil)
+	b.expect(os.Link(link, a.acksPath()), nil)
+	reader := sync.OnceValue(func() *os.File { return must(os.OpenFile(link, os.O_RDWR, 0)) })
+	b.Cleanup(func() {
+		defer reader().Close()
+		a.Close()
+	})
+	return func() { reader() }
+}
+
 func TestAHungDiskHoldsUpNoFlow(t *testing.T) {
 	b := newTestbed(t, 2)
 	for _, a := range b.agents {
-		b.expect(syscall.Mkfifo(a.acksPath(), 0o600), nil)
-		defer func() {
-			pipe := must(os.OpenFile(a.acksPath(), os.O_RDWR, 0))
-			t.Cleanup(func() { pipe.Close() })
-		}()
+		b.hangDisk(a)
 	}
 	from := b.client(0)
 	to := b.client(1)
@@ -53,16 +63,12 @@ func TestASuccessWaitsForASlowDisk(t *testing.T) {
 	b := newTestbed(t, 2)
 	a := b.agents[0]
 	path := a.acksPath()
-	b.expect(syscall.Mkfifo(path, 0o600), nil)
-	b.expect(os.Link(path, path+".pipe"), nil)
+	release := b.hangDisk(a)
 	began := time.Now()
-	opened := make(chan *os.File)
-	time.AfterFunc(delay, func() { opened <- must(os.OpenFile(path+".pipe", os.O_RDWR, 0)) })
+	time.AfterFunc(delay, release)
 	b.transfer(b.client(0), b.client(1), "h1", 0, 10)
 	took := time.Since(began)
 	replaced := must(os.Stat(path)).Mode().IsRegular() // as it is once no leader has answered for a while
-	pipe := <-opened
-	t.Cleanup(func() { pipe.Close() })
 	if took < delay && !replaced {
 		t.Errorf("the writer heard of its success after %v, when nothing had been saved", took)
 	}
