@@ -514,3 +514,19 @@ These have yet to be checked by someone else.
 | `TestACountSurvivesTwoLostDisks`, and the exiting reader of `TestASuccessSurvivesTwoLostDisks`, lost their marks. | They pass with the same faults. Marked twins reboot the hosts too. |
 | `TestACountSurvivesAPowerCut` also empties the host's memory. | A real loss of power does. Its old body passes, and is `TestACountSurvivesItsDisksPowerCut`. |
 | Three tests' helpers in `agent` that remove or spoil the file `acks` also remove its copy, and so does N34's test on real processes. | The copy would otherwise stand in for what they test. For the same reason three stories of wiped disks in `test/blackbox` have twins that reboot. |
+
+## Pools: an independent reader
+
+| change | verdict |
+| --- | --- |
+| The marks of T118's, R33's and A70's tests were removed. | As strict. But with the larger socket, the move in `TestASealDoesNotOvertakeAMoveToANewTenantThatIsStillInItsOwnersSocket` reaches the agent's, as does that in `TestAMoveThatIsStillInItsOwnersSocketIsNotMissed`. The two tests in `scout_linux_test.go` cover what they did. |
+| `TestAPoolThatHidesItsOrdersHoldsUpNoSealAndLosesNoMove` sends more, since it had failed. | Sound: its checks and limits are the same, and a move that the agent can see rightly makes its tenant wait. That this was the cause is inferred. The earlier form passed 18 times for the reader. |
+| `TestAParkInACutHidesNoLoss` closed the server after 20 s, since it had failed. | **Weaker:** it would have passed a coflow that hangs. The reader took that out. The test now waits for a failed dial before it parks, and ignores a write that the reset has overtaken. |
+| A71's test bears the mark T131. | Its body is the same. So A71 is mended only for an owner that parks within a second, and the rest is an open bug, and no limit. |
+
+| fix | verdict |
+| --- | --- |
+| A70 | Its accounts held in 240 random runs of writes, reads, moves, cancellations, cuts and kills. Leaving failed flows to the tallies was **broken** ([T134](an-exit-did-not-show-that-a-connection-had-begun.md)). |
+| A71, A85 | They held in the same runs. |
+| T118 | No move was missed, but [a flood held up all seals](a-flood-of-orders-held-up-all-seals.md) (T136). |
+| R33, T132 | Read, and no fault found. |

@@ -80,8 +80,9 @@ func TestAParkInACutHidesNoLoss(t *testing.T) {
 	testenv.Long(t)
 	t.Parallel()
 	type write func(near, far *net.TCPConn)
-	clientWrites := func(near, _ *net.TCPConn) { must(near.Write([]byte{1})) }
-	serverWrites := func(_, far *net.TCPConn) { must(far.Write([]byte{1})) }
+	// A write fails only if the cut has reset the connection already, which is a loss too.
+	clientWrites := func(near, _ *net.TCPConn) { near.Write([]byte{1}) }
+	serverWrites := func(_, far *net.TCPConn) { far.Write([]byte{1}) }
 	for name, c := range map[string]struct {
 		beforeCut, inCut write
 		written          coflow.Bytes
@@ -95,11 +96,15 @@ func TestAParkInACutHidesNoLoss(t *testing.T) {
 			t.Parallel()
 			b := newPoolbed(t, 0)
 			near, far := b.dial(1, b.coflow)
+			idle := b.register()
+			b.dial(2, idle)
+			b.park(2, idle)
 			if c.beforeCut != nil {
 				c.beforeCut(near, far)
 				time.Sleep(200 * time.Millisecond) // The byte arrives.
 			}
 			mend := must(b.CutLinks())
+			b.next(tunnel.Broken, 2, tunnel.Stale) // A dial has failed, so the park cannot slip through the cut.
 			if c.inCut != nil {
 				c.inCut(near, far)
 			}
@@ -107,10 +112,6 @@ func TestAParkInACutHidesNoLoss(t *testing.T) {
 			time.Sleep(time.Second)
 			b.restart(0)
 			b.check(mend())
-			// A cut takes a moment. If the park has slipped through, the coflow rightly waits for the server, as in the next test.
-			if b.sealedState(b.coflow, 20*time.Second).State == client.Active && c.written == 2 {
-				far.Close()
-			}
 			b.expectLoss()
 		})
 	}
