@@ -37,6 +37,15 @@ type wireAccount struct {
 type wireCount struct {
 	sent, received clamp.Seq // The accounts include the bytes up to here.
 	inboundLead    int       // This is the bytes received, less those that the other agent has announced.
+
+	usableAt [2]coflow.Time // On each port, the unused grants have been enough for TCP's probe since this time.
+}
+
+// isDue reports whether TCP's probe will carry the unused grants within the span of the promise. Its timer takes two such
+// spans. Grants that are still there after persistPatience are a stalled sender's.
+func (w *wireCount) isDue(side int, now coflow.Time) bool {
+	age := now - w.usableAt[side]
+	return age >= capacityWindow-2*sweepPeriod && age < persistPatience
 }
 
 // passesGates reports whether the connection's own grants stand for its bytes. While the other agent is
@@ -55,7 +64,11 @@ func (c *connection) countGrant(side coflow.Side, n coflow.Bytes) {
 		return
 	}
 	a := &c.service.wire[side]
-	a.mostUnused = max(a.mostUnused, coflow.Bytes(-c.countWire()[side]))
+	unused := -c.countWire()[side]
+	a.mostUnused = max(a.mostUnused, coflow.Bytes(unused))
+	if part, _ := c.LeastSendable(side); unused < part {
+		c.wire.usableAt[side] = c.service.locked.Now()
+	}
 	a.lead -= n
 	if side == coflow.Ingress {
 		c.wire.inboundLead -= int(n)
@@ -85,7 +98,7 @@ var endings = [2]clamp.Events{
 
 // reserveForWire tells the gates how much room to keep. It is called in each sweep.
 func (s *Service) reserveForWire() {
-	var messages, turns, unused [2]coflow.Bytes
+	var messages, turns, due, unused [2]coflow.Bytes
 	for _, c := range s.byNumber {
 		events := c.State().Events
 		leads := c.countWire()
@@ -98,6 +111,9 @@ func (s *Service) reserveForWire() {
 			unused[side] += coflow.Bytes(max(-lead, 0))
 			if part, whole := c.LeastSendable(coflow.Side(side)); -lead >= part {
 				turns[side] += coflow.Bytes(min(-lead, whole))
+				if c.wire.isDue(side, s.locked.Now()) {
+					due[side] += coflow.Bytes(min(-lead, whole))
+				}
 			}
 		}
 	}
@@ -114,6 +130,6 @@ func (s *Service) reserveForWire() {
 		grown := a.lead - slices.Min(a.history[:])
 		room := grown + coflow.Bytes(headStarts[side]) + min(messages[side], capacity.Over(mostForMessages)) +
 			min(turns[side], capacity.Over(mostForTurns)) + min(unused[side]-turns[side], capacity.Over(mostForUnused))
-		s.locked.Core().KeepRoom(coflow.Side(side), min(room, capacity.Over(mostRoom)))
+		s.locked.Core().KeepRoom(coflow.Side(side), min(room, capacity.Over(mostRoom)), grown+coflow.Bytes(headStarts[side])+due[side])
 	}
 }

@@ -109,3 +109,30 @@ func TestACoflowMovesBesideManyConnectionsWithLargeUnits(t *testing.T) {
 	time.Sleep(time.Second) // The promise excuses that.
 	b.expectProgress([]*gapWatch{watch}, func() { time.Sleep(4 * time.Second) })
 }
+
+// A frame of this port is smaller than a segment, so the crowd's grants wait for TCP's timer, and the port keeps room for them.
+func TestAWideShareIsPaidBesideACrowdWithJumboFrames(t *testing.T) {
+	if testenv.ExpectedToFail(t, testenv.Bug{ID: "T155", Symptom: "over a second's share short", Sometimes: true, Parallel: true}) {
+		return
+	}
+	const rate, span = 8 * coflow.Mbps, 8 * time.Second
+	settings := coflow.DefaultSettings()
+	settings.Slice = 0.4
+	tenants := []config.Tenant{{Name: cluster.DefaultTenant, Weight: 1}, {Name: otherTenant, Weight: 99}}
+	options := cluster.Options{Hosts: 3, Tenants: tenants, Settings: settings, Edit: func(c *config.Cluster) {
+		for host := range c.Hosts {
+			c.Hosts[host].Capacity = config.Rate(rate)
+		}
+	}}
+	b := newTestbedOn(t, netns.Config{MTU: 9000, Congestion: "cubic"}, options)
+	p := b.claim(b.connect(0, 2), client.Coflow{Ticket: must(b.Client(otherTenant, 0).StandingTicket(b.ctx))})
+	b.startCrowd(0, 1)
+	watch := watchGaps(p.client, p.server)
+	time.Sleep(span)
+	got := coflow.Bytes(watch.got.Load())
+	share := rate * coflow.Rate(0.99*settings.Slice)
+	t.Logf("the tenant got %v, and was due %v", got, share.Over(span))
+	if got < share.Over(span-time.Second) {
+		t.Error("that is over a second's share short")
+	}
+}

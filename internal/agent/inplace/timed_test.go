@@ -24,6 +24,7 @@ var timedTests = []func(*testing.T){
 	TestAShortMessageWaitsForNoGrant,
 	TestASqueezedConnectionGetsItsTenantsShare,
 	TestAStarvedConnectionsCountKeepsUp,
+	TestAWideShareIsPaidBesideACrowdWithJumboFrames,
 	TestBothPortsKeepTheirCapacity,
 	TestCoflowsInPlaceMoveWithoutALeader,
 	TestConnectionsResumeSoonAfterACut,

@@ -26,6 +26,7 @@ type Gate struct {
 	bulkFrame coflow.Bytes // the largest grant to any other flow
 	bucket    bucket
 	kept      coflow.Bytes // the part of every 100 ms that is left for bytes that pass with no grant
+	certain   coflow.Bytes // so much of that is kept even in front of the slice
 	windows   windows
 
 	waiting [needs]pifo
@@ -57,6 +58,7 @@ func (g *Gate) SetTerms(now coflow.Time, t Terms) {
 	rulesChanged := t.Rules != g.terms.Rules
 	if g.kept > 0 { // The room stays the same part of the port.
 		g.kept = coflow.Bytes(float64(g.kept) * float64(t.Capacity/g.terms.Capacity))
+		g.certain = coflow.Bytes(float64(g.certain) * float64(t.Capacity/g.terms.Capacity))
 	}
 	g.terms = t
 	g.bucket.rate = t.Capacity
@@ -235,7 +237,8 @@ func (g *Gate) Arrived(now coflow.Time, n coflow.Bytes) { g.windows.payload.add(
 func (g *Gate) Overhead(now coflow.Time, n coflow.Bytes) { g.windows.overhead.add(now, n) }
 
 // KeepRoom has the gate leave n bytes of the capacity limit unused in every 100 ms, until the next call.
-func (g *Gate) KeepRoom(n coflow.Bytes) { g.kept = n }
+// Of those, certain have passed or are about to. The rest may never come, and so must leave room for the slice.
+func (g *Gate) KeepRoom(n, certain coflow.Bytes) { g.kept, g.certain = n, certain }
 
 // nextTurn returns a number that is higher than any before.
 func (g *Gate) nextTurn() uint64 {

@@ -66,7 +66,7 @@ func TestACrowdsUnusedGrantsShutOutNeitherTheSliceNorTheProbes(t *testing.T) {
 	settings := coflow.DefaultSettings()
 	settings.Slice = 0.4
 	b.SetTerms(0, Terms{Rules: policy.New(settings), Capacity: slowPort})
-	b.KeepRoom(slowPort.Over(75 * time.Millisecond))
+	b.KeepRoom(slowPort.Over(75*time.Millisecond), 0)
 	other := b.add(2, 99, coflow.TB)
 	crowd := b.addCrowd(1, 200)
 	probes := 0
@@ -105,5 +105,24 @@ func TestALargeProbeWaitsForNoOtherTenantsCrowd(t *testing.T) {
 	b.pass(30 * time.Millisecond)
 	if probed.granted != segment {
 		t.Errorf("the probe has had %d bytes", probed.granted)
+	}
+}
+
+// A crowd's grants leave together, with TCP's timer. The slice used to go ahead all the same, and the two overfilled the port.
+func TestAWideSliceLeavesRoomForBytesThatAreCertainToCome(t *testing.T) {
+	for _, slice := range []float64{0.25, 0.4} {
+		b := newBench(slowPort, false)
+		settings := coflow.DefaultSettings()
+		settings.Slice = slice
+		b.SetTerms(0, Terms{Rules: policy.New(settings), Capacity: slowPort})
+		b.reviewAt = coflow.Never
+		f := b.add(1, 1, coflow.TB)
+		b.reserve(f, coflow.GB)
+		coming := slowPort.Over(75 * time.Millisecond)
+		b.KeepRoom(coming, coming)
+		b.run(window, func(_ *Flow, n coflow.Bytes) { b.Arrived(b.now, n) })
+		if load := float64(f.granted+coming) / float64(slowPort.Over(window)); load > 1.05 || f.granted == 0 {
+			t.Errorf("with a slice of %v, it had %d bytes, and the port would carry %.0f%%", slice, f.granted, 100*load)
+		}
 	}
 }

@@ -329,7 +329,7 @@ func TestAReservationThatCameBeforeTheReaderIsToldAgain(t *testing.T) {
 	if !out.gated.Unmatched() {
 		t.Fatal("the sender has reserved nothing")
 	}
-	s.hosts[2].gates[coflow.Ingress].KeepRoom(coflow.TB) // The port is full, so no bytes bring the news along.
+	s.hosts[2].gates[coflow.Ingress].KeepRoom(coflow.TB, 0) // The port is full, so no bytes bring the news along.
 	in, err := s.hosts[2].Attach(s.now, tk, key, 0, coflow.GB)
 	if err != nil {
 		t.Fatal(err)
