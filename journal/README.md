@@ -214,6 +214,7 @@ Each entry says how one bug showed, what caused it, how it was fixed and which t
 - 2027-01-05 [T18: Connections that left the cluster were held to the floor](connections-that-left-the-cluster-were-held.md)
 - 2027-01-05 [T94: A probe that TCP's timer had not sent counted as read](a-late-probe-counted-as-read.md)
 - 2027-01-05 [T92: The slice starved large probes](the-slice-starved-large-probes.md)
+- 2027-01-05 [T154: A wide slice took the room of a burst](a-wide-slice-took-the-room-of-a-burst.md)
 - 2027-01-05 [T150: A probe that was lost counted as read](a-lost-probe-counted-as-read.md)
 - 2027-01-05 [T151: A slow answer cost a probe its place](a-slow-answer-cost-a-probe-its-place.md)
 - 2027-01-05 [T153: A recall took back a large probe](a-recall-took-back-a-large-probe.md)

@@ -530,3 +530,16 @@ These have yet to be checked by someone else.
 | A71, A85 | They held in the same runs. |
 | T118 | No move was missed, but [a flood held up all seals](a-flood-of-orders-held-up-all-seals.md) (T136). |
 | R33, T132 | Read, and no fault found. |
+
+## Large probes and pinned programs
+
+An independent reader checked these, and tried to break the fixes of T90, T92, T150, T151, T153 and A72.
+
+| change | verdict |
+| --- | --- |
+| T90's test, `TestACrowdOfProbesStarvesNoOtherTenant`, is restored. | As strict. It and its helpers are the same, line for line, as before `680f3dc`. |
+| T91's test has another tenant's coflow beside the crowd. | Stricter: it watches one more coflow. |
+| T92's test has lost its mark. | Stricter. Its load and limit are unchanged. |
+
+T90's fix let a wide slice overfill a port ([T154](a-wide-slice-took-the-room-of-a-burst.md)), and does not pay all of such a slice beside a crowd with jumbo frames (T155, open).
+A72's fix held for an ordinary user with the unit's three capabilities: with another build's programs, after the previous release and its `in-place remove`, with other or remade interfaces, with pins that root had made, and after a kill while loading.

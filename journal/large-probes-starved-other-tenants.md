@@ -17,7 +17,7 @@ Both were wrong. With its assertions restored, and six copies on four cores, the
 **Fix.** Overdue bytes go by the slice's order whether their flow is probed or not, and take no others with them. A large probe goes back whole, and counts in a lower class of the window.
 Kept room always leaves the slice. Large probes wait in a queue for each tenant, and every second one goes to the tenants in turn.
 
-**Cost.** With a slice over about 17%, less room may be kept in front of overdue bytes than unused grants could take. If those all left within 100 ms, the port would exceed its capacity by credit that its senders already held.
+**Cost.** With a slice over about 17%, less room may be kept in front of overdue bytes than unused grants could take. If those all left within 100 ms, the port would exceed its capacity by credit that its senders already held. That did happen, and [has been mended](a-wide-slice-took-the-room-of-a-burst.md).
 
 **Tests.** `TestACrowdOfProbesStarvesNoOtherTenant` in `internal/agent/inplace`, with its first assertions. In `internal/sched`: `TestAFewReservedBytesTakeNoLargeProbePastTheSlice`, `TestALargeProbeWaitsForNoOtherTenantsCrowd`,
 `TestACrowdsUnusedGrantsShutOutNeitherTheSliceNorTheProbes` and `TestALargeProbeThatFindsNoRoomGoesBackWholeAndIsAskedForAgain`.

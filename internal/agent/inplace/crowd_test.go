@@ -112,7 +112,7 @@ func TestACoflowMovesBesideManyConnectionsWithLargeUnits(t *testing.T) {
 
 // A frame of this port is smaller than a segment, so the crowd's grants wait for TCP's timer, and the port keeps room for them.
 func TestAWideShareIsPaidBesideACrowdWithJumboFrames(t *testing.T) {
-	if testenv.ExpectedToFail(t, testenv.Bug{ID: "T155", Symptom: "over a second's share short", Sometimes: true, Parallel: true}) {
+	if testenv.ExpectedToFail(t, testenv.Bug{ID: "T155", Symptom: "over a second's share short", Sometimes: true}) {
 		return
 	}
 	const rate, span = 8 * coflow.Mbps, 8 * time.Second
