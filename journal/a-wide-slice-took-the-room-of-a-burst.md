@@ -11,7 +11,8 @@ But it also cut the room for bytes that had passed already, and for a crowd's gr
 **Fix.** The agent tells the gate how much of the room is certain to be used: what the connections' lead has grown by, the head starts, and the grants that TCP's timer will send within 100 ms.
 That much is kept in front of the slice too. A grant that is still unused after 350 ms no longer counts as certain, so stalled connections cannot shut the slice out.
 
-**Cost.** A wide slice is paid later beside such a crowd. Over 60 s, a tenant that was due 20% of the port got 20.6 to 21.5%, where it had got 21.3 to 23.2%. T155 in the README is the same with and without the fix.
+**Cost.** A wide slice is paid later beside such a crowd. Over 60 s, a tenant that was due 20% of the port got 20.6 to 21.5%, where it had got 21.3 to 23.2%.
+One that was due 40% got too little with and without the fix (T155 in the README): 30% either way at 20 Mbps, but at 8 Mbps 22% where it had got about 33%. Before T90's fix it got 6 to 8%.
 
 **Tests.** `TestAWideSliceLeavesRoomForBytesThatAreCertainToCome` in `internal/sched/gate`, whose port carried 115% at a slice of 25%, and 132% at 40%. No test makes the burst on the wire at will.
 
