@@ -44,6 +44,25 @@ func TestAnUploadThatWasReadInACutFailsNothingWhenItsExitsAgentDies(t *testing.T
 	b.expectComplete(b.coflow, 3)
 }
 
+// Each agent dies with its half of the proof, and no successor compares the two.
+func TestAConnectionThatWasParkedInACutFailsNothingWhenBothAgentsDie(t *testing.T) {
+	testenv.Long(t)
+	if testenv.ExpectedToFail(t, testenv.Bug{ID: "T170", Symptom: "is failed", Sometimes: true, Parallel: true}) {
+		return
+	}
+	b := newPoolbed(t, 0)
+	b.dial(1, b.coflow)
+	time.Sleep(time.Second) // Both agents hear of the reads.
+	mend := must(b.CutLinks())
+	time.Sleep(500 * time.Millisecond)
+	b.orderAt(tunnel.OpPark, client.Coflow{}, 1)
+	time.Sleep(time.Second)
+	b.restart(0)
+	b.restart(1)
+	b.check(mend())
+	b.expectComplete(b.coflow, 2)
+}
+
 func TestAnExitsDeathInACutHidesNoLossOfAPooledConnection(t *testing.T) {
 	testenv.Long(t)
 	t.Parallel()
