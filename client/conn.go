@@ -124,6 +124,8 @@ func (c *Conn) Write(p []byte) (int, error) {
 		return len(p), nil
 	}
 	c.noteWrite(len(p))
+	c.writing.Add(1) // It is not over until its outcome has been noted.
+	defer c.writing.Add(-1)
 	n, err := countedWriter{c}.Write(p)
 	c.noteWritten(int64(n), err)
 	return n, err
@@ -287,7 +289,7 @@ func (c *Conn) withholdEnd() error {
 func (c *Conn) endWithJob(file *os.File) {
 	defer c.scope.withheld.Add(-1)
 	var kept net.Conn
-	if context.Cause(c.scope.job) == errSucceeded && !c.givenUp() {
+	if c.endedWhole() {
 		kept, _ = net.FileConn(file)
 	}
 	if kept == nil {
@@ -300,6 +302,12 @@ func (c *Conn) endWithJob(file *os.File) {
 	_ = kept.(*net.TCPConn).CloseWrite() // the agent tells what became of it
 	_, _ = io.Copy(io.Discard, kept)
 	_ = closeCleanly(kept.(*net.TCPConn))
+}
+
+// endedWhole reports whether a job that is over has sent everything on a connection that it has closed. Close may have
+// interrupted a write, or a copy that has yet to notice.
+func (c *Conn) endedWhole() bool {
+	return context.Cause(c.scope.job) == errSucceeded && c.awaitWrites() && !c.givenUp()
 }
 
 // awaitVerdict reports whether a connection that the job has closed may end cleanly.
@@ -315,7 +323,7 @@ func (c *Conn) awaitVerdict(kept net.Conn) bool {
 		return true
 	case err == io.EOF, errors.Is(err, os.ErrDeadlineExceeded):
 		<-job.Done()
-		return context.Cause(job) == errSucceeded && !c.givenUp() // Close may have interrupted a write.
+		return c.endedWhole()
 	}
 	return false // It is broken, or an answer has come that nobody will read.
 }

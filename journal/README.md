@@ -255,9 +255,11 @@ Each entry says how one bug showed, what caused it, how it was fixed and which t
 - 2027-01-05 [K47: A failed task ended its stream with `write_eof`](a-failed-task-ended-its-stream-with-write-eof.md)
 - 2027-01-05 [K48: A failed job's shutdown woke no thread](a-failed-jobs-shutdown-woke-no-thread.md)
 - 2027-01-05 [K60: A seal of flows alone hid a lost connection](a-seal-of-flows-hid-a-lost-connection.md)
+- 2027-01-05 [K80: A seal of flows alone hid lost bytes in place](a-seal-of-flows-hid-lost-bytes-in-place.md)
 - 2027-01-05 [K62: Many small writes of asyncio ended cleanly](many-small-writes-of-asyncio-ended-cleanly.md)
 - 2027-01-05 [K63: A duplicate ended a failed job's TLS](a-duplicate-ended-a-failed-jobs-tls.md)
 - 2027-01-05 [K64: A copy outlasted its Go job](a-copy-outlasted-its-go-job.md)
+- 2027-01-05 [K81: A `Close` hid a copy that outlasted its Go job](a-close-hid-a-copy-that-outlasted-its-job.md)
 - 2027-01-05 [K65: A refused buffer reset a socket](a-refused-buffer-reset-a-socket.md)
 - 2027-01-05 [K66: `forward` did not name its coflow](forward-did-not-name-its-coflow.md)
 - 2027-01-05 [K67: A backup took a dash for a file](a-backup-took-a-dash-for-a-file.md)
@@ -456,6 +458,7 @@ Each entry says how one bug showed, what caused it, how it was fixed and which t
 - 2027-01-05 [A80: A handover was on the record before it had happened](a-handover-was-on-the-record-too-early.md)
 - 2027-01-05 [A81: The simulator's registrations bore no clocks](simulated-registrations-bore-no-clocks.md)
 - 2027-01-05 [A82: The audit counted an idle time from a late answer](the-audit-counted-an-idle-time-from-a-late-answer.md)
+- 2027-01-05 [G80: A test of a reservation had lost its full port](a-test-of-a-reservation-had-lost-its-full-port.md)
 - 2027-01-05 [A49: The audit's server never read a request](the-audits-server-never-read-a-request.md)
 - 2027-01-05 [A74: The outside audit overlooked a connection that delivered nothing](the-audit-overlooked-a-connection-that-delivered-nothing.md)
 - 2027-01-05 [A test's stall seldom stalled the agent (X88)](a-tests-stall-seldom-stalled.md)

@@ -425,7 +425,7 @@ This reader had written none of them.
 
 ## The simulator's audit: an agent's start, and a handover's end
 
-These changes await an independent reader. No existing test has changed with them, but for one more seed.
+An independent reader has [checked these changes](#seals-of-flows-the-scheduler-and-the-simulators-audit-an-independent-reader). No existing test has changed with them, but for one more seed.
 
 | change | effect |
 | --- | --- |
@@ -543,3 +543,21 @@ An independent reader checked these, and tried to break the fixes of T90, T92, T
 
 T90's fix let a wide slice overfill a port ([T154](a-wide-slice-took-the-room-of-a-burst.md)), and does not pay all of such a slice beside a crowd with jumbo frames (T155, open).
 A72's fix held for an ordinary user with the unit's three capabilities: with another build's programs, after the previous release and its `in-place remove`, with other or remade interfaces, with pins that root had made, and after a kill while loading.
+
+## Seals of flows, the scheduler and the simulator's audit: an independent reader
+
+This reader had written none of them, and took out each fix but A82's to see its test fail.
+
+| change | verdict |
+| --- | --- |
+| K60 | It held for tunnels and pools. An idle port, an empty pool and a parked connection fail nothing. **Broken** in place ([K80](a-seal-of-flows-hid-lost-bytes-in-place.md)). |
+| K62, K63 | No fault found. Their tests pass on Python 3.13, and fail there on the old code. |
+| K64 | **Broken** by a job that closes its connection ([K81](a-close-hid-a-copy-that-outlasted-its-job.md)). Its test gained a source, and is stricter. |
+| G60, G66 | Sound by reading. The flood at a slow host passed on three more seeds, at most 0.52 s short. |
+| G61, G64 | They held on four more seeds each. |
+| G62 | Sound, but its test had come to pass without it ([G80](a-test-of-a-reservation-had-lost-its-full-port.md)). The mended test has had no second reader. |
+| A63 | As strict as the rule, which goes by the agent's real start. |
+| A80 | Sound. The handover's beginning stays on the record, so `service_rollback` is checked against both moments. |
+| A81 | No check has changed. The audit still excuses N81, which is an open bug, though the simulator now meets it less often. |
+| A82 | Sound by reading. A coflow's idle time can begin no earlier than its first flow or call. |
+| `TestHarshRunsWithExtras` | It has only gained a seed. |

@@ -324,8 +324,7 @@ func (cl *claim) reportLoss(why error) {
 }
 
 // abort ends a claim at once, with its flows. Nothing can then show that its bytes were read, so its judge takes them
-// for lost, unless the claim never took hold, or the seal leaves connections out. The other host speaks for a judge that
-// has forgotten the claim.
+// for lost, unless the claim never took hold. The other host speaks for a judge that has forgotten the claim.
 func (cl *claim) abort(why error) {
 	c := cl.conn
 	if why != nil && !cl.closed && cl.isAnswered() && c.interception == notIntercepted && !errors.Is(why, ErrBroken) {
@@ -334,7 +333,7 @@ func (cl *claim) abort(why error) {
 	if why == nil {
 		why = ErrBroken
 	}
-	if cl.Ours && cl.Established && !errors.Is(why, host.ErrNotSealed) || errors.Is(why, errForgotten) {
+	if cl.Ours && cl.Established || errors.Is(why, errForgotten) {
 		cl.reportLoss(why)
 	}
 	cl.close()

@@ -393,3 +393,48 @@ func TestAnotherCallersWordEndsNoWaitForALateAnswer(t *testing.T) {
 		})
 	}
 }
+
+// A job may forget that its seal must say Tunnels.
+func TestASealOfFlowsAloneHidesNoLostBytesInPlace(t *testing.T) {
+	testenv.Long(t)
+	movesLittle(t)
+	b := newTestbed(t, cluster.Options{Hosts: 2})
+	for name, c := range map[string]struct {
+		use  func(pair)
+		want client.State
+	}{
+		"an upload is unread": {func(p pair) { must(p.client.Write([]byte("upload"))) }, client.Failed},
+		"an upload is unread, and its writer has gone": {func(p pair) {
+			must(p.client.Write([]byte("upload")))
+			p.client.Close()
+		}, client.Failed},
+		"an answer is unread, and its writer has gone": {func(p pair) {
+			p.client.CloseWrite()
+			must(p.server.Write([]byte("answer")))
+			p.server.Close()
+		}, client.Failed},
+		"the server may yet answer a client that has gone": {func(p pair) {
+			b.transfer(p.client, p.server, 100)
+			p.client.Close()
+		}, client.Failed},
+		"the connection has ended well": {func(p pair) {
+			b.transfer(p.client, p.server, 100)
+			p.client.CloseWrite()
+			must(io.ReadAll(p.server))
+			p.server.Close()
+			must(io.ReadAll(p.client))
+			p.client.Close()
+			b.expectNothingLeft()
+		}, client.Complete},
+	} {
+		cf := b.register()
+		p := b.claim(b.connect(0, 1), cf)
+		c.use(p)
+		time.Sleep(time.Second) // Such a seal asks no host, so the leader must have heard of the connection.
+		if ended, err := b.job.SealAndWait(b.ctx, cf.ID, client.Seal{}); ended.State != c.want {
+			t.Errorf("%s: the coflow is %v (%v), want %v", name, ended.State, err, c.want)
+		}
+		p.close()
+		b.expectNothingLeft()
+	}
+}

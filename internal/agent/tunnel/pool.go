@@ -466,8 +466,8 @@ func (p *pool) startBindingLocked(
 				err = nil
 			}
 		}
-		if err != nil && withCode(err).Code == CoflowClosed { // If that is this binding's own coflow, nobody reads the reason.
-			err = fmt.Errorf("its pooled connection was reset for another coflow that it was carrying: %w", err)
+		if err != nil && withCode(err).Code == CoflowClosed { // That may be another coflow than this binding's.
+			err = fmt.Errorf("its pooled connection was reset for one of the coflows that it was carrying: %w", err)
 		}
 		counted.End(err)
 	})

@@ -402,3 +402,38 @@ func TestGosCoflowTakesARetryOnlyOnTheJobsWord(t *testing.T) {
 		}
 	}
 }
+
+// A trickle is an endless source that is slower than its connection, so a copy from it is nearly always between two writes.
+type trickle struct{}
+
+func (trickle) Read([]byte) (int, error) {
+	time.Sleep(100 * time.Millisecond)
+	return 1, nil
+}
+
+func TestGosCoflowSeesACopyOutlastAJobThatClosesItsConnection(t *testing.T) {
+	t.Parallel()
+	b := newTestbed(t)
+	target := b.listen(allowedPort)
+	input, typed := io.Pipe()
+	defer typed.Close()
+	for source, want := range map[io.Reader]error{trickle{}: syscall.ECONNRESET, io.MultiReader(strings.NewReader("?"), input): nil} {
+		arrived := make(chan error, 1)
+		_, err := b.job.Coflow(b.ctx, "", func(s *client.Scope) error {
+			near := must(s.Connect("h1", allowedPort))
+			defer near.Close()
+			far := b.own(must(target.Accept()))
+			go near.ReadFrom(source)
+			must(far.Read(make([]byte, 1)))
+			go func() {
+				_, err := io.Copy(io.Discard, far)
+				far.Close()
+				arrived <- err
+			}()
+			return nil
+		})
+		if read := <-arrived; (err == nil) != (want == nil) || !errors.Is(read, want) {
+			t.Errorf("from a %T the call gave %v, and the server read to %v, want %v", source, err, read, want)
+		}
+	}
+}

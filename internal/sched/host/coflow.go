@@ -199,7 +199,7 @@ func (h *Host) Watch(now coflow.Time, t coflow.Ticket) coflow.State {
 // ForgivesLosses reports whether this host has heard that no lost connection can fail a coflow any more.
 func (h *Host) ForgivesLosses(now coflow.Time, t coflow.Ticket) bool {
 	c := h.coflowFor(now, t)
-	return c.seal != nil && (c.seal.AcceptBroken || !c.seal.Tunnels) || c.state.Ended()
+	return c.seal != nil && c.seal.AcceptBroken || c.state.Ended()
 }
 
 // Readers yields those of a coflow's inbound flows that have a reader.

@@ -329,12 +329,17 @@ func TestAReservationThatCameBeforeTheReaderIsToldAgain(t *testing.T) {
 	if !out.gated.Unmatched() {
 		t.Fatal("the sender has reserved nothing")
 	}
-	s.hosts[2].gates[coflow.Ingress].KeepRoom(coflow.TB, 0) // The port is full, so no bytes bring the news along.
 	in, err := s.hosts[2].Attach(s.now, tk, key, 0, coflow.GB)
 	if err != nil {
 		t.Fatal(err)
 	}
-	s.run(time.Second)
+	for range 100 {
+		s.hosts[2].gates[coflow.Ingress].Arrived(s.now, coflow.TB) // The port is full, so no bytes bring the news along.
+		s.run(10 * ms)
+	}
+	if in.offset > 0 {
+		t.Fatal("bytes have passed the full port")
+	}
 	if got := in.gated.Reserved(); got != size {
 		t.Errorf("the receiver takes %d bytes for reserved, and the sender %d", got, out.gated.Reserved())
 	}
