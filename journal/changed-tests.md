@@ -561,3 +561,8 @@ This reader had written none of them, and took out each fix but A82's to see its
 | A81 | No check has changed. The audit still excuses N81, which is an open bug, though the simulator now meets it less often. |
 | A82 | Sound by reading. A coflow's idle time can begin no earlier than its first flow or call. |
 | `TestHarshRunsWithExtras` | It has only gained a seed. |
+
+## A narrower `size-lost`
+
+Since N34's fix, the outside audit excuses a short final count only for a connection whose entrance lost its disk and whose exit was away, and never for a stream.
+Whatever the new rule excuses, the old one did. Nine kept records were judged again, and none gained a violation. An independent reader of the runs made the change, and nobody else has checked it yet.

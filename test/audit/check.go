@@ -555,20 +555,18 @@ func (v *verdict) lastRead(name string) (t int64) {
 	return t
 }
 
-// sizeMayBeLost is the exception in api.md: the leader changed before the coflow ended, and neither end could tell the next.
-// A connection has no size, so it is enough that one of its agents was away.
+// sizeMayBeLost says whether no agent may have been left to tell a connection's size before its coflow ended: its entrance
+// lost its disk, and its exit was away. A stream has no such excuse, since its acknowledgement has its size.
 func (v *verdict) sizeMayBeLost(a *attempt, calls []call) bool {
 	ended := calls[slices.IndexFunc(calls, func(k call) bool { return k.State.Ended() })].To
-	during := func(from int64, pick func(*fault) bool) bool {
-		return slices.ContainsFunc(v.Faults, func(f *fault) bool { return f.From < ended && from < f.To+2*sec && pick(f) })
+	away := func(h int, wiped bool) bool {
+		return slices.ContainsFunc(v.Faults, func(f *fault) bool {
+			return f.From < ended && a.Send.Started < f.To+2*sec && len(f.Unsure) < v.Plan.Hosts && slices.Contains(f.Unsure, h) &&
+				(!wiped || slices.Contains(f.Wiped, h))
+		})
 	}
-	away := func(from int64, h int) bool {
-		return during(from, func(f *fault) bool { return len(f.Unsure) < v.Plan.Hosts && slices.Contains(f.Unsure, h) })
-	}
-	if a.connection() {
-		return away(a.Send.Started, a.Src) || away(a.Send.Started, a.Dst)
-	}
-	return away(a.taken(), a.Src) && away(a.taken(), a.Dst) && during(a.taken(), func(f *fault) bool { return len(f.Unsure) == v.Plan.Hosts })
+	exit := a.Src + a.Dst - a.entrance()
+	return a.connection() && away(a.entrance(), true) && away(exit, false)
 }
 
 // proofLost is when nothing was left to show what a flow had delivered. Both its hosts lost their agents and their disks,
