@@ -3,7 +3,7 @@
 2027-01-05
 
 **How it showed.** An independent reader captured the payload on a port of 20 Mbps, with jumbo frames, a slice of 40%, 500 starved coflows in place and another tenant that lived on the slice.
-Two of about 50 runs of this kind carried more than 105% of the port in 100 ms, and one of them 131%. None did at a slice of 10% or 25%, or at an MTU of 1,500.
+One run carried 131% of the port in 100 ms, and one at 8 Mbps 105.5%, out of about 65 of this kind. None did at a slice of 10% or 25%, or at an MTU of 1,500.
 
 **Cause.** [The fix of T90](large-probes-starved-other-tenants.md) cut the kept room down to what leaves the slice whole. That is right for grants that a stalled sender may never use.
 But it also cut the room for bytes that had passed already, and for a crowd's grants that were about to leave together with TCP's timer.
