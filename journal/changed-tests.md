@@ -546,7 +546,7 @@ A72's fix held for an ordinary user with the unit's three capabilities: with ano
 
 ## Seals of flows, the scheduler and the simulator's audit: an independent reader
 
-This reader had written none of them, and took out each fix but A82's to see its test fail.
+This reader had written none of them, and took out each fix to see its test fail.
 
 | change | verdict |
 | --- | --- |
