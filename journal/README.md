@@ -388,7 +388,8 @@ Each entry says how one bug showed, what caused it, how it was fixed and which t
 - 2027-01-05 [A stranger's calls came faster than they were refused (X87)](calls-came-faster-than-they-were-refused.md)
 - 2027-01-05 [A stranger's hellos kept members apart (X90)](a-strangers-hellos-kept-members-apart.md)
 - 2027-01-05 [Closed connections left a debt of calls (X91)](closed-connections-left-a-debt-of-calls.md)
-- 2027-01-05 [A tenant's calls depose a leader (X93, open)](a-tenants-calls-depose-a-leader.md)
+- 2027-01-05 [A tenant's calls deposed a leader (X93)](a-tenants-calls-deposed-a-leader.md)
+- 2027-01-05 [A tenant's calls over HTTP/2 depose a leader (X100, open)](calls-over-http2-depose-a-leader.md)
 
 ### Scheduling
 

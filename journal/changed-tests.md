@@ -566,3 +566,14 @@ This reader had written none of them, and took out each fix to see its test fail
 
 Since N34's fix, the outside audit excuses a short final count only for a connection whose entrance lost its disk and whose exit was away, and never for a stream.
 Whatever the new rule excuses, the old one did. Nine kept records were judged again, and none gained a violation. An independent reader of the runs made the change, and nobody else has checked it yet.
+
+## X90's and X91's fixes, read by someone who had not written them
+
+| question | verdict |
+| --- | --- |
+| Can the listener leak or hang? | No, by reading. Its three users close the wrapper, which closes what it holds and what arrives meanwhile. Every turn ends by a timer, and each one that is passed on wakes the listener. |
+| Do honest callers of one address suffer? | They get the full pace, in order. Beyond about 5,000 at once the rest are closed, and must dial again. Beside a stranger of that address they wait (X92). |
+| Can a stranger's call still leave a debt? | No. Only one call at a time is charged. A call whose connection is closed goes on unpaced, but is that connection's last. |
+| Do the tests fail without the fixes? | Yes. With one queue for all addresses, an honest hello waits 0.8 s. With nothing held back, a crowd from one machine is refused. With the old charge, the debt is over 8 minutes, and with no end to an evicted call, its test does not finish in time. |
+
+X93's test has lost its mark, and shares its last lines with X100's. Its load, timing and limit are the same.

@@ -58,6 +58,7 @@ type apiServer struct {
 	bodies   *budget.Pool // bytes of those requests, and of calls on the fast path
 	frames   *budget.Pool // bytes of long frames of package rpc
 	slots    sync.Map     // net.Conn to *connlimit.Slot
+	readers  sync.Map     // from a caller to its rpc.Turns
 
 	strangersBodies *budget.Pool // instead of bodies, for callers with no known token
 	renewals        *budget.Pool // renewals in progress, by address
@@ -192,6 +193,7 @@ func (a *apiServer) serveRPC(s *http.Server, conn *tls.Conn, h http.Handler) {
 	slot := ctx.Value(slotKey{}).(*connlimit.Slot)
 	limits := rpc.Limits{
 		MaxFrame: apiv1.MaxRequest + maxHeaders, Claim: func() budget.Claim { return a.frames.Claim(slot.Caller()) }, HandlerAdmits: true,
+		Turns: func() rpc.Turns { return a.turnsOf(slot.Caller()) },
 	}
 	if err := rpc.Serve(ctx, conn, a.fastPath(slot, conn.RemoteAddr().String()), s.Handler, limits); errors.Is(err, wire.ErrMalformed) {
 		a.limiter.Refuse("dropped a connection to the API", conn.RemoteAddr().String(), err)

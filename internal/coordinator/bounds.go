@@ -191,6 +191,15 @@ func (a *apiServer) bound(w http.ResponseWriter, r *http.Request) {
 	a.mux.ServeHTTP(w, r)
 }
 
+// turnsOf returns the turns that a caller's connections share. Strangers have none, since paceStranger holds them up.
+func (a *apiServer) turnsOf(caller any) rpc.Turns {
+	if caller == nil {
+		return nil
+	}
+	found, _ := a.readers.LoadOrStore(caller, rpc.NewTurns())
+	return found.(rpc.Turns)
+}
+
 // paceStranger holds up a call, and so all that follow it on its connection. A refusal costs the member more than a
 // stranger's next call costs the stranger. A call is charged only when it is next, so closed connections leave no debt.
 func (a *apiServer) paceStranger(r *http.Request) {

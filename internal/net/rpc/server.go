@@ -49,6 +49,10 @@ type Limits struct {
 	// HandlerAdmits says that the handler bounds its own calls. The next frame is then read only once the handler has
 	// called Admitted, or has returned. Otherwise calls could pile up faster than it can refuse them.
 	HandlerAdmits bool
+
+	// Turns, if set, returns the turns of whoever uses the connection, or nil while that is unknown. A connection that has
+	// turns holds one until the handler admits its call, so the handler must not wait for anything before that.
+	Turns func() Turns
 }
 
 type admittedKey struct{}
@@ -69,6 +73,7 @@ type server struct {
 	fastPath FastPath
 	handler  http.Handler
 	from     string
+	turns    Turns // nil until the limits return some
 
 	mu    sync.Mutex
 	calls map[uint64]func() // the function that abandons each call, or nil
@@ -110,6 +115,12 @@ func (s *server) readFrame(frames *wire.FrameReader) error {
 		return err
 	}
 	defer frames.Trim(2 * shortFrame)
+	if s.turns == nil && s.limits.Turns != nil {
+		s.turns = s.limits.Turns()
+	}
+	if s.turns != nil {
+		defer s.turns.end(s.turns.take())
+	}
 	return s.take(frameType, body)
 }
 
