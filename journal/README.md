@@ -129,6 +129,10 @@ Each entry says how one bug showed, what caused it, how it was fixed and which t
 - [A paused leader could date a ledger by its own start (N88)](a-paused-leader-dated-a-ledger-by-its-start.md)
 - [A deposed leader could date a ledger by its successor's coflow (N89)](a-deposed-leader-dated-its-successors-coflow.md)
 - [A leader vouched for a new host that had a past (N90)](a-leader-vouched-for-a-host-with-a-past.md)
+- [A leader whose machine was paused took a ledger for older (N100)](a-paused-leader-took-a-ledger-for-older.md)
+- [A registration that was applied late dated a ledger (N101)](a-late-registration-dated-a-ledger.md)
+- [Drift made a ledger seem older (N102)](drift-made-a-ledger-older.md)
+- [Terms piled up for a new host (N104)](terms-piled-up-for-a-new-host.md)
 - [A last word before a planned reboot (N62, open)](a-last-word-before-a-reboot.md)
 - 2027-01-05 [most of T45, part of A18: What a reader did went unseen](the-end-of-a-reader-went-unseen.md)
 - 2027-01-05 [N40: Nobody could say that a retry was over](nobody-could-say-that-a-retry-was-over.md)

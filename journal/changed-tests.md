@@ -577,3 +577,15 @@ Whatever the new rule excuses, the old one did. Nine kept records were judged ag
 | Do the tests fail without the fixes? | Yes. With one queue for all addresses, an honest hello waits 0.8 s. With nothing held back, a crowd from one machine is refused. With the old charge, the debt is over 8 minutes, and with no end to an evicted call, its test does not finish in time. |
 
 X93's test has lost its mark, and shares its last lines with X100's. Its load, timing and limit are the same.
+
+## Reboots and clocks again (N84 to N90): a second independent reader
+
+| change | verdict |
+| --- | --- |
+| The planner's two tests of N60 give their ages through `SetAges`. | As strict: the same ages and outcomes. |
+| `postpone_test.go` passes a lag of 0, and the lease's pinned sample has the new field. | As strict. |
+| The node script of `test/clocks` can start a time namespace. | As strict. Without the new files it runs what it ran before. |
+| `hangDisk` serves the tests of a hung and of a slow disk (A100). | As strict. The pipe hangs from the same moment, until the flows have ended or for the same 400 ms. No assertion has changed. |
+
+N84 to N88 and N90 held, by reading and by their tests. N89 had a relative ([N101](a-late-registration-dated-a-ledger.md)), and N84 had two older ones ([N100](a-paused-leader-took-a-ledger-for-older.md), [N102](drift-made-a-ledger-older.md)).
+With N101's fix, the registration in N89's test bears the leader's clock, as a real one does. Its cases and outcomes are the same.

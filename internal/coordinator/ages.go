@@ -27,9 +27,6 @@ const (
 	witnessTries = 8
 )
 
-// drift is the most by which two monotonic clocks come apart in some time. Linux corrects each by at most 500 ppm.
-func drift(d time.Duration) time.Duration { return d / 1000 }
-
 // memberClocks has the latest reading of each other member's clock.
 type memberClocks struct {
 	mu   sync.Mutex
@@ -75,7 +72,7 @@ func (m *memberClocks) passed(own registry.Reading) (all []registry.Reading) {
 	defer m.mu.Unlock()
 	for _, s := range m.seen {
 		since := own.At - s.by
-		add(registry.Reading{Clock: s.Clock, At: s.At + since - drift(since.Abs())})
+		add(registry.Reading{Clock: s.Clock, At: s.At + since - plan.Drift(since.Abs())})
 	}
 	return all
 }
@@ -135,7 +132,7 @@ func byWitnesses(first coflow.Time, asked []registry.Reading, witnesses []witnes
 	for _, w := range witnesses {
 		if at, known := askedAt(w.Reading, asked); known {
 			age := w.At - at
-			first = min(first, w.after-age-drift(age))
+			first = min(first, w.after-age-plan.Drift(age))
 			count++
 		}
 	}
@@ -147,7 +144,7 @@ func byWitnesses(first coflow.Time, asked []registry.Reading, witnesses []witnes
 func firstTicket(now registry.Reading, wall coflow.Time, asked []registry.Reading, registeredAt coflow.Time) (_ coflow.Time, known bool) {
 	at, known := askedAt(now, asked)
 	age := max(now.At-at, wall-registeredAt)
-	return now.At - age - drift(age), known
+	return now.At - age - plan.Drift(age), known
 }
 
 func askedAt(now registry.Reading, asked []registry.Reading) (_ coflow.Time, known bool) {

@@ -75,13 +75,42 @@ func TestALeaderDatesNoLedgerByItsSuccessorsCoflow(t *testing.T) {
 		})
 		leader := &term{Coordinator: c, number: 1, planner: plan.New(0, plan.Config{Term: 1})}
 		c.state.observe(leader)
-		if _, bad := r.Apply(0, registry.Register{Name: "job", Reserve: registry.Reserve{Term: registeredIn}}); err != nil || bad != nil {
+		if _, bad := r.Apply(0, registry.Register{Name: "job", Reserve: registry.Reserve{Term: registeredIn}, Asked: c.clocks.passed(readOwnClock())}); err != nil || bad != nil {
 			t.Fatal(err, bad)
 		}
 		leader.withPlanner(func(p *plan.Planner, now coflow.Time) {
 			p.Hear(now, &wire.Report{Incarnation: 1, Ledger: 1, Seq: 1, Full: true, RecordsAge: now - 1})
 			if got := p.Datings(); len(got) > 0 != dated {
 				t.Errorf("a coflow of term %d gave the datings %v", registeredIn, got)
+			}
+		})
+	}
+}
+
+// N101. The leader was paused before it applied a registration of its own. Meanwhile its successor gave out higher IDs,
+// and then a host rebooted.
+func TestALeaderDatesNoLedgerByARegistrationThatItAppliesLate(t *testing.T) {
+	for ledgerAge, dated := range map[time.Duration]bool{time.Nanosecond: false, time.Minute: true} {
+		c := &Coordinator{state: newStateMachine(func() {}, func(error) {})}
+		c.current.Store(new(termSlot))
+		r := c.state.registry
+		_, err := r.Apply(0, registry.Configure{
+			Settings: new(coflow.DefaultSettings()), Tenants: []registry.Tenant{{Name: "ads", Weight: 1}},
+			Hosts: []registry.Host{{Name: "h0", Address: "h0:1"}},
+		})
+		leader := &term{Coordinator: c, number: 1, planner: plan.New(0, plan.Config{Term: 1})}
+		c.state.observe(leader)
+		proposed := registry.Register{Name: "job", Reserve: registry.Reserve{Term: 1}, Asked: c.clocks.passed(readOwnClock())}
+		time.Sleep(time.Millisecond)
+		began := readOwnClock().At - ledgerAge
+		time.Sleep(time.Millisecond)
+		if _, bad := r.Apply(0, proposed); err != nil || bad != nil {
+			t.Fatal(err, bad)
+		}
+		leader.withPlanner(func(p *plan.Planner, now coflow.Time) {
+			p.Hear(now, &wire.Report{Incarnation: 1, Ledger: 1, Seq: 1, Full: true, RecordsAge: now - began})
+			if got := p.Datings(); len(got) > 0 != dated {
+				t.Errorf("a ledger of %v at the pause gave the datings %v", ledgerAge, got)
 			}
 		})
 	}

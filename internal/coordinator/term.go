@@ -158,8 +158,13 @@ func (t *term) Admit(a plan.Admission) {
 	ticketedAt := t.provisionals.ticketedAt(a.Ticket.Coflow) // The client may have its answer before the planner runs.
 	// A leader may apply its successor's entries just before its term ends, and cannot tell how old those are.
 	a.Redeemed = a.Redeemed || t.state.registry.HasLeaderAfter(t.number)
+	asked, _ := t.state.registry.Asked(a.Ticket.Coflow)
+	proposedAt, known := askedAt(readOwnClock(), asked)
 	t.post(func(p *plan.Planner, now coflow.Time) {
-		a.Age = now - ticketedAt
+		a.Age, a.Proposed = now-ticketedAt, coflow.Never
+		if known && proposedAt >= t.began {
+			a.Proposed = now - proposedAt
+		}
 		p.Admit(now, a)
 	})
 	t.noteChange(a.Ticket.Coflow)

@@ -397,3 +397,17 @@ func TestNoClockFailsASoundCoflow(t *testing.T) {
 		}
 	}
 }
+
+// A stopped process's clocks run on, so the leader that wakes can still tell which coflows are older than a reboot.
+func TestStoppedCoordinatorsHideNoReboot(t *testing.T) {
+	s := newSite(t)
+	time.Sleep(time.Second) // Both agents write their files.
+	cf := s.register()
+	resumeFirst, resumeSecond := s.inject(fault.PauseLeader, 0), s.inject(fault.PauseLeader, 0)
+	s.inject(fault.RebootHost, 0)()
+	time.Sleep(3 * time.Second)
+	resumeSecond()
+	resumeFirst()
+	s.wantEnd(cf, client.Failed)
+	s.wantEnd(s.register(), client.Complete)
+}

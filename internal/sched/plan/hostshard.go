@@ -48,11 +48,12 @@ type host struct {
 	formerRecords        records     // the worst of its earlier agents in this term
 	spared, formerSpared spared      // the same two for each tenant, where they differ
 	records              records
-	ledger               uint64  // as in a report
-	kept                 records // what the agent or the log has of records.from
-	awaitsID             bool    // The host is in its shard's awaitingID.
-	unheard              bool    // No leader has given the host a lease, and none may yet. See Dating.
-	hasPast              bool    // This leader has heard an agent there that was not blank.
+	ledger               uint64      // as in a report
+	ledgerAfter          coflow.Time // The ledger before this one was still kept then. It is 0 if this leader never heard one.
+	kept                 records     // what the agent or the log has of records.from
+	awaitsID             bool        // The host is in its shard's awaitingID.
+	unheard              bool        // No leader has given the host a lease, and none may yet. See Dating.
+	hasPast              bool        // This leader has heard an agent there that was not blank.
 
 	// These describe the last lease.
 	leasedAt  coflow.Time
@@ -174,6 +175,7 @@ func (s *hostShard) emitLeases(now coflow.Time, emit func(*wire.Lease)) {
 		if h := scheduled.host; scheduled.due == h.due {
 			h.due = coflow.Never
 			if h.unheard {
+				h.dropOutdatedTerms()
 				return true
 			}
 			h.leasedAt = now
@@ -248,6 +250,13 @@ func (s *hostShard) buildLease(now coflow.Time, h *host) *wire.Lease {
 	}
 	h.takeTerms(l)
 	return l
+}
+
+// dropOutdatedTerms keeps each coflow's latest terms, for a lease that has to wait.
+func (h *host) dropOutdatedTerms() {
+	slices.Reverse(h.terms)
+	slices.SortStableFunc(h.terms, func(a, b terms) int { return cmp.Compare(a.Coflow, b.Coflow) })
+	h.terms = slices.CompactFunc(h.terms, func(a, b terms) bool { return a.Coflow == b.Coflow })
 }
 
 // takeTerms moves each coflow's latest terms into a lease. Terms with rates are also kept for the next lease, so that

@@ -39,7 +39,8 @@ type lifecycle struct {
 
 	ticketedAt coflow.Time
 	dated      bool // The coflow has had no ticket before ticketedAt.
-	inOrder    bool // Nor has any with a higher ID.
+	inOrder    bool // Nor has any with a higher ID before orderedAt.
+	orderedAt  coflow.Time
 
 	// settled has the acknowledgements that are in checkpoints, and the hosts that those excuse.
 	settled Progress

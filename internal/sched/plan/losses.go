@@ -3,6 +3,7 @@ package plan
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/net/wire"
@@ -287,6 +288,18 @@ func (r *records) coverFrom(id coflow.ID) {
 	}
 }
 
+// begunBy returns a time by which the host's ledger had begun, if it has such an age. None is older than the last answer of
+// the ledger before it. If it seems so, this machine's clock has stood still, and the age proves nothing.
+func (h *host) begunBy(now coflow.Time, age time.Duration) coflow.Time {
+	if h.ledgerAfter != 0 && now-age < h.ledgerAfter {
+		return now
+	}
+	return now - age + Drift(age)
+}
+
+// Drift is the most by which two monotonic clocks come apart in some time. Linux corrects each by at most 500 ppm.
+func Drift(d time.Duration) time.Duration { return d / 1000 }
+
 // noteRecords takes in what a report says of the host's ledger. A delay makes that seem younger, so the oldest word counts.
 func (s *hostShard) noteRecords(now coflow.Time, h *host, r *wire.Report) {
 	p := s.planner
@@ -294,12 +307,15 @@ func (s *hostShard) noteRecords(now coflow.Time, h *host, r *wire.Report) {
 		h.retireSpared()
 		h.formerRecords = h.formerRecords.worse(h.records) // A dead agent's report may come late, and must not undo its successor's.
 		h.records = records{begin: coflow.Never}
+		if r.Ledger != h.ledger {
+			h.ledgerAfter = h.freshAt
+		}
 		h.ledger, h.kept = r.Ledger, records{}
 		if saved := p.datings[h.id]; saved.Ledger == r.Ledger {
 			h.kept.from = saved.From
 		}
 	}
-	h.records.begin = min(h.records.begin, now-r.RecordsAge)
+	h.records.begin = min(h.records.begin, h.begunBy(now, r.RecordsAge))
 	h.kept.coverFrom(r.RecordsFrom)
 	h.records.coverFrom(h.kept.from)
 	h.noteSpared(now, r.Spared)
@@ -316,7 +332,7 @@ func (s *hostShard) noteRecords(now coflow.Time, h *host, r *wire.Report) {
 		h.awaitsID = true
 		s.awaitingID = append(s.awaitingID, h)
 		for _, c := range p.active {
-			if c.inOrder && c.ticketedAt >= h.records.begin {
+			if c.inOrder && c.orderedAt >= h.records.begin {
 				h.records.coverFrom(c.ticket.Coflow)
 			}
 		}
@@ -324,7 +340,7 @@ func (s *hostShard) noteRecords(now coflow.Time, h *host, r *wire.Report) {
 }
 
 // dateRecords follows the admission of a coflow, and tells the hosts that lack an ID if their ledgers are older than it.
-// Nothing less shows that this leader was still the one to give out IDs after a ledger began.
+// Nothing less than the commit of a later proposal shows that this leader was still the one to give out IDs after a ledger began.
 func (p *Planner) dateRecords(now coflow.Time, c *activeCoflow) {
 	c.inOrder = c.dated && c.ticket.Coflow > p.highestID // One that has queued may have been overtaken.
 	p.highestID = max(p.highestID, c.ticket.Coflow)
@@ -333,7 +349,7 @@ func (p *Planner) dateRecords(now coflow.Time, c *activeCoflow) {
 	}
 	for _, s := range p.hostShards {
 		s.awaitingID = slices.DeleteFunc(s.awaitingID, func(h *host) bool {
-			if h.records.begin > c.ticketedAt {
+			if h.records.begin > c.orderedAt {
 				return false
 			}
 			h.awaitsID = false

@@ -155,6 +155,7 @@ func (p *Planner) Admit(now coflow.Time, a Admission) {
 		lifecycle:   lifecycle{idle: a.Idle, activeAt: now, inherited: a.Inherited, dated: !a.Inherited && !a.Redeemed, ticketedAt: now - a.Age},
 	}
 	c.revived = a.Revived
+	c.orderedAt = now - max(a.Age, a.Proposed)
 	p.dateRecords(now, c)
 	c.restore(now, a.Progress)
 	shard.coflows[id] = c

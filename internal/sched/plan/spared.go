@@ -52,7 +52,7 @@ func (h *host) noteSpared(now coflow.Time, heard []wire.TenantRecords) {
 	}
 	all := make(spared, len(heard))
 	for _, t := range heard {
-		r := records{now - t.Age, t.From}
+		r := records{now - t.Age + Drift(t.Age), t.From}
 		if earlier, known := h.spared[t.Tenant]; known {
 			r.begin = min(r.begin, earlier.begin)
 		}

@@ -61,6 +61,9 @@ type Admission struct {
 	Revived bool
 	// Age is how long ago this leader may have given out the first ticket, of this coflow or of one with a higher ID.
 	Age time.Duration
+	// Proposed is how long ago this leader proposed the registration, or coflow.Never if it did not. Since then it may
+	// have been paused, while a successor gave out higher IDs.
+	Proposed time.Duration
 }
 
 // An Ending is the planner's finding that a coflow is over. It takes effect once the registry has committed it.
