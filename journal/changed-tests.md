@@ -507,7 +507,7 @@ The reader gave K43's Go test a third source, and left the rest of that test as 
 
 ## With the copy of acknowledgements in memory
 
-These have yet to be checked by someone else.
+An independent reader has checked these: see below.
 
 | change | why |
 | --- | --- |
@@ -589,3 +589,18 @@ X93's test has lost its mark, and shares its last lines with X100's. Its load, t
 
 N84 to N88 and N90 held, by reading and by their tests. N89 had a relative ([N101](a-late-registration-dated-a-ledger.md)), and N84 had two older ones ([N100](a-paused-leader-took-a-ledger-for-older.md), [N102](drift-made-a-ledger-older.md)).
 With N101's fix, the registration in N89's test bears the leader's clock, as a real one does. Its cases and outcomes are the same.
+
+## The copy of acknowledgements, and an exit's accounts: an independent reader
+
+| change | verdict |
+| --- | --- |
+| The tests of A73, N30 and N32 were split into a story with a reboot and one without. | As strict. Each old story runs with the same faults and limits, now unmarked, and the marked one is harsher. |
+| Three helpers in `agent`, and N34's test, also remove the copy. | Sound: their checks are the same, and would otherwise pass for the wrong reason. Other tests that empty a disk and do not reboot now lean on the copy too. |
+| The tests of T133, A86 and A87 lost their marks. | As strict, and A86's has gained a check. |
+
+| fix | verdict |
+| --- | --- |
+| T133, A87 | They held for 2,160 random tunnels and pooled connections on real processes, whose programs wrote, read, closed, parked and moved around a cut. The exit's agent was killed, stopped, paused or wiped, its survivor paused, or both agents killed. Of 2,550 coflows 1,240 completed, none with a byte unread. 283 failed although all had been read. |
+| A86 | Read, and no fault found. |
+| A73, N30 | Read for other clusters, lives and users, restores and torn copies, and no fault found. Their test in `agent` fails without the copy. |
+| N96 | Read, and no fault found. Its test in `host` fails without it. |
