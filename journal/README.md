@@ -159,6 +159,9 @@ Each entry says how one bug showed, what caused it, how it was fixed and which t
 - 2027-01-05 [T134: An exit's word did not show that a pooled connection had begun](an-exit-did-not-show-that-a-connection-had-begun.md)
 - 2027-01-05 [T135: A removed host's connection passed for one that never began](a-removed-hosts-connection-passed-for-unused.md)
 - 2027-01-05 [T136: A flood of orders held up all seals](a-flood-of-orders-held-up-all-seals.md)
+- 2027-01-05 [T140: A removal passed for an answer to a seal](a-removal-passed-for-an-answer.md)
+- 2027-01-05 [T141: A refused connection failed a sound coflow when its host was removed](a-refused-connection-failed-a-coflow-at-a-removal.md)
+- 2027-01-05 [T142: Closing thousands of asyncio's sockets took minutes](closing-many-sockets-of-asyncio-took-minutes.md)
 - [A new survivor was not given the idle ports (T120)](a-new-survivor-lacked-the-idle-ports.md)
 - 2027-01-05 [K51: A new survivor got only some of the idle ports](a-new-survivor-got-only-some-idle-ports.md)
 - [A writer that reset its connection was taken for a stranger (T44, T47)](a-reset-writer-was-taken-for-a-stranger.md)

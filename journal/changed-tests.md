@@ -604,3 +604,16 @@ With N101's fix, the registration in N89's test bears the leader's clock, as a r
 | A86 | Read, and no fault found. |
 | A73, N30 | Read for other clusters, lives and users, restores and torn copies, and no fault found. Their test in `agent` fails without the copy. |
 | N96 | Read, and no fault found. Its test in `host` fails without it. |
+
+## T134 to T136: an independent reader
+
+| change | verdict |
+| --- | --- |
+| `TestAParkInACutHidesNoLoss` waits for a failed dial, and ignores a write's error. | As strict as at first, and it would no longer pass a hang. A write fails only after a reset, and the coflow must then fail all the same. |
+| `TestAnExitsDeathInACutHidesNoLossOfAPooledConnection` closed the client after 10 s. | **Weaker** than it should be, in the same way: all six cases would have passed a hang. The reader gave it the same mend, which nobody else has checked. |
+
+| fix | verdict |
+| --- | --- |
+| T134 | Held on reading. Plain tunnels and later bindings show the exit a tally that counts them as begun. |
+| T135 | **Broken** by a failover ([T140](a-removal-passed-for-an-answer.md)), and it failed sound coflows ([T141](a-refused-connection-failed-a-coflow-at-a-removal.md)). |
+| T136 | Held on reading. Spark has a few orders under way for each connection, and a skipped search can miss only a move that will be refused. |

@@ -12,6 +12,7 @@ type Tally struct {
 	Kernel uint64
 
 	// Opened counts all connections. Those that a program could write to are also Begun, and Over once they have ended.
+	// A tunnel that ends before that counts as both, so Opened exceeds Begun only by those that may yet begin.
 	Opened, Begun, Over uint64
 	// Unused counts those that have ended without carrying anything to an exit, such as ports.
 	Unused uint64

@@ -35,6 +35,10 @@ CLOSE_WAIT = 8
 # A socket's end waits this long for another thread's write, which may have sent everything and be about to return.
 WRITE_PATIENCE = 1.0
 
+# These ask for a socket's descriptor, and neither copy it nor pass it to the program. Looking for copies takes a pass over
+# all of the process's descriptors, which is too much for each of an event loop's thousands of sockets.
+MAKE_NO_COPIES = (__name__, "asyncio.selector_events", "asyncio.unix_events")
+
 
 def _in_a_task_of_asyncio() -> bool:
     asyncio = sys.modules.get("asyncio")
@@ -114,7 +118,7 @@ class _Socket(socket.socket):
 
     def fileno(self) -> int:
         frame = sys._getframe(1)
-        self._exposed = self._exposed or frame.f_globals is not globals()
+        self._exposed = self._exposed or frame.f_globals.get("__name__") not in MAKE_NO_COPIES
         if frame.f_code.co_name == "_sock_sendfile_native_impl":  # asyncio's `sendfile` writes to the bare descriptor.
             self._original._asyncios_sendfile = frame.f_locals.get("fut")
         return super().fileno()

@@ -836,6 +836,27 @@ class Endings(unittest.TestCase):
                 s.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
         self.assertEqual(outcomes.get(timeout=30), "reset")
 
+    def test_only_a_socket_that_asyncio_has_shown_is_searched_for_copies(self):
+        """The search passes over all descriptors, so one for each of thousands of sockets would take minutes."""
+
+        async def upload(s, copy_it):
+            _, writer = await asyncio.open_connection(sock=s)
+            copy = os.dup(writer.get_extra_info("socket").fileno()) if copy_it else None
+            writer.write(bytes(5))
+            writer.close()
+            await writer.wait_closed()
+            return copy
+
+        outcomes = self.serve(read_to_the_end)
+        with self.client.coflow(timeout=20) as c, mock.patch("os.listdir", wraps=os.listdir) as listdir:
+            asyncio.run(upload(c.connect("h1", PORT), copy_it=False))
+            self.assertNotIn(mock.call("/proc/self/fd"), listdir.call_args_list)
+        self.assertEqual(outcomes.get(timeout=30), "a clean end after 5 bytes")
+        with self.client.coflow(timeout=20) as c:
+            file = os.fdopen(asyncio.run(upload(c.connect("h1", PORT), copy_it=True)), "w")
+            file.write("hello")
+        self.assertEqual(outcomes.get(timeout=30), "a clean end after 10 bytes")
+
     def test_a_socket_whose_descriptor_was_not_copied_ends_at_once(self):
         outcomes = self.serve(read_to_the_end)
         with self.client.coflow() as c:

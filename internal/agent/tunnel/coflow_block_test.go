@@ -72,6 +72,7 @@ func TestHowAPythonBlockEnds(t *testing.T) {
 		"a_copy_of_the_descriptor_ends_no_stream_of_a_failed_job",
 		"a_grandchild_ends_no_stream_of_a_failed_job",
 		"a_copy_that_is_left_open_holds_up_no_reset",
+		"only_a_socket_that_asyncio_has_shown_is_searched_for_copies",
 		"a_socket_whose_descriptor_was_not_copied_ends_at_once",
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -66,6 +66,9 @@ func TestAConnectionThatWasParkedInACutFailsNothingWhenBothAgentsDie(t *testing.
 func TestAnExitsDeathInACutHidesNoLossOfAPooledConnection(t *testing.T) {
 	testenv.Long(t)
 	t.Parallel()
+	// A write fails only if the cut has reset the connection already, which is a loss too.
+	clientWrites := func(near, _ *net.TCPConn) { near.Write([]byte{1}) }
+	serverWrites := func(_, far *net.TCPConn) { far.Write([]byte{1}) }
 	for name, c := range map[string]struct {
 		beforeCut, inCut, inPause step
 		written                   coflow.Bytes
@@ -82,6 +85,9 @@ func TestAnExitsDeathInACutHidesNoLossOfAPooledConnection(t *testing.T) {
 			t.Parallel()
 			b := newPoolbed(t, 0)
 			near, far := b.dial(1, b.coflow)
+			idle := b.register()
+			b.dial(2, idle)
+			b.park(2, idle)
 			c.beforeCut.take(near, far)
 			if c.parksEarly {
 				b.orderAt(tunnel.OpPark, client.Coflow{}, c.written)
@@ -94,16 +100,13 @@ func TestAnExitsDeathInACutHidesNoLossOfAPooledConnection(t *testing.T) {
 				c.inPause(near, far)
 			}
 			mend := must(b.CutLinks())
+			b.next(tunnel.Broken, 2, tunnel.Stale) // A dial has failed, so nothing can slip through the cut.
 			c.inCut.take(near, far)
 			b.orderAt(tunnel.OpPark, client.Coflow{}, c.written)
 			time.Sleep(time.Second)
 			b.restart(1)
 			b.check(resume())
 			b.check(mend())
-			// A cut takes a moment. If the server's byte has slipped through, the coflow rightly waits for the client.
-			if b.sealedState(b.coflow, 10*time.Second).State == client.Active {
-				near.Close()
-			}
 			b.expectLoss()
 		})
 	}

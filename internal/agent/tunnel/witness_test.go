@@ -62,3 +62,24 @@ func (b poolbed) dialUnheard() (near, far *net.TCPConn) {
 	e := b.next(tunnel.Listening, 1, "")
 	return b.own(must(net.Dial("tcp", net.JoinHostPort(e.Host, strconv.Itoa(e.Port))))), b.own(must(b.target.Accept()))
 }
+
+// One connection was refused, and the other has ended well. The exit is removed too, so only the entrance's tally shows that.
+func TestRemovingHostsWhoseConnectionsAreOverFailsNothing(t *testing.T) {
+	t.Parallel()
+	b := newPoolbed(t, 0)
+	b.check(b.pool.Send(tunnel.Order{Op: tunnel.OpOpen, ID: 2, Ticket: b.coflow.Ticket, Host: "h1", Port: allowedPort + 1000}))
+	b.next(tunnel.Broken, 2, tunnel.PortNotAllowed)
+	b.dial(1, b.coflow)
+	// This coflow completes only after the binding in the first has ended, and both hosts have reported since.
+	next := b.register()
+	b.orderAt(tunnel.OpMove, next, 1)
+	b.park(1, next)
+	time.Sleep(time.Second)
+	for _, host := range []int{1, 0} {
+		must(b.Inject(b.ctx, fault.KillAgent, host))
+		must(b.Admin.Admin().RemoveHost(b.ctx, &apiv1.RemoveHostRequest{Name: "h" + strconv.Itoa(host)}))
+	}
+	if got := b.sealedState(b.coflow, 30*time.Second); got.State != client.Complete {
+		t.Errorf("the coflow is %v. %s", got.State, got.Reason)
+	}
+}

@@ -138,6 +138,9 @@ func (h *Host) endConnection(now coflow.Time, c *Connection, unused bool) {
 	c.ended = true
 	if c.begun {
 		c.tally.Over++
+	} else if c.tally.Kernel == 0 { // The leader would take it for one that may yet begin.
+		c.tally.Begun++
+		c.tally.Over++
 	}
 	if unused {
 		c.tally.Unused++

@@ -126,6 +126,21 @@ func TestTwoAccountsOfABindingMustAgree(t *testing.T) {
 	}
 }
 
+// The operator removes host 2 because the seal waits for it. Only the next leader hears what the exit was shown.
+func TestARemovalIsNoAnswerToASeal(t *testing.T) {
+	without := Cluster{Settings: coflow.DefaultSettings(), Hosts: map[coflow.Host]coflow.Rate{0: wholePort, 1: wholePort}}
+	l := newTerm(t, Progress{})
+	l.Seal(l.now, 1, coflow.Seal{Tunnels: true})
+	l.Configure(l.now, without)
+	l.beat(2*housekeepingPeriod, 0)
+	l = l.failOver()
+	l.Configure(l.now, without)
+	l.Seal(l.now, 1, coflow.Seal{Tunnels: true})
+	l.report(1, wire.Report{Tallies: []wire.CoflowTally{{Coflow: 1, Tally: coflow.Tally{Host: 2, Opened: 1}, Witness: 1}}})
+	l.beat(2*ackGracePeriod, 0, 1)
+	l.want(coflow.Failed, "was removed from the cluster")
+}
+
 func TestAnAgentThatOnlyAnExitHasHeardOfIsNotTakenForDead(t *testing.T) {
 	l := newTerm(t, Progress{})
 	l.beat(2*ackGracePeriod, 0, 1, 2)

@@ -58,7 +58,7 @@ func (c *activeCoflow) excuseHosts(among func(awaitedHost) bool) {
 	c.awaitedHosts = slices.DeleteFunc(c.awaitedHosts, func(awaited awaitedHost) bool { return among(awaited) && c.shard.planner.hasReported(awaited) })
 	before := len(c.newExcused)
 	c.unexcused = slices.DeleteFunc(c.unexcused, func(asked awaitedHost) bool {
-		if !among(asked) {
+		if !among(asked) || c.shard.planner.hosts[asked.host] == nil { // A removal is no answer.
 			return false
 		}
 		hc := c.hosts.find(asked.host)
