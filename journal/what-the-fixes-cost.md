@@ -55,3 +55,19 @@ In the first run of the second batch the machine was short of processors for muc
 
 **Not measured:** a failover at 2,000 agents on quiet cores (on five crowded ones, 25 leases expired); the leader's memory over minutes at that size; Spark; and connections in place in a large cluster, whose hosts have few head starts or none.
 With none, one connection reached 2.6 of 10 Gbps in a single run.
+
+## The third batch
+
+`a4e0ee0` has all of the second batch. It ran in turn with `ef35ca6`, three times each, on the same kind of machine. `bench control` had the flag `--failover` too.
+
+| | `a4e0ee0` | third batch |
+| --- | --- | --- |
+| `peak`: small p99 slowdown | 6.53; 4.33; 7.48 | 4.70; 4.19; 8.44 |
+| `peak`: mean CCT, ms | 767; 743; 776 | 748; 742; 792 |
+| 2,000 agents: the leader's cores | 2.39; 2.11; 2.20 | 2.17; 1.93; 1.90 |
+| 2,000 agents: the leader's MB | 697; 619; 627 | 623; 632; 635 |
+| 2,000 agents: registration p99, ms | 14.6; 8.31; 8.06 | 7.67; 6.67; 6.81 |
+| 2,000 agents: p99 age of saved counts, ms | 472; 463; 491 | 491; 486; 482 |
+| 2,000 agents: from the leader's death to the last new lease, ms | 489; 505; 498 | 446; 459; 474 |
+
+Nothing is clearly worse, and no lease expired in any run. `peak` again follows how long the machine waited for its host's processors, which was longest in each commit's third run.
