@@ -53,6 +53,21 @@ func TestATunnelThatEndedInACutFailsNothingWhenItsExitsAgentDies(t *testing.T) {
 	b.expectCompletes(b.coflow)
 }
 
+// If the entrance's agent is killed instead, the coflow completes.
+func TestAConnectionThatWasParkedInACutFailsNothingWhenItsAgentIsStopped(t *testing.T) {
+	if testenv.ExpectedToFail(t, testenv.Bug{ID: "A90", Symptom: "is failed", Sometimes: true, Parallel: true}) {
+		return
+	}
+	b := newPoolbed(t, 0)
+	b.dial(1, b.coflow)
+	mend := must(b.CutLinks())
+	b.orderAt(tunnel.OpPark, client.Coflow{}, 1)
+	time.Sleep(2 * time.Second)
+	b.check(must(b.Inject(b.ctx, fault.RestartAgent, 0))())
+	b.check(mend())
+	b.expectCompletes(b.coflow)
+}
+
 func TestATicketOpensATunnelOnAHostThatHasLostEverythingAndHearsNoLeader(t *testing.T) {
 	if testenv.ExpectedToFail(t, testenv.Bug{ID: "A88", Symptom: "no coordinator has answered it yet", Parallel: true}) {
 		return
