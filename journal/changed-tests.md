@@ -555,7 +555,7 @@ This reader had written none of them, and took out each fix to see its test fail
 | K64 | **Broken** by a job that closes its connection ([K81](a-close-hid-a-copy-that-outlasted-its-job.md)). Its test gained a source, and is stricter. |
 | G60, G66 | Sound by reading. The flood at a slow host passed on three more seeds, at most 0.52 s short. |
 | G61, G64 | They held on four more seeds each. |
-| G62 | Sound, but its test had come to pass without it ([G80](a-test-of-a-reservation-had-lost-its-full-port.md)). The mended test has had no second reader. |
+| G62 | Sound, but its test had come to pass without it ([G80](a-test-of-a-reservation-had-lost-its-full-port.md)). A last reader has checked the mended test. |
 | A63 | As strict as the rule, which goes by the agent's real start. |
 | A80 | Sound. The handover's beginning stays on the record, so `service_rollback` is checked against both moments. |
 | A81 | No check has changed. The audit still excuses N81, which is an open bug, though the simulator now meets it less often. |
@@ -565,7 +565,7 @@ This reader had written none of them, and took out each fix to see its test fail
 ## A narrower `size-lost`
 
 Since N34's fix, the outside audit excuses a short final count only for a connection whose entrance lost its disk and whose exit was away, and never for a stream.
-Whatever the new rule excuses, the old one did. Nine kept records were judged again, and none gained a violation. An independent reader of the runs made the change, and nobody else has checked it yet.
+Whatever the new rule excuses, the old one did. Nine kept records were judged again, and none gained a violation. An independent reader of the runs made the change, and a last reader has checked it.
 
 ## X90's and X91's fixes, read by someone who had not written them
 
@@ -610,10 +610,30 @@ With N101's fix, the registration in N89's test bears the leader's clock, as a r
 | change | verdict |
 | --- | --- |
 | `TestAParkInACutHidesNoLoss` waits for a failed dial, and ignores a write's error. | As strict as at first, and it would no longer pass a hang. A write fails only after a reset, and the coflow must then fail all the same. |
-| `TestAnExitsDeathInACutHidesNoLossOfAPooledConnection` closed the client after 10 s. | **Weaker** than it should be, in the same way: all six cases would have passed a hang. The reader gave it the same mend, which nobody else has checked. |
+| `TestAnExitsDeathInACutHidesNoLossOfAPooledConnection` closed the client after 10 s. | **Weaker** than it should be, in the same way: all six cases would have passed a hang. The reader gave it the same mend, which a last reader has checked. |
 
 | fix | verdict |
 | --- | --- |
 | T134 | Held on reading. Plain tunnels and later bindings show the exit a tally that counts them as begun. |
 | T135 | **Broken** by a failover ([T140](a-removal-passed-for-an-answer.md)), and it failed sound coflows ([T141](a-refused-connection-failed-a-coflow-at-a-removal.md)). |
 | T136 | Held on reading. Spark has a few orders under way for each connection, and a skipped search can miss only a move that will be refused. |
+
+## The last changes: an independent reader
+
+| change | verdict |
+| --- | --- |
+| G62's test fills its port with arrivals (G80). | Stricter: the same second and the same assertions, and one more. It fails without G62's fix. |
+| The registration in N89's test bears the leader's clock. | As strict. It still fails without N89's fix. |
+| `TestATenantsValidCallsDeposeNoLeader` ends in a helper. | Stricter, since it has lost its mark. Its load, its three seconds and its check are the same. |
+| Tests pass 0 for `KeepRoom`'s new argument. | As strict: 0 gives the old rule. They say nothing of room that is certain. |
+| `size-lost` is narrower. | Stricter. Its window is the old one for connections, and each case that it excuses was excused before. |
+| K43's Go test has a third source. | Stricter. |
+| `TestAnExitsDeathInACutHidesNoLossOfAPooledConnection` waits for a failed dial, and ignores a write's error. | Stricter: every case must end in a loss, with no help. |
+| All other lines that tests have lost since `a4e0ee0`. | Each is covered above, or is a removed mark, a helper that has moved, or a table that has gained a case. Nothing needed restoring. |
+
+| fix | verdict |
+| --- | --- |
+| K81 | **Incomplete** if the server ends its answer early ([R40](a-copy-ended-cleanly-after-an-early-answer.md), open, and older than that fix). |
+| K80, N100 to N102, N104 | No new fault, by reading. |
+| T154 | No hang. In the gate alone, with three quarters of a port certain for ever, a slice of 10% is paid and probes go on. One of 40% gets about half, which is T155. |
+| X93 | Nothing under a turn waits for the log, the network or an issuer. The tests of `coordinator` pass with a single turn for each caller, and none was held for over 50 ms. |

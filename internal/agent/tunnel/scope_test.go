@@ -437,3 +437,35 @@ func TestGosCoflowSeesACopyOutlastAJobThatClosesItsConnection(t *testing.T) {
 		}
 	}
 }
+
+// The server ends its answer early, and reads on.
+func TestGosCoflowSeesACopyToAServerThatHasEndedItsAnswer(t *testing.T) {
+	if testenv.ExpectedToFail(t, testenv.Bug{ID: "R40", Symptom: "want an error and a reset", Sometimes: true, Parallel: true}) {
+		return
+	}
+	b := newTestbed(t)
+	target := b.listen(allowedPort)
+	for _, outcome := range []error{nil, errors.New("the job has failed")} {
+		arrived := make(chan error, 1)
+		_, err := b.job.Coflow(b.ctx, "", func(s *client.Scope) error {
+			near := must(s.Connect("h1", allowedPort))
+			defer near.Close()
+			far := b.own(must(target.Accept()))
+			go near.ReadFrom(trickle{})
+			must(far.Read(make([]byte, 1)))
+			must(far.Write([]byte("!")))
+			must(0, far.CloseWrite())
+			must(io.ReadAll(near))
+			must(io.ReadFull(far, make([]byte, 2))) // The copy goes on after the answer.
+			go func() {
+				_, err := io.Copy(io.Discard, far)
+				far.Close()
+				arrived <- err
+			}()
+			return outcome
+		})
+		if read := <-arrived; err == nil || !errors.Is(read, syscall.ECONNRESET) {
+			t.Errorf("after %v the call gave %v, and the server read to %v, want an error and a reset", outcome, err, read)
+		}
+	}
+}
