@@ -310,6 +310,9 @@ func (c *Conn) endedWhole() bool {
 	return context.Cause(c.scope.job) == errSucceeded && c.awaitWrites() && !c.givenUp()
 }
 
+// sentAll reports whether no write or copy is under way, and none has been cut short.
+func (c *Conn) sentAll() bool { return c.writing.Load() == 0 && c.copying.Load() == 0 && !c.givenUp() }
+
 // awaitVerdict reports whether a connection that the job has closed may end cleanly.
 func (c *Conn) awaitVerdict(kept net.Conn) bool {
 	job := c.scope.job
@@ -317,7 +320,7 @@ func (c *Conn) awaitVerdict(kept net.Conn) bool {
 	_, err := kept.Read(make([]byte, 1))
 	unanswered := c.unanswered.Load()
 	switch {
-	case err == io.EOF && c.heard.Load() && (unanswered == 0 || c.library && unanswered <= maxFarewell):
+	case err == io.EOF && c.heard.Load() && c.sentAll() && (unanswered == 0 || c.library && unanswered <= maxFarewell):
 		// The server has given its last answer and hung up. A library may write a closing message after that answer.
 		c.farewell.Store(nil) // Nobody would read it.
 		return true

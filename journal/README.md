@@ -270,7 +270,7 @@ Each entry says how one bug showed, what caused it, how it was fixed and which t
 - 2027-01-05 [K65: A refused buffer reset a socket](a-refused-buffer-reset-a-socket.md)
 - 2027-01-05 [K66: `forward` did not name its coflow](forward-did-not-name-its-coflow.md)
 - 2027-01-05 [K67: A backup took a dash for a file](a-backup-took-a-dash-for-a-file.md)
-- 2027-01-05 [R40, open: A copy ended cleanly after an early answer](a-copy-ended-cleanly-after-an-early-answer.md)
+- 2027-01-05 [R40: A copy ended cleanly after an early answer](a-copy-ended-cleanly-after-an-early-answer.md)
 - 2027-01-05 [K28: A second tenant's Spark job was cancelled](a-session-of-another-tenant-was-cancelled.md)
 - 2027-01-05 [K20: Any answer was taken for the end of an upload](any-answer-was-taken-for-the-end-of-an-upload.md)
 - 2027-01-05 [K21: A close after a failed write ended a stream cleanly](a-close-after-a-failed-write-ended-a-stream-cleanly.md)

@@ -633,7 +633,7 @@ With N101's fix, the registration in N89's test bears the leader's clock, as a r
 
 | fix | verdict |
 | --- | --- |
-| K81 | **Incomplete** if the server ends its answer early ([R40](a-copy-ended-cleanly-after-an-early-answer.md), open, and older than that fix). |
+| K81 | **Incomplete** if the server ends its answer early ([R40](a-copy-ended-cleanly-after-an-early-answer.md), which is older than that fix, and mended since). |
 | K80, N100 to N102, N104 | No new fault, by reading. |
 | T154 | No hang. In the gate alone, with three quarters of a port certain for ever, a slice of 10% is paid and probes go on. One of 40% gets about half, which is T155. |
 | X93 | Nothing under a turn waits for the log, the network or an issuer. The tests of `coordinator` pass with a single turn for each caller, and none was held for over 50 ms. |

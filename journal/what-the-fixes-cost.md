@@ -71,3 +71,14 @@ With none, one connection reached 2.6 of 10 Gbps in a single run.
 | 2,000 agents: from the leader's death to the last new lease, ms | 489; 505; 498 | 446; 459; 474 |
 
 Nothing is clearly worse, and no lease expired in any run. `peak` again follows how long the machine waited for its host's processors, which was longest in each commit's third run.
+
+The later `8a063db` adds the turns of [X93](a-tenants-calls-deposed-a-leader.md), and ran against `a4e0ee0` in the same way.
+
+| | `a4e0ee0` | `8a063db` |
+| --- | --- | --- |
+| 2,000 agents: registration p99, ms | 7.75; 6.67; 13.1 | 7.23; 6.54; 7.30 |
+| 2,000 agents: the leader's cores | 2.35; 2.02; 2.31 | 2.24; 2.04; 2.03 |
+| One link: Gbps of streams, of tunnels and in place | 24.7 to 25.0 | 24.8 to 25.0 |
+| A lone coflow of 10 MB: median, ms | 8.17; 7.83; 8.36 | 7.53; 8.30; 7.41 |
+
+**Not measured here:** Spark, and a burst of registrations on many connections. On crowded cores, X93's turns made 1,000 of those at once a fifth slower.

@@ -440,9 +440,7 @@ func TestGosCoflowSeesACopyOutlastAJobThatClosesItsConnection(t *testing.T) {
 
 // The server ends its answer early, and reads on.
 func TestGosCoflowSeesACopyToAServerThatHasEndedItsAnswer(t *testing.T) {
-	if testenv.ExpectedToFail(t, testenv.Bug{ID: "R40", Symptom: "want an error and a reset", Sometimes: true, Parallel: true}) {
-		return
-	}
+	t.Parallel()
 	b := newTestbed(t)
 	target := b.listen(allowedPort)
 	for _, outcome := range []error{nil, errors.New("the job has failed")} {
