@@ -53,6 +53,32 @@ func TestATunnelThatEndedInACutFailsNothingWhenItsExitsAgentDies(t *testing.T) {
 	b.expectCompletes(b.coflow)
 }
 
+// The exit is done with the tunnel before that is 200 ms old, and so keeps no account. On a slow machine it does keep one.
+func TestAShortTunnelThatEndedInACutFailsNothingWhenItsExitsAgentDies(t *testing.T) {
+	if testenv.ExpectedToFail(t, testenv.Bug{ID: "A91", Symptom: "is failed", Sometimes: true, Parallel: true}) {
+		return
+	}
+	b := newTestbed(t)
+	near, far := b.connect(b.openOnce(), b.listen(allowedPort))
+	must(near.Write([]byte("ab")))
+	b.check(near.CloseWrite())
+	b.check(far.CloseWrite())
+	must(io.ReadAll(near))
+	must(io.ReadFull(far, make([]byte, 1)))
+	time.Sleep(50 * time.Millisecond) // The end reaches the exit.
+	mend := must(b.CutLinks())
+	b.check(far.SetReadDeadline(time.Now().Add(2 * time.Second)))
+	if _, err := io.ReadFull(far, make([]byte, 1)); err != nil {
+		t.Logf("the cut came before the last byte, so this run shows nothing: %v", err)
+		b.check(mend())
+		return
+	}
+	time.Sleep(2 * time.Second)
+	b.restart(1)
+	b.check(mend())
+	b.expectCompletes(b.coflow)
+}
+
 // If the entrance's agent is killed instead, the coflow completes.
 func TestAConnectionThatWasParkedInACutFailsNothingWhenItsAgentIsStopped(t *testing.T) {
 	if testenv.ExpectedToFail(t, testenv.Bug{ID: "A90", Symptom: "is failed", Sometimes: true, Parallel: true}) {
