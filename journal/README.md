@@ -472,6 +472,7 @@ Each entry says how one bug showed, what caused it, how it was fixed and which t
 - 2027-01-05 [A74: The outside audit overlooked a connection that delivered nothing](the-audit-overlooked-a-connection-that-delivered-nothing.md)
 - 2027-01-05 [A test's stall seldom stalled the agent (X88)](a-tests-stall-seldom-stalled.md)
 - 2027-01-05 [A100: A test lost the pipe that its agent waited on](a-test-lost-the-pipe-that-its-agent-waited-on.md)
+- 2027-01-05 [A101: A test counted acknowledgements by their bytes](a-test-counted-acknowledgements-by-their-bytes.md)
 
 ## Records
 

@@ -3,6 +3,7 @@ package agent
 import (
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"golang.org/x/sys/unix"
@@ -15,15 +16,20 @@ import (
 	"github.com/shufflefair/shufflefair/internal/sys/testenv"
 )
 
-// loggedAcks is how many bytes of acknowledgements an agent holds.
-func loggedAcks(a *Agent) (size int) {
+// loggedAcks is how many acknowledgements an agent holds. Each is five varints, of which one is random and varies in length.
+func loggedAcks(a *Agent) int {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	saved, _ := a.core.SaveAcks()
+	varints := 0
 	for _, s := range saved {
-		size += len(s.Logs[0]) + len(s.Logs[1])
+		for _, b := range slices.Concat(s.Logs[0], s.Logs[1]) {
+			if b < 0x80 { // a varint's last byte
+				varints++
+			}
+		}
 	}
-	return size
+	return varints / 5
 }
 
 func TestWhichCopiesOfAcknowledgementsAnAgentTakes(t *testing.T) {
@@ -73,7 +79,6 @@ func TestWhichCopiesOfAcknowledgementsAnAgentTakes(t *testing.T) {
 			a := b.agents[1]
 			f := files{disk: a.acksPath(), memory: a.acks.copy.path}
 			b.transfer(from, to, "h1", 0, 10)
-			each := loggedAcks(a)
 			b.eventually("the file had the first flow", func() bool {
 				f.old, _ = os.ReadFile(f.disk)
 				acks, _, _ := a.decodeAcks(f.old)
@@ -86,8 +91,8 @@ func TestWhichCopiesOfAcknowledgementsAnAgentTakes(t *testing.T) {
 			a.Close()
 			c.mishap(b, f)
 			b.start(1)
-			if got := loggedAcks(b.agents[1]); got != c.want*each || b.agents[1].acks.copy.path != f.memory {
-				t.Errorf("the next agent has %d bytes of acknowledgements, want %d flows of %d", got, c.want, each)
+			if got := loggedAcks(b.agents[1]); got != c.want || b.agents[1].acks.copy.path != f.memory {
+				t.Errorf("the next agent has %d acknowledgements, want %d", got, c.want)
 			}
 		})
 	}
