@@ -76,6 +76,10 @@ type Registration struct {
 	// Provisional lets the answer come before the registration is durable, so that a small shuffle need not wait for a
 	// commit. Such a coflow is admitted, and its ticket and ID can be used at once. This client makes it durable in the
 	// background, through a failover too, so keep the client open until then. Coflow.Durable waits for that.
+	//
+	// In the simulator a lone 10 MB had a slowdown of 1.88 with it, and 2.50 without; on real processes the median gained 0.09.
+	// It is off because a receiver may get bytes of a coflow that never becomes durable. Turn it on for small shuffles whose
+	// receivers can bear that. See journal/starting-before-the-commit.md.
 	Provisional bool
 }
 
@@ -137,6 +141,10 @@ type Seal struct {
 	// Flows is the set of their IDs.
 	Flows coflow.FlowSet
 	// Tunnels adds every tunnel that agents have taken for the coflow.
+	//
+	// With it, complete covers connections too; that was not measured. It is off because the seal must then wait for hosts,
+	// which a coflow of streams need not. Turn it on whenever the ticket may have opened a connection. See
+	// journal/a-seal-of-flows-hid-a-lost-connection.md.
 	Tunnels bool
 	// Hosts goes with Tunnels, and names every host on which an entrance may have been opened. Without it every host of
 	// the cluster must confirm that it has no tunnel left, so one that is down keeps the coflow from completing.
@@ -144,6 +152,10 @@ type Seal struct {
 	// AcceptBroken goes with Tunnels, and says that the job has retried the connections that broke, or has its answer.
 	// Without it the coflow fails if a connection has ended before all its bytes were taken, or if an agent's death has
 	// hidden how one ended.
+	//
+	// It spares a job that retries the failure of its coflow; how often was not measured. It is off because complete then no
+	// longer proves that every byte was taken. Turn it on only if the job checks its own results. See
+	// journal/a-lost-upload-made-a-complete-coflow.md.
 	AcceptBroken bool
 }
 

@@ -264,6 +264,9 @@ func (s *Scope) fail(err error) {
 // AcceptBroken says that the job has its answers, or has retried what broke. Connections that have broken, or break
 // later, then fail neither the call nor the coflow. A job that speaks TLS needs this: TLS's closing message to a peer
 // that has already closed cannot be told from a lost upload.
+//
+// It is off until called, because complete then no longer proves that every byte was taken. How many failures it spares was not
+// measured. See journal/https-failed-after-a-whole-exchange.md.
 func (s *Scope) AcceptBroken() { s.acceptBroken.Store(true) }
 
 func (s *Scope) forget(conn *Conn) {

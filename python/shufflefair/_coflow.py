@@ -120,6 +120,8 @@ class Coflow:
         Connections that have broken, or break later, then fail neither the block nor the coflow. A job that speaks TLS
         needs this: TLS's closing message to a peer that has already closed cannot be told from a lost upload.
         """
+        # This is off until called, because complete then no longer proves that every byte was taken. How many
+        # failures it spares was not measured. See journal/https-failed-after-a-whole-exchange.md.
         self._accept_broken = True
 
     def _check_open(self) -> None:

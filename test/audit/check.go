@@ -71,6 +71,8 @@ func (v *verdict) fail(promise string, at int64, format string, args ...any) {
 	v.shape[text] = what[:strings.IndexAny(what+"0", "0123456789")] + format
 }
 
+// This shows what the exceptions excuse. It is off because no product can pass it. Turn it on to study an exception. No gain
+// was measured, and no journal entry covers it.
 var strict = setting("STRICT", false)
 
 // allow is fail for a case that the documents except. It is only counted, unless the audit is strict.

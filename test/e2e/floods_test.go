@@ -31,6 +31,8 @@ import (
 	apiv1 "github.com/shufflefair/shufflefair/proto/shufflefair/v1"
 )
 
+// This tries floods at full size. It is off because it needs a quiet machine. Turn it on before a release, as `make
+// test-stress` does. No gain was measured. See journal/quick-tests.md.
 var long = flag.Bool("long", false, "run the floods on ports of 25 Gbps, and replace 200 hosts")
 
 // A flood is an attack by tenant bob, or by a stranger, on h0's agent or on the leader.

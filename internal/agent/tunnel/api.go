@@ -21,12 +21,18 @@ import (
 
 // A Request asks for an entrance. It lasts as long as the HTTP request that carries it.
 type Request struct {
-	Ticket  string `json:"ticket"`
-	Host    string `json:"host"` // the target's: a host's name, its address or its DNS name
-	Port    uint16 `json:"port"`
-	Listen  uint16 `json:"listen,omitempty"`   // the local port; 0 for any
-	Once    bool   `json:"once,omitempty"`     // take one connection and no more
-	AnyUser bool   `json:"any_user,omitempty"` // and not only the user who asks
+	Ticket string `json:"ticket"`
+	Host   string `json:"host"` // the target's: a host's name, its address or its DNS name
+	Port   uint16 `json:"port"`
+	Listen uint16 `json:"listen,omitempty"` // the local port; 0 for any
+	// With Once, a thief who shares the owner's Unix user breaks the owner's connection, and so shows; that was not measured.
+	// It is off because most programs connect many times. Turn it on for a port that is opened for one connection. See
+	// journal/tunnels.md.
+	Once bool `json:"once,omitempty"` // take one connection and no more
+	// AnyUser lets a program of another Unix user connect; that was not measured. It is off because every user of the host can
+	// then send at the tenant's expense. Turn it on if the program runs as another user, on a host whose users are all trusted.
+	// See journal/tunnels.md.
+	AnyUser bool `json:"any_user,omitempty"` // and not only the user who asks
 }
 
 // A Kind is a kind of Event.
@@ -232,9 +238,10 @@ func (s *Service) register(ctx context.Context, caller *client.Client, r registr
 }
 
 type sealing struct {
-	ID           client.ID `json:"id"`
-	Hosts        []string  `json:"hosts"`
-	AcceptBroken bool      `json:"accept_broken"`
+	ID    client.ID `json:"id"`
+	Hosts []string  `json:"hosts"`
+	// AcceptBroken is off by default: client.Seal says why, and when to turn it on.
+	AcceptBroken bool `json:"accept_broken"`
 }
 
 // seal adds this host to a list of hosts, so that an empty list does not read as no list, which stands for all hosts.

@@ -34,6 +34,9 @@ import (
 const childArgument = "lab-node"
 
 // ProfileEnv names a directory in which every child leaves a CPU profile.
+//
+// It is unset by default, since profiling slows what is measured. Set it to find where a benchmark's processor time goes. No
+// gain was measured, and no journal entry covers it.
 const ProfileEnv = "SHUFFLEFAIR_LAB_PROFILES"
 
 type childConfig struct {

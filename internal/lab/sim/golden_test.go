@@ -15,6 +15,8 @@ import (
 	"github.com/shufflefair/shufflefair/internal/lab/report"
 )
 
+// This spares editing the figures by hand. It is off because the test then accepts any change. Turn it on when the scheduler is
+// meant to behave differently. No gain was measured, and no journal entry covers it.
 var update = flag.Bool("update", false, "write the simulator's headline figures to testdata, instead of comparing them")
 
 // A headline is a small version of a run whose figures the documents quote.

@@ -16,6 +16,8 @@ import (
 )
 
 var (
+	// This checks Spark's results under random faults. It is off because it is too slow for every run. Turn it on after a
+	// change to connections or counts. No gain was measured, and no journal entry covers it.
 	havocFor  = flag.Duration("havoc", 0, "how long TestResultsUnderRandomFaults injects faults; it is skipped without this")
 	havocSeed = flag.Uint64("havoc-seed", 1, "draws those faults")
 )

@@ -39,6 +39,8 @@ They all stop when this command does, even if it is killed.`,
 	tenants := flags.StringSlice("tenants", []string{cluster.DefaultTenant}, "tenants to make, each of weight 1")
 	flags.StringVar(&o.Dir, "dir", "", "a new `directory` for credentials, disks and logs, which is kept (default: a temporary one)")
 	flags.StringVar(&o.Record, "record", "", "have the agents record their gates in this `directory`, for bench run --attach")
+	// This gives the dashboard something to show. It is off because the load would compete with the user's own flows. Turn it
+	// on for a first look. No gain was measured, and no journal entry covers it.
 	load := flags.Bool("load", false, "run a sample load to watch; unless told otherwise, for three tenants on ports of 100Mbps")
 	jsonFlag(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {

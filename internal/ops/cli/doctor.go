@@ -31,6 +31,8 @@ Each node that it probes logs one refused connection, as it shows no certificate
 	conn := connectionFlags(cmd)
 	jsonFlag(cmd)
 	host := cmd.Flags().String("host", "", "this host's `name`, if you cannot read its credentials")
+	// This lets a script stop at a warning. It is off because a cluster with warnings still works. Turn it on before a host
+	// goes into service. No gain was measured, and no journal entry covers it.
 	strict := cmd.Flags().Bool("strict", false, "count warnings as failures")
 	wait := cmd.Flags().Duration("wait", 0, "keep examining for up to this long, until no check fails")
 	failed := func(f doctor.Finding) bool {

@@ -156,6 +156,9 @@ func daemonFlags(cmd *cobra.Command, role trust.Role) *daemonOptions {
 	text(&d.Metrics, "listen-metrics", "", "serve metrics and health, with no credentials, at this `address`")
 	text(&d.logLevel, "log-level", "info", "debug, info, warn or error")
 	text(&d.logFormat, "log-format", "text", "text or json")
+	// This lets another machine fetch metrics and health. It is off because anyone who reaches the port can then read them,
+	// tenants' names included. Turn it on behind a firewall, or for a kubelet's probes. No gain was measured, and no journal
+	// entry covers it.
 	flags.BoolVar(&d.Exposed, "insecure-listen", false, "let listeners that ask for no credentials bind beyond loopback")
 	fromEnvironment(flags, "insecure-listen")
 	if role == trust.Agent {

@@ -12,6 +12,8 @@ import (
 
 // jsonFlag gives cmd the --json flag.
 func jsonFlag(cmd *cobra.Command) {
+	// This gives output that a program can parse. It is off because people read tables more easily. Turn it on in scripts. No
+	// gain was measured, and no journal entry covers it.
 	cmd.Flags().Bool("json", false, "print one JSON object on stdout, and everything else on stderr")
 }
 

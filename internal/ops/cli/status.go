@@ -29,6 +29,8 @@ It gives the policy and its slice, the nodes' versions, and how many hosts are l
 With no leader, it shows what each coordinator says is wrong, and exits 1.`,
 		Args: cobra.NoArgs,
 	}
+	// This shows each host's state. It is off because a large cluster has thousands. Turn it on to find one host. No gain was
+	// measured, and no journal entry covers it.
 	hosts := cmd.Flags().Bool("hosts", false, "list every host")
 	return clusterCommand(cmd, 10*time.Second, func(ctx context.Context, c *client.Client, _ []string) error {
 		status, err := c.Admin().GetStatus(ctx, &apiv1.GetStatusRequest{Hosts: *hosts})

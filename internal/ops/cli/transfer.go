@@ -42,6 +42,8 @@ func transferFlags(cmd *cobra.Command) *transfer {
 	flags.StringVar(&t.ticketFile, "ticket-file", "", "the `file` with the coflow's ticket; or put the ticket itself in $SHUFFLEFAIR_TICKET")
 	flags.Uint64Var(&t.flow.ID, "flow", 0, "the flow's `number` within the coflow")
 	flags.Uint32Var(&t.flow.Attempt, "attempt", 0, "raise this at both ends to send a flow again after a failure")
+	// This keeps logs short. It is off so that a person sees a long transfer move. Turn it on in scripts. No gain was measured,
+	// and no journal entry covers it.
 	flags.BoolVarP(&t.quiet, "quiet", "q", false, "show no progress and no summary")
 	cmd.MarkFlagsMutuallyExclusive("coflow", "ticket-file")
 	return t
@@ -145,6 +147,8 @@ receiver has acknowledged the last byte. A broken link or a restarted agent only
 	}
 	t := transferFlags(cmd)
 	to := cmd.Flags().String("to", "", "the `name` of the receiving host")
+	// This spares a separate `seal`. It is off because it needs a token, and shuts out all other flows. Turn it on for a coflow
+	// of one file. No gain was measured, and no journal entry covers it.
 	seal := cmd.Flags().Bool("seal", false, "seal the coflow with this flow as its only one; this needs your token")
 	_ = cmd.MarkFlagRequired("to")
 	return clusterCommand(cmd, 0, func(ctx context.Context, c *client.Client, args []string) error {

@@ -27,11 +27,17 @@ const (
 // A Cluster is the file's content. Settings, Admission, AdminTokens, Hosts and Tenants only seed a new cluster: after its
 // first start the replicated registry holds them, and they are changed live.
 type Cluster struct {
-	Name           string            `toml:"cluster"`
-	EncryptPayload bool              `toml:"encrypt_payload" comment:"Links between agents are always authenticated. This also encrypts their payload."`
-	TunnelPorts    Ports             `toml:"tunnel_ports" comment:"The local ports that tunnels may reach on a host, such as ['7337', '40000-40100']."`
-	MaxTunnels     int               `toml:"max_tunnels,omitempty"` // of one tenant on one host, each way; 0 for the default
-	AdminTokens    []trust.TokenHash `toml:"admin_token_hashes"`
+	Name string `toml:"cluster"`
+	// EncryptPayload keeps payload from being read or changed on the wire. That gain was not measured. It is off for its cost:
+	// about 7.2 cores for two agents at 22.3 Gbps, against 3.5 to 3.9 at 24.5. Turn it on if others can tap the network, or
+	// have raw sockets on a host. See journal/measurements.md.
+	EncryptPayload bool `toml:"encrypt_payload" comment:"Links between agents are always authenticated. This also encrypts their payload."`
+	// TunnelPorts lets unmodified programs be scheduled: iperf3 got 79.5 of a port's 80 Mbps through a tunnel. It is empty,
+	// which turns tunnels off, because any tenant can reach a listed port on every host. List the ports of the servers whose
+	// traffic is to be scheduled. See journal/tunnels.md.
+	TunnelPorts Ports             `toml:"tunnel_ports" comment:"The local ports that tunnels may reach on a host, such as ['7337', '40000-40100']."`
+	MaxTunnels  int               `toml:"max_tunnels,omitempty"` // of one tenant on one host, each way; 0 for the default
+	AdminTokens []trust.TokenHash `toml:"admin_token_hashes"`
 
 	Paths        Paths         `toml:"paths" comment:"Relative paths start from this file's directory."`
 	Settings     Settings      `toml:"settings" comment:"Settings, admission, tenants and hosts seed a new cluster. Afterwards, change them live with the CLI."`
@@ -51,6 +57,9 @@ type Paths struct {
 
 // Settings are coflow.Settings in the file's form.
 type Settings struct {
+	// The mode observe counts traffic and holds none back, so that `shufflefair report` can say what enforcing would gain. It
+	// is off because it suspends the promises about rates, and is slow: on `crowded`, mean CCT was about 1,400 ms, against 531
+	// when enforcing. Turn it on while jobs are first moved over. See journal/observing.md.
 	Mode    Mode     `toml:"mode,omitempty"`
 	Policy  Policy   `toml:"policy"`
 	Slice   float64  `toml:"slice"`
@@ -86,18 +95,23 @@ type Coordinator struct {
 	ListenAPI    string `toml:"listen_api,omitempty"`
 	ListenRaft   string `toml:"listen_raft,omitempty"`
 	ListenAgents string `toml:"listen_agents,omitempty"`
-	Metrics      string `toml:"listen_metrics,omitempty"`
+	// Metrics serves metrics and health checks. That gain was not measured. It is off because the listener asks for no
+	// credentials, and a leader's metrics name tenants. Set it where Prometheus or a health probe is to ask. See
+	// journal/seeing-it.md.
+	Metrics string `toml:"listen_metrics,omitempty"`
 }
 
 // A Host is one agent's machine. Other agents dial Address; Listen, if set, is what it binds.
 type Host struct {
-	Name      string      `toml:"name"`
-	Number    coflow.Host `toml:"number"`
-	Address   string      `toml:"address"`
-	Capacity  Rate        `toml:"capacity"` // of each port, in payload
-	Listen    string      `toml:"listen,omitempty"`
-	Metrics   string      `toml:"listen_metrics,omitempty"`
-	TunnelAPI string      `toml:"listen_tunnel_api,omitempty"` // on loopback
+	Name     string      `toml:"name"`
+	Number   coflow.Host `toml:"number"`
+	Address  string      `toml:"address"`
+	Capacity Rate        `toml:"capacity"` // of each port, in payload
+	Listen   string      `toml:"listen,omitempty"`
+	// Metrics serves metrics and health checks. That gain was not measured. It is off because the listener asks for no
+	// credentials. Set it where Prometheus or a health probe is to ask. See journal/seeing-it.md.
+	Metrics   string `toml:"listen_metrics,omitempty"`
+	TunnelAPI string `toml:"listen_tunnel_api,omitempty"` // on loopback
 }
 
 // A Tenant is a team. Zero limits leave the registry's default.

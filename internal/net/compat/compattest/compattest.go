@@ -21,6 +21,8 @@ import (
 	"testing"
 )
 
+// This spares writing samples by hand. It is off because it writes to the source tree. Turn it on after adding a field. No gain
+// was measured. See journal/upgrades.md.
 var pin = flag.Bool("pin", false, "add a sample of each format that has new fields to testdata/formats")
 
 const advice = `see "Changing a format" in CONTRIBUTING.md`
