@@ -629,6 +629,7 @@ With N101's fix, the registration in N89's test bears the leader's clock, as a r
 | `size-lost` is narrower. | Stricter. Its window is the old one for connections, and each case that it excuses was excused before. |
 | K43's Go test has a third source. | Stricter. |
 | `TestAnExitsDeathInACutHidesNoLossOfAPooledConnection` waits for a failed dial, and ignores a write's error. | Stricter: every case must end in a loss, with no help. |
+| `TestWhichCopiesOfAcknowledgementsAnAgentTakes` counts acknowledgements, and not their bytes (A101). A further reader checked this one. | As strict for what it tests. The old check also caught, by accident, a restore that zeroed the writers' numbers. It failed by chance because a writer's varint is shorter once in 128. |
 | All other lines that tests have lost since `a4e0ee0`. | Each is covered above, or is a removed mark, a helper that has moved, or a table that has gained a case. Nothing needed restoring. |
 
 | fix | verdict |
